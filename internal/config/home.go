@@ -1,0 +1,193 @@
+// Package config reads and writes a validator's home directory: its
+// configuration file, its secret keys, and the list of addresses at which the
+// other validators are found. It also holds the format of members' key files.
+//
+// Everything that is the same for all validators (genesis, opening state,
+// addresses) is named by path, so that many homes can share one copy.
+package config
+
+import (
+	"bytes"
+	_ "embed"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"os"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"text/template"
+
+	"github.com/pelletier/go-toml/v2"
+)
+
+// FileName is the name of the configuration file inside a home directory.
+const FileName = "config.toml"
+
+// MinKeepBlocks is the least history that a pruning validator may keep. With
+// less, a peer that was away briefly could not catch up from blocks.
+const MinKeepBlocks = 64
+
+// Home is a validator's configuration. After Load, every path in it is usable
+// as it stands.
+type Home struct {
+	Paths   Paths   `toml:"paths"`
+	Listen  Listen  `toml:"listen"`
+	TLS     TLS     `toml:"tls"`
+	History History `toml:"history"`
+	Log     Log     `toml:"log"`
+}
+
+// Paths says where the validator's files are.
+type Paths struct {
+	Key       string `toml:"key"`
+	Genesis   string `toml:"genesis"`
+	Opening   string `toml:"opening"`
+	Addresses string `toml:"addresses"`
+	Data      string `toml:"data"`
+}
+
+// Listen holds the host:port of each listener. An empty Admin turns it off.
+type Listen struct {
+	Peer  string `toml:"peer"`
+	API   string `toml:"api"`
+	Admin string `toml:"admin"`
+}
+
+// TLS names the API's certificate and key. With neither, the API is plain HTTP.
+type TLS struct {
+	Certificate string `toml:"certificate"`
+	Key         string `toml:"key"`
+}
+
+// History says how many final blocks stay on disk.
+type History struct {
+	Archive    bool   `toml:"archive"`
+	KeepBlocks uint64 `toml:"keep_blocks"`
+}
+
+// Log configures the validator's log.
+type Log struct {
+	Level  slog.Level `toml:"level"`
+	Format string     `toml:"format"`
+}
+
+// Default returns the settings that apply wherever the file is silent.
+func Default() Home {
+	return Home{
+		Paths: Paths{
+			Key:       "validator.key",
+			Genesis:   "genesis.json",
+			Opening:   "opening.state",
+			Addresses: "addresses.csv",
+			Data:      "data",
+		},
+		Listen:  Listen{Peer: "0.0.0.0:7400", API: "127.0.0.1:7401", Admin: "127.0.0.1:7402"},
+		History: History{KeepBlocks: 43200},
+		Log:     Log{Level: slog.LevelInfo, Format: "text"},
+	}
+}
+
+// Load reads and checks the configuration file of the home directory.
+func Load(dir string) (Home, error) {
+	path := filepath.Join(dir, FileName)
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return Home{}, fmt.Errorf("%s is not a validator's home (create one with `tidewater init`): %w", dir, err)
+	}
+	home, err := parse(text)
+	if err != nil {
+		return Home{}, fmt.Errorf("%s: %w", path, err)
+	}
+	paths := &home.Paths
+	for _, path := range []*string{&paths.Key, &paths.Genesis, &paths.Opening, &paths.Addresses, &paths.Data, &home.TLS.Certificate, &home.TLS.Key} {
+		if *path != "" && !filepath.IsAbs(*path) {
+			*path = filepath.Join(dir, *path)
+		}
+	}
+	return home, nil
+}
+
+func parse(text []byte) (Home, error) {
+	home := Default()
+	err := toml.NewDecoder(bytes.NewReader(text)).DisallowUnknownFields().Decode(&home)
+	if unknown, ok := errors.AsType[*toml.StrictMissingError](err); ok {
+		return Home{}, fmt.Errorf("%s: no such setting", strings.Join(unknown.Errors[0].Key(), "."))
+	}
+	if malformed, ok := errors.AsType[*toml.DecodeError](err); ok {
+		line, _ := malformed.Position()
+		return Home{}, fmt.Errorf("line %d: %s: %w", line, strings.Join(malformed.Key(), "."), err)
+	}
+	if err != nil {
+		return Home{}, err
+	}
+	return home, home.validate()
+}
+
+func (h Home) validate() error {
+	return errors.Join(
+		required("paths.key", h.Paths.Key),
+		required("paths.genesis", h.Paths.Genesis),
+		required("paths.opening", h.Paths.Opening),
+		required("paths.addresses", h.Paths.Addresses),
+		required("paths.data", h.Paths.Data),
+		checkAddress("listen.peer", h.Listen.Peer),
+		checkAddress("listen.api", h.Listen.API),
+		checkLoopback("listen.admin", h.Listen.Admin),
+		demand((h.TLS.Certificate == "") == (h.TLS.Key == ""), "tls: give both certificate and key, or neither"),
+		demand(h.History.Archive || h.History.KeepBlocks >= MinKeepBlocks, "history.keep_blocks: must be at least %d", MinKeepBlocks),
+		demand(h.Log.Format == "text" || h.Log.Format == "json", `log.format: must be "text" or "json"`),
+	)
+}
+
+func demand(holds bool, format string, arguments ...any) error {
+	if holds {
+		return nil
+	}
+	return fmt.Errorf(format, arguments...)
+}
+
+func required(field, value string) error {
+	return demand(value != "", "%s: must not be empty", field)
+}
+
+func checkAddress(field, address string) error {
+	_, port, err := net.SplitHostPort(address)
+	if err == nil {
+		_, err = strconv.ParseUint(port, 10, 16)
+	}
+	return demand(err == nil, "%s: %q is not a host:port", field, address)
+}
+
+// checkLoopback keeps profiling and administration, which ask for no
+// credentials, out of reach of other machines.
+func checkLoopback(field, address string) error {
+	if address == "" {
+		return nil
+	}
+	if err := checkAddress(field, address); err != nil {
+		return err
+	}
+	host, _, _ := net.SplitHostPort(address)
+	return demand(host == "localhost" || net.ParseIP(host).IsLoopback(), "%s: %q must be a loopback address", field, address)
+}
+
+//go:embed config.toml.template
+var fileText string
+
+// Write checks the configuration and saves it, with a comment on every
+// setting, in the home directory.
+func (h Home) Write(dir string) error {
+	if err := h.validate(); err != nil {
+		return err
+	}
+	var text bytes.Buffer
+	if err := template.Must(template.New(FileName).Parse(fileText)).Execute(&text, h); err != nil {
+		return err
+	}
+	if err := os.MkdirAll(dir, 0o755); err != nil {
+		return err
+	}
+	return os.WriteFile(filepath.Join(dir, FileName), text.Bytes(), 0o644)
+}

@@ -1,0 +1,158 @@
+package config
+
+import (
+	"crypto/ed25519"
+	"crypto/rand"
+	"encoding/hex"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+)
+
+// maxKeyFileBytes bounds what is read from a file that should hold a key.
+const maxKeyFileBytes = 4096
+
+// Seed is the secret from which a key pair is derived. It prints and logs as a
+// placeholder; only a key file's Write reveals it.
+type Seed [32]byte
+
+// NewSeed draws a seed from the operating system's randomness.
+func NewSeed() Seed {
+	var seed Seed
+	rand.Read(seed[:])
+	return seed
+}
+
+const hidden = "[secret]"
+
+// Format hides the seed from every fmt verb.
+func (Seed) Format(state fmt.State, _ rune) { io.WriteString(state, hidden) }
+
+// MarshalText hides the seed from JSON and structured logs.
+func (Seed) MarshalText() ([]byte, error) { return []byte(hidden), nil }
+
+// Ed25519 derives the seed's Ed25519 key.
+func (s Seed) Ed25519() ed25519.PrivateKey { return ed25519.NewKeyFromSeed(s[:]) }
+
+// ValidatorKey holds a validator's secrets.
+type ValidatorKey struct {
+	// Vote derives the BLS key that signs votes.
+	Vote Seed
+	// Network derives the Ed25519 key that authenticates connections.
+	Network Seed
+}
+
+// MemberKey holds the secret with which a member signs instructions.
+type MemberKey struct {
+	Member uint32
+	// Version counts how often the member has replaced its key.
+	Version uint32
+	Signing Seed
+}
+
+const (
+	validatorKind = "validator"
+	memberKind    = "member"
+)
+
+// keyFile is the JSON on disk, for either kind of key.
+type keyFile struct {
+	Kind    string  `json:"kind"`
+	Member  *uint32 `json:"member,omitempty"`
+	Version uint32  `json:"version,omitempty"`
+	Signing string  `json:"signing_secret,omitempty"`
+	Vote    string  `json:"vote_secret,omitempty"`
+	Network string  `json:"network_secret,omitempty"`
+}
+
+// ReadValidatorKey reads a validator's key file, unless others could too.
+func ReadValidatorKey(path string) (ValidatorKey, error) {
+	return readKey(path, parseValidatorKey)
+}
+
+// ReadMemberKey reads a member's key file, unless others could too.
+func ReadMemberKey(path string) (MemberKey, error) {
+	return readKey(path, parseMemberKey)
+}
+
+// Write saves the key for its owner's eyes only. It never replaces a file.
+func (k ValidatorKey) Write(path string) error {
+	return keyFile{Kind: validatorKind, Vote: hex.EncodeToString(k.Vote[:]), Network: hex.EncodeToString(k.Network[:])}.write(path)
+}
+
+// Write saves the key for its owner's eyes only. It never replaces a file.
+func (k MemberKey) Write(path string) error {
+	return keyFile{Kind: memberKind, Member: &k.Member, Version: k.Version, Signing: hex.EncodeToString(k.Signing[:])}.write(path)
+}
+
+func (k keyFile) write(path string) error {
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+	if err != nil {
+		return err
+	}
+	encoder := json.NewEncoder(file)
+	encoder.SetIndent("", "  ")
+	return errors.Join(encoder.Encode(k), file.Sync(), file.Close())
+}
+
+func readKey[Key any](path string, parse func([]byte) (Key, error)) (key Key, err error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return key, err
+	}
+	defer file.Close()
+	info, err := file.Stat()
+	if err != nil {
+		return key, err
+	}
+	if mode := info.Mode().Perm(); mode&0o077 != 0 {
+		return key, fmt.Errorf("%s: other users have access to this secret key (mode %04o); run `chmod 600 %s`", path, mode, path)
+	}
+	text, err := io.ReadAll(io.LimitReader(file, maxKeyFileBytes))
+	if err != nil {
+		return key, err
+	}
+	if key, err = parse(text); err != nil {
+		return key, fmt.Errorf("%s: %w", path, err)
+	}
+	return key, nil
+}
+
+func parseKeyFile(text []byte, kind string) (keyFile, error) {
+	var file keyFile
+	// The decoder's own error may quote the file, so it is not passed on.
+	if json.Unmarshal(text, &file) != nil {
+		return file, errors.New("not a key file made by `tidewater keygen`")
+	}
+	return file, demand(file.Kind == kind, "kind: expected a %s's key", kind)
+}
+
+func parseValidatorKey(text []byte) (key ValidatorKey, err error) {
+	file, err := parseKeyFile(text, validatorKind)
+	if err != nil {
+		return key, err
+	}
+	err = errors.Join(key.Vote.parse("vote_secret", file.Vote), key.Network.parse("network_secret", file.Network))
+	return key, err
+}
+
+func parseMemberKey(text []byte) (key MemberKey, err error) {
+	file, err := parseKeyFile(text, memberKind)
+	if err != nil {
+		return key, err
+	}
+	if file.Member == nil {
+		return key, errors.New("member: missing")
+	}
+	key.Member, key.Version = *file.Member, file.Version
+	err = key.Signing.parse("signing_secret", file.Signing)
+	return key, err
+}
+
+func (s *Seed) parse(field, text string) error {
+	decoded, err := hex.DecodeString(text)
+	copy(s[:], decoded)
+	return demand(err == nil && len(decoded) == len(s), "%s: must be %d hexadecimal digits", field, 2*len(s))
+}
