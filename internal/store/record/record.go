@@ -1,0 +1,118 @@
+// Package record puts checksums on what goes to disk: on the records of a log,
+// and on the pages of a file that is read at random.
+package record
+
+import (
+	"encoding/binary"
+	"errors"
+	"hash/crc32"
+	"io"
+)
+
+// ErrCorrupt means that what was read is not what was written.
+var ErrCorrupt = errors.New("corrupt data on disk")
+
+// HeaderSize is the size of what precedes a payload: checksum, length and kind.
+const HeaderSize = 9
+
+var castagnoli = crc32.MakeTable(crc32.Castagnoli)
+
+// Append appends a record whose payload is the parts, joined.
+func Append(buffer []byte, kind byte, parts ...[]byte) []byte {
+	start := len(buffer)
+	buffer = append(buffer, make([]byte, HeaderSize)...)
+	for _, part := range parts {
+		buffer = append(buffer, part...)
+	}
+	framed := buffer[start:]
+	binary.LittleEndian.PutUint32(framed[4:], uint32(len(framed)-HeaderSize))
+	framed[8] = kind
+	binary.LittleEndian.PutUint32(framed, crc32.Checksum(framed[4:], castagnoli))
+	return buffer
+}
+
+// Source is a file that holds records.
+type Source interface {
+	io.ReaderAt
+	Size() int64
+}
+
+// Read returns the record at an offset, in buffer if that is large enough.
+// A record that is cut short or damaged is ErrCorrupt.
+func Read(source Source, offset int64, buffer []byte) (kind byte, payload []byte, err error) {
+	var header [HeaderSize]byte
+	if err := ReadFull(source, header[:], offset); err != nil {
+		return 0, nil, err
+	}
+	length := int64(binary.LittleEndian.Uint32(header[4:]))
+	if length > source.Size()-offset-HeaderSize {
+		return 0, nil, ErrCorrupt
+	}
+	if int64(cap(buffer)) < length {
+		buffer = make([]byte, length)
+	}
+	payload = buffer[:length]
+	if err := ReadFull(source, payload, offset+HeaderSize); err != nil {
+		return 0, nil, err
+	}
+	if crc32.Update(crc32.Checksum(header[4:], castagnoli), castagnoli, payload) != binary.LittleEndian.Uint32(header[:]) {
+		return 0, nil, ErrCorrupt
+	}
+	return header[8], payload, nil
+}
+
+// Scan visits the records from an offset on, and returns where the sound ones
+// end: at the first that is corrupt, or for which visit says so. A payload is
+// valid only during its visit.
+func Scan(source Source, offset int64, visit func(offset int64, kind byte, payload []byte) error) (end int64, err error) {
+	var buffer []byte
+	for {
+		var kind byte
+		if kind, buffer, err = Read(source, offset, buffer); err == nil {
+			err = visit(offset, kind, buffer)
+		}
+		if errors.Is(err, ErrCorrupt) {
+			return offset, nil
+		} else if err != nil {
+			return offset, err
+		}
+		offset += HeaderSize + int64(len(buffer))
+	}
+}
+
+// ReadFull fills buffer from an offset. A file that ends too soon is ErrCorrupt.
+func ReadFull(source io.ReaderAt, buffer []byte, offset int64) error {
+	if offset < 0 {
+		return ErrCorrupt
+	}
+	read, err := source.ReadAt(buffer, offset)
+	switch {
+	case read == len(buffer):
+		return nil
+	case errors.Is(err, io.EOF):
+		return ErrCorrupt
+	}
+	return err
+}
+
+// SealSize is the size of the checksum that Seal appends.
+const SealSize = 4
+
+// Seal appends a checksum of buffer[start:], the page with this number. The
+// number is part of it, so a page that lands in the wrong place is noticed.
+func Seal(buffer []byte, start int, number uint64) []byte {
+	return binary.LittleEndian.AppendUint32(buffer, pageChecksum(buffer[start:], number))
+}
+
+// Unseal checks a sealed page and returns its contents.
+func Unseal(page []byte, number uint64) ([]byte, error) {
+	size := len(page) - SealSize
+	if size < 0 || pageChecksum(page[:size], number) != binary.LittleEndian.Uint32(page[size:]) {
+		return nil, ErrCorrupt
+	}
+	return page[:size], nil
+}
+
+func pageChecksum(contents []byte, number uint64) uint32 {
+	return crc32.Checksum(contents, castagnoli) ^ uint32(number)
+}
