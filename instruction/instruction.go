@@ -1,0 +1,181 @@
+// Package instruction defines what a member can ask of the ledger, how that is
+// encoded and signed, and the outcomes it can have. docs/ledger.md specifies
+// the same bytes for other languages.
+//
+// An instruction is named by its sender and ref. Its terms are everything but
+// its expiry and signatures: a later instruction with the same name and terms
+// is a retry, and is answered with the first one's outcome.
+package instruction
+
+import (
+	"crypto/ed25519"
+	"fmt"
+)
+
+// Kind says what an instruction asks for, and so which fields it uses.
+type Kind uint8
+
+const (
+	// FOP moves Quantity of ISIN from From to To, free of payment.
+	FOP Kind = iota + 1
+	// DVP is FOP while To pays Amount of Currency to From. Both members sign.
+	DVP
+	// Deliver is From's side of a DVP. It waits for a Receive with equal terms.
+	Deliver
+	// Receive is To's side of a DVP. It waits for a Deliver with equal terms.
+	Receive
+	// Cancel withdraws By's unmatched instruction whose ref is Target.
+	Cancel
+	// Issue creates Quantity of ISIN in To. By is the bond's issuer.
+	Issue
+	// Redeem destroys Quantity of ISIN in From. The issuer By and the holder sign.
+	Redeem
+	// Fund creates Amount of Currency in To. By is the currency's cash agent.
+	Fund
+	// Withdraw destroys Amount of Currency in From. The cash agent By and the holder sign.
+	Withdraw
+	// Admit makes Subject a member with Key. Enough operators sign, By first.
+	Admit
+	// Suspend stops Subject from sending or receiving. Enough operators sign, By first.
+	Suspend
+	// Reinstate ends Subject's suspension. Enough operators sign, By first.
+	Reinstate
+	// ReplaceKey makes Key the next version of By's key.
+	ReplaceKey
+)
+
+// Account is one of a member's accounts. Every number names an account, which
+// is empty until something is moved into it.
+type Account struct {
+	Member uint64
+	Number uint64
+}
+
+// Key is a member's Ed25519 public key.
+type Key [ed25519.PublicKeySize]byte
+
+// Signature is one member's consent to an instruction.
+type Signature struct {
+	Member uint64
+	// KeyVersion is 0 until the member first replaces its key.
+	KeyVersion uint64
+	Bytes      [ed25519.SignatureSize]byte
+}
+
+// Instruction is a request to the ledger. Fields that its Kind does not use
+// must be zero.
+type Instruction struct {
+	Kind Kind
+	// Ref is the sender's own name for the instruction.
+	Ref string
+	// Expiry is the last block time, in Unix milliseconds, at which it may settle.
+	Expiry int64
+
+	From, To Account
+	ISIN     string
+	Quantity uint64
+	Currency string
+	Amount   uint64
+
+	// By is the sender of every kind but the four transfers.
+	By      uint64
+	Target  string
+	Subject uint64
+	Key     Key
+
+	// Signatures holds the sender's first, then the others' by ascending member.
+	Signatures []Signature
+}
+
+// Sender is the member to whom the ref belongs.
+func (in *Instruction) Sender() uint64 {
+	switch in.Kind {
+	case FOP, DVP, Deliver:
+		return in.From.Member
+	case Receive:
+		return in.To.Member
+	}
+	return in.By
+}
+
+// Cosigner is the second member that must sign, if the kind has one and it is
+// not the sender itself.
+func (in *Instruction) Cosigner() (member uint64, needed bool) {
+	switch in.Kind {
+	case DVP:
+		return in.To.Member, in.To.Member != in.From.Member
+	case Redeem, Withdraw:
+		return in.From.Member, in.From.Member != in.By
+	}
+	return 0, false
+}
+
+// Concerns reports whether member is a party to the instruction.
+func (in *Instruction) Concerns(member uint64) bool {
+	uses := in.Kind.fields()
+	return in.Sender() == member ||
+		uses&hasFrom != 0 && in.From.Member == member ||
+		uses&hasTo != 0 && in.To.Member == member ||
+		uses&hasSubject != 0 && in.Subject == member
+}
+
+// fields is a set of optional fields. They are encoded in this order.
+type fields uint8
+
+const (
+	hasBy fields = 1 << iota
+	hasFrom
+	hasTo
+	hasSecurities
+	hasCash
+	hasTarget
+	hasSubject
+	hasKey
+)
+
+var kinds = [...]struct {
+	name string
+	uses fields
+}{
+	FOP:        {"FOP", hasFrom | hasTo | hasSecurities},
+	DVP:        {"DVP", hasFrom | hasTo | hasSecurities | hasCash},
+	Deliver:    {"DELIVER", hasFrom | hasTo | hasSecurities | hasCash},
+	Receive:    {"RECEIVE", hasFrom | hasTo | hasSecurities | hasCash},
+	Cancel:     {"CANCEL", hasBy | hasTarget},
+	Issue:      {"ISSUE", hasBy | hasTo | hasSecurities},
+	Redeem:     {"REDEEM", hasBy | hasFrom | hasSecurities},
+	Fund:       {"FUND", hasBy | hasTo | hasCash},
+	Withdraw:   {"WITHDRAW", hasBy | hasFrom | hasCash},
+	Admit:      {"ADMIT", hasBy | hasSubject | hasKey},
+	Suspend:    {"SUSPEND", hasBy | hasSubject},
+	Reinstate:  {"REINSTATE", hasBy | hasSubject},
+	ReplaceKey: {"REPLACE_KEY", hasBy | hasKey},
+}
+
+// fields is empty for an unknown kind.
+func (k Kind) fields() fields {
+	if int(k) >= len(kinds) {
+		return 0
+	}
+	return kinds[k].uses
+}
+
+// ByOperators reports whether the kind is signed by a threshold of operators.
+func (k Kind) ByOperators() bool { return k.fields()&hasSubject != 0 }
+
+func (k Kind) String() string {
+	if k.fields() == 0 {
+		return fmt.Sprintf("kind %d", uint8(k))
+	}
+	return kinds[k].name
+}
+
+// ParseKind is the inverse of Kind.String.
+func ParseKind(name string) (Kind, error) {
+	for k := FOP; int(k) < len(kinds); k++ {
+		if kinds[k].name == name {
+			return k, nil
+		}
+	}
+	return 0, invalid("kind", "%q is not a kind of instruction", name)
+}

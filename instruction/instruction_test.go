@@ -1,0 +1,202 @@
+package instruction
+
+import (
+	"bytes"
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"math"
+	"reflect"
+	"strings"
+	"testing"
+)
+
+var testChain = [32]byte{7}
+
+const testMembers = 180
+
+func signerOf(member uint64) Signer {
+	return Signer{Member: member, Secret: ed25519.NewKeyFromSeed(fmt.Appendf(nil, "%032d", member))}
+}
+
+func testKeys(member, version uint64) (Key, bool) {
+	return Key(signerOf(member).Secret.Public().(ed25519.PublicKey)), member < testMembers && version == 0
+}
+
+func signed(in Instruction, others ...uint64) Instruction {
+	if cosigner, needed := in.Cosigner(); needed {
+		others = append(others, cosigner)
+	}
+	for _, member := range append(others, in.Sender()) {
+		in.Sign(testChain, signerOf(member))
+	}
+	return in
+}
+
+func trade() Instruction {
+	return Instruction{Kind: DVP, Ref: "T-1", Expiry: 1_800_000_000_000, From: Account{5, 300}, To: Account{2, 1},
+		ISIN: "US0378331005", Quantity: 1000, Currency: "USD", Amount: 99_500}
+}
+
+func oneOfEachKind() []Instruction {
+	key, _ := testKeys(9, 0)
+	from, to, isin := Account{5, math.MaxUint64}, Account{2, 0}, "AU0000XVGZA3"
+	all := []Instruction{
+		{Kind: FOP, From: from, To: to, ISIN: isin, Quantity: MaxQuantity},
+		{Kind: DVP, From: from, To: to, ISIN: isin, Quantity: 1, Currency: "EUR", Amount: 2},
+		{Kind: Deliver, From: from, To: to, ISIN: isin, Quantity: 1, Currency: "EUR", Amount: 2},
+		{Kind: Receive, From: from, To: to, ISIN: isin, Quantity: 1, Currency: "EUR", Amount: 2},
+		{Kind: Cancel, By: 3, Target: strings.Repeat("𝄞", MaxRefLength)},
+		{Kind: Issue, By: 3, To: to, ISIN: isin, Quantity: 1},
+		{Kind: Redeem, By: 3, From: from, ISIN: isin, Quantity: 1},
+		{Kind: Fund, By: 3, To: to, Currency: "EUR", Amount: 2},
+		{Kind: Withdraw, By: 3, From: from, Currency: "EUR", Amount: 2},
+		{Kind: Admit, By: 3, Subject: 900, Key: key},
+		{Kind: Suspend, By: 3, Subject: 4},
+		{Kind: Reinstate, By: 3, Subject: 4},
+		{Kind: ReplaceKey, By: 3, Key: key},
+	}
+	for i, in := range all {
+		in.Ref, in.Expiry = "ref "+in.Kind.String(), 1
+		if all[i] = signed(in); in.Kind.ByOperators() {
+			all[i] = signed(in, 8, 1)
+		}
+	}
+	return all
+}
+
+func TestEveryKindRoundTripsAndVerifies(t *testing.T) {
+	verifier := NewVerifier(testChain, testKeys)
+	for _, in := range oneOfEachKind() {
+		decoded, err := Decode(in.Encode())
+		if err != nil || !reflect.DeepEqual(decoded, in) {
+			t.Errorf("%v: got %+v, %v", in.Kind, decoded, err)
+		}
+		if err := errors.Join(in.Validate(), verifier.Verify(&in), verifier.VerifyAll([][]byte{in.Encode()})); err != nil {
+			t.Errorf("%v: %v", in.Kind, err)
+		}
+		if kind, err := ParseKind(in.Kind.String()); kind != in.Kind {
+			t.Errorf("%v parses as %v, %v", in.Kind, kind, err)
+		}
+	}
+}
+
+func TestNoByteCanChange(t *testing.T) {
+	verifier := NewVerifier(testChain, testKeys)
+	good := signed(trade())
+	for _, in := range oneOfEachKind() {
+		for i := range in.Encode() {
+			changed := in.Encode()
+			changed[i] ^= 1 << (i % 8)
+			if verdicts := verifier.VerifyEach([][]byte{good.Encode(), changed}); verdicts[0] != nil || verdicts[1] == nil {
+				t.Fatalf("%v with byte %d changed: %v", in.Kind, i, verdicts)
+			}
+		}
+	}
+}
+
+func TestSignaturesBindChainAndKey(t *testing.T) {
+	in := signed(trade())
+	if err := NewVerifier([32]byte{8}, testKeys).VerifyAll([][]byte{in.Encode()}); !errors.Is(err, ErrBadSignature) {
+		t.Errorf("on another chain: %v", err)
+	}
+	in.Signatures[1].KeyVersion = 1
+	if err := NewVerifier(testChain, testKeys).VerifyAll([][]byte{in.Encode()}); !errors.Is(err, ErrUnknownKey) {
+		t.Errorf("with a later key version: %v", err)
+	}
+}
+
+func TestTermsLeaveOutOnlyExpiryAndSignatures(t *testing.T) {
+	first, retry, other := signed(trade()), trade(), trade()
+	retry.Expiry++
+	other.Amount++
+	if !first.SameTerms(&retry) || first.SameTerms(&other) {
+		t.Error("a new expiry must keep the terms, and a new amount change them")
+	}
+}
+
+func TestErrorsNameTheField(t *testing.T) {
+	for i, test := range []struct {
+		field string
+		spoil func(*Instruction)
+	}{
+		{"kind", func(in *Instruction) { in.Kind = 99 }},
+		{"ref", func(in *Instruction) { in.Ref = "" }},
+		{"ref", func(in *Instruction) { in.Ref = strings.Repeat("r", 36) }},
+		{"ref", func(in *Instruction) { in.Ref = "\xff" }},
+		{"expiry", func(in *Instruction) { in.Expiry = -1 }},
+		{"isin", func(in *Instruction) { in.ISIN = "US0378331006" }},
+		{"isin", func(in *Instruction) { in.ISIN = "us0378331005" }},
+		{"isin", func(in *Instruction) { in.ISIN = "USD" }},
+		{"quantity", func(in *Instruction) { in.Quantity = 0 }},
+		{"quantity", func(in *Instruction) { in.Quantity = MaxQuantity + 1 }},
+		{"currency", func(in *Instruction) { in.Currency = "usd" }},
+		{"currency", func(in *Instruction) { in.Kind = FOP }},
+		{"amount", func(in *Instruction) { in.Amount = 0 }},
+		{"signatures", func(in *Instruction) { in.Signatures = in.Signatures[:1] }},
+		{"signatures", func(in *Instruction) { in.Signatures[1].Member = 5 }},
+		{"signatures", func(in *Instruction) { in.Kind = Deliver }},
+		{"key", func(in *Instruction) { *in = Instruction{Kind: ReplaceKey, Ref: "r", Expiry: 1, Key: Key{1}} }},
+		{"signatures", func(in *Instruction) {
+			*in = Instruction{Kind: Suspend, Ref: "r", Expiry: 1, Signatures: []Signature{{}, {Member: 1}, {Member: 1}}}
+		}},
+	} {
+		in := signed(trade())
+		test.spoil(&in)
+		if fault, ok := errors.AsType[*FieldError](in.Validate()); !ok || fault.Field != test.field {
+			t.Errorf("case %d: got %v, want a fault in %s", i, fault, test.field)
+		}
+		if _, err := Decode(in.Encode()); err == nil {
+			t.Errorf("case %d decodes", i)
+		}
+	}
+}
+
+func TestPublishedISINs(t *testing.T) {
+	for _, isin := range []string{"US0378331005", "AU0000XVGZA3", "GB0002634946", "DE000BAY0017", "US38259P5089"} {
+		if err := CheckISIN(isin); err != nil {
+			t.Error(err)
+		}
+	}
+}
+
+func TestParseDoesNotAllocate(t *testing.T) {
+	in := signed(trade())
+	data := in.Encode()
+	if allocations := testing.AllocsPerRun(10, func() { _ = in.Parse(data) }); allocations != 0 {
+		t.Errorf("%v allocations", allocations)
+	}
+}
+
+func FuzzDecodeLeaf(f *testing.F) {
+	for _, in := range oneOfEachKind() {
+		f.Add(AppendLeaf(nil, in.Encode(), Settled))
+	}
+	f.Fuzz(func(t *testing.T, leaf []byte) {
+		in, outcome, err := DecodeLeaf(leaf)
+		if err == nil && (in.Validate() != nil || !bytes.Equal(AppendLeaf(nil, in.Encode(), outcome), leaf)) {
+			t.Fatalf("%x decodes, but is not the canonical form of a valid instruction", leaf)
+		}
+	})
+}
+
+func BenchmarkVerifyAll(b *testing.B) {
+	for _, size := range []int{1, 8, 64, 512} {
+		b.Run(fmt.Sprint(size), func(b *testing.B) {
+			var encoded [][]byte
+			for i := range uint64(size) {
+				in := trade()
+				in.From.Member, in.To.Member = i%testMembers, (i*7+1)%testMembers
+				in = signed(in)
+				encoded = append(encoded, in.Encode())
+			}
+			verifier := NewVerifier(testChain, testKeys)
+			for b.Loop() {
+				if err := verifier.VerifyAll(encoded); err != nil {
+					b.Fatal(err)
+				}
+			}
+			b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*size*2), "ns/signature")
+		})
+	}
+}

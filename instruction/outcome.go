@@ -1,0 +1,79 @@
+package instruction
+
+import "fmt"
+
+// Outcome is what the ledger did with an instruction. The zero value is none.
+type Outcome uint8
+
+const (
+	// Settled means that the instruction took effect in full.
+	Settled Outcome = iota + 1
+	// Unmatched means that a Deliver or Receive now waits for its other side.
+	// It is the only outcome that is followed by another.
+	Unmatched
+
+	// The rest are refusals: the instruction moved nothing, and never will.
+
+	ShortOfSecurities
+	ShortOfCash
+	Expired
+	RefUsed
+	Overflow
+	UnknownMember
+	MemberSuspended
+	NotPermitted
+	Cancelled
+	TooManyUnmatched
+	NothingToCancel
+	AlreadyMember
+	LimitReached
+)
+
+var outcomeNames = [...]string{
+	Settled:           "settled",
+	Unmatched:         "unmatched",
+	ShortOfSecurities: "short of securities",
+	ShortOfCash:       "short of cash",
+	Expired:           "expired",
+	RefUsed:           "ref already used",
+	Overflow:          "position would overflow",
+	UnknownMember:     "unknown member",
+	MemberSuspended:   "member suspended",
+	NotPermitted:      "not permitted",
+	Cancelled:         "cancelled",
+	TooManyUnmatched:  "too many unmatched instructions",
+	NothingToCancel:   "nothing to cancel",
+	AlreadyMember:     "already a member",
+	LimitReached:      "limit reached",
+}
+
+// Known reports whether o is one of the outcomes above.
+func (o Outcome) Known() bool { return o != 0 && int(o) < len(outcomeNames) }
+
+// Refused reports whether the instruction has ended without settling.
+func (o Outcome) Refused() bool { return o.Known() && o != Settled && o != Unmatched }
+
+// Ended reports whether this is the instruction's last outcome.
+func (o Outcome) Ended() bool { return o.Known() && o != Unmatched }
+
+func (o Outcome) String() string {
+	if !o.Known() {
+		return fmt.Sprintf("outcome %d", uint8(o))
+	}
+	return outcomeNames[o]
+}
+
+// AppendLeaf appends the content of a leaf of a block's outcome tree: the
+// outcome's byte, then the encoded instruction.
+func AppendLeaf(b, encoded []byte, outcome Outcome) []byte {
+	return append(append(b, byte(outcome)), encoded...)
+}
+
+// DecodeLeaf is the inverse of AppendLeaf.
+func DecodeLeaf(leaf []byte) (Instruction, Outcome, error) {
+	if len(leaf) == 0 || !Outcome(leaf[0]).Known() {
+		return Instruction{}, 0, invalid("outcome", "is not known")
+	}
+	in, err := Decode(leaf[1:])
+	return in, Outcome(leaf[0]), err
+}

@@ -1,0 +1,153 @@
+package instruction
+
+import (
+	"fmt"
+	"unicode/utf8"
+
+	"github.com/oasisprotocol/curve25519-voi/curve"
+)
+
+const (
+	// MaxRefLength is in characters, as in ISO 20022's Max35Text.
+	MaxRefLength = 35
+	// MaxQuantity bounds quantities and amounts to ISO 20022's 18 digits.
+	MaxQuantity = 999_999_999_999_999_999
+	// MaxSignatures bounds how many operators can sign one instruction.
+	MaxSignatures = 16
+)
+
+// FieldError says which field of an instruction is wrong, and why.
+type FieldError struct {
+	Field   string
+	Problem string
+}
+
+func (e *FieldError) Error() string { return e.Field + ": " + e.Problem }
+
+func invalid(field, format string, args ...any) error {
+	return &FieldError{field, fmt.Sprintf(format, args...)}
+}
+
+// Validate checks all that can be checked without keys or a ledger, including
+// that the right members' signatures are present. Errors are *FieldError.
+func (in *Instruction) Validate() error {
+	if err := in.ValidateUnsigned(); err != nil {
+		return err
+	}
+	return in.validateSigners()
+}
+
+// ValidateUnsigned is Validate for an instruction that has yet to be signed.
+func (in *Instruction) ValidateUnsigned() error {
+	uses := in.Kind.fields()
+	if uses == 0 {
+		return invalid("kind", "%v is not known", in.Kind)
+	}
+	for _, field := range [...]struct {
+		name string
+		bit  fields
+		set  bool
+	}{
+		{"by", hasBy, in.By != 0},
+		{"from", hasFrom, in.From != Account{}},
+		{"to", hasTo, in.To != Account{}},
+		{"isin", hasSecurities, in.ISIN != ""},
+		{"quantity", hasSecurities, in.Quantity != 0},
+		{"currency", hasCash, in.Currency != ""},
+		{"amount", hasCash, in.Amount != 0},
+		{"target", hasTarget, in.Target != ""},
+		{"subject", hasSubject, in.Subject != 0},
+		{"key", hasKey, in.Key != Key{}},
+	} {
+		if field.set && uses&field.bit == 0 {
+			return invalid(field.name, "has no place in a %v", in.Kind)
+		}
+	}
+	return in.validateUsedFields()
+}
+
+func (in *Instruction) validateUsedFields() error {
+	uses := in.Kind.fields()
+	if err := checkRef("ref", in.Ref); err != nil {
+		return err
+	}
+	if in.Expiry <= 0 {
+		return invalid("expiry", "must be a time after 1970, in milliseconds")
+	}
+	if uses&hasSecurities != 0 {
+		if err := CheckISIN(in.ISIN); err != nil {
+			return err
+		}
+		if err := checkQuantity("quantity", in.Quantity); err != nil {
+			return err
+		}
+	}
+	if uses&hasCash != 0 {
+		if err := CheckCurrency(in.Currency); err != nil {
+			return err
+		}
+		if err := checkQuantity("amount", in.Amount); err != nil {
+			return err
+		}
+	}
+	if uses&hasTarget != 0 {
+		return checkRef("target", in.Target)
+	}
+	if uses&hasKey != 0 {
+		return in.Key.Check()
+	}
+	return nil
+}
+
+func (in *Instruction) validateSigners() error {
+	if len(in.Signatures) == 0 || in.Signatures[0].Member != in.Sender() {
+		return invalid("signatures", "the first must be that of the sender, member %d", in.Sender())
+	}
+	others := in.Signatures[1:]
+	if cosigner, needed := in.Cosigner(); needed {
+		if len(others) != 1 || others[0].Member != cosigner {
+			return invalid("signatures", "the second and last must be that of member %d", cosigner)
+		}
+		return nil
+	}
+	if len(others) > 0 && !in.Kind.ByOperators() {
+		return invalid("signatures", "only the sender signs this %v", in.Kind)
+	}
+	if len(in.Signatures) > MaxSignatures {
+		return invalid("signatures", "there are more than %d", MaxSignatures)
+	}
+	for i := range others {
+		if others[i].Member == in.By || i > 0 && others[i].Member <= others[i-1].Member {
+			return invalid("signatures", "member %d is repeated or out of order", others[i].Member)
+		}
+	}
+	return nil
+}
+
+func checkRef(field, ref string) error {
+	if !utf8.ValidString(ref) {
+		return invalid(field, "is not valid UTF-8")
+	}
+	if ref == "" || len(ref) > MaxRefLength && utf8.RuneCountInString(ref) > MaxRefLength {
+		return invalid(field, "must have 1 to %d characters", MaxRefLength)
+	}
+	return nil
+}
+
+func checkQuantity(field string, quantity uint64) error {
+	if quantity == 0 || quantity > MaxQuantity {
+		return invalid(field, "%d is not between 1 and %d", quantity, uint64(MaxQuantity))
+	}
+	return nil
+}
+
+// Check refuses a key that is not on the curve, or is of small order: anyone
+// could sign for such a key.
+func (k Key) Check() error {
+	var point curve.EdwardsPoint
+	compressed := curve.CompressedEdwardsY(k)
+	if _, err := point.SetCompressedY(&compressed); err != nil || point.IsSmallOrder() {
+		return invalid("key", "is not a usable Ed25519 public key")
+	}
+	return nil
+}

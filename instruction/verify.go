@@ -1,0 +1,123 @@
+package instruction
+
+import (
+	"errors"
+	"fmt"
+	"sync"
+
+	voi "github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
+)
+
+var (
+	// ErrBadSignature means that a signature is wrong, whoever checks it.
+	ErrBadSignature = errors.New("signatures: wrong signature")
+	// ErrUnknownKey means that a signer's key version is not known here. A node
+	// with a later final block may know it.
+	ErrUnknownKey = errors.New("signatures: unknown member or key version")
+)
+
+// KeySource finds a version of a member's key. Once it has given one, it must
+// never give another for the same member and version.
+type KeySource func(member, version uint64) (Key, bool)
+
+// maxCachedKeys bounds the expanded keys that a Verifier keeps.
+const maxCachedKeys = 4096
+
+// ZIP-215's rules make a batch and a single check agree on every signature, so
+// validators can't be split by one that is crafted to sit on the edge.
+var zip215 = &voi.Options{Verify: voi.VerifyOptionsZIP_215}
+
+// Verifier checks signatures for one chain. It is safe for concurrent use.
+type Verifier struct {
+	chainID [32]byte
+	source  KeySource
+
+	mutex sync.RWMutex
+	cache map[[2]uint64]*voi.ExpandedPublicKey
+}
+
+// NewVerifier returns a Verifier that gets members' keys from source.
+func NewVerifier(chainID [32]byte, source KeySource) *Verifier {
+	return &Verifier{chainID: chainID, source: source, cache: map[[2]uint64]*voi.ExpandedPublicKey{}}
+}
+
+// Verify checks the signatures of one valid instruction.
+func (v *Verifier) Verify(in *Instruction) error {
+	for i := range in.Signatures {
+		signature := &in.Signatures[i]
+		key, err := v.key(signature)
+		if err != nil {
+			return err
+		}
+		if !voi.VerifyExpandedWithOptions(key, in.appendMessage(nil, v.chainID, signature), signature.Bytes[:], zip215) {
+			return fmt.Errorf("%w by member %d", ErrBadSignature, signature.Member)
+		}
+	}
+	return nil
+}
+
+// VerifyAll parses and validates encoded instructions and checks their
+// signatures in one batch. It returns the first fault that it comes across.
+func (v *Verifier) VerifyAll(encoded [][]byte) error {
+	batch := voi.NewBatchVerifierWithCapacity(2 * len(encoded))
+	var in Instruction
+	var message []byte
+	for _, data := range encoded {
+		if err := in.Parse(data); err != nil {
+			return err
+		}
+		for i := range in.Signatures {
+			signature := &in.Signatures[i]
+			key, err := v.key(signature)
+			if err != nil {
+				return err
+			}
+			message = in.appendMessage(message[:0], v.chainID, signature)
+			batch.AddExpandedWithOptions(key, message, signature.Bytes[:], zip215)
+		}
+	}
+	if len(encoded) > 0 && !batch.VerifyBatchOnly(nil) {
+		return ErrBadSignature
+	}
+	return nil
+}
+
+// VerifyEach is VerifyAll with a verdict for each instruction: nil for a good one.
+func (v *Verifier) VerifyEach(encoded [][]byte) []error {
+	verdicts := make([]error, len(encoded))
+	if len(encoded) > 1 && v.VerifyAll(encoded) == nil {
+		return verdicts
+	}
+	var in Instruction
+	for i, data := range encoded {
+		if verdicts[i] = in.Parse(data); verdicts[i] == nil {
+			verdicts[i] = v.Verify(&in)
+		}
+	}
+	return verdicts
+}
+
+func (v *Verifier) key(of *Signature) (*voi.ExpandedPublicKey, error) {
+	name := [2]uint64{of.Member, of.KeyVersion}
+	v.mutex.RLock()
+	expanded := v.cache[name]
+	v.mutex.RUnlock()
+	if expanded != nil {
+		return expanded, nil
+	}
+	key, known := v.source(of.Member, of.KeyVersion)
+	if !known {
+		return nil, fmt.Errorf("%w: member %d, version %d", ErrUnknownKey, of.Member, of.KeyVersion)
+	}
+	expanded, err := voi.NewExpandedPublicKey(key[:])
+	if err != nil {
+		return nil, fmt.Errorf("%w: the key of member %d is not on the curve", ErrBadSignature, of.Member)
+	}
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	if len(v.cache) >= maxCachedKeys {
+		clear(v.cache)
+	}
+	v.cache[name] = expanded
+	return expanded, nil
+}
