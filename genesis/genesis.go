@@ -1,0 +1,232 @@
+// Package genesis reads and writes the file that founds a network. It holds
+// only public information, and it is all that a desk needs to verify a receipt.
+package genesis
+
+import (
+	"bytes"
+	"crypto/ed25519"
+	"crypto/sha256"
+	"encoding/binary"
+	"encoding/hex"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"runtime"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tidewater-clearing/tidewater/internal/bls"
+	"github.com/tidewater-clearing/tidewater/internal/merkle"
+	"github.com/tidewater-clearing/tidewater/internal/stake"
+	"github.com/tidewater-clearing/tidewater/internal/wire"
+)
+
+// A Hash is a SHA-256 digest, hexadecimal in JSON.
+type Hash = merkle.Hash
+
+// A Key is an Ed25519 public key, hexadecimal in JSON.
+type Key [ed25519.PublicKeySize]byte
+
+// MarshalText implements encoding.TextMarshaler.
+func (k Key) MarshalText() ([]byte, error) { return hex.AppendEncode(nil, k[:]), nil }
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (k *Key) UnmarshalText(text []byte) error { return wire.FromHex(k[:], text) }
+
+// A Validator votes with the weight of its stake.
+type Validator struct {
+	Name string `json:"name"`
+	// Stake is a string in JSON, since many readers round numbers to 53 bits.
+	Stake      uint64        `json:"stake,string"`
+	VoteKey    bls.PublicKey `json:"vote_key"`
+	Proof      bls.Sum       `json:"proof_of_possession"`
+	NetworkKey Key           `json:"network_key"`
+}
+
+// A Member is a broker or custodian that holds accounts.
+type Member struct {
+	ID   uint32 `json:"id"`
+	Name string `json:"name"`
+	Key  Key    `json:"key"`
+}
+
+// Roles name the members who may do more than transfer what they hold.
+type Roles struct {
+	// Issuers issue and redeem bonds.
+	Issuers []uint32 `json:"issuers"`
+	// CashAgents fund and withdraw cash.
+	CashAgents []uint32 `json:"cash_agents"`
+	// Operators admit and suspend members when OperatorThreshold of them sign.
+	Operators         []uint32 `json:"operators"`
+	OperatorThreshold uint32   `json:"operator_threshold"`
+}
+
+// A File founds a network.
+type File struct {
+	Name string `json:"name"`
+	// Time is when the chain starts, in milliseconds since 1970.
+	Time       uint64      `json:"time_ms"`
+	Parameters Parameters  `json:"parameters"`
+	Validators []Validator `json:"validators"`
+	Members    []Member    `json:"members"`
+	Roles      Roles       `json:"roles"`
+	// Opening commits to the opening positions. They are a file of their own,
+	// which only validators need.
+	Opening Hash `json:"opening"`
+}
+
+// Load reads and validates a genesis file.
+func Load(path string) (*File, error) {
+	data, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	file, err := Parse(data)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return file, nil
+}
+
+// Parse decodes and validates a genesis file.
+func Parse(data []byte) (*File, error) {
+	decoder := json.NewDecoder(bytes.NewReader(data))
+	decoder.DisallowUnknownFields()
+	file := new(File)
+	if err := decoder.Decode(file); err != nil {
+		return nil, fmt.Errorf("not a genesis file: %w", err)
+	}
+	if decoder.More() {
+		return nil, errors.New("not a genesis file: text after the closing brace")
+	}
+	return file, file.Validate()
+}
+
+// Save writes the file as indented JSON.
+func (f *File) Save(path string) error {
+	data, err := json.MarshalIndent(f, "", "  ")
+	if err != nil {
+		return err
+	}
+	return os.WriteFile(path, append(data, '\n'), 0o644)
+}
+
+// Table returns the validators' stakes.
+func (f *File) Table() (*stake.Table, error) {
+	stakes := make([]uint64, len(f.Validators))
+	for i, validator := range f.Validators {
+		stakes[i] = validator.Stake
+	}
+	return stake.NewTable(stakes)
+}
+
+// Validate makes every check that is cheap, which leaves out VerifyProofs.
+func (f *File) Validate() error {
+	if f.Name == "" {
+		return errors.New("name: missing")
+	}
+	if f.Time >= 1<<53 {
+		return errors.New("time_ms: too far in the future")
+	}
+	if _, err := f.Table(); err != nil {
+		return fmt.Errorf("validators: %w", err)
+	}
+	return errors.Join(f.Parameters.Validate(), f.validateKeys(), f.validateMembers())
+}
+
+func (f *File) validateKeys() error {
+	voteKeys, networkKeys := map[bls.PublicKey]bool{{}: true}, map[Key]bool{{}: true}
+	for i, validator := range f.Validators {
+		if voteKeys[validator.VoteKey] {
+			return fmt.Errorf("validators[%d].vote_key: missing or used twice", i)
+		}
+		if networkKeys[validator.NetworkKey] {
+			return fmt.Errorf("validators[%d].network_key: missing or used twice", i)
+		}
+		voteKeys[validator.VoteKey], networkKeys[validator.NetworkKey] = true, true
+	}
+	return nil
+}
+
+func (f *File) validateMembers() error {
+	members := map[uint32]bool{}
+	for i, member := range f.Members {
+		if members[member.ID] {
+			return fmt.Errorf("members[%d].id: %d is used twice", i, member.ID)
+		}
+		if member.Key == (Key{}) {
+			return fmt.Errorf("members[%d].key: missing", i)
+		}
+		members[member.ID] = true
+	}
+	roles := f.Roles
+	if count := len(roles.Operators); int(roles.OperatorThreshold) > count || count > 0 && roles.OperatorThreshold == 0 {
+		return fmt.Errorf("roles.operator_threshold: %d is not between 1 and the number of operators", roles.OperatorThreshold)
+	}
+	return errors.Join(
+		validateRole("issuers", roles.Issuers, members),
+		validateRole("cash_agents", roles.CashAgents, members),
+		validateRole("operators", roles.Operators, members))
+}
+
+func validateRole(role string, holders []uint32, members map[uint32]bool) error {
+	named := map[uint32]bool{}
+	for _, holder := range holders {
+		if !members[holder] || named[holder] {
+			return fmt.Errorf("roles.%s: %d is not a member, or is named twice", role, holder)
+		}
+		named[holder] = true
+	}
+	return nil
+}
+
+// VerifyProofs checks every validator's proof of possession. It takes about a
+// millisecond a validator, so do it once, on accepting a genesis file.
+func (f *File) VerifyProofs() error {
+	var group errgroup.Group
+	group.SetLimit(runtime.GOMAXPROCS(0))
+	for i, validator := range f.Validators {
+		group.Go(func() error {
+			if err := validator.VoteKey.VerifyProof(validator.Proof); err != nil {
+				return fmt.Errorf("validators[%d].vote_key: %w", i, err)
+			}
+			return nil
+		})
+	}
+	return group.Wait()
+}
+
+// TableID names the stake table: the hash of each validator's stake and vote key.
+func (f *File) TableID() Hash {
+	out := []byte("tidewater/stake")
+	for _, validator := range f.Validators {
+		out = append(binary.BigEndian.AppendUint64(out, validator.Stake), validator.VoteKey[:]...)
+	}
+	return sha256.Sum256(out)
+}
+
+// ChainID is the hash of everything in the file, however its JSON is laid out.
+// Every signature covers it, so none is good on another chain.
+func (f *File) ChainID() Hash {
+	out := wire.AppendBytes([]byte("tidewater/genesis"), f.Name)
+	out = binary.BigEndian.AppendUint64(out, f.Time)
+	out, _ = binary.Append(out, binary.BigEndian, f.Parameters) // Can't fail: every field has a fixed size.
+	out = binary.AppendUvarint(out, uint64(len(f.Validators)))
+	for _, validator := range f.Validators {
+		out = binary.BigEndian.AppendUint64(wire.AppendBytes(out, validator.Name), validator.Stake)
+		out = append(append(append(out, validator.VoteKey[:]...), validator.Proof[:]...), validator.NetworkKey[:]...)
+	}
+	out = binary.AppendUvarint(out, uint64(len(f.Members)))
+	for _, member := range f.Members {
+		out = append(wire.AppendBytes(binary.BigEndian.AppendUint32(out, member.ID), member.Name), member.Key[:]...)
+	}
+	for _, holders := range [][]uint32{f.Roles.Issuers, f.Roles.CashAgents, f.Roles.Operators} {
+		out = binary.AppendUvarint(out, uint64(len(holders)))
+		for _, holder := range holders {
+			out = binary.BigEndian.AppendUint32(out, holder)
+		}
+	}
+	out = binary.BigEndian.AppendUint32(out, f.Roles.OperatorThreshold)
+	return sha256.Sum256(append(out, f.Opening[:]...))
+}

@@ -1,0 +1,117 @@
+package genesis
+
+import (
+	"fmt"
+	"time"
+)
+
+// Milliseconds is a length of time as the genesis file gives it.
+type Milliseconds uint32
+
+// Duration converts to the standard type.
+func (m Milliseconds) Duration() time.Duration { return time.Duration(m) * time.Millisecond }
+
+// Parameters are the settings that all validators must share. The measurements
+// behind the defaults are in journal/parameters.md.
+type Parameters struct {
+	// BlockInterval is the time between heights.
+	BlockInterval Milliseconds `json:"block_interval_ms"`
+	// CommitteeSeats is large enough that a committee almost always has a
+	// quorum when 30% of stake is offline.
+	CommitteeSeats uint32 `json:"committee_seats"`
+	// SequentialIterations fail one after the other before emergency mode.
+	// With none, every height runs in emergency mode.
+	SequentialIterations uint32 `json:"sequential_iterations"`
+	// ParallelIterations open together in emergency mode: so many that the
+	// chance of all their proposers being absent is negligible.
+	ParallelIterations uint32 `json:"parallel_iterations"`
+	// IterationTimeout covers the few one-way trips from proposal to
+	// validation. It is flat: a timeout that fires early costs almost nothing,
+	// because the iteration stays open and the lowest wins.
+	IterationTimeout Milliseconds `json:"iteration_timeout_ms"`
+	// MaxIterationTimeout caps how far a slow network stretches every wait.
+	MaxIterationTimeout Milliseconds `json:"max_iteration_timeout_ms"`
+	// EmergencyWait is how long emergency mode runs before validators request
+	// the empty block. It is the longer wait since that block settles nothing.
+	EmergencyWait Milliseconds `json:"emergency_wait_ms"`
+	// ClockTolerance is how far ahead of a committee member's clock a block's
+	// time may jump, and so how much too early an instruction can expire.
+	ClockTolerance Milliseconds `json:"clock_tolerance_ms"`
+	// RollCall lets iterations that are known to be hopeless fail at once.
+	RollCall bool `json:"roll_call"`
+
+	// MinimumRelays keeps a network with a few dominant validators from
+	// depending on those few for all its traffic.
+	MinimumRelays uint32 `json:"minimum_relays"`
+	// Uplinks is the number of relays that each leaf talks to: enough that an
+	// outage cuts off less stake than the quorum can spare.
+	Uplinks uint32 `json:"uplinks"`
+	// Collectors is the number of relays that a vote goes to at first.
+	Collectors uint32 `json:"collectors"`
+	// Batchers share the work of sending every transfer to every relay.
+	Batchers uint32 `json:"batchers"`
+
+	// MaxBlockBatches and MaxBlockBytes bound a block's contents. They leave
+	// room for the backlog after an outage and for 50,000 transfers a second.
+	MaxBlockBatches uint32 `json:"max_block_batches"`
+	MaxBlockBytes   uint32 `json:"max_block_bytes"`
+	// CheckpointInterval is the number of heights between checkpoints, which is
+	// about the most that a validator with an empty disk replays.
+	CheckpointInterval uint32 `json:"checkpoint_interval"`
+}
+
+// MaxBlockBatchesLimit bounds Parameters.MaxBlockBatches, and with it the size
+// of every message that carries a block.
+const MaxBlockBatchesLimit = 4096
+
+// DefaultParameters suit some 2,000 validators with round trips of up to 160 ms.
+func DefaultParameters() Parameters {
+	return Parameters{
+		BlockInterval:        2000,
+		CommitteeSeats:       256,
+		SequentialIterations: 2,
+		ParallelIterations:   14,
+		IterationTimeout:     600,
+		MaxIterationTimeout:  10_000,
+		EmergencyWait:        1000,
+		ClockTolerance:       2000,
+		RollCall:             true,
+		MinimumRelays:        8,
+		Uplinks:              4,
+		Collectors:           4,
+		Batchers:             8,
+		MaxBlockBatches:      1024,
+		MaxBlockBytes:        32 << 20,
+		CheckpointInterval:   64,
+	}
+}
+
+// Validate names the first parameter that is out of range.
+func (p Parameters) Validate() error {
+	const tenMinutes = 600_000
+	for _, limit := range []struct {
+		name               string
+		value, least, most uint32
+	}{
+		{"block_interval_ms", uint32(p.BlockInterval), 50, tenMinutes},
+		{"committee_seats", p.CommitteeSeats, 1, 4096},
+		{"sequential_iterations", p.SequentialIterations, 0, 64},
+		{"parallel_iterations", p.ParallelIterations, 1, 64},
+		{"iteration_timeout_ms", uint32(p.IterationTimeout), 20, tenMinutes},
+		{"max_iteration_timeout_ms", uint32(p.MaxIterationTimeout), uint32(p.IterationTimeout), tenMinutes},
+		{"emergency_wait_ms", uint32(p.EmergencyWait), 20, 12 * tenMinutes},
+		{"clock_tolerance_ms", uint32(p.ClockTolerance), 0, tenMinutes},
+		{"minimum_relays", p.MinimumRelays, 1, 1024},
+		{"uplinks", p.Uplinks, 1, 16},
+		{"collectors", p.Collectors, 1, 16},
+		{"batchers", p.Batchers, 1, 64},
+		{"max_block_batches", p.MaxBlockBatches, 1, MaxBlockBatchesLimit},
+		{"max_block_bytes", p.MaxBlockBytes, 1 << 20, 256 << 20},
+		{"checkpoint_interval", p.CheckpointInterval, 4, 1 << 20},
+	} {
+		if limit.value < limit.least || limit.value > limit.most {
+			return fmt.Errorf("parameters.%s: %d is not between %d and %d", limit.name, limit.value, limit.least, limit.most)
+		}
+	}
+	return nil
+}

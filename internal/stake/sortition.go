@@ -1,0 +1,126 @@
+package stake
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"math/bits"
+	"slices"
+)
+
+// A Seed determines a draw.
+type Seed [sha256.Size]byte
+
+// draws is a stream of numbers that any language can reproduce: SHA-256 of the
+// seed and a counter, cut into big-endian 64-bit words.
+type draws struct {
+	seed   Seed
+	count  uint64
+	digest [sha256.Size]byte
+}
+
+// below returns the next word scaled to [0, limit).
+func (d *draws) below(limit uint64) uint64 {
+	const wordsPerDigest = sha256.Size / 8
+	if d.count%wordsPerDigest == 0 {
+		var input [len(d.seed) + 8]byte
+		copy(input[:], d.seed[:])
+		binary.BigEndian.PutUint64(input[len(d.seed):], d.count/wordsPerDigest)
+		d.digest = sha256.Sum256(input[:])
+	}
+	word := binary.BigEndian.Uint64(d.digest[d.count%wordsPerDigest*8:])
+	d.count++
+	scaled, _ := bits.Mul64(word, limit)
+	return scaled
+}
+
+func (d *draws) shuffle(validators []Index) []Index {
+	for i := len(validators) - 1; i > 0; i-- {
+		j := d.below(uint64(i + 1))
+		validators[i], validators[j] = validators[j], validators[i]
+	}
+	return validators
+}
+
+// Shuffle returns the validators in a random order that ignores stake.
+func Shuffle(seed Seed, validators []Index) []Index {
+	return (&draws{seed: seed}).shuffle(slices.Clone(validators))
+}
+
+// Draw picks one validator with a chance proportional to its stake.
+func (t *Table) Draw(seed Seed) Index {
+	point := (&draws{seed: seed}).below(t.total)
+	validator := Index(0)
+	for ; point >= t.stakes[validator]; validator++ {
+		point -= t.stakes[validator]
+	}
+	return validator
+}
+
+// Order draws all the given validators one after another, each time with a
+// chance proportional to stake among those that are left.
+func (t *Table) Order(seed Seed, validators []Index) []Index {
+	stream := draws{seed: seed}
+	order := slices.Clone(validators)
+	left := t.Sum(SetOf(order...))
+	for next := range order {
+		drawn := next
+		for point := stream.below(left); point >= t.stakes[order[drawn]]; drawn++ {
+			point -= t.stakes[order[drawn]]
+		}
+		order[next], order[drawn] = order[drawn], order[next]
+		left -= t.stakes[order[next]]
+	}
+	return order
+}
+
+// A Committee is a sample of the stake, in which a member may hold many seats.
+type Committee struct {
+	seats map[Index]uint64
+	total uint64
+}
+
+// Committee lays the validators' stakes end to end in a random order and gives
+// a seat to each of so many evenly spaced points. Unlike independent draws,
+// this gives every validator its fair number of seats to within one, so the
+// committee's absent share stays close to the network's.
+func (t *Table) Committee(seed Seed, seats uint32) *Committee {
+	stream := draws{seed: seed}
+	line := stream.shuffle(t.indexes())
+	offset := stream.below(t.total)
+	committee := &Committee{seats: map[Index]uint64{}, total: uint64(seats)}
+	var passed uint64
+	for seat := range committee.total {
+		high, low := bits.Mul64(seat, t.total)
+		low, carry := bits.Add64(low, offset, 0)
+		point, _ := bits.Div64(high+carry, low, committee.total)
+		for ; point >= passed+t.stakes[line[0]]; line = line[1:] {
+			passed += t.stakes[line[0]]
+		}
+		committee.seats[line[0]]++
+	}
+	return committee
+}
+
+// Total returns the number of seats.
+func (c *Committee) Total() uint64 { return c.total }
+
+// Of returns a validator's seats.
+func (c *Committee) Of(validator Index) uint64 { return c.seats[validator] }
+
+// IsQuorum reports whether validators hold more than two-thirds of the seats.
+func (c *Committee) IsQuorum(validators Set) bool {
+	var held uint64
+	for member, seats := range c.seats {
+		if validators.Has(member) {
+			held += seats
+		}
+	}
+	return held >= Quorum(c.total)
+}
+
+// An Electorate is whoever may vote on something: a Table or a Committee.
+type Electorate interface {
+	Total() uint64
+	Of(validator Index) uint64
+	IsQuorum(validators Set) bool
+}

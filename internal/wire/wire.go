@@ -1,0 +1,137 @@
+// Package wire reads the canonical binary encoding that everything signed or
+// hashed uses. Fixed-width integers are big-endian and varints are minimal, so
+// a value has exactly one encoding. Writers use encoding/binary's Append
+// functions and the few here.
+package wire
+
+import (
+	"encoding/binary"
+	"encoding/hex"
+	"errors"
+	"fmt"
+)
+
+// ErrMalformed is wrapped by every error of a Reader.
+var ErrMalformed = errors.New("malformed encoding")
+
+// AppendBytes appends a value after its length.
+func AppendBytes[Bytes []byte | string](out []byte, value Bytes) []byte {
+	return append(binary.AppendUvarint(out, uint64(len(value))), value...)
+}
+
+// AppendBool appends one byte, 0 or 1.
+func AppendBool(out []byte, value bool) []byte {
+	if value {
+		return append(out, 1)
+	}
+	return append(out, 0)
+}
+
+// A Reader decodes untrusted bytes. After the first error every read returns
+// zero, so a decoder reads all its fields and checks once, with Finish.
+type Reader struct {
+	rest []byte
+	err  error
+}
+
+// NewReader reads from data. Slices that the Reader returns alias it.
+func NewReader(data []byte) *Reader { return &Reader{rest: data} }
+
+// Fail marks the input as malformed, unless it already is.
+func (r *Reader) Fail(reason string) {
+	if r.err == nil {
+		r.rest, r.err = nil, fmt.Errorf("%w: %s", ErrMalformed, reason)
+	}
+}
+
+// Err returns the first error so far.
+func (r *Reader) Err() error { return r.err }
+
+// Remaining returns the number of unread bytes.
+func (r *Reader) Remaining() int { return len(r.rest) }
+
+// Finish returns the first error, counting unread bytes as one.
+func (r *Reader) Finish() error {
+	if len(r.rest) > 0 {
+		r.Fail("trailing bytes")
+	}
+	return r.err
+}
+
+// Take returns the next size bytes, or nil if there are fewer.
+func (r *Reader) Take(size int) []byte {
+	if size < 0 || size > len(r.rest) {
+		r.Fail("too short")
+		return nil
+	}
+	taken := r.rest[:size:size]
+	r.rest = r.rest[size:]
+	return taken
+}
+
+// Fill copies the next len(into) bytes.
+func (r *Reader) Fill(into []byte) { copy(into, r.Take(len(into))) }
+
+// Byte reads one byte.
+func (r *Reader) Byte() byte {
+	var value [1]byte
+	r.Fill(value[:])
+	return value[0]
+}
+
+// Bool reads what AppendBool wrote.
+func (r *Reader) Bool() bool {
+	value := r.Byte()
+	if value > 1 {
+		r.Fail("not a boolean")
+	}
+	return value == 1
+}
+
+// Uint32 reads four bytes.
+func (r *Reader) Uint32() uint32 {
+	var value [4]byte
+	r.Fill(value[:])
+	return binary.BigEndian.Uint32(value[:])
+}
+
+// Uint64 reads eight bytes.
+func (r *Reader) Uint64() uint64 {
+	var value [8]byte
+	r.Fill(value[:])
+	return binary.BigEndian.Uint64(value[:])
+}
+
+// Uvarint reads a varint and refuses one that is longer than it need be.
+func (r *Reader) Uvarint() uint64 {
+	value, size := binary.Uvarint(r.rest)
+	if size <= 0 || size > 1 && r.rest[size-1] == 0 {
+		r.Fail("bad varint")
+		return 0
+	}
+	r.rest = r.rest[size:]
+	return value
+}
+
+// Count reads the length of a list, which may not exceed limit. Each element
+// takes a byte at least, so a short message can't cause a large allocation.
+func (r *Reader) Count(limit int) int {
+	count := r.Uvarint()
+	if count > uint64(min(limit, len(r.rest))) {
+		r.Fail("too many elements")
+		return 0
+	}
+	return int(count)
+}
+
+// Bytes reads what AppendBytes wrote, of at most limit bytes.
+func (r *Reader) Bytes(limit int) []byte { return r.Take(r.Count(limit)) }
+
+// FromHex fills into from exactly as many hexadecimal digits as it has room for.
+func FromHex(into, text []byte) error {
+	if len(text) != hex.EncodedLen(len(into)) {
+		return fmt.Errorf("want %d hexadecimal digits, got %d", hex.EncodedLen(len(into)), len(text))
+	}
+	_, err := hex.Decode(into, text)
+	return err
+}
