@@ -1,0 +1,86 @@
+package refindex
+
+import (
+	"encoding/binary"
+	"math/bits"
+	"slices"
+)
+
+const (
+	// offsetBits is enough for an entry's place in a table.
+	offsetBits = 18
+	offsetMask = 1<<offsetBits - 1
+	// printBits leaves room to sort a fingerprint and an offset as one word.
+	printBits = 64 - offsetBits
+
+	// maxTableEntries bounds a table at 2 MiB.
+	maxTableEntries = 1 << (offsetBits - 1)
+	tableSlots      = 2 * maxTableEntries
+)
+
+// A salt is a validator's own secret, so that a member who tries many refs
+// can't find ones that crowd into one place.
+type salt [2]uint64
+
+// fingerprint returns printBits evenly spread bits that depend on all of a key.
+func (s salt) fingerprint(key *Key) uint64 {
+	high, low := bits.Mul64(binary.LittleEndian.Uint64(key[:])^s[0], binary.LittleEndian.Uint64(key[8:])^s[1])
+	return (high ^ low) * spreader >> offsetBits
+}
+
+// spreader is 2^64 divided by the golden ratio.
+const spreader = 0x9e3779b97f4a7c15
+
+// scale maps fingerprints evenly, and in order, to the numbers below count.
+func scale(print, count uint64) uint64 {
+	scaled, _ := bits.Mul64(print<<offsetBits, count)
+	return scaled
+}
+
+// table is a hash table over the newest entries of the log.
+type table struct {
+	first uint64   // the number of its first entry
+	words []uint64 // for each entry in order, its fingerprint above its offset
+	slots []uint32 // the fingerprint's low bits above the offset plus one; 0 is free
+}
+
+func newTable(first uint64) *table {
+	return &table{first: first, words: make([]uint64, 0, maxTableEntries), slots: make([]uint32, tableSlots)}
+}
+
+func (t *table) end() uint64 { return t.first + uint64(len(t.words)) }
+
+func (t *table) add(print uint64) {
+	t.words = append(t.words, print<<offsetBits|uint64(len(t.words)))
+	slot := scale(print, tableSlots)
+	for t.slots[slot] != 0 {
+		slot = (slot + 1) % tableSlots
+	}
+	t.slots[slot] = uint32(print<<offsetBits) | uint32(len(t.words))
+}
+
+// find appends the numbers of the entries with a fingerprint, oldest first.
+func (t *table) find(numbers []uint64, print uint64) []uint64 {
+	tag := uint32(print << offsetBits)
+	for slot := scale(print, tableSlots); t.slots[slot] != 0; slot = (slot + 1) % tableSlots {
+		if t.slots[slot]&^offsetMask != tag {
+			continue
+		}
+		if offset := t.slots[slot]&offsetMask - 1; t.words[offset]>>offsetBits == print {
+			numbers = append(numbers, t.first+uint64(offset))
+		}
+	}
+	return numbers
+}
+
+// sorted returns the table's items as a source for a run.
+func (t *table) sorted() source {
+	words := slices.Clone(t.words)
+	slices.Sort(words)
+	return func(items []item) ([]item, error) {
+		for ; len(words) > 0 && len(items) < cap(items); words = words[1:] {
+			items = append(items, item{print: words[0] >> offsetBits, number: t.first + words[0]&offsetMask})
+		}
+		return items, nil
+	}
+}
