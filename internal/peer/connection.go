@@ -1,0 +1,196 @@
+package peer
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// A dialled connection that nobody keeps is closed after between one and two
+	// of these without traffic.
+	idleTime = time.Minute
+	// maxUnfinished bounds the memory held by all leaves' partly sent messages.
+	// Relays are few enough for the channels' own limits to do.
+	maxUnfinished = 128 << 20
+)
+
+var errCrowded = errors.New("too many unfinished messages")
+
+// connection moves frames over one stream, with a goroutine for each direction.
+type connection struct {
+	link    *link
+	stream  *stream
+	origin  origin
+	opened  time.Time
+	retired bool // guarded by the link's mutex
+	active  atomic.Bool
+	signal  chan struct{}
+	ended   context.Context
+	close   context.CancelFunc
+	// sending is the rest of each channel's message in progress. It is the writer's alone.
+	sending [channelCount][]byte
+}
+
+func newConnection(l *link, s *stream, from origin) *connection {
+	c := &connection{link: l, stream: s, origin: from, opened: time.Now(), signal: make(chan struct{}, 1)}
+	c.ended, c.close = context.WithCancel(l.transport.lifetime)
+	context.AfterFunc(c.ended, s.close)
+	return c
+}
+
+// start uses fresh goroutines, leaving behind the large stack of the handshake.
+func (c *connection) start() {
+	c.link.transport.spawn(func() {
+		var writer sync.WaitGroup
+		writer.Go(func() {
+			if c.write() != nil {
+				c.close()
+			}
+		})
+		err := c.read()
+		switch {
+		case errors.Is(err, errGoodbye):
+			c.link.retire(c)
+			writer.Wait()
+		case errors.Is(err, errBadFrame):
+			c.link.transport.Ban(c.link.peer, err.Error())
+		}
+		c.close()
+		c.link.detach(c, err)
+		writer.Wait()
+	})
+}
+
+func (c *connection) wake() {
+	select {
+	case c.signal <- struct{}{}:
+	default:
+	}
+}
+
+func (c *connection) read() error {
+	t := c.link.transport
+	reader := frameReader{source: c.stream.tls}
+	leaf, charged := !t.config.Peers[c.link.peer].Relay, 0
+	defer func() { t.unfinished.Add(int64(-charged)) }()
+	for c.ended.Err() == nil {
+		f, err := reader.next()
+		if err != nil {
+			return err
+		}
+		if growth := reader.unfinished() - charged; leaf && growth != 0 {
+			charged += growth
+			if t.unfinished.Add(int64(growth)) > maxUnfinished && growth > 0 {
+				return errCrowded
+			}
+		}
+		c.deliver(f)
+	}
+	return c.ended.Err()
+}
+
+func (c *connection) deliver(f frame) {
+	t, cost := c.link.transport, f.size
+	c.active.Store(true)
+	t.traffic[f.channel].receivedBytes.Add(uint64(f.size))
+	if f.last {
+		cost += messageCost
+		t.traffic[f.channel].receivedMessages.Add(1)
+		if handler := t.handlers[f.channel]; handler != nil {
+			handler(c.link.peer, f.payload)
+		}
+	}
+	now := time.Now()
+	t.sleep(c.link.inbound.ReserveN(now, cost).DelayFrom(now))
+}
+
+func (c *connection) write() error {
+	idle := time.NewTicker(idleTime)
+	defer idle.Stop()
+	delayed := time.NewTimer(idleTime)
+	defer delayed.Stop()
+	for {
+		wait, finished, err := c.flush()
+		if err != nil || finished {
+			return err
+		}
+		if wait > 0 {
+			delayed.Reset(wait)
+		}
+		select {
+		case <-c.signal:
+		case <-delayed.C:
+		case <-idle.C:
+			c.retireIfIdle()
+		case <-c.ended.Done():
+			return nil
+		}
+	}
+}
+
+// flush writes everything that is due, and returns the wait until more is, if
+// the Shaper holds any back.
+func (c *connection) flush() (wait time.Duration, finished bool, err error) {
+	buffer := writeBuffers.Get().(*writeBuffer)
+	defer writeBuffers.Put(buffer)
+	for {
+		frames, wait, finished := c.gather(buffer[:0])
+		if len(frames) > 0 {
+			c.active.Store(true)
+			err = c.stream.write(frames)
+		}
+		if err != nil || len(frames) < maxWrite || finished {
+			return wait, finished, err
+		}
+	}
+}
+
+// gather fills one write from the channels in order of priority. A retired
+// connection takes nothing new, and finishes with a goodbye.
+func (c *connection) gather(frames []byte) (_ []byte, wait time.Duration, finished bool) {
+	l, now := c.link, time.Now()
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	for channel := Channel(0); channel < channelCount; {
+		if len(frames) >= maxWrite {
+			return frames, 0, false
+		}
+		q, rest := &l.queues[channel], c.sending[channel]
+		if rest == nil {
+			due, waiting := q.head(now)
+			if !waiting || l.current != c || due.After(now) {
+				if until := due.Sub(now); waiting && until > 0 && (wait == 0 || until < wait) {
+					wait = until
+				}
+				channel++
+				continue
+			}
+			rest = q.pop()
+			q.counters.sentMessages.Add(1)
+		}
+		before := len(frames)
+		if frames, rest = appendFrame(frames, channel, rest); len(rest) == 0 {
+			rest = nil
+		}
+		c.sending[channel] = rest
+		q.counters.sentBytes.Add(uint64(len(frames) - before))
+	}
+	if c.retired {
+		frames, _ = appendFrame(frames, goodbye, nil)
+	}
+	return frames, wait, c.retired
+}
+
+// retireIfIdle leaves the choice to the side that dialled, since only that
+// side knows why the connection exists.
+func (c *connection) retireIfIdle() {
+	l := c.link
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if !c.active.Swap(false) && c.origin == dialled && !l.kept {
+		l.retireLocked(c)
+	}
+}

@@ -1,0 +1,117 @@
+// Package peertest runs real transports on the loopback interface, for tests.
+package peertest
+
+import (
+	"context"
+	"crypto/ed25519"
+	"net"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/tidewater-clearing/tidewater/internal/peer"
+	"github.com/tidewater-clearing/tidewater/internal/stake"
+)
+
+// Network is a set of validators' transports, which stop when the test ends.
+type Network struct {
+	Transports []*peer.Transport
+	// Configs are what the transports were made from.
+	Configs []peer.Config
+
+	test  testing.TB
+	setup func(stake.Index, *peer.Transport)
+	stops []func()
+
+	mutex sync.Mutex
+	delay time.Duration
+	cuts  map[[2]stake.Index]bool
+}
+
+// Start runs count transports, all counted as relays. It calls setup on each
+// before it runs, which is the time to add handlers.
+func Start(test testing.TB, count int, setup func(self stake.Index, transport *peer.Transport)) *Network {
+	test.Helper()
+	n := &Network{
+		Transports: make([]*peer.Transport, count),
+		test:       test,
+		setup:      setup,
+		stops:      make([]func(), count),
+		cuts:       make(map[[2]stake.Index]bool),
+	}
+	peers := make([]peer.Peer, count)
+	for i := range peers {
+		public, private, err := ed25519.GenerateKey(nil)
+		n.check(err)
+		listener, err := net.Listen("tcp", "127.0.0.1:0")
+		n.check(err)
+		self := stake.Index(i)
+		peers[i] = peer.Peer{Key: public, Address: listener.Addr().String(), Relay: true}
+		n.Configs = append(n.Configs, peer.Config{Self: self, Key: private, Peers: peers, Listener: listener, Shaper: shaper{n, self}})
+	}
+	for i := range peers {
+		n.run(stake.Index(i))
+	}
+	return n
+}
+
+// Stop closes a validator's transport.
+func (n *Network) Stop(validator stake.Index) { n.stops[validator]() }
+
+// Restart replaces a validator's transport with a new one at the same address.
+func (n *Network) Restart(validator stake.Index) {
+	n.test.Helper()
+	n.Stop(validator)
+	config := &n.Configs[validator]
+	listener, err := net.Listen("tcp", config.Peers[validator].Address)
+	n.check(err)
+	config.Listener = listener
+	n.run(validator)
+}
+
+// SetCut starts or stops silently losing what one validator sends to another.
+func (n *Network) SetCut(from, to stake.Index, cut bool) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	n.cuts[[2]stake.Index{from, to}] = cut
+}
+
+// SetDelay sets the one-way delay of every link.
+func (n *Network) SetDelay(delay time.Duration) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	n.delay = delay
+}
+
+func (n *Network) run(validator stake.Index) {
+	transport, err := peer.New(n.Configs[validator])
+	n.check(err)
+	n.setup(validator, transport)
+	ctx, cancel := context.WithCancel(context.Background())
+	result := make(chan error, 1)
+	go func() { result <- transport.Run(ctx) }()
+	n.Transports[validator] = transport
+	n.stops[validator] = sync.OnceFunc(func() {
+		cancel()
+		n.check(<-result)
+	})
+	n.test.Cleanup(n.stops[validator])
+}
+
+func (n *Network) check(err error) {
+	n.test.Helper()
+	if err != nil {
+		n.test.Fatal(err)
+	}
+}
+
+type shaper struct {
+	network *Network
+	from    stake.Index
+}
+
+func (s shaper) Outbound(to stake.Index) (time.Duration, bool) {
+	s.network.mutex.Lock()
+	defer s.network.mutex.Unlock()
+	return s.network.delay, s.network.cuts[[2]stake.Index{s.from, to}]
+}

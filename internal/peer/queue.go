@@ -1,0 +1,60 @@
+package peer
+
+import "time"
+
+// messageOverhead is what a queued message costs beside its payload.
+const messageOverhead = 64
+
+type message struct {
+	payload []byte
+	// due is when it was sent, plus the Shaper's delay.
+	due time.Time
+}
+
+// queue holds what waits for one peer on one channel.
+type queue struct {
+	channel  Channel
+	counters *counters
+	messages []message
+	bytes    int
+}
+
+func (q *queue) push(m message, now time.Time) bool {
+	q.dropStale(now)
+	cost := len(m.payload) + messageOverhead
+	if q.bytes+cost > channels[q.channel].maxQueued {
+		q.counters.dropped.Add(1)
+		return false
+	}
+	q.messages = append(q.messages, m)
+	q.bytes += cost
+	return true
+}
+
+// head returns when the first message that is still fresh is due.
+func (q *queue) head(now time.Time) (due time.Time, ok bool) {
+	q.dropStale(now)
+	if len(q.messages) == 0 {
+		return time.Time{}, false
+	}
+	return q.messages[0].due, true
+}
+
+func (q *queue) pop() []byte {
+	payload := q.messages[0].payload
+	q.bytes -= len(payload) + messageOverhead
+	q.messages[0] = message{}
+	if len(q.messages) == 1 {
+		q.messages = q.messages[:0] // the usual case: reuse the place
+	} else {
+		q.messages = q.messages[1:]
+	}
+	return payload
+}
+
+func (q *queue) dropStale(now time.Time) {
+	for len(q.messages) > 0 && now.Sub(q.messages[0].due) > channels[q.channel].maxAge {
+		q.pop()
+		q.counters.dropped.Add(1)
+	}
+}
