@@ -46,9 +46,9 @@ type ValidatorKey struct {
 
 // MemberKey holds the secret with which a member signs instructions.
 type MemberKey struct {
-	Member uint32
+	Member uint64
 	// Version counts how often the member has replaced its key.
-	Version uint32
+	Version uint64
 	Signing Seed
 }
 
@@ -60,8 +60,8 @@ const (
 // keyFile is the JSON on disk, for either kind of key.
 type keyFile struct {
 	Kind    string  `json:"kind"`
-	Member  *uint32 `json:"member,omitempty"`
-	Version uint32  `json:"version,omitempty"`
+	Member  *uint64 `json:"member,omitempty"`
+	Version uint64  `json:"version,omitempty"`
 	Signing string  `json:"signing_secret,omitempty"`
 	Vote    string  `json:"vote_secret,omitempty"`
 	Network string  `json:"network_secret,omitempty"`

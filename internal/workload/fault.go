@@ -1,0 +1,192 @@
+package workload
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+)
+
+// Action names what a fault does.
+type Action string
+
+// The actions of faults.json.
+const (
+	Kill             Action = "kill"
+	Restart          Action = "restart"
+	RestartEmptyDisk Action = "restart_empty_disk"
+	RestartOldDisk   Action = "restart_old_disk"
+	Pause            Action = "pause"
+	Resume           Action = "resume"
+	Partition        Action = "partition"
+	Heal             Action = "heal"
+	Byzantine        Action = "byzantine"
+	Clock            Action = "clock"
+)
+
+// Restarts reports whether the action ends with a fresh process.
+func (a Action) Restarts() bool {
+	return a == Restart || a == RestartEmptyDisk || a == RestartOldDisk
+}
+
+// Behaviour names a way in which a validator misbehaves.
+type Behaviour string
+
+// The behaviours of the byzantine action.
+const (
+	Equivocate  Behaviour = "equivocate"
+	Censor      Behaviour = "censor"
+	LieAndFlood Behaviour = "lie_and_flood"
+	// Silent votes, but never proposes.
+	Silent Behaviour = "silent"
+)
+
+var behaviours = []Behaviour{Equivocate, Censor, LieAndFlood, Silent}
+
+// Fault is one entry of faults.json.
+type Fault struct {
+	At         Millis    `json:"at_ms"`
+	Action     Action    `json:"action"`
+	Validators []int     `json:"validators,omitzero"`
+	PowerLoss  bool      `json:"power_loss,omitempty"`
+	DiskFrom   *Millis   `json:"disk_from_ms,omitempty"`
+	Sides      [][]int   `json:"sides,omitempty"`
+	OneWay     bool      `json:"one_way,omitempty"`
+	Behaviour  Behaviour `json:"behaviour,omitempty"`
+	Offset     Millis    `json:"offset_ms,omitempty"`
+	// RolesFirst swaps Validators for as much stake chosen during the run:
+	// whoever is about to collect, batch or propose. With a restart or resume
+	// it means those who were last chosen.
+	RolesFirst bool `json:"roles_first,omitempty"`
+}
+
+// maxMillis keeps every time well within a time.Duration.
+const maxMillis = 1 << 40
+
+// UnmarshalJSON accepts 1500.0 as well as 1500, since scripts write both.
+func (m *Millis) UnmarshalJSON(text []byte) error {
+	var value float64
+	if err := json.Unmarshal(text, &value); err != nil || math.Abs(value) > maxMillis {
+		return fmt.Errorf("%s is not a number of milliseconds", text)
+	}
+	*m = Millis(math.Round(value))
+	return nil
+}
+
+// parseFaults decodes a schedule. Faults are applied in the order of the list,
+// so one that is timed before its predecessor is moved to just after it.
+func parseFaults(text []byte, validators int) ([]Fault, error) {
+	var faults []Fault
+	if err := json.Unmarshal(text, &faults); err != nil {
+		return nil, err
+	}
+	down := make([]bool, validators)
+	for index := range faults {
+		fault := &faults[index]
+		if err := fault.check(down); err != nil {
+			return nil, fmt.Errorf("fault %d (%s at %d ms): %w", index, fault.Action, fault.At, err)
+		}
+		if index > 0 {
+			fault.At = max(fault.At, faults[index-1].At)
+		}
+	}
+	return faults, nil
+}
+
+// check says why the fault cannot be played, given who is down, and brings
+// that list up to date.
+func (f Fault) check(down []bool) error {
+	if f.At < 0 {
+		return errors.New("at_ms: must not be negative")
+	}
+	switch f.Action {
+	case Heal:
+		return nil
+	case Partition:
+		return f.checkSides(len(down))
+	case RestartOldDisk:
+		if f.DiskFrom == nil || *f.DiskFrom < 0 || *f.DiskFrom > f.At {
+			return errors.New("disk_from_ms: must be given, between 0 and at_ms")
+		}
+	case Byzantine:
+		if !slices.Contains(behaviours, f.Behaviour) {
+			return fmt.Errorf("behaviour: %q is not one of %v", f.Behaviour, behaviours)
+		}
+	case Kill, Restart, RestartEmptyDisk, Pause, Resume, Clock:
+	default:
+		return errors.New("action: unknown")
+	}
+	return f.checkValidators(down)
+}
+
+func (f Fault) checkValidators(down []bool) error {
+	if f.Validators == nil {
+		return errors.New("validators: missing")
+	}
+	for _, validator := range f.Validators {
+		if validator < 0 || validator >= len(down) {
+			return fmt.Errorf("validators: %d is not in stake.csv", validator)
+		}
+		if f.Action == Byzantine && down[validator] {
+			return fmt.Errorf("validators: %d is not running at that time", validator)
+		}
+		if f.Action == Kill || f.Action.Restarts() {
+			down[validator] = f.Action == Kill
+		}
+	}
+	return nil
+}
+
+func (f Fault) checkSides(validators int) error {
+	if len(f.Sides) < 2 {
+		return errors.New("sides: a partition needs at least two")
+	}
+	sideOf := map[int]int{}
+	for side, members := range f.Sides {
+		for _, validator := range members {
+			if validator < 0 || validator >= validators {
+				return fmt.Errorf("sides: %d is not in stake.csv", validator)
+			}
+			if other, placed := sideOf[validator]; placed && other != side {
+				return fmt.Errorf("sides: %d is on two sides", validator)
+			}
+			sideOf[validator] = side
+		}
+	}
+	return nil
+}
+
+// Unreachable lists the validators to which a partition loses what sender sends.
+func (f Fault) Unreachable(sender int) []int {
+	own := slices.IndexFunc(f.Sides, func(side []int) bool { return slices.Contains(side, sender) })
+	switch {
+	case own < 0 || f.OneWay && own != 0:
+		return nil
+	case f.OneWay:
+		return f.Sides[1]
+	}
+	return slices.Concat(slices.Concat(f.Sides[:own], f.Sides[own+1:])...)
+}
+
+// Describe says in a few words what the fault does to the workload's network.
+func (w *Workload) Describe(fault Fault) string {
+	who := func(validators []int) string {
+		return fmt.Sprintf("%d (%.1f%% of stake)", len(validators), 100*w.Share(validators))
+	}
+	switch {
+	case fault.Action == Heal:
+		return "heal"
+	case fault.Action == Partition && fault.OneWay:
+		return fmt.Sprintf("one-way partition: %s to %s", who(fault.Sides[0]), who(fault.Sides[1]))
+	case fault.Action == Partition:
+		return fmt.Sprintf("partition: %s from %s", who(fault.Sides[0]), who(slices.Concat(fault.Sides[1:]...)))
+	case fault.Action == Byzantine:
+		return fmt.Sprintf("%s: %s", fault.Behaviour, who(fault.Validators))
+	case fault.Action == Clock:
+		return fmt.Sprintf("clock off by %v: %s", fault.Offset.Duration(), who(fault.Validators))
+	case fault.PowerLoss:
+		return "power loss: " + who(fault.Validators)
+	}
+	return fmt.Sprintf("%s: %s", fault.Action, who(fault.Validators))
+}

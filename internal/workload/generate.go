@@ -1,0 +1,128 @@
+package workload
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"time"
+)
+
+// Recipe describes a workload to generate. Equal recipes give equal workloads.
+type Recipe struct {
+	Seed uint64
+
+	// Stakes is the stake table, one entry for each validator.
+	Stakes []uint64
+	// Regions is how many there are. The first holds Share of the stake, so
+	// that losing it is an outage of that size; the rest share equally.
+	Regions int
+
+	Members, Accounts, Bonds int
+	// Rate is the mean number of transfers a second.
+	Rate     int
+	Duration time.Duration
+
+	// Scenario names one of Scenarios. The fields below adjust it.
+	Scenario string
+	// Share is the fraction of stake that is hit.
+	Share float64
+	// Victims is one of VictimOrders, and Means one of Outages.
+	Victims, Means string
+	// FaultAt and FaultFor say when trouble starts and how long it lasts.
+	FaultAt, FaultFor time.Duration
+	// BurstRate is the number of transfers a second in the burst scenario.
+	BurstRate int
+}
+
+// generator holds a workload while it is being made.
+type generator struct {
+	Recipe
+	Workload
+	random *rand.Rand
+	// surge is a stretch of time at BurstRate, on top of the usual bursts.
+	surgeFrom, surgeUntil Millis
+}
+
+// Generate makes the workload that the recipe describes.
+func Generate(recipe Recipe) (*Workload, error) {
+	if err := recipe.check(); err != nil {
+		return nil, err
+	}
+	g := generator{Recipe: recipe, random: rand.New(rand.NewPCG(recipe.Seed, 0))}
+	g.placeValidators()
+	chosen := slices.IndexFunc(Scenarios, func(scenario Scenario) bool { return scenario.Name == recipe.Scenario })
+	if chosen < 0 {
+		return nil, fmt.Errorf("scenario: there is none named %q", recipe.Scenario)
+	}
+	if err := Scenarios[chosen].schedule(&g); err != nil {
+		return nil, fmt.Errorf("scenario %s: %w", recipe.Scenario, err)
+	}
+	slices.SortStableFunc(g.Faults, func(a, b Fault) int { return cmp.Compare(a.At, b.At) })
+	if count := len(g.Faults); count > 0 && g.Faults[count-1].Action != Heal && g.Faults[count-1].At > MillisOf(g.Duration) {
+		return nil, fmt.Errorf("duration: the scenario's last fault comes at %v", g.Faults[count-1].At.Duration())
+	}
+	// The market has a stream of its own, so that scenarios share their traffic.
+	market := openMarket(recipe, rand.New(rand.NewPCG(recipe.Seed, 1)))
+	g.Holdings = market.holdings
+	g.Transfers = market.trade(market.arrivals(g.surgeFrom, g.surgeUntil))
+	return &g.Workload, nil
+}
+
+func (r Recipe) check() error {
+	switch {
+	case len(r.Stakes) == 0:
+		return errors.New("validators: there must be at least one")
+	case r.Regions < 1:
+		return errors.New("regions: there must be at least one")
+	case r.Members < 1 || r.Bonds < 1 || r.Bonds > maxBonds:
+		return fmt.Errorf("members, bonds: there must be at least one of each, and at most %d bonds", maxBonds)
+	case r.Accounts < max(2, r.Members):
+		return errors.New("accounts: there must be at least two, and one for each member")
+	case r.Rate < 0 || r.BurstRate < 0:
+		return errors.New("rate: must not be negative")
+	case r.Duration < time.Second || r.FaultAt < 0 || r.FaultFor < 0:
+		return errors.New("duration: must be at least a second, and no time may be negative")
+	case !(r.Share > 0 && r.Share <= 1):
+		return errors.New("share: must be above 0 and at most 1")
+	case !slices.Contains(VictimOrders, r.Victims):
+		return fmt.Errorf("victims: %q is not one of %v", r.Victims, VictimOrders)
+	case !slices.Contains(Outages, r.Means):
+		return fmt.Errorf("means: %q is not one of %v", r.Means, Outages)
+	}
+	return nil
+}
+
+// placeValidators deals validators out, largest first, each to the region that
+// is furthest behind its share. That mixes large and small in every region.
+func (g *generator) placeValidators() {
+	for _, stake := range g.Recipe.Stakes {
+		g.Validators = append(g.Validators, Validator{Stake: stake})
+	}
+	held := make([]uint64, g.Recipe.Regions)
+	behind := func(region int) float64 {
+		if region == 0 {
+			return float64(held[0]) / g.Recipe.Share
+		}
+		return float64(held[region]) * float64(len(held)-1) / max(1-g.Recipe.Share, 1e-9)
+	}
+	limit := g.units(g.Recipe.Share)
+	for _, validator := range g.largestFirst() {
+		stake, best := g.Validators[validator].Stake, len(held)-1
+		for region := range held {
+			if behind(region) < behind(best) && (region > 0 || held[0]+stake <= limit) {
+				best = region
+			}
+		}
+		held[best] += stake
+		g.Validators[validator].Region = regionName(best)
+	}
+}
+
+func regionName(region int) string {
+	if names := []string{"europe", "america", "asia"}; region < len(names) {
+		return names[region]
+	}
+	return fmt.Sprintf("region%d", region)
+}

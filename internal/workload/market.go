@@ -1,0 +1,152 @@
+package workload
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"strconv"
+
+	"github.com/tidewater-clearing/tidewater/instruction"
+)
+
+// The fraction of rows of each unusual sort. The rest are plain trades.
+const (
+	retryShare       = 0.010 // an earlier row again
+	reusedRefShare   = 0.002 // an earlier row's ref with other terms
+	overdraftShare   = 0.010 // more bonds or cash than anyone has
+	sameAccountShare = 0.001 // from an account to itself
+	onwardSaleShare  = 0.050 // sells what an earlier row bought, so order matters
+)
+
+const (
+	maxBonds = 999_999_999
+	// opening is the size of every opening position, and overdraft more than any grows to.
+	opening   = 1_000_000_000_000
+	overdraft = 1000 * opening
+	// memory is how far back a row may look for the row that it follows up.
+	memory Millis = 30_000
+	// Bursts of twice the usual rate last burstLength and come about every burstGap.
+	burstLength, burstGap Millis = 1_000, 20_000
+)
+
+var currencies = []string{"USD", "USD", "USD", "EUR", "EUR", "GBP"}
+
+// market makes up positions and trades. Accounts and bonds are drawn by Zipf's
+// law, so that a few of each are far busier than the rest.
+type market struct {
+	Recipe
+	random      *rand.Rand
+	busyAccount *rand.Zipf
+	holdings    []Holding
+	// firstHolding[rank] is where an account's holdings start: its cash, then its bonds.
+	firstHolding []int
+}
+
+func openMarket(recipe Recipe, random *rand.Rand) *market {
+	m := &market{Recipe: recipe, random: random, busyAccount: rand.NewZipf(random, 1.05, 10, uint64(recipe.Accounts-1))}
+	isins := make([]string, m.Bonds)
+	for bond := range isins {
+		body := fmt.Sprintf("XS%09d", bond+1)
+		digit, _ := instruction.ISINCheckDigit(body)
+		isins[bond] = body + string(digit)
+	}
+	busyBond := rand.NewZipf(random, 1.05, 4, uint64(m.Bonds-1))
+	for rank := range m.Accounts {
+		m.firstHolding = append(m.firstHolding, len(m.holdings))
+		account := Account{Member: uint64(rank % m.Members), Number: uint64(rank / m.Members)}
+		m.holdings = append(m.holdings, Holding{account, currencies[random.IntN(len(currencies))], opening})
+		// Consecutive bonds, so none twice: one or two, and dozens in the busiest accounts.
+		first, count := int(busyBond.Uint64()), min(1+random.IntN(2)+400/(rank+10), m.Bonds)
+		for next := range count {
+			m.holdings = append(m.holdings, Holding{account, isins[(first+next)%m.Bonds], opening})
+		}
+	}
+	m.firstHolding = append(m.firstHolding, len(m.holdings))
+	return m
+}
+
+// arrivals returns the time of each row: Rate a second on average, with short
+// bursts, and BurstRate a second during the surge.
+func (m *market) arrivals(surgeFrom, surgeUntil Millis) []Millis {
+	weights := make([]float64, MillisOf(m.Duration))
+	var total float64
+	var burstEnd Millis
+	for at := range weights {
+		if m.random.Int64N(int64(burstGap)) == 0 {
+			burstEnd = Millis(at) + burstLength
+		}
+		weights[at] = 2 * m.random.Float64()
+		if Millis(at) < burstEnd {
+			weights[at] *= 2
+		}
+		total += weights[at]
+	}
+	var times []Millis
+	owed := 0.5
+	for at, weight := range weights {
+		if Millis(at) >= surgeFrom && Millis(at) < surgeUntil {
+			owed += float64(m.BurstRate) / 1000
+		} else {
+			owed += weight / total * float64(m.Rate) * m.Duration.Seconds()
+		}
+		for ; owed >= 1; owed-- {
+			times = append(times, Millis(at))
+		}
+	}
+	return times
+}
+
+func (m *market) trade(times []Millis) []Transfer {
+	rows := make([]Transfer, len(times))
+	oldest := 0
+	for row, at := range times {
+		for times[oldest] < at-memory {
+			oldest++
+		}
+		rows[row] = Transfer{At: at, Ref: "T" + strconv.Itoa(row), Terms: m.plainTerms()}
+		if row > oldest {
+			m.vary(&rows[row], rows[oldest+m.random.IntN(row-oldest)])
+		}
+	}
+	return rows
+}
+
+func (m *market) plainTerms() Terms {
+	seller, buyer := m.busyAccount.Uint64(), m.busyAccount.Uint64()
+	if buyer == seller {
+		buyer = (buyer + 1) % uint64(m.Accounts)
+	}
+	bonds := m.holdings[m.firstHolding[seller]+1 : m.firstHolding[seller+1]]
+	sold, cash := bonds[m.random.IntN(len(bonds))], m.holdings[m.firstHolding[buyer]]
+	terms := Terms{Kind: FOP, From: sold.Account, To: cash.Account, ISIN: sold.Asset, Quantity: 1000 * (1 + m.random.Uint64N(1000))}
+	if m.random.IntN(2) == 0 {
+		pricePerThousand := 900 + m.random.Uint64N(200)
+		terms.Kind, terms.Currency, terms.Amount = DVP, cash.Asset, terms.Quantity/1000*pricePerThousand
+	}
+	return terms
+}
+
+// vary turns a few plain rows into unusual ones.
+func (m *market) vary(row *Transfer, earlier Transfer) {
+	draw := m.random.Float64()
+	drawn := func(share float64) bool {
+		draw -= share
+		return draw < 0
+	}
+	switch {
+	case drawn(retryShare):
+		row.Ref, row.Terms = earlier.Ref, earlier.Terms
+	case drawn(reusedRefShare):
+		row.Ref, row.Terms = earlier.Ref, earlier.Terms
+		row.Quantity++
+	case drawn(overdraftShare):
+		if row.Kind == DVP {
+			row.Amount = overdraft
+		} else {
+			row.Quantity = overdraft
+		}
+	case drawn(sameAccountShare):
+		row.To = row.From
+	case drawn(onwardSaleShare):
+		row.From, row.ISIN, row.Quantity = earlier.To, earlier.ISIN, earlier.Quantity
+	}
+}

@@ -1,0 +1,82 @@
+package workload
+
+// randomFaults strings episodes together, with a short quiet after each. Every
+// episode stays within what the promises assume: under a third of stake
+// misbehaves or loses its disk, and everything is mended before the end.
+func (g *generator) randomFaults() error {
+	const longestEpisode, shortestQuiet Millis = 18_000, 10_000
+	end := MillisOf(g.Duration)
+	for from := g.between(2_000, 6_000); from+longestEpisode+shortestQuiet <= end; {
+		until := from + g.between(longestEpisode/4, longestEpisode)
+		if g.random.IntN(4) == 0 {
+			g.randomStall(from, until)
+		} else {
+			g.randomTroubles(from, until)
+		}
+		from = until + g.between(shortestQuiet, shortestQuiet*3/2)
+	}
+	return nil
+}
+
+func (g *generator) between(least, most Millis) Millis {
+	return least + Millis(g.random.Int64N(int64(most-least)+1))
+}
+
+func (g *generator) pick(choices []string) string { return choices[g.random.IntN(len(choices))] }
+
+// randomStall takes away too much stake, but leaves every disk intact.
+func (g *generator) randomStall(from, until Millis) {
+	means, share := g.pick(Outages), 0.36+0.3*g.random.Float64()
+	if means == "power" && g.random.IntN(2) == 0 {
+		share = 1
+	}
+	g.add(g.dropOut(g.victims("random", share), means, from, until)...)
+}
+
+// randomTroubles overlaps up to three troubles, each with its own victims.
+func (g *generator) randomTroubles(from, until Millis) {
+	candidates := g.ranked(g.pick([]string{"largest", "smallest", "random", "random"}))
+	troubles := g.troubles()
+	count := 1 + g.random.IntN(3)
+	each := g.units(0.15+0.18*g.random.Float64()) / uint64(count)
+	for _, drawn := range g.random.Perm(len(troubles))[:count] {
+		victims := g.Take(candidates, each)
+		candidates = without(candidates, victims)
+		if slack := (until - from) / 3; len(victims) > 0 {
+			g.add(troubles[drawn](victims, from+g.between(0, slack), until-g.between(0, slack))...)
+		}
+	}
+}
+
+// trouble returns the faults that start and end one sort of trouble.
+type trouble func(victims []int, from, until Millis) []Fault
+
+func (g *generator) troubles() []trouble {
+	outage := func(means string, vary func(start, end *Fault)) trouble {
+		return func(victims []int, from, until Millis) []Fault {
+			faults := g.dropOut(victims, means, from, until)
+			vary(&faults[0], &faults[1])
+			return faults
+		}
+	}
+	plain := func(_, _ *Fault) {}
+	return []trouble{
+		outage("kill", plain),
+		outage("power", plain),
+		outage("pause", plain),
+		outage("partition", func(start, _ *Fault) {
+			start.OneWay = g.random.IntN(2) == 0
+			if g.random.IntN(2) == 0 {
+				start.Sides[0], start.Sides[1] = start.Sides[1], start.Sides[0]
+			}
+		}),
+		outage("kill", func(_, end *Fault) { end.Action = RestartEmptyDisk }),
+		outage("kill", func(start, end *Fault) { end.Action, end.DiskFrom = RestartOldDisk, new(g.between(0, start.At)) }),
+		outage("kill", func(start, _ *Fault) {
+			start.Action, start.Behaviour = Byzantine, behaviours[g.random.IntN(len(behaviours))]
+		}),
+		outage("kill", func(start, end *Fault) {
+			start.Action, start.Offset, end.Action = Clock, g.between(-300_000, 300_000), Clock
+		}),
+	}
+}

@@ -1,0 +1,185 @@
+package workload
+
+import (
+	"errors"
+	"slices"
+)
+
+// Outages lists the means by which validators drop out.
+var Outages = []string{"kill", "pause", "partition", "power"}
+
+// Scenario is a named schedule of faults.
+type Scenario struct {
+	Name, Summary string
+	schedule      func(*generator) error
+}
+
+// Scenarios lists what Recipe.Scenario can name.
+var Scenarios = []Scenario{
+	{"healthy", "no faults", func(*generator) error { return nil }},
+	{"outage", "the victims drop out by the given means, then return (above a third of stake: a stall)", (*generator).outage},
+	{"absence", "the victims drop out for good", (*generator).absence},
+	{"three-outages", "a region is killed, then the largest validators, then others are cut off silently", (*generator).threeOutages},
+	{"second-wave", "the victims return, and just afterwards as much other stake drops out", (*generator).secondWave},
+	{"under-third", "an outage of the most stake that still leaves a quorum", func(g *generator) error { return g.edge(0) }},
+	{"third", "an outage of one unit of stake more than that", func(g *generator) error { return g.edge(1) }},
+	{"split", "an even partition", (*generator).split},
+	{"stampede", "40% of the validators return together: a quarter with empty disks, a quarter with old ones", (*generator).stampede},
+	{"power-cut", "every validator loses power", (*generator).powerCut},
+	{"equivocate", "33% of stake equivocates across an even partition of the rest", (*generator).equivocate},
+	{"censor", "the victims propose empty blocks and drop submissions", misbehave(Censor)},
+	{"silent", "the victims vote but never propose", misbehave(Silent)},
+	{"flood", "the victims send forgeries and bad signatures", misbehave(LieAndFlood)},
+	{"clocks", "the victims' clocks are wrong by minutes, half ahead and half behind", (*generator).clocks},
+	{"burst", "no faults, but 15 s at the burst rate", (*generator).burst},
+	{"random", "a schedule drawn from the seed", (*generator).randomFaults},
+}
+
+const (
+	// recovery is the quiet between outages: time to come back, and then the
+	// 10 s before the next that its waits are measured from.
+	recovery Millis = 40_000
+	// justAfter is the time that a few restarted validators need to vote again.
+	justAfter   Millis = 12_000
+	surgeLength Millis = 15_000
+)
+
+func (g *generator) span() (from, until Millis) {
+	return MillisOf(g.FaultAt), MillisOf(g.FaultAt + g.FaultFor)
+}
+
+func (g *generator) add(faults ...Fault) { g.Faults = append(g.Faults, faults...) }
+
+// dropOut returns the faults that take the victims away and bring them back.
+func (g *generator) dropOut(victims []int, means string, from, until Millis) []Fault {
+	switch means {
+	case "pause":
+		return []Fault{{At: from, Action: Pause, Validators: victims}, {At: until, Action: Resume, Validators: victims}}
+	case "partition":
+		sides := [][]int{victims, without(g.Everyone(), victims)}
+		return []Fault{{At: from, Action: Partition, Sides: sides}, {At: until, Action: Heal}}
+	}
+	return []Fault{{At: from, Action: Kill, Validators: victims, PowerLoss: means == "power"}, {At: until, Action: Restart, Validators: victims}}
+}
+
+func (g *generator) outage() error {
+	from, until := g.span()
+	victims := g.victims(g.Victims, g.Recipe.Share)
+	if len(victims) == 0 {
+		return errors.New("no validator's stake fits within the share")
+	}
+	if g.Victims == "roles" && g.Means == "partition" {
+		return errors.New("victims chosen by role can be killed or paused, but not partitioned")
+	}
+	for _, fault := range g.dropOut(victims, g.Means, from, until) {
+		fault.RolesFirst = g.Victims == "roles"
+		g.add(fault)
+	}
+	return nil
+}
+
+func (g *generator) absence() error {
+	err := g.outage()
+	if err == nil {
+		g.Faults = g.Faults[:1]
+	}
+	return err
+}
+
+func (g *generator) threeOutages() error {
+	from, until := g.span()
+	for _, outage := range [][2]string{{"region", "kill"}, {"largest", "kill"}, {"random", "partition"}} {
+		g.add(g.dropOut(g.victims(outage[0], g.Recipe.Share), outage[1], from, until)...)
+		from, until = until+recovery, until+recovery+until-from
+	}
+	return nil
+}
+
+func (g *generator) secondWave() error {
+	from, until := g.span()
+	first := g.victims(g.Victims, g.Recipe.Share)
+	second := g.Take(without(g.largestFirst(), first), g.units(g.Recipe.Share))
+	g.add(g.dropOut(first, g.Means, from, until)...)
+	g.add(g.dropOut(second, g.Means, until+justAfter, until+justAfter+until-from)...)
+	return nil
+}
+
+func (g *generator) edge(excess uint64) error {
+	victims, err := g.exactly(g.Spare() + excess)
+	from, until := g.span()
+	g.add(g.dropOut(victims, g.Means, from, until)...)
+	return err
+}
+
+func (g *generator) split() error {
+	from, until := g.span()
+	g.add(g.dropOut(g.halves(g.Everyone())[0], "partition", from, until)...)
+	return nil
+}
+
+func (g *generator) stampede() error {
+	from, until := g.span()
+	crowd := g.crowd(len(g.Validators) * 2 / 5)
+	quarter, before := len(crowd)/4, from/2
+	g.add(
+		Fault{At: from, Action: Kill, Validators: crowd},
+		Fault{At: until, Action: RestartEmptyDisk, Validators: crowd[:quarter]},
+		Fault{At: until, Action: RestartOldDisk, Validators: crowd[quarter : 2*quarter], DiskFrom: &before},
+		Fault{At: until, Action: Restart, Validators: crowd[2*quarter:]},
+	)
+	return nil
+}
+
+// crowd draws that many validators at random, and then trades its largest for
+// the smallest outside it until it holds no more than the share.
+func (g *generator) crowd(size int) []int {
+	crowd := g.ranked("random")[:size]
+	largestInside := without(g.largestFirst(), without(g.Everyone(), crowd))
+	smallestOutside := without(g.ranked("smallest"), crowd)
+	for trade := 0; trade < size && g.Held(crowd) > g.units(g.Recipe.Share); trade++ {
+		crowd[slices.Index(crowd, largestInside[trade])] = smallestOutside[trade]
+	}
+	return g.Take(crowd, g.units(g.Recipe.Share))
+}
+
+func (g *generator) powerCut() error {
+	from, until := g.span()
+	g.add(g.dropOut(g.Everyone(), "power", from, until)...)
+	return nil
+}
+
+func (g *generator) equivocate() error {
+	from, until := g.span()
+	liars := g.victims(g.Victims, 0.33)
+	g.add(
+		Fault{At: from, Action: Byzantine, Validators: liars, Behaviour: Equivocate},
+		Fault{At: from, Action: Partition, Sides: g.halves(without(g.Everyone(), liars))},
+		Fault{At: until, Action: Heal},
+	)
+	return nil
+}
+
+func misbehave(behaviour Behaviour) func(*generator) error {
+	return func(g *generator) error {
+		g.add(Fault{At: MillisOf(g.FaultAt), Action: Byzantine, Validators: g.victims(g.Victims, g.Recipe.Share), Behaviour: behaviour})
+		return nil
+	}
+}
+
+func (g *generator) clocks() error {
+	const wrongBy Millis = 3 * 60_000
+	from, until := g.span()
+	victims := g.victims(g.Victims, g.Recipe.Share)
+	sides := g.halves(victims)
+	g.add(
+		Fault{At: from, Action: Clock, Validators: sides[0], Offset: wrongBy},
+		Fault{At: from, Action: Clock, Validators: sides[1], Offset: -wrongBy},
+		Fault{At: until, Action: Clock, Validators: victims},
+	)
+	return nil
+}
+
+func (g *generator) burst() error {
+	g.surgeFrom, g.surgeUntil = MillisOf(g.FaultAt), MillisOf(g.FaultAt)+surgeLength
+	return nil
+}

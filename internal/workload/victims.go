@@ -1,0 +1,108 @@
+package workload
+
+import (
+	"cmp"
+	"errors"
+	"math"
+	"math/big"
+	"slices"
+)
+
+// VictimOrders lists the ways of choosing whom a fault hits.
+var VictimOrders = []string{"largest", "smallest", "region", "roles", "random"}
+
+// Take goes through the candidates in order and takes each whose stake still
+// fits within limit, so that the result holds as near to it as they allow.
+func (w *Workload) Take(candidates []int, limit uint64) []int {
+	taken := []int{}
+	seen := make([]bool, len(w.Validators))
+	for _, validator := range candidates {
+		if stake := w.Validators[validator].Stake; !seen[validator] && stake <= limit {
+			taken, seen[validator] = append(taken, validator), true
+			limit -= stake
+		}
+	}
+	slices.Sort(taken)
+	return taken
+}
+
+// Everyone lists all validators.
+func (w *Workload) Everyone() []int {
+	everyone := make([]int, len(w.Validators))
+	for validator := range everyone {
+		everyone[validator] = validator
+	}
+	return everyone
+}
+
+// Held returns the stake of the validators.
+func (w *Workload) Held(validators []int) (stake uint64) {
+	for _, validator := range validators {
+		stake += w.Validators[validator].Stake
+	}
+	return stake
+}
+
+// Share returns the fraction of all stake that the validators hold.
+func (w *Workload) Share(validators []int) float64 {
+	return float64(w.Held(validators)) / float64(w.Held(w.Everyone()))
+}
+
+// Spare returns the most stake that can be absent while the rest is a quorum.
+func (w *Workload) Spare() uint64 { return (w.Held(w.Everyone()) - 1) / 3 }
+
+// units converts a share of all stake, to a millionth, into units of stake.
+func (w *Workload) units(share float64) uint64 {
+	units := new(big.Int).SetUint64(w.Held(w.Everyone()))
+	units.Mul(units, big.NewInt(int64(math.Round(share*1e6))))
+	return units.Div(units, big.NewInt(1e6)).Uint64()
+}
+
+func (w *Workload) largestFirst() []int {
+	order := w.Everyone()
+	slices.SortStableFunc(order, func(a, b int) int { return cmp.Compare(w.Validators[b].Stake, w.Validators[a].Stake) })
+	return order
+}
+
+// ranked lists all validators, those that the order prefers first.
+func (g *generator) ranked(order string) []int {
+	ranked := g.largestFirst()
+	switch order {
+	case "smallest":
+		slices.Reverse(ranked)
+	case "region":
+		ranked = slices.DeleteFunc(ranked, func(validator int) bool { return g.Validators[validator].Region != regionName(0) })
+	case "random":
+		g.random.Shuffle(len(ranked), func(a, b int) { ranked[a], ranked[b] = ranked[b], ranked[a] })
+	}
+	return ranked
+}
+
+func (g *generator) victims(order string, share float64) []int {
+	return g.Take(g.ranked(order), g.units(share))
+}
+
+// exactly returns victims that hold precisely that much stake. No table has
+// such a set by luck, so the little that is missing is moved to one of them.
+func (g *generator) exactly(stake uint64) ([]int, error) {
+	victims := g.Take(g.ranked(g.Victims), stake)
+	others := without(g.largestFirst(), victims)
+	missing := stake - g.Held(victims)
+	if len(victims) == 0 || len(others) == 0 || g.Validators[others[0]].Stake <= missing {
+		return nil, errors.New("the stake table is too coarse to cut at a third")
+	}
+	g.Validators[victims[0]].Stake += missing
+	g.Validators[others[0]].Stake -= missing
+	return victims, nil
+}
+
+// halves splits validators into two sides of nearly equal stake.
+func (g *generator) halves(validators []int) [][]int {
+	largestFirst := without(g.largestFirst(), without(g.Everyone(), validators))
+	half := g.Take(largestFirst, g.Held(validators)/2)
+	return [][]int{half, without(validators, half)}
+}
+
+func without(validators, excluded []int) []int {
+	return slices.DeleteFunc(slices.Clone(validators), func(validator int) bool { return slices.Contains(excluded, validator) })
+}
