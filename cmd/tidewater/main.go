@@ -18,7 +18,9 @@ func newRootCommand() *cobra.Command {
 		SilenceUsage:  true,
 		SilenceErrors: true,
 	}
-	root.AddCommand()
+	root.AddCommand(
+		newWorkloadCommand(),
+	)
 	return root
 }
 

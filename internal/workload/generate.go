@@ -36,6 +36,15 @@ type Recipe struct {
 	BurstRate int
 }
 
+// DefaultRecipe lacks only a stake table.
+func DefaultRecipe() Recipe {
+	return Recipe{
+		Seed: 1, Regions: 3, Members: 180, Accounts: 100_000, Bonds: 5_000, Rate: 3_000, Duration: 2 * time.Minute,
+		Scenario: "healthy", Share: 0.3, Victims: "largest", Means: "kill",
+		FaultAt: 20 * time.Second, FaultFor: 40 * time.Second, BurstRate: 10_000,
+	}
+}
+
 // generator holds a workload while it is being made.
 type generator struct {
 	Recipe
@@ -60,7 +69,7 @@ func Generate(recipe Recipe) (*Workload, error) {
 		return nil, fmt.Errorf("scenario %s: %w", recipe.Scenario, err)
 	}
 	slices.SortStableFunc(g.Faults, func(a, b Fault) int { return cmp.Compare(a.At, b.At) })
-	if count := len(g.Faults); count > 0 && g.Faults[count-1].Action != Heal && g.Faults[count-1].At > MillisOf(g.Duration) {
+	if count := len(g.Faults); count > 0 && g.Faults[count-1].At > MillisOf(g.Duration) {
 		return nil, fmt.Errorf("duration: the scenario's last fault comes at %v", g.Faults[count-1].At.Duration())
 	}
 	// The market has a stream of its own, so that scenarios share their traffic.

@@ -16,10 +16,11 @@ func recipe(scenario string) Recipe {
 	for rank := range stakes {
 		stakes[rank] = 1_000_000 / uint64(rank+3)
 	}
-	return Recipe{
-		Seed: 1, Stakes: stakes, Regions: 3, Members: 10, Accounts: 1000, Bonds: 100, Rate: 20, Duration: 200 * time.Second,
-		Scenario: scenario, Share: 0.3, Victims: "largest", Means: "kill", FaultAt: 20 * time.Second, FaultFor: 30 * time.Second, BurstRate: 100,
-	}
+	small := DefaultRecipe()
+	small.Stakes, small.Scenario = stakes, scenario
+	small.Members, small.Accounts, small.Bonds = 10, 1000, 100
+	small.Rate, small.BurstRate, small.Duration, small.FaultFor = 20, 100, 200*time.Second, 30*time.Second
+	return small
 }
 
 func generate(t *testing.T, recipe Recipe) *Workload {
