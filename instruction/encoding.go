@@ -5,6 +5,8 @@ import (
 	"encoding/binary"
 	"errors"
 	"unsafe"
+
+	"github.com/tidewater-clearing/tidewater/internal/wire"
 )
 
 // MaxSize bounds the encoding of any valid instruction.
@@ -17,7 +19,7 @@ var ErrMalformed = errors.New("malformed instruction")
 // but the expiry and the signatures. It is a prefix of the whole encoding.
 func (in *Instruction) AppendTerms(b []byte) []byte {
 	uses := in.Kind.fields()
-	b = appendText(append(b, byte(in.Kind)), in.Ref)
+	b = wire.AppendBytes(append(b, byte(in.Kind)), in.Ref)
 	if uses&hasBy != 0 {
 		b = binary.AppendUvarint(b, in.By)
 	}
@@ -28,13 +30,13 @@ func (in *Instruction) AppendTerms(b []byte) []byte {
 		b = binary.AppendUvarint(binary.AppendUvarint(b, in.To.Member), in.To.Number)
 	}
 	if uses&hasSecurities != 0 {
-		b = binary.AppendUvarint(appendText(b, in.ISIN), in.Quantity)
+		b = binary.AppendUvarint(wire.AppendBytes(b, in.ISIN), in.Quantity)
 	}
 	if uses&hasCash != 0 {
-		b = binary.AppendUvarint(appendText(b, in.Currency), in.Amount)
+		b = binary.AppendUvarint(wire.AppendBytes(b, in.Currency), in.Amount)
 	}
 	if uses&hasTarget != 0 {
-		b = appendText(b, in.Target)
+		b = wire.AppendBytes(b, in.Target)
 	}
 	if uses&hasSubject != 0 {
 		b = binary.AppendUvarint(b, in.Subject)
@@ -71,10 +73,6 @@ func (s *Signature) appendSigner(b []byte) []byte {
 	return binary.AppendUvarint(binary.AppendUvarint(b, s.Member), s.KeyVersion)
 }
 
-func appendText(b []byte, text string) []byte {
-	return append(binary.AppendUvarint(b, uint64(len(text))), text...)
-}
-
 // Decode reads and validates exactly one instruction. It checks no signature.
 // The result shares no memory with data.
 func Decode(data []byte) (Instruction, error) {
@@ -92,21 +90,18 @@ func Decode(data []byte) (Instruction, error) {
 // reuses in.Signatures, and in's strings point into data, which must not
 // change while they are in use.
 func (in *Instruction) Parse(data []byte) error {
-	c := cursor{rest: data}
-	*in = Instruction{Kind: Kind(c.take(1)[0]), Signatures: in.Signatures[:0]}
+	r := wire.NewReader(data)
+	*in = Instruction{Kind: Kind(r.Byte()), Signatures: in.Signatures[:0]}
 	if in.Kind.fields() == 0 {
 		return invalid("kind", "%v is not known", in.Kind)
 	}
-	in.parseTerms(&c)
-	in.Expiry = int64(c.number())
-	count := c.number()
-	if count > MaxSignatures {
-		return ErrMalformed
+	in.parseTerms(r)
+	in.Expiry = int64(r.Uvarint())
+	for i := range r.Count(MaxSignatures) {
+		in.Signatures = append(in.Signatures, Signature{Member: r.Uvarint(), KeyVersion: r.Uvarint()})
+		r.Fill(in.Signatures[i].Bytes[:])
 	}
-	for range count {
-		in.Signatures = append(in.Signatures, Signature{Member: c.number(), KeyVersion: c.number(), Bytes: [64]byte(c.take(64))})
-	}
-	if c.failed || len(c.rest) > 0 {
+	if r.Finish() != nil {
 		return ErrMalformed
 	}
 	if err := in.validateUsedFields(); err != nil {
@@ -115,65 +110,36 @@ func (in *Instruction) Parse(data []byte) error {
 	return in.validateSigners()
 }
 
-func (in *Instruction) parseTerms(c *cursor) {
+func (in *Instruction) parseTerms(r *wire.Reader) {
 	uses := in.Kind.fields()
-	in.Ref = c.text()
+	in.Ref = readText(r)
 	if uses&hasBy != 0 {
-		in.By = c.number()
+		in.By = r.Uvarint()
 	}
 	if uses&hasFrom != 0 {
-		in.From = Account{c.number(), c.number()}
+		in.From = Account{r.Uvarint(), r.Uvarint()}
 	}
 	if uses&hasTo != 0 {
-		in.To = Account{c.number(), c.number()}
+		in.To = Account{r.Uvarint(), r.Uvarint()}
 	}
 	if uses&hasSecurities != 0 {
-		in.ISIN, in.Quantity = c.text(), c.number()
+		in.ISIN, in.Quantity = readText(r), r.Uvarint()
 	}
 	if uses&hasCash != 0 {
-		in.Currency, in.Amount = c.text(), c.number()
+		in.Currency, in.Amount = readText(r), r.Uvarint()
 	}
 	if uses&hasTarget != 0 {
-		in.Target = c.text()
+		in.Target = readText(r)
 	}
 	if uses&hasSubject != 0 {
-		in.Subject = c.number()
+		in.Subject = r.Uvarint()
 	}
 	if uses&hasKey != 0 {
-		in.Key = Key(c.take(len(in.Key)))
+		r.Fill(in.Key[:])
 	}
 }
 
-// cursor reads fields. Once it has failed, what it returns is meaningless but
-// safe to use.
-type cursor struct {
-	rest   []byte
-	failed bool
-}
-
-var padding [64]byte
-
-func (c *cursor) take(n int) []byte {
-	if n > len(c.rest) {
-		c.failed = true
-		return padding[:]
-	}
-	taken := c.rest[:n]
-	c.rest = c.rest[n:]
-	return taken
-}
-
-func (c *cursor) number() uint64 {
-	value, n := binary.Uvarint(c.rest)
-	if n <= 0 || n > 1 && c.rest[n-1] == 0 { // a trailing zero would be a second spelling
-		c.failed = true
-		return 0
-	}
-	c.rest = c.rest[n:]
-	return value
-}
-
-func (c *cursor) text() string {
-	text := c.take(int(min(c.number(), MaxSize)))
+func readText(r *wire.Reader) string {
+	text := r.Bytes(MaxSize)
 	return unsafe.String(unsafe.SliceData(text), len(text))
 }

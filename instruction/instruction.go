@@ -112,11 +112,10 @@ func (in *Instruction) Cosigner() (member uint64, needed bool) {
 
 // Concerns reports whether member is a party to the instruction.
 func (in *Instruction) Concerns(member uint64) bool {
-	uses := in.Kind.fields()
 	return in.Sender() == member ||
-		uses&hasFrom != 0 && in.From.Member == member ||
-		uses&hasTo != 0 && in.To.Member == member ||
-		uses&hasSubject != 0 && in.Subject == member
+		in.Kind.HasFrom() && in.From.Member == member ||
+		in.Kind.HasTo() && in.To.Member == member ||
+		in.Kind.ByOperators() && in.Subject == member
 }
 
 // fields is a set of optional fields. They are encoded in this order.
@@ -159,6 +158,12 @@ func (k Kind) fields() fields {
 	}
 	return kinds[k].uses
 }
+
+// HasFrom reports whether the kind takes something out of the From account.
+func (k Kind) HasFrom() bool { return k.fields()&hasFrom != 0 }
+
+// HasTo reports whether the kind puts something into the To account.
+func (k Kind) HasTo() bool { return k.fields()&hasTo != 0 }
 
 // ByOperators reports whether the kind is signed by a threshold of operators.
 func (k Kind) ByOperators() bool { return k.fields()&hasSubject != 0 }

@@ -1,0 +1,45 @@
+package ledger
+
+import (
+	"slices"
+	"strconv"
+	"strings"
+)
+
+// maxAssets bounds the bonds and currencies that ever exist.
+const maxAssets = 1<<assetBits - 1
+
+// unknownAsset is an index that no asset has, so nobody holds any of it.
+const unknownAsset = maxAssets
+
+// assets numbers the bonds and currencies in the order of their creation.
+type assets struct {
+	codes   []uint64
+	indexes table // code to index + 1
+}
+
+// assetCode reads a valid ISIN or currency as a number in base 36.
+func assetCode(name string) uint64 {
+	var code uint64
+	for i := range len(name) {
+		code = code*36 + uint64(name[i]-'0'-7*(name[i]>>6)) // 'A' is 7 past the digits
+	}
+	return code
+}
+
+func assetName(code uint64) string { return strings.ToUpper(strconv.FormatUint(code, 36)) }
+
+func (a *assets) index(code uint64) uint32 {
+	if found := a.indexes.get(code); found != 0 {
+		return uint32(found - 1)
+	}
+	return unknownAsset
+}
+
+func (a *assets) add(code uint64) uint32 {
+	a.codes = append(a.codes, code)
+	a.indexes.set(code, uint64(len(a.codes)))
+	return uint32(len(a.codes) - 1)
+}
+
+func (a *assets) clone() *assets { return &assets{slices.Clip(a.codes), a.indexes.clone()} }

@@ -1,0 +1,211 @@
+package ledger
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"hash"
+
+	"github.com/tidewater-clearing/tidewater/instruction"
+)
+
+// stride is how many instructions are prepared together. Execution mostly waits
+// for memory, and a stride's misses are taken side by side instead of in turn.
+const stride = 256
+
+// scratch is memory that one block's execution hands on to the next.
+type scratch struct {
+	window  [stride]prepared
+	keys    [stride]RefKey
+	slots   []*slot
+	written []byte
+	changes []change
+	// fetched keeps the compiler from dropping the loads that warm the cache.
+	fetched uint64
+}
+
+// prepared is an instruction with all that can be worked out before its turn.
+type prepared struct {
+	instruction.Instruction
+	malformed  bool
+	key        RefKey
+	terms      [16]byte
+	bond, cash uint64 // asset codes
+	// If the key is in the history, firstTerms is what it was first used for.
+	inHistory  bool
+	firstTerms [16]byte
+}
+
+// execution is one block being applied to the top layer.
+type execution struct {
+	*layer
+	ledger    *Ledger
+	parent    registry
+	block     Block
+	history   History
+	leaves    []Leaf
+	positions hash.Hash
+}
+
+func (l *Ledger) begin(block Block, history History) *execution {
+	parent, count := l.tip(), len(block.Instructions)
+	top := &layer{height: parent.height + 1, registry: parent.registry, refs: make([]Ref, 0, count)}
+	top.undo = undoLog{changes: l.scratch.changes, newest: make([]uint32, len(l.books))}
+	if cap(top.undo.changes) < 3*count {
+		top.undo.changes = make([]change, 0, 4*count)
+	}
+	l.scratch.changes, l.scratch.written = nil, l.scratch.written[:0]
+	l.layers = append(l.layers, top)
+	return &execution{layer: top, ledger: l, parent: parent.registry, block: block, history: history,
+		leaves: make([]Leaf, 0, count), positions: sha256.New()}
+}
+
+func (x *execution) run() error {
+	x.expireUnmatched()
+	scratch := &x.ledger.scratch
+	for first := 0; first < len(x.block.Instructions); first += stride {
+		window := scratch.window[:min(stride, len(x.block.Instructions)-first)]
+		if err := x.prepare(window, x.block.Instructions[first:]); err != nil {
+			return err
+		}
+		x.prefetch(window)
+		for i := range window {
+			if err := x.execute(&window[i], first+i); err != nil {
+				return err
+			}
+		}
+		x.positions.Write(scratch.written)
+		scratch.written = scratch.written[:0]
+	}
+	return nil
+}
+
+func (x *execution) digest() [32]byte { return [32]byte(x.positions.Sum(nil)) }
+
+func (x *execution) prepare(window []prepared, encoded [][]byte) error {
+	keys := x.ledger.scratch.keys[:len(window)]
+	for i := range window {
+		p := &window[i]
+		p.malformed, p.inHistory = p.Parse(encoded[i]) != nil, false
+		p.key, p.terms = FirstKey(p.Sender(), p.Ref), Terms(&p.Instruction)
+		p.bond, p.cash = assetCode(p.ISIN), assetCode(p.Currency)
+		keys[i] = p.key
+	}
+	return x.history.LookupAll(keys, func(i int, first Ref) {
+		window[i].inHistory, window[i].firstTerms = true, first.Terms
+	})
+}
+
+// prefetch loads the slots that a window is going to use: first the bonds',
+// then the positions', whose addresses depend on them. It changes no result.
+func (x *execution) prefetch(window []prepared) {
+	scratch := &x.ledger.scratch
+	slots := scratch.slots[:0]
+	aim := func(t *table, key uint64) {
+		if t.used > 0 {
+			slots = append(slots, &t.slots[t.home(key)])
+		}
+	}
+	load := func() {
+		var sum uint64
+		for _, s := range slots {
+			sum += s.value
+		}
+		clear(slots)
+		scratch.fetched, slots = sum, slots[:0]
+	}
+	for i := range window {
+		aim(&x.assets.indexes, window[i].bond)
+	}
+	load()
+	for i := range window {
+		p := &window[i]
+		bond, cash := x.assets.index(p.bond), x.assets.index(p.cash)
+		for _, account := range [...]instruction.Account{p.From, p.To} {
+			if member, known := x.members.index(account.Member); known {
+				narrow := &x.ledger.books[member].narrow
+				aim(narrow, position{account.Number, bond}.packed())
+				if p.cash != 0 {
+					aim(narrow, position{account.Number, cash}.packed())
+				}
+			}
+		}
+	}
+	load()
+	scratch.slots = slots
+}
+
+// execute gives an instruction its outcome, unless it already has one or is not
+// its sender's to answer for.
+func (x *execution) execute(p *prepared, index int) error {
+	if p.malformed || x.members.authorise(&p.Instruction, &x.ledger.roles) != nil {
+		return nil
+	}
+	leaf := Leaf{Instruction: x.block.Instructions[index], Source: int32(index)}
+	firstTerms, used := p.firstTerms, p.inHistory
+	if !used {
+		first, pending := x.ledger.pendingRefs[p.key]
+		firstTerms, used = first.Terms, pending
+	}
+	if !used {
+		leaf.Outcome = x.decide(p, leaf.Instruction)
+		x.emit(leaf, p.key, p.terms)
+		return nil
+	}
+	if firstTerms == p.terms {
+		return nil
+	}
+	return x.refuseReuse(leaf, p)
+}
+
+func (x *execution) refuseReuse(leaf Leaf, p *prepared) error {
+	key := ReuseKey(p.key, p.terms)
+	_, refused := x.ledger.pendingRefs[key]
+	if err := x.history.LookupAll([]RefKey{key}, func(int, Ref) { refused = true }); err != nil || refused {
+		return err
+	}
+	leaf.Outcome = instruction.RefUsed
+	x.emit(leaf, key, p.terms)
+	return nil
+}
+
+func (x *execution) emit(leaf Leaf, key RefKey, terms [16]byte) {
+	ref := Ref{Key: key, Terms: terms, Height: x.height, Position: uint32(len(x.leaves))}
+	x.leaves, x.refs = append(x.leaves, leaf), append(x.refs, ref)
+	x.ledger.pendingRefs[key] = ref
+}
+
+// decide carries out an instruction whose ref is fresh.
+func (x *execution) decide(p *prepared, encoded []byte) instruction.Outcome {
+	if x.block.Time > p.Expiry {
+		return instruction.Expired
+	}
+	switch p.Kind {
+	case instruction.FOP, instruction.DVP:
+		return x.transfer(p)
+	case instruction.Deliver, instruction.Receive:
+		return x.match(p, encoded)
+	case instruction.Cancel:
+		return x.cancel(p)
+	case instruction.Issue:
+		return x.create(p, holdsRole(x.ledger.roles.Issuers, p.By), p.bond, p.Quantity)
+	case instruction.Fund:
+		return x.create(p, holdsRole(x.ledger.roles.CashAgents, p.By), p.cash, p.Amount)
+	case instruction.Redeem:
+		return x.destroy(p, holdsRole(x.ledger.roles.Issuers, p.By), p.bond, p.Quantity, instruction.ShortOfSecurities)
+	case instruction.Withdraw:
+		return x.destroy(p, holdsRole(x.ledger.roles.CashAgents, p.By), p.cash, p.Amount, instruction.ShortOfCash)
+	case instruction.Admit:
+		return x.admit(p)
+	case instruction.Suspend, instruction.Reinstate:
+		return x.setSuspended(p.Subject, p.Kind == instruction.Suspend)
+	case instruction.ReplaceKey:
+		return x.replaceKey(p)
+	}
+	return instruction.NotPermitted
+}
+
+// write is the only way in which a block changes a position.
+func (x *execution) write(at place, quantity uint64) {
+	x.undo.record(at.member, at.position, x.ledger.books[at.member].set(at.position, quantity))
+	x.ledger.scratch.written = binary.BigEndian.AppendUint64(x.ledger.scratch.written, quantity)
+}

@@ -1,0 +1,49 @@
+package ledger
+
+import (
+	"slices"
+
+	"github.com/tidewater-clearing/tidewater/instruction"
+)
+
+// ownMembers returns this block's own copy of the members, to be changed.
+func (x *execution) ownMembers() *members {
+	if x.members == x.parent.members {
+		x.members = x.members.clone()
+	}
+	return x.members
+}
+
+func (x *execution) admit(p *prepared) instruction.Outcome {
+	switch {
+	case x.members.find(p.Subject) != nil:
+		return instruction.AlreadyMember
+	case len(x.members.list) >= maxMembers:
+		return instruction.LimitReached
+	}
+	x.ownMembers().add(member{id: p.Subject, keys: []instruction.Key{p.Key}})
+	// An admission that was undone leaves its empty book for the next one.
+	if len(x.ledger.books) < len(x.members.list) {
+		x.ledger.books = append(x.ledger.books, &book{})
+	}
+	return instruction.Settled
+}
+
+func (x *execution) setSuspended(subject uint64, suspended bool) instruction.Outcome {
+	if x.members.find(subject) == nil {
+		return instruction.UnknownMember
+	}
+	x.ownMembers().find(subject).suspended = suspended
+	return instruction.Settled
+}
+
+// replaceKey is open to a suspended member too: a leaked key is a likely reason
+// for the suspension.
+func (x *execution) replaceKey(p *prepared) instruction.Outcome {
+	sender := x.ownMembers().find(p.By)
+	if len(sender.keys) >= maxKeyVersions {
+		return instruction.LimitReached
+	}
+	sender.keys = append(slices.Clip(sender.keys), p.Key)
+	return instruction.Settled
+}

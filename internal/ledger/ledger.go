@@ -1,0 +1,208 @@
+// Package ledger turns blocks of instructions into outcomes. It is
+// deterministic, starts no goroutine, reads no clock and knows nothing of
+// consensus. docs/ledger.md states its rules.
+//
+// # Speculation
+//
+// Blocks are executed before they are final, and nearly always become final.
+// So there is one copy of the positions, changed in place, and each block
+// leaves a layer that says how to take it back. Apply pushes a layer, Undo pops
+// one, and Commit only moves a mark. The positions as of an earlier block are
+// the current ones less the later layers, which serves both queries (as of the
+// final block) and snapshots (as of any block, while execution goes on).
+//
+// Everything else (members, assets, unmatched instructions) changes seldom or
+// lives in copy-on-write trees, so each layer simply holds its own version.
+package ledger
+
+import (
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/tidewater-clearing/tidewater/genesis"
+	"github.com/tidewater-clearing/tidewater/instruction"
+)
+
+// Ledger is the positions, members and unmatched instructions after some
+// blocks, the newest of which may still be undone. It is safe for concurrent use.
+type Ledger struct {
+	roles genesis.Roles
+	// finalMembers lets signatures be checked while a block is being executed.
+	finalMembers atomic.Pointer[members]
+
+	mutex sync.Mutex
+	books []*book // by member index
+	// layers[final] is the last committed block. Earlier ones stay only while a
+	// snapshot needs them.
+	layers []*layer
+	final  int
+	// pendingRefs holds the refs of the blocks that are not committed.
+	pendingRefs map[RefKey]Ref
+	scratch     scratch
+}
+
+// layer is the state after one block, and the way back to the state before it.
+type layer struct {
+	height uint64
+	registry
+	undo      undoLog
+	refs      []Ref
+	snapshots int
+}
+
+// registry is all the state but the positions. Its parts are never changed once
+// their block has been executed.
+type registry struct {
+	members   *members
+	assets    *assets
+	unmatched *unmatched
+}
+
+// Block is what the ledger needs to know of a block.
+type Block struct {
+	// Time is in Unix milliseconds.
+	Time         int64
+	Instructions [][]byte
+}
+
+// Leaf is one outcome of a block.
+type Leaf struct {
+	Instruction []byte
+	// Source is the instruction's index in the block, or Earlier.
+	Source  int32
+	Outcome instruction.Outcome
+}
+
+// Earlier is the Source of an instruction that was waiting to be matched.
+const Earlier = -1
+
+// Effects is what a block did.
+type Effects struct {
+	Leaves []Leaf
+	// Refs has one entry for each leaf. The caller must add them to the History
+	// before it commits the block.
+	Refs []Ref
+	// Positions is a hash of every quantity written, so that a validator whose
+	// positions have gone wrong finds out as soon as it uses one.
+	Positions [32]byte
+}
+
+func newLedger(roles genesis.Roles, height uint64, state registry, books []*book) *Ledger {
+	l := &Ledger{roles: roles, books: books, pendingRefs: map[RefKey]Ref{}}
+	l.layers = []*layer{{height: height, registry: state}}
+	l.finalMembers.Store(state.members)
+	return l
+}
+
+func (l *Ledger) tip() *layer { return l.layers[len(l.layers)-1] }
+
+// Apply executes the next block, whose signatures have been checked. It keeps
+// no reference to the instructions, but the leaves do. It fails, changing
+// nothing, only if history does.
+func (l *Ledger) Apply(block Block, history History) (Effects, error) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	x := l.begin(block, history)
+	if err := x.run(); err != nil {
+		l.pop()
+		return Effects{}, err
+	}
+	return Effects{Leaves: x.leaves, Refs: x.refs, Positions: x.digest()}, nil
+}
+
+// Undo takes back the newest block, which must not be committed or have an
+// unreleased snapshot.
+func (l *Ledger) Undo() {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.final == len(l.layers)-1 || l.tip().snapshots > 0 {
+		panic("ledger: undoing a block that is committed or in a snapshot")
+	}
+	l.pop()
+}
+
+func (l *Ledger) pop() {
+	top := l.tip()
+	for member, book := range l.books {
+		top.undo.revert(uint32(member), book)
+	}
+	l.forgetRefs(top)
+	l.layers = slices.Delete(l.layers, len(l.layers)-1, len(l.layers))
+}
+
+// Commit makes the oldest uncommitted block permanent.
+func (l *Ledger) Commit() {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.final++
+	l.forgetRefs(l.layers[l.final])
+	l.finalMembers.Store(l.layers[l.final].members)
+	l.trim()
+}
+
+func (l *Ledger) forgetRefs(of *layer) {
+	for i := range of.refs {
+		delete(l.pendingRefs, of.refs[i].Key)
+	}
+	of.refs = nil
+}
+
+// trim drops the layers that nothing can go back to.
+func (l *Ledger) trim() {
+	drop := 0
+	for drop < l.final && l.layers[drop].snapshots == 0 {
+		drop++
+	}
+	l.layers = slices.Delete(l.layers, 0, drop)
+	l.final -= drop
+	if oldest := l.layers[0]; oldest.undo.changes != nil {
+		l.scratch.changes, oldest.undo = oldest.undo.changes[:0], undoLog{}
+	}
+}
+
+// bookAt copies a member's book as it was after the given layer's block.
+func (l *Ledger) bookAt(at *layer, member uint32) *book {
+	copied := l.books[member].clone()
+	for i := len(l.layers) - 1; l.layers[i] != at; i-- {
+		l.layers[i].undo.revert(member, copied)
+	}
+	return copied
+}
+
+// Holding is a quantity of one asset in one account.
+type Holding struct {
+	Account  instruction.Account
+	Asset    string
+	Quantity uint64
+}
+
+// Positions returns a member's non-zero positions, by account and then asset,
+// as of the last committed block, and that block's height.
+func (l *Ledger) Positions(member uint64) (uint64, []Holding) {
+	l.mutex.Lock()
+	final := l.layers[l.final]
+	book := &book{}
+	if index, known := final.members.index(member); known {
+		book = l.bookAt(final, index)
+	}
+	l.mutex.Unlock()
+	return final.height, book.holdings(member, final.assets)
+}
+
+// Unmatched returns the waiting instructions that member sent or is asked to
+// match, as of the last committed block, and that block's height.
+func (l *Ledger) Unmatched(member uint64) (uint64, [][]byte) {
+	l.mutex.Lock()
+	final := l.layers[l.final]
+	l.mutex.Unlock()
+	return final.height, final.unmatched.concerning(member)
+}
+
+// PendingRef finds a ref among the blocks that are not committed.
+func (l *Ledger) PendingRef(key RefKey) (Ref, bool) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	ref, found := l.pendingRefs[key]
+	return ref, found
+}

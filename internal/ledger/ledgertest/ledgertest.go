@@ -1,0 +1,164 @@
+// Package ledgertest makes a small world, and random instructions that are
+// likely to collide in it: few accounts and refs, every kind, every refusal.
+package ledgertest
+
+import (
+	"crypto/ed25519"
+	"fmt"
+	"math"
+	"math/rand/v2"
+
+	"github.com/tidewater-clearing/tidewater/genesis"
+	"github.com/tidewater-clearing/tidewater/instruction"
+)
+
+var (
+	// Members are the founders, then two who can be admitted.
+	Members = []uint64{0, 1, 2, 3, 77, 5, math.MaxUint64}
+	// Accounts lie on both sides of the ledger's limit for packed numbers.
+	Accounts = []uint64{0, 1, 1<<44 - 1, 1 << 44, math.MaxUint64}
+	// Bonds and Currencies each end with one that is not in the opening.
+	Bonds      = []string{"US0378331005", "AU0000XVGZA3", "GB0002634946"}
+	Currencies = []string{"USD", "EUR"}
+)
+
+// Founders is how many of Members are in the genesis file.
+const Founders = 5
+
+// Signer returns a version of a member's key.
+func Signer(member, version uint64) instruction.Signer {
+	return instruction.Signer{Member: member, KeyVersion: version, Secret: ed25519.NewKeyFromSeed(fmt.Appendf(nil, "%020d %011d", member, version))}
+}
+
+// Key returns the public half of Signer.
+func Key(member, version uint64) instruction.Key {
+	return instruction.Key(Signer(member, version).Secret.Public().(ed25519.PublicKey))
+}
+
+// Found puts the founders and their roles in a genesis file.
+func Found(file *genesis.File) {
+	for _, id := range Members[:Founders] {
+		file.Members = append(file.Members, genesis.Member{ID: uint32(id), Name: fmt.Sprint(id), Key: genesis.Key(Key(id, 0))})
+	}
+	file.Roles = genesis.Roles{Issuers: []uint32{1}, CashAgents: []uint32{2}, Operators: []uint32{0, 1, 3}, OperatorThreshold: 2}
+}
+
+// Holdings calls hold with each opening position. Some are about to overflow.
+func Holdings(hold func(account instruction.Account, asset string, quantity uint64)) {
+	for _, member := range Members[:Founders] {
+		for _, number := range Accounts {
+			for _, asset := range []string{Bonds[0], Bonds[1], Currencies[0]} {
+				quantity := uint64(3)
+				if member == 3 && number == 1 {
+					quantity = math.MaxInt64 - 1
+				}
+				hold(instruction.Account{Member: member, Number: number}, asset, quantity)
+			}
+		}
+	}
+}
+
+// Unsigned encodes an instruction with blank signatures, for code that is only
+// ever given checked ones. The versions are by member, and may be nil.
+func Unsigned(in instruction.Instruction, versions map[uint64]uint64, others ...uint64) []byte {
+	if cosigner, needed := in.Cosigner(); needed {
+		others = []uint64{cosigner}
+	}
+	in.Signatures = nil
+	for _, member := range append([]uint64{in.Sender()}, others...) {
+		in.Signatures = append(in.Signatures, instruction.Signature{Member: member, KeyVersion: versions[member]})
+	}
+	return in.Encode()
+}
+
+// Source draws instructions.
+type Source struct {
+	*rand.Rand
+	earlier []instruction.Instruction
+	spare   instruction.Key
+}
+
+// NewSource returns a source that depends only on its seed.
+func NewSource(seed uint64) *Source {
+	return &Source{Rand: rand.New(rand.NewPCG(seed, 0)), spare: Key(0, 1)}
+}
+
+// Block draws up to size instructions for a block of that time, mostly signed
+// with the given key versions.
+func (s *Source) Block(size int, now int64, versions map[uint64]uint64) (encoded [][]byte) {
+	for range s.IntN(size + 1) {
+		in := s.draw(now)
+		s.earlier = append(s.earlier, in)
+		var others []uint64
+		if in.Kind.ByOperators() && s.IntN(8) > 0 {
+			others = []uint64{s.member()}
+		}
+		switch s.IntN(50) {
+		case 0:
+			encoded = append(encoded, Unsigned(in, versions, others...)[1:])
+		case 1:
+			encoded = append(encoded, Unsigned(in, nil, others...))
+		default:
+			encoded = append(encoded, Unsigned(in, versions, others...))
+		}
+	}
+	return encoded
+}
+
+// draw returns a fresh instruction, or one that echoes an earlier one.
+func (s *Source) draw(now int64) instruction.Instruction {
+	fresh := s.fresh(now)
+	if len(s.earlier) == 0 || s.IntN(2) == 0 {
+		return fresh
+	}
+	echo := s.earlier[len(s.earlier)-1-s.IntN(min(len(s.earlier), 1<<s.IntN(10)))]
+	echo.Expiry = fresh.Expiry
+	switch oneSided := echo.Kind == instruction.Deliver || echo.Kind == instruction.Receive; {
+	case oneSided && s.IntN(4) == 0:
+		return instruction.Instruction{Kind: instruction.Cancel, Ref: fresh.Ref, Expiry: fresh.Expiry, By: echo.Sender(), Target: echo.Ref}
+	case oneSided && s.IntN(4) > 0:
+		echo.Kind, echo.Ref = pick(s, []instruction.Kind{instruction.Deliver, instruction.Receive}), fresh.Ref
+	case echo.Quantity > 0:
+		echo.Quantity = 1 + s.Uint64N(3)
+	}
+	return echo
+}
+
+func (s *Source) fresh(now int64) instruction.Instruction {
+	kind := instruction.Kind(1 + s.IntN(int(instruction.ReplaceKey)))
+	if s.IntN(2) == 0 {
+		kind = instruction.Kind(1 + s.IntN(int(instruction.Receive)))
+	} else if kind == instruction.Suspend && s.IntN(3) > 0 {
+		kind = instruction.Reinstate
+	}
+	in := instruction.Instruction{Kind: kind, Ref: fmt.Sprint("ref-", len(s.earlier)), Expiry: now + 1000*(s.Int64N(12)-1)}
+	if kind > instruction.Receive {
+		in.By = s.member()
+	}
+	if kind.HasFrom() {
+		in.From = instruction.Account{Member: s.member(), Number: pick(s, Accounts)}
+	}
+	if kind.HasTo() {
+		in.To = instruction.Account{Member: s.member(), Number: pick(s, Accounts)}
+	}
+	if kind <= instruction.Receive || kind == instruction.Issue || kind == instruction.Redeem {
+		in.ISIN, in.Quantity = pick(s, Bonds), 1+s.Uint64N(3)
+	}
+	switch kind {
+	case instruction.DVP, instruction.Deliver, instruction.Receive, instruction.Fund, instruction.Withdraw:
+		in.Currency, in.Amount = pick(s, Currencies), 1+s.Uint64N(3)
+	case instruction.Cancel:
+		in.Target = "ref-0"
+	case instruction.Admit:
+		in.Subject, in.Key = pick(s, Members), s.spare
+	case instruction.Suspend, instruction.Reinstate:
+		in.Subject = pick(s, Members)
+	case instruction.ReplaceKey:
+		in.Key = s.spare
+	}
+	return in
+}
+
+func (s *Source) member() uint64 { return pick(s, Members[:Founders+s.IntN(3)]) }
+
+func pick[T any](s *Source, from []T) T { return from[s.IntN(len(from))] }

@@ -1,0 +1,126 @@
+package ledger
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/tidewater-clearing/tidewater/genesis"
+	"github.com/tidewater-clearing/tidewater/instruction"
+)
+
+const (
+	maxMembers     = 1 << 16
+	maxKeyVersions = 1 << 10
+)
+
+// ErrKeyReplaced means that a signature was made with a key that its member has
+// since replaced.
+var ErrKeyReplaced = errors.New("signatures: the key has been replaced")
+
+// Member is a member's standing.
+type Member struct {
+	ID         uint64
+	Key        instruction.Key
+	KeyVersion uint64
+	Suspended  bool
+}
+
+// members numbers the members in the order of their admission.
+type members struct {
+	list    []member
+	indexes table // id to index + 1
+}
+
+type member struct {
+	id        uint64
+	keys      []instruction.Key // by version; the last is current
+	suspended bool
+	unmatched int
+}
+
+func (m *members) index(id uint64) (uint32, bool) {
+	found := m.indexes.get(id)
+	return uint32(found - 1), found != 0
+}
+
+// find returns nil for an unknown member.
+func (m *members) find(id uint64) *member {
+	if index, known := m.index(id); known {
+		return &m.list[index]
+	}
+	return nil
+}
+
+func (m *members) add(newcomer member) {
+	m.list = append(m.list, newcomer)
+	m.indexes.set(newcomer.id, uint64(len(m.list)))
+}
+
+func (m *members) clone() *members { return &members{slices.Clone(m.list), m.indexes.clone()} }
+
+func holdsRole(holders []uint32, member uint64) bool {
+	return slices.ContainsFunc(holders, func(holder uint32) bool { return uint64(holder) == member })
+}
+
+// authorise decides whether an instruction's signers may speak for it. One that
+// fails leaves no trace: otherwise the holder of a replaced key, or anyone who
+// stripped an operator's signature in transit, could use up the sender's ref.
+func (m *members) authorise(in *instruction.Instruction, roles *genesis.Roles) error {
+	for i := range in.Signatures {
+		signature := &in.Signatures[i]
+		signer := m.find(signature.Member)
+		switch {
+		case signer == nil || signature.KeyVersion >= uint64(len(signer.keys)):
+			return fmt.Errorf("%w: member %d, version %d", instruction.ErrUnknownKey, signature.Member, signature.KeyVersion)
+		case signature.KeyVersion != uint64(len(signer.keys)-1):
+			return fmt.Errorf("%w: member %d now signs with version %d", ErrKeyReplaced, signer.id, len(signer.keys)-1)
+		case in.Kind.ByOperators() && (signer.suspended || !holdsRole(roles.Operators, signer.id)):
+			return &instruction.FieldError{Field: "signatures", Problem: fmt.Sprintf("member %d is not an operator in good standing", signer.id)}
+		}
+	}
+	if in.Kind.ByOperators() && len(in.Signatures) < int(roles.OperatorThreshold) {
+		return &instruction.FieldError{Field: "signatures", Problem: fmt.Sprintf("%d operators must sign", roles.OperatorThreshold)}
+	}
+	return nil
+}
+
+// CheckParties tells a node's door whether a valid instruction names only
+// members, and is signed by those who may, as of the last committed block. It
+// does not check the signatures themselves.
+func (l *Ledger) CheckParties(in *instruction.Instruction) error {
+	known := l.finalMembers.Load()
+	for _, party := range [...]struct {
+		field  string
+		named  bool
+		member uint64
+	}{
+		{"from_member", in.Kind.HasFrom(), in.From.Member},
+		{"to_member", in.Kind.HasTo(), in.To.Member},
+		{"by", true, in.Sender()},
+	} {
+		if party.named && known.find(party.member) == nil {
+			return &instruction.FieldError{Field: party.field, Problem: fmt.Sprintf("%d is not a member", party.member)}
+		}
+	}
+	return known.authorise(in, &l.roles)
+}
+
+// Key returns a version of a member's key, current or not, as of the last
+// committed block.
+func (l *Ledger) Key(member, version uint64) (instruction.Key, bool) {
+	if m := l.finalMembers.Load().find(member); m != nil && version < uint64(len(m.keys)) {
+		return m.keys[version], true
+	}
+	return instruction.Key{}, false
+}
+
+// Member returns a member's standing as of the last committed block.
+func (l *Ledger) Member(id uint64) (Member, bool) {
+	m := l.finalMembers.Load().find(id)
+	if m == nil {
+		return Member{}, false
+	}
+	version := len(m.keys) - 1
+	return Member{id, m.keys[version], uint64(version), m.suspended}, true
+}

@@ -1,0 +1,64 @@
+package ledger
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+
+	"github.com/tidewater-clearing/tidewater/instruction"
+)
+
+// RefKey names a leaf for ever. A member's ref has up to three kinds of key:
+// FirstKey, EndingKey, and a ReuseKey for each other set of terms sent under it.
+type RefKey = [16]byte
+
+// Ref says where a leaf is, and which terms its instruction had.
+type Ref struct {
+	Key      RefKey
+	Terms    [16]byte
+	Height   uint64
+	Position uint32
+}
+
+// History is the refs of every committed block. It is the part of the state that
+// grows without bound, so the ledger leaves it to its caller.
+type History interface {
+	// LookupAll calls found for each of keys that it has.
+	LookupAll(keys []RefKey, found func(i int, ref Ref)) error
+}
+
+const (
+	firstDomain byte = iota
+	endingDomain
+	reuseDomain
+)
+
+// FirstKey names the first outcome under a member's ref.
+func FirstKey(member uint64, ref string) RefKey {
+	var buffer [64]byte
+	return shortHash(append(binary.BigEndian.AppendUint64(append(buffer[:0], firstDomain), member), ref...))
+}
+
+// EndingKey names the outcome that follows a first one of Unmatched.
+func EndingKey(first RefKey) RefKey {
+	var buffer [17]byte
+	return shortHash(append(append(buffer[:0], endingDomain), first[:]...))
+}
+
+// ReuseKey names the refusal of other terms under a ref that was already used.
+func ReuseKey(first RefKey, terms [16]byte) RefKey {
+	var buffer [33]byte
+	return shortHash(append(append(append(buffer[:0], reuseDomain), first[:]...), terms[:]...))
+}
+
+// Terms is the hash by which a retry is told from a reuse of the ref.
+func Terms(in *instruction.Instruction) [16]byte {
+	var buffer [128]byte
+	return shortHash(in.AppendTerms(buffer[:0]))
+}
+
+// 128 bits are enough: hitting another member's ref takes a second preimage,
+// and a collision among one's own only gets one's own instruction ignored.
+func shortHash(data []byte) [16]byte {
+	sum := sha256.Sum256(data)
+	return [16]byte(sum[:])
+}

@@ -1,0 +1,143 @@
+package ledger
+
+import (
+	"cmp"
+
+	"github.com/tidewater-clearing/tidewater/instruction"
+)
+
+// unrefused is what the checks below return when they have no objection.
+const unrefused instruction.Outcome = 0
+
+// place is a position in one member's book.
+type place struct {
+	member uint32
+	position
+}
+
+// leg is a movement of one asset, with the quantities that it starts from.
+type leg struct {
+	from, to       place
+	quantity       uint64
+	source, target uint64
+}
+
+func (x *execution) read(at place) uint64 { return x.ledger.books[at.member].get(at.position) }
+
+// parties returns the indexes of two members, if both may trade.
+func (x *execution) parties(first, second uint64) (uint32, uint32, instruction.Outcome) {
+	a, firstKnown := x.members.index(first)
+	b, secondKnown := x.members.index(second)
+	switch {
+	case !firstKnown || !secondKnown:
+		return 0, 0, instruction.UnknownMember
+	case x.members.list[a].suspended || x.members.list[b].suspended:
+		return 0, 0, instruction.MemberSuspended
+	}
+	return a, b, unrefused
+}
+
+// transfer moves the securities, and the cash if there is any: both or neither.
+// A bond is never a currency, so the two legs can't touch the same position.
+func (x *execution) transfer(p *prepared) instruction.Outcome {
+	seller, buyer, refusal := x.parties(p.From.Member, p.To.Member)
+	if refusal != unrefused {
+		return refusal
+	}
+	bond := x.assets.index(p.bond)
+	securities := x.plan(place{seller, position{p.From.Number, bond}}, place{buyer, position{p.To.Number, bond}}, p.Quantity)
+	if securities.source < p.Quantity {
+		return instruction.ShortOfSecurities
+	}
+	var cash leg
+	if p.Amount > 0 {
+		currency := x.assets.index(p.cash)
+		cash = x.plan(place{buyer, position{p.To.Number, currency}}, place{seller, position{p.From.Number, currency}}, p.Amount)
+		if cash.source < p.Amount {
+			return instruction.ShortOfCash
+		}
+	}
+	if refusal := cmp.Or(x.checkLeg(&securities), x.checkLeg(&cash)); refusal != unrefused {
+		return refusal
+	}
+	x.move(&securities)
+	x.move(&cash)
+	return instruction.Settled
+}
+
+func (x *execution) plan(from, to place, quantity uint64) leg {
+	return leg{from: from, to: to, quantity: quantity, source: x.read(from), target: x.read(to)}
+}
+
+// An account that delivers to itself must hold the quantity, but nothing moves.
+// The absent cash leg of a free transfer is such a leg too.
+func (l *leg) moves() bool { return l.from != l.to }
+
+func (x *execution) checkLeg(l *leg) instruction.Outcome {
+	if !l.moves() {
+		return unrefused
+	}
+	return x.checkCredit(l.to.member, l.target, l.quantity)
+}
+
+func (x *execution) checkCredit(member uint32, held, quantity uint64) instruction.Outcome {
+	switch {
+	case held > MaxPosition-quantity:
+		return instruction.Overflow
+	case held == 0 && x.ledger.books[member].size() >= maxPositions:
+		return instruction.LimitReached
+	}
+	return unrefused
+}
+
+func (x *execution) move(l *leg) {
+	if l.moves() {
+		x.write(l.from, l.source-l.quantity)
+		x.write(l.to, l.target+l.quantity)
+	}
+}
+
+// create issues a bond or funds cash.
+func (x *execution) create(p *prepared, permitted bool, code, quantity uint64) instruction.Outcome {
+	if !permitted {
+		return instruction.NotPermitted
+	}
+	_, holder, refusal := x.parties(p.By, p.To.Member)
+	if refusal != unrefused {
+		return refusal
+	}
+	to := place{holder, position{p.To.Number, x.assets.index(code)}}
+	held := x.read(to)
+	if refusal := x.checkCredit(holder, held, quantity); refusal != unrefused {
+		return refusal
+	}
+	if to.asset == unknownAsset {
+		if len(x.assets.codes) >= maxAssets {
+			return instruction.LimitReached
+		}
+		if x.assets == x.parent.assets {
+			x.assets = x.assets.clone()
+		}
+		to.asset = x.assets.add(code)
+	}
+	x.write(to, held+quantity)
+	return instruction.Settled
+}
+
+// destroy redeems a bond or withdraws cash.
+func (x *execution) destroy(p *prepared, permitted bool, code, quantity uint64, short instruction.Outcome) instruction.Outcome {
+	if !permitted {
+		return instruction.NotPermitted
+	}
+	_, holder, refusal := x.parties(p.By, p.From.Member)
+	if refusal != unrefused {
+		return refusal
+	}
+	from := place{holder, position{p.From.Number, x.assets.index(code)}}
+	held := x.read(from)
+	if held < quantity {
+		return short
+	}
+	x.write(from, held-quantity)
+	return instruction.Settled
+}
