@@ -16,6 +16,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/bls"
 	"github.com/tidewater-clearing/tidewater/internal/merkle"
 	"github.com/tidewater-clearing/tidewater/internal/stake"
@@ -46,7 +47,7 @@ type Validator struct {
 
 // A Member is a broker or custodian that holds accounts.
 type Member struct {
-	ID   uint32 `json:"id"`
+	ID   uint64 `json:"id"`
 	Name string `json:"name"`
 	Key  Key    `json:"key"`
 }
@@ -54,11 +55,11 @@ type Member struct {
 // Roles name the members who may do more than transfer what they hold.
 type Roles struct {
 	// Issuers issue and redeem bonds.
-	Issuers []uint32 `json:"issuers"`
+	Issuers []uint64 `json:"issuers"`
 	// CashAgents fund and withdraw cash.
-	CashAgents []uint32 `json:"cash_agents"`
+	CashAgents []uint64 `json:"cash_agents"`
 	// Operators admit and suspend members when OperatorThreshold of them sign.
-	Operators         []uint32 `json:"operators"`
+	Operators         []uint64 `json:"operators"`
 	OperatorThreshold uint32   `json:"operator_threshold"`
 }
 
@@ -150,7 +151,7 @@ func (f *File) validateKeys() error {
 }
 
 func (f *File) validateMembers() error {
-	members := map[uint32]bool{}
+	members := map[uint64]bool{}
 	for i, member := range f.Members {
 		if members[member.ID] {
 			return fmt.Errorf("members[%d].id: %d is used twice", i, member.ID)
@@ -164,14 +165,17 @@ func (f *File) validateMembers() error {
 	if count := len(roles.Operators); int(roles.OperatorThreshold) > count || count > 0 && roles.OperatorThreshold == 0 {
 		return fmt.Errorf("roles.operator_threshold: %d is not between 1 and the number of operators", roles.OperatorThreshold)
 	}
+	if roles.OperatorThreshold > instruction.MaxSignatures {
+		return fmt.Errorf("roles.operator_threshold: at most %d can sign one instruction", instruction.MaxSignatures)
+	}
 	return errors.Join(
 		validateRole("issuers", roles.Issuers, members),
 		validateRole("cash_agents", roles.CashAgents, members),
 		validateRole("operators", roles.Operators, members))
 }
 
-func validateRole(role string, holders []uint32, members map[uint32]bool) error {
-	named := map[uint32]bool{}
+func validateRole(role string, holders []uint64, members map[uint64]bool) error {
+	named := map[uint64]bool{}
 	for _, holder := range holders {
 		if !members[holder] || named[holder] {
 			return fmt.Errorf("roles.%s: %d is not a member, or is named twice", role, holder)
@@ -219,12 +223,12 @@ func (f *File) ChainID() Hash {
 	}
 	out = binary.AppendUvarint(out, uint64(len(f.Members)))
 	for _, member := range f.Members {
-		out = append(wire.AppendBytes(binary.BigEndian.AppendUint32(out, member.ID), member.Name), member.Key[:]...)
+		out = append(wire.AppendBytes(binary.BigEndian.AppendUint64(out, member.ID), member.Name), member.Key[:]...)
 	}
-	for _, holders := range [][]uint32{f.Roles.Issuers, f.Roles.CashAgents, f.Roles.Operators} {
+	for _, holders := range [][]uint64{f.Roles.Issuers, f.Roles.CashAgents, f.Roles.Operators} {
 		out = binary.AppendUvarint(out, uint64(len(holders)))
 		for _, holder := range holders {
-			out = binary.BigEndian.AppendUint32(out, holder)
+			out = binary.BigEndian.AppendUint64(out, holder)
 		}
 	}
 	out = binary.BigEndian.AppendUint32(out, f.Roles.OperatorThreshold)

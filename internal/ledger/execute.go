@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"hash"
+	"slices"
 
 	"github.com/tidewater-clearing/tidewater/instruction"
 )
@@ -187,13 +188,13 @@ func (x *execution) decide(p *prepared, encoded []byte) instruction.Outcome {
 	case instruction.Cancel:
 		return x.cancel(p)
 	case instruction.Issue:
-		return x.create(p, holdsRole(x.ledger.roles.Issuers, p.By), p.bond, p.Quantity)
+		return x.create(p, slices.Contains(x.ledger.roles.Issuers, p.By), p.bond, p.Quantity)
 	case instruction.Fund:
-		return x.create(p, holdsRole(x.ledger.roles.CashAgents, p.By), p.cash, p.Amount)
+		return x.create(p, slices.Contains(x.ledger.roles.CashAgents, p.By), p.cash, p.Amount)
 	case instruction.Redeem:
-		return x.destroy(p, holdsRole(x.ledger.roles.Issuers, p.By), p.bond, p.Quantity, instruction.ShortOfSecurities)
+		return x.destroy(p, slices.Contains(x.ledger.roles.Issuers, p.By), p.bond, p.Quantity, instruction.ShortOfSecurities)
 	case instruction.Withdraw:
-		return x.destroy(p, holdsRole(x.ledger.roles.CashAgents, p.By), p.cash, p.Amount, instruction.ShortOfCash)
+		return x.destroy(p, slices.Contains(x.ledger.roles.CashAgents, p.By), p.cash, p.Amount, instruction.ShortOfCash)
 	case instruction.Admit:
 		return x.admit(p)
 	case instruction.Suspend, instruction.Reinstate:

@@ -59,10 +59,6 @@ func (m *members) add(newcomer member) {
 
 func (m *members) clone() *members { return &members{slices.Clone(m.list), m.indexes.clone()} }
 
-func holdsRole(holders []uint32, member uint64) bool {
-	return slices.ContainsFunc(holders, func(holder uint32) bool { return uint64(holder) == member })
-}
-
 // authorise decides whether an instruction's signers may speak for it. One that
 // fails leaves no trace: otherwise the holder of a replaced key, or anyone who
 // stripped an operator's signature in transit, could use up the sender's ref.
@@ -75,7 +71,7 @@ func (m *members) authorise(in *instruction.Instruction, roles *genesis.Roles) e
 			return fmt.Errorf("%w: member %d, version %d", instruction.ErrUnknownKey, signature.Member, signature.KeyVersion)
 		case signature.KeyVersion != uint64(len(signer.keys)-1):
 			return fmt.Errorf("%w: member %d now signs with version %d", ErrKeyReplaced, signer.id, len(signer.keys)-1)
-		case in.Kind.ByOperators() && (signer.suspended || !holdsRole(roles.Operators, signer.id)):
+		case in.Kind.ByOperators() && (signer.suspended || !slices.Contains(roles.Operators, signer.id)):
 			return &instruction.FieldError{Field: "signatures", Problem: fmt.Sprintf("member %d is not an operator in good standing", signer.id)}
 		}
 	}

@@ -39,7 +39,7 @@ func newNaive(file *genesis.File, holdings []Holding) *naive {
 	n := &naive{roles: file.Roles, positions: map[naivePosition]uint64{}, members: map[uint64]Member{},
 		usedRefs: map[naiveRef]bool{}, seenTerms: map[string]bool{}}
 	for _, m := range file.Members {
-		n.members[uint64(m.ID)] = Member{ID: uint64(m.ID), Key: instruction.Key(m.Key)}
+		n.members[m.ID] = Member{ID: m.ID, Key: instruction.Key(m.Key)}
 	}
 	for _, holding := range holdings {
 		n.positions[naivePosition{holding.Account, holding.Asset}] += holding.Quantity
@@ -78,7 +78,7 @@ func (n *naive) authorised(in instruction.Instruction) bool {
 		if !known || m.KeyVersion != signature.KeyVersion {
 			return false
 		}
-		if in.Kind.ByOperators() && (m.Suspended || !slices.Contains(n.roles.Operators, uint32(m.ID))) {
+		if in.Kind.ByOperators() && (m.Suspended || !slices.Contains(n.roles.Operators, m.ID)) {
 			return false
 		}
 	}
@@ -90,8 +90,8 @@ func (n *naive) decide(in instruction.Instruction, now int64) instruction.Outcom
 	switch {
 	case now > in.Expiry:
 		return instruction.Expired
-	case (in.Kind == instruction.Issue || in.Kind == instruction.Redeem) && !slices.Contains(n.roles.Issuers, uint32(in.By)),
-		(in.Kind == instruction.Fund || in.Kind == instruction.Withdraw) && !slices.Contains(n.roles.CashAgents, uint32(in.By)):
+	case (in.Kind == instruction.Issue || in.Kind == instruction.Redeem) && !slices.Contains(n.roles.Issuers, in.By),
+		(in.Kind == instruction.Fund || in.Kind == instruction.Withdraw) && !slices.Contains(n.roles.CashAgents, in.By):
 		return instruction.NotPermitted
 	case in.Kind == instruction.Cancel:
 		if n.end(func(w instruction.Instruction) bool { return w.Sender() == in.By && w.Ref == in.Target }, func() instruction.Outcome { return instruction.Cancelled }) == 0 {

@@ -17,7 +17,7 @@ import (
 func Open(file *genesis.File, opening io.Reader, size int64) (*Ledger, error) {
 	founders := new(members)
 	for _, founder := range file.Members {
-		founders.add(member{id: uint64(founder.ID), keys: []instruction.Key{instruction.Key(founder.Key)}})
+		founders.add(member{id: founder.ID, keys: []instruction.Key{instruction.Key(founder.Key)}})
 	}
 	sum := sha256.New()
 	d := newDecoder(io.TeeReader(opening, sum), size)

@@ -38,9 +38,9 @@ func Key(member, version uint64) instruction.Key {
 // Found puts the founders and their roles in a genesis file.
 func Found(file *genesis.File) {
 	for _, id := range Members[:Founders] {
-		file.Members = append(file.Members, genesis.Member{ID: uint32(id), Name: fmt.Sprint(id), Key: genesis.Key(Key(id, 0))})
+		file.Members = append(file.Members, genesis.Member{ID: id, Name: fmt.Sprint(id), Key: genesis.Key(Key(id, 0))})
 	}
-	file.Roles = genesis.Roles{Issuers: []uint32{1}, CashAgents: []uint32{2}, Operators: []uint32{0, 1, 3}, OperatorThreshold: 2}
+	file.Roles = genesis.Roles{Issuers: []uint64{1}, CashAgents: []uint64{2}, Operators: []uint64{0, 1, 3}, OperatorThreshold: 2}
 }
 
 // Holdings calls hold with each opening position. Some are about to overflow.
