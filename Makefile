@@ -1,6 +1,6 @@
 # Needs Go and a C compiler; Go fetches everything else.
 
-.PHONY: build test lint
+.PHONY: build test lint generate
 
 build:
 	go build -o bin/tidewater ./cmd/tidewater
@@ -13,3 +13,7 @@ lint:
 	@test -z "$$(gofmt -l .)" || { echo "not formatted:"; gofmt -l .; exit 1; }
 	go vet -tags faults ./...
 	go tool staticcheck ./...
+
+# Only after a change to proto/: the generated code is committed.
+generate:
+	cd tools && go tool buf lint ../proto && go tool buf generate ../proto --template ../proto/buf.gen.yaml

@@ -527,7 +527,7 @@ type SettleRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The caller's own number for the parcel.
 	Parcel uint64 `protobuf:"varint,1,opt,name=parcel,proto3" json:"parcel,omitempty"`
-	// Signed instructions, at most 1,024.
+	// Signed instructions, at most 1,024. An empty one only keeps its place.
 	Instructions  [][]byte `protobuf:"bytes,2,rep,name=instructions,proto3" json:"instructions,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -668,7 +668,7 @@ type SettleResponse_Spread struct {
 }
 
 type SettleResponse_Final struct {
-	// Sent for every new final block, and for old ones when a retry calls for it.
+	// Sent at the start, for every new final block, and for an old one when a retry calls for it.
 	Final *FinalReceipts `protobuf:"bytes,3,opt,name=final,proto3,oneof"`
 }
 
@@ -682,7 +682,7 @@ func (*SettleResponse_Final) isSettleResponse_Event() {}
 type Acknowledgement struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Parcel uint64                 `protobuf:"varint,1,opt,name=parcel,proto3" json:"parcel,omitempty"`
-	// If set, the node took nothing of the parcel.
+	// If set, the node is overloaded and the parcel must be sent again.
 	Retry *RetryLater `protobuf:"bytes,2,opt,name=retry,proto3" json:"retry,omitempty"`
 	// By index in the parcel.
 	Rejections    map[uint32]*FieldError `protobuf:"bytes,3,rep,name=rejections,proto3" json:"rejections,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
@@ -745,8 +745,10 @@ func (x *Acknowledgement) GetRejections() map[uint32]*FieldError {
 type FinalReceipts struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The block's finality proof (docs/receipts.md).
-	Finality      []byte           `protobuf:"bytes,1,opt,name=finality,proto3" json:"finality,omitempty"`
-	Receipts      []*ParcelReceipt `protobuf:"bytes,2,rep,name=receipts,proto3" json:"receipts,omitempty"`
+	Finality []byte           `protobuf:"bytes,1,opt,name=finality,proto3" json:"finality,omitempty"`
+	Receipts []*ParcelReceipt `protobuf:"bytes,2,rep,name=receipts,proto3" json:"receipts,omitempty"`
+	// The node has now sent all that it owes of this block and the ones before.
+	Complete      bool `protobuf:"varint,3,opt,name=complete,proto3" json:"complete,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -793,6 +795,13 @@ func (x *FinalReceipts) GetReceipts() []*ParcelReceipt {
 		return x.Receipts
 	}
 	return nil
+}
+
+func (x *FinalReceipts) GetComplete() bool {
+	if x != nil {
+		return x.Complete
+	}
+	return false
 }
 
 type ParcelReceipt struct {
@@ -1014,7 +1023,7 @@ func (x *WatchOutcomesRequest) GetSkip() uint32 {
 type WatchOutcomesResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Block *Block                 `protobuf:"bytes,1,opt,name=block,proto3" json:"block,omitempty"`
-	// The block's finality proof, if there are inclusions. With each it makes a receipt.
+	// The block's finality proof. With each inclusion it makes a receipt.
 	Finality      []byte   `protobuf:"bytes,2,opt,name=finality,proto3" json:"finality,omitempty"`
 	Inclusions    [][]byte `protobuf:"bytes,3,rep,name=inclusions,proto3" json:"inclusions,omitempty"`
 	NextHeight    uint64   `protobuf:"varint,4,opt,name=next_height,json=nextHeight,proto3" json:"next_height,omitempty"`
@@ -1902,10 +1911,11 @@ const file_tidewater_v1_desk_proto_rawDesc = "" +
 	"rejections\x1aW\n" +
 	"\x0fRejectionsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12.\n" +
-	"\x05value\x18\x02 \x01(\v2\x18.tidewater.v1.FieldErrorR\x05value:\x028\x01\"d\n" +
+	"\x05value\x18\x02 \x01(\v2\x18.tidewater.v1.FieldErrorR\x05value:\x028\x01\"\x80\x01\n" +
 	"\rFinalReceipts\x12\x1a\n" +
 	"\bfinality\x18\x01 \x01(\fR\bfinality\x127\n" +
-	"\breceipts\x18\x02 \x03(\v2\x1b.tidewater.v1.ParcelReceiptR\breceipts\"[\n" +
+	"\breceipts\x18\x02 \x03(\v2\x1b.tidewater.v1.ParcelReceiptR\breceipts\x12\x1a\n" +
+	"\bcomplete\x18\x03 \x01(\bR\bcomplete\"[\n" +
 	"\rParcelReceipt\x12\x16\n" +
 	"\x06parcel\x18\x01 \x01(\x04R\x06parcel\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\rR\x05index\x12\x1c\n" +

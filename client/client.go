@@ -1,0 +1,252 @@
+// Package client is how a settlement desk talks to Tidewater. It submits signed
+// instructions and reports an outcome only once it has verified the receipt, so
+// a node can delay an answer but not falsify one.
+//
+// Whatever time is lost to a bad node adds to the desk's wait, and sending an
+// instruction twice is harmless. So the client keeps a few nodes warm, sends
+// everything to two of them from the start, and takes each receipt from
+// whichever has it first. roster.go decides which nodes to use and which to
+// suspect; parcel.go keeps every outstanding instruction in good hands.
+package client
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"sync"
+	"time"
+
+	"github.com/tidewater-clearing/tidewater/genesis"
+	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/internal/chain"
+	"github.com/tidewater-clearing/tidewater/receipt"
+)
+
+const (
+	defaultCopies = 2
+	// maxOutstanding bounds the instructions without an answer. It is over ten
+	// seconds' worth at 50,000 a second.
+	maxOutstanding = 1 << 20
+	// reviewInterval is how often deadlines are looked at.
+	reviewInterval = 25 * time.Millisecond
+)
+
+// ErrClosed answers whatever is outstanding when a Client is closed. Such an
+// instruction may still settle: submit it again to find out.
+var ErrClosed = errors.New("the client is closed")
+
+// A Node is a validator's API.
+type Node struct {
+	// Address is https://host:port, or just host:port.
+	Address string
+	// Name is the validator's name in the genesis file. It is optional, and lets
+	// the client prefer the nodes that are a hop nearer to the proposers.
+	Name string
+}
+
+// Options configure a Client.
+type Options struct {
+	Genesis *genesis.File
+	// Nodes may list every validator: the client connects to only a few.
+	Nodes []Node
+	// Copies is how many nodes get each instruction from the start; 0 means 2.
+	Copies int
+	// Dial, if set, opens the TCP connections.
+	Dial func(ctx context.Context, network, address string) (net.Conn, error)
+}
+
+// A Client is safe for concurrent use, and one can serve any number of members.
+type Client struct {
+	options    Options
+	network    *chain.Network
+	receipts   *receipt.Verifier
+	signatures *instruction.Verifier // knows the genesis keys only
+	room       chan struct{}         // holds one token for each outstanding instruction
+
+	ctx     context.Context
+	cancel  context.CancelFunc
+	workers sync.WaitGroup
+
+	mutex sync.Mutex
+	roster
+	outbox
+}
+
+// New starts connecting in the background. Instructions may be submitted at once.
+func New(options Options) (*Client, error) {
+	if options.Genesis == nil {
+		return nil, errors.New("genesis: missing")
+	}
+	receipts, err := receipt.NewVerifier(options.Genesis)
+	if err != nil {
+		return nil, err
+	}
+	// The verifier holds the vote keys; the client needs only stakes and relays.
+	network, err := chain.NewNetworkWithKeys(options.Genesis, nil)
+	if err != nil {
+		return nil, err
+	}
+	options.Copies = cmp.Or(max(options.Copies, 0), defaultCopies)
+	c := &Client{
+		options: options, network: network, receipts: receipts,
+		signatures: instruction.NewVerifier(network.ID, genesisKeys(options.Genesis)),
+		room:       make(chan struct{}, maxOutstanding),
+		outbox:     outbox{forming: map[route]*parcel{}, parcels: map[uint64]*parcel{}},
+	}
+	if c.candidates, err = rank(network, options.Nodes); err != nil {
+		return nil, err
+	}
+	c.ctx, c.cancel = context.WithCancel(context.Background())
+	c.workers.Go(c.run)
+	return c, nil
+}
+
+func genesisKeys(file *genesis.File) instruction.KeySource {
+	keys := make(map[uint64]instruction.Key, len(file.Members))
+	for _, member := range file.Members {
+		keys[uint64(member.ID)] = instruction.Key(member.Key)
+	}
+	return func(member, version uint64) (instruction.Key, bool) {
+		key, known := keys[member]
+		return key, known && version == 0
+	}
+}
+
+func (c *Client) run() {
+	ticker := time.NewTicker(reviewInterval)
+	defer ticker.Stop()
+	for c.ctx.Err() == nil {
+		c.mutex.Lock()
+		now := time.Now()
+		c.reviewLinks(now)
+		answers := c.reviewParcels(now)
+		c.mutex.Unlock()
+		c.deliver(answers)
+		select {
+		case <-ticker.C:
+		case <-c.ctx.Done():
+		}
+	}
+}
+
+// Close answers everything outstanding with ErrClosed and disconnects.
+func (c *Client) Close() {
+	c.cancel()
+	c.workers.Wait()
+	c.mutex.Lock()
+	var answers []answer
+	for _, p := range c.parcels {
+		answers = c.abandon(answers, p, func(*item) error { return ErrClosed })
+	}
+	c.mutex.Unlock()
+	c.deliver(answers)
+}
+
+// ChainID is what instructions for this client's network are signed with.
+func (c *Client) ChainID() genesis.Hash { return c.network.ID }
+
+// Ready waits until a node is serving and the other first tries have had their
+// chance. If ctx ends first, the error says what went wrong with the last node.
+func (c *Client) Ready(ctx context.Context) error {
+	for {
+		c.mutex.Lock()
+		ready, failure := c.ready(time.Now()), c.lastFailure
+		c.mutex.Unlock()
+		if ready {
+			return nil
+		}
+		select {
+		case <-time.After(reviewInterval):
+		case <-c.ctx.Done():
+			return ErrClosed
+		case <-ctx.Done():
+			return fmt.Errorf("no node is serving: %w", errors.Join(failure, ctx.Err()))
+		}
+	}
+}
+
+// A RejectedError means that an instruction was turned away at the door. Unlike
+// a refusal it has no receipt, and it leaves the ref unused.
+type RejectedError struct {
+	Field, Problem string
+	// Nodes is how many nodes said so, or 0 if the client saw the fault itself.
+	Nodes int
+}
+
+func (e *RejectedError) Error() string { return "rejected: " + e.Field + ": " + e.Problem }
+
+// A SubmitOption changes how one instruction is submitted.
+type SubmitOption func(*route)
+
+// Via sends the first try to the n-th of the warm nodes, counting round, so
+// that tries with different n start at different nodes.
+func Via(n int) SubmitOption {
+	return func(r *route) { *r = route{fixed: true, slot: uint(n) % maxLinks} }
+}
+
+// Submit sends a signed instruction on its way. It blocks only while about a
+// million are outstanding. Unless it returns an error, it calls done exactly
+// once, on one of the client's goroutines, which done must not hold up.
+//
+// done gets a verified receipt for the same sender, ref and terms; or a
+// *RejectedError; or, if ctx or the client ends first, an error that leaves
+// the outcome open. The client never gives up by itself.
+func (c *Client) Submit(ctx context.Context, in *instruction.Instruction, done func(*receipt.Receipt, error), options ...SubmitOption) error {
+	if fault, invalid := errors.AsType[*instruction.FieldError](in.Validate()); invalid {
+		return &RejectedError{Field: fault.Field, Problem: fault.Problem}
+	}
+	var via route
+	for _, option := range options {
+		option(&via)
+	}
+	entry := &item{ctx: ctx, encoded: in.Encode(), done: done}
+	select {
+	case c.room <- struct{}{}:
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.ctx.Err() != nil {
+		<-c.room
+		return ErrClosed
+	}
+	c.add(entry, via)
+	return nil
+}
+
+// Transfer signs a copy of the instruction with each of the signers, submits
+// it, and waits for its receipt. A refusal is a receipt too: see its Outcome.
+func (c *Client) Transfer(ctx context.Context, in *instruction.Instruction, signers ...instruction.Signer) (*receipt.Receipt, error) {
+	signed := *in
+	for _, signer := range signers {
+		signed.Sign(c.network.ID, signer)
+	}
+	answered := make(chan answer, 1)
+	err := c.Submit(ctx, &signed, func(r *receipt.Receipt, err error) { answered <- answer{receipt: r, err: err} })
+	if err != nil {
+		return nil, err
+	}
+	select {
+	case a := <-answered:
+		return a.receipt, a.err
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+}
+
+// An answer is decided under the mutex and delivered outside it.
+type answer struct {
+	done    func(*receipt.Receipt, error)
+	receipt *receipt.Receipt
+	err     error
+}
+
+func (c *Client) deliver(answers []answer) {
+	for _, a := range answers {
+		<-c.room
+		a.done(a.receipt, a.err)
+	}
+}

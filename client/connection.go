@@ -1,0 +1,169 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"net/http"
+	"net/url"
+	"strings"
+	"sync"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/tidewater-clearing/tidewater/genesis"
+	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/internal/access"
+	"github.com/tidewater-clearing/tidewater/internal/stake"
+	v1 "github.com/tidewater-clearing/tidewater/proto/tidewater/v1"
+	"github.com/tidewater-clearing/tidewater/proto/tidewater/v1/tidewaterv1connect"
+)
+
+const (
+	// maxAnswerBytes bounds one message from a node. The largest honest one lists
+	// a member's positions, at about 25 bytes each.
+	maxAnswerBytes = 128 << 20
+	// tokenLife outlasts any likely difference between the clocks.
+	tokenLife = time.Hour
+)
+
+// A Connection talks to one node, with no failover. It connects when first
+// used, and only to a validator of the genesis file.
+type Connection struct {
+	client  *Client
+	service tidewaterv1connect.DeskServiceClient
+	ctx     context.Context
+	close   context.CancelFunc
+
+	mutex      sync.Mutex
+	identified bool
+	identity   stake.Index
+}
+
+// Connect returns a Connection to any node, listed in the client's options or not.
+func (c *Client) Connect(node Node) *Connection {
+	n := &Connection{client: c}
+	n.ctx, n.close = context.WithCancel(c.ctx)
+	transport := &http.Transport{
+		DialContext:         n.dial,
+		TLSClientConfig:     access.DeskTLS(c.network.Genesis, func(validator stake.Index) error { return n.identify(node, validator) }),
+		TLSHandshakeTimeout: dialTimeout,
+		DisableCompression:  true,
+		Protocols:           new(http.Protocols),
+	}
+	transport.Protocols.SetHTTP2(true)
+	base, _ := baseURL(node.Address) // Every call reports a bad address.
+	n.service = tidewaterv1connect.NewDeskServiceClient(&http.Client{Transport: transport}, base,
+		connect.WithReadMaxBytes(maxAnswerBytes), connect.WithAcceptCompression("gzip", nil, nil))
+	return n
+}
+
+func baseURL(address string) (string, error) {
+	base := "https://" + strings.TrimSuffix(strings.TrimPrefix(address, "https://"), "/")
+	if parsed, err := url.Parse(base); err != nil || parsed.Hostname() == "" || parsed.Path != "" {
+		return address, fmt.Errorf("node: %q is neither https://host:port nor host:port", address)
+	}
+	return base, nil
+}
+
+func (n *Connection) dial(ctx context.Context, network, address string) (net.Conn, error) {
+	dial := n.client.options.Dial
+	if dial == nil {
+		dial = (&net.Dialer{Timeout: dialTimeout}).DialContext
+	}
+	socket, err := dial(ctx, network, address)
+	if err == nil {
+		context.AfterFunc(n.ctx, func() { socket.Close() })
+	}
+	return socket, err
+}
+
+// identify pins the connection to the first validator that answers, so that a
+// token meant for one is never shown to another.
+func (n *Connection) identify(node Node, validator stake.Index) error {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	name := n.client.network.Genesis.Validators[validator].Name
+	if node.Name != "" && node.Name != name || n.identified && n.identity != validator {
+		return fmt.Errorf("the wrong validator, %q, answers at %s", name, node.Address)
+	}
+	n.identified, n.identity = true, validator
+	return nil
+}
+
+func (n *Connection) validator() stake.Index {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	return n.identity
+}
+
+// Close ends the connection and every call on it.
+func (n *Connection) Close() { n.close() }
+
+// Service gives the whole API. Nothing that comes through it is verified.
+func (n *Connection) Service() tidewaterv1connect.DeskServiceClient { return n.service }
+
+// Status returns the node's own account of itself and the network.
+func (n *Connection) Status(ctx context.Context) (*v1.GetNetworkResponse, error) {
+	return n.service.GetNetwork(ctx, &v1.GetNetworkRequest{})
+}
+
+// Token returns a bearer token with which this node, and no other, serves the
+// signer's positions and history.
+func (n *Connection) Token(ctx context.Context, signer instruction.Signer, life time.Duration) (string, error) {
+	n.mutex.Lock()
+	identified := n.identified
+	n.mutex.Unlock()
+	if !identified {
+		if _, err := n.Status(ctx); err != nil {
+			return "", err
+		}
+	}
+	return access.NewToken(n.client.network.ID, signer, n.validator(), time.Now().Add(life)), nil
+}
+
+// as returns a context for one private call.
+func (n *Connection) as(ctx context.Context, signer instruction.Signer) (context.Context, error) {
+	token, err := n.Token(ctx, signer, tokenLife)
+	ctx, call := connect.NewClientContext(ctx)
+	call.RequestHeader().Set("Authorization", "Bearer "+token)
+	return ctx, err
+}
+
+// A Report is a node's unverified word that a block is attested or final.
+type Report struct {
+	Final     bool
+	Height    uint64
+	Iteration uint32
+	BlockHash genesis.Hash
+}
+
+// Reports passes on what the node reports, in order, until the stream breaks.
+// It starts with the node's newest final block.
+func (n *Connection) Reports(ctx context.Context, each func(Report)) error {
+	stream, err := n.service.WatchBlocks(ctx, &v1.WatchBlocksRequest{})
+	if err != nil {
+		return err
+	}
+	defer stream.Close()
+	for stream.Receive() {
+		for _, block := range stream.Msg().Blocks {
+			report := Report{Final: block.Stage == v1.Stage_STAGE_FINAL, Height: block.Height, Iteration: block.Iteration}
+			if report.BlockHash.UnmarshalText([]byte(block.Hash)) != nil || !report.Final && block.Stage != v1.Stage_STAGE_ATTESTED {
+				return fmt.Errorf("%w: a malformed report", ErrForged)
+			}
+			each(report)
+		}
+	}
+	return ended(stream.Err())
+}
+
+// ended is the error of a stream that should have gone on for ever.
+func ended(err error) error {
+	if err == nil {
+		return errors.New("the node ended the stream")
+	}
+	return err
+}

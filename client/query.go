@@ -1,0 +1,316 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/tidewater-clearing/tidewater/instruction"
+	v1 "github.com/tidewater-clearing/tidewater/proto/tidewater/v1"
+	"github.com/tidewater-clearing/tidewater/receipt"
+)
+
+const (
+	// queryStagger is how long one node has to answer before another is asked too.
+	queryStagger = 500 * time.Millisecond
+	// queryTimeout is how long any node has, beyond what it was asked to wait.
+	queryTimeout = 10 * time.Second
+	// pollTime is how long each round of Await asks the nodes to wait.
+	pollTime = 10 * time.Second
+)
+
+// working waits for nodes that are fit to ask, and returns the best first.
+func (c *Client) working(ctx context.Context) ([]*link, error) {
+	for {
+		if err := c.Ready(ctx); err != nil {
+			return nil, err
+		}
+		c.mutex.Lock()
+		links := slices.DeleteFunc(slices.Clone(c.links), func(l *link) bool { return l.standing == failing })
+		slices.SortFunc(links, func(a, b *link) int {
+			return cmp.Or(cmp.Compare(b.standing, a.standing), cmp.Compare(a.shortestTrip, b.shortestTrip))
+		})
+		c.mutex.Unlock()
+		if len(links) > 0 {
+			return links, nil
+		}
+	}
+}
+
+type reply[Answer any] struct {
+	answer Answer
+	err    error
+}
+
+// firstAnswer asks one node after another until one answers.
+func firstAnswer[Answer any](ctx context.Context, c *Client, ask func(context.Context, *Connection) (Answer, error)) (Answer, error) {
+	links, err := c.working(ctx)
+	ctx, cancel := context.WithTimeout(ctx, queryTimeout)
+	defer cancel()
+	last := reply[Answer]{err: err}
+	replies := make(chan reply[Answer], len(links))
+	for asked, failed := 0, 0; failed < len(links); {
+		if asked < len(links) {
+			connection := links[asked].connection
+			asked++
+			go func() {
+				answer, err := ask(ctx, connection)
+				replies <- reply[Answer]{answer, err}
+			}()
+		}
+		select {
+		case last = <-replies:
+			if last.err == nil {
+				return last.answer, nil
+			}
+			failed++
+		case <-time.After(queryStagger):
+		}
+	}
+	return last.answer, last.err
+}
+
+// Network returns one working node's account of the network.
+func (c *Client) Network(ctx context.Context) (*v1.GetNetworkResponse, error) {
+	return firstAnswer(ctx, c, func(ctx context.Context, n *Connection) (*v1.GetNetworkResponse, error) { return n.Status(ctx) })
+}
+
+// A Position is how much of an asset, in minor units, one account holds.
+type Position struct {
+	Account  uint64 `json:"account,string"`
+	Asset    string `json:"asset"`
+	Quantity uint64 `json:"quantity,string"`
+}
+
+// A Statement lists a member's positions as a final block left them. Unlike a
+// receipt it comes with no proof: it is the word of the node that it names.
+type Statement struct {
+	Height    uint64     `json:"final_height"`
+	Validator string     `json:"validator"`
+	Positions []Position `json:"positions"`
+}
+
+// Positions returns the signer's positions. They are never older than a block
+// that this client has already seen final.
+func (c *Client) Positions(ctx context.Context, signer instruction.Signer) (Statement, error) {
+	c.mutex.Lock()
+	seen := c.finalHeight()
+	c.mutex.Unlock()
+	return firstAnswer(ctx, c, func(ctx context.Context, n *Connection) (Statement, error) {
+		statement, err := n.Positions(ctx, signer)
+		if err == nil && statement.Height < seen {
+			return Statement{}, fmt.Errorf("%s is at height %d, behind %d", statement.Validator, statement.Height, seen)
+		}
+		return statement, err
+	})
+}
+
+// Positions returns the signer's positions according to this node.
+func (n *Connection) Positions(ctx context.Context, signer instruction.Signer) (Statement, error) {
+	ctx, err := n.as(ctx, signer)
+	if err != nil {
+		return Statement{}, err
+	}
+	response, err := n.service.ListPositions(ctx, &v1.ListPositionsRequest{})
+	if err != nil {
+		return Statement{}, err
+	}
+	positions := make([]Position, len(response.Positions))
+	for i, position := range response.Positions {
+		positions[i] = Position{position.Account, position.Asset, position.Quantity}
+	}
+	return Statement{response.Height, n.client.network.Genesis.Validators[n.validator()].Name, positions}, nil
+}
+
+// A Status says how far the first instruction with some ref has come.
+type Status struct {
+	// Stage is final exactly if there is a Receipt. Any other is a node's word.
+	Stage   v1.Stage
+	Height  uint64
+	Receipt *receipt.Receipt
+}
+
+func (s Status) ended() bool { return s.Receipt != nil && s.Receipt.Outcome.Ended() }
+
+// Status looks up one of the signer's refs. It asks every warm node, since only
+// those that were sent an instruction know that it is pending.
+func (c *Client) Status(ctx context.Context, signer instruction.Signer, ref string) (Status, error) {
+	return c.poll(ctx, signer, ref, 0)
+}
+
+// Await waits for the last receipt of one of the signer's refs: for an
+// unmatched instruction, the one that says how it ended.
+func (c *Client) Await(ctx context.Context, signer instruction.Signer, ref string) (*receipt.Receipt, error) {
+	for {
+		status, err := c.poll(ctx, signer, ref, pollTime)
+		if status.ended() {
+			return status.Receipt, nil
+		}
+		if err = pause(ctx, err); err != nil {
+			return nil, err
+		}
+	}
+}
+
+// pause waits before another try, unless no try could overcome the failure.
+func pause(ctx context.Context, failure error) error {
+	code := connect.CodeOf(failure)
+	if errors.Is(failure, ErrClosed) || code == connect.CodeUnauthenticated || code == connect.CodeInvalidArgument {
+		return failure
+	}
+	select {
+	case <-time.After(queryStagger):
+		return nil
+	case <-ctx.Done():
+		return errors.Join(ctx.Err(), failure)
+	}
+}
+
+// poll returns the furthest stage that any node knows of. It fails only if all do.
+func (c *Client) poll(ctx context.Context, signer instruction.Signer, ref string, wait time.Duration) (best Status, err error) {
+	links, err := c.working(ctx)
+	ctx, cancel := context.WithTimeout(ctx, wait+queryTimeout)
+	defer cancel()
+	replies := make(chan reply[Status], len(links))
+	for _, l := range links {
+		go func() {
+			status, err := l.connection.lookUp(ctx, signer, ref, wait)
+			replies <- reply[Status]{status, err}
+		}()
+	}
+	for range links {
+		next := <-replies
+		switch {
+		case next.err != nil:
+			err = next.err
+		case next.answer.ended():
+			return next.answer, nil
+		case next.answer.Stage > best.Stage:
+			best = next.answer
+			defer time.AfterFunc(wait+queryStagger, cancel).Stop()
+		}
+	}
+	if best.Stage == v1.Stage_STAGE_UNSPECIFIED {
+		return best, err
+	}
+	return best, nil
+}
+
+func (n *Connection) lookUp(ctx context.Context, signer instruction.Signer, ref string, wait time.Duration) (Status, error) {
+	ctx, err := n.as(ctx, signer)
+	if err != nil {
+		return Status{}, err
+	}
+	response, err := n.service.GetStatus(ctx, &v1.GetStatusRequest{Refs: []string{ref}, WaitMs: uint32(wait.Milliseconds())})
+	if err != nil {
+		return Status{}, err
+	}
+	if len(response.Statuses) != 1 {
+		return Status{}, fmt.Errorf("%w: %d statuses for one ref", ErrForged, len(response.Statuses))
+	}
+	switch status := response.Statuses[0]; status.Stage {
+	case v1.Stage_STAGE_UNKNOWN, v1.Stage_STAGE_PENDING, v1.Stage_STAGE_ATTESTED:
+		return Status{Stage: status.Stage, Height: status.Height}, nil
+	}
+	r, err := n.client.receipts.Verify(response.Statuses[0].Receipt)
+	if err != nil {
+		return Status{}, fmt.Errorf("%w: %w", ErrForged, err)
+	}
+	// A later instruction that was refused for reusing the ref has a true
+	// receipt too, but it is not the answer.
+	if r.Instruction.Sender() != signer.Member || r.Instruction.Ref != ref || r.Outcome == instruction.RefUsed {
+		return Status{}, fmt.Errorf("%w: the receipt is of another instruction", ErrForged)
+	}
+	return Status{v1.Stage_STAGE_FINAL, r.Height, r}, nil
+}
+
+// A Cursor is a place in a member's outcomes. The zero Cursor is the next final block.
+type Cursor struct {
+	Height uint64
+	Skip   uint32
+}
+
+// Outcomes passes each the verified receipt of every instruction that the
+// signer is a party to, in the ledger's order, with the cursor from which to
+// resume after it. It moves from node to node until ctx ends or each fails.
+// A node can't invent an outcome, but nothing proves that it left none out.
+func (c *Client) Outcomes(ctx context.Context, signer instruction.Signer, from Cursor, each func(*receipt.Receipt, Cursor) error) error {
+	ctx, stop := context.WithCancelCause(ctx)
+	defer stop(nil)
+	for turn := 0; ; turn++ {
+		links, err := c.working(ctx)
+		if err == nil {
+			err = c.follow(ctx, links[turn%len(links)], signer, &from, func(r *receipt.Receipt) {
+				if err := each(r, from); err != nil {
+					stop(err)
+				}
+			})
+		}
+		if connect.CodeOf(err) == connect.CodeNotFound && turn+1 >= len(links) {
+			return err
+		}
+		if err = pause(ctx, err); err != nil {
+			return cmp.Or(context.Cause(ctx), err)
+		}
+	}
+}
+
+// follow streams outcomes from one node for as long as it keeps up.
+func (c *Client) follow(ctx context.Context, l *link, signer instruction.Signer, cursor *Cursor, each func(*receipt.Receipt)) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	go c.cancelOnFailure(ctx, l, cancel)
+	call, err := l.connection.as(ctx, signer)
+	if err != nil {
+		return err
+	}
+	stream, err := l.connection.service.WatchOutcomes(call, &v1.WatchOutcomesRequest{FromHeight: cursor.Height, Skip: cursor.Skip})
+	if err != nil {
+		return err
+	}
+	defer stream.Close()
+	for stream.Receive() {
+		if err := c.passOn(ctx, stream.Msg(), signer.Member, cursor, each); err != nil {
+			return err
+		}
+	}
+	return ended(stream.Err())
+}
+
+func (c *Client) passOn(ctx context.Context, page *v1.WatchOutcomesResponse, member uint64, cursor *Cursor, each func(*receipt.Receipt)) error {
+	block, err := c.receipts.VerifyBlock(page.Finality)
+	if err != nil || cursor.Height != 0 && block.Height != cursor.Height {
+		return errors.Join(ErrForged, err)
+	}
+	cursor.Height = block.Height
+	for _, inclusion := range page.Inclusions {
+		r, err := block.Open(inclusion)
+		if err != nil || !r.Instruction.Concerns(member) {
+			return errors.Join(ErrForged, err)
+		}
+		if ctx.Err() != nil {
+			return ctx.Err()
+		}
+		cursor.Skip++
+		each(r)
+	}
+	if page.NextHeight > block.Height {
+		*cursor = Cursor{Height: block.Height + 1}
+	}
+	return nil
+}
+
+func (c *Client) cancelOnFailure(ctx context.Context, l *link, cancel context.CancelFunc) {
+	for pause(ctx, nil) == nil {
+		c.mutex.Lock()
+		if l.standing == failing {
+			cancel()
+		}
+		c.mutex.Unlock()
+	}
+}

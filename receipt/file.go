@@ -1,0 +1,139 @@
+package receipt
+
+import (
+	"bytes"
+	"encoding/hex"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/tidewater-clearing/tidewater/instruction"
+)
+
+const (
+	fileFormat = "tidewater receipt 1"
+	timeLayout = "2006-01-02T15:04:05.000Z"
+)
+
+// A Field is one line of a receipt as a person reads it.
+type Field struct{ Name, Value string }
+
+// Fields says in words what the receipt proves. Numbers are text, since many
+// JSON readers would round them.
+func (r *Receipt) Fields() []Field {
+	return slices.Concat(
+		[]Field{{"status", "final"}, {"outcome", r.Outcome.String()}},
+		describe(&r.Instruction),
+		[]Field{
+			{"height", decimal(r.Height)},
+			{"iteration", decimal(uint64(r.Iteration))},
+			{"block_hash", r.BlockHash.String()},
+			{"block_time", time.UnixMilli(int64(r.Time)).UTC().Format(timeLayout)},
+			{"chain_id", r.ChainID.String()},
+		})
+}
+
+// describe lists the terms that the instruction's kind uses.
+func describe(in *instruction.Instruction) []Field {
+	fields := []Field{{"kind", in.Kind.String()}, {"sender", decimal(in.Sender())}, {"ref", in.Ref}}
+	add := func(used bool, more ...Field) {
+		if used {
+			fields = append(fields, more...)
+		}
+	}
+	transfer := in.ISIN != "" && in.Kind != instruction.Issue && in.Kind != instruction.Redeem
+	add(transfer || in.Kind == instruction.Redeem || in.Kind == instruction.Withdraw,
+		Field{"from_member", decimal(in.From.Member)}, Field{"from_account", decimal(in.From.Number)})
+	add(transfer || in.Kind == instruction.Issue || in.Kind == instruction.Fund,
+		Field{"to_member", decimal(in.To.Member)}, Field{"to_account", decimal(in.To.Number)})
+	add(in.ISIN != "", Field{"isin", in.ISIN}, Field{"quantity", decimal(in.Quantity)})
+	add(in.Currency != "", Field{"currency", in.Currency}, Field{"amount", decimal(in.Amount)})
+	add(in.Target != "", Field{"target", in.Target})
+	add(in.Kind.ByOperators(), Field{"subject", decimal(in.Subject)})
+	add(in.Key != instruction.Key{}, Field{"key", hex.EncodeToString(in.Key[:])})
+	return fields
+}
+
+func decimal(number uint64) string { return strconv.FormatUint(number, 10) }
+
+func (r *Receipt) fileFields() []Field {
+	return slices.Concat([]Field{{"format", fileFormat}}, r.Fields(),
+		[]Field{{"inclusion", hex.EncodeToString(r.inclusion)}, {"finality", hex.EncodeToString(r.finality)}})
+}
+
+// MarshalJSON returns the receipt's file: one flat object of strings.
+// Verifier.Verify reads it back.
+func (r *Receipt) MarshalJSON() ([]byte, error) {
+	var out []byte
+	separator := '{'
+	for _, field := range r.fileFields() {
+		value, err := json.Marshal(field.Value)
+		if err != nil {
+			return nil, err
+		}
+		out, separator = fmt.Appendf(out, "%c%q:%s", separator, field.Name, value), ','
+	}
+	return append(out, '}'), nil
+}
+
+// verifyFile checks the proof in a file, and then that the file says exactly
+// what the proof says: a person who reads a file that passed is never misled.
+func (v *Verifier) verifyFile(data []byte) (*Receipt, error) {
+	claims, err := readClaims(data)
+	if err != nil {
+		return nil, fmt.Errorf("not a receipt: %w", err)
+	}
+	if claims["format"] != fileFormat {
+		return nil, fmt.Errorf("format: must be %q", fileFormat)
+	}
+	if claims["chain_id"] != v.network.ID.String() {
+		return nil, fmt.Errorf("chain_id: the receipt is from another chain than %v", v.network.ID)
+	}
+	finality, err := hex.DecodeString(claims["finality"])
+	if err != nil {
+		return nil, fmt.Errorf("finality: %w", err)
+	}
+	inclusion, err := hex.DecodeString(claims["inclusion"])
+	if err != nil {
+		return nil, fmt.Errorf("inclusion: %w", err)
+	}
+	receipt, err := v.verifyParts(finality, inclusion)
+	if err != nil {
+		return nil, err
+	}
+	for _, proven := range receipt.fileFields() {
+		if claimed := claims[proven.Name]; claimed != proven.Value {
+			return nil, fmt.Errorf("%s: the file says %.80q, but its proof says %.80q", proven.Name, claimed, proven.Value)
+		}
+		delete(claims, proven.Name)
+	}
+	if len(claims) > 0 {
+		return nil, fmt.Errorf("%.80q: the proof says nothing of this", slices.Sorted(maps.Keys(claims))[0])
+	}
+	return receipt, nil
+}
+
+// readClaims is stricter than json.Unmarshal, which would let a repeated name
+// show one value to a person and another to the verifier.
+func readClaims(data []byte) (map[string]string, error) {
+	decoder := json.NewDecoder(bytes.NewReader(data))
+	if opening, _ := decoder.Token(); opening != json.Delim('{') || !json.Valid(data) {
+		return nil, errors.New("neither a JSON object nor the compact form")
+	}
+	claims := map[string]string{}
+	for decoder.More() {
+		key, _ := decoder.Token() // Can't fail: the JSON is valid.
+		value, _ := decoder.Token()
+		name, _ := key.(string)
+		text, isText := value.(string)
+		if _, repeated := claims[name]; repeated || !isText {
+			return nil, fmt.Errorf("%.80q must appear once, as a string", name)
+		}
+		claims[name] = text
+	}
+	return claims, nil
+}

@@ -1,0 +1,102 @@
+// Package receipt verifies, from the genesis file alone, that an instruction
+// has an outcome which can never be undone. docs/receipts.md specifies the same
+// checks for other languages.
+//
+// A receipt has two parts. The finality proof shows that a block is final and
+// which Merkle root its outcomes have; it is shared by all of the block's
+// receipts and costs milliseconds to check. The inclusion ties one instruction
+// and its outcome to that root, and costs microseconds.
+//
+// Only a Verifier makes a Receipt, so to hold one is to have checked it.
+package receipt
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+
+	"github.com/tidewater-clearing/tidewater/genesis"
+	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/internal/chain"
+	"github.com/tidewater-clearing/tidewater/internal/merkle"
+	"github.com/tidewater-clearing/tidewater/internal/wire"
+)
+
+const (
+	// MaxSize bounds a receipt in either form. A usual one has 1 to 5 KB.
+	MaxSize = 8 << 20
+	// maxPathLength allows for a billion outcomes in a block.
+	maxPathLength = 30
+	// magic opens the compact form, and tells it from JSON.
+	magic = "tidewater receipt 1\x00"
+)
+
+// A Block is a block whose finality has been verified.
+type Block struct {
+	ChainID   genesis.Hash
+	Height    uint64
+	Iteration uint32
+	BlockHash genesis.Hash
+	// Time is the block's own, in Unix milliseconds.
+	Time uint64
+
+	outcomes merkle.Hash
+	finality []byte
+}
+
+// A Receipt is the verified, final outcome of an instruction.
+type Receipt struct {
+	*Block
+	// Instruction is the copy that the ledger executed. If it was sent more
+	// than once, its expiry and signatures may be those of an earlier try.
+	Instruction instruction.Instruction
+	Outcome     instruction.Outcome
+
+	inclusion []byte
+}
+
+// Open verifies that an inclusion is of this block. The receipt keeps it.
+func (b *Block) Open(inclusion []byte) (*Receipt, error) {
+	r := wire.NewReader(inclusion)
+	leaf := r.Bytes(1 + instruction.MaxSize)
+	sides := r.Uvarint()
+	path := make([]merkle.Hash, r.Count(maxPathLength))
+	for i := range path {
+		r.Fill(path[i][:])
+	}
+	if err := r.Finish(); err != nil {
+		return nil, fmt.Errorf("inclusion: %w", err)
+	}
+	// The sides are the leaf's index in a full tree as deep as the path.
+	width := 1 << len(path)
+	if sides >= uint64(width) || !merkle.Verify(b.outcomes, merkle.Leaf(leaf), int(sides), width, path) {
+		return nil, errors.New("inclusion: the block does not hold this instruction with this outcome")
+	}
+	in, outcome, err := instruction.DecodeLeaf(leaf)
+	if err != nil {
+		return nil, fmt.Errorf("inclusion: %w", err)
+	}
+	return &Receipt{Block: b, Instruction: in, Outcome: outcome, inclusion: inclusion}, nil
+}
+
+// AppendInclusion appends the inclusion of the leaf at index among count. It
+// records on which side each sibling lies rather than index and count, which
+// a path does not prove: so no byte of a receipt is left unchecked.
+func AppendInclusion(out, leaf []byte, index, count int, path []genesis.Hash) []byte {
+	var sides uint64
+	for step := 0; count > 1; index, count = index/2, (count+1)/2 {
+		if index^1 < count {
+			sides |= uint64(index%2) << step
+			step++
+		}
+	}
+	return chain.AppendHashes(binary.AppendUvarint(wire.AppendBytes(out, leaf), sides), path)
+}
+
+// Join makes the compact form of a receipt from its two parts.
+func Join(finality, inclusion []byte) []byte {
+	return wire.AppendBytes(wire.AppendBytes([]byte(magic), finality), inclusion)
+}
+
+// Compact returns the receipt's compact form.
+func (r *Receipt) Compact() []byte { return Join(r.finality, r.inclusion) }
