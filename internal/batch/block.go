@@ -1,0 +1,98 @@
+package batch
+
+import (
+	"time"
+
+	"github.com/tidewater-clearing/tidewater/internal/chain"
+	"github.com/tidewater-clearing/tidewater/internal/stake"
+)
+
+// censorRounds is the age beyond which a batch is no evidence of censorship.
+// If several proposers in a row have left it out, they probably never got it.
+const censorRounds = 4
+
+func (s *state) holds(digests []chain.Hash) Holding {
+	if len(digests) > s.shelf.maxBatches {
+		return Invalid
+	}
+	verdict, bytes, seen := Held, 0, make(map[chain.Hash]bool, len(digests))
+	for _, digest := range digests {
+		if seen[digest] || s.intake.bad[digest] {
+			return Invalid
+		}
+		seen[digest] = true
+		if h := s.shelf.held[digest]; h != nil {
+			s.name(h)
+			bytes += len(h.Data)
+		} else {
+			verdict = Missing
+		}
+	}
+	if bytes > s.shelf.maxBytes {
+		return Invalid
+	}
+	s.intake.awaited = s.intake.awaited || verdict == Missing
+	return verdict
+}
+
+// noteChange wakes the consensus core only if it is waiting for contents.
+func (s *state) noteChange() {
+	s.changed, s.intake.awaited = s.changed || s.intake.awaited, false
+}
+
+func (s *state) selectBatches(exclude map[chain.Hash]bool) (digests []chain.Hash) {
+	bytes := 0
+	for _, h := range s.shelf.pending {
+		if exclude[h.Digest] {
+			continue
+		}
+		if bytes += len(h.Data); bytes > s.shelf.maxBytes || len(digests) == s.shelf.maxBatches {
+			break
+		}
+		s.name(h)
+		digests = append(digests, h.Digest)
+	}
+	return digests
+}
+
+// censors must not let an attacker get honest proposers refused by showing
+// batches to the committee alone.
+//
+// A leaf sees only what its feed shows it, so it refuses nothing but an empty
+// candidate. A relay counts the batches that came straight from their
+// batchers, and gives each of the first few batchers one voice: the candidate
+// is refused if it leaves out most of the batches of most of them.
+func (s *state) censors(named []chain.Hash, exclude map[chain.Hash]bool, heldBefore time.Time) bool {
+	included, bytes := make(map[chain.Hash]bool, len(named)), 0
+	for _, digest := range named {
+		included[digest] = true
+		if h := s.shelf.held[digest]; h != nil {
+			bytes += len(h.Data)
+		}
+	}
+	if len(named) >= s.shelf.maxBatches || bytes+MaxSize > s.shelf.maxBytes {
+		return false
+	}
+	omissions := map[stake.Index]int{} // by batcher: batches left out, less those included
+	for _, h := range s.shelf.pending {
+		switch {
+		case exclude[h.Digest] || !h.since.Before(heldBefore) || s.shelf.round-h.round > censorRounds:
+		case !s.relay:
+			return len(named) == 0
+		case h.direct && included[h.Digest]:
+			omissions[h.Batcher]--
+		case h.direct:
+			omissions[h.Batcher]++
+		}
+	}
+	voices, wronged := 0, 0
+	for _, batcher := range s.Network.Relays() {
+		if balance, has := omissions[batcher]; has && voices < int(s.Network.Parameters.Batchers) {
+			voices++
+			if balance > 0 {
+				wronged++
+			}
+		}
+	}
+	return 2*wronged > voices
+}

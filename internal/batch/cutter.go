@@ -1,0 +1,138 @@
+package batch
+
+import (
+	"time"
+
+	"github.com/tidewater-clearing/tidewater/internal/chain"
+	"github.com/tidewater-clearing/tidewater/internal/stake"
+)
+
+// A transfer's wait depends on which block it makes, not on when its batch was
+// cut. So a batcher aims one cut to reach the next proposer just in time, and
+// makes the others only so often that entry nodes soon see their items.
+const (
+	cutInterval = 250 * time.Millisecond
+	// aimMargin covers the proposer's check of the batch, and some disagreement
+	// about when the height opens.
+	aimMargin = 25 * time.Millisecond
+	// safetyCut comes this long before the aimed one, so that little is lost if
+	// that is late, and little is left for the proposer to check.
+	safetyCut = 70 * time.Millisecond
+	// maxCollected bounds the bytes that wait for a cut while the backlog is full.
+	maxCollected = 8 << 20
+	// witnesses is how many relays are asked to confirm a batch that holds this
+	// node's own submissions.
+	witnesses = 3
+)
+
+// cutter is the next batch of a relay.
+type cutter struct {
+	items [][]byte
+	keys  map[key]bool
+	bytes int
+	// since is when the oldest item came.
+	since time.Time
+	// aim is the cut that is timed for the next proposer. The others fall
+	// whole intervals before and after it.
+	aim     time.Time
+	lastCut time.Time
+	serial  uint64
+}
+
+// collect adds a checked item to the next batch, unless some batch has it.
+func (s *state) collect(item []byte) {
+	c, k := &s.cutter, s.key(item)
+	if c.keys[k] || s.shelf.index[k] != nil || c.bytes >= maxCollected {
+		return
+	}
+	if len(c.items) == 0 {
+		c.since = s.now
+	}
+	c.items, c.keys[k] = append(c.items, item), true
+	if c.bytes += itemSize(item); len(c.items) == 1 || c.bytes >= maxItemBytes {
+		s.cutIfDue()
+	}
+}
+
+func (s *state) setNextOpening(at time.Time, proposer stake.Index) {
+	if !s.relay {
+		return
+	}
+	c := &s.cutter
+	c.aim = at.Add(-s.timeToReach(proposer) - aimMargin)
+	if s.Network.IsRelay(proposer) && s.now.Sub(c.lastCut) < s.blockInterval() {
+		s.probe(proposer, reprobeGap) // for the next time it proposes
+	}
+	s.cutIfDue()
+}
+
+func (s *state) timeToReach(proposer stake.Index) time.Duration {
+	c := s.contacts[proposer]
+	switch {
+	case proposer == s.Self:
+		return 0
+	case !s.Network.IsRelay(proposer):
+		return s.farthest() // two hops
+	case c != nil && c.fastest() > 0:
+		return c.fastest() / 2
+	default:
+		return s.farthest() / 2
+	}
+}
+
+// nextCut returns the first planned cut after the oldest item came.
+func (s *state) nextCut() time.Time {
+	c := &s.cutter
+	interval := min(cutInterval, s.blockInterval()/4)
+	wait := c.aim.Sub(c.since) % interval
+	if wait <= 0 {
+		wait += interval
+	}
+	next := c.since.Add(wait)
+	if safety := c.aim.Add(-safetyCut); safety.After(c.since) && safety.Before(next) {
+		return safety
+	}
+	return next
+}
+
+func (s *state) cutIfDue() {
+	c, sh := &s.cutter, &s.shelf
+	for len(c.items) > 0 && sh.backlog < sh.maxBacklog && sh.shares[s.Self]+s.contact(s.Self).checkingBytes < sh.maxShare {
+		if c.bytes < maxItemBytes && !s.due(s.nextCut()) {
+			return
+		}
+		s.cut()
+	}
+}
+
+// cut sends a batch to every relay before storing it, since nothing depends on
+// this copy until it is held.
+func (s *state) cut() {
+	c := &s.cutter
+	count, size, awaited := fitting(c.items), 0, false
+	for _, item := range c.items[:count] {
+		k := s.key(item)
+		delete(c.keys, k)
+		size += itemSize(item)
+		awaited = awaited || s.entry.outstanding[k] != nil
+	}
+	c.serial = max(c.serial+1, uint64(s.now.UnixNano()))
+	payload := append(make([]byte, 0, 1+MaxSize-maxItemBytes+size), byte(kindBatch))
+	m := decodeBatchMessage(appendBatch(payload, s.Self, c.serial, c.items[:count]))
+	clear(c.items[:count])
+	c.items, c.bytes, c.lastCut = c.items[count:], c.bytes-size, s.now
+
+	for _, relay := range s.Network.Relays() {
+		if relay != s.Self {
+			s.push(relay, m.payload)
+		}
+	}
+	alone := len(s.Network.Relays()) == 1
+	s.admit(&holding{Batch: m.batch, payload: m.payload, source: s.Self, direct: true, shared: alone, checked: true})
+	if awaited {
+		helpers := s.helpers()
+		for _, relay := range helpers[:min(witnesses, len(helpers))] {
+			s.send(relay, message{kind: kindConfirm, digests: []chain.Hash{m.digest}})
+		}
+	}
+}

@@ -1,0 +1,236 @@
+package batch
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tidewater-clearing/tidewater/internal/stake"
+)
+
+// A leaf takes all its batches from one relay, its feed. The relay says
+// something at least every beatInterval, so that silence means failure, and
+// answers each renewal with an inventory, from which the leaf repairs gaps.
+const (
+	beatInterval = 250 * time.Millisecond
+	// After idleAfter without a batch there is nothing to miss, and beats slow
+	// down so as not to wake 2,000 processes for nothing.
+	idleAfter        = 2 * time.Second
+	idleBeatInterval = 2 * time.Second
+	// beatSlack is how late a feed may be.
+	beatSlack = 200 * time.Millisecond
+
+	renewInterval = 2 * time.Second
+	leaseTime     = 5 * time.Second
+	// inFlightTime is how long after feeding a batch a relay assumes that a
+	// request for it has merely crossed it.
+	inFlightTime = 250 * time.Millisecond
+	// spareFeeds is how many relays a leaf probes when its feed fails.
+	spareFeeds = 6
+	// A relay feeds at most so many times an even share of the leaves, plus minAudience.
+	audienceFactor = 4
+	minAudience    = 16
+	// minStrays is how many batches must come from others in a round before a
+	// feed that brings fewer is judged to be cut off or withholding.
+	minStrays = 8
+)
+
+// audience is a relay's side of its feeds.
+type audience struct {
+	subscribers map[stake.Index]*subscriber
+	lastBatch   time.Time
+	nextBeat    time.Time
+}
+
+type subscriber struct{ since, renewed time.Time }
+
+func (s *state) subscribe(leaf stake.Index) {
+	a := &s.audience
+	if !s.relay || s.Network.IsRelay(leaf) {
+		return
+	}
+	if a.subscribers[leaf] == nil {
+		if len(a.subscribers) >= minAudience+audienceFactor*s.Network.Table.Len()/len(s.Network.Relays()) {
+			return
+		}
+		a.subscribers[leaf] = &subscriber{since: s.now}
+	}
+	a.subscribers[leaf].renewed = s.now
+	s.send(leaf, message{kind: kindBeat, number: uint64(s.beatGap().Milliseconds())})
+	s.sendInventory(leaf, s.now)
+	s.wakeAt(a.nextBeat)
+}
+
+func (s *state) beatGap() time.Duration {
+	if s.now.Sub(s.audience.lastBatch) > idleAfter {
+		return idleBeatInterval
+	}
+	return beatInterval
+}
+
+func (s *state) feedSubscribers(h *holding) {
+	s.audience.lastBatch = s.now
+	s.tellSubscribers(h.payload)
+}
+
+func (s *state) beatIfDue() {
+	if len(s.audience.subscribers) > 0 && s.due(s.audience.nextBeat) {
+		s.tellSubscribers(message{kind: kindBeat, number: uint64(s.beatGap().Milliseconds())}.encode())
+	}
+}
+
+func (s *state) tellSubscribers(payload []byte) {
+	a := &s.audience
+	a.nextBeat = s.now.Add(s.beatGap())
+	for leaf, subscription := range a.subscribers {
+		if s.now.Sub(subscription.renewed) > leaseTime {
+			delete(a.subscribers, leaf)
+			continue
+		}
+		s.push(leaf, payload)
+		s.wakeAt(a.nextBeat)
+	}
+}
+
+func (s *state) justFed(peer stake.Index, h *holding) bool {
+	subscription := s.audience.subscribers[peer]
+	return subscription != nil && !h.final && subscription.since.Before(h.since) && s.now.Sub(h.since) < inFlightTime
+}
+
+// feed is a leaf's side.
+type feed struct {
+	uplinks []stake.Index
+	// candidates is every relay in order of preference, the uplinks first.
+	candidates []stake.Index
+
+	relay    stake.Index // or nobody
+	heard    time.Time
+	deadline time.Time
+	renewed  time.Time
+	// fed and strays count this round's new batches, from the feed and from others.
+	fed, strays int
+}
+
+func (f *feed) count(from stake.Index) {
+	if from == f.relay {
+		f.fed++
+	} else {
+		f.strays++
+	}
+}
+
+// setUplinks puts batchers after other uplinks, since they have the most to send already.
+func (s *state) setUplinks(uplinks []stake.Index) {
+	f := &s.feed
+	if s.relay || f.candidates != nil && slices.Equal(uplinks, f.uplinks) {
+		return
+	}
+	relays := s.Network.Relays()
+	batchers := relays[:min(len(relays), int(s.Network.Parameters.Batchers))]
+	rank := func(relay stake.Index) int {
+		switch {
+		case !slices.Contains(uplinks, relay):
+			return 2
+		case slices.Contains(batchers, relay):
+			return 1
+		}
+		return 0
+	}
+	f.uplinks, f.candidates = slices.Clone(uplinks), s.Network.Uplinks(s.Self)
+	slices.SortStableFunc(f.candidates, func(a, b stake.Index) int { return rank(a) - rank(b) })
+	s.chooseFeed()
+}
+
+// chooseFeed stays with an uplink while it works, since every move costs copies.
+func (s *state) chooseFeed() {
+	f := &s.feed
+	usable := func(relay stake.Index) bool {
+		return !s.silent(relay) && !s.now.Before(s.contact(relay).withholdingUntil)
+	}
+	if len(f.uplinks) == 0 {
+		s.moveFeed(nobody)
+		return
+	}
+	working := f.relay != nobody && usable(f.relay)
+	if working && slices.Contains(f.uplinks, f.relay) {
+		return
+	}
+	best := slices.IndexFunc(f.candidates, usable)
+	switch {
+	case best >= 0 && (!working || slices.Contains(f.uplinks, f.candidates[best])):
+		s.moveFeed(f.candidates[best])
+	case best < 0 && f.relay == nobody:
+		s.moveFeed(f.candidates[0])
+	}
+}
+
+func (s *state) moveFeed(to stake.Index) {
+	f := &s.feed
+	if to == f.relay {
+		return
+	}
+	if f.relay != nobody {
+		s.send(f.relay, message{kind: kindUnsubscribe})
+	}
+	s.Logger.Debug("changing feed", "from", f.relay, "to", to)
+	failed := f.relay != nobody && s.silent(f.relay)
+	f.relay, f.heard, f.fed, f.strays = to, time.Time{}, 0, 0
+	if to == nobody {
+		return
+	}
+	if failed {
+		s.probeSpares(f.candidates, spareFeeds)
+	}
+	f.deadline = s.now.Add(s.contact(to).patience() + beatSlack)
+	s.wakeAt(f.deadline)
+	s.renewFeed()
+}
+
+// renewFeed also pings the silent uplinks, or the leaf would never return to them.
+func (s *state) renewFeed() {
+	f := &s.feed
+	f.renewed = s.now
+	s.send(f.relay, message{kind: kindSubscribe})
+	s.wakeAt(s.now.Add(renewInterval))
+	for _, uplink := range f.uplinks {
+		if s.silent(uplink) {
+			s.probe(uplink, reprobeGap)
+		}
+	}
+}
+
+// heardFeed takes the feed's word that it will speak again within a time.
+func (s *state) heardFeed(from stake.Index, within time.Duration) {
+	f := &s.feed
+	if from == f.relay {
+		s.contact(from).silent = false
+		f.heard, f.deadline = s.now, s.now.Add(within+beatSlack)
+		s.wakeAt(f.deadline)
+	}
+}
+
+func (s *state) feedIsFlowing() bool {
+	return s.feed.relay != nobody && s.now.Sub(s.feed.heard) < beatInterval
+}
+
+func (s *state) judgeFeed() {
+	f := &s.feed
+	if f.relay == nobody {
+		return
+	}
+	if !s.silent(f.relay) && s.due(f.deadline) {
+		s.silence(f.relay)
+	}
+	if s.due(f.renewed.Add(renewInterval)) {
+		s.renewFeed()
+	}
+}
+
+// reviewFeed leaves a feed that beats, but whose batches have to be fetched elsewhere.
+func (s *state) reviewFeed() {
+	f := &s.feed
+	if f.relay != nobody && f.strays >= max(minStrays, f.fed) {
+		s.contact(f.relay).withholdingUntil = s.now.Add(maxShunning)
+	}
+	f.fed, f.strays = 0, 0
+	s.chooseFeed()
+}

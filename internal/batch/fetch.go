@@ -1,0 +1,188 @@
+package batch
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/tidewater-clearing/tidewater/internal/chain"
+	"github.com/tidewater-clearing/tidewater/internal/stake"
+)
+
+const (
+	// maxWantedBlocks bounds the wants, in full blocks. Repairs may use one.
+	maxWantedBlocks = 8
+	// hedgeSlack is allowed on top of a round trip before others are asked too.
+	hedgeSlack = 50 * time.Millisecond
+	// maxHedgeWait is the longest that a peer's steady answers hold off a hedge,
+	// how long a repair is waited for, and how often a batch that nobody seems
+	// to have is asked for.
+	maxHedgeWait = time.Second
+	// eagerTries is how many times a batch is asked for before slowing down.
+	eagerTries = 6
+	// hedgeWidth is how many peers each hedge goes to.
+	hedgeWidth = 2
+)
+
+// want is a batch that has been asked for.
+type want struct {
+	// named says that a block names it. Otherwise it is a repair, asked for once.
+	named bool
+	round uint64
+	// from showed the block, and so should have the batch.
+	from    stake.Index
+	tries   int
+	asked   stake.Index
+	askedAt time.Time
+}
+
+func (s *state) fetch(digests []chain.Hash, from stake.Index) {
+	if from == s.Self || !s.Network.Table.Has(from) {
+		from = nobody
+	}
+	fresh := false
+	for _, digest := range digests[:min(len(digests), s.shelf.maxBatches)] {
+		if h := s.shelf.held[digest]; h != nil {
+			s.name(h)
+			continue
+		}
+		if s.intake.bad[digest] {
+			continue
+		}
+		w := s.wants[digest]
+		if w == nil || !w.named {
+			w, fresh = &want{named: true, from: nobody}, true
+			s.wants[digest] = w
+		}
+		if w.round = s.shelf.round; from != nobody {
+			w.from = from
+		}
+		s.intake.awaited = true
+	}
+	if fresh {
+		s.trimWants()
+		s.askIfDue()
+	}
+}
+
+// trimWants makes room by giving up on the batches that have been asked for
+// most often, which are the likeliest never to have existed.
+func (s *state) trimWants() {
+	wants := s.wants
+	excess := len(wants) - maxWantedBlocks*s.shelf.maxBatches
+	if excess <= 0 {
+		return
+	}
+	hopeless := slices.SortedFunc(maps.Keys(wants), func(a, b chain.Hash) int { return wants[b].tries - wants[a].tries })
+	for _, digest := range hopeless[:excess] {
+		delete(wants, digest)
+	}
+}
+
+// wantOnce reports whether a batch should be asked for as a repair.
+func (s *state) wantOnce(digest chain.Hash, from stake.Index) bool {
+	if s.knows(digest) || s.wants[digest] != nil || len(s.wants) >= s.shelf.maxBatches {
+		return false
+	}
+	s.wants[digest] = &want{tries: 1, asked: from, askedAt: s.now}
+	s.wakeAt(s.now.Add(maxHedgeWait))
+	return true
+}
+
+func (s *state) expireWants() {
+	maps.DeleteFunc(s.wants, func(_ chain.Hash, w *want) bool {
+		return w.named && s.shelf.round-w.round > pendingRounds
+	})
+}
+
+// askIfDue asks for every named batch whose last request is overdue.
+func (s *state) askIfDue() {
+	var helpers []stake.Index
+	requests := map[stake.Index][]chain.Hash{}
+	for digest, w := range s.wants {
+		switch {
+		case !s.due(s.hedgeTime(w)):
+		case !w.named:
+			delete(s.wants, digest)
+		case s.intake.checking[digest] != nil: // it may yet be dropped for an unknown key
+			s.wakeAt(s.now.Add(assumedRoundTrip))
+		default:
+			if helpers == nil {
+				helpers = s.shuffledHelpers()
+			}
+			for _, source := range s.nextSources(w, helpers) {
+				requests[source] = append(requests[source], digest)
+				w.asked = source
+			}
+			w.tries, w.askedAt = w.tries+1, s.now
+			s.wakeAt(s.hedgeTime(w))
+		}
+	}
+	for source, digests := range requests {
+		s.probe(source, probeGap)
+		s.ask(source, digests)
+	}
+}
+
+// shuffledHelpers falls back on all relays, since silence may be out of date.
+func (s *state) shuffledHelpers() []stake.Index {
+	helpers := s.helpers()
+	if len(helpers) == 0 {
+		helpers = slices.DeleteFunc(slices.Clone(s.Network.Relays()), func(relay stake.Index) bool { return relay == s.Self })
+	}
+	s.random.Shuffle(len(helpers), func(i, j int) { helpers[i], helpers[j] = helpers[j], helpers[i] })
+	return helpers
+}
+
+// nextSources begins with whoever showed the block. But when that is a
+// proposer, a leaf tries its feed first: the batches are probably on their way
+// from there, and a whole committee asking would swamp the proposer.
+func (s *state) nextSources(w *want, helpers []stake.Index) (sources []stake.Index) {
+	if w.tries == 0 {
+		switch {
+		case s.feedIsFlowing() && !slices.Contains(s.feed.uplinks, w.from):
+			return []stake.Index{s.feed.relay}
+		case w.from != nobody && !s.silent(w.from):
+			return []stake.Index{w.from}
+		}
+	}
+	if w.from != nobody && w.from != w.asked && w.tries > 0 {
+		sources = append(sources, w.from)
+	}
+	for _, helper := range helpers {
+		if len(sources) < min(hedgeWidth, w.tries+1) && !slices.Contains(sources, helper) {
+			sources = append(sources, helper)
+		}
+	}
+	return sources
+}
+
+// hedgeTime is when to ask someone else. While the last one asked keeps
+// answering it is probably just busy, and asking others would double the bytes.
+func (s *state) hedgeTime(w *want) time.Time {
+	if w.tries == 0 {
+		return s.now
+	}
+	latest := w.askedAt.Add(maxHedgeWait)
+	if !w.named || w.tries > eagerTries {
+		return latest
+	}
+	c := s.contact(w.asked)
+	if c.silent {
+		return w.askedAt.Add(hedgeSlack)
+	}
+	heard := w.askedAt
+	if c.answeredAt.After(heard) {
+		heard = c.answeredAt
+	}
+	if hedge := heard.Add(c.patience() - answerSlack + hedgeSlack); hedge.Before(latest) {
+		return hedge
+	}
+	return latest
+}
+
+func (s *state) ask(peer stake.Index, digests []chain.Hash) {
+	for some := range slices.Chunk(digests, maxDigests) {
+		s.send(peer, message{kind: kindWant, digests: some})
+	}
+}

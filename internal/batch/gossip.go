@@ -1,0 +1,97 @@
+package batch
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tidewater-clearing/tidewater/internal/chain"
+	"github.com/tidewater-clearing/tidewater/internal/stake"
+)
+
+const (
+	// gossipInterval is how often a relay with pending batches lists them to one other.
+	gossipInterval = 250 * time.Millisecond
+	// gossipAge leaves out the batches that are probably still on their way.
+	gossipAge = 300 * time.Millisecond
+	// maxRepairs bounds the batches asked for on account of one inventory.
+	maxRepairs = 128
+)
+
+// helpers returns, in order of preference, the other relays that this
+// validator has links to and that are not silent.
+func (s *state) helpers() []stake.Index {
+	candidates := s.Network.Relays()
+	if !s.relay {
+		candidates = s.feed.candidates[:min(len(s.feed.candidates), spareFeeds)]
+	}
+	return slices.DeleteFunc(slices.Clone(candidates), func(relay stake.Index) bool {
+		return relay == s.Self || s.silent(relay)
+	})
+}
+
+func (s *state) gossipIfDue() {
+	relays := s.Network.Relays()
+	if !s.relay || len(relays) == 1 || len(s.shelf.pending) == 0 || !s.due(s.nextGossip) {
+		return
+	}
+	s.nextGossip = s.now.Add(gossipInterval)
+	s.wakeAt(s.nextGossip)
+	to := relays[s.random.IntN(len(relays)-1)]
+	if to == s.Self {
+		to = relays[len(relays)-1]
+	}
+	if s.silent(to) {
+		s.probe(to, reprobeGap)
+	}
+	s.sendInventory(to, s.now.Add(-gossipAge))
+}
+
+// sendInventory lists the pending batches held by a time or, if they are too
+// many, a random run of them.
+func (s *state) sendInventory(to stake.Index, heldBy time.Time) {
+	var digests []chain.Hash
+	for _, h := range s.shelf.pending {
+		if !h.since.After(heldBy) {
+			digests = append(digests, h.Digest)
+		}
+	}
+	if excess := len(digests) - maxDigests; excess > 0 {
+		digests = digests[min(max(s.random.IntN(excess+2*maxDigests)-maxDigests, 0), excess):][:maxDigests]
+	}
+	if len(digests) > 0 {
+		s.send(to, message{kind: kindInventory, number: s.shelf.height, digests: digests})
+	}
+}
+
+// receiveInventory asks for what is new. It ignores a sender so far behind
+// that its pending batches may be final ones that this node doesn't remember.
+func (s *state) receiveInventory(from stake.Index, height uint64, digests []chain.Hash) {
+	if !s.Network.IsRelay(from) {
+		return
+	}
+	repair := height >= s.shelf.forgotten && (s.relay || from == s.feed.relay) && s.hasRoomFrom(from)
+	var missing []chain.Hash
+	for _, digest := range digests {
+		if h := s.shelf.held[digest]; h != nil {
+			s.share(h)
+		} else if own := s.intake.checking[digest]; own != nil {
+			own.shared = true
+		} else if repair && len(missing) < maxRepairs && !s.shelf.isRetired(digest) && s.wantOnce(digest, from) {
+			missing = append(missing, digest)
+		}
+	}
+	s.ask(from, missing)
+}
+
+// share notes that another validator has a batch that this one may have made.
+func (s *state) share(h *holding) {
+	if !h.shared {
+		h.shared = true
+		s.review(h)
+	}
+}
+
+func (s *state) confirm(to stake.Index, digests []chain.Hash) {
+	digests = slices.DeleteFunc(digests, func(digest chain.Hash) bool { return !s.knows(digest) })
+	s.send(to, message{kind: kindInventory, number: s.shelf.height, digests: digests})
+}

@@ -1,0 +1,218 @@
+package batch
+
+import (
+	"bytes"
+	"errors"
+	"slices"
+
+	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/internal/chain"
+	"github.com/tidewater-clearing/tidewater/internal/stake"
+)
+
+const (
+	// These bound the bytes that wait for a signature check, from one relay and
+	// from one leaf. Each job counts for jobOverhead more than its size, so that
+	// no peer can fill the lane with small ones.
+	maxCheckingFromRelay = 8 << 20
+	maxCheckingFromLeaf  = 2 << 20
+	jobOverhead          = 32 << 10
+	// maxBad bounds the digests that are remembered as bad.
+	maxBad = 4096
+)
+
+// intake is the way from the network onto the shelf: a batch is admitted,
+// checked if this is a relay, stored, and only then held.
+type intake struct {
+	checking map[chain.Hash]*holding // bounded by the lane
+	bad      map[chain.Hash]bool
+	// awaited says that holds has answered Missing since the last change.
+	awaited bool
+	// proposing says that this leaf checks signatures for now.
+	proposing bool
+
+	receivedBytes, duplicateBytes uint64
+}
+
+// knows reports whether there is no point in being sent a batch.
+func (s *state) knows(digest chain.Hash) bool {
+	return s.shelf.held[digest] != nil || s.intake.checking[digest] != nil || s.intake.bad[digest]
+}
+
+func (s *state) receiveBatch(from stake.Index, m message) {
+	s.intake.receivedBytes += uint64(len(m.payload))
+	w := s.wants[m.digest]
+	named := w != nil && w.named
+	if s.knows(m.digest) || !named && s.shelf.isRetired(m.digest) {
+		s.intake.duplicateBytes += uint64(len(m.payload))
+		return
+	}
+	if m.batch == nil {
+		s.condemn(m.digest)
+		s.Transport.Ban(from, "sent a malformed batch")
+		return
+	}
+	direct := s.relay && m.batch.Batcher == from && s.Network.IsRelay(from)
+	expected := w != nil || direct || from == s.feed.relay
+	if !named && !(expected && s.hasRoomFrom(from)) {
+		return
+	}
+	if w != nil {
+		s.contact(from).answeredAt = s.now
+	}
+	s.feed.count(from)
+	s.admit(&holding{Batch: m.batch, payload: m.payload, source: from, direct: direct, shared: true, checked: s.relay})
+}
+
+// admit checks and stores a batch, then shelves it.
+func (s *state) admit(h *holding) {
+	var unchecked [][]byte
+	if s.relay && h.source != s.Self {
+		unchecked = s.unvouched(h.Instructions)
+	}
+	queued := s.startFor(h.source, len(h.Data), func() func() {
+		fault := s.Verifier.VerifyAll(unchecked)
+		stored := fault == nil && s.Store.PutBatch(h.Digest, h.Data) == nil
+		return func() {
+			delete(s.intake.checking, h.Digest)
+			if stored {
+				s.shelve(h)
+			} else {
+				s.reject(h, fault)
+			}
+		}
+	})
+	if queued {
+		s.intake.checking[h.Digest] = h
+	}
+}
+
+// unvouched leaves out the instructions that were checked when they entered here.
+func (s *state) unvouched(instructions [][]byte) [][]byte {
+	if len(s.entry.outstanding) == 0 {
+		return instructions
+	}
+	return slices.DeleteFunc(slices.Clone(instructions), func(item []byte) bool {
+		submission := s.entry.outstanding[s.key(item)]
+		return submission != nil && bytes.Equal(submission.item, item)
+	})
+}
+
+// isForgery tells a fault that every validator would find from an unknown key,
+// which may only mean that this one is behind. Such a batch is dropped without
+// blame, and gossip or a fetch brings it again.
+func isForgery(fault error) bool {
+	return fault != nil && !errors.Is(fault, instruction.ErrUnknownKey)
+}
+
+// reject bans only relays, since leaves pass batches on unchecked.
+func (s *state) reject(h *holding, fault error) {
+	if !isForgery(fault) {
+		return
+	}
+	s.condemn(h.Digest)
+	if s.Network.IsRelay(h.source) {
+		s.Transport.Ban(h.source, "sent a bad batch: "+fault.Error())
+	}
+}
+
+func (s *state) condemn(digest chain.Hash) {
+	if len(s.intake.bad) >= maxBad {
+		clear(s.intake.bad)
+	}
+	s.intake.bad[digest] = true
+	delete(s.wants, digest)
+	s.noteChange()
+}
+
+func (s *state) setProposing(proposing bool) {
+	s.intake.proposing = proposing
+	for _, h := range s.shelf.pending {
+		s.checkAsProposer(h)
+	}
+}
+
+// checkAsProposer spares a leaf from proposing what a malicious feed slipped
+// it. Batches that a block has named already are the relays' to check.
+func (s *state) checkAsProposer(h *holding) {
+	if !s.intake.proposing || h.checked || !h.namedAt.IsZero() {
+		return
+	}
+	h.checked = s.start(background, func() func() {
+		fault := s.Verifier.VerifyAll(h.Instructions)
+		return func() {
+			if fault != nil {
+				s.discard(func(other *holding) bool { return other == h && (isForgery(fault) || h.namedAt.IsZero()) })
+				s.reject(h, fault)
+			}
+		}
+	})
+}
+
+// receiveOffer checks what a relay batches or passes on, since it will answer
+// for it. Copies of what is already in a batch cost no check.
+func (s *state) receiveOffer(from stake.Index, items [][]byte) {
+	if !s.relay {
+		return
+	}
+	var instructions [][]byte
+	size := 0
+	for _, item := range items {
+		k := s.key(item)
+		switch {
+		case s.shelf.index[k] != nil || s.cutter.keys[k]:
+		case isNonce(item):
+			s.accept(from, item)
+		default:
+			instructions = append(instructions, item)
+			size += len(item)
+		}
+	}
+	if len(instructions) > 0 {
+		s.startFor(from, size, func() func() {
+			faults := s.Verifier.VerifyEach(instructions)
+			return func() { s.acceptChecked(from, instructions, faults) }
+		})
+	}
+}
+
+func (s *state) acceptChecked(from stake.Index, instructions [][]byte, faults []error) {
+	for i, fault := range faults {
+		if isForgery(fault) {
+			s.Transport.Ban(from, "offered a bad instruction: "+fault.Error())
+			return
+		}
+		if fault == nil {
+			s.accept(from, instructions[i])
+		}
+	}
+}
+
+// accept copies the item, which would otherwise keep its whole offer in memory.
+func (s *state) accept(from stake.Index, item []byte) {
+	if s.Network.IsRelay(from) {
+		s.collect(bytes.Clone(item))
+	} else {
+		s.adopt(bytes.Clone(item))
+	}
+}
+
+// startFor starts an urgent job on a peer's account, if that has room.
+func (s *state) startFor(peer stake.Index, size int, work job) bool {
+	c, limit := s.contact(peer), maxCheckingFromLeaf
+	if s.Network.IsRelay(peer) {
+		limit = maxCheckingFromRelay
+	}
+	size += jobOverhead
+	queued := c.checkingBytes < limit && s.start(urgent, func() func() {
+		finish := work()
+		return func() {
+			c.checkingBytes -= size
+			finish()
+		}
+	})
+	if queued {
+		c.checkingBytes += size
+	}
+	return queued
+}

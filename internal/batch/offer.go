@@ -1,0 +1,204 @@
+package batch
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/internal/stake"
+)
+
+const (
+	// offerGap is the least time between rounds of offers, and so the most that
+	// an instruction waits to share a packet.
+	offerGap = 4 * time.Millisecond
+	// An offered item must be in a batch within these limits: see batchDeadline.
+	minBatchDeadline = 500 * time.Millisecond
+	maxBatchDeadline = 4 * time.Second
+	// maxTries is how many batchers a relay tries before it batches an item itself.
+	maxTries = 3
+	// sparesPerBatcher says how many relays are probed when a batcher fails.
+	sparesPerBatcher = 4
+	// reminderRounds is how long an item's batch may go unnamed by any block
+	// before the item is offered to someone else as well.
+	reminderRounds = 2
+)
+
+// offerIfDue sends what is unsent, in one message to each target.
+func (s *state) offerIfDue() {
+	e := &s.entry
+	if len(e.unsent) == 0 || !s.due(e.lastOffer.Add(offerGap)) {
+		return
+	}
+	targets, offers := s.targets(), map[stake.Index][][]byte{}
+	for _, sub := range e.unsent {
+		if sub.batch != nil || sub.target != nobody || e.outstanding[sub.key] != sub {
+			continue
+		}
+		sub.target = rendezvous(sub.route, targets)
+		if s.relay && sub.tries >= maxTries {
+			sub.target = s.Self
+		}
+		sub.tries, sub.offered = sub.tries+1, s.now
+		e.offered = append(e.offered, offer{sub, sub.tries})
+		offers[sub.target] = append(offers[sub.target], sub.item)
+	}
+	e.unsent, e.lastOffer = nil, s.now
+	s.sendOffers(offers)
+	s.wakeAt(s.now.Add(minBatchDeadline))
+}
+
+func (s *state) sendOffers(offers map[stake.Index][][]byte) {
+	for target, items := range offers {
+		if target == s.Self {
+			for _, item := range items {
+				s.collect(item)
+			}
+			continue
+		}
+		s.probe(target, probeGap)
+		for len(items) > 0 {
+			count := fitting(items)
+			s.send(target, message{kind: kindOffer, items: items[:count]})
+			items = items[count:]
+		}
+	}
+}
+
+// targets returns who may be offered items now: for a relay the batchers, and
+// for a leaf one relay. It pings the silent ones that it passes over.
+func (s *state) targets() (targets []stake.Index) {
+	candidates, count := s.Network.Relays(), int(s.Network.Parameters.Batchers)
+	if !s.relay {
+		candidates, count = s.feed.candidates, 1
+		if s.feed.relay != nobody && !s.suspected(s.feed.relay) {
+			return []stake.Index{s.feed.relay}
+		}
+	}
+	for _, relay := range candidates {
+		if s.silent(relay) {
+			s.probe(relay, reprobeGap)
+		} else if !s.suspected(relay) {
+			if targets = append(targets, relay); len(targets) == count {
+				break
+			}
+		}
+	}
+	if len(targets) == 0 { // a leaf that suspects every relay
+		targets = append(targets, candidates[s.random.IntN(len(candidates))])
+	}
+	return targets
+}
+
+// route hashes an instruction's sender and ref with FNV-1a.
+func route(item []byte) uint64 {
+	var signatures [2]instruction.Signature
+	in := instruction.Instruction{Signatures: signatures[:0]}
+	if in.Parse(item) != nil {
+		in = instruction.Instruction{Ref: string(item)} // a nonce
+	}
+	hash := 14695981039346656037 ^ mix(in.Sender())
+	for i := range len(in.Ref) {
+		hash = (hash ^ uint64(in.Ref[i])) * 1099511628211
+	}
+	return hash
+}
+
+// rendezvous picks the target that scores highest for a route. Two nodes that
+// differ about one target then still agree on most routes.
+func rendezvous(route uint64, targets []stake.Index) (best stake.Index) {
+	highest := uint64(0)
+	for _, target := range targets {
+		if score := mix(route ^ mix(uint64(target)+1)); score >= highest {
+			best, highest = target, score
+		}
+	}
+	return best
+}
+
+// mix is the finaliser of SplitMix64.
+func mix(x uint64) uint64 {
+	x = (x ^ x>>30) * 0xbf58476d1ce4e5b9
+	x = (x ^ x>>27) * 0x94d049bb133111eb
+	return x ^ x>>31
+}
+
+// batchDeadline covers the way to a batcher, the wait for its cut and the way
+// back. It stretches with the measured latency, or overload would cause
+// resending and so more overload.
+func (s *state) batchDeadline() time.Duration {
+	deadline := max(minBatchDeadline, cutInterval+s.farthest()+answerSlack)
+	if !s.relay {
+		deadline *= 2 // two more hops, and the relay may have to try twice
+	}
+	return min(max(deadline, 2*s.entry.latency), maxBatchDeadline)
+}
+
+// judgeOffers shuns those who have let an offer go unbatched.
+func (s *state) judgeOffers() {
+	e := &s.entry
+	if len(e.offered) == 0 {
+		return
+	}
+	deadline, failed := s.batchDeadline(), false
+	for len(e.offered) > 0 {
+		oldest := e.offered[0]
+		if oldest.open() {
+			if !s.due(oldest.offered.Add(deadline)) {
+				break
+			}
+			if s.shelf.congested() { // nobody can batch, through no fault of theirs
+				s.wakeAt(s.now.Add(deadline))
+				break
+			}
+			s.shun(oldest.target)
+			s.queue(oldest.submission)
+			failed = true
+		}
+		e.offered[0] = offer{}
+		e.offered = e.offered[1:]
+	}
+	if failed {
+		s.recallOffers()
+	}
+}
+
+// recallOffers takes back what was offered to peers now under suspicion.
+func (s *state) recallOffers() {
+	for _, o := range s.entry.offered {
+		if o.open() && s.suspected(o.target) {
+			s.queue(o.submission)
+		}
+	}
+	if len(s.entry.unsent) == 0 {
+		return
+	}
+	if s.relay {
+		s.probeSpares(s.Network.Relays(), sparesPerBatcher*int(s.Network.Parameters.Batchers))
+	} else {
+		s.probeSpares(s.feed.candidates, spareFeeds)
+	}
+}
+
+// remind offers to someone else the items whose batch no block has named.
+// Perhaps it was shown to this node alone. If it wasn't, whoever gets the
+// reminder has the batch too, and drops the copy.
+func (s *state) remind() {
+	var overdue [][]byte
+	for _, h := range s.shelf.pending {
+		if len(s.entry.outstanding) == 0 || s.shelf.round-h.round < reminderRounds || !h.namedAt.IsZero() {
+			continue
+		}
+		for item := range h.items {
+			if sub := s.entry.outstanding[s.key(item)]; sub != nil && sub.batch == h {
+				overdue = append(overdue, item)
+			}
+		}
+	}
+	if len(overdue) == 0 {
+		return
+	}
+	if others := slices.DeleteFunc(s.helpers(), func(r stake.Index) bool { return r == s.feed.relay }); len(others) > 0 {
+		s.sendOffers(map[stake.Index][][]byte{others[s.random.IntN(len(others))]: overdue})
+	}
+}

@@ -1,0 +1,289 @@
+package batch
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tidewater-clearing/tidewater/genesis"
+	"github.com/tidewater-clearing/tidewater/internal/chain"
+	"github.com/tidewater-clearing/tidewater/internal/stake"
+)
+
+// Batches age in rounds, not by the clock, so that nothing expires in a stall.
+// A round is a final block, except that a run of them in quick succession, as
+// after catching up, counts as one.
+const (
+	minRoundTime = 900 * time.Millisecond
+	// pendingRounds is how long a batch that no block names is kept.
+	pendingRounds = 8
+	// namedRounds is how long a batch is kept after a block last named it.
+	namedRounds = 64
+	// finalHeights is how long a final batch stays in memory, for laggards.
+	finalHeights = 2
+	// retiredBlocks is how many full blocks' digests are remembered as final.
+	retiredBlocks = 8
+	// backlogBlocks is how many full blocks may be pending before batchers
+	// stop: those on their way to final, and the next.
+	backlogBlocks = 4
+	// inPlayTime is how recently a batch must have been named to survive a
+	// jump to a checkpoint.
+	inPlayTime = 10 * time.Second
+)
+
+// holding is a batch on the shelf.
+type holding struct {
+	*Batch
+	// payload is the message that carries it.
+	payload []byte
+	// source is charged for it while it is pending.
+	source stake.Index
+	// direct says that it came from its batcher, whose claim is then true.
+	direct bool
+	// shared says that some other validator is known to have it.
+	shared bool
+	// checked says that its signatures are checked, or being checked.
+	checked bool
+
+	since      time.Time
+	round      uint64
+	namedAt    time.Time // zero if no block has named it
+	namedRound uint64
+	final      bool
+}
+
+type retirement struct {
+	digest chain.Hash
+	height uint64
+}
+
+// shelf is the batches that a validator holds.
+type shelf struct {
+	maxBatches, maxBytes int // of a block
+	// maxBacklog is where batchers stop. What arrives unasked is taken up to
+	// twice that, and what a block names is always taken: the consensus core
+	// bounds the blocks in play.
+	maxBacklog int
+	// maxShare bounds one source's part of the backlog.
+	maxShare int
+
+	held    map[chain.Hash]*holding
+	pending []*holding // held and not final, oldest first
+	backlog int
+	shares  map[stake.Index]int
+	// index finds the newest held batch that has an item. A leaf has none until
+	// something is submitted to it.
+	index map[key]*holding
+
+	height    uint64 // the last final one
+	retiredAt time.Time
+	round     uint64
+	roundAt   time.Time
+
+	// retired gives the height of recent final batches, so that a late copy is
+	// not taken for new. It has all those above forgotten.
+	retired     map[chain.Hash]uint64
+	retirements []retirement // oldest first
+	forgotten   uint64
+}
+
+func newShelf(parameters genesis.Parameters, height uint64, now time.Time) shelf {
+	backlog := backlogBlocks * int(parameters.MaxBlockBytes)
+	return shelf{
+		maxBatches: int(parameters.MaxBlockBatches),
+		maxBytes:   int(parameters.MaxBlockBytes),
+		maxBacklog: backlog,
+		maxShare:   backlog / min(int(parameters.Batchers), backlogBlocks),
+		held:       map[chain.Hash]*holding{},
+		shares:     map[stake.Index]int{},
+		retired:    map[chain.Hash]uint64{},
+		height:     height, forgotten: height, retiredAt: now,
+	}
+}
+
+// cost is the part of a block that a batch uses up, by size or by number.
+func (sh *shelf) cost(h *holding) int { return max(len(h.Data), sh.maxBytes/sh.maxBatches) }
+
+func (sh *shelf) charge(h *holding, sign int) {
+	sh.backlog += sign * sh.cost(h)
+	if sh.shares[h.source] += sign * sh.cost(h); sh.shares[h.source] == 0 {
+		delete(sh.shares, h.source)
+	}
+}
+
+func (sh *shelf) isRetired(digest chain.Hash) bool {
+	_, retired := sh.retired[digest]
+	return retired
+}
+
+// congested reports whether batchers have stopped, or are about to.
+func (sh *shelf) congested() bool { return sh.backlog >= sh.maxBacklog*7/8 }
+
+// hasRoomFrom reports whether a batch that no block names may be taken.
+func (s *state) hasRoomFrom(source stake.Index) bool {
+	sh := &s.shelf
+	return sh.backlog < 2*sh.maxBacklog && (sh.shares[source] < sh.maxShare*5/4 || source == s.feed.relay)
+}
+
+// restore puts back what the store kept. Any of it may be in a ratified block.
+func (s *state) restore() {
+	for _, digest := range s.Store.PendingBatches() {
+		if m := load(s.Store, digest); m.batch != nil {
+			s.shelve(&holding{Batch: m.batch, payload: m.payload, source: nobody, checked: s.relay, namedAt: s.now.Add(-inPlayTime)})
+		}
+	}
+}
+
+// load returns a message without a batch if the store has no sound copy. Then
+// the batch can be fetched again.
+func load(store Store, digest chain.Hash) message {
+	if data, err := store.Batch(digest); err == nil {
+		if m := decodeBatchMessage(batchPayload(data)); m.digest == digest {
+			return m
+		}
+	}
+	return message{}
+}
+
+// shelve holds a batch that the store has, and passes it on to all who wait for it.
+func (s *state) shelve(h *holding) {
+	sh := &s.shelf
+	h.since, h.round, h.final = s.now, sh.round, sh.isRetired(h.Digest)
+	sh.held[h.Digest] = h
+	if w := s.wants[h.Digest]; w != nil && w.named {
+		s.name(h)
+	}
+	delete(s.wants, h.Digest)
+	if !h.final {
+		sh.pending = append(sh.pending, h)
+		sh.charge(h, +1)
+		s.feedSubscribers(h)
+		s.gossipIfDue()
+		s.checkAsProposer(h)
+	}
+	s.answerParked(h)
+	s.indexItems(h)
+	s.noteChange()
+}
+
+func (s *state) name(h *holding) { h.namedAt, h.namedRound = s.now, s.shelf.round }
+
+func (s *state) startIndex() {
+	if s.shelf.index == nil {
+		s.shelf.index = map[key]*holding{}
+		for _, h := range s.shelf.held {
+			s.indexItems(h)
+		}
+	}
+}
+
+func (s *state) indexItems(h *holding) {
+	if s.shelf.index == nil {
+		return
+	}
+	for item := range h.items {
+		k := s.key(item)
+		s.shelf.index[k] = h
+		if submission := s.entry.outstanding[k]; submission != nil {
+			s.seen(submission, h)
+		}
+	}
+}
+
+// discard drops the batches that are doomed.
+func (s *state) discard(doomed func(*holding) bool) {
+	sh := &s.shelf
+	for digest, h := range sh.held {
+		if !doomed(h) {
+			continue
+		}
+		delete(sh.held, digest)
+		if !h.final {
+			sh.charge(h, -1)
+		}
+		if sh.index != nil {
+			s.unindexItems(h)
+		}
+	}
+	sh.pending = slices.DeleteFunc(sh.pending, func(h *holding) bool { return h.final || sh.held[h.Digest] != h })
+}
+
+func (s *state) unindexItems(h *holding) {
+	for item := range h.items {
+		k := s.key(item)
+		if s.shelf.index[k] == h {
+			delete(s.shelf.index, k)
+		}
+		if submission := s.entry.outstanding[k]; submission != nil && submission.batch == h {
+			s.unseen(submission)
+		}
+	}
+}
+
+func (s *state) retire(height uint64, digests []chain.Hash) {
+	sh := &s.shelf
+	if height <= sh.height {
+		return
+	}
+	// Nobody can say which batches the skipped blocks named.
+	skipped := height > sh.height+1
+	if skipped {
+		sh.forgotten = height - 1
+	}
+	sh.height, sh.retiredAt = height, s.now
+	for _, digest := range digests {
+		s.retireBatch(digest)
+	}
+	newRound := s.now.Sub(sh.roundAt) >= minRoundTime
+	if newRound {
+		sh.round, sh.roundAt = sh.round+1, s.now
+	}
+	s.discard(func(h *holding) bool {
+		return sh.expired(h) || skipped && s.now.Sub(h.namedAt) >= inPlayTime
+	})
+	if newRound {
+		s.expireWants()
+		s.remind()
+		s.reviewFeed()
+	}
+	s.cutIfDue()
+}
+
+func (s *state) retireBatch(digest chain.Hash) {
+	sh := &s.shelf
+	sh.remember(digest)
+	delete(s.wants, digest)
+	h := sh.held[digest]
+	if h == nil {
+		return
+	}
+	if !h.final {
+		sh.charge(h, -1)
+	}
+	h.final, h.namedAt = true, time.Time{}
+	s.review(h)
+}
+
+func (sh *shelf) remember(digest chain.Hash) {
+	sh.retired[digest] = sh.height
+	sh.retirements = append(sh.retirements, retirement{digest, sh.height})
+	if oldest := sh.retirements[0]; len(sh.retirements) > retiredBlocks*sh.maxBatches {
+		sh.retirements = sh.retirements[1:]
+		sh.forgotten = max(sh.forgotten, oldest.height)
+		if sh.retired[oldest.digest] == oldest.height {
+			delete(sh.retired, oldest.digest)
+		}
+	}
+}
+
+func (sh *shelf) expired(h *holding) bool {
+	switch {
+	case !h.namedAt.IsZero() && !h.final:
+		return sh.round-h.namedRound > namedRounds
+	case !h.namedAt.IsZero(): // named again after it was final
+		return sh.round-h.namedRound > pendingRounds
+	case h.final:
+		return sh.height-sh.retired[h.Digest] >= finalHeights
+	default:
+		return sh.round-h.round > pendingRounds
+	}
+}
