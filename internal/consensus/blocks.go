@@ -1,0 +1,210 @@
+package consensus
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tidewater-clearing/tidewater/internal/chain"
+	"github.com/tidewater-clearing/tidewater/internal/stake"
+)
+
+const (
+	// maxWanted bounds the blocks being asked for; the oldest request gives way.
+	maxWanted = 16
+	// maxPerIteration bounds what an equivocating proposer can make us keep. A
+	// block that gets ratified all the same is fetched by its hash.
+	maxPerIteration = 2
+)
+
+// An offer is a block of the current height: a candidate, or with its warrant.
+type offer struct {
+	*chain.Block
+	hash   chain.Hash
+	from   stake.Index
+	spread bool
+	// signature is the proposer's, on a candidate.
+	signature Ballot
+
+	judged, refused bool      // as a candidate
+	voted           bool      // for it, as a candidate or with its warrant
+	votedAt         time.Time // to ratify it
+	announced       bool
+}
+
+// offers are sorted by iteration.
+type offers []*offer
+
+func (o *offers) insert(added *offer) {
+	place := len(*o)
+	for place > 0 && (*o)[place-1].Iteration > added.Iteration {
+		place--
+	}
+	*o = slices.Insert(*o, place, added)
+}
+
+func (o offers) find(hash chain.Hash) *offer {
+	for _, offer := range o {
+		if offer.hash == hash {
+			return offer
+		}
+	}
+	return nil
+}
+
+func (o offers) at(iteration uint32) offers {
+	first := 0
+	for first < len(o) && o[first].Iteration < iteration {
+		first++
+	}
+	last := first
+	for last < len(o) && o[last].Iteration == iteration {
+		last++
+	}
+	return o[first:last]
+}
+
+func (h *height) hasRoomFor(validation chain.Statement) bool {
+	return h.validated.find(validation.Block) == nil && len(h.validated.at(validation.Iteration)) < maxPerIteration &&
+		!slices.ContainsFunc(h.awaited, func(awaited awaited) bool { return awaited.block == validation.Block })
+}
+
+func (c *Core) wellFormed(block *chain.Block) bool {
+	return len(block.Batches) <= int(c.network.Parameters.MaxBlockBatches) && block.Contents == chain.ContentsHash(block.Batches)
+}
+
+func (c *Core) receiveCandidate(from stake.Index, candidate *Candidate) (news bool) {
+	if parent := candidate.Parent; parent != nil && parent.Kind.ShowsRatified() {
+		news = c.receiveCertificate(from, parent, false)
+	}
+	h, block := c.height, candidate.Block
+	if block.Height != h.number || c.network.Wave(block.Iteration) != h.wave || c.network.IsEmergency(block.Iteration) ||
+		len(h.candidates.at(block.Iteration)) >= maxPerIteration || h.candidates.find(block.Hash()) != nil {
+		return news
+	}
+	proposal := chain.Vote{Statement: block.Statement(chain.Propose), Signer: c.network.Proposer(block.Height, block.Iteration), Signature: candidate.Signature}
+	if block.Warrant != nil || !c.wellFormed(block) || !c.network.VerifyVote(proposal) {
+		c.ban(from, "a malformed or forged candidate")
+		return news
+	}
+	if proposal.Signer == c.self {
+		c.noticeOwn(proposal.Statement)
+	}
+	c.adoptCandidate(from, block, proposal)
+	return true
+}
+
+func (c *Core) adoptCandidate(from stake.Index, block *chain.Block, proposal chain.Vote) {
+	h := c.height
+	for _, rival := range h.candidates.at(block.Iteration) {
+		c.accuse(chain.Evidence{First: rival.signature.vote(rival.Statement(chain.Propose)), Second: proposal})
+	}
+	h.candidates.insert(&offer{Block: block, hash: proposal.Block, from: from, signature: Ballot{proposal.Signer, proposal.Signature}})
+	if from == c.self || !c.network.IsRelay(from) {
+		c.broadcast(&Candidate{Block: block, Signature: proposal.Signature, Parent: c.forest.tip})
+	}
+	if c.relay != nil {
+		committee := c.network.Committee(block.Height, block.Iteration)
+		members := slices.DeleteFunc(slices.Clone(c.relay.subscribers), func(leaf stake.Index) bool { return committee.Of(leaf) == 0 })
+		c.send(&Candidate{Block: block, Signature: proposal.Signature}, members...)
+	}
+	c.effects.Fetch = append(c.effects.Fetch, Fetch{block, from})
+}
+
+// awaited is a validated block whose candidate never came.
+type awaited struct {
+	block  chain.Hash
+	spread bool
+}
+
+func (c *Core) adoptValidation(from stake.Index, warrant *chain.Certificate, spread bool) {
+	h := c.height
+	candidate := h.candidates.find(warrant.Block)
+	if candidate == nil || warrant.Statement != c.network.WarrantFor(&candidate.Header) {
+		h.awaited = append(h.awaited[max(0, len(h.awaited)-maxWanted):], awaited{warrant.Block, spread})
+		c.want(warrant.Block, warrant.Height, from)
+		return
+	}
+	c.adoptBlock(from, &chain.Block{Header: candidate.Header, Batches: candidate.Batches, Warrant: warrant}, spread)
+}
+
+func (c *Core) receiveWarranted(from stake.Index, message *Warranted) bool {
+	block := message.Block
+	hash := block.Hash()
+	if c.forest.blocks[hash] != nil || block.Height <= c.forest.final.Height {
+		return false
+	}
+	wanted := slices.ContainsFunc(c.forest.wanted, func(w want) bool { return w.block == hash })
+	if !wanted && (block.Height != c.height.number || len(c.height.validated.at(block.Iteration)) >= maxPerIteration) {
+		return false
+	}
+	if !c.wellFormed(block) || c.network.VerifyWarrant(&block.Header, block.Warrant) != nil {
+		c.ban(from, "a malformed block or a forged warrant")
+		return false
+	}
+	c.adoptBlock(from, block, !c.network.IsRelay(from) || slices.Contains(c.height.awaited, awaited{hash, true}))
+	return true
+}
+
+// adoptBlock takes a block whose warrant has been verified.
+func (c *Core) adoptBlock(from stake.Index, block *chain.Block, spread bool) {
+	hash := block.Hash()
+	c.forest.blocks[hash] = block
+	if block.Height != c.height.number || c.height.validated.find(hash) != nil {
+		return
+	}
+	c.height.validated.insert(&offer{Block: block, hash: hash, from: from, spread: spread})
+	c.effects.Fetch = append(c.effects.Fetch, Fetch{block, from})
+	if block.Warrant.Kind == chain.Request && c.needs(block.Warrant.Statement) {
+		c.adoptCertificate(from, block.Warrant, spread)
+	}
+}
+
+// A want is a block that a certificate or a ratified child has named.
+type want struct {
+	block    chain.Hash
+	height   uint64
+	from     stake.Index
+	attempts int
+	askAt    time.Time
+}
+
+func (c *Core) want(block chain.Hash, height uint64, from stake.Index) {
+	f := &c.forest
+	if !slices.ContainsFunc(f.wanted, func(w want) bool { return w.block == block }) {
+		f.wanted = append(f.wanted[max(0, len(f.wanted)-maxWanted):], want{block: block, height: height, from: from})
+	}
+}
+
+// requestBlocks asks the peer that named a block, and then ever more others.
+// Some honest relay has any ratified block, since its quorum included one.
+func (c *Core) requestBlocks() {
+	f := &c.forest
+	f.wanted = slices.DeleteFunc(f.wanted, func(w want) bool {
+		return f.blocks[w.block] != nil || w.height <= f.final.Height || f.behind()
+	})
+	for i := range f.wanted {
+		w := &f.wanted[i]
+		if !c.due(w.askAt) {
+			continue
+		}
+		if request := (&BlockRequest{w.block}); w.attempts == 0 && w.from != c.self {
+			c.send(request, w.from)
+		} else {
+			c.send(request, c.upstream(w.attempts-1)...)
+		}
+		w.attempts++
+		w.askAt = c.after(c.pace.timeout / 3 * time.Duration(min(w.attempts, 5)))
+	}
+}
+
+func (c *Core) serveBlock(to stake.Index, hash chain.Hash) {
+	block := c.forest.blocks[hash]
+	for _, recent := range c.forest.recent {
+		if block == nil && recent.Warrant != nil && recent.Hash() == hash {
+			block = recent
+		}
+	}
+	if block != nil {
+		c.send(&Warranted{block}, to)
+	}
+}

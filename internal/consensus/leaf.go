@@ -1,0 +1,131 @@
+package consensus
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tidewater-clearing/tidewater/internal/chain"
+	"github.com/tidewater-clearing/tidewater/internal/stake"
+)
+
+const (
+	// maxOwnVotes bounds the votes that a leaf keeps for sending again.
+	maxOwnVotes = 32
+	// roveEvery is the number of resends after which a stuck leaf changes one
+	// uplink. A relay may answer every question and still drop votes.
+	roveEvery = 3
+)
+
+// leaf is the state of a validator that talks to a few relays only.
+//
+// There are no heartbeats: they would outnumber the votes. An uplink that stays
+// quiet when it owes something is asked its position, and replaced if it doesn't
+// answer that either.
+type leaf struct {
+	order   []stake.Index
+	tried   int
+	uplinks []uplink
+	// relays names the uplinks. It is replaced, never modified: envelopes share it.
+	relays  []stake.Index
+	votes   []*Votes
+	sentAt  time.Time
+	present uint64
+}
+
+type uplink struct {
+	// answerBy is zero when the relay owes nothing.
+	answerBy time.Time
+	asked    bool
+	alive    bool
+}
+
+func newLeaf(network *chain.Network, self stake.Index) *leaf {
+	order := network.Uplinks(self)
+	count := min(len(order), int(network.Parameters.Uplinks))
+	return &leaf{order: order, tried: count, uplinks: make([]uplink, count), relays: order[:count]}
+}
+
+func (l *leaf) heard(from stake.Index) {
+	if slot := slices.Index(l.relays, from); slot >= 0 {
+		l.uplinks[slot] = uplink{alive: true}
+	}
+}
+
+func (c *Core) sendUp(message Message) {
+	c.leaf.sentAt = c.now
+	c.send(message, c.leaf.relays...)
+}
+
+func (c *Core) sendOwnVote(votes *Votes) {
+	l := c.leaf
+	l.votes = append(l.votes[max(0, len(l.votes)-maxOwnVotes):], votes)
+	c.sendUp(votes)
+	if c.needs(votes.Statement) {
+		c.expectAnswers(c.pace.timeout * 2 / 3)
+	}
+}
+
+func (c *Core) resendOwnVotes(to ...stake.Index) {
+	for _, votes := range c.leaf.votes {
+		if c.needs(votes.Statement) {
+			c.send(votes, to...)
+		}
+	}
+}
+
+func (c *Core) expectAnswers(within time.Duration) {
+	for slot := range c.leaf.uplinks {
+		if link := &c.leaf.uplinks[slot]; link.answerBy.IsZero() {
+			link.answerBy = c.after(within)
+		}
+	}
+}
+
+func (c *Core) tendUplinks() {
+	l := c.leaf
+	for slot, relay := range l.relays {
+		link := &l.uplinks[slot]
+		switch {
+		case link.answerBy.IsZero() || !c.due(link.answerBy):
+		case link.asked:
+			c.replaceUplink(relay)
+		default:
+			c.send(c.position(false), relay)
+			link.asked, link.answerBy = true, c.after(c.pace.timeout*2/3)
+		}
+	}
+	if c.due(l.sentAt.Add(2 * c.pace.interval)) {
+		c.sendUp(c.position(false)) // A leaf that isn't voting must still be served.
+	}
+}
+
+// dropUplink ignores a relay that has never answered, or a leaf would spin
+// through all of them while none is up.
+func (c *Core) dropUplink(relay stake.Index) {
+	if slot := slices.Index(c.leaf.relays, relay); slot >= 0 && c.leaf.uplinks[slot].alive {
+		c.replaceUplink(relay)
+	}
+}
+
+// replaceUplink moves on to the next relay in this leaf's order, which may be
+// the same one again if there is no other.
+func (c *Core) replaceUplink(old stake.Index) {
+	l := c.leaf
+	slot := slices.Index(l.relays, old)
+	if slot < 0 {
+		return
+	}
+	l.relays = slices.Clone(l.relays)
+	for range l.order {
+		next := l.order[l.tried%len(l.order)]
+		l.tried++
+		if !slices.Contains(l.relays, next) && !c.now.Before(c.banned[next]) {
+			l.relays[slot] = next
+			break
+		}
+	}
+	delete(c.height.outlooks, old)
+	l.uplinks[slot] = uplink{asked: true, answerBy: c.after(c.pace.timeout * 3 / 2)} // It must connect first.
+	c.send(c.position(false), l.relays[slot])
+	c.resendOwnVotes(l.relays[slot])
+}

@@ -1,0 +1,146 @@
+package consensus
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/tidewater-clearing/tidewater/internal/chain"
+	"github.com/tidewater-clearing/tidewater/internal/stake"
+)
+
+const (
+	// wideCollectors is how many collectors a vote tries once the first have
+	// failed, and how many more each further attempt reaches.
+	wideCollectors = 16
+	// subscriptionIntervals is how many block intervals a silent leaf is served.
+	subscriptionIntervals = 5
+)
+
+// relay is the state of a validator that carries others' messages.
+//
+// Votes go from a leaf to its uplinks, which check them and pass them on in
+// bundles to the height's collectors. A collector adds them up and sends the
+// certificate to every relay, and each relay tells its leaves. So no validator
+// has more connections than there are relays, and collectors can change with
+// every height. None of them is trusted: whatever they carry is signed.
+type relay struct {
+	// subscribers is replaced, never modified, since envelopes share it.
+	subscribers []stake.Index
+	heardAt     map[stake.Index]time.Time
+
+	tallies []*tally
+	byClaim map[chain.Statement]*tally
+	// touched lists the tallies that each peer has contributed to, oldest first.
+	touched map[stake.Index][]*tally
+	// latest is the newest vote that each peer sent as its own, to remind it of after a restart.
+	latest map[stake.Index]chain.Vote
+	// wideThrough is the height at which the first collectors last failed.
+	wideThrough uint64
+
+	accused     stake.Set
+	accusations int // at this height
+	rollCall
+}
+
+func newRelay() *relay {
+	return &relay{
+		heardAt: map[stake.Index]time.Time{}, byClaim: map[chain.Statement]*tally{},
+		touched: map[stake.Index][]*tally{}, latest: map[stake.Index]chain.Vote{},
+		rollCall: rollCall{checkIns: map[CheckIn]bool{}},
+	}
+}
+
+// enter forgets what can't matter at a new height.
+func (r *relay) enter(height uint64) {
+	r.dropTallies(func(t *tally) bool { return t.statement.Height+2 < height })
+	maps.DeleteFunc(r.checkIns, func(checkIn CheckIn, _ bool) bool { return checkIn.Height < height })
+	r.accusations = 0
+}
+
+func (r *relay) subscribe(leaf stake.Index, now time.Time) {
+	if _, subscribed := r.heardAt[leaf]; !subscribed {
+		r.subscribers = append(slices.Clip(r.subscribers), leaf)
+	}
+	r.heardAt[leaf] = now
+}
+
+func (r *relay) unsubscribe(leaf stake.Index) {
+	if _, subscribed := r.heardAt[leaf]; subscribed {
+		delete(r.heardAt, leaf)
+		r.subscribers = slices.DeleteFunc(slices.Clone(r.subscribers), func(other stake.Index) bool { return other == leaf })
+	}
+}
+
+func (c *Core) expireSubscribers() {
+	for _, leaf := range c.relay.subscribers {
+		if c.now.Sub(c.relay.heardAt[leaf]) > subscriptionIntervals*max(c.pace.interval, c.pace.resendInterval()) {
+			c.relay.unsubscribe(leaf)
+		}
+	}
+}
+
+// collectors returns whom to send a height's votes to. At first that is the
+// start of the height's order, up to enough that are thought present; relays
+// may disagree about who is, and still share the first that is alive. Later
+// attempts slide through all relays, so that a stall's traffic stays flat.
+func (c *Core) collectors(height uint64, attempt int) []stake.Index {
+	order := c.network.Collectors(height)
+	wide := min(wideCollectors, len(order))
+	if attempt <= 0 && height > c.relay.wideThrough {
+		count := 0
+		for present := 0; count < wide && present < int(c.network.Parameters.Collectors); count++ {
+			if !c.isAbsent(order[count]) {
+				present++
+			}
+		}
+		return order[:count]
+	}
+	rest := order[wide:]
+	if attempt <= 1 || len(rest) == 0 {
+		return order[:wide]
+	}
+	windows := (len(rest) + wide - 1) / wide
+	first := (attempt - 2) % windows * wide
+	return slices.Concat(order[:wide], rest[first:min(first+wide, len(rest))])
+}
+
+// upstream returns whom to turn to when stuck.
+func (c *Core) upstream(attempt int) []stake.Index {
+	if c.leaf != nil {
+		return c.leaf.relays
+	}
+	return c.collectors(c.height.number, attempt)
+}
+
+// passOn tells the other relays of a certificate, if that falls to us. It does
+// to every collector, however it learnt, or a faulty one could keep the others
+// quiet by telling them first. Everyone else echoes warrants to the collectors:
+// one shown to only a few would have them ratify alone, and block the seal.
+func (c *Core) passOn(certificate *chain.Certificate, spread bool) {
+	collectors := c.collectors(certificate.Height, 0)
+	switch {
+	case spread || slices.Contains(collectors, c.self):
+		c.broadcast(&Certified{Certificate: certificate})
+	case !certificate.Kind.ShowsRatified():
+		c.send(&Certified{Certificate: certificate, Spread: true}, collectors...)
+	}
+}
+
+// announce passes on the validated blocks that are worth ratifying, so that a
+// dozen parallel iterations don't make a dozen broadcasts.
+func (c *Core) announce() {
+	h := c.height
+	if c.relay == nil {
+		return
+	}
+	for _, offer := range h.validated {
+		if offer.announced || offer.Warrant.Kind != chain.Validate || offer.Parent != c.forest.tipHash() || !c.mayClimb(h.announced, offer.Iteration) {
+			continue
+		}
+		offer.announced = true
+		c.climb(&h.announced, offer.Iteration)
+		c.passOn(offer.Warrant, offer.spread)
+		c.send(&Warranted{offer.Block}, c.relay.subscribers...)
+	}
+}
