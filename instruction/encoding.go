@@ -3,7 +3,6 @@ package instruction
 import (
 	"bytes"
 	"encoding/binary"
-	"errors"
 	"unsafe"
 
 	"github.com/tidewater-clearing/tidewater/internal/wire"
@@ -13,7 +12,7 @@ import (
 const MaxSize = 400 + MaxSignatures*(2*binary.MaxVarintLen64+64)
 
 // ErrMalformed means that some bytes are not the encoding of an instruction.
-var ErrMalformed = errors.New("malformed instruction")
+var ErrMalformed = invalid("instruction", "is malformed")
 
 // AppendTerms appends what makes two instructions the same one: everything
 // but the expiry and the signatures. It is a prefix of the whole encoding.

@@ -1,7 +1,6 @@
 package instruction
 
 import (
-	"errors"
 	"fmt"
 	"sync"
 
@@ -10,10 +9,10 @@ import (
 
 var (
 	// ErrBadSignature means that a signature is wrong, whoever checks it.
-	ErrBadSignature = errors.New("signatures: wrong signature")
+	ErrBadSignature = invalid("signatures", "wrong signature")
 	// ErrUnknownKey means that a signer's key version is not known here. A node
 	// with a later final block may know it.
-	ErrUnknownKey = errors.New("signatures: unknown member or key version")
+	ErrUnknownKey = invalid("signatures", "unknown member or key version")
 )
 
 // KeySource finds a version of a member's key. Once it has given one, it must

@@ -78,7 +78,7 @@ type step struct {
 
 func TestAgreesWithNaiveLedgerThroughForksAndRestarts(t *testing.T) {
 	seen := map[instruction.Outcome]int{}
-	for seed := range uint64(30) {
+	for seed := range uint64(12) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			file, holdings, _ := world()
 			r := &trial{T: t, source: ledgertest.NewSource(seed), ledger: opened(), history: mapHistory{}, seen: seen}

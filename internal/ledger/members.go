@@ -1,7 +1,6 @@
 package ledger
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 
@@ -16,7 +15,7 @@ const (
 
 // ErrKeyReplaced means that a signature was made with a key that its member has
 // since replaced.
-var ErrKeyReplaced = errors.New("signatures: the key has been replaced")
+var ErrKeyReplaced error = &instruction.FieldError{Field: "signatures", Problem: "the key has been replaced"}
 
 // Member is a member's standing.
 type Member struct {

@@ -154,9 +154,12 @@ func (n *naive) end(fits func(instruction.Instruction) bool, how func() instruct
 	return outcome
 }
 
-// settle debits and credits a copy of the positions, and keeps it if all went well.
+// settle debits and credits a copy of the positions that it names, and keeps it if all went well.
 func (n *naive) settle(in instruction.Instruction) instruction.Outcome {
-	positions := maps.Clone(n.positions)
+	positions := map[naivePosition]uint64{}
+	for _, at := range []naivePosition{{in.From, in.ISIN}, {in.To, in.ISIN}, {in.From, in.Currency}, {in.To, in.Currency}} {
+		positions[at] = n.positions[at]
+	}
 	move := func(from, to instruction.Account, debits, credits bool, asset string, quantity uint64) bool {
 		if debits {
 			if positions[naivePosition{from, asset}] < quantity {
@@ -182,7 +185,7 @@ func (n *naive) settle(in instruction.Instruction) instruction.Outcome {
 	if slices.Max(slices.Collect(maps.Values(positions))) > MaxPosition {
 		return instruction.Overflow
 	}
-	n.positions = positions
+	maps.Copy(n.positions, positions)
 	return instruction.Settled
 }
 

@@ -1,0 +1,148 @@
+package replica
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"testing"
+
+	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/internal/ledger"
+	"github.com/tidewater-clearing/tidewater/internal/ledger/ledgertest"
+	"github.com/tidewater-clearing/tidewater/internal/store"
+	"github.com/tidewater-clearing/tidewater/internal/wire"
+)
+
+func (v *validator) manifest() (*Manifest, []byte) {
+	v.awaitCheckpoints()
+	data, offered := v.Offer()
+	if !offered {
+		v.world.Fatalf("no checkpoint is offered at height %d", v.Final().Height)
+	}
+	return must(CheckManifest(v.network, data)), data
+}
+
+func (v *validator) importFrom(server *validator) error {
+	m, _ := server.manifest()
+	return v.Import(m, func(i int) ([]byte, error) { return server.Piece(m.Height, i) })
+}
+
+func TestImportFromEmptyAndOldDisks(t *testing.T) {
+	w := newWorld(t)
+	leader := w.validator()
+	links := leader.lead(3*testInterval + 1)
+	server := leader
+	for _, had := range []int{0, 3, testInterval + 1} {
+		v := w.validator()
+		v.follow(links[:had])
+		v.grow(v.tip(), v.randomInstructions(v.tip()))
+		check(v.importFrom(server))
+		if _, err := v.Outcomes(2*testInterval - 1); v.Final().Height != 2*testInterval || !errors.Is(err, store.ErrPruned) {
+			t.Fatalf("the final height is %d, and a skipped block gives %v", v.Final().Height, err)
+		}
+		if had == 3 {
+			v.losePower()
+		}
+		v.follow(links)
+		v.agreeWith(leader, links)
+		server = v // those who came back serve those who come next
+	}
+}
+
+func TestImportInManyPieces(t *testing.T) {
+	var holdings []ledger.Holding
+	for number := range uint64(100_000) {
+		holdings = append(holdings, ledger.Holding{Account: instruction.Account{Member: 77, Number: 10 + number}, Asset: "USD", Quantity: 1 << 60})
+	}
+	w := newWorld(t, holdings...)
+	leader, v := w.validator(), w.validator()
+	var many [][]byte
+	for i := range refsPerPiece + 100 {
+		many = append(many, ledgertest.Unsigned(transfer(fmt.Sprint(i)), nil))
+	}
+	links := append([]link{leader.settle(many...)}, leader.lead(testInterval+testInterval/2-1)...)
+	m, _ := leader.manifest()
+	if m.statePieces != 2 || len(m.Pieces) != 4 {
+		t.Fatalf("%d pieces, %d of them state", len(m.Pieces), m.statePieces)
+	}
+	for bad := range m.Pieces {
+		err := v.Import(m, func(i int) ([]byte, error) {
+			piece := must(leader.Piece(m.Height, i))
+			if sha256.Sum256(piece) != m.Pieces[i] || len(piece) > pieceSize {
+				t.Fatalf("piece %d is not the one listed", i)
+			}
+			if i == bad {
+				piece[len(piece)-1]++
+			}
+			return piece, nil
+		})
+		if err == nil || v.Final().Height != 0 || v.store.Refs().Len() != 0 {
+			t.Fatalf("with piece %d wrong: %v, at height %d", bad, err, v.Final().Height)
+		}
+	}
+	check(v.importFrom(leader))
+	v.follow(links)
+	v.agreeWith(leader, links[1:])
+	if retried := v.settle(many...); must(v.Outcomes(retried.Height)).Len() >= 100 {
+		t.Error("refs from before the checkpoint were forgotten")
+	}
+}
+
+func TestImportSurvivesAFailureAtAnyWrite(t *testing.T) {
+	w := newWorld(t)
+	leader := w.validator()
+	links := leader.lead(2*testInterval - 1)
+	for writes, done := 0, false; !done; writes++ {
+		v := w.validator()
+		v.follow(links[:2])
+		v.disk.FailAfter(writes, errors.New("the disk is full"))
+		done = v.importFrom(leader) == nil
+		v.disk.FailAfter(0, nil)
+		if v.losePower(); v.Final().Height != 2 && v.Final().Height != testInterval || done && v.Final().Height == 2 {
+			t.Fatalf("after %d writes it came up at height %d", writes, v.Final().Height)
+		}
+		v.follow(links)
+		v.agreeWith(leader, links[:3])
+	}
+}
+
+func TestManifestCanNotBeForged(t *testing.T) {
+	w := newWorld(t)
+	leader := w.validator()
+	leader.lead(testInterval + testInterval/2 - 1)
+	if _, offered := leader.Offer(); offered {
+		t.Error("a checkpoint is offered before any block vouches for it")
+	}
+	leader.lead(1)
+	_, data := leader.manifest()
+	for i := 0; i < len(data); i += 3 {
+		changed := bytes.Clone(data)
+		changed[i] ^= 1
+		if _, err := CheckManifest(leader.network, changed); err == nil {
+			t.Fatalf("byte %d of %d can be changed", i, len(data))
+		}
+	}
+}
+
+func FuzzCheckManifest(f *testing.F) {
+	leader := newWorld(f).validator()
+	leader.lead(testInterval + testInterval/2)
+	_, data := leader.manifest()
+	f.Add(data)
+	f.Fuzz(func(t *testing.T, data []byte) {
+		if m, err := CheckManifest(leader.network, data); err == nil && m.Height != testInterval {
+			t.Fatalf("a manifest of height %d passed", m.Height)
+		}
+	})
+}
+
+func FuzzReadCommitment(f *testing.F) {
+	f.Add((&commitment{refs: refLog{pieces: []refPiece{{end: 7}}}}).append(nil))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		r := wire.NewReader(data)
+		if c := readCommitment(r); r.Finish() == nil && !bytes.Equal(c.append(nil), data) {
+			t.Fatalf("%x has another encoding", data)
+		}
+	})
+}
