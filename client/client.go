@@ -15,6 +15,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"strings"
 	"sync"
 	"time"
 
@@ -36,6 +37,10 @@ const (
 // ErrClosed answers whatever is outstanding when a Client is closed. Such an
 // instruction may still settle: submit it again to find out.
 var ErrClosed = errors.New("the client is closed")
+
+// ErrPruned means that an instruction had its outcome so long ago that the nodes
+// asked no longer have the receipt. One that keeps the archive does.
+var ErrPruned = errors.New("the outcome is final, but its block has been pruned: ask a node that keeps the archive")
 
 // A Node is a validator's API.
 type Node struct {
@@ -177,6 +182,13 @@ type RejectedError struct {
 
 func (e *RejectedError) Error() string { return "rejected: " + e.Field + ": " + e.Problem }
 
+// rejected is the rejection for a fault that the client found, which like all
+// of package instruction's starts with the name of a field.
+func rejected(fault error) error {
+	field, problem, _ := strings.Cut(fault.Error(), ": ")
+	return &RejectedError{Field: field, Problem: problem}
+}
+
 // A SubmitOption changes how one instruction is submitted.
 type SubmitOption func(*route)
 
@@ -191,11 +203,11 @@ func Via(n int) SubmitOption {
 // once, on one of the client's goroutines, which done must not hold up.
 //
 // done gets a verified receipt for the same sender, ref and terms; or a
-// *RejectedError; or, if ctx or the client ends first, an error that leaves
-// the outcome open. The client never gives up by itself.
+// *RejectedError or ErrPruned; or, if ctx or the client ends first, an error
+// that leaves the outcome open. The client never gives up by itself.
 func (c *Client) Submit(ctx context.Context, in *instruction.Instruction, done func(*receipt.Receipt, error), options ...SubmitOption) error {
-	if fault, invalid := errors.AsType[*instruction.FieldError](in.Validate()); invalid {
-		return &RejectedError{Field: fault.Field, Problem: fault.Problem}
+	if fault := in.Validate(); fault != nil {
+		return rejected(fault)
 	}
 	var via route
 	for _, option := range options {

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strings"
 	"time"
 
 	"connectrpc.com/connect"
@@ -167,10 +166,17 @@ func (c *Client) onAcknowledgement(l *link, acknowledgement *v1.Acknowledgement)
 	c.mutex.Lock()
 	p, err := c.acknowledge(l, acknowledgement, time.Now())
 	c.mutex.Unlock()
-	if p == nil || len(acknowledgement.Rejections) == 0 {
+	if p == nil || len(acknowledgement.Rejections)+len(acknowledgement.Pruned) == 0 {
 		return nil, err
 	}
-	return c.onRejections(l, p, acknowledgement.Rejections)
+	objections := map[uint32]error{}
+	for index, fault := range acknowledgement.Rejections {
+		objections[index] = &RejectedError{Field: fault.GetField(), Problem: fault.GetProblem()}
+	}
+	for _, index := range acknowledgement.Pruned {
+		objections[index] = ErrPruned
+	}
+	return c.onObjections(l, p, objections)
 }
 
 // acknowledge returns the parcel that the node has looked at, if any.
@@ -201,35 +207,27 @@ func (c *Client) acknowledge(l *link, acknowledgement *v1.Acknowledgement, now t
 	return p, nil
 }
 
-// onRejections believes at once only what the client can check for itself.
-func (c *Client) onRejections(l *link, p *parcel, rejections map[uint32]*v1.FieldError) (answers []answer, _ error) {
-	faults := map[uint32]error{}
-	for index := range rejections {
+// onObjections believes at once only what the client can check for itself.
+func (c *Client) onObjections(l *link, p *parcel, objections map[uint32]error) (answers []answer, _ error) {
+	certain := map[uint32]error{}
+	for index := range objections {
 		if int64(index) >= int64(len(p.items)) {
 			return nil, fmt.Errorf("%w: a rejection of nothing", ErrForged)
 		}
-		faults[index] = c.signatures.VerifyEach([][]byte{p.items[index].encoded})[0]
+		if fault := c.signatures.VerifyEach([][]byte{p.items[index].encoded})[0]; errors.Is(fault, instruction.ErrBadSignature) {
+			certain[index] = rejected(fault)
+		}
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	for index, fault := range faults {
-		it := p.items[index]
-		if errors.Is(fault, instruction.ErrBadSignature) {
-			answers = c.conclude(answers, p, it, nil, rejectionOf(fault))
+	for index, objection := range objections {
+		if it := p.items[index]; certain[index] != nil {
+			answers = c.conclude(answers, p, it, nil, certain[index])
 		} else if !it.answered.Load() {
-			it.rejectedBy.Add(l.validator)
-			it.rejection, p.disputed = &v1.FieldError{Field: rejections[index].GetField(), Problem: rejections[index].GetProblem()}, true
-			if h := p.copyAt(l); h != nil {
-				h.refused = true
-			}
+			p.object(l, it, objection)
 		}
 	}
 	return answers, nil
-}
-
-func rejectionOf(fault error) error {
-	field, problem, _ := strings.Cut(fault.Error(), ": ")
-	return &RejectedError{Field: field, Problem: problem}
 }
 
 func (c *Client) onSpread(l *link, number uint64) {
@@ -326,7 +324,7 @@ func (c *Client) accept(answers []answer, claim claim, now time.Time) []answer {
 		return answers
 	}
 	for _, l := range c.links {
-		if l.serving && claim.item.rejectedBy.Has(l.validator) {
+		if l.serving && claim.item.objectors.Has(l.validator) && claim.item.objection != ErrPruned {
 			l.node.suspect(now)
 		}
 	}

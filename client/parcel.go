@@ -47,8 +47,8 @@ type item struct {
 	// answered is set under the mutex. Reading it without saves verifying a receipt twice.
 	answered atomic.Bool
 
-	rejectedBy stake.Set
-	rejection  *v1.FieldError
+	objectors stake.Set
+	objection error // a *RejectedError, or ErrPruned
 }
 
 // A route says which node gets a parcel's first copy.
@@ -244,18 +244,34 @@ func (h *holding) overdue(block *receipt.Block) bool {
 	return block.Height >= h.due+2 || block.Height >= h.due && int64(block.Time) > h.sent.Add(inclusionTime).UnixMilli()
 }
 
-// verdict believes a rejection once credible nodes agree on it and no working
+// verdict believes an objection once credible nodes agree on it and no working
 // node that might yet get the instruction through has said otherwise.
 func (c *Client) verdict(p *parcel, it *item) error {
-	if it.rejection == nil || !c.credible(it.rejectedBy) {
+	if it.objection == nil || !c.credible(it.objectors) {
 		return nil
 	}
 	for _, h := range p.copies {
-		if h.link.standing > failing && !it.rejectedBy.Has(h.link.validator) {
+		if h.link.standing > failing && !it.objectors.Has(h.link.validator) {
 			return nil
 		}
 	}
-	return &RejectedError{Field: it.rejection.GetField(), Problem: it.rejection.GetProblem(), Nodes: it.rejectedBy.Len()}
+	if rejection, ok := errors.AsType[*RejectedError](it.objection); ok {
+		rejection.Nodes = it.objectors.Len()
+	}
+	return it.objection
+}
+
+// object notes that a node will not answer an item. If any node says that it
+// has an outcome, it is never called rejected.
+func (p *parcel) object(l *link, it *item, objection error) {
+	it.objectors.Add(l.validator)
+	if it.objection != ErrPruned {
+		it.objection = objection
+	}
+	if h := p.copyAt(l); h != nil {
+		h.refused = true
+	}
+	p.disputed = true
 }
 
 // abandon answers each open item for which there is a reason with that reason.
@@ -279,7 +295,7 @@ func (o *outbox) conclude(answers []answer, p *parcel, it *item, r *receipt.Rece
 	if p.open--; p.open == 0 {
 		delete(o.parcels, p.number)
 	}
-	if _, rejected := errors.AsType[*RejectedError](err); rejected {
+	if it.objection != nil {
 		p.recount()
 	}
 	return append(answers, answer{it.done, r, err})
@@ -287,7 +303,7 @@ func (o *outbox) conclude(answers []answer, p *parcel, it *item, r *receipt.Rece
 
 // recount lets copies count again once all that their nodes rejected is gone.
 func (p *parcel) recount() {
-	p.disputed = slices.ContainsFunc(p.items, func(it *item) bool { return it.rejection != nil && !it.answered.Load() })
+	p.disputed = slices.ContainsFunc(p.items, func(it *item) bool { return it.objection != nil && !it.answered.Load() })
 	for i := range p.copies {
 		p.copies[i].refused = p.copies[i].refused && p.disputed
 	}

@@ -160,7 +160,7 @@ func (c *Client) Await(ctx context.Context, signer instruction.Signer, ref strin
 // pause waits before another try, unless no try could overcome the failure.
 func pause(ctx context.Context, failure error) error {
 	code := connect.CodeOf(failure)
-	if errors.Is(failure, ErrClosed) || code == connect.CodeUnauthenticated || code == connect.CodeInvalidArgument {
+	if errors.Is(failure, ErrClosed) || errors.Is(failure, ErrPruned) || code == connect.CodeUnauthenticated || code == connect.CodeInvalidArgument {
 		return failure
 	}
 	select {
@@ -216,6 +216,9 @@ func (n *Connection) lookUp(ctx context.Context, signer instruction.Signer, ref 
 	switch status := response.Statuses[0]; status.Stage {
 	case v1.Stage_STAGE_UNKNOWN, v1.Stage_STAGE_PENDING, v1.Stage_STAGE_ATTESTED:
 		return Status{Stage: status.Stage, Height: status.Height}, nil
+	}
+	if len(response.Statuses[0].Receipt) == 0 {
+		return Status{}, ErrPruned
 	}
 	r, err := n.client.receipts.Verify(response.Statuses[0].Receipt)
 	if err != nil {

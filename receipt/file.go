@@ -45,11 +45,8 @@ func describe(in *instruction.Instruction) []Field {
 			fields = append(fields, more...)
 		}
 	}
-	transfer := in.ISIN != "" && in.Kind != instruction.Issue && in.Kind != instruction.Redeem
-	add(transfer || in.Kind == instruction.Redeem || in.Kind == instruction.Withdraw,
-		Field{"from_member", decimal(in.From.Member)}, Field{"from_account", decimal(in.From.Number)})
-	add(transfer || in.Kind == instruction.Issue || in.Kind == instruction.Fund,
-		Field{"to_member", decimal(in.To.Member)}, Field{"to_account", decimal(in.To.Number)})
+	add(in.Kind.HasFrom(), Field{"from_member", decimal(in.From.Member)}, Field{"from_account", decimal(in.From.Number)})
+	add(in.Kind.HasTo(), Field{"to_member", decimal(in.To.Member)}, Field{"to_account", decimal(in.To.Number)})
 	add(in.ISIN != "", Field{"isin", in.ISIN}, Field{"quantity", decimal(in.Quantity)})
 	add(in.Currency != "", Field{"currency", in.Currency}, Field{"amount", decimal(in.Amount)})
 	add(in.Target != "", Field{"target", in.Target})

@@ -237,7 +237,8 @@ type InstructionStatus struct {
 	Height uint64 `protobuf:"varint,4,opt,name=height,proto3" json:"height,omitempty"`
 	// If final: "settled", "unmatched", or the reason for a refusal. Believe the receipt, not this.
 	Outcome string `protobuf:"bytes,5,opt,name=outcome,proto3" json:"outcome,omitempty"`
-	// If final: the receipt in its compact form (docs/receipts.md).
+	// If final: the receipt in its compact form (docs/receipts.md). A node that
+	// has pruned the block gives neither outcome nor receipt: ask an archive.
 	Receipt       []byte `protobuf:"bytes,6,opt,name=receipt,proto3" json:"receipt,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -685,7 +686,9 @@ type Acknowledgement struct {
 	// If set, the node is overloaded and the parcel must be sent again.
 	Retry *RetryLater `protobuf:"bytes,2,opt,name=retry,proto3" json:"retry,omitempty"`
 	// By index in the parcel.
-	Rejections    map[uint32]*FieldError `protobuf:"bytes,3,rep,name=rejections,proto3" json:"rejections,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	Rejections map[uint32]*FieldError `protobuf:"bytes,3,rep,name=rejections,proto3" json:"rejections,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// The indexes of retries whose outcome is final in a block that this node no longer has.
+	Pruned        []uint32 `protobuf:"varint,4,rep,packed,name=pruned,proto3" json:"pruned,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -737,6 +740,13 @@ func (x *Acknowledgement) GetRetry() *RetryLater {
 func (x *Acknowledgement) GetRejections() map[uint32]*FieldError {
 	if x != nil {
 		return x.Rejections
+	}
+	return nil
+}
+
+func (x *Acknowledgement) GetPruned() []uint32 {
+	if x != nil {
+		return x.Pruned
 	}
 	return nil
 }
@@ -1550,7 +1560,8 @@ type GetNetworkResponse struct {
 	// The stake lately seen voting, of stake_total. A quorum is over two-thirds.
 	StakePresent uint64 `protobuf:"varint,6,opt,name=stake_present,json=stakePresent,proto3" json:"stake_present,omitempty"`
 	StakeTotal   uint64 `protobuf:"varint,7,opt,name=stake_total,json=stakeTotal,proto3" json:"stake_total,omitempty"`
-	// The newest blocks of each stage. Absent while catching up.
+	// The highest attested block above the final one, if any, and the final one.
+	// Both are absent while catching up.
 	Attested *Block `protobuf:"bytes,8,opt,name=attested,proto3" json:"attested,omitempty"`
 	Final    *Block `protobuf:"bytes,9,opt,name=final,proto3" json:"final,omitempty"`
 	// Only while catching up.
@@ -1902,13 +1913,14 @@ const file_tidewater_v1_desk_proto_rawDesc = "" +
 	"\x0facknowledgement\x18\x01 \x01(\v2\x1d.tidewater.v1.AcknowledgementH\x00R\x0facknowledgement\x12\x18\n" +
 	"\x06spread\x18\x02 \x01(\x04H\x00R\x06spread\x123\n" +
 	"\x05final\x18\x03 \x01(\v2\x1b.tidewater.v1.FinalReceiptsH\x00R\x05finalB\a\n" +
-	"\x05event\"\x81\x02\n" +
+	"\x05event\"\x99\x02\n" +
 	"\x0fAcknowledgement\x12\x16\n" +
 	"\x06parcel\x18\x01 \x01(\x04R\x06parcel\x12.\n" +
 	"\x05retry\x18\x02 \x01(\v2\x18.tidewater.v1.RetryLaterR\x05retry\x12M\n" +
 	"\n" +
 	"rejections\x18\x03 \x03(\v2-.tidewater.v1.Acknowledgement.RejectionsEntryR\n" +
-	"rejections\x1aW\n" +
+	"rejections\x12\x16\n" +
+	"\x06pruned\x18\x04 \x03(\rR\x06pruned\x1aW\n" +
 	"\x0fRejectionsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12.\n" +
 	"\x05value\x18\x02 \x01(\v2\x18.tidewater.v1.FieldErrorR\x05value:\x028\x01\"\x80\x01\n" +

@@ -1,0 +1,70 @@
+package api
+
+import (
+	"errors"
+	"fmt"
+	"strconv"
+	"strings"
+	"time"
+
+	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/tidewater-clearing/tidewater/instruction"
+	v1 "github.com/tidewater-clearing/tidewater/proto/tidewater/v1"
+)
+
+const (
+	overloadPause = 500 * time.Millisecond
+	catchUpPause  = time.Second
+)
+
+func invalid(field, format string, arguments ...any) error {
+	problem := fmt.Sprintf(format, arguments...)
+	return detailed(connect.CodeInvalidArgument, field+": "+problem, &v1.FieldError{Field: field, Problem: problem})
+}
+
+func overloaded(reason string) error {
+	return retryError(connect.CodeResourceExhausted, "overloaded: "+reason, overloadPause)
+}
+
+func retryError(code connect.Code, reason string, after time.Duration) error {
+	err := detailed(code, fmt.Sprintf("%s; retry in %v, or at another node", reason, after), retryLater(reason, after))
+	err.Meta().Set("Retry-After", strconv.Itoa(int((after+time.Second-1)/time.Second)))
+	return err
+}
+
+func retryLater(reason string, after time.Duration) *v1.RetryLater {
+	return &v1.RetryLater{Reason: reason, AfterMs: uint32(after.Milliseconds())}
+}
+
+func detailed(code connect.Code, message string, detail proto.Message) *connect.Error {
+	err := connect.NewError(code, errors.New(message))
+	if packed, failure := connect.NewErrorDetail(detail); failure == nil {
+		err.AddDetail(packed)
+	}
+	return err
+}
+
+// rejection names the field of an instruction that the door found fault with.
+func rejection(fault error) *v1.FieldError {
+	if named, ok := errors.AsType[*instruction.FieldError](fault); ok {
+		return &v1.FieldError{Field: named.Field, Problem: strings.ToValidUTF8(named.Problem, "?")}
+	}
+	return &v1.FieldError{Field: "instruction", Problem: fault.Error()}
+}
+
+// current fails while the node is catching up, when any answer could be stale.
+func (s *Server) current() error {
+	if s.backend.Status().Condition == CatchingUp {
+		return retryError(connect.CodeUnavailable, "this node is catching up", catchUpPause)
+	}
+	return nil
+}
+
+func checkCount(field string, count int) error {
+	if count == 0 || count > maxRequestItems {
+		return invalid(field, "there must be 1 to %d, not %d", maxRequestItems, count)
+	}
+	return nil
+}

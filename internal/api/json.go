@@ -1,0 +1,23 @@
+package api
+
+import (
+	"google.golang.org/protobuf/encoding/protojson"
+	"google.golang.org/protobuf/proto"
+)
+
+// jsonCodec differs from connect's own in two ways that a person with curl
+// needs: a misspelt field is an error, and zero and false are written out.
+type jsonCodec string
+
+func (c jsonCodec) Name() string { return string(c) }
+
+func (jsonCodec) Marshal(message any) ([]byte, error) {
+	return protojson.MarshalOptions{EmitDefaultValues: true}.Marshal(message.(proto.Message))
+}
+
+func (jsonCodec) Unmarshal(data []byte, message any) error {
+	if len(data) == 0 {
+		return nil
+	}
+	return protojson.Unmarshal(data, message.(proto.Message))
+}
