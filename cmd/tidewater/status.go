@@ -1,0 +1,130 @@
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"strings"
+
+	"github.com/spf13/cobra"
+	"google.golang.org/protobuf/encoding/protojson"
+
+	"github.com/tidewater-clearing/tidewater/client"
+	v1 "github.com/tidewater-clearing/tidewater/proto/tidewater/v1"
+	"github.com/tidewater-clearing/tidewater/receipt"
+)
+
+func newStatusCommand() *cobra.Command {
+	var q statusQuery
+	command := &cobra.Command{
+		Use:   "status [REF --key FILE]",
+		Short: "Show how the network is doing, or how far an instruction has come",
+		Long: `Without a ref, show a node's view of the network: healthy, emergency, stalled or catching up,
+and why. With one --node, that very node answers.
+
+With a ref, show the status of your instruction:
+  unknown   no node that was asked has seen it
+  pending   a node has taken it in; nothing is promised
+  attested  it is in a block that may yet be replaced
+  final     it has an outcome that can never be undone, and its receipt has been verified`,
+		Example: "  tidewater status --node 127.0.0.1:7401\n  tidewater status T-1001 --key alice.key --wait --receipt T-1001.json",
+		Args:    cobra.MaximumNArgs(1),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			if (len(arguments) == 0) != (q.key == "") {
+				return errors.New("give both a ref and --key, or neither")
+			}
+			return q.run(command, func(ctx context.Context, c *client.Client) error {
+				if len(arguments) == 0 {
+					return q.showNetwork(ctx, c, command.OutOrStdout())
+				}
+				return q.showInstruction(ctx, c, arguments[0], command.OutOrStdout())
+			})
+		},
+	}
+	flags := command.Flags()
+	flags.StringVar(&q.key, "key", "", "the key `FILE` of the member that sent the instruction")
+	flags.BoolVar(&q.wait, "wait", false, "wait until the instruction has its last outcome")
+	flags.StringVar(&q.receipt, "receipt", "", "if it is final, save the receipt in this `FILE`")
+	q.addFlags(command)
+	return command
+}
+
+type statusQuery struct {
+	desk
+	key, receipt string
+	wait         bool
+}
+
+func (q *statusQuery) showInstruction(ctx context.Context, c *client.Client, ref string, output io.Writer) error {
+	signer, err := readSigner(q.key)
+	if err != nil {
+		return err
+	}
+	var status client.Status
+	if q.wait {
+		status.Receipt, err = c.Await(ctx, signer, ref)
+	} else {
+		status, err = c.Status(ctx, signer, ref)
+	}
+	if err != nil {
+		return err
+	}
+	if status.Receipt != nil {
+		return errors.Join(printReceipt(output, status.Receipt, q.json), saveReceipt(q.receipt, status.Receipt))
+	}
+	stage := inWords(status.Stage, "STAGE_")
+	if q.json {
+		return printJSON(output, map[string]string{"status": stage, "ref": ref})
+	}
+	return printFields(output, []receipt.Field{{Name: "status", Value: stage}, {Name: "ref", Value: ref}})
+}
+
+func (q *statusQuery) showNetwork(ctx context.Context, c *client.Client, output io.Writer) error {
+	ask := c.Network
+	if len(q.nodes) == 1 { // The client would pass over a node that is catching up.
+		ask = c.Connect(client.Node{Address: q.nodes[0]}).Status
+	}
+	network, err := ask(ctx)
+	if err != nil {
+		return err
+	}
+	if q.json {
+		text, err := protojson.MarshalOptions{EmitDefaultValues: true, UseProtoNames: true}.Marshal(network)
+		if err != nil {
+			return err
+		}
+		return printJSON(output, json.RawMessage(text))
+	}
+	return printFields(output, describeNetwork(network))
+}
+
+func describeNetwork(network *v1.GetNetworkResponse) (fields []receipt.Field) {
+	add := func(name, format string, arguments ...any) {
+		fields = append(fields, receipt.Field{Name: name, Value: fmt.Sprintf(format, arguments...)})
+	}
+	add("condition", "%s", inWords(network.Condition, "CONDITION_"))
+	if network.Reason != "" {
+		add("why", "%s", network.Reason)
+	}
+	if progress := network.CatchUp; progress != nil {
+		add("progress", "fetched up to height %d of %d", progress.FetchedHeight, progress.TargetHeight)
+	} else {
+		add("stake present", "%.1f%% (a quorum is over 66.7%%)", 100*float64(network.StakePresent)/float64(network.StakeTotal))
+	}
+	for _, block := range []*v1.Block{network.Attested, network.Final} {
+		if block != nil {
+			add(inWords(block.Stage, "STAGE_"), "height %d, iteration %d, %s", block.Height, block.Iteration, block.Hash)
+		}
+	}
+	add("validator", "%d", network.Validator)
+	add("voting", "%t", network.Voting)
+	add("chain", "%s", network.ChainId)
+	return fields
+}
+
+// inWords turns CONDITION_CATCHING_UP into "catching up".
+func inWords(value fmt.Stringer, prefix string) string {
+	return strings.ToLower(strings.ReplaceAll(strings.TrimPrefix(value.String(), prefix), "_", " "))
+}
