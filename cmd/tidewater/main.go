@@ -19,6 +19,11 @@ func newRootCommand() *cobra.Command {
 		SilenceErrors: true,
 	}
 	root.AddCommand(
+		newTransferCommand(),
+		newStatusCommand(),
+		newPositionsCommand(),
+		newVerifyCommand(),
+		newTokenCommand(),
 		newWorkloadCommand(),
 	)
 	return root

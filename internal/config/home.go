@@ -55,7 +55,7 @@ type Listen struct {
 	Admin string `toml:"admin"`
 }
 
-// TLS names the API's certificate and key. With neither, the API is plain HTTP.
+// TLS names the API's certificate and key. With neither, the node signs a certificate itself.
 type TLS struct {
 	Certificate string `toml:"certificate"`
 	Key         string `toml:"key"`

@@ -72,6 +72,14 @@ type archive struct {
 	next   int
 }
 
+// Block returns a final block without reading its contents. It fails as Outcomes does.
+func (r *Replica) Block(height uint64) (chain.FinalBlock, error) {
+	if final := r.Final(); height == final.Height {
+		return final, nil
+	}
+	return r.store.Block(height)
+}
+
 // Outcomes returns the outcomes of a final block. It fails with
 // store.ErrNotFound above the final height, and store.ErrPruned below the history.
 func (r *Replica) Outcomes(height uint64) (*Outcomes, error) {
