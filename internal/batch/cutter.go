@@ -20,9 +20,6 @@ const (
 	safetyCut = 70 * time.Millisecond
 	// maxCollected bounds the bytes that wait for a cut while the backlog is full.
 	maxCollected = 8 << 20
-	// witnesses is how many relays are asked to confirm a batch that holds this
-	// node's own submissions.
-	witnesses = 3
 )
 
 // cutter is the next batch of a relay.
@@ -34,9 +31,10 @@ type cutter struct {
 	since time.Time
 	// aim is the cut that is timed for the next proposer. The others fall
 	// whole intervals before and after it.
-	aim     time.Time
-	lastCut time.Time
-	serial  uint64
+	aim      time.Time
+	proposer stake.Index
+	lastCut  time.Time
+	serial   uint64
 }
 
 // collect adds a checked item to the next batch, unless some batch has it.
@@ -59,7 +57,7 @@ func (s *state) setNextOpening(at time.Time, proposer stake.Index) {
 		return
 	}
 	c := &s.cutter
-	c.aim = at.Add(-s.timeToReach(proposer) - aimMargin)
+	c.aim, c.proposer = at.Add(-s.timeToReach(proposer)-aimMargin), proposer
 	if s.Network.IsRelay(proposer) && s.now.Sub(c.lastCut) < s.blockInterval() {
 		s.probe(proposer, reprobeGap) // for the next time it proposes
 	}
@@ -122,17 +120,24 @@ func (s *state) cut() {
 	clear(c.items[:count])
 	c.items, c.bytes, c.lastCut = c.items[count:], c.bytes-size, s.now
 
-	for _, relay := range s.Network.Relays() {
-		if relay != s.Self {
-			s.push(relay, m.payload)
-		}
-	}
+	s.pushToRelays(m.payload)
 	alone := len(s.Network.Relays()) == 1
 	s.admit(&holding{Batch: m.batch, payload: m.payload, source: s.Self, direct: true, shared: alone, checked: true})
 	if awaited {
-		helpers := s.helpers()
-		for _, relay := range helpers[:min(witnesses, len(helpers))] {
-			s.send(relay, message{kind: kindConfirm, digests: []chain.Hash{m.digest}})
+		s.askWitnesses([]chain.Hash{m.digest})
+	}
+}
+
+// pushToRelays begins with the next proposer, since a hundred copies take a
+// while to leave the machine.
+func (s *state) pushToRelays(payload []byte) {
+	first := s.cutter.proposer
+	if first != s.Self && s.Network.IsRelay(first) {
+		s.push(first, payload)
+	}
+	for _, relay := range s.Network.Relays() {
+		if relay != s.Self && relay != first {
+			s.push(relay, payload)
 		}
 	}
 }

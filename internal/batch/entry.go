@@ -166,7 +166,7 @@ func (s *state) seen(sub *submission, h *holding) {
 			e.latency += (min(s.now.Sub(sub.entered), maxBatchDeadline) - e.latency) / 64
 		}
 	}
-	sub.batch = h
+	sub.batch, h.awaited = h, true
 	if sub.shared() {
 		for _, w := range sub.waiters {
 			s.release(w)

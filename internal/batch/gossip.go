@@ -15,6 +15,9 @@ const (
 	gossipAge = 300 * time.Millisecond
 	// maxRepairs bounds the batches asked for on account of one inventory.
 	maxRepairs = 128
+	// witnesses is how many relays are asked to confirm a batch that holds this
+	// node's own submissions.
+	witnesses = 3
 )
 
 // helpers returns, in order of preference, the other relays that this
@@ -44,6 +47,28 @@ func (s *state) gossipIfDue() {
 		s.probe(to, reprobeGap)
 	}
 	s.sendInventory(to, s.now.Add(-gossipAge))
+	s.askWitnesses(s.unconfirmed())
+}
+
+// unconfirmed lists the batches that a submitter is still waiting to see shared.
+// The first witnesses may have been about to fall silent.
+func (s *state) unconfirmed() (digests []chain.Hash) {
+	for _, h := range s.shelf.pending {
+		if h.awaited && !h.shared && len(digests) < maxDigests {
+			digests = append(digests, h.Digest)
+		}
+	}
+	return digests
+}
+
+func (s *state) askWitnesses(digests []chain.Hash) {
+	if len(digests) == 0 {
+		return
+	}
+	helpers := s.shuffledHelpers()
+	for _, relay := range helpers[:min(witnesses, len(helpers))] {
+		s.send(relay, message{kind: kindConfirm, digests: digests})
+	}
 }
 
 // sendInventory lists the pending batches held by a time or, if they are too

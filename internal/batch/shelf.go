@@ -41,6 +41,8 @@ type holding struct {
 	direct bool
 	// shared says that some other validator is known to have it.
 	shared bool
+	// awaited says that it holds an item that entered here.
+	awaited bool
 	// checked says that its signatures are checked, or being checked.
 	checked bool
 
