@@ -11,6 +11,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"runtime"
 
@@ -98,7 +99,7 @@ func Parse(data []byte) (*File, error) {
 	if err := decoder.Decode(file); err != nil {
 		return nil, fmt.Errorf("not a genesis file: %w", err)
 	}
-	if decoder.More() {
+	if _, err := decoder.Token(); err != io.EOF {
 		return nil, errors.New("not a genesis file: text after the closing brace")
 	}
 	return file, file.Validate()

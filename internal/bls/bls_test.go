@@ -1,0 +1,173 @@
+package bls
+
+import (
+	"fmt"
+	"math/big"
+	"slices"
+	"testing"
+
+	blst "github.com/supranational/blst/bindings/go"
+)
+
+var (
+	message  = []byte("ratify")
+	everyone = []uint32{0, 1, 2}
+)
+
+func signedByThree(t testing.TB) (secrets []*SecretKey, keys *Keys, signatures []Signature) {
+	var publics []PublicKey
+	for i := range everyone {
+		secret := NewSecretKey([32]byte{byte(i)})
+		secrets, publics, signatures = append(secrets, secret), append(publics, secret.Public()), append(signatures, secret.Sign(message))
+	}
+	return secrets, mustKeys(t, publics...), signatures
+}
+
+func mustKeys(t testing.TB, publics ...PublicKey) *Keys {
+	keys, err := NewKeys(publics)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return keys
+}
+
+func verifiesAsSum(keys *Keys, signers []uint32, message []byte, signatures []Signature) bool {
+	sum, ok := keys.Add(signatures)
+	return ok && keys.VerifySum(signers, message, sum)
+}
+
+// shifted returns signature + plus - minus.
+func shifted(signature Signature, plus, minus *blst.P1Affine) Signature {
+	var point blst.P1
+	point.FromAffine(new(blst.P1Affine).Deserialize(signature[:]))
+	return Signature(point.Add(plus).Sub(minus).Serialize())
+}
+
+func TestOnlyTheSignersOfTheMessageVerify(t *testing.T) {
+	_, keys, signatures := signedByThree(t)
+	identity := Signature{0x40}
+	for name, test := range map[string]struct {
+		signers    []uint32
+		message    []byte
+		signatures []Signature
+		valid      bool
+	}{
+		"all":                 {everyone, message, signatures, true},
+		"one":                 {[]uint32{1}, message, signatures[1:2], true},
+		"another message":     {everyone, []byte("attest"), signatures, false},
+		"another signer":      {[]uint32{0, 2}, message, signatures[:2], false},
+		"a missing signature": {everyone, message, signatures[:2], false},
+		"a missing signer":    {everyone[:2], message, signatures, false},
+		"a stranger":          {[]uint32{3}, message, signatures[:1], false},
+		"nobody":              {nil, message, nil, false},
+		"nobody's identity":   {nil, message, []Signature{identity}, false},
+		"the identity":        {everyone[:1], message, []Signature{identity}, false},
+		"not a point":         {everyone[:2], message, []Signature{signatures[0], {1, 2, 3}}, false},
+	} {
+		sum, each := verifiesAsSum(keys, test.signers, test.message, test.signatures), keys.VerifyEach(test.signers, test.message, test.signatures)
+		if sum != test.valid || each != test.valid {
+			t.Errorf("%s: as a sum %t, each %t", name, sum, each)
+		}
+	}
+}
+
+func TestErrorsThatCancelFailVerifyEach(t *testing.T) {
+	_, keys, signatures := signedByThree(t)
+	offset, none := blst.P1Generator().ToAffine(), new(blst.P1Affine)
+	signatures[0], signatures[1] = shifted(signatures[0], offset, none), shifted(signatures[1], none, offset)
+	if !verifiesAsSum(keys, everyone, message, signatures) {
+		t.Fatal("the errors don't cancel")
+	}
+	if keys.VerifyEach(everyone, message, signatures) {
+		t.Error("two wrong signatures passed")
+	}
+}
+
+func TestARogueKeyHasNoProof(t *testing.T) {
+	victim, attacker := NewSecretKey([32]byte{1}), NewSecretKey([32]byte{2})
+	var point blst.P2
+	point.FromAffine(new(blst.P2Affine).From(attacker.scalar))
+	rogue := PublicKey(point.Sub(new(blst.P2Affine).From(victim.scalar)).Compress())
+	if !verifiesAsSum(mustKeys(t, victim.Public(), rogue), []uint32{0, 1}, message, []Signature{attacker.Sign(message)}) {
+		t.Fatal("the rogue key would not have forged the victim's vote")
+	}
+	overRogue := Sum(new(blst.P1Affine).Sign(attacker.scalar, rogue[:], proofDomain).Compress())
+	for _, proof := range []Sum{attacker.Prove(), victim.Prove(), overRogue} {
+		if rogue.VerifyProof(proof) == nil {
+			t.Error("the rogue key passed")
+		}
+	}
+	if (PublicKey{0xc0}).VerifyProof(Sum{0xc0}) == nil {
+		t.Error("the identity passed as a key")
+	}
+}
+
+func TestProofsAndVotesHaveSeparateDomains(t *testing.T) {
+	secrets, keys, _ := signedByThree(t)
+	public, proof := secrets[0].Public(), secrets[0].Prove()
+	if err := public.VerifyProof(proof); err != nil {
+		t.Fatal(err)
+	}
+	if vote, _ := keys.Add([]Signature{secrets[0].Sign(public[:])}); public.VerifyProof(vote) == nil {
+		t.Error("a vote passed for a proof")
+	}
+	if keys.VerifySum([]uint32{0}, public[:], proof) {
+		t.Error("a proof passed for a vote")
+	}
+}
+
+// A pairing can't see a point of the cofactor's order, so adding one to a
+// signature would make a second valid signature but for the subgroup check.
+func TestSignaturesOutsideTheSubgroup(t *testing.T) {
+	_, keys, signatures := signedByThree(t)
+	compressed := Sum{0: 0x80, 47: 1}
+	for new(blst.P1Affine).Uncompress(compressed[:]) == nil {
+		compressed[47]++
+	}
+	stray, torsion := new(blst.P1Affine).Uncompress(compressed[:]), new(blst.P1)
+	order, _ := new(big.Int).SetString("73eda753299d7d483339d80809a1d80553bda402fffe5bfeffffffff00000001", 16)
+	for bit := order.BitLen() - 1; bit >= 0; bit-- { // The library's multiplication assumes the subgroup.
+		if torsion = torsion.Add(torsion); order.Bit(bit) == 1 {
+			torsion = torsion.Add(stray)
+		}
+	}
+	signatures[0] = shifted(signatures[0], torsion.ToAffine(), new(blst.P1Affine))
+	for _, count := range []int{1, 3} {
+		if verifiesAsSum(keys, everyone[:count], message, signatures[:count]) || keys.VerifyEach(everyone[:count], message, signatures[:count]) {
+			t.Errorf("passed among %d", count)
+		}
+	}
+}
+
+func TestKeysOutsideTheSubgroup(t *testing.T) {
+	key := PublicKey{0x80}
+	for new(blst.P2Affine).Uncompress(key[:]) == nil {
+		key[95]++
+	}
+	if err := key.VerifyProof(NewSecretKey([32]byte{}).Prove()); err == nil || err.Error() != "not a BLS12-381 public key" {
+		t.Errorf("got %v", err)
+	}
+}
+
+func TestASecretKeyDoesNotPrint(t *testing.T) {
+	if text := fmt.Sprintf("%v %+v", NewSecretKey([32]byte{}), *NewSecretKey([32]byte{})); text != "[secret key] [secret key]" {
+		t.Error(text)
+	}
+}
+
+func FuzzPoints(f *testing.F) {
+	secrets, keys, signatures := signedByThree(f)
+	public := secrets[0].Public()
+	sum, _ := keys.Add(signatures[:1])
+	for _, data := range [][]byte{signatures[0][:], sum[:], public[:], {0x40}, {0xc0}} {
+		f.Add(data)
+	}
+	f.Fuzz(func(t *testing.T, data []byte) {
+		data = slices.Concat(data, make([]byte, len(Signature{})))
+		if keys.VerifyEach(everyone[:2], message, []Signature{Signature(data), signatures[1]}) != (Signature(data) == signatures[0]) ||
+			keys.VerifySum(everyone[:1], message, Sum(data)) != (Sum(data) == sum) ||
+			(PublicKey(data).VerifyProof(secrets[0].Prove()) == nil) != (PublicKey(data) == public) {
+			t.Error("something other than the one right encoding verifies")
+		}
+	})
+}
