@@ -139,6 +139,18 @@ func (r *Replica) readStatePiece(height uint64, offset int64) ([]byte, error) {
 	return piece, err
 }
 
+// Lacks returns the indexes of the pieces that Import will ask for: all but
+// those of the ref log that this validator has made itself.
+func (r *Replica) Lacks(m *Manifest) (indexes []int) {
+	held := len(r.view.Load().commitment.refs.pieces)
+	for i := range m.Pieces {
+		if i < m.statePieces || i >= m.statePieces+held {
+			indexes = append(indexes, i)
+		}
+	}
+	return indexes
+}
+
 // Import jumps to a checkpoint above the final height, giving up the blocks
 // before it. It may ask for a piece more than once. If a piece is wrong or can't
 // be had, the replica stays as it was.

@@ -113,6 +113,16 @@ func (r *Replica) readOutcomes(height uint64) (*Outcomes, error) {
 	if err != nil {
 		return nil, err
 	}
+	return decodeOutcomes(final, encodedBatches, encodedLeaves)
+}
+
+// CheckOutcomes verifies a final block's outcomes as another validator stores them.
+func CheckOutcomes(final chain.FinalBlock, encodedBatches [][]byte, encodedLeaves []byte) error {
+	_, err := decodeOutcomes(final, encodedBatches, encodedLeaves)
+	return err
+}
+
+func decodeOutcomes(final chain.FinalBlock, encodedBatches [][]byte, encodedLeaves []byte) (*Outcomes, error) {
 	batches, err := decodeBatches(encodedBatches)
 	if err != nil {
 		return nil, err
@@ -120,7 +130,7 @@ func (r *Replica) readOutcomes(height uint64) (*Outcomes, error) {
 	leaves, err := decodeLeaves(encodedLeaves, instructionsOf(batches))
 	outcomes := newOutcomes(leaves)
 	if err != nil || outcomes.tree.Root() != final.Finality.Results().Outcomes {
-		return nil, fmt.Errorf("the outcomes of height %d: %w", height, store.ErrCorrupt)
+		return nil, fmt.Errorf("the outcomes of height %d: %w", final.Height, store.ErrCorrupt)
 	}
 	outcomes.Final = final
 	return outcomes, nil

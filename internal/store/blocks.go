@@ -3,6 +3,7 @@ package store
 import (
 	"errors"
 	"fmt"
+	"math"
 
 	"github.com/tidewater-clearing/tidewater/internal/chain"
 )
@@ -69,37 +70,60 @@ func (s *Store) writeBlock(block *storedBlock, batches [][]byte) (offset int64, 
 
 // Block returns a final block.
 func (s *Store) Block(height uint64) (chain.FinalBlock, error) {
-	block, _, err := s.readBlock(height, false)
+	block, _, err := s.readBlock(height, 0, 0)
 	return block.FinalBlock, err
 }
 
 // Outcomes returns a final block's outcomes.
 func (s *Store) Outcomes(height uint64) ([]byte, error) {
-	block, _, err := s.readBlock(height, false)
+	block, _, err := s.readBlock(height, 0, 0)
 	return block.outcomes, err
 }
 
 // Batches returns a final block's batches, in its order.
 func (s *Store) Batches(height uint64) ([][]byte, error) {
-	_, batches, err := s.readBlock(height, true)
+	return s.SomeBatches(height, 0, math.MaxInt)
+}
+
+// SomeBatches returns a final block's batches from an index on, until they add up to enough bytes.
+func (s *Store) SomeBatches(height uint64, first, enough int) ([][]byte, error) {
+	_, batches, err := s.readBlock(height, first, enough)
 	return batches, err
 }
 
-func (s *Store) readBlock(height uint64, withBatches bool) (storedBlock, [][]byte, error) {
+func (s *Store) readBlock(height uint64, first, enough int) (storedBlock, [][]byte, error) {
 	reader := segmentReader{store: s}
 	defer reader.close()
 	block, err := reader.block(height)
 	var batches [][]byte
-	if err == nil && withBatches {
-		batches, err = reader.batches(block)
+	if err == nil {
+		batches, err = takeBatches(block, first, enough, func(i int) ([]byte, error) {
+			return reader.batch(block.locations[i], block.Batches[i])
+		})
 	}
 	if errors.Is(err, ErrCorrupt) && height < s.Oldest() {
 		err = ErrPruned // while we were reading
+	} else if errors.Is(err, ErrCorrupt) {
+		var all [][]byte
+		if block, all, err = s.readMended(height); err == nil {
+			batches, err = takeBatches(block, first, enough, func(i int) ([]byte, error) { return all[i], nil })
+		}
 	}
 	if err != nil {
 		return storedBlock{}, nil, fmt.Errorf("height %d: %w", height, err)
 	}
 	return block, batches, nil
+}
+
+func takeBatches(block storedBlock, first, enough int, read func(index int) ([]byte, error)) (batches [][]byte, err error) {
+	for i := max(first, 0); i < len(block.Batches) && enough > 0; i++ {
+		data, err := read(i)
+		if err != nil {
+			return nil, err
+		}
+		batches, enough = append(batches, data), enough-len(data)
+	}
+	return batches, nil
 }
 
 func (r *segmentReader) block(height uint64) (storedBlock, error) {
@@ -116,14 +140,4 @@ func (r *segmentReader) block(height uint64) (storedBlock, error) {
 		err = ErrCorrupt
 	}
 	return block, err
-}
-
-func (r *segmentReader) batches(block storedBlock) (batches [][]byte, err error) {
-	batches = make([][]byte, len(block.Batches))
-	for i, digest := range block.Batches {
-		if batches[i], err = r.batch(block.locations[i], digest); err != nil {
-			return nil, err
-		}
-	}
-	return batches, nil
 }

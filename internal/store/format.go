@@ -20,6 +20,10 @@ const (
 	kindHeld                    // the batches in earlier segments that later blocks may name
 	kindBatch                   // a digest and a batch
 	kindBlock                   // a storedBlock
+
+	// These are each alone in a file.
+	kindMended
+	kindPiece
 )
 
 // A location is where a record begins.

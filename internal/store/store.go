@@ -49,6 +49,7 @@ type Store struct {
 	lock      io.Closer
 	refs      *refindex.Index
 
+	damaged  chan uint64
 	failOnce sync.Once
 	failure  error
 	failed   chan struct{}
@@ -66,7 +67,7 @@ type Store struct {
 
 // Open locks a directory, making it if need be, and recovers what is in it.
 func Open(files disk.FS, directory string, options Options) (*Store, error) {
-	s := &Store{fs: files, directory: directory, options: options, failed: make(chan struct{})}
+	s := &Store{fs: files, directory: directory, options: options, failed: make(chan struct{}), damaged: make(chan uint64, maxDamaged)}
 	if err := s.open(); err != nil {
 		return nil, errors.Join(fmt.Errorf("opening the store: %w", err), s.Close())
 	}
@@ -84,6 +85,9 @@ func (s *Store) open() (err error) {
 		return err
 	}
 	if err := s.recoverLog(); err != nil {
+		return err
+	}
+	if err := errors.Join(s.pruneMended(), s.fs.MakeDirectory(s.shelfPath(pieceShelf))); err != nil {
 		return err
 	}
 	s.refs, err = refindex.Open(s.fs, filepath.Join(s.directory, "refs"), func(err error) { s.fail(err) })
@@ -148,12 +152,14 @@ func (s *Store) fail(err error) error {
 	return s.failure
 }
 
-// A shelf is a subdirectory of numbered files.
+// A shelf is a subdirectory.
 type shelf string
 
 const (
 	segmentShelf    shelf = "chain"
 	checkpointShelf shelf = "checkpoints"
+	mendedShelf     shelf = "mended"
+	pieceShelf      shelf = "pieces"
 
 	numberFormat = "%016d"
 )

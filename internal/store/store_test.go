@@ -12,6 +12,7 @@ import (
 	"sync"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/tidewater-clearing/tidewater/internal/chain"
 	"github.com/tidewater-clearing/tidewater/internal/store/disk"
@@ -359,6 +360,36 @@ func TestReadersWritersAndPruningTogether(t *testing.T) {
 	checkAll(t, s)
 }
 
+// BenchmarkHeight plays heights of 6,000 transfers on the real disk: batches
+// trickle in, are synced before the vote, and become final.
+func BenchmarkHeight(b *testing.B) {
+	const batchCount, batchSize = 80, 12 << 10
+	s, err := Open(disk.OS{}, b.TempDir(), Options{})
+	must(b, err)
+	defer s.Close()
+	batches := slices.Repeat([][]byte{make([]byte, batchSize)}, batchCount)
+	var putting, syncing, appending time.Duration
+	timed := func(total *time.Duration, step func() error) {
+		began := time.Now()
+		must(b, step())
+		*total += time.Since(began)
+	}
+	for b.Loop() {
+		final, _, _ := sample(s.Height() + 1)
+		final.Batches = nil
+		for i, data := range batches {
+			final.Batches = append(final.Batches, sha256.Sum256(fmt.Append(nil, final.Height, i)))
+			timed(&putting, func() error { return s.PutBatch(final.Batches[i], data) })
+			time.Sleep(time.Millisecond)
+		}
+		timed(&syncing, s.Sync)
+		timed(&appending, func() error { return s.Append(final, batches, make([]byte, 12_000)) })
+	}
+	for name, total := range map[string]time.Duration{"put": putting, "sync": syncing, "append": appending} {
+		b.ReportMetric(total.Seconds()*1000/float64(b.N), name+"-ms")
+	}
+}
+
 func FuzzRecordsOfTheLog(f *testing.F) {
 	final, _, outcomes := sample(3)
 	f.Add(storedBlock{final, make([]location, 3), outcomes}.encode())
@@ -374,6 +405,9 @@ func FuzzRecordsOfTheLog(f *testing.F) {
 		}
 		if offsets, err := decodeOffsets(data); err == nil && !bytes.Equal(encodeOffsets(offsets), data) {
 			t.Error("a table has two encodings")
+		}
+		if block, batches, err := decodeMended(data); err == nil && len(batches) != len(block.Batches) {
+			t.Error("a mended block lacks batches")
 		}
 		if held, err := decodeHeld(data); err == nil && len(encodeHeld(held)) > len(data) {
 			t.Error("held batches came from nowhere")
