@@ -1,0 +1,47 @@
+package catchup
+
+import (
+	"testing"
+	"time"
+
+	"github.com/tidewater-clearing/tidewater/internal/stake"
+)
+
+// play has each peer ask at its own interval, for ten seconds, and returns the MiB that each got.
+func play(b *budget, intervals []time.Duration, eachMillisecond func(time.Time)) []int {
+	got := make([]int, len(intervals))
+	for elapsed := time.Duration(0); elapsed < 10*time.Second; elapsed += time.Millisecond {
+		now := time.Unix(1000, 0).Add(elapsed)
+		eachMillisecond(now)
+		for peer, interval := range intervals {
+			if elapsed%interval == 0 && b.admit(now, stake.Index(peer)) {
+				b.settle(1 << 20)
+				got[peer]++
+			}
+		}
+	}
+	return got
+}
+
+func TestBudgetHoldsAndAFlooderStarvesNobody(t *testing.T) {
+	got := play(newBudget(16<<20), []time.Duration{time.Millisecond, time.Millisecond, 200 * time.Millisecond}, func(time.Time) {})
+	if total := got[0] + got[1] + got[2]; total < 150 || total > 170 || got[2] != 50 {
+		t.Fatalf("served %v MiB", got)
+	}
+}
+
+func TestRequestsAreRefusedRatherThanQueued(t *testing.T) {
+	b, now := newBudget(16<<20), time.Unix(1000, 0)
+	for peer := range stake.Index(maxServing + 1) {
+		if b.admit(now, peer) != (peer < maxServing) {
+			t.Fatalf("request %d", peer)
+		}
+	}
+}
+
+func TestYieldingPausesServingButNeverStopsIt(t *testing.T) {
+	b := newBudget(1 << 40)
+	if got := play(b, []time.Duration{10 * time.Millisecond}, b.yield); got[0] != 500 {
+		t.Fatalf("%d of 1000 requests were served", got[0])
+	}
+}

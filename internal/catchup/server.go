@@ -1,0 +1,109 @@
+package catchup
+
+import (
+	"time"
+
+	"github.com/tidewater-clearing/tidewater/internal/peer"
+	"github.com/tidewater-clearing/tidewater/internal/stake"
+	"github.com/tidewater-clearing/tidewater/internal/wire"
+)
+
+// maxStandings bounds the questions about our standing that are worked on at
+// once. They are cheap, and outside the budget so that a busy server is still found.
+const maxStandings = 32
+
+type server struct {
+	Config
+	budget    *budget
+	standings chan struct{}
+}
+
+func newServer(config Config) *server {
+	rate, network := servingRate, config.Network
+	if network.IsRelay(config.Self) && 2*len(network.Relays()) < network.Table.Len() {
+		rate = relayServingRate
+	}
+	return &server{Config: config, budget: newBudget(float64(rate)), standings: make(chan struct{}, maxStandings)}
+}
+
+// serve returns at once, since the peer's votes arrive on the same goroutine.
+func (s *server) serve(from stake.Index, request message) {
+	reply := func(kind kind, body []byte) {
+		s.Transport.Send(from, peer.CatchUp, message{kind: kind, id: request.id, body: body}.encode())
+	}
+	switch {
+	case request.kind == askStanding:
+		select {
+		case s.standings <- struct{}{}:
+			go func() {
+				reply(answered, s.standing(request.height).encode())
+				<-s.standings
+			}()
+		default:
+			reply(busy, nil)
+		}
+	case s.budget.admit(time.Now(), from):
+		go func() {
+			body, err := s.answer(request)
+			s.budget.settle(len(body))
+			if err != nil {
+				reply(unavailable, nil)
+			} else {
+				reply(answered, body)
+			}
+		}()
+	default:
+		reply(busy, nil)
+	}
+}
+
+func (s *server) standing(known uint64) standing {
+	final := s.Replica.Final()
+	ours := standing{oldest: s.Store.Oldest(), height: final.Height, refs: s.Store.Refs().Len()}
+	if final.Height > known {
+		ours.proof = final.Finality
+	}
+	return ours
+}
+
+func (s *server) answer(request message) ([]byte, error) {
+	switch request.kind {
+	case askFinals:
+		return s.finals(request.height, min(request.index, maxFinalsPerAnswer))
+	case askBatches:
+		return s.batches(request.height, int(request.index))
+	case askOutcomes:
+		return s.Store.Outcomes(request.height)
+	case askManifest:
+		manifest, _ := s.Replica.Offer()
+		return manifest, nil
+	default:
+		return s.Replica.Piece(request.height, int(request.index))
+	}
+}
+
+func (s *server) finals(first uint64, count uint32) (body []byte, err error) {
+	for i := uint64(0); i < uint64(count) && len(body) < fullAnswer; i++ {
+		final, err := s.Store.Block(first + i)
+		if err != nil && i == 0 {
+			return nil, err
+		} else if err != nil {
+			break
+		}
+		body = final.Append(body)
+	}
+	return body, nil
+}
+
+func (s *server) batches(height uint64, first int) ([]byte, error) {
+	batches, err := s.Store.SomeBatches(height, first, fullAnswer)
+	size := 0
+	for _, data := range batches {
+		size += len(data) + 4
+	}
+	body := make([]byte, 0, size)
+	for _, data := range batches {
+		body = wire.AppendBytes(body, data)
+	}
+	return body, err
+}
