@@ -24,6 +24,8 @@ func newRootCommand() *cobra.Command {
 		newPositionsCommand(),
 		newVerifyCommand(),
 		newTokenCommand(),
+		newNodeCommand(),
+		newOverrideRecordCommand(),
 		newWorkloadCommand(),
 	)
 	return root

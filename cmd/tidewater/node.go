@@ -1,0 +1,69 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tidewater-clearing/tidewater/internal/config"
+	"github.com/tidewater-clearing/tidewater/internal/node"
+	"github.com/tidewater-clearing/tidewater/internal/store/disk"
+)
+
+func newNodeCommand() *cobra.Command {
+	var directory string
+	command := &cobra.Command{
+		Use:   "node",
+		Short: "Run a validator",
+		Long: `Run the validator whose home directory "tidewater init" made, until it is interrupted.
+
+After every start it catches up and sits out a few heights before it votes.`,
+		Example: "  tidewater node --home /var/lib/tidewater",
+		Args:    cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			home, err := config.Load(directory)
+			if err != nil {
+				return err
+			}
+			node.TuneRuntime()
+			return node.Run(command.Context(), node.Options{Home: home, FS: disk.OS{}, Now: time.Now, Log: command.ErrOrStderr()})
+		},
+	}
+	command.Flags().StringVar(&directory, "home", ".", "the validator's home directory")
+	return command
+}
+
+func newOverrideRecordCommand() *cobra.Command {
+	var directory string
+	var accepted bool
+	command := &cobra.Command{
+		Use:   "override-record",
+		Short: "Let a validator that has lost its signing record vote on a stalled chain",
+		Long: `A validator whose signing record is missing, corrupt or contradicted votes again by
+itself as soon as the chain moves on. If the chain has stalled and can't move on
+without it, this command makes it vote anyway. Stop the validator first.
+
+It may then contradict its earlier votes. That is safe only while the stake that is
+overridden, together with all malicious stake, stays below a third.`,
+		Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			if !accepted {
+				return errors.New("read --help, then add --accept-the-risk")
+			}
+			home, err := config.Load(directory)
+			if err != nil {
+				return err
+			}
+			if err := node.OverrideRecord(home); err != nil {
+				return err
+			}
+			fmt.Fprintln(command.OutOrStdout(), "The validator will vote when it is next started.")
+			return nil
+		},
+	}
+	command.Flags().StringVar(&directory, "home", ".", "the validator's home directory")
+	command.Flags().BoolVar(&accepted, "accept-the-risk", false, "count this validator's stake within the faulty third")
+	return command
+}
