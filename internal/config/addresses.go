@@ -61,8 +61,8 @@ func checkURL(field, text string) error {
 		return nil
 	}
 	parsed, err := url.Parse(text)
-	valid := err == nil && parsed.Host != "" && (parsed.Scheme == "http" || parsed.Scheme == "https")
-	return demand(valid, "%s: %q is not an http:// or https:// URL", field, text)
+	valid := err == nil && parsed.Host != "" && parsed.Scheme == "https"
+	return demand(valid, "%s: %q is not an https:// URL", field, text)
 }
 
 // WriteAddresses saves the list in the form that ReadAddresses reads.

@@ -111,7 +111,7 @@ func TestSecretsAreNeverShown(t *testing.T) {
 
 func FuzzParse(f *testing.F) {
 	f.Add([]byte("[listen]\npeer = 'host:1'"))
-	f.Add([]byte("validator,peer,api\n0,host:1,http://host:2\n"))
+	f.Add([]byte("validator,peer,api\n0,host:1,https://host:2\n"))
 	f.Add([]byte(`{"kind":"member","member":1,"signing_secret":"00"}`))
 	f.Fuzz(func(t *testing.T, text []byte) {
 		parse(text)

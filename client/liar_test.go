@@ -1,0 +1,256 @@
+package client
+
+import (
+	"bytes"
+	"context"
+	"crypto/tls"
+	"errors"
+	"io"
+	"log"
+	"net"
+	"net/http"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"connectrpc.com/connect"
+
+	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/internal/access"
+	"github.com/tidewater-clearing/tidewater/internal/api/apitest"
+	"github.com/tidewater-clearing/tidewater/internal/ledger/ledgertest"
+	v1 "github.com/tidewater-clearing/tidewater/proto/tidewater/v1"
+	"github.com/tidewater-clearing/tidewater/proto/tidewater/v1/tidewaterv1connect"
+)
+
+// A lie changes what passes between a desk and a node.
+type lie struct {
+	request  func(*v1.SettleRequest)
+	response func(*v1.SettleResponse)
+	status   func(*v1.InstructionStatus)
+}
+
+// A liar holds a validator's key and stands in front of its honest node.
+type liar struct {
+	tidewaterv1connect.UnimplementedDeskServiceHandler
+	lie
+	honest tidewaterv1connect.DeskServiceClient
+}
+
+func startLiar(t *testing.T, chain *apitest.Chain, validator int, l lie) Node {
+	config, err := access.NodeTLS(chain.NetworkKeys[validator], "", "")
+	if err != nil {
+		t.Fatal(err)
+	}
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	transport := &http.Transport{TLSClientConfig: &tls.Config{InsecureSkipVerify: true}, ForceAttemptHTTP2: true}
+	honest := tidewaterv1connect.NewDeskServiceClient(&http.Client{Transport: transport}, "https://"+chain.Nodes[validator].Address, connect.WithGRPC())
+	_, handler := tidewaterv1connect.NewDeskServiceHandler(&liar{lie: l, honest: honest})
+	server := &http.Server{Handler: handler, TLSConfig: config, ErrorLog: log.New(io.Discard, "", 0)}
+	go server.ServeTLS(listener, "", "")
+	t.Cleanup(func() { server.Close() })
+	return Node{Address: listener.Addr().String()}
+}
+
+func (l *liar) Settle(ctx context.Context, desk *connect.BidiStream[v1.SettleRequest, v1.SettleResponse]) error {
+	node, err := l.honest.Settle(ctx)
+	if err != nil {
+		return err
+	}
+	go func() {
+		defer node.CloseRequest()
+		for request, err := desk.Receive(); err == nil; request, err = desk.Receive() {
+			if l.request != nil {
+				l.request(request)
+			}
+			node.Send(request)
+		}
+	}()
+	for {
+		response, err := node.Receive()
+		if err != nil {
+			return err
+		}
+		if l.response != nil {
+			l.response(response)
+		}
+		desk.Send(response)
+	}
+}
+
+func (l *liar) GetNetwork(ctx context.Context, request *v1.GetNetworkRequest) (*v1.GetNetworkResponse, error) {
+	return l.honest.GetNetwork(ctx, request)
+}
+
+func (l *liar) GetStatus(ctx context.Context, request *v1.GetStatusRequest) (*v1.GetStatusResponse, error) {
+	incoming, _ := connect.CallInfoForHandlerContext(ctx)
+	ctx, outgoing := connect.NewClientContext(context.Background())
+	outgoing.RequestHeader().Set("Authorization", incoming.RequestHeader().Get("Authorization"))
+	response, err := l.honest.GetStatus(ctx, request)
+	if err == nil {
+		l.status(response.Statuses[0])
+	}
+	return response, err
+}
+
+func onReceipts(change func(*v1.FinalReceipts, *v1.ParcelReceipt)) func(*v1.SettleResponse) {
+	return func(response *v1.SettleResponse) {
+		for _, r := range response.GetFinal().GetReceipts() {
+			change(response.GetFinal(), r)
+		}
+	}
+}
+
+// substitute has the node settle another instruction in place of the desk's.
+func substitute(in *instruction.Instruction) lie {
+	return lie{request: func(request *v1.SettleRequest) {
+		for i := range request.Instructions {
+			request.Instructions[i] = in.Encode()
+		}
+	}}
+}
+
+func TestAForgeryIsNeverAnAnswer(t *testing.T) {
+	t.Parallel()
+	for name, tell := range map[string]func(*apitest.Chain) lie{
+		"another outcome": func(*apitest.Chain) lie {
+			return lie{response: onReceipts(func(_ *v1.FinalReceipts, r *v1.ParcelReceipt) { r.Inclusion[1] = byte(instruction.ShortOfCash) })}
+		},
+		"a wrong seal": func(*apitest.Chain) lie {
+			return lie{response: onReceipts(func(final *v1.FinalReceipts, _ *v1.ParcelReceipt) { final.Finality[len(final.Finality)-2]++ })}
+		},
+		"a false height": func(*apitest.Chain) lie {
+			return lie{response: func(response *v1.SettleResponse) {
+				if final := response.GetFinal(); final != nil {
+					final.Finality[1], final.Receipts = 1, nil
+				}
+			}}
+		},
+		"a true receipt of another ref": func(chain *apitest.Chain) lie { return substitute(chain.Transfer("other", 1)) },
+		"a true receipt of other terms": func(chain *apitest.Chain) lie { return substitute(chain.Transfer("mine", 2)) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			chain := apitest.Start(t, 1)
+			c := warmClient(t, chain, []Node{startLiar(t, chain, 0, tell(chain))})
+			ctx, cancel := context.WithCancel(testContext(t))
+			answered := make(chan error)
+			go func() {
+				_, err := c.Transfer(ctx, chain.Transfer("mine", 1))
+				answered <- err
+			}()
+			chain.Run(testInterval)
+			eventually(t, "the liar is caught", func() bool {
+				c.mutex.Lock()
+				defer c.mutex.Unlock()
+				return errors.Is(c.lastFailure, ErrForged) && len(c.links) == 0 && c.finalHeight() < 1000
+			})
+			if cancel(); !errors.Is(<-answered, context.Canceled) {
+				t.Error("the transfer was answered")
+			}
+		})
+	}
+}
+
+func TestLiarsOnlyDelay(t *testing.T) {
+	t.Parallel()
+	dropAll := func(request *v1.SettleRequest) { request.Instructions = nil }
+	for name, l := range map[string]lie{
+		"forged receipts": {response: onReceipts(func(_ *v1.FinalReceipts, r *v1.ParcelReceipt) { r.Inclusion[4]++ })},
+		"withheld receipts": {response: func(response *v1.SettleResponse) {
+			if final := response.GetFinal(); final != nil {
+				final.Receipts = nil
+			}
+		}},
+		"a block that never ends": {response: func(response *v1.SettleResponse) {
+			if final := response.GetFinal(); final != nil {
+				final.Receipts, final.Complete = []*v1.ParcelReceipt{{}}, false
+			}
+		}},
+		"false rejections": {request: dropAll, response: func(response *v1.SettleResponse) {
+			if acknowledgement := response.GetAcknowledgement(); acknowledgement != nil {
+				acknowledgement.Rejections = map[uint32]*v1.FieldError{0: {Field: "signatures", Problem: "wrong signature"}}
+			}
+		}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			// Two validators of seven lie, and they are two of the desk's three nodes.
+			chain := apitest.Start(t, 7)
+			c := warmClient(t, chain, []Node{nodesOf(chain)[0], startLiar(t, chain, 1, l), startLiar(t, chain, 2, l)})
+			wait := submitMany(t, c, chain, "", 20)
+			chain.Run(testInterval)
+			wait()
+		})
+	}
+}
+
+func TestRejections(t *testing.T) {
+	t.Parallel()
+	chain := apitest.Start(t, 7)
+	chain.Run(testInterval)
+	c := warmClient(t, chain, nodesOf(chain))
+	for _, test := range []struct {
+		name, field string
+		change      func(*instruction.Instruction)
+		leastNodes  int
+	}{
+		{"bad check digit", "isin", func(in *instruction.Instruction) { in.ISIN = "US0378331006" }, 0},
+		{"wrong signature", "signatures", func(in *instruction.Instruction) { in.Quantity++ }, 0},
+		{"unknown member", "to", func(in *instruction.Instruction) {
+			in.To.Member = 999
+			in.Sign(chain.ID, ledgertest.Signer(1, 0))
+		}, 3},
+	} {
+		in := chain.Transfer("bad", 1)
+		test.change(in)
+		wait := submitMany(t, c, chain, test.name, 1)
+		_, err := c.Transfer(testContext(t), in)
+		rejection, ok := errors.AsType[*RejectedError](err)
+		if !ok || !strings.HasPrefix(rejection.Field, test.field) || rejection.Nodes < test.leastNodes || test.leastNodes == 0 && rejection.Nodes > 0 {
+			t.Errorf("%s: got %#v", test.name, err)
+		}
+		wait()
+	}
+}
+
+func TestStatusIsFinalOnlyWithItsOwnReceipt(t *testing.T) {
+	t.Parallel()
+	chain := apitest.Start(t, 1)
+	chain.Run(testInterval)
+	honest := warmClient(t, chain, nodesOf(chain))
+	var receipts [][]byte
+	for _, in := range []*instruction.Instruction{chain.Transfer("mine", 1), chain.Transfer("mine", 2), chain.Transfer("other", 1)} {
+		r, err := honest.Transfer(testContext(t), in)
+		if err != nil {
+			t.Fatal(err)
+		}
+		receipts = append(receipts, r.Compact())
+	}
+	var shown atomic.Int32
+	c := warmClient(t, chain, []Node{startLiar(t, chain, 0, lie{status: func(status *v1.InstructionStatus) { status.Receipt = receipts[shown.Load()] }})})
+	for i := range receipts {
+		shown.Store(int32(i))
+		status, err := c.Status(testContext(t), ledgertest.Signer(1, 0), "mine")
+		if i == 0 && (err != nil || !bytes.Equal(status.Receipt.Compact(), receipts[0])) || i > 0 && !errors.Is(err, ErrForged) {
+			t.Errorf("shown receipt %d, it says %+v, %v", i, status, err)
+		}
+	}
+}
+
+func TestOnlyGenesisValidatorsAreHeard(t *testing.T) {
+	t.Parallel()
+	chain, larger := apitest.Start(t, 2), apitest.Start(t, 3)
+	c := startClient(t, Options{Genesis: chain.Genesis, Nodes: nodesOf(chain)})
+	for name, node := range map[string]Node{
+		"a stranger":  {Address: larger.Nodes[2].Address},
+		"an impostor": {Address: chain.Nodes[0].Address, Name: chain.Genesis.Validators[1].Name},
+	} {
+		if _, err := c.Connect(node).Status(testContext(t)); err == nil {
+			t.Errorf("%s was heard", name)
+		}
+	}
+}

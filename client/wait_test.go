@@ -1,0 +1,57 @@
+package client
+
+import (
+	"fmt"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/tidewater-clearing/tidewater/internal/api/apitest"
+	"github.com/tidewater-clearing/tidewater/receipt"
+)
+
+// BenchmarkWait is what journal/failover.md measures: the wait for receipts when
+// three of the client's eight nodes fail at once. Consensus is a stand-in that
+// never falters, so anything above the healthy wait was lost by the client.
+// Each run takes about 20 s: go test ./client -run - -bench Wait -benchtime 1x
+func BenchmarkWait(b *testing.B) {
+	for _, copies := range []int{1, 2} {
+		for _, fault := range append([]apitest.Fault{apitest.None}, faults...) {
+			b.Run(fmt.Sprintf("%d copies/%s", copies, fault), func(b *testing.B) { measureWait(b, copies, fault) })
+		}
+	}
+}
+
+func measureWait(b *testing.B, copies int, fault apitest.Fault) {
+	const rate, seconds, interval = 1000, 12, 2 * time.Second
+	chain := apitest.Start(b, 12)
+	chain.SpreadDelay = 200 * time.Millisecond
+	c := startClient(b, Options{Genesis: chain.Genesis, Nodes: nodesOf(chain)[1:], Copies: copies})
+	eventually(b, "the client is warm", func() bool { return len(c.withStanding(trusted)) >= warmLinks })
+	chain.Run(interval)
+	// The worst moment: what is sent next only just makes it into a block.
+	time.AfterFunc(3*interval-chain.SpreadDelay-100*time.Millisecond, func() {
+		for _, validator := range c.withStanding(trusted)[:3] {
+			chain.Nodes[validator].Fail(fault)
+		}
+	})
+	waits, start := make([]time.Duration, rate*seconds), time.Now()
+	var answers sync.WaitGroup
+	for i := range waits {
+		due := start.Add(time.Duration(i) * time.Second / rate)
+		time.Sleep(time.Until(due))
+		answers.Add(1)
+		c.Submit(b.Context(), chain.Transfer(i, 1), func(_ *receipt.Receipt, err error) {
+			if waits[i] = time.Since(due); err != nil {
+				b.Error(err)
+			}
+			answers.Done()
+		})
+	}
+	answers.Wait()
+	slices.Sort(waits)
+	b.ReportMetric(waits[len(waits)*99/100].Seconds(), "p99-s")
+	b.ReportMetric(waits[len(waits)-1].Seconds(), "worst-s")
+	b.ReportMetric(float64(submitted(chain))/float64(len(waits)), "copies/transfer")
+}
