@@ -117,7 +117,7 @@ func (g *generator) placeValidators() {
 		return float64(held[region]) * float64(len(held)-1) / max(1-g.Recipe.Share, 1e-9)
 	}
 	limit := g.units(g.Recipe.Share)
-	for _, validator := range g.largestFirst() {
+	for _, validator := range g.LargestFirst() {
 		stake, best := g.Validators[validator].Stake, len(held)-1
 		for region := range held {
 			if behind(region) < behind(best) && (region > 0 || held[0]+stake <= limit) {

@@ -98,7 +98,7 @@ func (g *generator) threeOutages() error {
 func (g *generator) secondWave() error {
 	from, until := g.span()
 	first := g.victims(g.Victims, g.Recipe.Share)
-	second := g.Take(without(g.largestFirst(), first), g.units(g.Recipe.Share))
+	second := g.Take(without(g.LargestFirst(), first), g.units(g.Recipe.Share))
 	g.add(g.dropOut(first, g.Means, from, until)...)
 	g.add(g.dropOut(second, g.Means, until+justAfter, until+justAfter+until-from)...)
 	return nil
@@ -134,7 +134,7 @@ func (g *generator) stampede() error {
 // the smallest outside it until it holds no more than the share.
 func (g *generator) crowd(size int) []int {
 	crowd := g.ranked("random")[:size]
-	largestInside := without(g.largestFirst(), without(g.Everyone(), crowd))
+	largestInside := without(g.LargestFirst(), without(g.Everyone(), crowd))
 	smallestOutside := without(g.ranked("smallest"), crowd)
 	for trade := 0; trade < size && g.Held(crowd) > g.units(g.Recipe.Share); trade++ {
 		crowd[slices.Index(crowd, largestInside[trade])] = smallestOutside[trade]

@@ -58,7 +58,8 @@ func (w *Workload) units(share float64) uint64 {
 	return units.Div(units, big.NewInt(1e6)).Uint64()
 }
 
-func (w *Workload) largestFirst() []int {
+// LargestFirst lists all validators by falling stake.
+func (w *Workload) LargestFirst() []int {
 	order := w.Everyone()
 	slices.SortStableFunc(order, func(a, b int) int { return cmp.Compare(w.Validators[b].Stake, w.Validators[a].Stake) })
 	return order
@@ -66,7 +67,7 @@ func (w *Workload) largestFirst() []int {
 
 // ranked lists all validators, those that the order prefers first.
 func (g *generator) ranked(order string) []int {
-	ranked := g.largestFirst()
+	ranked := g.LargestFirst()
 	switch order {
 	case "smallest":
 		slices.Reverse(ranked)
@@ -86,7 +87,7 @@ func (g *generator) victims(order string, share float64) []int {
 // such a set by luck, so the little that is missing is moved to one of them.
 func (g *generator) exactly(stake uint64) ([]int, error) {
 	victims := g.Take(g.ranked(g.Victims), stake)
-	others := without(g.largestFirst(), victims)
+	others := without(g.LargestFirst(), victims)
 	missing := stake - g.Held(victims)
 	if len(victims) == 0 || len(others) == 0 || g.Validators[others[0]].Stake <= missing {
 		return nil, errors.New("the stake table is too coarse to cut at a third")
@@ -98,7 +99,7 @@ func (g *generator) exactly(stake uint64) ([]int, error) {
 
 // halves splits validators into two sides of nearly equal stake.
 func (g *generator) halves(validators []int) [][]int {
-	largestFirst := without(g.largestFirst(), without(g.Everyone(), validators))
+	largestFirst := without(g.LargestFirst(), without(g.Everyone(), validators))
 	half := g.Take(largestFirst, g.Held(validators)/2)
 	return [][]int{half, without(validators, half)}
 }

@@ -1,0 +1,71 @@
+package devnet
+
+import (
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/tidewater-clearing/tidewater/internal/stake"
+	"github.com/tidewater-clearing/tidewater/internal/workload"
+)
+
+// conditions is the world as a devnet makes it seem to one validator. The
+// parent writes all of it to the child's standard input, as one line of JSON,
+// before the child starts its node and again at every change.
+type conditions struct {
+	// Delays is the one-way delay to each validator.
+	Delays []workload.Millis `json:"delays,omitempty"`
+	// Unreachable lists the validators to which everything sent is lost.
+	Unreachable []int              `json:"unreachable,omitempty"`
+	ClockOffset workload.Millis    `json:"clock_offset,omitempty"`
+	Behaviour   workload.Behaviour `json:"behaviour,omitempty"`
+	// MayLosePower makes the child keep track of what it has synced.
+	MayLosePower bool `json:"may_lose_power,omitempty"`
+}
+
+// delaysFrom gives the pairs of regions (0,1), (0,2), (1,2), (0,3), … the round
+// trips in turn, and returns half of each as seen from one validator.
+func delaysFrom(sender int, w *workload.Workload, roundTrips []time.Duration) []workload.Millis {
+	regions := w.Regions()
+	if len(regions) < 2 || len(roundTrips) == 0 {
+		return nil
+	}
+	own := slices.Index(regions, w.Validators[sender].Region)
+	delays := make([]workload.Millis, len(w.Validators))
+	for number, validator := range w.Validators {
+		if other := slices.Index(regions, validator.Region); other != own {
+			low, high := min(own, other), max(own, other)
+			delays[number] = workload.MillisOf(roundTrips[(high*(high-1)/2+low)%len(roundTrips)] / 2)
+		}
+	}
+	return delays
+}
+
+// world applies conditions inside the child, as its node's links and clock.
+type world struct{ current atomic.Pointer[applied] }
+
+type applied struct {
+	conditions
+	unreachable stake.Set
+}
+
+func (w *world) apply(conditions conditions) {
+	next := &applied{conditions: conditions}
+	for _, validator := range conditions.Unreachable {
+		next.unreachable.Add(stake.Index(validator))
+	}
+	w.current.Store(next)
+}
+
+// Outbound implements peer.Shaper.
+func (w *world) Outbound(to stake.Index) (delay time.Duration, cut bool) {
+	current := w.current.Load()
+	if int(to) < len(current.Delays) {
+		delay = current.Delays[to].Duration()
+	}
+	return delay, current.unreachable.Has(to)
+}
+
+// now moves the wall clock only. Setting a real machine's clock leaves its
+// monotonic clock, and so its timers, alone.
+func (w *world) now() time.Time { return time.Now().Add(w.current.Load().ClockOffset.Duration()) }

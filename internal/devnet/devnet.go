@@ -1,0 +1,197 @@
+// Package devnet founds a test network and runs its validators as real
+// processes that can be killed, paused, cut off and robbed of their disks.
+//
+// Every key derives from one seed, so a devnet has no secrets and must never
+// hold anything of value. In return, machines that are given the same seed and
+// the same files found the same network without talking to each other, and each
+// runs its own share of it.
+package devnet
+
+import (
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"strconv"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tidewater-clearing/tidewater/genesis"
+	"github.com/tidewater-clearing/tidewater/internal/config"
+	"github.com/tidewater-clearing/tidewater/internal/store/disk"
+	"github.com/tidewater-clearing/tidewater/internal/workload"
+)
+
+// Options describe a network and this machine's part in it.
+type Options struct {
+	// Dir holds the network's files. If it already holds this same network,
+	// the validators carry on from their disks.
+	Dir string
+	// Workload gives the validators, the members and the opening positions. Its
+	// faults say what each validator must be ready for; Play plays them.
+	Workload   *workload.Workload
+	Parameters genesis.Parameters
+	// Seed derives all keys. Zero means the one that Dir has, or else a new one.
+	Seed uint64
+	// KeepBlocks is how much history validators keep. Zero keeps all.
+	KeepBlocks uint64
+
+	// Hosts spreads the validators over many machines, of which this one is
+	// Hosts[Host]. Without it, all run here and listen on loopback.
+	Hosts []Host
+	Host  int
+	// RoundTrips are added between the pairs of regions, in turn, on one machine.
+	RoundTrips []time.Duration
+
+	// OnCrash is told of each validator that ends without being asked to.
+	OnCrash func(*Validator, error)
+}
+
+// DefaultRoundTrips are those between three continents.
+var DefaultRoundTrips = []time.Duration{80 * time.Millisecond, 120 * time.Millisecond, 160 * time.Millisecond}
+
+// Cluster is this machine's share of a network.
+type Cluster struct {
+	Network
+	// Validators are those that run on this machine.
+	Validators []*Validator
+	// Resumed says that the directory already held the network.
+	Resumed bool
+
+	held []io.Closer // the directory's lock and the reserved ports
+}
+
+// Found prepares the network's files and this machine's validators, without
+// starting any.
+func Found(options Options) (_ *Cluster, err error) {
+	if options.Dir, err = filepath.Abs(options.Dir); err != nil {
+		return nil, err
+	}
+	cluster := &Cluster{Network: Network{Dir: options.Dir}}
+	if err := cluster.found(options); err != nil {
+		cluster.Close()
+		return nil, err
+	}
+	return cluster, nil
+}
+
+func (c *Cluster) found(options Options) error {
+	if err := c.lock(); err != nil {
+		return err
+	}
+	sites, err := c.place(options)
+	if err != nil {
+		return err
+	}
+	programs, err := findPrograms(options.Workload.Faults, c.Dir)
+	if err != nil {
+		return err
+	}
+	secrets, err := loadSecrets(c.Dir, options.Seed)
+	if err != nil {
+		return err
+	}
+	if c.Resumed, err = c.writeNetwork(options, secrets, sites); err != nil {
+		return err
+	}
+	for number, site := range sites {
+		if site.local {
+			c.Validators = append(c.Validators, newValidator(number, c.homeOf(number), options, programs))
+		}
+	}
+	if err := c.Each(func(v *Validator) error { return c.writeHome(v, sites[v.Number], secrets, options) }); err != nil {
+		return err
+	}
+	return c.markFounded(options)
+}
+
+func (c *Cluster) homeOf(validator int) string {
+	return filepath.Join(c.Dir, "validators", strconv.Itoa(validator))
+}
+
+// Start starts every validator of this machine.
+func (c *Cluster) Start() error {
+	return c.Each(func(v *Validator) error {
+		v.threads = threadsEach(len(c.Validators))
+		return v.start()
+	})
+}
+
+// Close kills the validators and waits until they are gone. Their files stay.
+func (c *Cluster) Close() {
+	c.Each(func(v *Validator) error {
+		v.retire()
+		return nil
+	})
+	for _, held := range c.held {
+		held.Close()
+	}
+}
+
+// Each acts on all of this machine's validators side by side.
+func (c *Cluster) Each(act func(*Validator) error) error {
+	return inParallel(len(c.Validators), func(index int) error {
+		return c.Validators[index].blame(act(c.Validators[index]))
+	})
+}
+
+// maxAtOnce bounds the threads that inParallel ties up in system calls.
+const maxAtOnce = 64
+
+func inParallel(count int, act func(index int) error) error {
+	var group errgroup.Group
+	group.SetLimit(maxAtOnce)
+	for index := range count {
+		group.Go(func() error { return act(index) })
+	}
+	return group.Wait()
+}
+
+// Network is what a desk needs to use a devnet.
+type Network struct {
+	Dir       string
+	Genesis   *genesis.File
+	Addresses []config.Address
+}
+
+// Open reads the network in a directory that Found prepared.
+func Open(dir string) (Network, error) {
+	network := Network{Dir: dir}
+	var err error
+	if network.Genesis, err = genesis.Load(network.GenesisPath()); err != nil {
+		return network, err
+	}
+	if network.Addresses, err = config.ReadAddresses(network.AddressesPath()); err != nil {
+		return network, err
+	}
+	if len(network.Addresses) != len(network.Genesis.Validators) {
+		return network, fmt.Errorf("%s: does not list the %d validators of genesis", network.AddressesPath(), len(network.Genesis.Validators))
+	}
+	return network, nil
+}
+
+// GenesisPath is where the genesis file is.
+func (n Network) GenesisPath() string { return filepath.Join(n.Dir, config.Default().Paths.Genesis) }
+
+// AddressesPath is where the list of addresses is.
+func (n Network) AddressesPath() string { return filepath.Join(n.Dir, config.Default().Paths.Addresses) }
+
+func (n Network) openingPath() string { return filepath.Join(n.Dir, config.Default().Paths.Opening) }
+
+// MemberKeyPath is where a member's secret key is.
+func (n Network) MemberKeyPath(member uint64) string {
+	return filepath.Join(n.Dir, "members", strconv.FormatUint(member, 10)+".key")
+}
+
+func (c *Cluster) lock() error {
+	if err := os.MkdirAll(c.Dir, 0o755); err != nil {
+		return err
+	}
+	lock, err := disk.OS{}.Lock(filepath.Join(c.Dir, "lock"))
+	if err != nil {
+		return fmt.Errorf("%s: %w", c.Dir, err)
+	}
+	c.held = append(c.held, lock)
+	return nil
+}

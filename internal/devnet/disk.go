@@ -1,0 +1,125 @@
+package devnet
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"syscall"
+	"time"
+
+	"github.com/prometheus/procfs"
+
+	"github.com/tidewater-clearing/tidewater/internal/workload"
+)
+
+// A validator's files only grow, so its disk at one moment is a list of open
+// files and their lengths. Only making that list needs the process held still,
+// for about a millisecond; the copying happens while it runs on.
+
+// frozenFile is a file as it was. Holding it open outlasts renames and removals.
+type frozenFile struct {
+	*os.File
+	name   string
+	length int64
+}
+
+func (v *Validator) savedDisk(at workload.Millis) string {
+	return filepath.Join(v.home, fmt.Sprintf("data-at-%d-ms", at))
+}
+
+func (v *Validator) saveDisk(at workload.Millis) error {
+	files, err := v.freeze()
+	saved := v.savedDisk(at)
+	err = errors.Join(err, os.RemoveAll(saved), os.MkdirAll(saved, 0o755))
+	for _, file := range files {
+		if err == nil {
+			err = file.copyInto(saved)
+		}
+		file.Close()
+	}
+	return err
+}
+
+func (v *Validator) freeze() (files []frozenFile, err error) {
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	if v.process != nil && !v.paused {
+		v.process.Process.Signal(syscall.SIGSTOP)
+		defer v.process.Process.Signal(syscall.SIGCONT)
+		awaitStopped(v.process.Process.Pid)
+	}
+	err = v.eachFile(func(name string, length int64) error {
+		file, err := os.Open(filepath.Join(v.dataDir(), name))
+		if err == nil {
+			files = append(files, frozenFile{file, name, length})
+		}
+		return err
+	})
+	return files, err
+}
+
+// awaitStopped waits for every thread to leave the system call that it was in.
+func awaitStopped(pid int) {
+	const patience = time.Second
+	for start := time.Now(); time.Since(start) < patience; time.Sleep(200 * time.Microsecond) {
+		threads, _ := procfs.AllThreads(pid)
+		stopped := true
+		for _, thread := range threads {
+			if stat, err := thread.Stat(); err == nil && stat.State != "T" {
+				stopped = false
+			}
+		}
+		if stopped {
+			return
+		}
+	}
+}
+
+// eachFile visits the validator's data files, but none that vanishes meanwhile.
+func (v *Validator) eachFile(visit func(name string, length int64) error) error {
+	return fs.WalkDir(os.DirFS(v.dataDir()), ".", func(name string, entry fs.DirEntry, err error) error {
+		if err == nil && entry.Type().IsRegular() {
+			var info fs.FileInfo
+			if info, err = entry.Info(); err == nil {
+				err = visit(name, info.Size())
+			}
+		}
+		if errors.Is(err, fs.ErrNotExist) {
+			return nil
+		}
+		return err
+	})
+}
+
+func (f frozenFile) copyInto(dir string) error {
+	path := filepath.Join(dir, f.name)
+	if err := os.MkdirAll(filepath.Dir(path), 0o755); err != nil {
+		return err
+	}
+	copied, err := os.Create(path)
+	if err != nil {
+		return err
+	}
+	_, err = io.Copy(copied, io.LimitReader(f.File, f.length))
+	return errors.Join(err, copied.Close())
+}
+
+// replaceDisk empties the data directory, and then fills it from saved, if given.
+func (v *Validator) replaceDisk(saved string) error {
+	if err := os.RemoveAll(v.dataDir()); err != nil || saved == "" {
+		return err
+	}
+	return os.CopyFS(v.dataDir(), os.DirFS(saved))
+}
+
+// DiskUsage returns the bytes in the validator's data directory.
+func (v *Validator) DiskUsage() (total int64) {
+	v.eachFile(func(_ string, length int64) error {
+		total += length
+		return nil
+	})
+	return total
+}

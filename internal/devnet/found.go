@@ -1,0 +1,157 @@
+package devnet
+
+import (
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"strconv"
+	"syscall"
+
+	"github.com/tidewater-clearing/tidewater/genesis"
+	"github.com/tidewater-clearing/tidewater/internal/config"
+	"github.com/tidewater-clearing/tidewater/internal/founding"
+	"github.com/tidewater-clearing/tidewater/internal/node"
+	"github.com/tidewater-clearing/tidewater/internal/store/disk"
+)
+
+const (
+	seedFile = "seed"
+	// foundedFile is written last, and holds the chain's id. Without it, no
+	// validator has ever been started from the directory.
+	foundedFile = "founded"
+)
+
+// secrets derives every key of a network.
+type secrets uint64
+
+func loadSecrets(dir string, seed uint64) (secrets, error) {
+	if seed != 0 {
+		return secrets(seed), nil
+	}
+	path := filepath.Join(dir, seedFile)
+	if text, err := os.ReadFile(path); err == nil {
+		if seed, err := strconv.ParseUint(string(text), 10, 64); err == nil {
+			return secrets(seed), nil
+		}
+	}
+	seed = rand.Uint64()
+	return secrets(seed), os.WriteFile(path, strconv.AppendUint(nil, seed, 10), 0o600)
+}
+
+func (s secrets) derive(purpose string, number uint64) config.Seed {
+	return sha256.Sum256(fmt.Appendf(nil, "tidewater devnet %d %s %d", s, purpose, number))
+}
+
+func (s secrets) validator(number int) config.ValidatorKey {
+	return config.ValidatorKey{Vote: s.derive("vote", uint64(number)), Network: s.derive("network", uint64(number))}
+}
+
+func (s secrets) member(id uint64) config.MemberKey {
+	return config.MemberKey{Member: id, Signing: s.derive("member", id)}
+}
+
+// writeNetwork writes what all validators share, unless it is already there.
+func (c *Cluster) writeNetwork(options Options, secrets secrets, sites []site) (resumed bool, err error) {
+	c.Genesis = newGenesis(options, secrets)
+	founded, err := os.ReadFile(filepath.Join(c.Dir, foundedFile))
+	switch resumed = err == nil; {
+	case resumed:
+		err = c.checkSame(options, string(founded))
+	case errors.Is(err, fs.ErrNotExist):
+		err = c.writeGenesis(options, secrets)
+	}
+	if err != nil {
+		return false, err
+	}
+	for _, site := range sites {
+		c.Addresses = append(c.Addresses, site.address())
+	}
+	return resumed, config.WriteAddresses(c.AddressesPath(), c.Addresses)
+}
+
+func (c *Cluster) checkSame(options Options, chainID string) (err error) {
+	if c.Genesis.Opening, err = founding.WriteOpening(io.Discard, c.Genesis, options.Workload.Holdings); err != nil {
+		return err
+	}
+	if c.Genesis.ChainID().String() != chainID {
+		return fmt.Errorf("%s holds a network with other validators, members, positions, parameters or seed; remove it, or choose another directory", c.Dir)
+	}
+	return nil
+}
+
+func (c *Cluster) writeGenesis(options Options, secrets secrets) error {
+	if err := founding.Write(c.Genesis, options.Workload.Holdings, c.GenesisPath(), c.openingPath()); err != nil {
+		return err
+	}
+	for _, member := range c.Genesis.Members {
+		if err := replaceKey(secrets.member(member.ID), c.MemberKeyPath(member.ID)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// replaceKey overwrites what an interrupted founding may have left.
+func replaceKey(key interface{ Write(path string) error }, path string) error {
+	if err := errors.Join(os.MkdirAll(filepath.Dir(path), 0o755), os.RemoveAll(path)); err != nil {
+		return err
+	}
+	return key.Write(path)
+}
+
+// newGenesis leaves the start time at zero, so that machines need not agree on
+// one. The first member has every role.
+func newGenesis(options Options, secrets secrets) *genesis.File {
+	file := &genesis.File{Name: "devnet", Parameters: options.Parameters}
+	file.Validators = make([]genesis.Validator, len(options.Workload.Validators))
+	inParallel(len(file.Validators), func(number int) error {
+		stake := options.Workload.Validators[number].Stake
+		file.Validators[number] = founding.Validator(fmt.Sprintf("validator%d", number), stake, secrets.validator(number))
+		return nil
+	})
+	for _, id := range options.Workload.Members() {
+		file.Members = append(file.Members, founding.Member(fmt.Sprintf("member%d", id), secrets.member(id)))
+	}
+	if len(file.Members) > 0 {
+		first := []uint64{file.Members[0].ID}
+		file.Roles = genesis.Roles{Issuers: first, CashAgents: first, Operators: first, OperatorThreshold: 1}
+	}
+	return file
+}
+
+// writeHome always writes the configuration, since ports may have changed.
+func (c *Cluster) writeHome(v *Validator, site site, secrets secrets, options Options) error {
+	home := config.Default()
+	home.Paths.Genesis, home.Paths.Opening, home.Paths.Addresses = c.GenesisPath(), c.openingPath(), c.AddressesPath()
+	home.Listen = site.listen()
+	if home.History.Archive = options.KeepBlocks == 0; !home.History.Archive {
+		home.History.KeepBlocks = options.KeepBlocks
+	}
+	v.Admin = home.Listen.Admin
+	if err := home.Write(v.home); err != nil || c.Resumed {
+		return err
+	}
+	home, err := config.Load(v.home)
+	if err != nil {
+		return err
+	}
+	if err := errors.Join(replaceKey(secrets.validator(v.Number), home.Paths.Key), os.RemoveAll(home.Paths.Data)); err != nil {
+		return err
+	}
+	return node.Found(home)
+}
+
+func (c *Cluster) markFounded(options Options) error {
+	if options.Hosts != nil {
+		syscall.Sync() // These machines may really lose power.
+	}
+	return disk.Replace(disk.OS{}, filepath.Join(c.Dir, foundedFile), func(file io.Writer) error {
+		_, err := io.WriteString(file, c.Genesis.ChainID().String())
+		return err
+	})
+}

@@ -1,0 +1,11 @@
+package devnet
+
+import (
+	"github.com/tidewater-clearing/tidewater/internal/node"
+	"github.com/tidewater-clearing/tidewater/internal/workload"
+)
+
+// Behaviours lists the misbehaviour that this build can play: none.
+func Behaviours() []workload.Behaviour { return nil }
+
+func enableBehaviours(*node.Options, *world) {}

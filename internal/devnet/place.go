@@ -1,0 +1,155 @@
+package devnet
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"strconv"
+
+	"github.com/tidewater-clearing/tidewater/internal/config"
+	"github.com/tidewater-clearing/tidewater/internal/sheet"
+	"github.com/tidewater-clearing/tidewater/internal/workload"
+)
+
+// Host is one machine of a network that spans many.
+type Host struct {
+	// Name is how the other machines reach it.
+	Name   string
+	Region string
+	// Desks says that it sends transfers instead of running validators.
+	Desks bool
+}
+
+// ReadHosts reads a CSV file with the columns host,region,runs, where runs is
+// "validators" or "desks".
+func ReadHosts(path string) ([]Host, error) {
+	hosts, err := sheet.CollectFile(path, []string{"host", "region", "runs"}, func(row *sheet.Row) Host {
+		if row.Word("host") == "" {
+			row.Fail("host", "is not a name or address")
+		}
+		runs := row.Word("runs")
+		if runs != "validators" && runs != "desks" {
+			row.Fail("runs", "is neither validators nor desks")
+		}
+		return Host{Name: row.Word("host"), Region: row.Word("region"), Desks: runs == "desks"}
+	})
+	if err == nil && len(hosts) == 0 {
+		return nil, fmt.Errorf("%s: lists no host", path)
+	}
+	return hosts, err
+}
+
+// spread returns each validator's host. Dealing a region's validators out in
+// order of stake gives each of its hosts an equal share of the relays, which
+// are the largest.
+func spread(w *workload.Workload, hosts []Host) ([]int, error) {
+	inRegion, dealt := map[string][]int{}, map[string]int{}
+	for index, host := range hosts {
+		if !host.Desks {
+			inRegion[host.Region] = append(inRegion[host.Region], index)
+		}
+	}
+	hostOf := make([]int, len(w.Validators))
+	for _, validator := range w.LargestFirst() {
+		region := w.Validators[validator].Region
+		choices := inRegion[region]
+		if len(choices) == 0 {
+			return nil, fmt.Errorf("hosts: none runs validators in the region %q", region)
+		}
+		hostOf[validator] = choices[dealt[region]%len(choices)]
+		dealt[region]++
+	}
+	return hostOf, nil
+}
+
+// All ports lie below those that systems hand to outgoing connections, or a
+// restarted validator could find its own taken.
+const (
+	// portsEach are those for peers, the API and administration.
+	portsEach = 3
+	// With many machines, validator n starts at firstSharedPort + n*portsEach.
+	firstSharedPort = 7400
+	// On one machine, ports are reserved in blocks between these two.
+	firstLocalPort, lastPort = 17400, 32767
+	validatorsPerBlock       = 33
+	portsPerBlock            = 1 + validatorsPerBlock*portsEach
+
+	loopback = "127.0.0.1"
+)
+
+// site is where one validator runs.
+type site struct {
+	host, listensOn string
+	firstPort       int
+	local           bool
+}
+
+func hostPort(host string, port int) string { return net.JoinHostPort(host, strconv.Itoa(port)) }
+
+func (s site) address() config.Address {
+	return config.Address{Peer: hostPort(s.host, s.firstPort), API: "http://" + hostPort(s.host, s.firstPort+1)}
+}
+
+func (s site) listen() config.Listen {
+	return config.Listen{
+		Peer:  hostPort(s.listensOn, s.firstPort),
+		API:   hostPort(s.listensOn, s.firstPort+1),
+		Admin: hostPort(loopback, s.firstPort+2),
+	}
+}
+
+func (c *Cluster) place(options Options) ([]site, error) {
+	if options.Hosts == nil {
+		return c.placeHere(len(options.Workload.Validators))
+	}
+	if options.Host < 0 || options.Host >= len(options.Hosts) {
+		return nil, fmt.Errorf("host: %d is not one of the %d hosts, which count from 0", options.Host, len(options.Hosts))
+	}
+	hostOf, err := spread(options.Workload, options.Hosts)
+	sites := make([]site, len(hostOf))
+	for validator, host := range hostOf {
+		sites[validator] = site{
+			host: options.Hosts[host].Name, listensOn: "0.0.0.0",
+			firstPort: firstSharedPort + validator*portsEach, local: host == options.Host,
+		}
+	}
+	return sites, err
+}
+
+func (c *Cluster) placeHere(validators int) ([]site, error) {
+	var sites []site
+	for block := firstLocalPort; block+portsPerBlock <= lastPort && len(sites) < validators; block += portsPerBlock {
+		claim, free := reserve(block)
+		if !free {
+			continue
+		}
+		c.held = append(c.held, claim)
+		for place := range min(validatorsPerBlock, validators-len(sites)) {
+			sites = append(sites, site{host: loopback, listensOn: loopback, firstPort: block + place*portsEach, local: true})
+		}
+	}
+	if len(sites) < validators {
+		return nil, errors.New("too few free ports on this machine")
+	}
+	return sites, nil
+}
+
+// reserve claims a block of ports by listening on its last one. Other devnets
+// then keep off the whole block, even while its validators are down.
+func reserve(block int) (claim io.Closer, free bool) {
+	last := block + portsPerBlock - 1
+	claim, err := net.Listen("tcp", hostPort(loopback, last))
+	if err != nil {
+		return nil, false
+	}
+	for port := block; port < last; port++ {
+		probe, err := net.Listen("tcp", hostPort(loopback, port))
+		if err != nil {
+			claim.Close()
+			return nil, false
+		}
+		probe.Close()
+	}
+	return claim, true
+}

@@ -1,0 +1,262 @@
+package devnet
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"runtime"
+	"slices"
+	"strconv"
+	"sync"
+	"syscall"
+	"time"
+
+	"github.com/prometheus/procfs"
+
+	"github.com/tidewater-clearing/tidewater/internal/config"
+	"github.com/tidewater-clearing/tidewater/internal/store/disk"
+	"github.com/tidewater-clearing/tidewater/internal/workload"
+)
+
+// Files that a devnet adds to a validator's home.
+const (
+	logFile   = "log"
+	notesFile = "synced"
+)
+
+// Validator is one validator, through all the processes that it runs as.
+type Validator struct {
+	Number int
+	// Admin is the host:port of its metrics and profiles.
+	Admin string
+
+	home    string
+	program string
+	threads int
+	onCrash func(*Validator, error)
+
+	mutex      sync.Mutex
+	conditions conditions
+	process    *process // nil while it is down
+	life       int
+	paused     bool
+	retired    bool
+	// Time spent and CPU used, before awakeSince and by earlier processes.
+	awake, cpu time.Duration
+	awakeSince time.Time
+}
+
+// process is one run of a validator.
+type process struct {
+	*exec.Cmd
+	control io.Writer
+	// ended is closed once the process is gone.
+	ended chan struct{}
+}
+
+func newValidator(number int, home string, options Options, programs programs) *Validator {
+	v := &Validator{Number: number, home: home, program: programs.honest, onCrash: options.OnCrash}
+	if options.Hosts == nil {
+		v.conditions.Delays = delaysFrom(number, options.Workload, options.RoundTrips)
+	}
+	for _, fault := range options.Workload.Faults {
+		if fault.RolesFirst || slices.Contains(fault.Validators, number) {
+			v.conditions.MayLosePower = v.conditions.MayLosePower || fault.PowerLoss
+			if fault.Action == workload.Byzantine {
+				v.program = programs.faulty
+			}
+		}
+	}
+	return v
+}
+
+// threadsEach gives a validator twice its share of the cores. Left alone, each
+// would take them all, and idle threads looking for work would cost more than
+// the work.
+func threadsEach(validators int) int {
+	cores := runtime.GOMAXPROCS(0)
+	return min(cores, (2*cores+validators-1)/validators)
+}
+
+func (v *Validator) blame(err error) error {
+	if err != nil {
+		return fmt.Errorf("validator %d: %w", v.Number, err)
+	}
+	return nil
+}
+
+func (v *Validator) dataDir() string { return filepath.Join(v.home, config.Default().Paths.Data) }
+
+func (v *Validator) start() error {
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	if v.retired {
+		return nil
+	}
+	log, err := os.OpenFile(filepath.Join(v.home, logFile), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o644)
+	if err != nil {
+		return err
+	}
+	defer log.Close()
+	started := &process{Cmd: exec.Command(v.program, "devnet", "validator", v.home), ended: make(chan struct{})}
+	// Of two settings the later counts, so the user's own GOMAXPROCS wins.
+	started.Env = append([]string{"GOMAXPROCS=" + strconv.Itoa(v.threads)}, os.Environ()...)
+	started.Stdout, started.Stderr, started.SysProcAttr = log, log, childAttributes()
+	if started.control, err = started.StdinPipe(); err != nil {
+		return err
+	}
+	if err := started.Start(); err != nil {
+		return err
+	}
+	v.process, v.awakeSince, v.conditions.Behaviour = started, time.Now(), ""
+	v.life++
+	go v.watch(started)
+	v.sendConditions()
+	return nil
+}
+
+// watch tells a crash from a kill by whether the process is still the current one.
+func (v *Validator) watch(p *process) {
+	p.Wait()
+	close(p.ended)
+	v.mutex.Lock()
+	crashed := v.process == p
+	if crashed {
+		v.bury()
+	}
+	v.mutex.Unlock()
+	if crashed && v.onCrash != nil {
+		v.onCrash(v, fmt.Errorf("validator %d ended by itself (%v)", v.Number, p.ProcessState))
+	}
+}
+
+// bury accounts for the process, which has ended.
+func (v *Validator) bury() {
+	v.setPaused(true)
+	v.cpu += v.process.ProcessState.UserTime() + v.process.ProcessState.SystemTime()
+	v.process, v.paused = nil, false
+}
+
+func (v *Validator) kill() {
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	if v.process != nil {
+		v.process.Process.Kill()
+		<-v.process.ended
+		v.bury()
+	}
+}
+
+// retire kills the validator for good, whatever faults are still being played.
+func (v *Validator) retire() {
+	v.mutex.Lock()
+	v.retired = true
+	v.mutex.Unlock()
+	v.kill()
+}
+
+func (v *Validator) cutPower() error {
+	if !v.conditions.MayLosePower {
+		return errors.New("was not started with a disk that can lose power")
+	}
+	v.kill()
+	return disk.CutPower(v.dataDir(), filepath.Join(v.home, notesFile))
+}
+
+// pause stops or continues the process. A validator that is down stays down.
+func (v *Validator) pause(paused bool) {
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	if v.process == nil || v.paused == paused {
+		return
+	}
+	v.setPaused(paused)
+	if paused {
+		v.process.Process.Signal(syscall.SIGSTOP)
+		return
+	}
+	v.process.Process.Signal(syscall.SIGCONT)
+	v.sendConditions()
+}
+
+func (v *Validator) setPaused(paused bool) {
+	if !v.paused {
+		v.awake += time.Since(v.awakeSince)
+	}
+	v.paused, v.awakeSince = paused, time.Now()
+}
+
+// steer changes the conditions, which outlast the process.
+func (v *Validator) steer(change func(*conditions)) {
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	change(&v.conditions)
+	// A paused process would let the pipe fill up. It is told when it resumes.
+	if v.process != nil && !v.paused {
+		v.sendConditions()
+	}
+}
+
+// sendConditions can fail only if the process has ended, which watch reports.
+func (v *Validator) sendConditions() { json.NewEncoder(v.process.control).Encode(v.conditions) }
+
+// State is a validator's situation at one moment.
+type State struct {
+	// Life counts the processes that have been started.
+	Life int
+	// Running is false while it is down or paused.
+	Running bool
+	// Honest is false from a byzantine fault until the next start.
+	Honest bool
+}
+
+// State returns the validator's situation.
+func (v *Validator) State() State {
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	return State{Life: v.life, Running: v.process != nil && !v.paused, Honest: v.conditions.Behaviour == ""}
+}
+
+// Usage is what a validator has used of its machine.
+type Usage struct {
+	// Awake and CPU add up over all its processes. Awake leaves out pauses.
+	Awake, CPU time.Duration
+	// Resident is the bytes of memory that it holds now.
+	Resident int64
+}
+
+// Usage asks the operating system, not the validator.
+func (v *Validator) Usage() Usage {
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	usage := Usage{Awake: v.awake, CPU: v.cpu}
+	if v.process == nil {
+		return usage
+	}
+	if !v.paused {
+		usage.Awake += time.Since(v.awakeSince)
+	}
+	if process, err := procfs.NewProc(v.process.Process.Pid); err == nil {
+		if stat, err := process.Stat(); err == nil {
+			usage.CPU += time.Duration(stat.CPUTime() * float64(time.Second))
+			usage.Resident = int64(stat.ResidentMemory())
+		}
+	}
+	return usage
+}
+
+// LogTail returns the end of the validator's log, at most limit bytes of it.
+func (v *Validator) LogTail(limit int64) []byte {
+	log, err := os.Open(filepath.Join(v.home, logFile))
+	if err != nil {
+		return nil
+	}
+	defer log.Close()
+	log.Seek(-limit, io.SeekEnd) // Fails, and stays at the start, if the log is shorter.
+	tail, _ := io.ReadAll(io.LimitReader(log, limit))
+	return tail
+}
