@@ -175,7 +175,9 @@ func Open(dir string) (Network, error) {
 func (n Network) GenesisPath() string { return filepath.Join(n.Dir, config.Default().Paths.Genesis) }
 
 // AddressesPath is where the list of addresses is.
-func (n Network) AddressesPath() string { return filepath.Join(n.Dir, config.Default().Paths.Addresses) }
+func (n Network) AddressesPath() string {
+	return filepath.Join(n.Dir, config.Default().Paths.Addresses)
+}
 
 func (n Network) openingPath() string { return filepath.Join(n.Dir, config.Default().Paths.Opening) }
 

@@ -88,7 +88,7 @@ type site struct {
 func hostPort(host string, port int) string { return net.JoinHostPort(host, strconv.Itoa(port)) }
 
 func (s site) address() config.Address {
-	return config.Address{Peer: hostPort(s.host, s.firstPort), API: "http://" + hostPort(s.host, s.firstPort+1)}
+	return config.Address{Peer: hostPort(s.host, s.firstPort), API: "https://" + hostPort(s.host, s.firstPort+1)}
 }
 
 func (s site) listen() config.Listen {

@@ -1,0 +1,121 @@
+package record
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"github.com/klauspost/compress/gzip"
+)
+
+// Record is one or more machines' records of a run, one after the other.
+type Record struct {
+	Runs         []Run
+	Genesis      []byte
+	Answers      []Answer
+	Receipts     []Receipt
+	Statements   []Statement
+	Observations []Observation
+	Events       []Event
+	Samples      []Sample
+}
+
+// Find lists the records anywhere under a directory.
+func Find(root string) (dirs []string, err error) {
+	err = filepath.WalkDir(root, func(path string, entry fs.DirEntry, err error) error {
+		if err == nil && entry.Name() == runFile && filepath.Base(filepath.Join(path, "../..")) == Folder {
+			dirs = append(dirs, filepath.Dir(path))
+		}
+		if errors.Is(err, fs.ErrNotExist) {
+			return nil
+		}
+		return err
+	})
+	return dirs, err
+}
+
+// Read gathers every record under the directories, which must all be of one run.
+func Read(roots ...string) (*Record, error) {
+	var whole Record
+	seen := map[string]bool{}
+	for _, root := range roots {
+		dirs, err := Find(root)
+		if err != nil {
+			return nil, err
+		}
+		if len(dirs) == 0 {
+			return nil, fmt.Errorf("%s holds no record of a run", root)
+		}
+		for _, dir := range dirs {
+			if !seen[dir] {
+				if err := whole.add(dir); err != nil {
+					return nil, fmt.Errorf("%s: %w", dir, err)
+				}
+			}
+			seen[dir] = true
+		}
+	}
+	return &whole, nil
+}
+
+func (r *Record) add(dir string) error {
+	run, err := readRun(dir)
+	if err != nil {
+		return err
+	}
+	if r.Runs = append(r.Runs, run); !run.SameAs(r.Runs[0]) {
+		return errors.New("is of another run than the records before it")
+	}
+	if text, err := os.ReadFile(filepath.Join(dir, GenesisFile)); err == nil {
+		r.Genesis = text
+	}
+	return errors.Join(
+		readStream(dir, answersFile, &r.Answers),
+		readStream(dir, receiptsFile, &r.Receipts),
+		readStream(dir, statementsFile, &r.Statements),
+		readStream(dir, observationsFile, &r.Observations),
+		readStream(dir, eventsFile, &r.Events),
+		readStream(dir, samplesFile, &r.Samples),
+	)
+}
+
+func readRun(dir string) (run Run, err error) {
+	text, err := os.ReadFile(filepath.Join(dir, runFile))
+	if err == nil {
+		err = json.Unmarshal(text, &run)
+	}
+	return run, err
+}
+
+func readStream[Entry any](dir, name string, entries *[]Entry) error {
+	file, err := os.Open(filepath.Join(dir, name))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	defer file.Close()
+	// A stream that was never closed ends in the middle. What it has is good.
+	if err := decodeStream(file, entries); err != io.EOF && err != io.ErrUnexpectedEOF {
+		return fmt.Errorf("%s: %w", name, err)
+	}
+	return nil
+}
+
+func decodeStream[Entry any](compressed io.Reader, entries *[]Entry) error {
+	text, err := gzip.NewReader(compressed)
+	if err != nil {
+		return err
+	}
+	for lines := json.NewDecoder(text); ; {
+		var entry Entry
+		if err := lines.Decode(&entry); err != nil {
+			return err
+		}
+		*entries = append(*entries, entry)
+	}
+}
