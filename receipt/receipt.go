@@ -51,6 +51,9 @@ type Receipt struct {
 	// than once, its expiry and signatures may be those of an earlier try.
 	Instruction instruction.Instruction
 	Outcome     instruction.Outcome
+	// Order sorts a block's receipts as they were executed. It has gaps: it is
+	// the way down the Merkle tree, which unlike an index the path does prove.
+	Order uint32
 
 	inclusion []byte
 }
@@ -76,7 +79,8 @@ func (b *Block) Open(inclusion []byte) (*Receipt, error) {
 	if err != nil {
 		return nil, fmt.Errorf("inclusion: %w", err)
 	}
-	return &Receipt{Block: b, Instruction: in, Outcome: outcome, inclusion: inclusion}, nil
+	order := uint32(sides) << (maxPathLength - len(path))
+	return &Receipt{Block: b, Instruction: in, Outcome: outcome, Order: order, inclusion: inclusion}, nil
 }
 
 // AppendInclusion appends the inclusion of the leaf at index among count. It

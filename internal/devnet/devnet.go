@@ -17,6 +17,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/tidewater-clearing/tidewater/client"
 	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/internal/config"
 	"github.com/tidewater-clearing/tidewater/internal/store/disk"
@@ -127,6 +128,7 @@ func (c *Cluster) Close() {
 	for _, held := range c.held {
 		held.Close()
 	}
+	c.held = nil
 }
 
 // Each acts on all of this machine's validators side by side.
@@ -169,6 +171,16 @@ func Open(dir string) (Network, error) {
 		return network, fmt.Errorf("%s: does not list the %d validators of genesis", network.AddressesPath(), len(network.Genesis.Validators))
 	}
 	return network, nil
+}
+
+// Nodes lists those of the validators that offer an API, for a client.
+func (n Network) Nodes(validators []int) (nodes []client.Node) {
+	for _, validator := range validators {
+		if api := n.Addresses[validator].API; api != "" {
+			nodes = append(nodes, client.Node{Name: n.Genesis.Validators[validator].Name, Address: api})
+		}
+	}
+	return nodes
 }
 
 // GenesisPath is where the genesis file is.

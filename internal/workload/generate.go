@@ -116,7 +116,7 @@ func (g *generator) placeValidators() {
 		}
 		return float64(held[region]) * float64(len(held)-1) / max(1-g.Recipe.Share, 1e-9)
 	}
-	limit := g.units(g.Recipe.Share)
+	limit := g.Units(g.Recipe.Share)
 	for _, validator := range g.LargestFirst() {
 		stake, best := g.Validators[validator].Stake, len(held)-1
 		for region := range held {

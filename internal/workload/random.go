@@ -38,7 +38,7 @@ func (g *generator) randomTroubles(from, until Millis) {
 	candidates := g.ranked(g.pick([]string{"largest", "smallest", "random", "random"}))
 	troubles := g.troubles()
 	count := 1 + g.random.IntN(3)
-	each := g.units(0.15+0.18*g.random.Float64()) / uint64(count)
+	each := g.Units(0.15+0.18*g.random.Float64()) / uint64(count)
 	for _, drawn := range g.random.Perm(len(troubles))[:count] {
 		victims := g.Take(candidates, each)
 		candidates = without(candidates, victims)

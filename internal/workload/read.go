@@ -41,7 +41,7 @@ func read(dir fs.FS) (*Workload, error) {
 	if w.Validators, err = readFile(dir, StakeFile, readValidators); err != nil {
 		return nil, err
 	}
-	if w.Holdings, err = readFile(dir, HoldingsFile, ReadHoldings); err != nil {
+	if w.Holdings, err = readFile(dir, HoldingsFile, readHoldings); err != nil {
 		return nil, err
 	}
 	if w.Transfers, err = readFile(dir, TransfersFile, readTransfers); err != nil {
@@ -104,15 +104,21 @@ func readValidators(source io.Reader) ([]Validator, error) {
 	return validators, nil
 }
 
-// ReadHoldings reads opening positions in the format of holdings.csv.
-func ReadHoldings(source io.Reader) ([]Holding, error) {
-	return sheet.Collect(source, holdingColumns, func(row *sheet.Row) Holding {
-		return Holding{
-			Account:  Account{Member: row.Uint("member"), Number: row.Uint("account")},
-			Asset:    row.Word("asset"),
-			Quantity: row.Uint("quantity"),
-		}
-	})
+// ReadHoldings reads opening positions from a file in the format of holdings.csv.
+func ReadHoldings(path string) ([]Holding, error) {
+	return sheet.CollectFile(path, holdingColumns, readHolding)
+}
+
+func readHoldings(source io.Reader) ([]Holding, error) {
+	return sheet.Collect(source, holdingColumns, readHolding)
+}
+
+func readHolding(row *sheet.Row) Holding {
+	return Holding{
+		Account:  Account{Member: row.Uint("member"), Number: row.Uint("account")},
+		Asset:    row.Word("asset"),
+		Quantity: row.Uint("quantity"),
+	}
 }
 
 func readTransfers(source io.Reader) ([]Transfer, error) {

@@ -98,7 +98,7 @@ func (g *generator) threeOutages() error {
 func (g *generator) secondWave() error {
 	from, until := g.span()
 	first := g.victims(g.Victims, g.Recipe.Share)
-	second := g.Take(without(g.LargestFirst(), first), g.units(g.Recipe.Share))
+	second := g.Take(without(g.LargestFirst(), first), g.Units(g.Recipe.Share))
 	g.add(g.dropOut(first, g.Means, from, until)...)
 	g.add(g.dropOut(second, g.Means, until+justAfter, until+justAfter+until-from)...)
 	return nil
@@ -136,10 +136,10 @@ func (g *generator) crowd(size int) []int {
 	crowd := g.ranked("random")[:size]
 	largestInside := without(g.LargestFirst(), without(g.Everyone(), crowd))
 	smallestOutside := without(g.ranked("smallest"), crowd)
-	for trade := 0; trade < size && g.Held(crowd) > g.units(g.Recipe.Share); trade++ {
+	for trade := 0; trade < size && g.Held(crowd) > g.Units(g.Recipe.Share); trade++ {
 		crowd[slices.Index(crowd, largestInside[trade])] = smallestOutside[trade]
 	}
-	return g.Take(crowd, g.units(g.Recipe.Share))
+	return g.Take(crowd, g.Units(g.Recipe.Share))
 }
 
 func (g *generator) powerCut() error {

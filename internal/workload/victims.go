@@ -51,8 +51,8 @@ func (w *Workload) Share(validators []int) float64 {
 // Spare returns the most stake that can be absent while the rest is a quorum.
 func (w *Workload) Spare() uint64 { return (w.Held(w.Everyone()) - 1) / 3 }
 
-// units converts a share of all stake, to a millionth, into units of stake.
-func (w *Workload) units(share float64) uint64 {
+// Units converts a share of all stake, to a millionth, into units of stake.
+func (w *Workload) Units(share float64) uint64 {
 	units := new(big.Int).SetUint64(w.Held(w.Everyone()))
 	units.Mul(units, big.NewInt(int64(math.Round(share*1e6))))
 	return units.Div(units, big.NewInt(1e6)).Uint64()
@@ -80,7 +80,7 @@ func (g *generator) ranked(order string) []int {
 }
 
 func (g *generator) victims(order string, share float64) []int {
-	return g.Take(g.ranked(order), g.units(share))
+	return g.Take(g.ranked(order), g.Units(share))
 }
 
 // exactly returns victims that hold precisely that much stake. No table has

@@ -76,8 +76,8 @@ type Answer struct {
 // Place is where a receipt puts an instruction in the chain.
 type Place struct {
 	Height uint64 `json:"height,omitempty"`
-	// Index is its place among the block's outcomes, in the order of execution.
-	Index     int          `json:"index,omitempty"`
+	// Order sorts the block's outcomes as they were executed. It has gaps.
+	Order     uint32       `json:"order,omitempty"`
 	BlockHash genesis.Hash `json:"block_hash,omitzero"`
 }
 

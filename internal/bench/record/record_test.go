@@ -14,7 +14,7 @@ func write(t *testing.T, out string, run Run, rows int) {
 		t.Fatal(err)
 	}
 	for row := range rows {
-		writer.Answers.Add(Answer{Row: row, Outcome: Settled, Place: Place{Height: 7, Index: row}})
+		writer.Answers.Add(Answer{Row: row, Outcome: Settled, Place: Place{Height: 7, Order: uint32(row)}})
 	}
 	if err := writer.Close(); err != nil {
 		t.Fatal(err)
@@ -33,7 +33,7 @@ func TestARecordCutShortIsStillRead(t *testing.T) {
 	if err := os.WriteFile(path, whole[:len(whole)-trailer], 0o644); err != nil {
 		t.Fatal(err)
 	}
-	if read, err := Read(out); err != nil || len(read.Answers) != 100 || read.Answers[99].Index != 99 {
+	if read, err := Read(out); err != nil || len(read.Answers) != 100 || read.Answers[99].Order != 99 {
 		t.Errorf("read %+v, %v", read, err)
 	}
 }

@@ -47,7 +47,7 @@ func inChainOrder(answers []record.Answer) []record.Answer {
 }
 
 func comparePlaces(a, b record.Answer) int {
-	return cmp.Or(cmp.Compare(a.Height, b.Height), cmp.Compare(a.Index, b.Index))
+	return cmp.Or(cmp.Compare(a.Height, b.Height), cmp.Compare(a.Order, b.Order))
 }
 
 func (r *Report) replay() {

@@ -19,8 +19,8 @@ type run struct {
 	record.Record
 }
 
-func place(height uint64, index int) record.Place {
-	return record.Place{Height: height, Index: index, BlockHash: genesis.Hash{byte(height)}}
+func place(height uint64, order uint32) record.Place {
+	return record.Place{Height: height, Order: order, BlockHash: genesis.Hash{byte(height)}}
 }
 
 func seen(at workload.Millis, validator int, status record.Status, height uint64) record.Observation {

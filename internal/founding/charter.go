@@ -1,13 +1,18 @@
 package founding
 
 import (
+	"cmp"
 	"encoding/hex"
+	"fmt"
+	"os"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/sheet"
+	"github.com/tidewater-clearing/tidewater/internal/workload"
 )
 
 // PublicKey joins a validator's vote key, proof of possession and network key
@@ -16,8 +21,8 @@ func PublicKey(validator genesis.Validator) string {
 	return hex.EncodeToString(slices.Concat(validator.VoteKey[:], validator.Proof[:], validator.NetworkKey[:]))
 }
 
-// ReadValidators reads a file with the columns name,stake,public_key.
-func ReadValidators(path string) ([]genesis.Validator, error) {
+// readValidators reads a file with the columns name,stake,public_key.
+func readValidators(path string) ([]genesis.Validator, error) {
 	return sheet.CollectFile(path, []string{"name", "stake", "public_key"}, func(row *sheet.Row) genesis.Validator {
 		validator := genesis.Validator{Name: row.Word("name"), Stake: row.Uint("stake")}
 		splitKey(row, "validator", validator.VoteKey[:], validator.Proof[:], validator.NetworkKey[:])
@@ -25,9 +30,9 @@ func ReadValidators(path string) ([]genesis.Validator, error) {
 	})
 }
 
-// ReadMembers reads a file with the columns member,name,public_key,roles. The
+// readMembers reads a file with the columns member,name,public_key,roles. The
 // roles, if any, are among issuer, cash_agent and operator, between spaces.
-func ReadMembers(path string) ([]genesis.Member, genesis.Roles, error) {
+func readMembers(path string) ([]genesis.Member, genesis.Roles, error) {
 	var roles genesis.Roles
 	holders := map[string]*[]uint64{"issuer": &roles.Issuers, "cash_agent": &roles.CashAgents, "operator": &roles.Operators}
 	members, err := sheet.CollectFile(path, []string{"member", "name", "public_key", "roles"}, func(row *sheet.Row) genesis.Member {
@@ -56,4 +61,42 @@ func splitKey(row *sheet.Row, owner string, parts ...[]byte) {
 	for _, part := range parts {
 		key = key[copy(part, key):]
 	}
+}
+
+// Charter is what the founders have agreed on.
+type Charter struct {
+	Name string
+	// Start is now if it is zero.
+	Start      time.Time
+	Parameters genesis.Parameters
+	// Validators, Members and Holdings are the paths of CSV files. Holdings is optional.
+	Validators, Members, Holdings string
+	// OperatorThreshold is a majority if it is zero.
+	OperatorThreshold uint32
+}
+
+// Found checks the charter's files, and writes the network's.
+func (c Charter) Found(genesisPath, openingPath string) (_ *genesis.File, err error) {
+	if _, err := os.Stat(genesisPath); err == nil {
+		return nil, fmt.Errorf("%s already founds a network, and is never replaced", genesisPath)
+	}
+	file := &genesis.File{Name: c.Name, Time: uint64(cmp.Or(c.Start, time.Now()).UnixMilli()), Parameters: c.Parameters}
+	if file.Validators, err = readValidators(c.Validators); err != nil {
+		return nil, err
+	}
+	if file.Members, file.Roles, err = readMembers(c.Members); err != nil {
+		return nil, err
+	}
+	operators := uint32(len(file.Roles.Operators))
+	file.Roles.OperatorThreshold = cmp.Or(c.OperatorThreshold, min(operators, operators/2+1))
+	if err := file.VerifyProofs(); err != nil {
+		return nil, err
+	}
+	var holdings []workload.Holding
+	if c.Holdings != "" {
+		if holdings, err = workload.ReadHoldings(c.Holdings); err != nil {
+			return nil, err
+		}
+	}
+	return file, Write(file, holdings, genesisPath, openingPath)
 }

@@ -1,0 +1,143 @@
+package main
+
+import (
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+
+	"github.com/tidewater-clearing/tidewater/internal/devnet"
+	"github.com/tidewater-clearing/tidewater/internal/workload"
+)
+
+func newDevnetCommand() *cobra.Command {
+	var network networkFlags
+	var workloadDir string
+	table := stakeTable{validators: 10, shape: "equal"}
+	command := &cobra.Command{
+		Use:   "devnet",
+		Short: "Run a whole test network on this machine, or this machine's share of one",
+		Long: `Found a network with throwaway keys and run each validator as a process, until interrupted.
+Run again on the same directory, it carries on from the validators' disks.
+
+On many machines, run the same command on each with its own --host.
+
+While it runs, it reads commands from standard input:
+` + devnet.CommandHelp,
+		Example: "  tidewater devnet --validators 20 --stake zipf",
+		Args:    cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			founded, err := devnetWorkload(workloadDir, table)
+			if err != nil {
+				return err
+			}
+			options, err := network.options(founded)
+			if err != nil {
+				return err
+			}
+			return runDevnet(command, options)
+		},
+	}
+	flags := command.Flags()
+	flags.SortFlags = false
+	flags.StringVar(&network.dir, "data", "devnet", "directory for the network's files")
+	table.addFlags(flags)
+	flags.StringVar(&workloadDir, "workload", "", "take the validators, members and opening positions from this workload instead")
+	network.add(flags)
+	command.AddCommand(newDevnetValidatorCommand(), newDevnetBehavioursCommand())
+	return command
+}
+
+func devnetWorkload(dir string, table stakeTable) (_ *workload.Workload, err error) {
+	if dir != "" {
+		return workload.Read(dir)
+	}
+	recipe := workload.DefaultRecipe()
+	recipe.Regions, recipe.Members, recipe.Accounts, recipe.Bonds, recipe.Rate = 1, 4, 8, 3, 0
+	if recipe.Stakes, err = table.stakes(recipe.Seed); err != nil {
+		return nil, err
+	}
+	return workload.Generate(recipe)
+}
+
+func runDevnet(command *cobra.Command, options devnet.Options) error {
+	out := command.OutOrStdout()
+	options.OnCrash = func(validator *devnet.Validator, err error) {
+		fmt.Fprintf(out, "%v; its log ends:\n%s", err, validator.LogTail(2<<10))
+	}
+	cluster, err := devnet.Found(options)
+	if err != nil {
+		return err
+	}
+	defer cluster.Close()
+	if err := cluster.Start(); err != nil {
+		return err
+	}
+	introduce(out, cluster, options.Workload)
+	cluster.Obey(command.Context(), options.Workload, command.InOrStdin(), out)
+	return nil
+}
+
+func introduce(out io.Writer, cluster *devnet.Cluster, founded *workload.Workload) {
+	fmt.Fprintf(out, "Running %d of the network's %d validators.\n", len(cluster.Validators), len(founded.Validators))
+	fmt.Fprintf(out, "  genesis    %s\n  addresses  %s\n", cluster.GenesisPath(), cluster.AddressesPath())
+	if len(cluster.Validators) > 0 {
+		fmt.Fprintf(out, "  API        %s\n", cluster.Addresses[cluster.Validators[0].Number].API)
+	}
+	if members := cluster.Genesis.Members; len(members) > 0 {
+		fmt.Fprintf(out, "  members    %d, with keys such as %s\n", len(members), cluster.MemberKeyPath(members[0].ID))
+	}
+	fmt.Fprintf(out, "Commands:\n%s", devnet.CommandHelp)
+}
+
+// The hidden commands are how a devnet uses its own program.
+
+func newDevnetValidatorCommand() *cobra.Command {
+	return &cobra.Command{
+		Use: "validator HOME", Hidden: true, Args: cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			return devnet.RunValidator(command.Context(), arguments[0], command.InOrStdin())
+		},
+	}
+}
+
+func newDevnetBehavioursCommand() *cobra.Command {
+	return &cobra.Command{
+		Use: "behaviours", Hidden: true, Args: cobra.NoArgs,
+		Run: func(command *cobra.Command, _ []string) {
+			for _, behaviour := range devnet.Behaviours() {
+				fmt.Fprintln(command.OutOrStdout(), behaviour)
+			}
+		},
+	}
+}
+
+// networkFlags describe a test network, for devnet and bench alike.
+type networkFlags struct {
+	parameters       parameterFlags
+	dir, hosts       string
+	host             int
+	seed, keepBlocks uint64
+	roundTrips       []time.Duration
+}
+
+func (n *networkFlags) add(flags *pflag.FlagSet) {
+	n.parameters.add(flags)
+	flags.DurationSliceVar(&n.roundTrips, "round-trips", devnet.DefaultRoundTrips, "added between the pairs of regions on one machine; 0s for none")
+	flags.Uint64Var(&n.keepBlocks, "keep-blocks", 0, "prune all but this many final blocks (default: keep all)")
+	flags.Uint64Var(&n.seed, "seed", 0, "derives every key (default: a new one, or 1 with --hosts)")
+	flags.StringVar(&n.hosts, "hosts", "", "CSV file of the machines, with the columns host,region,runs (validators or desks)")
+	flags.IntVar(&n.host, "host", 0, "which row of --hosts this machine is, from 0")
+}
+
+func (n *networkFlags) options(founded *workload.Workload) (options devnet.Options, err error) {
+	options = devnet.Options{Dir: n.dir, Workload: founded, Seed: n.seed, KeepBlocks: n.keepBlocks, Host: n.host, RoundTrips: n.roundTrips}
+	if options.Parameters, err = n.parameters.parameters(); err != nil || n.hosts == "" {
+		return options, err
+	}
+	options.Seed = max(options.Seed, 1)
+	options.Hosts, err = devnet.ReadHosts(n.hosts)
+	return options, err
+}

@@ -1,0 +1,47 @@
+package main
+
+import (
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tidewater-clearing/tidewater/internal/config"
+	"github.com/tidewater-clearing/tidewater/internal/founding"
+)
+
+func newInitCommand() *cobra.Command {
+	var dir string
+	home := config.Default()
+	command := &cobra.Command{
+		Use:   "init --home DIR --key FILE --genesis FILE --opening FILE --addresses FILE",
+		Short: "Make a home directory for a validator that has never voted",
+		Long: `Check the files, then write a commented config.toml and an empty signing record.
+
+The empty record asserts that this key has never signed a vote on this network. So run init once
+for each key, and never to replace a lost disk: for that, keep config.toml and just start the node.`,
+		Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			validator, err := founding.Init(dir, home)
+			if err != nil {
+				return err
+			}
+			fmt.Fprintf(command.OutOrStdout(), "%s is the home of %s. Start it with: tidewater node --home %[1]s\n", dir, validator.Name)
+			return nil
+		},
+	}
+	flags := command.Flags()
+	flags.SortFlags = false
+	flags.StringVar(&dir, "home", "", "directory to make")
+	flags.StringVar(&home.Paths.Key, "key", "", "the validator's secret key, from keygen")
+	flags.StringVar(&home.Paths.Genesis, "genesis", "", "the network's genesis.json")
+	flags.StringVar(&home.Paths.Opening, "opening", "", "the network's opening.state")
+	flags.StringVar(&home.Paths.Addresses, "addresses", "", "CSV file with the columns validator,peer,api, in the order of genesis")
+	flags.StringVar(&home.Listen.Peer, "listen-peer", home.Listen.Peer, "where other validators connect")
+	flags.StringVar(&home.Listen.API, "listen-api", home.Listen.API, "where desks connect")
+	flags.StringVar(&home.Listen.Admin, "listen-admin", home.Listen.Admin, "loopback address for metrics and profiling")
+	flags.BoolVar(&home.History.Archive, "archive", false, "keep every block")
+	for _, name := range []string{"home", "key", "genesis", "opening", "addresses"} {
+		command.MarkFlagRequired(name)
+	}
+	return command
+}

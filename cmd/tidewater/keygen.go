@@ -1,0 +1,58 @@
+package main
+
+import (
+	"encoding/hex"
+	"encoding/json"
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tidewater-clearing/tidewater/internal/config"
+	"github.com/tidewater-clearing/tidewater/internal/founding"
+)
+
+func newKeygenCommand() *cobra.Command {
+	var out string
+	var asJSON bool
+	command := &cobra.Command{
+		Use:   "keygen",
+		Short: "Make a validator's or a member's secret key, and print its public key",
+		Long: `Write a new secret key to a file that only you can read, and print the public key, which is all
+that anyone else needs. An existing file is never replaced.`,
+	}
+	command.PersistentFlags().StringVar(&out, "out", "", "file for the secret key")
+	command.PersistentFlags().BoolVar(&asJSON, "json", false, "print JSON")
+	command.MarkPersistentFlagRequired("out")
+	save := func(command *cobra.Command, write func(path string) error, public string) error {
+		if err := write(out); err != nil {
+			return err
+		}
+		if asJSON {
+			return json.NewEncoder(command.OutOrStdout()).Encode(map[string]string{"file": out, "public_key": public})
+		}
+		_, err := fmt.Fprintln(command.OutOrStdout(), public)
+		return err
+	}
+
+	validator := &cobra.Command{
+		Use: "validator --out FILE", Short: "Make the keys with which a validator votes and connects", Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			key := config.ValidatorKey{Vote: config.NewSeed(), Network: config.NewSeed()}
+			return save(command, key.Write, founding.PublicKey(founding.Validator("", 0, key)))
+		},
+	}
+	var key config.MemberKey
+	member := &cobra.Command{
+		Use: "member --member NUMBER --out FILE", Short: "Make the key with which a member signs instructions", Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			key.Signing = config.NewSeed()
+			public := founding.Member("", key).Key
+			return save(command, key.Write, hex.EncodeToString(public[:]))
+		},
+	}
+	member.Flags().Uint64Var(&key.Member, "member", 0, "the member's number")
+	member.Flags().Uint64Var(&key.Version, "version", 0, "for a replacement, one more than the version of the key that it replaces")
+	member.MarkFlagRequired("member")
+	command.AddCommand(validator, member)
+	return command
+}
