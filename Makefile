@@ -1,10 +1,14 @@
 # Needs Go and a C compiler; Go fetches everything else.
 
-.PHONY: build test lint generate
+.PHONY: build demo test lint generate
 
 build:
 	go build -o bin/tidewater ./cmd/tidewater
 	go build -tags faults -o bin/tidewater-faults ./cmd/tidewater
+
+demo:
+	go build -o bin/tidewater ./cmd/tidewater
+	@scripts/demo.sh bin/tidewater
 
 test: lint
 	go test -race ./...

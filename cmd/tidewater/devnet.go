@@ -3,11 +3,15 @@ package main
 import (
 	"fmt"
 	"io"
+	"os"
+	"path/filepath"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
+	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/devnet"
 	"github.com/tidewater-clearing/tidewater/internal/workload"
 )
@@ -50,16 +54,25 @@ While it runs, it reads commands from standard input:
 	return command
 }
 
-func devnetWorkload(dir string, table stakeTable) (_ *workload.Workload, err error) {
+// What each member of a plain devnet holds in its account 1.
+const devnetMembers, devnetBond, devnetCurrency = 4, "XS0000000017", "USD"
+
+func devnetWorkload(dir string, table stakeTable) (*workload.Workload, error) {
 	if dir != "" {
 		return workload.Read(dir)
 	}
-	recipe := workload.DefaultRecipe()
-	recipe.Regions, recipe.Members, recipe.Accounts, recipe.Bonds, recipe.Rate = 1, 4, 8, 3, 0
-	if recipe.Stakes, err = table.stakes(recipe.Seed); err != nil {
-		return nil, err
+	stakes, err := table.stakes(1)
+	var plain workload.Workload
+	for _, stake := range stakes {
+		plain.Validators = append(plain.Validators, workload.Validator{Stake: stake})
 	}
-	return workload.Generate(recipe)
+	for member := range uint64(devnetMembers) {
+		account := workload.Account{Member: member + 1, Number: 1}
+		plain.Holdings = append(plain.Holdings,
+			workload.Holding{Account: account, Asset: devnetBond, Quantity: 1_000_000},
+			workload.Holding{Account: account, Asset: devnetCurrency, Quantity: 1_000_000_000})
+	}
+	return &plain, err
 }
 
 func runDevnet(command *cobra.Command, options devnet.Options) error {
@@ -86,8 +99,12 @@ func introduce(out io.Writer, cluster *devnet.Cluster, founded *workload.Workloa
 	if len(cluster.Validators) > 0 {
 		fmt.Fprintf(out, "  API        %s\n", cluster.Addresses[cluster.Validators[0].Number].API)
 	}
-	if members := cluster.Genesis.Members; len(members) > 0 {
-		fmt.Fprintf(out, "  members    %d, with keys such as %s\n", len(members), cluster.MemberKeyPath(members[0].ID))
+	fmt.Fprintf(out, "  keys       of %d members, in %s\n", len(cluster.Genesis.Members), filepath.Dir(cluster.MemberKeyPath(0)))
+	if bond := slices.IndexFunc(founded.Holdings, func(holding workload.Holding) bool { return instruction.CheckISIN(holding.Asset) == nil }); bond >= 0 {
+		held, receiver := founded.Holdings[bond], founded.Holdings[len(founded.Holdings)-1].Account
+		fmt.Fprintf(out, "Try:\n  %s transfer --genesis %s --key %s \\\n    --ref first --from %d/%d --to %d/%d --isin %s --quantity 1\n",
+			os.Args[0], cluster.GenesisPath(), cluster.MemberKeyPath(held.Account.Member),
+			held.Account.Member, held.Account.Number, receiver.Member, receiver.Number, held.Asset)
 	}
 	fmt.Fprintf(out, "Commands:\n%s", devnet.CommandHelp)
 }

@@ -47,7 +47,7 @@ Every validator needs both files. A desk needs only genesis.json.`,
 				return err
 			}
 			if asJSON {
-				return json.NewEncoder(command.OutOrStdout()).Encode(map[string]any{"chain_id": file.ChainID(), "genesis": genesisPath, "opening": openingPath})
+				return printJSON(command.OutOrStdout(), map[string]any{"chain_id": file.ChainID(), "genesis": genesisPath, "opening": openingPath})
 			}
 			fmt.Fprintf(command.OutOrStdout(), "Wrote %s and %s: %d validators and %d members.\nChain id %v\n",
 				genesisPath, openingPath, len(file.Validators), len(file.Members), file.ChainID())

@@ -2,7 +2,6 @@ package main
 
 import (
 	"encoding/hex"
-	"encoding/json"
 	"fmt"
 
 	"github.com/spf13/cobra"
@@ -28,7 +27,7 @@ that anyone else needs. An existing file is never replaced.`,
 			return err
 		}
 		if asJSON {
-			return json.NewEncoder(command.OutOrStdout()).Encode(map[string]string{"file": out, "public_key": public})
+			return printJSON(command.OutOrStdout(), map[string]string{"file": out, "public_key": public})
 		}
 		_, err := fmt.Fprintln(command.OutOrStdout(), public)
 		return err

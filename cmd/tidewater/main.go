@@ -26,7 +26,13 @@ func newRootCommand() *cobra.Command {
 		newTokenCommand(),
 		newNodeCommand(),
 		newOverrideRecordCommand(),
+		newKeygenCommand(),
+		newGenesisCommand(),
+		newInitCommand(),
+		newDevnetCommand(),
 		newWorkloadCommand(),
+		newBenchCommand(),
+		newReportCommand(),
 	)
 	return root
 }

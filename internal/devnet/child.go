@@ -46,5 +46,6 @@ func RunValidator(ctx context.Context, dir string, control io.Reader) error {
 			world.apply(next)
 		}
 	}()
+	node.TuneRuntime()
 	return node.Run(ctx, options)
 }

@@ -1,0 +1,105 @@
+package devnet
+
+import (
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/tidewater-clearing/tidewater/genesis"
+	"github.com/tidewater-clearing/tidewater/internal/workload"
+)
+
+func smallOptions(dir string) Options {
+	small := &workload.Workload{Holdings: []workload.Holding{{Account: workload.Account{Member: 1}, Asset: "USD", Quantity: 1}}}
+	for number, region := range []string{"west", "west", "west", "west", "east", "south"} {
+		small.Validators = append(small.Validators, workload.Validator{Stake: uint64(number + 1), Region: region})
+	}
+	return Options{Dir: dir, Workload: small, Parameters: genesis.DefaultParameters()}
+}
+
+func found(t *testing.T, options Options) *Cluster {
+	t.Helper()
+	cluster, err := Found(options)
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(cluster.Close)
+	return cluster
+}
+
+func TestMachinesFoundOneNetworkAndShareItOut(t *testing.T) {
+	hosts := []Host{{"a", "west", false}, {"b", "west", false}, {"c", "east", false}, {"d", "south", false}, {"e", "west", true}}
+	var first *Cluster
+	for host, want := range [][]int{{1, 3}, {0, 2}, {4}, {5}, nil} {
+		options := smallOptions(t.TempDir())
+		options.Seed, options.Hosts, options.Host = 1, hosts, host
+		cluster := found(t, options)
+		if first == nil {
+			first = cluster
+		}
+		var got []int
+		for _, validator := range cluster.Validators {
+			got = append(got, validator.Number)
+		}
+		if !slices.Equal(got, want) || cluster.Genesis.ChainID() != first.Genesis.ChainID() || !slices.Equal(cluster.Addresses, first.Addresses) {
+			t.Errorf("host %d runs %v of chain %v at %v", host, got, cluster.Genesis.ChainID(), cluster.Addresses)
+		}
+	}
+}
+
+func TestADirectoryHoldsOneNetworkForGood(t *testing.T) {
+	options := smallOptions(t.TempDir())
+	first, neighbour := found(t, options), found(t, smallOptions(t.TempDir()))
+	if first.Addresses[0] == neighbour.Addresses[0] || first.Genesis.ChainID() == neighbour.Genesis.ChainID() {
+		t.Error("two devnets share their ports or their chain")
+	}
+	if _, err := Found(options); err == nil {
+		t.Error("founded in a directory that is in use")
+	}
+	first.Close()
+	again := found(t, options)
+	if first.Resumed || !again.Resumed || again.Genesis.ChainID() != first.Genesis.ChainID() {
+		t.Error("did not carry on with the same network")
+	}
+	again.Close()
+	options.Workload.Holdings[0].Quantity++
+	if _, err := Found(options); err == nil || !strings.Contains(err.Error(), "other validators") {
+		t.Errorf("founded another network on the same disks: %v", err)
+	}
+}
+
+func TestRoundTripsAreSplitBetweenTheTwoEnds(t *testing.T) {
+	small := smallOptions("").Workload
+	for sender, want := range map[int][]workload.Millis{0: {0, 0, 0, 0, 40, 60}, 4: {40, 40, 40, 40, 0, 80}, 5: {60, 60, 60, 60, 80, 0}} {
+		if got := delaysFrom(sender, small, DefaultRoundTrips); !slices.Equal(got, want) {
+			t.Errorf("from %d: %v, want %v", sender, got, want)
+		}
+	}
+}
+
+func TestAnOldDiskIsAsItWas(t *testing.T) {
+	v := &Validator{home: t.TempDir()}
+	write := func(name, text string) {
+		path := filepath.Join(v.dataDir(), name)
+		if os.MkdirAll(filepath.Dir(path), 0o755) != nil || os.WriteFile(path, []byte(text), 0o644) != nil {
+			t.Fatal("could not write", path)
+		}
+	}
+	write("signing/log", "old")
+	if err := v.saveDisk(5); err != nil {
+		t.Fatal(err)
+	}
+	write("signing/log", "old and new")
+	write("later", "new")
+	if err := v.replaceDisk(v.savedDisk(5)); err != nil {
+		t.Fatal(err)
+	}
+	if text, _ := os.ReadFile(filepath.Join(v.dataDir(), "signing/log")); string(text) != "old" || v.DiskUsage() != 3 {
+		t.Errorf("restored %q, and %d bytes in all", text, v.DiskUsage())
+	}
+	if err := v.replaceDisk(""); err != nil || v.DiskUsage() != 0 {
+		t.Errorf("%d bytes are left: %v", v.DiskUsage(), err)
+	}
+}
