@@ -4,6 +4,7 @@ import (
 	"slices"
 	"sync/atomic"
 	"time"
+	"unsafe"
 
 	"github.com/tidewater-clearing/tidewater/internal/stake"
 	"github.com/tidewater-clearing/tidewater/internal/workload"
@@ -66,6 +67,12 @@ func (w *world) Outbound(to stake.Index) (delay time.Duration, cut bool) {
 	return delay, current.unreachable.Has(to)
 }
 
-// now moves the wall clock only. Setting a real machine's clock leaves its
-// monotonic clock, and so its timers, alone.
-func (w *world) now() time.Time { return time.Now().Add(w.current.Load().ClockOffset.Duration()) }
+// now is wrong as a real machine's clock is: setting that moves the wall clock,
+// but not the monotonic one that timers use. Package time can only move both,
+// so the monotonic reading is put back by hand.
+func (w *world) now() time.Time {
+	offset := w.current.Load().ClockOffset.Duration()
+	wrong := time.Now().Add(offset)
+	(*struct{ wall, monotonic int64 })(unsafe.Pointer(&wrong)).monotonic -= int64(offset)
+	return wrong
+}

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/internal/workload"
@@ -101,5 +102,14 @@ func TestAnOldDiskIsAsItWas(t *testing.T) {
 	}
 	if err := v.replaceDisk(""); err != nil || v.DiskUsage() != 0 {
 		t.Errorf("%d bytes are left: %v", v.DiskUsage(), err)
+	}
+}
+
+func TestAWrongClockLeavesTimersAlone(t *testing.T) {
+	var world world
+	world.apply(conditions{ClockOffset: workload.MillisOf(-time.Hour)})
+	right, wrong := time.Now(), world.now()
+	if wall, monotonic := wrong.Round(0).Sub(right), wrong.Sub(right); wall.Round(time.Hour) != -time.Hour || monotonic.Round(time.Hour) != 0 {
+		t.Errorf("the wall clock moved by %v, and the monotonic one by %v", wall, monotonic)
 	}
 }
