@@ -19,10 +19,16 @@ type slot struct{ key, value uint64 }
 
 // Members choose their account numbers, so they must not be able to predict
 // which ones collide. The order of slots never reaches an outcome or a snapshot.
-var tableSecret = maphash.String(maphash.MakeSeed(), "")
+var (
+	tableSeed   = maphash.MakeSeed()
+	tableSecret = maphash.String(tableSeed, "")
+)
 
+// newTable leaves a quarter to a half to spare. The share varies so that tables
+// which fill at one rate don't all grow in the same block on every validator.
 func newTable(entries int) table {
-	return table{slots: make([]slot, entries+entries*2/5+8)}
+	spare := entries/4 + int(maphash.Comparable(tableSeed, entries)%uint64(entries/4+1))
+	return table{slots: make([]slot, entries+spare+8)}
 }
 
 func (t *table) home(key uint64) int {
