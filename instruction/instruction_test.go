@@ -181,7 +181,7 @@ func FuzzDecodeLeaf(f *testing.F) {
 }
 
 func BenchmarkVerifyAll(b *testing.B) {
-	for _, size := range []int{1, 8, 64, 512} {
+	for _, size := range []int{1, 8, 64, 600} {
 		b.Run(fmt.Sprint(size), func(b *testing.B) {
 			var encoded [][]byte
 			for i := range uint64(size) {

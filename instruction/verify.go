@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"sync"
 
+	"github.com/oasisprotocol/curve25519-voi/curve"
 	voi "github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
 )
 
@@ -26,18 +27,34 @@ const maxCachedKeys = 4096
 // validators can't be split by one that is crafted to sit on the edge.
 var zip215 = &voi.Options{Verify: voi.VerifyOptionsZIP_215}
 
+// verifyingKey is a key with the tables that speed up single checks and batches.
+type verifyingKey struct {
+	bytes    Key
+	expanded *voi.ExpandedPublicKey
+	point    *curve.ExpandedEdwardsPoint
+}
+
+func newVerifyingKey(key Key) (*verifyingKey, error) {
+	var point curve.EdwardsPoint
+	if _, err := point.SetCompressedY((*curve.CompressedEdwardsY)(&key)); err != nil {
+		return nil, err
+	}
+	expanded, err := voi.NewExpandedPublicKey(key[:])
+	return &verifyingKey{key, expanded, curve.NewExpandedEdwardsPoint(&point)}, err
+}
+
 // Verifier checks signatures for one chain. It is safe for concurrent use.
 type Verifier struct {
 	chainID [32]byte
 	source  KeySource
 
 	mutex sync.RWMutex
-	cache map[[2]uint64]*voi.ExpandedPublicKey
+	cache map[[2]uint64]*verifyingKey
 }
 
 // NewVerifier returns a Verifier that gets members' keys from source.
 func NewVerifier(chainID [32]byte, source KeySource) *Verifier {
-	return &Verifier{chainID: chainID, source: source, cache: map[[2]uint64]*voi.ExpandedPublicKey{}}
+	return &Verifier{chainID: chainID, source: source, cache: map[[2]uint64]*verifyingKey{}}
 }
 
 // Verify checks the signatures of one valid instruction.
@@ -48,7 +65,7 @@ func (v *Verifier) Verify(in *Instruction) error {
 		if err != nil {
 			return err
 		}
-		if !voi.VerifyExpandedWithOptions(key, in.appendMessage(nil, v.chainID, signature), signature.Bytes[:], zip215) {
+		if !voi.VerifyExpandedWithOptions(key.expanded, in.appendMessage(nil, v.chainID, signature), signature.Bytes[:], zip215) {
 			return fmt.Errorf("%w by member %d", ErrBadSignature, signature.Member)
 		}
 	}
@@ -58,7 +75,7 @@ func (v *Verifier) Verify(in *Instruction) error {
 // VerifyAll parses and validates encoded instructions and checks their
 // signatures in one batch. It returns the first fault that it comes across.
 func (v *Verifier) VerifyAll(encoded [][]byte) error {
-	batch := voi.NewBatchVerifierWithCapacity(2 * len(encoded))
+	batch := newEquation(2 * len(encoded))
 	var in Instruction
 	var message []byte
 	for _, data := range encoded {
@@ -72,10 +89,12 @@ func (v *Verifier) VerifyAll(encoded [][]byte) error {
 				return err
 			}
 			message = in.appendMessage(message[:0], v.chainID, signature)
-			batch.AddExpandedWithOptions(key, message, signature.Bytes[:], zip215)
+			if !batch.add(key, message, &signature.Bytes) {
+				return ErrBadSignature
+			}
 		}
 	}
-	if len(encoded) > 0 && !batch.VerifyBatchOnly(nil) {
+	if !batch.holds() {
 		return ErrBadSignature
 	}
 	return nil
@@ -96,7 +115,7 @@ func (v *Verifier) VerifyEach(encoded [][]byte) []error {
 	return verdicts
 }
 
-func (v *Verifier) key(of *Signature) (*voi.ExpandedPublicKey, error) {
+func (v *Verifier) key(of *Signature) (*verifyingKey, error) {
 	name := [2]uint64{of.Member, of.KeyVersion}
 	v.mutex.RLock()
 	expanded := v.cache[name]
@@ -108,7 +127,7 @@ func (v *Verifier) key(of *Signature) (*voi.ExpandedPublicKey, error) {
 	if !known {
 		return nil, fmt.Errorf("%w: member %d, version %d", ErrUnknownKey, of.Member, of.KeyVersion)
 	}
-	expanded, err := voi.NewExpandedPublicKey(key[:])
+	expanded, err := newVerifyingKey(key)
 	if err != nil {
 		return nil, fmt.Errorf("%w: the key of member %d is not on the curve", ErrBadSignature, of.Member)
 	}

@@ -1,0 +1,106 @@
+package instruction
+
+import (
+	"crypto/sha512"
+	"encoding/hex"
+	"math/big"
+	"slices"
+	"testing"
+
+	"github.com/oasisprotocol/curve25519-voi/curve"
+	"github.com/oasisprotocol/curve25519-voi/curve/scalar"
+)
+
+func must[T any](value T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}
+
+func compress(point *curve.EdwardsPoint) [32]byte {
+	return *new(curve.CompressedEdwardsY).SetEdwardsPoint(point)
+}
+
+func multiple(n uint64, torsion int) [32]byte {
+	point := new(curve.EdwardsPoint).MulBasepoint(curve.ED25519_BASEPOINT_TABLE, scalar.NewFromUint64(n))
+	return compress(point.Add(point, curve.EIGHT_TORSION[torsion]))
+}
+
+// crafted signs with the secret 5 and the given nonce, whatever key and r claim to be.
+func crafted(key Key, r [32]byte, nonce uint64) Instruction {
+	in := Instruction{Kind: Cancel, Ref: "r", Expiry: 1, By: testMembers, Target: "t", Signatures: []Signature{{Member: testMembers}}}
+	challenge := sha512.Sum512(in.appendMessage(slices.Concat(r[:], key[:]), testChain, &in.Signatures[0]))
+	s := must(scalar.NewFromBytesModOrderWide(challenge[:]))
+	s.Add(s.Mul(s, scalar.NewFromUint64(5)), scalar.NewFromUint64(nonce))
+	copy(in.Signatures[0].Bytes[:], r[:])
+	_ = s.ToBytes(in.Signatures[0].Bytes[32:])
+	return in
+}
+
+func addToS(in Instruction, amount *big.Int) Instruction {
+	in.Signatures = slices.Clone(in.Signatures)
+	s := in.Signatures[0].Bytes[32:]
+	slices.Reverse(s)
+	new(big.Int).Add(new(big.Int).SetBytes(s), amount).FillBytes(s)
+	slices.Reverse(s)
+	return in
+}
+
+// Validators check the same signature alone and in batches of every size, so
+// one that got two answers could split them.
+func TestBatchAgreesWithSingleChecks(t *testing.T) {
+	var crowd [][]byte
+	for member := range uint64(120) {
+		in := trade()
+		in.From.Member = member
+		in = signed(in)
+		crowd = append(crowd, in.Encode())
+	}
+	order, _ := new(big.Int).SetString("1000000000000000000000000000000014def9dea2f79cd65812631a5cf5d3ed", 16)
+	longIdentity := [32]byte(must(hex.DecodeString("eeffffffffffffffffffffffffffffffffffffffffffffffffffffffffffff7f")))
+	for torsion := range curve.EIGHT_TORSION {
+		key := Key(multiple(5, torsion))
+		verifier := NewVerifier(testChain, func(member, version uint64) (Key, bool) {
+			if member == testMembers {
+				return key, true
+			}
+			return testKeys(member, version)
+		})
+		good := crafted(key, multiple(9, 0), 9)
+		for name, test := range map[string]struct {
+			in    Instruction
+			valid bool
+		}{
+			"plain":               {good, true},
+			"R of mixed order":    {crafted(key, multiple(9, 7-torsion), 9), true},
+			"R of small order":    {crafted(key, multiple(0, torsion), 0), true},
+			"R not canonical":     {crafted(key, longIdentity, 0), true},
+			"R a negative zero":   {crafted(key, [32]byte{0: 1, 31: 0x80}, 0), true},
+			"R off the curve":     {crafted(key, [32]byte{2}, 0), false},
+			"R of another nonce":  {crafted(key, multiple(8, torsion), 9), false},
+			"s beyond the order":  {addToS(good, order), false},
+			"s with its top bit":  {addToS(good, new(big.Int).Lsh(big.NewInt(1), 255)), false},
+			"s one more than due": {addToS(good, big.NewInt(1)), false},
+		} {
+			if err := verifier.Verify(&test.in); (err == nil) != test.valid {
+				t.Errorf("%s, torsion %d, alone: %v", name, torsion, err)
+			}
+			for _, others := range []int{0, 3, len(crowd)} {
+				if err := verifier.VerifyAll(append([][]byte{test.in.Encode()}, crowd[:others]...)); (err == nil) != test.valid {
+					t.Errorf("%s, torsion %d, with %d others: %v", name, torsion, others, err)
+				}
+			}
+		}
+		over, under := addToS(good, big.NewInt(1)), addToS(good, big.NewInt(-1))
+		if verifier.VerifyAll([][]byte{over.Encode(), under.Encode()}) == nil {
+			t.Error("two wrong signatures cancel out")
+		}
+	}
+}
+
+func TestEmptyBatchPasses(t *testing.T) {
+	if err := NewVerifier(testChain, testKeys).VerifyAll(nil); err != nil {
+		t.Error(err)
+	}
+}
