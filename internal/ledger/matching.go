@@ -41,13 +41,20 @@ func newUnmatched() *unmatched {
 	const degree = 16
 	return &unmatched{
 		bySender: btree.NewG(degree, func(a, b *waiting) bool {
-			return cmp.Or(cmp.Compare(a.sender, b.sender), bytes.Compare(a.key[:], b.key[:])) < 0
+			if a.sender != b.sender {
+				return a.sender < b.sender
+			}
+			return bytes.Compare(a.key[:], b.key[:]) < 0
 		}),
 		byTrade: btree.NewG(degree, func(a, b *waiting) bool {
-			return cmp.Or(cmp.Compare(a.counterparty, b.counterparty), bytes.Compare(a.trade[:], b.trade[:]), cmp.Compare(a.arrival, b.arrival)) < 0
+			if a.counterparty != b.counterparty {
+				return a.counterparty < b.counterparty
+			}
+			order := bytes.Compare(a.trade[:], b.trade[:])
+			return order < 0 || order == 0 && a.arrival < b.arrival
 		}),
 		byExpiry: btree.NewG(degree, func(a, b *waiting) bool {
-			return cmp.Or(cmp.Compare(a.expiry, b.expiry), cmp.Compare(a.arrival, b.arrival)) < 0
+			return a.expiry < b.expiry || a.expiry == b.expiry && a.arrival < b.arrival
 		}),
 	}
 }

@@ -1,0 +1,28 @@
+package instruction
+
+import (
+	"crypto/ed25519"
+	"encoding/hex"
+	"os"
+	"strings"
+	"testing"
+
+	"github.com/tidewater-clearing/tidewater/internal/merkle"
+)
+
+// Signers in other languages are written from the document, so its example must stay true.
+func TestDocumentedExample(t *testing.T) {
+	document := strings.Join(strings.Fields(string(must(os.ReadFile("../docs/ledger.md")))), "")
+	in := signed(trade())
+	message := in.appendMessage(nil, testChain, &in.Signatures[0])
+	key, _ := testKeys(5, 0)
+	if !ed25519.Verify(key[:], message, in.Signatures[0].Bytes[:]) {
+		t.Error("the signature is not plain Ed25519")
+	}
+	leaf := merkle.Leaf(AppendLeaf(nil, in.Encode(), Settled))
+	for name, value := range map[string][]byte{"key": key[:], "message": message, "encoding": in.Encode(), "leaf hash": leaf[:]} {
+		if !strings.Contains(document, hex.EncodeToString(value)) {
+			t.Errorf("the document lacks the example's %s, %x", name, value)
+		}
+	}
+}
