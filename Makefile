@@ -10,8 +10,11 @@ demo:
 	go build -o bin/tidewater ./cmd/tidewater
 	@scripts/demo.sh bin/tidewater
 
-test: lint
+test: lint model
 	go test -race ./...
+
+model:
+	spec/check
 
 lint:
 	@test -z "$$(gofmt -l .)" || { echo "not formatted:"; gofmt -l .; exit 1; }
@@ -21,3 +24,8 @@ lint:
 # Only after a change to proto/: the generated code is committed.
 generate:
 	cd tools && go tool buf lint ../proto && go tool buf generate ../proto --template ../proto/buf.gen.yaml
+
+# Not part of test: it pulls in all of CometBFT, and runs only on Linux.
+# -mod=mod lets its go.mod follow the main module's.
+cometbft:
+	cd peers/cometbft && go test -mod=mod . && go build -o ../../bin/cometbench .
