@@ -3,7 +3,10 @@ package receipt
 import (
 	"bytes"
 	"encoding/json"
+	"errors"
+	"flag"
 	"fmt"
+	"os"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -219,4 +222,27 @@ func BenchmarkOpen(b *testing.B) {
 		}
 	}
 	b.ReportMetric(float64(len(inclusion)), "bytes")
+}
+
+var update = flag.Bool("update", false, "write testdata afresh")
+
+// Receipts are kept for years, and other verifiers follow docs/receipts.md. If
+// this fails, the format has changed: bring that page up to date, then -update.
+func TestThePublishedExampleStillVerifies(t *testing.T) {
+	const genesisPath, receiptPath = "testdata/genesis.json", "testdata/receipt.json"
+	if *update {
+		f := newFixture(t, "example", 11)
+		if err := errors.Join(f.Genesis.Save(genesisPath), os.WriteFile(receiptPath, append(f.file(t, 9), '\n'), 0o644)); err != nil {
+			t.Fatal(err)
+		}
+	}
+	file, err := genesis.Load(genesisPath)
+	if err != nil {
+		t.Fatal(err)
+	}
+	verifier, _ := NewVerifier(file)
+	text, _ := os.ReadFile(receiptPath)
+	if _, err := verifier.Verify(text); err != nil {
+		t.Fatal(err)
+	}
 }
