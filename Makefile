@@ -1,6 +1,6 @@
 # Needs Go and a C compiler; Go fetches everything else.
 
-.PHONY: build demo test lint generate
+.PHONY: build demo test lint generate model cometbft
 
 build:
 	go build -o bin/tidewater ./cmd/tidewater

@@ -48,10 +48,11 @@ func runValidator(dir, number string) error {
 	if err := json.Unmarshal(text, &network); err != nil {
 		return err
 	}
-	ledger, err := openLedger(network.Holdings)
+	holdings, err := workload.ReadHoldings(network.Holdings)
 	if err != nil {
 		return err
 	}
+	ledger := newLedger(holdings)
 	debug.FreeOSMemory() // reading the holdings is no part of a validator's cost
 
 	settings := network.settings(filepath.Join(dir, number), index)
@@ -71,16 +72,6 @@ func runValidator(dir, number string) error {
 	http.HandleFunc("GET /blocks/{height}", v.announce)
 	http.HandleFunc("GET /usage", v.usage)
 	return http.ListenAndServe(network.deskAddress(index), nil)
-}
-
-func openLedger(holdingsFile string) (*ledger, error) {
-	file, err := os.Open(holdingsFile)
-	if err != nil {
-		return nil, err
-	}
-	defer file.Close()
-	holdings, err := workload.ReadHoldings(file)
-	return newLedger(holdings), err
 }
 
 // openSigner keeps CometBFT's own record of what it signed, synced before each vote.
