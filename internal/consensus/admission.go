@@ -27,6 +27,8 @@ type admission struct {
 	from uint64
 	// floor is the height from which the record claims to be complete.
 	floor uint64
+	// overridden is set from an operator's override until the validator signs again.
+	overridden bool
 	// remembered is what the record held at the start, for heights above start.
 	remembered  map[chain.Statement]bool
 	start       uint64
@@ -67,14 +69,14 @@ func (c *Core) NonceRatified(now time.Time, height uint64) Effects {
 	c.now = now
 	a := &c.admission
 	a.from = min(a.from, height+2)
-	if a.from < a.floor {
+	if a.from < a.floor || a.overridden {
 		c.setFloor(a.from)
 	}
 	return c.Tick(now)
 }
 
 func (c *Core) setFloor(floor uint64) {
-	c.admission.floor = floor
+	c.admission.floor, c.admission.overridden = floor, false
 	c.save(Record{Floor: &floor})
 }
 
@@ -89,13 +91,22 @@ func (c *Core) decideAdmission() {
 		return
 	}
 	if c.due(later(a.connectedAt, c.height.enteredAt).Add(c.pace.interval + c.pace.timeout)) {
-		a.from = a.floor
+		if a.from = a.floor; a.overridden {
+			c.setFloor(a.floor)
+		}
 	}
 }
 
-// noticeOwn takes a verified signature of this validator's key.
+// noticeOwn takes a verified signature of this validator's key. After an override
+// gaps are expected, and what peers remember is the best record there is.
 func (c *Core) noticeOwn(statement chain.Statement) {
-	if c.contradicts(statement) {
+	switch {
+	case !c.contradicts(statement):
+	case c.admission.overridden:
+		c.admission.remembered[statement] = true
+		c.record.signed = append(c.record.signed, statement)
+		c.save(Record{Signed: &statement})
+	default:
 		c.setFloor(c.admission.from)
 	}
 }

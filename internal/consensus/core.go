@@ -202,6 +202,7 @@ func (c *Core) advance() {
 	for again := true; again; {
 		c.deadline = c.now.Add(c.pace.interval)
 		c.followTip()
+		c.noteExecution()
 		c.finalize()
 		c.decideAdmission()
 		c.attest()

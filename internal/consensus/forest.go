@@ -35,6 +35,8 @@ type forest struct {
 	branch []*chain.Block
 	whole  bool
 	wanted []want
+	// executed is the height of the highest tip that the host has executed.
+	executed uint64
 }
 
 func newForest(final chain.FinalBlock) forest {
@@ -50,7 +52,9 @@ func placeOf(certificate *chain.Certificate) Place {
 
 func (f *forest) sealedHeight() uint64 { return placeOf(f.seal).Height }
 
-func (f *forest) behind() bool { return f.sealedHeight() > f.final.Height+maxLag }
+// behind counts from what has been executed, not from what is final: the seal that
+// ends a long run of unsealed heights finds everyone far above their final block.
+func (f *forest) behind() bool { return f.sealedHeight() > max(f.final.Height, f.executed)+maxLag }
 
 func (f *forest) tipHash() chain.Hash {
 	if f.tip == nil {
@@ -181,6 +185,15 @@ func (c *Core) followTip() {
 	for _, block := range f.branch {
 		if c.host.Holds(block) == Missing {
 			c.effects.Fetch = append(c.effects.Fetch, Fetch{block, f.source})
+		}
+	}
+}
+
+func (c *Core) noteExecution() {
+	f := &c.forest
+	if height := placeOf(f.tip).Height; f.whole && height > f.executed {
+		if _, executed := c.host.Results(f.tipHash()); executed {
+			f.executed = height
 		}
 	}
 }

@@ -5,11 +5,14 @@ import (
 	"time"
 
 	"github.com/tidewater-clearing/tidewater/internal/chain"
+	"github.com/tidewater-clearing/tidewater/internal/stake"
 )
 
 // outbox holds the ballots that a relay must get to the collectors: its own and
 // its leaves'.
 type outbox struct {
+	// queued lets each signer in once, even if its part is withdrawn and sent again.
+	queued    stake.Set
 	unchecked []Ballot
 	checked   []Ballot
 	// flushAt is when to check and send what is waiting. A short delay gathers
@@ -21,6 +24,10 @@ type outbox struct {
 }
 
 func (c *Core) enqueue(t *tally, ballot Ballot) {
+	if t.queued.Has(ballot.Signer) {
+		return
+	}
+	t.queued.Add(ballot.Signer)
 	wait := c.pace.timeout / 60
 	switch {
 	case ballot.Signer == c.self:
@@ -95,11 +102,7 @@ func (c *Core) flush(t *tally) (wrong []Ballot) {
 	if len(t.checked) == 0 {
 		t.widenAt = c.after(c.pace.timeout * 2 / 3)
 	}
-	for _, ballot := range ballots {
-		if !slices.Contains(t.checked, ballot) {
-			t.checked = append(t.checked, ballot)
-		}
-	}
+	t.checked = append(t.checked, ballots...)
 	c.send(&Votes{t.statement, ballots}, c.collectors(t.statement.Height, 0)...)
 	return wrong
 }

@@ -8,7 +8,7 @@ import (
 )
 
 // A Record is something that the core needs back after a restart. Exactly one
-// field is set.
+// of its pointers is set.
 type Record struct {
 	// Signed is a statement that the validator has put its name to.
 	Signed *chain.Statement
@@ -19,12 +19,16 @@ type Record struct {
 	// Floor is the height from which the record is complete. The newest counts,
 	// and must be kept for ever.
 	Floor *uint64
+	// Override marks a Floor that an operator has vouched for.
+	Override bool
 }
 
 // FirstRecord starts the record of a validator that has never signed anything.
-// Saving it for one that has is the operator's override, and makes its stake
-// count within the faulty third.
 func FirstRecord() Record { return Record{Floor: new(uint64)} }
+
+// OverrideRecord lets a validator vote on a stalled chain although its record has
+// gaps, once. Its stake then counts within the faulty third.
+func OverrideRecord() Record { return Record{Floor: new(uint64), Override: true} }
 
 // Height lets the driver forget a record, other than a Floor, once it has saved
 // a higher Tip and a higher block is final on its disk.
@@ -45,6 +49,7 @@ const (
 	tipTag
 	blockTag
 	floorTag
+	overrideTag
 )
 
 // Append appends the record's encoding.
@@ -56,6 +61,8 @@ func (r Record) Append(out []byte) []byte {
 		return r.Tip.Append(append(out, tipTag))
 	case r.Block != nil:
 		return r.Block.Append(append(out, blockTag))
+	case r.Override:
+		return append(out, overrideTag)
 	}
 	return binary.BigEndian.AppendUint64(append(out, floorTag), *r.Floor)
 }
@@ -72,6 +79,8 @@ func DecodeRecord(data []byte) (record Record, err error) {
 		record.Block = chain.ReadBlock(r)
 	case floorTag:
 		record.Floor = new(r.Uint64())
+	case overrideTag:
+		record = OverrideRecord()
 	default:
 		r.Fail("unknown kind of record")
 	}
@@ -94,7 +103,7 @@ func (c *Core) restore(config Config) {
 			c.record.signed = append(c.record.signed, *record.Signed)
 			c.admission.remembered[*record.Signed] = true
 		case record.Floor != nil:
-			c.admission.floor = *record.Floor
+			c.admission.floor, c.admission.overridden = *record.Floor, record.Override
 		case record.Block != nil && record.Block.Height > config.Final.Height:
 			c.forest.blocks[record.Block.Hash()] = record.Block
 		}

@@ -94,6 +94,9 @@ func (c *Core) receiveVotes(from stake.Index, votes *Votes) (quorum bool) {
 	if statement.Height > height+1 || statement.Height+2 < height || len(votes.Ballots) == 0 {
 		return false
 	}
+	if statement.Kind == chain.Validate && (statement.Height < height || c.network.Wave(statement.Iteration) > c.height.wave+1) {
+		return false // Each made-up iteration would cost a committee to draw and to keep.
+	}
 	direct := from == c.self || !c.network.IsRelay(from)
 	if !c.network.Votable(statement) || direct && (len(votes.Ballots) > 1 || votes.Ballots[0].Signer != from) {
 		c.ban(from, "malformed votes")
@@ -183,16 +186,29 @@ func (c *Core) collect() bool {
 			c.adoptCertificate(c.self, &chain.Certificate{Statement: t.statement, Signers: slices.Clone(t.signers), Sum: sum}, true)
 			return true
 		}
-		for _, liar := range bisect(parts, func(parts []*part) bool { _, valid := c.addUp(t.statement, parts); return valid }) {
-			c.expel(liar.source)
+		if c.expelLiars(t.statement, parts) {
+			return true
 		}
-		return true
 	}
 	return false
 }
 
+// expelLiars traces a wrong sum to its senders, and reports whether it found any.
+// A sum also fails when its signers have picked keys that cancel out, which is no
+// fault of the relay that carried their votes, so a suspect is checked again.
+func (c *Core) expelLiars(statement chain.Statement, parts []*part) (found bool) {
+	for _, suspect := range bisect(parts, func(parts []*part) bool { _, valid := c.addUp(statement, parts); return valid }) {
+		if signers, signatures := split(suspect.ballots); !c.network.Keys.VerifyEach(signers, c.network.Message(statement), signatures) {
+			c.expel(suspect.source)
+			found = true
+		}
+	}
+	return found
+}
+
 // holdsBack delays a validation while a lower iteration's may be about to
-// complete, so that parallel iterations usually lead to one round of Ratify.
+// complete, or is complete and itself held back, so that parallel iterations
+// usually lead to one round of Ratify.
 func (c *Core) holdsBack(t *tally) bool {
 	if t.statement.Kind != chain.Validate {
 		return false
@@ -200,10 +216,16 @@ func (c *Core) holdsBack(t *tally) bool {
 	if t.quorumAt.IsZero() {
 		t.quorumAt = c.now
 	}
-	lowest := !slices.ContainsFunc(c.height.candidates, func(rival *offer) bool {
-		return rival.Iteration < t.statement.Iteration && !rival.refused
-	})
-	return !c.mayClimb(c.height.announced, t.statement.Iteration) || !lowest && !c.due(t.quorumAt.Add(c.pace.timeout/4))
+	for _, rival := range c.height.candidates {
+		if rival.Iteration >= t.statement.Iteration || rival.refused {
+			continue
+		}
+		if lower := c.relay.byClaim[rival.Statement(chain.Validate)]; lower != nil && lower.hasQuorum() && c.needs(lower.statement) ||
+			!c.due(t.quorumAt.Add(c.pace.timeout/4)) {
+			return true
+		}
+	}
+	return !c.mayClimb(c.height.announced, t.statement.Iteration)
 }
 
 func (c *Core) addUp(statement chain.Statement, parts []*part) (sum bls.Sum, valid bool) {

@@ -70,5 +70,9 @@ func vouchForRecord(home config.Home, override bool) error {
 	if !override && (condition != signing.Missing || data.Height() > 0) {
 		return fmt.Errorf("%s: this validator has run before", home.Paths.Data)
 	}
-	return record.save([]consensus.Record{consensus.FirstRecord()}, 0)
+	first := consensus.FirstRecord()
+	if override {
+		first = consensus.OverrideRecord()
+	}
+	return record.save([]consensus.Record{first}, 0)
 }

@@ -1,0 +1,9 @@
+# Bugs
+
+What tests and reviews have found, and the test that keeps each one away.
+
+- **A seal after more than 8 unsealed heights stopped finality for good.** Every core took itself to be behind and dropped blocks that nobody had finalized. "Behind" now counts from the highest executed tip. Story `long-unsealed`.
+- **The operator's override did nothing.** Peers showed the validator its forgotten votes, which marked the new record as contradicted. After an override such votes are now added to the record. Story `return-without-record`.
+- **Two validators with opposite keys could get an honest relay banned**, since their votes add up to the identity, which never verifies. A suspect's votes are now checked one by one first. `TestKeysThatCancelDoNotFrameARelay`.
+- **A leaf could grow a relay's outbox without bound**, by cycling through one more statement than the relay remembers for it. `TestQuietFloodsLeaveMemoryFlat`. Validate votes for made-up iterations also cost a committee each. `TestVotesForDistantIterationsAreNotKept`.
+- **In emergency mode a higher iteration could overtake a lower one that already had its quorum**, because each was held back on its own timer. Story `emergency-mode`.
