@@ -1277,6 +1277,123 @@ func (x *Position) GetQuantity() uint64 {
 	return 0
 }
 
+type ListUnmatchedRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// If set, only trades with this member. Those always fit in one answer.
+	Counterparty  *uint64 `protobuf:"varint,1,opt,name=counterparty,proto3,oneof" json:"counterparty,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListUnmatchedRequest) Reset() {
+	*x = ListUnmatchedRequest{}
+	mi := &file_tidewater_v1_desk_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListUnmatchedRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListUnmatchedRequest) ProtoMessage() {}
+
+func (x *ListUnmatchedRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_tidewater_v1_desk_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListUnmatchedRequest.ProtoReflect.Descriptor instead.
+func (*ListUnmatchedRequest) Descriptor() ([]byte, []int) {
+	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *ListUnmatchedRequest) GetCounterparty() uint64 {
+	if x != nil && x.Counterparty != nil {
+		return *x.Counterparty
+	}
+	return 0
+}
+
+type ListUnmatchedResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Always final.
+	Stage Stage `protobuf:"varint,1,opt,name=stage,proto3,enum=tidewater.v1.Stage" json:"stage,omitempty"`
+	// They were waiting after this block.
+	Height uint64 `protobuf:"varint,2,opt,name=height,proto3" json:"height,omitempty"`
+	// Signed instructions, oldest first, at most 8,192.
+	Instructions [][]byte `protobuf:"bytes,3,rep,name=instructions,proto3" json:"instructions,omitempty"`
+	// How many more there are.
+	Omitted       uint32 `protobuf:"varint,4,opt,name=omitted,proto3" json:"omitted,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListUnmatchedResponse) Reset() {
+	*x = ListUnmatchedResponse{}
+	mi := &file_tidewater_v1_desk_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListUnmatchedResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListUnmatchedResponse) ProtoMessage() {}
+
+func (x *ListUnmatchedResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_tidewater_v1_desk_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListUnmatchedResponse.ProtoReflect.Descriptor instead.
+func (*ListUnmatchedResponse) Descriptor() ([]byte, []int) {
+	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *ListUnmatchedResponse) GetStage() Stage {
+	if x != nil {
+		return x.Stage
+	}
+	return Stage_STAGE_UNSPECIFIED
+}
+
+func (x *ListUnmatchedResponse) GetHeight() uint64 {
+	if x != nil {
+		return x.Height
+	}
+	return 0
+}
+
+func (x *ListUnmatchedResponse) GetInstructions() [][]byte {
+	if x != nil {
+		return x.Instructions
+	}
+	return nil
+}
+
+func (x *ListUnmatchedResponse) GetOmitted() uint32 {
+	if x != nil {
+		return x.Omitted
+	}
+	return 0
+}
+
 type ListBlocksRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Where to start; 0 asks for the newest.
@@ -1289,7 +1406,7 @@ type ListBlocksRequest struct {
 
 func (x *ListBlocksRequest) Reset() {
 	*x = ListBlocksRequest{}
-	mi := &file_tidewater_v1_desk_proto_msgTypes[18]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1301,7 +1418,7 @@ func (x *ListBlocksRequest) String() string {
 func (*ListBlocksRequest) ProtoMessage() {}
 
 func (x *ListBlocksRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_desk_proto_msgTypes[18]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1314,7 +1431,7 @@ func (x *ListBlocksRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListBlocksRequest.ProtoReflect.Descriptor instead.
 func (*ListBlocksRequest) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{18}
+	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ListBlocksRequest) GetFromHeight() uint64 {
@@ -1341,7 +1458,7 @@ type ListBlocksResponse struct {
 
 func (x *ListBlocksResponse) Reset() {
 	*x = ListBlocksResponse{}
-	mi := &file_tidewater_v1_desk_proto_msgTypes[19]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1353,7 +1470,7 @@ func (x *ListBlocksResponse) String() string {
 func (*ListBlocksResponse) ProtoMessage() {}
 
 func (x *ListBlocksResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_desk_proto_msgTypes[19]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1366,7 +1483,7 @@ func (x *ListBlocksResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListBlocksResponse.ProtoReflect.Descriptor instead.
 func (*ListBlocksResponse) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{19}
+	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ListBlocksResponse) GetBlocks() []*ProvenBlock {
@@ -1387,7 +1504,7 @@ type ProvenBlock struct {
 
 func (x *ProvenBlock) Reset() {
 	*x = ProvenBlock{}
-	mi := &file_tidewater_v1_desk_proto_msgTypes[20]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1399,7 +1516,7 @@ func (x *ProvenBlock) String() string {
 func (*ProvenBlock) ProtoMessage() {}
 
 func (x *ProvenBlock) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_desk_proto_msgTypes[20]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1412,7 +1529,7 @@ func (x *ProvenBlock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProvenBlock.ProtoReflect.Descriptor instead.
 func (*ProvenBlock) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{20}
+	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ProvenBlock) GetBlock() *Block {
@@ -1437,7 +1554,7 @@ type WatchBlocksRequest struct {
 
 func (x *WatchBlocksRequest) Reset() {
 	*x = WatchBlocksRequest{}
-	mi := &file_tidewater_v1_desk_proto_msgTypes[21]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1449,7 +1566,7 @@ func (x *WatchBlocksRequest) String() string {
 func (*WatchBlocksRequest) ProtoMessage() {}
 
 func (x *WatchBlocksRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_desk_proto_msgTypes[21]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1462,7 +1579,7 @@ func (x *WatchBlocksRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchBlocksRequest.ProtoReflect.Descriptor instead.
 func (*WatchBlocksRequest) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{21}
+	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{23}
 }
 
 // WatchBlocksResponse holds reports in the order that the node made them. The
@@ -1476,7 +1593,7 @@ type WatchBlocksResponse struct {
 
 func (x *WatchBlocksResponse) Reset() {
 	*x = WatchBlocksResponse{}
-	mi := &file_tidewater_v1_desk_proto_msgTypes[22]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1488,7 +1605,7 @@ func (x *WatchBlocksResponse) String() string {
 func (*WatchBlocksResponse) ProtoMessage() {}
 
 func (x *WatchBlocksResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_desk_proto_msgTypes[22]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1501,7 +1618,7 @@ func (x *WatchBlocksResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchBlocksResponse.ProtoReflect.Descriptor instead.
 func (*WatchBlocksResponse) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{22}
+	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *WatchBlocksResponse) GetBlocks() []*Block {
@@ -1519,7 +1636,7 @@ type GetNetworkRequest struct {
 
 func (x *GetNetworkRequest) Reset() {
 	*x = GetNetworkRequest{}
-	mi := &file_tidewater_v1_desk_proto_msgTypes[23]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1531,7 +1648,7 @@ func (x *GetNetworkRequest) String() string {
 func (*GetNetworkRequest) ProtoMessage() {}
 
 func (x *GetNetworkRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_desk_proto_msgTypes[23]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1544,7 +1661,7 @@ func (x *GetNetworkRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetNetworkRequest.ProtoReflect.Descriptor instead.
 func (*GetNetworkRequest) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{23}
+	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{25}
 }
 
 type GetNetworkResponse struct {
@@ -1572,7 +1689,7 @@ type GetNetworkResponse struct {
 
 func (x *GetNetworkResponse) Reset() {
 	*x = GetNetworkResponse{}
-	mi := &file_tidewater_v1_desk_proto_msgTypes[24]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1584,7 +1701,7 @@ func (x *GetNetworkResponse) String() string {
 func (*GetNetworkResponse) ProtoMessage() {}
 
 func (x *GetNetworkResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_desk_proto_msgTypes[24]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1597,7 +1714,7 @@ func (x *GetNetworkResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetNetworkResponse.ProtoReflect.Descriptor instead.
 func (*GetNetworkResponse) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{24}
+	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *GetNetworkResponse) GetChainId() string {
@@ -1682,7 +1799,7 @@ type CatchUp struct {
 
 func (x *CatchUp) Reset() {
 	*x = CatchUp{}
-	mi := &file_tidewater_v1_desk_proto_msgTypes[25]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1694,7 +1811,7 @@ func (x *CatchUp) String() string {
 func (*CatchUp) ProtoMessage() {}
 
 func (x *CatchUp) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_desk_proto_msgTypes[25]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1707,7 +1824,7 @@ func (x *CatchUp) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CatchUp.ProtoReflect.Descriptor instead.
 func (*CatchUp) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{25}
+	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *CatchUp) GetFetchedHeight() uint64 {
@@ -1732,7 +1849,7 @@ type ListEvidenceRequest struct {
 
 func (x *ListEvidenceRequest) Reset() {
 	*x = ListEvidenceRequest{}
-	mi := &file_tidewater_v1_desk_proto_msgTypes[26]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1744,7 +1861,7 @@ func (x *ListEvidenceRequest) String() string {
 func (*ListEvidenceRequest) ProtoMessage() {}
 
 func (x *ListEvidenceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_desk_proto_msgTypes[26]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1757,7 +1874,7 @@ func (x *ListEvidenceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListEvidenceRequest.ProtoReflect.Descriptor instead.
 func (*ListEvidenceRequest) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{26}
+	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{28}
 }
 
 type ListEvidenceResponse struct {
@@ -1769,7 +1886,7 @@ type ListEvidenceResponse struct {
 
 func (x *ListEvidenceResponse) Reset() {
 	*x = ListEvidenceResponse{}
-	mi := &file_tidewater_v1_desk_proto_msgTypes[27]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1781,7 +1898,7 @@ func (x *ListEvidenceResponse) String() string {
 func (*ListEvidenceResponse) ProtoMessage() {}
 
 func (x *ListEvidenceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_desk_proto_msgTypes[27]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1794,7 +1911,7 @@ func (x *ListEvidenceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListEvidenceResponse.ProtoReflect.Descriptor instead.
 func (*ListEvidenceResponse) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{27}
+	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ListEvidenceResponse) GetEvidence() []*Evidence {
@@ -1819,7 +1936,7 @@ type Evidence struct {
 
 func (x *Evidence) Reset() {
 	*x = Evidence{}
-	mi := &file_tidewater_v1_desk_proto_msgTypes[28]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1831,7 +1948,7 @@ func (x *Evidence) String() string {
 func (*Evidence) ProtoMessage() {}
 
 func (x *Evidence) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_desk_proto_msgTypes[28]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1844,7 +1961,7 @@ func (x *Evidence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Evidence.ProtoReflect.Descriptor instead.
 func (*Evidence) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{28}
+	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Evidence) GetValidator() uint32 {
@@ -1961,7 +2078,15 @@ const file_tidewater_v1_desk_proto_rawDesc = "" +
 	"\bPosition\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\x04R\aaccount\x12\x14\n" +
 	"\x05asset\x18\x02 \x01(\tR\x05asset\x12\x1a\n" +
-	"\bquantity\x18\x03 \x01(\x04R\bquantity\"J\n" +
+	"\bquantity\x18\x03 \x01(\x04R\bquantity\"P\n" +
+	"\x14ListUnmatchedRequest\x12'\n" +
+	"\fcounterparty\x18\x01 \x01(\x04H\x00R\fcounterparty\x88\x01\x01B\x0f\n" +
+	"\r_counterparty\"\x98\x01\n" +
+	"\x15ListUnmatchedResponse\x12)\n" +
+	"\x05stage\x18\x01 \x01(\x0e2\x13.tidewater.v1.StageR\x05stage\x12\x16\n" +
+	"\x06height\x18\x02 \x01(\x04R\x06height\x12\"\n" +
+	"\finstructions\x18\x03 \x03(\fR\finstructions\x12\x18\n" +
+	"\aomitted\x18\x04 \x01(\rR\aomitted\"J\n" +
 	"\x11ListBlocksRequest\x12\x1f\n" +
 	"\vfrom_height\x18\x01 \x01(\x04R\n" +
 	"fromHeight\x12\x14\n" +
@@ -2011,13 +2136,14 @@ const file_tidewater_v1_desk_proto_rawDesc = "" +
 	"\x11CONDITION_HEALTHY\x10\x01\x12\x17\n" +
 	"\x13CONDITION_EMERGENCY\x10\x02\x12\x15\n" +
 	"\x11CONDITION_STALLED\x10\x03\x12\x19\n" +
-	"\x15CONDITION_CATCHING_UP\x10\x042\xee\x05\n" +
+	"\x15CONDITION_CATCHING_UP\x10\x042\xc8\x06\n" +
 	"\vDeskService\x12C\n" +
 	"\x06Submit\x12\x1b.tidewater.v1.SubmitRequest\x1a\x1c.tidewater.v1.SubmitResponse\x12G\n" +
 	"\x06Settle\x12\x1b.tidewater.v1.SettleRequest\x1a\x1c.tidewater.v1.SettleResponse(\x010\x01\x12L\n" +
 	"\tGetStatus\x12\x1e.tidewater.v1.GetStatusRequest\x1a\x1f.tidewater.v1.GetStatusResponse\x12Z\n" +
 	"\rWatchOutcomes\x12\".tidewater.v1.WatchOutcomesRequest\x1a#.tidewater.v1.WatchOutcomesResponse0\x01\x12X\n" +
-	"\rListPositions\x12\".tidewater.v1.ListPositionsRequest\x1a#.tidewater.v1.ListPositionsResponse\x12O\n" +
+	"\rListPositions\x12\".tidewater.v1.ListPositionsRequest\x1a#.tidewater.v1.ListPositionsResponse\x12X\n" +
+	"\rListUnmatched\x12\".tidewater.v1.ListUnmatchedRequest\x1a#.tidewater.v1.ListUnmatchedResponse\x12O\n" +
 	"\n" +
 	"ListBlocks\x12\x1f.tidewater.v1.ListBlocksRequest\x1a .tidewater.v1.ListBlocksResponse\x12T\n" +
 	"\vWatchBlocks\x12 .tidewater.v1.WatchBlocksRequest\x1a!.tidewater.v1.WatchBlocksResponse0\x01\x12O\n" +
@@ -2038,7 +2164,7 @@ func file_tidewater_v1_desk_proto_rawDescGZIP() []byte {
 }
 
 var file_tidewater_v1_desk_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_tidewater_v1_desk_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
+var file_tidewater_v1_desk_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
 var file_tidewater_v1_desk_proto_goTypes = []any{
 	(Stage)(0),                    // 0: tidewater.v1.Stage
 	(Condition)(0),                // 1: tidewater.v1.Condition
@@ -2060,18 +2186,20 @@ var file_tidewater_v1_desk_proto_goTypes = []any{
 	(*ListPositionsRequest)(nil),  // 17: tidewater.v1.ListPositionsRequest
 	(*ListPositionsResponse)(nil), // 18: tidewater.v1.ListPositionsResponse
 	(*Position)(nil),              // 19: tidewater.v1.Position
-	(*ListBlocksRequest)(nil),     // 20: tidewater.v1.ListBlocksRequest
-	(*ListBlocksResponse)(nil),    // 21: tidewater.v1.ListBlocksResponse
-	(*ProvenBlock)(nil),           // 22: tidewater.v1.ProvenBlock
-	(*WatchBlocksRequest)(nil),    // 23: tidewater.v1.WatchBlocksRequest
-	(*WatchBlocksResponse)(nil),   // 24: tidewater.v1.WatchBlocksResponse
-	(*GetNetworkRequest)(nil),     // 25: tidewater.v1.GetNetworkRequest
-	(*GetNetworkResponse)(nil),    // 26: tidewater.v1.GetNetworkResponse
-	(*CatchUp)(nil),               // 27: tidewater.v1.CatchUp
-	(*ListEvidenceRequest)(nil),   // 28: tidewater.v1.ListEvidenceRequest
-	(*ListEvidenceResponse)(nil),  // 29: tidewater.v1.ListEvidenceResponse
-	(*Evidence)(nil),              // 30: tidewater.v1.Evidence
-	nil,                           // 31: tidewater.v1.Acknowledgement.RejectionsEntry
+	(*ListUnmatchedRequest)(nil),  // 20: tidewater.v1.ListUnmatchedRequest
+	(*ListUnmatchedResponse)(nil), // 21: tidewater.v1.ListUnmatchedResponse
+	(*ListBlocksRequest)(nil),     // 22: tidewater.v1.ListBlocksRequest
+	(*ListBlocksResponse)(nil),    // 23: tidewater.v1.ListBlocksResponse
+	(*ProvenBlock)(nil),           // 24: tidewater.v1.ProvenBlock
+	(*WatchBlocksRequest)(nil),    // 25: tidewater.v1.WatchBlocksRequest
+	(*WatchBlocksResponse)(nil),   // 26: tidewater.v1.WatchBlocksResponse
+	(*GetNetworkRequest)(nil),     // 27: tidewater.v1.GetNetworkRequest
+	(*GetNetworkResponse)(nil),    // 28: tidewater.v1.GetNetworkResponse
+	(*CatchUp)(nil),               // 29: tidewater.v1.CatchUp
+	(*ListEvidenceRequest)(nil),   // 30: tidewater.v1.ListEvidenceRequest
+	(*ListEvidenceResponse)(nil),  // 31: tidewater.v1.ListEvidenceResponse
+	(*Evidence)(nil),              // 32: tidewater.v1.Evidence
+	nil,                           // 33: tidewater.v1.Acknowledgement.RejectionsEntry
 }
 var file_tidewater_v1_desk_proto_depIdxs = []int32{
 	0,  // 0: tidewater.v1.Block.stage:type_name -> tidewater.v1.Stage
@@ -2081,44 +2209,47 @@ var file_tidewater_v1_desk_proto_depIdxs = []int32{
 	10, // 4: tidewater.v1.SettleResponse.acknowledgement:type_name -> tidewater.v1.Acknowledgement
 	11, // 5: tidewater.v1.SettleResponse.final:type_name -> tidewater.v1.FinalReceipts
 	5,  // 6: tidewater.v1.Acknowledgement.retry:type_name -> tidewater.v1.RetryLater
-	31, // 7: tidewater.v1.Acknowledgement.rejections:type_name -> tidewater.v1.Acknowledgement.RejectionsEntry
+	33, // 7: tidewater.v1.Acknowledgement.rejections:type_name -> tidewater.v1.Acknowledgement.RejectionsEntry
 	12, // 8: tidewater.v1.FinalReceipts.receipts:type_name -> tidewater.v1.ParcelReceipt
 	3,  // 9: tidewater.v1.GetStatusResponse.statuses:type_name -> tidewater.v1.InstructionStatus
 	2,  // 10: tidewater.v1.WatchOutcomesResponse.block:type_name -> tidewater.v1.Block
 	0,  // 11: tidewater.v1.ListPositionsResponse.stage:type_name -> tidewater.v1.Stage
 	19, // 12: tidewater.v1.ListPositionsResponse.positions:type_name -> tidewater.v1.Position
-	22, // 13: tidewater.v1.ListBlocksResponse.blocks:type_name -> tidewater.v1.ProvenBlock
-	2,  // 14: tidewater.v1.ProvenBlock.block:type_name -> tidewater.v1.Block
-	2,  // 15: tidewater.v1.WatchBlocksResponse.blocks:type_name -> tidewater.v1.Block
-	1,  // 16: tidewater.v1.GetNetworkResponse.condition:type_name -> tidewater.v1.Condition
-	2,  // 17: tidewater.v1.GetNetworkResponse.attested:type_name -> tidewater.v1.Block
-	2,  // 18: tidewater.v1.GetNetworkResponse.final:type_name -> tidewater.v1.Block
-	27, // 19: tidewater.v1.GetNetworkResponse.catch_up:type_name -> tidewater.v1.CatchUp
-	30, // 20: tidewater.v1.ListEvidenceResponse.evidence:type_name -> tidewater.v1.Evidence
-	4,  // 21: tidewater.v1.Acknowledgement.RejectionsEntry.value:type_name -> tidewater.v1.FieldError
-	6,  // 22: tidewater.v1.DeskService.Submit:input_type -> tidewater.v1.SubmitRequest
-	8,  // 23: tidewater.v1.DeskService.Settle:input_type -> tidewater.v1.SettleRequest
-	13, // 24: tidewater.v1.DeskService.GetStatus:input_type -> tidewater.v1.GetStatusRequest
-	15, // 25: tidewater.v1.DeskService.WatchOutcomes:input_type -> tidewater.v1.WatchOutcomesRequest
-	17, // 26: tidewater.v1.DeskService.ListPositions:input_type -> tidewater.v1.ListPositionsRequest
-	20, // 27: tidewater.v1.DeskService.ListBlocks:input_type -> tidewater.v1.ListBlocksRequest
-	23, // 28: tidewater.v1.DeskService.WatchBlocks:input_type -> tidewater.v1.WatchBlocksRequest
-	25, // 29: tidewater.v1.DeskService.GetNetwork:input_type -> tidewater.v1.GetNetworkRequest
-	28, // 30: tidewater.v1.DeskService.ListEvidence:input_type -> tidewater.v1.ListEvidenceRequest
-	7,  // 31: tidewater.v1.DeskService.Submit:output_type -> tidewater.v1.SubmitResponse
-	9,  // 32: tidewater.v1.DeskService.Settle:output_type -> tidewater.v1.SettleResponse
-	14, // 33: tidewater.v1.DeskService.GetStatus:output_type -> tidewater.v1.GetStatusResponse
-	16, // 34: tidewater.v1.DeskService.WatchOutcomes:output_type -> tidewater.v1.WatchOutcomesResponse
-	18, // 35: tidewater.v1.DeskService.ListPositions:output_type -> tidewater.v1.ListPositionsResponse
-	21, // 36: tidewater.v1.DeskService.ListBlocks:output_type -> tidewater.v1.ListBlocksResponse
-	24, // 37: tidewater.v1.DeskService.WatchBlocks:output_type -> tidewater.v1.WatchBlocksResponse
-	26, // 38: tidewater.v1.DeskService.GetNetwork:output_type -> tidewater.v1.GetNetworkResponse
-	29, // 39: tidewater.v1.DeskService.ListEvidence:output_type -> tidewater.v1.ListEvidenceResponse
-	31, // [31:40] is the sub-list for method output_type
-	22, // [22:31] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	0,  // 13: tidewater.v1.ListUnmatchedResponse.stage:type_name -> tidewater.v1.Stage
+	24, // 14: tidewater.v1.ListBlocksResponse.blocks:type_name -> tidewater.v1.ProvenBlock
+	2,  // 15: tidewater.v1.ProvenBlock.block:type_name -> tidewater.v1.Block
+	2,  // 16: tidewater.v1.WatchBlocksResponse.blocks:type_name -> tidewater.v1.Block
+	1,  // 17: tidewater.v1.GetNetworkResponse.condition:type_name -> tidewater.v1.Condition
+	2,  // 18: tidewater.v1.GetNetworkResponse.attested:type_name -> tidewater.v1.Block
+	2,  // 19: tidewater.v1.GetNetworkResponse.final:type_name -> tidewater.v1.Block
+	29, // 20: tidewater.v1.GetNetworkResponse.catch_up:type_name -> tidewater.v1.CatchUp
+	32, // 21: tidewater.v1.ListEvidenceResponse.evidence:type_name -> tidewater.v1.Evidence
+	4,  // 22: tidewater.v1.Acknowledgement.RejectionsEntry.value:type_name -> tidewater.v1.FieldError
+	6,  // 23: tidewater.v1.DeskService.Submit:input_type -> tidewater.v1.SubmitRequest
+	8,  // 24: tidewater.v1.DeskService.Settle:input_type -> tidewater.v1.SettleRequest
+	13, // 25: tidewater.v1.DeskService.GetStatus:input_type -> tidewater.v1.GetStatusRequest
+	15, // 26: tidewater.v1.DeskService.WatchOutcomes:input_type -> tidewater.v1.WatchOutcomesRequest
+	17, // 27: tidewater.v1.DeskService.ListPositions:input_type -> tidewater.v1.ListPositionsRequest
+	20, // 28: tidewater.v1.DeskService.ListUnmatched:input_type -> tidewater.v1.ListUnmatchedRequest
+	22, // 29: tidewater.v1.DeskService.ListBlocks:input_type -> tidewater.v1.ListBlocksRequest
+	25, // 30: tidewater.v1.DeskService.WatchBlocks:input_type -> tidewater.v1.WatchBlocksRequest
+	27, // 31: tidewater.v1.DeskService.GetNetwork:input_type -> tidewater.v1.GetNetworkRequest
+	30, // 32: tidewater.v1.DeskService.ListEvidence:input_type -> tidewater.v1.ListEvidenceRequest
+	7,  // 33: tidewater.v1.DeskService.Submit:output_type -> tidewater.v1.SubmitResponse
+	9,  // 34: tidewater.v1.DeskService.Settle:output_type -> tidewater.v1.SettleResponse
+	14, // 35: tidewater.v1.DeskService.GetStatus:output_type -> tidewater.v1.GetStatusResponse
+	16, // 36: tidewater.v1.DeskService.WatchOutcomes:output_type -> tidewater.v1.WatchOutcomesResponse
+	18, // 37: tidewater.v1.DeskService.ListPositions:output_type -> tidewater.v1.ListPositionsResponse
+	21, // 38: tidewater.v1.DeskService.ListUnmatched:output_type -> tidewater.v1.ListUnmatchedResponse
+	23, // 39: tidewater.v1.DeskService.ListBlocks:output_type -> tidewater.v1.ListBlocksResponse
+	26, // 40: tidewater.v1.DeskService.WatchBlocks:output_type -> tidewater.v1.WatchBlocksResponse
+	28, // 41: tidewater.v1.DeskService.GetNetwork:output_type -> tidewater.v1.GetNetworkResponse
+	31, // 42: tidewater.v1.DeskService.ListEvidence:output_type -> tidewater.v1.ListEvidenceResponse
+	33, // [33:43] is the sub-list for method output_type
+	23, // [23:33] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_tidewater_v1_desk_proto_init() }
@@ -2132,13 +2263,14 @@ func file_tidewater_v1_desk_proto_init() {
 		(*SettleResponse_Final)(nil),
 	}
 	file_tidewater_v1_desk_proto_msgTypes[15].OneofWrappers = []any{}
+	file_tidewater_v1_desk_proto_msgTypes[18].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tidewater_v1_desk_proto_rawDesc), len(file_tidewater_v1_desk_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   30,
+			NumMessages:   32,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

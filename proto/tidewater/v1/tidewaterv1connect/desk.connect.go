@@ -48,6 +48,9 @@ const (
 	// DeskServiceListPositionsProcedure is the fully-qualified name of the DeskService's ListPositions
 	// RPC.
 	DeskServiceListPositionsProcedure = "/tidewater.v1.DeskService/ListPositions"
+	// DeskServiceListUnmatchedProcedure is the fully-qualified name of the DeskService's ListUnmatched
+	// RPC.
+	DeskServiceListUnmatchedProcedure = "/tidewater.v1.DeskService/ListUnmatched"
 	// DeskServiceListBlocksProcedure is the fully-qualified name of the DeskService's ListBlocks RPC.
 	DeskServiceListBlocksProcedure = "/tidewater.v1.DeskService/ListBlocks"
 	// DeskServiceWatchBlocksProcedure is the fully-qualified name of the DeskService's WatchBlocks RPC.
@@ -73,6 +76,9 @@ type DeskServiceClient interface {
 	WatchOutcomes(context.Context, *v1.WatchOutcomesRequest) (*connect.ServerStreamForClient[v1.WatchOutcomesResponse], error)
 	// ListPositions lists the member's final positions. Private.
 	ListPositions(context.Context, *v1.ListPositionsRequest) (*v1.ListPositionsResponse, error)
+	// ListUnmatched lists the one-sided instructions that the member has waiting
+	// or is asked to match. Private.
+	ListUnmatched(context.Context, *v1.ListUnmatchedRequest) (*v1.ListUnmatchedResponse, error)
 	// ListBlocks lists final blocks with their proofs.
 	ListBlocks(context.Context, *v1.ListBlocksRequest) (*v1.ListBlocksResponse, error)
 	// WatchBlocks streams each block as this node finds it attested, then final.
@@ -124,6 +130,12 @@ func NewDeskServiceClient(httpClient connect.HTTPClient, baseURL string, opts ..
 			connect.WithSchema(deskServiceMethods.ByName("ListPositions")),
 			connect.WithClientOptions(opts...),
 		),
+		listUnmatched: connect.NewClient[v1.ListUnmatchedRequest, v1.ListUnmatchedResponse](
+			httpClient,
+			baseURL+DeskServiceListUnmatchedProcedure,
+			connect.WithSchema(deskServiceMethods.ByName("ListUnmatched")),
+			connect.WithClientOptions(opts...),
+		),
 		listBlocks: connect.NewClient[v1.ListBlocksRequest, v1.ListBlocksResponse](
 			httpClient,
 			baseURL+DeskServiceListBlocksProcedure,
@@ -158,6 +170,7 @@ type deskServiceClient struct {
 	getStatus     *connect.Client[v1.GetStatusRequest, v1.GetStatusResponse]
 	watchOutcomes *connect.Client[v1.WatchOutcomesRequest, v1.WatchOutcomesResponse]
 	listPositions *connect.Client[v1.ListPositionsRequest, v1.ListPositionsResponse]
+	listUnmatched *connect.Client[v1.ListUnmatchedRequest, v1.ListUnmatchedResponse]
 	listBlocks    *connect.Client[v1.ListBlocksRequest, v1.ListBlocksResponse]
 	watchBlocks   *connect.Client[v1.WatchBlocksRequest, v1.WatchBlocksResponse]
 	getNetwork    *connect.Client[v1.GetNetworkRequest, v1.GetNetworkResponse]
@@ -195,6 +208,15 @@ func (c *deskServiceClient) WatchOutcomes(ctx context.Context, req *v1.WatchOutc
 // ListPositions calls tidewater.v1.DeskService.ListPositions.
 func (c *deskServiceClient) ListPositions(ctx context.Context, req *v1.ListPositionsRequest) (*v1.ListPositionsResponse, error) {
 	response, err := c.listPositions.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// ListUnmatched calls tidewater.v1.DeskService.ListUnmatched.
+func (c *deskServiceClient) ListUnmatched(ctx context.Context, req *v1.ListUnmatchedRequest) (*v1.ListUnmatchedResponse, error) {
+	response, err := c.listUnmatched.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -247,6 +269,9 @@ type DeskServiceHandler interface {
 	WatchOutcomes(context.Context, *v1.WatchOutcomesRequest, *connect.ServerStream[v1.WatchOutcomesResponse]) error
 	// ListPositions lists the member's final positions. Private.
 	ListPositions(context.Context, *v1.ListPositionsRequest) (*v1.ListPositionsResponse, error)
+	// ListUnmatched lists the one-sided instructions that the member has waiting
+	// or is asked to match. Private.
+	ListUnmatched(context.Context, *v1.ListUnmatchedRequest) (*v1.ListUnmatchedResponse, error)
 	// ListBlocks lists final blocks with their proofs.
 	ListBlocks(context.Context, *v1.ListBlocksRequest) (*v1.ListBlocksResponse, error)
 	// WatchBlocks streams each block as this node finds it attested, then final.
@@ -294,6 +319,12 @@ func NewDeskServiceHandler(svc DeskServiceHandler, opts ...connect.HandlerOption
 		connect.WithSchema(deskServiceMethods.ByName("ListPositions")),
 		connect.WithHandlerOptions(opts...),
 	)
+	deskServiceListUnmatchedHandler := connect.NewUnaryHandlerSimple(
+		DeskServiceListUnmatchedProcedure,
+		svc.ListUnmatched,
+		connect.WithSchema(deskServiceMethods.ByName("ListUnmatched")),
+		connect.WithHandlerOptions(opts...),
+	)
 	deskServiceListBlocksHandler := connect.NewUnaryHandlerSimple(
 		DeskServiceListBlocksProcedure,
 		svc.ListBlocks,
@@ -330,6 +361,8 @@ func NewDeskServiceHandler(svc DeskServiceHandler, opts ...connect.HandlerOption
 			deskServiceWatchOutcomesHandler.ServeHTTP(w, r)
 		case DeskServiceListPositionsProcedure:
 			deskServiceListPositionsHandler.ServeHTTP(w, r)
+		case DeskServiceListUnmatchedProcedure:
+			deskServiceListUnmatchedHandler.ServeHTTP(w, r)
 		case DeskServiceListBlocksProcedure:
 			deskServiceListBlocksHandler.ServeHTTP(w, r)
 		case DeskServiceWatchBlocksProcedure:
@@ -365,6 +398,10 @@ func (UnimplementedDeskServiceHandler) WatchOutcomes(context.Context, *v1.WatchO
 
 func (UnimplementedDeskServiceHandler) ListPositions(context.Context, *v1.ListPositionsRequest) (*v1.ListPositionsResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tidewater.v1.DeskService.ListPositions is not implemented"))
+}
+
+func (UnimplementedDeskServiceHandler) ListUnmatched(context.Context, *v1.ListUnmatchedRequest) (*v1.ListUnmatchedResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tidewater.v1.DeskService.ListUnmatched is not implemented"))
 }
 
 func (UnimplementedDeskServiceHandler) ListBlocks(context.Context, *v1.ListBlocksRequest) (*v1.ListBlocksResponse, error) {
