@@ -208,8 +208,8 @@ func TestNothingConfirmedIsLostWhereverTheDiskFails(t *testing.T) {
 			}
 		}
 		confirmed := s.Height()
+		files.FailAfter(0, nil)
 		if failed = err != nil; failed {
-			files.FailAfter(0, nil)
 			<-s.Failed()
 			if !errors.Is(err, syscall.ENOSPC) || s.Sync() == nil || s.Append(sample(confirmed+1)) == nil {
 				t.Fatalf("step %d: %v did not stop the store", steps, err)

@@ -4,6 +4,8 @@ package peertest
 import (
 	"context"
 	"crypto/ed25519"
+	"fmt"
+	"math/rand/v2"
 	"net"
 	"sync"
 	"testing"
@@ -43,7 +45,7 @@ func Start(test testing.TB, count int, setup func(self stake.Index, transport *p
 	for i := range peers {
 		public, private, err := ed25519.GenerateKey(nil)
 		n.check(err)
-		listener, err := net.Listen("tcp", "127.0.0.1:0")
+		listener, err := listen()
 		n.check(err)
 		self := stake.Index(i)
 		peers[i] = peer.Peer{Key: public, Address: listener.Addr().String(), Relay: true}
@@ -53,6 +55,16 @@ func Start(test testing.TB, count int, setup func(self stake.Index, transport *p
 		n.run(stake.Index(i))
 	}
 	return n
+}
+
+// listen prefers a loopback address of its own, where the system has more than
+// one. On 127.0.0.1 any outgoing connection may take the port before a Restart.
+func listen() (net.Listener, error) {
+	address := fmt.Sprintf("127.%d.%d.2:0", 1+rand.IntN(254), rand.IntN(256))
+	if listener, err := net.Listen("tcp", address); err == nil {
+		return listener, nil
+	}
+	return net.Listen("tcp", "127.0.0.1:0")
 }
 
 // Stop closes a validator's transport.
