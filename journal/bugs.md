@@ -7,3 +7,5 @@ What tests and reviews have found, and the test that keeps each one away.
 - **Two validators with opposite keys could get an honest relay banned**, since their votes add up to the identity, which never verifies. A suspect's votes are now checked one by one first. `TestKeysThatCancelDoNotFrameARelay`.
 - **A leaf could grow a relay's outbox without bound**, by cycling through one more statement than the relay remembers for it. `TestQuietFloodsLeaveMemoryFlat`. Validate votes for made-up iterations also cost a committee each. `TestVotesForDistantIterationsAreNotKept`.
 - **In emergency mode a higher iteration could overtake a lower one that already had its quorum**, because each was held back on its own timer. Story `emergency-mode`.
+- **Dropping a corrupt block also lost the good blocks before it**, because its batches lie earlier in the log. `TestCorruptBlocksAreReportedAndCanBeDropped`.
+- **A peer that claimed pruned blocks and never sent them could keep a validator from jumping to a checkpoint.** `TestJumpsWhenBlocksAreClaimedButNeverSent`.
