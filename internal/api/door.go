@@ -32,8 +32,12 @@ var errFull = errors.New("too many instructions are pending")
 
 // takeIn checks instructions, answers retries from the ledger, and hands the
 // rest to the pool. If it fails, the node is overloaded and has kept nothing.
-func (s *Server) takeIn(p parcel) ([]arrival, error) {
+func (s *Server) takeIn(ctx context.Context, p parcel) ([]arrival, error) {
+	if err := s.checking.Acquire(ctx, 1); err != nil {
+		return nil, err
+	}
 	arrivals, watches := s.check(p)
+	s.checking.Release(1)
 	if !s.waiting.add(watches) {
 		return nil, errFull
 	}
@@ -105,7 +109,7 @@ func (s *Server) Submit(ctx context.Context, request *v1.SubmitRequest) (*v1.Sub
 		return nil, err
 	}
 	defer release()
-	arrivals, err := s.takeIn(parcel{encoded: request.Instructions})
+	arrivals, err := s.takeIn(ctx, parcel{encoded: request.Instructions})
 	if err != nil {
 		return nil, overloaded(err.Error())
 	}

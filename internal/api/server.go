@@ -14,6 +14,7 @@ import (
 	"log"
 	"net"
 	"net/http"
+	"runtime"
 	"time"
 
 	"connectrpc.com/connect"
@@ -102,9 +103,9 @@ type Server struct {
 	reports reportLog
 
 	streams, calls, awaited *semaphore.Weighted
-	// listing lets one call at a time list positions, which can take a while,
-	// so that desks can't take more than a core from voting.
-	listing *semaphore.Weighted
+	// However many desks call, voting keeps its share of the cores: one call at
+	// a time lists positions, and at most half of the cores check signatures.
+	listing, checking *semaphore.Weighted
 }
 
 // New returns a server that is not yet listening.
@@ -114,6 +115,7 @@ func New(backend Backend) *Server {
 		waiting: waitingList{watches: map[name]*watch{}, sessions: map[*session]bool{}},
 		streams: semaphore.NewWeighted(maxStreams), calls: semaphore.NewWeighted(maxCalls),
 		awaited: semaphore.NewWeighted(maxAwaited), listing: semaphore.NewWeighted(1),
+		checking: semaphore.NewWeighted(int64(max(runtime.GOMAXPROCS(0)/2, 1))),
 	}
 }
 

@@ -98,7 +98,7 @@ func (s *Server) receive(desk *session, request *v1.SettleRequest, acknowledgeme
 	if err := checkCount("instructions", len(request.Instructions)); err != nil {
 		return err
 	}
-	arrivals, err := s.takeIn(parcel{encoded: request.Instructions, session: desk, number: request.Parcel})
+	arrivals, err := s.takeIn(desk.ctx, parcel{encoded: request.Instructions, session: desk, number: request.Parcel})
 	if err != nil {
 		acknowledgement.Retry = retryLater(err.Error(), overloadPause)
 		return nil
