@@ -39,9 +39,10 @@ type desk struct {
 	orders []order
 
 	sent, answered, receipts atomic.Int64
-	// newest is the highest height of any receipt, and lastWait the wait for the latest.
-	newest   atomic.Uint64
-	lastWait atomic.Int64
+	// newest is the highest height of any receipt, and longest about the longest
+	// wait for one in that block.
+	newest  atomic.Uint64
+	longest atomic.Int64
 }
 
 // order is a row, signed ahead of time so that sending is cheap. It holds no
@@ -186,8 +187,12 @@ func (d *desk) note(answer record.Answer, verified *receipt.Receipt, err error) 
 	answer.Answered = d.now()
 	if !rejected {
 		answer.Place = record.Place{Height: verified.Height, Order: verified.Order, BlockHash: verified.BlockHash}
-		d.lastWait.Store(int64(answer.Answered - d.workload.Transfers[answer.Row].At))
-		d.keepSome(answer.Row, verified)
+		newest := d.newest.Load()
+		firstOfBlock := verified.Height > newest && d.newest.CompareAndSwap(newest, verified.Height)
+		if wait := int64(answer.Answered - d.workload.Transfers[answer.Row].At); firstOfBlock || wait > d.longest.Load() {
+			d.longest.Store(wait)
+		}
+		d.keepSome(answer.Row, verified, firstOfBlock)
 	}
 	d.record.Answers.Add(answer)
 	d.answered.Add(1)
@@ -195,9 +200,7 @@ func (d *desk) note(answer record.Answer, verified *receipt.Receipt, err error) 
 
 // keepSome keeps every receipt until it has enough, however few follow, and
 // from then on a sample.
-func (d *desk) keepSome(row int, verified *receipt.Receipt) {
-	newest := d.newest.Load()
-	firstOfBlock := verified.Height > newest && d.newest.CompareAndSwap(newest, verified.Height)
+func (d *desk) keepSome(row int, verified *receipt.Receipt, firstOfBlock bool) {
 	count := int(d.receipts.Add(1))
 	if firstOfBlock || count <= receiptsKept/2 || count%(d.rows/receiptsKept+1) == 0 {
 		if text, err := json.Marshal(verified); err == nil {

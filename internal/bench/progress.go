@@ -63,7 +63,7 @@ func (r *run) showProgress(ctx context.Context) {
 		}
 		if desk := r.desk; desk != nil {
 			answered := desk.answered.Load()
-			line += fmt.Sprintf(" | %d answered, %d open | wait %v", answered, desk.sent.Load()-answered, report.Wait(desk.lastWait.Load()))
+			line += fmt.Sprintf(" | %d answered, %d open | waited up to %v", answered, desk.sent.Load()-answered, report.Wait(desk.longest.Load()))
 		}
 		r.display.status(line)
 	}
