@@ -29,7 +29,12 @@ func (d *desk) warmUp(ctx context.Context) ([]record.Statement, error) {
 	}
 	waiting, stop := context.WithDeadline(ctx, d.readyBy())
 	defer stop()
-	if err := d.client.Ready(waiting); err != nil || !d.cluster.Resumed {
+	err := d.client.Ready(waiting)
+	if err != nil && d.Devnet.Hosts != nil && ctx.Err() == nil {
+		d.display.say("%v", err) // The other machines start regardless.
+		return nil, nil
+	}
+	if err != nil || !d.cluster.Resumed {
 		return nil, err
 	}
 	return d.readPositions(ctx, true)

@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -95,15 +96,17 @@ func (w *watcher) askIfVoting(ctx context.Context) bool {
 	defer stop()
 	life := w.state().Life
 	status, err := w.connection.Status(ctx)
+	// A new chain's first height waits for the validators to find each other.
+	voting := status.GetVoting() && status.GetFinal().GetHeight() > 0
 	switch {
-	case err == nil && status.Voting:
+	case voting:
 		w.votingLife.Store(int64(life))
 	case err == nil:
-		w.excuse.Store(status.Reason)
+		w.excuse.Store(cmp.Or(status.Reason, "no block is final yet"))
 	case ctx.Err() == nil:
 		w.excuse.Store(err.Error())
 	}
-	return status.GetVoting()
+	return voting
 }
 
 // returning reports whether the validator runs, but has not yet voted in this life.
