@@ -24,7 +24,7 @@ const (
 // warmUp connects to the nodes. If the chain has a past, the workload's holdings
 // are out of date, so it returns the positions that the load will start from.
 func (d *desk) warmUp(ctx context.Context) ([]record.Statement, error) {
-	if !d.StartAt.IsZero() && time.Now().After(d.StartAt) {
+	if d.joinsLate() {
 		return nil, nil
 	}
 	waiting, stop := context.WithDeadline(ctx, d.readyBy())

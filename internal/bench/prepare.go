@@ -136,7 +136,7 @@ func (r *run) begin() (err error) {
 	r.start = time.Now().Add(headStart)
 	if !r.StartAt.IsZero() {
 		r.start = r.start.Add(r.StartAt.Sub(r.start))
-		r.display.say("ready, %v before the start", time.Until(r.start).Round(100*time.Millisecond))
+		r.display.say("ready, with %v to spare", time.Until(r.start).Round(100*time.Millisecond))
 	}
 	var genesisFile []byte
 	if r.desk != nil {

@@ -55,6 +55,9 @@ func (r *run) newWatchers() (watchers []*watcher) {
 	return watchers
 }
 
+// joinsLate reports whether the other machines have begun, as after a power cut.
+func (r *run) joinsLate() bool { return !r.StartAt.IsZero() && time.Now().After(r.StartAt) }
+
 func (r *run) readyBy() time.Time {
 	if r.StartAt.IsZero() {
 		return time.Now().Add(startupTime)
@@ -69,6 +72,9 @@ func (r *run) awaitVoting(ctx context.Context) error {
 		return nil
 	}
 	r.display.say("starting %d validators", len(r.cluster.Validators))
+	if r.joinsLate() {
+		return nil
+	}
 	waiting, stop := context.WithDeadline(ctx, r.readyBy())
 	defer stop()
 	var polling sync.WaitGroup
