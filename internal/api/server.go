@@ -87,6 +87,8 @@ type Backend struct {
 	// Status is called for every request, so it must be cheap.
 	Status   func() Status
 	Evidence func() []chain.Evidence
+	// Interceptors, if any, wrap every call.
+	Interceptors []connect.Interceptor
 }
 
 // TLS holds the node's keys for the API. The files are optional.
@@ -152,7 +154,7 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener, keys TLS, oth
 
 func (s *Server) handler(others http.Handler) http.Handler {
 	path, service := tidewaterv1connect.NewDeskServiceHandler(s,
-		connect.WithReadMaxBytes(maxRequestBytes),
+		connect.WithReadMaxBytes(maxRequestBytes), connect.WithInterceptors(s.backend.Interceptors...),
 		connect.WithCompression("gzip", nil, nil), // hashes and signatures don't compress
 		connect.WithCodec(jsonCodec("json")), connect.WithCodec(jsonCodec("json; charset=utf-8")))
 	mux := http.NewServeMux()

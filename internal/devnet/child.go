@@ -33,9 +33,9 @@ func RunValidator(ctx context.Context, dir string, control io.Reader) error {
 			return err
 		}
 	}
-	enableBehaviours(&options, &world)
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
+	enableBehaviours(ctx, &options, &world)
 	go func() {
 		defer stop()
 		for {

@@ -20,6 +20,9 @@ type conditions struct {
 	Unreachable []int              `json:"unreachable,omitempty"`
 	ClockOffset workload.Millis    `json:"clock_offset,omitempty"`
 	Behaviour   workload.Behaviour `json:"behaviour,omitempty"`
+	// Accomplices and the partition's Sides are what a misbehaving validator knows.
+	Accomplices []int   `json:"accomplices,omitempty"`
+	Sides       [][]int `json:"sides,omitempty"`
 	// MayLosePower makes the child keep track of what it has synced.
 	MayLosePower bool `json:"may_lose_power,omitempty"`
 }

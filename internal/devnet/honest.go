@@ -1,6 +1,10 @@
+//go:build !faults
+
 package devnet
 
 import (
+	"context"
+
 	"github.com/tidewater-clearing/tidewater/internal/node"
 	"github.com/tidewater-clearing/tidewater/internal/workload"
 )
@@ -8,4 +12,4 @@ import (
 // Behaviours lists the misbehaviour that this build can play: none.
 func Behaviours() []workload.Behaviour { return nil }
 
-func enableBehaviours(*node.Options, *world) {}
+func enableBehaviours(context.Context, *node.Options, *world) {}

@@ -66,11 +66,11 @@ func (v *Validator) suffer(fault workload.Fault) error {
 	case workload.Pause, workload.Resume:
 		v.pause(fault.Action == workload.Pause)
 	case workload.Partition:
-		v.steer(func(c *conditions) { c.Unreachable = fault.Unreachable(v.Number) })
+		v.steer(func(c *conditions) { c.Unreachable, c.Sides = fault.Unreachable(v.Number), fault.Sides })
 	case workload.Heal:
-		v.steer(func(c *conditions) { c.Unreachable = nil })
+		v.steer(func(c *conditions) { c.Unreachable, c.Sides = nil, nil })
 	case workload.Byzantine:
-		v.steer(func(c *conditions) { c.Behaviour = fault.Behaviour })
+		v.steer(func(c *conditions) { c.Behaviour, c.Accomplices = fault.Behaviour, fault.Validators })
 	case workload.Clock:
 		v.steer(func(c *conditions) { c.ClockOffset = fault.Offset })
 	default:

@@ -6,7 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tidewater-clearing/tidewater/internal/bls"
 	"github.com/tidewater-clearing/tidewater/internal/chain"
 	"github.com/tidewater-clearing/tidewater/internal/consensus"
 	"github.com/tidewater-clearing/tidewater/internal/peer"
@@ -34,7 +33,7 @@ type driver struct {
 	branch   []*chain.Block
 }
 
-func newDriver(n *node) (*driver, error) {
+func newDriver(n *node, wiring Wiring) (*driver, error) {
 	record, records, condition, err := openSigningRecord(n.FS, n.Home.Paths.Data)
 	if err != nil {
 		return nil, err
@@ -45,8 +44,8 @@ func newDriver(n *node) (*driver, error) {
 	}
 	d := &driver{node: n, record: record, events: make(chan event, maxEvents), stopped: make(chan struct{})}
 	d.core = consensus.New(consensus.Config{
-		Network: n.network, Self: n.self, Signer: bls.NewSecretKey(n.key.Vote),
-		Host: host{n}, Final: n.replica.Final(), Records: records,
+		Network: n.network, Self: n.self, Signer: wiring.Signer,
+		Host: wiring.Host, Final: n.replica.Final(), Records: records,
 	}, n.Now())
 	n.transport.Handle(peer.Consensus, d.receive)
 	n.transport.OnLink(func(other stake.Index, up bool) {

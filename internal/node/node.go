@@ -40,6 +40,8 @@ type Options struct {
 	Log  io.Writer
 	// Shaper, if not nil, imitates a wide-area network.
 	Shaper peer.Shaper
+	// Rewire, if not nil, is called once before the node runs.
+	Rewire func(*Wiring)
 }
 
 // node holds a validator's parts.
@@ -201,11 +203,13 @@ func (n *node) assemble() (err error) {
 		Network: n.network, Self: n.self, Transport: n.transport, Store: n.store, Replica: n.replica,
 		Archive: n.Home.History.Archive, Applied: n.executor.applied, Logger: n.log,
 	})
+	wiring := n.wire()
 	n.api = api.New(api.Backend{
-		Network: n.network, Self: n.self, Ledger: n.replica, Pool: n.pool, Status: n.describe, Evidence: n.evidence.all,
+		Network: n.network, Self: n.self, Ledger: n.replica, Pool: wiring.Door, Status: n.describe, Evidence: n.evidence.all,
+		Interceptors: wiring.Interceptors,
 	})
 	n.metrics = newMetrics(n)
-	n.driver, err = newDriver(n)
+	n.driver, err = newDriver(n, wiring)
 	return err
 }
 

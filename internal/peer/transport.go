@@ -47,6 +47,14 @@ type Shaper interface {
 	Outbound(to stake.Index) (delay time.Duration, cut bool)
 }
 
+// A Tap sees every message that passes, concurrently.
+type Tap interface {
+	// Outgoing returns what to send in the payload's place, or nil for nothing.
+	Outgoing(to stake.Index, channel Channel, payload []byte) []byte
+	// Incoming reports whether the channel's handler should get the message.
+	Incoming(from stake.Index, channel Channel, payload []byte) (keep bool)
+}
+
 // Config describes a validator's place in the network.
 type Config struct {
 	Self    stake.Index
@@ -66,6 +74,7 @@ type Transport struct {
 	identity  *identity
 	handlers  [channelCount]func(from stake.Index, payload []byte)
 	observers []func(peer stake.Index, up bool)
+	tap       Tap
 	traffic   [channelCount]counters
 	// unfinished counts the bytes of messages that leaves have begun to send.
 	unfinished atomic.Int64
@@ -114,6 +123,9 @@ func (t *Transport) OnLink(observer func(peer stake.Index, up bool)) {
 	t.observers = append(t.observers, observer)
 }
 
+// Tap is for tests, and must be called before Run.
+func (t *Transport) Tap(tap Tap) { t.tap = tap }
+
 // Run accepts and dials connections until ctx ends, then closes them all.
 func (t *Transport) Run(ctx context.Context) error {
 	defer context.AfterFunc(ctx, t.stop)()
@@ -131,6 +143,11 @@ func (t *Transport) Run(ctx context.Context) error {
 // Send queues a message, dialling the peer if need be, and reports whether
 // there was room for it. The payload is shared and must never be modified.
 func (t *Transport) Send(to stake.Index, channel Channel, payload []byte) bool {
+	if t.tap != nil {
+		if payload = t.tap.Outgoing(to, channel, payload); payload == nil {
+			return true
+		}
+	}
 	l := t.link(to)
 	if l == nil || len(payload) > channel.MaxPayload() {
 		t.traffic[channel].dropped.Add(1)
