@@ -31,6 +31,7 @@ func newRootCommand() *cobra.Command {
 		newInitCommand(),
 		newDevnetCommand(),
 		newWorkloadCommand(),
+		newSimCommand(),
 		newBenchCommand(),
 		newReportCommand(),
 	)
