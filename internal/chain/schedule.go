@@ -18,11 +18,13 @@ const (
 // schedule says who does what. Every draw comes from the chain's ID, the height
 // and the iteration, so no proposer can bias it and no fork can change it.
 type schedule struct {
-	relays     []stake.Index
-	relaySet   stake.Set
-	committees cache[*stake.Committee]
-	proposers  cache[stake.Index]
-	collectors cache[[]stake.Index]
+	relays   []stake.Index
+	relaySet stake.Set
+	// largest is the relays by falling stake.
+	largest, backstop []stake.Index
+	committees        cache[*stake.Committee]
+	proposers         cache[stake.Index]
+	collectors        cache[[]stake.Index]
 }
 
 // chooseRelays makes the largest validators relays, until they hold a quorum.
@@ -30,8 +32,13 @@ type schedule struct {
 // an honest relay.
 func (n *Network) chooseRelays() {
 	atLeast := max(int(n.Parameters.MinimumRelays), n.Table.Len()/validatorsPerRelay)
-	n.relays = n.Table.Order(n.seed("relays", 0, 0), n.Table.LargestQuorum(atLeast))
+	n.largest = n.Table.LargestQuorum(atLeast)
+	n.relays = n.Table.Order(n.seed("relays", 0, 0), n.largest)
 	n.relaySet = stake.SetOf(n.relays...)
+	for rest := n.Table.Total(); rest >= stake.Quorum(n.Table.Total()); {
+		n.backstop = n.largest[:len(n.backstop)+1]
+		rest -= n.Table.Of(n.backstop[len(n.backstop)-1])
+	}
 }
 
 func (n *Network) seed(purpose string, height uint64, iteration uint32) stake.Seed {
@@ -46,9 +53,30 @@ func (n *Network) Relays() []stake.Index { return n.relays }
 // IsRelay reports whether a validator is a relay rather than a leaf.
 func (n *Network) IsRelay(validator stake.Index) bool { return n.relaySet.Has(validator) }
 
-// Uplinks returns the relays in the order in which a leaf tries them.
+// Backstop returns the fewest relays without whom there is no quorum. So every
+// quorum that is honest and online includes one of them. Don't modify the slice.
+func (n *Network) Backstop() []stake.Index { return n.backstop }
+
+// Uplinks returns the relays in the order in which a leaf tries them. It is a
+// random order that takes turns between bands of stake, one band for each uplink.
+// Every relay still gets about as many leaves, but an outage of the many small
+// relays, or of the few large, takes no leaf's uplinks all at once.
 func (n *Network) Uplinks(leaf stake.Index) []stake.Index {
-	return stake.Shuffle(n.seed("uplinks", 0, uint32(leaf)), n.relays)
+	count := min(len(n.largest), int(n.Parameters.Uplinks))
+	bands := make([][]stake.Index, count)
+	for i := range bands {
+		band := n.largest[i*len(n.largest)/count : (i+1)*len(n.largest)/count]
+		bands[(i+int(leaf))%count] = stake.Shuffle(n.seed("uplinks", uint64(i), uint32(leaf)), band)
+	}
+	order := make([]stake.Index, 0, len(n.largest))
+	for turn := 0; len(order) < len(n.largest); turn++ {
+		for _, band := range bands {
+			if turn < len(band) {
+				order = append(order, band[turn])
+			}
+		}
+	}
+	return order
 }
 
 // Collectors returns the relays in the order in which a height's votes try

@@ -33,6 +33,7 @@ type admission struct {
 	remembered  map[chain.Statement]bool
 	start       uint64
 	connectedAt time.Time
+	greetAt     time.Time
 }
 
 func newAdmission(start uint64) admission {
@@ -80,8 +81,23 @@ func (c *Core) setFloor(floor uint64) {
 	c.save(Record{Floor: &floor})
 }
 
+// connected needs no answer if the validator is a quorum by itself.
 func (c *Core) connected() bool {
-	return !c.admission.connectedAt.IsZero() || c.network.Table.Len() == 1
+	table := c.network.Table
+	return !c.admission.connectedAt.IsZero() || table.Of(c.self) >= stake.Quorum(table.Total())
+}
+
+// greet asks what has happened meanwhile, until someone answers. A relay asks all
+// the others, since any may remember its votes, and its leaves, who may be all there is.
+func (c *Core) greet() {
+	a := &c.admission
+	if !a.connectedAt.IsZero() || !c.due(a.greetAt) {
+		return
+	}
+	a.greetAt = c.after(c.pace.resendInterval())
+	if c.broadcast(c.position(false)); c.relay != nil {
+		c.send(c.position(false), c.relay.subscribers...)
+	}
 }
 
 // decideAdmission falls back on the record once the chain has stalled.

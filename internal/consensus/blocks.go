@@ -11,6 +11,8 @@ import (
 const (
 	// maxWanted bounds the blocks being asked for; the oldest request gives way.
 	maxWanted = 16
+	// askAtOnce is the number of peers that a relay asks for one block.
+	askAtOnce = 8
 	// maxPerIteration bounds what an equivocating proposer can make us keep. A
 	// block that gets ratified all the same is fetched by its hash.
 	maxPerIteration = 2
@@ -175,8 +177,18 @@ func (c *Core) want(block chain.Hash, height uint64, from stake.Index) {
 	}
 }
 
-// requestBlocks asks the peer that named a block, and then ever more others.
-// Some honest relay has any ratified block, since its quorum included one.
+// holders returns whom to ask for a block. A relay goes through all its peers a
+// few at a time: of those who ratified it, only leaves may be left.
+func (c *Core) holders(attempt int) []stake.Index {
+	if c.leaf != nil {
+		return c.leaf.relays
+	}
+	peers := slices.Concat(c.network.Collectors(c.height.number), c.relay.subscribers)
+	first := attempt % ((len(peers) + askAtOnce - 1) / askAtOnce) * askAtOnce
+	return peers[first:min(first+askAtOnce, len(peers))]
+}
+
+// requestBlocks asks the peer that named a block, and then others.
 func (c *Core) requestBlocks() {
 	f := &c.forest
 	f.wanted = slices.DeleteFunc(f.wanted, func(w want) bool {
@@ -190,7 +202,7 @@ func (c *Core) requestBlocks() {
 		if request := (&BlockRequest{w.block}); w.attempts == 0 && w.from != c.self {
 			c.send(request, w.from)
 		} else {
-			c.send(request, c.upstream(w.attempts-1)...)
+			c.send(request, c.holders(max(0, w.attempts-1))...)
 		}
 		w.attempts++
 		w.askAt = c.after(c.pace.timeout / 3 * time.Duration(min(w.attempts, 5)))

@@ -106,7 +106,6 @@ func New(config Config, now time.Time) *Core {
 		c.leaf = newLeaf(c.network, c.self)
 	}
 	c.restore(config)
-	c.height.resendAt = now // Ask at once what has happened meanwhile.
 	return c
 }
 
@@ -215,6 +214,7 @@ func (c *Core) advance() {
 		c.ratify()
 		again = c.relay != nil && c.collect()
 	}
+	c.greet()
 	c.requestBlocks()
 	c.resend()
 	if c.relay != nil {

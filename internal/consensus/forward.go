@@ -68,7 +68,7 @@ func (c *Core) forwardVotes() {
 		if overdue && c.due(t.widenAt) {
 			t.widened = true
 			c.relay.wideThrough = max(c.relay.wideThrough, t.statement.Height)
-			c.send(&Votes{t.statement, slices.Clip(t.checked)}, c.collectors(t.statement.Height, 1)...)
+			c.send(&Votes{t.statement, slices.Clip(t.checked)}, c.collectors(t.statement.Height)...)
 		}
 		if waiting && c.due(t.flushAt) {
 			liars = append(liars, c.flush(t)...)
@@ -103,6 +103,6 @@ func (c *Core) flush(t *tally) (wrong []Ballot) {
 		t.widenAt = c.after(c.pace.timeout * 2 / 3)
 	}
 	t.checked = append(t.checked, ballots...)
-	c.send(&Votes{t.statement, ballots}, c.collectors(t.statement.Height, 0)...)
+	c.send(&Votes{t.statement, ballots}, c.collectors(t.statement.Height)...)
 	return wrong
 }

@@ -98,7 +98,9 @@ func (c *Core) openIterations() {
 		}
 		c.openNext()
 	}
-	if !h.requested && c.hasFailed(c.pace.emergencyWait) {
+	// Each wave leaves blocks to remember, and stake that requests but never ratifies
+	// could have them follow one another for ever. So each is longer than the last.
+	if !h.requested && c.hasFailed(c.pace.emergencyWait*time.Duration(h.wave+1)) {
 		h.requested = c.vote(chain.RequestFor(h.number, h.open))
 	}
 }

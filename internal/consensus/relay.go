@@ -9,13 +9,8 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/stake"
 )
 
-const (
-	// wideCollectors is how many collectors a vote tries once the first have
-	// failed, and how many more each further attempt reaches.
-	wideCollectors = 16
-	// subscriptionIntervals is how many block intervals a silent leaf is served.
-	subscriptionIntervals = 5
-)
+// subscriptionIntervals is how many block intervals a silent leaf is served.
+const subscriptionIntervals = 5
 
 // relay is the state of a validator that carries others' messages.
 //
@@ -80,37 +75,32 @@ func (c *Core) expireSubscribers() {
 	}
 }
 
-// collectors returns whom to send a height's votes to. At first that is the
-// start of the height's order, up to enough that are thought present; relays
-// may disagree about who is, and still share the first that is alive. Later
-// attempts slide through all relays, so that a stall's traffic stays flat.
-func (c *Core) collectors(height uint64, attempt int) []stake.Index {
-	order := c.network.Collectors(height)
-	wide := min(wideCollectors, len(order))
-	if attempt <= 0 && height > c.relay.wideThrough {
-		count := 0
-		for present := 0; count < wide && present < int(c.network.Parameters.Collectors); count++ {
-			if !c.isAbsent(order[count]) {
-				present++
-			}
+// collectors returns whom to send a height's votes to: the start of its order, up
+// to enough that are thought present. Relays may disagree about who is, and still
+// share the first that is alive.
+func (c *Core) collectors(height uint64) []stake.Index {
+	order, count := c.network.Collectors(height), 0
+	for present := uint32(0); count < len(order) && present < c.network.Parameters.Collectors; count++ {
+		if !c.isAbsent(order[count]) {
+			present++
 		}
+	}
+	if height > c.relay.wideThrough {
 		return order[:count]
 	}
-	rest := order[wide:]
-	if attempt <= 1 || len(rest) == 0 {
-		return order[:wide]
-	}
-	windows := (len(rest) + wide - 1) / wide
-	first := (attempt - 2) % windows * wide
-	return slices.Concat(order[:wide], rest[first:min(first+wide, len(rest))])
+	return c.widen(order[:count])
 }
 
-// upstream returns whom to turn to when stuck.
-func (c *Core) upstream(attempt int) []stake.Index {
-	if c.leaf != nil {
-		return c.leaf.relays
+// widen adds the backstop, which no fault short of a third of stake can silence.
+// One step always suffices, so a stall's traffic stays flat.
+func (c *Core) widen(collectors []stake.Index) []stake.Index {
+	wide := slices.Clone(collectors)
+	for _, relay := range c.network.Backstop() {
+		if !slices.Contains(collectors, relay) {
+			wide = append(wide, relay)
+		}
 	}
-	return c.collectors(c.height.number, attempt)
+	return wide
 }
 
 // passOn tells the other relays of a certificate, if that falls to us. It does
@@ -118,7 +108,7 @@ func (c *Core) upstream(attempt int) []stake.Index {
 // quiet by telling them first. Everyone else echoes warrants to the collectors:
 // one shown to only a few would have them ratify alone, and block the seal.
 func (c *Core) passOn(certificate *chain.Certificate, spread bool) {
-	collectors := c.collectors(certificate.Height, 0)
+	collectors := c.collectors(certificate.Height)
 	switch {
 	case spread || slices.Contains(collectors, c.self):
 		c.broadcast(&Certified{Certificate: certificate})

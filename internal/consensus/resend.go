@@ -37,14 +37,14 @@ func (c *Core) resendAsLeaf() {
 
 func (c *Core) resendAsRelay() {
 	h := c.height
-	c.send(c.position(false), c.upstream(h.resends)...)
+	c.send(c.position(false), c.widen(c.collectors(h.number))...)
 	for _, t := range c.relay.tallies {
 		if len(t.checked) > 0 && t.statement.Kind != chain.Validate && c.needs(t.statement) && c.worthForwarding(t.statement) {
-			c.send(&Votes{t.statement, slices.Clip(t.checked)}, c.collectors(t.statement.Height, h.resends)...)
+			c.send(&Votes{t.statement, slices.Clip(t.checked)}, c.widen(c.collectors(t.statement.Height))...)
 		}
 	}
 	requests := c.relay.byClaim[chain.RequestFor(h.number, c.network.EmergencyIteration(h.wave))]
-	if requests != nil && h.resends > 2 && slices.Contains(c.collectors(h.number, 0), c.self) {
+	if requests != nil && h.resends > 2 && slices.Contains(c.collectors(h.number), c.self) {
 		c.reportRoll(requests)
 	}
 	c.expireSubscribers()

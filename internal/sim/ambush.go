@@ -10,14 +10,15 @@ import (
 
 // An ambush is the attack on the seal. The coalition never votes in the open, so
 // every quorum needs almost all honest stake. A faulty proposer shows its candidate
-// to just enough of the committee for the coalition to validate it in secret. As
-// soon as a higher iteration is validated, it shows its own to the leaves, who pass
-// nothing on. They ratify it, and so can't seal the higher one.
+// to just enough of the committee for the coalition to validate it in secret. While
+// a higher iteration is being ratified, it shows its own to the leaves, who pass
+// nothing on. They ratify that too, and so can't seal the higher one. Sprung early,
+// it also keeps them from ratifying the higher one for a while.
 type ambush struct {
 	candidate *chain.Block
 	// warrant is the secret validation.
 	warrant *chain.Certificate
-	// rivalled is set once a higher iteration has been validated.
+	// rivalled is set once it is time to spring.
 	rivalled, sprung bool
 }
 
@@ -27,6 +28,8 @@ func (p *process) letsThrough(message consensus.Message) bool {
 	switch message := message.(type) {
 	case *consensus.Votes:
 		return false
+	case *consensus.Warranted:
+		return p.world.machines[p.world.network.Proposer(message.Block.Height, message.Block.Iteration)].honest()
 	case *consensus.Certified:
 		return message.Certificate.Kind.ShowsRatified()
 	}
@@ -41,15 +44,25 @@ func (p *process) layAmbush(candidate *consensus.Candidate) {
 		return
 	}
 	c.ambushes = append(c.ambushes, &ambush{candidate: block})
-	committee, voters := w.network.Committee(block.Height, block.Iteration), slices.Clone(c.members)
-	var shown []stake.Index
-	for _, validator := range w.network.Table.Largest() {
-		if committee.Of(validator) > 0 && !voters.Has(validator) && !committee.IsQuorum(voters) {
-			voters.Add(validator)
-			shown = append(shown, validator)
+	p.spokesman().send(consensus.Envelope{To: w.audience(block), Message: candidate})
+}
+
+// audience returns the honest leaves of a block's committee, and as few of its
+// relays as will do: a relay shows a candidate to its leaves and passes on their
+// votes. The margin is for the votes that the coalition won't overhear.
+func (w *world) audience(block *chain.Block) (shown []stake.Index) {
+	const margin = 1.15
+	committee := w.network.Committee(block.Height, block.Iteration)
+	var seats uint64
+	for member := range w.coalition.members.All() {
+		seats += committee.Of(member)
+	}
+	for _, validator := range reversed(w.network.Table.Largest()) {
+		if held := committee.Of(validator); held > 0 && !w.coalition.members.Has(validator) && float64(seats) < margin*float64(stake.Quorum(committee.Total())) {
+			seats, shown = seats+held, append(shown, validator)
 		}
 	}
-	p.spokesman().send(consensus.Envelope{To: shown, Message: candidate})
+	return shown
 }
 
 // spokesman returns one of the coalition's relays, since leaves listen to no others.
@@ -64,20 +77,25 @@ func (p *process) spokesman() *process {
 
 func (p *process) lieInWait(message consensus.Message) {
 	votes, _ := message.(*consensus.Votes)
-	var validated *chain.Certificate
-	if votes != nil && votes.Statement.Kind == chain.Validate {
-		validated = p.world.pool(votes)
-	} else if certified, ok := message.(*consensus.Certified); ok && certified.Certificate.Kind == chain.Validate {
-		validated = certified.Certificate
+	if votes == nil {
+		return
+	}
+	statement := votes.Statement
+	var validation *chain.Certificate
+	if statement.Kind == chain.Validate {
+		validation = p.world.pool(votes)
 	}
 	for _, a := range p.world.coalition.ambushes {
-		if validated == nil || a.sprung || validated.Height != a.candidate.Height {
+		if a.sprung || statement.Height != a.candidate.Height {
 			continue
 		}
-		if validated.Block == a.candidate.Hash() {
-			a.warrant = validated
+		if validation != nil && statement.Block == a.candidate.Hash() {
+			a.warrant = validation
 		}
-		if a.rivalled = a.rivalled || validated.Iteration > a.candidate.Iteration; a.rivalled && a.warrant != nil {
+		if statement.Iteration > a.candidate.Iteration && (statement.Kind == chain.Ratify || validation != nil && p.conduct.early) {
+			a.rivalled = true
+		}
+		if a.rivalled && a.warrant != nil {
 			p.spring(a)
 		}
 	}
@@ -99,6 +117,7 @@ var attacks = []struct {
 	conduct conduct
 }{
 	{"blocks the seal", conduct{blocksSeal: true}},
+	{"splits the vote", conduct{blocksSeal: true, early: true}},
 	{"censors", conduct{censors: true}},
 	{"never proposes", conduct{mute: true}},
 }

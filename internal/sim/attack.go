@@ -19,8 +19,8 @@ const maxOverheard = 256
 type conduct struct {
 	// censors proposes empty blocks, and mute checks in and proposes nothing.
 	censors, mute bool
-	// blocksSeal is the attack of ambush.go.
-	blocksSeal bool
+	// blocksSeal is the attack of ambush.go, and early when it springs.
+	blocksSeal, early bool
 	// equivocates keeps no signing rule: it proposes two blocks at once, votes
 	// for everything that it hears of, and shows certificates to only a few.
 	equivocates bool

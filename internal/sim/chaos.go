@@ -138,8 +138,9 @@ func (s *storm) enlist(m *machine) {
 		return
 	}
 	s.corrupt(m, conduct{
-		censors: s.chance(0.2), mute: s.chance(0.1), blocksSeal: s.chance(0.15), equivocates: s.chance(0.6),
-		withholds: pick(s.random, 0, 0, 0.3, 0.9), lies: pick(s.random, 0, 0.05, 0.5), garbles: pick(s.random, 0, 0, 0.002, 0.1),
+		censors: s.chance(0.2), mute: s.chance(0.1), blocksSeal: s.chance(0.15), early: s.chance(0.5),
+		equivocates: s.chance(0.6),
+		withholds:   pick(s.random, 0, 0, 0.3, 0.9), lies: pick(s.random, 0, 0.05, 0.5), garbles: pick(s.random, 0, 0, 0.002, 0.1),
 	})
 	s.note("%v is faulty: %+v", m, *m.conduct)
 }

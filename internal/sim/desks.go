@@ -139,7 +139,7 @@ func (w *world) spread(b *batch) {
 			at += leafTrip
 		}
 		b.arrives(m, at)
-		if m.process.fetching[b] {
+		if m.process.fetching[b] != 0 {
 			m.process.wake(b.arrival(m))
 		}
 	}

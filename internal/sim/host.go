@@ -29,7 +29,8 @@ type host struct {
 	executed  map[chain.Hash]uint64
 	executing bool
 	wakeAt    time.Duration
-	fetching  map[*batch]bool
+	// fetching gives the highest height for which each batch is being asked for.
+	fetching map[*batch]uint64
 	// oldest is the first batch that may not be final here.
 	oldest int
 
@@ -42,7 +43,7 @@ type host struct {
 }
 
 func newHost(final chain.FinalBlock) host {
-	return host{final: final, finalHash: final.Hash(), executed: map[chain.Hash]uint64{}, fetching: map[*batch]bool{}}
+	return host{final: final, finalHash: final.Hash(), executed: map[chain.Hash]uint64{}, fetching: map[*batch]uint64{}}
 }
 
 // resultsOf stands in for executing a block.
@@ -135,7 +136,11 @@ func (p *process) fetch(block *chain.Block, from *machine) {
 
 func (p *process) fetchBatch(b *batch, from *machine, height uint64) {
 	w := p.world
-	if b.arrival(p.machine) != never || p.fetching[b] || height <= p.final.Height {
+	if b.arrival(p.machine) != never || height <= p.final.Height {
+		return
+	}
+	if p.fetching[b] != 0 {
+		p.fetching[b] = max(p.fetching[b], height)
 		return
 	}
 	if w.answers(p.machine, from) && b.servedBy(from, w.now) {
@@ -143,8 +148,9 @@ func (p *process) fetchBatch(b *batch, from *machine, height uint64) {
 		p.wake(b.arrival(p.machine))
 		return
 	}
-	p.fetching[b] = true
+	p.fetching[b] = height
 	p.after(refetchWait, func() {
+		height := p.fetching[b]
 		delete(p.fetching, b)
 		p.fetchBatch(b, w.anyRelay(), height)
 	})

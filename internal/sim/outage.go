@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"slices"
@@ -63,6 +64,25 @@ var victimOrders = []victimOrder{
 	{"relays", func(w *world) []stake.Index {
 		return slices.DeleteFunc(reversed(w.network.Table.Largest()), func(validator stake.Index) bool { return !w.network.IsRelay(validator) })
 	}},
+	{"uplinks", uplinksOfMostStake},
+}
+
+// uplinksOfMostStake aims to cut off as many leaves as it can: it takes the relays
+// of each band of stake (see chain.Network.Uplinks) from the smallest up, as far as
+// a like amount of stake from every band goes.
+func uplinksOfMostStake(w *world) []stake.Index {
+	table, relays := w.network.Table, len(w.network.Relays())
+	order, bands := table.Largest()[:relays], min(relays, int(w.parameters.Uplinks))
+	cost := map[stake.Index]uint64{}
+	for band := range bands {
+		var sum uint64
+		for _, relay := range reversed(order[band*relays/bands : (band+1)*relays/bands]) {
+			sum += table.Of(relay)
+			cost[relay] = sum
+		}
+	}
+	slices.SortStableFunc(order, func(a, b stake.Index) int { return cmp.Compare(cost[a], cost[b]) })
+	return order
 }
 
 func reversed(validators []stake.Index) []stake.Index {

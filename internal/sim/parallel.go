@@ -2,25 +2,33 @@ package sim
 
 import (
 	"context"
+	"errors"
 	"runtime"
+	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 )
 
-// Each runs so many seeds from the first on, on all the cores that Go is given,
-// and returns their results in order. It stops at the first error.
+// maxFailures is how many failed seeds are enough to go on with.
+const maxFailures = 10
+
+// Each runs so many seeds from the first on, on all the cores that Go is given.
+// It returns their results in order, or the errors of those that failed.
 func Each[Result any](ctx context.Context, first uint64, count int, run func(seed uint64) (Result, error)) ([]Result, error) {
-	results := make([]Result, count)
-	group, running := errgroup.WithContext(ctx)
+	results, failures := make([]Result, count), make([]error, count)
+	var failed atomic.Int32
+	var group errgroup.Group
 	group.SetLimit(runtime.GOMAXPROCS(0))
-	for i := 0; i < count && running.Err() == nil; i++ {
-		group.Go(func() (err error) {
-			results[i], err = run(first + uint64(i))
-			return err
+	for i := 0; i < count && failed.Load() < maxFailures && ctx.Err() == nil; i++ {
+		group.Go(func() error {
+			if results[i], failures[i] = run(first + uint64(i)); failures[i] != nil {
+				failed.Add(1)
+			}
+			return nil
 		})
 	}
-	if err := group.Wait(); err != nil {
+	if err := errors.Join(group.Wait(), errors.Join(failures...), ctx.Err()); err != nil {
 		return nil, err
 	}
-	return results, ctx.Err()
+	return results, nil
 }

@@ -87,10 +87,15 @@ func (w *world) crash(m *machine, reset bool) {
 	if p == nil {
 		return
 	}
+	m.disk.records = append(m.disk.records, p.saving[:w.random.IntN(len(p.saving)+1)]...)
+	for _, record := range m.disk.records {
+		if record.Tip != nil { // One that it put together itself gets out after the restart.
+			w.judge.sent(m, &consensus.Certified{Certificate: record.Tip})
+		}
+	}
 	if m.process = nil; m.honest() {
 		w.running--
 	}
-	m.disk.records = append(m.disk.records, p.saving[:w.random.IntN(len(p.saving)+1)]...)
 	w.desks.lose(m)
 	if reset {
 		w.reset(p)
