@@ -99,7 +99,7 @@ func (s *Server) lookUp(of name) (*v1.InstructionStatus, bool, error) {
 // finalStatus also says whether waiting longer could add nothing to it.
 func (s *Server) finalStatus(ref string, place replica.Place) (*v1.InstructionStatus, bool) {
 	status := &v1.InstructionStatus{Ref: ref, Stage: v1.Stage_STAGE_FINAL, Height: place.Height}
-	outcomes, err := s.backend.Ledger.Outcomes(place.Height)
+	outcomes, err := s.backend.Ledger.Excerpt(place.Height, place.Index)
 	if err != nil {
 		return status, true
 	}
@@ -109,7 +109,7 @@ func (s *Server) finalStatus(ref string, place replica.Place) (*v1.InstructionSt
 	return status, outcome.Ended()
 }
 
-func inclusion(outcomes *replica.Outcomes, index int) []byte {
+func inclusion(outcomes *replica.Excerpt, index int) []byte {
 	encoded, outcome := outcomes.Leaf(index)
 	path := outcomes.Path(index)
 	var leaf [320]byte
@@ -198,7 +198,7 @@ func sendOutcomes(ctx context.Context, stream *connect.ServerStream[v1.WatchOutc
 	for more := true; more; {
 		page := &v1.WatchOutcomesResponse{Block: describe(v1.Stage_STAGE_FINAL, &final.Header), Finality: final.Finality.Append(nil)}
 		for ; skip < len(leaves) && len(page.Inclusions) < receiptsPerMessage; skip++ {
-			page.Inclusions = append(page.Inclusions, inclusion(outcomes, leaves[skip]))
+			page.Inclusions = append(page.Inclusions, inclusion(&outcomes.Excerpt, leaves[skip]))
 		}
 		page.NextHeight = final.Height + 1
 		if more = skip < len(leaves); more {

@@ -113,7 +113,11 @@ func (s *Server) receive(desk *session, request *v1.SettleRequest, acknowledgeme
 		}
 	}
 	for _, height := range slices.Sorted(maps.Keys(retries)) {
-		outcomes, err := s.backend.Ledger.Outcomes(height)
+		var leaves []int
+		for _, retry := range retries[height] {
+			leaves = append(leaves, retry.leaf)
+		}
+		outcomes, err := s.backend.Ledger.Excerpt(height, leaves...)
 		if err != nil {
 			for _, retry := range retries[height] {
 				acknowledgement.Pruned = append(acknowledgement.Pruned, retry.index)
@@ -169,10 +173,10 @@ func (d *session) sendNotice(news notice) error {
 	if news.outcomes == nil {
 		return d.send(&v1.SettleResponse{Event: &v1.SettleResponse_Spread{Spread: news.spread}})
 	}
-	return d.sendReceipts(news.outcomes, news.matches, true)
+	return d.sendReceipts(&news.outcomes.Excerpt, news.matches, true)
 }
 
-func (d *session) sendReceipts(outcomes *replica.Outcomes, matches []match, complete bool) error {
+func (d *session) sendReceipts(outcomes *replica.Excerpt, matches []match, complete bool) error {
 	finality := outcomes.Final.Finality.Append(nil)
 	for {
 		some := matches[:min(len(matches), receiptsPerMessage)]

@@ -92,6 +92,13 @@ func (m *market) transfer(paid instruction.Kind) instruction.Instruction {
 	return in
 }
 
+func (m *market) block() (instructions [][]byte) {
+	for range blockTransfers {
+		instructions = append(instructions, ledgertest.Unsigned(m.transfer(instruction.DVP), nil))
+	}
+	return instructions
+}
+
 func processTime() time.Duration {
 	var usage syscall.Rusage
 	check(syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
@@ -199,13 +206,31 @@ func BenchmarkOpen(b *testing.B) {
 	b.Run("opening", open)
 	v := w.onDisk(directory)
 	for range 2*w.Parameters.CheckpointInterval - 1 {
-		var instructions [][]byte
-		for range blockTransfers {
-			instructions = append(instructions, ledgertest.Unsigned(m.transfer(instruction.DVP), nil))
-		}
-		v.settle(instructions...)
+		v.settle(m.block()...)
 	}
 	v.awaitCheckpoints()
 	v.stop()
 	b.Run("checkpoint and 63 blocks", open)
+}
+
+// BenchmarkOldReceipt measures what a retry costs once its block has left memory.
+func BenchmarkOldReceipt(b *testing.B) {
+	const blocks = archivedBlocks + 1
+	m := newMarket()
+	v := m.found(b).onDisk(b.TempDir())
+	defer v.stop()
+	for range blocks + recentBlocks {
+		v.settle(m.block()...)
+	}
+	b.Run("whole block", func(b *testing.B) {
+		for i := 0; b.Loop(); i++ {
+			must(v.Outcomes(uint64(1 + i%blocks))).Path(m.IntN(blockTransfers))
+		}
+	})
+	b.Run("excerpt", func(b *testing.B) {
+		for i := 0; b.Loop(); i++ {
+			index := m.IntN(blockTransfers)
+			must(v.Excerpt(uint64(1+i%blocks), index)).Path(index)
+		}
+	})
 }

@@ -1,8 +1,8 @@
 package replica
 
 import (
-	"encoding/binary"
 	"fmt"
+	"slices"
 	"sync"
 
 	"github.com/tidewater-clearing/tidewater/instruction"
@@ -10,51 +10,79 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/ledger"
 	"github.com/tidewater-clearing/tidewater/internal/merkle"
 	"github.com/tidewater-clearing/tidewater/internal/store"
-	"github.com/tidewater-clearing/tidewater/internal/wire"
 )
 
 // archivedBlocks is how many older blocks' outcomes are kept once read.
 const archivedBlocks = 4
 
-// Outcomes is the leaves of one final block, with all that their receipts need.
+// groupSize is a power of two, so that each group of leaves is a subtree.
+const groupSize = 64
+
+// Excerpt is some leaves of one final block, with all that their receipts need.
 // It is shared, and must not be changed.
-type Outcomes struct {
+type Excerpt struct {
 	Final  chain.FinalBlock
+	count  int
+	groups []group      // empty where no leaf was asked for
+	crown  *merkle.Tree // over the groups' roots
+}
+
+type group struct {
 	leaves []ledger.Leaf
 	tree   *merkle.Tree
+}
+
+// Outcomes is the excerpt that has every leaf.
+type Outcomes struct {
+	Excerpt
 
 	indexing sync.Once
 	byMember map[uint64][]int
 }
 
 func newOutcomes(leaves []ledger.Leaf) *Outcomes {
+	o := &Outcomes{Excerpt: Excerpt{count: len(leaves)}}
+	var roots []merkle.Hash
+	for some := range slices.Chunk(leaves, groupSize) {
+		g := newGroup(some)
+		o.groups, roots = append(o.groups, g), append(roots, g.tree.Root())
+	}
+	o.crown = merkle.NewTree(roots)
+	return o
+}
+
+func newGroup(leaves []ledger.Leaf) group {
 	hashes := make([]merkle.Hash, len(leaves))
-	var contents []byte
+	contents := make([]byte, 0, 256)
 	for i, leaf := range leaves {
 		contents = instruction.AppendLeaf(contents[:0], leaf.Instruction, leaf.Outcome)
 		hashes[i] = merkle.Leaf(contents)
 	}
-	return &Outcomes{leaves: leaves, tree: merkle.NewTree(hashes)}
+	return group{leaves, merkle.NewTree(hashes)}
 }
 
-// Len returns the number of leaves.
-func (o *Outcomes) Len() int { return len(o.leaves) }
+// Len returns the number of leaves in the whole block.
+func (e *Excerpt) Len() int { return e.count }
 
 // Leaf returns an encoded instruction and its outcome.
-func (o *Outcomes) Leaf(index int) ([]byte, instruction.Outcome) {
-	return o.leaves[index].Instruction, o.leaves[index].Outcome
+func (e *Excerpt) Leaf(index int) ([]byte, instruction.Outcome) {
+	leaf := &e.groups[index/groupSize].leaves[index%groupSize]
+	return leaf.Instruction, leaf.Outcome
 }
 
 // Path returns a leaf's Merkle path.
-func (o *Outcomes) Path(index int) []merkle.Hash { return o.tree.Path(index) }
+func (e *Excerpt) Path(index int) []merkle.Hash {
+	return append(e.groups[index/groupSize].tree.Path(index%groupSize), e.crown.Path(index/groupSize)...)
+}
 
 // Concerning returns the indexes of the leaves that a member is a party to.
 func (o *Outcomes) Concerning(member uint64) []int {
 	o.indexing.Do(func() {
 		o.byMember = map[uint64][]int{}
 		var in instruction.Instruction
-		for index, leaf := range o.leaves {
-			_ = in.Parse(leaf.Instruction) // only a valid instruction gets a leaf
+		for index := range o.count {
+			encoded, _ := o.Leaf(index)
+			_ = in.Parse(encoded) // only a valid instruction gets a leaf
 			for _, party := range [...]uint64{in.By, in.From.Member, in.To.Member, in.Subject} {
 				if list := o.byMember[party]; in.Concerns(party) && (len(list) == 0 || list[len(list)-1] != index) {
 					o.byMember[party] = append(list, index)
@@ -65,8 +93,10 @@ func (o *Outcomes) Concerning(member uint64) []int {
 	return o.byMember[member]
 }
 
-// archive holds older outcomes. Its lock also keeps readers of history to one core.
+// archive holds older outcomes. Its locks also keep readers of history to two cores.
 type archive struct {
+	excerpting sync.Mutex
+
 	mutex  sync.Mutex
 	blocks [archivedBlocks]*Outcomes
 	next   int
@@ -83,12 +113,8 @@ func (r *Replica) Block(height uint64) (chain.FinalBlock, error) {
 // Outcomes returns the outcomes of a final block. It fails with
 // store.ErrNotFound above the final height, and store.ErrPruned below the history.
 func (r *Replica) Outcomes(height uint64) (*Outcomes, error) {
-	view := r.view.Load()
-	if height > view.final.Height {
-		return nil, fmt.Errorf("height %d: %w", height, store.ErrNotFound)
-	}
-	if recent := view.recent[height%recentBlocks]; recent != nil && recent.Final.Height == height {
-		return recent, nil
+	if recent, err := r.recent(height); recent != nil || err != nil {
+		return recent, err
 	}
 	r.archive.mutex.Lock()
 	defer r.archive.mutex.Unlock()
@@ -97,77 +123,57 @@ func (r *Replica) Outcomes(height uint64) (*Outcomes, error) {
 			return old, nil
 		}
 	}
-	outcomes, err := r.readOutcomes(height)
+	final, batches, err := r.readBlock(height)
+	if err != nil {
+		return nil, err
+	}
+	record, err := r.store.Outcomes(height)
+	if err != nil {
+		return nil, err
+	}
+	outcomes, err := decodeOutcomes(final, batches, record)
 	if err == nil {
 		r.archive.blocks[r.archive.next], r.archive.next = outcomes, (r.archive.next+1)%archivedBlocks
 	}
 	return outcomes, err
 }
 
-func (r *Replica) readOutcomes(height uint64) (*Outcomes, error) {
-	final, encodedBatches, err := r.readBlock(height)
+// Excerpt is Outcomes for those who need only the leaves with these indexes,
+// such as a retry. Of an old block it reads and hashes little else.
+func (r *Replica) Excerpt(height uint64, indexes ...int) (*Excerpt, error) {
+	if recent, err := r.recent(height); err != nil {
+		return nil, err
+	} else if recent != nil {
+		return &recent.Excerpt, nil
+	}
+	r.archive.excerpting.Lock()
+	defer r.archive.excerpting.Unlock()
+	final, err := r.store.Block(height)
 	if err != nil {
 		return nil, err
 	}
-	encodedLeaves, err := r.store.Outcomes(height)
+	record, err := r.store.Outcomes(height)
 	if err != nil {
 		return nil, err
 	}
-	return decodeOutcomes(final, encodedBatches, encodedLeaves)
-}
-
-// CheckOutcomes verifies a final block's outcomes as another validator stores them.
-func CheckOutcomes(final chain.FinalBlock, encodedBatches [][]byte, encodedLeaves []byte) error {
-	_, err := decodeOutcomes(final, encodedBatches, encodedLeaves)
-	return err
-}
-
-func decodeOutcomes(final chain.FinalBlock, encodedBatches [][]byte, encodedLeaves []byte) (*Outcomes, error) {
-	batches, err := decodeBatches(encodedBatches)
+	reader, err := readRecord(final, record, func(index int) ([][]byte, error) { return r.store.SomeBatches(height, index, 1) })
+	for i := 0; i < len(indexes) && err == nil; i++ {
+		err = reader.include(indexes[i])
+	}
 	if err != nil {
 		return nil, err
 	}
-	leaves, err := decodeLeaves(encodedLeaves, instructionsOf(batches))
-	outcomes := newOutcomes(leaves)
-	if err != nil || outcomes.tree.Root() != final.Finality.Results().Outcomes {
-		return nil, fmt.Errorf("the outcomes of height %d: %w", final.Height, store.ErrCorrupt)
-	}
-	outcomes.Final = final
-	return outcomes, nil
+	return &reader.Excerpt, nil
 }
 
-// encodeLeaves takes two bytes for most leaves, since the store has the batches:
-// the outcome, and how far on in the block the instruction is. For one from an
-// earlier block that is 0, and the instruction follows.
-func encodeLeaves(leaves []ledger.Leaf) []byte {
-	out := make([]byte, 0, 2*len(leaves))
-	previous := int32(-1)
-	for _, leaf := range leaves {
-		if out = append(out, byte(leaf.Outcome)); leaf.Source == ledger.Earlier {
-			out = wire.AppendBytes(append(out, 0), leaf.Instruction)
-		} else {
-			out, previous = binary.AppendUvarint(out, uint64(leaf.Source-previous)), leaf.Source
-		}
+// recent returns nil for a block that must be read from the store.
+func (r *Replica) recent(height uint64) (*Outcomes, error) {
+	view := r.view.Load()
+	if height > view.final.Height {
+		return nil, fmt.Errorf("height %d: %w", height, store.ErrNotFound)
 	}
-	return out
-}
-
-func decodeLeaves(encoded []byte, instructions [][]byte) ([]ledger.Leaf, error) {
-	leaves := make([]ledger.Leaf, 0, len(instructions))
-	previous := int32(-1)
-	r := wire.NewReader(encoded)
-	for r.Remaining() > 0 {
-		leaf := ledger.Leaf{Outcome: instruction.Outcome(r.Byte()), Source: ledger.Earlier}
-		switch step := r.Uvarint(); {
-		case step == 0:
-			leaf.Instruction = r.Bytes(instruction.MaxSize)
-		case step < uint64(len(instructions)-int(previous)):
-			previous += int32(step)
-			leaf.Source, leaf.Instruction = previous, instructions[previous]
-		default:
-			r.Fail("no such instruction")
-		}
-		leaves = append(leaves, leaf)
+	if recent := view.recent[height%recentBlocks]; recent != nil && recent.Final.Height == height {
+		return recent, nil
 	}
-	return leaves, r.Finish()
+	return nil, nil
 }

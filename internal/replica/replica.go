@@ -142,7 +142,7 @@ func (r *Replica) apply(e *execution) error {
 	for i, ref := range effects.Refs {
 		e.refs[i] = refindex.Entry(ref)
 	}
-	e.results.Outcomes = e.outcomes.tree.Root()
+	e.results.Outcomes = e.outcomes.crown.Root()
 	e.commitment = r.applied[len(r.applied)-1].commitment
 	e.commitment.extend(e.results.Outcomes, effects.Positions, e.refs)
 	r.applied = append(r.applied, e)
@@ -191,7 +191,7 @@ func (r *Replica) finalize(final chain.FinalBlock, save bool) error {
 		return err
 	}
 	if save {
-		if err := r.fail(r.store.Append(final, dataOf(e.batches), encodeLeaves(e.outcomes.leaves))); err != nil {
+		if err := r.fail(r.store.Append(final, dataOf(e.batches), encodeRecord(e.outcomes, e.batches))); err != nil {
 			return err
 		}
 	}

@@ -9,7 +9,6 @@ import (
 	"testing"
 
 	"github.com/tidewater-clearing/tidewater/instruction"
-	"github.com/tidewater-clearing/tidewater/internal/ledger"
 	"github.com/tidewater-clearing/tidewater/internal/ledger/ledgertest"
 	"github.com/tidewater-clearing/tidewater/internal/merkle"
 	"github.com/tidewater-clearing/tidewater/internal/store"
@@ -221,12 +220,68 @@ func TestDoor(t *testing.T) {
 	}
 }
 
-func FuzzDecodeLeaves(f *testing.F) {
-	instructions := [][]byte{{1}, {2}, {3}}
-	f.Add(encodeLeaves([]ledger.Leaf{{Source: 0, Outcome: 1}, {Instruction: []byte{9}, Source: ledger.Earlier, Outcome: 2}, {Source: 2, Outcome: 3}}))
-	f.Fuzz(func(t *testing.T, data []byte) {
-		if leaves, err := decodeLeaves(data, instructions); err == nil && !bytes.Equal(encodeLeaves(leaves), data) {
-			t.Fatalf("%x has another encoding", data)
+// manyLeaves settles a block of several batches and groups, in which some
+// instructions have no leaf and some leaves are of an earlier block's.
+func (v *validator) manyLeaves(draws int) link {
+	v.lead(3)
+	sender, _ := v.Member(1)
+	var instructions [][]byte
+	for draw := range draws {
+		// Member 1 must keep its key, or its transfers would have no leaves.
+		instructions = append(instructions, slices.DeleteFunc(v.randomInstructions(v.tip()), func(encoded []byte) bool {
+			return encoded[0] == byte(instruction.ReplaceKey)
+		})...)
+		for i := range 8 {
+			instructions = append(instructions, ledgertest.Unsigned(transfer(fmt.Sprint(draw, "/", i)), map[uint64]uint64{1: sender.KeyVersion}))
+		}
+	}
+	return v.settle(instructions...)
+}
+
+func TestOldBlockGivesTheSameReceiptsWholeOrInPart(t *testing.T) {
+	v := newWorld(t).validator()
+	l := v.manyLeaves(60)
+	fresh := must(v.Outcomes(l.Height))
+	v.lead(recentBlocks)
+	whole := must(v.Outcomes(l.Height))
+	if len(l.batches) < 3 || len(fresh.groups) < 5 || whole == fresh {
+		t.Fatalf("%d batches and %d groups, or a block still in memory, test too little", len(l.batches), len(fresh.groups))
+	}
+	for i := range fresh.Len() {
+		want, wantOutcome := fresh.Leaf(i)
+		for _, e := range []*Excerpt{&whole.Excerpt, must(v.Excerpt(l.Height, i, 0))} {
+			got, outcome := e.Leaf(i)
+			if !bytes.Equal(got, want) || outcome != wantOutcome ||
+				!merkle.Verify(l.results.Outcomes, merkle.Leaf(instruction.AppendLeaf(nil, got, outcome)), i, e.Len(), e.Path(i)) {
+				t.Fatalf("leaf %d reads back wrong", i)
+			}
+		}
+	}
+	if _, err := v.Excerpt(l.Height, fresh.Len()); err == nil {
+		t.Error("there is a leaf after the last")
+	}
+}
+
+func FuzzDecodeOutcomes(f *testing.F) {
+	v := newWorld(f).validator()
+	l := v.manyLeaves(6)
+	final, want := v.Final(), must(v.Outcomes(l.Height))
+	record := must(v.store.Outcomes(l.Height))
+	for i := range record {
+		changed := bytes.Clone(record)
+		changed[i] ^= 1
+		f.Add(changed)
+	}
+	f.Fuzz(func(t *testing.T, record []byte) {
+		got, err := decodeOutcomes(final, dataOf(l.batches), record)
+		if err != nil {
+			return
+		}
+		for i := range max(got.Len(), want.Len()) {
+			gotLeaf, gotOutcome := got.Leaf(i)
+			if wantLeaf, wantOutcome := want.Leaf(i); !bytes.Equal(gotLeaf, wantLeaf) || gotOutcome != wantOutcome {
+				t.Fatalf("leaf %d was forged", i)
+			}
 		}
 	})
 }
