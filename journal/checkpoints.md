@@ -1,0 +1,34 @@
+# Committing to the state
+
+A validator with an empty disk must fetch three million positions and every ref ever used from peers that it can't trust. So a
+header has to commit to them. The workload and machine are those of [execution.md](execution.md).
+
+- **A Merkle tree over the positions, updated for each block,** rehashes a path of some 20 nodes for each of 18,000 changes, and needs
+  at least 32 bytes more for each position. That is more than all of execution, in time and in memory. It was not built.
+- **Hashing the whole state for each block** costs what a checkpoint does: 250 to 380 ms.
+- **A running hash, and a checkpoint every 64 heights that enters the header 32 heights later,** costs 0.6–1.0 µs a transfer. It was
+  chosen. The price is that a single position has no proof: a statement of positions is one node's word.
+
+Every validator takes the checkpoint at the same height, and several may share a core. So writing is spread over an eighth of the
+interval, and execution is held up only while one member's table is copied.
+
+The root falls due at a fixed height, whether or not the checkpoint's block is final by then. Waiting for finality there would let a
+run of unsealed heights stop the chain for good. So a checkpoint that is not final after a quarter of the interval is hashed from the
+speculative state, and written later. `TestCheckpointsFallDueWhileNothingIsFinal` covers it.
+
+## Starting up
+
+`-bench Open -benchtime 3x`, CPU time, three runs at `d39ffb3`:
+
+| | |
+|---|---|
+| From the opening positions | 0.25–0.32 s |
+| From a checkpoint and 63 blocks, about the worst case | 1.5–1.6 s |
+
+The aim was under a second, which the worst case misses. About a fifth of it is the ref index reading entries that it has hidden for
+the replay. Halving the interval would about halve the replay and double the cost of checkpoints; starts are rare, so it stays.
+
+## What is not solved
+
+The ref log is never pruned, and a manifest lists all its pieces. At 3,000 transfers a second that list outgrows a message in
+about three weeks, by which time the log is over 200 GB. It then needs a tree over the pieces, and most likely refs that lapse.
