@@ -24,6 +24,8 @@ func TestMain(m *testing.M) {
 		return
 	}
 	os.Setenv(asProgram, "1")
+	// A race inside a validator then ends it, which the tests notice.
+	os.Setenv("GORACE", "halt_on_error=1 atexit_sleep_ms=0")
 	os.Exit(m.Run())
 }
 
@@ -121,6 +123,7 @@ func TestBenchRefusesWhatItCannotPlay(t *testing.T) {
 }
 
 func TestBenchLoadsARunningNetwork(t *testing.T) {
+	t.Parallel()
 	dir := t.TempDir()
 	succeed(t, dir, smallWorkload+"--validators 4 --duration 4s")
 	devnet := program(t, dir, "devnet", "--workload", "load", "--data", "net", "--block-interval", "500ms")
@@ -147,7 +150,16 @@ func TestBenchLoadsARunningNetwork(t *testing.T) {
 	}
 }
 
+func TestDemo(t *testing.T) {
+	t.Parallel()
+	demo := exec.CommandContext(t.Context(), "../../scripts/demo.sh", program(t, "").Path, "--block-interval", "500ms")
+	if output, err := demo.CombinedOutput(); err != nil {
+		t.Errorf("%v\n%s", err, output)
+	}
+}
+
 func TestFoundingNeedsOnlyPublicKeys(t *testing.T) {
+	t.Parallel()
 	dir := t.TempDir()
 	one, two := succeed(t, dir, "keygen validator --out one.key"), succeed(t, dir, "keygen validator --out two.key")
 	member := succeed(t, dir, "keygen member --member 7 --out member.key")
