@@ -1,6 +1,6 @@
 # Needs Go and a C compiler; Go fetches everything else.
 
-.PHONY: build demo test lint generate model cometbft
+.PHONY: build faults demo test lint generate model cometbft
 
 build:
 	go build -o bin/tidewater ./cmd/tidewater
@@ -12,6 +12,11 @@ demo:
 
 test: lint model
 	go test -race ./...
+
+# Every fault, on 100 validators at 3,000 transfers a second: about 75 s a trial.
+# For example: make faults FLAGS='-only kill -at-once 2'
+faults: build
+	go run ./scripts/faults $(FLAGS)
 
 model:
 	spec/check

@@ -1,6 +1,7 @@
 package report
 
 import (
+	"encoding/json"
 	"fmt"
 	"math"
 	"slices"
@@ -22,6 +23,12 @@ func (w Wait) MarshalJSON() ([]byte, error) {
 		return []byte("null"), nil
 	}
 	return strconv.AppendInt(nil, int64(w), 10), nil
+}
+
+// UnmarshalJSON implements json.Unmarshaler.
+func (w *Wait) UnmarshalJSON(text []byte) error {
+	*w = Forever
+	return json.Unmarshal(text, (*int64)(w)) // null leaves it alone.
 }
 
 func (w Wait) String() string {

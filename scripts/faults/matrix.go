@@ -1,0 +1,100 @@
+package main
+
+import (
+	"fmt"
+
+	"github.com/tidewater-clearing/tidewater/internal/bench/report"
+)
+
+const (
+	confirmWithin report.Wait = 10_000
+	resumeWithin  report.Wait = 5_000
+)
+
+// A trial is one run of `tidewater bench`. Beyond its own demands, every trial
+// must pass those in always.
+type trial struct {
+	name string
+	// flags are for `tidewater workload`, and bench those for `tidewater bench`.
+	flags, bench string
+	// faults, if not empty, replaces the scenario's faults.json.
+	faults  string
+	demands []demand
+}
+
+// A demand notes what a result misses.
+type demand func(*result)
+
+func matrix(seeds int) []trial {
+	const usual = "--duration 60s --fault-at 12s --fault-for 24s "
+	var trials []trial
+	add := func(name, flags string, demands ...demand) {
+		trials = append(trials, trial{name: name, flags: usual + flags, demands: demands})
+	}
+	add("healthy", "", everyoneInTime)
+	for _, victims := range []string{"largest", "smallest", "region", "roles"} {
+		add("kill-"+victims, "--scenario outage --victims "+victims, everyoneInTime)
+		add("pause-"+victims, "--scenario outage --means pause --victims "+victims, everyoneInTime)
+	}
+	add("cut-region", "--scenario outage --means partition --victims region", everyoneInTime)
+	add("second-wave", "--scenario second-wave --fault-for 15s --duration 70s", everyoneInTime)
+	add("under-third", "--scenario under-third", keepsConfirming)
+	add("third-killed", "--scenario third --fault-for 15s", stallsAndResumes)
+	add("third-paused", "--scenario third --fault-for 15s --means pause", stallsAndResumes)
+	add("split", "--scenario split --fault-for 15s", stallsAndResumes)
+	add("stampede", "--scenario stampede", everyoneInTime)
+	add("power-cut", "--scenario power-cut --fault-for 5s", stallsAndResumes)
+	add("equivocate", "--scenario equivocate", leavesEvidence, plays("proposed two blocks", "hid a block"))
+	add("censor", "--scenario censor", mostInTime, plays("proposed an empty block", "dropped a submission"))
+	add("silent", "--scenario silent", mostInTime, plays("withheld a proposal"))
+	add("flood", "--scenario flood", mostInTime, bansLiars, plays("flooded", "forged a vote", "forged a receipt"))
+	add("flood-smallest", "--scenario flood --victims smallest", mostInTime, bansLiars, plays("flooded", "forged a vote"))
+	add("clocks", "--scenario clocks")
+	add("clocks-all", "--scenario clocks --share 1")
+	for seed := 1; seed <= seeds; seed++ {
+		add(fmt.Sprintf("random-%02d", seed), fmt.Sprintf("--scenario random --seed %d", seed))
+	}
+	return trials
+}
+
+// always adds to the checks of `tidewater bench` itself.
+func always(r *result) {
+	r.require(r.Unknown == 0, "%d rows were never answered", r.Unknown)
+	r.require(len(r.Crashed) == 0, "validators %v crashed", r.Crashed)
+	r.require(r.MembersCompared > 0, "no positions were compared")
+	r.require(len(r.stragglers) == 0, "validators %v did not reach the end of the chain", r.stragglers)
+	r.require(len(r.framed) == 0, "honest validators %v were banned by honest ones", r.framed)
+	for _, fault := range r.Faults {
+		r.require(fault.VotingAfter == nil || fault.VotingAfter.Unknown == 0, "not all voted again after %s", fault.Description)
+	}
+}
+
+func everyoneInTime(r *result) { r.require(r.Max < confirmWithin, "the worst wait was %v", r.Max) }
+
+func mostInTime(r *result) { r.require(r.P99 < confirmWithin, "p99 was %v", r.P99) }
+
+func keepsConfirming(r *result) {
+	r.require(r.Chain.LongestGap < confirmWithin, "nothing became final for %v", r.Chain.LongestGap)
+}
+
+// stallsAndResumes counts from the end of the fault, so starting and catching up are included.
+func stallsAndResumes(r *result) {
+	r.require(len(r.Stalls) > 0, "there was no stall")
+	for _, stall := range r.Stalls {
+		r.require(stall.ResumedAfter < resumeWithin, "it resumed after %v", stall.ResumedAfter)
+	}
+}
+
+// The rest show that an attack was real.
+
+func leavesEvidence(r *result) { r.require(len(r.Accused) > 0, "nobody holds evidence") }
+
+func bansLiars(r *result) { r.require(r.bans > 0, "no liar was banned") }
+
+func plays(tricks ...string) demand {
+	return func(r *result) {
+		for _, trick := range tricks {
+			r.require(r.tricks[trick], "no attacker %s", trick)
+		}
+	}
+}

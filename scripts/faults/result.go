@@ -1,0 +1,125 @@
+package main
+
+import (
+	"cmp"
+	"encoding/json"
+	"fmt"
+	"os"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/tidewater-clearing/tidewater/internal/bench/record"
+	"github.com/tidewater-clearing/tidewater/internal/bench/report"
+	"github.com/tidewater-clearing/tidewater/internal/workload"
+)
+
+// maxTrail is how many heights a validator may be behind when a run is cut off.
+const maxTrail = 3
+
+// A result is a trial's report, and what its records and logs add to that.
+type result struct {
+	name string
+	report.Summary
+	load float64
+	// stragglers were never attackers, and did not keep up to the end.
+	stragglers []int
+	// bans counts those of attackers by honest validators, and framed lists the others banned.
+	bans   int
+	framed []int
+	tricks map[string]bool
+	misses []string
+}
+
+func (r *result) require(met bool, format string, arguments ...any) {
+	if !met {
+		r.misses = append(r.misses, fmt.Sprintf(format, arguments...))
+	}
+}
+
+func (r *result) read(in folders) error {
+	text, err := os.ReadFile(filepath.Join(in.results, "report.json"))
+	if err != nil {
+		return err
+	}
+	played, unread := workload.Read(in.workload)
+	recorded, unrecorded := record.Read(filepath.Join(in.results, record.Folder))
+	if err := cmp.Or(unread, unrecorded, json.Unmarshal(text, &r.Summary)); err != nil {
+		return err
+	}
+	var attackers []int
+	for _, fault := range played.Faults {
+		if fault.Action == workload.Byzantine {
+			attackers = append(attackers, fault.Validators...)
+		}
+	}
+	r.findStragglers(recorded.Observations, attackers)
+	return r.readLogs(in.data, attackers)
+}
+
+func (r *result) findStragglers(observations []record.Observation, attackers []int) {
+	reached := make([]uint64, r.Validators)
+	for _, seen := range observations {
+		if seen.Status == record.Final {
+			reached[seen.Validator] = max(reached[seen.Validator], seen.Height)
+		}
+	}
+	for validator, height := range reached {
+		if height+maxTrail < slices.Max(reached) && !slices.Contains(attackers, validator) {
+			r.stragglers = append(r.stragglers, validator)
+		}
+	}
+}
+
+var (
+	banLine   = regexp.MustCompile(`msg="peer banned" peer=(\d+)`)
+	trickLine = regexp.MustCompile(`msg=misbehaved trick="?([a-z ]+?)"? times=`)
+)
+
+func (r *result) readLogs(data string, attackers []int) error {
+	r.tricks = map[string]bool{}
+	for validator := range r.Validators {
+		log, err := os.ReadFile(filepath.Join(data, "validators", strconv.Itoa(validator), "log"))
+		if err != nil {
+			return err
+		}
+		for _, match := range trickLine.FindAllSubmatch(log, -1) {
+			r.tricks[string(match[1])] = true
+		}
+		for _, match := range banLine.FindAllSubmatch(log, -1) {
+			switch banned, _ := strconv.Atoi(string(match[1])); {
+			case slices.Contains(attackers, validator):
+			case slices.Contains(attackers, banned):
+				r.bans++
+			case !slices.Contains(r.framed, banned):
+				r.framed = append(r.framed, banned)
+			}
+		}
+	}
+	return nil
+}
+
+const tableHead = "| Trial | p99 | Worst | Resumed after | Voting again after | Accused | Bans | Load | Verdict |\n|---|---|---|---|---|---|---|---|---|"
+
+func (r *result) row() string {
+	var resumed, voting []report.Wait
+	for _, stall := range r.Stalls {
+		resumed = append(resumed, stall.ResumedAfter)
+	}
+	for _, fault := range r.Faults {
+		if fault.VotingAfter != nil {
+			voting = append(voting, fault.VotingAfter.Max)
+		}
+	}
+	return fmt.Sprintf("| %s | %v | %v | %s | %s | %d | %d | %.0f | %s |", r.name, r.P99, r.Max, longest(resumed), longest(voting),
+		len(r.Accused), r.bans, r.load, cmp.Or(strings.Join(r.misses, "; "), "passed"))
+}
+
+func longest(waits []report.Wait) string {
+	if len(waits) == 0 {
+		return ""
+	}
+	return slices.Max(waits).String()
+}
