@@ -177,6 +177,8 @@ func (s *Server) GetNetwork(context.Context, *v1.GetNetworkRequest) (*v1.GetNetw
 	}
 	if status.Condition == CatchingUp {
 		response.CatchUp = &v1.CatchUp{FetchedHeight: status.CatchUp.Height, TargetHeight: status.CatchUp.Target}
+	}
+	if status.Condition == CatchingUp || status.Unsure {
 		return response, nil
 	}
 	response.Final = describe(v1.Stage_STAGE_FINAL, &s.backend.Ledger.Final().Header)

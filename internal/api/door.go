@@ -101,7 +101,7 @@ func (s *Server) recall(a *arrival) bool {
 // Submit implements the schema. A signed instruction is its own authority to
 // see its receipt.
 func (s *Server) Submit(ctx context.Context, request *v1.SubmitRequest) (*v1.SubmitResponse, error) {
-	if err := cmp.Or(checkCount("instructions", len(request.Instructions)), s.current()); err != nil {
+	if err := cmp.Or(checkCount("instructions", len(request.Instructions)), s.serving()); err != nil {
 		return nil, err
 	}
 	release, err := s.reserve(request.WaitMs, len(request.Instructions))

@@ -54,8 +54,16 @@ func rejection(fault error) *v1.FieldError {
 	return &v1.FieldError{Field: "instruction", Problem: fault.Error()}
 }
 
-// current fails while the node is catching up, when any answer could be stale.
+// current fails unless the node is sure that what it says of the ledger is not stale.
 func (s *Server) current() error {
+	if status := s.backend.Status(); status.Unsure && status.Condition != CatchingUp {
+		return retryError(connect.CodeUnavailable, "this node has not seen the chain move since it started", catchUpPause)
+	}
+	return s.serving()
+}
+
+// serving is enough for taking instructions and giving receipts, which can't be stale.
+func (s *Server) serving() error {
 	if s.backend.Status().Condition == CatchingUp {
 		return retryError(connect.CodeUnavailable, "this node is catching up", catchUpPause)
 	}

@@ -148,7 +148,7 @@ func (s *Server) await(ctx context.Context, waitMs uint32, count int, look func(
 			}
 		}
 		if !slices.Contains(last, false) || !time.Now().Before(deadline) {
-			return statuses, s.current()
+			return statuses, s.serving()
 		}
 		select {
 		case <-advanced:

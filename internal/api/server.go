@@ -66,6 +66,8 @@ type Status struct {
 	Voting       bool
 	StakePresent uint64
 	CatchUp      Progress
+	// Unsure means that the node may know less than it reported before it started.
+	Unsure bool
 }
 
 // Progress is how far catching up has come. Target is 0 until it is known.

@@ -49,7 +49,7 @@ type session struct {
 
 // Settle implements the schema.
 func (s *Server) Settle(ctx context.Context, stream *connect.BidiStream[v1.SettleRequest, v1.SettleResponse]) error {
-	if err := s.current(); err != nil {
+	if err := s.serving(); err != nil {
 		return err
 	}
 	desk := &session{stream: stream, wake: make(chan struct{}, 1)}
@@ -76,7 +76,7 @@ func (s *Server) read(desk *session) error {
 		if err != nil {
 			return err
 		}
-		if err := s.current(); err != nil {
+		if err := s.serving(); err != nil {
 			return err
 		}
 		acknowledgement := &v1.Acknowledgement{Parcel: request.Parcel}

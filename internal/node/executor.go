@@ -28,7 +28,7 @@ type executor struct {
 	finals     []chain.FinalBlock
 	executions map[chain.Hash]execution
 
-	// nonce is on its way into a block, to prove to the core that time has moved on.
+	// nonce is on its way into a block, to prove that time has moved on.
 	nonce *batch.Nonce
 	// laggingSince is when a sealed block's parent was first seen not to be final here.
 	laggingSince time.Time
@@ -225,7 +225,7 @@ func (e *executor) catchUpIfBehind(ctx context.Context) error {
 }
 
 func (e *executor) announceNonce() {
-	if status := e.status.get(); e.nonce == nil && status.Connected && !status.Behind && status.Standing != consensus.Voting {
+	if status := e.status.get(); e.nonce == nil && status.Connected && !status.Behind && e.status.awaitsNonce() {
 		e.nonce = new(batch.Nonce)
 		rand.Read(e.nonce[:])
 		e.pool.Announce(*e.nonce)
@@ -235,6 +235,7 @@ func (e *executor) announceNonce() {
 // seekNonce looks into a block of the branch, which is ratified.
 func (e *executor) seekNonce(block *chain.Block, batches []*batch.Batch) {
 	if e.nonce != nil && slices.ContainsFunc(batches, func(b *batch.Batch) bool { return slices.Contains(b.Nonces, *e.nonce) }) {
+		e.status.noteNonce(block.Height)
 		e.driver.post(func(core *consensus.Core, now time.Time) consensus.Effects {
 			return core.NonceRatified(now, block.Height)
 		})

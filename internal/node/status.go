@@ -1,7 +1,9 @@
 package node
 
 import (
+	"cmp"
 	"fmt"
+	"strings"
 	"sync"
 
 	"github.com/tidewater-clearing/tidewater/internal/api"
@@ -19,10 +21,13 @@ var standings = map[consensus.Standing]string{
 type status struct {
 	mutex sync.Mutex
 	core  consensus.Status
-	// current is set when the validator is known not to be stale: it has caught up
-	// since it started, and has seen the chain either move on or stall. Until then
-	// it may know less than it has already told a desk.
-	current bool
+	// nonceAt is the height of a block that was ratified after this start, or 0.
+	// Whatever the validator reported final before is at least two lower. Nothing
+	// else shows that its disk, and those of the peers in reach, are not old.
+	nonceAt uint64
+	// level is set when it has caught up with the peers in reach, and has seen the
+	// chain either move on or stall.
+	level bool
 }
 
 func (s *status) set(core consensus.Status) {
@@ -37,22 +42,36 @@ func (s *status) get() consensus.Status {
 	return s.core
 }
 
-// isCurrent takes the final height that is on disk.
-func (s *status) isCurrent(final uint64) bool {
+func (s *status) noteNonce(height uint64) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.nonceAt = cmp.Or(s.nonceAt, height)
+}
+
+func (s *status) awaitsNonce() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.nonceAt == 0
+}
+
+// judge takes the final height that is on disk.
+func (s *status) judge(final uint64) (level, sure bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	core := s.core
-	level := core.Connected && final >= core.Final && final+1 >= core.Sealed
-	s.current = !core.Behind && (s.current || level && (core.Standing == consensus.Voting || core.Stalled))
-	return s.current
+	sure = s.nonceAt > 0 && final+2 >= s.nonceAt
+	fetched := core.Connected && final >= core.Final && final+1 >= core.Sealed
+	s.level = !core.Behind && (s.level || fetched && (sure || core.Standing == consensus.Voting || core.Stalled))
+	return s.level, sure
 }
 
 // describe is the validator's condition in the API's terms.
 func (n *node) describe() api.Status {
 	core, final := n.status.get(), n.replica.Final().Height
-	status := api.Status{Condition: api.Healthy, Voting: core.Standing == consensus.Voting, StakePresent: core.Present}
+	level, sure := n.status.judge(final)
+	status := api.Status{Condition: api.Healthy, Voting: core.Standing == consensus.Voting, StakePresent: core.Present, Unsure: !sure}
 	switch {
-	case !n.status.isCurrent(final):
+	case !level:
 		status.Condition, status.Voting, status.Reason = api.CatchingUp, false, n.whyCatchingUp(core, final)
 		status.CatchUp.Height, status.CatchUp.Target = final, max(final+1, core.Sealed)-1
 	case core.Stalled:
@@ -63,7 +82,7 @@ func (n *node) describe() api.Status {
 		status.Reason = fmt.Sprintf("the first iterations of height %d have failed, and the rest run in parallel", core.Ratified+1)
 	}
 	if status.Condition != api.CatchingUp && !status.Voting {
-		status.Reason += "; this validator is " + standings[core.Standing]
+		status.Reason = strings.TrimPrefix(status.Reason+"; this validator is "+standings[core.Standing], "; ")
 	}
 	return status
 }

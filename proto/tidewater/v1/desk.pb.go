@@ -1678,7 +1678,7 @@ type GetNetworkResponse struct {
 	StakePresent uint64 `protobuf:"varint,6,opt,name=stake_present,json=stakePresent,proto3" json:"stake_present,omitempty"`
 	StakeTotal   uint64 `protobuf:"varint,7,opt,name=stake_total,json=stakeTotal,proto3" json:"stake_total,omitempty"`
 	// The highest attested block above the final one, if any, and the final one.
-	// Both are absent while catching up.
+	// Both are absent while catching up, and from a start until the chain has moved.
 	Attested *Block `protobuf:"bytes,8,opt,name=attested,proto3" json:"attested,omitempty"`
 	Final    *Block `protobuf:"bytes,9,opt,name=final,proto3" json:"final,omitempty"`
 	// Only while catching up.
