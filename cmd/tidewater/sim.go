@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"os"
+	"runtime/debug"
 	"slices"
 	"strings"
 	"time"
@@ -54,6 +56,8 @@ func newSimCommand() *cobra.Command {
 			"healed, transfers must become final. The subcommands measure large networks instead.",
 		Example: "  tidewater sim --seeds 100000\n  tidewater sim --seed 42 --messages\n  tidewater sim --without lock",
 		Args:    cobra.NoArgs,
+		// A run's memory is small and soon gone, so time is better spent than on collecting it.
+		PersistentPreRun: func(*cobra.Command, []string) { debug.SetGCPercent(300) },
 		RunE: func(command *cobra.Command, _ []string) (err error) {
 			chaos := sim.Chaos{Without: chain.Rule(without), Messages: seeds.messages}
 			if !slices.Contains([]chain.Rule{"", chain.Once, chain.Lock, chain.SealRule}, chaos.Without) {
@@ -79,7 +83,7 @@ func newSimCommand() *cobra.Command {
 		newWaitsCommand("outages", "Measure the wait for transfers when stake drops out at once", sim.Study.Outage),
 		newWaitsCommand("attacks", "Measure the wait for transfers while stake attacks", sim.Study.Attack),
 		newWaitsCommand("brink", "Measure the wait for transfers with a third of stake less one unit away", sim.Study.Brink),
-		newStallCommand(), newTrafficCommand(),
+		newStallCommand(), newTrafficCommand(), newSweepCommand(),
 	)
 	return command
 }
@@ -150,5 +154,21 @@ func newTrafficCommand() *cobra.Command {
 			fmt.Fprintln(command.OutOrStdout(), traffic)
 		}
 		return err
+	})
+}
+
+func newSweepCommand() *cobra.Command {
+	command := &cobra.Command{Use: "parameters", Short: "Measure the same outages with one parameter after another changed"}
+	plot := command.Flags().String("plot", "", "SVG file to draw the results in")
+	return studyCommand(command, 48, func(study sim.Study, seeds seedRange) error {
+		variants, err := study.Sweep(command.Context(), seeds.first, seeds.count)
+		if err != nil {
+			return err
+		}
+		if err := sim.ReportSweep(command.OutOrStdout(), variants); err != nil || *plot == "" {
+			return err
+		}
+		title := fmt.Sprintf("A transfer's wait when %.0f%% of stake drops out: %d validators, %d outages a row", 100*study.Share, len(study.Stakes), seeds.count)
+		return os.WriteFile(*plot, sim.Plot(title, variants), 0o644)
 	})
 }

@@ -147,6 +147,11 @@ func (j *judge) hasQuorum(statement chain.Statement) bool {
 
 // certified takes a statement that a quorum could have signed.
 func (j *judge) certified(statement chain.Statement) {
+	for _, rival := range j.polls[statement.Height] {
+		if rule, broken := chain.Breach(rival.statement, statement); broken && rule == chain.Once && rival.quorum {
+			j.fail("two blocks of one iteration are ratified: %v and %v", rival.statement, statement)
+		}
+	}
 	if !statement.Kind.Attests() {
 		return
 	}

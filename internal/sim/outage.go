@@ -156,7 +156,7 @@ func (w *world) drop(victims stake.Set, reset bool) {
 
 // measure runs until every transfer of a stretch of time is confirmed.
 func (w *world) measure(kind string, from, to time.Duration) (Result, error) {
-	w.run(to - w.now)
+	traffic := w.traffic(to - w.now)
 	batches := w.desks.submittedBetween(from, to)
 	if !w.runUntil(patience, func() bool { return allConfirmed(batches) }) {
 		w.fail("transfers are still waiting")
@@ -164,7 +164,7 @@ func (w *world) measure(kind string, from, to time.Duration) (Result, error) {
 	if w.failure != nil {
 		return Result{}, fmt.Errorf("seed %d (%s): %w", w.seed, kind, w.failure)
 	}
-	result := Result{Seed: w.seed, Kind: kind}
+	result := Result{Seed: w.seed, Kind: kind, Traffic: traffic}
 	for _, b := range batches {
 		result.Waits = append(result.Waits, b.confirmedAt-b.submittedAt)
 	}

@@ -18,6 +18,7 @@ type Result struct {
 	Waits Waits
 	// Heights counts the blocks of the time measured, and Retried those above iteration 0.
 	Heights, Retried int
+	Traffic          Traffic
 }
 
 // Waits are lengths of time in rising order: as a rule, from submitting a
@@ -39,6 +40,8 @@ type Summary struct {
 	WorstSeed uint64
 	// Retried is the fraction of heights whose final block isn't of iteration 0.
 	Retried float64
+	// Bytes are what the median and the busiest validator receive in a second, on average.
+	Bytes, MostBytes int
 }
 
 // Summarize needs at least one result.
@@ -49,6 +52,8 @@ func Summarize(results []Result) Summary {
 	var heights, retried int
 	for _, result := range results {
 		waits, heights, retried = append(waits, result.Waits...), heights+result.Heights, retried+result.Retried
+		summary.Bytes += result.Traffic.Received / len(results)
+		summary.MostBytes += result.Traffic.MostReceived / len(results)
 		summary.WorstP99 = max(summary.WorstP99, result.Waits.Quantile(0.99))
 	}
 	slices.Sort(waits)
@@ -57,11 +62,12 @@ func Summarize(results []Result) Summary {
 	return summary
 }
 
-const summaryHeading = "runs\tmedian\tp99\tworst run's p99\tworst\tits seed\tretried\t"
+const summaryHeading = "runs\tmedian\tp99\tworst run's p99\tworst\tits seed\tretried\tKB/s in: median\tbusiest"
 
 func (s Summary) row() string {
-	return fmt.Sprintf("%d\t%.2f s\t%.2f s\t%.2f s\t%.2f s\t%d\t%.0f%%\t",
-		s.Runs, s.Median.Seconds(), s.P99.Seconds(), s.WorstP99.Seconds(), s.Worst.Seconds(), s.WorstSeed, 100*s.Retried)
+	return fmt.Sprintf("%d\t%.2f s\t%.2f s\t%.2f s\t%.2f s\t%d\t%.0f%%\t%.1f\t%d",
+		s.Runs, s.Median.Seconds(), s.P99.Seconds(), s.WorstP99.Seconds(), s.Worst.Seconds(), s.WorstSeed, 100*s.Retried,
+		float64(s.Bytes)/1000, s.MostBytes/1000)
 }
 
 func newTable(out io.Writer) *tabwriter.Writer { return tabwriter.NewWriter(out, 0, 0, 2, ' ', 0) }

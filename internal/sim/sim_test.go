@@ -10,9 +10,6 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/stake"
 )
 
-// promised is the brief's bound on the wait, in simulated time.
-const promised = 10 * time.Second
-
 // `make test` runs many more seeds, without the race detector.
 func TestChaosBreaksNoPromise(t *testing.T) {
 	t.Parallel()
