@@ -12,6 +12,7 @@ demo:
 
 test: lint model
 	go test -race ./...
+	go test ./internal/sim
 
 # Every fault, on 100 validators at 3,000 transfers a second: about 75 s a trial.
 # For example: make faults FLAGS='-only kill -at-once 2'

@@ -89,3 +89,27 @@ func TestWaves(t *testing.T) {
 		}
 	}
 }
+
+func TestNeitherTheSmallRelaysNorTheLargeAreAllOfALeafsUplinks(t *testing.T) {
+	stakes, _ := stake.Generate("zipf", 64, 0)
+	network := chaintest.New(t, stakes)
+	largest := network.Table.Largest()
+	large := stake.SetOf(largest[:len(network.Relays())/2]...)
+	for _, leaf := range largest[len(network.Relays()):] {
+		uplinks := network.Uplinks(leaf)[:network.Parameters.Uplinks]
+		if count := len(slices.DeleteFunc(slices.Clone(uplinks), large.Has)); count == 0 || count == len(uplinks) {
+			t.Errorf("leaf %d has %d small uplinks of %d", leaf, count, len(uplinks))
+		}
+	}
+}
+
+func TestTheBackstopIsJustEnoughToDenyAQuorum(t *testing.T) {
+	for _, stakes := range [][]uint64{{1}, {1, 1, 1}, {1, 1, 1, 1}, {9, 1, 1, 1}, {5, 4, 3, 3, 2, 2, 1}} {
+		network := chaintest.New(t, stakes)
+		largest, count := network.Table.Largest(), len(network.Backstop())
+		if !slices.Equal(network.Backstop(), largest[:count]) ||
+			network.Table.IsQuorum(stake.SetOf(largest[count:]...)) || !network.Table.IsQuorum(stake.SetOf(largest[count-1:]...)) {
+			t.Errorf("stakes %v have the backstop %v", stakes, network.Backstop())
+		}
+	}
+}

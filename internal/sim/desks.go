@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/tidewater-clearing/tidewater/internal/chain"
+	"github.com/tidewater-clearing/tidewater/internal/stake"
 )
 
 const (
@@ -62,7 +63,7 @@ type desks struct {
 	// filling is the batch that takes what is submitted now.
 	filling *batch
 	// avoided lists the batchers that have been found dead.
-	avoided map[*machine]bool
+	avoided stake.Set
 	// finalAt counts the honest processes that have made each height final.
 	finalAt   []int
 	confirmed uint64
@@ -125,7 +126,7 @@ func (w *world) spread(b *batch) {
 	batcher := w.chooseBatcher()
 	if batcher.process == nil || batcher.process.paused {
 		w.after(failover, func() {
-			w.desks.avoided[batcher] = true
+			w.probeRelays()
 			w.spread(b)
 		})
 		return
@@ -145,16 +146,25 @@ func (w *world) spread(b *batch) {
 	}
 }
 
+// probeRelays finds out who else is dead, as the pool does when a batcher fails.
+func (w *world) probeRelays() {
+	w.desks.avoided = nil
+	for _, relay := range w.network.Relays() {
+		if p := w.machines[relay].process; p == nil || p.paused {
+			w.desks.avoided.Add(relay)
+		}
+	}
+}
+
 // chooseBatcher draws one of the first relays that aren't known to be dead.
 func (w *world) chooseBatcher() *machine {
 	var batchers []*machine
 	for _, relay := range w.network.Relays() {
-		if m := w.machines[relay]; !w.desks.avoided[m] && len(batchers) < int(w.parameters.Batchers) {
-			batchers = append(batchers, m)
+		if !w.desks.avoided.Has(relay) && len(batchers) < int(w.parameters.Batchers) {
+			batchers = append(batchers, w.machines[relay])
 		}
 	}
-	if len(batchers) == 0 || w.desks.avoided == nil {
-		w.desks.avoided = map[*machine]bool{}
+	if len(batchers) == 0 {
 		return w.anyRelay()
 	}
 	return pick(w.random, batchers...)

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"bytes"
+	"encoding/xml"
 	"strings"
 	"testing"
 	"time"
@@ -71,5 +72,22 @@ func TestExactlyAThirdStallsInFlatMemoryAndResumes(t *testing.T) {
 	stall, err := smallStudy(t, 16).Stall(0, 2*time.Minute)
 	if err != nil || stall.ResumedIn >= promised {
 		t.Fatalf("%+v, %v", stall, err)
+	}
+}
+
+func TestASweepIsReportedAndPlotted(t *testing.T) {
+	variants, err := smallStudy(t, 4).Sweep(t.Context(), 0, 1)
+	if err != nil {
+		t.Fatal(err)
+	}
+	var table bytes.Buffer
+	if err := ReportSweep(&table, variants); err != nil || strings.Count(table.String(), "\n") != 1+len(variants) {
+		t.Fatalf("%v\n%s", err, &table)
+	}
+	var image struct {
+		Rows []struct{} `xml:"g"`
+	}
+	if err := xml.Unmarshal(Plot("Dusk's <values>", variants), &image); err != nil || len(image.Rows) != 1+len(variants) {
+		t.Fatalf("%d rows, %v", len(image.Rows), err)
 	}
 }

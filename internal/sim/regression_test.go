@@ -1,0 +1,85 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/tidewater-clearing/tidewater/genesis"
+	"github.com/tidewater-clearing/tidewater/internal/consensus"
+	"github.com/tidewater-clearing/tidewater/internal/stake"
+)
+
+// These set up on purpose what seeds have found, since any change to the core
+// sends a seed another way. journal/bugs.md tells each story.
+
+func running(t *testing.T, relays uint32, stakes ...uint64) *world {
+	t.Helper()
+	t.Parallel()
+	parameters := genesis.DefaultParameters()
+	parameters.MinimumRelays = relays
+	w, err := newWorld(setup{stakes: stakes, parameters: parameters, batchEvery: 250 * time.Millisecond})
+	if err != nil {
+		t.Fatal(err)
+	}
+	w.begin()
+	w.run(warmUp + time.Second)
+	return w
+}
+
+func expect(t *testing.T, w *world, within time.Duration, what string, done func() bool) {
+	t.Helper()
+	if !w.runUntil(within, done) {
+		t.Fatalf("not within %v: %s (%v)", within, what, w.failure)
+	}
+}
+
+func expectTransfer(t *testing.T, w *world, within time.Duration) {
+	t.Helper()
+	transfers := w.desks.filling
+	expect(t, w, within, "a transfer is confirmed", func() bool { return transfers.confirmedAt != never })
+}
+
+func TestTheOnlyRelayLeftIsAdmittedByItsLeaves(t *testing.T) {
+	w := running(t, 1, 50, 30, 10, 10)
+	w.crash(w.machines[0], true)
+	w.crash(w.machines[1], true)
+	w.start(w.machines[0])
+	expectTransfer(t, w, promised)
+}
+
+func TestAValidatorWhoseFirstMessageIsLostStillComesBack(t *testing.T) {
+	w := running(t, 4, 1, 1, 1, 1)
+	for _, m := range w.machines {
+		m.side = 1
+	}
+	w.run(700 * time.Millisecond) // The next certificate reaches it before it would ask again.
+	returning := w.machines[0]
+	w.crash(returning, true)
+	returning.side = 2
+	w.start(returning)
+	w.run(100 * time.Millisecond)
+	returning.side = 1
+	expect(t, w, 2*promised, "it votes", func() bool { return returning.process.core.Status().Standing == consensus.Voting })
+}
+
+func TestLosingDozensOfCollectorsCostsOneTimeout(t *testing.T) {
+	w := running(t, 120, slices.Repeat([]uint64{1}, 120)...)
+	height := w.nextHeight()
+	w.drop(stake.SetOf(w.network.Collectors(height)[:36]...), false)
+	expect(t, w, 3500*time.Millisecond, "the height is attested", func() bool { return w.judge.highestAttested >= height })
+}
+
+func TestWavesSlowDownWhenAQuorumRequestsButNeverRatifies(t *testing.T) {
+	w := running(t, 4, 1, 1, 1, 1)
+	w.crash(w.machines[0], false)
+	w.machines[1].process.executing = true // For ever.
+	w.run(10 * time.Minute)
+	var waves uint32
+	for _, poll := range w.judge.polls[w.nextHeight()-1] {
+		waves = max(waves, w.network.Wave(poll.statement.Iteration))
+	}
+	if waves < 2 || waves > 50 || w.failure != nil {
+		t.Fatalf("%d waves in ten minutes (%v)", waves, w.failure)
+	}
+}

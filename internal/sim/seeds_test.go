@@ -1,0 +1,40 @@
+//go:build !race
+
+// A world runs on one goroutine, so the race detector would only make these ten
+// times slower. `make test` runs them without it.
+
+package sim
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/tidewater-clearing/tidewater/internal/chain"
+)
+
+// The seeds include one with real signatures.
+func TestManySeedsBreakNoPromise(t *testing.T) {
+	if _, err := Each(t.Context(), 0, realKeysEvery, Chaos{}.Run); err != nil {
+		t.Fatal(err)
+	}
+}
+
+func TestEachSigningRuleIsMissedWhenLeftOut(t *testing.T) {
+	const enoughSeeds = 5000
+	for rule, symptom := range map[chain.Rule]string{
+		chain.Once:     "two blocks of one iteration are ratified",
+		chain.Lock:     "two blocks are irrevocable",
+		chain.SealRule: "had a quorum, and was replaced",
+	} {
+		t.Run(string(rule), func(t *testing.T) {
+			t.Parallel()
+			for seed := range uint64(enoughSeeds) {
+				if _, err := (Chaos{Without: rule}).Run(seed); err != nil && strings.Contains(err.Error(), symptom) {
+					t.Log(err)
+					return
+				}
+			}
+			t.Fatalf("%d seeds didn't notice", enoughSeeds)
+		})
+	}
+}
