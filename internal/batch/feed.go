@@ -29,6 +29,9 @@ const (
 	// A relay feeds at most so many times an even share of the leaves, plus minAudience.
 	audienceFactor = 4
 	minAudience    = 16
+	// likelyBatchers is how many times the number of batchers, counted from the
+	// first relay, may find themselves batching after an outage.
+	likelyBatchers = 3
 	// minStrays is how many batches must come from others in a round before a
 	// feed that brings fewer is judged to be cut off or withholding.
 	minStrays = 8
@@ -118,14 +121,14 @@ func (f *feed) count(from stake.Index) {
 	}
 }
 
-// setUplinks puts batchers after other uplinks, since they have the most to send already.
+// setUplinks puts likely batchers after other uplinks, since they have the most to send.
 func (s *state) setUplinks(uplinks []stake.Index) {
 	f := &s.feed
 	if s.relay || f.candidates != nil && slices.Equal(uplinks, f.uplinks) {
 		return
 	}
 	relays := s.Network.Relays()
-	batchers := relays[:min(len(relays), int(s.Network.Parameters.Batchers))]
+	batchers := relays[:min(len(relays), likelyBatchers*int(s.Network.Parameters.Batchers))]
 	rank := func(relay stake.Index) int {
 		switch {
 		case !slices.Contains(uplinks, relay):
