@@ -137,6 +137,15 @@ func TestLeafsBatchIsFetchedThroughItsUplink(t *testing.T) {
 	w.until(300*ms, "the parked request is answered", func() bool { return far.has(digest) })
 }
 
+func TestLeafFetchesFromBeyondItsUplinksInTheEnd(t *testing.T) {
+	w := newQuietWorld(t, 8, 1)
+	leaf := w.leaves[0]
+	candidates := leaf.state.feed.candidates
+	digest := w.plant(w.nodes[candidates[7]], sound, w.nodes[candidates[6]])
+	leaf.fetch(w.nodes[candidates[0]], digest)
+	w.until(120*second, "it is fetched", func() bool { return leaf.has(digest) })
+}
+
 func TestRestartedNodeHoldsAndServesWhatItStored(t *testing.T) {
 	w := newQuietWorld(t, 3, 0)
 	n, asker := w.relays[0], w.relays[2]

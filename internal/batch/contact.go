@@ -44,6 +44,8 @@ type contact struct {
 
 	// answeredAt is when it last sent a batch that was asked of it.
 	answeredAt time.Time
+	// inventoryAt is when its subscription was last answered with an inventory.
+	inventoryAt time.Time
 	// checkingBytes is what it sent that waits for a signature check.
 	checkingBytes int
 	// allowance limits the batches that are served to it.

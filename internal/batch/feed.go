@@ -59,7 +59,10 @@ func (s *state) subscribe(leaf stake.Index) {
 	}
 	a.subscribers[leaf].renewed = s.now
 	s.send(leaf, message{kind: kindBeat, number: uint64(s.beatGap().Milliseconds())})
-	s.sendInventory(leaf, s.now)
+	if c := s.contact(leaf); s.now.Sub(c.inventoryAt) >= beatInterval { // or one byte would buy kilobytes
+		c.inventoryAt = s.now
+		s.sendInventory(leaf, s.now)
+	}
 	s.wakeAt(a.nextBeat)
 }
 

@@ -154,6 +154,9 @@ func (s *state) nextSources(w *want, helpers []stake.Index) (sources []stake.Ind
 			sources = append(sources, helper)
 		}
 	}
+	if relays := s.Network.Relays(); !s.relay && w.tries >= eagerTries { // a leaf's few helpers may all be withholding
+		sources = append(sources, relays[s.random.IntN(len(relays))])
+	}
 	return sources
 }
 

@@ -180,13 +180,13 @@ func (s *state) recallOffers() {
 	}
 }
 
-// remind offers to someone else the items whose batch no block has named.
+// remind offers to someone else the items whose batch no block has named lately.
 // Perhaps it was shown to this node alone. If it wasn't, whoever gets the
 // reminder has the batch too, and drops the copy.
 func (s *state) remind() {
 	var overdue [][]byte
 	for _, h := range s.shelf.pending {
-		if len(s.entry.outstanding) == 0 || s.shelf.round-h.round < reminderRounds || !h.namedAt.IsZero() {
+		if len(s.entry.outstanding) == 0 || s.shelf.round-max(h.round, h.namedRound) < reminderRounds {
 			continue
 		}
 		for item := range h.items {

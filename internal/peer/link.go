@@ -159,7 +159,7 @@ func (l *link) dialWhileNeeded() {
 		case !needed:
 			return
 		case wait > 0:
-			t.sleep(min(wait, maxBackoff))
+			t.sleep(wait)
 		default:
 			l.dial()
 		}
