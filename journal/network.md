@@ -31,14 +31,16 @@ what a desk waits. In mid-run 30% of stake pauses. One run each:
 
 | Paused | Submission to proposal, p99 / worst | Worst time to a batch | Most copies received | Busiest sender |
 |---|---|---|---|---|
-| Nobody | 2,147 / 2,265 ms | 416 ms | 1.00 | 14.2 MB/s |
-| The largest | 2,160 / 2,515 ms | 853 ms | 1.01 | 15.6 MB/s |
-| Most of a region | 2,172 / 2,455 ms | 990 ms | 1.01 | 16.1 MB/s |
-| The batchers and those next in line | 2,311 / 2,604 ms | 1,233 ms | 1.00 | 22.5 MB/s |
+| Nobody | 2,147 / 2,265 ms | 416 ms | 1.00 | 14.3 MB/s |
+| The largest | 2,160 / 2,515 ms | 853 ms | 1.02 | 19.5 MB/s |
+| Most of a region | 2,172 / 2,455 ms | 990 ms | 1.01 | 15.1 MB/s |
+| The batchers and those next in line | 2,308 / 2,604 ms | 1,233 ms | 1.00 | 22.5 MB/s |
 
-The busiest sender is a relay that both batches and feeds. At first leaves avoided only the 8 batchers as
-feeds, which gave 12.7, 15.0, 20.1 and 22.5 MB/s. Avoiding the first 24 relays helped when a region went,
-cost a little when all was well, and did nothing for the last row. We kept it, since the worst case is what counts.
+In the last row the busiest sender is a relay that became a batcher while it fed 36 leaves. At first leaves
+avoided only the 8 batchers as feeds, which gave 12.7, 15.0, 20.1 and 22.5 MB/s for the four rows. Avoiding
+the first 24 relays gave 14.2, 15.6, 16.1 and 22.5: better when a region goes, a little worse when all is
+well. We kept it. (The table is from later, when uplinks came to be drawn from bands of stake.) If 25 MB/s
+is ever passed, the next step is for a relay that starts to batch to shed its leaves.
 
 ## Overload must not feed itself
 
