@@ -9,3 +9,4 @@ What tests and reviews have found, and the test that keeps each one away.
 - **In emergency mode a higher iteration could overtake a lower one that already had its quorum**, because each was held back on its own timer. Story `emergency-mode`.
 - **Dropping a corrupt block also lost the good blocks before it**, because its batches lie earlier in the log. `TestCorruptBlocksAreReportedAndCanBeDropped`.
 - **A peer that claimed pruned blocks and never sent them could keep a validator from jumping to a checkpoint.** `TestJumpsWhenBlocksAreClaimedButNeverSent`.
+- **A relay that batched its own submissions could ask only paused relays to confirm them**, and the submitter waited for gossip. It now asks random relays, and asks again. `TestBatchersFailTogether`.
