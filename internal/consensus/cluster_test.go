@@ -31,6 +31,10 @@ type cluster struct {
 	filters    []filter
 	held       []packet
 
+	// lag is how long after its proposal a block's contents are held.
+	lag        time.Duration
+	proposedAt map[chain.Hash]time.Time
+
 	batches []chain.Hash
 	blocks  map[string]*chain.Block // by name
 	final   []chain.FinalBlock
@@ -78,7 +82,7 @@ func newCluster(t testing.TB, adjustments ...func(*genesis.File)) *cluster {
 	start := time.UnixMilli(int64(network.Genesis.Time))
 	c := &cluster{
 		TB: t, Network: network, start: start, now: start, delay: 10 * time.Millisecond,
-		blocks: map[string]*chain.Block{}, final: []chain.FinalBlock{network.Origin},
+		blocks: map[string]*chain.Block{}, final: []chain.FinalBlock{network.Origin}, proposedAt: map[chain.Hash]time.Time{},
 	}
 	for self := range stake.Index(network.Table.Len()) {
 		c.validators = append(c.validators, &validator{cluster: c, self: self, disk: disk{network.Origin, []Record{FirstRecord()}}})
@@ -176,6 +180,7 @@ func (v *validator) carryOut(effects Effects) {
 func (v *validator) send(envelope Envelope) {
 	if candidate, ok := envelope.Message.(*Candidate); ok {
 		v.blocks[blockName(candidate.Block.Statement(chain.Propose))] = candidate.Block
+		v.proposedAt[candidate.Block.Hash()] = cmp.Or(v.proposedAt[candidate.Block.Hash()], v.now)
 	}
 	for _, to := range envelope.To {
 		if to != v.self {
@@ -230,7 +235,12 @@ func (v *validator) Results(block chain.Hash) (chain.Results, bool) {
 	return results, executed
 }
 
-func (v *validator) Holds(*chain.Block) Holding { return Held }
+func (v *validator) Holds(block *chain.Block) Holding {
+	if len(block.Batches) > 0 && v.lag > 0 && v.now.Before(v.proposedAt[block.Hash()].Add(v.lag)) {
+		return Missing
+	}
+	return Held
+}
 
 func (v *validator) Censors(*chain.Block, []*chain.Block, time.Time) bool { return false }
 

@@ -59,6 +59,7 @@ func (c *Core) moveToTip() {
 	if winner := left.validated.find(tip.Block); winner != nil && winner.voted {
 		c.pace.observe(c.now.Sub(winner.votedAt))
 	}
+	c.pace.observeHeight(c.network.IsEmergency(tip.Iteration), c.now.Sub(left.opening))
 	c.height = c.newHeight(tip.Height + 1)
 	c.record.forgetBelow(tip.Height)
 	if c.relay != nil {
@@ -100,7 +101,7 @@ func (c *Core) openIterations() {
 	}
 	// Each wave leaves blocks to remember, and stake that requests but never ratifies
 	// could have them follow one another for ever. So each is longer than the last.
-	if !h.requested && c.hasFailed(c.pace.emergencyWait*time.Duration(h.wave+1)) {
+	if !h.requested && c.hasFailed(c.pace.requestWait()*time.Duration(h.wave+1)) {
 		h.requested = c.vote(chain.RequestFor(h.number, h.open))
 	}
 }

@@ -81,6 +81,8 @@ func (c *cluster) play(s step) (problem string) {
 		c.runUntil(c.now.Add(c.duration(s.words[0])), func() bool { return false })
 	case "delay":
 		c.delay = c.duration(s.words[0])
+	case "lag":
+		c.lag = c.duration(s.words[0])
 	case "drop", "hold":
 		c.filters = append(c.filters, filter{s.verb == "hold", s.words, c.group(s.options["from"]), c.group(s.options["to"])})
 	case "heal":
