@@ -34,6 +34,7 @@ func newRootCommand() *cobra.Command {
 		newSimCommand(),
 		newBenchCommand(),
 		newReportCommand(),
+		newAuditCommand(),
 	)
 	return root
 }

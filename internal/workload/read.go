@@ -60,6 +60,16 @@ func read(dir fs.FS) (*Workload, error) {
 	return &w, nil
 }
 
+// ReadFaults reads further faults for the workload's validators, from a file in
+// the format of faults.json.
+func (w *Workload) ReadFaults(path string) ([]Fault, error) {
+	schedule, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	return parseFaults(schedule, len(w.Validators))
+}
+
 func readFile[Row any](dir fs.FS, name string, read func(io.Reader) ([]Row, error)) ([]Row, error) {
 	file, err := dir.Open(name)
 	if err != nil {
