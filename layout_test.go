@@ -1,0 +1,167 @@
+// Package tidewater has no code. Its tests hold the other packages to the layout.
+package tidewater
+
+import (
+	"go/parser"
+	"go/token"
+	"io/fs"
+	"maps"
+	"os"
+	"path"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+	"testing"
+)
+
+const module = "github.com/tidewater-clearing/tidewater/"
+
+// layers go from top to bottom. No package imports one above it, even through
+// others. A package that is not named belongs with the nearest directory that is.
+var layers = [][]string{
+	{"cmd"},
+	{"internal/bench", "internal/devnet"},
+	{"internal/audit"},
+	{"internal/bench/record"},
+	{"internal/sim"},
+	{"internal/node"},
+	{"internal/api", "internal/console"},
+	{"internal/batch", "internal/catchup"},
+	{"internal/peer", "internal/store"},
+	{"internal/consensus"},
+	{"internal/ledger"},
+	{"internal/chain"},
+	{"internal/stake", "internal/bls"},
+}
+
+// imports maps each package to what it imports under any build tag, tests aside.
+type imports map[string][]string
+
+func readImports(t *testing.T) imports {
+	graph, files := imports{}, token.NewFileSet()
+	walk(t, func(name string) {
+		if !strings.HasSuffix(name, ".go") || strings.HasSuffix(name, "_test.go") {
+			return
+		}
+		file, err := parser.ParseFile(files, name, nil, parser.ImportsOnly)
+		if err != nil {
+			t.Fatal(err)
+		}
+		for _, spec := range file.Imports {
+			imported, _ := strconv.Unquote(spec.Path.Value)
+			graph[path.Dir(name)] = append(graph[path.Dir(name)], strings.TrimPrefix(imported, module))
+		}
+	})
+	return graph
+}
+
+func walk(t *testing.T, visit func(name string)) {
+	err := fs.WalkDir(os.DirFS("."), ".", func(name string, entry fs.DirEntry, err error) error {
+		if err != nil {
+			return err
+		}
+		if slices.Contains([]string{".git", "peers", "sdk", "testdata"}, entry.Name()) && entry.IsDir() {
+			return fs.SkipDir
+		}
+		visit(name)
+		return nil
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+// reach returns all of the module's packages that one pulls in.
+func (graph imports) reach(t *testing.T, from string) []string {
+	if graph[from] == nil {
+		t.Fatalf("there is no package %s", from)
+	}
+	reached := []string{from}
+	for index := 0; index < len(reached); index++ {
+		for _, imported := range graph[reached[index]] {
+			if graph[imported] != nil && !slices.Contains(reached, imported) {
+				reached = append(reached, imported)
+			}
+		}
+	}
+	return reached[1:]
+}
+
+func layerOf(name string) (layer int, placed bool) {
+	for ; name != "."; name = path.Dir(name) {
+		if layer := slices.IndexFunc(layers, func(names []string) bool { return slices.Contains(names, name) }); layer >= 0 {
+			return layer, true
+		}
+	}
+	return 0, false
+}
+
+func TestImportsPointDown(t *testing.T) {
+	graph := readImports(t)
+	for _, name := range slices.Sorted(maps.Keys(graph)) {
+		own, placed := layerOf(name)
+		for _, reached := range graph.reach(t, name) {
+			if layer, known := layerOf(reached); placed && known && layer < own {
+				t.Errorf("%s pulls in %s, which is above it", name, reached)
+			}
+		}
+	}
+}
+
+// formats are what anyone needs to check a receipt. They hold no part of a node.
+var formats = []string{"internal/bls", "internal/chain", "internal/merkle", "internal/stake", "internal/wire"}
+
+func TestWhatStandsApartFromTheNodePullsInNoneOfIt(t *testing.T) {
+	graph := readImports(t)
+	for name, allowed := range map[string][]string{
+		"receipt":            formats,
+		"client":             append([]string{"internal/access"}, formats...),
+		"internal/audit":     append([]string{"internal/bench/record", "internal/sheet", "internal/workload"}, formats...),
+		"internal/consensus": formats,
+		"internal/ledger":    {"internal/bls", "internal/merkle", "internal/stake", "internal/wire"},
+	} {
+		for _, reached := range graph.reach(t, name) {
+			if strings.HasPrefix(reached, "internal/") && !slices.Contains(allowed, reached) {
+				t.Errorf("%s pulls in %s", name, reached)
+			}
+		}
+	}
+	for _, imported := range graph["internal/audit"] {
+		if slices.Contains(formats, imported) {
+			t.Errorf("the audit imports %s, which it should know only through the public packages", imported)
+		}
+	}
+}
+
+func TestThePureCoresImportNoInputOrRandomness(t *testing.T) {
+	graph, impure := readImports(t), regexp.MustCompile(`^(os|net|syscall|context|log|math/rand|crypto/rand)(/|$)`)
+	for _, name := range []string{"internal/consensus", "internal/ledger"} {
+		for _, imported := range graph[name] {
+			if impure.MatchString(imported) {
+				t.Errorf("%s imports %s", name, imported)
+			}
+		}
+	}
+}
+
+func TestThePromisesNameOnlyTestsThatExist(t *testing.T) {
+	read := func(name string) string {
+		text, err := os.ReadFile(name)
+		if err != nil {
+			t.Fatal(err)
+		}
+		return string(text)
+	}
+	var tests strings.Builder
+	walk(t, func(name string) {
+		if strings.HasSuffix(name, "_test.go") {
+			tests.WriteString(read(name))
+		}
+	})
+	for _, name := range regexp.MustCompile(`\b(Test|Fuzz)[A-Z]\w+`).FindAllString(read("docs/promises.md"), -1) {
+		if !strings.Contains(tests.String(), "func "+name+"(") {
+			t.Errorf("docs/promises.md names %s, which does not exist", name)
+		}
+	}
+}
