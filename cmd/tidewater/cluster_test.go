@@ -110,6 +110,7 @@ func TestBenchSettlesThroughFaults(t *testing.T) {
 		{"at_ms": 6000, "action": "restart_old_disk", "validators": [3], "disk_from_ms": 2000}]`)
 	succeed(t, dir, "bench --workload load --out out --block-interval 500ms")
 	checkResults(t, dir, 7)
+	checkAudit(t, dir)
 	if left, _ := filepath.Glob(filepath.Join(dir, "out/data-*")); len(left) > 0 {
 		t.Errorf("left behind %v", left)
 	}
