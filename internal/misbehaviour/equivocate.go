@@ -106,6 +106,14 @@ func (a *attacker) hear(message consensus.Message) {
 	}
 }
 
+// carry passes honest votes round their own camp, which may have no collector.
+func (a *attacker) carry(from stake.Index, message consensus.Message) {
+	votes, is := message.(*consensus.Votes)
+	if is && a.network.IsRelay(a.self) && a.plot().campOf(from) != everyCamp && a.campOfBlock(votes.Statement) != everyCamp {
+		a.tellRelays(votes, 1)
+	}
+}
+
 // back signs every step at once. Half of the relays also get a vote for a block
 // that doesn't exist.
 func (a *attacker) back(about chain.Statement) {

@@ -82,11 +82,13 @@ func (a *attacker) Outgoing(to stake.Index, channel peer.Channel, payload []byte
 }
 
 // Incoming implements peer.Tap.
-func (a *attacker) Incoming(_ stake.Index, channel peer.Channel, payload []byte) (keep bool) {
+func (a *attacker) Incoming(from stake.Index, channel peer.Channel, payload []byte) (keep bool) {
 	switch a.plot().Behaviour {
 	case workload.Equivocate:
 		if channel == peer.Consensus {
-			a.hear(decode(payload))
+			message := decode(payload)
+			a.hear(message)
+			a.carry(from, message)
 		}
 	case workload.Censor:
 		if channel == peer.Batch && isKind(payload, batchOffer) {

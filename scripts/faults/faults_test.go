@@ -1,0 +1,85 @@
+package main
+
+import (
+	"encoding/json"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/tidewater-clearing/tidewater/internal/workload"
+)
+
+const (
+	programPackage = "github.com/tidewater-clearing/tidewater/cmd/tidewater"
+	attackPackage  = "github.com/tidewater-clearing/tidewater/internal/misbehaviour"
+)
+
+func succeed(t *testing.T, program string, arguments ...string) string {
+	t.Helper()
+	output, err := exec.Command(program, arguments...).CombinedOutput()
+	if err != nil {
+		t.Fatalf("%s %v: %v\n%s", program, arguments, err, output)
+	}
+	return string(output)
+}
+
+func build(t *testing.T) (program string) {
+	program = filepath.Join(t.TempDir(), "tidewater")
+	succeed(t, "go", "build", "-o", program, programPackage)
+	succeed(t, "go", "build", "-o", program+"-faults", "-tags", "faults", programPackage)
+	return program
+}
+
+func TestOnlyTheTestBuildCanMisbehave(t *testing.T) {
+	program := build(t)
+	for binary, faulty := range map[string]bool{program: false, program + "-faults": true} {
+		linked := strings.Contains(succeed(t, "go", "tool", "nm", binary), attackPackage)
+		offered := strings.TrimSpace(succeed(t, binary, "devnet", "behaviours")) != ""
+		if linked != faulty || offered != faulty {
+			t.Errorf("%s: misbehaviour linked in: %t, offered: %t", filepath.Base(binary), linked, offered)
+		}
+	}
+}
+
+func schedule(faults ...workload.Fault) string {
+	text, _ := json.Marshal(faults)
+	return string(text)
+}
+
+func stalls(r *result) { r.require(len(r.Stalls) > 0, "there was no stall") }
+
+// The matrix in small, without its time limits. With 10 equal validators, 8 are
+// relays and 3 can be spared. TestBenchSettlesThroughFaults has the plain outages.
+func TestSmallTrials(t *testing.T) {
+	lab := laboratory{
+		program: build(t), out: t.TempDir(),
+		size: "--validators 10 --stake equal --members 5 --accounts 50 --bonds 10 --rate 40 --duration 12s --fault-at 2s --fault-for 5s",
+	}
+	liars := []int{0, 1, 2}
+	trials := []trial{
+		{name: "third", flags: "--scenario third --stake zipf", demands: []demand{stalls}},
+		{name: "split", flags: "--scenario split", demands: []demand{stalls}},
+		{name: "power-cut", flags: "--scenario power-cut --fault-for 1s", demands: []demand{stalls}},
+		{name: "equivocate", flags: "--scenario equivocate", demands: []demand{leavesEvidence, plays("proposed two blocks", "hid a block")}},
+		{name: "censor", flags: "--scenario censor --duration 16s", demands: []demand{plays("proposed an empty block", "dropped a submission")}},
+		{name: "silent", flags: "--scenario silent --duration 16s", demands: []demand{plays("withheld a proposal")}},
+		{name: "clocks", flags: "--scenario clocks --share 1"},
+		{name: "stampede-among-liars", demands: []demand{bansLiars, plays("flooded", "forged a vote", "forged history")}, faults: schedule(
+			workload.Fault{At: 1000, Action: workload.Kill, Validators: []int{3, 4}},
+			workload.Fault{At: 7000, Action: workload.Byzantine, Validators: liars[:1], Behaviour: workload.LieAndFlood},
+			workload.Fault{At: 7000, Action: workload.RestartEmptyDisk, Validators: []int{3}},
+			workload.Fault{At: 7000, Action: workload.RestartOldDisk, Validators: []int{4}, DiskFrom: new(workload.Millis(500))},
+		)},
+		{name: "random", flags: "--scenario random --duration 34s"},
+	}
+	for _, trial := range trials {
+		t.Run(trial.name, func(t *testing.T) {
+			t.Parallel()
+			trial.bench = "--block-interval 400ms --seed 1 --parameter checkpoint_interval=8"
+			if r := lab.run(t.Context(), trial); len(r.misses) > 0 {
+				t.Error(r.row())
+			}
+		})
+	}
+}
