@@ -53,8 +53,8 @@ func TestAValidatorWhoseFirstMessageIsLostStillComesBack(t *testing.T) {
 	for _, m := range w.machines {
 		m.side = 1
 	}
-	w.run(700 * time.Millisecond) // The next certificate reaches it before it would ask again.
-	returning := w.machines[0]
+	w.run(700 * time.Millisecond) // The chain moves on before any height is overdue.
+	returning := w.machines[(w.network.Proposer(w.nextHeight(), 0)+1)%4]
 	w.crash(returning, true)
 	returning.side = 2
 	w.start(returning)
