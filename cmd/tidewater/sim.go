@@ -121,12 +121,12 @@ func studyCommand(command *cobra.Command, count int, run func(sim.Study, seedRan
 
 func newWaitsCommand(name, short string, measure func(sim.Study, uint64) (sim.Result, error)) *cobra.Command {
 	command := &cobra.Command{Use: name, Short: short}
-	return studyCommand(command, 42, func(study sim.Study, seeds seedRange) error {
+	return studyCommand(command, 48, func(study sim.Study, seeds seedRange) error {
 		results, err := sim.Each(command.Context(), seeds.first, seeds.count, func(seed uint64) (sim.Result, error) { return measure(study, seed) })
-		if err != nil {
-			return err
+		if err == nil {
+			sim.Report(command.OutOrStdout(), results)
 		}
-		return sim.Report(command.OutOrStdout(), results)
+		return err
 	})
 }
 
@@ -161,11 +161,8 @@ func newSweepCommand() *cobra.Command {
 	command := &cobra.Command{Use: "parameters", Short: "Measure the same outages with one parameter after another changed"}
 	plot := command.Flags().String("plot", "", "SVG file to draw the results in")
 	return studyCommand(command, 48, func(study sim.Study, seeds seedRange) error {
-		variants, err := study.Sweep(command.Context(), seeds.first, seeds.count)
-		if err != nil {
-			return err
-		}
-		if err := sim.ReportSweep(command.OutOrStdout(), variants); err != nil || *plot == "" {
+		variants, err := study.Sweep(command.Context(), command.OutOrStdout(), seeds.first, seeds.count)
+		if err != nil || *plot == "" {
 			return err
 		}
 		title := fmt.Sprintf("A transfer's wait when %.0f%% of stake drops out: %d validators, %d outages a row", 100*study.Share, len(study.Stakes), seeds.count)

@@ -30,6 +30,9 @@ type tally struct {
 	signers    stake.Set
 	weight     uint64
 	quorumAt   time.Time
+	// certified keeps a certificate from being made twice: a validation may be
+	// needed again, once others have crowded it out of those that await a candidate.
+	certified bool
 	// rivals are the statements that nobody may sign along with this one.
 	rivals []chain.Statement
 	outbox
@@ -178,11 +181,12 @@ func (c *Core) expel(source stake.Index) {
 // collect makes one certificate if it can, and reports whether anything changed.
 func (c *Core) collect() bool {
 	for _, t := range c.relay.tallies {
-		if !t.hasQuorum() || !c.needs(t.statement) || c.holdsBack(t) {
+		if !t.hasQuorum() || t.certified || !c.needs(t.statement) || c.holdsBack(t) {
 			continue
 		}
 		parts := t.distinct()
 		if sum, valid := c.addUp(t.statement, parts); valid {
+			t.certified = true
 			c.adoptCertificate(c.self, &chain.Certificate{Statement: t.statement, Signers: slices.Clone(t.signers), Sum: sum}, true)
 			return true
 		}
@@ -220,7 +224,7 @@ func (c *Core) holdsBack(t *tally) bool {
 		if rival.Iteration >= t.statement.Iteration || rival.refused {
 			continue
 		}
-		if lower := c.relay.byClaim[rival.Statement(chain.Validate)]; lower != nil && lower.hasQuorum() && c.needs(lower.statement) ||
+		if lower := c.relay.byClaim[rival.Statement(chain.Validate)]; lower != nil && lower.hasQuorum() && !lower.certified && c.needs(lower.statement) ||
 			!c.due(t.quorumAt.Add(c.pace.timeout/4)) {
 			return true
 		}

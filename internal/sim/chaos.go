@@ -101,7 +101,7 @@ func drawParameters(random *rand.Rand) genesis.Parameters {
 	p.IterationTimeout = pick[genesis.Milliseconds](random, 200, 600, 1000)
 	p.EmergencyWait = pick[genesis.Milliseconds](random, 500, 1000, 2000)
 	p.CommitteeSeats = pick[uint32](random, 1, 4, 16, 64, 256)
-	p.SequentialIterations, p.ParallelIterations = random.Uint32N(4), pick[uint32](random, 2, 4, 14)
+	p.SequentialIterations, p.ParallelIterations = random.Uint32N(4), pick[uint32](random, 2, 4, 14, 32)
 	p.Uplinks, p.Collectors = 1+random.Uint32N(4), 1+random.Uint32N(4)
 	p.MaxBlockBatches = pick(random, 32, p.MaxBlockBatches)
 	p.RollCall = random.IntN(4) > 0

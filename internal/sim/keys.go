@@ -80,13 +80,20 @@ type meter struct {
 	spent time.Duration
 }
 
+// charge panics in a core that is going round in circles, since nothing else can stop it.
+func (m *meter) charge(cost time.Duration) {
+	if m.spent += cost; m.spent > time.Minute {
+		panic("a core has checked a minute's worth of signatures in one call")
+	}
+}
+
 func (m *meter) VerifySum(signers []uint32, message []byte, sum bls.Sum) bool {
-	m.spent += pairingTime
+	m.charge(pairingTime)
 	return m.Keys.VerifySum(signers, message, sum)
 }
 
 func (m *meter) VerifyEach(signers []uint32, message []byte, signatures []bls.Signature) bool {
-	m.spent += pairingTime + perSigner*time.Duration(len(signers))
+	m.charge(pairingTime + perSigner*time.Duration(len(signers)))
 	return m.Keys.VerifyEach(signers, message, signatures)
 }
 

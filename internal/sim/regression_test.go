@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/tidewater-clearing/tidewater/genesis"
+	"github.com/tidewater-clearing/tidewater/internal/chain"
 	"github.com/tidewater-clearing/tidewater/internal/consensus"
 	"github.com/tidewater-clearing/tidewater/internal/stake"
 )
@@ -82,4 +83,21 @@ func TestWavesSlowDownWhenAQuorumRequestsButNeverRatifies(t *testing.T) {
 	if waves < 2 || waves > 50 || w.failure != nil {
 		t.Fatalf("%d waves in ten minutes (%v)", waves, w.failure)
 	}
+}
+
+// A collector that has a quorum for more validations than it awaits candidates of
+// used to certify them in turn, for ever.
+func TestACollectorCertifiesEachTallyOnce(t *testing.T) {
+	w := running(t, 4, 1, 1, 1, 1)
+	height, collector := w.nextHeight(), w.machines[0].process
+	for iteration := range 2 * w.network.WaveLength() {
+		votes := &consensus.Votes{Statement: chain.Statement{Kind: chain.Validate, Height: height, Iteration: iteration, Block: chain.Hash{byte(iteration)}}}
+		for _, m := range w.machines {
+			votes.Ballots = append(votes.Ballots, consensus.Ballot{Signer: m.index, Signature: m.process.sign(votes.Statement)})
+		}
+		if w.network.Votable(votes.Statement) {
+			collector.carryOut(collector.core.Receive(collector.clock(), 1, votes))
+		}
+	}
+	expectTransfer(t, w, promised)
 }

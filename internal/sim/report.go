@@ -6,7 +6,6 @@ import (
 	"io"
 	"maps"
 	"slices"
-	"text/tabwriter"
 	"time"
 )
 
@@ -62,29 +61,28 @@ func Summarize(results []Result) Summary {
 	return summary
 }
 
-const summaryHeading = "runs\tmedian\tp99\tworst run's p99\tworst\tits seed\tretried\tKB/s in: median\tbusiest"
+const (
+	nameWidth      = 28
+	summaryHeading = " runs  median     p99  worst run's p99   worst  its seed  retried  KB/s in: median  busiest"
+)
 
-func (s Summary) row() string {
-	return fmt.Sprintf("%d\t%.2f s\t%.2f s\t%.2f s\t%.2f s\t%d\t%.0f%%\t%.1f\t%d",
-		s.Runs, s.Median.Seconds(), s.P99.Seconds(), s.WorstP99.Seconds(), s.Worst.Seconds(), s.WorstSeed, 100*s.Retried,
-		float64(s.Bytes)/1000, s.MostBytes/1000)
+func (s Summary) row(name string) string {
+	return fmt.Sprintf("%-*s%5d %6.2fs %6.2fs %15.2fs %6.2fs %9d %7.0f%% %16.1f %8d", nameWidth, name, s.Runs,
+		s.Median.Seconds(), s.P99.Seconds(), s.WorstP99.Seconds(), s.Worst.Seconds(), s.WorstSeed,
+		100*s.Retried, float64(s.Bytes)/1000, s.MostBytes/1000)
 }
 
-func newTable(out io.Writer) *tabwriter.Writer { return tabwriter.NewWriter(out, 0, 0, 2, ' ', 0) }
-
 // Report writes a table of the waits in each kind of run, and in all.
-func Report(out io.Writer, results []Result) error {
+func Report(out io.Writer, results []Result) {
 	byKind := map[string][]Result{}
 	for _, result := range results {
 		byKind[result.Kind] = append(byKind[result.Kind], result)
 	}
-	table := newTable(out)
-	fmt.Fprintf(table, "\t%s\n", summaryHeading)
+	fmt.Fprintf(out, "%-*s%s\n", nameWidth, "", summaryHeading)
 	for _, kind := range slices.Sorted(maps.Keys(byKind)) {
-		fmt.Fprintf(table, "%s\t%s\n", kind, Summarize(byKind[kind]).row())
+		fmt.Fprintln(out, Summarize(byKind[kind]).row(kind))
 	}
 	if len(byKind) > 1 {
-		fmt.Fprintf(table, "all\t%s\n", Summarize(results).row())
+		fmt.Fprintln(out, Summarize(results).row("all"))
 	}
-	return table.Flush()
 }

@@ -76,12 +76,9 @@ func TestExactlyAThirdStallsInFlatMemoryAndResumes(t *testing.T) {
 }
 
 func TestASweepIsReportedAndPlotted(t *testing.T) {
-	variants, err := smallStudy(t, 4).Sweep(t.Context(), 0, 1)
-	if err != nil {
-		t.Fatal(err)
-	}
 	var table bytes.Buffer
-	if err := ReportSweep(&table, variants); err != nil || strings.Count(table.String(), "\n") != 1+len(variants) {
+	variants, err := smallStudy(t, 4).Sweep(t.Context(), &table, 0, 1)
+	if err != nil || strings.Count(table.String(), "\n") != 1+len(variants) {
 		t.Fatalf("%v\n%s", err, &table)
 	}
 	var image struct {

@@ -55,8 +55,10 @@ func variantsOf(base genesis.Parameters) []Variant {
 	)
 }
 
-// Sweep runs the same outages with one parameter after another changed.
-func (s Study) Sweep(ctx context.Context, first uint64, count int) ([]Variant, error) {
+// Sweep runs the same outages with one parameter after another changed, and
+// writes a row for each as it goes.
+func (s Study) Sweep(ctx context.Context, out io.Writer, first uint64, count int) ([]Variant, error) {
+	fmt.Fprintf(out, "%-*s%s\n", nameWidth, "", summaryHeading)
 	variants, measured := variantsOf(s.Parameters), map[genesis.Parameters]Summary{}
 	for i := range variants {
 		variant, study := &variants[i], s
@@ -69,16 +71,7 @@ func (s Study) Sweep(ctx context.Context, first uint64, count int) ([]Variant, e
 			measured[variant.Parameters] = Summarize(results)
 		}
 		variant.Summary, variant.Chosen = measured[variant.Parameters], variant.Parameters == s.Parameters
+		fmt.Fprintln(out, variant.row(variant.Group+": "+variant.Name))
 	}
 	return variants, nil
-}
-
-// ReportSweep writes a table with a row for each variant.
-func ReportSweep(out io.Writer, variants []Variant) error {
-	table := newTable(out)
-	fmt.Fprintf(table, "\t\t%s\n", summaryHeading)
-	for _, variant := range variants {
-		fmt.Fprintf(table, "%s\t%s\t%s\n", variant.Group, variant.Name, variant.row())
-	}
-	return table.Flush()
 }
