@@ -34,6 +34,8 @@ func (lab laboratory) run(ctx context.Context, t trial) *result {
 	err := lab.call(ctx, in, t.bench, "bench", "--workload", in.workload, "--out", in.results, "--data", in.data)
 	stopWatching()
 	r.require(err == nil, "%v", err)
+	err = lab.call(ctx, in, "", "audit", "--workload", in.workload, in.results)
+	r.require(err == nil, "%v", err)
 	if err := r.read(in); err != nil {
 		r.require(false, "%v", err)
 		return r
