@@ -55,7 +55,7 @@ type node struct {
 	store     *store.Store
 	replica   *replica.Replica
 	transport *peer.Transport
-	pool      *batch.Pool
+	pool      pool
 	catchUp   *catchup.Service
 	api       *api.Server
 	evidence  *evidence
@@ -192,7 +192,7 @@ func (n *node) peers() ([]peer.Peer, error) {
 }
 
 func (n *node) assemble() (err error) {
-	n.pool, err = batch.New(batch.Config{
+	n.pool, err = n.newPool(batch.Config{
 		Network: n.network, Self: n.self, Transport: n.transport, Verifier: n.replica.Verifier(), Store: n.store, Logger: n.log,
 	})
 	if err != nil {
