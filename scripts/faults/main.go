@@ -43,10 +43,13 @@ func (lab laboratory) runAll(ctx context.Context, trials []trial, only string, a
 	failed := 0
 	group.SetLimit(atOnce)
 	for _, trial := range trials {
-		if !chosen.MatchString(trial.name) || ctx.Err() != nil {
+		if !chosen.MatchString(trial.name) {
 			continue
 		}
 		group.Go(func() error {
+			if ctx.Err() != nil {
+				return nil
+			}
 			result := lab.run(ctx, trial)
 			printing.Lock()
 			defer printing.Unlock()

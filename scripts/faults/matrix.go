@@ -57,7 +57,7 @@ func matrix(seeds int) []trial {
 	return trials
 }
 
-// always adds to the checks of `tidewater bench` itself.
+// always adds to the checks of `tidewater bench` and `tidewater audit`.
 func always(r *result) {
 	r.require(r.Unknown == 0, "%d rows were never answered", r.Unknown)
 	r.require(len(r.Crashed) == 0, "validators %v crashed", r.Crashed)

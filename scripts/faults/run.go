@@ -40,6 +40,8 @@ func (lab laboratory) run(ctx context.Context, t trial) *result {
 		r.require(false, "%v", err)
 		return r
 	}
+	err = lab.call(ctx, in, "", "audit", "--workload", in.workload, in.results)
+	r.require(err == nil, "%v", err)
 	for _, demand := range append(t.demands, always) {
 		demand(r)
 	}
