@@ -1,6 +1,6 @@
 # Needs Go and a C compiler; Go fetches everything else.
 
-.PHONY: build faults demo test lint generate model cometbft
+.PHONY: build faults demo test test-typescript lint generate model cometbft
 
 build:
 	go build -o bin/tidewater ./cmd/tidewater
@@ -10,9 +10,17 @@ demo:
 	go build -o bin/tidewater ./cmd/tidewater
 	@scripts/demo.sh bin/tidewater
 
-test: lint model
+test: lint model test-typescript
 	go test -race ./...
 	go test ./internal/sim
+
+test-typescript:
+ifeq ($(shell command -v npm),)
+	@echo "SKIPPED: the TypeScript client's tests need Node.js 20.19 or later, with npm."
+else
+	go build -o bin/tidewater ./cmd/tidewater
+	cd sdk/typescript && npm ci --ignore-scripts --no-audit --no-fund && npm test
+endif
 
 # Every fault, on 100 validators at 3,000 transfers a second: about 75 s a trial.
 # For example: make faults FLAGS='-only kill -at-once 2'

@@ -1,0 +1,291 @@
+package receipt
+
+import (
+	"bytes"
+	"encoding/hex"
+	"encoding/json"
+	"errors"
+	"math"
+	"os"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/tidewater-clearing/tidewater/genesis"
+	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/internal/bls"
+	"github.com/tidewater-clearing/tidewater/internal/chain"
+	"github.com/tidewater-clearing/tidewater/internal/chain/chaintest"
+	"github.com/tidewater-clearing/tidewater/internal/ledger/ledgertest"
+	"github.com/tidewater-clearing/tidewater/internal/merkle"
+	"github.com/tidewater-clearing/tidewater/internal/stake"
+	"github.com/tidewater-clearing/tidewater/internal/wire"
+)
+
+// A sharedCase is a receipt on which every verifier, in any language, must
+// agree. Each forgery is wrong in one way only, so no check can hide another's absence.
+type sharedCase struct {
+	Name    string `json:"name"`
+	Genuine bool   `json:"genuine"`
+	File    string `json:"file,omitempty"`
+	Compact []byte `json:"compact,omitempty"`
+}
+
+// sdk/typescript runs the same file.
+func TestSharedCases(t *testing.T) {
+	const genesisPath, casesPath = "testdata/cases/genesis.json", "testdata/cases/receipts.json"
+	if *update {
+		f := newForge(t, "cases")
+		for _, add := range []func(){f.kinds, f.shapes, f.quorums, f.signatures, f.inclusions, f.files} {
+			add()
+		}
+		text, err := json.MarshalIndent(f.cases, "", " ")
+		if err := errors.Join(err, f.Genesis.Save(genesisPath), os.WriteFile(casesPath, append(text, '\n'), 0o644)); err != nil {
+			t.Fatal(err)
+		}
+	}
+	file, err := genesis.Load(genesisPath)
+	if err != nil {
+		t.Fatal(err)
+	}
+	verifier, _ := NewVerifier(file)
+	var cases []sharedCase
+	text, _ := os.ReadFile(casesPath)
+	if err := json.Unmarshal(text, &cases); err != nil {
+		t.Fatal(err)
+	}
+	for _, c := range cases {
+		if _, err := verifier.Verify(append(c.Compact, c.File...)); (err == nil) != c.Genuine {
+			t.Errorf("%s: genuine is %t, but verifying gave %v", c.Name, c.Genuine, err)
+		}
+	}
+}
+
+// A forge holds every validator's key, so it can sign what no honest quorum would.
+type forge struct {
+	*fixture
+	t     *testing.T
+	cases []sharedCase
+}
+
+// Stakes and one member's id are too large for a double. The first four
+// validators hold exactly two-thirds, and the last a single unit.
+func newForge(t *testing.T, name string) *forge {
+	const unit = 1 << 54
+	stakes := []uint64{9 * unit, 5 * unit, 4 * unit, 2 * unit, 3 * unit, 2 * unit, 2 * unit, unit, unit, unit - 1, 1}
+	network := chaintest.New(t, stakes, ledgertest.Found, func(file *genesis.File) {
+		file.Name, file.Parameters.CommitteeSeats = name, 16
+		file.Members = append(file.Members, genesis.Member{ID: math.MaxUint64, Name: `Société "18"`, Key: genesis.Key(ledgertest.Key(math.MaxUint64, 0))})
+	})
+	verifier, _ := NewVerifier(network.Genesis)
+	f := &forge{fixture: &fixture{Network: network, verifier: verifier}, t: t}
+	f.fill(f.everyKind()...)
+	return f
+}
+
+func (f *forge) everyKind() (leaves [][]byte) {
+	const bond, most = "XS0000000017", math.MaxUint64
+	a, b := instruction.Account{Member: most, Number: most - 1}, instruction.Account{Member: 0, Number: 300}
+	for i, in := range []instruction.Instruction{
+		{Kind: instruction.DVP, Ref: "T-1", From: a, To: b, ISIN: bond, Quantity: 500, Currency: "EUR", Amount: instruction.MaxQuantity},
+		{Kind: instruction.Deliver, Ref: "\ufeffopens with a byte order mark", From: a, To: b, ISIN: bond, Quantity: 1, Currency: "EUR", Amount: 2},
+		{Kind: instruction.FOP, Ref: strings.Repeat("𝄞", 35), From: a, To: b, ISIN: "AU0000XVGZA3", Quantity: 1},
+		{Kind: instruction.Receive, Ref: `<b>"ref": {1}\`, From: a, To: b, ISIN: bond, Quantity: 1, Currency: "EUR", Amount: 2},
+		{Kind: instruction.DVP, Ref: "within one member", From: b, To: b, ISIN: bond, Quantity: 1, Currency: "EUR", Amount: 2},
+		{Kind: instruction.Issue, Ref: "I", By: 1, To: b, ISIN: bond, Quantity: 7},
+		{Kind: instruction.Fund, Ref: "F", By: 2, To: b, Currency: "USD", Amount: 7},
+		{Kind: instruction.Redeem, Ref: "R", By: 1, From: b, ISIN: bond, Quantity: 7},
+		{Kind: instruction.Withdraw, Ref: "W", By: 2, From: a, Currency: "USD", Amount: 7},
+		{Kind: instruction.Suspend, Ref: "S", By: 1, Subject: 0},
+		{Kind: instruction.Reinstate, Ref: "E", By: 1, Subject: most},
+		{Kind: instruction.ReplaceKey, Ref: "K", By: 0, Key: ledgertest.Key(0, 1)},
+		{Kind: instruction.Cancel, Ref: "C", By: 3, Target: "T-1"},
+		{Kind: instruction.Admit, Ref: "A", By: 1, Subject: 9, Key: ledgertest.Key(9, 0)},
+		{Kind: instruction.FOP, Ref: "the odd leaf", From: b, To: a, ISIN: bond, Quantity: 1},
+	} {
+		in.Expiry = 1_900_000_000_000
+		signers := []uint64{in.Sender()}
+		if cosigner, needed := in.Cosigner(); needed {
+			signers = append(signers, cosigner)
+		} else if in.Kind.ByOperators() {
+			signers = append(signers, 3, 0)
+		}
+		for _, member := range signers {
+			in.Sign(f.ID, ledgertest.Signer(member, 0))
+		}
+		leaves = append(leaves, instruction.AppendLeaf(nil, in.Encode(), instruction.Outcome(i+1)))
+	}
+	return leaves
+}
+
+// fill makes a final block of these leaves.
+func (f *forge) fill(leaves ...[]byte) {
+	var hashes []merkle.Hash
+	for _, leaf := range leaves {
+		hashes = append(hashes, merkle.Leaf(leaf))
+	}
+	f.leaves, f.tree = leaves, merkle.NewTree(hashes)
+	f.block = f.Child(f.Origin.Block, chain.Results{}, chain.Hash{1})
+	f.child = f.Child(f.block, chain.Results{Outcomes: f.tree.Root()})
+	f.finality = f.Finalize(f.block, f.child).Finality
+}
+
+const genuine, forged = true, false
+
+func (f *forge) add(name string, genuine bool, compact []byte) {
+	f.cases = append(f.cases, sharedCase{Name: name, Genuine: genuine, Compact: compact})
+}
+
+func (f *forge) addProof(name string, genuine bool, change func(*chain.Finality)) {
+	proof := *f.finality
+	proof.Headers = slices.Clone(proof.Headers)
+	change(&proof)
+	f.add(name, genuine, Join(proof.Append(nil), f.inclusion(0)))
+}
+
+func (f *forge) kinds() {
+	for i, leaf := range f.leaves {
+		in, outcome, _ := instruction.DecodeLeaf(leaf)
+		f.cases = append(f.cases, sharedCase{Name: in.Kind.String() + ", " + outcome.String(), Genuine: genuine, File: string(f.file(f.t, i))})
+	}
+}
+
+// rebuild changes the block, and certifies it and its child afresh.
+func (f *forge) rebuild(change func(*chain.Header)) func(*chain.Finality) {
+	return func(p *chain.Finality) {
+		block := *f.block
+		change(&block.Header)
+		block.Warrant = f.Certify(f.WarrantFor(&block.Header))
+		*p = *f.Finalize(&block, f.Child(&block, f.child.Results)).Finality
+	}
+}
+
+func (f *forge) shapes() {
+	certify := func(block *chain.Block, kind chain.Kind) *chain.Certificate { return f.Certify(block.Statement(kind)) }
+	pair := func(seal, attestation *chain.Certificate) func(*chain.Finality) {
+		return func(p *chain.Finality) { p.Seal, p.Attestation = seal, attestation }
+	}
+	sealedChild := func(change func(*chain.Header)) func(*chain.Finality) {
+		return func(p *chain.Finality) {
+			change(&p.Headers[1])
+			p.Seal = f.Certify(p.Headers[1].Statement(chain.Seal))
+		}
+	}
+	f.addProof("a sealed child", genuine, func(*chain.Finality) {})
+	f.addProof("sealed, with an attested child", genuine, pair(certify(f.block, chain.Seal), certify(f.child, chain.Attest)))
+	f.addProof("a sealed grandchild", genuine, func(p *chain.Finality) {
+		grandchild := f.Child(f.child, chain.Results{})
+		p.Headers, p.Seal = append(p.Headers, grandchild.Header), certify(grandchild, chain.Seal)
+	})
+	f.addProof("an iteration of the second wave", genuine, f.rebuild(func(h *chain.Header) { h.Iteration = f.WaveLength() + 2 }))
+	f.addProof("an emergency block", genuine, f.rebuild(func(h *chain.Header) { h.Iteration, h.Contents = f.EmergencyIteration(1), chain.ContentsHash(nil) }))
+	f.addProof("an emergency block with contents", forged, f.rebuild(func(h *chain.Header) { h.Iteration = f.EmergencyIteration(0) }))
+	f.addProof("only attested", forged, pair(certify(f.block, chain.Attest), certify(f.child, chain.Attest)))
+	f.addProof("a child that is only attested", forged, pair(certify(f.child, chain.Attest), nil))
+	f.addProof("sealed, with a child that is only ratified", forged, pair(certify(f.block, chain.Seal), certify(f.child, chain.Ratify)))
+	f.addProof("sealed, with a child that nobody signed", forged, pair(certify(f.block, chain.Seal), nil))
+	f.addProof("sealed, with no later block", forged, func(p *chain.Finality) { p.Headers, p.Seal = p.Headers[:1], certify(f.block, chain.Seal) })
+	f.addProof("the child of another block", forged, sealedChild(func(h *chain.Header) { h.Parent[0]++ }))
+	f.addProof("a child that skips a height", forged, sealedChild(func(h *chain.Header) { h.Height++ }))
+	f.addProof("the child's warrant", forged, func(p *chain.Finality) { p.Warrant = f.child.Warrant })
+	f.addProof("a request in place of the committee", forged, func(p *chain.Finality) { p.Warrant = f.Certify(chain.RequestFor(1, 0)) })
+	proof := f.finality.Append(nil)
+	f.add("a proof with a byte left over", forged, Join(append(slices.Clone(proof), 0), f.inclusion(0)))
+	f.add("a proof whose flag is 2", forged, Join(append(slices.Clone(proof[:len(proof)-1]), 2), f.inclusion(0)))
+	f.add("a count that is not in its shortest form", forged, Join(append([]byte{0x82, 0}, proof[1:]...), f.inclusion(0)))
+	f.add("a receipt that is cut short", forged, f.compact(0)[:len(f.compact(0))-1])
+	f.add("a receipt with a byte left over", forged, append(f.compact(0), 0))
+}
+
+func (f *forge) quorums() {
+	seal, validate := f.child.Statement(chain.Seal), f.block.Statement(chain.Validate)
+	f.addProof("two-thirds of stake and one unit", genuine, func(p *chain.Finality) { p.Seal = f.Certify(seal, 0, 1, 2, 3, 10) })
+	f.addProof("exactly two-thirds of stake", forged, func(p *chain.Finality) { p.Seal = f.Certify(seal, 0, 1, 2, 3) })
+	f.addProof("most validators, without the stake", forged, func(p *chain.Finality) { p.Seal = f.Certify(seal, 2, 3, 4, 5, 6, 7, 8, 9, 10) })
+	f.addProof("an attestation without a quorum", forged, func(p *chain.Finality) {
+		p.Seal, p.Attestation = f.Certify(f.block.Statement(chain.Seal)), f.Certify(f.child.Statement(chain.Attest), 0, 1, 2, 3)
+	})
+	// Only a verifier that draws the same committee gets these two right.
+	f.addProof("a quorum of seats without one of stake", genuine, func(p *chain.Finality) { p.Warrant = f.Certify(validate, f.seatsAgainstStake(true)...) })
+	f.addProof("a quorum of stake without one of seats", forged, func(p *chain.Finality) { p.Warrant = f.Certify(validate, f.seatsAgainstStake(false)...) })
+}
+
+// seatsAgainstStake finds signers who are a quorum by one measure and not by the other.
+func (f *forge) seatsAgainstStake(bySeats bool) []stake.Index {
+	for bits := range 1 << f.Table.Len() {
+		set := stake.Set(bytes.TrimRight([]byte{byte(bits), byte(bits >> 8)}, "\x00"))
+		if f.Committee(f.block.Height, 0).IsQuorum(set) == bySeats && f.Table.IsQuorum(set) != bySeats {
+			return slices.Collect(set.All())
+		}
+	}
+	f.t.Fatal("seats and stake always agree")
+	return nil
+}
+
+func (f *forge) signatures() {
+	seal := func(change func(*chain.Certificate)) func(*chain.Finality) {
+		return func(p *chain.Finality) {
+			p.Seal = f.Certify(p.Seal.Statement, 0, 1, 2, 3, 4)
+			change(p.Seal)
+		}
+	}
+	f.addProof("a signer who did not sign", forged, seal(func(c *chain.Certificate) { c.Signers.Add(5) }))
+	f.addProof("a signer who does not exist", forged, seal(func(c *chain.Certificate) { c.Signers.Add(11) }))
+	f.addProof("signers that end in a zero byte", forged, seal(func(c *chain.Certificate) { c.Signers = append(c.Signers, 0) }))
+	f.addProof("the identity as a signature", forged, seal(func(c *chain.Certificate) { c.Sum = bls.Sum{0xc0} }))
+	f.addProof("a signature outside the subgroup", forged, seal(func(c *chain.Certificate) { c.Sum = bls.Sum{0x80, 47: 4} }))
+	f.addProof("attest votes passed off as a seal", forged, func(p *chain.Finality) {
+		p.Seal = f.Certify(f.child.Statement(chain.Attest))
+		p.Seal.Kind = chain.Seal
+	})
+	f.addProof("a warrant with the seal's signature", forged, func(p *chain.Finality) {
+		p.Warrant = f.Certify(p.Warrant.Statement)
+		p.Warrant.Sum = p.Seal.Sum
+	})
+	f.add("the same validators on another chain", forged, newForge(f.t, "other").compact(0))
+}
+
+func (f *forge) inclusions() {
+	add := func(name string, leaf []byte, rest []byte) {
+		f.add(name, forged, Join(f.finality.Append(nil), append(wire.AppendBytes(nil, leaf), rest...)))
+	}
+	path := func(index int, sides byte) []byte { return chain.AppendHashes([]byte{sides}, f.tree.Path(index)) }
+	add("a refusal passed off as settled", append([]byte{byte(instruction.Settled)}, f.leaves[2][1:]...), path(2, 2))
+	add("another ref", bytes.Replace(f.leaves[0], []byte("T-1"), []byte("T-2"), 1), path(0, 0))
+	add("another leaf's path", f.leaves[0], path(2, 2))
+	add("a wrong side", f.leaves[0], path(0, 1))
+	add("more sides than steps", f.leaves[0], path(0, 16))
+	add("an inclusion with a byte left over", f.leaves[0], append(path(0, 0), 0))
+
+	// No honest quorum would sign for these.
+	leaves := f.leaves
+	defer f.fill(leaves...)
+	f.fill(append([]byte{200}, leaves[0][1:]...), append(slices.Clone(leaves[0]), 0), bytes.Replace(leaves[0], []byte("0017"), []byte("0018"), 1))
+	for i, name := range []string{"an unknown outcome", "a leaf with a byte left over", "an instruction that is not valid"} {
+		f.add(name, forged, f.compact(i))
+	}
+}
+
+func (f *forge) files() {
+	good, inclusion := string(f.file(f.t, 0)), hex.EncodeToString(f.inclusion(0))
+	for _, edit := range []struct {
+		name     string
+		genuine  bool
+		old, new string
+	}{
+		{"a file with other spacing and escapes", genuine, `"ref": "T-1"`, "\"\\u0072ef\"\r\n:\t\"T\\u002d1\""},
+		{"a file with another quantity", forged, `"500"`, `"5000"`},
+		{"a file with another time", forged, `.000Z`, `.001Z`},
+		{"a file with a number for a string", forged, `"500"`, `500`},
+		{"a file without its outcome", forged, `"outcome": "settled",`, ``},
+		{"a file with a name twice", forged, `"outcome"`, `"outcome": "expired", "outcome"`},
+		{"a file with a name twice, once escaped", forged, `"outcome"`, `"\u006futcome": "expired", "outcome"`},
+		{"a file with a note", forged, `"outcome"`, `"note": "paid", "outcome"`},
+		{"a file with a name that every object has", forged, `"outcome"`, `"__proto__": "paid", "outcome"`},
+		{"a file with a field of another kind", forged, `"outcome"`, `"target": "", "outcome"`},
+		{"a file in upper-case hexadecimal", forged, inclusion, strings.ToUpper(inclusion)},
+		{"a file with more after it", forged, "\n}", "}{}"},
+	} {
+		f.cases = append(f.cases, sharedCase{Name: edit.name, Genuine: edit.genuine, File: strings.Replace(good, edit.old, edit.new, 1)})
+	}
+}

@@ -1,0 +1,175 @@
+// Submitting with failover, over the JSON form of docs/api.md.
+
+import type { Genesis } from "./genesis.js";
+import { type Instruction, encodeInstruction, sameTerms, validate } from "./instruction.js";
+import { type Receipt, Verifier } from "./receipt.js";
+import { check, fromBase64, toBase64 } from "./wire.js";
+
+/** Post sends a JSON body and gives the answer's. It throws unless the status is 200. */
+export type Post = (url: string, body: string, signal: AbortSignal) => Promise<string>;
+
+export interface ClientOptions {
+  genesis: Genesis;
+  /** Every node that you know, as https://host:port. */
+  nodes: string[];
+  /** By default fetch, which needs nodes with ordinary certificates. See pinnedPost for the others. */
+  post?: Post;
+  /** How long an instruction may go unanswered before one more node gets it. */
+  patienceMs?: number;
+}
+
+/**
+ * Rejected means that nodes turned the instruction away at the door. That comes
+ * with no proof, but it uses up no ref, so it is safe to mend it and send it again.
+ */
+export class Rejected extends Error {
+  override name = "Rejected";
+
+  constructor(readonly field: string, readonly problem: string) {
+    super(`${field}: ${problem}`);
+  }
+}
+
+/** Undecided means that the caller stopped waiting. It may still settle: send it again to find out. */
+export class Undecided extends Error {
+  override name = "Undecided";
+}
+
+/** An instruction starts at two nodes, so that losing one costs no time. */
+const firstCopies = 2;
+const maxCopies = 6;
+const rejectionsToBelieve = 6;
+const waitMs = 10_000;
+/** Beyond waitMs, for the answer to travel. */
+const graceMs = 2_000;
+/** A node that failed is left alone for this long. */
+const restMs = 1_000;
+const tickMs = 100;
+
+const fetchPost: Post = async (url, body, signal) => {
+  const response = await fetch(url, { method: "POST", headers: { "Content-Type": "application/json" }, body, signal });
+  if (!response.ok) throw new Error(`${response.status} ${await response.text()}`);
+  return response.text();
+};
+
+/** Client believes receipts and nothing else, so no node needs to be trusted. */
+export class Client {
+  readonly verifier: Verifier;
+  /** The nodes, in the order to try them. */
+  private readonly line: string[];
+  private readonly post: Post;
+  private readonly patienceMs: number;
+
+  constructor({ genesis, nodes, post = fetchPost, patienceMs = 5_000 }: ClientOptions) {
+    check(nodes.length > 0, "a client needs at least one node");
+    this.verifier = new Verifier(genesis);
+    this.line = [...new Set(nodes)];
+    this.post = post;
+    this.patienceMs = patienceMs;
+  }
+
+  /**
+   * submit waits for a verified receipt of these very terms, through any outage, until
+   * the signal aborts. Read the receipt's outcome: a refusal has a receipt too.
+   */
+  async submit(instruction: Instruction, signal = AbortSignal.timeout(60_000)): Promise<Receipt> {
+    validate(instruction);
+    const search = new Search(this.line, this.patienceMs, (node, abort) => this.ask(node, instruction, abort));
+    return search.run(signal);
+  }
+
+  /** ask gives undefined if the node holds the instruction and has no receipt yet. */
+  private async ask(node: string, instruction: Instruction, signal: AbortSignal): Promise<Receipt | undefined> {
+    const request = JSON.stringify({ instructions: [toBase64(encodeInstruction(instruction))], waitMs });
+    const [status] = JSON.parse(await this.post(`${node}/tidewater.v1.DeskService/Submit`, request, signal)).statuses;
+    if (status.stage === "STAGE_REJECTED") throw new Rejected(status.rejection.field, status.rejection.problem);
+    if (status.stage !== "STAGE_FINAL") return undefined;
+    check(status.receipt, "the node has pruned the receipt's block");
+    const receipt = this.verifier.verify(fromBase64(status.receipt));
+    check(sameTerms(receipt.instruction.terms, instruction.terms), "the receipt is for other terms");
+    return receipt;
+  }
+}
+
+/** Search is one instruction's tour of the nodes. Sending it again is always safe, so it never asks why one is slow. */
+class Search {
+  private readonly calls = new Map<string, AbortController>();
+  private readonly restingUntil = new Map<string, number>();
+  private readonly rejecting = new Set<string>();
+  /** Nodes whose last word was that they took it in. */
+  private readonly holding = new Set<string>();
+  private trouble = "no node has answered";
+  private end!: (result: Receipt | Error) => void;
+  private ended = false;
+
+  constructor(
+    private readonly line: string[],
+    private readonly patienceMs: number,
+    private readonly ask: (node: string, signal: AbortSignal) => Promise<Receipt | undefined>,
+  ) {}
+
+  async run(signal: AbortSignal): Promise<Receipt> {
+    const started = performance.now();
+    const ending = new Promise<Receipt | Error>((resolve) => (this.end = resolve));
+    const tick = () => {
+      if (signal.aborted) return this.end(new Undecided(`no receipt yet: ${this.trouble}`));
+      this.widen(Math.min(maxCopies, firstCopies + Math.floor((performance.now() - started) / this.patienceMs)));
+    };
+    const ticker = setInterval(tick, tickMs);
+    tick();
+    const result = await ending;
+    this.ended = true;
+    clearInterval(ticker);
+    for (const call of this.calls.values()) call.abort();
+    if (result instanceof Error) throw result;
+    return result;
+  }
+
+  private widen(copies: number): void {
+    const rested = (node: string) => (this.restingUntil.get(node) ?? 0) <= performance.now();
+    const free = this.line.filter((node) => !this.calls.has(node) && rested(node));
+    for (const node of free.slice(0, Math.max(0, copies - this.calls.size))) void this.call(node);
+  }
+
+  private async call(node: string): Promise<void> {
+    const call = new AbortController();
+    const deadline = setTimeout(() => call.abort(), waitMs + graceMs);
+    this.calls.set(node, call);
+    try {
+      const receipt = await this.ask(node, call.signal);
+      if (receipt) return this.succeed(node, receipt);
+      this.holding.add(node);
+      this.rejecting.delete(node);
+      this.setAside(node, "it is not final");
+    } catch (error) {
+      if (this.ended) return;
+      this.holding.delete(node);
+      if (error instanceof Rejected) this.countRejection(node, error);
+      this.setAside(node, String(error));
+    } finally {
+      clearTimeout(deadline);
+      this.calls.delete(node);
+    }
+  }
+
+  /** succeed puts the node first in line, so that later instructions start where this one ended. */
+  private succeed(node: string, receipt: Receipt): void {
+    this.line.unshift(...this.line.splice(this.line.indexOf(node), 1));
+    this.end(receipt);
+  }
+
+  private setAside(node: string, trouble: string): void {
+    // A rejection says more than a node that is down.
+    if (this.rejecting.size === 0 || this.rejecting.has(node)) this.trouble = `${node}: ${trouble}`;
+    this.restingUntil.set(node, performance.now() + restMs);
+    this.line.push(...this.line.splice(this.line.indexOf(node), 1));
+  }
+
+  /** One node's rejection may be a lie, and one that has yet to answer may be about to settle it. */
+  private countRejection(node: string, rejected: Rejected): void {
+    this.rejecting.add(node);
+    const awaited = [...this.calls.keys()].some((each) => !this.rejecting.has(each));
+    const enough = this.rejecting.size >= Math.min(rejectionsToBelieve, this.line.length);
+    if (enough && !awaited && this.holding.size === 0) this.end(rejected);
+  }
+}

@@ -1,0 +1,69 @@
+// The genesis file, which is all that a desk trusts: docs/receipts.md.
+
+import { parseObject } from "./json.js";
+import { check, fromHex, hash, join, list, sized, u32, u64, u8 } from "./wire.js";
+
+export interface Validator {
+  name: string;
+  stake: bigint;
+  voteKey: Uint8Array;
+  proofOfPossession: Uint8Array;
+  networkKey: Uint8Array;
+}
+
+export interface Genesis {
+  name: string;
+  chainId: Uint8Array;
+  tableId: Uint8Array;
+  validators: Validator[];
+  totalStake: bigint;
+  committeeSeats: number;
+  /** Iterations in a wave, of which the last is the emergency block. */
+  wave: number;
+}
+
+const parameterNames = [
+  "block_interval_ms", "committee_seats", "sequential_iterations", "parallel_iterations", "iteration_timeout_ms",
+  "max_iteration_timeout_ms", "emergency_wait_ms", "clock_tolerance_ms", "roll_call", "minimum_relays", "uplinks",
+  "collectors", "batchers", "max_block_batches", "max_block_bytes", "checkpoint_interval",
+];
+
+/** parseGenesis takes the file's text, since JSON.parse would round its member ids. */
+export function parseGenesis(text: string): Genesis {
+  const file = parseObject(text, "the genesis file");
+  check(typeof file.name === "string" && file.parameters && file.roles && file.validators?.length > 0, "this is not a genesis file");
+  const validators: Validator[] = file.validators.map(parseValidator);
+  const { committee_seats, sequential_iterations, parallel_iterations } = file.parameters;
+  return {
+    name: file.name,
+    chainId: chainId(file, validators),
+    tableId: hash("tidewater/stake", join(validators.flatMap((each) => [u64(each.stake), each.voteKey]))),
+    validators,
+    totalStake: validators.reduce((total, each) => total + each.stake, 0n),
+    committeeSeats: Number(committee_seats),
+    wave: Number(sequential_iterations + parallel_iterations) + 1,
+  };
+}
+
+function parseValidator(entry: Record<string, any>): Validator {
+  check(/^[1-9]\d*$/.test(entry.stake), "a validator's stake is not a positive integer");
+  return {
+    name: entry.name,
+    stake: BigInt(entry.stake),
+    voteKey: fromHex(entry.vote_key, "vote_key", 96),
+    proofOfPossession: fromHex(entry.proof_of_possession, "proof_of_possession", 48),
+    networkKey: fromHex(entry.network_key, "network_key", 32),
+  };
+}
+
+function chainId({ name, time_ms, parameters, members, roles, opening }: Record<string, any>, validators: Validator[]): Uint8Array {
+  const ids = (role: bigint[] | null) => list(role ?? [], (id) => [u64(id)]);
+  return hash(
+    "tidewater/genesis", sized(name), u64(time_ms),
+    ...parameterNames.map((each) => (each === "roll_call" ? u8(parameters[each] ? 1 : 0) : u32(parameters[each]))),
+    list(validators, (each) => [sized(each.name), u64(each.stake), each.voteKey, each.proofOfPossession, each.networkKey]),
+    list<Record<string, any>>(members ?? [], (each) => [u64(each.id), sized(each.name), fromHex(each.key, "a member's key", 32)]),
+    ids(roles.issuers), ids(roles.cash_agents), ids(roles.operators), u32(roles.operator_threshold),
+    fromHex(opening, "opening", 32),
+  );
+}

@@ -1,0 +1,11 @@
+// Signs Tidewater instructions, submits them, and verifies their receipts, in Node.js or a browser.
+
+export { Client, type ClientOptions, type Post, Rejected, Undecided } from "./client.js";
+export type { FinalBlock, Quorum } from "./finality.js";
+export { type Genesis, type Validator, parseGenesis } from "./genesis.js";
+export {
+  type Account, type Cash, type Instruction, type Kind, type Securities, type Signature, type Signer, type Terms,
+  decodeInstruction, encodeInstruction, sameTerms, sender, sign, signerFromFile, signerFromSeed, validate,
+} from "./instruction.js";
+export { type Outcome, type Receipt, Verifier } from "./receipt.js";
+export { Invalid } from "./wire.js";

@@ -1,0 +1,217 @@
+// Instructions, their bytes and their signatures: docs/ledger.md.
+
+import { ed25519 } from "@noble/curves/ed25519.js";
+import { parseObject } from "./json.js";
+import { Reader, check, equal, fromHex, join, list, sized, u8, varint } from "./wire.js";
+
+export interface Account { member: bigint; account: bigint }
+export interface Securities { isin: string; quantity: bigint }
+export interface Cash { currency: string; amount: bigint }
+
+interface Fields {
+  by: bigint;
+  from: Account;
+  to: Account;
+  securities: Securities;
+  cash: Cash;
+  target: string;
+  subject: bigint;
+  key: Uint8Array;
+}
+
+// In the order of their bytes, from 1. `signers` names the fields whose
+// members must sign, the sender first.
+const kinds = {
+  FOP: { fields: ["from", "to", "securities"], signers: ["from"] },
+  DVP: { fields: ["from", "to", "securities", "cash"], signers: ["from", "to"] },
+  DELIVER: { fields: ["from", "to", "securities", "cash"], signers: ["from"] },
+  RECEIVE: { fields: ["from", "to", "securities", "cash"], signers: ["to"] },
+  CANCEL: { fields: ["by", "target"], signers: ["by"] },
+  ISSUE: { fields: ["by", "to", "securities"], signers: ["by"] },
+  REDEEM: { fields: ["by", "from", "securities"], signers: ["by", "from"] },
+  FUND: { fields: ["by", "to", "cash"], signers: ["by"] },
+  WITHDRAW: { fields: ["by", "from", "cash"], signers: ["by", "from"] },
+  ADMIT: { fields: ["by", "subject", "key"], signers: ["by"] },
+  SUSPEND: { fields: ["by", "subject"], signers: ["by"] },
+  REINSTATE: { fields: ["by", "subject"], signers: ["by"] },
+  REPLACE_KEY: { fields: ["by", "key"], signers: ["by"] },
+} as const;
+
+export type Kind = keyof typeof kinds;
+const kindNames = Object.keys(kinds) as Kind[];
+const operatorKinds: Kind[] = ["ADMIT", "SUSPEND", "REINSTATE"];
+
+/** Terms are what a member asks for. The same terms never take effect twice. */
+export type Terms = { [K in Kind]: { kind: K; ref: string } & Pick<Fields, (typeof kinds)[K]["fields"][number]> }[Kind];
+
+export interface Signature { member: bigint; keyVersion: bigint; signature: Uint8Array }
+
+export interface Instruction {
+  terms: Terms;
+  /** In milliseconds since 1970. */
+  expiry: bigint;
+  signatures: Signature[];
+}
+
+/** Signer holds a member's key. Implement it to keep the key in a hardware module. */
+export interface Signer {
+  member: bigint;
+  keyVersion: bigint;
+  /** Plain Ed25519. */
+  sign(message: Uint8Array): Uint8Array | Promise<Uint8Array>;
+}
+
+export function signerFromSeed(member: bigint, keyVersion: bigint, seed: Uint8Array): Signer {
+  return { member, keyVersion, sign: (message) => ed25519.sign(message, seed) };
+}
+
+/** signerFromFile takes the text of a member's key file. */
+export function signerFromFile(text: string): Signer {
+  const file = parseObject(text, "the key file");
+  check(file.kind === "member" && typeof file.member === "bigint", "the key file is not a member's");
+  return signerFromSeed(file.member, file.version ?? 0n, fromHex(file.signing_secret, "signing_secret", 32));
+}
+
+const maxSigners = 16;
+const signatureSize = 64;
+
+function checkRef(ref: string, name: string): void {
+  const length = [...ref].length;
+  check(length >= 1 && length <= 35 && !/\p{Surrogate}/u.test(ref), `${name} must be 1 to 35 characters`);
+}
+
+function checkQuantity(quantity: bigint, name: string): void {
+  check(quantity >= 1n && quantity < 10n ** 18n, `${name} must be from 1 to 10^18 - 1`);
+}
+
+function checkISIN(isin: string): void {
+  check(/^[A-Z]{2}[A-Z0-9]{9}[0-9]$/.test(isin), "isin must be two capital letters, nine capital letters or digits, and a digit");
+  const digits = [...isin].flatMap((character) => [...String(parseInt(character, 36))]).map(Number).reverse();
+  const sum = digits.map((digit, place) => digit << place % 2).reduce((sum, n) => sum + (n > 9 ? n - 9 : n), 0);
+  check(sum % 10 === 0, "isin has the wrong check digit");
+}
+
+function checkKey(key: Uint8Array): void {
+  const usable = ed25519.utils.isValidPublicKey(key, true) && !ed25519.Point.fromBytes(key, true).isSmallOrder();
+  check(usable, "key is not a usable Ed25519 public key");
+}
+
+interface Codec<T> {
+  write(value: T): Uint8Array;
+  read(reader: Reader): T;
+  check?(value: T): void;
+}
+
+const member: Codec<bigint> = { write: varint, read: (reader) => reader.varint() };
+const account: Codec<Account> = {
+  write: (value) => join([varint(value.member), varint(value.account)]),
+  read: (reader) => ({ member: reader.varint(), account: reader.varint() }),
+};
+const codecs: { [F in keyof Fields]: Codec<Fields[F]> } = {
+  by: member,
+  from: account,
+  to: account,
+  securities: {
+    write: (value) => join([sized(value.isin), varint(value.quantity)]),
+    read: (reader) => ({ isin: reader.text(), quantity: reader.varint() }),
+    check(value) {
+      checkISIN(value.isin);
+      checkQuantity(value.quantity, "quantity");
+    },
+  },
+  cash: {
+    write: (value) => join([sized(value.currency), varint(value.amount)]),
+    read: (reader) => ({ currency: reader.text(), amount: reader.varint() }),
+    check(value) {
+      check(/^[A-Z]{3}$/.test(value.currency), "currency must be three capital letters");
+      checkQuantity(value.amount, "amount");
+    },
+  },
+  target: { write: sized, read: (reader) => reader.text(), check: (target) => checkRef(target, "target") },
+  subject: member,
+  key: { write: (key) => key, read: (reader) => reader.take(32), check: checkKey },
+};
+
+/** fieldsOf lets code that serves every kind reach whichever fields these terms have. */
+export const fieldsOf = (terms: Terms): Partial<Fields> => terms;
+
+function eachField<T>(terms: Terms, visit: (codec: Codec<any>, value: unknown) => T): T[] {
+  return kinds[terms.kind].fields.map((field) => visit(codecs[field], fieldsOf(terms)[field]));
+}
+
+function checkTerms(terms: Terms): void {
+  check(kindNames.includes(terms.kind), `kind ${terms.kind} is unknown`);
+  const wanted: string[] = ["kind", "ref", ...kinds[terms.kind].fields];
+  // A field that was dropped in silence could turn a payment into a gift.
+  for (const field of Object.keys(terms)) check(wanted.includes(field), `${terms.kind} has no ${field}`);
+  for (const field of wanted) check(field in terms, `${terms.kind} needs ${field}`);
+  checkRef(terms.ref, "ref");
+  eachField(terms, (codec, value) => codec.check?.(value));
+}
+
+function encodeTerms(terms: Terms): Uint8Array {
+  const kind = u8(kindNames.indexOf(terms.kind) + 1);
+  return join([kind, sized(terms.ref), ...eachField(terms, (codec, value) => codec.write(value))]);
+}
+
+/** sameTerms says whether a receipt for one answers the other. */
+export const sameTerms = (a: Terms, b: Terms): boolean => equal(encodeTerms(a), encodeTerms(b));
+
+function requiredSigners(terms: Terms): bigint[] {
+  const fields = fieldsOf(terms);
+  return [...new Set(kinds[terms.kind].signers.map((field) => BigInt(field === "by" ? fields.by! : fields[field]!.member)))];
+}
+
+/** sender is the member that owns the ref. */
+export const sender = (terms: Terms): bigint => requiredSigners(terms)[0];
+
+/** sign adds signatures. Members may sign in any order, each on its own machine. */
+export async function sign(
+  chainId: Uint8Array,
+  { terms, expiry, signatures = [] }: { terms: Terms; expiry: bigint; signatures?: Signature[] },
+  ...signers: Signer[]
+): Promise<Instruction> {
+  checkTerms(terms);
+  const signed = join(["tidewater instruction 1\0", chainId, encodeTerms(terms), varint(expiry)]);
+  const byMember = new Map(signatures.map((signature) => [signature.member, signature]));
+  for (const signer of signers) {
+    const { member, keyVersion } = signer;
+    byMember.set(member, { member, keyVersion, signature: await signer.sign(join([signed, varint(member), varint(keyVersion)])) });
+  }
+  const rank = ({ member }: Signature) => (member === sender(terms) ? -1n : member);
+  return { terms, expiry, signatures: [...byMember.values()].sort((a, b) => (rank(a) < rank(b) ? -1 : 1)) };
+}
+
+/** validate throws unless the instruction is complete and well formed. It checks no signature. */
+export function validate({ terms, expiry, signatures }: Instruction): void {
+  checkTerms(terms);
+  check(expiry >= 1n && expiry < 2n ** 63n, "expiry must be from 1 to 2^63 - 1");
+  const required = requiredSigners(terms);
+  const members = signatures.map((signature) => signature.member);
+  for (const member of required) check(members.includes(member), `member ${member} must sign`);
+  const most = operatorKinds.includes(terms.kind) ? maxSigners : required.length;
+  check(members.length <= most, `${terms.kind} takes at most ${most} signatures`);
+  const [first, ...others] = members;
+  const ordered = others.every((member, i) => member !== first && (i === 0 || member > others[i - 1]));
+  check(first === required[0] && ordered, "the signatures are out of order");
+}
+
+export function encodeInstruction({ terms, expiry, signatures }: Instruction): Uint8Array {
+  const signers = list(signatures, (each) => [varint(each.member), varint(each.keyVersion), each.signature]);
+  return join([encodeTerms(terms), varint(expiry), signers]);
+}
+
+/** decodeInstruction reads one, perhaps still short of a signature. Read its terms before you add yours. */
+export function decodeInstruction(bytes: Uint8Array): Instruction {
+  return Reader.whole(bytes, "the instruction", (reader) => {
+    const kind = kindNames[reader.u8() - 1];
+    check(kind, "the instruction's kind is unknown");
+    const ref = reader.text();
+    const fields = Object.fromEntries(kinds[kind].fields.map((field) => [field, codecs[field].read(reader)]));
+    const expiry = reader.varint();
+    const signatures = reader.list(maxSigners, () => (
+      { member: reader.varint(), keyVersion: reader.varint(), signature: reader.take(signatureSize) }
+    ));
+    return { terms: { kind, ref, ...fields } as Terms, expiry, signatures };
+  });
+}

@@ -1,0 +1,55 @@
+// For Node.js only: a browser can't choose which certificates it accepts.
+
+import type { IncomingMessage } from "node:http";
+import { request } from "node:https";
+import { type TLSSocket, connect } from "node:tls";
+import type { Post } from "./client.js";
+import type { Genesis } from "./genesis.js";
+import { toHex } from "./wire.js";
+
+const serverName = "validator.tidewater.invalid";
+/** Room for a receipt with the longest finality proof. */
+const maxAnswerBytes = 4 << 20;
+
+/**
+ * pinnedPost needs no certificate authority. It talks only to a node that proves
+ * it holds one of the genesis file's network keys, and sends nothing before then.
+ */
+export function pinnedPost(genesis: Genesis): Post {
+  const keys = new Set(genesis.validators.map((validator) => toHex(validator.networkKey)));
+  return async (url, body, signal) => {
+    const { hostname, port } = new URL(url);
+    const host = hostname.replace(/^\[|\]$/g, "");
+    const socket = connect({ host, port: Number(port || 443), servername: serverName, rejectUnauthorized: false });
+    const abort = () => socket.destroy(signal.reason);
+    signal.addEventListener("abort", abort);
+    try {
+      await new Promise((resolve, reject) => socket.once("secureConnect", resolve).on("error", reject));
+      if (!keys.has(networkKey(socket))) throw new Error("it is not a validator of this network");
+      return await exchange(socket, url, body);
+    } finally {
+      signal.removeEventListener("abort", abort);
+      socket.destroy();
+    }
+  };
+}
+
+function networkKey(socket: TLSSocket): string {
+  const key = socket.getPeerX509Certificate()?.publicKey;
+  if (key?.asymmetricKeyType !== "ed25519") return "";
+  return Buffer.from(key.export({ format: "jwk" }).x!, "base64url").toString("hex");
+}
+
+async function exchange(socket: TLSSocket, url: string, body: string): Promise<string> {
+  const options = { method: "POST", headers: { "Content-Type": "application/json" }, createConnection: () => socket };
+  const response = await new Promise<IncomingMessage>((resolve, reject) => {
+    request(url, options, resolve).on("error", reject).end(body);
+  });
+  let answer = "";
+  for await (const chunk of response.setEncoding("utf8")) {
+    answer += chunk;
+    if (answer.length > maxAnswerBytes) throw new Error("its answer is too long");
+  }
+  if (response.statusCode !== 200) throw new Error(`${response.statusCode} ${answer}`);
+  return answer;
+}

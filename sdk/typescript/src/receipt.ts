@@ -1,0 +1,112 @@
+// Receipts, and the verifier that makes them: docs/receipts.md.
+
+import { type FinalBlock, verifyFinality } from "./finality.js";
+import type { Genesis } from "./genesis.js";
+import { type Instruction, decodeInstruction, fieldsOf, sender, validate } from "./instruction.js";
+import { parseObject } from "./json.js";
+import { VoteKeys } from "./keys.js";
+import { Reader, check, equal, fromHex, hash, join, toHex, u8 } from "./wire.js";
+
+// In the order of their bytes, from 1.
+const outcomes = [
+  "settled", "unmatched", "short of securities", "short of cash", "expired", "ref already used",
+  "position would overflow", "unknown member", "member suspended", "not permitted", "cancelled",
+  "too many unmatched instructions", "nothing to cancel", "already a member", "limit reached",
+] as const;
+
+/** Only "settled" moved anything. "unmatched" is not an ending: one more outcome follows. */
+export type Outcome = (typeof outcomes)[number];
+
+/** A Receipt has been verified. It may still be of a refusal, or of someone else's instruction. */
+export interface Receipt {
+  instruction: Instruction;
+  outcome: Outcome;
+  block: FinalBlock;
+  /** JSON.stringify this to get a file that any verifier reads. */
+  file: Record<string, string>;
+}
+
+const format = "tidewater receipt 1";
+const compactPrefix = join([format, u8(0)]);
+const maxPathSteps = 30;
+const maxRememberedProofs = 256;
+
+/** Verifier checks receipts against one genesis file, offline. Keep it: its first check is much the slowest. */
+export class Verifier {
+  private readonly keys: VoteKeys;
+  private readonly proven = new Map<string, FinalBlock>();
+
+  constructor(readonly genesis: Genesis) {
+    this.keys = new VoteKeys(genesis.validators);
+  }
+
+  /** checkKeys checks each validator's proof of possession. Do it once, on accepting a genesis file. */
+  checkKeys(): void {
+    this.keys.checkPossession();
+  }
+
+  /** verify takes a receipt in either form, and throws Invalid unless all that it says is proven. */
+  verify(receipt: Uint8Array | string): Receipt {
+    if (typeof receipt === "string") return this.verifyFile(receipt);
+    if (!equal(receipt.subarray(0, compactPrefix.length), compactPrefix)) return this.verifyFile(new TextDecoder().decode(receipt));
+    const parts = Reader.whole(receipt.subarray(compactPrefix.length), "the receipt", (reader) => [reader.sized(), reader.sized()]);
+    return this.verifyParts(parts[0], parts[1]);
+  }
+
+  /** verifyParts takes the two parts as the API's streams give them. */
+  verifyParts(finality: Uint8Array, inclusion: Uint8Array): Receipt {
+    const { leaf, root } = climb(inclusion);
+    const block = this.finalBlock(finality);
+    check(equal(root, block.outcomes), "this instruction and outcome are not in the block");
+    const outcome = outcomes[leaf[0] - 1];
+    check(outcome, "the outcome is unknown");
+    const instruction = decodeInstruction(leaf.subarray(1));
+    validate(instruction);
+    const proof = { chain_id: toHex(this.genesis.chainId), inclusion: toHex(inclusion), finality: toHex(finality) };
+    return { instruction, outcome, block, file: { ...describe(instruction, outcome, block), ...proof } };
+  }
+
+  private verifyFile(text: string): Receipt {
+    const file = parseObject(text, "the receipt");
+    check(file.format === format, "this is not a Tidewater receipt");
+    check(file.chain_id === toHex(this.genesis.chainId), "the receipt is of another network");
+    const receipt = this.verifyParts(fromHex(file.finality, "finality"), fromHex(file.inclusion, "inclusion"));
+    for (const name of Object.keys(file)) check(Object.hasOwn(receipt.file, name), `nothing proves the file's ${JSON.stringify(name)}`);
+    for (const [name, proven] of Object.entries(receipt.file)) {
+      check(file[name] === proven, `the file's ${name} is not the proven one, ${proven}`);
+    }
+    return receipt;
+  }
+
+  private finalBlock(finality: Uint8Array): FinalBlock {
+    const key = toHex(hash(finality));
+    if (!this.proven.has(key)) this.proven.set(key, verifyFinality(this.genesis, this.keys, finality));
+    if (this.proven.size > maxRememberedProofs) this.proven.delete(this.proven.keys().next().value!);
+    return this.proven.get(key)!;
+  }
+}
+
+/** climb follows an inclusion's Merkle path from its leaf to the root that it claims. */
+function climb(inclusion: Uint8Array): { leaf: Uint8Array; root: Uint8Array } {
+  const { leaf, sides, path } = Reader.whole(inclusion, "the inclusion", (reader) => (
+    { leaf: reader.sized(), sides: reader.varint(), path: reader.list(maxPathSteps, reader.hash) }
+  ));
+  check(sides >> BigInt(path.length) === 0n, "the inclusion has more sides than steps");
+  const root = path.reduce(
+    (below, sibling, step) => ((sides >> BigInt(step)) & 1n ? hash(u8(1), sibling, below) : hash(u8(1), below, sibling)),
+    hash(u8(0), leaf),
+  );
+  return { leaf, root };
+}
+
+function describe({ terms }: Instruction, outcome: Outcome, block: FinalBlock): Record<string, string> {
+  const { from, to, securities, cash, target, subject, key } = fieldsOf(terms);
+  const values = {
+    format, status: "final", outcome, kind: terms.kind, sender: sender(terms), ref: terms.ref,
+    from_member: from?.member, from_account: from?.account, to_member: to?.member, to_account: to?.account,
+    ...securities, ...cash, target, subject, key: key && toHex(key),
+    height: block.height, iteration: block.iteration, block_hash: toHex(block.hash),
+    block_time: new Date(Number(block.timeMs)).toJSON(),
+  };
+  return Object.fromEntries(Object.entries(values).filter(([, value]) => value !== undefined).map(([name, value]) => [name, String(value)]));
+}

@@ -1,0 +1,137 @@
+// The byte notation of docs/receipts.md.
+
+import { sha256 } from "@noble/hashes/sha2.js";
+import { hexToBytes } from "@noble/hashes/utils.js";
+
+export { bytesToHex as toHex } from "@noble/hashes/utils.js";
+export { equalBytes as equal } from "@noble/curves/utils.js";
+
+/** Invalid says why an instruction, a receipt or a genesis file is no good. */
+export class Invalid extends Error {
+  override name = "Invalid";
+}
+
+export function check(condition: unknown, problem: string): asserts condition {
+  if (!condition) throw new Invalid(problem);
+}
+
+export const hashSize = 32;
+
+/** A string stands for its UTF-8, with no length and no terminator. */
+type Part = Uint8Array | string;
+
+const encoder = new TextEncoder();
+// Without ignoreBOM a leading U+FEFF would vanish, and two refs would read as one.
+const decoder = new TextDecoder("utf-8", { fatal: true, ignoreBOM: true });
+
+export function join(parts: Part[]): Uint8Array {
+  const pieces = parts.map((part) => (typeof part === "string" ? encoder.encode(part) : part));
+  const joined = new Uint8Array(pieces.reduce((size, piece) => size + piece.length, 0));
+  let offset = 0;
+  for (const piece of pieces) {
+    joined.set(piece, offset);
+    offset += piece.length;
+  }
+  return joined;
+}
+
+export const hash = (...parts: Part[]): Uint8Array => sha256(join(parts));
+
+function unsigned(value: bigint | number, bits: number): bigint {
+  // A number past 2^53 has already lost digits.
+  check(typeof value === "bigint" || Number.isSafeInteger(value), `${value} is not an exact integer`);
+  check(BigInt.asUintN(bits, BigInt(value)) === BigInt(value), `${value} does not fit in ${bits} bits`);
+  return BigInt(value);
+}
+
+const fixed = (bits: number) => (value: bigint | number): Uint8Array =>
+  hexToBytes(unsigned(value, bits).toString(16).padStart(bits / 4, "0"));
+
+export const u8 = fixed(8);
+export const u32 = fixed(32);
+export const u64 = fixed(64);
+
+export function varint(value: bigint | number): Uint8Array {
+  const groups = [];
+  let rest = unsigned(value, 64);
+  for (; rest >= 0x80n; rest >>= 7n) groups.push(Number(rest & 0x7fn) | 0x80);
+  return Uint8Array.of(...groups, Number(rest));
+}
+
+/** sized is `bytes(x)`: the length, then x. */
+export function sized(part: Part): Uint8Array {
+  const content = join([part]);
+  return join([varint(content.length), content]);
+}
+
+/** list is a count, then each item. */
+export const list = <T>(items: T[], encode: (item: T) => Part[]): Uint8Array =>
+  join([varint(items.length), ...items.flatMap(encode)]);
+
+export function fromHex(text: unknown, name: string, size?: number): Uint8Array {
+  check(typeof text === "string" && text.length % 2 === 0 && !/[^0-9a-f]/.test(text), `${name} is not lower-case hexadecimal`);
+  check(size === undefined || text.length === 2 * size, `${name} is not ${size} bytes`);
+  return hexToBytes(text);
+}
+
+export const toBase64 = (bytes: Uint8Array): string => btoa(Array.from(bytes, (byte) => String.fromCharCode(byte)).join(""));
+export const fromBase64 = (text: string): Uint8Array => Uint8Array.from(atob(text), (character) => character.charCodeAt(0));
+
+/** Reader accepts only the one canonical spelling of each value. */
+export class Reader {
+  private offset = 0;
+
+  constructor(private readonly data: Uint8Array, private readonly name: string) {}
+
+  /** whole reads all of data, and refuses any left over. */
+  static whole<T>(data: Uint8Array, name: string, read: (reader: Reader) => T): T {
+    const reader = new Reader(data, name);
+    const value = read(reader);
+    check(reader.offset === data.length, `${name} has bytes left over`);
+    return value;
+  }
+
+  take(size: number): Uint8Array {
+    check(size <= this.data.length - this.offset, `${this.name} is cut short`);
+    return Uint8Array.from(this.data.subarray(this.offset, (this.offset += size)));
+  }
+
+  u8 = (): number => this.take(1)[0];
+  u32 = (): number => new DataView(this.take(4).buffer).getUint32(0);
+  u64 = (): bigint => new DataView(this.take(8).buffer).getBigUint64(0);
+  hash = (): Uint8Array => this.take(hashSize);
+  sized = (): Uint8Array => this.take(Number(this.varint()));
+
+  varint(): bigint {
+    let value = 0n;
+    for (let shift = 0n; shift < 64n; shift += 7n) {
+      const byte = this.u8();
+      value |= BigInt(byte & 0x7f) << shift;
+      if (byte >= 0x80) continue;
+      check(byte !== 0 || shift === 0n, `${this.name} has a number that is not in its shortest form`);
+      if (value >> 64n === 0n) return value;
+    }
+    throw new Invalid(`${this.name} has a number of over 64 bits`);
+  }
+
+  flag(): boolean {
+    const byte = this.u8();
+    check(byte <= 1, `${this.name} has a flag that is neither 0 nor 1`);
+    return byte === 1;
+  }
+
+  text(): string {
+    const bytes = this.sized();
+    try {
+      return decoder.decode(bytes);
+    } catch {
+      throw new Invalid(`${this.name} has text that is not UTF-8`);
+    }
+  }
+
+  list<T>(most: number, read: () => T): T[] {
+    const count = this.varint();
+    check(count <= most, `${this.name} has a list of more than ${most}`);
+    return Array.from({ length: Number(count) }, read);
+  }
+}

@@ -1,0 +1,52 @@
+import assert from "node:assert/strict";
+import { once } from "node:events";
+import { test } from "node:test";
+import { setTimeout } from "node:timers/promises";
+import { Client, Rejected, Undecided, Verifier } from "../src/index.js";
+import { join, sized, toBase64 } from "../src/wire.js";
+import { cases, genesis } from "./files.js";
+
+const verifier = new Verifier(genesis);
+const [ours, theirs] = cases.slice(0, 2).map((each) => verifier.verify(each.file!));
+const compact = ({ file }: typeof ours) =>
+  toBase64(join(["tidewater receipt 1\0", sized(Buffer.from(file.finality, "hex")), sized(Buffer.from(file.inclusion, "hex"))]));
+const answer = (status: object) => JSON.stringify({ statuses: [status] });
+
+const behaviours: Record<string, (signal: AbortSignal) => Promise<string>> = {
+  honest: async () => answer({ stage: "STAGE_FINAL", receipt: compact(ours) }),
+  slow: (signal) => setTimeout(1_500).then(() => behaviours.honest(signal)),
+  dead: () => Promise.reject(new Error("connection refused")),
+  silent: (signal) => once(signal, "abort").then(() => Promise.reject(signal.reason)),
+  babbling: async () => "{}",
+  pending: async () => answer({ stage: "STAGE_PENDING" }),
+  boasting: async () => answer({ stage: "STAGE_FINAL", outcome: "settled" }),
+  forging: async () => answer({ stage: "STAGE_FINAL", receipt: cases.find((each) => each.name === "exactly two-thirds of stake")!.compact }),
+  swapping: async () => answer({ stage: "STAGE_FINAL", receipt: compact(theirs) }),
+  rejecting: async () => answer({ stage: "STAGE_REJECTED", rejection: { field: "signatures", problem: "is wrong" } }),
+};
+
+function submit(nodes: string[], timeoutMs = 30_000) {
+  const client = new Client({
+    genesis, nodes: nodes.map((behaviour, i) => `${behaviour}/${i}`), patienceMs: 200,
+    post: (url, _, signal) => behaviours[url.split("/")[0]](signal),
+  });
+  return client.submit(ours.instruction, AbortSignal.timeout(timeoutMs));
+}
+
+for (const bad of ["dead", "silent", "babbling", "pending", "boasting", "forging", "swapping", "rejecting"]) {
+  test(`moves on from nodes that are ${bad}`, async () => {
+    assert.deepEqual((await submit([bad, bad, bad, "honest"])).file, ours.file);
+  });
+}
+
+test("believes no rejection while a node has yet to answer", async () => {
+  assert.equal((await submit(["slow", ...Array(7).fill("rejecting")])).outcome, "settled");
+});
+
+test("believes a rejection by every node", async () => {
+  await assert.rejects(submit(["rejecting", "rejecting", "rejecting"]), new Rejected("signatures", "is wrong"));
+});
+
+test("is undecided when it is told to stop", async () => {
+  await assert.rejects(submit(["rejecting", "pending", "forging"], 500), Undecided);
+});

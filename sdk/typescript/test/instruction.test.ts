@@ -1,0 +1,53 @@
+import assert from "node:assert/strict";
+import { readFileSync } from "node:fs";
+import { test } from "node:test";
+import { type Terms, Verifier, decodeInstruction, encodeInstruction, sign, signerFromFile, signerFromSeed, validate } from "../src/index.js";
+import { cases, genesis, inRepository } from "./files.js";
+
+const chainId = Uint8Array.of(7, ...new Uint8Array(31));
+const signer = (member: bigint) => signerFromSeed(member, 0n, Buffer.from(String(member).padStart(32, "0")));
+const expiry = 1_800_000_000_000n;
+const terms: Terms = {
+  kind: "DVP", ref: "T-1", from: { member: 5n, account: 300n }, to: { member: 2n, account: 1n },
+  securities: { isin: "US0378331005", quantity: 1000n }, cash: { currency: "USD", amount: 99_500n },
+};
+
+test("two members, signing apart, get the bytes that docs/ledger.md prints", async () => {
+  const printed = /and the instruction is\s+```([^`]+)```/.exec(readFileSync(inRepository("docs/ledger.md"), "utf8"))![1];
+  const half = encodeInstruction(await sign(chainId, { terms, expiry }, signer(2n)));
+  assert.throws(() => validate(decodeInstruction(half)), /member 5 must sign/);
+  const whole = await sign(chainId, decodeInstruction(half), signer(5n));
+  assert.equal(Buffer.from(encodeInstruction(whole)).toString("hex"), printed.replace(/\s/g, ""));
+});
+
+test("every kind is signed and encoded as in Go", async () => {
+  const verifier = new Verifier(genesis);
+  const kinds = new Set<string>();
+  for (const { file } of cases.filter((each) => each.genuine && each.file)) {
+    const { instruction: { terms, expiry, signatures }, file: { inclusion } } = verifier.verify(file!);
+    const signers = signatures.map(({ member }) => signerFromSeed(member, 0n, Buffer.from(`${String(member).padStart(20, "0")} 00000000000`)));
+    const ours = encodeInstruction(await sign(genesis.chainId, { terms, expiry }, ...signers.reverse()));
+    assert.ok(Buffer.from(inclusion, "hex").includes(Buffer.from(ours)), terms.kind);
+    kinds.add(terms.kind);
+  }
+  assert.equal(kinds.size, 13);
+});
+
+test("nothing wrong is signed", async () => {
+  for (const [change, complaint] of [
+    [{ kind: "FOP" }, /FOP has no cash/],
+    [{ ref: "" }, /ref must/],
+    [{ ref: "\ud800" }, /ref must/],
+    [{ securities: { isin: "US0378331006", quantity: 1n } }, /check digit/],
+    [{ cash: { currency: "USD", amount: 10n ** 18n } }, /amount must/],
+    [{ cash: { currency: "USD", amount: 2 ** 53 + 2 } }, /not an exact integer/],
+    [{ to: { member: -1n, account: 1n } }, /does not fit/],
+  ] as const) {
+    await assert.rejects(sign(chainId, { terms: { ...terms, ...change } as Terms, expiry }, signer(5n)), complaint);
+  }
+});
+
+test("a key file's member and version are read exactly", () => {
+  const { member, keyVersion } = signerFromFile(`{"kind": "member", "member": 18446744073709551615, "version": 2, "signing_secret": "${"00".repeat(32)}"}`);
+  assert.deepEqual([member, keyVersion], [2n ** 64n - 1n, 2n]);
+});
