@@ -12,3 +12,9 @@ What tests and reviews have found, and the test that keeps each one away.
 - **A relay that batched its own submissions could ask only paused relays to confirm them**, and the submitter waited for gossip. It now asks random relays, and asks again. `TestBatchersFailTogether`.
 - **A validator's reported final height could fall.** Restarted on an old or empty disk, with only others like it in reach, it took the chain to be stalled and answered from what they had. It now reports no height or position until its nonce is in a ratified block. `TestTheReportedHeightDoesNotFallWhenOnlyOldDisksAreInReach`.
 - **Once relays were a few seconds behind with checking batches, every height became an emergency block**, also after the load had ended: votes were quick, so no wait stretched, and empty blocks never shrank the backlog. Each emergency block now doubles the emergency wait. Story `slow-contents`.
+- **The last relay left, among leaves, never voted again after a restart**: it waited for an answer from other relays. It now asks its leaves too. `TestTheOnlyRelayLeftIsAdmittedByItsLeaves`.
+- **A returning validator whose first message was lost never came back** while the chain kept moving, because it asked again only when a height was overdue. `TestAValidatorWhoseFirstMessageIsLostStillComesBack`.
+- **An outage of a height's first 48 collectors cost over 4 s**, since votes tried 16 more each second. They now go in one step to the relays without whom there is no quorum. `TestLosingDozensOfCollectorsCostsOneTimeout`.
+- **Waves followed one another every two seconds, for ever, if a quorum requested but didn't ratify**, and each left blocks in memory. Each wave is now longer than the last, so memory grows with the square root of the time. `TestWavesSlowDownWhenAQuorumRequestsButNeverRatifies`.
+- **A collector could hang for good.** With quorums for more than 17 validations whose candidates it lacked, each one that it certified pushed another out of its memory. `TestACollectorCertifiesEachTallyOnce`.
+- **One slow clock in a bare quorum left nothing but emergency blocks**, since it refused every proposer's time. The higher half of emergency mode now proposes a time that no clock refuses. `TestOneSlowClockInABareQuorumDoesNotStopTransfers`.

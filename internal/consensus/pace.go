@@ -57,7 +57,11 @@ func (p *pace) observeHeight(emergency bool, took time.Duration) {
 }
 
 // requestWait is how long emergency mode runs before validators request the empty block.
-func (p *pace) requestWait() time.Duration { return p.emergencyWait << p.doublings }
+// Stretching and doubling multiply, so together they have a cap.
+func (p *pace) requestWait() time.Duration {
+	longest := max(p.parameters.EmergencyWait.Duration(), 2*p.parameters.MaxIterationTimeout.Duration())
+	return min(p.emergencyWait<<p.doublings, longest)
+}
 
 // resendInterval is a second, with the default parameters.
 func (p *pace) resendInterval() time.Duration { return p.timeout * 5 / 3 }

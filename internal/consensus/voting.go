@@ -21,14 +21,16 @@ func (c *Core) childHeader(iteration uint32) (chain.Header, bool) {
 	}, executed
 }
 
-// propose makes a candidate for the lowest of our iterations that have just opened.
+// propose makes a candidate for the lowest of our iterations that have just
+// opened. If its time jumps, it makes another that keeps to the grid.
 func (c *Core) propose() {
 	h := c.height
 	if !c.admitted(h.number) {
 		return
 	}
+	jumped := false
 	for iteration := max(h.proposedBelow, h.wave*c.network.WaveLength()); iteration < h.open; iteration++ {
-		if c.network.Proposer(h.number, iteration) != c.self || c.isBenched(iteration) {
+		if c.network.Proposer(h.number, iteration) != c.self || c.isBenched(iteration) || jumped && c.mayJump(iteration) {
 			continue
 		}
 		header, ready := c.childHeader(iteration)
@@ -36,10 +38,12 @@ func (c *Core) propose() {
 			return
 		}
 		block := &chain.Block{Header: header, Batches: c.host.Select(c.forest.branch)}
-		block.Time, block.Contents = c.blockTime(header.Time), chain.ContentsHash(block.Batches)
+		block.Time, block.Contents = c.blockTime(header.Time, iteration), chain.ContentsHash(block.Batches)
 		if proposal, signed := c.sign(block.Statement(chain.Propose)); signed {
 			c.adoptCandidate(c.self, block, proposal)
-			break
+			if jumped = block.Time > c.nextOnGrid(); !jumped {
+				break
+			}
 		}
 	}
 	h.proposedBelow = h.open
@@ -48,9 +52,25 @@ func (c *Core) propose() {
 // blockTime keeps to the grid, so that the height after a late one opens sooner
 // and nobody's wait adds up two delays. After a stall it jumps ahead, so as not
 // to owe more than one block.
-func (c *Core) blockTime(parent uint64) uint64 {
-	now, interval := c.now.UnixMilli(), c.pace.interval.Milliseconds()
-	return uint64(max(int64(parent), now-interval, min(int64(parent)+interval, now)))
+func (c *Core) blockTime(parent uint64, iteration uint32) uint64 {
+	now := c.now.UnixMilli()
+	onGrid := max(int64(parent), min(int64(c.nextOnGrid()), now))
+	if !c.mayJump(iteration) {
+		return uint64(onGrid)
+	}
+	return uint64(max(onGrid, now-c.pace.interval.Milliseconds()))
+}
+
+// nextOnGrid is the latest time that a committee accepts whatever its clocks say.
+func (c *Core) nextOnGrid() uint64 {
+	return c.forest.tipBlock().Time + uint64(c.network.Parameters.BlockInterval)
+}
+
+// mayJump is false in the higher half of emergency mode. A committee whose clocks
+// are slow refuses every jump, and would otherwise leave nothing but empty blocks.
+func (c *Core) mayJump(iteration uint32) bool {
+	parameters := c.network.Parameters
+	return iteration%c.network.WaveLength() < parameters.SequentialIterations+parameters.ParallelIterations/2
 }
 
 // buildEmergencyBlock needs no proposer: the block follows from its parent.
@@ -114,8 +134,7 @@ func (c *Core) judge(candidate *offer) {
 }
 
 func (c *Core) runsAhead(block *chain.Block) bool {
-	onGrid := c.forest.tipBlock().Time + uint64(c.network.Parameters.BlockInterval)
-	return block.Time > max(onGrid, uint64(max(0, c.now.Add(c.network.Parameters.ClockTolerance.Duration()).UnixMilli())))
+	return block.Time > max(c.nextOnGrid(), uint64(max(0, c.now.Add(c.network.Parameters.ClockTolerance.Duration()).UnixMilli())))
 }
 
 // censors applies in the first wave only, so that a disagreement about what was

@@ -101,3 +101,14 @@ func TestACollectorCertifiesEachTallyOnce(t *testing.T) {
 	}
 	expectTransfer(t, w, promised)
 }
+
+func TestOneSlowClockInABareQuorumDoesNotStopTransfers(t *testing.T) {
+	w := running(t, 4, 3300, 3300, 3300, 100)
+	w.crash(w.machines[0], true)
+	for _, m := range w.machines[1:3] {
+		m.skew = 5 * time.Minute // To the fourth, who seldom proposes, all that they propose runs ahead.
+	}
+	for range 10 {
+		expectTransfer(t, w, promised)
+	}
+}
