@@ -4,6 +4,8 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+
+	"github.com/tidewater-clearing/tidewater/genesis"
 )
 
 // maxAssets bounds the bonds and currencies that ever exist.
@@ -16,6 +18,8 @@ const unknownAsset = maxAssets
 type assets struct {
 	codes   []uint64
 	indexes table // code to index + 1
+	// owners holds each asset's issuer or cash agent, who alone changes its supply.
+	owners []uint64
 }
 
 // assetCode reads a valid ISIN or currency as a number in base 36.
@@ -42,4 +46,27 @@ func (a *assets) add(code uint64) uint32 {
 	return uint32(len(a.codes) - 1)
 }
 
-func (a *assets) clone() *assets { return &assets{slices.Clip(a.codes), a.indexes.clone()} }
+func (a *assets) clone() *assets {
+	return &assets{slices.Clip(a.codes), a.indexes.clone(), slices.Clip(a.owners)}
+}
+
+// mayChange reports whether the asset is the member's own, or is yet to be made.
+func (a *assets) mayChange(member, code uint64) bool {
+	index := a.index(code)
+	return index == unknownAsset || a.owners[index] == member
+}
+
+// bestow gives the opening bonds to the first issuer, and the opening currencies
+// to the first cash agent. Left without an owner, they would be anyone's to take.
+func (a *assets) bestow(roles genesis.Roles) {
+	a.owners = make([]uint64, len(a.codes))
+	for index, code := range a.codes {
+		holders := roles.Issuers
+		if code <= assetCode("ZZZ") {
+			holders = roles.CashAgents
+		}
+		if len(holders) > 0 {
+			a.owners[index] = holders[0]
+		}
+	}
+}

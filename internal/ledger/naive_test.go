@@ -14,6 +14,7 @@ type naive struct {
 	roles     genesis.Roles
 	positions map[naivePosition]uint64
 	members   map[uint64]Member
+	owners    map[string]uint64
 	usedRefs  map[naiveRef]bool
 	seenTerms map[string]bool
 	waiting   []instruction.Instruction
@@ -37,19 +38,23 @@ type naiveLeaf struct {
 
 func newNaive(file *genesis.File, holdings []Holding) *naive {
 	n := &naive{roles: file.Roles, positions: map[naivePosition]uint64{}, members: map[uint64]Member{},
-		usedRefs: map[naiveRef]bool{}, seenTerms: map[string]bool{}}
+		owners: map[string]uint64{}, usedRefs: map[naiveRef]bool{}, seenTerms: map[string]bool{}}
 	for _, m := range file.Members {
 		n.members[m.ID] = Member{ID: m.ID, Key: instruction.Key(m.Key)}
 	}
 	for _, holding := range holdings {
 		n.positions[naivePosition{holding.Account, holding.Asset}] += holding.Quantity
+		n.owners[holding.Asset] = file.Roles.Issuers[0]
+		if len(holding.Asset) == 3 {
+			n.owners[holding.Asset] = file.Roles.CashAgents[0]
+		}
 	}
 	return n
 }
 
 // after returns the state that follows a block, and leaves n alone.
 func (n *naive) after(block Block) *naive {
-	n = &naive{n.roles, maps.Clone(n.positions), maps.Clone(n.members), maps.Clone(n.usedRefs), maps.Clone(n.seenTerms), slices.Clone(n.waiting), nil}
+	n = &naive{n.roles, maps.Clone(n.positions), maps.Clone(n.members), maps.Clone(n.owners), maps.Clone(n.usedRefs), maps.Clone(n.seenTerms), slices.Clone(n.waiting), nil}
 	byExpiry := slices.Clone(n.waiting)
 	slices.SortStableFunc(byExpiry, func(a, b instruction.Instruction) int { return cmp.Compare(a.Expiry, b.Expiry) })
 	for _, in := range byExpiry {
@@ -87,11 +92,13 @@ func (n *naive) authorised(in instruction.Instruction) bool {
 
 func (n *naive) decide(in instruction.Instruction, now int64) instruction.Outcome {
 	subject, subjectKnown := n.members[in.Subject]
+	owner, owned := n.owners[in.ISIN+in.Currency]
 	switch {
 	case now > in.Expiry:
 		return instruction.Expired
 	case (in.Kind == instruction.Issue || in.Kind == instruction.Redeem) && !slices.Contains(n.roles.Issuers, in.By),
-		(in.Kind == instruction.Fund || in.Kind == instruction.Withdraw) && !slices.Contains(n.roles.CashAgents, in.By):
+		(in.Kind == instruction.Fund || in.Kind == instruction.Withdraw) && !slices.Contains(n.roles.CashAgents, in.By),
+		in.Kind.HasFrom() != in.Kind.HasTo() && owned && owner != in.By:
 		return instruction.NotPermitted
 	case in.Kind == instruction.Cancel:
 		if n.end(func(w instruction.Instruction) bool { return w.Sender() == in.By && w.Ref == in.Target }, func() instruction.Outcome { return instruction.Cancelled }) == 0 {
@@ -186,6 +193,9 @@ func (n *naive) settle(in instruction.Instruction) instruction.Outcome {
 		return instruction.Overflow
 	}
 	maps.Copy(n.positions, positions)
+	if !debits {
+		n.owners[in.ISIN+in.Currency] = in.By
+	}
 	return instruction.Settled
 }
 

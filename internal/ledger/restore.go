@@ -22,6 +22,7 @@ func Open(file *genesis.File, opening io.Reader, size int64) (*Ledger, error) {
 	sum := sha256.New()
 	d := newDecoder(io.TeeReader(opening, sum), size)
 	state := registry{members: founders, unmatched: newUnmatched(), assets: d.assets()}
+	state.assets.bestow(file.Roles)
 	books := d.books(state)
 	if err := d.finish(); err != nil {
 		return nil, fmt.Errorf("opening positions: %w", err)
@@ -37,6 +38,10 @@ func Restore(roles genesis.Roles, height uint64, snapshot io.Reader, size int64)
 	d := newDecoder(snapshot, size)
 	state := registry{members: d.members()}
 	state.unmatched, state.assets = d.unmatched(state.members), d.assets()
+	state.assets.owners = make([]uint64, len(state.assets.codes))
+	for i := range state.assets.owners {
+		state.assets.owners[i] = d.number()
+	}
 	books := d.books(state)
 	if err := d.finish(); err != nil {
 		return nil, fmt.Errorf("snapshot: %w", err)

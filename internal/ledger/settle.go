@@ -98,8 +98,8 @@ func (x *execution) move(l *leg) {
 }
 
 // create issues a bond or funds cash.
-func (x *execution) create(p *prepared, permitted bool, code, quantity uint64) instruction.Outcome {
-	if !permitted {
+func (x *execution) create(p *prepared, hasRole bool, code, quantity uint64) instruction.Outcome {
+	if !hasRole || !x.assets.mayChange(p.By, code) {
 		return instruction.NotPermitted
 	}
 	_, holder, refusal := x.parties(p.By, p.To.Member)
@@ -118,15 +118,15 @@ func (x *execution) create(p *prepared, permitted bool, code, quantity uint64) i
 		if x.assets == x.parent.assets {
 			x.assets = x.assets.clone()
 		}
-		to.asset = x.assets.add(code)
+		to.asset, x.assets.owners = x.assets.add(code), append(x.assets.owners, p.By)
 	}
 	x.write(to, held+quantity)
 	return instruction.Settled
 }
 
 // destroy redeems a bond or withdraws cash.
-func (x *execution) destroy(p *prepared, permitted bool, code, quantity uint64, short instruction.Outcome) instruction.Outcome {
-	if !permitted {
+func (x *execution) destroy(p *prepared, hasRole bool, code, quantity uint64, short instruction.Outcome) instruction.Outcome {
+	if !hasRole || !x.assets.mayChange(p.By, code) {
 		return instruction.NotPermitted
 	}
 	_, holder, refusal := x.parties(p.By, p.From.Member)

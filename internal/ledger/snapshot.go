@@ -13,9 +13,9 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/wire"
 )
 
-// A snapshot is the members, the unmatched instructions, the assets and the
-// books, in that order. An opening is the last two alone. Equal states have
-// equal bytes, since validators agree on their hash.
+// A snapshot is the members, the unmatched instructions, the assets, their
+// owners and the books, in that order. An opening is the assets and the books
+// alone. Equal states have equal bytes, since validators agree on their hash.
 
 const bufferSize = 64 << 10
 
@@ -53,6 +53,7 @@ func (s *Snapshot) Write(w io.Writer) error {
 		e.Write(wire.AppendBytes(e.AvailableBuffer(), encoded))
 	}
 	e.assets(s.at.assets)
+	e.numbers(s.at.assets.owners...)
 	e.number(len(s.at.members.list))
 	for index, holder := range s.at.members.list {
 		s.ledger.mutex.Lock()

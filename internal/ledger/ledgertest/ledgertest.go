@@ -40,7 +40,7 @@ func Found(file *genesis.File) {
 	for _, id := range Members[:Founders] {
 		file.Members = append(file.Members, genesis.Member{ID: id, Name: fmt.Sprint(id), Key: genesis.Key(Key(id, 0))})
 	}
-	file.Roles = genesis.Roles{Issuers: []uint64{1}, CashAgents: []uint64{2}, Operators: []uint64{0, 1, 3}, OperatorThreshold: 2}
+	file.Roles = genesis.Roles{Issuers: []uint64{1, 3}, CashAgents: []uint64{2, 3}, Operators: []uint64{0, 1, 3}, OperatorThreshold: 2}
 }
 
 // Holdings calls hold with each opening position. Some are about to overflow.
