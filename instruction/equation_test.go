@@ -99,6 +99,34 @@ func TestBatchAgreesWithSingleChecks(t *testing.T) {
 	}
 }
 
+// The weights are drawn 64 at a time, and the library changes its method at
+// about 190, 500 and 800 terms. So faults go all through batches of each size.
+func TestAFaultIsFoundAnywhereInABatch(t *testing.T) {
+	key := Key(multiple(5, 0))
+	verifier := NewVerifier(testChain, func(uint64, uint64) (Key, bool) { return key, true })
+	var all []Instruction
+	var encoded [][]byte
+	for nonce := range uint64(900) {
+		all = append(all, crafted(key, multiple(nonce+1, 0), nonce+1))
+		encoded = append(encoded, all[nonce].Encode())
+	}
+	for _, size := range []int{130, 300, 600, 900} {
+		if err := verifier.VerifyAll(encoded[:size]); err != nil {
+			t.Errorf("%d good signatures: %v", size, err)
+		}
+		for _, at := range []int{64, 65, 127, 128, size - 1} {
+			batch := slices.Clone(encoded[:size])
+			over, under := addToS(all[at], big.NewInt(1)), addToS(all[at-64], big.NewInt(-1))
+			if batch[at] = over.Encode(); verifier.VerifyAll(batch) == nil {
+				t.Errorf("a fault at %d of %d passes", at, size)
+			}
+			if batch[at-64] = under.Encode(); verifier.VerifyAll(batch) == nil {
+				t.Errorf("faults at %d and %d of %d cancel out", at-64, at, size)
+			}
+		}
+	}
+}
+
 func TestEmptyBatchPasses(t *testing.T) {
 	if err := NewVerifier(testChain, testKeys).VerifyAll(nil); err != nil {
 		t.Error(err)
