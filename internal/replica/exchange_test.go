@@ -32,21 +32,45 @@ func TestImportFromEmptyAndOldDisks(t *testing.T) {
 	w := newWorld(t)
 	leader := w.validator()
 	links := leader.lead(3*testInterval + 1)
-	server := leader
+	server, then := leader, w.validator()
+	then.follow(links[:2*testInterval])
 	for _, had := range []int{0, 3, testInterval + 1} {
 		v := w.validator()
 		v.follow(links[:had])
 		v.grow(v.tip(), v.randomInstructions(v.tip()))
 		check(v.importFrom(server))
-		if _, err := v.Outcomes(2*testInterval - 1); v.Final().Height != 2*testInterval || !errors.Is(err, store.ErrPruned) {
-			t.Fatalf("the final height is %d, and a skipped block gives %v", v.Final().Height, err)
-		}
+		v.standsAt(links[:2*testInterval], had, then)
 		if had == 3 {
 			v.losePower()
+			v.standsAt(links[:2*testInterval], had, then)
 		}
 		v.follow(links)
 		v.agreeWith(leader, links)
+		for _, l := range links[2*testInterval:] {
+			if must(v.Outcomes(l.Height)).crown.Root() != l.results.Outcomes {
+				t.Fatalf("block %d has other outcomes", l.Height)
+			}
+		}
 		server = v // those who came back serve those who come next
+	}
+}
+
+// standsAt checks a validator that has just imported the last of the blocks,
+// before following could make up for anything that the import lost.
+func (v *validator) standsAt(links []link, had int, witness *validator) {
+	t := v.world
+	t.Helper()
+	if got, want := v.Final(), links[len(links)-1]; got.Hash() != want.Hash() {
+		t.Fatalf("the final block is at height %d, not %d", got.Height, want.Height)
+	}
+	v.agreeWith(witness, links)
+	for _, l := range links {
+		// One that it had finalized itself may still be in memory, but never a speculative one.
+		got, err := v.Outcomes(l.Height)
+		kept := err == nil && l.Height <= uint64(had) && got.Final.Hash() == l.Hash() && got.crown.Root() == l.results.Outcomes
+		if !kept && !errors.Is(err, store.ErrPruned) {
+			t.Fatalf("block %d, which was given up, gives %v", l.Height, err)
+		}
 	}
 }
 
