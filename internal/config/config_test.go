@@ -2,6 +2,7 @@ package config
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"log/slog"
 	"os"
@@ -119,4 +120,20 @@ func FuzzParse(f *testing.F) {
 		parseMemberKey(text)
 		parseValidatorKey(text)
 	})
+}
+
+func TestTheTLSKeyMustBePrivateToo(t *testing.T) {
+	dir, home := t.TempDir(), Default()
+	home.TLS = TLS{Certificate: "api.crt", Key: "api.key"}
+	key := filepath.Join(dir, home.TLS.Key)
+	if err := errors.Join(home.Write(dir), os.WriteFile(key, nil, 0o600)); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := Load(dir); err != nil {
+		t.Error(err)
+	}
+	os.Chmod(key, 0o640)
+	if _, err := Load(dir); err == nil || !strings.Contains(err.Error(), "other users") {
+		t.Errorf("a key that its group can read gives %v", err)
+	}
 }

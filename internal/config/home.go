@@ -106,6 +106,10 @@ func Load(dir string) (Home, error) {
 			*path = filepath.Join(dir, *path)
 		}
 	}
+	// If there is no such file, whoever reads it will say so.
+	if info, err := os.Stat(home.TLS.Key); err == nil {
+		return home, checkPrivate(home.TLS.Key, info)
+	}
 	return home, nil
 }
 

@@ -107,8 +107,8 @@ func readKey[Key any](path string, parse func([]byte) (Key, error)) (key Key, er
 	if err != nil {
 		return key, err
 	}
-	if mode := info.Mode().Perm(); mode&0o077 != 0 {
-		return key, fmt.Errorf("%s: other users have access to this secret key (mode %04o); run `chmod 600 %s`", path, mode, path)
+	if err := checkPrivate(path, info); err != nil {
+		return key, err
 	}
 	text, err := io.ReadAll(io.LimitReader(file, maxKeyFileBytes))
 	if err != nil {
@@ -118,6 +118,11 @@ func readKey[Key any](path string, parse func([]byte) (Key, error)) (key Key, er
 		return key, fmt.Errorf("%s: %w", path, err)
 	}
 	return key, nil
+}
+
+func checkPrivate(path string, info os.FileInfo) error {
+	mode := info.Mode().Perm()
+	return demand(mode&0o077 == 0, "%s: other users have access to this secret key (mode %04o); run `chmod 600 %s`", path, mode, path)
 }
 
 func parseKeyFile(text []byte, kind string) (keyFile, error) {
