@@ -75,6 +75,42 @@ func firstAnswer[Answer any](ctx context.Context, c *Client, ask func(context.Co
 	return last.answer, last.err
 }
 
+// knownFinal returns the height of the newest block that the client has seen
+// final. A new client has seen none, and yet its user may hold a receipt from a
+// moment ago: so it takes the best proof that its nodes can give at once.
+func (c *Client) knownFinal(ctx context.Context) (uint64, error) {
+	c.mutex.Lock()
+	height := c.finalHeight()
+	c.mutex.Unlock()
+	if height > 0 {
+		return height, nil
+	}
+	links, err := c.working(ctx)
+	ctx, cancel := context.WithTimeout(ctx, queryStagger)
+	defer cancel()
+	heights := make(chan uint64, len(links))
+	for _, l := range links {
+		go func() { heights <- l.connection.provenHeight(ctx) }()
+	}
+	for range links {
+		height = max(height, <-heights)
+	}
+	return height, err
+}
+
+// provenHeight is 0 if the node proves nothing.
+func (n *Connection) provenHeight(ctx context.Context) uint64 {
+	response, err := n.service.ListBlocks(ctx, &v1.ListBlocksRequest{})
+	if err != nil || len(response.Blocks) != 1 {
+		return 0
+	}
+	block, err := n.client.receipts.VerifyBlock(response.Blocks[0].GetFinality())
+	if err != nil {
+		return 0
+	}
+	return block.Height
+}
+
 // Network returns one working node's account of the network.
 func (c *Client) Network(ctx context.Context) (*v1.GetNetworkResponse, error) {
 	return firstAnswer(ctx, c, func(ctx context.Context, n *Connection) (*v1.GetNetworkResponse, error) { return n.Status(ctx) })
@@ -98,9 +134,10 @@ type Statement struct {
 // Positions returns the signer's positions. They are never older than a block
 // that this client has already seen final.
 func (c *Client) Positions(ctx context.Context, signer instruction.Signer) (Statement, error) {
-	c.mutex.Lock()
-	seen := c.finalHeight()
-	c.mutex.Unlock()
+	seen, err := c.knownFinal(ctx)
+	if err != nil {
+		return Statement{}, err
+	}
 	return firstAnswer(ctx, c, func(ctx context.Context, n *Connection) (Statement, error) {
 		statement, err := n.Positions(ctx, signer)
 		if err == nil && statement.Height < seen {
@@ -230,90 +267,4 @@ func (n *Connection) lookUp(ctx context.Context, signer instruction.Signer, ref 
 		return Status{}, fmt.Errorf("%w: the receipt is of another instruction", ErrForged)
 	}
 	return Status{v1.Stage_STAGE_FINAL, r.Height, r}, nil
-}
-
-// A Cursor is a place in a member's outcomes. The zero Cursor is the next final block.
-type Cursor struct {
-	Height uint64
-	Skip   uint32
-}
-
-// Outcomes passes each the verified receipt of every instruction that the
-// signer is a party to, in the ledger's order, with the cursor from which to
-// resume after it. It moves from node to node until ctx ends or each fails.
-// A node can't invent an outcome, but nothing proves that it left none out.
-func (c *Client) Outcomes(ctx context.Context, signer instruction.Signer, from Cursor, each func(*receipt.Receipt, Cursor) error) error {
-	ctx, stop := context.WithCancelCause(ctx)
-	defer stop(nil)
-	for turn := 0; ; turn++ {
-		links, err := c.working(ctx)
-		if err == nil {
-			err = c.follow(ctx, links[turn%len(links)], signer, &from, func(r *receipt.Receipt) {
-				if err := each(r, from); err != nil {
-					stop(err)
-				}
-			})
-		}
-		if connect.CodeOf(err) == connect.CodeNotFound && turn+1 >= len(links) {
-			return err
-		}
-		if err = pause(ctx, err); err != nil {
-			return cmp.Or(context.Cause(ctx), err)
-		}
-	}
-}
-
-// follow streams outcomes from one node for as long as it keeps up.
-func (c *Client) follow(ctx context.Context, l *link, signer instruction.Signer, cursor *Cursor, each func(*receipt.Receipt)) error {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	go c.cancelOnFailure(ctx, l, cancel)
-	call, err := l.connection.as(ctx, signer)
-	if err != nil {
-		return err
-	}
-	stream, err := l.connection.service.WatchOutcomes(call, &v1.WatchOutcomesRequest{FromHeight: cursor.Height, Skip: cursor.Skip})
-	if err != nil {
-		return err
-	}
-	defer stream.Close()
-	for stream.Receive() {
-		if err := c.passOn(ctx, stream.Msg(), signer.Member, cursor, each); err != nil {
-			return err
-		}
-	}
-	return ended(stream.Err())
-}
-
-func (c *Client) passOn(ctx context.Context, page *v1.WatchOutcomesResponse, member uint64, cursor *Cursor, each func(*receipt.Receipt)) error {
-	block, err := c.receipts.VerifyBlock(page.Finality)
-	if err != nil || cursor.Height != 0 && block.Height != cursor.Height {
-		return errors.Join(ErrForged, err)
-	}
-	cursor.Height = block.Height
-	for _, inclusion := range page.Inclusions {
-		r, err := block.Open(inclusion)
-		if err != nil || !r.Instruction.Concerns(member) {
-			return errors.Join(ErrForged, err)
-		}
-		if ctx.Err() != nil {
-			return ctx.Err()
-		}
-		cursor.Skip++
-		each(r)
-	}
-	if page.NextHeight > block.Height {
-		*cursor = Cursor{Height: block.Height + 1}
-	}
-	return nil
-}
-
-func (c *Client) cancelOnFailure(ctx context.Context, l *link, cancel context.CancelFunc) {
-	for pause(ctx, nil) == nil {
-		c.mutex.Lock()
-		if l.standing == failing {
-			cancel()
-		}
-		c.mutex.Unlock()
-	}
 }

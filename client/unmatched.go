@@ -24,9 +24,10 @@ type Waiting struct {
 // match: all of them, or if counterparty is not nil, those with that member.
 // They are never older than a block that this client has already seen final.
 func (c *Client) Unmatched(ctx context.Context, signer instruction.Signer, counterparty *uint64) (Waiting, error) {
-	c.mutex.Lock()
-	seen := c.finalHeight()
-	c.mutex.Unlock()
+	seen, err := c.knownFinal(ctx)
+	if err != nil {
+		return Waiting{}, err
+	}
 	return firstAnswer(ctx, c, func(ctx context.Context, n *Connection) (Waiting, error) {
 		waiting, err := n.unmatched(ctx, signer, counterparty)
 		if err == nil && waiting.Height < seen {
