@@ -27,7 +27,7 @@ type Field struct{ Name, Value string }
 func (r *Receipt) Fields() []Field {
 	return slices.Concat(
 		[]Field{{"status", "final"}, {"outcome", r.Outcome.String()}},
-		describe(&r.Instruction),
+		Describe(&r.Instruction),
 		[]Field{
 			{"height", decimal(r.Height)},
 			{"iteration", decimal(uint64(r.Iteration))},
@@ -37,8 +37,8 @@ func (r *Receipt) Fields() []Field {
 		})
 }
 
-// describe lists the terms that the instruction's kind uses.
-func describe(in *instruction.Instruction) []Field {
+// Describe lists the terms that the instruction's kind uses.
+func Describe(in *instruction.Instruction) []Field {
 	fields := []Field{{"kind", in.Kind.String()}, {"sender", decimal(in.Sender())}, {"ref", in.Ref}}
 	add := func(used bool, more ...Field) {
 		if used {

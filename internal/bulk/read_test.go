@@ -1,0 +1,45 @@
+package bulk
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/tidewater-clearing/tidewater/instruction"
+)
+
+const header = "\ufeffkind,ref,from_member,from_account,to_member,to_account,isin,quantity,currency,amount\n"
+
+var signers = []instruction.Signer{{Member: 1}}
+
+func TestEveryBadLineIsNamed(t *testing.T) {
+	file, want := header+"FOP,good,1,0,2,0,US0378331005,5,,\n", ""
+	for _, bad := range [][2]string{
+		{"FOP,a,1,,2,0,US0378331005,5,,", "line 3: from_account: missing"},
+		{"FOP,b,1,0,2,0,US0378331005,5.5,,", `line 4: quantity: "5.5" is not a whole number that fits in 64 bits`},
+		{"FOP,c,1,0,2,0,US0378331005,5,,0", "line 5: amount: has no place in this FOP"},
+		{"DVP,d,1,0,2,0,US0378331005,5,USD,1", "line 6: member 2 must sign this DVP, and its key was not given"},
+		{"FOP,good,1,0,2,0,US0378331005,6,,", `line 7: ref: "good" is on line 2 too`},
+		{"FOP,e", "line 8: wrong number of fields"},
+		{"GIFT,f,,,,,,,,", `line 9: kind: "GIFT" is not a kind of instruction`},
+	} {
+		file, want = file+bad[0]+"\n", want+bad[1]+"\n"
+	}
+	if _, err := Read(strings.NewReader(file), signers); err == nil || err.Error()+"\n" != want {
+		t.Errorf("got\n%v\nwant\n%s", err, want)
+	}
+	if _, err := Read(strings.NewReader("ref,kind,price\n"), signers); err == nil || !strings.Contains(err.Error(), `line 1: the column "price"`) {
+		t.Errorf("an unknown column gives %v", err)
+	}
+}
+
+func FuzzRead(f *testing.F) {
+	f.Add(header + "FOP,a,1,0,2,0,US0378331005,5,,\nFUND,b,,,2,0,,,USD,1\n")
+	f.Fuzz(func(t *testing.T, file string) {
+		lines, err := Read(strings.NewReader(file), signers)
+		for _, line := range lines {
+			if err == nil && (line.Instruction.ValidateUnsigned() != nil || line.Instruction.Sender() != 1) {
+				t.Fatalf("%+v passed", line)
+			}
+		}
+	})
+}

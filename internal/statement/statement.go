@@ -1,0 +1,168 @@
+// Package statement draws up a member's positions and movements between two
+// final heights.
+//
+// Nodes serve only the newest positions. Earlier ones are worked back from
+// those by taking away the movements since, each of which has a verified receipt.
+package statement
+
+import (
+	"cmp"
+	"context"
+	"encoding/csv"
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/tidewater-clearing/tidewater/client"
+	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/receipt"
+)
+
+// A Statement covers the blocks from FromHeight to ToHeight, both included.
+// Opening plus Movements is Closing.
+type Statement struct {
+	Member     uint64 `json:"member,string"`
+	FromHeight uint64 `json:"from_height"`
+	ToHeight   uint64 `json:"to_height"`
+	// Validator is the node on whose word the positions rest.
+	Validator string            `json:"validator"`
+	Opening   []client.Position `json:"opening"`
+	Movements []Movement        `json:"movements"`
+	Closing   []client.Position `json:"closing"`
+}
+
+// A Movement is one change to one position.
+type Movement struct {
+	Account uint64 `json:"account,string"`
+	Asset   string `json:"asset"`
+	// Quantity is negative for what left the account.
+	Quantity     int64     `json:"quantity,string"`
+	Height       uint64    `json:"height"`
+	Time         time.Time `json:"time"`
+	Kind         string    `json:"kind"`
+	Ref          string    `json:"ref"`
+	Counterparty uint64    `json:"counterparty,string"`
+}
+
+// Draw makes the signer's statement. A to of 0 means the newest final height.
+func Draw(ctx context.Context, c *client.Client, signer instruction.Signer, from, to uint64) (*Statement, error) {
+	newest, err := c.Positions(ctx, signer)
+	if err != nil {
+		return nil, err
+	}
+	s := &Statement{Member: signer.Member, FromHeight: max(from, 1), ToHeight: cmp.Or(to, newest.Height), Validator: newest.Validator}
+	if s.ToHeight > newest.Height {
+		return nil, fmt.Errorf("height %d is not final yet: the newest is %d", s.ToHeight, newest.Height)
+	}
+	if s.FromHeight > s.ToHeight+1 {
+		return nil, fmt.Errorf("it would start at height %d and end at %d", s.FromHeight, s.ToHeight)
+	}
+	s.Movements = []Movement{}
+	var later []Movement
+	err = c.History(ctx, signer, client.Cursor{Height: s.FromHeight}, newest.Height, func(r *receipt.Receipt, _ client.Cursor) error {
+		if r.Height <= s.ToHeight {
+			s.Movements = append(s.Movements, movements(r, signer.Member)...)
+		} else {
+			later = append(later, movements(r, signer.Member)...)
+		}
+		return nil
+	})
+	if err == nil {
+		s.Closing, err = before(newest.Positions, later)
+	}
+	if err == nil {
+		s.Opening, err = before(s.Closing, s.Movements)
+	}
+	return s, err
+}
+
+// movements returns what a receipt did to the member's accounts. A matched
+// trade has two receipts, and each stands for its sender's side.
+func movements(r *receipt.Receipt, member uint64) (moved []Movement) {
+	if r.Outcome != instruction.Settled {
+		return nil
+	}
+	in := &r.Instruction
+	add := func(account instruction.Account, counterparty uint64, securities, cash int64) {
+		m := Movement{Account: account.Number, Height: r.Height, Time: time.UnixMilli(int64(r.Time)).UTC(),
+			Kind: in.Kind.String(), Ref: in.Ref, Counterparty: counterparty}
+		if m.Asset, m.Quantity = in.ISIN, securities; securities != 0 && account.Member == member {
+			moved = append(moved, m)
+		}
+		if m.Asset, m.Quantity = in.Currency, cash; cash != 0 && account.Member == member {
+			moved = append(moved, m)
+		}
+	}
+	quantity, amount := int64(in.Quantity), int64(in.Amount)
+	switch in.Kind {
+	case instruction.FOP, instruction.DVP:
+		add(in.From, in.To.Member, -quantity, amount)
+		add(in.To, in.From.Member, quantity, -amount)
+	case instruction.Deliver:
+		add(in.From, in.To.Member, -quantity, amount)
+	case instruction.Receive:
+		add(in.To, in.From.Member, quantity, -amount)
+	case instruction.Issue, instruction.Fund:
+		add(in.To, in.By, quantity, amount)
+	case instruction.Redeem, instruction.Withdraw:
+		add(in.From, in.By, -quantity, -amount)
+	}
+	return moved
+}
+
+// before returns the positions that the movements started from. None can have
+// been negative: if one was, a node has lied or left something out.
+func before(after []client.Position, moved []Movement) ([]client.Position, error) {
+	held := map[client.Position]int64{} // by account and asset
+	for _, p := range after {
+		held[client.Position{Account: p.Account, Asset: p.Asset}] = int64(p.Quantity)
+	}
+	for _, m := range moved {
+		held[client.Position{Account: m.Account, Asset: m.Asset}] -= m.Quantity
+	}
+	positions := []client.Position{}
+	for _, p := range slices.SortedFunc(maps.Keys(held), func(a, b client.Position) int {
+		return cmp.Or(cmp.Compare(a.Account, b.Account), cmp.Compare(a.Asset, b.Asset))
+	}) {
+		if held[p] < 0 {
+			return nil, fmt.Errorf("the nodes' positions and movements of %s in account %d don't add up: ask another node", p.Asset, p.Account)
+		}
+		if p.Quantity = uint64(held[p]); p.Quantity > 0 {
+			positions = append(positions, p)
+		}
+	}
+	return positions, nil
+}
+
+// WriteCSV writes the opening positions, the movements and the closing positions.
+func (s *Statement) WriteCSV(output io.Writer) error {
+	lines := csv.NewWriter(output)
+	write := func(fields ...string) { _ = lines.Write(fields) } // Error tells of any failure.
+	decimal := func(number uint64) string { return strconv.FormatUint(number, 10) }
+	writePositions := func(entry string, height uint64, positions []client.Position) {
+		for _, p := range positions {
+			write(entry, decimal(height), decimal(p.Account), p.Asset, decimal(p.Quantity), "", "", "", "")
+		}
+	}
+	write("entry", "height", "account", "asset", "quantity", "kind", "ref", "counterparty", "time")
+	writePositions("opening", s.FromHeight-1, s.Opening)
+	for _, m := range s.Movements {
+		write("movement", decimal(m.Height), decimal(m.Account), m.Asset, strconv.FormatInt(m.Quantity, 10),
+			m.Kind, harmless(m.Ref), decimal(m.Counterparty), m.Time.Format(time.RFC3339))
+	}
+	writePositions("closing", s.ToHeight, s.Closing)
+	lines.Flush()
+	return lines.Error()
+}
+
+// harmless quotes a ref, which may be another member's text, if a spreadsheet
+// would run it as a formula or a terminal would obey it.
+func harmless(ref string) string {
+	if quoted := strconv.Quote(ref); quoted[1:len(quoted)-1] != ref || slices.Contains([]byte("=+-@"), ref[0]) {
+		return quoted
+	}
+	return ref
+}
