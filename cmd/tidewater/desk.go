@@ -44,9 +44,9 @@ func (d *desk) addFlags(command *cobra.Command) {
 
 // run calls act with a client, and a context that ends at the timeout.
 func (d *desk) run(command *cobra.Command, act func(context.Context, *client.Client) error) error {
-	file, err := genesis.Load(d.genesis)
+	file, err := d.loadGenesis()
 	if err != nil {
-		return fmt.Errorf("--genesis: %w", err)
+		return err
 	}
 	nodes, err := d.listNodes(file)
 	if err != nil {
@@ -60,6 +60,14 @@ func (d *desk) run(command *cobra.Command, act func(context.Context, *client.Cli
 	ctx, cancel := context.WithTimeout(command.Context(), d.timeout)
 	defer cancel()
 	return act(ctx, c)
+}
+
+func (d *desk) loadGenesis() (*genesis.File, error) {
+	file, err := genesis.Load(d.genesis)
+	if err != nil {
+		return nil, fmt.Errorf("--genesis: %w", err)
+	}
+	return file, nil
 }
 
 func (d *desk) listNodes(file *genesis.File) (nodes []client.Node, _ error) {
@@ -96,21 +104,36 @@ func readSigner(path string) (instruction.Signer, error) {
 	return instruction.Signer{Member: key.Member, KeyVersion: key.Version, Secret: key.Signing.Ed25519()}, nil
 }
 
+func readSigners(paths []string) (signers []instruction.Signer, _ error) {
+	for _, path := range paths {
+		signer, err := readSigner(path)
+		if err != nil {
+			return nil, err
+		}
+		signers = append(signers, signer)
+	}
+	return signers, nil
+}
+
 func printJSON(output io.Writer, value any) error {
 	encoder := json.NewEncoder(output)
 	encoder.SetIndent("", "  ")
 	return encoder.Encode(value)
 }
 
-// printFields prints names and values in two columns. A ref is another
-// member's text, so it gets no chance to steer the terminal.
+// printable gives a ref, which may be another member's text, no chance to steer the terminal.
+func printable(text string) string {
+	if strings.ContainsFunc(text, func(r rune) bool { return !unicode.IsPrint(r) }) {
+		return strconv.Quote(text)
+	}
+	return text
+}
+
+// printFields prints names and values in two columns.
 func printFields(output io.Writer, fields []receipt.Field) error {
 	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
 	for _, field := range fields {
-		if strings.ContainsFunc(field.Value, func(r rune) bool { return !unicode.IsPrint(r) }) {
-			field.Value = strconv.Quote(field.Value)
-		}
-		fmt.Fprintf(table, "%s\t%s\n", field.Name, field.Value)
+		fmt.Fprintf(table, "%s\t%s\n", field.Name, printable(field.Value))
 	}
 	return table.Flush()
 }
@@ -122,12 +145,12 @@ func printReceipt(output io.Writer, r *receipt.Receipt, asJSON bool) error {
 	return printFields(output, r.Fields())
 }
 
-// saveReceipt does nothing without a path.
-func saveReceipt(path string, r *receipt.Receipt) error {
+// saveJSON does nothing without a path.
+func saveJSON(path string, value any) error {
 	if path == "" {
 		return nil
 	}
-	text, err := json.MarshalIndent(r, "", "  ")
+	text, err := json.MarshalIndent(value, "", "  ")
 	if err != nil {
 		return err
 	}

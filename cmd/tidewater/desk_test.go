@@ -2,9 +2,13 @@ package main
 
 import (
 	"bytes"
+	"encoding/json"
 	"errors"
+	"fmt"
+	"io"
 	"os"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -13,23 +17,29 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/ledger/ledgertest"
 )
 
-func TestADesksDay(t *testing.T) {
-	chain := apitest.Start(t, 2)
+// openDesk starts a chain, and moves to a directory with its files and the keys
+// 0.key to 3.key. There, expect runs a command that must print some words, and
+// must fail with some others unless those are empty.
+func openDesk(t *testing.T) (chain *apitest.Chain, expect func(line, printed, failure string) string) {
+	chain = apitest.Start(t, 2)
 	chain.Run(50 * time.Millisecond)
 	t.Chdir(t.TempDir())
-	addresses := []config.Address{{Peer: "host:1", API: "https://" + chain.Nodes[0].Address}, {Peer: "host:2"}}
-	key := func(member uint64) config.MemberKey {
-		return config.MemberKey{Member: member, Signing: config.Seed(ledgertest.Signer(member, 0).Secret.Seed())}
+	addresses := []config.Address{{Peer: "host:1", API: "https://" + chain.Nodes[0].Address}, {Peer: "host:2", API: "https://" + chain.Nodes[1].Address}}
+	err := errors.Join(chain.Genesis.Save("genesis.json"), config.WriteAddresses("addresses.csv", addresses))
+	for member := range uint64(4) {
+		key := config.MemberKey{Member: member, Signing: config.Seed(ledgertest.Signer(member, 0).Secret.Seed())}
+		err = errors.Join(err, key.Write(fmt.Sprint(member, ".key")))
 	}
-	if err := errors.Join(chain.Genesis.Save("genesis.json"), config.WriteAddresses("addresses.csv", addresses), key(1).Write("1.key"), key(2).Write("2.key")); err != nil {
+	if err != nil {
 		t.Fatal(err)
 	}
-	expect := func(line, printed, failure string) {
+	return chain, func(line, printed, failure string) string {
 		t.Helper()
 		var output bytes.Buffer
 		root := newRootCommand()
 		root.SetArgs(strings.Fields(line))
 		root.SetOut(&output)
+		root.SetErr(io.Discard)
 		err := root.ExecuteContext(t.Context())
 		if words := strings.Join(strings.Fields(output.String()), " "); !strings.Contains(words, printed) {
 			t.Errorf("%s: want %q in\n%s", line, printed, &output)
@@ -37,7 +47,12 @@ func TestADesksDay(t *testing.T) {
 		if (err == nil) != (failure == "") || err != nil && !strings.Contains(err.Error(), failure) {
 			t.Errorf("%s: got %v, want %q", line, err, failure)
 		}
+		return strings.TrimSpace(output.String())
 	}
+}
+
+func TestADesksDay(t *testing.T) {
+	chain, expect := openDesk(t)
 	const transfer = "transfer --key 1.key --from 1/0 --to 2/7 --isin " + apitest.Bond
 	expect(transfer+" --ref A --quantity 5 --receipt A.json", "status final outcome settled", "")
 	expect(transfer+" --ref A --quantity 5 --json", `"outcome": "settled"`, "")
@@ -60,4 +75,134 @@ func TestADesksDay(t *testing.T) {
 	chain.Nodes[1].Fail(apitest.CatchingUp)
 	expect("status --node "+chain.Nodes[1].Address, "condition catching up", "")
 	expect(transfer+" --ref D --quantity 1 --timeout 2s --node "+chain.Nodes[1].Address, "", "nothing was sent")
+}
+
+const trade = " --from 1/0 --to 2/0 --isin " + apitest.Bond + " --quantity 5 --currency USD --amount 70"
+
+func TestMatching(t *testing.T) {
+	_, expect := openDesk(t)
+	expect("fund --key 2.key --ref F --to 2/0 --currency USD --amount 100", "outcome settled", "")
+	expect("deliver --key 2.key --ref A"+trade, "", "for member 1 to send")
+	expect("deliver --key 1.key --ref A --no-wait"+trade, "outcome unmatched", "")
+	expect("deliver --key 1.key --ref A --timeout 2s"+trade, "", "may still settle")
+	expect("unmatched --key 1.key", "member 2 to receive A 1/0 2/0", "")
+	expect("unmatched --key 2.key --json", `"ref": "A"`, "")
+	expect("unmatched --key 2.key --counterparty 3", "0 unmatched", "")
+	var seller sync.WaitGroup
+	seller.Go(func() { expect("deliver --key 1.key --ref A"+trade, "outcome settled kind DELIVER", "") })
+	expect("receive --key 2.key --ref B"+trade, "outcome settled kind RECEIVE", "")
+	seller.Wait()
+
+	expect("cancel --key 1.key --ref late --target A", "nothing to cancel", "refused")
+	expect("receive --key 2.key --ref C --no-wait"+trade, "outcome unmatched", "")
+	expect("cancel --key 2.key --ref D --target C", "outcome settled", "")
+	expect("receive --key 2.key --ref C"+trade, "outcome cancelled", "refused")
+	expect("receive --key 2.key --ref E --expires-in 1s"+trade, "outcome expired", "refused")
+}
+
+func TestSupplyAndStatements(t *testing.T) {
+	_, expect := openDesk(t)
+	const bond = " --isin GB0002634946 --quantity "
+	expect("issue --key 2.key --ref A --to 2/0"+bond+"9", "", "not permitted")
+	expect("issue --key 1.key --ref A --to 2/0 --quantity 9 --isin "+apitest.Bond, "outcome settled", "")
+	expect("issue --key 3.key --ref A --to 2/0 --quantity 9 --isin "+apitest.Bond, "", "not permitted")
+	var issued struct{ Height string }
+	json.Unmarshal([]byte(expect("issue --key 3.key --ref =B --json --to 2/0"+bond+"9", "settled", "")), &issued)
+	expect("issue --key 1.key --ref B --to 2/0"+bond+"9", "", "not permitted")
+	expect("redeem --key 3.key --ref C --from 2/0"+bond+"4", "", "member 2 must sign too")
+	expect("redeem --key 3.key --ref C --draft C --from 2/0"+bond+"4", "yet_to_sign member 2", "")
+	expect("cosign C --key 1.key", "", "for member 3 to send")
+	expect("cosign C --key 2.key --submit", "outcome settled", "")
+	expect("fund --key 2.key --ref F --to 2/0 --currency USD --amount 100", "outcome settled", "")
+	expect("withdraw --key 2.key --ref W --from 2/0 --currency USD --amount 30", "outcome settled", "")
+
+	at := issued.Height
+	expect("statement --key 2.key", ",0,GB0002634946,-4,REDEEM,C,3,", "")
+	expect("statement --key 2.key", ",0,USD,70,,,,", "")
+	expect("statement --key 2.key --from-height "+at+" --to-height "+at, "1000000009,,,, movement,"+at+`,0,GB0002634946,9,ISSUE,"""=B""",3,`, "")
+	expect("statement --key 2.key --json --to-height "+at, `"closing": [ { "account": "0", "asset": "GB0002634946", "quantity": "9" }`, "")
+	expect("statement --key 2.key --to-height 999999", "", "not final yet")
+}
+
+func TestMembership(t *testing.T) {
+	_, expect := openDesk(t)
+	admit := "admit --ref A --member 9 --public-key " + expect("keygen member --member 9 --out 9.key", "", "")
+	expect(admit+" --key 2.key", "", "not an operator")
+	expect(admit+" --key 1.key", "", "1 more of the operators")
+	expect(admit+" --key 1.key --draft A", "signed_by 1", "")
+	expect("cosign A --submit", "", "nothing was sent")
+	expect("cosign A --key 0.key --json", `"yet_to_sign": "nobody"`, "")
+	signed, _ := os.ReadFile("A")
+	os.WriteFile("altered", bytes.Replace(signed, []byte(`"subject": "9"`), []byte(`"subject": "8"`), 1), 0o600)
+	expect("cosign altered --submit", "", "wrong signature")
+	expect("cosign A --submit", "outcome settled", "")
+
+	const gift = "transfer --key 1.key --from 1/0 --to 9/0 --quantity 1 --isin " + apitest.Bond
+	expect("suspend --key 3.key --key 0.key --ref S --member 9", "outcome settled", "")
+	expect(gift+" --ref B", "", "member suspended")
+	expect("reinstate --key 3.key --key 0.key --ref R --member 9", "outcome settled", "")
+	expect(gift+" --ref C", "outcome settled", "")
+
+	expect("replace-key --key 9.key --new-key 1.key --ref K", "", "--member 9 --version 1")
+	expect("keygen member --member 9 --version 1 --out new.key", "", "")
+	expect("replace-key --key 9.key --new-key new.key --ref K", "outcome settled", "")
+	expect("status K --key new.key", "outcome settled", "")
+	expect("positions --key 9.key", "", "not its current key")
+	expect("cancel --key 9.key --ref X --target Y", "", "has been replaced")
+	expect("transfer --key new.key --ref X --from 9/0 --to 1/0 --quantity 1 --isin "+apitest.Bond, "outcome settled", "")
+}
+
+func TestAFileCanBeSentAgain(t *testing.T) {
+	chain, expect := openDesk(t)
+	const lines = 300
+	file := "ref,kind,from_member,from_account,to_member,to_account,isin,quantity\n"
+	for i := range lines {
+		file += fmt.Sprintf("r%d,FOP,1,0,2,7,%s,1\n", i, apitest.Bond)
+	}
+	writeText(t, ".", "bad.csv", file+"r0,FOP,1,0,2,7,"+apitest.Bond+",1\n")
+	expect("submit bad.csv --key 1.key", "", `line 302: ref: "r0" is on line 2 too`)
+	expect("status r0 --key 1.key", "status unknown", "")
+
+	// As an interrupted run leaves it: some lines have settled, under other signatures.
+	for i := 0; i < lines; i += 3 {
+		chain.Offer(chain.Transfer(fmt.Sprint("r", i), 1).Encode())
+	}
+	writeText(t, ".", "good.csv", file+"short,FOP,1,5,2,7,"+apitest.Bond+",1\nstranger,FOP,1,0,44,7,"+apitest.Bond+",1\n")
+	expect("submit good.csv --key 1.key --receipts kept", "line 302 (short): short of securities line 303 (stranger): rejected: to_member", "2 of 302")
+	expect("submit good.csv --key 1.key --json", `"settled": 300, "unmatched": 0, "refused": 1, "rejected": 1, "unknown": 0`, "2 of 302")
+	expect("positions --key 2.key --account 7", apitest.Bond+" 300", "")
+	expect("verify kept/line-3.json", "ref r1 ", "")
+
+	writeText(t, ".", "chain.csv", "ref,kind,from_member,from_account,to_member,to_account,isin,quantity\n"+
+		"new,ISSUE,,,1,8,GB0002634946,3\nsell,FOP,1,8,2,0,GB0002634946,3\n")
+	expect("submit chain.csv --key 1.key --in-order", "2 settled", "")
+}
+
+func TestISO20022(t *testing.T) {
+	example, err := os.ReadFile("../../docs/examples/deliver.sese.023.xml")
+	if err != nil {
+		t.Fatal(err)
+	}
+	if time.Until(time.Now().Truncate(24*time.Hour).Add(24*time.Hour)) < time.Minute {
+		time.Sleep(time.Minute) // The instruction expires at midnight.
+	}
+	_, expect := openDesk(t)
+	message := strings.NewReplacer("XS0000000017", apitest.Bond, "<SfkpgAcct><Id>1<", "<SfkpgAcct><Id>0<", ">500<", ">5<", "497.50", "0.70",
+		"2027-01-04", time.Now().UTC().Format(time.DateOnly)).Replace(string(example))
+	replied := func(name, words string) {
+		t.Helper()
+		if text, err := os.ReadFile("out/" + name); !bytes.Contains(text, []byte(words)) {
+			t.Errorf("%s lacks %s: %v\n%s", name, words, err, text)
+		}
+	}
+	writeText(t, ".", "partial.xml", strings.Replace(message, "NPAR", "PART", 1))
+	expect("iso20022 partial.xml --key 1.key --replies out", "", "PrtlSttlmInd")
+	replied("partial.sese.024.xml", "<Rjctd>")
+	writeText(t, ".", "sale.xml", message)
+	expect("iso20022 sale.xml --key 1.key --replies out --no-wait", "outcome unmatched", "")
+	replied("sale.sese.024.xml", "<Umtchd>")
+	expect("fund --key 2.key --ref F --to 2/0 --currency USD --amount 100", "outcome settled", "")
+	expect("receive --key 2.key --ref B"+trade, "outcome settled", "")
+	expect("iso20022 sale.xml --key 1.key --replies out", "outcome settled", "")
+	replied("sale.sese.025.xml", `<Amt Ccy="USD">0.70</Amt>`)
 }

@@ -11,31 +11,32 @@ import (
 	"github.com/spf13/cobra"
 )
 
+// Commands are listed in the order in which they are added.
+func init() { cobra.EnableCommandSorting = false }
+
 func newRootCommand() *cobra.Command {
 	root := &cobra.Command{
-		Use:           "tidewater",
-		Short:         "A settlement ledger for tokenized bonds",
+		Use:   "tidewater",
+		Short: "A settlement ledger for tokenized bonds",
+		Long: `A settlement ledger for tokenized bonds.
+
+To try it, run "tidewater devnet", or follow docs/tutorial.md.`,
 		SilenceUsage:  true,
 		SilenceErrors: true,
 	}
-	root.AddCommand(
-		newTransferCommand(),
-		newStatusCommand(),
-		newPositionsCommand(),
-		newVerifyCommand(),
-		newTokenCommand(),
-		newNodeCommand(),
-		newOverrideRecordCommand(),
-		newKeygenCommand(),
-		newGenesisCommand(),
-		newInitCommand(),
-		newDevnetCommand(),
-		newWorkloadCommand(),
-		newSimCommand(),
-		newBenchCommand(),
-		newReportCommand(),
-		newAuditCommand(),
-	)
+	addGroup := func(title string, commands ...*cobra.Command) {
+		root.AddGroup(&cobra.Group{ID: title, Title: title})
+		for _, command := range commands {
+			command.GroupID = title
+			root.AddCommand(command)
+		}
+	}
+	addGroup("Settle:", newTransferCommand(), newDeliverCommand(), newReceiveCommand(), newCancelCommand(), newSubmitCommand(), newISO20022Command())
+	addGroup("Look up and verify:", newStatusCommand(), newUnmatchedCommand(), newPositionsCommand(), newStatementCommand(), newVerifyCommand(), newTokenCommand())
+	addGroup("Issue bonds and fund cash:", newIssueCommand(), newRedeemCommand(), newFundCommand(), newWithdrawCommand())
+	addGroup("Keys and membership:", newKeygenCommand(), newReplaceKeyCommand(), newCosignCommand(), newAdmitCommand(), newSuspendCommand(), newReinstateCommand())
+	addGroup("Found a network and run a validator:", newGenesisCommand(), newInitCommand(), newNodeCommand(), newOverrideRecordCommand())
+	addGroup("Try and measure:", newDevnetCommand(), newWorkloadCommand(), newBenchCommand(), newReportCommand(), newAuditCommand(), newSimCommand())
 	return root
 }
 

@@ -72,7 +72,7 @@ func (q *statusQuery) showInstruction(ctx context.Context, c *client.Client, ref
 		return err
 	}
 	if status.Receipt != nil {
-		return errors.Join(printReceipt(output, status.Receipt, q.json), saveReceipt(q.receipt, status.Receipt))
+		return errors.Join(printReceipt(output, status.Receipt, q.json), saveJSON(q.receipt, status.Receipt))
 	}
 	stage := inWords(status.Stage, "STAGE_")
 	if q.json {

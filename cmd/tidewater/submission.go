@@ -1,0 +1,153 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tidewater-clearing/tidewater/client"
+	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/internal/form"
+	"github.com/tidewater-clearing/tidewater/receipt"
+)
+
+// How long an instruction lives, unless --expires-in says otherwise.
+const (
+	settlesAtOnce  = 10 * time.Minute
+	waitsForOthers = 24 * time.Hour
+)
+
+// delivery is the flags of every command that submits one instruction.
+type delivery struct {
+	desk
+	receipt string
+	noWait  bool
+	// onReceipt, if set, sees each of the instruction's receipts.
+	onReceipt func(*receipt.Receipt) error
+}
+
+func (d *delivery) addFlags(command *cobra.Command) {
+	command.Flags().StringVar(&d.receipt, "receipt", "", "save the receipt in this `FILE`")
+	d.desk.addFlags(command)
+}
+
+func (d *delivery) addNoWait(command *cobra.Command) {
+	command.Flags().BoolVar(&d.noWait, "no-wait", false, "if it is unmatched, print the receipt that says so and stop")
+}
+
+// send submits a signed instruction and prints its receipt. Given the sender's
+// key, it can wait for the match.
+func (d *delivery) send(command *cobra.Command, in *instruction.Instruction, sender *instruction.Signer) error {
+	return d.run(command, func(ctx context.Context, c *client.Client) error {
+		if err := c.Ready(ctx); err != nil {
+			return fmt.Errorf("nothing was sent: %w", err)
+		}
+		r, err := c.Transfer(ctx, in)
+		if err == nil && !r.Outcome.Ended() && !d.noWait && sender != nil {
+			if !command.Flags().Changed("timeout") {
+				ctx = command.Context()
+			}
+			if err := d.keep(r); err != nil {
+				return err
+			}
+			command.PrintErrf("Unmatched at height %d. Waiting for the other side until %s; interrupting does not cancel it.\n", r.Height, formatTime(r.Instruction.Expiry))
+			r, err = c.Await(ctx, *sender, in.Ref)
+		}
+		if err != nil && ctx.Err() != nil {
+			return fmt.Errorf("no outcome yet, and it may still settle: run the same command again to find out (%w)", ctx.Err())
+		}
+		if err != nil {
+			return err
+		}
+		if err := errors.Join(printReceipt(command.OutOrStdout(), r, d.json), d.keep(r)); err != nil {
+			return err
+		}
+		if r.Outcome.Refused() {
+			return fmt.Errorf("refused: %v", r.Outcome)
+		}
+		return nil
+	})
+}
+
+func (d *delivery) keep(r *receipt.Receipt) error {
+	if err := saveJSON(d.receipt, r); err != nil || d.onReceipt == nil {
+		return err
+	}
+	return d.onReceipt(r)
+}
+
+func formatTime(milliseconds int64) string {
+	return time.UnixMilli(milliseconds).UTC().Format(time.RFC3339)
+}
+
+// submission is the flags of every command that makes an instruction from its own.
+type submission struct {
+	delivery
+	keys     []string
+	ref      string
+	life     time.Duration
+	draft    string
+	signOnly bool
+}
+
+// command returns a command that submits in, once the flags have filled it.
+func (s *submission) command(in *instruction.Instruction, help cobra.Command) *cobra.Command {
+	help.Args = cobra.NoArgs
+	help.RunE = func(command *cobra.Command, _ []string) error { return s.run(command, *in) }
+	return &help
+}
+
+func (s *submission) addFlags(command *cobra.Command, life time.Duration) {
+	flags := command.Flags()
+	flags.StringArrayVar(&s.keys, "key", nil, "your key `FILE`; repeat it for each other member that signs here")
+	flags.StringVar(&s.ref, "ref", "", "your own name for the instruction, of up to 35 characters")
+	flags.DurationVar(&s.life, "expires-in", life, "if it has not settled by then, it never will; a draft has a day")
+	flags.StringVar(&s.draft, "draft", "", "send nothing, but write this `FILE` for the others to cosign")
+	flags.BoolVar(&s.signOnly, "sign-only", false, "send nothing, but print the body of a Submit request for curl")
+	s.delivery.addFlags(command)
+	require(command, "key", "ref")
+	command.MarkFlagsMutuallyExclusive("draft", "sign-only", "receipt")
+}
+
+func (s *submission) run(command *cobra.Command, in instruction.Instruction) error {
+	if s.draft != "" && !command.Flags().Changed("expires-in") {
+		s.life = waitsForOthers
+	}
+	signers, err := readSigners(s.keys)
+	if err != nil {
+		return err
+	}
+	draft, err := s.sign(in, signers)
+	switch {
+	case err != nil:
+		return err
+	case s.draft != "":
+		return errors.Join(saveJSON(s.draft, draft), printDraft(command.OutOrStdout(), draft, s.json))
+	case draft.Lacks() != "":
+		return fmt.Errorf("%s must sign too: write a --draft for them to cosign, or give another --key", draft.Lacks())
+	case s.signOnly:
+		return printJSON(command.OutOrStdout(), map[string]any{"instructions": [][]byte{draft.Encode()}, "waitMs": min(s.timeout, time.Minute).Milliseconds()})
+	}
+	return s.send(command, &draft.Instruction, &signers[0])
+}
+
+func (s *submission) sign(in instruction.Instruction, signers []instruction.Signer) (*form.Draft, error) {
+	file, err := s.loadGenesis()
+	if err != nil {
+		return nil, err
+	}
+	in.Ref, in.Expiry = s.ref, time.Now().Add(s.life).UnixMilli()
+	if !in.Kind.HasFrom() || !in.Kind.HasTo() {
+		in.By = signers[0].Member
+	}
+	draft := &form.Draft{Instruction: in, Genesis: file}
+	for _, signer := range signers {
+		if err := draft.Sign(signer); err != nil {
+			return nil, fmt.Errorf("--key: %w", err)
+		}
+	}
+	return draft, draft.ValidateUnsigned()
+}

@@ -1,0 +1,168 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tidewater-clearing/tidewater/client"
+	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/internal/bulk"
+)
+
+const progressInterval = time.Second
+
+func newSubmitCommand() *cobra.Command {
+	var f fileSubmission
+	command := &cobra.Command{
+		Use:   "submit FILE.csv --key FILE",
+		Short: "Submit a CSV file of instructions",
+		Long: `Check every line of a CSV file and, if all are good, sign and submit them and verify each receipt.
+
+The first line names the columns, in any order; leave out or leave empty those that a kind lacks:
+  ref,kind,from_member,from_account,to_member,to_account,isin,quantity,currency,amount,target
+The kinds are FOP, DVP, DELIVER, RECEIVE, CANCEL, ISSUE, REDEEM, FUND and WITHDRAW.
+
+Lines settle independently and in any order, unless --in-order is given.
+
+After an interruption, run the same command again: no line can settle twice, and each gets its
+first receipt. That is also how to learn what became of those that were unmatched. The exit status
+is 0 only if every line settled or is unmatched.`,
+		Example: "  tidewater submit monday.csv --key desk.key --receipts monday",
+		Args:    cobra.ExactArgs(1),
+		RunE:    func(command *cobra.Command, paths []string) error { return f.submit(command, paths[0]) },
+	}
+	flags := command.Flags()
+	flags.StringArrayVar(&f.keys, "key", nil, "your key `FILE`; repeat it for each other member that signs")
+	flags.BoolVar(&f.options.InOrder, "in-order", false, "wait for each line's receipt before sending the next, which takes seconds a line")
+	flags.DurationVar(&f.options.Life, "expires-in", waitsForOthers, "a line that has not settled by then never will")
+	flags.StringVar(&f.receipts, "receipts", "", "save the receipts in this `DIR`, as line-N.json")
+	f.addFlags(command)
+	require(command, "key")
+	return command
+}
+
+type fileSubmission struct {
+	desk
+	keys     []string
+	receipts string
+	options  bulk.Options
+
+	tally tally
+}
+
+type tally struct {
+	Settled   int           `json:"settled"`
+	Unmatched int           `json:"unmatched"`
+	Refused   int           `json:"refused"`
+	Rejected  int           `json:"rejected"`
+	Unknown   int           `json:"unknown"`
+	Lines     []lineOutcome `json:"lines"`
+}
+
+type lineOutcome struct {
+	Line    int    `json:"line"`
+	Ref     string `json:"ref"`
+	Outcome string `json:"outcome"`
+	Height  uint64 `json:"height,omitempty"`
+	Error   string `json:"error,omitempty"`
+}
+
+func (f *fileSubmission) submit(command *cobra.Command, path string) error {
+	lines, err := f.read(path)
+	if err != nil {
+		return err
+	}
+	f.tally, f.options.Patience = tally{Unknown: len(lines), Lines: make([]lineOutcome, len(lines))}, f.timeout
+	for i, line := range lines {
+		f.tally.Lines[i] = lineOutcome{Line: line.Number, Ref: line.Instruction.Ref, Outcome: "unknown"}
+	}
+	return f.run(command, func(ctx context.Context, c *client.Client) error {
+		if err := c.Ready(ctx); err != nil {
+			return fmt.Errorf("nothing was sent: %w", err)
+		}
+		command.PrintErrf("Sending %d lines.\n", len(lines))
+		reported := time.Now()
+		err := bulk.Send(command.Context(), c, lines, f.options, func(answer bulk.Answer) error {
+			err := f.note(answer)
+			if time.Since(reported) >= progressInterval {
+				reported = time.Now()
+				command.PrintErrf("%d of %d answered\n", len(lines)-f.tally.Unknown, len(lines))
+			}
+			return err
+		})
+		if err != nil {
+			err = fmt.Errorf("stopped (%w): run the same command again to finish", err)
+		} else if failed := len(lines) - f.tally.Settled - f.tally.Unmatched; failed > 0 {
+			err = fmt.Errorf("%d of %d lines did not settle", failed, len(lines))
+		}
+		return errors.Join(f.print(command), err)
+	})
+}
+
+func (f *fileSubmission) read(path string) ([]bulk.Line, error) {
+	signers, err := readSigners(f.keys)
+	if err != nil {
+		return nil, err
+	}
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	lines, err := bulk.Read(file, signers)
+	if err != nil {
+		return nil, fmt.Errorf("nothing was sent, since %s has faults:\n%w", path, err)
+	}
+	if f.receipts != "" {
+		err = os.MkdirAll(f.receipts, 0o755)
+	}
+	return lines, err
+}
+
+func (f *fileSubmission) note(answer bulk.Answer) error {
+	t, line, r := &f.tally, &f.tally.Lines[answer.Index], answer.Receipt
+	if rejection, rejected := errors.AsType[*client.RejectedError](answer.Err); rejected {
+		line.Outcome, line.Error = "rejected", rejection.Field+": "+rejection.Problem
+		t.Rejected, t.Unknown = t.Rejected+1, t.Unknown-1
+		return nil
+	} else if answer.Err != nil {
+		line.Error = answer.Err.Error()
+		return nil
+	}
+	line.Outcome, line.Height = r.Outcome.String(), r.Height
+	switch t.Unknown--; r.Outcome {
+	case instruction.Settled:
+		t.Settled++
+	case instruction.Unmatched:
+		t.Unmatched++
+	default:
+		t.Refused++
+	}
+	if f.receipts == "" {
+		return nil
+	}
+	return saveJSON(filepath.Join(f.receipts, fmt.Sprintf("line-%d.json", line.Line)), r)
+}
+
+// print lists the lines that need a person's attention, and then the totals.
+func (f *fileSubmission) print(command *cobra.Command) error {
+	t, output := &f.tally, command.OutOrStdout()
+	if f.json {
+		return printJSON(output, t)
+	}
+	for _, line := range t.Lines {
+		if line.Error != "" {
+			fmt.Fprintf(output, "line %d (%s): %s: %s\n", line.Line, printable(line.Ref), line.Outcome, printable(line.Error))
+		} else if line.Height > 0 && line.Outcome != instruction.Settled.String() {
+			fmt.Fprintf(output, "line %d (%s): %s\n", line.Line, printable(line.Ref), line.Outcome)
+		}
+	}
+	_, err := fmt.Fprintf(output, "%d settled, %d unmatched, %d refused, %d rejected, %d unknown\n", t.Settled, t.Unmatched, t.Refused, t.Rejected, t.Unknown)
+	return err
+}

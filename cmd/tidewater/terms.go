@@ -1,0 +1,62 @@
+package main
+
+import (
+	"errors"
+	"strconv"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tidewater-clearing/tidewater/instruction"
+)
+
+// These add the flags for an instruction's terms.
+
+func requireFrom(command *cobra.Command, in *instruction.Instruction, usage string) {
+	command.Flags().Var((*accountFlag)(&in.From), "from", usage)
+	require(command, "from")
+}
+
+func requireTo(command *cobra.Command, in *instruction.Instruction, usage string) {
+	command.Flags().Var((*accountFlag)(&in.To), "to", usage)
+	require(command, "to")
+}
+
+func requireSecurities(command *cobra.Command, in *instruction.Instruction) {
+	command.Flags().StringVar(&in.ISIN, "isin", "", "the bond's `ISIN`")
+	command.Flags().Uint64Var(&in.Quantity, "quantity", 0, "how much of it, in minor units")
+	require(command, "isin", "quantity")
+}
+
+func addCash(command *cobra.Command, in *instruction.Instruction) {
+	command.Flags().StringVar(&in.Currency, "currency", "", "the currency's three-letter `CODE`")
+	command.Flags().Uint64Var(&in.Amount, "amount", 0, "how much of it, in minor units such as cents")
+}
+
+func requireCash(command *cobra.Command, in *instruction.Instruction) {
+	addCash(command, in)
+	require(command, "currency", "amount")
+}
+
+func require(command *cobra.Command, flags ...string) {
+	for _, name := range flags {
+		command.MarkFlagRequired(name)
+	}
+}
+
+// accountFlag reads MEMBER/ACCOUNT.
+type accountFlag instruction.Account
+
+func (*accountFlag) Type() string   { return "MEMBER/ACCOUNT" }
+func (*accountFlag) String() string { return "" }
+
+func (a *accountFlag) Set(text string) error {
+	member, number, _ := strings.Cut(text, "/")
+	var badMember, badNumber error
+	a.Member, badMember = strconv.ParseUint(member, 10, 64)
+	a.Number, badNumber = strconv.ParseUint(number, 10, 64)
+	if badMember != nil || badNumber != nil {
+		return errors.New("must be a member's number and an account's, such as 7/1200")
+	}
+	return nil
+}

@@ -1,0 +1,71 @@
+package main
+
+import (
+	"context"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+)
+
+var fencedBlock = regexp.MustCompile("(?s)```(\\w*)\n(.*?)```")
+
+// TestTutorial runs the tutorial's sh blocks in one shell. The lines of a text
+// block must appear, in order, in what the sh block before it printed. Spacing
+// is free, and an ellipsis stands for anything.
+func TestTutorial(t *testing.T) {
+	t.Parallel()
+	text, err := os.ReadFile("../../docs/tutorial.md")
+	if err != nil {
+		t.Fatal(err)
+	}
+	const separator = "-- next block --"
+	var commands, expected []string
+	for _, block := range fencedBlock.FindAllStringSubmatch(string(text), -1) {
+		switch block[1] {
+		case "sh":
+			commands, expected = append(commands, block[2]), append(expected, "")
+		case "text":
+			expected[len(expected)-1] += block[2]
+		default:
+			t.Fatalf("a block is neither sh nor text:\n%s", block[2])
+		}
+	}
+	printed := strings.Split(runScript(t, strings.Join(commands, "echo '"+separator+"'\n")), separator)
+	if len(printed) != len(commands) || len(commands) < 10 {
+		t.Fatalf("%d of %d blocks ran", len(printed), len(commands))
+	}
+	for i, output := range printed {
+		var pattern string
+		for line := range strings.Lines(expected[i]) {
+			pattern += `(?s:.*)` + strings.NewReplacer(" ", " +", "…", ".*").Replace(regexp.QuoteMeta(strings.Join(strings.Fields(line), " ")))
+		}
+		if !regexp.MustCompile(pattern).MatchString(output) {
+			t.Errorf("%sshould print\n%sbut printed\n%s", commands[i], expected[i], output)
+		}
+	}
+}
+
+// runScript runs bash in an empty directory, with tidewater on its path.
+func runScript(t *testing.T, script string) string {
+	bin := t.TempDir()
+	if err := os.Symlink(program(t, "").Path, filepath.Join(bin, "tidewater")); err != nil {
+		t.Fatal(err)
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), 5*time.Minute)
+	defer cancel()
+	const stopJobsOnExit = "trap 'kill $(jobs -p) 2> /dev/null || true; wait' EXIT\n"
+	shell := exec.CommandContext(ctx, "bash", "-e", "-c", stopJobsOnExit+script)
+	shell.Dir, shell.Env = t.TempDir(), append(os.Environ(), "PATH="+bin+":"+os.Getenv("PATH"))
+	shell.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
+	shell.Cancel = func() error { return syscall.Kill(-shell.Process.Pid, syscall.SIGKILL) }
+	output, err := shell.CombinedOutput()
+	if err != nil {
+		t.Fatalf("%v after\n%s", err, output)
+	}
+	return string(output)
+}
