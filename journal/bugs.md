@@ -18,3 +18,4 @@ What tests and reviews have found, and the test that keeps each one away.
 - **Waves followed one another every two seconds, for ever, if a quorum requested but didn't ratify**, and each left blocks in memory. Each wave is now longer than the last, so memory grows with the square root of the time. `TestWavesSlowDownWhenAQuorumRequestsButNeverRatifies`.
 - **A collector could hang for good.** With quorums for more than 17 validations whose candidates it lacked, each one that it certified pushed another out of its memory. `TestACollectorCertifiesEachTallyOnce`.
 - **One slow clock in a bare quorum left nothing but emergency blocks**, since it refused every proposer's time. The higher half of emergency mode now proposes a time that no clock refuses. `TestOneSlowClockInABareQuorumDoesNotStopTransfers`.
+- **So did one batch that only a few held**: to them every proposer seemed to censor. That check was to lapse in the second wave, but the emergency block always ended the height first. It now lapses after an emergency block. `TestABatchThatOnlyOneMemberHoldsDoesNotStopTransfers`.

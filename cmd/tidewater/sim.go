@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"os/signal"
 	"runtime/debug"
 	"slices"
 	"strings"
@@ -56,8 +57,10 @@ func newSimCommand() *cobra.Command {
 			"healed, transfers must become final. The subcommands measure large networks instead.",
 		Example: "  tidewater sim --seeds 100000\n  tidewater sim --seed 42 --messages\n  tidewater sim --without lock",
 		Args:    cobra.NoArgs,
-		// A run's memory is small and soon gone, so time is better spent than on collecting it.
-		PersistentPreRun: func(*cobra.Command, []string) { debug.SetGCPercent(300) },
+		PersistentPreRun: func(*cobra.Command, []string) {
+			signal.Reset()          // An interrupt has nothing to wait for.
+			debug.SetGCPercent(200) // Nearly all that a run allocates is soon garbage.
+		},
 		RunE: func(command *cobra.Command, _ []string) (err error) {
 			chaos := sim.Chaos{Without: chain.Rule(without), Messages: seeds.messages}
 			if !slices.Contains([]chain.Rule{"", chain.Once, chain.Lock, chain.SealRule}, chaos.Without) {
@@ -66,7 +69,7 @@ func newSimCommand() *cobra.Command {
 			if chaos.Trace, err = seeds.trace(command); err != nil {
 				return err
 			}
-			resumedIn, err := sim.Each(command.Context(), seeds.first, seeds.count, chaos.Run)
+			resumedIn, err := sim.Each(seeds.first, seeds.count, chaos.Run)
 			if err != nil {
 				return err
 			}
@@ -122,7 +125,7 @@ func studyCommand(command *cobra.Command, count int, run func(sim.Study, seedRan
 func newWaitsCommand(name, short string, measure func(sim.Study, uint64) (sim.Result, error)) *cobra.Command {
 	command := &cobra.Command{Use: name, Short: short}
 	return studyCommand(command, 48, func(study sim.Study, seeds seedRange) error {
-		results, err := sim.Each(command.Context(), seeds.first, seeds.count, func(seed uint64) (sim.Result, error) { return measure(study, seed) })
+		results, err := sim.Each(seeds.first, seeds.count, func(seed uint64) (sim.Result, error) { return measure(study, seed) })
 		if err == nil {
 			sim.Report(command.OutOrStdout(), results)
 		}
@@ -137,7 +140,7 @@ func newStallCommand() *cobra.Command {
 		if *length < time.Second {
 			return errors.New("--for must be at least a second")
 		}
-		stalls, err := sim.Each(command.Context(), seeds.first, seeds.count, func(seed uint64) (sim.Stall, error) { return study.Stall(seed, *length) })
+		stalls, err := sim.Each(seeds.first, seeds.count, func(seed uint64) (sim.Stall, error) { return study.Stall(seed, *length) })
 		for _, stall := range stalls {
 			fmt.Fprintf(command.OutOrStdout(), "Nothing attested in %v. The cores held %d KB, and then %d KB. Resumed in %.1f s.\n%s\n",
 				*length, stall.Early/1000, stall.Late/1000, stall.ResumedIn.Seconds(), stall.Traffic)
@@ -149,7 +152,7 @@ func newStallCommand() *cobra.Command {
 func newTrafficCommand() *cobra.Command {
 	command := &cobra.Command{Use: "traffic", Short: "Measure the bytes that consensus takes when nothing fails"}
 	return studyCommand(command, 1, func(study sim.Study, seeds seedRange) error {
-		measured, err := sim.Each(command.Context(), seeds.first, seeds.count, study.Traffic)
+		measured, err := sim.Each(seeds.first, seeds.count, study.Traffic)
 		for _, traffic := range measured {
 			fmt.Fprintln(command.OutOrStdout(), traffic)
 		}
@@ -161,7 +164,7 @@ func newSweepCommand() *cobra.Command {
 	command := &cobra.Command{Use: "parameters", Short: "Measure the same outages with one parameter after another changed"}
 	plot := command.Flags().String("plot", "", "SVG file to draw the results in")
 	return studyCommand(command, 48, func(study sim.Study, seeds seedRange) error {
-		variants, err := study.Sweep(command.Context(), command.OutOrStdout(), seeds.first, seeds.count)
+		variants, err := study.Sweep(command.OutOrStdout(), seeds.first, seeds.count)
 		if err != nil || *plot == "" {
 			return err
 		}

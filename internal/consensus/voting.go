@@ -137,10 +137,11 @@ func (c *Core) runsAhead(block *chain.Block) bool {
 	return block.Time > max(c.nextOnGrid(), uint64(max(0, c.now.Add(c.network.Parameters.ClockTolerance.Duration()).UnixMilli())))
 }
 
-// censors applies in the first wave only, so that a disagreement about what was
-// waiting can't stop the chain.
+// censors applies in the first wave only, and not after an emergency block, so
+// that a disagreement about what was waiting can't keep every block empty.
 func (c *Core) censors(block *chain.Block) bool {
-	return c.height.wave == 0 && c.host.Censors(block, c.forest.branch, c.height.opening.Add(-c.pace.timeout))
+	return c.height.wave == 0 && !c.network.IsEmergency(block.ParentIteration) &&
+		c.host.Censors(block, c.forest.branch, c.height.opening.Add(-c.pace.timeout))
 }
 
 func (c *Core) ratify() {

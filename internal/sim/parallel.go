@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"context"
 	"errors"
 	"runtime"
 	"sync/atomic"
@@ -14,12 +13,12 @@ const maxFailures = 10
 
 // Each runs so many seeds from the first on, on all the cores that Go is given.
 // It returns their results in order, or the errors of those that failed.
-func Each[Result any](ctx context.Context, first uint64, count int, run func(seed uint64) (Result, error)) ([]Result, error) {
+func Each[Result any](first uint64, count int, run func(seed uint64) (Result, error)) ([]Result, error) {
 	results, failures := make([]Result, count), make([]error, count)
 	var failed atomic.Int32
 	var group errgroup.Group
 	group.SetLimit(runtime.GOMAXPROCS(0))
-	for i := 0; i < count && failed.Load() < maxFailures && ctx.Err() == nil; i++ {
+	for i := 0; i < count && failed.Load() < maxFailures; i++ {
 		group.Go(func() error {
 			if results[i], failures[i] = run(first + uint64(i)); failures[i] != nil {
 				failed.Add(1)
@@ -27,7 +26,7 @@ func Each[Result any](ctx context.Context, first uint64, count int, run func(see
 			return nil
 		})
 	}
-	if err := errors.Join(group.Wait(), errors.Join(failures...), ctx.Err()); err != nil {
+	if err := errors.Join(group.Wait(), errors.Join(failures...)); err != nil {
 		return nil, err
 	}
 	return results, nil

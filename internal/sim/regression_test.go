@@ -112,3 +112,12 @@ func TestOneSlowClockInABareQuorumDoesNotStopTransfers(t *testing.T) {
 		expectTransfer(t, w, promised)
 	}
 }
+
+func TestABatchThatOnlyOneMemberHoldsDoesNotStopTransfers(t *testing.T) {
+	w := running(t, 4, 3300, 3300, 3300, 100)
+	w.crash(w.machines[0], true)
+	w.desks.find(w.plant(0)).arrives(w.machines[3], w.now) // To it, every proposer censors.
+	for range 10 {
+		expectTransfer(t, w, promised)
+	}
+}

@@ -14,7 +14,7 @@ import (
 
 // The seeds include one with real signatures.
 func TestManySeedsBreakNoPromise(t *testing.T) {
-	if _, err := Each(t.Context(), 0, realKeysEvery, Chaos{}.Run); err != nil {
+	if _, err := Each(0, realKeysEvery, Chaos{}.Run); err != nil {
 		t.Fatal(err)
 	}
 }

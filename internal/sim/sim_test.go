@@ -14,7 +14,7 @@ import (
 // `make test` runs many more seeds, without the race detector.
 func TestChaosBreaksNoPromise(t *testing.T) {
 	t.Parallel()
-	if _, err := Each(t.Context(), 0, 24, Chaos{}.Run); err != nil {
+	if _, err := Each(0, 24, Chaos{}.Run); err != nil {
 		t.Fatal(err)
 	}
 }
@@ -43,7 +43,7 @@ func smallStudy(t *testing.T, validators int) Study {
 }
 
 func TestEveryOutageKeepsThePromisedWait(t *testing.T) {
-	results, err := Each(t.Context(), 0, len(victimOrders), smallStudy(t, 24).Outage)
+	results, err := Each(0, len(victimOrders), smallStudy(t, 24).Outage)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -53,7 +53,7 @@ func TestEveryOutageKeepsThePromisedWait(t *testing.T) {
 }
 
 func TestEveryAttackKeepsThePromisedWait(t *testing.T) {
-	results, err := Each(t.Context(), 0, len(attacks), smallStudy(t, 24).Attack)
+	results, err := Each(0, len(attacks), smallStudy(t, 24).Attack)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -77,7 +77,7 @@ func TestExactlyAThirdStallsInFlatMemoryAndResumes(t *testing.T) {
 
 func TestASweepIsReportedAndPlotted(t *testing.T) {
 	var table bytes.Buffer
-	variants, err := smallStudy(t, 4).Sweep(t.Context(), &table, 0, 1)
+	variants, err := smallStudy(t, 4).Sweep(&table, 0, 1)
 	if err != nil || strings.Count(table.String(), "\n") != 1+len(variants) {
 		t.Fatalf("%v\n%s", err, &table)
 	}

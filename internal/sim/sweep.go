@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"context"
 	"fmt"
 	"io"
 	"slices"
@@ -57,14 +56,14 @@ func variantsOf(base genesis.Parameters) []Variant {
 
 // Sweep runs the same outages with one parameter after another changed, and
 // writes a row for each as it goes.
-func (s Study) Sweep(ctx context.Context, out io.Writer, first uint64, count int) ([]Variant, error) {
+func (s Study) Sweep(out io.Writer, first uint64, count int) ([]Variant, error) {
 	fmt.Fprintf(out, "%-*s%s\n", nameWidth, "", summaryHeading)
 	variants, measured := variantsOf(s.Parameters), map[genesis.Parameters]Summary{}
 	for i := range variants {
 		variant, study := &variants[i], s
 		study.Parameters = variant.Parameters
 		if _, done := measured[variant.Parameters]; !done {
-			results, err := Each(ctx, first, count, study.Outage)
+			results, err := Each(first, count, study.Outage)
 			if err != nil {
 				return nil, fmt.Errorf("%s %s: %w", variant.Group, variant.Name, err)
 			}
