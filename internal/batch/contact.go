@@ -42,6 +42,8 @@ type contact struct {
 	// withholdingUntil keeps it from being this leaf's feed.
 	withholdingUntil time.Time
 
+	// deliveredAt is when it last sent any batch.
+	deliveredAt time.Time
 	// answeredAt is when it last sent a batch that was asked of it.
 	answeredAt time.Time
 	// inventoryAt is when its subscription was last answered with an inventory.
@@ -144,7 +146,9 @@ func (s *state) receivePong(from stake.Index, number uint64) {
 func (s *state) judgeProbes() {
 	var overdue []stake.Index
 	for peer, c := range s.contacts {
-		if c.owesPong && s.due(c.probedAt.Add(c.patience())) {
+		// A pong waits behind batches. Giving up on a batcher that is still delivering
+		// would have everything batched twice, just when the network is congested.
+		if c.owesPong && s.due(c.probedAt.Add(c.patience())) && (s.due(c.deliveredAt.Add(c.patience())) || s.due(c.probedAt.Add(maxRoundTrip))) {
 			overdue = append(overdue, peer)
 		}
 	}

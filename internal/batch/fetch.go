@@ -134,13 +134,12 @@ func (s *state) shuffledHelpers() []stake.Index {
 	return helpers
 }
 
-// nextSources begins with whoever showed the block. But when that is a
-// proposer, a leaf tries its feed first: the batches are probably on their way
-// from there, and a whole committee asking would swamp the proposer.
+// nextSources begins with whoever showed the block. But a leaf tries its feed
+// first: the batches are probably on their way from there, and would come twice.
 func (s *state) nextSources(w *want, helpers []stake.Index) (sources []stake.Index) {
 	if w.tries == 0 {
 		switch {
-		case s.feedIsFlowing() && !slices.Contains(s.feed.uplinks, w.from):
+		case s.feedIsFlowing():
 			return []stake.Index{s.feed.relay}
 		case w.from != nobody && !s.silent(w.from):
 			return []stake.Index{w.from}
@@ -162,6 +161,7 @@ func (s *state) nextSources(w *want, helpers []stake.Index) (sources []stake.Ind
 
 // hedgeTime is when to ask someone else. While the last one asked keeps
 // answering it is probably just busy, and asking others would double the bytes.
+// Each hedge waits twice as long as the last, or congestion would feed on itself.
 func (s *state) hedgeTime(w *want) time.Time {
 	if w.tries == 0 {
 		return s.now
@@ -178,7 +178,7 @@ func (s *state) hedgeTime(w *want) time.Time {
 	if c.answeredAt.After(heard) {
 		heard = c.answeredAt
 	}
-	if hedge := heard.Add(c.patience() - answerSlack + hedgeSlack); hedge.Before(latest) {
+	if hedge := heard.Add((c.patience() - answerSlack + hedgeSlack) << (w.tries - 1)); hedge.Before(latest) {
 		return hedge
 	}
 	return latest

@@ -180,6 +180,12 @@ func (p *Pool) SetProposing(proposing bool) {
 	p.do(func(s *state) { s.setProposing(proposing) })
 }
 
+// SetBehind tells a relay whether it is catching up, and so should take on no
+// work for others.
+func (p *Pool) SetBehind(behind bool) {
+	p.do(func(s *state) { s.behind = behind })
+}
+
 // Holds judges a block's contents, and keeps the batches it has from expiring.
 func (p *Pool) Holds(digests []chain.Hash) (holding Holding) {
 	p.do(func(s *state) { holding = s.holds(digests) })

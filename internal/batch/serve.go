@@ -20,11 +20,12 @@ const (
 	// maxLookups bounds the store's reads that are queued for peers.
 	maxLookups = 256
 	// A few bytes ask for a whole batch, so answers are limited, in bytes a
-	// second: to each peer, and to all leaves together. After a quiet spell,
-	// burstSeconds' worth may go at once.
-	peerServingRate   = 8 << 20
-	leavesServingRate = 16 << 20
-	burstSeconds      = 4
+	// second: to each peer, to all leaves together, and to all relays together.
+	// Whoever is turned away asks others, which spreads the work. After a quiet
+	// spell, burstSeconds' worth may go at once.
+	peerServingRate  = 4 << 20
+	groupServingRate = 6 << 20
+	burstSeconds     = 2
 )
 
 // server answers requests for batches.
@@ -35,12 +36,15 @@ type server struct {
 	count    int
 	turned   time.Time
 
-	lookups int
-	leaves  *rate.Limiter
+	lookups        int
+	leaves, relays *rate.Limiter
 }
 
 func newServer() server {
-	return server{leaves: rate.NewLimiter(leavesServingRate, burstSeconds*leavesServingRate)}
+	return server{
+		leaves: rate.NewLimiter(groupServingRate, burstSeconds*groupServingRate),
+		relays: rate.NewLimiter(groupServingRate, burstSeconds*groupServingRate),
+	}
 }
 
 func (s *state) serve(to stake.Index, digests []chain.Hash) {
@@ -63,7 +67,11 @@ func (s *state) answer(to stake.Index, payload []byte) {
 	if c.allowance == nil {
 		c.allowance = rate.NewLimiter(peerServingRate, burstSeconds*peerServingRate)
 	}
-	if c.allowance.AllowN(s.now, len(payload)) && (s.Network.IsRelay(to) || s.server.leaves.AllowN(s.now, len(payload))) {
+	group := s.server.leaves
+	if s.Network.IsRelay(to) {
+		group = s.server.relays
+	}
+	if c.allowance.AllowN(s.now, len(payload)) && group.AllowN(s.now, len(payload)) {
 		s.push(to, payload)
 	}
 }

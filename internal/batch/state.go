@@ -51,6 +51,7 @@ type state struct {
 	born    time.Time
 	random  *rand.Rand
 	seed    maphash.Seed
+	behind  bool // too far behind to be relied on, so it lets others think it silent
 	excused bool // the last tick was late, and judged nobody
 
 	contacts   map[stake.Index]*contact // at most one for each validator
@@ -94,9 +95,13 @@ func newState(config Config, start func(lane, job) bool, now time.Time) *state {
 }
 
 func (s *state) receive(from stake.Index, m message) {
+	if s.behind && (m.kind == kindPing || m.kind == kindOffer || m.kind == kindSubscribe) {
+		return
+	}
 	switch m.kind {
 	case kindBatch:
 		s.heardFeed(from, beatInterval)
+		s.contact(from).deliveredAt = s.now
 		s.receiveBatch(from, m)
 	case kindOffer:
 		s.receiveOffer(from, m.items)

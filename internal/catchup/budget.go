@@ -10,8 +10,11 @@ import (
 const (
 	// servingRate, in bytes a second, is twice what the chain grows by at 50,000 transfers a second.
 	servingRate = 16 << 20
+	// A crowd that returns together draws on every server at once. So the servers
+	// of a large network share networkServingRate, down to leastServingRate each.
+	networkServingRate, leastServingRate = 1 << 30, 3 << 20
 	// relayServingRate applies where there are leaves enough to do the serving.
-	relayServingRate = 2 << 20
+	relayServingRate = 1 << 20
 	// burstTime is how much of the rate can be saved up.
 	burstTime = 500 * time.Millisecond
 	// requestCost, in bytes, stands for the work of any request, however small its answer.
@@ -20,8 +23,9 @@ const (
 	maxServing = 4
 	// reserveTime is how long a peer must not have asked, to draw on the second half of the savings.
 	reserveTime = 100 * time.Millisecond
-	// yieldTime is about what checking a block and voting on it takes.
-	yieldTime = 40 * time.Millisecond
+	// Serving stops while a height is being decided, but for longestYield at most
+	// and then goes on for shortestTurn: the chain may be waiting for those who ask.
+	longestYield, shortestTurn = 3 * time.Second, time.Second
 )
 
 // budget decides whether a request is served or told "busy". An answer's size
@@ -29,12 +33,13 @@ const (
 type budget struct {
 	rate float64
 
-	mutex      sync.Mutex
-	balance    float64
-	updated    time.Time
-	serving    int
-	quietUntil time.Time
-	lastAsked  map[stake.Index]time.Time // at most one for each validator
+	mutex   sync.Mutex
+	balance float64
+	updated time.Time
+	serving int
+	// yieldingSince is zero unless the last request came during voting.
+	yieldingSince time.Time
+	lastAsked     map[stake.Index]time.Time // at most one for each validator
 }
 
 func newBudget(rate float64) *budget {
@@ -42,7 +47,7 @@ func newBudget(rate float64) *budget {
 }
 
 // admit must, if it returns true, be followed by settle.
-func (b *budget) admit(now time.Time, from stake.Index) bool {
+func (b *budget) admit(now time.Time, from stake.Index, voting bool) bool {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	full := b.rate * burstTime.Seconds()
@@ -55,7 +60,7 @@ func (b *budget) admit(now time.Time, from stake.Index) bool {
 		floor, places = full/2, maxServing-1
 	}
 	b.lastAsked[from] = now
-	if b.balance <= floor || b.serving >= places || now.Before(b.quietUntil) {
+	if b.yields(now, voting) || b.balance <= floor || b.serving >= places {
 		return false
 	}
 	b.serving++
@@ -70,12 +75,13 @@ func (b *budget) settle(bytes int) {
 	b.balance -= float64(bytes)
 }
 
-// yield leaves half of the time for serving, however often it is called: a
-// stalled chain may be waiting for the very validators who ask.
-func (b *budget) yield(now time.Time) {
-	b.mutex.Lock()
-	defer b.mutex.Unlock()
-	if now.Sub(b.quietUntil) >= yieldTime {
-		b.quietUntil = now.Add(yieldTime)
+// yields keeps bulk traffic off the network while votes are on it. The later a
+// height runs, the less is served, so a crowd holds itself back.
+func (b *budget) yields(now time.Time, voting bool) bool {
+	if !voting {
+		b.yieldingSince = time.Time{}
+	} else if b.yieldingSince.IsZero() {
+		b.yieldingSince = now
 	}
+	return voting && now.Sub(b.yieldingSince)%(longestYield+shortestTurn) < longestYield
 }

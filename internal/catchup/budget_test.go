@@ -8,13 +8,12 @@ import (
 )
 
 // play has each peer ask at its own interval, for ten seconds, and returns the MiB that each got.
-func play(b *budget, intervals []time.Duration, eachMillisecond func(time.Time)) []int {
+func play(b *budget, intervals []time.Duration, voting func(elapsed time.Duration) bool) []int {
 	got := make([]int, len(intervals))
 	for elapsed := time.Duration(0); elapsed < 10*time.Second; elapsed += time.Millisecond {
 		now := time.Unix(1000, 0).Add(elapsed)
-		eachMillisecond(now)
 		for peer, interval := range intervals {
-			if elapsed%interval == 0 && b.admit(now, stake.Index(peer)) {
+			if elapsed%interval == 0 && b.admit(now, stake.Index(peer), voting(elapsed)) {
 				b.settle(1 << 20)
 				got[peer]++
 			}
@@ -24,7 +23,7 @@ func play(b *budget, intervals []time.Duration, eachMillisecond func(time.Time))
 }
 
 func TestBudgetHoldsAndAFlooderStarvesNobody(t *testing.T) {
-	got := play(newBudget(16<<20), []time.Duration{time.Millisecond, time.Millisecond, 200 * time.Millisecond}, func(time.Time) {})
+	got := play(newBudget(16<<20), []time.Duration{time.Millisecond, time.Millisecond, 200 * time.Millisecond}, func(time.Duration) bool { return false })
 	if total := got[0] + got[1] + got[2]; total < 150 || total > 170 || got[2] != 50 {
 		t.Fatalf("served %v MiB", got)
 	}
@@ -33,15 +32,19 @@ func TestBudgetHoldsAndAFlooderStarvesNobody(t *testing.T) {
 func TestRequestsAreRefusedRatherThanQueued(t *testing.T) {
 	b, now := newBudget(16<<20), time.Unix(1000, 0)
 	for peer := range stake.Index(maxServing + 1) {
-		if b.admit(now, peer) != (peer < maxServing) {
+		if b.admit(now, peer, false) != (peer < maxServing) {
 			t.Fatalf("request %d", peer)
 		}
 	}
 }
 
 func TestYieldingPausesServingButNeverStopsIt(t *testing.T) {
-	b := newBudget(1 << 40)
-	if got := play(b, []time.Duration{10 * time.Millisecond}, b.yield); got[0] != 500 {
-		t.Fatalf("%d of 1000 requests were served", got[0])
+	asker := []time.Duration{10 * time.Millisecond}
+	halfTheTime := func(elapsed time.Duration) bool { return elapsed%(2*time.Second) < time.Second }
+	if got := play(newBudget(1<<40), asker, halfTheTime); got[0] != 500 {
+		t.Fatalf("voting half the time, %d of 1000 requests were served", got[0])
+	}
+	if got := play(newBudget(1<<40), asker, func(time.Duration) bool { return true }); got[0] != 200 {
+		t.Fatalf("voting all the time, %d of 1000 requests were served", got[0])
 	}
 }

@@ -47,7 +47,9 @@ type Config struct {
 	// Applied, if set, is called by Run with each block that it makes final.
 	// After a jump, the first is the checkpoint's.
 	Applied func(chain.FinalBlock)
-	Logger  *slog.Logger // optional
+	// Voting, if set, reports whether a height is being decided just now.
+	Voting func() bool
+	Logger *slog.Logger // optional
 }
 
 // Progress is how far catching up has come.
@@ -115,9 +117,6 @@ func (s *Service) receive(from stake.Index, payload []byte) {
 		s.exchange.deliver(from, m)
 	}
 }
-
-// Yield makes serving pause for a moment, because there is voting to do.
-func (s *Service) Yield() { s.server.budget.yield(time.Now()) }
 
 // Progress may be called at any time.
 func (s *Service) Progress() Progress {

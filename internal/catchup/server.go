@@ -19,7 +19,8 @@ type server struct {
 }
 
 func newServer(config Config) *server {
-	rate, network := servingRate, config.Network
+	network := config.Network
+	rate := min(max(networkServingRate/network.Table.Len(), leastServingRate), servingRate)
 	if network.IsRelay(config.Self) && 2*len(network.Relays()) < network.Table.Len() {
 		rate = relayServingRate
 	}
@@ -42,7 +43,7 @@ func (s *server) serve(from stake.Index, request message) {
 		default:
 			reply(busy, nil)
 		}
-	case s.budget.admit(time.Now(), from):
+	case s.budget.admit(time.Now(), from, s.Voting != nil && s.Voting()):
 		go func() {
 			body, err := s.answer(request)
 			s.budget.settle(len(body))

@@ -101,7 +101,6 @@ func (d *driver) carryOut(effects consensus.Effects) error {
 	d.send(effects.Send)
 	for _, fetch := range effects.Fetch {
 		d.pool.Fetch(fetch.Block.Batches, fetch.From)
-		d.catchUp.Yield()
 	}
 	if err := d.save(effects.Save); err != nil {
 		return err
@@ -170,6 +169,9 @@ func (d *driver) tell(status consensus.Status) {
 	}
 	if status.Opening.Sub(told.Opening).Abs() > time.Millisecond {
 		d.pool.SetNextOpening(d.realTime(status.Opening), d.network.Proposer(status.Ratified+1, 0))
+	}
+	if status.Behind != told.Behind {
+		d.pool.SetBehind(status.Behind)
 	}
 	if status.Proposing != told.Proposing {
 		d.pool.SetProposing(status.Proposing)

@@ -131,7 +131,8 @@ func (n *node) openData() (err error) {
 		return err
 	}
 	n.closers = append(n.closers, n.store.Close)
-	if n.replica, err = replica.Open(n.store, n.network, n.Home.Paths.Opening); err != nil {
+	inBackground(func() { n.replica, err = replica.Open(n.store, n.network, n.Home.Paths.Opening) })
+	if err != nil {
 		return err
 	}
 	n.closers = append(n.closers, func() error { n.replica.Close(); return nil })
@@ -201,7 +202,7 @@ func (n *node) assemble() (err error) {
 	n.executor = newExecutor(n)
 	n.catchUp = catchup.New(catchup.Config{
 		Network: n.network, Self: n.self, Transport: n.transport, Store: n.store, Replica: n.replica,
-		Archive: n.Home.History.Archive, Applied: n.executor.applied, Logger: n.log,
+		Archive: n.Home.History.Archive, Applied: n.executor.applied, Voting: n.isDeciding, Logger: n.log,
 	})
 	wiring := n.wire()
 	n.api = api.New(api.Backend{

@@ -20,6 +20,7 @@ type pool interface {
 	SetUplinks(uplinks []stake.Index)
 	SetNextOpening(at time.Time, proposer stake.Index)
 	SetProposing(proposing bool)
+	SetBehind(behind bool)
 	Holds(digests []chain.Hash) batch.Holding
 	Changed() <-chan struct{}
 	Fetch(digests []chain.Hash, from stake.Index)

@@ -96,3 +96,11 @@ func (n *node) whyCatchingUp(core consensus.Status, final uint64) string {
 	}
 	return "making sure that its copy of the chain is the newest"
 }
+
+// isDeciding reports whether the network is in the busy part of a height: from
+// the last batches before it opens until it is sealed.
+func (n *node) isDeciding() bool {
+	core, interval := n.status.get(), n.network.Parameters.BlockInterval.Duration()
+	untilOpening := core.Opening.Sub(n.Now())
+	return !core.Stalled && (untilOpening < interval/6 || core.Sealed < core.Ratified && untilOpening > interval/2)
+}

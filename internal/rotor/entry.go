@@ -213,3 +213,6 @@ func (p *Pool) review(in *slice) {
 		}
 	}
 }
+
+// SetBehind does nothing: a relay that is behind still passes shreds on.
+func (p *Pool) SetBehind(bool) {}
