@@ -15,8 +15,9 @@ import (
 
 const (
 	// warmLinks trusted nodes are kept connected: enough that two survive almost
-	// any outage, and that checking signatures at the door burdens none of them.
-	warmLinks = 8
+	// any outage, that one is almost surely near, and that checking signatures at
+	// the door burdens none of them.
+	warmLinks = 12
 	// maxLinks leaves room for suspects while their replacements connect.
 	maxLinks = 2 * warmLinks
 

@@ -35,7 +35,7 @@ for each key, and never to replace a lost disk: for that, keep config.toml and j
 	flags.StringVar(&home.Paths.Key, "key", "", "the validator's secret key, from keygen")
 	flags.StringVar(&home.Paths.Genesis, "genesis", "", "the network's genesis.json")
 	flags.StringVar(&home.Paths.Opening, "opening", "", "the network's opening.state")
-	flags.StringVar(&home.Paths.Addresses, "addresses", "", "CSV file with the columns validator,peer,api, in the order of genesis")
+	flags.StringVar(&home.Paths.Addresses, "addresses", "", "CSV file with the columns validator,peer,api[,region], in the order of genesis")
 	flags.StringVar(&home.Listen.Peer, "listen-peer", home.Listen.Peer, "where other validators connect")
 	flags.StringVar(&home.Listen.API, "listen-api", home.Listen.API, "where desks connect")
 	flags.StringVar(&home.Listen.Admin, "listen-admin", home.Listen.Admin, "loopback address for metrics and profiling")

@@ -82,10 +82,11 @@ func (c *contact) patience() time.Duration {
 	return slices.Max(c.roundTrips[:]) + answerSlack
 }
 
-// farthest is the longest round trip to any peer that answers.
+// farthest is the longest round trip to any relay that answers, leaving out those
+// measured only once, when the connection may have had to be made first.
 func (s *state) farthest() (farthest time.Duration) {
-	for _, c := range s.contacts {
-		if !c.silent {
+	for peer, c := range s.contacts {
+		if !c.silent && c.roundTrips[1] > 0 && s.Network.IsRelay(peer) {
 			farthest = max(farthest, c.fastest())
 		}
 	}

@@ -29,9 +29,8 @@ type cutter struct {
 	bytes int
 	// since is when the oldest item came.
 	since time.Time
-	// aim is the cut that is timed for the next proposer. The others fall
-	// whole intervals before and after it.
-	aim      time.Time
+	// opening is when the next proposer chooses its batches.
+	opening  time.Time
 	proposer stake.Index
 	lastCut  time.Time
 	serial   uint64
@@ -57,37 +56,38 @@ func (s *state) setNextOpening(at time.Time, proposer stake.Index) {
 		return
 	}
 	c := &s.cutter
-	c.aim, c.proposer = at.Add(-s.timeToReach(proposer)-aimMargin), proposer
-	if s.Network.IsRelay(proposer) && s.now.Sub(c.lastCut) < s.blockInterval() {
-		s.probe(proposer, reprobeGap) // for the next time it proposes
+	c.opening, c.proposer = at, proposer
+	if s.now.Sub(c.lastCut) < s.blockInterval() {
+		s.probe(proposer, reprobeGap) // which also connects to a leaf, in good time
 	}
 	s.cutIfDue()
 }
 
-func (s *state) timeToReach(proposer stake.Index) time.Duration {
-	c := s.contacts[proposer]
+// timeToReach is capped because a first ping also waits for the connection.
+func (s *state) timeToReach(peer stake.Index) time.Duration {
+	c, farthest := s.contacts[peer], s.farthest()
 	switch {
-	case proposer == s.Self:
+	case peer == s.Self:
 		return 0
-	case !s.Network.IsRelay(proposer):
-		return s.farthest() // two hops
 	case c != nil && c.fastest() > 0:
-		return c.fastest() / 2
+		return min(c.fastest(), farthest) / 2
 	default:
-		return s.farthest() / 2
+		return farthest / 2
 	}
 }
 
-// nextCut returns the first planned cut after the oldest item came.
+// nextCut returns the first planned cut after the oldest item came. One is aimed
+// at the next proposer, and the others fall whole intervals before and after it.
 func (s *state) nextCut() time.Time {
 	c := &s.cutter
+	aim := c.opening.Add(-s.timeToReach(c.proposer) - aimMargin)
 	interval := min(cutInterval, s.blockInterval()/4)
-	wait := c.aim.Sub(c.since) % interval
+	wait := aim.Sub(c.since) % interval
 	if wait <= 0 {
 		wait += interval
 	}
 	next := c.since.Add(wait)
-	if safety := c.aim.Add(-safetyCut); safety.After(c.since) && safety.Before(next) {
+	if safety := aim.Add(-safetyCut); safety.After(c.since) && safety.Before(next) {
 		return safety
 	}
 	return next
@@ -129,10 +129,11 @@ func (s *state) cut() {
 }
 
 // pushToRelays begins with the next proposer, since a hundred copies take a
-// while to leave the machine.
+// while to leave the machine. One that is a leaf gets the last batches before its
+// turn directly, which saves them the trip through its feed.
 func (s *state) pushToRelays(payload []byte) {
-	first := s.cutter.proposer
-	if first != s.Self && s.Network.IsRelay(first) {
+	first, left := s.cutter.proposer, s.cutter.opening.Sub(s.now)
+	if first != s.Self && (s.Network.IsRelay(first) || left > 0 && left < s.farthest()+safetyCut) {
 		s.push(first, payload)
 	}
 	for _, relay := range s.Network.Relays() {

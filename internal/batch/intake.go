@@ -52,15 +52,18 @@ func (s *state) receiveBatch(from stake.Index, m message) {
 		s.Transport.Ban(from, "sent a malformed batch")
 		return
 	}
-	direct := s.relay && m.batch.Batcher == from && s.Network.IsRelay(from)
-	expected := w != nil || direct || from == s.feed.relay
+	fromBatcher := m.batch.Batcher == from && s.Network.IsRelay(from)
+	direct, early := s.relay && fromBatcher, s.intake.proposing && fromBatcher && w == nil
+	expected := w != nil || direct || early || from == s.feed.relay
 	if !named && !(expected && s.hasRoomFrom(from)) {
 		return
 	}
 	if w != nil {
 		s.contact(from).answeredAt = s.now
 	}
-	s.feed.count(from)
+	if !early {
+		s.feed.count(from)
+	}
 	s.admit(&holding{Batch: m.batch, payload: m.payload, source: from, direct: direct, shared: true, checked: s.relay})
 }
 

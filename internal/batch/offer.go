@@ -15,6 +15,8 @@ const (
 	// An offered item must be in a batch within these limits: see batchDeadline.
 	minBatchDeadline = 500 * time.Millisecond
 	maxBatchDeadline = 4 * time.Second
+	// nearSlack is how much farther than the nearest batcher still counts as near.
+	nearSlack = 10 * time.Millisecond
 	// maxTries is how many batchers a relay tries before it batches an item itself.
 	maxTries = 3
 	// sparesPerBatcher says how many relays are probed when a batcher fails.
@@ -30,7 +32,7 @@ func (s *state) offerIfDue() {
 	if len(e.unsent) == 0 || !s.due(e.lastOffer.Add(offerGap)) {
 		return
 	}
-	targets, offers := s.targets(), map[stake.Index][][]byte{}
+	targets, offers := s.inTime(s.targets()), map[stake.Index][][]byte{}
 	for _, sub := range e.unsent {
 		if sub.batch != nil || sub.target != nobody || e.outstanding[sub.key] != sub {
 			continue
@@ -88,6 +90,22 @@ func (s *state) targets() (targets []stake.Index) {
 		targets = append(targets, candidates[s.random.IntN(len(candidates))])
 	}
 	return targets
+}
+
+// inTime leaves out, in the last moments before a height opens, the batchers that
+// are too far off to make it. A copy that entered in another region may then be
+// batched twice, which is harmless and concerns a few items in a hundred.
+func (s *state) inTime(targets []stake.Index) []stake.Index {
+	left := s.cutter.opening.Sub(s.now) - aimMargin
+	if !s.relay || left < 0 {
+		return targets
+	}
+	nearest := s.farthest()
+	for _, target := range targets {
+		nearest = min(nearest, s.timeToReach(target))
+	}
+	reach := max(left-s.farthest()/2-aimMargin, nearest+nearSlack)
+	return slices.DeleteFunc(targets, func(target stake.Index) bool { return s.timeToReach(target) > reach })
 }
 
 // route hashes an instruction's sender and ref with FNV-1a.

@@ -74,10 +74,13 @@ func TestTinyNetworks(t *testing.T) {
 	}
 }
 
+// In the last moments before a height opens, making the block matters more.
 func TestCopiesFromDifferentNodesAreBatchedOnce(t *testing.T) {
 	w := newWorld(t, 20, 10)
-	for range 200 {
-		w.submit(w.relays[3], w.relays[17], w.leaves[0])
+	for tick := range 400 {
+		if untilOpening := 2*second - time.Duration(tick%200)*10*ms; untilOpening > 300*ms {
+			w.submit(w.relays[3], w.relays[17], w.leaves[0])
+		}
 		w.run(10 * ms)
 	}
 	w.run(12 * second)

@@ -79,7 +79,7 @@ func newState(config Config, start func(lane, job) bool, now time.Time) *state {
 		shelf:    newShelf(config.Network.Parameters, config.Store.Height(), now),
 		intake:   intake{checking: map[chain.Hash]*holding{}, bad: map[chain.Hash]bool{}},
 		entry:    entry{outstanding: map[key]*submission{}},
-		cutter:   cutter{keys: map[key]bool{}, aim: now},
+		cutter:   cutter{keys: map[key]bool{}, opening: now},
 		wants:    map[chain.Hash]*want{},
 		server:   newServer(),
 		audience: audience{subscribers: map[stake.Index]*subscriber{}},

@@ -17,9 +17,11 @@ type Address struct {
 	Peer string
 	// API is the URL that desks use. It is empty if the validator offers none.
 	API string
+	// Region is any name that validators close to each other share. It may be empty.
+	Region string
 }
 
-var addressColumns = []string{"validator", "peer", "api"}
+var addressColumns = []string{"validator", "peer", "api", "region"}
 
 // ReadAddresses returns the validators' addresses in the order of genesis.
 func ReadAddresses(path string) ([]Address, error) {
@@ -39,12 +41,13 @@ func parseAddresses(text []byte) ([]Address, error) {
 	if err != nil {
 		return nil, err
 	}
-	if len(rows) == 0 || !slices.Equal(rows[0], addressColumns) {
-		return nil, errors.New("line 1: the header must be validator,peer,api")
+	if len(rows) == 0 || !slices.Equal(rows[0], addressColumns) && !slices.Equal(rows[0], addressColumns[:3]) {
+		return nil, errors.New("line 1: the header must be validator,peer,api, with or without region")
 	}
 	addresses := make([]Address, len(rows)-1)
 	for index, row := range rows[1:] {
-		addresses[index] = Address{Peer: row[1], API: row[2]}
+		row = append(row, "") // for the region
+		addresses[index] = Address{Peer: row[1], API: row[2], Region: row[3]}
 		if err := errors.Join(
 			demand(row[0] == strconv.Itoa(index), "validator: expected %d, since validators count from 0 in the order of genesis", index),
 			checkAddress("peer", row[1]),
@@ -69,7 +72,7 @@ func checkURL(field, text string) error {
 func WriteAddresses(path string, addresses []Address) error {
 	rows := [][]string{addressColumns}
 	for index, address := range addresses {
-		rows = append(rows, []string{strconv.Itoa(index), address.Peer, address.API})
+		rows = append(rows, []string{strconv.Itoa(index), address.Peer, address.API, address.Region})
 	}
 	var text bytes.Buffer
 	if err := csv.NewWriter(&text).WriteAll(rows); err != nil {

@@ -64,6 +64,8 @@ type Config struct {
 	// Records are what earlier runs saved, in order. A validator that has never
 	// run starts with FirstRecord; without a Floor the record counts as lost.
 	Records []Record
+	// Near lists the validators of this one's region, if known. Only speed depends on it.
+	Near stake.Set
 	// Breach stands in for chain.Breach, so that tests can show each rule is needed.
 	Breach func(a, b chain.Statement) (chain.Rule, bool)
 }
@@ -103,7 +105,7 @@ func New(config Config, now time.Time) *Core {
 	if c.network.IsRelay(c.self) {
 		c.relay = newRelay()
 	} else {
-		c.leaf = newLeaf(c.network, c.self)
+		c.leaf = newLeaf(c.network, c.self, config.Near)
 	}
 	c.restore(config)
 	return c
@@ -137,6 +139,7 @@ func (c *Core) Disconnected(now time.Time, peer stake.Index) Effects {
 		c.dropUplink(peer)
 	} else {
 		c.relay.unsubscribe(peer)
+		c.noteUnreachable(peer)
 	}
 	return c.Tick(now)
 }
@@ -163,6 +166,8 @@ func (c *Core) listensTo(from stake.Index) bool {
 		return c.network.IsRelay(from)
 	case !c.network.IsRelay(from):
 		c.relay.subscribe(from, c.now)
+	default:
+		delete(c.relay.unreachable, from)
 	}
 	return true
 }

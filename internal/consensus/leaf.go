@@ -39,9 +39,19 @@ type uplink struct {
 	alive    bool
 }
 
-func newLeaf(network *chain.Network, self stake.Index) *leaf {
+func newLeaf(network *chain.Network, self stake.Index, near stake.Set) *leaf {
 	order := network.Uplinks(self)
 	count := min(len(order), int(network.Parameters.Uplinks))
+	// When much stake is away, a quorum waits for the leaves, and a relay next door
+	// saves each vote and certificate a trip. Only half of the uplinks are chosen
+	// so, and each within its band, to keep the others' independence.
+	for slot := count - count/2; slot < count; slot++ {
+		for other := slot + count; other < len(order) && !near.Has(order[slot]); other += count {
+			if near.Has(order[other]) {
+				order[slot], order[other] = order[other], order[slot]
+			}
+		}
+	}
 	return &leaf{order: order, tried: count, uplinks: make([]uplink, count), relays: order[:count]}
 }
 

@@ -42,7 +42,7 @@ func newRelay() *relay {
 	return &relay{
 		heardAt: map[stake.Index]time.Time{}, byClaim: map[chain.Statement]*tally{},
 		touched: map[stake.Index][]*tally{}, latest: map[stake.Index]chain.Vote{},
-		rollCall: rollCall{checkIns: map[CheckIn]bool{}},
+		rollCall: rollCall{checkIns: map[CheckIn]bool{}, unreachable: map[stake.Index]uint64{}},
 	}
 }
 

@@ -22,6 +22,8 @@ const rollLifetime = 4
 type rollCall struct {
 	roll     Roll
 	checkIns map[CheckIn]bool
+	// unreachable are the relays whose connection has broken, by the height at which it did.
+	unreachable map[stake.Index]uint64
 	// stuck lists those who have requested an emergency block that never came.
 	stuck Roll
 	// reported is the last height whose roll we sent, and outlook our last advice.
@@ -109,7 +111,20 @@ func (c *Core) hasRoll() bool {
 }
 
 func (c *Core) isAbsent(validator stake.Index) bool {
-	return c.hasRoll() && !c.relay.roll.Present.Has(validator)
+	return c.hasRoll() && !c.relay.roll.Present.Has(validator) || c.isUnreachable(validator)
+}
+
+// noteUnreachable ignores leaves, which come and go as they change uplinks.
+func (c *Core) noteUnreachable(peer stake.Index) {
+	if c.network.IsRelay(peer) {
+		c.relay.unreachable[peer] = c.height.number
+	}
+}
+
+// isUnreachable holds until the relay is heard from, or the roll has caught up.
+func (c *Core) isUnreachable(validator stake.Index) bool {
+	since, broken := c.relay.unreachable[validator]
+	return broken && since+1 >= c.height.number
 }
 
 func (c *Core) presentStake() uint64 {
@@ -189,7 +204,7 @@ func (c *Core) isHopeless(iteration uint32) bool {
 	case iteration < h.open && c.due(h.openedAt.Add(c.pace.timeout/2)):
 		return true // A candidate takes fewer trips to reach a relay than to be validated.
 	case c.relay.checkIns[CheckIn{h.number, iteration}]:
-		return false
+		return c.isUnreachable(c.network.Proposer(h.number, iteration))
 	}
 	return c.isAbsent(c.network.Proposer(h.number, iteration)) || sequential && c.due(c.checkInCloses())
 }

@@ -68,8 +68,8 @@ func (c *Cluster) writeNetwork(options Options, secrets secrets, sites []site) (
 	if err != nil {
 		return false, err
 	}
-	for _, site := range sites {
-		c.Addresses = append(c.Addresses, site.address())
+	for number, site := range sites {
+		c.Addresses = append(c.Addresses, site.address(options.Workload.Validators[number].Region))
 	}
 	return resumed, config.WriteAddresses(c.AddressesPath(), c.Addresses)
 }

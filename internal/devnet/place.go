@@ -87,8 +87,8 @@ type site struct {
 
 func hostPort(host string, port int) string { return net.JoinHostPort(host, strconv.Itoa(port)) }
 
-func (s site) address() config.Address {
-	return config.Address{Peer: hostPort(s.host, s.firstPort), API: "https://" + hostPort(s.host, s.firstPort+1)}
+func (s site) address(region string) config.Address {
+	return config.Address{Peer: hostPort(s.host, s.firstPort), API: "https://" + hostPort(s.host, s.firstPort+1), Region: region}
 }
 
 func (s site) listen() config.Listen {

@@ -45,7 +45,7 @@ func newDriver(n *node, wiring Wiring) (*driver, error) {
 	d := &driver{node: n, record: record, events: make(chan event, maxEvents), stopped: make(chan struct{})}
 	d.core = consensus.New(consensus.Config{
 		Network: n.network, Self: n.self, Signer: wiring.Signer,
-		Host: wiring.Host, Final: n.replica.Final(), Records: records,
+		Host: wiring.Host, Final: n.replica.Final(), Records: records, Near: n.near,
 	}, n.Now())
 	n.transport.Handle(peer.Consensus, d.receive)
 	n.transport.OnLink(func(other stake.Index, up bool) {

@@ -51,6 +51,7 @@ type node struct {
 	network *chain.Network
 	self    stake.Index
 	key     config.ValidatorKey
+	near    stake.Set // the validators of its region
 
 	store     *store.Store
 	replica   *replica.Replica
@@ -187,6 +188,9 @@ func (n *node) peers() ([]peer.Peer, error) {
 	}
 	peers := make([]peer.Peer, len(addresses))
 	for i, address := range addresses {
+		if address.Region != "" && address.Region == addresses[n.self].Region {
+			n.near.Add(stake.Index(i))
+		}
 		peers[i] = peer.Peer{Key: validators[i].NetworkKey[:], Address: address.Peer, Relay: n.network.IsRelay(stake.Index(i))}
 	}
 	return peers, nil
