@@ -246,6 +246,7 @@ func TestBlocksAreReportedInOrder(t *testing.T) {
 	for len(got) < 5 && stream.Receive() {
 		if got == nil {
 			d.Step()
+			d.Nodes[0].Fail(apitest.Lagging)
 			d.Step()
 		}
 		for _, block := range stream.Msg().Blocks {

@@ -38,14 +38,19 @@ func (s *Server) Attested(header chain.Header) {
 	s.reports.add(report{v1.Stage_STAGE_ATTESTED, header})
 }
 
-// Finalized records that the ledger has made a block final. It does not block.
+// Finalized records that the ledger has made a block final, after the later block
+// whose attestation made it so. It does not block.
 func (s *Server) Finalized(block chain.FinalBlock) {
+	s.Attested(block.Finality.Headers[len(block.Finality.Headers)-1])
 	s.reports.add(report{v1.Stage_STAGE_FINAL, block.Header})
 }
 
 func (l *reportLog) add(r report) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
+	if r.stage == v1.Stage_STAGE_ATTESTED && slices.Contains(l.attested, r.header) {
+		return
+	}
 	l.ring[l.count%maxReports] = r
 	l.count++
 	if r.stage == v1.Stage_STAGE_ATTESTED {

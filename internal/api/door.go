@@ -69,7 +69,8 @@ func (s *Server) takeIn(ctx context.Context, p parcel) ([]arrival, error) {
 // one. In a session, an empty instruction only keeps a place.
 func (s *Server) check(p parcel) ([]arrival, []*watch) {
 	absent := func(encoded []byte) bool { return len(encoded) == 0 && p.session != nil }
-	faults := s.backend.Ledger.Check(slices.DeleteFunc(slices.Clone(p.encoded), absent))
+	present := slices.DeleteFunc(slices.Clone(p.encoded), absent)
+	faults := s.backend.Ledger.Check(present, s.backend.Pool.Vouches(present))
 	height := s.backend.Ledger.Final().Height
 	arrivals, watches := make([]arrival, len(p.encoded)), make([]*watch, 0, len(faults))
 	for i, encoded := range p.encoded {

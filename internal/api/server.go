@@ -78,6 +78,9 @@ type Pool interface {
 	// Submit takes all of the instructions, or fails because it is overloaded.
 	// It calls spread, if not nil, once other validators hold them.
 	Submit(encoded [][]byte, spread func()) error
+	// Vouches says of each whether its signatures have been checked already. Desks
+	// send again what takes long, which must not make it take longer.
+	Vouches(encoded [][]byte) []bool
 }
 
 // Backend is the rest of the node.

@@ -50,6 +50,10 @@ type contact struct {
 	inventoryAt time.Time
 	// checkingBytes is what it sent that waits for a signature check.
 	checkingBytes int
+	// offered is what it wants batched, and waits behind the offer being checked.
+	offered       [][]byte
+	offeredBytes  int
+	checkingOffer bool
 	// allowance limits the batches that are served to it.
 	allowance *rate.Limiter
 }

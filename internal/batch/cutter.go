@@ -25,6 +25,7 @@ const (
 // cutter is the next batch of a relay.
 type cutter struct {
 	items [][]byte
+	// keys also has the items of the batches that are cut and not yet shelved.
 	keys  map[key]bool
 	bytes int
 	// since is when the oldest item came.
@@ -109,10 +110,8 @@ func (s *state) cut() {
 	c := &s.cutter
 	count, size, awaited := fitting(c.items), 0, false
 	for _, item := range c.items[:count] {
-		k := s.key(item)
-		delete(c.keys, k)
 		size += itemSize(item)
-		awaited = awaited || s.entry.outstanding[k] != nil
+		awaited = awaited || s.entry.outstanding[s.key(item)] != nil
 	}
 	c.serial = max(c.serial+1, uint64(s.now.UnixNano()))
 	payload := append(make([]byte, 0, 1+MaxSize-maxItemBytes+size), byte(kindBatch))
@@ -125,6 +124,14 @@ func (s *state) cut() {
 	s.admit(&holding{Batch: m.batch, payload: m.payload, source: s.Self, direct: true, shared: alone, checked: true})
 	if awaited {
 		s.askWitnesses([]chain.Hash{m.digest})
+	}
+}
+
+func (s *state) forgetCollected(h *holding) {
+	if h.source == s.Self {
+		for item := range h.items {
+			delete(s.cutter.keys, s.key(item))
+		}
 	}
 }
 

@@ -17,6 +17,8 @@ const (
 	maxCheckingFromRelay = 8 << 20
 	maxCheckingFromLeaf  = 2 << 20
 	jobOverhead          = 32 << 10
+	// maxOffered bounds the bytes that one peer has offered and that wait their turn.
+	maxOffered = 2 << 20
 	// maxBad bounds the digests that are remembered as bad.
 	maxBad = 4096
 )
@@ -78,6 +80,7 @@ func (s *state) admit(h *holding) {
 		stored := fault == nil && s.Store.PutBatch(h.Digest, h.Data) == nil
 		return func() {
 			delete(s.intake.checking, h.Digest)
+			s.forgetCollected(h)
 			if stored {
 				s.shelve(h)
 			} else {
@@ -87,6 +90,8 @@ func (s *state) admit(h *holding) {
 	})
 	if queued {
 		s.intake.checking[h.Digest] = h
+	} else {
+		s.forgetCollected(h)
 	}
 }
 
@@ -153,35 +158,65 @@ func (s *state) checkAsProposer(h *holding) {
 }
 
 // receiveOffer checks what a relay batches or passes on, since it will answer
-// for it. Copies of what is already in a batch cost no check.
+// for it.
 func (s *state) receiveOffer(from stake.Index, items [][]byte) {
-	if !s.relay {
+	c := s.contact(from)
+	if !s.relay || c.offeredBytes >= maxOffered {
 		return
 	}
-	var instructions [][]byte
-	size := 0
 	for _, item := range items {
-		k := s.key(item)
-		switch {
+		c.offered, c.offeredBytes = append(c.offered, item), c.offeredBytes+len(item)
+	}
+	s.checkOffered(from)
+}
+
+// checkOffered has one job in the lane for each peer. A relay that can't keep up
+// then finishes the batches that blocks wait for before it takes on more, and
+// checks offers in large lots, which is cheaper. Copies of what has got into a
+// batch meanwhile cost no check.
+func (s *state) checkOffered(from stake.Index) {
+	for c := s.contact(from); len(c.offered) > 0 && !c.checkingOffer; {
+		instructions, size := s.takeOffered(from)
+		c.checkingOffer = len(instructions) > 0 && s.startFor(from, size, func() func() {
+			faults := s.Verifier.VerifyEach(instructions)
+			return func() {
+				c.checkingOffer = false
+				s.acceptChecked(from, instructions, faults)
+				s.checkOffered(from)
+			}
+		})
+	}
+}
+
+// takeOffered takes a batch's worth of a peer's items, and returns those that need a check.
+func (s *state) takeOffered(from stake.Index) (instructions [][]byte, size int) {
+	c := s.contact(from)
+	count := fitting(c.offered)
+	for _, item := range c.offered[:count] {
+		c.offeredBytes -= len(item)
+		switch k := s.key(item); {
 		case s.shelf.index[k] != nil || s.cutter.keys[k]:
 		case isNonce(item):
 			s.accept(from, item)
 		default:
-			instructions = append(instructions, item)
-			size += len(item)
+			instructions, size = append(instructions, item), size+len(item)
 		}
 	}
-	if len(instructions) > 0 {
-		s.startFor(from, size, func() func() {
-			faults := s.Verifier.VerifyEach(instructions)
-			return func() { s.acceptChecked(from, instructions, faults) }
-		})
-	}
+	c.offered = slices.Delete(c.offered, 0, count)
+	return instructions, size
+}
+
+// vouches reports whether these very bytes have passed a check here.
+func (s *state) vouches(item []byte) bool {
+	k := s.key(item)
+	return s.entry.outstanding[k] != nil || s.relay && s.shelf.index[k] != nil
 }
 
 func (s *state) acceptChecked(from stake.Index, instructions [][]byte, faults []error) {
 	for i, fault := range faults {
 		if isForgery(fault) {
+			c := s.contact(from)
+			c.offered, c.offeredBytes = nil, 0
 			s.Transport.Ban(from, "offered a bad instruction: "+fault.Error())
 			return
 		}

@@ -159,6 +159,17 @@ func (p *Pool) Submit(encoded [][]byte, batched func()) (err error) {
 	return err
 }
 
+// Vouches says of each instruction whether its signatures have been checked here.
+func (p *Pool) Vouches(encoded [][]byte) []bool {
+	vouched := make([]bool, len(encoded))
+	p.do(func(s *state) {
+		for i, item := range encoded {
+			vouched[i] = s.vouches(item)
+		}
+	})
+	return vouched
+}
+
 // Announce sees a nonce into a final block.
 func (p *Pool) Announce(nonce Nonce) {
 	p.do(func(s *state) { s.announce(nonce) })

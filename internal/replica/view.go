@@ -66,8 +66,9 @@ func (r *Replica) Unmatched(member uint64) (uint64, [][]byte) {
 
 // Check is a node's door: it gives nil for each instruction that may go into a
 // block, and otherwise an error that wraps an *instruction.FieldError. Expired
-// instructions and retries pass, so that they get their answer.
-func (r *Replica) Check(encoded [][]byte) []error {
+// instructions and retries pass, so that they get their answer. The signatures of
+// those vouched for are not checked again.
+func (r *Replica) Check(encoded [][]byte, vouched []bool) []error {
 	verdicts := make([]error, len(encoded))
 	plausible := make([][]byte, 0, len(encoded))
 	var in instruction.Instruction
@@ -75,13 +76,13 @@ func (r *Replica) Check(encoded [][]byte) []error {
 		if verdicts[i] = in.Parse(data); verdicts[i] == nil {
 			verdicts[i] = r.checkParties(&in)
 		}
-		if verdicts[i] == nil {
+		if verdicts[i] == nil && !vouched[i] {
 			plausible = append(plausible, data)
 		}
 	}
 	signatures := r.verifier.VerifyEach(plausible)
 	for i := range verdicts {
-		if verdicts[i] == nil {
+		if verdicts[i] == nil && !vouched[i] {
 			verdicts[i], signatures = signatures[0], signatures[1:]
 		}
 	}

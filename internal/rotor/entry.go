@@ -216,3 +216,6 @@ func (p *Pool) review(in *slice) {
 
 // SetBehind does nothing: a relay that is behind still passes shreds on.
 func (p *Pool) SetBehind(bool) {}
+
+// Vouches vouches for nothing, so the door checks every copy.
+func (p *Pool) Vouches(encoded [][]byte) []bool { return make([]bool, len(encoded)) }

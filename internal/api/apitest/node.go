@@ -29,6 +29,8 @@ const (
 	CutOff     Fault = "cut off"
 	CatchingUp Fault = "catching up"
 	Overloaded Fault = "overloaded"
+	// Lagging learns of an attestation only from the proof of finality that holds it.
+	Lagging Fault = "lagging"
 	// Censoring drops what it acknowledges, and Deceiving also says it has spread.
 	Censoring Fault = "censoring"
 	Deceiving Fault = "deceiving"
@@ -106,11 +108,16 @@ func (n *Node) Submit(encoded [][]byte, spread func()) error {
 	return nil
 }
 
+// Vouches implements api.Pool.
+func (n *Node) Vouches(encoded [][]byte) []bool { return make([]bool, len(encoded)) }
+
 func (n *Node) step(block *chain.Block, batches []*batch.Batch, final chain.FinalBlock) {
 	if n.fault.Load() == CutOff {
 		return
 	}
-	n.server.Attested(block.Header)
+	if n.fault.Load() != Lagging {
+		n.server.Attested(block.Header)
+	}
 	if final.Block != nil {
 		check(n.ledger.Finalize(final))
 		n.server.Finalized(final)
