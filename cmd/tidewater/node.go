@@ -27,8 +27,7 @@ After every start it catches up and sits out a few heights before it votes.`,
 			if err != nil {
 				return err
 			}
-			node.TuneRuntime()
-			return node.Run(command.Context(), node.Options{Home: home, FS: disk.OS{}, Now: time.Now, Log: command.ErrOrStderr()})
+			return node.Run(command.Context(), node.Options{Home: home, FS: disk.OS{}, Now: time.Now, Log: command.ErrOrStderr(), OwnsProcess: true})
 		},
 	}
 	command.Flags().StringVar(&directory, "home", ".", "the validator's home directory")

@@ -27,7 +27,7 @@ func RunValidator(ctx context.Context, dir string, control io.Reader) error {
 	}
 	var world world
 	world.apply(first)
-	options := node.Options{Home: home, FS: disk.OS{}, Shaper: &world, Now: world.now, Log: os.Stderr}
+	options := node.Options{Home: home, FS: disk.OS{}, Shaper: &world, Now: world.now, Log: os.Stderr, OwnsProcess: true}
 	if first.MayLosePower {
 		if options.FS, err = disk.Track(filepath.Join(dir, notesFile)); err != nil {
 			return err
@@ -46,6 +46,5 @@ func RunValidator(ctx context.Context, dir string, control io.Reader) error {
 			world.apply(next)
 		}
 	}()
-	node.TuneRuntime()
 	return node.Run(ctx, options)
 }

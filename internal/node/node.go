@@ -38,6 +38,8 @@ type Options struct {
 	FS   disk.FS
 	Now  func() time.Time
 	Log  io.Writer
+	// OwnsProcess lets the node tune the Go runtime.
+	OwnsProcess bool
 	// Shaper, if not nil, imitates a wide-area network.
 	Shaper peer.Shaper
 	// Rewire, if not nil, is called once before the node runs.
@@ -73,7 +75,7 @@ type node struct {
 func Run(ctx context.Context, options Options) error {
 	n := &node{Options: options, log: newLogger(options.Home.Log, options.Log)}
 	defer n.close()
-	for _, step := range []func() error{n.identify, n.openData, n.listen, n.assemble} {
+	for _, step := range []func() error{n.identify, n.tuneRuntime, n.openData, n.listen, n.assemble} {
 		if err := step(); err != nil {
 			return err
 		}

@@ -5,11 +5,14 @@ import (
 	"runtime/debug"
 )
 
-// TuneRuntime suits the garbage collector to a process that is one validator,
-// unless the operator has. Most of its heap is the positions, which hold no
-// pointers: collecting often is cheap, and letting the heap double is not.
-func TuneRuntime() {
-	if os.Getenv("GOGC") == "" {
+// tuneRuntime suits the garbage collector to a leaf, unless the operator has.
+// Most of its heap is the positions, which hold no pointers: collecting often is
+// cheap, and letting the heap double is not. A relay keeps Go's default, since
+// checking signatures and serving desks make several times the garbage, and the
+// instructions that it tracks are full of pointers.
+func (n *node) tuneRuntime() error {
+	if n.OwnsProcess && os.Getenv("GOGC") == "" && !n.network.IsRelay(n.self) {
 		debug.SetGCPercent(25)
 	}
+	return nil
 }
