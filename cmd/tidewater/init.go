@@ -5,6 +5,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/internal/config"
 	"github.com/tidewater-clearing/tidewater/internal/founding"
 )
@@ -25,7 +26,12 @@ for each key, and never to replace a lost disk: for that, keep config.toml and j
 			if err != nil {
 				return err
 			}
+			file, err := genesis.Load(home.Paths.Genesis)
+			if err != nil {
+				return err
+			}
 			fmt.Fprintf(command.OutOrStdout(), "%s is the home of %s. Start it with: tidewater node --home %[1]s\n", dir, validator.Name)
+			fmt.Fprintln(command.OutOrStdout(), "Chain id", file.ChainID())
 			return nil
 		},
 	}

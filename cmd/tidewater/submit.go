@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"time"
 
 	"github.com/spf13/cobra"
 
@@ -14,8 +13,6 @@ import (
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/bulk"
 )
-
-const progressInterval = time.Second
 
 func newSubmitCommand() *cobra.Command {
 	var f fileSubmission
@@ -79,6 +76,7 @@ func (f *fileSubmission) submit(command *cobra.Command, path string) error {
 		return err
 	}
 	f.tally, f.options.Patience = tally{Unknown: len(lines), Lines: make([]lineOutcome, len(lines))}, f.timeout
+	f.options.Progress = func(answered int) { command.PrintErrf("%d of %d answered\n", answered, len(lines)) }
 	for i, line := range lines {
 		f.tally.Lines[i] = lineOutcome{Line: line.Number, Ref: line.Instruction.Ref, Outcome: "unknown"}
 	}
@@ -86,18 +84,12 @@ func (f *fileSubmission) submit(command *cobra.Command, path string) error {
 		if err := c.Ready(ctx); err != nil {
 			return fmt.Errorf("nothing was sent: %w", err)
 		}
-		command.PrintErrf("Sending %d lines.\n", len(lines))
-		reported := time.Now()
-		err := bulk.Send(command.Context(), c, lines, f.options, func(answer bulk.Answer) error {
-			err := f.note(answer)
-			if time.Since(reported) >= progressInterval {
-				reported = time.Now()
-				command.PrintErrf("%d of %d answered\n", len(lines)-f.tally.Unknown, len(lines))
-			}
-			return err
-		})
+		err := bulk.Send(command.Context(), c, lines, f.options, f.note)
+		if errors.Is(err, context.Canceled) {
+			err = errors.New("interrupted")
+		}
 		if err != nil {
-			err = fmt.Errorf("stopped (%w): run the same command again to finish", err)
+			err = fmt.Errorf("%w: run the same command again to finish", err)
 		} else if failed := len(lines) - f.tally.Settled - f.tally.Unmatched; failed > 0 {
 			err = fmt.Errorf("%d of %d lines did not settle", failed, len(lines))
 		}

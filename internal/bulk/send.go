@@ -9,8 +9,11 @@ import (
 	"github.com/tidewater-clearing/tidewater/receipt"
 )
 
-// Window is how many lines may be on their way at once.
-const Window = 16384
+const (
+	// maxWindow bounds the lines that are on their way at once.
+	maxWindow        = 16384
+	progressInterval = 2 * time.Second
+)
 
 // Options say how a file is sent.
 type Options struct {
@@ -20,6 +23,8 @@ type Options struct {
 	Life time.Duration
 	// Patience is how long to go on without any answer.
 	Patience time.Duration
+	// Progress is told now and then how many lines have been answered.
+	Progress func(answered int)
 }
 
 // An Answer is a line's verified receipt, or why it has none.
@@ -35,13 +40,13 @@ type Answer struct {
 func Send(ctx context.Context, c *client.Client, lines []Line, options Options, each func(Answer) error) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	window := Window
+	window := maxWindow
 	if options.InOrder {
 		window = 1
 	}
 	answers := make(chan Answer, window)
-	silence := time.NewTimer(options.Patience)
-	for sent, answered := 0, 0; answered < len(lines); answered++ {
+	silence, ticks := time.NewTimer(options.Patience), time.Tick(progressInterval)
+	for sent, answered := 0, 0; answered < len(lines); {
 		for ; sent < min(answered+window, len(lines)); sent++ {
 			index, in := sent, lines[sent].Instruction
 			in.Expiry = time.Now().Add(options.Life).UnixMilli()
@@ -52,7 +57,6 @@ func Send(ctx context.Context, c *client.Client, lines []Line, options Options, 
 				return err
 			}
 		}
-		silence.Reset(options.Patience)
 		select {
 		case answer := <-answers:
 			if ctx.Err() != nil {
@@ -61,6 +65,10 @@ func Send(ctx context.Context, c *client.Client, lines []Line, options Options, 
 			if err := each(answer); err != nil {
 				return err
 			}
+			answered++
+			silence.Reset(options.Patience)
+		case <-ticks:
+			options.Progress(answered)
 		case <-silence.C:
 			return fmt.Errorf("no answer for %v", options.Patience)
 		case <-ctx.Done():
