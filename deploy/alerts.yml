@@ -1,0 +1,53 @@
+# Prometheus alert rules for validators that are scraped as the job "tidewater",
+# every 15 s or more often. docs/operating.md says what to do about each.
+groups:
+  - name: tidewater
+    rules:
+      - alert: TidewaterDown
+        expr: up{job="tidewater"} == 0
+        for: 1m
+        labels: {severity: page}
+        annotations: {summary: "{{ $labels.instance }} does not answer. A full or failing disk stops a validator: read its log."}
+
+      - alert: TidewaterStalled
+        expr: tidewater_condition{condition="stalled"} == 1
+        for: 15s
+        labels: {severity: page}
+        annotations: {summary: "{{ $labels.instance }} sees no quorum, so nothing is being confirmed."}
+
+      - alert: TidewaterNoFinalBlocks
+        expr: changes(tidewater_final_height[2m]) == 0 unless ignoring(condition) tidewater_condition{condition="stalled"} == 1
+        for: 1m
+        labels: {severity: page}
+        annotations: {summary: "{{ $labels.instance }} finalizes nothing, though it reports no stall."}
+
+      - alert: TidewaterEvidence
+        expr: delta(tidewater_evidence[1h]) > 0
+        labels: {severity: page}
+        annotations: {summary: "{{ $labels.instance }} holds new proof that a validator broke a signing rule."}
+
+      - alert: TidewaterStakeLow
+        expr: tidewater_stake_present / tidewater_stake_total < 0.8 and tidewater_voting == 1
+        for: 2m
+        labels: {severity: warning}
+        annotations: {summary: "Only {{ $value | humanizePercentage }} of stake is present. The chain stalls at two-thirds."}
+
+      - alert: TidewaterNotVoting
+        expr: tidewater_voting == 0
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} runs but does not vote. Its /health says why."}
+
+      - alert: TidewaterEmergencies
+        expr: >
+          sum without (by) (rate(tidewater_final_blocks_total{by=~"emergency.*"}[10m]))
+          / sum without (by) (rate(tidewater_final_blocks_total[10m])) > 0.1
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $value | humanizePercentage }} of heights needed emergency mode."}
+
+      - alert: TidewaterSlowDisk
+        expr: histogram_quantile(0.99, rate(tidewater_vote_sync_seconds_bucket[5m])) > 0.25
+        for: 10m
+        labels: {severity: warning}
+        annotations: {summary: "The votes of {{ $labels.instance }} wait {{ $value | humanizeDuration }} for its disk."}
