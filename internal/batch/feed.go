@@ -152,7 +152,7 @@ func (s *state) chooseFeed() {
 	usable := func(relay stake.Index) bool {
 		return !s.silent(relay) && !s.now.Before(s.contact(relay).withholdingUntil)
 	}
-	if len(f.uplinks) == 0 {
+	if len(f.uplinks) == 0 || s.behind {
 		s.moveFeed(nobody)
 		return
 	}

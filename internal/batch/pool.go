@@ -191,10 +191,13 @@ func (p *Pool) SetProposing(proposing bool) {
 	p.do(func(s *state) { s.setProposing(proposing) })
 }
 
-// SetBehind tells a relay whether it is catching up, and so should take on no
-// work for others.
+// SetBehind says whether this validator is catching up, and so should take no
+// batches that it would only fetch again, and no work for others.
 func (p *Pool) SetBehind(behind bool) {
-	p.do(func(s *state) { s.behind = behind })
+	p.do(func(s *state) {
+		s.behind = behind
+		s.chooseFeed()
+	})
 }
 
 // Holds judges a block's contents, and keeps the batches it has from expiring.

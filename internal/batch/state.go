@@ -51,7 +51,7 @@ type state struct {
 	born    time.Time
 	random  *rand.Rand
 	seed    maphash.Seed
-	behind  bool // too far behind to be relied on, so it lets others think it silent
+	behind  bool // catching up: it has no use for new batches, and lets others think it silent
 	excused bool // the last tick was late, and judged nobody
 
 	contacts   map[stake.Index]*contact // at most one for each validator
@@ -95,7 +95,7 @@ func newState(config Config, start func(lane, job) bool, now time.Time) *state {
 }
 
 func (s *state) receive(from stake.Index, m message) {
-	if s.behind && (m.kind == kindPing || m.kind == kindOffer || m.kind == kindSubscribe) {
+	if s.behind && m.kind != kindWant && m.kind != kindPong {
 		return
 	}
 	switch m.kind {

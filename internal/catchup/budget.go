@@ -12,7 +12,7 @@ const (
 	servingRate = 16 << 20
 	// A crowd that returns together draws on every server at once. So the servers
 	// of a large network share networkServingRate, down to leastServingRate each.
-	networkServingRate, leastServingRate = 1 << 30, 3 << 20
+	networkServingRate, leastServingRate = 1 << 30, 2 << 20
 	// relayServingRate applies where there are leaves enough to do the serving.
 	relayServingRate = 1 << 20
 	// burstTime is how much of the rate can be saved up.
@@ -25,7 +25,7 @@ const (
 	reserveTime = 100 * time.Millisecond
 	// Serving stops while a height is being decided, but for longestYield at most
 	// and then goes on for shortestTurn: the chain may be waiting for those who ask.
-	longestYield, shortestTurn = 3 * time.Second, time.Second
+	longestYield, shortestTurn = 4 * time.Second, time.Second
 )
 
 // budget decides whether a request is served or told "busy". An answer's size
@@ -73,6 +73,13 @@ func (b *budget) settle(bytes int) {
 	defer b.mutex.Unlock()
 	b.serving--
 	b.balance -= float64(bytes)
+}
+
+// mustYield is yields for this validator's own requests.
+func (b *budget) mustYield(now time.Time, voting bool) bool {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	return b.yields(now, voting)
 }
 
 // yields keeps bulk traffic off the network while votes are on it. The later a

@@ -96,6 +96,9 @@ func New(config Config) *Service {
 	if config.Applied == nil {
 		config.Applied = func(chain.FinalBlock) {}
 	}
+	if config.Voting == nil {
+		config.Voting = func() bool { return false }
+	}
 	s := &Service{
 		Config:   config,
 		timing:   usualTiming,
@@ -132,6 +135,13 @@ func (s *Service) report(change func(*Progress)) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	change(&s.progress)
+}
+
+// yield waits while a height is being decided. Nobody would serve us then.
+func (s *Service) yield(ctx context.Context) {
+	for ctx.Err() == nil && s.server.budget.mustYield(time.Now(), s.Voting()) {
+		time.Sleep(reserveTime / 2)
+	}
 }
 
 func (s *Service) height() uint64 { return s.Replica.Final().Height }

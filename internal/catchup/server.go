@@ -43,7 +43,7 @@ func (s *server) serve(from stake.Index, request message) {
 		default:
 			reply(busy, nil)
 		}
-	case s.budget.admit(time.Now(), from, s.Voting != nil && s.Voting()):
+	case s.budget.admit(time.Now(), from, s.Voting()):
 		go func() {
 			body, err := s.answer(request)
 			s.budget.settle(len(body))

@@ -100,7 +100,9 @@ func (d *driver) run(ctx context.Context) error {
 func (d *driver) carryOut(effects consensus.Effects) error {
 	d.send(effects.Send)
 	for _, fetch := range effects.Fetch {
-		d.pool.Fetch(fetch.Block.Batches, fetch.From)
+		if !d.core.Status().Behind {
+			d.pool.Fetch(fetch.Block.Batches, fetch.From)
+		}
 	}
 	if err := d.save(effects.Save); err != nil {
 		return err

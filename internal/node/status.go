@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"strings"
 	"sync"
+	"time"
 
 	"github.com/tidewater-clearing/tidewater/internal/api"
 	"github.com/tidewater-clearing/tidewater/internal/consensus"
@@ -21,6 +22,8 @@ var standings = map[consensus.Standing]string{
 type status struct {
 	mutex sync.Mutex
 	core  consensus.Status
+	// movedAt is when the chain was last seen to grow by a height.
+	movedAt time.Time
 	// nonceAt is the height of a block that was ratified after this start, or 0.
 	// Whatever the validator reported final before is at least two lower. Nothing
 	// else shows that its disk, and those of the peers in reach, are not old.
@@ -33,7 +36,16 @@ type status struct {
 func (s *status) set(core consensus.Status) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	if s.core.Connected && core.Ratified == s.core.Ratified+1 {
+		s.movedAt = time.Now()
+	}
 	s.core = core
+}
+
+func (s *status) movedWithin(period time.Duration) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return time.Since(s.movedAt) < period
 }
 
 func (s *status) get() consensus.Status {
@@ -98,9 +110,10 @@ func (n *node) whyCatchingUp(core consensus.Status, final uint64) string {
 }
 
 // isDeciding reports whether the network is in the busy part of a height: from
-// the last batches before it opens until it is sealed.
+// the last batches before it opens until it is sealed. A height that is merely
+// late counts, since bulk traffic may be why. A chain that has stopped doesn't.
 func (n *node) isDeciding() bool {
 	core, interval := n.status.get(), n.network.Parameters.BlockInterval.Duration()
 	untilOpening := core.Opening.Sub(n.Now())
-	return !core.Stalled && (untilOpening < interval/6 || core.Sealed < core.Ratified && untilOpening > interval/2)
+	return n.status.movedWithin(5*interval) && (untilOpening < interval/6 || core.Sealed < core.Ratified && untilOpening > interval/2)
 }
