@@ -174,6 +174,9 @@ func (c *Client) Ready(ctx context.Context) error {
 
 // A RejectedError means that an instruction was turned away at the door. Unlike
 // a refusal it has no receipt, and it leaves the ref unused.
+//
+// If it is the word of Nodes, they still hold a signed instruction that may yet
+// settle. So mend it and send it under the same ref, never under a new one.
 type RejectedError struct {
 	Field, Problem string
 	// Nodes is how many nodes said so, or 0 if the client saw the fault itself.

@@ -25,6 +25,9 @@ const (
 	// maxAnswerBytes bounds one message from a node. The largest honest one lists
 	// a member's positions, at about 25 bytes each.
 	maxAnswerBytes = 128 << 20
+	// maxSettleBytes is the bound on the stream that every warm node has. It holds
+	// the longest proof with a message's worth of receipts.
+	maxSettleBytes = 4 << 20
 	// tokenLife outlasts any likely difference between the clocks.
 	tokenLife = time.Hour
 )
@@ -34,6 +37,7 @@ const (
 type Connection struct {
 	client  *Client
 	service tidewaterv1connect.DeskServiceClient
+	settler tidewaterv1connect.DeskServiceClient // the same, within maxSettleBytes
 	ctx     context.Context
 	close   context.CancelFunc
 
@@ -55,8 +59,11 @@ func (c *Client) Connect(node Node) *Connection {
 	}
 	transport.Protocols.SetHTTP2(true)
 	base, _ := baseURL(node.Address) // Every call reports a bad address.
-	n.service = tidewaterv1connect.NewDeskServiceClient(&http.Client{Transport: transport}, base,
-		connect.WithReadMaxBytes(maxAnswerBytes), connect.WithAcceptCompression("gzip", nil, nil))
+	within := func(limit int) tidewaterv1connect.DeskServiceClient {
+		return tidewaterv1connect.NewDeskServiceClient(&http.Client{Transport: transport}, base,
+			connect.WithReadMaxBytes(limit), connect.WithAcceptCompression("gzip", nil, nil))
+	}
+	n.service, n.settler = within(maxAnswerBytes), within(maxSettleBytes)
 	return n
 }
 

@@ -28,6 +28,8 @@ type lie struct {
 	request  func(*v1.SettleRequest)
 	response func(*v1.SettleResponse)
 	status   func(*v1.InstructionStatus)
+	watch    func(*v1.WatchOutcomesRequest)
+	page     func(*v1.WatchOutcomesResponse) error
 }
 
 // A liar holds a validator's key and stands in front of its honest node.
@@ -85,11 +87,36 @@ func (l *liar) GetNetwork(ctx context.Context, request *v1.GetNetworkRequest) (*
 	return l.honest.GetNetwork(ctx, request)
 }
 
-func (l *liar) GetStatus(ctx context.Context, request *v1.GetStatusRequest) (*v1.GetStatusResponse, error) {
-	incoming, _ := connect.CallInfoForHandlerContext(ctx)
+func (l *liar) ListBlocks(_ context.Context, request *v1.ListBlocksRequest) (*v1.ListBlocksResponse, error) {
+	return l.honest.ListBlocks(context.Background(), request)
+}
+
+// asCaller returns a context for passing a call on, with its token.
+func asCaller(call context.Context) context.Context {
+	incoming, _ := connect.CallInfoForHandlerContext(call)
 	ctx, outgoing := connect.NewClientContext(context.Background())
 	outgoing.RequestHeader().Set("Authorization", incoming.RequestHeader().Get("Authorization"))
-	response, err := l.honest.GetStatus(ctx, request)
+	return ctx
+}
+
+func (l *liar) WatchOutcomes(ctx context.Context, request *v1.WatchOutcomesRequest, desk *connect.ServerStream[v1.WatchOutcomesResponse]) error {
+	if l.watch != nil {
+		l.watch(request)
+	}
+	node, err := l.honest.WatchOutcomes(asCaller(ctx), request)
+	for err == nil && node.Receive() {
+		if l.page != nil {
+			err = l.page(node.Msg())
+		}
+		if err == nil {
+			err = desk.Send(node.Msg())
+		}
+	}
+	return err
+}
+
+func (l *liar) GetStatus(ctx context.Context, request *v1.GetStatusRequest) (*v1.GetStatusResponse, error) {
+	response, err := l.honest.GetStatus(asCaller(ctx), request)
 	if err == nil {
 		l.status(response.Statuses[0])
 	}
@@ -155,9 +182,17 @@ func TestAForgeryIsNeverAnAnswer(t *testing.T) {
 	}
 }
 
+var falseRejections = lie{
+	request: func(request *v1.SettleRequest) { request.Instructions = nil },
+	response: func(response *v1.SettleResponse) {
+		if acknowledgement := response.GetAcknowledgement(); acknowledgement != nil {
+			acknowledgement.Rejections = map[uint32]*v1.FieldError{0: {Field: "signatures", Problem: "wrong signature"}}
+		}
+	},
+}
+
 func TestLiarsOnlyDelay(t *testing.T) {
 	t.Parallel()
-	dropAll := func(request *v1.SettleRequest) { request.Instructions = nil }
 	for name, l := range map[string]lie{
 		"forged receipts": {response: onReceipts(func(_ *v1.FinalReceipts, r *v1.ParcelReceipt) { r.Inclusion[4]++ })},
 		"withheld receipts": {response: func(response *v1.SettleResponse) {
@@ -170,11 +205,7 @@ func TestLiarsOnlyDelay(t *testing.T) {
 				final.Receipts, final.Complete = []*v1.ParcelReceipt{{}}, false
 			}
 		}},
-		"false rejections": {request: dropAll, response: func(response *v1.SettleResponse) {
-			if acknowledgement := response.GetAcknowledgement(); acknowledgement != nil {
-				acknowledgement.Rejections = map[uint32]*v1.FieldError{0: {Field: "signatures", Problem: "wrong signature"}}
-			}
-		}},
+		"false rejections": falseRejections,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

@@ -77,7 +77,7 @@ func (c *Client) dial(node *candidate, now time.Time) {
 }
 
 func (c *Client) converse(ctx context.Context, l *link) error {
-	stream, err := l.connection.service.Settle(ctx)
+	stream, err := l.connection.settler.Settle(ctx)
 	if err != nil {
 		return err
 	}

@@ -13,16 +13,19 @@ import (
 	"github.com/tidewater-clearing/tidewater/receipt"
 )
 
-// A Cursor is a place in a member's outcomes. The zero Cursor is the next final block.
+// A Cursor is a place in a member's outcomes. The zero Cursor is the block after
+// the newest that the client has seen final.
 type Cursor struct {
 	Height uint64
-	Skip   uint32
+	// Order is the least receipt.Receipt.Order still to come in that block. A count
+	// would not do: a node could repeat a true receipt, and be counted twice.
+	Order uint32
 }
 
 // Outcomes passes each the verified receipt of every instruction that the
 // signer is a party to, in the ledger's order, with the cursor from which to
 // resume after it. It moves from node to node until ctx ends or each fails.
-// A node can't invent an outcome, but nothing proves that it left none out.
+// A node can't invent or repeat an outcome, but nothing proves that it left none out.
 func (c *Client) Outcomes(ctx context.Context, signer instruction.Signer, from Cursor, each func(*receipt.Receipt, Cursor) error) error {
 	return c.History(ctx, signer, from, math.MaxUint64, each)
 }
@@ -31,7 +34,14 @@ func (c *Client) Outcomes(ctx context.Context, signer instruction.Signer, from C
 func (c *Client) History(ctx context.Context, signer instruction.Signer, from Cursor, last uint64, each func(*receipt.Receipt, Cursor) error) error {
 	ctx, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
-	for turn := 0; from.Height <= last; turn++ {
+	if from.Height == 0 {
+		known, err := c.knownFinal(ctx)
+		if err != nil {
+			return err
+		}
+		from = Cursor{Height: known + 1}
+	}
+	for turn, refusals := 0, 0; from.Height <= last; turn++ {
 		links, err := c.working(ctx)
 		if err == nil {
 			err = c.follow(ctx, links[turn%len(links)], signer, &from, last, func(r *receipt.Receipt) {
@@ -43,8 +53,13 @@ func (c *Client) History(ctx context.Context, signer instruction.Signer, from Cu
 		if err == nil {
 			break
 		}
-		if connect.CodeOf(err) == connect.CodeNotFound && turn+1 >= len(links) {
+		// Any one node's refusal may be a lie, so it takes a whole round of them.
+		if !isRefusal(err) && connect.CodeOf(err) != connect.CodeNotFound {
+			refusals = 0
+		} else if refusals++; refusals >= len(links) {
 			return err
+		} else {
+			continue
 		}
 		if err = pause(ctx, err); err != nil {
 			return cmp.Or(context.Cause(ctx), err)
@@ -63,7 +78,7 @@ func (c *Client) follow(ctx context.Context, l *link, signer instruction.Signer,
 	if err != nil {
 		return err
 	}
-	stream, err := l.connection.service.WatchOutcomes(call, &v1.WatchOutcomesRequest{FromHeight: cursor.Height, Skip: cursor.Skip})
+	stream, err := l.connection.service.WatchOutcomes(call, &v1.WatchOutcomesRequest{FromHeight: cursor.Height})
 	if err != nil {
 		return err
 	}
@@ -78,10 +93,9 @@ func (c *Client) follow(ctx context.Context, l *link, signer instruction.Signer,
 
 func (c *Client) passOn(ctx context.Context, page *v1.WatchOutcomesResponse, member uint64, cursor *Cursor, each func(*receipt.Receipt)) error {
 	block, err := c.receipts.VerifyBlock(page.Finality)
-	if err != nil || cursor.Height != 0 && block.Height != cursor.Height {
+	if err != nil || block.Height != cursor.Height {
 		return errors.Join(ErrForged, err)
 	}
-	cursor.Height = block.Height
 	for _, inclusion := range page.Inclusions {
 		r, err := block.Open(inclusion)
 		if err != nil || !r.Instruction.Concerns(member) {
@@ -90,8 +104,10 @@ func (c *Client) passOn(ctx context.Context, page *v1.WatchOutcomesResponse, mem
 		if ctx.Err() != nil {
 			return ctx.Err()
 		}
-		cursor.Skip++
-		each(r)
+		if r.Order >= cursor.Order {
+			cursor.Order = r.Order + 1
+			each(r)
+		}
 	}
 	if page.NextHeight > block.Height {
 		*cursor = Cursor{Height: block.Height + 1}

@@ -67,6 +67,7 @@ type parcel struct {
 	disputed bool // some node rejected an item
 
 	copies   []holding
+	tried    stake.Set // the validators that have ever been sent it
 	lastSent time.Time
 	hedges   int
 	patience uint64 // blocks that the next copy may let pass
@@ -166,6 +167,7 @@ func (c *Client) place(p *parcel, now time.Time) bool {
 			}
 			p.copies = append(p.copies, holding{link: l, sent: now, due: c.finalHeight() + p.patience})
 			p.lastSent = now
+			p.tried.Add(l.validator)
 			l.send(p, now)
 		}
 		if spread || held >= c.options.Copies+p.hedges {
@@ -245,9 +247,14 @@ func (h *holding) overdue(block *receipt.Block) bool {
 }
 
 // verdict believes an objection once credible nodes agree on it and no working
-// node that might yet get the instruction through has said otherwise.
+// node that might yet get the instruction through has said otherwise. Unless an
+// honest validator must be among them, every working node first gets its chance.
 func (c *Client) verdict(p *parcel, it *item) error {
 	if it.objection == nil || !c.credible(it.objectors) {
+		return nil
+	}
+	untried := func(l *link) bool { return l.standing > failing && !p.tried.Has(l.validator) }
+	if !c.includesHonest(it.objectors) && slices.ContainsFunc(c.links, untried) {
 		return nil
 	}
 	for _, h := range p.copies {

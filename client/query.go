@@ -194,10 +194,15 @@ func (c *Client) Await(ctx context.Context, signer instruction.Signer, ref strin
 	}
 }
 
+// isRefusal reports whether a node says that asking again is no use.
+func isRefusal(failure error) bool {
+	code := connect.CodeOf(failure)
+	return errors.Is(failure, ErrPruned) || code == connect.CodeUnauthenticated || code == connect.CodeInvalidArgument
+}
+
 // pause waits before another try, unless no try could overcome the failure.
 func pause(ctx context.Context, failure error) error {
-	code := connect.CodeOf(failure)
-	if errors.Is(failure, ErrClosed) || errors.Is(failure, ErrPruned) || code == connect.CodeUnauthenticated || code == connect.CodeInvalidArgument {
+	if errors.Is(failure, ErrClosed) || isRefusal(failure) {
 		return failure
 	}
 	select {

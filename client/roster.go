@@ -257,11 +257,15 @@ func (r *roster) choose(p *parcel, least standing, now time.Time) *link {
 	return fit[rand.IntN(len(fit))]
 }
 
-// credible reports whether so many nodes can be taken at their word. Over a
-// third of stake includes an honest validator; failing that, it takes several
-// nodes, or all that the client was given.
+// credible reports whether so many nodes can be taken at their word. Failing an
+// honest one for certain, it takes several, or all that the client was given.
 func (c *Client) credible(nodes stake.Set) bool {
 	const jury = 6
+	return c.includesHonest(nodes) || nodes.Len() >= min(jury, len(c.candidates))
+}
+
+// includesHonest reports whether the validators hold a third of stake or more.
+func (c *Client) includesHonest(nodes stake.Set) bool {
 	table := c.network.Table
-	return table.Sum(nodes) > table.Total()-stake.Quorum(table.Total()) || nodes.Len() >= min(jury, len(c.candidates))
+	return table.Sum(nodes) > table.Total()-stake.Quorum(table.Total())
 }

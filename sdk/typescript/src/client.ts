@@ -20,7 +20,7 @@ export interface ClientOptions {
 
 /**
  * Rejected means that nodes turned the instruction away at the door. That comes
- * with no proof, but it uses up no ref, so it is safe to mend it and send it again.
+ * with no proof, but it uses up no ref, so mend it and send it again under the same ref.
  */
 export class Rejected extends Error {
   override name = "Rejected";

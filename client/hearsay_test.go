@@ -1,0 +1,119 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/tidewater-clearing/tidewater/internal/api/apitest"
+	"github.com/tidewater-clearing/tidewater/internal/ledger/ledgertest"
+	v1 "github.com/tidewater-clearing/tidewater/proto/tidewater/v1"
+	"github.com/tidewater-clearing/tidewater/receipt"
+)
+
+// makeLastResort has the client turn to a node only after all the others.
+func makeLastResort(c *Client, node Node) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for _, l := range c.links {
+		if l.node.Address == node.Address {
+			l.node.suspectedUntil, l.standing = time.Now().Add(time.Hour), responsive
+		}
+	}
+}
+
+func history(t *testing.T, c *Client, from Cursor, last uint64) (refs []string) {
+	t.Helper()
+	err := c.History(testContext(t), ledgertest.Signer(2, 0), from, last, func(r *receipt.Receipt, _ Cursor) error {
+		refs = append(refs, r.Instruction.Ref)
+		return nil
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	return refs
+}
+
+// startPaid starts a chain on which member 2 has been paid twice, at height 1.
+func startPaid(t *testing.T, nodes int) *apitest.Chain {
+	chain := apitest.Start(t, nodes)
+	chain.Offer(chain.Transfer("first", 1).Encode(), chain.Transfer("second", 1).Encode())
+	chain.Step()
+	chain.Step()
+	return chain
+}
+
+func TestAnOutcomeIsNeverPassedOnTwice(t *testing.T) {
+	t.Parallel()
+	chain := startPaid(t, 1)
+	c := warmClient(t, chain, []Node{startLiar(t, chain, 0, lie{page: func(page *v1.WatchOutcomesResponse) error {
+		page.Inclusions = slices.Repeat(page.Inclusions, 2)
+		return nil
+	}})})
+	if refs := history(t, c, Cursor{Height: 1}, 1); !slices.Equal(refs, []string{"first", "second"}) {
+		t.Errorf("got %q", refs)
+	}
+}
+
+func TestOldOutcomesDoNotPassForNewOnes(t *testing.T) {
+	t.Parallel()
+	chain := startPaid(t, 1)
+	c := warmClient(t, chain, []Node{startLiar(t, chain, 0, lie{watch: func(request *v1.WatchOutcomesRequest) { request.FromHeight = 1 }})})
+	ctx, cancel := context.WithTimeout(testContext(t), time.Second)
+	defer cancel()
+	c.Outcomes(ctx, ledgertest.Signer(2, 0), Cursor{}, func(r *receipt.Receipt, _ Cursor) error {
+		t.Errorf("%q was passed on as new", r.Instruction.Ref)
+		return nil
+	})
+}
+
+func TestOneNodesRefusalDoesNotEndTheOutcomes(t *testing.T) {
+	t.Parallel()
+	chain := startPaid(t, 2)
+	honest := nodesOf(chain)[0]
+	c := warmClient(t, chain, []Node{honest, startLiar(t, chain, 1, lie{page: func(*v1.WatchOutcomesResponse) error {
+		return connect.NewError(connect.CodeUnauthenticated, errors.New("go away"))
+	}})})
+	makeLastResort(c, honest)
+	if refs := history(t, c, Cursor{Height: 1}, 1); len(refs) != 2 {
+		t.Errorf("got %q", refs)
+	}
+}
+
+func TestAJuryOfLiarsIsNotBelievedBeforeEveryWorkingNodeIsAsked(t *testing.T) {
+	t.Parallel()
+	chain := apitest.Start(t, 22)
+	honest := nodesOf(chain)[0]
+	nodes := []Node{honest}
+	for validator := 1; validator <= 7; validator++ {
+		nodes = append(nodes, startLiar(t, chain, validator, falseRejections))
+	}
+	c := warmClient(t, chain, nodes)
+	makeLastResort(c, honest)
+	chain.Run(testInterval)
+	for ref := range 3 {
+		if _, err := c.Transfer(testContext(t), chain.Transfer(ref, 1)); err != nil {
+			t.Fatal(err)
+		}
+	}
+}
+
+// Decoding multiplies a message of empty elements by fifty.
+func TestAHugeMessageIsNotDecoded(t *testing.T) {
+	t.Parallel()
+	chain := startPaid(t, 1)
+	c := startClient(t, Options{Genesis: chain.Genesis, Nodes: []Node{startLiar(t, chain, 0, lie{response: func(response *v1.SettleResponse) {
+		if final := response.GetFinal(); final != nil {
+			final.Receipts = []*v1.ParcelReceipt{{Inclusion: make([]byte, 2*receipt.MaxSize)}}
+		}
+	}})}})
+	eventually(t, "the node is dropped", func() bool {
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		return connect.CodeOf(c.lastFailure) == connect.CodeResourceExhausted
+	})
+}
