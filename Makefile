@@ -1,6 +1,6 @@
 # Needs Go and a C compiler; Go fetches everything else.
 
-.PHONY: build faults demo test test-typescript lint generate model cometbft
+.PHONY: build faults demo test test-typescript test-console lint generate model cometbft
 
 build:
 	go build -o bin/tidewater ./cmd/tidewater
@@ -21,6 +21,11 @@ else
 	go build -o bin/tidewater ./cmd/tidewater
 	cd sdk/typescript && npm ci --ignore-scripts --no-audit --no-fund && npm test
 endif
+
+# Not part of test: it needs Chromium, on the PATH or named by CHROMIUM.
+test-console:
+	go build -o bin/tidewater ./cmd/tidewater
+	cd sdk/typescript && npm ci --ignore-scripts --no-audit --no-fund && npm run test-console
 
 # Every fault, on 100 validators at 3,000 transfers a second: about 75 s a trial.
 # For example: make faults FLAGS='-only kill -at-once 2'

@@ -99,6 +99,9 @@ func introduce(out io.Writer, cluster *devnet.Cluster, founded *workload.Workloa
 	if len(cluster.Validators) > 0 {
 		fmt.Fprintf(out, "  API        %s\n", cluster.Addresses[cluster.Validators[0].Number].API)
 	}
+	if watched := cluster.Console(); watched != nil {
+		fmt.Fprintf(out, "  console    http://%s  (validator %d)\n", watched.Admin, watched.Number)
+	}
 	fmt.Fprintf(out, "  keys       of %d members, in %s\n", len(cluster.Genesis.Members), filepath.Dir(cluster.MemberKeyPath(0)))
 	if bond := slices.IndexFunc(founded.Holdings, func(holding workload.Holding) bool { return instruction.CheckISIN(holding.Asset) == nil }); bond >= 0 {
 		held, receiver := founded.Holdings[bond], founded.Holdings[len(founded.Holdings)-1].Account

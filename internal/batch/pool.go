@@ -243,6 +243,12 @@ func (p *Pool) Get(digest chain.Hash) (batch *Batch) {
 	return batch
 }
 
+// Ages says for how long the instructions in these batches have been held here.
+func (p *Pool) Ages(digests []chain.Hash) (oldest, mean time.Duration) {
+	p.do(func(s *state) { oldest, mean = s.ages(digests) })
+	return oldest, mean
+}
+
 // Retire tells the pool of a final block. It must be called for every height
 // in order, except those skipped by importing a checkpoint.
 func (p *Pool) Retire(height uint64, digests []chain.Hash) {

@@ -250,6 +250,19 @@ func (s *state) retire(height uint64, digests []chain.Hash) {
 	s.cutIfDue()
 }
 
+func (s *state) ages(digests []chain.Hash) (oldest, mean time.Duration) {
+	var milliseconds, count int64
+	for _, digest := range digests {
+		if h := s.shelf.held[digest]; h != nil && len(h.Instructions) > 0 {
+			age := s.now.Sub(h.since)
+			oldest = max(oldest, age)
+			milliseconds += age.Milliseconds() * int64(len(h.Instructions))
+			count += int64(len(h.Instructions))
+		}
+	}
+	return oldest, time.Duration(milliseconds/max(count, 1)) * time.Millisecond
+}
+
 func (s *state) retireBatch(digest chain.Hash) {
 	sh := &s.shelf
 	sh.remember(digest)

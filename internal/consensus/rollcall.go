@@ -127,11 +127,22 @@ func (c *Core) isUnreachable(validator stake.Index) bool {
 	return broken && since+1 >= c.height.number
 }
 
-func (c *Core) presentStake() uint64 {
-	if stuck := c.relay.stuck; stuck.Height == c.height.number {
-		return c.network.Table.Sum(stuck.Present)
+func (c *Core) newestRoll() Roll {
+	if c.relay.stuck.Height == c.height.number {
+		return c.relay.stuck
 	}
-	return c.network.Table.Sum(c.relay.roll.Present)
+	return c.relay.roll
+}
+
+func (c *Core) presentStake() uint64 { return c.network.Table.Sum(c.newestRoll().Present) }
+
+// Roll returns a copy of the newest roll call. Only a relay has one.
+func (c *Core) Roll() Roll {
+	if c.relay == nil {
+		return Roll{}
+	}
+	roll := c.newestRoll()
+	return Roll{Height: roll.Height, Present: slices.Clone(roll.Present)}
 }
 
 // callRoll reports who attested the tip, once the late votes are in, and keeps

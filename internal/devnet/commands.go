@@ -9,6 +9,7 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/tidewater-clearing/tidewater/internal/chain"
 	"github.com/tidewater-clearing/tidewater/internal/workload"
 )
 
@@ -71,11 +72,36 @@ func (c *Cluster) those(w *workload.Workload, running bool) []int {
 	return slices.DeleteFunc(w.LargestFirst(), func(validator int) bool { return !listed[validator] })
 }
 
+// sparingConsole moves the validator that a person is watching to the end.
+func (c *Cluster) sparingConsole(candidates []int) []int {
+	if watched := c.Console(); watched != nil && slices.Contains(candidates, watched.Number) {
+		candidates = append(slices.DeleteFunc(candidates, func(number int) bool { return number == watched.Number }), watched.Number)
+	}
+	return candidates
+}
+
+// Console returns the best of this machine's validators to watch, if it has any:
+// the smallest relay, since only a relay knows who is present.
+func (c *Cluster) Console() (best *Validator) {
+	network, err := chain.NewNetwork(c.Genesis)
+	if err != nil || len(c.Validators) == 0 {
+		return nil
+	}
+	best = c.Validators[0]
+	for _, index := range network.Table.Largest() {
+		at := slices.IndexFunc(c.Validators, func(v *Validator) bool { return v.Number == int(index) })
+		if at >= 0 && network.IsRelay(index) {
+			best = c.Validators[at]
+		}
+	}
+	return best
+}
+
 func (c *Cluster) choose(w *workload.Workload, words []string) (chosen []int, err error) {
 	for _, word := range words {
 		if number, isShare := strings.CutSuffix(word, "%"); isShare {
 			if percent, err := strconv.ParseFloat(number, 64); err == nil && percent >= 0 && percent <= 100 {
-				return w.Take(c.those(w, true), w.Units(percent/100)), nil
+				return w.Take(c.sparingConsole(c.those(w, true)), w.Units(percent/100)), nil
 			}
 		}
 		number, err := strconv.Atoi(word)

@@ -132,6 +132,7 @@ func (d *driver) reportAttested(effects consensus.Effects) {
 	for _, block := range d.branch {
 		if d.attested != nil && block.Height == d.attested.Height && block.Hash() == d.attested.Block {
 			d.api.Attested(block.Header)
+			d.console.Attested(*d.attested)
 			d.attested = nil
 		}
 	}

@@ -122,6 +122,7 @@ func (e *executor) finalize() error {
 			return err
 		}
 		e.applied(final)
+		e.measure(final)
 	}
 	return nil
 }

@@ -25,6 +25,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/catchup"
 	"github.com/tidewater-clearing/tidewater/internal/chain"
 	"github.com/tidewater-clearing/tidewater/internal/config"
+	"github.com/tidewater-clearing/tidewater/internal/console"
 	"github.com/tidewater-clearing/tidewater/internal/peer"
 	"github.com/tidewater-clearing/tidewater/internal/replica"
 	"github.com/tidewater-clearing/tidewater/internal/stake"
@@ -61,6 +62,7 @@ type node struct {
 	pool      pool
 	catchUp   *catchup.Service
 	api       *api.Server
+	console   *console.Console
 	evidence  *evidence
 	driver    *driver
 	executor  *executor
@@ -215,6 +217,7 @@ func (n *node) assemble() (err error) {
 		Network: n.network, Self: n.self, Ledger: n.replica, Pool: wiring.Door, Status: n.describe, Evidence: n.evidence.all,
 		Interceptors: wiring.Interceptors,
 	})
+	n.console = console.New(console.Node{Network: n.network, Self: n.self, Status: n.look})
 	n.metrics = newMetrics(n)
 	n.driver, err = newDriver(n, wiring)
 	return err

@@ -16,6 +16,7 @@ import (
 // monitoring returns the routes that both listeners offer.
 func (n *node) monitoring() *http.ServeMux {
 	routes := http.NewServeMux()
+	routes.Handle("/", n.console.Handler())
 	routes.HandleFunc("GET /health", n.serveHealth)
 	routes.Handle("GET /metrics", promhttp.HandlerFor(n.metrics.registry, promhttp.HandlerOpts{MaxRequestsInFlight: 4, DisableCompression: true}))
 	return routes

@@ -28,6 +28,7 @@ type pool interface {
 	Censors(named []chain.Hash, exclude map[chain.Hash]bool, heldBefore time.Time) bool
 	Get(digest chain.Hash) *batch.Batch
 	Retire(height uint64, digests []chain.Hash)
+	Ages(digests []chain.Hash) (oldest, mean time.Duration)
 	Stats() batch.Stats
 }
 

@@ -152,6 +152,9 @@ func (p *Pool) SetNextOpening(time.Time, stake.Index) {}
 // SetProposing is of no use here: a proposer checks what it cuts.
 func (p *Pool) SetProposing(bool) {}
 
+// Ages is not measured here.
+func (p *Pool) Ages([]chain.Hash) (oldest, mean time.Duration) { return 0, 0 }
+
 // Stats returns the current counts.
 func (p *Pool) Stats() batch.Stats {
 	p.mutex.Lock()

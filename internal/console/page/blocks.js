@@ -1,0 +1,30 @@
+// The newest blocks, each either attested or final.
+
+import { byId, count, html } from "./elements.js";
+
+const maxRows = 100;
+
+/** decidedBy names an iteration that is not one of a height's first, sequential ones. */
+export function decidedBy({ parameters }, iteration) {
+  const wave = parameters.sequential_iterations + parameters.parallel_iterations + 1;
+  if (iteration % wave === wave - 1) return "emergency block";
+  return iteration >= parameters.sequential_iterations ? "emergency" : "";
+}
+
+function row(network, block, stage) {
+  const notes = [decidedBy(network, block.iteration), block.replaced && `replaced ${block.replaced.join(", ")}`];
+  return html("tr", { "data-stage": stage },
+    html("td", {}, count(block.height)),
+    html("td", {}, html("span", { class: `stage ${stage}` }, stage)),
+    html("td", {}, String(block.iteration), html("small", {}, notes.filter(Boolean).join("; "))),
+    // Until a block is final it has no outcomes to count.
+    html("td", { class: "number" }, stage === "final" ? count(block.outcomes) : "–"),
+    html("td", { class: "number" }, html("code", { title: block.hash }, block.hash.slice(0, 8))));
+}
+
+export function drawBlocks({ network, overview, final }) {
+  const attested = (overview.attested ?? []).toSorted((a, b) => b.height - a.height || a.iteration - b.iteration);
+  byId("block-rows").replaceChildren(
+    ...attested.map((block) => row(network, block, "attested")),
+    ...final.slice(-maxRows).reverse().map((block) => row(network, block, "final")));
+}

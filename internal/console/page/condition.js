@@ -1,0 +1,68 @@
+// The two answers that come first: is it confirming, and how much stake is there?
+
+import { decidedBy } from "./blocks.js";
+import { byId, count, percent, say, sentence, shareOf } from "./elements.js";
+
+const verdicts = { healthy: "Healthy", emergency: "Emergency mode", stalled: "Stalled", catching_up: "Catching up", unreachable: "Node unreachable" };
+const recentHeights = 30;
+
+function announce(condition, reason) {
+  document.body.dataset.condition = condition;
+  document.title = `${verdicts[condition]} · Tidewater`;
+  say("verdict", verdicts[condition]);
+  say("reason", reason);
+}
+
+export function drawUnreachable() {
+  announce("unreachable", "This node is not answering, so what is shown is old. The network may be fine: any other validator has a console too.");
+}
+
+function explain({ overview, final, network }) {
+  const reason = sentence(overview.reason);
+  if (overview.condition === "stalled") return `${reason} Nothing final is lost, and the chain resumes by itself.`;
+  if (overview.condition !== "healthy" || reason) return reason;
+  const recent = final.slice(-recentHeights);
+  if (recent.length === 0) return "Waiting for a block to become final.";
+  const hard = recent.filter((block) => decidedBy(network, block.iteration)).length;
+  return `Blocks are becoming final. ${hard || "None"} of the last ${recent.length} heights needed emergency mode.`;
+}
+
+function ago(milliseconds) {
+  const seconds = Math.max(0, Math.round(milliseconds / 1000));
+  return seconds < 120 ? `${seconds} s ago` : `${count(Math.floor(seconds / 60))} min ago`;
+}
+
+export function drawCondition(view) {
+  const { overview } = view;
+  announce(overview.condition, explain(view));
+  const final = overview.current && view.final.at(-1);
+  const attested = Math.max(0, ...(overview.attested ?? []).map((block) => block.height));
+  say("final-height", final ? count(final.height) : "–");
+  say("attested-height", attested ? count(attested) : "–");
+  say("last-final", final ? ago(overview.now_ms - final.final_at_ms) : "–");
+}
+
+/** standing compares in integers, since a single unit of stake can decide. */
+function standing({ overview, network: { total } }) {
+  const present = BigInt(overview.stake_present);
+  const gap = percent(Math.abs(shareOf(present, total) - 2 / 3));
+  if (present === 0n) return { quorum: "unknown", margin: "no roll call yet" };
+  if (overview.condition === "catching_up") return { quorum: "unknown", margin: "when this node last knew" };
+  if (3n * present <= 2n * total) return { quorum: "no", margin: `a quorum needs over ${gap} more` };
+  if (overview.condition === "stalled") return { quorum: "unknown", margin: "before the stall; not counted since" };
+  return { quorum: "yes", margin: `${gap} of stake above the two-thirds line` };
+}
+
+/** isCounted is false while the node's count of the stake present is missing or outdated. */
+export const isCounted = (view) => standing(view).quorum !== "unknown";
+
+export function drawStake(view) {
+  const { overview, network } = view;
+  const share = shareOf(overview.stake_present, network.total);
+  const { quorum, margin } = standing(view);
+  byId("stake").dataset.quorum = quorum;
+  byId("stake-fill").style.width = percent(share, 2);
+  say("stake-share", share ? percent(share) : "–");
+  say("stake-margin", margin);
+  say("stake-source", !share ? "" : overview.relay ? `roll call at height ${count(overview.presence.height)}` : "as its relays report");
+}

@@ -1,0 +1,152 @@
+// Drives the console in a real browser against a real network: `make test-console`.
+// With SCREENSHOTS set to a directory, it saves a picture of each step there.
+
+import assert from "node:assert/strict";
+import { execSync } from "node:child_process";
+import { type TestContext, test } from "node:test";
+import { type Page, chromium } from "playwright-core";
+import { Devnet, trade } from "./devnet.js";
+import { cases, genesisText } from "./files.js";
+
+async function openBrowser(t: TestContext) {
+  const executablePath = process.env.CHROMIUM ?? execSync("command -v chromium || command -v google-chrome", { encoding: "utf8" }).trim();
+  const browser = await chromium.launch({ executablePath, args: ["--disable-quic"] });
+  t.after(() => browser.close());
+  const context = await browser.newContext({ viewport: { width: 1440, height: 1000 }, ignoreHTTPSErrors: true });
+  context.setDefaultTimeout(60_000);
+  return context;
+}
+
+const shows = (page: Page, selector: string, text: string | RegExp) => page.locator(selector, { hasText: text }).first().waitFor();
+const finalHeight = async (page: Page) => Number(await page.innerText("#final-height"));
+const advances = async (page: Page) => shows(page, "tr[data-stage=final] td:first-child", new RegExp(`^${(await finalHeight(page)) + 2}$`));
+
+async function drop(page: Page, content: string | Buffer) {
+  const dataTransfer = await page.evaluateHandle((bytes) => {
+    const transfer = new DataTransfer();
+    transfer.items.add(new File([Uint8Array.from(bytes)], "dropped.json"));
+    return transfer;
+  }, [...Buffer.from(content)]);
+  await page.dispatchEvent("main", "drop", { dataTransfer });
+  await page.locator(".banner", { hasNotText: "Checking" }).waitFor();
+  return page.innerText("#receipt-result");
+}
+
+test("the console", { timeout: 600_000 }, async (t) => {
+  // Seven of the ten are relays.
+  const devnet = await Devnet.start(t, "--validators", "10", "--block-interval", "1s", "--parameter", "minimum_relays=4");
+  const context = await openBrowser(t);
+  const errors: Error[] = [];
+  context.on("weberror", (error) => errors.push(error.error()));
+  const page = await context.newPage();
+  const [, address, watched] = /console +(\S+) +\(validator (\d+)\)/.exec(devnet.greeting)!;
+  await page.goto(address);
+
+  const step = (name: string, run: () => Promise<unknown>) => t.test(name, async () => {
+    try {
+      await run();
+    } finally {
+      if (process.env.SCREENSHOTS) await page.screenshot({ path: `${process.env.SCREENSHOTS}/${name}.png`, fullPage: true });
+    }
+    assert.deepEqual(errors.splice(0), []);
+  });
+
+  await step("shows a healthy network", async () => {
+    await shows(page, "#verdict", "Healthy");
+    await shows(page, "#stake-share", "100.0%");
+    await shows(page, "#validator-counts", /^10 present$/);
+    await shows(page, "tr[data-stage=attested]", "attested");
+    await shows(page, "#final-height", /\d/);
+    await advances(page);
+  });
+
+  await step("verifies a receipt, and refuses a doctored one", async () => {
+    const client = devnet.client();
+    const { file } = await client.submit(await devnet.sign(trade("<img src=x>", 500n), 1, 2));
+    const refusal = await client.submit(await devnet.sign(trade("too many", 2_000_000n), 1, 2));
+    assert.match(await drop(page, JSON.stringify({ ...file, quantity: "5000" })), /^Not verified\s+The file's quantity/);
+    assert.match(await drop(page, JSON.stringify(refusal.file)), /^Verified: short of securities\s+It did not settle/);
+    assert.match(await drop(page, JSON.stringify(file)), /^Verified: settled[^]*“<img src=x>”[^]*500 minor units of XS0000000017/);
+    await shows(page, "tr[data-stage=final]", new RegExp(`^${file.height}final.*1${file.block_hash.slice(0, 8)}$`));
+    await shows(page, "#wait-figure", /\d s/);
+  });
+
+  await step("judges every shared case by a dropped genesis file", async () => {
+    assert.match(await drop(page, cases[0].file!), /another network/);
+    assert.match(await drop(page, genesisText), /Using your genesis file/);
+    for (const { name, genuine, file, compact } of cases) {
+      assert.match(await drop(page, file ?? Buffer.from(compact!, "base64")), genuine ? /^Verified/ : /^Not verified/, name);
+    }
+  });
+
+  await step("calls nobody absent on a leaf, over TLS", async () => {
+    const leaf = await context.newPage();
+    await leaf.goto(devnet.nodes()[9]);
+    await shows(leaf, "#viewpoint", "leaf");
+    await shows(leaf, "#stake-share", "100.0%");
+    await shows(leaf, "#validator-counts", /^\d+ present(\d unknown)?$/);
+    await leaf.close();
+  });
+
+  await step("follows an outage of 30 percent", async () => {
+    devnet.obey("kill 30%");
+    await shows(page, "#stake-share", "70.0%");
+    await shows(page, "#validator-counts", "7 present3 absent");
+    await shows(page, "#validator-detail", /: validator0\s\(10.0%\), validator1\s\(10.0%\), validator2\s\(10.0%\)$/);
+    await advances(page);
+  });
+
+  await step("explains a stall", async () => {
+    devnet.obey("kill 3");
+    await shows(page, "[data-condition=emergency] #reason", "the rest run in parallel");
+    await shows(page, "#verdict", "Stalled");
+    await shows(page, "#reason", "no quorum");
+    const stuck = await finalHeight(page);
+    await shows(page, "[data-quorum=no] #stake-share", "60.0%");
+    await shows(page, "#last-final", /1\d s ago/);
+    assert.equal(await finalHeight(page), stuck);
+  });
+
+  await step("sees the chain resume", async () => {
+    devnet.obey("restart");
+    await shows(page, "#verdict", "Healthy");
+    await shows(page, "#stake-share", "100.0%");
+    await advances(page);
+  });
+
+  await step("says so when its own node is gone, and comes back with it", async () => {
+    devnet.obey(`kill ${watched}`);
+    await shows(page, "#verdict", "Node unreachable");
+    devnet.obey("restart");
+    await shows(page, "#verdict", "Healthy");
+    await advances(page);
+  });
+
+  // Too many to run here, so this step alone doctors the node's answers.
+  await step("draws 2,000 validators", async () => {
+    const validators = Array.from({ length: 2000 }, (_, i) => ({ name: `v${i}`, stake: String(10n ** 17n / BigInt(i + 5)) }));
+    const present = validators.filter((_, i) => i % 8 < 6).reduce((sum, each) => sum + BigInt(each.stake), 0n);
+    const presence = { height: 1, validators: Buffer.alloc(250, 0x3f).toString("base64"), roll_call: true };
+    const genesis = JSON.parse(devnet.read("genesis.json"));
+    await page.route("**/genesis.json", (route) => route.fulfill({
+      json: { ...genesis, validators: validators.map((each) => ({ ...genesis.validators[0], ...each })) },
+    }));
+    await page.route("**/overview.json*", async (route) => route.fulfill({
+      json: { ...(await (await route.fetch()).json()), presence, stake_present: String(present) },
+    }));
+    await page.reload();
+    await shows(page, "#validator-counts", "1,500 present500 absent");
+    const strays = await page.$eval("#validator-map", (map) => [...map.querySelectorAll("rect")].map((tile) => tile.getBBox())
+      .filter(({ x, y, width, height }) => !(width * height > 0 && x + width <= map.clientWidth + 1 && y + height <= map.clientHeight + 1)).length);
+    assert.equal(strays, 0);
+    await page.unrouteAll({ behavior: "wait" });
+  });
+});
+
+test("the console in emergency mode", { timeout: 180_000 }, async (t) => {
+  const devnet = await Devnet.start(t, "--validators", "4", "--force-emergency");
+  const page = await (await openBrowser(t)).newPage();
+  await page.goto(/console +(\S+)/.exec(devnet.greeting)![1]);
+  await shows(page, "#reason", /(\d+) of the last \1 heights needed emergency mode/);
+  await shows(page, "tr[data-stage=final]", "emergency");
+});
