@@ -62,6 +62,7 @@ export class Client {
 
   constructor({ genesis, nodes, post = fetchPost, patienceMs = 5_000 }: ClientOptions) {
     check(nodes.length > 0, "a client needs at least one node");
+    for (const node of nodes) check(URL.canParse(node), `${node} is not a URL`);
     this.verifier = new Verifier(genesis);
     this.line = [...new Set(nodes)];
     this.post = post;

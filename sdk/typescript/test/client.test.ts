@@ -27,8 +27,8 @@ const behaviours: Record<string, (signal: AbortSignal) => Promise<string>> = {
 
 function submit(nodes: string[], timeoutMs = 30_000) {
   const client = new Client({
-    genesis, nodes: nodes.map((behaviour, i) => `${behaviour}/${i}`), patienceMs: 200,
-    post: (url, _, signal) => behaviours[url.split("/")[0]](signal),
+    genesis, nodes: nodes.map((behaviour, i) => `https://${behaviour}/${i}`), patienceMs: 200,
+    post: (url, _, signal) => behaviours[new URL(url).host](signal),
   });
   return client.submit(ours.instruction, AbortSignal.timeout(timeoutMs));
 }
