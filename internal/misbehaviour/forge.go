@@ -37,7 +37,7 @@ func (a *attacker) forge(to stake.Index, channel peer.Channel, payload []byte) [
 		return a.forgeSignatures(to, payload)
 	case channel == peer.Batch && isKind(payload, batchItself) && a.lieFor(to) == inBatches:
 		return a.forgeBatch(payload)
-	case channel == peer.CatchUp && isKind(payload, catchUpAnswer) && rand.IntN(4) > 0:
+	case channel == peer.CatchUp && isKind(payload, catchUpAnswer) && a.answers.Add(1)%4 > 0:
 		// Some answers are true, or nobody would get as far as asking for blocks.
 		a.count("forged history")
 		return alter(payload, catchUpHeaderSize)

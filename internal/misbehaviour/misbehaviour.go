@@ -47,7 +47,9 @@ type attacker struct {
 	// lastBatch and lastCertificate are raw material for forgeries.
 	lastBatch       atomic.Pointer[[]byte]
 	lastCertificate atomic.Pointer[chain.Certificate]
-	tricks          sync.Map // from name to *atomic.Uint64
+	// answers counts those given to validators that are catching up.
+	answers atomic.Uint64
+	tricks  sync.Map // from name to *atomic.Uint64
 }
 
 // Attach puts an attacker on a node's wires until ctx ends. It asks for the plot

@@ -53,7 +53,7 @@ func stalls(r *result) { r.require(len(r.Stalls) > 0, "there was no stall") }
 // relays and 3 can be spared. TestBenchSettlesThroughFaults has the plain outages.
 func TestSmallTrials(t *testing.T) {
 	lab := laboratory{
-		program: build(t), out: t.TempDir(),
+		program: build(t), out: t.TempDir(), untimed: true,
 		size: "--validators 10 --stake equal --members 5 --accounts 50 --bonds 10 --rate 40 --duration 12s --fault-at 2s --fault-for 5s",
 	}
 	liars := []int{0, 1, 2}

@@ -2,6 +2,7 @@ package main
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/tidewater-clearing/tidewater/internal/bench/report"
 )
@@ -60,8 +61,21 @@ func matrix(seeds int) []trial {
 	return trials
 }
 
-// always adds to the checks of `tidewater bench` and `tidewater audit`.
+// timedPromises are those of the audit that have a time limit.
+var timedPromises = []string{"ten-seconds", "under-attack", "keeps-confirming", "resumes"}
+
+func promptly(r *result) {
+	r.require(r.Late == 0, "%d rows were late", r.Late)
+	for _, promise := range timedPromises {
+		r.require(!slices.Contains(r.broken, promise), "audit: %s", promise)
+	}
+}
+
 func always(r *result) {
+	r.require(r.Violations == 0, "violations: %q", r.Findings)
+	for _, promise := range r.broken {
+		r.require(slices.Contains(timedPromises, promise), "audit: %s", promise)
+	}
 	r.require(r.Unknown == 0, "%d rows were never answered", r.Unknown)
 	r.require(len(r.Crashed) == 0, "validators %v crashed", r.Crashed)
 	r.require(r.MembersCompared > 0, "no positions were compared")

@@ -11,19 +11,22 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/tidewater-clearing/tidewater/internal/audit"
 	"github.com/tidewater-clearing/tidewater/internal/bench/record"
 	"github.com/tidewater-clearing/tidewater/internal/bench/report"
 	"github.com/tidewater-clearing/tidewater/internal/workload"
 )
 
-// maxTrail is how many heights a validator may be behind when a run is cut off.
-const maxTrail = 3
+// maxTrail is how far a validator may be behind when a run is cut off.
+const maxTrail workload.Millis = 6_000
 
 // A result is a trial's report, and what its records and logs add to that.
 type result struct {
 	name string
 	report.Summary
 	load float64
+	// broken lists the promises that the audit finds broken.
+	broken []string
 	// stragglers were never attackers, and did not keep up to the end.
 	stragglers []int
 	// bans counts those of attackers by honest validators, and framed lists the others banned.
@@ -49,6 +52,11 @@ func (r *result) read(in folders) error {
 	if err := cmp.Or(unread, unrecorded, json.Unmarshal(text, &r.Summary)); err != nil {
 		return err
 	}
+	findings, err := audit.Check(played, recorded, nil)
+	if err != nil {
+		return err
+	}
+	r.broken = findings.Broken()
 	var attackers []int
 	for _, fault := range played.Faults {
 		if fault.Action == workload.Byzantine {
@@ -61,13 +69,22 @@ func (r *result) read(in folders) error {
 
 func (r *result) findStragglers(observations []record.Observation, attackers []int) {
 	reached := make([]uint64, r.Validators)
+	var end workload.Millis
+	var due uint64
 	for _, seen := range observations {
-		if seen.Status == record.Final {
-			reached[seen.Validator] = max(reached[seen.Validator], seen.Height)
+		end = max(end, seen.At)
+	}
+	for _, seen := range observations {
+		if seen.Status != record.Final {
+			continue
+		}
+		reached[seen.Validator] = max(reached[seen.Validator], seen.Height)
+		if seen.At+maxTrail < end {
+			due = max(due, seen.Height)
 		}
 	}
 	for validator, height := range reached {
-		if height+maxTrail < slices.Max(reached) && !slices.Contains(attackers, validator) {
+		if height < due && !slices.Contains(attackers, validator) {
 			r.stragglers = append(r.stragglers, validator)
 		}
 	}
