@@ -48,7 +48,10 @@ func (s *Server) Finalized(block chain.FinalBlock) {
 func (l *reportLog) add(r report) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if r.stage == v1.Stage_STAGE_ATTESTED && slices.Contains(l.attested, r.header) {
+	// The proof of a final block may hold an attestation that has been replaced since.
+	if r.stage == v1.Stage_STAGE_ATTESTED && slices.ContainsFunc(l.attested, func(h chain.Header) bool {
+		return h.Height == r.header.Height && h.Iteration <= r.header.Iteration
+	}) {
 		return
 	}
 	l.ring[l.count%maxReports] = r
