@@ -24,3 +24,4 @@ What tests and reviews have found, and the test that keeps each one away.
 - **Six small liars could have the client report a rejection while an honest node was connected and unasked.** Every working node is now asked first. `TestAJuryOfLiarsIsNotBelievedBeforeEveryWorkingNodeIsAsked`.
 - **Any warm node could send the client messages of 128 MiB**, which decoding multiplies. `TestAHugeMessageIsNotDecoded`.
 - **A lagging node could report a block final without having reported the later block attested**, which the audit found. The attestation in the proof is now reported first. `TestBlocksAreReportedInOrder`. The first fix could report an iteration 1 after the iteration 0 that had replaced it, which the audit found too. `TestAReplacedBlockIsNotReportedAfterItsReplacement`.
+- **With short block intervals, catching up paused for 4 s at a time**, since a height was always being decided. The pause is now two intervals. `TestAQuickChainThatIsAlwaysVotingStillServesEverySecond`.

@@ -23,15 +23,15 @@ const (
 	maxServing = 4
 	// reserveTime is how long a peer must not have asked, to draw on the second half of the savings.
 	reserveTime = 100 * time.Millisecond
-	// Serving stops while a height is being decided, but for longestYield at most
-	// and then goes on for shortestTurn: the chain may be waiting for those who ask.
-	longestYield, shortestTurn = 4 * time.Second, time.Second
 )
 
 // budget decides whether a request is served or told "busy". An answer's size
 // isn't known beforehand, so the balance may go below zero.
 type budget struct {
 	rate float64
+	// Serving stops while a height is being decided, but for longestYield at most
+	// and then goes on for shortestTurn: the chain may be waiting for those who ask.
+	longestYield, shortestTurn time.Duration
 
 	mutex   sync.Mutex
 	balance float64
@@ -42,8 +42,8 @@ type budget struct {
 	lastAsked     map[stake.Index]time.Time // at most one for each validator
 }
 
-func newBudget(rate float64) *budget {
-	return &budget{rate: rate, lastAsked: map[stake.Index]time.Time{}}
+func newBudget(rate float64, blockInterval time.Duration) *budget {
+	return &budget{rate: rate, longestYield: 2 * blockInterval, shortestTurn: blockInterval / 2, lastAsked: map[stake.Index]time.Time{}}
 }
 
 // admit must, if it returns true, be followed by settle.
@@ -90,5 +90,5 @@ func (b *budget) yields(now time.Time, voting bool) bool {
 	} else if b.yieldingSince.IsZero() {
 		b.yieldingSince = now
 	}
-	return voting && now.Sub(b.yieldingSince)%(longestYield+shortestTurn) < longestYield
+	return voting && now.Sub(b.yieldingSince)%(b.longestYield+b.shortestTurn) < b.longestYield
 }

@@ -23,14 +23,14 @@ func play(b *budget, intervals []time.Duration, voting func(elapsed time.Duratio
 }
 
 func TestBudgetHoldsAndAFlooderStarvesNobody(t *testing.T) {
-	got := play(newBudget(16<<20), []time.Duration{time.Millisecond, time.Millisecond, 200 * time.Millisecond}, func(time.Duration) bool { return false })
+	got := play(newBudget(16<<20, 2*time.Second), []time.Duration{time.Millisecond, time.Millisecond, 200 * time.Millisecond}, func(time.Duration) bool { return false })
 	if total := got[0] + got[1] + got[2]; total < 150 || total > 170 || got[2] != 50 {
 		t.Fatalf("served %v MiB", got)
 	}
 }
 
 func TestRequestsAreRefusedRatherThanQueued(t *testing.T) {
-	b, now := newBudget(16<<20), time.Unix(1000, 0)
+	b, now := newBudget(16<<20, 2*time.Second), time.Unix(1000, 0)
 	for peer := range stake.Index(maxServing + 1) {
 		if b.admit(now, peer, false) != (peer < maxServing) {
 			t.Fatalf("request %d", peer)
@@ -41,10 +41,17 @@ func TestRequestsAreRefusedRatherThanQueued(t *testing.T) {
 func TestYieldingPausesServingButNeverStopsIt(t *testing.T) {
 	asker := []time.Duration{10 * time.Millisecond}
 	halfTheTime := func(elapsed time.Duration) bool { return elapsed%(2*time.Second) < time.Second }
-	if got := play(newBudget(1<<40), asker, halfTheTime); got[0] != 500 {
+	if got := play(newBudget(1<<40, 2*time.Second), asker, halfTheTime); got[0] != 500 {
 		t.Fatalf("voting half the time, %d of 1000 requests were served", got[0])
 	}
-	if got := play(newBudget(1<<40), asker, func(time.Duration) bool { return true }); got[0] != 200 {
+	if got := play(newBudget(1<<40, 2*time.Second), asker, func(time.Duration) bool { return true }); got[0] != 200 {
 		t.Fatalf("voting all the time, %d of 1000 requests were served", got[0])
+	}
+}
+
+func TestAQuickChainThatIsAlwaysVotingStillServesEverySecond(t *testing.T) {
+	b, start := newBudget(1<<40, 400*time.Millisecond), time.Unix(1000, 0)
+	if !b.mustYield(start, true) || b.mustYield(start.Add(900*time.Millisecond), true) {
+		t.Fatal("the pause is not two block intervals long")
 	}
 }

@@ -24,7 +24,7 @@ func newServer(config Config) *server {
 	if network.IsRelay(config.Self) && 2*len(network.Relays()) < network.Table.Len() {
 		rate = relayServingRate
 	}
-	return &server{Config: config, budget: newBudget(float64(rate)), standings: make(chan struct{}, maxStandings)}
+	return &server{Config: config, budget: newBudget(float64(rate), network.Parameters.BlockInterval.Duration()), standings: make(chan struct{}, maxStandings)}
 }
 
 // serve returns at once, since the peer's votes arrive on the same goroutine.
