@@ -145,7 +145,12 @@ func (e *executor) applied(final chain.FinalBlock) {
 func (e *executor) executeNext() (time.Duration, error) {
 	idle := e.network.Parameters.BlockInterval.Duration()
 	block, start := e.nextBlock()
-	if block == nil || e.pool.Holds(block.Batches) == batch.Missing {
+	if block == nil {
+		return idle, nil
+	}
+	if e.pool.Holds(block.Batches) == batch.Missing {
+		// The core asks only once, and candidates of made-up batches can crowd that out.
+		e.pool.Fetch(block.Batches, e.self)
 		return idle, nil
 	}
 	if pause := start.Sub(e.Now()); pause > 0 {

@@ -46,6 +46,7 @@ type validator struct {
 	home   config.Home
 	disk   *fallibleDisk
 	api    *client.Connection
+	rewire func(*node.Wiring)
 	cancel context.CancelFunc
 	ended  chan error
 }
@@ -96,12 +97,18 @@ func (n *network) transfer(ref string) *receipt.Receipt {
 	n.Helper()
 	ctx, stop := context.WithTimeout(n.Context(), patience)
 	defer stop()
-	settled, err := n.client.Transfer(ctx, &instruction.Instruction{
-		Kind: instruction.FOP, Ref: ref, Expiry: time.Now().Add(time.Hour).UnixMilli(),
-		From: instruction.Account{Member: 1}, To: instruction.Account{Member: 1, Number: 1}, ISIN: bond, Quantity: 1,
-	}, n.member)
+	settled, err := n.client.Transfer(ctx, n.instruction(ref))
 	n.check(err)
 	return settled
+}
+
+func (n *network) instruction(ref string) *instruction.Instruction {
+	in := &instruction.Instruction{
+		Kind: instruction.FOP, Ref: ref, Expiry: time.Now().Add(time.Hour).UnixMilli(),
+		From: instruction.Account{Member: 1}, To: instruction.Account{Member: 1, Number: 1}, ISIN: bond, Quantity: 1,
+	}
+	in.Sign(n.client.ChainID(), n.member)
+	return in
 }
 
 // Outbound implements peer.Shaper.
@@ -111,7 +118,7 @@ func (v *validator) Outbound(to stake.Index) (delay time.Duration, cut bool) {
 }
 
 func (v *validator) run(ctx context.Context, files disk.FS) error {
-	return node.Run(ctx, node.Options{Home: v.home, FS: files, Now: time.Now, Log: prefixed{v}, Shaper: v})
+	return node.Run(ctx, node.Options{Home: v.home, FS: files, Now: time.Now, Log: prefixed{v}, Shaper: v, Rewire: v.rewire})
 }
 
 func (v *validator) start() {
