@@ -1,6 +1,7 @@
 package batch
 
 import (
+	"slices"
 	"time"
 
 	"github.com/tidewater-clearing/tidewater/internal/chain"
@@ -40,17 +41,27 @@ func (s *state) noteChange() {
 	s.changed, s.intake.awaited = s.changed || s.intake.awaited, false
 }
 
+// selectBatches keeps the order of arrival. If not all fit, their owners take
+// turns, so that one who floods delays only its own.
 func (s *state) selectBatches(exclude map[chain.Hash]bool) (digests []chain.Hash) {
+	sh := &s.shelf
+	waiting := slices.DeleteFunc(slices.Clone(sh.pending), func(h *holding) bool { return exclude[h.Digest] })
+	turns, used := make(map[*holding]int, len(waiting)), map[stake.Index]int{}
+	for _, h := range waiting {
+		used[h.owner] += sh.cost(h)
+		turns[h] = used[h.owner]
+	}
 	bytes := 0
-	for _, h := range s.shelf.pending {
-		if exclude[h.Digest] {
-			continue
+	for place, h := range slices.SortedStableFunc(slices.Values(waiting), func(a, b *holding) int { return turns[a] - turns[b] }) {
+		if bytes += len(h.Data); bytes > sh.maxBytes || place >= sh.maxBatches {
+			delete(turns, h)
 		}
-		if bytes += len(h.Data); bytes > s.shelf.maxBytes || len(digests) == s.shelf.maxBatches {
-			break
+	}
+	for _, h := range waiting {
+		if _, fits := turns[h]; fits {
+			s.name(h)
+			digests = append(digests, h.Digest)
 		}
-		s.name(h)
-		digests = append(digests, h.Digest)
 	}
 	return digests
 }

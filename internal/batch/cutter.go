@@ -95,8 +95,8 @@ func (s *state) nextCut() time.Time {
 }
 
 func (s *state) cutIfDue() {
-	c, sh := &s.cutter, &s.shelf
-	for len(c.items) > 0 && sh.backlog < sh.maxBacklog && sh.shares[s.Self]+s.contact(s.Self).checkingBytes < sh.maxShare {
+	c := &s.cutter
+	for len(c.items) > 0 && s.mayCut() {
 		if c.bytes < maxItemBytes && !s.due(s.nextCut()) {
 			return
 		}

@@ -104,7 +104,13 @@ func (s *state) canTake(size, parts int) bool {
 	e := &s.entry
 	stall := max(stallTime, 5*s.blockInterval())
 	return e.unbatchedBytes+size <= maxUnbatched/parts && e.outstandingBytes+size <= maxOutstanding/parts &&
-		!s.shelf.congested() && s.now.Sub(s.shelf.retiredAt) < stall
+		!s.overloaded(parts) && s.now.Sub(s.shelf.retiredAt) < stall
+}
+
+// overloaded tells real overload from a backlog that others have filled: then
+// what entered here still gets through in the reserves, and doesn't pile up.
+func (s *state) overloaded(parts int) bool {
+	return s.shelf.congested() && s.entry.outstandingBytes > s.shelf.maxBytes/backlogBlocks/parts
 }
 
 func (s *state) blockInterval() time.Duration {

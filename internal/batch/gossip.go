@@ -94,7 +94,7 @@ func (s *state) receiveInventory(from stake.Index, height uint64, digests []chai
 	if !s.Network.IsRelay(from) {
 		return
 	}
-	repair := height >= s.shelf.forgotten && (s.relay || from == s.feed.relay) && s.hasRoomFrom(from)
+	repair := height >= s.shelf.forgotten && (s.relay || from == s.feed.relay) && s.hasRoomFor(nobody, from)
 	var missing []chain.Hash
 	for _, digest := range digests {
 		if h := s.shelf.held[digest]; h != nil {

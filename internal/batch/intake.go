@@ -57,7 +57,7 @@ func (s *state) receiveBatch(from stake.Index, m message) {
 	fromBatcher := m.batch.Batcher == from && s.Network.IsRelay(from)
 	direct, early := s.relay && fromBatcher, s.intake.proposing && fromBatcher && w == nil
 	expected := w != nil || direct || early || from == s.feed.relay
-	if !named && !(expected && s.hasRoomFrom(from)) {
+	if !named && !(expected && s.hasRoomFor(s.ownerOf(m.batch, from), from)) {
 		return
 	}
 	if w != nil {

@@ -165,7 +165,7 @@ func (s *state) judgeOffers() {
 			if !s.due(oldest.offered.Add(deadline)) {
 				break
 			}
-			if s.shelf.congested() { // nobody can batch, through no fault of theirs
+			if s.overloaded(1) { // nobody can batch, through no fault of theirs
 				s.wakeAt(s.now.Add(deadline))
 				break
 			}

@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/internal/chain"
 	"github.com/tidewater-clearing/tidewater/internal/stake"
 )
@@ -18,6 +17,9 @@ const (
 	pendingRounds = 8
 	// namedRounds is how long a batch is kept after a block last named it.
 	namedRounds = 64
+	// crowdedRounds takes its place when the backlog is over its bound, which
+	// only the batches of candidates that lost can bring about for long.
+	crowdedRounds = 2
 	// finalHeights is how long a final batch stays in memory, for laggards.
 	finalHeights = 2
 	// retiredBlocks is how many full blocks' digests are remembered as final.
@@ -25,6 +27,8 @@ const (
 	// backlogBlocks is how many full blocks may be pending before batchers
 	// stop: those on their way to final, and the next.
 	backlogBlocks = 4
+	// minReserves keeps the reserves small in a network of few relays.
+	minReserves = 32
 	// inPlayTime is how recently a batch must have been named to survive a
 	// jump to a checkpoint.
 	inPlayTime = 10 * time.Second
@@ -35,8 +39,8 @@ type holding struct {
 	*Batch
 	// payload is the message that carries it.
 	payload []byte
-	// source is charged for it while it is pending.
-	source stake.Index
+	// source sent it, and owner is charged for it while it is pending.
+	source, owner stake.Index
 	// direct says that it came from its batcher, whose claim is then true.
 	direct bool
 	// shared says that some other validator is known to have it.
@@ -65,8 +69,9 @@ type shelf struct {
 	// twice that, and what a block names is always taken: the consensus core
 	// bounds the blocks in play.
 	maxBacklog int
-	// maxShare bounds one source's part of the backlog.
-	maxShare int
+	// maxShare bounds one owner's part of the backlog. Each relay may always have
+	// its reserve, or a few of them could fill the backlog and shut out the rest.
+	maxShare, reserve int
 
 	held    map[chain.Hash]*holding
 	pending []*holding // held and not final, oldest first
@@ -88,13 +93,15 @@ type shelf struct {
 	forgotten   uint64
 }
 
-func newShelf(parameters genesis.Parameters, height uint64, now time.Time) shelf {
+func newShelf(network *chain.Network, height uint64, now time.Time) shelf {
+	parameters := network.Parameters
 	backlog := backlogBlocks * int(parameters.MaxBlockBytes)
 	return shelf{
 		maxBatches: int(parameters.MaxBlockBatches),
 		maxBytes:   int(parameters.MaxBlockBytes),
 		maxBacklog: backlog,
 		maxShare:   backlog / min(int(parameters.Batchers), backlogBlocks),
+		reserve:    backlog / max(len(network.Relays()), minReserves),
 		held:       map[chain.Hash]*holding{},
 		shares:     map[stake.Index]int{},
 		retired:    map[chain.Hash]uint64{},
@@ -107,8 +114,8 @@ func (sh *shelf) cost(h *holding) int { return max(len(h.Data), sh.maxBytes/sh.m
 
 func (sh *shelf) charge(h *holding, sign int) {
 	sh.backlog += sign * sh.cost(h)
-	if sh.shares[h.source] += sign * sh.cost(h); sh.shares[h.source] == 0 {
-		delete(sh.shares, h.source)
+	if sh.shares[h.owner] += sign * sh.cost(h); sh.shares[h.owner] == 0 {
+		delete(sh.shares, h.owner)
 	}
 }
 
@@ -117,13 +124,30 @@ func (sh *shelf) isRetired(digest chain.Hash) bool {
 	return retired
 }
 
-// congested reports whether batchers have stopped, or are about to.
+// congested reports whether batchers are down to their reserves, or are about to be.
 func (sh *shelf) congested() bool { return sh.backlog >= sh.maxBacklog*7/8 }
 
-// hasRoomFrom reports whether a batch that no block names may be taken.
-func (s *state) hasRoomFrom(source stake.Index) bool {
+// ownerOf returns the batcher, or nobody. A relay believes the claim only from the
+// batcher itself, or a flood passed on by an honest relay would be charged to that
+// one. A leaf has only its feed's word.
+func (s *state) ownerOf(b *Batch, source stake.Index) stake.Index {
+	if s.Network.IsRelay(b.Batcher) && (b.Batcher == source || !s.relay) {
+		return b.Batcher
+	}
+	return nobody
+}
+
+// hasRoomFor reports whether a batch that no block names may be taken.
+func (s *state) hasRoomFor(owner, source stake.Index) bool {
+	sh, share := &s.shelf, s.shelf.shares[owner]
+	return share < 2*sh.reserve || sh.backlog < 2*sh.maxBacklog && (share < sh.maxShare*5/4 || source == s.feed.relay)
+}
+
+// mayCut reports whether this relay has room for another batch of its own.
+func (s *state) mayCut() bool {
 	sh := &s.shelf
-	return sh.backlog < 2*sh.maxBacklog && (sh.shares[source] < sh.maxShare*5/4 || source == s.feed.relay)
+	share := sh.shares[s.Self] + s.contact(s.Self).checkingBytes
+	return share < sh.reserve || sh.backlog < sh.maxBacklog && share < sh.maxShare
 }
 
 // restore puts back what the store kept. Any of it may be in a ratified block.
@@ -150,7 +174,7 @@ func load(store Store, digest chain.Hash) message {
 func (s *state) shelve(h *holding) {
 	sh := &s.shelf
 	h.since, h.round, h.final = s.now, sh.round, sh.isRetired(h.Digest)
-	sh.held[h.Digest] = h
+	h.owner, sh.held[h.Digest] = s.ownerOf(h.Batch, h.source), h
 	if w := s.wants[h.Digest]; w != nil && w.named {
 		s.name(h)
 	}
@@ -293,7 +317,8 @@ func (sh *shelf) remember(digest chain.Hash) {
 func (sh *shelf) expired(h *holding) bool {
 	switch {
 	case !h.namedAt.IsZero() && !h.final:
-		return sh.round-h.namedRound > namedRounds
+		age := sh.round - h.namedRound
+		return age > namedRounds || age > crowdedRounds && sh.backlog > 2*sh.maxBacklog
 	case !h.namedAt.IsZero(): // named again after it was final
 		return sh.round-h.namedRound > pendingRounds
 	case h.final:

@@ -76,7 +76,7 @@ func newState(config Config, start func(lane, job) bool, now time.Time) *state {
 		random:   rand.New(rand.NewPCG(uint64(now.UnixNano()), uint64(config.Self))),
 		seed:     maphash.MakeSeed(),
 		contacts: map[stake.Index]*contact{},
-		shelf:    newShelf(config.Network.Parameters, config.Store.Height(), now),
+		shelf:    newShelf(config.Network, config.Store.Height(), now),
 		intake:   intake{checking: map[chain.Hash]*holding{}, bad: map[chain.Hash]bool{}},
 		entry:    entry{outstanding: map[key]*submission{}},
 		cutter:   cutter{keys: map[key]bool{}, opening: now},

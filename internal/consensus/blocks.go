@@ -27,10 +27,10 @@ type offer struct {
 	// signature is the proposer's, on a candidate.
 	signature Ballot
 
-	judged, refused bool      // as a candidate
-	voted           bool      // for it, as a candidate or with its warrant
-	votedAt         time.Time // to ratify it
-	announced       bool
+	fetched, judged, refused bool      // as a candidate
+	voted                    bool      // for it, as a candidate or with its warrant
+	votedAt                  time.Time // to ratify it
+	announced                bool
 }
 
 // offers are sorted by iteration.
@@ -109,7 +109,17 @@ func (c *Core) adoptCandidate(from stake.Index, block *chain.Block, proposal cha
 		members := slices.DeleteFunc(slices.Clone(c.relay.subscribers), func(leaf stake.Index) bool { return committee.Of(leaf) == 0 })
 		c.send(&Candidate{Block: block, Signature: proposal.Signature}, members...)
 	}
-	c.effects.Fetch = append(c.effects.Fetch, Fetch{block, from})
+}
+
+// fetchCandidates goes no further than the next iteration to open. Otherwise a
+// small proposer could, at most heights, have everyone store whatever it names.
+func (c *Core) fetchCandidates() {
+	for _, candidate := range c.height.candidates {
+		if !candidate.fetched && candidate.Iteration <= c.height.open {
+			candidate.fetched = true
+			c.effects.Fetch = append(c.effects.Fetch, Fetch{candidate.Block, candidate.from})
+		}
+	}
 }
 
 // awaited is a validated block whose candidate never came.

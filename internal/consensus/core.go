@@ -214,6 +214,7 @@ func (c *Core) advance() {
 		c.openIterations()
 		c.buildEmergencyBlock()
 		c.propose()
+		c.fetchCandidates()
 		c.validate()
 		c.announce()
 		c.ratify()

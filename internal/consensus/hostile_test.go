@@ -302,3 +302,23 @@ func FuzzDecodeRecord(f *testing.F) {
 		}
 	})
 }
+
+// A proposer has some iteration of most heights, and a candidate can name 128 MiB.
+func TestContentsAreFetchedOnlyAsTheirIterationNears(t *testing.T) {
+	a := newAttacker(t, 7)
+	relay := a.validators[relayA].core
+	iteration := a.Parameters.SequentialIterations + a.Parameters.ParallelIterations - 1
+	block := &chain.Block{Batches: []chain.Hash{{1}}}
+	block.Header, _ = relay.childHeader(iteration)
+	block.Contents = chain.ContentsHash(block.Batches)
+	proposal := a.Vote(block.Statement(chain.Propose), a.Proposer(block.Height, iteration))
+	if fetches := relay.Receive(a.now, relayD, &Candidate{Block: block, Signature: proposal.Signature}).Fetch; len(fetches) > 0 {
+		t.Errorf("iteration %d is fetched with %d open", iteration, relay.height.open)
+	}
+	for second := range time.Duration(10) {
+		if slices.ContainsFunc(relay.Tick(a.now.Add(second*time.Second)).Fetch, func(fetch Fetch) bool { return fetch.Block == block }) {
+			return
+		}
+	}
+	t.Error("it is not fetched in emergency mode either")
+}
