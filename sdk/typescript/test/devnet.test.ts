@@ -32,9 +32,10 @@ test("on a real network", { timeout: 180_000 }, async (t) => {
     await assert.rejects(pinnedPost(otherGenesis)(devnet.nodes()[0], "{}", t.signal), /not a validator of this network/);
   });
 
-  await t.test("a trade settles while the first node is frozen", async () => {
+  await t.test("a trade settles while the first two nodes are frozen and dead", async () => {
     devnet.obey("pause 0");
-    const receipt = await devnet.client().submit(await devnet.sign(trade("T-4", 1n), 1, 2));
+    const [frozen, ...others] = devnet.nodes();
+    const receipt = await devnet.client([frozen, "https://127.0.0.1:1", ...others]).submit(await devnet.sign(trade("T-4", 1n), 1, 2));
     assert.equal(receipt.outcome, "settled");
   });
 });

@@ -40,7 +40,7 @@ export class Devnet {
   read = (path: string): string => readFileSync(join(this.directory, path), "utf8");
   genesis = () => parseGenesis(this.read("genesis.json"));
   nodes = (): string[] => this.read("addresses.csv").match(/https:[^,\s]+/g)!;
-  client = (): Client => new Client({ genesis: this.genesis(), nodes: this.nodes(), post: pinnedPost(this.genesis()) });
+  client = (nodes = this.nodes()): Client => new Client({ genesis: this.genesis(), nodes, post: pinnedPost(this.genesis()) });
 
   sign(terms: Terms, ...members: number[]) {
     const signers = members.map((member) => signerFromFile(this.read(`members/${member}.key`)));
