@@ -33,11 +33,12 @@ var errFull = errors.New("too many instructions are pending")
 // takeIn checks instructions, answers retries from the ledger, and hands the
 // rest to the pool. If it fails, the node is overloaded and has kept nothing.
 func (s *Server) takeIn(ctx context.Context, p parcel) ([]arrival, error) {
-	if err := s.checking.Acquire(ctx, 1); err != nil {
+	release, err := s.awaitTurn(ctx)
+	if err != nil {
 		return nil, err
 	}
 	arrivals, watches := s.check(p)
-	s.checking.Release(1)
+	release()
 	if !s.waiting.add(watches) {
 		return nil, errFull
 	}

@@ -14,11 +14,10 @@ import (
 	"log"
 	"net"
 	"net/http"
-	"runtime"
+	"sync"
 	"time"
 
 	"connectrpc.com/connect"
-	"golang.org/x/net/netutil"
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 
@@ -109,7 +108,10 @@ type Server struct {
 	waiting waitingList
 	reports reportLog
 
-	streams, calls, awaited *semaphore.Weighted
+	streams, calls *places
+	awaited        *semaphore.Weighted
+	// open is held for reading by every call, and for good once the server has stopped.
+	open sync.RWMutex
 	// However many desks call, voting keeps its share of the cores: one call at
 	// a time lists positions, and at most half of the cores check signatures.
 	listing, checking *semaphore.Weighted
@@ -120,9 +122,9 @@ func New(backend Backend) *Server {
 	return &Server{
 		backend: backend,
 		waiting: waitingList{watches: map[name]*watch{}, sessions: map[*session]bool{}},
-		streams: semaphore.NewWeighted(maxStreams), calls: semaphore.NewWeighted(maxCalls),
+		streams: newPlaces(maxStreams), calls: newPlaces(maxCalls),
 		awaited: semaphore.NewWeighted(maxAwaited), listing: semaphore.NewWeighted(1),
-		checking: semaphore.NewWeighted(int64(max(runtime.GOMAXPROCS(0)/2, 1))),
+		checking: newCheckers(),
 	}
 }
 
@@ -139,6 +141,7 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener, keys TLS, oth
 		Handler:           s.handler(others),
 		TLSConfig:         config,
 		BaseContext:       func(net.Listener) context.Context { return ctx },
+		ConnContext:       withVisitor,
 		ReadHeaderTimeout: slowCaller,
 		IdleTimeout:       idleTimeout,
 		MaxHeaderBytes:    16 << 10,
@@ -146,11 +149,10 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener, keys TLS, oth
 	}
 	next := s.backend.Ledger.Final().Height + 1
 	group.Go(func() error { s.follow(ctx, next); return nil })
-	group.Go(func() error { return server.ServeTLS(netutil.LimitListener(listener, maxConnections), "", "") })
+	group.Go(func() error { return server.ServeTLS(doorway{listener, newPlaces(maxConnections)}, "", "") })
 	<-ctx.Done()
 	server.Close()
-	s.streams.Acquire(context.Background(), maxStreams)
-	s.calls.Acquire(context.Background(), maxCalls)
+	s.open.Lock()
 	if err := group.Wait(); !errors.Is(err, http.ErrServerClosed) {
 		return err
 	}
@@ -184,11 +186,16 @@ func (s *Server) admit(service http.Handler) http.Handler {
 			control.SetReadDeadline(time.Now().Add(slowCaller))
 			control.SetWriteDeadline(time.Now().Add(maxWait + 2*slowCaller))
 		}
-		if !limit.TryAcquire(1) {
+		if !s.open.TryRLock() {
+			return // Its connection is closed.
+		}
+		defer s.open.RUnlock()
+		release := limit.take(visitorOf(r.Context()))
+		if release == nil {
 			errorWriter.Write(w, r, overloaded("too many calls in progress"))
 			return
 		}
-		defer limit.Release(1)
+		defer release()
 		service.ServeHTTP(w, r.WithContext(context.WithValue(r.Context(), controlKey{}, control)))
 	})
 }

@@ -1,0 +1,66 @@
+package api_test
+
+import (
+	"context"
+	"crypto/tls"
+	"net"
+	"net/http"
+	"testing"
+	"time"
+
+	"connectrpc.com/connect"
+
+	v1 "github.com/tidewater-clearing/tidewater/proto/tidewater/v1"
+	"github.com/tidewater-clearing/tidewater/proto/tidewater/v1/tidewaterv1connect"
+)
+
+// stranger dials from another address than the desk's.
+func stranger(d *desk) *net.Dialer {
+	dialer := &net.Dialer{LocalAddr: &net.TCPAddr{IP: net.IPv4(127, 0, 0, 2)}}
+	socket, err := dialer.Dial("tcp", d.Nodes[0].Address)
+	if err != nil {
+		d.t.Skip("this system has one loopback address:", err)
+	}
+	socket.Close()
+	return dialer
+}
+
+func settles(ctx context.Context, node tidewaterv1connect.DeskServiceClient) error {
+	stream, err := node.Settle(ctx)
+	if err == nil {
+		context.AfterFunc(ctx, func() { stream.CloseRequest() })
+		stream.Send(&v1.SettleRequest{})
+		_, err = stream.Receive()
+	}
+	return err
+}
+
+func TestAStrangersIdleStreamsShutNoDeskOut(t *testing.T) {
+	d := newDesk(t)
+	transport := &http.Transport{DialContext: stranger(d).DialContext, TLSClientConfig: &tls.Config{InsecureSkipVerify: true}, ForceAttemptHTTP2: true}
+	hog := tidewaterv1connect.NewDeskServiceClient(&http.Client{Transport: transport}, "https://"+d.Nodes[0].Address, connect.WithGRPC())
+	var err error
+	for err == nil {
+		err = settles(d.ctx, hog)
+	}
+	if connect.CodeOf(err) != connect.CodeResourceExhausted {
+		t.Fatal("the stranger was stopped by: ", err)
+	}
+	if err := settles(d.ctx, d); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestAStrangersIdleConnectionsShutNoDeskOut(t *testing.T) {
+	d := newDesk(t)
+	dialer := stranger(d)
+	for range 2100 {
+		defer must(dialer.Dial("tcp", d.Nodes[0].Address)).Close()
+	}
+	// Less than the time after which the node hangs up on silent connections anyway.
+	ctx, cancel := context.WithTimeout(d.ctx, 8*time.Second)
+	defer cancel()
+	if err := settles(ctx, d); err != nil {
+		t.Error(err)
+	}
+}

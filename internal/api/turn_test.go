@@ -1,0 +1,37 @@
+package api
+
+import (
+	"context"
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+func TestAStrangersQueueOfForgeriesIsNotADesksQueue(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := New(Backend{})
+		newOrigin := func() context.Context {
+			return context.WithValue(t.Context(), visitorKey{}, &visitor{checking: newCheckers()})
+		}
+		var checked atomic.Int64
+		check := func(ctx context.Context) {
+			release, _ := s.awaitTurn(ctx)
+			time.Sleep(time.Millisecond)
+			checked.Add(1)
+			release()
+		}
+		var flood sync.WaitGroup
+		defer flood.Wait()
+		stranger := newOrigin()
+		for range 20 * runtime.GOMAXPROCS(0) {
+			flood.Go(func() { check(stranger) })
+		}
+		synctest.Wait()
+		if check(newOrigin()); checked.Load() > int64(2*runtime.GOMAXPROCS(0)) {
+			t.Errorf("the desk waited for %d parcels", checked.Load())
+		}
+	})
+}
