@@ -28,3 +28,6 @@ What tests and reviews have found, and the test that keeps each one away.
 - **A faulty proposer could stall the chain for good.** A validator asked only once for the batches of a ratified block, and candidates that named 8,192 made-up ones pushed that request out. It then never executed the tip, and so never voted. The executor now asks again. `TestTheTipIsFetchedAfterMadeUpBatchesCrowdItOut`.
 - **Four small relays could have every submission refused, for ever and at almost no cost**, by filling the backlog with empty batches. Each batcher now has a reserve, and a turn in a full block. `TestRelaysThatFillTheBacklogDoNotShutDesksOut`.
 - **A proposer could have every relay hold 256 MiB for each of its iterations, for 64 heights**, even iterations that never opened. `TestContentsAreFetchedOnlyAsTheirIterationNears`, `TestCandidatesThatLoseDoNotPileUpBatches`.
+- **A stranger with no key could shut every desk out of a node**, with five connections of idle `Settle` streams, or a queue of forgeries to check. The address that holds the most now makes way. `TestAStrangersIdleStreamsShutNoDeskOut`, `TestAStrangersIdleConnectionsShutNoDeskOut`, `TestAStrangersQueueOfForgeriesIsNotADesksQueue`.
+- **A dozen leaves that never finished their messages had every other leaf cut off** as soon as it sent over 32 KiB. `TestUnfinishedMessagesOfOtherLeavesDoNotCutOffAnOrdinaryOne`.
+- **Each leaf could add 96 made-up tallies to those that a relay goes through at every step.** `TestACrowdOfLeavesOpensFewTallies`.

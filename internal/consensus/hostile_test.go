@@ -14,6 +14,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/internal/bls"
 	"github.com/tidewater-clearing/tidewater/internal/chain"
+	"github.com/tidewater-clearing/tidewater/internal/chain/chaintest"
 	"github.com/tidewater-clearing/tidewater/internal/stake"
 )
 
@@ -321,4 +322,25 @@ func TestContentsAreFetchedOnlyAsTheirIterationNears(t *testing.T) {
 		}
 	}
 	t.Error("it is not fetched in emergency mode either")
+}
+
+// Every step of a relay goes through all its tallies, and leaves are many and cheap.
+func TestACrowdOfLeavesOpensFewTallies(t *testing.T) {
+	const relays, leaves = 8, 40
+	network := chaintest.New(t, append(slices.Repeat([]uint64{100}, relays), slices.Repeat([]uint64{1}, leaves)...))
+	now := time.UnixMilli(int64(network.Genesis.Time))
+	relay := New(Config{Network: network.Network, Final: network.Origin}, now)
+	for leaf := stake.Index(relays); leaf < relays+leaves; leaf++ {
+		for n := range maxTalliesPerPeer {
+			madeUp := chain.Statement{Kind: chain.Ratify, Height: 1, Block: chain.Hash{byte(leaf), byte(n)}}
+			relay.Receive(now, leaf, &Votes{madeUp, []Ballot{{Signer: leaf}}})
+		}
+	}
+	if count := len(relay.relay.tallies); count > crowdedTallies {
+		t.Errorf("%d tallies", count)
+	}
+	request := chain.RequestFor(1, network.EmergencyIteration(0))
+	if relay.Receive(now, relays, &Votes{request, []Ballot{{Signer: relays}}}); relay.relay.byClaim[request] == nil {
+		t.Error("a vote that matters found no room")
+	}
 }

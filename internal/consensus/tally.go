@@ -13,6 +13,9 @@ const (
 	// maxTalliesPerPeer bounds what one peer can make a relay remember. Beyond
 	// it, the peer's oldest contribution gives way, and nobody else's.
 	maxTalliesPerPeer = 96
+	// Beyond crowdedTallies, a leaf opens a tally only for what the relay knows to
+	// be real. Its uplink showed it the block, so an honest leaf loses nothing.
+	crowdedTallies = 1024
 	// maxRivals bounds the statements that a vote is compared with for evidence.
 	maxRivals = 4
 	// maxAccusations bounds the evidence verified at one height.
@@ -103,6 +106,9 @@ func (c *Core) receiveVotes(from stake.Index, votes *Votes) (quorum bool) {
 	direct := from == c.self || !c.network.IsRelay(from)
 	if !c.network.Votable(statement) || direct && (len(votes.Ballots) > 1 || votes.Ballots[0].Signer != from) {
 		c.ban(from, "malformed votes")
+		return false
+	}
+	if r := c.relay; direct && from != c.self && len(r.tallies) >= crowdedTallies && r.byClaim[statement] == nil && !c.worthForwarding(statement) {
 		return false
 	}
 	t, part := c.partOf(statement, from)

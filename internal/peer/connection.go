@@ -13,7 +13,9 @@ const (
 	// of these without traffic.
 	idleTime = time.Minute
 	// maxUnfinished bounds the memory held by all leaves' partly sent messages.
-	// Relays are few enough for the channels' own limits to do.
+	// Each may go on beyond it with up to maxTrustedLength, or a dozen leaves could
+	// have every other's offer or candidate cut off. Relays are few enough for
+	// the channels' own limits to do.
 	maxUnfinished = 128 << 20
 )
 
@@ -83,7 +85,7 @@ func (c *connection) read() error {
 		}
 		if growth := reader.unfinished() - charged; leaf && growth != 0 {
 			charged += growth
-			if t.unfinished.Add(int64(growth)) > maxUnfinished && growth > 0 {
+			if t.unfinished.Add(int64(growth)) > maxUnfinished && growth > 0 && charged > maxTrustedLength {
 				return errCrowded
 			}
 		}

@@ -270,3 +270,11 @@ func TestShaperDelaysAndCutsOneWay(t *testing.T) {
 		t.Fatalf("a delay of %v took %v", quiet, took)
 	}
 }
+
+func TestUnfinishedMessagesOfOtherLeavesDoNotCutOffAnOrdinaryOne(t *testing.T) {
+	r := record(t, 2)
+	r.Configs[0].Peers[1].Relay = false
+	r.Transports[0].Crowd()
+	r.Transports[1].Send(0, peer.Batch, make([]byte, 128<<10))
+	next(t, r.inboxes[0])
+}
