@@ -21,6 +21,8 @@ const (
 	requestCost = 32 << 10
 	// maxServing bounds the requests that are worked on at once. None waits.
 	maxServing = 4
+	// bulk is the size from which answers can get in the way of votes.
+	bulk = 32 << 10
 	// reserveTime is how long a peer must not have asked, to draw on the second half of the savings.
 	reserveTime = 100 * time.Millisecond
 )
@@ -37,6 +39,8 @@ type budget struct {
 	balance float64
 	updated time.Time
 	serving int
+	// largest is the size of the largest recent answer.
+	largest int
 	// yieldingSince is zero unless the last request came during voting.
 	yieldingSince time.Time
 	lastAsked     map[stake.Index]time.Time // at most one for each validator
@@ -60,7 +64,7 @@ func (b *budget) admit(now time.Time, from stake.Index, voting bool) bool {
 		floor, places = full/2, maxServing-1
 	}
 	b.lastAsked[from] = now
-	if b.yields(now, voting) || b.balance <= floor || b.serving >= places {
+	if b.yields(now, voting) && b.largest >= bulk || b.balance <= floor || b.serving >= places {
 		return false
 	}
 	b.serving++
@@ -73,13 +77,15 @@ func (b *budget) settle(bytes int) {
 	defer b.mutex.Unlock()
 	b.serving--
 	b.balance -= float64(bytes)
+	b.largest = max(bytes, b.largest-b.largest/8)
 }
 
-// mustYield is yields for this validator's own requests.
+// mustYield is yields for this validator's own requests. After one pause it keeps
+// asking, or its turns might never fall together with those of the servers.
 func (b *budget) mustYield(now time.Time, voting bool) bool {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	return b.yields(now, voting)
+	return b.yields(now, voting) && now.Sub(b.yieldingSince) < b.longestYield
 }
 
 // yields keeps bulk traffic off the network while votes are on it. The later a

@@ -9,6 +9,7 @@ import (
 
 // play has each peer ask at its own interval, for ten seconds, and returns the MiB that each got.
 func play(b *budget, intervals []time.Duration, voting func(elapsed time.Duration) bool) []int {
+	b.largest = 1 << 20
 	got := make([]int, len(intervals))
 	for elapsed := time.Duration(0); elapsed < 10*time.Second; elapsed += time.Millisecond {
 		now := time.Unix(1000, 0).Add(elapsed)
@@ -49,9 +50,25 @@ func TestYieldingPausesServingButNeverStopsIt(t *testing.T) {
 	}
 }
 
+func TestSmallAnswersDoNotWaitForTheVoting(t *testing.T) {
+	b, now := newBudget(1<<40, 2*time.Second), time.Unix(1000, 0)
+	for _, size := range []int{100, 100, 1 << 20} {
+		if !b.admit(now, 0, true) {
+			t.Fatal("refused after small answers")
+		}
+		b.settle(size)
+	}
+	if b.admit(now, 0, true) {
+		t.Fatal("served during the voting after a large answer")
+	}
+}
+
 func TestAQuickChainThatIsAlwaysVotingStillServesEverySecond(t *testing.T) {
 	b, start := newBudget(1<<40, 400*time.Millisecond), time.Unix(1000, 0)
 	if !b.mustYield(start, true) || b.mustYield(start.Add(900*time.Millisecond), true) {
 		t.Fatal("the pause is not two block intervals long")
+	}
+	if b.mustYield(start.Add(1100*time.Millisecond), true) {
+		t.Fatal("it stops asking again")
 	}
 }
