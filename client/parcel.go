@@ -89,6 +89,9 @@ type outbox struct {
 	queue      []*parcel // the same, oldest first; answered ones leave at the next review
 	lastNumber uint64
 	lastSweep  time.Time
+	// crowded says that the last review left a parcel with no node for want of
+	// room. New ones then wait their turn, and each starts with one copy.
+	crowded bool
 
 	spreadDelay time.Duration // smoothed, from sending to hearing that a parcel has spread
 	lastSpread  time.Time
@@ -119,7 +122,9 @@ func (c *Client) dispatch(p *parcel) {
 	if p.forming {
 		p.forming = false
 		delete(c.forming, p.route)
-		c.place(p, time.Now())
+		if !c.crowded {
+			c.place(p, time.Now())
+		}
 	}
 }
 
@@ -128,7 +133,7 @@ func (c *Client) reviewParcels(now time.Time) (answers []answer) {
 	if sweep {
 		c.lastSweep = now
 	}
-	room := c.anyRoom(now)
+	room, crowded := c.anyRoom(now), false
 	for _, p := range c.queue {
 		if p.forming {
 			continue
@@ -142,7 +147,9 @@ func (c *Client) reviewParcels(now time.Time) (answers []answer) {
 		if room && p.open > 0 && !c.place(p, now) {
 			room = c.anyRoom(now)
 		}
+		crowded = crowded || !room && p.open > 0 && len(p.copies) == 0
 	}
+	c.crowded = crowded
 	c.queue = slices.DeleteFunc(c.queue, func(p *parcel) bool { return p.open == 0 })
 	return answers
 }
@@ -158,9 +165,13 @@ func (c *Client) place(p *parcel, now time.Time) bool {
 	if held, spread := p.held(responsive); held > 0 && !spread && p.hedges < maxHedges && now.Sub(p.lastSent) > c.hedgeDelay()<<p.hedges {
 		p.hedges++
 	}
+	enough := c.options.Copies + p.hedges
+	if c.crowded {
+		enough = 1 + p.hedges
+	}
 	for _, least := range [...]standing{trusted, responsive} {
 		held, spread := p.held(least)
-		for ; !spread && held < c.options.Copies+p.hedges; held++ {
+		for ; !spread && held < enough; held++ {
 			l := c.choose(p, least, now)
 			if l == nil {
 				break
@@ -170,7 +181,7 @@ func (c *Client) place(p *parcel, now time.Time) bool {
 			p.tried.Add(l.validator)
 			l.send(p, now)
 		}
-		if spread || held >= c.options.Copies+p.hedges {
+		if spread || held >= enough {
 			return true
 		}
 	}
