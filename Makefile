@@ -1,6 +1,6 @@
 # Needs Go and a C compiler; Go fetches everything else.
 
-.PHONY: build faults demo test test-typescript test-console lint generate model cometbft
+.PHONY: build faults fuzz demo test test-typescript test-console lint generate model cometbft
 
 build:
 	go build -o bin/tidewater ./cmd/tidewater
@@ -31,6 +31,12 @@ test-console:
 # For example: make faults FLAGS='-only kill -at-once 2'
 faults: build
 	go run ./scripts/faults $(FLAGS)
+
+# Every fuzz target. A failing input is saved in its package's testdata/fuzz.
+FUZZTIME ?= 30s
+FUZZJOBS ?= 4
+fuzz:
+	scripts/fuzz.sh $(FUZZTIME) $(FUZZJOBS)
 
 model:
 	spec/check
