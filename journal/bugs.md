@@ -31,3 +31,4 @@ What tests and reviews have found, and the test that keeps each one away.
 - **A stranger with no key could shut every desk out of a node**, with five connections of idle `Settle` streams, or a queue of forgeries to check. The address that holds the most now makes way. `TestAStrangersIdleStreamsShutNoDeskOut`, `TestAStrangersIdleConnectionsShutNoDeskOut`, `TestAStrangersQueueOfForgeriesIsNotADesksQueue`.
 - **A dozen leaves that never finished their messages had every other leaf cut off** as soon as it sent over 32 KiB. `TestUnfinishedMessagesOfOtherLeavesDoNotCutOffAnOrdinaryOne`.
 - **Each leaf could add 96 made-up tallies to those that a relay goes through at every step.** `TestACrowdOfLeavesOpensFewTallies`.
+- **An hour's stall of 2,000 validators tripled the cores' memory.** Stuck leaves go from relay to relay, so every relay came to hold and repeat every leaf's votes, and each collector held all of that from each relay. Small networks got there within the first minute, and looked flat. Relays now forget leaves that have left, collectors bound repeats, and a leaf stops repeating validations once it has requested. `TestMemoryStaysFlatWhileLeavesRove`.

@@ -75,9 +75,10 @@ func (c *Core) sendOwnVote(votes *Votes) {
 	}
 }
 
+// resendOwnVotes gives up on validations once it has requested the emergency block.
 func (c *Core) resendOwnVotes(to ...stake.Index) {
 	for _, votes := range c.leaf.votes {
-		if c.needs(votes.Statement) {
+		if c.needs(votes.Statement) && (votes.Statement.Kind != chain.Validate || !c.height.requested) {
 			c.send(votes, to...)
 		}
 	}

@@ -37,6 +37,8 @@ func (c *Core) resendAsLeaf() {
 
 func (c *Core) resendAsRelay() {
 	h := c.height
+	c.expireSubscribers()
+	c.forgetDeparted()
 	c.send(c.position(false), c.widen(c.collectors(h.number))...)
 	for _, t := range c.relay.tallies {
 		if len(t.checked) > 0 && t.statement.Kind != chain.Validate && c.needs(t.statement) && c.worthForwarding(t.statement) {
@@ -47,7 +49,29 @@ func (c *Core) resendAsRelay() {
 	if requests != nil && h.resends > 2 && slices.Contains(c.collectors(h.number), c.self) {
 		c.reportRoll(requests)
 	}
-	c.expireSubscribers()
+}
+
+// forgetDeparted drops the votes of leaves that have gone to other uplinks, which
+// repeat them now. Or else every relay would come to repeat every leaf's.
+func (c *Core) forgetDeparted() {
+	r := c.relay
+	departed := func(peer stake.Index) bool {
+		_, subscribed := r.heardAt[peer]
+		return !subscribed && !c.network.IsRelay(peer)
+	}
+	for source, touched := range r.touched {
+		if departed(source) {
+			r.withdraw(source, len(touched))
+			delete(r.touched, source)
+		}
+	}
+	for _, t := range r.tallies {
+		t.checked = slices.DeleteFunc(slices.Clone(t.checked), func(ballot Ballot) bool { return departed(ballot.Signer) })
+		t.queued = nil
+		for _, ballot := range slices.Concat(t.checked, t.unchecked) {
+			t.queued.Add(ballot.Signer)
+		}
+	}
 }
 
 // lowestValidated returns the lowest block on the tip that a committee has validated.

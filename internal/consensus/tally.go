@@ -114,7 +114,8 @@ func (c *Core) receiveVotes(from stake.Index, votes *Votes) (quorum bool) {
 	t, part := c.partOf(statement, from)
 	hadQuorum := t.hasQuorum()
 	for _, ballot := range votes.Ballots {
-		if part.signers.Has(ballot.Signer) || t.electorate.Of(ballot.Signer) == 0 {
+		if part.signers.Has(ballot.Signer) || t.electorate.Of(ballot.Signer) == 0 ||
+			len(part.ballots) >= c.maxRepeats() && t.signers.Has(ballot.Signer) {
 			continue
 		}
 		part.signers.Add(ballot.Signer)
@@ -129,6 +130,13 @@ func (c *Core) receiveVotes(from stake.Index, votes *Votes) (quorum bool) {
 		}
 	}
 	return t.hasQuorum() && !hadQuorum
+}
+
+// maxRepeats is the size from which a part takes only signers that the tally lacks:
+// twice a relay's share of the validators. In a long stall leaves go from relay to
+// relay, and every part would come to hold every vote.
+func (c *Core) maxRepeats() int {
+	return 2 * int(c.network.Parameters.Uplinks) * c.network.Table.Len() / len(c.network.Relays())
 }
 
 func (c *Core) partOf(statement chain.Statement, source stake.Index) (*tally, *part) {

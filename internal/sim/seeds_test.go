@@ -8,6 +8,7 @@ package sim
 import (
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/tidewater-clearing/tidewater/internal/chain"
 )
@@ -36,5 +37,14 @@ func TestEachSigningRuleIsMissedWhenLeftOut(t *testing.T) {
 			}
 			t.Fatalf("%d seeds didn't notice", enoughSeeds)
 		})
+	}
+}
+
+// Stuck leaves go from relay to relay, which takes minutes where there are many.
+func TestMemoryStaysFlatWhileLeavesRove(t *testing.T) {
+	study := smallStudy(t, 400)
+	study.Parameters.MinimumRelays = 60
+	if _, err := study.Stall(0, time.Minute); err != nil {
+		t.Fatal(err)
 	}
 }
