@@ -32,3 +32,4 @@ What tests and reviews have found, and the test that keeps each one away.
 - **A dozen leaves that never finished their messages had every other leaf cut off** as soon as it sent over 32 KiB. `TestUnfinishedMessagesOfOtherLeavesDoNotCutOffAnOrdinaryOne`.
 - **Each leaf could add 96 made-up tallies to those that a relay goes through at every step.** `TestACrowdOfLeavesOpensFewTallies`.
 - **An hour's stall of 2,000 validators tripled the cores' memory.** Stuck leaves go from relay to relay, so every relay came to hold and repeat every leaf's votes, and each collector held all of that from each relay. Small networks got there within the first minute, and looked flat. Relays now forget leaves that have left, collectors bound repeats, and a leaf stops repeating validations once it has requested. `TestMemoryStaysFlatWhileLeavesRove`.
+- **A stranger could make a node hold gigabytes**, with requests that lacked their last byte (400 of them held 613 MiB) or were lists of empty elements. `TestUnfinishedRequestsHoldLittleMemory`, `TestARequestOfEmptyElementsIsNotDecoded`.

@@ -3,8 +3,12 @@ package api_test
 import (
 	"context"
 	"crypto/tls"
+	"fmt"
+	"io"
 	"net"
 	"net/http"
+	"runtime"
+	"strings"
 	"testing"
 	"time"
 
@@ -62,5 +66,38 @@ func TestAStrangersIdleConnectionsShutNoDeskOut(t *testing.T) {
 	defer cancel()
 	if err := settles(ctx, d); err != nil {
 		t.Error(err)
+	}
+}
+
+func TestARequestOfEmptyElementsIsNotDecoded(t *testing.T) {
+	d := newDesk(t)
+	const elements = 300_000
+	binary := &v1.SubmitRequest{Instructions: make([][]byte, elements)}
+	text := `{"instructions":[""` + strings.Repeat(`,""`, elements) + `]}`
+	_, err := d.Submit(d.ctx, binary)
+	_, answer := d.curl("Submit", text)
+	for _, refusal := range []string{fmt.Sprint(err), answer} {
+		if !strings.Contains(refusal, "too many elements") {
+			t.Errorf("got %s", refusal)
+		}
+	}
+}
+
+func TestUnfinishedRequestsHoldLittleMemory(t *testing.T) {
+	const calls, size, most = 250, 900 << 10, 256 << 20
+	d := newDesk(t)
+	web := &http.Client{Transport: &http.Transport{TLSClientConfig: &tls.Config{InsecureSkipVerify: true}, ForceAttemptHTTP2: true}}
+	begun := make([]byte, size)
+	for range calls {
+		body, sender := io.Pipe()
+		defer sender.Close()
+		go web.Post("https://"+d.Nodes[0].Address+"/tidewater.v1.DeskService/Submit", "application/proto", body)
+		sender.Write(begun)
+	}
+	runtime.GC()
+	runtime.GC() // which empties the pools of buffers
+	var memory runtime.MemStats
+	if runtime.ReadMemStats(&memory); memory.HeapAlloc > most {
+		t.Errorf("%d MiB are in use", memory.HeapAlloc>>20)
 	}
 }

@@ -108,8 +108,8 @@ type Server struct {
 	waiting waitingList
 	reports reportLog
 
-	streams, calls *places
-	awaited        *semaphore.Weighted
+	streams, calls, large *places
+	awaited               *semaphore.Weighted
 	// open is held for reading by every call, and for good once the server has stopped.
 	open sync.RWMutex
 	// However many desks call, voting keeps its share of the cores: one call at
@@ -122,7 +122,7 @@ func New(backend Backend) *Server {
 	return &Server{
 		backend: backend,
 		waiting: waitingList{watches: map[name]*watch{}, sessions: map[*session]bool{}},
-		streams: newPlaces(maxStreams), calls: newPlaces(maxCalls),
+		streams: newPlaces(maxStreams), calls: newPlaces(maxCalls), large: newPlaces(maxLargeRequests),
 		awaited: semaphore.NewWeighted(maxAwaited), listing: semaphore.NewWeighted(1),
 		checking: newCheckers(),
 	}
@@ -163,7 +163,7 @@ func (s *Server) handler(others http.Handler) http.Handler {
 	path, service := tidewaterv1connect.NewDeskServiceHandler(s,
 		connect.WithReadMaxBytes(maxRequestBytes), connect.WithInterceptors(s.backend.Interceptors...),
 		connect.WithCompression("gzip", nil, nil), // hashes and signatures don't compress
-		connect.WithCodec(jsonCodec("json")), connect.WithCodec(jsonCodec("json; charset=utf-8")))
+		connect.WithCodec(protoCodec{}), connect.WithCodec(jsonCodec("json")), connect.WithCodec(jsonCodec("json; charset=utf-8")))
 	mux := http.NewServeMux()
 	mux.Handle(path, s.admit(service))
 	if others != nil {
@@ -196,15 +196,23 @@ func (s *Server) admit(service http.Handler) http.Handler {
 			return
 		}
 		defer release()
-		service.ServeHTTP(w, r.WithContext(context.WithValue(r.Context(), controlKey{}, control)))
+		body := &meteredBody{ReadCloser: r.Body, visitor: visitorOf(r.Context()), large: s.large}
+		defer body.finishRequest()
+		r = r.WithContext(context.WithValue(r.Context(), controlKey{}, callControl{control, body}))
+		r.Body = body
+		service.ServeHTTP(w, r)
 	})
 }
 
 type controlKey struct{}
 
-func controlOf(ctx context.Context) *http.ResponseController {
-	return ctx.Value(controlKey{}).(*http.ResponseController)
+// callControl is what a handler needs of the layer below the schema.
+type callControl struct {
+	*http.ResponseController
+	body *meteredBody
 }
+
+func controlOf(ctx context.Context) callControl { return ctx.Value(controlKey{}).(callControl) }
 
 // sendPromptly fails the stream if its caller has stopped reading.
 func sendPromptly[Message any](ctx context.Context, send func(*Message) error, message *Message) error {

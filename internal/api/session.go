@@ -72,6 +72,7 @@ func (s *Server) Settle(ctx context.Context, stream *connect.BidiStream[v1.Settl
 
 func (s *Server) read(desk *session) error {
 	for desk.ctx.Err() == nil {
+		controlOf(desk.ctx).body.finishRequest()
 		request, err := desk.stream.Receive()
 		if err != nil {
 			return err

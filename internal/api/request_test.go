@@ -1,0 +1,22 @@
+package api
+
+import (
+	"testing"
+
+	"connectrpc.com/connect"
+
+	v1 "github.com/tidewater-clearing/tidewater/proto/tidewater/v1"
+)
+
+func FuzzRequest(f *testing.F) {
+	f.Add([]byte("\x0a\x01x\x0a\x00\x10\x05"))
+	f.Add([]byte(`{"instructions": ["eA==", ""], "waitMs": 5}`))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		for _, codec := range []connect.Codec{protoCodec{}, jsonCodec("json")} {
+			var request v1.SubmitRequest
+			if codec.Unmarshal(data, &request); len(request.Instructions) > maxCommas+1 {
+				t.Errorf("%s decoded %d elements", codec.Name(), len(request.Instructions))
+			}
+		}
+	})
+}
