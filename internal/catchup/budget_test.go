@@ -8,13 +8,12 @@ import (
 )
 
 // play has each peer ask at its own interval, for ten seconds, and returns the MiB that each got.
-func play(b *budget, intervals []time.Duration, voting func(elapsed time.Duration) bool) []int {
-	b.largest = 1 << 20
+func play(b *budget, intervals []time.Duration) []int {
 	got := make([]int, len(intervals))
 	for elapsed := time.Duration(0); elapsed < 10*time.Second; elapsed += time.Millisecond {
 		now := time.Unix(1000, 0).Add(elapsed)
 		for peer, interval := range intervals {
-			if elapsed%interval == 0 && b.admit(now, stake.Index(peer), voting(elapsed)) {
+			if elapsed%interval == 0 && b.admit(now, stake.Index(peer), false) {
 				b.settle(1 << 20)
 				got[peer]++
 			}
@@ -24,7 +23,7 @@ func play(b *budget, intervals []time.Duration, voting func(elapsed time.Duratio
 }
 
 func TestBudgetHoldsAndAFlooderStarvesNobody(t *testing.T) {
-	got := play(newBudget(16<<20, 2*time.Second), []time.Duration{time.Millisecond, time.Millisecond, 200 * time.Millisecond}, func(time.Duration) bool { return false })
+	got := play(newBudget(16<<20, 2*time.Second), []time.Duration{time.Millisecond, time.Millisecond, 200 * time.Millisecond})
 	if total := got[0] + got[1] + got[2]; total < 150 || total > 170 || got[2] != 50 {
 		t.Fatalf("served %v MiB", got)
 	}
@@ -40,13 +39,33 @@ func TestRequestsAreRefusedRatherThanQueued(t *testing.T) {
 }
 
 func TestYieldingPausesServingButNeverStopsIt(t *testing.T) {
-	asker := []time.Duration{10 * time.Millisecond}
-	halfTheTime := func(elapsed time.Duration) bool { return elapsed%(2*time.Second) < time.Second }
-	if got := play(newBudget(1<<40, 2*time.Second), asker, halfTheTime); got[0] != 500 {
-		t.Fatalf("voting half the time, %d of 1000 requests were served", got[0])
-	}
-	if got := play(newBudget(1<<40, 2*time.Second), asker, func(time.Duration) bool { return true }); got[0] != 200 {
-		t.Fatalf("voting all the time, %d of 1000 requests were served", got[0])
+	const second = time.Second
+	always := func(time.Duration) bool { return true }
+	for name, c := range map[string]struct {
+		interval       time.Duration
+		voting, served func(elapsed time.Duration) bool
+	}{
+		"voting half the time": {
+			2 * second,
+			func(elapsed time.Duration) bool { return elapsed%(2*second) < second },
+			func(elapsed time.Duration) bool { return elapsed%(2*second) >= second },
+		},
+		"voting all the time": {2 * second, always, func(elapsed time.Duration) bool { return elapsed%(5*second) >= 4*second }},
+		"on a quick chain":    {400 * time.Millisecond, always, func(elapsed time.Duration) bool { return elapsed%second >= 800*time.Millisecond }},
+	} {
+		t.Run(name, func(t *testing.T) {
+			b := newBudget(1<<40, c.interval)
+			b.largest = 1 << 20
+			for elapsed := time.Duration(0); elapsed < 20*second; elapsed += 10 * time.Millisecond {
+				served := b.admit(time.Unix(1000, 0).Add(elapsed), 0, c.voting(elapsed))
+				if served != c.served(elapsed) {
+					t.Fatalf("after %v, served is %v", elapsed, served)
+				}
+				if served {
+					b.settle(1 << 20)
+				}
+			}
+		})
 	}
 }
 
@@ -63,7 +82,7 @@ func TestSmallAnswersDoNotWaitForTheVoting(t *testing.T) {
 	}
 }
 
-func TestAQuickChainThatIsAlwaysVotingStillServesEverySecond(t *testing.T) {
+func TestAValidatorPausesItsOwnRequestsOnlyOnceForAHeight(t *testing.T) {
 	b, start := newBudget(1<<40, 400*time.Millisecond), time.Unix(1000, 0)
 	if !b.mustYield(start, true) || b.mustYield(start.Add(900*time.Millisecond), true) {
 		t.Fatal("the pause is not two block intervals long")
