@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -69,6 +70,33 @@ func TestOldOutcomesDoNotPassForNewOnes(t *testing.T) {
 		t.Errorf("%q was passed on as new", r.Instruction.Ref)
 		return nil
 	})
+}
+
+func TestNoProofInTimeIsNotTakenForAnEmptyChain(t *testing.T) {
+	t.Parallel()
+	var asked atomic.Int64
+	for name, blocks := range map[string]func() error{
+		"slow": func() error { time.Sleep(2 * queryStagger); return nil },
+		"unavailable at first": func() error {
+			if asked.Add(1) == 1 {
+				return connect.NewError(connect.CodeUnavailable, errors.New("not yet"))
+			}
+			return nil
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			chain := startPaid(t, 1)
+			c := warmClient(t, chain, []Node{startLiar(t, chain, 0, lie{blocks: blocks, response: func(response *v1.SettleResponse) {
+				if response.GetFinal() != nil {
+					response.Event = nil // So the client has to ask.
+				}
+			}})})
+			if refs := history(t, c, Cursor{}, 1); len(refs) > 0 {
+				t.Errorf("%q were passed on as new", refs)
+			}
+		})
+	}
 }
 
 func TestOneNodesRefusalDoesNotEndTheOutcomes(t *testing.T) {

@@ -30,6 +30,7 @@ type lie struct {
 	status   func(*v1.InstructionStatus)
 	watch    func(*v1.WatchOutcomesRequest)
 	page     func(*v1.WatchOutcomesResponse) error
+	blocks   func() error
 }
 
 // A liar holds a validator's key and stands in front of its honest node.
@@ -88,6 +89,11 @@ func (l *liar) GetNetwork(ctx context.Context, request *v1.GetNetworkRequest) (*
 }
 
 func (l *liar) ListBlocks(_ context.Context, request *v1.ListBlocksRequest) (*v1.ListBlocksResponse, error) {
+	if l.blocks != nil {
+		if err := l.blocks(); err != nil {
+			return nil, err
+		}
+	}
 	return l.honest.ListBlocks(context.Background(), request)
 }
 

@@ -34,12 +34,12 @@ func (c *Client) Outcomes(ctx context.Context, signer instruction.Signer, from C
 func (c *Client) History(ctx context.Context, signer instruction.Signer, from Cursor, last uint64, each func(*receipt.Receipt, Cursor) error) error {
 	ctx, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
-	if from.Height == 0 {
-		known, err := c.knownFinal(ctx)
-		if err != nil {
+	for from.Height == 0 {
+		if known, err := c.knownFinal(ctx); err == nil {
+			from = Cursor{Height: known + 1}
+		} else if err = pause(ctx, err); err != nil {
 			return err
 		}
-		from = Cursor{Height: known + 1}
 	}
 	for turn, refusals := 0, 0; from.Height <= last; turn++ {
 		links, err := c.working(ctx)

@@ -47,6 +47,18 @@ type reply[Answer any] struct {
 	err    error
 }
 
+// askAll asks every node at once. Each gives one reply.
+func askAll[Answer any](links []*link, ask func(*Connection) (Answer, error)) <-chan reply[Answer] {
+	replies := make(chan reply[Answer], len(links))
+	for _, l := range links {
+		go func() {
+			answer, err := ask(l.connection)
+			replies <- reply[Answer]{answer, err}
+		}()
+	}
+	return replies
+}
+
 // firstAnswer asks one node after another until one answers.
 func firstAnswer[Answer any](ctx context.Context, c *Client, ask func(context.Context, *Connection) (Answer, error)) (Answer, error) {
 	links, err := c.working(ctx)
@@ -77,7 +89,7 @@ func firstAnswer[Answer any](ctx context.Context, c *Client, ask func(context.Co
 
 // knownFinal returns the height of the newest block that the client has seen
 // final. A new client has seen none, and yet its user may hold a receipt from a
-// moment ago: so it takes the best proof that its nodes can give at once.
+// moment ago: so it asks its nodes.
 func (c *Client) knownFinal(ctx context.Context) (uint64, error) {
 	c.mutex.Lock()
 	height := c.finalHeight()
@@ -85,30 +97,42 @@ func (c *Client) knownFinal(ctx context.Context) (uint64, error) {
 	if height > 0 {
 		return height, nil
 	}
-	links, err := c.working(ctx)
-	ctx, cancel := context.WithTimeout(ctx, queryStagger)
-	defer cancel()
-	heights := make(chan uint64, len(links))
-	for _, l := range links {
-		go func() { heights <- l.connection.provenHeight(ctx) }()
-	}
-	for range links {
-		height = max(height, <-heights)
-	}
-	return height, err
+	return c.bestProof(ctx)
 }
 
-// provenHeight is 0 if the node proves nothing.
-func (n *Connection) provenHeight(ctx context.Context) uint64 {
+// bestProof waits for one node's answer, and then briefly for better ones. It fails
+// if none answers, since silence must not pass for a chain that has no block yet.
+func (c *Client) bestProof(ctx context.Context) (uint64, error) {
+	links, err := c.working(ctx)
+	ctx, cancel := context.WithTimeout(ctx, queryTimeout)
+	defer cancel()
+	replies := askAll(links, func(n *Connection) (uint64, error) { return n.provenHeight(ctx) })
+	var heights []uint64
+	for range links {
+		if next := <-replies; next.err != nil {
+			err = next.err
+		} else {
+			heights = append(heights, next.answer)
+			defer time.AfterFunc(queryStagger, cancel).Stop()
+		}
+	}
+	if len(heights) == 0 {
+		return 0, err
+	}
+	return slices.Max(heights), nil
+}
+
+// provenHeight is 0 if the node says that no block is final yet.
+func (n *Connection) provenHeight(ctx context.Context) (uint64, error) {
 	response, err := n.service.ListBlocks(ctx, &v1.ListBlocksRequest{})
-	if err != nil || len(response.Blocks) != 1 {
-		return 0
+	if err != nil || len(response.Blocks) == 0 {
+		return 0, err
 	}
 	block, err := n.client.receipts.VerifyBlock(response.Blocks[0].GetFinality())
 	if err != nil {
-		return 0
+		return 0, fmt.Errorf("%w: %w", ErrForged, err)
 	}
-	return block.Height
+	return block.Height, nil
 }
 
 // Network returns one working node's account of the network.
@@ -218,13 +242,7 @@ func (c *Client) poll(ctx context.Context, signer instruction.Signer, ref string
 	links, err := c.working(ctx)
 	ctx, cancel := context.WithTimeout(ctx, wait+queryTimeout)
 	defer cancel()
-	replies := make(chan reply[Status], len(links))
-	for _, l := range links {
-		go func() {
-			status, err := l.connection.lookUp(ctx, signer, ref, wait)
-			replies <- reply[Status]{status, err}
-		}()
-	}
+	replies := askAll(links, func(n *Connection) (Status, error) { return n.lookUp(ctx, signer, ref, wait) })
 	for range links {
 		next := <-replies
 		switch {

@@ -33,3 +33,4 @@ What tests and reviews have found, and the test that keeps each one away.
 - **Each leaf could add 96 made-up tallies to those that a relay goes through at every step.** `TestACrowdOfLeavesOpensFewTallies`.
 - **An hour's stall of 2,000 validators tripled the cores' memory.** Stuck leaves go from relay to relay, so every relay came to hold and repeat every leaf's votes, and each collector held all of that from each relay. Small networks got there within the first minute, and looked flat. Relays now forget leaves that have left, collectors bound repeats, and a leaf stops repeating validations once it has requested. `TestMemoryStaysFlatWhileLeavesRove`.
 - **A stranger could make a node hold gigabytes**, with requests that lacked their last byte (400 of them held 613 MiB) or were lists of empty elements. `TestUnfinishedRequestsHoldLittleMemory`, `TestARequestOfEmptyElementsIsNotDecoded`.
+- **A new client took half a second's silence for a chain without blocks**, and so passed old outcomes on as new, and had no height to hold positions to. A test found it on a busy machine. It now waits for a node's proof. `TestNoProofInTimeIsNotTakenForAnEmptyChain`.
