@@ -79,21 +79,27 @@ test("the console", { timeout: 600_000 }, async (t) => {
     }
   });
 
-  await step("calls nobody absent on a leaf, over TLS", async () => {
-    const leaf = await context.newPage();
+  const leaf = await context.newPage();
+  await step("shows a leaf's view, over TLS", async () => {
     await leaf.goto(devnet.nodes()[9]);
     await shows(leaf, "#viewpoint", "leaf");
     await shows(leaf, "#stake-share", "100.0%");
-    await shows(leaf, "#validator-counts", /^\d+ present(\d unknown)?$/);
-    await leaf.close();
+    // A certificate has a quorum of signers, and may leave out the rest.
+    await shows(leaf, "#validator-counts", /^(10 present|9 present1 unknown|8 present2 unknown|7 present3 unknown)$/);
   });
 
   await step("follows an outage of 30 percent", async () => {
     devnet.obey("kill 30%");
     await shows(page, "#stake-share", "70.0%");
-    await shows(page, "#validator-counts", "7 present3 absent");
+    await shows(page, "#validator-counts", /^7 present3 absent$/);
     await shows(page, "#validator-detail", /: validator0\s\(10.0%\), validator1\s\(10.0%\), validator2\s\(10.0%\)$/);
     await advances(page);
+  });
+
+  await step("calls nobody absent on a leaf", async () => {
+    await shows(leaf, "#stake-share", "70.0%");
+    await shows(leaf, "#validator-counts", /^7 present3 unknown$/);
+    await leaf.close();
   });
 
   await step("explains a stall", async () => {
@@ -135,7 +141,7 @@ test("the console", { timeout: 600_000 }, async (t) => {
       json: { ...(await (await route.fetch()).json()), presence, stake_present: String(present) },
     }));
     await page.reload();
-    await shows(page, "#validator-counts", "1,500 present500 absent");
+    await shows(page, "#validator-counts", /^1,500 present500 absent$/);
     const strays = await page.$eval("#validator-map", (map) => [...map.querySelectorAll("rect")].map((tile) => tile.getBBox())
       .filter(({ x, y, width, height }) => !(width * height > 0 && x + width <= map.clientWidth + 1 && y + height <= map.clientHeight + 1)).length);
     assert.equal(strays, 0);
@@ -147,6 +153,6 @@ test("the console in emergency mode", { timeout: 180_000 }, async (t) => {
   const devnet = await Devnet.start(t, "--validators", "4", "--force-emergency");
   const page = await (await openBrowser(t)).newPage();
   await page.goto(/console +(\S+)/.exec(devnet.greeting)![1]);
-  await shows(page, "#reason", /(\d+) of the last \1 heights needed emergency mode/);
+  await shows(page, "#reason", / ([1-9]\d*) of the last \1 heights needed emergency mode/);
   await shows(page, "tr[data-stage=final]", "emergency");
 });
