@@ -94,7 +94,7 @@ func (s *state) targets() (targets []stake.Index) {
 
 // inTime leaves out, in the last moments before a height opens, the batchers that
 // are too far off to make it. A copy that entered in another region may then be
-// batched twice, which is harmless and concerns a few items in a hundred.
+// batched twice, which is harmless and concerns under one item in ten.
 func (s *state) inTime(targets []stake.Index) []stake.Index {
 	left := s.cutter.opening.Sub(s.now) - aimMargin
 	if !s.relay || left < 0 {

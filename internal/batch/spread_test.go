@@ -74,19 +74,36 @@ func TestTinyNetworks(t *testing.T) {
 	}
 }
 
-// In the last moments before a height opens, making the block matters more.
-func TestCopiesFromDifferentNodesAreBatchedOnce(t *testing.T) {
+// submitCopies has an instruction enter at three nodes every 10 ms for five
+// heights, for as long as the time until the next opening is as wanted.
+func submitCopies(t *testing.T, wanted func(untilOpening time.Duration) bool) *world {
 	w := newWorld(t, 20, 10)
-	for tick := range 400 {
-		if untilOpening := 2*second - time.Duration(tick%200)*10*ms; untilOpening > 300*ms {
+	for range 1000 {
+		if wanted(w.interval() - w.now.Sub(epoch)%w.interval()) {
 			w.submit(w.relays[3], w.relays[17], w.leaves[0])
 		}
 		w.run(10 * ms)
 	}
 	w.run(12 * second)
 	w.expectDrained()
+	return w
+}
+
+func TestCopiesFromDifferentNodesAreBatchedOnce(t *testing.T) {
+	w := submitCopies(t, func(untilOpening time.Duration) bool { return untilOpening > 250*ms })
+	w.expectWithin(w.interval(), included)
 	if w.copies > 0 {
 		t.Errorf("blocks held %d copies", w.copies)
+	}
+}
+
+// Without the trade there are no copies, and 48 of the 1,000 miss their block.
+func TestTheLastMomentsTradeSomeCopiesForMakingTheBlock(t *testing.T) {
+	w := submitCopies(t, func(time.Duration) bool { return true })
+	w.expectWithin(w.interval()+100*ms, included)
+	missed := slices.DeleteFunc(w.waits(included), func(wait time.Duration) bool { return wait <= w.interval() })
+	if total := len(w.transfers); w.copies > total/10 || len(missed) > total/50 {
+		t.Errorf("of %d instructions, %d missed their block, and blocks held %d copies", total, len(missed), w.copies)
 	}
 }
 
