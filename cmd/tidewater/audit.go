@@ -44,7 +44,7 @@ The audit shares no code with the node or with the bench's own report.`,
 	flags.StringVar(&workloadDir, "workload", "", "directory of the workload that was played")
 	flags.StringVar(&outsidePath, "outside-faults", "", "`FILE` like faults.json, of faults that the bench did not play itself, such as real power cuts")
 	flags.BoolVar(&asJSON, "json", false, "print JSON")
-	command.MarkFlagRequired("workload")
+	require(command, "workload")
 	return command
 }
 

@@ -56,8 +56,7 @@ directories with ` + "`tidewater report`.",
 	flags.StringVar(&options.Attach, "attach", "", "load the running network whose genesis.json, addresses.csv and members/ID.key are in this directory")
 	network.add(flags)
 	flags.StringVar(&startAt, "start-at", "", "when the load starts, in Unix seconds or RFC 3339; needed with --hosts")
-	command.MarkFlagRequired("workload")
-	command.MarkFlagRequired("out")
+	require(command, "workload", "out")
 	command.MarkFlagsMutuallyExclusive("attach", "data")
 	return command
 }
@@ -94,8 +93,7 @@ func newReportCommand() *cobra.Command {
 	}
 	command.Flags().StringVar(&workloadDir, "workload", "", "directory of the workload that was played")
 	command.Flags().StringVar(&out, "out", "", "directory for the results")
-	command.MarkFlagRequired("workload")
-	command.MarkFlagRequired("out")
+	require(command, "workload", "out")
 	return command
 }
 

@@ -2,16 +2,9 @@ package main
 
 import (
 	"context"
-	"encoding/json"
 	"fmt"
-	"io"
-	"os"
 	"path/filepath"
-	"strconv"
-	"strings"
-	"text/tabwriter"
 	"time"
-	"unicode"
 
 	"github.com/spf13/cobra"
 
@@ -19,7 +12,6 @@ import (
 	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/config"
-	"github.com/tidewater-clearing/tidewater/receipt"
 )
 
 // desk is the flags of every command that talks to nodes.
@@ -96,6 +88,26 @@ func (d *desk) listNodes(file *genesis.File) (nodes []client.Node, _ error) {
 	return nodes, nil
 }
 
+// memberDesk is the flags of every command that asks about one member's affairs.
+type memberDesk struct {
+	desk
+	key string
+}
+
+func (d *memberDesk) addFlags(command *cobra.Command) {
+	command.Flags().StringVar(&d.key, "key", "", "your key `FILE`")
+	d.desk.addFlags(command)
+	require(command, "key")
+}
+
+func (d *memberDesk) run(command *cobra.Command, act func(context.Context, *client.Client, instruction.Signer) error) error {
+	signer, err := readSigner(d.key)
+	if err != nil {
+		return err
+	}
+	return d.desk.run(command, func(ctx context.Context, c *client.Client) error { return act(ctx, c, signer) })
+}
+
 func readSigner(path string) (instruction.Signer, error) {
 	key, err := config.ReadMemberKey(path)
 	if err != nil {
@@ -113,46 +125,4 @@ func readSigners(paths []string) (signers []instruction.Signer, _ error) {
 		signers = append(signers, signer)
 	}
 	return signers, nil
-}
-
-func printJSON(output io.Writer, value any) error {
-	encoder := json.NewEncoder(output)
-	encoder.SetIndent("", "  ")
-	return encoder.Encode(value)
-}
-
-// printable gives a ref, which may be another member's text, no chance to steer the terminal.
-func printable(text string) string {
-	if strings.ContainsFunc(text, func(r rune) bool { return !unicode.IsPrint(r) }) {
-		return strconv.Quote(text)
-	}
-	return text
-}
-
-// printFields prints names and values in two columns.
-func printFields(output io.Writer, fields []receipt.Field) error {
-	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
-	for _, field := range fields {
-		fmt.Fprintf(table, "%s\t%s\n", field.Name, printable(field.Value))
-	}
-	return table.Flush()
-}
-
-func printReceipt(output io.Writer, r *receipt.Receipt, asJSON bool) error {
-	if asJSON {
-		return printJSON(output, r)
-	}
-	return printFields(output, r.Fields())
-}
-
-// saveJSON does nothing without a path.
-func saveJSON(path string, value any) error {
-	if path == "" {
-		return nil
-	}
-	text, err := json.MarshalIndent(value, "", "  ")
-	if err != nil {
-		return err
-	}
-	return os.WriteFile(path, append(text, '\n'), 0o644)
 }

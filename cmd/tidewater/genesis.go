@@ -1,11 +1,12 @@
 package main
 
 import (
-	"bytes"
 	"encoding/json"
 	"fmt"
+	"io"
 	"os"
 	"path/filepath"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -37,21 +38,7 @@ Every validator needs both files. A desk needs only genesis.json.`,
 			if charter.Parameters, err = parameters.parameters(); err != nil {
 				return err
 			}
-			if err := os.MkdirAll(out, 0o755); err != nil {
-				return err
-			}
-			names := config.Default().Paths
-			genesisPath, openingPath := filepath.Join(out, names.Genesis), filepath.Join(out, names.Opening)
-			file, err := charter.Found(genesisPath, openingPath)
-			if err != nil {
-				return err
-			}
-			if asJSON {
-				return printJSON(command.OutOrStdout(), map[string]any{"chain_id": file.ChainID(), "genesis": genesisPath, "opening": openingPath})
-			}
-			fmt.Fprintf(command.OutOrStdout(), "Wrote %s and %s: %d validators and %d members.\nChain id %v\n",
-				genesisPath, openingPath, len(file.Validators), len(file.Members), file.ChainID())
-			return nil
+			return found(command.OutOrStdout(), charter, out, asJSON)
 		},
 	}
 	flags := command.Flags()
@@ -65,10 +52,26 @@ Every validator needs both files. A desk needs only genesis.json.`,
 	flags.TimeVar(&charter.Start, "start", time.Time{}, []string{time.RFC3339}, "when the chain starts, in RFC 3339 (default: now)")
 	parameters.add(flags)
 	flags.BoolVar(&asJSON, "json", false, "print JSON")
-	for _, name := range []string{"name", "validators", "members", "out"} {
-		command.MarkFlagRequired(name)
-	}
+	require(command, "name", "validators", "members", "out")
 	return command
+}
+
+func found(output io.Writer, charter founding.Charter, directory string, asJSON bool) error {
+	if err := os.MkdirAll(directory, 0o755); err != nil {
+		return err
+	}
+	names := config.Default().Paths
+	genesisPath, openingPath := filepath.Join(directory, names.Genesis), filepath.Join(directory, names.Opening)
+	file, err := charter.Found(genesisPath, openingPath)
+	if err != nil {
+		return err
+	}
+	if asJSON {
+		return printJSON(output, map[string]any{"chain_id": file.ChainID(), "genesis": genesisPath, "opening": openingPath})
+	}
+	fmt.Fprintf(output, "Wrote %s and %s: %d validators and %d members.\nChain id %v\n",
+		genesisPath, openingPath, len(file.Validators), len(file.Members), file.ChainID())
+	return nil
 }
 
 // parameterFlags change the protocol's parameters from their defaults.
@@ -91,12 +94,17 @@ func (p *parameterFlags) parameters() (genesis.Parameters, error) {
 		settings = append(settings, "sequential_iterations=0")
 	}
 	for _, setting := range append(settings, p.others...) {
-		name, value, _ := bytes.Cut([]byte(setting), []byte("="))
-		decoder := json.NewDecoder(bytes.NewReader(fmt.Appendf(nil, "{%q: %s}", name, value)))
-		decoder.DisallowUnknownFields()
-		if err := decoder.Decode(&parameters); err != nil {
+		name, value, _ := strings.Cut(setting, "=")
+		if err := changeParameters(&parameters, fmt.Sprintf("{%q: %s}", name, value)); err != nil {
 			return parameters, fmt.Errorf("--parameter %s: %w", setting, err)
 		}
 	}
 	return parameters, parameters.Validate()
+}
+
+// changeParameters sets those that a JSON object names, as in a genesis file.
+func changeParameters(parameters *genesis.Parameters, object string) error {
+	decoder := json.NewDecoder(strings.NewReader(object))
+	decoder.DisallowUnknownFields()
+	return decoder.Decode(parameters)
 }

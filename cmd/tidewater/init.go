@@ -46,8 +46,6 @@ for each key, and never to replace a lost disk: for that, keep config.toml and j
 	flags.StringVar(&home.Listen.API, "listen-api", home.Listen.API, "where desks connect")
 	flags.StringVar(&home.Listen.Admin, "listen-admin", home.Listen.Admin, "loopback address for metrics and profiling")
 	flags.BoolVar(&home.History.Archive, "archive", false, "keep every block")
-	for _, name := range []string{"home", "key", "genesis", "opening", "addresses"} {
-		command.MarkFlagRequired(name)
-	}
+	require(command, "home", "key", "genesis", "opening", "addresses")
 	return command
 }

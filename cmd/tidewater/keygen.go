@@ -51,7 +51,7 @@ that anyone else needs. An existing file is never replaced.`,
 	}
 	member.Flags().Uint64Var(&key.Member, "member", 0, "the member's number")
 	member.Flags().Uint64Var(&key.Version, "version", 0, "for a replacement, one more than the version of the key that it replaces")
-	member.MarkFlagRequired("member")
+	require(member, "member")
 	command.AddCommand(validator, member)
 	return command
 }

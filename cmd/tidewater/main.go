@@ -49,3 +49,9 @@ func main() {
 		os.Exit(1)
 	}
 }
+
+func require(command *cobra.Command, flags ...string) {
+	for _, name := range flags {
+		command.MarkFlagRequired(name)
+	}
+}

@@ -1,16 +1,9 @@
 package main
 
 import (
-	"context"
-	"fmt"
-	"io"
-	"text/tabwriter"
-
 	"github.com/spf13/cobra"
 
-	"github.com/tidewater-clearing/tidewater/client"
 	"github.com/tidewater-clearing/tidewater/instruction"
-	"github.com/tidewater-clearing/tidewater/receipt"
 )
 
 func newDeliverCommand() *cobra.Command {
@@ -60,89 +53,4 @@ is "nothing to cancel". Either way, status gives the target's receipt.`,
 	require(command, "target")
 	s.addFlags(command, settlesAtOnce)
 	return command
-}
-
-func newUnmatchedCommand() *cobra.Command {
-	var d desk
-	var key string
-	var counterparty uint64
-	command := &cobra.Command{
-		Use:   "unmatched --key FILE",
-		Short: "List your instructions that wait for a match, and others' that wait for you",
-		Long: `List the one-sided instructions that you are a party to and that have no match yet, oldest first.
-
-The list is one node's word. Check the terms against your own record before you match them.`,
-		Example: "  tidewater unmatched --key desk.key --counterparty 2",
-		Args:    cobra.NoArgs,
-		RunE: func(command *cobra.Command, _ []string) error {
-			signer, err := readSigner(key)
-			if err != nil {
-				return err
-			}
-			only := &counterparty
-			if !command.Flags().Changed("counterparty") {
-				only = nil
-			}
-			return d.run(command, func(ctx context.Context, c *client.Client) error {
-				waiting, err := c.Unmatched(ctx, signer, only)
-				if err != nil {
-					return err
-				}
-				if d.json {
-					return printJSON(command.OutOrStdout(), describeWaiting(waiting))
-				}
-				return printWaiting(command.OutOrStdout(), signer.Member, waiting)
-			})
-		},
-	}
-	command.Flags().StringVar(&key, "key", "", "your key `FILE`")
-	command.Flags().Uint64Var(&counterparty, "counterparty", 0, "list only those with this `MEMBER`")
-	d.addFlags(command)
-	require(command, "key")
-	return command
-}
-
-// describeUnsettled lists an instruction's terms and expiry.
-func describeUnsettled(in *instruction.Instruction) []receipt.Field {
-	return append(receipt.Describe(in), receipt.Field{Name: "expiry", Value: formatTime(in.Expiry)})
-}
-
-func asObject(fields []receipt.Field) map[string]string {
-	object := map[string]string{}
-	for _, field := range fields {
-		object[field.Name] = field.Value
-	}
-	return object
-}
-
-func describeWaiting(waiting client.Waiting) map[string]any {
-	instructions := []map[string]string{}
-	for _, in := range waiting.Instructions {
-		instructions = append(instructions, asObject(describeUnsettled(&in)))
-	}
-	return map[string]any{"final_height": waiting.Height, "instructions": instructions, "omitted": waiting.Omitted}
-}
-
-func printWaiting(output io.Writer, member uint64, waiting client.Waiting) error {
-	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
-	fmt.Fprintf(table, "%d unmatched at final height %d\n", len(waiting.Instructions)+waiting.Omitted, waiting.Height)
-	for i, in := range waiting.Instructions {
-		if i == 0 {
-			fmt.Fprintln(table, "waits for\tref\tfrom\tto\tisin\tquantity\tcurrency\tamount\texpiry")
-		}
-		awaited, action := in.To.Member, "receive"
-		if in.Kind == instruction.Receive {
-			awaited, action = in.From.Member, "deliver"
-		}
-		who := fmt.Sprint("member ", awaited)
-		if awaited == member {
-			who = "you"
-		}
-		fmt.Fprintf(table, "%s to %s\t%s\t%d/%d\t%d/%d\t%s\t%d\t%s\t%d\t%s\n", who, action, printable(in.Ref),
-			in.From.Member, in.From.Number, in.To.Member, in.To.Number, in.ISIN, in.Quantity, in.Currency, in.Amount, formatTime(in.Expiry))
-	}
-	if waiting.Omitted > 0 {
-		fmt.Fprintf(table, "%d more did not fit: give --counterparty.\n", waiting.Omitted)
-	}
-	return table.Flush()
 }

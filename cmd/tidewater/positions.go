@@ -10,11 +10,11 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/tidewater-clearing/tidewater/client"
+	"github.com/tidewater-clearing/tidewater/instruction"
 )
 
 func newPositionsCommand() *cobra.Command {
-	var d desk
-	var key string
+	var d memberDesk
 	var account uint64
 	command := &cobra.Command{
 		Use:   "positions --key FILE",
@@ -25,11 +25,7 @@ Unlike a receipt, the list comes with no proof: it is the word of the validator 
 		Example: "  tidewater positions --key alice.key --account 10",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			signer, err := readSigner(key)
-			if err != nil {
-				return err
-			}
-			return d.run(command, func(ctx context.Context, c *client.Client) error {
+			return d.run(command, func(ctx context.Context, c *client.Client, signer instruction.Signer) error {
 				statement, err := c.Positions(ctx, signer)
 				if err != nil {
 					return err
@@ -44,10 +40,8 @@ Unlike a receipt, the list comes with no proof: it is the word of the validator 
 			})
 		},
 	}
-	command.Flags().StringVar(&key, "key", "", "the member's key `FILE`")
 	command.Flags().Uint64Var(&account, "account", 0, "list only this account")
 	d.addFlags(command)
-	command.MarkFlagRequired("key")
 	return command
 }
 

@@ -1,7 +1,6 @@
 package main
 
 import (
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -9,7 +8,6 @@ import (
 	"os/signal"
 	"runtime/debug"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -102,9 +100,7 @@ func studyCommand(command *cobra.Command, count int, run func(sim.Study, seedRan
 	command.Flags().StringVar(&parameters, "parameters", "{}", `changes to the default parameters, as in a genesis file: '{"uplinks": 3}'`)
 	command.Args = cobra.NoArgs
 	command.RunE = func(command *cobra.Command, _ []string) (err error) {
-		decoder := json.NewDecoder(strings.NewReader(parameters))
-		decoder.DisallowUnknownFields()
-		if err := decoder.Decode(&study.Parameters); err != nil {
+		if err := changeParameters(&study.Parameters, parameters); err != nil {
 			return fmt.Errorf("--parameters: %w", err)
 		}
 		if study.Share < 0 || study.Share >= 1.0/3 {

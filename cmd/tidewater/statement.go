@@ -6,12 +6,12 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/tidewater-clearing/tidewater/client"
+	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/statement"
 )
 
 func newStatementCommand() *cobra.Command {
-	var d desk
-	var key string
+	var d memberDesk
 	var from, to uint64
 	command := &cobra.Command{
 		Use:   "statement --key FILE [--from-height N] [--to-height N]",
@@ -26,11 +26,7 @@ Only a node that keeps the archive has all of them.`,
 		Example: "  tidewater statement --key desk.key --from-height 43201 --to-height 86400 > tuesday.csv",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			signer, err := readSigner(key)
-			if err != nil {
-				return err
-			}
-			return d.run(command, func(ctx context.Context, c *client.Client) error {
+			return d.run(command, func(ctx context.Context, c *client.Client, signer instruction.Signer) error {
 				if err := c.Ready(ctx); err != nil {
 					return err
 				}
@@ -50,10 +46,8 @@ Only a node that keeps the archive has all of them.`,
 		},
 	}
 	flags := command.Flags()
-	flags.StringVar(&key, "key", "", "your key `FILE`")
 	flags.Uint64Var(&from, "from-height", 1, "the first block whose movements are listed")
 	flags.Uint64Var(&to, "to-height", 0, "the last (default: the newest final block)")
 	d.addFlags(command)
-	require(command, "key")
 	return command
 }

@@ -79,10 +79,6 @@ func (d *delivery) keep(r *receipt.Receipt) error {
 	return d.onReceipt(r)
 }
 
-func formatTime(milliseconds int64) string {
-	return time.UnixMilli(milliseconds).UTC().Format(time.RFC3339)
-}
-
 // submission is the flags of every command that makes an instruction from its own.
 type submission struct {
 	delivery

@@ -38,12 +38,6 @@ func requireCash(command *cobra.Command, in *instruction.Instruction) {
 	require(command, "currency", "amount")
 }
 
-func require(command *cobra.Command, flags ...string) {
-	for _, name := range flags {
-		command.MarkFlagRequired(name)
-	}
-}
-
 // accountFlag reads MEMBER/ACCOUNT.
 type accountFlag instruction.Account
 

@@ -9,12 +9,12 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/tidewater-clearing/tidewater/client"
+	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/access"
 )
 
 func newTokenCommand() *cobra.Command {
-	var d desk
-	var key string
+	var d memberDesk
 	var life time.Duration
 	command := &cobra.Command{
 		Use:   "token --key FILE --node HOST:PORT",
@@ -31,11 +31,7 @@ expires, and only for reading. The other commands make their own.`,
 			if life <= 0 || life > access.MaxTokenLife {
 				return fmt.Errorf("--expires-in: must be positive and at most %v", access.MaxTokenLife)
 			}
-			signer, err := readSigner(key)
-			if err != nil {
-				return err
-			}
-			return d.run(command, func(ctx context.Context, c *client.Client) error {
+			return d.run(command, func(ctx context.Context, c *client.Client, signer instruction.Signer) error {
 				token, err := c.Connect(client.Node{Address: d.nodes[0]}).Token(ctx, signer, life)
 				if err != nil {
 					return err
@@ -48,11 +44,9 @@ expires, and only for reading. The other commands make their own.`,
 			})
 		},
 	}
-	command.Flags().StringVar(&key, "key", "", "the member's key `FILE`")
 	command.Flags().DurationVar(&life, "expires-in", time.Hour, "how long the token lasts")
 	d.addFlags(command)
 	command.Flags().MarkHidden("addresses")
 	command.Flags().Lookup("node").Usage = "the node's `HOST:PORT`"
-	command.MarkFlagRequired("key")
 	return command
 }

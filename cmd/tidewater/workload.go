@@ -49,7 +49,7 @@ func newWorkloadCommand() *cobra.Command {
 	flags.StringVar(&out, "out", "", "directory to write")
 	table.addFlags(flags)
 	addRecipeFlags(flags, &recipe)
-	command.MarkFlagRequired("out")
+	require(command, "out")
 	return command
 }
 

@@ -1,0 +1,75 @@
+package main
+
+import (
+	"encoding/json"
+	"fmt"
+	"io"
+	"os"
+	"strconv"
+	"strings"
+	"text/tabwriter"
+	"time"
+	"unicode"
+
+	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/receipt"
+)
+
+func printJSON(output io.Writer, value any) error {
+	encoder := json.NewEncoder(output)
+	encoder.SetIndent("", "  ")
+	return encoder.Encode(value)
+}
+
+// printable gives a ref, which may be another member's text, no chance to steer the terminal.
+func printable(text string) string {
+	if strings.ContainsFunc(text, func(r rune) bool { return !unicode.IsPrint(r) }) {
+		return strconv.Quote(text)
+	}
+	return text
+}
+
+// printFields prints names and values in two columns.
+func printFields(output io.Writer, fields []receipt.Field) error {
+	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
+	for _, field := range fields {
+		fmt.Fprintf(table, "%s\t%s\n", field.Name, printable(field.Value))
+	}
+	return table.Flush()
+}
+
+func printReceipt(output io.Writer, r *receipt.Receipt, asJSON bool) error {
+	if asJSON {
+		return printJSON(output, r)
+	}
+	return printFields(output, r.Fields())
+}
+
+// saveJSON does nothing without a path.
+func saveJSON(path string, value any) error {
+	if path == "" {
+		return nil
+	}
+	text, err := json.MarshalIndent(value, "", "  ")
+	if err != nil {
+		return err
+	}
+	return os.WriteFile(path, append(text, '\n'), 0o644)
+}
+
+// describeUnsettled lists an instruction's terms and expiry.
+func describeUnsettled(in *instruction.Instruction) []receipt.Field {
+	return append(receipt.Describe(in), receipt.Field{Name: "expiry", Value: formatTime(in.Expiry)})
+}
+
+func asObject(fields []receipt.Field) map[string]string {
+	object := map[string]string{}
+	for _, field := range fields {
+		object[field.Name] = field.Value
+	}
+	return object
+}
+
+func formatTime(milliseconds int64) string {
+	return time.UnixMilli(milliseconds).UTC().Format(time.RFC3339)
+}
