@@ -17,7 +17,7 @@ const (
 	axisLength = 440
 )
 
-// promised is the brief's bound on the wait, and where the plot's axis ends.
+// promised is the longest wait that is promised, and where the plot's axis ends.
 const promised = 10 * time.Second
 
 // bars are drawn over one another, the longest first.
