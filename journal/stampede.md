@@ -1,0 +1,34 @@
+# The stampede: a crowd that catches up must not congest those who vote
+
+**The problem.** 800 of 2,000 validators return after two minutes, while the rest hold 70% of stake and so are all needed.
+Catching up had a byte budget and had passed its own benchmark. On 125 two-core machines the first try made transfers
+wait 31 s. Nothing was wrong or lost, and the chain recovered once the load ended.
+
+**How we knew why.** Each validator's counters, sampled every few seconds, showed two phases. First catching up ran at
+4 MB/s for each returning validator. Twenty seconds later that had all but ended, yet relays were sending 42 MB/s instead
+of 6, and everyone received each transfer four to six times. Congestion had made live peers look silent, so batches were
+fetched again and instructions batched again, which kept up the congestion. A later run with `/proc/stat` showed the
+machines with no idle time at all, about a quarter of it going to their network tunnels.
+
+One run each, 3,000 transfers/s:
+
+| Change | Commit | p99 | Worst | Voting again |
+|---|---|---|---|---|
+| None | `d62993a` | 27.9 s | 30.8 s | not all within 110 s |
+| Hedges back off; a batcher that still delivers isn't silent; a relay that is behind takes no work; replay at low priority; serving stops while a height is decided, unless the chain has stalled | `4c93aae` | 22.7 s | 24.5 s | not all within 75 s |
+| A late height no longer counts as a stall; the returning validator pauses too, and takes no live feed; 2 MiB/s a server instead of 3 | `b4aa9e6` | 5.2 s | 5.9 s | half in 38 s, 95% in 60 s, all in 88 s |
+
+The first change ended the duplicates and hardly helped the wait. Its exception for stalls made the system bistable:
+once a height was 3.4 s late, every server took the chain to be stalled and served at full rate, which kept heights late.
+Now the later a height runs, the less is served, for up to five block intervals.
+
+**What it costs.** Catching up gets about three-fifths of the time, and 42 of the 800 missed the 60 s target. Those we looked at
+had empty disks, or shared a machine with so many other returning validators that it stayed saturated. We chose the
+desks' wait over that.
+
+**Wrong guesses.** We suspected the disk, since a checkpoint fell in the same seconds; but a vote's sync averaged 45 ms
+at worst on the machine that we watched. We thought of the lowest thread priority for all of start-up, and dropped it
+untried: on a busy machine it would starve a validator that the chain may be waiting for.
+
+**Next.** Two-thirds of the bytes are desks' signatures, which nobody checks in a final block. If a batch's digest committed
+to them separately, catching up could leave them out.
