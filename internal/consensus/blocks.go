@@ -215,7 +215,7 @@ func (c *Core) requestBlocks() {
 			c.send(request, c.holders(max(0, w.attempts-1))...)
 		}
 		w.attempts++
-		w.askAt = c.after(c.pace.timeout / 3 * time.Duration(min(w.attempts, 5)))
+		w.askAt = c.after(c.pace.askAgainWait(w.attempts))
 	}
 }
 

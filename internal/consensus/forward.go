@@ -28,12 +28,12 @@ func (c *Core) enqueue(t *tally, ballot Ballot) {
 		return
 	}
 	t.queued.Add(ballot.Signer)
-	wait := c.pace.timeout / 60
+	wait := c.pace.bundleWait()
 	switch {
 	case ballot.Signer == c.self:
 		wait = 0
 	case !c.needs(t.statement):
-		wait = c.pace.timeout / 4 // Too late for the certificate; it only counts in the roll call.
+		wait = c.pace.lateBundleWait()
 	}
 	if len(t.unchecked) == 0 || c.now.Add(wait).Before(t.flushAt) {
 		t.flushAt = c.after(wait)
@@ -100,7 +100,7 @@ func (c *Core) flush(t *tally) (wrong []Ballot) {
 		return wrong
 	}
 	if len(t.checked) == 0 {
-		t.widenAt = c.after(c.pace.timeout * 2 / 3)
+		t.widenAt = c.after(c.pace.answerWait())
 	}
 	t.checked = append(t.checked, ballots...)
 	c.send(&Votes{t.statement, ballots}, c.collectors(t.statement.Height)...)

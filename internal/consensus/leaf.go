@@ -71,7 +71,7 @@ func (c *Core) sendOwnVote(votes *Votes) {
 	l.votes = append(l.votes[max(0, len(l.votes)-maxOwnVotes):], votes)
 	c.sendUp(votes)
 	if c.needs(votes.Statement) {
-		c.expectAnswers(c.pace.timeout * 2 / 3)
+		c.expectAnswers(c.pace.answerWait())
 	}
 }
 
@@ -102,7 +102,7 @@ func (c *Core) tendUplinks() {
 			c.replaceUplink(relay)
 		default:
 			c.send(c.position(false), relay)
-			link.asked, link.answerBy = true, c.after(c.pace.timeout*2/3)
+			link.asked, link.answerBy = true, c.after(c.pace.answerWait())
 		}
 	}
 	if c.due(l.sentAt.Add(2 * c.pace.interval)) {
@@ -136,7 +136,7 @@ func (c *Core) replaceUplink(old stake.Index) {
 		}
 	}
 	delete(c.height.outlooks, old)
-	l.uplinks[slot] = uplink{asked: true, answerBy: c.after(c.pace.timeout * 3 / 2)} // It must connect first.
+	l.uplinks[slot] = uplink{asked: true, answerBy: c.after(c.pace.firstAnswerWait())}
 	c.send(c.position(false), l.relays[slot])
 	c.resendOwnVotes(l.relays[slot])
 }

@@ -63,10 +63,48 @@ func (p *pace) requestWait() time.Duration {
 	return min(p.emergencyWait<<p.doublings, longest)
 }
 
-// resendInterval is a second, with the default parameters.
-func (p *pace) resendInterval() time.Duration { return p.timeout * 5 / 3 }
-
 // stallTime is how long a height takes when every one of its iterations fails.
 func (p *pace) stallTime() time.Duration {
 	return time.Duration(p.parameters.SequentialIterations+2)*p.timeout + p.requestWait()
 }
+
+// The lesser waits are all parts of the timeout, and so stretch with it.
+
+// checkInLead is how long before check-ins close a proposer sends its own.
+func (p *pace) checkInLead() time.Duration { return p.timeout * 2 / 5 }
+
+// outlookLead is how long a relay's advice takes to reach its leaves.
+func (p *pace) outlookLead() time.Duration { return p.timeout / 6 }
+
+// outlookWait is how long after checking in a leaf expects that advice.
+func (p *pace) outlookWait() time.Duration { return p.timeout * 3 / 4 }
+
+// proposerWait is how long a relay waits to hear from a proposer, which takes
+// fewer trips than validating its candidate.
+func (p *pace) proposerWait() time.Duration { return p.timeout / 2 }
+
+// bundleWait is how long a relay gathers votes before it checks and forwards them.
+func (p *pace) bundleWait() time.Duration { return p.timeout / 60 }
+
+// lateBundleWait is for votes that missed their certificate, and count only in the roll call.
+func (p *pace) lateBundleWait() time.Duration { return p.timeout / 4 }
+
+// holdBackWait is how long a validation waits for that of a lower iteration.
+func (p *pace) holdBackWait() time.Duration { return p.timeout / 4 }
+
+// answerWait is how long those upstream have to answer a vote or a question.
+func (p *pace) answerWait() time.Duration { return p.timeout * 2 / 3 }
+
+// firstAnswerWait is for a new uplink, which must connect first.
+func (p *pace) firstAnswerWait() time.Duration { return p.timeout * 3 / 2 }
+
+// askAgainWait is how long a missing block is waited for, after so many requests.
+func (p *pace) askAgainWait(attempts int) time.Duration {
+	return p.timeout / 3 * time.Duration(min(attempts, 5))
+}
+
+// overdueWait is how long after a height's opening resending starts.
+func (p *pace) overdueWait() time.Duration { return 2 * p.timeout }
+
+// resendInterval is a second, with the default parameters.
+func (p *pace) resendInterval() time.Duration { return p.timeout * 5 / 3 }

@@ -13,7 +13,7 @@ import (
 // upstream. The cost is the same every second, however long it lasts.
 func (c *Core) resend() {
 	h := c.height
-	if h.resendAt.IsZero() && !c.due(h.opening.Add(2*c.pace.timeout)) || !c.due(h.resendAt) {
+	if h.resendAt.IsZero() && !c.due(h.opening.Add(c.pace.overdueWait())) || !c.due(h.resendAt) {
 		return
 	}
 	h.resends++

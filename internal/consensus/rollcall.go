@@ -43,7 +43,7 @@ func (c *Core) ownSequentialIterations() (iterations []uint32) {
 // checkInCloses is when relays give up on a proposer that hasn't checked in:
 // early enough for their advice to reach the leaves by the opening.
 func (c *Core) checkInCloses() time.Time {
-	return later(c.height.opening.Add(-c.pace.timeout/6), c.height.enteredAt.Add(c.pace.timeout/2))
+	return later(c.height.opening.Add(-c.pace.outlookLead()), c.height.enteredAt.Add(c.pace.proposerWait()))
 }
 
 // checkIn marks the last moment before the opening. A leaf expects advice from
@@ -53,11 +53,11 @@ func (c *Core) checkIn() {
 	if h.open == 0 {
 		c.schedule()
 	}
-	if h.checkedIn || !c.due(c.checkInCloses().Add(-c.pace.timeout*2/5)) {
+	if h.checkedIn || !c.due(c.checkInCloses().Add(-c.pace.checkInLead())) {
 		return
 	}
 	if c.leaf != nil {
-		c.expectAnswers(c.pace.timeout * 3 / 4)
+		c.expectAnswers(c.pace.outlookWait())
 	}
 	h.checkedIn = true
 	if !c.admitted(h.number) || c.forest.behind() {
@@ -212,8 +212,8 @@ func (c *Core) isHopeless(iteration uint32) bool {
 		return true
 	case len(candidates) > 0:
 		return candidates[0].refused
-	case iteration < h.open && c.due(h.openedAt.Add(c.pace.timeout/2)):
-		return true // A candidate takes fewer trips to reach a relay than to be validated.
+	case iteration < h.open && c.due(h.openedAt.Add(c.pace.proposerWait())):
+		return true
 	case c.relay.checkIns[CheckIn{h.number, iteration}]:
 		return c.isUnreachable(c.network.Proposer(h.number, iteration))
 	}

@@ -239,7 +239,7 @@ func (c *Core) holdsBack(t *tally) bool {
 			continue
 		}
 		if lower := c.relay.byClaim[rival.Statement(chain.Validate)]; lower != nil && lower.hasQuorum() && !lower.certified && c.needs(lower.statement) ||
-			!c.due(t.quorumAt.Add(c.pace.timeout/4)) {
+			!c.due(t.quorumAt.Add(c.pace.holdBackWait())) {
 			return true
 		}
 	}
