@@ -120,7 +120,7 @@ func (c *Core) noticeOwn(statement chain.Statement) {
 	case !c.contradicts(statement):
 	case c.admission.overridden:
 		c.admission.remembered[statement] = true
-		c.record.signed = append(c.record.signed, statement)
+		c.memory.signed = append(c.memory.signed, statement)
 		c.save(Record{Signed: &statement})
 	default:
 		c.setFloor(c.admission.from)

@@ -132,7 +132,7 @@ func (c *Core) adoptValidation(from stake.Index, warrant *chain.Certificate, spr
 	h := c.height
 	candidate := h.candidates.find(warrant.Block)
 	if candidate == nil || warrant.Statement != c.network.WarrantFor(&candidate.Header) {
-		h.awaited = append(h.awaited[max(0, len(h.awaited)-maxWanted):], awaited{warrant.Block, spread})
+		h.awaited = appendBounded(h.awaited, maxWanted, awaited{warrant.Block, spread})
 		c.want(warrant.Block, warrant.Height, from)
 		return
 	}
@@ -183,7 +183,7 @@ type want struct {
 func (c *Core) want(block chain.Hash, height uint64, from stake.Index) {
 	f := &c.forest
 	if !slices.ContainsFunc(f.wanted, func(w want) bool { return w.block == block }) {
-		f.wanted = append(f.wanted[max(0, len(f.wanted)-maxWanted):], want{block: block, height: height, from: from})
+		f.wanted = appendBounded(f.wanted, maxWanted, want{block: block, height: height, from: from})
 	}
 }
 

@@ -79,7 +79,7 @@ type Core struct {
 
 	forest    forest    // blocks and certificates
 	height    *height   // the attempt at the height above the tip
-	record    record    // what this validator has signed
+	memory    memory    // what this validator has signed
 	admission admission // whether it may sign at all
 	pace      pace      // how long to wait
 	benched   benched   // proposers that have failed lately
@@ -277,4 +277,9 @@ func earlier(a, b time.Time) time.Time {
 		return a
 	}
 	return b
+}
+
+// appendBounded adds an item to the newest of a list's others, of which it keeps so many.
+func appendBounded[Item any](list []Item, keep int, item Item) []Item {
+	return append(list[max(0, len(list)-keep):], item)
 }

@@ -241,7 +241,7 @@ func (c *Core) nextFinality() *chain.Finality {
 func (c *Core) setFinal(final chain.FinalBlock) {
 	f := &c.forest
 	f.final, f.finalHash = final, final.Hash()
-	f.recent = append(f.recent[max(0, len(f.recent)-maxRecent):], final.Block)
+	f.recent = appendBounded(f.recent, maxRecent, final.Block)
 	if f.whole = f.whole && len(f.branch) > 0 && f.branch[0] == final.Block; f.whole {
 		f.branch = f.branch[1:]
 	}

@@ -61,7 +61,7 @@ func (c *Core) moveToTip() {
 	}
 	c.pace.observeHeight(c.network.IsEmergency(tip.Iteration), c.now.Sub(left.opening))
 	c.height = c.newHeight(tip.Height + 1)
-	c.record.forgetBelow(tip.Height)
+	c.memory.forgetBelow(tip.Height)
 	if c.relay != nil {
 		c.relay.enter(c.height.number)
 	}

@@ -340,7 +340,7 @@ func TestACrowdOfLeavesOpensFewTallies(t *testing.T) {
 		t.Errorf("%d tallies", count)
 	}
 	request := chain.RequestFor(1, network.EmergencyIteration(0))
-	if relay.Receive(now, relays, &Votes{request, []Ballot{{Signer: relays}}}); relay.relay.byClaim[request] == nil {
+	if relay.Receive(now, relays, &Votes{request, []Ballot{{Signer: relays}}}); relay.relay.byStatement[request] == nil {
 		t.Error("a vote that matters found no room")
 	}
 }

@@ -68,7 +68,7 @@ func (c *Core) sendUp(message Message) {
 
 func (c *Core) sendOwnVote(votes *Votes) {
 	l := c.leaf
-	l.votes = append(l.votes[max(0, len(l.votes)-maxOwnVotes):], votes)
+	l.votes = appendBounded(l.votes, maxOwnVotes, votes)
 	c.sendUp(votes)
 	if c.needs(votes.Statement) {
 		c.expectAnswers(c.pace.answerWait())

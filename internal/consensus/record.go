@@ -91,16 +91,16 @@ func (c *Core) save(record Record) { c.effects.Save = append(c.effects.Save, rec
 
 // restore rebuilds the state that the records describe.
 func (c *Core) restore(config Config) {
-	c.record.breach = config.Breach
+	c.memory.breach = config.Breach
 	if config.Breach == nil {
-		c.record.breach = chain.Breach
+		c.memory.breach = chain.Breach
 	}
 	c.admission = newAdmission(config.Final.Height)
 	c.height = c.newHeight(config.Final.Height + 1)
 	for _, record := range config.Records {
 		switch {
 		case record.Signed != nil:
-			c.record.signed = append(c.record.signed, *record.Signed)
+			c.memory.signed = append(c.memory.signed, *record.Signed)
 			c.admission.remembered[*record.Signed] = true
 		case record.Floor != nil:
 			c.admission.floor, c.admission.overridden = *record.Floor, record.Override

@@ -24,8 +24,8 @@ type relay struct {
 	subscribers []stake.Index
 	heardAt     map[stake.Index]time.Time
 
-	tallies []*tally
-	byClaim map[chain.Statement]*tally
+	tallies     []*tally
+	byStatement map[chain.Statement]*tally
 	// touched lists the tallies that each peer has contributed to, oldest first.
 	touched map[stake.Index][]*tally
 	// latest is the newest vote that each peer sent as its own, to remind it of after a restart.
@@ -40,7 +40,7 @@ type relay struct {
 
 func newRelay() *relay {
 	return &relay{
-		heardAt: map[stake.Index]time.Time{}, byClaim: map[chain.Statement]*tally{},
+		heardAt: map[stake.Index]time.Time{}, byStatement: map[chain.Statement]*tally{},
 		touched: map[stake.Index][]*tally{}, latest: map[stake.Index]chain.Vote{},
 		rollCall: rollCall{checkIns: map[CheckIn]bool{}, unreachable: map[stake.Index]uint64{}},
 	}

@@ -45,7 +45,7 @@ func (c *Core) resendAsRelay() {
 			c.send(&Votes{t.statement, slices.Clip(t.checked)}, c.widen(c.collectors(t.statement.Height))...)
 		}
 	}
-	requests := c.relay.byClaim[chain.RequestFor(h.number, c.network.EmergencyIteration(h.wave))]
+	requests := c.relay.byStatement[chain.RequestFor(h.number, c.network.EmergencyIteration(h.wave))]
 	if requests != nil && h.resends > 2 && slices.Contains(c.collectors(h.number), c.self) {
 		c.reportRoll(requests)
 	}

@@ -155,7 +155,7 @@ func (c *Core) callRoll() {
 		if tip.Iteration == 0 {
 			kind = chain.Seal
 		}
-		if t := r.byClaim[tip.As(kind)]; t != nil && t.hasQuorum() {
+		if t := r.byStatement[tip.As(kind)]; t != nil && t.hasQuorum() {
 			c.reportRoll(t)
 		}
 		c.expireSubscribers()

@@ -108,7 +108,7 @@ func (c *Core) receiveVotes(from stake.Index, votes *Votes) (quorum bool) {
 		c.ban(from, "malformed votes")
 		return false
 	}
-	if r := c.relay; direct && from != c.self && len(r.tallies) >= crowdedTallies && r.byClaim[statement] == nil && !c.worthForwarding(statement) {
+	if r := c.relay; direct && from != c.self && len(r.tallies) >= crowdedTallies && r.byStatement[statement] == nil && !c.worthForwarding(statement) {
 		return false
 	}
 	t, part := c.partOf(statement, from)
@@ -141,16 +141,16 @@ func (c *Core) maxRepeats() int {
 
 func (c *Core) partOf(statement chain.Statement, source stake.Index) (*tally, *part) {
 	r := c.relay
-	t := r.byClaim[statement]
+	t := r.byStatement[statement]
 	if t == nil {
 		t = &tally{statement: statement, electorate: c.network.Electorate(statement), bySource: map[stake.Index]*part{}}
 		for _, other := range r.tallies {
 			if _, broken := chain.Breach(statement, other.statement); broken && len(t.rivals) < maxRivals {
 				t.rivals = append(t.rivals, other.statement)
-				other.rivals = append(other.rivals[max(0, len(other.rivals)-maxRivals):], statement)
+				other.rivals = appendBounded(other.rivals, maxRivals, statement)
 			}
 		}
-		r.tallies, r.byClaim[statement] = append(r.tallies, t), t
+		r.tallies, r.byStatement[statement] = append(r.tallies, t), t
 	}
 	if t.bySource[source] == nil {
 		t.bySource[source] = &part{source: source}
@@ -167,7 +167,7 @@ func (c *Core) partOf(statement chain.Statement, source stake.Index) (*tally, *p
 func (r *relay) withdraw(source stake.Index, count int) {
 	for _, t := range r.touched[source][:count] {
 		if t.remove(source); len(t.parts) == 0 {
-			delete(r.byClaim, t.statement)
+			delete(r.byStatement, t.statement)
 		}
 	}
 	r.touched[source] = slices.Delete(r.touched[source], 0, count)
@@ -177,7 +177,7 @@ func (r *relay) withdraw(source stake.Index, count int) {
 func (r *relay) dropTallies(drop func(*tally) bool) {
 	for _, t := range r.tallies {
 		if drop(t) {
-			delete(r.byClaim, t.statement)
+			delete(r.byStatement, t.statement)
 		}
 	}
 	r.tallies = slices.DeleteFunc(r.tallies, drop)
@@ -195,7 +195,7 @@ func (c *Core) expel(source stake.Index) {
 // collect makes one certificate if it can, and reports whether anything changed.
 func (c *Core) collect() bool {
 	for _, t := range c.relay.tallies {
-		if !t.hasQuorum() || t.certified || !c.needs(t.statement) || c.holdsBack(t) {
+		if !c.isComplete(t) || c.holdsBack(t) {
 			continue
 		}
 		parts := t.distinct()
@@ -209,6 +209,11 @@ func (c *Core) collect() bool {
 		}
 	}
 	return false
+}
+
+// isComplete reports whether a tally has the votes for a certificate that is still needed.
+func (c *Core) isComplete(t *tally) bool {
+	return t.hasQuorum() && !t.certified && c.needs(t.statement)
 }
 
 // expelLiars traces a wrong sum to its senders, and reports whether it found any.
@@ -238,8 +243,8 @@ func (c *Core) holdsBack(t *tally) bool {
 		if rival.Iteration >= t.statement.Iteration || rival.refused {
 			continue
 		}
-		if lower := c.relay.byClaim[rival.Statement(chain.Validate)]; lower != nil && lower.hasQuorum() && !lower.certified && c.needs(lower.statement) ||
-			!c.due(t.quorumAt.Add(c.pace.holdBackWait())) {
+		lower := c.relay.byStatement[rival.Statement(chain.Validate)]
+		if lower != nil && c.isComplete(lower) || !c.due(t.quorumAt.Add(c.pace.holdBackWait())) {
 			return true
 		}
 	}
@@ -280,7 +285,7 @@ func bisect[Item any](items []Item, valid func([]Item) bool) (guilty []Item) {
 // seekEvidence looks for the same signer in the tallies that conflict with this one.
 func (c *Core) seekEvidence(t *tally, ballot Ballot) {
 	for _, statement := range t.rivals {
-		rival := c.relay.byClaim[statement]
+		rival := c.relay.byStatement[statement]
 		if rival == nil || !rival.signers.Has(ballot.Signer) {
 			continue
 		}

@@ -109,14 +109,19 @@ func (c *Core) validate() {
 		if !candidate.judged {
 			c.judge(candidate)
 		}
-		if !candidate.judged || candidate.refused || c.network.Committee(h.number, candidate.Iteration).Of(c.self) == 0 ||
-			slices.ContainsFunc(h.candidates.at(candidate.Iteration), func(rival *offer) bool { return rival.voted }) {
+		if !candidate.judged || candidate.refused || !c.hasSeatToUse(candidate.Iteration) {
 			continue
 		}
 		if statement := candidate.Statement(chain.Validate); c.needs(statement) && c.mayClimb(h.ratified, candidate.Iteration) {
 			candidate.voted = c.vote(statement)
 		}
 	}
+}
+
+// hasSeatToUse reports whether we sit on an iteration's committee and have yet to vote in it.
+func (c *Core) hasSeatToUse(iteration uint32) bool {
+	return c.network.Committee(c.height.number, iteration).Of(c.self) > 0 &&
+		!slices.ContainsFunc(c.height.candidates.at(iteration), func(candidate *offer) bool { return candidate.voted })
 }
 
 // judge adds to inspect the checks that depend on this validator's own clock
