@@ -14,6 +14,16 @@
 // Safety rests on signing.go and on verifying certificates (forest.go), and on
 // nothing else. The other files only choose when to sign and whom to tell, so a
 // mistake there, or a lie that they believe, costs time and no more.
+//
+// Start at Core.advance, which lists every step. The steps are in:
+//
+//	height, pace, rollcall, benched   when an iteration opens, and when it has failed
+//	propose, blocks, voting           making blocks, receiving them, and voting on them
+//	forest, want                      certificates, the tip and finality; missing blocks
+//	signing, record, admission        the signing rules, across restarts too
+//	leaf, relay, forward              how votes and certificates travel
+//	tally, collect, evidence          adding votes up, and catching liars
+//	resend                            repairing losses, and ending a stall
 package consensus
 
 import (
@@ -279,7 +289,7 @@ func earlier(a, b time.Time) time.Time {
 	return b
 }
 
-// appendBounded adds an item to the newest of a list's others, of which it keeps so many.
+// appendBounded adds an item to a list, after dropping all but its newest keep.
 func appendBounded[Item any](list []Item, keep int, item Item) []Item {
 	return append(list[max(0, len(list)-keep):], item)
 }

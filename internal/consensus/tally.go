@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tidewater-clearing/tidewater/internal/bls"
 	"github.com/tidewater-clearing/tidewater/internal/chain"
 	"github.com/tidewater-clearing/tidewater/internal/stake"
 )
@@ -16,10 +15,6 @@ const (
 	// Beyond crowdedTallies, a leaf opens a tally only for what the relay knows to
 	// be real. Its uplink showed it the block, so an honest leaf loses nothing.
 	crowdedTallies = 1024
-	// maxRivals bounds the statements that a vote is compared with for evidence.
-	maxRivals = 4
-	// maxAccusations bounds the evidence verified at one height.
-	maxAccusations = 8
 )
 
 // A tally gathers the votes for one statement. They are added up unchecked and
@@ -95,41 +90,59 @@ func (t *tally) distinct() (parts []*part) {
 	return parts
 }
 
+// receiveVotes reports whether the votes have completed a quorum.
 func (c *Core) receiveVotes(from stake.Index, votes *Votes) (quorum bool) {
-	statement, height := votes.Statement, c.height.number
-	if statement.Height > height+1 || statement.Height+2 < height || len(votes.Ballots) == 0 {
+	statement := votes.Statement
+	if len(votes.Ballots) == 0 || !c.isTimely(statement) {
 		return false
 	}
-	if statement.Kind == chain.Validate && (statement.Height < height || c.network.Wave(statement.Iteration) > c.height.wave+1) {
-		return false // Each made-up iteration would cost a committee to draw and to keep.
-	}
+	// Votes come direct from their signer, or else from a relay that answers for them.
 	direct := from == c.self || !c.network.IsRelay(from)
 	if !c.network.Votable(statement) || direct && (len(votes.Ballots) > 1 || votes.Ballots[0].Signer != from) {
 		c.ban(from, "malformed votes")
 		return false
 	}
-	if r := c.relay; direct && from != c.self && len(r.tallies) >= crowdedTallies && r.byStatement[statement] == nil && !c.worthForwarding(statement) {
+	if direct && from != c.self && !c.leafMayTally(statement) {
 		return false
 	}
-	t, part := c.partOf(statement, from)
-	hadQuorum := t.hasQuorum()
+	t := c.tallyOf(statement)
+	part, hadQuorum := c.relay.partOf(t, from), t.hasQuorum()
 	for _, ballot := range votes.Ballots {
-		if part.signers.Has(ballot.Signer) || t.electorate.Of(ballot.Signer) == 0 ||
-			len(part.ballots) >= c.maxRepeats() && t.signers.Has(ballot.Signer) {
-			continue
-		}
-		part.signers.Add(ballot.Signer)
-		part.ballots = append(part.ballots, ballot)
-		t.count(ballot.Signer)
-		c.seekEvidence(t, ballot)
-		if ballot.Signer == from && isRecorded(statement.Kind) && statement.Height >= c.relay.latest[from].Height {
-			c.relay.latest[from] = ballot.vote(statement)
-		}
-		if direct {
+		if c.addBallot(t, part, ballot) && direct {
 			c.enqueue(t, ballot)
 		}
 	}
 	return t.hasQuorum() && !hadQuorum
+}
+
+// isTimely is stricter with validations, since each made-up iteration would cost
+// a committee to draw and to keep.
+func (c *Core) isTimely(statement chain.Statement) bool {
+	h := c.height
+	if statement.Height > h.number+1 || statement.Height+2 < h.number {
+		return false
+	}
+	return statement.Kind != chain.Validate || statement.Height >= h.number && c.network.Wave(statement.Iteration) <= h.wave+1
+}
+
+func (c *Core) leafMayTally(statement chain.Statement) bool {
+	return len(c.relay.tallies) < crowdedTallies || c.relay.byStatement[statement] != nil || c.worthForwarding(statement)
+}
+
+// addBallot reports whether the part has taken the ballot.
+func (c *Core) addBallot(t *tally, part *part, ballot Ballot) bool {
+	signer := ballot.Signer
+	if part.signers.Has(signer) || t.electorate.Of(signer) == 0 || len(part.ballots) >= c.maxRepeats() && t.signers.Has(signer) {
+		return false
+	}
+	part.signers.Add(signer)
+	part.ballots = append(part.ballots, ballot)
+	t.count(signer)
+	c.seekEvidence(t, ballot)
+	if signer == part.source && isRecorded(t.statement.Kind) && t.statement.Height >= c.relay.latest[signer].Height {
+		c.relay.latest[signer] = ballot.vote(t.statement)
+	}
+	return true
 }
 
 // maxRepeats is the size from which a part takes only signers that the tally lacks:
@@ -139,19 +152,23 @@ func (c *Core) maxRepeats() int {
 	return 2 * int(c.network.Parameters.Uplinks) * c.network.Table.Len() / len(c.network.Relays())
 }
 
-func (c *Core) partOf(statement chain.Statement, source stake.Index) (*tally, *part) {
+func (c *Core) tallyOf(statement chain.Statement) *tally {
 	r := c.relay
-	t := r.byStatement[statement]
-	if t == nil {
-		t = &tally{statement: statement, electorate: c.network.Electorate(statement), bySource: map[stake.Index]*part{}}
-		for _, other := range r.tallies {
-			if _, broken := chain.Breach(statement, other.statement); broken && len(t.rivals) < maxRivals {
-				t.rivals = append(t.rivals, other.statement)
-				other.rivals = appendBounded(other.rivals, maxRivals, statement)
-			}
-		}
-		r.tallies, r.byStatement[statement] = append(r.tallies, t), t
+	if t := r.byStatement[statement]; t != nil {
+		return t
 	}
+	t := &tally{statement: statement, electorate: c.network.Electorate(statement), bySource: map[stake.Index]*part{}}
+	for _, other := range r.tallies {
+		if _, broken := chain.Breach(statement, other.statement); broken && len(t.rivals) < maxRivals {
+			t.rivals = append(t.rivals, other.statement)
+			other.rivals = appendBounded(other.rivals, maxRivals, statement)
+		}
+	}
+	r.tallies, r.byStatement[statement] = append(r.tallies, t), t
+	return t
+}
+
+func (r *relay) partOf(t *tally, source stake.Index) *part {
 	if t.bySource[source] == nil {
 		t.bySource[source] = &part{source: source}
 		t.parts = append(t.parts, t.bySource[source])
@@ -160,7 +177,7 @@ func (c *Core) partOf(statement chain.Statement, source stake.Index) (*tally, *p
 			r.withdraw(source, 1)
 		}
 	}
-	return t, t.bySource[source]
+	return t.bySource[source]
 }
 
 // withdraw removes so many of a peer's contributions, oldest first.
@@ -190,119 +207,4 @@ func (r *relay) dropTallies(drop func(*tally) bool) {
 func (c *Core) expel(source stake.Index) {
 	c.ban(source, "a vote with a wrong signature")
 	c.relay.withdraw(source, len(c.relay.touched[source]))
-}
-
-// collect makes one certificate if it can, and reports whether anything changed.
-func (c *Core) collect() bool {
-	for _, t := range c.relay.tallies {
-		if !c.isComplete(t) || c.holdsBack(t) {
-			continue
-		}
-		parts := t.distinct()
-		if sum, valid := c.addUp(t.statement, parts); valid {
-			t.certified = true
-			c.adoptCertificate(c.self, &chain.Certificate{Statement: t.statement, Signers: slices.Clone(t.signers), Sum: sum}, true)
-			return true
-		}
-		if c.expelLiars(t.statement, parts) {
-			return true
-		}
-	}
-	return false
-}
-
-// isComplete reports whether a tally has the votes for a certificate that is still needed.
-func (c *Core) isComplete(t *tally) bool {
-	return t.hasQuorum() && !t.certified && c.needs(t.statement)
-}
-
-// expelLiars traces a wrong sum to its senders, and reports whether it found any.
-// A sum also fails when its signers have picked keys that cancel out, which is no
-// fault of the relay that carried their votes, so a suspect is checked again.
-func (c *Core) expelLiars(statement chain.Statement, parts []*part) (found bool) {
-	for _, suspect := range bisect(parts, func(parts []*part) bool { _, valid := c.addUp(statement, parts); return valid }) {
-		if signers, signatures := split(suspect.ballots); !c.network.Keys.VerifyEach(signers, c.network.Message(statement), signatures) {
-			c.expel(suspect.source)
-			found = true
-		}
-	}
-	return found
-}
-
-// holdsBack delays a validation while a lower iteration's may be about to
-// complete, or is complete and itself held back, so that parallel iterations
-// usually lead to one round of Ratify.
-func (c *Core) holdsBack(t *tally) bool {
-	if t.statement.Kind != chain.Validate {
-		return false
-	}
-	if t.quorumAt.IsZero() {
-		t.quorumAt = c.now
-	}
-	for _, rival := range c.height.candidates {
-		if rival.Iteration >= t.statement.Iteration || rival.refused {
-			continue
-		}
-		lower := c.relay.byStatement[rival.Statement(chain.Validate)]
-		if lower != nil && c.isComplete(lower) || !c.due(t.quorumAt.Add(c.pace.holdBackWait())) {
-			return true
-		}
-	}
-	return !c.mayClimb(c.height.announced, t.statement.Iteration)
-}
-
-func (c *Core) addUp(statement chain.Statement, parts []*part) (sum bls.Sum, valid bool) {
-	var ballots []Ballot
-	for _, part := range parts {
-		ballots = append(ballots, part.ballots...)
-	}
-	signers, signatures := split(ballots)
-	sum, valid = c.network.Keys.Add(signatures)
-	return sum, valid && c.network.Keys.VerifySum(signers, c.network.Message(statement), sum)
-}
-
-func split(ballots []Ballot) (signers []uint32, signatures []bls.Signature) {
-	signers, signatures = make([]uint32, len(ballots)), make([]bls.Signature, len(ballots))
-	for i, ballot := range ballots {
-		signers[i], signatures[i] = uint32(ballot.Signer), ballot.Signature
-	}
-	return signers, signatures
-}
-
-// bisect finds the items to blame in a list that is known to be invalid.
-func bisect[Item any](items []Item, valid func([]Item) bool) (guilty []Item) {
-	if len(items) == 1 {
-		return items
-	}
-	for _, half := range [][]Item{items[:len(items)/2], items[len(items)/2:]} {
-		if !valid(half) {
-			guilty = append(guilty, bisect(half, valid)...)
-		}
-	}
-	return guilty
-}
-
-// seekEvidence looks for the same signer in the tallies that conflict with this one.
-func (c *Core) seekEvidence(t *tally, ballot Ballot) {
-	for _, statement := range t.rivals {
-		rival := c.relay.byStatement[statement]
-		if rival == nil || !rival.signers.Has(ballot.Signer) {
-			continue
-		}
-		part := rival.parts[slices.IndexFunc(rival.parts, func(p *part) bool { return p.signers.Has(ballot.Signer) })]
-		c.accuse(chain.Evidence{First: part.ballotOf(ballot.Signer).vote(statement), Second: ballot.vote(t.statement)})
-	}
-}
-
-// accuse reports evidence if it is sound, once for each validator.
-func (c *Core) accuse(evidence chain.Evidence) {
-	r := c.relay
-	if r == nil || r.accused.Has(evidence.First.Signer) || r.accusations >= maxAccusations {
-		return
-	}
-	r.accusations++
-	if _, err := evidence.Verify(c.network); err == nil {
-		r.accused.Add(evidence.First.Signer)
-		c.effects.Evidence = append(c.effects.Evidence, evidence)
-	}
 }
