@@ -51,12 +51,13 @@ func Summarize(results []Result) Summary {
 	var heights, retried int
 	for _, result := range results {
 		waits, heights, retried = append(waits, result.Waits...), heights+result.Heights, retried+result.Retried
-		summary.Bytes += result.Traffic.Received / len(results)
-		summary.MostBytes += result.Traffic.MostReceived / len(results)
+		summary.Bytes += result.Traffic.Received
+		summary.MostBytes += result.Traffic.MostReceived
 		summary.WorstP99 = max(summary.WorstP99, result.Waits.Quantile(0.99))
 	}
 	slices.Sort(waits)
 	summary.Median, summary.P99, summary.Worst = waits.Quantile(0.5), waits.Quantile(0.99), waits.Quantile(1)
+	summary.Bytes, summary.MostBytes = summary.Bytes/len(results), summary.MostBytes/len(results)
 	summary.Retried = float64(retried) / float64(heights)
 	return summary
 }

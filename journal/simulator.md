@@ -1,0 +1,94 @@
+# The simulator, and what it has shown
+
+**The problem.** The signing rules have a proof. Liveness had nothing, and the failures that we fear need
+2,000 validators or a rare order of events. `tidewater sim` drives the real core from a seed;
+`--seed S` replays one run with a trace, and `--messages` adds every message.
+
+## What is modelled
+
+- Round trips are 80, 120 and 160 ms between three regions and 80 ms within one. A leaf's new link costs a
+  handshake. A signature check costs 2 ms, a sync up to 10 ms, and executing a block 40 to 80 ms.
+- Batches, execution and catching up are stand-ins, not the real packages. A dead batcher costs 500 ms once.
+- Validators don't compete for a core, and only sending is limited by bandwidth.
+- Signatures are keyed hashes, except in one seed in 500. One seed in four encodes every message and record.
+- The judge sees every honest vote and assumes that the faulty sign everything. So a fork counts once it is
+  possible, even if no node has seen it.
+- Only stake that the quorum can spare loses its signing record. One that then votes on a rolled-back
+  record counts as faulty, as the documents say.
+
+## Safety and resuming
+
+`tidewater sim --seeds 100000` (at 39f83a0, about 100 minutes of one core) broke no promise. After healing, a
+new transfer was final at every healed validator in 3.9 s at the median and 17 s at p99. The worst took 192 s,
+with two proposers a wave and clocks minutes apart. Earlier runs failed to resume: see [bugs.md](bugs.md).
+5,000 further seeds at 7bba7f2 broke none either. `make test` runs 500.
+
+| `--without` | First caught at seed | As |
+|---|---|---|
+| `once` | 62 | two blocks ratified in one iteration |
+| `lock` | 3 | two irrevocable blocks at one height |
+| `seal` | 0 | an attested block replaced by a higher iteration |
+
+We expected a fork without `once` too, and got none in 3,000 seeds, only deadlocks. The core signs about one
+tip at a time, which happens to cover for it.
+
+## 30% of stake drops out
+
+`tidewater sim outages --seeds 1008` (at 39f83a0), with 2,000 validators. "Proposers" and "collectors" are
+those of the next height, "relays" the smallest of them, and "uplinks" as many leaves' as can be had.
+
+| Victims | runs | median | p99 | the worst run's p99 | worst |
+|---|---|---|---|---|---|
+| collectors, reset | 63 | 4.10 s | 5.16 s | 5.42 s | 5.80 s |
+| collectors, silent | 63 | 4.10 s | 5.17 s | 5.76 s | 6.15 s |
+| largest, reset | 63 | 4.09 s | 5.13 s | 5.46 s | 5.85 s |
+| largest, silent | 63 | 4.09 s | 5.13 s | 5.31 s | 5.68 s |
+| proposers, reset | 63 | 4.03 s | 5.15 s | 5.63 s | 6.01 s |
+| proposers, silent | 63 | 4.04 s | 5.17 s | 5.72 s | 6.11 s |
+| random, reset | 63 | 4.05 s | 5.10 s | 5.33 s | 5.72 s |
+| random, silent | 63 | 4.06 s | 5.11 s | 5.45 s | 5.83 s |
+| region, reset | 63 | 4.10 s | 5.16 s | 5.45 s | 5.84 s |
+| region, silent | 63 | 4.10 s | 5.16 s | 5.84 s | 6.22 s |
+| relays, reset | 63 | 4.09 s | 5.13 s | 5.80 s | 6.18 s |
+| relays, silent | 63 | 4.10 s | 5.17 s | 5.72 s | 6.10 s |
+| smallest, reset | 63 | 3.80 s | 4.80 s | 5.09 s | 5.47 s |
+| smallest, silent | 63 | 3.80 s | 4.81 s | 5.18 s | 5.56 s |
+| uplinks, reset | 63 | 4.09 s | 5.15 s | 5.69 s | 6.08 s |
+| uplinks, silent | 63 | 4.11 s | 5.68 s | 6.80 s | 7.18 s |
+| all | 1008 | 4.04 s | 5.15 s | 6.80 s | 7.18 s |
+
+## 30% of stake attacks
+
+`tidewater sim attacks` (at dfd6e67), with 2,000 validators. The attackers are the largest or at random.
+
+| Attack | runs | median | p99 | the worst run's p99 | worst |
+|---|---|---|---|---|---|
+| blocks the seal, largest | 6 | 4.22 s | 6.03 s | 7.18 s | 7.56 s |
+| blocks the seal, random | 6 | 4.17 s | 6.36 s | 6.97 s | 7.35 s |
+| censors, largest | 6 | 3.89 s | 5.03 s | 5.12 s | 5.39 s |
+| censors, random | 6 | 3.86 s | 5.02 s | 5.11 s | 5.45 s |
+| never proposes, largest | 6 | 3.88 s | 5.26 s | 5.38 s | 5.65 s |
+| never proposes, random | 6 | 3.83 s | 5.11 s | 5.19 s | 5.53 s |
+| splits the vote, largest | 6 | 4.33 s | 5.89 s | 5.92 s | 6.07 s |
+| splits the vote, random | 6 | 4.36 s | 5.92 s | 6.22 s | 6.60 s |
+| all | 48 | 4.07 s | 5.84 s | 7.18 s | 7.56 s |
+
+Our first attack on the seal did nothing, because the hidden candidate simply won. It bites when only leaves
+are shown it, just after they have ratified the higher iteration. With 500 validators its worst wait was 8.8 s.
+
+## A third of stake (at aa0943d)
+
+- **Less one unit** (`sim brink --seeds 10`, 2,000 validators): p99 5.7 s, worst 6.8 s.
+- **Exactly** (`sim stall`): nothing is attested, and it resumes in 4.0 s. With 500 validators the cores hold
+  29.8 MB after a minute and after an hour more. With 2,000 they hold 181 MB after a minute and 192 MB after ten more.
+  A relay keeps the last vote of each leaf that it has served, so that takes some minutes to level off. A stall
+  is costly for the largest relays: the busiest receives 4.8 MB/s.
+
+## Traffic (at aa0943d)
+
+`sim traffic`, with 2,000 validators and 64 batches a block, in KB/s with TLS and without TCP:
+
+| | The median sends | receives | The busiest sends | receives |
+|---|---|---|---|---|
+| Healthy | 0.7 | 6.7 | 176 | 219 |
+| Every height in emergency mode | 0.8 | 8.0 | 309 | 543 |
