@@ -106,7 +106,7 @@ machine. It looks like the overload of relays that d02499b has since addressed, 
 | Messages a second to pass contents on, for a relay | about 520 | 8,000 or more |
 | Links of a relay / of a leaf | about 190 / 4 | 1,999 / 64 |
 
-**Batches stay the default.** Shreds are a little quicker at the sizes that we measured. At the size that matters they would
+**We kept batches, and removed the rival.** Shreds are a little quicker at the sizes that we measured. At the size that matters they would
 cost twice the bandwidth, ten times the links at a relay, and about a quarter more CPU on the 1,870 leaves, before any defence
 against a lying relay. We have not run them at that size.
 

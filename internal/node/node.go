@@ -59,7 +59,7 @@ type node struct {
 	store     *store.Store
 	replica   *replica.Replica
 	transport *peer.Transport
-	pool      pool
+	pool      *batch.Pool
 	catchUp   *catchup.Service
 	api       *api.Server
 	console   *console.Console
@@ -201,7 +201,7 @@ func (n *node) peers() ([]peer.Peer, error) {
 }
 
 func (n *node) assemble() (err error) {
-	n.pool, err = n.newPool(batch.Config{
+	n.pool, err = batch.New(batch.Config{
 		Network: n.network, Self: n.self, Transport: n.transport, Verifier: n.replica.Verifier(), Store: n.store, Logger: n.log,
 	})
 	if err != nil {
