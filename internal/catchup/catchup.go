@@ -18,6 +18,7 @@ import (
 	"fmt"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/tidewater-clearing/tidewater/internal/chain"
@@ -52,15 +53,6 @@ type Config struct {
 	Logger *slog.Logger // optional
 }
 
-// Progress is how far catching up has come.
-type Progress struct {
-	Running bool
-	// Height is the final height here, and Target the highest proved by a peer.
-	Height, Target uint64
-	// Pieces is how many of a checkpoint's pieces are needed, while one is fetched.
-	Pieces, PiecesDone int
-}
-
 // timing is only changed by tests.
 type timing struct {
 	// answer is how long a peer has at first. 2 MiB take 1 s on a new connection across an ocean.
@@ -83,9 +75,8 @@ type Service struct {
 	running sync.Mutex
 	// stuckAt is the height that the peers last failed to deliver, whatever they claimed to hold.
 	stuckAt uint64
-
-	mutex    sync.Mutex
-	progress Progress
+	// bestProof is the highest height that a peer has proved in any attempt.
+	bestProof atomic.Uint64
 }
 
 // New starts serving. It must be called before the transport runs.
@@ -121,22 +112,6 @@ func (s *Service) receive(from stake.Index, payload []byte) {
 	}
 }
 
-// Progress may be called at any time.
-func (s *Service) Progress() Progress {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	progress := s.progress
-	progress.Height = s.height()
-	progress.Target = max(progress.Target, progress.Height)
-	return progress
-}
-
-func (s *Service) report(change func(*Progress)) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	change(&s.progress)
-}
-
 // yield waits while a height is being decided. Nobody would serve us then.
 func (s *Service) yield(ctx context.Context) {
 	for ctx.Err() == nil && s.server.budget.mustYield(time.Now(), s.Voting()) {
@@ -153,8 +128,6 @@ func (s *Service) height() uint64 { return s.Replica.Final().Height }
 func (s *Service) Run(ctx context.Context) error {
 	s.running.Lock()
 	defer s.running.Unlock()
-	s.report(func(p *Progress) { p.Running = true })
-	defer s.report(func(p *Progress) { *p = Progress{Target: p.Target} })
 	from := s.newSources(ctx)
 	defer from.close()
 	for {

@@ -31,8 +31,8 @@ func TestFetchesBlocksOfAnySizeInOrder(t *testing.T) {
 	c.extend(transfers(24_000))
 	c.follow(7, c.nodes[:3]...)
 	must(t, c.catchUp(returning))
-	if !slices.Equal(returning.applied, []uint64{3, 4, 5, 6, 7}) || returning.Progress() != (Progress{Height: 7, Target: 7}) {
-		t.Fatalf("applied %v, progress %+v", returning.applied, returning.Progress())
+	if !slices.Equal(returning.applied, []uint64{3, 4, 5, 6, 7}) || returning.height() != 7 || returning.bestProof.Load() != 7 {
+		t.Fatalf("applied %v, at height %d of %d", returning.applied, returning.height(), returning.bestProof.Load())
 	}
 	if size := len(slices.Concat(c.batches[3]...)); size <= fullAnswer {
 		t.Fatalf("the large block has only %d bytes", size)
@@ -80,8 +80,8 @@ func TestSaysWhyItIsUnfinished(t *testing.T) {
 	for peer := range stake.Index(3) {
 		c.links.Stop(peer)
 	}
-	if err := keeper.Run(t.Context()); !errors.Is(err, ErrUnfinished) || keeper.Progress().Target != 70 {
-		t.Fatal(err, keeper.Progress())
+	if err := keeper.Run(t.Context()); !errors.Is(err, ErrUnfinished) || keeper.bestProof.Load() != 70 {
+		t.Fatal(err, keeper.bestProof.Load())
 	}
 }
 
@@ -149,8 +149,8 @@ func TestLiarsAreBannedAndChangeNothing(t *testing.T) {
 				return &reply
 			})
 			must(t, c.catchUp(returning))
-			if !banned.Load() || returning.Progress().Target != 44 {
-				t.Fatalf("banned: %v, progress: %+v", banned.Load(), returning.Progress())
+			if !banned.Load() || returning.bestProof.Load() != 44 {
+				t.Fatalf("banned: %v, proved: %d", banned.Load(), returning.bestProof.Load())
 			}
 		})
 	}

@@ -82,17 +82,10 @@ func (s *Service) stagePieces(ctx context.Context, from *sources, manifest *repl
 	if err := s.Store.DiscardPieces(manifest.Pieces); err != nil {
 		return err
 	}
-	s.report(func(p *Progress) { p.Pieces, p.PiecesDone = len(lacking), 0 })
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(maxRequests)
 	for _, index := range lacking {
-		group.Go(func() error {
-			err := s.stagePiece(ctx, from, manifest, index)
-			if err == nil {
-				s.report(func(p *Progress) { p.PiecesDone++ })
-			}
-			return err
-		})
+		group.Go(func() error { return s.stagePiece(ctx, from, manifest, index) })
 	}
 	return group.Wait()
 }
@@ -128,6 +121,5 @@ func (s *Service) jump(manifest *replica.Manifest) error {
 	case s.height() < manifest.Height:
 		return err
 	}
-	s.report(func(p *Progress) { p.Pieces, p.PiecesDone = 0, 0 })
 	return s.Store.DiscardPieces(nil)
 }

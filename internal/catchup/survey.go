@@ -148,7 +148,7 @@ func (s *sources) verify(theirs standing) error {
 	if err := theirs.proof.Verify(s.Network); err != nil {
 		return err
 	}
-	s.report(func(p *Progress) { p.Target = max(p.Target, theirs.height) })
+	s.bestProof.Store(max(s.bestProof.Load(), theirs.height))
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.proved = theirs.height
