@@ -150,8 +150,5 @@ func (c *Cluster) markFounded(options Options) error {
 	if options.Hosts != nil {
 		syscall.Sync() // These machines may really lose power.
 	}
-	return disk.Replace(disk.OS{}, filepath.Join(c.Dir, foundedFile), func(file io.Writer) error {
-		_, err := io.WriteString(file, c.Genesis.ChainID().String())
-		return err
-	})
+	return disk.WriteFile(disk.OS{}, filepath.Join(c.Dir, foundedFile), []byte(c.Genesis.ChainID().String()))
 }
