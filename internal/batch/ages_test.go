@@ -9,10 +9,10 @@ import (
 
 func TestAgesAreOfInstructionsNotOfBatches(t *testing.T) {
 	now := time.Now()
-	heldFor := func(age time.Duration, instructions int) *holding {
-		return &holding{Batch: &Batch{Instructions: make([][]byte, instructions)}, since: now.Add(-age)}
+	heldFor := func(age time.Duration, instructions int) *shelved {
+		return &shelved{Batch: &Batch{Instructions: make([][]byte, instructions)}, since: now.Add(-age)}
 	}
-	s := &state{now: now, shelf: shelf{held: map[chain.Hash]*holding{
+	s := &state{now: now, shelf: shelf{held: map[chain.Hash]*shelved{
 		{1}: heldFor(5*time.Second, 1), {2}: heldFor(time.Second, 3), {3}: heldFor(time.Minute, 0),
 	}}}
 	if oldest, mean := s.ages([]chain.Hash{{1}, {2}, {3}, {4}}); oldest != 5*time.Second || mean != 2*time.Second {

@@ -45,14 +45,14 @@ func (s *state) noteChange() {
 // turns, so that one who floods delays only its own.
 func (s *state) selectBatches(exclude map[chain.Hash]bool) (digests []chain.Hash) {
 	sh := &s.shelf
-	waiting := slices.DeleteFunc(slices.Clone(sh.pending), func(h *holding) bool { return exclude[h.Digest] })
-	turns, used := make(map[*holding]int, len(waiting)), map[stake.Index]int{}
+	waiting := slices.DeleteFunc(slices.Clone(sh.pending), func(h *shelved) bool { return exclude[h.Digest] })
+	turns, used := make(map[*shelved]int, len(waiting)), map[stake.Index]int{}
 	for _, h := range waiting {
 		used[h.owner] += sh.cost(h)
 		turns[h] = used[h.owner]
 	}
 	bytes := 0
-	for place, h := range slices.SortedStableFunc(slices.Values(waiting), func(a, b *holding) int { return turns[a] - turns[b] }) {
+	for place, h := range slices.SortedStableFunc(slices.Values(waiting), func(a, b *shelved) int { return turns[a] - turns[b] }) {
 		if bytes += len(h.Data); bytes > sh.maxBytes || place >= sh.maxBatches {
 			delete(turns, h)
 		}

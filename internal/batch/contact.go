@@ -151,13 +151,20 @@ func (s *state) receivePong(from stake.Index, number uint64) {
 func (s *state) judgeProbes() {
 	var overdue []stake.Index
 	for peer, c := range s.contacts {
-		// A pong waits behind batches. Giving up on a batcher that is still delivering
-		// would have everything batched twice, just when the network is congested.
-		if c.owesPong && s.due(c.probedAt.Add(c.patience())) && (s.due(c.deliveredAt.Add(c.patience())) || s.due(c.probedAt.Add(maxRoundTrip))) {
+		if s.isOverdue(c) {
 			overdue = append(overdue, peer)
 		}
 	}
 	s.silence(overdue...)
+}
+
+// isOverdue allows for a pong that waits behind batches. Giving up on a batcher that
+// is still delivering would have everything batched twice, just when the network is congested.
+func (s *state) isOverdue(c *contact) bool {
+	if !c.owesPong || !s.due(c.probedAt.Add(c.patience())) {
+		return false
+	}
+	return s.due(c.deliveredAt.Add(c.patience())) || s.due(c.probedAt.Add(maxRoundTrip))
 }
 
 // silence gives up on peers, and takes elsewhere what was expected of them.

@@ -121,13 +121,13 @@ func (s *state) cut() {
 
 	s.pushToRelays(m.payload)
 	alone := len(s.Network.Relays()) == 1
-	s.admit(&holding{Batch: m.batch, payload: m.payload, source: s.Self, direct: true, shared: alone, checked: true})
+	s.admit(&shelved{Batch: m.batch, payload: m.payload, source: s.Self, direct: true, shared: alone, checked: true})
 	if awaited {
 		s.askWitnesses([]chain.Hash{m.digest})
 	}
 }
 
-func (s *state) forgetCollected(h *holding) {
+func (s *state) forgetCollected(h *shelved) {
 	if h.source == s.Self {
 		for item := range h.items {
 			delete(s.cutter.keys, s.key(item))

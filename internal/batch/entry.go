@@ -33,7 +33,7 @@ type submission struct {
 	target  stake.Index
 	offered time.Time
 
-	batch   *holding
+	batch   *shelved
 	waiters []*waiter
 }
 
@@ -113,10 +113,6 @@ func (s *state) overloaded(parts int) bool {
 	return s.shelf.congested() && s.entry.outstandingBytes > s.shelf.maxBytes/backlogBlocks/parts
 }
 
-func (s *state) blockInterval() time.Duration {
-	return time.Duration(s.Network.Parameters.BlockInterval) * time.Millisecond
-}
-
 func (s *state) enter(item []byte) *submission {
 	s.startIndex()
 	e, k := &s.entry, s.key(item)
@@ -164,7 +160,7 @@ func (s *state) release(w *waiter) {
 }
 
 // seen notes that a batch has the item, or has since become shared or final.
-func (s *state) seen(sub *submission, h *holding) {
+func (s *state) seen(sub *submission, h *shelved) {
 	e := &s.entry
 	if sub.batch == nil {
 		e.unbatchedBytes -= sub.cost
@@ -185,7 +181,7 @@ func (s *state) seen(sub *submission, h *holding) {
 }
 
 // review is seen for all of a batch's items that entered here.
-func (s *state) review(h *holding) {
+func (s *state) review(h *shelved) {
 	if len(s.entry.outstanding) == 0 {
 		return
 	}

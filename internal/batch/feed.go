@@ -58,12 +58,16 @@ func (s *state) subscribe(leaf stake.Index) {
 		a.subscribers[leaf] = &subscriber{since: s.now}
 	}
 	a.subscribers[leaf].renewed = s.now
-	s.send(leaf, message{kind: kindBeat, number: uint64(s.beatGap().Milliseconds())})
+	s.send(leaf, s.beat())
 	if c := s.contact(leaf); s.now.Sub(c.inventoryAt) >= beatInterval { // or one byte would buy kilobytes
 		c.inventoryAt = s.now
 		s.sendInventory(leaf, s.now)
 	}
 	s.wakeAt(a.nextBeat)
+}
+
+func (s *state) beat() message {
+	return message{kind: kindBeat, number: uint64(s.beatGap().Milliseconds())}
 }
 
 func (s *state) beatGap() time.Duration {
@@ -73,14 +77,14 @@ func (s *state) beatGap() time.Duration {
 	return beatInterval
 }
 
-func (s *state) feedSubscribers(h *holding) {
+func (s *state) feedSubscribers(h *shelved) {
 	s.audience.lastBatch = s.now
 	s.tellSubscribers(h.payload)
 }
 
 func (s *state) beatIfDue() {
 	if len(s.audience.subscribers) > 0 && s.due(s.audience.nextBeat) {
-		s.tellSubscribers(message{kind: kindBeat, number: uint64(s.beatGap().Milliseconds())}.encode())
+		s.tellSubscribers(s.beat().encode())
 	}
 }
 
@@ -97,7 +101,7 @@ func (s *state) tellSubscribers(payload []byte) {
 	}
 }
 
-func (s *state) justFed(peer stake.Index, h *holding) bool {
+func (s *state) justFed(peer stake.Index, h *shelved) bool {
 	subscription := s.audience.subscribers[peer]
 	return subscription != nil && !h.final && subscription.since.Before(h.since) && s.now.Sub(h.since) < inFlightTime
 }

@@ -81,7 +81,9 @@ func (s *state) sendInventory(to stake.Index, heldBy time.Time) {
 		}
 	}
 	if excess := len(digests) - maxDigests; excess > 0 {
-		digests = digests[min(max(s.random.IntN(excess+2*maxDigests)-maxDigests, 0), excess):][:maxDigests]
+		// Drawing from a wider range gives the oldest and the newest their chance too.
+		first := min(max(s.random.IntN(excess+2*maxDigests)-maxDigests, 0), excess)
+		digests = digests[first : first+maxDigests]
 	}
 	if len(digests) > 0 {
 		s.send(to, message{kind: kindInventory, number: s.shelf.height, digests: digests})
@@ -109,7 +111,7 @@ func (s *state) receiveInventory(from stake.Index, height uint64, digests []chai
 }
 
 // share notes that another validator has a batch that this one may have made.
-func (s *state) share(h *holding) {
+func (s *state) share(h *shelved) {
 	if !h.shared {
 		h.shared = true
 		s.review(h)

@@ -26,7 +26,7 @@ const (
 // intake is the way from the network onto the shelf: a batch is admitted,
 // checked if this is a relay, stored, and only then held.
 type intake struct {
-	checking map[chain.Hash]*holding // bounded by the lane
+	checking map[chain.Hash]*shelved // bounded by the lane
 	bad      map[chain.Hash]bool
 	// awaited says that holds has answered Missing since the last change.
 	awaited bool
@@ -66,11 +66,11 @@ func (s *state) receiveBatch(from stake.Index, m message) {
 	if !early {
 		s.feed.count(from)
 	}
-	s.admit(&holding{Batch: m.batch, payload: m.payload, source: from, direct: direct, shared: true, checked: s.relay})
+	s.admit(&shelved{Batch: m.batch, payload: m.payload, source: from, direct: direct, shared: true, checked: s.relay})
 }
 
 // admit checks and stores a batch, then shelves it.
-func (s *state) admit(h *holding) {
+func (s *state) admit(h *shelved) {
 	var unchecked [][]byte
 	if s.relay && h.source != s.Self {
 		unchecked = s.unvouched(h.Instructions)
@@ -114,7 +114,7 @@ func isForgery(fault error) bool {
 }
 
 // reject bans only relays, since leaves pass batches on unchecked.
-func (s *state) reject(h *holding, fault error) {
+func (s *state) reject(h *shelved, fault error) {
 	if !isForgery(fault) {
 		return
 	}
@@ -142,7 +142,7 @@ func (s *state) setProposing(proposing bool) {
 
 // checkAsProposer spares a leaf from proposing what a malicious feed slipped
 // it. Batches that a block has named already are the relays' to check.
-func (s *state) checkAsProposer(h *holding) {
+func (s *state) checkAsProposer(h *shelved) {
 	if !s.intake.proposing || h.checked || !h.namedAt.IsZero() {
 		return
 	}
@@ -150,7 +150,7 @@ func (s *state) checkAsProposer(h *holding) {
 		fault := s.Verifier.VerifyAll(h.Instructions)
 		return func() {
 			if fault != nil {
-				s.discard(func(other *holding) bool { return other == h && (isForgery(fault) || h.namedAt.IsZero()) })
+				s.discard(func(other *shelved) bool { return other == h && (isForgery(fault) || h.namedAt.IsZero()) })
 				s.reject(h, fault)
 			}
 		}

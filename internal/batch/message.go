@@ -56,10 +56,7 @@ func (m message) encode() []byte {
 		out = binary.AppendUvarint(out, m.number)
 	}
 	if m.kind.hasDigests() {
-		out = binary.AppendUvarint(out, uint64(len(m.digests)))
-		for _, digest := range m.digests {
-			out = append(out, digest[:]...)
-		}
+		out = chain.AppendHashes(out, m.digests)
 	}
 	if m.kind == kindOffer {
 		out = appendItems(out, m.items)
@@ -82,10 +79,7 @@ func decodeMessage(payload []byte) (message, error) {
 		m.number = r.Uvarint()
 	}
 	if m.kind.hasDigests() {
-		m.digests = make([]chain.Hash, r.Count(maxDigests))
-		for i := range m.digests {
-			r.Fill(m.digests[i][:])
-		}
+		m.digests = chain.ReadHashes(r, maxDigests)
 	}
 	if m.kind == kindOffer {
 		m.items = readItems(r)

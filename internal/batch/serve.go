@@ -110,7 +110,7 @@ func (s *state) park(peer stake.Index, digest chain.Hash) bool {
 	return true
 }
 
-func (s *state) answerParked(h *holding) {
+func (s *state) answerParked(h *shelved) {
 	var askers []stake.Index
 	for _, generation := range s.server.parked {
 		askers = append(askers, generation[h.Digest]...)

@@ -34,8 +34,8 @@ const (
 	inPlayTime = 10 * time.Second
 )
 
-// holding is a batch on the shelf.
-type holding struct {
+// shelved is a batch on the shelf, or on its way there.
+type shelved struct {
 	*Batch
 	// payload is the message that carries it.
 	payload []byte
@@ -73,13 +73,13 @@ type shelf struct {
 	// its reserve, or a few of them could fill the backlog and shut out the rest.
 	maxShare, reserve int
 
-	held    map[chain.Hash]*holding
-	pending []*holding // held and not final, oldest first
+	held    map[chain.Hash]*shelved
+	pending []*shelved // held and not final, oldest first
 	backlog int
 	shares  map[stake.Index]int
 	// index finds the newest held batch that has an item. A leaf has none until
 	// something is submitted to it.
-	index map[key]*holding
+	index map[key]*shelved
 
 	height    uint64 // the last final one
 	retiredAt time.Time
@@ -102,7 +102,7 @@ func newShelf(network *chain.Network, height uint64, now time.Time) shelf {
 		maxBacklog: backlog,
 		maxShare:   backlog / min(int(parameters.Batchers), backlogBlocks),
 		reserve:    backlog / max(len(network.Relays()), minReserves),
-		held:       map[chain.Hash]*holding{},
+		held:       map[chain.Hash]*shelved{},
 		shares:     map[stake.Index]int{},
 		retired:    map[chain.Hash]uint64{},
 		height:     height, forgotten: height, retiredAt: now,
@@ -110,9 +110,9 @@ func newShelf(network *chain.Network, height uint64, now time.Time) shelf {
 }
 
 // cost is the part of a block that a batch uses up, by size or by number.
-func (sh *shelf) cost(h *holding) int { return max(len(h.Data), sh.maxBytes/sh.maxBatches) }
+func (sh *shelf) cost(h *shelved) int { return max(len(h.Data), sh.maxBytes/sh.maxBatches) }
 
-func (sh *shelf) charge(h *holding, sign int) {
+func (sh *shelf) charge(h *shelved, sign int) {
 	sh.backlog += sign * sh.cost(h)
 	if sh.shares[h.owner] += sign * sh.cost(h); sh.shares[h.owner] == 0 {
 		delete(sh.shares, h.owner)
@@ -154,7 +154,7 @@ func (s *state) mayCut() bool {
 func (s *state) restore() {
 	for _, digest := range s.Store.PendingBatches() {
 		if m := load(s.Store, digest); m.batch != nil {
-			s.shelve(&holding{Batch: m.batch, payload: m.payload, source: nobody, checked: s.relay, namedAt: s.now.Add(-inPlayTime)})
+			s.shelve(&shelved{Batch: m.batch, payload: m.payload, source: nobody, checked: s.relay, namedAt: s.now.Add(-inPlayTime)})
 		}
 	}
 }
@@ -171,7 +171,7 @@ func load(store Store, digest chain.Hash) message {
 }
 
 // shelve holds a batch that the store has, and passes it on to all who wait for it.
-func (s *state) shelve(h *holding) {
+func (s *state) shelve(h *shelved) {
 	sh := &s.shelf
 	h.since, h.round, h.final = s.now, sh.round, sh.isRetired(h.Digest)
 	h.owner, sh.held[h.Digest] = s.ownerOf(h.Batch, h.source), h
@@ -191,18 +191,18 @@ func (s *state) shelve(h *holding) {
 	s.noteChange()
 }
 
-func (s *state) name(h *holding) { h.namedAt, h.namedRound = s.now, s.shelf.round }
+func (s *state) name(h *shelved) { h.namedAt, h.namedRound = s.now, s.shelf.round }
 
 func (s *state) startIndex() {
 	if s.shelf.index == nil {
-		s.shelf.index = map[key]*holding{}
+		s.shelf.index = map[key]*shelved{}
 		for _, h := range s.shelf.held {
 			s.indexItems(h)
 		}
 	}
 }
 
-func (s *state) indexItems(h *holding) {
+func (s *state) indexItems(h *shelved) {
 	if s.shelf.index == nil {
 		return
 	}
@@ -216,7 +216,7 @@ func (s *state) indexItems(h *holding) {
 }
 
 // discard drops the batches that are doomed.
-func (s *state) discard(doomed func(*holding) bool) {
+func (s *state) discard(doomed func(*shelved) bool) {
 	sh := &s.shelf
 	for digest, h := range sh.held {
 		if !doomed(h) {
@@ -230,10 +230,10 @@ func (s *state) discard(doomed func(*holding) bool) {
 			s.unindexItems(h)
 		}
 	}
-	sh.pending = slices.DeleteFunc(sh.pending, func(h *holding) bool { return h.final || sh.held[h.Digest] != h })
+	sh.pending = slices.DeleteFunc(sh.pending, func(h *shelved) bool { return h.final || sh.held[h.Digest] != h })
 }
 
-func (s *state) unindexItems(h *holding) {
+func (s *state) unindexItems(h *shelved) {
 	for item := range h.items {
 		k := s.key(item)
 		if s.shelf.index[k] == h {
@@ -263,7 +263,7 @@ func (s *state) retire(height uint64, digests []chain.Hash) {
 	if newRound {
 		sh.round, sh.roundAt = sh.round+1, s.now
 	}
-	s.discard(func(h *holding) bool {
+	s.discard(func(h *shelved) bool {
 		return sh.expired(h) || skipped && s.now.Sub(h.namedAt) >= inPlayTime
 	})
 	if newRound {
@@ -314,7 +314,7 @@ func (sh *shelf) remember(digest chain.Hash) {
 	}
 }
 
-func (sh *shelf) expired(h *holding) bool {
+func (sh *shelf) expired(h *shelved) bool {
 	switch {
 	case !h.namedAt.IsZero() && !h.final:
 		age := sh.round - h.namedRound

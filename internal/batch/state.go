@@ -77,7 +77,7 @@ func newState(config Config, start func(lane, job) bool, now time.Time) *state {
 		seed:     maphash.MakeSeed(),
 		contacts: map[stake.Index]*contact{},
 		shelf:    newShelf(config.Network, config.Store.Height(), now),
-		intake:   intake{checking: map[chain.Hash]*holding{}, bad: map[chain.Hash]bool{}},
+		intake:   intake{checking: map[chain.Hash]*shelved{}, bad: map[chain.Hash]bool{}},
 		entry:    entry{outstanding: map[key]*submission{}},
 		cutter:   cutter{keys: map[key]bool{}, opening: now},
 		wants:    map[chain.Hash]*want{},
@@ -159,6 +159,8 @@ func (s *state) wakeAt(at time.Time) {
 		s.alarm = at
 	}
 }
+
+func (s *state) blockInterval() time.Duration { return s.Network.Parameters.BlockInterval.Duration() }
 
 func (s *state) send(to stake.Index, m message) { s.push(to, m.encode()) }
 
