@@ -12,7 +12,15 @@
 // has reaches all. And whoever lacks a batch that a block names fetches it.
 //
 // The rules live in state, which has no goroutines, clock or I/O of its own.
-// Pool gives it those.
+// Pool gives it those. In the order in which an instruction meets them:
+//
+//	entry, offer, route   what entered here, and getting it to a batcher
+//	cutter                making batches, in time for the next proposer
+//	intake, shelf         checking, storing and holding them
+//	audience, feed        from a relay to its leaves
+//	block, retire         choosing and judging a block's contents; forgetting them
+//	gossip, fetch, serve  repairing losses
+//	contact               noticing that a peer has failed
 package batch
 
 import (
