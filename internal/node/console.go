@@ -12,8 +12,8 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/console"
 )
 
-// measure tells the console of the block that has just become final, whose outcomes are still in memory.
-func (n *node) measure(final chain.FinalBlock) {
+// showFinal tells the console of the block that has just become final, whose outcomes are still in memory.
+func (n *node) showFinal(final chain.FinalBlock) {
 	measures := console.Measures{StakePresent: n.status.get().Present}
 	measures.LongestWait, measures.MeanWait = n.pool.Ages(final.Batches)
 	if outcomes, err := n.replica.Outcomes(final.Height); err == nil {
@@ -22,8 +22,8 @@ func (n *node) measure(final chain.FinalBlock) {
 	n.console.Finalized(final.Header, measures)
 }
 
-// look is the validator's condition in the console's terms.
-func (n *node) look(ctx context.Context) (console.Status, error) {
+// consoleStatus is the validator's condition in the console's terms.
+func (n *node) consoleStatus(ctx context.Context) (console.Status, error) {
 	presence, err := n.presence(ctx)
 	status := n.describe()
 	return console.Status{

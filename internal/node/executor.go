@@ -70,11 +70,12 @@ func (e *executor) resultsOf(block chain.Hash) (chain.Results, bool) {
 func (e *executor) withAncestors(branch []*chain.Block) []*chain.Block {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
+	if len(branch) == 0 {
+		return nil
+	}
 	blocks := slices.Clone(branch)
-	for _, oldest := range branch[:min(1, len(branch))] {
-		for ancestor := e.executions[oldest.Parent].block; ancestor != nil; ancestor = e.executions[ancestor.Parent].block {
-			blocks = append(blocks, ancestor)
-		}
+	for ancestor := e.executions[branch[0].Parent].block; ancestor != nil; ancestor = e.executions[ancestor.Parent].block {
+		blocks = append(blocks, ancestor)
 	}
 	return blocks
 }
@@ -122,7 +123,7 @@ func (e *executor) finalize() error {
 			return err
 		}
 		e.applied(final)
-		e.measure(final)
+		e.showFinal(final)
 	}
 	return nil
 }
@@ -176,10 +177,7 @@ func (e *executor) executeNext() (time.Duration, error) {
 	return 0, nil
 }
 
-// nextBlock returns the first block of the branch that hasn't been executed, and
-// when to start. The tip's results aren't needed until the next height opens, so
-// it waits for the votes that make its parent final, which desks are waiting for.
-// Validators that share a machine start at different times.
+// nextBlock returns the first block of the branch that hasn't been executed, and when to start.
 func (e *executor) nextBlock() (block *chain.Block, start time.Time) {
 	final := e.replica.Final().Height
 	e.mutex.Lock()
@@ -193,27 +191,43 @@ func (e *executor) nextBlock() (block *chain.Block, start time.Time) {
 	}
 	block = e.branch[next]
 	if next == len(e.branch)-1 {
-		interval := e.network.Parameters.BlockInterval.Duration()
-		opening := time.UnixMilli(int64(block.Time)).Add(interval)
-		slack := min(opening.Sub(e.branchAt)-interval*2/5, interval*2/5)
-		start = e.branchAt.Add(slack/2 + slack/2*time.Duration(e.network.Genesis.Validators[e.self].NetworkKey[0])/256)
+		start = e.branchAt.Add(e.tipDelay(block))
 	}
 	return block, start
 }
 
-// catchUpIfBehind fetches the chain in bulk when the core is far behind, or can't
-// get a block that it knows to be final from the peers that it talks to.
-func (e *executor) catchUpIfBehind(ctx context.Context) error {
-	status := e.status.get()
+// tipDelay lets the votes that make the tip's parent final go first. Desks are waiting
+// for those, and the tip's results aren't needed until the next height opens.
+// Validators that share a machine start at different times. The mutex is held.
+func (e *executor) tipDelay(tip *chain.Block) time.Duration {
+	interval := e.network.Parameters.BlockInterval.Duration()
+	opening := time.UnixMilli(int64(tip.Time)).Add(interval)
+	slack := min(opening.Sub(e.branchAt)-interval*2/5, interval*2/5)
+	lot := e.network.Genesis.Validators[e.self].NetworkKey[0]
+	return slack/2 + slack/2*time.Duration(lot)/256
+}
+
+// mustCatchUp reports whether the core is far behind, or has for a while been
+// unable to get a block that it knows to be final from the peers that it talks to.
+func (e *executor) mustCatchUp(status consensus.Status) bool {
+	final := e.replica.Final().Height
 	switch {
-	case status.Sealed <= e.replica.Final().Height+1:
+	case status.Sealed <= final+1:
 		e.laggingSince = time.Time{}
-		return nil
-	case status.Behind && status.Final == e.replica.Final().Height:
+		return false
+	case status.Behind && status.Final == final:
+		return true
 	case e.laggingSince.IsZero():
 		e.laggingSince = time.Now()
-		return nil
-	case time.Since(e.laggingSince) < e.network.Parameters.BlockInterval.Duration():
+		return false
+	}
+	return time.Since(e.laggingSince) >= e.network.Parameters.BlockInterval.Duration()
+}
+
+// catchUpIfBehind fetches the chain in bulk.
+func (e *executor) catchUpIfBehind(ctx context.Context) error {
+	status := e.status.get()
+	if !e.mustCatchUp(status) {
 		return nil
 	}
 	e.log.Info("catching up", "final", e.replica.Final().Height, "sealed", status.Sealed)

@@ -217,7 +217,7 @@ func (n *node) assemble() (err error) {
 		Network: n.network, Self: n.self, Ledger: n.replica, Pool: wiring.Door, Status: n.describe, Evidence: n.evidence.all,
 		Interceptors: wiring.Interceptors,
 	})
-	n.console = console.New(console.Node{Network: n.network, Self: n.self, Status: n.look})
+	n.console = console.New(console.Node{Network: n.network, Self: n.self, Status: n.consoleStatus})
 	n.metrics = newMetrics(n)
 	n.driver, err = newDriver(n, wiring)
 	return err

@@ -66,7 +66,8 @@ func (s *status) awaitsNonce() bool {
 	return s.nonceAt == 0
 }
 
-// judge takes the final height that is on disk.
+// judge takes the final height that is on disk. It reports whether the validator is
+// level, and whether it is sure to know all that it reported before it started.
 func (s *status) judge(final uint64) (level, sure bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
