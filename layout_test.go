@@ -21,18 +21,21 @@ const module = "github.com/tidewater-clearing/tidewater/"
 // others. A package that is not named belongs with the nearest directory that is.
 var layers = [][]string{
 	{"cmd"},
-	{"internal/bench", "internal/devnet"},
+	{"internal/bulk", "internal/form", "internal/iso20022", "internal/statement"},
+	{"internal/bench", "internal/devnet", "internal/misbehaviour"},
 	{"internal/audit"},
 	{"internal/bench/record"},
 	{"internal/sim"},
-	{"internal/node"},
+	{"internal/node", "internal/config", "internal/founding"},
 	{"internal/api", "internal/console"},
-	{"internal/batch", "internal/catchup"},
+	{"internal/catchup", "internal/replica"},
+	{"internal/batch"},
 	{"internal/peer", "internal/store"},
 	{"internal/consensus"},
 	{"internal/ledger"},
+	{"internal/workload", "internal/sheet", "internal/access"},
 	{"internal/chain"},
-	{"internal/stake", "internal/bls"},
+	{"internal/stake", "internal/bls", "internal/merkle", "internal/wire"},
 }
 
 // imports maps each package to what it imports under any build tag, tests aside.
