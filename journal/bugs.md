@@ -34,3 +34,4 @@ What tests and reviews have found, and the test that keeps each one away.
 - **An hour's stall of 2,000 validators tripled the cores' memory.** Stuck leaves go from relay to relay, so every relay came to hold and repeat every leaf's votes, and each collector held all of that from each relay. Small networks got there within the first minute, and looked flat. Relays now forget leaves that have left, collectors bound repeats, and a leaf stops repeating validations once it has requested. `TestMemoryStaysFlatWhileLeavesRove`.
 - **A stranger could make a node hold gigabytes**, with requests that lacked their last byte (400 of them held 613 MiB) or were lists of empty elements. `TestUnfinishedRequestsHoldLittleMemory`, `TestARequestOfEmptyElementsIsNotDecoded`.
 - **A new client took half a second's silence for a chain without blocks**, and so passed old outcomes on as new, and had no height to hold positions to. A test found it on a busy machine. It now waits for a node's proof. `TestNoProofInTimeIsNotTakenForAnEmptyChain`.
+- **In a soak, restarted devnet validators found their API port taken**, because that machine hands out ports from 16384 and the devnet's began at 17400. They now begin at 10400. `TestLocalPortsLieBelowThoseThatSystemsHandOut`.

@@ -70,8 +70,9 @@ const (
 	portsEach = 3
 	// With many machines, validator n starts at firstSharedPort + n*portsEach.
 	firstSharedPort = 7400
-	// On one machine, ports are reserved in blocks between these two.
-	firstLocalPort, lastPort = 17400, 32767
+	// On one machine, ports are reserved in blocks between these two, lowest first,
+	// since some systems hand out ports from 16384 up.
+	firstLocalPort, lastPort = 10400, 32767
 	validatorsPerBlock       = 33
 	portsPerBlock            = 1 + validatorsPerBlock*portsEach
 
