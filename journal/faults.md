@@ -1,0 +1,80 @@
+# Faults on real processes
+
+`make faults` runs each trial on 100 validator processes (8 of them relays) at 3,000 transfers a second, for about
+60 s, with round trips of 80 to 160 ms, and judges it by the bench's report and the audit. `make test` runs it in small.
+
+**No run gave a wrong receipt, position or final block. Many missed the time limits, and the matrix has not yet passed
+as a whole on one commit.** One network needs 5.5 cores, and a relay 0.25. The 32 cores were shared and often saturated,
+and then a relay got no more than that. Load is the highest one-minute load average during the run; it is a poor guide,
+since runs at 180 have passed and runs at 125 have not.
+
+## Results
+
+Waits are in seconds over the whole run, so in a stall they include the stall. "Resumed" runs from the restart or heal to
+the first new receipt, and "voting" from a restart until the last validator votes. Every finished run of each trial is listed,
+but for the first try, in which `kill-roles`, `pause-roles` and `under-third` left up to 109,024 rows unanswered at load 231.
+
+| Trial | Commit | p99 | Worst | Resumed | Voting | Load | Verdict |
+|---|---|---|---|---|---|---|---|
+| kill-largest | 5e24e9f | 5.01 | 5.67 | | 5.9 | 182 | passed |
+| kill-smallest | dfd6e67 | 5.08 | 6.16 | | 17.8 | 51 | passed |
+| kill-region | dfd6e67 | 4.82 | 5.30 | | 7.9 | 66 | passed |
+| kill-roles | dfd6e67 | 4.76 | 5.37 | | 6.0 | 163 | passed |
+| | 5e24e9f | 4.59 | 6.14 | | 7.8 | 128 | passed |
+| pause-largest | dfd6e67 | 4.56 | 4.87 | | | 56 | passed |
+| pause-smallest | dfd6e67 | 5.30 | 6.09 | | | 42 | passed |
+| pause-region | dfd6e67 | ∞ | ∞ | | | 218 | **missed**; also the first reporting bug below |
+| | 5e24e9f | 4.60 | 5.15 | | | 112 | passed |
+| pause-roles | b15abae | 4.87 | 5.35 | | | 121 | passed |
+| second-wave | 5e24e9f | 4.73 | 6.27 | | 4.8 | 155 | passed |
+| under-third | b15abae | 5.27 | 5.96 | | 5.6 | 121 | passed |
+| third-killed | b15abae | 20.5 | 21.1 | 3.12 | 6.1 | 78 | passed |
+| third-paused | b15abae | 17.4 | 18.1 | 0.34 | | 78 | passed |
+| split | b15abae | 20.2 | 20.9 | 0.78 | | 136 | **missed**: 31,655 rows late afterwards |
+| | 5e24e9f | 18.6 | 19.1 | 1.02 | | 140 | passed |
+| long-stall (45 s) | 5e24e9f | 55.8 | ∞ | 3.24 | 12.5 | 178 | **missed**: 714 rows still open 55 s after it |
+| stampede | 5e24e9f | 4.59 | 5.12 | | 10.0 | 100 | passed |
+| stampede-checkpoint | 5e24e9f | 9.61 | 12.05 | | 20.9 | 178 | **missed**: 833 rows late |
+| power-cut | 5e24e9f | 15.4 | 21.3 | 4.44 | 6.0 | 178 | **missed**: the backlog took over 10 s |
+| | 5e24e9f | 12.7 | 13.2 | 4.02 | 4.8 | 140 | passed, with no change but fewer networks beside it |
+| equivocate | b15abae | 29.8 | 30.8 | | | 136 | passed: evidence against 8 of the 8 liars, and nobody else |
+| censor | b15abae | 5.34 | 9.41 | | | 127 | passed |
+| silent | b15abae | 5.21 | 5.84 | | | 109 | passed |
+| flood | b15abae | 5.15 | 6.46 | | | 88 | passed: 36 bans, none of an honest validator |
+| flood-smallest | b15abae | 5.00 | 5.59 | | | 80 | passed: 212 bans |
+| clocks | b15abae | 4.81 | 5.29 | | | 84 | passed |
+| clocks-all | b15abae | 5.18 | 5.67 | | | 84 | passed |
+
+The runs on b15abae came before the script called the audit. `healthy` and `cut-region` have not been run.
+
+**Random schedules.** Seeds 1 to 18 ran at 3,000 a second, at loads of 103 to 255. In their last runs 8 passed (3, 4, 6 to 10, 13);
+2 (5, 14) showed the second reporting bug below; and 8 (1, 2, 11, 12, 15 to 18) missed time limits, most with rows never answered.
+An earlier try at seeds 1 to 7 missed them all. For want of cores, seeds 19 to 30 ran at **1,000** a second, on 5e24e9f: all 12 passed.
+
+**Disks**, by hand on 4 processes at 3,000 a second, worst wait 4.10 s: a second process and `override-record` were refused a
+directory in use; a validator whose disk filled up exited with the reason, refused to start while it was full, and voted 3 s after
+starting with room; one with garbage in every file but its signing record voted after 3 s. `internal/node` has these as tests,
+with a failed fsync, a corrupt signing record and the override.
+
+## What it found
+
+[bugs.md](bugs.md) has each with its test: a final height that could fall, two faults in the order of attested and final reports,
+emergency blocks for ever behind a backlog, and catching up that starved.
+
+**Overload is the weak spot.** Once relays get less CPU than the load needs, waits grow without bound, and the backlog drains
+far more slowly than it should, because desks and entry nodes send again what is merely slow. Checking offers in lots and not
+checking copies twice helped: 8 validators on 2 shared cores at 3,500 a second, after a 10 s partition, left 36,156 rows
+unanswered instead of 67,115 and sent 1.13 MB/s instead of 1.90 (one run each). It is not cured. The client has no
+congestion window, and that is the next thing to try.
+
+**Where an outage's worst wait comes from.** p99 is within 0.7 s of a healthy network's 4.6. In `kill-roles` and `second-wave` the
+worst, 6.1 and 6.3 s, belongs to 23 and 2 transfers sent 0.3 s before the kill, which missed one block: they had probably reached
+only relays that died. At `under-third` the height in progress took 1.3 s longer, since every remaining vote was needed. Censors tell
+the desk that a dropped transfer has spread, so one that met only censors waits until a block has passed without it.
+
+## The attackers
+
+`internal/misbehaviour` sits on the wires of an ordinary node. Equivocators propose two blocks, sign everything they hear of, and
+hide each camp's blocks from the other. To see that this is a real attack, 4 of 10 equal validators played it: in 2 of 3 runs an
+attested block of iteration 0 was replaced, and the bench said so. It is a race, so it is not a test. Flooders are held to 10,000
+messages a second together, since they share their victims' cores.
