@@ -12,27 +12,27 @@ import (
 // If several proposers in a row have left it out, they probably never got it.
 const censorRounds = 4
 
-func (s *state) holds(digests []chain.Hash) Holding {
+func (s *state) holds(digests []chain.Hash) chain.Holding {
 	if len(digests) > s.shelf.maxBatches {
-		return Invalid
+		return chain.Invalid
 	}
-	verdict, bytes, seen := Held, 0, make(map[chain.Hash]bool, len(digests))
+	verdict, bytes, seen := chain.Held, 0, make(map[chain.Hash]bool, len(digests))
 	for _, digest := range digests {
 		if seen[digest] || s.intake.bad[digest] {
-			return Invalid
+			return chain.Invalid
 		}
 		seen[digest] = true
 		if h := s.shelf.held[digest]; h != nil {
 			s.name(h)
 			bytes += len(h.Data)
 		} else {
-			verdict = Missing
+			verdict = chain.Missing
 		}
 	}
 	if bytes > s.shelf.maxBytes {
-		return Invalid
+		return chain.Invalid
 	}
-	s.intake.awaited = s.intake.awaited || verdict == Missing
+	s.intake.awaited = s.intake.awaited || verdict == chain.Missing
 	return verdict
 }
 

@@ -19,7 +19,7 @@ func newQuietWorld(t *testing.T, relays, leaves int, adjustments ...func(*genesi
 	return w
 }
 
-func (n *node) holds(digests ...chain.Hash) (holding Holding) {
+func (n *node) holds(digests ...chain.Hash) (holding chain.Holding) {
 	n.do(func(s *state) { holding = s.holds(digests) })
 	return holding
 }
@@ -43,14 +43,14 @@ func TestHolds(t *testing.T) {
 	w.run(second)
 	for name, c := range map[string]struct {
 		digests []chain.Hash
-		want    Holding
+		want    chain.Holding
 	}{
-		"empty":    {nil, Held},
-		"good":     {[]chain.Hash{good}, Held},
-		"unknown":  {[]chain.Hash{good, {1}}, Missing},
-		"forged":   {[]chain.Hash{{1}, bad}, Invalid},
-		"repeated": {[]chain.Hash{good, good}, Invalid},
-		"too many": {[]chain.Hash{good, {1}, {2}, {3}}, Invalid},
+		"empty":    {nil, chain.Held},
+		"good":     {[]chain.Hash{good}, chain.Held},
+		"unknown":  {[]chain.Hash{good, {1}}, chain.Missing},
+		"forged":   {[]chain.Hash{{1}, bad}, chain.Invalid},
+		"repeated": {[]chain.Hash{good, good}, chain.Invalid},
+		"too many": {[]chain.Hash{good, {1}, {2}, {3}}, chain.Invalid},
 	} {
 		if got := n.holds(c.digests...); got != c.want {
 			t.Errorf("%s: got %d, want %d", name, got, c.want)
@@ -68,7 +68,7 @@ func TestUnknownKeyIsNobodysFault(t *testing.T) {
 	digest := w.plant(w.relays[2], newKey, behind, ahead)
 	behind.fetch(ahead, digest)
 	w.run(3 * second)
-	if behind.holds(digest) != Missing || len(behind.banned) > 0 {
+	if behind.holds(digest) != chain.Missing || len(behind.banned) > 0 {
 		t.Fatalf("holds says %d, and %v are banned", behind.holds(digest), behind.banned)
 	}
 	behind.knowsNewKey = true
@@ -206,7 +206,7 @@ func TestFinalBatchIsNotProposedAgain(t *testing.T) {
 		t.Fatal("it would be proposed again")
 	}
 	n.fetch(laggard, late)
-	w.until(second, "a block that names it again can still be had", func() bool { return n.holds(late) == Held })
+	w.until(second, "a block that names it again can still be had", func() bool { return n.holds(late) == chain.Held })
 }
 
 func TestCheckpointDropsWhatItMayHaveCovered(t *testing.T) {

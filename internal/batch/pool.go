@@ -26,19 +26,6 @@ const (
 // because too many are waiting or because the chain has stalled.
 var ErrOverloaded = errors.New("too many instructions are waiting for a block")
 
-// Holding says whether a validator has a block's contents.
-type Holding int
-
-const (
-	// Missing means that some batch has not arrived or is not yet checked.
-	Missing Holding = iota
-	// Held means that the store has been given every batch and, on a relay,
-	// that every signature is good.
-	Held
-	// Invalid means that no honest relay would vote for these contents.
-	Invalid
-)
-
 // Transport is the part of *peer.Transport that a pool uses.
 type Transport interface {
 	Send(to stake.Index, channel peer.Channel, payload []byte) bool
@@ -201,7 +188,7 @@ func (p *Pool) SetBehind(behind bool) {
 }
 
 // Holds judges a block's contents, and keeps the batches it has from expiring.
-func (p *Pool) Holds(digests []chain.Hash) (holding Holding) {
+func (p *Pool) Holds(digests []chain.Hash) (holding chain.Holding) {
 	p.do(func(s *state) { holding = s.holds(digests) })
 	return holding
 }

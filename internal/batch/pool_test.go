@@ -84,7 +84,7 @@ func TestPoolsCarryInstructionsFromALeafToEveryone(t *testing.T) {
 
 	block := entry.Select(nil)
 	for _, pool := range []*Pool{proposer, unfed} {
-		for pool.Fetch(block, 2); pool.Holds(block) != Held; {
+		for pool.Fetch(block, 2); pool.Holds(block) != chain.Held; {
 			await(pool.Changed())
 		}
 	}

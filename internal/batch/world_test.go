@@ -342,7 +342,7 @@ func (n *node) show(block []chain.Hash, from stake.Index) {
 		if live := slices.IndexFunc(s.feed.uplinks, func(u stake.Index) bool { return !n.nodes[u].paused }); live >= 0 {
 			from = s.feed.uplinks[live]
 		}
-		if s.holds(block) == Missing {
+		if s.holds(block) == chain.Missing {
 			s.fetch(block, from)
 		}
 	})

@@ -115,3 +115,16 @@ func (b *Block) Append(out []byte) []byte {
 func ReadBlock(r *wire.Reader) *Block {
 	return &Block{Header: ReadHeader(r), Batches: ReadHashes(r, genesis.MaxBlockBatchesLimit), Warrant: ReadOptional(r)}
 }
+
+// Holding says whether a validator has a block's contents.
+type Holding int
+
+const (
+	// Missing contents may still arrive, or are still being checked.
+	Missing Holding = iota
+	// Held contents have been given to the store, and will be on disk after its next
+	// sync. A relay holds only contents whose every signature it has checked.
+	Held
+	// Invalid contents have a wrong signature, or are too large.
+	Invalid
+)

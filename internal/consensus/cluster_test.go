@@ -235,11 +235,11 @@ func (v *validator) Results(block chain.Hash) (chain.Results, bool) {
 	return results, executed
 }
 
-func (v *validator) Holds(block *chain.Block) Holding {
+func (v *validator) Holds(block *chain.Block) chain.Holding {
 	if len(block.Batches) > 0 && v.lag > 0 && v.now.Before(v.proposedAt[block.Hash()].Add(v.lag)) {
-		return Missing
+		return chain.Missing
 	}
-	return Held
+	return chain.Held
 }
 
 func (v *validator) Censors(*chain.Block, []*chain.Block, time.Time) bool { return false }

@@ -37,25 +37,12 @@ import (
 // bounds the verifying that liars can make us do.
 const banTime = 10 * time.Minute
 
-// Holding says whether a validator has a block's contents.
-type Holding int
-
-const (
-	// Missing contents may still arrive.
-	Missing Holding = iota
-	// Held contents will be on disk once the next Effects.Save is. A relay holds
-	// only contents whose every signature it has checked.
-	Held
-	// Invalid contents have a wrong signature or are too large.
-	Invalid
-)
-
 // A Host answers for the blocks' contents, which the core never sees. Its
 // methods don't block; when an answer may have changed, the driver calls Tick.
 type Host interface {
 	// Results returns what executing a block did, if it has been executed.
 	Results(block chain.Hash) (chain.Results, bool)
-	Holds(block *chain.Block) Holding
+	Holds(block *chain.Block) chain.Holding
 	// Select picks batches for a child of the branch, which isn't final yet.
 	Select(branch []*chain.Block) []chain.Hash
 	// Censors reports whether a child of the branch has room and still leaves

@@ -183,7 +183,7 @@ func (c *Core) followTip() {
 	}
 	c.effects.Branch = f.branch
 	for _, block := range f.branch {
-		if c.host.Holds(block) == Missing {
+		if c.host.Holds(block) == chain.Missing {
 			c.effects.Fetch = append(c.effects.Fetch, Fetch{block, f.source})
 		}
 	}

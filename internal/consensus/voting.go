@@ -8,14 +8,14 @@ import (
 
 // inspect reports whether a block builds on the tip, agrees with our ledger and
 // has all its contents here. Missing means that it yet may.
-func (c *Core) inspect(block *chain.Block) Holding {
+func (c *Core) inspect(block *chain.Block) chain.Holding {
 	expected, ready := c.childHeader(block.Iteration)
 	switch {
 	case !ready || block.Parent != expected.Parent:
-		return Missing
+		return chain.Missing
 	case c.network.IsEmergency(block.Iteration) && block.Header != expected,
 		block.ParentIteration != expected.ParentIteration, block.Results != expected.Results, block.Time < expected.Time:
-		return Invalid
+		return chain.Invalid
 	}
 	return c.host.Holds(block)
 }
@@ -49,11 +49,11 @@ func (c *Core) hasSeatToUse(iteration uint32) bool {
 // and view. They belong to the committee, so that Ratify can be unanimous.
 func (c *Core) judge(candidate *offer) {
 	holding := c.inspect(candidate.Block)
-	if holding == Missing {
+	if holding == chain.Missing {
 		return
 	}
 	candidate.judged = true
-	candidate.refused = holding == Invalid || c.isBenched(candidate.Iteration) || c.runsAhead(candidate.Block) || c.censors(candidate.Block)
+	candidate.refused = holding == chain.Invalid || c.isBenched(candidate.Iteration) || c.runsAhead(candidate.Block) || c.censors(candidate.Block)
 	if candidate.refused {
 		c.wakeAt(c.now) // The next iteration may open at once.
 	}
@@ -77,7 +77,7 @@ func (c *Core) ratify() {
 			continue
 		}
 		statement := offer.Statement(chain.Ratify)
-		if !c.maySign(statement) || c.inspect(offer.Block) != Held {
+		if !c.maySign(statement) || c.inspect(offer.Block) != chain.Held {
 			continue
 		}
 		c.save(Record{Block: offer.Block})

@@ -149,7 +149,7 @@ func (e *executor) executeNext() (time.Duration, error) {
 	if block == nil {
 		return idle, nil
 	}
-	if e.pool.Holds(block.Batches) == batch.Missing {
+	if e.pool.Holds(block.Batches) == chain.Missing {
 		// The core asks only once, and candidates of made-up batches can crowd that out.
 		e.pool.Fetch(block.Batches, e.self)
 		return idle, nil

@@ -3,9 +3,7 @@ package node
 import (
 	"time"
 
-	"github.com/tidewater-clearing/tidewater/internal/batch"
 	"github.com/tidewater-clearing/tidewater/internal/chain"
-	"github.com/tidewater-clearing/tidewater/internal/consensus"
 )
 
 // host answers the core's questions about contents from the pool and the executor.
@@ -13,15 +11,7 @@ type host struct{ *node }
 
 func (h host) Results(block chain.Hash) (chain.Results, bool) { return h.executor.resultsOf(block) }
 
-func (h host) Holds(block *chain.Block) consensus.Holding {
-	switch h.pool.Holds(block.Batches) {
-	case batch.Held:
-		return consensus.Held
-	case batch.Invalid:
-		return consensus.Invalid
-	}
-	return consensus.Missing
-}
+func (h host) Holds(block *chain.Block) chain.Holding { return h.pool.Holds(block.Batches) }
 
 func (h host) Select(branch []*chain.Block) []chain.Hash { return h.pool.Select(h.ordered(branch)) }
 

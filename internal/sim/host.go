@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/tidewater-clearing/tidewater/internal/chain"
-	"github.com/tidewater-clearing/tidewater/internal/consensus"
 )
 
 const (
@@ -56,24 +55,24 @@ func (p *process) Results(block chain.Hash) (chain.Results, bool) {
 	return resultsOf(block), true
 }
 
-func (p *process) Holds(block *chain.Block) consensus.Holding {
+func (p *process) Holds(block *chain.Block) chain.Holding {
 	var last time.Duration
 	invalid := false
 	for _, digest := range block.Batches {
 		b := p.world.desks.find(digest)
 		if b == nil {
-			return consensus.Missing
+			return chain.Missing
 		}
 		last, invalid = max(last, b.arrival(p.machine)), invalid || b.invalid
 	}
 	switch {
 	case last > p.world.now:
 		p.wake(last)
-		return consensus.Missing
+		return chain.Missing
 	case invalid && p.relay && p.honest(): // Leaves check no signatures.
-		return consensus.Invalid
+		return chain.Invalid
 	}
-	return consensus.Held
+	return chain.Held
 }
 
 // wake tells the core, at the given time, that the host's answers have changed.
@@ -177,7 +176,7 @@ func (p *process) execute() {
 		if _, executed := p.executed[hash]; executed || block.Height <= p.final.Height {
 			continue
 		}
-		if p.Holds(block) == consensus.Missing {
+		if p.Holds(block) == chain.Missing {
 			return
 		}
 		p.executing = true
