@@ -8,7 +8,8 @@
 
 - Round trips are 80, 120 and 160 ms between three regions and 80 ms within one. A leaf's new link costs a
   handshake. A signature check costs 2 ms, a sync up to 10 ms, and executing a block 40 to 80 ms.
-- Batches, execution and catching up are stand-ins, not the real packages. A dead batcher costs 500 ms once.
+- Batches, execution and catching up are stand-ins, not the real packages. A dead batcher costs 500 ms, in which 32 spares
+  are probed too, as in the real pool. (The tables below were made when every relay was.)
 - Validators don't compete for a core, and only sending is limited by bandwidth.
 - Signatures are keyed hashes, except in one seed in 500. One seed in four encodes every message and record.
 - The judge sees every honest vote and assumes that the faulty sign everything. So a fork counts once it is

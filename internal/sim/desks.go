@@ -19,6 +19,8 @@ const (
 	leafTrip  = 80 * time.Millisecond
 	// failover is how long a dead batcher is waited for, until everyone avoids it.
 	failover = 500 * time.Millisecond
+	// sparesPerBatcher is the pool's: how many relays it probes when a batcher fails.
+	sparesPerBatcher = 4
 	// resubmitAfter is when desks submit again, so that any relay can serve a batch.
 	resubmitAfter = 2 * time.Second
 )
@@ -146,10 +148,18 @@ func (w *world) spread(b *batch) {
 	}
 }
 
-// probeRelays finds out who else is dead, as the pool does when a batcher fails.
+// probeRelays finds out who else is dead, as the pool does when a batcher fails:
+// among those that it avoids already, and a few spares. Any further down the
+// order cost another failover.
 func (w *world) probeRelays() {
+	known, spares := w.desks.avoided, sparesPerBatcher*int(w.parameters.Batchers)
 	w.desks.avoided = nil
 	for _, relay := range w.network.Relays() {
+		if !known.Has(relay) {
+			if spares--; spares < 0 {
+				continue
+			}
+		}
 		if p := w.machines[relay].process; p == nil || p.paused {
 			w.desks.avoided.Add(relay)
 		}

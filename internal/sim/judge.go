@@ -56,6 +56,9 @@ func (j *judge) sent(m *machine, message consensus.Message) {
 		if j.network.Proposer(message.Block.Height, message.Block.Iteration) == m.index {
 			j.signed(m, message.Block.Statement(chain.Propose))
 		}
+		if message.Parent != nil {
+			j.sent(m, &consensus.Certified{Certificate: message.Parent})
+		}
 	case *consensus.Certified:
 		if message.Certificate.Signers.Has(m.index) {
 			j.signed(m, message.Certificate.Statement)
