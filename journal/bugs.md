@@ -35,3 +35,4 @@ What tests and reviews have found, and the test that keeps each one away.
 - **A stranger could make a node hold gigabytes**, with requests that lacked their last byte (400 of them held 613 MiB) or were lists of empty elements. `TestUnfinishedRequestsHoldLittleMemory`, `TestARequestOfEmptyElementsIsNotDecoded`.
 - **A new client took half a second's silence for a chain without blocks**, and so passed old outcomes on as new, and had no height to hold positions to. A test found it on a busy machine. It now waits for a node's proof. `TestNoProofInTimeIsNotTakenForAnEmptyChain`.
 - **In a soak, restarted devnet validators found their API port taken**, because that machine hands out ports from 16384 and the devnet's began at 17400. They now begin at 10400. `TestLocalPortsLieBelowThoseThatSystemsHandOut`.
+- **The bench counted a validator's stake twice** if a fault listed it twice. `TestAValidatorListedTwiceCountsOnce`.

@@ -87,11 +87,25 @@ func parseFaults(text []byte, validators int) ([]Fault, error) {
 		if err := fault.check(down); err != nil {
 			return nil, fmt.Errorf("fault %d (%s at %d ms): %w", index, fault.Action, fault.At, err)
 		}
+		fault.Validators = distinct(fault.Validators)
+		for side := range fault.Sides {
+			fault.Sides[side] = distinct(fault.Sides[side])
+		}
 		if index > 0 {
 			fault.At = max(fault.At, faults[index-1].At)
 		}
 	}
 	return faults, nil
+}
+
+// distinct keeps the first of each, so that nobody is hit or counted twice.
+func distinct(validators []int) []int {
+	seen := map[int]bool{}
+	return slices.DeleteFunc(validators, func(validator int) bool {
+		repeated := seen[validator]
+		seen[validator] = true
+		return repeated
+	})
 }
 
 // check says why the fault cannot be played, given who is down, and brings

@@ -185,3 +185,13 @@ func FuzzRead(f *testing.F) {
 		}
 	})
 }
+
+func TestAValidatorListedTwiceCountsOnce(t *testing.T) {
+	faults, err := parseFaults([]byte(`[{"action": "kill", "validators": [2, 0, 2]}, {"action": "partition", "sides": [[1, 1], [2]]}]`), 3)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if !slices.Equal(faults[0].Validators, []int{2, 0}) || !slices.Equal(faults[1].Sides[0], []int{1}) {
+		t.Errorf("got %+v", faults)
+	}
+}
