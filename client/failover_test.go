@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -10,6 +11,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/api/apitest"
+	"github.com/tidewater-clearing/tidewater/internal/stake"
 	"github.com/tidewater-clearing/tidewater/receipt"
 )
 
@@ -161,6 +163,27 @@ func TestRelaysArePreferredAndReplacedByAnyNode(t *testing.T) {
 			submitMany(t, c, chain, "", 10)()
 		})
 	}
+}
+
+func TestLeavesStandInOnlyUntilRelaysAreBack(t *testing.T) {
+	t.Parallel()
+	chain := apitest.Start(t, 2*warmLinks, func(file *genesis.File) { file.Parameters.MinimumRelays = 1 })
+	failRelays := func(fault apitest.Fault) {
+		for _, relay := range chain.Relays() {
+			chain.Nodes[relay].Fail(fault)
+		}
+	}
+	failRelays(apitest.CatchingUp)
+	c := startClient(t, Options{Genesis: chain.Genesis, Nodes: nodesOf(chain)})
+	leaves := len(chain.Nodes) - len(chain.Relays())
+	eventually(t, "every leaf stands in", func() bool { return len(c.withStanding(trusted)) == leaves })
+	failRelays(apitest.None)
+	eventually(t, "only relays are warm", func() bool {
+		warm := c.withStanding(trusted)
+		return len(warm) >= warmLinks && !slices.ContainsFunc(warm, func(v int) bool { return !chain.IsRelay(stake.Index(v)) })
+	})
+	chain.Run(testInterval)
+	submitMany(t, c, chain, "", 10)()
 }
 
 func TestSuspicionOutlastsTheFaultAndGrows(t *testing.T) {

@@ -45,10 +45,13 @@ const (
 	forgeryBan = 10 * time.Minute
 )
 
+var errReplaced = errors.New("replaced by a better node")
+
 // A candidate is a node and its record, which outlives any one connection.
 type candidate struct {
 	Node
 	order          int // lower is preferred
+	relay          bool
 	linked         bool
 	failures       int // connections in a row that came to nothing
 	redialAt       time.Time
@@ -99,10 +102,11 @@ func rank(network *chain.Network, nodes []Node) ([]*candidate, error) {
 		if _, err := baseURL(nodes[i].Address); err != nil {
 			return nil, err
 		}
-		if !relays[nodes[i].Name] {
+		relay := relays[nodes[i].Name]
+		if !relay {
 			order += len(nodes)
 		}
-		candidates[i] = &candidate{Node: nodes[i], order: order}
+		candidates[i] = &candidate{Node: nodes[i], order: order, relay: relay}
 	}
 	return candidates, nil
 }
@@ -128,11 +132,36 @@ func (c *Client) reviewLinks(now time.Time) {
 		}
 	}
 	for ; promising < warmLinks; promising++ {
-		next := c.nextCandidate(now)
+		next := c.nextCandidate(now, func(*candidate) bool { return true })
 		if next == nil || len(c.links) >= maxLinks && !c.evict(now) {
 			return
 		}
 		c.dial(next, now)
+	}
+	c.returnToRelays(now)
+}
+
+// returnToRelays replaces the leaves that stood in while relays were away, one
+// at a time. Under a third of stake can be all the leaves, but not all the relays.
+func (c *Client) returnToRelays(now time.Time) {
+	var standIn *link
+	working, dialling := 0, false
+	for _, l := range c.links {
+		dialling = dialling || !l.serving && now.Sub(l.dialled) < dialPatience
+		if l.standing == trusted {
+			if working++; !l.node.relay {
+				standIn = l
+			}
+		}
+	}
+	switch {
+	case standIn == nil:
+	case working > warmLinks:
+		c.drop(standIn, errReplaced, now)
+	case !dialling && len(c.links) < maxLinks:
+		if next := c.nextCandidate(now, func(n *candidate) bool { return n.relay && now.After(n.suspectedUntil) }); next != nil {
+			c.dial(next, now)
+		}
 	}
 }
 
@@ -160,9 +189,9 @@ func (c *Client) withholding(l *link) bool {
 
 // nextCandidate prefers a clean record to a good place in the order, so that
 // dead relays can't keep the client from ever trying a live leaf.
-func (r *roster) nextCandidate(now time.Time) (best *candidate) {
+func (r *roster) nextCandidate(now time.Time, eligible func(*candidate) bool) (best *candidate) {
 	for _, n := range r.candidates {
-		if n.linked || now.Before(n.redialAt) {
+		if n.linked || now.Before(n.redialAt) || !eligible(n) {
 			continue
 		}
 		if best == nil || cmp.Or(cmp.Compare(n.failures, best.failures), n.suspectedUntil.Compare(best.suspectedUntil), cmp.Compare(n.order, best.order)) < 0 {
@@ -177,7 +206,7 @@ func (c *Client) evict(now time.Time) bool {
 	for _, worst := range []standing{failing, responsive} {
 		for _, l := range c.links {
 			if l.standing == worst && now.Sub(l.dialled) > minSuspicion {
-				c.drop(l, errors.New("replaced by a better node"), now)
+				c.drop(l, errReplaced, now)
 				return true
 			}
 		}

@@ -36,3 +36,4 @@ What tests and reviews have found, and the test that keeps each one away.
 - **A new client took half a second's silence for a chain without blocks**, and so passed old outcomes on as new, and had no height to hold positions to. A test found it on a busy machine. It now waits for a node's proof. `TestNoProofInTimeIsNotTakenForAnEmptyChain`.
 - **In a soak, restarted devnet validators found their API port taken**, because that machine hands out ports from 16384 and the devnet's began at 17400. They now begin at 10400. `TestLocalPortsLieBelowThoseThatSystemsHandOut`.
 - **The bench counted a validator's stake twice** if a fault listed it twice. `TestAValidatorListedTwiceCountsOnce`.
+- **A client that had once found the relays away never went back to them**, and the bench starts its client before its validators. When the 94 smallest of 100 were then paused, it had no live node for 4 s, and the worst wait was 7.5 s. Leaves now stand in only until relays answer. `TestLeavesStandInOnlyUntilRelaysAreBack`.
