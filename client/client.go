@@ -4,7 +4,7 @@
 //
 // Whatever time is lost to a bad node adds to the desk's wait, and sending an
 // instruction twice is harmless. So the client keeps a few nodes warm, sends
-// everything to two of them from the start, and takes each receipt from
+// everything to one and soon after to a second, and takes each receipt from
 // whichever has it first. roster.go decides which nodes to use and which to
 // suspect; parcel.go keeps every outstanding instruction in good hands.
 package client
@@ -56,7 +56,7 @@ type Options struct {
 	Genesis *genesis.File
 	// Nodes may list every validator: the client connects to only a few.
 	Nodes []Node
-	// Copies is how many nodes get each instruction from the start; 0 means 2.
+	// Copies is how many nodes get each instruction when all is well; 0 means 2.
 	Copies int
 	// Dial, if set, opens the TCP connections.
 	Dial func(ctx context.Context, network, address string) (net.Conn, error)

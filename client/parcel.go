@@ -14,9 +14,9 @@ import (
 
 // Instructions travel in parcels, and all of failover is one rule, applied to
 // every parcel at every review: enough nodes in good standing must hold it.
-// Enough is Options.Copies at first; more if none of them soon says that other
-// validators have it; and one once a node has said so, since then the parcel
-// only needs someone to send its receipts. A copy stops counting when its node
+// Enough is one at first; Options.Copies as soon as that node says that other
+// validators have it, or fails to; more if none of them soon says so; and in the
+// end one, since then the parcel only needs someone to send its receipts. A copy stops counting when its node
 // is suspected, turns part of it away, or lets a final block pass without it.
 //
 // No timer alone sends more than maxHedges further copies, so a stall of any
@@ -162,16 +162,14 @@ func (r *roster) anyRoom(now time.Time) bool {
 // Nodes under suspicion get one only if there are too few others.
 func (c *Client) place(p *parcel, now time.Time) bool {
 	p.copies = slices.DeleteFunc(p.copies, func(h holding) bool { return h.link.dropped })
-	if held, spread := p.held(responsive); held > 0 && !spread && p.hedges < maxHedges && now.Sub(p.lastSent) > c.hedgeDelay()<<p.hedges {
+	if held, spread := p.held(responsive); held > 0 && !spread && p.hedges < maxHedges && now.Sub(p.lastSent) > c.hedgeDelay()<<p.hedges &&
+		(c.crowded || p.tried.Len() >= c.options.Copies) {
 		p.hedges++
-	}
-	enough := c.options.Copies + p.hedges
-	if c.crowded {
-		enough = 1 + p.hedges
 	}
 	for _, least := range [...]standing{trusted, responsive} {
 		held, spread := p.held(least)
-		for ; !spread && held < enough; held++ {
+		enough := c.enough(p, spread, now)
+		for ; held < enough; held++ {
 			l := c.choose(p, least, now)
 			if l == nil {
 				break
@@ -181,11 +179,26 @@ func (c *Client) place(p *parcel, now time.Time) bool {
 			p.tried.Add(l.validator)
 			l.send(p, now)
 		}
-		if spread || held >= enough {
+		if held >= enough {
 			return true
 		}
 	}
 	return false
+}
+
+// enough is how many copies a parcel needs now. The first gets a head start: two
+// that travel together may meet different batchers, and then every validator
+// receives both.
+func (c *Client) enough(p *parcel, spread bool, now time.Time) int {
+	switch {
+	case spread && (c.crowded || p.tried.Len() >= c.options.Copies):
+		return 1
+	case spread:
+		return c.options.Copies
+	case c.crowded || now.Sub(p.created) < c.hedgeDelay():
+		return 1 + p.hedges
+	}
+	return c.options.Copies + p.hedges
 }
 
 // held counts the whole copies at nodes of at least this standing, and says

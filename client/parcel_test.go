@@ -50,5 +50,12 @@ func TestWhenRoomIsShortTheOldestGoFirstAndGoOnce(t *testing.T) {
 	c.reviewParcels(now)
 	c.reviewParcels(now)
 	submit()
+	expectCopies(1, 1, 1, 1)
+
+	// The second copy follows once the first has spread, or has had its head start.
+	c.queue[0].copies[0].spread = true
+	c.reviewParcels(now)
+	expectCopies(2, 1, 1, 1)
+	c.reviewParcels(time.Now().Add(minHedgeDelay))
 	expectCopies(2, 2, 2, 2)
 }
