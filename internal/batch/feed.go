@@ -11,6 +11,8 @@ import (
 // something at least every beatInterval, so that silence means failure, and
 // answers each renewal with an inventory, from which the leaf repairs gaps.
 const (
+	// awayTime is how long a leaf stays with another feed before it tries its own again.
+	awayTime     = 6 * time.Second
 	beatInterval = 250 * time.Millisecond
 	// After idleAfter without a batch there is nothing to miss, and beats slow
 	// down so as not to wake 2,000 processes for nothing.
@@ -42,6 +44,9 @@ type feed struct {
 	uplinks []stake.Index
 	// candidates is every relay in order of preference, the uplinks first.
 	candidates []stake.Index
+	// home is the feed that this leaf has when all relays are up, and movedAt when it last changed feed.
+	home    stake.Index
+	movedAt time.Time
 
 	relay    stake.Index // or nobody
 	heard    time.Time
@@ -77,6 +82,7 @@ func (s *state) setUplinks(uplinks []stake.Index) {
 		return 0
 	}
 	f.uplinks, f.candidates = slices.Clone(uplinks), s.Network.Uplinks(s.Self)
+	f.home = f.candidates[max(0, slices.IndexFunc(f.candidates, func(relay stake.Index) bool { return !slices.Contains(batchers, relay) }))]
 	slices.SortStableFunc(f.candidates, func(a, b stake.Index) int { return rank(a) - rank(b) })
 	s.chooseFeed()
 }
@@ -92,7 +98,7 @@ func (s *state) chooseFeed() {
 		return
 	}
 	working := f.relay != nobody && usable(f.relay)
-	if working && slices.Contains(f.uplinks, f.relay) {
+	if working && (f.relay == f.home || slices.Contains(f.uplinks, f.relay)) {
 		return
 	}
 	best := slices.IndexFunc(f.candidates, usable)
@@ -114,7 +120,7 @@ func (s *state) moveFeed(to stake.Index) {
 	}
 	s.Logger.Debug("changing feed", "from", f.relay, "to", to)
 	failed := f.relay != nobody && s.silent(f.relay)
-	f.relay, f.heard, f.fed, f.strays = to, time.Time{}, 0, 0
+	f.relay, f.movedAt, f.heard, f.fed, f.strays = to, s.now, time.Time{}, 0, 0
 	if to == nobody {
 		return
 	}
@@ -161,9 +167,25 @@ func (s *state) judgeFeed() {
 	if !s.silent(f.relay) && s.due(f.deadline) {
 		s.silence(f.relay)
 	}
-	if s.due(f.renewed.Add(renewInterval)) {
+	if s.due(f.renewed.Add(renewInterval)) && !s.returnHome() {
 		s.renewFeed()
 	}
+}
+
+// returnHome moves back once the home feed answers. Otherwise leaves would stay
+// heaped on the relays that started first, or that outlasted an outage.
+func (s *state) returnHome() bool {
+	f := &s.feed
+	home := s.contact(f.home)
+	if f.relay == f.home || s.now.Sub(f.movedAt) < awayTime || s.now.Before(home.withholdingUntil) {
+		return false
+	}
+	if home.silent || home.owesPong || s.now.Sub(home.probedAt) > 2*renewInterval {
+		s.probe(f.home, reprobeGap)
+		return false
+	}
+	s.moveFeed(f.home)
+	return true
 }
 
 // reviewFeed leaves a feed that beats, but whose batches have to be fetched elsewhere.

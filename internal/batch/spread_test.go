@@ -397,3 +397,16 @@ func reportOutage(b *testing.B, w *world, stakes []uint64, order []stake.Index) 
 	b.ReportMetric(w.copiesReceived(), "worst-copies")
 	b.ReportMetric(float64(len(w.named))/10, "batches/block")
 }
+
+func TestLeavesReturnToAFeedThatComesBack(t *testing.T) {
+	w := newWorld(t, 10, 20)
+	leaf := w.leaves[0]
+	w.load(100, 20*second, w.leaves[1])
+	w.run(2 * second)
+	home := w.nodes[leaf.state.feed.home]
+	home.paused = true
+	w.until(2*second, "the leaf has another feed", func() bool { return leaf.state.feed.relay != home.index })
+	w.run(2 * second)
+	home.resume()
+	w.until(12*second, "the leaf is back", func() bool { return leaf.state.feed.relay == home.index })
+}
