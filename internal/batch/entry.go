@@ -52,6 +52,10 @@ type entry struct {
 	unsent    []*submission
 	offered   []offer
 	lastOffer time.Time
+	// inFlight counts the items offered and not yet batched, and window bounds them.
+	// Without it a backlog would be offered all at once, time out, and be offered again.
+	inFlight, window int
+	narrowedAt       time.Time
 	// latency is a moving average of the time from entry to a batch.
 	latency time.Duration
 	// nonce is this validator's own, of which only the last matters.
@@ -132,7 +136,7 @@ func (s *state) enter(item []byte) *submission {
 }
 
 func (s *state) queue(sub *submission) {
-	sub.target = nobody
+	s.land(sub)
 	s.entry.unsent = append(s.entry.unsent, sub)
 	s.wakeAt(s.entry.lastOffer.Add(offerGap))
 }
@@ -163,6 +167,8 @@ func (s *state) release(w *waiter) {
 func (s *state) seen(sub *submission, h *shelved) {
 	e := &s.entry
 	if sub.batch == nil {
+		s.widenWindow(sub)
+		s.land(sub)
 		e.unbatchedBytes -= sub.cost
 		if sub.tries > 0 {
 			e.latency += (min(s.now.Sub(sub.entered), maxBatchDeadline) - e.latency) / 64
@@ -209,5 +215,5 @@ func (s *state) forget(sub *submission) {
 	if sub.batch == nil {
 		e.unbatchedBytes -= sub.cost
 	}
-	sub.target = nobody
+	s.land(sub)
 }

@@ -16,6 +16,9 @@ const (
 	maxBatchDeadline = 4 * time.Second
 	// nearSlack is how much farther than the nearest batcher still counts as near.
 	nearSlack = 10 * time.Millisecond
+	// leastWindow is how many items may always be on their way to a batch: a second's
+	// worth for a node that takes a third of the usual load.
+	leastWindow = 1024
 	// maxTries is how many batchers a relay tries before it batches an item itself.
 	maxTries = 3
 	// sparesPerBatcher says how many relays are probed when a batcher fails.
@@ -32,7 +35,8 @@ func (s *state) offerIfDue() {
 		return
 	}
 	targets, offers := s.inTime(s.targets()), map[stake.Index][][]byte{}
-	for _, sub := range e.unsent {
+	for ; len(e.unsent) > 0 && e.inFlight < e.window; e.unsent = e.unsent[1:] {
+		sub := e.unsent[0]
 		if sub.batch != nil || sub.target != nobody || e.outstanding[sub.key] != sub {
 			continue
 		}
@@ -41,10 +45,13 @@ func (s *state) offerIfDue() {
 			sub.target = s.Self
 		}
 		sub.tries, sub.offered = sub.tries+1, s.now
+		e.inFlight++
 		e.offered = append(e.offered, offer{sub, sub.tries})
 		offers[sub.target] = append(offers[sub.target], sub.item)
 	}
-	e.unsent, e.lastOffer = nil, s.now
+	if e.lastOffer = s.now; len(e.unsent) == 0 {
+		e.unsent = nil
+	}
 	s.sendOffers(offers)
 	s.wakeAt(s.now.Add(minBatchDeadline))
 }
@@ -143,7 +150,35 @@ func (s *state) judgeOffers() {
 		e.offered = e.offered[1:]
 	}
 	if failed {
+		s.narrowWindow(deadline)
 		s.recallOffers()
+	}
+}
+
+// land frees an item's place in the window, and lets the next take it.
+func (s *state) land(sub *submission) {
+	e := &s.entry
+	if sub.target == nobody {
+		return
+	}
+	sub.target = nobody
+	if e.inFlight--; len(e.unsent) > 0 {
+		s.wakeAt(e.lastOffer.Add(offerGap))
+	}
+}
+
+// widenWindow doubles the window with each round trip, as long as it is the limit
+// and the batchers keep well within their deadline.
+func (s *state) widenWindow(batched *submission) {
+	e := &s.entry
+	if 2*e.inFlight > e.window && s.now.Sub(batched.offered) < minBatchDeadline {
+		e.window++
+	}
+}
+
+func (s *state) narrowWindow(deadline time.Duration) {
+	if e := &s.entry; s.now.Sub(e.narrowedAt) > deadline {
+		e.window, e.narrowedAt = max(leastWindow, e.window/2), s.now
 	}
 }
 

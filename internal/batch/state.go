@@ -78,7 +78,7 @@ func newState(config Config, start func(lane, job) bool, now time.Time) *state {
 		contacts: map[stake.Index]*contact{},
 		shelf:    newShelf(config.Network, config.Store.Height(), now),
 		intake:   intake{checking: map[chain.Hash]*shelved{}, bad: map[chain.Hash]bool{}},
-		entry:    entry{outstanding: map[key]*submission{}},
+		entry:    entry{outstanding: map[key]*submission{}, window: leastWindow},
 		cutter:   cutter{keys: map[key]bool{}, opening: now},
 		wants:    map[chain.Hash]*want{},
 		server:   newServer(),
