@@ -19,7 +19,9 @@ import (
 
 	"github.com/tidewater-clearing/tidewater/client"
 	"github.com/tidewater-clearing/tidewater/genesis"
+	"github.com/tidewater-clearing/tidewater/internal/chain"
 	"github.com/tidewater-clearing/tidewater/internal/config"
+	"github.com/tidewater-clearing/tidewater/internal/stake"
 	"github.com/tidewater-clearing/tidewater/internal/store/disk"
 	"github.com/tidewater-clearing/tidewater/internal/workload"
 )
@@ -113,8 +115,12 @@ func (c *Cluster) homeOf(validator int) string {
 
 // Start starts every validator of this machine.
 func (c *Cluster) Start() error {
+	network, err := chain.NewNetworkWithKeys(c.Genesis, nil)
+	if err != nil {
+		return err
+	}
 	return c.Each(func(v *Validator) error {
-		v.threads = threadsEach(len(c.Validators))
+		v.share = shareOf(network.IsRelay(stake.Index(v.Number)), len(c.Validators))
 		return v.start()
 	})
 }

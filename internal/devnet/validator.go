@@ -36,7 +36,7 @@ type Validator struct {
 
 	home    string
 	program string
-	threads int
+	share   share
 	onCrash func(*Validator, error)
 
 	mutex      sync.Mutex
@@ -74,12 +74,23 @@ func newValidator(number int, home string, options Options, programs programs) *
 	return v
 }
 
-// threadsEach gives a validator twice its share of the cores. Left alone, each
-// would take them all, and idle threads looking for work would cost more than
-// the work.
-func threadsEach(validators int) int {
+// A share is a validator's part of a machine that runs many.
+type share struct{ threads, niceness int }
+
+// shareOf gives a validator threads for twice its share of the cores. Left alone,
+// each would take them all, and idle threads looking for work would cost more than
+// the work. A relay does several leaves' work and everyone waits for it, so on a
+// crowded machine it goes first, as if it had the larger machine that it needs.
+func shareOf(relay bool, validators int) share {
 	cores := runtime.GOMAXPROCS(0)
-	return min(cores, (2*cores+validators-1)/validators)
+	threads := min(cores, (2*cores+validators-1)/validators)
+	switch {
+	case validators <= cores:
+		return share{threads: threads}
+	case relay:
+		return share{threads: max(threads, min(cores, 2))}
+	}
+	return share{threads: threads, niceness: 5}
 }
 
 func (v *Validator) blame(err error) error {
@@ -104,13 +115,16 @@ func (v *Validator) start() error {
 	defer log.Close()
 	started := &process{Cmd: exec.Command(v.program, "devnet", "validator", v.home), ended: make(chan struct{})}
 	// Of two settings the later counts, so the user's own GOMAXPROCS wins.
-	started.Env = append([]string{"GOMAXPROCS=" + strconv.Itoa(v.threads)}, os.Environ()...)
+	started.Env = append([]string{"GOMAXPROCS=" + strconv.Itoa(v.share.threads)}, os.Environ()...)
 	started.Stdout, started.Stderr, started.SysProcAttr = log, log, childAttributes()
 	if started.control, err = started.StdinPipe(); err != nil {
 		return err
 	}
 	if err := started.Start(); err != nil {
 		return err
+	}
+	if v.share.niceness > 0 {
+		_ = syscall.Setpriority(syscall.PRIO_PGRP, started.Process.Pid, v.share.niceness) // Only speed depends on it.
 	}
 	v.process, v.awakeSince, v.conditions.Behaviour = started, time.Now(), ""
 	v.life++
