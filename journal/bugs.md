@@ -37,3 +37,6 @@ What tests and reviews have found, and the test that keeps each one away.
 - **In a soak, restarted devnet validators found their API port taken**, because that machine hands out ports from 16384 and the devnet's began at 17400. They now begin at 10400. `TestLocalPortsLieBelowThoseThatSystemsHandOut`.
 - **The bench counted a validator's stake twice** if a fault listed it twice. `TestAValidatorListedTwiceCountsOnce`.
 - **A client that had once found the relays away never went back to them**, and the bench starts its client before its validators. When the 94 smallest of 100 were then paused, it had no live node for 4 s, and the worst wait was 7.5 s. Leaves now stand in only until relays answer. `TestLeavesStandInOnlyUntilRelaysAreBack`.
+- **After a 45 s stall, starved relays received ten times what they batched**, and 55,837 rows were still open 55 s later. Entry nodes offered their whole backlog at once, and again when it timed out. They now have a window. `TestABacklogIsOfferedAWindowAtATime`.
+- **Leaves stayed heaped on whichever relays had started first**, so that the busiest sent three times the median. `TestLeavesReturnToAFeedThatComesBack`.
+- **When nearly all leaves returned together, the few relays served them at 1 MiB/s each**, and 30 were still behind after 24 s. A relay now serves at half a leaf's rate. Trial `pause-smallest` of `make faults`.

@@ -410,3 +410,20 @@ func TestLeavesReturnToAFeedThatComesBack(t *testing.T) {
 	home.resume()
 	w.until(12*second, "the leaf is back", func() bool { return leaf.state.feed.relay == home.index })
 }
+
+func TestABacklogIsOfferedAWindowAtATime(t *testing.T) {
+	w := newWorld(t, 20, 0)
+	entry := w.relays[19]
+	for range 5 * leastWindow {
+		w.submit(entry)
+	}
+	w.run(10 * ms)
+	if offered := len(entry.state.entry.offered); offered != leastWindow {
+		t.Fatalf("%d items were offered at once", offered)
+	}
+	w.run(12 * second)
+	w.expectDrained()
+	if e := entry.state.entry; e.inFlight != 0 || e.window <= leastWindow {
+		t.Fatalf("%d items are still in flight, and the window is %d", e.inFlight, e.window)
+	}
+}

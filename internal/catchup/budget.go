@@ -13,8 +13,6 @@ const (
 	// A crowd that returns together draws on every server at once. So the servers
 	// of a large network share networkServingRate, down to leastServingRate each.
 	networkServingRate, leastServingRate = 1 << 30, 2 << 20
-	// relayServingRate applies where there are leaves enough to do the serving.
-	relayServingRate = 1 << 20
 	// burstTime is how much of the rate can be saved up.
 	burstTime = 500 * time.Millisecond
 	// requestCost, in bytes, stands for the work of any request, however small its answer.

@@ -22,7 +22,7 @@ func newServer(config Config) *server {
 	network := config.Network
 	rate := min(max(networkServingRate/network.Table.Len(), leastServingRate), servingRate)
 	if network.IsRelay(config.Self) && 2*len(network.Relays()) < network.Table.Len() {
-		rate = relayServingRate
+		rate /= 2 // It has other work; but the leaves who could serve may be the ones returning.
 	}
 	return &server{Config: config, budget: newBudget(float64(rate), network.Parameters.BlockInterval.Duration()), standings: make(chan struct{}, maxStandings)}
 }
