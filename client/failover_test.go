@@ -143,6 +143,36 @@ func TestResendingWaitsForNoBlock(t *testing.T) {
 	}
 }
 
+// Only the first block becomes final, which is too soon for any copy to lapse.
+func TestACopyGoesToANodeThatTheQuorumHears(t *testing.T) {
+	t.Parallel()
+	const unheard, transfers = 3, 10
+	chain := apitest.Start(t, 10)
+	c := warmClient(t, chain, nodesOf(chain)[:unheard+1])
+	for _, node := range chain.Nodes[:unheard] {
+		node.Fail(apitest.Unheard)
+	}
+	wait := submitMany(t, c, chain, "", transfers)
+	chain.Step()
+	chain.Step()
+	waitForLater := submitMany(t, c, chain, "later", transfers)
+	eventually(t, "the node that is heard has them all", func() bool { return chain.Nodes[unheard].Submitted.Load() >= 2*transfers })
+	chain.Run(testInterval)
+	wait()
+	waitForLater()
+
+	eventually(t, "first copies go to the node that is heard", func() bool {
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		for range 20 {
+			if l := c.choose(new(parcel), responsive, time.Now()); l == nil || l.validator != unheard || l.signers[2] == nil {
+				return false
+			}
+		}
+		return true
+	})
+}
+
 func TestRelaysArePreferredAndReplacedByAnyNode(t *testing.T) {
 	t.Parallel()
 	for _, fault := range []apitest.Fault{apitest.Killed, apitest.Paused, apitest.Deceiving} {

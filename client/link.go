@@ -52,6 +52,8 @@ type link struct {
 	height          uint64 // it has sent all its receipts up to this block
 	behindSince     time.Time
 	owesSpreadSince time.Time
+	// signers are those of its last few proofs of finality, the newest first.
+	signers [3]stake.Set
 }
 
 type request struct {
@@ -152,6 +154,13 @@ func (l *link) silent(now time.Time) bool {
 	limit := 2*l.usualTrip + silenceMargin
 	return len(l.unacknowledged) > 0 && now.Sub(l.unacknowledged[0].sent) > limit &&
 		(now.Sub(l.lastHeard) > limit || now.Sub(l.unacknowledged[0].sent) > dialTimeout)
+}
+
+// missing reports whether none of this node's last few proofs has the other's vote.
+func (l *link) missing(other *link) bool {
+	return l.standing > failing && !slices.ContainsFunc(l.signers[:], func(signers stake.Set) bool {
+		return signers == nil || signers.Has(other.validator)
+	})
 }
 
 func (l *link) lagging(final uint64, now time.Time) bool {

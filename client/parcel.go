@@ -174,16 +174,48 @@ func (c *Client) place(p *parcel, now time.Time) bool {
 			if l == nil {
 				break
 			}
-			p.copies = append(p.copies, holding{link: l, sent: now, due: c.finalHeight() + p.patience})
-			p.lastSent = now
-			p.tried.Add(l.validator)
-			l.send(p, now)
+			c.sendCopy(p, l, now)
 		}
 		if held >= enough {
+			c.reachQuorum(p, now)
 			return true
 		}
 	}
 	return false
+}
+
+func (c *Client) sendCopy(p *parcel, l *link, now time.Time) {
+	p.copies = append(p.copies, holding{link: l, sent: now, due: c.finalHeight() + p.patience})
+	p.lastSent = now
+	p.tried.Add(l.validator)
+	l.send(p, now)
+}
+
+// reachQuorum adds a copy until, of every working node's newest certificate, some
+// signer has one. Nodes that hear the quorum but are not heard keep up with the
+// chain, and confirm each other's batches in good faith. They even count each
+// other's votes, so only the certificates of other nodes give them away.
+func (c *Client) reachQuorum(p *parcel, now time.Time) {
+	if c.crowded || p.tried.Len() < c.options.Copies {
+		return
+	}
+	if unreached := c.unreached(p); len(unreached) > 0 {
+		l := c.choose(p, trusted, now)
+		if l != nil && slices.ContainsFunc(unreached, func(signers stake.Set) bool { return signers.Has(l.validator) }) {
+			c.sendCopy(p, l, now)
+		}
+	}
+}
+
+// unreached returns the signers of each such certificate of which none has the parcel.
+func (r *roster) unreached(p *parcel) (quorums []stake.Set) {
+	for _, l := range r.links {
+		signed := func(h holding) bool { return h.link.standing > failing && l.signers[0].Has(h.link.validator) }
+		if l.standing > failing && l.signers[0] != nil && !slices.ContainsFunc(p.copies, signed) {
+			quorums = append(quorums, l.signers[0])
+		}
+	}
+	return quorums
 }
 
 // enough is how many copies a parcel needs now. The first gets a head start: two

@@ -21,7 +21,8 @@ type claim struct {
 }
 
 // onFinal verifies, outside the mutex, only what tells the client something
-// new: a higher block, or a receipt that no other node has been quicker with.
+// new: a higher block, who signed this node's proof of it, or a receipt that no
+// other node has been quicker with.
 func (c *Client) onFinal(l *link, final *v1.FinalReceipts) (answers []answer, err error) {
 	height, err := claimedHeight(final.Finality)
 	if err != nil {
@@ -29,9 +30,9 @@ func (c *Client) onFinal(l *link, final *v1.FinalReceipts) (answers []answer, er
 	}
 	c.mutex.Lock()
 	claims, block := c.claims(final.Receipts), c.final
-	news := height > c.finalHeight()
+	news, newest := height > c.finalHeight(), final.Complete && height >= c.finalHeight() && height > l.height
 	c.mutex.Unlock()
-	if news || len(claims) > 0 {
+	if news || newest || len(claims) > 0 {
 		if block, err = c.receipts.VerifyBlock(final.Finality); err != nil {
 			return nil, fmt.Errorf("%w: %w", ErrForged, err)
 		}
@@ -47,6 +48,10 @@ func (c *Client) onFinal(l *link, final *v1.FinalReceipts) (answers []answer, er
 	now := time.Now()
 	if news {
 		c.advance(block, now)
+	}
+	if newest {
+		copy(l.signers[1:], l.signers[:])
+		l.signers[0] = chain.ReadFinality(wire.NewReader(final.Finality)).Latest().Signers
 	}
 	for _, claim := range claims {
 		answers = c.accept(answers, claim, now)

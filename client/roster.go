@@ -265,7 +265,7 @@ func (r *roster) advance(block *receipt.Block, now time.Time) {
 
 // choose picks a link of at least the given standing for one more copy of the
 // parcel. A near node gets the first, for speed; any gets the others, so that
-// the copies don't share a region's fate.
+// the copies don't share a region's fate, though signers go first: see reachQuorum.
 func (r *roster) choose(p *parcel, least standing, now time.Time) *link {
 	fit := make([]*link, 0, maxLinks)
 	for _, l := range r.links {
@@ -280,10 +280,26 @@ func (r *roster) choose(p *parcel, least standing, now time.Time) *link {
 		if p.route.fixed {
 			return fit[p.route.slot%uint(len(fit))]
 		}
+		// What an unheard node batches would be a burden to all once it is heard again.
+		fit = prefer(fit, func(l *link) bool {
+			return !slices.ContainsFunc(r.links, func(witness *link) bool { return witness.missing(l) })
+		})
 		nearest := slices.MinFunc(fit, func(a, b *link) int { return cmp.Compare(a.shortestTrip, b.shortestTrip) })
 		fit = slices.DeleteFunc(fit, func(l *link) bool { return l.shortestTrip > nearest.shortestTrip+nearMargin })
+	} else {
+		for _, signers := range r.unreached(p) {
+			fit = prefer(fit, func(l *link) bool { return signers.Has(l.validator) })
+		}
 	}
 	return fit[rand.IntN(len(fit))]
+}
+
+// prefer keeps only the better links, if there are any.
+func prefer(links []*link, better func(*link) bool) []*link {
+	if !slices.ContainsFunc(links, better) {
+		return links
+	}
+	return slices.DeleteFunc(links, func(l *link) bool { return !better(l) })
 }
 
 // credible reports whether so many nodes can be taken at their word. Failing an

@@ -106,10 +106,26 @@ func (c *Chain) Step() {
 	}
 	var nodes sync.WaitGroup
 	for _, node := range c.Nodes {
-		nodes.Go(func() { node.step(block, batches, final) })
+		nodes.Go(func() { node.step(block, batches, c.asSeenBy(node, final)) })
 	}
 	nodes.Wait()
 	c.tip, c.batches = block, batches
+}
+
+// asSeenBy leaves the votes of Unheard nodes out of the seals that others have.
+func (c *Chain) asSeenBy(viewer *Node, final chain.FinalBlock) chain.FinalBlock {
+	var heard []stake.Index
+	for index, node := range c.Nodes {
+		if node.fault.Load() != Unheard {
+			heard = append(heard, stake.Index(index))
+		}
+	}
+	if final.Block == nil || len(heard) == len(c.Nodes) || viewer.fault.Load() == Unheard {
+		return final
+	}
+	proof := *final.Finality
+	proof.Seal = c.Certify(proof.Seal.Statement, heard...)
+	return chain.FinalBlock{Block: final.Block, Finality: &proof}
 }
 
 func (c *Chain) propose(results chain.Results) (*chain.Block, []*batch.Batch) {

@@ -34,6 +34,9 @@ const (
 	// Censoring drops what it acknowledges, and Deceiving also says it has spread.
 	Censoring Fault = "censoring"
 	Deceiving Fault = "deceiving"
+	// Unheard follows the chain, but only others like it get what it sends, and
+	// it takes what they hold to have spread.
+	Unheard Fault = "unheard"
 )
 
 // A Node is one validator's API and ledger.
@@ -95,7 +98,7 @@ func (n *Node) Submit(encoded [][]byte, spread func()) error {
 	switch n.fault.Load() {
 	case Overloaded:
 		return batch.ErrOverloaded
-	case Deceiving:
+	case Deceiving, Unheard:
 		spread()
 	case None:
 		offer := func() { n.chain.Offer(encoded...); spread() }
