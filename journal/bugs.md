@@ -24,7 +24,7 @@ What tests and reviews have found, and the test that keeps each one away.
 - **Six small liars could have the client report a rejection while an honest node was connected and unasked.** Every working node is now asked first. `TestAJuryOfLiarsIsNotBelievedBeforeEveryWorkingNodeIsAsked`.
 - **Any warm node could send the client messages of 128 MiB**, which decoding multiplies. `TestAHugeMessageIsNotDecoded`.
 - **A lagging node could report a block final without having reported the later block attested**, which the audit found. The attestation in the proof is now reported first. `TestBlocksAreReportedInOrder`. The first fix could report an iteration 1 after the iteration 0 that had replaced it, which the audit found too. `TestAReplacedBlockIsNotReportedAfterItsReplacement`.
-- **With short block intervals, catching up paused for 4 s at a time**, since a height was always being decided; and asker and server took their short turns at different times, so that a validator on a busy machine had not voted 30 s after its restart. The pause is now two intervals, the asker makes only one, and small answers make none. `TestSmallAnswersDoNotWaitForTheVoting`, `TestAQuickChainThatIsAlwaysVotingStillServesEverySecond`.
+- **With short block intervals, catching up paused for 4 s at a time**, since a height was always being decided; and asker and server took their short turns at different times, so that a validator on a busy machine had not voted 30 s after its restart. The pause is now two intervals, the asker makes only one, and small answers make none. `TestSmallAnswersDoNotWaitForTheVoting`, `TestYieldingPausesServingButNeverStopsIt`, `TestAValidatorPausesItsOwnRequestsOnlyOnceForAHeight`.
 - **A faulty proposer could stall the chain for good.** A validator asked only once for the batches of a ratified block, and candidates that named 8,192 made-up ones pushed that request out. It then never executed the tip, and so never voted. The executor now asks again. `TestTheTipIsFetchedAfterMadeUpBatchesCrowdItOut`.
 - **Four small relays could have every submission refused, for ever and at almost no cost**, by filling the backlog with empty batches. Each batcher now has a reserve, and a turn in a full block. `TestRelaysThatFillTheBacklogDoNotShutDesksOut`.
 - **A proposer could have every relay hold 256 MiB for each of its iterations, for 64 heights**, even iterations that never opened. `TestContentsAreFetchedOnlyAsTheirIterationNears`, `TestCandidatesThatLoseDoNotPileUpBatches`.
