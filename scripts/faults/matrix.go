@@ -46,6 +46,9 @@ func matrix(seeds int) []trial {
 	add("stampede", "--scenario stampede", everyoneInTime)
 	add("stampede-checkpoint", "--scenario stampede --fault-for 34s", everyoneInTime)
 	trials[len(trials)-1].bench = "--parameter checkpoint_interval=8 --keep-blocks 64"
+	// The least history that a validator may keep is 128 s, so only this outage outlasts it.
+	add("stampede-pruned", "--scenario stampede --fault-for 170s --duration 205s", everyoneInTime)
+	trials[len(trials)-1].bench = "--parameter checkpoint_interval=8 --keep-blocks 64"
 	add("long-stall", "--scenario outage --share 0.45 --fault-at 5s --fault-for 45s --duration 75s", stallsAndResumes)
 	add("power-cut", "--scenario power-cut --fault-for 5s", stallsAndResumes)
 	add("equivocate", "--scenario equivocate", leavesEvidence, plays("proposed two blocks", "hid a block"))

@@ -42,6 +42,7 @@ func (lab laboratory) run(ctx context.Context, t trial) *result {
 		r.require(false, "%v", cmp.Or(err, unread))
 		return r
 	}
+	r.require(err == nil || r.Late > 0 || r.Violations > 0, "%v", err)
 	if !lab.untimed {
 		promptly(r)
 	}
