@@ -71,3 +71,10 @@ partition healed, and all of them within 5 s.
 A node that drops an instruction and *says* that it has spread is found out only by a final block, which doubles the wait
 of those whose every copy went to such nodes: 8.3 s. Asking further nodes whether they have seen it would be quicker, but would
 cost every transfer something for a case that already ends within 10 s, and only until the liar is suspected. It was not built.
+
+## Nodes that hear but aren't heard
+
+With 10 of 13 relays (26% of stake) behind a one-way partition, the worst wait was 12.1 s: they kept up with the chain, and said in good
+faith that a parcel had spread. A copy at a signer of the newest certificate gave 9.9 s, because such relays make certificates of
+their own. A copy at a signer of *each working node's* newest certificate gives 6.2 s (bd7bc97; one run each). First copies also avoid
+a node that is missing from another's last three certificates, since what it batches floods the rest when the partition heals.
