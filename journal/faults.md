@@ -3,12 +3,29 @@
 `make faults` runs each trial on 100 validator processes (8 of them relays) at 3,000 transfers a second, for about
 60 s, with round trips of 80 to 160 ms, and judges it by the bench's report and the audit. `make test` runs it in small.
 
-**No run gave a wrong receipt, position or final block. Many missed the time limits, and the matrix has not yet passed
-as a whole on one commit.** One network needs 5.5 cores, and a relay 0.25. The 32 cores were shared and often saturated,
+The newest full run is in [docs/performance/faults.md](../docs/performance/faults.md): 53 of 56 passed. This page keeps the earlier ones.
+
+## Clearing a backlog
+
+The first full run on one commit (`e980202`, each trial alone on an 8-core VM) passed 48 of 56. Seven misses were backlogs after a
+stall. In `long-stall` the machine was full, each relay got the same 0.2 core as a leaf might, and received 4.7 MB/s to batch 0.4.
+We tried two things, one run each, and kept both:
+
+| Rows late, or the verdict | Before | A window on offers | Relays before leaves | Both |
+|---|---|---|---|---|
+| long-stall | 55,837 never answered | 18,211 late | 56 late | backlog over 10 s |
+| power-cut | 69,958 late | backlog over 10 s | passed | passed |
+| split | backlog over 10 s | passed | passed | passed |
+| third-killed | backlog over 10 s | passed | passed | passed |
+
+The second changes only how a devnet shares one machine, not the product. `long-stall` still misses, with 18,796 late in the next run:
+its backlog is one block of 20 MB, which a hundred validators must execute on eight cores.
+
+## The first runs, on a shared machine
+
+**No run gave a wrong receipt, position or final block. Many missed the time limits.** One network needs 5.5 cores, and a relay 0.25. The 32 cores were shared and often saturated,
 and then a relay got no more than that. Load is the highest one-minute load average during the run; it is a poor guide,
 since runs at 180 have passed and runs at 125 have not.
-
-## Results
 
 Waits are in seconds over the whole run, so in a stall they include the stall. "Resumed" runs from the restart or heal to
 the first new receipt, and "voting" from a restart until the last validator votes. Every finished run of each trial is listed,
@@ -64,8 +81,7 @@ emergency blocks for ever behind a backlog, and catching up that starved.
 **Overload is the weak spot.** Once relays get less CPU than the load needs, waits grow without bound, and the backlog drains
 far more slowly than it should, because desks and entry nodes send again what is merely slow. Checking offers in lots and not
 checking copies twice helped: 8 validators on 2 shared cores at 3,500 a second, after a 10 s partition, left 36,156 rows
-unanswered instead of 67,115 and sent 1.13 MB/s instead of 1.90 (one run each). It is not cured. The client has no
-congestion window, and that is the next thing to try.
+unanswered instead of 67,115 and sent 1.13 MB/s instead of 1.90 (one run each). The window above came later.
 
 **Where an outage's worst wait comes from.** p99 is within 0.7 s of a healthy network's 4.6. In `kill-roles` and `second-wave` the
 worst, 6.1 and 6.3 s, belongs to 23 and 2 transfers sent 0.3 s before the kill, which missed one block: they had probably reached
