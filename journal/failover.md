@@ -4,7 +4,7 @@
 node comes on top, and in an outage several of its nodes fail at once. A killed node closes its socket, but one that is
 paused, cut off or censoring gives no sign, and one that lies gives a false one.
 
-**The design** (`client/parcel.go`, `client/roster.go`). Eight warm nodes, relays first. Instructions are gathered for 4 ms
+**The design** (`client/parcel.go`, `client/roster.go`). As first built: eight warm nodes (now twelve), relays first. Instructions are gathered for 4 ms
 and sent to two of them, on a stream that pushes receipts back; the first verified receipt wins. Every 25 ms one rule is
 applied to every outstanding parcel: enough nodes in good standing must hold it. A node loses its standing if:
 

@@ -33,6 +33,10 @@ with two proposers a wave and clocks minutes apart. Earlier runs failed to resum
 We expected a fork without `once` too, and got none in 3,000 seeds, only deadlocks. The core signs about one
 tip at a time, which happens to cover for it.
 
+**At 9b96436** seeds 0 to 100,008 are clean. Of 100,800 further seeds **one fails to resume, and is still open**: 274945. Its genesis
+gives each validator one uplink and one collector, and only one of its three relays is any good, so for 300 s it makes only empty emergency
+blocks. Nothing unsafe happens. Having leaves rove faster didn't cure it.
+
 ## 30% of stake drops out
 
 `tidewater sim outages --seeds 1008` (at 39f83a0), with 2,000 validators. "Proposers" and "collectors" are
@@ -81,7 +85,7 @@ are shown it, just after they have ratified the higher iteration. With 500 valid
 
 - **Less one unit** (`sim brink --seeds 10`, 2,000 validators): p99 5.7 s, worst 6.8 s.
 - **Exactly** (`sim stall`): nothing is attested, and it resumes in 4.0 s. With 500 validators the cores hold
-  29.8 MB after a minute and after an hour more. With 2,000 they hold 181 MB after a minute and 192 MB after ten more.
+  29.8 MB after a minute and after an hour more. With 2,000 they hold 181 MB after a minute and 192 MB after ten more, and still 192 MB after the hour.
   A relay keeps the last vote of each leaf that it has served, so that takes some minutes to level off. A stall
   is costly for the largest relays: the busiest receives 4.8 MB/s.
 

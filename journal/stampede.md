@@ -26,6 +26,8 @@ Now the later a height runs, the less is served, for up to five block intervals.
 had empty disks, or shared a machine with so many other returning validators that it stayed saturated. We chose the
 desks' wait over that.
 
+In the last run (e5fef66) the p99 was 4.88 s and the worst wait 5.49 s; 766 voted within 60 s, and the last after 77 s.
+
 **Wrong guesses.** We suspected the disk, since a checkpoint fell in the same seconds; but a vote's sync averaged 45 ms
 at worst on the machine that we watched. We thought of the lowest thread priority for all of start-up, and dropped it
 untried: on a busy machine it would starve a validator that the chain may be waiting for.

@@ -1,0 +1,39 @@
+# Journal
+
+One file for each key decision: the problem, what was tried, the numbers, and what we had wrong.
+
+**The baseline** is `e26da0c`, tagged `baseline`: the first commit that did the main job from end to end.
+In three runs of 64 validators on one 32-core machine, at 3,000 transfers a second for two minutes, every row was answered, with a p99 of
+4.50, 4.47 and 4.52 s and 4.72 s at worst. A validator took 0.063 to 0.069 core and 119 MB, and received 440 KB/s.
+
+| The main job | |
+|---|---|
+| [wait](wait.md) | Where a transfer's 4.6 s go, and what shrank them |
+| [relays](relays.md) | One static backbone, instead of sampled collectors and signature checks everywhere |
+| [parameters](parameters.md) | Committee size, timeouts and the roll call, against Dusk's values |
+| [network](network.md) | Links and batches, and the erasure-coded rival |
+| [failover](failover.md) | How the client avoids waiting on a bad node |
+| [throughput](throughput.md) | What limits the rate |
+| [cometbft](cometbft.md) | Making the comparison fair |
+
+| A validator's cost | |
+|---|---|
+| [execution](execution.md) | Positions in memory, a few microseconds a transfer |
+| [desk-signatures](desk-signatures.md) | Checking Ed25519 in batches |
+| [ref-index](ref-index.md) | Sorted runs of our own, against Pebble |
+| [storage](storage.md) | Writing each batch once; a signing record that knows when it is short |
+| [checkpoints](checkpoints.md) | Committing to the state cheaply |
+
+| Faults | |
+|---|---|
+| [coming-back](coming-back.md) | A nonce in a block, instead of a poll of the stake |
+| [catching-up](catching-up.md), [stampede](stampede.md) | Fetching the chain, and why a crowd must wait its turn |
+| [faults](faults.md) | Trials on real processes, and what they broke |
+| [simulator](simulator.md) | What 100,000 seeds showed |
+| [bench](bench.md), [audit](audit.md) | Measuring and checking, so as to be believed |
+| [bugs](bugs.md) | Every bug found, with its test |
+
+| For users | |
+|---|---|
+| [desk-commands](desk-commands.md) | Files, ISO 20022, and who owns a bond |
+| [console](console.md) | The console and the TypeScript client |
