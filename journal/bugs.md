@@ -42,3 +42,4 @@ What tests and reviews have found, and the test that keeps each one away.
 - **When nearly all leaves returned together, the few relays served them at 1 MiB/s each**, and 30 were still behind after 24 s. A relay now serves at half a leaf's rate. Trial `pause-smallest` of `make faults`.
 - **Behind a one-way partition, transfers waited up to 12 s.** Relays that heard the chain but weren't heard kept up with it and confirmed each other's batches, so the client found them out only by a block that lacked a transfer, and might then choose two more of them. It now keeps a copy at a signer of every working node's newest certificate. (Going by the first certificate to arrive wasn't enough: such relays count each other's votes.) `TestACopyGoesToANodeThatTheQuorumHears`.
 - **The first soak stalled for good after 15 minutes**, because relays served catching up at only 1 MiB/s (above). Only the soak itself tests it at that length.
+- **The bench kept every copy that it made for `restart_old_disk`**, and a soak filled its machine's disk after 14 minutes. `TestASavedDiskIsDeletedAfterItsLastUse`.

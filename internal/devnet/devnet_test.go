@@ -105,6 +105,23 @@ func TestAnOldDiskIsAsItWas(t *testing.T) {
 	}
 }
 
+func TestASavedDiskIsDeletedAfterItsLastUse(t *testing.T) {
+	v := &Validator{home: t.TempDir()}
+	for range 2 {
+		if os.MkdirAll(v.dataDir(), 0o755) != nil || v.saveDisk(5) != nil {
+			t.Fatal("could not save a disk")
+		}
+	}
+	for _, wanted := range []bool{true, false} {
+		if err := v.restoreDisk(5); err != nil {
+			t.Fatal(err)
+		}
+		if _, err := os.Stat(v.savedDisk(5)); (err == nil) != wanted {
+			t.Errorf("the copy is kept: %t, want %t", err == nil, wanted)
+		}
+	}
+}
+
 func TestAWrongClockLeavesTimersAlone(t *testing.T) {
 	var world world
 	world.apply(conditions{ClockOffset: workload.MillisOf(-time.Hour)})

@@ -30,7 +30,27 @@ func (v *Validator) savedDisk(at workload.Millis) string {
 	return filepath.Join(v.home, fmt.Sprintf("data-at-%d-ms", at))
 }
 
+// countRestores adjusts, and returns, how many faults have yet to go back to a saved disk.
+func (v *Validator) countRestores(at workload.Millis, change int) int {
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	if v.restores == nil {
+		v.restores = map[workload.Millis]int{}
+	}
+	v.restores[at] += change
+	return v.restores[at]
+}
+
+// restoreDisk deletes a saved disk after its last use, or a long run would fill the machine with them.
+func (v *Validator) restoreDisk(at workload.Millis) error {
+	if err := v.replaceDisk(v.savedDisk(at)); err != nil || v.countRestores(at, -1) > 0 {
+		return err
+	}
+	return os.RemoveAll(v.savedDisk(at))
+}
+
 func (v *Validator) saveDisk(at workload.Millis) error {
+	v.countRestores(at, +1)
 	files, err := v.freeze()
 	saved := v.savedDisk(at)
 	err = errors.Join(err, os.RemoveAll(saved), os.MkdirAll(saved, 0o755))

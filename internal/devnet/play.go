@@ -86,7 +86,7 @@ func (v *Validator) restart(fault workload.Fault) (err error) {
 	case workload.RestartEmptyDisk:
 		err = v.replaceDisk("")
 	case workload.RestartOldDisk:
-		err = v.replaceDisk(v.savedDisk(*fault.DiskFrom))
+		err = v.restoreDisk(*fault.DiskFrom)
 	}
 	if err != nil {
 		return err

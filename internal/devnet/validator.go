@@ -48,6 +48,7 @@ type Validator struct {
 	// Time spent and CPU used, before awakeSince and by earlier processes.
 	awake, cpu time.Duration
 	awakeSince time.Time
+	restores   map[workload.Millis]int // of each saved disk, still to come
 }
 
 // process is one run of a validator.
