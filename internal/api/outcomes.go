@@ -211,16 +211,24 @@ func sendOutcomes(ctx context.Context, stream *connect.ServerStream[v1.WatchOutc
 	return nil
 }
 
+// admitListing identifies the caller before it waits its turn, so that a stranger can't hold up members.
+func (s *Server) admitListing(ctx context.Context) (token access.Token, release func(), err error) {
+	if token, err = s.caller(ctx); err != nil {
+		return token, nil, err
+	}
+	if err := s.listing.Acquire(ctx, 1); err != nil {
+		return token, nil, err
+	}
+	return token, func() { s.listing.Release(1) }, nil
+}
+
 // ListPositions implements the schema.
 func (s *Server) ListPositions(ctx context.Context, request *v1.ListPositionsRequest) (*v1.ListPositionsResponse, error) {
-	token, err := s.caller(ctx)
+	token, release, err := s.admitListing(ctx)
 	if err != nil {
 		return nil, err
 	}
-	if err := s.listing.Acquire(ctx, 1); err != nil {
-		return nil, err
-	}
-	defer s.listing.Release(1)
+	defer release()
 	height, holdings := s.backend.Ledger.Positions(token.Member)
 	response := &v1.ListPositionsResponse{Stage: v1.Stage_STAGE_FINAL, Height: height}
 	for _, holding := range holdings {

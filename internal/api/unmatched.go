@@ -14,14 +14,11 @@ const maxUnmatchedListed = 2 * ledger.MaxUnmatched
 
 // ListUnmatched implements the schema.
 func (s *Server) ListUnmatched(ctx context.Context, request *v1.ListUnmatchedRequest) (*v1.ListUnmatchedResponse, error) {
-	token, err := s.caller(ctx)
+	token, release, err := s.admitListing(ctx)
 	if err != nil {
 		return nil, err
 	}
-	if err := s.listing.Acquire(ctx, 1); err != nil {
-		return nil, err
-	}
-	defer s.listing.Release(1)
+	defer release()
 	height, waiting := s.backend.Ledger.Unmatched(token.Member)
 	if request.Counterparty != nil {
 		var in instruction.Instruction
