@@ -9,7 +9,7 @@ import (
 )
 
 // maxAssets bounds the bonds and currencies that ever exist.
-const maxAssets = 1<<assetBits - 1
+const maxAssets = 1<<20 - 1
 
 // unknownAsset is an index that no asset has, so nobody holds any of it.
 const unknownAsset = maxAssets

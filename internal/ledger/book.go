@@ -3,8 +3,8 @@ package ledger
 import (
 	"cmp"
 	"iter"
-	"maps"
 	"math"
+	"math/bits"
 	"slices"
 	"strings"
 
@@ -16,18 +16,7 @@ const (
 	MaxPosition = math.MaxInt64
 	// maxPositions bounds one member's non-zero positions.
 	maxPositions = 1 << 24
-
-	assetBits = 20
-	// An account number below narrowLimit shares one word with an asset's index.
-	narrowLimit = 1 << (64 - assetBits)
 )
-
-// book is one member's non-zero positions.
-type book struct {
-	narrow table
-	// wide is the slower and larger home of account numbers over 13 digits.
-	wide map[position]uint64
-}
 
 // position names a quantity within a book.
 type position struct {
@@ -35,65 +24,164 @@ type position struct {
 	asset   uint32
 }
 
-func (p position) packed() uint64 { return p.account<<assetBits | uint64(p.asset) }
-
-func (p position) compare(other position) int {
-	return cmp.Or(cmp.Compare(p.account, other.account), cmp.Compare(p.asset, other.asset))
+// precedes returns all ones or zero. Bisecting by it takes no branch, and half
+// of those would be guessed wrong.
+func (p position) precedes(other position) int {
+	_, borrow := bits.Sub64(uint64(p.asset), uint64(other.asset), 0)
+	_, borrow = bits.Sub64(p.account, other.account, borrow)
+	return -int(borrow)
 }
 
-func (b *book) size() int { return b.narrow.used + len(b.wide) }
+// book is one member's non-zero positions, in order, cut into pages. Positions
+// are most of a validator's memory, and a checkpoint wants them in order. Where
+// pages begin depends on the validator's past, and never reaches an outcome or a
+// snapshot.
+type book struct {
+	// Page i holds the positions from floors[i] up to floors[i+1]. The first floor is zero.
+	floors []position
+	pages  []page
+	size   int
+}
 
-func (b *book) get(p position) uint64 {
-	if p.account < narrowLimit {
-		return b.narrow.get(p.packed())
+func newBook() *book { return &book{floors: []position{{}}, pages: []page{pack(0, nil)}} }
+
+// A bisection looks for the page of a position, one step at a time.
+type bisection struct {
+	book       *book
+	wanted     position
+	page, rest int
+}
+
+func (b *book) bisect(p position) bisection { return bisection{b, p, 0, len(b.floors)} }
+
+// step does no harm once rest is 1.
+func (s *bisection) step() {
+	half := s.rest >> 1
+	s.page += half &^ s.wanted.precedes(s.book.floors[s.page+half])
+	s.rest -= half
+}
+
+// A hint is where a position was last seen. A wrong one only costs time.
+type hint struct{ page, entry int }
+
+// seek corrects a hint to where a position is, or belongs.
+func (b *book) seek(p position, h *hint) (found bool) {
+	if h.page >= len(b.floors) || p.precedes(b.floors[h.page]) != 0 || h.page+1 < len(b.floors) && p.precedes(b.floors[h.page+1]) == 0 {
+		search := b.bisect(p)
+		for search.rest > 1 {
+			search.step()
+		}
+		h.page = search.page
 	}
-	return b.wide[p]
+	page, floor := &b.pages[h.page], b.floors[h.page].account
+	if h.entry < int(page.count) && page.position(h.entry, floor) == p {
+		return true
+	}
+	h.entry, found = page.find(floor, p)
+	return found
+}
+
+func (b *book) get(p position, h *hint) uint64 {
+	if !b.seek(p, h) {
+		return 0
+	}
+	return b.pages[h.page].quantity(h.entry)
 }
 
 // set returns the quantity that was there.
-func (b *book) set(p position, quantity uint64) uint64 {
-	if p.account < narrowLimit {
-		return b.narrow.set(p.packed(), quantity)
+func (b *book) set(p position, h hint, quantity uint64) (before uint64) {
+	found := b.seek(p, &h)
+	if page := &b.pages[h.page]; found {
+		before = page.quantity(h.entry)
+		if quantity != 0 && page.replace(h.entry, quantity) {
+			return before
+		}
+		page.remove(h.entry)
+		b.size--
 	}
-	before := b.wide[p]
-	switch {
-	case quantity == 0:
-		delete(b.wide, p)
-	case b.wide == nil:
-		b.wide = map[position]uint64{p: quantity}
-	default:
-		b.wide[p] = quantity
+	if quantity != 0 {
+		b.insert(h.page, h.entry, entry{p, quantity})
+	} else if found {
+		b.shrink(h.page)
 	}
 	return before
 }
 
-func (b *book) clone() *book { return &book{b.narrow.clone(), maps.Clone(b.wide)} }
+// insert widens or splits the page if it must.
+func (b *book) insert(index, at int, added entry) {
+	b.size++
+	page, floor := &b.pages[index], b.floors[index].account
+	if page.count < maxPageEntries && page.fits(floor, added) {
+		page.insert(at, floor, added)
+		return
+	}
+	entries := slices.Insert(page.appendTo(make([]entry, 0, maxPageEntries+1), floor), at, added)
+	if len(entries) <= maxPageEntries {
+		*page = pack(floor, entries)
+		return
+	}
+	lower, upper := entries[:len(entries)/2], entries[len(entries)/2:]
+	*page = pack(floor, lower)
+	b.floors = slices.Insert(b.floors, index+1, upper[0].position)
+	b.pages = slices.Insert(b.pages, index+1, pack(upper[0].account, upper))
+}
 
-// drain yields the positions in order, and leaves the book unusable.
-func (b *book) drain() iter.Seq2[position, uint64] {
-	return func(yield func(position, uint64) bool) {
-		for _, entry := range b.narrow.drain() {
-			if !yield(position{entry.key >> assetBits, uint32(entry.key % (1 << assetBits))}, entry.value) {
-				return
-			}
+// shrink joins a page with its neighbours while two would only half fill one,
+// so that memory follows the positions down as well as up.
+func (b *book) shrink(index int) {
+	for lower := max(index-1, 0); lower <= index && lower+1 < len(b.pages); {
+		if b.pages[lower].count+b.pages[lower+1].count > maxPageEntries/2 {
+			lower++
+			continue
 		}
-		for _, p := range slices.SortedFunc(maps.Keys(b.wide), position.compare) {
-			if !yield(p, b.wide[p]) {
+		entries := b.pages[lower].appendTo(make([]entry, 0, maxPageEntries/2), b.floors[lower].account)
+		b.pages[lower] = pack(b.floors[lower].account, b.pages[lower+1].appendTo(entries, b.floors[lower+1].account))
+		b.floors, b.pages = slices.Delete(b.floors, lower+1, lower+2), slices.Delete(b.pages, lower+1, lower+2)
+	}
+}
+
+// extend adds a page of entries that follow all others.
+func (b *book) extend(entries []entry) {
+	if b.size == 0 {
+		b.pages[0] = pack(0, entries)
+	} else {
+		b.floors, b.pages = append(b.floors, entries[0].position), append(b.pages, pack(entries[0].account, entries))
+	}
+	b.size += len(entries)
+}
+
+// copyTo overwrites another book, in the memory that it has already.
+func (b *book) copyTo(other *book) {
+	other.floors, other.size = append(other.floors[:0], b.floors...), b.size
+	other.pages = slices.Grow(other.pages[:0], len(b.pages))[:len(b.pages)]
+	for i, page := range b.pages {
+		page.data = append(other.pages[i].data[:0], page.data...)
+		other.pages[i] = page
+	}
+}
+
+// all yields the positions in order, a page at a time.
+func (b *book) all() iter.Seq[[]entry] {
+	return func(yield func([]entry) bool) {
+		buffer := make([]entry, 0, maxPageEntries)
+		for i := range b.pages {
+			if !yield(b.pages[i].appendTo(buffer, b.floors[i].account)) {
 				return
 			}
 		}
 	}
 }
 
-// holdings drains the book.
 func (b *book) holdings(member uint64, known *assets) []Holding {
-	holdings := make([]Holding, 0, b.size())
+	holdings := make([]Holding, 0, b.size)
 	names := map[uint32]string{}
-	for p, quantity := range b.drain() {
-		if names[p.asset] == "" {
-			names[p.asset] = assetName(known.codes[p.asset])
+	for entries := range b.all() {
+		for _, e := range entries {
+			if names[e.asset] == "" {
+				names[e.asset] = assetName(known.codes[e.asset])
+			}
+			holdings = append(holdings, Holding{instruction.Account{Member: member, Number: e.account}, names[e.asset], e.quantity})
 		}
-		holdings = append(holdings, Holding{instruction.Account{Member: member, Number: p.account}, names[p.asset], quantity})
 	}
 	slices.SortFunc(holdings, func(a, b Holding) int {
 		if a.Account != b.Account {
@@ -130,6 +218,6 @@ func (u *undoLog) revert(member uint32, b *book) {
 	}
 	for at := u.newest[member]; at != 0; at = u.changes[at-1].previous {
 		c := &u.changes[at-1]
-		b.set(position{c.account, c.asset}, c.before)
+		b.set(position{c.account, c.asset}, hint{}, c.before)
 	}
 }

@@ -15,22 +15,23 @@ const stride = 256
 
 // scratch is memory that one block's execution hands on to the next.
 type scratch struct {
-	window  [stride]prepared
-	keys    [stride]RefKey
-	slots   []*slot
-	written []byte
-	changes []change
+	window   [stride]prepared
+	keys     [stride]RefKey
+	searches [2 * stride]search
+	written  []byte
+	changes  []change
 	// fetched keeps the compiler from dropping the loads that warm the cache.
-	fetched uint64
+	fetched byte
 }
 
 // prepared is an instruction with all that can be worked out before its turn.
 type prepared struct {
 	instruction.Instruction
-	malformed  bool
-	key        RefKey
-	terms      [16]byte
-	bond, cash uint64 // asset codes
+	malformed        bool
+	key              RefKey
+	terms            [16]byte
+	bond, cash       uint64 // asset codes
+	fromHint, toHint hint
 	// If the key is in the history, firstTerms is what it was first used for.
 	inHistory  bool
 	firstTerms [16]byte
@@ -49,7 +50,7 @@ type execution struct {
 
 func (l *Ledger) begin(block Block, history History) *execution {
 	parent, count := l.tip(), len(block.Instructions)
-	top := &layer{height: parent.height + 1, registry: parent.registry, refs: make([]Ref, 0, count)}
+	top := &layer{height: parent.height + 1, registry: parent.registry}
 	top.undo = undoLog{changes: l.scratch.changes, newest: make([]uint32, len(l.books))}
 	if cap(top.undo.changes) < 3*count {
 		top.undo.changes = make([]change, 0, 4*count)
@@ -96,45 +97,6 @@ func (x *execution) prepare(window []prepared, encoded [][]byte) error {
 	})
 }
 
-// prefetch loads the slots that a window is going to use: first the bonds',
-// then the positions', whose addresses depend on them. It changes no result.
-func (x *execution) prefetch(window []prepared) {
-	scratch := &x.ledger.scratch
-	slots := scratch.slots[:0]
-	aim := func(t *table, key uint64) {
-		if t.used > 0 {
-			slots = append(slots, &t.slots[t.home(key)])
-		}
-	}
-	load := func() {
-		var sum uint64
-		for _, s := range slots {
-			sum += s.value
-		}
-		clear(slots)
-		scratch.fetched, slots = sum, slots[:0]
-	}
-	for i := range window {
-		aim(&x.assets.indexes, window[i].bond)
-	}
-	load()
-	for i := range window {
-		p := &window[i]
-		bond, cash := x.assets.index(p.bond), x.assets.index(p.cash)
-		for _, account := range [...]instruction.Account{p.From, p.To} {
-			if member, known := x.members.index(account.Member); known {
-				narrow := &x.ledger.books[member].narrow
-				aim(narrow, position{account.Number, bond}.packed())
-				if p.cash != 0 {
-					aim(narrow, position{account.Number, cash}.packed())
-				}
-			}
-		}
-	}
-	load()
-	scratch.slots = slots
-}
-
 // execute gives an instruction its outcome, unless it already has one or is not
 // its sender's to answer for.
 func (x *execution) execute(p *prepared, index int) error {
@@ -144,7 +106,7 @@ func (x *execution) execute(p *prepared, index int) error {
 	leaf := Leaf{Instruction: x.block.Instructions[index], Source: int32(index)}
 	firstTerms, used := p.firstTerms, p.inHistory
 	if !used {
-		first, pending := x.ledger.pendingRefs[p.key]
+		first, pending := x.ledger.pending.find(p.key)
 		firstTerms, used = first.Terms, pending
 	}
 	if !used {
@@ -160,7 +122,7 @@ func (x *execution) execute(p *prepared, index int) error {
 
 func (x *execution) refuseReuse(leaf Leaf, p *prepared) error {
 	key := ReuseKey(p.key, p.terms)
-	_, refused := x.ledger.pendingRefs[key]
+	_, refused := x.ledger.pending.find(key)
 	if err := x.history.LookupAll([]RefKey{key}, func(int, Ref) { refused = true }); err != nil || refused {
 		return err
 	}
@@ -170,9 +132,9 @@ func (x *execution) refuseReuse(leaf Leaf, p *prepared) error {
 }
 
 func (x *execution) emit(leaf Leaf, key RefKey, terms [16]byte) {
-	ref := Ref{Key: key, Terms: terms, Height: x.height, Position: uint32(len(x.leaves))}
-	x.leaves, x.refs = append(x.leaves, leaf), append(x.refs, ref)
-	x.ledger.pendingRefs[key] = ref
+	x.ledger.pending.add(Ref{Key: key, Terms: terms, Height: x.height, Position: uint32(len(x.leaves))})
+	x.leaves = append(x.leaves, leaf)
+	x.refs++
 }
 
 // decide carries out an instruction whose ref is fresh.
@@ -207,6 +169,6 @@ func (x *execution) decide(p *prepared, encoded []byte) instruction.Outcome {
 
 // write is the only way in which a block changes a position.
 func (x *execution) write(at place, quantity uint64) {
-	x.undo.record(at.member, at.position, x.ledger.books[at.member].set(at.position, quantity))
+	x.undo.record(at.member, at.position, x.ledger.books[at.member].set(at.position, at.hint, quantity))
 	x.ledger.scratch.written = binary.BigEndian.AppendUint64(x.ledger.scratch.written, quantity)
 }

@@ -24,7 +24,7 @@ func (x *execution) admit(p *prepared) instruction.Outcome {
 	x.ownMembers().add(member{id: p.Subject, keys: []instruction.Key{p.Key}})
 	// An admission that was undone leaves its empty book for the next one.
 	if len(x.ledger.books) < len(x.members.list) {
-		x.ledger.books = append(x.ledger.books, &book{})
+		x.ledger.books = append(x.ledger.books, newBook())
 	}
 	return instruction.Settled
 }

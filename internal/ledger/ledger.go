@@ -35,11 +35,10 @@ type Ledger struct {
 	books []*book // by member index
 	// layers[final] is the last committed block. Earlier ones stay only while a
 	// snapshot needs them.
-	layers []*layer
-	final  int
-	// pendingRefs holds the refs of the blocks that are not committed.
-	pendingRefs map[RefKey]Ref
-	scratch     scratch
+	layers  []*layer
+	final   int
+	pending pendingRefs
+	scratch scratch
 }
 
 // layer is the state after one block, and the way back to the state before it.
@@ -47,7 +46,7 @@ type layer struct {
 	height uint64
 	registry
 	undo      undoLog
-	refs      []Ref
+	refs      int // how many it added
 	snapshots int
 }
 
@@ -89,7 +88,7 @@ type Effects struct {
 }
 
 func newLedger(roles genesis.Roles, height uint64, state registry, books []*book) *Ledger {
-	l := &Ledger{roles: roles, books: books, pendingRefs: map[RefKey]Ref{}}
+	l := &Ledger{roles: roles, books: books}
 	l.layers = []*layer{{height: height, registry: state}}
 	l.finalMembers.Store(state.members)
 	return l
@@ -108,7 +107,7 @@ func (l *Ledger) Apply(block Block, history History) (Effects, error) {
 		l.pop()
 		return Effects{}, err
 	}
-	return Effects{Leaves: x.leaves, Refs: x.refs, Positions: x.digest()}, nil
+	return Effects{Leaves: x.leaves, Refs: slices.Clone(l.pending.newest(x.refs)), Positions: x.digest()}, nil
 }
 
 // Undo takes back the newest block, which must not be committed or have an
@@ -127,7 +126,7 @@ func (l *Ledger) pop() {
 	for member, book := range l.books {
 		top.undo.revert(uint32(member), book)
 	}
-	l.forgetRefs(top)
+	l.pending.dropNewest(top.refs)
 	l.layers = slices.Delete(l.layers, len(l.layers)-1, len(l.layers))
 }
 
@@ -136,16 +135,9 @@ func (l *Ledger) Commit() {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.final++
-	l.forgetRefs(l.layers[l.final])
+	l.pending.dropOldest(l.layers[l.final].refs)
 	l.finalMembers.Store(l.layers[l.final].members)
 	l.trim()
-}
-
-func (l *Ledger) forgetRefs(of *layer) {
-	for i := range of.refs {
-		delete(l.pendingRefs, of.refs[i].Key)
-	}
-	of.refs = nil
 }
 
 // trim drops the layers that nothing can go back to.
@@ -161,13 +153,12 @@ func (l *Ledger) trim() {
 	}
 }
 
-// bookAt copies a member's book as it was after the given layer's block.
-func (l *Ledger) bookAt(at *layer, member uint32) *book {
-	copied := l.books[member].clone()
+// copyBook copies a member's book as it was after the given layer's block.
+func (l *Ledger) copyBook(into *book, at *layer, member uint32) {
+	l.books[member].copyTo(into)
 	for i := len(l.layers) - 1; l.layers[i] != at; i-- {
-		l.layers[i].undo.revert(member, copied)
+		l.layers[i].undo.revert(member, into)
 	}
-	return copied
 }
 
 // Holding is a quantity of one asset in one account.
@@ -182,9 +173,9 @@ type Holding struct {
 func (l *Ledger) Positions(member uint64) (uint64, []Holding) {
 	l.mutex.Lock()
 	final := l.layers[l.final]
-	book := &book{}
+	book := newBook()
 	if index, known := final.members.index(member); known {
-		book = l.bookAt(final, index)
+		l.copyBook(book, final, index)
 	}
 	l.mutex.Unlock()
 	return final.height, book.holdings(member, final.assets)
@@ -203,6 +194,5 @@ func (l *Ledger) Unmatched(member uint64) (uint64, [][]byte) {
 func (l *Ledger) PendingRef(key RefKey) (Ref, bool) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	ref, found := l.pendingRefs[key]
-	return ref, found
+	return l.pending.find(key)
 }

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"math/rand/v2"
 	"slices"
 	"testing"
 
@@ -234,7 +233,7 @@ func TestFailedBlockChangesNothing(t *testing.T) {
 	if _, err := l.Apply(block, new(failingHistory)); err == nil {
 		t.Fatal("the history's error was lost")
 	}
-	if !bytes.Equal(encode(l.Snapshot()), before) || len(l.pendingRefs) > 0 {
+	if !bytes.Equal(encode(l.Snapshot()), before) || len(l.pending.refs) > l.pending.first {
 		t.Error("the failed block left something behind")
 	}
 }
@@ -272,27 +271,6 @@ func TestLargeOpeningSurvivesItsEncoding(t *testing.T) {
 	file.Opening = must(WriteOpening(&opening, holdings))
 	if _, got := must(Open(file, &opening, int64(opening.Len()))).Positions(1); !slices.Equal(got, holdings) {
 		t.Error("the positions differ from the holdings")
-	}
-}
-
-func TestTableAgreesWithMap(t *testing.T) {
-	random, reference := rand.New(rand.NewPCG(1, 1)), map[uint64]uint64{}
-	var subject table
-	for i := range uint64(200_000) {
-		key, value := random.Uint64N(10+i/100)<<(i%3*25), random.Uint64N(2)*(i+1)
-		if got := subject.set(key, value); got != reference[key] || subject.get(key) != value {
-			t.Fatalf("step %d: key %d held %d, want %d", i, key, got, reference[key])
-		}
-		if reference[key] = value; value == 0 {
-			delete(reference, key)
-		}
-	}
-	var want []slot
-	for _, key := range slices.Sorted(maps.Keys(reference)) {
-		want = append(want, slot{key, reference[key]})
-	}
-	if subject.used != len(want) || !slices.Equal(subject.drain(), want) {
-		t.Error("the table's contents differ from the map's")
 	}
 }
 

@@ -150,7 +150,7 @@ func (d *decoder) unmatched(m *members) *unmatched {
 
 func (d *decoder) assets() *assets {
 	count := d.count(maxAssets)
-	a := &assets{codes: make([]uint64, 0, count), indexes: newTable(2 * count)}
+	a := &assets{codes: make([]uint64, 0, count), indexes: newTable(count)}
 	for range count {
 		a.add(d.number())
 	}
@@ -160,7 +160,7 @@ func (d *decoder) assets() *assets {
 func (d *decoder) books(state registry) []*book {
 	books := make([]*book, len(state.members.list))
 	for i := range books {
-		books[i] = new(book)
+		books[i] = newBook()
 	}
 	for count := d.count(maxMembers); count > 0 && d.err == nil; count-- {
 		id := d.number()
@@ -174,18 +174,21 @@ func (d *decoder) books(state registry) []*book {
 }
 
 func (d *decoder) book(assets int) *book {
-	b := new(book)
-	var account uint64
-	for count := d.count(maxPositions); count > 0 && d.err == nil; count-- {
-		account += d.number()
-		asset, quantity := d.number(), d.number()
-		if asset >= uint64(assets) || quantity > MaxPosition {
+	// Pages begin with room, or the first blocks would split them all at once.
+	const entriesPerPage = maxPageEntries * 3 / 4
+	b, entries := newBook(), make([]entry, 0, entriesPerPage)
+	var last position
+	for count := d.count(maxPositions); count > 0; count-- {
+		account, asset, quantity := last.account+d.number(), d.number(), d.number()
+		next := position{account, uint32(asset)}
+		if asset >= uint64(assets) || quantity == 0 || quantity > MaxPosition || b.size+len(entries) > 0 && last.precedes(next) == 0 {
 			d.fail("bad position")
+			break
 		}
-		if account < narrowLimit && b.narrow.slots == nil {
-			b.narrow = newTable(count)
+		if entries, last = append(entries, entry{next, quantity}), next; len(entries) == entriesPerPage || count == 1 {
+			b.extend(entries)
+			entries = entries[:0]
 		}
-		b.set(position{account, uint32(asset)}, quantity)
 	}
 	return b
 }

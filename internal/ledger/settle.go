@@ -13,6 +13,7 @@ const unrefused instruction.Outcome = 0
 type place struct {
 	member uint32
 	position
+	hint hint
 }
 
 // leg is a movement of one asset, with the quantities that it starts from.
@@ -22,7 +23,9 @@ type leg struct {
 	source, target uint64
 }
 
-func (x *execution) read(at place) uint64 { return x.ledger.books[at.member].get(at.position) }
+func (x *execution) read(at *place) uint64 {
+	return x.ledger.books[at.member].get(at.position, &at.hint)
+}
 
 // parties returns the indexes of two members, if both may trade.
 func (x *execution) parties(first, second uint64) (uint32, uint32, instruction.Outcome) {
@@ -45,14 +48,17 @@ func (x *execution) transfer(p *prepared) instruction.Outcome {
 		return refusal
 	}
 	bond := x.assets.index(p.bond)
-	securities := x.plan(place{seller, position{p.From.Number, bond}}, place{buyer, position{p.To.Number, bond}}, p.Quantity)
+	securities := leg{from: place{seller, position{p.From.Number, bond}, p.fromHint}, to: place{buyer, position{p.To.Number, bond}, p.toHint}}
+	x.plan(&securities, p.Quantity)
 	if securities.source < p.Quantity {
 		return instruction.ShortOfSecurities
 	}
 	var cash leg
 	if p.Amount > 0 {
-		currency := x.assets.index(p.cash)
-		cash = x.plan(place{buyer, position{p.To.Number, currency}}, place{seller, position{p.From.Number, currency}}, p.Amount)
+		cash.from, cash.to = securities.to, securities.from
+		cash.from.asset = x.assets.index(p.cash)
+		cash.to.asset = cash.from.asset
+		x.plan(&cash, p.Amount)
 		if cash.source < p.Amount {
 			return instruction.ShortOfCash
 		}
@@ -65,13 +71,13 @@ func (x *execution) transfer(p *prepared) instruction.Outcome {
 	return instruction.Settled
 }
 
-func (x *execution) plan(from, to place, quantity uint64) leg {
-	return leg{from: from, to: to, quantity: quantity, source: x.read(from), target: x.read(to)}
+func (x *execution) plan(l *leg, quantity uint64) {
+	l.quantity, l.source, l.target = quantity, x.read(&l.from), x.read(&l.to)
 }
 
 // An account that delivers to itself must hold the quantity, but nothing moves.
 // The absent cash leg of a free transfer is such a leg too.
-func (l *leg) moves() bool { return l.from != l.to }
+func (l *leg) moves() bool { return l.from.member != l.to.member || l.from.position != l.to.position }
 
 func (x *execution) checkLeg(l *leg) instruction.Outcome {
 	if !l.moves() {
@@ -84,7 +90,7 @@ func (x *execution) checkCredit(member uint32, held, quantity uint64) instructio
 	switch {
 	case held > MaxPosition-quantity:
 		return instruction.Overflow
-	case held == 0 && x.ledger.books[member].size() >= maxPositions:
+	case held == 0 && x.ledger.books[member].size >= maxPositions:
 		return instruction.LimitReached
 	}
 	return unrefused
@@ -106,8 +112,8 @@ func (x *execution) create(p *prepared, hasRole bool, code, quantity uint64) ins
 	if refusal != unrefused {
 		return refusal
 	}
-	to := place{holder, position{p.To.Number, x.assets.index(code)}}
-	held := x.read(to)
+	to := place{member: holder, position: position{p.To.Number, x.assets.index(code)}}
+	held := x.read(&to)
 	if refusal := x.checkCredit(holder, held, quantity); refusal != unrefused {
 		return refusal
 	}
@@ -133,8 +139,8 @@ func (x *execution) destroy(p *prepared, hasRole bool, code, quantity uint64, sh
 	if refusal != unrefused {
 		return refusal
 	}
-	from := place{holder, position{p.From.Number, x.assets.index(code)}}
-	held := x.read(from)
+	from := place{member: holder, position: position{p.From.Number, x.assets.index(code)}}
+	held := x.read(&from)
 	if held < quantity {
 		return short
 	}

@@ -55,9 +55,10 @@ func (s *Snapshot) Write(w io.Writer) error {
 	e.assets(s.at.assets)
 	e.numbers(s.at.assets.owners...)
 	e.number(len(s.at.members.list))
+	book := newBook()
 	for index, holder := range s.at.members.list {
 		s.ledger.mutex.Lock()
-		book := s.ledger.bookAt(s.at, uint32(index))
+		s.ledger.copyBook(book, s.at, uint32(index))
 		s.ledger.mutex.Unlock()
 		if err := e.book(holder.id, book); err != nil {
 			return err
@@ -114,15 +115,16 @@ func booksOf(holdings []Holding, known *assets) (map[uint64]*book, error) {
 	for i, holding := range holdings {
 		b := books[holding.Account.Member]
 		if b == nil {
-			b = new(book)
+			b = newBook()
 			books[holding.Account.Member] = b
 		}
 		at := position{holding.Account.Number, known.index(assetCode(holding.Asset))}
-		held := b.get(at)
+		var near hint
+		held := b.get(at, &near)
 		if holding.Quantity > MaxPosition-held {
 			return nil, fmt.Errorf("holding %d: quantity: the position is over %d", i, uint64(MaxPosition))
 		}
-		if b.set(at, held+holding.Quantity); b.size() > maxPositions {
+		if b.set(at, near, held+holding.Quantity); b.size > maxPositions {
 			return nil, fmt.Errorf("holding %d: member %d has more than %d positions", i, holding.Account.Member, maxPositions)
 		}
 	}
@@ -134,13 +136,12 @@ type encoder struct{ *bufio.Writer }
 
 func (e encoder) number(n int) { e.numbers(uint64(n)) }
 
-func (e encoder) numbers(values ...uint64) error {
+func (e encoder) numbers(values ...uint64) {
 	out := e.AvailableBuffer()
 	for _, value := range values {
 		out = binary.AppendUvarint(out, value)
 	}
-	_, err := e.Write(out)
-	return err
+	e.Write(out)
 }
 
 func (e encoder) members(m *members) {
@@ -159,15 +160,20 @@ func (e encoder) assets(a *assets) {
 	e.numbers(a.codes...)
 }
 
-// book drains b.
 func (e encoder) book(member uint64, b *book) error {
-	err := e.numbers(member, uint64(b.size()))
 	var account uint64
-	for p, quantity := range b.drain() {
-		if err = e.numbers(p.account-account, uint64(p.asset), quantity); err != nil {
-			break
+	out := make([]byte, 0, maxPageEntries*3*binary.MaxVarintLen64)
+	e.numbers(member, uint64(b.size))
+	for entries := range b.all() {
+		out = out[:0]
+		for _, held := range entries {
+			out = binary.AppendUvarint(out, held.account-account)
+			out = binary.AppendUvarint(out, uint64(held.asset))
+			out, account = binary.AppendUvarint(out, held.quantity), held.account
 		}
-		account = p.account
+		if _, err := e.Write(out); err != nil {
+			return err
+		}
 	}
-	return err
+	return nil
 }
