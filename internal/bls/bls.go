@@ -74,7 +74,10 @@ func verify(key *blst.P2Affine, signature *blst.P1Affine, message, domain []byte
 }
 
 // Keys are the validators' public keys, ready for use.
-type Keys struct{ points []blst.P2Affine }
+type Keys struct {
+	points []blst.P2Affine
+	total  blst.P2
+}
 
 // NewKeys decodes keys whose proofs of possession the caller answers for.
 func NewKeys(keys []PublicKey) (*Keys, error) {
@@ -84,7 +87,7 @@ func NewKeys(keys []PublicKey) (*Keys, error) {
 			return nil, fmt.Errorf("key %d is not a BLS12-381 public key", i)
 		}
 	}
-	return &Keys{points}, nil
+	return &Keys{points, sumOf(points)}, nil
 }
 
 // Add adds up signatures without checking them. It fails if one isn't a point.
@@ -98,9 +101,41 @@ func (*Keys) Add(signatures []Signature) (Sum, bool) {
 
 // VerifySum reports whether sum adds up the signers' signatures of message.
 func (k *Keys) VerifySum(signers []uint32, message []byte, sum Sum) bool {
-	keys, ok := k.of(signers)
+	key, ok := k.sum(signers)
 	signature := new(blst.P1Affine).Uncompress(sum[:])
-	return ok && signature != nil && verify(keys.Add().ToAffine(), signature, message, signatureDomain)
+	return ok && signature != nil && verify(key.ToAffine(), signature, message, signatureDomain)
+}
+
+// sum adds up the signers' keys. If most validators signed, it is quicker to take
+// the others from the total.
+func (k *Keys) sum(signers []uint32) (*blst.P2, bool) {
+	if others, distinct := k.others(signers); distinct && len(others) < len(signers) {
+		absent, _ := k.of(others)
+		sum := sumOf(absent)
+		return k.total.Sub(&sum), true
+	}
+	keys, ok := k.of(signers)
+	sum := sumOf(keys)
+	return &sum, ok
+}
+
+// others returns the validators that are not among signers, if those are known and in rising order.
+func (k *Keys) others(signers []uint32) (others []uint32, distinct bool) {
+	for validator := range uint32(len(k.points)) {
+		if len(signers) > 0 && signers[0] == validator {
+			signers = signers[1:]
+		} else {
+			others = append(others, validator)
+		}
+	}
+	return others, len(signers) == 0
+}
+
+func sumOf(keys blst.P2Affines) blst.P2 {
+	if len(keys) == 0 {
+		return blst.P2{}
+	}
+	return *keys.Add()
 }
 
 // VerifyEach reports whether every signature is its signer's, for the price of

@@ -171,3 +171,24 @@ func FuzzPoints(f *testing.F) {
 		}
 	})
 }
+
+func BenchmarkVerifySum(b *testing.B) {
+	var publics []PublicKey
+	var signers []uint32
+	var signatures []Signature
+	for i := range uint32(2000) {
+		secret := NewSecretKey([32]byte{byte(i), byte(i >> 8)})
+		publics, signers, signatures = append(publics, secret.Public()), append(signers, i), append(signatures, secret.Sign(message))
+	}
+	keys := mustKeys(b, publics...)
+	for _, count := range []int{100, 1000, 1400, 1900} {
+		sum, _ := keys.Add(signatures[:count])
+		b.Run(fmt.Sprint(count, " of 2000"), func(b *testing.B) {
+			for b.Loop() {
+				if !keys.VerifySum(signers[:count], message, sum) {
+					b.Fatal("a wrong sum")
+				}
+			}
+		})
+	}
+}
