@@ -77,7 +77,7 @@ type node struct {
 func Run(ctx context.Context, options Options) error {
 	n := &node{Options: options, log: newLogger(options.Home.Log, options.Log)}
 	defer n.close()
-	for _, step := range []func() error{n.identify, n.tuneRuntime, n.openData, n.listen, n.assemble} {
+	for _, step := range []func() error{n.identify, n.openData, n.listen, n.assemble} {
 		if err := step(); err != nil {
 			return err
 		}
@@ -86,7 +86,7 @@ func Run(ctx context.Context, options Options) error {
 		"final", n.replica.Final().Height, "api", n.apiListener.Addr().String())
 	group, running := errgroup.WithContext(ctx)
 	for _, part := range []func(context.Context) error{
-		n.transport.Run, n.pool.Run, n.mend, n.driver.run, n.executor.run, n.serveAPI, n.serveAdmin, n.watchDisk,
+		n.transport.Run, n.pool.Run, n.mend, n.driver.run, n.executor.run, n.serveAPI, n.serveAdmin, n.watchDisk, n.paceCollector,
 	} {
 		group.Go(func() error { return part(running) })
 	}
