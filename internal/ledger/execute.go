@@ -29,12 +29,12 @@ type prepared struct {
 	instruction.Instruction
 	malformed        bool
 	key              RefKey
-	terms            [16]byte
+	terms            TermsHash
 	bond, cash       uint64 // asset codes
 	fromHint, toHint hint
 	// If the key is in the history, firstTerms is what it was first used for.
 	inHistory  bool
-	firstTerms [16]byte
+	firstTerms TermsHash
 }
 
 // execution is one block being applied to the top layer.
@@ -131,7 +131,7 @@ func (x *execution) refuseReuse(leaf Leaf, p *prepared) error {
 	return nil
 }
 
-func (x *execution) emit(leaf Leaf, key RefKey, terms [16]byte) {
+func (x *execution) emit(leaf Leaf, key RefKey, terms TermsHash) {
 	x.ledger.pending.add(Ref{Key: key, Terms: terms, Height: x.height, Position: uint32(len(x.leaves))})
 	x.leaves = append(x.leaves, leaf)
 	x.refs++

@@ -79,8 +79,8 @@ const Earlier = -1
 // Effects is what a block did.
 type Effects struct {
 	Leaves []Leaf
-	// Refs has one entry for each leaf. The caller must add them to the History
-	// before it commits the block.
+	// Refs has one entry for each leaf. The caller must copy them before the next
+	// Apply, and add them to the History before it commits the block.
 	Refs []Ref
 	// Positions is a hash of every quantity written, so that a validator whose
 	// positions have gone wrong finds out as soon as it uses one.
@@ -107,7 +107,7 @@ func (l *Ledger) Apply(block Block, history History) (Effects, error) {
 		l.pop()
 		return Effects{}, err
 	}
-	return Effects{Leaves: x.leaves, Refs: slices.Clone(l.pending.newest(x.refs)), Positions: x.digest()}, nil
+	return Effects{Leaves: x.leaves, Refs: l.pending.newest(x.refs), Positions: x.digest()}, nil
 }
 
 // Undo takes back the newest block, which must not be committed or have an

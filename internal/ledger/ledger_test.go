@@ -156,7 +156,7 @@ func (r *trial) apply() {
 	if !slices.Equal(got, want.leaves) {
 		r.Fatalf("outcomes differ at height %d:\n got %v\nwant %v", parent.height+1, got, want.leaves)
 	}
-	r.steps = append(r.steps, r.step(parent.height+1, want, effects.Refs))
+	r.steps = append(r.steps, r.step(parent.height+1, want, slices.Clone(effects.Refs)))
 }
 
 func (r *trial) compareFinalState() {

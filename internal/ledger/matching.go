@@ -23,7 +23,7 @@ const (
 type waiting struct {
 	encoded              []byte
 	key                  RefKey
-	terms                [16]byte
+	terms                TermsHash
 	trade                [32]byte
 	sender, counterparty uint64
 	expiry               int64

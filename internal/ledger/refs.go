@@ -11,10 +11,15 @@ import (
 // FirstKey, EndingKey, and a ReuseKey for each other set of terms sent under it.
 type RefKey = [16]byte
 
+// TermsHash tells a retry from a reuse of its ref. 64 bits are enough, since it is
+// only compared under one ref, and a match settles nothing: a sender who finds a
+// collision loses only the receipt for a refusal.
+type TermsHash = [8]byte
+
 // Ref says where a leaf is, and which terms its instruction had.
 type Ref struct {
 	Key      RefKey
-	Terms    [16]byte
+	Terms    TermsHash
 	Height   uint64
 	Position uint32
 }
@@ -45,20 +50,21 @@ func EndingKey(first RefKey) RefKey {
 }
 
 // ReuseKey names the refusal of other terms under a ref that was already used.
-func ReuseKey(first RefKey, terms [16]byte) RefKey {
-	var buffer [33]byte
+func ReuseKey(first RefKey, terms TermsHash) RefKey {
+	var buffer [25]byte
 	return shortHash(append(append(append(buffer[:0], reuseDomain), first[:]...), terms[:]...))
 }
 
-// Terms is the hash by which a retry is told from a reuse of the ref.
-func Terms(in *instruction.Instruction) [16]byte {
+// Terms hashes an instruction's terms.
+func Terms(in *instruction.Instruction) TermsHash {
 	var buffer [128]byte
-	return shortHash(in.AppendTerms(buffer[:0]))
+	sum := sha256.Sum256(in.AppendTerms(buffer[:0]))
+	return TermsHash(sum[:])
 }
 
 // 128 bits are enough: hitting another member's ref takes a second preimage,
 // and a collision among one's own only gets one's own instruction ignored.
-func shortHash(data []byte) [16]byte {
+func shortHash(data []byte) RefKey {
 	sum := sha256.Sum256(data)
-	return [16]byte(sum[:])
+	return RefKey(sum[:])
 }

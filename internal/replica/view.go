@@ -121,7 +121,7 @@ func (r *Replica) FindTerms(in *instruction.Instruction) (Place, bool, error) {
 	return r.find(ledger.FirstKey(in.Sender(), in.Ref), &terms)
 }
 
-func (r *Replica) find(key ledger.RefKey, terms *[16]byte) (Place, bool, error) {
+func (r *Replica) find(key ledger.RefKey, terms *ledger.TermsHash) (Place, bool, error) {
 	final := r.Final().Height
 	lookup := func(key ledger.RefKey) (ledger.Ref, bool, error) {
 		entry, found, err := r.store.Refs().Lookup(key)

@@ -15,20 +15,23 @@ type Key = [16]byte
 // Entry says where the instruction with a key got its outcome.
 type Entry struct {
 	Key      Key
-	Terms    [16]byte
+	Terms    [8]byte
 	Height   uint64
 	Position uint32
 }
 
 // EntrySize is the size of an entry's encoding.
-const EntrySize = 44
+const EntrySize = 32
+
+// positionBits lets a height and a position share a word. The largest block that
+// the parameters allow has fewer leaves, and the heights last for millennia.
+const positionBits = 26
 
 // AppendEntry appends an entry's canonical encoding.
 func AppendEntry(buffer []byte, entry Entry) []byte {
 	buffer = append(buffer, entry.Key[:]...)
 	buffer = append(buffer, entry.Terms[:]...)
-	buffer = binary.BigEndian.AppendUint64(buffer, entry.Height)
-	return binary.BigEndian.AppendUint32(buffer, entry.Position)
+	return binary.BigEndian.AppendUint64(buffer, entry.Height<<positionBits|uint64(entry.Position))
 }
 
 // DecodeEntries decodes a sequence of entries.
@@ -44,12 +47,8 @@ func DecodeEntries(data []byte) ([]Entry, error) {
 }
 
 func decodeEntry(data []byte) Entry {
-	return Entry{
-		Key:      Key(data),
-		Terms:    [16]byte(data[16:]),
-		Height:   binary.BigEndian.Uint64(data[32:]),
-		Position: binary.BigEndian.Uint32(data[40:]),
-	}
+	place := binary.BigEndian.Uint64(data[24:])
+	return Entry{Key: Key(data), Terms: [8]byte(data[16:]), Height: place >> positionBits, Position: uint32(place % (1 << positionBits))}
 }
 
 const (

@@ -3,7 +3,6 @@ package refindex
 import (
 	"encoding/binary"
 	"math/bits"
-	"slices"
 )
 
 const (
@@ -75,8 +74,20 @@ func (t *table) find(numbers []uint64, print uint64) []uint64 {
 
 // sorted returns the table's items as a source for a run.
 func (t *table) sorted() source {
-	words := slices.Clone(t.words)
-	slices.Sort(words)
+	// Slots are in order of fingerprint but for the few that collided, so a pass
+	// of insertion finishes the job.
+	words := make([]uint64, 0, len(t.words))
+	for _, slot := range t.slots {
+		if slot != 0 {
+			words = append(words, t.words[slot&offsetMask-1])
+		}
+	}
+	for i, word := range words {
+		for ; i > 0 && words[i-1] > word; i-- {
+			words[i] = words[i-1]
+		}
+		words[i] = word
+	}
 	return func(items []item) ([]item, error) {
 		for ; len(words) > 0 && len(items) < cap(items); words = words[1:] {
 			items = append(items, item{print: words[0] >> offsetBits, number: t.first + words[0]&offsetMask})
