@@ -6,6 +6,7 @@ import (
 	"math"
 	"math/bits"
 	"slices"
+	"sort"
 	"strings"
 
 	"github.com/tidewater-clearing/tidewater/instruction"
@@ -37,61 +38,98 @@ func (p position) precedes(other position) int {
 // pages begin depends on the validator's past, and never reaches an outcome or a
 // snapshot.
 type book struct {
-	// Page i holds the positions from floors[i] up to floors[i+1]. The first floor is zero.
-	floors []position
-	pages  []page
-	size   int
+	// Each tab's page holds the positions from its floor up to the next tab's.
+	// The first floor is zero.
+	tabs []tab
+	size int
+
+	// Pages never move and hold no pointers, so they make no work for the collector.
+	quires []*[quirePages]page
+	free   []uint32 // the numbers of the pages that no tab has
 }
 
-func newBook() *book { return &book{floors: []position{{}}, pages: []page{pack(0, nil)}} }
+// quirePages are allocated together.
+const quirePages = 8
 
-// A bisection looks for the page of a position, one step at a time.
+type tab struct {
+	account     uint64
+	asset, page uint32
+}
+
+func (t *tab) floor() position { return position{t.account, t.asset} }
+
+func newBook() *book {
+	b := new(book)
+	b.tabs = []tab{{page: b.takePage()}}
+	return b
+}
+
+func (b *book) page(t *tab) *page { return &b.quires[t.page/quirePages][t.page%quirePages] }
+
+func (b *book) takePage() uint32 {
+	if len(b.free) == 0 {
+		for i := range quirePages {
+			b.free = append(b.free, uint32(len(b.quires)*quirePages+i))
+		}
+		b.quires = append(b.quires, new([quirePages]page))
+	}
+	taken := b.free[len(b.free)-1]
+	b.free = b.free[:len(b.free)-1]
+	return taken
+}
+
+// A bisection looks for the tab of a position, one step at a time.
 type bisection struct {
-	book       *book
-	wanted     position
-	page, rest int
+	tabs      []tab
+	wanted    position
+	tab, rest int
 }
 
-func (b *book) bisect(p position) bisection { return bisection{b, p, 0, len(b.floors)} }
+func (b *book) bisect(p position) bisection { return bisection{b.tabs, p, 0, len(b.tabs)} }
 
 // step does no harm once rest is 1.
 func (s *bisection) step() {
 	half := s.rest >> 1
-	s.page += half &^ s.wanted.precedes(s.book.floors[s.page+half])
+	s.tab += half &^ s.wanted.precedes(s.tabs[s.tab+half].floor())
 	s.rest -= half
 }
 
 // A hint is where a position was last seen. A wrong one only costs time.
-type hint struct{ page, entry int }
+type hint struct{ tab, entry int }
+
+func (b *book) covers(tab int, p position) bool {
+	return tab < len(b.tabs) && p.precedes(b.tabs[tab].floor()) == 0 && (tab+1 == len(b.tabs) || p.precedes(b.tabs[tab+1].floor()) != 0)
+}
 
 // seek corrects a hint to where a position is, or belongs.
-func (b *book) seek(p position, h *hint) (found bool) {
-	if h.page >= len(b.floors) || p.precedes(b.floors[h.page]) != 0 || h.page+1 < len(b.floors) && p.precedes(b.floors[h.page+1]) == 0 {
+func (b *book) seek(p position, h *hint) (_ *page, found bool) {
+	if !b.covers(h.tab, p) {
 		search := b.bisect(p)
 		for search.rest > 1 {
 			search.step()
 		}
-		h.page = search.page
+		h.tab = search.tab
 	}
-	page, floor := &b.pages[h.page], b.floors[h.page].account
-	if h.entry < int(page.count) && page.position(h.entry, floor) == p {
-		return true
+	page := b.page(&b.tabs[h.tab])
+	p.account -= b.tabs[h.tab].account
+	if h.entry < int(page.count) && page.position(h.entry) == p {
+		return page, true
 	}
-	h.entry, found = page.find(floor, p)
-	return found
+	h.entry = page.find(p)
+	return page, h.entry < int(page.count) && page.position(h.entry) == p
 }
 
 func (b *book) get(p position, h *hint) uint64 {
-	if !b.seek(p, h) {
-		return 0
+	if page, found := b.seek(p, h); found {
+		return page.quantity(h.entry)
 	}
-	return b.pages[h.page].quantity(h.entry)
+	return 0
 }
 
 // set returns the quantity that was there.
 func (b *book) set(p position, h hint, quantity uint64) (before uint64) {
-	found := b.seek(p, &h)
-	if page := &b.pages[h.page]; found {
+	page, found := b.seek(p, &h)
+	if found {
 		before = page.quantity(h.entry)
 		if quantity != 0 && page.replace(h.entry, quantity) {
 			return before
@@ -100,63 +138,84 @@ func (b *book) set(p position, h hint, quantity uint64) (before uint64) {
 		b.size--
 	}
 	if quantity != 0 {
-		b.insert(h.page, h.entry, entry{p, quantity})
-	} else if found {
-		b.shrink(h.page)
+		if b.size++; !page.insert(h.entry, b.tabs[h.tab].account, entry{p, quantity}) {
+			b.rebalance(h.tab, entry{p, quantity})
+		}
+	} else if found && page.used() < pageRoom/4 {
+		b.rebalance(h.tab)
 	}
 	return before
 }
 
-// insert widens or splits the page if it must.
-func (b *book) insert(index, at int, added entry) {
-	b.size++
-	page, floor := &b.pages[index], b.floors[index].account
-	if page.count < maxPageEntries && page.fits(floor, added) {
-		page.insert(at, floor, added)
-		return
+// rebalance deals the entries of a page and a neighbour, and any that are added,
+// evenly over as few pages as it can. Two full pages become three, and so pages
+// stay fuller than if one became two.
+func (b *book) rebalance(index int, added ...entry) {
+	first, end := max(min(index, len(b.tabs)-2), 0), min(index+2, len(b.tabs))
+	entries := make([]entry, 0, 64)
+	for i := first; i < end; i++ {
+		entries = b.page(&b.tabs[i]).appendTo(entries, b.tabs[i].account)
+		b.free = append(b.free, b.tabs[i].page)
 	}
-	entries := slices.Insert(page.appendTo(make([]entry, 0, maxPageEntries+1), floor), at, added)
-	if len(entries) <= maxPageEntries {
-		*page = pack(floor, entries)
-		return
+	for _, e := range added {
+		at := sort.Search(len(entries), func(i int) bool { return e.precedes(entries[i].position) != 0 })
+		entries = slices.Insert(entries, at, e)
 	}
-	lower, upper := entries[:len(entries)/2], entries[len(entries)/2:]
-	*page = pack(floor, lower)
-	b.floors = slices.Insert(b.floors, index+1, upper[0].position)
-	b.pages = slices.Insert(b.pages, index+1, pack(upper[0].account, upper))
+	b.deal(first, end, b.tabs[first].floor(), entries)
 }
 
-// shrink joins a page with its neighbours while two would only half fill one,
-// so that memory follows the positions down as well as up.
-func (b *book) shrink(index int) {
-	for lower := max(index-1, 0); lower <= index && lower+1 < len(b.pages); {
-		if b.pages[lower].count+b.pages[lower+1].count > maxPageEntries/2 {
-			lower++
-			continue
+// deal replaces some tabs by new ones for entries, from floor on.
+func (b *book) deal(first, end int, floor position, entries []entry) {
+	count := 1
+	for !fitIn(count, floor.account, entries) {
+		count++
+	}
+	tabs := make([]tab, 0, 4)
+	for i := range count {
+		share := entries[len(entries)*i/count : len(entries)*(i+1)/count]
+		if i > 0 {
+			floor = share[0].position
 		}
-		entries := b.pages[lower].appendTo(make([]entry, 0, maxPageEntries/2), b.floors[lower].account)
-		b.pages[lower] = pack(b.floors[lower].account, b.pages[lower+1].appendTo(entries, b.floors[lower+1].account))
-		b.floors, b.pages = slices.Delete(b.floors, lower+1, lower+2), slices.Delete(b.pages, lower+1, lower+2)
+		tabs = append(tabs, tab{floor.account, floor.asset, b.takePage()})
+		b.page(&tabs[i]).pack(floor.account, share)
 	}
+	b.tabs = slices.Replace(b.tabs, first, end, tabs...)
 }
 
-// extend adds a page of entries that follow all others.
+// fitIn reports whether entries fit in so many pages, with room left in each, or
+// the next few insertions would each deal them again.
+func fitIn(count int, floor uint64, entries []entry) bool {
+	for i := range count {
+		share := entries[len(entries)*i/count : len(entries)*(i+1)/count]
+		if i > 0 {
+			floor = share[0].account
+		}
+		if roomFor(floor, share) > pageRoom*15/16 {
+			return false
+		}
+	}
+	return true
+}
+
+// extend adds entries that follow all others.
 func (b *book) extend(entries []entry) {
 	if b.size == 0 {
-		b.pages[0] = pack(0, entries)
+		b.rebalance(0, entries...)
 	} else {
-		b.floors, b.pages = append(b.floors, entries[0].position), append(b.pages, pack(entries[0].account, entries))
+		b.deal(len(b.tabs), len(b.tabs), entries[0].position, entries)
 	}
 	b.size += len(entries)
 }
 
 // copyTo overwrites another book, in the memory that it has already.
 func (b *book) copyTo(other *book) {
-	other.floors, other.size = append(other.floors[:0], b.floors...), b.size
-	other.pages = slices.Grow(other.pages[:0], len(b.pages))[:len(b.pages)]
-	for i, page := range b.pages {
-		page.data = append(other.pages[i].data[:0], page.data...)
-		other.pages[i] = page
+	other.tabs, other.free, other.size = append(other.tabs[:0], b.tabs...), append(other.free[:0], b.free...), b.size
+	other.quires = slices.Grow(other.quires[:0], len(b.quires))[:len(b.quires)]
+	for i, quire := range b.quires {
+		if other.quires[i] == nil {
+			other.quires[i] = new([quirePages]page)
+		}
+		*other.quires[i] = *quire
 	}
 }
 
@@ -164,8 +223,8 @@ func (b *book) copyTo(other *book) {
 func (b *book) all() iter.Seq[[]entry] {
 	return func(yield func([]entry) bool) {
 		buffer := make([]entry, 0, maxPageEntries)
-		for i := range b.pages {
-			if !yield(b.pages[i].appendTo(buffer, b.floors[i].account)) {
+		for i := range b.tabs {
+			if !yield(b.page(&b.tabs[i]).appendTo(buffer, b.tabs[i].account)) {
 				return
 			}
 		}

@@ -51,8 +51,8 @@ func TestBookAgreesWithMap(t *testing.T) {
 			expectPositions(t, subject, reference)
 		}
 	}
-	if len(subject.pages) > 1+subject.size/(maxPageEntries/4) {
-		t.Errorf("%d pages are kept for %d positions", len(subject.pages), subject.size)
+	if len(subject.tabs) > 1+subject.size/3 || len(subject.tabs)+len(subject.free) != quirePages*len(subject.quires) {
+		t.Errorf("%d pages in use and %d free, for %d positions", len(subject.tabs), len(subject.free), subject.size)
 	}
 }
 

@@ -3,14 +3,16 @@ package ledger
 import (
 	"encoding/binary"
 	"math/bits"
-	"slices"
 )
 
 const (
-	// maxPageEntries keeps a page to a few cache lines.
-	maxPageEntries = 48
-	// overhang follows a page's entries, so that any field can be read as a whole word.
-	overhang = 8
+	// pageSize is four cache lines.
+	pageSize = 256
+	// pageRoom is what the entries may take. The rest is the page's layout, and an
+	// overhang that lets the last field be read as a whole word.
+	pageRoom = pageSize - 4 - 8
+	// maxPageEntries would have one byte for the position and one for the quantity.
+	maxPageEntries = pageRoom / 2
 )
 
 // entry is a position and its quantity.
@@ -24,63 +26,73 @@ type entry struct {
 // which the book keeps. So a position usually takes 8 bytes, and can still be
 // found by bisection and changed in place.
 type page struct {
-	data  []byte
 	count uint8
-	// An entry is its account, asset and quantity, which end at these offsets.
-	accountEnd, assetEnd, size uint8
+	layout
+	data [pageSize - 4]byte
 }
+
+// layout says where an entry's account, asset and quantity end.
+type layout struct{ accountEnd, assetEnd, size uint8 }
 
 func widthOf(value uint64) uint8 { return uint8((bits.Len64(value) + 7) / 8) }
 
-// pack makes a page of entries whose accounts are at least floor.
-func pack(floor uint64, entries []entry) page {
+// layoutOf returns the narrowest layout for entries whose accounts are at least floor.
+func layoutOf(floor uint64, entries []entry) layout {
 	var accounts, assets, quantities uint64
 	for _, e := range entries {
 		accounts, assets, quantities = accounts|(e.account-floor), assets|uint64(e.asset), quantities|e.quantity
 	}
-	p := page{count: uint8(len(entries)), accountEnd: widthOf(accounts)}
-	p.assetEnd = p.accountEnd + widthOf(assets)
-	p.size = p.assetEnd + widthOf(quantities)
-	p.resize(len(entries))
+	assetEnd := widthOf(accounts) + widthOf(assets)
+	return layout{widthOf(accounts), assetEnd, assetEnd + widthOf(quantities)}
+}
+
+// roomFor returns how many bytes entries take as a page.
+func roomFor(floor uint64, entries []entry) int {
+	return len(entries) * int(layoutOf(floor, entries).size)
+}
+
+// pack overwrites the page with entries that it has room for.
+func (p *page) pack(floor uint64, entries []entry) {
+	p.count, p.layout = uint8(len(entries)), layoutOf(floor, entries)
 	for i, e := range entries {
 		p.put(i, floor, e)
 	}
-	return p
 }
 
-// resize takes no more spare room than the allocator would waste anyway.
-func (p *page) resize(count int) {
-	length := count*int(p.size) + overhang
-	if length > cap(p.data) {
-		p.data = append(slices.Grow([]byte(nil), length), p.data...)
-	}
-	p.data, p.count = p.data[:length], uint8(count)
-}
+func (p *page) used() int { return int(p.count) * int(p.size) }
 
 var widthMasks = [16]uint64{0, 1<<8 - 1, 1<<16 - 1, 1<<24 - 1, 1<<32 - 1, 1<<40 - 1, 1<<48 - 1, 1<<56 - 1, 1<<64 - 1}
 
-func (p *page) field(i int, start, end uint8) uint64 {
-	return binary.LittleEndian.Uint64(p.data[i*int(p.size)+int(start):]) & widthMasks[(end-start)%16]
+func (l layout) masks() (account, asset, quantity uint64) {
+	return widthMasks[l.accountEnd%16], widthMasks[(l.assetEnd-l.accountEnd)%16], widthMasks[(l.size-l.assetEnd)%16]
 }
 
-func (p *page) position(i int, floor uint64) position {
-	return position{floor + p.field(i, 0, p.accountEnd), uint32(p.field(i, p.accountEnd, p.assetEnd))}
+func (p *page) word(offset int) uint64 { return binary.LittleEndian.Uint64(p.data[offset : offset+8]) }
+
+// position returns an entry's position, counting from the floor.
+func (p *page) position(i int) position {
+	account, asset, _ := p.masks()
+	start := i * int(p.size)
+	return position{p.word(start) & account, uint32(p.word(start+int(p.accountEnd)) & asset)}
 }
 
-func (p *page) quantity(i int) uint64 { return p.field(i, p.assetEnd, p.size) }
+func (p *page) quantity(i int) uint64 {
+	_, _, mask := p.masks()
+	return p.word(i*int(p.size)+int(p.assetEnd)) & mask
+}
 
 // replace changes a quantity, unless the new one is too wide.
 func (p *page) replace(i int, quantity uint64) bool {
-	word, mask := p.data[i*int(p.size)+int(p.assetEnd):], widthMasks[(p.size-p.assetEnd)%16]
+	_, _, mask := p.masks()
 	if quantity > mask {
 		return false
 	}
-	binary.LittleEndian.PutUint64(word, binary.LittleEndian.Uint64(word)&^mask|quantity)
+	offset := i*int(p.size) + int(p.assetEnd)
+	binary.LittleEndian.PutUint64(p.data[offset:], p.word(offset)&^mask|quantity)
 	return true
 }
 
-// put overwrites an entry with one that fits. It goes field by field, lowest
-// first, and spoils the bytes that follow.
+// put overwrites an entry with one that fits, and spoils up to a word after it.
 func (p *page) put(i int, floor uint64, e entry) {
 	at := p.data[i*int(p.size):]
 	binary.LittleEndian.PutUint64(at, e.account-floor)
@@ -88,52 +100,46 @@ func (p *page) put(i int, floor uint64, e entry) {
 	binary.LittleEndian.PutUint64(at[p.assetEnd:], e.quantity)
 }
 
-func (p *page) fits(floor uint64, e entry) bool {
-	return widthOf(e.account-floor) <= p.accountEnd && widthOf(uint64(e.asset)) <= p.assetEnd-p.accountEnd &&
-		widthOf(e.quantity) <= p.size-p.assetEnd
-}
-
-// find returns where a position is, or where it belongs.
-func (p *page) find(floor uint64, wanted position) (at int, found bool) {
-	wanted.account -= floor
-	data, size, assetStart := p.data, int(p.size), int(p.accountEnd)
-	accountMask, assetMask := widthMasks[p.accountEnd%16], widthMasks[(p.assetEnd-p.accountEnd)%16]
-	// One more than the count, since the position may belong at the end.
+// find returns where a position that counts from the floor is, or where it belongs.
+func (p *page) find(wanted position) (at int) {
+	account, asset, _ := p.masks()
+	// One more than the count, since it may belong at the end.
 	for rest := int(p.count) + 1; rest > 1; rest -= rest >> 1 {
-		offset := (at + rest>>1 - 1) * size
-		probe := position{binary.LittleEndian.Uint64(data[offset:]) & accountMask, uint32(binary.LittleEndian.Uint64(data[offset+assetStart:]) & assetMask)}
+		start := (at + rest>>1 - 1) * int(p.size)
+		probe := position{p.word(start) & account, uint32(p.word(start+int(p.accountEnd)) & asset)}
 		at += rest >> 1 & probe.precedes(wanted)
 	}
-	return at, at < int(p.count) && p.position(at, 0) == wanted
+	return at
 }
 
-// insert adds an entry that fits.
-func (p *page) insert(at int, floor uint64, e entry) {
+// insert adds an entry, unless it is too wide or there is no room.
+func (p *page) insert(at int, floor uint64, e entry) bool {
+	account, asset, quantity := p.masks()
 	size := int(p.size)
-	p.resize(int(p.count) + 1)
-	copy(p.data[(at+1)*size:], p.data[at*size:])
-	next := [overhang]byte(p.data[(at+1)*size:])
+	if p.used()+size > pageRoom || e.account-floor > account || uint64(e.asset) > asset || e.quantity > quantity {
+		return false
+	}
+	copy(p.data[(at+1)*size:], p.data[at*size:p.used()])
+	next := p.word((at + 1) * size)
 	p.put(at, floor, e)
-	copy(p.data[(at+1)*size:], next[:])
+	binary.LittleEndian.PutUint64(p.data[(at+1)*size:], next)
+	p.count++
+	return true
 }
 
 func (p *page) remove(at int) {
-	copy(p.data[at*int(p.size):], p.data[(at+1)*int(p.size):])
-	p.resize(int(p.count) - 1)
+	copy(p.data[at*int(p.size):], p.data[(at+1)*int(p.size):p.used()])
+	p.count--
 }
 
 func (p *page) appendTo(entries []entry, floor uint64) []entry {
-	for i := range int(p.count) {
-		entries = append(entries, entry{p.position(i, floor), p.quantity(i)})
+	account, asset, quantity := p.masks()
+	for start := 0; start < p.used(); start += int(p.size) {
+		at := position{floor + p.word(start)&account, uint32(p.word(start+int(p.accountEnd)) & asset)}
+		entries = append(entries, entry{at, p.word(start+int(p.assetEnd)) & quantity})
 	}
 	return entries
 }
 
 // touch reads from each cache line, and returns a number that means nothing.
-func (p *page) touch() (sum byte) {
-	const cacheLine = 64
-	for at := 0; at < len(p.data); at += cacheLine {
-		sum += p.data[at]
-	}
-	return sum + p.data[len(p.data)-1]
-}
+func (p *page) touch() byte { return p.data[0] + p.data[64] + p.data[128] + p.data[192] }

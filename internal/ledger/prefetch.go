@@ -1,8 +1,11 @@
 package ledger
 
+import "github.com/tidewater-clearing/tidewater/instruction"
+
 // search finds the page of one side of an instruction, ahead of its turn.
 type search struct {
 	bisection
+	book   *book
 	result *hint
 }
 
@@ -28,11 +31,8 @@ func (x *execution) prefetch(window []prepared) {
 	}
 	for i := range searches {
 		s := &searches[i]
-		s.result.page = s.page
-		fetched += s.book.pages[s.page].count
-	}
-	for i := range searches {
-		fetched += searches[i].book.pages[searches[i].page].touch()
+		s.result.tab = s.tab
+		fetched += s.book.page(&s.tabs[s.tab]).touch()
 	}
 	x.ledger.scratch.fetched = fetched
 }
@@ -40,15 +40,17 @@ func (x *execution) prefetch(window []prepared) {
 // searchesFor aims at the bonds. An account's cash is nearly always in the same page.
 func (x *execution) searchesFor(window []prepared) []search {
 	searches := x.ledger.scratch.searches[:0]
+	aim := func(account instruction.Account, bond uint32, result *hint) {
+		if member, known := x.members.index(account.Member); known {
+			book := x.ledger.books[member]
+			searches = append(searches, search{book.bisect(position{account.Number, bond}), book, result})
+		}
+	}
 	for i := range window {
 		p := &window[i]
 		bond := x.assets.index(p.bond)
-		if seller, known := x.members.index(p.From.Member); known {
-			searches = append(searches, search{x.ledger.books[seller].bisect(position{p.From.Number, bond}), &p.fromHint})
-		}
-		if buyer, known := x.members.index(p.To.Member); known {
-			searches = append(searches, search{x.ledger.books[buyer].bisect(position{p.To.Number, bond}), &p.toHint})
-		}
+		aim(p.From, bond, &p.fromHint)
+		aim(p.To, bond, &p.toHint)
 	}
 	return searches
 }

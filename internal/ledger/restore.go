@@ -174,9 +174,9 @@ func (d *decoder) books(state registry) []*book {
 }
 
 func (d *decoder) book(assets int) *book {
-	// Pages begin with room, or the first blocks would split them all at once.
-	const entriesPerPage = maxPageEntries * 3 / 4
-	b, entries := newBook(), make([]entry, 0, entriesPerPage)
+	// Enough for several pages, so that rounding up to whole ones wastes little.
+	const entriesAtOnce = 256
+	b, entries := newBook(), make([]entry, 0, entriesAtOnce)
 	var last position
 	for count := d.count(maxPositions); count > 0; count-- {
 		account, asset, quantity := last.account+d.number(), d.number(), d.number()
@@ -185,7 +185,7 @@ func (d *decoder) book(assets int) *book {
 			d.fail("bad position")
 			break
 		}
-		if entries, last = append(entries, entry{next, quantity}), next; len(entries) == entriesPerPage || count == 1 {
+		if entries, last = append(entries, entry{next, quantity}), next; len(entries) == entriesAtOnce || count == 1 {
 			b.extend(entries)
 			entries = entries[:0]
 		}

@@ -11,8 +11,8 @@ import (
 const (
 	// The garbage that may pile up between collections. A relay makes several
 	// times a leaf's, by checking signatures and serving desks.
-	leafSlack  = 12 << 20
-	relaySlack = 32 << 20
+	leafSlack  = 8 << 20
+	relaySlack = 24 << 20
 	// leastSlackPercent keeps collections rare however large the positions grow.
 	leastSlackPercent = 10
 	pacingInterval    = 2 * time.Second
