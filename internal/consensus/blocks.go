@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -22,6 +23,7 @@ type offer struct {
 	signature Ballot
 
 	fetched, judged, refused bool      // as a candidate
+	previewed                bool      // as a candidate
 	voted                    bool      // for it, as a candidate or with its warrant
 	votedAt                  time.Time // to ratify it
 	announced                bool
@@ -61,7 +63,7 @@ func (o offers) at(iteration uint32) offers {
 
 func (h *height) hasRoomFor(validation chain.Statement) bool {
 	return h.validated.find(validation.Block) == nil && len(h.validated.at(validation.Iteration)) < maxPerIteration &&
-		!slices.ContainsFunc(h.awaited, func(awaited awaited) bool { return awaited.block == validation.Block })
+		!slices.ContainsFunc(h.awaited, func(awaited awaited) bool { return awaited.warrant.Block == validation.Block })
 }
 
 func (c *Core) wellFormed(block *chain.Block) bool {
@@ -118,19 +120,31 @@ func (c *Core) fetchCandidates() {
 
 // awaited is a validated block whose candidate never came.
 type awaited struct {
-	block  chain.Hash
-	spread bool
+	warrant *chain.Certificate
+	spread  bool
 }
 
 func (c *Core) adoptValidation(from stake.Index, warrant *chain.Certificate, spread bool) {
-	h := c.height
-	candidate := h.candidates.find(warrant.Block)
-	if candidate == nil || warrant.Statement != c.network.WarrantFor(&candidate.Header) {
-		h.awaited = appendBounded(h.awaited, maxWanted, awaited{warrant.Block, spread})
-		c.want(warrant.Block, warrant.Height, from)
+	if c.joinWarrant(from, warrant, spread) {
 		return
 	}
-	c.adoptBlock(from, &chain.Block{Header: candidate.Header, Batches: candidate.Batches, Warrant: warrant}, spread)
+	c.height.awaited = appendBounded(c.height.awaited, maxWanted, awaited{warrant, spread})
+	if c.leaf != nil {
+		c.blamePreviewer()
+		from = c.self // The quorum may be waiting, so it asks all its uplinks at once.
+	}
+	c.want(warrant.Block, warrant.Height, from)
+}
+
+// joinWarrant adopts the block that a verified warrant names, and reports whether it was here.
+func (c *Core) joinWarrant(from stake.Index, warrant *chain.Certificate, spread bool) bool {
+	h := c.height
+	bare := cmp.Or(h.candidates.find(warrant.Block), h.previews.find(warrant.Block))
+	if bare == nil || warrant.Statement != c.network.WarrantFor(&bare.Header) {
+		return false
+	}
+	c.adoptBlock(from, &chain.Block{Header: bare.Header, Batches: bare.Batches, Warrant: warrant}, spread)
+	return true
 }
 
 func (c *Core) receiveWarranted(from stake.Index, message *Warranted) bool {
@@ -147,7 +161,8 @@ func (c *Core) receiveWarranted(from stake.Index, message *Warranted) bool {
 		c.ban(from, "a malformed block or a forged warrant")
 		return false
 	}
-	c.adoptBlock(from, block, !c.network.IsRelay(from) || slices.Contains(c.height.awaited, awaited{hash, true}))
+	toSpread := func(a awaited) bool { return a.spread && a.warrant.Block == hash }
+	c.adoptBlock(from, block, !c.network.IsRelay(from) || slices.ContainsFunc(c.height.awaited, toSpread))
 	return true
 }
 

@@ -21,7 +21,7 @@
 //	propose, blocks, voting           making blocks, receiving them, and voting on them
 //	forest, want                      certificates, the tip and finality; missing blocks
 //	signing, record, admission        the signing rules, across restarts too
-//	leaf, relay, forward              how votes and certificates travel
+//	leaf, relay, forward, preview     how votes, certificates and blocks travel
 //	tally, collect, evidence          adding votes up, and catching liars
 //	resend                            repairing losses, and ending a stall
 package consensus
@@ -193,6 +193,12 @@ func (c *Core) dispatch(from stake.Index, message Message) (news bool) {
 		return c.receivePosition(from, message)
 	case *Reminder:
 		return c.receiveReminder(from, message.Vote)
+	case *PreviewRequest:
+		if c.relay != nil {
+			c.receivePreviewRequest(from, message.Height)
+		}
+	case *Preview:
+		return c.leaf != nil && c.receivePreview(from, message.Block)
 	}
 	return false
 }
@@ -223,8 +229,10 @@ func (c *Core) advance() {
 	if c.relay != nil {
 		c.forwardVotes()
 		c.callRoll()
+		c.preview()
 	} else {
 		c.tendUplinks()
+		c.ensurePreviews()
 	}
 }
 

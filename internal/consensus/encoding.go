@@ -20,6 +20,8 @@ const (
 	outlookTag
 	positionTag
 	reminderTag
+	previewRequestTag
+	previewTag
 )
 
 func (m *Candidate) Append(out []byte) []byte {
@@ -79,6 +81,14 @@ func (m *Reminder) Append(out []byte) []byte {
 	return m.Vote.Append(append(out, reminderTag))
 }
 
+func (m *PreviewRequest) Append(out []byte) []byte {
+	return binary.BigEndian.AppendUint64(append(out, previewRequestTag), m.Height)
+}
+
+func (m *Preview) Append(out []byte) []byte {
+	return m.Block.Append(append(out, previewTag))
+}
+
 func (p Place) append(out []byte) []byte {
 	out = binary.BigEndian.AppendUint64(out, p.Height)
 	return binary.BigEndian.AppendUint32(out, p.Iteration)
@@ -119,6 +129,10 @@ func readMessage(r *wire.Reader) Message {
 		}
 	case reminderTag:
 		return &Reminder{Vote: chain.ReadVote(r)}
+	case previewRequestTag:
+		return &PreviewRequest{Height: r.Uint64()}
+	case previewTag:
+		return &Preview{Block: chain.ReadBlock(r)}
 	}
 	r.Fail("unknown kind of message")
 	return nil

@@ -36,6 +36,12 @@ type height struct {
 		parent    chain.Hash
 	}
 
+	// On a relay, favourite is the candidate previewed last. On a leaf, previews
+	// are what its previewer has sent.
+	favourite *offer
+	previewer *stake.Index
+	previews  offers
+
 	checkedIn           bool
 	proposedBelow       uint32
 	ratified, announced ladder

@@ -37,6 +37,8 @@ type uplink struct {
 	answerBy time.Time
 	asked    bool
 	alive    bool
+	// letDown is set once a warrant has come without the preview that it owed.
+	letDown bool
 }
 
 func newLeaf(network *chain.Network, self stake.Index, near stake.Set) *leaf {
@@ -57,7 +59,7 @@ func newLeaf(network *chain.Network, self stake.Index, near stake.Set) *leaf {
 
 func (l *leaf) heard(from stake.Index) {
 	if slot := slices.Index(l.relays, from); slot >= 0 {
-		l.uplinks[slot] = uplink{alive: true}
+		l.uplinks[slot] = uplink{alive: true, letDown: l.uplinks[slot].letDown}
 	}
 }
 

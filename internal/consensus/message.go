@@ -23,6 +23,12 @@ type Candidate struct {
 // Warranted is a block with its warrant.
 type Warranted struct{ Block *chain.Block }
 
+// A PreviewRequest asks an uplink for a height's previews.
+type PreviewRequest struct{ Height uint64 }
+
+// A Preview is a block whose warrant is likely to follow.
+type Preview struct{ Block *chain.Block }
+
 // Certified carries a certificate.
 type Certified struct {
 	Certificate *chain.Certificate

@@ -23,6 +23,8 @@ type relay struct {
 	// subscribers is replaced, never modified, since envelopes share it.
 	subscribers []stake.Index
 	heardAt     map[stake.Index]time.Time
+	// previewAt is the height whose previews each subscriber has asked for.
+	previewAt map[stake.Index]uint64
 
 	tallies     []*tally
 	byStatement map[chain.Statement]*tally
@@ -40,7 +42,7 @@ type relay struct {
 
 func newRelay() *relay {
 	return &relay{
-		heardAt: map[stake.Index]time.Time{}, byStatement: map[chain.Statement]*tally{},
+		heardAt: map[stake.Index]time.Time{}, previewAt: map[stake.Index]uint64{}, byStatement: map[chain.Statement]*tally{},
 		touched: map[stake.Index][]*tally{}, latest: map[stake.Index]chain.Vote{},
 		rollCall: rollCall{checkIns: map[CheckIn]bool{}, unreachable: map[stake.Index]uint64{}},
 	}
@@ -63,6 +65,7 @@ func (r *relay) subscribe(leaf stake.Index, now time.Time) {
 func (r *relay) unsubscribe(leaf stake.Index) {
 	if _, subscribed := r.heardAt[leaf]; subscribed {
 		delete(r.heardAt, leaf)
+		delete(r.previewAt, leaf)
 		r.subscribers = slices.DeleteFunc(slices.Clone(r.subscribers), func(other stake.Index) bool { return other == leaf })
 	}
 }
@@ -131,6 +134,6 @@ func (c *Core) announce() {
 		offer.announced = true
 		c.climb(&h.announced, offer.Iteration)
 		c.passOn(offer.Warrant, offer.spread)
-		c.send(&Warranted{offer.Block}, c.relay.subscribers...)
+		c.send(c.forLeaves(offer), c.relay.subscribers...)
 	}
 }

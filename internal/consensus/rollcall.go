@@ -182,6 +182,7 @@ func (c *Core) receiveOutlook(from stake.Index, outlook *Outlook) bool {
 	}
 	c.leaf.present = min(outlook.Present, c.network.Table.Total())
 	c.height.outlooks[from] = outlook.Hopeful
+	c.askForPreviews(from)
 	return outlook.Hopeful > 0
 }
 

@@ -26,7 +26,7 @@ type ambush struct {
 // away. The rest goes out, so that its relays look alive and keep their leaves.
 func (p *process) letsThrough(message consensus.Message) bool {
 	switch message := message.(type) {
-	case *consensus.Votes:
+	case *consensus.Votes, *consensus.Preview:
 		return false
 	case *consensus.Warranted:
 		return p.world.machines[p.world.network.Proposer(message.Block.Height, message.Block.Iteration)].honest()

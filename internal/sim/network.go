@@ -147,6 +147,8 @@ func describe(message consensus.Message) string {
 		return fmt.Sprintf("candidate %s", describeBlock(message.Block))
 	case *consensus.Warranted:
 		return fmt.Sprintf("warranted %s", describeBlock(message.Block))
+	case *consensus.Preview:
+		return fmt.Sprintf("preview %s", describeBlock(message.Block))
 	case *consensus.Certified:
 		return fmt.Sprintf("certificate of %v", message.Certificate.Statement)
 	case *consensus.Votes:
