@@ -122,8 +122,12 @@ func (c *Core) Deadline() time.Time { return c.deadline }
 // Receive takes a message from an authenticated peer, and may keep it.
 func (c *Core) Receive(now time.Time, from stake.Index, message Message) Effects {
 	c.now = now
+	newcomer := c.relay != nil && !c.relay.serves(from)
 	if c.listensTo(from) && c.dispatch(from, message) {
 		c.advance()
+	}
+	if newcomer && c.relay.serves(from) {
+		c.welcome(from)
 	}
 	return c.takeEffects()
 }

@@ -282,6 +282,8 @@ func FuzzDecode(f *testing.F) {
 	for range 100 {
 		f.Add(a.message(relayD).Append(nil))
 	}
+	f.Add((&PreviewRequest{a.height()}).Append(nil))
+	f.Add((&Preview{a.block()}).Append(nil))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		if message, err := Decode(data); err == nil && !bytes.Equal(message.Append(nil), data) {
 			t.Fatalf("%+v has two encodings", message)

@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -14,6 +15,8 @@ const (
 	// roveEvery is the number of resends after which a stuck leaf changes one
 	// uplink. A relay may answer every question and still drop votes.
 	roveEvery = 3
+	// fewestToRove is the number of uplinks below which it adds one instead.
+	fewestToRove = 4
 )
 
 // leaf is the state of a validator that talks to a few relays only.
@@ -77,10 +80,17 @@ func (c *Core) sendOwnVote(votes *Votes) {
 	}
 }
 
-// resendOwnVotes gives up on validations once it has requested the emergency block.
+// resendOwnVotes keeps to the lowest validation once it has requested the emergency
+// block. With none, the first good relay that it found would learn only of the request.
 func (c *Core) resendOwnVotes(to ...stake.Index) {
+	lowest := uint32(math.MaxUint32)
 	for _, votes := range c.leaf.votes {
-		if c.needs(votes.Statement) && (votes.Statement.Kind != chain.Validate || !c.height.requested) {
+		if statement := votes.Statement; statement.Kind == chain.Validate && c.needs(statement) && c.network.Wave(statement.Iteration) == c.height.wave {
+			lowest = min(lowest, statement.Iteration)
+		}
+	}
+	for _, votes := range c.leaf.votes {
+		if statement := votes.Statement; c.needs(statement) && (statement.Kind != chain.Validate || !c.height.requested || statement.Iteration == lowest) {
 			c.send(votes, to...)
 		}
 	}
@@ -88,9 +98,13 @@ func (c *Core) resendOwnVotes(to ...stake.Index) {
 
 func (c *Core) expectAnswers(within time.Duration) {
 	for slot := range c.leaf.uplinks {
-		if link := &c.leaf.uplinks[slot]; link.answerBy.IsZero() {
-			link.answerBy = c.after(within)
-		}
+		c.expectAnswer(slot, within)
+	}
+}
+
+func (c *Core) expectAnswer(slot int, within time.Duration) {
+	if link := &c.leaf.uplinks[slot]; link.answerBy.IsZero() {
+		link.answerBy = c.after(within)
 	}
 }
 
@@ -107,8 +121,38 @@ func (c *Core) tendUplinks() {
 			link.asked, link.answerBy = true, c.after(c.pace.answerWait())
 		}
 	}
+	if c.isCutOff() {
+		for _, relay := range l.relays[1:] { // One stays, in case the fault is this leaf's own.
+			c.replaceUplink(relay)
+		}
+	}
 	if c.due(l.sentAt.Add(2 * c.pace.interval)) {
 		c.sendUp(c.position(false)) // A leaf that isn't voting must still be served.
+	}
+}
+
+// isCutOff reports whether every uplink has been asked, and not even the quickest has
+// answered. That needs less patience than judging any one of them.
+func (c *Core) isCutOff() bool {
+	var last time.Time
+	for _, link := range c.leaf.uplinks {
+		if !link.alive || !link.asked {
+			return false
+		}
+		last = later(last, link.answerBy)
+	}
+	return c.due(last.Add(c.pace.cutOffWait() - c.pace.answerWait()))
+}
+
+// rove tries another relay. A leaf can't tell which of its uplinks drop its votes,
+// so one with few keeps them all: it could be giving up its only good one.
+func (c *Core) rove(turn int) {
+	l := c.leaf
+	if len(l.relays) >= fewestToRove {
+		c.replaceUplink(l.relays[turn%len(l.relays)])
+	} else if next, found := c.nextRelay(); found {
+		l.relays, l.uplinks = append(slices.Clip(l.relays), next), append(l.uplinks, uplink{})
+		c.openUplink(len(l.relays) - 1)
 	}
 }
 
@@ -128,16 +172,28 @@ func (c *Core) replaceUplink(old stake.Index) {
 	if slot < 0 {
 		return
 	}
-	l.relays = slices.Clone(l.relays)
-	for range l.order {
-		next := l.order[l.tried%len(l.order)]
-		l.tried++
-		if !slices.Contains(l.relays, next) && !c.now.Before(c.banned[next]) {
-			l.relays[slot] = next
-			break
-		}
+	if next, found := c.nextRelay(); found {
+		l.relays = slices.Clone(l.relays)
+		l.relays[slot] = next
 	}
 	delete(c.height.outlooks, old)
+	c.openUplink(slot)
+}
+
+func (c *Core) nextRelay() (next stake.Index, found bool) {
+	l := c.leaf
+	for range l.order {
+		next = l.order[l.tried%len(l.order)]
+		l.tried++
+		if !slices.Contains(l.relays, next) && !c.now.Before(c.banned[next]) {
+			return next, true
+		}
+	}
+	return 0, false
+}
+
+func (c *Core) openUplink(slot int) {
+	l := c.leaf
 	l.uplinks[slot] = uplink{asked: true, answerBy: c.after(c.pace.firstAnswerWait())}
 	c.send(c.position(false), l.relays[slot])
 	c.resendOwnVotes(l.relays[slot])

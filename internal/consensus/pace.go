@@ -77,7 +77,10 @@ func (p *pace) checkInLead() time.Duration { return p.timeout * 2 / 5 }
 func (p *pace) outlookLead() time.Duration { return p.timeout / 6 }
 
 // outlookWait is how long after checking in a leaf expects that advice.
-func (p *pace) outlookWait() time.Duration { return p.timeout * 3 / 4 }
+func (p *pace) outlookWait() time.Duration { return p.timeout * 5 / 8 }
+
+// newsWait is how long after that advice a leaf expects a validated block, or new advice.
+func (p *pace) newsWait() time.Duration { return p.timeout * 5 / 4 }
 
 // proposerWait is how long a relay waits to hear from a proposer, which takes
 // fewer trips than validating its candidate.
@@ -94,6 +97,9 @@ func (p *pace) holdBackWait() time.Duration { return p.timeout / 4 }
 
 // answerWait is how long those upstream have to answer a vote or a question.
 func (p *pace) answerWait() time.Duration { return p.timeout * 2 / 3 }
+
+// cutOffWait is how long a leaf that has asked all its uplinks waits for the quickest.
+func (p *pace) cutOffWait() time.Duration { return p.timeout / 3 }
 
 // firstAnswerWait is for a new uplink, which must connect first.
 func (p *pace) firstAnswerWait() time.Duration { return p.timeout * 3 / 2 }

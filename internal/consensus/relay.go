@@ -55,18 +55,33 @@ func (r *relay) enter(height uint64) {
 	r.accusations = 0
 }
 
+func (r *relay) serves(leaf stake.Index) bool {
+	_, subscribed := r.heardAt[leaf]
+	return subscribed
+}
+
 func (r *relay) subscribe(leaf stake.Index, now time.Time) {
-	if _, subscribed := r.heardAt[leaf]; !subscribed {
+	if !r.serves(leaf) {
 		r.subscribers = append(slices.Clip(r.subscribers), leaf)
 	}
 	r.heardAt[leaf] = now
 }
 
 func (r *relay) unsubscribe(leaf stake.Index) {
-	if _, subscribed := r.heardAt[leaf]; subscribed {
+	if r.serves(leaf) {
 		delete(r.heardAt, leaf)
 		delete(r.previewAt, leaf)
 		r.subscribers = slices.DeleteFunc(slices.Clone(r.subscribers), func(other stake.Index) bool { return other == leaf })
+	}
+}
+
+// welcome shows a new subscriber the candidates that it has seats for. It may have
+// lost every other uplink, and their committees may be waiting for it.
+func (c *Core) welcome(leaf stake.Index) {
+	for _, candidate := range c.height.candidates {
+		if c.network.Committee(candidate.Height, candidate.Iteration).Of(leaf) > 0 && c.awaitsCertificate(candidate.Statement(chain.Validate)) {
+			c.send(&Candidate{Block: candidate.Block, Signature: candidate.signature.Signature}, leaf)
+		}
 	}
 }
 

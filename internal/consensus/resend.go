@@ -31,7 +31,7 @@ func (c *Core) resendAsLeaf() {
 	c.resendOwnVotes(l.relays...)
 	c.expectAnswers(c.pace.timeout)
 	if resends%roveEvery == 0 {
-		c.replaceUplink(l.relays[resends/roveEvery%len(l.relays)])
+		c.rove(resends / roveEvery)
 	}
 }
 
@@ -55,10 +55,7 @@ func (c *Core) resendAsRelay() {
 // repeat them now. Or else every relay would come to repeat every leaf's.
 func (c *Core) forgetDeparted() {
 	r := c.relay
-	departed := func(peer stake.Index) bool {
-		_, subscribed := r.heardAt[peer]
-		return !subscribed && !c.network.IsRelay(peer)
-	}
+	departed := func(peer stake.Index) bool { return !r.serves(peer) && !c.network.IsRelay(peer) }
 	for source, touched := range r.touched {
 		if departed(source) {
 			r.withdraw(source, len(touched))

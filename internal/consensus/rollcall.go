@@ -183,6 +183,7 @@ func (c *Core) receiveOutlook(from stake.Index, outlook *Outlook) bool {
 	c.leaf.present = min(outlook.Present, c.network.Table.Total())
 	c.height.outlooks[from] = outlook.Hopeful
 	c.askForPreviews(from)
+	c.expectAnswer(slices.Index(c.leaf.relays, from), c.pace.newsWait())
 	return outlook.Hopeful > 0
 }
 

@@ -70,6 +70,8 @@ func subject(message consensus.Message) (about chain.Statement, found bool) {
 	switch message := message.(type) {
 	case *consensus.Candidate:
 		about = message.Block.Statement(chain.Propose)
+	case *consensus.Preview:
+		about = message.Block.Statement(chain.Propose)
 	case *consensus.Warranted:
 		about = message.Block.Statement(chain.Validate)
 	case *consensus.Certified:

@@ -121,3 +121,24 @@ func TestABatchThatOnlyOneMemberHoldsDoesNotStopTransfers(t *testing.T) {
 		expectTransfer(t, w, promised)
 	}
 }
+
+// The quorum needs every leaf, and each has to find the one relay in three that
+// passes votes on. They used to leave it again, each at its own time.
+func TestLeavesWithOneUplinkStayWithTheOnlyGoodRelay(t *testing.T) {
+	t.Parallel()
+	parameters := genesis.DefaultParameters()
+	parameters.MinimumRelays, parameters.Uplinks, parameters.Collectors = 3, 1, 1
+	stakes := append([]uint64{460, 200, 133}, slices.Repeat([]uint64{23}, 9)...)
+	w, err := newWorld(setup{stakes: stakes, parameters: parameters, batchEvery: 250 * time.Millisecond})
+	if err != nil {
+		t.Fatal(err)
+	}
+	w.corrupt(w.machines[1], conduct{blocksSeal: true})
+	w.begin()
+	w.run(warmUp)
+	w.crash(w.machines[2], false)
+	expectTransfer(t, w, 3*promised)
+	for range 10 {
+		expectTransfer(t, w, promised)
+	}
+}
