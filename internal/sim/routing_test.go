@@ -94,7 +94,10 @@ func TestANewUplinkShowsAMemberItsCandidate(t *testing.T) {
 	const leaf = 8
 	uplinks := w.machines[leaf].process.core.Status().Uplinks
 	stranger := w.machines[slices.IndexFunc(w.machines, func(m *machine) bool { return !slices.Contains(uplinks, m.index) })].process
-	w.run(1100 * time.Millisecond) // The candidate is out, and not yet validated.
+	validated := func(p *poll) bool { return p.statement.Kind == chain.Validate && p.signers.Has(stranger.index) }
+	for height, end := w.nextHeight(), w.now+promised; w.now < end && !slices.ContainsFunc(w.judge.polls[height], validated); {
+		w.advance() // Until it has the candidate, and before that can have a warrant.
+	}
 	sent := stranger.core.Receive(stranger.clock(), leaf, &consensus.Position{}).Send
 	if !slices.ContainsFunc(sent, func(e consensus.Envelope) bool {
 		_, is := e.Message.(*consensus.Candidate)
