@@ -48,7 +48,7 @@ func (n *Connection) unmatched(ctx context.Context, signer instruction.Signer, c
 	}
 	waiting := Waiting{Height: response.Height, Omitted: int(response.Omitted)}
 	for _, encoded := range response.Instructions {
-		in, err := instruction.Decode(encoded)
+		in, err := instruction.DecodeBody(encoded)
 		if err != nil || !in.Concerns(signer.Member) {
 			return Waiting{}, errors.Join(ErrForged, err)
 		}

@@ -52,13 +52,22 @@ func (in *Instruction) SameTerms(other *Instruction) bool {
 	return bytes.Equal(in.AppendTerms(mine[:0]), other.AppendTerms(theirs[:0]))
 }
 
-// Append appends the instruction's canonical encoding.
-func (in *Instruction) Append(b []byte) []byte {
+// AppendBody appends what the ledger executes and a receipt proves: the terms,
+// the expiry and who signed. It is the whole encoding but for the signatures' bytes.
+func (in *Instruction) AppendBody(b []byte) []byte {
 	b = binary.AppendUvarint(in.AppendTerms(b), uint64(in.Expiry))
 	b = binary.AppendUvarint(b, uint64(len(in.Signatures)))
 	for i := range in.Signatures {
-		signature := &in.Signatures[i]
-		b = append(signature.appendSigner(b), signature.Bytes[:]...)
+		b = in.Signatures[i].appendSigner(b)
+	}
+	return b
+}
+
+// Append appends the instruction's canonical encoding.
+func (in *Instruction) Append(b []byte) []byte {
+	b = in.AppendBody(b)
+	for i := range in.Signatures {
+		b = append(b, in.Signatures[i].Bytes[:]...)
 	}
 	return b
 }
@@ -74,12 +83,17 @@ func (s *Signature) appendSigner(b []byte) []byte {
 
 // Decode reads and validates exactly one instruction. It checks no signature.
 // The result shares no memory with data.
-func Decode(data []byte) (Instruction, error) {
+func Decode(data []byte) (Instruction, error) { return decode(data, (*Instruction).Parse) }
+
+// DecodeBody is Decode for a body. The signatures name their signers, and their bytes are zero.
+func DecodeBody(body []byte) (Instruction, error) { return decode(body, (*Instruction).ParseBody) }
+
+func decode(data []byte, parse func(*Instruction, []byte) error) (Instruction, error) {
 	var in Instruction
 	if len(data) > MaxSize {
 		return in, invalid("instruction", "is %d bytes, over the limit of %d", len(data), MaxSize)
 	}
-	if err := in.Parse(bytes.Clone(data)); err != nil {
+	if err := parse(&in, bytes.Clone(data)); err != nil {
 		return Instruction{}, err
 	}
 	return in, nil
@@ -90,15 +104,44 @@ func Decode(data []byte) (Instruction, error) {
 // change while they are in use.
 func (in *Instruction) Parse(data []byte) error {
 	r := wire.NewReader(data)
+	in.readBody(r)
+	for i := range in.Signatures {
+		r.Fill(in.Signatures[i].Bytes[:])
+	}
+	return in.finish(r)
+}
+
+// ParseBody is Parse for a body.
+func (in *Instruction) ParseBody(body []byte) error {
+	r := wire.NewReader(body)
+	in.readBody(r)
+	return in.finish(r)
+}
+
+// Split cuts an encoded instruction into its body and its signatures' bytes. It
+// validates nothing, and what it can't read is all body.
+func Split(encoded []byte) (body, signatures []byte) {
+	var signers [2]Signature
+	in, r := Instruction{Signatures: signers[:0]}, wire.NewReader(encoded)
+	if in.readBody(r); r.Err() != nil {
+		return encoded, nil
+	}
+	cut := len(encoded) - r.Remaining()
+	return encoded[:cut:cut], encoded[cut:]
+}
+
+func (in *Instruction) readBody(r *wire.Reader) {
 	*in = Instruction{Kind: Kind(r.Byte()), Signatures: in.Signatures[:0]}
+	in.readTerms(r)
+	in.Expiry = int64(r.Uvarint())
+	for range r.Count(MaxSignatures) {
+		in.Signatures = append(in.Signatures, Signature{Member: r.Uvarint(), KeyVersion: r.Uvarint()})
+	}
+}
+
+func (in *Instruction) finish(r *wire.Reader) error {
 	if in.Kind.fields() == 0 {
 		return invalid("kind", "%v is not known", in.Kind)
-	}
-	in.parseTerms(r)
-	in.Expiry = int64(r.Uvarint())
-	for i := range r.Count(MaxSignatures) {
-		in.Signatures = append(in.Signatures, Signature{Member: r.Uvarint(), KeyVersion: r.Uvarint()})
-		r.Fill(in.Signatures[i].Bytes[:])
 	}
 	if r.Finish() != nil {
 		return ErrMalformed
@@ -109,7 +152,7 @@ func (in *Instruction) Parse(data []byte) error {
 	return in.validateSigners()
 }
 
-func (in *Instruction) parseTerms(r *wire.Reader) {
+func (in *Instruction) readTerms(r *wire.Reader) {
 	uses := in.Kind.fields()
 	in.Ref = readText(r)
 	if uses&hasBy != 0 {

@@ -170,11 +170,11 @@ func TestParseDoesNotAllocate(t *testing.T) {
 
 func FuzzDecodeLeaf(f *testing.F) {
 	for _, in := range oneOfEachKind() {
-		f.Add(AppendLeaf(nil, in.Encode(), Settled))
+		f.Add(AppendLeaf(nil, in.AppendBody(nil), Settled))
 	}
 	f.Fuzz(func(t *testing.T, leaf []byte) {
 		in, outcome, err := DecodeLeaf(leaf)
-		if err == nil && (in.Validate() != nil || !bytes.Equal(AppendLeaf(nil, in.Encode(), outcome), leaf)) {
+		if err == nil && (in.Validate() != nil || !bytes.Equal(AppendLeaf(nil, in.AppendBody(nil), outcome), leaf)) {
 			t.Fatalf("%x decodes, but is not the canonical form of a valid instruction", leaf)
 		}
 	})

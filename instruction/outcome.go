@@ -64,9 +64,9 @@ func (o Outcome) String() string {
 }
 
 // AppendLeaf appends the content of a leaf of a block's outcome tree: the
-// outcome's byte, then the encoded instruction.
-func AppendLeaf(b, encoded []byte, outcome Outcome) []byte {
-	return append(append(b, byte(outcome)), encoded...)
+// outcome's byte, then the instruction's body.
+func AppendLeaf(b, body []byte, outcome Outcome) []byte {
+	return append(append(b, byte(outcome)), body...)
 }
 
 // DecodeLeaf is the inverse of AppendLeaf.
@@ -74,6 +74,6 @@ func DecodeLeaf(leaf []byte) (Instruction, Outcome, error) {
 	if len(leaf) == 0 || !Outcome(leaf[0]).Known() {
 		return Instruction{}, 0, invalid("outcome", "is not known")
 	}
-	in, err := Decode(leaf[1:])
+	in, err := DecodeBody(leaf[1:])
 	return in, Outcome(leaf[0]), err
 }

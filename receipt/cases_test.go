@@ -113,7 +113,7 @@ func (f *forge) everyKind() (leaves [][]byte) {
 		for _, member := range signers {
 			in.Sign(f.ID, ledgertest.Signer(member, 0))
 		}
-		leaves = append(leaves, instruction.AppendLeaf(nil, in.Encode(), instruction.Outcome(i+1)))
+		leaves = append(leaves, instruction.AppendLeaf(nil, in.AppendBody(nil), instruction.Outcome(i+1)))
 	}
 	return leaves
 }

@@ -23,7 +23,7 @@ func (s *Server) ListUnmatched(ctx context.Context, request *v1.ListUnmatchedReq
 	if request.Counterparty != nil {
 		var in instruction.Instruction
 		waiting = slices.DeleteFunc(waiting, func(encoded []byte) bool {
-			_ = in.Parse(encoded) // only a valid instruction waits
+			_ = in.ParseBody(encoded) // only a valid instruction waits
 			parties := [2]uint64{in.From.Member, in.To.Member}
 			return parties != [2]uint64{token.Member, *request.Counterparty} && parties != [2]uint64{*request.Counterparty, token.Member}
 		})

@@ -136,7 +136,7 @@ func (l *waitingList) resolve(outcomes *replica.Outcomes) {
 	var in instruction.Instruction
 	for leaf := 0; leaf < outcomes.Len() && l.count > 0; leaf++ {
 		encoded, _ := outcomes.Leaf(leaf)
-		if in.Parse(encoded) != nil || l.watches[nameOf(&in)] == nil {
+		if in.ParseBody(encoded) != nil || l.watches[nameOf(&in)] == nil {
 			continue
 		}
 		var buffer [128]byte

@@ -13,18 +13,23 @@ type audience struct {
 	nextBeat    time.Time
 }
 
-type subscriber struct{ since, renewed time.Time }
+type subscriber struct {
+	since, renewed time.Time
+	// signed says that it is about to propose, and takes its batches so.
+	signed bool
+}
 
-func (s *state) subscribe(leaf stake.Index) {
+func (s *state) subscribe(leaf stake.Index, signed bool) {
 	a := &s.audience
 	if !s.relay || s.Network.IsRelay(leaf) {
 		return
 	}
-	if a.subscribers[leaf] == nil {
-		if len(a.subscribers) >= minAudience+audienceFactor*s.Network.Table.Len()/len(s.Network.Relays()) {
-			return
-		}
-		a.subscribers[leaf] = &subscriber{since: s.now}
+	known := a.subscribers[leaf]
+	if known == nil && len(a.subscribers) >= minAudience+audienceFactor*s.Network.Table.Len()/len(s.Network.Relays()) {
+		return
+	}
+	if known == nil || known.signed != signed {
+		a.subscribers[leaf] = &subscriber{since: s.now, signed: signed}
 	}
 	a.subscribers[leaf].renewed = s.now
 	s.send(leaf, s.beat())
@@ -48,16 +53,17 @@ func (s *state) beatGap() time.Duration {
 
 func (s *state) feedSubscribers(h *shelved) {
 	s.audience.lastBatch = s.now
-	s.tellSubscribers(h.payload)
+	s.tellSubscribers(h.carry(false), h.payload)
 }
 
 func (s *state) beatIfDue() {
 	if len(s.audience.subscribers) > 0 && s.due(s.audience.nextBeat) {
-		s.tellSubscribers(s.beat().encode())
+		beat := s.beat().encode()
+		s.tellSubscribers(beat, beat)
 	}
 }
 
-func (s *state) tellSubscribers(payload []byte) {
+func (s *state) tellSubscribers(bare, signed []byte) {
 	a := &s.audience
 	a.nextBeat = s.now.Add(s.beatGap())
 	for leaf, subscription := range a.subscribers {
@@ -65,9 +71,18 @@ func (s *state) tellSubscribers(payload []byte) {
 			delete(a.subscribers, leaf)
 			continue
 		}
-		s.push(leaf, payload)
+		if subscription.signed {
+			s.push(leaf, signed)
+		} else {
+			s.push(leaf, bare)
+		}
 		s.wakeAt(a.nextBeat)
 	}
+}
+
+func (s *state) needsSignatures(peer stake.Index) bool {
+	subscription := s.audience.subscribers[peer]
+	return s.Network.IsRelay(peer) || subscription != nil && subscription.signed
 }
 
 func (s *state) justFed(peer stake.Index, h *shelved) bool {

@@ -24,7 +24,7 @@ func (s *state) holds(digests []chain.Hash) chain.Holding {
 		seen[digest] = true
 		if h := s.shelf.held[digest]; h != nil {
 			s.name(h)
-			bytes += len(h.Data)
+			bytes += h.Size
 		} else {
 			verdict = chain.Missing
 		}
@@ -45,7 +45,7 @@ func (s *state) noteChange() {
 // turns, so that one who floods delays only its own.
 func (s *state) selectBatches(exclude map[chain.Hash]bool) (digests []chain.Hash) {
 	sh := &s.shelf
-	waiting := slices.DeleteFunc(slices.Clone(sh.pending), func(h *shelved) bool { return exclude[h.Digest] })
+	waiting := slices.DeleteFunc(slices.Clone(sh.pending), func(h *shelved) bool { return exclude[h.Digest] || s.distrusts(h) })
 	turns, used := make(map[*shelved]int, len(waiting)), map[stake.Index]int{}
 	for _, h := range waiting {
 		used[h.owner] += sh.cost(h)
@@ -53,7 +53,7 @@ func (s *state) selectBatches(exclude map[chain.Hash]bool) (digests []chain.Hash
 	}
 	bytes := 0
 	for place, h := range slices.SortedStableFunc(slices.Values(waiting), func(a, b *shelved) int { return turns[a] - turns[b] }) {
-		if bytes += len(h.Data); bytes > sh.maxBytes || place >= sh.maxBatches {
+		if bytes += h.Size; bytes > sh.maxBytes || place >= sh.maxBatches {
 			delete(turns, h)
 		}
 	}
@@ -78,7 +78,7 @@ func (s *state) censors(named []chain.Hash, exclude map[chain.Hash]bool, heldBef
 	for _, digest := range named {
 		included[digest] = true
 		if h := s.shelf.held[digest]; h != nil {
-			bytes += len(h.Data)
+			bytes += h.Size
 		}
 	}
 	if len(named) >= s.shelf.maxBatches || bytes+MaxSize > s.shelf.maxBytes {

@@ -94,7 +94,7 @@ func TestLeafChecksBeforeItProposes(t *testing.T) {
 	good := w.plant(feed, sound, leaf)
 	w.plant(feed, forged, leaf)
 	w.run(second)
-	leaf.do(func(s *state) { s.setProposing(true) })
+	leaf.do(func(s *state) { s.setProposing(true, nil) })
 	w.plant(feed, forged, leaf)
 	w.run(second)
 	if got := leaf.state.selectBatches(nil); !slices.Equal(got, []chain.Hash{good}) || !slices.Contains(leaf.banned, feed.index) {

@@ -40,7 +40,7 @@ type cutter struct {
 // collect adds a checked item to the next batch, unless some batch has it.
 func (s *state) collect(item []byte) {
 	c, k := &s.cutter, s.key(item)
-	if c.keys[k] || s.shelf.index[k] != nil || c.bytes >= maxCollected {
+	if c.keys[k] || s.shelf.index[k].batch != nil || c.bytes >= maxCollected {
 		return
 	}
 	if len(c.items) == 0 {
@@ -115,7 +115,7 @@ func (s *state) cut() {
 	}
 	c.serial = max(c.serial+1, uint64(s.now.UnixNano()))
 	payload := append(make([]byte, 0, 1+MaxSize-maxItemBytes+size), byte(kindBatch))
-	m := decodeBatchMessage(appendBatch(payload, s.Self, c.serial, c.items[:count]))
+	m, _ := decodeBatchMessage(appendBatch(payload, s.Self, c.serial, c.items[:count]))
 	clear(c.items[:count])
 	c.items, c.bytes, c.lastCut = c.items[count:], c.bytes-size, s.now
 
@@ -129,8 +129,8 @@ func (s *state) cut() {
 
 func (s *state) forgetCollected(h *shelved) {
 	if h.source == s.Self {
-		for item := range h.items {
-			delete(s.cutter.keys, s.key(item))
+		for body := range h.items {
+			delete(s.cutter.keys, s.hash(body))
 		}
 	}
 }

@@ -127,7 +127,7 @@ func (s *state) enter(item []byte) *submission {
 	e.outstanding[k] = sub
 	e.outstandingBytes += sub.cost
 	e.unbatchedBytes += sub.cost
-	if h := s.shelf.index[k]; h != nil {
+	if h := s.shelf.index[k].batch; h != nil {
 		s.seen(sub, h)
 	} else {
 		s.queue(sub)
@@ -191,8 +191,8 @@ func (s *state) review(h *shelved) {
 	if len(s.entry.outstanding) == 0 {
 		return
 	}
-	for item := range h.items {
-		if sub := s.entry.outstanding[s.key(item)]; sub != nil {
+	for body := range h.items {
+		if sub := s.entry.outstanding[s.hash(body)]; sub != nil {
 			s.seen(sub, h)
 		}
 	}

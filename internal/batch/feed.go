@@ -136,7 +136,12 @@ func (s *state) moveFeed(to stake.Index) {
 func (s *state) renewFeed() {
 	f := &s.feed
 	f.renewed = s.now
-	s.send(f.relay, message{kind: kindSubscribe})
+	renewal := message{kind: kindSubscribe}
+	if s.turn.near {
+		renewal.number = 1
+	}
+	s.send(f.relay, renewal)
+	s.askSignatures(s.shelf.pending...)
 	s.wakeAt(s.now.Add(renewInterval))
 	for _, uplink := range f.uplinks {
 		if s.silent(uplink) {

@@ -49,7 +49,7 @@ func TestCandidatesThatLoseDoNotPileUpBatches(t *testing.T) {
 		for place := range uint64(2 * perBlock) {
 			nonce := nonceItem(Nonce(binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, height), place)))
 			payload := batchPayload(Encode(proposer.index, 0, [][]byte{nonce}))
-			n.fetch(proposer, decodeBatchMessage(payload).digest)
+			n.fetch(proposer, digestOf(payload))
 			proposer.Send(n.index, peer.Batch, payload)
 			w.run(time.Millisecond)
 		}

@@ -30,8 +30,6 @@ type intake struct {
 	bad      map[chain.Hash]bool
 	// awaited says that holds has answered Missing since the last change.
 	awaited bool
-	// proposing says that this leaf checks signatures for now.
-	proposing bool
 
 	receivedBytes, duplicateBytes uint64
 }
@@ -43,6 +41,9 @@ func (s *state) knows(digest chain.Hash) bool {
 
 func (s *state) receiveBatch(from stake.Index, m message) {
 	s.intake.receivedBytes += uint64(len(m.payload))
+	if s.takeSignatures(m) {
+		return
+	}
 	w := s.wants[m.digest]
 	named := w != nil && w.named
 	if s.knows(m.digest) || !named && s.shelf.isRetired(m.digest) {
@@ -54,8 +55,11 @@ func (s *state) receiveBatch(from stake.Index, m message) {
 		s.Transport.Ban(from, "sent a malformed batch")
 		return
 	}
+	if s.relay && !m.batch.signed() {
+		return
+	}
 	fromBatcher := m.batch.Batcher == from && s.Network.IsRelay(from)
-	direct, early := s.relay && fromBatcher, s.intake.proposing && fromBatcher && w == nil
+	direct, early := s.relay && fromBatcher, s.turn.near && fromBatcher && w == nil
 	expected := w != nil || direct || early || from == s.feed.relay
 	if !named && !(expected && s.hasRoomFor(s.ownerOf(m.batch, from), from)) {
 		return
@@ -73,11 +77,12 @@ func (s *state) receiveBatch(from stake.Index, m message) {
 func (s *state) admit(h *shelved) {
 	var unchecked [][]byte
 	if s.relay && h.source != s.Self {
-		unchecked = s.unvouched(h.Instructions)
+		unchecked = s.unvouched(h.Whole())
 	}
-	queued := s.startFor(h.source, len(h.Data), func() func() {
+	digest, kept := h.Digest, h.carry(s.relay)[1:]
+	queued := s.startFor(h.source, len(h.payload), func() func() {
 		fault := s.Verifier.VerifyAll(unchecked)
-		stored := fault == nil && s.Store.PutBatch(h.Digest, h.Data) == nil
+		stored := fault == nil && s.Store.PutBatch(digest, kept) == nil
 		return func() {
 			delete(s.intake.checking, h.Digest)
 			s.forgetCollected(h)
@@ -100,10 +105,12 @@ func (s *state) unvouched(instructions [][]byte) [][]byte {
 	if len(s.entry.outstanding) == 0 {
 		return instructions
 	}
-	return slices.DeleteFunc(slices.Clone(instructions), func(item []byte) bool {
-		submission := s.entry.outstanding[s.key(item)]
-		return submission != nil && bytes.Equal(submission.item, item)
-	})
+	return slices.DeleteFunc(instructions, s.enteredHere)
+}
+
+func (s *state) enteredHere(item []byte) bool {
+	submission := s.entry.outstanding[s.key(item)]
+	return submission != nil && bytes.Equal(submission.item, item)
 }
 
 // isForgery tells a fault that every validator would find from an unknown key,
@@ -131,30 +138,6 @@ func (s *state) condemn(digest chain.Hash) {
 	s.intake.bad[digest] = true
 	delete(s.wants, digest)
 	s.noteChange()
-}
-
-func (s *state) setProposing(proposing bool) {
-	s.intake.proposing = proposing
-	for _, h := range s.shelf.pending {
-		s.checkAsProposer(h)
-	}
-}
-
-// checkAsProposer spares a leaf from proposing what a malicious feed slipped
-// it. Batches that a block has named already are the relays' to check.
-func (s *state) checkAsProposer(h *shelved) {
-	if !s.intake.proposing || h.checked || !h.namedAt.IsZero() {
-		return
-	}
-	h.checked = s.start(background, func() func() {
-		fault := s.Verifier.VerifyAll(h.Instructions)
-		return func() {
-			if fault != nil {
-				s.discard(func(other *shelved) bool { return other == h && (isForgery(fault) || h.namedAt.IsZero()) })
-				s.reject(h, fault)
-			}
-		}
-	})
 }
 
 // receiveOffer checks what a relay batches or passes on, since it will answer
@@ -195,7 +178,7 @@ func (s *state) takeOffered(from stake.Index) (instructions [][]byte, size int) 
 	for _, item := range c.offered[:count] {
 		c.offeredBytes -= len(item)
 		switch k := s.key(item); {
-		case s.shelf.index[k] != nil || s.cutter.keys[k]:
+		case s.shelf.index[k].batch != nil || s.cutter.keys[k]:
 		case isNonce(item):
 			s.accept(from, item)
 		default:
@@ -208,8 +191,9 @@ func (s *state) takeOffered(from stake.Index) (instructions [][]byte, size int) 
 
 // vouches reports whether these very bytes have passed a check here.
 func (s *state) vouches(item []byte) bool {
-	k := s.key(item)
-	return s.entry.outstanding[k] != nil || s.relay && s.shelf.index[k] != nil
+	body, signatures := split(item)
+	found := s.shelf.index[s.hash(body)]
+	return s.relay && found.batch != nil && found.signatures == s.hash(signatures) || s.enteredHere(item)
 }
 
 func (s *state) acceptChecked(from stake.Index, instructions [][]byte, faults []error) {

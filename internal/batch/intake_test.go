@@ -27,7 +27,7 @@ func TestOffersDoNotCrowdOutBatchesOnARelayThatIsBehind(t *testing.T) {
 		slow.do(func(s *state) { s.receiveOffer(other.index, [][]byte{item}) })
 	}
 	item, _ := w.item(sound)
-	m := decodeBatchMessage(batchPayload(Encode(other.index, 1, [][]byte{item})))
+	m, _ := decodeBatchMessage(batchPayload(Encode(other.index, 1, [][]byte{item})))
 	slow.do(func(s *state) { s.receiveBatch(other.index, m) })
 	if len(*waiting) != 2 || slow.state.vouches(item) {
 		t.Fatalf("%d jobs wait, and the unchecked batch is vouched for: %t", len(*waiting), slow.state.vouches(item))

@@ -23,7 +23,7 @@ const (
 	kindConfirm                     // tell me, with an inventory, which of these reached you
 	kindPing                        // are you there?
 	kindPong                        // the ping's number, returned
-	kindSubscribe                   // feed me, or go on feeding me
+	kindSubscribe                   // feed me, or go on feeding me: with signatures, unless the number is 0
 	kindUnsubscribe                 // stop
 	kindBeat                        // your feed is alive, and will speak again within this many milliseconds
 	kindCount
@@ -44,7 +44,7 @@ type message struct {
 }
 
 func (k kind) hasNumber() bool {
-	return k == kindInventory || k == kindPing || k == kindPong || k == kindBeat
+	return k == kindInventory || k == kindPing || k == kindPong || k == kindSubscribe || k == kindBeat
 }
 
 func (k kind) hasDigests() bool { return k == kindWant || k == kindInventory || k == kindConfirm }
@@ -72,7 +72,7 @@ func decodeMessage(payload []byte) (message, error) {
 	}
 	m, body := message{kind: kind(payload[0])}, payload[1:]
 	if m.kind == kindBatch {
-		return decodeBatchMessage(payload), nil
+		return decodeBatchMessage(payload)
 	}
 	r := wire.NewReader(body)
 	if m.kind.hasNumber() {
@@ -87,10 +87,14 @@ func decodeMessage(payload []byte) (message, error) {
 	return m, r.Finish()
 }
 
-func decodeBatchMessage(payload []byte) message {
+// decodeBatchMessage fails only for signatures that the digest doesn't stand for.
+// Anyone can append those to a sound batch, so they say nothing against it.
+func decodeBatchMessage(payload []byte) (message, error) {
 	batch, err := Decode(payload[1:])
-	if err != nil {
-		return message{kind: kindBatch, payload: payload, digest: sha256.Sum256(payload[1:])}
+	if errors.Is(err, errWrongSignatures) {
+		return message{}, err
+	} else if err != nil {
+		return message{kind: kindBatch, payload: payload, digest: sha256.Sum256(Bare(payload[1:]))}, nil
 	}
-	return message{kind: kindBatch, payload: payload, digest: batch.Digest, batch: batch}
+	return message{kind: kindBatch, payload: payload, digest: batch.Digest, batch: batch}, nil
 }

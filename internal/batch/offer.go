@@ -208,9 +208,9 @@ func (s *state) remind() {
 		if len(s.entry.outstanding) == 0 || s.shelf.round-max(h.round, h.namedRound) < reminderRounds {
 			continue
 		}
-		for item := range h.items {
-			if sub := s.entry.outstanding[s.key(item)]; sub != nil && sub.batch == h {
-				overdue = append(overdue, item)
+		for body := range h.items {
+			if sub := s.entry.outstanding[s.hash(body)]; sub != nil && sub.batch == h {
+				overdue = append(overdue, sub.item)
 			}
 		}
 	}

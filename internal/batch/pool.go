@@ -173,9 +173,9 @@ func (p *Pool) SetNextOpening(at time.Time, proposer stake.Index) {
 }
 
 // SetProposing tells a leaf whether it will propose soon, and so should check
-// signatures as relays always do.
-func (p *Pool) SetProposing(proposing bool) {
-	p.do(func(s *state) { s.setProposing(proposing) })
+// signatures as relays always do, except in the batches that are ordered already.
+func (p *Pool) SetProposing(proposing bool, ordered map[chain.Hash]bool) {
+	p.do(func(s *state) { s.setProposing(proposing, ordered) })
 }
 
 // SetBehind says whether this validator is catching up, and so should take no

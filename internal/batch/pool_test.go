@@ -93,7 +93,7 @@ func TestPoolsCarryInstructionsFromALeafToEveryone(t *testing.T) {
 		got = append(got, unfed.Get(digest).Instructions...)
 	}
 	for _, item := range sent {
-		if !slices.ContainsFunc(got, func(other []byte) bool { return bytes.Equal(item, other) }) {
+		if !slices.ContainsFunc(got, func(other []byte) bool { return bytes.HasPrefix(item, other) }) {
 			t.Fatal("an instruction is missing")
 		}
 	}
@@ -116,7 +116,18 @@ func TestInstructionsWithOneRefShareARoute(t *testing.T) {
 func FuzzDecode(f *testing.F) {
 	f.Add(Encode(1, 2, [][]byte{signedTransfer(chain.Hash{}, "ref", 1), nonceItem(Nonce{1})}))
 	f.Fuzz(func(t *testing.T, data []byte) {
-		if b, err := Decode(data); err == nil && len(Encode(b.Batcher, 0, slices.Collect(b.items))) != len(data) {
+		b, err := Decode(data)
+		if err != nil {
+			return
+		}
+		if bare, err := Decode(b.Data); err != nil || bare.Digest != b.Digest || bare.Size != b.Size || len(b.Whole()) != len(b.Instructions) {
+			t.Errorf("%x is another batch without its signatures: %v", data, err)
+		}
+		items := slices.Clone(b.Instructions)
+		for _, nonce := range b.Nonces {
+			items = append(items, nonceItem(nonce))
+		}
+		if len(Bare(Encode(0, 0, nil)))+len(appendItems(nil, items))-1 != len(b.Data) {
 			t.Errorf("%x has a second spelling", data)
 		}
 	})

@@ -26,9 +26,9 @@ func (s *state) discard(doomed func(*shelved) bool) {
 }
 
 func (s *state) unindexItems(h *shelved) {
-	for item := range h.items {
-		k := s.key(item)
-		if s.shelf.index[k] == h {
+	for body := range h.items {
+		k := s.hash(body)
+		if s.shelf.index[k].batch == h {
 			delete(s.shelf.index, k)
 		}
 		if submission := s.entry.outstanding[k]; submission != nil && submission.batch == h {
@@ -54,6 +54,9 @@ func (s *state) retire(height uint64, digests []chain.Hash) {
 	newRound := s.now.Sub(sh.roundAt) >= minRoundTime
 	if newRound {
 		sh.round, sh.roundAt = sh.round+1, s.now
+	}
+	if !s.relay && len(s.entry.outstanding) == 0 {
+		sh.index = nil
 	}
 	s.discard(func(h *shelved) bool {
 		return sh.expired(h) || skipped && s.now.Sub(h.namedAt) >= inPlayTime

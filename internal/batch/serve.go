@@ -53,7 +53,7 @@ func (s *state) serve(to stake.Index, digests []chain.Hash) {
 		switch {
 		case h != nil && s.justFed(to, h):
 		case h != nil:
-			s.answer(to, h.payload)
+			s.answer(to, h)
 		case s.shelf.isRetired(digest):
 			s.lookUp(to, digest)
 		case s.park(to, digest) && !s.knows(digest) && s.wants[digest] == nil:
@@ -62,8 +62,8 @@ func (s *state) serve(to stake.Index, digests []chain.Hash) {
 	}
 }
 
-func (s *state) answer(to stake.Index, payload []byte) {
-	c := s.contact(to)
+func (s *state) answer(to stake.Index, h *shelved) {
+	c, payload := s.contact(to), h.carry(s.needsSignatures(to))
 	if c.allowance == nil {
 		c.allowance = rate.NewLimiter(peerServingRate, burstSeconds*peerServingRate)
 	}
@@ -71,7 +71,7 @@ func (s *state) answer(to stake.Index, payload []byte) {
 	if s.Network.IsRelay(to) {
 		group = s.server.relays
 	}
-	if c.allowance.AllowN(s.now, len(payload)) && group.AllowN(s.now, len(payload)) {
+	if payload != nil && c.allowance.AllowN(s.now, len(payload)) && group.AllowN(s.now, len(payload)) {
 		s.push(to, payload)
 	}
 }
@@ -82,7 +82,7 @@ func (s *state) lookUp(to stake.Index, digest chain.Hash) {
 		return func() {
 			s.server.lookups--
 			if m.batch != nil && s.shelf.held[digest] == nil && !s.intake.bad[digest] {
-				s.answer(to, m.payload)
+				s.answer(to, &shelved{Batch: m.batch, payload: m.payload})
 			}
 		}
 	})
@@ -119,7 +119,7 @@ func (s *state) answerParked(h *shelved) {
 	slices.Sort(askers)
 	for _, asker := range slices.Compact(askers) {
 		if asker != h.source && !s.justFed(asker, h) {
-			s.answer(asker, h.payload)
+			s.answer(asker, h)
 		}
 	}
 }

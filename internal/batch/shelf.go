@@ -36,7 +36,7 @@ const (
 // shelved is a batch on the shelf, or on its way there.
 type shelved struct {
 	*Batch
-	// payload is the message that carries it.
+	// payload is the message that brought it.
 	payload []byte
 	// source sent it, and owner is charged for it while it is pending.
 	source, owner stake.Index
@@ -54,6 +54,22 @@ type shelved struct {
 	namedAt    time.Time // zero if no block has named it
 	namedRound uint64
 	final      bool
+}
+
+// carry returns a message with the batch, or nil if it must be signed and is not.
+func (h *shelved) carry(signed bool) []byte {
+	if !signed {
+		return h.payload[:1+len(h.Data)]
+	} else if h.signed() {
+		return h.payload
+	}
+	return nil
+}
+
+// indexed is where an item is, and with which signatures.
+type indexed struct {
+	batch      *shelved
+	signatures key
 }
 
 type retirement struct {
@@ -76,9 +92,9 @@ type shelf struct {
 	pending []*shelved // held and not final, oldest first
 	backlog int
 	shares  map[stake.Index]int
-	// index finds the newest held batch that has an item. A leaf has none until
-	// something is submitted to it.
-	index map[key]*shelved
+	// index finds the newest held batch that has an item. A leaf has one only while
+	// something that was submitted to it is not yet final.
+	index map[key]indexed
 
 	height    uint64 // the last final one
 	retiredAt time.Time
@@ -109,7 +125,7 @@ func newShelf(network *chain.Network, height uint64, now time.Time) shelf {
 }
 
 // cost is the part of a block that a batch uses up, by size or by number.
-func (sh *shelf) cost(h *shelved) int { return max(len(h.Data), sh.maxBytes/sh.maxBatches) }
+func (sh *shelf) cost(h *shelved) int { return max(h.Size, sh.maxBytes/sh.maxBatches) }
 
 func (sh *shelf) charge(h *shelved, sign int) {
 	sh.backlog += sign * sh.cost(h)
@@ -162,7 +178,7 @@ func (s *state) restore() {
 // the batch can be fetched again.
 func load(store Store, digest chain.Hash) message {
 	if data, err := store.Batch(digest); err == nil {
-		if m := decodeBatchMessage(batchPayload(data)); m.digest == digest {
+		if m, _ := decodeBatchMessage(batchPayload(data)); m.digest == digest {
 			return m
 		}
 	}
@@ -183,6 +199,7 @@ func (s *state) shelve(h *shelved) {
 		sh.charge(h, +1)
 		s.feedSubscribers(h)
 		s.gossipIfDue()
+		s.askSignatures(h)
 		s.checkAsProposer(h)
 	}
 	s.answerParked(h)
@@ -194,7 +211,7 @@ func (s *state) name(h *shelved) { h.namedAt, h.namedRound = s.now, s.shelf.roun
 
 func (s *state) startIndex() {
 	if s.shelf.index == nil {
-		s.shelf.index = map[key]*shelved{}
+		s.shelf.index = map[key]indexed{}
 		for _, h := range s.shelf.held {
 			s.indexItems(h)
 		}
@@ -205,9 +222,9 @@ func (s *state) indexItems(h *shelved) {
 	if s.shelf.index == nil {
 		return
 	}
-	for item := range h.items {
-		k := s.key(item)
-		s.shelf.index[k] = h
+	for body, signatures := range h.items {
+		k := s.hash(body)
+		s.shelf.index[k] = indexed{h, s.hash(signatures)}
 		if submission := s.entry.outstanding[k]; submission != nil {
 			s.seen(submission, h)
 		}

@@ -63,6 +63,7 @@ type state struct {
 	server     server
 	audience   audience
 	feed       feed
+	turn       turn
 	nextGossip time.Time
 }
 
@@ -116,7 +117,7 @@ func (s *state) receive(from stake.Index, m message) {
 	case kindPong:
 		s.receivePong(from, m.number)
 	case kindSubscribe:
-		s.subscribe(from)
+		s.subscribe(from, m.number != 0)
 	case kindUnsubscribe:
 		delete(s.audience.subscribers, from)
 	case kindBeat:
@@ -166,11 +167,16 @@ func (s *state) send(to stake.Index, m message) { s.push(to, m.encode()) }
 
 func (s *state) push(to stake.Index, payload []byte) { s.Transport.Send(to, peer.Batch, payload) }
 
-// A key stands for an item's exact bytes. The seed is secret, so nobody can
-// make two items collide.
+// A key stands for some exact bytes. The seed is secret, so nobody can make two collide.
 type key uint64
 
-func (s *state) key(item []byte) key { return key(maphash.Bytes(s.seed, item)) }
+func (s *state) hash(data []byte) key { return key(maphash.Bytes(s.seed, data)) }
+
+// key knows an item by its body, which is all that a leaf sees of it in a batch.
+func (s *state) key(item []byte) key {
+	body, _ := split(item)
+	return s.hash(body)
+}
 
 func (s *state) stats() Stats {
 	return Stats{

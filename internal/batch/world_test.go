@@ -3,6 +3,7 @@ package batch
 import (
 	"bytes"
 	"container/heap"
+	"crypto/sha256"
 	"encoding/binary"
 	"errors"
 	"maps"
@@ -18,7 +19,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/stake"
 )
 
-// The first byte of a made-up instruction says what checking it finds.
+// The last byte of a made-up instruction says what checking it finds.
 const (
 	sound = iota + 100
 	forged
@@ -179,7 +180,7 @@ func (w *world) record(proposer *node, block []chain.Hash) {
 	for _, digest := range block {
 		w.named[digest]++
 		for _, item := range proposer.state.shelf.held[digest].Instructions {
-			if t := w.transfers[binary.BigEndian.Uint64(item[1:])]; t.included.IsZero() {
+			if t := w.transfers[binary.BigEndian.Uint64(item[2:])]; t.included.IsZero() {
 				t.included = w.now
 			} else {
 				w.copies++
@@ -190,9 +191,10 @@ func (w *world) record(proposer *node, block []chain.Hash) {
 
 // item makes up an instruction of about the size of a real one.
 func (w *world) item(verdict byte) ([]byte, *transfer) {
-	item := make([]byte, 160)
-	item[0] = verdict
-	binary.BigEndian.PutUint64(item[1:], uint64(len(w.transfers)))
+	ref := binary.BigEndian.AppendUint64(nil, uint64(len(w.transfers)))
+	in := instruction.Instruction{Kind: instruction.FOP, Ref: string(ref), ISIN: "US0378331005", Signatures: make([]instruction.Signature, 2)}
+	item := in.Encode()
+	item[len(item)-1] = verdict
 	t := &transfer{submitted: w.now}
 	w.transfers = append(w.transfers, t)
 	return item, t
@@ -258,8 +260,10 @@ func (w *world) plant(from *node, verdict byte, to ...*node) chain.Hash {
 	for _, n := range to {
 		from.Send(n.index, peer.Batch, payload)
 	}
-	return decodeBatchMessage(payload).digest
+	return digestOf(payload)
 }
+
+func digestOf(payload []byte) chain.Hash { return sha256.Sum256(Bare(payload[1:])) }
 
 // node is a state with its transport, verifier and store.
 type node struct {
@@ -365,14 +369,14 @@ func (n *node) has(digests ...chain.Hash) bool {
 func (n *node) delay(to stake.Index) time.Duration { return oneWay[n.index%3][to%3] * time.Millisecond }
 
 func (n *node) Send(to stake.Index, _ peer.Channel, payload []byte) bool {
-	m, cached := n.decoded[&payload[0]]
+	m, cached := n.decoded[&payload[len(payload)-1]]
 	if !cached {
 		var err error
 		if m, err = decodeMessage(payload); err != nil {
 			n.Fatalf("validator %d sent %x: %v", n.index, payload, err)
 		}
 		if m.kind == kindBatch {
-			n.decoded[&payload[0]] = m
+			n.decoded[&payload[len(payload)-1]] = m
 		}
 	}
 	if !n.nodes[to].paused {
@@ -394,9 +398,9 @@ func (n *node) VerifyEach(encoded [][]byte) []error {
 	n.checked += len(encoded)
 	faults := make([]error, len(encoded))
 	for i, item := range encoded {
-		if item[0] == forged {
+		if verdict := item[len(item)-1]; verdict == forged {
 			faults[i] = instruction.ErrBadSignature
-		} else if item[0] == newKey && !n.knowsNewKey {
+		} else if verdict == newKey && !n.knowsNewKey {
 			faults[i] = instruction.ErrUnknownKey
 		}
 	}

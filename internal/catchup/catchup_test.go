@@ -28,14 +28,15 @@ func TestFetchesBlocksOfAnySizeInOrder(t *testing.T) {
 	returning := c.nodes[3]
 	c.follow(2, c.nodes...)
 	c.extend(nil)
-	c.extend(transfers(24_000))
+	c.extend(transfers(36_000))
 	c.follow(7, c.nodes[:3]...)
 	must(t, c.catchUp(returning))
 	if !slices.Equal(returning.applied, []uint64{3, 4, 5, 6, 7}) || returning.height() != 7 || returning.bestProof.Load() != 7 {
 		t.Fatalf("applied %v, at height %d of %d", returning.applied, returning.height(), returning.bestProof.Load())
 	}
-	if size := len(slices.Concat(c.batches[3]...)); size <= fullAnswer {
-		t.Fatalf("the large block has only %d bytes", size)
+	fetched, err := returning.Store.Batches(4)
+	if size := len(slices.Concat(fetched...)); err != nil || size <= fullAnswer || size > len(slices.Concat(c.batches[3]...))/2 {
+		t.Fatalf("the large block came as %d bytes, which is too few to need two answers, or has the signatures: %v", size, err)
 	}
 	must(t, returning.Run(t.Context()))
 }

@@ -3,7 +3,6 @@ package catchup
 import (
 	"bytes"
 	"context"
-	"crypto/sha256"
 	"errors"
 	"fmt"
 	"os"
@@ -154,7 +153,7 @@ func (c *cluster) extend(instructions [][]byte) {
 		data := batch.Encode(0, c.source.Uint64(), part)
 		decoded, err := batch.Decode(data)
 		must(c, err)
-		batches, encoded, digests = append(batches, decoded), append(encoded, data), append(digests, sha256.Sum256(data))
+		batches, encoded, digests = append(batches, decoded), append(encoded, data), append(digests, decoded.Digest)
 	}
 	ledger := c.author.Replica
 	block := c.network.Child(ledger.Final().Block, ledger.Results(), digests...)
@@ -177,10 +176,11 @@ func (c *cluster) grow(height int) {
 // transfers makes instructions that are all well-formed.
 func transfers(count int) (encoded [][]byte) {
 	for i := range count {
-		encoded = append(encoded, ledgertest.Unsigned(instruction.Instruction{
+		body := ledgertest.Unsigned(instruction.Instruction{
 			Kind: instruction.FOP, Ref: fmt.Sprint("bulk-", i), Expiry: 1 << 42, To: instruction.Account{Member: 1},
 			ISIN: ledgertest.Bonds[0], Quantity: 1,
-		}, nil))
+		}, nil)
+		encoded = append(encoded, append(body, make([]byte, 64)...))
 	}
 	return encoded
 }
@@ -190,6 +190,9 @@ func (c *cluster) follow(height int, nodes ...*node) {
 	c.grow(height)
 	for _, n := range nodes {
 		for at := int(n.height()); at < height; at++ {
+			for i, signed := range c.batches[at] { // as a relay keeps them
+				must(c, n.Store.PutBatch(c.finals[at].Batches[i], signed))
+			}
 			must(c, n.Replica.Apply(c.finals[at], c.batches[at]))
 		}
 	}

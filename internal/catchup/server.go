@@ -3,6 +3,7 @@ package catchup
 import (
 	"time"
 
+	"github.com/tidewater-clearing/tidewater/internal/batch"
 	"github.com/tidewater-clearing/tidewater/internal/peer"
 	"github.com/tidewater-clearing/tidewater/internal/stake"
 	"github.com/tidewater-clearing/tidewater/internal/wire"
@@ -96,15 +97,17 @@ func (s *server) finals(first uint64, count uint32) (body []byte, err error) {
 	return body, nil
 }
 
-func (s *server) batches(height uint64, first int) ([]byte, error) {
-	batches, err := s.Store.SomeBatches(height, first, fullAnswer)
-	size := 0
-	for _, data := range batches {
-		size += len(data) + 4
+// batches leaves out the signatures, which nobody checks in a final block.
+func (s *server) batches(height uint64, first int) (body []byte, err error) {
+	for len(body) < fullAnswer {
+		batches, err := s.Store.SomeBatches(height, first, fullAnswer-len(body))
+		if err != nil || len(batches) == 0 {
+			return body, err
+		}
+		for _, data := range batches {
+			body = wire.AppendBytes(body, batch.Bare(data))
+		}
+		first += len(batches)
 	}
-	body := make([]byte, 0, size)
-	for _, data := range batches {
-		body = wire.AppendBytes(body, data)
-	}
-	return body, err
+	return body, nil
 }

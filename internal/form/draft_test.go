@@ -16,7 +16,7 @@ var network = &genesis.File{Name: "test"}
 func drafts() (all []*Draft) {
 	for source := ledgertest.NewSource(1); len(all) < 300; {
 		for _, encoded := range source.Block(50, 1_000_000, nil) {
-			if in, err := instruction.Decode(encoded); err == nil {
+			if in, err := instruction.DecodeBody(encoded); err == nil {
 				all = append(all, &Draft{in, network})
 			}
 		}

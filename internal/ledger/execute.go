@@ -87,7 +87,7 @@ func (x *execution) prepare(window []prepared, encoded [][]byte) error {
 	keys := x.ledger.scratch.keys[:len(window)]
 	for i := range window {
 		p := &window[i]
-		p.malformed, p.inHistory = p.Parse(encoded[i]) != nil, false
+		p.malformed, p.inHistory = p.ParseBody(encoded[i]) != nil, false
 		p.key, p.terms = FirstKey(p.Sender(), p.Ref), Terms(&p.Instruction)
 		p.bond, p.cash = assetCode(p.ISIN), assetCode(p.Currency)
 		keys[i] = p.key

@@ -63,7 +63,7 @@ func (n *naive) after(block Block) *naive {
 		}
 	}
 	for _, encoded := range block.Instructions {
-		in, err := instruction.Decode(encoded)
+		in, err := instruction.DecodeBody(encoded)
 		if err != nil || !n.authorised(in) || n.seenTerms[string(in.AppendTerms(nil))] {
 			continue
 		}
@@ -156,7 +156,7 @@ func (n *naive) end(fits func(instruction.Instruction) bool, how func() instruct
 		return 0
 	}
 	outcome := how()
-	n.leaves = append(n.leaves, naiveLeaf{string(n.waiting[i].Encode()), outcome})
+	n.leaves = append(n.leaves, naiveLeaf{string(n.waiting[i].AppendBody(nil)), outcome})
 	n.waiting = slices.Delete(n.waiting, i, i+1)
 	return outcome
 }
@@ -215,7 +215,7 @@ func (n *naive) holdings(member uint64) []Holding {
 func (n *naive) unmatched(member uint64) (encoded [][]byte) {
 	for _, in := range n.waiting {
 		if in.Concerns(member) {
-			encoded = append(encoded, in.Encode())
+			encoded = append(encoded, in.AppendBody(nil))
 		}
 	}
 	return encoded

@@ -138,7 +138,7 @@ func (d *decoder) unmatched(m *members) *unmatched {
 	var in instruction.Instruction
 	for count := d.count(maxMembers * MaxUnmatched); count > 0; count-- {
 		encoded := d.take(d.count(instruction.MaxSize))
-		if in.Parse(encoded) != nil || m.find(in.Sender()) == nil {
+		if in.ParseBody(encoded) != nil || m.find(in.Sender()) == nil {
 			d.fail("bad unmatched instruction")
 			break
 		}

@@ -71,7 +71,7 @@ func (a *attacker) forgeBatch(payload []byte) []byte {
 	if err != nil || len(genuine.Instructions) == 0 {
 		return payload
 	}
-	items, last := genuine.Instructions, len(genuine.Instructions)-1
+	items, last := genuine.Whole(), len(genuine.Instructions)-1
 	items[last] = alter(items[last], max(0, len(items[last])-signatureSize))
 	a.count("forged a batch")
 	return append([]byte{batchItself}, batch.Encode(a.self, rand.Uint64(), items)...)

@@ -177,7 +177,7 @@ func (d *driver) tell(status consensus.Status) {
 		d.pool.SetBehind(status.Behind)
 	}
 	if status.Proposing != told.Proposing {
-		d.pool.SetProposing(status.Proposing)
+		d.pool.SetProposing(status.Proposing, host{d.node}.ordered(d.branch))
 	}
 	if status.Ratified != told.Ratified {
 		d.metrics.timeHeight(d.Now().Sub(told.Opening))

@@ -178,7 +178,7 @@ func (v *validator) agreeWith(leader *validator, links []link) {
 	}
 	for _, l := range links {
 		for _, encoded := range instructionsOf(l.batches) {
-			if in, err := instruction.Decode(encoded); err == nil && v.placeOf(&in) != leader.placeOf(&in) {
+			if in, err := instruction.DecodeBody(encoded); err == nil && v.placeOf(&in) != leader.placeOf(&in) {
 				t.Fatalf("%q is at %v, not %v", in.Ref, v.placeOf(&in), leader.placeOf(&in))
 			}
 		}

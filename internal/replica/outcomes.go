@@ -82,7 +82,7 @@ func (o *Outcomes) Concerning(member uint64) []int {
 		var in instruction.Instruction
 		for index := range o.count {
 			encoded, _ := o.Leaf(index)
-			_ = in.Parse(encoded) // only a valid instruction gets a leaf
+			_ = in.ParseBody(encoded) // only a valid instruction gets a leaf
 			for _, party := range [...]uint64{in.By, in.From.Member, in.To.Member, in.Subject} {
 				if list := o.byMember[party]; in.Concerns(party) && (len(list) == 0 || list[len(list)-1] != index) {
 					o.byMember[party] = append(list, index)

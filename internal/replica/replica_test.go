@@ -83,7 +83,7 @@ func TestEveryLeafProvesItselfAndCanBeFound(t *testing.T) {
 			if !merkle.Verify(l.results.Outcomes, merkle.Leaf(instruction.AppendLeaf(nil, encoded, outcome)), i, outcomes.Len(), outcomes.Path(i)) {
 				t.Fatalf("leaf %d of height %d has a wrong path", i, l.Height)
 			}
-			in := must(instruction.Decode(encoded))
+			in := must(instruction.DecodeBody(encoded))
 			if place := v.placeOf(&in); outcome.Ended() && place != (Place{l.Height, i}) {
 				t.Fatalf("leaf %d of height %d is found at %v", i, l.Height, place)
 			}
@@ -203,7 +203,7 @@ func TestDoor(t *testing.T) {
 		{"a retry with the old key", "", sign(transfer("old"), 1, 0)},
 		{"a new ref with the old key", "signatures", sign(transfer("a"), 1, 0)},
 		{"a key from the future", "signatures", sign(transfer("a"), 1, 2)},
-		{"a forgery", "signatures", ledgertest.Unsigned(transfer("a"), map[uint64]uint64{1: 1})},
+		{"a forgery", "signatures", append(ledgertest.Unsigned(transfer("a"), map[uint64]uint64{1: 1}), make([]byte, 64)...)},
 		{"an unknown member", "to_member", sign(stranger, 1, 1)},
 		{"expired", "", sign(expired, 1, 1)},
 		{"one operator", "signatures", sign(instruction.Instruction{Kind: instruction.Suspend, Ref: "s", Expiry: 1, Subject: 2}, 0, 0)},

@@ -81,7 +81,8 @@ func outcomesRoot(instructions [][]byte, outcomes []byte) []byte {
 	leaves := make([]merkle.Hash, len(instructions))
 	var leaf []byte
 	for index, encoded := range instructions {
-		leaf = instruction.AppendLeaf(leaf[:0], encoded, instruction.Outcome(outcomes[index]))
+		body, _ := instruction.Split(encoded)
+		leaf = instruction.AppendLeaf(leaf[:0], body, instruction.Outcome(outcomes[index]))
 		leaves[index] = merkle.Leaf(leaf)
 	}
 	root := merkle.Root(leaves)

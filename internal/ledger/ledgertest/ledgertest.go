@@ -58,8 +58,8 @@ func Holdings(hold func(account instruction.Account, asset string, quantity uint
 	}
 }
 
-// Unsigned encodes an instruction with blank signatures, for code that is only
-// ever given checked ones. The versions are by member, and may be nil.
+// Unsigned encodes an instruction's body, for code that is only ever given
+// checked ones. The versions are by member, and may be nil.
 func Unsigned(in instruction.Instruction, versions map[uint64]uint64, others ...uint64) []byte {
 	if cosigner, needed := in.Cosigner(); needed {
 		others = []uint64{cosigner}
@@ -68,7 +68,7 @@ func Unsigned(in instruction.Instruction, versions map[uint64]uint64, others ...
 	for _, member := range append([]uint64{in.Sender()}, others...) {
 		in.Signatures = append(in.Signatures, instruction.Signature{Member: member, KeyVersion: versions[member]})
 	}
-	return in.Encode()
+	return in.AppendBody(nil)
 }
 
 // Source draws instructions.

@@ -1328,7 +1328,7 @@ type ListUnmatchedResponse struct {
 	Stage Stage `protobuf:"varint,1,opt,name=stage,proto3,enum=tidewater.v1.Stage" json:"stage,omitempty"`
 	// They were waiting after this block.
 	Height uint64 `protobuf:"varint,2,opt,name=height,proto3" json:"height,omitempty"`
-	// Signed instructions, oldest first, at most 8,192.
+	// Instructions' bodies, oldest first, at most 8,192.
 	Instructions [][]byte `protobuf:"bytes,3,rep,name=instructions,proto3" json:"instructions,omitempty"`
 	// How many more there are.
 	Omitted       uint32 `protobuf:"varint,4,opt,name=omitted,proto3" json:"omitted,omitempty"`

@@ -4,7 +4,7 @@ export { Client, type ClientOptions, type Post, Rejected, Undecided } from "./cl
 export type { FinalBlock, Quorum } from "./finality.js";
 export { type Genesis, type Validator, parseGenesis } from "./genesis.js";
 export {
-  type Account, type Cash, type Instruction, type Kind, type Securities, type Signature, type Signer, type Terms,
+  type Account, type Body, type Cash, type Instruction, type Kind, type Securities, type Signature, type Signer, type Terms,
   decodeInstruction, encodeInstruction, sameTerms, sender, sign, signerFromFile, signerFromSeed, validate,
 } from "./instruction.js";
 export { type Outcome, type Receipt, Verifier } from "./receipt.js";

@@ -46,12 +46,15 @@ export type Terms = { [K in Kind]: { kind: K; ref: string } & Pick<Fields, (type
 
 export interface Signature { member: bigint; keyVersion: bigint; signature: Uint8Array }
 
-export interface Instruction {
+/** A Body is what the ledger executes and a receipt proves: an instruction but for its signatures' bytes. */
+export interface Body {
   terms: Terms;
   /** In milliseconds since 1970. */
   expiry: bigint;
-  signatures: Signature[];
+  signatures: Omit<Signature, "signature">[];
 }
+
+export interface Instruction extends Body { signatures: Signature[] }
 
 /** Signer holds a member's key. Implement it to keep the key in a hardware module. */
 export interface Signer {
@@ -183,7 +186,7 @@ export async function sign(
 }
 
 /** validate throws unless the instruction is complete and well formed. It checks no signature. */
-export function validate({ terms, expiry, signatures }: Instruction): void {
+export function validate({ terms, expiry, signatures }: Body): void {
   checkTerms(terms);
   check(expiry >= 1n && expiry < 2n ** 63n, "expiry must be from 1 to 2^63 - 1");
   const required = requiredSigners(terms);
@@ -197,21 +200,26 @@ export function validate({ terms, expiry, signatures }: Instruction): void {
 }
 
 export function encodeInstruction({ terms, expiry, signatures }: Instruction): Uint8Array {
-  const signers = list(signatures, (each) => [varint(each.member), varint(each.keyVersion), each.signature]);
-  return join([encodeTerms(terms), varint(expiry), signers]);
+  const signers = list(signatures, (each) => [varint(each.member), varint(each.keyVersion)]);
+  return join([encodeTerms(terms), varint(expiry), signers, ...signatures.map((each) => each.signature)]);
 }
 
 /** decodeInstruction reads one, perhaps still short of a signature. Read its terms before you add yours. */
 export function decodeInstruction(bytes: Uint8Array): Instruction {
   return Reader.whole(bytes, "the instruction", (reader) => {
-    const kind = kindNames[reader.u8() - 1];
-    check(kind, "the instruction's kind is unknown");
-    const ref = reader.text();
-    const fields = Object.fromEntries(kinds[kind].fields.map((field) => [field, codecs[field].read(reader)]));
-    const expiry = reader.varint();
-    const signatures = reader.list(maxSigners, () => (
-      { member: reader.varint(), keyVersion: reader.varint(), signature: reader.take(signatureSize) }
-    ));
-    return { terms: { kind, ref, ...fields } as Terms, expiry, signatures };
+    const body = readBody(reader);
+    return { ...body, signatures: body.signatures.map((signer) => ({ ...signer, signature: reader.take(signatureSize) })) };
   });
+}
+
+export const decodeBody = (bytes: Uint8Array): Body => Reader.whole(bytes, "the instruction", readBody);
+
+function readBody(reader: Reader): Body {
+  const kind = kindNames[reader.u8() - 1];
+  check(kind, "the instruction's kind is unknown");
+  const ref = reader.text();
+  const fields = Object.fromEntries(kinds[kind].fields.map((field) => [field, codecs[field].read(reader)]));
+  const expiry = reader.varint();
+  const signatures = reader.list(maxSigners, () => ({ member: reader.varint(), keyVersion: reader.varint() }));
+  return { terms: { kind, ref, ...fields } as Terms, expiry, signatures };
 }

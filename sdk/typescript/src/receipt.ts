@@ -2,7 +2,7 @@
 
 import { type FinalBlock, verifyFinality } from "./finality.js";
 import type { Genesis } from "./genesis.js";
-import { type Instruction, decodeInstruction, fieldsOf, sender, validate } from "./instruction.js";
+import { type Body, decodeBody, fieldsOf, sender, validate } from "./instruction.js";
 import { parseObject } from "./json.js";
 import { VoteKeys } from "./keys.js";
 import { Reader, check, equal, fromHex, hash, join, toHex, u8 } from "./wire.js";
@@ -19,7 +19,7 @@ export type Outcome = (typeof outcomes)[number];
 
 /** A Receipt has been verified. It may still be of a refusal, or of someone else's instruction. */
 export interface Receipt {
-  instruction: Instruction;
+  instruction: Body;
   outcome: Outcome;
   block: FinalBlock;
   /** JSON.stringify this to get a file that any verifier reads. */
@@ -60,7 +60,7 @@ export class Verifier {
     check(equal(root, block.outcomes), "this instruction and outcome are not in the block");
     const outcome = outcomes[leaf[0] - 1];
     check(outcome, "the outcome is unknown");
-    const instruction = decodeInstruction(leaf.subarray(1));
+    const instruction = decodeBody(leaf.subarray(1));
     validate(instruction);
     const proof = { chain_id: toHex(this.genesis.chainId), inclusion: toHex(inclusion), finality: toHex(finality) };
     return { instruction, outcome, block, file: { ...describe(instruction, outcome, block), ...proof } };
@@ -99,7 +99,7 @@ function climb(inclusion: Uint8Array): { leaf: Uint8Array; root: Uint8Array } {
   return { leaf, root };
 }
 
-function describe({ terms }: Instruction, outcome: Outcome, block: FinalBlock): Record<string, string> {
+function describe({ terms }: Body, outcome: Outcome, block: FinalBlock): Record<string, string> {
   const { from, to, securities, cash, target, subject, key } = fieldsOf(terms);
   const values = {
     format, status: "final", outcome, kind: terms.kind, sender: sender(terms), ref: terms.ref,

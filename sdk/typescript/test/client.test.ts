@@ -25,12 +25,14 @@ const behaviours: Record<string, (signal: AbortSignal) => Promise<string>> = {
   rejecting: async () => answer({ stage: "STAGE_REJECTED", rejection: { field: "signatures", problem: "is wrong" } }),
 };
 
+const signatures = ours.instruction.signatures.map((signer) => ({ ...signer, signature: new Uint8Array(64) }));
+
 function submit(nodes: string[], timeoutMs = 30_000) {
   const client = new Client({
     genesis, nodes: nodes.map((behaviour, i) => `https://${behaviour}/${i}`), patienceMs: 200,
     post: (url, _, signal) => behaviours[new URL(url).host](signal),
   });
-  return client.submit(ours.instruction, AbortSignal.timeout(timeoutMs));
+  return client.submit({ ...ours.instruction, signatures }, AbortSignal.timeout(timeoutMs));
 }
 
 for (const bad of ["dead", "silent", "babbling", "pending", "boasting", "forging", "swapping", "rejecting"]) {
