@@ -126,6 +126,7 @@ func (c *Client) run() {
 		c.mutex.Lock()
 		now := time.Now()
 		c.reviewLinks(now)
+		c.backlogged = c.hasBacklog(now)
 		answers := c.reviewParcels(now)
 		c.mutex.Unlock()
 		c.deliver(answers)

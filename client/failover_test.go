@@ -165,7 +165,7 @@ func TestACopyGoesToANodeThatTheQuorumHears(t *testing.T) {
 		c.mutex.Lock()
 		defer c.mutex.Unlock()
 		for range 20 {
-			if l := c.choose(new(parcel), responsive, time.Now()); l == nil || l.validator != unheard || l.signers[2] == nil {
+			if l := c.choose(new(parcel), responsive.reachedBy, time.Now()); l == nil || l.validator != unheard || l.signers[2] == nil {
 				return false
 			}
 		}
@@ -282,7 +282,7 @@ func TestViaChoosesTheFirstNode(t *testing.T) {
 	for n := range 3 {
 		p := new(parcel)
 		Via(n)(&p.route)
-		first[c.choose(p, failing, time.Now())] = true
+		first[c.choose(p, failing.reachedBy, time.Now())] = true
 	}
 	if len(first) != 3 {
 		t.Errorf("three tries started at %d nodes", len(first))

@@ -39,6 +39,7 @@ type link struct {
 	serving  bool // it has acknowledged something
 	dropped  bool
 	standing standing
+	workedAt time.Time // when it was last not failing
 
 	unacknowledged []request
 	inFlight       int // instructions in those

@@ -70,6 +70,7 @@ type parcel struct {
 	tried    stake.Set // the validators that have ever been sent it
 	lastSent time.Time
 	hedges   int
+	lapses   int
 	patience uint64 // blocks that the next copy may let pass
 }
 
@@ -90,8 +91,10 @@ type outbox struct {
 	lastNumber uint64
 	lastSweep  time.Time
 	// crowded says that the last review left a parcel with no node for want of
-	// room. New ones then wait their turn, and each starts with one copy.
+	// room. New ones then fill up, wait their turn, and each starts with one copy.
 	crowded bool
+	// backlogged says that most parcels are overdue: see backlog.go.
+	backlogged bool
 
 	spreadDelay time.Duration // smoothed, from sending to hearing that a parcel has spread
 	lastSpread  time.Time
@@ -109,7 +112,9 @@ func (c *Client) add(entry *item, via route) {
 		time.AfterFunc(linger, func() {
 			c.mutex.Lock()
 			defer c.mutex.Unlock()
-			c.dispatch(p)
+			if !c.crowded {
+				c.dispatch(p)
+			}
 		})
 	}
 	p.items = append(p.items, entry)
@@ -135,7 +140,11 @@ func (c *Client) reviewParcels(now time.Time) (answers []answer) {
 	}
 	room, crowded := c.anyRoom(now), false
 	for _, p := range c.queue {
+		if age := now.Sub(p.created); p.forming && age > linger && (room || age > sweepInterval) {
+			c.dispatch(p)
+		}
 		if p.forming {
+			crowded = crowded || !room
 			continue
 		}
 		if sweep {
@@ -154,23 +163,24 @@ func (c *Client) reviewParcels(now time.Time) (answers []answer) {
 	return answers
 }
 
-func (r *roster) anyRoom(now time.Time) bool {
-	return slices.ContainsFunc(r.links, func(l *link) bool { return l.standing > failing && l.hasRoom(now) })
-}
-
 // place sends the copies that a parcel lacks, and reports whether it could.
 // Nodes under suspicion get one only if there are too few others.
 func (c *Client) place(p *parcel, now time.Time) bool {
 	p.copies = slices.DeleteFunc(p.copies, func(h holding) bool { return h.link.dropped })
-	if held, spread := p.held(responsive); held > 0 && !spread && p.hedges < maxHedges && now.Sub(p.lastSent) > c.hedgeDelay()<<p.hedges &&
+	if held, spread := p.held(responsive.reachedBy); held > 0 && !spread && p.hedges < maxHedges && now.Sub(p.lastSent) > c.hedgeDelay()<<p.hedges &&
 		(c.crowded || p.tried.Len() >= c.options.Copies) {
 		p.hedges++
 	}
+	if c.backlogged && p.lapses < maxBacklogLapses {
+		if placed, decided := c.placeInBacklog(p, now); decided {
+			return placed
+		}
+	}
 	for _, least := range [...]standing{trusted, responsive} {
-		held, spread := p.held(least)
+		held, spread := p.held(least.reachedBy)
 		enough := c.enough(p, spread, now)
 		for ; held < enough; held++ {
-			l := c.choose(p, least, now)
+			l := c.choose(p, least.reachedBy, now)
 			if l == nil {
 				break
 			}
@@ -200,7 +210,7 @@ func (c *Client) reachQuorum(p *parcel, now time.Time) {
 		return
 	}
 	if unreached := c.unreached(p); len(unreached) > 0 {
-		l := c.choose(p, trusted, now)
+		l := c.choose(p, trusted.reachedBy, now)
 		if l != nil && slices.ContainsFunc(unreached, func(signers stake.Set) bool { return signers.Has(l.validator) }) {
 			c.sendCopy(p, l, now)
 		}
@@ -233,11 +243,11 @@ func (c *Client) enough(p *parcel, spread bool, now time.Time) int {
 	return c.options.Copies + p.hedges
 }
 
-// held counts the whole copies at nodes of at least this standing, and says
-// whether one of those has spread.
-func (p *parcel) held(least standing) (count int, spread bool) {
+// held counts the whole copies at the nodes that count, and says whether one of
+// those has spread.
+func (p *parcel) held(counts func(*link) bool) (count int, spread bool) {
 	for _, h := range p.copies {
-		if h.link.standing >= least && !h.refused {
+		if counts(h.link) && !h.refused {
 			count++
 			spread = spread || h.spread
 		}
@@ -292,7 +302,7 @@ func (c *Client) lapse(l *link, block *receipt.Block, now time.Time) {
 			l.node.suspect(now)
 		}
 		p.withdraw(l)
-		p.patience = min(2*p.patience, maxPatience)
+		p.patience, p.lapses = min(2*p.patience, maxPatience), p.lapses+1
 	}
 }
 

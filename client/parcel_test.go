@@ -13,7 +13,7 @@ func TestWhenRoomIsShortTheOldestGoFirstAndGoOnce(t *testing.T) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	for range 2 {
-		c.links = append(c.links, &link{standing: trusted, outgoing: make(chan *v1.SettleRequest, windowParcels)})
+		c.links = append(c.links, &link{node: new(candidate), standing: trusted, outgoing: make(chan *v1.SettleRequest, windowParcels)})
 	}
 	leaveRoom := func(items int) {
 		for _, l := range c.links {

@@ -25,6 +25,8 @@ const (
 	// that takes longer than dialTimeout is dropped.
 	dialPatience = 750 * time.Millisecond
 	dialTimeout  = 5 * time.Second
+	// maxReturning bounds the connections under way while relays replace leaves.
+	maxReturning = 4
 	// A node that failed is tried again after a wait that doubles between these.
 	minRedial, maxRedial = 100 * time.Millisecond, 2 * time.Second
 
@@ -77,6 +79,8 @@ const (
 	responsive                 // working, but under suspicion: the last resort
 	trusted
 )
+
+func (s standing) reachedBy(l *link) bool { return l.standing >= s }
 
 // roster is the client's view of the nodes.
 type roster struct {
@@ -131,6 +135,7 @@ func (c *Client) reviewLinks(now time.Time) {
 			l.ping(now)
 		}
 	}
+	c.returnToRelays(now)
 	for ; promising < warmLinks; promising++ {
 		next := c.nextCandidate(now, func(*candidate) bool { return true })
 		if next == nil || len(c.links) >= maxLinks && !c.evict(now) {
@@ -138,30 +143,36 @@ func (c *Client) reviewLinks(now time.Time) {
 		}
 		c.dial(next, now)
 	}
-	c.returnToRelays(now)
 }
 
-// returnToRelays replaces the leaves that stood in while relays were away, one
-// at a time. Under a third of stake can be all the leaves, but not all the relays.
+// returnToRelays replaces the leaves that stood in while relays were away.
+// Under a third of stake can be all the leaves, but not all the relays.
 func (c *Client) returnToRelays(now time.Time) {
-	var standIn *link
-	working, dialling := 0, false
+	var spare *link
+	working, standIns, dialling := 0, 0, 0
 	for _, l := range c.links {
-		dialling = dialling || !l.serving && now.Sub(l.dialled) < dialPatience
+		switch {
+		case !l.serving && l.node.relay && now.Sub(l.dialled) < dialPatience:
+			dialling++
+		case l.standing > failing && !l.node.relay:
+			standIns++
+		}
 		if l.standing == trusted {
 			if working++; !l.node.relay {
-				standIn = l
+				spare = l
 			}
 		}
 	}
-	switch {
-	case standIn == nil:
-	case working > warmLinks:
-		c.drop(standIn, errReplaced, now)
-	case !dialling && len(c.links) < maxLinks:
-		if next := c.nextCandidate(now, func(n *candidate) bool { return n.relay && now.After(n.suspectedUntil) }); next != nil {
-			c.dial(next, now)
+	if spare != nil && working > warmLinks {
+		c.drop(spare, errReplaced, now)
+		return
+	}
+	for ; dialling < min(standIns, maxReturning) && len(c.links) < maxLinks; dialling++ {
+		next := c.nextCandidate(now, func(n *candidate) bool { return n.relay && now.After(n.suspectedUntil) })
+		if next == nil {
+			break
 		}
+		c.dial(next, now)
 	}
 }
 
@@ -178,6 +189,9 @@ func (c *Client) judge(l *link, now time.Time) {
 		l.standing = responsive
 	default:
 		l.standing = trusted
+	}
+	if !broken {
+		l.workedAt = now
 	}
 }
 
@@ -201,10 +215,10 @@ func (r *roster) nextCandidate(now time.Time, eligible func(*candidate) bool) (b
 	return best
 }
 
-// evict makes room by dropping the worst link that has had a fair trial.
+// evict makes room by dropping the worst link that has had a fair trial, leaves first.
 func (c *Client) evict(now time.Time) bool {
 	for _, worst := range []standing{failing, responsive} {
-		for _, l := range c.links {
+		for _, l := range slices.Backward(c.links) {
 			if l.standing == worst && now.Sub(l.dialled) > minSuspicion {
 				c.drop(l, errReplaced, now)
 				return true
@@ -263,19 +277,20 @@ func (r *roster) advance(block *receipt.Block, now time.Time) {
 	r.final = block
 }
 
-// choose picks a link of at least the given standing for one more copy of the
-// parcel. A near node gets the first, for speed; any gets the others, so that
+// choose picks one of the eligible links for one more copy of the
+// parcel. A near relay gets the first, for speed; any node gets the others, so that
 // the copies don't share a region's fate, though signers go first: see reachQuorum.
-func (r *roster) choose(p *parcel, least standing, now time.Time) *link {
+func (r *roster) choose(p *parcel, eligible func(*link) bool, now time.Time) *link {
 	fit := make([]*link, 0, maxLinks)
 	for _, l := range r.links {
-		if l.standing >= least && l.hasRoom(now) && !p.heldBy(l) {
+		if eligible(l) && l.hasRoom(now) && !p.heldBy(l) {
 			fit = append(fit, l)
 		}
 	}
 	if len(fit) == 0 {
 		return nil
 	}
+	fit = prefer(fit, trusted.reachedBy)
 	if len(p.copies) == 0 {
 		if p.route.fixed {
 			return fit[p.route.slot%uint(len(fit))]
@@ -284,6 +299,7 @@ func (r *roster) choose(p *parcel, least standing, now time.Time) *link {
 		fit = prefer(fit, func(l *link) bool {
 			return !slices.ContainsFunc(r.links, func(witness *link) bool { return witness.missing(l) })
 		})
+		fit = prefer(fit, func(l *link) bool { return l.node.relay })
 		nearest := slices.MinFunc(fit, func(a, b *link) int { return cmp.Compare(a.shortestTrip, b.shortestTrip) })
 		fit = slices.DeleteFunc(fit, func(l *link) bool { return l.shortestTrip > nearest.shortestTrip+nearMargin })
 	} else {
