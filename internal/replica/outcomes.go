@@ -96,6 +96,9 @@ func (o *Outcomes) Concerning(member uint64) []int {
 // archive holds older outcomes. Its locks also keep readers of history to two cores.
 type archive struct {
 	excerpting sync.Mutex
+	// excerpted is the block last asked for. Retries of a backlog come in
+	// thousands of small parcels, nearly all for the same one.
+	excerpted *recordReader
 
 	mutex  sync.Mutex
 	blocks [archivedBlocks]*Outcomes
@@ -148,6 +151,21 @@ func (r *Replica) Excerpt(height uint64, indexes ...int) (*Excerpt, error) {
 	}
 	r.archive.excerpting.Lock()
 	defer r.archive.excerpting.Unlock()
+	reader, err := r.openRecord(height)
+	for i := 0; i < len(indexes) && err == nil; i++ {
+		err = reader.include(indexes[i])
+	}
+	if err != nil {
+		return nil, err
+	}
+	r.archive.excerpted = reader
+	return &reader.Excerpt, nil
+}
+
+func (r *Replica) openRecord(height uint64) (*recordReader, error) {
+	if last := r.archive.excerpted; last != nil && last.Final.Height == height {
+		return last, nil
+	}
 	final, err := r.store.Block(height)
 	if err != nil {
 		return nil, err
@@ -156,14 +174,7 @@ func (r *Replica) Excerpt(height uint64, indexes ...int) (*Excerpt, error) {
 	if err != nil {
 		return nil, err
 	}
-	reader, err := readRecord(final, record, func(index int) ([][]byte, error) { return r.store.SomeBatches(height, index, 1) })
-	for i := 0; i < len(indexes) && err == nil; i++ {
-		err = reader.include(indexes[i])
-	}
-	if err != nil {
-		return nil, err
-	}
-	return &reader.Excerpt, nil
+	return readRecord(final, record, func(index int) ([][]byte, error) { return r.store.SomeBatches(height, index, 1) })
 }
 
 // recent returns nil for a block that must be read from the store.

@@ -97,9 +97,11 @@ func (d *recordReader) include(leaf int) error {
 	if err != nil {
 		return err
 	}
-	if d.groups[at] = newGroup(leaves); d.groups[at].tree.Root() != d.roots[at] {
+	read := newGroup(leaves)
+	if read.tree.Root() != d.roots[at] {
 		return d.corrupt()
 	}
+	d.groups[at] = read
 	return nil
 }
 
