@@ -75,7 +75,8 @@ func (m *meter) sample(ctx context.Context, at workload.Millis) record.Sample {
 	total := m.earlier.plus(m.current)
 	return record.Sample{
 		At: at, Validator: m.Number, Awake: workload.MillisOf(usage.Awake), CPU: workload.MillisOf(usage.CPU),
-		Resident: usage.Resident, Disk: m.DiskUsage(), Sent: total["sent"], Received: total["received"],
+		Queued: workload.MillisOf(usage.Queued), Resident: usage.Resident, Disk: m.DiskUsage(),
+		Sent: total["sent"], Received: total["received"],
 	}
 }
 

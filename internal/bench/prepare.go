@@ -43,7 +43,7 @@ func (r *run) crashed(validator *devnet.Validator, err error) {
 		return
 	}
 	r.display.say("%v", err)
-	r.record.Events.Add(record.Event{At: r.now(), Kind: record.Crashed, Validators: []int{validator.Number}})
+	r.record.Events.Add(record.Event{At: r.now(), Kind: record.Crashed, Validators: []int{validator.Number}, Reason: err.Error()})
 }
 
 func (r *run) connect() (err error) {

@@ -53,13 +53,15 @@ func (r *run) showProgress(ctx context.Context) {
 		line := fmt.Sprintf("%6.1f s  of %.0f", r.now().Duration().Seconds(), r.lastRow.Duration().Seconds())
 		if len(r.watched) > 0 {
 			var height uint64
-			var voting int
+			var running, voting int
 			for _, watcher := range r.watched {
-				if height = max(height, watcher.finalHeight.Load()); watcher.state().Running && !watcher.returning() {
-					voting++
+				if height = max(height, watcher.finalHeight.Load()); watcher.state().Running {
+					if running++; !watcher.returning() {
+						voting++
+					}
 				}
 			}
-			line += fmt.Sprintf(" | height %d | %d/%d up", height, voting, len(r.watched))
+			line += fmt.Sprintf(" | height %d | %d/%d up, %d voting", height, running, len(r.watched), voting)
 		}
 		if desk := r.desk; desk != nil {
 			answered := desk.answered.Load()

@@ -21,6 +21,8 @@ const (
 	pollInterval = 200 * time.Millisecond
 	// queryTime is how long a validator has to answer one question.
 	queryTime = 3 * time.Second
+	// excuseInterval is how often the record says why a validator does not vote yet.
+	excuseInterval = 5 * time.Second
 	// startupTime is how long all the validators of one machine have to vote.
 	startupTime = 3 * time.Minute
 )
@@ -98,10 +100,10 @@ func (r *run) awaitVoting(ctx context.Context) error {
 }
 
 func (w *watcher) askIfVoting(ctx context.Context) bool {
-	ctx, stop := context.WithTimeout(ctx, queryTime)
+	asking, stop := context.WithTimeout(ctx, queryTime)
 	defer stop()
 	life := w.state().Life
-	status, err := w.connection.Status(ctx)
+	status, err := w.connection.Status(asking)
 	// A new chain's first height waits for the validators to find each other.
 	voting := status.GetVoting() && status.GetFinal().GetHeight() > 0
 	switch {
@@ -134,9 +136,14 @@ func (w *watcher) watch(ctx context.Context) {
 			}
 		}
 	})
-	for sleep(ctx, pollInterval) == nil {
-		if w.returning() && w.askIfVoting(ctx) {
+	for noted := time.Now(); sleep(ctx, pollInterval) == nil; {
+		switch {
+		case !w.returning():
+		case w.askIfVoting(ctx):
 			w.record.Events.Add(record.Event{At: w.now(), Kind: record.Voting, Validators: []int{w.number}})
+		case time.Since(noted) > excuseInterval:
+			noted = time.Now()
+			w.record.Events.Add(record.Event{At: w.now(), Kind: record.Waiting, Validators: []int{w.number}, Reason: fmt.Sprint(w.excuse.Load())})
 		}
 	}
 }

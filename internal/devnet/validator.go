@@ -240,6 +240,8 @@ func (v *Validator) State() State {
 type Usage struct {
 	// Awake and CPU add up over all its processes. Awake leaves out pauses.
 	Awake, CPU time.Duration
+	// Queued is how long the threads that it has now have waited for a core.
+	Queued time.Duration
 	// Resident is the bytes of memory that it holds now.
 	Resident int64
 }
@@ -261,7 +263,18 @@ func (v *Validator) Usage() Usage {
 			usage.Resident = int64(stat.ResidentMemory())
 		}
 	}
+	usage.Queued = timeQueued(v.process.Process.Pid)
 	return usage
+}
+
+func timeQueued(pid int) (queued time.Duration) {
+	threads, _ := procfs.AllThreads(pid)
+	for _, thread := range threads {
+		if stat, err := thread.Schedstat(); err == nil {
+			queued += time.Duration(stat.WaitingNanoseconds)
+		}
+	}
+	return queued
 }
 
 // LogTail returns the end of the validator's log, at most limit bytes of it.

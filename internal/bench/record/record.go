@@ -135,6 +135,8 @@ const (
 	Played EventKind = "played"
 	// Voting means that a validator that was started says that it votes.
 	Voting EventKind = "voting"
+	// Waiting means that a validator that was started does not vote yet.
+	Waiting EventKind = "waiting"
 	// Crashed means that a validator ended without being told to.
 	Crashed EventKind = "crashed"
 	// Accused means that an honest validator holds evidence against these.
@@ -149,6 +151,8 @@ type Event struct {
 	Fault int `json:"fault,omitempty"`
 	// Validators is left out of a played fault unless they were chosen by role.
 	Validators []int `json:"validators,omitempty"`
+	// Reason says what a validator waits for, or how it crashed.
+	Reason string `json:"reason,omitempty"`
 }
 
 // Sample is one validator's costs at one moment. Awake, CPU and the traffic add
@@ -157,8 +161,10 @@ type Sample struct {
 	At        workload.Millis `json:"at_ms"`
 	Validator int             `json:"validator"`
 	// Awake is the time during which it was neither down nor paused.
-	Awake    workload.Millis `json:"awake_ms"`
-	CPU      workload.Millis `json:"cpu_ms"`
+	Awake workload.Millis `json:"awake_ms"`
+	CPU   workload.Millis `json:"cpu_ms"`
+	// Queued is how long the present process's threads have waited for a core.
+	Queued   workload.Millis `json:"queued_ms,omitempty"`
 	Resident int64           `json:"rss_bytes"`
 	Disk     int64           `json:"disk_bytes"`
 	// Sent and Received are the bytes between validators, by channel.
