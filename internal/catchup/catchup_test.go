@@ -28,7 +28,7 @@ func TestFetchesBlocksOfAnySizeInOrder(t *testing.T) {
 	returning := c.nodes[3]
 	c.follow(2, c.nodes...)
 	c.extend(nil)
-	c.extend(transfers(36_000))
+	c.extend(transfers(60_000))
 	c.follow(7, c.nodes[:3]...)
 	must(t, c.catchUp(returning))
 	if !slices.Equal(returning.applied, []uint64{3, 4, 5, 6, 7}) || returning.height() != 7 || returning.bestProof.Load() != 7 {
