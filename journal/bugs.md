@@ -43,3 +43,4 @@ What tests and reviews have found, and the test that keeps each one away.
 - **Behind a one-way partition, transfers waited up to 12 s.** Relays that heard the chain but weren't heard kept up with it and confirmed each other's batches, so the client found them out only by a block that lacked a transfer, and might then choose two more of them. It now keeps a copy at a signer of every working node's newest certificate. (Going by the first certificate to arrive wasn't enough: such relays count each other's votes.) `TestACopyGoesToANodeThatTheQuorumHears`.
 - **The first soak stalled for good after 15 minutes**, because relays served catching up at only 1 MiB/s (above). Only the soak itself tests it at that length.
 - **The bench kept every copy that it made for `restart_old_disk`**, and a soak filled its machine's disk after 14 minutes. `TestASavedDiskIsDeletedAfterItsLastUse`.
+- **After a power cut on 2,000 validators, three reported a final block before any node had reported a later one.** The later block was attested and the proof held; but their watchers connected just afterwards, and a stream began with the final block alone. It now begins with the attested block that follows. `TestBlocksAreReportedInOrder`.

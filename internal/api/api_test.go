@@ -243,7 +243,7 @@ func TestBlocksAreReportedInOrder(t *testing.T) {
 	stream := must(d.WatchBlocks(d.ctx, &v1.WatchBlocksRequest{}))
 	var got []string
 	var hashes []string
-	for len(got) < 5 && stream.Receive() {
+	for len(got) < 6 && stream.Receive() {
 		if got == nil {
 			d.Step()
 			d.Nodes[0].Fail(apitest.Lagging)
@@ -255,7 +255,7 @@ func TestBlocksAreReportedInOrder(t *testing.T) {
 			}
 		}
 	}
-	if want := []string{"STAGE_FINAL 1", "STAGE_ATTESTED 3", "STAGE_FINAL 2", "STAGE_ATTESTED 4", "STAGE_FINAL 3"}; !slices.Equal(got, want) {
+	if want := []string{"STAGE_ATTESTED 2", "STAGE_FINAL 1", "STAGE_ATTESTED 3", "STAGE_FINAL 2", "STAGE_ATTESTED 4", "STAGE_FINAL 3"}; !slices.Equal(got, want) {
 		t.Fatalf("got %q, want %q", got, want)
 	}
 	for request, want := range map[*v1.ListBlocksRequest][]string{

@@ -120,24 +120,15 @@ func (s *Server) WatchBlocks(ctx context.Context, _ *v1.WatchBlocksRequest, stre
 		return err
 	}
 	position := s.reports.end()
-	pending := []report{{v1.Stage_STAGE_FINAL, s.backend.Ledger.Final().Header}}
-	var final uint64
+	pending := s.firstReports()
+	var told teller
 	for {
 		reports, added, whole := s.reports.since(position)
 		if !whole {
 			return overloaded("the caller has fallen behind")
 		}
 		position += uint64(len(reports))
-		response := new(v1.WatchBlocksResponse)
-		for _, r := range append(pending, reports...) {
-			if r.header.Height <= final {
-				continue
-			}
-			if r.stage == v1.Stage_STAGE_FINAL {
-				final = r.header.Height
-			}
-			response.Blocks = append(response.Blocks, describe(r.stage, &r.header))
-		}
+		response := &v1.WatchBlocksResponse{Blocks: told.news(append(pending, reports...))}
 		pending = nil
 		if len(response.Blocks) > 0 {
 			if err := sendPromptly(ctx, stream.Send, response); err != nil {
@@ -153,6 +144,42 @@ func (s *Server) WatchBlocks(ctx context.Context, _ *v1.WatchBlocksRequest, stre
 			return err
 		}
 	}
+}
+
+// firstReports gives the newest final block after a later one that is attested, so
+// that even a watcher who comes late sees why it is final. After a restart only a
+// sealed block will do: any other may have been replaced, and reported so.
+func (s *Server) firstReports() (reports []report) {
+	final := s.backend.Ledger.Final()
+	if header, found := s.reports.highestAttested(); found && header.Height > final.Height {
+		reports = append(reports, report{v1.Stage_STAGE_ATTESTED, header})
+	} else if proof := final.Finality; proof != nil && proof.Attestation == nil {
+		reports = append(reports, report{v1.Stage_STAGE_ATTESTED, proof.Headers[len(proof.Headers)-1]})
+	}
+	return append(reports, report{v1.Stage_STAGE_FINAL, final.Header})
+}
+
+// teller remembers what one watcher has been told, since its first reports overlap the log's.
+type teller struct {
+	final    uint64
+	attested chain.Header
+}
+
+func (t *teller) news(reports []report) (blocks []*v1.Block) {
+	for _, r := range reports {
+		switch {
+		case r.header.Height <= t.final:
+			continue
+		case r.stage == v1.Stage_STAGE_FINAL:
+			t.final = r.header.Height
+		case r.header.Height == t.attested.Height && r.header.Iteration >= t.attested.Iteration:
+			continue
+		case r.header.Height >= t.attested.Height:
+			t.attested = r.header
+		}
+		blocks = append(blocks, describe(r.stage, &r.header))
+	}
+	return blocks
 }
 
 // ListBlocks implements the schema.

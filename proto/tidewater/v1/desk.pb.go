@@ -1583,7 +1583,8 @@ func (*WatchBlocksRequest) Descriptor() ([]byte, []int) {
 }
 
 // WatchBlocksResponse holds reports in the order that the node made them. The
-// stream starts with the newest final block, if the node is not catching up.
+// stream starts with an attested block and the newest final block, which that one
+// follows, if the node is not catching up.
 type WatchBlocksResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Blocks        []*Block               `protobuf:"bytes,1,rep,name=blocks,proto3" json:"blocks,omitempty"`
