@@ -30,5 +30,5 @@ the replay. Halving the interval would about halve the replay and double the cos
 
 ## What is not solved
 
-The ref log is never pruned, and a manifest lists all its pieces. At 3,000 transfers a second that list outgrows a message in
-about three weeks, by which time the log is over 200 GB. It then needs a tree over the pieces, and most likely refs that lapse.
+The ref log is never pruned. A manifest used to list all its pieces, which would have outgrown a message in about three weeks at 3,000
+transfers a second; it now lists the newest 64. [cost.md](cost.md) says what bounding the log itself would take.

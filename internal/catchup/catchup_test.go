@@ -59,6 +59,13 @@ func TestJumpsToACheckpointWhenTheBlocksAreGone(t *testing.T) {
 	c.follow(80, c.nodes...)
 }
 
+// Each checkpoint ends a piece of the ref log, so this has more than a manifest lists.
+func TestJumpsOverALongRefLog(t *testing.T) {
+	c := foundCluster(t, 4, pruning, 4, nil)
+	c.follow(4*70+2, c.nodes[0])
+	must(t, c.catchUp(c.nodes[3]))
+}
+
 func TestJumpsWhenThatIsCheaperUnlessItIsAnArchive(t *testing.T) {
 	c := newCluster(t, 4, archive)
 	c.follow(44, c.nodes[:2]...)

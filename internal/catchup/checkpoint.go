@@ -79,6 +79,17 @@ func (s *sources) newestManifest(ctx context.Context, above uint64) (newest *rep
 // stagePieces puts the pieces on disk. They are named by their hashes, so those
 // of an earlier attempt count too, even if it was at another checkpoint.
 func (s *Service) stagePieces(ctx context.Context, from *sources, manifest *replica.Manifest, lacking []int) error {
+	err := manifest.Complete(func(index int) ([]byte, error) {
+		if err := s.stagePiece(ctx, from, manifest, index); err != nil {
+			return nil, err
+		}
+		return s.Store.StagedPiece(manifest.Pieces[index])
+	})
+	if errors.Is(err, store.ErrCorrupt) {
+		return fmt.Errorf("%w: %w", ErrUnfinished, err)
+	} else if err != nil {
+		return err
+	}
 	if err := s.Store.DiscardPieces(manifest.Pieces); err != nil {
 		return err
 	}

@@ -142,7 +142,7 @@ func (j *job) writeState(out io.Writer) error {
 	if err := j.snapshot.Write(out); err != nil {
 		return err
 	}
-	j.finish(checkpointRoot(hasher.pieces(), j.commitment.refs.hashes()), hasher.size, nil)
+	j.finish(checkpointRoot(hasher.pieces(), j.commitment.refs.listing()), hasher.size, nil)
 	return nil
 }
 

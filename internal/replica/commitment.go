@@ -23,8 +23,10 @@ const (
 	pieceSize = 1 << 20
 	// refsPerPiece makes a piece of the ref log no larger.
 	refsPerPiece = pieceSize / refindex.EntrySize
-	// maxPieces is far above what a manifest has room for.
+	// maxPieces is a petabyte of them.
 	maxPieces = 1 << 30
+	// maxListedRefPieces keeps a manifest small however long the ref log grows.
+	maxListedRefPieces = 64
 )
 
 // commitment is what Results.State is made from, as of one block.
@@ -129,12 +131,27 @@ func (l *refLog) closePiece() {
 	}
 }
 
-func (l *refLog) hashes() []chain.Hash {
-	hashes := make([]chain.Hash, len(l.pieces))
-	for i, piece := range l.pieces {
-		hashes[i] = piece.hash
+// refListing is what a manifest says of the ref log: the hashes of its newest
+// pieces. The others are found at the start of the checkpoint's state.
+type refListing struct {
+	unlisted int
+	newest   []chain.Hash
+}
+
+func (l *refLog) listing() refListing {
+	listing := refListing{unlisted: max(len(l.pieces)-maxListedRefPieces, 0)}
+	for _, piece := range l.pieces[listing.unlisted:] {
+		listing.newest = append(listing.newest, piece.hash)
 	}
-	return hashes
+	return listing
+}
+
+func (l refListing) append(out []byte) []byte {
+	return chain.AppendHashes(binary.BigEndian.AppendUint64(out, uint64(l.unlisted)), l.newest)
+}
+
+func readRefListing(r *wire.Reader) refListing {
+	return refListing{int(r.Uint64()), chain.ReadHashes(r, maxListedRefPieces)}
 }
 
 func appendEntries(out []byte, entries []refindex.Entry) []byte {
@@ -145,8 +162,8 @@ func appendEntries(out []byte, entries []refindex.Entry) []byte {
 }
 
 // checkpointRoot commits to the pieces of a checkpoint and of its ref log.
-func checkpointRoot(statePieces, refPieces []chain.Hash) chain.Hash {
-	return sha256.Sum256(chain.AppendHashes(chain.AppendHashes([]byte("tidewater/checkpoint"), statePieces), refPieces))
+func checkpointRoot(statePieces []chain.Hash, refs refListing) chain.Hash {
+	return sha256.Sum256(refs.append(chain.AppendHashes([]byte("tidewater/checkpoint"), statePieces)))
 }
 
 // pieceHasher hashes a stream in pieces.

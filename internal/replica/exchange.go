@@ -20,10 +20,11 @@ import (
 type Manifest struct {
 	Height uint64
 	// Pieces is the SHA-256 of each piece of the state, then of the ref log.
+	// Those of a long log's older pieces are zero until Complete.
 	Pieces []chain.Hash
 
-	final       chain.FinalBlock
-	statePieces int
+	final                 chain.FinalBlock
+	statePieces, unlisted int
 }
 
 // CheckManifest verifies what another validator's Offer returned, against
@@ -31,18 +32,35 @@ type Manifest struct {
 func CheckManifest(network *chain.Network, data []byte) (*Manifest, error) {
 	r := wire.NewReader(data)
 	final, witness, running := chain.ReadFinalBlock(r), chain.ReadFinality(r), chain.ReadHash(r)
-	statePieces, refPieces := chain.ReadHashes(r, maxPieces), chain.ReadHashes(r, maxPieces)
+	statePieces, refs := chain.ReadHashes(r, maxPieces), readRefListing(r)
 	if err := r.Finish(); err != nil {
 		return nil, fmt.Errorf("manifest: %w", err)
 	}
-	claimed := commitment{running: running, vouched: checkpointName{final.Height, checkpointRoot(statePieces, refPieces)}}
+	claimed := commitment{running: running, vouched: checkpointName{final.Height, checkpointRoot(statePieces, refs)}}
 	if claimed.state() != witness.Results().State {
 		return nil, errors.New("manifest: its block does not vouch for these pieces")
 	}
 	if err := errors.Join(final.Verify(network), witness.Verify(network)); err != nil {
 		return nil, fmt.Errorf("manifest: %w", err)
 	}
-	return &Manifest{final.Height, slices.Concat(statePieces, refPieces), final, len(statePieces)}, nil
+	pieces := slices.Concat(statePieces, make([]chain.Hash, refs.unlisted), refs.newest)
+	return &Manifest{final.Height, pieces, final, len(statePieces), refs.unlisted}, nil
+}
+
+// Complete fills in the hashes that the manifest left out, if any, from the first
+// pieces of the state.
+func (m *Manifest) Complete(piece func(index int) ([]byte, error)) error {
+	if m.unlisted == 0 {
+		return nil
+	}
+	c, err := readSection(&stateReader{source: pieceSource{m, piece}}, int64(m.statePieces)*pieceSize, readCommitment)
+	if err != nil {
+		return err
+	}
+	for i, older := range c.refs.pieces[:m.unlisted] {
+		m.Pieces[m.statePieces+i] = older.hash
+	}
+	return nil
 }
 
 // offer is what serving one checkpoint needs. It is only worked out on demand.
@@ -67,7 +85,7 @@ func (r *Replica) Offer() ([]byte, bool) {
 		return nil, false
 	}
 	out := append(view.final.Finality.Append(o.final.Append(nil)), view.commitment.running[:]...)
-	return chain.AppendHashes(chain.AppendHashes(out, o.statePieces), o.refs.hashes()), true
+	return o.refs.listing().append(chain.AppendHashes(out, o.statePieces)), true
 }
 
 func (r *Replica) offerOf(height uint64) (*offer, error) {
@@ -152,8 +170,8 @@ func (r *Replica) Lacks(m *Manifest) (indexes []int) {
 }
 
 // Import jumps to a checkpoint above the final height, giving up the blocks
-// before it. It may ask for a piece more than once. If a piece is wrong or can't
-// be had, the replica stays as it was.
+// before it. The manifest must be complete. It may ask for a piece more than
+// once. If a piece is wrong or can't be had, the replica stays as it was.
 func (r *Replica) Import(m *Manifest, piece func(index int) ([]byte, error)) error {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()

@@ -25,7 +25,37 @@ func (v *validator) manifest() (*Manifest, []byte) {
 
 func (v *validator) importFrom(server *validator) error {
 	m, _ := server.manifest()
-	return v.Import(m, func(i int) ([]byte, error) { return server.Piece(m.Height, i) })
+	piece := func(i int) ([]byte, error) { return server.Piece(m.Height, i) }
+	check(m.Complete(piece))
+	return v.Import(m, piece)
+}
+
+func TestManifestDoesNotGrowWithTheRefLog(t *testing.T) {
+	w := newWorld(t)
+	leader, v := w.validator(), w.validator()
+	var all [][]byte
+	grow := func(intervals int) (manifestSize int) {
+		for range intervals {
+			all = append(all, ledgertest.Unsigned(transfer(fmt.Sprint(len(all))), nil))
+			leader.settle(all[len(all)-1])
+			for range testInterval - 1 {
+				leader.settle()
+			}
+		}
+		_, data := leader.manifest()
+		return len(data)
+	}
+	if before, after := grow(maxListedRefPieces+1), grow(5); after > before {
+		t.Errorf("the manifest grew from %d bytes to %d", before, after)
+	}
+	m, _ := leader.manifest()
+	if m.Complete(func(i int) ([]byte, error) { return append(must(leader.Piece(m.Height, i)), 0), nil }) == nil {
+		t.Error("hashes were taken from a wrong piece")
+	}
+	check(v.importFrom(leader))
+	if retried := v.settle(all[:len(all)-1]...); must(v.Outcomes(retried.Height)).Len() > 0 {
+		t.Error("refs from before the checkpoint were forgotten")
+	}
 }
 
 func TestImportFromEmptyAndOldDisks(t *testing.T) {

@@ -135,7 +135,7 @@ func (r *Replica) readState(final chain.FinalBlock, state io.Reader, size int64)
 	if err != nil {
 		return nil, err
 	}
-	c.next = finishedJob(final.Height, checkpointRoot(hasher.pieces(), c.refs.hashes()), hasher.size)
+	c.next = finishedJob(final.Height, checkpointRoot(hasher.pieces(), c.refs.listing()), hasher.size)
 	return &base{final, final.Finality.Results(), restored, c}, nil
 }
 
