@@ -13,6 +13,9 @@ const (
 	backlogIntervals = 3
 	// busyPatience is how long a relay may be silent or lag, and keep its share.
 	busyPatience = 1500 * time.Millisecond
+	// busyReceipts new ones in a message show that a node is at work, though the
+	// chain may have moved on while it sends a large block's.
+	busyReceipts = 64
 	// maxBacklogLapses is how many of a parcel's copies may lapse before any node gets a turn.
 	maxBacklogLapses = 2
 )

@@ -56,8 +56,8 @@ func (c *Client) onFinal(l *link, final *v1.FinalReceipts) (answers []answer, er
 	for _, claim := range claims {
 		answers = c.accept(answers, claim, now)
 	}
-	if len(final.Receipts) > 0 && height == l.height+1 && height == c.finalHeight() {
-		l.lastHeard, l.behindSince = now, now // It is sending the newest block's receipts.
+	if len(claims) >= busyReceipts || len(final.Receipts) > 0 && height == l.height+1 && height == c.finalHeight() {
+		l.lastHeard, l.behindSince = now, now // It is sending the newest block's receipts, or a backlog's.
 	}
 	if final.Complete && height > l.height {
 		l.height = height
