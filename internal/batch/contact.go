@@ -46,6 +46,8 @@ type contact struct {
 	deliveredAt time.Time
 	// answeredAt is when it last sent a batch that was asked of it.
 	answeredAt time.Time
+	// creditUntil is how long more of its answers may be taken to be on their way.
+	creditUntil time.Time
 	// inventoryAt is when its subscription was last answered with an inventory.
 	inventoryAt time.Time
 	// checkingBytes is what it sent that waits for a signature check.
@@ -161,7 +163,7 @@ func (s *state) judgeProbes() {
 // isOverdue allows for a pong that waits behind batches. Giving up on a batcher that
 // is still delivering would have everything batched twice, just when the network is congested.
 func (s *state) isOverdue(c *contact) bool {
-	if !c.owesPong || !s.due(c.probedAt.Add(c.patience())) {
+	if !c.owesPong || !s.due(c.probedAt.Add(c.patience())) || !s.due(c.creditUntil) {
 		return false
 	}
 	return s.due(c.deliveredAt.Add(c.patience())) || s.due(c.probedAt.Add(maxRoundTrip))
@@ -202,6 +204,7 @@ func (s *state) linkChanged(peer stake.Index, up bool) {
 	case !up:
 		delete(s.audience.subscribers, peer)
 		if s.Network.IsRelay(peer) {
+			s.contact(peer).creditUntil = time.Time{}
 			s.silence(peer)
 		}
 	case s.silent(peer):

@@ -22,13 +22,19 @@ const (
 	eagerTries = 6
 	// hedgeWidth is how many peers each hedge goes to.
 	hedgeWidth = 2
+	// A validator that reads slowly, for want of CPU or bandwidth, would take its own
+	// delay for its peers' and ask others, whose copies would slow it further. So a peer
+	// gets credit for each batch asked of it and each that it sends, up to maxHedgeWait.
+	askCredit, answerCredit = 2 * time.Millisecond, 40 * time.Millisecond
 )
 
 // want is a batch that has been asked for.
 type want struct {
 	// named says that a block names it. Otherwise it is a repair, asked for once.
 	named bool
-	round uint64
+	// ratified says that a quorum has ratified that block.
+	ratified bool
+	round    uint64
 	// from showed the block, and so should have the batch.
 	from    stake.Index
 	tries   int
@@ -102,6 +108,7 @@ func (s *state) askIfDue() {
 	for digest, w := range s.wants {
 		switch {
 		case !s.due(s.hedgeTime(w)):
+		case w.tries > 0 && s.stillAnswering(w.asked):
 		case !w.named:
 			delete(s.wants, digest)
 		case s.intake.checking[digest] != nil: // it may yet be dropped for an unknown key
@@ -119,9 +126,20 @@ func (s *state) askIfDue() {
 		}
 	}
 	for source, digests := range requests {
-		s.probe(source, probeGap)
 		s.ask(source, digests)
+		s.probe(source, probeGap)
 	}
+}
+
+func (s *state) extendCredit(peer stake.Index, by time.Duration) {
+	c := s.contact(peer)
+	c.creditUntil = s.now.Add(min(max(c.creditUntil.Sub(s.now), 0)+by, maxHedgeWait))
+}
+
+// stillAnswering is false once the pong is in, since that comes behind the answers.
+func (s *state) stillAnswering(peer stake.Index) bool {
+	c := s.contact(peer)
+	return (c.owesPong || c.silent) && !s.due(c.creditUntil)
 }
 
 // shuffledHelpers falls back on all relays, since silence may be out of date.
@@ -186,6 +204,7 @@ func (s *state) hedgeTime(w *want) time.Time {
 
 func (s *state) ask(peer stake.Index, digests []chain.Hash) {
 	for some := range slices.Chunk(digests, maxDigests) {
+		s.extendCredit(peer, time.Duration(len(some))*askCredit)
 		s.send(peer, message{kind: kindWant, digests: some})
 	}
 }

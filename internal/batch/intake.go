@@ -26,8 +26,9 @@ const (
 // intake is the way from the network onto the shelf: a batch is admitted,
 // checked if this is a relay, stored, and only then held.
 type intake struct {
-	checking map[chain.Hash]*shelved // bounded by the lane
-	bad      map[chain.Hash]bool
+	checking   map[chain.Hash]*shelved // bounded by the lane
+	admissions admissions
+	bad        map[chain.Hash]bool
 	// awaited says that holds has answered Missing since the last change.
 	awaited bool
 
@@ -66,51 +67,14 @@ func (s *state) receiveBatch(from stake.Index, m message) {
 	}
 	if w != nil {
 		s.contact(from).answeredAt = s.now
+		s.extendCredit(from, answerCredit)
 	}
 	if !early {
 		s.feed.count(from)
 	}
-	s.admit(&shelved{Batch: m.batch, payload: m.payload, source: from, direct: direct, shared: true, checked: s.relay})
-}
-
-// admit checks and stores a batch, then shelves it.
-func (s *state) admit(h *shelved) {
-	var unchecked [][]byte
-	if s.relay && h.source != s.Self {
-		unchecked = s.unvouched(h.Whole())
-	}
-	digest, kept := h.Digest, h.carry(s.relay)[1:]
-	queued := s.startFor(h.source, len(h.payload), func() func() {
-		fault := s.Verifier.VerifyAll(unchecked)
-		stored := fault == nil && s.Store.PutBatch(digest, kept) == nil
-		return func() {
-			delete(s.intake.checking, h.Digest)
-			s.forgetCollected(h)
-			if stored {
-				s.shelve(h)
-			} else {
-				s.reject(h, fault)
-			}
-		}
-	})
-	if queued {
-		s.intake.checking[h.Digest] = h
-	} else {
-		s.forgetCollected(h)
-	}
-}
-
-// unvouched leaves out the instructions that were checked when they entered here.
-func (s *state) unvouched(instructions [][]byte) [][]byte {
-	if len(s.entry.outstanding) == 0 {
-		return instructions
-	}
-	return slices.DeleteFunc(instructions, s.enteredHere)
-}
-
-func (s *state) enteredHere(item []byte) bool {
-	submission := s.entry.outstanding[s.key(item)]
-	return submission != nil && bytes.Equal(submission.item, item)
+	h := &shelved{Batch: m.batch, payload: m.payload, source: from, direct: direct, shared: true, checked: s.relay}
+	h.ratified.Store(w != nil && w.ratified)
+	s.admit(h)
 }
 
 // isForgery tells a fault that every validator would find from an unknown key,

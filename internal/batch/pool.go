@@ -202,6 +202,11 @@ func (p *Pool) Fetch(digests []chain.Hash, from stake.Index) {
 	p.do(func(s *state) { s.fetch(digests, from) })
 }
 
+// FetchRatified is Fetch for a block that a quorum has ratified.
+func (p *Pool) FetchRatified(digests []chain.Hash) {
+	p.do(func(s *state) { s.fetchRatified(digests) })
+}
+
 // Select returns the batches to propose, oldest first. Those of the ancestors
 // that are not yet final must be excluded.
 func (p *Pool) Select(exclude map[chain.Hash]bool) (digests []chain.Hash) {

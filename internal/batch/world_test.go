@@ -278,6 +278,8 @@ type node struct {
 	sent    int
 	checked int
 	banned  []stake.Index
+	// sockets hold, by sender, what a node that reads slowly has yet to read.
+	sockets [][]unread
 	// knowsNewKey decides whether newKey instructions can be checked.
 	knowsNewKey bool
 
@@ -383,9 +385,17 @@ func (n *node) Send(to stake.Index, _ peer.Channel, payload []byte) bool {
 		n.sent += len(payload)
 	}
 	if n.lose == nil || !n.lose(n.index, to, m) {
-		n.after(n.delay(to), func() { n.nodes[to].do(func(s *state) { s.receive(n.index, m) }) })
+		n.after(n.delay(to), func() { n.nodes[to].arrive(n.index, m, len(payload)) })
 	}
 	return true
+}
+
+func (n *node) arrive(from stake.Index, m message, size int) {
+	if n.sockets != nil {
+		n.sockets[from] = append(n.sockets[from], unread{m, size})
+	} else {
+		n.do(func(s *state) { s.receive(from, m) })
+	}
 }
 
 func (n *node) Handle(peer.Channel, func(stake.Index, []byte)) {}

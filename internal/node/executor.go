@@ -16,6 +16,9 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/replica"
 )
 
+// backlogInstructions take a core about 50 ms to execute.
+const backlogInstructions = 16_000
+
 // executor moves the ledger along behind the core.
 type executor struct {
 	*node
@@ -151,7 +154,7 @@ func (e *executor) executeNext() (time.Duration, error) {
 	}
 	if e.pool.Holds(block.Batches) == chain.Missing {
 		// The core asks only once, and candidates of made-up batches can crowd that out.
-		e.pool.Fetch(block.Batches, e.self)
+		e.pool.FetchRatified(block.Batches)
 		return idle, nil
 	}
 	if pause := start.Sub(e.Now()); pause > 0 {
@@ -164,7 +167,7 @@ func (e *executor) executeNext() (time.Duration, error) {
 		}
 	}
 	began := time.Now()
-	results, err := e.replica.Execute(block, batches)
+	results, err := e.execute(block, batches)
 	if errors.Is(err, replica.ErrUnknownParent) {
 		return idle, nil // Catching up has left this branch behind.
 	} else if err != nil {
@@ -175,6 +178,21 @@ func (e *executor) executeNext() (time.Duration, error) {
 	signal(e.executed)
 	e.seekNonce(block, batches)
 	return 0, nil
+}
+
+// execute has a leaf give way while it works off a backlog. The relays have that
+// to execute too, and to check and answer besides, and desks wait for them.
+func (e *executor) execute(block *chain.Block, batches []*batch.Batch) (results chain.Results, err error) {
+	work, count := func() { results, err = e.replica.Execute(block, batches) }, 0
+	for _, b := range batches {
+		count += len(b.Instructions)
+	}
+	if count < backlogInstructions || e.network.IsRelay(e.self) {
+		work()
+	} else {
+		inBackground(work)
+	}
+	return results, err
 }
 
 // nextBlock returns the first block of the branch that hasn't been executed, and when to start.
