@@ -122,6 +122,11 @@ func (s *sources) fetchBatches(ctx context.Context, final chain.FinalBlock, near
 			case <-ctx.Done():
 			}
 		}
+		// A validator that has only fallen behind has most of them from its feed.
+		if held, err := s.Store.Batch(final.Batches[len(batches)]); err == nil {
+			batches = append(batches, held)
+			continue
+		}
 		request := message{kind: askBatches, height: final.Height, index: uint32(len(batches))}
 		err = s.fetch(ctx, holding(final.Height), request, func(body []byte) error {
 			more, err := checkBatches(body, final.Batches[len(batches):])

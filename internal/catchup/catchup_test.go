@@ -341,3 +341,19 @@ func FuzzMessages(f *testing.F) {
 		}
 	})
 }
+
+func TestBatchesThatAreHereAlreadyAreNotFetched(t *testing.T) {
+	c := newCluster(t, 4, archive)
+	lagging := c.nodes[3]
+	c.extend(transfers(10))
+	c.follow(3, c.nodes[:3]...)
+	for at, final := range c.finals {
+		for i, digest := range final.Batches {
+			must(t, lagging.Store.PutBatch(digest, c.batches[at][i]))
+		}
+	}
+	must(t, c.catchUp(lagging))
+	if count := served(askBatches, c.nodes); lagging.height() != 3 || count > 0 {
+		t.Errorf("it is at height %d after %d requests for batches", lagging.height(), count)
+	}
+}
