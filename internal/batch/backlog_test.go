@@ -84,6 +84,24 @@ func TestWaitingBatchesAreCheckedTogetherAndJudgedApart(t *testing.T) {
 	}
 }
 
+func TestTheBatchesThatABlockNamesAreCheckedFirst(t *testing.T) {
+	w := newWorld(t, 2, 0)
+	slow, other := w.relays[0], w.relays[1]
+	waiting, _ := starve(slow)
+	var items [][]byte
+	for range maxLot {
+		item, _ := w.item(sound)
+		items = append(items, item)
+	}
+	bulk, _ := decodeBatchMessage(batchPayload(Encode(other.index, 0, items)))
+	slow.do(func(s *state) { s.receiveBatch(other.index, bulk) })
+	named := slow.offerBatch(other, sound)
+	slow.show([]chain.Hash{named}, other.index)
+	if slow.do(func(*state) { (*waiting)[0]()() }); !slow.has(named) || slow.has(bulk.digest) {
+		t.Error("the named batch waited behind an older one")
+	}
+}
+
 func TestARelayChecksNoBatchThatAQuorumHasRatified(t *testing.T) {
 	w := newWorld(t, 2, 0)
 	slow, other := w.relays[0], w.relays[1]

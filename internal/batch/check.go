@@ -33,8 +33,8 @@ type admissions struct {
 
 // admit checks and stores a batch, then shelves it.
 func (s *state) admit(h *shelved) {
-	a := &admission{shelved: h, digest: h.Digest, kept: h.carry(s.relay)[1:]}
-	if s.relay && h.source != s.Self {
+	a, w := &admission{shelved: h, digest: h.Digest, kept: h.carry(s.relay)[1:]}, s.wants[h.Digest]
+	if s.relay && h.source != s.Self && (w == nil || !w.ratified) {
 		a.unchecked = s.unvouched(h.Whole())
 	}
 	queue := &s.intake.admissions
@@ -74,9 +74,6 @@ func (q *admissions) takeLot() (lot []*admission, unchecked [][]byte) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	for _, a := range q.waiting {
-		if a.ratified.Load() {
-			a.unchecked = nil
-		}
 		if len(lot) > 0 && len(unchecked)+len(a.unchecked) > maxLot {
 			break
 		}
@@ -86,18 +83,22 @@ func (q *admissions) takeLot() (lot []*admission, unchecked [][]byte) {
 	return lot, unchecked
 }
 
-// fetchRatified spares a relay the check of what a quorum has ratified without it,
-// since an honest relay was among them. Or one that fell behind would stay behind.
-func (s *state) fetchRatified(digests []chain.Hash) {
-	s.fetch(digests, nobody)
-	for _, digest := range digests {
-		if h := s.intake.checking[digest]; h != nil {
-			h.ratified.Store(true)
-		}
-		if w := s.wants[digest]; w != nil {
-			w.ratified = true
+// hasten moves the batches that blocks name to the front, since votes wait for
+// them. Those of a ratified block need no check: an honest relay was in its quorum.
+func (s *state) hasten() {
+	q := &s.intake.admissions
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	var named, others []*admission
+	for _, a := range q.waiting {
+		w := s.wants[a.digest]
+		if w == nil || !w.named {
+			others = append(others, a)
+		} else if named = append(named, a); w.ratified {
+			a.unchecked = nil
 		}
 	}
+	q.waiting = append(named, others...)
 }
 
 // unvouched leaves out the instructions that were checked when they entered here.

@@ -67,8 +67,19 @@ func (s *state) fetch(digests []chain.Hash, from stake.Index) {
 	}
 	if fresh {
 		s.trimWants()
+		s.hasten()
 		s.askIfDue()
 	}
+}
+
+func (s *state) fetchRatified(digests []chain.Hash) {
+	s.fetch(digests, nobody)
+	for _, digest := range digests {
+		if w := s.wants[digest]; w != nil {
+			w.ratified = true
+		}
+	}
+	s.hasten()
 }
 
 // trimWants makes room by giving up on the batches that have been asked for

@@ -72,9 +72,10 @@ func (s *state) receiveBatch(from stake.Index, m message) {
 	if !early {
 		s.feed.count(from)
 	}
-	h := &shelved{Batch: m.batch, payload: m.payload, source: from, direct: direct, shared: true, checked: s.relay}
-	h.ratified.Store(w != nil && w.ratified)
-	s.admit(h)
+	s.admit(&shelved{Batch: m.batch, payload: m.payload, source: from, direct: direct, shared: true, checked: s.relay})
+	if named {
+		s.hasten()
+	}
 }
 
 // isForgery tells a fault that every validator would find from an unknown key,

@@ -1,7 +1,6 @@
 package batch
 
 import (
-	"sync/atomic"
 	"time"
 
 	"github.com/tidewater-clearing/tidewater/internal/chain"
@@ -49,8 +48,6 @@ type shelved struct {
 	awaited bool
 	// checked says that its signatures are checked, or being checked.
 	checked bool
-	// ratified says that it needs no check here.
-	ratified atomic.Bool
 
 	since      time.Time
 	round      uint64
