@@ -44,3 +44,7 @@ What tests and reviews have found, and the test that keeps each one away.
 - **The first soak stalled for good after 15 minutes**, because relays served catching up at only 1 MiB/s (above). Only the soak itself tests it at that length.
 - **The bench kept every copy that it made for `restart_old_disk`**, and a soak filled its machine's disk after 14 minutes. `TestASavedDiskIsDeletedAfterItsLastUse`.
 - **After a power cut on 2,000 validators, three reported a final block before any node had reported a later one.** The later block was attested and the proof held; but their watchers connected just afterwards, and a stream began with the final block alone. It now begins with the attested block that follows. `TestBlocksAreReportedInOrder`.
+- **With one uplink each and one good relay in three, only empty blocks were made** (seed 274945). Stuck leaves left the good relay as readily as a bad one, and by the time they found it they repeated only their request for the emergency block. A leaf with fewer than four uplinks now adds one instead, and goes on repeating its lowest validation. `TestLeavesWithOneUplinkStayWithTheOnlyGoodRelay`.
+- **A leaf whose one uplink dropped nine messages in ten took 259 s to vote again** (seed 37167). The relay looked alive, and catching up kept the leaf from ever being stuck. `TestALeafThatHadToCatchUpTakesAnotherUplink`.
+- **A committee member that changed uplinks never saw the open candidates**, so a committee that needed it lost its iteration. `TestANewUplinkShowsAMemberItsCandidate`.
+- **A leaf that lost every uplink just after the opening expected nothing of them**, and took over 2 s to look for others. `TestALeafThatLosesEveryUplinkAtTheOpeningSoonHasOthers`.

@@ -152,6 +152,9 @@ func (c *Core) CaughtUp(now time.Time, final chain.FinalBlock) Effects {
 	if final.Height > c.forest.final.Height {
 		c.setFinal(final)
 		c.adoptFinality(final.Finality)
+		if c.leaf != nil && c.connected() {
+			c.addUplink() // An uplink may say enough to look alive, and too little to keep up by.
+		}
 	}
 	return c.Tick(now)
 }

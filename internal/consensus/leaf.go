@@ -147,10 +147,20 @@ func (c *Core) isCutOff() bool {
 // rove tries another relay. A leaf can't tell which of its uplinks drop its votes,
 // so one with few keeps them all: it could be giving up its only good one.
 func (c *Core) rove(turn int) {
+	if l := c.leaf; len(l.relays) >= fewestToRove {
+		c.replaceUplink(l.relays[turn%len(l.relays)])
+	} else {
+		c.addUplink()
+	}
+}
+
+// addUplink does nothing for a leaf that has enough.
+func (c *Core) addUplink() {
 	l := c.leaf
 	if len(l.relays) >= fewestToRove {
-		c.replaceUplink(l.relays[turn%len(l.relays)])
-	} else if next, found := c.nextRelay(); found {
+		return
+	}
+	if next, found := c.nextRelay(); found {
 		l.relays, l.uplinks = append(slices.Clip(l.relays), next), append(l.uplinks, uplink{})
 		c.openUplink(len(l.relays) - 1)
 	}

@@ -142,3 +142,23 @@ func TestLeavesWithOneUplinkStayWithTheOnlyGoodRelay(t *testing.T) {
 		expectTransfer(t, w, promised)
 	}
 }
+
+// Its one uplink chattered, so it looked alive, and the leaf lived by catching up.
+func TestALeafThatHadToCatchUpTakesAnotherUplink(t *testing.T) {
+	t.Parallel()
+	parameters := genesis.DefaultParameters()
+	parameters.MinimumRelays, parameters.Uplinks = 4, 1
+	w, err := newWorld(setup{stakes: []uint64{100, 100, 100, 100, 1}, parameters: parameters, batchEvery: 250 * time.Millisecond})
+	if err != nil {
+		t.Fatal(err)
+	}
+	w.begin()
+	w.run(warmUp)
+	leaf := w.machines[4].process
+	behind := leaf.final.Height
+	leaf.paused = true
+	w.run(5 * time.Second)
+	if effects := leaf.core.CaughtUp(leaf.clock(), w.machines[0].disk.final); len(effects.Send) == 0 || len(leaf.core.Status().Uplinks) != 2 {
+		t.Fatalf("from height %d to %d, and it has uplinks %v", behind, w.machines[0].disk.final.Height, leaf.core.Status().Uplinks)
+	}
+}
