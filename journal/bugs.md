@@ -48,3 +48,5 @@ What tests and reviews have found, and the test that keeps each one away.
 - **A leaf whose one uplink dropped nine messages in ten took 259 s to vote again** (seed 37167). The relay looked alive, and catching up kept the leaf from ever being stuck. `TestALeafThatHadToCatchUpTakesAnotherUplink`.
 - **A committee member that changed uplinks never saw the open candidates**, so a committee that needed it lost its iteration. `TestANewUplinkShowsAMemberItsCandidate`.
 - **A leaf that lost every uplink just after the opening expected nothing of them**, and took over 2 s to look for others. `TestALeafThatLosesEveryUplinkAtTheOpeningSoonHasOthers`.
+- **Any validator with a member's key could crash any relay, and have the others ban it.** Without its signature the shortest instruction, a Suspend, is 9 bytes, and a batch's items had to be 10. A relay that was offered one sent out a batch that nobody could read, itself included. `TestTheShortestInstructionOfEachKindCanBeBatched`.
+- **A faulty relay could keep a validator from ever fetching a batch**, and so stall the chain: each batch that it sent bought it more patience, and it could invite requests for as many as it liked. Others are now asked after 3 s regardless. The price is that a leaf which needs 5 to 10 s to read a block gets 1.4 to 1.9 copies in the simulation. `TestAPeerThatKeepsAnsweringCannotHoldOffAskingOthers`.

@@ -41,9 +41,9 @@ const (
 	MaxSize = 128 << 10
 	// maxItemBytes is the room for items in a batch or an offer, each counted by itemSize.
 	maxItemBytes = MaxSize - 64
-	// minItemSize is that of the shortest body. It keeps the decoded form of a
-	// hostile batch from being many times larger than its bytes.
-	minItemSize = 10
+	// minItemSize is that of the shortest body, a Suspend's. It keeps the decoded form
+	// of a hostile batch from being many times larger than its bytes.
+	minItemSize = 9
 	// nonceTag starts an item that is a nonce. No instruction starts with it.
 	nonceTag = 0
 )

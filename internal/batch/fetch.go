@@ -3,6 +3,7 @@ package batch
 import (
 	"maps"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/tidewater-clearing/tidewater/internal/chain"
@@ -26,6 +27,10 @@ const (
 	// delay for its peers' and ask others, whose copies would slow it further. So a peer
 	// gets credit for each batch asked of it and each that it sends, up to maxHedgeWait.
 	askCredit, answerCredit = 2 * time.Millisecond, 40 * time.Millisecond
+	// But a faulty peer can earn credit for ever, with batches that don't matter. So every
+	// rivalGap others are asked as well. A leaf may really be that slow, and has the least
+	// bandwidth to spare: it asks just one other, and then waits for leafRivalGap.
+	rivalGap, leafRivalGap = 3 * time.Second, 12 * time.Second
 )
 
 // want is a batch that has been asked for.
@@ -40,6 +45,8 @@ type want struct {
 	tries   int
 	asked   stake.Index
 	askedAt time.Time
+	// rivalledAt is when others were last asked, while the one asked was still answering.
+	rivalledAt time.Time
 }
 
 func (s *state) fetch(digests []chain.Hash, from stake.Index) {
@@ -114,25 +121,31 @@ func (s *state) expireWants() {
 
 // askIfDue asks for every named batch whose last request is overdue.
 func (s *state) askIfDue() {
-	var helpers []stake.Index
+	helpers := sync.OnceValue(s.shuffledHelpers)
 	requests := map[stake.Index][]chain.Hash{}
 	for digest, w := range s.wants {
 		switch {
 		case !s.due(s.hedgeTime(w)):
-		case w.tries > 0 && s.stillAnswering(w.asked):
 		case !w.named:
-			delete(s.wants, digest)
+			if !s.stillAnswering(w) || s.due(s.rivalTime(w)) {
+				delete(s.wants, digest)
+			}
 		case s.intake.checking[digest] != nil: // it may yet be dropped for an unknown key
 			s.wakeAt(s.now.Add(assumedRoundTrip))
-		default:
-			if helpers == nil {
-				helpers = s.shuffledHelpers()
+		case s.stillAnswering(w):
+			if s.due(s.rivalTime(w)) {
+				for _, rival := range s.rivals(w, helpers()) {
+					requests[rival] = append(requests[rival], digest)
+				}
+				w.rivalledAt = s.now
+				s.wakeAt(s.rivalTime(w))
 			}
-			for _, source := range s.nextSources(w, helpers) {
+		default:
+			for _, source := range s.nextSources(w, helpers()) {
 				requests[source] = append(requests[source], digest)
 				w.asked = source
 			}
-			w.tries, w.askedAt = w.tries+1, s.now
+			w.tries, w.askedAt, w.rivalledAt = w.tries+1, s.now, time.Time{}
 			s.wakeAt(s.hedgeTime(w))
 		}
 	}
@@ -148,9 +161,32 @@ func (s *state) extendCredit(peer stake.Index, by time.Duration) {
 }
 
 // stillAnswering is false once the pong is in, since that comes behind the answers.
-func (s *state) stillAnswering(peer stake.Index) bool {
-	c := s.contact(peer)
-	return (c.owesPong || c.silent) && !s.due(c.creditUntil)
+// Rivals slow the answers down, so from then on they needn't keep the credit up.
+func (s *state) stillAnswering(w *want) bool {
+	if w.tries == 0 {
+		return false
+	}
+	c := s.contact(w.asked)
+	return (c.owesPong || c.silent) && (!w.rivalledAt.IsZero() || !s.due(c.creditUntil))
+}
+
+func (s *state) rivalTime(w *want) time.Time {
+	switch {
+	case w.rivalledAt.IsZero():
+		return w.askedAt.Add(rivalGap)
+	case s.relay:
+		return w.rivalledAt.Add(rivalGap)
+	}
+	return w.rivalledAt.Add(leafRivalGap)
+}
+
+func (s *state) rivals(w *want, helpers []stake.Index) (rivals []stake.Index) {
+	for _, helper := range helpers {
+		if helper != w.asked && (len(rivals) == 0 || s.relay && len(rivals) < hedgeWidth) {
+			rivals = append(rivals, helper)
+		}
+	}
+	return rivals
 }
 
 // shuffledHelpers falls back on all relays, since silence may be out of date.
