@@ -49,7 +49,6 @@ func (s *Service) fetchBlocks(ctx context.Context, from *sources, target uint64)
 		if err := errors.Join(d.err, ctx.Err()); err != nil {
 			return fmt.Errorf("height %d: %w", d.Height, err)
 		}
-		s.yield(ctx)
 		if err := s.apply(d.FinalBlock, d.batches); err != nil {
 			return err
 		}
