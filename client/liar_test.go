@@ -31,6 +31,8 @@ type lie struct {
 	watch    func(*v1.WatchOutcomesRequest)
 	page     func(*v1.WatchOutcomesResponse) error
 	blocks   func() error
+	// instead replaces a response by any number.
+	instead func(*v1.SettleResponse) []*v1.SettleResponse
 }
 
 // A liar holds a validator's key and stands in front of its honest node.
@@ -55,7 +57,8 @@ func startLiar(t *testing.T, chain *apitest.Chain, validator int, l lie) Node {
 	server := &http.Server{Handler: handler, TLSConfig: config, ErrorLog: log.New(io.Discard, "", 0)}
 	go server.ServeTLS(listener, "", "")
 	t.Cleanup(func() { server.Close() })
-	return Node{Address: listener.Addr().String()}
+	// Without its name it would not count as a relay, and no first copy would go to it.
+	return Node{Address: listener.Addr().String(), Name: chain.Genesis.Validators[validator].Name}
 }
 
 func (l *liar) Settle(ctx context.Context, desk *connect.BidiStream[v1.SettleRequest, v1.SettleResponse]) error {
@@ -80,7 +83,13 @@ func (l *liar) Settle(ctx context.Context, desk *connect.BidiStream[v1.SettleReq
 		if l.response != nil {
 			l.response(response)
 		}
-		desk.Send(response)
+		responses := []*v1.SettleResponse{response}
+		if l.instead != nil {
+			responses = l.instead(response)
+		}
+		for _, response := range responses {
+			desk.Send(response)
+		}
 	}
 }
 
@@ -223,6 +232,37 @@ func TestLiarsOnlyDelay(t *testing.T) {
 			wait()
 		})
 	}
+}
+
+// oneBlockBehind ends each block only once it has begun the next, and so always
+// seems to be sending the newest block's receipts.
+func oneBlockBehind() lie {
+	var unended []*v1.SettleResponse
+	return lie{instead: func(response *v1.SettleResponse) []*v1.SettleResponse {
+		if response.GetFinal() == nil {
+			return []*v1.SettleResponse{response}
+		}
+		begun := &v1.SettleResponse{Event: &v1.SettleResponse_Final{Final: &v1.FinalReceipts{
+			Finality: response.GetFinal().Finality, Receipts: []*v1.ParcelReceipt{{}},
+		}}}
+		responses := append(append([]*v1.SettleResponse{begun}, unended...), begun)
+		unended = []*v1.SettleResponse{response}
+		return responses
+	}}
+}
+
+func TestCensorsThatStayOneBlockBehindLoseTheirCopies(t *testing.T) {
+	t.Parallel()
+	chain := apitest.Start(t, 7)
+	nodes := nodesOf(chain)[:1]
+	for _, censor := range []int{1, 2} {
+		chain.Nodes[censor].Fail(apitest.Deceiving)
+		nodes = append(nodes, startLiar(t, chain, censor, oneBlockBehind()))
+	}
+	c := warmClient(t, chain, nodes)
+	wait := submitMany(t, c, chain, "", 20)
+	chain.Run(testInterval / 2)
+	wait()
 }
 
 func TestRejections(t *testing.T) {

@@ -21,18 +21,20 @@ type claim struct {
 }
 
 // onFinal verifies, outside the mutex, only what tells the client something
-// new: a higher block, who signed this node's proof of it, or a receipt that no
-// other node has been quicker with.
+// new: a higher block, one that this node has now sent all its receipts for, or a
+// receipt that no other node has been quicker with.
 func (c *Client) onFinal(l *link, final *v1.FinalReceipts) (answers []answer, err error) {
 	height, err := claimedHeight(final.Finality)
 	if err != nil {
 		return nil, err
 	}
 	c.mutex.Lock()
-	claims, block := c.claims(final.Receipts), c.final
-	news, newest := height > c.finalHeight(), final.Complete && height >= c.finalHeight() && height > l.height
+	claims := c.claims(final.Receipts)
+	news, ended := height > c.finalHeight(), final.Complete && height > l.height
+	newest := ended && height >= c.finalHeight()
 	c.mutex.Unlock()
-	if news || newest || len(claims) > 0 {
+	var block *receipt.Block
+	if news || ended || len(claims) > 0 {
 		if block, err = c.receipts.VerifyBlock(final.Finality); err != nil {
 			return nil, fmt.Errorf("%w: %w", ErrForged, err)
 		}
@@ -56,14 +58,13 @@ func (c *Client) onFinal(l *link, final *v1.FinalReceipts) (answers []answer, er
 	for _, claim := range claims {
 		answers = c.accept(answers, claim, now)
 	}
-	if len(claims) >= busyReceipts || len(final.Receipts) > 0 && height == l.height+1 && height == c.finalHeight() {
+	busy := len(answers) >= busyReceipts && height <= l.height+1
+	if busy || len(final.Receipts) > 0 && height == l.height+1 && height == c.finalHeight() {
 		l.lastHeard, l.behindSince = now, now // It is sending the newest block's receipts, or a backlog's.
 	}
-	if final.Complete && height > l.height {
+	if ended { // even if it is not the newest, or a censor would stay one block behind
 		l.height = height
-		if height == c.finalHeight() {
-			c.lapse(l, c.final, now)
-		}
+		c.lapse(l, block, now)
 	}
 	return answers, nil
 }
