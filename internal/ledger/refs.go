@@ -11,10 +11,9 @@ import (
 // FirstKey, EndingKey, and a ReuseKey for each other set of terms sent under it.
 type RefKey = [16]byte
 
-// TermsHash tells a retry from a reuse of its ref. 64 bits are enough, since it is
-// only compared under one ref, and a match settles nothing: a sender who finds a
-// collision loses only the receipt for a refusal.
-type TermsHash = [8]byte
+// TermsHash tells a retry from a reuse of its ref. It can't be shorter: a sender
+// who found a collision would leave an honest cosigner without a receipt.
+type TermsHash = [16]byte
 
 // Ref says where a leaf is, and which terms its instruction had.
 type Ref struct {
@@ -51,20 +50,19 @@ func EndingKey(first RefKey) RefKey {
 
 // ReuseKey names the refusal of other terms under a ref that was already used.
 func ReuseKey(first RefKey, terms TermsHash) RefKey {
-	var buffer [25]byte
+	var buffer [33]byte
 	return shortHash(append(append(append(buffer[:0], reuseDomain), first[:]...), terms[:]...))
 }
 
 // Terms hashes an instruction's terms.
 func Terms(in *instruction.Instruction) TermsHash {
 	var buffer [128]byte
-	sum := sha256.Sum256(in.AppendTerms(buffer[:0]))
-	return TermsHash(sum[:])
+	return shortHash(in.AppendTerms(buffer[:0]))
 }
 
 // 128 bits are enough: hitting another member's ref takes a second preimage,
 // and a collision among one's own only gets one's own instruction ignored.
-func shortHash(data []byte) RefKey {
+func shortHash(data []byte) [16]byte {
 	sum := sha256.Sum256(data)
-	return RefKey(sum[:])
+	return [16]byte(sum[:])
 }

@@ -15,13 +15,13 @@ type Key = [16]byte
 // Entry says where the instruction with a key got its outcome.
 type Entry struct {
 	Key      Key
-	Terms    [8]byte
+	Terms    [16]byte
 	Height   uint64
 	Position uint32
 }
 
 // EntrySize is the size of an entry's encoding.
-const EntrySize = 32
+const EntrySize = 40
 
 // positionBits lets a height and a position share a word. The largest block that
 // the parameters allow has fewer leaves, and the heights last for millennia.
@@ -47,8 +47,8 @@ func DecodeEntries(data []byte) ([]Entry, error) {
 }
 
 func decodeEntry(data []byte) Entry {
-	place := binary.BigEndian.Uint64(data[24:])
-	return Entry{Key: Key(data), Terms: [8]byte(data[16:]), Height: place >> positionBits, Position: uint32(place % (1 << positionBits))}
+	place := binary.BigEndian.Uint64(data[32:])
+	return Entry{Key: Key(data), Terms: [16]byte(data[16:]), Height: place >> positionBits, Position: uint32(place % (1 << positionBits))}
 }
 
 const (
