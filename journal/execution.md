@@ -13,6 +13,8 @@ runs, with the variants running side by side.
 
 ## Positions
 
+The flat tables chosen here have since given way to packed pages: see [cost.md](cost.md).
+
 The losers are small edits of `f68c1e0`, named in the table.
 
 | | Execute, µs a transfer | Checkpoints, µs a transfer | Live heap, MB |

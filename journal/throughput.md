@@ -15,6 +15,7 @@ two fifths of the garbage came from checking signatures. Relays now keep Go's de
 | `GOGC=100` (kept) | 5% | 1.20 | 308 | 4.49 s |
 
 It costs a relay half as much memory again at that rate. Leaves are unchanged, and so is the median validator of a large network.
+Both have since been given a slack in bytes instead ([cost.md](cost.md)).
 
 ## The backlog was unfair
 

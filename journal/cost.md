@@ -1,0 +1,81 @@
+# What a validator costs as it ages
+
+**The problem.** A 20-minute soak's median memory went from 149 to 191 MB, and 2,000 validators took 29% more than 100. A leaf took
+0.030 core, against an aim of 0.02.
+
+**The result.** Memory is about a quarter lower and grows more slowly. It is not flat, nor is the disk. CPU did not fall measurably.
+
+Unless it says otherwise, a figure is from 20 validators, a million accounts, 50,000 bonds and 3,000 transfers a second for 170 s, with
+every answer audited. The two builds ran side by side, once, on a machine with more work than cores. "Before" is `6eb0ef0`.
+
+## What grows
+
+| | | |
+|---|---|---|
+| Positions | True state. The soak's 2.5 million become 6.4 million: most buyers get a bond that they didn't hold | 22 bytes each before, about 11 now |
+| Garbage | It was allowed to be 25% of the live heap in a leaf and 100% in a relay, and so grew with the positions | Now 8 or 24 MB, plus twice what holds pointers; 10% at least |
+| A checkpoint's copies | Each book was cloned and sorted | One reused copy, already in order |
+| The ref index's filters | 1.5 bytes a ref | Unchanged: they stop at 18 MiB |
+
+Twenty-two minutes into a soak, the mean leaf's live heap was 78 MB: 54 of positions and 5 of filters, and nothing else above 3.
+
+The 29% was probably mostly age. The run on 100 validators was 50 s long and the other 300 s, and on 20 validators the same build's
+median peak was 118 MB after 45 s and 142 MB after 170 s. We did not repeat the large runs.
+
+## Positions
+
+| | Leaf's peak, MB | Relay's | Leaf's cores |
+|---|---|---|---|
+| Hash tables, 16 bytes a slot | 138 | 210 | 0.051 |
+| Sorted pages, each allocated to its size (`c2a373f`) | 116 | 143 | 0.049 |
+| Hash tables again | 139 | 211 | 0.043 |
+| **Sorted pages of 256 bytes** (`a43d9f9`) | **103** | **128** | 0.043 |
+
+The rows with pages include the collector's new slack, which was 12 and 32 MB in the first. Pages of their own size looked tighter, but they
+left holes as they grew (57 MB live in 85 MB in use), and gave the collector a pointer each.
+
+A page costs more to search than a hash table. In seven leaves' profiles execution rose from 7.9 to 9.2 s. Checkpoints fell from 1.5 to 1.0,
+collection from 0.9 to 0.4, writing the ref index from 0.5 to 0.3, and finalizing from 1.1 to 0.5, since pending refs left a Go map. In all it is a draw.
+A member's list of pages is one array, so near the limit of 2^24 positions a split moves megabytes. Pages that a member frees stay its own until a restart.
+
+The same 30-minute soak on both, the median validator's memory in MB:
+
+| From minute | 0 | 5 | 10 | 15 | 20 | 25 |
+|---|---|---|---|---|---|---|
+| Before | 143 | 157 | 182 | | | |
+| `a43d9f9` | 109 | 106 | 123 | 126 | 143 | 144 |
+
+The machine froze for minutes during the second half of the first, so that half says nothing. To be flat whatever the state, cold pages would have to go
+to disk, with a read for each cold account. That was not built.
+
+## CPU: what was tried
+
+| | | |
+|---|---|---|
+| Bisecting for each read and write, with no hint | 5.0 µs a transfer in `BenchmarkBlocks`; 3.6 with a window's searches in step | Hints kept |
+| Prefetching the cash's pages and the pending refs too | 20.96 s against 20.85 s of execution, over 20 validators | Dropped |
+| Asking for huge pages for the heap | 2.8 to 3.1 µs against 3.3 to 3.5: some 3% of a leaf, for reaching into the runtime's memory | Dropped |
+| Taking the absent keys from the total | A certificate of 1,400 in 2,000: 3.3 ms to 2.2; of 1,900: 3.6 to 1.8 (`BenchmarkVerifySum`, three alternating runs) | Kept |
+
+The last does nothing for 20 validators. On 2,000 it should save a leaf one or two thousandths of a core, which has not been measured.
+What is left of a leaf is spread thin: execution 36%, BLS 13%, system calls 9%, the scheduler 7%, checkpoints 4%. No timer shows.
+
+## The ref log
+
+An entry was 44 bytes, its checksum 4 and its share of the index 14. The index holds only a fingerprint and a number, so little is kept twice.
+Height and position now share a word, which makes 58 bytes in all instead of 62.
+
+Cutting the terms' hash to 64 bits as well (`c2a373f`, and so in the soak above) made it 50, and was wrong. We had thought that a collision could only harm
+the sender who made it. But 2^32 tries find one, and the honest cosigner of the second DvP then never gets a receipt. It is 128 bits again.
+
+A manifest listed every piece of the log, and would have outgrown a message in weeks. It now lists 64, and the rest are read from the checkpoint's first pieces.
+
+**No bound is possible under the present promise.** A ref is any text, and may never settle twice, so a validator must be able to tell each
+one that was used from each that wasn't. The expiry doesn't help: it is not among the terms, just so that a lost instruction can be signed again
+at any time for a definite answer. If its ref had been forgotten, that would settle it twice.
+
+A bound needs one of two changes, which are the members' to make:
+
+- **A trade date among the terms**, with refs unique for a date, and dates older than some window refused outright. Nothing settles twice, and the log is
+  dropped a day at a time. A retry after the window gets "too old", and must ask an archive for its outcome.
+- **Refs that count up.** A member's used refs then shrink to a number and a few gaps, but its own references would no longer do.
