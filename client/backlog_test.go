@@ -1,11 +1,14 @@
 package client
 
 import (
+	"slices"
 	"testing"
 	"time"
 
+	"github.com/tidewater-clearing/tidewater/internal/api/apitest"
 	"github.com/tidewater-clearing/tidewater/internal/stake"
 	v1 "github.com/tidewater-clearing/tidewater/proto/tidewater/v1"
+	"github.com/tidewater-clearing/tidewater/receipt"
 )
 
 // backloggedClient has a suspected relay and a trusted leaf, and its mutex held.
@@ -77,5 +80,43 @@ func TestParcelsFillUpWhileRoomIsShort(t *testing.T) {
 	relay.inFlight = 0
 	if c.reviewParcels(p.created.Add(3 * linger)); !p.heldBy(relay) {
 		t.Error("the parcel was not sent once there was room")
+	}
+}
+
+func TestANodeThatSendsABacklogsReceiptsIsNotBehind(t *testing.T) {
+	t.Parallel()
+	chain := apitest.Start(t, 1)
+	withheld := make(chan *v1.FinalReceipts, 1)
+	node := startLiar(t, chain, 0, lie{response: func(response *v1.SettleResponse) {
+		if final := response.GetFinal(); len(final.GetReceipts()) > 0 {
+			response.Event = &v1.SettleResponse_Final{Final: &v1.FinalReceipts{Finality: final.Finality}}
+			select {
+			case withheld <- final:
+			default:
+			}
+		}
+	}})
+	c := warmClient(t, chain, []Node{node})
+	for i := range busyReceipts {
+		if err := c.Submit(t.Context(), chain.Transfer(i, 1), func(*receipt.Receipt, error) {}); err != nil {
+			t.Fatal(err)
+		}
+	}
+	eventually(t, "the node has them all", func() bool {
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		return !slices.ContainsFunc(c.queue, func(p *parcel) bool { return len(p.copies) == 0 || !p.copies[0].spread })
+	})
+	for range 3 {
+		chain.Step()
+	}
+	eventually(t, "the chain has moved on", func() bool {
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		return c.finalHeight() == 2
+	})
+	slow, began := new(link), time.Now()
+	if answers, err := c.onFinal(slow, <-withheld); err != nil || len(answers) != busyReceipts || slow.lagging(2, began) {
+		t.Errorf("%d answers and %v; the node lags: %t", len(answers), err, slow.lagging(2, began))
 	}
 }

@@ -19,7 +19,7 @@ We tried two things, one run each, and kept both:
 | third-killed | backlog over 10 s | passed | passed | passed |
 
 The second changes only how a devnet shares one machine, not the product. `long-stall` still misses, with 18,796 late in the next run:
-its backlog is one block of 20 MB, which a hundred validators must execute on eight cores.
+its backlog is one block of 20 MB, which a hundred validators must execute on eight cores. [backlog.md](backlog.md) goes on from there.
 
 ## The first runs, on a shared machine
 

@@ -1,0 +1,65 @@
+# Clearing a backlog
+
+After a stall, every waiting transfer is owed its receipt within 10 s. Three trials of [`make faults`](../docs/performance/faults.md)
+missed that, and so did a power cut on 2,000 validators. We read each block's size and times from the bench's records, and ran `perf`
+over the whole machine while it recovered.
+
+## Where the time went
+
+`long-stall` leaves 135,000 transfers, and 100 validators on eight cores. Every relay must check them, at about 30 µs each, and every
+validator execute them, at about 4. The machine was full for 30 s, and the eight relays, which everyone waits for, had under a third of it.
+
+| What we found | What we did |
+|---|---|
+| Every busy node came under suspicion, so the client moved the backlog to fresh leaves, which checked it again and lagged in turn. | A backlog stays with the relays, unless one stops for 1.5 s or refuses, or a parcel's copies keep lapsing. Parcels fill up while they wait. Four relays at a time replace the leaves that stood in. |
+| A relay that was still sending a large block's receipts counted as behind, so they were all asked for again. No new batch was cut for five seconds. | New receipts count as work. |
+| Each of those retries opened the old block afresh: 2.4 of the relays' 33 core-seconds. | The last one stays open. |
+| Relays checked small batches one by one, in order of arrival, even those of a block that had been ratified without them. | They check up to 2,048 instructions at once, a block's first, and a ratified block's not at all. |
+| 92 leaves executed the backlog at the same moment as the relays. | A leaf executes a large block at a low priority. This helps only where validators share a machine, and those leaves finish some seconds later. |
+
+Worst waits, as the audit's `ten-seconds` counts them. Each figure is one run, on eight pinned cores of a machine that others were using,
+which took up to a fifth of those cores too. So neighbouring rows may differ only by luck, and the steps can't be told apart exactly.
+Packed positions and bare batches arrived meanwhile, and have their part in it.
+
+| | long-stall | random-23 | random-27 |
+|---|---|---|---|
+| Before, at `6eb0ef0` | 32.1 s | 27.1 s | 21.2 s |
+| The backlog stays with the relays, and the old block stays open | 22.7 s | | |
+| Packed positions, bare batches, lots, no check once ratified | 16.5 s | | |
+| Receipts count as work, and leaves give way | 11.3 and 16.1 s | 9.9 s | 7.7 s |
+| A block's batches are checked first, at `e84d5ed` | 9.4 s | 8.6 s | |
+| The same changes, on a later commit | 12.0 s | | 6.9 s |
+| That, on six cores | 19.3 s | | 9.6 s |
+
+**`long-stall` is not cured:** with all these changes it passed once and missed once, and it misses on six cores. What is left is mostly
+the relays' signature checks. `power-cut` (5.7 s), `split` (4.9 s), `censor`, `stampede` and `kill-largest` passed at `e84d5ed`.
+
+## What we tried and dropped
+
+**Taking submissions throughout a stall**, instead of for its first 30 s, so that they are checked while the machine is idle. The worst
+wait was 26.1 s: the backlog became one block of 136,000, which the returning relays had to check before anything moved. It also lets
+memory grow for minutes.
+
+## The validators that never came back
+
+After the power cut, 39 validators on five machines were not seen voting again. The progress line called them down, and we guessed at
+crashes, ports or a slow start. None had crashed, and they had started within about 12 s. Their samples showed the rest. These were among
+the slowest machines, and each leaf there got 0.04 core and often took over 3 s to answer for its metrics. Yet many received half as
+many bytes again as a healthy leaf, or more, and stored a fraction of them. They sent tens of kilobytes of requests a second.
+
+A validator that reads slowly takes its own delay for its peers', and asked two or three more for everything missing, every second.
+In the test's model, a leaf fetches 404 batches and reads its sockets twice a second:
+
+| Reading them once takes | Before | Waiting longer once copies arrive | Credit for answers |
+|---|---|---|---|
+| 2 s | 5.0 s, 14 copies | 5.5 s, 11 copies | 2.5 s, 1 copy |
+| 10 s | 40.5 s, 33 copies | 53.0 s, 28 copies | 10.5 s, 1 copy |
+
+Copies are too late a sign, since a request can't be taken back. Now each answer earns its sender 40 ms, up to a second, in which nobody
+else is asked. That first let a faulty peer earn credit for ever with batches that didn't matter ([bugs.md](bugs.md)), so after 3 s another
+is asked regardless, which makes the second row 14.0 s and 1.8 copies. Catching up also no longer
+fetches what the feed has delivered. The model shows that this can happen, not that nothing else did; so the bench now records why a
+validator doesn't vote yet, and how long it waits for a core.
+
+We left the start alone. With 2,000 validators and a million accounts it takes 0.4 s of one core, half of it for the positions, and then
+about 4 µs for each transfer since the last checkpoint.
