@@ -33,53 +33,62 @@ with two proposers a wave and clocks minutes apart. Earlier runs failed to resum
 We expected a fork without `once` too, and got none in 3,000 seeds, only deadlocks. The core signs about one
 tip at a time, which happens to cover for it.
 
-**At 9b96436** seeds 0 to 100,008 are clean. Of 100,800 further seeds **one fails to resume, and is still open**: 274945. Its genesis
-gives each validator one uplink and one collector, and only one of its three relays is any good, so for 300 s it makes only empty emergency
-blocks. Nothing unsafe happens. Having leaves rove faster didn't cure it.
+**At 9b96436** one of 100,800 further seeds failed to resume: 274945, with one uplink each and one good relay in three. Having leaves rove
+faster didn't cure it, because roving was the cause: they left the good relay as readily as a bad one. Any change to the core sends a seed
+another way, so we tried each cure on the old code, switched on only at the healing. Repeating validations after the request resumed in 105 s,
+and adding uplinks instead of swapping them in 8.8 s. Both are in.
+
+**At 617e2a1** seeds 0 to 100,008 are clean, and resume in 3.9 s at the median and 15.4 s at p99. The worst, 37167, took 259 s for one leaf
+behind a bad relay, and takes 19 s at 2c7ebf4. Of seeds 300,000 to 379,999 there, **one fails to resume, and is still open**: 325715.
+It has a bare quorum, two proposers a wave and clocks minutes apart, and makes an empty emergency block every 20 s. Nothing unsafe happens. We suspect
+that few of its iterations can succeed at all, while each emergency block doubles the wait for the next try.
 
 ## 30% of stake drops out
 
-`tidewater sim outages --seeds 1008` (at 39f83a0), with 2,000 validators. "Proposers" and "collectors" are
+`tidewater sim outages --seeds 1008` (at 617e2a1), with 2,000 validators. "Proposers" and "collectors" are
 those of the next height, "relays" the smallest of them, and "uplinks" as many leaves' as can be had.
 
 | Victims | runs | median | p99 | the worst run's p99 | worst |
 |---|---|---|---|---|---|
-| collectors, reset | 63 | 4.10 s | 5.16 s | 5.42 s | 5.80 s |
-| collectors, silent | 63 | 4.10 s | 5.17 s | 5.76 s | 6.15 s |
-| largest, reset | 63 | 4.09 s | 5.13 s | 5.46 s | 5.85 s |
-| largest, silent | 63 | 4.09 s | 5.13 s | 5.31 s | 5.68 s |
-| proposers, reset | 63 | 4.03 s | 5.15 s | 5.63 s | 6.01 s |
-| proposers, silent | 63 | 4.04 s | 5.17 s | 5.72 s | 6.11 s |
-| random, reset | 63 | 4.05 s | 5.10 s | 5.33 s | 5.72 s |
-| random, silent | 63 | 4.06 s | 5.11 s | 5.45 s | 5.83 s |
-| region, reset | 63 | 4.10 s | 5.16 s | 5.45 s | 5.84 s |
-| region, silent | 63 | 4.10 s | 5.16 s | 5.84 s | 6.22 s |
-| relays, reset | 63 | 4.09 s | 5.13 s | 5.80 s | 6.18 s |
-| relays, silent | 63 | 4.10 s | 5.17 s | 5.72 s | 6.10 s |
-| smallest, reset | 63 | 3.80 s | 4.80 s | 5.09 s | 5.47 s |
-| smallest, silent | 63 | 3.80 s | 4.81 s | 5.18 s | 5.56 s |
-| uplinks, reset | 63 | 4.09 s | 5.15 s | 5.69 s | 6.08 s |
-| uplinks, silent | 63 | 4.11 s | 5.68 s | 6.80 s | 7.18 s |
-| all | 1008 | 4.04 s | 5.15 s | 6.80 s | 7.18 s |
+| collectors, reset | 63 | 4.08 s | 5.13 s | 5.17 s | 5.71 s |
+| collectors, silent | 63 | 4.09 s | 5.17 s | 5.69 s | 6.08 s |
+| largest, reset | 63 | 4.08 s | 5.13 s | 5.17 s | 5.68 s |
+| largest, silent | 63 | 4.08 s | 5.13 s | 5.30 s | 5.70 s |
+| proposers, reset | 63 | 4.03 s | 5.12 s | 5.30 s | 5.68 s |
+| proposers, silent | 63 | 4.04 s | 5.17 s | 5.66 s | 6.04 s |
+| random, reset | 63 | 4.05 s | 5.10 s | 5.41 s | 5.79 s |
+| random, silent | 63 | 4.06 s | 5.10 s | 5.45 s | 5.83 s |
+| region, reset | 63 | 4.10 s | 5.16 s | 5.38 s | 5.80 s |
+| region, silent | 63 | 4.10 s | 5.16 s | 5.80 s | 6.18 s |
+| relays, reset | 63 | 4.08 s | 5.13 s | 5.51 s | 5.89 s |
+| relays, silent | 63 | 4.10 s | 5.16 s | 5.71 s | 6.09 s |
+| smallest, reset | 63 | 3.80 s | 4.80 s | 5.13 s | 5.51 s |
+| smallest, silent | 63 | 3.80 s | 4.81 s | 5.21 s | 5.60 s |
+| uplinks, reset | 63 | 4.09 s | 5.14 s | 5.43 s | 5.81 s |
+| uplinks, silent | 63 | 4.11 s | 5.25 s | 6.33 s | 6.72 s |
+| all | 1008 | 4.04 s | 5.13 s | 6.33 s | 6.72 s |
+
+[leaves.md](leaves.md) has the figures before, and what is behind the worst.
 
 ## 30% of stake attacks
 
-`tidewater sim attacks` (at dfd6e67), with 2,000 validators. The attackers are the largest or at random.
+`tidewater sim attacks` (at 617e2a1), with 2,000 validators. The attackers are the largest or at random.
 
 | Attack | runs | median | p99 | the worst run's p99 | worst |
 |---|---|---|---|---|---|
-| blocks the seal, largest | 6 | 4.22 s | 6.03 s | 7.18 s | 7.56 s |
-| blocks the seal, random | 6 | 4.17 s | 6.36 s | 6.97 s | 7.35 s |
-| censors, largest | 6 | 3.89 s | 5.03 s | 5.12 s | 5.39 s |
-| censors, random | 6 | 3.86 s | 5.02 s | 5.11 s | 5.45 s |
-| never proposes, largest | 6 | 3.88 s | 5.26 s | 5.38 s | 5.65 s |
-| never proposes, random | 6 | 3.83 s | 5.11 s | 5.19 s | 5.53 s |
-| splits the vote, largest | 6 | 4.33 s | 5.89 s | 5.92 s | 6.07 s |
-| splits the vote, random | 6 | 4.36 s | 5.92 s | 6.22 s | 6.60 s |
+| blocks the seal, largest | 6 | 4.23 s | 6.06 s | 7.18 s | 7.56 s |
+| blocks the seal, random | 6 | 4.19 s | 6.37 s | 7.00 s | 7.38 s |
+| censors, largest | 6 | 3.89 s | 5.07 s | 5.14 s | 5.39 s |
+| censors, random | 6 | 3.86 s | 5.02 s | 5.12 s | 5.48 s |
+| never proposes, largest | 6 | 3.88 s | 5.26 s | 5.37 s | 5.62 s |
+| never proposes, random | 6 | 3.83 s | 5.12 s | 5.20 s | 5.53 s |
+| splits the vote, largest | 6 | 4.33 s | 5.89 s | 5.92 s | 6.09 s |
+| splits the vote, random | 6 | 4.37 s | 5.93 s | 6.26 s | 6.64 s |
 | all | 48 | 4.07 s | 5.84 s | 7.18 s | 7.56 s |
 
 Our first attack on the seal did nothing, because the hidden candidate simply won. It bites when only leaves
-are shown it, just after they have ratified the higher iteration. With 500 validators its worst wait was 8.8 s.
+are shown it, just after they have ratified the higher iteration. With 500 validators its worst wait was 8.8 s,
+and in 192 runs with 400 it was 10.8 s.
 
 ## A third of stake (at aa0943d)
 
@@ -89,11 +98,11 @@ are shown it, just after they have ratified the higher iteration. With 500 valid
   A relay keeps the last vote of each leaf that it has served, so that takes some minutes to level off. A stall
   is costly for the largest relays: the busiest receives 4.8 MB/s.
 
-## Traffic (at aa0943d)
+## Traffic (at 617e2a1)
 
 `sim traffic`, with 2,000 validators and 64 batches a block, in KB/s with TLS and without TCP:
 
 | | The median sends | receives | The busiest sends | receives |
 |---|---|---|---|---|
-| Healthy | 0.7 | 6.7 | 176 | 219 |
-| Every height in emergency mode | 0.8 | 8.0 | 309 | 543 |
+| Healthy | 0.7 | 3.5 | 114 | 221 |
+| Every height in emergency mode | 0.9 | 4.8 | 268 | 543 |
