@@ -6,7 +6,8 @@
 // instruction twice is harmless. So the client keeps a few nodes warm, sends
 // everything to one and soon after to a second, and takes each receipt from
 // whichever has it first. roster.go decides which nodes to use and which to
-// suspect; parcel.go keeps every outstanding instruction in good hands.
+// suspect; parcel.go keeps every outstanding instruction in good hands; and
+// objections.go decides when to believe a rejection.
 package client
 
 import (

@@ -9,7 +9,6 @@ import (
 
 	"connectrpc.com/connect"
 
-	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/stake"
 	v1 "github.com/tidewater-clearing/tidewater/proto/tidewater/v1"
 )
@@ -211,29 +210,6 @@ func (c *Client) acknowledge(l *link, acknowledgement *v1.Acknowledgement, now t
 		return nil, nil
 	}
 	return p, nil
-}
-
-// onObjections believes at once only what the client can check for itself.
-func (c *Client) onObjections(l *link, p *parcel, objections map[uint32]error) (answers []answer, _ error) {
-	certain := map[uint32]error{}
-	for index := range objections {
-		if int64(index) >= int64(len(p.items)) {
-			return nil, fmt.Errorf("%w: a rejection of nothing", ErrForged)
-		}
-		if fault := c.signatures.VerifyEach([][]byte{p.items[index].encoded})[0]; errors.Is(fault, instruction.ErrBadSignature) {
-			certain[index] = rejected(fault)
-		}
-	}
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	for index, objection := range objections {
-		if it := p.items[index]; certain[index] != nil {
-			answers = c.conclude(answers, p, it, nil, certain[index])
-		} else if !it.answered.Load() {
-			p.object(l, it, objection)
-		}
-	}
-	return answers, nil
 }
 
 func (c *Client) onSpread(l *link, number uint64) {

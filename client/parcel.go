@@ -2,7 +2,6 @@ package client
 
 import (
 	"context"
-	"errors"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -16,8 +15,9 @@ import (
 // every parcel at every review: enough nodes in good standing must hold it.
 // Enough is one at first; Options.Copies as soon as that node says that other
 // validators have it, or fails to; more if none of them soon says so; and in the
-// end one, since then the parcel only needs someone to send its receipts. A copy stops counting when its node
-// is suspected, turns part of it away, or lets a final block pass without it.
+// end one, since then the parcel only needs someone to send its receipts. A copy
+// stops counting when its node is suspected, turns part of it away, or lets a final
+// block pass without it.
 //
 // No timer alone sends more than maxHedges further copies, so a stall of any
 // length costs nothing beyond the pings.
@@ -312,41 +312,6 @@ func (h *holding) overdue(block *receipt.Block) bool {
 	return block.Height >= h.due+2 || block.Height >= h.due && int64(block.Time) > h.sent.Add(inclusionTime).UnixMilli()
 }
 
-// verdict believes an objection once credible nodes agree on it and no working
-// node that might yet get the instruction through has said otherwise. Unless an
-// honest validator must be among them, every working node first gets its chance.
-func (c *Client) verdict(p *parcel, it *item) error {
-	if it.objection == nil || !c.credible(it.objectors) {
-		return nil
-	}
-	untried := func(l *link) bool { return l.standing > failing && !p.tried.Has(l.validator) }
-	if !c.includesHonest(it.objectors) && slices.ContainsFunc(c.links, untried) {
-		return nil
-	}
-	for _, h := range p.copies {
-		if h.link.standing > failing && !it.objectors.Has(h.link.validator) {
-			return nil
-		}
-	}
-	if rejection, ok := errors.AsType[*RejectedError](it.objection); ok {
-		rejection.Nodes = it.objectors.Len()
-	}
-	return it.objection
-}
-
-// object notes that a node will not answer an item. If any node says that it
-// has an outcome, it is never called rejected.
-func (p *parcel) object(l *link, it *item, objection error) {
-	it.objectors.Add(l.validator)
-	if it.objection != ErrPruned {
-		it.objection = objection
-	}
-	if h := p.copyAt(l); h != nil {
-		h.refused = true
-	}
-	p.disputed = true
-}
-
 // abandon answers each open item for which there is a reason with that reason.
 func (o *outbox) abandon(answers []answer, p *parcel, reason func(*item) error) []answer {
 	for _, it := range p.items {
@@ -372,12 +337,4 @@ func (o *outbox) conclude(answers []answer, p *parcel, it *item, r *receipt.Rece
 		p.recount()
 	}
 	return append(answers, answer{it.done, r, err})
-}
-
-// recount lets copies count again once all that their nodes rejected is gone.
-func (p *parcel) recount() {
-	p.disputed = slices.ContainsFunc(p.items, func(it *item) bool { return it.objection != nil && !it.answered.Load() })
-	for i := range p.copies {
-		p.copies[i].refused = p.copies[i].refused && p.disputed
-	}
 }

@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/tidewater-clearing/tidewater/internal/chain"
-	"github.com/tidewater-clearing/tidewater/internal/stake"
 	"github.com/tidewater-clearing/tidewater/receipt"
 )
 
@@ -316,17 +315,4 @@ func prefer(links []*link, better func(*link) bool) []*link {
 		return links
 	}
 	return slices.DeleteFunc(links, func(l *link) bool { return !better(l) })
-}
-
-// credible reports whether so many nodes can be taken at their word. Failing an
-// honest one for certain, it takes several, or all that the client was given.
-func (c *Client) credible(nodes stake.Set) bool {
-	const jury = 6
-	return c.includesHonest(nodes) || nodes.Len() >= min(jury, len(c.candidates))
-}
-
-// includesHonest reports whether the validators hold a third of stake or more.
-func (c *Client) includesHonest(nodes stake.Set) bool {
-	table := c.network.Table
-	return table.Sum(nodes) > table.Total()-stake.Quorum(table.Total())
 }

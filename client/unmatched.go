@@ -47,8 +47,8 @@ func (n *Connection) unmatched(ctx context.Context, signer instruction.Signer, c
 		return Waiting{}, err
 	}
 	waiting := Waiting{Height: response.Height, Omitted: int(response.Omitted)}
-	for _, encoded := range response.Instructions {
-		in, err := instruction.DecodeBody(encoded)
+	for _, body := range response.Instructions {
+		in, err := instruction.DecodeBody(body)
 		if err != nil || !in.Concerns(signer.Member) {
 			return Waiting{}, errors.Join(ErrForged, err)
 		}

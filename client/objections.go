@@ -1,0 +1,92 @@
+package client
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/internal/stake"
+)
+
+// A node objects to an instruction by rejecting it, or by saying that its receipt
+// has been pruned. Neither comes with a proof, so one node's word is not enough.
+
+// onObjections believes at once only what the client can check for itself.
+func (c *Client) onObjections(l *link, p *parcel, objections map[uint32]error) (answers []answer, _ error) {
+	certain := map[uint32]error{}
+	for index := range objections {
+		if int64(index) >= int64(len(p.items)) {
+			return nil, fmt.Errorf("%w: a rejection of nothing", ErrForged)
+		}
+		if fault := c.signatures.VerifyEach([][]byte{p.items[index].encoded})[0]; errors.Is(fault, instruction.ErrBadSignature) {
+			certain[index] = rejected(fault)
+		}
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for index, objection := range objections {
+		if it := p.items[index]; certain[index] != nil {
+			answers = c.conclude(answers, p, it, nil, certain[index])
+		} else if !it.answered.Load() {
+			p.object(l, it, objection)
+		}
+	}
+	return answers, nil
+}
+
+// object notes that a node will not answer an item. If any node says that it
+// has an outcome, it is never called rejected.
+func (p *parcel) object(l *link, it *item, objection error) {
+	it.objectors.Add(l.validator)
+	if it.objection != ErrPruned {
+		it.objection = objection
+	}
+	if h := p.copyAt(l); h != nil {
+		h.refused = true
+	}
+	p.disputed = true
+}
+
+// verdict believes an objection once credible nodes agree on it and no working
+// node that might yet get the instruction through has said otherwise. Unless an
+// honest validator must be among them, every working node first gets its chance.
+func (c *Client) verdict(p *parcel, it *item) error {
+	if it.objection == nil || !c.credible(it.objectors) {
+		return nil
+	}
+	untried := func(l *link) bool { return l.standing > failing && !p.tried.Has(l.validator) }
+	if !c.includesHonest(it.objectors) && slices.ContainsFunc(c.links, untried) {
+		return nil
+	}
+	for _, h := range p.copies {
+		if h.link.standing > failing && !it.objectors.Has(h.link.validator) {
+			return nil
+		}
+	}
+	if rejection, ok := errors.AsType[*RejectedError](it.objection); ok {
+		rejection.Nodes = it.objectors.Len()
+	}
+	return it.objection
+}
+
+// credible reports whether so many nodes can be taken at their word. Failing an
+// honest one for certain, it takes several, or all that the client was given.
+func (c *Client) credible(nodes stake.Set) bool {
+	const jury = 6
+	return c.includesHonest(nodes) || nodes.Len() >= min(jury, len(c.candidates))
+}
+
+// includesHonest reports whether the validators hold a third of stake or more.
+func (c *Client) includesHonest(nodes stake.Set) bool {
+	table := c.network.Table
+	return table.Sum(nodes) > table.Total()-stake.Quorum(table.Total())
+}
+
+// recount lets copies count again once all that their nodes rejected is gone.
+func (p *parcel) recount() {
+	p.disputed = slices.ContainsFunc(p.items, func(it *item) bool { return it.objection != nil && !it.answered.Load() })
+	for i := range p.copies {
+		p.copies[i].refused = p.copies[i].refused && p.disputed
+	}
+}
