@@ -10,6 +10,7 @@ import (
 
 	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/internal/wire"
 	"github.com/tidewater-clearing/tidewater/receipt"
 )
 
@@ -50,11 +51,9 @@ func ParseDraft(data []byte, network *genesis.File) (*Draft, error) {
 	}
 	for _, listed := range file.Signatures {
 		signature := instruction.Signature{Member: listed.Member, KeyVersion: listed.KeyVersion}
-		decoded, err := hex.DecodeString(listed.Signature)
-		if err != nil || len(decoded) != len(signature.Bytes) {
+		if wire.FromHex(signature.Bytes[:], []byte(listed.Signature)) != nil {
 			return nil, fmt.Errorf("signatures: that of member %d is malformed", listed.Member)
 		}
-		copy(signature.Bytes[:], decoded)
 		in.Signatures = append(in.Signatures, signature)
 	}
 	return &Draft{in, network}, nil

@@ -4,13 +4,13 @@
 package form
 
 import (
-	"encoding/hex"
 	"fmt"
 	"maps"
 	"slices"
 	"strconv"
 
 	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/internal/wire"
 	"github.com/tidewater-clearing/tidewater/receipt"
 )
 
@@ -50,9 +50,8 @@ func Parse(fields map[string]string, sender uint64, expiry int64) (instruction.I
 
 // ParseKey reads a member's public key as `tidewater keygen member` prints it.
 func ParseKey(text string) (key instruction.Key, ok bool) {
-	decoded, err := hex.DecodeString(text)
-	copy(key[:], decoded)
-	return key, err == nil && len(decoded) == len(key)
+	err := wire.FromHex(key[:], []byte(text))
+	return key, err == nil
 }
 
 // reader keeps its first error.

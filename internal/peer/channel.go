@@ -39,8 +39,8 @@ func (c Channel) MaxPayload() int { return channels[c].maxPayload }
 // Traffic counts one channel's messages since the start. Bytes include frame
 // headers, but not those of TLS and TCP.
 type Traffic struct {
-	SentBytes, SentMessages         uint64
-	ReceivedBytes, ReceivedMessages uint64
+	SentBytes, SentMessages uint64
+	ReceivedBytes           uint64
 	// Dropped counts messages that were stale or found no room.
 	Dropped uint64
 }
@@ -52,7 +52,7 @@ type Stats struct {
 }
 
 type counters struct {
-	sentBytes, sentMessages, receivedBytes, receivedMessages, dropped atomic.Uint64
+	sentBytes, sentMessages, receivedBytes, dropped atomic.Uint64
 }
 
 // Stats returns the current counts.
@@ -66,11 +66,10 @@ func (t *Transport) Stats() Stats {
 	for channel := range t.traffic {
 		c := &t.traffic[channel]
 		stats.Channels[channel] = Traffic{
-			SentBytes:        c.sentBytes.Load(),
-			SentMessages:     c.sentMessages.Load(),
-			ReceivedBytes:    c.receivedBytes.Load(),
-			ReceivedMessages: c.receivedMessages.Load(),
-			Dropped:          c.dropped.Load(),
+			SentBytes:     c.sentBytes.Load(),
+			SentMessages:  c.sentMessages.Load(),
+			ReceivedBytes: c.receivedBytes.Load(),
+			Dropped:       c.dropped.Load(),
 		}
 	}
 	return stats

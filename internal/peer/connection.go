@@ -100,7 +100,6 @@ func (c *connection) deliver(f frame) {
 	t.traffic[f.channel].receivedBytes.Add(uint64(f.size))
 	if f.last {
 		cost += messageCost
-		t.traffic[f.channel].receivedMessages.Add(1)
 		if handler := t.handlers[f.channel]; handler != nil && (t.tap == nil || t.tap.Incoming(c.link.peer, f.channel, f.payload)) {
 			handler(c.link.peer, f.payload)
 		}

@@ -248,13 +248,12 @@ func (t *Transport) spawn(work func()) {
 	}
 }
 
-// sleep reports whether the transport is still running afterwards.
-func (t *Transport) sleep(duration time.Duration) bool {
+// sleep ends early if the transport stops.
+func (t *Transport) sleep(duration time.Duration) {
 	if duration > 0 {
 		select {
 		case <-time.After(duration):
 		case <-t.lifetime.Done():
 		}
 	}
-	return t.lifetime.Err() == nil
 }

@@ -4,6 +4,7 @@ import (
 	"encoding/csv"
 	"errors"
 	"os"
+	"slices"
 	"strconv"
 )
 
@@ -19,7 +20,7 @@ func WriteFile(path string, columns []string, fill func(*Writer)) error {
 	if err != nil {
 		return err
 	}
-	writer := Writer{lines: csv.NewWriter(file), fields: append([]string(nil), columns...)}
+	writer := Writer{lines: csv.NewWriter(file), fields: slices.Clone(columns)}
 	writer.End()
 	fill(&writer)
 	writer.lines.Flush()
