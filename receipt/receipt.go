@@ -47,8 +47,9 @@ type Block struct {
 // A Receipt is the verified, final outcome of an instruction.
 type Receipt struct {
 	*Block
-	// Instruction is the copy that the ledger executed. If it was sent more
-	// than once, its expiry and signatures may be those of an earlier try.
+	// Instruction is the copy that the ledger executed. If it was sent more than
+	// once, its expiry and signers may be those of an earlier try. Its Signatures
+	// only name the signers: their bytes are in no receipt.
 	Instruction instruction.Instruction
 	Outcome     instruction.Outcome
 	// Order sorts a block's receipts as they were executed. It has gaps: it is

@@ -6,53 +6,17 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strings"
 	"time"
 
 	"connectrpc.com/connect"
 
 	"github.com/tidewater-clearing/tidewater/instruction"
-	"github.com/tidewater-clearing/tidewater/internal/access"
 	"github.com/tidewater-clearing/tidewater/internal/chain"
 	"github.com/tidewater-clearing/tidewater/internal/replica"
 	"github.com/tidewater-clearing/tidewater/internal/store"
 	v1 "github.com/tidewater-clearing/tidewater/proto/tidewater/v1"
 	"github.com/tidewater-clearing/tidewater/receipt"
 )
-
-// caller returns the token that the call carries, if it is good.
-func (s *Server) caller(ctx context.Context) (access.Token, error) {
-	call, _ := connect.CallInfoForHandlerContext(ctx)
-	text, found := strings.CutPrefix(call.RequestHeader().Get("Authorization"), "Bearer ")
-	if !found {
-		return access.Token{}, unauthenticated(errors.New("give `Bearer TOKEN`, with a token from `tidewater token`"))
-	}
-	token, err := access.ParseToken(text)
-	if err != nil {
-		return token, unauthenticated(err)
-	}
-	return token, s.authorise(token)
-}
-
-// authorise accepts only a member's current key, so replacing a stolen key
-// also ends what it could read.
-func (s *Server) authorise(token access.Token) error {
-	if err := s.current(); err != nil {
-		return err
-	}
-	member, known := s.backend.Ledger.Member(token.Member)
-	if !known || member.KeyVersion != token.KeyVersion {
-		return unauthenticated(fmt.Errorf("member %d is unknown, or version %d is not its current key", token.Member, token.KeyVersion))
-	}
-	if err := token.Check(s.backend.Network.ID, member.Key, s.backend.Self, time.Now()); err != nil {
-		return unauthenticated(err)
-	}
-	return nil
-}
-
-func unauthenticated(err error) error {
-	return connect.NewError(connect.CodeUnauthenticated, fmt.Errorf("authorization: %w", err))
-}
 
 // GetStatus implements the schema.
 func (s *Server) GetStatus(ctx context.Context, request *v1.GetStatusRequest) (*v1.GetStatusResponse, error) {
@@ -110,11 +74,11 @@ func (s *Server) finalStatus(ref string, place replica.Place) (*v1.InstructionSt
 }
 
 func inclusion(outcomes *replica.Excerpt, index int) []byte {
-	encoded, outcome := outcomes.Leaf(index)
+	body, outcome := outcomes.Leaf(index)
 	path := outcomes.Path(index)
 	var leaf [320]byte
-	out := make([]byte, 0, 16+len(encoded)+len(path)*len(chain.Hash{}))
-	return receipt.AppendInclusion(out, instruction.AppendLeaf(leaf[:0], encoded, outcome), index, outcomes.Len(), path)
+	out := make([]byte, 0, 16+len(body)+len(path)*len(chain.Hash{}))
+	return receipt.AppendInclusion(out, instruction.AppendLeaf(leaf[:0], body, outcome), index, outcomes.Len(), path)
 }
 
 // reserve claims room for a call to wait on so many instructions.
@@ -209,34 +173,6 @@ func sendOutcomes(ctx context.Context, stream *connect.ServerStream[v1.WatchOutc
 		}
 	}
 	return nil
-}
-
-// admitListing identifies the caller before it waits its turn, so that a stranger can't hold up members.
-func (s *Server) admitListing(ctx context.Context) (token access.Token, release func(), err error) {
-	if token, err = s.caller(ctx); err != nil {
-		return token, nil, err
-	}
-	if err := s.listing.Acquire(ctx, 1); err != nil {
-		return token, nil, err
-	}
-	return token, func() { s.listing.Release(1) }, nil
-}
-
-// ListPositions implements the schema.
-func (s *Server) ListPositions(ctx context.Context, request *v1.ListPositionsRequest) (*v1.ListPositionsResponse, error) {
-	token, release, err := s.admitListing(ctx)
-	if err != nil {
-		return nil, err
-	}
-	defer release()
-	height, holdings := s.backend.Ledger.Positions(token.Member)
-	response := &v1.ListPositionsResponse{Stage: v1.Stage_STAGE_FINAL, Height: height}
-	for _, holding := range holdings {
-		if request.Account == nil || *request.Account == holding.Account.Number {
-			response.Positions = append(response.Positions, &v1.Position{Account: holding.Account.Number, Asset: holding.Asset, Quantity: holding.Quantity})
-		}
-	}
-	return response, nil
 }
 
 func storeError(height uint64, err error) error {

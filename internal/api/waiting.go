@@ -135,8 +135,8 @@ func (l *waitingList) resolve(outcomes *replica.Outcomes) {
 	matches := map[*session][]match{}
 	var in instruction.Instruction
 	for leaf := 0; leaf < outcomes.Len() && l.count > 0; leaf++ {
-		encoded, _ := outcomes.Leaf(leaf)
-		if in.ParseBody(encoded) != nil || l.watches[nameOf(&in)] == nil {
+		body, _ := outcomes.Leaf(leaf)
+		if in.ParseBody(body) != nil || l.watches[nameOf(&in)] == nil {
 			continue
 		}
 		var buffer [128]byte

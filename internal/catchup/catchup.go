@@ -6,7 +6,7 @@
 // fetches from many at once: final blocks and their batches, after a checkpoint
 // if that is cheaper or the blocks are gone. Each answer is checked as it
 // arrives, so a lie is traced to its teller. The desks' signatures are not
-// checked again: a final block has a quorum's word for them.
+// even fetched: a final block has a quorum's word for them.
 //
 // Whatever has been applied or staged is on disk, so after a crash the same
 // procedure simply finds less to do.

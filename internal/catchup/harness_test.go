@@ -176,7 +176,7 @@ func (c *cluster) grow(height int) {
 // transfers makes instructions that are all well-formed.
 func transfers(count int) (encoded [][]byte) {
 	for i := range count {
-		body := ledgertest.Unsigned(instruction.Instruction{
+		body := ledgertest.Body(instruction.Instruction{
 			Kind: instruction.FOP, Ref: fmt.Sprint("bulk-", i), Expiry: 1 << 42, To: instruction.Account{Member: 1},
 			ISIN: ledgertest.Bonds[0], Quantity: 1,
 		}, nil)

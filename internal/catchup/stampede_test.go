@@ -39,7 +39,7 @@ func BenchmarkStampede(b *testing.B) {
 			if i%2 == 0 {
 				in.Kind, in.Currency, in.Amount = instruction.DVP, ledgertest.Currencies[0], 99_000
 			}
-			block = append(block, ledgertest.Unsigned(in, nil))
+			block = append(block, ledgertest.Body(in, nil))
 		}
 		c.extend(block)
 	}

@@ -15,8 +15,8 @@ var network = &genesis.File{Name: "test"}
 // drafts returns some of every kind.
 func drafts() (all []*Draft) {
 	for source := ledgertest.NewSource(1); len(all) < 300; {
-		for _, encoded := range source.Block(50, 1_000_000, nil) {
-			if in, err := instruction.DecodeBody(encoded); err == nil {
+		for _, body := range source.Block(50, 1_000_000, nil) {
+			if in, err := instruction.DecodeBody(body); err == nil {
 				all = append(all, &Draft{in, network})
 			}
 		}

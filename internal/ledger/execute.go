@@ -4,7 +4,6 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"hash"
-	"slices"
 
 	"github.com/tidewater-clearing/tidewater/instruction"
 )
@@ -49,7 +48,7 @@ type execution struct {
 }
 
 func (l *Ledger) begin(block Block, history History) *execution {
-	parent, count := l.tip(), len(block.Instructions)
+	parent, count := l.tip(), len(block.Bodies)
 	top := &layer{height: parent.height + 1, registry: parent.registry}
 	top.undo = undoLog{changes: l.scratch.changes, newest: make([]uint32, len(l.books))}
 	if cap(top.undo.changes) < 3*count {
@@ -64,9 +63,9 @@ func (l *Ledger) begin(block Block, history History) *execution {
 func (x *execution) run() error {
 	x.expireUnmatched()
 	scratch := &x.ledger.scratch
-	for first := 0; first < len(x.block.Instructions); first += stride {
-		window := scratch.window[:min(stride, len(x.block.Instructions)-first)]
-		if err := x.prepare(window, x.block.Instructions[first:]); err != nil {
+	for first := 0; first < len(x.block.Bodies); first += stride {
+		window := scratch.window[:min(stride, len(x.block.Bodies)-first)]
+		if err := x.prepare(window, x.block.Bodies[first:]); err != nil {
 			return err
 		}
 		x.prefetch(window)
@@ -83,11 +82,11 @@ func (x *execution) run() error {
 
 func (x *execution) digest() [32]byte { return [32]byte(x.positions.Sum(nil)) }
 
-func (x *execution) prepare(window []prepared, encoded [][]byte) error {
+func (x *execution) prepare(window []prepared, bodies [][]byte) error {
 	keys := x.ledger.scratch.keys[:len(window)]
 	for i := range window {
 		p := &window[i]
-		p.malformed, p.inHistory = p.ParseBody(encoded[i]) != nil, false
+		p.malformed, p.inHistory = p.ParseBody(bodies[i]) != nil, false
 		p.key, p.terms = FirstKey(p.Sender(), p.Ref), Terms(&p.Instruction)
 		p.bond, p.cash = assetCode(p.ISIN), assetCode(p.Currency)
 		keys[i] = p.key
@@ -103,14 +102,14 @@ func (x *execution) execute(p *prepared, index int) error {
 	if p.malformed || x.members.authorise(&p.Instruction, &x.ledger.roles) != nil {
 		return nil
 	}
-	leaf := Leaf{Instruction: x.block.Instructions[index], Source: int32(index)}
+	leaf := Leaf{Body: x.block.Bodies[index], Source: int32(index)}
 	firstTerms, used := p.firstTerms, p.inHistory
 	if !used {
 		first, pending := x.ledger.pending.find(p.key)
 		firstTerms, used = first.Terms, pending
 	}
 	if !used {
-		leaf.Outcome = x.decide(p, leaf.Instruction)
+		leaf.Outcome = x.decide(p, leaf.Body)
 		x.emit(leaf, p.key, p.terms)
 		return nil
 	}
@@ -132,13 +131,13 @@ func (x *execution) refuseReuse(leaf Leaf, p *prepared) error {
 }
 
 func (x *execution) emit(leaf Leaf, key RefKey, terms TermsHash) {
-	x.ledger.pending.add(Ref{Key: key, Terms: terms, Height: x.height, Position: uint32(len(x.leaves))})
+	x.ledger.pending.add(Ref{Key: key, Terms: terms, Height: x.height, Leaf: uint32(len(x.leaves))})
 	x.leaves = append(x.leaves, leaf)
 	x.refs++
 }
 
 // decide carries out an instruction whose ref is fresh.
-func (x *execution) decide(p *prepared, encoded []byte) instruction.Outcome {
+func (x *execution) decide(p *prepared, body []byte) instruction.Outcome {
 	if x.block.Time > p.Expiry {
 		return instruction.Expired
 	}
@@ -146,17 +145,13 @@ func (x *execution) decide(p *prepared, encoded []byte) instruction.Outcome {
 	case instruction.FOP, instruction.DVP:
 		return x.transfer(p)
 	case instruction.Deliver, instruction.Receive:
-		return x.match(p, encoded)
+		return x.match(p, body)
 	case instruction.Cancel:
 		return x.cancel(p)
-	case instruction.Issue:
-		return x.create(p, slices.Contains(x.ledger.roles.Issuers, p.By), p.bond, p.Quantity)
-	case instruction.Fund:
-		return x.create(p, slices.Contains(x.ledger.roles.CashAgents, p.By), p.cash, p.Amount)
-	case instruction.Redeem:
-		return x.destroy(p, slices.Contains(x.ledger.roles.Issuers, p.By), p.bond, p.Quantity, instruction.ShortOfSecurities)
-	case instruction.Withdraw:
-		return x.destroy(p, slices.Contains(x.ledger.roles.CashAgents, p.By), p.cash, p.Amount, instruction.ShortOfCash)
+	case instruction.Issue, instruction.Fund:
+		return x.create(p)
+	case instruction.Redeem, instruction.Withdraw:
+		return x.destroy(p)
 	case instruction.Admit:
 		return x.admit(p)
 	case instruction.Suspend, instruction.Reinstate:

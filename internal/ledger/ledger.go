@@ -61,13 +61,14 @@ type registry struct {
 // Block is what the ledger needs to know of a block.
 type Block struct {
 	// Time is in Unix milliseconds.
-	Time         int64
-	Instructions [][]byte
+	Time int64
+	// Bodies are its instructions, without their signatures.
+	Bodies [][]byte
 }
 
 // Leaf is one outcome of a block.
 type Leaf struct {
-	Instruction []byte
+	Body []byte
 	// Source is the instruction's index in the block, or Earlier.
 	Source  int32
 	Outcome instruction.Outcome
@@ -97,7 +98,7 @@ func newLedger(roles genesis.Roles, height uint64, state registry, books []*book
 func (l *Ledger) tip() *layer { return l.layers[len(l.layers)-1] }
 
 // Apply executes the next block, whose signatures have been checked. It keeps
-// no reference to the instructions, but the leaves do. It fails, changing
+// no reference to the bodies, but the leaves do. It fails, changing
 // nothing, only if history does.
 func (l *Ledger) Apply(block Block, history History) (Effects, error) {
 	l.mutex.Lock()
@@ -181,8 +182,8 @@ func (l *Ledger) Positions(member uint64) (uint64, []Holding) {
 	return final.height, book.holdings(member, final.assets)
 }
 
-// Unmatched returns the waiting instructions that member sent or is asked to
-// match, as of the last committed block, and that block's height.
+// Unmatched returns the bodies of the waiting instructions that member sent or is
+// asked to match, as of the last committed block, and that block's height.
 func (l *Ledger) Unmatched(member uint64) (uint64, [][]byte) {
 	l.mutex.Lock()
 	final := l.layers[l.final]

@@ -143,13 +143,13 @@ func (r *trial) apply() {
 		versions[id] = member.KeyVersion
 	}
 	block := Block{Time: 1_000_000 + 2000*int64(parent.height)}
-	block.Instructions = r.source.Block([]int{10, 40, 40, stride + 50}[r.source.IntN(4)], block.Time, versions)
+	block.Bodies = r.source.Block([]int{10, 40, 40, stride + 50}[r.source.IntN(4)], block.Time, versions)
 	want, effects := parent.naive.after(block), must(r.ledger.Apply(block, r.history))
 	var got []naiveLeaf
 	for i, leaf := range effects.Leaves {
-		got = append(got, naiveLeaf{string(leaf.Instruction), leaf.Outcome})
+		got = append(got, naiveLeaf{string(leaf.Body), leaf.Outcome})
 		r.seen[leaf.Outcome]++
-		if ref := effects.Refs[i]; ref.Height != parent.height+1 || ref.Position != uint32(i) {
+		if ref := effects.Refs[i]; ref.Height != parent.height+1 || ref.Leaf != uint32(i) {
 			r.Fatalf("the ref of leaf %d is %+v", i, ref)
 		}
 	}
@@ -192,7 +192,7 @@ func TestUnmatchedInstructionsAreBoundedAndExpireInBoundedSteps(t *testing.T) {
 	var flood [][]byte
 	for member := range uint64(3) {
 		for ref := range MaxUnmatched + 1 {
-			flood = append(flood, ledgertest.Unsigned(delivery(member, ref), nil))
+			flood = append(flood, ledgertest.Body(delivery(member, ref), nil))
 		}
 	}
 	late := delivery(2, 0)
@@ -203,7 +203,7 @@ func TestUnmatchedInstructionsAreBoundedAndExpireInBoundedSteps(t *testing.T) {
 	}{
 		{Block{10, flood}, map[instruction.Outcome]int{instruction.Unmatched: 3 * MaxUnmatched, instruction.TooManyUnmatched: 3}},
 		// Member 2's instructions have expired but are not yet gone: they must not match.
-		{Block{11, [][]byte{ledgertest.Unsigned(late, nil)}}, map[instruction.Outcome]int{instruction.Expired: maxExpiriesPerBlock, instruction.Unmatched: 1}},
+		{Block{11, [][]byte{ledgertest.Body(late, nil)}}, map[instruction.Outcome]int{instruction.Expired: maxExpiriesPerBlock, instruction.Unmatched: 1}},
 		{Block{12, nil}, map[instruction.Outcome]int{instruction.Expired: 3*MaxUnmatched - maxExpiriesPerBlock}},
 	} {
 		if got := tally(l, test.block); !maps.Equal(got, test.want) {
@@ -228,7 +228,7 @@ func TestFailedBlockChangesNothing(t *testing.T) {
 	for ref := range 2 * stride {
 		in := delivery(0, ref)
 		in.Kind += instruction.Kind(ref%2) * (instruction.Receive - instruction.Deliver)
-		block.Instructions = append(block.Instructions, ledgertest.Unsigned(in, nil))
+		block.Bodies = append(block.Bodies, ledgertest.Body(in, nil))
 	}
 	if _, err := l.Apply(block, new(failingHistory)); err == nil {
 		t.Fatal("the history's error was lost")
@@ -276,7 +276,7 @@ func TestLargeOpeningSurvivesItsEncoding(t *testing.T) {
 
 func FuzzRestore(f *testing.F) {
 	l := opened()
-	block := Block{Time: 1_000_000, Instructions: ledgertest.NewSource(1).Block(200, 1_000_000, nil)}
+	block := Block{Time: 1_000_000, Bodies: ledgertest.NewSource(1).Block(200, 1_000_000, nil)}
 	must(l.Apply(block, mapHistory{}))
 	f.Add(encode(l.Snapshot()))
 	f.Fuzz(func(t *testing.T, data []byte) {

@@ -21,7 +21,7 @@ const (
 
 // waiting is one side of a trade. It never changes.
 type waiting struct {
-	encoded              []byte
+	body                 []byte
 	key                  RefKey
 	terms                TermsHash
 	trade                [32]byte
@@ -75,10 +75,10 @@ func otherSide(in *instruction.Instruction) (side instruction.Kind, member uint6
 	return instruction.Deliver, in.From.Member
 }
 
-func (u *unmatched) add(in *instruction.Instruction, encoded []byte) {
+func (u *unmatched) add(in *instruction.Instruction, body []byte) {
 	_, counterparty := otherSide(in)
 	u.arrivals++
-	w := &waiting{encoded: bytes.Clone(encoded), key: FirstKey(in.Sender(), in.Ref), terms: Terms(in), trade: tradeOf(in, in.Kind),
+	w := &waiting{body: bytes.Clone(body), key: FirstKey(in.Sender(), in.Ref), terms: Terms(in), trade: tradeOf(in, in.Kind),
 		sender: in.Sender(), counterparty: counterparty, expiry: in.Expiry, arrival: u.arrivals}
 	u.bySender.ReplaceOrInsert(w)
 	u.byTrade.ReplaceOrInsert(w)
@@ -128,11 +128,11 @@ func (u *unmatched) all() [][]byte {
 
 func inOrderOfArrival(found []*waiting) [][]byte {
 	slices.SortFunc(found, func(a, b *waiting) int { return cmp.Compare(a.arrival, b.arrival) })
-	encoded := make([][]byte, len(found))
+	bodies := make([][]byte, len(found))
 	for i, w := range found {
-		encoded[i] = w.encoded
+		bodies[i] = w.body
 	}
-	return encoded
+	return bodies
 }
 
 // ownUnmatched returns this block's own copy of the waiting instructions.
@@ -145,7 +145,7 @@ func (x *execution) ownUnmatched() *unmatched {
 
 // match tries the trade at once if its other side is waiting, and both sides
 // then end alike. Otherwise the instruction waits.
-func (x *execution) match(p *prepared, encoded []byte) instruction.Outcome {
+func (x *execution) match(p *prepared, body []byte) instruction.Outcome {
 	if _, _, refusal := x.parties(p.From.Member, p.To.Member); refusal != unrefused {
 		return refusal
 	}
@@ -159,7 +159,7 @@ func (x *execution) match(p *prepared, encoded []byte) instruction.Outcome {
 		return instruction.TooManyUnmatched
 	}
 	sender.unmatched++
-	x.ownUnmatched().add(&p.Instruction, encoded)
+	x.ownUnmatched().add(&p.Instruction, body)
 	return instruction.Unmatched
 }
 
@@ -188,5 +188,5 @@ func (x *execution) end(w *waiting, outcome instruction.Outcome) {
 	u.byTrade.Delete(w)
 	u.byExpiry.Delete(w)
 	x.ownMembers().find(w.sender).unmatched--
-	x.emit(Leaf{Instruction: w.encoded, Source: Earlier, Outcome: outcome}, EndingKey(w.key), w.terms)
+	x.emit(Leaf{Body: w.body, Source: Earlier, Outcome: outcome}, EndingKey(w.key), w.terms)
 }

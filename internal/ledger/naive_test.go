@@ -32,7 +32,7 @@ type naiveRef struct {
 }
 
 type naiveLeaf struct {
-	encoded string
+	body    string
 	outcome instruction.Outcome
 }
 
@@ -62,8 +62,8 @@ func (n *naive) after(block Block) *naive {
 			n.end(func(w instruction.Instruction) bool { return w.SameTerms(&in) }, func() instruction.Outcome { return instruction.Expired })
 		}
 	}
-	for _, encoded := range block.Instructions {
-		in, err := instruction.DecodeBody(encoded)
+	for _, body := range block.Bodies {
+		in, err := instruction.DecodeBody(body)
 		if err != nil || !n.authorised(in) || n.seenTerms[string(in.AppendTerms(nil))] {
 			continue
 		}
@@ -72,7 +72,7 @@ func (n *naive) after(block Block) *naive {
 			outcome = n.decide(in, block.Time)
 		}
 		n.usedRefs[ref], n.seenTerms[string(in.AppendTerms(nil))] = true, true
-		n.leaves = append(n.leaves, naiveLeaf{string(encoded), outcome})
+		n.leaves = append(n.leaves, naiveLeaf{string(body), outcome})
 	}
 	return n
 }
@@ -212,11 +212,11 @@ func (n *naive) holdings(member uint64) []Holding {
 	return holdings
 }
 
-func (n *naive) unmatched(member uint64) (encoded [][]byte) {
+func (n *naive) unmatched(member uint64) (bodies [][]byte) {
 	for _, in := range n.waiting {
 		if in.Concerns(member) {
-			encoded = append(encoded, in.AppendBody(nil))
+			bodies = append(bodies, in.AppendBody(nil))
 		}
 	}
-	return encoded
+	return bodies
 }

@@ -17,10 +17,10 @@ type TermsHash = [16]byte
 
 // Ref says where a leaf is, and which terms its instruction had.
 type Ref struct {
-	Key      RefKey
-	Terms    TermsHash
-	Height   uint64
-	Position uint32
+	Key    RefKey
+	Terms  TermsHash
+	Height uint64
+	Leaf   uint32 // its index in the block
 }
 
 // History is the refs of every committed block. It is the part of the state that

@@ -137,13 +137,13 @@ func (d *decoder) unmatched(m *members) *unmatched {
 	u := newUnmatched()
 	var in instruction.Instruction
 	for count := d.count(maxMembers * MaxUnmatched); count > 0; count-- {
-		encoded := d.take(d.count(instruction.MaxSize))
-		if in.ParseBody(encoded) != nil || m.find(in.Sender()) == nil {
+		body := d.take(d.count(instruction.MaxSize))
+		if in.ParseBody(body) != nil || m.find(in.Sender()) == nil {
 			d.fail("bad unmatched instruction")
 			break
 		}
 		m.find(in.Sender()).unmatched++
-		u.add(&in, encoded)
+		u.add(&in, body)
 	}
 	return u
 }

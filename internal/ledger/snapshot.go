@@ -49,8 +49,8 @@ func (s *Snapshot) Write(w io.Writer) error {
 	e.members(s.at.members)
 	waiting := s.at.unmatched.all()
 	e.number(len(waiting))
-	for _, encoded := range waiting {
-		e.Write(wire.AppendBytes(e.AvailableBuffer(), encoded))
+	for _, body := range waiting {
+		e.Write(wire.AppendBytes(e.AvailableBuffer(), body))
 	}
 	e.assets(s.at.assets)
 	e.numbers(s.at.assets.owners...)

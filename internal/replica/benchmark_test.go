@@ -94,7 +94,7 @@ func (m *market) transfer(paid instruction.Kind) instruction.Instruction {
 
 func (m *market) block() (instructions [][]byte) {
 	for range blockTransfers {
-		instructions = append(instructions, ledgertest.Unsigned(m.transfer(instruction.DVP), nil))
+		instructions = append(instructions, ledgertest.Body(m.transfer(instruction.DVP), nil))
 	}
 	return instructions
 }
@@ -143,7 +143,7 @@ func (m *market) run(b *testing.B, v *validator, paid instruction.Kind, backlog 
 	for len(next) < backlog {
 		if in := m.transfer(instruction.Deliver); in.Kind == instruction.Deliver {
 			in.From.Member = uint64(len(next) % marketMembers)
-			next = append(next, ledgertest.Unsigned(in, nil))
+			next = append(next, ledgertest.Body(in, nil))
 		}
 	}
 	v.settle(next...)
@@ -162,9 +162,9 @@ func (m *market) run(b *testing.B, v *validator, paid instruction.Kind, backlog 
 		next = nil
 		for range blockTransfers {
 			in := m.transfer(paid)
-			if instructions = append(instructions, ledgertest.Unsigned(in, nil)); in.Kind == instruction.Deliver {
+			if instructions = append(instructions, ledgertest.Body(in, nil)); in.Kind == instruction.Deliver {
 				in.Kind = instruction.Receive
-				next = append(next, ledgertest.Unsigned(in, nil))
+				next = append(next, ledgertest.Body(in, nil))
 			}
 		}
 		l := v.world.child(v.tip(), instructions)

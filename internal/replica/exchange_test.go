@@ -36,7 +36,7 @@ func TestManifestDoesNotGrowWithTheRefLog(t *testing.T) {
 	var all [][]byte
 	grow := func(intervals int) (manifestSize int) {
 		for range intervals {
-			all = append(all, ledgertest.Unsigned(transfer(fmt.Sprint(len(all))), nil))
+			all = append(all, ledgertest.Body(transfer(fmt.Sprint(len(all))), nil))
 			leader.settle(all[len(all)-1])
 			for range testInterval - 1 {
 				leader.settle()
@@ -113,7 +113,7 @@ func TestImportInManyPieces(t *testing.T) {
 	leader, v := w.validator(), w.validator()
 	var many [][]byte
 	for i := range refsPerPiece + 100 {
-		many = append(many, ledgertest.Unsigned(transfer(fmt.Sprint(i)), nil))
+		many = append(many, ledgertest.Body(transfer(fmt.Sprint(i)), nil))
 	}
 	links := append([]link{leader.settle(many...)}, leader.lead(testInterval+testInterval/2-1)...)
 	m, _ := leader.manifest()

@@ -177,8 +177,8 @@ func (v *validator) agreeWith(leader *validator, links []link) {
 		}
 	}
 	for _, l := range links {
-		for _, encoded := range instructionsOf(l.batches) {
-			if in, err := instruction.DecodeBody(encoded); err == nil && v.placeOf(&in) != leader.placeOf(&in) {
+		for _, body := range bodiesOf(l.batches) {
+			if in, err := instruction.DecodeBody(body); err == nil && v.placeOf(&in) != leader.placeOf(&in) {
 				t.Fatalf("%q is at %v, not %v", in.Ref, v.placeOf(&in), leader.placeOf(&in))
 			}
 		}

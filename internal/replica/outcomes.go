@@ -55,7 +55,7 @@ func newGroup(leaves []ledger.Leaf) group {
 	hashes := make([]merkle.Hash, len(leaves))
 	contents := make([]byte, 0, 256)
 	for i, leaf := range leaves {
-		contents = instruction.AppendLeaf(contents[:0], leaf.Instruction, leaf.Outcome)
+		contents = instruction.AppendLeaf(contents[:0], leaf.Body, leaf.Outcome)
 		hashes[i] = merkle.Leaf(contents)
 	}
 	return group{leaves, merkle.NewTree(hashes)}
@@ -64,10 +64,10 @@ func newGroup(leaves []ledger.Leaf) group {
 // Len returns the number of leaves in the whole block.
 func (e *Excerpt) Len() int { return e.count }
 
-// Leaf returns an encoded instruction and its outcome.
+// Leaf returns an instruction's body and its outcome.
 func (e *Excerpt) Leaf(index int) ([]byte, instruction.Outcome) {
 	leaf := &e.groups[index/groupSize].leaves[index%groupSize]
-	return leaf.Instruction, leaf.Outcome
+	return leaf.Body, leaf.Outcome
 }
 
 // Path returns a leaf's Merkle path.
@@ -81,8 +81,8 @@ func (o *Outcomes) Concerning(member uint64) []int {
 		o.byMember = map[uint64][]int{}
 		var in instruction.Instruction
 		for index := range o.count {
-			encoded, _ := o.Leaf(index)
-			_ = in.ParseBody(encoded) // only a valid instruction gets a leaf
+			body, _ := o.Leaf(index)
+			_ = in.ParseBody(body) // only a valid instruction gets a leaf
 			for _, party := range [...]uint64{in.By, in.From.Member, in.To.Member, in.Subject} {
 				if list := o.byMember[party]; in.Concerns(party) && (len(list) == 0 || list[len(list)-1] != index) {
 					o.byMember[party] = append(list, index)

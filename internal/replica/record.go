@@ -21,7 +21,7 @@ import (
 //
 // Most leaves take two bytes, since the store has the batches: the outcome, and
 // how far on in the block the instruction is. For an instruction from an earlier
-// block that is 0, and the instruction follows.
+// block that is 0, and its body follows.
 
 func encodeRecord(o *Outcomes, batches []*batch.Batch) []byte {
 	out := make([]byte, 0, 2*len(batches)+3*o.count)
@@ -42,7 +42,7 @@ func appendLeaves(out []byte, leaves []ledger.Leaf) []byte {
 	previous := int32(-1)
 	for _, leaf := range leaves {
 		if out = append(out, byte(leaf.Outcome)); leaf.Source == ledger.Earlier {
-			out = wire.AppendBytes(append(out, 0), leaf.Instruction)
+			out = wire.AppendBytes(append(out, 0), leaf.Body)
 		} else {
 			out, previous = binary.AppendUvarint(out, uint64(leaf.Source-previous)), leaf.Source
 		}
@@ -112,9 +112,9 @@ func (d *recordReader) readLeaves(encoded []byte, count int) (leaves []ledger.Le
 	for i := range leaves {
 		leaves[i].Outcome = instruction.Outcome(r.Byte())
 		if step := r.Uvarint(); step == 0 {
-			leaves[i].Instruction = r.Bytes(instruction.MaxSize)
+			leaves[i].Body = r.Bytes(instruction.MaxSize)
 		} else if passed += step; err == nil {
-			leaves[i].Instruction, err = d.instruction(passed - 1)
+			leaves[i].Body, err = d.body(passed - 1)
 		}
 	}
 	if r.Finish() != nil {
@@ -123,7 +123,7 @@ func (d *recordReader) readLeaves(encoded []byte, count int) (leaves []ledger.Le
 	return leaves, err
 }
 
-func (d *recordReader) instruction(index uint64) ([]byte, error) {
+func (d *recordReader) body(index uint64) ([]byte, error) {
 	if index >= d.starts[len(d.batches)] {
 		return nil, d.corrupt()
 	}

@@ -132,7 +132,7 @@ func (r *Replica) undoTo(length int) {
 }
 
 func (r *Replica) apply(e *execution) error {
-	block := ledger.Block{Time: int64(e.block.Time), Instructions: instructionsOf(e.batches)}
+	block := ledger.Block{Time: int64(e.block.Time), Bodies: bodiesOf(e.batches)}
 	effects, err := r.ledger.Apply(block, history{r.store.Refs()})
 	if err != nil {
 		return err
@@ -259,17 +259,10 @@ func dataOf(batches []*batch.Batch) [][]byte {
 	return encoded
 }
 
-func instructionsOf(batches []*batch.Batch) [][]byte {
+func bodiesOf(batches []*batch.Batch) [][]byte {
 	lists := make([][][]byte, len(batches))
 	for i, b := range batches {
 		lists[i] = b.Instructions
 	}
 	return slices.Concat(lists...)
-}
-
-// history lets the ledger read the ref index.
-type history struct{ index *refindex.Index }
-
-func (h history) LookupAll(keys []ledger.RefKey, found func(int, ledger.Ref)) error {
-	return h.index.LookupAll(keys, func(i int, entry refindex.Entry) { found(i, ledger.Ref(entry)) })
 }

@@ -79,11 +79,11 @@ func TestEveryLeafProvesItselfAndCanBeFound(t *testing.T) {
 	for _, l := range links {
 		outcomes, parties := must(v.Outcomes(l.Height)), map[uint64][]int{}
 		for i := range outcomes.Len() {
-			encoded, outcome := outcomes.Leaf(i)
-			if !merkle.Verify(l.results.Outcomes, merkle.Leaf(instruction.AppendLeaf(nil, encoded, outcome)), i, outcomes.Len(), outcomes.Path(i)) {
+			body, outcome := outcomes.Leaf(i)
+			if !merkle.Verify(l.results.Outcomes, merkle.Leaf(instruction.AppendLeaf(nil, body, outcome)), i, outcomes.Len(), outcomes.Path(i)) {
 				t.Fatalf("leaf %d of height %d has a wrong path", i, l.Height)
 			}
-			in := must(instruction.DecodeBody(encoded))
+			in := must(instruction.DecodeBody(body))
 			if place := v.placeOf(&in); outcome.Ended() && place != (Place{l.Height, i}) {
 				t.Fatalf("leaf %d of height %d is found at %v", i, l.Height, place)
 			}
@@ -114,7 +114,7 @@ func TestNothingIsVisibleBeforeItIsFinal(t *testing.T) {
 	v, in := w.validator(), transfer("a")
 	_, before := v.Positions(1)
 	advanced := v.Advanced()
-	l := v.grow(w.origin(), [][]byte{ledgertest.Unsigned(in, nil)})
+	l := v.grow(w.origin(), [][]byte{ledgertest.Body(in, nil)})
 	_, during := v.Positions(1)
 	if _, err := v.Outcomes(1); !errors.Is(err, store.ErrNotFound) || v.placeOf(&in) != (Place{}) || !slices.Equal(before, during) {
 		t.Error("an executed block shows before it is final")
@@ -154,7 +154,7 @@ func TestDivergenceIsFatal(t *testing.T) {
 func TestMisuseIsRefusedAndHarmless(t *testing.T) {
 	w := newWorld(t)
 	leader, v := w.validator(), w.validator()
-	links := []link{leader.settle(ledgertest.Unsigned(transfer("a"), nil)), leader.settle(ledgertest.Unsigned(transfer("b"), nil))}
+	links := []link{leader.settle(ledgertest.Body(transfer("a"), nil)), leader.settle(ledgertest.Body(transfer("b"), nil))}
 	if _, err := v.Execute(links[1].Block, links[1].batches); !errors.Is(err, ErrUnknownParent) {
 		t.Errorf("without its parent: %v", err)
 	}
@@ -203,7 +203,7 @@ func TestDoor(t *testing.T) {
 		{"a retry with the old key", "", sign(transfer("old"), 1, 0)},
 		{"a new ref with the old key", "signatures", sign(transfer("a"), 1, 0)},
 		{"a key from the future", "signatures", sign(transfer("a"), 1, 2)},
-		{"a forgery", "signatures", append(ledgertest.Unsigned(transfer("a"), map[uint64]uint64{1: 1}), make([]byte, 64)...)},
+		{"a forgery", "signatures", append(ledgertest.Body(transfer("a"), map[uint64]uint64{1: 1}), make([]byte, 64)...)},
 		{"an unknown member", "to_member", sign(stranger, 1, 1)},
 		{"expired", "", sign(expired, 1, 1)},
 		{"one operator", "signatures", sign(instruction.Instruction{Kind: instruction.Suspend, Ref: "s", Expiry: 1, Subject: 2}, 0, 0)},
@@ -228,11 +228,11 @@ func (v *validator) manyLeaves(draws int) link {
 	var instructions [][]byte
 	for draw := range draws {
 		// Member 1 must keep its key, or its transfers would have no leaves.
-		instructions = append(instructions, slices.DeleteFunc(v.randomInstructions(v.tip()), func(encoded []byte) bool {
-			return encoded[0] == byte(instruction.ReplaceKey)
+		instructions = append(instructions, slices.DeleteFunc(v.randomInstructions(v.tip()), func(body []byte) bool {
+			return body[0] == byte(instruction.ReplaceKey)
 		})...)
 		for i := range 8 {
-			instructions = append(instructions, ledgertest.Unsigned(transfer(fmt.Sprint(draw, "/", i)), map[uint64]uint64{1: sender.KeyVersion}))
+			instructions = append(instructions, ledgertest.Body(transfer(fmt.Sprint(draw, "/", i)), map[uint64]uint64{1: sender.KeyVersion}))
 		}
 	}
 	return v.settle(instructions...)

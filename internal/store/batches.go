@@ -10,8 +10,9 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/store/record"
 )
 
-// PutBatch writes a batch, unless it is already held. It is durable after the
-// next Sync. PutBatch waits for the disk only when it begins a new segment.
+// PutBatch writes a batch, signed or bare, unless it is already held in either
+// form. It is durable after the next Sync. PutBatch waits for the disk only when
+// it begins a new segment.
 func (s *Store) PutBatch(digest chain.Hash, data []byte) error {
 	if err := s.rollIfFull(); err != nil {
 		return err

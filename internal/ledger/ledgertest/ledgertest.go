@@ -15,7 +15,7 @@ import (
 var (
 	// Members are the founders, then two who can be admitted.
 	Members = []uint64{0, 1, 2, 3, 77, 5, math.MaxUint64}
-	// Accounts lie on both sides of the ledger's limit for packed numbers.
+	// Accounts take from no bytes to eight in one of the ledger's pages.
 	Accounts = []uint64{0, 1, 1<<44 - 1, 1 << 44, math.MaxUint64}
 	// Bonds and Currencies each end with one that is not in the opening.
 	Bonds      = []string{"US0378331005", "AU0000XVGZA3", "GB0002634946"}
@@ -58,9 +58,9 @@ func Holdings(hold func(account instruction.Account, asset string, quantity uint
 	}
 }
 
-// Unsigned encodes an instruction's body, for code that is only ever given
-// checked ones. The versions are by member, and may be nil.
-func Unsigned(in instruction.Instruction, versions map[uint64]uint64, others ...uint64) []byte {
+// Body encodes an instruction's body, naming the signers that it needs. The
+// versions of their keys are by member, and may be nil.
+func Body(in instruction.Instruction, versions map[uint64]uint64, others ...uint64) []byte {
 	if cosigner, needed := in.Cosigner(); needed {
 		others = []uint64{cosigner}
 	}
@@ -83,9 +83,9 @@ func NewSource(seed uint64) *Source {
 	return &Source{Rand: rand.New(rand.NewPCG(seed, 0)), spare: Key(0, 1)}
 }
 
-// Block draws up to size instructions for a block of that time, mostly signed
-// with the given key versions.
-func (s *Source) Block(size int, now int64, versions map[uint64]uint64) (encoded [][]byte) {
+// Block draws up to size bodies for a block of that time, which mostly name the
+// given key versions.
+func (s *Source) Block(size int, now int64, versions map[uint64]uint64) (bodies [][]byte) {
 	for range s.IntN(size + 1) {
 		in := s.draw(now)
 		s.earlier = append(s.earlier, in)
@@ -95,14 +95,14 @@ func (s *Source) Block(size int, now int64, versions map[uint64]uint64) (encoded
 		}
 		switch s.IntN(50) {
 		case 0:
-			encoded = append(encoded, Unsigned(in, versions, others...)[1:])
+			bodies = append(bodies, Body(in, versions, others...)[1:])
 		case 1:
-			encoded = append(encoded, Unsigned(in, nil, others...))
+			bodies = append(bodies, Body(in, nil, others...))
 		default:
-			encoded = append(encoded, Unsigned(in, versions, others...))
+			bodies = append(bodies, Body(in, versions, others...))
 		}
 	}
-	return encoded
+	return bodies
 }
 
 // draw returns a fresh instruction, or one that echoes an earlier one.

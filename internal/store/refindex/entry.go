@@ -14,24 +14,24 @@ type Key = [16]byte
 
 // Entry says where the instruction with a key got its outcome.
 type Entry struct {
-	Key      Key
-	Terms    [16]byte
-	Height   uint64
-	Position uint32
+	Key    Key
+	Terms  [16]byte
+	Height uint64
+	Leaf   uint32 // its index in the block
 }
 
 // EntrySize is the size of an entry's encoding.
 const EntrySize = 40
 
-// positionBits lets a height and a position share a word. The largest block that
+// leafBits lets a height and a leaf's index share a word. The largest block that
 // the parameters allow has fewer leaves, and the heights last for millennia.
-const positionBits = 26
+const leafBits = 26
 
 // AppendEntry appends an entry's canonical encoding.
 func AppendEntry(buffer []byte, entry Entry) []byte {
 	buffer = append(buffer, entry.Key[:]...)
 	buffer = append(buffer, entry.Terms[:]...)
-	return binary.BigEndian.AppendUint64(buffer, entry.Height<<positionBits|uint64(entry.Position))
+	return binary.BigEndian.AppendUint64(buffer, entry.Height<<leafBits|uint64(entry.Leaf))
 }
 
 // DecodeEntries decodes a sequence of entries.
@@ -48,7 +48,7 @@ func DecodeEntries(data []byte) ([]Entry, error) {
 
 func decodeEntry(data []byte) Entry {
 	place := binary.BigEndian.Uint64(data[32:])
-	return Entry{Key: Key(data), Terms: [16]byte(data[16:]), Height: place >> positionBits, Position: uint32(place % (1 << positionBits))}
+	return Entry{Key: Key(data), Terms: [16]byte(data[16:]), Height: place >> leafBits, Leaf: uint32(place % (1 << leafBits))}
 }
 
 const (

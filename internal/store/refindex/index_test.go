@@ -37,7 +37,7 @@ func openWith(t testing.TB, files disk.FS, limits limits) *Index {
 // entries makes up a range of a history. Other histories share no key with it.
 func entries(history, first, end uint64) (made []Entry) {
 	for number := first; number < end; number++ {
-		entry := Entry{Height: number / 100, Position: uint32(number), Terms: [16]byte{byte(number)}}
+		entry := Entry{Height: number / 100, Leaf: uint32(number), Terms: [16]byte{byte(number)}}
 		binary.LittleEndian.PutUint64(entry.Key[:], number*spreader)
 		binary.LittleEndian.PutUint64(entry.Key[8:], history)
 		made = append(made, entry)
@@ -269,7 +269,7 @@ func playHistory(b *testing.B, x history, count uint64, settle func()) {
 		}
 		for i := range block {
 			keys[i] = keyOf(first + uint64(i))
-			block[i] = Entry{Key: keys[i], Terms: keyOf(^first - uint64(i)), Height: first / blockSize, Position: uint32(i)}
+			block[i] = Entry{Key: keys[i], Terms: keyOf(^first - uint64(i)), Height: first / blockSize, Leaf: uint32(i)}
 		}
 		for i := range retries {
 			keys[blockSize+i] = keyOf(rand.Uint64N(max(first, 1)))

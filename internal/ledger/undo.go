@@ -1,0 +1,31 @@
+package ledger
+
+// undoLog is the quantities that one block overwrote. Each member's changes are
+// chained, newest first, so one book can be taken back without reading the rest.
+type undoLog struct {
+	changes []change
+	newest  []uint32 // by member index; counts from 1, and 0 is none
+}
+
+type change struct {
+	account, before uint64
+	asset, previous uint32
+}
+
+func (u *undoLog) record(member uint32, p position, before uint64) {
+	for int(member) >= len(u.newest) {
+		u.newest = append(u.newest, 0)
+	}
+	u.changes = append(u.changes, change{p.account, before, p.asset, u.newest[member]})
+	u.newest[member] = uint32(len(u.changes))
+}
+
+func (u *undoLog) revert(member uint32, b *book) {
+	if int(member) >= len(u.newest) {
+		return
+	}
+	for at := u.newest[member]; at != 0; at = u.changes[at-1].previous {
+		c := &u.changes[at-1]
+		b.set(position{c.account, c.asset}, hint{}, c.before)
+	}
+}
