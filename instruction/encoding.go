@@ -130,6 +130,14 @@ func Split(encoded []byte) (body, signatures []byte) {
 	return encoded[:cut:cut], encoded[cut:]
 }
 
+// SenderOf returns the sender of an encoded instruction or body. It validates nothing.
+func SenderOf(encoded []byte) uint64 {
+	r := wire.NewReader(encoded)
+	in := Instruction{Kind: Kind(r.Byte())}
+	in.readTerms(r)
+	return in.Sender()
+}
+
 func (in *Instruction) readBody(r *wire.Reader) {
 	*in = Instruction{Kind: Kind(r.Byte()), Signatures: in.Signatures[:0]}
 	in.readTerms(r)

@@ -177,6 +177,9 @@ func FuzzDecodeLeaf(f *testing.F) {
 		if err == nil && (in.Validate() != nil || !bytes.Equal(AppendLeaf(nil, in.AppendBody(nil), outcome), leaf)) {
 			t.Fatalf("%x decodes, but is not the canonical form of a valid instruction", leaf)
 		}
+		if sender := SenderOf(leaf[min(1, len(leaf)):]); err == nil && sender != in.Sender() {
+			t.Fatalf("%x is member %d's, not %d's", leaf, in.Sender(), sender)
+		}
 	})
 }
 

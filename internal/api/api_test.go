@@ -310,3 +310,29 @@ func FuzzSubmit(f *testing.F) {
 		}
 	})
 }
+
+// Copies of a pending instruction cost their sender nothing, and each is watched.
+func TestOneMemberCannotTakeEveryWatch(t *testing.T) {
+	d := newDesk(t)
+	copies := &v1.SubmitRequest{Instructions: slices.Repeat([][]byte{d.Transfer("again", 1).Encode()}, 1024)}
+	var err error
+	for err == nil {
+		_, err = d.Submit(d.ctx, copies)
+	}
+	if connect.CodeOf(err) != connect.CodeResourceExhausted {
+		t.Fatal(err)
+	}
+	other := d.Transfer("other", 1)
+	other.From.Member, other.Signatures = 3, nil
+	other.Sign(d.ID, ledgertest.Signer(3, 0))
+	if status := d.submit(0, other)[0]; status.Stage != v1.Stage_STAGE_PENDING {
+		t.Errorf("another member's is %v", status)
+	}
+	d.Step()
+	d.Step()
+	for _, err = d.Submit(d.ctx, copies); err != nil && d.ctx.Err() == nil; _, err = d.Submit(d.ctx, copies) {
+	}
+	if err != nil {
+		t.Errorf("it is still turned away once its instruction is final: %v", err)
+	}
+}

@@ -28,11 +28,17 @@ type parcel struct {
 	number  uint64
 }
 
-var errFull = errors.New("too many instructions are pending")
+var (
+	errFull     = errors.New("too many instructions are pending")
+	errFlooding = errors.New("too many of one sender's instructions are waiting their turn")
+)
 
 // takeIn checks instructions, answers retries from the ledger, and hands the
 // rest to the pool. If it fails, the node is overloaded and has kept nothing.
 func (s *Server) takeIn(ctx context.Context, p parcel) ([]arrival, error) {
+	if s.backend.Pool.Flooding(p.encoded) { // before the signatures, which are most of the work
+		return nil, errFlooding
+	}
 	release, err := s.awaitTurn(ctx)
 	if err != nil {
 		return nil, err

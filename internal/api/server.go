@@ -77,6 +77,8 @@ type Pool interface {
 	// Submit takes all of the instructions, or fails because it is overloaded.
 	// It calls spread, if not nil, once other validators hold them.
 	Submit(encoded [][]byte, spread func()) error
+	// Flooding reports whether one of their senders has too many waiting already.
+	Flooding(encoded [][]byte) bool
 	// Vouches says of each whether its signatures have been checked already. Desks
 	// send again what takes long, which must not make it take longer.
 	Vouches(encoded [][]byte) []bool
@@ -121,7 +123,7 @@ type Server struct {
 func New(backend Backend) *Server {
 	return &Server{
 		backend: backend,
-		waiting: waitingList{watches: map[name]*watch{}, sessions: map[*session]bool{}},
+		waiting: waitingList{watches: map[name]*watch{}, bySender: map[uint64]int{}, sessions: map[*session]bool{}},
 		streams: newPlaces(maxStreams), calls: newPlaces(maxCalls), large: newPlaces(maxLargeRequests),
 		awaited: semaphore.NewWeighted(maxAwaited), listing: semaphore.NewWeighted(1),
 		checking: newCheckers(),

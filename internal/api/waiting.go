@@ -3,6 +3,7 @@ package api
 import (
 	"bytes"
 	"context"
+	"slices"
 	"sync"
 
 	"github.com/tidewater-clearing/tidewater/instruction"
@@ -12,6 +13,8 @@ import (
 const (
 	// maxWatches bounds the instructions that this node knows to be pending.
 	maxWatches = 1 << 18
+	// maxWatchesOfOne keeps one member, or copies of one instruction, from taking them all.
+	maxWatchesOfOne = maxWatches / 8
 	// A watch is forgotten after watchLife blocks, since an instruction can fail
 	// to get any outcome, say if its key is replaced. Clients resend far sooner.
 	watchLife = 64
@@ -55,17 +58,20 @@ type waitingList struct {
 	mutex    sync.Mutex
 	watches  map[name]*watch
 	count    int
+	bySender map[uint64]int // only members get past the door
 	sessions map[*session]bool
 }
 
 func (l *waitingList) add(watches []*watch) bool {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if l.count+len(watches) > maxWatches {
+	hasEnough := func(w *watch) bool { return l.bySender[w.name.member] >= maxWatchesOfOne }
+	if l.count+len(watches) > maxWatches || slices.ContainsFunc(watches, hasEnough) {
 		return false
 	}
 	for _, w := range watches {
 		w.next, l.watches[w.name] = l.watches[w.name], w
+		l.bySender[w.name.member]++
 	}
 	l.count += len(watches)
 	return true
@@ -92,6 +98,7 @@ func (l *waitingList) take(of name, taken func(*watch) bool) {
 		if taken(*link) {
 			*link = (*link).next
 			l.count--
+			l.bySender[of.member]--
 		} else {
 			link = &(*link).next
 		}
@@ -164,6 +171,7 @@ func (l *waitingList) reset(cause error) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.watches, l.count = map[name]*watch{}, 0
+	clear(l.bySender)
 	for s := range l.sessions {
 		s.end(cause)
 	}

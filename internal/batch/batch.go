@@ -15,6 +15,7 @@
 // Pool gives it those. In the order in which an instruction meets them:
 //
 //	entry, offer, route   what entered here, and getting it to a batcher
+//	turns                 keeping one member's flood out of the others' way
 //	cutter                making batches, in time for the next proposer
 //	intake, shelf         checking, storing and holding them
 //	audience, feed        from a relay to its leaves

@@ -1,6 +1,7 @@
 package batch
 
 import (
+	"slices"
 	"time"
 
 	"github.com/tidewater-clearing/tidewater/internal/stake"
@@ -20,11 +21,12 @@ const (
 )
 
 // submission is an item that entered at this node. It is in one of three
-// places: unsent, offered, or in a batch.
+// places: unsent (or held back), offered, or in a batch.
 type submission struct {
-	item []byte
-	key  key
-	cost int
+	item   []byte
+	key    key
+	cost   int
+	sender uint64
 	// route decides its batcher, the same way at every entry node.
 	route uint64
 
@@ -74,7 +76,7 @@ func (s *state) submit(items [][]byte, batched func()) error {
 	for _, item := range items {
 		size += len(item) + submissionOverhead
 	}
-	if !s.canTake(size, 1) {
+	if !s.canTake(size, 1) || slices.ContainsFunc(items, s.lineIsFull) {
 		return ErrOverloaded
 	}
 	w := &waiter{remaining: 1, batched: batched} // the one is this call's, released below
@@ -90,7 +92,7 @@ func (s *state) submit(items [][]byte, batched func()) error {
 
 // adopt takes over an item from a leaf. If there is no room, the leaf tries elsewhere.
 func (s *state) adopt(item []byte) {
-	if s.canTake(len(item), 2) {
+	if s.canTake(len(item), 2) && !s.lineIsFull(item) {
 		s.enter(item)
 	}
 }
@@ -123,7 +125,7 @@ func (s *state) enter(item []byte) *submission {
 	if known := e.outstanding[k]; known != nil {
 		return known
 	}
-	sub := &submission{item: item, key: k, cost: len(item) + submissionOverhead, route: route(item), entered: s.now, target: nobody}
+	sub := &submission{item: item, key: k, cost: len(item) + submissionOverhead, sender: senderOf(item), route: route(item), entered: s.now, target: nobody}
 	e.outstanding[k] = sub
 	e.outstandingBytes += sub.cost
 	e.unbatchedBytes += sub.cost

@@ -31,29 +31,43 @@ const (
 // offerIfDue sends what is unsent, in one message to each target.
 func (s *state) offerIfDue() {
 	e := &s.entry
-	if len(e.unsent) == 0 || !s.due(e.lastOffer.Add(offerGap)) {
+	if !s.hasUnsent() || !s.due(e.lastOffer.Add(offerGap)) {
 		return
 	}
 	targets, offers := s.inTime(s.targets()), map[stake.Index][][]byte{}
 	for ; len(e.unsent) > 0 && e.inFlight < e.window; e.unsent = e.unsent[1:] {
-		sub := e.unsent[0]
-		if sub.batch != nil || sub.target != nobody || e.outstanding[sub.key] != sub {
-			continue
+		if sub := e.unsent[0]; s.isUnsent(sub) && !s.holdBack(sub) {
+			s.launch(sub, targets, offers)
 		}
-		sub.target = rendezvous(sub.route, targets)
-		if s.relay && sub.tries >= maxTries {
-			sub.target = s.Self
-		}
-		sub.tries, sub.offered = sub.tries+1, s.now
-		e.inFlight++
-		e.offered = append(e.offered, offer{sub, sub.tries})
-		offers[sub.target] = append(offers[sub.target], sub.item)
+	}
+	for sub := range s.takeTurns {
+		s.launch(sub, targets, offers)
 	}
 	if e.lastOffer = s.now; len(e.unsent) == 0 {
 		e.unsent = nil
 	}
 	s.sendOffers(offers)
 	s.wakeAt(s.now.Add(minBatchDeadline))
+}
+
+func (s *state) hasUnsent() bool { return len(s.entry.unsent)+len(s.turns.heldBack) > 0 }
+
+func (s *state) isUnsent(sub *submission) bool {
+	return sub.batch == nil && sub.target == nobody && s.entry.outstanding[sub.key] == sub
+}
+
+// launch gives an item a place in the window, and in the offer to its target.
+func (s *state) launch(sub *submission, targets []stake.Index, offers map[stake.Index][][]byte) {
+	e := &s.entry
+	sub.target = rendezvous(sub.route, targets)
+	if s.relay && sub.tries >= maxTries {
+		sub.target = s.Self
+	}
+	sub.tries, sub.offered = sub.tries+1, s.now
+	e.inFlight++
+	adjust(s.turns.inFlight, sub.sender, +1)
+	e.offered = append(e.offered, offer{sub, sub.tries})
+	offers[sub.target] = append(offers[sub.target], sub.item)
 }
 
 func (s *state) sendOffers(offers map[stake.Index][][]byte) {
@@ -162,7 +176,8 @@ func (s *state) land(sub *submission) {
 		return
 	}
 	sub.target = nobody
-	if e.inFlight--; len(e.unsent) > 0 {
+	adjust(s.turns.inFlight, sub.sender, -1)
+	if e.inFlight--; s.hasUnsent() {
 		s.wakeAt(e.lastOffer.Add(offerGap))
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"runtime"
+	"slices"
 	"sync"
 	"time"
 
@@ -144,6 +145,13 @@ func (p *Pool) Submit(encoded [][]byte, batched func()) (err error) {
 	}
 	p.do(func(s *state) { err = s.submit(encoded, batched) })
 	return err
+}
+
+// Flooding reports whether Submit would turn these away because too many of one
+// sender's wait here already. They need not have been checked.
+func (p *Pool) Flooding(encoded [][]byte) (flooding bool) {
+	p.do(func(s *state) { flooding = slices.ContainsFunc(encoded, s.lineIsFull) })
+	return flooding
 }
 
 // Vouches says of each instruction whether its signatures have been checked here.

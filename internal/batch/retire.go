@@ -17,6 +17,7 @@ func (s *state) discard(doomed func(*shelved) bool) {
 		delete(sh.held, digest)
 		if !h.final {
 			sh.charge(h, -1)
+			s.countPending(h, false)
 		}
 		if sh.index != nil {
 			s.unindexItems(h)
@@ -62,11 +63,14 @@ func (s *state) retire(height uint64, digests []chain.Hash) {
 		return sh.expired(h) || skipped && s.now.Sub(h.namedAt) >= inPlayTime
 	})
 	if newRound {
+		oldest, _ := s.ages(digests)
+		s.reviewAllowance(oldest)
 		s.expireWants()
 		s.remind()
 		s.reviewFeed()
 	}
 	s.cutIfDue()
+	s.offerIfDue()
 }
 
 func (s *state) ages(digests []chain.Hash) (oldest, mean time.Duration) {
@@ -92,6 +96,7 @@ func (s *state) retireBatch(digest chain.Hash) {
 	}
 	if !h.final {
 		sh.charge(h, -1)
+		s.countPending(h, false)
 	}
 	h.final, h.namedAt = true, time.Time{}
 	s.review(h)

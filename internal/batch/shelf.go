@@ -48,6 +48,8 @@ type shelved struct {
 	awaited bool
 	// checked says that its signatures are checked, or being checked.
 	checked bool
+	// counted says that its instructions are in their members' counts.
+	counted bool
 
 	since      time.Time
 	round      uint64
@@ -222,6 +224,7 @@ func (s *state) indexItems(h *shelved) {
 	if s.shelf.index == nil {
 		return
 	}
+	s.countPending(h, !h.final)
 	for body, signatures := range h.items {
 		k := s.hash(body)
 		s.shelf.index[k] = indexed{h, s.hash(signatures)}

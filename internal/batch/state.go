@@ -58,6 +58,7 @@ type state struct {
 	shelf      shelf
 	intake     intake
 	entry      entry
+	turns      turns
 	cutter     cutter
 	wants      map[chain.Hash]*want
 	server     server
@@ -80,6 +81,7 @@ func newState(config Config, start func(lane, job) bool, now time.Time) *state {
 		shelf:    newShelf(config.Network, config.Store.Height(), now),
 		intake:   intake{checking: map[chain.Hash]*shelved{}, bad: map[chain.Hash]bool{}},
 		entry:    entry{outstanding: map[key]*submission{}, window: leastWindow},
+		turns:    newTurns(),
 		cutter:   cutter{keys: map[key]bool{}, opening: now},
 		wants:    map[chain.Hash]*want{},
 		server:   newServer(),

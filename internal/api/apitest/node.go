@@ -111,6 +111,9 @@ func (n *Node) Submit(encoded [][]byte, spread func()) error {
 	return nil
 }
 
+// Flooding implements api.Pool.
+func (n *Node) Flooding([][]byte) bool { return false }
+
 // Vouches implements api.Pool.
 func (n *Node) Vouches(encoded [][]byte) []bool { return make([]bool, len(encoded)) }
 
