@@ -3,6 +3,7 @@ package client
 import (
 	"bytes"
 	"context"
+	"crypto/sha256"
 	"crypto/tls"
 	"errors"
 	"io"
@@ -263,6 +264,28 @@ func TestCensorsThatStayOneBlockBehindLoseTheirCopies(t *testing.T) {
 	wait := submitMany(t, c, chain, "", 20)
 	chain.Run(testInterval / 2)
 	wait()
+}
+
+// These two accounts took 15 core-minutes to find.
+func TestTermsWhoseHashesBeginAlikeAreNotTakenForARetry(t *testing.T) {
+	t.Parallel()
+	chain := apitest.Start(t, 1)
+	chain.Run(testInterval)
+	c := warmClient(t, chain, nodesOf(chain))
+	beginnings := map[[8]byte]bool{}
+	for i, account := range []uint64{12804708834527197831, 6481279726682857611} {
+		in := chain.Transfer("r", 1)
+		in.To.Number = account
+		hash := sha256.Sum256(in.AppendTerms(nil))
+		beginnings[[8]byte(hash[:])] = true
+		r, err := c.Transfer(testContext(t), in, ledgertest.Signer(1, 0))
+		if want := []instruction.Outcome{instruction.Settled, instruction.RefUsed}[i]; err != nil || r.Outcome != want {
+			t.Fatalf("got %+v, %v, not %v", r, err, want)
+		}
+	}
+	if len(beginnings) != 1 {
+		t.Error("the hashes differ too soon to show anything")
+	}
 }
 
 func TestRejections(t *testing.T) {

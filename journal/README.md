@@ -33,6 +33,7 @@ In three runs of 64 validators on one 32-core machine, at 3,000 transfers a seco
 | [catching-up](catching-up.md), [stampede](stampede.md) | Fetching the chain, and why a crowd must wait its turn |
 | [faults](faults.md) | Trials on real processes, and what they broke |
 | [backlog](backlog.md) | Where the time goes after a stall |
+| [floods](floods.md) | Keeping one member from making the others wait |
 | [simulator](simulator.md) | What 100,000 seeds showed |
 | [bench](bench.md), [audit](audit.md) | Measuring and checking, so as to be believed |
 | [bugs](bugs.md) | Every bug found, with its test |

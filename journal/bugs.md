@@ -53,3 +53,5 @@ What tests and reviews have found, and the test that keeps each one away.
 - **Two censoring nodes could keep a transfer from its desk for ever**, by ending each block only after beginning the next: the client took them to be busy, and withdrew copies only at the end of the newest block. The older test of liars could not have shown it, since its liars had no names and so never got a first copy. `TestCensorsThatStayOneBlockBehindLoseTheirCopies`.
 - **After a stall the client moved its backlog from one node to the next**, since every busy node came under suspicion and every fresh leaf was trusted. Even a relay that was sending the backlog's receipts counted as behind. `TestABacklogStaysWithABusyRelayUntilItStopsWorking`, `TestANodeThatSendsABacklogsReceiptsIsNotBehind`.
 - **After a power cut on 2,000 validators, 39 on the slowest machines never voted again.** A validator that read slowly asked other peers for what was already on its way, and the copies slowed it further. `TestASlowLeafDoesNotDrownInItsOwnRequests`.
+- **With a 64-bit hash of the terms, a sender could grind two instructions that counted as one.** The second got the receipt of the first, so an honest cosigner's client would ban every node that it asked. A collision took 15 core-minutes. The hash has 128 bits again. `TestTermsWhoseHashesBeginAlikeAreNotTakenForARetry`.
+- **One member could make the others wait 42 s** by flooding ([floods](floods.md)), or have a node refuse everyone by sending copies of one instruction. `TestOneMembersFloodWaitsWhileOthersGoPast`, `TestOneMemberCannotTakeEveryWatch`.
