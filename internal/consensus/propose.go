@@ -66,8 +66,13 @@ func (c *Core) nextOnGrid() uint64 {
 
 // mayJump is false in the higher half of emergency mode. A committee whose clocks
 // are slow refuses every jump, and would otherwise leave nothing but empty blocks.
+// Where waves are short that half may fail too, height after height, so after two
+// emergency blocks in a row no iteration is risked on a jump.
 func (c *Core) mayJump(iteration uint32) bool {
-	parameters := c.network.Parameters
+	parameters, parent := c.network.Parameters, c.forest.tipBlock()
+	if c.network.IsEmergency(parent.Iteration) && c.network.IsEmergency(parent.ParentIteration) {
+		return false
+	}
 	return iteration%c.network.WaveLength() < parameters.SequentialIterations+parameters.ParallelIterations/2
 }
 

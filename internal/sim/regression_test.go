@@ -113,6 +113,37 @@ func TestOneSlowClockInABareQuorumDoesNotStopTransfers(t *testing.T) {
 	}
 }
 
+// With two proposers a wave, a slow clock used to cost the lower one at every height,
+// however many emergency blocks the higher one's absence had led to.
+func TestASlowClockCostsNoIterationAfterTwoEmergencyBlocks(t *testing.T) {
+	t.Parallel()
+	parameters := genesis.DefaultParameters()
+	parameters.SequentialIterations, parameters.ParallelIterations = 0, 2
+	w, err := newWorld(setup{stakes: []uint64{3300, 3300, 3300, 100}, parameters: parameters, batchEvery: 250 * time.Millisecond})
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, m := range w.machines[1:3] {
+		m.skew = time.Hour
+	}
+	w.begin()
+	w.crash(w.machines[0], true)
+	w.run(10 * time.Minute)
+	present, chances := stake.SetOf(1, 2, 3), 0
+	for parent, block := range w.judge.final[1:] {
+		header := w.judge.final[parent].Header
+		if w.network.IsEmergency(header.Iteration) && w.network.IsEmergency(header.ParentIteration) &&
+			present.Has(w.network.Proposer(block.Height, 0)) && w.network.Committee(block.Height, 0).IsQuorum(present) {
+			if chances++; w.network.IsEmergency(block.Iteration) {
+				t.Errorf("height %d is empty, though its first proposer and committee were there", block.Height)
+			}
+		}
+	}
+	if chances < 5 || w.failure != nil {
+		t.Fatalf("only %d heights put it to the test (%v)", chances, w.failure)
+	}
+}
+
 func TestABatchThatOnlyOneMemberHoldsDoesNotStopTransfers(t *testing.T) {
 	w := running(t, 4, 3300, 3300, 3300, 100)
 	w.crash(w.machines[0], true)
