@@ -118,7 +118,7 @@ func Decode(data []byte) (*Batch, error) {
 	if err := r.Finish(); err != nil {
 		return nil, fmt.Errorf("batch: %w", err)
 	}
-	if len(b.signatures) > 0 && (!b.signed() || sha256.Sum256(b.signatures) != hash) {
+	if len(b.signatures) > 0 && (!b.signed() || sha256.Sum256(b.signatures) != hash || !b.signaturesFit()) {
 		return nil, errWrongSignatures
 	}
 	b.Digest = sha256.Sum256(bare)
@@ -137,6 +137,15 @@ func (b *Batch) takeItems(items [][]byte) {
 }
 
 func (b *Batch) signed() bool { return len(b.Data)+len(b.signatures) == b.Size }
+
+// signaturesFit reports whether there is an entry for each instruction, and no padding.
+func (b *Batch) signaturesFit() bool {
+	r := wire.NewReader(b.signatures)
+	for range b.Instructions {
+		r.Bytes(instruction.MaxSize)
+	}
+	return r.Finish() == nil
+}
 
 // items yields each instruction's body and its signatures, if they are here. Then
 // it yields the nonces as items.

@@ -87,8 +87,8 @@ func decodeMessage(payload []byte) (message, error) {
 	return m, r.Finish()
 }
 
-// decodeBatchMessage fails only for signatures that the digest doesn't stand for.
-// Anyone can append those to a sound batch, so they say nothing against it.
+// decodeBatchMessage fails only for signatures that the digest doesn't stand for, or
+// that are misshapen. Anyone can append such to a sound batch, so they say nothing against it.
 func decodeBatchMessage(payload []byte) (message, error) {
 	batch, err := Decode(payload[1:])
 	if errors.Is(err, errWrongSignatures) {

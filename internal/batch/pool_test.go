@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"context"
 	"crypto/ed25519"
+	"crypto/sha256"
+	"encoding/binary"
 	"fmt"
 	"slices"
 	"sync"
@@ -19,6 +21,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/stake"
 	"github.com/tidewater-clearing/tidewater/internal/store"
 	"github.com/tidewater-clearing/tidewater/internal/store/disk"
+	"github.com/tidewater-clearing/tidewater/internal/wire"
 )
 
 var secret = ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
@@ -93,7 +96,8 @@ func TestPoolsCarryInstructionsFromALeafToEveryone(t *testing.T) {
 		got = append(got, unfed.Get(digest).Instructions...)
 	}
 	for _, item := range sent {
-		if !slices.ContainsFunc(got, func(other []byte) bool { return bytes.HasPrefix(item, other) }) {
+		body, _ := split(item)
+		if !slices.ContainsFunc(got, func(other []byte) bool { return bytes.Equal(body, other) }) {
 			t.Fatal("an instruction is missing")
 		}
 	}
@@ -113,8 +117,21 @@ func TestInstructionsWithOneRefShareARoute(t *testing.T) {
 	}
 }
 
+func withSignatures(data, signatures []byte) []byte {
+	bare, hash := slices.Clone(Bare(data)), sha256.Sum256(signatures)
+	binary.BigEndian.PutUint32(bare[4:], uint32(len(signatures)))
+	copy(bare[8:], hash[:])
+	return append(bare, signatures...)
+}
+
 func FuzzDecode(f *testing.F) {
-	f.Add(Encode(1, 2, [][]byte{signedTransfer(chain.Hash{}, "ref", 1), nonceItem(Nonce{1})}))
+	signed := Encode(1, 2, [][]byte{signedTransfer(chain.Hash{}, "ref", 1), nonceItem(Nonce{1})})
+	f.Add(signed)
+	f.Add(Bare(signed))
+	// A fuzzer can't get past the signatures' hash, so these come with the right one.
+	signatures := signed[len(Bare(signed)):]
+	f.Add(withSignatures(signed, append(slices.Clone(signatures), 0)))
+	f.Add(withSignatures(signed, signatures[:len(signatures)-1]))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		b, err := Decode(data)
 		if err != nil {
@@ -129,6 +146,15 @@ func FuzzDecode(f *testing.F) {
 		}
 		if len(Bare(Encode(0, 0, nil)))+len(appendItems(nil, items))-1 != len(b.Data) {
 			t.Errorf("%x has a second spelling", data)
+		}
+		respelled := slices.Clone(b.Data)
+		for body, signatures := range b.items {
+			if !isNonce(body) {
+				respelled = wire.AppendBytes(respelled, signatures)
+			}
+		}
+		if len(data) > len(b.Data) && !bytes.Equal(respelled, data) {
+			t.Errorf("the signatures of %x have a second spelling", data)
 		}
 	})
 }
