@@ -55,3 +55,5 @@ What tests and reviews have found, and the test that keeps each one away.
 - **After a power cut on 2,000 validators, 39 on the slowest machines never voted again.** A validator that read slowly asked other peers for what was already on its way, and the copies slowed it further. `TestASlowLeafDoesNotDrownInItsOwnRequests`.
 - **With a 64-bit hash of the terms, a sender could grind two instructions that counted as one.** The second got the receipt of the first, so an honest cosigner's client would ban every node that it asked. A collision took 15 core-minutes. The hash has 128 bits again. `TestTermsWhoseHashesBeginAlikeAreNotTakenForARetry`.
 - **One member could make the others wait 42 s** by flooding ([floods](floods.md)), or have a node refuse everyone by sending copies of one instruction. `TestOneMembersFloodWaitsWhileOthersGoPast`, `TestOneMemberCannotTakeEveryWatch`.
+- **With two proposers a wave, a bare quorum and slow clocks, only empty blocks were made for five minutes** (seed 325715). The lower proposer's time was always refused, and the higher one's iteration kept lacking a proposer or a committee. After two emergency blocks in a row, no proposer's time jumps. `TestASlowClockCostsNoIterationAfterTwoEmergencyBlocks`.
+- **A batcher could pad a batch's signatures with any bytes**, which counted towards a block's size. When signatures moved to the end, the fuzz target stopped checking their spelling. `FuzzDecode` of `internal/batch`.

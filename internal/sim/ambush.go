@@ -23,7 +23,8 @@ type ambush struct {
 }
 
 // letsThrough keeps back the coalition's votes, and whatever would give an ambush
-// away. The rest goes out, so that its relays look alive and keep their leaves.
+// away, which previews and bare warrants might. The rest goes out, so that its
+// relays look alive and keep their leaves.
 func (p *process) letsThrough(message consensus.Message) bool {
 	switch message := message.(type) {
 	case *consensus.Votes, *consensus.Preview:

@@ -58,7 +58,11 @@ func TestAnUplinkThatWithholdsPreviewsIsPassedOver(t *testing.T) {
 	uplinks, earlier := leaf.core.Status().Uplinks, traced(w, 2*time.Second)
 	quickest := uplinks[slices.IndexFunc(uplinks, func(relay stake.Index) bool { return asked(earlier, relay) > 0 })]
 	w.corrupt(w.machines[quickest], conduct{blocksSeal: true})
-	if times := asked(traced(w, 20*time.Second), quickest); times != 1 || leaf.final.Height+2 < w.judge.highestAttested {
+	trace := traced(w, 20*time.Second)
+	if !strings.Contains(trace, fmt.Sprintf("v19 -> %v: request for block", uplinks)) {
+		t.Error("it did not ask all its uplinks for the block")
+	}
+	if times := asked(trace, quickest); times != 1 || leaf.final.Height+2 < w.judge.highestAttested {
 		t.Fatalf("it was asked %d times, and the leaf is at height %d of %d", times, leaf.final.Height, w.judge.highestAttested)
 	}
 }
