@@ -9,6 +9,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/tidewater-clearing/tidewater/internal/batch"
 	"github.com/tidewater-clearing/tidewater/internal/bls"
 	"github.com/tidewater-clearing/tidewater/internal/chain"
 	"github.com/tidewater-clearing/tidewater/internal/consensus"
@@ -81,7 +82,7 @@ func (a *attacker) floodConsensus(victim stake.Index, count int, signature bls.S
 // floodBatches sends a batch that the victim has, and asks for it back.
 func (a *attacker) floodBatches(victim stake.Index) {
 	if payload := a.lastBatch.Load(); payload != nil {
-		digest := sha256.Sum256((*payload)[1:])
+		digest := sha256.Sum256(batch.Bare((*payload)[1:]))
 		a.transport.Send(victim, peer.Batch, *payload)
 		a.transport.Send(victim, peer.Batch, chain.AppendHashes([]byte{batchWant}, []chain.Hash{digest}))
 	}

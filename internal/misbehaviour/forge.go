@@ -64,7 +64,8 @@ func (a *attacker) forgeSignatures(to stake.Index, payload []byte) []byte {
 	return payload
 }
 
-// forgeBatch spoils the last signature, and claims the batch as the liar's own.
+// forgeBatch spoils the last signature, or in a bare batch the last body, and
+// claims the batch as the liar's own.
 func (a *attacker) forgeBatch(payload []byte) []byte {
 	const signatureSize = 64
 	genuine, err := batch.Decode(payload[1:])
