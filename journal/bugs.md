@@ -51,6 +51,7 @@ What tests and reviews have found, and the test that keeps each one away.
 - **Any validator with a member's key could crash any relay, and have the others ban it.** Without its signature the shortest instruction, a Suspend, is 9 bytes, and a batch's items had to be 10. A relay that was offered one sent out a batch that nobody could read, itself included. `TestTheShortestInstructionOfEachKindCanBeBatched`.
 - **A faulty relay could keep a validator from ever fetching a batch**, and so stall the chain: each batch that it sent bought it more patience, and it could invite requests for as many as it liked. Others are now asked after 3 s regardless. The price is that a leaf which needs 5 to 10 s to read a block gets 1.4 to 1.9 copies in the simulation. `TestAPeerThatKeepsAnsweringCannotHoldOffAskingOthers`.
 - **Two censoring nodes could keep a transfer from its desk for ever**, by ending each block only after beginning the next: the client took them to be busy, and withdrew copies only at the end of the newest block. The older test of liars could not have shown it, since its liars had no names and so never got a first copy. `TestCensorsThatStayOneBlockBehindLoseTheirCopies`.
+- **Once batches were named by their bare form, a flooding relay in the test build asked for digests that nobody had**, and so no longer made its victim send the batch back. Found by reading; only the flood trials of `make faults` play it.
 - **After a stall the client moved its backlog from one node to the next**, since every busy node came under suspicion and every fresh leaf was trusted. Even a relay that was sending the backlog's receipts counted as behind. `TestABacklogStaysWithABusyRelayUntilItStopsWorking`, `TestANodeThatSendsABacklogsReceiptsIsNotBehind`.
 - **After a power cut on 2,000 validators, 39 on the slowest machines never voted again.** A validator that read slowly asked other peers for what was already on its way, and the copies slowed it further. `TestASlowLeafDoesNotDrownInItsOwnRequests`.
 - **With a 64-bit hash of the terms, a sender could grind two instructions that counted as one.** The second got the receipt of the first, so an honest cosigner's client would ban every node that it asked. A collision took 15 core-minutes. The hash has 128 bits again. `TestTermsWhoseHashesBeginAlikeAreNotTakenForARetry`.

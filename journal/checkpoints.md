@@ -10,7 +10,7 @@ header has to commit to them. The workload and machine are those of [execution.m
   chosen. The price is that a single position has no proof: a statement of positions is one node's word.
 
 Every validator takes the checkpoint at the same height, and several may share a core. So writing is spread over an eighth of the
-interval, and execution is held up only while one member's table is copied.
+interval, and execution is held up only while one member's book is copied.
 
 The root falls due at a fixed height, whether or not the checkpoint's block is final by then. Waiting for finality there would let a
 run of unsealed heights stop the chain for good. So a checkpoint that is not final after a quarter of the interval is hashed from the

@@ -63,7 +63,7 @@ What is left of a leaf is spread thin: execution 36%, BLS 13%, system calls 9%, 
 ## The ref log
 
 An entry was 44 bytes, its checksum 4 and its share of the index 14. The index holds only a fingerprint and a number, so little is kept twice.
-Height and position now share a word, which makes 58 bytes in all instead of 62.
+The height and the index of the leaf now share a word, which makes 58 bytes in all instead of 62.
 
 Cutting the terms' hash to 64 bits as well (`c2a373f`, and so in the soak above) made it 50, and was wrong. We had thought that a collision could only harm
 the sender who made it. But 2^32 tries find one, and the honest cosigner of the second DvP then never gets a receipt. It is 128 bits again.

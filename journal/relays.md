@@ -1,6 +1,6 @@
 # Relays: one backbone for votes, batches and signature checks
 
-**The problem.** The starting design had three kinds of helper role, each sampled by stake:
+**The problem.** The starting design had three kinds of role, each sampled by stake:
 16 collectors with a connection to every validator, relays for batches, and committees that
 check signatures. Three things about it looked bad on paper, all at the moment we care about.
 

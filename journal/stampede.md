@@ -32,5 +32,5 @@ In the last run (e5fef66) the p99 was 4.88 s and the worst wait 5.49 s; 766 vote
 at worst on the machine that we watched. We thought of the lowest thread priority for all of start-up, and dropped it
 untried: on a busy machine it would starve a validator that the chain may be waiting for.
 
-**Next.** Two-thirds of the bytes are desks' signatures, which nobody checks in a final block. If a batch's digest committed
-to them separately, catching up could leave them out.
+**Since.** Two-thirds of the bytes were desks' signatures, which nobody checks in a final block. Catching up now leaves them out,
+which helped less than we expected: see [bare-batches](bare-batches.md).

@@ -42,3 +42,4 @@ Offered 24,000/s on 8 shared cores at `e0a9f4e`, 16 validators answered 15,000/s
 wrong, but 58% of rows had none 30 s after the last. Leaves' CPU rises three or four times whenever the machine is full. The likely
 cause is that starved relays look faulty to the client, which sends what they hold to leaves as well, where it is all checked again.
 Sending no further copies while the client is short of room was tried once, in a run spoiled by other load, and was not kept.
+[backlog.md](backlog.md) found the same after a stall, and says what the client does about it now.
