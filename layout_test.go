@@ -35,7 +35,7 @@ var layers = [][]string{
 	{"internal/ledger"},
 	{"internal/workload", "internal/sheet", "internal/access"},
 	{"internal/chain"},
-	{"internal/stake", "internal/bls", "internal/merkle", "internal/wire"},
+	{"internal/stake", "internal/bls", "internal/merkle", "internal/wire", "internal/must"},
 }
 
 // imports maps each package to what it imports under any build tag, tests aside.

@@ -8,11 +8,12 @@ import (
 	"testing"
 
 	"github.com/tidewater-clearing/tidewater/internal/merkle"
+	"github.com/tidewater-clearing/tidewater/internal/must"
 )
 
 // Signers in other languages are written from the document, so its example must stay true.
 func TestDocumentedExample(t *testing.T) {
-	document := strings.Join(strings.Fields(string(must(os.ReadFile("../docs/ledger.md")))), "")
+	document := strings.Join(strings.Fields(string(must.Get(os.ReadFile("../docs/ledger.md")))), "")
 	in := signed(trade())
 	message := in.appendMessage(nil, testChain, &in.Signatures[0])
 	key, _ := testKeys(5, 0)

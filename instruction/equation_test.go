@@ -9,14 +9,8 @@ import (
 
 	"github.com/oasisprotocol/curve25519-voi/curve"
 	"github.com/oasisprotocol/curve25519-voi/curve/scalar"
+	"github.com/tidewater-clearing/tidewater/internal/must"
 )
-
-func must[T any](value T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return value
-}
 
 func compress(point *curve.EdwardsPoint) [32]byte {
 	return *new(curve.CompressedEdwardsY).SetEdwardsPoint(point)
@@ -31,7 +25,7 @@ func multiple(n uint64, torsion int) [32]byte {
 func crafted(key Key, r [32]byte, nonce uint64) Instruction {
 	in := Instruction{Kind: Cancel, Ref: "r", Expiry: 1, By: testMembers, Target: "t", Signatures: []Signature{{Member: testMembers}}}
 	challenge := sha512.Sum512(in.appendMessage(slices.Concat(r[:], key[:]), testChain, &in.Signatures[0]))
-	s := must(scalar.NewFromBytesModOrderWide(challenge[:]))
+	s := must.Get(scalar.NewFromBytesModOrderWide(challenge[:]))
 	s.Add(s.Mul(s, scalar.NewFromUint64(5)), scalar.NewFromUint64(nonce))
 	copy(in.Signatures[0].Bytes[:], r[:])
 	_ = s.ToBytes(in.Signatures[0].Bytes[32:])
@@ -58,7 +52,7 @@ func TestBatchAgreesWithSingleChecks(t *testing.T) {
 		crowd = append(crowd, in.Encode())
 	}
 	order, _ := new(big.Int).SetString("1000000000000000000000000000000014def9dea2f79cd65812631a5cf5d3ed", 16)
-	longIdentity := [32]byte(must(hex.DecodeString("eeffffffffffffffffffffffffffffffffffffffffffffffffffffffffffff7f")))
+	longIdentity := [32]byte(must.Get(hex.DecodeString("eeffffffffffffffffffffffffffffffffffffffffffffffffffffffffffff7f")))
 	for torsion := range curve.EIGHT_TORSION {
 		key := Key(multiple(5, torsion))
 		verifier := NewVerifier(testChain, func(member, version uint64) (Key, bool) {

@@ -21,6 +21,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/api/apitest"
 	"github.com/tidewater-clearing/tidewater/internal/chain"
 	"github.com/tidewater-clearing/tidewater/internal/ledger/ledgertest"
+	"github.com/tidewater-clearing/tidewater/internal/must"
 	"github.com/tidewater-clearing/tidewater/internal/wire"
 	v1 "github.com/tidewater-clearing/tidewater/proto/tidewater/v1"
 	"github.com/tidewater-clearing/tidewater/proto/tidewater/v1/tidewaterv1connect"
@@ -43,13 +44,6 @@ func newDesk(t testing.TB) *desk {
 	return &desk{c, tidewaterv1connect.NewDeskServiceClient(&http.Client{Transport: transport}, "https://"+c.Nodes[0].Address, connect.WithGRPC()), t, ctx}
 }
 
-func must[T any](value T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return value
-}
-
 func (d *desk) token(member, version uint64) string {
 	return access.NewToken(d.ID, ledgertest.Signer(member, version), 0, time.Now().Add(time.Hour))
 }
@@ -67,23 +61,23 @@ func (d *desk) submit(waitMs uint32, instructions ...*instruction.Instruction) [
 	for _, in := range instructions {
 		request.Instructions = append(request.Instructions, in.Encode())
 	}
-	return must(d.Submit(d.ctx, request)).Statuses
+	return must.Get(d.Submit(d.ctx, request)).Statuses
 }
 
 func (d *desk) status(member uint64, ref string) *v1.InstructionStatus {
-	return must(d.GetStatus(d.as(member), &v1.GetStatusRequest{Refs: []string{ref}})).Statuses[0]
+	return must.Get(d.GetStatus(d.as(member), &v1.GetStatusRequest{Refs: []string{ref}})).Statuses[0]
 }
 
 func (d *desk) verify(data []byte) *receipt.Receipt {
-	return must(must(receipt.NewVerifier(d.Genesis)).Verify(data))
+	return must.Get(must.Get(receipt.NewVerifier(d.Genesis)).Verify(data))
 }
 
 // curl posts JSON over HTTP/1.1.
 func (d *desk) curl(method, body string) (*http.Response, string) {
 	web := http.Client{Transport: &http.Transport{TLSClientConfig: &tls.Config{InsecureSkipVerify: true}, DisableKeepAlives: true}}
-	response := must(web.Post("https://"+d.Nodes[0].Address+"/tidewater.v1.DeskService/"+method, "application/json", strings.NewReader(body)))
+	response := must.Get(web.Post("https://"+d.Nodes[0].Address+"/tidewater.v1.DeskService/"+method, "application/json", strings.NewReader(body)))
 	defer response.Body.Close()
-	return response, string(must(io.ReadAll(response.Body)))
+	return response, string(must.Get(io.ReadAll(response.Body)))
 }
 
 func TestStagesAreNeverBlurred(t *testing.T) {
@@ -99,10 +93,10 @@ func TestStagesAreNeverBlurred(t *testing.T) {
 	expect(d.status(1, "ref"), v1.Stage_STAGE_PENDING)
 	d.Step()
 	expect(d.status(1, "ref"), v1.Stage_STAGE_ATTESTED)
-	if positions := must(d.ListPositions(d.as(2), &v1.ListPositionsRequest{Account: new(uint64(7))})); len(positions.Positions) != 0 {
+	if positions := must.Get(d.ListPositions(d.as(2), &v1.ListPositionsRequest{Account: new(uint64(7))})); len(positions.Positions) != 0 {
 		t.Errorf("an attested transfer shows in %v", positions)
 	}
-	if network := must(d.GetNetwork(d.ctx, &v1.GetNetworkRequest{})); network.Attested.Height != 1 || network.Final.Height != 0 {
+	if network := must.Get(d.GetNetwork(d.ctx, &v1.GetNetworkRequest{})); network.Attested.Height != 1 || network.Final.Height != 0 {
 		t.Errorf("the network is %v", network)
 	}
 	d.Step()
@@ -110,7 +104,7 @@ func TestStagesAreNeverBlurred(t *testing.T) {
 	if r := d.verify(d.status(1, "ref").Receipt); r.Outcome != instruction.Settled || r.Height != 1 {
 		t.Errorf("the receipt is %+v", r)
 	}
-	if positions := must(d.ListPositions(d.as(2), &v1.ListPositionsRequest{Account: new(uint64(7))})); positions.Height != 1 || positions.Positions[0].Quantity != 5 {
+	if positions := must.Get(d.ListPositions(d.as(2), &v1.ListPositionsRequest{Account: new(uint64(7))})); positions.Height != 1 || positions.Positions[0].Quantity != 5 {
 		t.Errorf("the final positions are %v", positions)
 	}
 	expect(d.status(2, "ref"), v1.Stage_STAGE_UNKNOWN) // refs are the sender's own
@@ -153,7 +147,7 @@ func TestPrivateCallsNeedTheMembersCurrentKey(t *testing.T) {
 	} {
 		_, statusErr := d.GetStatus(d.bearing(token), &v1.GetStatusRequest{Refs: []string{"ref"}})
 		_, positionsErr := d.ListPositions(d.bearing(token), &v1.ListPositionsRequest{})
-		stream := must(d.WatchOutcomes(d.bearing(token), &v1.WatchOutcomesRequest{FromHeight: 1}))
+		stream := must.Get(d.WatchOutcomes(d.bearing(token), &v1.WatchOutcomesRequest{FromHeight: 1}))
 		stream.Receive()
 		for _, err := range []error{statusErr, positionsErr, stream.Err()} {
 			if connect.CodeOf(err) != connect.CodeUnauthenticated {
@@ -161,7 +155,7 @@ func TestPrivateCallsNeedTheMembersCurrentKey(t *testing.T) {
 			}
 		}
 	}
-	must(d.ListPositions(d.bearing(d.token(3, 1)), &v1.ListPositionsRequest{}))
+	must.Get(d.ListPositions(d.bearing(d.token(3, 1)), &v1.ListPositionsRequest{}))
 }
 
 func TestANodeThatIsCatchingUpGivesNoStaleAnswer(t *testing.T) {
@@ -169,7 +163,7 @@ func TestANodeThatIsCatchingUpGivesNoStaleAnswer(t *testing.T) {
 	d.Step()
 	d.Step()
 	d.Nodes[0].Fail(apitest.CatchingUp)
-	network := must(d.GetNetwork(d.ctx, &v1.GetNetworkRequest{}))
+	network := must.Get(d.GetNetwork(d.ctx, &v1.GetNetworkRequest{}))
 	if network.Condition != api.CatchingUp || network.Final != nil || network.Attested != nil || network.CatchUp.TargetHeight == 0 {
 		t.Errorf("the network is %v", network)
 	}
@@ -177,8 +171,8 @@ func TestANodeThatIsCatchingUpGivesNoStaleAnswer(t *testing.T) {
 	_, statusErr := d.GetStatus(d.as(1), &v1.GetStatusRequest{Refs: []string{"ref"}})
 	_, positionsErr := d.ListPositions(d.as(1), &v1.ListPositionsRequest{})
 	_, blocksErr := d.ListBlocks(d.ctx, &v1.ListBlocksRequest{})
-	_, settleErr := must(d.Settle(d.ctx)).Receive()
-	blocks, outcomes := must(d.WatchBlocks(d.ctx, &v1.WatchBlocksRequest{})), must(d.WatchOutcomes(d.as(1), &v1.WatchOutcomesRequest{FromHeight: 1}))
+	_, settleErr := must.Get(d.Settle(d.ctx)).Receive()
+	blocks, outcomes := must.Get(d.WatchBlocks(d.ctx, &v1.WatchBlocksRequest{})), must.Get(d.WatchOutcomes(d.as(1), &v1.WatchOutcomesRequest{FromHeight: 1}))
 	blocks.Receive()
 	outcomes.Receive()
 	for i, err := range []error{submitErr, statusErr, positionsErr, blocksErr, settleErr, blocks.Err(), outcomes.Err()} {
@@ -240,7 +234,7 @@ func TestBlocksAreReportedInOrder(t *testing.T) {
 	d := newDesk(t)
 	d.Step()
 	d.Step()
-	stream := must(d.WatchBlocks(d.ctx, &v1.WatchBlocksRequest{}))
+	stream := must.Get(d.WatchBlocks(d.ctx, &v1.WatchBlocksRequest{}))
 	var got []string
 	var hashes []string
 	for len(got) < 6 && stream.Receive() {
@@ -262,8 +256,8 @@ func TestBlocksAreReportedInOrder(t *testing.T) {
 		{}: hashes[2:], {Limit: 9}: hashes, {FromHeight: 1, Limit: 2}: hashes[:2], {FromHeight: 4}: nil,
 	} {
 		var listed []string
-		for _, block := range must(d.ListBlocks(d.ctx, request)).Blocks {
-			listed = append(listed, must(must(receipt.NewVerifier(d.Genesis)).VerifyBlock(block.Finality)).BlockHash.String())
+		for _, block := range must.Get(d.ListBlocks(d.ctx, request)).Blocks {
+			listed = append(listed, must.Get(must.Get(receipt.NewVerifier(d.Genesis)).VerifyBlock(block.Finality)).BlockHash.String())
 		}
 		if !slices.Equal(listed, want) {
 			t.Errorf("%v lists %q, want %q", request, listed, want)
@@ -277,7 +271,7 @@ func TestOutcomesGoToPartiesOnly(t *testing.T) {
 	d.Step()
 	d.Step()
 	for member, want := range map[uint64]int{1: 1, 2: 1, 3: 0} {
-		stream := must(d.WatchOutcomes(d.as(member), &v1.WatchOutcomesRequest{FromHeight: 1}))
+		stream := must.Get(d.WatchOutcomes(d.as(member), &v1.WatchOutcomesRequest{FromHeight: 1}))
 		if !stream.Receive() || len(stream.Msg().Inclusions) != want || stream.Msg().NextHeight != 2 {
 			t.Errorf("member %d got %v, %v", member, stream.Msg(), stream.Err())
 		}
@@ -290,7 +284,7 @@ func TestEvidenceCanBeChecked(t *testing.T) {
 		return d.Vote(chain.Statement{Kind: chain.Ratify, Height: 4, Block: chain.Hash{block}}, 1)
 	}
 	d.Nodes[0].Evidence = []chain.Evidence{{First: ratify(1), Second: ratify(2)}}
-	listed := must(d.ListEvidence(d.ctx, &v1.ListEvidenceRequest{})).Evidence[0]
+	listed := must.Get(d.ListEvidence(d.ctx, &v1.ListEvidenceRequest{})).Evidence[0]
 	if rule, err := chain.ReadEvidence(wire.NewReader(listed.Votes)).Verify(d.Network.Network); err != nil || string(rule) != listed.Rule || listed.Validator != 1 {
 		t.Errorf("%v proves %q, %v", listed, rule, err)
 	}

@@ -14,6 +14,7 @@ import (
 
 	"connectrpc.com/connect"
 
+	"github.com/tidewater-clearing/tidewater/internal/must"
 	v1 "github.com/tidewater-clearing/tidewater/proto/tidewater/v1"
 	"github.com/tidewater-clearing/tidewater/proto/tidewater/v1/tidewaterv1connect"
 )
@@ -59,7 +60,7 @@ func TestAStrangersIdleConnectionsShutNoDeskOut(t *testing.T) {
 	d := newDesk(t)
 	dialer := stranger(d)
 	for range 2100 {
-		defer must(dialer.Dial("tcp", d.Nodes[0].Address)).Close()
+		defer must.Get(dialer.Dial("tcp", d.Nodes[0].Address)).Close()
 	}
 	// Less than the time after which the node hangs up on silent connections anyway.
 	ctx, cancel := context.WithTimeout(d.ctx, 8*time.Second)

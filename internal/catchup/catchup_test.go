@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/tidewater-clearing/tidewater/internal/chain"
+	"github.com/tidewater-clearing/tidewater/internal/must"
 	"github.com/tidewater-clearing/tidewater/internal/peer"
 	"github.com/tidewater-clearing/tidewater/internal/stake"
 	"github.com/tidewater-clearing/tidewater/internal/store"
@@ -30,7 +31,7 @@ func TestFetchesBlocksOfAnySizeInOrder(t *testing.T) {
 	c.extend(nil)
 	c.extend(transfers(60_000))
 	c.follow(7, c.nodes[:3]...)
-	must(t, c.catchUp(returning))
+	must.Succeed(t, c.catchUp(returning))
 	if !slices.Equal(returning.applied, []uint64{3, 4, 5, 6, 7}) || returning.height() != 7 || returning.bestProof.Load() != 7 {
 		t.Fatalf("applied %v, at height %d of %d", returning.applied, returning.height(), returning.bestProof.Load())
 	}
@@ -38,7 +39,7 @@ func TestFetchesBlocksOfAnySizeInOrder(t *testing.T) {
 	if size := len(slices.Concat(fetched...)); err != nil || size <= fullAnswer || size > len(slices.Concat(c.batches[3]...))/2 {
 		t.Fatalf("the large block came as %d bytes, which is too few to need two answers, or has the signatures: %v", size, err)
 	}
-	must(t, returning.Run(t.Context()))
+	must.Succeed(t, returning.Run(t.Context()))
 }
 
 func TestJumpsToACheckpointWhenTheBlocksAreGone(t *testing.T) {
@@ -49,8 +50,8 @@ func TestJumpsToACheckpointWhenTheBlocksAreGone(t *testing.T) {
 	if oldest := c.nodes[0].Store.Oldest(); oldest <= 11 {
 		t.Fatalf("heights from %d are kept", oldest)
 	}
-	must(t, c.catchUp(empty))
-	must(t, c.catchUp(old))
+	must.Succeed(t, c.catchUp(empty))
+	must.Succeed(t, c.catchUp(old))
 	for _, n := range []*node{empty, old} {
 		if staged, _ := n.disk.List("data/pieces"); !slices.Equal(n.applied, []uint64{64, 65, 66, 67, 68, 69, 70}) || len(staged) > 0 {
 			t.Fatalf("applied %v, and left %v", n.applied, staged)
@@ -63,7 +64,7 @@ func TestJumpsToACheckpointWhenTheBlocksAreGone(t *testing.T) {
 func TestJumpsOverALongRefLog(t *testing.T) {
 	c := foundCluster(t, 4, pruning, 4, nil)
 	c.follow(4*70+2, c.nodes[0])
-	must(t, c.catchUp(c.nodes[3]))
+	must.Succeed(t, c.catchUp(c.nodes[3]))
 }
 
 func TestJumpsWhenThatIsCheaperUnlessItIsAnArchive(t *testing.T) {
@@ -71,7 +72,7 @@ func TestJumpsWhenThatIsCheaperUnlessItIsAnArchive(t *testing.T) {
 	c.follow(44, c.nodes[:2]...)
 	plain, keeper := c.nodes[2], c.nodes[3]
 	keeper.Archive = true
-	must(t, errors.Join(c.catchUp(keeper), c.catchUp(plain)))
+	must.Succeed(t, errors.Join(c.catchUp(keeper), c.catchUp(plain)))
 	if plain.Store.Oldest() != 41 || keeper.Store.Oldest() != 1 {
 		t.Fatalf("history from %d, and in the archive from %d", plain.Store.Oldest(), keeper.Store.Oldest())
 	}
@@ -105,7 +106,7 @@ func TestFindsTheOnlyLivingPeer(t *testing.T) {
 			c.links.SetCut(peer, 59, true)
 		}
 	}
-	must(t, c.catchUp(c.nodes[59]))
+	must.Succeed(t, c.catchUp(c.nodes[59]))
 }
 
 // Each lie is told while the honest peer claims to be busy, so that it is sure to be heard.
@@ -156,7 +157,7 @@ func TestLiarsAreBannedAndChangeNothing(t *testing.T) {
 				}
 				return &reply
 			})
-			must(t, c.catchUp(returning))
+			must.Succeed(t, c.catchUp(returning))
 			if !banned.Load() || returning.bestProof.Load() != 44 {
 				t.Fatalf("banned: %v, proved: %d", banned.Load(), returning.bestProof.Load())
 			}
@@ -179,7 +180,7 @@ func TestPeersThatPromiseButDontDeliverArePassedOver(t *testing.T) {
 		})
 	}
 	c.nodes[7].Archive = true
-	must(t, c.catchUp(c.nodes[7]))
+	must.Succeed(t, c.catchUp(c.nodes[7]))
 	if asked := served(askBatches, c.nodes[4:5]); asked > 8 {
 		t.Fatalf("the silent peer was asked %d times", asked)
 	}
@@ -200,7 +201,7 @@ func TestJumpsWhenBlocksAreClaimedButNeverSent(t *testing.T) {
 		})
 	}
 	returning.timing.patience = time.Second
-	must(t, c.catchUp(returning))
+	must.Succeed(t, c.catchUp(returning))
 }
 
 func TestResumesWhereverTheDiskFails(t *testing.T) {
@@ -221,7 +222,7 @@ func TestResumesWhereverTheDiskFails(t *testing.T) {
 			t.Fatalf("height %d after the crash, %d before", returning.height(), before)
 		}
 	}
-	must(t, c.catchUp(returning))
+	must.Succeed(t, c.catchUp(returning))
 	if crashes < 5 {
 		t.Fatalf("only %d crashes", crashes)
 	}
@@ -254,7 +255,7 @@ func TestPiecesAlreadyHeldAreNotFetchedAgain(t *testing.T) {
 	returning.Store.Close()
 	restarted.Store(true)
 	c.links.Restart(3)
-	must(t, c.catchUp(returning))
+	must.Succeed(t, c.catchUp(returning))
 	// Piece 0 is the state; 1 and 2 are the refs up to heights 8 and 16.
 	if slices.Sort(given); !slices.Equal(given, []uint32{0, 3, 4, 5, 6, 7, 8}) {
 		t.Fatalf("pieces %v were sent", given)
@@ -303,7 +304,7 @@ func TestCorruptHistoryIsFetchedAgain(t *testing.T) {
 	}
 	const path = "data/chain/0000000000000001"
 	contents, err := disk.ReadFile(damaged.disk, path)
-	must(t, err)
+	must.Succeed(t, err)
 	damaged.disk.Damage(path, int64(bytes.Index(contents, []byte("bulk-30"))))
 	if _, err := damaged.Replica.Outcomes(1); !errors.Is(err, store.ErrCorrupt) {
 		t.Fatal(err)
@@ -349,10 +350,10 @@ func TestBatchesThatAreHereAlreadyAreNotFetched(t *testing.T) {
 	c.follow(3, c.nodes[:3]...)
 	for at, final := range c.finals {
 		for i, digest := range final.Batches {
-			must(t, lagging.Store.PutBatch(digest, c.batches[at][i]))
+			must.Succeed(t, lagging.Store.PutBatch(digest, c.batches[at][i]))
 		}
 	}
-	must(t, c.catchUp(lagging))
+	must.Succeed(t, c.catchUp(lagging))
 	if count := served(askBatches, c.nodes); lagging.height() != 3 || count > 0 {
 		t.Errorf("it is at height %d after %d requests for batches", lagging.height(), count)
 	}

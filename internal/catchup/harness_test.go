@@ -19,6 +19,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/chain/chaintest"
 	"github.com/tidewater-clearing/tidewater/internal/ledger"
 	"github.com/tidewater-clearing/tidewater/internal/ledger/ledgertest"
+	"github.com/tidewater-clearing/tidewater/internal/must"
 	"github.com/tidewater-clearing/tidewater/internal/peer"
 	"github.com/tidewater-clearing/tidewater/internal/peer/peertest"
 	"github.com/tidewater-clearing/tidewater/internal/replica"
@@ -26,13 +27,6 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/store"
 	"github.com/tidewater-clearing/tidewater/internal/store/disk"
 )
-
-func must(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
 
 // cluster is validators on loopback, with real stores and replicas but no consensus.
 type cluster struct {
@@ -69,9 +63,9 @@ func foundCluster(t testing.TB, count int, options store.Options, checkpointInte
 	})
 	var opening bytes.Buffer
 	hash, err := ledger.WriteOpening(&opening, holdings)
-	must(t, err)
+	must.Succeed(t, err)
 	c := &cluster{TB: t, opening: filepath.Join(t.TempDir(), "opening"), source: ledgertest.NewSource(1)}
-	must(t, os.WriteFile(c.opening, opening.Bytes(), 0o600))
+	must.Succeed(t, os.WriteFile(c.opening, opening.Bytes(), 0o600))
 	stakes := append(slices.Repeat([]uint64{1000}, 4), slices.Repeat([]uint64{1}, count-4)...)
 	c.network = chaintest.New(t, stakes, ledgertest.Found, func(file *genesis.File) {
 		file.Opening, file.Parameters.CheckpointInterval, file.Parameters.MinimumRelays = hash, checkpointInterval, 4
@@ -88,9 +82,9 @@ func foundCluster(t testing.TB, count int, options store.Options, checkpointInte
 
 func (c *cluster) open(n *node) Config {
 	chainStore, err := store.Open(n.disk, "data", n.options)
-	must(c, err)
+	must.Succeed(c, err)
 	ledger, err := replica.Open(chainStore, c.network.Network, c.opening)
-	must(c, err)
+	must.Succeed(c, err)
 	c.Cleanup(func() {
 		ledger.Close()
 		chainStore.Close()
@@ -152,17 +146,17 @@ func (c *cluster) extend(instructions [][]byte) {
 	for part := range slices.Chunk(instructions, max(20, len(instructions)/100)) {
 		data := batch.Encode(0, c.source.Uint64(), part)
 		decoded, err := batch.Decode(data)
-		must(c, err)
+		must.Succeed(c, err)
 		batches, encoded, digests = append(batches, decoded), append(encoded, data), append(digests, decoded.Digest)
 	}
 	ledger := c.author.Replica
 	block := c.network.Child(ledger.Final().Block, ledger.Results(), digests...)
 	results, err := ledger.Execute(block, batches)
-	must(c, err)
+	must.Succeed(c, err)
 	child := chain.Block{Header: chain.Header{Height: block.Height + 1, Parent: block.Hash(), Results: results}}
 	seal := c.network.Certify(child.Statement(chain.Seal), 0, 1, 2)
 	final := chain.FinalBlock{Block: block, Finality: &chain.Finality{Headers: []chain.Header{block.Header, child.Header}, Warrant: block.Warrant, Seal: seal}}
-	must(c, ledger.Finalize(final))
+	must.Succeed(c, ledger.Finalize(final))
 	c.finals, c.batches = append(c.finals, final), append(c.batches, encoded)
 }
 
@@ -191,9 +185,9 @@ func (c *cluster) follow(height int, nodes ...*node) {
 	for _, n := range nodes {
 		for at := int(n.height()); at < height; at++ {
 			for i, signed := range c.batches[at] { // as a relay keeps them
-				must(c, n.Store.PutBatch(c.finals[at].Batches[i], signed))
+				must.Succeed(c, n.Store.PutBatch(c.finals[at].Batches[i], signed))
 			}
-			must(c, n.Replica.Apply(c.finals[at], c.batches[at]))
+			must.Succeed(c, n.Replica.Apply(c.finals[at], c.batches[at]))
 		}
 	}
 	interval := int(c.network.Parameters.CheckpointInterval)

@@ -11,6 +11,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/ledger/ledgertest"
+	"github.com/tidewater-clearing/tidewater/internal/must"
 )
 
 type mapHistory map[RefKey]Ref
@@ -24,26 +25,19 @@ func (h mapHistory) LookupAll(keys []RefKey, found func(int, Ref)) error {
 	return nil
 }
 
-func must[T any](value T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return value
-}
-
 func world() (file *genesis.File, holdings []Holding, opening []byte) {
 	ledgertest.Holdings(func(account instruction.Account, asset string, quantity uint64) {
 		holdings = append(holdings, Holding{account, asset, quantity})
 	})
 	var buffer bytes.Buffer
-	file = &genesis.File{Opening: must(WriteOpening(&buffer, holdings))}
+	file = &genesis.File{Opening: must.Get(WriteOpening(&buffer, holdings))}
 	ledgertest.Found(file)
 	return file, holdings, buffer.Bytes()
 }
 
 func opened() *Ledger {
 	file, _, opening := world()
-	return must(Open(file, bytes.NewReader(opening), int64(len(opening))))
+	return must.Get(Open(file, bytes.NewReader(opening), int64(len(opening))))
 }
 
 func encode(snapshot *Snapshot) []byte {
@@ -130,7 +124,7 @@ func (r *trial) advance() {
 
 func (r *trial) restart() {
 	final := r.steps[0]
-	r.ledger = must(Restore(final.naive.roles, final.height, bytes.NewReader(final.early), int64(len(final.early))))
+	r.ledger = must.Get(Restore(final.naive.roles, final.height, bytes.NewReader(final.early), int64(len(final.early))))
 	if r.steps = []step{r.step(final.height, final.naive, nil)}; !bytes.Equal(r.steps[0].early, final.early) {
 		r.Fatal("a restored ledger writes another snapshot")
 	}
@@ -144,7 +138,7 @@ func (r *trial) apply() {
 	}
 	block := Block{Time: 1_000_000 + 2000*int64(parent.height)}
 	block.Bodies = r.source.Block([]int{10, 40, 40, stride + 50}[r.source.IntN(4)], block.Time, versions)
-	want, effects := parent.naive.after(block), must(r.ledger.Apply(block, r.history))
+	want, effects := parent.naive.after(block), must.Get(r.ledger.Apply(block, r.history))
 	var got []naiveLeaf
 	for i, leaf := range effects.Leaves {
 		got = append(got, naiveLeaf{string(leaf.Body), leaf.Outcome})
@@ -181,7 +175,7 @@ func delivery(member uint64, ref int) instruction.Instruction {
 
 func tally(l *Ledger, block Block) map[instruction.Outcome]int {
 	counts := map[instruction.Outcome]int{}
-	for _, leaf := range must(l.Apply(block, mapHistory{})).Leaves {
+	for _, leaf := range must.Get(l.Apply(block, mapHistory{})).Leaves {
 		counts[leaf.Outcome]++
 	}
 	return counts
@@ -241,7 +235,7 @@ func TestFailedBlockChangesNothing(t *testing.T) {
 func TestOpening(t *testing.T) {
 	file, holdings, opening := world()
 	slices.Reverse(holdings)
-	if must(WriteOpening(new(bytes.Buffer), holdings)) != file.Opening {
+	if must.Get(WriteOpening(new(bytes.Buffer), holdings)) != file.Opening {
 		t.Error("the order of the holdings changes the opening")
 	}
 	for name, extra := range map[string]Holding{
@@ -268,8 +262,8 @@ func TestLargeOpeningSurvivesItsEncoding(t *testing.T) {
 		holdings = append(holdings, Holding{instruction.Account{Member: 1, Number: number * number * number}, "USD", number + 1})
 	}
 	var opening bytes.Buffer
-	file.Opening = must(WriteOpening(&opening, holdings))
-	if _, got := must(Open(file, &opening, int64(opening.Len()))).Positions(1); !slices.Equal(got, holdings) {
+	file.Opening = must.Get(WriteOpening(&opening, holdings))
+	if _, got := must.Get(Open(file, &opening, int64(opening.Len()))).Positions(1); !slices.Equal(got, holdings) {
 		t.Error("the positions differ from the holdings")
 	}
 }
@@ -277,11 +271,11 @@ func TestLargeOpeningSurvivesItsEncoding(t *testing.T) {
 func FuzzRestore(f *testing.F) {
 	l := opened()
 	block := Block{Time: 1_000_000, Bodies: ledgertest.NewSource(1).Block(200, 1_000_000, nil)}
-	must(l.Apply(block, mapHistory{}))
+	must.Get(l.Apply(block, mapHistory{}))
 	f.Add(encode(l.Snapshot()))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		if restored, err := Restore(l.roles, 1, bytes.NewReader(data), int64(len(data))); err == nil {
-			must(restored.Apply(block, mapHistory{}))
+			must.Get(restored.Apply(block, mapHistory{}))
 			restored.Positions(0)
 			encode(restored.Snapshot())
 		}

@@ -15,6 +15,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/ledger"
 	"github.com/tidewater-clearing/tidewater/internal/ledger/ledgertest"
+	"github.com/tidewater-clearing/tidewater/internal/must"
 	"github.com/tidewater-clearing/tidewater/internal/store"
 	"github.com/tidewater-clearing/tidewater/internal/store/disk"
 )
@@ -101,7 +102,7 @@ func (m *market) block() (instructions [][]byte) {
 
 func processTime() time.Duration {
 	var usage syscall.Rusage
-	check(syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
+	must.Do(syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
 	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }
 
@@ -113,8 +114,8 @@ func heap() (stats runtime.MemStats) {
 // cacheSpoiler stands in for the two seconds of other work between blocks. It
 // lives outside the Go heap, so as not to slow the collector's rhythm.
 func cacheSpoiler(b *testing.B) func() {
-	memory := must(syscall.Mmap(-1, 0, 512<<20, syscall.PROT_READ|syscall.PROT_WRITE, syscall.MAP_ANON|syscall.MAP_PRIVATE))
-	b.Cleanup(func() { check(syscall.Munmap(memory)) })
+	memory := must.Get(syscall.Mmap(-1, 0, 512<<20, syscall.PROT_READ|syscall.PROT_WRITE, syscall.MAP_ANON|syscall.MAP_PRIVATE))
+	b.Cleanup(func() { must.Do(syscall.Munmap(memory)) })
 	return func() {
 		for i := 0; i < len(memory); i += 64 {
 			memory[i]++
@@ -123,8 +124,8 @@ func cacheSpoiler(b *testing.B) func() {
 }
 
 func (w *world) onDisk(directory string) *validator {
-	saved := must(store.Open(disk.OS{}, directory, store.Options{}))
-	return &validator{Replica: must(Open(saved, w.Network.Network, w.opening)), world: w}
+	saved := must.Get(store.Open(disk.OS{}, directory, store.Options{}))
+	return &validator{Replica: must.Get(Open(saved, w.Network.Network, w.opening)), world: w}
 }
 
 // BenchmarkBlocks measures the CPU time of all that a replica does for a block:
@@ -169,11 +170,11 @@ func (m *market) run(b *testing.B, v *validator, paid instruction.Kind, backlog 
 		}
 		l := v.world.child(v.tip(), instructions)
 		for _, held := range l.batches {
-			check(v.store.PutBatch(held.Digest, held.Data))
+			must.Do(v.store.PutBatch(held.Digest, held.Data))
 		}
-		timed(&executing, func() { l.results = must(v.Execute(l.Block, l.batches)) })
+		timed(&executing, func() { l.results = must.Get(v.Execute(l.Block, l.batches)) })
 		final := v.world.proof(l)
-		timed(&finalizing, func() { check(v.Finalize(final)) })
+		timed(&finalizing, func() { must.Do(v.Finalize(final)) })
 		if l.Height%uint64(v.network.Parameters.CheckpointInterval) == 0 {
 			timed(&saving, v.awaitCheckpoints)
 		}
@@ -224,13 +225,13 @@ func BenchmarkOldReceipt(b *testing.B) {
 	}
 	b.Run("whole block", func(b *testing.B) {
 		for i := 0; b.Loop(); i++ {
-			must(v.Outcomes(uint64(1 + i%blocks))).Path(m.IntN(blockTransfers))
+			must.Get(v.Outcomes(uint64(1 + i%blocks))).Path(m.IntN(blockTransfers))
 		}
 	})
 	b.Run("excerpt", func(b *testing.B) {
 		for i := 0; b.Loop(); i++ {
 			index := m.IntN(blockTransfers)
-			must(v.Excerpt(uint64(1+i%blocks), index)).Path(index)
+			must.Get(v.Excerpt(uint64(1+i%blocks), index)).Path(index)
 		}
 	})
 }

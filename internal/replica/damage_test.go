@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/tidewater-clearing/tidewater/internal/ledger"
+	"github.com/tidewater-clearing/tidewater/internal/must"
 )
 
 // Whatever is damaged, the replica comes up at a true height and can go on.
@@ -20,11 +21,11 @@ func TestDamageAnywhereCostsOnlyHeight(t *testing.T) {
 			v.follow(links)
 			v.awaitCheckpoints()
 			v.stop()
-			names := must(v.disk.List(shelf))
+			names := must.Get(v.disk.List(shelf))
 			path := filepath.Join(shelf, names[len(names)-1])
-			file := must(v.disk.Open(path))
+			file := must.Get(v.disk.Open(path))
 			v.disk.Damage(path, file.Size()*(2*tenth+1)/20)
-			check(file.Close())
+			must.Do(file.Close())
 			if v.start(); v.Results() != links[v.Final().Height].results {
 				t.Fatalf("%s, tenth %d: wrong results at height %d", path, tenth, v.Final().Height)
 			}

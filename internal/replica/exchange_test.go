@@ -10,6 +10,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/ledger"
 	"github.com/tidewater-clearing/tidewater/internal/ledger/ledgertest"
+	"github.com/tidewater-clearing/tidewater/internal/must"
 	"github.com/tidewater-clearing/tidewater/internal/store"
 	"github.com/tidewater-clearing/tidewater/internal/wire"
 )
@@ -20,13 +21,13 @@ func (v *validator) manifest() (*Manifest, []byte) {
 	if !offered {
 		v.world.Fatalf("no checkpoint is offered at height %d", v.Final().Height)
 	}
-	return must(CheckManifest(v.network, data)), data
+	return must.Get(CheckManifest(v.network, data)), data
 }
 
 func (v *validator) importFrom(server *validator) error {
 	m, _ := server.manifest()
 	piece := func(i int) ([]byte, error) { return server.Piece(m.Height, i) }
-	check(m.Complete(piece))
+	must.Do(m.Complete(piece))
 	return v.Import(m, piece)
 }
 
@@ -49,11 +50,11 @@ func TestManifestDoesNotGrowWithTheRefLog(t *testing.T) {
 		t.Errorf("the manifest grew from %d bytes to %d", before, after)
 	}
 	m, _ := leader.manifest()
-	if m.Complete(func(i int) ([]byte, error) { return append(must(leader.Piece(m.Height, i)), 0), nil }) == nil {
+	if m.Complete(func(i int) ([]byte, error) { return append(must.Get(leader.Piece(m.Height, i)), 0), nil }) == nil {
 		t.Error("hashes were taken from a wrong piece")
 	}
-	check(v.importFrom(leader))
-	if retried := v.settle(all[:len(all)-1]...); must(v.Outcomes(retried.Height)).Len() > 0 {
+	must.Do(v.importFrom(leader))
+	if retried := v.settle(all[:len(all)-1]...); must.Get(v.Outcomes(retried.Height)).Len() > 0 {
 		t.Error("refs from before the checkpoint were forgotten")
 	}
 }
@@ -68,7 +69,7 @@ func TestImportFromEmptyAndOldDisks(t *testing.T) {
 		v := w.validator()
 		v.follow(links[:had])
 		v.grow(v.tip(), v.randomInstructions(v.tip()))
-		check(v.importFrom(server))
+		must.Do(v.importFrom(server))
 		v.standsAt(links[:2*testInterval], had, then)
 		if had == 3 {
 			v.losePower()
@@ -77,7 +78,7 @@ func TestImportFromEmptyAndOldDisks(t *testing.T) {
 		v.follow(links)
 		v.agreeWith(leader, links)
 		for _, l := range links[2*testInterval:] {
-			if must(v.Outcomes(l.Height)).crown.Root() != l.results.Outcomes {
+			if must.Get(v.Outcomes(l.Height)).crown.Root() != l.results.Outcomes {
 				t.Fatalf("block %d has other outcomes", l.Height)
 			}
 		}
@@ -122,7 +123,7 @@ func TestImportInManyPieces(t *testing.T) {
 	}
 	for bad := range m.Pieces {
 		err := v.Import(m, func(i int) ([]byte, error) {
-			piece := must(leader.Piece(m.Height, i))
+			piece := must.Get(leader.Piece(m.Height, i))
 			if sha256.Sum256(piece) != m.Pieces[i] || len(piece) > pieceSize {
 				t.Fatalf("piece %d is not the one listed", i)
 			}
@@ -135,10 +136,10 @@ func TestImportInManyPieces(t *testing.T) {
 			t.Fatalf("with piece %d wrong: %v, at height %d", bad, err, v.Final().Height)
 		}
 	}
-	check(v.importFrom(leader))
+	must.Do(v.importFrom(leader))
 	v.follow(links)
 	v.agreeWith(leader, links[1:])
-	if retried := v.settle(many...); must(v.Outcomes(retried.Height)).Len() >= 100 {
+	if retried := v.settle(many...); must.Get(v.Outcomes(retried.Height)).Len() >= 100 {
 		t.Error("refs from before the checkpoint were forgotten")
 	}
 }

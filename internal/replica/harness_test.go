@@ -14,22 +14,12 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/chain/chaintest"
 	"github.com/tidewater-clearing/tidewater/internal/ledger"
 	"github.com/tidewater-clearing/tidewater/internal/ledger/ledgertest"
+	"github.com/tidewater-clearing/tidewater/internal/must"
 	"github.com/tidewater-clearing/tidewater/internal/store"
 	"github.com/tidewater-clearing/tidewater/internal/store/disk"
 )
 
 const testInterval = 8
-
-func must[T any](value T, err error) T {
-	check(err)
-	return value
-}
-
-func check(err error) {
-	if err != nil {
-		panic(err)
-	}
-}
 
 // world is a network and its opening file.
 type world struct {
@@ -41,9 +31,9 @@ type world struct {
 
 func foundWorld(t testing.TB, holdings []ledger.Holding, adjust func(*genesis.File)) *world {
 	var opening bytes.Buffer
-	hash := must(ledger.WriteOpening(&opening, holdings))
+	hash := must.Get(ledger.WriteOpening(&opening, holdings))
 	w := &world{TB: t, opening: filepath.Join(t.TempDir(), "opening"), source: ledgertest.NewSource(1)}
-	check(os.WriteFile(w.opening, opening.Bytes(), 0o600))
+	must.Do(os.WriteFile(w.opening, opening.Bytes(), 0o600))
 	w.Network = chaintest.New(t, []uint64{1}, adjust, func(file *genesis.File) { file.Opening = hash })
 	return w
 }
@@ -73,7 +63,7 @@ func (w *world) validator() *validator {
 }
 
 func (v *validator) start() {
-	v.Replica = must(Open(must(store.Open(v.disk, "data", store.Options{})), v.world.Network.Network, v.world.opening))
+	v.Replica = must.Get(Open(must.Get(store.Open(v.disk, "data", store.Options{})), v.world.Network.Network, v.world.opening))
 }
 
 func (v *validator) stop() {
@@ -110,7 +100,7 @@ func (w *world) child(parent link, instructions [][]byte) link {
 	var child link
 	var digests []chain.Hash
 	for part := range slices.Chunk(instructions, 500) {
-		b := must(batch.Decode(batch.Encode(0, w.source.Uint64(), part)))
+		b := must.Get(batch.Decode(batch.Encode(0, w.source.Uint64(), part)))
 		child.batches, digests = append(child.batches, b), append(digests, b.Digest)
 	}
 	child.Block = w.Child(parent.Block, parent.results, digests...)
@@ -120,7 +110,7 @@ func (w *world) child(parent link, instructions [][]byte) link {
 // grow executes a child of parent with these instructions.
 func (v *validator) grow(parent link, instructions [][]byte) link {
 	child := v.world.child(parent, instructions)
-	child.results = must(v.Execute(child.Block, child.batches))
+	child.results = must.Get(v.Execute(child.Block, child.batches))
 	return child
 }
 
@@ -140,7 +130,7 @@ func (w *world) proof(l link) chain.FinalBlock {
 // settle executes and finalizes a child of the final block.
 func (v *validator) settle(instructions ...[]byte) link {
 	child := v.grow(v.tip(), instructions)
-	check(v.Finalize(v.world.proof(child)))
+	must.Do(v.Finalize(v.world.proof(child)))
 	return child
 }
 
@@ -158,7 +148,7 @@ func (v *validator) lead(count int) (links []link) {
 func (v *validator) follow(links []link) {
 	for _, l := range links {
 		if l.Height > v.Final().Height {
-			check(v.Apply(v.world.proof(l), dataOf(l.batches)))
+			must.Do(v.Apply(v.world.proof(l), dataOf(l.batches)))
 		}
 	}
 }
@@ -188,7 +178,7 @@ func (v *validator) agreeWith(leader *validator, links []link) {
 // placeOf is zero for an instruction that has no answer.
 func (v *validator) placeOf(in *instruction.Instruction) Place {
 	place, found, err := v.FindTerms(in)
-	if check(err); !found {
+	if must.Do(err); !found {
 		return Place{}
 	}
 	return place

@@ -11,6 +11,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/ledger/ledgertest"
 	"github.com/tidewater-clearing/tidewater/internal/merkle"
+	"github.com/tidewater-clearing/tidewater/internal/must"
 	"github.com/tidewater-clearing/tidewater/internal/store"
 )
 
@@ -35,12 +36,12 @@ func TestForksAndPowerLossesChangeNoResult(t *testing.T) {
 					}
 				case choice < 14 && executed < len(links)-1:
 					executed++
-					if l := links[executed]; must(v.Execute(l.Block, l.batches)) != l.results {
+					if l := links[executed]; must.Get(v.Execute(l.Block, l.batches)) != l.results {
 						t.Fatalf("height %d has other results", executed)
 					}
 				case final < executed:
 					final++
-					check(v.Finalize(w.proof(links[final])))
+					must.Do(v.Finalize(w.proof(links[final])))
 				}
 				if v.Final().Height != uint64(final) || v.Results() != links[final].results {
 					t.Fatalf("the final height is %d, want %d", v.Final().Height, final)
@@ -58,7 +59,7 @@ func TestCheckpointsFallDueWhileNothingIsFinal(t *testing.T) {
 	leader, v := w.validator(), w.validator()
 	links := leader.lead(3*testInterval - 1)
 	for _, l := range links {
-		if must(v.Execute(l.Block, l.batches)) != l.results {
+		if must.Get(v.Execute(l.Block, l.batches)) != l.results {
 			t.Fatalf("height %d has other results", l.Height)
 		}
 	}
@@ -77,13 +78,13 @@ func TestEveryLeafProvesItselfAndCanBeFound(t *testing.T) {
 	v := newWorld(t).validator()
 	links := v.lead(20)
 	for _, l := range links {
-		outcomes, parties := must(v.Outcomes(l.Height)), map[uint64][]int{}
+		outcomes, parties := must.Get(v.Outcomes(l.Height)), map[uint64][]int{}
 		for i := range outcomes.Len() {
 			body, outcome := outcomes.Leaf(i)
 			if !merkle.Verify(l.results.Outcomes, merkle.Leaf(instruction.AppendLeaf(nil, body, outcome)), i, outcomes.Len(), outcomes.Path(i)) {
 				t.Fatalf("leaf %d of height %d has a wrong path", i, l.Height)
 			}
-			in := must(instruction.DecodeBody(body))
+			in := must.Get(instruction.DecodeBody(body))
 			if place := v.placeOf(&in); outcome.Ended() && place != (Place{l.Height, i}) {
 				t.Fatalf("leaf %d of height %d is found at %v", i, l.Height, place)
 			}
@@ -122,7 +123,7 @@ func TestNothingIsVisibleBeforeItIsFinal(t *testing.T) {
 	if header, found := v.Executed(1, "a"); !found || header != l.Header {
 		t.Error("the ref is not found in its executed block")
 	}
-	check(v.Finalize(w.proof(l)))
+	must.Do(v.Finalize(w.proof(l)))
 	<-advanced
 	if _, after := v.Positions(1); v.placeOf(&in) != (Place{1, 0}) || slices.Equal(before, after) {
 		t.Error("a final block does not show")
@@ -143,9 +144,9 @@ func TestDivergenceIsFatal(t *testing.T) {
 	}
 
 	v.stop()
-	reopened := must(store.Open(v.disk, "data", store.Options{}))
+	reopened := must.Get(store.Open(v.disk, "data", store.Options{}))
 	defer reopened.Close()
-	check(reopened.Append(w.proof(wrong), nil, nil))
+	must.Do(reopened.Append(w.proof(wrong), nil, nil))
 	if _, err := Open(reopened, w.Network.Network, w.opening); !errors.Is(err, ErrDiverged) {
 		t.Errorf("replaying it: %v", err)
 	}
@@ -176,7 +177,7 @@ func TestUnusableCheckpointsArePassedOver(t *testing.T) {
 	for _, height := range []uint64{2 * testInterval, testInterval} {
 		v.awaitCheckpoints()
 		for _, spoiled := range slices.Compact([]uint64{2 * testInterval, height}) {
-			check(writeCheckpoint(v.store, w.proof(links[spoiled-1]), func(out io.Writer) error { return writeSection(out, []byte("rubbish")) }))
+			must.Do(writeCheckpoint(v.store, w.proof(links[spoiled-1]), func(out io.Writer) error { return writeSection(out, []byte("rubbish")) }))
 		}
 		v.losePower()
 		v.agreeWith(leader, links)
@@ -241,15 +242,15 @@ func (v *validator) manyLeaves(draws int) link {
 func TestOldBlockGivesTheSameReceiptsWholeOrInPart(t *testing.T) {
 	v := newWorld(t).validator()
 	l := v.manyLeaves(60)
-	fresh := must(v.Outcomes(l.Height))
+	fresh := must.Get(v.Outcomes(l.Height))
 	v.lead(recentBlocks)
-	whole := must(v.Outcomes(l.Height))
+	whole := must.Get(v.Outcomes(l.Height))
 	if len(l.batches) < 3 || len(fresh.groups) < 5 || whole == fresh {
 		t.Fatalf("%d batches and %d groups, or a block still in memory, test too little", len(l.batches), len(fresh.groups))
 	}
 	for i := range fresh.Len() {
 		want, wantOutcome := fresh.Leaf(i)
-		for _, e := range []*Excerpt{&whole.Excerpt, must(v.Excerpt(l.Height, i, 0))} {
+		for _, e := range []*Excerpt{&whole.Excerpt, must.Get(v.Excerpt(l.Height, i, 0))} {
 			got, outcome := e.Leaf(i)
 			if !bytes.Equal(got, want) || outcome != wantOutcome ||
 				!merkle.Verify(l.results.Outcomes, merkle.Leaf(instruction.AppendLeaf(nil, got, outcome)), i, e.Len(), e.Path(i)) {
@@ -265,8 +266,8 @@ func TestOldBlockGivesTheSameReceiptsWholeOrInPart(t *testing.T) {
 func FuzzDecodeOutcomes(f *testing.F) {
 	v := newWorld(f).validator()
 	l := v.manyLeaves(6)
-	final, want := v.Final(), must(v.Outcomes(l.Height))
-	record := must(v.store.Outcomes(l.Height))
+	final, want := v.Final(), must.Get(v.Outcomes(l.Height))
+	record := must.Get(v.store.Outcomes(l.Height))
 	for i := range record {
 		changed := bytes.Clone(record)
 		changed[i] ^= 1

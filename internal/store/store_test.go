@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/tidewater-clearing/tidewater/internal/chain"
+	"github.com/tidewater-clearing/tidewater/internal/must"
 	"github.com/tidewater-clearing/tidewater/internal/store/disk"
 )
 
@@ -32,17 +33,10 @@ func sample(height uint64) (final chain.FinalBlock, batches [][]byte, outcomes [
 	return chain.FinalBlock{Block: block, Finality: finality}, batches, fmt.Append(nil, "outcomes of ", height)
 }
 
-func must(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
 func open(t testing.TB, files disk.FS, options Options) *Store {
 	t.Helper()
 	s, err := Open(files, "data", options)
-	must(t, err)
+	must.Succeed(t, err)
 	t.Cleanup(func() { s.Close() })
 	return s
 }
@@ -85,7 +79,7 @@ func check(s *Store, height uint64) error {
 func checkAll(t *testing.T, s *Store) {
 	t.Helper()
 	for height := s.Oldest(); height <= s.Height(); height++ {
-		must(t, check(s, height))
+		must.Succeed(t, check(s, height))
 	}
 }
 
@@ -107,10 +101,10 @@ func readCheckpoint(s *Store, height uint64) ([]byte, error) {
 
 func logContents(t *testing.T, files disk.FS) (all []byte) {
 	names, err := files.List("data/chain")
-	must(t, err)
+	must.Succeed(t, err)
 	for _, name := range names {
 		contents, err := disk.ReadFile(files, "data/chain/"+name)
-		must(t, err)
+		must.Succeed(t, err)
 		all = append(all, contents...)
 	}
 	return all
@@ -132,14 +126,14 @@ func damage(t *testing.T, files *disk.Memory, text string) {
 func TestRealDiskKeepsBlocksAndRefusesASecondOpener(t *testing.T) {
 	directory := t.TempDir() + "/new/data"
 	s, err := Open(disk.OS{}, directory, small)
-	must(t, err)
-	must(t, grow(s, 40))
+	must.Succeed(t, err)
+	must.Succeed(t, grow(s, 40))
 	if _, err := Open(disk.OS{}, directory, small); !errors.Is(err, ErrLocked) {
 		t.Fatalf("second open: %v", err)
 	}
-	must(t, s.Close())
+	must.Succeed(t, s.Close())
 	s, err = Open(disk.OS{}, directory, small)
-	must(t, err)
+	must.Succeed(t, err)
 	defer s.Close()
 	if s.Oldest() != 1 || s.Height() != 40 {
 		t.Fatalf("heights %d to %d", s.Oldest(), s.Height())
@@ -156,8 +150,8 @@ func TestRealDiskKeepsBlocksAndRefusesASecondOpener(t *testing.T) {
 func TestBatchIsWrittenOnce(t *testing.T) {
 	files := disk.NewMemory()
 	s := open(t, files, small)
-	must(t, putBatchesOf(s, 7))
-	must(t, grow(s, 12))
+	must.Succeed(t, putBatchesOf(s, 7))
+	must.Succeed(t, grow(s, 12))
 	_, batches, _ := sample(7)
 	if copies := bytes.Count(logContents(t, files), batches[0]); copies != 1 {
 		t.Fatalf("%d copies", copies)
@@ -168,9 +162,9 @@ func TestPendingBatchesSurviveUntilTheyExpire(t *testing.T) {
 	files := disk.NewMemory()
 	s := open(t, files, small)
 	orphan, unsynced := chain.Hash{1}, chain.Hash{2}
-	must(t, s.PutBatch(orphan, []byte("orphan")))
-	must(t, grow(s, 100))
-	must(t, s.PutBatch(unsynced, []byte("unsynced")))
+	must.Succeed(t, s.PutBatch(orphan, []byte("orphan")))
+	must.Succeed(t, grow(s, 100))
+	must.Succeed(t, s.PutBatch(unsynced, []byte("unsynced")))
 	files.CutPower()
 
 	s = open(t, files, small)
@@ -185,7 +179,7 @@ func TestPendingBatchesSurviveUntilTheyExpire(t *testing.T) {
 	if data, err := s.Batch(orphan); err != nil || string(data) != "orphan" {
 		t.Fatal(data, err)
 	}
-	must(t, grow(s, pendingHeights+2*finalHeights))
+	must.Succeed(t, grow(s, pendingHeights+2*finalHeights))
 	if _, err := s.Batch(orphan); !errors.Is(err, ErrNotFound) || len(s.tail.held) > 5*finalHeights {
 		t.Fatalf("%v, with %d held", err, len(s.tail.held))
 	}
@@ -216,7 +210,7 @@ func TestNothingConfirmedIsLostWhereverTheDiskFails(t *testing.T) {
 			}
 		}
 		if steps%2 == 0 {
-			must(t, s.Close())
+			must.Succeed(t, s.Close())
 		} else {
 			files.CutPowerUntidily(rand.New(rand.NewPCG(uint64(steps), 0)))
 		}
@@ -227,7 +221,7 @@ func TestNothingConfirmedIsLostWhereverTheDiskFails(t *testing.T) {
 		if _, err := readCheckpoint(s, checkpointed); err != nil && checkpointed > 0 {
 			t.Fatalf("step %d: %v", steps, err)
 		}
-		must(t, grow(s, confirmed+8))
+		must.Succeed(t, grow(s, confirmed+8))
 		checkAll(t, s)
 	}
 }
@@ -238,8 +232,8 @@ func TestPruningBoundsTheDiskAndSparesWhatCheckpointsNeed(t *testing.T) {
 	s := open(t, files, options)
 	var sizes []int
 	for height := uint64(64); height <= 640; height += 64 {
-		must(t, grow(s, height))
-		must(t, checkpoint(s, height, nil))
+		must.Succeed(t, grow(s, height))
+		must.Succeed(t, checkpoint(s, height, nil))
 		sizes = append(sizes, len(logContents(t, files)))
 	}
 	oldest := s.Oldest()
@@ -260,16 +254,16 @@ func TestCorruptBlocksAreReportedAndCanBeDropped(t *testing.T) {
 	for _, text := range []string{"batch 1 of 30;", "outcomes of 30"} {
 		files := disk.NewMemory()
 		s := open(t, files, small)
-		must(t, grow(s, 90))
+		must.Succeed(t, grow(s, 90))
 		damage(t, files, text)
 		if err := check(s, 30); !errors.Is(err, ErrCorrupt) {
 			t.Fatal(err)
 		}
-		must(t, errors.Join(check(s, 29), check(s, 31), s.DropFrom(30)))
+		must.Succeed(t, errors.Join(check(s, 29), check(s, 31), s.DropFrom(30)))
 		if s.Height() != 29 || s.Oldest() != 1 {
 			t.Fatalf("heights %d to %d", s.Oldest(), s.Height())
 		}
-		must(t, grow(s, 100))
+		must.Succeed(t, grow(s, 100))
 		files.CutPower()
 		checkAll(t, open(t, files, small))
 	}
@@ -278,14 +272,14 @@ func TestCorruptBlocksAreReportedAndCanBeDropped(t *testing.T) {
 func TestDamagedSegmentHidesNoOthers(t *testing.T) {
 	files := disk.NewMemory()
 	s := open(t, files, small)
-	must(t, grow(s, 200))
+	must.Succeed(t, grow(s, 200))
 	files.Damage(s.path(segmentShelf, (1+s.tail.segment)/2), 0)
 	lost := 0
 	for height := uint64(1); height <= 200; height++ {
 		if err := check(s, height); errors.Is(err, ErrCorrupt) {
 			lost++
 		} else {
-			must(t, err)
+			must.Succeed(t, err)
 		}
 	}
 	if lost == 0 || lost > 10 {
@@ -296,7 +290,7 @@ func TestDamagedSegmentHidesNoOthers(t *testing.T) {
 func TestSkipToACheckpoint(t *testing.T) {
 	files := disk.NewMemory()
 	s := open(t, files, small)
-	must(t, errors.Join(grow(s, 50), s.SkipTo(1000), grow(s, 1040)))
+	must.Succeed(t, errors.Join(grow(s, 50), s.SkipTo(1000), grow(s, 1040)))
 	files.CutPower()
 	s = open(t, files, small)
 	if s.Oldest() != 1001 || s.Height() != 1040 || bytes.Contains(logContents(t, files), []byte("outcomes of 20")) {
@@ -304,7 +298,7 @@ func TestSkipToACheckpoint(t *testing.T) {
 	}
 	checkAll(t, s)
 	for _, height := range []uint64{1001, 1} {
-		must(t, errors.Join(s.DropFrom(height), grow(s, height+20)))
+		must.Succeed(t, errors.Join(s.DropFrom(height), grow(s, height+20)))
 		if s.Oldest() != height {
 			t.Fatalf("oldest %d after dropping from %d", s.Oldest(), height)
 		}
@@ -318,7 +312,7 @@ func TestCheckpointsAreChecksummed(t *testing.T) {
 	for _, size := range []int{0, 1, checkpointPageSize, 3*checkpointPageSize + 7} {
 		want := make([]byte, size)
 		rand.NewChaCha8([32]byte{}).Read(want)
-		must(t, checkpoint(s, 8, want))
+		must.Succeed(t, checkpoint(s, 8, want))
 		if got, err := readCheckpoint(s, 8); err != nil || !bytes.Equal(got, want) {
 			t.Fatalf("size %d: %v", size, err)
 		}
@@ -331,7 +325,7 @@ func TestCheckpointsAreChecksummed(t *testing.T) {
 	if err := s.WriteCheckpoint(16, func(io.Writer) error { return abandoned }); err != abandoned || s.Err() != nil {
 		t.Fatal(err, s.Err())
 	}
-	must(t, s.RemoveCheckpoint(8))
+	must.Succeed(t, s.RemoveCheckpoint(8))
 	if _, err := s.OpenCheckpoint(8); !errors.Is(err, ErrNotFound) || len(s.Checkpoints()) != 0 {
 		t.Fatal(err, s.Checkpoints())
 	}
@@ -365,13 +359,13 @@ func TestReadersWritersAndPruningTogether(t *testing.T) {
 func BenchmarkHeight(b *testing.B) {
 	const batchCount, batchSize = 80, 12 << 10
 	s, err := Open(disk.OS{}, b.TempDir(), Options{})
-	must(b, err)
+	must.Succeed(b, err)
 	defer s.Close()
 	batches := slices.Repeat([][]byte{make([]byte, batchSize)}, batchCount)
 	var putting, syncing, appending time.Duration
 	timed := func(total *time.Duration, step func() error) {
 		began := time.Now()
-		must(b, step())
+		must.Succeed(b, step())
 		*total += time.Since(began)
 	}
 	for b.Loop() {

@@ -7,6 +7,7 @@
 package workload
 
 import (
+	"maps"
 	"math"
 	"slices"
 	"time"
@@ -88,12 +89,7 @@ func (w *Workload) Members() []uint64 {
 	for _, transfer := range w.Transfers {
 		named[transfer.From.Member], named[transfer.To.Member] = true, true
 	}
-	members := make([]uint64, 0, len(named))
-	for member := range named {
-		members = append(members, member)
-	}
-	slices.Sort(members)
-	return members
+	return slices.Sorted(maps.Keys(named))
 }
 
 // Regions returns the regions in the order in which they are first named.

@@ -20,6 +20,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/chain/chaintest"
 	"github.com/tidewater-clearing/tidewater/internal/ledger"
 	"github.com/tidewater-clearing/tidewater/internal/ledger/ledgertest"
+	"github.com/tidewater-clearing/tidewater/internal/must"
 	"github.com/tidewater-clearing/tidewater/internal/stake"
 )
 
@@ -56,8 +57,8 @@ func Start(t testing.TB, nodes int, adjustments ...func(*genesis.File)) *Chain {
 		holdings = append(holdings, ledger.Holding{Account: instruction.Account{Member: member}, Asset: Bond, Quantity: Holding})
 	}
 	var opening bytes.Buffer
-	hash := must(ledger.WriteOpening(&opening, holdings))
-	check(os.WriteFile(c.opening, opening.Bytes(), 0o600))
+	hash := must.Get(ledger.WriteOpening(&opening, holdings))
+	must.Do(os.WriteFile(c.opening, opening.Bytes(), 0o600))
 	adjustments = append(adjustments, ledgertest.Found, func(file *genesis.File) { file.Opening = hash })
 	c.Network = chaintest.New(t, slices.Repeat([]uint64{1}, nodes), adjustments...)
 	c.tip = c.Origin.Block
@@ -97,7 +98,7 @@ func (c *Chain) Step() {
 	defer c.stepping.Unlock()
 	results := c.Nodes[0].ledger.Results()
 	if c.tip.Height > 0 {
-		results = must(c.Nodes[0].ledger.Execute(c.tip, c.batches))
+		results = must.Get(c.Nodes[0].ledger.Execute(c.tip, c.batches))
 	}
 	block, batches := c.propose(results)
 	final := chain.FinalBlock{}
@@ -136,7 +137,7 @@ func (c *Chain) propose(results chain.Results) (*chain.Block, []*batch.Batch) {
 	var batches []*batch.Batch
 	var digests []chain.Hash
 	for part := range slices.Chunk(pending, 500) {
-		b := must(batch.Decode(batch.Encode(0, c.tip.Height, part)))
+		b := must.Get(batch.Decode(batch.Encode(0, c.tip.Height, part)))
 		batches, digests = append(batches, b), append(digests, b.Digest)
 	}
 	block := c.Child(c.tip, results, digests...)
@@ -162,16 +163,4 @@ func (c *Chain) Run(interval time.Duration) (stop func()) {
 	stop = func() { cancel(); running.Wait() }
 	c.t.Cleanup(stop)
 	return stop
-}
-
-// The stand-in fails only if the harness itself is wrong, on any goroutine.
-func must[T any](value T, err error) T {
-	check(err)
-	return value
-}
-
-func check(err error) {
-	if err != nil {
-		panic(err)
-	}
 }

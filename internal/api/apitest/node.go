@@ -10,6 +10,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/api"
 	"github.com/tidewater-clearing/tidewater/internal/batch"
 	"github.com/tidewater-clearing/tidewater/internal/chain"
+	"github.com/tidewater-clearing/tidewater/internal/must"
 	"github.com/tidewater-clearing/tidewater/internal/replica"
 	"github.com/tidewater-clearing/tidewater/internal/stake"
 	"github.com/tidewater-clearing/tidewater/internal/store"
@@ -56,9 +57,9 @@ type Node struct {
 }
 
 func (c *Chain) startNode(self stake.Index) *Node {
-	listener := must(net.Listen("tcp", "127.0.0.1:0"))
-	storage := must(store.Open(disk.NewMemory(), "data", store.Options{}))
-	n := &Node{Address: listener.Addr().String(), chain: c, ledger: must(replica.Open(storage, c.Network.Network, c.opening))}
+	listener := must.Get(net.Listen("tcp", "127.0.0.1:0"))
+	storage := must.Get(store.Open(disk.NewMemory(), "data", store.Options{}))
+	n := &Node{Address: listener.Addr().String(), chain: c, ledger: must.Get(replica.Open(storage, c.Network.Network, c.opening))}
 	n.fault.Store(None)
 	n.ctx, n.kill = context.WithCancel(context.Background())
 	n.server = api.New(api.Backend{
@@ -67,7 +68,7 @@ func (c *Chain) startNode(self stake.Index) *Node {
 	})
 	var serving sync.WaitGroup
 	serving.Go(func() {
-		check(n.server.Serve(n.ctx, pausingListener{listener, n}, api.TLS{NetworkKey: c.NetworkKeys[self]}, nil))
+		must.Do(n.server.Serve(n.ctx, pausingListener{listener, n}, api.TLS{NetworkKey: c.NetworkKeys[self]}, nil))
 	})
 	c.t.Cleanup(func() {
 		n.kill()
@@ -125,10 +126,10 @@ func (n *Node) step(block *chain.Block, batches []*batch.Batch, final chain.Fina
 		n.server.Attested(block.Header)
 	}
 	if final.Block != nil {
-		check(n.ledger.Finalize(final))
+		must.Do(n.ledger.Finalize(final))
 		n.server.Finalized(final)
 	}
-	must(n.ledger.Execute(block, batches))
+	must.Get(n.ledger.Execute(block, batches))
 }
 
 type pausingListener struct {

@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tidewater-clearing/tidewater/internal/must"
 	"github.com/tidewater-clearing/tidewater/internal/peer"
 	"github.com/tidewater-clearing/tidewater/internal/stake"
 )
@@ -44,9 +45,9 @@ func Start(test testing.TB, count int, setup func(self stake.Index, transport *p
 	peers := make([]peer.Peer, count)
 	for i := range peers {
 		public, private, err := ed25519.GenerateKey(nil)
-		n.check(err)
+		must.Succeed(n.test, err)
 		listener, err := listen()
-		n.check(err)
+		must.Succeed(n.test, err)
 		self := stake.Index(i)
 		peers[i] = peer.Peer{Key: public, Address: listener.Addr().String(), Relay: true}
 		n.Configs = append(n.Configs, peer.Config{Self: self, Key: private, Peers: peers, Listener: listener, Shaper: shaper{n, self}})
@@ -76,7 +77,7 @@ func (n *Network) Restart(validator stake.Index) {
 	n.Stop(validator)
 	config := &n.Configs[validator]
 	listener, err := net.Listen("tcp", config.Peers[validator].Address)
-	n.check(err)
+	must.Succeed(n.test, err)
 	config.Listener = listener
 	n.run(validator)
 }
@@ -97,7 +98,7 @@ func (n *Network) SetDelay(delay time.Duration) {
 
 func (n *Network) run(validator stake.Index) {
 	transport, err := peer.New(n.Configs[validator])
-	n.check(err)
+	must.Succeed(n.test, err)
 	n.setup(validator, transport)
 	ctx, cancel := context.WithCancel(context.Background())
 	result := make(chan error, 1)
@@ -105,16 +106,9 @@ func (n *Network) run(validator stake.Index) {
 	n.Transports[validator] = transport
 	n.stops[validator] = sync.OnceFunc(func() {
 		cancel()
-		n.check(<-result)
+		must.Succeed(n.test, <-result)
 	})
 	n.test.Cleanup(n.stops[validator])
-}
-
-func (n *Network) check(err error) {
-	n.test.Helper()
-	if err != nil {
-		n.test.Fatal(err)
-	}
 }
 
 type shaper struct {

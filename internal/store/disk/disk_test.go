@@ -6,14 +6,9 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
-)
 
-func must(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
+	"github.com/tidewater-clearing/tidewater/internal/must"
+)
 
 // write appends to a file, making it if need be, and syncs only the first part.
 func write(t *testing.T, files FS, path, synced, unsynced string) {
@@ -22,14 +17,14 @@ func write(t *testing.T, files FS, path, synced, unsynced string) {
 	if errors.Is(err, fs.ErrNotExist) {
 		file, err = files.Create(path)
 	}
-	must(t, err)
+	must.Succeed(t, err)
 	if synced != "" {
 		_, err = file.Write([]byte(synced))
-		must(t, errors.Join(err, file.Sync()))
+		must.Succeed(t, errors.Join(err, file.Sync()))
 	}
 	_, err = file.Write([]byte(unsynced))
 	file.StartSync()
-	must(t, errors.Join(err, file.Close()))
+	must.Succeed(t, errors.Join(err, file.Close()))
 }
 
 // losesOnlyUnsyncedWrites holds both ways of playing a power loss to the same account.
@@ -40,9 +35,9 @@ func losesOnlyUnsyncedWrites(t *testing.T, files FS, directory string, cutPower 
 	write(t, files, path("reopened"), "kept", " lost")
 	write(t, files, path("reopened"), "", " and lost")
 	write(t, files, path("first name"), "kept", " lost")
-	must(t, files.Rename(path("first name"), path("renamed")))
-	must(t, WriteFile(files, path("replaced"), []byte("longer than what replaces it")))
-	must(t, WriteFile(files, path("replaced"), []byte("kept")))
+	must.Succeed(t, files.Rename(path("first name"), path("renamed")))
+	must.Succeed(t, WriteFile(files, path("replaced"), []byte("longer than what replaces it")))
+	must.Succeed(t, WriteFile(files, path("replaced"), []byte("kept")))
 	cutPower()
 	for name, want := range map[string]string{"old": "kept", "never synced": "", "reopened": "kept", "renamed": "kept", "replaced": "kept"} {
 		if got, err := ReadFile(files, path(name)); err != nil || string(got) != want {
@@ -53,19 +48,19 @@ func losesOnlyUnsyncedWrites(t *testing.T, files FS, directory string, cutPower 
 
 func TestPowerLossOnTheRealDisk(t *testing.T) {
 	directory, notes := t.TempDir(), filepath.Join(t.TempDir(), "notes")
-	must(t, os.WriteFile(filepath.Join(directory, "old"), []byte("kept"), 0o600))
+	must.Succeed(t, os.WriteFile(filepath.Join(directory, "old"), []byte("kept"), 0o600))
 	files, err := Track(notes)
-	must(t, err)
-	losesOnlyUnsyncedWrites(t, files, directory, func() { must(t, CutPower(directory, notes)) })
+	must.Succeed(t, err)
+	losesOnlyUnsyncedWrites(t, files, directory, func() { must.Succeed(t, CutPower(directory, notes)) })
 }
 
 func TestPowerLossInMemory(t *testing.T) {
 	files := NewMemory()
-	must(t, WriteFile(files, "data/old", []byte("kept")))
+	must.Succeed(t, WriteFile(files, "data/old", []byte("kept")))
 	losesOnlyUnsyncedWrites(t, files, "data", files.CutPower)
 
 	write(t, files, "data/unlisted", "synced, but not its name", "")
-	must(t, files.Remove("data/old"))
+	must.Succeed(t, files.Remove("data/old"))
 	files.CutPower()
 	if _, err := files.Open("data/unlisted"); !errors.Is(err, fs.ErrNotExist) {
 		t.Error("an unsynced name survived")
@@ -79,10 +74,10 @@ func TestLockExcludesUntilClosed(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "lock")
 	for _, files := range []FS{OS{}, NewMemory(), OS{}} {
 		lock, err := files.Lock(path)
-		must(t, err)
+		must.Succeed(t, err)
 		if _, err := files.Lock(path); !errors.Is(err, ErrLocked) {
 			t.Fatalf("%T: %v", files, err)
 		}
-		must(t, lock.Close())
+		must.Succeed(t, lock.Close())
 	}
 }

@@ -12,6 +12,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tidewater-clearing/tidewater/internal/must"
 	"github.com/tidewater-clearing/tidewater/internal/store/disk"
 	"github.com/tidewater-clearing/tidewater/internal/store/record"
 )
@@ -19,17 +20,10 @@ import (
 // small makes runs with and without filters from a few thousand entries.
 var small = limits{tableEntries: 300, filteredEntries: 2000}
 
-func must(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
 func openWith(t testing.TB, files disk.FS, limits limits) *Index {
 	t.Helper()
 	x, err := open(files, "refs", limits, func(error) {})
-	must(t, err)
+	must.Succeed(t, err)
 	t.Cleanup(func() { x.Close() })
 	return x
 }
@@ -68,7 +62,7 @@ func lookUp(x *Index, like []Entry) ([]Entry, error) {
 func expect(t *testing.T, x *Index, present, absent []Entry) {
 	t.Helper()
 	found, err := lookUp(x, slices.Concat(present, absent))
-	must(t, err)
+	must.Succeed(t, err)
 	if !slices.Equal(found, present) {
 		t.Fatalf("found %d entries, want %d", len(found), len(present))
 	}
@@ -81,7 +75,7 @@ func expect(t *testing.T, x *Index, present, absent []Entry) {
 // settle waits until all is written and merged, and returns the runs' paths.
 func settle(t testing.TB, x *Index) (paths []string) {
 	for ; ; time.Sleep(time.Millisecond) {
-		must(t, x.Err())
+		must.Succeed(t, x.Err())
 		x.layout.RLock()
 		settled := len(x.tables) == 1 && x.tidier.mergeStart(0) >= len(x.runs)-1
 		paths = nil
@@ -100,14 +94,14 @@ func TestFindsEverythingWhileRunsAreMerged(t *testing.T) {
 	x := openWith(t, files, limits{tableEntries: 1500, filteredEntries: 30_000})
 	const count, step = 90_000, 30_000
 	for end := uint64(step); end <= count; end += step {
-		must(t, appendAll(x, entries(1, end-step, end)))
+		must.Succeed(t, appendAll(x, entries(1, end-step, end)))
 		expect(t, x, entries(1, 0, end), entries(2, 0, 5000))
 	}
 	runs := settle(t, x)
 	if len(runs) > 5 || x.runs[0].filter != nil {
 		t.Fatalf("runs: %v", runs)
 	}
-	must(t, x.Close())
+	must.Succeed(t, x.Close())
 	if names, _ := files.List("refs"); len(names) != len(runs)+1 {
 		t.Fatalf("files %v for runs %v", names, runs)
 	}
@@ -118,10 +112,10 @@ func TestOldestEntryWinsAndFingerprintsMayCollide(t *testing.T) {
 	x := openWith(t, disk.NewMemory(), small)
 	x.salt = salt{} // every key of history 0 now has the same fingerprint
 	original := entries(0, 0, 400)
-	must(t, appendAll(x, original))
+	must.Succeed(t, appendAll(x, original))
 	for _, entry := range original {
 		entry.Height++
-		must(t, x.Append([]Entry{entry}))
+		must.Succeed(t, x.Append([]Entry{entry}))
 	}
 	settle(t, x)
 	if found, err := lookUp(x, entries(0, 0, 410)); err != nil || !slices.Equal(found, original) {
@@ -131,16 +125,16 @@ func TestOldestEntryWinsAndFingerprintsMayCollide(t *testing.T) {
 
 func TestRewindHidesAndAppendUncoversOrReplaces(t *testing.T) {
 	x := openWith(t, disk.NewMemory(), small)
-	must(t, appendAll(x, entries(1, 0, 5000)))
+	must.Succeed(t, appendAll(x, entries(1, 0, 5000)))
 	runs := settle(t, x)
-	must(t, x.Rewind(1000))
+	must.Succeed(t, x.Rewind(1000))
 	expect(t, x, entries(1, 0, 1000), entries(1, 1000, 5000))
-	must(t, appendAll(x, entries(1, 1000, 3000)))
+	must.Succeed(t, appendAll(x, entries(1, 1000, 3000)))
 	expect(t, x, entries(1, 0, 3000), entries(1, 3000, 5000))
 	if !slices.Equal(settle(t, x), runs) || x.Rewind(3001) == nil {
 		t.Fatal("the runs were rebuilt, or hidden entries counted")
 	}
-	must(t, appendAll(x, entries(2, 3000, 6000)))
+	must.Succeed(t, appendAll(x, entries(2, 3000, 6000)))
 	expect(t, x, append(entries(1, 0, 3000), entries(2, 3000, 6000)...), entries(1, 3000, 5000))
 }
 
@@ -159,10 +153,10 @@ func TestSyncedEntriesSurviveWhereverTheDiskFails(t *testing.T) {
 		x.Close()
 		files.CutPowerUntidily(rand.New(rand.NewPCG(uint64(steps), 0)))
 		x = openWith(t, files, small)
-		must(t, x.Rewind(synced))
-		must(t, appendAll(x, entries(1, synced, 2100)))
+		must.Succeed(t, x.Rewind(synced))
+		must.Succeed(t, appendAll(x, entries(1, synced, 2100)))
 		expect(t, x, entries(1, 0, 2100), entries(1, 2100, 2200))
-		must(t, x.Close())
+		must.Succeed(t, x.Close())
 	}
 }
 
@@ -173,9 +167,9 @@ func TestCorruptionIsAnErrorAndIsGoneAfterRestarts(t *testing.T) {
 	for trial := range 24 {
 		files := disk.NewMemory()
 		x := openWith(t, files, small)
-		must(t, appendAll(x, all))
+		must.Succeed(t, appendAll(x, all))
 		paths := append(settle(t, x), "refs/log")
-		must(t, x.Close())
+		must.Succeed(t, x.Close())
 		path := paths[trial%len(paths)]
 		contents, _ := disk.ReadFile(files, path)
 		files.Damage(path, random.Int64N(int64(len(contents))))
@@ -186,12 +180,12 @@ func TestCorruptionIsAnErrorAndIsGoneAfterRestarts(t *testing.T) {
 		} else if err != nil && !errors.Is(err, record.ErrCorrupt) {
 			t.Fatal(err)
 		}
-		must(t, x.Close())
+		must.Succeed(t, x.Close())
 		x = openWith(t, files, small)
 		if intact := x.Len() == uint64(len(all)); intact != strings.HasSuffix(path, ".run") {
 			t.Fatalf("%s: %d entries left", path, x.Len())
 		}
-		must(t, appendAll(x, all[x.Len():]))
+		must.Succeed(t, appendAll(x, all[x.Len():]))
 		expect(t, x, all, nil)
 	}
 }
@@ -217,7 +211,7 @@ func FuzzOpenRun(f *testing.F) {
 		source.add(print << 39)
 	}
 	var seed bytes.Buffer
-	must(f, (&run{span: covered, filter: newFilter(100)}).write(&seed, source.sorted()))
+	must.Succeed(f, (&run{span: covered, filter: newFilter(100)}).write(&seed, source.sorted()))
 	f.Add(seed.Bytes())
 	f.Fuzz(func(t *testing.T, data []byte) {
 		var sealed []byte // or the checksums would stop nearly every input
@@ -225,10 +219,10 @@ func FuzzOpenRun(f *testing.F) {
 			sealed = record.Seal(append(sealed, page[:pageContents]...), len(sealed), uint64(len(sealed)/pageSize))
 		}
 		files := disk.NewMemory()
-		must(t, disk.WriteFile(files, "run", sealed))
+		must.Succeed(t, disk.WriteFile(files, "run", sealed))
 		if r, err := openRun(files, "run", covered); err == nil {
 			_, err := r.find(nil, 5<<39, new([pageSize]byte))
-			must(t, err)
+			must.Succeed(t, err)
 		}
 	})
 }
@@ -240,7 +234,7 @@ func BenchmarkHistory(b *testing.B) {
 	for _, millions := range []uint64{1, 20, 60} {
 		b.Run(fmt.Sprint("runs/", millions, "M"), func(b *testing.B) {
 			x, err := Open(disk.OS{}, b.TempDir(), func(err error) { b.Error(err) })
-			must(b, err)
+			must.Succeed(b, err)
 			defer x.Close()
 			playHistory(b, x, millions*1_000_000, func() { settle(b, x) })
 		})
@@ -275,7 +269,7 @@ func playHistory(b *testing.B, x history, count uint64, settle func()) {
 			keys[blockSize+i] = keyOf(rand.Uint64N(max(first, 1)))
 		}
 		found, began := 0, time.Now()
-		must(b, errors.Join(x.LookupAll(keys, func(int, Entry) { found++ }), x.Append(block)))
+		must.Succeed(b, errors.Join(x.LookupAll(keys, func(int, Entry) { found++ }), x.Append(block)))
 		slowest = max(slowest, time.Since(began))
 		if first > 0 && found != retries {
 			b.Fatalf("found %d of %d retries", found, retries)

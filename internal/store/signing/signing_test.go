@@ -8,20 +8,14 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/tidewater-clearing/tidewater/internal/must"
 	"github.com/tidewater-clearing/tidewater/internal/store/disk"
 )
-
-func must(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
 
 func open(t testing.TB, files disk.FS) (*Log, Found) {
 	t.Helper()
 	log, found, err := Open(files, "signing")
-	must(t, err)
+	must.Succeed(t, err)
 	return log, found
 }
 
@@ -36,7 +30,7 @@ func threeVotes(t testing.TB) (*disk.Memory, []Record) {
 	records := []Record{vote(1), vote(2), vote(3)}
 	for _, r := range records {
 		log.Append(r)
-		must(t, log.Sync())
+		must.Succeed(t, log.Sync())
 	}
 	files.CutPower()
 	return files, records
@@ -49,21 +43,21 @@ func TestMissingStaysMissingUntilSomethingIsSynced(t *testing.T) {
 		if found.Condition != Missing {
 			t.Fatal(found.Condition)
 		}
-		must(t, log.Sync())
+		must.Succeed(t, log.Sync())
 		log.Append(vote(1))
-		must(t, log.Close())
+		must.Succeed(t, log.Close())
 	}
 }
 
 func TestAnyDamageToSyncedRecordsIsCorrupt(t *testing.T) {
 	files, _ := threeVotes(t)
 	sound, err := disk.ReadFile(files, "signing/log")
-	must(t, err)
+	must.Succeed(t, err)
 	for offset := range sound {
 		flipped, _ := threeVotes(t)
 		flipped.Damage("signing/log", int64(offset))
 		shortened, _ := threeVotes(t)
-		must(t, disk.WriteFile(shortened, "signing/log", sound[:offset]))
+		must.Succeed(t, disk.WriteFile(shortened, "signing/log", sound[:offset]))
 		for _, files := range []disk.FS{flipped, shortened, flipped, shortened} {
 			if _, found := open(t, files); found.Condition != Corrupt || found.Records != nil {
 				t.Fatalf("offset %d: %v", offset, found)
@@ -75,7 +69,7 @@ func TestAnyDamageToSyncedRecordsIsCorrupt(t *testing.T) {
 func TestDamagedMarksNeverHideARecord(t *testing.T) {
 	files, records := threeVotes(t)
 	marks, err := disk.ReadFile(files, "signing/marks")
-	must(t, err)
+	must.Succeed(t, err)
 	for offset := range marks {
 		files, _ := threeVotes(t)
 		files.Damage("signing/marks", int64(offset))
@@ -83,7 +77,7 @@ func TestDamagedMarksNeverHideARecord(t *testing.T) {
 			t.Fatalf("offset %d: %v", offset, found)
 		}
 	}
-	must(t, files.Remove("signing/marks"))
+	must.Succeed(t, files.Remove("signing/marks"))
 	if _, found := open(t, files); found.Condition != Corrupt {
 		t.Fatal(found)
 	}
@@ -117,7 +111,7 @@ func TestTornTailsAreRepairedAndSyncedRecordsKept(t *testing.T) {
 		log, _ := open(t, files)
 		log.Append(Record{Height: 1, Pinned: true})
 		log.Append(floor)
-		must(t, log.Sync())
+		must.Succeed(t, log.Sync())
 		files.FailAfter(steps, syscall.ENOSPC)
 		synced := floor
 		failed = false
@@ -150,8 +144,8 @@ func FuzzOpen(f *testing.F) {
 	f.Add(log, marks)
 	f.Fuzz(func(t *testing.T, log, marks []byte) {
 		files := disk.NewMemory()
-		must(t, disk.WriteFile(files, "signing/log", log))
-		must(t, disk.WriteFile(files, "signing/marks", marks))
+		must.Succeed(t, disk.WriteFile(files, "signing/log", log))
+		must.Succeed(t, disk.WriteFile(files, "signing/marks", marks))
 		_, first := open(t, files)
 		if _, second := open(t, files); !reflect.DeepEqual(first, second) {
 			t.Fatalf("found %v and then %v", first, second)
@@ -161,11 +155,11 @@ func FuzzOpen(f *testing.F) {
 
 func BenchmarkSync(b *testing.B) {
 	log, _, err := Open(disk.OS{}, b.TempDir())
-	must(b, err)
+	must.Succeed(b, err)
 	defer log.Close()
 	for height := uint64(0); b.Loop(); height++ {
 		log.Forget(height)
 		log.Append(Record{Height: height, Data: make([]byte, 400)})
-		must(b, log.Sync())
+		must.Succeed(b, log.Sync())
 	}
 }
