@@ -10,7 +10,7 @@ import (
 func TestAgesAreOfInstructionsNotOfBatches(t *testing.T) {
 	now := time.Now()
 	heldFor := func(age time.Duration, instructions int) *shelved {
-		return &shelved{Batch: &Batch{Instructions: make([][]byte, instructions)}, since: now.Add(-age)}
+		return &shelved{Batch: &Batch{Bodies: make([][]byte, instructions)}, since: now.Add(-age)}
 	}
 	s := &state{now: now, shelf: shelf{held: map[chain.Hash]*shelved{
 		{1}: heldFor(5*time.Second, 1), {2}: heldFor(time.Second, 3), {3}: heldFor(time.Minute, 0),

@@ -68,9 +68,9 @@ type Batch struct {
 	Size int
 	// Batcher is only a claim, since nothing proves it.
 	Batcher stake.Index
-	// Instructions are bodies, and Decode doesn't look inside them.
-	Instructions [][]byte
-	Nonces       []Nonce
+	// Bodies are its instructions without their signatures. Decode doesn't look inside them.
+	Bodies [][]byte
+	Nonces []Nonce
 
 	signatures []byte
 }
@@ -126,12 +126,12 @@ func Decode(data []byte) (*Batch, error) {
 }
 
 func (b *Batch) takeItems(items [][]byte) {
-	b.Instructions = items[:0]
+	b.Bodies = items[:0]
 	for _, item := range items {
 		if isNonce(item) {
 			b.Nonces = append(b.Nonces, Nonce(item[1:]))
 		} else {
-			b.Instructions = append(b.Instructions, item)
+			b.Bodies = append(b.Bodies, item)
 		}
 	}
 }
@@ -151,7 +151,7 @@ func (b *Batch) signaturesFit() bool {
 // it yields the nonces as items.
 func (b *Batch) items(yield func(body, signatures []byte) bool) {
 	r := wire.NewReader(b.signatures)
-	for _, body := range b.Instructions {
+	for _, body := range b.Bodies {
 		if !yield(body, r.Bytes(instruction.MaxSize)) {
 			return
 		}
@@ -166,7 +166,7 @@ func (b *Batch) items(yield func(body, signatures []byte) bool) {
 // Whole puts a signed batch's instructions together again. A batcher that split
 // one in the wrong place gains nothing: no other part of it reads as a body.
 func (b *Batch) Whole() [][]byte {
-	whole, buffer := make([][]byte, 0, len(b.Instructions)), make([]byte, 0, b.Size)
+	whole, buffer := make([][]byte, 0, len(b.Bodies)), make([]byte, 0, b.Size)
 	for body, signatures := range b.items {
 		if !isNonce(body) {
 			start := len(buffer)

@@ -137,7 +137,7 @@ func (s *state) renewFeed() {
 	f := &s.feed
 	f.renewed = s.now
 	renewal := message{kind: kindSubscribe}
-	if s.turn.near {
+	if s.proposal.near {
 		renewal.number = 1
 	}
 	s.send(f.relay, renewal)

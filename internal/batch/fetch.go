@@ -121,7 +121,7 @@ func (s *state) expireWants() {
 
 // askIfDue asks for every named batch whose last request is overdue.
 func (s *state) askIfDue() {
-	helpers := sync.OnceValue(s.shuffledHelpers)
+	neighbours := sync.OnceValue(s.shuffledNeighbours)
 	requests := map[stake.Index][]chain.Hash{}
 	for digest, w := range s.wants {
 		switch {
@@ -134,14 +134,14 @@ func (s *state) askIfDue() {
 			s.wakeAt(s.now.Add(assumedRoundTrip))
 		case s.stillAnswering(w):
 			if s.due(s.rivalTime(w)) {
-				for _, rival := range s.rivals(w, helpers()) {
+				for _, rival := range s.rivals(w, neighbours()) {
 					requests[rival] = append(requests[rival], digest)
 				}
 				w.rivalledAt = s.now
 				s.wakeAt(s.rivalTime(w))
 			}
 		default:
-			for _, source := range s.nextSources(w, helpers()) {
+			for _, source := range s.nextSources(w, neighbours()) {
 				requests[source] = append(requests[source], digest)
 				w.asked = source
 			}
@@ -180,28 +180,28 @@ func (s *state) rivalTime(w *want) time.Time {
 	return w.rivalledAt.Add(leafRivalGap)
 }
 
-func (s *state) rivals(w *want, helpers []stake.Index) (rivals []stake.Index) {
-	for _, helper := range helpers {
-		if helper != w.asked && (len(rivals) == 0 || s.relay && len(rivals) < hedgeWidth) {
-			rivals = append(rivals, helper)
+func (s *state) rivals(w *want, neighbours []stake.Index) (rivals []stake.Index) {
+	for _, neighbour := range neighbours {
+		if neighbour != w.asked && (len(rivals) == 0 || s.relay && len(rivals) < hedgeWidth) {
+			rivals = append(rivals, neighbour)
 		}
 	}
 	return rivals
 }
 
-// shuffledHelpers falls back on all relays, since silence may be out of date.
-func (s *state) shuffledHelpers() []stake.Index {
-	helpers := s.helpers()
-	if len(helpers) == 0 {
-		helpers = slices.DeleteFunc(slices.Clone(s.Network.Relays()), func(relay stake.Index) bool { return relay == s.Self })
+// shuffledNeighbours falls back on all relays, since silence may be out of date.
+func (s *state) shuffledNeighbours() []stake.Index {
+	neighbours := s.neighbours()
+	if len(neighbours) == 0 {
+		neighbours = slices.DeleteFunc(slices.Clone(s.Network.Relays()), func(relay stake.Index) bool { return relay == s.Self })
 	}
-	s.random.Shuffle(len(helpers), func(i, j int) { helpers[i], helpers[j] = helpers[j], helpers[i] })
-	return helpers
+	s.random.Shuffle(len(neighbours), func(i, j int) { neighbours[i], neighbours[j] = neighbours[j], neighbours[i] })
+	return neighbours
 }
 
 // nextSources begins with whoever showed the block. But a leaf tries its feed
 // first: the batches are probably on their way from there, and would come twice.
-func (s *state) nextSources(w *want, helpers []stake.Index) (sources []stake.Index) {
+func (s *state) nextSources(w *want, neighbours []stake.Index) (sources []stake.Index) {
 	if w.tries == 0 {
 		switch {
 		case s.feedIsFlowing():
@@ -213,12 +213,12 @@ func (s *state) nextSources(w *want, helpers []stake.Index) (sources []stake.Ind
 	if w.from != nobody && w.from != w.asked && w.tries > 0 {
 		sources = append(sources, w.from)
 	}
-	for _, helper := range helpers {
-		if len(sources) < min(hedgeWidth, w.tries+1) && !slices.Contains(sources, helper) {
-			sources = append(sources, helper)
+	for _, neighbour := range neighbours {
+		if len(sources) < min(hedgeWidth, w.tries+1) && !slices.Contains(sources, neighbour) {
+			sources = append(sources, neighbour)
 		}
 	}
-	if relays := s.Network.Relays(); !s.relay && w.tries >= eagerTries { // a leaf's few helpers may all be withholding
+	if relays := s.Network.Relays(); !s.relay && w.tries >= eagerTries { // a leaf's few neighbours may all be withholding
 		sources = append(sources, relays[s.random.IntN(len(relays))])
 	}
 	return sources

@@ -20,9 +20,9 @@ const (
 	witnesses = 3
 )
 
-// helpers returns, in order of preference, the other relays that this
+// neighbours returns, in order of preference, the other relays that this
 // validator has links to and that are not silent.
-func (s *state) helpers() []stake.Index {
+func (s *state) neighbours() []stake.Index {
 	candidates := s.Network.Relays()
 	if !s.relay {
 		candidates = s.feed.candidates[:min(len(s.feed.candidates), spareFeeds)]
@@ -65,8 +65,8 @@ func (s *state) askWitnesses(digests []chain.Hash) {
 	if len(digests) == 0 {
 		return
 	}
-	helpers := s.shuffledHelpers()
-	for _, relay := range helpers[:min(witnesses, len(helpers))] {
+	neighbours := s.shuffledNeighbours()
+	for _, relay := range neighbours[:min(witnesses, len(neighbours))] {
 		s.send(relay, message{kind: kindConfirm, digests: digests})
 	}
 }

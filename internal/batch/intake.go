@@ -60,7 +60,7 @@ func (s *state) receiveBatch(from stake.Index, m message) {
 		return
 	}
 	fromBatcher := m.batch.Batcher == from && s.Network.IsRelay(from)
-	direct, early := s.relay && fromBatcher, s.turn.near && fromBatcher && w == nil
+	direct, early := s.relay && fromBatcher, s.proposal.near && fromBatcher && w == nil
 	expected := w != nil || direct || early || from == s.feed.relay
 	if !named && !(expected && s.hasRoomFor(s.ownerOf(m.batch, from), from)) {
 		return

@@ -232,7 +232,7 @@ func (s *state) remind() {
 	if len(overdue) == 0 {
 		return
 	}
-	if others := slices.DeleteFunc(s.helpers(), func(r stake.Index) bool { return r == s.feed.relay }); len(others) > 0 {
+	if others := slices.DeleteFunc(s.neighbours(), func(r stake.Index) bool { return r == s.feed.relay }); len(others) > 0 {
 		s.sendOffers(map[stake.Index][][]byte{others[s.random.IntN(len(others))]: overdue})
 	}
 }

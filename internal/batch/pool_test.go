@@ -93,7 +93,7 @@ func TestPoolsCarryInstructionsFromALeafToEveryone(t *testing.T) {
 	}
 	var got [][]byte
 	for _, digest := range block {
-		got = append(got, unfed.Get(digest).Instructions...)
+		got = append(got, unfed.Get(digest).Bodies...)
 	}
 	for _, item := range sent {
 		body, _ := split(item)
@@ -137,10 +137,10 @@ func FuzzDecode(f *testing.F) {
 		if err != nil {
 			return
 		}
-		if bare, err := Decode(b.Data); err != nil || bare.Digest != b.Digest || bare.Size != b.Size || len(b.Whole()) != len(b.Instructions) {
+		if bare, err := Decode(b.Data); err != nil || bare.Digest != b.Digest || bare.Size != b.Size || len(b.Whole()) != len(b.Bodies) {
 			t.Errorf("%x is another batch without its signatures: %v", data, err)
 		}
-		items := slices.Clone(b.Instructions)
+		items := slices.Clone(b.Bodies)
 		for _, nonce := range b.Nonces {
 			items = append(items, nonceItem(nonce))
 		}

@@ -14,8 +14,8 @@ import (
 // sooner, as in emergency mode, proposes on trust: an empty block would be worse.
 const signatureWait = 800 * time.Millisecond
 
-// turn is a leaf's coming turn to propose.
-type turn struct {
+// proposal is a leaf's coming turn to propose.
+type proposal struct {
 	near  bool
 	since time.Time
 	// ordered are the batches of the blocks that it will build on.
@@ -26,7 +26,7 @@ func (s *state) setProposing(proposing bool, ordered map[chain.Hash]bool) {
 	if s.relay {
 		return
 	}
-	s.turn = turn{proposing, s.now, ordered}
+	s.proposal = proposal{proposing, s.now, ordered}
 	if s.feed.relay != nobody {
 		s.renewFeed()
 	}
@@ -37,12 +37,12 @@ func (s *state) setProposing(proposing bool, ordered map[chain.Hash]bool) {
 
 // mayPropose reports whether a batch could be in this leaf's coming candidate.
 func (s *state) mayPropose(h *shelved) bool {
-	return s.turn.near && !h.final && !s.turn.ordered[h.Digest]
+	return s.proposal.near && !h.final && !s.proposal.ordered[h.Digest]
 }
 
 // distrusts reports whether the feed has had its time to send a batch's signatures.
 func (s *state) distrusts(h *shelved) bool {
-	return s.turn.near && !h.signed() && s.now.Sub(s.turn.since) >= signatureWait
+	return s.proposal.near && !h.signed() && s.now.Sub(s.proposal.since) >= signatureWait
 }
 
 func (s *state) askSignatures(batches ...*shelved) {

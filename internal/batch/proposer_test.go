@@ -20,7 +20,7 @@ func (n *node) propose(proposing bool, ordered ...chain.Hash) {
 }
 
 func (n *node) selection() (digests []chain.Hash) {
-	n.do(func(s *state) { digests = s.selectBatches(s.turn.ordered) })
+	n.do(func(s *state) { digests = s.selectBatches(s.proposal.ordered) })
 	return digests
 }
 

@@ -76,11 +76,11 @@ func (s *state) retire(height uint64, digests []chain.Hash) {
 func (s *state) ages(digests []chain.Hash) (oldest, mean time.Duration) {
 	var milliseconds, count int64
 	for _, digest := range digests {
-		if h := s.shelf.held[digest]; h != nil && len(h.Instructions) > 0 {
+		if h := s.shelf.held[digest]; h != nil && len(h.Bodies) > 0 {
 			age := s.now.Sub(h.since)
 			oldest = max(oldest, age)
-			milliseconds += age.Milliseconds() * int64(len(h.Instructions))
-			count += int64(len(h.Instructions))
+			milliseconds += age.Milliseconds() * int64(len(h.Bodies))
+			count += int64(len(h.Bodies))
 		}
 	}
 	return oldest, time.Duration(milliseconds/max(count, 1)) * time.Millisecond

@@ -64,7 +64,7 @@ type state struct {
 	server     server
 	audience   audience
 	feed       feed
-	turn       turn
+	proposal   proposal
 	nextGossip time.Time
 }
 

@@ -75,10 +75,10 @@ func (s *state) countPending(h *shelved, pending bool) {
 	} else if h.counted = pending; pending {
 		sign = +1
 	}
-	for _, body := range h.Instructions {
+	for _, body := range h.Bodies {
 		adjust(t.pending, senderOf(body), sign)
 	}
-	if t.total += sign * len(h.Instructions); len(t.pending) > 1 {
+	if t.total += sign * len(h.Bodies); len(t.pending) > 1 {
 		t.contestedAt = s.now
 	}
 }

@@ -179,7 +179,7 @@ func (w *world) propose() {
 func (w *world) record(proposer *node, block []chain.Hash) {
 	for _, digest := range block {
 		w.named[digest]++
-		for _, item := range proposer.state.shelf.held[digest].Instructions {
+		for _, item := range proposer.state.shelf.held[digest].Bodies {
 			if t := w.transfers[binary.BigEndian.Uint64(item[2:])]; t.included.IsZero() {
 				t.included = w.now
 			} else {

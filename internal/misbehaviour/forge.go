@@ -69,10 +69,10 @@ func (a *attacker) forgeSignatures(to stake.Index, payload []byte) []byte {
 func (a *attacker) forgeBatch(payload []byte) []byte {
 	const signatureSize = 64
 	genuine, err := batch.Decode(payload[1:])
-	if err != nil || len(genuine.Instructions) == 0 {
+	if err != nil || len(genuine.Bodies) == 0 {
 		return payload
 	}
-	items, last := genuine.Whole(), len(genuine.Instructions)-1
+	items, last := genuine.Whole(), len(genuine.Bodies)-1
 	items[last] = alter(items[last], max(0, len(items[last])-signatureSize))
 	a.count("forged a batch")
 	return append([]byte{batchItself}, batch.Encode(a.self, rand.Uint64(), items)...)

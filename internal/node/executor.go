@@ -185,7 +185,7 @@ func (e *executor) executeNext() (time.Duration, error) {
 func (e *executor) execute(block *chain.Block, batches []*batch.Batch) (results chain.Results, err error) {
 	work, count := func() { results, err = e.replica.Execute(block, batches) }, 0
 	for _, b := range batches {
-		count += len(b.Instructions)
+		count += len(b.Bodies)
 	}
 	if count < backlogInstructions || e.network.IsRelay(e.self) {
 		work()

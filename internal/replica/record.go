@@ -26,7 +26,7 @@ import (
 func encodeRecord(o *Outcomes, batches []*batch.Batch) []byte {
 	out := make([]byte, 0, 2*len(batches)+3*o.count)
 	for _, b := range batches {
-		out = binary.AppendUvarint(out, uint64(len(b.Instructions)))
+		out = binary.AppendUvarint(out, uint64(len(b.Bodies)))
 	}
 	out = binary.AppendUvarint(out, uint64(o.count))
 	var leaves []byte
@@ -135,12 +135,12 @@ func (d *recordReader) body(index uint64) ([]byte, error) {
 			return nil, err
 		}
 		b, err := batch.Decode(encoded[0])
-		if err != nil || uint64(len(b.Instructions)) != d.starts[after]-d.starts[at] {
+		if err != nil || uint64(len(b.Bodies)) != d.starts[after]-d.starts[at] {
 			return nil, d.corrupt()
 		}
 		d.batches[at] = b
 	}
-	return d.batches[at].Instructions[index-d.starts[at]], nil
+	return d.batches[at].Bodies[index-d.starts[at]], nil
 }
 
 // CheckOutcomes verifies a final block's outcomes as another validator stores them.

@@ -262,7 +262,7 @@ func dataOf(batches []*batch.Batch) [][]byte {
 func bodiesOf(batches []*batch.Batch) [][]byte {
 	lists := make([][][]byte, len(batches))
 	for i, b := range batches {
-		lists[i] = b.Instructions
+		lists[i] = b.Bodies
 	}
 	return slices.Concat(lists...)
 }
