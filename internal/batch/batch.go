@@ -141,7 +141,7 @@ func (b *Batch) signed() bool { return len(b.Data)+len(b.signatures) == b.Size }
 // signaturesFit reports whether there is an entry for each instruction, and no padding.
 func (b *Batch) signaturesFit() bool {
 	r := wire.NewReader(b.signatures)
-	for range b.Instructions {
+	for range b.Bodies {
 		r.Bytes(instruction.MaxSize)
 	}
 	return r.Finish() == nil
