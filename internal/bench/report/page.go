@@ -31,11 +31,12 @@ func (r *Report) writePage(path string) error {
 		"next":  func(index int) int { return index + 1 },
 	}).Parse(pageText))
 	run := r.record.Runs[0]
+	charts := []*chart{r.waitChart(), r.throughputChart(), r.iterationChart(), r.stakeChart(), r.memoryChart()}
 	var text bytes.Buffer
 	err := page.Execute(&text, map[string]any{
 		"Summary": &r.Summary, "Run": run, "Groups": groups, "Regions": len(r.workload.Regions()),
 		"Date":   time.UnixMilli(run.Start).UTC().Format("2 January 2006, 15:04 MST"),
-		"Charts": slices.DeleteFunc([]*chart{r.waitChart(), r.throughputChart(), r.iterationChart(), r.stakeChart(), r.memoryChart()}, func(c *chart) bool { return c == nil }),
+		"Charts": slices.DeleteFunc(charts, func(c *chart) bool { return c == nil }),
 	})
 	if err != nil {
 		return err
