@@ -92,5 +92,7 @@ the desk that a dropped transfer has spread, so one that met only censors waits 
 
 `internal/misbehaviour` sits on the wires of an ordinary node. Equivocators propose two blocks, sign everything they hear of, and
 hide each camp's blocks from the other. To see that this is a real attack, 4 of 10 equal validators played it: in 2 of 3 runs an
-attested block of iteration 0 was replaced, and the bench said so. It is a race, so it is not a test. Flooders are held to 10,000
+attested block of iteration 0 was replaced, and the bench said so. It is a race, and a partition gives about one try, so for a while it was not a test.
+Now `TestFourEquivocatorsOfTenReplaceABlockAndAreFoundOut` gives them 20 partitions, of which they won 5 to 9 in each of six runs, and three
+equivocators must fail under the same 20. Flooders are held to 10,000
 messages a second together, since they share their victims' cores.

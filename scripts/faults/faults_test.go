@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -49,19 +50,54 @@ func schedule(faults ...workload.Fault) string {
 
 func stalls(r *result) { r.require(len(r.Stalls) > 0, "there was no stall") }
 
-// The matrix in small, without its time limits. With 10 equal validators, 8 are
-// relays and 3 can be spared. TestBenchSettlesThroughFaults has the plain outages.
-func TestSmallTrials(t *testing.T) {
+// equivocateOften has the first of 10 validators lie, and parts the rest again and
+// again. Each partition gives the liars about one try, since it soon strands a side.
+func equivocateOften(liars int) trial {
+	const tries, gap, length workload.Millis = 20, 2000, 1000
+	everyone := []int{0, 1, 2, 3, 4, 5, 6, 7, 8, 9}
+	faults := []workload.Fault{{At: gap, Action: workload.Byzantine, Validators: everyone[:liars], Behaviour: workload.Equivocate}}
+	for try := range tries {
+		at := gap + try*gap
+		faults = append(faults,
+			workload.Fault{At: at, Action: workload.Partition, Sides: [][]int{everyone[liars:7], everyone[7:]}},
+			workload.Fault{At: at + length, Action: workload.Heal})
+	}
+	return trial{
+		name: "equivocate-often", flags: "--duration 42s", faults: schedule(faults...),
+		demands: []demand{leavesEvidence, plays("proposed two blocks", "hid a block")},
+	}
+}
+
+// runSmall runs a trial without its time limits. With 10 equal validators, 8 are
+// relays and 3 can be spared.
+func runSmall(t *testing.T, program string, trial trial) *result {
 	lab := laboratory{
-		program: build(t), out: t.TempDir(), untimed: true,
+		program: program, out: t.TempDir(), untimed: true,
 		size: "--validators 10 --stake equal --members 5 --accounts 50 --bonds 10 --rate 40 --duration 12s --fault-at 2s --fault-for 5s",
 	}
+	trial.bench = "--block-interval 400ms --seed 1 --parameter checkpoint_interval=8"
+	return lab.run(t.Context(), trial)
+}
+
+// Three equivocators' failure shows nothing unless four would succeed, and be noticed.
+// Each try is a race, of which they win about one in three.
+func TestFourEquivocatorsOfTenReplaceABlockAndAreFoundOut(t *testing.T) {
+	r := runSmall(t, build(t), equivocateOften(4))
+	if r.Violations == 0 || !slices.Contains(r.broken, "iteration-zero") {
+		t.Errorf("the bench found %q, and the audit %q: %s", r.Findings, r.broken, r.row())
+	}
+}
+
+// The matrix in small. TestBenchSettlesThroughFaults has the plain outages.
+func TestSmallTrials(t *testing.T) {
+	program := build(t)
 	liars := []int{0, 1, 2}
 	trials := []trial{
 		{name: "third", flags: "--scenario third --stake zipf", demands: []demand{stalls}},
 		{name: "split", flags: "--scenario split", demands: []demand{stalls}},
 		{name: "power-cut", flags: "--scenario power-cut --fault-for 1s", demands: []demand{stalls}},
 		{name: "equivocate", flags: "--scenario equivocate", demands: []demand{leavesEvidence, plays("proposed two blocks", "hid a block")}},
+		equivocateOften(len(liars)),
 		{name: "censor", flags: "--scenario censor --duration 16s", demands: []demand{plays("proposed an empty block", "dropped a submission")}},
 		{name: "silent", flags: "--scenario silent --duration 16s", demands: []demand{plays("withheld a proposal")}},
 		{name: "clocks", flags: "--scenario clocks --share 1"},
@@ -76,8 +112,7 @@ func TestSmallTrials(t *testing.T) {
 	for _, trial := range trials {
 		t.Run(trial.name, func(t *testing.T) {
 			t.Parallel()
-			trial.bench = "--block-interval 400ms --seed 1 --parameter checkpoint_interval=8"
-			if r := lab.run(t.Context(), trial); len(r.misses) > 0 {
+			if r := runSmall(t, program, trial); len(r.misses) > 0 {
 				t.Error(r.row())
 			}
 		})
