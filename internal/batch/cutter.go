@@ -37,10 +37,12 @@ type cutter struct {
 	serial   uint64
 }
 
-// collect adds a checked item to the next batch, unless some batch has it.
+// collect adds a checked item to the next batch, unless some batch has it. No valid
+// one is too short, but nobody could read a batch with one that was.
 func (s *state) collect(item []byte) {
-	c, k := &s.cutter, s.key(item)
-	if c.keys[k] || s.shelf.index[k].batch != nil || c.bytes >= maxCollected {
+	body, _ := split(item)
+	c, k := &s.cutter, s.hash(body)
+	if len(body) < minItemSize || c.keys[k] || s.shelf.index[k].batch != nil || c.bytes >= maxCollected {
 		return
 	}
 	if len(c.items) == 0 {
