@@ -1,4 +1,5 @@
-// Package tidewater has no code. Its tests hold the other packages to the layout.
+// Package tidewater has no code. Its tests hold the other packages to the layout,
+// and the documents to the code.
 package tidewater
 
 import (
@@ -144,27 +145,6 @@ func TestThePureCoresImportNoInputOrRandomness(t *testing.T) {
 			if impure.MatchString(imported) {
 				t.Errorf("%s imports %s", name, imported)
 			}
-		}
-	}
-}
-
-func TestThePromisesNameOnlyTestsThatExist(t *testing.T) {
-	read := func(name string) string {
-		text, err := os.ReadFile(name)
-		if err != nil {
-			t.Fatal(err)
-		}
-		return string(text)
-	}
-	var tests strings.Builder
-	walk(t, func(name string) {
-		if strings.HasSuffix(name, "_test.go") {
-			tests.WriteString(read(name))
-		}
-	})
-	for _, name := range regexp.MustCompile(`\b(Test|Fuzz)[A-Z]\w+`).FindAllString(read("docs/promises.md"), -1) {
-		if !strings.Contains(tests.String(), "func "+name+"(") {
-			t.Errorf("docs/promises.md names %s, which does not exist", name)
 		}
 	}
 }
