@@ -63,3 +63,10 @@ validator doesn't vote yet, and how long it waits for a core.
 
 We left the start alone. With 2,000 validators and a million accounts it takes 0.4 s of one core, half of it for the positions, and then
 about 4 µs for each transfer since the last checkpoint.
+
+## The empty block after a large one
+
+The power cut was repeated at `5b30bbd`. Every validator voted again, and the worst wait was 10.04 s instead of 13.8: one row too many. The backlog had become
+a block of 58,673, which took those machines about 4 s to execute, and the next height's timers ran meanwhile. So it ended in an empty emergency block, which needs
+its parent's results like any other and came no sooner than a full one would have. The emergency wait now also runs from when the parent has been executed
+(`TestABlockThatIsSlowToExecuteIsNotFollowedByAnEmptyOne`).

@@ -18,6 +18,8 @@ type height struct {
 	number    uint64
 	enteredAt time.Time
 	opening   time.Time
+	// executedAt is when the tip's results were first there.
+	executedAt time.Time
 
 	wave uint32
 	// request ended the last wave.
@@ -93,6 +95,11 @@ func (c *Core) schedule() {
 
 func (c *Core) openIterations() {
 	h := c.height
+	if h.executedAt.IsZero() {
+		if _, executed := c.host.Results(c.forest.tipHash()); executed {
+			h.executedAt = c.now
+		}
+	}
 	if h.open == 0 {
 		if c.schedule(); !c.due(h.opening) {
 			return
@@ -107,9 +114,18 @@ func (c *Core) openIterations() {
 	}
 	// Each wave leaves blocks to remember, and stake that requests but never ratifies
 	// could have them follow one another for ever. So each is longer than the last.
-	if !h.requested && c.hasFailed(c.pace.requestWait()*time.Duration(h.wave+1)) {
+	if !h.requested && c.hasFailed(c.pace.requestWait()*time.Duration(h.wave+1)) && c.candidatesHadTheirChance() {
 		h.requested = c.vote(chain.RequestFor(h.number, h.open))
 	}
+}
+
+// candidatesHadTheirChance allows for a tip that was slow to execute. No block can be
+// built on it before then, not even the empty one. But a tip that this validator can't
+// execute at all mustn't keep it from the next wave.
+func (c *Core) candidatesHadTheirChance() bool {
+	h := c.height
+	return c.due(h.opening.Add(c.pace.parameters.MaxIterationTimeout.Duration())) ||
+		!h.executedAt.IsZero() && c.due(h.executedAt.Add(c.pace.requestWait()))
 }
 
 func (c *Core) openNext() {

@@ -180,7 +180,7 @@ func (p *process) execute() {
 			return
 		}
 		p.executing = true
-		p.after(executionTime+p.world.upTo(executionTime), func() {
+		p.after(executionTime+p.world.upTo(executionTime)+p.world.extraExecution, func() {
 			p.executing, p.executed[hash] = false, block.Height
 			p.execute()
 			p.tick()

@@ -144,6 +144,23 @@ func TestASlowClockCostsNoIterationAfterTwoEmergencyBlocks(t *testing.T) {
 	}
 }
 
+// The emergency block needs its parent's results as much as any other, so it came
+// no sooner than a full one would have, and wasted the height.
+func TestABlockThatIsSlowToExecuteIsNotFollowedByAnEmptyOne(t *testing.T) {
+	w := running(t, 4, 2500, 2500, 2500, 2500)
+	before := len(w.judge.final)
+	for _, extra := range []time.Duration{5 * time.Second, 0, 8 * time.Second, 0} {
+		w.extraExecution = extra
+		w.run(12 * time.Second)
+	}
+	for _, block := range w.judge.final[before:] {
+		if w.network.IsEmergency(block.Iteration) {
+			t.Errorf("height %d is empty", block.Height)
+		}
+	}
+	expectTransfer(t, w, promised)
+}
+
 func TestABatchThatOnlyOneMemberHoldsDoesNotStopTransfers(t *testing.T) {
 	w := running(t, 4, 3300, 3300, 3300, 100)
 	w.crash(w.machines[0], true)

@@ -56,6 +56,8 @@ type world struct {
 	judge     judge
 	coalition *coalition
 	scratch   []byte
+	// extraExecution is how much longer than usual blocks take just now, as a backlog's do.
+	extraExecution time.Duration
 	// running counts the honest processes.
 	running int
 	// failure is the first broken promise.
