@@ -15,6 +15,9 @@ taken. The waits are the other members'.
 The price: with 8 validators on 8 cores, and one honest member sending nine-tenths of 14,000 a second, p99 went from 4.18 to 4.55 s (one run each).
 In the generated workloads the busiest member sends 2%, and the rule never applies.
 
+The allowance could fall to 4,096 in those runs. It now stops at 16,384: an outage makes blocks late too, and three late blocks would have
+held back an honest member that sends most of the usual load. We have not repeated the runs since.
+
 **Not built.** A quota at each node can't work: a desk uses 12 nodes and a flooder all of them. A fixed quota for the network would cap a large honest
 member on machines with room to spare. Counting final outcomes can't be framed by replays, but learns of a burst 4 s too late.
 

@@ -17,8 +17,9 @@ import (
 // member gets what the network can bear. It is each node's own affair:
 // no block is judged by it.
 const (
-	// In 2 s blocks these are about 1,000, 8,000 and 250,000 instructions a second.
-	leastAllowance, usualAllowance, mostAllowance = 1 << 12, 1 << 15, 1 << 20
+	// In 2 s blocks these are about 4,000, 8,000 and 250,000 instructions a second. The
+	// least is above the usual load, since an outage makes blocks late too.
+	leastAllowance, usualAllowance, mostAllowance = 1 << 14, 1 << 15, 1 << 20
 	// maxCrowd bounds how many entry nodes are taken to be spending the same room.
 	maxCrowd = 32
 	// trickle may always be on their way to a batch. A faulty validator can use up
