@@ -92,6 +92,13 @@ func (p *pace) bundleWait() time.Duration { return p.timeout / 60 }
 // lateBundleWait is for votes that missed their certificate, and count only in the roll call.
 func (p *pace) lateBundleWait() time.Duration { return p.timeout / 4 }
 
+// rollWait is how long late votes have before the roll is reported. With very
+// short blocks a whole timeout would outlast the height.
+func (p *pace) rollWait() time.Duration {
+	share := 0.75 * float64(p.interval) / float64(p.parameters.IterationTimeout.Duration())
+	return time.Duration(min(share, 1) * float64(p.timeout))
+}
+
 // holdBackWait is how long a validation waits for that of a lower iteration.
 func (p *pace) holdBackWait() time.Duration { return p.timeout / 4 }
 

@@ -149,7 +149,7 @@ func (c *Core) Roll() Roll {
 // the leaves' outlook current.
 func (c *Core) callRoll() {
 	r, h := c.relay, c.height
-	if tip := c.forest.tip; tip != nil && r.reported < tip.Height && c.due(h.enteredAt.Add(c.pace.timeout)) {
+	if tip := c.forest.tip; tip != nil && r.reported < tip.Height && c.due(h.enteredAt.Add(c.pace.rollWait())) {
 		r.reported = tip.Height
 		kind := chain.Attest
 		if tip.Iteration == 0 {

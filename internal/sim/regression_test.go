@@ -161,6 +161,20 @@ func TestABlockThatIsSlowToExecuteIsNotFollowedByAnEmptyOne(t *testing.T) {
 	expectTransfer(t, w, promised)
 }
 
+func TestBlocksShorterThanTheTimeoutStillHaveARollCall(t *testing.T) {
+	parameters := genesis.DefaultParameters()
+	parameters.BlockInterval = 500
+	w, err := newWorld(setup{stakes: []uint64{2500, 2500, 2500, 2500}, parameters: parameters, batchEvery: 250 * time.Millisecond})
+	if err != nil {
+		t.Fatal(err)
+	}
+	w.begin()
+	w.run(20 * time.Second)
+	if roll := w.machines[0].process.core.Roll(); roll.Height+2 < uint64(len(w.judge.final)) || !w.network.Table.IsQuorum(roll.Present) {
+		t.Errorf("with %d blocks final, the newest roll is %+v", len(w.judge.final), roll)
+	}
+}
+
 func TestABatchThatOnlyOneMemberHoldsDoesNotStopTransfers(t *testing.T) {
 	w := running(t, 4, 3300, 3300, 3300, 100)
 	w.crash(w.machines[0], true)
