@@ -23,7 +23,15 @@ const (
 	bulk = 32 << 10
 	// reserveTime is how long a peer must not have asked, to draw on the second half of the savings.
 	reserveTime = 100 * time.Millisecond
+	// nearHeights is how many of the newest blocks are fetched and served even while a
+	// height is being decided. They are few, and whoever lacks only those may be what
+	// the height is waiting for.
+	nearHeights = 16
 )
+
+func (m message) isNear(newest uint64) bool {
+	return (m.kind == askFinals || m.kind == askBatches) && m.height+nearHeights > newest
+}
 
 // budget decides whether a request is served or told "busy". An answer's size
 // isn't known beforehand, so the balance may go below zero.

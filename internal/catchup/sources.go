@@ -107,7 +107,9 @@ func (s *sources) offer(need need) bool {
 // that it refuses is a lie.
 func (s *sources) fetch(ctx context.Context, need need, request message, accept func(body []byte) error) error {
 	for deadline := time.Now().Add(s.timing.patience); ; {
-		s.yield(ctx)
+		if !request.isNear(s.target()) {
+			s.yield(ctx)
+		}
 		peer, timeout, err := s.engage(ctx, need, deadline)
 		if err != nil {
 			return err
