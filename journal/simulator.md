@@ -39,9 +39,15 @@ another way, so we tried each cure on the old code, switched on only at the heal
 and adding uplinks instead of swapping them in 8.8 s. Both are in.
 
 **At 617e2a1** seeds 0 to 100,008 are clean, and resume in 3.9 s at the median and 15.4 s at p99. The worst, 37167, took 259 s for one leaf
-behind a bad relay, and takes 19 s at 2c7ebf4. Of seeds 300,000 to 379,999 there, **one fails to resume, and is still open**: 325715.
-It has a bare quorum, two proposers a wave and clocks minutes apart, and makes an empty emergency block every 20 s. Nothing unsafe happens. We suspect
-that few of its iterations can succeed at all, while each emergency block doubles the wait for the next try.
+behind a bad relay, and takes 19 s at 2c7ebf4. Of seeds 300,000 to 379,999 there, one failed to resume: 325715.
+It has a bare quorum, two proposers a wave and clocks minutes apart. Of the 30 iterations in the five minutes after healing, only 5 had both a
+proposer and a quorum of seats. All 5 were the lower of their wave, whose time jumps, and a slower clock in such a committee refuses that.
+The doubled emergency wait is why there were so few tries. We left it alone, because a backlog needs it. Now no time jumps after two emergency blocks
+in a row: the seed is the same up to the first of the 5, which succeeds, and it resumes in 58 s. The price is one more block with an old time.
+
+**At 249fbd8** seeds 0 to 100,008 are clean, and resume in 3.9 s at the median, 14.8 s at p99 and 107 s at worst. So are the fresh seeds 400,000 to
+479,999, in 96 s at worst. The core's waits changed after that; at 986b231 we ran only seeds 0 to 14,999, which are clean, with 17.0 s at p99.
+With two proposers a wave and a bare quorum, resuming remains a matter of chance at each height, whatever the clocks say.
 
 ## 30% of stake drops out
 
