@@ -57,7 +57,7 @@ func newBudget(rate float64, blockInterval time.Duration) *budget {
 }
 
 // admit must, if it returns true, be followed by settle.
-func (b *budget) admit(now time.Time, from stake.Index, voting bool) bool {
+func (b *budget) admit(now time.Time, from stake.Index, voting, near bool) bool {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	full := b.rate * burstTime.Seconds()
@@ -70,7 +70,7 @@ func (b *budget) admit(now time.Time, from stake.Index, voting bool) bool {
 		floor, places = full/2, maxServing-1
 	}
 	b.lastAsked[from] = now
-	if b.yields(now, voting) && b.largest >= bulk || b.balance <= floor || b.serving >= places {
+	if b.yields(now, voting) && !near && b.largest >= bulk || b.balance <= floor || b.serving >= places {
 		return false
 	}
 	b.serving++

@@ -13,7 +13,7 @@ func play(b *budget, intervals []time.Duration) []int {
 	for elapsed := time.Duration(0); elapsed < 10*time.Second; elapsed += time.Millisecond {
 		now := time.Unix(1000, 0).Add(elapsed)
 		for peer, interval := range intervals {
-			if elapsed%interval == 0 && b.admit(now, stake.Index(peer), false) {
+			if elapsed%interval == 0 && b.admit(now, stake.Index(peer), false, false) {
 				b.settle(1 << 20)
 				got[peer]++
 			}
@@ -32,7 +32,7 @@ func TestBudgetHoldsAndAFlooderStarvesNobody(t *testing.T) {
 func TestRequestsAreRefusedRatherThanQueued(t *testing.T) {
 	b, now := newBudget(16<<20, 2*time.Second), time.Unix(1000, 0)
 	for peer := range stake.Index(maxServing + 1) {
-		if b.admit(now, peer, false) != (peer < maxServing) {
+		if b.admit(now, peer, false, false) != (peer < maxServing) {
 			t.Fatalf("request %d", peer)
 		}
 	}
@@ -57,7 +57,7 @@ func TestYieldingPausesServingButNeverStopsIt(t *testing.T) {
 			b := newBudget(1<<40, c.interval)
 			b.largest = 1 << 20
 			for elapsed := time.Duration(0); elapsed < 20*second; elapsed += 10 * time.Millisecond {
-				served := b.admit(time.Unix(1000, 0).Add(elapsed), 0, c.voting(elapsed))
+				served := b.admit(time.Unix(1000, 0).Add(elapsed), 0, c.voting(elapsed), false)
 				if served != c.served(elapsed) {
 					t.Fatalf("after %v, served is %v", elapsed, served)
 				}
@@ -72,12 +72,12 @@ func TestYieldingPausesServingButNeverStopsIt(t *testing.T) {
 func TestSmallAnswersDoNotWaitForTheVoting(t *testing.T) {
 	b, now := newBudget(1<<40, 2*time.Second), time.Unix(1000, 0)
 	for _, size := range []int{100, 100, 1 << 20} {
-		if !b.admit(now, 0, true) {
+		if !b.admit(now, 0, true, false) {
 			t.Fatal("refused after small answers")
 		}
 		b.settle(size)
 	}
-	if b.admit(now, 0, true) {
+	if b.admit(now, 0, true, false) {
 		t.Fatal("served during the voting after a large answer")
 	}
 }
@@ -89,5 +89,16 @@ func TestAValidatorPausesItsOwnRequestsOnlyOnceForAHeight(t *testing.T) {
 	}
 	if b.mustYield(start.Add(1100*time.Millisecond), true) {
 		t.Fatal("it stops asking again")
+	}
+}
+
+func TestRequestsForTheNewestBlocksDoNotCostOthersTheirTurn(t *testing.T) {
+	b, start := newBudget(1<<40, 2*time.Second), time.Unix(1000, 0)
+	b.largest = 1 << 30
+	if b.admit(start, 0, true, false) || !b.admit(start.Add(3*time.Second), 1, true, true) {
+		t.Fatal("only the newest blocks are served during the voting")
+	}
+	if !b.admit(start.Add(4500*time.Millisecond), 0, true, false) {
+		t.Fatal("the pause began again")
 	}
 }

@@ -44,7 +44,7 @@ func (s *server) serve(from stake.Index, request message) {
 		default:
 			reply(busy, nil)
 		}
-	case s.budget.admit(time.Now(), from, s.Voting() && !request.isNear(s.Replica.Final().Height)):
+	case s.budget.admit(time.Now(), from, s.Voting(), request.isNear(s.Replica.Final().Height)):
 		go func() {
 			body, err := s.answer(request)
 			s.budget.settle(len(body))
