@@ -70,3 +70,5 @@ The power cut was repeated at `5b30bbd`. Every validator voted again, and the wo
 a block of 58,673, which took those machines about 4 s to execute, and the next height's timers ran meanwhile. So it ended in an empty emergency block, which needs
 its parent's results like any other and came no sooner than a full one would have. The emergency wait now also runs from when the parent has been executed
 (`TestABlockThatIsSlowToExecuteIsNotFollowedByAnEmptyOne`).
+At first it ran in full however slight the delay, which took the simulator's p99 to resume from 15.0 to 16.9 s over 10,000 seeds. Now it runs for no longer than the
+execution was late: 14.6 s.

@@ -124,8 +124,10 @@ func (c *Core) openIterations() {
 // execute at all mustn't keep it from the next wave.
 func (c *Core) candidatesHadTheirChance() bool {
 	h := c.height
-	return c.due(h.opening.Add(c.pace.parameters.MaxIterationTimeout.Duration())) ||
-		!h.executedAt.IsZero() && c.due(h.executedAt.Add(c.pace.requestWait()))
+	if c.due(h.opening.Add(c.pace.parameters.MaxIterationTimeout.Duration())) {
+		return true
+	}
+	return !h.executedAt.IsZero() && c.due(h.executedAt.Add(min(h.executedAt.Sub(h.opening), c.pace.requestWait())))
 }
 
 func (c *Core) openNext() {
