@@ -59,4 +59,4 @@ What tests and reviews have found, and the test that keeps each one away.
 - **With two proposers a wave, a bare quorum and slow clocks, only empty blocks were made for five minutes** (seed 325715). The lower proposer's time was always refused, and the higher one's iteration kept lacking a proposer or a committee. After two emergency blocks in a row, no proposer's time jumps. `TestASlowClockCostsNoIterationAfterTwoEmergencyBlocks`.
 - **A batcher could pad a batch's signatures with any bytes**, which counted towards a block's size. When signatures moved to the end, the fuzz target stopped checking their spelling. `FuzzDecode` of `internal/batch`.
 - **With blocks shorter than the iteration timeout there was never a roll call**, and a healthy network showed no stake present. `TestBlocksShorterThanTheTimeoutStillHaveARollCall`.
-- **A height that needed some returning validators kept them from catching up**: everyone was voting, so nobody served the last few blocks for 4 s at a time, and transfers waited 11.8 s. `TestTheNewestBlocksAreFetchedWhileAHeightIsBeingDecided`.
+- **A height that needed some returning validators kept them from catching up**: everyone was voting, so nobody served the last few blocks for 4 s at a time, and transfers waited 11.8 s. `TestTheNewestBlocksAreFetchedWhileAHeightIsBeingDecided`. Those 28 blocks behind still made transfers wait 10.8 s, so the pause is now 2 s in 6 instead of 4 in 5.

@@ -53,7 +53,7 @@ type budget struct {
 }
 
 func newBudget(rate float64, blockInterval time.Duration) *budget {
-	return &budget{rate: rate, longestYield: 2 * blockInterval, shortestTurn: blockInterval / 2, lastAsked: map[stake.Index]time.Time{}}
+	return &budget{rate: rate, longestYield: blockInterval, shortestTurn: 2 * blockInterval, lastAsked: map[stake.Index]time.Time{}}
 }
 
 // admit must, if it returns true, be followed by settle.
@@ -94,8 +94,8 @@ func (b *budget) mustYield(now time.Time, voting bool) bool {
 	return b.yields(now, voting) && now.Sub(b.yieldingSince) < b.longestYield
 }
 
-// yields keeps bulk traffic off the network while votes are on it. The later a
-// height runs, the less is served, so a crowd holds itself back.
+// yields keeps bulk traffic off the network while votes are on it. A height that
+// outlasts the pause may be congested or may lack a quorum, so then both get turns.
 func (b *budget) yields(now time.Time, voting bool) bool {
 	if !voting {
 		b.yieldingSince = time.Time{}

@@ -50,8 +50,8 @@ func TestYieldingPausesServingButNeverStopsIt(t *testing.T) {
 			func(elapsed time.Duration) bool { return elapsed%(2*second) < second },
 			func(elapsed time.Duration) bool { return elapsed%(2*second) >= second },
 		},
-		"voting all the time": {2 * second, always, func(elapsed time.Duration) bool { return elapsed%(5*second) >= 4*second }},
-		"on a quick chain":    {400 * time.Millisecond, always, func(elapsed time.Duration) bool { return elapsed%second >= 800*time.Millisecond }},
+		"voting all the time": {2 * second, always, func(elapsed time.Duration) bool { return elapsed%(6*second) >= 2*second }},
+		"on a quick chain":    {400 * time.Millisecond, always, func(elapsed time.Duration) bool { return elapsed%(1200*time.Millisecond) >= 400*time.Millisecond }},
 	} {
 		t.Run(name, func(t *testing.T) {
 			b := newBudget(1<<40, c.interval)
@@ -84,10 +84,10 @@ func TestSmallAnswersDoNotWaitForTheVoting(t *testing.T) {
 
 func TestAValidatorPausesItsOwnRequestsOnlyOnceForAHeight(t *testing.T) {
 	b, start := newBudget(1<<40, 400*time.Millisecond), time.Unix(1000, 0)
-	if !b.mustYield(start, true) || b.mustYield(start.Add(900*time.Millisecond), true) {
-		t.Fatal("the pause is not two block intervals long")
+	if !b.mustYield(start, true) || b.mustYield(start.Add(450*time.Millisecond), true) {
+		t.Fatal("the pause is not one block interval long")
 	}
-	if b.mustYield(start.Add(1100*time.Millisecond), true) {
+	if b.mustYield(start.Add(1300*time.Millisecond), true) {
 		t.Fatal("it stops asking again")
 	}
 }
@@ -95,10 +95,10 @@ func TestAValidatorPausesItsOwnRequestsOnlyOnceForAHeight(t *testing.T) {
 func TestRequestsForTheNewestBlocksDoNotCostOthersTheirTurn(t *testing.T) {
 	b, start := newBudget(1<<40, 2*time.Second), time.Unix(1000, 0)
 	b.largest = 1 << 30
-	if b.admit(start, 0, true, false) || !b.admit(start.Add(3*time.Second), 1, true, true) {
+	if b.admit(start, 0, true, false) || !b.admit(start.Add(1500*time.Millisecond), 1, true, true) {
 		t.Fatal("only the newest blocks are served during the voting")
 	}
-	if !b.admit(start.Add(4500*time.Millisecond), 0, true, false) {
+	if !b.admit(start.Add(2500*time.Millisecond), 0, true, false) {
 		t.Fatal("the pause began again")
 	}
 }
