@@ -69,3 +69,31 @@ func TestAPeerThatKeepsAnsweringCannotHoldOffAskingOthers(t *testing.T) {
 		w.until(4*second, "the victim has the batch from someone else", func() bool { return victim.has(withheld) })
 	}
 }
+
+// A few bytes ask for a whole batch, and may do so again and again.
+func TestAskingForABatchWithoutPauseGetsOnlyTheServingRate(t *testing.T) {
+	const seconds = 3
+	for askers, limit := range map[int]int{1: peerServingRate, 3: groupServingRate} {
+		w := newWorld(t, 4, 0)
+		w.stalled = true
+		victim, payload := w.relays[0], batchPayload(Encode(w.relays[0].index, 0, w.itemsOf(flooder, 1024)))
+		victim.do(func(s *state) { s.pushToRelays(payload) })
+		w.until(5*second, "the victim has the batch", func() bool { return victim.has(digestOf(payload)) })
+		served, request := 0, message{kind: kindWant, digests: []chain.Hash{digestOf(payload)}}
+		w.lose = func(from, _ stake.Index, m message) bool {
+			if from == victim.index {
+				served += len(m.payload)
+			}
+			return false
+		}
+		for range seconds * 1000 {
+			for _, asker := range w.relays[1:][:askers] {
+				victim.do(func(s *state) { s.receive(asker.index, request) })
+			}
+			w.run(ms)
+		}
+		if served < seconds*limit || served > (seconds+burstSeconds)*limit {
+			t.Errorf("%d askers got %d bytes in %d s, at a limit of %d a second", askers, served, seconds, limit)
+		}
+	}
+}
