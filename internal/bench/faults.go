@@ -102,15 +102,22 @@ func (r *run) chooseByRole(ctx context.Context, fault workload.Fault) ([]int, er
 
 // heightAt works out which height is open at a time. Every machine must come to
 // the same answer, so it counts from a block that is long final on all of them.
-func (r *run) heightAt(ctx context.Context, at workload.Millis) (uint64, error) {
-	const lookBack, networkTime = 16, 1500
-	running := slices.IndexFunc(r.watched, func(w *watcher) bool { return w.state().Running && !w.returning() })
-	if running < 0 {
-		return 0, errors.New("no validator runs here")
+func (r *run) heightAt(ctx context.Context, at workload.Millis) (height uint64, err error) {
+	err = errors.New("no validator runs here")
+	for _, source := range r.watched {
+		if source.state().Running && !source.returning() {
+			if height, err = r.askHeightAt(ctx, source, at); err == nil {
+				break // Any one may be catching up, after a partition.
+			}
+		}
 	}
+	return height, err
+}
+
+func (r *run) askHeightAt(ctx context.Context, source *watcher, at workload.Millis) (uint64, error) {
+	const lookBack, networkTime = 16, 1500
 	ctx, stop := context.WithTimeout(ctx, queryTime)
 	defer stop()
-	source := r.watched[running]
 	listed, err := source.connection.Service().ListBlocks(ctx, &v1.ListBlocksRequest{
 		FromHeight: max(source.finalHeight.Load(), lookBack+1) - lookBack, Limit: 2 * lookBack,
 	})
