@@ -72,3 +72,14 @@ its parent's results like any other and came no sooner than a full one would hav
 (`TestABlockThatIsSlowToExecuteIsNotFollowedByAnEmptyOne`).
 At first it ran in full however slight the delay, which took the simulator's p99 to resume from 15.0 to 16.9 s over 10,000 seeds. Now it runs for no longer than the
 execution was late: 14.6 s.
+
+## The slowest leaves
+
+An independent schedule on 2,000 validators (`6ab2a75`) ended a 9 s stall with exactly 70% of stake connected, and the backlog waited up to 14.6 s after it.
+Heights took 3 to 6 s for 11,000 to 29,000 transfers, though the mean machine was half idle. A quorum then needs nineteen-twentieths of the stake that is
+there, and a validator ratified only after it had executed the parent. So each height waited for leaves on the slowest machines: one in a hundred took 10 s over the largest block.
+Having leaves give way to relays, above, had made just this case worse.
+
+Now a leaf that is still executing votes without comparing the results, as it does without checking signatures, and by the same proof. It still executes every block,
+and stops if it disagrees. In the simulator, with leaves that take 5 s a block and 30% away, eight intervals made 3 blocks final before
+(`TestLeavesThatAreSlowToExecuteDoNotHoldUpTheChain` asks for 6). The price is that a leaf which lags is no longer a second check on the relays' results before the vote, only after it.

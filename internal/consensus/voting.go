@@ -8,8 +8,15 @@ import (
 
 // inspect reports whether a block builds on the tip, agrees with our ledger and
 // has all its contents here. Missing means that it yet may.
+//
+// A leaf that is still executing the tip leaves the results to the relays, as it
+// does desks' signatures: every quorum has an honest one. Otherwise each height of an
+// outage would wait for the slowest leaves. It checks them before it reports the tip final.
 func (c *Core) inspect(block *chain.Block) chain.Holding {
 	expected, ready := c.childHeader(block.Iteration)
+	if !ready && c.relay == nil && c.forest.whole && !c.network.IsEmergency(block.Iteration) {
+		expected.Results, ready = block.Results, true
+	}
 	switch {
 	case !ready || block.Parent != expected.Parent:
 		return chain.Missing

@@ -1,10 +1,11 @@
-; Only relays check desks' signatures before they ratify. Every other
-; validator, honest or not, may ratify a block that holds a bad one.
+; A block is unsound if it holds a desk's bad signature, or results that executing
+; its parent doesn't give. Only relays always check both before they ratify. Every
+; other validator, honest or not, may ratify an unsound block.
 
 (declare-const relays Group)
-(declare-fun holds-bad-signature (Block) Bool)
+(declare-fun unsound (Block) Bool)
 
-(assert (not (holds-bad-signature genesis)))
+(assert (not (unsound genesis)))
 (assert (forall ((v Validator) (b Block))
   (=> (and (honest v) (in v relays) (signed v Ratify b))
-      (not (holds-bad-signature b)))))
+      (not (unsound b)))))
