@@ -34,6 +34,8 @@ type cluster struct {
 	// lag is how long after its proposal a block's contents are held.
 	lag        time.Duration
 	proposedAt map[chain.Hash]time.Time
+	// busy validators finish executing nothing.
+	busy stake.Set
 
 	batches []chain.Hash
 	blocks  map[string]*chain.Block // by name
@@ -190,6 +192,9 @@ func (v *validator) send(envelope Envelope) {
 }
 
 func (v *validator) execute(branch []*chain.Block) {
+	if v.busy.Has(v.self) {
+		return
+	}
 	for _, block := range branch {
 		v.results[block.Hash()] = resultsOf(block.Hash())
 	}
