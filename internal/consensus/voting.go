@@ -12,9 +12,10 @@ import (
 // A leaf that is still executing the tip leaves the results to the relays, as it
 // does desks' signatures: every quorum has an honest one. Otherwise each height of an
 // outage would wait for the slowest leaves. It checks them before it reports the tip final.
+// Near maxLag it waits after all: a leaf that fell behind would stop voting altogether.
 func (c *Core) inspect(block *chain.Block) chain.Holding {
 	expected, ready := c.childHeader(block.Iteration)
-	if !ready && c.relay == nil && c.forest.whole && !c.network.IsEmergency(block.Iteration) {
+	if !ready && c.relay == nil && c.forest.whole && len(c.forest.branch) < maxLag && !c.network.IsEmergency(block.Iteration) {
 		expected.Results, ready = block.Results, true
 	}
 	switch {
