@@ -83,3 +83,18 @@ Having leaves give way to relays, above, had made just this case worse.
 Now a leaf that is still executing votes without comparing the results, as it does without checking signatures, and by the same proof. It still executes every block,
 and stops if it disagrees. In the simulator, with leaves that take 5 s a block and 30% away, eight intervals made 3 blocks final before
 (`TestLeavesThatAreSlowToExecuteDoNotHoldUpTheChain` asks for 6). The price is that a leaf which lags is no longer a second check on the relays' results before the vote, only after it.
+
+At first (`a6d4724`) nothing limited how far ahead a leaf voted. Over 8 heights behind, it stopped voting until it had executed them all. The simulator hid that,
+since its catching up takes 2 s however slow execution is. Now a leaf waits for its execution at that distance (`8bb5f64`), so the chain goes on a block at a time.
+These are the worst waits on nine real nodes with 30% away, two transfers a second, and a sleep put into every leaf's execution; one run each:
+
+| Slow blocks | Leaves always wait | Never wait | Wait at 8 heights |
+|---|---|---|---|
+| 2 of 10 s | 20.9 s | 4.7 s | 6.8 s |
+| 4 of 6 s | 18.0 s | 4.7 s | 6.6 s |
+| 30 of 3 s | 9.4 s | 23.4 s | 8.8 s |
+| 10 of 4 s | 12.4 s | 14.9 s | 10.6 s |
+| 6 of 6 s | 18.2 s | 16.8 s | 14.8 s |
+| 3 of 12 s | 37.2 s | 20.9 s | 20.8 s |
+
+So leaves can owe about 16 s of execution at no cost to desks. Beyond that a quorum that needs them goes at their pace, and can miss the 10 s.

@@ -45,6 +45,31 @@ func TestWrongResultsAreNotRatifiedWhileEveryLeafLags(t *testing.T) {
 	}
 }
 
+// Leaves that the quorum needed voted their way so far ahead that they had to catch
+// up in bulk, and the chain stalled until they had executed every block.
+func TestLaggingLeavesPaceTheChainABlockAtATime(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t)
+	c.mustPlay("start", "await all attested 4.* within=20s\nstop d")
+	c.busy = c.group("ef")
+	c.mustPlay("leaves lag", "run 40s\nrefute ef catches up")
+
+	leaves, relay := c.validators[leafE:], c.validators[relayA].core
+	stuck := relay.Status().Ratified
+	if ahead := stuck - leaves[0].core.Status().Final; ahead != maxLag {
+		t.Fatalf("the chain is %d heights ahead of the leaves", ahead)
+	}
+	c.busy = nil
+	for _, leaf := range leaves {
+		leaf.execute(leaf.core.forest.branch[:1])
+	}
+	c.busy = c.group("ef")
+	c.mustPlay("they execute one block", "run 20s\nrefute ef catches up")
+	if made := relay.Status().Ratified - stuck; made != 1 {
+		t.Errorf("that made %d more heights", made)
+	}
+}
+
 // pushWrongBlock shows everyone a child of the tip with false results and the warrant
 // of a committee that is wholly corrupt, and then every vote that the attacker can give it.
 func (c *cluster) pushWrongBlock(attacker stake.Index, falsify func(*chain.Results)) *chain.Block {
