@@ -60,5 +60,6 @@ What tests and reviews have found, and the test that keeps each one away.
 - **A batcher could pad a batch's signatures with any bytes**, which counted towards a block's size. When signatures moved to the end, the fuzz target stopped checking their spelling. `FuzzDecode` of `internal/batch`.
 - **With blocks shorter than the iteration timeout there was never a roll call**, and a healthy network showed no stake present. `TestBlocksShorterThanTheTimeoutStillHaveARollCall`.
 - **A height that needed some returning validators kept them from catching up**: everyone was voting, so nobody served the last few blocks for 4 s at a time, and transfers waited 11.8 s. `TestTheNewestBlocksAreFetchedWhileAHeightIsBeingDecided`. Those 28 blocks behind still made transfers wait 10.8 s, so the pause is now 2 s in 6 instead of 4 in 5.
-- **The bench gave up on 11 of 122 machines, and so killed another 11% of stake,** when the one validator that it asked for the height was catching up. It now asks the others. Only a run on many machines tests it.
+- **The bench gave up on 11 of 122 machines, and so killed another 11% of stake,** when the one validator that it asked for the height was catching up. Asking the others too still failed on one machine, so now it guesses if none can answer.
+- **The audit called a run unsafe that wasn't.** Five machines chose another 30% by role than the rest, and each recorded its whole choice. The audit added them up to 39% and expected a stall; 29.7% had been killed. A record now names only what its own machine did. Neither fix has been run on many machines.
 - **Leaves that voted ahead of their execution without limit fell behind, and stalled a chain that needed them for 21 s** ([backlog](backlog.md#the-slowest-leaves)). `TestLaggingLeavesPaceTheChainABlockAtATime`.

@@ -56,14 +56,10 @@ func (r *run) playFaults(ctx context.Context) {
 		}
 		event := record.Event{Kind: record.Played, Fault: step.fault}
 		if fault.RolesFirst {
-			var err error
 			if fault.Action == workload.Kill || fault.Action == workload.Pause {
-				chosenByRole, err = r.chooseByRole(ctx, fault)
+				chosenByRole = r.chooseByRole(ctx, fault)
 			}
-			if r.failIf(step, err) {
-				return
-			}
-			fault.Validators, event.Validators = chosenByRole, chosenByRole
+			fault.Validators, event.Validators = chosenByRole, r.runningHere(chosenByRole)
 		}
 		wait := player.Play(fault)
 		playing.Go(func() {
@@ -83,35 +79,42 @@ func (r *run) failIf(step step, err error) bool {
 	return err != nil
 }
 
+// runningHere keeps a record to what its own machine did. While heights come
+// irregularly, machines may differ on whom to choose.
+func (r *run) runningHere(validators []int) []int {
+	return slices.DeleteFunc(slices.Clone(validators), func(number int) bool {
+		return !slices.ContainsFunc(r.watched, func(w *watcher) bool { return w.number == number })
+	})
+}
+
 // chooseByRole takes as much stake as the fault names from those who will be
 // missed most: in turn the next heights' proposers, their collectors and the
 // batchers, then the stand-ins of each, and then the largest.
-func (r *run) chooseByRole(ctx context.Context, fault workload.Fault) ([]int, error) {
-	height, err := r.heightAt(ctx, fault.At)
-	if err != nil {
-		return nil, fmt.Errorf("finding who has which role: %w", err)
-	}
+func (r *run) chooseByRole(ctx context.Context, fault workload.Fault) []int {
+	height := r.heightAt(ctx, fault.At)
 	var ranked []int
 	for turn, batcher := range r.chain.Relays()[:min(len(r.chain.Relays()), int(r.chain.WaveLength()))] {
 		ranked = append(ranked,
 			int(r.chain.Proposer(height+1, uint32(turn))), int(r.chain.Collectors(height + 1)[turn]), int(batcher),
 			int(r.chain.Collectors(height)[turn]), int(r.chain.Proposer(height+2, uint32(turn))), int(r.chain.Collectors(height + 2)[turn]))
 	}
-	return r.workload.Take(append(ranked, r.workload.LargestFirst()...), r.workload.Held(fault.Validators)), nil
+	return r.workload.Take(append(ranked, r.workload.LargestFirst()...), r.workload.Held(fault.Validators))
 }
 
-// heightAt works out which height is open at a time. Every machine must come to
+// heightAt works out which height is open at a time. Every machine should come to
 // the same answer, so it counts from a block that is long final on all of them.
-func (r *run) heightAt(ctx context.Context, at workload.Millis) (height uint64, err error) {
-	err = errors.New("no validator runs here")
+// If all the validators here are down or catching up, it can only guess.
+func (r *run) heightAt(ctx context.Context, at workload.Millis) (guess uint64) {
 	for _, source := range r.watched {
+		guess = max(guess, source.finalHeight.Load()+2)
 		if source.state().Running && !source.returning() {
-			if height, err = r.askHeightAt(ctx, source, at); err == nil {
-				break // Any one may be catching up, after a partition.
+			if height, err := r.askHeightAt(ctx, source, at); err == nil {
+				return height
 			}
 		}
 	}
-	return height, err
+	r.display.say("no validator here knows the height, so the roles are those of height %d", guess)
+	return guess
 }
 
 func (r *run) askHeightAt(ctx context.Context, source *watcher, at workload.Millis) (uint64, error) {

@@ -149,7 +149,8 @@ type Event struct {
 	Kind EventKind       `json:"kind"`
 	// Fault is the place in faults.json of the one that was played.
 	Fault int `json:"fault,omitempty"`
-	// Validators is left out of a played fault unless they were chosen by role.
+	// Validators is left out of a played fault unless they were chosen by role. Then
+	// it has those of them that this machine runs.
 	Validators []int `json:"validators,omitempty"`
 	// Reason says what a validator waits for, or how it crashed.
 	Reason string `json:"reason,omitempty"`

@@ -68,10 +68,13 @@ func (r *Report) followFaults() {
 func (r *Report) gatherPlayed() {
 	for index, fault := range r.workload.Faults {
 		happened := played{Fault: fault, done: -1}
+		if fault.RolesFirst {
+			happened.Validators = nil
+		}
 		for _, event := range r.record.Events {
 			if event.Kind == record.Played && event.Fault == index {
 				if happened.done = event.At; fault.RolesFirst {
-					happened.Validators = event.Validators
+					happened.Validators = slices.Compact(slices.Sorted(slices.Values(slices.Concat(happened.Validators, event.Validators))))
 				}
 			}
 		}
