@@ -3,7 +3,7 @@
 `make faults` runs each trial on 100 validator processes (8 of them relays) at 3,000 transfers a second, for about
 60 s, with round trips of 80 to 160 ms, and judges it by the bench's report and the audit. `make test` runs it in small.
 
-The newest full run is in [docs/performance/faults.md](../docs/performance/faults.md): 53 of 56 passed. This page keeps the earlier ones.
+The newest full run is in [docs/performance/faults.md](../docs/performance/faults.md). At `e5fef66`, 53 of 56 had passed. This page keeps the earlier ones.
 
 ## Clearing a backlog
 
