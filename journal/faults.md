@@ -93,6 +93,15 @@ the desk that a dropped transfer has spread, so one that met only censors waits 
 `internal/misbehaviour` sits on the wires of an ordinary node. Equivocators propose two blocks, sign everything they hear of, and
 hide each camp's blocks from the other. To see that this is a real attack, 4 of 10 equal validators played it: in 2 of 3 runs an
 attested block of iteration 0 was replaced, and the bench said so. It is a race, and a partition gives about one try, so for a while it was not a test.
-Now `TestFourEquivocatorsOfTenReplaceABlockAndAreFoundOut` gives them 20 partitions, of which they won 5 to 9 in each of six runs, and three
-equivocators must fail under the same 20. Flooders are held to 10,000
+Twenty partitions, of which they won 5 to 9 in each of six runs, were not enough either: on two busy cores they lost all 20. The first
+hidden block strands a side, so a liar had to be next to propose while the sides were level.
+
+`TestFourEquivocatorsOfTenReplaceABlockAndAreFoundOut` now has them lay an ambush in one partition (`ambush.go`). They behave until one
+of them is to propose iteration 0, and then hold the chain at that height, repeating each side's twin, until both are sealed. The first
+version failed once in six runs under load: a lagging side caught up, and the proof of the parent showed it the other twin's seal. So neither
+is sealed until both are ratified. What is left of the clock is the partition's length, 22 s: with 32 busy loops on their two cores, the
+liars needed 4 to 7 s of it in 18 runs. Three equivocators must fail in the same ambush, and in the 20 partitions. With the quorum lowered to 55%,
+their ambush replaced a block.
+
+Flooders are held to 10,000
 messages a second together, since they share their victims' cores.

@@ -16,6 +16,7 @@ import (
 // camps: the sides of the partition, or else odd and even. Each block belongs to
 // one camp and is hidden from the other. They propose a block to each camp, and
 // sign everything for every block that they hear of. With enough stake, it works.
+// Patient ones first wait for their moment: see ambush.go.
 
 // everyCamp is that of accomplices, and of blocks that can't be hidden.
 const everyCamp = -1
@@ -84,22 +85,49 @@ func subject(message consensus.Message) (about chain.Statement, found bool) {
 
 // mayShow is asked about every message that leaves, the attacker's own too.
 func (a *attacker) mayShow(to stake.Index, message consensus.Message) bool {
+	if a.waits() {
+		if a.springOn(message); a.waits() {
+			return true
+		}
+	}
+	if _, is := message.(*consensus.Candidate); is {
+		a.hear(message)
+	}
+	if _, is := message.(*consensus.Certified); is {
+		a.repeat(message)
+	}
+	if a.holdsBack(to, message) {
+		return false
+	}
 	about, found := subject(message)
 	if !found {
 		return true
 	}
-	if candidate, is := message.(*consensus.Candidate); is {
-		a.hear(candidate)
-	}
 	theirs, its := a.plot().campOf(to), a.campOfBlock(about)
 	return theirs == everyCamp || its == everyCamp || theirs == its
+}
+
+// overhear is told of every message that arrives, and reports whether it is for the node.
+func (a *attacker) overhear(from stake.Index, message consensus.Message) (keep bool) {
+	if height, is := signalled(message); is {
+		a.spring(height)
+		return false
+	}
+	if !a.waits() {
+		a.hear(message)
+		a.carry(from, message)
+	}
+	return true
 }
 
 // hear backs a block the first time that it turns up, and matches one of the
 // attacker's own with a twin.
 func (a *attacker) hear(message consensus.Message) {
 	about, found := subject(message)
-	if _, hearsay := message.(*consensus.Votes); hearsay || !found || !a.backed.add(about.Block) {
+	if _, hearsay := message.(*consensus.Votes); hearsay || !found {
+		return
+	}
+	if a.repeat(message); !a.backed.add(about.Block) {
 		return
 	}
 	a.back(about)
@@ -121,7 +149,9 @@ func (a *attacker) carry(from stake.Index, message consensus.Message) {
 func (a *attacker) back(about chain.Statement) {
 	for _, kind := range []chain.Kind{chain.Validate, chain.Ratify, chain.Attest, chain.Seal} {
 		if statement := about.As(kind); a.network.Votable(statement) {
-			a.tellRelays(a.vote(statement), 1)
+			vote := a.vote(statement)
+			a.repeat(vote)
+			a.tellRelays(vote, 1)
 		}
 	}
 	phantom := about.As(chain.Ratify)
@@ -130,11 +160,14 @@ func (a *attacker) back(about chain.Statement) {
 	a.count("signed conflicting votes")
 }
 
-// proposeTwins gives the other camp a block with other contents.
+// proposeTwins gives the other camp a block with other contents. An ambush
+// isn't risked on that: a committee may take it for censorship.
 func (a *attacker) proposeTwins(candidate *consensus.Candidate) {
 	twin := *candidate.Block
-	twin.Batches = twin.Batches[:max(0, len(twin.Batches)-1)]
-	twin.Contents = chain.ContentsHash(twin.Batches)
+	if !a.plot().allowsAmbush() {
+		twin.Batches = twin.Batches[:max(0, len(twin.Batches)-1)]
+		twin.Contents = chain.ContentsHash(twin.Batches)
+	}
 	for camp := candidate.Block.Hash()[0] % 2; twin.Hash()[0]%2 == camp; {
 		twin.Time++
 	}

@@ -33,6 +33,8 @@ type Plot struct {
 	Accomplices []int
 	// Sides are those of the partition, if there is one.
 	Sides [][]int
+	// Patient equivocators use a partition for an ambush.
+	Patient bool
 }
 
 type attacker struct {
@@ -44,6 +46,7 @@ type attacker struct {
 	plot      func() Plot
 
 	backed backed
+	ambush ambush
 	// lastBatch and lastCertificate are raw material for forgeries.
 	lastBatch       atomic.Pointer[[]byte]
 	lastCertificate atomic.Pointer[chain.Certificate]
@@ -63,6 +66,7 @@ func Attach(ctx context.Context, wiring *node.Wiring, plot func() Plot) {
 	wiring.Door = censoringDoor{wiring.Door, a}
 	wiring.Interceptors = append(wiring.Interceptors, receiptForger{a})
 	go a.flood(ctx)
+	go a.tendAmbush(ctx)
 }
 
 func (a *attacker) is(behaviour workload.Behaviour) bool { return a.plot().Behaviour == behaviour }
@@ -72,6 +76,8 @@ func (a *attacker) Outgoing(to stake.Index, channel peer.Channel, payload []byte
 	switch behaviour := a.plot().Behaviour; {
 	case behaviour == workload.LieAndFlood:
 		return a.forge(to, channel, payload)
+	case channel == peer.CatchUp && a.ambush.hidesHistory():
+		return nil
 	case channel != peer.Consensus:
 	case behaviour == workload.Equivocate && !a.mayShow(to, decode(payload)):
 		a.count("hid a block")
@@ -88,9 +94,7 @@ func (a *attacker) Incoming(from stake.Index, channel peer.Channel, payload []by
 	switch a.plot().Behaviour {
 	case workload.Equivocate:
 		if channel == peer.Consensus {
-			message := decode(payload)
-			a.hear(message)
-			a.carry(from, message)
+			return a.overhear(from, decode(payload))
 		}
 	case workload.Censor:
 		if channel == peer.Batch && isKind(payload, batchOffer) {

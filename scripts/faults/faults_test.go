@@ -68,6 +68,22 @@ func equivocateOften(liars int) trial {
 	}
 }
 
+// ambush has the first of 10 validators lie, and parts the rest for as long as dozens
+// of heights take. The liars need only wait for their turn to propose. The transfers
+// come first, since a committee that is slow to see a block may find it censors them.
+func ambush(liars int) trial {
+	everyone := []int{0, 1, 2, 3, 4, 5, 6, 7, 8, 9}
+	return trial{
+		name: "ambush", flags: "--duration 1s --fault-at 0s --fault-for 1s", environment: []string{"TIDEWATER_AMBUSH=1"},
+		faults: schedule(
+			workload.Fault{At: 3000, Action: workload.Partition, Sides: [][]int{everyone[liars:7], everyone[7:]}},
+			workload.Fault{At: 3000, Action: workload.Byzantine, Validators: everyone[:liars], Behaviour: workload.Equivocate},
+			workload.Fault{At: 25_000, Action: workload.Heal},
+		),
+		demands: []demand{leavesEvidence, plays("sprang an ambush", "proposed two blocks", "hid a block")},
+	}
+}
+
 // runSmall runs a trial without its time limits. With 10 equal validators, 8 are
 // relays and 3 can be spared.
 func runSmall(t *testing.T, program string, trial trial) *result {
@@ -80,9 +96,8 @@ func runSmall(t *testing.T, program string, trial trial) *result {
 }
 
 // Three equivocators' failure shows nothing unless four would succeed, and be noticed.
-// Each try is a race, of which they win about one in three.
 func TestFourEquivocatorsOfTenReplaceABlockAndAreFoundOut(t *testing.T) {
-	r := runSmall(t, build(t), equivocateOften(4))
+	r := runSmall(t, build(t), ambush(4))
 	if r.Violations == 0 || !slices.Contains(r.broken, "iteration-zero") {
 		t.Errorf("the bench found %q, and the audit %q: %s", r.Findings, r.broken, r.row())
 	}
@@ -98,6 +113,7 @@ func TestSmallTrials(t *testing.T) {
 		{name: "power-cut", flags: "--scenario power-cut --fault-for 1s", demands: []demand{stalls}},
 		{name: "equivocate", flags: "--scenario equivocate", demands: []demand{leavesEvidence, plays("proposed two blocks", "hid a block")}},
 		equivocateOften(len(liars)),
+		ambush(len(liars)),
 		{name: "censor", flags: "--scenario censor --duration 16s", demands: []demand{plays("proposed an empty block", "dropped a submission")}},
 		{name: "silent", flags: "--scenario silent --duration 16s", demands: []demand{plays("withheld a proposal")}},
 		{name: "clocks", flags: "--scenario clocks --share 1"},

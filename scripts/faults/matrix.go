@@ -19,8 +19,10 @@ type trial struct {
 	// flags are for `tidewater workload`, and bench those for `tidewater bench`.
 	flags, bench string
 	// faults, if not empty, replaces the scenario's faults.json.
-	faults  string
-	demands []demand
+	faults string
+	// environment is added to that of the bench and its validators.
+	environment []string
+	demands     []demand
 }
 
 // A demand notes what a result misses.

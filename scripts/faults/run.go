@@ -36,7 +36,7 @@ func (lab laboratory) run(ctx context.Context, t trial) *result {
 	}
 	defer in.discardBulk()
 	stopWatching := watchLoad(&r.load)
-	err := lab.call(ctx, in, t.bench, "bench", "--workload", in.workload, "--out", in.results, "--data", in.data)
+	err := lab.call(ctx, in, t.environment, t.bench, "bench", "--workload", in.workload, "--out", in.results, "--data", in.data)
 	stopWatching()
 	if unread := r.read(in); unread != nil {
 		r.require(false, "%v", cmp.Or(err, unread))
@@ -56,15 +56,17 @@ func (lab laboratory) prepare(ctx context.Context, t trial, in folders) error {
 	if err := errors.Join(os.RemoveAll(in.root), os.MkdirAll(in.root, 0o755)); err != nil {
 		return err
 	}
-	if err := lab.call(ctx, in, lab.size+" "+t.flags, "workload", "--out", in.workload); err != nil || t.faults == "" {
+	if err := lab.call(ctx, in, nil, lab.size+" "+t.flags, "workload", "--out", in.workload); err != nil || t.faults == "" {
 		return err
 	}
 	return os.WriteFile(filepath.Join(in.workload, workload.FaultsFile), []byte(t.faults), 0o644)
 }
 
 // call runs one of the program's commands, and fails with the last line that it printed.
-func (lab laboratory) call(ctx context.Context, in folders, flags string, arguments ...string) error {
-	output, err := exec.CommandContext(ctx, lab.program, append(arguments, strings.Fields(flags)...)...).CombinedOutput()
+func (lab laboratory) call(ctx context.Context, in folders, environment []string, flags string, arguments ...string) error {
+	command := exec.CommandContext(ctx, lab.program, append(arguments, strings.Fields(flags)...)...)
+	command.Env = append(os.Environ(), environment...)
+	output, err := command.CombinedOutput()
 	if err != nil {
 		text := strings.TrimSpace(string(output))
 		err = fmt.Errorf("%s: %w: %s", arguments[0], err, text[strings.LastIndex(text, "\n")+1:])
