@@ -49,6 +49,8 @@ in a row: the seed is the same up to the first of the 5, which succeeds, and it 
 479,999, in 96 s at worst. The core's waits changed after that; at 986b231 we ran only seeds 0 to 14,999, which are clean, with 17.0 s at p99.
 With two proposers a wave and a bare quorum, resuming remains a matter of chance at each height, whatever the clocks say.
 
+**At 8bb5f64** seeds 0 to 100,008 are clean, and resume in 14.7 s at p99 and 107 s at worst. 168 outages on 2,000 validators gave a p99 of 5.13 s and 6.18 s at worst.
+
 ## 30% of stake drops out
 
 `tidewater sim outages --seeds 1008` (at 617e2a1), with 2,000 validators. "Proposers" and "collectors" are
