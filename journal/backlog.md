@@ -98,3 +98,6 @@ These are the worst waits on nine real nodes with 30% away, two transfers a seco
 | 3 of 12 s | 37.2 s | 20.9 s | 20.8 s |
 
 So leaves can owe about 16 s of execution at no cost to desks. Beyond that a quorum that needs them goes at their pace, and can miss the 10 s.
+
+Played again on 2,000 validators at `8bb5f64`, that schedule's backlog waited 10.7 s instead of 14.6, and 11.7 s just after the partition healed. **That is still a miss.**
+The height after a block of 41,000 took 4 s on those machines, and the one before it ended empty. The power cut passed, at 9.66 s.

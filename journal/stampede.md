@@ -26,11 +26,21 @@ Now the later a height runs, the less is served, for up to five block intervals.
 had empty disks, or shared a machine with so many other returning validators that it stayed saturated. We chose the
 desks' wait over that.
 
-In the last run (e5fef66) the p99 was 4.88 s and the worst wait 5.49 s; 766 voted within 60 s, and the last after 77 s.
+At `e5fef66` the p99 was 4.88 s and the worst wait 5.49 s; 766 voted within 60 s, and the last after 77 s.
 
 **Wrong guesses.** We suspected the disk, since a checkpoint fell in the same seconds; but a vote's sync averaged 45 ms
 at worst on the machine that we watched. We thought of the lowest thread priority for all of start-up, and dropped it
 untried: on a busy machine it would starve a validator that the chain may be waiting for.
 
-**Since.** Two-thirds of the bytes were desks' signatures, which nobody checks in a final block. Catching up now leaves them out,
-which helped less than we expected: see [bare-batches](bare-batches.md).
+## The last 17 seconds
+
+We took the rest to be bytes, and [cut them by two-thirds](bare-batches.md). The last of the 800 then voted after 69 s (`d750022`). The stragglers shared a few
+machines and replayed two heights a second at about 50 ms each: they were short of CPU, and yet paused their execution for nearly half of each height, though it runs
+at a low priority and uses no network. Without that pause the last voted after 51 s (`5b30bbd`) and, with another seed, 57 s (`8bb5f64`). The worst waits were 5.09 and 5.64 s.
+Those runs were on other machines, and other changes came between.
+
+Holding back had its own cost, which the stampede never showed: when a height needs the validators that are catching up, it waits for those whom it won't serve.
+So the newest 16 blocks are always served, and the pause lasts one interval in three ([bugs.md](bugs.md)).
+
+**Still open.** In a soak, 17 of 20 validators returned at one old height. They took each other's word that there was nothing newer, lost 15 s at a time asking
+for a pruned block, and then shared three servers for a checkpoint of 124 pieces. Some took a minute. Catching up should be told the height that consensus has seen sealed.
