@@ -19,12 +19,19 @@ func running(t *testing.T, relays uint32, stakes ...uint64) *world {
 	t.Parallel()
 	parameters := genesis.DefaultParameters()
 	parameters.MinimumRelays = relays
+	w := unstarted(t, parameters, stakes...)
+	w.begin()
+	w.run(warmUp + time.Second)
+	return w
+}
+
+// unstarted returns a world that a test may still change before it begins.
+func unstarted(t *testing.T, parameters genesis.Parameters, stakes ...uint64) *world {
+	t.Helper()
 	w, err := newWorld(setup{stakes: stakes, parameters: parameters, batchEvery: 250 * time.Millisecond})
 	if err != nil {
 		t.Fatal(err)
 	}
-	w.begin()
-	w.run(warmUp + time.Second)
 	return w
 }
 
@@ -119,10 +126,7 @@ func TestASlowClockCostsNoIterationAfterTwoEmergencyBlocks(t *testing.T) {
 	t.Parallel()
 	parameters := genesis.DefaultParameters()
 	parameters.SequentialIterations, parameters.ParallelIterations = 0, 2
-	w, err := newWorld(setup{stakes: []uint64{3300, 3300, 3300, 100}, parameters: parameters, batchEvery: 250 * time.Millisecond})
-	if err != nil {
-		t.Fatal(err)
-	}
+	w := unstarted(t, parameters, 3300, 3300, 3300, 100)
 	for _, m := range w.machines[1:3] {
 		m.skew = time.Hour
 	}
@@ -164,10 +168,7 @@ func TestABlockThatIsSlowToExecuteIsNotFollowedByAnEmptyOne(t *testing.T) {
 func TestBlocksShorterThanTheTimeoutStillHaveARollCall(t *testing.T) {
 	parameters := genesis.DefaultParameters()
 	parameters.BlockInterval = 500
-	w, err := newWorld(setup{stakes: []uint64{2500, 2500, 2500, 2500}, parameters: parameters, batchEvery: 250 * time.Millisecond})
-	if err != nil {
-		t.Fatal(err)
-	}
+	w := unstarted(t, parameters, 2500, 2500, 2500, 2500)
 	w.begin()
 	w.run(20 * time.Second)
 	if roll := w.machines[0].process.core.Roll(); roll.Height+2 < uint64(len(w.judge.final)) || !w.network.Table.IsQuorum(roll.Present) {
@@ -180,10 +181,7 @@ func TestLeavesThatAreSlowToExecuteDoNotHoldUpTheChain(t *testing.T) {
 	parameters := genesis.DefaultParameters()
 	parameters.MinimumRelays = 4
 	stakes := append([]uint64{300, 150, 150, 100}, slices.Repeat([]uint64{25}, 12)...)
-	w, err := newWorld(setup{stakes: stakes, parameters: parameters, batchEvery: 250 * time.Millisecond})
-	if err != nil {
-		t.Fatal(err)
-	}
+	w := unstarted(t, parameters, stakes...)
 	w.begin()
 	w.crash(w.machines[0], true)
 	w.run(20 * time.Second)
@@ -213,10 +211,7 @@ func TestLeavesWithOneUplinkStayWithTheOnlyGoodRelay(t *testing.T) {
 	parameters := genesis.DefaultParameters()
 	parameters.MinimumRelays, parameters.Uplinks, parameters.Collectors = 3, 1, 1
 	stakes := append([]uint64{460, 200, 133}, slices.Repeat([]uint64{23}, 9)...)
-	w, err := newWorld(setup{stakes: stakes, parameters: parameters, batchEvery: 250 * time.Millisecond})
-	if err != nil {
-		t.Fatal(err)
-	}
+	w := unstarted(t, parameters, stakes...)
 	w.corrupt(w.machines[1], conduct{blocksSeal: true})
 	w.begin()
 	w.run(warmUp)
@@ -232,10 +227,7 @@ func TestALeafThatHadToCatchUpTakesAnotherUplink(t *testing.T) {
 	t.Parallel()
 	parameters := genesis.DefaultParameters()
 	parameters.MinimumRelays, parameters.Uplinks = 4, 1
-	w, err := newWorld(setup{stakes: []uint64{100, 100, 100, 100, 1}, parameters: parameters, batchEvery: 250 * time.Millisecond})
-	if err != nil {
-		t.Fatal(err)
-	}
+	w := unstarted(t, parameters, 100, 100, 100, 100, 1)
 	w.begin()
 	w.run(warmUp)
 	leaf := w.machines[4].process
