@@ -3,8 +3,7 @@
 .PHONY: build faults fuzz demo test test-typescript test-console lint generate model cometbft
 
 build:
-	go build -o bin/tidewater ./cmd/tidewater
-	go build -tags faults -o bin/tidewater-faults ./cmd/tidewater
+	go build -o bin/ ./cmd/...
 
 demo:
 	go build -o bin/tidewater ./cmd/tidewater
@@ -12,7 +11,7 @@ demo:
 
 test: lint model test-typescript
 	go test -race ./...
-	go test ./internal/sim
+	go test ./internal/lab/sim
 
 test-typescript:
 ifeq ($(shell command -v npm),)
@@ -43,8 +42,8 @@ model:
 
 lint:
 	@test -z "$$(gofmt -l .)" || { echo "not formatted:"; gofmt -l .; exit 1; }
-	go vet -tags faults ./...
-	go tool staticcheck -tags faults ./...
+	go vet ./...
+	go tool staticcheck ./...
 
 # Only after a change to proto/: the generated code is committed.
 generate:

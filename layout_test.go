@@ -22,21 +22,22 @@ const module = "github.com/tidewater-clearing/tidewater/"
 // others. A package that is not named belongs with the nearest directory that is.
 var layers = [][]string{
 	{"cmd"},
-	{"internal/bulk", "internal/form", "internal/iso20022", "internal/statement"},
-	{"internal/bench", "internal/devnet", "internal/misbehaviour"},
-	{"internal/audit"},
-	{"internal/bench/record"},
-	{"internal/sim"},
-	{"internal/node", "internal/config", "internal/founding"},
-	{"internal/api", "internal/console"},
-	{"internal/catchup", "internal/replica"},
-	{"internal/batch"},
-	{"internal/peer", "internal/store"},
-	{"internal/consensus"},
-	{"internal/ledger"},
-	{"internal/workload", "internal/sheet", "internal/access"},
-	{"internal/chain"},
-	{"internal/stake", "internal/bls", "internal/merkle", "internal/wire", "internal/must"},
+	{"internal/cli"},
+	{"internal/desk"},
+	{"internal/lab/bench", "internal/lab/misbehaviour"},
+	{"internal/devnet"},
+	{"internal/lab/audit"},
+	{"internal/lab/bench/record"},
+	{"internal/lab/sim"},
+	{"internal/validator/node", "internal/validator/config", "internal/validator/founding"},
+	{"internal/validator/api", "internal/validator/console"},
+	{"internal/validator/catchup", "internal/validator/replica"},
+	{"internal/validator/mempool"},
+	{"internal/validator/peer", "internal/validator/store"},
+	{"internal/validator/consensus"},
+	{"internal/validator/ledger"},
+	{"internal/lab/workload", "internal/csvfile"},
+	{"internal/protocol", "internal/must"},
 }
 
 // imports maps each package to what it imports under any build tag, tests aside.
@@ -114,16 +115,16 @@ func TestImportsPointDown(t *testing.T) {
 }
 
 // formats are what anyone needs to check a receipt. They hold no part of a node.
-var formats = []string{"internal/bls", "internal/chain", "internal/merkle", "internal/stake", "internal/wire"}
+var formats = []string{"internal/protocol/bls", "internal/protocol/chain", "internal/protocol/merkle", "internal/protocol/stake", "internal/protocol/wire"}
 
 func TestWhatStandsApartFromTheNodePullsInNoneOfIt(t *testing.T) {
 	graph := readImports(t)
 	for name, allowed := range map[string][]string{
-		"receipt":            formats,
-		"client":             append([]string{"internal/access"}, formats...),
-		"internal/audit":     append([]string{"internal/bench/record", "internal/sheet", "internal/workload"}, formats...),
-		"internal/consensus": formats,
-		"internal/ledger":    {"internal/bls", "internal/merkle", "internal/stake", "internal/wire"},
+		"receipt":                      formats,
+		"client":                       append([]string{"internal/protocol/access"}, formats...),
+		"internal/lab/audit":           append([]string{"internal/lab/bench/record", "internal/csvfile", "internal/lab/workload"}, formats...),
+		"internal/validator/consensus": formats,
+		"internal/validator/ledger":    {"internal/protocol/bls", "internal/protocol/merkle", "internal/protocol/stake", "internal/protocol/wire"},
 	} {
 		for _, reached := range graph.reach(t, name) {
 			if strings.HasPrefix(reached, "internal/") && !slices.Contains(allowed, reached) {
@@ -131,7 +132,7 @@ func TestWhatStandsApartFromTheNodePullsInNoneOfIt(t *testing.T) {
 			}
 		}
 	}
-	for _, imported := range graph["internal/audit"] {
+	for _, imported := range graph["internal/lab/audit"] {
 		if slices.Contains(formats, imported) {
 			t.Errorf("the audit imports %s, which it should know only through the public packages", imported)
 		}
@@ -140,7 +141,7 @@ func TestWhatStandsApartFromTheNodePullsInNoneOfIt(t *testing.T) {
 
 func TestThePureCoresImportNoInputOrRandomness(t *testing.T) {
 	graph, impure := readImports(t), regexp.MustCompile(`^(os|net|syscall|context|log|math/rand|crypto/rand)(/|$)`)
-	for _, name := range []string{"internal/consensus", "internal/ledger"} {
+	for _, name := range []string{"internal/validator/consensus", "internal/validator/ledger"} {
 		for _, imported := range graph[name] {
 			if impure.MatchString(imported) {
 				t.Errorf("%s imports %s", name, imported)

@@ -6,7 +6,7 @@ import (
 	"slices"
 
 	"github.com/tidewater-clearing/tidewater/instruction"
-	"github.com/tidewater-clearing/tidewater/internal/stake"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
 )
 
 // A node objects to an instruction by rejecting it, or by saying that its receipt

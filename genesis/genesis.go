@@ -18,10 +18,10 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tidewater-clearing/tidewater/instruction"
-	"github.com/tidewater-clearing/tidewater/internal/bls"
-	"github.com/tidewater-clearing/tidewater/internal/merkle"
-	"github.com/tidewater-clearing/tidewater/internal/stake"
-	"github.com/tidewater-clearing/tidewater/internal/wire"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/bls"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/merkle"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/wire"
 )
 
 // A Hash is a SHA-256 digest, hexadecimal in JSON.

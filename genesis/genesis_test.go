@@ -8,7 +8,7 @@ import (
 	"testing"
 
 	"github.com/tidewater-clearing/tidewater/genesis"
-	"github.com/tidewater-clearing/tidewater/internal/chain/chaintest"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/chain/chaintest"
 )
 
 func example(t testing.TB) *genesis.File {

@@ -5,7 +5,7 @@ import (
 	"encoding/binary"
 	"unsafe"
 
-	"github.com/tidewater-clearing/tidewater/internal/wire"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/wire"
 )
 
 // MaxSize bounds the encoding of any valid instruction.

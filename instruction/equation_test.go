@@ -9,6 +9,7 @@ import (
 
 	"github.com/oasisprotocol/curve25519-voi/curve"
 	"github.com/oasisprotocol/curve25519-voi/curve/scalar"
+
 	"github.com/tidewater-clearing/tidewater/internal/must"
 )
 

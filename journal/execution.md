@@ -5,7 +5,7 @@ is 0.02 core and 150 MB at 3,000 transfers a second: under 7 µs a transfer, net
 
 ## How it was measured
 
-`GOGC=25 go test ./internal/replica -run - -bench Blocks -cpu 1 -benchtime 128x`: a million accounts with three positions each,
+`GOGC=25 go test ./internal/validator/replica -run - -bench Blocks -cpu 1 -benchtime 128x`: a million accounts with three positions each,
 50,000 bonds, 180 members, 6,000 transfers a block, half of them DvP. Members and bonds are skewed; half the traders are drawn evenly
 and half from a busy few. 512 MB is swept before each step, since a real validator's caches are cold after two seconds. It counts
 the process's CPU time, on a real disk, without signatures. The machine was a shared 32-core Xeon. Each figure is the range of three

@@ -70,7 +70,7 @@ An earlier try at seeds 1 to 7 missed them all. For want of cores, seeds 19 to 3
 
 **Disks**, by hand on 4 processes at 3,000 a second, worst wait 4.10 s: a second process and `override-record` were refused a
 directory in use; a validator whose disk filled up exited with the reason, refused to start while it was full, and voted 3 s after
-starting with room; one with garbage in every file but its signing record voted after 3 s. `internal/node` has these as tests,
+starting with room; one with garbage in every file but its signing record voted after 3 s. `internal/validator/node` has these as tests,
 with a failed fsync, a corrupt signing record and the override.
 
 ## What it found
@@ -90,7 +90,7 @@ the desk that a dropped transfer has spread, so one that met only censors waits 
 
 ## The attackers
 
-`internal/misbehaviour` sits on the wires of an ordinary node. Equivocators propose two blocks, sign everything they hear of, and
+`internal/lab/misbehaviour` sits on the wires of an ordinary node. Equivocators propose two blocks, sign everything they hear of, and
 hide each camp's blocks from the other. To see that this is a real attack, 4 of 10 equal validators played it: in 2 of 3 runs an
 attested block of iteration 0 was replaced, and the bench said so. It is a race, and a partition gives about one try, so for a while it was not a test.
 Twenty partitions, of which they won 5 to 9 in each of six runs, were not enough either: on two busy cores they lost all 20. The first

@@ -24,7 +24,7 @@ A transfer's wait depends only on which block it makes. Cutting more often would
 wake-up for each batch, so batchers cut every 250 ms and aim one cut at the next proposer, from measured
 round trips, with one more 70 ms earlier in case that is late. That makes about 73 batches a block.
 
-`go test -run '^$' -bench TwoThousand -benchtime 1x ./internal/batch` runs the real rules for 2,000 validators
+`go test -run '^$' -bench TwoThousand -benchtime 1x ./internal/validator/mempool` runs the real rules for 2,000 validators
 with Solana-like stake at 3,000 transfers/s, in three regions. Time is simulated, with no limit on CPU or
 bandwidth, and a stand-in makes a block every 2 s without fail: so these figures show what spreading adds, not
 what a desk waits. In mid-run 30% of stake pauses. One run each:

@@ -4,7 +4,7 @@ import (
 	"testing"
 
 	"github.com/tidewater-clearing/tidewater/instruction"
-	"github.com/tidewater-clearing/tidewater/internal/merkle"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/merkle"
 )
 
 func TestOrderFollowsExecutionInTreesOfAnyShape(t *testing.T) {

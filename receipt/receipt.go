@@ -17,9 +17,9 @@ import (
 
 	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/instruction"
-	"github.com/tidewater-clearing/tidewater/internal/chain"
-	"github.com/tidewater-clearing/tidewater/internal/merkle"
-	"github.com/tidewater-clearing/tidewater/internal/wire"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/merkle"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/wire"
 )
 
 const (

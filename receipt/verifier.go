@@ -7,8 +7,8 @@ import (
 	"sync"
 
 	"github.com/tidewater-clearing/tidewater/genesis"
-	"github.com/tidewater-clearing/tidewater/internal/chain"
-	"github.com/tidewater-clearing/tidewater/internal/wire"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/wire"
 )
 
 // maxCachedProofs bounds the verdicts that a Verifier remembers.

@@ -10,7 +10,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/tidewater-clearing/tidewater/internal/form"
+	"github.com/tidewater-clearing/tidewater/internal/cli"
+	"github.com/tidewater-clearing/tidewater/internal/desk/drafts"
 	"github.com/tidewater-clearing/tidewater/receipt"
 )
 
@@ -48,7 +49,7 @@ The file holds no secret. But anyone can submit it once it is fully signed, unti
 }
 
 // cosign reads a draft and, given a key, signs and saves it.
-func (d *desk) cosign(path, key string) (*form.Draft, error) {
+func (d *desk) cosign(path, key string) (*drafts.Draft, error) {
 	file, err := d.loadGenesis()
 	if err != nil {
 		return nil, err
@@ -57,7 +58,7 @@ func (d *desk) cosign(path, key string) (*form.Draft, error) {
 	if err != nil {
 		return nil, err
 	}
-	draft, err := form.ParseDraft(text, file)
+	draft, err := drafts.ParseDraft(text, file)
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
@@ -74,7 +75,7 @@ func (d *desk) cosign(path, key string) (*form.Draft, error) {
 	return draft, saveJSON(path, draft)
 }
 
-func printDraft(output io.Writer, draft *form.Draft, asJSON bool) error {
+func printDraft(output io.Writer, draft *drafts.Draft, asJSON bool) error {
 	var signers []string
 	for _, signature := range draft.Signatures {
 		signers = append(signers, strconv.FormatUint(signature.Member, 10))
@@ -84,7 +85,7 @@ func printDraft(output io.Writer, draft *form.Draft, asJSON bool) error {
 		receipt.Field{Name: "signed_by", Value: strings.Join(signers, " ")},
 		receipt.Field{Name: "yet_to_sign", Value: cmp.Or(draft.Lacks(), "nobody")})
 	if asJSON {
-		return printJSON(output, asObject(fields))
+		return cli.PrintJSON(output, asObject(fields))
 	}
 	return printFields(output, fields)
 }

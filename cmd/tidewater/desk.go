@@ -11,7 +11,8 @@ import (
 	"github.com/tidewater-clearing/tidewater/client"
 	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/instruction"
-	"github.com/tidewater-clearing/tidewater/internal/config"
+	"github.com/tidewater-clearing/tidewater/internal/cli"
+	"github.com/tidewater-clearing/tidewater/internal/validator/config"
 )
 
 // desk is the flags of every command that talks to nodes.
@@ -97,7 +98,7 @@ type memberDesk struct {
 func (d *memberDesk) addFlags(command *cobra.Command) {
 	command.Flags().StringVar(&d.key, "key", "", "your key `FILE`")
 	d.desk.addFlags(command)
-	require(command, "key")
+	cli.Require(command, "key")
 }
 
 func (d *memberDesk) run(command *cobra.Command, act func(context.Context, *client.Client, instruction.Signer) error) error {

@@ -12,9 +12,10 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tidewater-clearing/tidewater/internal/api/apitest"
-	"github.com/tidewater-clearing/tidewater/internal/config"
-	"github.com/tidewater-clearing/tidewater/internal/ledger/ledgertest"
+	"github.com/tidewater-clearing/tidewater/internal/cli/clitest"
+	"github.com/tidewater-clearing/tidewater/internal/validator/api/apitest"
+	"github.com/tidewater-clearing/tidewater/internal/validator/config"
+	"github.com/tidewater-clearing/tidewater/internal/validator/ledger/ledgertest"
 )
 
 // openDesk starts a chain, and moves to a directory with its files and the keys
@@ -159,7 +160,7 @@ func TestAFileCanBeSentAgain(t *testing.T) {
 	for i := range lines {
 		file += fmt.Sprintf("r%d,FOP,1,0,2,7,%s,1\n", i, apitest.Bond)
 	}
-	writeText(t, ".", "bad.csv", file+"r0,FOP,1,0,2,7,"+apitest.Bond+",1\n")
+	clitest.WriteText(t, ".", "bad.csv", file+"r0,FOP,1,0,2,7,"+apitest.Bond+",1\n")
 	expect("submit bad.csv --key 1.key", "", `line 302: ref: "r0" is on line 2 too`)
 	expect("status r0 --key 1.key", "status unknown", "")
 
@@ -167,13 +168,13 @@ func TestAFileCanBeSentAgain(t *testing.T) {
 	for i := 0; i < lines; i += 3 {
 		chain.Offer(chain.Transfer(fmt.Sprint("r", i), 1).Encode())
 	}
-	writeText(t, ".", "good.csv", file+"short,FOP,1,5,2,7,"+apitest.Bond+",1\nstranger,FOP,1,0,44,7,"+apitest.Bond+",1\n")
+	clitest.WriteText(t, ".", "good.csv", file+"short,FOP,1,5,2,7,"+apitest.Bond+",1\nstranger,FOP,1,0,44,7,"+apitest.Bond+",1\n")
 	expect("submit good.csv --key 1.key --receipts kept", "line 302 (short): short of securities line 303 (stranger): rejected: to_member", "2 of 302")
 	expect("submit good.csv --key 1.key --json", `"settled": 300, "unmatched": 0, "refused": 1, "rejected": 1, "unknown": 0`, "2 of 302")
 	expect("positions --key 2.key --account 7", apitest.Bond+" 300", "")
 	expect("verify kept/line-3.json", "ref r1 ", "")
 
-	writeText(t, ".", "chain.csv", "ref,kind,from_member,from_account,to_member,to_account,isin,quantity\n"+
+	clitest.WriteText(t, ".", "chain.csv", "ref,kind,from_member,from_account,to_member,to_account,isin,quantity\n"+
 		"new,ISSUE,,,1,8,GB0002634946,3\nsell,FOP,1,8,2,0,GB0002634946,3\n")
 	expect("submit chain.csv --key 1.key --in-order", "2 settled", "")
 }
@@ -195,10 +196,10 @@ func TestISO20022(t *testing.T) {
 			t.Errorf("%s lacks %s: %v\n%s", name, words, err, text)
 		}
 	}
-	writeText(t, ".", "partial.xml", strings.Replace(message, "NPAR", "PART", 1))
+	clitest.WriteText(t, ".", "partial.xml", strings.Replace(message, "NPAR", "PART", 1))
 	expect("iso20022 partial.xml --key 1.key --replies out", "", "PrtlSttlmInd")
 	replied("partial.sese.024.xml", "<Rjctd>")
-	writeText(t, ".", "sale.xml", message)
+	clitest.WriteText(t, ".", "sale.xml", message)
 	expect("iso20022 sale.xml --key 1.key --replies out --no-wait", "outcome unmatched", "")
 	replied("sale.sese.024.xml", "<Umtchd>")
 	expect("fund --key 2.key --ref F --to 2/0 --currency USD --amount 100", "outcome settled", "")

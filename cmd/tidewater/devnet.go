@@ -6,20 +6,19 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"time"
 
 	"github.com/spf13/cobra"
-	"github.com/spf13/pflag"
 
 	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/internal/cli"
 	"github.com/tidewater-clearing/tidewater/internal/devnet"
-	"github.com/tidewater-clearing/tidewater/internal/workload"
+	"github.com/tidewater-clearing/tidewater/internal/lab/workload"
 )
 
 func newDevnetCommand() *cobra.Command {
-	var network networkFlags
+	var network cli.NetworkFlags
 	var workloadDir string
-	table := stakeTable{validators: 10, shape: "equal"}
+	table := cli.StakeFlags{Validators: 10, Shape: "equal"}
 	command := &cobra.Command{
 		Use:   "devnet",
 		Short: "Run a whole test network on this machine, or this machine's share of one",
@@ -37,7 +36,7 @@ While it runs, it reads commands from standard input:
 			if err != nil {
 				return err
 			}
-			options, err := network.options(founded)
+			options, err := network.Options(founded)
 			if err != nil {
 				return err
 			}
@@ -46,22 +45,22 @@ While it runs, it reads commands from standard input:
 	}
 	flags := command.Flags()
 	flags.SortFlags = false
-	flags.StringVar(&network.dir, "data", "devnet", "directory for the network's files")
-	table.addFlags(flags)
+	flags.StringVar(&network.Dir, "data", "devnet", "directory for the network's files")
+	table.Add(flags)
 	flags.StringVar(&workloadDir, "workload", "", "take the validators, members and opening positions from this workload instead")
-	network.add(flags)
-	command.AddCommand(newDevnetValidatorCommand(), newDevnetBehavioursCommand())
+	network.Add(flags)
+	command.AddCommand(cli.NewValidatorCommand(nil))
 	return command
 }
 
 // What each member of a plain devnet holds in its account 1.
 const devnetMembers, devnetBond, devnetCurrency = 4, "XS0000000017", "USD"
 
-func devnetWorkload(dir string, table stakeTable) (*workload.Workload, error) {
+func devnetWorkload(dir string, table cli.StakeFlags) (*workload.Workload, error) {
 	if dir != "" {
 		return workload.Read(dir)
 	}
-	stakes, err := table.stakes(1)
+	stakes, err := table.Stakes(1)
 	var plain workload.Workload
 	for _, stake := range stakes {
 		plain.Validators = append(plain.Validators, workload.Validator{Stake: stake})
@@ -110,54 +109,4 @@ func introduce(out io.Writer, cluster *devnet.Cluster, founded *workload.Workloa
 			held.Account.Member, held.Account.Number, receiver.Member, receiver.Number, held.Asset)
 	}
 	fmt.Fprintf(out, "Commands:\n%s", devnet.CommandHelp)
-}
-
-// The hidden commands are how a devnet uses its own program.
-
-func newDevnetValidatorCommand() *cobra.Command {
-	return &cobra.Command{
-		Use: "validator HOME", Hidden: true, Args: cobra.ExactArgs(1),
-		RunE: func(command *cobra.Command, arguments []string) error {
-			return devnet.RunValidator(command.Context(), arguments[0], command.InOrStdin())
-		},
-	}
-}
-
-func newDevnetBehavioursCommand() *cobra.Command {
-	return &cobra.Command{
-		Use: "behaviours", Hidden: true, Args: cobra.NoArgs,
-		Run: func(command *cobra.Command, _ []string) {
-			for _, behaviour := range devnet.Behaviours() {
-				fmt.Fprintln(command.OutOrStdout(), behaviour)
-			}
-		},
-	}
-}
-
-// networkFlags describe a test network, for devnet and bench alike.
-type networkFlags struct {
-	parameters       parameterFlags
-	dir, hosts       string
-	host             int
-	seed, keepBlocks uint64
-	roundTrips       []time.Duration
-}
-
-func (n *networkFlags) add(flags *pflag.FlagSet) {
-	n.parameters.add(flags)
-	flags.DurationSliceVar(&n.roundTrips, "round-trips", devnet.DefaultRoundTrips, "added between the pairs of regions on one machine; 0s for none")
-	flags.Uint64Var(&n.keepBlocks, "keep-blocks", 0, "prune all but this many final blocks (default: keep all)")
-	flags.Uint64Var(&n.seed, "seed", 0, "derives every key (default: a new one, or 1 with --hosts)")
-	flags.StringVar(&n.hosts, "hosts", "", "CSV file of the machines, with the columns host,region,runs (validators or desks)")
-	flags.IntVar(&n.host, "host", 0, "which row of --hosts this machine is, from 0")
-}
-
-func (n *networkFlags) options(founded *workload.Workload) (options devnet.Options, err error) {
-	options = devnet.Options{Dir: n.dir, Workload: founded, Seed: n.seed, KeepBlocks: n.keepBlocks, Host: n.host, RoundTrips: n.roundTrips}
-	if options.Parameters, err = n.parameters.parameters(); err != nil || n.hosts == "" {
-		return options, err
-	}
-	options.Seed = max(options.Seed, 1)
-	options.Hosts, err = devnet.ReadHosts(n.hosts)
-	return options, err
 }

@@ -1,25 +1,22 @@
 package main
 
 import (
-	"encoding/json"
 	"fmt"
 	"io"
 	"os"
 	"path/filepath"
-	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
-	"github.com/spf13/pflag"
 
-	"github.com/tidewater-clearing/tidewater/genesis"
-	"github.com/tidewater-clearing/tidewater/internal/config"
-	"github.com/tidewater-clearing/tidewater/internal/founding"
+	"github.com/tidewater-clearing/tidewater/internal/cli"
+	"github.com/tidewater-clearing/tidewater/internal/validator/config"
+	"github.com/tidewater-clearing/tidewater/internal/validator/founding"
 )
 
 func newGenesisCommand() *cobra.Command {
 	var charter founding.Charter
-	var parameters parameterFlags
+	var parameters cli.ParameterFlags
 	var out string
 	var asJSON bool
 	command := &cobra.Command{
@@ -35,7 +32,7 @@ member runs ` + "`tidewater keygen`" + ` and sends the public key that it prints
 Every validator needs both files. A desk needs only genesis.json.`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) (err error) {
-			if charter.Parameters, err = parameters.parameters(); err != nil {
+			if charter.Parameters, err = parameters.Parameters(); err != nil {
 				return err
 			}
 			return found(command.OutOrStdout(), charter, out, asJSON)
@@ -50,9 +47,9 @@ Every validator needs both files. A desk needs only genesis.json.`,
 	flags.StringVar(&out, "out", "", "directory to write")
 	flags.Uint32Var(&charter.OperatorThreshold, "operator-threshold", 0, "how many operators must sign together (default: a majority)")
 	flags.TimeVar(&charter.Start, "start", time.Time{}, []string{time.RFC3339}, "when the chain starts, in RFC 3339 (default: now)")
-	parameters.add(flags)
+	parameters.Add(flags)
 	flags.BoolVar(&asJSON, "json", false, "print JSON")
-	require(command, "name", "validators", "members", "out")
+	cli.Require(command, "name", "validators", "members", "out")
 	return command
 }
 
@@ -67,44 +64,9 @@ func found(output io.Writer, charter founding.Charter, directory string, asJSON 
 		return err
 	}
 	if asJSON {
-		return printJSON(output, map[string]any{"chain_id": file.ChainID(), "genesis": genesisPath, "opening": openingPath})
+		return cli.PrintJSON(output, map[string]any{"chain_id": file.ChainID(), "genesis": genesisPath, "opening": openingPath})
 	}
 	fmt.Fprintf(output, "Wrote %s and %s: %d validators and %d members.\nChain id %v\n",
 		genesisPath, openingPath, len(file.Validators), len(file.Members), file.ChainID())
 	return nil
-}
-
-// parameterFlags change the protocol's parameters from their defaults.
-type parameterFlags struct {
-	blockInterval  time.Duration
-	forceEmergency bool
-	others         []string
-}
-
-func (p *parameterFlags) add(flags *pflag.FlagSet) {
-	flags.DurationVar(&p.blockInterval, "block-interval", genesis.DefaultParameters().BlockInterval.Duration(), "time between blocks")
-	flags.BoolVar(&p.forceEmergency, "force-emergency", false, "run every height in emergency mode, with no sequential iterations")
-	flags.StringArrayVar(&p.others, "parameter", nil, "any parameter, by its name in genesis.json, such as committee_seats=128; repeatable")
-}
-
-func (p *parameterFlags) parameters() (genesis.Parameters, error) {
-	parameters := genesis.DefaultParameters()
-	settings := []string{fmt.Sprint("block_interval_ms=", p.blockInterval.Milliseconds())}
-	if p.forceEmergency {
-		settings = append(settings, "sequential_iterations=0")
-	}
-	for _, setting := range append(settings, p.others...) {
-		name, value, _ := strings.Cut(setting, "=")
-		if err := changeParameters(&parameters, fmt.Sprintf("{%q: %s}", name, value)); err != nil {
-			return parameters, fmt.Errorf("--parameter %s: %w", setting, err)
-		}
-	}
-	return parameters, parameters.Validate()
-}
-
-// changeParameters sets those that a JSON object names, as in a genesis file.
-func changeParameters(parameters *genesis.Parameters, object string) error {
-	decoder := json.NewDecoder(strings.NewReader(object))
-	decoder.DisallowUnknownFields()
-	return decoder.Decode(parameters)
 }

@@ -6,8 +6,9 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/tidewater-clearing/tidewater/genesis"
-	"github.com/tidewater-clearing/tidewater/internal/config"
-	"github.com/tidewater-clearing/tidewater/internal/founding"
+	"github.com/tidewater-clearing/tidewater/internal/cli"
+	"github.com/tidewater-clearing/tidewater/internal/validator/config"
+	"github.com/tidewater-clearing/tidewater/internal/validator/founding"
 )
 
 func newInitCommand() *cobra.Command {
@@ -46,6 +47,6 @@ for each key, and never to replace a lost disk: for that, keep config.toml and j
 	flags.StringVar(&home.Listen.API, "listen-api", home.Listen.API, "where desks connect")
 	flags.StringVar(&home.Listen.Admin, "listen-admin", home.Listen.Admin, "loopback address for metrics and profiling")
 	flags.BoolVar(&home.History.Archive, "archive", false, "keep every block")
-	require(command, "home", "key", "genesis", "opening", "addresses")
+	cli.Require(command, "home", "key", "genesis", "opening", "addresses")
 	return command
 }

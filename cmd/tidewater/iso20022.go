@@ -11,7 +11,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/tidewater-clearing/tidewater/client"
-	"github.com/tidewater-clearing/tidewater/internal/iso20022"
+	"github.com/tidewater-clearing/tidewater/internal/cli"
+	"github.com/tidewater-clearing/tidewater/internal/desk/iso20022"
 	"github.com/tidewater-clearing/tidewater/receipt"
 )
 
@@ -36,7 +37,7 @@ prove nothing: keep the --receipt too. Running it again is always safe.`,
 	flags.Uint8Var(&m.faceDecimals, "face-decimals", 0, "for FaceAmt: 2 if the bond's minor unit is a hundredth of face value, 0 if it is one")
 	m.addNoWait(command)
 	m.addFlags(command)
-	require(command, "key", "replies")
+	cli.Require(command, "key", "replies")
 	return command
 }
 

@@ -6,8 +6,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/tidewater-clearing/tidewater/internal/config"
-	"github.com/tidewater-clearing/tidewater/internal/founding"
+	"github.com/tidewater-clearing/tidewater/internal/cli"
+	"github.com/tidewater-clearing/tidewater/internal/validator/config"
+	"github.com/tidewater-clearing/tidewater/internal/validator/founding"
 )
 
 func newKeygenCommand() *cobra.Command {
@@ -27,7 +28,7 @@ that anyone else needs. An existing file is never replaced.`,
 			return err
 		}
 		if asJSON {
-			return printJSON(command.OutOrStdout(), map[string]string{"file": out, "public_key": public})
+			return cli.PrintJSON(command.OutOrStdout(), map[string]string{"file": out, "public_key": public})
 		}
 		_, err := fmt.Fprintln(command.OutOrStdout(), public)
 		return err
@@ -51,7 +52,7 @@ that anyone else needs. An existing file is never replaced.`,
 	}
 	member.Flags().Uint64Var(&key.Member, "member", 0, "the member's number")
 	member.Flags().Uint64Var(&key.Version, "version", 0, "for a replacement, one more than the version of the key that it replaces")
-	require(member, "member")
+	cli.Require(member, "member")
 	command.AddCommand(validator, member)
 	return command
 }

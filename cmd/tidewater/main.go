@@ -1,18 +1,13 @@
-// Command tidewater runs a validator, acts for a settlement desk, and tests both.
+// Command tidewater runs a validator, and acts for a settlement desk.
 package main
 
 import (
-	"context"
-	"fmt"
-	"os"
-	"os/signal"
-	"syscall"
-
 	"github.com/spf13/cobra"
+
+	"github.com/tidewater-clearing/tidewater/internal/cli"
 )
 
-// Commands are listed in the order in which they are added.
-func init() { cobra.EnableCommandSorting = false }
+func main() { cli.Run(newRootCommand()) }
 
 func newRootCommand() *cobra.Command {
 	root := &cobra.Command{
@@ -21,37 +16,12 @@ func newRootCommand() *cobra.Command {
 		Long: `A settlement ledger for tokenized bonds.
 
 To try it, run "tidewater devnet", or follow docs/tutorial.md.`,
-		SilenceUsage:  true,
-		SilenceErrors: true,
 	}
-	addGroup := func(title string, commands ...*cobra.Command) {
-		root.AddGroup(&cobra.Group{ID: title, Title: title})
-		for _, command := range commands {
-			command.GroupID = title
-			root.AddCommand(command)
-		}
-	}
-	addGroup("Settle:", newTransferCommand(), newDeliverCommand(), newReceiveCommand(), newCancelCommand(), newSubmitCommand(), newISO20022Command())
-	addGroup("Look up and verify:", newStatusCommand(), newUnmatchedCommand(), newPositionsCommand(), newStatementCommand(), newVerifyCommand(), newTokenCommand())
-	addGroup("Issue bonds and fund cash:", newIssueCommand(), newRedeemCommand(), newFundCommand(), newWithdrawCommand())
-	addGroup("Keys and membership:", newKeygenCommand(), newReplaceKeyCommand(), newCosignCommand(), newAdmitCommand(), newSuspendCommand(), newReinstateCommand())
-	addGroup("Found a network and run a validator:", newGenesisCommand(), newInitCommand(), newNodeCommand(), newOverrideRecordCommand())
-	addGroup("Try and measure:", newDevnetCommand(), newWorkloadCommand(), newBenchCommand(), newReportCommand(), newAuditCommand(), newSimCommand())
+	cli.AddGroup(root, "Settle:", newTransferCommand(), newDeliverCommand(), newReceiveCommand(), newCancelCommand(), newSubmitCommand(), newISO20022Command())
+	cli.AddGroup(root, "Look up and verify:", newStatusCommand(), newUnmatchedCommand(), newPositionsCommand(), newStatementCommand(), newVerifyCommand(), newTokenCommand())
+	cli.AddGroup(root, "Issue bonds and fund cash:", newIssueCommand(), newRedeemCommand(), newFundCommand(), newWithdrawCommand())
+	cli.AddGroup(root, "Keys and membership:", newKeygenCommand(), newReplaceKeyCommand(), newCosignCommand(), newAdmitCommand(), newSuspendCommand(), newReinstateCommand())
+	cli.AddGroup(root, "Found a network and run a validator:", newGenesisCommand(), newInitCommand(), newNodeCommand(), newOverrideRecordCommand())
+	cli.AddGroup(root, "Try it:", newDevnetCommand())
 	return root
-}
-
-func main() {
-	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
-	err := newRootCommand().ExecuteContext(ctx)
-	stop()
-	if err != nil {
-		fmt.Fprintln(os.Stderr, "tidewater:", err)
-		os.Exit(1)
-	}
-}
-
-func require(command *cobra.Command, flags ...string) {
-	for _, name := range flags {
-		command.MarkFlagRequired(name)
-	}
 }

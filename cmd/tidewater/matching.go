@@ -4,6 +4,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/internal/cli"
 )
 
 func newDeliverCommand() *cobra.Command {
@@ -50,7 +51,7 @@ is "nothing to cancel". Either way, status gives the target's receipt.`,
 		Example: "  tidewater cancel --key desk.key --ref T-7-cancel --target T-7",
 	})
 	command.Flags().StringVar(&in.Target, "target", "", "the `REF` of the instruction to cancel")
-	require(command, "target")
+	cli.Require(command, "target")
 	s.addFlags(command, settlesAtOnce)
 	return command
 }

@@ -8,7 +8,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/tidewater-clearing/tidewater/instruction"
-	"github.com/tidewater-clearing/tidewater/internal/form"
+	"github.com/tidewater-clearing/tidewater/internal/cli"
+	"github.com/tidewater-clearing/tidewater/internal/desk/drafts"
 )
 
 const operatorsHelp = `
@@ -27,12 +28,12 @@ func newAdmitCommand() *cobra.Command {
 	})
 	command.Flags().Func("public-key", "the new member's public `KEY`", func(text string) error {
 		var ok bool
-		if in.Key, ok = form.ParseKey(text); !ok {
+		if in.Key, ok = drafts.ParseKey(text); !ok {
 			return errors.New("must be 64 hexadecimal digits")
 		}
 		return nil
 	})
-	require(command, "public-key")
+	cli.Require(command, "public-key")
 	return command
 }
 
@@ -58,7 +59,7 @@ func newOperatorsCommand(in *instruction.Instruction, help cobra.Command) *cobra
 	var s submission
 	command := s.command(in, help)
 	command.Flags().Uint64Var(&in.Subject, "member", 0, "the member's `NUMBER`")
-	require(command, "member")
+	cli.Require(command, "member")
 	s.addFlags(command, settlesAtOnce)
 	return command
 }
@@ -90,7 +91,7 @@ were interrupted, ask with the new one: tidewater status REF --key NEW.`,
 		},
 	}
 	command.Flags().StringVar(&newKey, "new-key", "", "the new key's `FILE`")
-	require(command, "new-key")
+	cli.Require(command, "new-key")
 	s.addFlags(command, settlesAtOnce)
 	return command
 }

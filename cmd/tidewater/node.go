@@ -7,9 +7,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/tidewater-clearing/tidewater/internal/config"
-	"github.com/tidewater-clearing/tidewater/internal/node"
-	"github.com/tidewater-clearing/tidewater/internal/store/disk"
+	"github.com/tidewater-clearing/tidewater/internal/validator/config"
+	"github.com/tidewater-clearing/tidewater/internal/validator/node"
+	"github.com/tidewater-clearing/tidewater/internal/validator/store/disk"
 )
 
 func newNodeCommand() *cobra.Command {

@@ -11,6 +11,7 @@ import (
 
 	"github.com/tidewater-clearing/tidewater/client"
 	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/internal/cli"
 )
 
 func newPositionsCommand() *cobra.Command {
@@ -34,7 +35,7 @@ Unlike a receipt, the list comes with no proof: it is the word of the validator 
 					statement.Positions = slices.DeleteFunc(statement.Positions, func(p client.Position) bool { return p.Account != account })
 				}
 				if d.json {
-					return printJSON(command.OutOrStdout(), statement)
+					return cli.PrintJSON(command.OutOrStdout(), statement)
 				}
 				return printPositions(command.OutOrStdout(), signer.Member, statement)
 			})

@@ -12,14 +12,9 @@ import (
 	"unicode"
 
 	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/internal/cli"
 	"github.com/tidewater-clearing/tidewater/receipt"
 )
-
-func printJSON(output io.Writer, value any) error {
-	encoder := json.NewEncoder(output)
-	encoder.SetIndent("", "  ")
-	return encoder.Encode(value)
-}
 
 // printable gives a ref, which may be another member's text, no chance to steer the terminal.
 func printable(text string) string {
@@ -40,7 +35,7 @@ func printFields(output io.Writer, fields []receipt.Field) error {
 
 func printReceipt(output io.Writer, r *receipt.Receipt, asJSON bool) error {
 	if asJSON {
-		return printJSON(output, r)
+		return cli.PrintJSON(output, r)
 	}
 	return printFields(output, r.Fields())
 }

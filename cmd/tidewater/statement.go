@@ -7,7 +7,8 @@ import (
 
 	"github.com/tidewater-clearing/tidewater/client"
 	"github.com/tidewater-clearing/tidewater/instruction"
-	"github.com/tidewater-clearing/tidewater/internal/statement"
+	"github.com/tidewater-clearing/tidewater/internal/cli"
+	"github.com/tidewater-clearing/tidewater/internal/desk/statement"
 )
 
 func newStatementCommand() *cobra.Command {
@@ -38,7 +39,7 @@ Only a node that keeps the archive has all of them.`,
 					return err
 				}
 				if d.json {
-					return printJSON(command.OutOrStdout(), drawn)
+					return cli.PrintJSON(command.OutOrStdout(), drawn)
 				}
 				command.PrintErrf("Member %d, heights %d to %d, according to %s\n", drawn.Member, drawn.FromHeight, drawn.ToHeight, drawn.Validator)
 				return drawn.WriteCSV(command.OutOrStdout())

@@ -12,6 +12,7 @@ import (
 	"google.golang.org/protobuf/encoding/protojson"
 
 	"github.com/tidewater-clearing/tidewater/client"
+	"github.com/tidewater-clearing/tidewater/internal/cli"
 	v1 "github.com/tidewater-clearing/tidewater/proto/tidewater/v1"
 	"github.com/tidewater-clearing/tidewater/receipt"
 )
@@ -76,7 +77,7 @@ func (q *statusQuery) showInstruction(ctx context.Context, c *client.Client, ref
 	}
 	stage := inWords(status.Stage, "STAGE_")
 	if q.json {
-		return printJSON(output, map[string]string{"status": stage, "ref": ref})
+		return cli.PrintJSON(output, map[string]string{"status": stage, "ref": ref})
 	}
 	return printFields(output, []receipt.Field{{Name: "status", Value: stage}, {Name: "ref", Value: ref}})
 }
@@ -95,7 +96,7 @@ func (q *statusQuery) showNetwork(ctx context.Context, c *client.Client, output 
 		if err != nil {
 			return err
 		}
-		return printJSON(output, json.RawMessage(text))
+		return cli.PrintJSON(output, json.RawMessage(text))
 	}
 	return printFields(output, describeNetwork(network))
 }

@@ -10,7 +10,8 @@ import (
 
 	"github.com/tidewater-clearing/tidewater/client"
 	"github.com/tidewater-clearing/tidewater/instruction"
-	"github.com/tidewater-clearing/tidewater/internal/form"
+	"github.com/tidewater-clearing/tidewater/internal/cli"
+	"github.com/tidewater-clearing/tidewater/internal/desk/drafts"
 	"github.com/tidewater-clearing/tidewater/receipt"
 )
 
@@ -104,7 +105,7 @@ func (s *submission) addFlags(command *cobra.Command, life time.Duration) {
 	flags.StringVar(&s.draft, "draft", "", "send nothing, but write this `FILE` for the others to cosign")
 	flags.BoolVar(&s.signOnly, "sign-only", false, "send nothing, but print the body of a Submit request for curl")
 	s.delivery.addFlags(command)
-	require(command, "key", "ref")
+	cli.Require(command, "key", "ref")
 	command.MarkFlagsMutuallyExclusive("draft", "sign-only", "receipt")
 }
 
@@ -125,12 +126,12 @@ func (s *submission) run(command *cobra.Command, in instruction.Instruction) err
 	case draft.Lacks() != "":
 		return fmt.Errorf("%s must sign too: write a --draft for them to cosign, or give another --key", draft.Lacks())
 	case s.signOnly:
-		return printJSON(command.OutOrStdout(), map[string]any{"instructions": [][]byte{draft.Encode()}, "waitMs": min(s.timeout, time.Minute).Milliseconds()})
+		return cli.PrintJSON(command.OutOrStdout(), map[string]any{"instructions": [][]byte{draft.Encode()}, "waitMs": min(s.timeout, time.Minute).Milliseconds()})
 	}
 	return s.send(command, &draft.Instruction, &signers[0])
 }
 
-func (s *submission) sign(in instruction.Instruction, signers []instruction.Signer) (*form.Draft, error) {
+func (s *submission) sign(in instruction.Instruction, signers []instruction.Signer) (*drafts.Draft, error) {
 	file, err := s.loadGenesis()
 	if err != nil {
 		return nil, err
@@ -139,7 +140,7 @@ func (s *submission) sign(in instruction.Instruction, signers []instruction.Sign
 	if !in.Kind.HasFrom() || !in.Kind.HasTo() {
 		in.By = signers[0].Member
 	}
-	draft := &form.Draft{Instruction: in, Genesis: file}
+	draft := &drafts.Draft{Instruction: in, Genesis: file}
 	for _, signer := range signers {
 		if err := draft.Sign(signer); err != nil {
 			return nil, fmt.Errorf("--key: %w", err)

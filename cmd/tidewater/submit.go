@@ -11,7 +11,8 @@ import (
 
 	"github.com/tidewater-clearing/tidewater/client"
 	"github.com/tidewater-clearing/tidewater/instruction"
-	"github.com/tidewater-clearing/tidewater/internal/bulk"
+	"github.com/tidewater-clearing/tidewater/internal/cli"
+	"github.com/tidewater-clearing/tidewater/internal/desk/bulk"
 )
 
 func newSubmitCommand() *cobra.Command {
@@ -40,7 +41,7 @@ is 0 only if every line settled or is unmatched.`,
 	flags.DurationVar(&f.options.Life, "expires-in", waitsForOthers, "a line that has not settled by then never will")
 	flags.StringVar(&f.receipts, "receipts", "", "save the receipts in this `DIR`, as line-N.json")
 	f.addFlags(command)
-	require(command, "key")
+	cli.Require(command, "key")
 	return command
 }
 
@@ -146,7 +147,7 @@ func (f *fileSubmission) note(answer bulk.Answer) error {
 func (f *fileSubmission) print(command *cobra.Command) error {
 	t, output := &f.tally, command.OutOrStdout()
 	if f.json {
-		return printJSON(output, t)
+		return cli.PrintJSON(output, t)
 	}
 	for _, line := range t.Lines {
 		if line.Error != "" {

@@ -8,24 +8,25 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/internal/cli"
 )
 
 // These add the flags for an instruction's terms.
 
 func requireFrom(command *cobra.Command, in *instruction.Instruction, usage string) {
 	command.Flags().Var((*accountFlag)(&in.From), "from", usage)
-	require(command, "from")
+	cli.Require(command, "from")
 }
 
 func requireTo(command *cobra.Command, in *instruction.Instruction, usage string) {
 	command.Flags().Var((*accountFlag)(&in.To), "to", usage)
-	require(command, "to")
+	cli.Require(command, "to")
 }
 
 func requireSecurities(command *cobra.Command, in *instruction.Instruction) {
 	command.Flags().StringVar(&in.ISIN, "isin", "", "the bond's `ISIN`")
 	command.Flags().Uint64Var(&in.Quantity, "quantity", 0, "how much of it, in minor units")
-	require(command, "isin", "quantity")
+	cli.Require(command, "isin", "quantity")
 }
 
 func addCash(command *cobra.Command, in *instruction.Instruction) {
@@ -35,7 +36,7 @@ func addCash(command *cobra.Command, in *instruction.Instruction) {
 
 func requireCash(command *cobra.Command, in *instruction.Instruction) {
 	addCash(command, in)
-	require(command, "currency", "amount")
+	cli.Require(command, "currency", "amount")
 }
 
 // accountFlag reads MEMBER/ACCOUNT.

@@ -10,7 +10,8 @@ import (
 
 	"github.com/tidewater-clearing/tidewater/client"
 	"github.com/tidewater-clearing/tidewater/instruction"
-	"github.com/tidewater-clearing/tidewater/internal/access"
+	"github.com/tidewater-clearing/tidewater/internal/cli"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/access"
 )
 
 func newTokenCommand() *cobra.Command {
@@ -37,7 +38,7 @@ expires, and only for reading. The other commands make their own.`,
 					return err
 				}
 				if d.json {
-					return printJSON(command.OutOrStdout(), map[string]string{"token": token})
+					return cli.PrintJSON(command.OutOrStdout(), map[string]string{"token": token})
 				}
 				_, err = fmt.Fprintln(command.OutOrStdout(), token)
 				return err

@@ -10,6 +10,8 @@ import (
 	"syscall"
 	"testing"
 	"time"
+
+	"github.com/tidewater-clearing/tidewater/internal/cli/clitest"
 )
 
 var fencedBlock = regexp.MustCompile("(?s)```(\\w*)\n(.*?)```")
@@ -53,7 +55,7 @@ func TestTutorial(t *testing.T) {
 // runScript runs bash in an empty directory, with tidewater on its path.
 func runScript(t *testing.T, script string) string {
 	bin := t.TempDir()
-	if err := os.Symlink(program(t, "").Path, filepath.Join(bin, "tidewater")); err != nil {
+	if err := os.Symlink(string(clitest.Self), filepath.Join(bin, "tidewater")); err != nil {
 		t.Fatal(err)
 	}
 	ctx, cancel := context.WithTimeout(t.Context(), 5*time.Minute)

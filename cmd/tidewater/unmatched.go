@@ -10,6 +10,7 @@ import (
 
 	"github.com/tidewater-clearing/tidewater/client"
 	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/internal/cli"
 )
 
 func newUnmatchedCommand() *cobra.Command {
@@ -34,7 +35,7 @@ The list is one node's word. Check the terms against your own record before you 
 					return err
 				}
 				if d.json {
-					return printJSON(command.OutOrStdout(), describeWaiting(waiting))
+					return cli.PrintJSON(command.OutOrStdout(), describeWaiting(waiting))
 				}
 				return printWaiting(command.OutOrStdout(), signer.Member, waiting)
 			})

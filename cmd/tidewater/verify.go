@@ -8,6 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/tidewater-clearing/tidewater/genesis"
+	"github.com/tidewater-clearing/tidewater/internal/cli"
 	"github.com/tidewater-clearing/tidewater/receipt"
 )
 
@@ -94,5 +95,5 @@ func printVerdict(output io.Writer, path string, r *receipt.Receipt, fault error
 	for _, field := range fields {
 		object[field.Name] = field.Value
 	}
-	return printJSON(output, object)
+	return cli.PrintJSON(output, object)
 }

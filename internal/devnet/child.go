@@ -8,14 +8,27 @@ import (
 	"os"
 	"path/filepath"
 
-	"github.com/tidewater-clearing/tidewater/internal/config"
-	"github.com/tidewater-clearing/tidewater/internal/node"
-	"github.com/tidewater-clearing/tidewater/internal/store/disk"
+	"github.com/tidewater-clearing/tidewater/internal/lab/workload"
+	"github.com/tidewater-clearing/tidewater/internal/validator/config"
+	"github.com/tidewater-clearing/tidewater/internal/validator/node"
+	"github.com/tidewater-clearing/tidewater/internal/validator/store/disk"
 )
+
+// A Plot is what a misbehaving validator is to do, and what it knows of the network.
+type Plot struct {
+	// Behaviour is empty while the validator is honest.
+	Behaviour   workload.Behaviour
+	Accomplices []int
+	// Sides are those of the partition, if there is one.
+	Sides [][]int
+}
+
+// A Corrupter makes a node follow a plot, which can change at any time, until ctx ends.
+type Corrupter func(ctx context.Context, wiring *node.Wiring, plot func() Plot)
 
 // RunValidator is the child's side of a Validator. It runs the ordinary node,
 // in the conditions that arrive on control, until control is closed.
-func RunValidator(ctx context.Context, dir string, control io.Reader) error {
+func RunValidator(ctx context.Context, dir string, control io.Reader, corrupt Corrupter) error {
 	home, err := config.Load(dir)
 	if err != nil {
 		return err
@@ -35,7 +48,9 @@ func RunValidator(ctx context.Context, dir string, control io.Reader) error {
 	}
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
-	enableBehaviours(ctx, &options, &world)
+	if first.MayMisbehave && corrupt != nil {
+		options.Rewire = func(wiring *node.Wiring) { corrupt(ctx, wiring, world.plot) }
+	}
 	go func() {
 		defer stop()
 		for {

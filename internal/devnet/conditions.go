@@ -6,8 +6,8 @@ import (
 	"time"
 	"unsafe"
 
-	"github.com/tidewater-clearing/tidewater/internal/stake"
-	"github.com/tidewater-clearing/tidewater/internal/workload"
+	"github.com/tidewater-clearing/tidewater/internal/lab/workload"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
 )
 
 // conditions is the world as a devnet makes it seem to one validator. The
@@ -25,6 +25,8 @@ type conditions struct {
 	Sides       [][]int `json:"sides,omitempty"`
 	// MayLosePower makes the child keep track of what it has synced.
 	MayLosePower bool `json:"may_lose_power,omitempty"`
+	// MayMisbehave makes the child hand its node to the Corrupter.
+	MayMisbehave bool `json:"may_misbehave,omitempty"`
 }
 
 // delaysFrom gives the pairs of regions (0,1), (0,2), (1,2), (0,3), … the round
@@ -59,6 +61,11 @@ func (w *world) apply(conditions conditions) {
 		next.unreachable.Add(stake.Index(validator))
 	}
 	w.current.Store(next)
+}
+
+func (w *world) plot() Plot {
+	current := w.current.Load()
+	return Plot{Behaviour: current.Behaviour, Accomplices: current.Accomplices, Sides: current.Sides}
 }
 
 // Outbound implements peer.Shaper.

@@ -19,11 +19,11 @@ import (
 
 	"github.com/tidewater-clearing/tidewater/client"
 	"github.com/tidewater-clearing/tidewater/genesis"
-	"github.com/tidewater-clearing/tidewater/internal/chain"
-	"github.com/tidewater-clearing/tidewater/internal/config"
-	"github.com/tidewater-clearing/tidewater/internal/stake"
-	"github.com/tidewater-clearing/tidewater/internal/store/disk"
-	"github.com/tidewater-clearing/tidewater/internal/workload"
+	"github.com/tidewater-clearing/tidewater/internal/lab/workload"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
+	"github.com/tidewater-clearing/tidewater/internal/validator/config"
+	"github.com/tidewater-clearing/tidewater/internal/validator/store/disk"
 )
 
 // Options describe a network and this machine's part in it.
@@ -87,7 +87,7 @@ func (c *Cluster) found(options Options) error {
 	if err != nil {
 		return err
 	}
-	programs, err := findPrograms(options.Workload.Faults, c.Dir)
+	program, err := os.Executable()
 	if err != nil {
 		return err
 	}
@@ -100,7 +100,7 @@ func (c *Cluster) found(options Options) error {
 	}
 	for number, site := range sites {
 		if site.local {
-			c.Validators = append(c.Validators, newValidator(number, c.homeOf(number), options, programs))
+			c.Validators = append(c.Validators, newValidator(number, c.homeOf(number), options, program))
 		}
 	}
 	if err := c.Each(func(v *Validator) error { return c.writeHome(v, sites[v.Number], secrets, options) }); err != nil {

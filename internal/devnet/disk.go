@@ -12,7 +12,7 @@ import (
 
 	"github.com/prometheus/procfs"
 
-	"github.com/tidewater-clearing/tidewater/internal/workload"
+	"github.com/tidewater-clearing/tidewater/internal/lab/workload"
 )
 
 // A validator's files only grow, so its disk at one moment is a list of open

@@ -7,9 +7,9 @@ import (
 	"net"
 	"strconv"
 
-	"github.com/tidewater-clearing/tidewater/internal/config"
-	"github.com/tidewater-clearing/tidewater/internal/sheet"
-	"github.com/tidewater-clearing/tidewater/internal/workload"
+	"github.com/tidewater-clearing/tidewater/internal/csvfile"
+	"github.com/tidewater-clearing/tidewater/internal/lab/workload"
+	"github.com/tidewater-clearing/tidewater/internal/validator/config"
 )
 
 // Host is one machine of a network that spans many.
@@ -24,7 +24,7 @@ type Host struct {
 // ReadHosts reads a CSV file with the columns host,region,runs, where runs is
 // "validators" or "desks".
 func ReadHosts(path string) ([]Host, error) {
-	hosts, err := sheet.CollectFile(path, []string{"host", "region", "runs"}, func(row *sheet.Row) Host {
+	hosts, err := csvfile.CollectFile(path, []string{"host", "region", "runs"}, func(row *csvfile.Row) Host {
 		if row.Word("host") == "" {
 			row.Fail("host", "is not a name or address")
 		}

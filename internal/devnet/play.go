@@ -6,7 +6,7 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/tidewater-clearing/tidewater/internal/workload"
+	"github.com/tidewater-clearing/tidewater/internal/lab/workload"
 )
 
 // Player plays faults on a cluster. Each validator takes its faults in order,

@@ -17,9 +17,9 @@ import (
 
 	"github.com/prometheus/procfs"
 
-	"github.com/tidewater-clearing/tidewater/internal/config"
-	"github.com/tidewater-clearing/tidewater/internal/store/disk"
-	"github.com/tidewater-clearing/tidewater/internal/workload"
+	"github.com/tidewater-clearing/tidewater/internal/lab/workload"
+	"github.com/tidewater-clearing/tidewater/internal/validator/config"
+	"github.com/tidewater-clearing/tidewater/internal/validator/store/disk"
 )
 
 // Files that a devnet adds to a validator's home.
@@ -59,17 +59,15 @@ type process struct {
 	ended chan struct{}
 }
 
-func newValidator(number int, home string, options Options, programs programs) *Validator {
-	v := &Validator{Number: number, home: home, program: programs.honest, onCrash: options.OnCrash}
+func newValidator(number int, home string, options Options, program string) *Validator {
+	v := &Validator{Number: number, home: home, program: program, onCrash: options.OnCrash}
 	if options.Hosts == nil {
 		v.conditions.Delays = delaysFrom(number, options.Workload, options.RoundTrips)
 	}
 	for _, fault := range options.Workload.Faults {
 		if fault.RolesFirst || slices.Contains(fault.Validators, number) {
 			v.conditions.MayLosePower = v.conditions.MayLosePower || fault.PowerLoss
-			if fault.Action == workload.Byzantine {
-				v.program = programs.faulty
-			}
+			v.conditions.MayMisbehave = v.conditions.MayMisbehave || fault.Action == workload.Byzantine
 		}
 	}
 	return v

@@ -1,5 +1,5 @@
 // Command cometbench plays a Tidewater workload on CometBFT, one process for
-// each validator, and writes the same result files as `tidewater bench`.
+// each validator, and writes the same result files as `tidelab bench`.
 //
 // A validator is CometBFT with a small settlement application (validator.go,
 // application.go, mempool.go, ledger.go). The bench starts them (cluster.go),
@@ -17,7 +17,7 @@ import (
 
 	flag "github.com/spf13/pflag"
 
-	"github.com/tidewater-clearing/tidewater/internal/workload"
+	"github.com/tidewater-clearing/tidewater/internal/lab/workload"
 )
 
 func main() {

@@ -9,7 +9,7 @@ import (
 	"github.com/cometbft/cometbft/types"
 
 	"github.com/tidewater-clearing/tidewater/instruction"
-	"github.com/tidewater-clearing/tidewater/internal/merkle"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/merkle"
 )
 
 // announcement is what a validator tells a desk about one height.

@@ -3,18 +3,15 @@ package main
 import (
 	"encoding/json"
 	"os/exec"
-	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
 
-	"github.com/tidewater-clearing/tidewater/internal/workload"
+	"github.com/tidewater-clearing/tidewater/internal/cli/clitest"
+	"github.com/tidewater-clearing/tidewater/internal/lab/workload"
 )
 
-const (
-	programPackage = "github.com/tidewater-clearing/tidewater/cmd/tidewater"
-	attackPackage  = "github.com/tidewater-clearing/tidewater/internal/misbehaviour"
-)
+const attackPackage = "github.com/tidewater-clearing/tidewater/internal/lab/misbehaviour"
 
 func succeed(t *testing.T, program string, arguments ...string) string {
 	t.Helper()
@@ -25,20 +22,11 @@ func succeed(t *testing.T, program string, arguments ...string) string {
 	return string(output)
 }
 
-func build(t *testing.T) (program string) {
-	program = filepath.Join(t.TempDir(), "tidewater")
-	succeed(t, "go", "build", "-o", program, programPackage)
-	succeed(t, "go", "build", "-o", program+"-faults", "-tags", "faults", programPackage)
-	return program
-}
-
-func TestOnlyTheTestBuildCanMisbehave(t *testing.T) {
-	program := build(t)
-	for binary, faulty := range map[string]bool{program: false, program + "-faults": true} {
-		linked := strings.Contains(succeed(t, "go", "tool", "nm", binary), attackPackage)
-		offered := strings.TrimSpace(succeed(t, binary, "devnet", "behaviours")) != ""
-		if linked != faulty || offered != faulty {
-			t.Errorf("%s: misbehaviour linked in: %t, offered: %t", filepath.Base(binary), linked, offered)
+func TestOnlyTidelabCanMisbehave(t *testing.T) {
+	for name, faulty := range map[string]bool{"tidewater": false, "tidelab": true} {
+		symbols := succeed(t, "go", "tool", "nm", string(clitest.Build(t, name)))
+		if linked := strings.Contains(symbols, attackPackage); linked != faulty {
+			t.Errorf("%s: misbehaviour linked in: %t", name, linked)
 		}
 	}
 }
@@ -97,7 +85,7 @@ func runSmall(t *testing.T, program string, trial trial) *result {
 
 // Three equivocators' failure shows nothing unless four would succeed, and be noticed.
 func TestFourEquivocatorsOfTenReplaceABlockAndAreFoundOut(t *testing.T) {
-	r := runSmall(t, build(t), ambush(4))
+	r := runSmall(t, string(clitest.Build(t, "tidelab")), ambush(4))
 	if r.Violations == 0 || !slices.Contains(r.broken, "iteration-zero") {
 		t.Errorf("the bench found %q, and the audit %q: %s", r.Findings, r.broken, r.row())
 	}
@@ -105,7 +93,7 @@ func TestFourEquivocatorsOfTenReplaceABlockAndAreFoundOut(t *testing.T) {
 
 // The matrix in small. TestBenchSettlesThroughFaults has the plain outages.
 func TestSmallTrials(t *testing.T) {
-	program := build(t)
+	program := string(clitest.Build(t, "tidelab"))
 	liars := []int{0, 1, 2}
 	trials := []trial{
 		{name: "third", flags: "--scenario third --stake zipf", demands: []demand{stalls}},

@@ -17,9 +17,9 @@ import (
 
 func main() {
 	var lab laboratory
-	flag.StringVar(&lab.program, "program", "bin/tidewater", "the program, with its test build beside it")
+	flag.StringVar(&lab.program, "program", "bin/tidelab", "the program that runs the trials")
 	flag.StringVar(&lab.out, "out", "bin/faults", "directory for each trial's report and logs")
-	flag.StringVar(&lab.size, "size", "--validators 100 --rate 3000", "flags for `tidewater workload`")
+	flag.StringVar(&lab.size, "size", "--validators 100 --rate 3000", "flags for `tidelab workload`")
 	only := flag.String("only", "", "a regular expression for the names of the trials to run")
 	seeds := flag.Int("seeds", 30, "number of random schedules")
 	atOnce := flag.Int("at-once", 1, "number of networks side by side; each needs about 7 cores and 7 GB")

@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/tidewater-clearing/tidewater/internal/bench/report"
+	"github.com/tidewater-clearing/tidewater/internal/lab/bench/report"
 )
 
 const (
@@ -12,11 +12,11 @@ const (
 	resumeWithin  report.Wait = 5_000
 )
 
-// A trial is one run of `tidewater bench`. Beyond its own demands, every trial
+// A trial is one run of `tidelab bench`. Beyond its own demands, every trial
 // must pass those in always.
 type trial struct {
 	name string
-	// flags are for `tidewater workload`, and bench those for `tidewater bench`.
+	// flags are for `tidelab workload`, and bench those for `tidelab bench`.
 	flags, bench string
 	// faults, if not empty, replaces the scenario's faults.json.
 	faults string

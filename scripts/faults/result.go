@@ -11,10 +11,10 @@ import (
 	"strconv"
 	"strings"
 
-	"github.com/tidewater-clearing/tidewater/internal/audit"
-	"github.com/tidewater-clearing/tidewater/internal/bench/record"
-	"github.com/tidewater-clearing/tidewater/internal/bench/report"
-	"github.com/tidewater-clearing/tidewater/internal/workload"
+	"github.com/tidewater-clearing/tidewater/internal/lab/audit"
+	"github.com/tidewater-clearing/tidewater/internal/lab/bench/record"
+	"github.com/tidewater-clearing/tidewater/internal/lab/bench/report"
+	"github.com/tidewater-clearing/tidewater/internal/lab/workload"
 )
 
 // maxTrail is how far a validator may be behind when a run is cut off.

@@ -1,0 +1,116 @@
+package main
+
+import (
+	"fmt"
+	"path/filepath"
+	"strconv"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tidewater-clearing/tidewater/internal/cli"
+	"github.com/tidewater-clearing/tidewater/internal/lab/bench"
+	"github.com/tidewater-clearing/tidewater/internal/lab/bench/record"
+	"github.com/tidewater-clearing/tidewater/internal/lab/bench/report"
+	"github.com/tidewater-clearing/tidewater/internal/lab/workload"
+)
+
+func newBenchCommand() *cobra.Command {
+	var options bench.Options
+	var network cli.NetworkFlags
+	var workloadDir, startAt string
+	command := &cobra.Command{
+		Use:   "bench --workload DIR --out DIR",
+		Short: "Play a workload of transfers and faults on real validators, and report",
+		Long: `Start one validator process for each row of stake.csv, play the transfers and faults on
+schedule through the public API, and write the results. A broken promise makes the exit status
+non-zero. docs/bench.md describes the files.
+
+On many machines, run the same command on each with its own --host, then merge their output
+directories with ` + "`tidelab report`.",
+		Example: `  tidelab workload --out outage --scenario outage
+  tidelab bench --workload outage --out results`,
+		Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) (err error) {
+			if options.StartAt, err = parseStart(startAt); err != nil {
+				return err
+			}
+			played, err := workload.Read(workloadDir)
+			if err != nil {
+				return err
+			}
+			if options.Devnet, err = network.Options(played); err != nil {
+				return err
+			}
+			options.Progress = command.ErrOrStderr()
+			if err := bench.Run(command.Context(), options); err != nil || options.Devnet.Hosts != nil {
+				return err
+			}
+			return writeReport(command, played, options.Out, filepath.Join(options.Out, record.Folder))
+		},
+	}
+	flags := command.Flags()
+	flags.SortFlags = false
+	flags.StringVar(&workloadDir, "workload", "", "directory of the workload")
+	flags.StringVar(&options.Out, "out", "", "directory for the results")
+	flags.StringVar(&network.Dir, "data", "", "directory in which the network's files are kept, or from which it carries on (default: a temporary one in --out)")
+	flags.StringVar(&options.Attach, "attach", "", "load the running network whose genesis.json, addresses.csv and members/ID.key are in this directory")
+	network.Add(flags)
+	flags.StringVar(&startAt, "start-at", "", "when the load starts, in Unix seconds or RFC 3339; needed with --hosts")
+	cli.Require(command, "workload", "out")
+	command.MarkFlagsMutuallyExclusive("attach", "data")
+	return command
+}
+
+func parseStart(text string) (time.Time, error) {
+	if text == "" {
+		return time.Time{}, nil
+	}
+	if seconds, err := strconv.ParseInt(text, 10, 64); err == nil {
+		return time.Unix(seconds, 0), nil
+	}
+	start, err := time.Parse(time.RFC3339, text)
+	if err != nil {
+		return start, fmt.Errorf("--start-at: %q is neither Unix seconds nor an RFC 3339 time", text)
+	}
+	return start, nil
+}
+
+func newReportCommand() *cobra.Command {
+	var workloadDir, out string
+	command := &cobra.Command{
+		Use:     "report --workload DIR --out DIR RECORDS...",
+		Short:   "Merge the records of a bench on many machines into its results",
+		Long:    "Find every record under the given directories, and write the same results as `tidelab bench` on one machine.",
+		Example: "  tidelab report --workload outage --out results fetched/",
+		Args:    cobra.MinimumNArgs(1),
+		RunE: func(command *cobra.Command, records []string) error {
+			played, err := workload.Read(workloadDir)
+			if err != nil {
+				return err
+			}
+			return writeReport(command, played, out, records...)
+		},
+	}
+	command.Flags().StringVar(&workloadDir, "workload", "", "directory of the workload that was played")
+	command.Flags().StringVar(&out, "out", "", "directory for the results")
+	cli.Require(command, "workload", "out")
+	return command
+}
+
+func writeReport(command *cobra.Command, played *workload.Workload, out string, records ...string) error {
+	recorded, err := record.Read(records...)
+	if err != nil {
+		return err
+	}
+	results, err := report.New(played, recorded)
+	if err != nil {
+		return err
+	}
+	if err := results.Write(out); err != nil {
+		return err
+	}
+	results.Summary.Print(command.OutOrStdout())
+	fmt.Fprintln(command.OutOrStdout(), "See", filepath.Join(out, report.PageFile))
+	return results.Summary.Err()
+}

@@ -1,0 +1,104 @@
+package main
+
+import (
+	"encoding/json"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/tidewater-clearing/tidewater/internal/cli/clitest"
+	"github.com/tidewater-clearing/tidewater/internal/lab/workload"
+)
+
+func TestMain(m *testing.M) { clitest.Main(m, main) }
+
+const smallWorkload = "workload --out load --stake equal --members 5 --accounts 50 --bonds 10 --rate 40 "
+
+// checkResults reads the output files as an outsider would.
+func checkResults(t *testing.T, dir string, faults int) {
+	t.Helper()
+	var summary struct {
+		Settled, Refused, Unknown, Violations int
+		Compared                              int     `json:"members_compared"`
+		Sent                                  float64 `json:"sent_bytes_per_s_per_validator"`
+		Crashed                               []int
+		Faults                                []struct {
+			VotingAfter struct{ Unknown int } `json:"voting_after"`
+		}
+	}
+	text, _ := os.ReadFile(filepath.Join(dir, "out/report.json"))
+	if err := json.Unmarshal(text, &summary); err != nil {
+		t.Fatal(err)
+	}
+	sound := summary.Settled > 100 && summary.Refused > 0 && summary.Unknown+summary.Violations+len(summary.Crashed) == 0 &&
+		summary.Compared == 5 && summary.Sent > 0 && len(summary.Faults) == faults
+	for _, fault := range summary.Faults {
+		sound = sound && fault.VotingAfter.Unknown == 0
+	}
+	if !sound {
+		t.Errorf("report.json: %s", text)
+	}
+	receipts, _ := filepath.Glob(filepath.Join(dir, "out/receipts/row-*"))
+	if len(receipts) < 100 {
+		t.Errorf("only %d receipts", len(receipts))
+	}
+	clitest.Build(t, "tidewater").Succeed(t, dir, "verify --genesis out/receipts/genesis.json "+strings.Join(receipts, " "))
+}
+
+func TestBenchSettlesThroughFaults(t *testing.T) {
+	dir := t.TempDir()
+	clitest.Self.Succeed(t, dir, smallWorkload+"--validators 7 --duration 9s")
+	clitest.WriteText(t, dir, "load/"+workload.FaultsFile, `[
+		{"at_ms": 1000, "action": "partition", "sides": [[0], [1, 2, 3, 4, 5, 6]]},
+		{"at_ms": 1000, "action": "pause", "validators": [1]},
+		{"at_ms": 2500, "action": "heal"},
+		{"at_ms": 2500, "action": "resume", "validators": [1]},
+		{"at_ms": 4000, "action": "kill", "validators": [2, 3], "power_loss": true},
+		{"at_ms": 6000, "action": "restart_empty_disk", "validators": [2]},
+		{"at_ms": 6000, "action": "restart_old_disk", "validators": [3], "disk_from_ms": 2000}]`)
+	clitest.Self.Succeed(t, dir, "bench --workload load --out out --block-interval 500ms")
+	checkResults(t, dir, 7)
+	checkAudit(t, dir)
+	if left, _ := filepath.Glob(filepath.Join(dir, "out/data-*")); len(left) > 0 {
+		t.Errorf("left behind %v", left)
+	}
+}
+
+func TestBenchRefusesWhatItCannotPlay(t *testing.T) {
+	dir := t.TempDir()
+	clitest.Self.Succeed(t, dir, smallWorkload+"--validators 4 --duration 1s")
+	clitest.WriteText(t, dir, "load/"+workload.FaultsFile, `[{"at_ms": 500, "action": "melt"}]`)
+	clitest.Self.Fail(t, dir, "bench --workload load --out out", "fault 0 (melt at 500 ms)")
+}
+
+func TestBenchLoadsARunningNetwork(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	clitest.Self.Succeed(t, dir, smallWorkload+"--validators 4 --duration 4s")
+	tidewater := clitest.Build(t, "tidewater")
+	devnet := tidewater.Command(t, dir, "devnet", "--workload", "load", "--data", "net", "--block-interval", "500ms")
+	if err := devnet.Start(); err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { devnet.Wait() })
+	for began := time.Now(); time.Since(began) < time.Minute; time.Sleep(50 * time.Millisecond) {
+		if _, err := os.Stat(filepath.Join(dir, "net/founded")); err == nil {
+			break
+		}
+	}
+	played, err := workload.Read(filepath.Join(dir, "load"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	// The chain gets a past, so the holdings are no longer where the load starts.
+	tidewater.Succeed(t, dir, fmt.Sprintf("transfer --genesis net/genesis.json --key net/members/0.key --ref past --from 0/0 --to 1/0 --quantity 5 --isin %s", played.Holdings[1].Asset))
+	clitest.Self.Succeed(t, dir, "bench --workload load --out out --attach net")
+	var summary struct{ Settled, Unknown int }
+	text, _ := os.ReadFile(filepath.Join(dir, "out/report.json"))
+	if json.Unmarshal(text, &summary) != nil || summary.Settled < 100 || summary.Unknown > 0 {
+		t.Errorf("report.json: %s", text)
+	}
+}

@@ -1,0 +1,26 @@
+// Command tidelab tests and measures Tidewater. It is the only program that
+// holds the code of misbehaving validators.
+package main
+
+import (
+	"github.com/spf13/cobra"
+
+	"github.com/tidewater-clearing/tidewater/internal/cli"
+	"github.com/tidewater-clearing/tidewater/internal/lab/misbehaviour"
+)
+
+func main() {
+	root := &cobra.Command{
+		Use:   "tidelab",
+		Short: "Test and measure Tidewater",
+		Long: `Test and measure Tidewater, on real processes or in a simulator.
+
+docs/bench.md describes workloads and their results.`,
+	}
+	cli.AddGroup(root, "On real processes:", newWorkloadCommand(), newBenchCommand(), newReportCommand(), newAuditCommand())
+	cli.AddGroup(root, "In the simulator:", newSimCommand())
+	devnet := &cobra.Command{Use: "devnet", Hidden: true}
+	devnet.AddCommand(cli.NewValidatorCommand(misbehaviour.Corrupt))
+	root.AddCommand(devnet)
+	cli.Run(root)
+}

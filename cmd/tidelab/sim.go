@@ -1,0 +1,171 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"os/signal"
+	"runtime/debug"
+	"slices"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tidewater-clearing/tidewater/genesis"
+	"github.com/tidewater-clearing/tidewater/internal/cli"
+	"github.com/tidewater-clearing/tidewater/internal/lab/sim"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
+)
+
+// seedRange is the flags that choose which runs to make, and how much to tell.
+type seedRange struct {
+	count    int
+	first    uint64
+	messages bool
+}
+
+func (s *seedRange) addFlags(command *cobra.Command, count int) {
+	flags := command.Flags()
+	flags.SortFlags = false
+	flags.IntVar(&s.count, "seeds", count, "number of runs")
+	flags.Uint64Var(&s.first, "seed", 0, "the first seed; without --seeds, the only one, and its run is traced")
+	flags.BoolVar(&s.messages, "messages", false, "trace every message too")
+}
+
+// trace returns where to tell what happens, which is nowhere unless one seed is replayed.
+func (s *seedRange) trace(command *cobra.Command) (io.Writer, error) {
+	if s.count < 1 {
+		return nil, errors.New("--seeds must be at least 1")
+	}
+	if !command.Flags().Changed("seed") || command.Flags().Changed("seeds") {
+		return nil, nil
+	}
+	s.count = 1
+	return command.OutOrStdout(), nil
+}
+
+func newSimCommand() *cobra.Command {
+	var seeds seedRange
+	var without string
+	command := &cobra.Command{
+		Use:   "sim",
+		Short: "Run the consensus core on a simulated clock, network and disk",
+		Long: "Each seed draws a network of 4 to 40 validators, and troubles it with delays, losses, partitions,\n" +
+			"crashes, lost disks, wrong clocks and attackers. No promise may break, and once a bare quorum is\n" +
+			"healed, transfers must become final. The subcommands measure large networks instead.",
+		Example: "  tidelab sim --seeds 100000\n  tidelab sim --seed 42 --messages\n  tidelab sim --without lock",
+		Args:    cobra.NoArgs,
+		PersistentPreRun: func(*cobra.Command, []string) {
+			signal.Reset()          // An interrupt has nothing to wait for.
+			debug.SetGCPercent(200) // Nearly all that a run allocates is soon garbage.
+		},
+		RunE: func(command *cobra.Command, _ []string) (err error) {
+			chaos := sim.Chaos{Without: chain.Rule(without), Messages: seeds.messages}
+			if !slices.Contains([]chain.Rule{"", chain.Once, chain.Lock, chain.SealRule}, chaos.Without) {
+				return fmt.Errorf("--without: there is no signing rule %q", without)
+			}
+			if chaos.Trace, err = seeds.trace(command); err != nil {
+				return err
+			}
+			resumedIn, err := sim.Each(seeds.first, seeds.count, chaos.Run)
+			if err != nil {
+				return err
+			}
+			slowest := seeds.first + uint64(slices.Index(resumedIn, slices.Max(resumedIn)))
+			waits := sim.Waits(slices.Sorted(slices.Values(resumedIn)))
+			fmt.Fprintf(command.OutOrStdout(), "%d seeds, no promise broken. Resumed in %.1f s at the median, %.1f s at p99, %.1f s at worst (seed %d).\n",
+				seeds.count, waits.Quantile(0.5).Seconds(), waits.Quantile(0.99).Seconds(), waits.Quantile(1).Seconds(), slowest)
+			return nil
+		},
+	}
+	seeds.addFlags(command, 1000)
+	command.Flags().StringVar(&without, "without", "", "leave out a signing rule (once, lock, seal), to see a promise break")
+	command.AddCommand(
+		newWaitsCommand("outages", "Measure the wait for transfers when stake drops out at once", sim.Study.Outage),
+		newWaitsCommand("attacks", "Measure the wait for transfers while stake attacks", sim.Study.Attack),
+		newWaitsCommand("brink", "Measure the wait for transfers with a third of stake less one unit away", sim.Study.Brink),
+		newStallCommand(), newTrafficCommand(), newSweepCommand(),
+	)
+	return command
+}
+
+// studyCommand completes a command that measures a network which flags describe.
+func studyCommand(command *cobra.Command, count int, run func(sim.Study, seedRange) error) *cobra.Command {
+	var seeds seedRange
+	var parameters string
+	study, table := sim.Study{Parameters: genesis.DefaultParameters()}, cli.StakeFlags{Validators: 2000, Shape: "solana"}
+	seeds.addFlags(command, count)
+	table.Add(command.Flags())
+	command.Flags().Float64Var(&study.Share, "share", 0.3, "fraction of stake that drops out or attacks")
+	command.Flags().StringVar(&parameters, "parameters", "{}", `changes to the default parameters, as in a genesis file: '{"uplinks": 3}'`)
+	command.Args = cobra.NoArgs
+	command.RunE = func(command *cobra.Command, _ []string) (err error) {
+		if err := cli.ChangeParameters(&study.Parameters, parameters); err != nil {
+			return fmt.Errorf("--parameters: %w", err)
+		}
+		if study.Share < 0 || study.Share >= 1.0/3 {
+			return errors.New("--share must be at least 0 and under a third")
+		}
+		if study.Stakes, err = table.Stakes(0); err != nil {
+			return err
+		}
+		if study.Trace, err = seeds.trace(command); err != nil {
+			return err
+		}
+		study.Messages = seeds.messages
+		return run(study, seeds)
+	}
+	return command
+}
+
+func newWaitsCommand(name, short string, measure func(sim.Study, uint64) (sim.Result, error)) *cobra.Command {
+	command := &cobra.Command{Use: name, Short: short}
+	return studyCommand(command, 48, func(study sim.Study, seeds seedRange) error {
+		results, err := sim.Each(seeds.first, seeds.count, func(seed uint64) (sim.Result, error) { return measure(study, seed) })
+		if err == nil {
+			sim.Report(command.OutOrStdout(), results)
+		}
+		return err
+	})
+}
+
+func newStallCommand() *cobra.Command {
+	command := &cobra.Command{Use: "stall", Short: "Check that the chain waits, in flat memory, while exactly a third of stake is away"}
+	length := command.Flags().Duration("for", time.Hour, "simulated time for which it stays away")
+	return studyCommand(command, 1, func(study sim.Study, seeds seedRange) error {
+		if *length < time.Second {
+			return errors.New("--for must be at least a second")
+		}
+		stalls, err := sim.Each(seeds.first, seeds.count, func(seed uint64) (sim.Stall, error) { return study.Stall(seed, *length) })
+		for _, stall := range stalls {
+			fmt.Fprintf(command.OutOrStdout(), "Nothing attested in %v. The cores held %d KB, and then %d KB. Resumed in %.1f s.\n%s\n",
+				*length, stall.Early/1000, stall.Late/1000, stall.ResumedIn.Seconds(), stall.Traffic)
+		}
+		return err
+	})
+}
+
+func newTrafficCommand() *cobra.Command {
+	command := &cobra.Command{Use: "traffic", Short: "Measure the bytes that consensus takes when nothing fails"}
+	return studyCommand(command, 1, func(study sim.Study, seeds seedRange) error {
+		measured, err := sim.Each(seeds.first, seeds.count, study.Traffic)
+		for _, traffic := range measured {
+			fmt.Fprintln(command.OutOrStdout(), traffic)
+		}
+		return err
+	})
+}
+
+func newSweepCommand() *cobra.Command {
+	command := &cobra.Command{Use: "parameters", Short: "Measure the same outages with one parameter after another changed"}
+	plot := command.Flags().String("plot", "", "SVG file to draw the results in")
+	return studyCommand(command, 48, func(study sim.Study, seeds seedRange) error {
+		variants, err := study.Sweep(command.OutOrStdout(), seeds.first, seeds.count)
+		if err != nil || *plot == "" {
+			return err
+		}
+		title := fmt.Sprintf("A transfer's wait when %.0f%% of stake drops out: %d validators, %d outages a row", 100*study.Share, len(study.Stakes), seeds.count)
+		return os.WriteFile(*plot, sim.Plot(title, variants), 0o644)
+	})
+}

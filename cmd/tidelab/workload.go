@@ -1,0 +1,77 @@
+package main
+
+import (
+	"fmt"
+	"strings"
+
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+
+	"github.com/tidewater-clearing/tidewater/internal/cli"
+	"github.com/tidewater-clearing/tidewater/internal/lab/workload"
+)
+
+func newWorkloadCommand() *cobra.Command {
+	var out string
+	recipe, table := workload.DefaultRecipe(), cli.StakeFlags{Validators: 64, Shape: "solana"}
+	command := &cobra.Command{
+		Use:   "workload --out DIR",
+		Short: "Generate a workload for `tidelab bench` from a seed",
+		Long: "Generate a stake table, opening positions, transfers and faults. The same flags always give the same files.\n\n" +
+			"Half of the transfers are DvP. A few accounts and bonds are far busier than the rest, and there are\n" +
+			"bursts, overdrafts, retries and reused refs.\n\nScenarios:\n" + listScenarios(),
+		Example: "  tidelab workload --out outage --validators 100 --scenario outage --victims region --means pause",
+		Args:    cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) (err error) {
+			if recipe.Stakes, err = table.Stakes(recipe.Seed); err != nil {
+				return err
+			}
+			generated, err := workload.Generate(recipe)
+			if err != nil {
+				return err
+			}
+			if err := generated.Write(out); err != nil {
+				return err
+			}
+			output := command.OutOrStdout()
+			fmt.Fprintf(output, "%s: %d validators, %d positions, %d transfers in %v\n",
+				out, len(generated.Validators), len(generated.Holdings), len(generated.Transfers), recipe.Duration)
+			for _, fault := range generated.Faults {
+				fmt.Fprintf(output, "%7.1f s  %s\n", fault.At.Duration().Seconds(), generated.Describe(fault))
+			}
+			return nil
+		},
+	}
+	flags := command.Flags()
+	flags.SortFlags = false
+	flags.StringVar(&out, "out", "", "directory to write")
+	table.Add(flags)
+	addRecipeFlags(flags, &recipe)
+	cli.Require(command, "out")
+	return command
+}
+
+func addRecipeFlags(flags *pflag.FlagSet, recipe *workload.Recipe) {
+	flags.Uint64Var(&recipe.Seed, "seed", recipe.Seed, "seed of every random choice")
+	flags.IntVar(&recipe.Regions, "regions", recipe.Regions, "number of regions; the first holds --share of the stake")
+	flags.IntVar(&recipe.Members, "members", recipe.Members, "number of members")
+	flags.IntVar(&recipe.Accounts, "accounts", recipe.Accounts, "number of accounts in all")
+	flags.IntVar(&recipe.Bonds, "bonds", recipe.Bonds, "number of bonds")
+	flags.IntVar(&recipe.Rate, "rate", recipe.Rate, "mean transfers a second")
+	flags.DurationVar(&recipe.Duration, "duration", recipe.Duration, "how long transfers keep coming")
+	flags.StringVar(&recipe.Scenario, "scenario", recipe.Scenario, "one of the scenarios above")
+	flags.Float64Var(&recipe.Share, "share", recipe.Share, "fraction of stake that the victims hold")
+	flags.StringVar(&recipe.Victims, "victims", recipe.Victims, "who is hit first: "+strings.Join(workload.VictimOrders, ", "))
+	flags.StringVar(&recipe.Means, "means", recipe.Means, "how the victims drop out: "+strings.Join(workload.Outages, ", "))
+	flags.DurationVar(&recipe.FaultAt, "fault-at", recipe.FaultAt, "when trouble starts")
+	flags.DurationVar(&recipe.FaultFor, "fault-for", recipe.FaultFor, "how long it lasts")
+	flags.IntVar(&recipe.BurstRate, "burst-rate", recipe.BurstRate, "transfers a second in the burst scenario")
+}
+
+func listScenarios() string {
+	var list strings.Builder
+	for _, scenario := range workload.Scenarios {
+		fmt.Fprintf(&list, "  %-14s %s\n", scenario.Name, scenario.Summary)
+	}
+	return list.String()
+}

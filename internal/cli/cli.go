@@ -1,0 +1,65 @@
+// Package cli holds what the command lines of tidewater and tidelab have in common.
+package cli
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"os"
+	"os/signal"
+	"syscall"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tidewater-clearing/tidewater/internal/devnet"
+)
+
+// Commands are listed in the order in which they are added.
+func init() { cobra.EnableCommandSorting = false }
+
+// Run runs a program's root command until it ends or is interrupted, and exits if it fails.
+func Run(root *cobra.Command) {
+	root.SilenceUsage, root.SilenceErrors = true, true
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	err := root.ExecuteContext(ctx)
+	stop()
+	if err != nil {
+		fmt.Fprintf(os.Stderr, "%s: %v\n", root.Name(), err)
+		os.Exit(1)
+	}
+}
+
+// AddGroup adds commands that the help lists together under a title.
+func AddGroup(root *cobra.Command, title string, commands ...*cobra.Command) {
+	root.AddGroup(&cobra.Group{ID: title, Title: title})
+	for _, command := range commands {
+		command.GroupID = title
+		root.AddCommand(command)
+	}
+}
+
+// Require makes flags mandatory.
+func Require(command *cobra.Command, flags ...string) {
+	for _, name := range flags {
+		command.MarkFlagRequired(name)
+	}
+}
+
+// PrintJSON writes a value as indented JSON.
+func PrintJSON(output io.Writer, value any) error {
+	encoder := json.NewEncoder(output)
+	encoder.SetIndent("", "  ")
+	return encoder.Encode(value)
+}
+
+// NewValidatorCommand makes the hidden command "devnet validator". A devnet starts
+// each of its validators by running its own program with it.
+func NewValidatorCommand(corrupt devnet.Corrupter) *cobra.Command {
+	return &cobra.Command{
+		Use: "validator HOME", Hidden: true, Args: cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			return devnet.RunValidator(command.Context(), arguments[0], command.InOrStdin(), corrupt)
+		},
+	}
+}

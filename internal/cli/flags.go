@@ -1,0 +1,116 @@
+package cli
+
+import (
+	"encoding/json"
+	"fmt"
+	"os"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/spf13/pflag"
+
+	"github.com/tidewater-clearing/tidewater/genesis"
+	"github.com/tidewater-clearing/tidewater/internal/devnet"
+	"github.com/tidewater-clearing/tidewater/internal/lab/workload"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
+)
+
+// ParameterFlags change the protocol's parameters from their defaults.
+type ParameterFlags struct {
+	blockInterval  time.Duration
+	forceEmergency bool
+	others         []string
+}
+
+// Add declares the flags.
+func (p *ParameterFlags) Add(flags *pflag.FlagSet) {
+	flags.DurationVar(&p.blockInterval, "block-interval", genesis.DefaultParameters().BlockInterval.Duration(), "time between blocks")
+	flags.BoolVar(&p.forceEmergency, "force-emergency", false, "run every height in emergency mode, with no sequential iterations")
+	flags.StringArrayVar(&p.others, "parameter", nil, "any parameter, by its name in genesis.json, such as committee_seats=128; repeatable")
+}
+
+// Parameters returns the defaults, as the flags have changed them.
+func (p *ParameterFlags) Parameters() (genesis.Parameters, error) {
+	parameters := genesis.DefaultParameters()
+	settings := []string{fmt.Sprint("block_interval_ms=", p.blockInterval.Milliseconds())}
+	if p.forceEmergency {
+		settings = append(settings, "sequential_iterations=0")
+	}
+	for _, setting := range append(settings, p.others...) {
+		name, value, _ := strings.Cut(setting, "=")
+		if err := ChangeParameters(&parameters, fmt.Sprintf("{%q: %s}", name, value)); err != nil {
+			return parameters, fmt.Errorf("--parameter %s: %w", setting, err)
+		}
+	}
+	return parameters, parameters.Validate()
+}
+
+// ChangeParameters sets those that a JSON object names, as in a genesis file.
+func ChangeParameters(parameters *genesis.Parameters, object string) error {
+	decoder := json.NewDecoder(strings.NewReader(object))
+	decoder.DisallowUnknownFields()
+	return decoder.Decode(parameters)
+}
+
+// StakeFlags choose a stake table.
+type StakeFlags struct {
+	Validators int
+	Shape      string
+}
+
+// Add declares the flags.
+func (t *StakeFlags) Add(flags *pflag.FlagSet) {
+	flags.IntVar(&t.Validators, "validators", t.Validators, "number of validators, unless --stake is a file")
+	flags.StringVar(&t.Shape, "stake", t.Shape, "shape of the stake table ("+strings.Join(stake.Shapes, ", ")+"), or a file with one stake a line")
+}
+
+// Stakes draws or reads the table.
+func (t *StakeFlags) Stakes(seed uint64) ([]uint64, error) {
+	if slices.Contains(stake.Shapes, t.Shape) {
+		return stake.Generate(t.Shape, t.Validators, seed)
+	}
+	file, err := os.Open(t.Shape)
+	if err != nil {
+		return nil, fmt.Errorf("--stake is neither a shape nor a file: %w", err)
+	}
+	defer file.Close()
+	stakes, err := stake.Read(file)
+	if err == nil {
+		_, err = stake.NewTable(stakes)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", t.Shape, err)
+	}
+	return stakes, nil
+}
+
+// NetworkFlags describe a test network, for devnet and bench alike.
+type NetworkFlags struct {
+	parameters       ParameterFlags
+	Dir, hosts       string
+	host             int
+	seed, keepBlocks uint64
+	roundTrips       []time.Duration
+}
+
+// Add declares the flags.
+func (n *NetworkFlags) Add(flags *pflag.FlagSet) {
+	n.parameters.Add(flags)
+	flags.DurationSliceVar(&n.roundTrips, "round-trips", devnet.DefaultRoundTrips, "added between the pairs of regions on one machine; 0s for none")
+	flags.Uint64Var(&n.keepBlocks, "keep-blocks", 0, "prune all but this many final blocks (default: keep all)")
+	flags.Uint64Var(&n.seed, "seed", 0, "derives every key (default: a new one, or 1 with --hosts)")
+	flags.StringVar(&n.hosts, "hosts", "", "CSV file of the machines, with the columns host,region,runs (validators or desks)")
+	flags.IntVar(&n.host, "host", 0, "which row of --hosts this machine is, from 0")
+}
+
+// Options describes a devnet for a workload.
+func (n *NetworkFlags) Options(founded *workload.Workload) (options devnet.Options, err error) {
+	options = devnet.Options{Dir: n.Dir, Workload: founded, Seed: n.seed, KeepBlocks: n.keepBlocks, Host: n.host, RoundTrips: n.roundTrips}
+	if options.Parameters, err = n.parameters.Parameters(); err != nil || n.hosts == "" {
+		return options, err
+	}
+	options.Seed = max(options.Seed, 1)
+	options.Hosts, err = devnet.ReadHosts(n.hosts)
+	return options, err
+}

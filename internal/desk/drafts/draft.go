@@ -1,0 +1,102 @@
+package drafts
+
+import (
+	"bytes"
+	"encoding/hex"
+	"encoding/json"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/tidewater-clearing/tidewater/genesis"
+	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/wire"
+	"github.com/tidewater-clearing/tidewater/receipt"
+)
+
+// A Draft is an instruction that may still lack signatures. Its file holds no
+// secret, and nothing in it can be changed without spoiling those it has.
+type Draft struct {
+	instruction.Instruction
+	Genesis *genesis.File
+}
+
+type draftFile struct {
+	ChainID    genesis.Hash      `json:"chain_id"`
+	Terms      map[string]string `json:"terms"`
+	Expiry     time.Time         `json:"expiry"`
+	Signatures []draftSignature  `json:"signatures"`
+}
+
+type draftSignature struct {
+	Member     uint64 `json:"member,string"`
+	KeyVersion uint64 `json:"key_version,string"`
+	Signature  string `json:"signature"`
+}
+
+// ParseDraft reads a draft's file, which must be for this network.
+func ParseDraft(data []byte, network *genesis.File) (*Draft, error) {
+	var file draftFile
+	decoder := json.NewDecoder(bytes.NewReader(data))
+	decoder.DisallowUnknownFields()
+	if err := decoder.Decode(&file); err != nil {
+		return nil, fmt.Errorf("not a draft: %w", err)
+	}
+	if file.ChainID != network.ChainID() {
+		return nil, fmt.Errorf("chain_id: the draft is for another network than %q", network.Name)
+	}
+	in, err := Parse(file.Terms, 0, file.Expiry.UnixMilli())
+	if err != nil {
+		return nil, err
+	}
+	for _, listed := range file.Signatures {
+		signature := instruction.Signature{Member: listed.Member, KeyVersion: listed.KeyVersion}
+		if wire.FromHex(signature.Bytes[:], []byte(listed.Signature)) != nil {
+			return nil, fmt.Errorf("signatures: that of member %d is malformed", listed.Member)
+		}
+		in.Signatures = append(in.Signatures, signature)
+	}
+	return &Draft{in, network}, nil
+}
+
+// MarshalJSON returns the draft's file.
+func (d *Draft) MarshalJSON() ([]byte, error) {
+	file := draftFile{ChainID: d.Genesis.ChainID(), Terms: map[string]string{}, Expiry: time.UnixMilli(d.Expiry).UTC()}
+	for _, field := range receipt.Describe(&d.Instruction) {
+		file.Terms[field.Name] = field.Value
+	}
+	for _, signature := range d.Signatures {
+		file.Signatures = append(file.Signatures, draftSignature{signature.Member, signature.KeyVersion, hex.EncodeToString(signature.Bytes[:])})
+	}
+	return json.Marshal(file)
+}
+
+// Sign adds a signature, unless it is one that would make the instruction invalid.
+func (d *Draft) Sign(signer instruction.Signer) error {
+	cosigner, needed := d.Cosigner()
+	switch {
+	case d.Kind.ByOperators() && !slices.Contains(d.Genesis.Roles.Operators, signer.Member):
+		return fmt.Errorf("member %d is not an operator", signer.Member)
+	case !d.Kind.ByOperators() && signer.Member != d.Sender() && (!needed || signer.Member != cosigner):
+		return fmt.Errorf("the key is member %d's, and this %v is for member %d to send", signer.Member, d.Kind, d.Sender())
+	}
+	d.Instruction.Sign(d.Genesis.ChainID(), signer)
+	return nil
+}
+
+// Lacks says who has yet to sign, and is empty if nobody has.
+func (d *Draft) Lacks() string {
+	signedBy := func(member uint64) bool {
+		return slices.ContainsFunc(d.Signatures, func(s instruction.Signature) bool { return s.Member == member })
+	}
+	if !signedBy(d.Sender()) {
+		return fmt.Sprint("member ", d.Sender())
+	}
+	if cosigner, needed := d.Cosigner(); needed && !signedBy(cosigner) {
+		return fmt.Sprint("member ", cosigner)
+	}
+	if short := int(d.Genesis.Roles.OperatorThreshold) - len(d.Signatures); d.Kind.ByOperators() && short > 0 {
+		return fmt.Sprint(short, " more of the operators")
+	}
+	return ""
+}

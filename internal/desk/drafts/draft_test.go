@@ -1,0 +1,53 @@
+package drafts
+
+import (
+	"bytes"
+	"encoding/json"
+	"testing"
+
+	"github.com/tidewater-clearing/tidewater/genesis"
+	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/internal/validator/ledger/ledgertest"
+)
+
+var network = &genesis.File{Name: "test"}
+
+// drafts returns some of every kind.
+func drafts() (all []*Draft) {
+	for source := ledgertest.NewSource(1); len(all) < 300; {
+		for _, body := range source.Block(50, 1_000_000, nil) {
+			if in, err := instruction.DecodeBody(body); err == nil {
+				all = append(all, &Draft{in, network})
+			}
+		}
+	}
+	return all
+}
+
+func survives(t *testing.T, draft *Draft) {
+	text, _ := json.Marshal(draft)
+	if again, err := ParseDraft(text, network); err != nil || !bytes.Equal(again.Encode(), draft.Encode()) {
+		t.Fatalf("%s comes back as %+v, %v", text, again, err)
+	}
+	if _, err := ParseDraft(text, &genesis.File{Name: "other"}); err == nil {
+		t.Fatal("a draft is good on another network")
+	}
+}
+
+func TestADraftSurvivesItsFile(t *testing.T) {
+	for _, draft := range drafts() {
+		survives(t, draft)
+	}
+}
+
+func FuzzParseDraft(f *testing.F) {
+	for _, draft := range drafts()[:10] {
+		text, _ := json.Marshal(draft)
+		f.Add(text)
+	}
+	f.Fuzz(func(t *testing.T, text []byte) {
+		if draft, err := ParseDraft(text, network); err == nil && draft.Expiry < 1<<47 { // JSON's years end at 9999.
+			survives(t, draft)
+		}
+	})
+}

@@ -1,0 +1,100 @@
+// Package drafts reads instructions from named text fields, as people write them.
+// The names are those of a receipt's fields. A Draft is such a form in a file,
+// on its way round the members who must sign it.
+package drafts
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"strconv"
+
+	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/wire"
+	"github.com/tidewater-clearing/tidewater/receipt"
+)
+
+// Names lists the fields that an instruction's terms can have.
+var Names = []string{"ref", "kind", "sender", "from_member", "from_account", "to_member", "to_account",
+	"isin", "quantity", "currency", "amount", "target", "subject", "key"}
+
+// Parse returns a valid, unsigned instruction. An empty field is an absent one.
+// Without a sender field, the sender is the one that the kind implies, or else
+// the given one.
+func Parse(fields map[string]string, sender uint64, expiry int64) (instruction.Instruction, error) {
+	kind, err := instruction.ParseKind(fields["kind"])
+	if err != nil {
+		return instruction.Instruction{}, err
+	}
+	r := reader{fields: fields}
+	in := instruction.Instruction{
+		Kind: kind, Ref: fields["ref"], Expiry: expiry, Target: fields["target"],
+		From: instruction.Account{Member: r.number("from_member"), Number: r.number("from_account")},
+		To:   instruction.Account{Member: r.number("to_member"), Number: r.number("to_account")},
+		ISIN: fields["isin"], Quantity: r.number("quantity"), Currency: fields["currency"], Amount: r.number("amount"),
+		Subject: r.number("subject"), Key: r.key(),
+	}
+	if fields["sender"] != "" {
+		sender = r.number("sender")
+	}
+	if !kind.HasFrom() || !kind.HasTo() {
+		in.By = sender
+	} else if fields["sender"] != "" && sender != in.Sender() {
+		r.fail("sender", "this %v is sent by member %d", kind, in.Sender())
+	}
+	if r.compare(&in); r.err != nil {
+		return in, r.err
+	}
+	return in, in.ValidateUnsigned()
+}
+
+// ParseKey reads a member's public key as `tidewater keygen member` prints it.
+func ParseKey(text string) (key instruction.Key, ok bool) {
+	err := wire.FromHex(key[:], []byte(text))
+	return key, err == nil
+}
+
+// reader keeps its first error.
+type reader struct {
+	fields map[string]string
+	err    error
+}
+
+func (r *reader) fail(name, format string, arguments ...any) {
+	if r.err == nil {
+		r.err = &instruction.FieldError{Field: name, Problem: fmt.Sprintf(format, arguments...)}
+	}
+}
+
+func (r *reader) number(name string) uint64 {
+	number, err := strconv.ParseUint(r.fields[name], 10, 64)
+	if err != nil && r.fields[name] != "" {
+		r.fail(name, "%q is not a whole number that fits in 64 bits", r.fields[name])
+	}
+	return number
+}
+
+func (r *reader) key() instruction.Key {
+	key, ok := ParseKey(r.fields["key"])
+	if !ok && r.fields["key"] != "" {
+		r.fail("key", "must be 64 hexadecimal digits")
+	}
+	return key
+}
+
+// compare demands exactly the fields that the instruction has. Zero is a good
+// member and a good account, so an empty field must not pass for it.
+func (r *reader) compare(in *instruction.Instruction) {
+	unused := maps.Clone(r.fields)
+	for _, field := range receipt.Describe(in) {
+		if r.fields[field.Name] == "" && field.Name != "sender" {
+			r.fail(field.Name, "missing")
+		}
+		delete(unused, field.Name)
+	}
+	for _, name := range slices.Sorted(maps.Keys(unused)) {
+		if unused[name] != "" {
+			r.fail(name, "has no place in this %v", in.Kind)
+		}
+	}
+}

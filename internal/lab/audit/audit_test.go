@@ -1,0 +1,231 @@
+package audit
+
+import (
+	"os"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/tidewater-clearing/tidewater/internal/lab/bench/record"
+	"github.com/tidewater-clearing/tidewater/internal/lab/workload"
+)
+
+func TestASoundRunExercisesAndKeepsEveryPromise(t *testing.T) {
+	findings := newStory(t).audit(t)
+	for _, verdict := range findings.Verdicts {
+		if verdict.Result != Kept {
+			t.Errorf("%+v", verdict)
+		}
+	}
+	if len(findings.Gaps) > 0 {
+		t.Error(findings.Gaps)
+	}
+}
+
+func TestAnEmptyRecordKeepsNothing(t *testing.T) {
+	s := newStory(t)
+	s.Runs[0].Validators, s.workload.Faults = nil, nil
+	s.Record = record.Record{Runs: s.Runs, Genesis: s.Genesis}
+	findings := s.audit(t)
+	if slices.ContainsFunc(findings.Verdicts, func(v Verdict) bool { return v.Result == Kept }) ||
+		!slices.Contains(findings.Broken(), "answered") || len(findings.Gaps) != 2 {
+		t.Errorf("%+v", findings)
+	}
+}
+
+// doctorings each give exactly the promises that they break. Those that break
+// none are things that may happen.
+var doctorings = []struct {
+	name, breaks string
+	doctor       func(*story)
+}{
+	{"a forged receipt", "receipts", func(s *story) { s.Receipts[0].Receipt[100] ^= 1 }},
+	{"a receipt for another ref", "receipts", func(s *story) { s.workload.Transfers[rowWithReceipt].Ref = "other" }},
+	{"a receipt for other terms", "receipts", func(s *story) {
+		s.workload.Transfers[rowWithReceipt].Amount--
+		s.workload.Transfers[20].Amount++
+	}},
+	{"an answer that its receipt does not prove", "receipts", func(s *story) { s.Answers[rowWithReceipt].Order = 9 }},
+	{"no receipt kept", "receipts", func(s *story) { s.Receipts = nil }},
+
+	{"a row confirmed anew after a power cut", "never-reversed", func(s *story) {
+		s.Answers = append(s.Answers, record.Answer{Row: 47, Answered: 70_000, Outcome: record.Settled, Place: s.Answers[55].Place})
+	}},
+	{"two blocks at one height among receipts", "never-reversed", func(s *story) { s.Answers[21].BlockHash = fork }},
+	{"a confirmed block that the nodes have dropped", "never-reversed", func(s *story) { s.Answers[20].BlockHash, s.Answers[21].BlockHash = fork, fork }},
+	{"a node on another chain", "never-reversed one-chain", func(s *story) { s.reported(3, record.Final, 4).BlockHash[1]++ }},
+	{"a receipt whose parent is not the final block", "one-chain", func(s *story) {
+		for index := range s.Observations {
+			if s.Observations[index].Height == 1 {
+				s.Observations[index].BlockHash[0]++
+			}
+		}
+		s.Answers[0].BlockHash[0]++
+		s.Answers[1].BlockHash[0]++
+	}},
+	{"a final height that falls over a restart", "final-height", func(s *story) { s.reportAgain(s.reported(2, record.Final, 20), 60_500) }},
+	{"a final height repeated by a new stream", "", func(s *story) { s.reportAgain(s.reported(2, record.Final, 23), 60_500) }},
+
+	{"a third status", "never-blurred", func(s *story) { s.reported(3, record.Attested, 4).Status = "accepted" }},
+	{"attested again after final", "never-blurred", func(s *story) { s.reportAgain(s.reported(3, record.Attested, 4), 11_000) }},
+	{"final with no later block", "never-blurred", func(s *story) { s.reported(3, record.Final, 4).At = 8_200 }},
+	{"one block with two iterations", "never-blurred", func(s *story) { s.reported(3, record.Attested, 4).Iteration = 3 }},
+	{"iteration 0 replaced", "iteration-zero", func(s *story) { s.reported(3, record.Attested, 4).BlockHash[1]++ }},
+	{"replaced by the same iteration", "lower-iteration", func(s *story) { s.reported(3, record.Attested, 10).Iteration = 1 }},
+	{"a node goes back to a higher iteration", "lower-iteration", func(s *story) { s.reported(3, record.Attested, 10).At = 21_000 }},
+	{"a node leaves iteration 0 for a while", "iteration-zero", func(s *story) {
+		s.reportAgain(s.reported(3, record.Attested, 4), 9_000, func(r *record.Observation) { r.BlockHash[1]++; r.Iteration = 1 })
+	}},
+
+	{"a retry settles again", "retries", func(s *story) {
+		s.Answers[rowOfRetry].Place = record.Place{Height: 3, Order: 1, BlockHash: s.hashes[3]}
+	}},
+	{"a ref is used twice", "refs positions", func(s *story) { s.Answers[rowOfRefReuse].Outcome, s.Answers[rowOfRefReuse].Reason = record.Settled, "" }},
+	{"a fresh ref is called used", "refs", func(s *story) { s.Answers[rowUnpaid].Reason = "ref already used" }},
+	{"a valid row is rejected", "door ten-seconds", func(s *story) { s.workload.Transfers[rowMalformed].ISIN = bond }},
+	{"a malformed row gets in", "door", func(s *story) { s.workload.Transfers[rowOverdrawn].Quantity = 1e18 }},
+
+	{"the wrong refusal", "outcomes", func(s *story) { s.Answers[rowOverdrawn].Reason = "short of cash" }},
+	{"refused though covered", "outcomes", func(s *story) { s.workload.Transfers[rowUnpaid].Amount = 5 }},
+	{"expired too soon", "outcomes", func(s *story) { s.Answers[rowUnpaid].Reason = "expired" }},
+	{"expired in time", "", func(s *story) { s.Answers[rowUnpaid].Reason, s.Runs[0].Expiry = "expired", 1 }},
+	{"two instructions in one place", "outcomes", func(s *story) { s.Answers[21].Order = 0 }},
+	{"an overdraft", "outcomes no-overdraft", func(s *story) {
+		s.workload.Transfers[rowCount-1].Quantity = 1000
+		s.Statements = nil
+	}},
+	{"an overflow", "outcomes", func(s *story) {
+		s.workload.Holdings = append(s.workload.Holdings, workload.Holding{Account: buyer, Asset: bond, Quantity: maxPosition - tradeCount + 1})
+		s.Statements = nil
+	}},
+	{"one leg without the other", "positions", func(s *story) { s.Statements[0].Changed[1].Quantity -= 2; s.Statements[1].Changed[1].Quantity += 2 }},
+	{"a position that never moved", "positions conservation", func(s *story) { s.Statements[0].Changed = s.Statements[0].Changed[1:] }},
+	{"money from nowhere", "positions conservation", func(s *story) {
+		s.Statements[0].Changed = append(s.Statements[0].Changed, record.Position{Account: 99, Asset: "EUR", Quantity: 1})
+	}},
+	{"a statement from mid-run", "", func(s *story) {
+		s.Statements[0] = record.Statement{Member: 1, Height: 1, Changed: []record.Position{{Account: 10, Asset: bond, Quantity: 998}, {Account: 10, Asset: "USD", Quantity: 4}}}
+	}},
+	{"a chain with a past", "", func(s *story) {
+		s.workload.Holdings[0].Quantity = 1
+		s.Statements = append(s.Statements, record.Statement{Member: 1, Before: true, Changed: []record.Position{{Account: 10, Asset: bond, Quantity: 1000}}})
+	}},
+
+	{"10 s with exactly 70%", "ten-seconds", func(s *story) { s.Answers[15].Answered = 25_000 }},
+	{"just under 10 s", "", func(s *story) { s.Answers[15].Answered = 24_999 }},
+	{"10 s with 67%", "", func(s *story) { s.Answers[35].Answered = 47_000 }},
+	{"a row of the stall is left behind", "ten-seconds", func(s *story) { s.Answers[55].Answered = 77_000 }},
+	{"slow under attack", "under-attack", func(s *story) { s.Answers[100].Answered = 110_000 }},
+	{"no progress with 67%", "keeps-confirming", func(s *story) { s.holdBack(35_000, 49_000) }},
+	{"confirmed without a quorum", "stalls-safely", func(s *story) { s.Answers[55].Answered = 59_000 }},
+	{"a receipt that was on its way", "", func(s *story) { s.Answers[47].Answered = 52_000 }},
+	{"empty blocks without a quorum", "stalls-safely", func(s *story) { s.reportAgain(s.reported(3, record.Attested, 27), 59_000) }},
+	{"a kill that was played late", "", func(s *story) { s.Answers[55].Answered, s.Events[2].At = 59_000, 56_000 }},
+	{"confirmed across a partition", "stalls-safely", func(s *story) { s.split(false, []int{0, 1, 2}, []int{3}) }},
+	{"confirmed across a one-way partition", "stalls-safely", func(s *story) { s.split(true, []int{3}, []int{0, 1, 2}) }},
+	{"confirmed through a validator on no side", "", func(s *story) { s.split(false, []int{0, 1}, []int{3}) }},
+	{"confirmed while too many are paused", "stalls-safely", func(s *story) {
+		s.outside = []workload.Fault{{At: 70_000, Action: workload.Pause, Validators: []int{3}}, {At: 80_000, Action: workload.Resume, Validators: []int{3}}}
+	}},
+	{"victims chosen by role count, not those named", "", func(s *story) {
+		s.workload.Faults[0].RolesFirst, s.workload.Faults[0].Validators, s.Events[0].Validators = true, []int{3}, []int{0}
+	}},
+	{"slow to resume", "resumes", func(s *story) { s.holdBack(60_000, 66_001) }},
+	{"an unanswered row, which settled", "ten-seconds answered", func(s *story) { s.forget(35) }},
+	{"an unanswered row excuses only its own amount", "positions ten-seconds answered", func(s *story) {
+		s.forget(35)
+		s.Statements[0].Changed[0].Quantity--
+		s.Statements[1].Changed[0].Quantity++
+	}},
+	{"unanswered for want of a quorum", "", func(s *story) {
+		s.outside = []workload.Fault{{At: 125_000, Action: workload.Kill, Validators: []int{3}}}
+		s.forget(119)
+	}},
+	{"a desk that lost power sends late", "", func(s *story) {
+		s.Runs = append(s.Runs, s.Runs[0])
+		s.Answers[15].Sent, s.Answers[15].Answered = 70_000, 71_000
+	}},
+
+	{"an empty disk reports before catching up", "catches-up-first", func(s *story) { s.reportAgain(s.reported(0, record.Final, 3), 60_500) }},
+	{"a validator never votes again", "votes-again", func(s *story) {
+		s.drop(record.Voting, 66_000)
+		s.drop(record.Accused, 125_000)
+		s.workload.Faults[5] = workload.Fault{At: 90_000, Action: workload.Heal}
+	}},
+	{"a network that never comes back can't excuse itself", "answered votes-again", func(s *story) {
+		s.drop(record.Voting, 61_000)
+		s.drop(record.Voting, 66_000)
+		s.forget(100)
+	}},
+	{"evidence against one that restarted", "evidence", func(s *story) { s.Events = append(s.Events, record.Event{Kind: record.Accused, Validators: []int{2}}) }},
+	{"evidence against one that only censored", "evidence", func(s *story) { s.workload.Faults[5].Behaviour = workload.Censor }},
+	{"a crash", "no-crash", func(s *story) {
+		s.Events = append(s.Events, record.Event{At: 5, Kind: record.Crashed, Validators: []int{1}})
+	}},
+}
+
+// split cuts the network from 70 s to 80 s, which the story takes no notice of.
+func (s *story) split(oneWay bool, sides ...[]int) {
+	s.outside = []workload.Fault{{At: 70_000, Action: workload.Partition, Sides: sides, OneWay: oneWay}, {At: 80_000, Action: workload.Heal}}
+}
+
+func TestDoctoredRecordsBreakExactlyTheirPromises(t *testing.T) {
+	canFail := map[string]bool{}
+	for _, doctoring := range doctorings {
+		t.Run(doctoring.name, func(t *testing.T) {
+			s := newStory(t)
+			doctoring.doctor(s)
+			findings := s.audit(t)
+			if got := strings.Join(findings.Broken(), " "); got != doctoring.breaks {
+				t.Errorf("broke %q, want %q", got, doctoring.breaks)
+			}
+			for _, verdict := range findings.Verdicts {
+				if broken := verdict.Result == Broken; broken != (len(verdict.Counterexamples) > 0) {
+					t.Errorf("%+v", verdict)
+				} else if broken {
+					t.Log(verdict.Name, verdict.Counterexamples[0])
+				}
+			}
+		})
+		for name := range strings.FieldsSeq(doctoring.breaks) {
+			canFail[name] = true
+		}
+	}
+	for _, promise := range promises {
+		if !canFail[promise.name] {
+			t.Errorf("no doctored record breaks %s", promise.name)
+		}
+	}
+}
+
+func TestARecordOfSomethingElseIsRefused(t *testing.T) {
+	for name, doctor := range map[string]func(*story){
+		"fewer rows":         func(s *story) { s.workload.Transfers = s.workload.Transfers[1:] },
+		"other stakes":       func(s *story) { s.workload.Validators[0].Stake++ },
+		"another chain":      func(s *story) { s.Runs[0].ChainID = fork },
+		"no genesis file":    func(s *story) { s.Genesis = nil },
+		"no such row":        func(s *story) { s.Answers[0].Row = rowCount },
+		"no such validator":  func(s *story) { s.Observations[0].Validator = -1 },
+		"no such fault":      func(s *story) { s.Events[0].Fault = 6 },
+		"no such voter":      func(s *story) { s.Events[6].Validators = []int{4} },
+		"no row for receipt": func(s *story) { s.Receipts[0].Row = -1 },
+	} {
+		s := newStory(t)
+		doctor(s)
+		if _, err := Check(&s.workload, &s.Record, nil); err == nil {
+			t.Errorf("%s: no error", name)
+		}
+	}
+}
+
+func TestEveryCheckIsDocumented(t *testing.T) {
+	document, err := os.ReadFile("../../../docs/promises.md")
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, promise := range promises {
+		if !strings.Contains(string(document), "`"+promise.name+"`") {
+			t.Errorf("docs/promises.md does not name %s", promise.name)
+		}
+	}
+}

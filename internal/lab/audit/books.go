@@ -1,0 +1,126 @@
+package audit
+
+import (
+	"math"
+	"math/big"
+
+	"github.com/tidewater-clearing/tidewater/internal/lab/bench/record"
+	"github.com/tidewater-clearing/tidewater/internal/lab/workload"
+)
+
+// maxPosition is the most that an account may hold of an asset.
+const maxPosition = math.MaxInt64
+
+// books hold each member's positions.
+type books map[uint64]map[slot]*position
+
+// slot names one of a member's positions.
+type slot struct {
+	account uint64
+	asset   string
+}
+
+// position lies between least and most, which differ only once a row that was
+// never answered may have moved it. They are big so that no sum can wrap.
+type position struct {
+	least, most big.Int
+	// listed is its quantity in holdings.csv, which statements leave out.
+	listed uint64
+}
+
+// leg is one of a transfer's movements.
+type leg struct {
+	from, to *position
+	units    *big.Int
+	// shortage is the refusal if from lacks the units.
+	shortage string
+}
+
+func whole(units uint64) *big.Int { return new(big.Int).SetUint64(units) }
+
+func (r *run) openBooks() books {
+	b := books{}
+	for _, holding := range r.workload.Holdings {
+		p := b.position(holding.Account, holding.Asset)
+		p.listed += holding.Quantity
+		p.set(p.listed)
+	}
+	for _, statement := range r.record.Statements {
+		if statement.Before {
+			b.read(statement, func(_ slot, p *position, stated uint64) { p.set(stated) })
+		}
+	}
+	return b
+}
+
+func (b books) position(account workload.Account, asset string) *position {
+	if b[account.Member] == nil {
+		b[account.Member] = map[slot]*position{}
+	}
+	positions, slot := b[account.Member], slot{account.Number, asset}
+	if positions[slot] == nil {
+		positions[slot] = &position{}
+	}
+	return positions[slot]
+}
+
+// read visits each of a member's positions with what the statement says of it.
+func (b books) read(statement record.Statement, visit func(slot slot, p *position, stated uint64)) {
+	changed := map[*position]uint64{}
+	for _, line := range statement.Changed {
+		changed[b.position(workload.Account{Member: statement.Member, Number: line.Account}, line.Asset)] = line.Quantity
+	}
+	for slot, p := range b[statement.Member] {
+		stated, differs := changed[p]
+		if !differs {
+			stated = p.listed
+		}
+		visit(slot, p, stated)
+	}
+}
+
+// legs are in the order in which the ledger checks them.
+func (b books) legs(terms workload.Terms) []leg {
+	legs := []leg{{b.position(terms.From, terms.ISIN), b.position(terms.To, terms.ISIN), whole(terms.Quantity), shortOfSecurities}}
+	if terms.Kind == workload.DVP {
+		legs = append(legs, leg{b.position(terms.To, terms.Currency), b.position(terms.From, terms.Currency), whole(terms.Amount), shortOfCash})
+	}
+	return legs
+}
+
+func (p *position) set(units uint64) {
+	p.least.SetUint64(units)
+	p.most.SetUint64(units)
+}
+
+func (p *position) mayHold(units uint64) bool {
+	return units <= maxPosition && p.least.Cmp(whole(units)) <= 0 && p.most.Cmp(whole(units)) >= 0
+}
+
+func (p *position) String() string {
+	if p.least.Cmp(&p.most) == 0 {
+		return p.most.String()
+	}
+	return p.least.String() + " to " + p.most.String()
+}
+
+func (l leg) move() {
+	l.mayMove()
+	l.from.most.Sub(&l.from.most, l.units)
+	l.to.least.Add(&l.to.least, l.units)
+}
+
+func (l leg) mayMove() {
+	l.from.least.Sub(&l.from.least, l.units)
+	l.to.most.Add(&l.to.most, l.units)
+}
+
+func (l leg) mayBeShort() bool  { return l.from.least.Cmp(l.units) < 0 }
+func (l leg) mustBeShort() bool { return l.from.most.Cmp(l.units) < 0 }
+
+func (l leg) mayOverflow() bool  { return l.overflows(&l.to.most) }
+func (l leg) mustOverflow() bool { return l.overflows(&l.to.least) }
+
+func (l leg) overflows(held *big.Int) bool {
+	return l.from != l.to && new(big.Int).Add(held, l.units).Cmp(whole(maxPosition)) > 0
+}

@@ -1,0 +1,143 @@
+package audit
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/tidewater-clearing/tidewater/genesis"
+	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/internal/lab/bench/record"
+	"github.com/tidewater-clearing/tidewater/internal/lab/workload"
+	"github.com/tidewater-clearing/tidewater/receipt"
+)
+
+// keptReceipt is one of those that the record holds whole. It is nil if it did
+// not verify.
+type keptReceipt struct {
+	*receipt.Receipt
+	row int
+	err error
+}
+
+func (r *run) verifyReceipts() ([]keptReceipt, error) {
+	verifier, err := r.newVerifier()
+	if err != nil {
+		return nil, fmt.Errorf("the record's %s: %w", record.GenesisFile, err)
+	}
+	receipts := make([]keptReceipt, len(r.record.Receipts))
+	for index, kept := range r.record.Receipts {
+		verified, err := verifier.Verify(kept.Receipt)
+		receipts[index] = keptReceipt{verified, kept.Row, err}
+	}
+	return receipts, nil
+}
+
+// newVerifier trusts the record's genesis file only if it is the workload's network.
+func (r *run) newVerifier() (*receipt.Verifier, error) {
+	if r.record.Genesis == nil {
+		return nil, errors.New("is missing: gather the records of the machines that ran desks too")
+	}
+	file, err := genesis.Parse(r.record.Genesis)
+	if err != nil {
+		return nil, err
+	}
+	sameStake := func(a genesis.Validator, b workload.Validator) bool { return a.Stake == b.Stake }
+	if file.ChainID() != r.record.Runs[0].ChainID || !slices.EqualFunc(file.Validators, r.workload.Validators, sameStake) {
+		return nil, errors.New("is not that of this run and this workload's stake")
+	}
+	if err := file.VerifyProofs(); err != nil {
+		return nil, err
+	}
+	return receipt.NewVerifier(file)
+}
+
+func (r *run) checkReceipts(t *Tally) {
+	for _, kept := range r.receipts {
+		if err := r.faultOf(kept); t.fails(err != nil) {
+			t.example("the receipt of row %d: %v", kept.row, err)
+		}
+	}
+	if len(r.receipts) == 0 && len(r.executed) > 0 && t.fails(true) {
+		t.example("%d instructions were confirmed, but the record holds no receipt", len(r.executed))
+	}
+}
+
+func (r *run) faultOf(kept keptReceipt) error {
+	if kept.err != nil {
+		return kept.err
+	}
+	in, row := kept.Instruction, r.workload.Transfers[kept.row]
+	terms := workload.Terms{
+		Kind: workload.Kind(in.Kind.String()), From: workload.Account(in.From), To: workload.Account(in.To),
+		ISIN: in.ISIN, Quantity: in.Quantity, Currency: in.Currency, Amount: in.Amount,
+	}
+	if in.Ref != row.Ref || terms != row.Terms {
+		return fmt.Errorf("is for %q %v, not %q %v", in.Ref, terms, row.Ref, row.Terms)
+	}
+	proven := &record.Answer{
+		Row: kept.row, Outcome: record.Settled,
+		Place: record.Place{Height: kept.Height, Order: kept.Order, BlockHash: kept.BlockHash},
+	}
+	if kept.Outcome != instruction.Settled {
+		proven.Outcome, proven.Reason = record.Refused, kept.Outcome.String()
+	}
+	for _, answer := range r.answers[kept.row] {
+		if !agree(answer, proven) {
+			return fmt.Errorf("proves that %s, but the desk noted that %s", describeAnswer(proven), describeAnswer(answer))
+		}
+	}
+	return nil
+}
+
+func agree(a, b *record.Answer) bool {
+	return a.Outcome == b.Outcome && a.Place == b.Place && (a.Reason == b.Reason || a.Outcome == record.Rejected)
+}
+
+// parent reads the hash of the block's parent, which the proof makes final too.
+// The offsets are those of docs/receipts.md, in a receipt known to be well formed.
+func (kept keptReceipt) parent() genesis.Hash {
+	const heightAndIteration = 8 + 4
+	rest := kept.Compact()[len("tidewater receipt 1\x00"):]
+	for range 2 { // the proof's length, and its count of headers
+		_, width := binary.Uvarint(rest)
+		rest = rest[width:]
+	}
+	return genesis.Hash(rest[heightAndIteration:])
+}
+
+func (r *run) checkNeverReversed(t *Tally) {
+	firstAt := map[uint64]*record.Answer{}
+	for _, answers := range r.answers {
+		for _, answer := range answers {
+			if !answer.Proven() {
+				continue
+			}
+			if firstAt[answer.Height] == nil {
+				firstAt[answer.Height] = answer
+			}
+			if against := r.contradiction(answer, firstAt[answer.Height]); t.fails(against != "") {
+				t.example("%s, but %s", describeAnswer(answer), against)
+			}
+		}
+	}
+	// A fork that any one node reports is a reversal, even if most never saw it.
+	for index := range r.record.Observations {
+		report := &r.record.Observations[index]
+		if answer := firstAt[report.Height]; answer != nil && report.Status == record.Final && t.fails(report.BlockHash != answer.BlockHash) {
+			t.example("%s, but %s", describeAnswer(answer), describeReport(report))
+		}
+	}
+}
+
+// contradiction describes another answer that can't be true if this one is.
+func (r *run) contradiction(answer, sameHeight *record.Answer) string {
+	if first := r.answers[answer.Row][0]; !agree(first, answer) {
+		return "earlier " + describeAnswer(first)
+	}
+	if sameHeight.BlockHash != answer.BlockHash {
+		return describeAnswer(sameHeight)
+	}
+	return ""
+}

@@ -1,0 +1,171 @@
+package audit
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"math"
+	"math/big"
+	"slices"
+	"strings"
+
+	"github.com/tidewater-clearing/tidewater/internal/lab/bench/record"
+)
+
+// replay executes the receipts again in the chain's order, on a naive ledger.
+// It follows the outcomes that were given, so one wrong outcome counts once.
+type replay struct {
+	books books
+	// doubts are valid orders without a receipt, by when they were first due.
+	// From then on each may or may not have settled.
+	doubts []*order
+	// statements are yet to be compared, by height.
+	statements []record.Statement
+
+	outcomes, overdrafts, positions Tally
+}
+
+func (r *run) replay() *replay {
+	p := &replay{books: r.openBooks(), doubts: r.doubts(), statements: r.closingStatements()}
+	if len(p.doubts) > 0 {
+		p.outcomes.Note = fmt.Sprintf("allowing for %d unanswered instructions, which may have settled", len(p.doubts))
+	}
+	for index, o := range r.executed {
+		if o.answer.Height <= r.past {
+			continue
+		}
+		p.admitDoubts(o.answer.Answered + reportSkew)
+		p.compareStatements(o.answer.Height - 1)
+		if index > 0 && inChainOrder(r.executed[index-1], o) == 0 && p.outcomes.fails(true) {
+			p.outcomes.example("%s, and so was row %d", describeAnswer(o.answer), r.executed[index-1].row)
+		}
+		p.execute(o, r.mayHaveExpired(o.answer))
+	}
+	p.admitDoubts(never)
+	p.compareStatements(math.MaxUint64)
+	return p
+}
+
+func (r *run) doubts() (doubts []*order) {
+	for row, o := range r.orders {
+		if o.row == row && o.answer == nil && wellFormed(o.Transfer) {
+			doubts = append(doubts, o)
+		}
+	}
+	slices.SortFunc(doubts, func(a, b *order) int { return cmp.Compare(a.first, b.first) })
+	return doubts
+}
+
+func (r *run) closingStatements() []record.Statement {
+	statements := slices.DeleteFunc(slices.Clone(r.record.Statements), func(s record.Statement) bool { return s.Before })
+	slices.SortFunc(statements, func(a, b record.Statement) int { return cmp.Compare(a.Height, b.Height) })
+	return statements
+}
+
+func (r *run) mayHaveExpired(answer *record.Answer) bool {
+	return answer.Reason == expired && slices.ContainsFunc(r.record.Runs, func(machine record.Run) bool {
+		return machine.Expiry != 0 && machine.Expiry < machine.Start+int64(answer.Answered)+int64(machine.Parameters.ClockTolerance)
+	})
+}
+
+func (p *replay) admitDoubts(dueBy millis) {
+	for ; len(p.doubts) > 0 && p.doubts[0].first <= dueBy; p.doubts = p.doubts[1:] {
+		for _, leg := range p.books.legs(p.doubts[0].Terms) {
+			leg.mayMove()
+		}
+	}
+}
+
+func (p *replay) execute(o *order, expired bool) {
+	if o.answer.Reason == refUsed || expired {
+		return // Neither depends on positions.
+	}
+	legs := p.books.legs(o.Terms)
+	given, allowed := cmp.Or(o.answer.Reason, string(o.answer.Outcome)), possibleOutcomes(legs)
+	if p.outcomes.fails(!slices.Contains(allowed, given)) {
+		p.outcomes.example("%s, but the rules give %s", describeAnswer(o.answer), strings.Join(allowed, " or "))
+	}
+	if o.answer.Outcome != record.Settled {
+		return
+	}
+	for _, leg := range legs {
+		if p.overdrafts.fails(leg.mustBeShort()) {
+			p.overdrafts.example("%s, taking %v from a position of %v", describeAnswer(o.answer), leg.units, leg.from)
+		}
+		leg.move()
+	}
+}
+
+// possibleOutcomes has a single entry, unless positions are in doubt.
+func possibleOutcomes(legs []leg) (outcomes []string) {
+	for _, leg := range legs {
+		if leg.mayBeShort() {
+			outcomes = append(outcomes, leg.shortage)
+		}
+		if leg.mustBeShort() {
+			return outcomes
+		}
+	}
+	if slices.ContainsFunc(legs, leg.mayOverflow) {
+		outcomes = append(outcomes, wouldOverflow)
+	}
+	if slices.ContainsFunc(legs, leg.mustOverflow) {
+		return outcomes
+	}
+	return append(outcomes, string(record.Settled))
+}
+
+func (p *replay) compareStatements(upToHeight uint64) {
+	for ; len(p.statements) > 0 && p.statements[0].Height <= upToHeight; p.statements = p.statements[1:] {
+		statement := p.statements[0]
+		p.books.read(statement, func(slot slot, held *position, stated uint64) {
+			if p.positions.fails(!held.mayHold(stated)) {
+				p.positions.example("at height %d account %d/%d is said to hold %d of %s, but the receipts give %v",
+					statement.Height, statement.Member, slot.account, stated, slot.asset, held)
+			}
+		})
+	}
+}
+
+// checkConservation adds up the statements, with no help from the receipts.
+func (r *run) checkConservation(t *Tally) {
+	closing, why := r.statementsOfOneMoment()
+	if t.Note = why; why != "" {
+		return
+	}
+	books, growth := r.openBooks(), map[string]*big.Int{}
+	for _, statement := range closing {
+		books.read(statement, func(slot slot, opening *position, stated uint64) {
+			if growth[slot.asset] == nil {
+				growth[slot.asset] = new(big.Int)
+			}
+			sum := growth[slot.asset]
+			sum.Add(sum, whole(stated)).Sub(sum, &opening.most)
+		})
+	}
+	for _, asset := range slices.Sorted(maps.Keys(growth)) {
+		if t.fails(growth[asset].Sign() != 0) {
+			t.example("the supply of %s changed by %v", asset, growth[asset])
+		}
+	}
+}
+
+// statementsOfOneMoment returns each member's last, or why they can't be added up.
+func (r *run) statementsOfOneMoment() (last map[uint64]record.Statement, why string) {
+	last = map[uint64]record.Statement{}
+	for _, statement := range r.closingStatements() {
+		last[statement.Member] = statement
+	}
+	if len(last) < len(r.workload.Members()) {
+		return nil, "not every member has a closing statement"
+	}
+	var lowest, highest uint64 = math.MaxUint64, 0
+	for _, statement := range last {
+		lowest, highest = min(lowest, statement.Height), max(highest, statement.Height)
+	}
+	between := func(o *order) bool { return o.answer.Height > lowest && o.answer.Height <= highest }
+	if lowest < highest && (slices.ContainsFunc(r.executed, between) || len(r.doubts()) > 0) {
+		return nil, "transfers may have settled between the statements"
+	}
+	return last, ""
+}

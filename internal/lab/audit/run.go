@@ -1,0 +1,249 @@
+package audit
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"sync"
+
+	"github.com/tidewater-clearing/tidewater/internal/lab/bench/record"
+	"github.com/tidewater-clearing/tidewater/internal/lab/workload"
+)
+
+type millis = workload.Millis
+
+// never is the time of what did not happen.
+const never millis = math.MaxInt64
+
+// run is a workload and its record, arranged for the checks.
+type run struct {
+	workload *workload.Workload
+	record   *record.Record
+	// faults are the workload's, and then those from outside.
+	faults []workload.Fault
+	// past is the height that the chain had before the load, if it had a past.
+	past uint64
+
+	// answers holds each row's, earliest first. A row has several if its desk
+	// lost power and sent it again.
+	answers [][]*record.Answer
+	// orders holds each row's. Retries share one.
+	orders []*order
+	// executed holds the orders that have a receipt, in the chain's order.
+	executed []*order
+	// reports holds each validator's, in order.
+	reports [][]*record.Observation
+	// finals holds the first that was heard of the final block at each height.
+	finals   map[uint64]*record.Observation
+	receipts []keptReceipt
+	timeline *timeline
+	replayed func() *replay
+}
+
+// order is one instruction, however often it was sent.
+type order struct {
+	*workload.Transfer
+	row int
+	// first is when its earliest row was due.
+	first millis
+	// answer is the earliest that came with a receipt, if any did.
+	answer *record.Answer
+	// rival is the next order with the same sender and ref. They form a ring.
+	rival *order
+}
+
+func newRun(played *workload.Workload, recorded *record.Record, outside []workload.Fault) (r *run, err error) {
+	r = &run{workload: played, record: recorded, faults: slices.Concat(played.Faults, outside)}
+	if err := r.validate(); err != nil {
+		return nil, err
+	}
+	if r.receipts, err = r.verifyReceipts(); err != nil {
+		return nil, err
+	}
+	for _, statement := range recorded.Statements {
+		if statement.Before {
+			r.past = max(r.past, statement.Height)
+		}
+	}
+	r.arrangeAnswers()
+	r.arrangeOrders()
+	r.arrangeReports()
+	r.timeline = newTimeline(played, r.faults, recorded.Events)
+	r.replayed = sync.OnceValue(r.replay)
+	return r, nil
+}
+
+// validate makes sure that every number in the record names something.
+func (r *run) validate() (err error) {
+	rows, validators := len(r.workload.Transfers), len(r.workload.Validators)
+	if len(r.record.Runs) == 0 || r.record.Runs[0].Rows != rows {
+		return errors.New("the record is not of this workload: the number of rows differs")
+	}
+	exist := func(what string, count int, numbers ...int) {
+		for _, number := range numbers {
+			if err == nil && (number < 0 || number >= count) {
+				err = fmt.Errorf("the workload has no %s %d", what, number)
+			}
+		}
+	}
+	for _, machine := range r.record.Runs {
+		exist("validator", validators, machine.Validators...)
+	}
+	for _, answer := range r.record.Answers {
+		exist("row", rows, answer.Row)
+	}
+	for _, kept := range r.record.Receipts {
+		exist("row", rows, kept.Row)
+	}
+	for _, report := range r.record.Observations {
+		exist("validator", validators, report.Validator)
+	}
+	for _, event := range r.record.Events {
+		if exist("validator", validators, event.Validators...); event.Kind == record.Played {
+			exist("fault", len(r.workload.Faults), event.Fault)
+		}
+	}
+	for _, fault := range r.faults {
+		exist("validator", validators, slices.Concat(fault.Validators, slices.Concat(fault.Sides...))...)
+	}
+	return err
+}
+
+func (r *run) arrangeAnswers() {
+	r.answers = make([][]*record.Answer, len(r.workload.Transfers))
+	for index := range r.record.Answers {
+		if answer := &r.record.Answers[index]; answer.Proven() || answer.Outcome == record.Rejected {
+			r.answers[answer.Row] = append(r.answers[answer.Row], answer)
+		}
+	}
+	for _, answers := range r.answers {
+		slices.SortStableFunc(answers, func(a, b *record.Answer) int { return cmp.Compare(a.Answered, b.Answered) })
+	}
+}
+
+func (r *run) arrangeOrders() {
+	type name struct {
+		sender uint64
+		ref    string
+	}
+	rings := make(map[name]*order, len(r.workload.Transfers))
+	r.orders = make([]*order, len(r.workload.Transfers))
+	for row := range r.workload.Transfers {
+		transfer := &r.workload.Transfers[row]
+		name := name{transfer.From.Member, transfer.Ref}
+		o := join(rings[name], &order{Transfer: transfer, row: row, first: transfer.At})
+		rings[name], r.orders[row], o.first = o, o, min(o.first, transfer.At)
+		if answer := r.confirmation(row); answer != nil && (o.answer == nil || answer.Answered < o.answer.Answered) {
+			o.answer = answer
+		}
+	}
+	for row, o := range r.orders {
+		if o.row == row && o.answer != nil {
+			r.executed = append(r.executed, o)
+		}
+	}
+	slices.SortFunc(r.executed, inChainOrder)
+}
+
+// join returns the ring's order with the newcomer's terms, adding it if there is none.
+func join(ring, newcomer *order) *order {
+	if ring == nil {
+		newcomer.rival = newcomer
+		return newcomer
+	}
+	for o := ring.rival; ; o = o.rival {
+		if o.Terms == newcomer.Terms {
+			return o
+		}
+		if o == ring {
+			ring.rival, newcomer.rival = newcomer, ring.rival
+			return newcomer
+		}
+	}
+}
+
+func inChainOrder(a, b *order) int {
+	return cmp.Or(cmp.Compare(a.answer.Height, b.answer.Height), cmp.Compare(a.answer.Order, b.answer.Order))
+}
+
+// confirmation is the row's first answer with a receipt, or nil.
+func (r *run) confirmation(row int) *record.Answer {
+	for _, answer := range r.answers[row] {
+		if answer.Proven() {
+			return answer
+		}
+	}
+	return nil
+}
+
+func (r *run) arrangeReports() {
+	r.reports = make([][]*record.Observation, len(r.workload.Validators))
+	r.finals = map[uint64]*record.Observation{}
+	for index := range r.record.Observations {
+		report := &r.record.Observations[index]
+		r.reports[report.Validator] = append(r.reports[report.Validator], report)
+		if first := r.finals[report.Height]; report.Status == record.Final && (first == nil || report.At < first.At) {
+			r.finals[report.Height] = report
+		}
+	}
+	for _, reports := range r.reports {
+		slices.SortStableFunc(reports, func(a, b *record.Observation) int { return cmp.Compare(a.At, b.At) })
+	}
+}
+
+// gaps says what is missing, most likely since a machine's record was not gathered.
+func (r *run) gaps() (gaps []string) {
+	lack := func(missing, of int, what string) {
+		if missing > 0 {
+			gaps = append(gaps, fmt.Sprintf("%d of %d %s", missing, of, what))
+		}
+	}
+	silent := 0
+	for _, reports := range r.reports {
+		if len(reports) == 0 {
+			silent++
+		}
+	}
+	lack(silent, len(r.reports), "validators reported no block")
+	played, listed := map[int]bool{}, map[uint64]bool{}
+	for _, event := range r.record.Events {
+		if event.Kind == record.Played {
+			played[event.Fault] = true
+		}
+	}
+	lack(len(r.workload.Faults)-len(played), len(r.workload.Faults), "faults are not recorded as played, and are taken as played on time")
+	for _, statement := range r.record.Statements {
+		if !statement.Before {
+			listed[statement.Member] = true
+		}
+	}
+	members := len(r.workload.Members())
+	lack(members-len(listed), members, "members have no closing statement")
+	return gaps
+}
+
+// seconds writes a time on the workload's clock, or a span of it.
+func seconds(at millis) string {
+	if at == never {
+		return "never"
+	}
+	return fmt.Sprintf("%.2f s", at.Duration().Seconds())
+}
+
+func describeAnswer(answer *record.Answer) string {
+	outcome := string(answer.Outcome)
+	if answer.Reason != "" {
+		outcome += " (" + answer.Reason + ")"
+	}
+	if answer.Proven() {
+		outcome += fmt.Sprintf(" in block %.12s at height %d, place %d", answer.BlockHash.String(), answer.Height, answer.Order)
+	}
+	return fmt.Sprintf("row %d was %s", answer.Row, outcome)
+}
+
+func describeReport(report *record.Observation) string {
+	return fmt.Sprintf("at %s validator %d reported %s block %.12s, height %d, iteration %d",
+		seconds(report.At), report.Validator, report.Status, report.BlockHash.String(), report.Height, report.Iteration)
+}

@@ -1,0 +1,213 @@
+package audit
+
+import (
+	"encoding/json"
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/tidewater-clearing/tidewater/genesis"
+	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/internal/lab/bench/record"
+	"github.com/tidewater-clearing/tidewater/internal/lab/workload"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/chain/chaintest"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/merkle"
+	"github.com/tidewater-clearing/tidewater/receipt"
+)
+
+const bond = "US0378331005"
+
+// Row n is due at n seconds. These rows are not plain trades.
+const (
+	rowWithReceipt = 2
+	rowOfRetry     = 5 // of row 3
+	rowOfRefReuse  = 7 // of row 3's
+	rowOverdrawn   = 8
+	rowUnpaid      = 9
+	rowMalformed   = 11
+	rowCount       = 120
+	tradeCount     = rowCount - 5
+)
+
+// story is a sound run that exercises every promise, for tests to doctor.
+// Validator 3, with 66% of stake, is always there. The others leave one by one:
+// 70% remains from 10 s, 67% from 30 s, and no quorum from 50 s until 60 s.
+// From 90 s, 30% equivocates.
+type story struct {
+	workload workload.Workload
+	record.Record
+	outside []workload.Fault
+	hashes  map[uint64]genesis.Hash
+}
+
+func newStory(t *testing.T) *story {
+	s := &story{hashes: map[uint64]genesis.Hash{}}
+	for _, stake := range []uint64{30, 3, 1, 66} {
+		s.workload.Validators = append(s.workload.Validators, workload.Validator{Stake: stake})
+	}
+	s.writeRows()
+	s.writeFaults()
+	s.writeReceipt(t)
+	s.writeBlocks()
+	return s
+}
+
+var seller, buyer = workload.Account{Member: 1, Number: 10}, workload.Account{Member: 2, Number: 20}
+
+func (s *story) writeRows() {
+	s.workload.Holdings = []workload.Holding{{Account: seller, Asset: bond, Quantity: 1000}, {Account: buyer, Asset: "USD", Quantity: 1000}}
+	rows := make([]workload.Transfer, rowCount)
+	for row := range rows {
+		rows[row] = workload.Transfer{At: millis(row) * 1000, Ref: fmt.Sprint("T-", row), Terms: workload.Terms{
+			Kind: workload.DVP, From: seller, To: buyer, ISIN: bond, Quantity: 1, Currency: "USD", Amount: 2,
+		}}
+	}
+	rows[rowOfRetry].Ref = "T-3"
+	rows[rowOfRefReuse].Ref, rows[rowOfRefReuse].Quantity = "T-3", 2
+	rows[rowOverdrawn].Quantity = 1000
+	rows[rowUnpaid].Amount = 1000
+	rows[rowMalformed].ISIN = "US0378331006"
+	s.workload.Transfers = rows
+	s.Statements = []record.Statement{
+		{Member: 1, Height: 99, Changed: []record.Position{{Account: 10, Asset: bond, Quantity: 1000 - tradeCount}, {Account: 10, Asset: "USD", Quantity: 2 * tradeCount}}},
+		{Member: 2, Height: 99, Changed: []record.Position{{Account: 20, Asset: bond, Quantity: tradeCount}, {Account: 20, Asset: "USD", Quantity: 1000 - 2*tradeCount}}},
+	}
+}
+
+func (s *story) writeFaults() {
+	s.workload.Faults = []workload.Fault{
+		{At: 10_000, Action: workload.Kill, Validators: []int{0}},
+		{At: 30_000, Action: workload.Kill, Validators: []int{1}},
+		{At: 50_000, Action: workload.Kill, Validators: []int{2}, PowerLoss: true},
+		{At: 60_000, Action: workload.RestartEmptyDisk, Validators: []int{0}},
+		{At: 60_000, Action: workload.Restart, Validators: []int{1, 2}},
+		{At: 90_000, Action: workload.Byzantine, Validators: []int{0}, Behaviour: workload.Equivocate},
+	}
+	for index, fault := range s.workload.Faults {
+		s.Events = append(s.Events, record.Event{At: fault.At + 20, Kind: record.Played, Fault: index})
+	}
+	s.Events = append(s.Events,
+		record.Event{At: 61_000, Kind: record.Voting, Validators: []int{1, 2}},
+		record.Event{At: 66_000, Kind: record.Voting, Validators: []int{0}},
+		record.Event{At: 125_000, Kind: record.Accused, Validators: []int{0}})
+}
+
+// writeReceipt makes the first two blocks real, and proves one row of the second.
+func (s *story) writeReceipt(t *testing.T) {
+	network, row := chaintest.New(t, s.workload.Stakes()), s.workload.Transfers[rowWithReceipt]
+	in := instruction.Instruction{
+		Kind: instruction.DVP, Ref: row.Ref, Expiry: 1, From: instruction.Account(row.From), To: instruction.Account(row.To),
+		ISIN: row.ISIN, Quantity: row.Quantity, Currency: row.Currency, Amount: row.Amount,
+		Signatures: []instruction.Signature{{Member: 1}, {Member: 2}},
+	}
+	leaf := instruction.AppendLeaf(nil, in.AppendBody(nil), instruction.Settled)
+	first := network.Child(network.Origin.Block, chain.Results{})
+	second := network.Child(first, chain.Results{})
+	finality := network.Finalize(second, network.Child(second, chain.Results{Outcomes: merkle.Leaf(leaf)})).Finality
+	s.hashes[1], s.hashes[2] = first.Hash(), second.Hash()
+	s.Receipts = []record.Receipt{{Row: rowWithReceipt, Receipt: receipt.Join(finality.Append(nil), receipt.AppendInclusion(nil, leaf, 0, 1, nil))}}
+	s.Runs = []record.Run{{ChainID: network.ID, Rows: rowCount, Expiry: 1 << 40, Validators: []int{0, 1, 2, 3}}}
+	var err error
+	if s.Genesis, err = json.Marshal(network.Genesis); err != nil {
+		t.Fatal(err)
+	}
+}
+
+// writeBlocks attests a block every 2 s but for the stall, with the rows that
+// are due. That makes the block before it final.
+func (s *story) writeBlocks() {
+	var height uint64
+	var last millis
+	for now := millis(2000); now <= 122_000; now += 2000 {
+		if now >= 50_000 && now <= 60_000 {
+			continue
+		}
+		if height++; height > 2 {
+			s.hashes[height] = genesis.Hash{byte(height)}
+		}
+		if height == 10 {
+			s.Observations = append(s.Observations, record.Observation{At: now, Validator: 3, Status: record.Attested, Height: 10, Iteration: 2, BlockHash: fork})
+		}
+		s.report(now+100, record.Attested, height)
+		if height > 1 {
+			s.report(now+150, record.Final, height-1)
+			s.answerUntil(last, now+200, height-1)
+		}
+		last = now
+	}
+}
+
+// fork is a block that is not in the final chain.
+var fork = genesis.Hash{0xf0, 0x0f}
+
+// report gives every fifth height iteration 1.
+func (s *story) report(at millis, status record.Status, height uint64) {
+	for validator, leaves := range []millis{10_000, 30_000, 50_000, never} {
+		if at < leaves || at > 60_000 && (validator > 0 || at < 90_000) {
+			report := record.Observation{At: at, Validator: validator, Status: status, Height: height, BlockHash: s.hashes[height]}
+			if height%5 == 0 {
+				report.Iteration = 1
+			}
+			s.Observations = append(s.Observations, report)
+		}
+	}
+}
+
+func (s *story) answerUntil(due, now millis, height uint64) {
+	refusals := map[int]string{rowOfRefReuse: "ref already used", rowOverdrawn: "short of securities", rowUnpaid: "short of cash"}
+	for place := uint32(0); len(s.Answers) < rowCount && s.workload.Transfers[len(s.Answers)].At < due; place++ {
+		row := len(s.Answers)
+		answer := record.Answer{Row: row, Sent: s.workload.Transfers[row].At, Answered: now, Outcome: record.Settled}
+		answer.Place = record.Place{Height: height, Order: place, BlockHash: s.hashes[height]}
+		switch {
+		case row == rowOfRetry:
+			answer.Place = s.Answers[3].Place
+		case row == rowMalformed:
+			answer.Outcome, answer.Place = record.Rejected, record.Place{}
+		case refusals[row] != "":
+			answer.Outcome, answer.Reason = record.Refused, refusals[row]
+		}
+		s.Answers = append(s.Answers, answer)
+	}
+}
+
+func (s *story) reported(validator int, status record.Status, height uint64) *record.Observation {
+	return &s.Observations[slices.IndexFunc(s.Observations, func(report record.Observation) bool {
+		return report.Validator == validator && report.Status == status && report.Height == height
+	})]
+}
+
+// reportAgain adds a doctored copy of a report.
+func (s *story) reportAgain(report *record.Observation, at millis, doctors ...func(*record.Observation)) {
+	again := *report
+	again.At = at
+	for _, doctor := range doctors {
+		doctor(&again)
+	}
+	s.Observations = append(s.Observations, again)
+}
+
+// holdBack delays the answers that came within a span until its end.
+func (s *story) holdBack(from, until millis) {
+	for row := range s.Answers {
+		if answer := &s.Answers[row]; (span{from, until}).holds(answer.Answered) {
+			answer.Answered = until
+		}
+	}
+}
+
+func (s *story) forget(row int) { s.Answers[row] = record.Answer{Row: row, Outcome: record.Unknown} }
+
+func (s *story) drop(kind record.EventKind, at millis) {
+	s.Events = slices.DeleteFunc(s.Events, func(event record.Event) bool { return event.Kind == kind && event.At == at })
+}
+
+func (s *story) audit(t *testing.T) *Findings {
+	t.Helper()
+	findings, err := Check(&s.workload, &s.Record, s.outside)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return findings
+}

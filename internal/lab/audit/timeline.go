@@ -1,0 +1,139 @@
+package audit
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/tidewater-clearing/tidewater/internal/lab/bench/record"
+	"github.com/tidewater-clearing/tidewater/internal/lab/workload"
+)
+
+// patience is how long after the last row the bench still listens.
+const patience millis = 30_000
+
+// timeline says how much stake was connected at each moment. It works that out
+// from the faults, and not from what nodes say of the network.
+//
+// A fault takes effect some time between when it is due and when the last
+// machine has played it. Meanwhile its validators count as absent for the
+// promises of progress, and as present for the promise to stall.
+type timeline struct {
+	periods []period
+	total   uint64
+	// lives holds every restart of every validator.
+	lives []*life
+	// misbehaved holds those that were ever told to sign what they should not.
+	misbehaved map[int]bool
+}
+
+type span struct{ from, until millis }
+
+// period is a span in which nothing changes.
+type period struct {
+	span
+	// voting is the most honest stake that is surely connected and voting.
+	voting uint64
+	// able adds those who have restarted on their own disks, and so need
+	// nobody's help to vote again.
+	able uint64
+	// possible is the most stake that could sign one certificate.
+	possible uint64
+
+	attacked, partitioned bool
+}
+
+// life is one validator's, from a restart until it is next killed.
+type life struct {
+	validator int
+	span
+	lostDisk bool
+	// voted is when it first said that it votes.
+	voted millis
+	// waited is for how long it did not, though it could reach a quorum.
+	waited millis
+}
+
+// change is a step of the world's story.
+type change struct {
+	at    millis
+	apply func(*world)
+}
+
+func newTimeline(played *workload.Workload, faults []workload.Fault, events []record.Event) *timeline {
+	w := newWorld(played.Stakes())
+	end, now := played.LastRow()+patience, millis(0)
+	for _, change := range changesOf(faults, events) {
+		if until := min(change.at, end); until > now {
+			w.pass(span{now, until})
+			now = until
+		}
+		change.apply(w)
+	}
+	if end > now {
+		w.pass(span{now, end})
+	}
+	return &w.timeline
+}
+
+func changesOf(faults []workload.Fault, events []record.Event) (changes []change) {
+	done, chosen := map[int]millis{}, map[int][]int{}
+	for _, event := range events {
+		switch event.Kind {
+		case record.Played:
+			done[event.Fault] = max(done[event.Fault], event.At)
+			chosen[event.Fault] = append(chosen[event.Fault], event.Validators...)
+		case record.Voting:
+			changes = append(changes, change{event.At, func(w *world) { w.vote(event.Validators, event.At) }})
+		}
+	}
+	for index, fault := range faults {
+		if fault.RolesFirst && len(chosen[index]) > 0 {
+			fault.Validators = slices.Compact(slices.Sorted(slices.Values(chosen[index])))
+		}
+		var finish func()
+		changes = append(changes,
+			change{fault.At, func(w *world) { finish = w.begin(fault) }},
+			change{max(fault.At, done[index]), func(*world) { finish() }})
+	}
+	slices.SortStableFunc(changes, func(a, b change) int { return cmp.Compare(a.at, b.at) })
+	return changes
+}
+
+// spans returns the longest spans during which something holds.
+func (t *timeline) spans(holds func(period) bool) (spans []span) {
+	for _, p := range t.periods {
+		if !holds(p) {
+			continue
+		}
+		if last := len(spans) - 1; last >= 0 && spans[last].until == p.from {
+			spans[last].until = p.until
+		} else {
+			spans = append(spans, p.span)
+		}
+	}
+	return spans
+}
+
+// firstRoom returns the start of the first stretch of this length that lies
+// within one of the spans and not before a time, or never.
+func firstRoom(spans []span, notBefore, length millis) millis {
+	for _, s := range spans {
+		if from := max(s.from, notBefore); from+length <= s.until {
+			return from
+		}
+	}
+	return never
+}
+
+func (s span) holds(at millis) bool     { return s.from <= at && at < s.until }
+func (s span) overlaps(other span) bool { return s.from < other.until && other.from < s.until }
+
+func (t *timeline) isQuorum(stake uint64) bool { return t.compare(stake, 2, 3) > 0 }
+
+func (t *timeline) isSeventyPercent(stake uint64) bool { return t.compare(stake, 7, 10) >= 0 }
+
+// compare holds stake against a fraction of the total, exactly.
+func (t *timeline) compare(stake, numerator, denominator uint64) int {
+	held, needed := whole(stake), whole(t.total)
+	return held.Mul(held, whole(denominator)).Cmp(needed.Mul(needed, whole(numerator)))
+}

@@ -1,0 +1,173 @@
+package audit
+
+import (
+	"slices"
+
+	"github.com/tidewater-clearing/tidewater/internal/lab/workload"
+)
+
+// world goes through the faults in order, and writes the timeline.
+type world struct {
+	timeline
+	validators []validator
+	// partitions are those that may be in force: the last one played, and any
+	// being played. A whole network is a partition with no sides.
+	partitions []*partition
+}
+
+type validator struct {
+	stake                  uint64
+	down, paused, attacker bool
+	// returning is from a restart until it votes. If its disk was lost, that
+	// stays so through further restarts.
+	returning, lostDisk bool
+	// changing counts the faults that are being played on it.
+	changing int
+	life     *life
+}
+
+type partition struct {
+	// sideOf leaves out those who reach everyone.
+	sideOf map[int]int
+}
+
+func newWorld(stakes []uint64) *world {
+	w := &world{partitions: []*partition{{}}}
+	w.misbehaved = map[int]bool{}
+	for _, stake := range stakes {
+		w.validators = append(w.validators, validator{stake: stake})
+		w.total += stake
+	}
+	return w
+}
+
+// begin starts to play a fault, and returns what finishes it.
+func (w *world) begin(fault workload.Fault) (finish func()) {
+	if fault.Action == workload.Partition || fault.Action == workload.Heal {
+		return w.beginPartition(fault)
+	}
+	var changing []*validator
+	for _, number := range fault.Validators {
+		v := &w.validators[number]
+		wasAwake := v.awake()
+		if w.suffer(number, fault); wasAwake != v.awake() {
+			v.changing++
+			changing = append(changing, v)
+		}
+	}
+	return func() {
+		for _, v := range changing {
+			v.changing--
+		}
+	}
+}
+
+func (w *world) suffer(number int, fault workload.Fault) {
+	v, restarts := &w.validators[number], fault.Action.Restarts()
+	switch {
+	case fault.Action == workload.Kill || restarts:
+		if v.life != nil {
+			v.life.until, v.life = fault.At, nil
+		}
+		v.down, v.paused, v.attacker = !restarts, false, false
+	case fault.Action == workload.Pause || fault.Action == workload.Resume:
+		v.paused = fault.Action == workload.Pause
+	case fault.Action == workload.Byzantine:
+		v.attacker = true
+		if fault.Behaviour == workload.Equivocate || fault.Behaviour == workload.LieAndFlood {
+			w.misbehaved[number] = true
+		}
+	}
+	if restarts {
+		v.life = &life{validator: number, span: span{fault.At, never}, lostDisk: fault.Action != workload.Restart, voted: never}
+		v.returning, v.lostDisk = true, v.lostDisk || v.life.lostDisk
+		w.lives = append(w.lives, v.life)
+	}
+}
+
+func (w *world) beginPartition(fault workload.Fault) (finish func()) {
+	next := &partition{sideOf: map[int]int{}}
+	for side, members := range fault.Sides {
+		// Nothing is signed without a round trip, so one way is as bad as both.
+		// But it cuts only the first two sides apart.
+		if fault.OneWay && side >= 2 {
+			break
+		}
+		for _, number := range members {
+			next.sideOf[number] = side
+		}
+	}
+	w.partitions = append(w.partitions, next)
+	return func() { w.partitions = w.partitions[max(0, slices.Index(w.partitions, next)):] }
+}
+
+func (w *world) vote(numbers []int, at millis) {
+	for _, number := range numbers {
+		if v := &w.validators[number]; v.life != nil && v.returning {
+			v.returning, v.lostDisk, v.life.voted = false, false, at
+		}
+	}
+}
+
+// pass adds a period in which the world stays as it is.
+func (w *world) pass(s span) {
+	p := period{span: s, voting: w.total, able: w.total}
+	for _, partition := range w.partitions {
+		p.voting = min(p.voting, w.clique(partition, func(v *validator) bool { return v.sound() && !v.returning }))
+		p.able = min(p.able, w.clique(partition, func(v *validator) bool { return v.sound() && !v.lostDisk }))
+		p.possible = max(p.possible, w.reach(partition))
+		p.partitioned = p.partitioned || len(partition.sideOf) > 0
+	}
+	couldReturn := w.isQuorum(p.able) && !p.partitioned
+	for _, v := range w.validators {
+		p.attacked = p.attacked || v.attacker
+		if v.returning && v.sound() && couldReturn {
+			v.life.waited += s.until - s.from
+		}
+	}
+	w.periods = append(w.periods, p)
+}
+
+func (v *validator) awake() bool { return !v.down && !v.paused }
+
+// sound means surely awake, and honest.
+func (v *validator) sound() bool { return v.awake() && v.changing == 0 && !v.attacker }
+
+// clique is the most counted stake of which all reach each other directly.
+func (w *world) clique(p *partition, counted func(*validator) bool) uint64 {
+	sides, bridges := w.divide(p, counted)
+	return bridges + slices.Max(sides)
+}
+
+// reach is the most stake that may be awake and in touch, even through others.
+func (w *world) reach(p *partition) uint64 {
+	sides, bridges := w.divide(p, func(v *validator) bool { return v.awake() || v.changing > 0 })
+	if bridges == 0 {
+		return slices.Max(sides)
+	}
+	for _, stake := range sides {
+		bridges += stake
+	}
+	return bridges
+}
+
+// divide adds up the counted stake on each side, and on none.
+func (w *world) divide(p *partition, counted func(*validator) bool) (sides []uint64, bridges uint64) {
+	sides = []uint64{0}
+	for number := range w.validators {
+		v := &w.validators[number]
+		if !counted(v) {
+			continue
+		}
+		side, placed := p.sideOf[number]
+		if !placed {
+			bridges += v.stake
+			continue
+		}
+		for len(sides) <= side {
+			sides = append(sides, 0)
+		}
+		sides[side] += v.stake
+	}
+	return sides, bridges
+}

@@ -1,0 +1,176 @@
+// Package bench plays a workload: it starts the validators, sends each transfer
+// on time through the public client, plays each fault, and records all that
+// happens. Package report draws the conclusions.
+//
+// A run on many machines is this same run on each of them, at an agreed time.
+// The machines never talk to each other except as validators and desks: each
+// works out its share from the workload and the list of hosts.
+package bench
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"io"
+	"os"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/tidewater-clearing/tidewater/client"
+	"github.com/tidewater-clearing/tidewater/internal/devnet"
+	"github.com/tidewater-clearing/tidewater/internal/lab/bench/record"
+	"github.com/tidewater-clearing/tidewater/internal/lab/bench/report"
+	"github.com/tidewater-clearing/tidewater/internal/lab/workload"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
+)
+
+// Options say what to play, and where.
+type Options struct {
+	// Devnet holds the workload and describes the network to start. If its Dir
+	// is empty, the network's files last only as long as the run.
+	Devnet devnet.Options
+	// Attach, if set, is the directory of a running network to use instead.
+	Attach string
+	// StartAt is zero on the workload's clock. Many machines need it; one
+	// starts as soon as all its validators vote.
+	StartAt time.Time
+	Out     string
+	// Progress is told what is happening.
+	Progress io.Writer
+}
+
+// run is one machine's part in playing a workload.
+type run struct {
+	Options
+	workload *workload.Workload
+	rows     int
+	lastRow  workload.Millis
+	display  *display
+
+	network devnet.Network
+	chain   *chain.Network
+	cluster *devnet.Cluster // has no validators if attached
+	client  *client.Client
+	desk    *desk // nil on a machine that sends nothing
+	watched []*watcher
+
+	// fail ends the run early.
+	fail   context.CancelCauseFunc
+	start  time.Time
+	record *record.Writer
+	// begun is set once start and record are.
+	begun atomic.Bool
+}
+
+// Run plays this machine's share of the workload, and leaves its record in Out.
+// On a machine that sends nothing, it frees the workload's rows.
+func Run(ctx context.Context, options Options) (err error) {
+	w := options.Devnet.Workload
+	r := &run{Options: options, workload: w, rows: len(w.Transfers), lastRow: w.LastRow(), display: newDisplay(options.Progress)}
+	ctx, r.fail = context.WithCancelCause(ctx)
+	defer r.fail(nil)
+	if err := errors.Join(r.check(), os.MkdirAll(r.Out, 0o755)); err != nil {
+		return err
+	}
+	if r.Devnet.Dir == "" && r.Attach == "" {
+		// Not the system's temporary directory, where syncing may cost nothing.
+		if r.Devnet.Dir, err = os.MkdirTemp(r.Out, "data-"); err != nil {
+			return err
+		}
+		defer os.RemoveAll(r.Devnet.Dir)
+	}
+	if err := r.found(); err != nil {
+		return err
+	}
+	defer r.cluster.Close()
+	if err := r.connect(); err != nil {
+		return err
+	}
+	defer r.client.Close()
+	if err := r.prepare(ctx); err != nil {
+		return cmp.Or(context.Cause(ctx), err)
+	}
+	r.play(ctx)
+	r.client.Close()
+	r.cluster.Close()
+	r.keepLogs()
+	return errors.Join(context.Cause(ctx), r.record.Close())
+}
+
+func (r *run) check() error {
+	switch {
+	case r.Attach != "" && len(r.workload.Faults) > 0:
+		return errors.New("faults cannot be played on a network that is already running")
+	case r.Attach != "" && r.Devnet.Hosts != nil:
+		return errors.New("a network that is already running is loaded from one machine, without hosts")
+	case r.Devnet.Hosts != nil && r.StartAt.IsZero():
+		return errors.New("many machines need a common time to start at")
+	}
+	return nil
+}
+
+// play runs from zero on the workload's clock to the end of the run.
+func (r *run) play(ctx context.Context) {
+	var players, recorders sync.WaitGroup
+	if r.sleepUntil(ctx, 0) != nil {
+		return
+	}
+	recording, stopRecording := context.WithCancel(ctx)
+	for _, watcher := range r.watched {
+		recorders.Go(func() { watcher.watch(recording) })
+	}
+	recorders.Go(func() { r.sampleCosts(recording) })
+	recorders.Go(func() { r.showProgress(recording) })
+	if r.desk != nil {
+		players.Go(func() { r.desk.play(ctx) })
+	}
+	if len(r.cluster.Validators) > 0 {
+		players.Go(func() { r.playFaults(ctx) })
+	}
+	players.Wait()
+	r.linger(ctx)
+	r.gatherEvidence(ctx)
+	stopRecording()
+	recorders.Wait()
+}
+
+// linger gives restarted validators until the end of the grace to vote again. A
+// machine that cannot see the desks stays for as long as any of them may need it.
+func (r *run) linger(ctx context.Context) {
+	end := r.lastRow + report.Grace
+	if r.desk == nil {
+		r.sleepUntil(ctx, end+workload.MillisOf(statementTime))
+	}
+	for r.now() < end && r.anyReturning() && r.sleepUntil(ctx, r.now()+100) == nil {
+	}
+}
+
+func (r *run) keepLogs() {
+	// Many machines' records are to be carried home together.
+	limit := int64(256 << 10)
+	if r.Devnet.Hosts != nil {
+		limit = 12 << 10
+	}
+	for _, validator := range r.cluster.Validators {
+		r.record.Logs.Add(record.Log{Validator: validator.Number, Tail: string(validator.LogTail(limit))})
+	}
+}
+
+func (r *run) now() workload.Millis { return workload.MillisOf(time.Since(r.start)) }
+
+func (r *run) timeOf(at workload.Millis) time.Time { return r.start.Add(at.Duration()) }
+
+func (r *run) sleepUntil(ctx context.Context, at workload.Millis) error {
+	return sleep(ctx, time.Until(r.timeOf(at)))
+}
+
+func sleep(ctx context.Context, duration time.Duration) error {
+	if duration > 0 {
+		select {
+		case <-time.After(duration):
+		case <-ctx.Done():
+		}
+	}
+	return ctx.Err()
+}

@@ -1,0 +1,116 @@
+package bench
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tidewater-clearing/tidewater/client"
+	"github.com/tidewater-clearing/tidewater/internal/lab/bench/record"
+	"github.com/tidewater-clearing/tidewater/internal/lab/workload"
+)
+
+const (
+	// statementTime is how long a desk has to read all its members' positions.
+	statementTime = 15 * time.Second
+	// statementsAtOnce bounds the burden on the nodes that serve them.
+	statementsAtOnce = 4
+)
+
+// warmUp connects to the nodes. If the chain has a past, the workload's holdings
+// are out of date, so it returns the positions that the load will start from.
+func (d *desk) warmUp(ctx context.Context) ([]record.Statement, error) {
+	if d.joinsLate() {
+		return nil, nil
+	}
+	waiting, stop := context.WithDeadline(ctx, d.readyBy())
+	defer stop()
+	err := d.client.Ready(waiting)
+	if err != nil && d.Devnet.Hosts != nil && ctx.Err() == nil {
+		d.display.say("%v", err) // The other machines start regardless.
+		return nil, nil
+	}
+	if err != nil || !d.cluster.Resumed {
+		return nil, err
+	}
+	return d.readPositions(ctx, true)
+}
+
+// readPositions asks only honest nodes, since a statement comes with no proof.
+func (d *desk) readPositions(ctx context.Context, before bool) (statements []record.Statement, err error) {
+	reader, err := client.New(client.Options{Genesis: d.network.Genesis, Nodes: d.network.Nodes(d.neverByzantine())})
+	if err != nil {
+		return nil, err
+	}
+	defer reader.Close()
+	opening := d.openingPositions()
+	ctx, stop := context.WithTimeout(ctx, statementTime)
+	defer stop()
+	var reading errgroup.Group
+	var mutex sync.Mutex
+	reading.SetLimit(statementsAtOnce)
+	for member := range d.members {
+		reading.Go(func() error {
+			read, err := reader.Positions(ctx, d.signers[member])
+			for ; err != nil || read.Height < d.newest.Load(); read, err = reader.Positions(ctx, d.signers[member]) {
+				if sleep(ctx, 100*time.Millisecond) != nil {
+					return cmp.Or(err, ctx.Err())
+				}
+			}
+			statement := record.Statement{Member: member, Before: before, Height: read.Height, Changed: changes(opening[member], read.Positions)}
+			mutex.Lock()
+			defer mutex.Unlock()
+			statements = append(statements, statement)
+			return nil
+		})
+	}
+	err = reading.Wait()
+	return statements, err
+}
+
+func (d *desk) neverByzantine() []int {
+	return slices.DeleteFunc(d.workload.Everyone(), func(validator int) bool {
+		return slices.ContainsFunc(d.workload.Faults, func(fault workload.Fault) bool {
+			return fault.Action == workload.Byzantine && slices.Contains(fault.Validators, validator)
+		})
+	})
+}
+
+func (d *desk) openingPositions() map[uint64][]workload.Holding {
+	opening := map[uint64][]workload.Holding{}
+	for _, holding := range d.workload.Holdings {
+		if member := holding.Account.Member; d.members[member] {
+			opening[member] = append(opening[member], holding)
+		}
+	}
+	return opening
+}
+
+// changes returns the positions that differ from the opening ones.
+func changes(opening []workload.Holding, current []client.Position) (changed []record.Position) {
+	type key struct {
+		account uint64
+		asset   string
+	}
+	opened := make(map[key]uint64, len(opening))
+	for _, holding := range opening {
+		opened[key{holding.Account.Number, holding.Asset}] += holding.Quantity
+	}
+	for _, position := range current {
+		key := key{position.Account, position.Asset}
+		if opened[key] != position.Quantity {
+			changed = append(changed, record.Position(position))
+		}
+		delete(opened, key)
+	}
+	for emptied, quantity := range opened {
+		if quantity > 0 {
+			changed = append(changed, record.Position{Account: emptied.account, Asset: emptied.asset})
+		}
+	}
+	return changed
+}

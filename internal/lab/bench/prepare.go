@@ -1,0 +1,189 @@
+package bench
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"runtime"
+	"runtime/debug"
+	"time"
+
+	"github.com/tidewater-clearing/tidewater/client"
+	"github.com/tidewater-clearing/tidewater/internal/devnet"
+	"github.com/tidewater-clearing/tidewater/internal/lab/bench/record"
+	"github.com/tidewater-clearing/tidewater/internal/lab/workload"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
+)
+
+func (r *run) found() (err error) {
+	if r.Attach == "" {
+		r.display.say("founding a network of %d validators", len(r.workload.Validators))
+		r.Devnet.OnCrash = r.crashed
+		r.cluster, err = devnet.Found(r.Devnet)
+	} else {
+		r.cluster = &devnet.Cluster{Resumed: true}
+		r.cluster.Network, err = devnet.Open(r.Attach)
+	}
+	if err != nil {
+		return err
+	}
+	if r.network = r.cluster.Network; len(r.network.Addresses) != len(r.workload.Validators) {
+		return fmt.Errorf("the network has %d validators, but the workload %d", len(r.network.Addresses), len(r.workload.Validators))
+	}
+	return nil
+}
+
+// crashed ends a run that has not begun. Later it is part of the results.
+func (r *run) crashed(validator *devnet.Validator, err error) {
+	const shownBytes = 2 << 10
+	err = fmt.Errorf("%w; its log ends:\n%s", err, validator.LogTail(shownBytes))
+	if !r.begun.Load() {
+		r.fail(err)
+		return
+	}
+	r.display.say("%v", err)
+	r.record.Events.Add(record.Event{At: r.now(), Kind: record.Crashed, Validators: []int{validator.Number}, Reason: err.Error()})
+}
+
+func (r *run) connect() (err error) {
+	if r.chain, err = chain.NewNetworkWithKeys(r.network.Genesis, nil); err != nil {
+		return err
+	}
+	share, err := r.shareOfRows()
+	if err != nil {
+		return err
+	}
+	nodes := r.network.Nodes(r.workload.Everyone())
+	if share == nil && len(r.cluster.Validators) > 0 {
+		// The client is only for watching, and should burden no other machine.
+		nodes = r.network.Nodes([]int{r.cluster.Validators[0].Number})
+	}
+	if r.client, err = client.New(client.Options{Genesis: r.network.Genesis, Nodes: nodes}); err != nil {
+		return err
+	}
+	if share != nil {
+		r.desk = &desk{run: r, members: share}
+	} else {
+		r.workload.Holdings, r.workload.Transfers = nil, nil
+		debug.FreeOSMemory()
+	}
+	r.watched = r.newWatchers()
+	return nil
+}
+
+// shareOfRows returns the members whose rows this machine sends, or nil if it is
+// not a desk.
+func (r *run) shareOfRows() (map[uint64]bool, error) {
+	desks, own := 1, 0
+	if hosts := r.Devnet.Hosts; hosts != nil {
+		desks, own = 0, -1
+		for index, host := range hosts {
+			if host.Desks && index == r.Devnet.Host {
+				own = desks
+			}
+			if host.Desks {
+				desks++
+			}
+		}
+	}
+	if desks == 0 {
+		return nil, errors.New("hosts: none runs desks")
+	}
+	if own < 0 {
+		return nil, nil
+	}
+	share := map[uint64]bool{}
+	for index, member := range r.workload.Members() {
+		if index%desks == own {
+			share[member] = true
+		}
+	}
+	return share, nil
+}
+
+// prepare does all that comes before zero on the workload's clock.
+func (r *run) prepare(ctx context.Context) (err error) {
+	if r.desk != nil {
+		if err := r.desk.sign(ctx); err != nil {
+			return err
+		}
+	}
+	if err := r.cluster.Start(); err != nil {
+		return err
+	}
+	if err := r.awaitVoting(ctx); err != nil {
+		return err
+	}
+	var before []record.Statement
+	if r.desk != nil {
+		if before, err = r.desk.warmUp(ctx); err != nil {
+			return err
+		}
+	}
+	if err := r.begin(); err != nil {
+		return err
+	}
+	for _, statement := range before {
+		r.record.Statements.Add(statement)
+	}
+	return nil
+}
+
+func (r *run) begin() (err error) {
+	const headStart = 100 * time.Millisecond
+	// Through Add, the start keeps a monotonic reading that no clock change moves.
+	r.start = time.Now().Add(headStart)
+	if !r.StartAt.IsZero() {
+		r.start = r.start.Add(r.StartAt.Sub(r.start))
+		r.display.say("ready, with %v to spare", time.Until(r.start).Round(100*time.Millisecond))
+	}
+	var genesisFile []byte
+	if r.desk != nil {
+		if genesisFile, err = os.ReadFile(r.network.GenesisPath()); err != nil {
+			return err
+		}
+	}
+	r.record, err = record.Create(r.Out, r.describe(), genesisFile)
+	r.begun.Store(err == nil)
+	return err
+}
+
+func (r *run) describe() record.Run {
+	described := record.Run{
+		Host: r.Devnet.Host, Start: r.start.UnixMilli(), ChainID: r.chain.ID, Commit: commit(),
+		Cores: runtime.NumCPU(), Rows: r.rows, Parameters: r.chain.Parameters,
+	}
+	if r.desk != nil {
+		described.Expiry = r.desk.expiry
+	}
+	for _, validator := range r.cluster.Validators {
+		described.Validators = append(described.Validators, validator.Number)
+	}
+	for _, relay := range r.chain.Relays() {
+		described.Relays = append(described.Relays, int(relay))
+	}
+	if r.Attach == "" && r.Devnet.Hosts == nil && len(r.workload.Regions()) > 1 {
+		for _, trip := range r.Devnet.RoundTrips {
+			described.RoundTrips = append(described.RoundTrips, workload.MillisOf(trip))
+		}
+	}
+	return described
+}
+
+// commit names the source that this program was built from, if it is known.
+func commit() (name string) {
+	build, known := debug.ReadBuildInfo()
+	if !known {
+		return ""
+	}
+	for _, setting := range build.Settings {
+		switch {
+		case setting.Key == "vcs.revision":
+			name = fmt.Sprintf("%.10s", setting.Value) + name
+		case setting.Key == "vcs.modified" && setting.Value == "true":
+			name += " with changes"
+		}
+	}
+	return name
+}

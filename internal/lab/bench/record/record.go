@@ -1,0 +1,180 @@
+// Package record is what one machine writes down during a run: what it sent and
+// got back, what its validators reported and cost, and when faults were played.
+// It draws no conclusions. docs/bench.md describes the files.
+//
+// Entries are written as they happen, so a machine that loses power keeps all
+// but its last second.
+package record
+
+import (
+	"encoding/json"
+
+	"github.com/tidewater-clearing/tidewater/genesis"
+	"github.com/tidewater-clearing/tidewater/internal/lab/workload"
+)
+
+// Folder is the part of an output directory that holds the records.
+const Folder = "records"
+
+// GenesisFile is in the records of machines that sent transfers.
+const GenesisFile = "genesis.json"
+
+// The other files of one record.
+const (
+	runFile          = "run.json"
+	answersFile      = "answers.jsonl.gz"
+	receiptsFile     = "receipts.jsonl.gz"
+	statementsFile   = "statements.jsonl.gz"
+	observationsFile = "observations.jsonl.gz"
+	eventsFile       = "events.jsonl.gz"
+	samplesFile      = "samples.jsonl.gz"
+	logsFile         = "logs.jsonl.gz"
+)
+
+// Run says where and how a record was made.
+type Run struct {
+	Host int `json:"host"`
+	// Start is zero on the workload's clock, in Unix milliseconds.
+	Start   int64        `json:"start_unix_ms"`
+	ChainID genesis.Hash `json:"chain_id"`
+	Commit  string       `json:"commit"`
+	Cores   int          `json:"cores"`
+	// Rows is the length of the whole workload.
+	Rows int `json:"rows"`
+	// Expiry is that of every instruction sent, in Unix milliseconds.
+	Expiry int64 `json:"expiry_unix_ms,omitempty"`
+	// Validators are those that this machine ran.
+	Validators []int `json:"validators"`
+	Relays     []int `json:"relays"`
+	// RoundTrips are the delays that were added between regions.
+	RoundTrips []workload.Millis  `json:"round_trips_ms,omitempty"`
+	Parameters genesis.Parameters `json:"parameters"`
+}
+
+// Outcome is how a row ended.
+type Outcome string
+
+// The outcomes. Settled and Refused each come with a verified receipt.
+const (
+	Settled  Outcome = "settled"
+	Refused  Outcome = "refused"
+	Rejected Outcome = "rejected"
+	Unknown  Outcome = "unknown"
+)
+
+// Answer is what came back for one row.
+type Answer struct {
+	Row      int             `json:"row"`
+	Sent     workload.Millis `json:"sent_ms"`
+	Answered workload.Millis `json:"answered_ms,omitempty"`
+	Outcome  Outcome         `json:"outcome"`
+	// Reason explains every outcome but Settled.
+	Reason string `json:"reason,omitempty"`
+	Place
+}
+
+// Place is where a receipt puts an instruction in the chain.
+type Place struct {
+	Height uint64 `json:"height,omitempty"`
+	// Order sorts the block's outcomes as they were executed. It has gaps.
+	Order     uint32       `json:"order,omitempty"`
+	BlockHash genesis.Hash `json:"block_hash,omitzero"`
+}
+
+// Proven reports whether the answer came with a receipt.
+func (a Answer) Proven() bool { return a.Outcome == Settled || a.Outcome == Refused }
+
+// Receipt is a row's receipt, as `tidewater verify` reads it.
+type Receipt struct {
+	Row     int             `json:"row"`
+	Receipt json.RawMessage `json:"receipt"`
+}
+
+// Statement is a member's positions, as read through the API.
+type Statement struct {
+	Member uint64 `json:"member"`
+	// Before marks a statement from before the load, on a chain with a past.
+	Before bool   `json:"before,omitempty"`
+	Height uint64 `json:"height"`
+	// Changed holds only the positions that differ from holdings.csv.
+	Changed []Position `json:"changed"`
+}
+
+// Position is what one of a member's accounts holds of one asset.
+type Position struct {
+	Account  uint64 `json:"account"`
+	Asset    string `json:"asset"`
+	Quantity uint64 `json:"quantity"`
+}
+
+// Status is how far a reported block has come.
+type Status string
+
+// The statuses that a node reports.
+const (
+	Attested Status = "attested"
+	Final    Status = "final"
+)
+
+// Observation is one report by an honest validator.
+type Observation struct {
+	At        workload.Millis `json:"at_ms"`
+	Validator int             `json:"validator"`
+	Status    Status          `json:"status"`
+	Height    uint64          `json:"height"`
+	Iteration uint32          `json:"iteration"`
+	BlockHash genesis.Hash    `json:"block_hash"`
+}
+
+// EventKind says what happened.
+type EventKind string
+
+// The kinds of event.
+const (
+	// Played means that this machine has done its share of a fault.
+	Played EventKind = "played"
+	// Voting means that a validator that was started says that it votes.
+	Voting EventKind = "voting"
+	// Waiting means that a validator that was started does not vote yet.
+	Waiting EventKind = "waiting"
+	// Crashed means that a validator ended without being told to.
+	Crashed EventKind = "crashed"
+	// Accused means that an honest validator holds evidence against these.
+	Accused EventKind = "accused"
+)
+
+// Event is something that happened to validators.
+type Event struct {
+	At   workload.Millis `json:"at_ms"`
+	Kind EventKind       `json:"kind"`
+	// Fault is the place in faults.json of the one that was played.
+	Fault int `json:"fault,omitempty"`
+	// Validators is left out of a played fault unless they were chosen by role. Then
+	// it has those of them that this machine runs.
+	Validators []int `json:"validators,omitempty"`
+	// Reason says what a validator waits for, or how it crashed.
+	Reason string `json:"reason,omitempty"`
+}
+
+// Sample is one validator's costs at one moment. Awake, CPU and the traffic add
+// up from its first start, through any restarts.
+type Sample struct {
+	At        workload.Millis `json:"at_ms"`
+	Validator int             `json:"validator"`
+	// Awake is the time during which it was neither down nor paused.
+	Awake workload.Millis `json:"awake_ms"`
+	CPU   workload.Millis `json:"cpu_ms"`
+	// Queued is how long the present process's threads have waited for a core.
+	Queued   workload.Millis `json:"queued_ms,omitempty"`
+	Resident int64           `json:"rss_bytes"`
+	Disk     int64           `json:"disk_bytes"`
+	// Sent and Received are the bytes between validators, by channel.
+	Sent     map[string]int64 `json:"sent_bytes"`
+	Received map[string]int64 `json:"received_bytes"`
+}
+
+// Log is the end of one validator's log.
+type Log struct {
+	Validator int    `json:"validator"`
+	Tail      string `json:"tail"`
+}

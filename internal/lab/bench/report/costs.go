@@ -1,0 +1,130 @@
+package report
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"github.com/tidewater-clearing/tidewater/internal/lab/bench/record"
+	"github.com/tidewater-clearing/tidewater/internal/lab/workload"
+)
+
+const megabyte = 1e6
+
+// Spread sums up one cost over a group of validators.
+type Spread struct {
+	Mean   float64 `json:"mean"`
+	Median float64 `json:"median"`
+	Max    float64 `json:"max"`
+	// Busiest is the validator that has the Max.
+	Busiest int `json:"busiest"`
+}
+
+// Costs is what a group of validators used while rows were being sent. Rates
+// are for the time that each was running, so the absent don't flatter them.
+type Costs struct {
+	Validators int    `json:"validators"`
+	Cores      Spread `json:"cores"`
+	// RSS and Disk are each validator's highest sample.
+	RSS  Spread `json:"rss_mb"`
+	Disk Spread `json:"disk_mb"`
+	// Sent and Received have an entry for each channel, and one for "all".
+	Sent     map[string]Spread `json:"sent_bytes_per_s"`
+	Received map[string]Spread `json:"received_bytes_per_s"`
+}
+
+const all = "all"
+
+// usage is what one validator used.
+type usage struct {
+	validator      int
+	awake, cpu     workload.Millis
+	resident, disk int64
+	sent, received map[string]int64
+}
+
+// usages adds up the steps between samples. A step backwards is the start of
+// another record, made after its machine lost power.
+func (r *Report) usages() []*usage {
+	const lateSample workload.Millis = 2_000
+	until := r.workload.LastRow() + lateSample
+	usages, previous := map[int]*usage{}, map[int]record.Sample{}
+	for _, sample := range r.record.Samples {
+		before, sampled := previous[sample.Validator]
+		previous[sample.Validator] = sample
+		if !sampled {
+			usages[sample.Validator] = &usage{validator: sample.Validator, sent: map[string]int64{}, received: map[string]int64{}}
+		} else if sample.At <= until && sample.Awake > before.Awake {
+			usages[sample.Validator].add(before, sample)
+		}
+	}
+	return slices.DeleteFunc(slices.Collect(maps.Values(usages)), func(u *usage) bool { return u.awake == 0 })
+}
+
+func (u *usage) add(before, after record.Sample) {
+	u.awake += after.Awake - before.Awake
+	u.cpu += max(0, after.CPU-before.CPU)
+	u.resident, u.disk = max(u.resident, before.Resident, after.Resident), max(u.disk, after.Disk)
+	addTraffic(u.sent, before.Sent, after.Sent)
+	addTraffic(u.received, before.Received, after.Received)
+}
+
+func addTraffic(total, before, after map[string]int64) {
+	for channel, bytes := range after {
+		total[channel] += bytes - before[channel]
+		total[all] += bytes - before[channel]
+	}
+}
+
+func (r *Report) measureCosts() {
+	groups := map[string][]*usage{}
+	for _, used := range r.usages() {
+		group := "leaves"
+		if slices.Contains(r.record.Runs[0].Relays, used.validator) {
+			group = "relays"
+		}
+		groups[all], groups[group] = append(groups[all], used), append(groups[group], used)
+	}
+	r.Summary.Costs = map[string]Costs{}
+	for name, group := range groups {
+		r.Summary.Costs[name] = Costs{
+			Validators: len(group),
+			Cores:      spread(group, 4, func(u *usage) float64 { return float64(u.cpu) / float64(u.awake) }),
+			RSS:        spread(group, 1, func(u *usage) float64 { return float64(u.resident) / megabyte }),
+			Disk:       spread(group, 1, func(u *usage) float64 { return float64(u.disk) / megabyte }),
+			Sent:       traffic(group, func(u *usage) map[string]int64 { return u.sent }),
+			Received:   traffic(group, func(u *usage) map[string]int64 { return u.received }),
+		}
+	}
+	everyone := r.Summary.Costs[all]
+	r.Summary.CoresPerValidator = everyone.Cores.Mean
+	r.Summary.RSSPerValidator = everyone.RSS.Median
+	r.Summary.SentPerValidator = everyone.Sent[all].Mean
+}
+
+func traffic(group []*usage, direction func(*usage) map[string]int64) map[string]Spread {
+	channels := map[string]int64{}
+	for _, used := range group {
+		maps.Copy(channels, direction(used))
+	}
+	spreads := map[string]Spread{}
+	for channel := range channels {
+		spreads[channel] = spread(group, 0, func(u *usage) float64 { return float64(direction(u)[channel]) / u.awake.Duration().Seconds() })
+	}
+	return spreads
+}
+
+func spread(group []*usage, decimals int, cost func(*usage) float64) Spread {
+	slices.SortFunc(group, func(a, b *usage) int { return cmp.Or(cmp.Compare(cost(a), cost(b)), b.validator-a.validator) })
+	var sum float64
+	for _, used := range group {
+		sum += cost(used)
+	}
+	count := len(group)
+	return Spread{
+		Mean:    round(sum/float64(count), decimals),
+		Median:  round((cost(group[(count-1)/2])+cost(group[count/2]))/2, decimals),
+		Max:     round(cost(group[count-1]), decimals),
+		Busiest: group[count-1].validator,
+	}
+}

@@ -1,0 +1,109 @@
+package report
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"text/tabwriter"
+
+	"github.com/tidewater-clearing/tidewater/internal/csvfile"
+	"github.com/tidewater-clearing/tidewater/internal/lab/bench/record"
+)
+
+// PageFile is the report for people.
+const PageFile = "report.html"
+
+// Write saves all the output files in a directory.
+func (r *Report) Write(out string) error {
+	summary, err := json.MarshalIndent(r.Summary, "", "  ")
+	if err := errors.Join(err, os.MkdirAll(out, 0o755)); err != nil {
+		return err
+	}
+	return errors.Join(
+		csvfile.WriteFile(filepath.Join(out, "results.csv"), []string{"row", "at_ms", "answered_ms", "outcome", "height", "block_hash"}, r.writeResults),
+		csvfile.WriteFile(filepath.Join(out, "observations.csv"), []string{"at_ms", "validator", "status", "height", "iteration", "block_hash"}, r.writeObservations),
+		r.writeReceipts(filepath.Join(out, "receipts")),
+		os.WriteFile(filepath.Join(out, "report.json"), append(summary, '\n'), 0o644),
+		r.writePage(filepath.Join(out, PageFile)),
+	)
+}
+
+func (r *Report) writeResults(out *csvfile.Writer) {
+	for row, answer := range r.answers {
+		out.Int(int64(row)).Int(int64(r.workload.Transfers[row].At))
+		if answer.Outcome == record.Unknown {
+			out.Text("")
+		} else {
+			out.Int(int64(answer.Answered))
+		}
+		if out.Text(string(answer.Outcome)); answer.Proven() {
+			out.Uint(answer.Height).Text(answer.BlockHash.String()).End()
+		} else {
+			out.Text("").Text("").End()
+		}
+	}
+}
+
+func (r *Report) writeObservations(out *csvfile.Writer) {
+	for _, seen := range r.record.Observations {
+		out.Int(int64(seen.At)).Int(int64(seen.Validator)).Text(string(seen.Status))
+		out.Uint(seen.Height).Uint(uint64(seen.Iteration)).Text(seen.BlockHash.String()).End()
+	}
+}
+
+func (r *Report) writeReceipts(dir string) error {
+	if err := errors.Join(os.RemoveAll(dir), os.MkdirAll(dir, 0o755)); err != nil {
+		return err
+	}
+	for _, kept := range r.record.Receipts {
+		if err := os.WriteFile(filepath.Join(dir, fmt.Sprintf("row-%07d.json", kept.Row)), append(kept.Receipt, '\n'), 0o644); err != nil {
+			return err
+		}
+	}
+	return os.WriteFile(filepath.Join(dir, record.GenesisFile), r.record.Genesis, 0o644)
+}
+
+// Print writes the main figures for a terminal.
+func (s *Summary) Print(terminal io.Writer) {
+	out := tabwriter.NewWriter(terminal, 0, 0, 2, ' ', 0)
+	defer out.Flush()
+	fmt.Fprintf(out, "rows\t%d settled, %d refused, %d rejected, %d unknown; %.0f settled a second\n", s.Settled, s.Refused, s.Rejected, s.Unknown, s.SettledPerSecond)
+	fmt.Fprintf(out, "wait\tp50 %v, p99 %v, worst %v; sent at most %d ms late\n", s.P50, s.P99, s.Max, s.SendLag)
+	fmt.Fprintf(out, "chain\t%d heights: %d retried, %d in emergency mode, %d emergency blocks; longest gap %v\n",
+		s.Chain.Heights, s.Chain.Retried, s.Chain.EmergencyMode, s.Chain.EmergencyBlocks, s.Chain.LongestGap)
+	for _, group := range groups {
+		if costs, measured := s.Costs[group]; measured {
+			fmt.Fprintf(out, "%s (%d)\t%.3f core (busiest %.3f), %.0f MB, sends %s, receives %s\n", group, costs.Validators,
+				costs.Cores.Mean, costs.Cores.Max, costs.RSS.Median, byteRate(costs.Sent[all].Mean), byteRate(costs.Received[all].Mean))
+		}
+	}
+	for _, fault := range s.Faults {
+		fmt.Fprintf(out, "at %v\t%s; p99 %v, worst %v", Wait(fault.At), fault.Description, fault.Window.P99, fault.Window.Max)
+		if fault.VotingAfter != nil {
+			fmt.Fprintf(out, "; all voting after %v", fault.VotingAfter.Max)
+		}
+		fmt.Fprintln(out)
+	}
+	for _, stall := range s.Stalls {
+		fmt.Fprintf(out, "stall\tfrom %v until %v; confirming again %v later\n", Wait(stall.From), stall.Until, stall.ResumedAfter)
+	}
+	if len(s.Crashed) > 0 {
+		fmt.Fprintf(out, "CRASHED\tvalidators %v\n", s.Crashed)
+	}
+	fmt.Fprintf(out, "promises\t%d violations, %d late; the positions of %d members compared\n", s.Violations, s.Late, s.MembersCompared)
+	for _, finding := range s.Findings {
+		fmt.Fprintf(out, "\t%s\n", finding)
+	}
+}
+
+var groups = []string{all, "relays", "leaves"}
+
+func byteRate(perSecond float64) string {
+	if perSecond >= megabyte {
+		return fmt.Sprintf("%.2f MB/s", perSecond/megabyte)
+	}
+	return fmt.Sprintf("%.1f KB/s", perSecond/1000)
+}

@@ -1,0 +1,164 @@
+package report
+
+import (
+	"bytes"
+	_ "embed"
+	"fmt"
+	"html/template"
+	"maps"
+	"math"
+	"os"
+	"slices"
+	"time"
+
+	"github.com/tidewater-clearing/tidewater/internal/lab/bench/record"
+	"github.com/tidewater-clearing/tidewater/internal/lab/workload"
+)
+
+//go:embed page.html
+var pageText string
+
+// maxPoints bounds a line's points, however long the run.
+const maxPoints = 600
+
+func (r *Report) writePage(path string) error {
+	page := template.Must(template.New(PageFile).Funcs(template.FuncMap{
+		"rate":  byteRate,
+		"count": func(value int) string { return thousands(float64(value)) },
+		"whole": thousands,
+		"time":  func(at workload.Millis) Wait { return Wait(at) },
+		"plus":  func(a, b float64) float64 { return a + b },
+		"next":  func(index int) int { return index + 1 },
+	}).Parse(pageText))
+	run := r.record.Runs[0]
+	charts := []*chart{r.waitChart(), r.throughputChart(), r.iterationChart(), r.stakeChart(), r.memoryChart()}
+	var text bytes.Buffer
+	err := page.Execute(&text, map[string]any{
+		"Summary": &r.Summary, "Run": run, "Groups": groups, "Regions": len(r.workload.Regions()),
+		"Date":   time.UnixMilli(run.Start).UTC().Format("2 January 2006, 15:04 MST"),
+		"Charts": slices.DeleteFunc(charts, func(c *chart) bool { return c == nil }),
+	})
+	if err != nil {
+		return err
+	}
+	return os.WriteFile(path, text.Bytes(), 0o644)
+}
+
+// bucket is a whole number of block intervals. Anything else would beat against
+// the rhythm of the blocks.
+func (r *Report) bucket() workload.Millis {
+	interval := max(1, workload.Millis(r.record.Runs[0].Parameters.BlockInterval))
+	return interval * (1 + r.end/interval/maxPoints)
+}
+
+func (r *Report) waitChart() *chart {
+	bucket := r.bucket()
+	buckets := make([][]Wait, r.end/bucket+1)
+	for row := range r.answers {
+		due := r.workload.Transfers[row].At / bucket
+		buckets[due] = append(buckets[due], r.wait(row))
+	}
+	var median, high, worst []point
+	for index, waits := range buckets {
+		summary := Summarize(waits)
+		at := func(wait Wait) point {
+			middle := min(workload.Millis(index)*bucket+bucket/2, r.end)
+			switch {
+			case len(waits) == 0:
+				return point{middle, math.NaN()}
+			case wait == Forever:
+				return point{middle, math.Inf(1)}
+			}
+			return point{middle, float64(wait) / 1000}
+		}
+		median, high, worst = append(median, at(summary.P50)), append(high, at(summary.P99)), append(worst, at(summary.Max))
+	}
+	c := r.newChart("Wait for a verified receipt", "seconds, by when the row was due; no answer runs along the top", 230, max(11, highest(worst), highest(median)))
+	c.rule(10, "10 s")
+	c.plot("worst", "worst", worst)
+	c.plot("main", "p99", high)
+	c.plot("soft", "median", median)
+	return c
+}
+
+func (r *Report) throughputChart() *chart {
+	bucket := r.bucket()
+	due, answered := make([]point, r.end/bucket+1), make([]point, r.end/bucket+1)
+	for index := range due {
+		due[index].at = workload.Millis(index)*bucket + bucket/2
+		answered[index].at = due[index].at
+	}
+	// Receipts come a block at a time. Centring the buckets on the first block
+	// keeps a little jitter from putting two blocks in one and none in the next.
+	var shift workload.Millis
+	if len(r.finals) > 1 {
+		shift = (r.finals[1].At+bucket/2)%bucket - bucket
+	}
+	each := 1 / bucket.Duration().Seconds()
+	for row, answer := range r.answers {
+		if due[r.workload.Transfers[row].At/bucket].value += each; answer.Outcome == record.Settled {
+			answered[min(max(0, answer.Answered-shift)/bucket, r.end/bucket)].value += each
+		}
+	}
+	c := r.newChart("Throughput", "transfers a second", 150, max(highest(due), highest(answered)))
+	c.plot("soft", "due", due)
+	c.plot("main", "settled", answered)
+	return c
+}
+
+func (r *Report) iterationChart() *chart {
+	var top uint32
+	for _, final := range r.finals {
+		top = max(top, final.Iteration)
+	}
+	c := r.newChart("Iteration of each height", "by when it was first reported final", 100, float64(max(2, top)))
+	for _, final := range r.finals {
+		hint := fmt.Sprintf("height %d, iteration %d", final.Height, final.Iteration)
+		c.Dots = append(c.Dots, dot{c.x(final.At), c.y(float64(final.Iteration)), string(r.paceOf(final.Iteration)), hint})
+	}
+	c.Legend = []line{
+		{Class: string(ordinary), Name: "first try"}, {Class: string(retried), Name: "retried"},
+		{Class: string(emergencyMode), Name: "emergency mode"}, {Class: string(emergencyBlock), Name: "emergency block"},
+	}
+	return c
+}
+
+func (r *Report) stakeChart() *chart {
+	if len(r.played) == 0 {
+		return nil
+	}
+	var steps []point
+	for index, presence := range r.presence {
+		until := r.end
+		if index+1 < len(r.presence) {
+			until = r.presence[index+1].from
+		}
+		steps = append(steps, point{presence.from, 100 * presence.connected}, point{until, 100 * presence.connected})
+	}
+	c := r.newChart("Stake connected and voting", "per cent", 100, 100)
+	c.rule(200.0/3, "two-thirds")
+	c.plot("main", "", steps)
+	return c
+}
+
+func (r *Report) memoryChart() *chart {
+	rounds := map[workload.Millis][]int64{}
+	for _, sample := range r.record.Samples {
+		if sample.Resident > 0 {
+			rounds[sample.At] = append(rounds[sample.At], sample.Resident)
+		}
+	}
+	if len(rounds) == 0 {
+		return nil
+	}
+	var median, largest []point
+	for _, at := range slices.Sorted(maps.Keys(rounds)) {
+		sizes := slices.Sorted(slices.Values(rounds[at]))
+		median = append(median, point{at, float64(sizes[len(sizes)/2]) / megabyte})
+		largest = append(largest, point{at, float64(sizes[len(sizes)-1]) / megabyte})
+	}
+	c := r.newChart("Memory of a validator", "resident MB", 100, highest(largest))
+	c.plot("soft", "largest", largest)
+	c.plot("main", "median", median)
+	return c
+}

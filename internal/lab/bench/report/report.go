@@ -1,0 +1,161 @@
+// Package report turns the records of a run, from one machine or many, into its
+// results: waits, costs, a verdict on the basic promises, and the output files.
+package report
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/tidewater-clearing/tidewater/internal/lab/bench/record"
+	"github.com/tidewater-clearing/tidewater/internal/lab/workload"
+)
+
+// Grace is how long a run goes on after its last row. Later answers don't count.
+const Grace workload.Millis = 30_000
+
+// Summary is report.json.
+type Summary struct {
+	Validators int    `json:"validators"`
+	Machines   int    `json:"machines"`
+	Cores      int    `json:"cores"`
+	Commit     string `json:"commit"`
+
+	Rows     int `json:"rows"`
+	Settled  int `json:"settled"`
+	Refused  int `json:"refused"`
+	Rejected int `json:"rejected"`
+	// SettledPerSecond counts no retry, and is over the time that rows were sent.
+	SettledPerSecond float64 `json:"settled_per_s"`
+	Waits
+	// SendLag is how late the load generator was with any row. Waits include it.
+	SendLag workload.Millis `json:"max_send_lag_ms"`
+
+	// Violations counts wrong answers and reports, and Findings shows the first.
+	Violations int      `json:"violations"`
+	Findings   []string `json:"findings"`
+	// Late counts rows that waited 10 s although 70% of stake was connected.
+	Late int `json:"late"`
+	// MembersCompared is how many members' final positions were checked.
+	MembersCompared int   `json:"members_compared"`
+	Crashed         []int `json:"crashed"`
+	Accused         []int `json:"accused"`
+
+	CoresPerValidator float64 `json:"cores_per_validator"`
+	RSSPerValidator   float64 `json:"rss_mb_per_validator"`
+	SentPerValidator  float64 `json:"sent_bytes_per_s_per_validator"`
+	// Costs has the groups "all", "relays" and "leaves".
+	Costs map[string]Costs `json:"costs"`
+
+	Chain  Chain   `json:"chain"`
+	Faults []Fault `json:"faults"`
+	Stalls []Stall `json:"stalls"`
+}
+
+// Err says which promises the run broke, if any.
+func (s *Summary) Err() error {
+	switch {
+	case s.Violations > 0:
+		return fmt.Errorf("a promise was broken %d times, first: %s", s.Violations, s.Findings[0])
+	case s.Late > 0:
+		return fmt.Errorf("a promise was broken: %d rows waited 10 s or more with 70%% of stake connected", s.Late)
+	}
+	return nil
+}
+
+// Report is a workload and what became of it.
+type Report struct {
+	Summary Summary
+
+	workload *workload.Workload
+	record   *record.Record
+	// answers has each row's first answer.
+	answers []record.Answer
+	// played is the faults as they happened, and presence what they left connected.
+	played   []played
+	presence []presence
+	// finals has each final height's first report, by height.
+	finals []record.Observation
+	// end is the time of the last thing recorded.
+	end workload.Millis
+}
+
+// New works out the results of a run.
+func New(w *workload.Workload, recorded *record.Record) (*Report, error) {
+	if err := checkFits(w, recorded); err != nil {
+		return nil, err
+	}
+	r := &Report{workload: w, record: recorded}
+	r.sort()
+	r.followFaults()
+	r.Summary = Summary{Validators: len(w.Validators), Rows: len(w.Transfers), Findings: []string{}}
+	r.describeMachines()
+	r.countAnswers()
+	r.measureCosts()
+	r.summarizeChain()
+	r.summarizeFaults()
+	r.checkReports()
+	r.checkStalls()
+	r.checkLateness()
+	r.replay()
+	return r, nil
+}
+
+func checkFits(w *workload.Workload, recorded *record.Record) error {
+	stranger := func(validator int) bool { return validator < 0 || validator >= len(w.Validators) }
+	noRow := func(row int) bool { return row < 0 || row >= len(w.Transfers) }
+	if recorded.Runs[0].Rows != len(w.Transfers) ||
+		slices.ContainsFunc(recorded.Answers, func(answer record.Answer) bool { return noRow(answer.Row) }) ||
+		slices.ContainsFunc(recorded.Events, func(event record.Event) bool { return slices.ContainsFunc(event.Validators, stranger) }) {
+		return errors.New("the records are not of this workload")
+	}
+	return nil
+}
+
+// sort puts the machines' entries on one time line. It is stable, so that each
+// validator's reports stay in the order that it made them.
+func (r *Report) sort() {
+	slices.SortStableFunc(r.record.Observations, func(a, b record.Observation) int { return cmp.Compare(a.At, b.At) })
+	slices.SortStableFunc(r.record.Events, func(a, b record.Event) int { return cmp.Compare(a.At, b.At) })
+	r.answers = make([]record.Answer, len(r.workload.Transfers))
+	for row := range r.answers {
+		r.answers[row] = record.Answer{Row: row, Outcome: record.Unknown}
+	}
+	r.end = r.workload.LastRow()
+	deadline := r.end + Grace
+	for _, answer := range r.record.Answers {
+		first := &r.answers[answer.Row]
+		if answer.Answered <= deadline && answer.Outcome != record.Unknown && (first.Outcome == record.Unknown || answer.Answered < first.Answered) {
+			*first, r.end = answer, max(r.end, answer.Answered)
+		}
+	}
+	seen := map[uint64]bool{}
+	for _, observation := range r.record.Observations {
+		if r.end = max(r.end, observation.At); observation.Status == record.Final && !seen[observation.Height] {
+			seen[observation.Height] = true
+			r.finals = append(r.finals, observation)
+		}
+	}
+	slices.SortFunc(r.finals, func(a, b record.Observation) int { return cmp.Compare(a.Height, b.Height) })
+}
+
+func (r *Report) describeMachines() {
+	cores := map[int]int{}
+	for _, run := range r.record.Runs {
+		cores[run.Host] = run.Cores
+	}
+	for _, count := range cores {
+		r.Summary.Cores += count
+	}
+	r.Summary.Machines, r.Summary.Commit = len(cores), r.record.Runs[0].Commit
+}
+
+// maxFindings bounds how many violations are spelled out.
+const maxFindings = 20
+
+func (r *Report) violation(format string, arguments ...any) {
+	if r.Summary.Violations++; len(r.Summary.Findings) < maxFindings {
+		r.Summary.Findings = append(r.Summary.Findings, fmt.Sprintf(format, arguments...))
+	}
+}

@@ -1,0 +1,188 @@
+package bench
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/tidewater-clearing/tidewater/client"
+	"github.com/tidewater-clearing/tidewater/internal/devnet"
+	"github.com/tidewater-clearing/tidewater/internal/lab/bench/record"
+	v1 "github.com/tidewater-clearing/tidewater/proto/tidewater/v1"
+)
+
+const (
+	// pollInterval is how often a validator that is not ready is asked again.
+	pollInterval = 200 * time.Millisecond
+	// queryTime is how long a validator has to answer one question.
+	queryTime = 3 * time.Second
+	// excuseInterval is how often the record says why a validator does not vote yet.
+	excuseInterval = 5 * time.Second
+	// startupTime is how long all the validators of one machine have to vote.
+	startupTime = 3 * time.Minute
+)
+
+// watcher follows one validator through the public API, through all its lives.
+type watcher struct {
+	*run
+	number     int
+	state      func() devnet.State
+	connection *client.Connection
+
+	// votingLife is the last life in which it said that it votes.
+	votingLife atomic.Int64
+	// excuse is why it did not, when last asked.
+	excuse      atomic.Value
+	finalHeight atomic.Uint64
+}
+
+func (r *run) newWatchers() (watchers []*watcher) {
+	add := func(number int, state func() devnet.State) {
+		connection := r.client.Connect(r.network.Nodes([]int{number})[0])
+		watchers = append(watchers, &watcher{run: r, number: number, state: state, connection: connection})
+	}
+	for _, validator := range r.cluster.Validators {
+		add(validator.Number, validator.State)
+	}
+	for number, address := range r.network.Addresses {
+		if r.Attach != "" && address.API != "" {
+			add(number, func() devnet.State { return devnet.State{Running: true, Honest: true} })
+		}
+	}
+	return watchers
+}
+
+// joinsLate reports whether the other machines have begun, as after a power cut.
+func (r *run) joinsLate() bool { return !r.StartAt.IsZero() && time.Now().After(r.StartAt) }
+
+func (r *run) readyBy() time.Time {
+	if r.StartAt.IsZero() {
+		return time.Now().Add(startupTime)
+	}
+	return r.StartAt
+}
+
+// awaitVoting holds the load back until every validator votes. Machines that
+// have agreed on a time can only say who was late.
+func (r *run) awaitVoting(ctx context.Context) error {
+	if len(r.cluster.Validators) == 0 {
+		return nil
+	}
+	r.display.say("starting %d validators", len(r.cluster.Validators))
+	if r.joinsLate() {
+		return nil
+	}
+	waiting, stop := context.WithDeadline(ctx, r.readyBy())
+	defer stop()
+	var polling sync.WaitGroup
+	for _, watcher := range r.watched {
+		polling.Go(func() {
+			for !watcher.askIfVoting(waiting) && sleep(waiting, pollInterval) == nil {
+			}
+		})
+	}
+	polling.Wait()
+	late := slices.DeleteFunc(slices.Clone(r.watched), func(w *watcher) bool { return w.votingLife.Load() > 0 })
+	if len(late) == 0 || ctx.Err() != nil {
+		return ctx.Err()
+	}
+	err := fmt.Errorf("%d validators are not voting in time; validator %d says: %v", len(late), late[0].number, late[0].excuse.Load())
+	if r.Devnet.Hosts == nil {
+		return err
+	}
+	r.display.say("%v", err)
+	return nil
+}
+
+func (w *watcher) askIfVoting(ctx context.Context) bool {
+	asking, stop := context.WithTimeout(ctx, queryTime)
+	defer stop()
+	life := w.state().Life
+	status, err := w.connection.Status(asking)
+	// A new chain's first height waits for the validators to find each other.
+	voting := status.GetVoting() && status.GetFinal().GetHeight() > 0
+	switch {
+	case voting:
+		w.votingLife.Store(int64(life))
+	case err == nil:
+		w.excuse.Store(cmp.Or(status.Reason, "no block is final yet"))
+	case ctx.Err() == nil:
+		w.excuse.Store(err.Error())
+	}
+	return voting
+}
+
+// returning reports whether the validator runs, but has not yet voted in this life.
+func (w *watcher) returning() bool {
+	state := w.state()
+	return state.Running && w.votingLife.Load() < int64(state.Life)
+}
+
+func (r *run) anyReturning() bool { return slices.ContainsFunc(r.watched, (*watcher).returning) }
+
+func (w *watcher) watch(ctx context.Context) {
+	var following sync.WaitGroup
+	defer following.Wait()
+	following.Go(func() {
+		for ok := true; ok; ok = sleep(ctx, pollInterval) == nil {
+			if state := w.state(); state.Running {
+				// Any break in the stream is mended by asking again.
+				w.connection.Reports(ctx, func(report client.Report) { w.observe(state.Life, report) })
+			}
+		}
+	})
+	for noted := time.Now(); sleep(ctx, pollInterval) == nil; {
+		switch {
+		case !w.returning():
+		case w.askIfVoting(ctx):
+			w.record.Events.Add(record.Event{At: w.now(), Kind: record.Voting, Validators: []int{w.number}})
+		case time.Since(noted) > excuseInterval:
+			noted = time.Now()
+			w.record.Events.Add(record.Event{At: w.now(), Kind: record.Waiting, Validators: []int{w.number}, Reason: fmt.Sprint(w.excuse.Load())})
+		}
+	}
+}
+
+func (w *watcher) observe(life int, report client.Report) {
+	if state := w.state(); !state.Honest || state.Life != life {
+		return
+	}
+	status := record.Attested
+	if report.Final {
+		status = record.Final
+		w.finalHeight.Store(report.Height)
+	}
+	w.record.Observations.Add(record.Observation{
+		At: w.now(), Validator: w.number, Status: status, Height: report.Height, Iteration: report.Iteration, BlockHash: report.BlockHash,
+	})
+}
+
+// gatherEvidence notes against whom honest validators hold evidence.
+func (r *run) gatherEvidence(ctx context.Context) {
+	ctx, stop := context.WithTimeout(ctx, queryTime)
+	defer stop()
+	var asking sync.WaitGroup
+	var mutex sync.Mutex
+	accused := map[int]bool{}
+	for _, watcher := range r.watched {
+		if state := watcher.state(); !state.Running || !state.Honest {
+			continue
+		}
+		asking.Go(func() {
+			answer, _ := watcher.connection.Service().ListEvidence(ctx, &v1.ListEvidenceRequest{})
+			mutex.Lock()
+			defer mutex.Unlock()
+			for _, evidence := range answer.GetEvidence() {
+				accused[int(evidence.Validator)] = true
+			}
+		})
+	}
+	if asking.Wait(); len(accused) > 0 {
+		r.record.Events.Add(record.Event{At: r.now(), Kind: record.Accused, Validators: slices.Sorted(maps.Keys(accused))})
+	}
+}

@@ -1,0 +1,186 @@
+package misbehaviour
+
+import (
+	"slices"
+	"sync"
+
+	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
+	"github.com/tidewater-clearing/tidewater/internal/validator/consensus"
+	"github.com/tidewater-clearing/tidewater/internal/validator/peer"
+)
+
+// Equivocators try to fork the chain. They split the honest validators into two
+// camps: the sides of the partition, or else odd and even. Each block belongs to
+// one camp and is hidden from the other. They propose a block to each camp, and
+// sign everything for every block that they hear of. With enough stake, it works.
+// Patient ones first wait for their moment: see ambush.go.
+
+// everyCamp is that of accomplices, and of blocks that can't be hidden.
+const everyCamp = -1
+
+// maxBacked bounds the blocks remembered. Forgetting only repeats some votes.
+const maxBacked = 1024
+
+// backed is the blocks that have been voted for.
+type backed struct {
+	mutex  sync.Mutex
+	blocks map[chain.Hash]bool
+}
+
+func (b *backed) add(block chain.Hash) (fresh bool) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if b.blocks == nil || len(b.blocks) >= maxBacked {
+		b.blocks = map[chain.Hash]bool{}
+	}
+	fresh = !b.blocks[block]
+	b.blocks[block] = true
+	return fresh
+}
+
+func (p Plot) campOf(validator stake.Index) int {
+	if slices.Contains(p.Accomplices, int(validator)) {
+		return everyCamp
+	}
+	if side := slices.IndexFunc(p.Sides, func(side []int) bool { return slices.Contains(side, int(validator)) }); side >= 0 {
+		return side % 2
+	}
+	return int(validator) % 2
+}
+
+// campOfBlock follows from the statement alone, so accomplices agree without talking.
+func (a *attacker) campOfBlock(about chain.Statement) int {
+	plot := a.plot()
+	switch camp := plot.campOf(a.network.Proposer(about.Height, about.Iteration)); {
+	case a.network.IsEmergency(about.Iteration):
+		return everyCamp
+	case camp == everyCamp:
+		return int(about.Block[0]) % 2
+	case plot.Sides == nil:
+		return everyCamp
+	default:
+		return camp
+	}
+}
+
+// subject returns a statement about the block that a message concerns.
+func subject(message consensus.Message) (about chain.Statement, found bool) {
+	switch message := message.(type) {
+	case *consensus.Candidate:
+		about = message.Block.Statement(chain.Propose)
+	case *consensus.Preview:
+		about = message.Block.Statement(chain.Propose)
+	case *consensus.Warranted:
+		about = message.Block.Statement(chain.Validate)
+	case *consensus.Certified:
+		about = message.Certificate.Statement
+	case *consensus.Votes:
+		about = message.Statement
+	}
+	return about, about.Block != chain.Hash{}
+}
+
+// mayShow is asked about every message that leaves, the attacker's own too.
+func (a *attacker) mayShow(to stake.Index, message consensus.Message) bool {
+	if a.waits() {
+		if a.springOn(message); a.waits() {
+			return true
+		}
+	}
+	if _, is := message.(*consensus.Candidate); is {
+		a.hear(message)
+	}
+	if _, is := message.(*consensus.Certified); is {
+		a.repeat(message)
+	}
+	if a.holdsBack(to, message) {
+		return false
+	}
+	about, found := subject(message)
+	if !found {
+		return true
+	}
+	theirs, its := a.plot().campOf(to), a.campOfBlock(about)
+	return theirs == everyCamp || its == everyCamp || theirs == its
+}
+
+// overhear is told of every message that arrives, and reports whether it is for the node.
+func (a *attacker) overhear(from stake.Index, message consensus.Message) (keep bool) {
+	if height, is := signalled(message); is {
+		a.spring(height)
+		return false
+	}
+	if !a.waits() {
+		a.hear(message)
+		a.carry(from, message)
+	}
+	return true
+}
+
+// hear backs a block the first time that it turns up, and matches one of the
+// attacker's own with a twin.
+func (a *attacker) hear(message consensus.Message) {
+	about, found := subject(message)
+	if _, hearsay := message.(*consensus.Votes); hearsay || !found {
+		return
+	}
+	if a.repeat(message); !a.backed.add(about.Block) {
+		return
+	}
+	a.back(about)
+	if a.isOwnCandidate(message) {
+		a.proposeTwins(message.(*consensus.Candidate))
+	}
+}
+
+// carry passes honest votes round their own camp, which may have no collector.
+func (a *attacker) carry(from stake.Index, message consensus.Message) {
+	votes, is := message.(*consensus.Votes)
+	if is && a.network.IsRelay(a.self) && a.plot().campOf(from) != everyCamp && a.campOfBlock(votes.Statement) != everyCamp {
+		a.tellRelays(votes, 1)
+	}
+}
+
+// back signs every step at once. Half of the relays also get a vote for a block
+// that doesn't exist.
+func (a *attacker) back(about chain.Statement) {
+	for _, kind := range []chain.Kind{chain.Validate, chain.Ratify, chain.Attest, chain.Seal} {
+		if statement := about.As(kind); a.network.Votable(statement) {
+			vote := a.vote(statement)
+			a.repeat(vote)
+			a.tellRelays(vote, 1)
+		}
+	}
+	phantom := about.As(chain.Ratify)
+	phantom.Block[1]++
+	a.tellRelays(a.vote(phantom), 2)
+	a.count("signed conflicting votes")
+}
+
+// proposeTwins gives the other camp a block with other contents. An ambush
+// isn't risked on that: a committee may take it for censorship.
+func (a *attacker) proposeTwins(candidate *consensus.Candidate) {
+	twin := *candidate.Block
+	if !a.plot().allowsAmbush() {
+		twin.Batches = twin.Batches[:max(0, len(twin.Batches)-1)]
+		twin.Contents = chain.ContentsHash(twin.Batches)
+	}
+	for camp := candidate.Block.Hash()[0] % 2; twin.Hash()[0]%2 == camp; {
+		twin.Time++
+	}
+	proposal := twin.Statement(chain.Propose)
+	a.backed.add(proposal.Block)
+	a.tellRelays(candidate, 1)
+	a.tellRelays(&consensus.Candidate{Block: &twin, Signature: a.vote(proposal).Ballots[0].Signature, Parent: candidate.Parent}, 1)
+	a.back(proposal)
+	a.count("proposed two blocks")
+}
+
+// tellRelays sends to one relay in every so many, if mayShow lets it.
+func (a *attacker) tellRelays(message consensus.Message, every int) {
+	payload, relays := message.Append(nil), a.network.Relays()
+	for i := 0; i < len(relays); i += every {
+		a.transport.Send(relays[i], peer.Consensus, payload)
+	}
+}

@@ -1,0 +1,258 @@
+package sim
+
+import (
+	"slices"
+
+	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
+	"github.com/tidewater-clearing/tidewater/internal/validator/consensus"
+)
+
+// judge holds the world to its promises.
+//
+// It sees every vote that leaves an honest machine, and takes it that the faulty
+// sign everything. So it knows of each certificate that anyone could put
+// together, and catches a fork that was possible even if nobody saw it.
+type judge struct {
+	*world
+	// faulty is the attackers, and those voting on a record that was rolled back.
+	faulty stake.Set
+	blocks map[chain.Hash]*chain.Block
+	// polls has every statement that an honest validator has voted for, by height.
+	polls map[uint64][]*poll
+	// irrevocable is the block of each height that is sealed or has a sealed descendant.
+	irrevocable map[uint64]*chain.Block
+	// final is the chain that has been reported final, from the origin.
+	final []*chain.Block
+	// verified is the last proof that was, since most validators have the same.
+	verified chain.Finality
+	// highestAttested is the highest height at which a block could be attested.
+	highestAttested uint64
+}
+
+type poll struct {
+	statement chain.Statement
+	signers   stake.Set
+	weight    uint64
+	quorum    bool
+}
+
+func newJudge(w *world) judge {
+	return judge{
+		world: w, blocks: map[chain.Hash]*chain.Block{}, polls: map[uint64][]*poll{},
+		irrevocable: map[uint64]*chain.Block{}, final: []*chain.Block{w.network.Origin.Block},
+	}
+}
+
+func (j *judge) learn(block *chain.Block) { j.blocks[block.Hash()] = block }
+
+// sent looks for the sender's own signature in a message.
+func (j *judge) sent(m *machine, message consensus.Message) {
+	if !m.honest() {
+		return
+	}
+	switch message := message.(type) {
+	case *consensus.Candidate:
+		if j.network.Proposer(message.Block.Height, message.Block.Iteration) == m.index {
+			j.signed(m, message.Block.Statement(chain.Propose))
+		}
+		if message.Parent != nil {
+			j.sent(m, &consensus.Certified{Certificate: message.Parent})
+		}
+	case *consensus.Certified:
+		if message.Certificate.Signers.Has(m.index) {
+			j.signed(m, message.Certificate.Statement)
+		}
+	case *consensus.Votes:
+		for i := range message.Ballots {
+			if message.Ballots[i].Signer == m.index {
+				j.signed(m, message.Statement)
+			}
+		}
+	}
+}
+
+func (j *judge) pollOf(statement chain.Statement) *poll {
+	for _, poll := range j.polls[statement.Height] {
+		if poll.statement == statement {
+			return poll
+		}
+	}
+	added := &poll{statement: statement}
+	j.polls[statement.Height] = append(j.polls[statement.Height], added)
+	return added
+}
+
+func (j *judge) signed(m *machine, statement chain.Statement) {
+	poll := j.pollOf(statement)
+	if poll.signers.Has(m.index) {
+		return
+	}
+	if m.rolledBack && (m.process.safeFrom == 0 || statement.Height < m.process.safeFrom) {
+		j.excuse(m)
+	}
+	j.checkRules(m, statement)
+	m.signedThrough = max(m.signedThrough, statement.Height)
+	poll.signers.Add(m.index)
+	electorate := j.network.Electorate(statement)
+	poll.weight += electorate.Of(m.index)
+	if statement.Kind == chain.Propose {
+		j.note("%v signs %v", m, statement)
+	} else if !poll.quorum && poll.weight+j.faultyShare(electorate, poll) >= stake.Quorum(electorate.Total()) {
+		poll.quorum = true
+		j.note("quorum for %v", statement)
+		j.certified(statement)
+	}
+}
+
+// excuse counts a validator among the faulty, as the documents say of one that
+// falls back on a record which was rolled back.
+func (j *judge) excuse(m *machine) {
+	if !j.faulty.Has(m.index) {
+		j.note("%v votes on a record that was rolled back", m)
+		j.faulty.Add(m.index)
+	}
+}
+
+// faultyShare returns what the faulty could add to a poll.
+func (j *judge) faultyShare(electorate stake.Electorate, poll *poll) (weight uint64) {
+	for validator := range j.faulty.All() {
+		if !poll.signers.Has(validator) {
+			weight += electorate.Of(validator)
+		}
+	}
+	return weight
+}
+
+func (j *judge) checkRules(m *machine, statement chain.Statement) {
+	if j.without != "" || j.faulty.Has(m.index) {
+		return // Without a rule, what matters is whether a promise breaks.
+	}
+	if statement.Height <= m.forgotThrough {
+		j.fail("%v signed %v, and has forgotten what it signed up to height %d", m, statement, m.forgotThrough)
+	}
+	for height := statement.Height - 1; height <= statement.Height+1; height++ {
+		for _, poll := range j.polls[height] {
+			if rule, broken := chain.Breach(poll.statement, statement); broken && poll.signers.Has(m.index) {
+				j.fail("%v broke the %s rule: %v and %v", m, rule, poll.statement, statement)
+			}
+		}
+	}
+	if statement.Kind.Attests() && !j.hasQuorum(statement.As(chain.Ratify)) {
+		j.fail("%v signed %v of a block that isn't ratified", m, statement)
+	}
+}
+
+func (j *judge) hasQuorum(statement chain.Statement) bool {
+	poll, table := j.pollOf(statement), j.network.Table
+	return poll.quorum || poll.weight+j.faultyShare(table, poll) >= stake.Quorum(table.Total())
+}
+
+// certified takes a statement that a quorum could have signed.
+func (j *judge) certified(statement chain.Statement) {
+	for _, rival := range j.polls[statement.Height] {
+		if rule, broken := chain.Breach(rival.statement, statement); broken && rule == chain.Once && rival.quorum {
+			j.fail("two blocks of one iteration are ratified: %v and %v", rival.statement, statement)
+		}
+	}
+	if !statement.Kind.Attests() {
+		return
+	}
+	j.highestAttested = max(j.highestAttested, statement.Height)
+	j.checkAttested(statement.Height)
+	if statement.Kind != chain.Seal {
+		return
+	}
+	for block := j.blocks[statement.Block]; block != nil; block = j.blocks[block.Parent] {
+		if rival := j.irrevocable[block.Height]; rival != nil {
+			if rival.Header != block.Header {
+				j.fail("two blocks are irrevocable: %s and %s", describeBlock(rival), describeBlock(block))
+			}
+			return
+		}
+		j.irrevocable[block.Height] = block
+		j.checkAttested(block.Height)
+	}
+}
+
+// checkAttested allows only a lower iteration to replace an attested block.
+func (j *judge) checkAttested(height uint64) {
+	winner := j.irrevocable[height]
+	for _, poll := range j.polls[height] {
+		if attested := poll.statement; winner != nil && poll.quorum && attested.Kind.Attests() &&
+			attested.Iteration <= winner.Iteration && attested.Block != winner.Hash() {
+			j.fail("%v had a quorum, and was replaced by %s", attested, describeBlock(winner))
+		}
+	}
+}
+
+// reported checks what an honest process tells its desks and operator.
+func (j *judge) reported(p *process, effects *consensus.Effects) {
+	for _, statement := range effects.Attested {
+		if !statement.Kind.Attests() || !j.hasQuorum(statement) {
+			j.fail("%v reports %v without a quorum", p, statement)
+		}
+	}
+	for i, final := range effects.Final {
+		if final.Height != p.final.Height+uint64(i)+1 {
+			j.fail("%v reports height %d final after %d", p, final.Height, p.final.Height+uint64(i))
+			return
+		}
+		j.checkFinal(p, final)
+	}
+	for _, evidence := range effects.Evidence {
+		rule, err := evidence.Verify(j.network)
+		j.note("%v proves that v%d broke the %s rule", p, evidence.First.Signer, rule)
+		if err != nil || j.machines[evidence.First.Signer].blameless() && j.without == "" {
+			j.fail("%v accuses v%d wrongly: %v and %v", p, evidence.First.Signer, evidence.First.Statement, evidence.Second.Statement)
+		}
+	}
+	for _, offence := range effects.Offences {
+		j.note("%v bans v%d for %s", p, offence.Peer, offence.Reason)
+		if j.machines[offence.Peer].honest() {
+			j.fail("%v bans honest v%d for %s", p, offence.Peer, offence.Reason)
+		}
+	}
+}
+
+func (j *judge) checkFinal(p *process, final chain.FinalBlock) {
+	if _, executed := p.executed[final.Hash()]; !executed {
+		j.fail("%v reports %s final without having executed it", p, describeBlock(final.Block))
+	}
+	if err := j.verify(final); err != nil {
+		j.fail("%v reports %s final with a wrong proof: %v", p, describeBlock(final.Block), err)
+	}
+	if final.Height == uint64(len(j.final)) {
+		j.extend(final)
+	}
+	if final.Height < uint64(len(j.final)) && j.final[final.Height].Header != final.Header {
+		j.fail("%v reports %s final, and another %s", p, describeBlock(final.Block), describeBlock(j.final[final.Height]))
+	}
+}
+
+func (j *judge) verify(final chain.FinalBlock) error {
+	proof, last := final.Finality, &j.verified
+	if proof.Seal == last.Seal && proof.Attestation == last.Attestation && proof.Warrant == last.Warrant &&
+		final.Header == *last.Header() && slices.Equal(proof.Headers, last.Headers) {
+		return nil
+	}
+	j.verified = *proof
+	return final.Verify(j.network)
+}
+
+// extend takes a block that is reported final for the first time.
+func (j *judge) extend(final chain.FinalBlock) {
+	j.note("FINAL %s", describeBlock(final.Block))
+	if final.Parent != j.final[len(j.final)-1].Hash() || final.Finality.Results() != resultsOf(final.Hash()) {
+		j.fail("%s is final with a wrong parent or wrong results", describeBlock(final.Block))
+	}
+	j.final = append(j.final, final.Block)
+	for _, digest := range final.Batches {
+		switch b := j.desks.find(digest); {
+		case b == nil || b.invalid:
+			j.fail("%s is final with a batch that is invalid or doesn't exist", describeBlock(final.Block))
+		case b.height == 0:
+			b.height = final.Height
+		}
+	}
+}

@@ -1,0 +1,240 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/tidewater-clearing/tidewater/genesis"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
+	"github.com/tidewater-clearing/tidewater/internal/validator/consensus"
+)
+
+// These set up on purpose what seeds have found, since any change to the core
+// sends a seed another way. journal/bugs.md tells each story.
+
+func running(t *testing.T, relays uint32, stakes ...uint64) *world {
+	t.Helper()
+	t.Parallel()
+	parameters := genesis.DefaultParameters()
+	parameters.MinimumRelays = relays
+	w := unstarted(t, parameters, stakes...)
+	w.begin()
+	w.run(warmUp + time.Second)
+	return w
+}
+
+// unstarted returns a world that a test may still change before it begins.
+func unstarted(t *testing.T, parameters genesis.Parameters, stakes ...uint64) *world {
+	t.Helper()
+	w, err := newWorld(setup{stakes: stakes, parameters: parameters, batchEvery: 250 * time.Millisecond})
+	if err != nil {
+		t.Fatal(err)
+	}
+	return w
+}
+
+func expect(t *testing.T, w *world, within time.Duration, what string, done func() bool) {
+	t.Helper()
+	if !w.runUntil(within, done) {
+		t.Fatalf("not within %v: %s (%v)", within, what, w.failure)
+	}
+}
+
+func expectTransfer(t *testing.T, w *world, within time.Duration) {
+	t.Helper()
+	transfers := w.desks.filling
+	expect(t, w, within, "a transfer is confirmed", func() bool { return transfers.confirmedAt != never })
+}
+
+func TestTheOnlyRelayLeftIsAdmittedByItsLeaves(t *testing.T) {
+	w := running(t, 1, 50, 30, 10, 10)
+	w.crash(w.machines[0], true)
+	w.crash(w.machines[1], true)
+	w.start(w.machines[0])
+	expectTransfer(t, w, promised)
+}
+
+func TestAValidatorWhoseFirstMessageIsLostStillComesBack(t *testing.T) {
+	w := running(t, 4, 1, 1, 1, 1)
+	for _, m := range w.machines {
+		m.side = 1
+	}
+	w.run(700 * time.Millisecond) // The chain moves on before any height is overdue.
+	returning := w.machines[(w.network.Proposer(w.nextHeight(), 0)+1)%4]
+	w.crash(returning, true)
+	returning.side = 2
+	w.start(returning)
+	w.run(100 * time.Millisecond)
+	returning.side = 1
+	expect(t, w, 2*promised, "it votes", func() bool { return returning.process.core.Status().Standing == consensus.Voting })
+}
+
+func TestLosingDozensOfCollectorsCostsOneTimeout(t *testing.T) {
+	w := running(t, 120, slices.Repeat([]uint64{1}, 120)...)
+	height := w.nextHeight()
+	w.drop(stake.SetOf(w.network.Collectors(height)[:36]...), false)
+	expect(t, w, 3500*time.Millisecond, "the height is attested", func() bool { return w.judge.highestAttested >= height })
+}
+
+func TestWavesSlowDownWhenAQuorumRequestsButNeverRatifies(t *testing.T) {
+	w := running(t, 4, 1, 1, 1, 1)
+	w.crash(w.machines[0], false)
+	w.machines[1].process.executing = true // For ever.
+	w.run(10 * time.Minute)
+	var waves uint32
+	for _, poll := range w.judge.polls[w.nextHeight()-1] {
+		waves = max(waves, w.network.Wave(poll.statement.Iteration))
+	}
+	if waves < 2 || waves > 50 || w.failure != nil {
+		t.Fatalf("%d waves in ten minutes (%v)", waves, w.failure)
+	}
+}
+
+// A collector that has a quorum for more validations than it awaits candidates of
+// used to certify them in turn, for ever.
+func TestACollectorCertifiesEachTallyOnce(t *testing.T) {
+	w := running(t, 4, 1, 1, 1, 1)
+	height, collector := w.nextHeight(), w.machines[0].process
+	for iteration := range 2 * w.network.WaveLength() {
+		votes := &consensus.Votes{Statement: chain.Statement{Kind: chain.Validate, Height: height, Iteration: iteration, Block: chain.Hash{byte(iteration)}}}
+		for _, m := range w.machines {
+			votes.Ballots = append(votes.Ballots, consensus.Ballot{Signer: m.index, Signature: m.process.sign(votes.Statement)})
+		}
+		if w.network.Votable(votes.Statement) {
+			collector.carryOut(collector.core.Receive(collector.clock(), 1, votes))
+		}
+	}
+	expectTransfer(t, w, promised)
+}
+
+func TestOneSlowClockInABareQuorumDoesNotStopTransfers(t *testing.T) {
+	w := running(t, 4, 3300, 3300, 3300, 100)
+	w.crash(w.machines[0], true)
+	for _, m := range w.machines[1:3] {
+		m.skew = 5 * time.Minute // To the fourth, who seldom proposes, all that they propose runs ahead.
+	}
+	for range 10 {
+		expectTransfer(t, w, promised)
+	}
+}
+
+// With two proposers a wave, a slow clock used to cost the lower one at every height,
+// however many emergency blocks the higher one's absence had led to.
+func TestASlowClockCostsNoIterationAfterTwoEmergencyBlocks(t *testing.T) {
+	t.Parallel()
+	parameters := genesis.DefaultParameters()
+	parameters.SequentialIterations, parameters.ParallelIterations = 0, 2
+	w := unstarted(t, parameters, 3300, 3300, 3300, 100)
+	for _, m := range w.machines[1:3] {
+		m.skew = time.Hour
+	}
+	w.begin()
+	w.crash(w.machines[0], true)
+	w.run(10 * time.Minute)
+	present, chances := stake.SetOf(1, 2, 3), 0
+	for parent, block := range w.judge.final[1:] {
+		header := w.judge.final[parent].Header
+		if w.network.IsEmergency(header.Iteration) && w.network.IsEmergency(header.ParentIteration) &&
+			present.Has(w.network.Proposer(block.Height, 0)) && w.network.Committee(block.Height, 0).IsQuorum(present) {
+			if chances++; w.network.IsEmergency(block.Iteration) {
+				t.Errorf("height %d is empty, though its first proposer and committee were there", block.Height)
+			}
+		}
+	}
+	if chances < 5 || w.failure != nil {
+		t.Fatalf("only %d heights put it to the test (%v)", chances, w.failure)
+	}
+}
+
+// The emergency block needs its parent's results as much as any other, so it came
+// no sooner than a full one would have, and wasted the height.
+func TestABlockThatIsSlowToExecuteIsNotFollowedByAnEmptyOne(t *testing.T) {
+	w := running(t, 4, 2500, 2500, 2500, 2500)
+	before := len(w.judge.final)
+	for _, extra := range []time.Duration{5 * time.Second, 0, 8 * time.Second, 0} {
+		w.extraExecution = extra
+		w.run(12 * time.Second)
+	}
+	for _, block := range w.judge.final[before:] {
+		if w.network.IsEmergency(block.Iteration) {
+			t.Errorf("height %d is empty", block.Height)
+		}
+	}
+	expectTransfer(t, w, promised)
+}
+
+func TestBlocksShorterThanTheTimeoutStillHaveARollCall(t *testing.T) {
+	parameters := genesis.DefaultParameters()
+	parameters.BlockInterval = 500
+	w := unstarted(t, parameters, 2500, 2500, 2500, 2500)
+	w.begin()
+	w.run(20 * time.Second)
+	if roll := w.machines[0].process.core.Roll(); roll.Height+2 < uint64(len(w.judge.final)) || !w.network.Table.IsQuorum(roll.Present) {
+		t.Errorf("with %d blocks final, the newest roll is %+v", len(w.judge.final), roll)
+	}
+}
+
+// With 30% away a quorum needs nearly every leaf, and each height waited for the slowest to execute the last.
+func TestLeavesThatAreSlowToExecuteDoNotHoldUpTheChain(t *testing.T) {
+	parameters := genesis.DefaultParameters()
+	parameters.MinimumRelays = 4
+	stakes := append([]uint64{300, 150, 150, 100}, slices.Repeat([]uint64{25}, 12)...)
+	w := unstarted(t, parameters, stakes...)
+	w.begin()
+	w.crash(w.machines[0], true)
+	w.run(20 * time.Second)
+	before := len(w.judge.final)
+	w.slowLeaves, w.extraExecution = true, 5*time.Second
+	w.run(16 * time.Second)
+	if made := len(w.judge.final) - before; made < 6 || w.failure != nil {
+		t.Errorf("%d blocks became final in eight intervals (%v)", made, w.failure)
+	}
+	w.extraExecution = 0
+	expectTransfer(t, w, promised)
+}
+
+func TestABatchThatOnlyOneMemberHoldsDoesNotStopTransfers(t *testing.T) {
+	w := running(t, 4, 3300, 3300, 3300, 100)
+	w.crash(w.machines[0], true)
+	w.desks.find(w.plant(0)).arrives(w.machines[3], w.now) // To it, every proposer censors.
+	for range 10 {
+		expectTransfer(t, w, promised)
+	}
+}
+
+// The quorum needs every leaf, and each has to find the one relay in three that
+// passes votes on. They used to leave it again, each at its own time.
+func TestLeavesWithOneUplinkStayWithTheOnlyGoodRelay(t *testing.T) {
+	t.Parallel()
+	parameters := genesis.DefaultParameters()
+	parameters.MinimumRelays, parameters.Uplinks, parameters.Collectors = 3, 1, 1
+	stakes := append([]uint64{460, 200, 133}, slices.Repeat([]uint64{23}, 9)...)
+	w := unstarted(t, parameters, stakes...)
+	w.corrupt(w.machines[1], conduct{blocksSeal: true})
+	w.begin()
+	w.run(warmUp)
+	w.crash(w.machines[2], false)
+	expectTransfer(t, w, 3*promised)
+	for range 10 {
+		expectTransfer(t, w, promised)
+	}
+}
+
+// Its one uplink chattered, so it looked alive, and the leaf lived by catching up.
+func TestALeafThatHadToCatchUpTakesAnotherUplink(t *testing.T) {
+	t.Parallel()
+	parameters := genesis.DefaultParameters()
+	parameters.MinimumRelays, parameters.Uplinks = 4, 1
+	w := unstarted(t, parameters, 100, 100, 100, 100, 1)
+	w.begin()
+	w.run(warmUp)
+	leaf := w.machines[4].process
+	behind := leaf.final.Height
+	leaf.paused = true
+	w.run(5 * time.Second)
+	if effects := leaf.core.CaughtUp(leaf.clock(), w.machines[0].disk.final); len(effects.Send) == 0 || len(leaf.core.Status().Uplinks) != 2 {
+		t.Fatalf("from height %d to %d, and it has uplinks %v", behind, w.machines[0].disk.final.Height, leaf.core.Status().Uplinks)
+	}
+}

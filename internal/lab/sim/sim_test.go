@@ -1,0 +1,90 @@
+package sim
+
+import (
+	"bytes"
+	"encoding/xml"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/tidewater-clearing/tidewater/genesis"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
+)
+
+// `make test` runs many more seeds, without the race detector.
+func TestChaosBreaksNoPromise(t *testing.T) {
+	t.Parallel()
+	if _, err := Each(0, 24, Chaos{}.Run); err != nil {
+		t.Fatal(err)
+	}
+}
+
+func TestASeedReplaysExactly(t *testing.T) {
+	t.Parallel()
+	var traces [2]bytes.Buffer
+	for i := range traces {
+		if _, err := (Chaos{Trace: &traces[i], Messages: true}).Run(3); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if !bytes.Equal(traces[0].Bytes(), traces[1].Bytes()) || !strings.Contains(traces[0].String(), "FINAL") {
+		t.Fatal("two runs of one seed differ, or traced nothing")
+	}
+}
+
+func smallStudy(t *testing.T, validators int) Study {
+	t.Helper()
+	t.Parallel()
+	stakes, err := stake.Generate("solana", validators, 0)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return Study{Stakes: stakes, Parameters: genesis.DefaultParameters(), Share: 0.3}
+}
+
+func TestEveryOutageKeepsThePromisedWait(t *testing.T) {
+	results, err := Each(0, len(victimOrders), smallStudy(t, 24).Outage)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if summary := Summarize(results); summary.Worst >= promised {
+		t.Fatalf("%+v", summary)
+	}
+}
+
+func TestEveryAttackKeepsThePromisedWait(t *testing.T) {
+	results, err := Each(0, len(attacks), smallStudy(t, 24).Attack)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if summary := Summarize(results); summary.WorstP99 >= promised {
+		t.Fatalf("%+v", summary)
+	}
+}
+
+func TestAThirdLessOneUnitKeepsConfirming(t *testing.T) {
+	if _, err := smallStudy(t, 24).Brink(0); err != nil {
+		t.Fatal(err)
+	}
+}
+
+func TestExactlyAThirdStallsInFlatMemoryAndResumes(t *testing.T) {
+	stall, err := smallStudy(t, 16).Stall(0, 2*time.Minute)
+	if err != nil || stall.ResumedIn >= promised {
+		t.Fatalf("%+v, %v", stall, err)
+	}
+}
+
+func TestASweepIsReportedAndPlotted(t *testing.T) {
+	var table bytes.Buffer
+	variants, err := smallStudy(t, 4).Sweep(&table, 0, 1)
+	if err != nil || strings.Count(table.String(), "\n") != 1+len(variants) {
+		t.Fatalf("%v\n%s", err, &table)
+	}
+	var image struct {
+		Rows []struct{} `xml:"g"`
+	}
+	if err := xml.Unmarshal(Plot("Dusk's <values>", variants), &image); err != nil || len(image.Rows) != 1+len(variants) {
+		t.Fatalf("%d rows, %v", len(image.Rows), err)
+	}
+}

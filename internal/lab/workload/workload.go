@@ -1,0 +1,122 @@
+// Package workload reads, writes and generates what `tidelab bench` plays: a
+// stake table, opening positions, timed transfers and timed faults.
+//
+// The file formats are a public interface, described in docs/bench.md. Reading
+// is strict about what cannot be played and lenient about the rest: a transfer
+// that no ledger would accept is still a row, to be turned away at the door.
+package workload
+
+import (
+	"maps"
+	"math"
+	"slices"
+	"time"
+)
+
+// Workload is everything that a run plays.
+type Workload struct {
+	Validators []Validator
+	Holdings   []Holding
+	Transfers  []Transfer
+	Faults     []Fault
+}
+
+// Validator is one row of stake.csv. Its number is its place in the list.
+type Validator struct {
+	Stake  uint64
+	Region string
+}
+
+// Account names one of a member's accounts.
+type Account struct {
+	Member uint64
+	Number uint64
+}
+
+// Holding is an opening position. Its asset is an ISIN or a currency.
+type Holding struct {
+	Account  Account
+	Asset    string
+	Quantity uint64
+}
+
+// Kind says whether a transfer has a cash leg.
+type Kind string
+
+// The kinds of transfer: free of payment, and delivery versus payment.
+const (
+	FOP Kind = "FOP"
+	DVP Kind = "DVP"
+)
+
+// OutOfRange stands for a quantity or amount that is negative or does not fit
+// in 64 bits. Like the number it replaces, it is turned away at the door.
+const OutOfRange = math.MaxUint64
+
+// Transfer is one row of transfers.csv.
+type Transfer struct {
+	At  Millis
+	Ref string
+	Terms
+}
+
+// Terms is what a transfer asks for. Two rows with one sender, one ref and
+// equal terms are the same instruction, sent twice.
+type Terms struct {
+	Kind     Kind
+	From, To Account
+	ISIN     string
+	Quantity uint64
+	Currency string
+	Amount   uint64
+}
+
+// Millis is a time on the workload's clock, or a span of it, in milliseconds.
+type Millis int64
+
+// MillisOf rounds a duration down to whole milliseconds.
+func MillisOf(duration time.Duration) Millis { return Millis(duration.Milliseconds()) }
+
+// Duration converts to the standard unit.
+func (m Millis) Duration() time.Duration { return time.Duration(m) * time.Millisecond }
+
+// Members returns every member that the workload names, in ascending order.
+func (w *Workload) Members() []uint64 {
+	named := map[uint64]bool{}
+	for _, holding := range w.Holdings {
+		named[holding.Account.Member] = true
+	}
+	for _, transfer := range w.Transfers {
+		named[transfer.From.Member], named[transfer.To.Member] = true, true
+	}
+	return slices.Sorted(maps.Keys(named))
+}
+
+// Regions returns the regions in the order in which they are first named.
+func (w *Workload) Regions() []string {
+	var regions []string
+	for _, validator := range w.Validators {
+		if !slices.Contains(regions, validator.Region) {
+			regions = append(regions, validator.Region)
+		}
+	}
+	return regions
+}
+
+// Stakes returns each validator's stake.
+func (w *Workload) Stakes() []uint64 {
+	stakes := make([]uint64, len(w.Validators))
+	for index, validator := range w.Validators {
+		stakes[index] = validator.Stake
+	}
+	return stakes
+}
+
+// LastRow returns the time of the latest transfer.
+func (w *Workload) LastRow() Millis {
+	var last Millis
+	for _, transfer := range w.Transfers {
+		last = max(last, transfer.At)
+	}
+	return last
+}

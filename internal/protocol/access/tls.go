@@ -1,0 +1,90 @@
+package access
+
+import (
+	"crypto"
+	"crypto/ecdsa"
+	"crypto/ed25519"
+	"crypto/elliptic"
+	"crypto/rand"
+	"crypto/tls"
+	"crypto/x509"
+	"crypto/x509/pkix"
+	"errors"
+	"net"
+	"slices"
+	"time"
+
+	"github.com/tidewater-clearing/tidewater/genesis"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
+)
+
+// genesisName is the TLS server name by which a caller asks a node to prove
+// itself with its network key. That can't be the only certificate, because
+// browsers refuse Ed25519.
+const genesisName = "validator.tidewater.invalid"
+
+// NodeTLS shows the network key to callers who ask for it, and the operator's
+// certificate to the rest. Without files, it signs a certificate itself.
+func NodeTLS(networkKey ed25519.PrivateKey, certificateFile, keyFile string) (*tls.Config, error) {
+	identity, err := selfSigned(networkKey)
+	if err != nil {
+		return nil, err
+	}
+	public, err := publicCertificate(certificateFile, keyFile)
+	if err != nil {
+		return nil, err
+	}
+	return &tls.Config{
+		MinVersion: tls.VersionTLS13,
+		GetCertificate: func(hello *tls.ClientHelloInfo) (*tls.Certificate, error) {
+			if hello.ServerName == genesisName {
+				return &identity, nil
+			}
+			return &public, nil
+		},
+	}, nil
+}
+
+func publicCertificate(certificateFile, keyFile string) (tls.Certificate, error) {
+	if certificateFile != "" {
+		return tls.LoadX509KeyPair(certificateFile, keyFile)
+	}
+	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
+	if err != nil {
+		return tls.Certificate{}, err
+	}
+	return selfSigned(key)
+}
+
+func selfSigned(key crypto.Signer) (tls.Certificate, error) {
+	template := &x509.Certificate{
+		Subject:     pkix.Name{CommonName: "Tidewater node"},
+		DNSNames:    []string{"localhost"},
+		IPAddresses: []net.IP{net.IPv4(127, 0, 0, 1), net.IPv6loopback},
+		NotBefore:   time.Now().AddDate(0, 0, -1),
+		NotAfter:    time.Now().AddDate(1, 0, 0),
+		ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth},
+	}
+	certificate, err := x509.CreateCertificate(rand.Reader, template, template, key.Public(), key)
+	return tls.Certificate{Certificate: [][]byte{certificate}, PrivateKey: key}, err
+}
+
+// DeskTLS completes a handshake only with a validator of the genesis file, and
+// only if accept has no objection to which one it is.
+func DeskTLS(file *genesis.File, accept func(stake.Index) error) *tls.Config {
+	return &tls.Config{
+		MinVersion:         tls.VersionTLS13,
+		ServerName:         genesisName,
+		InsecureSkipVerify: true, // of certificate chains: VerifyConnection checks the key instead
+		VerifyConnection: func(state tls.ConnectionState) error {
+			key, _ := state.PeerCertificates[0].PublicKey.(ed25519.PublicKey)
+			validator := slices.IndexFunc(file.Validators, func(v genesis.Validator) bool {
+				return key.Equal(ed25519.PublicKey(v.NetworkKey[:]))
+			})
+			if validator < 0 {
+				return errors.New("the node is not a validator of this genesis file")
+			}
+			return accept(stake.Index(validator))
+		},
+	}
+}

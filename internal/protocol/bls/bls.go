@@ -1,0 +1,196 @@
+// Package bls signs and adds up votes with BLS12-381: signatures in G1, keys in
+// G2, and proofs of possession against rogue keys, as in the IETF draft
+// "BLS Signatures".
+package bls
+
+import (
+	"crypto/rand"
+	"encoding/hex"
+	"errors"
+	"fmt"
+
+	blst "github.com/supranational/blst/bindings/go"
+
+	"github.com/tidewater-clearing/tidewater/internal/protocol/wire"
+)
+
+var (
+	signatureDomain = []byte("BLS_SIG_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_")
+	proofDomain     = []byte("BLS_POP_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_")
+)
+
+// A PublicKey is a compressed point of G2.
+type PublicKey [96]byte
+
+// A Signature is one signer's. It travels uncompressed, because a collector
+// would spend ten times longer decompressing signatures than adding them.
+type Signature [96]byte
+
+// A Sum is any number of signatures added up and compressed.
+type Sum [48]byte
+
+// A SecretKey signs. It prints as a placeholder, so that no log can leak it.
+type SecretKey struct{ scalar *blst.SecretKey }
+
+// NewSecretKey derives a key from a secret seed.
+func NewSecretKey(seed [32]byte) *SecretKey { return &SecretKey{blst.KeyGen(seed[:])} }
+
+func (SecretKey) String() string { return "[secret key]" }
+
+// Public returns the key that checks this one's signatures.
+func (k *SecretKey) Public() PublicKey {
+	return PublicKey(new(blst.P2Affine).From(k.scalar).Compress())
+}
+
+// Sign signs a message.
+func (k *SecretKey) Sign(message []byte) Signature {
+	return Signature(new(blst.P1Affine).Sign(k.scalar, message, signatureDomain).Serialize())
+}
+
+// Prove returns the proof that the owner of the public key holds its secret.
+func (k *SecretKey) Prove() Sum {
+	public := k.Public()
+	return Sum(new(blst.P1Affine).Sign(k.scalar, public[:], proofDomain).Compress())
+}
+
+// VerifyProof checks that the key is in its subgroup, isn't the identity, and
+// is known to its owner. Without that, one key could cancel out the others.
+func (p PublicKey) VerifyProof(proof Sum) error {
+	key := new(blst.P2Affine).Uncompress(p[:])
+	if key == nil || !key.KeyValidate() {
+		return errors.New("not a BLS12-381 public key")
+	}
+	signature := new(blst.P1Affine).Uncompress(proof[:])
+	if signature == nil || !verify(key, signature, p[:], proofDomain) {
+		return errors.New("wrong proof of possession")
+	}
+	return nil
+}
+
+// verify includes the signature's subgroup check.
+func verify(key *blst.P2Affine, signature *blst.P1Affine, message, domain []byte) bool {
+	const success = 0
+	return signature.SigValidate(true) && blst.CoreVerifyPkInG2(key, signature, true, message, domain) == success
+}
+
+// Keys are the validators' public keys, ready for use.
+type Keys struct {
+	points []blst.P2Affine
+	total  blst.P2
+}
+
+// NewKeys decodes keys whose proofs of possession the caller answers for.
+func NewKeys(keys []PublicKey) (*Keys, error) {
+	points := make([]blst.P2Affine, len(keys))
+	for i, key := range keys {
+		if points[i].Uncompress(key[:]) == nil {
+			return nil, fmt.Errorf("key %d is not a BLS12-381 public key", i)
+		}
+	}
+	return &Keys{points, sumOf(points)}, nil
+}
+
+// Add adds up signatures without checking them. It fails if one isn't a point.
+func (*Keys) Add(signatures []Signature) (Sum, bool) {
+	points, ok := decode(signatures)
+	if !ok {
+		return Sum{}, false
+	}
+	return Sum(points.Add().Compress()), true
+}
+
+// VerifySum reports whether sum adds up the signers' signatures of message.
+func (k *Keys) VerifySum(signers []uint32, message []byte, sum Sum) bool {
+	key, ok := k.sum(signers)
+	signature := new(blst.P1Affine).Uncompress(sum[:])
+	return ok && signature != nil && verify(key.ToAffine(), signature, message, signatureDomain)
+}
+
+// sum adds up the signers' keys. If most validators signed, it is quicker to take
+// the others from the total.
+func (k *Keys) sum(signers []uint32) (*blst.P2, bool) {
+	if others, distinct := k.others(signers); distinct && len(others) < len(signers) {
+		absent, _ := k.of(others)
+		sum := sumOf(absent)
+		return k.total.Sub(&sum), true
+	}
+	keys, ok := k.of(signers)
+	sum := sumOf(keys)
+	return &sum, ok
+}
+
+// others returns the validators that are not among signers, if those are known and in rising order.
+func (k *Keys) others(signers []uint32) (others []uint32, distinct bool) {
+	for validator := range uint32(len(k.points)) {
+		if len(signers) > 0 && signers[0] == validator {
+			signers = signers[1:]
+		} else {
+			others = append(others, validator)
+		}
+	}
+	return others, len(signers) == 0
+}
+
+func sumOf(keys blst.P2Affines) blst.P2 {
+	if len(keys) == 0 {
+		return blst.P2{}
+	}
+	return *keys.Add()
+}
+
+// VerifyEach reports whether every signature is its signer's, for the price of
+// one pairing check. A plain sum would pass two wrong signatures whose errors
+// cancel; random weights don't.
+func (k *Keys) VerifyEach(signers []uint32, message []byte, signatures []Signature) bool {
+	keys, known := k.of(signers)
+	points, decoded := decode(signatures)
+	if !known || !decoded || len(keys) != len(points) {
+		return false
+	}
+	if len(keys) == 1 {
+		return verify(&keys[0], &points[0], message, signatureDomain)
+	}
+	for i := range points {
+		if !points[i].SigValidate(true) {
+			return false
+		}
+	}
+	const weightBits = 64
+	weights := make([]byte, len(points)*weightBits/8)
+	rand.Read(weights)
+	return verify(keys.Mult(weights, weightBits).ToAffine(), points.Mult(weights, weightBits).ToAffine(), message, signatureDomain)
+}
+
+func (k *Keys) of(signers []uint32) (blst.P2Affines, bool) {
+	keys := make(blst.P2Affines, len(signers))
+	for i, signer := range signers {
+		if uint64(signer) >= uint64(len(k.points)) {
+			return nil, false
+		}
+		keys[i] = k.points[signer]
+	}
+	return keys, len(keys) > 0
+}
+
+func decode(signatures []Signature) (blst.P1Affines, bool) {
+	const compressedFlag = 0x80
+	points := make(blst.P1Affines, len(signatures))
+	for i := range signatures {
+		if signatures[i][0]&compressedFlag != 0 || points[i].Deserialize(signatures[i][:]) == nil {
+			return nil, false
+		}
+	}
+	return points, len(points) > 0
+}
+
+// MarshalText implements encoding.TextMarshaler.
+func (p PublicKey) MarshalText() ([]byte, error) { return hex.AppendEncode(nil, p[:]), nil }
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (p *PublicKey) UnmarshalText(text []byte) error { return wire.FromHex(p[:], text) }
+
+// MarshalText implements encoding.TextMarshaler.
+func (s Sum) MarshalText() ([]byte, error) { return hex.AppendEncode(nil, s[:]), nil }
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (s *Sum) UnmarshalText(text []byte) error { return wire.FromHex(s[:], text) }

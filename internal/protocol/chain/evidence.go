@@ -1,0 +1,59 @@
+package chain
+
+import (
+	"errors"
+
+	"github.com/tidewater-clearing/tidewater/internal/protocol/wire"
+)
+
+// A Rule forbids a validator ever to sign both of two statements, in either
+// order. These three rules are the whole safety argument: see spec/.
+type Rule string
+
+const (
+	// Once forbids ratifying, or proposing, two blocks at one height and iteration.
+	Once Rule = "once"
+	// Lock forbids attesting a block and ratifying a child of a higher iteration of its height.
+	Lock Rule = "lock"
+	// SealRule forbids sealing a block and ratifying a lower iteration of its height.
+	SealRule Rule = "seal"
+)
+
+// Breach returns the rule that signing both statements breaks, if any. An
+// honest validator asks it before signing, and so does whoever checks evidence.
+func Breach(a, b Statement) (Rule, bool) {
+	if b.Kind != Ratify {
+		a, b = b, a
+	}
+	switch {
+	case a.Kind == b.Kind && (a.Kind == Ratify || a.Kind == Propose):
+		return Once, a.Height == b.Height && a.Iteration == b.Iteration && a != b
+	case b.Kind != Ratify:
+		return "", false
+	case a.Kind == Seal && a.Height == b.Height:
+		return SealRule, b.Iteration < a.Iteration
+	default:
+		return Lock, a.Kind.Attests() && b.Height > 0 && b.Height-1 == a.Height && b.ParentIteration > a.Iteration
+	}
+}
+
+// Evidence is two votes of one validator that break a rule.
+type Evidence struct{ First, Second Vote }
+
+// Verify returns the rule that the evidence proves its signer broke.
+func (e Evidence) Verify(network *Network) (Rule, error) {
+	rule, broken := Breach(e.First.Statement, e.Second.Statement)
+	if !broken || e.First.Signer != e.Second.Signer {
+		return "", errors.New("the votes break no signing rule")
+	}
+	if !network.VerifyVote(e.First) || !network.VerifyVote(e.Second) {
+		return "", errors.New("a vote has a wrong signature")
+	}
+	return rule, nil
+}
+
+// Append appends the evidence's encoding.
+func (e Evidence) Append(out []byte) []byte { return e.Second.Append(e.First.Append(out)) }
+
+// ReadEvidence reads what Evidence.Append wrote.
+func ReadEvidence(r *wire.Reader) Evidence { return Evidence{ReadVote(r), ReadVote(r)} }

@@ -1,0 +1,134 @@
+package chain
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+
+	"github.com/tidewater-clearing/tidewater/genesis"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/wire"
+)
+
+// maxFinalityHeaders bounds a proof. It needs two headers, and one more for
+// each height in a row that went unsealed.
+const maxFinalityHeaders = 1 << 14
+
+// Finality proves that a block is final, and what executing it did.
+type Finality struct {
+	// Headers are the block's and then its descendants', at least one.
+	Headers []Header
+	// Warrant is the block's: see Block.
+	Warrant *Certificate
+	// Seal makes the block irrevocable. Usually it is of the last header, and
+	// so also attests a later block.
+	Seal *Certificate
+	// Attestation is of the last header, if Seal is of the first.
+	Attestation *Certificate
+}
+
+// Header returns the final block's header.
+func (f *Finality) Header() *Header { return &f.Headers[0] }
+
+// Results returns what executing the final block did, as its child records it.
+func (f *Finality) Results() Results { return f.Headers[1].Results }
+
+// Latest returns the certificate of the last header.
+func (f *Finality) Latest() *Certificate {
+	if f.Attestation != nil {
+		return f.Attestation
+	}
+	return f.Seal
+}
+
+// Verify checks the whole proof against nothing but the genesis.
+func (f *Finality) Verify(network *Network) error {
+	if err := f.verifyShape(); err != nil {
+		return err
+	}
+	if err := network.VerifyWarrant(f.Header(), f.Warrant); err != nil {
+		return err
+	}
+	if f.Attestation != nil {
+		if err := network.VerifyCertificate(f.Attestation); err != nil {
+			return err
+		}
+	}
+	return network.VerifyCertificate(f.Seal)
+}
+
+func (f *Finality) verifyShape() error {
+	if len(f.Headers) < 2 {
+		return errors.New("not final: there is no later block")
+	}
+	for i, child := range f.Headers[1:] {
+		if parent := &f.Headers[i]; child.Parent != parent.Hash() || child.Height != parent.Height+1 {
+			return fmt.Errorf("the header of height %d does not follow the one before it", child.Height)
+		}
+	}
+	last := &f.Headers[len(f.Headers)-1]
+	sealed := last
+	if f.Attestation != nil {
+		if f.Attestation.Statement != last.Statement(Attest) {
+			return errors.New("not final: the later block is not attested")
+		}
+		sealed = f.Header()
+	}
+	if f.Seal == nil || f.Seal.Statement != sealed.Statement(Seal) {
+		return errors.New("not final: the block is not sealed")
+	}
+	return nil
+}
+
+// Append appends the proof's encoding.
+func (f *Finality) Append(out []byte) []byte {
+	out = binary.AppendUvarint(out, uint64(len(f.Headers)))
+	for i := range f.Headers {
+		out = f.Headers[i].Append(out)
+	}
+	return AppendOptional(f.Seal.Append(f.Warrant.Append(out)), f.Attestation)
+}
+
+// ReadFinality reads what Finality.Append wrote.
+func ReadFinality(r *wire.Reader) *Finality {
+	finality := new(Finality)
+	for count := r.Count(maxFinalityHeaders); count > 0 && r.Err() == nil; count-- {
+		finality.Headers = append(finality.Headers, ReadHeader(r))
+	}
+	if len(finality.Headers) < 2 {
+		r.Fail("not final: there is no later block")
+	}
+	finality.Warrant, finality.Seal, finality.Attestation = ReadCertificate(r), ReadCertificate(r), ReadOptional(r)
+	return finality
+}
+
+// A FinalBlock is a block with the proof that it is final. Only the origin has none.
+type FinalBlock struct {
+	*Block
+	Finality *Finality
+}
+
+// Verify checks the proof, and that it is of this block.
+func (b FinalBlock) Verify(network *Network) error {
+	if err := b.Finality.Verify(network); err != nil {
+		return err
+	}
+	if b.Header != *b.Finality.Header() || b.Contents != ContentsHash(b.Batches) {
+		return errors.New("the proof is of another block")
+	}
+	return nil
+}
+
+// Append appends the encoding of any final block but the origin.
+func (b FinalBlock) Append(out []byte) []byte {
+	return AppendHashes(b.Finality.Append(out), b.Batches)
+}
+
+// ReadFinalBlock reads what FinalBlock.Append wrote.
+func ReadFinalBlock(r *wire.Reader) FinalBlock {
+	finality := ReadFinality(r)
+	block := &Block{Batches: ReadHashes(r, genesis.MaxBlockBatchesLimit), Warrant: finality.Warrant}
+	if r.Err() == nil {
+		block.Header = *finality.Header()
+	}
+	return FinalBlock{block, finality}
+}

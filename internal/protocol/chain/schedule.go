@@ -1,0 +1,143 @@
+package chain
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"sync"
+
+	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
+)
+
+const (
+	// validatorsPerRelay bounds how many leaves each relay has to feed.
+	validatorsPerRelay = 16
+	// maxRemembered bounds each cache of draws.
+	maxRemembered = 128
+)
+
+// schedule says who does what. Every draw comes from the chain's ID, the height
+// and the iteration, so no proposer can bias it and no fork can change it.
+type schedule struct {
+	relays   []stake.Index
+	relaySet stake.Set
+	// largest is the relays by falling stake.
+	largest, backstop []stake.Index
+	committees        cache[*stake.Committee]
+	proposers         cache[stake.Index]
+	collectors        cache[[]stake.Index]
+}
+
+// chooseRelays makes the largest validators relays, until they hold a quorum.
+// Then any other quorum, and any two-thirds of stake that is online, includes
+// an honest relay.
+func (n *Network) chooseRelays() {
+	atLeast := max(int(n.Parameters.MinimumRelays), n.Table.Len()/validatorsPerRelay)
+	n.largest = n.Table.LargestQuorum(atLeast)
+	n.relays = n.Table.Order(n.seed("relays", 0, 0), n.largest)
+	n.relaySet = stake.SetOf(n.relays...)
+	for rest := n.Table.Total(); rest >= stake.Quorum(n.Table.Total()); {
+		n.backstop = n.largest[:len(n.backstop)+1]
+		rest -= n.Table.Of(n.backstop[len(n.backstop)-1])
+	}
+}
+
+func (n *Network) seed(purpose string, height uint64, iteration uint32) stake.Seed {
+	out := append([]byte("tidewater/"+purpose), n.ID[:]...)
+	return sha256.Sum256(binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(out, height), iteration))
+}
+
+// Relays returns the relays in a fixed order drawn by stake. The first are the
+// batchers. Don't modify the slice.
+func (n *Network) Relays() []stake.Index { return n.relays }
+
+// IsRelay reports whether a validator is a relay rather than a leaf.
+func (n *Network) IsRelay(validator stake.Index) bool { return n.relaySet.Has(validator) }
+
+// Backstop returns the fewest relays without whom there is no quorum. So every
+// quorum that is honest and online includes one of them. Don't modify the slice.
+func (n *Network) Backstop() []stake.Index { return n.backstop }
+
+// Uplinks returns the relays in the order in which a leaf tries them. It is a
+// random order that takes turns between bands of stake, one band for each uplink.
+// Every relay still gets about as many leaves, but an outage of the many small
+// relays, or of the few large, takes no leaf's uplinks all at once.
+func (n *Network) Uplinks(leaf stake.Index) []stake.Index {
+	count := min(len(n.largest), int(n.Parameters.Uplinks))
+	bands := make([][]stake.Index, count)
+	for i := range bands {
+		band := n.largest[i*len(n.largest)/count : (i+1)*len(n.largest)/count]
+		bands[(i+int(leaf))%count] = stake.Shuffle(n.seed("uplinks", uint64(i), uint32(leaf)), band)
+	}
+	order := make([]stake.Index, 0, len(n.largest))
+	for turn := 0; len(order) < len(n.largest); turn++ {
+		for _, band := range bands {
+			if turn < len(band) {
+				order = append(order, band[turn])
+			}
+		}
+	}
+	return order
+}
+
+// Collectors returns the relays in the order in which a height's votes try
+// them. Don't modify the slice.
+func (n *Network) Collectors(height uint64) []stake.Index {
+	return n.collectors.get(height, 0, func() []stake.Index {
+		return n.Table.Order(n.seed("collectors", height, 0), n.relays)
+	})
+}
+
+// Proposer returns the validator who may propose in an iteration.
+func (n *Network) Proposer(height uint64, iteration uint32) stake.Index {
+	return n.proposers.get(height, iteration, func() stake.Index {
+		return n.Table.Draw(n.seed("proposer", height, iteration))
+	})
+}
+
+// Committee returns those who validate an iteration's candidate.
+func (n *Network) Committee(height uint64, iteration uint32) *stake.Committee {
+	return n.committees.get(height, iteration, func() *stake.Committee {
+		return n.Table.Committee(n.seed("committee", height, iteration), n.Parameters.CommitteeSeats)
+	})
+}
+
+// WaveLength is the number of iterations in a wave, its emergency block included.
+func (n *Network) WaveLength() uint32 {
+	return n.Parameters.SequentialIterations + n.Parameters.ParallelIterations + 1
+}
+
+// Wave returns the wave that an iteration belongs to.
+func (n *Network) Wave(iteration uint32) uint32 { return iteration / n.WaveLength() }
+
+// EmergencyIteration returns a wave's last iteration, that of its emergency block.
+func (n *Network) EmergencyIteration(wave uint32) uint32 { return (wave+1)*n.WaveLength() - 1 }
+
+// IsEmergency reports whether an iteration is that of an emergency block.
+func (n *Network) IsEmergency(iteration uint32) bool {
+	return iteration%n.WaveLength() == n.WaveLength()-1
+}
+
+type turn struct {
+	height    uint64
+	iteration uint32
+}
+
+// A cache remembers recent draws, and starts afresh when it is full.
+type cache[Value any] struct {
+	mutex  sync.Mutex
+	values map[turn]Value
+}
+
+func (c *cache[Value]) get(height uint64, iteration uint32, draw func() Value) Value {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	value, found := c.values[turn{height, iteration}]
+	if !found {
+		if c.values == nil || len(c.values) >= maxRemembered {
+			c.values = map[turn]Value{}
+		}
+		value = draw()
+		c.values[turn{height, iteration}] = value
+	}
+	return value
+}

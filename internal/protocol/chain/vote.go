@@ -1,0 +1,134 @@
+package chain
+
+import (
+	"encoding/binary"
+	"fmt"
+
+	"github.com/tidewater-clearing/tidewater/internal/protocol/bls"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/wire"
+)
+
+// A Kind is what a signer says of a block.
+type Kind byte
+
+const (
+	// Propose: this is my candidate.
+	Propose Kind = iota + 1
+	// Validate, from a committee: I hold its contents and find it fit.
+	Validate
+	// Ratify: I hold its contents on disk, and its header agrees with my ledger.
+	Ratify
+	// Attest: I saw it ratified, and will never build on a higher iteration.
+	Attest
+	// Seal: I attest it, and never ratified, nor will ratify, a lower iteration.
+	Seal
+	// Request: this wave has failed, and I ask for its emergency block.
+	Request
+)
+
+var kindNames = map[Kind]string{
+	Propose: "propose", Validate: "validate", Ratify: "ratify", Attest: "attest", Seal: "seal", Request: "request",
+}
+
+func (k Kind) String() string { return kindNames[k] }
+
+// Attests reports whether the kind includes an attestation.
+func (k Kind) Attests() bool { return k == Attest || k == Seal }
+
+// ShowsRatified reports whether a certificate of this kind proves its block ratified.
+func (k Kind) ShowsRatified() bool { return k == Ratify || k.Attests() }
+
+// A Statement is what a vote signs. A Request names the iteration of the
+// emergency block that it asks for, and no block or parent.
+type Statement struct {
+	Kind            Kind
+	Height          uint64
+	Iteration       uint32
+	Block           Hash
+	ParentIteration uint32
+}
+
+// As returns another kind of statement about the same block.
+func (s Statement) As(kind Kind) Statement {
+	s.Kind = kind
+	return s
+}
+
+func (s Statement) String() string {
+	if s.Kind == Request {
+		return fmt.Sprintf("request %d.%d", s.Height, s.Iteration)
+	}
+	return fmt.Sprintf("%s %d.%d %x", s.Kind, s.Height, s.Iteration, s.Block[:3])
+}
+
+// Append appends the statement's encoding.
+func (s Statement) Append(out []byte) []byte {
+	out = binary.BigEndian.AppendUint64(append(out, byte(s.Kind)), s.Height)
+	out = append(binary.BigEndian.AppendUint32(out, s.Iteration), s.Block[:]...)
+	return binary.BigEndian.AppendUint32(out, s.ParentIteration)
+}
+
+// ReadStatement reads what Statement.Append wrote.
+func ReadStatement(r *wire.Reader) Statement {
+	statement := Statement{Kind: Kind(r.Byte()), Height: r.Uint64(), Iteration: r.Uint32(), Block: ReadHash(r), ParentIteration: r.Uint32()}
+	if statement.Kind < Propose || statement.Kind > Request {
+		r.Fail("unknown kind of statement")
+	}
+	return statement
+}
+
+// A Vote is one validator's signature of a statement.
+type Vote struct {
+	Statement
+	Signer    stake.Index
+	Signature bls.Signature
+}
+
+// Append appends the vote's encoding.
+func (v Vote) Append(out []byte) []byte {
+	return append(binary.BigEndian.AppendUint32(v.Statement.Append(out), uint32(v.Signer)), v.Signature[:]...)
+}
+
+// ReadVote reads what Vote.Append wrote.
+func ReadVote(r *wire.Reader) Vote {
+	vote := Vote{Statement: ReadStatement(r), Signer: stake.Index(r.Uint32())}
+	r.Fill(vote.Signature[:])
+	return vote
+}
+
+// A Certificate is a quorum's votes for one statement, added up.
+type Certificate struct {
+	Statement
+	Signers stake.Set
+	Sum     bls.Sum
+}
+
+// Append appends the certificate's encoding.
+func (c *Certificate) Append(out []byte) []byte {
+	return append(c.Signers.Append(c.Statement.Append(out)), c.Sum[:]...)
+}
+
+// ReadCertificate reads what Certificate.Append wrote.
+func ReadCertificate(r *wire.Reader) *Certificate {
+	certificate := &Certificate{Statement: ReadStatement(r), Signers: stake.ReadSet(r)}
+	r.Fill(certificate.Sum[:])
+	return certificate
+}
+
+// AppendOptional appends a certificate that may be nil.
+func AppendOptional(out []byte, certificate *Certificate) []byte {
+	out = wire.AppendBool(out, certificate != nil)
+	if certificate == nil {
+		return out
+	}
+	return certificate.Append(out)
+}
+
+// ReadOptional reads what AppendOptional wrote.
+func ReadOptional(r *wire.Reader) *Certificate {
+	if !r.Bool() {
+		return nil
+	}
+	return ReadCertificate(r)
+}

@@ -1,0 +1,113 @@
+// Package merkle builds SHA-256 trees of the shape that RFC 6962 defines:
+// neighbours pair up level by level, and an odd one out moves up unchanged.
+package merkle
+
+import (
+	"crypto/sha256"
+	"encoding/hex"
+
+	"github.com/tidewater-clearing/tidewater/internal/protocol/wire"
+)
+
+// A Hash is a SHA-256 digest. As text it is hexadecimal.
+type Hash [sha256.Size]byte
+
+func (h Hash) String() string { return hex.EncodeToString(h[:]) }
+
+// MarshalText implements encoding.TextMarshaler.
+func (h Hash) MarshalText() ([]byte, error) { return hex.AppendEncode(nil, h[:]), nil }
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (h *Hash) UnmarshalText(text []byte) error { return wire.FromHex(h[:], text) }
+
+// The prefixes keep an inner node from passing for a leaf.
+const (
+	leafPrefix = 0
+	nodePrefix = 1
+)
+
+// Leaf hashes the contents of a leaf.
+func Leaf(contents []byte) Hash {
+	buffer := make([]byte, 0, 256)
+	return sha256.Sum256(append(append(buffer, leafPrefix), contents...))
+}
+
+func node(left, right *Hash) Hash {
+	buffer := [1 + 2*sha256.Size]byte{nodePrefix}
+	copy(buffer[1:], left[:])
+	copy(buffer[1+sha256.Size:], right[:])
+	return sha256.Sum256(buffer[:])
+}
+
+// appendParents appends the level above; parents may be level[:0].
+func appendParents(parents, level []Hash) []Hash {
+	for ; len(level) >= 2; level = level[2:] {
+		parents = append(parents, node(&level[0], &level[1]))
+	}
+	return append(parents, level...)
+}
+
+// Root returns the root over hashed leaves without keeping the tree. The root
+// of no leaves is the hash of nothing.
+func Root(leaves []Hash) Hash {
+	if len(leaves) == 0 {
+		return sha256.Sum256(nil)
+	}
+	level := appendParents(make([]Hash, 0, (len(leaves)+1)/2), leaves)
+	for len(level) > 1 {
+		level = appendParents(level[:0], level)
+	}
+	return level[0]
+}
+
+// A Tree keeps every level, so that paths cost no hashing.
+type Tree struct{ levels [][]Hash }
+
+// NewTree builds the tree over hashed leaves, which it keeps.
+func NewTree(leaves []Hash) *Tree {
+	levels := [][]Hash{leaves}
+	for level := leaves; len(level) > 1; {
+		level = appendParents(make([]Hash, 0, (len(level)+1)/2), level)
+		levels = append(levels, level)
+	}
+	return &Tree{levels}
+}
+
+// Root returns the tree's root.
+func (t *Tree) Root() Hash { return Root(t.levels[len(t.levels)-1]) }
+
+// Path returns the siblings of the leaf at index, from the bottom up.
+func (t *Tree) Path(index int) []Hash {
+	path := make([]Hash, 0, len(t.levels))
+	for _, level := range t.levels {
+		if sibling := index ^ 1; sibling < len(level) {
+			path = append(path, level[sibling])
+		}
+		index /= 2
+	}
+	return path
+}
+
+// Verify reports whether path leads from leaf, at index among count leaves, to
+// root. It proves that the leaf is in the tree. It does not prove index or
+// count: a leaf whose position matters must contain it.
+func Verify(root, leaf Hash, index, count int, path []Hash) bool {
+	if index < 0 || index >= count {
+		return false
+	}
+	for ; count > 1; index, count = index/2, count/2+count%2 {
+		if index^1 >= count {
+			continue
+		}
+		if len(path) == 0 {
+			return false
+		}
+		if index%2 == 0 {
+			leaf = node(&leaf, &path[0])
+		} else {
+			leaf = node(&path[0], &leaf)
+		}
+		path = path[1:]
+	}
+	return len(path) == 0 && leaf == root
+}

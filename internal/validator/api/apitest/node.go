@@ -1,0 +1,168 @@
+package apitest
+
+import (
+	"context"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/tidewater-clearing/tidewater/internal/must"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
+	"github.com/tidewater-clearing/tidewater/internal/validator/api"
+	"github.com/tidewater-clearing/tidewater/internal/validator/mempool"
+	"github.com/tidewater-clearing/tidewater/internal/validator/replica"
+	"github.com/tidewater-clearing/tidewater/internal/validator/store"
+	"github.com/tidewater-clearing/tidewater/internal/validator/store/disk"
+)
+
+// A Fault is what is wrong with a node.
+type Fault string
+
+// A node never recovers from being Killed or CutOff.
+const (
+	None   Fault = "none"
+	Killed Fault = "killed"
+	// Paused neither reads nor writes, but keeps its sockets open.
+	Paused Fault = "paused"
+	// CutOff answers desks, but exchanges nothing with other validators.
+	CutOff     Fault = "cut off"
+	CatchingUp Fault = "catching up"
+	Overloaded Fault = "overloaded"
+	// Lagging learns of an attestation only from the proof of finality that holds it.
+	Lagging Fault = "lagging"
+	// Censoring drops what it acknowledges, and Deceiving also says it has spread.
+	Censoring Fault = "censoring"
+	Deceiving Fault = "deceiving"
+	// Unheard follows the chain, but only others like it get what it sends, and
+	// it takes what they hold to have spread.
+	Unheard Fault = "unheard"
+)
+
+// A Node is one validator's API and ledger.
+type Node struct {
+	Address string
+	// Evidence is what the node lists. Set it before any call.
+	Evidence []chain.Evidence
+	// Submitted counts the instructions that reached its pool, and Connections those accepted.
+	Submitted, Connections atomic.Int64
+
+	chain  *Chain
+	server *api.Server
+	ledger *replica.Replica
+	fault  atomic.Value
+	ctx    context.Context
+	kill   context.CancelFunc
+}
+
+func (c *Chain) startNode(self stake.Index) *Node {
+	listener := must.Get(net.Listen("tcp", "127.0.0.1:0"))
+	storage := must.Get(store.Open(disk.NewMemory(), "data", store.Options{}))
+	n := &Node{Address: listener.Addr().String(), chain: c, ledger: must.Get(replica.Open(storage, c.Network.Network, c.opening))}
+	n.fault.Store(None)
+	n.ctx, n.kill = context.WithCancel(context.Background())
+	n.server = api.New(api.Backend{
+		Network: c.Network.Network, Self: self, Ledger: n.ledger, Pool: n,
+		Status: n.status, Evidence: func() []chain.Evidence { return n.Evidence },
+	})
+	var serving sync.WaitGroup
+	serving.Go(func() {
+		must.Do(n.server.Serve(n.ctx, pausingListener{listener, n}, api.TLS{NetworkKey: c.NetworkKeys[self]}, nil))
+	})
+	c.t.Cleanup(func() {
+		n.kill()
+		serving.Wait()
+		n.ledger.Close()
+		storage.Close()
+	})
+	return n
+}
+
+// Fail gives the node a fault, in place of any that it had.
+func (n *Node) Fail(fault Fault) {
+	if n.fault.Store(fault); fault == Killed {
+		n.kill()
+	}
+}
+
+func (n *Node) status() api.Status {
+	if n.fault.Load() == CatchingUp {
+		return api.Status{Condition: api.CatchingUp, Reason: "it has been away", CatchUp: api.Progress{Height: 1, Target: 9}}
+	}
+	return api.Status{Condition: api.Healthy, Voting: true, StakePresent: n.chain.Table.Total()}
+}
+
+// Submit implements api.Pool.
+func (n *Node) Submit(encoded [][]byte, spread func()) error {
+	n.Submitted.Add(int64(len(encoded)))
+	switch n.fault.Load() {
+	case Overloaded:
+		return mempool.ErrOverloaded
+	case Deceiving, Unheard:
+		spread()
+	case None:
+		offer := func() { n.chain.Offer(encoded...); spread() }
+		if delay := n.chain.SpreadDelay; delay > 0 {
+			time.AfterFunc(delay, offer)
+		} else {
+			offer()
+		}
+	}
+	return nil
+}
+
+// Flooding implements api.Pool.
+func (n *Node) Flooding([][]byte) bool { return false }
+
+// Vouches implements api.Pool.
+func (n *Node) Vouches(encoded [][]byte) []bool { return make([]bool, len(encoded)) }
+
+func (n *Node) step(block *chain.Block, batches []*mempool.Batch, final chain.FinalBlock) {
+	if n.fault.Load() == CutOff {
+		return
+	}
+	if n.fault.Load() != Lagging {
+		n.server.Attested(block.Header)
+	}
+	if final.Block != nil {
+		must.Do(n.ledger.Finalize(final))
+		n.server.Finalized(final)
+	}
+	must.Get(n.ledger.Execute(block, batches))
+}
+
+type pausingListener struct {
+	net.Listener
+	node *Node
+}
+
+func (l pausingListener) Accept() (net.Conn, error) {
+	socket, err := l.Listener.Accept()
+	if err != nil {
+		return nil, err
+	}
+	l.node.Connections.Add(1)
+	return pausingSocket{socket, l.node}, nil
+}
+
+type pausingSocket struct {
+	net.Conn
+	node *Node
+}
+
+func (s pausingSocket) Read(data []byte) (int, error) {
+	defer s.wait()
+	return s.Conn.Read(data)
+}
+
+func (s pausingSocket) Write(data []byte) (int, error) {
+	s.wait()
+	return s.Conn.Write(data)
+}
+
+func (s pausingSocket) wait() {
+	for s.node.fault.Load() == Paused && s.node.ctx.Err() == nil {
+		time.Sleep(10 * time.Millisecond)
+	}
+}

@@ -1,0 +1,236 @@
+package api
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"sync"
+
+	"connectrpc.com/connect"
+
+	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
+	v1 "github.com/tidewater-clearing/tidewater/proto/tidewater/v1"
+)
+
+const (
+	// maxReports is how far a watcher may fall behind before it loses its stream.
+	maxReports    = 256
+	maxListBlocks = 256
+)
+
+type report struct {
+	stage  v1.Stage
+	header chain.Header
+}
+
+// reportLog holds the node's latest reports. Adding one costs a copy; they are
+// hashed and encoded only for a watcher.
+type reportLog struct {
+	mutex    sync.Mutex
+	ring     [maxReports]report
+	count    uint64
+	attested []chain.Header // not yet final, oldest first
+	added    chan struct{}  // nil if nobody waits
+}
+
+// Attested records that this very block has an attestation. It does not block.
+func (s *Server) Attested(header chain.Header) {
+	s.reports.add(report{v1.Stage_STAGE_ATTESTED, header})
+}
+
+// Finalized records that the ledger has made a block final, after the later block
+// whose attestation made it so. It does not block.
+func (s *Server) Finalized(block chain.FinalBlock) {
+	s.Attested(block.Finality.Headers[len(block.Finality.Headers)-1])
+	s.reports.add(report{v1.Stage_STAGE_FINAL, block.Header})
+}
+
+func (l *reportLog) add(r report) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	// The proof of a final block may hold an attestation that has been replaced since.
+	if r.stage == v1.Stage_STAGE_ATTESTED && slices.ContainsFunc(l.attested, func(h chain.Header) bool {
+		return h.Height == r.header.Height && h.Iteration <= r.header.Iteration
+	}) {
+		return
+	}
+	l.ring[l.count%maxReports] = r
+	l.count++
+	if r.stage == v1.Stage_STAGE_ATTESTED {
+		l.attested = append(l.attested[max(len(l.attested)-maxReports+1, 0):], r.header)
+	} else {
+		l.attested = slices.DeleteFunc(l.attested, func(h chain.Header) bool { return h.Height <= r.header.Height })
+	}
+	if l.added != nil {
+		close(l.added)
+		l.added = nil
+	}
+}
+
+func (l *reportLog) end() uint64 {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.count
+}
+
+// since returns the reports from a position on, unless some are gone, and a
+// channel that closes when there are more.
+func (l *reportLog) since(position uint64) (reports []report, added <-chan struct{}, whole bool) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.count-position > maxReports {
+		return nil, nil, false
+	}
+	for ; position < l.count; position++ {
+		reports = append(reports, l.ring[position%maxReports])
+	}
+	if l.added == nil {
+		l.added = make(chan struct{})
+	}
+	return reports, l.added, true
+}
+
+// attests reports whether a block that is not yet final is attested.
+func (l *reportLog) attests(header chain.Header) bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return slices.Contains(l.attested, header)
+}
+
+// highestAttested picks the lowest iteration among equal heights, as the fork choice does.
+func (l *reportLog) highestAttested() (chain.Header, bool) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if len(l.attested) == 0 {
+		return chain.Header{}, false
+	}
+	return slices.MaxFunc(l.attested, func(a, b chain.Header) int {
+		return cmp.Or(cmp.Compare(a.Height, b.Height), cmp.Compare(b.Iteration, a.Iteration))
+	}), true
+}
+
+func describe(stage v1.Stage, header *chain.Header) *v1.Block {
+	return &v1.Block{Stage: stage, Height: header.Height, Iteration: header.Iteration, Hash: header.Hash().String(), TimeMs: int64(header.Time)}
+}
+
+// WatchBlocks implements the schema.
+func (s *Server) WatchBlocks(ctx context.Context, _ *v1.WatchBlocksRequest, stream *connect.ServerStream[v1.WatchBlocksResponse]) error {
+	// In this order, so that the first report is not stale and none after it is missed.
+	if err := s.current(); err != nil {
+		return err
+	}
+	position := s.reports.end()
+	pending := s.firstReports()
+	var told teller
+	for {
+		reports, added, whole := s.reports.since(position)
+		if !whole {
+			return overloaded("the caller has fallen behind")
+		}
+		position += uint64(len(reports))
+		response := &v1.WatchBlocksResponse{Blocks: told.news(append(pending, reports...))}
+		pending = nil
+		if len(response.Blocks) > 0 {
+			if err := sendPromptly(ctx, stream.Send, response); err != nil {
+				return err
+			}
+		}
+		select {
+		case <-added:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+		if err := s.current(); err != nil {
+			return err
+		}
+	}
+}
+
+// firstReports gives the newest final block after a later one that is attested, so
+// that even a watcher who comes late sees why it is final. After a restart only a
+// sealed block will do: any other may have been replaced, and reported so.
+func (s *Server) firstReports() (reports []report) {
+	final := s.backend.Ledger.Final()
+	if header, found := s.reports.highestAttested(); found && header.Height > final.Height {
+		reports = append(reports, report{v1.Stage_STAGE_ATTESTED, header})
+	} else if proof := final.Finality; proof != nil && proof.Attestation == nil {
+		reports = append(reports, report{v1.Stage_STAGE_ATTESTED, proof.Headers[len(proof.Headers)-1]})
+	}
+	return append(reports, report{v1.Stage_STAGE_FINAL, final.Header})
+}
+
+// teller remembers what one watcher has been told, since its first reports overlap the log's.
+type teller struct {
+	final    uint64
+	attested chain.Header
+}
+
+func (t *teller) news(reports []report) (blocks []*v1.Block) {
+	for _, r := range reports {
+		switch {
+		case r.header.Height <= t.final:
+			continue
+		case r.stage == v1.Stage_STAGE_FINAL:
+			t.final = r.header.Height
+		case r.header.Height == t.attested.Height && r.header.Iteration >= t.attested.Iteration:
+			continue
+		case r.header.Height >= t.attested.Height:
+			t.attested = r.header
+		}
+		blocks = append(blocks, describe(r.stage, &r.header))
+	}
+	return blocks
+}
+
+// ListBlocks implements the schema.
+func (s *Server) ListBlocks(_ context.Context, request *v1.ListBlocksRequest) (*v1.ListBlocksResponse, error) {
+	if request.Limit > maxListBlocks {
+		return nil, invalid("limit", "must be at most %d", maxListBlocks)
+	}
+	if err := s.current(); err != nil {
+		return nil, err
+	}
+	limit, final := uint64(max(request.Limit, 1)), s.backend.Ledger.Final().Height
+	response := new(v1.ListBlocksResponse)
+	for height := cmp.Or(request.FromHeight, final-min(limit, final)+1); height <= final && uint64(len(response.Blocks)) < limit; height++ {
+		block, err := s.backend.Ledger.Block(height)
+		if err != nil {
+			return nil, storeError(height, err)
+		}
+		response.Blocks = append(response.Blocks, &v1.ProvenBlock{Block: describe(v1.Stage_STAGE_FINAL, &block.Header), Finality: block.Finality.Append(nil)})
+	}
+	return response, nil
+}
+
+// GetNetwork implements the schema.
+func (s *Server) GetNetwork(context.Context, *v1.GetNetworkRequest) (*v1.GetNetworkResponse, error) {
+	status, network := s.backend.Status(), s.backend.Network
+	response := &v1.GetNetworkResponse{
+		ChainId: network.ID.String(), Validator: uint32(s.backend.Self),
+		Condition: status.Condition, Reason: status.Reason, Voting: status.Voting,
+		StakePresent: status.StakePresent, StakeTotal: network.Table.Total(),
+	}
+	if status.Condition == CatchingUp {
+		response.CatchUp = &v1.CatchUp{FetchedHeight: status.CatchUp.Height, TargetHeight: status.CatchUp.Target}
+	}
+	if status.Condition == CatchingUp || status.Unsure {
+		return response, nil
+	}
+	response.Final = describe(v1.Stage_STAGE_FINAL, &s.backend.Ledger.Final().Header)
+	if header, found := s.reports.highestAttested(); found && header.Height > response.Final.Height {
+		response.Attested = describe(v1.Stage_STAGE_ATTESTED, &header)
+	}
+	return response, nil
+}
+
+// ListEvidence implements the schema.
+func (s *Server) ListEvidence(context.Context, *v1.ListEvidenceRequest) (*v1.ListEvidenceResponse, error) {
+	response := new(v1.ListEvidenceResponse)
+	for _, evidence := range s.backend.Evidence() {
+		rule, _ := chain.Breach(evidence.First.Statement, evidence.Second.Statement)
+		response.Evidence = append(response.Evidence, &v1.Evidence{
+			Validator: uint32(evidence.First.Signer), Rule: string(rule), Height: evidence.First.Height, Votes: evidence.Append(nil),
+		})
+	}
+	return response, nil
+}

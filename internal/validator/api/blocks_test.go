@@ -1,0 +1,17 @@
+package api
+
+import (
+	"testing"
+
+	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
+)
+
+func TestAReplacedBlockIsNotReportedAfterItsReplacement(t *testing.T) {
+	parent, replaced, replacement := chain.Header{Height: 6}, chain.Header{Height: 7, Iteration: 1}, chain.Header{Height: 7}
+	var s Server
+	s.Attested(replacement)
+	s.Finalized(chain.FinalBlock{Block: &chain.Block{Header: parent}, Finality: &chain.Finality{Headers: []chain.Header{parent, replaced}}})
+	if reports, _, _ := s.reports.since(0); len(reports) != 2 || reports[0].header != replacement || reports[1].header != parent {
+		t.Errorf("reported %+v", reports)
+	}
+}

@@ -1,0 +1,47 @@
+package api
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/tidewater-clearing/tidewater/internal/protocol/access"
+)
+
+// caller returns the token that the call carries, if it is good.
+func (s *Server) caller(ctx context.Context) (access.Token, error) {
+	call, _ := connect.CallInfoForHandlerContext(ctx)
+	text, found := strings.CutPrefix(call.RequestHeader().Get("Authorization"), "Bearer ")
+	if !found {
+		return access.Token{}, unauthenticated(errors.New("give `Bearer TOKEN`, with a token from `tidewater token`"))
+	}
+	token, err := access.ParseToken(text)
+	if err != nil {
+		return token, unauthenticated(err)
+	}
+	return token, s.authorise(token)
+}
+
+// authorise accepts only a member's current key, so replacing a stolen key
+// also ends what it could read.
+func (s *Server) authorise(token access.Token) error {
+	if err := s.current(); err != nil {
+		return err
+	}
+	member, known := s.backend.Ledger.Member(token.Member)
+	if !known || member.KeyVersion != token.KeyVersion {
+		return unauthenticated(fmt.Errorf("member %d is unknown, or version %d is not its current key", token.Member, token.KeyVersion))
+	}
+	if err := token.Check(s.backend.Network.ID, member.Key, s.backend.Self, time.Now()); err != nil {
+		return unauthenticated(err)
+	}
+	return nil
+}
+
+func unauthenticated(err error) error {
+	return connect.NewError(connect.CodeUnauthenticated, fmt.Errorf("authorization: %w", err))
+}

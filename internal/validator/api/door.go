@@ -1,0 +1,136 @@
+package api
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+
+	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/internal/validator/replica"
+	v1 "github.com/tidewater-clearing/tidewater/proto/tidewater/v1"
+)
+
+// An arrival is what the door made of one instruction: rejected, already
+// final, or else pending.
+type arrival struct {
+	instruction instruction.Instruction
+	rejection   *v1.FieldError
+	final       bool
+	place       replica.Place
+}
+
+// A parcel is instructions that are taken in together.
+type parcel struct {
+	encoded [][]byte
+	// session, if not nil, is told what becomes of the parcel with this number.
+	session *session
+	number  uint64
+}
+
+var (
+	errFull     = errors.New("too many instructions are pending")
+	errFlooding = errors.New("too many of one sender's instructions are waiting their turn")
+)
+
+// takeIn checks instructions, answers retries from the ledger, and hands the
+// rest to the pool. If it fails, the node is overloaded and has kept nothing.
+func (s *Server) takeIn(ctx context.Context, p parcel) ([]arrival, error) {
+	if s.backend.Pool.Flooding(p.encoded) { // before the signatures, which are most of the work
+		return nil, errFlooding
+	}
+	release, err := s.awaitTurn(ctx)
+	if err != nil {
+		return nil, err
+	}
+	arrivals, watches := s.check(p)
+	release()
+	if !s.waiting.add(watches) {
+		return nil, errFull
+	}
+	var fresh [][]byte
+	var answered []*watch
+	for _, w := range watches {
+		if s.recall(&arrivals[w.slot.index]) {
+			answered = append(answered, w)
+		} else {
+			fresh = append(fresh, w.encoded)
+		}
+	}
+	s.waiting.remove(answered)
+	spread := func() {
+		if p.session != nil {
+			p.session.notify(notice{spread: p.number})
+		}
+	}
+	if len(fresh) == 0 {
+		spread()
+	} else if err := s.backend.Pool.Submit(fresh, spread); err != nil {
+		s.waiting.remove(watches)
+		return nil, err
+	}
+	return arrivals, nil
+}
+
+// check returns an arrival for every instruction and a watch for each good
+// one. In a session, an empty instruction only keeps a place.
+func (s *Server) check(p parcel) ([]arrival, []*watch) {
+	absent := func(encoded []byte) bool { return len(encoded) == 0 && p.session != nil }
+	present := slices.DeleteFunc(slices.Clone(p.encoded), absent)
+	faults := s.backend.Ledger.Check(present, s.backend.Pool.Vouches(present))
+	height := s.backend.Ledger.Final().Height
+	arrivals, watches := make([]arrival, len(p.encoded)), make([]*watch, 0, len(faults))
+	for i, encoded := range p.encoded {
+		if absent(encoded) {
+			continue
+		}
+		a, fault := &arrivals[i], faults[0]
+		faults = faults[1:]
+		if a.instruction.Parse(encoded) != nil {
+			a.instruction = instruction.Instruction{} // not even its ref is fit to repeat
+		}
+		if fault != nil {
+			a.rejection = rejection(fault)
+			continue
+		}
+		watches = append(watches, &watch{name: nameOf(&a.instruction), encoded: encoded, session: p.session, slot: slot{p.number, uint32(i)}, since: height})
+	}
+	return arrivals, watches
+}
+
+// recall looks for the instruction's outcome. A failing disk counts as not
+// found: that stops the node soon, and submitting again is harmless.
+func (s *Server) recall(a *arrival) bool {
+	place, found, err := s.backend.Ledger.FindTerms(&a.instruction)
+	a.place, a.final = place, found && err == nil
+	return a.final
+}
+
+// Submit implements the schema. A signed instruction is its own authority to
+// see its receipt.
+func (s *Server) Submit(ctx context.Context, request *v1.SubmitRequest) (*v1.SubmitResponse, error) {
+	if err := cmp.Or(checkCount("instructions", len(request.Instructions)), s.serving()); err != nil {
+		return nil, err
+	}
+	release, err := s.reserve(request.WaitMs, len(request.Instructions))
+	if err != nil {
+		return nil, err
+	}
+	defer release()
+	arrivals, err := s.takeIn(ctx, parcel{encoded: request.Instructions})
+	if err != nil {
+		return nil, overloaded(err.Error())
+	}
+	statuses, err := s.await(ctx, request.WaitMs, len(arrivals), func(i int) (*v1.InstructionStatus, bool, error) {
+		a := &arrivals[i]
+		switch {
+		case a.rejection != nil:
+			return &v1.InstructionStatus{Ref: a.instruction.Ref, Stage: v1.Stage_STAGE_REJECTED, Rejection: a.rejection}, true, nil
+		case a.final || s.recall(a):
+			status, _ := s.finalStatus(a.instruction.Ref, a.place)
+			return status, true, nil
+		}
+		return &v1.InstructionStatus{Ref: a.instruction.Ref, Stage: v1.Stage_STAGE_PENDING}, false, nil
+	})
+	return &v1.SubmitResponse{Statuses: statuses}, err
+}

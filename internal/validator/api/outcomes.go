@@ -1,0 +1,183 @@
+package api
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
+	"github.com/tidewater-clearing/tidewater/internal/validator/replica"
+	"github.com/tidewater-clearing/tidewater/internal/validator/store"
+	v1 "github.com/tidewater-clearing/tidewater/proto/tidewater/v1"
+	"github.com/tidewater-clearing/tidewater/receipt"
+)
+
+// GetStatus implements the schema.
+func (s *Server) GetStatus(ctx context.Context, request *v1.GetStatusRequest) (*v1.GetStatusResponse, error) {
+	token, err := s.caller(ctx)
+	if err := cmp.Or(err, checkCount("refs", len(request.Refs))); err != nil {
+		return nil, err
+	}
+	release, err := s.reserve(request.WaitMs, len(request.Refs))
+	if err != nil {
+		return nil, err
+	}
+	defer release()
+	statuses, err := s.await(ctx, request.WaitMs, len(request.Refs), func(i int) (*v1.InstructionStatus, bool, error) {
+		return s.lookUp(name{token.Member, request.Refs[i]})
+	})
+	return &v1.GetStatusResponse{Statuses: statuses}, err
+}
+
+// lookUp returns the status of a ref, and whether it is the last. It asks about
+// the stages in the order that instructions pass through them, so that one that
+// moves on meanwhile is still found.
+func (s *Server) lookUp(of name) (*v1.InstructionStatus, bool, error) {
+	status := &v1.InstructionStatus{Ref: of.ref, Stage: v1.Stage_STAGE_UNKNOWN}
+	if s.waiting.has(of) {
+		status.Stage = v1.Stage_STAGE_PENDING
+	}
+	if header, executed := s.backend.Ledger.Executed(of.member, of.ref); executed {
+		status.Stage = v1.Stage_STAGE_PENDING
+		if s.reports.attests(header) {
+			status.Stage, status.Height = v1.Stage_STAGE_ATTESTED, header.Height
+		}
+	}
+	place, final, err := s.backend.Ledger.Find(of.member, of.ref)
+	if err != nil {
+		return nil, false, connect.NewError(connect.CodeInternal, err)
+	}
+	if !final {
+		return status, false, nil
+	}
+	status, ended := s.finalStatus(of.ref, place)
+	return status, ended, nil
+}
+
+// finalStatus also says whether waiting longer could add nothing to it.
+func (s *Server) finalStatus(ref string, place replica.Place) (*v1.InstructionStatus, bool) {
+	status := &v1.InstructionStatus{Ref: ref, Stage: v1.Stage_STAGE_FINAL, Height: place.Height}
+	outcomes, err := s.backend.Ledger.Excerpt(place.Height, place.Index)
+	if err != nil {
+		return status, true
+	}
+	_, outcome := outcomes.Leaf(place.Index)
+	status.Outcome = outcome.String()
+	status.Receipt = receipt.Join(outcomes.Final.Finality.Append(nil), inclusion(outcomes, place.Index))
+	return status, outcome.Ended()
+}
+
+func inclusion(outcomes *replica.Excerpt, index int) []byte {
+	body, outcome := outcomes.Leaf(index)
+	path := outcomes.Path(index)
+	var leaf [320]byte
+	out := make([]byte, 0, 16+len(body)+len(path)*len(chain.Hash{}))
+	return receipt.AppendInclusion(out, instruction.AppendLeaf(leaf[:0], body, outcome), index, outcomes.Len(), path)
+}
+
+// reserve claims room for a call to wait on so many instructions.
+func (s *Server) reserve(waitMs uint32, count int) (release func(), err error) {
+	if int64(waitMs) > maxWait.Milliseconds() {
+		return nil, invalid("wait_ms", "must be at most %d", maxWait.Milliseconds())
+	}
+	if waitMs == 0 {
+		return func() {}, nil
+	}
+	weight := int64(max(count, maxAwaited/maxWaitingCalls))
+	if !s.awaited.TryAcquire(weight) {
+		return nil, overloaded("too many calls are waiting")
+	}
+	return func() { s.awaited.Release(weight) }, nil
+}
+
+// await looks each instruction up now, after each final block, and when the
+// wait is over, until look says that its status is the last.
+func (s *Server) await(ctx context.Context, waitMs uint32, count int, look func(i int) (*v1.InstructionStatus, bool, error)) (_ []*v1.InstructionStatus, err error) {
+	statuses, last := make([]*v1.InstructionStatus, count), make([]bool, count)
+	deadline := time.Now().Add(time.Duration(waitMs) * time.Millisecond)
+	for {
+		advanced := s.backend.Ledger.Advanced()
+		for i := range statuses {
+			if last[i] {
+				continue
+			}
+			if statuses[i], last[i], err = look(i); err != nil || ctx.Err() != nil {
+				return nil, cmp.Or(err, ctx.Err())
+			}
+		}
+		if !slices.Contains(last, false) || !time.Now().Before(deadline) {
+			return statuses, s.serving()
+		}
+		select {
+		case <-advanced:
+		case <-time.After(time.Until(deadline)):
+		case <-ctx.Done():
+		}
+	}
+}
+
+// WatchOutcomes implements the schema.
+func (s *Server) WatchOutcomes(ctx context.Context, request *v1.WatchOutcomesRequest, stream *connect.ServerStream[v1.WatchOutcomesResponse]) error {
+	token, err := s.caller(ctx)
+	if err != nil {
+		return err
+	}
+	height, skip := cmp.Or(request.FromHeight, s.backend.Ledger.Final().Height+1), int(request.Skip)
+	for ; ; height, skip = height+1, 0 {
+		if err := cmp.Or(s.awaitHeight(ctx, height), s.authorise(token)); err != nil {
+			return err
+		}
+		outcomes, err := s.backend.Ledger.Outcomes(height)
+		if err != nil {
+			return storeError(height, err)
+		}
+		if err := sendOutcomes(ctx, stream, outcomes, token.Member, skip); err != nil {
+			return err
+		}
+	}
+}
+
+func (s *Server) awaitHeight(ctx context.Context, height uint64) error {
+	for ctx.Err() == nil {
+		advanced := s.backend.Ledger.Advanced()
+		if s.backend.Ledger.Final().Height >= height {
+			return nil
+		}
+		select {
+		case <-advanced:
+		case <-ctx.Done():
+		}
+	}
+	return ctx.Err()
+}
+
+func sendOutcomes(ctx context.Context, stream *connect.ServerStream[v1.WatchOutcomesResponse], outcomes *replica.Outcomes, member uint64, skip int) error {
+	leaves, final := outcomes.Concerning(member), outcomes.Final
+	for more := true; more; {
+		page := &v1.WatchOutcomesResponse{Block: describe(v1.Stage_STAGE_FINAL, &final.Header), Finality: final.Finality.Append(nil)}
+		for ; skip < len(leaves) && len(page.Inclusions) < receiptsPerMessage; skip++ {
+			page.Inclusions = append(page.Inclusions, inclusion(&outcomes.Excerpt, leaves[skip]))
+		}
+		page.NextHeight = final.Height + 1
+		if more = skip < len(leaves); more {
+			page.NextHeight, page.NextSkip = final.Height, uint32(skip)
+		}
+		if err := sendPromptly(ctx, stream.Send, page); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func storeError(height uint64, err error) error {
+	if errors.Is(err, store.ErrPruned) {
+		return connect.NewError(connect.CodeNotFound, fmt.Errorf("from_height: this node no longer has block %d; ask one that keeps the archive", height))
+	}
+	return connect.NewError(connect.CodeInternal, err)
+}

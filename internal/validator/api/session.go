@@ -1,0 +1,203 @@
+package api
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"io"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
+	"github.com/tidewater-clearing/tidewater/internal/validator/replica"
+	v1 "github.com/tidewater-clearing/tidewater/proto/tidewater/v1"
+)
+
+const (
+	// maxNotices bounds what a session has yet to send. The pool may report
+	// this many parcels as spread in one go, after a stall.
+	maxNotices = 1 << 16
+	// receiptsPerMessage lets a desk verify a block's first receipts while the
+	// rest are on their way, and acknowledgements get in between.
+	receiptsPerMessage = 512
+)
+
+// A notice is news for a session: a final block, or else that a parcel has spread.
+type notice struct {
+	outcomes *replica.Outcomes
+	matches  []match
+	spread   uint64
+}
+
+// A session is one Settle stream. Its handler reads and acknowledges parcels;
+// a second goroutine sends the notices.
+type session struct {
+	ctx  context.Context
+	end  context.CancelCauseFunc
+	wake chan struct{}
+
+	mutex   sync.Mutex
+	notices []notice
+
+	sending sync.Mutex
+	stream  *connect.BidiStream[v1.SettleRequest, v1.SettleResponse]
+}
+
+// Settle implements the schema.
+func (s *Server) Settle(ctx context.Context, stream *connect.BidiStream[v1.SettleRequest, v1.SettleResponse]) error {
+	if err := s.serving(); err != nil {
+		return err
+	}
+	desk := &session{stream: stream, wake: make(chan struct{}, 1)}
+	desk.ctx, desk.end = context.WithCancelCause(ctx)
+	s.waiting.join(desk)
+	defer s.waiting.leave(desk)
+
+	var writer sync.WaitGroup
+	writer.Go(func() {
+		desk.end(desk.write(s.backend.Ledger.Final()))
+		controlOf(ctx).SetReadDeadline(time.Now()) // frees the reader
+	})
+	desk.end(s.read(desk))
+	writer.Wait()
+	if err := context.Cause(desk.ctx); !errors.Is(err, io.EOF) {
+		return err
+	}
+	return nil
+}
+
+func (s *Server) read(desk *session) error {
+	for desk.ctx.Err() == nil {
+		controlOf(desk.ctx).body.finishRequest()
+		request, err := desk.stream.Receive()
+		if err != nil {
+			return err
+		}
+		if err := s.serving(); err != nil {
+			return err
+		}
+		acknowledgement := &v1.Acknowledgement{Parcel: request.Parcel}
+		if len(request.Instructions) > 0 {
+			if err := s.receive(desk, request, acknowledgement); err != nil {
+				return err
+			}
+		}
+		if err := desk.send(&v1.SettleResponse{Event: &v1.SettleResponse_Acknowledgement{Acknowledgement: acknowledgement}}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// receive takes a parcel in, sends the receipts of any retries in it, and
+// fills in its acknowledgement.
+func (s *Server) receive(desk *session, request *v1.SettleRequest, acknowledgement *v1.Acknowledgement) error {
+	if err := checkCount("instructions", len(request.Instructions)); err != nil {
+		return err
+	}
+	arrivals, err := s.takeIn(desk.ctx, parcel{encoded: request.Instructions, session: desk, number: request.Parcel})
+	if err != nil {
+		acknowledgement.Retry = retryLater(err.Error(), overloadPause)
+		return nil
+	}
+	retries := map[uint64][]match{}
+	acknowledgement.Rejections = map[uint32]*v1.FieldError{}
+	for i := range arrivals {
+		if a := &arrivals[i]; a.rejection != nil {
+			acknowledgement.Rejections[uint32(i)] = a.rejection
+		} else if a.final {
+			retries[a.place.Height] = append(retries[a.place.Height], match{slot{request.Parcel, uint32(i)}, a.place.Index})
+		}
+	}
+	for _, height := range slices.Sorted(maps.Keys(retries)) {
+		var leaves []int
+		for _, retry := range retries[height] {
+			leaves = append(leaves, retry.leaf)
+		}
+		outcomes, err := s.backend.Ledger.Excerpt(height, leaves...)
+		if err != nil {
+			for _, retry := range retries[height] {
+				acknowledgement.Pruned = append(acknowledgement.Pruned, retry.index)
+			}
+		} else if err := desk.sendReceipts(outcomes, retries[height], false); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// notify never blocks: a desk that falls too far behind loses its session.
+func (d *session) notify(news notice) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if len(d.notices) >= maxNotices {
+		d.end(overloaded("the caller is not reading"))
+	}
+	if d.ctx.Err() != nil {
+		return
+	}
+	d.notices = append(d.notices, news)
+	select {
+	case d.wake <- struct{}{}:
+	default:
+	}
+}
+
+// write starts with the newest final block, by which a desk can tell at once
+// whether this node keeps up with the others.
+func (d *session) write(newest chain.FinalBlock) (err error) {
+	if newest.Finality != nil {
+		err = d.sendFinal(&v1.FinalReceipts{Finality: newest.Finality.Append(nil), Complete: true})
+	}
+	for err == nil {
+		select {
+		case <-d.wake:
+		case <-d.ctx.Done():
+			return nil
+		}
+		d.mutex.Lock()
+		notices := d.notices
+		d.notices = nil
+		d.mutex.Unlock()
+		for i := 0; i < len(notices) && err == nil; i++ {
+			err = cmp.Or(d.ctx.Err(), d.sendNotice(notices[i]))
+		}
+	}
+	return err
+}
+
+func (d *session) sendNotice(news notice) error {
+	if news.outcomes == nil {
+		return d.send(&v1.SettleResponse{Event: &v1.SettleResponse_Spread{Spread: news.spread}})
+	}
+	return d.sendReceipts(&news.outcomes.Excerpt, news.matches, true)
+}
+
+func (d *session) sendReceipts(outcomes *replica.Excerpt, matches []match, complete bool) error {
+	finality := outcomes.Final.Finality.Append(nil)
+	for {
+		some := matches[:min(len(matches), receiptsPerMessage)]
+		matches = matches[len(some):]
+		message := &v1.FinalReceipts{Finality: finality, Complete: complete && len(matches) == 0}
+		for _, m := range some {
+			message.Receipts = append(message.Receipts, &v1.ParcelReceipt{Parcel: m.parcel, Index: m.index, Inclusion: inclusion(outcomes, m.leaf)})
+		}
+		if err := d.sendFinal(message); err != nil || len(matches) == 0 {
+			return err
+		}
+	}
+}
+
+func (d *session) sendFinal(final *v1.FinalReceipts) error {
+	return d.send(&v1.SettleResponse{Event: &v1.SettleResponse_Final{Final: final}})
+}
+
+func (d *session) send(response *v1.SettleResponse) error {
+	d.sending.Lock()
+	defer d.sending.Unlock()
+	return sendPromptly(d.ctx, d.stream.Send, response)
+}

@@ -1,0 +1,210 @@
+package api
+
+import (
+	"bytes"
+	"context"
+	"slices"
+	"sync"
+
+	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/internal/validator/replica"
+)
+
+const (
+	// maxWatches bounds the instructions that this node knows to be pending.
+	maxWatches = 1 << 18
+	// maxWatchesOfOne keeps one member, or copies of one instruction, from taking them all.
+	maxWatchesOfOne = maxWatches / 8
+	// A watch is forgotten after watchLife blocks, since an instruction can fail
+	// to get any outcome, say if its key is replaced. Clients resend far sooner.
+	watchLife = 64
+)
+
+// A name is a sender's ref. Instructions with other terms may share it.
+type name struct {
+	member uint64
+	ref    string
+}
+
+func nameOf(in *instruction.Instruction) name { return name{in.Sender(), in.Ref} }
+
+// A watch is a pending instruction, and whom to tell of its outcome.
+type watch struct {
+	name    name
+	encoded []byte
+	session *session // nil if nobody is to be told
+	slot    slot
+	since   uint64 // the final height when it came
+	next    *watch // another of the same name
+}
+
+// A slot is the place of an instruction among a session's parcels.
+type slot struct {
+	parcel uint64
+	index  uint32
+}
+
+// A match says which leaf of a block answers a slot.
+type match struct {
+	slot
+	leaf int
+}
+
+// waitingList matches each final block against the pending instructions.
+//
+// No outcome slips through because a watch is added before its instruction is
+// looked up: a block that the lookup missed is matched after that.
+type waitingList struct {
+	mutex    sync.Mutex
+	watches  map[name]*watch
+	count    int
+	bySender map[uint64]int // only members get past the door
+	sessions map[*session]bool
+}
+
+func (l *waitingList) add(watches []*watch) bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	hasEnough := func(w *watch) bool { return l.bySender[w.name.member] >= maxWatchesOfOne }
+	if l.count+len(watches) > maxWatches || slices.ContainsFunc(watches, hasEnough) {
+		return false
+	}
+	for _, w := range watches {
+		w.next, l.watches[w.name] = l.watches[w.name], w
+		l.bySender[w.name.member]++
+	}
+	l.count += len(watches)
+	return true
+}
+
+// remove goes through each name once, however many of the watches share it.
+func (l *waitingList) remove(watches []*watch) {
+	unwanted := make(map[*watch]bool, len(watches))
+	names := map[name]bool{}
+	for _, w := range watches {
+		unwanted[w], names[w.name] = true, true
+	}
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	for of := range names {
+		l.take(of, func(w *watch) bool { return unwanted[w] })
+	}
+}
+
+// take removes the watches of a name that it is told to. The mutex is held.
+func (l *waitingList) take(of name, taken func(*watch) bool) {
+	first := l.watches[of]
+	for link := &first; *link != nil; {
+		if taken(*link) {
+			*link = (*link).next
+			l.count--
+			l.bySender[of.member]--
+		} else {
+			link = &(*link).next
+		}
+	}
+	if first == nil {
+		delete(l.watches, of)
+	} else {
+		l.watches[first.name] = first // not under of, whose ref may point into a block
+	}
+}
+
+func (l *waitingList) has(of name) bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.watches[of] != nil
+}
+
+func (l *waitingList) join(s *session) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.sessions[s] = true
+}
+
+// leave keeps the session's watches, since their instructions are still pending.
+func (l *waitingList) leave(s *session) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	delete(l.sessions, s)
+}
+
+func (l *waitingList) idle() bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.count == 0 && len(l.sessions) == 0
+}
+
+// resolve tells every session of a final block, and of its receipts in it.
+func (l *waitingList) resolve(outcomes *replica.Outcomes) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	matches := map[*session][]match{}
+	var in instruction.Instruction
+	for leaf := 0; leaf < outcomes.Len() && l.count > 0; leaf++ {
+		body, _ := outcomes.Leaf(leaf)
+		if in.ParseBody(body) != nil || l.watches[nameOf(&in)] == nil {
+			continue
+		}
+		var buffer [128]byte
+		terms := in.AppendTerms(buffer[:0])
+		l.take(nameOf(&in), func(w *watch) bool {
+			same := bytes.HasPrefix(w.encoded, terms)
+			if same && l.sessions[w.session] {
+				matches[w.session] = append(matches[w.session], match{w.slot, leaf})
+			}
+			return same
+		})
+	}
+	for s := range l.sessions {
+		s.notify(notice{outcomes: outcomes, matches: matches[s]})
+	}
+	if height := outcomes.Final.Height; height%watchLife == 0 {
+		for of := range l.watches {
+			l.take(of, func(w *watch) bool { return w.since+watchLife < height })
+		}
+	}
+}
+
+// reset forgets everything, and ends the sessions so that they resend.
+func (l *waitingList) reset(cause error) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.watches, l.count = map[name]*watch{}, 0
+	clear(l.bySender)
+	for s := range l.sessions {
+		s.end(cause)
+	}
+}
+
+// follow resolves each block from next on as it becomes final.
+func (s *Server) follow(ctx context.Context, next uint64) {
+	for {
+		advanced := s.backend.Ledger.Advanced()
+		final := s.backend.Ledger.Final().Height
+		for ; next <= final && !s.waiting.idle(); next++ {
+			if err := s.resolve(next); err != nil {
+				s.waiting.reset(err)
+				break
+			}
+		}
+		next = final + 1
+		select {
+		case <-advanced:
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+func (s *Server) resolve(height uint64) error {
+	if err := s.serving(); err != nil {
+		return err
+	}
+	outcomes, err := s.backend.Ledger.Outcomes(height)
+	if err != nil {
+		return storeError(height, err)
+	}
+	s.waiting.resolve(outcomes)
+	return nil
+}

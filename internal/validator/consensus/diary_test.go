@@ -1,0 +1,124 @@
+package consensus
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
+)
+
+// A diary is what validators have done, in the words that stories use.
+type diary struct {
+	entries  []*entry
+	printed  int // entries before this one are closed
+	transfer chain.Hash
+}
+
+// An entry gathers all who did one thing, from when the first did.
+type entry struct {
+	at   time.Duration
+	fact string
+	who  stake.Set
+}
+
+func (c *cluster) note(who stake.Index, fact string) {
+	for _, entry := range c.entries[c.printed:] {
+		if entry.fact == fact {
+			entry.who.Add(who)
+			return
+		}
+	}
+	c.entries = append(c.entries, &entry{c.now.Sub(c.start), fact, stake.SetOf(who)})
+}
+
+// who returns everyone of whom a fact that starts with these words was ever noted.
+func (d *diary) who(words []string) (who stake.Set) {
+	for _, entry := range d.entries {
+		if startsWith(entry.fact, words) {
+			who.AddAll(entry.who)
+		}
+	}
+	return who
+}
+
+// transcript returns the new entries, without the hidden kinds.
+func (d *diary) transcript(hidden [][]string) string {
+	var text strings.Builder
+	for _, entry := range d.entries[d.printed:] {
+		if !slices.ContainsFunc(hidden, func(words []string) bool { return startsWith(entry.fact, words) }) {
+			fmt.Fprintf(&text, "%5.1fs  %-6s  %s\n", entry.at.Seconds(), namesOf(entry.who), entry.fact)
+		}
+	}
+	d.printed = len(d.entries)
+	return text.String()
+}
+
+func (v *validator) report(effects Effects) {
+	for _, attested := range effects.Attested {
+		v.note(v.self, "attested "+blockName(attested))
+	}
+	for _, final := range effects.Final {
+		v.note(v.self, "final "+blockName(final.Statement(chain.Seal)))
+		if slices.Contains(final.Batches, v.transfer) {
+			v.note(v.self, "settles the transfer in "+blockName(final.Statement(chain.Seal)))
+		}
+	}
+	for _, evidence := range effects.Evidence {
+		rule, err := evidence.Verify(v.Network.Network)
+		if err != nil {
+			v.Fatalf("%s reported bad evidence: %v", nameOf(v.self), err)
+		}
+		v.note(v.self, fmt.Sprintf("proves that %s broke %s", nameOf(evidence.First.Signer), rule))
+	}
+	for _, offence := range effects.Offences {
+		if !v.faulty.Has(offence.Peer) {
+			v.Fatalf("%s banned honest %s for %s", nameOf(v.self), nameOf(offence.Peer), offence.Reason)
+		}
+		v.note(v.self, fmt.Sprintf("bans %s for %s", nameOf(offence.Peer), offence.Reason))
+	}
+	v.reportStatus(v.core.Status())
+}
+
+func (v *validator) reportStatus(status Status) {
+	if status.Emergency && !v.status.Emergency {
+		v.note(v.self, fmt.Sprint("emergency at ", status.Ratified+1))
+	}
+	if status.Stalled && !v.status.Stalled {
+		v.note(v.self, fmt.Sprint("stalled at ", status.Ratified+1))
+	}
+	if status.Standing != v.status.Standing {
+		v.note(v.self, map[Standing]string{Voting: "may vote", SittingOut: "sits out", WithoutRecord: "lacks a record"}[status.Standing])
+	}
+	v.status = status
+}
+
+// startsWith matches whole words. A word like "2.*" stands for any iteration.
+func startsWith(text string, words []string) bool {
+	fields := strings.Fields(text)
+	return len(fields) >= len(words) && slices.EqualFunc(fields[:len(words)], words, func(field, word string) bool {
+		prefix, wild := strings.CutSuffix(word, "*")
+		return field == word || wild && strings.HasPrefix(field, prefix)
+	})
+}
+
+func nameOf(validator stake.Index) string { return string(rune('a' + validator)) }
+
+func namesOf(validators stake.Set) (names string) {
+	for validator := range validators.All() {
+		names += nameOf(validator)
+	}
+	return names
+}
+
+// blockName is "height.iteration", and names the parent unless that is of iteration 0.
+func blockName(s chain.Statement) string {
+	if s.ParentIteration == 0 {
+		return fmt.Sprintf("%d.%d", s.Height, s.Iteration)
+	}
+	return fmt.Sprintf("%d.%d on %d.%d", s.Height, s.Iteration, s.Height-1, s.ParentIteration)
+}
+
+func statementName(s chain.Statement) string { return fmt.Sprint(s.Kind, " ", blockName(s)) }

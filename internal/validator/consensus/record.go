@@ -1,0 +1,125 @@
+package consensus
+
+import (
+	"encoding/binary"
+
+	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/wire"
+)
+
+// A Record is something that the core needs back after a restart. Exactly one
+// of its pointers is set.
+type Record struct {
+	// Signed is a statement that the validator has put its name to.
+	Signed *chain.Statement
+	// Tip is the certificate behind a vote: a lock that can't be shown deadlocks.
+	Tip *chain.Certificate
+	// Block is one that it ratified, and so must be able to serve.
+	Block *chain.Block
+	// Floor is the height from which the record is complete. The newest counts,
+	// and must be kept for ever.
+	Floor *uint64
+	// Override marks a Floor that an operator has vouched for.
+	Override bool
+}
+
+// FirstRecord starts the record of a validator that has never signed anything.
+func FirstRecord() Record { return Record{Floor: new(uint64)} }
+
+// OverrideRecord lets a validator vote on a stalled chain although its record has
+// gaps, once. Its stake then counts within the faulty third.
+func OverrideRecord() Record { return Record{Floor: new(uint64), Override: true} }
+
+// Height lets the driver forget a record, other than a Floor, once it has saved
+// a higher Tip and a higher block is final on its disk.
+func (r Record) Height() uint64 {
+	switch {
+	case r.Signed != nil:
+		return r.Signed.Height
+	case r.Tip != nil:
+		return r.Tip.Height
+	case r.Block != nil:
+		return r.Block.Height
+	}
+	return 0
+}
+
+const (
+	signedTag byte = iota + 1
+	tipTag
+	blockTag
+	floorTag
+	overrideTag
+)
+
+// Append appends the record's encoding.
+func (r Record) Append(out []byte) []byte {
+	switch {
+	case r.Signed != nil:
+		return r.Signed.Append(append(out, signedTag))
+	case r.Tip != nil:
+		return r.Tip.Append(append(out, tipTag))
+	case r.Block != nil:
+		return r.Block.Append(append(out, blockTag))
+	case r.Override:
+		return append(out, overrideTag)
+	}
+	return binary.BigEndian.AppendUint64(append(out, floorTag), *r.Floor)
+}
+
+// DecodeRecord reads what Append wrote.
+func DecodeRecord(data []byte) (record Record, err error) {
+	r := wire.NewReader(data)
+	switch r.Byte() {
+	case signedTag:
+		record.Signed = new(chain.ReadStatement(r))
+	case tipTag:
+		record.Tip = chain.ReadCertificate(r)
+	case blockTag:
+		record.Block = chain.ReadBlock(r)
+	case floorTag:
+		record.Floor = new(r.Uint64())
+	case overrideTag:
+		record = OverrideRecord()
+	default:
+		r.Fail("unknown kind of record")
+	}
+	return record, r.Finish()
+}
+
+func (c *Core) save(record Record) { c.effects.Save = append(c.effects.Save, record) }
+
+// restore rebuilds the state that the records describe.
+func (c *Core) restore(config Config) {
+	c.memory.breach = config.Breach
+	if config.Breach == nil {
+		c.memory.breach = chain.Breach
+	}
+	c.admission = newAdmission(config.Final.Height)
+	c.height = c.newHeight(config.Final.Height + 1)
+	for _, record := range config.Records {
+		switch {
+		case record.Signed != nil:
+			c.memory.signed = append(c.memory.signed, *record.Signed)
+			c.admission.remembered[*record.Signed] = true
+		case record.Floor != nil:
+			c.admission.floor, c.admission.overridden = *record.Floor, record.Override
+		case record.Block != nil && record.Block.Height > config.Final.Height:
+			c.forest.blocks[record.Block.Hash()] = record.Block
+		}
+	}
+	if config.Final.Finality != nil {
+		c.adoptFinality(config.Final.Finality)
+	}
+	for _, record := range config.Records {
+		if record.Tip != nil {
+			c.adoptRatified(c.self, record.Tip)
+		}
+	}
+	for _, record := range config.Records {
+		if record.Block != nil && record.Block.Height == c.height.number {
+			c.adoptBlock(c.self, record.Block, false)
+		}
+	}
+	c.effects = Effects{Fetch: c.effects.Fetch, Save: c.effects.Save} // The rest is old news.
+}

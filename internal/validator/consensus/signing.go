@@ -1,0 +1,71 @@
+package consensus
+
+import (
+	"slices"
+
+	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
+)
+
+// memory keeps a validator within the signing rules. Records bring it back after a restart.
+//
+// It signs only about its tip (Attest, Seal) and the height above (the rest).
+// The tip never falls, not even across a restart, because its certificate is
+// saved with every vote. No rule spans more than two heights, so statements
+// below the tip's height can't conflict with anything still to be signed, and
+// are forgotten.
+type memory struct {
+	signed   []chain.Statement
+	savedTip *chain.Certificate
+	breach   func(a, b chain.Statement) (chain.Rule, bool)
+}
+
+// isRecorded reports whether a rule constrains the kind. Validate and Request
+// promise nothing about the future, so they needn't wait for the disk.
+func isRecorded(kind chain.Kind) bool { return kind != chain.Validate && kind != chain.Request }
+
+func (m *memory) permits(statement chain.Statement) bool {
+	return !slices.ContainsFunc(m.signed, func(signed chain.Statement) bool {
+		_, broken := m.breach(signed, statement)
+		return broken
+	})
+}
+
+func (m *memory) forgetBelow(height uint64) {
+	m.signed = slices.DeleteFunc(m.signed, func(signed chain.Statement) bool { return signed.Height < height })
+}
+
+// maySign reports whether sign would succeed.
+func (c *Core) maySign(statement chain.Statement) bool {
+	return c.admitted(statement.Height) && c.memory.permits(statement)
+}
+
+// sign is the only use of the vote key.
+func (c *Core) sign(statement chain.Statement) (vote chain.Vote, signed bool) {
+	if !c.maySign(statement) {
+		return vote, false
+	}
+	if isRecorded(statement.Kind) && !slices.Contains(c.memory.signed, statement) {
+		if tip := c.forest.tip; tip != c.memory.savedTip {
+			c.memory.savedTip = tip
+			c.save(Record{Tip: tip})
+		}
+		c.memory.signed = append(c.memory.signed, statement)
+		c.save(Record{Signed: &statement})
+	}
+	return chain.Vote{Statement: statement, Signer: c.self, Signature: c.signer.Sign(c.network.Message(statement))}, true
+}
+
+// vote signs a statement, if the rules allow, and sends the vote on its way.
+func (c *Core) vote(statement chain.Statement) bool {
+	vote, signed := c.sign(statement)
+	if !signed {
+		return false
+	}
+	votes := &Votes{Statement: statement, Ballots: []Ballot{{c.self, vote.Signature}}}
+	if c.relay != nil {
+		c.receiveVotes(c.self, votes)
+	} else {
+		c.sendOwnVote(votes)
+	}
+	return true
+}

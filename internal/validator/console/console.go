@@ -1,0 +1,159 @@
+// Package console serves the page that shows a network in a browser, and the
+// overview that the page polls. docs/console.md says what each figure means.
+//
+// A validator that nobody watches pays one small record for each block. All
+// else is gathered on request, and no oftener for many watchers than for one.
+//
+// page/verifier.js is built from sdk/typescript, by `npm run bundle` there.
+package console
+
+import (
+	"context"
+	"embed"
+	"encoding/json"
+	"io/fs"
+	"net/http"
+	"strconv"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
+)
+
+const (
+	// maxRequests bounds the answers that one handler is writing.
+	maxRequests = 32
+	slowCaller  = 10 * time.Second
+	// statusLife is how long one look at the node serves every watcher.
+	statusLife = 250 * time.Millisecond
+)
+
+//go:embed page
+var embedded embed.FS
+
+// Status is how the node is doing at one moment.
+type Status struct {
+	// Condition is healthy, emergency, stalled or catching_up.
+	Condition string `json:"condition"`
+	Reason    string `json:"reason"`
+	Voting    bool   `json:"voting"`
+	// Current is false while the node may know less than it once reported. No block is shown then.
+	Current      bool     `json:"current"`
+	StakePresent uint64   `json:"stake_present,string"`
+	Presence     Presence `json:"presence"`
+}
+
+// Presence is the validators that the node knows to have voted at a height.
+type Presence struct {
+	Height     uint64    `json:"height"`
+	Validators stake.Set `json:"validators"`
+	// RollCall says that the others were not heard. Without it these are only
+	// the signers of certificates, which close as soon as they have a quorum.
+	RollCall bool `json:"roll_call"`
+}
+
+// Node is the validator that a console shows.
+type Node struct {
+	Network *chain.Network
+	Self    stake.Index
+	Status  func(context.Context) (Status, error)
+}
+
+// A Console shows one node. The node tells it of blocks through Attested and Finalized.
+type Console struct {
+	history
+	node    Node
+	genesis func() ([]byte, error)
+
+	looking  sync.Mutex
+	status   Status
+	lookedAt time.Time
+}
+
+// New returns a console that has seen no block.
+func New(node Node) *Console {
+	return &Console{node: node, genesis: sync.OnceValues(func() ([]byte, error) { return json.Marshal(node.Network.Genesis) })}
+}
+
+// Handler returns the routes. Give each listener its own, so that strangers can't crowd out the operator.
+func (c *Console) Handler() http.Handler {
+	page, _ := fs.Sub(embedded, "page") // The name is valid.
+	routes := http.NewServeMux()
+	routes.Handle("GET /", http.FileServerFS(page))
+	routes.HandleFunc("GET /genesis.json", c.serveGenesis)
+	routes.HandleFunc("GET /overview.json", c.serveOverview)
+	requests := semaphore.NewWeighted(maxRequests)
+	return http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
+		if !requests.TryAcquire(1) {
+			http.Error(response, "too many requests in progress", http.StatusTooManyRequests)
+			return
+		}
+		defer requests.Release(1)
+		http.NewResponseController(response).SetWriteDeadline(time.Now().Add(slowCaller))
+		// Names and refs on the page were written by others.
+		response.Header().Set("Content-Security-Policy", "default-src 'self'; frame-ancestors 'none'")
+		response.Header().Set("X-Content-Type-Options", "nosniff")
+		response.Header().Set("Cache-Control", "no-store")
+		routes.ServeHTTP(response, request)
+	})
+}
+
+func (c *Console) serveGenesis(response http.ResponseWriter, _ *http.Request) {
+	encoded, err := c.genesis()
+	answer(response, encoded, err)
+}
+
+type overview struct {
+	ChainID   chain.Hash  `json:"chain_id"`
+	Validator stake.Index `json:"validator"`
+	Relay     bool        `json:"relay"`
+	// Now is the node's clock, by which all of the overview's times are taken.
+	Now int64 `json:"now_ms"`
+	Status
+	Attested []attestedBlock `json:"attested"`
+	Final    []finalBlock    `json:"final"`
+}
+
+// serveOverview leaves out the final blocks up to the height in ?after=.
+func (c *Console) serveOverview(response http.ResponseWriter, request *http.Request) {
+	status, err := c.look(request.Context())
+	if err != nil {
+		answer(response, nil, err)
+		return
+	}
+	view := overview{
+		ChainID: c.node.Network.ID, Validator: c.node.Self, Relay: c.node.Network.IsRelay(c.node.Self),
+		Now: time.Now().UnixMilli(), Status: status,
+	}
+	if status.Current {
+		after, _ := strconv.ParseUint(request.FormValue("after"), 10, 64)
+		view.Attested, view.Final = c.blocks(after)
+	}
+	encoded, err := json.Marshal(view)
+	answer(response, encoded, err)
+}
+
+func (c *Console) look(ctx context.Context) (Status, error) {
+	c.looking.Lock()
+	defer c.looking.Unlock()
+	if time.Since(c.lookedAt) >= statusLife {
+		status, err := c.node.Status(ctx)
+		if err != nil {
+			return Status{}, err
+		}
+		c.status, c.lookedAt = status, time.Now()
+	}
+	return c.status, nil
+}
+
+func answer(response http.ResponseWriter, encoded []byte, err error) {
+	if err != nil {
+		http.Error(response, err.Error(), http.StatusServiceUnavailable)
+		return
+	}
+	response.Header().Set("Content-Type", "application/json")
+	_, _ = response.Write(encoded) // A caller that has gone needs no answer.
+}

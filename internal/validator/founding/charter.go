@@ -1,0 +1,102 @@
+package founding
+
+import (
+	"cmp"
+	"encoding/hex"
+	"fmt"
+	"os"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/tidewater-clearing/tidewater/genesis"
+	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/internal/csvfile"
+	"github.com/tidewater-clearing/tidewater/internal/lab/workload"
+)
+
+// PublicKey joins a validator's vote key, proof of possession and network key
+// into one word, which is all that its operator sends to the founders.
+func PublicKey(validator genesis.Validator) string {
+	return hex.EncodeToString(slices.Concat(validator.VoteKey[:], validator.Proof[:], validator.NetworkKey[:]))
+}
+
+// readValidators reads a file with the columns name,stake,public_key.
+func readValidators(path string) ([]genesis.Validator, error) {
+	return csvfile.CollectFile(path, []string{"name", "stake", "public_key"}, func(row *csvfile.Row) genesis.Validator {
+		validator := genesis.Validator{Name: row.Word("name"), Stake: row.Uint("stake")}
+		splitKey(row, "validator", validator.VoteKey[:], validator.Proof[:], validator.NetworkKey[:])
+		return validator
+	})
+}
+
+// readMembers reads a file with the columns member,name,public_key,roles. The
+// roles, if any, are among issuer, cash_agent and operator, between spaces.
+func readMembers(path string) ([]genesis.Member, genesis.Roles, error) {
+	var roles genesis.Roles
+	holders := map[string]*[]uint64{"issuer": &roles.Issuers, "cash_agent": &roles.CashAgents, "operator": &roles.Operators}
+	members, err := csvfile.CollectFile(path, []string{"member", "name", "public_key", "roles"}, func(row *csvfile.Row) genesis.Member {
+		member := genesis.Member{ID: row.Uint("member"), Name: row.Word("name")}
+		if splitKey(row, "member", member.Key[:]); instruction.Key(member.Key).Check() != nil {
+			row.Fail("public_key", "is not a usable Ed25519 key")
+		}
+		for role := range strings.FieldsSeq(row.Word("roles")) {
+			if list, known := holders[role]; known {
+				*list = append(*list, member.ID)
+			} else {
+				row.Fail("roles", "must be among issuer, cash_agent and operator")
+			}
+		}
+		return member
+	})
+	return members, roles, err
+}
+
+// splitKey fills the parts from the row's public key.
+func splitKey(row *csvfile.Row, owner string, parts ...[]byte) {
+	key := row.Hex("public_key")
+	if len(key) != len(slices.Concat(parts...)) {
+		row.Fail("public_key", "is not what `tidewater keygen "+owner+"` prints")
+	}
+	for _, part := range parts {
+		key = key[copy(part, key):]
+	}
+}
+
+// Charter is what the founders have agreed on.
+type Charter struct {
+	Name string
+	// Start is now if it is zero.
+	Start      time.Time
+	Parameters genesis.Parameters
+	// Validators, Members and Holdings are the paths of CSV files. Holdings is optional.
+	Validators, Members, Holdings string
+	// OperatorThreshold is a majority if it is zero.
+	OperatorThreshold uint32
+}
+
+// Found checks the charter's files, and writes the network's.
+func (c Charter) Found(genesisPath, openingPath string) (_ *genesis.File, err error) {
+	if _, err := os.Stat(genesisPath); err == nil {
+		return nil, fmt.Errorf("%s already founds a network, and is never replaced", genesisPath)
+	}
+	file := &genesis.File{Name: c.Name, Time: uint64(cmp.Or(c.Start, time.Now()).UnixMilli()), Parameters: c.Parameters}
+	if file.Validators, err = readValidators(c.Validators); err != nil {
+		return nil, err
+	}
+	if file.Members, file.Roles, err = readMembers(c.Members); err != nil {
+		return nil, err
+	}
+	operators := uint32(len(file.Roles.Operators))
+	file.Roles.OperatorThreshold = cmp.Or(c.OperatorThreshold, min(operators, operators/2+1))
+	if err := file.VerifyProofs(); err != nil {
+		return nil, err
+	}
+	var holdings []workload.Holding
+	if c.Holdings != "" {
+		if holdings, err = workload.ReadHoldings(c.Holdings); err != nil {
+			return nil, err
+		}
+	}
+	return file, Write(file, holdings, genesisPath, openingPath)
+}

@@ -1,0 +1,73 @@
+// Package founding turns what the founders of a network send each other, public
+// keys and opening positions in CSV files, into a genesis file and an opening
+// state. Nobody needs anyone else's secret.
+package founding
+
+import (
+	"bufio"
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+
+	"github.com/tidewater-clearing/tidewater/genesis"
+	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/internal/lab/workload"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/bls"
+	"github.com/tidewater-clearing/tidewater/internal/validator/config"
+	"github.com/tidewater-clearing/tidewater/internal/validator/ledger"
+)
+
+// Validator returns the public side of a validator's key.
+func Validator(name string, stake uint64, key config.ValidatorKey) genesis.Validator {
+	vote := bls.NewSecretKey(key.Vote)
+	return genesis.Validator{Name: name, Stake: stake, VoteKey: vote.Public(), Proof: vote.Prove(), NetworkKey: public(key.Network)}
+}
+
+// Member returns the public side of a member's key.
+func Member(name string, key config.MemberKey) genesis.Member {
+	return genesis.Member{ID: key.Member, Name: name, Key: public(key.Signing)}
+}
+
+func public(seed config.Seed) genesis.Key {
+	return genesis.Key(seed.Ed25519().Public().(ed25519.PublicKey))
+}
+
+// WriteOpening encodes the opening state and returns the hash that genesis needs.
+func WriteOpening(out io.Writer, file *genesis.File, holdings []workload.Holding) (genesis.Hash, error) {
+	members := map[uint64]bool{}
+	for _, member := range file.Members {
+		members[member.ID] = true
+	}
+	opening := make([]ledger.Holding, len(holdings))
+	for index, holding := range holdings {
+		if !members[holding.Account.Member] {
+			return genesis.Hash{}, fmt.Errorf("holdings: member: %d is not among the members", holding.Account.Member)
+		}
+		opening[index] = ledger.Holding{Account: instruction.Account(holding.Account), Asset: holding.Asset, Quantity: holding.Quantity}
+	}
+	hash, err := ledger.WriteOpening(out, opening)
+	if err != nil {
+		return hash, fmt.Errorf("holdings: %w", err)
+	}
+	return hash, nil
+}
+
+// Write saves the opening state, completes the genesis file with its hash, and
+// saves that too.
+func Write(file *genesis.File, holdings []workload.Holding, genesisPath, openingPath string) error {
+	if err := file.Validate(); err != nil {
+		return err
+	}
+	opening, err := os.Create(openingPath)
+	if err != nil {
+		return err
+	}
+	buffered := bufio.NewWriter(opening)
+	file.Opening, err = WriteOpening(buffered, file, holdings)
+	if err := errors.Join(err, buffered.Flush(), opening.Close()); err != nil {
+		return errors.Join(err, os.Remove(openingPath))
+	}
+	return file.Save(genesisPath)
+}

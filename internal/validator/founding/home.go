@@ -1,0 +1,60 @@
+package founding
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"github.com/tidewater-clearing/tidewater/genesis"
+	"github.com/tidewater-clearing/tidewater/internal/validator/config"
+	"github.com/tidewater-clearing/tidewater/internal/validator/node"
+)
+
+// Init makes a home for a validator that has never voted, and returns its entry
+// in genesis. The files that home names are relative to the working directory.
+func Init(dir string, home config.Home) (validator genesis.Validator, err error) {
+	if _, err := os.Stat(filepath.Join(dir, config.FileName)); err == nil {
+		return validator, fmt.Errorf("%s is a home already; a second empty signing record could let its validator sign twice", dir)
+	}
+	for _, path := range []*string{&home.Paths.Key, &home.Paths.Genesis, &home.Paths.Opening, &home.Paths.Addresses} {
+		if *path, err = filepath.Abs(*path); err != nil {
+			return validator, err
+		}
+	}
+	if validator, err = identify(home.Paths); err != nil {
+		return validator, err
+	}
+	if err := home.Write(dir); err != nil {
+		return validator, err
+	}
+	if home, err = config.Load(dir); err == nil {
+		err = node.Found(home)
+	}
+	if err != nil {
+		return validator, errors.Join(err, os.Remove(filepath.Join(dir, config.FileName)))
+	}
+	return validator, nil
+}
+
+// identify checks that the files fit together. Proofs of possession take too
+// long to check at every start, so this is where a validator checks them.
+func identify(paths config.Paths) (none genesis.Validator, err error) {
+	key, keyErr := config.ReadValidatorKey(paths.Key)
+	file, genesisErr := genesis.Load(paths.Genesis)
+	addresses, addressesErr := config.ReadAddresses(paths.Addresses)
+	_, openingErr := os.Stat(paths.Opening)
+	if err := errors.Join(keyErr, genesisErr, addressesErr, openingErr); err != nil {
+		return none, err
+	}
+	if len(addresses) != len(file.Validators) {
+		return none, fmt.Errorf("%s: lists %d validators, but genesis has %d", paths.Addresses, len(addresses), len(file.Validators))
+	}
+	own := Validator("", 0, key)
+	index := slices.IndexFunc(file.Validators, func(listed genesis.Validator) bool { return PublicKey(listed) == PublicKey(own) })
+	if index < 0 {
+		return none, fmt.Errorf("%s: is not the key of any validator in %s", paths.Key, paths.Genesis)
+	}
+	return file.Validators[index], file.VerifyProofs()
+}

@@ -1,0 +1,283 @@
+package ledger
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"testing"
+
+	"github.com/tidewater-clearing/tidewater/genesis"
+	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/internal/must"
+	"github.com/tidewater-clearing/tidewater/internal/validator/ledger/ledgertest"
+)
+
+type mapHistory map[RefKey]Ref
+
+func (h mapHistory) LookupAll(keys []RefKey, found func(int, Ref)) error {
+	for i, key := range keys {
+		if ref, known := h[key]; known {
+			found(i, ref)
+		}
+	}
+	return nil
+}
+
+func world() (file *genesis.File, holdings []Holding, opening []byte) {
+	ledgertest.Holdings(func(account instruction.Account, asset string, quantity uint64) {
+		holdings = append(holdings, Holding{account, asset, quantity})
+	})
+	var buffer bytes.Buffer
+	file = &genesis.File{Opening: must.Get(WriteOpening(&buffer, holdings))}
+	ledgertest.Found(file)
+	return file, holdings, buffer.Bytes()
+}
+
+func opened() *Ledger {
+	file, _, opening := world()
+	return must.Get(Open(file, bytes.NewReader(opening), int64(len(opening))))
+}
+
+func encode(snapshot *Snapshot) []byte {
+	defer snapshot.Release()
+	var buffer bytes.Buffer
+	if err := snapshot.Write(&buffer); err != nil {
+		panic(err)
+	}
+	return buffer.Bytes()
+}
+
+// trial runs the ledger and the naive one side by side.
+type trial struct {
+	*testing.T
+	source  *ledgertest.Source
+	ledger  *Ledger
+	history mapHistory
+	// steps[0] is the last committed block.
+	steps []step
+	seen  map[instruction.Outcome]int
+}
+
+type step struct {
+	height uint64
+	naive  *naive
+	refs   []Ref
+	// early was encoded at once. The late one must match it, whatever came between.
+	early []byte
+	late  *Snapshot
+}
+
+func TestAgreesWithNaiveLedgerThroughForksAndRestarts(t *testing.T) {
+	seen := map[instruction.Outcome]int{}
+	for seed := range uint64(12) {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			file, holdings, _ := world()
+			r := &trial{T: t, source: ledgertest.NewSource(seed), ledger: opened(), history: mapHistory{}, seen: seen}
+			r.steps = []step{r.step(0, newNaive(file, holdings), nil)}
+			for range 100 {
+				r.advance()
+				r.compareFinalState()
+			}
+		})
+	}
+	for outcome := instruction.Settled; outcome.Known(); outcome++ {
+		if seen[outcome] == 0 && outcome != instruction.TooManyUnmatched && outcome != instruction.LimitReached {
+			t.Errorf("the trials never produced %q", outcome)
+		}
+	}
+}
+
+func (r *trial) step(height uint64, state *naive, refs []Ref) step {
+	return step{height, state, refs, encode(r.ledger.Snapshot()), r.ledger.Snapshot()}
+}
+
+func (r *trial) finish(s step) {
+	if !bytes.Equal(encode(s.late), s.early) {
+		r.Fatalf("the snapshot of height %d was changed by later blocks", s.height)
+	}
+}
+
+func (r *trial) advance() {
+	switch choice := r.source.IntN(20); {
+	case choice == 0:
+		r.restart()
+	case choice < 10 || len(r.steps) == 1:
+		r.apply()
+	case choice < 13:
+		r.finish(r.steps[len(r.steps)-1])
+		r.steps = r.steps[:len(r.steps)-1]
+		r.ledger.Undo()
+	default:
+		for _, ref := range r.steps[1].refs {
+			if _, repeated := r.history[ref.Key]; repeated {
+				r.Fatalf("two leaves share a key")
+			}
+			r.history[ref.Key] = ref
+		}
+		r.ledger.Commit()
+		r.finish(r.steps[0])
+		r.steps = r.steps[1:]
+	}
+}
+
+func (r *trial) restart() {
+	final := r.steps[0]
+	r.ledger = must.Get(Restore(final.naive.roles, final.height, bytes.NewReader(final.early), int64(len(final.early))))
+	if r.steps = []step{r.step(final.height, final.naive, nil)}; !bytes.Equal(r.steps[0].early, final.early) {
+		r.Fatal("a restored ledger writes another snapshot")
+	}
+}
+
+func (r *trial) apply() {
+	parent := r.steps[len(r.steps)-1]
+	versions := map[uint64]uint64{}
+	for id, member := range parent.naive.members {
+		versions[id] = member.KeyVersion
+	}
+	block := Block{Time: 1_000_000 + 2000*int64(parent.height)}
+	block.Bodies = r.source.Block([]int{10, 40, 40, stride + 50}[r.source.IntN(4)], block.Time, versions)
+	want, effects := parent.naive.after(block), must.Get(r.ledger.Apply(block, r.history))
+	var got []naiveLeaf
+	for i, leaf := range effects.Leaves {
+		got = append(got, naiveLeaf{string(leaf.Body), leaf.Outcome})
+		r.seen[leaf.Outcome]++
+		if ref := effects.Refs[i]; ref.Height != parent.height+1 || ref.Leaf != uint32(i) {
+			r.Fatalf("the ref of leaf %d is %+v", i, ref)
+		}
+	}
+	if !slices.Equal(got, want.leaves) {
+		r.Fatalf("outcomes differ at height %d:\n got %v\nwant %v", parent.height+1, got, want.leaves)
+	}
+	r.steps = append(r.steps, r.step(parent.height+1, want, slices.Clone(effects.Refs)))
+}
+
+func (r *trial) compareFinalState() {
+	final := r.steps[0]
+	for _, id := range ledgertest.Members {
+		if height, got := r.ledger.Positions(id); height != final.height || !slices.Equal(got, final.naive.holdings(id)) {
+			r.Fatalf("positions of %d at %d:\n got %v\nwant %v", id, height, got, final.naive.holdings(id))
+		}
+		if _, got := r.ledger.Unmatched(id); !slices.EqualFunc(got, final.naive.unmatched(id), bytes.Equal) {
+			r.Fatalf("the unmatched instructions of %d differ", id)
+		}
+		if got, _ := r.ledger.Member(id); got != final.naive.members[id] {
+			r.Fatalf("got %+v, want %+v", got, final.naive.members[id])
+		}
+	}
+}
+
+func delivery(member uint64, ref int) instruction.Instruction {
+	return instruction.Instruction{Kind: instruction.Deliver, Ref: fmt.Sprint(ref), Expiry: 10, From: instruction.Account{Member: member},
+		To: instruction.Account{Member: 77}, ISIN: ledgertest.Bonds[0], Quantity: 1, Currency: "USD", Amount: 1}
+}
+
+func tally(l *Ledger, block Block) map[instruction.Outcome]int {
+	counts := map[instruction.Outcome]int{}
+	for _, leaf := range must.Get(l.Apply(block, mapHistory{})).Leaves {
+		counts[leaf.Outcome]++
+	}
+	return counts
+}
+
+func TestUnmatchedInstructionsAreBoundedAndExpireInBoundedSteps(t *testing.T) {
+	l := opened()
+	var flood [][]byte
+	for member := range uint64(3) {
+		for ref := range MaxUnmatched + 1 {
+			flood = append(flood, ledgertest.Body(delivery(member, ref), nil))
+		}
+	}
+	late := delivery(2, 0)
+	late.Kind, late.Expiry = instruction.Receive, 20
+	for i, test := range []struct {
+		block Block
+		want  map[instruction.Outcome]int
+	}{
+		{Block{10, flood}, map[instruction.Outcome]int{instruction.Unmatched: 3 * MaxUnmatched, instruction.TooManyUnmatched: 3}},
+		// Member 2's instructions have expired but are not yet gone: they must not match.
+		{Block{11, [][]byte{ledgertest.Body(late, nil)}}, map[instruction.Outcome]int{instruction.Expired: maxExpiriesPerBlock, instruction.Unmatched: 1}},
+		{Block{12, nil}, map[instruction.Outcome]int{instruction.Expired: 3*MaxUnmatched - maxExpiriesPerBlock}},
+	} {
+		if got := tally(l, test.block); !maps.Equal(got, test.want) {
+			t.Errorf("block %d: got %v, want %v", i, got, test.want)
+		}
+	}
+}
+
+type failingHistory struct{ calls int }
+
+func (h *failingHistory) LookupAll([]RefKey, func(int, Ref)) error {
+	if h.calls++; h.calls > 1 {
+		return errors.New("the disk has failed")
+	}
+	return nil
+}
+
+func TestFailedBlockChangesNothing(t *testing.T) {
+	l := opened()
+	before := encode(l.Snapshot())
+	block := Block{Time: 5}
+	for ref := range 2 * stride {
+		in := delivery(0, ref)
+		in.Kind += instruction.Kind(ref%2) * (instruction.Receive - instruction.Deliver)
+		block.Bodies = append(block.Bodies, ledgertest.Body(in, nil))
+	}
+	if _, err := l.Apply(block, new(failingHistory)); err == nil {
+		t.Fatal("the history's error was lost")
+	}
+	if !bytes.Equal(encode(l.Snapshot()), before) || len(l.pending.refs) > l.pending.first {
+		t.Error("the failed block left something behind")
+	}
+}
+
+func TestOpening(t *testing.T) {
+	file, holdings, opening := world()
+	slices.Reverse(holdings)
+	if must.Get(WriteOpening(new(bytes.Buffer), holdings)) != file.Opening {
+		t.Error("the order of the holdings changes the opening")
+	}
+	for name, extra := range map[string]Holding{
+		"a bad asset": {Asset: "US0378331006", Quantity: 1},
+		"an overflow": {Asset: "USD", Quantity: MaxPosition},
+	} {
+		if _, err := WriteOpening(new(bytes.Buffer), append(holdings, extra)); err == nil {
+			t.Errorf("%s was accepted", name)
+		}
+	}
+	for i := range opening {
+		changed := bytes.Clone(opening)
+		changed[i] ^= 1
+		if _, err := Open(file, bytes.NewReader(changed), int64(len(changed))); err == nil {
+			t.Fatalf("an opening with byte %d changed was accepted", i)
+		}
+	}
+}
+
+func TestLargeOpeningSurvivesItsEncoding(t *testing.T) {
+	file, _, _ := world()
+	var holdings []Holding
+	for number := range uint64(40_000) {
+		holdings = append(holdings, Holding{instruction.Account{Member: 1, Number: number * number * number}, "USD", number + 1})
+	}
+	var opening bytes.Buffer
+	file.Opening = must.Get(WriteOpening(&opening, holdings))
+	if _, got := must.Get(Open(file, &opening, int64(opening.Len()))).Positions(1); !slices.Equal(got, holdings) {
+		t.Error("the positions differ from the holdings")
+	}
+}
+
+func FuzzRestore(f *testing.F) {
+	l := opened()
+	block := Block{Time: 1_000_000, Bodies: ledgertest.NewSource(1).Block(200, 1_000_000, nil)}
+	must.Get(l.Apply(block, mapHistory{}))
+	f.Add(encode(l.Snapshot()))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		if restored, err := Restore(l.roles, 1, bytes.NewReader(data), int64(len(data))); err == nil {
+			must.Get(restored.Apply(block, mapHistory{}))
+			restored.Positions(0)
+			encode(restored.Snapshot())
+		}
+	})
+}

@@ -1,0 +1,32 @@
+package node_test
+
+import (
+	"io"
+	"net/http"
+	"os"
+	"regexp"
+	"strings"
+	"testing"
+)
+
+// A rule on a metric that has been renamed would never fire, and nobody would notice.
+func TestTheAlertsUseMetricsThatExist(t *testing.T) {
+	n := startNetwork(t, 1)
+	n.transfer("so that a block is counted")
+	rules, err := os.ReadFile("../../../deploy/alerts.yml")
+	n.check(err)
+	response, err := http.Get("http://" + n.validators[0].home.Listen.Admin + "/metrics")
+	n.check(err)
+	defer response.Body.Close()
+	metrics, err := io.ReadAll(response.Body)
+	n.check(err)
+	used := regexp.MustCompile(`tidewater_\w+(\{\w+="\w+"\}|\{\w+=)?`).FindAllString(string(rules), -1)
+	if len(used) == 0 {
+		t.Fatal("the rules use no metric")
+	}
+	for _, series := range used {
+		if !strings.Contains(string(metrics), "\n"+series) {
+			t.Errorf("there is no %s", series)
+		}
+	}
+}

@@ -1,0 +1,211 @@
+package node_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"path/filepath"
+	"strconv"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/tidewater-clearing/tidewater/client"
+	"github.com/tidewater-clearing/tidewater/genesis"
+	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/internal/devnet"
+	"github.com/tidewater-clearing/tidewater/internal/lab/workload"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
+	"github.com/tidewater-clearing/tidewater/internal/validator/config"
+	"github.com/tidewater-clearing/tidewater/internal/validator/node"
+	"github.com/tidewater-clearing/tidewater/internal/validator/store/disk"
+	v1 "github.com/tidewater-clearing/tidewater/proto/tidewater/v1"
+	"github.com/tidewater-clearing/tidewater/receipt"
+)
+
+const (
+	// patience is far more than anything takes; it only ends a test that has failed.
+	patience = time.Minute
+	bond     = "US0378331005"
+)
+
+// network is whole nodes in this process, on real disks and sockets.
+type network struct {
+	*testing.T
+	validators []*validator
+	client     *client.Client
+	member     instruction.Signer
+	// sides, if set, gives each validator's side of a partition.
+	sides atomic.Pointer[[]int]
+}
+
+type validator struct {
+	*network
+	number int
+	home   config.Home
+	disk   *fallibleDisk
+	api    *client.Connection
+	rewire func(*node.Wiring)
+	cancel context.CancelFunc
+	ended  chan error
+}
+
+// startNetwork returns when that many validators of equal stake vote.
+func startNetwork(t *testing.T, size int) *network {
+	t.Parallel()
+	founding := &workload.Workload{Holdings: []workload.Holding{{Account: workload.Account{Member: 1}, Asset: bond, Quantity: 1000}}}
+	for range size {
+		founding.Validators = append(founding.Validators, workload.Validator{Stake: 1})
+	}
+	parameters := genesis.DefaultParameters()
+	parameters.BlockInterval, parameters.IterationTimeout, parameters.EmergencyWait, parameters.CheckpointInterval = 300, 200, 300, 4
+	cluster, err := devnet.Found(devnet.Options{Dir: t.TempDir(), Workload: founding, Parameters: parameters})
+	n := &network{T: t}
+	n.check(err)
+	t.Cleanup(cluster.Close)
+	nodes := cluster.Nodes(founding.Everyone())
+	n.client, err = client.New(client.Options{Genesis: cluster.Genesis, Nodes: nodes})
+	n.check(err)
+	t.Cleanup(n.client.Close)
+	key, err := config.ReadMemberKey(cluster.MemberKeyPath(1))
+	n.check(err)
+	n.member = instruction.Signer{Member: 1, KeyVersion: key.Version, Secret: key.Signing.Ed25519()}
+	for number := range size {
+		v := &validator{network: n, number: number, api: n.client.Connect(nodes[number])}
+		v.home, err = config.Load(filepath.Join(cluster.Dir, "validators", strconv.Itoa(number)))
+		n.check(err)
+		n.validators = append(n.validators, v)
+		v.start()
+		t.Cleanup(v.stop)
+	}
+	for _, v := range n.validators {
+		v.awaitVoting(0)
+	}
+	return n
+}
+
+func (n *network) check(err error) {
+	n.Helper()
+	if err != nil {
+		n.Fatal(err)
+	}
+}
+
+// transfer returns the receipt of a transfer of one bond, which may be a retry.
+func (n *network) transfer(ref string) *receipt.Receipt {
+	n.Helper()
+	ctx, stop := context.WithTimeout(n.Context(), patience)
+	defer stop()
+	settled, err := n.client.Transfer(ctx, n.instruction(ref))
+	n.check(err)
+	return settled
+}
+
+func (n *network) instruction(ref string) *instruction.Instruction {
+	in := &instruction.Instruction{
+		Kind: instruction.FOP, Ref: ref, Expiry: time.Now().Add(time.Hour).UnixMilli(),
+		From: instruction.Account{Member: 1}, To: instruction.Account{Member: 1, Number: 1}, ISIN: bond, Quantity: 1,
+	}
+	in.Sign(n.client.ChainID(), n.member)
+	return in
+}
+
+// Outbound implements peer.Shaper.
+func (v *validator) Outbound(to stake.Index) (delay time.Duration, cut bool) {
+	sides := v.sides.Load()
+	return 0, sides != nil && (*sides)[v.number] != (*sides)[to]
+}
+
+func (v *validator) run(ctx context.Context, files disk.FS) error {
+	return node.Run(ctx, node.Options{Home: v.home, FS: files, Now: time.Now, Log: prefixed{v}, Shaper: v, Rewire: v.rewire})
+}
+
+func (v *validator) start() {
+	ctx, cancel := context.WithCancel(context.Background())
+	files, ended := new(fallibleDisk), make(chan error, 1)
+	v.disk, v.cancel, v.ended = files, cancel, ended
+	go func() {
+		ended <- v.run(ctx, files)
+		close(ended)
+	}()
+}
+
+func (v *validator) stop() {
+	v.cancel()
+	if err := <-v.ended; err != nil {
+		v.Errorf("validator %d: %v", v.number, err)
+	}
+}
+
+// await returns the first status that is as wanted.
+func (v *validator) await(what string, wanted func(*v1.GetNetworkResponse) bool) *v1.GetNetworkResponse {
+	v.Helper()
+	ctx, stop := context.WithTimeout(v.Context(), patience)
+	defer stop()
+	var last *v1.GetNetworkResponse
+	for ; ctx.Err() == nil; time.Sleep(50 * time.Millisecond) {
+		if status, err := v.api.Status(ctx); err == nil {
+			if last = status; wanted(status) {
+				return status
+			}
+		}
+	}
+	v.Fatalf("validator %d is never %s: %v", v.number, what, last)
+	return nil
+}
+
+func (v *validator) awaitVoting(final uint64) {
+	v.Helper()
+	v.await(fmt.Sprint("voting with a final height of ", final), func(status *v1.GetNetworkResponse) bool {
+		return status.Voting && status.Final != nil && status.Final.Height >= final
+	})
+}
+
+func (v *validator) awaitStalled() *v1.GetNetworkResponse {
+	v.Helper()
+	return v.await("stalled", func(status *v1.GetNetworkResponse) bool { return status.Condition == v1.Condition_CONDITION_STALLED })
+}
+
+type prefixed struct{ *validator }
+
+func (p prefixed) Write(line []byte) (int, error) {
+	fmt.Fprintf(p.Output(), "%d: %s", p.number, line)
+	return len(line), nil
+}
+
+// A fallibleDisk is the real one until it is full, or its syncs fail.
+type fallibleDisk struct {
+	disk.OS
+	full, broken atomic.Bool
+}
+
+func (d *fallibleDisk) Create(path string) (disk.File, error) { return d.wrap(d.OS.Create(path)) }
+func (d *fallibleDisk) Open(path string) (disk.File, error)   { return d.wrap(d.OS.Open(path)) }
+
+func (d *fallibleDisk) wrap(file disk.File, err error) (disk.File, error) {
+	if err != nil {
+		return nil, err
+	}
+	return fallibleFile{file, d}, nil
+}
+
+type fallibleFile struct {
+	disk.File
+	disk *fallibleDisk
+}
+
+func (f fallibleFile) Write(data []byte) (int, error) {
+	if !f.disk.full.Load() {
+		return f.File.Write(data)
+	}
+	written, err := f.File.Write(data[:len(data)/2])
+	return written, errors.Join(err, syscall.ENOSPC)
+}
+
+func (f fallibleFile) Sync() error {
+	if f.disk.broken.Load() {
+		return syscall.EIO
+	}
+	return f.File.Sync()
+}

@@ -1,0 +1,100 @@
+package node
+
+import (
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
+	"github.com/tidewater-clearing/tidewater/internal/validator/peer"
+)
+
+// metrics are mostly read from the node's parts when they are scraped.
+type metrics struct {
+	registry                 *prometheus.Registry
+	factory                  promauto.Factory
+	network                  *chain.Network
+	heights, saves, executes prometheus.Histogram
+	blocks                   *prometheus.CounterVec
+}
+
+func newMetrics(n *node) *metrics {
+	m := &metrics{registry: prometheus.NewRegistry(), network: n.network}
+	m.registry.MustRegister(collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}), collectors.NewGoCollector())
+	m.factory = promauto.With(prometheus.WrapRegistererWithPrefix("tidewater_", m.registry))
+	m.heights = m.histogram("height_seconds", "Time from a height's opening until it is ratified.", 0.025)
+	m.saves = m.histogram("vote_sync_seconds", "Time that a vote waits for the disk.", 0.001)
+	m.executes = m.histogram("execution_seconds", "Time to execute a block.", 0.004)
+	m.blocks = m.factory.NewCounterVec(prometheus.CounterOpts{Name: "final_blocks_total", Help: "Final blocks, by how their height was decided."}, []string{"by"})
+	m.watchConsensus(n)
+	m.watchPeers(n)
+	m.watchPool(n)
+	return m
+}
+
+func (m *metrics) histogram(name, help string, least float64) prometheus.Histogram {
+	return m.factory.NewHistogram(prometheus.HistogramOpts{Name: name, Help: help, Buckets: prometheus.ExponentialBuckets(least, 2, 10)})
+}
+
+func (m *metrics) gauge(name, help string, labels prometheus.Labels, read func() uint64) {
+	m.factory.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help, ConstLabels: labels}, func() float64 { return float64(read()) })
+}
+
+func (m *metrics) counter(name, help string, labels prometheus.Labels, read func() uint64) {
+	m.factory.NewCounterFunc(prometheus.CounterOpts{Name: name, Help: help, ConstLabels: labels}, func() float64 { return float64(read()) })
+}
+
+func (m *metrics) watchConsensus(n *node) {
+	m.gauge("final_height", "The highest final block on disk.", nil, func() uint64 { return n.replica.Final().Height })
+	m.gauge("stake_total", "All stake.", nil, n.network.Table.Total)
+	m.gauge("stake_present", "The stake that answered the last roll call.", nil, func() uint64 { return n.status.get().Present })
+	m.gauge("voting", "1 if this validator votes.", nil, func() uint64 { return oneIf(n.describe().Voting) })
+	m.gauge("evidence", "Validators caught breaking a signing rule.", nil, func() uint64 { return uint64(len(n.evidence.all())) })
+	for condition, name := range conditions {
+		m.gauge("condition", "1 for the validator's present condition.", prometheus.Labels{"condition": name},
+			func() uint64 { return oneIf(n.describe().Condition == condition) })
+	}
+}
+
+func (m *metrics) watchPeers(n *node) {
+	m.gauge("peer_links", "Validators connected now.", nil, func() uint64 { return uint64(n.transport.Stats().Links) })
+	for _, channel := range []peer.Channel{peer.Consensus, peer.Batch, peer.CatchUp} {
+		labels := prometheus.Labels{"channel": channel.String()}
+		traffic := func() peer.Traffic { return n.transport.Stats().Channels[channel] }
+		m.counter("peer_sent_bytes_total", "Bytes sent to validators.", labels, func() uint64 { return traffic().SentBytes })
+		m.counter("peer_received_bytes_total", "Bytes received from validators.", labels, func() uint64 { return traffic().ReceivedBytes })
+		m.counter("peer_sent_messages_total", "Messages sent to validators.", labels, func() uint64 { return traffic().SentMessages })
+		m.counter("peer_dropped_messages_total", "Messages that went stale or found no room.", labels, func() uint64 { return traffic().Dropped })
+	}
+}
+
+func (m *metrics) watchPool(n *node) {
+	m.gauge("pending_batches", "Batches held that are not yet final.", nil, func() uint64 { return uint64(n.pool.Stats().PendingBatches) })
+	m.gauge("outstanding_instructions", "Instructions taken here that are not yet final.", nil, func() uint64 { return uint64(n.pool.Stats().Outstanding) })
+	m.gauge("fed_leaves", "Leaves that get their batches from this relay.", nil, func() uint64 { return uint64(n.pool.Stats().Subscribers) })
+	m.counter("batch_bytes_total", "Bytes of batches received.", nil, func() uint64 { return n.pool.Stats().ReceivedBytes })
+	m.counter("duplicate_batch_bytes_total", "Bytes of batches received more than once.", nil, func() uint64 { return n.pool.Stats().DuplicateBytes })
+}
+
+func oneIf(condition bool) uint64 {
+	if condition {
+		return 1
+	}
+	return 0
+}
+
+func (m *metrics) timeHeight(took time.Duration) { m.heights.Observe(max(0, took.Seconds())) }
+func (m *metrics) timeSave(began time.Time)      { m.saves.Observe(time.Since(began).Seconds()) }
+func (m *metrics) timeExecution(began time.Time) { m.executes.Observe(time.Since(began).Seconds()) }
+
+func (m *metrics) countFinal(final chain.FinalBlock) {
+	by := "sequential_iteration"
+	if m.network.IsEmergency(final.Iteration) {
+		by = "emergency_block"
+	} else if final.Iteration >= m.network.Parameters.SequentialIterations {
+		by = "emergency_mode"
+	}
+	m.blocks.WithLabelValues(by).Inc()
+}

@@ -1,0 +1,39 @@
+package node
+
+import (
+	"log/slog"
+
+	"connectrpc.com/connect"
+
+	"github.com/tidewater-clearing/tidewater/internal/protocol/bls"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
+	"github.com/tidewater-clearing/tidewater/internal/validator/api"
+	"github.com/tidewater-clearing/tidewater/internal/validator/consensus"
+	"github.com/tidewater-clearing/tidewater/internal/validator/peer"
+)
+
+// Wiring is where a test can come between a node's parts.
+type Wiring struct {
+	Network   *chain.Network
+	Self      stake.Index
+	Signer    chain.Signer
+	Transport *peer.Transport
+	Log       *slog.Logger
+
+	// These may be wrapped or replaced.
+	Host         consensus.Host
+	Door         api.Pool
+	Interceptors []connect.Interceptor
+}
+
+func (n *node) wire() Wiring {
+	wiring := Wiring{
+		Network: n.network, Self: n.self, Signer: bls.NewSecretKey(n.key.Vote), Transport: n.transport, Log: n.log,
+		Host: host{n}, Door: n.pool,
+	}
+	if n.Rewire != nil {
+		n.Rewire(&wiring)
+	}
+	return wiring
+}

@@ -1,0 +1,322 @@
+package peer
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"net"
+	"sync"
+	"syscall"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
+)
+
+const (
+	// dialTimeout covers the kernel's first retransmission, after 1 s, and
+	// starts afresh before its backoff sets in.
+	dialTimeout = 2 * time.Second
+	minBackoff  = 50 * time.Millisecond
+	maxBackoff  = time.Second
+	// maxRefusedBackoff applies when nobody listens at the address. It can be
+	// longer, because a validator that starts again dials its own peers.
+	maxRefusedBackoff = 3 * time.Second
+	// settleTime is how long a connection must last to count as a success, and
+	// how long two between the same pair may overlap.
+	settleTime = 2 * time.Second
+
+	// A peer that sends faster than its rate, in bytes a second, is read more
+	// slowly. Each message counts for messageCost more than its size.
+	relayRate   = 256 << 20
+	leafRate    = 32 << 20
+	messageCost = 8 << 10
+)
+
+// origin says which side made a connection.
+type origin int
+
+const (
+	dialled origin = iota
+	accepted
+)
+
+// link is everything about one peer: its queues, and at most one connection of
+// each origin, of which the current one is written to.
+//
+// A validator dials only when it has no connection, so a second one means that
+// the dials crossed or that the peer has lost the first. Nobody needs to know
+// which. The higher index of the pair retires the one it dialled. The lower
+// writes on the newer, and retires the older only if both are still there
+// after settleTime, which shows that the peer never had two. Retiring loses
+// nothing, because each side reads on until the other's goodbye.
+type link struct {
+	transport *Transport
+	peer      stake.Index
+	inbound   *rate.Limiter
+	// reporting is held, outside mutex, from a change of state until the
+	// observers have heard of it, so that they hear in order.
+	reporting sync.Mutex
+
+	mutex       sync.Mutex
+	queues      [channelCount]queue
+	connections [2]*connection // by origin
+	current     *connection
+	kept        bool
+	dialling    bool
+	down        bool // as last reported
+	backoff     time.Duration
+	nextDial    time.Time
+	bannedUntil time.Time
+}
+
+func newLink(t *Transport, peer stake.Index) *link {
+	limit := leafRate
+	if t.config.Peers[peer].Relay {
+		limit = relayRate
+	}
+	l := &link{transport: t, peer: peer, inbound: rate.NewLimiter(rate.Limit(limit), limit)}
+	for channel := range channelCount {
+		l.queues[channel] = queue{channel: channel, counters: &t.traffic[channel]}
+	}
+	return l
+}
+
+func (l *link) send(channel Channel, m message) bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	now := time.Now()
+	if now.Before(l.bannedUntil) || !l.queues[channel].push(m, now) {
+		return false
+	}
+	l.stir()
+	return true
+}
+
+func (l *link) keep(kept bool) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.kept != kept {
+		l.kept = kept
+		l.stir()
+	}
+}
+
+func (l *link) connected() bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.current != nil
+}
+
+// ban reports whether the peer was in good standing until now.
+func (l *link) ban(until time.Time) bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if time.Now().Before(l.bannedUntil) {
+		return false
+	}
+	l.bannedUntil, l.nextDial = until, until
+	for _, c := range l.connections {
+		if c != nil {
+			c.close()
+		}
+	}
+	return true
+}
+
+// stir wakes the writer, or starts to dial if there is none. The caller holds the mutex.
+func (l *link) stir() {
+	if l.current != nil {
+		l.current.wake()
+	} else if !l.dialling && l.needsConnection() {
+		l.dialling = true
+		l.transport.spawn(l.dialWhileNeeded)
+	}
+}
+
+func (l *link) needsConnection() bool {
+	needed, now := l.kept, time.Now()
+	for channel := range l.queues {
+		_, waiting := l.queues[channel].head(now)
+		needed = needed || waiting
+	}
+	return needed && l.current == nil
+}
+
+func (l *link) dialWhileNeeded() {
+	t := l.transport
+	select {
+	case <-t.started:
+	case <-t.lifetime.Done():
+	}
+	for t.lifetime.Err() == nil {
+		l.mutex.Lock()
+		needed, wait := l.needsConnection(), time.Until(l.nextDial)
+		l.dialling = needed
+		l.mutex.Unlock()
+		switch {
+		case !needed:
+			return
+		case wait > 0:
+			t.sleep(wait)
+		default:
+			l.dial()
+		}
+	}
+}
+
+func (l *link) dial() {
+	t, began := l.transport, time.Now()
+	delay, cut := t.shape(l.peer)
+	if cut {
+		t.sleep(maxBackoff)
+		return
+	}
+	t.sleep(4 * delay) // TCP and TLS take a round trip each
+	stream, err := l.open()
+	if err == nil {
+		l.attach(stream, dialled)
+		return
+	}
+	limit := maxBackoff
+	if errors.Is(err, syscall.ECONNREFUSED) {
+		limit = maxRefusedBackoff
+	}
+	l.change(func() bool {
+		l.backOff(began, limit)
+		return l.fail(err)
+	})
+}
+
+func (l *link) open() (*stream, error) {
+	t := l.transport
+	ctx, cancel := context.WithTimeout(t.lifetime, handshakeTimeout)
+	defer cancel()
+	dialer := net.Dialer{Timeout: dialTimeout}
+	socket, err := dialer.DialContext(ctx, "tcp", t.config.Peers[l.peer].Address)
+	if err != nil {
+		return nil, err
+	}
+	return t.identity.call(ctx, socket, l.peer)
+}
+
+// backOff counts from the start of the failed attempt, so one that timed out
+// is followed by the next at once.
+func (l *link) backOff(began time.Time, limit time.Duration) {
+	l.backoff = min(max(2*l.backoff, minBackoff), limit)
+	if next := began.Add(l.backoff - rand.N(l.backoff/2)); next.After(l.nextDial) {
+		l.nextDial = next
+	}
+}
+
+// attach puts a new stream to use.
+func (l *link) attach(s *stream, from origin) {
+	c := newConnection(l, s, from)
+	admitted := false
+	l.change(func() bool {
+		if admitted = !time.Now().Before(l.bannedUntil); admitted {
+			l.install(c)
+			l.down = false
+		}
+		return admitted
+	})
+	if admitted {
+		c.start()
+	} else {
+		s.close()
+	}
+}
+
+func (l *link) install(c *connection) {
+	if abandoned := l.connections[c.origin]; abandoned != nil {
+		abandoned.close()
+	}
+	l.connections[c.origin], l.current = c, c
+	other := l.connections[1-c.origin]
+	switch {
+	case other == nil || other.retired:
+	case l.transport.config.Self > l.peer:
+		l.retireLocked(l.connections[dialled])
+	default:
+		time.AfterFunc(settleTime, func() {
+			l.mutex.Lock()
+			defer l.mutex.Unlock()
+			if l.current == c {
+				l.retireLocked(other)
+			}
+		})
+	}
+}
+
+// retire stops giving messages to a connection, which then says goodbye.
+func (l *link) retire(c *connection) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.retireLocked(c)
+}
+
+func (l *link) retireLocked(c *connection) {
+	if c.retired {
+		return
+	}
+	c.retired = true
+	c.wake()
+	time.AfterFunc(settleTime, c.close)
+	if l.current == c {
+		l.current = nil
+		if other := l.connections[1-c.origin]; other != nil && !other.retired {
+			l.current = other
+		}
+		l.backOffIfBrief(c)
+		l.stir()
+	}
+}
+
+// backOffIfBrief keeps a peer that hangs up on every connection from being
+// dialled in a tight loop.
+func (l *link) backOffIfBrief(c *connection) {
+	if time.Since(c.opened) < settleTime {
+		l.backOff(c.opened, maxBackoff)
+	} else {
+		l.backoff = 0
+	}
+}
+
+// detach forgets a connection that has ended.
+func (l *link) detach(c *connection, cause error) {
+	l.change(func() bool {
+		broke := !c.retired
+		l.retireLocked(c)
+		if l.connections[c.origin] == c {
+			l.connections[c.origin] = nil
+		}
+		return broke && l.fail(cause)
+	})
+}
+
+// fail marks the link down if it has no connection, and reports whether that is news.
+func (l *link) fail(cause error) bool {
+	if l.current != nil || l.down || l.transport.lifetime.Err() != nil {
+		return false
+	}
+	l.down = true
+	l.transport.config.Logger.Debug("link down", "peer", l.peer, "error", cause)
+	return true
+}
+
+// change runs update under the mutex and, if that returns true, tells the
+// observers, who are free to send.
+func (l *link) change(update func() (news bool)) {
+	l.reporting.Lock()
+	defer l.reporting.Unlock()
+	l.mutex.Lock()
+	news := update()
+	up := !l.down
+	l.mutex.Unlock()
+	if news {
+		for _, observer := range l.transport.observers {
+			observer(l.peer, up)
+		}
+	}
+}

@@ -1,0 +1,259 @@
+// Package peer carries messages between validators.
+//
+// Each pair of validators shares one link: a TLS 1.3 connection that either
+// side may dial, authenticated both ways by the network keys in the genesis.
+// Delivery is best effort. Sending never blocks, and a message is dropped when
+// its queue is full, when it has gone stale, or when its connection breaks, so
+// the layers above resend what matters. They also notice silence: there are no
+// heartbeats here, because on 2,000 validators they would outnumber the votes.
+package peer
+
+import (
+	"context"
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
+)
+
+const (
+	// maxHandshakes bounds the inbound connections that have not yet said who they are.
+	maxHandshakes = 512
+	// acceptPause is the wait after a failed accept, usually for want of file descriptors.
+	acceptPause = 50 * time.Millisecond
+	// banTime is short because a banned validator's stake counts as offline
+	// here, and it may have been repaired in the meantime.
+	banTime = 30 * time.Second
+)
+
+// Peer is what a validator must know about another to talk to it.
+type Peer struct {
+	Key     ed25519.PublicKey
+	Address string
+	// Relay allows the peer a far higher rate than a leaf's.
+	Relay bool
+}
+
+// A Shaper imitates a wide-area network and its faults on one machine.
+type Shaper interface {
+	// Outbound returns the one-way delay of what is sent to a peer now, or
+	// that it is silently lost. It is called concurrently, for every message.
+	Outbound(to stake.Index) (delay time.Duration, cut bool)
+}
+
+// A Tap sees every message that passes, concurrently.
+type Tap interface {
+	// Outgoing returns what to send in the payload's place, or nil for nothing.
+	Outgoing(to stake.Index, channel Channel, payload []byte) []byte
+	// Incoming reports whether the channel's handler should get the message.
+	Incoming(from stake.Index, channel Channel, payload []byte) (keep bool)
+}
+
+// Config describes a validator's place in the network.
+type Config struct {
+	Self    stake.Index
+	Key     ed25519.PrivateKey
+	ChainID [32]byte
+	// Peers lists every validator, this one included, by index.
+	Peers []Peer
+	// Listener is closed when Run returns.
+	Listener net.Listener
+	Shaper   Shaper       // optional
+	Logger   *slog.Logger // optional
+}
+
+// Transport is one validator's end of all its links. It is safe for concurrent use.
+type Transport struct {
+	config    Config
+	identity  *identity
+	handlers  [channelCount]func(from stake.Index, payload []byte)
+	observers []func(peer stake.Index, up bool)
+	tap       Tap
+	traffic   [channelCount]counters
+	// unfinished counts the bytes of messages that leaves have begun to send.
+	unfinished atomic.Int64
+	// links are made on first use: a leaf talks to few of the 2,000.
+	links []atomic.Pointer[link]
+
+	started  chan struct{}
+	lifetime context.Context
+	stop     context.CancelFunc
+	spawning sync.Mutex // orders spawn against the wait for workers
+	workers  sync.WaitGroup
+	keeping  sync.Mutex // makes each Keep take effect as a whole
+}
+
+// New returns a transport that queues what it is given until Run is called.
+func New(config Config) (*Transport, error) {
+	if config.Logger == nil {
+		config.Logger = slog.New(slog.DiscardHandler)
+	}
+	identity, err := newIdentity(config)
+	if err != nil {
+		return nil, err
+	}
+	t := &Transport{
+		config:   config,
+		identity: identity,
+		links:    make([]atomic.Pointer[link], len(config.Peers)),
+		started:  make(chan struct{}),
+	}
+	t.lifetime, t.stop = context.WithCancel(context.Background())
+	return t, nil
+}
+
+// Handle sets the receiver of a channel's messages, and must be called before
+// Run. The handler owns the payload. It runs on the goroutine that reads from
+// the peer, so while it blocks, that peer's votes wait too.
+func (t *Transport) Handle(channel Channel, handler func(from stake.Index, payload []byte)) {
+	t.handlers[channel] = handler
+}
+
+// OnLink adds an observer of links, and must be called before Run. A link is
+// up when a connection is made, and down when that breaks or a dial fails;
+// closing an idle one is not news. One peer's events arrive in order. Up may
+// repeat, when the peer has reconnected and so may have lost messages.
+func (t *Transport) OnLink(observer func(peer stake.Index, up bool)) {
+	t.observers = append(t.observers, observer)
+}
+
+// Tap is for tests, and must be called before Run.
+func (t *Transport) Tap(tap Tap) { t.tap = tap }
+
+// Run accepts and dials connections until ctx ends, then closes them all.
+func (t *Transport) Run(ctx context.Context) error {
+	defer context.AfterFunc(ctx, t.stop)()
+	context.AfterFunc(t.lifetime, func() { t.config.Listener.Close() })
+	close(t.started)
+	err := t.accept()
+
+	t.spawning.Lock()
+	t.stop()
+	t.spawning.Unlock()
+	t.workers.Wait()
+	return err
+}
+
+// Send queues a message, dialling the peer if need be, and reports whether
+// there was room for it. The payload is shared and must never be modified.
+func (t *Transport) Send(to stake.Index, channel Channel, payload []byte) bool {
+	if t.tap != nil {
+		if payload = t.tap.Outgoing(to, channel, payload); payload == nil {
+			return true
+		}
+	}
+	l := t.link(to)
+	if l == nil || len(payload) > channel.MaxPayload() {
+		t.traffic[channel].dropped.Add(1)
+		return false
+	}
+	delay, cut := t.shape(to)
+	if cut {
+		return true
+	}
+	return l.send(channel, message{payload: payload, due: time.Now().Add(delay)})
+}
+
+// Keep replaces the set of peers whose links are dialled ahead of need and
+// never closed for being idle.
+func (t *Transport) Keep(peers []stake.Index) {
+	t.keeping.Lock()
+	defer t.keeping.Unlock()
+	kept := make(map[*link]bool, len(peers))
+	for _, peer := range peers {
+		kept[t.link(peer)] = true
+	}
+	for i := range t.links {
+		if l := t.links[i].Load(); l != nil {
+			l.keep(kept[l])
+		}
+	}
+}
+
+// Ban cuts off a peer that broke the protocol, for a while.
+func (t *Transport) Ban(peer stake.Index, reason string) {
+	if l := t.link(peer); l != nil && l.ban(time.Now().Add(banTime)) {
+		t.config.Logger.Warn("peer banned", "peer", peer, "reason", reason, "for", banTime)
+	}
+}
+
+// link returns nil for this validator itself and for one that doesn't exist.
+func (t *Transport) link(peer stake.Index) *link {
+	if peer == t.config.Self || uint(peer) >= uint(len(t.links)) {
+		return nil
+	}
+	if l := t.links[peer].Load(); l != nil {
+		return l
+	}
+	t.links[peer].CompareAndSwap(nil, newLink(t, peer))
+	return t.links[peer].Load()
+}
+
+func (t *Transport) shape(to stake.Index) (delay time.Duration, cut bool) {
+	if t.config.Shaper == nil {
+		return 0, false
+	}
+	return t.config.Shaper.Outbound(to)
+}
+
+// accept gives each new connection the oldest of a ring of places, evicting
+// its holder, so strangers who connect and say nothing lock nobody out.
+func (t *Transport) accept() error {
+	var places [maxHandshakes]context.CancelFunc
+	for next := 0; ; next = (next + 1) % maxHandshakes {
+		socket, err := t.config.Listener.Accept()
+		switch {
+		case err == nil:
+			if evict := places[next]; evict != nil {
+				evict()
+			}
+			ctx, cancel := context.WithTimeout(t.lifetime, handshakeTimeout)
+			places[next] = cancel
+			t.workers.Go(func() {
+				defer cancel()
+				t.admit(ctx, socket)
+			})
+		case t.lifetime.Err() != nil:
+			return nil
+		case errors.Is(err, net.ErrClosed):
+			return fmt.Errorf("accepting peers: %w", err)
+		default:
+			t.config.Logger.Warn("accepting a peer failed", "error", err)
+			t.sleep(acceptPause)
+		}
+	}
+}
+
+func (t *Transport) admit(ctx context.Context, socket net.Conn) {
+	stream, peer, err := t.identity.answer(ctx, socket)
+	if err != nil {
+		t.config.Logger.Debug("connection refused", "from", socket.RemoteAddr(), "error", err)
+		return
+	}
+	t.link(peer).attach(stream, accepted)
+}
+
+// spawn starts a goroutine that Run waits for, unless Run is over.
+func (t *Transport) spawn(work func()) {
+	t.spawning.Lock()
+	defer t.spawning.Unlock()
+	if t.lifetime.Err() == nil {
+		t.workers.Go(work)
+	}
+}
+
+// sleep ends early if the transport stops.
+func (t *Transport) sleep(duration time.Duration) {
+	if duration > 0 {
+		select {
+		case <-time.After(duration):
+		case <-t.lifetime.Done():
+		}
+	}
+}

@@ -1,0 +1,266 @@
+package replica
+
+import (
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"sync"
+
+	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/wire"
+	"github.com/tidewater-clearing/tidewater/internal/validator/store"
+	"github.com/tidewater-clearing/tidewater/internal/validator/store/refindex"
+)
+
+// Manifest describes a checkpoint that a final block vouches for. Each of its
+// pieces can come from a different peer, and be checked alone.
+type Manifest struct {
+	Height uint64
+	// Pieces is the SHA-256 of each piece of the state, then of the ref log.
+	// Those of a long log's older pieces are zero until Complete.
+	Pieces []chain.Hash
+
+	final                 chain.FinalBlock
+	statePieces, unlisted int
+}
+
+// CheckManifest verifies what another validator's Offer returned, against
+// nothing but the genesis.
+func CheckManifest(network *chain.Network, data []byte) (*Manifest, error) {
+	r := wire.NewReader(data)
+	final, witness, running := chain.ReadFinalBlock(r), chain.ReadFinality(r), chain.ReadHash(r)
+	statePieces, refs := chain.ReadHashes(r, maxPieces), readRefListing(r)
+	if err := r.Finish(); err != nil {
+		return nil, fmt.Errorf("manifest: %w", err)
+	}
+	claimed := commitment{running: running, vouched: checkpointName{final.Height, checkpointRoot(statePieces, refs)}}
+	if claimed.state() != witness.Results().State {
+		return nil, errors.New("manifest: its block does not vouch for these pieces")
+	}
+	if err := errors.Join(final.Verify(network), witness.Verify(network)); err != nil {
+		return nil, fmt.Errorf("manifest: %w", err)
+	}
+	pieces := slices.Concat(statePieces, make([]chain.Hash, refs.unlisted), refs.newest)
+	return &Manifest{final.Height, pieces, final, len(statePieces), refs.unlisted}, nil
+}
+
+// Complete fills in the hashes that the manifest left out, if any, from the first
+// pieces of the state.
+func (m *Manifest) Complete(piece func(index int) ([]byte, error)) error {
+	if m.unlisted == 0 {
+		return nil
+	}
+	c, err := readSection(&stateReader{source: pieceSource{m, piece}}, int64(m.statePieces)*pieceSize, readCommitment)
+	if err != nil {
+		return err
+	}
+	for i, older := range c.refs.pieces[:m.unlisted] {
+		m.Pieces[m.statePieces+i] = older.hash
+	}
+	return nil
+}
+
+// offer is what serving one checkpoint needs. It is only worked out on demand.
+type offer struct {
+	final       chain.FinalBlock
+	statePieces []chain.Hash
+	refs        refLog
+}
+
+// offers has at most one entry for each checkpoint in the store.
+type offers struct {
+	mutex    sync.Mutex
+	byHeight map[uint64]*offer
+}
+
+// Offer returns the manifest of the checkpoint that the newest final block
+// vouches for, if this validator has it.
+func (r *Replica) Offer() ([]byte, bool) {
+	view := r.view.Load()
+	o, err := r.offerOf(view.commitment.vouched.height)
+	if err != nil {
+		return nil, false
+	}
+	out := append(view.final.Finality.Append(o.final.Append(nil)), view.commitment.running[:]...)
+	return o.refs.listing().append(chain.AppendHashes(out, o.statePieces)), true
+}
+
+func (r *Replica) offerOf(height uint64) (*offer, error) {
+	r.offers.mutex.Lock()
+	defer r.offers.mutex.Unlock()
+	held := r.store.Checkpoints()
+	maps.DeleteFunc(r.offers.byHeight, func(height uint64, _ *offer) bool { return !slices.Contains(held, height) })
+	if !slices.Contains(held, height) {
+		return nil, fmt.Errorf("checkpoint %d: %w", height, store.ErrNotFound)
+	}
+	if o := r.offers.byHeight[height]; o != nil {
+		return o, nil
+	}
+	o, err := r.readOffer(height)
+	if err != nil {
+		return nil, r.discardIfUnusable(height, err)
+	}
+	r.offers.byHeight[height] = o
+	return o, nil
+}
+
+func (r *Replica) discardIfUnusable(checkpoint uint64, err error) error {
+	if unusable(err) {
+		return errors.Join(err, r.store.RemoveCheckpoint(checkpoint))
+	}
+	return err
+}
+
+func (r *Replica) readOffer(height uint64) (*offer, error) {
+	file, err := openCheckpoint(r.store, height)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	hasher := newPieceHasher()
+	c, err := readSection(io.TeeReader(file.state, hasher), file.state.Size(), readCommitment)
+	if err == nil {
+		_, err = io.Copy(hasher, file.state)
+	}
+	return &offer{file.final, hasher.pieces(), c.refs}, err
+}
+
+// Piece returns one of the pieces that a checkpoint's manifest lists.
+func (r *Replica) Piece(height uint64, index int) ([]byte, error) {
+	o, err := r.offerOf(height)
+	if err != nil {
+		return nil, err
+	}
+	switch refPiece := index - len(o.statePieces); {
+	case index < 0 || refPiece >= len(o.refs.pieces):
+		return nil, fmt.Errorf("piece %d of checkpoint %d: %w", index, height, store.ErrNotFound)
+	case refPiece >= 0:
+		first := o.refs.start(refPiece)
+		entries, err := r.store.Refs().Read(first, int(o.refs.pieces[refPiece].end-first))
+		return appendEntries(make([]byte, 0, len(entries)*refindex.EntrySize), entries), err
+	}
+	piece, err := r.readStatePiece(height, int64(index)*pieceSize)
+	return piece, r.discardIfUnusable(height, err)
+}
+
+func (r *Replica) readStatePiece(height uint64, offset int64) ([]byte, error) {
+	file, err := openCheckpoint(r.store, height)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	piece := make([]byte, min(pieceSize, file.state.Size()-offset))
+	_, err = io.ReadFull(io.NewSectionReader(file.state, offset, int64(len(piece))), piece)
+	return piece, err
+}
+
+// Lacks returns the indexes of the pieces that Import will ask for: all but
+// those of the ref log that this validator has made itself.
+func (r *Replica) Lacks(m *Manifest) (indexes []int) {
+	held := len(r.view.Load().commitment.refs.pieces)
+	for i := range m.Pieces {
+		if i < m.statePieces || i >= m.statePieces+held {
+			indexes = append(indexes, i)
+		}
+	}
+	return indexes
+}
+
+// Import jumps to a checkpoint above the final height, giving up the blocks
+// before it. The manifest must be complete. It may ask for a piece more than
+// once. If a piece is wrong or can't be had, the replica stays as it was.
+func (r *Replica) Import(m *Manifest, piece func(index int) ([]byte, error)) error {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.failure != nil {
+		return r.failure
+	}
+	if final := r.applied[0].block.Height; m.Height <= final {
+		return fmt.Errorf("checkpoint %d is not above the final height, %d", m.Height, final)
+	}
+	source := pieceSource{m, piece}
+	start, err := r.readState(m.final, &stateReader{source: source}, int64(m.statePieces)*pieceSize)
+	if err != nil {
+		return err
+	}
+	refCount := r.store.Refs().Len()
+	if err = r.importRefs(source, &start.commitment.refs); err == nil {
+		err = r.saveImported(source)
+	}
+	if err != nil {
+		return errors.Join(err, r.fail(r.store.Refs().Rewind(refCount)))
+	}
+	r.stopJobs()
+	return r.fail(r.adopt(start))
+}
+
+// importRefs adds the entries that are missing: every validator's log begins alike.
+func (r *Replica) importRefs(source pieceSource, log *refLog) error {
+	index := r.store.Refs()
+	for i, piece := range log.pieces {
+		if piece.end <= index.Len() {
+			continue
+		}
+		data, err := source.get(source.statePieces + i)
+		if err != nil {
+			return err
+		}
+		entries, err := refindex.DecodeEntries(data)
+		if err != nil {
+			return err
+		}
+		if err := index.Append(entries[index.Len()-log.start(i):]); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (r *Replica) saveImported(source pieceSource) error {
+	if running := r.applied[0].commitment.next; running != nil {
+		running.hurry() // the store writes one checkpoint at a time
+	}
+	return writeCheckpoint(r.store, source.final, func(out io.Writer) error {
+		_, err := io.Copy(out, &stateReader{source: source})
+		return err
+	})
+}
+
+// pieceSource checks each piece again, since it may have been staged on disk.
+type pieceSource struct {
+	*Manifest
+	fetch func(index int) ([]byte, error)
+}
+
+func (s pieceSource) get(index int) ([]byte, error) {
+	data, err := s.fetch(index)
+	if err == nil && sha256.Sum256(data) != s.Pieces[index] {
+		return nil, fmt.Errorf("piece %d of checkpoint %d: %w", index, s.Height, store.ErrCorrupt)
+	}
+	return data, err
+}
+
+// stateReader joins the pieces of a checkpoint's state.
+type stateReader struct {
+	source pieceSource
+	next   int
+	rest   []byte
+}
+
+func (r *stateReader) Read(into []byte) (read int, err error) {
+	if len(r.rest) == 0 {
+		if r.next == r.source.statePieces {
+			return 0, io.EOF
+		}
+		if r.rest, err = r.source.get(r.next); err != nil {
+			return 0, err
+		}
+		r.next++
+	}
+	read = copy(into, r.rest)
+	r.rest = r.rest[read:]
+	return read, nil
+}

@@ -1,0 +1,185 @@
+package replica
+
+import (
+	"bytes"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"github.com/tidewater-clearing/tidewater/genesis"
+	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/internal/must"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/chain/chaintest"
+	"github.com/tidewater-clearing/tidewater/internal/validator/ledger"
+	"github.com/tidewater-clearing/tidewater/internal/validator/ledger/ledgertest"
+	"github.com/tidewater-clearing/tidewater/internal/validator/mempool"
+	"github.com/tidewater-clearing/tidewater/internal/validator/store"
+	"github.com/tidewater-clearing/tidewater/internal/validator/store/disk"
+)
+
+const testInterval = 8
+
+// world is a network and its opening file.
+type world struct {
+	testing.TB
+	*chaintest.Network
+	opening string
+	source  *ledgertest.Source
+}
+
+func foundWorld(t testing.TB, holdings []ledger.Holding, adjust func(*genesis.File)) *world {
+	var opening bytes.Buffer
+	hash := must.Get(ledger.WriteOpening(&opening, holdings))
+	w := &world{TB: t, opening: filepath.Join(t.TempDir(), "opening"), source: ledgertest.NewSource(1)}
+	must.Do(os.WriteFile(w.opening, opening.Bytes(), 0o600))
+	w.Network = chaintest.New(t, []uint64{1}, adjust, func(file *genesis.File) { file.Opening = hash })
+	return w
+}
+
+func newWorld(t testing.TB, holdings ...ledger.Holding) *world {
+	ledgertest.Holdings(func(account instruction.Account, asset string, quantity uint64) {
+		holdings = append(holdings, ledger.Holding{Account: account, Asset: asset, Quantity: quantity})
+	})
+	return foundWorld(t, holdings, func(file *genesis.File) {
+		ledgertest.Found(file)
+		file.Parameters.CheckpointInterval = testInterval
+	})
+}
+
+// validator is a replica on a disk that can lose power.
+type validator struct {
+	*Replica
+	world *world
+	disk  *disk.Memory
+}
+
+func (w *world) validator() *validator {
+	v := &validator{world: w, disk: disk.NewMemory()}
+	v.start()
+	w.Cleanup(v.stop)
+	return v
+}
+
+func (v *validator) start() {
+	v.Replica = must.Get(Open(must.Get(store.Open(v.disk, "data", store.Options{})), v.world.Network.Network, v.world.opening))
+}
+
+func (v *validator) stop() {
+	v.Close()
+	v.store.Close()
+}
+
+func (v *validator) losePower() {
+	v.disk.CutPower()
+	v.stop()
+	v.start()
+}
+
+// awaitCheckpoints waits until those of all final blocks are saved.
+func (v *validator) awaitCheckpoints() {
+	if job := v.view.Load().commitment.next; job != nil {
+		job.hurry()
+	}
+	v.jobs.Wait()
+}
+
+// link is a block with its batches, and its results once they are known.
+type link struct {
+	*chain.Block
+	batches []*mempool.Batch
+	results chain.Results
+}
+
+func (w *world) origin() link {
+	return link{Block: w.Origin.Block, results: chain.Results{State: w.Genesis.Opening}}
+}
+
+func (w *world) child(parent link, instructions [][]byte) link {
+	var child link
+	var digests []chain.Hash
+	for part := range slices.Chunk(instructions, 500) {
+		b := must.Get(mempool.Decode(mempool.Encode(0, w.source.Uint64(), part)))
+		child.batches, digests = append(child.batches, b), append(digests, b.Digest)
+	}
+	child.Block = w.Child(parent.Block, parent.results, digests...)
+	return child
+}
+
+// grow executes a child of parent with these instructions.
+func (v *validator) grow(parent link, instructions [][]byte) link {
+	child := v.world.child(parent, instructions)
+	child.results = must.Get(v.Execute(child.Block, child.batches))
+	return child
+}
+
+func (v *validator) randomInstructions(parent link) [][]byte {
+	versions := map[uint64]uint64{}
+	for _, id := range ledgertest.Members {
+		member, _ := v.Member(id)
+		versions[id] = member.KeyVersion
+	}
+	return v.world.source.Block(60, int64(parent.Time), versions)
+}
+
+func (w *world) proof(l link) chain.FinalBlock {
+	return w.Finalize(l.Block, w.Child(l.Block, l.results))
+}
+
+// settle executes and finalizes a child of the final block.
+func (v *validator) settle(instructions ...[]byte) link {
+	child := v.grow(v.tip(), instructions)
+	must.Do(v.Finalize(v.world.proof(child)))
+	return child
+}
+
+func (v *validator) tip() link { return link{Block: v.Final().Block, results: v.Results()} }
+
+// lead makes count more random final blocks.
+func (v *validator) lead(count int) (links []link) {
+	for range count {
+		links = append(links, v.settle(v.randomInstructions(v.tip())...))
+	}
+	return links
+}
+
+// follow applies those of the blocks that are above its final height.
+func (v *validator) follow(links []link) {
+	for _, l := range links {
+		if l.Height > v.Final().Height {
+			must.Do(v.Apply(v.world.proof(l), dataOf(l.batches)))
+		}
+	}
+}
+
+// agreeWith checks the state, and every answer about the given blocks' instructions.
+func (v *validator) agreeWith(leader *validator, links []link) {
+	t := v.world
+	t.Helper()
+	if v.Results() != leader.Results() {
+		t.Fatalf("the results differ at heights %d and %d", v.Final().Height, leader.Final().Height)
+	}
+	for _, member := range ledgertest.Members {
+		_, got := v.Positions(member)
+		if _, want := leader.Positions(member); !slices.Equal(got, want) {
+			t.Fatalf("the positions of %d differ", member)
+		}
+	}
+	for _, l := range links {
+		for _, body := range bodiesOf(l.batches) {
+			if in, err := instruction.DecodeBody(body); err == nil && v.placeOf(&in) != leader.placeOf(&in) {
+				t.Fatalf("%q is at %v, not %v", in.Ref, v.placeOf(&in), leader.placeOf(&in))
+			}
+		}
+	}
+}
+
+// placeOf is zero for an instruction that has no answer.
+func (v *validator) placeOf(in *instruction.Instruction) Place {
+	place, found, err := v.FindTerms(in)
+	if must.Do(err); !found {
+		return Place{}
+	}
+	return place
+}

@@ -1,0 +1,190 @@
+package replica
+
+import (
+	"fmt"
+	"slices"
+	"sync"
+
+	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/merkle"
+	"github.com/tidewater-clearing/tidewater/internal/validator/ledger"
+	"github.com/tidewater-clearing/tidewater/internal/validator/store"
+)
+
+// archivedBlocks is how many older blocks' outcomes are kept once read.
+const archivedBlocks = 4
+
+// groupSize is a power of two, so that each group of leaves is a subtree.
+const groupSize = 64
+
+// Excerpt is some leaves of one final block, with all that their receipts need.
+// It is shared, and must not be changed.
+type Excerpt struct {
+	Final  chain.FinalBlock
+	count  int
+	groups []group      // empty where no leaf was asked for
+	crown  *merkle.Tree // over the groups' roots
+}
+
+type group struct {
+	leaves []ledger.Leaf
+	tree   *merkle.Tree
+}
+
+// Outcomes is the excerpt that has every leaf.
+type Outcomes struct {
+	Excerpt
+
+	indexing sync.Once
+	byMember map[uint64][]int
+}
+
+func newOutcomes(leaves []ledger.Leaf) *Outcomes {
+	o := &Outcomes{Excerpt: Excerpt{count: len(leaves)}}
+	var roots []merkle.Hash
+	for some := range slices.Chunk(leaves, groupSize) {
+		g := newGroup(some)
+		o.groups, roots = append(o.groups, g), append(roots, g.tree.Root())
+	}
+	o.crown = merkle.NewTree(roots)
+	return o
+}
+
+func newGroup(leaves []ledger.Leaf) group {
+	hashes := make([]merkle.Hash, len(leaves))
+	contents := make([]byte, 0, 256)
+	for i, leaf := range leaves {
+		contents = instruction.AppendLeaf(contents[:0], leaf.Body, leaf.Outcome)
+		hashes[i] = merkle.Leaf(contents)
+	}
+	return group{leaves, merkle.NewTree(hashes)}
+}
+
+// Len returns the number of leaves in the whole block.
+func (e *Excerpt) Len() int { return e.count }
+
+// Leaf returns an instruction's body and its outcome.
+func (e *Excerpt) Leaf(index int) ([]byte, instruction.Outcome) {
+	leaf := &e.groups[index/groupSize].leaves[index%groupSize]
+	return leaf.Body, leaf.Outcome
+}
+
+// Path returns a leaf's Merkle path.
+func (e *Excerpt) Path(index int) []merkle.Hash {
+	return append(e.groups[index/groupSize].tree.Path(index%groupSize), e.crown.Path(index/groupSize)...)
+}
+
+// Concerning returns the indexes of the leaves that a member is a party to.
+func (o *Outcomes) Concerning(member uint64) []int {
+	o.indexing.Do(func() {
+		o.byMember = map[uint64][]int{}
+		var in instruction.Instruction
+		for index := range o.count {
+			body, _ := o.Leaf(index)
+			_ = in.ParseBody(body) // only a valid instruction gets a leaf
+			for _, party := range [...]uint64{in.By, in.From.Member, in.To.Member, in.Subject} {
+				if list := o.byMember[party]; in.Concerns(party) && (len(list) == 0 || list[len(list)-1] != index) {
+					o.byMember[party] = append(list, index)
+				}
+			}
+		}
+	})
+	return o.byMember[member]
+}
+
+// archive holds older outcomes. Its locks also keep readers of history to two cores.
+type archive struct {
+	excerpting sync.Mutex
+	// excerpted is the block last asked for. Retries of a backlog come in
+	// thousands of small parcels, nearly all for the same one.
+	excerpted *recordReader
+
+	mutex  sync.Mutex
+	blocks [archivedBlocks]*Outcomes
+	next   int
+}
+
+// Block returns a final block without reading its contents. It fails as Outcomes does.
+func (r *Replica) Block(height uint64) (chain.FinalBlock, error) {
+	if final := r.Final(); height == final.Height {
+		return final, nil
+	}
+	return r.store.Block(height)
+}
+
+// Outcomes returns the outcomes of a final block. It fails with
+// store.ErrNotFound above the final height, and store.ErrPruned below the history.
+func (r *Replica) Outcomes(height uint64) (*Outcomes, error) {
+	if recent, err := r.recent(height); recent != nil || err != nil {
+		return recent, err
+	}
+	r.archive.mutex.Lock()
+	defer r.archive.mutex.Unlock()
+	for _, old := range r.archive.blocks {
+		if old != nil && old.Final.Height == height {
+			return old, nil
+		}
+	}
+	final, batches, err := r.readBlock(height)
+	if err != nil {
+		return nil, err
+	}
+	record, err := r.store.Outcomes(height)
+	if err != nil {
+		return nil, err
+	}
+	outcomes, err := decodeOutcomes(final, batches, record)
+	if err == nil {
+		r.archive.blocks[r.archive.next], r.archive.next = outcomes, (r.archive.next+1)%archivedBlocks
+	}
+	return outcomes, err
+}
+
+// Excerpt is Outcomes for those who need only the leaves with these indexes,
+// such as a retry. Of an old block it reads and hashes little else.
+func (r *Replica) Excerpt(height uint64, indexes ...int) (*Excerpt, error) {
+	if recent, err := r.recent(height); err != nil {
+		return nil, err
+	} else if recent != nil {
+		return &recent.Excerpt, nil
+	}
+	r.archive.excerpting.Lock()
+	defer r.archive.excerpting.Unlock()
+	reader, err := r.openRecord(height)
+	for i := 0; i < len(indexes) && err == nil; i++ {
+		err = reader.include(indexes[i])
+	}
+	if err != nil {
+		return nil, err
+	}
+	r.archive.excerpted = reader
+	return &reader.Excerpt, nil
+}
+
+func (r *Replica) openRecord(height uint64) (*recordReader, error) {
+	if last := r.archive.excerpted; last != nil && last.Final.Height == height {
+		return last, nil
+	}
+	final, err := r.store.Block(height)
+	if err != nil {
+		return nil, err
+	}
+	record, err := r.store.Outcomes(height)
+	if err != nil {
+		return nil, err
+	}
+	return readRecord(final, record, func(index int) ([][]byte, error) { return r.store.SomeBatches(height, index, 1) })
+}
+
+// recent returns nil for a block that must be read from the store.
+func (r *Replica) recent(height uint64) (*Outcomes, error) {
+	view := r.view.Load()
+	if height > view.final.Height {
+		return nil, fmt.Errorf("height %d: %w", height, store.ErrNotFound)
+	}
+	if recent := view.recent[height%recentBlocks]; recent != nil && recent.Final.Height == height {
+		return recent, nil
+	}
+	return nil, nil
+}

@@ -1,0 +1,164 @@
+package replica
+
+import (
+	"encoding/binary"
+	"fmt"
+	"math"
+	"slices"
+
+	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/merkle"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/wire"
+	"github.com/tidewater-clearing/tidewater/internal/validator/ledger"
+	"github.com/tidewater-clearing/tidewater/internal/validator/mempool"
+	"github.com/tidewater-clearing/tidewater/internal/validator/store"
+)
+
+// A record is a block's outcomes as the store keeps them: the number of
+// instructions in each batch, the number of leaves, then each group's root and
+// leaves. So one receipt takes only its own group and that group's batches.
+//
+// Most leaves take two bytes, since the store has the batches: the outcome, and
+// how far on in the block the instruction is. For an instruction from an earlier
+// block that is 0, and its body follows.
+
+func encodeRecord(o *Outcomes, batches []*mempool.Batch) []byte {
+	out := make([]byte, 0, 2*len(batches)+3*o.count)
+	for _, b := range batches {
+		out = binary.AppendUvarint(out, uint64(len(b.Bodies)))
+	}
+	out = binary.AppendUvarint(out, uint64(o.count))
+	var leaves []byte
+	for _, g := range o.groups {
+		root := g.tree.Root()
+		leaves = appendLeaves(leaves[:0], g.leaves)
+		out = wire.AppendBytes(append(out, root[:]...), leaves)
+	}
+	return out
+}
+
+func appendLeaves(out []byte, leaves []ledger.Leaf) []byte {
+	previous := int32(-1)
+	for _, leaf := range leaves {
+		if out = append(out, byte(leaf.Outcome)); leaf.Source == ledger.Earlier {
+			out = wire.AppendBytes(append(out, 0), leaf.Body)
+		} else {
+			out, previous = binary.AppendUvarint(out, uint64(leaf.Source-previous)), leaf.Source
+		}
+	}
+	return out
+}
+
+// recordReader fills in an excerpt group by group, checking each against the
+// block's final results.
+type recordReader struct {
+	Excerpt
+	roots   []merkle.Hash
+	encoded [][]byte // by group
+	// starts has the number of instructions before each batch, then in all.
+	starts  []uint64
+	batches []*mempool.Batch // nil until read
+	// readFrom returns at least one batch, beginning with the given one.
+	readFrom func(index int) ([][]byte, error)
+}
+
+func readRecord(final chain.FinalBlock, record []byte, readFrom func(int) ([][]byte, error)) (*recordReader, error) {
+	d := &recordReader{starts: []uint64{0}, batches: make([]*mempool.Batch, len(final.Batches)), readFrom: readFrom}
+	r := wire.NewReader(record)
+	for i := range final.Batches {
+		d.starts = append(d.starts, d.starts[i]+min(r.Uvarint(), mempool.MaxSize))
+	}
+	count := r.Count(math.MaxInt32)
+	for first := 0; first < count && r.Err() == nil; first += groupSize {
+		d.roots, d.encoded = append(d.roots, chain.ReadHash(r)), append(d.encoded, r.Bytes(len(record)))
+	}
+	d.Excerpt = Excerpt{final, count, make([]group, len(d.roots)), merkle.NewTree(d.roots)}
+	if r.Finish() != nil || d.crown.Root() != final.Finality.Results().Outcomes {
+		return nil, d.corrupt()
+	}
+	return d, nil
+}
+
+func (d *recordReader) corrupt() error {
+	return fmt.Errorf("the outcomes of height %d: %w", d.Final.Height, store.ErrCorrupt)
+}
+
+// include reads the group of a leaf.
+func (d *recordReader) include(leaf int) error {
+	if leaf < 0 || leaf >= d.count {
+		return fmt.Errorf("leaf %d of height %d: %w", leaf, d.Final.Height, store.ErrNotFound)
+	}
+	at := leaf / groupSize
+	if d.groups[at].tree != nil {
+		return nil
+	}
+	leaves, err := d.readLeaves(d.encoded[at], min(groupSize, d.count-at*groupSize))
+	if err != nil {
+		return err
+	}
+	read := newGroup(leaves)
+	if read.tree.Root() != d.roots[at] {
+		return d.corrupt()
+	}
+	d.groups[at] = read
+	return nil
+}
+
+func (d *recordReader) readLeaves(encoded []byte, count int) (leaves []ledger.Leaf, err error) {
+	r := wire.NewReader(encoded)
+	leaves = make([]ledger.Leaf, count)
+	var passed uint64
+	for i := range leaves {
+		leaves[i].Outcome = instruction.Outcome(r.Byte())
+		if step := r.Uvarint(); step == 0 {
+			leaves[i].Body = r.Bytes(instruction.MaxSize)
+		} else if passed += step; err == nil {
+			leaves[i].Body, err = d.body(passed - 1)
+		}
+	}
+	if r.Finish() != nil {
+		return nil, d.corrupt()
+	}
+	return leaves, err
+}
+
+func (d *recordReader) body(index uint64) ([]byte, error) {
+	if index >= d.starts[len(d.batches)] {
+		return nil, d.corrupt()
+	}
+	after, _ := slices.BinarySearch(d.starts, index+1)
+	at := after - 1
+	if d.batches[at] == nil {
+		encoded, err := d.readFrom(at)
+		if err != nil {
+			return nil, err
+		}
+		b, err := mempool.Decode(encoded[0])
+		if err != nil || uint64(len(b.Bodies)) != d.starts[after]-d.starts[at] {
+			return nil, d.corrupt()
+		}
+		d.batches[at] = b
+	}
+	return d.batches[at].Bodies[index-d.starts[at]], nil
+}
+
+// CheckOutcomes verifies a final block's outcomes as another validator stores them.
+func CheckOutcomes(final chain.FinalBlock, encodedBatches [][]byte, record []byte) error {
+	_, err := decodeOutcomes(final, encodedBatches, record)
+	return err
+}
+
+func decodeOutcomes(final chain.FinalBlock, encodedBatches [][]byte, record []byte) (*Outcomes, error) {
+	if len(encodedBatches) != len(final.Batches) {
+		return nil, fmt.Errorf("height %d: these are not the block's batches", final.Height)
+	}
+	reader, err := readRecord(final, record, func(index int) ([][]byte, error) { return encodedBatches[index:], nil })
+	for leaf := 0; err == nil && leaf < reader.count; leaf += groupSize {
+		err = reader.include(leaf)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return &Outcomes{Excerpt: reader.Excerpt}, nil
+}

@@ -1,0 +1,62 @@
+package replica
+
+import (
+	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
+	"github.com/tidewater-clearing/tidewater/internal/validator/ledger"
+)
+
+// recentBlocks is how many final blocks' outcomes are kept ready for receipts.
+const recentBlocks = 3
+
+// view is what readers see between one final block and the next. It never changes.
+type view struct {
+	final      chain.FinalBlock
+	results    chain.Results
+	commitment commitment
+	ledger     *ledger.Ledger
+	recent     [recentBlocks]*Outcomes
+	advanced   chan struct{}
+}
+
+func (r *Replica) publish(final chain.FinalBlock, e *execution) {
+	next := &view{final: final, results: e.results, commitment: e.commitment, ledger: r.ledger, advanced: make(chan struct{})}
+	if last := r.view.Load(); last != nil {
+		next.recent = last.recent
+		defer close(last.advanced)
+	}
+	next.recent[final.Height%recentBlocks] = e.outcomes
+	r.view.Store(next)
+}
+
+// Final returns the newest final block.
+func (r *Replica) Final() chain.FinalBlock { return r.view.Load().final }
+
+// Results returns the results of the newest final block.
+func (r *Replica) Results() chain.Results { return r.view.Load().results }
+
+// Advanced is closed when the final height next rises. To miss nothing, take it
+// before reading.
+func (r *Replica) Advanced() <-chan struct{} { return r.view.Load().advanced }
+
+// Key returns a version of a member's key, current or not, if it is final.
+func (r *Replica) Key(member, version uint64) (instruction.Key, bool) {
+	return r.view.Load().ledger.Key(member, version)
+}
+
+// Verifier checks signatures against Key.
+func (r *Replica) Verifier() *instruction.Verifier { return r.verifier }
+
+// Member returns a member's final standing.
+func (r *Replica) Member(id uint64) (ledger.Member, bool) { return r.view.Load().ledger.Member(id) }
+
+// Positions returns a member's final positions, by account and then asset, and their height.
+func (r *Replica) Positions(member uint64) (uint64, []ledger.Holding) {
+	return r.view.Load().ledger.Positions(member)
+}
+
+// Unmatched returns the bodies of the instructions that a member has waiting or is
+// asked to match, oldest first, and the final height as of which that is so.
+func (r *Replica) Unmatched(member uint64) (uint64, [][]byte) {
+	return r.view.Load().ledger.Unmatched(member)
+}

@@ -1,0 +1,113 @@
+package store
+
+import (
+	"errors"
+	"io/fs"
+	"slices"
+
+	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
+	"github.com/tidewater-clearing/tidewater/internal/validator/store/disk"
+	"github.com/tidewater-clearing/tidewater/internal/validator/store/record"
+)
+
+// PutBatch writes a batch, signed or bare, unless it is already held in either
+// form. It is durable after the next Sync. PutBatch waits for the disk only when
+// it begins a new segment.
+func (s *Store) PutBatch(digest chain.Hash, data []byte) error {
+	if err := s.rollIfFull(); err != nil {
+		return err
+	}
+	due, err := s.putBatch(digest, data)
+	if due != nil {
+		due.StartSync()
+	}
+	return err
+}
+
+// putBatch returns the file if its write-back is due.
+func (s *Store) putBatch(digest chain.Hash, data []byte) (due disk.File, err error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if err := s.Err(); err != nil {
+		return nil, err
+	}
+	t := s.tail
+	if _, err := t.putBatch(digest, data); err != nil {
+		return nil, s.fail(err)
+	}
+	if size := t.file.Size(); size-t.started >= writeBackSize {
+		t.started = size
+		return t.file, nil
+	}
+	return nil, nil
+}
+
+// Batch returns a batch that is not yet in a final block, or only recently.
+func (s *Store) Batch(digest chain.Hash) ([]byte, error) {
+	s.mutex.Lock()
+	batch, held := s.tail.held[digest]
+	s.mutex.Unlock()
+	if !held {
+		return nil, ErrNotFound
+	}
+	reader := segmentReader{store: s}
+	defer reader.close()
+	data, err := reader.batch(batch.location, digest)
+	if errors.Is(err, ErrCorrupt) {
+		// Forget it, so that it is written afresh when it comes again.
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		delete(s.tail.held, digest)
+	}
+	return data, err
+}
+
+// PendingBatches returns the batches that are in no final block, oldest first.
+func (s *Store) PendingBatches() []chain.Hash {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return slices.DeleteFunc(s.tail.oldestFirst(), func(digest chain.Hash) bool { return s.tail.held[digest].final })
+}
+
+// A segmentReader opens files of its own, so that reading takes no lock.
+type segmentReader struct {
+	store   *Store
+	segment uint64
+	file    disk.File
+}
+
+func (r *segmentReader) close() {
+	if r.file != nil {
+		r.file.Close()
+		r.file = nil
+	}
+}
+
+func (r *segmentReader) read(at location, want byte) ([]byte, error) {
+	if r.file == nil || r.segment != at.segment {
+		r.close()
+		file, err := r.store.fs.Open(r.store.path(segmentShelf, at.segment))
+		if errors.Is(err, fs.ErrNotExist) {
+			return nil, ErrCorrupt
+		} else if err != nil {
+			return nil, err
+		}
+		r.segment, r.file = at.segment, file
+	}
+	kind, payload, err := record.Read(r.file, at.offset, nil)
+	if err == nil && kind != want {
+		return nil, ErrCorrupt
+	}
+	return payload, err
+}
+
+func (r *segmentReader) batch(at location, digest chain.Hash) ([]byte, error) {
+	payload, err := r.read(at, kindBatch)
+	if err != nil {
+		return nil, err
+	}
+	if len(payload) < len(digest) || chain.Hash(payload) != digest {
+		return nil, ErrCorrupt
+	}
+	return payload[len(digest):], nil
+}

@@ -1,0 +1,207 @@
+package store
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"slices"
+	"sync"
+
+	"github.com/tidewater-clearing/tidewater/internal/validator/store/disk"
+	"github.com/tidewater-clearing/tidewater/internal/validator/store/record"
+)
+
+const (
+	// maxCheckpoints leaves one to fall back on, and to serve while the newest is not yet vouched for.
+	maxCheckpoints = 2
+
+	// A checkpoint's file is its contents in sealed pages, then their sealed length.
+	checkpointPageSize = 64 << 10
+	sealedPageSize     = checkpointPageSize + record.SealSize
+	trailerSize        = 8 + record.SealSize
+)
+
+// Checkpoints returns the heights of the checkpoints, oldest first.
+func (s *Store) Checkpoints() []uint64 {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return slices.Clone(s.checkpoints)
+}
+
+// WriteCheckpoint writes a checkpoint, whole or not at all, after syncing the
+// ref index. It then removes old checkpoints and prunes. An error of write's
+// own is passed on, and does the store no harm.
+func (s *Store) WriteCheckpoint(height uint64, write func(io.Writer) error) error {
+	s.checkpointing.Lock()
+	defer s.checkpointing.Unlock()
+	if err := errors.Join(s.Err(), s.refs.Sync()); err != nil {
+		return err
+	}
+	var abandoned error
+	err := disk.Replace(s.fs, s.path(checkpointShelf, height), func(out io.Writer) error {
+		pages := &pageWriter{store: s, out: out, page: make([]byte, 0, sealedPageSize)}
+		if abandoned = write(pages); abandoned != nil {
+			return abandoned
+		}
+		return pages.finish()
+	})
+	if abandoned != nil {
+		return abandoned
+	} else if err != nil {
+		return s.fail(err)
+	}
+	s.mutex.Lock()
+	if at, found := slices.BinarySearch(s.checkpoints, height); !found {
+		s.checkpoints = slices.Insert(s.checkpoints, at, height)
+	}
+	s.mutex.Unlock()
+	return s.fail(s.discardOld())
+}
+
+func (s *Store) discardOld() error {
+	kept := s.Checkpoints()
+	for ; len(kept) > maxCheckpoints; kept = kept[1:] {
+		if err := s.removeCheckpoint(kept[0]); err != nil {
+			return err
+		}
+	}
+	if height, keep := s.Height(), s.options.KeepHeights; keep > 0 && height > keep {
+		return s.prune(min(kept[0], height-keep+1))
+	}
+	return nil
+}
+
+// RemoveCheckpoint removes a checkpoint that has turned out to be unusable.
+func (s *Store) RemoveCheckpoint(height uint64) error {
+	s.checkpointing.Lock()
+	defer s.checkpointing.Unlock()
+	if err := s.Err(); err != nil {
+		return err
+	}
+	return s.fail(s.removeCheckpoint(height))
+}
+
+func (s *Store) removeCheckpoint(height uint64) error {
+	s.mutex.Lock()
+	s.checkpoints = slices.DeleteFunc(s.checkpoints, func(h uint64) bool { return h == height })
+	s.mutex.Unlock()
+	return s.remove(checkpointShelf, height)
+}
+
+type pageWriter struct {
+	store *Store
+	out   io.Writer
+	page  []byte
+	size  uint64 // of the pages written
+}
+
+func (w *pageWriter) Write(data []byte) (int, error) {
+	for rest := data; len(rest) > 0; {
+		taken := min(len(rest), checkpointPageSize-len(w.page))
+		if w.page, rest = append(w.page, rest[:taken]...), rest[taken:]; len(w.page) < checkpointPageSize {
+			break
+		}
+		if err := w.flush(); err != nil {
+			return 0, err
+		}
+	}
+	return len(data), nil
+}
+
+func (w *pageWriter) flush() error {
+	if err := w.store.Err(); err != nil || len(w.page) == 0 {
+		return err
+	}
+	_, err := w.out.Write(record.Seal(w.page, 0, w.size/checkpointPageSize))
+	w.size, w.page = w.size+uint64(len(w.page)), w.page[:0]
+	return w.store.fail(err)
+}
+
+func (w *pageWriter) finish() error {
+	if err := w.flush(); err != nil {
+		return err
+	}
+	_, err := w.out.Write(record.Seal(binary.LittleEndian.AppendUint64(nil, w.size), 0, 0))
+	return err
+}
+
+// A Checkpoint is an open checkpoint file. It stays readable if it is removed meanwhile.
+type Checkpoint struct {
+	file disk.File
+	size int64
+
+	mutex    sync.Mutex
+	buffer   []byte
+	number   int64
+	contents []byte // of the page last read, or nil
+}
+
+// OpenCheckpoint opens the checkpoint of a height.
+func (s *Store) OpenCheckpoint(height uint64) (*Checkpoint, error) {
+	file, err := s.fs.Open(s.path(checkpointShelf, height))
+	if errors.Is(err, fs.ErrNotExist) {
+		err = ErrNotFound
+	}
+	if err != nil {
+		return nil, fmt.Errorf("checkpoint %d: %w", height, err)
+	}
+	size, err := readTrailer(file)
+	if err != nil {
+		return nil, errors.Join(fmt.Errorf("checkpoint %d: %w", height, err), file.Close())
+	}
+	return &Checkpoint{file: file, size: size, buffer: make([]byte, sealedPageSize)}, nil
+}
+
+func readTrailer(file disk.File) (size int64, err error) {
+	trailer := make([]byte, trailerSize)
+	if err := record.ReadFull(file, trailer, file.Size()-trailerSize); err != nil {
+		return 0, err
+	}
+	if trailer, err = record.Unseal(trailer, 0); err != nil {
+		return 0, err
+	}
+	size = int64(binary.LittleEndian.Uint64(trailer))
+	pages := (size + checkpointPageSize - 1) / checkpointPageSize
+	if size < 0 || file.Size() != size+pages*record.SealSize+trailerSize {
+		return 0, ErrCorrupt
+	}
+	return size, nil
+}
+
+// Size returns the number of bytes that were written.
+func (c *Checkpoint) Size() int64 { return c.size }
+
+// Close closes the file.
+func (c *Checkpoint) Close() error { return c.file.Close() }
+
+// ReadAt implements io.ReaderAt. A damaged page is ErrCorrupt.
+func (c *Checkpoint) ReadAt(into []byte, offset int64) (read int, err error) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for read < len(into) {
+		if offset < 0 || offset >= c.size {
+			return read, io.EOF
+		}
+		if err := c.load(offset / checkpointPageSize); err != nil {
+			return read, err
+		}
+		copied := copy(into[read:], c.contents[offset%checkpointPageSize:])
+		read, offset = read+copied, offset+int64(copied)
+	}
+	return read, nil
+}
+
+func (c *Checkpoint) load(number int64) (err error) {
+	if c.contents != nil && c.number == number {
+		return nil
+	}
+	c.number, c.contents = number, nil
+	page := c.buffer[:min(checkpointPageSize, c.size-number*checkpointPageSize)+record.SealSize]
+	if err := record.ReadFull(c.file, page, number*sealedPageSize); err != nil {
+		return err
+	}
+	c.contents, err = record.Unseal(page, uint64(number))
+	return err
+}

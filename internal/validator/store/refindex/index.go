@@ -1,0 +1,325 @@
+// Package refindex remembers every ref for ever, in bounded memory.
+//
+// The truth is a log of entries in the order of their becoming final, which is
+// the same on every validator. All else is derived from it, and is rebuilt if
+// lost: a hash table over the newest entries, and files of sorted fingerprints,
+// called runs, over the older ones. Runs are merged in the background so that
+// there are few. Nearly every lookup is of a new ref, so all but the very
+// largest runs have a filter in memory that answers "no" without a read.
+//
+// Appends are not synced: after a crash the caller rewinds to its checkpoint
+// and appends the same entries again. Rewinding only hides entries, and
+// appending what is already there only uncovers it, so a restart rebuilds
+// nothing.
+package refindex
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io/fs"
+	"math/rand/v2"
+	"path/filepath"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/tidewater-clearing/tidewater/internal/validator/store/disk"
+	"github.com/tidewater-clearing/tidewater/internal/validator/store/record"
+)
+
+const (
+	logName = "log"
+	// maxFullTables may wait to be written before Append waits too.
+	maxFullTables = 2
+	// maxFilteredEntries is the largest run with a filter, which takes 12 MiB.
+	// Each run is at least twice as large as all newer ones together, so all
+	// filters take 18 MiB, and more only while a merge is under way.
+	maxFilteredEntries = 8 << 20
+)
+
+// limits are only changed by tests, which can't afford millions of entries.
+type limits struct {
+	tableEntries    int
+	filteredEntries uint64
+}
+
+// Index is the log of refs and its index. It is safe for concurrent use.
+type Index struct {
+	fs        disk.FS
+	directory string
+	limits    limits
+	log       entryLog
+	failure   atomic.Pointer[error]
+	onFailure func(error)
+
+	access  sync.RWMutex // held by callers, never by the tidier
+	visible uint64
+	salt    salt
+	tidier  *tidier
+
+	layout sync.RWMutex // between callers and the tidier
+	runs   []*run       // oldest first, from entry 0 on
+	tables []*table     // they follow the runs; all but the last are full
+}
+
+// Open opens or creates the index in a directory. Any error of the disk is
+// final for an Index, and onFailure hears of the first. What was found corrupt
+// is gone at the next Open: a run is rebuilt, and the log is shorter.
+func Open(files disk.FS, directory string, onFailure func(error)) (*Index, error) {
+	// Validators that share a machine should not all write a run at the same height.
+	tableEntries := maxTableEntries - rand.IntN(maxTableEntries/4)
+	return open(files, directory, limits{tableEntries, maxFilteredEntries}, onFailure)
+}
+
+func open(files disk.FS, directory string, limits limits, onFailure func(error)) (*Index, error) {
+	if err := files.MakeDirectory(directory); err != nil {
+		return nil, err
+	}
+	path := filepath.Join(directory, logName)
+	file, err := files.Open(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		file, err = files.Create(path)
+	}
+	if err != nil {
+		return nil, err
+	}
+	x := &Index{fs: files, directory: directory, limits: limits, log: entryLog{File: file}, onFailure: onFailure}
+	if err := x.load(); err != nil {
+		return nil, errors.Join(fmt.Errorf("ref index: %w", err), x.Close())
+	}
+	x.visible = x.log.count()
+	return x, nil
+}
+
+// load takes up the usable runs, and indexes the rest of the log as far as it is sound.
+func (x *Index) load() error {
+	indexed, err := x.loadRuns()
+	if err != nil {
+		return err
+	}
+	x.tables = []*table{newTable(indexed)}
+	x.tidier = startTidier(x)
+	var entries []Entry
+	for sound := true; sound && indexed < x.log.count(); indexed += uint64(len(entries)) {
+		entries, err = x.log.read(entries[:0], indexed, int(min(entriesPerTransfer, x.log.count()-indexed)))
+		if sound = err == nil; !sound && !errors.Is(err, record.ErrCorrupt) {
+			return err
+		}
+		if err := x.index(entries); err != nil {
+			return err
+		}
+	}
+	return x.log.cut(indexed)
+}
+
+// loadRuns opens the fewest runs that cover the start of the log, and removes all others.
+func (x *Index) loadRuns() (covered uint64, err error) {
+	names, err := x.fs.List(x.directory)
+	if err != nil {
+		return 0, err
+	}
+	names = slices.DeleteFunc(names, func(name string) bool { return name == logName })
+	slices.SortFunc(names, func(a, b string) int {
+		return cmp.Or(cmp.Compare(spanOf(a).first, spanOf(b).first), cmp.Compare(spanOf(b).end, spanOf(a).end))
+	})
+	x.salt = salt{rand.Uint64(), rand.Uint64()}
+	for _, name := range names {
+		if s := spanOf(name); s.first == covered && s.end > covered && s.end <= x.log.count() {
+			if err := x.adopt(s); err == nil {
+				covered = s.end
+				continue
+			} else if !errors.Is(err, record.ErrCorrupt) {
+				return 0, err
+			}
+		}
+		if err := x.fs.Remove(filepath.Join(x.directory, name)); err != nil {
+			return 0, err
+		}
+	}
+	return covered, x.fs.SyncDirectory(x.directory)
+}
+
+// spanOf returns the span that a run's name stands for, or an empty one.
+func spanOf(name string) (s span) {
+	if _, err := fmt.Sscanf(name, runNameFormat, &s.first, &s.end); err != nil || s.name() != name {
+		return span{}
+	}
+	return s
+}
+
+func (x *Index) adopt(covered span) error {
+	r, err := openRun(x.fs, x.pathOf(covered), covered)
+	if err != nil {
+		return err
+	}
+	if len(x.runs) > 0 && r.salt != x.salt {
+		return errors.Join(record.ErrCorrupt, r.file.Close())
+	}
+	x.runs, x.salt = append(x.runs, r), r.salt
+	return nil
+}
+
+func (x *Index) unload() (err error) {
+	if x.tidier != nil {
+		x.tidier.halt()
+	}
+	for _, r := range x.runs {
+		err = errors.Join(err, r.file.Close())
+	}
+	x.tidier, x.runs, x.tables = nil, nil, nil
+	return err
+}
+
+// Close stops the background work and closes the files.
+func (x *Index) Close() error {
+	x.access.Lock()
+	defer x.access.Unlock()
+	closed := fs.ErrClosed
+	x.failure.CompareAndSwap(nil, &closed)
+	return errors.Join(x.unload(), x.log.Close())
+}
+
+// Err returns the error that ended the index, if any.
+func (x *Index) Err() error {
+	if failure := x.failure.Load(); failure != nil {
+		return *failure
+	}
+	return nil
+}
+
+func (x *Index) fail(err error) error {
+	if err == nil {
+		return nil
+	}
+	failure := fmt.Errorf("ref index: %w", err)
+	if x.failure.CompareAndSwap(nil, &failure) {
+		x.onFailure(failure)
+	}
+	return x.Err()
+}
+
+// Len returns the number of entries.
+func (x *Index) Len() uint64 {
+	x.access.RLock()
+	defer x.access.RUnlock()
+	return x.visible
+}
+
+// Rewind forgets all but the first count entries. They may be back after a restart.
+func (x *Index) Rewind(count uint64) error {
+	x.access.Lock()
+	defer x.access.Unlock()
+	if count > x.visible {
+		return fmt.Errorf("ref index: can't rewind to %d entries from %d", count, x.visible)
+	}
+	x.visible = count
+	return x.Err()
+}
+
+// Sync makes all entries durable.
+func (x *Index) Sync() error {
+	if err := x.Err(); err != nil {
+		return err
+	}
+	return x.fail(x.log.Sync())
+}
+
+// Append adds entries to the log.
+func (x *Index) Append(entries []Entry) error {
+	x.access.Lock()
+	defer x.access.Unlock()
+	if err := x.Err(); err != nil {
+		return err
+	}
+	fresh, err := x.uncover(entries)
+	if err == nil {
+		err = x.log.append(fresh)
+	}
+	if err == nil {
+		err = x.index(fresh)
+	}
+	if err == nil {
+		x.visible += uint64(len(entries))
+	}
+	return x.fail(err)
+}
+
+// uncover returns those of the entries that the log doesn't already hold,
+// hidden. If it holds others in their place, it drops them.
+func (x *Index) uncover(entries []Entry) (fresh []Entry, err error) {
+	overlap := int(min(x.log.count()-x.visible, uint64(len(entries))))
+	hidden, err := x.log.read(nil, x.visible, overlap)
+	if err != nil && !errors.Is(err, record.ErrCorrupt) {
+		return nil, err
+	}
+	same := 0
+	for same < len(hidden) && hidden[same] == entries[same] {
+		same++
+	}
+	if same == overlap {
+		return entries[same:], nil
+	}
+	if err := x.unload(); err != nil {
+		return nil, err
+	}
+	if err := x.log.cut(x.visible + uint64(same)); err != nil {
+		return nil, err
+	}
+	if err = x.load(); err == nil && x.log.count() != x.visible+uint64(same) {
+		err = record.ErrCorrupt
+	}
+	return entries[same:], err
+}
+
+// index adds the log's next entries to the tables.
+func (x *Index) index(entries []Entry) error {
+	for len(entries) > 0 {
+		x.layout.RLock()
+		newest := x.tables[len(x.tables)-1]
+		x.layout.RUnlock()
+		count := min(len(entries), x.limits.tableEntries-len(newest.words))
+		for i := range count {
+			newest.add(x.salt.fingerprint(&entries[i].Key))
+		}
+		if entries = entries[count:]; len(newest.words) == x.limits.tableEntries {
+			if err := x.tidier.admit(); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// Read returns count entries, from the one numbered first.
+func (x *Index) Read(first uint64, count int) ([]Entry, error) {
+	x.access.RLock()
+	defer x.access.RUnlock()
+	if err := x.Err(); err != nil {
+		return nil, err
+	}
+	if count < 0 || first > x.visible || uint64(count) > x.visible-first {
+		return nil, fmt.Errorf("ref index: no %d entries from %d among %d", count, first, x.visible)
+	}
+	return x.read(make([]Entry, 0, count), first, count)
+}
+
+func (x *Index) read(empty []Entry, first uint64, count int) ([]Entry, error) {
+	entries, err := x.log.read(empty, first, count)
+	if err == nil {
+		return entries, nil
+	}
+	failure := x.fail(err)
+	if errors.Is(err, record.ErrCorrupt) {
+		failure = errors.Join(failure, x.log.cut(first+uint64(len(entries))))
+	}
+	return nil, failure
+}
+
+// checkRun handles an error in reading a run.
+func (x *Index) checkRun(r *run, err error) error {
+	if errors.Is(err, record.ErrCorrupt) {
+		err = errors.Join(err, x.fs.Remove(x.pathOf(r.span)), x.fs.SyncDirectory(x.directory))
+	}
+	return x.fail(err)
+}

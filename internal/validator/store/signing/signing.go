@@ -1,0 +1,284 @@
+// Package signing keeps the record of what a validator has signed.
+//
+// It is the one thing on a validator's disk that can't be fetched again, and a
+// record that has silently lost its end is worse than none. A log alone can't
+// tell a damaged last record from one that was never synced, so a second file
+// holds marks: after each sync of the log, and before Sync returns, the count
+// of records ever written is appended and synced there. A log that holds fewer
+// than the last mark says is corrupt. Anything unsound beyond the mark was
+// never relied on, and is cut off.
+package signing
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io/fs"
+	"path/filepath"
+	"slices"
+
+	"github.com/tidewater-clearing/tidewater/internal/validator/store/disk"
+	"github.com/tidewater-clearing/tidewater/internal/validator/store/record"
+)
+
+// Record is something that the validator must remember.
+type Record struct {
+	Height uint64
+	// Pinned keeps the record from being forgotten until a newer one is pinned.
+	Pinned bool
+	Data   []byte
+}
+
+// Condition says how far the records found at start-up can be trusted.
+type Condition int
+
+const (
+	// Missing means that there is no log.
+	Missing Condition = iota
+	// Corrupt means that something that was synced can't be read back.
+	Corrupt
+	// Intact means that all that was synced and not forgotten was read back.
+	Intact
+)
+
+func (c Condition) String() string { return [...]string{"missing", "corrupt", "intact"}[c] }
+
+// Found is what Open found on disk.
+type Found struct {
+	Condition Condition
+	// Records are in the order of their appending, and only given if Intact.
+	// They may include some that were forgotten, or never synced.
+	Records []Record
+}
+
+// maxForgottenBytes is how much may be forgotten before the files are rewritten without it.
+const maxForgottenBytes = 256 << 10
+
+const (
+	kindDropped byte = iota + 1 // first in the log: how many records were ever written and are not in it
+	kindPlain
+	kindPinned
+	kindMark
+)
+
+// Log is the signing log. It is not safe for concurrent use.
+type Log struct {
+	fs        disk.FS
+	directory string
+
+	log, marks disk.File // nil while what is on disk is missing or corrupt
+	records    []Record  // those not forgotten
+	written    uint64    // records ever appended
+	unsynced   []byte
+	forgotten  int // bytes on disk that are no longer needed
+	failure    error
+}
+
+// Open reads the log in a directory, and repairs a torn tail. A missing or
+// corrupt log stays as it is until a Sync with records replaces it, so that a
+// restart can't make it look intact.
+func Open(files disk.FS, directory string) (*Log, Found, error) {
+	if err := files.MakeDirectory(directory); err != nil {
+		return nil, Found{}, err
+	}
+	l := &Log{fs: files, directory: directory}
+	err := l.load()
+	if err == nil {
+		return l, Found{Condition: Intact, Records: slices.Clone(l.records)}, nil
+	}
+	l.Close()
+	l = &Log{fs: files, directory: directory}
+	switch {
+	case errors.Is(err, record.ErrCorrupt):
+		return l, Found{Condition: Corrupt}, nil
+	case errors.Is(err, fs.ErrNotExist):
+		return l, Found{Condition: Missing}, nil
+	}
+	return nil, Found{}, fmt.Errorf("signing log: %w", err)
+}
+
+func (l *Log) logPath() string   { return filepath.Join(l.directory, "log") }
+func (l *Log) marksPath() string { return filepath.Join(l.directory, "marks") }
+
+func (l *Log) openFiles() (err error) {
+	if l.log, err = l.fs.Open(l.logPath()); err != nil {
+		return err
+	}
+	if l.marks, err = l.fs.Open(l.marksPath()); errors.Is(err, fs.ErrNotExist) {
+		return record.ErrCorrupt
+	}
+	return err
+}
+
+func (l *Log) load() error {
+	if err := l.openFiles(); err != nil {
+		return err
+	}
+	end, err := record.Scan(l.log, 0, l.loadRecord)
+	if err != nil {
+		return err
+	}
+	mark, err := lastMark(l.marks)
+	if err != nil {
+		return err
+	}
+	if end == 0 || l.written < mark {
+		return record.ErrCorrupt
+	}
+	// The caller will act on these records, so those that a killed process
+	// left unsynced must become durable. Rewriting also drops torn tails.
+	return l.rewrite()
+}
+
+func (l *Log) loadRecord(offset int64, kind byte, payload []byte) error {
+	if len(payload) < 8 || (offset == 0) != (kind == kindDropped) {
+		return record.ErrCorrupt
+	}
+	number := binary.LittleEndian.Uint64(payload)
+	if kind == kindDropped {
+		l.written = number
+		return nil
+	}
+	l.records = append(l.records, Record{Height: number, Pinned: kind == kindPinned, Data: bytes.Clone(payload[8:])})
+	l.written++
+	return nil
+}
+
+// lastMark returns the newest count of synced records. Marks are synced one at
+// a time, so only the very last can be torn.
+func lastMark(marks disk.File) (mark uint64, err error) {
+	end, err := record.Scan(marks, 0, func(_ int64, kind byte, payload []byte) error {
+		if kind != kindMark || len(payload) != 8 {
+			return record.ErrCorrupt
+		}
+		mark = binary.LittleEndian.Uint64(payload)
+		return nil
+	})
+	if err == nil && (end == 0 || marks.Size()-end > record.HeaderSize+8) {
+		err = record.ErrCorrupt
+	}
+	return mark, err
+}
+
+func appendNumbered(buffer []byte, kind byte, number uint64, data []byte) []byte {
+	return record.Append(buffer, kind, binary.LittleEndian.AppendUint64(nil, number), data)
+}
+
+func (r Record) appendTo(buffer []byte) []byte {
+	if r.Pinned {
+		return appendNumbered(buffer, kindPinned, r.Height, r.Data)
+	}
+	return appendNumbered(buffer, kindPlain, r.Height, r.Data)
+}
+
+// Append adds a record, which is durable after the next Sync. The log keeps its Data.
+func (l *Log) Append(r Record) {
+	l.records = append(l.records, r)
+	l.unsynced = r.appendTo(l.unsynced)
+	l.written++
+}
+
+// Forget lets go of the records below a height, except the newest pinned one.
+func (l *Log) Forget(below uint64) {
+	pinned := -1
+	for i, r := range l.records {
+		if r.Pinned {
+			pinned = i
+		}
+	}
+	kept := l.records[:0]
+	for i, r := range l.records {
+		if r.Height >= below || i == pinned {
+			kept = append(kept, r)
+		} else {
+			l.forgotten += record.HeaderSize + 8 + len(r.Data)
+		}
+	}
+	clear(l.records[len(kept):])
+	l.records = kept
+}
+
+// Sync makes the appended records durable. After one failure it always fails:
+// nobody knows what a failed sync left on disk.
+func (l *Log) Sync() error {
+	if l.failure != nil || len(l.unsynced) == 0 {
+		return l.failure
+	}
+	var err error
+	switch {
+	case l.log == nil:
+		err = l.begin()
+	case l.forgotten > maxForgottenBytes:
+		err = l.rewrite()
+	default:
+		if err = appendDurably(l.log, l.unsynced); err == nil {
+			err = appendDurably(l.marks, l.mark())
+		}
+	}
+	if l.unsynced = l.unsynced[:0]; err != nil {
+		l.failure = fmt.Errorf("signing log: %w", err)
+	}
+	return l.failure
+}
+
+func (l *Log) mark() []byte { return appendNumbered(nil, kindMark, l.written, nil) }
+
+func appendDurably(file disk.File, data []byte) error {
+	if _, err := file.Write(data); err != nil {
+		return err
+	}
+	return file.Sync()
+}
+
+// begin replaces a missing or corrupt log. The old log goes first, or the new
+// marks could vouch for what is left of it.
+func (l *Log) begin() error {
+	if err := l.fs.Remove(l.logPath()); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	if err := l.fs.SyncDirectory(l.directory); err != nil {
+		return err
+	}
+	if err := disk.WriteFile(l.fs, l.marksPath(), l.mark()); err != nil {
+		return err
+	}
+	if err := l.writeLog(); err != nil {
+		return err
+	}
+	return l.openFiles()
+}
+
+// rewrite replaces both files by their shortest form. The count of records
+// ever written stays the same, so the old marks fit the new log.
+func (l *Log) rewrite() error {
+	if err := l.Close(); err != nil {
+		return err
+	}
+	if err := l.writeLog(); err != nil {
+		return err
+	}
+	if err := disk.WriteFile(l.fs, l.marksPath(), l.mark()); err != nil {
+		return err
+	}
+	return l.openFiles()
+}
+
+func (l *Log) writeLog() error {
+	contents := appendNumbered(nil, kindDropped, l.written-uint64(len(l.records)), nil)
+	for _, r := range l.records {
+		contents = r.appendTo(contents)
+	}
+	l.forgotten = 0
+	return disk.WriteFile(l.fs, l.logPath(), contents)
+}
+
+// Close closes the files. Records that were not synced are lost.
+func (l *Log) Close() (err error) {
+	for _, file := range []disk.File{l.log, l.marks} {
+		if file != nil {
+			err = errors.Join(err, file.Close())
+		}
+	}
+	return err
+}

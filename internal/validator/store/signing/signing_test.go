@@ -1,0 +1,165 @@
+package signing
+
+import (
+	"bytes"
+	"fmt"
+	"math/rand/v2"
+	"reflect"
+	"syscall"
+	"testing"
+
+	"github.com/tidewater-clearing/tidewater/internal/must"
+	"github.com/tidewater-clearing/tidewater/internal/validator/store/disk"
+)
+
+func open(t testing.TB, files disk.FS) (*Log, Found) {
+	t.Helper()
+	log, found, err := Open(files, "signing")
+	must.Succeed(t, err)
+	return log, found
+}
+
+func vote(height uint64) Record {
+	return Record{Height: height, Data: fmt.Append(nil, "vote at ", height)}
+}
+
+// threeVotes returns a disk on which they were synced just before the power went.
+func threeVotes(t testing.TB) (*disk.Memory, []Record) {
+	files := disk.NewMemory()
+	log, _ := open(t, files)
+	records := []Record{vote(1), vote(2), vote(3)}
+	for _, r := range records {
+		log.Append(r)
+		must.Succeed(t, log.Sync())
+	}
+	files.CutPower()
+	return files, records
+}
+
+func TestMissingStaysMissingUntilSomethingIsSynced(t *testing.T) {
+	files := disk.NewMemory()
+	for range 2 {
+		log, found := open(t, files)
+		if found.Condition != Missing {
+			t.Fatal(found.Condition)
+		}
+		must.Succeed(t, log.Sync())
+		log.Append(vote(1))
+		must.Succeed(t, log.Close())
+	}
+}
+
+func TestAnyDamageToSyncedRecordsIsCorrupt(t *testing.T) {
+	files, _ := threeVotes(t)
+	sound, err := disk.ReadFile(files, "signing/log")
+	must.Succeed(t, err)
+	for offset := range sound {
+		flipped, _ := threeVotes(t)
+		flipped.Damage("signing/log", int64(offset))
+		shortened, _ := threeVotes(t)
+		must.Succeed(t, disk.WriteFile(shortened, "signing/log", sound[:offset]))
+		for _, files := range []disk.FS{flipped, shortened, flipped, shortened} {
+			if _, found := open(t, files); found.Condition != Corrupt || found.Records != nil {
+				t.Fatalf("offset %d: %v", offset, found)
+			}
+		}
+	}
+}
+
+func TestDamagedMarksNeverHideARecord(t *testing.T) {
+	files, records := threeVotes(t)
+	marks, err := disk.ReadFile(files, "signing/marks")
+	must.Succeed(t, err)
+	for offset := range marks {
+		files, _ := threeVotes(t)
+		files.Damage("signing/marks", int64(offset))
+		if _, found := open(t, files); found.Condition != Corrupt && !reflect.DeepEqual(found.Records, records) {
+			t.Fatalf("offset %d: %v", offset, found)
+		}
+	}
+	must.Succeed(t, files.Remove("signing/marks"))
+	if _, found := open(t, files); found.Condition != Corrupt {
+		t.Fatal(found)
+	}
+}
+
+func TestReplacingACorruptLogNeverRevivesIt(t *testing.T) {
+	for steps, failed := 0, true; failed; steps++ {
+		files, _ := threeVotes(t)
+		files.Damage("signing/log", 80)
+		log, _ := open(t, files)
+		floor := Record{Height: 9, Pinned: true, Data: []byte("floor")}
+		log.Append(floor)
+		files.FailAfter(steps, syscall.EIO)
+		failed = log.Sync() != nil
+		files.CutPower()
+		_, found := open(t, files)
+		if (found.Condition == Intact || !failed) && !reflect.DeepEqual(found.Records, []Record{floor}) {
+			t.Fatalf("step %d: %v", steps, found)
+		}
+	}
+}
+
+// The disk fails at every step in turn, rewrites included, and then tears what was not synced.
+func TestTornTailsAreRepairedAndSyncedRecordsKept(t *testing.T) {
+	floor := Record{Height: 2, Pinned: true, Data: []byte("floor")}
+	large := func(height uint64) Record {
+		return Record{Height: height, Data: bytes.Repeat([]byte{byte(height)}, maxForgottenBytes/5)}
+	}
+	for steps, failed := 0, true; failed; steps++ {
+		files := disk.NewMemory()
+		log, _ := open(t, files)
+		log.Append(Record{Height: 1, Pinned: true})
+		log.Append(floor)
+		must.Succeed(t, log.Sync())
+		files.FailAfter(steps, syscall.ENOSPC)
+		synced := floor
+		failed = false
+		for height := uint64(3); height < 30 && !failed; height++ {
+			log.Forget(height - 1)
+			log.Append(large(height))
+			if failed = log.Sync() != nil; !failed {
+				synced = large(height)
+			}
+		}
+		if files.FailAfter(0, nil); failed && log.Sync() == nil {
+			t.Fatal("a failure was forgotten")
+		}
+		files.CutPowerUntidily(rand.New(rand.NewPCG(uint64(steps), 0)))
+		_, found := open(t, files)
+		held := map[uint64]Record{}
+		for _, r := range found.Records {
+			held[r.Height] = r
+		}
+		if !reflect.DeepEqual(held[floor.Height], floor) || !reflect.DeepEqual(held[synced.Height], synced) || len(held) > 10 {
+			t.Fatalf("step %d: %v with %d records, synced to height %d", steps, found.Condition, len(held), synced.Height)
+		}
+	}
+}
+
+func FuzzOpen(f *testing.F) {
+	files, _ := threeVotes(f)
+	log, _ := disk.ReadFile(files, "signing/log")
+	marks, _ := disk.ReadFile(files, "signing/marks")
+	f.Add(log, marks)
+	f.Fuzz(func(t *testing.T, log, marks []byte) {
+		files := disk.NewMemory()
+		must.Succeed(t, disk.WriteFile(files, "signing/log", log))
+		must.Succeed(t, disk.WriteFile(files, "signing/marks", marks))
+		_, first := open(t, files)
+		if _, second := open(t, files); !reflect.DeepEqual(first, second) {
+			t.Fatalf("found %v and then %v", first, second)
+		}
+	})
+}
+
+func BenchmarkSync(b *testing.B) {
+	log, _, err := Open(disk.OS{}, b.TempDir())
+	must.Succeed(b, err)
+	defer log.Close()
+	for height := uint64(0); b.Loop(); height++ {
+		log.Forget(height)
+		log.Append(Record{Height: height, Data: make([]byte, 400)})
+		must.Succeed(b, log.Sync())
+	}
+}
