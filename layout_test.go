@@ -35,6 +35,7 @@ var layers = [][]string{
 	{"internal/validator/mempool"},
 	{"internal/validator/peer", "internal/validator/store"},
 	{"internal/validator/consensus"},
+	{"internal/validator/job"},
 	{"internal/validator/ledger"},
 	{"internal/lab/workload", "internal/csvfile"},
 	{"internal/protocol", "internal/must"},

@@ -1,0 +1,74 @@
+// Package job is how a validator's deterministic parts get slow work done.
+//
+// Those parts (consensus, mempool, catch-up and the engine that joins them) all
+// run on one loop, one call at a time, and need no locks. Votes pass through that
+// loop too, so nothing on it may wait for the disk or take long. A part hands such
+// work to a Runner instead, and hears of the result in a later call on the loop.
+//
+// A real node runs jobs on threads. The simulator runs them on a simulated machine
+// and charges their Cost to its processors, and Manual runs them when a test says so.
+package job
+
+import "time"
+
+// A Lane is a queue of jobs. Lanes don't wait for each other. Except in Check, the
+// jobs of a lane run one at a time and finish in the order in which they were started.
+type Lane uint8
+
+const (
+	// Record syncs the signing record. Votes wait for it.
+	Record Lane = iota
+	// Contents stores and syncs batches. A vote that promises to hold them waits for it.
+	Contents
+	// Ledger is the only lane that changes the replica: it executes, finalizes and restores.
+	Ledger
+	// Check verifies signatures and hashes. Its jobs run on all processors at once, and finish in any order.
+	Check
+	// Serve reads the disk for peers.
+	Serve
+	// Upkeep is for what nobody waits for: checkpoints, compaction and repair.
+	Upkeep
+
+	// Lanes is the number of lanes.
+	Lanes
+)
+
+// A Job is a piece of slow work. Work passes its result to Done in variables that both capture.
+type Job struct {
+	Lane Lane
+	// Cost is roughly the processor time that Work takes. Only the simulator uses it.
+	Cost time.Duration
+	// Work runs off the loop, so it must not touch what the loop owns. It never waits
+	// for a peer, a timer or another job. An error is fatal, and stops the validator.
+	Work func() error
+	// Done, if not nil, runs on the loop once Work has succeeded.
+	Done func(now time.Time)
+}
+
+// A Runner runs jobs.
+type Runner interface {
+	// Start queues a job and returns at once. Whoever calls it bounds how many it has queued.
+	// Neither Work nor Done runs before Start returns, and they may never run if the validator stops.
+	Start(Job)
+}
+
+// Manual is a Runner that runs jobs only when it is told to, on the caller's goroutine.
+type Manual struct{ queue []Job }
+
+// Start queues a job.
+func (m *Manual) Start(job Job) { m.queue = append(m.queue, job) }
+
+// Drain runs the queued jobs, and those that they lead to, until none is left or one fails.
+func (m *Manual) Drain(now time.Time) error {
+	for len(m.queue) > 0 {
+		next := m.queue[0]
+		m.queue = m.queue[1:]
+		if err := next.Work(); err != nil {
+			return err
+		}
+		if next.Done != nil {
+			next.Done(now)
+		}
+	}
+	return nil
+}
