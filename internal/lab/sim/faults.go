@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tidewater-clearing/tidewater/internal/lab/sim/standin"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/validator/consensus"
 )
@@ -77,11 +78,11 @@ func (g grudge) delay(message consensus.Message, to *machine) time.Duration {
 	default:
 		return 0
 	}
-	draw := mix(mix(g.salt^digest(about.Append(nil))) + mix(g.salt+uint64(to.id))%g.groups)
+	draw := standin.Mix(standin.Mix(g.salt^standin.Digest(about.Append(nil))) + standin.Mix(g.salt+uint64(to.id))%g.groups)
 	if float64(draw%1000) >= 1000*g.share {
 		return 0
 	}
-	return time.Duration(mix(draw) % uint64(holdUp))
+	return time.Duration(standin.Mix(draw) % uint64(holdUp))
 }
 
 func (s *storm) partition() {

@@ -1,130 +1,21 @@
 package sim
 
 import (
-	"crypto/sha256"
-	"encoding/binary"
 	"fmt"
-	"time"
 
 	"github.com/tidewater-clearing/tidewater/genesis"
-	"github.com/tidewater-clearing/tidewater/internal/protocol/bls"
+	"github.com/tidewater-clearing/tidewater/internal/lab/sim/standin"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 )
 
-// What real signatures cost, rounded up. It delays whatever the process sends next.
-const (
-	pairingTime = 2 * time.Millisecond
-	perSigner   = 60 * time.Microsecond // when each signature is checked by itself
-)
-
-// A standIn signs with a keyed 64-bit hash, and such signatures add up as
-// integers do. It is no cryptography, but a simulated attacker holds only its
-// own signers, so it can't forge one other than by a one in 2^64 guess.
-type standIn uint64
-
-func (s standIn) Sign(message []byte) (signature bls.Signature) {
-	binary.LittleEndian.PutUint64(signature[:], s.tag(digest(message)))
-	return signature
-}
-
-func (s standIn) tag(digest uint64) uint64 { return mix(uint64(s) ^ digest) }
-
-func digest(message []byte) uint64 {
-	hash := sha256.Sum256(message)
-	return binary.LittleEndian.Uint64(hash[:])
-}
-
-// mix spreads every bit of a number over all the others.
-func mix(x uint64) uint64 {
-	x = (x ^ x>>32) * 0x9e3779b97f4a7c15
-	x = (x ^ x>>29) * 0xbf58476d1ce4e5b9
-	return x ^ x>>32
-}
-
-// standIns is the chain.Keys of stand-in signatures.
-type standIns []standIn
-
-func (standIns) Add(signatures []bls.Signature) (sum bls.Sum, ok bool) {
-	var total uint64
-	for i := range signatures {
-		total += binary.LittleEndian.Uint64(signatures[i][:])
-	}
-	binary.LittleEndian.PutUint64(sum[:], total)
-	return sum, len(signatures) > 0
-}
-
-func (s standIns) VerifySum(signers []uint32, message []byte, sum bls.Sum) bool {
-	digest, rest := digest(message), binary.LittleEndian.Uint64(sum[:])
-	for _, signer := range signers {
-		if int(signer) >= len(s) {
-			return false
-		}
-		rest -= s[signer].tag(digest)
-	}
-	return rest == 0 && len(signers) > 0
-}
-
-func (s standIns) VerifyEach(signers []uint32, message []byte, signatures []bls.Signature) bool {
-	digest := digest(message)
-	for i, signer := range signers {
-		if int(signer) >= len(s) || s[signer].tag(digest) != binary.LittleEndian.Uint64(signatures[i][:]) {
-			return false
-		}
-	}
-	return len(signers) > 0
-}
-
-// meter adds up the time that checking signatures would take.
-type meter struct {
-	chain.Keys
-	spent time.Duration
-}
-
-// charge panics in a core that is going round in circles, since nothing else can stop it.
-func (m *meter) charge(cost time.Duration) {
-	if m.spent += cost; m.spent > time.Minute {
-		panic("a core has checked a minute's worth of signatures in one call")
-	}
-}
-
-func (m *meter) VerifySum(signers []uint32, message []byte, sum bls.Sum) bool {
-	m.charge(pairingTime)
-	return m.Keys.VerifySum(signers, message, sum)
-}
-
-func (m *meter) VerifyEach(signers []uint32, message []byte, signatures []bls.Signature) bool {
-	m.charge(pairingTime + perSigner*time.Duration(len(signers)))
-	return m.Keys.VerifyEach(signers, message, signatures)
-}
-
 // found writes a genesis for the setup, and returns its network and vote keys.
-func found(setup setup, meter *meter) (*chain.Network, []chain.Signer, error) {
+func found(setup setup, meter *standin.Meter) (*chain.Network, []chain.Signer, error) {
 	file := &genesis.File{Name: fmt.Sprint("seed ", setup.seed), Time: uint64(epoch.UnixMilli()), Parameters: setup.parameters}
-	var signers []chain.Signer
-	var cheap standIns
-	var public []bls.PublicKey
-	for i, amount := range setup.stakes {
-		secret := sha256.Sum256(fmt.Append(nil, setup.seed, i))
-		validator := genesis.Validator{Stake: amount, NetworkKey: secret}
-		if setup.realKeys {
-			key := bls.NewSecretKey(secret)
-			validator.VoteKey = key.Public()
-			signers, public = append(signers, key), append(public, validator.VoteKey)
-		} else {
-			key := standIn(digest(secret[:]))
-			copy(validator.VoteKey[:], secret[:])
-			signers, cheap = append(signers, key), append(cheap, key)
-		}
-		file.Validators = append(file.Validators, validator)
+	signers, keys, err := standin.Enrol(file, setup.stakes, setup.seed, setup.realKeys)
+	if err != nil {
+		return nil, nil, err
 	}
-	meter.Keys = cheap
-	if setup.realKeys {
-		keys, err := bls.NewKeys(public)
-		if err != nil {
-			return nil, nil, err
-		}
-		meter.Keys = keys
-	}
+	meter.Keys = keys
 	network, err := chain.NewNetworkWithKeys(file, meter)
 	return network, signers, err
 }

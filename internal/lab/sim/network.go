@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/tidewater-clearing/tidewater/internal/lab/sim/standin"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
 	"github.com/tidewater-clearing/tidewater/internal/validator/consensus"
 )
@@ -45,7 +46,7 @@ var fairWeather = weather{slowness: 1, sync: 10 * time.Millisecond}
 
 // trip returns the one-way delay between two machines.
 func (w *world) trip(from, to *machine) time.Duration {
-	spread := time.Duration(mix(uint64(from.id*to.id+from.id+to.id)) % uint64(linkSpread))
+	spread := time.Duration(standin.Mix(uint64(from.id*to.id+from.id+to.id)) % uint64(linkSpread))
 	return time.Duration(float64(roundTrips[from.region][to.region]*time.Millisecond/2+spread) * w.weather.slowness)
 }
 

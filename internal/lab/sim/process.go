@@ -111,7 +111,7 @@ func (p *process) after(wait time.Duration, do func()) {
 func (p *process) alive() bool { return p.machine.process == p }
 
 func (p *process) handle(e *event) {
-	p.world.meter.spent = 0
+	p.world.meter.Spent = 0
 	switch {
 	case !p.alive():
 	case p.paused || p.saving != nil:
@@ -167,7 +167,7 @@ func (p *process) awaitDeadline() {
 
 func (p *process) carryOut(effects consensus.Effects) {
 	w := p.world
-	p.freeAt = max(p.freeAt, w.now) + w.meter.spent
+	p.freeAt = max(p.freeAt, w.now) + w.meter.Spent
 	p.awaitDeadline()
 	if !p.sendAll(effects.Send) {
 		return

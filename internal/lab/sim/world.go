@@ -19,6 +19,7 @@ import (
 	"time"
 
 	"github.com/tidewater-clearing/tidewater/genesis"
+	"github.com/tidewater-clearing/tidewater/internal/lab/sim/standin"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
 	"github.com/tidewater-clearing/tidewater/internal/validator/consensus"
@@ -48,7 +49,7 @@ type world struct {
 	agenda
 	random  *rand.Rand
 	network *chain.Network
-	meter   meter
+	meter   standin.Meter
 	// machines has one for each validator, at its index, and then any twins.
 	machines  []*machine
 	weather   weather
