@@ -20,7 +20,7 @@ func TestDocumentedExample(t *testing.T) {
 	if !ed25519.Verify(key[:], message, in.Signatures[0].Bytes[:]) {
 		t.Error("the signature is not plain Ed25519")
 	}
-	leaf := merkle.Leaf(AppendLeaf(nil, in.AppendBody(nil), Settled))
+	leaf := merkle.Leaf(AppendLeaf(nil, in.AppendBody(nil), Settled, Salt{9}))
 	for name, value := range map[string][]byte{"key": key[:], "message": message, "encoding": in.Encode(), "leaf hash": leaf[:]} {
 		if !strings.Contains(document, hex.EncodeToString(value)) {
 			t.Errorf("the document lacks the example's %s, %x", name, value)

@@ -118,6 +118,21 @@ func (in *Instruction) Concerns(member uint64) bool {
 		in.Kind.ByOperators() && in.Subject == member
 }
 
+// MayRead reports whether whoever holds this signed instruction may see the receipt
+// of an executed one with the same terms. It may unless all of its keys are older
+// than those that signed the executed one, since a key that was replaced may have
+// been stolen.
+func (in *Instruction) MayRead(executed *Instruction) bool {
+	for _, held := range in.Signatures {
+		for _, signer := range executed.Signatures {
+			if held.Member == signer.Member && held.KeyVersion >= signer.KeyVersion {
+				return true
+			}
+		}
+	}
+	return false
+}
+
 // fields is a set of optional fields. They are encoded in this order.
 type fields uint8
 

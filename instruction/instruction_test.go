@@ -170,14 +170,14 @@ func TestParseDoesNotAllocate(t *testing.T) {
 
 func FuzzDecodeLeaf(f *testing.F) {
 	for _, in := range oneOfEachKind() {
-		f.Add(AppendLeaf(nil, in.AppendBody(nil), Settled))
+		f.Add(AppendLeaf(nil, in.AppendBody(nil), Settled, Salt{1}))
 	}
 	f.Fuzz(func(t *testing.T, leaf []byte) {
 		in, outcome, err := DecodeLeaf(leaf)
-		if err == nil && (in.Validate() != nil || !bytes.Equal(AppendLeaf(nil, in.AppendBody(nil), outcome), leaf)) {
+		if err == nil && (in.Validate() != nil || !bytes.Equal(AppendLeaf(nil, in.AppendBody(nil), outcome, Salt(leaf[1:])), leaf)) {
 			t.Fatalf("%x decodes, but is not the canonical form of a valid instruction", leaf)
 		}
-		if sender := SenderOf(leaf[min(1, len(leaf)):]); err == nil && sender != in.Sender() {
+		if sender := SenderOf(leaf[min(1+len(Salt{}), len(leaf)):]); err == nil && sender != in.Sender() {
 			t.Fatalf("%x is member %d's, not %d's", leaf, in.Sender(), sender)
 		}
 	})

@@ -63,17 +63,24 @@ func (o Outcome) String() string {
 	return outcomeNames[o]
 }
 
+// A Salt is the part of a leaf that only validators and the instruction's parties
+// know. Without it, anyone who saw the leaf's hash could test guesses at the trade.
+type Salt [16]byte
+
+// MaxLeafSize bounds a leaf.
+const MaxLeafSize = 1 + len(Salt{}) + MaxSize
+
 // AppendLeaf appends the content of a leaf of a block's outcome tree: the
-// outcome's byte, then the instruction's body.
-func AppendLeaf(b, body []byte, outcome Outcome) []byte {
-	return append(append(b, byte(outcome)), body...)
+// outcome's byte, the salt, then the instruction's body.
+func AppendLeaf(b, body []byte, outcome Outcome, salt Salt) []byte {
+	return append(append(append(b, byte(outcome)), salt[:]...), body...)
 }
 
-// DecodeLeaf is the inverse of AppendLeaf.
+// DecodeLeaf returns the instruction and outcome that AppendLeaf was given.
 func DecodeLeaf(leaf []byte) (Instruction, Outcome, error) {
 	if len(leaf) == 0 || !Outcome(leaf[0]).Known() {
 		return Instruction{}, 0, invalid("outcome", "is not known")
 	}
-	in, err := DecodeBody(leaf[1:])
+	in, err := DecodeBody(leaf[min(1+len(Salt{}), len(leaf)):])
 	return in, Outcome(leaf[0]), err
 }

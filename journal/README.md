@@ -41,4 +41,5 @@ In three runs of 64 validators on one 32-core machine, at 3,000 transfers a seco
 | For users | |
 |---|---|
 | [desk-commands](desk-commands.md) | Files, ISO 20022, and who owns a bond |
+| [salts](salts.md) | Keeping a published hash from confirming a guess at a trade |
 | [console](console.md) | The console and the TypeScript client |

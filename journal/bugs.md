@@ -63,3 +63,5 @@ What tests and reviews have found, and the test that keeps each one away.
 - **The bench gave up on 11 of 122 machines, and so killed another 11% of stake,** when the one validator that it asked for the height was catching up. Asking the others too still failed on one machine, so now it guesses if none can answer.
 - **The audit called a run unsafe that wasn't.** Five machines chose another 30% by role than the rest, and each recorded its whole choice. The audit added them up to 39% and expected a stall; 29.7% had been killed. A record now names only what its own machine did. Neither fix has been run on many machines.
 - **Leaves that voted ahead of their execution without limit fell behind, and stalled a chain that needed them for 21 s** ([backlog](backlog.md#the-slowest-leaves)). `TestLaggingLeavesPaceTheChainABlockAtATime`.
+- **The admission check confirmed guesses at a trade,** because it looked the terms up before it checked the signatures, and a replaced key was given the receipts of later trades. `TestARightGuessAtATradeGetsTheSameAnswerAsAWrongOne`. So was a `Submit`, `Settle` or `GetStatus` that began just before the replacement. `TestAKeyThatIsReplacedWhileItWaitsGetsNoLaterReceipt`.
+- **A header's `outcomes` and `state`, and the sibling hashes in a receipt, confirmed guesses at other members' trades** ([salts](salts.md)). `TestNoPublishedHashConfirmsAGuess`.

@@ -113,7 +113,7 @@ func (f *forge) everyKind() (leaves [][]byte) {
 		for _, member := range signers {
 			in.Sign(f.ID, ledgertest.Signer(member, 0))
 		}
-		leaves = append(leaves, instruction.AppendLeaf(nil, in.AppendBody(nil), instruction.Outcome(i+1)))
+		leaves = append(leaves, instruction.AppendLeaf(nil, in.AppendBody(nil), instruction.Outcome(i+1), instruction.Salt{byte(i), 15: 0xff}))
 	}
 	return leaves
 }
@@ -252,6 +252,7 @@ func (f *forge) inclusions() {
 	path := func(index int, sides byte) []byte { return chain.AppendHashes([]byte{sides}, f.tree.Path(index)) }
 	add("a refusal passed off as settled", append([]byte{byte(instruction.Settled)}, f.leaves[2][1:]...), path(2, 2))
 	add("another ref", bytes.Replace(f.leaves[0], []byte("T-1"), []byte("T-2"), 1), path(0, 0))
+	add("another salt", slices.Concat(f.leaves[0][:1], []byte{0xee}, f.leaves[0][2:]), path(0, 0))
 	add("another leaf's path", f.leaves[0], path(2, 2))
 	add("a wrong side", f.leaves[0], path(0, 1))
 	add("more sides than steps", f.leaves[0], path(0, 16))

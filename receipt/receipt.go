@@ -62,7 +62,7 @@ type Receipt struct {
 // Open verifies that an inclusion is of this block. The receipt keeps it.
 func (b *Block) Open(inclusion []byte) (*Receipt, error) {
 	r := wire.NewReader(inclusion)
-	leaf := r.Bytes(1 + instruction.MaxSize)
+	leaf := r.Bytes(instruction.MaxLeafSize)
 	sides := r.Uvarint()
 	path := make([]merkle.Hash, r.Count(maxPathLength))
 	for i := range path {

@@ -43,7 +43,7 @@ func newFixture(t testing.TB, name string, transfers int) *fixture {
 		}
 		in.Sign(f.ID, ledgertest.Signer(1, 0))
 		in.Sign(f.ID, ledgertest.Signer(2, 0))
-		f.leaves = append(f.leaves, instruction.AppendLeaf(nil, in.AppendBody(nil), instruction.Settled))
+		f.leaves = append(f.leaves, instruction.AppendLeaf(nil, in.AppendBody(nil), instruction.Settled, instruction.Salt{byte(len(f.leaves))}))
 		hashes = append(hashes, merkle.Leaf(f.leaves[i]))
 	}
 	f.tree = merkle.NewTree(hashes)

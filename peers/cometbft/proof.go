@@ -82,7 +82,7 @@ func outcomesRoot(instructions [][]byte, outcomes []byte) []byte {
 	var leaf []byte
 	for index, encoded := range instructions {
 		body, _ := instruction.Split(encoded)
-		leaf = instruction.AppendLeaf(leaf[:0], body, instruction.Outcome(outcomes[index]))
+		leaf = instruction.AppendLeaf(leaf[:0], body, instruction.Outcome(outcomes[index]), instruction.Salt{})
 		leaves[index] = merkle.Leaf(leaf)
 	}
 	root := merkle.Root(leaves)

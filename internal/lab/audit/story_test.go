@@ -101,7 +101,7 @@ func (s *story) writeReceipt(t *testing.T) {
 		ISIN: row.ISIN, Quantity: row.Quantity, Currency: row.Currency, Amount: row.Amount,
 		Signatures: []instruction.Signature{{Member: 1}, {Member: 2}},
 	}
-	leaf := instruction.AppendLeaf(nil, in.AppendBody(nil), instruction.Settled)
+	leaf := instruction.AppendLeaf(nil, in.AppendBody(nil), instruction.Settled, instruction.Salt{})
 	first := network.Child(network.Origin.Block, chain.Results{})
 	second := network.Child(first, chain.Results{})
 	finality := network.Finalize(second, network.Child(second, chain.Results{Outcomes: merkle.Leaf(leaf)})).Finality

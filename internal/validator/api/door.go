@@ -98,11 +98,9 @@ func (s *Server) check(p parcel) ([]arrival, []*watch) {
 	return arrivals, watches
 }
 
-// recall looks for the instruction's outcome. A failing disk counts as not
-// found: that stops the node soon, and submitting again is harmless.
+// recall looks for the instruction's outcome.
 func (s *Server) recall(a *arrival) bool {
-	place, found, err := s.backend.Ledger.FindTerms(&a.instruction)
-	a.place, a.final = place, found && err == nil
+	a.place, a.final = s.backend.Ledger.Recall(&a.instruction)
 	return a.final
 }
 

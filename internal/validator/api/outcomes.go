@@ -10,7 +10,6 @@ import (
 
 	"connectrpc.com/connect"
 
-	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/validator/replica"
 	"github.com/tidewater-clearing/tidewater/internal/validator/store"
@@ -32,7 +31,10 @@ func (s *Server) GetStatus(ctx context.Context, request *v1.GetStatusRequest) (*
 	statuses, err := s.await(ctx, request.WaitMs, len(request.Refs), func(i int) (*v1.InstructionStatus, bool, error) {
 		return s.lookUp(name{token.Member, request.Refs[i]})
 	})
-	return &v1.GetStatusResponse{Statuses: statuses}, err
+	if err := cmp.Or(err, s.authorise(token)); err != nil { // The key may have been replaced during the wait.
+		return nil, err
+	}
+	return &v1.GetStatusResponse{Statuses: statuses}, nil
 }
 
 // lookUp returns the status of a ref, and whether it is the last. It asks about
@@ -74,11 +76,10 @@ func (s *Server) finalStatus(ref string, place replica.Place) (*v1.InstructionSt
 }
 
 func inclusion(outcomes *replica.Excerpt, index int) []byte {
-	body, outcome := outcomes.Leaf(index)
-	path := outcomes.Path(index)
-	var leaf [320]byte
-	out := make([]byte, 0, 16+len(body)+len(path)*len(chain.Hash{}))
-	return receipt.AppendInclusion(out, instruction.AppendLeaf(leaf[:0], body, outcome), index, outcomes.Len(), path)
+	var buffer [320]byte
+	leaf, path := outcomes.AppendLeaf(buffer[:0], index), outcomes.Path(index)
+	out := make([]byte, 0, 16+len(leaf)+len(path)*len(chain.Hash{}))
+	return receipt.AppendInclusion(out, leaf, index, outcomes.Len(), path)
 }
 
 // reserve claims room for a call to wait on so many instructions.

@@ -38,6 +38,16 @@ type watch struct {
 	next    *watch // another of the same name
 }
 
+// isAnsweredBy reports whether a leaf's instruction, given with its body, has the
+// same terms as the watched one, and is one that the watcher may read.
+func (w *watch) isAnsweredBy(executed *instruction.Instruction, body []byte) bool {
+	if bytes.HasPrefix(w.encoded, body) {
+		return true
+	}
+	var watched instruction.Instruction
+	return watched.Parse(w.encoded) == nil && watched.SameTerms(executed) && watched.MayRead(executed)
+}
+
 // A slot is the place of an instruction among a session's parcels.
 type slot struct {
 	parcel uint64
@@ -146,14 +156,12 @@ func (l *waitingList) resolve(outcomes *replica.Outcomes) {
 		if in.ParseBody(body) != nil || l.watches[nameOf(&in)] == nil {
 			continue
 		}
-		var buffer [128]byte
-		terms := in.AppendTerms(buffer[:0])
 		l.take(nameOf(&in), func(w *watch) bool {
-			same := bytes.HasPrefix(w.encoded, terms)
-			if same && l.sessions[w.session] {
+			answered := w.isAnsweredBy(&in, body)
+			if answered && l.sessions[w.session] {
 				matches[w.session] = append(matches[w.session], match{w.slot, leaf})
 			}
-			return same
+			return answered
 		})
 	}
 	for s := range l.sessions {

@@ -46,8 +46,9 @@ type checkpointName struct {
 	root   chain.Hash
 }
 
-func (c *commitment) extend(outcomes, positions chain.Hash, refs []refindex.Entry) {
-	c.running = sha256.Sum256(slices.Concat([]byte("tidewater/running"), c.running[:], outcomes[:], positions[:]))
+// extend moves on by one block. The seed stands for the last running hash, which it covers.
+func (c *commitment) extend(seed saltSeed, outcomes, positions chain.Hash, refs []refindex.Entry) {
+	c.running = sha256.Sum256(slices.Concat([]byte("tidewater/running"), seed[:], outcomes[:], positions[:]))
 	c.refs.extend(refs)
 }
 

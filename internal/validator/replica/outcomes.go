@@ -23,6 +23,7 @@ const groupSize = 64
 type Excerpt struct {
 	Final  chain.FinalBlock
 	count  int
+	seed   saltSeed
 	groups []group      // empty where no leaf was asked for
 	crown  *merkle.Tree // over the groups' roots
 }
@@ -40,22 +41,22 @@ type Outcomes struct {
 	byMember map[uint64][]int
 }
 
-func newOutcomes(leaves []ledger.Leaf) *Outcomes {
-	o := &Outcomes{Excerpt: Excerpt{count: len(leaves)}}
+func newOutcomes(leaves []ledger.Leaf, seed saltSeed) *Outcomes {
+	o := &Outcomes{Excerpt: Excerpt{count: len(leaves), seed: seed}}
 	var roots []merkle.Hash
 	for some := range slices.Chunk(leaves, groupSize) {
-		g := newGroup(some)
+		g := o.newGroup(len(o.groups), some)
 		o.groups, roots = append(o.groups, g), append(roots, g.tree.Root())
 	}
 	o.crown = merkle.NewTree(roots)
 	return o
 }
 
-func newGroup(leaves []ledger.Leaf) group {
+func (e *Excerpt) newGroup(at int, leaves []ledger.Leaf) group {
 	hashes := make([]merkle.Hash, len(leaves))
 	contents := make([]byte, 0, 256)
 	for i, leaf := range leaves {
-		contents = instruction.AppendLeaf(contents[:0], leaf.Body, leaf.Outcome)
+		contents = instruction.AppendLeaf(contents[:0], leaf.Body, leaf.Outcome, e.seed.salt(at*groupSize+i))
 		hashes[i] = merkle.Leaf(contents)
 	}
 	return group{leaves, merkle.NewTree(hashes)}
@@ -68,6 +69,12 @@ func (e *Excerpt) Len() int { return e.count }
 func (e *Excerpt) Leaf(index int) ([]byte, instruction.Outcome) {
 	leaf := &e.groups[index/groupSize].leaves[index%groupSize]
 	return leaf.Body, leaf.Outcome
+}
+
+// AppendLeaf appends a leaf as it was hashed. Only its parties may be shown it.
+func (e *Excerpt) AppendLeaf(out []byte, index int) []byte {
+	body, outcome := e.Leaf(index)
+	return instruction.AppendLeaf(out, body, outcome, e.seed.salt(index))
 }
 
 // Path returns a leaf's Merkle path.

@@ -16,8 +16,9 @@ import (
 )
 
 // A record is a block's outcomes as the store keeps them: the number of
-// instructions in each batch, the number of leaves, then each group's root and
-// leaves. So one receipt takes only its own group and that group's batches.
+// instructions in each batch, the number of leaves, the seed of their salts if there
+// are any, then each group's root and leaves. So one receipt takes only its own group
+// and that group's batches.
 //
 // Most leaves take two bytes, since the store has the batches: the outcome, and
 // how far on in the block the instruction is. For an instruction from an earlier
@@ -29,6 +30,9 @@ func encodeRecord(o *Outcomes, batches []*mempool.Batch) []byte {
 		out = binary.AppendUvarint(out, uint64(len(b.Bodies)))
 	}
 	out = binary.AppendUvarint(out, uint64(o.count))
+	if o.count > 0 {
+		out = append(out, o.seed[:]...)
+	}
 	var leaves []byte
 	for _, g := range o.groups {
 		root := g.tree.Root()
@@ -70,10 +74,14 @@ func readRecord(final chain.FinalBlock, record []byte, readFrom func(int) ([][]b
 		d.starts = append(d.starts, d.starts[i]+min(r.Uvarint(), mempool.MaxSize))
 	}
 	count := r.Count(math.MaxInt32)
+	var seed saltSeed
+	if count > 0 {
+		r.Fill(seed[:])
+	}
 	for first := 0; first < count && r.Err() == nil; first += groupSize {
 		d.roots, d.encoded = append(d.roots, chain.ReadHash(r)), append(d.encoded, r.Bytes(len(record)))
 	}
-	d.Excerpt = Excerpt{final, count, make([]group, len(d.roots)), merkle.NewTree(d.roots)}
+	d.Excerpt = Excerpt{final, count, seed, make([]group, len(d.roots)), merkle.NewTree(d.roots)}
 	if r.Finish() != nil || d.crown.Root() != final.Finality.Results().Outcomes {
 		return nil, d.corrupt()
 	}
@@ -97,7 +105,7 @@ func (d *recordReader) include(leaf int) error {
 	if err != nil {
 		return err
 	}
-	read := newGroup(leaves)
+	read := d.newGroup(at, leaves)
 	if read.tree.Root() != d.roots[at] {
 		return d.corrupt()
 	}

@@ -137,14 +137,15 @@ func (r *Replica) apply(e *execution) error {
 	if err != nil {
 		return err
 	}
-	e.outcomes = newOutcomes(effects.Leaves)
+	e.commitment = r.applied[len(r.applied)-1].commitment
+	seed := e.commitment.saltSeed(e.block.Batches)
+	e.outcomes = newOutcomes(effects.Leaves, seed)
 	e.refs = make([]refindex.Entry, len(effects.Refs))
 	for i, ref := range effects.Refs {
 		e.refs[i] = refindex.Entry(ref)
 	}
 	e.results.Outcomes = e.outcomes.crown.Root()
-	e.commitment = r.applied[len(r.applied)-1].commitment
-	e.commitment.extend(e.results.Outcomes, effects.Positions, e.refs)
+	e.commitment.extend(seed, e.results.Outcomes, effects.Positions, e.refs)
 	r.applied = append(r.applied, e)
 	err = r.followCheckpoints(e)
 	e.results.State = e.commitment.state()

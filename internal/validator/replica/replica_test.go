@@ -81,7 +81,7 @@ func TestEveryLeafProvesItselfAndCanBeFound(t *testing.T) {
 		outcomes, parties := must.Get(v.Outcomes(l.Height)), map[uint64][]int{}
 		for i := range outcomes.Len() {
 			body, outcome := outcomes.Leaf(i)
-			if !merkle.Verify(l.results.Outcomes, merkle.Leaf(instruction.AppendLeaf(nil, body, outcome)), i, outcomes.Len(), outcomes.Path(i)) {
+			if !merkle.Verify(l.results.Outcomes, merkle.Leaf(outcomes.AppendLeaf(nil, i)), i, outcomes.Len(), outcomes.Path(i)) {
 				t.Fatalf("leaf %d of height %d has a wrong path", i, l.Height)
 			}
 			in := must.Get(instruction.DecodeBody(body))
@@ -184,7 +184,7 @@ func TestUnusableCheckpointsArePassedOver(t *testing.T) {
 	}
 }
 
-func TestDoor(t *testing.T) {
+func TestAdmissionCheck(t *testing.T) {
 	w := newWorld(t)
 	v := w.validator()
 	sign := func(in instruction.Instruction, member, version uint64) []byte {
@@ -253,7 +253,7 @@ func TestOldBlockGivesTheSameReceiptsWholeOrInPart(t *testing.T) {
 		for _, e := range []*Excerpt{&whole.Excerpt, must.Get(v.Excerpt(l.Height, i, 0))} {
 			got, outcome := e.Leaf(i)
 			if !bytes.Equal(got, want) || outcome != wantOutcome ||
-				!merkle.Verify(l.results.Outcomes, merkle.Leaf(instruction.AppendLeaf(nil, got, outcome)), i, e.Len(), e.Path(i)) {
+				!merkle.Verify(l.results.Outcomes, merkle.Leaf(e.AppendLeaf(nil, i)), i, e.Len(), e.Path(i)) {
 				t.Fatalf("leaf %d reads back wrong", i)
 			}
 		}

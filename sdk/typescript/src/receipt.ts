@@ -28,6 +28,7 @@ export interface Receipt {
 
 const format = "tidewater receipt 1";
 const compactPrefix = join([format, u8(0)]);
+const saltSize = 16;
 const maxPathSteps = 30;
 const maxRememberedProofs = 256;
 
@@ -60,7 +61,7 @@ export class Verifier {
     check(equal(root, block.outcomes), "this instruction and outcome are not in the block");
     const outcome = outcomes[leaf[0] - 1];
     check(outcome, "the outcome is unknown");
-    const instruction = decodeBody(leaf.subarray(1));
+    const instruction = decodeBody(leaf.subarray(1 + saltSize));
     validate(instruction);
     const proof = { chain_id: toHex(this.genesis.chainId), inclusion: toHex(inclusion), finality: toHex(finality) };
     return { instruction, outcome, block, file: { ...describe(instruction, outcome, block), ...proof } };

@@ -1,0 +1,86 @@
+package replica
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+
+	"github.com/tidewater-clearing/tidewater/instruction"
+)
+
+// Check is the admission check: it gives nil for each instruction that may go into
+// a block, and otherwise an error that wraps an *instruction.FieldError. Expired
+// instructions and retries pass, so that they get their answer. The signatures of
+// those vouched for are not checked again.
+//
+// Signatures come first. Until they are found right the caller may be anyone, and
+// its answer must not depend on what any member has done.
+func (r *Replica) Check(encoded [][]byte, vouched []bool) []error {
+	verdicts := make([]error, len(encoded))
+	unchecked := make([][]byte, 0, len(encoded))
+	var in instruction.Instruction
+	for i, data := range encoded {
+		if verdicts[i] = in.Parse(data); verdicts[i] == nil && !vouched[i] {
+			unchecked = append(unchecked, data)
+		}
+	}
+	signatures := r.verifier.VerifyEach(unchecked)
+	for i, data := range encoded {
+		if verdicts[i] != nil {
+			continue
+		}
+		if !vouched[i] {
+			verdicts[i], signatures = signatures[0], signatures[1:]
+		}
+		_ = in.Parse(data) // It has parsed before.
+		if verdicts[i] == nil {
+			verdicts[i] = r.checkParties(&in)
+		} else if errors.Is(verdicts[i], instruction.ErrUnknownKey) {
+			verdicts[i] = cmp.Or(r.view.Load().ledger.CheckParties(&in), verdicts[i]) // which names the field
+		}
+	}
+	return verdicts
+}
+
+// checkParties lets a retry through even if its signers have since lost their
+// standing: a rejection would suggest that the first one never settled.
+func (r *Replica) checkParties(in *instruction.Instruction) error {
+	objection := r.view.Load().ledger.CheckParties(in)
+	if objection == nil {
+		return nil
+	}
+	// Whatever its terms, the ref's first use must be one that these keys may read.
+	// Otherwise the time taken to read a leaf would confirm a guess at the terms.
+	if first, used, _ := r.Find(in.Sender(), in.Ref); used && r.mayRead(in, first) {
+		if _, answered := r.Recall(in); answered {
+			return nil
+		}
+	}
+	return objection
+}
+
+// Recall is FindTerms for a desk's instruction whose signatures are right. It finds
+// only what those keys may read. A failing disk counts as not found: that stops the
+// node soon, and submitting again is harmless.
+func (r *Replica) Recall(in *instruction.Instruction) (Place, bool) {
+	place, found, _ := r.FindTerms(in)
+	return place, found && (r.hasCurrentKeys(in) || r.mayRead(in, place))
+}
+
+func (r *Replica) hasCurrentKeys(in *instruction.Instruction) bool {
+	return !slices.ContainsFunc(in.Signatures, func(signature instruction.Signature) bool {
+		member, _ := r.Member(signature.Member)
+		return member.KeyVersion != signature.KeyVersion
+	})
+}
+
+// mayRead needs the leaf's signers. If its block is pruned, only current keys will do.
+func (r *Replica) mayRead(in *instruction.Instruction, place Place) bool {
+	excerpt, err := r.Excerpt(place.Height, place.Index)
+	if err != nil {
+		return r.hasCurrentKeys(in)
+	}
+	body, _ := excerpt.Leaf(place.Index)
+	var executed instruction.Instruction
+	return executed.ParseBody(body) == nil && in.MayRead(&executed)
+}
