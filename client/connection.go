@@ -22,8 +22,8 @@ import (
 )
 
 const (
-	// maxAnswerBytes bounds one message from a node. The largest honest one lists
-	// a member's positions, at about 25 bytes each.
+	// maxAnswerBytes bounds one message from a node. The largest honest one has
+	// 1,024 receipts, which a caller of Service can ask for.
 	maxAnswerBytes = 128 << 20
 	// maxSettleBytes is the bound on the stream that every warm node has. It holds
 	// the longest proof with a message's worth of receipts.

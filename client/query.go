@@ -11,6 +11,7 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
 	v1 "github.com/tidewater-clearing/tidewater/proto/tidewater/v1"
 	"github.com/tidewater-clearing/tidewater/receipt"
 )
@@ -177,15 +178,21 @@ func (n *Connection) Positions(ctx context.Context, signer instruction.Signer) (
 	if err != nil {
 		return Statement{}, err
 	}
-	response, err := n.service.ListPositions(ctx, &v1.ListPositionsRequest{})
+	positions := []Position{}
+	height, err := readPages(func(token []byte) (page, int, error) {
+		response, err := n.service.ListPositions(ctx, &v1.ListPositionsRequest{PageToken: token})
+		for _, position := range response.GetPositions() {
+			positions = append(positions, Position{position.Account, position.Asset, position.Quantity})
+		}
+		return response, len(positions), err
+	})
 	if err != nil {
 		return Statement{}, err
 	}
-	positions := make([]Position, len(response.Positions))
-	for i, position := range response.Positions {
-		positions[i] = Position{position.Account, position.Asset, position.Quantity}
-	}
-	return Statement{response.Height, n.client.network.Genesis.Validators[n.validator()].Name, positions}, nil
+	slices.SortFunc(positions, func(a, b Position) int {
+		return cmp.Or(cmp.Compare(a.Account, b.Account), cmp.Compare(a.Asset, b.Asset))
+	})
+	return Statement{height, n.client.network.Genesis.Validators[n.validator()].Name, positions}, nil
 }
 
 // A Status says how far the first instruction with some ref has come.
@@ -243,11 +250,12 @@ func (c *Client) poll(ctx context.Context, signer instruction.Signer, ref string
 	ctx, cancel := context.WithTimeout(ctx, wait+queryTimeout)
 	defer cancel()
 	replies := askAll(links, func(n *Connection) (Status, error) { return n.lookUp(ctx, signer, ref, wait) })
+	var failures []error
 	for range links {
 		next := <-replies
 		switch {
 		case next.err != nil:
-			err = next.err
+			failures = append(failures, next.err)
 		case next.answer.ended():
 			return next.answer, nil
 		case next.answer.Stage > best.Stage:
@@ -256,9 +264,31 @@ func (c *Client) poll(ctx context.Context, signer instruction.Signer, ref string
 		}
 	}
 	if best.Stage == v1.Stage_STAGE_UNSPECIFIED {
-		return best, err
+		return best, cmp.Or(err, c.sharedFailure(links, failures))
 	}
 	return best, nil
+}
+
+// sharedFailure picks the error to report when every node has failed. A refusal is
+// taken as the last word, so it takes all of them; and ErrPruned says that there is
+// an outcome, so they must be credible too.
+func (c *Client) sharedFailure(links []*link, failures []error) error {
+	if at := slices.IndexFunc(failures, func(err error) bool { return !isRefusal(err) }); at >= 0 {
+		return failures[at]
+	}
+	if at := slices.IndexFunc(failures, func(err error) bool { return !errors.Is(err, ErrPruned) }); at >= 0 {
+		return failures[at]
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	var asked stake.Set
+	for _, l := range links {
+		asked.Add(l.validator)
+	}
+	if !c.credible(asked) {
+		return errors.New("the few nodes that answer say that its receipt is pruned, which is too few to believe")
+	}
+	return ErrPruned
 }
 
 func (n *Connection) lookUp(ctx context.Context, signer instruction.Signer, ref string, wait time.Duration) (Status, error) {

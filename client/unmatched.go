@@ -16,8 +16,6 @@ type Waiting struct {
 	Height uint64
 	// Instructions are oldest first.
 	Instructions []instruction.Instruction
-	// Omitted is how many did not fit. With a counterparty given, none.
-	Omitted int
 }
 
 // Unmatched returns the instructions that the signer has waiting or is asked to
@@ -42,12 +40,17 @@ func (n *Connection) unmatched(ctx context.Context, signer instruction.Signer, c
 	if err != nil {
 		return Waiting{}, err
 	}
-	response, err := n.service.ListUnmatched(ctx, &v1.ListUnmatchedRequest{Counterparty: counterparty})
+	var bodies [][]byte
+	height, err := readPages(func(token []byte) (page, int, error) {
+		response, err := n.service.ListUnmatched(ctx, &v1.ListUnmatchedRequest{Counterparty: counterparty, PageToken: token})
+		bodies = append(bodies, response.GetInstructions()...)
+		return response, len(bodies), err
+	})
 	if err != nil {
 		return Waiting{}, err
 	}
-	waiting := Waiting{Height: response.Height, Omitted: int(response.Omitted)}
-	for _, body := range response.Instructions {
+	waiting := Waiting{Height: height}
+	for _, body := range bodies {
 		in, err := instruction.DecodeBody(body)
 		if err != nil || !in.Concerns(signer.Member) {
 			return Waiting{}, errors.Join(ErrForged, err)

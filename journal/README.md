@@ -41,5 +41,6 @@ In three runs of 64 validators on one 32-core machine, at 3,000 transfers a seco
 | For users | |
 |---|---|
 | [desk-commands](desk-commands.md) | Files, ISO 20022, and who owns a bond |
+| [api-limits](api-limits.md) | One bound on the memory of all calls, and pages of one height |
 | [salts](salts.md) | Keeping a published hash from confirming a guess at a trade |
 | [console](console.md) | The console and the TypeScript client |

@@ -65,3 +65,6 @@ What tests and reviews have found, and the test that keeps each one away.
 - **Leaves that voted ahead of their execution without limit fell behind, and stalled a chain that needed them for 21 s** ([backlog](backlog.md#the-slowest-leaves)). `TestLaggingLeavesPaceTheChainABlockAtATime`.
 - **The admission check confirmed guesses at a trade,** because it looked the terms up before it checked the signatures, and a replaced key was given the receipts of later trades. `TestARightGuessAtATradeGetsTheSameAnswerAsAWrongOne`. So was a `Submit`, `Settle` or `GetStatus` that began just before the replacement. `TestAKeyThatIsReplacedWhileItWaitsGetsNoLaterReceipt`.
 - **A header's `outcomes` and `state`, and the sibling hashes in a receipt, confirmed guesses at other members' trades** ([salts](salts.md)). `TestNoPublishedHashConfirmsAGuess`.
+- **`GET /overview.json` with a multipart body wrote it to the node's disk,** 2 GiB in 13 s and with no key. `Submit` read and discarded a body of any size too. Every listener now comes from one constructor, and pages take no body ([API limits](api-limits.md)). `TestNoRouteTakesAnEndlessBody`, `TestNoCallerCanHoldARequestOpen`.
+- **A hundred unread listings of positions took a node from 70 MB to 4.4 GB.** Unread receipts did the same on a smaller scale, and a `Settle` stream that was read slowly kept up to 65,536 blocks in memory. `TestPositionsComeInPagesOfOneHeight`, `TestUnreadAnswersHoldLittleMemory`, `TestASettleStreamThatFallsFarBehindIsEnded`.
+- **One lying node could make the Go client call a rejected instruction "final but pruned",** or a ref that was never sent. `TestOneLiarCannotTurnARejectionIntoAFinalOutcome`, `TestOneLiarCannotCallARefFinalWhileTheOthersFail`. The TypeScript client never believes that answer.

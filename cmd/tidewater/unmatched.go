@@ -51,12 +51,12 @@ func describeWaiting(waiting client.Waiting) map[string]any {
 	for _, in := range waiting.Instructions {
 		instructions = append(instructions, asObject(describeUnsettled(&in)))
 	}
-	return map[string]any{"final_height": waiting.Height, "instructions": instructions, "omitted": waiting.Omitted}
+	return map[string]any{"final_height": waiting.Height, "instructions": instructions}
 }
 
 func printWaiting(output io.Writer, member uint64, waiting client.Waiting) error {
 	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
-	fmt.Fprintf(table, "%d unmatched at final height %d\n", len(waiting.Instructions)+waiting.Omitted, waiting.Height)
+	fmt.Fprintf(table, "%d unmatched at final height %d\n", len(waiting.Instructions), waiting.Height)
 	for i, in := range waiting.Instructions {
 		if i == 0 {
 			fmt.Fprintln(table, "waits for\tref\tfrom\tto\tisin\tquantity\tcurrency\tamount\texpiry")
@@ -71,9 +71,6 @@ func printWaiting(output io.Writer, member uint64, waiting client.Waiting) error
 		}
 		fmt.Fprintf(table, "%s to %s\t%s\t%d/%d\t%d/%d\t%s\t%d\t%s\t%d\t%s\n", who, action, printable(in.Ref),
 			in.From.Member, in.From.Number, in.To.Member, in.To.Number, in.ISIN, in.Quantity, in.Currency, in.Amount, formatTime(in.Expiry))
-	}
-	if waiting.Omitted > 0 {
-		fmt.Fprintf(table, "%d more did not fit: give --counterparty.\n", waiting.Omitted)
 	}
 	return table.Flush()
 }

@@ -179,11 +179,14 @@ func (r *run) gatherEvidence(ctx context.Context) {
 			continue
 		}
 		asking.Go(func() {
-			answer, _ := watcher.connection.Service().ListEvidence(ctx, &v1.ListEvidenceRequest{})
-			mutex.Lock()
-			defer mutex.Unlock()
-			for _, evidence := range answer.GetEvidence() {
-				accused[int(evidence.Validator)] = true
+			for skip, more := 0, true; more; {
+				page, _ := watcher.connection.Service().ListEvidence(ctx, &v1.ListEvidenceRequest{Skip: uint32(skip)})
+				mutex.Lock()
+				for _, evidence := range page.GetEvidence() {
+					accused[int(evidence.Validator)] = true
+				}
+				mutex.Unlock()
+				skip, more = skip+len(page.GetEvidence()), page.GetMore()
 			}
 		})
 	}

@@ -7,15 +7,10 @@ import (
 	"sync"
 
 	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	v1 "github.com/tidewater-clearing/tidewater/proto/tidewater/v1"
-)
-
-const (
-	// maxReports is how far a watcher may fall behind before it loses its stream.
-	maxReports    = 256
-	maxListBlocks = 256
 )
 
 type report struct {
@@ -121,7 +116,7 @@ func (s *Server) WatchBlocks(ctx context.Context, _ *v1.WatchBlocksRequest, stre
 	}
 	position := s.reports.end()
 	pending := s.firstReports()
-	var told teller
+	var told watcher
 	for {
 		reports, added, whole := s.reports.since(position)
 		if !whole {
@@ -131,7 +126,7 @@ func (s *Server) WatchBlocks(ctx context.Context, _ *v1.WatchBlocksRequest, stre
 		response := &v1.WatchBlocksResponse{Blocks: told.news(append(pending, reports...))}
 		pending = nil
 		if len(response.Blocks) > 0 {
-			if err := sendPromptly(ctx, stream.Send, response); err != nil {
+			if err := holdAndSend(ctx, stream.Send, response); err != nil {
 				return err
 			}
 		}
@@ -159,23 +154,23 @@ func (s *Server) firstReports() (reports []report) {
 	return append(reports, report{v1.Stage_STAGE_FINAL, final.Header})
 }
 
-// teller remembers what one watcher has been told, since its first reports overlap the log's.
-type teller struct {
+// A watcher remembers what one stream has been told, since its first reports overlap the log's.
+type watcher struct {
 	final    uint64
 	attested chain.Header
 }
 
-func (t *teller) news(reports []report) (blocks []*v1.Block) {
+func (w *watcher) news(reports []report) (blocks []*v1.Block) {
 	for _, r := range reports {
 		switch {
-		case r.header.Height <= t.final:
+		case r.header.Height <= w.final:
 			continue
 		case r.stage == v1.Stage_STAGE_FINAL:
-			t.final = r.header.Height
-		case r.header.Height == t.attested.Height && r.header.Iteration >= t.attested.Iteration:
+			w.final = r.header.Height
+		case r.header.Height == w.attested.Height && r.header.Iteration >= w.attested.Iteration:
 			continue
-		case r.header.Height >= t.attested.Height:
-			t.attested = r.header
+		case r.header.Height >= w.attested.Height:
+			w.attested = r.header
 		}
 		blocks = append(blocks, describe(r.stage, &r.header))
 	}
@@ -183,21 +178,25 @@ func (t *teller) news(reports []report) (blocks []*v1.Block) {
 }
 
 // ListBlocks implements the schema.
-func (s *Server) ListBlocks(_ context.Context, request *v1.ListBlocksRequest) (*v1.ListBlocksResponse, error) {
-	if request.Limit > maxListBlocks {
-		return nil, invalid("limit", "must be at most %d", maxListBlocks)
+func (s *Server) ListBlocks(ctx context.Context, request *v1.ListBlocksRequest) (*v1.ListBlocksResponse, error) {
+	if request.Limit > blocksPerPage {
+		return nil, invalid("limit", "must be at most %d", blocksPerPage)
 	}
 	if err := s.current(); err != nil {
 		return nil, err
 	}
 	limit, final := uint64(max(request.Limit, 1)), s.backend.Ledger.Final().Height
-	response := new(v1.ListBlocksResponse)
-	for height := cmp.Or(request.FromHeight, final-min(limit, final)+1); height <= final && uint64(len(response.Blocks)) < limit; height++ {
+	response, size := new(v1.ListBlocksResponse), 0
+	for height := cmp.Or(request.FromHeight, final-min(limit, final)+1); height <= final && uint64(len(response.Blocks)) < limit && size < maxPageBytes; height++ {
 		block, err := s.backend.Ledger.Block(height)
 		if err != nil {
 			return nil, storeError(height, err)
 		}
-		response.Blocks = append(response.Blocks, &v1.ProvenBlock{Block: describe(v1.Stage_STAGE_FINAL, &block.Header), Finality: block.Finality.Append(nil)})
+		proven := &v1.ProvenBlock{Block: describe(v1.Stage_STAGE_FINAL, &block.Header), Finality: block.Finality.Append(nil)}
+		if err := hold(ctx, proto.Size(proven)); err != nil {
+			return nil, err
+		}
+		response.Blocks, size = append(response.Blocks, proven), size+len(proven.Finality)
 	}
 	return response, nil
 }
@@ -219,18 +218,6 @@ func (s *Server) GetNetwork(context.Context, *v1.GetNetworkRequest) (*v1.GetNetw
 	response.Final = describe(v1.Stage_STAGE_FINAL, &s.backend.Ledger.Final().Header)
 	if header, found := s.reports.highestAttested(); found && header.Height > response.Final.Height {
 		response.Attested = describe(v1.Stage_STAGE_ATTESTED, &header)
-	}
-	return response, nil
-}
-
-// ListEvidence implements the schema.
-func (s *Server) ListEvidence(context.Context, *v1.ListEvidenceRequest) (*v1.ListEvidenceResponse, error) {
-	response := new(v1.ListEvidenceResponse)
-	for _, evidence := range s.backend.Evidence() {
-		rule, _ := chain.Breach(evidence.First.Statement, evidence.Second.Statement)
-		response.Evidence = append(response.Evidence, &v1.Evidence{
-			Validator: uint32(evidence.First.Signer), Rule: string(rule), Height: evidence.First.Height, Votes: evidence.Append(nil),
-		})
 	}
 	return response, nil
 }

@@ -14,11 +14,6 @@ import (
 	v1 "github.com/tidewater-clearing/tidewater/proto/tidewater/v1"
 )
 
-const (
-	overloadPause = 500 * time.Millisecond
-	catchUpPause  = time.Second
-)
-
 func invalid(field, format string, arguments ...any) error {
 	problem := fmt.Sprintf(format, arguments...)
 	return detailed(connect.CodeInvalidArgument, field+": "+problem, &v1.FieldError{Field: field, Problem: problem})
@@ -46,7 +41,7 @@ func detailed(code connect.Code, message string, detail proto.Message) *connect.
 	return err
 }
 
-// rejection names the field of an instruction that the door found fault with.
+// rejection names the field of an instruction that the admission check found fault with.
 func rejection(fault error) *v1.FieldError {
 	if named, ok := errors.AsType[*instruction.FieldError](fault); ok {
 		return &v1.FieldError{Field: named.Field, Problem: strings.ToValidUTF8(named.Problem, "?")}

@@ -2,61 +2,70 @@ package api
 
 import (
 	"context"
-	"slices"
+	"errors"
 
-	"github.com/tidewater-clearing/tidewater/instruction"
-	"github.com/tidewater-clearing/tidewater/internal/protocol/access"
+	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/validator/ledger"
 	v1 "github.com/tidewater-clearing/tidewater/proto/tidewater/v1"
 )
 
-// maxUnmatchedListed is all that two members can have waiting with each other.
-const maxUnmatchedListed = 2 * ledger.MaxUnmatched
-
-// admitListing identifies the caller before it waits its turn, so that a stranger can't hold up members.
-func (s *Server) admitListing(ctx context.Context) (token access.Token, release func(), err error) {
-	if token, err = s.caller(ctx); err != nil {
-		return token, nil, err
+// listFor makes a page for the calling member. It identifies the caller before it
+// waits its turn, so that a stranger can't hold up members.
+func listFor[Page proto.Message](ctx context.Context, s *Server, list func(member uint64) (Page, error)) (page Page, err error) {
+	token, err := s.caller(ctx)
+	if err != nil {
+		return page, err
 	}
 	if err := s.listing.Acquire(ctx, 1); err != nil {
-		return token, nil, err
+		return page, err
 	}
-	return token, func() { s.listing.Release(1) }, nil
+	defer s.listing.Release(1)
+	page, err = list(token.Member)
+	switch {
+	case errors.Is(err, ledger.ErrListingExpired):
+		return page, connect.NewError(connect.CodeAborted, err)
+	case err != nil:
+		return page, invalid("page_token", "%v", err)
+	}
+	if err := s.authorise(token); err != nil { // The key may have been replaced during the wait.
+		return page, err
+	}
+	return page, hold(ctx, proto.Size(page))
 }
 
 // ListPositions implements the schema.
 func (s *Server) ListPositions(ctx context.Context, request *v1.ListPositionsRequest) (*v1.ListPositionsResponse, error) {
-	token, release, err := s.admitListing(ctx)
-	if err != nil {
-		return nil, err
-	}
-	defer release()
-	height, holdings := s.backend.Ledger.Positions(token.Member)
-	response := &v1.ListPositionsResponse{Stage: v1.Stage_STAGE_FINAL, Height: height}
-	for _, holding := range holdings {
-		if request.Account == nil || *request.Account == holding.Account.Number {
+	return listFor(ctx, s, func(member uint64) (*v1.ListPositionsResponse, error) {
+		page, err := s.backend.Ledger.ListPositions(ledger.Listing{Member: member, Only: request.Account, Token: request.PageToken, Limit: positionsPerPage})
+		response := &v1.ListPositionsResponse{Stage: v1.Stage_STAGE_FINAL, Height: page.Height, NextPageToken: page.Next}
+		for _, holding := range page.Items {
 			response.Positions = append(response.Positions, &v1.Position{Account: holding.Account.Number, Asset: holding.Asset, Quantity: holding.Quantity})
 		}
-	}
-	return response, nil
+		return response, err
+	})
 }
 
 // ListUnmatched implements the schema.
 func (s *Server) ListUnmatched(ctx context.Context, request *v1.ListUnmatchedRequest) (*v1.ListUnmatchedResponse, error) {
-	token, release, err := s.admitListing(ctx)
-	if err != nil {
-		return nil, err
-	}
-	defer release()
-	height, waiting := s.backend.Ledger.Unmatched(token.Member)
-	if request.Counterparty != nil {
-		var in instruction.Instruction
-		waiting = slices.DeleteFunc(waiting, func(body []byte) bool {
-			_ = in.ParseBody(body) // only a valid instruction waits
-			parties := [2]uint64{in.From.Member, in.To.Member}
-			return parties != [2]uint64{token.Member, *request.Counterparty} && parties != [2]uint64{*request.Counterparty, token.Member}
+	return listFor(ctx, s, func(member uint64) (*v1.ListUnmatchedResponse, error) {
+		page, err := s.backend.Ledger.ListUnmatched(ledger.Listing{Member: member, Only: request.Counterparty, Token: request.PageToken, Limit: unmatchedPerPage})
+		return &v1.ListUnmatchedResponse{Stage: v1.Stage_STAGE_FINAL, Height: page.Height, Instructions: page.Items, NextPageToken: page.Next}, err
+	})
+}
+
+// ListEvidence implements the schema.
+func (s *Server) ListEvidence(ctx context.Context, request *v1.ListEvidenceRequest) (*v1.ListEvidenceResponse, error) {
+	all := s.backend.Evidence()
+	rest := all[min(uint64(request.Skip), uint64(len(all))):]
+	response := &v1.ListEvidenceResponse{More: len(rest) > evidencePerPage}
+	for _, evidence := range rest[:min(len(rest), evidencePerPage)] {
+		rule, _ := chain.Breach(evidence.First.Statement, evidence.Second.Statement)
+		response.Evidence = append(response.Evidence, &v1.Evidence{
+			Validator: uint32(evidence.First.Signer), Rule: string(rule), Height: evidence.First.Height, Votes: evidence.Append(nil),
 		})
 	}
-	listed := min(len(waiting), maxUnmatchedListed)
-	return &v1.ListUnmatchedResponse{Stage: v1.Stage_STAGE_FINAL, Height: height, Instructions: waiting[:listed], Omitted: uint32(len(waiting) - listed)}, nil
+	return response, hold(ctx, proto.Size(response))
 }

@@ -23,7 +23,7 @@ func (s *Server) GetStatus(ctx context.Context, request *v1.GetStatusRequest) (*
 	if err := cmp.Or(err, checkCount("refs", len(request.Refs))); err != nil {
 		return nil, err
 	}
-	release, err := s.reserve(request.WaitMs, len(request.Refs))
+	release, err := s.reserve(ctx, request.WaitMs, len(request.Refs))
 	if err != nil {
 		return nil, err
 	}
@@ -82,10 +82,13 @@ func inclusion(outcomes *replica.Excerpt, index int) []byte {
 	return receipt.AppendInclusion(out, leaf, index, outcomes.Len(), path)
 }
 
-// reserve claims room for a call to wait on so many instructions.
-func (s *Server) reserve(waitMs uint32, count int) (release func(), err error) {
+// reserve claims room for a call about so many instructions, and for its wait.
+func (s *Server) reserve(ctx context.Context, waitMs uint32, count int) (release func(), err error) {
 	if int64(waitMs) > maxWait.Milliseconds() {
 		return nil, invalid("wait_ms", "must be at most %d", maxWait.Milliseconds())
+	}
+	if err := hold(ctx, itemBytes*count); err != nil {
+		return nil, err
 	}
 	if waitMs == 0 {
 		return func() {}, nil
@@ -108,8 +111,10 @@ func (s *Server) await(ctx context.Context, waitMs uint32, count int, look func(
 			if last[i] {
 				continue
 			}
-			if statuses[i], last[i], err = look(i); err != nil || ctx.Err() != nil {
-				return nil, cmp.Or(err, ctx.Err())
+			held := len(statuses[i].GetReceipt())
+			statuses[i], last[i], err = look(i)
+			if err := cmp.Or(err, ctx.Err(), hold(ctx, len(statuses[i].GetReceipt())-held)); err != nil {
+				return nil, err
 			}
 		}
 		if !slices.Contains(last, false) || !time.Now().Before(deadline) {
@@ -129,18 +134,19 @@ func (s *Server) WatchOutcomes(ctx context.Context, request *v1.WatchOutcomesReq
 	if err != nil {
 		return err
 	}
-	height, skip := cmp.Or(request.FromHeight, s.backend.Ledger.Final().Height+1), int(request.Skip)
-	for ; ; height, skip = height+1, 0 {
+	height, skip := cmp.Or(request.FromHeight, s.backend.Ledger.Final().Height+1), request.Skip
+	for {
 		if err := cmp.Or(s.awaitHeight(ctx, height), s.authorise(token)); err != nil {
 			return err
 		}
-		outcomes, err := s.backend.Ledger.Outcomes(height)
+		page, err := s.outcomesPage(token.Member, height, int(skip))
 		if err != nil {
-			return storeError(height, err)
-		}
-		if err := sendOutcomes(ctx, stream, outcomes, token.Member, skip); err != nil {
 			return err
 		}
+		if err := holdAndSend(ctx, stream.Send, page); err != nil {
+			return err
+		}
+		height, skip = page.NextHeight, page.NextSkip
 	}
 }
 
@@ -158,22 +164,22 @@ func (s *Server) awaitHeight(ctx context.Context, height uint64) error {
 	return ctx.Err()
 }
 
-func sendOutcomes(ctx context.Context, stream *connect.ServerStream[v1.WatchOutcomesResponse], outcomes *replica.Outcomes, member uint64, skip int) error {
-	leaves, final := outcomes.Concerning(member), outcomes.Final
-	for more := true; more; {
-		page := &v1.WatchOutcomesResponse{Block: describe(v1.Stage_STAGE_FINAL, &final.Header), Finality: final.Finality.Append(nil)}
-		for ; skip < len(leaves) && len(page.Inclusions) < receiptsPerMessage; skip++ {
-			page.Inclusions = append(page.Inclusions, inclusion(&outcomes.Excerpt, leaves[skip]))
-		}
-		page.NextHeight = final.Height + 1
-		if more = skip < len(leaves); more {
-			page.NextHeight, page.NextSkip = final.Height, uint32(skip)
-		}
-		if err := sendPromptly(ctx, stream.Send, page); err != nil {
-			return err
-		}
+// outcomesPage asks for the block afresh at each page, so that a caller who is slow to
+// read keeps only that page in memory, and not the whole block.
+func (s *Server) outcomesPage(member, height uint64, skip int) (*v1.WatchOutcomesResponse, error) {
+	outcomes, err := s.backend.Ledger.Outcomes(height)
+	if err != nil {
+		return nil, storeError(height, err)
 	}
-	return nil
+	leaves, final := outcomes.Concerning(member), outcomes.Final
+	page := &v1.WatchOutcomesResponse{Block: describe(v1.Stage_STAGE_FINAL, &final.Header), Finality: final.Finality.Append(nil), NextHeight: height + 1}
+	for ; skip < len(leaves) && len(page.Inclusions) < receiptsPerMessage; skip++ {
+		page.Inclusions = append(page.Inclusions, inclusion(&outcomes.Excerpt, leaves[skip]))
+	}
+	if skip < len(leaves) {
+		page.NextHeight, page.NextSkip = height, uint32(skip)
+	}
+	return page, nil
 }
 
 func storeError(height uint64, err error) error {

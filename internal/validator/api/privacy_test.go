@@ -89,7 +89,7 @@ func TestAKeyThatIsReplacedWhileItWaitsGetsNoLaterReceipt(t *testing.T) {
 	if final := must.Get(stream.Receive()).GetFinal(); final == nil || len(final.Receipts) > 0 {
 		t.Errorf("Settle: got %d receipts", len(final.GetReceipts()))
 	}
-	if <-receipts != nil || <-receipts != nil {
+	if len(<-receipts)+len(<-receipts) > 0 {
 		t.Error("Submit: got a receipt")
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect"
@@ -17,23 +18,14 @@ import (
 	v1 "github.com/tidewater-clearing/tidewater/proto/tidewater/v1"
 )
 
-const (
-	// maxNotices bounds what a session has yet to send. The pool may report
-	// this many parcels as spread in one go, after a stall.
-	maxNotices = 1 << 16
-	// receiptsPerMessage lets a desk verify a block's first receipts while the
-	// rest are on their way, and acknowledgements get in between.
-	receiptsPerMessage = 512
-)
-
-// A notice is news for a session: a final block, or else that a parcel has spread.
+// A notice is news for a session: a final block, or else that a submission has spread.
 type notice struct {
 	outcomes *replica.Outcomes
 	matches  []match
 	spread   uint64
 }
 
-// A session is one Settle stream. Its handler reads and acknowledges parcels;
+// A session is one Settle stream. Its handler reads and acknowledges submissions;
 // a second goroutine sends the notices.
 type session struct {
 	ctx  context.Context
@@ -42,6 +34,8 @@ type session struct {
 
 	mutex   sync.Mutex
 	notices []notice
+	// unsentBlocks counts the notices of blocks, here or with the writer.
+	unsentBlocks atomic.Int32
 
 	sending sync.Mutex
 	stream  *connect.BidiStream[v1.SettleRequest, v1.SettleResponse]
@@ -60,10 +54,11 @@ func (s *Server) Settle(ctx context.Context, stream *connect.BidiStream[v1.Settl
 	var writer sync.WaitGroup
 	writer.Go(func() {
 		desk.end(desk.write(s.backend.Ledger.Final()))
-		controlOf(ctx).SetReadDeadline(time.Now()) // frees the reader
+		callOf(ctx).SetReadDeadline(time.Now()) // frees the reader
 	})
 	desk.end(s.read(desk))
 	writer.Wait()
+	desk.takeNotices() // Its watches outlive it, and must keep no block in memory.
 	if err := context.Cause(desk.ctx); !errors.Is(err, io.EOF) {
 		return err
 	}
@@ -71,13 +66,15 @@ func (s *Server) Settle(ctx context.Context, stream *connect.BidiStream[v1.Settl
 }
 
 func (s *Server) read(desk *session) error {
+	call := callOf(desk.ctx)
 	for desk.ctx.Err() == nil {
-		controlOf(desk.ctx).body.finishRequest()
+		call.held.release()
 		request, err := desk.stream.Receive()
 		if err != nil {
 			return err
 		}
-		if err := s.serving(); err != nil {
+		call.endRequest()
+		if err := cmp.Or(s.serving(), hold(desk.ctx, itemBytes*len(request.Instructions))); err != nil {
 			return err
 		}
 		acknowledgement := &v1.Acknowledgement{Parcel: request.Parcel}
@@ -93,13 +90,13 @@ func (s *Server) read(desk *session) error {
 	return nil
 }
 
-// receive takes a parcel in, sends the receipts of any retries in it, and
+// receive takes a submission in, sends the receipts of any retries in it, and
 // fills in its acknowledgement.
 func (s *Server) receive(desk *session, request *v1.SettleRequest, acknowledgement *v1.Acknowledgement) error {
 	if err := checkCount("instructions", len(request.Instructions)); err != nil {
 		return err
 	}
-	arrivals, err := s.takeIn(desk.ctx, parcel{encoded: request.Instructions, session: desk, number: request.Parcel})
+	arrivals, err := s.admit(desk.ctx, submission{encoded: request.Instructions, session: desk, number: request.Parcel})
 	if err != nil {
 		acknowledgement.Retry = retryLater(err.Error(), overloadPause)
 		return nil
@@ -134,7 +131,7 @@ func (s *Server) receive(desk *session, request *v1.SettleRequest, acknowledgeme
 func (d *session) notify(news notice) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	if len(d.notices) >= maxNotices {
+	if len(d.notices) >= maxNotices || news.outcomes != nil && d.unsentBlocks.Add(1) > maxUnsentBlocks {
 		d.end(overloaded("the caller is not reading"))
 	}
 	if d.ctx.Err() != nil {
@@ -145,6 +142,13 @@ func (d *session) notify(news notice) {
 	case d.wake <- struct{}{}:
 	default:
 	}
+}
+
+func (d *session) takeNotices() (notices []notice) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	notices, d.notices = d.notices, nil
+	return notices
 }
 
 // write starts with the newest final block, by which a desk can tell at once
@@ -159,12 +163,10 @@ func (d *session) write(newest chain.FinalBlock) (err error) {
 		case <-d.ctx.Done():
 			return nil
 		}
-		d.mutex.Lock()
-		notices := d.notices
-		d.notices = nil
-		d.mutex.Unlock()
+		notices := d.takeNotices()
 		for i := 0; i < len(notices) && err == nil; i++ {
 			err = cmp.Or(d.ctx.Err(), d.sendNotice(notices[i]))
+			notices[i] = notice{} // lets go of its block
 		}
 	}
 	return err
@@ -174,6 +176,7 @@ func (d *session) sendNotice(news notice) error {
 	if news.outcomes == nil {
 		return d.send(&v1.SettleResponse{Event: &v1.SettleResponse_Spread{Spread: news.spread}})
 	}
+	defer d.unsentBlocks.Add(-1)
 	return d.sendReceipts(&news.outcomes.Excerpt, news.matches, true)
 }
 
@@ -184,7 +187,7 @@ func (d *session) sendReceipts(outcomes *replica.Excerpt, matches []match, compl
 		matches = matches[len(some):]
 		message := &v1.FinalReceipts{Finality: finality, Complete: complete && len(matches) == 0}
 		for _, m := range some {
-			message.Receipts = append(message.Receipts, &v1.ParcelReceipt{Parcel: m.parcel, Index: m.index, Inclusion: inclusion(outcomes, m.leaf)})
+			message.Receipts = append(message.Receipts, &v1.ParcelReceipt{Parcel: m.submission, Index: m.index, Inclusion: inclusion(outcomes, m.leaf)})
 		}
 		if err := d.sendFinal(message); err != nil || len(matches) == 0 {
 			return err
@@ -199,5 +202,5 @@ func (d *session) sendFinal(final *v1.FinalReceipts) error {
 func (d *session) send(response *v1.SettleResponse) error {
 	d.sending.Lock()
 	defer d.sending.Unlock()
-	return sendPromptly(d.ctx, d.stream.Send, response)
+	return holdAndSend(d.ctx, d.stream.Send, response)
 }

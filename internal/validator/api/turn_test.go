@@ -13,8 +13,8 @@ import (
 func TestAStrangersQueueOfForgeriesIsNotADesksQueue(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s := New(Backend{})
-		newOrigin := func() context.Context {
-			return context.WithValue(t.Context(), visitorKey{}, &visitor{checking: newCheckers()})
+		newAddress := func() context.Context {
+			return context.WithValue(t.Context(), connectionKey{}, &connection{checking: newCheckers()})
 		}
 		var checked atomic.Int64
 		check := func(ctx context.Context) {
@@ -25,13 +25,13 @@ func TestAStrangersQueueOfForgeriesIsNotADesksQueue(t *testing.T) {
 		}
 		var flood sync.WaitGroup
 		defer flood.Wait()
-		stranger := newOrigin()
+		stranger := newAddress()
 		for range 20 * runtime.GOMAXPROCS(0) {
 			flood.Go(func() { check(stranger) })
 		}
 		synctest.Wait()
-		if check(newOrigin()); checked.Load() > int64(2*runtime.GOMAXPROCS(0)) {
-			t.Errorf("the desk waited for %d parcels", checked.Load())
+		if check(newAddress()); checked.Load() > int64(2*runtime.GOMAXPROCS(0)) {
+			t.Errorf("the desk waited for %d submissions", checked.Load())
 		}
 	})
 }

@@ -10,16 +10,6 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/validator/replica"
 )
 
-const (
-	// maxWatches bounds the instructions that this node knows to be pending.
-	maxWatches = 1 << 18
-	// maxWatchesOfOne keeps one member, or copies of one instruction, from taking them all.
-	maxWatchesOfOne = maxWatches / 8
-	// A watch is forgotten after watchLife blocks, since an instruction can fail
-	// to get any outcome, say if its key is replaced. Clients resend far sooner.
-	watchLife = 64
-)
-
 // A name is a sender's ref. Instructions with other terms may share it.
 type name struct {
 	member uint64
@@ -48,10 +38,10 @@ func (w *watch) isAnsweredBy(executed *instruction.Instruction, body []byte) boo
 	return watched.Parse(w.encoded) == nil && watched.SameTerms(executed) && watched.MayRead(executed)
 }
 
-// A slot is the place of an instruction among a session's parcels.
+// A slot is the place of an instruction among a session's submissions.
 type slot struct {
-	parcel uint64
-	index  uint32
+	submission uint64
+	index      uint32
 }
 
 // A match says which leaf of a block answers a slot.
@@ -68,7 +58,7 @@ type waitingList struct {
 	mutex    sync.Mutex
 	watches  map[name]*watch
 	count    int
-	bySender map[uint64]int // only members get past the door
+	bySender map[uint64]int // only members pass the admission check
 	sessions map[*session]bool
 }
 

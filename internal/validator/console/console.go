@@ -17,19 +17,13 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/sync/semaphore"
-
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
 )
 
-const (
-	// maxRequests bounds the answers that one handler is writing.
-	maxRequests = 32
-	slowCaller  = 10 * time.Second
-	// statusLife is how long one look at the node serves every watcher.
-	statusLife = 250 * time.Millisecond
-)
+// statusLife is how long one look at the node serves every watcher. It is too short for
+// a person to notice, and keeps any number of them from costing more than one.
+const statusLife = 250 * time.Millisecond
 
 //go:embed page
 var embedded embed.FS
@@ -78,21 +72,14 @@ func New(node Node) *Console {
 	return &Console{node: node, genesis: sync.OnceValues(func() ([]byte, error) { return json.Marshal(node.Network.Genesis) })}
 }
 
-// Handler returns the routes. Give each listener its own, so that strangers can't crowd out the operator.
+// Handler returns the routes. The server must bound their number and time, as package api's does.
 func (c *Console) Handler() http.Handler {
 	page, _ := fs.Sub(embedded, "page") // The name is valid.
 	routes := http.NewServeMux()
 	routes.Handle("GET /", http.FileServerFS(page))
 	routes.HandleFunc("GET /genesis.json", c.serveGenesis)
 	routes.HandleFunc("GET /overview.json", c.serveOverview)
-	requests := semaphore.NewWeighted(maxRequests)
 	return http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
-		if !requests.TryAcquire(1) {
-			http.Error(response, "too many requests in progress", http.StatusTooManyRequests)
-			return
-		}
-		defer requests.Release(1)
-		http.NewResponseController(response).SetWriteDeadline(time.Now().Add(slowCaller))
 		// Names and refs on the page were written by others.
 		response.Header().Set("Content-Security-Policy", "default-src 'self'; frame-ancestors 'none'")
 		response.Header().Set("X-Content-Type-Options", "nosniff")
@@ -129,7 +116,7 @@ func (c *Console) serveOverview(response http.ResponseWriter, request *http.Requ
 		Now: time.Now().UnixMilli(), Status: status,
 	}
 	if status.Current {
-		after, _ := strconv.ParseUint(request.FormValue("after"), 10, 64)
+		after, _ := strconv.ParseUint(request.URL.Query().Get("after"), 10, 64)
 		view.Attested, view.Final = c.blocks(after)
 	}
 	encoded, err := json.Marshal(view)

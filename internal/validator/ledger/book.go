@@ -1,15 +1,11 @@
 package ledger
 
 import (
-	"cmp"
 	"iter"
 	"math"
 	"math/bits"
 	"slices"
 	"sort"
-	"strings"
-
-	"github.com/tidewater-clearing/tidewater/instruction"
 )
 
 const (
@@ -231,22 +227,17 @@ func (b *book) all() iter.Seq[[]entry] {
 	}
 }
 
-func (b *book) holdings(member uint64, known *assets) []Holding {
-	holdings := make([]Holding, 0, b.size)
-	names := map[uint32]string{}
-	for entries := range b.all() {
-		for _, e := range entries {
-			if names[e.asset] == "" {
-				names[e.asset] = assetName(known.codes[e.asset])
+// read returns a span's entries in order. It stops once it has more than limit.
+func (b *book) read(within span, limit int) (entries []entry) {
+	var start hint
+	b.seek(within.from, &start)
+	buffer := make([]entry, 0, maxPageEntries)
+	for i := start.tab; i < len(b.tabs) && b.tabs[i].floor().precedes(within.end) != 0 && len(entries) <= limit; i++ {
+		for _, e := range b.page(&b.tabs[i]).appendTo(buffer, b.tabs[i].account) {
+			if within.contains(e.position) {
+				entries = append(entries, e)
 			}
-			holdings = append(holdings, Holding{instruction.Account{Member: member, Number: e.account}, names[e.asset], e.quantity})
 		}
 	}
-	slices.SortFunc(holdings, func(a, b Holding) int {
-		if a.Account != b.Account {
-			return cmp.Compare(a.Account.Number, b.Account.Number)
-		}
-		return strings.Compare(a.Asset, b.Asset)
-	})
-	return holdings
+	return entries
 }

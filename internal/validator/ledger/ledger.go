@@ -34,7 +34,7 @@ type Ledger struct {
 	mutex sync.Mutex
 	books []*book // by member index
 	// layers[final] is the last committed block. Earlier ones stay only while a
-	// snapshot needs them.
+	// snapshot or a listing needs them.
 	layers  []*layer
 	final   int
 	pending pendingRefs
@@ -48,6 +48,8 @@ type layer struct {
 	undo      undoLog
 	refs      int // how many it added
 	snapshots int
+	// listed says that a listing as of this block has pages to come.
+	listed bool
 }
 
 // registry is all the state but the positions. Its parts are never changed once
@@ -144,7 +146,7 @@ func (l *Ledger) Commit() {
 // trim drops the layers that nothing can go back to.
 func (l *Ledger) trim() {
 	drop := 0
-	for drop < l.final && l.layers[drop].snapshots == 0 {
+	for drop < l.final && l.layers[drop].snapshots == 0 && !l.isListed(l.layers[drop]) {
 		drop++
 	}
 	l.layers = slices.Delete(l.layers, 0, drop)
@@ -160,35 +162,6 @@ func (l *Ledger) copyBook(into *book, at *layer, member uint32) {
 	for i := len(l.layers) - 1; l.layers[i] != at; i-- {
 		l.layers[i].undo.revert(member, into)
 	}
-}
-
-// Holding is a quantity of one asset in one account.
-type Holding struct {
-	Account  instruction.Account
-	Asset    string
-	Quantity uint64
-}
-
-// Positions returns a member's non-zero positions, by account and then asset,
-// as of the last committed block, and that block's height.
-func (l *Ledger) Positions(member uint64) (uint64, []Holding) {
-	l.mutex.Lock()
-	final := l.layers[l.final]
-	book := newBook()
-	if index, known := final.members.index(member); known {
-		l.copyBook(book, final, index)
-	}
-	l.mutex.Unlock()
-	return final.height, book.holdings(member, final.assets)
-}
-
-// Unmatched returns the bodies of the waiting instructions that member sent or is
-// asked to match, as of the last committed block, and that block's height.
-func (l *Ledger) Unmatched(member uint64) (uint64, [][]byte) {
-	l.mutex.Lock()
-	final := l.layers[l.final]
-	l.mutex.Unlock()
-	return final.height, final.unmatched.concerning(member)
 }
 
 // PendingRef finds a ref among the blocks that are not committed.

@@ -98,8 +98,8 @@ func (u *unmatched) matchFor(in *instruction.Instruction, now int64) (match *wai
 	return match
 }
 
-// concerning returns what member sent or is asked to match, oldest first.
-func (u *unmatched) concerning(member uint64) [][]byte {
+// concerning returns what member sent or is asked to match.
+func (u *unmatched) concerning(member uint64) []*waiting {
 	var found []*waiting
 	u.bySender.AscendGreaterOrEqual(&waiting{sender: member}, func(w *waiting) bool {
 		if w.sender == member && w.counterparty != member {
@@ -113,7 +113,7 @@ func (u *unmatched) concerning(member uint64) [][]byte {
 		}
 		return w.counterparty == member
 	})
-	return inOrderOfArrival(found)
+	return found
 }
 
 // all returns every waiting instruction, oldest first.
@@ -126,6 +126,7 @@ func (u *unmatched) all() [][]byte {
 	return inOrderOfArrival(found)
 }
 
+// inOrderOfArrival sorts the instructions, and returns their bodies.
 func inOrderOfArrival(found []*waiting) [][]byte {
 	slices.SortFunc(found, func(a, b *waiting) int { return cmp.Compare(a.arrival, b.arrival) })
 	bodies := make([][]byte, len(found))

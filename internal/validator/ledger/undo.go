@@ -1,5 +1,7 @@
 package ledger
 
+import "iter"
+
 // undoLog is the quantities that one block overwrote. Each member's changes are
 // chained, newest first, so one book can be taken back without reading the rest.
 type undoLog struct {
@@ -20,12 +22,22 @@ func (u *undoLog) record(member uint32, p position, before uint64) {
 	u.newest[member] = uint32(len(u.changes))
 }
 
-func (u *undoLog) revert(member uint32, b *book) {
-	if int(member) >= len(u.newest) {
-		return
+// overwritten yields a member's changes, newest first: each position and what it held before.
+func (u *undoLog) overwritten(member uint32) iter.Seq2[position, uint64] {
+	return func(yield func(position, uint64) bool) {
+		if int(member) >= len(u.newest) {
+			return
+		}
+		for at := u.newest[member]; at != 0; at = u.changes[at-1].previous {
+			if c := &u.changes[at-1]; !yield(position{c.account, c.asset}, c.before) {
+				return
+			}
+		}
 	}
-	for at := u.newest[member]; at != 0; at = u.changes[at-1].previous {
-		c := &u.changes[at-1]
-		b.set(position{c.account, c.asset}, hint{}, c.before)
+}
+
+func (u *undoLog) revert(member uint32, b *book) {
+	for p, before := range u.overwritten(member) {
+		b.set(p, hint{}, before)
 	}
 }

@@ -60,3 +60,13 @@ func (r *Replica) Positions(member uint64) (uint64, []ledger.Holding) {
 func (r *Replica) Unmatched(member uint64) (uint64, [][]byte) {
 	return r.view.Load().ledger.Unmatched(member)
 }
+
+// ListPositions returns one page of a member's final positions.
+func (r *Replica) ListPositions(listing ledger.Listing) (ledger.Page[ledger.Holding], error) {
+	return r.view.Load().ledger.ListPositions(listing)
+}
+
+// ListUnmatched returns one page of what Unmatched does.
+func (r *Replica) ListUnmatched(listing ledger.Listing) (ledger.Page[[]byte], error) {
+	return r.view.Load().ledger.ListUnmatched(listing)
+}

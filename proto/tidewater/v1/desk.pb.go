@@ -32,7 +32,7 @@ const (
 	Stage_STAGE_UNSPECIFIED Stage = 0
 	// This node knows nothing of it. Another node may.
 	Stage_STAGE_UNKNOWN Stage = 1
-	// This node turned it away at the door.
+	// This node turned it away in its admission check.
 	Stage_STAGE_REJECTED Stage = 2
 	// This node took it in. Nothing is promised.
 	Stage_STAGE_PENDING Stage = 3
@@ -1110,7 +1110,9 @@ func (x *WatchOutcomesResponse) GetNextSkip() uint32 {
 type ListPositionsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// If set, only this account.
-	Account       *uint64 `protobuf:"varint,1,opt,name=account,proto3,oneof" json:"account,omitempty"`
+	Account *uint64 `protobuf:"varint,1,opt,name=account,proto3,oneof" json:"account,omitempty"`
+	// Empty for the first page. Otherwise the last next_page_token, from this same node.
+	PageToken     []byte `protobuf:"bytes,2,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1152,14 +1154,23 @@ func (x *ListPositionsRequest) GetAccount() uint64 {
 	return 0
 }
 
+func (x *ListPositionsRequest) GetPageToken() []byte {
+	if x != nil {
+		return x.PageToken
+	}
+	return nil
+}
+
 type ListPositionsResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Always final.
 	Stage Stage `protobuf:"varint,1,opt,name=stage,proto3,enum=tidewater.v1.Stage" json:"stage,omitempty"`
-	// The positions are as this block left them.
+	// The positions are as this block left them. It is the same on every page.
 	Height uint64 `protobuf:"varint,2,opt,name=height,proto3" json:"height,omitempty"`
-	// By account, then asset. None is zero.
-	Positions     []*Position `protobuf:"bytes,3,rep,name=positions,proto3" json:"positions,omitempty"`
+	// At most 8,192, by account. None is zero.
+	Positions []*Position `protobuf:"bytes,3,rep,name=positions,proto3" json:"positions,omitempty"`
+	// Empty on the last page. Any page may be short, even empty.
+	NextPageToken []byte `protobuf:"bytes,4,opt,name=next_page_token,json=nextPageToken,proto3" json:"next_page_token,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1211,6 +1222,13 @@ func (x *ListPositionsResponse) GetHeight() uint64 {
 func (x *ListPositionsResponse) GetPositions() []*Position {
 	if x != nil {
 		return x.Positions
+	}
+	return nil
+}
+
+func (x *ListPositionsResponse) GetNextPageToken() []byte {
+	if x != nil {
+		return x.NextPageToken
 	}
 	return nil
 }
@@ -1279,8 +1297,10 @@ func (x *Position) GetQuantity() uint64 {
 
 type ListUnmatchedRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// If set, only trades with this member. Those always fit in one answer.
-	Counterparty  *uint64 `protobuf:"varint,1,opt,name=counterparty,proto3,oneof" json:"counterparty,omitempty"`
+	// If set, only trades with this member.
+	Counterparty *uint64 `protobuf:"varint,1,opt,name=counterparty,proto3,oneof" json:"counterparty,omitempty"`
+	// As in ListPositionsRequest.
+	PageToken     []byte `protobuf:"bytes,2,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1322,16 +1342,23 @@ func (x *ListUnmatchedRequest) GetCounterparty() uint64 {
 	return 0
 }
 
+func (x *ListUnmatchedRequest) GetPageToken() []byte {
+	if x != nil {
+		return x.PageToken
+	}
+	return nil
+}
+
 type ListUnmatchedResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Always final.
 	Stage Stage `protobuf:"varint,1,opt,name=stage,proto3,enum=tidewater.v1.Stage" json:"stage,omitempty"`
-	// They were waiting after this block.
+	// They were waiting after this block. It is the same on every page.
 	Height uint64 `protobuf:"varint,2,opt,name=height,proto3" json:"height,omitempty"`
-	// Instructions' bodies, oldest first, at most 8,192.
+	// Instructions' bodies, oldest first, at most 2,048.
 	Instructions [][]byte `protobuf:"bytes,3,rep,name=instructions,proto3" json:"instructions,omitempty"`
-	// How many more there are.
-	Omitted       uint32 `protobuf:"varint,4,opt,name=omitted,proto3" json:"omitted,omitempty"`
+	// Empty on the last page.
+	NextPageToken []byte `protobuf:"bytes,4,opt,name=next_page_token,json=nextPageToken,proto3" json:"next_page_token,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1387,11 +1414,11 @@ func (x *ListUnmatchedResponse) GetInstructions() [][]byte {
 	return nil
 }
 
-func (x *ListUnmatchedResponse) GetOmitted() uint32 {
+func (x *ListUnmatchedResponse) GetNextPageToken() []byte {
 	if x != nil {
-		return x.Omitted
+		return x.NextPageToken
 	}
-	return 0
+	return nil
 }
 
 type ListBlocksRequest struct {
@@ -1450,7 +1477,8 @@ func (x *ListBlocksRequest) GetLimit() uint32 {
 
 type ListBlocksResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// By ascending height.
+	// By ascending height. If their proofs are long there may be fewer than were
+	// asked for: go on from the height after the last.
 	Blocks        []*ProvenBlock `protobuf:"bytes,1,rep,name=blocks,proto3" json:"blocks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1843,7 +1871,9 @@ func (x *CatchUp) GetTargetHeight() uint64 {
 }
 
 type ListEvidenceRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// How many to skip: the number that earlier pages held.
+	Skip          uint32 `protobuf:"varint,1,opt,name=skip,proto3" json:"skip,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1878,9 +1908,19 @@ func (*ListEvidenceRequest) Descriptor() ([]byte, []int) {
 	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{28}
 }
 
+func (x *ListEvidenceRequest) GetSkip() uint32 {
+	if x != nil {
+		return x.Skip
+	}
+	return 0
+}
+
 type ListEvidenceResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Evidence      []*Evidence            `protobuf:"bytes,1,rep,name=evidence,proto3" json:"evidence,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// At most 256, in the order that the node found them.
+	Evidence []*Evidence `protobuf:"bytes,1,rep,name=evidence,proto3" json:"evidence,omitempty"`
+	// There is another page.
+	More          bool `protobuf:"varint,2,opt,name=more,proto3" json:"more,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1920,6 +1960,13 @@ func (x *ListEvidenceResponse) GetEvidence() []*Evidence {
 		return x.Evidence
 	}
 	return nil
+}
+
+func (x *ListEvidenceResponse) GetMore() bool {
+	if x != nil {
+		return x.More
+	}
+	return false
 }
 
 // Evidence is two votes by one validator that no honest validator signs both of.
@@ -2067,27 +2114,32 @@ const file_tidewater_v1_desk_proto_rawDesc = "" +
 	"inclusions\x12\x1f\n" +
 	"\vnext_height\x18\x04 \x01(\x04R\n" +
 	"nextHeight\x12\x1b\n" +
-	"\tnext_skip\x18\x05 \x01(\rR\bnextSkip\"A\n" +
+	"\tnext_skip\x18\x05 \x01(\rR\bnextSkip\"`\n" +
 	"\x14ListPositionsRequest\x12\x1d\n" +
-	"\aaccount\x18\x01 \x01(\x04H\x00R\aaccount\x88\x01\x01B\n" +
+	"\aaccount\x18\x01 \x01(\x04H\x00R\aaccount\x88\x01\x01\x12\x1d\n" +
 	"\n" +
-	"\b_account\"\x90\x01\n" +
+	"page_token\x18\x02 \x01(\fR\tpageTokenB\n" +
+	"\n" +
+	"\b_account\"\xb8\x01\n" +
 	"\x15ListPositionsResponse\x12)\n" +
 	"\x05stage\x18\x01 \x01(\x0e2\x13.tidewater.v1.StageR\x05stage\x12\x16\n" +
 	"\x06height\x18\x02 \x01(\x04R\x06height\x124\n" +
-	"\tpositions\x18\x03 \x03(\v2\x16.tidewater.v1.PositionR\tpositions\"V\n" +
+	"\tpositions\x18\x03 \x03(\v2\x16.tidewater.v1.PositionR\tpositions\x12&\n" +
+	"\x0fnext_page_token\x18\x04 \x01(\fR\rnextPageToken\"V\n" +
 	"\bPosition\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\x04R\aaccount\x12\x14\n" +
 	"\x05asset\x18\x02 \x01(\tR\x05asset\x12\x1a\n" +
-	"\bquantity\x18\x03 \x01(\x04R\bquantity\"P\n" +
+	"\bquantity\x18\x03 \x01(\x04R\bquantity\"o\n" +
 	"\x14ListUnmatchedRequest\x12'\n" +
-	"\fcounterparty\x18\x01 \x01(\x04H\x00R\fcounterparty\x88\x01\x01B\x0f\n" +
-	"\r_counterparty\"\x98\x01\n" +
+	"\fcounterparty\x18\x01 \x01(\x04H\x00R\fcounterparty\x88\x01\x01\x12\x1d\n" +
+	"\n" +
+	"page_token\x18\x02 \x01(\fR\tpageTokenB\x0f\n" +
+	"\r_counterparty\"\xa6\x01\n" +
 	"\x15ListUnmatchedResponse\x12)\n" +
 	"\x05stage\x18\x01 \x01(\x0e2\x13.tidewater.v1.StageR\x05stage\x12\x16\n" +
 	"\x06height\x18\x02 \x01(\x04R\x06height\x12\"\n" +
-	"\finstructions\x18\x03 \x03(\fR\finstructions\x12\x18\n" +
-	"\aomitted\x18\x04 \x01(\rR\aomitted\"J\n" +
+	"\finstructions\x18\x03 \x03(\fR\finstructions\x12&\n" +
+	"\x0fnext_page_token\x18\x04 \x01(\fR\rnextPageToken\"J\n" +
 	"\x11ListBlocksRequest\x12\x1f\n" +
 	"\vfrom_height\x18\x01 \x01(\x04R\n" +
 	"fromHeight\x12\x14\n" +
@@ -2116,10 +2168,12 @@ const file_tidewater_v1_desk_proto_rawDesc = "" +
 	" \x01(\v2\x15.tidewater.v1.CatchUpR\acatchUp\"U\n" +
 	"\aCatchUp\x12%\n" +
 	"\x0efetched_height\x18\x01 \x01(\x04R\rfetchedHeight\x12#\n" +
-	"\rtarget_height\x18\x02 \x01(\x04R\ftargetHeight\"\x15\n" +
-	"\x13ListEvidenceRequest\"J\n" +
+	"\rtarget_height\x18\x02 \x01(\x04R\ftargetHeight\")\n" +
+	"\x13ListEvidenceRequest\x12\x12\n" +
+	"\x04skip\x18\x01 \x01(\rR\x04skip\"^\n" +
 	"\x14ListEvidenceResponse\x122\n" +
-	"\bevidence\x18\x01 \x03(\v2\x16.tidewater.v1.EvidenceR\bevidence\"j\n" +
+	"\bevidence\x18\x01 \x03(\v2\x16.tidewater.v1.EvidenceR\bevidence\x12\x12\n" +
+	"\x04more\x18\x02 \x01(\bR\x04more\"j\n" +
 	"\bEvidence\x12\x1c\n" +
 	"\tvalidator\x18\x01 \x01(\rR\tvalidator\x12\x12\n" +
 	"\x04rule\x18\x02 \x01(\tR\x04rule\x12\x16\n" +

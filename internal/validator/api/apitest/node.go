@@ -11,6 +11,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
 	"github.com/tidewater-clearing/tidewater/internal/validator/api"
+	"github.com/tidewater-clearing/tidewater/internal/validator/console"
 	"github.com/tidewater-clearing/tidewater/internal/validator/mempool"
 	"github.com/tidewater-clearing/tidewater/internal/validator/replica"
 	"github.com/tidewater-clearing/tidewater/internal/validator/store"
@@ -66,9 +67,12 @@ func (c *Chain) startNode(self stake.Index) *Node {
 		Network: c.Network.Network, Self: self, Ledger: n.ledger, Pool: n,
 		Status: n.status, Evidence: func() []chain.Evidence { return n.Evidence },
 	})
+	pages := console.New(console.Node{Network: c.Network.Network, Self: self, Status: func(context.Context) (console.Status, error) {
+		return console.Status{Current: true}, nil
+	}})
 	var serving sync.WaitGroup
 	serving.Go(func() {
-		must.Do(n.server.Serve(n.ctx, pausingListener{listener, n}, api.TLS{NetworkKey: c.NetworkKeys[self]}, nil))
+		must.Do(n.server.Serve(n.ctx, pausingListener{listener, n}, api.TLS{NetworkKey: c.NetworkKeys[self]}, pages.Handler()))
 	})
 	c.t.Cleanup(func() {
 		n.kill()

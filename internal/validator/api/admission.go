@@ -11,7 +11,7 @@ import (
 	v1 "github.com/tidewater-clearing/tidewater/proto/tidewater/v1"
 )
 
-// An arrival is what the door made of one instruction: rejected, already
+// An arrival is what the admission check made of one instruction: rejected, already
 // final, or else pending.
 type arrival struct {
 	instruction instruction.Instruction
@@ -20,10 +20,10 @@ type arrival struct {
 	place       replica.Place
 }
 
-// A parcel is instructions that are taken in together.
-type parcel struct {
+// A submission is instructions that are taken in together.
+type submission struct {
 	encoded [][]byte
-	// session, if not nil, is told what becomes of the parcel with this number.
+	// session, if not nil, is told what becomes of the submission with this number.
 	session *session
 	number  uint64
 }
@@ -33,17 +33,17 @@ var (
 	errFlooding = errors.New("too many of one sender's instructions are waiting their turn")
 )
 
-// takeIn checks instructions, answers retries from the ledger, and hands the
+// admit checks instructions, answers retries from the ledger, and hands the
 // rest to the pool. If it fails, the node is overloaded and has kept nothing.
-func (s *Server) takeIn(ctx context.Context, p parcel) ([]arrival, error) {
-	if s.backend.Pool.Flooding(p.encoded) { // before the signatures, which are most of the work
+func (s *Server) admit(ctx context.Context, sent submission) ([]arrival, error) {
+	if s.backend.Pool.Flooding(sent.encoded) { // before the signatures, which are most of the work
 		return nil, errFlooding
 	}
 	release, err := s.awaitTurn(ctx)
 	if err != nil {
 		return nil, err
 	}
-	arrivals, watches := s.check(p)
+	arrivals, watches := s.check(sent)
 	release()
 	if !s.waiting.add(watches) {
 		return nil, errFull
@@ -59,8 +59,8 @@ func (s *Server) takeIn(ctx context.Context, p parcel) ([]arrival, error) {
 	}
 	s.waiting.remove(answered)
 	spread := func() {
-		if p.session != nil {
-			p.session.notify(notice{spread: p.number})
+		if sent.session != nil {
+			sent.session.notify(notice{spread: sent.number})
 		}
 	}
 	if len(fresh) == 0 {
@@ -74,13 +74,13 @@ func (s *Server) takeIn(ctx context.Context, p parcel) ([]arrival, error) {
 
 // check returns an arrival for every instruction and a watch for each good
 // one. In a session, an empty instruction only keeps a place.
-func (s *Server) check(p parcel) ([]arrival, []*watch) {
-	absent := func(encoded []byte) bool { return len(encoded) == 0 && p.session != nil }
-	present := slices.DeleteFunc(slices.Clone(p.encoded), absent)
+func (s *Server) check(sent submission) ([]arrival, []*watch) {
+	absent := func(encoded []byte) bool { return len(encoded) == 0 && sent.session != nil }
+	present := slices.DeleteFunc(slices.Clone(sent.encoded), absent)
 	faults := s.backend.Ledger.Check(present, s.backend.Pool.Vouches(present))
 	height := s.backend.Ledger.Final().Height
-	arrivals, watches := make([]arrival, len(p.encoded)), make([]*watch, 0, len(faults))
-	for i, encoded := range p.encoded {
+	arrivals, watches := make([]arrival, len(sent.encoded)), make([]*watch, 0, len(faults))
+	for i, encoded := range sent.encoded {
 		if absent(encoded) {
 			continue
 		}
@@ -93,7 +93,7 @@ func (s *Server) check(p parcel) ([]arrival, []*watch) {
 			a.rejection = rejection(fault)
 			continue
 		}
-		watches = append(watches, &watch{name: nameOf(&a.instruction), encoded: encoded, session: p.session, slot: slot{p.number, uint32(i)}, since: height})
+		watches = append(watches, &watch{name: nameOf(&a.instruction), encoded: encoded, session: sent.session, slot: slot{sent.number, uint32(i)}, since: height})
 	}
 	return arrivals, watches
 }
@@ -110,12 +110,12 @@ func (s *Server) Submit(ctx context.Context, request *v1.SubmitRequest) (*v1.Sub
 	if err := cmp.Or(checkCount("instructions", len(request.Instructions)), s.serving()); err != nil {
 		return nil, err
 	}
-	release, err := s.reserve(request.WaitMs, len(request.Instructions))
+	release, err := s.reserve(ctx, request.WaitMs, len(request.Instructions))
 	if err != nil {
 		return nil, err
 	}
 	defer release()
-	arrivals, err := s.takeIn(ctx, parcel{encoded: request.Instructions})
+	arrivals, err := s.admit(ctx, submission{encoded: request.Instructions})
 	if err != nil {
 		return nil, overloaded(err.Error())
 	}

@@ -7,7 +7,6 @@ import (
 	"io"
 	"net"
 	"net/http"
-	"runtime"
 	"strings"
 	"testing"
 	"time"
@@ -30,6 +29,11 @@ func stranger(d *desk) *net.Dialer {
 	return dialer
 }
 
+func (d *desk) fromElsewhere() tidewaterv1connect.DeskServiceClient {
+	transport := &http.Transport{DialContext: stranger(d).DialContext, TLSClientConfig: &tls.Config{InsecureSkipVerify: true}, ForceAttemptHTTP2: true}
+	return tidewaterv1connect.NewDeskServiceClient(&http.Client{Transport: transport}, "https://"+d.Nodes[0].Address, connect.WithGRPC())
+}
+
 func settles(ctx context.Context, node tidewaterv1connect.DeskServiceClient) error {
 	stream, err := node.Settle(ctx)
 	if err == nil {
@@ -42,8 +46,7 @@ func settles(ctx context.Context, node tidewaterv1connect.DeskServiceClient) err
 
 func TestAStrangersIdleStreamsShutNoDeskOut(t *testing.T) {
 	d := newDesk(t)
-	transport := &http.Transport{DialContext: stranger(d).DialContext, TLSClientConfig: &tls.Config{InsecureSkipVerify: true}, ForceAttemptHTTP2: true}
-	hog := tidewaterv1connect.NewDeskServiceClient(&http.Client{Transport: transport}, "https://"+d.Nodes[0].Address, connect.WithGRPC())
+	hog := d.fromElsewhere()
 	var err error
 	for err == nil {
 		err = settles(d.ctx, hog)
@@ -95,10 +98,7 @@ func TestUnfinishedRequestsHoldLittleMemory(t *testing.T) {
 		go web.Post("https://"+d.Nodes[0].Address+"/tidewater.v1.DeskService/Submit", "application/proto", body)
 		sender.Write(begun)
 	}
-	runtime.GC()
-	runtime.GC() // which empties the pools of buffers
-	var memory runtime.MemStats
-	if runtime.ReadMemStats(&memory); memory.HeapAlloc > most {
-		t.Errorf("%d MiB are in use", memory.HeapAlloc>>20)
+	if held := heapInUse(); held > most {
+		t.Errorf("%d MiB are in use", held>>20)
 	}
 }

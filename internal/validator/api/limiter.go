@@ -1,0 +1,196 @@
+package api
+
+import (
+	"context"
+	"crypto/tls"
+	"net"
+	"net/netip"
+	"runtime"
+	"slices"
+	"sync"
+
+	"golang.org/x/sync/semaphore"
+)
+
+// Most calls need no key, so callers can be told apart only by their addresses.
+// A fixed limit for each address would be too low for a firm behind one gateway, or
+// too high to stop anyone. So nobody is limited while there is room. When there is
+// none, the address that holds the most loses a connection to make room, or, if it
+// is the one asking, is refused.
+
+// A connection is one caller's socket.
+type connection struct {
+	net.Conn
+	address netip.Prefix
+	// checking is shared by an address's connections: see Server.awaitTurn.
+	checking *semaphore.Weighted
+	// counted is its share of the limit on connections.
+	counted *claim
+}
+
+// addressOf counts an IPv6 network as one address, since whoever has one has 2^64.
+func addressOf(socket net.Conn) netip.Prefix {
+	remote, _ := netip.ParseAddrPort(socket.RemoteAddr().String()) // Callers with no address count as one.
+	address := remote.Addr().Unmap()
+	prefix, _ := address.Prefix(min(address.BitLen(), 64))
+	return prefix
+}
+
+func (c *connection) Close() error {
+	c.counted.release()
+	return c.Conn.Close()
+}
+
+// A limiter shares one resource among addresses: connections, streams, calls or bytes.
+type limiter struct {
+	mutex   sync.Mutex
+	free    int
+	holders map[netip.Prefix]holder
+}
+
+// A holder is what one address has. Its claims are oldest first, and none is empty.
+type holder struct {
+	total  int
+	claims []*claim
+}
+
+// A claim is the part of a limiter's resource that one call or connection has.
+type claim struct {
+	limiter    *limiter
+	connection *connection
+	amount     int
+}
+
+func newLimiter(capacity int) *limiter {
+	return &limiter{free: capacity, holders: map[netip.Prefix]holder{}}
+}
+
+// claim returns an empty claim.
+func (l *limiter) claim(by *connection) *claim { return &claim{limiter: l, connection: by} }
+
+// grow fails if there is no room, and no other address has more than this one would.
+func (c *claim) grow(amount int) bool {
+	l, address := c.limiter, c.connection.address
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	for l.free < amount {
+		if !l.evictAbove(l.holders[address].total + amount) {
+			return false
+		}
+	}
+	if amount > 0 {
+		own := l.holders[address]
+		if c.amount == 0 {
+			own.claims = append(own.claims, c)
+		}
+		c.amount, own.total, l.free = c.amount+amount, own.total+amount, l.free-amount
+		l.holders[address] = own
+	}
+	return true
+}
+
+// release empties the claim, which may then grow again.
+func (c *claim) release() {
+	c.limiter.mutex.Lock()
+	defer c.limiter.mutex.Unlock()
+	c.limiter.empty(c)
+}
+
+// evictAbove takes the newest claim of the largest holder, if that holds more than the
+// given total. It closes the connection, which ends a call whatever it is waiting for.
+func (l *limiter) evictAbove(total int) bool {
+	var largest holder
+	for _, other := range l.holders {
+		if other.total > largest.total {
+			largest = other
+		}
+	}
+	if largest.total <= total {
+		return false
+	}
+	newest := largest.claims[len(largest.claims)-1]
+	newest.connection.Conn.Close()
+	l.empty(newest)
+	return true
+}
+
+func (l *limiter) empty(c *claim) {
+	if c.amount == 0 {
+		return
+	}
+	address := c.connection.address
+	own := l.holders[address]
+	own.claims = slices.DeleteFunc(own.claims, func(other *claim) bool { return other == c })
+	own.total, l.free, c.amount = own.total-c.amount, l.free+c.amount, 0
+	l.holders[address] = own
+	if own.total == 0 {
+		delete(l.holders, address)
+	}
+}
+
+// anyFrom returns a connection of an address that holds something, or nil.
+func (l *limiter) anyFrom(address netip.Prefix) *connection {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if claims := l.holders[address].claims; len(claims) > 0 {
+		return claims[0].connection
+	}
+	return nil
+}
+
+// A limitedListener closes the connections for which there is no room.
+type limitedListener struct {
+	net.Listener
+	connections *limiter
+}
+
+func (l limitedListener) Accept() (net.Conn, error) {
+	for {
+		socket, err := l.Listener.Accept()
+		if err != nil {
+			return nil, err
+		}
+		c := &connection{Conn: socket, address: addressOf(socket), checking: newCheckers()}
+		if earlier := l.connections.anyFrom(c.address); earlier != nil {
+			c.checking = earlier.checking
+		}
+		c.counted = l.connections.claim(c)
+		if c.counted.grow(1) {
+			return c, nil
+		}
+		socket.Close()
+	}
+}
+
+type connectionKey struct{}
+
+func withConnection(ctx context.Context, socket net.Conn) context.Context {
+	if encrypted, ok := socket.(*tls.Conn); ok {
+		socket = encrypted.NetConn()
+	}
+	return context.WithValue(ctx, connectionKey{}, socket)
+}
+
+func connectionOf(ctx context.Context) *connection { return ctx.Value(connectionKey{}).(*connection) }
+
+// newCheckers leaves half of the cores to voting.
+func newCheckers() *semaphore.Weighted {
+	return semaphore.NewWeighted(int64(max(runtime.GOMAXPROCS(0)/2, 1)))
+}
+
+// awaitTurn queues for checking signatures. An address's calls first queue among
+// themselves, so a thousand submissions of forgeries delay a desk no more than a few.
+func (s *Server) awaitTurn(ctx context.Context) (release func(), err error) {
+	own := connectionOf(ctx).checking
+	if err := own.Acquire(ctx, 1); err != nil {
+		return nil, err
+	}
+	if err := s.checking.Acquire(ctx, 1); err != nil {
+		own.Release(1)
+		return nil, err
+	}
+	return func() {
+		s.checking.Release(1)
+		own.Release(1)
+	}, nil
+}

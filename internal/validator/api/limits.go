@@ -1,0 +1,96 @@
+package api
+
+import (
+	"time"
+
+	"github.com/tidewater-clearing/tidewater/instruction"
+)
+
+// The package's timers.
+const (
+	// slowCaller is how long a caller may take to send a request, once begun, or to
+	// read a message. A megabyte in that time is a slow link, but not an idle one.
+	slowCaller = 10 * time.Second
+	// maxWait is the longest that a call may ask to wait for receipts. It outlasts the
+	// promised confirmation several times over, and proxies seldom allow more.
+	maxWait = time.Minute
+	// idleTimeout closes a connection that has no call. It is longer than the usual
+	// HTTP clients keep one, so they close it first and never write to a closed one.
+	idleTimeout = 2 * time.Minute
+	// overloadPause is how long an overloaded node asks callers to stay away. Several
+	// retries fit in one block interval, so they soon find the room that a block makes.
+	overloadPause = 500 * time.Millisecond
+	// catchUpPause is the same for a node that is behind, which takes longer to pass.
+	catchUpPause = time.Second
+)
+
+// What all callers together may have in progress. Each is shared by a limiter.
+const (
+	maxConnections = 2048
+	// Streams, other calls and pages are bounded apart, so that none starves the others.
+	maxStreams = 1024
+	maxCalls   = 512
+	maxPages   = 64
+	// maxHeldBytes bounds the requests being read or worked on, and the answers being
+	// made or sent. It counts them as protobuf, and in memory they take a few times that.
+	maxHeldBytes = 64 << 20
+	// itemBytes is counted for each instruction or ref of a request, however short, for
+	// its decoded form and its status.
+	itemBytes = 256
+)
+
+// Waiting for outcomes.
+const (
+	// maxAwaited bounds the instructions that calls look up again at every block.
+	maxAwaited = 16384
+	// maxWaitingCalls leaves room for calls that don't wait.
+	maxWaitingCalls = maxCalls / 2
+	// maxWatches bounds the instructions that this node knows to be pending.
+	maxWatches = 1 << 18
+	// maxWatchesOfOne keeps one member, or copies of one instruction, from taking them all.
+	maxWatchesOfOne = maxWatches / 8
+	// A watch is forgotten after watchLife heights, since an instruction can fail
+	// to get any outcome, say if its key is replaced. Clients resend far sooner.
+	watchLife = 128
+)
+
+// One request.
+const (
+	maxHeaderBytes  = 16 << 10
+	maxRequestBytes = 1 << 20
+	maxRequestItems = 1024
+	// An empty element takes two bytes, and 24 once decoded, so they are counted
+	// first. In JSON the commas stand for them, though a ref may be all commas.
+	maxFields = 2 * maxRequestItems
+	maxCommas = maxFields + maxRequestItems*instruction.MaxRefLength
+	// maxUnreadBytes is HTTP/2's window: what a connection may send that no handler has
+	// read yet. Over a round trip of 100 ms it carries 17,000 instructions a second.
+	maxUnreadBytes = 256 << 10
+	// maxFrameBytes is the least that HTTP/2 allows. Each connection keeps a buffer of it.
+	maxFrameBytes = 16 << 10
+)
+
+// One answer, or one message of a stream.
+const (
+	positionsPerPage = 8192
+	unmatchedPerPage = 2048
+	evidencePerPage  = 256
+	blocksPerPage    = 256
+	// maxPageBytes ends a page of blocks early, since one proof can have megabytes.
+	maxPageBytes = 512 << 10
+	// receiptsPerMessage lets a desk verify a block's first receipts while the
+	// rest are on their way, and acknowledgements get in between.
+	receiptsPerMessage = 512
+)
+
+// How far the reader of a stream may fall behind before it loses the stream.
+const (
+	// maxReports is for WatchBlocks.
+	maxReports = 256
+	// maxUnsentBlocks is for Settle, which keeps each block's outcomes in memory until
+	// it has sent them. Sessions share the blocks, so this bounds all of them together.
+	maxUnsentBlocks = 64
+	// maxNotices is for Settle too. After a stall, the pool may report this many
+	// submissions as spread in one go.
+	maxNotices = 1 << 16
+)

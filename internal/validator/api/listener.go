@@ -1,0 +1,190 @@
+package api
+
+import (
+	"context"
+	"errors"
+	"io"
+	"log"
+	"net"
+	"net/http"
+	"time"
+
+	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/tidewater-clearing/tidewater/proto/tidewater/v1/tidewaterv1connect"
+)
+
+// Every listener of a node gets its server from newHTTPServer, and every route
+// passes through limitPages or limitCalls. So a new route is bounded in its body,
+// its time and its number without doing anything about it.
+
+// newHTTPServer gives each request slowCaller to arrive and as long to be answered.
+// A handler that needs more must ask for it.
+func newHTTPServer(ctx context.Context, handler http.Handler) *http.Server {
+	return &http.Server{
+		Handler:                      handler,
+		BaseContext:                  func(net.Listener) context.Context { return ctx },
+		ConnContext:                  withConnection,
+		ReadTimeout:                  slowCaller,
+		WriteTimeout:                 slowCaller,
+		IdleTimeout:                  idleTimeout,
+		MaxHeaderBytes:               maxHeaderBytes,
+		HTTP2:                        &http.HTTP2Config{MaxReadFrameSize: maxFrameBytes, MaxReceiveBufferPerConnection: maxUnreadBytes},
+		DisableGeneralOptionsHandler: true,
+		ErrorLog:                     log.New(io.Discard, "", 0), // or any stranger's handshake could fill the log
+	}
+}
+
+// ServePages serves routes that take no body, over plain HTTP, until ctx ends.
+func ServePages(ctx context.Context, listener net.Listener, pages http.Handler) error {
+	server := newHTTPServer(ctx, limitPages(pages))
+	defer context.AfterFunc(ctx, func() { server.Close() })()
+	if err := server.Serve(limitedListener{listener, newLimiter(maxConnections)}); !errors.Is(err, http.ErrServerClosed) {
+		return err
+	}
+	return nil
+}
+
+// limitPages guards the routes outside the schema: the console, health, metrics and
+// profiles. It refuses any body, since merely asking net/http for a form's value
+// would save that body to disk.
+func limitPages(pages http.Handler) http.Handler {
+	inProgress := newLimiter(maxPages)
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.ContentLength != 0 {
+			w.Header().Set("Connection", "close")
+			http.Error(w, "this route takes no body", http.StatusRequestEntityTooLarge)
+			return
+		}
+		counted := inProgress.claim(connectionOf(r.Context()))
+		if !counted.grow(1) {
+			http.Error(w, "too many requests in progress", http.StatusTooManyRequests)
+			return
+		}
+		defer counted.release()
+		pages.ServeHTTP(w, r)
+	})
+}
+
+// limitCalls bounds the schema's calls in progress, and the memory and time that each takes.
+func (s *Server) limitCalls(service http.Handler) http.Handler {
+	errorWriter := connect.NewErrorWriter()
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if !s.open.TryRLock() {
+			return // Its connection is closed.
+		}
+		defer s.open.RUnlock()
+		from, inProgress := connectionOf(r.Context()), s.streams
+		c := &call{ResponseController: http.NewResponseController(w), ReadCloser: r.Body, held: s.bytes.claim(from)}
+		defer c.held.release()
+		switch r.URL.Path {
+		case tidewaterv1connect.DeskServiceSettleProcedure:
+			c.manyRequests = true
+			c.SetReadDeadline(time.Time{})
+			c.SetWriteDeadline(time.Time{})
+		case tidewaterv1connect.DeskServiceWatchBlocksProcedure, tidewaterv1connect.DeskServiceWatchOutcomesProcedure:
+			c.SetWriteDeadline(time.Time{})
+		default:
+			inProgress = s.calls
+			c.SetWriteDeadline(time.Now().Add(maxWait + 2*slowCaller))
+		}
+		writer := &promptWriter{ResponseWriter: w, control: c.ResponseController}
+		defer writer.begin() // for what net/http has yet to flush
+		counted := inProgress.claim(from)
+		if !counted.grow(1) {
+			errorWriter.Write(writer, r, overloaded("too many calls in progress"))
+			return
+		}
+		defer counted.release()
+		r = r.WithContext(context.WithValue(r.Context(), callKey{}, c))
+		r.Body = c
+		service.ServeHTTP(writer, r)
+	})
+}
+
+// A call is what a handler needs of the layer below the schema. It is also the
+// request's body, so that it can count what arrives.
+type call struct {
+	*http.ResponseController
+	io.ReadCloser
+	// held is the call's share of maxHeldBytes.
+	held *claim
+	// manyRequests says that the caller may be silent between one request and the next.
+	manyRequests bool
+	// received is the size so far of the request that is being read.
+	received int
+}
+
+type callKey struct{}
+
+func callOf(ctx context.Context) *call { return ctx.Value(callKey{}).(*call) }
+
+func (c *call) Read(into []byte) (int, error) {
+	const framing = 5 // the flags and length before each message of a stream
+	if c.received > maxRequestBytes+framing {
+		return 0, connect.NewError(connect.CodeResourceExhausted, errTooLarge)
+	}
+	read, err := c.ReadCloser.Read(into)
+	if c.manyRequests && c.received == 0 && read > 0 {
+		c.SetReadDeadline(time.Now().Add(slowCaller))
+	}
+	c.received += read
+	if !c.held.grow(read) {
+		return 0, noMemory()
+	}
+	return read, err
+}
+
+// endRequest is for when one of a stream's many requests has been read in full.
+func (c *call) endRequest() {
+	c.received = 0
+	c.SetReadDeadline(time.Time{})
+}
+
+// A promptWriter gives the caller slowCaller to read each answer or message.
+type promptWriter struct {
+	http.ResponseWriter
+	control *http.ResponseController
+	writing bool
+}
+
+func (w *promptWriter) begin() {
+	if !w.writing {
+		w.control.SetWriteDeadline(time.Now().Add(slowCaller))
+		w.writing = true
+	}
+}
+
+func (w *promptWriter) Write(data []byte) (int, error) {
+	w.begin()
+	return w.ResponseWriter.Write(data)
+}
+
+// Flush ends a stream's message, after which the node may be silent for any time.
+func (w *promptWriter) Flush() {
+	w.begin()
+	w.control.Flush()
+	w.control.SetWriteDeadline(time.Time{})
+	w.writing = false
+}
+
+// hold counts bytes against maxHeldBytes until the call's answer has been sent.
+func hold(ctx context.Context, bytes int) error {
+	if !callOf(ctx).held.grow(bytes) {
+		return noMemory()
+	}
+	return nil
+}
+
+// holdAndSend counts a stream's message against maxHeldBytes while it is being sent.
+func holdAndSend[Message proto.Message](ctx context.Context, send func(Message) error, message Message) error {
+	sending := callOf(ctx).held.limiter.claim(connectionOf(ctx))
+	if !sending.grow(proto.Size(message)) {
+		return noMemory()
+	}
+	defer sending.release()
+	return send(message)
+}
+
+func noMemory() error { return overloaded("calls in progress hold too much memory") }

@@ -1,0 +1,222 @@
+package ledger
+
+import (
+	"cmp"
+	"encoding/binary"
+	"errors"
+	"maps"
+	"math"
+	"slices"
+	"strings"
+
+	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/wire"
+)
+
+// A member's positions can run to millions, so they are listed a page at a time.
+// The pages of one listing must all be as of one block, or a transfer between two of
+// them could show twice or not at all. So a first page that is not the last marks its
+// block's layer, which then stays for listingLife heights, and later pages are read
+// as of that layer. Nothing is kept for any one caller, so a thousand listings cost
+// no more memory than one.
+
+// listingLife is about half a minute's worth of heights.
+const listingLife = 32
+
+var (
+	// ErrListingExpired means that a listing's block is too old to be continued.
+	ErrListingExpired = errors.New("this node no longer has the listing's height: start again from the first page")
+
+	errBadToken = errors.New("is not one that this node gave out")
+)
+
+// A Listing asks for one page of a member's positions or unmatched instructions.
+type Listing struct {
+	Member uint64
+	// Only, if not nil, is the one account to list, or the one counterparty.
+	Only *uint64
+	// Token is empty for the first page, and otherwise the Next of the page before.
+	Token []byte
+	Limit int
+}
+
+// A Page is part of a listing, as of the block that was final at its first page.
+type Page[Item any] struct {
+	Height uint64
+	Items  []Item
+	// Next is empty on the last page. Only that says so, since any page may be short.
+	Next []byte
+}
+
+// A bookmark is what a token holds: where the next page starts. Positions use from,
+// and unmatched instructions use arrival.
+type bookmark struct {
+	from    position
+	arrival uint64
+}
+
+// resume finds the layer of a listing, and keeps it until finish.
+func (l *Ledger) resume(token []byte) (at *layer, start bookmark, err error) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	at = l.layers[l.final]
+	if len(token) > 0 {
+		r := wire.NewReader(token)
+		height := r.Uvarint()
+		start = bookmark{position{r.Uvarint(), r.Uint32()}, r.Uvarint()}
+		if r.Finish() != nil {
+			return nil, start, errBadToken
+		}
+		index := slices.IndexFunc(l.layers, func(old *layer) bool { return old.height == height && l.isListed(old) })
+		if index < 0 {
+			return nil, start, ErrListingExpired
+		}
+		at = l.layers[index]
+	}
+	at.snapshots++
+	return at, start, nil
+}
+
+// finish returns the token of the next page, if there is one.
+func (l *Ledger) finish(at *layer, next *bookmark) (token []byte) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if next != nil {
+		at.listed = true
+		token = binary.AppendUvarint(binary.AppendUvarint(nil, at.height), next.from.account)
+		token = binary.AppendUvarint(binary.BigEndian.AppendUint32(token, next.from.asset), next.arrival)
+	}
+	at.snapshots--
+	l.trim()
+	return token
+}
+
+// isListed reports whether a listing may still come back for a layer.
+func (l *Ledger) isListed(old *layer) bool {
+	return old.listed && old.height+listingLife >= l.layers[l.final].height
+}
+
+// Holding is a quantity of one asset in one account.
+type Holding struct {
+	Account  instruction.Account
+	Asset    string
+	Quantity uint64
+}
+
+// ListPositions lists non-zero positions by account. Within a page they are then by
+// asset, but an account's assets may be spread over pages in any order.
+func (l *Ledger) ListPositions(listing Listing) (Page[Holding], error) {
+	at, start, err := l.resume(listing.Token)
+	if err != nil {
+		return Page[Holding]{}, err
+	}
+	wanted := span{start.from, position{math.MaxUint64, unknownAsset}}
+	if only := listing.Only; only != nil {
+		wanted.end.account = *only
+		if start.from.account < *only {
+			wanted.from = position{account: *only}
+		}
+	}
+	entries, read := l.entriesAt(at, listing.Member, wanted, listing.Limit)
+	var next *bookmark
+	if read != wanted {
+		next = &bookmark{from: read.end}
+	}
+	return Page[Holding]{at.height, holdings(listing.Member, entries, at.assets), l.finish(at, next)}, nil
+}
+
+// A span is the positions from one up to, but not including, another.
+type span struct{ from, end position }
+
+func (s span) contains(p position) bool { return p.precedes(s.from) == 0 && p.precedes(s.end) != 0 }
+
+// cut keeps the first of some entries, and ends the span before the others.
+func (s *span) cut(entries []entry, limit int) []entry {
+	if len(entries) > limit {
+		s.end, entries = entries[limit].position, entries[:limit]
+	}
+	return entries
+}
+
+// entriesAt returns the first entries of a span as they were after a layer's block, and
+// the part of the span that they cover. It copies the current ones, and then takes back
+// the later blocks' changes. That can be slow, so execution doesn't wait for it.
+func (l *Ledger) entriesAt(at *layer, member uint64, within span, limit int) ([]entry, span) {
+	index, known := at.members.index(member)
+	if !known {
+		return nil, within
+	}
+	l.mutex.Lock()
+	entries := within.cut(l.books[index].read(within, limit), limit)
+	var later []undoLog
+	for i := len(l.layers) - 1; l.layers[i] != at; i-- {
+		later = append(later, l.layers[i].undo)
+	}
+	l.mutex.Unlock()
+
+	earlier := map[position]uint64{}
+	for _, undo := range later {
+		for p, before := range undo.overwritten(index) {
+			if within.contains(p) {
+				earlier[p] = before
+			}
+		}
+	}
+	entries = slices.DeleteFunc(entries, func(e entry) bool { _, changed := earlier[e.position]; return changed })
+	maps.DeleteFunc(earlier, func(_ position, quantity uint64) bool { return quantity == 0 })
+	for p, quantity := range earlier {
+		entries = append(entries, entry{p, quantity})
+	}
+	slices.SortFunc(entries, func(a, b entry) int { return a.precedes(b.position) - b.precedes(a.position) })
+	entries = within.cut(entries, limit)
+	return entries, within
+}
+
+func holdings(member uint64, entries []entry, known *assets) []Holding {
+	holdings := make([]Holding, len(entries))
+	names := map[uint32]string{}
+	for i, e := range entries {
+		if names[e.asset] == "" {
+			names[e.asset] = assetName(known.codes[e.asset])
+		}
+		holdings[i] = Holding{instruction.Account{Member: member, Number: e.account}, names[e.asset], e.quantity}
+	}
+	slices.SortFunc(holdings, func(a, b Holding) int {
+		return cmp.Or(cmp.Compare(a.Account.Number, b.Account.Number), strings.Compare(a.Asset, b.Asset))
+	})
+	return holdings
+}
+
+// ListUnmatched lists, oldest first, the bodies of the waiting instructions that the
+// member sent or is asked to match.
+func (l *Ledger) ListUnmatched(listing Listing) (Page[[]byte], error) {
+	at, start, err := l.resume(listing.Token)
+	if err != nil {
+		return Page[[]byte]{}, err
+	}
+	found := slices.DeleteFunc(at.unmatched.concerning(listing.Member), func(w *waiting) bool {
+		other := w.counterparty
+		if other == listing.Member {
+			other = w.sender
+		}
+		return w.arrival < start.arrival || listing.Only != nil && other != *listing.Only
+	})
+	bodies := inOrderOfArrival(found)
+	var next *bookmark
+	if len(found) > listing.Limit {
+		bodies, next = slices.Clone(bodies[:listing.Limit]), &bookmark{arrival: found[listing.Limit].arrival}
+	}
+	return Page[[]byte]{at.height, bodies, l.finish(at, next)}, nil
+}
+
+// Positions returns all of a member's final positions at once, and their height.
+func (l *Ledger) Positions(member uint64) (uint64, []Holding) {
+	page, _ := l.ListPositions(Listing{Member: member, Limit: math.MaxInt}) // Only a token can be wrong.
+	return page.Height, page.Items
+}
+
+// Unmatched returns all that ListUnmatched would, at once, and its height.
+func (l *Ledger) Unmatched(member uint64) (uint64, [][]byte) {
+	page, _ := l.ListUnmatched(Listing{Member: member, Limit: math.MaxInt}) // Only a token can be wrong.
+	return page.Height, page.Items
+}
