@@ -43,6 +43,11 @@ var ErrClosed = errors.New("the client is closed")
 // asked no longer have the receipt. One that keeps the archive does.
 var ErrPruned = errors.New("the outcome is final, but its block has been pruned: ask a node that keeps the archive")
 
+// ErrDisputed means that some nodes rejected an instruction, others said that it has an
+// outcome which they have pruned, and neither side has the stake to be believed. Ask
+// a node that keeps the archive, or mend the instruction and send it under the same ref.
+var ErrDisputed = errors.New("the nodes disagree on whether it has an outcome")
+
 // A Node is a validator's API.
 type Node struct {
 	// Address is https://host:port, or just host:port.
@@ -208,7 +213,7 @@ func Via(n int) SubmitOption {
 // once, on one of the client's goroutines, which done must not hold up.
 //
 // done gets a verified receipt for the same sender, ref and terms; or a
-// *RejectedError or ErrPruned; or, if ctx or the client ends first, an error
+// *RejectedError, ErrPruned or ErrDisputed; or, if ctx or the client ends first, an error
 // that leaves the outcome open. The client never gives up by itself.
 func (c *Client) Submit(ctx context.Context, in *instruction.Instruction, done func(*receipt.Receipt, error), options ...SubmitOption) error {
 	if fault := in.Validate(); fault != nil {

@@ -145,3 +145,46 @@ func TestAHugeMessageIsNotDecoded(t *testing.T) {
 		return connect.CodeOf(c.lastFailure) == connect.CodeResourceExhausted
 	})
 }
+
+var falsePruning = lie{
+	request: func(request *v1.SettleRequest) { request.Instructions = nil },
+	response: func(response *v1.SettleResponse) {
+		if acknowledgement := response.GetAcknowledgement(); acknowledgement != nil {
+			acknowledgement.Pruned = []uint32{0}
+		}
+	},
+}
+
+func TestOneLiarCannotTurnARejectionIntoAFinalOutcome(t *testing.T) {
+	t.Parallel()
+	// Three honest nodes are over a third of stake among seven, but not among twenty-two.
+	for validators, want := range map[int]func(error) bool{
+		7:  func(err error) bool { return errors.As(err, new(*RejectedError)) },
+		22: func(err error) bool { return errors.Is(err, ErrDisputed) },
+	} {
+		chain := apitest.Start(t, validators)
+		chain.Run(testInterval)
+		c := warmClient(t, chain, append(nodesOf(chain)[:3], startLiar(t, chain, 3, falsePruning)))
+		for ref := range 4 {
+			in := chain.Transfer(ref, 1)
+			in.To.Member = 999
+			if _, err := c.Transfer(testContext(t), in, ledgertest.Signer(1, 0)); !want(err) {
+				t.Errorf("of %d validators: %v", validators, err)
+			}
+		}
+	}
+}
+
+func TestOneLiarCannotCallARefFinalWhileTheOthersFail(t *testing.T) {
+	t.Parallel()
+	chain := apitest.Start(t, 7)
+	forged := lie{status: func(status *v1.InstructionStatus) { status.Stage, status.Receipt = v1.Stage_STAGE_FINAL, []byte("x") }}
+	pruned := lie{status: func(status *v1.InstructionStatus) {
+		time.Sleep(100 * time.Millisecond) // to have the last word
+		status.Stage = v1.Stage_STAGE_FINAL
+	}}
+	c := warmClient(t, chain, []Node{startLiar(t, chain, 0, forged), startLiar(t, chain, 1, pruned)})
+	if _, err := c.Status(testContext(t), ledgertest.Signer(1, 0), "never sent"); err == nil || errors.Is(err, ErrPruned) {
+		t.Errorf("got %v", err)
+	}
+}

@@ -357,17 +357,9 @@ func TestOnlyGenesisValidatorsAreHeard(t *testing.T) {
 
 func TestAPrunedReceiptIsSoughtElsewhereAndNeverCalledRejected(t *testing.T) {
 	t.Parallel()
-	pruned := lie{
-		request: func(request *v1.SettleRequest) { request.Instructions = nil },
-		response: func(response *v1.SettleResponse) {
-			if acknowledgement := response.GetAcknowledgement(); acknowledgement != nil {
-				acknowledgement.Pruned = []uint32{0}
-			}
-		},
-	}
 	chain := apitest.Start(t, 7)
 	chain.Run(testInterval)
-	nodes := []Node{startLiar(t, chain, 1, pruned), startLiar(t, chain, 2, pruned)}
+	nodes := []Node{startLiar(t, chain, 1, falsePruning), startLiar(t, chain, 2, falsePruning)}
 	if _, err := warmClient(t, chain, nodes).Transfer(testContext(t), chain.Transfer("old", 1)); !errors.Is(err, ErrPruned) {
 		t.Errorf("with no archive: %v", err)
 	}

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -35,12 +36,15 @@ func (c *Client) onObjections(l *link, p *parcel, objections map[uint32]error) (
 	return answers, nil
 }
 
-// object notes that a node will not answer an item. If any node says that it
-// has an outcome, it is never called rejected.
+// object notes that a node will not answer an item. It keeps the latest rejection.
 func (p *parcel) object(l *link, it *item, objection error) {
 	it.objectors.Add(l.validator)
-	if it.objection != ErrPruned {
+	if objection == ErrPruned {
+		it.objection = cmp.Or(it.objection, objection)
+		it.pruners.Add(l.validator)
+	} else {
 		it.objection = objection
+		it.rejecters.Add(l.validator)
 	}
 	if h := p.copyAt(l); h != nil {
 		h.refused = true
@@ -56,7 +60,7 @@ func (c *Client) verdict(p *parcel, it *item) error {
 		return nil
 	}
 	untried := func(l *link) bool { return l.standing > failing && !p.tried.Has(l.validator) }
-	if !c.includesHonest(it.objectors) && slices.ContainsFunc(c.links, untried) {
+	if !c.includesHonest(it.rejecters) && !c.includesHonest(it.pruners) && slices.ContainsFunc(c.links, untried) {
 		return nil
 	}
 	for _, h := range p.copies {
@@ -64,10 +68,21 @@ func (c *Client) verdict(p *parcel, it *item) error {
 			return nil
 		}
 	}
-	if rejection, ok := errors.AsType[*RejectedError](it.objection); ok {
-		rejection.Nodes = it.objectors.Len()
+	return c.weigh(it)
+}
+
+// weigh says what credible objectors have agreed on. If they differ, only a side
+// that must include an honest validator is believed: a liar could be on either.
+func (c *Client) weigh(it *item) error {
+	rejection, rejected := errors.AsType[*RejectedError](it.objection)
+	if !rejected || c.includesHonest(it.pruners) {
+		return ErrPruned
 	}
-	return it.objection
+	if it.pruners.Len() > 0 && !c.includesHonest(it.rejecters) {
+		return fmt.Errorf("%w: %d have pruned it, and %d say %s: %s", ErrDisputed, it.pruners.Len(), it.rejecters.Len(), rejection.Field, rejection.Problem)
+	}
+	rejection.Nodes = it.rejecters.Len()
+	return rejection
 }
 
 // credible reports whether so many nodes can be taken at their word. Failing an

@@ -49,6 +49,8 @@ type item struct {
 
 	objectors stake.Set
 	objection error // a *RejectedError, or ErrPruned
+	// The objectors, by what they said.
+	rejecters, pruners stake.Set
 }
 
 // A route says which node gets a parcel's first copy.

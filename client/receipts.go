@@ -99,7 +99,7 @@ func (c *Client) accept(answers []answer, claim claim, now time.Time) []answer {
 		return answers
 	}
 	for _, l := range c.links {
-		if l.serving && claim.item.objectors.Has(l.validator) && claim.item.objection != ErrPruned {
+		if l.serving && claim.item.rejecters.Has(l.validator) {
 			l.node.suspect(now)
 		}
 	}
