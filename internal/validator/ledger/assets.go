@@ -8,11 +8,8 @@ import (
 	"github.com/tidewater-clearing/tidewater/genesis"
 )
 
-// maxAssets bounds the bonds and currencies that ever exist.
-const maxAssets = 1<<20 - 1
-
 // unknownAsset is an index that no asset has, so nobody holds any of it.
-const unknownAsset = maxAssets
+const unknownAsset = 1<<20 - 1
 
 // assets numbers the bonds and currencies in the order of their creation.
 type assets struct {

@@ -2,17 +2,9 @@ package ledger
 
 import (
 	"iter"
-	"math"
 	"math/bits"
 	"slices"
 	"sort"
-)
-
-const (
-	// MaxPosition is the most of one asset that one account can hold.
-	MaxPosition = math.MaxInt64
-	// maxPositions bounds one member's non-zero positions.
-	maxPositions = 1 << 24
 )
 
 // position names a quantity within a book.

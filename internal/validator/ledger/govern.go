@@ -18,7 +18,7 @@ func (x *execution) admit(p *prepared) instruction.Outcome {
 	switch {
 	case x.members.find(p.Subject) != nil:
 		return instruction.AlreadyMember
-	case len(x.members.list) >= maxMembers:
+	case len(x.members.list) >= x.ledger.Limits.Members:
 		return instruction.LimitReached
 	}
 	x.ownMembers().add(member{id: p.Subject, keys: []instruction.Key{p.Key}})
@@ -41,7 +41,7 @@ func (x *execution) setSuspended(subject uint64, suspended bool) instruction.Out
 // for the suspension.
 func (x *execution) replaceKey(p *prepared) instruction.Outcome {
 	sender := x.ownMembers().find(p.By)
-	if len(sender.keys) >= maxKeyVersions {
+	if len(sender.keys) >= x.ledger.Limits.KeyVersions {
 		return instruction.LimitReached
 	}
 	sender.keys = append(slices.Clip(sender.keys), p.Key)

@@ -27,6 +27,9 @@ import (
 // Ledger is the positions, members and unmatched instructions after some
 // blocks, the newest of which may still be undone. It is safe for concurrent use.
 type Ledger struct {
+	// Limits start as the standard ones. A test may shrink them before the first block.
+	Limits Limits
+
 	roles genesis.Roles
 	// finalMembers lets signatures be checked while a block is being executed.
 	finalMembers atomic.Pointer[members]
@@ -91,7 +94,7 @@ type Effects struct {
 }
 
 func newLedger(roles genesis.Roles, height uint64, state registry, books []*book) *Ledger {
-	l := &Ledger{roles: roles, books: books}
+	l := &Ledger{Limits: standardLimits, roles: roles, books: books}
 	l.layers = []*layer{{height: height, registry: state}}
 	l.finalMembers.Store(state.members)
 	return l

@@ -70,18 +70,7 @@ type step struct {
 }
 
 func TestAgreesWithNaiveLedgerThroughForksAndRestarts(t *testing.T) {
-	seen := map[instruction.Outcome]int{}
-	for seed := range uint64(12) {
-		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
-			file, holdings, _ := world()
-			r := &trial{T: t, source: ledgertest.NewSource(seed), ledger: opened(), history: mapHistory{}, seen: seen}
-			r.steps = []step{r.step(0, newNaive(file, holdings), nil)}
-			for range 100 {
-				r.advance()
-				r.compareFinalState()
-			}
-		})
-	}
+	seen := runTrials(t, standardLimits)
 	for outcome := instruction.Settled; outcome.Known(); outcome++ {
 		if seen[outcome] == 0 && outcome != instruction.TooManyUnmatched && outcome != instruction.LimitReached {
 			t.Errorf("the trials never produced %q", outcome)
@@ -89,8 +78,47 @@ func TestAgreesWithNaiveLedgerThroughForksAndRestarts(t *testing.T) {
 	}
 }
 
+// Every founder starts with 15 positions, and there is room for one more member and one more asset.
+var tightLimits = Limits{Members: ledgertest.Founders + 1, Assets: 4, Positions: 16, KeyVersions: 3, Unmatched: 2}
+
+func TestEveryStateAtTheLimitsSurvivesACheckpoint(t *testing.T) {
+	if seen := runTrials(t, tightLimits); seen[instruction.LimitReached] == 0 || seen[instruction.TooManyUnmatched] == 0 {
+		t.Errorf("the trials never reached the limits: %v", seen)
+	}
+}
+
+// runTrials returns how often each outcome came up.
+func runTrials(t *testing.T, limits Limits) map[instruction.Outcome]int {
+	seen := map[instruction.Outcome]int{}
+	for seed := range uint64(12) {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			file, holdings, _ := world()
+			r := &trial{T: t, source: ledgertest.NewSource(seed), ledger: opened(), history: mapHistory{}, seen: seen}
+			r.ledger.Limits = limits
+			r.steps = []step{r.step(0, newNaive(file, holdings, limits), nil)}
+			for range 100 {
+				r.advance()
+				r.compareFinalState()
+			}
+		})
+	}
+	return seen
+}
+
+// restore returns the ledger that a step's snapshot holds.
+func (r *trial) restore(s step) *Ledger {
+	restored, err := Restore(s.naive.roles, s.height, bytes.NewReader(s.early), int64(len(s.early)))
+	if err != nil || !bytes.Equal(encode(restored.Snapshot()), s.early) {
+		r.Fatalf("the state at height %d does not survive a checkpoint: %v", s.height, err)
+	}
+	restored.Limits = s.naive.limits
+	return restored
+}
+
 func (r *trial) step(height uint64, state *naive, refs []Ref) step {
-	return step{height, state, refs, encode(r.ledger.Snapshot()), r.ledger.Snapshot()}
+	s := step{height, state, refs, encode(r.ledger.Snapshot()), r.ledger.Snapshot()}
+	r.restore(s)
+	return s
 }
 
 func (r *trial) finish(s step) {
@@ -124,10 +152,8 @@ func (r *trial) advance() {
 
 func (r *trial) restart() {
 	final := r.steps[0]
-	r.ledger = must.Get(Restore(final.naive.roles, final.height, bytes.NewReader(final.early), int64(len(final.early))))
-	if r.steps = []step{r.step(final.height, final.naive, nil)}; !bytes.Equal(r.steps[0].early, final.early) {
-		r.Fatal("a restored ledger writes another snapshot")
-	}
+	r.ledger = r.restore(final)
+	r.steps = []step{r.step(final.height, final.naive, nil)}
 }
 
 func (r *trial) apply() {
@@ -202,6 +228,58 @@ func TestUnmatchedInstructionsAreBoundedAndExpireInBoundedSteps(t *testing.T) {
 	} {
 		if got := tally(l, test.block); !maps.Equal(got, test.want) {
 			t.Errorf("block %d: got %v, want %v", i, got, test.want)
+		}
+	}
+}
+
+// Both credits of a DvP within one member open a position, and there is room for only one.
+func TestATradeWithinOneMemberRespectsItsLimit(t *testing.T) {
+	l := opened()
+	l.Limits.Positions = 17
+	issue := instruction.Instruction{Kind: instruction.Issue, Ref: "issue", Expiry: 10, By: 1,
+		To: instruction.Account{Number: 7}, ISIN: ledgertest.Bonds[2], Quantity: 2}
+	trade := instruction.Instruction{Kind: instruction.DVP, Ref: "trade", Expiry: 10,
+		From: issue.To, ISIN: issue.ISIN, Quantity: 1, Currency: "USD", Amount: 1}
+	got := tally(l, Block{Bodies: [][]byte{ledgertest.Body(issue, nil), ledgertest.Body(trade, nil)}})
+	if got[instruction.Settled] != 1 || got[instruction.LimitReached] != 1 || l.books[0].size != 16 {
+		t.Errorf("outcomes %v, and %d positions", got, l.books[0].size)
+	}
+}
+
+func TestAStateBeyondTheLimitsIsStillRestored(t *testing.T) {
+	l := opened()
+	l.Limits.KeyVersions *= 2
+	var block Block
+	for version := range uint64(standardLimits.KeyVersions) {
+		in := instruction.Instruction{Kind: instruction.ReplaceKey, Ref: fmt.Sprint(version), Expiry: 10, Key: ledgertest.Key(0, 1)}
+		block.Bodies = append(block.Bodies, ledgertest.Body(in, map[uint64]uint64{0: version}))
+	}
+	must.Get(l.Apply(block, mapHistory{}))
+	snapshot := encode(l.Snapshot())
+	restored, err := Restore(l.roles, 1, bytes.NewReader(snapshot), int64(len(snapshot)))
+	must.Succeed(t, err)
+	if member, _ := restored.Member(0); member.KeyVersion != uint64(standardLimits.KeyVersions) {
+		t.Errorf("key version %d", member.KeyVersion)
+	}
+}
+
+// Two of the operators 0, 1 and 3 must sign.
+func TestOperatorsCannotSuspendThemselvesBelowTheirThreshold(t *testing.T) {
+	l := opened()
+	for i, test := range []struct {
+		kind             instruction.Kind
+		subject, by, and uint64
+		settles          int
+	}{
+		{instruction.Suspend, 1, 0, 1, 0}, // 3 may have lost its key
+		{instruction.Suspend, 3, 0, 1, 1},
+		{instruction.Suspend, 1, 0, 1, 0},
+		{instruction.Suspend, 0, 0, 1, 0},
+		{instruction.Reinstate, 3, 0, 1, 1},
+	} {
+		in := instruction.Instruction{Kind: test.kind, Ref: fmt.Sprint(i), Expiry: 10, By: test.by, Subject: test.subject}
+		if got := tally(l, Block{Bodies: [][]byte{ledgertest.Body(in, nil, test.and)}}); got[instruction.Settled] != test.settles {
+			t.Errorf("step %d: %v", i, got)
 		}
 	}
 }

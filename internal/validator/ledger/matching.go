@@ -11,13 +11,9 @@ import (
 	"github.com/tidewater-clearing/tidewater/instruction"
 )
 
-const (
-	// MaxUnmatched bounds the instructions that one member may have waiting.
-	MaxUnmatched = 4096
-	// maxExpiriesPerBlock keeps a block's outcomes bounded. What is left over
-	// can no longer match, and expires in the next blocks.
-	maxExpiriesPerBlock = 8192
-)
+// maxExpiriesPerBlock keeps a block's outcomes bounded. What is left over can no
+// longer match, and expires in the next blocks.
+const maxExpiriesPerBlock = 8192
 
 // waiting is one side of a trade. It never changes.
 type waiting struct {
@@ -156,7 +152,7 @@ func (x *execution) match(p *prepared, body []byte) instruction.Outcome {
 		return outcome
 	}
 	sender := x.ownMembers().find(p.Sender())
-	if sender.unmatched >= MaxUnmatched {
+	if sender.unmatched >= x.ledger.Limits.Unmatched {
 		return instruction.TooManyUnmatched
 	}
 	sender.unmatched++

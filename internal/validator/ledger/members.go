@@ -8,11 +8,6 @@ import (
 	"github.com/tidewater-clearing/tidewater/instruction"
 )
 
-const (
-	maxMembers     = 1 << 16
-	maxKeyVersions = 1 << 10
-)
-
 // ErrKeyReplaced means that a signature was made with a key that its member has
 // since replaced.
 var ErrKeyReplaced error = &instruction.FieldError{Field: "signatures", Problem: "the key has been replaced"}
@@ -74,8 +69,22 @@ func (m *members) authorise(in *instruction.Instruction, roles *genesis.Roles) e
 			return &instruction.FieldError{Field: "signatures", Problem: fmt.Sprintf("member %d is not an operator in good standing", signer.id)}
 		}
 	}
-	if in.Kind.ByOperators() && len(in.Signatures) < int(roles.OperatorThreshold) {
-		return &instruction.FieldError{Field: "signatures", Problem: fmt.Sprintf("%d operators must sign", roles.OperatorThreshold)}
+	if in.Kind.ByOperators() {
+		return checkThreshold(in, int(roles.OperatorThreshold))
+	}
+	return nil
+}
+
+// checkThreshold doesn't count an operator's signature towards its own
+// suspension. So every suspension leaves a threshold of operators who have just
+// shown that they hold their keys, and who can undo it.
+func checkThreshold(in *instruction.Instruction, threshold int) error {
+	isSubject := func(signature instruction.Signature) bool { return signature.Member == in.Subject }
+	switch {
+	case len(in.Signatures) < threshold:
+		return &instruction.FieldError{Field: "signatures", Problem: fmt.Sprintf("%d operators must sign", threshold)}
+	case len(in.Signatures) == threshold && in.Kind == instruction.Suspend && slices.ContainsFunc(in.Signatures, isSubject):
+		return &instruction.FieldError{Field: "signatures", Problem: fmt.Sprintf("%d operators besides the one to be suspended must sign", threshold)}
 	}
 	return nil
 }

@@ -12,6 +12,7 @@ import (
 // naive is docs/ledger.md in the plainest code, with no thought of cost.
 type naive struct {
 	roles     genesis.Roles
+	limits    Limits
 	positions map[naivePosition]uint64
 	members   map[uint64]Member
 	owners    map[string]uint64
@@ -36,8 +37,8 @@ type naiveLeaf struct {
 	outcome instruction.Outcome
 }
 
-func newNaive(file *genesis.File, holdings []Holding) *naive {
-	n := &naive{roles: file.Roles, positions: map[naivePosition]uint64{}, members: map[uint64]Member{},
+func newNaive(file *genesis.File, holdings []Holding, limits Limits) *naive {
+	n := &naive{roles: file.Roles, limits: limits, positions: map[naivePosition]uint64{}, members: map[uint64]Member{},
 		owners: map[string]uint64{}, usedRefs: map[naiveRef]bool{}, seenTerms: map[string]bool{}}
 	for _, m := range file.Members {
 		n.members[m.ID] = Member{ID: m.ID, Key: instruction.Key(m.Key)}
@@ -54,7 +55,7 @@ func newNaive(file *genesis.File, holdings []Holding) *naive {
 
 // after returns the state that follows a block, and leaves n alone.
 func (n *naive) after(block Block) *naive {
-	n = &naive{n.roles, maps.Clone(n.positions), maps.Clone(n.members), maps.Clone(n.owners), maps.Clone(n.usedRefs), maps.Clone(n.seenTerms), slices.Clone(n.waiting), nil}
+	n = &naive{n.roles, n.limits, maps.Clone(n.positions), maps.Clone(n.members), maps.Clone(n.owners), maps.Clone(n.usedRefs), maps.Clone(n.seenTerms), slices.Clone(n.waiting), nil}
 	byExpiry := slices.Clone(n.waiting)
 	slices.SortStableFunc(byExpiry, func(a, b instruction.Instruction) int { return cmp.Compare(a.Expiry, b.Expiry) })
 	for _, in := range byExpiry {
@@ -78,6 +79,7 @@ func (n *naive) after(block Block) *naive {
 }
 
 func (n *naive) authorised(in instruction.Instruction) bool {
+	var counted uint32
 	for _, signature := range in.Signatures {
 		m, known := n.members[signature.Member]
 		if !known || m.KeyVersion != signature.KeyVersion {
@@ -86,8 +88,11 @@ func (n *naive) authorised(in instruction.Instruction) bool {
 		if in.Kind.ByOperators() && (m.Suspended || !slices.Contains(n.roles.Operators, m.ID)) {
 			return false
 		}
+		if in.Kind != instruction.Suspend || m.ID != in.Subject {
+			counted++
+		}
 	}
-	return !in.Kind.ByOperators() || len(in.Signatures) >= int(n.roles.OperatorThreshold)
+	return !in.Kind.ByOperators() || counted >= n.roles.OperatorThreshold
 }
 
 func (n *naive) decide(in instruction.Instruction, now int64) instruction.Outcome {
@@ -106,6 +111,9 @@ func (n *naive) decide(in instruction.Instruction, now int64) instruction.Outcom
 		}
 	case in.Kind == instruction.Admit && subjectKnown:
 		return instruction.AlreadyMember
+	case in.Kind == instruction.Admit && len(n.members) == n.limits.Members,
+		in.Kind == instruction.ReplaceKey && int(n.members[in.By].KeyVersion)+1 == n.limits.KeyVersions:
+		return instruction.LimitReached
 	case in.Kind == instruction.Admit:
 		n.members[in.Subject] = Member{ID: in.Subject, Key: in.Key}
 	case in.Kind.ByOperators() && !subjectKnown:
@@ -144,6 +152,10 @@ func (n *naive) trade(in instruction.Instruction) instruction.Outcome {
 	}
 	if outcome := n.end(matches, func() instruction.Outcome { return n.settle(in) }); outcome != 0 {
 		return outcome
+	}
+	others := func(w instruction.Instruction) bool { return w.Sender() != in.Sender() }
+	if len(slices.DeleteFunc(slices.Clone(n.waiting), others)) == n.limits.Unmatched {
+		return instruction.TooManyUnmatched
 	}
 	n.waiting = append(n.waiting, in)
 	return instruction.Unmatched
@@ -192,10 +204,23 @@ func (n *naive) settle(in instruction.Instruction) instruction.Outcome {
 	if slices.Max(slices.Collect(maps.Values(positions))) > MaxPosition {
 		return instruction.Overflow
 	}
-	maps.Copy(n.positions, positions)
-	if !debits {
-		n.owners[in.ISIN+in.Currency] = in.By
+	return n.keepWithinLimits(in, positions)
+}
+
+// keepWithinLimits stores new positions, unless the state that results is too large.
+func (n *naive) keepWithinLimits(in instruction.Instruction, changed map[naivePosition]uint64) instruction.Outcome {
+	positions, owners, counts := maps.Clone(n.positions), maps.Clone(n.owners), map[uint64]int{}
+	maps.Copy(positions, changed)
+	if !in.Kind.HasFrom() {
+		owners[in.ISIN+in.Currency] = in.By
 	}
+	for at, quantity := range positions {
+		counts[at.account.Member] += int(min(quantity, 1))
+	}
+	if slices.Max(slices.Collect(maps.Values(counts))) > n.limits.Positions || len(owners) > n.limits.Assets {
+		return instruction.LimitReached
+	}
+	n.positions, n.owners = positions, owners
 	return instruction.Settled
 }
 

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 
 	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/instruction"
@@ -15,6 +16,9 @@ import (
 
 // Open returns the ledger at height 0, from the size bytes of its opening.
 func Open(file *genesis.File, opening io.Reader, size int64) (*Ledger, error) {
+	if len(file.Members) > standardLimits.Members {
+		return nil, fmt.Errorf("the genesis file has more than %d members", standardLimits.Members)
+	}
 	founders := new(members)
 	for _, founder := range file.Members {
 		founders.add(member{id: founder.ID, keys: []instruction.Key{instruction.Key(founder.Key)}})
@@ -101,6 +105,9 @@ func (d *decoder) number() uint64 {
 	return value
 }
 
+// unlimited is for lists that only the Limits bound, which are execution's to enforce.
+const unlimited = math.MaxInt
+
 // count reads the length of a list, which a short stream can't make large.
 func (d *decoder) count(limit int) int {
 	count := d.number()
@@ -120,8 +127,8 @@ func (d *decoder) finish() error {
 
 func (d *decoder) members() *members {
 	m := new(members)
-	for count := d.count(maxMembers); count > 0 && d.err == nil; count-- {
-		next := member{id: d.number(), keys: make([]instruction.Key, d.count(maxKeyVersions)), suspended: d.take(1)[0] != 0}
+	for count := d.count(unlimited); count > 0 && d.err == nil; count-- {
+		next := member{id: d.number(), keys: make([]instruction.Key, d.count(unlimited)), suspended: d.take(1)[0] != 0}
 		for version := range next.keys {
 			next.keys[version] = instruction.Key(d.take(len(instruction.Key{})))
 		}
@@ -136,7 +143,7 @@ func (d *decoder) members() *members {
 func (d *decoder) unmatched(m *members) *unmatched {
 	u := newUnmatched()
 	var in instruction.Instruction
-	for count := d.count(maxMembers * MaxUnmatched); count > 0; count-- {
+	for count := d.count(unlimited); count > 0; count-- {
 		body := d.take(d.count(instruction.MaxSize))
 		if in.ParseBody(body) != nil || m.find(in.Sender()) == nil {
 			d.fail("bad unmatched instruction")
@@ -149,7 +156,7 @@ func (d *decoder) unmatched(m *members) *unmatched {
 }
 
 func (d *decoder) assets() *assets {
-	count := d.count(maxAssets)
+	count := d.count(unknownAsset)
 	a := &assets{codes: make([]uint64, 0, count), indexes: newTable(count)}
 	for range count {
 		a.add(d.number())
@@ -162,7 +169,7 @@ func (d *decoder) books(state registry) []*book {
 	for i := range books {
 		books[i] = newBook()
 	}
-	for count := d.count(maxMembers); count > 0 && d.err == nil; count-- {
+	for count := d.count(unlimited); count > 0 && d.err == nil; count-- {
 		id := d.number()
 		if index, known := state.members.index(id); known {
 			books[index] = d.book(len(state.assets.codes))
@@ -178,7 +185,7 @@ func (d *decoder) book(assets int) *book {
 	const entriesAtOnce = 256
 	b, entries := newBook(), make([]entry, 0, entriesAtOnce)
 	var last position
-	for count := d.count(maxPositions); count > 0; count-- {
+	for count := d.count(unlimited); count > 0; count-- {
 		account, asset, quantity := last.account+d.number(), d.number(), d.number()
 		next := position{account, uint32(asset)}
 		if asset >= uint64(assets) || quantity == 0 || quantity > MaxPosition || b.size+len(entries) > 0 && last.precedes(next) == 0 {

@@ -1,10 +1,6 @@
 package ledger
 
-import (
-	"cmp"
-
-	"github.com/tidewater-clearing/tidewater/instruction"
-)
+import "github.com/tidewater-clearing/tidewater/instruction"
 
 // unrefused is what the checks below return when they have no objection.
 const unrefused instruction.Outcome = 0
@@ -63,8 +59,14 @@ func (x *execution) transfer(p *prepared) instruction.Outcome {
 			return instruction.ShortOfCash
 		}
 	}
-	if refusal := cmp.Or(x.checkLeg(&securities), x.checkLeg(&cash)); refusal != unrefused {
-		return refusal
+	if securities.overflows() || cash.overflows() {
+		return instruction.Overflow
+	}
+	// Both legs count together: within one member, each may open a position.
+	for _, member := range [...]uint32{seller, buyer} {
+		if !x.hasRoom(member, securities.growth(member)+cash.growth(member)) {
+			return instruction.LimitReached
+		}
 	}
 	x.move(&securities)
 	x.move(&cash)
@@ -79,21 +81,25 @@ func (x *execution) plan(l *leg, quantity uint64) {
 // The absent cash leg of a free transfer is such a leg too.
 func (l *leg) moves() bool { return l.from.member != l.to.member || l.from.position != l.to.position }
 
-func (x *execution) checkLeg(l *leg) instruction.Outcome {
+func (l *leg) overflows() bool { return l.moves() && l.target > MaxPosition-l.quantity }
+
+// growth returns how many more non-zero positions a member has after the leg.
+func (l *leg) growth(member uint32) (positions int) {
 	if !l.moves() {
-		return unrefused
+		return 0
 	}
-	return x.checkCredit(l.to.member, l.target, l.quantity)
+	if l.to.member == member && l.target == 0 {
+		positions++
+	}
+	if l.from.member == member && l.source == l.quantity {
+		positions--
+	}
+	return positions
 }
 
-func (x *execution) checkCredit(member uint32, held, quantity uint64) instruction.Outcome {
-	switch {
-	case held > MaxPosition-quantity:
-		return instruction.Overflow
-	case held == 0 && x.ledger.books[member].size >= maxPositions:
-		return instruction.LimitReached
-	}
-	return unrefused
+// hasRoom reports whether a member may hold that many more positions.
+func (x *execution) hasRoom(member uint32, growth int) bool {
+	return growth <= 0 || x.ledger.books[member].size+growth <= x.ledger.Limits.Positions
 }
 
 func (x *execution) move(l *leg) {

@@ -100,8 +100,8 @@ func assetsOf(holdings []Holding) (*assets, error) {
 		}
 		codes[assetCode(holding.Asset)] = true
 	}
-	if len(codes) > maxAssets {
-		return nil, fmt.Errorf("holdings: more than %d assets", maxAssets)
+	if len(codes) > standardLimits.Assets {
+		return nil, fmt.Errorf("holdings: more than %d assets", standardLimits.Assets)
 	}
 	known := new(assets)
 	for _, code := range slices.Sorted(maps.Keys(codes)) {
@@ -124,8 +124,8 @@ func booksOf(holdings []Holding, known *assets) (map[uint64]*book, error) {
 		if holding.Quantity > MaxPosition-held {
 			return nil, fmt.Errorf("holding %d: quantity: the position is over %d", i, uint64(MaxPosition))
 		}
-		if b.set(at, near, held+holding.Quantity); b.size > maxPositions {
-			return nil, fmt.Errorf("holding %d: member %d has more than %d positions", i, holding.Account.Member, maxPositions)
+		if b.set(at, near, held+holding.Quantity); b.size > standardLimits.Positions {
+			return nil, fmt.Errorf("holding %d: member %d has more than %d positions", i, holding.Account.Member, standardLimits.Positions)
 		}
 	}
 	return books, nil

@@ -38,11 +38,14 @@ func (x *execution) create(p *prepared) instruction.Outcome {
 		return refusal
 	}
 	held := x.read(&to)
-	if refusal := x.checkCredit(to.member, held, s.quantity); refusal != unrefused {
-		return refusal
+	switch {
+	case held > MaxPosition-s.quantity:
+		return instruction.Overflow
+	case held == 0 && !x.hasRoom(to.member, 1):
+		return instruction.LimitReached
 	}
 	if to.asset == unknownAsset {
-		if len(x.assets.codes) >= maxAssets {
+		if len(x.assets.codes) >= x.ledger.Limits.Assets {
 			return instruction.LimitReached
 		}
 		own := x.ownAssets()

@@ -1,0 +1,25 @@
+package ledger
+
+import "math"
+
+const (
+	// MaxPosition is the most of one asset that one account can hold.
+	MaxPosition = math.MaxInt64
+	// MaxUnmatched bounds the instructions that one member may have waiting.
+	MaxUnmatched = 4096
+)
+
+// Limits bound the size of the state. Execution refuses whatever would exceed
+// them, and nothing else checks them. In particular Restore does not: if
+// execution ever overshot a limit, every validator would hold the same state,
+// and a stricter Restore would keep all of them from starting again.
+type Limits struct {
+	Members int
+	// Assets counts the bonds and currencies that have ever existed.
+	Assets int
+	// The rest apply to each member. Positions counts those that are not zero.
+	Positions, KeyVersions, Unmatched int
+}
+
+// standardLimits are part of the ledger's rules, as docs/ledger.md states them.
+var standardLimits = Limits{Members: 1 << 16, Assets: unknownAsset, Positions: 1 << 24, KeyVersions: 1 << 10, Unmatched: MaxUnmatched}
