@@ -38,6 +38,12 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.instance }} runs but does not vote. Its /health says why."}
 
+      - alert: TidewaterArchiveGap
+        expr: tidewater_condition{condition="repairing"} == 1
+        for: 10m
+        labels: {severity: warning}
+        annotations: {summary: "The archive {{ $labels.instance }} lacks old blocks, and has not got them back. Its /health says which."}
+
       - alert: TidewaterEmergencies
         expr: >
           sum without (by) (rate(tidewater_final_blocks_total{by=~"emergency.*"}[10m]))

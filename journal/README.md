@@ -25,6 +25,7 @@ In three runs of 64 validators on one 32-core machine, at 3,000 transfers a seco
 | [desk-signatures](desk-signatures.md) | Checking Ed25519 in batches |
 | [ref-index](ref-index.md) | Sorted runs of our own, against Pebble |
 | [storage](storage.md) | Writing each batch once; a signing record that knows when it is short |
+| [damage](damage.md) | Why recovery deletes nothing that is sound; gaps and scrubbing |
 | [checkpoints](checkpoints.md) | Committing to the state cheaply |
 
 | Faults | |

@@ -68,3 +68,6 @@ What tests and reviews have found, and the test that keeps each one away.
 - **`GET /overview.json` with a multipart body wrote it to the node's disk,** 2 GiB in 13 s and with no key. `Submit` read and discarded a body of any size too. Every listener now comes from one constructor, and pages take no body ([API limits](api-limits.md)). `TestNoRouteTakesAnEndlessBody`, `TestNoCallerCanHoldARequestOpen`.
 - **A hundred unread listings of positions took a node from 70 MB to 4.4 GB.** Unread receipts did the same on a smaller scale, and a `Settle` stream that was read slowly kept up to 65,536 blocks in memory. `TestPositionsComeInPagesOfOneHeight`, `TestUnreadAnswersHoldLittleMemory`, `TestASettleStreamThatFallsFarBehindIsEnded`.
 - **One lying node could make the Go client call a rejected instruction "final but pruned",** or a ref that was never sent. `TestOneLiarCannotTurnARejectionIntoAFinalOutcome`, `TestOneLiarCannotCallARefFinalWhileTheOthersFail`. The TypeScript client never believes that answer.
+- **One member could make every validator wipe itself.** A DvP within one member opened two positions with room for one. Restoring a checkpoint refused that state, and starting up deleted the checkpoint and then the pruned chain. Both legs now count together, only execution enforces limits, and sound data that can't be used stops the node ([damage](damage.md)). `TestEveryStateAtTheLimitsSurvivesACheckpoint`, `TestASoundCheckpointThatCannotBeLoadedStopsTheNodeAndIsKept`.
+- **One flipped bit made an archive delete its history and report healthy.** Recovery cut the log at the bit, found it below the checkpoint, and took that for an interrupted jump. A corrupt block above the checkpoint, a damaged segment head and a short ref log also had sound files deleted. `TestEveryHarmToEveryKindOfFileIsRepaired`, `TestAnArchiveKeepsItsHistoryAndIsNotHealthyUntilItIsWhole`.
+- **Operators could suspend themselves below their threshold,** and nobody could ever be admitted or reinstated again. `TestOperatorsCannotSuspendThemselvesBelowTheirThreshold`.

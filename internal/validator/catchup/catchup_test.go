@@ -330,7 +330,7 @@ func TestCorruptHistoryIsFetchedAgain(t *testing.T) {
 	if _, err := damaged.Replica.Outcomes(1); !errors.Is(err, store.ErrCorrupt) {
 		t.Fatal(err)
 	}
-	go damaged.Mend(t.Context())
+	go damaged.Repair(t.Context())
 	eventually(func() bool {
 		_, err := damaged.Store.Batches(1)
 		return err == nil

@@ -88,7 +88,7 @@ func Run(ctx context.Context, options Options) error {
 		"final", n.replica.Final().Height, "api", n.apiListener.Addr().String())
 	group, running := errgroup.WithContext(ctx)
 	for _, part := range []func(context.Context) error{
-		n.transport.Run, n.pool.Run, n.mend, n.driver.run, n.executor.run, n.serveAPI, n.serveAdmin, n.watchDisk, n.paceCollector,
+		n.transport.Run, n.pool.Run, n.repair, n.driver.run, n.executor.run, n.serveAPI, n.serveAdmin, n.watchDisk, n.paceCollector,
 	} {
 		group.Go(func() error { return part(running) })
 	}
@@ -130,10 +130,7 @@ func (n *node) identify() error {
 }
 
 func (n *node) openData() (err error) {
-	options := store.Options{KeepHeights: n.Home.History.KeepBlocks}
-	if n.Home.History.Archive {
-		options.KeepHeights = 0
-	}
+	options := store.Options{Archive: n.Home.History.Archive, KeepHeights: n.Home.History.KeepBlocks}
 	if n.store, err = store.Open(n.FS, n.Home.Paths.Data, options); err != nil {
 		return err
 	}
@@ -225,8 +222,8 @@ func (n *node) assemble() (err error) {
 	return err
 }
 
-func (n *node) mend(ctx context.Context) error {
-	n.catchUp.Mend(ctx)
+func (n *node) repair(ctx context.Context) error {
+	n.catchUp.Repair(ctx)
 	return nil
 }
 

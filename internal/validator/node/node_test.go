@@ -1,6 +1,7 @@
 package node_test
 
 import (
+	"bytes"
 	"errors"
 	"io/fs"
 	"os"
@@ -90,6 +91,37 @@ func TestCorruptChainDataIsFetchedAgain(t *testing.T) {
 	n.check(err)
 	if got := answer.Blocks[0].Block.Hash; got != before.BlockHash.String() {
 		t.Errorf("height %d is %s, was %s", before.Height, got, before.BlockHash)
+	}
+}
+
+func TestAnArchiveKeepsItsHistoryAndIsNotHealthyUntilItIsWhole(t *testing.T) {
+	n := startNetwork(t, 4)
+	v, before := n.validators[0], n.transfer("before")
+	hasCondition := func(condition v1.Condition) {
+		v.await(condition.String(), func(status *v1.GetNetworkResponse) bool { return status.Condition == condition })
+	}
+	for _, each := range n.validators {
+		each.awaitVoting(before.Height + 8) // Past some checkpoints.
+	}
+	for _, each := range n.validators {
+		each.stop()
+	}
+	// The only sound copy of the block stays away at first.
+	for _, each := range n.validators[:3] {
+		path := filepath.Join(each.home.Paths.Data, "chain", "0000000000000001")
+		data, err := os.ReadFile(path)
+		n.check(err)
+		n.check(os.WriteFile(path, bytes.ReplaceAll(data, []byte("before"), []byte("bdfore")), 0o600))
+		each.start()
+	}
+	hasCondition(v1.Condition_CONDITION_REPAIRING)
+	n.transfer("goes on meanwhile")
+
+	n.validators[3].start()
+	hasCondition(v1.Condition_CONDITION_HEALTHY)
+	for height := uint64(1); height <= before.Height+8; height++ {
+		_, err := v.api.Service().ListBlocks(t.Context(), &v1.ListBlocksRequest{FromHeight: height})
+		n.check(err)
 	}
 }
 

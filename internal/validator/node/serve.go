@@ -20,11 +20,11 @@ func (n *node) monitoring() *http.ServeMux {
 	return routes
 }
 
-// serveHealth answers 200 while transfers are being confirmed, and 503 otherwise.
+// serveHealth answers 200 while transfers are being confirmed and an archive is whole, and 503 otherwise.
 func (n *node) serveHealth(response http.ResponseWriter, _ *http.Request) {
 	status := n.describe()
 	response.Header().Set("Content-Type", "application/json")
-	if status.Condition == api.Stalled || status.Condition == api.CatchingUp {
+	if status.Condition == api.Stalled || status.Condition == api.CatchingUp || status.Condition == api.Repairing {
 		response.WriteHeader(http.StatusServiceUnavailable)
 	}
 	_ = json.NewEncoder(response).Encode(struct { // A caller that has gone needs no answer.
@@ -35,7 +35,7 @@ func (n *node) serveHealth(response http.ResponseWriter, _ *http.Request) {
 }
 
 var conditions = map[api.Condition]string{
-	api.Healthy: "healthy", api.Emergency: "emergency", api.Stalled: "stalled", api.CatchingUp: "catching_up",
+	api.Healthy: "healthy", api.Emergency: "emergency", api.Stalled: "stalled", api.CatchingUp: "catching_up", api.Repairing: "repairing",
 }
 
 func (n *node) serveAPI(ctx context.Context) error {

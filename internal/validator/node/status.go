@@ -82,6 +82,7 @@ func (s *status) judge(final uint64) (level, sure bool) {
 func (n *node) describe() api.Status {
 	core, final := n.status.get(), n.replica.Final().Height
 	level, sure := n.status.judge(final)
+	gaps := n.store.Gaps()
 	status := api.Status{Condition: api.Healthy, Voting: core.Standing == consensus.Voting, StakePresent: core.Present, Unsure: !sure}
 	switch {
 	case !level:
@@ -90,6 +91,9 @@ func (n *node) describe() api.Status {
 	case core.Stalled:
 		status.Condition = api.Stalled
 		status.Reason = fmt.Sprintf("height %d has no quorum: a third of the stake or more is offline or out of reach", core.Ratified+1)
+	case n.Home.History.Archive && len(gaps) > 0:
+		status.Condition = api.Repairing
+		status.Reason = fmt.Sprintf("blocks %d to %d of the archive are damaged or missing, and it is asking its peers for them", gaps[0].First, gaps[0].Last)
 	case core.Emergency:
 		status.Condition = api.Emergency
 		status.Reason = fmt.Sprintf("the first iterations of height %d have failed, and the rest run in parallel", core.Ratified+1)

@@ -118,7 +118,7 @@ func (j *job) run(into *store.Store) error {
 	for hurried := j.hurried; ; {
 		select {
 		case final := <-j.final:
-			return writeCheckpoint(into, final, j.writeState)
+			return writeCheckpoint(into, checkpointHeader{final: final}, j.writeState)
 		case <-hurried:
 			if hurried = nil; len(j.final) == 0 {
 				if err := j.writeState(io.Discard); err != nil {
@@ -161,9 +161,19 @@ func (p pacer) Write(data []byte) (int, error) {
 	return len(data), nil
 }
 
-func writeCheckpoint(into *store.Store, final chain.FinalBlock, writeState func(io.Writer) error) error {
-	return into.WriteCheckpoint(final.Height, func(out io.Writer) error {
-		if err := writeSection(out, final.Append(nil)); err != nil {
+// checkpointHeader is the first section of a checkpoint's file.
+type checkpointHeader struct {
+	final    chain.FinalBlock
+	imported bool
+}
+
+func readCheckpointHeader(r *wire.Reader) checkpointHeader {
+	return checkpointHeader{chain.ReadFinalBlock(r), r.Bool()}
+}
+
+func writeCheckpoint(into *store.Store, header checkpointHeader, writeState func(io.Writer) error) error {
+	return into.WriteCheckpoint(header.final.Height, func(out io.Writer) error {
+		if err := writeSection(out, wire.AppendBool(header.final.Append(nil), header.imported)); err != nil {
 			return err
 		}
 		return writeState(out)
@@ -196,7 +206,7 @@ func readSection[T any](from io.Reader, limit int64, read func(*wire.Reader) T) 
 // checkpointFile is an open checkpoint.
 type checkpointFile struct {
 	io.Closer
-	final chain.FinalBlock
+	checkpointHeader
 	state *io.SectionReader
 }
 
@@ -206,18 +216,13 @@ func openCheckpoint(from *store.Store, height uint64) (*checkpointFile, error) {
 		return nil, err
 	}
 	whole := io.NewSectionReader(file, 0, file.Size())
-	final, err := readSection(whole, file.Size(), chain.ReadFinalBlock)
-	if err == nil && final.Height != height {
-		err = store.ErrCorrupt
+	header, err := readSection(whole, file.Size(), readCheckpointHeader)
+	if err == nil && header.final.Height != height {
+		err = fmt.Errorf("%w: it is of height %d", store.ErrUnusable, header.final.Height)
 	}
 	if err != nil {
 		return nil, errors.Join(err, file.Close())
 	}
 	start, _ := whole.Seek(0, io.SeekCurrent) // can't fail
-	return &checkpointFile{file, final, io.NewSectionReader(file, start, file.Size()-start)}, nil
-}
-
-// unusable tells a checkpoint that is damaged from a disk that can't be read.
-func unusable(err error) bool {
-	return errors.Is(err, store.ErrCorrupt) || errors.Is(err, wire.ErrMalformed)
+	return &checkpointFile{file, header, io.NewSectionReader(file, start, file.Size()-start)}, nil
 }

@@ -101,14 +101,14 @@ func (r *Replica) offerOf(height uint64) (*offer, error) {
 	}
 	o, err := r.readOffer(height)
 	if err != nil {
-		return nil, r.discardIfUnusable(height, err)
+		return nil, r.discardIfCorrupt(height, err)
 	}
 	r.offers.byHeight[height] = o
 	return o, nil
 }
 
-func (r *Replica) discardIfUnusable(checkpoint uint64, err error) error {
-	if unusable(err) {
+func (r *Replica) discardIfCorrupt(checkpoint uint64, err error) error {
+	if errors.Is(err, store.ErrCorrupt) {
 		return errors.Join(err, r.store.RemoveCheckpoint(checkpoint))
 	}
 	return err
@@ -143,7 +143,7 @@ func (r *Replica) Piece(height uint64, index int) ([]byte, error) {
 		return appendEntries(make([]byte, 0, len(entries)*refindex.EntrySize), entries), err
 	}
 	piece, err := r.readStatePiece(height, int64(index)*pieceSize)
-	return piece, r.discardIfUnusable(height, err)
+	return piece, r.discardIfCorrupt(height, err)
 }
 
 func (r *Replica) readStatePiece(height uint64, offset int64) ([]byte, error) {
@@ -186,6 +186,7 @@ func (r *Replica) Import(m *Manifest, piece func(index int) ([]byte, error)) err
 	if err != nil {
 		return err
 	}
+	start.imported = true
 	refCount := r.store.Refs().Len()
 	if err = r.importRefs(source, &start.commitment.refs); err == nil {
 		err = r.saveImported(source)
@@ -223,7 +224,7 @@ func (r *Replica) saveImported(source pieceSource) error {
 	if running := r.applied[0].commitment.next; running != nil {
 		running.hurry() // the store writes one checkpoint at a time
 	}
-	return writeCheckpoint(r.store, source.final, func(out io.Writer) error {
+	return writeCheckpoint(r.store, checkpointHeader{source.final, true}, func(out io.Writer) error {
 		_, err := io.Copy(out, &stateReader{source: source})
 		return err
 	})

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"bytes"
+	"errors"
 	"os"
 	"path/filepath"
 	"slices"
@@ -51,19 +52,33 @@ func newWorld(t testing.TB, holdings ...ledger.Holding) *world {
 // validator is a replica on a disk that can lose power.
 type validator struct {
 	*Replica
-	world *world
-	disk  *disk.Memory
+	world   *world
+	disk    *disk.Memory
+	options store.Options
 }
 
-func (w *world) validator() *validator {
-	v := &validator{world: w, disk: disk.NewMemory()}
+func (w *world) validator() *validator { return w.validatorWith(store.Options{}) }
+
+func (w *world) validatorWith(options store.Options) *validator {
+	v := &validator{world: w, disk: disk.NewMemory(), options: options}
 	v.start()
 	w.Cleanup(v.stop)
 	return v
 }
 
-func (v *validator) start() {
-	v.Replica = must.Get(Open(must.Get(store.Open(v.disk, "data", store.Options{})), v.world.Network.Network, v.world.opening))
+func (v *validator) start() { must.Do(v.tryToStart()) }
+
+func (v *validator) tryToStart() error {
+	files, err := store.Open(v.disk, "data", v.options)
+	if err != nil {
+		return err
+	}
+	opened, err := Open(files, v.world.Network.Network, v.world.opening)
+	if err != nil {
+		return errors.Join(err, files.Close())
+	}
+	v.Replica = opened
+	return nil
 }
 
 func (v *validator) stop() {

@@ -19,14 +19,16 @@ type base struct {
 	results    chain.Results
 	ledger     *ledger.Ledger
 	commitment commitment
+	// imported is set for a checkpoint that was fetched from other validators.
+	imported bool
 }
 
 func (b *base) refCount() uint64 { return b.commitment.refs.start(len(b.commitment.refs.pieces)) }
 
 // Open starts from the newest sound checkpoint, or else from the opening
-// positions, and replays the final blocks after it. It drops whatever it finds
-// damaged, and so may come up lower than it stopped: the node must catch up
-// before it answers.
+// positions, and replays the final blocks after it as far as they can be read.
+// So after damage it may come up lower than it stopped, and the node must catch
+// up before it answers. If sound data can't be used, Open fails and deletes nothing.
 func Open(from *store.Store, network *chain.Network, openingPath string) (*Replica, error) {
 	r := &Replica{store: from, network: network, closing: make(chan struct{})}
 	r.offers.byHeight = map[uint64]*offer{}
@@ -52,7 +54,7 @@ func (r *Replica) open(openingPath string) error {
 	for height := start.final.Height + 1; height <= r.store.Height(); height++ {
 		final, batches, err := r.readBlock(height)
 		if errors.Is(err, store.ErrCorrupt) || errors.Is(err, store.ErrPruned) {
-			return r.store.DropFrom(height)
+			return nil
 		}
 		if err == nil {
 			err = r.executeFinal(final, batches, false)
@@ -76,15 +78,17 @@ func (r *Replica) readBlock(height uint64) (chain.FinalBlock, [][]byte, error) {
 func (r *Replica) newestBase(openingPath string) (*base, error) {
 	for _, height := range slices.Backward(r.store.Checkpoints()) {
 		start, err := r.loadCheckpoint(height)
-		if err == nil && start.refCount() <= r.store.Refs().Len() {
+		switch {
+		case errors.Is(err, store.ErrCorrupt):
+			if err := r.store.RemoveCheckpoint(height); err != nil {
+				return nil, err
+			}
+		case err != nil:
+			return nil, fmt.Errorf("checkpoint %d can't be loaded, and has been left as it is: %w", height, err)
+		case start.refCount() <= r.store.Refs().Len():
 			return start, nil
 		}
-		if err != nil && !unusable(err) {
-			return nil, err
-		}
-		if err := r.store.RemoveCheckpoint(height); err != nil {
-			return nil, err
-		}
+		// One that needs more of the ref log than is left stays, for when that has been rebuilt.
 	}
 	return r.loadOpening(openingPath)
 }
@@ -104,7 +108,7 @@ func (r *Replica) loadOpening(path string) (*base, error) {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
 	opening := r.network.Genesis.Opening
-	return &base{r.network.Origin, chain.Results{State: opening}, opened, commitment{running: opening, expectedSize: info.Size()}}, nil
+	return &base{r.network.Origin, chain.Results{State: opening}, opened, commitment{running: opening, expectedSize: info.Size()}, false}, nil
 }
 
 func (r *Replica) loadCheckpoint(height uint64) (*base, error) {
@@ -117,7 +121,11 @@ func (r *Replica) loadCheckpoint(height uint64) (*base, error) {
 	if err := file.final.Verify(r.network); err != nil {
 		return nil, fmt.Errorf("checkpoint %d is not of this chain: %w", height, err)
 	}
-	return r.readState(file.final, file.state, file.state.Size())
+	start, err := r.readState(file.final, file.state, file.state.Size())
+	if err == nil {
+		start.imported = file.imported
+	}
+	return start, err
 }
 
 // readState reads a checkpoint's state, of at most size bytes.
@@ -129,23 +137,34 @@ func (r *Replica) readState(final chain.FinalBlock, state io.Reader, size int64)
 		return nil, err
 	}
 	if c.state() != final.Finality.Results().State {
-		return nil, fmt.Errorf("%w: checkpoint %d is not of its block", store.ErrCorrupt, final.Height)
+		return nil, fmt.Errorf("checkpoint %d is not of its block", final.Height)
 	}
 	restored, err := ledger.Restore(r.network.Genesis.Roles, final.Height, state, size)
 	if err != nil {
 		return nil, err
 	}
 	c.next = finishedJob(final.Height, checkpointRoot(hasher.pieces(), c.refs.listing()), hasher.size)
-	return &base{final, final.Finality.Results(), restored, c}, nil
+	return &base{final, final.Finality.Results(), restored, c, false}, nil
 }
 
-// adopt makes start the final state. The store is behind it during an import,
-// and after a crash in the middle of one.
+// levelStore moves the store up to a base that is ahead of it. An import means to
+// give up the blocks before it, even if a crash came in between. But a checkpoint
+// of our own shows that we had those blocks, and have lost only some of them.
+func (r *Replica) levelStore(start *base) error {
+	switch height := start.final.Height; {
+	case r.store.Height() >= height:
+		return nil
+	case start.imported:
+		return r.store.SkipTo(height)
+	default:
+		return r.store.LeaveGapTo(height)
+	}
+}
+
+// adopt makes start the final state.
 func (r *Replica) adopt(start *base) error {
-	if r.store.Height() < start.final.Height {
-		if err := r.store.SkipTo(start.final.Height); err != nil {
-			return err
-		}
+	if err := r.levelStore(start); err != nil {
+		return err
 	}
 	e := &execution{block: start.final.Block, hash: start.final.Hash(), results: start.results, commitment: start.commitment}
 	r.ledger, r.applied, r.executed = start.ledger, []*execution{e}, map[chain.Hash]*execution{e.hash: e}

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
-	"io"
 	"slices"
 	"testing"
 
@@ -167,21 +166,6 @@ func TestMisuseIsRefusedAndHarmless(t *testing.T) {
 	}
 	v.follow(links)
 	v.agreeWith(leader, links)
-}
-
-func TestUnusableCheckpointsArePassedOver(t *testing.T) {
-	w := newWorld(t)
-	leader, v := w.validator(), w.validator()
-	links := leader.lead(2*testInterval + 2)
-	v.follow(links)
-	for _, height := range []uint64{2 * testInterval, testInterval} {
-		v.awaitCheckpoints()
-		for _, spoiled := range slices.Compact([]uint64{2 * testInterval, height}) {
-			must.Do(writeCheckpoint(v.store, w.proof(links[spoiled-1]), func(out io.Writer) error { return writeSection(out, []byte("rubbish")) }))
-		}
-		v.losePower()
-		v.agreeWith(leader, links)
-	}
 }
 
 func TestAdmissionCheck(t *testing.T) {

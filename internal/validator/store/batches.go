@@ -10,7 +10,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/validator/store/record"
 )
 
-// PutBatch writes a batch, signed or bare, unless it is already held in either
+// PutBatch writes a batch, signed or unsigned, unless it is already held in either
 // form. It is durable after the next Sync. PutBatch waits for the disk only when
 // it begins a new segment.
 func (s *Store) PutBatch(digest chain.Hash, data []byte) error {
@@ -50,7 +50,7 @@ func (s *Store) Batch(digest chain.Hash) ([]byte, error) {
 	if !held {
 		return nil, ErrNotFound
 	}
-	reader := segmentReader{store: s}
+	reader := s.newReader()
 	defer reader.close()
 	data, err := reader.batch(batch.location, digest)
 	if errors.Is(err, ErrCorrupt) {
@@ -69,11 +69,33 @@ func (s *Store) PendingBatches() []chain.Hash {
 	return slices.DeleteFunc(s.tail.oldestFirst(), func(digest chain.Hash) bool { return s.tail.held[digest].final })
 }
 
-// A segmentReader opens files of its own, so that reading takes no lock.
+// A segmentReader reads the log as it was when the reader was made. It opens
+// files of its own, so that reading takes no lock.
 type segmentReader struct {
-	store   *Store
+	store       *Store
+	oldest      boundary
+	tail        blockTable
+	tailOpening opening
+
 	segment uint64
 	file    disk.File
+}
+
+func (s *Store) newReader() *segmentReader {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	t := s.tail
+	return &segmentReader{store: s, oldest: s.oldest, tail: blockTable{t.segment, t.first, t.height() + 1, t.blocks}, tailOpening: t.opening}
+}
+
+// abandonSegment has the next write begin a new segment, if a read has found the
+// present one damaged. Its file may have been cut or removed behind our back.
+func (s *Store) abandonSegment(segment uint64) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.tail.segment == segment {
+		s.tail.limit = 0
+	}
 }
 
 func (r *segmentReader) close() {
@@ -84,9 +106,17 @@ func (r *segmentReader) close() {
 }
 
 func (r *segmentReader) read(at location, want byte) ([]byte, error) {
+	payload, err := r.readRecord(at, want)
+	if errors.Is(err, ErrCorrupt) {
+		r.store.abandonSegment(at.segment)
+	}
+	return payload, err
+}
+
+func (r *segmentReader) readRecord(at location, want byte) ([]byte, error) {
 	if r.file == nil || r.segment != at.segment {
 		r.close()
-		file, err := r.store.fs.Open(r.store.path(segmentShelf, at.segment))
+		file, err := r.store.fs.Open(r.store.path(segmentFolder, at.segment))
 		if errors.Is(err, fs.ErrNotExist) {
 			return nil, ErrCorrupt
 		} else if err != nil {

@@ -15,7 +15,7 @@ func (s *Store) Height() uint64 {
 	return s.tail.height()
 }
 
-// Oldest returns the lowest height that can be read: Height()+1 if there is none.
+// Oldest returns the lowest height that is not pruned: Height()+1 if there is none.
 func (s *Store) Oldest() uint64 {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -24,9 +24,15 @@ func (s *Store) Oldest() uint64 {
 
 // Append durably adds the next final block. Of its batches, given in the
 // block's order, only those that are not held are written.
+//
+// After damage the ledger may restart below the store's height. The blocks
+// that it then appends a second time are only written if they need repair.
 func (s *Store) Append(final chain.FinalBlock, batches [][]byte, outcomes []byte) error {
 	if len(batches) != len(final.Batches) {
 		return fmt.Errorf("height %d names %d batches but came with %d", final.Height, len(final.Batches), len(batches))
+	}
+	if final.Height <= s.Height() {
+		return s.appendAgain(final, batches, outcomes)
 	}
 	if err := s.rollIfFull(); err != nil {
 		return err
@@ -46,6 +52,19 @@ func (s *Store) Append(final chain.FinalBlock, batches [][]byte, outcomes []byte
 	defer s.mutex.Unlock()
 	s.tail.noteBlock(block, offset)
 	return nil
+}
+
+func (s *Store) appendAgain(final chain.FinalBlock, batches [][]byte, outcomes []byte) error {
+	stored, _, err := s.readBlock(final.Height, 0, math.MaxInt)
+	switch {
+	case errors.Is(err, ErrCorrupt):
+		return s.Repair(final, batches, outcomes)
+	case errors.Is(err, ErrPruned):
+		return nil
+	case err == nil && stored.Hash() != final.Hash():
+		return fmt.Errorf("height %d: the store holds another final block", final.Height)
+	}
+	return err
 }
 
 func (s *Store) writeBlock(block *storedBlock, batches [][]byte) (offset int64, err error) {
@@ -92,7 +111,7 @@ func (s *Store) SomeBatches(height uint64, first, enough int) ([][]byte, error) 
 }
 
 func (s *Store) readBlock(height uint64, first, enough int) (storedBlock, [][]byte, error) {
-	reader := segmentReader{store: s}
+	reader := s.newReader()
 	defer reader.close()
 	block, err := reader.block(height)
 	var batches [][]byte
@@ -105,7 +124,7 @@ func (s *Store) readBlock(height uint64, first, enough int) (storedBlock, [][]by
 		err = ErrPruned // while we were reading
 	} else if errors.Is(err, ErrCorrupt) {
 		var all [][]byte
-		if block, all, err = s.readMended(height); err == nil {
+		if block, all, err = s.readRepaired(height); err == nil {
 			batches, err = takeBatches(block, first, enough, func(i int) ([]byte, error) { return all[i], nil })
 		}
 	}
@@ -127,11 +146,11 @@ func takeBatches(block storedBlock, first, enough int, read func(index int) ([]b
 }
 
 func (r *segmentReader) block(height uint64) (storedBlock, error) {
-	table, err := r.table(height)
+	at, err := r.locate(height)
 	if err != nil {
 		return storedBlock{}, err
 	}
-	payload, err := r.read(location{table.segment, table.offsets[height-table.first]}, kindBlock)
+	payload, err := r.read(at, kindBlock)
 	if err != nil {
 		return storedBlock{}, err
 	}

@@ -40,7 +40,7 @@ func (s *Store) WriteCheckpoint(height uint64, write func(io.Writer) error) erro
 		return err
 	}
 	var abandoned error
-	err := disk.Replace(s.fs, s.path(checkpointShelf, height), func(out io.Writer) error {
+	err := disk.Replace(s.fs, s.path(checkpointFolder, height), func(out io.Writer) error {
 		pages := &pageWriter{store: s, out: out, page: make([]byte, 0, sealedPageSize)}
 		if abandoned = write(pages); abandoned != nil {
 			return abandoned
@@ -67,13 +67,13 @@ func (s *Store) discardOld() error {
 			return err
 		}
 	}
-	if height, keep := s.Height(), s.options.KeepHeights; keep > 0 && height > keep {
+	if height, keep := s.Height(), s.options.KeepHeights; !s.options.Archive && keep > 0 && height > keep {
 		return s.prune(min(kept[0], height-keep+1))
 	}
 	return nil
 }
 
-// RemoveCheckpoint removes a checkpoint that has turned out to be unusable.
+// RemoveCheckpoint removes a checkpoint that has failed its checksums.
 func (s *Store) RemoveCheckpoint(height uint64) error {
 	s.checkpointing.Lock()
 	defer s.checkpointing.Unlock()
@@ -87,7 +87,7 @@ func (s *Store) removeCheckpoint(height uint64) error {
 	s.mutex.Lock()
 	s.checkpoints = slices.DeleteFunc(s.checkpoints, func(h uint64) bool { return h == height })
 	s.mutex.Unlock()
-	return s.remove(checkpointShelf, height)
+	return s.remove(checkpointFolder, height)
 }
 
 type pageWriter struct {
@@ -140,7 +140,7 @@ type Checkpoint struct {
 
 // OpenCheckpoint opens the checkpoint of a height.
 func (s *Store) OpenCheckpoint(height uint64) (*Checkpoint, error) {
-	file, err := s.fs.Open(s.path(checkpointShelf, height))
+	file, err := s.fs.Open(s.path(checkpointFolder, height))
 	if errors.Is(err, fs.ErrNotExist) {
 		err = ErrNotFound
 	}

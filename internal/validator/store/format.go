@@ -22,8 +22,9 @@ const (
 	kindBlock                   // a storedBlock
 
 	// These are each alone in a file.
-	kindMended
+	kindRepaired
 	kindPiece
+	kindGaps
 )
 
 // A location is where a record begins.
@@ -41,7 +42,7 @@ func readLocation(r *wire.Reader) location { return location{r.Uvarint(), int64(
 // An opening describes a segment.
 type opening struct {
 	first uint64 // the height of its first block
-	start uint64 // the lowest height from which there is no gap up to first
+	start uint64 // the height after the last jump to a checkpoint, or 1
 	needs uint64 // the oldest segment that this one or a later one may point into
 }
 
@@ -60,7 +61,7 @@ func decodeOpening(data []byte) (opening, error) {
 
 func finish(r *wire.Reader) error {
 	if err := r.Finish(); err != nil {
-		return fmt.Errorf("%w: %w", ErrCorrupt, err)
+		return fmt.Errorf("%w: %w", ErrUnusable, err)
 	}
 	return nil
 }

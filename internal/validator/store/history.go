@@ -10,70 +10,103 @@ import (
 
 const maxCachedTables = 8
 
-// A blockTable locates the blocks of one segment.
+// lostBlock stands in a table for a block that was damaged when the table was
+// made. No block has this offset, since a segment begins with its opening.
+const lostBlock = 0
+
+// A blockTable locates the blocks of one segment. It answers for the heights
+// from first up to end, where the next segment begins, so for a gap there too.
 type blockTable struct {
-	segment, first uint64
-	offsets        []int64
+	segment, first, end uint64
+	offsets             []int64
 }
 
-func (t blockTable) holds(height uint64) bool {
-	return height >= t.first && height-t.first < uint64(len(t.offsets))
+func (t blockTable) covers(height uint64) bool { return t.first <= height && height < t.end }
+
+func (t blockTable) locate(height uint64) (location, error) {
+	if index := height - t.first; index < uint64(len(t.offsets)) && t.offsets[index] != lostBlock {
+		return location{t.segment, t.offsets[index]}, nil
+	}
+	return location{}, ErrCorrupt
 }
 
-// table returns the table that holds a height.
-func (r *segmentReader) table(height uint64) (blockTable, error) {
+// locate returns where a height's block is.
+func (r *segmentReader) locate(height uint64) (location, error) {
+	if height < r.oldest.height {
+		return location{}, ErrPruned
+	} else if height >= r.tail.end {
+		return location{}, ErrNotFound
+	}
 	s := r.store
 	s.mutex.Lock()
-	oldest, newest := s.oldest, s.tail.segment
-	known := append([]blockTable{{newest, s.tail.first, s.tail.blocks}}, s.tables...)
-	last := s.tail.height()
+	known := append([]blockTable{r.tail}, s.tables...)
 	s.mutex.Unlock()
-	if height < oldest.height {
-		return blockTable{}, ErrPruned
-	} else if height > last {
-		return blockTable{}, ErrNotFound
-	}
 	for _, table := range known {
-		if table.holds(height) {
-			return table, nil
+		if table.covers(height) {
+			return table.locate(height)
 		}
 	}
-	table, err := r.findTable(height, oldest.segment, newest)
+	table, err := r.findTable(height)
 	if err != nil {
-		return blockTable{}, err
-	}
-	if !table.holds(height) {
-		return blockTable{}, ErrCorrupt
+		return location{}, err
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.tables = slices.Insert(s.tables[:min(len(s.tables), maxCachedTables-1)], 0, table)
+	return table.locate(height)
+}
+
+// findTable returns the table that covers a height below the tail's first.
+func (r *segmentReader) findTable(height uint64) (blockTable, error) {
+	above, err := r.firstAbove(height)
+	if err != nil {
+		return blockTable{}, err
+	}
+	_, next, err := r.nextOpening(above)
+	if err != nil || above == r.oldest.segment {
+		return blockTable{end: next.first}, err
+	}
+	table := blockTable{segment: above - 1, end: next.first}
+	if table.first, table.offsets, err = r.readTable(table.segment); !errors.Is(err, ErrCorrupt) {
+		return table, err
+	}
+	// The table is only a summary of the segment's own records.
+	scanned, err := r.store.scanSegment(table.segment)
+	if err != nil {
+		return blockTable{}, err
+	}
+	table.first, table.offsets = scanned.first, scanned.blocks
 	return table, nil
 }
 
-// findTable reads the table at the head of the first segment that begins above a height.
-func (r *segmentReader) findTable(height, oldest, newest uint64) (blockTable, error) {
-	segment, o, err := r.firstAbove(height, oldest, newest)
+// readTable reads a segment's first height from its opening, and the offsets of
+// its blocks from the head of the next segment.
+func (r *segmentReader) readTable(segment uint64) (first uint64, offsets []int64, err error) {
+	own, err := r.readOpening(segment)
 	if err != nil {
-		return blockTable{}, err
+		return 0, nil, err
 	}
-	payload, err := r.read(location{segment, int64(record.HeaderSize + len(o.encode()))}, kindTable)
+	next, err := r.readOpening(segment + 1)
 	if err != nil {
-		return blockTable{}, err
+		return 0, nil, err
 	}
-	offsets, err := decodeOffsets(payload)
-	return blockTable{segment - 1, o.first - uint64(len(offsets)), offsets}, err
+	payload, err := r.read(location{segment + 1, int64(record.HeaderSize + len(next.encode()))}, kindTable)
+	if err != nil {
+		return 0, nil, err
+	}
+	offsets, err = decodeOffsets(payload)
+	return own.first, offsets, err
 }
 
-// firstAbove bisects for the first sound segment that begins above a height,
-// which must be below the newest segment's first.
-func (r *segmentReader) firstAbove(height, low, high uint64) (uint64, opening, error) {
-	newest := high
+// firstAbove bisects for the segment after the last one that begins at or below
+// a height, which must be below the tail's first.
+func (r *segmentReader) firstAbove(height uint64) (uint64, error) {
+	low, high := r.oldest.segment, r.tail.segment
 	for low < high {
 		middle := low + (high-low)/2
-		_, o, err := r.nextOpening(middle, newest)
+		_, o, err := r.nextOpening(middle)
 		if err != nil {
-			return 0, opening{}, err
+			return 0, err
 		}
 		if o.first > height {
 			high = middle
@@ -81,77 +114,88 @@ func (r *segmentReader) firstAbove(height, low, high uint64) (uint64, opening, e
 			low = middle + 1
 		}
 	}
-	return r.nextOpening(low, newest)
+	return low, nil
 }
 
-// nextOpening steps over damaged segments, so that one doesn't hide the others.
-func (r *segmentReader) nextOpening(segment, newest uint64) (uint64, opening, error) {
-	for ; segment <= newest; segment++ {
-		payload, err := r.read(location{segment: segment}, kindOpening)
-		if err == nil {
-			o, err := decodeOpening(payload)
+func (r *segmentReader) readOpening(segment uint64) (opening, error) {
+	payload, err := r.read(location{segment: segment}, kindOpening)
+	if err != nil {
+		return opening{}, err
+	}
+	return decodeOpening(payload)
+}
+
+// nextOpening returns the opening of a segment, or of the next one of which
+// anything can be read. If the opening itself is damaged, the segment's blocks
+// tell its first height, and its other fields are 0.
+func (r *segmentReader) nextOpening(segment uint64) (uint64, opening, error) {
+	for ; segment < r.tail.segment; segment++ {
+		if o, err := r.readOpening(segment); !errors.Is(err, ErrCorrupt) {
 			return segment, o, err
-		} else if !errors.Is(err, ErrCorrupt) {
+		}
+		scanned, err := r.store.scanSegment(segment)
+		if err != nil {
 			return 0, opening{}, err
+		} else if scanned.first != 0 {
+			return segment, scanned.opening, nil
 		}
 	}
-	return 0, opening{}, ErrCorrupt
+	return segment, r.tailOpening, nil
 }
 
 // findOldest works out where history begins, given the oldest segment. The
 // first few segments may be left only for batches that later ones point to.
 func (s *Store) findOldest(oldest uint64) error {
-	reader := segmentReader{store: s}
+	reader := s.newReader()
 	defer reader.close()
-	s.oldest.segment, s.oldest.height = oldest, s.tail.first
-	for next := oldest; next < s.tail.segment; {
-		segment, o, err := reader.nextOpening(next, s.tail.segment)
+	for next := oldest; ; {
+		segment, o, err := reader.nextOpening(next)
 		if err != nil {
 			return err
 		}
-		if o.needs >= oldest {
-			s.oldest.height = max(o.first, s.tail.start)
-			break
+		if o.needs >= oldest || o.needs == 0 || segment == reader.tail.segment {
+			s.mutex.Lock()
+			defer s.mutex.Unlock()
+			s.oldest = boundary{oldest, max(o.first, s.tail.start)}
+			return nil
 		}
 		next = segment + 1
 	}
-	return nil
 }
 
 // prune removes the segments that no block from a height on needs.
 func (s *Store) prune(keepFrom uint64) error {
-	s.mutex.Lock()
-	oldest, keep := s.oldest.segment, s.tail.needs
-	tailFirst, newest := s.tail.first, s.tail.segment
-	s.mutex.Unlock()
-	if keepFrom < tailFirst {
-		reader := segmentReader{store: s}
-		defer reader.close()
-		above, _, err := reader.firstAbove(keepFrom, oldest, newest)
+	reader := s.newReader()
+	defer reader.close()
+	oldest, keep := reader.oldest.segment, reader.tailOpening.needs
+	if keepFrom < reader.tail.first {
+		above, err := reader.firstAbove(keepFrom)
 		if err != nil || above == oldest {
 			return err
 		}
-		holder, o, err := reader.nextOpening(above-1, newest)
-		if err != nil || holder == above {
+		_, holder, err := reader.nextOpening(above - 1)
+		if err != nil {
 			return err
 		}
-		keep = o.needs
+		keep = min(holder.needs, above-1)
 	}
 	if keep <= oldest {
 		return nil
 	}
-	s.mutex.Lock()
 	err := s.findOldest(keep)
-	s.mutex.Unlock()
 	for segment := oldest; segment < keep && err == nil; segment++ {
-		err = s.remove(segmentShelf, segment)
+		err = s.remove(segmentFolder, segment)
 	}
 	return err
 }
 
-// SkipTo gives up all history, because the ledger has jumped to a checkpoint.
-// The next block to be appended is the one after height.
+// SkipTo gives up all history, because the ledger has jumped to a checkpoint of
+// another validator's. The next block to be appended is the one after height.
+// An archive gives up nothing, and is left with a gap instead.
 func (s *Store) SkipTo(height uint64) error {
+	if s.options.Archive {
+		return s.LeaveGapTo(height)
+	}
 	s.checkpointing.Lock()
 	defer s.checkpointing.Unlock()
 	if err := s.skipTo(height); err != nil {
@@ -165,40 +209,23 @@ func (s *Store) skipTo(height uint64) error {
 	if height < s.tail.height() {
 		return fmt.Errorf("can't skip back to height %d from %d", height, s.tail.height())
 	}
-	if err := s.roll(opening{first: height + 1, start: height + 1}, nil); err != nil {
+	if err := s.roll(opening{first: height + 1, start: height + 1}); err != nil {
 		return err
 	}
 	s.oldest.height = height + 1
 	return nil
 }
 
-// DropFrom removes the blocks from a height on, so that they can be fetched
-// again, and forgets all held batches, which may be what was corrupt. The next
-// block to be appended is at that height. Nothing else may use the store meanwhile.
-func (s *Store) DropFrom(height uint64) error {
-	if height == 0 {
-		return errors.New("the origin can't be dropped")
-	}
-	if err := s.Err(); err != nil || height > s.Height() {
-		return err
-	}
-	reader := segmentReader{store: s}
-	defer reader.close()
-	kept, err := reader.table(height - 1)
+// LeaveGapTo moves the end of the log up to a height that it had reached before
+// it was damaged. The blocks that it has stay, and the others become a gap.
+func (s *Store) LeaveGapTo(height uint64) error {
 	defer s.lockAll()()
-	next := opening{first: height, start: s.tail.start}
-	if errors.Is(err, ErrPruned) || errors.Is(err, ErrCorrupt) {
-		kept, next.start = blockTable{segment: s.oldest.segment - 1, first: height}, height
-		s.oldest.height = height
-	} else if err != nil {
+	if height < s.tail.height() {
+		return fmt.Errorf("can't skip back to height %d from %d", height, s.tail.height())
+	}
+	s.gaps.add(Gap{s.tail.height() + 1, height})
+	if err := s.saveGaps(); err != nil {
 		return err
 	}
-	// Newest first, so that a crash leaves no gap.
-	for segment := s.tail.segment; segment > kept.segment; segment-- {
-		if err := s.remove(segmentShelf, segment); err != nil {
-			return s.fail(err)
-		}
-	}
-	s.tables = nil
-	return s.fail(s.beginSegment(kept.segment+1, next, kept.offsets[:height-kept.first], nil))
+	return s.roll(opening{first: height + 1, start: s.tail.start})
 }

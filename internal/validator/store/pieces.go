@@ -10,7 +10,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/validator/store/record"
 )
 
-func (s *Store) piecePath(name string) string { return filepath.Join(s.shelfPath(pieceShelf), name) }
+func (s *Store) piecePath(name string) string { return filepath.Join(s.folderPath(pieceFolder), name) }
 
 // StagePiece keeps a piece of a checkpoint that is being fetched. It is not
 // synced: what a power loss takes is fetched again.
@@ -28,14 +28,10 @@ func (s *Store) StagePiece(hash chain.Hash, data []byte) error {
 
 // StagedPiece returns what StagePiece kept.
 func (s *Store) StagedPiece(hash chain.Hash) ([]byte, error) {
-	file, err := s.fs.Open(s.piecePath(hex.EncodeToString(hash[:])))
+	data, err := s.readSingleRecord(s.piecePath(hex.EncodeToString(hash[:])))
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, ErrNotFound
-	} else if err != nil {
-		return nil, err
 	}
-	defer file.Close()
-	_, data, err := record.Read(file, 0, nil)
 	return data, err
 }
 
@@ -48,7 +44,7 @@ func (s *Store) DiscardPieces(except []chain.Hash) error {
 	for _, hash := range except {
 		kept[hex.EncodeToString(hash[:])] = true
 	}
-	names, err := s.fs.List(s.shelfPath(pieceShelf))
+	names, err := s.fs.List(s.folderPath(pieceFolder))
 	for _, name := range names {
 		if !kept[name] {
 			err = errors.Join(err, s.fs.Remove(s.piecePath(name)))

@@ -1,11 +1,18 @@
 // Package store keeps a validator's copy of the chain: batches, final blocks
 // with their outcomes, checkpoints and the ref index.
 //
-// All of it can be fetched again from other validators, so whatever is found
-// corrupt is dropped. What can't, the record of a validator's own votes, is in
-// package signing. An error in writing is final: nobody knows what a failed
-// sync left on disk, so the node must stop, and the next Open sorts it out.
-// docs/storage.md describes the files.
+// Three rules say what happens when something is wrong:
+//
+//   - What fails its checksum is ErrCorrupt. It becomes a gap, to be fetched
+//     again from other validators, and the sound data around it stays in use.
+//   - What passes its checksum but can't be understood is ErrUnusable. That is a
+//     bug or another version's data, so every validator may meet it at once. It
+//     is never deleted: the node stops and says why.
+//   - An error in writing is final. Nobody knows what a failed sync left on
+//     disk, so the node stops, and the next Open sorts it out.
+//
+// The one thing that can't be fetched again, the record of a validator's own
+// votes, is in package signing. docs/storage.md describes the files.
 package store
 
 import (
@@ -13,6 +20,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"math"
 	"path/filepath"
 	"strings"
 	"sync"
@@ -27,6 +35,8 @@ var (
 	ErrLocked = disk.ErrLocked
 	// ErrCorrupt means that what was read is not what was written.
 	ErrCorrupt = record.ErrCorrupt
+	// ErrUnusable means that what was read is what was written, but makes no sense.
+	ErrUnusable = errors.New("the data passes its checksum but can't be used; it has been left as it is")
 	// ErrNotFound means that the store doesn't have it, or not yet.
 	ErrNotFound = errors.New("not in the store")
 	// ErrPruned means that a height is older than the store's history.
@@ -35,6 +45,8 @@ var (
 
 // Options configure a Store.
 type Options struct {
+	// Archive makes the store answer for every height from 1 on, and never prune.
+	Archive bool
 	// KeepHeights is how many of the newest heights pruning leaves, at least. 0 keeps all.
 	KeepHeights uint64
 	// SegmentSize is about how large a file of the log grows. 0 means 16 MiB.
@@ -48,8 +60,8 @@ type Store struct {
 	options   Options
 	lock      io.Closer
 	refs      *refindex.Index
+	gaps      gapList
 
-	damaged  chan uint64
 	failOnce sync.Once
 	failure  error
 	failed   chan struct{}
@@ -58,16 +70,19 @@ type Store struct {
 	syncing sync.Mutex
 	mutex   sync.Mutex
 	tail    *tail
-	oldest  struct{ segment, height uint64 }
+	oldest  boundary
 	tables  []blockTable // of recently read segments, at most maxCachedTables
 
 	checkpointing sync.Mutex // held while a checkpoint is written or removed; taken before syncing
 	checkpoints   []uint64   // guarded by mutex
 }
 
+// A boundary is where the history begins.
+type boundary struct{ segment, height uint64 }
+
 // Open locks a directory, making it if need be, and recovers what is in it.
 func Open(files disk.FS, directory string, options Options) (*Store, error) {
-	s := &Store{fs: files, directory: directory, options: options, failed: make(chan struct{}), damaged: make(chan uint64, maxDamaged)}
+	s := &Store{fs: files, directory: directory, options: options, failed: make(chan struct{})}
 	if err := s.open(); err != nil {
 		return nil, errors.Join(fmt.Errorf("opening the store: %w", err), s.Close())
 	}
@@ -81,13 +96,17 @@ func (s *Store) open() (err error) {
 	if s.lock, err = s.fs.Lock(filepath.Join(s.directory, "lock")); err != nil {
 		return err
 	}
-	if s.checkpoints, err = s.prepare(checkpointShelf); err != nil {
+	if s.checkpoints, err = s.prepare(checkpointFolder); err != nil {
+		return err
+	}
+	if err := s.loadGaps(); err != nil {
 		return err
 	}
 	if err := s.recoverLog(); err != nil {
 		return err
 	}
-	if err := errors.Join(s.pruneMended(), s.fs.MakeDirectory(s.shelfPath(pieceShelf))); err != nil {
+	s.gaps.remove(Gap{s.Height() + 1, math.MaxUint64}) // Those are appended again.
+	if err := errors.Join(s.pruneRepaired(), s.fs.MakeDirectory(s.folderPath(pieceFolder))); err != nil {
 		return err
 	}
 	s.refs, err = refindex.Open(s.fs, filepath.Join(s.directory, "refs"), func(err error) { s.fail(err) })
@@ -152,27 +171,27 @@ func (s *Store) fail(err error) error {
 	return s.failure
 }
 
-// A shelf is a subdirectory.
-type shelf string
+// A folder is a subdirectory.
+type folder string
 
 const (
-	segmentShelf    shelf = "chain"
-	checkpointShelf shelf = "checkpoints"
-	mendedShelf     shelf = "mended"
-	pieceShelf      shelf = "pieces"
+	segmentFolder    folder = "chain"
+	checkpointFolder folder = "checkpoints"
+	repairedFolder   folder = "repaired"
+	pieceFolder      folder = "pieces"
 
 	numberFormat = "%016d"
 )
 
-func (s *Store) shelfPath(shelf shelf) string { return filepath.Join(s.directory, string(shelf)) }
+func (s *Store) folderPath(folder folder) string { return filepath.Join(s.directory, string(folder)) }
 
-func (s *Store) path(shelf shelf, number uint64) string {
-	return filepath.Join(s.shelfPath(shelf), fmt.Sprintf(numberFormat, number))
+func (s *Store) path(folder folder, number uint64) string {
+	return filepath.Join(s.folderPath(folder), fmt.Sprintf(numberFormat, number))
 }
 
-// prepare makes a shelf, clears it of unfinished files and returns the numbers on it, in order.
-func (s *Store) prepare(shelf shelf) (numbers []uint64, err error) {
-	directory := s.shelfPath(shelf)
+// prepare makes a folder, clears it of unfinished files and returns the numbers in it, in order.
+func (s *Store) prepare(folder folder) (numbers []uint64, err error) {
+	directory := s.folderPath(folder)
 	if err := s.fs.MakeDirectory(directory); err != nil {
 		return nil, err
 	}
@@ -195,9 +214,20 @@ func (s *Store) prepare(shelf shelf) (numbers []uint64, err error) {
 }
 
 // remove durably removes a file, if it is there.
-func (s *Store) remove(shelf shelf, number uint64) error {
-	if err := s.fs.Remove(s.path(shelf, number)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+func (s *Store) remove(folder folder, number uint64) error {
+	if err := s.fs.Remove(s.path(folder, number)); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	return s.fs.SyncDirectory(s.shelfPath(shelf))
+	return s.fs.SyncDirectory(s.folderPath(folder))
+}
+
+// readSingleRecord returns the payload of a file that holds one record.
+func (s *Store) readSingleRecord(path string) ([]byte, error) {
+	file, err := s.fs.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	_, payload, err := record.Read(file, 0, nil)
+	return payload, err
 }

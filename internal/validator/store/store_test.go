@@ -250,43 +250,6 @@ func TestPruningBoundsTheDiskAndSparesWhatCheckpointsNeed(t *testing.T) {
 	}
 }
 
-func TestCorruptBlocksAreReportedAndCanBeDropped(t *testing.T) {
-	for _, text := range []string{"batch 1 of 30;", "outcomes of 30"} {
-		files := disk.NewMemory()
-		s := open(t, files, small)
-		must.Succeed(t, grow(s, 90))
-		damage(t, files, text)
-		if err := check(s, 30); !errors.Is(err, ErrCorrupt) {
-			t.Fatal(err)
-		}
-		must.Succeed(t, errors.Join(check(s, 29), check(s, 31), s.DropFrom(30)))
-		if s.Height() != 29 || s.Oldest() != 1 {
-			t.Fatalf("heights %d to %d", s.Oldest(), s.Height())
-		}
-		must.Succeed(t, grow(s, 100))
-		files.CutPower()
-		checkAll(t, open(t, files, small))
-	}
-}
-
-func TestDamagedSegmentHidesNoOthers(t *testing.T) {
-	files := disk.NewMemory()
-	s := open(t, files, small)
-	must.Succeed(t, grow(s, 200))
-	files.Damage(s.path(segmentShelf, (1+s.tail.segment)/2), 0)
-	lost := 0
-	for height := uint64(1); height <= 200; height++ {
-		if err := check(s, height); errors.Is(err, ErrCorrupt) {
-			lost++
-		} else {
-			must.Succeed(t, err)
-		}
-	}
-	if lost == 0 || lost > 10 {
-		t.Fatalf("%d heights lost", lost)
-	}
-}
-
 func TestSkipToACheckpoint(t *testing.T) {
 	files := disk.NewMemory()
 	s := open(t, files, small)
@@ -297,13 +260,6 @@ func TestSkipToACheckpoint(t *testing.T) {
 		t.Fatalf("heights %d to %d", s.Oldest(), s.Height())
 	}
 	checkAll(t, s)
-	for _, height := range []uint64{1001, 1} {
-		must.Succeed(t, errors.Join(s.DropFrom(height), grow(s, height+20)))
-		if s.Oldest() != height {
-			t.Fatalf("oldest %d after dropping from %d", s.Oldest(), height)
-		}
-		checkAll(t, s)
-	}
 }
 
 func TestCheckpointsAreChecksummed(t *testing.T) {
@@ -316,7 +272,7 @@ func TestCheckpointsAreChecksummed(t *testing.T) {
 		if got, err := readCheckpoint(s, 8); err != nil || !bytes.Equal(got, want) {
 			t.Fatalf("size %d: %v", size, err)
 		}
-		files.Damage(s.path(checkpointShelf, 8), int64(size/2))
+		files.Damage(s.path(checkpointFolder, 8), int64(size/2))
 		if _, err := readCheckpoint(s, 8); !errors.Is(err, ErrCorrupt) {
 			t.Fatalf("size %d: %v", size, err)
 		}
@@ -400,8 +356,8 @@ func FuzzRecordsOfTheLog(f *testing.F) {
 		if offsets, err := decodeOffsets(data); err == nil && !bytes.Equal(encodeOffsets(offsets), data) {
 			t.Error("a table has two encodings")
 		}
-		if block, batches, err := decodeMended(data); err == nil && len(batches) != len(block.Batches) {
-			t.Error("a mended block lacks batches")
+		if block, batches, err := decodeRepaired(data); err == nil && len(batches) != len(block.Batches) {
+			t.Error("a repaired block lacks batches")
 		}
 		if held, err := decodeHeld(data); err == nil && len(encodeHeld(held)) > len(data) {
 			t.Error("held batches came from nowhere")

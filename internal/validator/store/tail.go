@@ -2,9 +2,7 @@ package store
 
 import (
 	"cmp"
-	"errors"
 	"maps"
-	"math/rand/v2"
 	"slices"
 
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
@@ -33,6 +31,10 @@ type tail struct {
 	limit   int64
 	blocks  []int64 // the offset of each height from first on
 	held    map[chain.Hash]heldBatch
+
+	// A scan finds out whether the three records that begin a segment are there, and where it is damaged.
+	whole   bool
+	damaged []int64
 
 	buffer          []byte
 	started, synced int64 // how far write-back has been started, and finished
@@ -94,81 +96,6 @@ func (t *tail) expire(height uint64) {
 	})
 }
 
-// replay takes in one record of the segment.
-func (t *tail) replay(offset int64, kind byte, payload []byte) (err error) {
-	switch {
-	case offset == 0 && kind == kindOpening:
-		t.opening, err = decodeOpening(payload)
-	case t.first != 0 && t.held == nil && kind == kindTable:
-	case t.first != 0 && t.held == nil && kind == kindHeld:
-		if t.held, err = decodeHeld(payload); err != nil {
-			t.held = nil
-		}
-	case t.held != nil && kind == kindBatch && len(payload) >= len(chain.Hash{}):
-		t.noteBatch(chain.Hash(payload), location{t.segment, offset})
-	case t.held != nil && kind == kindBlock:
-		block, err := decodeBlock(payload)
-		if err != nil || block.Height != t.height()+1 {
-			return ErrCorrupt
-		}
-		t.noteBlock(block, offset)
-	default:
-		return ErrCorrupt
-	}
-	return err
-}
-
-// recoverLog finds the last segment that begins soundly, and makes it the tail.
-func (s *Store) recoverLog() error {
-	segments, err := s.prepare(segmentShelf)
-	if err != nil {
-		return err
-	}
-	for _, segment := range slices.Backward(segments) {
-		if err := s.openTail(segment); err == nil {
-			return s.findOldest(segments[0])
-		} else if !errors.Is(err, ErrCorrupt) {
-			return err
-		}
-		if err := s.remove(segmentShelf, segment); err != nil {
-			return err
-		}
-	}
-	s.oldest.segment, s.oldest.height = 1, 1
-	return s.beginSegment(1, opening{first: 1, start: 1}, nil, nil)
-}
-
-// openTail reads a segment and cuts it at the first unsound record. Torn or
-// corrupt makes no difference: what follows is fetched again.
-func (s *Store) openTail(segment uint64) error {
-	file, err := s.fs.Open(s.path(segmentShelf, segment))
-	if err != nil {
-		return err
-	}
-	t := &tail{segment: segment, file: file}
-	end, err := record.Scan(file, 0, t.replay)
-	if err == nil && t.held == nil {
-		err = ErrCorrupt
-	}
-	if err == nil && end < file.Size() {
-		err = file.Truncate(end)
-	}
-	if err == nil {
-		err = file.Sync()
-	}
-	if err != nil {
-		return errors.Join(err, file.Close())
-	}
-	// Sizes differ so that validators don't all begin a segment at the same moment.
-	size := cmp.Or(s.options.SegmentSize, defaultSegmentSize)
-	t.limit, t.started, t.synced = size-rand.Int64N(size/4+1), end, end
-	old := s.tail
-	if s.tail = t; old != nil {
-		return old.file.Close()
-	}
-	return nil
-}
-
 func (s *Store) beginSegment(segment uint64, o opening, blocks []int64, held map[chain.Hash]heldBatch) error {
 	o.needs = segment
 	for _, batch := range held {
@@ -177,10 +104,12 @@ func (s *Store) beginSegment(segment uint64, o opening, blocks []int64, held map
 	contents := record.Append(nil, kindOpening, o.encode())
 	contents = record.Append(contents, kindTable, encodeOffsets(blocks))
 	contents = record.Append(contents, kindHeld, encodeHeld(held))
-	if err := disk.WriteFile(s.fs, s.path(segmentShelf, segment), contents); err != nil {
+	if err := disk.WriteFile(s.fs, s.path(segmentFolder, segment), contents); err != nil {
 		return err
 	}
-	if err := s.openTail(segment); err != nil {
+	t := &tail{opening: o, segment: segment, held: map[chain.Hash]heldBatch{}}
+	maps.Copy(t.held, held)
+	if err := s.resume(t); err != nil {
 		return err
 	}
 	s.tail.limit += int64(len(contents))
@@ -188,7 +117,7 @@ func (s *Store) beginSegment(segment uint64, o opening, blocks []int64, held map
 }
 
 // roll ends the tail and begins another. Both locks must be held.
-func (s *Store) roll(o opening, blocks []int64) error {
+func (s *Store) roll(o opening) error {
 	if err := s.Err(); err != nil {
 		return err
 	}
@@ -196,7 +125,7 @@ func (s *Store) roll(o opening, blocks []int64) error {
 		return s.fail(err)
 	}
 	s.tail.expire(o.first - 1)
-	return s.fail(s.beginSegment(s.tail.segment+1, o, blocks, s.tail.held))
+	return s.fail(s.beginSegment(s.tail.segment+1, o, s.tail.blocks, s.tail.held))
 }
 
 // rollIfFull doesn't wait for a sync that is under way: the next caller will do it.
@@ -208,7 +137,7 @@ func (s *Store) rollIfFull() error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if t := s.tail; t.full() {
-		return s.roll(opening{first: t.height() + 1, start: t.start}, t.blocks)
+		return s.roll(opening{first: t.height() + 1, start: t.start})
 	}
 	return nil
 }

@@ -100,6 +100,9 @@ const (
 	Condition_CONDITION_STALLED Condition = 3
 	// This node is behind, and gives no answer about the ledger.
 	Condition_CONDITION_CATCHING_UP Condition = 4
+	// This node keeps the archive, but some old blocks are damaged or missing. It is
+	// fetching them again, and does everything else as usual.
+	Condition_CONDITION_REPAIRING Condition = 5
 )
 
 // Enum value maps for Condition.
@@ -110,6 +113,7 @@ var (
 		2: "CONDITION_EMERGENCY",
 		3: "CONDITION_STALLED",
 		4: "CONDITION_CATCHING_UP",
+		5: "CONDITION_REPAIRING",
 	}
 	Condition_value = map[string]int32{
 		"CONDITION_UNSPECIFIED": 0,
@@ -117,6 +121,7 @@ var (
 		"CONDITION_EMERGENCY":   2,
 		"CONDITION_STALLED":     3,
 		"CONDITION_CATCHING_UP": 4,
+		"CONDITION_REPAIRING":   5,
 	}
 )
 
@@ -2185,13 +2190,14 @@ const file_tidewater_v1_desk_proto_rawDesc = "" +
 	"\x0eSTAGE_REJECTED\x10\x02\x12\x11\n" +
 	"\rSTAGE_PENDING\x10\x03\x12\x12\n" +
 	"\x0eSTAGE_ATTESTED\x10\x04\x12\x0f\n" +
-	"\vSTAGE_FINAL\x10\x05*\x88\x01\n" +
+	"\vSTAGE_FINAL\x10\x05*\xa1\x01\n" +
 	"\tCondition\x12\x19\n" +
 	"\x15CONDITION_UNSPECIFIED\x10\x00\x12\x15\n" +
 	"\x11CONDITION_HEALTHY\x10\x01\x12\x17\n" +
 	"\x13CONDITION_EMERGENCY\x10\x02\x12\x15\n" +
 	"\x11CONDITION_STALLED\x10\x03\x12\x19\n" +
-	"\x15CONDITION_CATCHING_UP\x10\x042\xc8\x06\n" +
+	"\x15CONDITION_CATCHING_UP\x10\x04\x12\x17\n" +
+	"\x13CONDITION_REPAIRING\x10\x052\xc8\x06\n" +
 	"\vDeskService\x12C\n" +
 	"\x06Submit\x12\x1b.tidewater.v1.SubmitRequest\x1a\x1c.tidewater.v1.SubmitResponse\x12G\n" +
 	"\x06Settle\x12\x1b.tidewater.v1.SettleRequest\x1a\x1c.tidewater.v1.SettleResponse(\x010\x01\x12L\n" +

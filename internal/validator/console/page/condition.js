@@ -3,7 +3,7 @@
 import { decidedBy } from "./blocks.js";
 import { byId, count, percent, say, sentence, shareOf } from "./elements.js";
 
-const verdicts = { healthy: "Healthy", emergency: "Emergency mode", stalled: "Stalled", catching_up: "Catching up", unreachable: "Node unreachable" };
+const verdicts = { healthy: "Healthy", emergency: "Emergency mode", stalled: "Stalled", catching_up: "Catching up", repairing: "Repairing the archive", unreachable: "Node unreachable" };
 const recentHeights = 30;
 
 function announce(condition, reason) {

@@ -80,6 +80,27 @@ func Scan(source Source, offset int64, visit func(offset int64, kind byte, paylo
 	}
 }
 
+// Salvage visits all of a file's sound records that can be found, and reports
+// the offset of each corrupt one. It steps over a corrupt record if the length in
+// its header leads to a sound one. It never searches, since a payload could be
+// made to look like a record.
+func Salvage(source Source, visit func(offset int64, kind byte, payload []byte) error, corrupt func(offset int64)) error {
+	for start := int64(0); ; {
+		end, err := Scan(source, start, visit)
+		if err != nil || end == source.Size() || end == start && start > 0 {
+			return err
+		}
+		corrupt(end)
+		var header [HeaderSize]byte
+		if err := ReadFull(source, header[:], end); errors.Is(err, ErrCorrupt) {
+			return nil
+		} else if err != nil {
+			return err
+		}
+		start = end + HeaderSize + int64(binary.LittleEndian.Uint32(header[4:]))
+	}
+}
+
 // ReadFull fills buffer from an offset. A file that ends too soon is ErrCorrupt.
 func ReadFull(source io.ReaderAt, buffer []byte, offset int64) error {
 	if offset < 0 {

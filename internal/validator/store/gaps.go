@@ -1,0 +1,183 @@
+package store
+
+import (
+	"cmp"
+	"encoding/binary"
+	"errors"
+	"io/fs"
+	"math"
+	"path/filepath"
+	"slices"
+	"sync"
+
+	"github.com/tidewater-clearing/tidewater/internal/protocol/wire"
+	"github.com/tidewater-clearing/tidewater/internal/validator/store/disk"
+	"github.com/tidewater-clearing/tidewater/internal/validator/store/record"
+)
+
+const (
+	// One call of Scrub reads about this much. At one call a second, that is
+	// several times as fast as the chain grows.
+	scrubBytes, scrubHeights = 4 << 20, 64
+	// scrubSaveHeights is how far Scrub goes between records of its progress.
+	scrubSaveHeights = 4096
+)
+
+// A Gap is a range of heights, both ends included, that the store should be able
+// to read and can't, or has reason to doubt.
+type Gap struct{ First, Last uint64 }
+
+// gapList is kept in a file, so that a restart doesn't make the store look whole.
+type gapList struct {
+	saving sync.Mutex // taken before mutex
+
+	mutex    sync.Mutex
+	gaps     []Gap  // in order, and never adjacent
+	scrubbed uint64 // the height that Scrub has reached
+	unsaved  bool
+}
+
+func (l *gapList) add(added Gap) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if added.First > added.Last {
+		return
+	}
+	var before, after []Gap
+	for _, gap := range l.gaps {
+		switch {
+		case gap.Last+1 < added.First:
+			before = append(before, gap)
+		case gap.First > added.Last+1:
+			after = append(after, gap)
+		default:
+			added = Gap{min(gap.First, added.First), max(gap.Last, added.Last)}
+		}
+	}
+	l.replace(slices.Concat(before, []Gap{added}, after))
+}
+
+func (l *gapList) remove(removed Gap) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	var kept []Gap
+	for _, gap := range l.gaps {
+		if gap.First < removed.First {
+			kept = append(kept, Gap{gap.First, min(gap.Last, removed.First-1)})
+		}
+		if gap.Last > removed.Last {
+			kept = append(kept, Gap{max(gap.First, removed.Last+1), gap.Last})
+		}
+	}
+	l.replace(kept)
+}
+
+func (l *gapList) replace(gaps []Gap) {
+	l.gaps, l.unsaved = gaps, l.unsaved || !slices.Equal(gaps, l.gaps)
+}
+
+func (l *gapList) progress() uint64 {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.scrubbed
+}
+
+func (l *gapList) advance(scrubbed uint64) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.scrubbed, l.unsaved = scrubbed, l.unsaved || scrubbed/scrubSaveHeights != l.scrubbed/scrubSaveHeights
+}
+
+// takeUnsaved returns the list's encoding, or nil if that is on disk already.
+func (l *gapList) takeUnsaved() []byte {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if !l.unsaved {
+		return nil
+	}
+	l.unsaved = false
+	out := binary.AppendUvarint(binary.AppendUvarint(nil, l.scrubbed), uint64(len(l.gaps)))
+	for _, gap := range l.gaps {
+		out = binary.AppendUvarint(binary.AppendUvarint(out, gap.First), gap.Last)
+	}
+	return out
+}
+
+func (s *Store) gapsPath() string { return filepath.Join(s.directory, "gaps") }
+
+func (s *Store) saveGaps() error {
+	s.gaps.saving.Lock()
+	defer s.gaps.saving.Unlock()
+	contents := s.gaps.takeUnsaved()
+	if err := s.Err(); err != nil || contents == nil {
+		return err
+	}
+	return s.fail(disk.WriteFile(s.fs, s.gapsPath(), record.Append(nil, kindGaps, contents)))
+}
+
+// loadGaps does without a file that is missing or corrupt: Scrub then starts
+// from the oldest height, and finds the gaps again.
+func (s *Store) loadGaps() error {
+	contents, err := s.readSingleRecord(s.gapsPath())
+	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, ErrCorrupt) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	r := wire.NewReader(contents)
+	s.gaps.scrubbed = r.Uvarint()
+	for range r.Count(math.MaxInt) {
+		s.gaps.gaps = append(s.gaps.gaps, Gap{r.Uvarint(), r.Uvarint()})
+	}
+	return finish(r)
+}
+
+// Gaps returns the gaps that are known, lowest first. A height leaves them
+// when it is repaired, found sound by Check, or pruned.
+func (s *Store) Gaps() []Gap {
+	s.gaps.remove(Gap{0, s.Oldest() - 1})
+	s.gaps.mutex.Lock()
+	defer s.gaps.mutex.Unlock()
+	return slices.Clone(s.gaps.gaps)
+}
+
+// Check reads a block and its batches. It returns ErrCorrupt if they need repair.
+func (s *Store) Check(height uint64) error {
+	_, err := s.check(height)
+	return cmp.Or(s.saveGaps(), err)
+}
+
+func (s *Store) check(height uint64) (size int, err error) {
+	block, batches, err := s.readBlock(height, 0, math.MaxInt)
+	if errors.Is(err, ErrPruned) {
+		return 0, nil
+	} else if err != nil {
+		return 0, err
+	}
+	s.gaps.remove(Gap{height, height})
+	for _, data := range batches {
+		size += len(data)
+	}
+	return size + len(block.outcomes), nil
+}
+
+// Scrub reads the next few blocks of the history, so that damage is found while
+// others still have a copy, and not when a desk asks for an old receipt. It
+// reports whether it has come to the end; the next call then starts again.
+func (s *Store) Scrub() (finished bool, err error) {
+	height := max(s.gaps.progress(), s.Oldest()-1)
+	last := min(s.Height(), height+scrubHeights)
+	for budget := scrubBytes; height < last && budget > 0 && err == nil; height++ {
+		var size int
+		if size, err = s.check(height + 1); errors.Is(err, ErrCorrupt) {
+			err = nil // The read has added it to the gaps.
+		}
+		budget -= size
+	}
+	finished = height >= s.Height()
+	if finished {
+		height = 0
+	}
+	s.gaps.advance(height)
+	return finished, cmp.Or(s.saveGaps(), err)
+}

@@ -1,0 +1,215 @@
+package store
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io/fs"
+	"math/rand/v2"
+	"slices"
+
+	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
+	"github.com/tidewater-clearing/tidewater/internal/validator/store/record"
+)
+
+// Recovery never cuts or removes a segment. A record that fails its checksum may
+// be a write that a power loss tore, or an old one that the disk has damaged,
+// with confirmed blocks after it. The two look alike, so both are handled alike:
+// we take what is sound, leave the file as it is, and write on in a new segment.
+
+// recoverLog finds where the log ends, and which heights before that are missing.
+func (s *Store) recoverLog() error {
+	segments, err := s.prepare(segmentFolder)
+	if err != nil {
+		return err
+	}
+	if len(segments) == 0 {
+		s.oldest.segment, s.oldest.height = 1, 1
+		return s.beginSegment(1, opening{first: 1, start: 1}, nil, nil)
+	}
+	if err := s.recoverTail(segments); err != nil {
+		return err
+	}
+	if s.options.Archive {
+		s.oldest.segment, s.oldest.height = 1, 1
+	} else if err := s.findOldest(segments[0]); err != nil {
+		return err
+	}
+	return s.noteMissingSegments(segments)
+}
+
+// recoverTail goes on in the last segment if all of it is sound, and else begins another.
+func (s *Store) recoverTail(segments []uint64) error {
+	last := segments[len(segments)-1]
+	for _, segment := range slices.Backward(segments) {
+		t, err := s.scanSegment(segment)
+		switch {
+		case err != nil:
+			return err
+		case segment == last && t.whole && len(t.damaged) == 0:
+			return s.resume(t)
+		case t.first != 0:
+			return s.succeed(t, last)
+		}
+	}
+	return s.beginSegment(last+1, opening{first: 1, start: 1}, nil, nil)
+}
+
+// succeed begins a segment after the last one, to follow on from a damaged one.
+func (s *Store) succeed(damaged *tail, last uint64) error {
+	file, err := s.fs.Open(s.path(segmentFolder, damaged.segment))
+	if err != nil {
+		return err
+	}
+	// A killed process may have left it unsynced, and we are about to rely on it.
+	if err := errors.Join(file.Sync(), file.Close()); err != nil {
+		return err
+	}
+	for i, offset := range damaged.blocks {
+		if offset == lostBlock {
+			s.gaps.add(Gap{damaged.first + uint64(i), damaged.first + uint64(i)})
+		}
+	}
+	if err := s.saveGaps(); err != nil {
+		return err
+	}
+	table := damaged.blocks
+	if damaged.segment != last {
+		table = nil
+	}
+	return s.beginSegment(last+1, opening{first: damaged.height() + 1, start: max(damaged.start, 1)}, table, damaged.held)
+}
+
+// resume makes a sound segment the one that is written to.
+func (s *Store) resume(t *tail) (err error) {
+	if t.file, err = s.fs.Open(s.path(segmentFolder, t.segment)); err != nil {
+		return err
+	}
+	if err := t.file.Sync(); err != nil {
+		return errors.Join(err, t.file.Close())
+	}
+	// Sizes differ so that validators don't all begin a segment at the same moment.
+	size := cmp.Or(s.options.SegmentSize, defaultSegmentSize)
+	t.limit, t.started, t.synced = size-rand.Int64N(size/4+1), t.file.Size(), t.file.Size()
+	old := s.tail
+	if s.tail = t; old != nil {
+		return old.file.Close()
+	}
+	return nil
+}
+
+// scanSegment reads all of a segment's sound records. Its first height stays 0
+// if none of them tells it.
+func (s *Store) scanSegment(segment uint64) (*tail, error) {
+	t := &tail{segment: segment, held: map[chain.Hash]heldBatch{}}
+	path := s.path(segmentFolder, segment)
+	file, err := s.fs.Open(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return t, nil
+	} else if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	if err := record.Salvage(file, t.replay, func(offset int64) { t.damaged = append(t.damaged, offset) }); err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return t, nil
+}
+
+// replay takes in one sound record of the segment.
+func (t *tail) replay(offset int64, kind byte, payload []byte) (err error) {
+	switch {
+	case kind == kindOpening && offset == 0:
+		t.opening, err = decodeOpening(payload)
+	case kind == kindTable:
+	case kind == kindHeld:
+		t.held, err = decodeHeld(payload)
+		t.whole = t.first != 0
+	case kind == kindBatch && len(payload) >= len(chain.Hash{}):
+		t.noteBatch(chain.Hash(payload), location{t.segment, offset})
+	case kind == kindBlock:
+		err = t.replayBlock(offset, payload)
+	default:
+		err = fmt.Errorf("%w: a record of kind %d at offset %d", ErrUnusable, kind, offset)
+	}
+	return err
+}
+
+func (t *tail) replayBlock(offset int64, payload []byte) error {
+	block, err := decodeBlock(payload)
+	if err != nil {
+		return err
+	}
+	t.first = cmp.Or(t.first, block.Height)
+	if block.Height <= t.height() {
+		return fmt.Errorf("%w: height %d follows height %d", ErrUnusable, block.Height, t.height())
+	}
+	isDamaged := func(at location) bool { return at.segment == t.segment && slices.Contains(t.damaged, at.offset) }
+	if slices.ContainsFunc(block.locations, isDamaged) {
+		return nil // It is lost with its batch.
+	}
+	for t.height()+1 < block.Height {
+		t.blocks = append(t.blocks, lostBlock)
+	}
+	t.noteBlock(block, offset)
+	return nil
+}
+
+// noteMissingSegments records a gap for each run of segment files that is
+// absent. It leaves empty files in their place, so that this happens only once.
+func (s *Store) noteMissingSegments(present []uint64) error {
+	var missing []uint64
+	next := s.oldest.segment
+	for _, segment := range present {
+		if next < segment {
+			gap, err := s.heightsTouching(next, segment-1)
+			if err != nil {
+				return err
+			}
+			s.gaps.add(gap)
+		}
+		for ; next < segment; next++ {
+			missing = append(missing, next)
+		}
+		next = segment + 1
+	}
+	if err := s.saveGaps(); err != nil {
+		return err
+	}
+	for _, segment := range missing {
+		file, err := s.fs.Create(s.path(segmentFolder, segment))
+		if err == nil {
+			err = file.Close()
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return s.fs.SyncDirectory(s.folderPath(segmentFolder))
+}
+
+// heightsTouching returns a range that includes the blocks of some segments, and
+// the later blocks whose batches may be in them.
+func (s *Store) heightsTouching(first, last uint64) (Gap, error) {
+	before, err := s.scanSegment(first - 1)
+	if err != nil {
+		return Gap{}, err
+	}
+	gap := Gap{s.oldest.height, s.tail.height()}
+	if before.first != 0 {
+		gap.First = before.height() + 1
+	}
+	reader := s.newReader()
+	defer reader.close()
+	for next := last + 1; next <= s.tail.segment; {
+		segment, o, err := reader.nextOpening(next)
+		if err != nil {
+			return Gap{}, err
+		}
+		if o.needs > last {
+			return Gap{gap.First, o.first - 1}, nil
+		}
+		next = segment + 1
+	}
+	return gap, nil
+}

@@ -1,0 +1,62 @@
+package store
+
+import (
+	"errors"
+	"io/fs"
+	"math"
+
+	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/wire"
+	"github.com/tidewater-clearing/tidewater/internal/validator/store/disk"
+	"github.com/tidewater-clearing/tidewater/internal/validator/store/record"
+)
+
+// Repair stores a sound copy of a block in a gap. The log is never rewritten, so
+// the copy gets a file of its own, which is read when the log fails.
+func (s *Store) Repair(final chain.FinalBlock, batches [][]byte, outcomes []byte) error {
+	if err := s.Err(); err != nil {
+		return err
+	}
+	contents := wire.AppendBytes(final.Append(nil), outcomes)
+	for _, data := range batches {
+		contents = wire.AppendBytes(contents, data)
+	}
+	if err := disk.WriteFile(s.fs, s.path(repairedFolder, final.Height), record.Append(nil, kindRepaired, contents)); err != nil {
+		return s.fail(err)
+	}
+	s.gaps.remove(Gap{final.Height, final.Height})
+	return s.saveGaps()
+}
+
+// readRepaired returns ErrCorrupt if there is no sound copy, and notes the gap.
+func (s *Store) readRepaired(height uint64) (storedBlock, [][]byte, error) {
+	contents, err := s.readSingleRecord(s.path(repairedFolder, height))
+	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, ErrCorrupt) {
+		s.gaps.add(Gap{height, height})
+		err = ErrCorrupt
+	}
+	if err != nil {
+		return storedBlock{}, nil, err
+	}
+	return decodeRepaired(contents)
+}
+
+func decodeRepaired(data []byte) (block storedBlock, batches [][]byte, err error) {
+	r := wire.NewReader(data)
+	block = storedBlock{FinalBlock: chain.ReadFinalBlock(r), outcomes: r.Bytes(math.MaxInt)}
+	for range block.Batches {
+		batches = append(batches, r.Bytes(math.MaxInt))
+	}
+	return block, batches, finish(r)
+}
+
+// pruneRepaired removes the copies of blocks that have been pruned. They are so rare that once per start will do.
+func (s *Store) pruneRepaired() error {
+	heights, err := s.prepare(repairedFolder)
+	for _, height := range heights {
+		if height < s.oldest.height {
+			err = errors.Join(err, s.remove(repairedFolder, height))
+		}
+	}
+	return err
+}
