@@ -22,7 +22,7 @@ marker appended to the same file disappears with it when the file is cut short. 
 records goes to a second file, with a second sync: 0.38 ms for both (`BenchmarkSync`). Leaving that count
 unsynced would save one, but a power cut followed by damage to the last vote would then go unnoticed.
 
-**What failed.** Dropping corrupt blocks first cut the log after the last good block and read the segment
+**What failed** (and has [since been replaced](damage.md))**.** Dropping corrupt blocks first cut the log after the last good block and read the segment
 again. But a block's batches are written before earlier blocks are, so the corrupt batch was still there, and
 reading stopped at it and lost good blocks. Dropping now begins a new segment that forgets all held batches.
 For old blocks, which replay never touches, dropping all that follows would be absurd: one block is fetched
