@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"sync"
 
-	"github.com/oasisprotocol/curve25519-voi/curve"
 	voi "github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
 )
 
@@ -27,34 +26,18 @@ const maxCachedKeys = 4096
 // validators can't be split by one that is crafted to sit on the edge.
 var zip215 = &voi.Options{Verify: voi.VerifyOptionsZIP_215}
 
-// verifyingKey is a key with the tables that speed up single checks and batches.
-type verifyingKey struct {
-	bytes    Key
-	expanded *voi.ExpandedPublicKey
-	point    *curve.ExpandedEdwardsPoint
-}
-
-func newVerifyingKey(key Key) (*verifyingKey, error) {
-	var point curve.EdwardsPoint
-	if _, err := point.SetCompressedY((*curve.CompressedEdwardsY)(&key)); err != nil {
-		return nil, err
-	}
-	expanded, err := voi.NewExpandedPublicKey(key[:])
-	return &verifyingKey{key, expanded, curve.NewExpandedEdwardsPoint(&point)}, err
-}
-
 // Verifier checks signatures for one chain. It is safe for concurrent use.
 type Verifier struct {
 	chainID [32]byte
 	source  KeySource
 
 	mutex sync.RWMutex
-	cache map[[2]uint64]*verifyingKey
+	cache map[[2]uint64]*voi.ExpandedPublicKey
 }
 
 // NewVerifier returns a Verifier that gets members' keys from source.
 func NewVerifier(chainID [32]byte, source KeySource) *Verifier {
-	return &Verifier{chainID: chainID, source: source, cache: map[[2]uint64]*verifyingKey{}}
+	return &Verifier{chainID: chainID, source: source, cache: map[[2]uint64]*voi.ExpandedPublicKey{}}
 }
 
 // Verify checks the signatures of one valid instruction.
@@ -65,7 +48,7 @@ func (v *Verifier) Verify(in *Instruction) error {
 		if err != nil {
 			return err
 		}
-		if !voi.VerifyExpandedWithOptions(key.expanded, in.appendMessage(nil, v.chainID, signature), signature.Bytes[:], zip215) {
+		if !voi.VerifyExpandedWithOptions(key, in.appendMessage(nil, v.chainID, signature), signature.Bytes[:], zip215) {
 			return fmt.Errorf("%w by member %d", ErrBadSignature, signature.Member)
 		}
 	}
@@ -75,7 +58,7 @@ func (v *Verifier) Verify(in *Instruction) error {
 // VerifyAll parses and validates encoded instructions and checks their
 // signatures in one batch. It returns the first fault that it comes across.
 func (v *Verifier) VerifyAll(encoded [][]byte) error {
-	batch := newEquation(2 * len(encoded))
+	batch := voi.NewBatchVerifierWithCapacity(2 * len(encoded))
 	var in Instruction
 	var message []byte
 	for _, data := range encoded {
@@ -89,12 +72,10 @@ func (v *Verifier) VerifyAll(encoded [][]byte) error {
 				return err
 			}
 			message = in.appendMessage(message[:0], v.chainID, signature)
-			if !batch.add(key, message, &signature.Bytes) {
-				return ErrBadSignature
-			}
+			batch.AddExpandedWithOptions(key, message, signature.Bytes[:], zip215)
 		}
 	}
-	if !batch.holds() {
+	if len(encoded) > 0 && !batch.VerifyBatchOnly(nil) {
 		return ErrBadSignature
 	}
 	return nil
@@ -115,7 +96,7 @@ func (v *Verifier) VerifyEach(encoded [][]byte) []error {
 	return verdicts
 }
 
-func (v *Verifier) key(of *Signature) (*verifyingKey, error) {
+func (v *Verifier) key(of *Signature) (*voi.ExpandedPublicKey, error) {
 	name := [2]uint64{of.Member, of.KeyVersion}
 	v.mutex.RLock()
 	expanded := v.cache[name]
@@ -127,7 +108,7 @@ func (v *Verifier) key(of *Signature) (*verifyingKey, error) {
 	if !known {
 		return nil, fmt.Errorf("%w: member %d, version %d", ErrUnknownKey, of.Member, of.KeyVersion)
 	}
-	expanded, err := newVerifyingKey(key)
+	expanded, err := voi.NewExpandedPublicKey(key[:])
 	if err != nil {
 		return nil, fmt.Errorf("%w: the key of member %d is not on the curve", ErrBadSignature, of.Member)
 	}

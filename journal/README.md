@@ -22,7 +22,7 @@ In three runs of 64 validators on one 32-core machine, at 3,000 transfers a seco
 | [bare-batches](bare-batches.md) | Leaving out the two-thirds of the bytes that only relays check |
 | [execution](execution.md) | Positions in memory, a few microseconds a transfer |
 | [cost](cost.md) | What grows with age, packed positions, and why the ref log has no bound |
-| [desk-signatures](desk-signatures.md) | Checking Ed25519 in batches |
+| [desk-signatures](desk-signatures.md) | Checking Ed25519 in the library's batches, and why we dropped our own |
 | [ref-index](ref-index.md) | Sorted runs of our own, against Pebble |
 | [storage](storage.md) | Writing each batch once; a signing record that knows when it is short |
 | [damage](damage.md) | Why recovery deletes nothing that is sound; gaps and scrubbing |

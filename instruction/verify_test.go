@@ -45,12 +45,12 @@ func addToS(in Instruction, amount *big.Int) Instruction {
 // Validators check the same signature alone and in batches of every size, so
 // one that got two answers could split them.
 func TestBatchAgreesWithSingleChecks(t *testing.T) {
-	var crowd [][]byte
+	var honest [][]byte
 	for member := range uint64(120) {
 		in := trade()
 		in.From.Member = member
 		in = signed(in)
-		crowd = append(crowd, in.Encode())
+		honest = append(honest, in.Encode())
 	}
 	order, _ := new(big.Int).SetString("1000000000000000000000000000000014def9dea2f79cd65812631a5cf5d3ed", 16)
 	longIdentity := [32]byte(must.Get(hex.DecodeString("eeffffffffffffffffffffffffffffffffffffffffffffffffffffffffffff7f")))
@@ -81,8 +81,8 @@ func TestBatchAgreesWithSingleChecks(t *testing.T) {
 			if err := verifier.Verify(&test.in); (err == nil) != test.valid {
 				t.Errorf("%s, torsion %d, alone: %v", name, torsion, err)
 			}
-			for _, others := range []int{0, 3, len(crowd)} {
-				if err := verifier.VerifyAll(append([][]byte{test.in.Encode()}, crowd[:others]...)); (err == nil) != test.valid {
+			for _, others := range []int{0, 3, len(honest)} {
+				if err := verifier.VerifyAll(append([][]byte{test.in.Encode()}, honest[:others]...)); (err == nil) != test.valid {
 					t.Errorf("%s, torsion %d, with %d others: %v", name, torsion, others, err)
 				}
 			}
