@@ -3,10 +3,10 @@
 // a node can delay an answer but not falsify one.
 //
 // Whatever time is lost to a bad node adds to the desk's wait, and sending an
-// instruction twice is harmless. So the client keeps a few nodes warm, sends
+// instruction twice is harmless. So the client stays connected to some relays, sends
 // everything to one and soon after to a second, and takes each receipt from
-// whichever has it first. roster.go decides which nodes to use and which to
-// suspect; parcel.go keeps every outstanding instruction in good hands; and
+// whichever has it first. pool.go decides which relays to use; link.go whether one
+// works; submission.go keeps every outstanding instruction with one that does; and
 // objections.go decides when to believe a rejection.
 package client
 
@@ -31,8 +31,6 @@ const (
 	// maxOutstanding bounds the instructions without an answer. It is over ten
 	// seconds' worth at 50,000 a second.
 	maxOutstanding = 1 << 20
-	// reviewInterval is how often deadlines are looked at.
-	reviewInterval = 25 * time.Millisecond
 )
 
 // ErrClosed answers whatever is outstanding when a Client is closed. Such an
@@ -53,16 +51,16 @@ type Node struct {
 	// Address is https://host:port, or just host:port.
 	Address string
 	// Name is the validator's name in the genesis file. It is optional, and lets
-	// the client prefer the nodes that are a hop nearer to the proposers.
+	// the client pass over leaves, which serve no desks, without calling them.
 	Name string
 }
 
 // Options configure a Client.
 type Options struct {
 	Genesis *genesis.File
-	// Nodes may list every validator: the client connects to only a few.
+	// Nodes may list every validator: the client connects to a few of the relays.
 	Nodes []Node
-	// Copies is how many nodes get each instruction when all is well; 0 means 2.
+	// Copies is how many relays get each instruction when all is well; 0 means 2.
 	Copies int
 	// Dial, if set, opens the TCP connections.
 	Dial func(ctx context.Context, network, address string) (net.Conn, error)
@@ -81,7 +79,7 @@ type Client struct {
 	workers sync.WaitGroup
 
 	mutex sync.Mutex
-	roster
+	nodePool
 	outbox
 }
 
@@ -104,7 +102,7 @@ func New(options Options) (*Client, error) {
 		options: options, network: network, receipts: receipts,
 		signatures: instruction.NewVerifier(network.ID, genesisKeys(options.Genesis)),
 		room:       make(chan struct{}, maxOutstanding),
-		outbox:     outbox{forming: map[route]*parcel{}, parcels: map[uint64]*parcel{}},
+		outbox:     outbox{forming: map[route]*submission{}, submissions: map[uint64]*submission{}},
 	}
 	if c.candidates, err = rank(network, options.Nodes); err != nil {
 		return nil, err
@@ -132,8 +130,7 @@ func (c *Client) run() {
 		c.mutex.Lock()
 		now := time.Now()
 		c.reviewLinks(now)
-		c.backlogged = c.hasBacklog(now)
-		answers := c.reviewParcels(now)
+		answers := c.reviewSubmissions(now)
 		c.mutex.Unlock()
 		c.deliver(answers)
 		select {
@@ -149,8 +146,8 @@ func (c *Client) Close() {
 	c.workers.Wait()
 	c.mutex.Lock()
 	var answers []answer
-	for _, p := range c.parcels {
-		answers = c.abandon(answers, p, func(*item) error { return ErrClosed })
+	for _, s := range c.submissions {
+		answers = c.abandon(answers, s, func(*item) error { return ErrClosed })
 	}
 	c.mutex.Unlock()
 	c.deliver(answers)
@@ -179,7 +176,7 @@ func (c *Client) Ready(ctx context.Context) error {
 	}
 }
 
-// A RejectedError means that an instruction was turned away at the door. Unlike
+// A RejectedError means that an instruction was turned away by the admission check. Unlike
 // a refusal it has no receipt, and it leaves the ref unused.
 //
 // If it is the word of Nodes, they still hold a signed instruction that may yet
@@ -202,10 +199,10 @@ func rejected(fault error) error {
 // A SubmitOption changes how one instruction is submitted.
 type SubmitOption func(*route)
 
-// Via sends the first try to the n-th of the warm nodes, counting round, so
+// Via sends the first try to the n-th of the connected relays, counting round, so
 // that tries with different n start at different nodes.
 func Via(n int) SubmitOption {
-	return func(r *route) { *r = route{fixed: true, slot: uint(n) % maxLinks} }
+	return func(r *route) { *r = route{fixed: true, slot: uint(n) % poolSize} }
 }
 
 // Submit sends a signed instruction on its way. It blocks only while about a

@@ -25,11 +25,9 @@ const (
 	// maxAnswerBytes bounds one message from a node. The largest honest one has
 	// 1,024 receipts, which a caller of Service can ask for.
 	maxAnswerBytes = 128 << 20
-	// maxSettleBytes is the bound on the stream that every warm node has. It holds
+	// maxSettleBytes is the bound on the stream that every link has. It holds
 	// the longest proof with a message's worth of receipts.
 	maxSettleBytes = 4 << 20
-	// tokenLife outlasts any likely difference between the clocks.
-	tokenLife = time.Hour
 )
 
 // A Connection talks to one node, with no failover. It connects when first
@@ -53,7 +51,7 @@ func (c *Client) Connect(node Node) *Connection {
 	transport := &http.Transport{
 		DialContext:         n.dial,
 		TLSClientConfig:     access.DeskTLS(c.network.Genesis, func(validator stake.Index) error { return n.identify(node, validator) }),
-		TLSHandshakeTimeout: dialTimeout,
+		TLSHandshakeTimeout: answerTimeout,
 		DisableCompression:  true,
 		Protocols:           new(http.Protocols),
 	}
@@ -78,7 +76,7 @@ func baseURL(address string) (string, error) {
 func (n *Connection) dial(ctx context.Context, network, address string) (net.Conn, error) {
 	dial := n.client.options.Dial
 	if dial == nil {
-		dial = (&net.Dialer{Timeout: dialTimeout}).DialContext
+		dial = (&net.Dialer{Timeout: answerTimeout}).DialContext
 	}
 	socket, err := dial(ctx, network, address)
 	if err == nil {
@@ -100,10 +98,10 @@ func (n *Connection) identify(node Node, validator stake.Index) error {
 	return nil
 }
 
-func (n *Connection) validator() stake.Index {
+func (n *Connection) validator() (_ stake.Index, known bool) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	return n.identity
+	return n.identity, n.identified
 }
 
 // Close ends the connection and every call on it.
@@ -120,15 +118,14 @@ func (n *Connection) Status(ctx context.Context) (*v1.GetNetworkResponse, error)
 // Token returns a bearer token with which this node, and no other, serves the
 // signer's positions and history.
 func (n *Connection) Token(ctx context.Context, signer instruction.Signer, life time.Duration) (string, error) {
-	n.mutex.Lock()
-	identified := n.identified
-	n.mutex.Unlock()
-	if !identified {
+	validator, known := n.validator()
+	if !known {
 		if _, err := n.Status(ctx); err != nil {
 			return "", err
 		}
+		validator, _ = n.validator()
 	}
-	return access.NewToken(n.client.network.ID, signer, n.validator(), time.Now().Add(life)), nil
+	return access.NewToken(n.client.network.ID, signer, validator, time.Now().Add(life)), nil
 }
 
 // as returns a context for one private call.

@@ -3,13 +3,13 @@ package client
 import (
 	"context"
 	"errors"
-	"slices"
 	"sync"
 	"testing"
 	"time"
 
 	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/internal/must"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
 	"github.com/tidewater-clearing/tidewater/internal/validator/api/apitest"
 	"github.com/tidewater-clearing/tidewater/receipt"
@@ -43,19 +43,18 @@ func startClient(t testing.TB, options Options) *Client {
 	return c
 }
 
-// warmClient returns once it is connected to as many nodes as it keeps warm.
+// warmClient returns once its pool is full.
 func warmClient(t testing.TB, chain *apitest.Chain, nodes []Node) *Client {
 	c := startClient(t, Options{Genesis: chain.Genesis, Nodes: nodes})
-	eventually(t, "the client is warm", func() bool { return len(c.withStanding(trusted)) >= min(len(nodes), warmLinks) })
+	eventually(t, "the client is warm", func() bool { return len(c.workingRelays()) >= min(len(c.candidates), poolSize) })
 	return c
 }
 
-// withStanding returns the validators of the links that have it.
-func (c *Client) withStanding(wanted standing) (validators []int) {
+func (c *Client) workingRelays() (validators []int) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	for _, l := range c.links {
-		if l.serving && l.standing == wanted {
+		if l.working {
 			validators = append(validators, int(l.validator))
 		}
 	}
@@ -71,7 +70,7 @@ func eventually(t testing.TB, what string, holds func() bool) {
 	}
 }
 
-// submitMany submits transfers in separate parcels. The function that it returns
+// submitMany submits transfers in separate submissions. The function that it returns
 // waits until each has settled, and fails the test if one has not.
 func submitMany(t *testing.T, c *Client, chain *apitest.Chain, prefix string, count int) (wait func()) {
 	var answers sync.WaitGroup
@@ -143,94 +142,98 @@ func TestResendingWaitsForNoBlock(t *testing.T) {
 	}
 }
 
-// Only the first block becomes final, which is too soon for any copy to lapse.
-func TestACopyGoesToANodeThatTheQuorumHears(t *testing.T) {
+// These relays keep up with the chain and say in good faith that they have spread
+// everything, so nothing but the missing receipts gives them away.
+func TestRelaysThatHearButAreNotHeardAreFoundOut(t *testing.T) {
 	t.Parallel()
 	const unheard, transfers = 3, 10
-	chain := apitest.Start(t, 10)
+	chain := apitest.Start(t, 10, allRelays)
 	c := warmClient(t, chain, nodesOf(chain)[:unheard+1])
 	for _, node := range chain.Nodes[:unheard] {
 		node.Fail(apitest.Unheard)
 	}
-	wait := submitMany(t, c, chain, "", transfers)
-	chain.Step()
-	chain.Step()
-	waitForLater := submitMany(t, c, chain, "later", transfers)
-	eventually(t, "the node that is heard has them all", func() bool { return chain.Nodes[unheard].Submitted.Load() >= 2*transfers })
 	chain.Run(testInterval)
-	wait()
-	waitForLater()
-
-	eventually(t, "first copies go to the node that is heard", func() bool {
-		c.mutex.Lock()
-		defer c.mutex.Unlock()
-		for range 20 {
-			if l := c.choose(new(parcel), responsive.reachedBy, time.Now()); l == nil || l.validator != unheard || l.signers[2] == nil {
-				return false
-			}
+	submitMany(t, c, chain, "", 3*transfers)()
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for range 20 {
+		if l := c.choose(new(submission), time.Now()); l != nil && l.validator != unheard {
+			t.Fatalf("first copies still go to relay %d", l.validator)
 		}
-		return true
-	})
+	}
 }
 
-func TestRelaysArePreferredAndReplacedByAnyNode(t *testing.T) {
+func allRelays(file *genesis.File) { file.Parameters.MinimumRelays = uint32(len(file.Validators)) }
+
+func TestOnlyRelaysAreSentAnything(t *testing.T) {
 	t.Parallel()
-	for _, fault := range []apitest.Fault{apitest.Killed, apitest.Paused, apitest.Deceiving} {
+	chain := apitest.Start(t, 12, func(file *genesis.File) { file.Parameters.MinimumRelays = 1 })
+	chain.Run(testInterval)
+	unnamed := nodesOf(chain)
+	var leaves []Node
+	for i := range unnamed {
+		if !chain.IsRelay(stake.Index(i)) {
+			leaves = append(leaves, unnamed[i])
+		}
+		unnamed[i].Name = ""
+	}
+	submitMany(t, warmClient(t, chain, nodesOf(chain)), chain, "named", 10)()
+	submitMany(t, startClient(t, Options{Genesis: chain.Genesis, Nodes: unnamed}), chain, "unnamed", 10)()
+	for i, node := range chain.Nodes {
+		if !chain.IsRelay(stake.Index(i)) && (node.Submitted.Load() > 0 || node.Connections.Load() > 1) {
+			t.Errorf("leaf %d was called %d times, and sent %d instructions", i, node.Connections.Load(), node.Submitted.Load())
+		}
+	}
+	if _, err := New(Options{Genesis: chain.Genesis, Nodes: leaves}); err == nil || len(leaves) == 0 {
+		t.Errorf("a client of %d leaves alone: %v", len(leaves), err)
+	}
+}
+
+func TestAWholePoolThatFailsIsReplaced(t *testing.T) {
+	t.Parallel()
+	for _, fault := range []apitest.Fault{apitest.Killed, apitest.Paused, apitest.Censoring, apitest.Deceiving} {
 		t.Run(string(fault), func(t *testing.T) {
 			t.Parallel()
-			chain := apitest.Start(t, 12, func(file *genesis.File) { file.Parameters.MinimumRelays = 1 })
-			ranked, _ := rank(chain.Network.Network, nodesOf(chain))
-			for i, candidate := range ranked {
-				if relay := i < len(chain.Relays()); relay != (candidate.order < len(ranked)) {
-					t.Errorf("node %d of %d relays has the order %d", i, len(chain.Relays()), candidate.order)
-				}
-			}
+			chain := apitest.Start(t, poolSize+2, allRelays)
 			c := warmClient(t, chain, nodesOf(chain))
-			for _, relay := range chain.Relays() {
+			for _, relay := range c.workingRelays() {
 				chain.Nodes[relay].Fail(fault)
 			}
 			chain.Run(testInterval)
-			submitMany(t, c, chain, "", 10)()
+			submitMany(t, c, chain, "", 30)()
 		})
 	}
 }
 
-func TestLeavesStandInOnlyUntilRelaysAreBack(t *testing.T) {
+func TestABacklogGoesToRelaysThatComeBackAtTheirOwnPace(t *testing.T) {
 	t.Parallel()
-	chain := apitest.Start(t, 2*warmLinks, func(file *genesis.File) { file.Parameters.MinimumRelays = 1 })
-	failRelays := func(fault apitest.Fault) {
-		for _, relay := range chain.Relays() {
-			chain.Nodes[relay].Fail(fault)
-		}
+	const backlog = 2 * window
+	chain := apitest.Start(t, 4)
+	for _, node := range chain.Nodes {
+		node.Fail(apitest.CatchingUp)
 	}
-	failRelays(apitest.CatchingUp)
 	c := startClient(t, Options{Genesis: chain.Genesis, Nodes: nodesOf(chain)})
-	leaves := len(chain.Nodes) - len(chain.Relays())
-	eventually(t, "every leaf stands in", func() bool { return len(c.withStanding(trusted)) == leaves })
-	failRelays(apitest.None)
-	eventually(t, "only relays are warm", func() bool {
-		warm := c.withStanding(trusted)
-		return len(warm) >= warmLinks && !slices.ContainsFunc(warm, func(v int) bool { return !chain.IsRelay(stake.Index(v)) })
-	})
-	chain.Run(testInterval)
-	submitMany(t, c, chain, "", 10)()
-}
-
-func TestSuspicionOutlastsTheFaultAndGrows(t *testing.T) {
-	var node candidate
-	now := time.Now()
-	for _, step := range []struct{ after, want time.Duration }{
-		{0, minSuspicion},
-		{minSuspicion / 2, minSuspicion}, // the same offence, still going on
-		{2 * minSuspicion, 2 * minSuspicion},
-		{3 * minSuspicion, 4 * minSuspicion},
-		{2 * forgiveAfter, minSuspicion},
-	} {
-		now = now.Add(step.after)
-		if node.suspect(now); node.suspectedUntil.Sub(now) != step.want {
-			t.Fatalf("after %v it is suspected for %v, want %v", step.after, node.suspectedUntil.Sub(now), step.want)
-		}
+	var answers sync.WaitGroup
+	for i := range backlog {
+		answers.Add(1)
+		must.Do(c.Submit(testContext(t), chain.Transfer(i, 1), func(_ *receipt.Receipt, err error) {
+			defer answers.Done()
+			if err != nil {
+				t.Error(err)
+			}
+		}))
 	}
+	// This one never spreads anything, so its window stays full.
+	chain.Nodes[0].Fail(apitest.Censoring)
+	eventually(t, "the first to come back has its share", func() bool { return submitted(chain) > 0 })
+	time.Sleep(2 * minSpreadTime)
+	if sent := submitted(chain); sent >= window+maxSubmissionItems {
+		t.Errorf("one relay was sent %d instructions before it had spread any", sent)
+	}
+	chain.Nodes[1].Fail(apitest.None)
+	eventually(t, "the second has them all", func() bool { return chain.Nodes[1].Submitted.Load() >= backlog })
+	chain.Run(testInterval)
+	answers.Wait()
 }
 
 func TestAStallCostsBoundedCopiesAndEndsByItself(t *testing.T) {
@@ -239,11 +242,11 @@ func TestAStallCostsBoundedCopiesAndEndsByItself(t *testing.T) {
 	chain := apitest.Start(t, nodes)
 	c := warmClient(t, chain, nodesOf(chain))
 	for _, node := range chain.Nodes {
-		node.Fail(apitest.Censoring) // as when no batcher can be reached
+		node.Fail(apitest.Censoring) // as when no other relay can be reached
 	}
 	wait := submitMany(t, c, chain, "", transfers)
-	eventually(t, "all hedges are sent", func() bool { return submitted(chain) >= transfers*(defaultCopies+maxHedges) })
-	time.Sleep(2 * maxHedgeDelay)
+	eventually(t, "every relay has been tried", func() bool { return len(c.workingRelays()) == 0 })
+	time.Sleep(2 * maxSpreadTime)
 	if sent := submitted(chain); sent > transfers*nodes {
 		t.Errorf("%d copies of %d transfers went to %d nodes", sent, transfers, nodes)
 	}
@@ -263,7 +266,7 @@ func TestAnOverloadedNodeIsLeftAlone(t *testing.T) {
 	start := time.Now()
 	wait := submitMany(t, c, chain, "", transfers)
 	time.Sleep(time.Second)
-	// Each pause that the node asks for, half a second, ends with one parcel.
+	// Each pause that the node asks for, half a second, ends with one submission.
 	if sent, allowed := submitted(chain), transfers+1+int64(time.Since(start)/(500*time.Millisecond)); sent > 2*allowed {
 		t.Errorf("%d instructions were sent to an overloaded node", sent)
 	}
@@ -280,9 +283,9 @@ func TestViaChoosesTheFirstNode(t *testing.T) {
 	defer c.mutex.Unlock()
 	first := map[*link]bool{}
 	for n := range 3 {
-		p := new(parcel)
-		Via(n)(&p.route)
-		first[c.choose(p, failing.reachedBy, time.Now())] = true
+		s := new(submission)
+		Via(n)(&s.route)
+		first[c.choose(s, time.Now())] = true
 	}
 	if len(first) != 3 {
 		t.Errorf("three tries started at %d nodes", len(first))

@@ -22,7 +22,7 @@ func makeLastResort(c *Client, node Node) {
 	defer c.mutex.Unlock()
 	for _, l := range c.links {
 		if l.node.Address == node.Address {
-			l.node.suspectedUntil, l.standing = time.Now().Add(time.Hour), responsive
+			l.node.suspectedUntil = time.Now().Add(time.Hour)
 		}
 	}
 }

@@ -189,7 +189,7 @@ func TestAForgeryIsNeverAnAnswer(t *testing.T) {
 			eventually(t, "the liar is caught", func() bool {
 				c.mutex.Lock()
 				defer c.mutex.Unlock()
-				return errors.Is(c.lastFailure, ErrForged) && len(c.links) == 0 && c.finalHeight() < 1000
+				return errors.Is(c.lastFailure, ErrForged) && len(c.links) == 0 && c.final < 1000
 			})
 			if cancel(); !errors.Is(<-answered, context.Canceled) {
 				t.Error("the transfer was answered")

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"connectrpc.com/connect"
@@ -14,19 +13,17 @@ import (
 )
 
 const (
-	// A node is sent no more while it has this much unacknowledged.
-	windowParcels = 512
-	windowItems   = 8192
-	// An overloaded node is left alone for as long as it asks, within these bounds.
-	minPause, maxPause = 50 * time.Millisecond, 2 * time.Second
-	// maxUsualTrip keeps a node from buying patience by being slow.
-	maxUsualTrip = 500 * time.Millisecond
+	// window is how many instructions a relay may hold that it has not yet spread. It
+	// paces a backlog to what the relay gets done, and bounds what is lost with it.
+	window = 2048
+	// maxUnacknowledged bounds the messages on their way, however small.
+	maxUnacknowledged = 512
 )
 
 // ErrForged means that a node sent something that no honest node would.
 var ErrForged = errors.New("the node sent a false answer")
 
-// A link is one Settle stream to one node. The client's mutex guards it.
+// A link is one Settle stream to one relay. The client's mutex guards it.
 type link struct {
 	node       *candidate
 	connection *Connection
@@ -34,44 +31,56 @@ type link struct {
 	outgoing   chan *v1.SettleRequest
 	validator  stake.Index
 
-	dialled  time.Time
-	serving  bool // it has acknowledged something
-	dropped  bool
-	standing standing
-	workedAt time.Time // when it was last not failing
+	dialled time.Time
+	serving bool // it has acknowledged something
+	dropped bool
+	working bool // what works said at the last review
 
 	unacknowledged []request
-	inFlight       int // instructions in those
 	lastSent       time.Time
-	lastHeard      time.Time
 	shortestTrip   time.Duration
-	usualTrip      time.Duration
 	overloaded     bool
 	pausedUntil    time.Time
 
-	height          uint64 // it has sent all its receipts up to this block
-	behindSince     time.Time
-	owesSpreadSince time.Time
-	// signers are those of its last few proofs of finality, the newest first.
-	signers [3]stake.Set
+	// unspread counts the instructions that it has yet to spread. It has spread none since spreadAt.
+	unspread int
+	spreadAt time.Time
+	// height is the block up to which it has sent all its receipts. If that is not
+	// the newest, it has been behind, and has answered nothing, since behindSince.
+	height      uint64
+	behindSince time.Time
 }
 
 type request struct {
-	parcel *parcel // nil for a ping
-	sent   time.Time
+	submission *submission // nil for a ping
+	sent       time.Time
 }
+
+// works is the client's whole judgement of a relay. A relay owes a desk two things: to
+// spread what it is sent, and to send each final block's receipts. One that is paused
+// or cut off fails at whichever falls due first. One that is merely busy keeps doing some
+// of both, so a backlog never makes the client send it all again.
+func (l *link) works(final uint64, spreadTime time.Duration, now time.Time) bool {
+	stuck := l.unspread > 0 && now.Sub(l.spreadAt) > spreadTime
+	behind := l.height < final && now.Sub(l.behindSince) > min(l.shortestTrip, minSpreadTime)+lagMargin
+	return l.serving && !stuck && !behind
+}
+
+func (l *link) trusted(now time.Time) bool { return l.working && now.After(l.node.suspectedUntil) }
 
 func (c *Client) dial(node *candidate, now time.Time) {
 	ctx, hangUp := context.WithCancel(c.ctx)
-	l := &link{node: node, connection: c.Connect(node.Node), hangUp: hangUp, outgoing: make(chan *v1.SettleRequest, windowParcels), dialled: now}
+	l := &link{node: node, connection: c.Connect(node.Node), hangUp: hangUp, outgoing: make(chan *v1.SettleRequest, maxUnacknowledged), dialled: now}
 	node.linked = true
 	c.links = append(c.links, l)
-	slices.SortFunc(c.links, func(a, b *link) int { return a.node.order - b.node.order })
 	l.ping(now)
 	// Closing the socket also frees a writer that a paused node has blocked.
 	context.AfterFunc(ctx, l.connection.Close)
 	c.workers.Go(func() {
 		err := c.converse(ctx, l)
+		if validator, known := l.connection.validator(); known && !c.network.IsRelay(validator) {
+			err = errLeaf
+		}
 		c.mutex.Lock()
 		defer c.mutex.Unlock()
 		c.drop(l, err, time.Now())
@@ -121,26 +130,26 @@ func (l *link) write(ctx context.Context, stream *connect.BidiStreamForClientSim
 	}
 }
 
-// hasRoom lets a node that was overloaded try one parcel before it gets more.
+// hasRoom lets a relay that was overloaded try one submission before it gets more.
 func (l *link) hasRoom(now time.Time) bool {
-	if l.overloaded {
-		return len(l.unacknowledged) == 0 && now.After(l.pausedUntil)
+	if l.overloaded && (len(l.unacknowledged) > 0 || now.Before(l.pausedUntil)) {
+		return false
 	}
-	return len(l.unacknowledged) < windowParcels && l.inFlight < windowItems && len(l.outgoing) < cap(l.outgoing)
+	return l.working && l.unspread < window && len(l.unacknowledged) < maxUnacknowledged
 }
 
-func (l *link) send(p *parcel, now time.Time) {
-	if l.owesSpreadSince.IsZero() {
-		l.owesSpreadSince = now
+func (l *link) send(s *submission, now time.Time) {
+	if l.unspread == 0 {
+		l.spreadAt = now
 	}
-	l.inFlight += len(p.items)
-	l.enqueue(p, p.request(), now)
+	l.unspread += len(s.items)
+	l.enqueue(s, s.request(), now)
 }
 
 func (l *link) ping(now time.Time) { l.enqueue(nil, &v1.SettleRequest{}, now) }
 
-func (l *link) enqueue(p *parcel, message *v1.SettleRequest, now time.Time) {
-	l.unacknowledged, l.lastSent = append(l.unacknowledged, request{p, now}), now
+func (l *link) enqueue(s *submission, message *v1.SettleRequest, now time.Time) {
+	l.unacknowledged, l.lastSent = append(l.unacknowledged, request{s, now}), now
 	select {
 	case l.outgoing <- message:
 	default: // Only a node that acknowledges what it hasn't read gets here.
@@ -148,30 +157,11 @@ func (l *link) enqueue(p *parcel, message *v1.SettleRequest, now time.Time) {
 	}
 }
 
-// silent counts receipts as signs of life, since an acknowledgement may be
-// queued behind a block's worth of them.
-func (l *link) silent(now time.Time) bool {
-	limit := 2*l.usualTrip + silenceMargin
-	return len(l.unacknowledged) > 0 && now.Sub(l.unacknowledged[0].sent) > limit &&
-		(now.Sub(l.lastHeard) > limit || now.Sub(l.unacknowledged[0].sent) > dialTimeout)
-}
-
-// missing reports whether none of this node's last few proofs has the other's vote.
-func (l *link) missing(other *link) bool {
-	return l.standing > failing && !slices.ContainsFunc(l.signers[:], func(signers stake.Set) bool {
-		return signers == nil || signers.Has(other.validator)
-	})
-}
-
-func (l *link) lagging(final uint64, now time.Time) bool {
-	return l.height < final && now.Sub(l.behindSince) > l.usualTrip+lagMargin
-}
-
 func (c *Client) onAcknowledgement(l *link, acknowledgement *v1.Acknowledgement) ([]answer, error) {
 	c.mutex.Lock()
-	p, err := c.acknowledge(l, acknowledgement, time.Now())
+	s, err := c.acknowledge(l, acknowledgement, time.Now())
 	c.mutex.Unlock()
-	if p == nil || len(acknowledgement.Rejections)+len(acknowledgement.Pruned) == 0 {
+	if s == nil || len(acknowledgement.Rejections)+len(acknowledgement.Pruned) == 0 {
 		return nil, err
 	}
 	objections := map[uint32]error{}
@@ -181,46 +171,52 @@ func (c *Client) onAcknowledgement(l *link, acknowledgement *v1.Acknowledgement)
 	for _, index := range acknowledgement.Pruned {
 		objections[index] = ErrPruned
 	}
-	return c.onObjections(l, p, objections)
+	return c.onObjections(l, s, objections)
 }
 
-// acknowledge returns the parcel that the node has looked at, if any.
-func (c *Client) acknowledge(l *link, acknowledgement *v1.Acknowledgement, now time.Time) (*parcel, error) {
+// acknowledge returns the submission that the relay has looked at, if any.
+func (c *Client) acknowledge(l *link, acknowledgement *v1.Acknowledgement, now time.Time) (*submission, error) {
 	if l.dropped || len(l.unacknowledged) == 0 {
 		return nil, fmt.Errorf("%w: an acknowledgement of nothing", ErrForged)
 	}
-	p, trip := l.unacknowledged[0].parcel, now.Sub(l.unacknowledged[0].sent)
-	l.unacknowledged, l.lastHeard = l.unacknowledged[1:], now
+	s, trip := l.unacknowledged[0].submission, now.Sub(l.unacknowledged[0].sent)
+	l.unacknowledged = l.unacknowledged[1:]
 	if !l.serving {
+		l.validator, _ = l.connection.validator()
+		if !c.network.IsRelay(l.validator) {
+			return nil, errLeaf
+		}
 		// The first exchange also took the round trips of TCP and TLS.
-		l.serving, l.validator, l.behindSince = true, l.connection.validator(), now
-		l.shortestTrip, l.usualTrip = trip/3, min(trip/3, maxUsualTrip)
-		c.judge(l, now)
+		l.serving, l.working, l.behindSince, l.shortestTrip = true, true, now, trip/3
 		return nil, nil
 	}
 	l.shortestTrip = min(l.shortestTrip, trip)
-	l.usualTrip += (min(trip, maxUsualTrip) - l.usualTrip) / 8
-	if p == nil {
+	if s == nil {
 		return nil, nil
 	}
-	l.inFlight -= len(p.items)
-	if l.overloaded = acknowledgement.Retry != nil; l.overloaded {
+	l.overloaded = acknowledgement.Retry != nil
+	if l.overloaded {
 		l.pausedUntil = now.Add(min(max(time.Duration(acknowledgement.Retry.AfterMs)*time.Millisecond, minPause), maxPause))
-		p.withdraw(l)
+		s.withdraw(l)
 		return nil, nil
 	}
-	return p, nil
+	return s, nil
 }
 
 func (c *Client) onSpread(l *link, number uint64) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	now := time.Now()
-	l.owesSpreadSince = time.Time{}
-	if p := c.parcels[number]; p != nil {
-		if h := p.copyAt(l); h != nil && !h.spread {
-			h.spread, c.lastSpread = true, now
-			c.spreadDelay += (min(now.Sub(h.sent), maxHedgeDelay) - c.spreadDelay) / 32
-		}
+	s := c.submissions[number]
+	if s == nil {
+		return
+	}
+	h := s.copyAt(l)
+	if h == nil || h.spread {
+		return
+	}
+	h.release(s)
+	h.spread, l.spreadAt = true, time.Now()
+	if len(s.copies) == 1 {
+		c.usualSpread += (min(l.spreadAt.Sub(h.sent), maxSpreadTime) - c.usualSpread) / 32
 	}
 }

@@ -14,30 +14,30 @@ import (
 // has been pruned. Neither comes with a proof, so one node's word is not enough.
 
 // onObjections believes at once only what the client can check for itself.
-func (c *Client) onObjections(l *link, p *parcel, objections map[uint32]error) (answers []answer, _ error) {
+func (c *Client) onObjections(l *link, s *submission, objections map[uint32]error) (answers []answer, _ error) {
 	certain := map[uint32]error{}
 	for index := range objections {
-		if int64(index) >= int64(len(p.items)) {
+		if int64(index) >= int64(len(s.items)) {
 			return nil, fmt.Errorf("%w: a rejection of nothing", ErrForged)
 		}
-		if fault := c.signatures.VerifyEach([][]byte{p.items[index].encoded})[0]; errors.Is(fault, instruction.ErrBadSignature) {
+		if fault := c.signatures.VerifyEach([][]byte{s.items[index].encoded})[0]; errors.Is(fault, instruction.ErrBadSignature) {
 			certain[index] = rejected(fault)
 		}
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	for index, objection := range objections {
-		if it := p.items[index]; certain[index] != nil {
-			answers = c.conclude(answers, p, it, nil, certain[index])
+		if it := s.items[index]; certain[index] != nil {
+			answers = c.conclude(answers, s, it, nil, certain[index])
 		} else if !it.answered.Load() {
-			p.object(l, it, objection)
+			s.object(l, it, objection)
 		}
 	}
 	return answers, nil
 }
 
 // object notes that a node will not answer an item. It keeps the latest rejection.
-func (p *parcel) object(l *link, it *item, objection error) {
+func (s *submission) object(l *link, it *item, objection error) {
 	it.objectors.Add(l.validator)
 	if objection == ErrPruned {
 		it.objection = cmp.Or(it.objection, objection)
@@ -46,25 +46,25 @@ func (p *parcel) object(l *link, it *item, objection error) {
 		it.objection = objection
 		it.rejecters.Add(l.validator)
 	}
-	if h := p.copyAt(l); h != nil {
+	if h := s.copyAt(l); h != nil {
 		h.refused = true
 	}
-	p.disputed = true
+	s.disputed = true
 }
 
 // verdict believes an objection once credible nodes agree on it and no working
 // node that might yet get the instruction through has said otherwise. Unless an
 // honest validator must be among them, every working node first gets its chance.
-func (c *Client) verdict(p *parcel, it *item) error {
+func (c *Client) verdict(s *submission, it *item) error {
 	if it.objection == nil || !c.credible(it.objectors) {
 		return nil
 	}
-	untried := func(l *link) bool { return l.standing > failing && !p.tried.Has(l.validator) }
+	untried := func(l *link) bool { return l.working && !s.tried.Has(l.validator) }
 	if !c.includesHonest(it.rejecters) && !c.includesHonest(it.pruners) && slices.ContainsFunc(c.links, untried) {
 		return nil
 	}
-	for _, h := range p.copies {
-		if h.link.standing > failing && !it.objectors.Has(h.link.validator) {
+	for _, h := range s.copies {
+		if h.link.working && !it.objectors.Has(h.link.validator) {
 			return nil
 		}
 	}
@@ -99,9 +99,9 @@ func (c *Client) includesHonest(nodes stake.Set) bool {
 }
 
 // recount lets copies count again once all that their nodes rejected is gone.
-func (p *parcel) recount() {
-	p.disputed = slices.ContainsFunc(p.items, func(it *item) bool { return it.objection != nil && !it.answered.Load() })
-	for i := range p.copies {
-		p.copies[i].refused = p.copies[i].refused && p.disputed
+func (s *submission) recount() {
+	s.disputed = slices.ContainsFunc(s.items, func(it *item) bool { return it.objection != nil && !it.answered.Load() })
+	for i := range s.copies {
+		s.copies[i].refused = s.copies[i].refused && s.disputed
 	}
 }

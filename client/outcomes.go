@@ -118,7 +118,7 @@ func (c *Client) passOn(ctx context.Context, page *v1.WatchOutcomesResponse, mem
 func (c *Client) cancelOnFailure(ctx context.Context, l *link, cancel context.CancelFunc) {
 	for pause(ctx, nil) == nil {
 		c.mutex.Lock()
-		if l.standing == failing {
+		if !l.working {
 			cancel()
 		}
 		c.mutex.Unlock()

@@ -16,15 +16,6 @@ import (
 	"github.com/tidewater-clearing/tidewater/receipt"
 )
 
-const (
-	// queryStagger is how long one node has to answer before another is asked too.
-	queryStagger = 500 * time.Millisecond
-	// queryTimeout is how long any node has, beyond what it was asked to wait.
-	queryTimeout = 10 * time.Second
-	// pollTime is how long each round of Await asks the nodes to wait.
-	pollTime = 10 * time.Second
-)
-
 // working waits for nodes that are fit to ask, and returns the best first.
 func (c *Client) working(ctx context.Context) ([]*link, error) {
 	for {
@@ -32,9 +23,9 @@ func (c *Client) working(ctx context.Context) ([]*link, error) {
 			return nil, err
 		}
 		c.mutex.Lock()
-		links := slices.DeleteFunc(slices.Clone(c.links), func(l *link) bool { return l.standing == failing })
+		links := slices.DeleteFunc(slices.Clone(c.links), func(l *link) bool { return !l.working })
 		slices.SortFunc(links, func(a, b *link) int {
-			return cmp.Or(cmp.Compare(b.standing, a.standing), cmp.Compare(a.shortestTrip, b.shortestTrip))
+			return cmp.Or(a.node.suspectedUntil.Compare(b.node.suspectedUntil), cmp.Compare(a.shortestTrip, b.shortestTrip))
 		})
 		c.mutex.Unlock()
 		if len(links) > 0 {
@@ -93,7 +84,7 @@ func firstAnswer[Answer any](ctx context.Context, c *Client, ask func(context.Co
 // moment ago: so it asks its nodes.
 func (c *Client) knownFinal(ctx context.Context) (uint64, error) {
 	c.mutex.Lock()
-	height := c.finalHeight()
+	height := c.final
 	c.mutex.Unlock()
 	if height > 0 {
 		return height, nil
@@ -192,7 +183,8 @@ func (n *Connection) Positions(ctx context.Context, signer instruction.Signer) (
 	slices.SortFunc(positions, func(a, b Position) int {
 		return cmp.Or(cmp.Compare(a.Account, b.Account), cmp.Compare(a.Asset, b.Asset))
 	})
-	return Statement{height, n.client.network.Genesis.Validators[n.validator()].Name, positions}, nil
+	validator, _ := n.validator()
+	return Statement{height, n.client.network.Genesis.Validators[validator].Name, positions}, nil
 }
 
 // A Status says how far the first instruction with some ref has come.
@@ -205,7 +197,7 @@ type Status struct {
 
 func (s Status) ended() bool { return s.Receipt != nil && s.Receipt.Outcome.Ended() }
 
-// Status looks up one of the signer's refs. It asks every warm node, since only
+// Status looks up one of the signer's refs. It asks every connected relay, since only
 // those that were sent an instruction know that it is pending.
 func (c *Client) Status(ctx context.Context, signer instruction.Signer, ref string) (Status, error) {
 	return c.poll(ctx, signer, ref, 0)

@@ -14,15 +14,14 @@ import (
 
 // A claim is a receipt, as yet unverified, for an item that is still open.
 type claim struct {
-	parcel    *parcel
-	item      *item
-	inclusion []byte
-	receipt   *receipt.Receipt
+	submission *submission
+	item       *item
+	inclusion  []byte
+	receipt    *receipt.Receipt
 }
 
 // onFinal verifies, outside the mutex, only what tells the client something
-// new: a higher block, one that this node has now sent all its receipts for, or a
-// receipt that no other node has been quicker with.
+// new: a higher block, or a receipt that no other node has been quicker with.
 func (c *Client) onFinal(l *link, final *v1.FinalReceipts) (answers []answer, err error) {
 	height, err := claimedHeight(final.Finality)
 	if err != nil {
@@ -30,11 +29,10 @@ func (c *Client) onFinal(l *link, final *v1.FinalReceipts) (answers []answer, er
 	}
 	c.mutex.Lock()
 	claims := c.claims(final.Receipts)
-	news, ended := height > c.finalHeight(), final.Complete && height > l.height
-	newest := ended && height >= c.finalHeight()
+	news := height > c.final
 	c.mutex.Unlock()
 	var block *receipt.Block
-	if news || ended || len(claims) > 0 {
+	if news || len(claims) > 0 {
 		if block, err = c.receipts.VerifyBlock(final.Finality); err != nil {
 			return nil, fmt.Errorf("%w: %w", ErrForged, err)
 		}
@@ -48,32 +46,26 @@ func (c *Client) onFinal(l *link, final *v1.FinalReceipts) (answers []answer, er
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	now := time.Now()
-	if news {
-		c.advance(block, now)
-	}
-	if newest {
-		copy(l.signers[1:], l.signers[:])
-		l.signers[0] = chain.ReadFinality(wire.NewReader(final.Finality)).Latest().Signers
-	}
 	for _, claim := range claims {
 		answers = c.accept(answers, claim, now)
 	}
-	busy := len(answers) >= busyReceipts && height <= l.height+1
-	if busy || len(final.Receipts) > 0 && height == l.height+1 && height == c.finalHeight() {
-		l.lastHeard, l.behindSince = now, now // It is sending the newest block's receipts, or a backlog's.
+	if len(answers) > 0 {
+		l.behindSince = now
 	}
-	if ended { // even if it is not the newest, or a censor would stay one block behind
-		l.height = height
-		c.lapse(l, block, now)
+	if news {
+		c.advance(height, now)
+	}
+	if final.Complete {
+		l.height = max(l.height, height)
 	}
 	return answers, nil
 }
 
 func (o *outbox) claims(receipts []*v1.ParcelReceipt) (claims []claim) {
 	for _, r := range receipts {
-		p := o.parcels[r.GetParcel()]
-		if p != nil && !p.forming && int64(r.Index) < int64(len(p.items)) && !p.items[r.Index].answered.Load() {
-			claims = append(claims, claim{parcel: p, item: p.items[r.Index], inclusion: r.Inclusion})
+		s := o.submissions[r.GetParcel()]
+		if s != nil && !s.forming && int64(r.Index) < int64(len(s.items)) && !s.items[r.Index].answered.Load() {
+			claims = append(claims, claim{submission: s, item: s.items[r.Index], inclusion: r.Inclusion})
 		}
 	}
 	return claims
@@ -103,11 +95,13 @@ func (c *Client) accept(answers []answer, claim claim, now time.Time) []answer {
 			l.node.suspect(now)
 		}
 	}
-	c.answeredHeight = max(c.answeredHeight, claim.receipt.Height)
-	if claim.parcel.created.After(c.answeredUpTo) {
-		c.answeredUpTo = claim.parcel.created
+	// Another relay has got it through, so one that still hasn't spread it had no excuse.
+	for _, h := range claim.submission.copies {
+		if !h.spread && now.Sub(h.sent) > c.spreadTime() {
+			h.link.node.suspect(now)
+		}
 	}
-	return c.conclude(answers, claim.parcel, claim.item, claim.receipt, nil)
+	return c.conclude(answers, claim.submission, claim.item, claim.receipt, nil)
 }
 
 // claimedHeight reads which block a proof is for, without checking it.

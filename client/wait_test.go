@@ -12,11 +12,11 @@ import (
 )
 
 // BenchmarkWait is what journal/failover.md measures: the wait for receipts when
-// three of the client's eight nodes fail at once. Consensus is a stand-in that
+// five of the client's sixteen relays fail at once. Consensus is a stand-in that
 // never falters, so anything above the healthy wait was lost by the client.
 // Each run takes about 20 s: go test ./client -run - -bench Wait -benchtime 1x
 func BenchmarkWait(b *testing.B) {
-	for _, copies := range []int{1, 2} {
+	for _, copies := range []int{1, 2, 3} {
 		for _, fault := range append([]apitest.Fault{apitest.None}, faults...) {
 			b.Run(fmt.Sprintf("%d copies/%s", copies, fault), func(b *testing.B) { measureWait(b, copies, fault) })
 		}
@@ -25,15 +25,15 @@ func BenchmarkWait(b *testing.B) {
 
 func measureWait(b *testing.B, copies int, fault apitest.Fault) {
 	const rate, seconds, interval = 1000, 12, 2 * time.Second
-	chain := apitest.Start(b, 12)
+	chain := apitest.Start(b, poolSize+1, allRelays)
 	chain.SpreadDelay = 200 * time.Millisecond
 	c := startClient(b, Options{Genesis: chain.Genesis, Nodes: nodesOf(chain)[1:], Copies: copies})
-	eventually(b, "the client is warm", func() bool { return len(c.withStanding(trusted)) >= warmLinks })
+	eventually(b, "the client is warm", func() bool { return len(c.workingRelays()) >= poolSize })
 	chain.Run(interval)
 	// The worst moment: what is sent next only just makes it into a block.
 	time.AfterFunc(3*interval-chain.SpreadDelay-100*time.Millisecond, func() {
-		for _, validator := range c.withStanding(trusted)[:3] {
-			chain.Nodes[validator].Fail(fault)
+		for _, node := range chain.Nodes[1:6] {
+			node.Fail(fault)
 		}
 	})
 	waits, start := make([]time.Duration, rate*seconds), time.Now()

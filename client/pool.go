@@ -1,0 +1,205 @@
+package client
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
+)
+
+const (
+	// poolSize relays are kept connected: enough that some survive any outage that
+	// leaves a quorum, and that a few are near.
+	poolSize = 16
+	// entryRelays is how many of them share the first copies while they have room. Each
+	// relay that takes some sends batches to all the others, so fewer cost less.
+	entryRelays = 3
+	// Relays within nearMargin of the shortest round trip count as near.
+	nearMargin = 25 * time.Millisecond
+)
+
+var (
+	errReplaced = errors.New("replaced by another relay")
+	errLeaf     = errors.New("it is a leaf, and only relays serve desks")
+)
+
+// A candidate is a node and its record, which outlives any one connection.
+type candidate struct {
+	Node
+	linked         bool
+	redialAt       time.Time
+	suspectedUntil time.Time
+}
+
+func (n *candidate) suspect(now time.Time) { n.suspectedUntil = now.Add(suspicionTime) }
+
+// nodePool is the client's view of the relays.
+type nodePool struct {
+	candidates   []*candidate // the best first
+	links        []*link      // the oldest first
+	lastFailure  error
+	lastReplaced time.Time
+	// final is the highest height that any node has proved, which it did at advancedAt.
+	final      uint64
+	advancedAt time.Time
+}
+
+// rank leaves out the nodes that are known to be leaves, and draws the order of the
+// others by stake. Faults are bounded in stake, not in number, so that keeps most
+// of the pool sound.
+func rank(network *chain.Network, nodes []Node) (candidates []*candidate, _ error) {
+	if len(nodes) == 0 {
+		return nil, errors.New("nodes: give at least one")
+	}
+	named, draws := map[string]stake.Index{}, map[*candidate]float64{}
+	for index, validator := range network.Genesis.Validators {
+		named[validator.Name] = stake.Index(index)
+	}
+	for _, node := range nodes {
+		if _, err := baseURL(node.Address); err != nil {
+			return nil, err
+		}
+		weight := uint64(1)
+		if validator, known := named[node.Name]; known && !network.IsRelay(validator) {
+			continue
+		} else if known {
+			weight = network.Table.Of(validator)
+		}
+		next := &candidate{Node: node}
+		candidates, draws[next] = append(candidates, next), rand.ExpFloat64()/float64(weight)
+	}
+	if len(candidates) == 0 {
+		largest := network.Genesis.Validators[network.Table.Largest()[0]].Name
+		return nil, fmt.Errorf("nodes: all are leaves; only relays serve desks, such as %s", largest)
+	}
+	slices.SortFunc(candidates, func(a, b *candidate) int { return cmp.Compare(draws[a], draws[b]) })
+	return candidates, nil
+}
+
+// reviewLinks finds out which links work, and keeps the pool full.
+func (c *Client) reviewLinks(now time.Time) {
+	for _, l := range slices.Clone(c.links) {
+		l.working = l.works(c.final, c.spreadTime(), now)
+		switch {
+		case len(l.unacknowledged) > 0 && now.Sub(l.unacknowledged[0].sent) > answerTimeout:
+			c.drop(l, errors.New("no answer"), now)
+		case len(l.unacknowledged) == 0 && now.Sub(l.lastSent) > pingInterval:
+			l.ping(now)
+		}
+	}
+	c.replaceOne(now)
+	for len(c.links) < poolSize {
+		next := c.nextCandidate(now)
+		if next == nil {
+			return
+		}
+		c.dial(next, now)
+	}
+}
+
+// replaceOne makes room for another relay if most of the pool is no good.
+func (c *Client) replaceOne(now time.Time) {
+	if now.Sub(c.lastReplaced) < replaceInterval || len(c.links) < poolSize {
+		return
+	}
+	bad := slices.DeleteFunc(slices.Clone(c.links), func(l *link) bool { return l.trusted(now) || now.Sub(l.dialled) < maxSpreadTime })
+	if len(bad) > poolSize/2 && c.nextCandidate(now) != nil {
+		c.lastReplaced = now
+		c.drop(bad[0], errReplaced, now)
+	}
+}
+
+// nextCandidate takes those that have never failed first, and then the longest ago.
+func (p *nodePool) nextCandidate(now time.Time) (best *candidate) {
+	for _, n := range p.candidates {
+		if !n.linked && !now.Before(n.redialAt) && (best == nil || n.redialAt.Before(best.redialAt)) {
+			best = n
+		}
+	}
+	return best
+}
+
+// drop closes a link. What it held is sent elsewhere at the next review.
+func (c *Client) drop(l *link, cause error, now time.Time) {
+	if l.dropped {
+		return
+	}
+	l.dropped, l.working = true, false
+	l.hangUp()
+	c.links = slices.DeleteFunc(c.links, func(other *link) bool { return other == l })
+	c.lastFailure = fmt.Errorf("%s: %w", l.node.Address, cause)
+	if l.serving {
+		for _, s := range c.queue {
+			s.withdraw(l)
+		}
+	}
+	l.node.linked, l.node.redialAt = false, now.Add(redialTime/2+rand.N(redialTime/2))
+	if errors.Is(cause, ErrForged) || errors.Is(cause, errLeaf) {
+		l.node.redialAt = now.Add(banTime)
+	}
+}
+
+// ready reports whether a relay works, and the other first tries have had their chance.
+func (p *nodePool) ready(now time.Time) bool {
+	return slices.ContainsFunc(p.links, func(l *link) bool { return l.working }) &&
+		!slices.ContainsFunc(p.links, func(l *link) bool {
+			return !l.serving && l.node.redialAt.IsZero() && now.Sub(l.dialled) < queryStagger
+		})
+}
+
+// advance notes a verified block, which every relay is now expected to have.
+func (c *Client) advance(height uint64, now time.Time) {
+	if height <= c.final {
+		return
+	}
+	for _, l := range c.links {
+		if l.height >= c.final {
+			l.behindSince = now
+		}
+	}
+	c.noteProgress(now)
+	c.final, c.advancedAt = height, now
+}
+
+func (p *nodePool) anyRoom(now time.Time) bool {
+	return slices.ContainsFunc(p.links, func(l *link) bool { return l.hasRoom(now) })
+}
+
+// choose picks the relay for one more copy, or nil. A near one gets the first, for
+// speed, and a far one the next, so that the two don't share a region's fate.
+func (p *nodePool) choose(s *submission, now time.Time) *link {
+	fit := make([]*link, 0, poolSize)
+	for _, l := range p.links {
+		if l.hasRoom(now) && s.copyAt(l) == nil {
+			fit = append(fit, l)
+		}
+	}
+	if len(fit) == 0 {
+		return nil
+	}
+	fit = prefer(fit, func(l *link) bool { return !s.tried.Has(l.validator) })
+	fit = prefer(fit, func(l *link) bool { return l.trusted(now) })
+	if s.route.fixed && s.tried.Len() == 0 {
+		return fit[s.route.slot%uint(len(fit))]
+	}
+	nearest := slices.MinFunc(fit, func(a, b *link) int { return cmp.Compare(a.shortestTrip, b.shortestTrip) })
+	isFirst := s.tried.Len() == 0
+	fit = prefer(fit, func(l *link) bool { return isFirst == (l.shortestTrip <= nearest.shortestTrip+nearMargin) })
+	if isFirst {
+		fit = fit[:min(len(fit), entryRelays)]
+	}
+	return fit[rand.IntN(len(fit))]
+}
+
+// prefer keeps only the better links, if there are any.
+func prefer(links []*link, better func(*link) bool) []*link {
+	if !slices.ContainsFunc(links, better) {
+		return links
+	}
+	return slices.DeleteFunc(links, func(l *link) bool { return !better(l) })
+}

@@ -1,0 +1,273 @@
+package client
+
+import (
+	"context"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
+	v1 "github.com/tidewater-clearing/tidewater/proto/tidewater/v1"
+	"github.com/tidewater-clearing/tidewater/receipt"
+)
+
+// Instructions travel in submissions, and failover is one rule, applied to each
+// of them at every review: a relay that works must hold it.
+//
+// A submission starts at one relay, which spreads it to the others. Starting at two
+// would have both spread it, and every relay would check and store it twice. Once it
+// has spread, a further copy costs next to nothing, so a second relay gets one. Then
+// two relays owe the receipts, and losing either delays nothing.
+//
+// A copy stops counting when its relay stops working (see link.works), and the
+// submission goes to another at once. That leaves the relay that says that it has
+// spread a submission and has not. Only the chain can give it away: a submission that
+// stays unanswered while blocks become final is overdue, and starts afresh elsewhere.
+
+// maxSubmissionItems keeps a submission's admission check to some milliseconds.
+const maxSubmissionItems = 256
+
+// An item is one submitted instruction.
+type item struct {
+	ctx     context.Context
+	encoded []byte
+	done    func(*receipt.Receipt, error)
+	// answered is set under the mutex. Reading it without saves verifying a receipt twice.
+	answered atomic.Bool
+
+	objectors stake.Set
+	objection error // a *RejectedError, or ErrPruned
+	// The objectors, by what they said.
+	rejecters, pruners stake.Set
+}
+
+// A route says which relay gets a submission's first copy.
+type route struct {
+	fixed bool
+	slot  uint
+}
+
+type submission struct {
+	number uint64
+	route  route
+	items  []*item
+	open   int // items not yet answered
+	// forming lasts until it is first sent, or full. Until then it takes more items.
+	forming  bool
+	disputed bool // some node objects to an item
+
+	copies []holding
+	tried  stake.Set // the validators that have ever been sent it
+	// started is when its first copy was sent, or the first since it was last overdue.
+	started time.Time
+	// waited is for how long the chain has moved since then.
+	waited time.Duration
+	// lapses counts the times that it was overdue.
+	lapses int
+}
+
+// A holding is one relay's copy of a submission.
+type holding struct {
+	link    *link
+	sent    time.Time
+	spread  bool // the relay says that others have it
+	refused bool // the relay objects to some of it
+}
+
+// outbox holds everything that is outstanding.
+type outbox struct {
+	forming     map[route]*submission
+	submissions map[uint64]*submission
+	queue       []*submission // the same, oldest first; answered ones leave at the next review
+	lastNumber  uint64
+	lastSweep   time.Time
+	// usualSpread is the smoothed time from sending a first copy to hearing that it has spread.
+	usualSpread time.Duration
+}
+
+func (o *outbox) spreadTime() time.Duration {
+	return min(max(2*o.usualSpread, minSpreadTime), maxSpreadTime)
+}
+
+func (c *Client) add(entry *item, via route) {
+	s := c.forming[via]
+	if s == nil {
+		c.lastNumber++
+		s = &submission{number: c.lastNumber, route: via, forming: true}
+		c.forming[via], c.submissions[s.number], c.queue = s, s, append(c.queue, s)
+		time.AfterFunc(linger, func() {
+			c.mutex.Lock()
+			defer c.mutex.Unlock()
+			if s.forming {
+				c.sendCopy(s, time.Now())
+			}
+		})
+	}
+	s.items = append(s.items, entry)
+	s.open++
+	if len(s.items) == maxSubmissionItems {
+		c.finishForming(s)
+		c.sendCopy(s, time.Now())
+	}
+}
+
+func (o *outbox) finishForming(s *submission) {
+	if s.forming {
+		s.forming = false
+		delete(o.forming, s.route)
+	}
+}
+
+// reviewSubmissions gives whatever room the relays have to the oldest submissions
+// that no working relay holds, and only what is left to further copies.
+func (c *Client) reviewSubmissions(now time.Time) []answer {
+	answers := c.settleWithoutReceipts(now)
+	c.queue = slices.DeleteFunc(c.queue, func(s *submission) bool { return s.open == 0 })
+	for _, needsCopy := range []func(*submission, time.Time) bool{c.isUnheld, c.needsSpare} {
+		for _, s := range c.queue {
+			if needsCopy(s, now) && !c.sendCopy(s, now) && !c.anyRoom(now) {
+				return answers
+			}
+		}
+	}
+	return answers
+}
+
+// settleWithoutReceipts answers what callers have given up on, and what nodes credibly object to.
+func (c *Client) settleWithoutReceipts(now time.Time) (answers []answer) {
+	sweep := now.Sub(c.lastSweep) > sweepInterval
+	if sweep {
+		c.lastSweep = now
+	}
+	for _, s := range c.queue {
+		if sweep {
+			answers = c.abandon(answers, s, func(it *item) error { return it.ctx.Err() })
+		}
+		if s.disputed {
+			answers = c.abandon(answers, s, func(it *item) error { return c.verdict(s, it) })
+		}
+	}
+	return answers
+}
+
+func (c *Client) isUnheld(s *submission, _ time.Time) bool {
+	return !slices.ContainsFunc(s.copies, holding.counts)
+}
+
+// needsSpare waits out the spread time, so that the next relay has the submission already.
+func (c *Client) needsSpare(s *submission, now time.Time) bool {
+	return len(s.copies) < c.options.Copies && now.Sub(s.started) > c.spreadTime() &&
+		slices.ContainsFunc(s.copies, func(h holding) bool { return h.spread })
+}
+
+func (h holding) counts() bool { return h.link.working && !h.refused }
+
+// sendCopy reports whether any relay could take one.
+func (c *Client) sendCopy(s *submission, now time.Time) bool {
+	l := c.choose(s, now)
+	if l == nil {
+		return false
+	}
+	c.finishForming(s)
+	if len(s.copies) == 0 {
+		s.started, s.waited = now, 0
+	}
+	s.copies = append(s.copies, holding{link: l, sent: now})
+	s.tried.Add(l.validator)
+	l.send(s, now)
+	return true
+}
+
+func (s *submission) copyAt(l *link) *holding {
+	for i := range s.copies {
+		if s.copies[i].link == l {
+			return &s.copies[i]
+		}
+	}
+	return nil
+}
+
+func (s *submission) withdraw(l *link) {
+	if h := s.copyAt(l); h != nil {
+		h.release(s)
+		s.copies = slices.DeleteFunc(s.copies, func(h holding) bool { return h.link == l })
+	}
+}
+
+// release gives the relay back the room that a copy takes until it has spread.
+func (h *holding) release(s *submission) {
+	if !h.spread {
+		h.link.unspread -= len(s.items)
+	}
+}
+
+// request leaves answered items empty, so that the others keep their indexes.
+func (s *submission) request() *v1.SettleRequest {
+	request := &v1.SettleRequest{Parcel: s.number, Instructions: make([][]byte, len(s.items))}
+	for i, it := range s.items {
+		if !it.answered.Load() {
+			request.Instructions[i] = it.encoded
+		}
+	}
+	return request
+}
+
+// noteProgress is called for each new final block. Only time in which the chain moves
+// counts against a submission, so a stall makes none overdue. Its patience doubles each
+// time, since a full block or a censoring proposer is no fault of its relays'.
+func (c *Client) noteProgress(now time.Time) {
+	const maxDoublings = 3
+	interval := c.network.Parameters.BlockInterval.Duration()
+	for _, s := range c.queue {
+		// The new block doesn't count yet, since its receipts are still on their way.
+		if len(s.copies) > 0 && s.waited > (interval+overdueMargin)<<min(s.lapses, maxDoublings) {
+			s.lapse(now)
+		}
+		s.waited += min(now.Sub(c.advancedAt), now.Sub(s.started), interval)
+	}
+}
+
+func (s *submission) lapse(now time.Time) {
+	for i := range s.copies {
+		h := &s.copies[i]
+		if h.counts() {
+			h.link.node.suspect(now)
+		}
+		h.release(s)
+	}
+	s.copies = nil
+	s.lapses++
+}
+
+// abandon answers each open item for which there is a reason with that reason.
+func (o *outbox) abandon(answers []answer, s *submission, reason func(*item) error) []answer {
+	for _, it := range s.items {
+		if it.answered.Load() {
+			continue
+		}
+		if err := reason(it); err != nil {
+			answers = o.conclude(answers, s, it, nil, err)
+		}
+	}
+	return answers
+}
+
+// conclude answers an item, unless it has been answered already.
+func (o *outbox) conclude(answers []answer, s *submission, it *item, r *receipt.Receipt, err error) []answer {
+	if it.answered.Swap(true) {
+		return answers
+	}
+	s.open--
+	if s.open == 0 {
+		o.finishForming(s)
+		delete(o.submissions, s.number)
+		for i := range s.copies {
+			s.copies[i].release(s)
+		}
+		s.copies = nil
+	}
+	if it.objection != nil {
+		s.recount()
+	}
+	return append(answers, answer{it.done, r, err})
+}

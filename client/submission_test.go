@@ -1,0 +1,99 @@
+package client
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/tidewater-clearing/tidewater/genesis"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
+	v1 "github.com/tidewater-clearing/tidewater/proto/tidewater/v1"
+)
+
+// offlineClient has two working links that lead nowhere, and no goroutines.
+func offlineClient() *Client {
+	c := &Client{
+		options: Options{Copies: 2}, network: &chain.Network{Parameters: genesis.DefaultParameters()},
+		outbox: outbox{forming: map[route]*submission{}, submissions: map[uint64]*submission{}},
+	}
+	for validator := range stake.Index(2) {
+		c.links = append(c.links, &link{
+			node: new(candidate), validator: validator, serving: true, working: true, outgoing: make(chan *v1.SettleRequest, maxUnacknowledged),
+		})
+	}
+	return c
+}
+
+func (c *Client) enqueue(t *testing.T) *submission {
+	c.lastNumber++
+	s := &submission{number: c.lastNumber, items: []*item{{ctx: t.Context()}}, open: 1}
+	c.submissions[s.number], c.queue = s, append(c.queue, s)
+	return s
+}
+
+func TestWhenRoomIsShortTheOldestGoFirstAndGoOnce(t *testing.T) {
+	c, now := offlineClient(), time.Now()
+	review := func(room int, after time.Duration, want ...int) {
+		t.Helper()
+		for _, l := range c.links {
+			l.unspread = window - room
+		}
+		c.reviewSubmissions(now.Add(after))
+		var got []int
+		for _, s := range c.queue {
+			got = append(got, len(s.copies))
+		}
+		if !slices.Equal(got, want) {
+			t.Fatalf("the submissions have %v copies, want %v", got, want)
+		}
+	}
+	for range 4 {
+		c.enqueue(t)
+	}
+	review(0, 0, 0, 0, 0, 0)
+	review(1, 0, 1, 1, 0, 0)
+	c.queue[0].copies[0].spread = true
+	review(1, time.Second, 1, 1, 1, 1)
+	// The second copy follows once the first has spread, and has had its head start.
+	c.queue[3].copies[0].spread = true
+	review(window, time.Second, 2, 1, 1, 1)
+	review(window, 2*time.Second, 2, 1, 1, 2)
+}
+
+func TestABusyRelayWorksAndAnIdleDebtorDoesNot(t *testing.T) {
+	now := time.Now()
+	long := now.Add(-time.Second)
+	for name, test := range map[string]struct {
+		link
+		works bool
+	}{
+		"owing nothing":                  {link{height: 5, spreadAt: long, behindSince: long}, true},
+		"spreading a backlog":            {link{height: 5, unspread: window, spreadAt: now}, true},
+		"spreading nothing":              {link{height: 5, unspread: 1, spreadAt: long}, false},
+		"sending an old block's answers": {link{height: 2, behindSince: now}, true},
+		"behind":                         {link{height: 4, behindSince: long}, false},
+	} {
+		test.serving = true
+		if test.link.works(5, minSpreadTime, now) != test.works {
+			t.Errorf("a relay that is %s works: %t", name, !test.works)
+		}
+	}
+}
+
+func TestOnlyAMovingChainMakesASubmissionOverdue(t *testing.T) {
+	c, now := offlineClient(), time.Now()
+	s := c.enqueue(t)
+	c.sendCopy(s, now)
+	holder := s.copies[0].link
+	for height, gap := range []time.Duration{time.Second, time.Hour, 2 * time.Second, 2 * time.Second} {
+		if len(s.copies) == 0 {
+			t.Fatalf("it was overdue at height %d", height)
+		}
+		now = now.Add(gap)
+		c.advance(uint64(height+1), now)
+	}
+	if !c.sendCopy(s, now) || len(s.copies) != 1 || s.copies[0].link == holder || holder.trusted(now) || holder.unspread != 0 {
+		t.Errorf("it did not start afresh at the other relay: %+v", s)
+	}
+}

@@ -1,0 +1,51 @@
+package client
+
+import "time"
+
+// Every timer of the package. journal/failover.md has the measurements.
+const (
+	// linger is how long a submission waits for more instructions to share its message.
+	linger = 4 * time.Millisecond
+	// reviewInterval is how often the deadlines below are looked at.
+	reviewInterval = 25 * time.Millisecond
+	// sweepInterval is how often callers' contexts are looked at, since there may be a million.
+	sweepInterval = 250 * time.Millisecond
+
+	// A relay is given twice the usual time to spread a submission, within these bounds. The
+	// least is a round trip between continents with room to spare, and is what a desk loses
+	// to a relay that vanishes. The most keeps slow relays from buying patience.
+	minSpreadTime, maxSpreadTime = 400 * time.Millisecond, 2 * time.Second
+	// lagMargin is how much later than another, beyond its round trip, a relay may
+	// send a block's receipts. Relays learn of a seal within about 150 ms of each other.
+	lagMargin = 300 * time.Millisecond
+	// overdueMargin is how much longer than a block interval the chain may move without
+	// answering a submission. Spreading it and deciding its block take about half of that.
+	overdueMargin = 2 * time.Second
+	// suspicionTime is how long a relay is a last resort after failing to get a submission through.
+	suspicionTime = time.Minute
+	// An overloaded relay is left alone for as long as it asks, within these bounds.
+	minPause, maxPause = 50 * time.Millisecond, 2 * time.Second
+
+	// pingInterval is the longest that a link goes untested. A machine that has lost
+	// power closes no socket.
+	pingInterval = time.Second
+	// answerTimeout is how long a node has to connect, or to acknowledge a message.
+	answerTimeout = 5 * time.Second
+	// redialTime is the longest wait before a relay that failed is tried again, and so
+	// the longest that it takes to find one that has come back.
+	redialTime = time.Second
+	// replaceInterval paces the replacement of links that are open but no good, so that
+	// a stall, in which all are so, costs a trickle.
+	replaceInterval = time.Second
+	// banTime keeps a node away that sent something provably false, or is no relay.
+	banTime = 10 * time.Minute
+
+	// queryStagger is how long one node has to answer a query before another is asked too.
+	queryStagger = 500 * time.Millisecond
+	// queryTimeout is how long any node has, beyond what it was asked to wait.
+	queryTimeout = 10 * time.Second
+	// pollTime is how long each round of Await asks the nodes to wait.
+	pollTime = 10 * time.Second
+	// tokenLife outlasts any likely difference between the clocks.
+	tokenLife = time.Hour
+)
