@@ -95,10 +95,8 @@ func runDevnet(command *cobra.Command, options devnet.Options) error {
 func introduce(out io.Writer, cluster *devnet.Cluster, founded *workload.Workload) {
 	fmt.Fprintf(out, "Running %d of the network's %d validators.\n", len(cluster.Validators), len(founded.Validators))
 	fmt.Fprintf(out, "  genesis    %s\n  addresses  %s\n", cluster.GenesisPath(), cluster.AddressesPath())
-	if len(cluster.Validators) > 0 {
-		fmt.Fprintf(out, "  API        %s\n", cluster.Addresses[cluster.Validators[0].Number].API)
-	}
 	if watched := cluster.Console(); watched != nil {
+		fmt.Fprintf(out, "  API        %s\n", cluster.Addresses[watched.Number].API)
 		fmt.Fprintf(out, "  console    http://%s  (validator %d)\n", watched.Admin, watched.Number)
 	}
 	fmt.Fprintf(out, "  keys       of %d members, in %s\n", len(cluster.Genesis.Members), filepath.Dir(cluster.MemberKeyPath(0)))

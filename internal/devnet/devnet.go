@@ -121,8 +121,15 @@ func (c *Cluster) Start() error {
 	if err != nil {
 		return err
 	}
+	isRelay := func(v *Validator) bool { return network.IsRelay(stake.Index(v.Number)) }
+	relays := 0
+	for _, v := range c.Validators {
+		if isRelay(v) {
+			relays++
+		}
+	}
 	return c.Each(func(v *Validator) error {
-		v.share = shareOf(network.IsRelay(stake.Index(v.Number)), len(c.Validators))
+		v.threads = threadsFor(isRelay(v), len(c.Validators), relays)
 		return v.start()
 	})
 }

@@ -37,7 +37,7 @@ type Validator struct {
 
 	home    string
 	program string
-	share   share
+	threads int
 
 	onCrash     func(*Validator, error)
 	onFirstVote func(*Validator, time.Time)
@@ -79,23 +79,16 @@ func newValidator(number int, home string, options Options, program string) *Val
 	return v
 }
 
-// A share is a validator's part of a machine that runs many.
-type share struct{ threads, niceness int }
-
-// shareOf gives a validator threads for twice its share of the cores. Left alone,
-// each would take them all, and idle threads looking for work would cost more than
-// the work. A relay does several leaves' work and everyone waits for it, so on a
-// crowded machine it goes first, as if it had the larger machine that it needs.
-func shareOf(relay bool, validators int) share {
+// threadsFor gives a relay threads for twice its share of the cores, and at least two so
+// that checking signatures never holds up a vote. A leaf has little to do, and gets one or
+// two. Left alone, each would take all the cores, and idle threads looking for work would
+// cost more than the work.
+func threadsFor(relay bool, validators, relays int) int {
 	cores := runtime.GOMAXPROCS(0)
-	threads := min(cores, (2*cores+validators-1)/validators)
-	switch {
-	case validators <= cores:
-		return share{threads: threads}
-	case relay:
-		return share{threads: max(threads, min(cores, 2))}
+	if relay {
+		return min(cores, max(2, (2*cores+relays-1)/relays))
 	}
-	return share{threads: threads, niceness: 5}
+	return min(cores, 2, (2*cores+validators-1)/validators)
 }
 
 func (v *Validator) blame(err error) error {
@@ -120,7 +113,7 @@ func (v *Validator) start() error {
 	defer log.Close()
 	started := &process{Cmd: exec.Command(v.program, "devnet", "validator", v.home), ended: make(chan struct{})}
 	// Of two settings the later counts, so the user's own GOMAXPROCS wins.
-	started.Env = append([]string{"GOMAXPROCS=" + strconv.Itoa(v.share.threads)}, os.Environ()...)
+	started.Env = append([]string{"GOMAXPROCS=" + strconv.Itoa(v.threads)}, os.Environ()...)
 	started.Stderr, started.SysProcAttr = log, childAttributes()
 	if started.control, err = started.StdinPipe(); err != nil {
 		return err
@@ -131,9 +124,6 @@ func (v *Validator) start() error {
 	started.startedAt = time.Now()
 	if err := started.Start(); err != nil {
 		return err
-	}
-	if v.share.niceness > 0 {
-		_ = syscall.Setpriority(syscall.PRIO_PGRP, started.Process.Pid, v.share.niceness) // Only speed depends on it.
 	}
 	v.process, v.awakeSince, v.conditions.Behaviour = started, time.Now(), ""
 	v.life++

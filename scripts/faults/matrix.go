@@ -51,13 +51,17 @@ func matrix(seeds int) []trial {
 	// The least history that a validator may keep is 128 s, so only this outage outlasts it.
 	add("stampede-pruned", "--scenario stampede --fault-for 170s --duration 205s", everyoneInTime)
 	trials[len(trials)-1].bench = "--parameter checkpoint_interval=8 --keep-blocks 64"
+	// These three have times of their own, and lengthen the run to fit.
+	add("handover", "--scenario handover")
+	add("dark", "--scenario dark")
+	add("mass-return", "--scenario mass-return", everyoneInTime)
 	add("long-stall", "--scenario outage --share 0.45 --fault-at 5s --fault-for 45s --duration 75s", stallsAndResumes)
 	add("power-cut", "--scenario power-cut --fault-for 5s", stallsAndResumes)
 	add("equivocate", "--scenario equivocate", leavesEvidence, plays("proposed two blocks", "hid a block"))
-	add("censor", "--scenario censor", mostInTime, plays("proposed an empty block", "dropped a submission"))
-	add("silent", "--scenario silent", mostInTime, plays("withheld a proposal"))
-	add("flood", "--scenario flood", mostInTime, bansLiars, plays("flooded", "forged a vote", "forged a receipt"))
-	add("flood-smallest", "--scenario flood --victims smallest", mostInTime, bansLiars, plays("flooded", "forged a vote"))
+	add("censor", "--scenario censor", everyoneInTime, plays("proposed an empty block", "dropped a submission"))
+	add("silent", "--scenario silent", everyoneInTime, plays("withheld a proposal"))
+	add("flood", "--scenario flood", everyoneInTime, bansLiars, plays("flooded", "forged a vote", "forged a receipt"))
+	add("flood-smallest", "--scenario flood --victims smallest", everyoneInTime, bansLiars, plays("flooded", "forged a vote"))
 	add("clocks", "--scenario clocks")
 	add("clocks-all", "--scenario clocks --share 1")
 	for seed := 1; seed <= seeds; seed++ {
@@ -92,8 +96,6 @@ func always(r *result) {
 }
 
 func everyoneInTime(r *result) { r.require(r.Max < confirmWithin, "the worst wait was %v", r.Max) }
-
-func mostInTime(r *result) { r.require(r.P99 < confirmWithin, "p99 was %v", r.P99) }
 
 func keepsConfirming(r *result) {
 	r.require(r.Chain.LongestGap < confirmWithin, "nothing became final for %v", r.Chain.LongestGap)

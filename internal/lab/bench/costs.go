@@ -14,24 +14,29 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/lab/workload"
 )
 
-// sampleRounds divide the time in which rows are sent. More would make the
-// record large, and the serving of metrics a cost of its own.
-const sampleRounds = 30
+const (
+	// The time in which rows are sent is divided into at most maxRounds, and a machine takes
+	// about maxSamples in all. More would make the serving of metrics a cost of its own.
+	minRounds, maxRounds = 5, 30
+	maxSamples           = 15_000
+)
 
-// sampleCosts samples every validator at the same times on every machine, from
-// the first row to the last.
+// sampleCosts samples every validator in each round, from the first row to the last. They
+// take turns through the first part of a round: all at once would hold up a height.
 func (r *run) sampleCosts(ctx context.Context) {
+	const turnTime workload.Millis = 2
 	var sampling sync.WaitGroup
 	defer sampling.Wait()
-	length := max(r.lastRow, 1000)
-	rounds := min(sampleRounds, length/1000)
-	for _, validator := range r.cluster.Validators {
+	length, count := max(r.lastRow, 1000), workload.Millis(len(r.cluster.Validators))
+	rounds := min(maxRounds, max(minRounds, maxSamples/max(count, 1)), length/1000)
+	stagger := min(count*turnTime, length/rounds/2)
+	for turn, validator := range r.cluster.Validators {
 		meter := &meter{Validator: validator, earlier: newTraffic(), current: newTraffic()}
 		sampling.Go(func() {
 			for round := range rounds + 1 {
-				at := length * round / rounds
-				if missed := r.now() > at+length/rounds; !missed && r.sleepUntil(ctx, at) == nil {
-					r.record.Samples.Add(meter.sample(ctx, at))
+				due := (length-stagger)*round/rounds + stagger*workload.Millis(turn)/count
+				if missed := r.now() > due+length/rounds; !missed && r.sleepUntil(ctx, due) == nil {
+					r.record.Samples.Add(meter.sample(ctx, length*round/rounds))
 				}
 			}
 		})
@@ -82,8 +87,9 @@ func (m *meter) sample(ctx context.Context, at workload.Millis) record.Sample {
 
 var (
 	trafficMetric = regexp.MustCompile(`^tidewater_peer_(sent|received)_bytes_total\{channel="([^"]+)"\} (\S+)$`)
-	// Compressing its metrics would cost the validator a megabyte of memory.
-	scraper = http.Client{Timeout: queryTime, Transport: &http.Transport{DisableCompression: true}}
+	// Compressing its metrics would cost the validator a megabyte of memory, and
+	// a connection kept open to each would cost the bench thousands of files.
+	scraper = http.Client{Timeout: queryTime, Transport: &http.Transport{DisableCompression: true, DisableKeepAlives: true}}
 )
 
 func scrape(ctx context.Context, admin string) (traffic, error) {

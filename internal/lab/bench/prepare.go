@@ -14,6 +14,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/lab/bench/record"
 	"github.com/tidewater-clearing/tidewater/internal/lab/workload"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
 )
 
 func (r *run) found() (err error) {
@@ -64,8 +65,8 @@ func (r *run) connect() (err error) {
 	}
 	nodes := r.network.Nodes(r.workload.Everyone())
 	if share == nil && len(r.cluster.Validators) > 0 {
-		// The client is only for watching, and should burden no other machine.
-		nodes = r.network.Nodes([]int{r.cluster.Validators[0].Number})
+		// The client is only for watching, so the one relay that it must have is enough.
+		nodes = r.network.Nodes(r.relays()[:1])
 	}
 	if r.client, err = client.New(client.Options{Genesis: r.network.Genesis, Nodes: nodes}); err != nil {
 		return err
@@ -78,6 +79,20 @@ func (r *run) connect() (err error) {
 	}
 	r.watched = r.newWatchers()
 	return nil
+}
+
+// relays lists them all, this machine's first.
+func (r *run) relays() []int {
+	var here, everywhere []int
+	for _, validator := range r.cluster.Validators {
+		if r.chain.IsRelay(stake.Index(validator.Number)) {
+			here = append(here, validator.Number)
+		}
+	}
+	for _, relay := range r.chain.Relays() {
+		everywhere = append(everywhere, int(relay))
+	}
+	return append(here, workload.Without(everywhere, here)...)
 }
 
 // shareOfRows returns the members whose rows this machine sends, or nil if it is

@@ -17,8 +17,11 @@ import (
 )
 
 const (
-	// pollInterval is how often a validator that is not ready is asked again.
+	// pollInterval is how often a validator that has voted is asked whether it is ready.
 	pollInterval = 200 * time.Millisecond
+	// retryInterval is how often one is called that has not. Thousands may be starting
+	// at once, and each call costs them a TLS handshake.
+	retryInterval = time.Second
 	// queryTime is how long a validator has to answer one question.
 	queryTime = 3 * time.Second
 	// excuseInterval is how often the record says why a validator does not vote yet.
@@ -82,7 +85,7 @@ func (r *run) awaitVoting(ctx context.Context) error {
 	var polling sync.WaitGroup
 	for _, watcher := range r.watched {
 		polling.Go(func() {
-			for !watcher.askIfVoting(waiting) && sleep(waiting, pollInterval) == nil {
+			for watcher.pause(waiting) == nil && !watcher.askIfVoting(waiting) {
 			}
 		})
 	}
@@ -97,6 +100,14 @@ func (r *run) awaitVoting(ctx context.Context) error {
 	}
 	r.display.say("%v", err)
 	return nil
+}
+
+// pause waits until the validator is worth calling again.
+func (w *watcher) pause(ctx context.Context) error {
+	for waited := pollInterval; sleep(ctx, pollInterval) == nil && waited < retryInterval && !w.state().Voted; {
+		waited += pollInterval
+	}
+	return ctx.Err()
 }
 
 func (w *watcher) askIfVoting(ctx context.Context) bool {
@@ -134,14 +145,14 @@ func (w *watcher) watch(ctx context.Context) {
 	var following sync.WaitGroup
 	defer following.Wait()
 	following.Go(func() {
-		for ok := true; ok; ok = sleep(ctx, pollInterval) == nil {
+		for ok := true; ok; ok = w.pause(ctx) == nil {
 			if state := w.state(); state.Running {
 				// Any break in the stream is mended by asking again.
 				w.connection.Reports(ctx, func(report client.Report) { w.observe(state.Life, report) })
 			}
 		}
 	})
-	for noted := time.Now(); sleep(ctx, pollInterval) == nil; {
+	for noted := time.Now(); w.pause(ctx) == nil; {
 		switch {
 		case !w.returning():
 		case w.askIfVoting(ctx):

@@ -76,11 +76,15 @@ func addTraffic(total, before, after map[string]int64) {
 	}
 }
 
+func (r *Report) isRelay(validator int) bool {
+	return slices.Contains(r.record.Runs[0].Relays, validator)
+}
+
 func (r *Report) measureCosts() {
 	groups := map[string][]*usage{}
 	for _, used := range r.usages() {
 		group := "leaves"
-		if slices.Contains(r.record.Runs[0].Relays, used.validator) {
+		if r.isRelay(used.validator) {
 			group = "relays"
 		}
 		groups[all], groups[group] = append(groups[all], used), append(groups[group], used)

@@ -175,7 +175,7 @@ func (r *Report) firstVotes(restart workload.Fault, later []played) map[string]W
 
 func (r *Report) returnGroup(validator int, action workload.Action) string {
 	switch {
-	case !slices.Contains(r.record.Runs[0].Relays, validator):
+	case !r.isRelay(validator):
 		return leaves
 	case action == workload.Restart:
 		return relaysWithDisk

@@ -107,11 +107,9 @@ func (r *Report) throughputChart() *chart {
 }
 
 func (r *Report) iterationChart() *chart {
-	var top uint32
-	for _, final := range r.finals {
-		top = max(top, final.Iteration)
-	}
-	c := r.newChart("Iteration of each height", "by when it was first reported final", 100, float64(max(2, top)))
+	// In emergency mode an iteration's number is drawn by lot, and says nothing of the time taken.
+	top := r.record.Runs[0].Parameters.SequentialIterations
+	c := r.newChart("Iteration of each height", "by when it was first reported final; emergency mode runs along the top", 100, float64(top))
 	for _, final := range r.finals {
 		hint := fmt.Sprintf("height %d, iteration %d", final.Height, final.Iteration)
 		c.Dots = append(c.Dots, dot{c.x(final.At), c.y(float64(final.Iteration)), string(r.paceOf(final.Iteration)), hint})
@@ -145,23 +143,32 @@ func (r *Report) stakeChart() *chart {
 }
 
 func (r *Report) memoryChart() *chart {
-	rounds := map[workload.Millis][]int64{}
+	relays, leaves := map[workload.Millis][]int64{}, map[workload.Millis][]int64{}
 	for _, sample := range r.record.Samples {
-		if sample.Resident > 0 {
-			rounds[sample.At] = append(rounds[sample.At], sample.Resident)
+		switch {
+		case sample.Resident == 0:
+		case r.isRelay(sample.Validator):
+			relays[sample.At] = append(relays[sample.At], sample.Resident)
+		default:
+			leaves[sample.At] = append(leaves[sample.At], sample.Resident)
 		}
 	}
-	if len(rounds) == 0 {
+	if len(relays)+len(leaves) == 0 {
 		return nil
 	}
-	var median, largest []point
-	for _, at := range slices.Sorted(maps.Keys(rounds)) {
-		sizes := slices.Sorted(slices.Values(rounds[at]))
-		median = append(median, point{at, float64(sizes[len(sizes)/2]) / megabyte})
-		largest = append(largest, point{at, float64(sizes[len(sizes)-1]) / megabyte})
-	}
-	c := r.newChart("Memory of a validator", "resident MB", 100, highest(largest))
-	c.plot("soft", "largest", largest)
-	c.plot("main", "median", median)
+	largest := sizes(relays, 1)
+	c := r.newChart("Memory of a validator", "resident MB", 100, max(highest(largest), highest(sizes(leaves, 1))))
+	c.plot("soft", "largest relay", largest)
+	c.plot("main", "median relay", sizes(relays, 0.5))
+	c.plot("worst", "median leaf", sizes(leaves, 0.5))
 	return c
+}
+
+// sizes follows one quantile through the rounds of samples.
+func sizes(rounds map[workload.Millis][]int64, quantile float64) (points []point) {
+	for _, at := range slices.Sorted(maps.Keys(rounds)) {
+		sorted := slices.Sorted(slices.Values(rounds[at]))
+		points = append(points, point{at, float64(sorted[int(quantile*float64(len(sorted)-1))]) / megabyte})
+	}
+	return points
 }
