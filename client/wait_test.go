@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"sync"
@@ -12,7 +13,7 @@ import (
 )
 
 // BenchmarkWait is what journal/failover.md measures: the wait for receipts when
-// five of the client's sixteen relays fail at once. Consensus is a stand-in that
+// the five busiest of the client's relays fail at once. Consensus is a stand-in that
 // never falters, so anything above the healthy wait was lost by the client.
 // Each run takes about 20 s: go test ./client -run - -bench Wait -benchtime 1x
 func BenchmarkWait(b *testing.B) {
@@ -32,7 +33,10 @@ func measureWait(b *testing.B, copies int, fault apitest.Fault) {
 	chain.Run(interval)
 	// The worst moment: what is sent next only just makes it into a block.
 	time.AfterFunc(3*interval-chain.SpreadDelay-100*time.Millisecond, func() {
-		for _, node := range chain.Nodes[1:6] {
+		busiestFirst := slices.SortedFunc(slices.Values(chain.Nodes[1:]), func(a, b *apitest.Node) int {
+			return cmp.Compare(b.Submitted.Load(), a.Submitted.Load())
+		})
+		for _, node := range busiestFirst[:5] {
 			node.Fail(fault)
 		}
 	})
