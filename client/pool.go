@@ -16,9 +16,11 @@ const (
 	// poolSize relays are kept connected: enough that some survive any outage that
 	// leaves a quorum, and that a few are near.
 	poolSize = 16
-	// entryRelays is how many of them share the first copies while they have room. Each
-	// relay that takes some sends batches to all the others, so fewer cost less.
-	entryRelays = 3
+	// entryShare is how many instructions a relay may have waiting to spread before the
+	// next gets first copies too. That is some 400 a second. Each relay that takes any sends
+	// batches to all the others, so few are cheaper; but it sends each instruction to them
+	// all, so one can't take many.
+	entryShare = 128
 	// Relays within nearMargin of the shortest round trip count as near.
 	nearMargin = 25 * time.Millisecond
 )
@@ -188,12 +190,14 @@ func (p *nodePool) choose(s *submission, now time.Time) *link {
 		return fit[s.route.slot%uint(len(fit))]
 	}
 	nearest := slices.MinFunc(fit, func(a, b *link) int { return cmp.Compare(a.shortestTrip, b.shortestTrip) })
-	isFirst := s.tried.Len() == 0
-	fit = prefer(fit, func(l *link) bool { return isFirst == (l.shortestTrip <= nearest.shortestTrip+nearMargin) })
-	if isFirst {
-		fit = fit[:min(len(fit), entryRelays)]
+	isNear := func(l *link) bool { return l.shortestTrip <= nearest.shortestTrip+nearMargin }
+	if s.tried.Len() > 0 {
+		fit = prefer(fit, func(l *link) bool { return !isNear(l) })
+		return fit[rand.IntN(len(fit))]
 	}
-	return fit[rand.IntN(len(fit))]
+	load := func(l *link) int { return l.unspread / entryShare }
+	least := load(slices.MinFunc(fit, func(a, b *link) int { return load(a) - load(b) }))
+	return prefer(prefer(fit, func(l *link) bool { return load(l) == least }), isNear)[0]
 }
 
 // prefer keeps only the better links, if there are any.

@@ -118,12 +118,12 @@ func (o *outbox) finishForming(s *submission) {
 	}
 }
 
-// reviewSubmissions gives whatever room the relays have to the oldest submissions
-// that no working relay holds, and only what is left to further copies.
+// reviewSubmissions gives whatever room the relays have to the submissions that need it
+// most, the oldest first. So while a backlog is being handed out, none of it is sent twice.
 func (c *Client) reviewSubmissions(now time.Time) []answer {
 	answers := c.settleWithoutReceipts(now)
 	c.queue = slices.DeleteFunc(c.queue, func(s *submission) bool { return s.open == 0 })
-	for _, needsCopy := range []func(*submission, time.Time) bool{c.isUnheld, c.needsSpare} {
+	for _, needsCopy := range []func(*submission, time.Time) bool{hasNoCopy, hasNoGoodCopy, c.needsSpare} {
 		for _, s := range c.queue {
 			if needsCopy(s, now) && !c.sendCopy(s, now) && !c.anyRoom(now) {
 				return answers
@@ -150,7 +150,9 @@ func (c *Client) settleWithoutReceipts(now time.Time) (answers []answer) {
 	return answers
 }
 
-func (c *Client) isUnheld(s *submission, _ time.Time) bool {
+func hasNoCopy(s *submission, _ time.Time) bool { return len(s.copies) == 0 }
+
+func hasNoGoodCopy(s *submission, _ time.Time) bool {
 	return !slices.ContainsFunc(s.copies, holding.counts)
 }
 

@@ -12,9 +12,9 @@ const (
 	sweepInterval = 250 * time.Millisecond
 
 	// A relay is given twice the usual time to spread a submission, within these bounds. The
-	// least is a round trip between continents with room to spare, and is what a desk loses
+	// least covers the wait for its next batch and a round trip, and is what a desk loses
 	// to a relay that vanishes. The most keeps slow relays from buying patience.
-	minSpreadTime, maxSpreadTime = 400 * time.Millisecond, 2 * time.Second
+	minSpreadTime, maxSpreadTime = 700 * time.Millisecond, 2 * time.Second
 	// lagMargin is how much later than another, beyond its round trip, a relay may
 	// send a block's receipts. Relays learn of a seal within about 150 ms of each other.
 	lagMargin = 300 * time.Millisecond
