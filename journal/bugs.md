@@ -36,11 +36,11 @@ What tests and reviews have found, and the test that keeps each one away.
 - **A new client took half a second's silence for a chain without blocks**, and so passed old outcomes on as new, and had no height to hold positions to. A test found it on a busy machine. It now waits for a node's proof. `TestNoProofInTimeIsNotTakenForAnEmptyChain`.
 - **In a soak, restarted devnet validators found their API port taken**, because that machine hands out ports from 16384 and the devnet's began at 17400. They now begin at 10400. `TestLocalPortsLieBelowThoseThatSystemsHandOut`.
 - **The bench counted a validator's stake twice** if a fault listed it twice. `TestAValidatorListedTwiceCountsOnce`.
-- **A client that had once found the relays away never went back to them**, and the bench starts its client before its validators. When the 94 smallest of 100 were then paused, it had no live node for 4 s, and the worst wait was 7.5 s. Leaves now stand in only until relays answer. `TestLeavesStandInOnlyUntilRelaysAreBack`.
+- **A client that had once found the relays away never went back to them**, and the bench starts its client before its validators. When the 94 smallest of 100 were then paused, it had no live node for 4 s, and the worst wait was 7.5 s. Leaves now stand in only until relays answer. `TestOnlyRelaysAreSentAnything`.
 - **After a 45 s stall, starved relays received ten times what they batched**, and 55,837 rows were still open 55 s later. Entry nodes offered their whole backlog at once, and again when it timed out. They now have a window. `TestABacklogIsOfferedAWindowAtATime`.
 - **Leaves stayed heaped on whichever relays had started first**, so that the busiest sent three times the median. `TestLeavesReturnToAFeedThatComesBack`.
 - **When nearly all leaves returned together, the few relays served them at 1 MiB/s each**, and 30 were still behind after 24 s. A relay now serves at half a leaf's rate. Trial `pause-smallest` of `make faults`.
-- **Behind a one-way partition, transfers waited up to 12 s.** Relays that heard the chain but weren't heard kept up with it and confirmed each other's batches, so the client found them out only by a block that lacked a transfer, and might then choose two more of them. It now keeps a copy at a signer of every working node's newest certificate. (Going by the first certificate to arrive wasn't enough: such relays count each other's votes.) `TestACopyGoesToANodeThatTheQuorumHears`.
+- **Behind a one-way partition, transfers waited up to 12 s.** Relays that heard the chain but weren't heard kept up with it and confirmed each other's batches, so the client found them out only by a block that lacked a transfer, and might then choose two more of them. It now keeps a copy at a signer of every working node's newest certificate. (Going by the first certificate to arrive wasn't enough: such relays count each other's votes.) `TestRelaysThatHearButAreNotHeardAreFoundOut`.
 - **The first soak stalled for good after 15 minutes**, because relays served catching up at only 1 MiB/s (above). Only the soak itself tests it at that length.
 - **The bench kept every copy that it made for `restart_old_disk`**, and a soak filled its machine's disk after 14 minutes. `TestASavedDiskIsDeletedAfterItsLastUse`.
 - **After a power cut on 2,000 validators, three reported a final block before any node had reported a later one.** The later block was attested and the proof held; but their watchers connected just afterwards, and a stream began with the final block alone. It now begins with the attested block that follows. `TestBlocksAreReportedInOrder`.
@@ -52,7 +52,7 @@ What tests and reviews have found, and the test that keeps each one away.
 - **A faulty relay could keep a validator from ever fetching a batch**, and so stall the chain: each batch that it sent bought it more patience, and it could invite requests for as many as it liked. Others are now asked after 3 s regardless. The price is that a leaf which needs 5 to 10 s to read a block gets 1.4 to 1.9 copies in the simulation. `TestAPeerThatKeepsAnsweringCannotHoldOffAskingOthers`.
 - **Two censoring nodes could keep a transfer from its desk for ever**, by ending each block only after beginning the next: the client took them to be busy, and withdrew copies only at the end of the newest block. The older test of liars could not have shown it, since its liars had no names and so never got a first copy. `TestCensorsThatStayOneBlockBehindLoseTheirCopies`.
 - **Once batches were named by their bare form, a flooding relay in the test build asked for digests that nobody had**, and so no longer made its victim send the batch back. Found by reading; only the flood trials of `make faults` play it.
-- **After a stall the client moved its backlog from one node to the next**, since every busy node came under suspicion and every fresh leaf was trusted. Even a relay that was sending the backlog's receipts counted as behind. `TestABacklogStaysWithABusyRelayUntilItStopsWorking`, `TestANodeThatSendsABacklogsReceiptsIsNotBehind`.
+- **After a stall the client moved its backlog from one node to the next**, since every busy node came under suspicion and every fresh leaf was trusted. Even a relay that was sending the backlog's receipts counted as behind. `TestWhenRoomIsShortTheOldestGoFirstAndGoOnce`, `TestABusyRelayWorksAndAnIdleDebtorDoesNot`.
 - **After a power cut on 2,000 validators, 39 on the slowest machines never voted again.** A validator that read slowly asked other peers for what was already on its way, and the copies slowed it further. `TestASlowLeafDoesNotDrownInItsOwnRequests`.
 - **With a 64-bit hash of the terms, a sender could grind two instructions that counted as one.** The second got the receipt of the first, so an honest cosigner's client would ban every node that it asked. A collision took 15 core-minutes. The hash has 128 bits again. `TestTermsWhoseHashesBeginAlikeAreNotTakenForARetry`.
 - **One member could make the others wait 42 s** by flooding ([floods](floods.md)), or have a node refuse everyone by sending copies of one instruction. `TestOneMembersFloodWaitsWhileOthersGoPast`, `TestOneMemberCannotTakeEveryWatch`.
