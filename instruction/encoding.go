@@ -123,7 +123,8 @@ func (in *Instruction) ParseBody(body []byte) error {
 func Split(encoded []byte) (body, signatures []byte) {
 	var signers [2]Signature
 	in, r := Instruction{Signatures: signers[:0]}, wire.NewReader(encoded)
-	if in.readBody(r); r.Err() != nil {
+	in.readBody(r)
+	if r.Err() != nil {
 		return encoded, nil
 	}
 	cut := len(encoded) - r.Remaining()

@@ -89,7 +89,8 @@ func (v *Verifier) VerifyEach(encoded [][]byte) []error {
 	}
 	var in Instruction
 	for i, data := range encoded {
-		if verdicts[i] = in.Parse(data); verdicts[i] == nil {
+		verdicts[i] = in.Parse(data)
+		if verdicts[i] == nil {
 			verdicts[i] = v.Verify(&in)
 		}
 	}

@@ -21,3 +21,16 @@ calls that each hold a little block one another for ever.
 
 The ledger already keeps such logs for checkpoints. They are shared by all listings and dropped after 32 heights: about 10 MB at 3,000 transfers
 a second, by arithmetic, and only while someone is listing. A page copies at most 8,192 positions under the ledger's lock, and undoes the later blocks outside it.
+
+**The result.** One node of a devnet of four, against `c1b0bfa`, one run each. The member has 376,000 positions, and the calls ask for JSON and never read it.
+
+| | Before | After |
+|---|---|---|
+| A multipart body sent to `/overview.json` | 2,044 MiB written to disk | refused; nothing written |
+| Resident memory at its peak, with 100 unread listings | 4,520 MB | 184 MB, from 51 |
+| With 500, and then with 2,000 | not tried | 405 MB, and 405 MB |
+| `tidewater positions`, over loopback | 2.6 s | 2.8 s |
+
+**What it costs.** Each page takes a round trip, and a listing must end within its 32 heights. At 160 ms that allows about a million positions.
+A larger member must list an account at a time, or use a nearer node. The 405 MB is more than the 64 MiB budget suggests, because JSON is
+four times the size of protobuf and the collector lets the heap grow beyond what is live.

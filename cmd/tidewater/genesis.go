@@ -32,7 +32,8 @@ member runs ` + "`tidewater keygen`" + ` and sends the public key that it prints
 Every validator needs both files. A desk needs only genesis.json.`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) (err error) {
-			if charter.Parameters, err = parameters.Parameters(); err != nil {
+			charter.Parameters, err = parameters.Parameters()
+			if err != nil {
 				return err
 			}
 			return found(command.OutOrStdout(), charter, out, asJSON)

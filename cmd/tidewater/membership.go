@@ -27,10 +27,11 @@ func newAdmitCommand() *cobra.Command {
   tidewater cosign A-9.draft --key operator-b.key --submit`,
 	})
 	command.Flags().Func("public-key", "the new member's public `KEY`", func(text string) error {
-		var ok bool
-		if in.Key, ok = drafts.ParseKey(text); !ok {
+		key, ok := drafts.ParseKey(text)
+		if !ok {
 			return errors.New("must be 64 hexadecimal digits")
 		}
+		in.Key = key
 		return nil
 	})
 	cli.Require(command, "public-key")

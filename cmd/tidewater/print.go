@@ -16,7 +16,8 @@ import (
 	"github.com/tidewater-clearing/tidewater/receipt"
 )
 
-// printable gives a ref, which may be another member's text, no chance to steer the terminal.
+// printable escapes control characters in a ref. Another member may have written it, and
+// a terminal would obey them.
 func printable(text string) string {
 	if strings.ContainsFunc(text, func(r rune) bool { return !unicode.IsPrint(r) }) {
 		return strconv.Quote(text)

@@ -80,7 +80,7 @@ func (d *delivery) keep(r *receipt.Receipt) error {
 	return d.onReceipt(r)
 }
 
-// submission is the flags of every command that makes an instruction from its own.
+// submission is the flags of every command that builds an instruction from its command line.
 type submission struct {
 	delivery
 	keys     []string
@@ -90,7 +90,7 @@ type submission struct {
 	signOnly bool
 }
 
-// command returns a command that submits in, once the flags have filled it.
+// command returns a command that submits the given instruction, once its flags have filled it in.
 func (s *submission) command(in *instruction.Instruction, help cobra.Command) *cobra.Command {
 	help.Args = cobra.NoArgs
 	help.RunE = func(command *cobra.Command, _ []string) error { return s.run(command, *in) }

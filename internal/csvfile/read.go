@@ -14,7 +14,7 @@ import (
 	"strings"
 )
 
-// maxWords bounds the table through which repeated words share their memory.
+// maxWords bounds how many different values Row.Word remembers.
 const maxWords = 1 << 20
 
 // Row is the line being read. The first bad field ends the reading.
@@ -36,16 +36,20 @@ func Read(source io.Reader, columns []string, visit func(*Row)) error {
 		return fmt.Errorf("line 1: expected the header %s: %w", strings.Join(columns, ","), err)
 	}
 	row := Row{columns: columns, words: map[string]string{}}
-	if row.places, err = locate(columns, header); err != nil {
+	row.places, err = locate(columns, header)
+	if err != nil {
 		return err
 	}
 	for {
-		if row.fields, err = reader.Read(); err == io.EOF {
+		row.fields, err = reader.Read()
+		if err == io.EOF {
 			return nil
-		} else if err != nil {
+		}
+		if err != nil {
 			return err
 		}
-		if visit(&row); row.err != nil {
+		visit(&row)
+		if row.err != nil {
 			line, _ := reader.FieldPos(0)
 			return fmt.Errorf("line %d: %w", line, row.err)
 		}
@@ -106,7 +110,8 @@ func (r *Row) Text(column string) string { return strings.Clone(r.field(column))
 // Trimmed returns the field without the spaces around it.
 func (r *Row) Trimmed(column string) string { return strings.TrimSpace(r.field(column)) }
 
-// Word is Trimmed for a column whose values repeat: equal ones share memory.
+// Word is Trimmed for a column whose values repeat, such as ISINs. It returns the
+// same string for equal values, so that a large file keeps each in memory once.
 func (r *Row) Word(column string) string {
 	text := r.Trimmed(column)
 	word, seen := r.words[text]

@@ -26,8 +26,8 @@ type Line struct {
 	signers     []instruction.Signer
 }
 
-// Read checks a whole file, and reports each bad line. The first of the
-// signers, of which there must be one, sends whatever names no other sender.
+// Read checks a whole file, and reports each bad line. There must be at least one
+// signer. The first is the sender of every line that names no other.
 func Read(source io.Reader, signers []instruction.Signer) ([]Line, error) {
 	records := csv.NewReader(source)
 	columns, err := readHeader(records)

@@ -15,7 +15,7 @@ import (
 )
 
 // A Draft is an instruction that may still lack signatures. Its file holds no
-// secret, and nothing in it can be changed without spoiling those it has.
+// secret, and nothing in it can be changed without making its signatures invalid.
 type Draft struct {
 	instruction.Instruction
 	Genesis *genesis.File

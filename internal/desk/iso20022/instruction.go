@@ -25,7 +25,7 @@ var idPattern = regexp.MustCompile(`^[0-9a-zA-Z\-?:().,'+ ]+(/[0-9a-zA-Z\-?:().,
 
 const maxID = 16
 
-// Desk is what reading a message depends on, beside the message.
+// Desk holds the settings, from outside the message, that are needed to read one.
 type Desk struct {
 	// Member is the account owner.
 	Member uint64
@@ -95,7 +95,8 @@ func (r *reader) has(path string) bool {
 
 func (r *reader) take(path string) string {
 	text := r.fields[path]
-	if delete(r.fields, path); text == "" {
+	delete(r.fields, path)
+	if text == "" {
 		r.fail(path, "missing")
 	}
 	return text
@@ -159,7 +160,8 @@ func (r *reader) kind() instruction.Kind {
 func (r *reader) dates(m *Message) {
 	const trade, settlement = "TradDtls/TradDt/Dt/Dt", "TradDtls/SttlmDt/Dt/Dt"
 	var day time.Time
-	if m.settlementDate, day = r.date(settlement); day.After(r.Now) {
+	m.settlementDate, day = r.date(settlement)
+	if day.After(r.Now) {
 		r.fail(settlement, "the ledger settles at once, so send this on that day (UTC)")
 	}
 	m.Instruction.Expiry = day.AddDate(0, 0, 1).UnixMilli() - 1
@@ -200,7 +202,7 @@ func (r *reader) parties(in *instruction.Instruction) {
 	}
 }
 
-// conditions accepts those that say what the ledger does anyway.
+// conditions accepts only the settlement conditions that ask for what the ledger does anyway.
 func (r *reader) conditions(m *Message) {
 	m.transactionType = r.oneOf("SttlmParams/SctiesTxTp/Cd", transactionTypes...)
 	if hold := "SttlmParams/HldInd/Ind"; r.has(hold) {

@@ -47,7 +47,7 @@ type Movement struct {
 	Counterparty uint64    `json:"counterparty,string"`
 }
 
-// Draw makes the signer's statement. A to of 0 means the newest final height.
+// Draw makes the signer's statement. If to is 0, it runs to the newest final height.
 func Draw(ctx context.Context, c *client.Client, signer instruction.Signer, from, to uint64) (*Statement, error) {
 	newest, err := c.Positions(ctx, signer)
 	if err != nil {
@@ -89,10 +89,12 @@ func movements(r *receipt.Receipt, member uint64) (moved []Movement) {
 	add := func(account instruction.Account, counterparty uint64, securities, cash int64) {
 		m := Movement{Account: account.Number, Height: r.Height, Time: time.UnixMilli(int64(r.Time)).UTC(),
 			Kind: in.Kind.String(), Ref: in.Ref, Counterparty: counterparty}
-		if m.Asset, m.Quantity = in.ISIN, securities; securities != 0 && account.Member == member {
+		if securities != 0 && account.Member == member {
+			m.Asset, m.Quantity = in.ISIN, securities
 			moved = append(moved, m)
 		}
-		if m.Asset, m.Quantity = in.Currency, cash; cash != 0 && account.Member == member {
+		if cash != 0 && account.Member == member {
+			m.Asset, m.Quantity = in.Currency, cash
 			moved = append(moved, m)
 		}
 	}
@@ -130,7 +132,8 @@ func before(after []client.Position, moved []Movement) ([]client.Position, error
 		if held[p] < 0 {
 			return nil, fmt.Errorf("the nodes' positions and movements of %s in account %d don't add up: ask another node", p.Asset, p.Account)
 		}
-		if p.Quantity = uint64(held[p]); p.Quantity > 0 {
+		p.Quantity = uint64(held[p])
+		if p.Quantity > 0 {
 			positions = append(positions, p)
 		}
 	}

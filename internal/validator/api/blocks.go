@@ -13,6 +13,7 @@ import (
 	v1 "github.com/tidewater-clearing/tidewater/proto/tidewater/v1"
 )
 
+// A report says that a block has been attested, or has become final.
 type report struct {
 	stage  v1.Stage
 	header chain.Header
@@ -141,9 +142,11 @@ func (s *Server) WatchBlocks(ctx context.Context, _ *v1.WatchBlocksRequest, stre
 	}
 }
 
-// firstReports gives the newest final block after a later one that is attested, so
-// that even a watcher who comes late sees why it is final. After a restart only a
-// sealed block will do: any other may have been replaced, and reported so.
+// firstReports opens a stream with an attested block and then the newest final one, so
+// that even a watcher who comes late sees why that block is final. A node that has just
+// restarted knows attestations only from the final block's proof. It reports the later
+// block there only if it is sealed, because one that is merely attested may have been
+// replaced since.
 func (s *Server) firstReports() (reports []report) {
 	final := s.backend.Ledger.Final()
 	if header, found := s.reports.highestAttested(); found && header.Height > final.Height {
@@ -154,7 +157,8 @@ func (s *Server) firstReports() (reports []report) {
 	return append(reports, report{v1.Stage_STAGE_FINAL, final.Header})
 }
 
-// A watcher remembers what one stream has been told, since its first reports overlap the log's.
+// A watcher remembers what one stream has been told, so that nothing is repeated when
+// its first reports overlap the log's.
 type watcher struct {
 	final    uint64
 	attested chain.Header

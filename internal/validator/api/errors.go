@@ -57,7 +57,8 @@ func (s *Server) current() error {
 	return s.serving()
 }
 
-// serving is enough for taking instructions and giving receipts, which can't be stale.
+// serving fails while the node is catching up. It is the weaker check, and is enough for
+// taking instructions and giving receipts, since a receipt can't be stale.
 func (s *Server) serving() error {
 	if s.backend.Status().Condition == CatchingUp {
 		return retryError(connect.CodeUnavailable, "this node is catching up", catchUpPause)

@@ -62,7 +62,8 @@ func (s *Server) lookUp(of name) (*v1.InstructionStatus, bool, error) {
 	return status, ended, nil
 }
 
-// finalStatus also says whether waiting longer could add nothing to it.
+// finalStatus returns the status of a final leaf, and whether it is the last: an
+// unmatched instruction has one more outcome to come.
 func (s *Server) finalStatus(ref string, place replica.Place) (*v1.InstructionStatus, bool) {
 	status := &v1.InstructionStatus{Ref: ref, Stage: v1.Stage_STAGE_FINAL, Height: place.Height}
 	outcomes, err := s.backend.Ledger.Excerpt(place.Height, place.Index)

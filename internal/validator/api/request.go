@@ -15,6 +15,7 @@ var (
 	errTooLarge        = fmt.Errorf("the request is larger than %d bytes", maxRequestBytes)
 )
 
+// protoCodec refuses a request with too many elements before it decodes any of them.
 type protoCodec struct{}
 
 func (protoCodec) Name() string { return "proto" }
@@ -32,7 +33,8 @@ func (protoCodec) Unmarshal(data []byte, message any) error {
 		if size < 0 {
 			return protowire.ParseError(size)
 		}
-		if rest = rest[size:]; fields == maxFields {
+		rest = rest[size:]
+		if fields == maxFields {
 			return errTooManyElements
 		}
 	}

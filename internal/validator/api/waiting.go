@@ -52,8 +52,9 @@ type match struct {
 
 // waitingList matches each final block against the pending instructions.
 //
-// No outcome slips through because a watch is added before its instruction is
-// looked up: a block that the lookup missed is matched after that.
+// An instruction's block may become final just as the instruction arrives. So its
+// watch is added first, and only then is it looked up in the ledger. If the block is
+// final by then the lookup finds it, and otherwise the watch is there in time.
 type waitingList struct {
 	mutex    sync.Mutex
 	watches  map[name]*watch
@@ -91,7 +92,7 @@ func (l *waitingList) remove(watches []*watch) {
 	}
 }
 
-// take removes the watches of a name that it is told to. The mutex is held.
+// take removes each watch of a name for which taken returns true. The mutex is held.
 func (l *waitingList) take(of name, taken func(*watch) bool) {
 	first := l.watches[of]
 	for link := &first; *link != nil; {

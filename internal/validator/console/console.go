@@ -2,7 +2,7 @@
 // overview that the page polls. docs/console.md says what each figure means.
 //
 // A validator that nobody watches pays one small record for each block. All
-// else is gathered on request, and no oftener for many watchers than for one.
+// else is gathered on request, and many watchers cause no more gathering than one.
 //
 // page/verifier.js is built from sdk/typescript, by `npm run bundle` there.
 package console

@@ -9,8 +9,8 @@ import (
 )
 
 const (
-	// maxFinal is ten minutes of 2 s blocks, so that whoever comes to look after an incident still sees it.
-	maxFinal    = 300
+	// maxFinal is ten minutes of heights, at two in each 2 s interval, so that whoever comes to look after an incident still sees it.
+	maxFinal    = 600
 	maxAttested = 32
 )
 

@@ -20,7 +20,8 @@ func (r *Replica) Check(encoded [][]byte, vouched []bool) []error {
 	unchecked := make([][]byte, 0, len(encoded))
 	var in instruction.Instruction
 	for i, data := range encoded {
-		if verdicts[i] = in.Parse(data); verdicts[i] == nil && !vouched[i] {
+		verdicts[i] = in.Parse(data)
+		if verdicts[i] == nil && !vouched[i] {
 			unchecked = append(unchecked, data)
 		}
 	}

@@ -19,8 +19,8 @@ export interface ClientOptions {
 }
 
 /**
- * Rejected means that nodes turned the instruction away at the door. That comes
- * with no proof, but it uses up no ref, so mend it and send it again under the same ref.
+ * Rejected means that nodes turned the instruction away in their admission check. That comes
+ * with no proof, but it uses up no ref, so correct it and send it again under the same ref.
  */
 export class Rejected extends Error {
   override name = "Rejected";

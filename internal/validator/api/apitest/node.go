@@ -85,7 +85,8 @@ func (c *Chain) startNode(self stake.Index) *Node {
 
 // Fail gives the node a fault, in place of any that it had.
 func (n *Node) Fail(fault Fault) {
-	if n.fault.Store(fault); fault == Killed {
+	n.fault.Store(fault)
+	if fault == Killed {
 		n.kill()
 	}
 }

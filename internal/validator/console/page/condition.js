@@ -42,8 +42,8 @@ export function drawCondition(view) {
   say("last-final", final ? ago(overview.now_ms - final.final_at_ms) : "–");
 }
 
-/** standing compares in integers, since a single unit of stake can decide. */
-function standing({ overview, network: { total } }) {
+/** quorumMargin compares in integers, since a single unit of stake can decide. */
+function quorumMargin({ overview, network: { total } }) {
   const present = BigInt(overview.stake_present);
   const gap = percent(Math.abs(shareOf(present, total) - 2 / 3));
   if (present === 0n) return { quorum: "unknown", margin: "no roll call yet" };
@@ -54,12 +54,12 @@ function standing({ overview, network: { total } }) {
 }
 
 /** isCounted is false while the node's count of the stake present is missing or outdated. */
-export const isCounted = (view) => standing(view).quorum !== "unknown";
+export const isCounted = (view) => quorumMargin(view).quorum !== "unknown";
 
 export function drawStake(view) {
   const { overview, network } = view;
   const share = shareOf(overview.stake_present, network.total);
-  const { quorum, margin } = standing(view);
+  const { quorum, margin } = quorumMargin(view);
   byId("stake").dataset.quorum = quorum;
   byId("stake-fill").style.width = percent(share, 2);
   say("stake-share", share ? percent(share) : "–");

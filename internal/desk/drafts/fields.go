@@ -1,6 +1,6 @@
 // Package drafts reads instructions from named text fields, as people write them.
-// The names are those of a receipt's fields. A Draft is such a form in a file,
-// on its way round the members who must sign it.
+// The names are those of a receipt's fields. A Draft holds those fields in a file,
+// which is passed round the members who must sign it.
 package drafts
 
 import (
@@ -19,8 +19,8 @@ var Names = []string{"ref", "kind", "sender", "from_member", "from_account", "to
 	"isin", "quantity", "currency", "amount", "target", "subject", "key"}
 
 // Parse returns a valid, unsigned instruction. An empty field is an absent one.
-// Without a sender field, the sender is the one that the kind implies, or else
-// the given one.
+// A transfer's sender follows from its accounts. Any other kind's is the sender
+// field, or the sender argument if that field is absent.
 func Parse(fields map[string]string, sender uint64, expiry int64) (instruction.Instruction, error) {
 	kind, err := instruction.ParseKind(fields["kind"])
 	if err != nil {
@@ -42,7 +42,8 @@ func Parse(fields map[string]string, sender uint64, expiry int64) (instruction.I
 	} else if fields["sender"] != "" && sender != in.Sender() {
 		r.fail("sender", "this %v is sent by member %d", kind, in.Sender())
 	}
-	if r.compare(&in); r.err != nil {
+	r.compare(&in)
+	if r.err != nil {
 		return in, r.err
 	}
 	return in, in.ValidateUnsigned()
@@ -54,7 +55,7 @@ func ParseKey(text string) (key instruction.Key, ok bool) {
 	return key, err == nil
 }
 
-// reader keeps its first error.
+// A reader converts fields, and keeps the first error that it meets.
 type reader struct {
 	fields map[string]string
 	err    error
@@ -82,8 +83,8 @@ func (r *reader) key() instruction.Key {
 	return key
 }
 
-// compare demands exactly the fields that the instruction has. Zero is a good
-// member and a good account, so an empty field must not pass for it.
+// compare checks that the fields given are exactly those that the instruction's kind
+// uses. Zero is a valid member and a valid account, so an empty field must not pass for it.
 func (r *reader) compare(in *instruction.Instruction) {
 	unused := maps.Clone(r.fields)
 	for _, field := range receipt.Describe(in) {
