@@ -209,7 +209,8 @@ func Via(n int) SubmitOption {
 // million are outstanding. Unless it returns an error, it calls done exactly
 // once, on one of the client's goroutines, which done must not hold up.
 //
-// done gets a verified receipt for the same sender, ref and terms; or a
+// done gets a verified receipt for the same sender, ref and terms (and, if it says
+// Expired, the same expiry); or a
 // *RejectedError, ErrPruned or ErrDisputed; or, if ctx or the client ends first, an error
 // that leaves the outcome open. The client never gives up by itself.
 func (c *Client) Submit(ctx context.Context, in *instruction.Instruction, done func(*receipt.Receipt, error), options ...SubmitOption) error {

@@ -173,6 +173,12 @@ func TestAForgeryIsNeverAnAnswer(t *testing.T) {
 			}}
 		},
 		"a true receipt of another ref": func(chain *apitest.Chain) lie { return substitute(chain.Transfer("other", 1)) },
+		"a true receipt of an expired copy": func(chain *apitest.Chain) lie {
+			old := chain.Transfer("mine", 1)
+			old.Expiry, old.Signatures = 1, nil
+			old.Sign(chain.ID, ledgertest.Signer(old.Sender(), 0))
+			return substitute(old)
+		},
 		"a true receipt of other terms": func(chain *apitest.Chain) lie { return substitute(chain.Transfer("mine", 2)) },
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -1,7 +1,6 @@
 package client
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
 	"time"
@@ -78,9 +77,7 @@ func (c *claim) verify(block *receipt.Block) (err error) {
 	if c.receipt, err = block.Open(c.inclusion); err != nil {
 		return err
 	}
-	// The terms, which include sender and ref, open an instruction's encoding.
-	var terms [128]byte
-	if !bytes.HasPrefix(c.item.encoded, c.receipt.Instruction.AppendTerms(terms[:0])) {
+	if !c.receipt.Instruction.Answers(c.item.encoded, c.receipt.Outcome) {
 		return errors.New("the receipt is of another instruction")
 	}
 	return nil

@@ -50,6 +50,29 @@ func (d desks) expectWaiting(want int, signer instruction.Signer, counterparty *
 	}
 }
 
+func TestAnExpiredCopyDoesNotUseUpTheRef(t *testing.T) {
+	d := openDesks(t)
+	sender := ledgertest.Signer(1, 0)
+	in := instruction.Instruction{Kind: instruction.FOP, Ref: "late", From: instruction.Account{Member: 1}, ISIN: ledgertest.Bonds[0], Quantity: 1}
+	send := func(expiry int64, want instruction.Outcome) uint64 {
+		t.Helper()
+		copied := in
+		copied.Expiry = expiry
+		r, err := d.Transfer(testContext(t), &copied, sender)
+		if err != nil || r.Outcome != want {
+			t.Fatalf("with expiry %d: got %+v, %v, want %v", expiry, r, err, want)
+		}
+		return r.Height
+	}
+	if first := send(1, instruction.Expired); send(2, instruction.Expired) == first || send(1, instruction.Expired) != first {
+		t.Error("each expired copy should have one receipt, of its own")
+	}
+	settled := send(1<<50, instruction.Settled)
+	if send(1<<51, instruction.Settled) != settled || send(1, instruction.Settled) != settled {
+		t.Error("every copy should now get the receipt of the one that settled")
+	}
+}
+
 func TestTwoDesksMatchAndCancel(t *testing.T) {
 	d := openDesks(t)
 	seller, buyer, outsider := ledgertest.Signer(1, 0), ledgertest.Signer(2, 0), ledgertest.Signer(3, 0)

@@ -4,7 +4,8 @@
 //
 // An instruction is named by its sender and ref. Its terms are everything but
 // its expiry and signatures: a later instruction with the same name and terms
-// is a retry, and is answered with the first one's outcome.
+// is a retry, and is answered with the first one's outcome. An instruction that
+// arrives after its expiry doesn't count as the first.
 package instruction
 
 import (

@@ -1,6 +1,10 @@
 package instruction
 
-import "fmt"
+import (
+	"bytes"
+	"encoding/binary"
+	"fmt"
+)
 
 // Outcome is what the ledger did with an instruction. The zero value is none.
 type Outcome uint8
@@ -16,6 +20,8 @@ const (
 
 	ShortOfSecurities
 	ShortOfCash
+	// Expired means that the instruction reached a block too late. Unlike the other
+	// outcomes it leaves the ref unused, and says nothing of a copy with another expiry.
 	Expired
 	RefUsed
 	Overflow
@@ -27,6 +33,8 @@ const (
 	NothingToCancel
 	AlreadyMember
 	LimitReached
+	// Lapsed means that an unmatched instruction waited until its expiry.
+	Lapsed
 )
 
 var outcomeNames = [...]string{
@@ -45,6 +53,7 @@ var outcomeNames = [...]string{
 	NothingToCancel:   "nothing to cancel",
 	AlreadyMember:     "already a member",
 	LimitReached:      "limit reached",
+	Lapsed:            "lapsed",
 }
 
 // Known reports whether o is one of the outcomes above.
@@ -61,6 +70,17 @@ func (o Outcome) String() string {
 		return fmt.Sprintf("outcome %d", uint8(o))
 	}
 	return outcomeNames[o]
+}
+
+// Answers reports whether a leaf with this instruction and outcome is the answer
+// to an encoded instruction. The terms must be the same, and for Expired the expiry too.
+func (in *Instruction) Answers(encoded []byte, outcome Outcome) bool {
+	var buffer [128]byte
+	prefix := in.AppendTerms(buffer[:0])
+	if outcome == Expired {
+		prefix = binary.AppendUvarint(prefix, uint64(in.Expiry))
+	}
+	return bytes.HasPrefix(encoded, prefix)
 }
 
 // A Salt is the part of a leaf that only validators and the instruction's parties

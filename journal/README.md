@@ -26,6 +26,7 @@ In three runs of 64 validators on one 32-core machine, at 3,000 transfers a seco
 | [ref-index](ref-index.md) | Sorted runs of our own, against Pebble |
 | [storage](storage.md) | Writing each batch once; a signing record that knows when it is short |
 | [damage](damage.md) | Why recovery deletes nothing that is sound; gaps and scrubbing |
+| [expiry](expiry.md) | Why an expired instruction leaves its ref unused |
 | [checkpoints](checkpoints.md) | Committing to the state cheaply |
 
 | Faults | |

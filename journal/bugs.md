@@ -71,3 +71,4 @@ What tests and reviews have found, and the test that keeps each one away.
 - **One member could make every validator wipe itself.** A DvP within one member opened two positions with room for one. Restoring a checkpoint refused that state, and starting up deleted the checkpoint and then the pruned chain. Both legs now count together, only execution enforces limits, and sound data that can't be used stops the node ([damage](damage.md)). `TestEveryStateAtTheLimitsSurvivesACheckpoint`, `TestASoundCheckpointThatCannotBeLoadedStopsTheNodeAndIsKept`.
 - **One flipped bit made an archive delete its history and report healthy.** Recovery cut the log at the bit, found it below the checkpoint, and took that for an interrupted jump. A corrupt block above the checkpoint, a damaged segment head and a short ref log also had sound files deleted. `TestEveryHarmToEveryKindOfFileIsRepaired`, `TestAnArchiveKeepsItsHistoryAndIsNotHealthyUntilItIsWhole`.
 - **Operators could suspend themselves below their threshold,** and nobody could ever be admitted or reinstated again. `TestOperatorsCannotSuspendThemselvesBelowTheirThreshold`.
+- **Whoever held an expired signed copy could submit it first, and so use up the ref of a freshly signed retry** ([expiry](expiry.md)). `TestAnExpiredCopyDoesNotUseUpTheRef`, `TestAForgeryIsNeverAnAnswer`.

@@ -98,7 +98,7 @@ func TestMatching(t *testing.T) {
 	expect("receive --key 2.key --ref C --no-wait"+trade, "outcome unmatched", "")
 	expect("cancel --key 2.key --ref D --target C", "outcome settled", "")
 	expect("receive --key 2.key --ref C"+trade, "outcome cancelled", "refused")
-	expect("receive --key 2.key --ref E --expires-in 1s"+trade, "outcome expired", "refused")
+	expect("receive --key 2.key --ref E --expires-in 1s"+trade, "outcome lapsed", "refused")
 }
 
 func TestSupplyAndStatements(t *testing.T) {

@@ -73,12 +73,12 @@ func (l *ledger) execute(in *instruction.Instruction, now int64) instruction.Out
 		}
 		return instruction.RefUsed
 	}
-	l.refs[ref] = terms
-	switch {
-	case in.Kind != instruction.FOP && in.Kind != instruction.DVP:
-		return instruction.NotPermitted
-	case now > in.Expiry:
+	if now > in.Expiry {
 		return instruction.Expired
+	}
+	l.refs[ref] = terms
+	if in.Kind != instruction.FOP && in.Kind != instruction.DVP {
+		return instruction.NotPermitted
 	}
 	securities := leg{l.position(in.From, in.ISIN), l.position(in.To, in.ISIN), in.Quantity}
 	cash := leg{l.position(in.To, in.Currency), l.position(in.From, in.Currency), in.Amount}

@@ -32,7 +32,7 @@ func (m *Message) Answer(r *receipt.Receipt) Reply {
 		return m.advise(field{"PrcgSts/AckdAccptd/NoSpcfdRsn", "NORE"}, field{"MtchgSts/Umtchd/Rsn/Cd/Cd", "CMIS"})
 	case instruction.Cancelled:
 		return m.end("Canc", "CANI", r.Outcome.String())
-	case instruction.Expired, instruction.ShortOfSecurities, instruction.ShortOfCash, instruction.Overflow:
+	case instruction.Expired, instruction.Lapsed, instruction.ShortOfSecurities, instruction.ShortOfCash, instruction.Overflow:
 		return m.end("Canc", "CANS", r.Outcome.String())
 	case instruction.RefUsed:
 		return m.end("Rjctd", "REFE", r.Outcome.String())

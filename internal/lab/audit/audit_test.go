@@ -89,6 +89,14 @@ var doctorings = []struct {
 	{"refused though covered", "outcomes", func(s *story) { s.workload.Transfers[rowUnpaid].Amount = 5 }},
 	{"expired too soon", "outcomes", func(s *story) { s.Answers[rowUnpaid].Reason = "expired" }},
 	{"expired in time", "", func(s *story) { s.Answers[rowUnpaid].Reason, s.Runs[0].Expiry = "expired", 1 }},
+	{"an expired copy and a retry with the same expiry disagree", "retries", func(s *story) {
+		s.Answers[rowOfRetry].Outcome, s.Answers[rowOfRetry].Reason, s.Runs[0].Expiry = record.Refused, "expired", 1
+	}},
+	{"an expired copy, and a fresh one that settles", "", func(s *story) {
+		s.Answers[rowOfRetry].Outcome, s.Answers[rowOfRetry].Reason = record.Refused, "expired"
+		s.Runs = append(s.Runs, s.Runs[0])
+		s.Runs[0].Expiry = 1
+	}},
 	{"two instructions in one place", "outcomes", func(s *story) { s.Answers[21].Order = 0 }},
 	{"an overdraft", "outcomes no-overdraft", func(s *story) {
 		s.workload.Transfers[rowCount-1].Quantity = 1000

@@ -2,6 +2,7 @@ package audit
 
 import (
 	"regexp"
+	"slices"
 	"strconv"
 	"unicode/utf8"
 
@@ -20,10 +21,17 @@ const (
 
 func (r *run) checkRetries(t *Tally) {
 	for row, o := range r.orders {
-		if answer := r.confirmation(row); answer != nil && answer != o.answer && t.fails(!agree(answer, o.answer)) {
+		if answer := r.confirmation(row); answer != nil && answer != o.answer && t.fails(!agree(answer, o.answer) && !r.mayBeAnOlderCopy(answer, o.answer)) {
 			t.example("%s, but with the same ref and terms %s", describeAnswer(o.answer), describeAnswer(answer))
 		}
 	}
+}
+
+// mayBeAnOlderCopy reports whether an answer may be that of a copy which expired
+// before another was executed. Each of a desk's runs signs with one expiry.
+func (r *run) mayBeAnOlderCopy(answer, later *record.Answer) bool {
+	signedAgain := slices.ContainsFunc(r.record.Runs, func(machine record.Run) bool { return machine.Expiry != r.record.Runs[0].Expiry })
+	return signedAgain && r.mayHaveExpired(answer) && (later.Reason == expired || answer.Height <= later.Height)
 }
 
 func (r *run) checkRefs(t *Tally) {
@@ -38,7 +46,7 @@ func (r *run) checkRefs(t *Tally) {
 		for rival := o.rival; rival != o; rival = rival.rival {
 			if rival.answer == nil {
 				doubt = doubt || wellFormed(rival.Transfer)
-			} else if inChainOrder(rival, o) < 0 {
+			} else if inChainOrder(rival, o) < 0 && rival.answer.Reason != expired {
 				earlier = rival
 			}
 		}

@@ -48,7 +48,8 @@ type order struct {
 	row int
 	// first is when its earliest row was due.
 	first millis
-	// answer is the earliest that came with a receipt, if any did.
+	// answer is the earliest that came with a receipt, if any did. An expired
+	// copy leaves the ref unused, so any other outcome comes before that.
 	answer *record.Answer
 	// rival is the next order with the same sender and ref. They form a ring.
 	rival *order
@@ -135,7 +136,7 @@ func (r *run) arrangeOrders() {
 		name := name{transfer.From.Member, transfer.Ref}
 		o := join(rings[name], &order{Transfer: transfer, row: row, first: transfer.At})
 		rings[name], r.orders[row], o.first = o, o, min(o.first, transfer.At)
-		if answer := r.confirmation(row); answer != nil && (o.answer == nil || answer.Answered < o.answer.Answered) {
+		if answer := r.confirmation(row); answer != nil && (o.answer == nil || outranks(answer, o.answer)) {
 			o.answer = answer
 		}
 	}
@@ -145,6 +146,13 @@ func (r *run) arrangeOrders() {
 		}
 	}
 	slices.SortFunc(r.executed, inChainOrder)
+}
+
+func outranks(a, b *record.Answer) bool {
+	if (a.Reason == expired) != (b.Reason == expired) {
+		return b.Reason == expired
+	}
+	return a.Answered < b.Answered
 }
 
 // join returns the ring's order with the newcomer's terms, adding it if there is none.

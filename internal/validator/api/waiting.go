@@ -28,14 +28,14 @@ type watch struct {
 	next    *watch // another of the same name
 }
 
-// isAnsweredBy reports whether a leaf's instruction, given with its body, has the
-// same terms as the watched one, and is one that the watcher may read.
-func (w *watch) isAnsweredBy(executed *instruction.Instruction, body []byte) bool {
+// isAnsweredBy reports whether a leaf answers the watched instruction, and is one
+// that the watcher may read.
+func (w *watch) isAnsweredBy(executed *instruction.Instruction, body []byte, outcome instruction.Outcome) bool {
 	if bytes.HasPrefix(w.encoded, body) {
 		return true
 	}
 	var watched instruction.Instruction
-	return watched.Parse(w.encoded) == nil && watched.SameTerms(executed) && watched.MayRead(executed)
+	return executed.Answers(w.encoded, outcome) && watched.Parse(w.encoded) == nil && watched.MayRead(executed)
 }
 
 // A slot is the place of an instruction among a session's submissions.
@@ -143,12 +143,12 @@ func (l *waitingList) resolve(outcomes *replica.Outcomes) {
 	matches := map[*session][]match{}
 	var in instruction.Instruction
 	for leaf := 0; leaf < outcomes.Len() && l.count > 0; leaf++ {
-		body, _ := outcomes.Leaf(leaf)
+		body, outcome := outcomes.Leaf(leaf)
 		if in.ParseBody(body) != nil || l.watches[nameOf(&in)] == nil {
 			continue
 		}
 		l.take(nameOf(&in), func(w *watch) bool {
-			answered := w.isAnsweredBy(&in, body)
+			answered := w.isAnsweredBy(&in, body, outcome)
 			if answered && l.sessions[w.session] {
 				matches[w.session] = append(matches[w.session], match{w.slot, leaf})
 			}

@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"hash"
+	"slices"
 
 	"github.com/tidewater-clearing/tidewater/instruction"
 )
@@ -61,7 +62,7 @@ func (l *Ledger) begin(block Block, history History) *execution {
 }
 
 func (x *execution) run() error {
-	x.expireUnmatched()
+	x.lapseUnmatched()
 	scratch := &x.ledger.scratch
 	for first := 0; first < len(x.block.Bodies); first += stride {
 		window := scratch.window[:min(stride, len(x.block.Bodies)-first)]
@@ -108,25 +109,34 @@ func (x *execution) execute(p *prepared, index int) error {
 		first, pending := x.ledger.pending.find(p.key)
 		firstTerms, used = first.Terms, pending
 	}
-	if !used {
-		leaf.Outcome = x.decide(p, leaf.Body)
-		x.emit(leaf, p.key, p.terms)
+	switch {
+	case used && firstTerms == p.terms:
 		return nil
+	case used || x.block.Time > p.Expiry:
+		return x.refuse(leaf, p, used)
 	}
-	if firstTerms == p.terms {
-		return nil
-	}
-	return x.refuseReuse(leaf, p)
+	leaf.Outcome = x.decide(p, leaf.Body)
+	x.emit(leaf, p.key, p.terms)
+	return nil
 }
 
-func (x *execution) refuseReuse(leaf Leaf, p *prepared) error {
-	key := ReuseKey(p.key, p.terms)
-	_, refused := x.ledger.pending.find(key)
-	if err := x.history.LookupAll([]RefKey{key}, func(int, Ref) { refused = true }); err != nil || refused {
+// refuse answers, once, an instruction that is late or whose ref has other terms.
+// A late one must leave the ref unused. Its sender may have signed it again with
+// a later expiry, and whoever holds the old copy could otherwise get in first.
+func (x *execution) refuse(leaf Leaf, p *prepared, refUsed bool) error {
+	keys := []RefKey{ExpiredKey(p.key, p.terms, p.Expiry)}
+	leaf.Outcome = instruction.Expired
+	if refUsed {
+		keys, leaf.Outcome = append(keys, ReuseKey(p.key, p.terms)), instruction.RefUsed
+	}
+	answered := slices.ContainsFunc(keys, func(key RefKey) bool {
+		_, pending := x.ledger.pending.find(key)
+		return pending
+	})
+	if err := x.history.LookupAll(keys, func(int, Ref) { answered = true }); err != nil || answered {
 		return err
 	}
-	leaf.Outcome = instruction.RefUsed
-	x.emit(leaf, key, p.terms)
+	x.emit(leaf, keys[len(keys)-1], p.terms)
 	return nil
 }
 
@@ -136,11 +146,8 @@ func (x *execution) emit(leaf Leaf, key RefKey, terms TermsHash) {
 	x.refs++
 }
 
-// decide carries out an instruction whose ref is fresh.
+// decide carries out an instruction that is in time, and whose ref is fresh.
 func (x *execution) decide(p *prepared, body []byte) instruction.Outcome {
-	if x.block.Time > p.Expiry {
-		return instruction.Expired
-	}
 	switch p.Kind {
 	case instruction.FOP, instruction.DVP:
 		return x.transfer(p)

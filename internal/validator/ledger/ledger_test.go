@@ -12,6 +12,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/must"
 	"github.com/tidewater-clearing/tidewater/internal/validator/ledger/ledgertest"
+	"github.com/tidewater-clearing/tidewater/internal/validator/ledger/naive"
 )
 
 type mapHistory map[RefKey]Ref
@@ -62,7 +63,7 @@ type trial struct {
 
 type step struct {
 	height uint64
-	naive  *naive
+	naive  *naive.Ledger
 	refs   []Ref
 	// early was encoded at once. The late one must match it, whatever came between.
 	early []byte
@@ -95,7 +96,7 @@ func runTrials(t *testing.T, limits Limits) map[instruction.Outcome]int {
 			file, holdings, _ := world()
 			r := &trial{T: t, source: ledgertest.NewSource(seed), ledger: opened(), history: mapHistory{}, seen: seen}
 			r.ledger.Limits = limits
-			r.steps = []step{r.step(0, newNaive(file, holdings, limits), nil)}
+			r.steps = []step{r.step(0, naive.New(file, asNaive(holdings), naive.Limits(limits)), nil)}
 			for range 100 {
 				r.advance()
 				r.compareFinalState()
@@ -105,17 +106,24 @@ func runTrials(t *testing.T, limits Limits) map[instruction.Outcome]int {
 	return seen
 }
 
+func asNaive(holdings []Holding) (converted []naive.Holding) {
+	for _, holding := range holdings {
+		converted = append(converted, naive.Holding(holding))
+	}
+	return converted
+}
+
 // restore returns the ledger that a step's snapshot holds.
 func (r *trial) restore(s step) *Ledger {
-	restored, err := Restore(s.naive.roles, s.height, bytes.NewReader(s.early), int64(len(s.early)))
+	restored, err := Restore(r.ledger.roles, s.height, bytes.NewReader(s.early), int64(len(s.early)))
 	if err != nil || !bytes.Equal(encode(restored.Snapshot()), s.early) {
 		r.Fatalf("the state at height %d does not survive a checkpoint: %v", s.height, err)
 	}
-	restored.Limits = s.naive.limits
+	restored.Limits = r.ledger.Limits
 	return restored
 }
 
-func (r *trial) step(height uint64, state *naive, refs []Ref) step {
+func (r *trial) step(height uint64, state *naive.Ledger, refs []Ref) step {
 	s := step{height, state, refs, encode(r.ledger.Snapshot()), r.ledger.Snapshot()}
 	r.restore(s)
 	return s
@@ -159,22 +167,22 @@ func (r *trial) restart() {
 func (r *trial) apply() {
 	parent := r.steps[len(r.steps)-1]
 	versions := map[uint64]uint64{}
-	for id, member := range parent.naive.members {
+	for id, member := range parent.naive.Members {
 		versions[id] = member.KeyVersion
 	}
 	block := Block{Time: 1_000_000 + 2000*int64(parent.height)}
 	block.Bodies = r.source.Block([]int{10, 40, 40, stride + 50}[r.source.IntN(4)], block.Time, versions)
-	want, effects := parent.naive.after(block), must.Get(r.ledger.Apply(block, r.history))
-	var got []naiveLeaf
+	want, effects := parent.naive.After(block.Time, block.Bodies), must.Get(r.ledger.Apply(block, r.history))
+	var got []naive.Leaf
 	for i, leaf := range effects.Leaves {
-		got = append(got, naiveLeaf{string(leaf.Body), leaf.Outcome})
+		got = append(got, naive.Leaf{Body: string(leaf.Body), Outcome: leaf.Outcome})
 		r.seen[leaf.Outcome]++
 		if ref := effects.Refs[i]; ref.Height != parent.height+1 || ref.Leaf != uint32(i) {
 			r.Fatalf("the ref of leaf %d is %+v", i, ref)
 		}
 	}
-	if !slices.Equal(got, want.leaves) {
-		r.Fatalf("outcomes differ at height %d:\n got %v\nwant %v", parent.height+1, got, want.leaves)
+	if !slices.Equal(got, want.Leaves) {
+		r.Fatalf("outcomes differ at height %d:\n got %v\nwant %v", parent.height+1, got, want.Leaves)
 	}
 	r.steps = append(r.steps, r.step(parent.height+1, want, slices.Clone(effects.Refs)))
 }
@@ -182,14 +190,14 @@ func (r *trial) apply() {
 func (r *trial) compareFinalState() {
 	final := r.steps[0]
 	for _, id := range ledgertest.Members {
-		if height, got := r.ledger.Positions(id); height != final.height || !slices.Equal(got, final.naive.holdings(id)) {
-			r.Fatalf("positions of %d at %d:\n got %v\nwant %v", id, height, got, final.naive.holdings(id))
+		if height, got := r.ledger.Positions(id); height != final.height || !slices.Equal(asNaive(got), final.naive.Holdings(id)) {
+			r.Fatalf("positions of %d at %d:\n got %v\nwant %v", id, height, got, final.naive.Holdings(id))
 		}
-		if _, got := r.ledger.Unmatched(id); !slices.EqualFunc(got, final.naive.unmatched(id), bytes.Equal) {
+		if _, got := r.ledger.Unmatched(id); !slices.EqualFunc(got, final.naive.Unmatched(id), bytes.Equal) {
 			r.Fatalf("the unmatched instructions of %d differ", id)
 		}
-		if got, _ := r.ledger.Member(id); got != final.naive.members[id] {
-			r.Fatalf("got %+v, want %+v", got, final.naive.members[id])
+		if got, _ := r.ledger.Member(id); naive.Member(got) != final.naive.Members[id] {
+			r.Fatalf("got %+v, want %+v", got, final.naive.Members[id])
 		}
 	}
 }
@@ -223,8 +231,8 @@ func TestUnmatchedInstructionsAreBoundedAndExpireInBoundedSteps(t *testing.T) {
 	}{
 		{Block{10, flood}, map[instruction.Outcome]int{instruction.Unmatched: 3 * MaxUnmatched, instruction.TooManyUnmatched: 3}},
 		// Member 2's instructions have expired but are not yet gone: they must not match.
-		{Block{11, [][]byte{ledgertest.Body(late, nil)}}, map[instruction.Outcome]int{instruction.Expired: maxExpiriesPerBlock, instruction.Unmatched: 1}},
-		{Block{12, nil}, map[instruction.Outcome]int{instruction.Expired: 3*MaxUnmatched - maxExpiriesPerBlock}},
+		{Block{11, [][]byte{ledgertest.Body(late, nil)}}, map[instruction.Outcome]int{instruction.Lapsed: maxLapsesPerBlock, instruction.Unmatched: 1}},
+		{Block{12, nil}, map[instruction.Outcome]int{instruction.Lapsed: 3*MaxUnmatched - maxLapsesPerBlock}},
 	} {
 		if got := tally(l, test.block); !maps.Equal(got, test.want) {
 			t.Errorf("block %d: got %v, want %v", i, got, test.want)

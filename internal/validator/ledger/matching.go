@@ -11,9 +11,9 @@ import (
 	"github.com/tidewater-clearing/tidewater/instruction"
 )
 
-// maxExpiriesPerBlock keeps a block's outcomes bounded. What is left over can no
-// longer match, and expires in the next blocks.
-const maxExpiriesPerBlock = 8192
+// maxLapsesPerBlock keeps a block's outcomes bounded. What is left over can no
+// longer match, and lapses in the next blocks.
+const maxLapsesPerBlock = 8192
 
 // waiting is one side of a trade. It never changes.
 type waiting struct {
@@ -169,13 +169,13 @@ func (x *execution) cancel(p *prepared) instruction.Outcome {
 	return instruction.Settled
 }
 
-func (x *execution) expireUnmatched() {
-	for range maxExpiriesPerBlock {
+func (x *execution) lapseUnmatched() {
+	for range maxLapsesPerBlock {
 		soonest, found := x.unmatched.byExpiry.Min()
 		if !found || soonest.expiry >= x.block.Time {
 			return
 		}
-		x.end(soonest, instruction.Expired)
+		x.end(soonest, instruction.Lapsed)
 	}
 }
 

@@ -7,8 +7,9 @@ import (
 	"github.com/tidewater-clearing/tidewater/instruction"
 )
 
-// RefKey names a leaf for ever. A member's ref has up to three kinds of key:
-// FirstKey, EndingKey, and a ReuseKey for each other set of terms sent under it.
+// RefKey names a leaf for ever. A member's ref has up to four kinds of key:
+// FirstKey, EndingKey, a ReuseKey for each other set of terms sent under it, and
+// an ExpiredKey for each copy that came too late.
 type RefKey = [16]byte
 
 // TermsHash tells a retry from a reuse of its ref. It can't be shorter: a sender
@@ -34,6 +35,7 @@ const (
 	firstDomain byte = iota
 	endingDomain
 	reuseDomain
+	expiredDomain
 )
 
 // FirstKey names the first outcome under a member's ref.
@@ -52,6 +54,12 @@ func EndingKey(first RefKey) RefKey {
 func ReuseKey(first RefKey, terms TermsHash) RefKey {
 	var buffer [33]byte
 	return shortHash(append(append(append(buffer[:0], reuseDomain), first[:]...), terms[:]...))
+}
+
+// ExpiredKey names the refusal of a copy that reached a block after its expiry.
+func ExpiredKey(first RefKey, terms TermsHash, expiry int64) RefKey {
+	var buffer [41]byte
+	return shortHash(binary.BigEndian.AppendUint64(append(append(append(buffer[:0], expiredDomain), first[:]...), terms[:]...), uint64(expiry)))
 }
 
 // Terms hashes an instruction's terms.

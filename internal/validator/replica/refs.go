@@ -15,39 +15,45 @@ type Place struct {
 	Index  int
 }
 
-// Find returns the latest final leaf of the first instruction that used a ref.
-// It covers every block up to what Final returned before the call.
+// Find returns the latest final leaf of the instruction that used a ref. It
+// covers every block up to what Final returned before the call. It never returns
+// an expired copy's leaf, which the caller could mistake for the end of a later copy.
 func (r *Replica) Find(member uint64, ref string) (Place, bool, error) {
-	return r.find(ledger.FirstKey(member, ref), nil)
+	key := ledger.FirstKey(member, ref)
+	return r.findAny(r.Final().Height, ledger.EndingKey(key), key)
 }
 
 // FindTerms returns the latest final leaf that answers an instruction: its own,
 // or that of the one it is a retry of.
 func (r *Replica) FindTerms(in *instruction.Instruction) (Place, bool, error) {
-	terms := ledger.Terms(in)
-	return r.find(ledger.FirstKey(in.Sender(), in.Ref), &terms)
+	final, key, terms := r.Final(), ledger.FirstKey(in.Sender(), in.Ref), ledger.Terms(in)
+	first, used, err := r.store.Refs().Lookup(key)
+	used = used && first.Height <= final.Height
+	switch {
+	case err != nil:
+		return Place{}, false, fmt.Errorf("looking up a ref: %w", err)
+	case used && first.Terms == terms:
+		return r.findAny(final.Height, ledger.EndingKey(key), key)
+	case used:
+		return r.findAny(final.Height, ledger.ExpiredKey(key, terms, in.Expiry), ledger.ReuseKey(key, terms))
+	case in.Expiry < int64(final.Time):
+		return r.findAny(final.Height, ledger.ExpiredKey(key, terms, in.Expiry))
+	}
+	return Place{}, false, nil
 }
 
-func (r *Replica) find(key ledger.RefKey, terms *ledger.TermsHash) (Place, bool, error) {
-	final := r.Final().Height
-	lookup := func(key ledger.RefKey) (ledger.Ref, bool, error) {
+// findAny returns the leaf of the first of the keys that has one at a final height.
+func (r *Replica) findAny(final uint64, keys ...ledger.RefKey) (Place, bool, error) {
+	for _, key := range keys {
 		entry, found, err := r.store.Refs().Lookup(key)
-		return ledger.Ref(entry), found && entry.Height <= final, err
-	}
-	ref, found, err := lookup(key)
-	if found && terms != nil && *terms != ref.Terms {
-		ref, found, err = lookup(ledger.ReuseKey(key, *terms))
-	} else if found {
-		var ending ledger.Ref
-		var ended bool
-		if ending, ended, err = lookup(ledger.EndingKey(key)); ended {
-			ref = ending
+		if err != nil {
+			return Place{}, false, fmt.Errorf("looking up a ref: %w", err)
+		}
+		if found && entry.Height <= final {
+			return Place{entry.Height, int(entry.Leaf)}, true, nil
 		}
 	}
-	if err != nil {
-		return Place{}, false, fmt.Errorf("looking up a ref: %w", err)
-	}
-	return Place{ref.Height, int(ref.Leaf)}, found, nil
+	return Place{}, false, nil
 }
 
 // Executed returns the block that first uses a ref, if that block has been

@@ -84,10 +84,14 @@ func TestEveryLeafProvesItselfAndCanBeFound(t *testing.T) {
 				t.Fatalf("leaf %d of height %d has a wrong path", i, l.Height)
 			}
 			in := must.Get(instruction.DecodeBody(body))
-			if place := v.placeOf(&in); outcome.Ended() && place != (Place{l.Height, i}) {
-				t.Fatalf("leaf %d of height %d is found at %v", i, l.Height, place)
+			here, answer := Place{l.Height, i}, v.placeOf(&in)
+			first, _, _ := v.Find(in.Sender(), in.Ref)
+			// An expired copy is answered by a later one with its terms, if that has used the ref.
+			superseded := outcome == instruction.Expired && answer == first && answer.Height >= l.Height
+			if outcome.Ended() && answer != here && !superseded {
+				t.Fatalf("leaf %d of height %d is found at %v", i, l.Height, answer)
 			}
-			if first, _, _ := v.Find(in.Sender(), in.Ref); (first == v.placeOf(&in)) == (outcome == instruction.RefUsed) {
+			if outcome == instruction.Expired && first == here || outcome != instruction.Expired && (first == answer) == (outcome == instruction.RefUsed) {
 				t.Fatalf("the ref of leaf %d of height %d, %v, leads to %v", i, l.Height, outcome, first)
 			}
 			for _, member := range ledgertest.Members {

@@ -88,6 +88,7 @@ export class Client {
     check(status.receipt, "the node has pruned the receipt's block");
     const receipt = this.verifier.verify(fromBase64(status.receipt));
     check(sameTerms(receipt.instruction.terms, instruction.terms), "the receipt is for other terms");
+    check(receipt.outcome !== "expired" || receipt.instruction.expiry === instruction.expiry, "the receipt is for a copy with another expiry");
     return receipt;
   }
 }

@@ -157,7 +157,7 @@ function encodeTerms(terms: Terms): Uint8Array {
   return join([kind, sized(terms.ref), ...eachField(terms, (codec, value) => codec.write(value))]);
 }
 
-/** sameTerms says whether a receipt for one answers the other. */
+/** sameTerms says whether a receipt for one answers the other. An "expired" one must have the same expiry too. */
 export const sameTerms = (a: Terms, b: Terms): boolean => equal(encodeTerms(a), encodeTerms(b));
 
 function requiredSigners(terms: Terms): bigint[] {

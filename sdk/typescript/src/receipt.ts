@@ -11,7 +11,7 @@ import { Reader, check, equal, fromHex, hash, join, toHex, u8 } from "./wire.js"
 const outcomes = [
   "settled", "unmatched", "short of securities", "short of cash", "expired", "ref already used",
   "position would overflow", "unknown member", "member suspended", "not permitted", "cancelled",
-  "too many unmatched instructions", "nothing to cancel", "already a member", "limit reached",
+  "too many unmatched instructions", "nothing to cancel", "already a member", "limit reached", "lapsed",
 ] as const;
 
 /** Only "settled" moved anything. "unmatched" is not an ending: one more outcome follows. */

@@ -41,6 +41,15 @@ for (const bad of ["dead", "silent", "babbling", "pending", "boasting", "forging
   });
 }
 
+test("takes an expired receipt only for the copy with its expiry", async () => {
+  const expired = verifier.verify(cases.find((each) => each.name === "DVP, expired")!.file!);
+  const post = async () => answer({ stage: "STAGE_FINAL", receipt: compact(expired) });
+  const copy = { ...expired.instruction, signatures: expired.instruction.signatures.map((signer) => ({ ...signer, signature: new Uint8Array(64) })) };
+  const send = (expiry: bigint) => new Client({ genesis, nodes: ["https://node"], post }).submit({ ...copy, expiry }, AbortSignal.timeout(2_000));
+  assert.equal((await send(copy.expiry)).outcome, "expired");
+  await assert.rejects(send(copy.expiry === 1n ? 2n : copy.expiry - 1n), Undecided);
+});
+
 test("believes no rejection while a node has yet to answer", async () => {
   assert.equal((await submit(["slow", ...Array(7).fill("rejecting")])).outcome, "settled");
 });

@@ -1,50 +1,79 @@
-package ledger
+// Package naive is docs/ledger.md in the plainest code, with no thought of cost.
+// Tests and the simulator hold the real ledger to it, so it shares no code with that.
+package naive
 
 import (
 	"cmp"
 	"maps"
+	"math"
 	"slices"
 
 	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/instruction"
 )
 
-// naive is docs/ledger.md in the plainest code, with no thought of cost.
-type naive struct {
+// Ledger is the state after a block. It never changes.
+type Ledger struct {
+	Members map[uint64]Member
+	// Leaves are those of the block that led to this state.
+	Leaves []Leaf
+
 	roles     genesis.Roles
 	limits    Limits
-	positions map[naivePosition]uint64
-	members   map[uint64]Member
+	positions map[position]uint64
 	owners    map[string]uint64
-	usedRefs  map[naiveRef]bool
+	usedRefs  map[name]bool
 	seenTerms map[string]bool
+	expired   map[signedCopy]bool
 	waiting   []instruction.Instruction
-	leaves    []naiveLeaf
 }
 
-type naivePosition struct {
+// Limits, Member and Holding can be converted to and from the real ledger's.
+type (
+	Limits struct{ Members, Assets, Positions, KeyVersions, Unmatched int }
+	Member struct {
+		ID         uint64
+		Key        instruction.Key
+		KeyVersion uint64
+		Suspended  bool
+	}
+	Holding struct {
+		Account  instruction.Account
+		Asset    string
+		Quantity uint64
+	}
+)
+
+// Leaf is an instruction's body and its outcome.
+type Leaf struct {
+	Body    string
+	Outcome instruction.Outcome
+}
+
+type position struct {
 	account instruction.Account
 	asset   string
 }
 
-type naiveRef struct {
+type name struct {
 	member uint64
 	ref    string
 }
 
-type naiveLeaf struct {
-	body    string
-	outcome instruction.Outcome
+type signedCopy struct {
+	terms  string
+	expiry int64
 }
 
-func newNaive(file *genesis.File, holdings []Holding, limits Limits) *naive {
-	n := &naive{roles: file.Roles, limits: limits, positions: map[naivePosition]uint64{}, members: map[uint64]Member{},
-		owners: map[string]uint64{}, usedRefs: map[naiveRef]bool{}, seenTerms: map[string]bool{}}
+// New returns the state at height 0.
+func New(file *genesis.File, holdings []Holding, limits Limits) *Ledger {
+	n := &Ledger{roles: file.Roles, limits: limits, positions: map[position]uint64{}, Members: map[uint64]Member{},
+		owners: map[string]uint64{}, usedRefs: map[name]bool{}, seenTerms: map[string]bool{}, expired: map[signedCopy]bool{}}
 	for _, m := range file.Members {
-		n.members[m.ID] = Member{ID: m.ID, Key: instruction.Key(m.Key)}
+		n.Members[m.ID] = Member{ID: m.ID, Key: instruction.Key(m.Key)}
 	}
 	for _, holding := range holdings {
-		n.positions[naivePosition{holding.Account, holding.Asset}] += holding.Quantity
+		n.positions[position{holding.Account, holding.Asset}] += holding.Quantity
 		n.owners[holding.Asset] = file.Roles.Issuers[0]
 		if len(holding.Asset) == 3 {
 			n.owners[holding.Asset] = file.Roles.CashAgents[0]
@@ -53,35 +82,40 @@ func newNaive(file *genesis.File, holdings []Holding, limits Limits) *naive {
 	return n
 }
 
-// after returns the state that follows a block, and leaves n alone.
-func (n *naive) after(block Block) *naive {
-	n = &naive{n.roles, n.limits, maps.Clone(n.positions), maps.Clone(n.members), maps.Clone(n.owners), maps.Clone(n.usedRefs), maps.Clone(n.seenTerms), slices.Clone(n.waiting), nil}
+// After returns the state that follows a block with this time and these bodies.
+func (n *Ledger) After(now int64, bodies [][]byte) *Ledger {
+	n = &Ledger{maps.Clone(n.Members), nil, n.roles, n.limits, maps.Clone(n.positions), maps.Clone(n.owners),
+		maps.Clone(n.usedRefs), maps.Clone(n.seenTerms), maps.Clone(n.expired), slices.Clone(n.waiting)}
 	byExpiry := slices.Clone(n.waiting)
 	slices.SortStableFunc(byExpiry, func(a, b instruction.Instruction) int { return cmp.Compare(a.Expiry, b.Expiry) })
 	for _, in := range byExpiry {
-		if in.Expiry < block.Time {
-			n.end(func(w instruction.Instruction) bool { return w.SameTerms(&in) }, func() instruction.Outcome { return instruction.Expired })
+		if in.Expiry < now {
+			n.end(func(w instruction.Instruction) bool { return w.SameTerms(&in) }, func() instruction.Outcome { return instruction.Lapsed })
 		}
 	}
-	for _, body := range block.Bodies {
+	for _, body := range bodies {
 		in, err := instruction.DecodeBody(body)
-		if err != nil || !n.authorised(in) || n.seenTerms[string(in.AppendTerms(nil))] {
+		ref, terms := name{in.Sender(), in.Ref}, string(in.AppendTerms(nil))
+		var outcome instruction.Outcome
+		switch {
+		case err != nil || !n.authorised(in) || n.seenTerms[terms] || n.expired[signedCopy{terms, in.Expiry}]:
 			continue
+		case n.usedRefs[ref]:
+			outcome, n.seenTerms[terms] = instruction.RefUsed, true
+		case now > in.Expiry:
+			outcome, n.expired[signedCopy{terms, in.Expiry}] = instruction.Expired, true
+		default:
+			outcome, n.usedRefs[ref], n.seenTerms[terms] = n.decide(in), true, true
 		}
-		outcome, ref := instruction.RefUsed, naiveRef{in.Sender(), in.Ref}
-		if !n.usedRefs[ref] {
-			outcome = n.decide(in, block.Time)
-		}
-		n.usedRefs[ref], n.seenTerms[string(in.AppendTerms(nil))] = true, true
-		n.leaves = append(n.leaves, naiveLeaf{string(body), outcome})
+		n.Leaves = append(n.Leaves, Leaf{string(body), outcome})
 	}
 	return n
 }
 
-func (n *naive) authorised(in instruction.Instruction) bool {
+func (n *Ledger) authorised(in instruction.Instruction) bool {
 	var counted uint32
 	for _, signature := range in.Signatures {
-		m, known := n.members[signature.Member]
+		m, known := n.Members[signature.Member]
 		if !known || m.KeyVersion != signature.KeyVersion {
 			return false
 		}
@@ -95,12 +129,10 @@ func (n *naive) authorised(in instruction.Instruction) bool {
 	return !in.Kind.ByOperators() || counted >= n.roles.OperatorThreshold
 }
 
-func (n *naive) decide(in instruction.Instruction, now int64) instruction.Outcome {
-	subject, subjectKnown := n.members[in.Subject]
+func (n *Ledger) decide(in instruction.Instruction) instruction.Outcome {
+	subject, subjectKnown := n.Members[in.Subject]
 	owner, owned := n.owners[in.ISIN+in.Currency]
 	switch {
-	case now > in.Expiry:
-		return instruction.Expired
 	case (in.Kind == instruction.Issue || in.Kind == instruction.Redeem) && !slices.Contains(n.roles.Issuers, in.By),
 		(in.Kind == instruction.Fund || in.Kind == instruction.Withdraw) && !slices.Contains(n.roles.CashAgents, in.By),
 		in.Kind.HasFrom() != in.Kind.HasTo() && owned && owner != in.By:
@@ -111,25 +143,25 @@ func (n *naive) decide(in instruction.Instruction, now int64) instruction.Outcom
 		}
 	case in.Kind == instruction.Admit && subjectKnown:
 		return instruction.AlreadyMember
-	case in.Kind == instruction.Admit && len(n.members) == n.limits.Members,
-		in.Kind == instruction.ReplaceKey && int(n.members[in.By].KeyVersion)+1 == n.limits.KeyVersions:
+	case in.Kind == instruction.Admit && len(n.Members) == n.limits.Members,
+		in.Kind == instruction.ReplaceKey && int(n.Members[in.By].KeyVersion)+1 == n.limits.KeyVersions:
 		return instruction.LimitReached
 	case in.Kind == instruction.Admit:
-		n.members[in.Subject] = Member{ID: in.Subject, Key: in.Key}
+		n.Members[in.Subject] = Member{ID: in.Subject, Key: in.Key}
 	case in.Kind.ByOperators() && !subjectKnown:
 		return instruction.UnknownMember
 	case in.Kind.ByOperators():
 		subject.Suspended = in.Kind == instruction.Suspend
-		n.members[in.Subject] = subject
+		n.Members[in.Subject] = subject
 	case in.Kind == instruction.ReplaceKey:
-		n.members[in.By] = Member{in.By, in.Key, n.members[in.By].KeyVersion + 1, n.members[in.By].Suspended}
+		n.Members[in.By] = Member{in.By, in.Key, n.Members[in.By].KeyVersion + 1, n.Members[in.By].Suspended}
 	default:
 		return n.trade(in)
 	}
 	return instruction.Settled
 }
 
-func (n *naive) trade(in instruction.Instruction) instruction.Outcome {
+func (n *Ledger) trade(in instruction.Instruction) instruction.Outcome {
 	parties := []uint64{in.Sender()}
 	if in.Kind.HasFrom() {
 		parties = append(parties, in.From.Member)
@@ -137,10 +169,10 @@ func (n *naive) trade(in instruction.Instruction) instruction.Outcome {
 	if in.Kind.HasTo() {
 		parties = append(parties, in.To.Member)
 	}
-	if slices.ContainsFunc(parties, func(id uint64) bool { return n.members[id] == Member{} }) {
+	if slices.ContainsFunc(parties, func(id uint64) bool { return n.Members[id] == Member{} }) {
 		return instruction.UnknownMember
 	}
-	if slices.ContainsFunc(parties, func(id uint64) bool { return n.members[id].Suspended }) {
+	if slices.ContainsFunc(parties, func(id uint64) bool { return n.Members[id].Suspended }) {
 		return instruction.MemberSuspended
 	}
 	if in.Kind != instruction.Deliver && in.Kind != instruction.Receive {
@@ -162,32 +194,32 @@ func (n *naive) trade(in instruction.Instruction) instruction.Outcome {
 }
 
 // end ends the oldest waiting instruction that fits, if there is one.
-func (n *naive) end(fits func(instruction.Instruction) bool, how func() instruction.Outcome) instruction.Outcome {
+func (n *Ledger) end(fits func(instruction.Instruction) bool, how func() instruction.Outcome) instruction.Outcome {
 	i := slices.IndexFunc(n.waiting, fits)
 	if i < 0 {
 		return 0
 	}
 	outcome := how()
-	n.leaves = append(n.leaves, naiveLeaf{string(n.waiting[i].AppendBody(nil)), outcome})
+	n.Leaves = append(n.Leaves, Leaf{string(n.waiting[i].AppendBody(nil)), outcome})
 	n.waiting = slices.Delete(n.waiting, i, i+1)
 	return outcome
 }
 
 // settle debits and credits a copy of the positions that it names, and keeps it if all went well.
-func (n *naive) settle(in instruction.Instruction) instruction.Outcome {
-	positions := map[naivePosition]uint64{}
-	for _, at := range []naivePosition{{in.From, in.ISIN}, {in.To, in.ISIN}, {in.From, in.Currency}, {in.To, in.Currency}} {
+func (n *Ledger) settle(in instruction.Instruction) instruction.Outcome {
+	positions := map[position]uint64{}
+	for _, at := range []position{{in.From, in.ISIN}, {in.To, in.ISIN}, {in.From, in.Currency}, {in.To, in.Currency}} {
 		positions[at] = n.positions[at]
 	}
 	move := func(from, to instruction.Account, debits, credits bool, asset string, quantity uint64) bool {
 		if debits {
-			if positions[naivePosition{from, asset}] < quantity {
+			if positions[position{from, asset}] < quantity {
 				return false
 			}
-			positions[naivePosition{from, asset}] -= quantity
+			positions[position{from, asset}] -= quantity
 		}
 		if credits {
-			positions[naivePosition{to, asset}] += quantity
+			positions[position{to, asset}] += quantity
 		}
 		return true
 	}
@@ -201,14 +233,14 @@ func (n *naive) settle(in instruction.Instruction) instruction.Outcome {
 	if !move(payer, payee, debits, credits, in.Currency, in.Amount) {
 		return instruction.ShortOfCash
 	}
-	if slices.Max(slices.Collect(maps.Values(positions))) > MaxPosition {
+	if slices.Max(slices.Collect(maps.Values(positions))) > math.MaxInt64 {
 		return instruction.Overflow
 	}
 	return n.keepWithinLimits(in, positions)
 }
 
 // keepWithinLimits stores new positions, unless the state that results is too large.
-func (n *naive) keepWithinLimits(in instruction.Instruction, changed map[naivePosition]uint64) instruction.Outcome {
+func (n *Ledger) keepWithinLimits(in instruction.Instruction, changed map[position]uint64) instruction.Outcome {
 	positions, owners, counts := maps.Clone(n.positions), maps.Clone(n.owners), map[uint64]int{}
 	maps.Copy(positions, changed)
 	if !in.Kind.HasFrom() {
@@ -224,7 +256,8 @@ func (n *naive) keepWithinLimits(in instruction.Instruction, changed map[naivePo
 	return instruction.Settled
 }
 
-func (n *naive) holdings(member uint64) []Holding {
+// Holdings returns a member's non-zero positions, by account and then asset.
+func (n *Ledger) Holdings(member uint64) []Holding {
 	var holdings []Holding
 	for at, quantity := range n.positions {
 		if at.account.Member == member && quantity > 0 {
@@ -237,7 +270,8 @@ func (n *naive) holdings(member uint64) []Holding {
 	return holdings
 }
 
-func (n *naive) unmatched(member uint64) (bodies [][]byte) {
+// Unmatched returns the waiting instructions that concern a member, oldest first.
+func (n *Ledger) Unmatched(member uint64) (bodies [][]byte) {
 	for _, in := range n.waiting {
 		if in.Concerns(member) {
 			bodies = append(bodies, in.AppendBody(nil))
