@@ -136,7 +136,7 @@ func TestAHugeMessageIsNotDecoded(t *testing.T) {
 	chain := startPaid(t, 1)
 	c := startClient(t, Options{Genesis: chain.Genesis, Nodes: []Node{startLiar(t, chain, 0, lie{response: func(response *v1.SettleResponse) {
 		if final := response.GetFinal(); final != nil {
-			final.Receipts = []*v1.ParcelReceipt{{Inclusion: make([]byte, 2*receipt.MaxSize)}}
+			final.Receipts = []*v1.SubmissionReceipt{{Inclusion: make([]byte, 2*receipt.MaxSize)}}
 		}
 	}})}})
 	eventually(t, "the node is dropped", func() bool {

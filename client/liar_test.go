@@ -139,7 +139,7 @@ func (l *liar) GetStatus(ctx context.Context, request *v1.GetStatusRequest) (*v1
 	return response, err
 }
 
-func onReceipts(change func(*v1.FinalReceipts, *v1.ParcelReceipt)) func(*v1.SettleResponse) {
+func onReceipts(change func(*v1.FinalReceipts, *v1.SubmissionReceipt)) func(*v1.SettleResponse) {
 	return func(response *v1.SettleResponse) {
 		for _, r := range response.GetFinal().GetReceipts() {
 			change(response.GetFinal(), r)
@@ -160,10 +160,10 @@ func TestAForgeryIsNeverAnAnswer(t *testing.T) {
 	t.Parallel()
 	for name, tell := range map[string]func(*apitest.Chain) lie{
 		"another outcome": func(*apitest.Chain) lie {
-			return lie{response: onReceipts(func(_ *v1.FinalReceipts, r *v1.ParcelReceipt) { r.Inclusion[1] = byte(instruction.ShortOfCash) })}
+			return lie{response: onReceipts(func(_ *v1.FinalReceipts, r *v1.SubmissionReceipt) { r.Inclusion[1] = byte(instruction.ShortOfCash) })}
 		},
 		"a wrong seal": func(*apitest.Chain) lie {
-			return lie{response: onReceipts(func(final *v1.FinalReceipts, _ *v1.ParcelReceipt) { final.Finality[len(final.Finality)-2]++ })}
+			return lie{response: onReceipts(func(final *v1.FinalReceipts, _ *v1.SubmissionReceipt) { final.Finality[len(final.Finality)-2]++ })}
 		},
 		"a false height": func(*apitest.Chain) lie {
 			return lie{response: func(response *v1.SettleResponse) {
@@ -216,7 +216,7 @@ var falseRejections = lie{
 func TestLiarsOnlyDelay(t *testing.T) {
 	t.Parallel()
 	for name, l := range map[string]lie{
-		"forged receipts": {response: onReceipts(func(_ *v1.FinalReceipts, r *v1.ParcelReceipt) { r.Inclusion[4]++ })},
+		"forged receipts": {response: onReceipts(func(_ *v1.FinalReceipts, r *v1.SubmissionReceipt) { r.Inclusion[4]++ })},
 		"withheld receipts": {response: func(response *v1.SettleResponse) {
 			if final := response.GetFinal(); final != nil {
 				final.Receipts = nil
@@ -224,7 +224,7 @@ func TestLiarsOnlyDelay(t *testing.T) {
 		}},
 		"a block that never ends": {response: func(response *v1.SettleResponse) {
 			if final := response.GetFinal(); final != nil {
-				final.Receipts, final.Complete = []*v1.ParcelReceipt{{}}, false
+				final.Receipts, final.Complete = []*v1.SubmissionReceipt{{}}, false
 			}
 		}},
 		"false rejections": falseRejections,
@@ -250,7 +250,7 @@ func oneBlockBehind() lie {
 			return []*v1.SettleResponse{response}
 		}
 		begun := &v1.SettleResponse{Event: &v1.SettleResponse_Final{Final: &v1.FinalReceipts{
-			Finality: response.GetFinal().Finality, Receipts: []*v1.ParcelReceipt{{}},
+			Finality: response.GetFinal().Finality, Receipts: []*v1.SubmissionReceipt{{}},
 		}}}
 		responses := append(append([]*v1.SettleResponse{begun}, unended...), begun)
 		unended = []*v1.SettleResponse{response}

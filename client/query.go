@@ -52,9 +52,9 @@ func askAll[Answer any](links []*link, ask func(*Connection) (Answer, error)) <-
 }
 
 // firstAnswer asks one node after another until one answers.
-func firstAnswer[Answer any](ctx context.Context, c *Client, ask func(context.Context, *Connection) (Answer, error)) (Answer, error) {
+func firstAnswer[Answer any](ctx context.Context, c *Client, timeout time.Duration, ask func(context.Context, *Connection) (Answer, error)) (Answer, error) {
 	links, err := c.working(ctx)
-	ctx, cancel := context.WithTimeout(ctx, queryTimeout)
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	last := reply[Answer]{err: err}
 	replies := make(chan reply[Answer], len(links))
@@ -129,7 +129,9 @@ func (n *Connection) provenHeight(ctx context.Context) (uint64, error) {
 
 // Network returns one working node's account of the network.
 func (c *Client) Network(ctx context.Context) (*v1.GetNetworkResponse, error) {
-	return firstAnswer(ctx, c, func(ctx context.Context, n *Connection) (*v1.GetNetworkResponse, error) { return n.Status(ctx) })
+	return firstAnswer(ctx, c, queryTimeout, func(ctx context.Context, n *Connection) (*v1.GetNetworkResponse, error) {
+		return n.Status(ctx)
+	})
 }
 
 // A Position is how much of an asset, in minor units, one account holds.
@@ -154,7 +156,7 @@ func (c *Client) Positions(ctx context.Context, signer instruction.Signer) (Stat
 	if err != nil {
 		return Statement{}, err
 	}
-	return firstAnswer(ctx, c, func(ctx context.Context, n *Connection) (Statement, error) {
+	return firstAnswer(ctx, c, listingTimeout, func(ctx context.Context, n *Connection) (Statement, error) {
 		statement, err := n.Positions(ctx, signer)
 		if err == nil && statement.Height < seen {
 			return Statement{}, fmt.Errorf("%s is at height %d, behind %d", statement.Validator, statement.Height, seen)

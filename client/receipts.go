@@ -60,9 +60,9 @@ func (c *Client) onFinal(l *link, final *v1.FinalReceipts) (answers []answer, er
 	return answers, nil
 }
 
-func (o *outbox) claims(receipts []*v1.ParcelReceipt) (claims []claim) {
+func (o *outbox) claims(receipts []*v1.SubmissionReceipt) (claims []claim) {
 	for _, r := range receipts {
-		s := o.submissions[r.GetParcel()]
+		s := o.submissions[r.GetSubmission()]
 		if s != nil && !s.forming && int64(r.Index) < int64(len(s.items)) && !s.items[r.Index].answered.Load() {
 			claims = append(claims, claim{submission: s, item: s.items[r.Index], inclusion: r.Inclusion})
 		}

@@ -205,7 +205,7 @@ func (h *holding) release(s *submission) {
 
 // request leaves answered items empty, so that the others keep their indexes.
 func (s *submission) request() *v1.SettleRequest {
-	request := &v1.SettleRequest{Parcel: s.number, Instructions: make([][]byte, len(s.items))}
+	request := &v1.SettleRequest{Submission: s.number, Instructions: make([][]byte, len(s.items))}
 	for i, it := range s.items {
 		if !it.answered.Load() {
 			request.Instructions[i] = it.encoded

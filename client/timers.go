@@ -44,6 +44,8 @@ const (
 	queryStagger = 500 * time.Millisecond
 	// queryTimeout is how long any node has, beyond what it was asked to wait.
 	queryTimeout = 10 * time.Second
+	// listingTimeout is for all the pages of a listing. A node keeps their height about this long.
+	listingTimeout = 30 * time.Second
 	// pollTime is how long each round of Await asks the nodes to wait.
 	pollTime = 10 * time.Second
 	// tokenLife outlasts any likely difference between the clocks.

@@ -26,7 +26,7 @@ func (c *Client) Unmatched(ctx context.Context, signer instruction.Signer, count
 	if err != nil {
 		return Waiting{}, err
 	}
-	return firstAnswer(ctx, c, func(ctx context.Context, n *Connection) (Waiting, error) {
+	return firstAnswer(ctx, c, listingTimeout, func(ctx context.Context, n *Connection) (Waiting, error) {
 		waiting, err := n.unmatched(ctx, signer, counterparty)
 		if err == nil && waiting.Height < seen {
 			return Waiting{}, fmt.Errorf("the node is at height %d, behind %d", waiting.Height, seen)

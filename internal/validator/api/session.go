@@ -77,7 +77,7 @@ func (s *Server) read(desk *session) error {
 		if err := cmp.Or(s.serving(), hold(desk.ctx, itemBytes*len(request.Instructions))); err != nil {
 			return err
 		}
-		acknowledgement := &v1.Acknowledgement{Parcel: request.Parcel}
+		acknowledgement := &v1.Acknowledgement{Submission: request.Submission}
 		if len(request.Instructions) > 0 {
 			if err := s.receive(desk, request, acknowledgement); err != nil {
 				return err
@@ -96,7 +96,7 @@ func (s *Server) receive(desk *session, request *v1.SettleRequest, acknowledgeme
 	if err := checkCount("instructions", len(request.Instructions)); err != nil {
 		return err
 	}
-	arrivals, err := s.admit(desk.ctx, submission{encoded: request.Instructions, session: desk, number: request.Parcel})
+	arrivals, err := s.admit(desk.ctx, submission{encoded: request.Instructions, session: desk, number: request.Submission})
 	if err != nil {
 		acknowledgement.Retry = retryLater(err.Error(), overloadPause)
 		return nil
@@ -107,7 +107,7 @@ func (s *Server) receive(desk *session, request *v1.SettleRequest, acknowledgeme
 		if a := &arrivals[i]; a.rejection != nil {
 			acknowledgement.Rejections[uint32(i)] = a.rejection
 		} else if a.final {
-			retries[a.place.Height] = append(retries[a.place.Height], match{slot{request.Parcel, uint32(i)}, a.place.Index})
+			retries[a.place.Height] = append(retries[a.place.Height], match{slot{request.Submission, uint32(i)}, a.place.Index})
 		}
 	}
 	for _, height := range slices.Sorted(maps.Keys(retries)) {
@@ -187,7 +187,7 @@ func (d *session) sendReceipts(outcomes *replica.Excerpt, matches []match, compl
 		matches = matches[len(some):]
 		message := &v1.FinalReceipts{Finality: finality, Complete: complete && len(matches) == 0}
 		for _, m := range some {
-			message.Receipts = append(message.Receipts, &v1.ParcelReceipt{Parcel: m.submission, Index: m.index, Inclusion: inclusion(outcomes, m.leaf)})
+			message.Receipts = append(message.Receipts, &v1.SubmissionReceipt{Submission: m.submission, Index: m.index, Inclusion: inclusion(outcomes, m.leaf)})
 		}
 		if err := d.sendFinal(message); err != nil || len(matches) == 0 {
 			return err

@@ -528,11 +528,11 @@ func (x *SubmitResponse) GetStatuses() []*InstructionStatus {
 	return nil
 }
 
-// SettleRequest is a parcel of instructions. An empty one asks for a sign of life.
+// SettleRequest is a submission of instructions. An empty one asks for a sign of life.
 type SettleRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The caller's own number for the parcel.
-	Parcel uint64 `protobuf:"varint,1,opt,name=parcel,proto3" json:"parcel,omitempty"`
+	// The caller's own number for the submission.
+	Submission uint64 `protobuf:"varint,1,opt,name=submission,proto3" json:"submission,omitempty"`
 	// Signed instructions, at most 1,024. An empty one only keeps its place.
 	Instructions  [][]byte `protobuf:"bytes,2,rep,name=instructions,proto3" json:"instructions,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -569,9 +569,9 @@ func (*SettleRequest) Descriptor() ([]byte, []int) {
 	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{6}
 }
 
-func (x *SettleRequest) GetParcel() uint64 {
+func (x *SettleRequest) GetSubmission() uint64 {
 	if x != nil {
-		return x.Parcel
+		return x.Submission
 	}
 	return 0
 }
@@ -669,7 +669,7 @@ type SettleResponse_Acknowledgement struct {
 }
 
 type SettleResponse_Spread struct {
-	// Other validators hold what was pending of the parcel with this number.
+	// Other validators hold what was pending of the submission with this number.
 	Spread uint64 `protobuf:"varint,2,opt,name=spread,proto3,oneof"`
 }
 
@@ -684,13 +684,13 @@ func (*SettleResponse_Spread) isSettleResponse_Event() {}
 
 func (*SettleResponse_Final) isSettleResponse_Event() {}
 
-// Acknowledgement says that a parcel is pending, except for what it lists.
+// Acknowledgement says that a submission is pending, except for what it lists.
 type Acknowledgement struct {
-	state  protoimpl.MessageState `protogen:"open.v1"`
-	Parcel uint64                 `protobuf:"varint,1,opt,name=parcel,proto3" json:"parcel,omitempty"`
-	// If set, the node is overloaded and the parcel must be sent again.
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Submission uint64                 `protobuf:"varint,1,opt,name=submission,proto3" json:"submission,omitempty"`
+	// If set, the node is overloaded and the submission must be sent again.
 	Retry *RetryLater `protobuf:"bytes,2,opt,name=retry,proto3" json:"retry,omitempty"`
-	// By index in the parcel.
+	// By index in the submission.
 	Rejections map[uint32]*FieldError `protobuf:"bytes,3,rep,name=rejections,proto3" json:"rejections,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// The indexes of retries whose outcome is final in a block that this node no longer has.
 	Pruned        []uint32 `protobuf:"varint,4,rep,packed,name=pruned,proto3" json:"pruned,omitempty"`
@@ -728,9 +728,9 @@ func (*Acknowledgement) Descriptor() ([]byte, []int) {
 	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{8}
 }
 
-func (x *Acknowledgement) GetParcel() uint64 {
+func (x *Acknowledgement) GetSubmission() uint64 {
 	if x != nil {
-		return x.Parcel
+		return x.Submission
 	}
 	return 0
 }
@@ -760,8 +760,8 @@ func (x *Acknowledgement) GetPruned() []uint32 {
 type FinalReceipts struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The block's finality proof (docs/receipts.md).
-	Finality []byte           `protobuf:"bytes,1,opt,name=finality,proto3" json:"finality,omitempty"`
-	Receipts []*ParcelReceipt `protobuf:"bytes,2,rep,name=receipts,proto3" json:"receipts,omitempty"`
+	Finality []byte               `protobuf:"bytes,1,opt,name=finality,proto3" json:"finality,omitempty"`
+	Receipts []*SubmissionReceipt `protobuf:"bytes,2,rep,name=receipts,proto3" json:"receipts,omitempty"`
 	// The node has now sent all that it owes of this block and the ones before.
 	Complete      bool `protobuf:"varint,3,opt,name=complete,proto3" json:"complete,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -805,7 +805,7 @@ func (x *FinalReceipts) GetFinality() []byte {
 	return nil
 }
 
-func (x *FinalReceipts) GetReceipts() []*ParcelReceipt {
+func (x *FinalReceipts) GetReceipts() []*SubmissionReceipt {
 	if x != nil {
 		return x.Receipts
 	}
@@ -819,30 +819,30 @@ func (x *FinalReceipts) GetComplete() bool {
 	return false
 }
 
-type ParcelReceipt struct {
-	state  protoimpl.MessageState `protogen:"open.v1"`
-	Parcel uint64                 `protobuf:"varint,1,opt,name=parcel,proto3" json:"parcel,omitempty"`
-	Index  uint32                 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
+type SubmissionReceipt struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Submission uint64                 `protobuf:"varint,1,opt,name=submission,proto3" json:"submission,omitempty"`
+	Index      uint32                 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
 	// The instruction, its outcome and their Merkle path (docs/receipts.md).
 	Inclusion     []byte `protobuf:"bytes,3,opt,name=inclusion,proto3" json:"inclusion,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *ParcelReceipt) Reset() {
-	*x = ParcelReceipt{}
+func (x *SubmissionReceipt) Reset() {
+	*x = SubmissionReceipt{}
 	mi := &file_tidewater_v1_desk_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *ParcelReceipt) String() string {
+func (x *SubmissionReceipt) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*ParcelReceipt) ProtoMessage() {}
+func (*SubmissionReceipt) ProtoMessage() {}
 
-func (x *ParcelReceipt) ProtoReflect() protoreflect.Message {
+func (x *SubmissionReceipt) ProtoReflect() protoreflect.Message {
 	mi := &file_tidewater_v1_desk_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -854,26 +854,26 @@ func (x *ParcelReceipt) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use ParcelReceipt.ProtoReflect.Descriptor instead.
-func (*ParcelReceipt) Descriptor() ([]byte, []int) {
+// Deprecated: Use SubmissionReceipt.ProtoReflect.Descriptor instead.
+func (*SubmissionReceipt) Descriptor() ([]byte, []int) {
 	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{10}
 }
 
-func (x *ParcelReceipt) GetParcel() uint64 {
+func (x *SubmissionReceipt) GetSubmission() uint64 {
 	if x != nil {
-		return x.Parcel
+		return x.Submission
 	}
 	return 0
 }
 
-func (x *ParcelReceipt) GetIndex() uint32 {
+func (x *SubmissionReceipt) GetIndex() uint32 {
 	if x != nil {
 		return x.Index
 	}
 	return 0
 }
 
-func (x *ParcelReceipt) GetInclusion() []byte {
+func (x *SubmissionReceipt) GetInclusion() []byte {
 	if x != nil {
 		return x.Inclusion
 	}
@@ -2075,17 +2075,21 @@ const file_tidewater_v1_desk_proto_rawDesc = "" +
 	"\finstructions\x18\x01 \x03(\fR\finstructions\x12\x17\n" +
 	"\await_ms\x18\x02 \x01(\rR\x06waitMs\"M\n" +
 	"\x0eSubmitResponse\x12;\n" +
-	"\bstatuses\x18\x01 \x03(\v2\x1f.tidewater.v1.InstructionStatusR\bstatuses\"K\n" +
-	"\rSettleRequest\x12\x16\n" +
-	"\x06parcel\x18\x01 \x01(\x04R\x06parcel\x12\"\n" +
+	"\bstatuses\x18\x01 \x03(\v2\x1f.tidewater.v1.InstructionStatusR\bstatuses\"S\n" +
+	"\rSettleRequest\x12\x1e\n" +
+	"\n" +
+	"submission\x18\x01 \x01(\x04R\n" +
+	"submission\x12\"\n" +
 	"\finstructions\x18\x02 \x03(\fR\finstructions\"\xb3\x01\n" +
 	"\x0eSettleResponse\x12I\n" +
 	"\x0facknowledgement\x18\x01 \x01(\v2\x1d.tidewater.v1.AcknowledgementH\x00R\x0facknowledgement\x12\x18\n" +
 	"\x06spread\x18\x02 \x01(\x04H\x00R\x06spread\x123\n" +
 	"\x05final\x18\x03 \x01(\v2\x1b.tidewater.v1.FinalReceiptsH\x00R\x05finalB\a\n" +
-	"\x05event\"\x99\x02\n" +
-	"\x0fAcknowledgement\x12\x16\n" +
-	"\x06parcel\x18\x01 \x01(\x04R\x06parcel\x12.\n" +
+	"\x05event\"\xa1\x02\n" +
+	"\x0fAcknowledgement\x12\x1e\n" +
+	"\n" +
+	"submission\x18\x01 \x01(\x04R\n" +
+	"submission\x12.\n" +
 	"\x05retry\x18\x02 \x01(\v2\x18.tidewater.v1.RetryLaterR\x05retry\x12M\n" +
 	"\n" +
 	"rejections\x18\x03 \x03(\v2-.tidewater.v1.Acknowledgement.RejectionsEntryR\n" +
@@ -2093,13 +2097,15 @@ const file_tidewater_v1_desk_proto_rawDesc = "" +
 	"\x06pruned\x18\x04 \x03(\rR\x06pruned\x1aW\n" +
 	"\x0fRejectionsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12.\n" +
-	"\x05value\x18\x02 \x01(\v2\x18.tidewater.v1.FieldErrorR\x05value:\x028\x01\"\x80\x01\n" +
+	"\x05value\x18\x02 \x01(\v2\x18.tidewater.v1.FieldErrorR\x05value:\x028\x01\"\x84\x01\n" +
 	"\rFinalReceipts\x12\x1a\n" +
-	"\bfinality\x18\x01 \x01(\fR\bfinality\x127\n" +
-	"\breceipts\x18\x02 \x03(\v2\x1b.tidewater.v1.ParcelReceiptR\breceipts\x12\x1a\n" +
-	"\bcomplete\x18\x03 \x01(\bR\bcomplete\"[\n" +
-	"\rParcelReceipt\x12\x16\n" +
-	"\x06parcel\x18\x01 \x01(\x04R\x06parcel\x12\x14\n" +
+	"\bfinality\x18\x01 \x01(\fR\bfinality\x12;\n" +
+	"\breceipts\x18\x02 \x03(\v2\x1f.tidewater.v1.SubmissionReceiptR\breceipts\x12\x1a\n" +
+	"\bcomplete\x18\x03 \x01(\bR\bcomplete\"g\n" +
+	"\x11SubmissionReceipt\x12\x1e\n" +
+	"\n" +
+	"submission\x18\x01 \x01(\x04R\n" +
+	"submission\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\rR\x05index\x12\x1c\n" +
 	"\tinclusion\x18\x03 \x01(\fR\tinclusion\"?\n" +
 	"\x10GetStatusRequest\x12\x12\n" +
@@ -2239,7 +2245,7 @@ var file_tidewater_v1_desk_proto_goTypes = []any{
 	(*SettleResponse)(nil),        // 9: tidewater.v1.SettleResponse
 	(*Acknowledgement)(nil),       // 10: tidewater.v1.Acknowledgement
 	(*FinalReceipts)(nil),         // 11: tidewater.v1.FinalReceipts
-	(*ParcelReceipt)(nil),         // 12: tidewater.v1.ParcelReceipt
+	(*SubmissionReceipt)(nil),     // 12: tidewater.v1.SubmissionReceipt
 	(*GetStatusRequest)(nil),      // 13: tidewater.v1.GetStatusRequest
 	(*GetStatusResponse)(nil),     // 14: tidewater.v1.GetStatusResponse
 	(*WatchOutcomesRequest)(nil),  // 15: tidewater.v1.WatchOutcomesRequest
@@ -2271,7 +2277,7 @@ var file_tidewater_v1_desk_proto_depIdxs = []int32{
 	11, // 5: tidewater.v1.SettleResponse.final:type_name -> tidewater.v1.FinalReceipts
 	5,  // 6: tidewater.v1.Acknowledgement.retry:type_name -> tidewater.v1.RetryLater
 	33, // 7: tidewater.v1.Acknowledgement.rejections:type_name -> tidewater.v1.Acknowledgement.RejectionsEntry
-	12, // 8: tidewater.v1.FinalReceipts.receipts:type_name -> tidewater.v1.ParcelReceipt
+	12, // 8: tidewater.v1.FinalReceipts.receipts:type_name -> tidewater.v1.SubmissionReceipt
 	3,  // 9: tidewater.v1.GetStatusResponse.statuses:type_name -> tidewater.v1.InstructionStatus
 	2,  // 10: tidewater.v1.WatchOutcomesResponse.block:type_name -> tidewater.v1.Block
 	0,  // 11: tidewater.v1.ListPositionsResponse.stage:type_name -> tidewater.v1.Stage
