@@ -53,9 +53,9 @@ func (a *assets) mayChange(member, code uint64) bool {
 	return index == unknownAsset || a.owners[index] == member
 }
 
-// bestow gives the opening bonds to the first issuer, and the opening currencies
-// to the first cash agent. Left without an owner, they would be anyone's to take.
-func (a *assets) bestow(roles genesis.Roles) {
+// assignOpeningOwners gives the opening bonds to the first issuer, and the opening
+// currencies to the first cash agent. Otherwise any issuer could claim them.
+func (a *assets) assignOpeningOwners(roles genesis.Roles) {
 	a.owners = make([]uint64, len(a.codes))
 	for index, code := range a.codes {
 		holders := roles.Issuers

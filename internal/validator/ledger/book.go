@@ -13,93 +13,104 @@ type position struct {
 	asset   uint32
 }
 
-// precedes returns all ones or zero. Bisecting by it takes no branch, and half
-// of those would be guessed wrong.
+// precedes returns -1 (all bits set) if p sorts before other, and else 0. A binary
+// search can use that as a mask and so needs no branch, which the processor would
+// mispredict half of the time.
 func (p position) precedes(other position) int {
 	_, borrow := bits.Sub64(uint64(p.asset), uint64(other.asset), 0)
 	_, borrow = bits.Sub64(p.account, other.account, borrow)
 	return -int(borrow)
 }
 
-// book is one member's non-zero positions, in order, cut into pages. Positions
-// are most of a validator's memory, and a checkpoint wants them in order. Where
-// pages begin depends on the validator's past, and never reaches an outcome or a
-// snapshot.
+// book is one member's non-zero positions, in order.
+//
+// Positions are most of a validator's memory, and a checkpoint needs them in
+// order, so a Go map would be both too large and too slow to write out. A book is
+// instead like a B-tree of two levels: packed pages of about 30 positions each,
+// and one sorted index with an entry for each page. To find a position we search
+// the index for its page, and then the page.
+//
+// Where pages begin depends on the order of past changes, so it may differ between
+// validators. It must never affect an outcome or a snapshot.
 type book struct {
-	// Each tab's page holds the positions from its floor up to the next tab's.
-	// The first floor is zero.
-	tabs []tab
-	size int
+	// Each index entry's page holds the positions from that entry's floor up to the
+	// next one's. The first floor is zero.
+	index []indexEntry
+	size  int
 
-	// Pages never move and hold no pointers, so they make no work for the collector.
-	quires []*[quirePages]page
-	free   []uint32 // the numbers of the pages that no tab has
+	// Pages are allocated in slabs. They never move and hold no pointers, so the
+	// garbage collector has nothing to scan.
+	slabs []*[slabPages]page
+	free  []uint32 // the numbers of the pages that are not in the index
 }
 
-// quirePages are allocated together.
-const quirePages = 8
+// slabPages is how many pages are allocated together.
+const slabPages = 8
 
-type tab struct {
+// An indexEntry names a page, and the lowest position that may be in it: its floor.
+type indexEntry struct {
 	account     uint64
 	asset, page uint32
 }
 
-func (t *tab) floor() position { return position{t.account, t.asset} }
+func (e *indexEntry) floor() position { return position{e.account, e.asset} }
 
 func newBook() *book {
 	b := new(book)
-	b.tabs = []tab{{page: b.takePage()}}
+	b.index = []indexEntry{{page: b.takePage()}}
 	return b
 }
 
-func (b *book) page(t *tab) *page { return &b.quires[t.page/quirePages][t.page%quirePages] }
+func (b *book) page(e *indexEntry) *page { return &b.slabs[e.page/slabPages][e.page%slabPages] }
 
 func (b *book) takePage() uint32 {
 	if len(b.free) == 0 {
-		for i := range quirePages {
-			b.free = append(b.free, uint32(len(b.quires)*quirePages+i))
+		for i := range slabPages {
+			b.free = append(b.free, uint32(len(b.slabs)*slabPages+i))
 		}
-		b.quires = append(b.quires, new([quirePages]page))
+		b.slabs = append(b.slabs, new([slabPages]page))
 	}
 	taken := b.free[len(b.free)-1]
 	b.free = b.free[:len(b.free)-1]
 	return taken
 }
 
-// A bisection looks for the tab of a position, one step at a time.
+// A bisection searches the index for a position's page. It goes one step at a time,
+// so that prefetch can run many side by side.
 type bisection struct {
-	tabs      []tab
-	wanted    position
-	tab, rest int
+	index      []indexEntry
+	wanted     position
+	page, rest int
 }
 
-func (b *book) bisect(p position) bisection { return bisection{b.tabs, p, 0, len(b.tabs)} }
+func (b *book) bisect(p position) bisection { return bisection{b.index, p, 0, len(b.index)} }
 
 // step does no harm once rest is 1.
 func (s *bisection) step() {
 	half := s.rest >> 1
-	s.tab += half &^ s.wanted.precedes(s.tabs[s.tab+half].floor())
+	s.page += half &^ s.wanted.precedes(s.index[s.page+half].floor())
 	s.rest -= half
 }
 
-// A hint is where a position was last seen. A wrong one only costs time.
-type hint struct{ tab, entry int }
+// A hint is where a position was last seen: its page's place in the index, and its
+// own place in the page. A wrong one only costs time.
+type hint struct{ page, entry int }
 
-func (b *book) covers(tab int, p position) bool {
-	return tab < len(b.tabs) && p.precedes(b.tabs[tab].floor()) == 0 && (tab+1 == len(b.tabs) || p.precedes(b.tabs[tab+1].floor()) != 0)
+func (b *book) covers(page int, p position) bool {
+	return page < len(b.index) && p.precedes(b.index[page].floor()) == 0 && (page+1 == len(b.index) || p.precedes(b.index[page+1].floor()) != 0)
 }
 
 // seek corrects a hint to where a position is, or belongs.
 func (b *book) seek(p position, h *hint) (_ *page, found bool) {
-	if !b.covers(h.tab, p) {
+	if !b.covers(h.page, p) {
 		search := b.bisect(p)
 		for search.rest > 1 {
 			search.step()
 		}
-		h.tab = search.tab
+		h.page = search.page
 	}
-	page := b.page(&b.tabs[h.tab])
-	p.account -= b.tabs[h.tab].account
+	page := b.page(&b.index[h.page])
+	p.account -= b.index[h.page].account
 	if h.entry < int(page.count) && page.position(h.entry) == p {
 		return page, true
 	}
@@ -126,52 +137,53 @@ func (b *book) set(p position, h hint, quantity uint64) (before uint64) {
 		b.size--
 	}
 	if quantity != 0 {
-		if b.size++; !page.insert(h.entry, b.tabs[h.tab].account, entry{p, quantity}) {
-			b.rebalance(h.tab, entry{p, quantity})
+		b.size++
+		if !page.insert(h.entry, b.index[h.page].account, entry{p, quantity}) {
+			b.rebalance(h.page, entry{p, quantity})
 		}
 	} else if found && page.used() < pageRoom/4 {
-		b.rebalance(h.tab)
+		b.rebalance(h.page)
 	}
 	return before
 }
 
-// rebalance deals the entries of a page and a neighbour, and any that are added,
+// rebalance spreads the entries of a page and a neighbour, and any that are added,
 // evenly over as few pages as it can. Two full pages become three, and so pages
 // stay fuller than if one became two.
-func (b *book) rebalance(index int, added ...entry) {
-	first, end := max(min(index, len(b.tabs)-2), 0), min(index+2, len(b.tabs))
+func (b *book) rebalance(page int, added ...entry) {
+	first, end := max(min(page, len(b.index)-2), 0), min(page+2, len(b.index))
 	entries := make([]entry, 0, 64)
 	for i := first; i < end; i++ {
-		entries = b.page(&b.tabs[i]).appendTo(entries, b.tabs[i].account)
-		b.free = append(b.free, b.tabs[i].page)
+		entries = b.page(&b.index[i]).appendTo(entries, b.index[i].account)
+		b.free = append(b.free, b.index[i].page)
 	}
 	for _, e := range added {
 		at := sort.Search(len(entries), func(i int) bool { return e.precedes(entries[i].position) != 0 })
 		entries = slices.Insert(entries, at, e)
 	}
-	b.deal(first, end, b.tabs[first].floor(), entries)
+	b.distribute(first, end, b.index[first].floor(), entries)
 }
 
-// deal replaces some tabs by new ones for entries, from floor on.
-func (b *book) deal(first, end int, floor position, entries []entry) {
+// distribute replaces the pages from first up to end by new ones that hold entries.
+func (b *book) distribute(first, end int, floor position, entries []entry) {
 	count := 1
 	for !fitIn(count, floor.account, entries) {
 		count++
 	}
-	tabs := make([]tab, 0, 4)
+	index := make([]indexEntry, 0, 4)
 	for i := range count {
 		share := entries[len(entries)*i/count : len(entries)*(i+1)/count]
 		if i > 0 {
 			floor = share[0].position
 		}
-		tabs = append(tabs, tab{floor.account, floor.asset, b.takePage()})
-		b.page(&tabs[i]).pack(floor.account, share)
+		index = append(index, indexEntry{floor.account, floor.asset, b.takePage()})
+		b.page(&index[i]).pack(floor.account, share)
 	}
-	b.tabs = slices.Replace(b.tabs, first, end, tabs...)
+	b.index = slices.Replace(b.index, first, end, index...)
 }
 
-// fitIn reports whether entries fit in so many pages, with room left in each, or
-// the next few insertions would each deal them again.
+// fitIn reports whether entries fit in so many pages, with room left in each.
+// Without that room, the next few insertions would each rebalance them again.
 func fitIn(count int, floor uint64, entries []entry) bool {
 	for i := range count {
 		share := entries[len(entries)*i/count : len(entries)*(i+1)/count]
@@ -190,20 +202,20 @@ func (b *book) extend(entries []entry) {
 	if b.size == 0 {
 		b.rebalance(0, entries...)
 	} else {
-		b.deal(len(b.tabs), len(b.tabs), entries[0].position, entries)
+		b.distribute(len(b.index), len(b.index), entries[0].position, entries)
 	}
 	b.size += len(entries)
 }
 
 // copyTo overwrites another book, in the memory that it has already.
 func (b *book) copyTo(other *book) {
-	other.tabs, other.free, other.size = append(other.tabs[:0], b.tabs...), append(other.free[:0], b.free...), b.size
-	other.quires = slices.Grow(other.quires[:0], len(b.quires))[:len(b.quires)]
-	for i, quire := range b.quires {
-		if other.quires[i] == nil {
-			other.quires[i] = new([quirePages]page)
+	other.index, other.free, other.size = append(other.index[:0], b.index...), append(other.free[:0], b.free...), b.size
+	other.slabs = slices.Grow(other.slabs[:0], len(b.slabs))[:len(b.slabs)]
+	for i, slab := range b.slabs {
+		if other.slabs[i] == nil {
+			other.slabs[i] = new([slabPages]page)
 		}
-		*other.quires[i] = *quire
+		*other.slabs[i] = *slab
 	}
 }
 
@@ -211,8 +223,8 @@ func (b *book) copyTo(other *book) {
 func (b *book) all() iter.Seq[[]entry] {
 	return func(yield func([]entry) bool) {
 		buffer := make([]entry, 0, maxPageEntries)
-		for i := range b.tabs {
-			if !yield(b.page(&b.tabs[i]).appendTo(buffer, b.tabs[i].account)) {
+		for i := range b.index {
+			if !yield(b.page(&b.index[i]).appendTo(buffer, b.index[i].account)) {
 				return
 			}
 		}
@@ -224,8 +236,8 @@ func (b *book) read(within span, limit int) (entries []entry) {
 	var start hint
 	b.seek(within.from, &start)
 	buffer := make([]entry, 0, maxPageEntries)
-	for i := start.tab; i < len(b.tabs) && b.tabs[i].floor().precedes(within.end) != 0 && len(entries) <= limit; i++ {
-		for _, e := range b.page(&b.tabs[i]).appendTo(buffer, b.tabs[i].account) {
+	for i := start.page; i < len(b.index) && b.index[i].floor().precedes(within.end) != 0 && len(entries) <= limit; i++ {
+		for _, e := range b.page(&b.index[i]).appendTo(buffer, b.index[i].account) {
 			if within.contains(e.position) {
 				entries = append(entries, e)
 			}

@@ -51,8 +51,8 @@ func TestBookAgreesWithMap(t *testing.T) {
 			expectPositions(t, subject, reference)
 		}
 	}
-	if len(subject.tabs) > 1+subject.size/3 || len(subject.tabs)+len(subject.free) != quirePages*len(subject.quires) {
-		t.Errorf("%d pages in use and %d free, for %d positions", len(subject.tabs), len(subject.free), subject.size)
+	if len(subject.index) > 1+subject.size/3 || len(subject.index)+len(subject.free) != slabPages*len(subject.slabs) {
+		t.Errorf("%d pages in use and %d free, for %d positions", len(subject.index), len(subject.free), subject.size)
 	}
 }
 

@@ -10,7 +10,8 @@ import (
 )
 
 // stride is how many instructions are prepared together. Execution mostly waits
-// for memory, and a stride's misses are taken side by side instead of in turn.
+// for memory, so we load what a whole stride needs before executing any of it, and
+// the cache misses overlap.
 const stride = 256
 
 // scratch is memory that one block's execution hands on to the next.

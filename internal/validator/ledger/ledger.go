@@ -6,7 +6,7 @@
 //
 // Blocks are executed before they are final, and nearly always become final.
 // So there is one copy of the positions, changed in place, and each block
-// leaves a layer that says how to take it back. Apply pushes a layer, Undo pops
+// leaves a layer with the quantities that it overwrote. Apply pushes a layer, Undo pops
 // one, and Commit only moves a mark. The positions as of an earlier block are
 // the current ones less the later layers, which serves both queries (as of the
 // final block) and snapshots (as of any block, while execution goes on).

@@ -12,7 +12,7 @@ import (
 // since replaced.
 var ErrKeyReplaced error = &instruction.FieldError{Field: "signatures", Problem: "the key has been replaced"}
 
-// Member is a member's standing.
+// Member is a member's current key, and whether it is suspended.
 type Member struct {
 	ID         uint64
 	Key        instruction.Key
@@ -89,7 +89,7 @@ func checkThreshold(in *instruction.Instruction, threshold int) error {
 	return nil
 }
 
-// CheckParties tells a node's door whether a valid instruction names only
+// CheckParties tells the admission check whether a valid instruction names only
 // members, and is signed by those who may, as of the last committed block. It
 // does not check the signatures themselves.
 func (l *Ledger) CheckParties(in *instruction.Instruction) error {
@@ -119,7 +119,7 @@ func (l *Ledger) Key(member, version uint64) (instruction.Key, bool) {
 	return instruction.Key{}, false
 }
 
-// Member returns a member's standing as of the last committed block.
+// Member returns a member as of the last committed block.
 func (l *Ledger) Member(id uint64) (Member, bool) {
 	m := l.finalMembers.Load().find(id)
 	if m == nil {

@@ -8,8 +8,8 @@ import (
 const (
 	// pageSize is four cache lines.
 	pageSize = 256
-	// pageRoom is what the entries may take. The rest is the page's layout, and an
-	// overhang that lets the last field be read as a whole word.
+	// pageRoom is what the entries may take. The rest is the page's layout, and 8
+	// spare bytes so that the last field can be read as a whole word.
 	pageRoom = pageSize - 4 - 8
 	// maxPageEntries would have one byte for the position and one for the quantity.
 	maxPageEntries = pageRoom / 2
@@ -92,7 +92,7 @@ func (p *page) replace(i int, quantity uint64) bool {
 	return true
 }
 
-// put overwrites an entry with one that fits, and spoils up to a word after it.
+// put overwrites an entry with one that fits, and may also overwrite the 8 bytes after it.
 func (p *page) put(i int, floor uint64, e entry) {
 	at := p.data[i*int(p.size):]
 	binary.LittleEndian.PutUint64(at, e.account-floor)

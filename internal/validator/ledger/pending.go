@@ -5,10 +5,13 @@ import (
 	"math/bits"
 )
 
-// pendingRefs holds the refs of the blocks that are not committed, oldest first.
-// They come and go a block at a time, so dropping them only moves a bound. Their
-// slots stay behind, pointing outside the bounds or at another key, until the
-// table is half full and is made afresh.
+// pendingRefs holds the refs of the blocks that are not committed: a list, oldest
+// first, and a hash table of slots that point into it.
+//
+// Refs leave a whole block at a time, from the front on Commit and from the back on
+// Undo. Either only moves a bound of the list, and leaves stale slots in the table.
+// A lookup ignores a slot that points outside the bounds or at another key. Once
+// the table is half full it is rebuilt without them.
 type pendingRefs struct {
 	refs   []Ref
 	first  int // those before it are committed

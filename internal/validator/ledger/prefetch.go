@@ -9,9 +9,9 @@ type search struct {
 	result *hint
 }
 
-// prefetch loads the memory that a window is going to use, and changes no result.
-// Each of its loops takes one step for every instruction, so that no load in it
-// depends on another and the processor waits for many at once.
+// prefetch brings the memory that a stride will use into the cache, and changes no
+// result. Each loop takes one step for every instruction. So no load in a loop
+// depends on another, and the processor can wait for many of them at once.
 func (x *execution) prefetch(window []prepared) {
 	var fetched byte
 	if indexes := &x.assets.indexes; indexes.used > 0 {
@@ -31,8 +31,8 @@ func (x *execution) prefetch(window []prepared) {
 	}
 	for i := range searches {
 		s := &searches[i]
-		s.result.tab = s.tab
-		fetched += s.book.page(&s.tabs[s.tab]).touch()
+		s.result.page = s.page
+		fetched += s.book.page(&s.index[s.page]).touch()
 	}
 	x.ledger.scratch.fetched = fetched
 }

@@ -26,7 +26,7 @@ func Open(file *genesis.File, opening io.Reader, size int64) (*Ledger, error) {
 	sum := sha256.New()
 	d := newDecoder(io.TeeReader(opening, sum), size)
 	state := registry{members: founders, unmatched: newUnmatched(), assets: d.assets()}
-	state.assets.bestow(file.Roles)
+	state.assets.assignOpeningOwners(file.Roles)
 	books := d.books(state)
 	if err := d.finish(); err != nil {
 		return nil, fmt.Errorf("opening positions: %w", err)
@@ -72,7 +72,7 @@ func (d *decoder) fail(format string, args ...any) {
 	}
 }
 
-// want makes the window that long, unless the stream ends sooner.
+// want makes the window at least size bytes long, unless the stream ends sooner.
 func (d *decoder) want(size int) {
 	if len(d.window) >= size || d.err != nil {
 		return
@@ -85,7 +85,8 @@ func (d *decoder) want(size int) {
 }
 
 func (d *decoder) take(size int) []byte {
-	if d.want(size); len(d.window) < size {
+	d.want(size)
+	if len(d.window) < size {
 		d.fail("too short")
 		return make([]byte, size)
 	}
@@ -108,7 +109,8 @@ func (d *decoder) number() uint64 {
 // unlimited is for lists that only the Limits bound, which are execution's to enforce.
 const unlimited = math.MaxInt
 
-// count reads the length of a list, which a short stream can't make large.
+// count reads the length of a list. It refuses one longer than the rest of the
+// stream, so that a few bytes can't make us allocate much.
 func (d *decoder) count(limit int) int {
 	count := d.number()
 	if count > uint64(max(0, min(int64(limit), d.remaining))) {
@@ -119,7 +121,8 @@ func (d *decoder) count(limit int) int {
 }
 
 func (d *decoder) finish() error {
-	if d.want(1); len(d.window) > 0 {
+	d.want(1)
+	if len(d.window) > 0 {
 		d.fail("trailing bytes")
 	}
 	return d.err
@@ -192,7 +195,8 @@ func (d *decoder) book(assets int) *book {
 			d.fail("bad position")
 			break
 		}
-		if entries, last = append(entries, entry{next, quantity}), next; len(entries) == entriesAtOnce || count == 1 {
+		entries, last = append(entries, entry{next, quantity}), next
+		if len(entries) == entriesAtOnce || count == 1 {
 			b.extend(entries)
 			entries = entries[:0]
 		}

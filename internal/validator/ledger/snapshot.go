@@ -124,7 +124,8 @@ func booksOf(holdings []Holding, known *assets) (map[uint64]*book, error) {
 		if holding.Quantity > MaxPosition-held {
 			return nil, fmt.Errorf("holding %d: quantity: the position is over %d", i, uint64(MaxPosition))
 		}
-		if b.set(at, near, held+holding.Quantity); b.size > standardLimits.Positions {
+		b.set(at, near, held+holding.Quantity)
+		if b.size > standardLimits.Positions {
 			return nil, fmt.Errorf("holding %d: member %d has more than %d positions", i, holding.Account.Member, standardLimits.Positions)
 		}
 	}

@@ -36,7 +36,8 @@ func (t *table) home(key uint64) int {
 func (t *table) find(key uint64) int {
 	at := t.home(key)
 	for t.slots[at].key != key && t.slots[at].value != 0 {
-		if at++; at == len(t.slots) {
+		at++
+		if at == len(t.slots) {
 			at = 0
 		}
 	}

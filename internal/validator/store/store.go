@@ -36,7 +36,7 @@ var (
 	// ErrCorrupt means that what was read is not what was written.
 	ErrCorrupt = record.ErrCorrupt
 	// ErrUnusable means that what was read is what was written, but makes no sense.
-	ErrUnusable = errors.New("the data passes its checksum but can't be used; it has been left as it is")
+	ErrUnusable = record.ErrUnusable
 	// ErrNotFound means that the store doesn't have it, or not yet.
 	ErrNotFound = errors.New("not in the store")
 	// ErrPruned means that a height is older than the store's history.

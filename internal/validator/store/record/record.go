@@ -9,8 +9,12 @@ import (
 	"io"
 )
 
-// ErrCorrupt means that what was read is not what was written.
-var ErrCorrupt = errors.New("corrupt data on disk")
+var (
+	// ErrCorrupt means that what was read is not what was written.
+	ErrCorrupt = errors.New("corrupt data on disk")
+	// ErrUnusable means that what was read is what was written, but makes no sense.
+	ErrUnusable = errors.New("the data passes its checksum but can't be used, and has been left as it is")
+)
 
 // HeaderSize is the size of what precedes a payload: checksum, length and kind.
 const HeaderSize = 9

@@ -132,8 +132,11 @@ func (l *Log) load() error {
 }
 
 func (l *Log) loadRecord(offset int64, kind byte, payload []byte) error {
-	if len(payload) < 8 || (offset == 0) != (kind == kindDropped) {
-		return record.ErrCorrupt
+	if len(payload) < 8 || kind < kindDropped || kind > kindPinned {
+		return fmt.Errorf("%s: %w", l.logPath(), record.ErrUnusable)
+	}
+	if (offset == 0) != (kind == kindDropped) {
+		return record.ErrCorrupt // The file has lost its beginning.
 	}
 	number := binary.LittleEndian.Uint64(payload)
 	if kind == kindDropped {

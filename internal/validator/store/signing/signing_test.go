@@ -2,6 +2,7 @@ package signing
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"reflect"
@@ -10,6 +11,7 @@ import (
 
 	"github.com/tidewater-clearing/tidewater/internal/must"
 	"github.com/tidewater-clearing/tidewater/internal/validator/store/disk"
+	"github.com/tidewater-clearing/tidewater/internal/validator/store/record"
 )
 
 func open(t testing.TB, files disk.FS) (*Log, Found) {
@@ -161,5 +163,33 @@ func BenchmarkSync(b *testing.B) {
 		log.Forget(height)
 		log.Append(Record{Height: height, Data: make([]byte, 400)})
 		must.Succeed(b, log.Sync())
+	}
+}
+
+func TestHarmToAnOpenLogNeverHidesARecord(t *testing.T) {
+	for _, path := range []string{"signing/log", "signing/marks"} {
+		for name, harm := range map[string]func(*disk.Memory){
+			"flipped":   func(files *disk.Memory) { files.Damage(path, 10) },
+			"cut short": func(files *disk.Memory) { must.Do(must.Get(files.Open(path)).Truncate(10)) },
+			"emptied":   func(files *disk.Memory) { must.Do(must.Get(files.Open(path)).Truncate(0)) },
+			"removed":   func(files *disk.Memory) { must.Do(files.Remove(path)) },
+		} {
+			files, records := threeVotes(t)
+			log, _ := open(t, files)
+			harm(files)
+			log.Append(vote(4))
+			must.Succeed(t, errors.Join(log.Sync(), log.Close()))
+			if _, found := open(t, files); found.Condition == Intact && !reflect.DeepEqual(found.Records, append(records, vote(4))) {
+				t.Errorf("%s %s: %v", path, name, found)
+			}
+		}
+	}
+}
+
+func TestASoundRecordOfAnUnknownKindIsAnError(t *testing.T) {
+	files, _ := threeVotes(t)
+	must.Get(must.Get(files.Open("signing/log")).Write(appendNumbered(nil, 99, 4, nil)))
+	if _, _, err := Open(files, "signing"); !errors.Is(err, record.ErrUnusable) {
+		t.Fatal(err)
 	}
 }
