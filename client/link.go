@@ -211,11 +211,12 @@ func (c *Client) onSpread(l *link, number uint64) {
 		return
 	}
 	h := s.copyAt(l)
-	if h == nil || h.spread {
+	if h == nil || h.spread() {
 		return
 	}
 	h.release(s)
-	h.spread, l.spreadAt = true, time.Now()
+	h.spreadAt = time.Now()
+	l.spreadAt = h.spreadAt
 	if len(s.copies) == 1 {
 		c.usualSpread += (min(l.spreadAt.Sub(h.sent), maxSpreadTime) - c.usualSpread) / 32
 	}

@@ -164,7 +164,7 @@ func (c *Client) advance(height uint64, now time.Time) {
 			l.behindSince = now
 		}
 	}
-	c.noteProgress(now)
+	c.withdrawOverdue(now)
 	c.final, c.advancedAt = height, now
 }
 

@@ -46,6 +46,7 @@ func (c *Client) onFinal(l *link, final *v1.FinalReceipts) (answers []answer, er
 	defer c.mutex.Unlock()
 	now := time.Now()
 	for _, claim := range claims {
+		c.frontier.pass(claim.submission, block)
 		answers = c.accept(answers, claim, now)
 	}
 	if len(answers) > 0 {
@@ -94,7 +95,7 @@ func (c *Client) accept(answers []answer, claim claim, now time.Time) []answer {
 	}
 	// Another relay has got it through, so one that still hasn't spread it had no excuse.
 	for _, h := range claim.submission.copies {
-		if !h.spread && now.Sub(h.sent) > c.spreadTime() {
+		if !h.spread() && now.Sub(h.sent) > c.spreadTime() {
 			h.link.node.suspect(now)
 		}
 	}

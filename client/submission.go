@@ -21,8 +21,7 @@ import (
 //
 // A copy stops counting when its relay stops working (see link.works), and the
 // submission goes to another at once. That leaves the relay that says that it has
-// spread a submission and has not. Only the chain can give it away: a submission that
-// stays unanswered while blocks become final is overdue, and starts afresh elsewhere.
+// spread a submission and has not. Only the chain can give it away: see overdue.go.
 
 // maxSubmissionItems keeps a submission's admission check to some milliseconds.
 const maxSubmissionItems = 256
@@ -62,16 +61,16 @@ type submission struct {
 	started time.Time
 	// waited is for how long the chain has moved since then.
 	waited time.Duration
-	// lapses counts the times that it was overdue.
+	// lapses counts the times that it has lost copies for being overdue.
 	lapses int
 }
 
 // A holding is one relay's copy of a submission.
 type holding struct {
-	link    *link
-	sent    time.Time
-	spread  bool // the relay says that others have it
-	refused bool // the relay objects to some of it
+	link     *link
+	sent     time.Time
+	spreadAt time.Time // when the relay said that others have it, if it has
+	refused  bool      // the relay objects to some of it
 }
 
 // outbox holds everything that is outstanding.
@@ -81,8 +80,11 @@ type outbox struct {
 	queue       []*submission // the same, oldest first; answered ones leave at the next review
 	lastNumber  uint64
 	lastSweep   time.Time
+	// crowded says that the last review left a submission unsent, so new ones must queue behind it.
+	crowded bool
 	// usualSpread is the smoothed time from sending a first copy to hearing that it has spread.
 	usualSpread time.Duration
+	frontier    frontier
 }
 
 func (o *outbox) spreadTime() time.Duration {
@@ -98,7 +100,7 @@ func (c *Client) add(entry *item, via route) {
 		time.AfterFunc(linger, func() {
 			c.mutex.Lock()
 			defer c.mutex.Unlock()
-			if s.forming {
+			if s.forming && !c.crowded {
 				c.sendCopy(s, time.Now())
 			}
 		})
@@ -107,7 +109,9 @@ func (c *Client) add(entry *item, via route) {
 	s.open++
 	if len(s.items) == maxSubmissionItems {
 		c.finishForming(s)
-		c.sendCopy(s, time.Now())
+		if !c.crowded {
+			c.sendCopy(s, time.Now())
+		}
 	}
 }
 
@@ -123,9 +127,12 @@ func (o *outbox) finishForming(s *submission) {
 func (c *Client) reviewSubmissions(now time.Time) []answer {
 	answers := c.settleWithoutReceipts(now)
 	c.queue = slices.DeleteFunc(c.queue, func(s *submission) bool { return s.open == 0 })
+	c.withdrawOvertaken(now)
+	c.crowded = false
 	for _, needsCopy := range []func(*submission, time.Time) bool{hasNoCopy, hasNoGoodCopy, c.needsSpare} {
 		for _, s := range c.queue {
 			if needsCopy(s, now) && !c.sendCopy(s, now) && !c.anyRoom(now) {
+				c.crowded = len(s.copies) == 0
 				return answers
 			}
 		}
@@ -157,11 +164,13 @@ func hasNoGoodCopy(s *submission, _ time.Time) bool {
 }
 
 // needsSpare waits out the spread time, so that the next relay has the submission already.
+// Each lapse doubles the copies, so that liars can't keep being lucky.
 func (c *Client) needsSpare(s *submission, now time.Time) bool {
-	return len(s.copies) < c.options.Copies && now.Sub(s.started) > c.spreadTime() &&
-		slices.ContainsFunc(s.copies, func(h holding) bool { return h.spread })
+	return len(s.copies) < c.options.Copies<<min(s.lapses, maxDoublings) && now.Sub(s.started) > c.spreadTime() &&
+		slices.ContainsFunc(s.copies, holding.spread)
 }
 
+func (h holding) spread() bool { return !h.spreadAt.IsZero() }
 func (h holding) counts() bool { return h.link.working && !h.refused }
 
 // sendCopy reports whether any relay could take one.
@@ -198,7 +207,7 @@ func (s *submission) withdraw(l *link) {
 
 // release gives the relay back the room that a copy takes until it has spread.
 func (h *holding) release(s *submission) {
-	if !h.spread {
+	if !h.spread() {
 		h.link.unspread -= len(s.items)
 	}
 }
@@ -212,33 +221,6 @@ func (s *submission) request() *v1.SettleRequest {
 		}
 	}
 	return request
-}
-
-// noteProgress is called for each new final block. Only time in which the chain moves
-// counts against a submission, so a stall makes none overdue. Its patience doubles each
-// time, since a full block or a censoring proposer is no fault of its relays'.
-func (c *Client) noteProgress(now time.Time) {
-	const maxDoublings = 3
-	interval := c.network.Parameters.BlockInterval.Duration()
-	for _, s := range c.queue {
-		// The new block doesn't count yet, since its receipts are still on their way.
-		if len(s.copies) > 0 && s.waited > (interval+overdueMargin)<<min(s.lapses, maxDoublings) {
-			s.lapse(now)
-		}
-		s.waited += min(now.Sub(c.advancedAt), now.Sub(s.started), interval)
-	}
-}
-
-func (s *submission) lapse(now time.Time) {
-	for i := range s.copies {
-		h := &s.copies[i]
-		if h.counts() {
-			h.link.node.suspect(now)
-		}
-		h.release(s)
-	}
-	s.copies = nil
-	s.lapses++
 }
 
 // abandon answers each open item for which there is a reason with that reason.

@@ -9,6 +9,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
 	v1 "github.com/tidewater-clearing/tidewater/proto/tidewater/v1"
+	"github.com/tidewater-clearing/tidewater/receipt"
 )
 
 // offlineClient has two working links that lead nowhere, and no goroutines.
@@ -53,12 +54,28 @@ func TestWhenRoomIsShortTheOldestGoFirstAndGoOnce(t *testing.T) {
 	}
 	review(0, 0, 0, 0, 0, 0)
 	review(1, 0, 1, 1, 0, 0)
-	c.queue[0].copies[0].spread = true
+	c.queue[0].copies[0].spreadAt = now
 	review(1, time.Second, 1, 1, 1, 1)
 	// The second copy follows once the first has spread, and has had its head start.
-	c.queue[3].copies[0].spread = true
+	c.queue[3].copies[0].spreadAt = now
 	review(window, time.Second, 2, 1, 1, 1)
 	review(window, 2*time.Second, 2, 1, 1, 2)
+}
+
+func TestNewSubmissionsDoNotJumpTheQueue(t *testing.T) {
+	c := offlineClient()
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.links[0].working, c.links[1].working = false, false
+	c.enqueue(t)
+	c.reviewSubmissions(time.Now())
+	c.links[0].working = true
+	for range maxSubmissionItems {
+		c.add(&item{ctx: t.Context()}, route{})
+	}
+	if len(c.queue[1].copies) > 0 {
+		t.Error("the newer submission took the room")
+	}
 }
 
 func TestABusyRelayWorksAndAnIdleDebtorDoesNot(t *testing.T) {
@@ -95,5 +112,29 @@ func TestOnlyAMovingChainMakesASubmissionOverdue(t *testing.T) {
 	}
 	if !c.sendCopy(s, now) || len(s.copies) != 1 || s.copies[0].link == holder || holder.trusted(now) || holder.unspread != 0 {
 		t.Errorf("it did not start afresh at the other relay: %+v", s)
+	}
+}
+
+func TestACopyLapsesOnlyIfSomethingSentWellAfterItWasAnsweredFirst(t *testing.T) {
+	now := time.Now()
+	for name, test := range map[string]struct {
+		sent, proposed time.Duration // after the copy had spread
+		relayHeight    uint64
+		lapses         int
+	}{
+		"overtaken":                            {time.Second, time.Second, 5, 1},
+		"next in a backlog":                    {0, time.Minute, 5, 0},
+		"a retry answered by an older block":   {time.Second, 0, 5, 0},
+		"its receipts may still be on the way": {time.Second, time.Second, 4, 0},
+	} {
+		c := offlineClient()
+		s := c.enqueue(t)
+		c.sendCopy(s, now)
+		s.copies[0].spreadAt, s.copies[0].link.height = now, test.relayHeight
+		c.frontier.pass(&submission{started: now.Add(test.sent)}, &receipt.Block{Height: 5, Time: uint64(now.Add(test.proposed).UnixMilli())})
+		c.withdrawOvertaken(now)
+		if s.lapses != test.lapses || len(s.copies) != 1-test.lapses {
+			t.Errorf("%s: %d lapses, and %d copies are left", name, s.lapses, len(s.copies))
+		}
 	}
 }

@@ -16,7 +16,8 @@ const (
 	// to a relay that vanishes. The most keeps slow relays from buying patience.
 	minSpreadTime, maxSpreadTime = 700 * time.Millisecond, 2 * time.Second
 	// lagMargin is how much later than another, beyond its round trip, a relay may
-	// send a block's receipts. Relays learn of a seal within about 150 ms of each other.
+	// send a block's receipts. Relays learn of a seal, or get a batch, within about
+	// 150 ms of each other, so it is also by how much a submission may be overtaken.
 	lagMargin = 300 * time.Millisecond
 	// overdueMargin is how much longer than a block interval the chain may move without
 	// answering a submission. Spreading it and deciding its block take about half of that.

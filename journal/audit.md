@@ -10,10 +10,31 @@ instructions unanswered, that left 7,826 outcomes and 5,506 positions to check.
 **Stalls.** Receipts that were on their way rightly arrive after a quorum is lost, and a grace period for them would be a
 guess. The audit asks instead whether anything that was first *sent* in the stall was confirmed in it, which needs none.
 
-**A loophole to avoid.** If restarted validators count only once they say that they vote, a network that never
-comes back from a power cut is never owed anything. Hence `votes-again`, and `answered` counts an intact disk at once.
-
 **Against the report.** On two runs of 100 validators that missed the 10 s, the audit counted 31,669 and 143,117 late rows,
 and the report 31,655 and 143,117.
 
 **Cost.** A made-up record of 2,000 validators, 1,020,000 rows and 696,000 reports takes 20 s and 1.4 GB, with two cores of a busy machine.
+
+## Who is connected
+
+At first a restarted validator counted once it said that it voted. We saw the loophole, that a network which never comes back is never owed
+anything, and closed only its far end, with `votes-again`. The near end stayed open: on 2,000 validators a power cut made desks wait 62 s after
+70% had restarted, and both instruments passed it. Now both go by the clock ([the rule](../docs/bench.md#who-is-connected-and-what-is-late)).
+
+| Choice | Taken | Why not the other |
+|---|---|---|
+| The time of a fault | when it was due | With the time at which it was played, a restart that takes 50 ms followed by a kill 10 s later leaves a moment under 70%, and every waiting row gets its 10 s again. The price is that a slow bench counts against the system. |
+| Whether the chain stalled, for the allowance of a lost record | from the faults | From the blocks, a chain that stalls by its own fault would excuse itself. Blocks are used only to end the allowance sooner. |
+| An old disk | has lost its record, like an empty one | It can't know what it signed since. |
+| Who gets a large backlog's extra time | only the rows that were waiting | Rows that come later are owed their 10 s. |
+
+The rule was tried on the code of `428f5aa`, with 250 validators at 3,000 transfers a second and 100,000 accounts, one run each, on a 32-core
+machine that was shared with other work (load average 24 to 56).
+
+| | Late: report | audit | Worst wait from when it was owed | First vote of the leaves: median, last |
+|---|---|---|---|---|
+| `handover` | 148,158 | 148,158 | 43.9 s | 21.8 s, 31.4 s; with empty disks 74.4 s, 79.2 s |
+| `dark` | 0 | 0 | 5.4 s | 4.7 s, 4.8 s |
+
+**We expected `dark` to fail too, and at this size it doesn't.** Nobody has missed a block in it, so a return costs only loading a ledger, and 246
+small ones load in 5 s on 32 cores. The failure on 2,000 validators had ten times the accounts, and one core for eight of them.

@@ -34,3 +34,13 @@ that an overloaded machine is not mistaken for a fork.
 
 Wrong guess: that "every validator says that it votes" means that the chain is running. The first height of a new
 network was sometimes an emergency block, decided after the load had begun. The load now also waits for a final block.
+
+**A first vote is reported by the vote, not by a flag.** A validator's status said "voting" as soon as it was willing to. Certificates can't show a first vote
+either, since they close at two-thirds. So the node calls a hook when a vote has been saved and sent, and the process writes one byte to the bench. The
+pipe has a second use: the bench waits on it instead of on the process, which had tied up a thread for each validator.
+
+**Leaves no longer run at a lower priority.** That hid their cost while all was well, and delayed the quorum when it needed them.
+
+**Thousands on one machine.** Sampling every validator at the same instant is a burst of work that can hold up a height, so samples take turns. A validator
+is asked for its status once a second until it has voted, not five times. Founding 2,000 validators takes 2.8 s on four cores, and each process then spends
+0.09 s reading the genesis file.

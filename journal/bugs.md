@@ -72,3 +72,5 @@ What tests and reviews have found, and the test that keeps each one away.
 - **One flipped bit made an archive delete its history and report healthy.** Recovery cut the log at the bit, found it below the checkpoint, and took that for an interrupted jump. A corrupt block above the checkpoint, a damaged segment head and a short ref log also had sound files deleted. `TestEveryHarmToEveryKindOfFileIsRepaired`, `TestAnArchiveKeepsItsHistoryAndIsNotHealthyUntilItIsWhole`.
 - **Operators could suspend themselves below their threshold,** and nobody could ever be admitted or reinstated again. `TestOperatorsCannotSuspendThemselvesBelowTheirThreshold`.
 - **Whoever held an expired signed copy could submit it first, and so use up the ref of a freshly signed retry** ([expiry](expiry.md)). `TestAnExpiredCopyDoesNotUseUpTheRef`, `TestAForgeryIsNeverAnAnswer`.
+- **The report and the audit both excused a slow return.** They counted a restarted validator only once it said that it voted, so a wait of 62 s after a power cut passed. They also excused any attack or wrong clock, or 1% of rows under attack, and a desk that had restarted ([audit](audit.md#who-is-connected)). `TestWhoIsConnectedGoesByTheClock`.
+- **The client's benchmark could not start:** it waited for twelve connections to eleven nodes. It now takes its size from the pool's.
