@@ -3,6 +3,7 @@ package store
 import (
 	"bytes"
 	"errors"
+	"math/rand/v2"
 	"slices"
 	"testing"
 
@@ -59,6 +60,50 @@ func TestDamageToASegmentsHeadCostsNoBlock(t *testing.T) {
 		t.Fatalf("height %d", s.Height())
 	}
 	checkAll(t, s)
+}
+
+// Three files are harmed at once, anywhere, and the store is made whole again.
+func TestAnyDamageEndsInGapsThatCanBeRepaired(t *testing.T) {
+	for seed := range uint64(100) {
+		random, files := rand.New(rand.NewPCG(seed, 0)), disk.NewMemory()
+		options := Options{Archive: seed%2 == 0, KeepHeights: 20, SegmentSize: 8 << 10}
+		s := open(t, files, options)
+		must.Succeed(t, errors.Join(grow(s, 60), checkpoint(s, 50, nil)))
+		for range 3 {
+			harmAnySegment(random, files)
+		}
+		if seed%4 < 2 {
+			must.Succeed(t, s.Close())
+			s = open(t, files, options)
+		}
+		must.Succeed(t, errors.Join(grow(s, 90), checkpoint(s, 80, nil)))
+		for range 2 {
+			for _, gap := range scrub(s) {
+				for height := gap.First; height <= gap.Last; height++ {
+					must.Succeed(t, s.Repair(sample(height)))
+				}
+			}
+			checkAll(t, s)
+			must.Succeed(t, s.Close())
+			s = open(t, files, options)
+			must.Succeed(t, grow(s, 90))
+		}
+	}
+}
+
+func harmAnySegment(random *rand.Rand, files *disk.Memory) {
+	names := must.Get(files.List("data/chain"))
+	path := "data/chain/" + names[random.IntN(len(names))]
+	file := must.Get(files.Open(path))
+	offset := random.Int64N(max(file.Size()>>random.UintN(10), 1)) // often in the segment's head
+	switch harm := random.IntN(4); {
+	case harm == 0 || file.Size() == 0:
+		must.Do(files.Remove(path))
+	case harm == 1:
+		must.Do(file.Truncate(offset))
+	default:
+		files.Damage(path, offset)
+	}
 }
 
 func TestAMissingSegmentIsKnownAtOnceAndOnlyOnce(t *testing.T) {
