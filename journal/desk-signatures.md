@@ -17,17 +17,19 @@ We had guessed that it would save a half. µs a signature, as the range of three
 | 512 | 10.1–10.6 | 12.9–13.4 |
 | 1,200, about a full batch | 8.8–9.1 | 11.6–11.7 |
 
-**Why we took it out.** It saves a quarter, and only on batches of hundreds, because only there do keys recur. At 3,000 transfers a second spread over the
-relays, batches are small and there is no difference. The most that it can save, with every batch full, works out as:
+It saves a quarter at most, and only where keys recur within a batch. To see whether desks would notice, we ran `tidelab bench` on four relays
+for 12 s, with both builds side by side on a shared machine. With so few relays batches are large, which favours our equation.
 
-| Transfers a second | Cores for signatures, ours | The library's |
-|---|---|---|
-| 15,000 | 0.20 | 0.26 |
-| 30,000 | 0.40 | 0.53 |
+| Transfers a second | | Our equation | The library's |
+|---|---|---|---|
+| 3,000, two runs | a relay's cores | 0.316, 0.304 | 0.325, 0.312 |
+| | p99, s | 4.21, 4.20 | 4.20, 4.21 |
+| 15,000, three runs | a relay's cores | 0.755, 0.766, 0.789 | 0.812, 0.826, 0.860 |
+| | p99, s | 4.21, 4.25, 4.21 | 4.21, 4.24, 4.23 |
 
-Both fit in a relay's one core, and a full batch takes 3 ms longer in a wait of seconds. These are sums from the benchmark: we did not compare the two on a
-running network. Against that, a mistake in the equation would let a forged transfer through, or split the validators, and only we had ever read it.
-If relays are ever found short of a tenth of a core at full load, this is where it is.
+**Why we took it out.** The wait is the same, and the price is 0.01 core at 3,000 transfers a second and 0.06 at 15,000. Against that, a mistake in the
+equation would let a forged transfer through, or split the validators, and only we had ever read it. We did not run 30,000 a second, where the
+benchmark above implies 0.13 core. If relays are ever found short of that much at full load, this is where it is.
 
 **What stays.** A disagreement between single and batch checks could split validators, so `TestBatchAgreesWithSingleChecks` still gives both the
 awkward cases: keys and nonces of mixed and small order, non-canonical points, and scalars beyond the order.
