@@ -1,154 +1,242 @@
 package catchup
 
 import (
-	"context"
-	"crypto/sha256"
 	"errors"
-	"fmt"
-
-	"golang.org/x/sync/errgroup"
+	"slices"
+	"time"
 
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
+	"github.com/tidewater-clearing/tidewater/internal/validator/mempool"
+	"github.com/tidewater-clearing/tidewater/internal/validator/replica"
 )
 
-// A download is a verified block whose batches are on their way. Until its turn
-// is near it takes only one answer, so at most two large blocks are in memory.
-type download struct {
-	chain.FinalBlock
-	batches    [][]byte
-	err        error
-	near, done chan struct{}
+// Blocks pass through three stages at once. They are listed, with their proofs, sixteen
+// to a request. Then each one's batches are fetched, by any peer that has them. Then
+// those that are whole are replayed in order, several to a sync of the disk.
+const (
+	// maxHeightsAhead of the replay are listed. They are two minutes of the chain.
+	maxHeightsAhead = 8 * maxBlocksPerAnswer
+	// maxBytesAhead bounds the batches that wait in memory or are asked for, but for the next block's.
+	maxBytesAhead = 48 << 20
+	// A replay takes up to maxReplayBytes, about 0.2 s of work, or one block that is larger.
+	maxReplayBytes, maxReplayBlocks = 4 << 20, 32
+)
+
+// What the work costs, for the simulator and for weighing a jump.
+const (
+	proofCost       = 4 * time.Millisecond
+	instructionCost = 3 * time.Microsecond
+	// answerCost is that of reading or hashing a full answer.
+	answerCost = 2 * time.Millisecond
+)
+
+// blocks are the heights that are on their way.
+type blocks struct {
+	first uint64 // the height of the first slot
+	slots []slot
 }
 
-// fetchBlocks applies the blocks up to target in order, while later ones arrive.
-func (s *Service) fetchBlocks(ctx context.Context, from *sources, target uint64) error {
-	var group errgroup.Group
-	defer group.Wait()
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	downloads := make(chan *download, maxRequests-2)
-	var unlisted error
-	group.Go(func() error {
-		defer close(downloads)
-		unlisted = s.listBlocks(ctx, from, target, func(d *download) {
-			group.Go(func() error {
-				defer close(d.done)
-				d.batches, d.err = from.fetchBatches(ctx, d.FinalBlock, d.near)
-				return nil
-			})
-			select {
-			case downloads <- d:
-			case <-ctx.Done():
-			}
-		})
+// A slot is one height. Its block has nil in place of each batch that is missing.
+type slot struct {
+	block *replica.PastBlock // nil until it is listed
+	bytes int
+	// request is for its listing, which it may share, or for its batches.
+	request *request
+}
+
+func newBlocks(first uint64) blocks { return blocks{first, make([]slot, maxHeightsAhead)} }
+
+// at returns nil for a height that is no longer wanted.
+func (b *blocks) at(height uint64) *slot {
+	if height < b.first || height-b.first >= uint64(len(b.slots)) {
 		return nil
+	}
+	return &b.slots[height-b.first]
+}
+
+func (s *slot) isAsked() bool { return s.request != nil && !s.request.ended }
+func (s *slot) isWhole() bool { return s.block != nil && !slices.Contains(s.block.Contents, nil) }
+
+// skipTo forgets the blocks below a height.
+func (s *spell) skipTo(now time.Time, height uint64) {
+	b := &s.blocks
+	if height <= b.first {
+		return
+	}
+	passed := int(min(height-b.first, maxHeightsAhead))
+	for _, old := range b.slots[:passed] {
+		s.fetcher.withdraw(old.request)
+	}
+	b.first, b.slots = height, slices.Delete(b.slots, 0, passed)[:maxHeightsAhead]
+	s.progressAt = now
+}
+
+func (s *spell) dropBlocks() {
+	for _, each := range s.blocks.slots {
+		s.fetcher.withdraw(each.request)
+	}
+	s.blocks = newBlocks(s.height() + 1)
+}
+
+func (s *spell) requestBlocks() {
+	bytes := 0
+	for i := range s.blocks.slots {
+		each, height := &s.blocks.slots[i], s.blocks.first+uint64(i)
+		switch {
+		case each.isAsked() || each.isWhole():
+		case each.block == nil && height <= s.goal && i+maxBlocksPerAnswer <= maxHeightsAhead:
+			s.requestListing(height, s.blocks.slots[i:i+maxBlocksPerAnswer])
+		case each.block != nil && bytes < maxBytesAhead:
+			s.requestContents(each)
+		}
+		bytes += each.bytes
+		if each.block != nil && each.isAsked() {
+			bytes += fullAnswer
+		}
+	}
+}
+
+// requestListing asks for more than the goal. The peer may have got further, and that saves a round trip.
+func (s *spell) requestListing(first uint64, slots []slot) {
+	if taken := slices.IndexFunc(slots, func(each slot) bool { return each.block != nil || each.isAsked() }); taken >= 0 {
+		slots = slots[:taken]
+	}
+	count := len(slots)
+	listing := s.fetcher.add(&request{
+		query: message{kind: askBlocks, height: first, count: uint32(count)}, servedBy: holdsBlock(first), cost: time.Duration(count) * proofCost,
+		check: func(body []byte) (func(time.Time), error) {
+			listed, err := checkBlocks(s.Network, body, first, count)
+			if err != nil {
+				return nil, err
+			}
+			for i := range listed {
+				listed[i].Contents = s.heldBatches(listed[i].Final.Batches)
+			}
+			return func(time.Time) { s.acceptListing(listed) }, nil
+		},
 	})
-	for d := nextDownload(downloads); d != nil; {
-		<-d.done
-		following := nextDownload(downloads)
-		if err := errors.Join(d.err, ctx.Err()); err != nil {
-			return fmt.Errorf("height %d: %w", d.Height, err)
-		}
-		if err := s.apply(d.FinalBlock, d.batches); err != nil {
-			return err
-		}
-		d = following
+	for i := range slots {
+		slots[i].request = listing
 	}
-	return unlisted
 }
 
-func nextDownload(downloads <-chan *download) *download {
-	d := <-downloads
-	if d != nil {
-		close(d.near)
-	}
-	return d
-}
-
-func (s *Service) listBlocks(ctx context.Context, from *sources, target uint64, start func(*download)) error {
-	for next := s.height() + 1; next <= target; {
-		finals, err := from.fetchFinals(ctx, next, min(target-next+1, maxFinalsPerAnswer))
-		if err != nil {
-			return fmt.Errorf("height %d: %w", next, err)
-		}
-		for _, final := range finals {
-			start(&download{FinalBlock: final, near: make(chan struct{}), done: make(chan struct{})})
-		}
-		next += uint64(len(finals))
-	}
-	return nil
-}
-
-func (s *Service) apply(final chain.FinalBlock, batches [][]byte) error {
-	// Consensus may finalize the same block, before or during this call.
-	if final.Height <= s.height() {
-		return nil
-	}
-	if err := s.Replica.Apply(final, batches); err != nil && final.Height > s.height() {
-		return err
-	}
-	s.Applied(final)
-	return nil
-}
-
-// fetchFinals returns between one and count verified blocks, from a height on.
-// Each is stored with its own proof and shown in receipts, so each is verified.
-func (s *sources) fetchFinals(ctx context.Context, first, count uint64) (finals []chain.FinalBlock, err error) {
-	request := message{kind: askFinals, height: first, index: uint32(count)}
-	err = s.fetch(ctx, holding(first), request, func(body []byte) (err error) {
-		if finals, err = decodeFinals(body); err != nil {
-			return err
-		}
-		for i, final := range finals {
-			if final.Height != first+uint64(i) || uint64(i) >= count {
-				return errors.New("it sent blocks that were not asked for")
-			}
-			if err := final.Verify(s.Network); err != nil {
-				return err
-			}
-		}
-		return nil
-	})
-	return finals, err
-}
-
-// fetchBatches returns a block's batches. After the first answer it waits for near.
-func (s *sources) fetchBatches(ctx context.Context, final chain.FinalBlock, near <-chan struct{}) (batches [][]byte, err error) {
-	for len(batches) < len(final.Batches) && err == nil {
-		if len(batches) > 0 {
-			select {
-			case <-near:
-			case <-ctx.Done():
-			}
-		}
-		// A validator that has only fallen behind has most of them from its feed.
-		if held, err := s.Store.Batch(final.Batches[len(batches)]); err == nil {
-			batches = append(batches, held)
-			continue
-		}
-		request := message{kind: askBatches, height: final.Height, index: uint32(len(batches))}
-		err = s.fetch(ctx, holding(final.Height), request, func(body []byte) error {
-			more, err := checkBatches(body, final.Batches[len(batches):])
-			batches = append(batches, more...)
-			return err
-		})
-	}
-	return batches, err
-}
-
-func checkBatches(body []byte, digests []chain.Hash) ([][]byte, error) {
-	batches, err := decodeBatches(body)
+// checkBlocks verifies every block's own proof. The last one's would do for safety,
+// but each is stored, and later shown in receipts.
+func checkBlocks(network *chain.Network, body []byte, first uint64, count int) ([]replica.PastBlock, error) {
+	listed, err := decodeBlocks(body)
 	if err != nil {
 		return nil, err
 	}
-	for i, data := range batches {
-		if i >= len(digests) || sha256.Sum256(data) != digests[i] {
-			return nil, errors.New("it sent a batch that is not the block's")
+	for i, block := range listed {
+		if block.Final.Height != first+uint64(i) || i >= count {
+			return nil, errors.New("it sent blocks that were not asked for")
 		}
+		if !block.Summary.Describes(block.Final) {
+			return nil, errors.New("it sent a summary that is not the block's")
+		}
+		if err := block.Final.Verify(network); err != nil {
+			return nil, err
+		}
+	}
+	return listed, nil
+}
+
+// heldBatches finds those that the mempool has stored. They are all that the newest blocks have.
+func (s *Service) heldBatches(digests []chain.Hash) []*mempool.Batch {
+	held := make([]*mempool.Batch, len(digests))
+	for i, digest := range digests {
+		if data, err := s.Store.Batch(digest); err == nil {
+			held[i], _ = mempool.Decode(data) // nil is missing
+		}
+	}
+	return held
+}
+
+func (s *spell) acceptListing(listed []replica.PastBlock) {
+	for _, block := range listed {
+		s.goal = max(s.goal, block.Final.Height)
+		if each := s.blocks.at(block.Final.Height); each != nil {
+			*each = slot{block: &block, bytes: sizeOf(block.Contents)}
+		}
+	}
+}
+
+func (s *spell) requestContents(each *slot) {
+	block := each.block
+	first, end := slices.Index(block.Contents, nil), len(block.Contents)
+	for block.Contents[end-1] != nil {
+		end--
+	}
+	query := message{kind: askBatches, height: block.Final.Height, index: uint32(first), count: uint32(end - first)}
+	each.request = s.fetcher.add(&request{
+		query: query, rank: query.height, servedBy: holdsBlock(query.height), cost: answerCost,
+		check: func(body []byte) (func(time.Time), error) {
+			_, batches, err := checkBatches(body, block.Final.Batches[first:end])
+			return func(now time.Time) {
+				copy(block.Contents[first:], batches)
+				s.blocks.at(query.height).bytes = sizeOf(block.Contents)
+				if query.height == s.blocks.first {
+					s.progressAt = now
+				}
+			}, err
+		},
+	})
+}
+
+// checkBatches returns the first few of the batches with these digests, as they came and decoded.
+func checkBatches(body []byte, digests []chain.Hash) (encoded [][]byte, batches []*mempool.Batch, err error) {
+	if encoded, err = decodeBatches(body); err != nil {
+		return nil, nil, err
+	}
+	for i, data := range encoded {
+		batch, err := mempool.Decode(data)
+		if err != nil || i >= len(digests) || batch.Digest != digests[i] {
+			return nil, nil, errors.New("it sent a batch that is not the block's")
+		}
+		batches = append(batches, batch)
 	}
 	// Or a peer could spin a block out over a thousand slow answers.
 	if len(batches) < len(digests) && len(body) < fullAnswer {
-		return nil, errors.New("it held back batches that had room")
+		return nil, nil, errors.New("it held back batches that had room")
 	}
-	return batches, nil
+	return encoded, batches, nil
+}
+
+func sizeOf(batches []*mempool.Batch) (bytes int) {
+	for _, batch := range batches {
+		if batch != nil {
+			bytes += len(batch.Data)
+		}
+	}
+	return bytes
+}
+
+func (s *spell) replayWhatIsWhole() {
+	if s.working || s.blocks.first != s.height()+1 {
+		return
+	}
+	var whole []replica.PastBlock
+	var bytes, instructions int
+	for _, each := range s.blocks.slots[:maxReplayBlocks] {
+		if !each.isWhole() || bytes >= maxReplayBytes {
+			break
+		}
+		whole, bytes = append(whole, *each.block), bytes+each.bytes
+		for _, batch := range each.block.Contents {
+			instructions += len(batch.Bodies)
+		}
+	}
+	if len(whole) > 0 {
+		s.change(time.Duration(instructions)*instructionCost, func() ([]chain.FinalBlock, error) { return s.replay(whole) }, func() {})
+	}
+}
+
+// replay returns the blocks that consensus has not made final meanwhile.
+func (s *Service) replay(blocks []replica.PastBlock) (finals []chain.FinalBlock, err error) {
+	for _, block := range blocks {
+		if block.Final.Height > s.height() {
+			finals = append(finals, block.Final)
+		}
+	}
+	return finals, s.Replica.Replay(blocks...)
 }

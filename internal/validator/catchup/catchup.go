@@ -1,166 +1,215 @@
-// Package catchup brings a validator that has been away level with the chain,
-// and serves others who have.
+// Package catchup brings a relay that has been away level with the chain, and
+// serves others who have been.
 //
-// Only proofs of finality move a returning validator, so it never chooses among
-// forks and trusts no peer. It asks a few peers how far they are, and then
-// fetches from many at once: final blocks and their batches, after a checkpoint
-// if that is cheaper or the blocks are gone. Each answer is checked as it
-// arrives, so a lie is traced to its teller. The desks' signatures are not
-// even fetched: a final block has a quorum's word for them.
+// Only proofs of finality move a returning relay, so it never chooses among forks
+// and trusts no peer. Consensus tells it how far the chain has got. It then fetches
+// from many relays at once: final blocks and their batches, after a checkpoint if that
+// is quicker or the blocks are gone. Each answer is checked as it arrives, so a lie is
+// traced to its teller. Desks' signatures are left out, since a final block has a
+// quorum's word for them.
 //
-// Whatever has been applied or staged is on disk, so after a crash the same
+// Whatever has been replayed or staged is on disk, so after a crash the same
 // procedure simply finds less to do.
+//
+// The package is a state machine, with no goroutines, clock or randomness of its own:
+//
+//	fetcher, sources  putting requests to peers until one answers truly
+//	blocks            listing, fetching and replaying final blocks
+//	checkpoint        deciding on a jump, and making it
+//	repair            filling the gaps in the history, once level
+//	server, answers   serving others fairly, within a budget
 package catchup
 
 import (
-	"context"
-	"errors"
-	"fmt"
 	"log/slog"
-	"sync"
-	"sync/atomic"
+	"math/rand/v2"
 	"time"
 
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
-	"github.com/tidewater-clearing/tidewater/internal/validator/peer"
+	"github.com/tidewater-clearing/tidewater/internal/validator/job"
+	"github.com/tidewater-clearing/tidewater/internal/validator/overlay/health"
 	"github.com/tidewater-clearing/tidewater/internal/validator/replica"
 	"github.com/tidewater-clearing/tidewater/internal/validator/store"
 )
 
-// ErrUnfinished means that the peers didn't answer, or didn't deliver. What was
-// gained is kept, and trying again may succeed.
-var ErrUnfinished = errors.New("catching up is unfinished")
-
-// closeEnough is a gap so small that, once it is closed, the chain can't have
-// got further ahead than consensus follows by itself.
-const closeEnough = 2
+// Peers reaches other validators. Neither method may wait.
+type Peers interface {
+	// Send reports false if the payload was dropped at once.
+	Send(to stake.Index, payload []byte) bool
+	Ban(peer stake.Index, reason string)
+}
 
 // Config connects catching up to the rest of a validator.
 type Config struct {
-	Network   *chain.Network
-	Self      stake.Index
-	Transport *peer.Transport
-	Store     *store.Store
-	Replica   *replica.Replica
-	// Archive forbids jumping to a checkpoint, which gives up all history before it.
+	Network *chain.Network
+	Self    stake.Index
+	Seed    [32]byte
+	Jobs    job.Runner
+	Peers   Peers
+	Health  *health.View
+	Store   *store.Store
+	Replica *replica.Replica
+	// Archive has desks' signatures fetched for the blocks that came without them.
 	Archive bool
-	// Applied, if set, is called by Run with each block that it makes final.
-	// After a jump, the first is the checkpoint's.
-	Applied func(chain.FinalBlock)
-	// Voting, if set, reports whether a height is being decided just now.
-	Voting func() bool
-	Logger *slog.Logger // optional
+	// Applied is called on the loop with the blocks that catching up has made final, in
+	// order. They are on disk. After a jump, the first is the checkpoint's.
+	Applied func(now time.Time, finals []chain.FinalBlock)
+	Logger  *slog.Logger
 }
 
-// timing is only changed by tests.
-type timing struct {
-	// answer is how long a peer has at first. 2 MiB take 1 s on a new connection across an ocean.
-	answer time.Duration
-	// probe is the pause between rounds of asking new peers: a handshake and a question.
-	probe time.Duration
-	// patience is how long one thing is sought before giving up.
-	patience time.Duration
-}
-
-var usualTiming = timing{answer: 2500 * time.Millisecond, probe: 500 * time.Millisecond, patience: 15 * time.Second}
-
-// Service is safe for concurrent use.
+// Service belongs to the validator's loop.
 type Service struct {
 	Config
-	timing   timing
-	server   *server
-	exchange *exchange
-
-	running sync.Mutex
-	// stuckAt is the height that the peers last failed to deliver, whatever they claimed to hold.
-	stuckAt uint64
-	// bestProof is the highest height that a peer has proved in any attempt.
-	bestProof atomic.Uint64
+	fetcher *fetcher
+	server  *server
+	repairs repairs
+	// spell is nil while this validator is level.
+	spell *spell
 }
 
-// New starts serving. It must be called before the transport runs.
+// A spell is one time of catching up.
+type spell struct {
+	*Service
+	began time.Time
+	from  uint64
+	// goal is the highest height known to be final.
+	goal uint64
+	// progressAt is when a block or a piece that was next in line last arrived.
+	progressAt time.Time
+	// working is set while a job of the Ledger lane is replaying blocks or importing a checkpoint.
+	working bool
+
+	blocks blocks
+	jump   *jump
+	// weighed is the newest checkpoint that has been considered for a jump.
+	weighed uint64
+}
+
+// New returns a service that is level, as far as it knows.
 func New(config Config) *Service {
-	if config.Logger == nil {
-		config.Logger = slog.New(slog.DiscardHandler)
-	}
-	if config.Applied == nil {
-		config.Applied = func(chain.FinalBlock) {}
-	}
-	if config.Voting == nil {
-		config.Voting = func() bool { return false }
-	}
-	s := &Service{
-		Config:   config,
-		timing:   usualTiming,
-		server:   newServer(config),
-		exchange: newExchange(config.Transport),
-	}
-	config.Transport.Handle(peer.CatchUp, s.receive)
+	s := &Service{Config: config}
+	s.fetcher = newFetcher(&s.Config, rand.New(rand.NewChaCha8(config.Seed)))
+	s.fetcher.changed = s.Tick
+	s.server = newServer(&s.Config)
+	s.repairs = repairs{Service: s, wakeAt: time.Unix(0, 0)}
 	return s
 }
 
-func (s *Service) receive(from stake.Index, payload []byte) {
-	m, err := decodeMessage(payload)
-	switch {
-	case err != nil:
-		s.Transport.Ban(from, "catch-up: "+err.Error())
-	case m.kind.isRequest():
-		s.server.serve(from, m)
-	default:
-		s.exchange.deliver(from, m)
+// Reach says that a height is final, and has the replica brought there. It never gives
+// up, and does no harm if the replica gets there by other means meanwhile.
+func (s *Service) Reach(now time.Time, height uint64) {
+	if s.spell == nil && height > s.height() {
+		s.spell = &spell{Service: s, began: now, from: s.height(), progressAt: now, blocks: newBlocks(s.height() + 1)}
+		s.Logger.Info("catching up", "from", s.height(), "to", height)
+		s.fetcher.inquireOfAll(now)
+		s.spell.doubtSignatures()
+	}
+	if s.spell != nil && height > s.spell.goal {
+		s.spell.goal = height
+		s.Tick(now)
 	}
 }
 
-// yield waits while a height is being decided. Nobody would serve us then.
-func (s *Service) yield(ctx context.Context) {
-	for ctx.Err() == nil && s.server.budget.mustYield(time.Now(), s.Voting()) {
-		time.Sleep(reserveTime / 2)
+// Active reports whether the replica has yet to reach a height that is known to be final.
+func (s *Service) Active() bool { return s.spell != nil }
+
+// Receive takes a peer's message.
+func (s *Service) Receive(now time.Time, from stake.Index, payload []byte) {
+	m, err := decodeMessage(payload)
+	switch {
+	case err != nil:
+		s.Peers.Ban(from, "catch-up: "+err.Error())
+	case m.kind.isRequest():
+		s.server.receive(now, from, m)
+	default:
+		s.fetcher.receive(now, from, m)
+		s.Tick(now)
 	}
+}
+
+// Link says that the connection to a peer was made, or broke.
+func (s *Service) Link(now time.Time, peer stake.Index, up bool) {
+	s.fetcher.link(peer, up)
+	s.Tick(now)
+}
+
+// Tick does whatever has become possible or due.
+func (s *Service) Tick(now time.Time) {
+	if s.spell != nil {
+		s.spell.advance(now)
+	}
+	s.repairs.advance(now)
+	s.fetcher.dispatch(now)
+	s.server.serveNext(now)
+}
+
+// Deadline returns when Tick is next due.
+func (s *Service) Deadline() time.Time {
+	return earliest(s.repairs.wakeAt, earliest(s.fetcher.wakeAt, s.server.wakeAt))
 }
 
 func (s *Service) height() uint64 { return s.Replica.Final().Height }
 
-// Run catches up, and returns nil when this validator is level with the best
-// proof that it found. That says nothing of how old the proof is. An error
-// other than ErrUnfinished or the context's means that the store or the replica
-// has failed.
-func (s *Service) Run(ctx context.Context) error {
-	s.running.Lock()
-	defer s.running.Unlock()
-	from := s.newSources(ctx)
-	defer from.close()
-	for {
-		if err := from.survey(); err != nil {
-			return err
+// start runs a job, and then whatever its end has made possible.
+func (s *Service) start(lane job.Lane, cost time.Duration, work func() error, done func(now time.Time)) {
+	s.Jobs.Start(job.Job{Lane: lane, Cost: cost, Work: work, Done: func(now time.Time) {
+		done(now)
+		s.Tick(now)
+	}})
+}
+
+// advance needs no timer of its own. A spell always has a job or a request
+// under way, and while there is a request, inquiries keep Tick coming.
+func (s *spell) advance(now time.Time) {
+	if !s.working {
+		s.skipTo(now, s.height()+1)
+		if s.height() >= s.goal {
+			s.end(now)
+			return
 		}
-		start, target := s.height(), from.target()
-		if target <= start {
-			return s.Store.DiscardPieces(nil)
-		}
-		began := time.Now()
-		if err := s.reach(ctx, from, target); err != nil {
-			return err
-		}
-		s.Logger.Info("caught up", "from", start, "to", s.height(), "took", time.Since(began))
-		if target-start <= closeEnough {
-			return s.Store.DiscardPieces(nil)
-		}
+	}
+	s.advanceJump(now)
+	s.replayWhatIsWhole()
+	s.requestBlocks()
+}
+
+func (s *spell) end(now time.Time) {
+	s.abandonJump()
+	s.dropBlocks()
+	s.Service.spell = nil
+	s.Logger.Info("caught up", "from", s.from, "to", s.height(), "took", now.Sub(s.began))
+	s.Jobs.Start(job.Job{Lane: job.Ledger, Work: func() error {
+		s.Store.MarkSigned(store.Gap{First: s.height() + 1, Last: store.EndOfTime})
+		return s.Store.DiscardPieces(nil)
+	}})
+}
+
+// doubtSignatures has an archive note, before it stores them, that the blocks from here
+// on may lack their signatures. The end of the spell limits that, or else the next start.
+func (s *spell) doubtSignatures() {
+	if s.Archive {
+		s.Jobs.Start(job.Job{Lane: job.Ledger, Work: func() error {
+			return s.Store.MarkUnsigned(store.Gap{First: s.height() + 1, Last: store.EndOfTime})
+		}})
 	}
 }
 
-func (s *Service) reach(ctx context.Context, from *sources, target uint64) error {
-	if !s.Archive {
-		if err := s.jumpIfBetter(ctx, from, target); err != nil {
-			return err
-		}
-	}
-	err := s.fetchBlocks(ctx, from, target)
-	if !errors.Is(err, ErrUnfinished) {
+// change runs the one job that moves the replica, and reports the blocks that it made final.
+func (s *spell) change(cost time.Duration, work func() ([]chain.FinalBlock, error), done func()) {
+	s.working = true
+	var finals []chain.FinalBlock
+	s.start(job.Ledger, cost, func() (err error) {
+		finals, err = work()
 		return err
-	}
-	if s.stuckAt = s.height() + 1; s.Archive && !from.offer(holding(s.stuckAt)) {
-		return fmt.Errorf("%w; no peer found keeps that height, and an archive skips none", err)
-	}
-	return err
+	}, func(now time.Time) {
+		s.working, s.progressAt = false, now
+		done()
+		s.Replica.StartUpkeep(s.Jobs)
+		// So that whoever is told finds Active false, if these were the last.
+		s.advance(now)
+		if len(finals) > 0 {
+			s.Applied(now, finals)
+		}
+	})
 }

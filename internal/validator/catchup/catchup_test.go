@@ -2,65 +2,93 @@ package catchup
 
 import (
 	"bytes"
-	"context"
 	"errors"
+	"fmt"
 	"slices"
-	"strings"
-	"sync"
-	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
 
 	"github.com/tidewater-clearing/tidewater/internal/must"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
-	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
-	"github.com/tidewater-clearing/tidewater/internal/validator/peer"
+	"github.com/tidewater-clearing/tidewater/internal/validator/replica"
 	"github.com/tidewater-clearing/tidewater/internal/validator/store"
-	"github.com/tidewater-clearing/tidewater/internal/validator/store/disk"
 )
 
 var (
-	archive = store.Options{}
+	keeping = store.Options{}
 	pruning = store.Options{KeepHeights: 1, SegmentSize: 8 << 10}
+	archive = store.Options{Archive: true, SegmentSize: 8 << 10}
 )
 
+// never is a checkpoint interval that leaves nothing to jump to.
+const never = 1 << 20
+
+func heights(first, last uint64) (all []uint64) {
+	for height := first; height <= last; height++ {
+		all = append(all, height)
+	}
+	return all
+}
+
+// refuse has nodes give an excuse, or none if it is 0, for the requests that fit.
+func refuse(excuse kind, fits func(request message) bool, nodes ...*node) {
+	for _, n := range nodes {
+		n.conduct = func(request, reply message) *message {
+			switch {
+			case !fits(request):
+				return &reply
+			case excuse == 0:
+				return nil
+			}
+			return &message{kind: excuse, id: request.id}
+		}
+	}
+}
+
 func TestFetchesBlocksOfAnySizeInOrder(t *testing.T) {
-	c := newCluster(t, 4, archive)
+	c := newCluster(t, 4, keeping)
 	returning := c.nodes[3]
 	c.follow(2, c.nodes...)
 	c.extend(nil)
 	c.extend(transfers(60_000))
 	c.follow(7, c.nodes[:3]...)
 	must.Succeed(t, c.catchUp(returning))
-	if !slices.Equal(returning.applied, []uint64{3, 4, 5, 6, 7}) || returning.height() != 7 || returning.bestProof.Load() != 7 {
-		t.Fatalf("applied %v, at height %d of %d", returning.applied, returning.height(), returning.bestProof.Load())
+	if !slices.Equal(returning.applied, heights(3, 7)) {
+		t.Fatalf("applied %v", returning.applied)
 	}
 	fetched, err := returning.Store.Batches(4)
 	if size := len(slices.Concat(fetched...)); err != nil || size <= fullAnswer || size > len(slices.Concat(c.batches[3]...))/2 {
 		t.Fatalf("the large block came as %d bytes, which is too few to need two answers, or has the signatures: %v", size, err)
 	}
-	must.Succeed(t, returning.Run(t.Context()))
 }
 
-// A height that lacked a quorum kept everyone voting, and so kept its last few blocks from those it was waiting for.
-func TestTheNewestBlocksAreFetchedWhileAHeightIsBeingDecided(t *testing.T) {
-	c := newCluster(t, 4, archive)
-	c.follow(nearHeights, c.nodes...)
-	c.follow(nearHeights+6, c.nodes[:3]...)
-	for _, n := range c.nodes {
-		voting := func() bool { return true }
-		n.Voting, n.server.Voting = voting, voting
-		n.server.budget.longestYield, n.server.budget.largest = time.Hour, 1<<40
+func TestFollowsAChainThatMovesMeanwhile(t *testing.T) {
+	c := foundCluster(t, 4, keeping, never)
+	returning := c.nodes[3]
+	c.follow(2*maxHeightsAhead, c.nodes[:3]...)
+	for c.reach(returning); returning.height() < uint64(len(c.finals)); c.run(time.Second) {
+		c.follow(len(c.finals)+1, c.nodes[:3]...)
+		if c.reach(returning); len(c.finals) > 2*maxHeightsAhead+8 {
+			t.Fatalf("still at height %d", returning.height())
+		}
 	}
-	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
-	defer cancel()
-	if err := c.nodes[3].Run(ctx); err != nil || c.nodes[3].height() != nearHeights+6 {
-		t.Fatalf("at height %d: %v", c.nodes[3].height(), err)
+	if returning.Active() || !slices.Equal(returning.applied, heights(1, uint64(len(c.finals)))) {
+		t.Fatalf("applied %v", returning.applied)
 	}
-	if (message{kind: askBatches, height: 6}).isNear(nearHeights+6) || (message{kind: askPiece, height: 6}).isNear(6) {
-		t.Error("old blocks and checkpoints must still wait")
+}
+
+// After a power cut, a seal can be known of a block that nobody has made final yet.
+func TestEndsWhenConsensusGetsThereFirst(t *testing.T) {
+	c := newCluster(t, 4, keeping)
+	c.follow(30)
+	c.reach(c.nodes...)
+	c.run(3 * stuckAfter)
+	c.follow(30, c.nodes[0])
+	if c.run(inquiryInterval); c.nodes[0].Active() || len(c.nodes[0].applied) > 0 || len(c.nodes[0].fetcher.requests) > 0 {
+		t.Fatal("it is still catching up")
 	}
+	must.Succeed(t, c.catchUp(c.nodes...))
 }
 
 func TestJumpsToACheckpointWhenTheBlocksAreGone(t *testing.T) {
@@ -71,10 +99,10 @@ func TestJumpsToACheckpointWhenTheBlocksAreGone(t *testing.T) {
 	if oldest := c.nodes[0].Store.Oldest(); oldest <= 11 {
 		t.Fatalf("heights from %d are kept", oldest)
 	}
-	must.Succeed(t, c.catchUp(empty))
-	must.Succeed(t, c.catchUp(old))
+	must.Succeed(t, c.catchUp(empty, old))
+	c.run(time.Second)
 	for _, n := range []*node{empty, old} {
-		if staged, _ := n.disk.List("data/pieces"); !slices.Equal(n.applied, []uint64{64, 65, 66, 67, 68, 69, 70}) || len(staged) > 0 {
+		if staged, _ := n.files.List("data/pieces"); !slices.Equal(n.applied, heights(64, 70)) || len(staged) > 0 {
 			t.Fatalf("applied %v, and left %v", n.applied, staged)
 		}
 	}
@@ -83,48 +111,54 @@ func TestJumpsToACheckpointWhenTheBlocksAreGone(t *testing.T) {
 
 // Each checkpoint ends a piece of the ref log, so this has more than a manifest lists.
 func TestJumpsOverALongRefLog(t *testing.T) {
-	c := foundCluster(t, 4, pruning, 4, nil)
+	c := foundCluster(t, 4, pruning, 4)
 	c.follow(4*70+2, c.nodes[0])
+	if must.Succeed(t, c.catchUp(c.nodes[3])); asked(askPiece, c.nodes) < 70 {
+		t.Fatalf("it took only %d pieces", asked(askPiece, c.nodes))
+	}
+}
+
+func TestJumpsOnlyWhenThatIsQuicker(t *testing.T) {
+	c := newCluster(t, 4, keeping)
+	far, near := c.nodes[2], c.nodes[3]
+	c.follow(60, near)
+	c.follow(76, c.nodes[:2]...)
+	must.Succeed(t, c.catchUp(far, near))
+	if !slices.Equal(far.applied, heights(72, 76)) || !slices.Equal(near.applied, heights(61, 76)) {
+		t.Fatalf("applied %v and %v", far.applied, near.applied)
+	}
+}
+
+func TestJumpsWhenBlocksAreClaimedButNeverSent(t *testing.T) {
+	c := newCluster(t, 4, pruning)
+	c.follow(62, c.nodes[3])
+	c.follow(70, c.nodes[:2]...)
+	// With so small a gap, blocks look quicker than the checkpoint.
+	refuse(unavailable, func(request message) bool { return request.kind == askBlocks && request.height <= 64 }, c.nodes[:2]...)
 	must.Succeed(t, c.catchUp(c.nodes[3]))
 }
 
-func TestJumpsWhenThatIsCheaperUnlessItIsAnArchive(t *testing.T) {
-	c := newCluster(t, 4, archive)
-	c.follow(44, c.nodes[:2]...)
-	plain, keeper := c.nodes[2], c.nodes[3]
-	keeper.Archive = true
-	must.Succeed(t, errors.Join(c.catchUp(keeper), c.catchUp(plain)))
-	if plain.Store.Oldest() != 41 || keeper.Store.Oldest() != 1 {
-		t.Fatalf("history from %d, and in the archive from %d", plain.Store.Oldest(), keeper.Store.Oldest())
-	}
-}
-
-func TestSaysWhyItIsUnfinished(t *testing.T) {
+func TestTurnsToANewerCheckpointWhenItsOwnIsPruned(t *testing.T) {
 	c := newCluster(t, 4, pruning)
-	c.follow(70, c.nodes[:3]...)
-	keeper := c.nodes[3]
-	keeper.Archive, keeper.timing.patience = true, 300*time.Millisecond
-	if err := keeper.Run(t.Context()); !errors.Is(err, ErrUnfinished) || !strings.Contains(err.Error(), "archive") {
-		t.Fatal(err)
-	}
-	for peer := range stake.Index(3) {
-		c.links.Stop(peer)
-	}
-	if err := keeper.Run(t.Context()); !errors.Is(err, ErrUnfinished) || keeper.bestProof.Load() != 70 {
-		t.Fatal(err, keeper.bestProof.Load())
-	}
+	returning := c.nodes[3]
+	c.follow(70, c.nodes[0])
+	refuse(busy, func(request message) bool { return request.kind == askPiece && request.height == 64 }, c.nodes[0])
+	c.reach(returning)
+	c.run(2 * time.Second)
+	c.follow(100, c.nodes[0])
+	must.Succeed(t, c.catchUp(returning))
 }
 
 func TestFindsTheOnlyLivingPeer(t *testing.T) {
-	c := newCluster(t, 60, archive)
+	c := newCluster(t, 60, keeping)
 	c.follow(6, c.nodes[41])
-	for peer := range stake.Index(59) {
+	for _, n := range c.nodes[:59] {
 		switch {
-		case peer == 41:
-		case peer%2 == 0:
-			c.links.Stop(peer)
+		case n.index == 41:
+		case n.index%2 == 0:
+			n.stop()
 		default:
-			c.links.SetCut(peer, 59, true)
+			refuse(0, func(message) bool { return true }, n)
 		}
 	}
 	must.Succeed(t, c.catchUp(c.nodes[59]))
@@ -132,7 +166,7 @@ func TestFindsTheOnlyLivingPeer(t *testing.T) {
 
 // Each lie is told while the honest peer claims to be busy, so that it is sure to be heard.
 func TestLiarsAreBannedAndChangeNothing(t *testing.T) {
-	flip := func(body []byte) []byte {
+	flip := func(_ *cluster, body []byte) []byte {
 		body[len(body)/2] ^= 1
 		return body
 	}
@@ -140,106 +174,73 @@ func TestLiarsAreBannedAndChangeNothing(t *testing.T) {
 		about kind
 		tell  func(c *cluster, body []byte) []byte
 	}{
-		"unproved height": {askStanding, func(*cluster, []byte) []byte { return standing{height: 1000}.encode() }},
-		"proof short of a quorum": {askStanding, func(c *cluster, _ []byte) []byte {
-			block := c.network.Child(&chain.Block{Header: chain.Header{Height: 999}}, chain.Results{})
-			proof := c.network.Finalize(block, c.network.Child(block, chain.Results{})).Finality
-			proof.Seal = c.network.Certify(proof.Seal.Statement, 0, 1)
-			return standing{height: 1000, proof: proof}.encode()
+		"proof short of a quorum": {askBlocks, func(c *cluster, body []byte) []byte {
+			block := must.Get(decodeBlocks(body))[0]
+			block.Final.Finality.Seal = c.network.Certify(block.Final.Finality.Seal.Statement, 0, 1)
+			return block.Summary.Append(block.Final.Append(nil))
 		}},
-		"altered block":    {askFinals, func(_ *cluster, body []byte) []byte { return flip(body) }},
-		"other height":     {askFinals, func(c *cluster, _ []byte) []byte { return c.finals[0].Append(nil) }},
-		"no blocks":        {askFinals, func(*cluster, []byte) []byte { return nil }},
-		"altered batch":    {askBatches, func(_ *cluster, body []byte) []byte { return flip(body) }},
+		"altered summary": {askBlocks, func(_ *cluster, body []byte) []byte {
+			body[len(body)-1] ^= 1
+			return body
+		}},
+		"other height": {askBlocks, func(c *cluster, _ []byte) []byte {
+			return must.Get(c.author.Replica.Listing(70)).Summary.Append(c.finals[69].Append(nil))
+		}},
+		"altered block":    {askBlocks, flip},
+		"no blocks":        {askBlocks, func(*cluster, []byte) []byte { return nil }},
+		"altered batch":    {askBatches, flip},
 		"extra batches":    {askBatches, func(_ *cluster, body []byte) []byte { return slices.Repeat(body, 2) }},
-		"altered manifest": {askManifest, func(_ *cluster, body []byte) []byte { return flip(body) }},
-		"altered piece":    {askPiece, func(_ *cluster, body []byte) []byte { return flip(body) }},
+		"altered manifest": {askManifest, flip},
+		"altered piece":    {askPiece, flip},
 	}
 	for name, lie := range lies {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			c := newCluster(t, 4, archive)
+			c := newCluster(t, 4, keeping)
 			honest, liar, returning := c.nodes[0], c.nodes[1], c.nodes[3]
-			c.links.Stop(2)
-			c.follow(44, honest, liar)
-			liar.behave(func(request, reply message) *message {
+			c.follow(70, honest, liar)
+			liar.conduct = func(request, reply message) *message {
 				if request.kind == lie.about {
 					reply.body = lie.tell(c, reply.body)
 				}
 				return &reply
-			})
-			var banned atomic.Bool
-			honest.behave(func(request, reply message) *message {
-				// Sending to a banned peer is refused.
-				if !returning.Transport.Send(1, peer.CatchUp, message{kind: busy}.encode()) {
-					banned.Store(true)
-				} else if request.kind == lie.about {
-					return &message{kind: busy, id: request.id}
-				}
-				return &reply
-			})
+			}
+			refuse(busy, func(request message) bool { return request.kind == lie.about && !returning.banned.Has(1) }, honest)
 			must.Succeed(t, c.catchUp(returning))
-			if !banned.Load() || returning.bestProof.Load() != 44 {
-				t.Fatalf("banned: %v, proved: %d", banned.Load(), returning.bestProof.Load())
+			if !returning.banned.Has(1) || returning.banned.Len() != 1 {
+				t.Fatalf("banned: %v", returning.banned)
 			}
 		})
 	}
 }
 
-func TestPeersThatPromiseButDontDeliverArePassedOver(t *testing.T) {
-	c := newCluster(t, 8, archive)
-	c.follow(30, c.nodes[0], c.nodes[4], c.nodes[5], c.nodes[6])
-	for i, excuse := range []kind{0, busy, unavailable} {
-		c.nodes[4+i].behave(func(request, reply message) *message {
-			switch {
-			case request.kind == askStanding:
-				return &reply
-			case excuse == 0:
-				return nil
-			}
-			return &message{kind: excuse, id: request.id}
-		})
+func TestPeersThatPromiseButDontDeliverCostLittle(t *testing.T) {
+	for _, excuse := range []kind{0, busy, unavailable} {
+		c := foundCluster(t, 12, keeping, never)
+		c.follow(60, c.nodes[:11]...)
+		refuse(excuse, func(request message) bool { return request.kind != askHoldings }, c.nodes[3:11]...)
+		began := c.now
+		must.Succeed(t, c.catchUp(c.nodes[11]))
+		if took := c.now.Sub(began); took > 10*time.Second || excuse == 0 && asked(askBatches, c.nodes[3:11]) > 8*maxPerSource {
+			t.Errorf("excuse %d: it took %v, and they were asked %d times", excuse, took, asked(askBatches, c.nodes[3:11]))
+		}
 	}
-	c.nodes[7].Archive = true
-	must.Succeed(t, c.catchUp(c.nodes[7]))
-	if asked := served(askBatches, c.nodes[4:5]); asked > 8 {
-		t.Fatalf("the silent peer was asked %d times", asked)
-	}
-}
-
-func TestJumpsWhenBlocksAreClaimedButNeverSent(t *testing.T) {
-	c := newCluster(t, 4, pruning)
-	returning := c.nodes[3]
-	c.follow(62, returning)
-	c.follow(70, c.nodes[:2]...)
-	// With so small a gap, blocks look cheaper than the checkpoint.
-	for _, n := range c.nodes[:2] {
-		n.behave(func(request, reply message) *message {
-			if request.kind == askFinals && request.height <= 64 {
-				return &message{kind: unavailable, id: request.id}
-			}
-			return &reply
-		})
-	}
-	returning.timing.patience = time.Second
-	must.Succeed(t, c.catchUp(returning))
 }
 
 func TestResumesWhereverTheDiskFails(t *testing.T) {
-	c := newCluster(t, 4, archive)
-	c.follow(46, c.nodes[:3]...)
+	c := newCluster(t, 4, keeping)
+	c.follow(70, c.nodes[:3]...)
 	returning := c.nodes[3]
 	crashes := 0
-	for steps := 0; returning.height() < 46; steps += 3 {
-		before := returning.height()
-		returning.disk.FailAfter(steps, syscall.ENOSPC)
+	for steps := 0; returning.height() < 70; steps += 3 {
+		returning.memory().FailAfter(steps, syscall.ENOSPC)
 		if err := c.catchUp(returning); err != nil {
 			if crashes++; !errors.Is(err, syscall.ENOSPC) {
 				t.Fatal(err)
 			}
-			before = returning.height()
 		}
-		if c.crash(3); returning.height() < before {
+		before := returning.height()
+		if returning.losePower(); returning.height() < before {
 			t.Fatalf("height %d after the crash, %d before", returning.height(), before)
 		}
 	}
@@ -254,28 +255,19 @@ func TestPiecesAlreadyHeldAreNotFetchedAgain(t *testing.T) {
 	server, returning := c.nodes[0], c.nodes[3]
 	c.follow(17, returning)
 	c.follow(70, server)
-	var mutex sync.Mutex
 	var given []uint32
-	var restarted atomic.Bool
-	server.behave(func(request, reply message) *message {
-		mutex.Lock()
-		defer mutex.Unlock()
-		if request.kind == askPiece {
-			if request.index == 8 && !restarted.Load() {
-				return &message{kind: busy, id: request.id}
-			}
+	var restarted bool
+	refuse(busy, func(request message) bool {
+		withheld := request.kind == askPiece && request.index == 8 && !restarted
+		if request.kind == askPiece && !withheld {
 			given = append(given, request.index)
 		}
-		return &reply
-	})
-	returning.timing.patience = 2 * time.Second
-	if err := returning.Run(t.Context()); !errors.Is(err, ErrUnfinished) {
-		t.Fatal(err)
-	}
-	returning.Replica.Close()
-	returning.Store.Close()
-	restarted.Store(true)
-	c.links.Restart(3)
+		return withheld
+	}, server)
+	c.reach(returning)
+	c.run(3 * stuckAfter)
+	returning.restart()
+	restarted = true
 	must.Succeed(t, c.catchUp(returning))
 	// Piece 0 is the state; 1 and 2 are the refs up to heights 8 and 16.
 	if slices.Sort(given); !slices.Equal(given, []uint32{0, 3, 4, 5, 6, 7, 8}) {
@@ -283,89 +275,52 @@ func TestPiecesAlreadyHeldAreNotFetchedAgain(t *testing.T) {
 	}
 }
 
-func TestACrowdIsServedByLeavesAndByItself(t *testing.T) {
-	c := newCluster(t, 40, archive)
-	relays, leaves, crowd := c.nodes[:4], c.nodes[4:24], c.nodes[24:]
-	c.follow(3, crowd[4:]...)
-	c.follow(22, c.nodes[:24]...)
-	c.links.SetDelay(10 * time.Millisecond)
-	together := func(nodes []*node) {
-		var group sync.WaitGroup
-		for _, n := range nodes {
-			group.Go(func() {
-				if err := c.catchUp(n); err != nil {
-					t.Error(err)
-				}
-			})
-		}
-		group.Wait()
-	}
-	together(crowd[2:])
-	if byRelays, byLeaves := served(askBatches, relays), served(askBatches, leaves); byRelays > byLeaves/4 {
-		t.Fatalf("relays got %d requests and leaves %d", byRelays, byLeaves)
-	}
-	for peer := range stake.Index(24) {
-		c.links.Stop(peer)
-	}
-	together(crowd[:2])
+func TestAStagedPieceThatIsDamagedIsFetchedAgain(t *testing.T) {
+	c := newCluster(t, 4, pruning)
+	returning := c.nodes[3]
+	c.follow(70, c.nodes[0])
+	c.reach(returning)
+	var staged []string
+	c.runUntil(time.Minute, func() bool {
+		staged = must.Get(returning.files.List("data/pieces"))
+		return len(staged) > 0
+	})
+	returning.memory().Damage("data/pieces/"+staged[0], 20)
+	must.Succeed(t, c.catchUp(returning))
 }
 
-func TestCorruptHistoryIsFetchedAgain(t *testing.T) {
-	c := newCluster(t, 4, store.Options{SegmentSize: 8 << 10})
-	c.extend(transfers(50))
-	c.follow(22, c.nodes...)
-	damaged := c.nodes[3]
-	for _, liar := range c.nodes[:2] {
-		liar.behave(func(request, reply message) *message {
-			if request.kind == askOutcomes {
-				reply.body[0] ^= 1
-			}
-			return &reply
-		})
+func TestThoseWhoHaveCaughtUpServeTheRest(t *testing.T) {
+	c := newCluster(t, 20, pruning)
+	stayed, first, rest := c.nodes[:2], c.nodes[2:10], c.nodes[10:]
+	c.follow(58, first[4:]...)
+	c.follow(58, rest[4:]...)
+	c.follow(70, stayed...)
+	must.Succeed(t, c.catchUp(first...))
+	for _, n := range stayed {
+		n.stop()
 	}
-	const path = "data/chain/0000000000000001"
-	contents, err := disk.ReadFile(damaged.disk, path)
-	must.Succeed(t, err)
-	damaged.disk.Damage(path, int64(bytes.Index(contents, []byte("bulk-30"))))
-	if _, err := damaged.Replica.Outcomes(1); !errors.Is(err, store.ErrCorrupt) {
-		t.Fatal(err)
-	}
-	go damaged.Repair(t.Context())
-	eventually(func() bool {
-		_, err := damaged.Store.Batches(1)
-		return err == nil
-	})
-	c.crash(3)
-	if outcomes, err := damaged.Replica.Outcomes(1); err != nil || outcomes.Len() != 50 {
-		t.Fatal(err)
-	}
+	must.Succeed(t, c.catchUp(rest...))
 }
 
-func FuzzMessages(f *testing.F) {
-	certificate := &chain.Certificate{Statement: chain.Statement{Kind: chain.Seal}}
-	proof := &chain.Finality{Headers: make([]chain.Header, 2), Warrant: certificate, Seal: certificate}
-	f.Add(message{kind: askPiece, id: 1, height: 8, index: 2}.encode())
-	f.Add(message{kind: answered, body: []byte("\x03one\x03two")}.encode())
-	f.Add(standing{1, 2, 3, proof}.encode())
-	f.Add(chain.FinalBlock{Block: &chain.Block{}, Finality: proof}.Append(nil))
-	f.Fuzz(func(t *testing.T, data []byte) {
-		if m, err := decodeMessage(data); err == nil && !bytes.Equal(m.encode(), data) {
-			t.Error("a message has two encodings")
+func TestTheSameSeedsGiveTheSameRun(t *testing.T) {
+	play := func() (trace string) {
+		c := newCluster(t, 12, archive)
+		c.follow(58, c.nodes[6:]...)
+		c.follow(70, c.nodes[:2]...)
+		must.Succeed(t, c.catchUp(c.nodes...))
+		c.run(5 * time.Second)
+		for _, n := range c.nodes {
+			trace += fmt.Sprintln(c.now, n.asked, n.sent, n.received, n.busy)
 		}
-		if s, err := decodeStanding(data); err == nil && !bytes.Equal(s.encode(), data) {
-			t.Error("a standing has two encodings")
-		}
-		if finals, err := decodeFinals(data); err == nil && !bytes.HasPrefix(data, finals[0].Append(nil)) {
-			t.Error("a block has two encodings")
-		}
-		if _, err := checkBatches(data, make([]chain.Hash, 2)); err == nil {
-			t.Error("batches that match no digest were taken")
-		}
-	})
+		return trace
+	}
+	if first, second := play(), play(); first != second {
+		t.Fatalf("%s\n%s", first, second)
+	}
 }
 
 func TestBatchesThatAreHereAlreadyAreNotFetched(t *testing.T) {
-	c := newCluster(t, 4, archive)
+	c := newCluster(t, 4, keeping)
 	lagging := c.nodes[3]
 	c.extend(transfers(10))
 	c.follow(3, c.nodes[:3]...)
@@ -375,7 +330,26 @@ func TestBatchesThatAreHereAlreadyAreNotFetched(t *testing.T) {
 		}
 	}
 	must.Succeed(t, c.catchUp(lagging))
-	if count := served(askBatches, c.nodes); lagging.height() != 3 || count > 0 {
-		t.Errorf("it is at height %d after %d requests for batches", lagging.height(), count)
+	if count := asked(askBatches, c.nodes); count > 0 {
+		t.Errorf("%d requests for batches", count)
 	}
+}
+
+func FuzzMessages(f *testing.F) {
+	certificate := &chain.Certificate{Statement: chain.Statement{Kind: chain.Seal}}
+	proof := &chain.Finality{Headers: make([]chain.Header, 2), Warrant: certificate, Seal: certificate}
+	f.Add(message{kind: askPiece, id: 1, height: 8, index: 2}.encode())
+	f.Add(message{kind: answered, holdings: holdings{oldest: 1, newest: 300}, body: []byte("\x03one\x03two")}.encode())
+	f.Add(replica.Summary{}.Append(chain.FinalBlock{Block: &chain.Block{}, Finality: proof}.Append(nil)))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		if m, err := decodeMessage(data); err == nil && !bytes.Equal(m.encode(), data) {
+			t.Error("a message has two encodings")
+		}
+		if blocks, err := decodeBlocks(data); err == nil && !bytes.HasPrefix(data, blocks[0].Final.Append(nil)) {
+			t.Error("a block has two encodings")
+		}
+		if _, _, err := checkBatches(data, make([]chain.Hash, 2)); err == nil {
+			t.Error("batches that match no digest were taken")
+		}
+	})
 }

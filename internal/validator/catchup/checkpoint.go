@@ -1,136 +1,198 @@
 package catchup
 
 import (
-	"context"
 	"crypto/sha256"
 	"errors"
-	"fmt"
-	"sync"
+	"slices"
+	"time"
 
-	"golang.org/x/sync/errgroup"
-
+	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
+	"github.com/tidewater-clearing/tidewater/internal/validator/job"
 	"github.com/tidewater-clearing/tidewater/internal/validator/replica"
 	"github.com/tidewater-clearing/tidewater/internal/validator/store"
 )
 
-// manifestsCompared keeps one peer's stale manifest from sending us after pieces that are gone.
-const manifestsCompared = 3
-
-// Rough costs, in bytes of a checkpoint that would take as long to fetch and take in.
 const (
-	pieceCost = 1 << 20
-	// An instruction is fetched, hashed twice, executed and written.
-	instructionCost = 300
-	// A block has two certificates to verify and a sync to wait for.
-	blockCost = 256 << 10
+	// pieceCost is that of taking in one piece of a checkpoint, and pieceTransfer that of fetching it in a crowd.
+	pieceCost, pieceTransfer = 15 * time.Millisecond, 100 * time.Millisecond
+	// maxPiecesAhead bounds the pieces that are asked for or wait to be staged.
+	maxPiecesAhead = 2 * maxAttempts
 )
 
-// jumpIfBetter imports a checkpoint if no peer has the next block, or if that saves much work.
-func (s *Service) jumpIfBetter(ctx context.Context, from *sources, target uint64) error {
-	height := s.height()
-	gone := s.stuckAt == height+1 || !from.offer(holding(height+1))
-	if !gone && target-height <= uint64(s.Network.Parameters.CheckpointInterval) {
-		return nil
-	}
-	manifest := from.newestManifest(ctx, height)
-	if manifest == nil || manifest.Height <= height {
-		return nil
-	}
-	lacking := s.Replica.Lacks(manifest)
-	missed := max(float64(from.medianRefs(height))-float64(s.Store.Refs().Len()), 0)
-	perHeight := blockCost + instructionCost*missed/float64(target-height)
-	if !gone && float64(len(lacking))*pieceCost > perHeight*float64(manifest.Height-height) {
-		return nil
-	}
-	s.Logger.Info("fetching a checkpoint", "height", manifest.Height, "pieces", len(lacking))
-	if err := s.stagePieces(ctx, from, manifest, lacking); err != nil {
-		return fmt.Errorf("checkpoint %d: %w", manifest.Height, err)
-	}
-	return s.jump(manifest)
+// A jump is a move to a checkpoint, from asking for its manifest to importing it. The
+// pieces are staged on disk under their hashes, so those of an earlier attempt count too,
+// even if it was at another checkpoint. The blocks after it are fetched meanwhile.
+type jump struct {
+	askedAt  time.Time
+	requests []*request
+	// forced is set if blocks have failed to arrive, whatever the peers claim to hold.
+	forced, settling bool
+
+	manifest *replica.Manifest // nil until the jump is decided on
+	// wanted are the indexes of the pieces that have yet to be asked for.
+	wanted []int
+	// underWay counts the pieces that are asked for or being staged, and any search for more.
+	underWay int
+	// complete is set once all pieces' hashes are known.
+	complete bool
 }
 
-// newestManifest returns nil if the peers have none to give.
-func (s *sources) newestManifest(ctx context.Context, above uint64) (newest *replica.Manifest) {
-	ctx, cancel := context.WithTimeout(ctx, 2*s.timing.answer)
-	defer cancel()
-	var group sync.WaitGroup
-	var mutex sync.Mutex
-	for range manifestsCompared {
-		group.Go(func() {
-			// Blocks are the alternative if this fails.
-			_ = s.fetch(ctx, beyond(above), message{kind: askManifest}, func(body []byte) error {
-				if len(body) == 0 {
-					return nil
-				}
-				manifest, err := replica.CheckManifest(s.Network, body)
-				mutex.Lock()
-				defer mutex.Unlock()
-				if err == nil && (newest == nil || manifest.Height > newest.Height) {
-					newest = manifest
-				}
-				return err
-			})
-		})
-	}
-	group.Wait()
-	return newest
-}
-
-// stagePieces puts the pieces on disk. They are named by their hashes, so those
-// of an earlier attempt count too, even if it was at another checkpoint.
-func (s *Service) stagePieces(ctx context.Context, from *sources, manifest *replica.Manifest, lacking []int) error {
-	err := manifest.Complete(func(index int) ([]byte, error) {
-		if err := s.stagePiece(ctx, from, manifest, index); err != nil {
-			return nil, err
-		}
-		return s.Store.StagedPiece(manifest.Pieces[index])
-	})
-	if errors.Is(err, store.ErrCorrupt) {
-		return fmt.Errorf("%w: %w", ErrUnfinished, err)
-	} else if err != nil {
-		return err
-	}
-	if err := s.Store.DiscardPieces(manifest.Pieces); err != nil {
-		return err
-	}
-	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(maxRequests)
-	for _, index := range lacking {
-		group.Go(func() error { return s.stagePiece(ctx, from, manifest, index) })
-	}
-	return group.Wait()
-}
-
-func (s *Service) stagePiece(ctx context.Context, from *sources, manifest *replica.Manifest, index int) error {
-	hash := manifest.Pieces[index]
-	if _, err := s.Store.StagedPiece(hash); err == nil {
-		return nil
-	}
-	var piece []byte
-	request := message{kind: askPiece, height: manifest.Height, index: uint32(index)}
-	err := from.fetch(ctx, beyond(manifest.Height), request, func(body []byte) error {
-		if piece = body; sha256.Sum256(body) != hash {
-			return errors.New("it sent a piece that is not the checkpoint's")
-		}
-		return nil
-	})
-	if err != nil {
-		return err
-	}
-	return s.Store.StagePiece(hash, piece)
-}
-
-func (s *Service) jump(manifest *replica.Manifest) error {
-	err := s.Replica.Import(manifest, func(index int) ([]byte, error) { return s.Store.StagedPiece(manifest.Pieces[index]) })
+func (s *spell) advanceJump(now time.Time) {
+	j, stuck := s.jump, !s.working && now.Sub(s.progressAt) >= stuckAfter
 	switch {
-	case err == nil:
-		s.Applied(s.Replica.Final())
-	case s.Store.Err() != nil:
-		return s.Store.Err()
-	case errors.Is(err, store.ErrCorrupt):
-		return fmt.Errorf("%w: %w", ErrUnfinished, err)
-	case s.height() < manifest.Height:
-		return err
+	case j == nil:
+		s.considerJump(now, stuck)
+	case j.manifest == nil:
+		s.awaitManifest(now, stuck)
+	case s.working:
+	case stuck || s.height() >= j.manifest.Height:
+		s.abandonJump()
+		s.dropBlocks()
+		s.progressAt, s.weighed = now, 0
+	case len(j.wanted) > 0 || j.underWay > 0:
+		s.requestPieces(j)
+	case !j.complete:
+		s.findWantedPieces(j)
+	default:
+		s.importCheckpoint(j)
 	}
-	return s.Store.DiscardPieces(nil)
+}
+
+func (s *spell) abandonJump() {
+	if s.jump != nil {
+		for _, r := range s.jump.requests {
+			s.fetcher.withdraw(r)
+		}
+		s.jump = nil
+	}
+}
+
+// considerJump asks for a manifest, once for each checkpoint that is far enough ahead. Blocks go on meanwhile.
+func (s *spell) considerJump(now time.Time, stuck bool) {
+	interval := uint64(s.Network.Parameters.CheckpointInterval)
+	newest := (max(s.goal, interval/2) - interval/2) / interval * interval
+	worthWeighing := newest > s.weighed && (newest >= s.height()+interval || s.nextBlockIsGone())
+	if newest > s.height() && (stuck || worthWeighing) {
+		s.weighed, s.jump = newest, &jump{askedAt: now, forced: stuck}
+		s.requestManifest(newest)
+	}
+}
+
+// nextBlockIsGone goes by what the peers say.
+func (s *spell) nextBlockIsGone() bool {
+	return s.fetcher.claim(offersCheckpoint(s.height()+1)) && !s.fetcher.claim(holdsBlock(s.height()+1))
+}
+
+func (s *spell) awaitManifest(now time.Time, stuck bool) {
+	j := s.jump
+	j.forced = j.forced || stuck
+	if !j.settling && now.Sub(j.askedAt) >= newestPatience {
+		j.settling = true
+		s.fetcher.withdraw(j.requests[0])
+		s.requestManifest(s.height() + 1)
+	}
+}
+
+func (s *spell) requestManifest(least uint64) {
+	j := s.jump
+	j.requests = []*request{s.fetcher.add(&request{
+		query: message{kind: askManifest, height: least}, servedBy: offersCheckpoint(least), cost: 2 * proofCost,
+		check: func(body []byte) (func(time.Time), error) {
+			manifest, err := replica.CheckManifest(s.Network, body)
+			if err == nil && manifest.Height < least {
+				err = errors.New("it sent an older manifest than was asked for")
+			}
+			refs := s.Store.Refs().Len()
+			return func(now time.Time) { s.weigh(now, j, manifest, refs) }, err
+		},
+	})}
+}
+
+// weigh jumps if no peer delivers the next block, or if that is quicker. A jump fetches
+// the refs that were missed, which are nearly as large as the instructions. So what it
+// saves is executing those, and verifying the blocks' proofs.
+func (s *spell) weigh(now time.Time, j *jump, manifest *replica.Manifest, heldRefs uint64) {
+	if manifest.Height <= s.height() {
+		s.jump = nil
+		return
+	}
+	saved := time.Duration(manifest.Height-s.height())*proofCost + time.Duration(max(manifest.Refs, heldRefs)-heldRefs)*instructionCost
+	if !j.forced && !s.nextBlockIsGone() && saved <= time.Duration(manifest.StatePieces())*(pieceCost+pieceTransfer) {
+		s.jump = nil
+		return
+	}
+	s.Logger.Info("fetching a checkpoint", "height", manifest.Height, "pieces", len(s.Replica.Lacks(manifest)))
+	j.manifest, s.goal = manifest, max(s.goal, manifest.Height)
+	s.skipTo(now, manifest.Height+1)
+	s.findWantedPieces(j)
+}
+
+// findWantedPieces looks which pieces are not staged yet. A long ref log's hashes are
+// in the state, so then it first wants only that, and is called again.
+func (s *spell) findWantedPieces(j *jump) {
+	var wanted []int
+	var complete bool
+	j.underWay++
+	s.start(job.Ledger, answerCost, func() error {
+		complete = j.manifest.Complete(s.stagedPieces(j.manifest)) == nil
+		wanted = slices.DeleteFunc(s.Replica.Lacks(j.manifest), func(index int) bool {
+			_, err := s.Store.StagedPiece(j.manifest.Pieces[index])
+			return err == nil || !complete && index >= j.manifest.StatePieces()
+		})
+		if !complete {
+			return s.Store.Err()
+		}
+		return s.Store.DiscardPieces(j.manifest.Pieces)
+	}, func(now time.Time) {
+		j.underWay--
+		j.wanted, j.complete, s.progressAt = wanted, complete, now
+	})
+}
+
+func (s *Service) stagedPieces(manifest *replica.Manifest) func(index int) ([]byte, error) {
+	return func(index int) ([]byte, error) { return s.Store.StagedPiece(manifest.Pieces[index]) }
+}
+
+func (s *spell) requestPieces(j *jump) {
+	j.requests = slices.DeleteFunc(j.requests, func(r *request) bool { return r.ended })
+	for ; len(j.wanted) > 0 && j.underWay < maxPiecesAhead; j.wanted = j.wanted[1:] {
+		height, hash := j.manifest.Height, j.manifest.Pieces[j.wanted[0]]
+		j.underWay++
+		j.requests = append(j.requests, s.fetcher.add(&request{
+			query: message{kind: askPiece, height: height, index: uint32(j.wanted[0])},
+			rank:  height, servedBy: offersCheckpoint(height), cost: answerCost,
+			check: func(piece []byte) (func(time.Time), error) {
+				if sha256.Sum256(piece) != hash {
+					return nil, errors.New("it sent a piece that is not the checkpoint's")
+				}
+				return func(time.Time) { s.stage(j, hash, piece) }, nil
+			},
+		}))
+	}
+}
+
+func (s *spell) stage(j *jump, hash chain.Hash, piece []byte) {
+	s.start(job.Ledger, answerCost, func() error { return s.Store.StagePiece(hash, piece) }, func(now time.Time) {
+		j.underWay--
+		s.progressAt = now
+	})
+}
+
+func (s *spell) importCheckpoint(j *jump) {
+	manifest := j.manifest
+	s.change(time.Duration(len(manifest.Pieces))*pieceCost, func() ([]chain.FinalBlock, error) {
+		if manifest.Height <= s.height() {
+			return nil, nil
+		}
+		err := s.Replica.Import(manifest, s.stagedPieces(manifest))
+		if s.Store.Err() == nil && (errors.Is(err, store.ErrCorrupt) || errors.Is(err, store.ErrNotFound)) {
+			return nil, nil // A staged piece has been damaged.
+		}
+		return []chain.FinalBlock{manifest.Final()}, err
+	}, func() {
+		if s.height() >= manifest.Height {
+			s.jump = nil
+		}
+		j.complete = false
+	})
 }

@@ -2,13 +2,11 @@ package catchup
 
 import (
 	"bytes"
-	"context"
 	"errors"
 	"fmt"
-	"os"
-	"path/filepath"
+	"io"
+	"log/slog"
 	"slices"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -18,218 +16,252 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain/chaintest"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
+	"github.com/tidewater-clearing/tidewater/internal/validator/job"
 	"github.com/tidewater-clearing/tidewater/internal/validator/ledger"
 	"github.com/tidewater-clearing/tidewater/internal/validator/ledger/ledgertest"
 	"github.com/tidewater-clearing/tidewater/internal/validator/mempool"
-	"github.com/tidewater-clearing/tidewater/internal/validator/peer"
-	"github.com/tidewater-clearing/tidewater/internal/validator/peer/peertest"
+	"github.com/tidewater-clearing/tidewater/internal/validator/overlay/health"
 	"github.com/tidewater-clearing/tidewater/internal/validator/replica"
 	"github.com/tidewater-clearing/tidewater/internal/validator/store"
 	"github.com/tidewater-clearing/tidewater/internal/validator/store/disk"
 )
 
-// cluster is validators on loopback, with real stores and replicas but no consensus.
+// cluster is relays with real stores and replicas but no consensus, on a simulated clock and network.
 type cluster struct {
 	testing.TB
+	clock
 	network *chaintest.Network
-	links   *peertest.Network
-	opening string
+	opening []byte
 	nodes   []*node
 
 	author  *node // makes the chain, and is not connected
 	source  *ledgertest.Source
 	finals  []chain.FinalBlock // from height 1
-	batches [][][]byte
+	batches [][][]byte         // signed
 }
 
 type node struct {
 	*Service
-	disk    *disk.Memory
-	options store.Options
+	machine
+	cluster   *cluster
+	index     stake.Index
+	files     disk.FS
+	directory string
+	options   store.Options
+
 	applied []uint64
+	banned  stake.Set
 	// conduct, if set, replaces the node's replies. It gets the honest one, and may return none.
-	conduct atomic.Pointer[func(request, reply message) *message]
-	served  [answered]atomic.Int64
+	conduct func(request, reply message) *message
+	asked   [answered]int
 }
 
 func newCluster(t testing.TB, count int, options store.Options) *cluster {
-	return foundCluster(t, count, options, 8, nil)
+	return foundCluster(t, count, options, 8)
 }
 
-// foundCluster makes the first four validators the relays, and the largest.
-func foundCluster(t testing.TB, count int, options store.Options, checkpointInterval uint32, holdings []ledger.Holding) *cluster {
+func foundCluster(t testing.TB, count int, options store.Options, checkpointInterval uint32) *cluster {
+	var holdings []ledger.Holding
 	ledgertest.Holdings(func(account instruction.Account, asset string, quantity uint64) {
 		holdings = append(holdings, ledger.Holding{Account: account, Asset: asset, Quantity: quantity})
 	})
-	var opening bytes.Buffer
-	hash, err := ledger.WriteOpening(&opening, holdings)
-	must.Succeed(t, err)
-	c := &cluster{TB: t, opening: filepath.Join(t.TempDir(), "opening"), source: ledgertest.NewSource(1)}
-	must.Succeed(t, os.WriteFile(c.opening, opening.Bytes(), 0o600))
-	stakes := append(slices.Repeat([]uint64{1000}, 4), slices.Repeat([]uint64{1}, count-4)...)
-	c.network = chaintest.New(t, stakes, ledgertest.Found, func(file *genesis.File) {
-		file.Opening, file.Parameters.CheckpointInterval, file.Parameters.MinimumRelays = hash, checkpointInterval, 4
-		file.Parameters.BlockInterval = 100 // checkpoints are paced by it
+	c := foundNetwork(t, count, holdings, func(file *genesis.File) {
+		ledgertest.Found(file)
+		file.Parameters.CheckpointInterval = checkpointInterval
 	})
+	c.author = c.newNode(disk.NewMemory(), "data", store.Options{})
+	c.author.open()
 	for range count {
-		c.nodes = append(c.nodes, &node{disk: disk.NewMemory(), options: options})
+		n := c.newNode(disk.NewMemory(), "data", options)
+		c.nodes = append(c.nodes, n)
+		n.open()
 	}
-	c.author = &node{disk: disk.NewMemory()}
-	c.author.Service = &Service{Config: c.open(c.author)}
-	c.links = peertest.Start(t, count, c.start)
+	for _, n := range c.nodes {
+		n.connect()
+	}
 	return c
 }
 
-func (c *cluster) open(n *node) Config {
-	chainStore, err := store.Open(n.disk, "data", n.options)
-	must.Succeed(c, err)
-	ledger, err := replica.Open(chainStore, c.network.Network, c.opening)
-	must.Succeed(c, err)
-	c.Cleanup(func() {
-		ledger.Close()
-		chainStore.Close()
+// foundNetwork makes every validator a relay, and any three of the first four a quorum.
+func foundNetwork(t testing.TB, count int, holdings []ledger.Holding, adjust func(*genesis.File)) *cluster {
+	var opening bytes.Buffer
+	hash := must.Get(ledger.WriteOpening(&opening, holdings))
+	c := &cluster{TB: t, clock: clock{now: time.Unix(1_800_000_000, 0)}, opening: opening.Bytes(), source: ledgertest.NewSource(1)}
+	stakes := append(slices.Repeat([]uint64{1000}, 4), slices.Repeat([]uint64{1}, count-4)...)
+	c.network = chaintest.New(t, stakes, adjust, func(file *genesis.File) {
+		file.Opening, file.Parameters.MinimumRelays = hash, uint32(count)
 	})
-	return Config{Network: c.network.Network, Store: chainStore, Replica: ledger}
+	return c
 }
 
-func (c *cluster) start(self stake.Index, transport *peer.Transport) {
-	n := c.nodes[self]
-	config := c.open(n)
-	config.Self, config.Transport = self, transport
-	config.Applied = func(final chain.FinalBlock) { n.applied = append(n.applied, final.Height) }
-	service := New(config)
-	service.timing.answer, service.timing.probe = time.Second, 200*time.Millisecond
-	n.Service = service
-	transport.Handle(peer.CatchUp, func(from stake.Index, payload []byte) {
-		request, err := decodeMessage(payload)
-		if err == nil && request.kind.isRequest() {
-			n.served[request.kind].Add(1)
-			if conduct := n.conduct.Load(); conduct != nil {
-				if reply := (*conduct)(request, honestReply(service.server, request)); reply != nil {
-					transport.Send(from, peer.CatchUp, reply.encode())
-				}
-				return
+func (c *cluster) newNode(files disk.FS, directory string, options store.Options) *node {
+	n := &node{cluster: c, index: stake.Index(len(c.nodes)), files: files, directory: directory, options: options}
+	c.Cleanup(n.stop)
+	return n
+}
+
+func (n *node) open() {
+	c, seed := n.cluster, [32]byte{byte(n.index), byte(n.cluster.source.Uint32())}
+	n.options.Seed = seed
+	saved := must.Get(store.Open(n.files, n.directory, n.options))
+	opening := io.NewSectionReader(bytes.NewReader(c.opening), 0, int64(len(c.opening)))
+	n.Service = New(Config{
+		Network: c.network.Network, Self: n.index, Seed: seed, Jobs: n, Peers: n, Health: new(health.View),
+		Store: saved, Archive: n.options.Archive, Logger: slog.New(slog.DiscardHandler),
+		Replica: must.Get(replica.Open(replica.Config{Store: saved, Network: c.network.Network, Opening: opening, Seed: seed})),
+		Applied: func(_ time.Time, finals []chain.FinalBlock) {
+			for _, final := range finals {
+				n.applied = append(n.applied, final.Height)
 			}
-		}
-		service.receive(from, payload)
+		},
 	})
 }
 
-func honestReply(s *server, request message) message {
-	if request.kind == askStanding {
-		return message{kind: answered, id: request.id, body: s.standing(request.height).encode()}
+func (n *node) stop() {
+	if n.disconnect(); n.Service != nil {
+		n.Store.Close()
 	}
-	body, err := s.answer(request)
-	if err != nil {
-		return message{kind: unavailable, id: request.id}
-	}
-	return message{kind: answered, id: request.id, body: body}
 }
 
-func (n *node) behave(conduct func(request, reply message) *message) { n.conduct.Store(&conduct) }
+func (n *node) memory() *disk.Memory { return n.files.(*disk.Memory) }
 
-// crash cuts a node's power and starts it again.
-func (c *cluster) crash(index stake.Index) {
-	n := c.nodes[index]
-	c.links.Stop(index)
-	n.Store.Close()
-	n.Replica.Close()
-	n.disk.CutPower()
-	c.links.Restart(index)
+func (n *node) restart() {
+	n.stop()
+	n.open()
+	n.connect()
+}
+
+func (n *node) losePower() {
+	n.memory().CutPower()
+	n.restart()
+}
+
+// receive plays the node's conduct, and what the validator's loop does for any message.
+func (n *node) receive(now time.Time, from stake.Index, payload []byte) {
+	n.Health.Heard(from, now)
+	if request, err := decodeMessage(payload); err == nil && request.kind.isRequest() {
+		n.asked[request.kind]++
+		if n.conduct != nil {
+			if reply := n.conduct(request, n.server.reply(request)); reply != nil {
+				n.Send(from, reply.encode())
+			}
+			return
+		}
+	}
+	n.Receive(now, from, payload)
+}
+
+// Ban implements Peers.
+func (n *node) Ban(peer stake.Index, _ string) {
+	n.banned.Add(peer)
+	n.Health.Ban(peer, n.cluster.now)
 }
 
 // extend adds a block with these instructions to the chain.
 func (c *cluster) extend(instructions [][]byte) {
-	var batches []*mempool.Batch
-	var encoded [][]byte
+	var signed [][]byte
 	var digests []chain.Hash
 	for part := range slices.Chunk(instructions, max(20, len(instructions)/100)) {
 		data := mempool.Encode(0, c.source.Uint64(), part)
-		decoded, err := mempool.Decode(data)
-		must.Succeed(c, err)
-		batches, encoded, digests = append(batches, decoded), append(encoded, data), append(digests, decoded.Digest)
+		signed, digests = append(signed, data), append(digests, must.Get(mempool.Decode(data)).Digest)
 	}
 	ledger := c.author.Replica
 	block := c.network.Child(ledger.Final().Block, ledger.Results(), digests...)
-	results, err := ledger.Execute(block, batches)
-	must.Succeed(c, err)
-	child := chain.Block{Header: chain.Header{Height: block.Height + 1, Parent: block.Hash(), Results: results}}
+	child := chain.Block{Header: chain.Header{Height: block.Height + 1, Parent: block.Hash(), Results: c.author.execute(block, signed)}}
 	seal := c.network.Certify(child.Statement(chain.Seal), 0, 1, 2)
 	final := chain.FinalBlock{Block: block, Finality: &chain.Finality{Headers: []chain.Header{block.Header, child.Header}, Warrant: block.Warrant, Seal: seal}}
-	must.Succeed(c, ledger.Finalize(final))
-	c.finals, c.batches = append(c.finals, final), append(c.batches, encoded)
+	c.author.finalize(final)
+	c.finals, c.batches = append(c.finals, final), append(c.batches, signed)
 }
 
-// grow extends the chain to a height with random blocks.
-func (c *cluster) grow(height int) {
-	for len(c.finals) < height {
-		c.extend(c.source.Block(60, int64(c.author.Replica.Final().Time), nil))
+// execute and finalize do what consensus has a relay do.
+func (n *node) execute(block *chain.Block, signed [][]byte) chain.Results {
+	var batches []*mempool.Batch
+	for i, data := range signed {
+		must.Do(n.Store.PutBatch(block.Batches[i], data))
+		batches = append(batches, must.Get(mempool.Decode(data)))
 	}
+	return must.Get(n.Replica.Execute(block, batches))
 }
 
-// transfers makes instructions that are all well-formed.
+func (n *node) finalize(final chain.FinalBlock) {
+	var jobs job.Manual
+	must.Do(n.Replica.Finalize(final))
+	n.Replica.StartUpkeep(&jobs)
+	must.Do(jobs.Drain(n.cluster.now))
+}
+
+// transfer makes an instruction that is well-formed, with room for a signature.
+func transfer(ref string) []byte {
+	return append(ledgertest.Body(instruction.Instruction{
+		Kind: instruction.FOP, Ref: ref, Expiry: 1 << 42, To: instruction.Account{Member: 1}, ISIN: ledgertest.Bonds[0], Quantity: 1,
+	}, nil), make([]byte, 64)...)
+}
+
 func transfers(count int) (encoded [][]byte) {
 	for i := range count {
-		body := ledgertest.Body(instruction.Instruction{
-			Kind: instruction.FOP, Ref: fmt.Sprint("bulk-", i), Expiry: 1 << 42, To: instruction.Account{Member: 1},
-			ISIN: ledgertest.Bonds[0], Quantity: 1,
-		}, nil)
-		encoded = append(encoded, append(body, make([]byte, 64)...))
+		encoded = append(encoded, transfer(fmt.Sprint("bulk-", i)))
 	}
 	return encoded
 }
 
-// follow brings nodes up to a height, as consensus would have, with their checkpoints written.
+// follow extends the chain to a height with random blocks, and brings nodes up to it as consensus would have.
 func (c *cluster) follow(height int, nodes ...*node) {
-	c.grow(height)
+	for len(c.finals) < height {
+		// Every block uses a new ref, which takes a member whose key and standing stay as they are.
+		bodies := slices.DeleteFunc(c.source.Block(60, int64(c.author.Replica.Final().Time), nil), func(body []byte) bool {
+			return body[0] == byte(instruction.ReplaceKey) || body[0] == byte(instruction.Suspend)
+		})
+		c.extend(append(bodies, transfer(fmt.Sprint("height-", len(c.finals)))))
+	}
 	for _, n := range nodes {
 		for at := int(n.height()); at < height; at++ {
-			for i, signed := range c.batches[at] { // as a relay keeps them
-				must.Succeed(c, n.Store.PutBatch(c.finals[at].Batches[i], signed))
-			}
-			must.Succeed(c, n.Replica.Apply(c.finals[at], c.batches[at]))
+			n.execute(c.finals[at].Block, c.batches[at])
+			n.finalize(c.finals[at])
 		}
 	}
-	interval := int(c.network.Parameters.CheckpointInterval)
-	vouched := uint64(max(height-interval/2, 0) / interval * interval)
+}
+
+// reach tells nodes that all blocks so far are final.
+func (c *cluster) reach(nodes ...*node) {
 	for _, n := range nodes {
-		eventually(func() bool { return vouched == 0 || slices.Contains(n.Store.Checkpoints(), vouched) })
+		n.post(c.now, func(now time.Time) { n.Reach(now, uint64(len(c.finals))) })
 	}
 }
 
-func eventually(condition func() bool) {
-	for !condition() {
-		time.Sleep(time.Millisecond)
-	}
-}
-
-// catchUp tries as a node does: again, while the peers let it down.
-func (c *cluster) catchUp(n *node) error {
-	ctx, cancel := context.WithTimeout(c.Context(), time.Minute)
-	defer cancel()
-	for n.height() < uint64(len(c.finals)) {
-		if err := n.Run(ctx); err != nil && !errors.Is(err, ErrUnfinished) {
-			return err
+// catchUp returns an error unless the nodes are soon level, with the right ledger and history.
+func (c *cluster) catchUp(nodes ...*node) (err error) {
+	c.reach(nodes...)
+	for _, n := range nodes {
+		level := c.runUntil(time.Minute, func() bool { return n.failure != nil || n.height() == uint64(len(c.finals)) && !n.Active() })
+		if n.failure != nil || !level {
+			return errors.Join(n.failure, fmt.Errorf("validator %d is at height %d", n.index, n.height()))
 		}
+		err = errors.Join(err, n.compareWithAuthor())
 	}
+	return err
+}
+
+func (n *node) compareWithAuthor() error {
+	c := n.cluster
 	if n.Replica.Results() != c.author.Replica.Results() || n.Store.Refs().Len() != c.author.Store.Refs().Len() {
 		return errors.New("the ledger differs")
 	}
 	for height := n.Store.Oldest(); height <= n.height(); height++ {
-		final, err := n.Store.Block(height)
-		if err == nil && !bytes.Equal(final.Append(nil), c.finals[height-1].Append(nil)) {
-			err = fmt.Errorf("height %d differs", height)
+		if slices.ContainsFunc(n.Store.Gaps(), func(gap store.Gap) bool { return gap.First <= height && height <= gap.Last }) {
+			continue
 		}
-		if err != nil && !errors.Is(err, store.ErrPruned) {
-			return err
+		final, err := n.Store.Block(height)
+		if err != nil || !bytes.Equal(final.Append(nil), c.finals[height-1].Append(nil)) {
+			return errors.Join(err, fmt.Errorf("height %d differs", height))
 		}
 	}
 	return nil
 }
 
-func served(kind kind, nodes []*node) (count int64) {
+func asked(kind kind, nodes []*node) (count int) {
 	for _, n := range nodes {
-		count += n.served[kind].Load()
+		count += n.asked[kind]
 	}
 	return count
 }

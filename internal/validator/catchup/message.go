@@ -7,21 +7,25 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/wire"
 	"github.com/tidewater-clearing/tidewater/internal/validator/mempool"
+	"github.com/tidewater-clearing/tidewater/internal/validator/replica"
+	"github.com/tidewater-clearing/tidewater/internal/validator/store"
 )
 
 type kind byte
 
 // Each request gets one reply, with its id.
 const (
-	// askStanding is answered with a standing, proved if it is above height.
-	askStanding kind = iota + 1
-	// askFinals is answered with up to index final blocks, from height on.
-	askFinals
-	// askBatches is answered with some of height's batches, from index on.
+	// askHoldings is answered with no more than every answer has: the holdings.
+	askHoldings kind = iota + 1
+	// askBlocks is answered with up to count final blocks and their summaries, from height on.
+	askBlocks
+	// askBatches is answered with up to count of height's batches, unsigned, from index on.
 	askBatches
+	// askSignedBatches is askBatches with desks' signatures.
+	askSignedBatches
 	// askOutcomes is answered with height's outcomes, as they are stored.
 	askOutcomes
-	// askManifest is answered with a checkpoint's manifest, or with nothing.
+	// askManifest is answered with the manifest of a checkpoint at height or above.
 	askManifest
 	// askPiece is answered with piece index of the checkpoint of height.
 	askPiece
@@ -34,70 +38,68 @@ const (
 func (k kind) isRequest() bool { return k < answered }
 
 const (
-	// maxFinalsPerAnswer take about 50 ms to verify.
-	maxFinalsPerAnswer = 16
+	// maxBlocksPerAnswer take about 50 ms to verify.
+	maxBlocksPerAnswer = 16
 	// fullAnswer is the size at which nothing more is added to an answer.
-	fullAnswer = 2 << 20
+	fullAnswer = 1 << 20
 )
 
 type message struct {
 	kind kind
 	id   uint64
-	// A request's.
-	height uint64
-	index  uint32
-	// An answer's.
-	body []byte
+
+	// These are a request's. One that is patient is for a repair, and lets others go first.
+	height       uint64
+	index, count uint32
+	patient      bool
+
+	// These are an answer's.
+	holdings holdings
+	body     []byte
+}
+
+// holdings are what a peer says that it can serve. They only decide whom to ask.
+type holdings struct {
+	oldest, newest uint64    // final blocks
+	gap            store.Gap // the largest among them, or zero
+	checkpoint     uint64    // the one that it offers, or 0
 }
 
 func (m message) encode() []byte {
-	out := binary.BigEndian.AppendUint64(append(make([]byte, 0, 21+len(m.body)), byte(m.kind)), m.id)
-	if m.kind.isRequest() {
-		return binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(out, m.height), m.index)
+	out := binary.BigEndian.AppendUint64(append(make([]byte, 0, 48+len(m.body)), byte(m.kind)), m.id)
+	switch {
+	case m.kind.isRequest():
+		out = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(out, m.height), m.index)
+		out = wire.AppendBool(binary.BigEndian.AppendUint32(out, m.count), m.patient)
+	case m.kind == answered:
+		for _, height := range []uint64{m.holdings.oldest, m.holdings.newest, m.holdings.gap.First, m.holdings.gap.Last, m.holdings.checkpoint} {
+			out = binary.AppendUvarint(out, height)
+		}
+		out = append(out, m.body...)
 	}
-	return append(out, m.body...)
+	return out
 }
 
 func decodeMessage(data []byte) (message, error) {
 	r := wire.NewReader(data)
 	m := message{kind: kind(r.Byte()), id: r.Uint64()}
 	switch {
-	case m.kind < askStanding || m.kind > unavailable:
+	case m.kind < askHoldings || m.kind > unavailable:
 		r.Fail("unknown kind of message")
 	case m.kind.isRequest():
-		m.height, m.index = r.Uint64(), r.Uint32()
+		m.height, m.index, m.count, m.patient = r.Uint64(), r.Uint32(), r.Uint32(), r.Bool()
 	case m.kind == answered:
+		m.holdings = holdings{r.Uvarint(), r.Uvarint(), store.Gap{First: r.Uvarint(), Last: r.Uvarint()}, r.Uvarint()}
 		m.body = r.Take(r.Remaining())
 	}
 	return m, r.Finish()
 }
 
-// A standing is what a peer says it has. All but the proof is hearsay.
-type standing struct {
-	oldest, height uint64
-	refs           uint64
-	proof          *chain.Finality // of height, or nil
-}
-
-func (s standing) encode() []byte {
-	out := binary.AppendUvarint(binary.AppendUvarint(binary.AppendUvarint(nil, s.oldest), s.height), s.refs)
-	if s.proof != nil {
-		out = s.proof.Append(out)
-	}
-	return out
-}
-
-func decodeStanding(data []byte) (standing, error) {
-	r := wire.NewReader(data)
-	s := standing{oldest: r.Uvarint(), height: r.Uvarint(), refs: r.Uvarint()}
-	if r.Remaining() > 0 {
-		s.proof = chain.ReadFinality(r)
-	}
-	return s, r.Finish()
-}
-
-func decodeFinals(data []byte) ([]chain.FinalBlock, error) {
-	return decodeList(data, maxFinalsPerAnswer, chain.ReadFinalBlock)
+// decodeBlocks returns blocks that have no contents yet.
+func decodeBlocks(data []byte) ([]replica.PastBlock, error) {
+	return decodeList(data, maxBlocksPerAnswer, func(r *wire.Reader) replica.PastBlock {
+		return replica.PastBlock{Final: chain.ReadFinalBlock(r), Summary: replica.ReadSummary(r)}
+	})
 }
 
 func decodeBatches(data []byte) ([][]byte, error) {

@@ -1,86 +1,233 @@
 package catchup
 
 import (
-	"context"
 	"errors"
+	"math"
 	"slices"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
+	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
+	"github.com/tidewater-clearing/tidewater/internal/validator/job"
 	"github.com/tidewater-clearing/tidewater/internal/validator/replica"
 	"github.com/tidewater-clearing/tidewater/internal/validator/store"
 )
 
-const (
-	// repairInterval is how often the gaps are looked at, and a little more history is scrubbed.
-	repairInterval = time.Second
-	// scrubRest keeps a short history from being read over and over.
-	scrubRest = time.Hour
-)
+// maxRepairs is how many heights are repaired at once. Each ends in a sync, which votes must not queue behind.
+const maxRepairs = 4
 
-// Repair looks for damage in the store's history and fetches each gap again,
-// until the context ends or the store fails.
-func (s *Service) Repair(ctx context.Context) {
-	var nextScrub time.Time
-	for {
-		if time.Now().After(nextScrub) {
-			finished, err := s.Store.Scrub()
-			if err != nil {
-				s.Logger.Error("can't read the history", "error", err)
-			}
-			if finished {
-				nextScrub = time.Now().Add(scrubRest)
-			}
+// repairs make the history whole, while the validator is level and nothing waits for them. They
+// fetch the blocks that were damaged or jumped over and, for an archive, desks' signatures.
+type repairs struct {
+	*Service
+	wakeAt time.Time
+	// The next pass over what is missing, and the next over the whole history, begin at these times.
+	passAt, scrubAt time.Time
+	looking         bool
+
+	// stretches are what is left of this pass. The last is worked on, from the top down.
+	stretches []*stretch
+	underWay  []*repair
+}
+
+// A stretch is some heights that are wanted, with or without signatures.
+type stretch struct {
+	store.Gap
+	signed bool
+	// skip doubles with each height that nobody delivers, since its neighbours have usually gone too.
+	skip uint64
+}
+
+// A repair is of one height.
+type repair struct {
+	height  uint64
+	stretch *stretch
+	// request has been made at askedAt, unless it is nil.
+	request *request
+	askedAt time.Time
+
+	final    chain.FinalBlock
+	batches  [][]byte
+	outcomes []byte
+}
+
+func (r *repair) span() store.Gap { return store.Gap{First: r.height, Last: r.height} }
+
+func (r *repairs) advance(now time.Time) {
+	for _, each := range slices.Clone(r.underWay) {
+		if each.request != nil && now.Sub(each.askedAt) >= stuckAfter {
+			r.giveUp(now, each)
 		}
-		for _, gap := range slices.Backward(s.Store.Gaps()) {
-			err := s.repairGap(ctx, gap)
-			s.Logger.Warn("fetched damaged or missing blocks again", "first", gap.First, "last", gap.Last, "error", err)
+	}
+	for r.spell == nil && len(r.underWay) < maxRepairs && len(r.stretches) > 0 {
+		if s := r.stretches[len(r.stretches)-1]; s.First+s.skip <= s.Last {
+			r.beginNext(s)
+		} else if len(r.underWay) == 0 {
+			r.stretches = r.stretches[:len(r.stretches)-1]
+		} else {
+			break
 		}
-		select {
-		case <-ctx.Done():
-			return
-		case <-s.Store.Failed():
-			return
-		case <-time.After(repairInterval):
-		}
+	}
+	if now.Before(r.wakeAt) {
+		return
+	}
+	r.wakeAt = now.Add(scrubInterval)
+	if r.spell == nil && !r.looking {
+		r.look(now)
 	}
 }
 
-// repairGap works downwards and stops at the first block that nobody delivers,
-// since peers who have pruned that one have pruned the older ones too.
-func (s *Service) repairGap(ctx context.Context, gap store.Gap) error {
-	from := s.newSources(ctx)
-	defer from.close()
-	group, failed := errgroup.WithContext(ctx)
-	group.SetLimit(maxRequests / 2)
-	for height := gap.Last; height >= gap.First && failed.Err() == nil; height-- {
-		group.Go(func() error { return s.repairBlock(ctx, from, height) })
-	}
-	return group.Wait()
-}
-
-func (s *Service) repairBlock(ctx context.Context, from *sources, height uint64) error {
-	if err := s.Store.Check(height); !errors.Is(err, store.ErrCorrupt) {
-		return err
-	}
-	finals, err := from.fetchFinals(ctx, height, 1)
-	if err != nil {
-		return err
-	}
-	final, atOnce := finals[0], make(chan struct{})
-	close(atOnce)
-	batches, err := from.fetchBatches(ctx, final, atOnce)
-	if err != nil {
-		return err
-	}
-	var outcomes []byte
-	err = from.fetch(ctx, holding(height), message{kind: askOutcomes, height: height}, func(body []byte) error {
-		outcomes = body
-		return replica.CheckOutcomes(final, batches, outcomes)
+// look reads a little more of the history for damage, and begins a pass if one is due.
+func (r *repairs) look(now time.Time) {
+	scrub, idle := !now.Before(r.scrubAt), len(r.stretches)+len(r.underWay) == 0
+	var scrubbed bool
+	var gaps, unsigned []store.Gap
+	r.looking = true
+	r.start(job.Upkeep, 0, func() (err error) {
+		if scrub {
+			scrubbed, err = r.Store.Scrub()
+		}
+		if err != nil {
+			r.Logger.Error("can't read the history", "error", err)
+		}
+		gaps, unsigned = r.Store.Gaps(), r.Store.Unsigned()
+		return r.Store.SaveGaps()
+	}, func(now time.Time) {
+		r.looking = false
+		if scrubbed {
+			r.scrubAt = now.Add(scrubRest)
+		}
+		if idle && !now.Before(r.passAt) {
+			r.plan(gaps, unsigned)
+		}
 	})
-	if err != nil {
+}
+
+// plan puts missing blocks before missing signatures. An archive takes a block
+// without its signatures only after it has failed to get both.
+func (r *repairs) plan(gaps, unsigned []store.Gap) {
+	for _, gap := range unsigned {
+		r.stretches = append(r.stretches, &stretch{Gap: gap, signed: true})
+	}
+	for _, gap := range gaps {
+		r.stretches = append(r.stretches, &stretch{Gap: gap})
+		if r.Archive {
+			r.stretches = append(r.stretches, &stretch{Gap: gap, signed: true})
+		}
+	}
+}
+
+func (r *repairs) beginNext(s *stretch) {
+	next := &repair{height: s.Last - s.skip, stretch: s}
+	s.Last = next.height - 1
+	r.underWay = append(r.underWay, next)
+	var needed bool
+	r.start(job.Upkeep, answerCost, func() error {
+		needed = r.inspect(next)
+		return r.Store.Err()
+	}, func(now time.Time) {
+		if needed {
+			r.proceed(now, next)
+		} else {
+			r.finish(next)
+		}
+	})
+}
+
+// inspect reports whether a height still needs repair. If it lacks only signatures, it notes what is here.
+func (r *repairs) inspect(each *repair) (needed bool) {
+	if err := r.Store.Check(each.height); err != nil || !each.stretch.signed {
+		return errors.Is(err, store.ErrCorrupt)
+	}
+	if _, err := r.Replica.SignedBatches(each.height); !errors.Is(err, replica.ErrUnsigned) {
+		r.Store.MarkSigned(each.span())
+		return false
+	}
+	final, blockErr := r.Store.Block(each.height)
+	outcomes, outcomesErr := r.Store.Outcomes(each.height)
+	if blockErr == nil && outcomesErr == nil {
+		each.final, each.outcomes = final, outcomes
+	}
+	return true
+}
+
+// proceed asks for the next part that a repair lacks, or else stores it.
+func (r *repairs) proceed(now time.Time, each *repair) {
+	switch {
+	case each.final.Block == nil:
+		r.ask(now, each, message{kind: askBlocks, count: 1}, func(body []byte) (func(), error) {
+			listed, err := checkBlocks(r.Network, body, each.height, 1)
+			return func() { each.final = listed[0].Final }, err
+		})
+	case len(each.batches) < len(each.final.Batches):
+		r.askForBatches(now, each)
+	case each.outcomes == nil:
+		final, batches := each.final, each.batches
+		r.ask(now, each, message{kind: askOutcomes}, func(body []byte) (func(), error) {
+			return func() { each.outcomes = body }, replica.CheckOutcomes(final, batches, body)
+		})
+	default:
+		each.request, each.stretch.skip = nil, 0
+		r.start(job.Upkeep, answerCost, func() error { return r.keep(each) }, func(time.Time) { r.finish(each) })
+	}
+}
+
+func (r *repairs) askForBatches(now time.Time, each *repair) {
+	digests, signed := each.final.Batches[len(each.batches):], each.stretch.signed
+	query := message{kind: askBatches, index: uint32(len(each.batches)), count: uint32(len(digests))}
+	if signed {
+		query.kind = askSignedBatches
+	}
+	r.ask(now, each, query, func(body []byte) (func(), error) {
+		// A batch's digest covers the hash of its signatures, and decoding checks them against that.
+		encoded, batches, err := checkBatches(body, digests)
+		for i, batch := range batches {
+			if signed && len(encoded[i]) < batch.Size {
+				err = errors.New("it left out the signatures")
+			}
+		}
+		return func() { each.batches = append(each.batches, encoded...) }, err
+	})
+}
+
+func (r *repairs) ask(now time.Time, each *repair, query message, check func(body []byte) (accept func(), err error)) {
+	query.height, query.patient = each.height, true
+	each.askedAt, each.request = now, r.fetcher.add(&request{
+		query: query, rank: math.MaxUint64, servedBy: holdsBlock(each.height), cost: proofCost,
+		check: func(body []byte) (func(time.Time), error) {
+			accept, err := check(body)
+			return func(now time.Time) {
+				accept()
+				r.proceed(now, each)
+			}, err
+		},
+	})
+}
+
+func (r *repairs) keep(each *repair) error {
+	if r.Archive && !each.stretch.signed {
+		if err := r.Store.MarkUnsigned(each.span()); err != nil {
+			return err
+		}
+	}
+	if err := r.Store.Repair(each.final, each.batches, each.outcomes); err != nil {
 		return err
 	}
-	return s.Store.Repair(final, batches, outcomes)
+	if each.stretch.signed {
+		r.Store.MarkSigned(each.span())
+	}
+	r.Logger.Debug("repaired a block", "height", each.height, "signed", each.stretch.signed)
+	return nil
+}
+
+func (r *repairs) giveUp(now time.Time, each *repair) {
+	if each.stretch.skip == 0 {
+		r.Logger.Warn("no peer delivers a block that the history lacks", "height", each.height, "with_signatures", each.stretch.signed)
+	}
+	r.fetcher.withdraw(each.request)
+	each.stretch.skip, r.passAt = 2*each.stretch.skip+1, now.Add(repairRest)
+	r.finish(each)
+}
+
+func (r *repairs) finish(each *repair) {
+	r.underWay = slices.DeleteFunc(r.underWay, func(other *repair) bool { return other == each })
 }

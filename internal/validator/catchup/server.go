@@ -1,113 +1,123 @@
 package catchup
 
 import (
+	"cmp"
+	"slices"
 	"time"
 
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
-	"github.com/tidewater-clearing/tidewater/internal/protocol/wire"
-	"github.com/tidewater-clearing/tidewater/internal/validator/mempool"
-	"github.com/tidewater-clearing/tidewater/internal/validator/peer"
+	"github.com/tidewater-clearing/tidewater/internal/validator/job"
 )
 
-// maxStandings bounds the questions about our standing that are worked on at
-// once. They are cheap, and outside the budget so that a busy server is still found.
-const maxStandings = 32
+// A server must not let a crowd that returns get in the way of its votes. So it makes
+// one answer at a time, and no more bytes a second than its budget. A few requests wait
+// their turn, and the rest are told "busy" and go elsewhere. The turn goes to the peer
+// that has lately had least, so one that asks without pause only delays itself.
+const (
+	// servingRate, in bytes a second, takes about a twentieth of a core. It is
+	// a hundred times what the chain grows by at 3,000 transfers a second.
+	servingRate = 16 << 20
+	// requestCost, in bytes, stands for the work of any request, however small its answer.
+	requestCost = 32 << 10
+	// maxWaiting requests take half a second at most.
+	maxWaiting = 8
+	// fairShares is how many peers can be served at once before any is thought to have had too much.
+	fairShares = 8
+)
 
 type server struct {
-	Config
-	budget    *budget
-	standings chan struct{}
+	*Config
+	waiting []queued
+	serving bool
+	// paidAt is when the budget will have paid for all answers so far.
+	paidAt time.Time
+	// usedUntil is the same for each peer's fair share of the budget.
+	usedUntil map[stake.Index]time.Time
+	wakeAt    time.Time
+
+	// inquirers have asked for our holdings. That is cheap, and outside the budget so that a busy server is still found.
+	inquirers stake.Set
+	reporting bool
 }
 
-func newServer(config Config) *server {
-	network := config.Network
-	rate := min(max(networkServingRate/network.Table.Len(), leastServingRate), servingRate)
-	if network.IsRelay(config.Self) && 2*len(network.Relays()) < network.Table.Len() {
-		rate /= 2 // It has other work; but the leaves who could serve may be the ones returning.
-	}
-	return &server{Config: config, budget: newBudget(float64(rate), network.Parameters.BlockInterval.Duration()), standings: make(chan struct{}, maxStandings)}
+type queued struct {
+	by stake.Index
+	message
 }
 
-// serve returns at once, since the peer's votes arrive on the same goroutine.
-func (s *server) serve(from stake.Index, request message) {
-	reply := func(kind kind, body []byte) {
-		s.Transport.Send(from, peer.CatchUp, message{kind: kind, id: request.id, body: body}.encode())
+func newServer(config *Config) *server {
+	return &server{Config: config, usedUntil: map[stake.Index]time.Time{}}
+}
+
+func (s *server) receive(now time.Time, from stake.Index, request message) {
+	if request.kind == askHoldings {
+		s.inquirers.Add(from)
+		s.report()
+		return
 	}
-	switch {
-	case request.kind == askStanding:
-		select {
-		case s.standings <- struct{}{}:
-			go func() {
-				reply(answered, s.standing(request.height).encode())
-				<-s.standings
-			}()
-		default:
-			reply(busy, nil)
+	// The chain never waits for a ledger that isn't a relay's.
+	request.patient = request.patient || !s.Network.IsRelay(from)
+	s.waiting = append(s.waiting, queued{from, request})
+	s.serveNext(now)
+	if len(s.waiting) > maxWaiting {
+		s.sortWaiting()
+		last := s.waiting[maxWaiting]
+		s.waiting = s.waiting[:maxWaiting]
+		s.Peers.Send(last.by, message{kind: busy, id: last.id}.encode())
+	}
+}
+
+func (s *server) sortWaiting() {
+	class := map[bool]int{false: 0, true: 1}
+	slices.SortStableFunc(s.waiting, func(a, b queued) int {
+		return cmp.Or(cmp.Compare(class[a.patient], class[b.patient]), s.usedUntil[a.by].Compare(s.usedUntil[b.by]))
+	})
+}
+
+func (s *server) serveNext(now time.Time) {
+	s.wakeAt = time.Time{}
+	if s.serving || len(s.waiting) == 0 {
+		return
+	}
+	if affordable := s.paidAt.Add(-burstTime); now.Before(affordable) {
+		s.wakeAt = affordable
+		return
+	}
+	s.sortWaiting()
+	next := s.waiting[0]
+	s.waiting, s.serving = slices.Delete(s.waiting, 0, 1), true
+	var reply []byte
+	s.Jobs.Start(job.Job{Lane: job.Serve, Cost: answerCost, Work: func() error {
+		reply = s.reply(next.message).encode()
+		return nil
+	}, Done: func(now time.Time) {
+		s.serving = false
+		s.Peers.Send(next.by, reply)
+		s.charge(now, next.by, len(reply))
+		s.serveNext(now)
+	}})
+}
+
+func (s *server) charge(now time.Time, peer stake.Index, bytes int) {
+	price := time.Duration(bytes+requestCost) * time.Second / servingRate
+	s.paidAt = now.Add(max(s.paidAt.Sub(now), 0) + price)
+	s.usedUntil[peer] = now.Add(min(max(s.usedUntil[peer].Sub(now), 0)+fairShares*price, usageMemory))
+}
+
+// report answers all inquiries at once. It takes a job because the store may be waiting for the disk.
+func (s *server) report() {
+	if s.reporting {
+		return
+	}
+	s.reporting = true
+	var reply []byte
+	s.Jobs.Start(job.Job{Lane: job.Serve, Work: func() error {
+		reply = s.reply(message{kind: askHoldings}).encode()
+		return nil
+	}, Done: func(time.Time) {
+		for peer := range s.inquirers.All() {
+			s.Peers.Send(peer, reply)
 		}
-	case s.budget.admit(time.Now(), from, s.Voting(), request.isNear(s.Replica.Final().Height)):
-		go func() {
-			body, err := s.answer(request)
-			s.budget.settle(len(body))
-			if err != nil {
-				reply(unavailable, nil)
-			} else {
-				reply(answered, body)
-			}
-		}()
-	default:
-		reply(busy, nil)
-	}
-}
-
-func (s *server) standing(known uint64) standing {
-	final := s.Replica.Final()
-	ours := standing{oldest: s.Store.Oldest(), height: final.Height, refs: s.Store.Refs().Len()}
-	if final.Height > known {
-		ours.proof = final.Finality
-	}
-	return ours
-}
-
-func (s *server) answer(request message) ([]byte, error) {
-	switch request.kind {
-	case askFinals:
-		return s.finals(request.height, min(request.index, maxFinalsPerAnswer))
-	case askBatches:
-		return s.batches(request.height, int(request.index))
-	case askOutcomes:
-		return s.Store.Outcomes(request.height)
-	case askManifest:
-		manifest, _ := s.Replica.Offer()
-		return manifest, nil
-	default:
-		return s.Replica.Piece(request.height, int(request.index))
-	}
-}
-
-func (s *server) finals(first uint64, count uint32) (body []byte, err error) {
-	for i := uint64(0); i < uint64(count) && len(body) < fullAnswer; i++ {
-		final, err := s.Store.Block(first + i)
-		if err != nil && i == 0 {
-			return nil, err
-		} else if err != nil {
-			break
-		}
-		body = final.Append(body)
-	}
-	return body, nil
-}
-
-// batches leaves out the signatures, which nobody checks in a final block.
-func (s *server) batches(height uint64, first int) (body []byte, err error) {
-	for len(body) < fullAnswer {
-		batches, err := s.Store.SomeBatches(height, first, fullAnswer-len(body))
-		if err != nil || len(batches) == 0 {
-			return body, err
-		}
-		for _, data := range batches {
-			body = wire.AppendBytes(body, mempool.Bare(data))
-		}
-		first += len(batches)
-	}
-	return body, nil
+		s.inquirers, s.reporting = stake.Set{}, false
+	}})
 }

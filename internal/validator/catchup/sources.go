@@ -1,198 +1,112 @@
 package catchup
 
 import (
-	"context"
-	"errors"
-	"fmt"
 	"math/rand/v2"
-	"sync"
+	"slices"
 	"time"
 
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
 )
 
-const (
-	// maxRequests bounds what is fetched at once, and maxPerSource each peer's share of it.
-	maxRequests, maxPerSource = 8, 2
-	// wantedSources is how many peers that have what is needed are enough to stop looking.
-	wantedSources = 6
-	// presumedLatency is an untried peer's.
-	presumedLatency = 200 * time.Millisecond
-	// relayHandicap makes a relay look that many times slower, since it has votes to pass on.
-	relayHandicap = 8
-	// maxStrikes bounds the doubling of a silent peer's rest, and of the time it gets next.
-	maxStrikes = 3
-	// lookInterval is how often those who wait look whether a rest is over.
-	lookInterval = 50 * time.Millisecond
-)
+// peersPerInquiry goes round 200 relays in about three seconds.
+const peersPerInquiry = 32
 
-// A source is what is known about one peer.
+// A source is a relay, as something to fetch from. Whether it can be reached at all is for the health view to say.
 type source struct {
-	standing
-	questioned, answered, lied bool
-
-	requests  int
-	latency   time.Duration
-	strikes   int
+	peer     stake.Index
+	holdings holdings
+	attempts int
+	// delivery is how long its answers have lately taken, queueing included.
+	delivery  time.Duration
 	restUntil time.Time
 }
 
-// sources finds peers and shares requests out among them, for one attempt to catch up.
+// expected returns how long one more answer is likely to take.
+func (s *source) expected() time.Duration { return s.delivery * time.Duration(s.attempts+1) }
+
+func (s *source) learn(took time.Duration) { s.delivery = (s.delivery + took) / 2 }
+
+// refused also moves it down the line, or one that refuses quickly would always be asked first.
+func (s *source) refused(now time.Time, rest time.Duration) {
+	s.restUntil, s.delivery = now.Add(rest), min(s.delivery+rest, answerLifetime)
+}
+
+// sources are all the other relays, in an order of this validator's own.
 type sources struct {
-	*Service
-	ctx       context.Context
-	cancel    context.CancelFunc
-	questions sync.WaitGroup
-	verifying sync.Mutex
-
-	mutex          sync.Mutex
-	peers          map[stake.Index]*source // at most one for each validator
-	leaves, relays rotation
-	asked, answers int
-	probed         time.Time
-	proved         uint64
-	changed        chan struct{}
+	config      *Config
+	all         []*source
+	byPeer      map[stake.Index]*source
+	nextInquiry int
+	inquiredAt  time.Time
 }
 
-func (s *Service) newSources(ctx context.Context) *sources {
-	from := &sources{Service: s, peers: map[stake.Index]*source{}, proved: s.height(), changed: make(chan struct{})}
-	from.ctx, from.cancel = context.WithCancel(ctx)
-	from.leaves, from.relays = s.rotations()
-	return from
-}
-
-func (s *sources) close() {
-	s.cancel()
-	s.questions.Wait()
-}
-
-func (s *sources) announce() {
-	close(s.changed)
-	s.changed = make(chan struct{})
-}
-
-// wait lets go of the mutex until something may have changed.
-func (s *sources) wait(ctx context.Context) error {
-	changed := s.changed
-	s.mutex.Unlock()
-	defer s.mutex.Lock()
-	select {
-	case <-changed:
-	case <-time.After(lookInterval):
-	case <-ctx.Done():
+func newSources(config *Config, random *rand.Rand) sources {
+	s := sources{config: config, byPeer: map[stake.Index]*source{}}
+	relays := config.Network.Relays()
+	for _, i := range random.Perm(len(relays)) {
+		if peer := relays[i]; peer != config.Self {
+			s.byPeer[peer] = &source{peer: peer, delivery: presumedDelivery + time.Duration(random.Int64N(int64(presumedDelivery)))}
+			s.all = append(s.all, s.byPeer[peer])
+		}
 	}
-	return ctx.Err()
+	return s
 }
 
-// A need says whether a peer can serve a request.
-type need func(standing) bool
-
-func holding(height uint64) need {
-	return func(s standing) bool { return s.oldest <= height && height <= s.height }
+func (s *sources) inquire(of *source) {
+	s.config.Peers.Send(of.peer, message{kind: askHoldings}.encode())
 }
 
-func beyond(height uint64) need {
-	return func(s standing) bool { return s.height > height }
+func (s *sources) inquireOfAll(now time.Time) {
+	for _, each := range s.all {
+		s.inquire(each)
+	}
+	s.inquiredAt = now
 }
 
-// offer reports whether any peer found so far meets a need.
-func (s *sources) offer(need need) bool {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	_, _, able := s.choose(need)
-	return able > 0
+func (s *sources) inquireIfDue(now time.Time) {
+	if now.Sub(s.inquiredAt) < inquiryInterval {
+		return
+	}
+	for range min(peersPerInquiry, len(s.all)) {
+		s.inquire(s.all[s.nextInquiry])
+		s.nextInquiry = (s.nextInquiry + 1) % len(s.all)
+	}
+	s.inquiredAt = now
 }
 
-// fetch asks one peer after another until accept takes an answer. An answer
-// that it refuses is a lie.
-func (s *sources) fetch(ctx context.Context, need need, request message, accept func(body []byte) error) error {
-	for deadline := time.Now().Add(s.timing.patience); ; {
-		if !request.isNear(s.target()) {
-			s.yield(ctx)
+// free returns the sources that can be asked now. A shunned one is among them: it may
+// be all there is, and if it has failed at this work, it looks slow.
+func (s *sources) free(now time.Time) (free []*source) {
+	for _, each := range s.all {
+		if each.holdings.newest > 0 && !now.Before(each.restUntil) && s.config.Health.State(each.peer, now).Reachable() {
+			free = append(free, each)
 		}
-		peer, timeout, err := s.engage(ctx, need, deadline)
-		if err != nil {
-			return err
+	}
+	return free
+}
+
+// wakeAt returns when the next inquiry is due, or a rest ends.
+func (s *sources) wakeAt(now time.Time) time.Time {
+	at := s.inquiredAt.Add(inquiryInterval)
+	for _, each := range s.all {
+		if each.restUntil.After(now) {
+			at = earliest(at, each.restUntil)
 		}
-		began := time.Now()
-		body, err := s.exchange.ask(ctx, peer, request, timeout)
-		s.release(peer, time.Since(began), err)
-		if err != nil {
-			continue
-		}
-		if err = accept(body); err == nil {
-			return nil
-		}
-		s.ban(peer, err)
+	}
+	return at
+}
+
+// claim reports whether any source says that it has something.
+func (s *sources) claim(wanted func(holdings) bool) bool {
+	return slices.ContainsFunc(s.all, func(each *source) bool { return wanted(each.holdings) })
+}
+
+func holdsBlock(height uint64) func(holdings) bool {
+	return func(h holdings) bool {
+		return h.oldest <= height && height <= h.newest && (height < h.gap.First || height > h.gap.Last)
 	}
 }
 
-// engage waits for a peer that is free, and looks for more meanwhile.
-func (s *sources) engage(ctx context.Context, need need, deadline time.Time) (peer stake.Index, timeout time.Duration, err error) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	for err = ctx.Err(); err == nil; err = s.wait(ctx) {
-		if time.Now().After(deadline) {
-			return 0, 0, fmt.Errorf("%w: no peer delivered", ErrUnfinished)
-		}
-		peer, best, able := s.choose(need)
-		// When all are merely busy, a crowd that rushed on to others would only add handshakes to their load.
-		if idle := time.Since(s.probed); able == 0 && idle > s.timing.probe || (able < wantedSources || best == nil) && idle > 4*s.timing.probe {
-			s.probe()
-		}
-		if best != nil {
-			best.requests++
-			return peer, s.timing.answer << best.strikes, nil
-		}
-	}
-	return 0, 0, err
-}
-
-// choose returns the free peer likely to answer soonest, if any, and how many meet the need at all.
-func (s *sources) choose(need need) (peer stake.Index, best *source, able int) {
-	now := time.Now()
-	var soonest time.Duration
-	for candidate, source := range s.peers {
-		if !source.answered || source.lied || !need(source.standing) {
-			continue
-		}
-		if source.strikes == 0 {
-			able++
-		}
-		expected := source.latency * time.Duration(source.requests+1)
-		if s.Network.IsRelay(candidate) {
-			expected = (expected + presumedLatency) * relayHandicap
-		}
-		if source.requests < maxPerSource && !now.Before(source.restUntil) && (best == nil || expected < soonest) {
-			peer, best, soonest = candidate, source, expected
-		}
-	}
-	return peer, best, able
-}
-
-// release learns from how a request went.
-func (s *sources) release(peer stake.Index, took time.Duration, err error) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	defer s.announce()
-	source := s.peers[peer]
-	source.requests--
-	switch {
-	case err == nil:
-		source.latency, source.strikes = (source.latency+took)/2, 0
-	case errors.Is(err, errBusy):
-		source.restUntil = time.Now().Add(reserveTime + rand.N(reserveTime))
-	case errors.Is(err, errSilent), errors.Is(err, errUnavailable):
-		// It stays a last resort: the fault may be ours, or it may be all there is.
-		source.restUntil = time.Now().Add(s.timing.probe << source.strikes)
-		source.strikes = min(source.strikes+1, maxStrikes)
-		source.latency = 2 * relayHandicap * (s.timing.answer + presumedLatency)
-	}
-}
-
-func (s *sources) ban(peer stake.Index, lie error) {
-	s.Transport.Ban(peer, "catch-up: "+lie.Error())
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.peers[peer].lied = true
+func offersCheckpoint(least uint64) func(holdings) bool {
+	return func(h holdings) bool { return h.checkpoint >= least }
 }

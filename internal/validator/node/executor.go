@@ -10,14 +10,10 @@ import (
 	"time"
 
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
-	"github.com/tidewater-clearing/tidewater/internal/validator/catchup"
 	"github.com/tidewater-clearing/tidewater/internal/validator/consensus"
 	"github.com/tidewater-clearing/tidewater/internal/validator/mempool"
 	"github.com/tidewater-clearing/tidewater/internal/validator/replica"
 )
-
-// backlogInstructions take a core about 50 ms to execute.
-const backlogInstructions = 16_000
 
 // executor moves the ledger along behind the core.
 type executor struct {
@@ -30,6 +26,9 @@ type executor struct {
 	branchAt   time.Time
 	finals     []chain.FinalBlock
 	executions map[chain.Hash]execution
+	// replayed are the blocks that catching up has made final, and level is whether it has ended.
+	replayed []chain.FinalBlock
+	level    bool
 
 	// nonce is on its way into a block, to prove that time has moved on.
 	nonce *mempool.Nonce
@@ -101,9 +100,7 @@ func (e *executor) run(ctx context.Context) error {
 		if err := e.finalize(); err != nil {
 			return err
 		}
-		if err := e.catchUpIfBehind(ctx); err != nil {
-			return err
-		}
+		e.catchUpIfBehind()
 		e.announceNonce()
 		pause, err := e.executeNext()
 		if err != nil {
@@ -167,7 +164,7 @@ func (e *executor) executeNext() (time.Duration, error) {
 		}
 	}
 	began := time.Now()
-	results, err := e.execute(block, batches)
+	results, err := e.replica.Execute(block, batches)
 	if errors.Is(err, replica.ErrUnknownParent) {
 		return idle, nil // Catching up has left this branch behind.
 	} else if err != nil {
@@ -178,21 +175,6 @@ func (e *executor) executeNext() (time.Duration, error) {
 	signal(e.executed)
 	e.seekNonce(block, batches)
 	return 0, nil
-}
-
-// execute has a leaf give way while it works off a backlog. The relays have that
-// to execute too, and to check and answer besides, and desks wait for them.
-func (e *executor) execute(block *chain.Block, batches []*mempool.Batch) (results chain.Results, err error) {
-	work, count := func() { results, err = e.replica.Execute(block, batches) }, 0
-	for _, b := range batches {
-		count += len(b.Bodies)
-	}
-	if count < backlogInstructions || e.network.IsRelay(e.self) {
-		work()
-	} else {
-		inBackground(work)
-	}
-	return results, err
 }
 
 // nextBlock returns the first block of the branch that hasn't been executed, and when to start.
@@ -242,26 +224,36 @@ func (e *executor) mustCatchUp(status consensus.Status) bool {
 	return time.Since(e.laggingSince) >= e.network.Parameters.BlockInterval.Duration()
 }
 
-// catchUpIfBehind fetches the chain in bulk.
-func (e *executor) catchUpIfBehind(ctx context.Context) error {
+// fetched takes catching up's news. It never blocks.
+func (e *executor) fetched(finals []chain.FinalBlock, level bool) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	e.replayed, e.level = append(e.replayed, finals...), level
+	signal(e.wake)
+}
+
+// catchUpIfBehind has the chain fetched in bulk, and tells the core once that is done.
+func (e *executor) catchUpIfBehind() {
+	e.mutex.Lock()
+	replayed, level := e.replayed, e.level
+	e.replayed = nil
+	e.mutex.Unlock()
+	for _, final := range replayed {
+		e.applied(final)
+	}
+	if len(replayed) > 0 && level {
+		final := replayed[len(replayed)-1]
+		e.nonce = nil // Its block may have been among those fetched.
+		e.driver.post(func(core *consensus.Core, now time.Time) consensus.Effects { return core.CaughtUp(now, final) })
+	}
 	status := e.status.get()
-	if !e.mustCatchUp(status) {
-		return nil
-	}
-	e.log.Info("catching up", "final", e.replica.Final().Height, "sealed", status.Sealed)
-	var err error
-	inBackground(func() { err = e.catchUp.Run(ctx) })
-	if errors.Is(err, catchup.ErrUnfinished) {
-		e.log.Warn("still behind", "error", err)
-	} else if err != nil {
-		return err
-	}
-	final := e.replica.Final()
-	e.log.Info("fetched the chain", "final", final.Height)
-	e.remember(final.Block, e.replica.Results())
-	e.laggingSince, e.nonce = time.Time{}, nil // Its block may have been among those fetched.
-	e.driver.post(func(core *consensus.Core, now time.Time) consensus.Effects { return core.CaughtUp(now, final) })
-	return nil
+	must := e.mustCatchUp(status)
+	e.catchUp.post(func(now time.Time) {
+		if must || e.catchUp.service.Active() {
+			e.catchUp.service.Reach(now, max(status.Sealed, 1)-1)
+		}
+		e.replica.StartUpkeep(&e.catchUp.lanes)
+	})
 }
 
 func (e *executor) announceNonce() {

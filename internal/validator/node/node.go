@@ -8,11 +8,13 @@ package node
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"io"
 	"log/slog"
 	"net"
+	"os"
 	"slices"
 	"time"
 
@@ -23,7 +25,6 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
 	"github.com/tidewater-clearing/tidewater/internal/validator/api"
-	"github.com/tidewater-clearing/tidewater/internal/validator/catchup"
 	"github.com/tidewater-clearing/tidewater/internal/validator/config"
 	"github.com/tidewater-clearing/tidewater/internal/validator/console"
 	"github.com/tidewater-clearing/tidewater/internal/validator/mempool"
@@ -62,7 +63,7 @@ type node struct {
 	replica   *replica.Replica
 	transport *peer.Transport
 	pool      *mempool.Pool
-	catchUp   *catchup.Service
+	catchUp   *catchUpLoop
 	api       *api.Server
 	console   *console.Console
 	evidence  *evidence
@@ -88,7 +89,7 @@ func Run(ctx context.Context, options Options) error {
 		"final", n.replica.Final().Height, "api", n.apiListener.Addr().String())
 	group, running := errgroup.WithContext(ctx)
 	for _, part := range []func(context.Context) error{
-		n.transport.Run, n.pool.Run, n.repair, n.driver.run, n.executor.run, n.serveAPI, n.serveAdmin, n.watchDisk, n.paceCollector,
+		n.transport.Run, n.pool.Run, n.catchUp.run, n.driver.run, n.executor.run, n.serveAPI, n.serveAdmin, n.watchDisk, n.paceCollector,
 	} {
 		group.Go(func() error { return part(running) })
 	}
@@ -131,20 +132,34 @@ func (n *node) identify() error {
 
 func (n *node) openData() (err error) {
 	options := store.Options{Archive: n.Home.History.Archive, KeepHeights: n.Home.History.KeepBlocks}
+	rand.Read(options.Seed[:])
 	if n.store, err = store.Open(n.FS, n.Home.Paths.Data, options); err != nil {
 		return err
 	}
 	n.closers = append(n.closers, n.store.Close)
-	inBackground(func() { n.replica, err = replica.Open(n.store, n.network, n.Home.Paths.Opening) })
-	if err != nil {
+	if n.replica, err = n.openReplica(); err != nil {
 		return err
 	}
-	n.closers = append(n.closers, func() error { n.replica.Close(); return nil })
 	if n.evidence, err = openEvidence(n.FS, n.Home.Paths.Data); err != nil {
 		return err
 	}
 	n.closers = append(n.closers, n.evidence.log.Close)
 	return nil
+}
+
+func (n *node) openReplica() (*replica.Replica, error) {
+	opening, err := os.Open(n.Home.Paths.Opening)
+	if err != nil {
+		return nil, err
+	}
+	defer opening.Close()
+	info, err := opening.Stat()
+	if err != nil {
+		return nil, err
+	}
+	config := replica.Config{Store: n.store, Network: n.network, Opening: io.NewSectionReader(opening, 0, info.Size())}
+	rand.Read(config.Seed[:])
+	return replica.Open(config)
 }
 
 func (n *node) listen() (err error) {
@@ -207,10 +222,7 @@ func (n *node) assemble() (err error) {
 		return err
 	}
 	n.executor = newExecutor(n)
-	n.catchUp = catchup.New(catchup.Config{
-		Network: n.network, Self: n.self, Transport: n.transport, Store: n.store, Replica: n.replica,
-		Archive: n.Home.History.Archive, Applied: n.executor.applied, Voting: n.isDeciding, Logger: n.log,
-	})
+	n.catchUp = newCatchUpLoop(n)
 	wiring := n.wire()
 	n.api = api.New(api.Backend{
 		Network: n.network, Self: n.self, Ledger: n.replica, Pool: wiring.Door, Status: n.describe, Evidence: n.evidence.all,
@@ -220,11 +232,6 @@ func (n *node) assemble() (err error) {
 	n.metrics = newMetrics(n)
 	n.driver, err = newDriver(n, wiring)
 	return err
-}
-
-func (n *node) repair(ctx context.Context) error {
-	n.catchUp.Repair(ctx)
-	return nil
 }
 
 func (n *node) watchDisk(ctx context.Context) error {

@@ -113,12 +113,3 @@ func (n *node) whyCatchingUp(core consensus.Status, final uint64) string {
 	}
 	return "making sure that its copy of the chain is the newest"
 }
-
-// isDeciding reports whether the network is in the busy part of a height: from
-// the last batches before it opens until it is sealed. A height that is merely
-// late counts, since bulk traffic may be why. A chain that has stopped doesn't.
-func (n *node) isDeciding() bool {
-	core, interval := n.status.get(), n.network.Parameters.BlockInterval.Duration()
-	untilOpening := core.Opening.Sub(n.Now())
-	return n.status.movedWithin(5*interval) && (untilOpening < interval/6 || core.Sealed < core.Ratified && untilOpening > interval/2)
-}

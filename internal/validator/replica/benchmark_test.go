@@ -125,7 +125,7 @@ func cacheSpoiler(b *testing.B) func() {
 
 func (w *world) onDisk(directory string) *validator {
 	saved := must.Get(store.Open(disk.OS{}, directory, store.Options{}))
-	return &validator{Replica: must.Get(Open(saved, w.Network.Network, w.opening)), world: w}
+	return &validator{Replica: must.Get(w.open(saved)), world: w}
 }
 
 // BenchmarkBlocks measures the CPU time of all that a replica does for a block:
@@ -176,7 +176,7 @@ func (m *market) run(b *testing.B, v *validator, paid instruction.Kind, backlog 
 		final := v.world.proof(l)
 		timed(&finalizing, func() { must.Do(v.Finalize(final)) })
 		if l.Height%uint64(v.network.Parameters.CheckpointInterval) == 0 {
-			timed(&saving, v.awaitCheckpoints)
+			timed(&saving, v.saveCheckpoints)
 		}
 	}
 	transfers := float64(b.N * blockTransfers)
@@ -209,7 +209,7 @@ func BenchmarkOpen(b *testing.B) {
 	for range 2*w.Parameters.CheckpointInterval - 1 {
 		v.settle(m.block()...)
 	}
-	v.awaitCheckpoints()
+	v.saveCheckpoints()
 	v.stop()
 	b.Run("checkpoint and 63 blocks", open)
 }

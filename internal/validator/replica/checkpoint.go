@@ -10,6 +10,7 @@ import (
 
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/wire"
+	"github.com/tidewater-clearing/tidewater/internal/validator/job"
 	"github.com/tidewater-clearing/tidewater/internal/validator/ledger"
 	"github.com/tidewater-clearing/tidewater/internal/validator/store"
 )
@@ -18,147 +19,145 @@ import (
 // snapshot, and is the same on every validator. Its file puts a section with the
 // final block in front, which is not: the proof may have other signers.
 
-// leastPacedSize keeps a small checkpoint from being spread over as long as a large one.
-const leastPacedSize = 8 << 20
+// A checkpoint is taken as its block is executed, which costs nothing: the ledger
+// only keeps the way back to it. It is hashed and saved later, in one pass.
+//
+// Its root falls due half an interval on. If it has not been saved by then, there
+// are two cases. A block that is already final comes with the root that a quorum
+// vouched for, so a replay need not hash the whole ledger at every interval. For any
+// other block, execution stops to hash it: waiting for finality would let a run of
+// unsealed heights stop the chain for good.
+type checkpoint struct {
+	height     uint64
+	commitment commitment
+	// final is set before the checkpoint falls due to be saved.
+	final chain.FinalBlock
 
-var errAbandoned = errors.New("the checkpoint was abandoned")
+	mutex    sync.Mutex
+	snapshot *ledger.Snapshot // nil once it is saved or given up
+	root     *chain.Hash      // nil until it is known
+}
+
+// maxUnsavedIntervals bounds what is replayed after a crash in a long spell of
+// catching up. A shorter spell saves no checkpoint, so as to end sooner.
+const maxUnsavedIntervals = 16
+
+func (r *Replica) checkpointInterval() uint64 { return uint64(r.network.Parameters.CheckpointInterval) }
 
 // followCheckpoints does what falls due at the height of the block just applied.
 func (r *Replica) followCheckpoints(e *execution) error {
-	interval, c := uint64(r.network.Parameters.CheckpointInterval), &e.commitment
+	interval, c := r.checkpointInterval(), &e.commitment
 	switch age := e.block.Height % interval; {
 	case age == 0:
 		c.refs.closePiece()
-		c.next = r.startJob(e.block.Height, *c)
-	case c.next == nil:
-	case age == interval/4:
-		c.next.hurry()
-	case age == interval/2:
-		<-c.next.hashed
-		if c.next.err != nil {
-			return fmt.Errorf("checkpoint %d: %w", c.next.height, c.next.err)
+		c.next = &checkpoint{height: e.block.Height, commitment: *c, snapshot: r.ledger.Snapshot()}
+	case age == interval/2 && c.next != nil:
+		root, err := c.next.findRoot(e.summary)
+		if err != nil {
+			return fmt.Errorf("checkpoint %d: %w", c.next.height, err)
 		}
-		c.vouched, c.expectedSize, c.next = checkpointName{c.next.height, c.next.root}, c.next.size, nil
+		c.vouched, c.next = checkpointName{c.next.height, root}, nil
 	}
 	return nil
 }
 
-// A job hashes and saves one checkpoint in the background. Normally it does both
-// in one slow pass once its block is final. But the root falls due whether or
-// not the block is final by then, so a job that is hurried first hashes at once
-// and saves later.
-type job struct {
-	height uint64
-	final  chan chain.FinalBlock
-	hurry  func()
-
-	hashed chan struct{} // closed once the next three are set
-	root   chain.Hash
-	size   int64
-	err    error
-
-	hurried, abandoned, stopped chan struct{}
-	closing                     <-chan struct{}
-	announce                    sync.Once
-	commitment                  commitment
-	snapshot                    *ledger.Snapshot
-	pausePerByte                float64
-}
-
-func newJob(height uint64) *job {
-	j := &job{height: height, final: make(chan chain.FinalBlock, 1), hashed: make(chan struct{}),
-		hurried: make(chan struct{}), abandoned: make(chan struct{}), stopped: make(chan struct{})}
-	j.hurry = sync.OnceFunc(func() { close(j.hurried) })
-	return j
-}
-
-// finishedJob stands for a checkpoint that was loaded instead of taken.
-func finishedJob(height uint64, root chain.Hash, size int64) *job {
-	j := newJob(height)
-	j.finish(root, size, nil)
-	return j
-}
-
-func (r *Replica) startJob(height uint64, c commitment) *job {
-	j, parameters := newJob(height), r.network.Parameters
-	j.commitment, j.snapshot, j.closing = c, r.ledger.Snapshot(), r.closing
-	// Validators that share a core or a disk all take it at the same height.
-	spread := time.Duration(parameters.CheckpointInterval) * parameters.BlockInterval.Duration() / 8
-	j.pausePerByte = float64(spread) / float64(max(c.expectedSize, leastPacedSize))
-	r.jobs.Go(func() {
-		// An error in saving has failed the store, which stops the node.
-		j.finish(chain.Hash{}, 0, j.run(r.store))
-		j.snapshot.Release()
-		j.snapshot = nil
-		close(j.stopped)
-	})
-	return j
-}
-
-func (r *Replica) stopJobs() {
-	close(r.closing)
-	r.jobs.Wait()
-	r.closing = make(chan struct{})
-}
-
-// abandon ends a job whose block is being undone.
-func (j *job) abandon() {
-	close(j.abandoned)
-	<-j.stopped
-}
-
-func (j *job) finish(root chain.Hash, size int64, err error) {
-	j.announce.Do(func() {
-		j.root, j.size, j.err = root, size, err
-		close(j.hashed)
-	})
-}
-
-func (j *job) run(into *store.Store) error {
-	for hurried := j.hurried; ; {
-		select {
-		case final := <-j.final:
-			return writeCheckpoint(into, checkpointHeader{final: final}, j.writeState)
-		case <-hurried:
-			if hurried = nil; len(j.final) == 0 {
-				if err := j.writeState(io.Discard); err != nil {
-					return err
-				}
-			}
-		case <-j.abandoned:
-			return errAbandoned
-		case <-j.closing:
-			return errAbandoned
+// scheduleCheckpoint is told of each final block, and whether it was replayed.
+func (r *Replica) scheduleCheckpoint(e *execution, final chain.FinalBlock, replayed bool) {
+	if taken := e.commitment.takenAt(final.Height); taken != nil {
+		r.giveUpUnsaved()
+		taken.final, r.unsaved = final, taken
+	}
+	switch c := r.unsaved; {
+	case c == nil:
+	case replayed && c.height < r.scheduled+maxUnsavedIntervals*r.checkpointInterval():
+	case !replayed && final.Height < c.height+r.saveDelay:
+	default:
+		r.unsaved, r.scheduled = nil, c.height
+		if overtaken := r.due.Swap(c); overtaken != nil {
+			overtaken.release()
 		}
 	}
 }
 
-func (j *job) writeState(out io.Writer) error {
+func (r *Replica) giveUpUnsaved() {
+	if r.unsaved != nil {
+		r.unsaved.release()
+		r.unsaved = nil
+	}
+}
+
+// StartUpkeep starts a job that saves a checkpoint or compacts the ref index, if either is
+// due, and goes on until neither is. Call it on the loop after each change to the replica.
+func (r *Replica) StartUpkeep(jobs job.Runner) {
+	if r.upkeeping {
+		return
+	}
+	upkeep := job.Job{Lane: job.Upkeep, Cost: compactionCost, Work: r.store.Refs().Compact}
+	if due := r.due.Swap(nil); due != nil {
+		upkeep.Cost, upkeep.Work = checkpointCost, func() error { return due.save(r.store) }
+	} else if !r.store.Refs().CompactionDue() {
+		return
+	}
+	upkeep.Done = func(time.Time) {
+		r.upkeeping = false
+		r.StartUpkeep(jobs)
+	}
+	r.upkeeping = true
+	jobs.Start(upkeep)
+}
+
+// What upkeep costs with three million positions.
+const checkpointCost, compactionCost = 250 * time.Millisecond, 4 * time.Millisecond
+
+// findRoot takes the root from the summary of a final block, if there is one.
+func (c *checkpoint) findRoot(final *Summary) (chain.Hash, error) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.root == nil && final != nil {
+		c.root = &final.vouched.root
+	} else if c.root == nil {
+		if err := c.writeState(io.Discard); err != nil {
+			return chain.Hash{}, err
+		}
+	}
+	return *c.root, nil
+}
+
+func (c *checkpoint) save(into *store.Store) error {
+	defer c.release()
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return writeCheckpoint(into, checkpointHeader{final: c.final}, c.writeState)
+}
+
+func (c *checkpoint) release() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.snapshot != nil {
+		c.snapshot.Release()
+		c.snapshot = nil
+	}
+}
+
+// writeState also works out the root. The mutex is held.
+func (c *checkpoint) writeState(out io.Writer) error {
+	if c.snapshot == nil {
+		return errors.New("saving it has failed")
+	}
 	hasher := newPieceHasher()
-	out = io.MultiWriter(out, hasher, pacer{j})
-	if err := writeSection(out, j.commitment.append(nil)); err != nil {
+	out = io.MultiWriter(out, hasher)
+	if err := writeSection(out, c.commitment.append(nil)); err != nil {
 		return err
 	}
-	if err := j.snapshot.Write(out); err != nil {
+	if err := c.snapshot.Write(out); err != nil {
 		return err
 	}
-	j.finish(checkpointRoot(hasher.pieces(), j.commitment.refs.listing()), hasher.size, nil)
+	root := checkpointRoot(hasher.pieces(), c.commitment.refs.listing())
+	if c.root != nil && *c.root != root {
+		return fmt.Errorf("%w: checkpoint %d has the root %v here, but %v is final", ErrDiverged, c.height, root, *c.root)
+	}
+	c.root = &root
 	return nil
-}
-
-// pacer pauses for each write until its job is hurried.
-type pacer struct{ *job }
-
-func (p pacer) Write(data []byte) (int, error) {
-	select {
-	case <-time.After(time.Duration(p.pausePerByte * float64(len(data)))):
-	case <-p.hurried:
-	case <-p.abandoned:
-		return 0, errAbandoned
-	case <-p.closing:
-		return 0, errAbandoned
-	}
-	return len(data), nil
 }
 
 // checkpointHeader is the first section of a checkpoint's file.

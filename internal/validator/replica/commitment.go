@@ -29,15 +29,18 @@ const (
 	maxListedRefPieces = 64
 )
 
-// commitment is what Results.State is made from, as of one block.
-type commitment struct {
+// A Summary is the two parts of a block's Results.State.
+type Summary struct {
 	running chain.Hash
 	vouched checkpointName
-	refs    refLog
+}
+
+// commitment is a summary, and what it takes to make those of later blocks.
+type commitment struct {
+	Summary
+	refs refLog
 	// next is the checkpoint that has been taken but is not yet vouched for.
-	next *job
-	// expectedSize is that of the last checkpoint. It only sets the pace of the next.
-	expectedSize int64
+	next *checkpoint
 }
 
 // checkpointName is zero for no checkpoint.
@@ -52,17 +55,26 @@ func (c *commitment) extend(seed saltSeed, outcomes, positions chain.Hash, refs 
 	c.refs.extend(refs)
 }
 
-func (c *commitment) state() chain.Hash {
-	return sha256.Sum256(c.appendSummary([]byte("tidewater/state")))
+func (s Summary) state() chain.Hash { return sha256.Sum256(s.Append([]byte("tidewater/state"))) }
+
+// Describes reports whether this is a final block's summary.
+func (s Summary) Describes(final chain.FinalBlock) bool {
+	return s.state() == final.Finality.Results().State
 }
 
-func (c *commitment) appendSummary(out []byte) []byte {
-	out = binary.BigEndian.AppendUint64(append(out, c.running[:]...), c.vouched.height)
-	return append(out, c.vouched.root[:]...)
+// Append appends the summary's encoding.
+func (s Summary) Append(out []byte) []byte {
+	out = binary.BigEndian.AppendUint64(append(out, s.running[:]...), s.vouched.height)
+	return append(out, s.vouched.root[:]...)
 }
 
-// jobAt returns the job that began at that height, if there is one.
-func (c *commitment) jobAt(height uint64) *job {
+// ReadSummary reads what Summary.Append wrote.
+func ReadSummary(r *wire.Reader) Summary {
+	return Summary{chain.ReadHash(r), checkpointName{r.Uint64(), chain.ReadHash(r)}}
+}
+
+// takenAt returns the checkpoint that was taken at that height, if one was.
+func (c *commitment) takenAt(height uint64) *checkpoint {
 	if c.next != nil && c.next.height == height {
 		return c.next
 	}
@@ -71,7 +83,7 @@ func (c *commitment) jobAt(height uint64) *job {
 
 // append encodes a commitment at a checkpoint's height, when no piece is open.
 func (c *commitment) append(out []byte) []byte {
-	out = binary.AppendUvarint(c.appendSummary(out), uint64(len(c.refs.pieces)))
+	out = binary.AppendUvarint(c.Summary.Append(out), uint64(len(c.refs.pieces)))
 	for _, piece := range c.refs.pieces {
 		out = append(binary.AppendUvarint(out, piece.end), piece.hash[:]...)
 	}
@@ -79,7 +91,7 @@ func (c *commitment) append(out []byte) []byte {
 }
 
 func readCommitment(r *wire.Reader) (c commitment) {
-	c.running, c.vouched = chain.ReadHash(r), checkpointName{r.Uint64(), chain.ReadHash(r)}
+	c.Summary = ReadSummary(r)
 	for count := r.Count(maxPieces); count > 0 && r.Err() == nil; count-- {
 		c.refs.pieces = append(c.refs.pieces, refPiece{r.Uvarint(), chain.ReadHash(r)})
 	}
@@ -132,15 +144,16 @@ func (l *refLog) closePiece() {
 	}
 }
 
-// refListing is what a manifest says of the ref log: the hashes of its newest
-// pieces. The others are found at the start of the checkpoint's state.
+// refListing is what a manifest says of the ref log: its length, and the hashes of its
+// newest pieces. The others are found at the start of the checkpoint's state.
 type refListing struct {
+	entries  uint64
 	unlisted int
 	newest   []chain.Hash
 }
 
 func (l *refLog) listing() refListing {
-	listing := refListing{unlisted: max(len(l.pieces)-maxListedRefPieces, 0)}
+	listing := refListing{entries: l.start(len(l.pieces)), unlisted: max(len(l.pieces)-maxListedRefPieces, 0)}
 	for _, piece := range l.pieces[listing.unlisted:] {
 		listing.newest = append(listing.newest, piece.hash)
 	}
@@ -148,11 +161,12 @@ func (l *refLog) listing() refListing {
 }
 
 func (l refListing) append(out []byte) []byte {
+	out = binary.BigEndian.AppendUint64(out, l.entries)
 	return chain.AppendHashes(binary.BigEndian.AppendUint64(out, uint64(l.unlisted)), l.newest)
 }
 
 func readRefListing(r *wire.Reader) refListing {
-	return refListing{int(r.Uint64()), chain.ReadHashes(r, maxListedRefPieces)}
+	return refListing{r.Uint64(), int(r.Uint64()), chain.ReadHashes(r, maxListedRefPieces)}
 }
 
 func appendEntries(out []byte, entries []refindex.Entry) []byte {

@@ -19,7 +19,7 @@ func TestDamageAnywhereCostsOnlyHeight(t *testing.T) {
 		for tenth := range int64(10) {
 			v := w.validator()
 			v.follow(links)
-			v.awaitCheckpoints()
+			v.saveCheckpoints()
 			v.stop()
 			names := must.Get(v.disk.List(shelf))
 			path := filepath.Join(shelf, names[len(names)-1])

@@ -22,6 +22,8 @@ type Manifest struct {
 	// Pieces is the SHA-256 of each piece of the state, then of the ref log.
 	// Those of a long log's older pieces are zero until Complete.
 	Pieces []chain.Hash
+	// Refs is the length of the ref log.
+	Refs uint64
 
 	final                 chain.FinalBlock
 	statePieces, unlisted int
@@ -36,7 +38,7 @@ func CheckManifest(network *chain.Network, data []byte) (*Manifest, error) {
 	if err := r.Finish(); err != nil {
 		return nil, fmt.Errorf("manifest: %w", err)
 	}
-	claimed := commitment{running: running, vouched: checkpointName{final.Height, checkpointRoot(statePieces, refs)}}
+	claimed := Summary{running, checkpointName{final.Height, checkpointRoot(statePieces, refs)}}
 	if claimed.state() != witness.Results().State {
 		return nil, errors.New("manifest: its block does not vouch for these pieces")
 	}
@@ -44,8 +46,14 @@ func CheckManifest(network *chain.Network, data []byte) (*Manifest, error) {
 		return nil, fmt.Errorf("manifest: %w", err)
 	}
 	pieces := slices.Concat(statePieces, make([]chain.Hash, refs.unlisted), refs.newest)
-	return &Manifest{final.Height, pieces, final, len(statePieces), refs.unlisted}, nil
+	return &Manifest{final.Height, pieces, refs.entries, final, len(statePieces), refs.unlisted}, nil
 }
+
+// Final returns the checkpoint's block.
+func (m *Manifest) Final() chain.FinalBlock { return m.final }
+
+// StatePieces returns how many of the pieces are of the state.
+func (m *Manifest) StatePieces() int { return m.statePieces }
 
 // Complete fills in the hashes that the manifest left out, if any, from the first
 // pieces of the state.
@@ -86,6 +94,14 @@ func (r *Replica) Offer() ([]byte, bool) {
 	}
 	out := append(view.final.Finality.Append(o.final.Append(nil)), view.commitment.running[:]...)
 	return o.refs.listing().append(chain.AppendHashes(out, o.statePieces)), true
+}
+
+// Offered returns the height of the checkpoint that Offer would describe, or 0.
+func (r *Replica) Offered() uint64 {
+	if height := r.view.Load().commitment.vouched.height; slices.Contains(r.store.Checkpoints(), height) {
+		return height
+	}
+	return 0
 }
 
 func (r *Replica) offerOf(height uint64) (*offer, error) {
@@ -169,7 +185,7 @@ func (r *Replica) Lacks(m *Manifest) (indexes []int) {
 	return indexes
 }
 
-// Import jumps to a checkpoint above the final height, giving up the blocks
+// Import jumps to a checkpoint above the final height, skipping the blocks
 // before it. The manifest must be complete. It may ask for a piece more than
 // once. If a piece is wrong or can't be had, the replica stays as it was.
 func (r *Replica) Import(m *Manifest, piece func(index int) ([]byte, error)) error {
@@ -194,7 +210,7 @@ func (r *Replica) Import(m *Manifest, piece func(index int) ([]byte, error)) err
 	if err != nil {
 		return errors.Join(err, r.fail(r.store.Refs().Rewind(refCount)))
 	}
-	r.stopJobs()
+	r.giveUpUnsaved()
 	return r.fail(r.adopt(start))
 }
 
@@ -221,9 +237,6 @@ func (r *Replica) importRefs(source pieceSource, log *refLog) error {
 }
 
 func (r *Replica) saveImported(source pieceSource) error {
-	if running := r.applied[0].commitment.next; running != nil {
-		running.hurry() // the store writes one checkpoint at a time
-	}
 	return writeCheckpoint(r.store, checkpointHeader{source.final, true}, func(out io.Writer) error {
 		_, err := io.Copy(out, &stateReader{source: source})
 		return err

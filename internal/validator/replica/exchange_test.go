@@ -16,7 +16,7 @@ import (
 )
 
 func (v *validator) manifest() (*Manifest, []byte) {
-	v.awaitCheckpoints()
+	v.saveCheckpoints()
 	data, offered := v.Offer()
 	if !offered {
 		v.world.Fatalf("no checkpoint is offered at height %d", v.Final().Height)

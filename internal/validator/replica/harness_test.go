@@ -3,16 +3,17 @@ package replica
 import (
 	"bytes"
 	"errors"
-	"os"
-	"path/filepath"
+	"io"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/must"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain/chaintest"
+	"github.com/tidewater-clearing/tidewater/internal/validator/job"
 	"github.com/tidewater-clearing/tidewater/internal/validator/ledger"
 	"github.com/tidewater-clearing/tidewater/internal/validator/ledger/ledgertest"
 	"github.com/tidewater-clearing/tidewater/internal/validator/mempool"
@@ -26,15 +27,14 @@ const testInterval = 8
 type world struct {
 	testing.TB
 	*chaintest.Network
-	opening string
+	opening *io.SectionReader
 	source  *ledgertest.Source
 }
 
 func foundWorld(t testing.TB, holdings []ledger.Holding, adjust func(*genesis.File)) *world {
 	var opening bytes.Buffer
 	hash := must.Get(ledger.WriteOpening(&opening, holdings))
-	w := &world{TB: t, opening: filepath.Join(t.TempDir(), "opening"), source: ledgertest.NewSource(1)}
-	must.Do(os.WriteFile(w.opening, opening.Bytes(), 0o600))
+	w := &world{TB: t, opening: io.NewSectionReader(bytes.NewReader(opening.Bytes()), 0, int64(opening.Len())), source: ledgertest.NewSource(1)}
 	w.Network = chaintest.New(t, []uint64{1}, adjust, func(file *genesis.File) { file.Opening = hash })
 	return w
 }
@@ -47,6 +47,10 @@ func newWorld(t testing.TB, holdings ...ledger.Holding) *world {
 		ledgertest.Found(file)
 		file.Parameters.CheckpointInterval = testInterval
 	})
+}
+
+func (w *world) open(files *store.Store) (*Replica, error) {
+	return Open(Config{Store: files, Network: w.Network.Network, Opening: w.opening, Seed: [32]byte{byte(w.source.Uint32())}})
 }
 
 // validator is a replica on a disk that can lose power.
@@ -73,7 +77,7 @@ func (v *validator) tryToStart() error {
 	if err != nil {
 		return err
 	}
-	opened, err := Open(files, v.world.Network.Network, v.world.opening)
+	opened, err := v.world.open(files)
 	if err != nil {
 		return errors.Join(err, files.Close())
 	}
@@ -81,10 +85,7 @@ func (v *validator) tryToStart() error {
 	return nil
 }
 
-func (v *validator) stop() {
-	v.Close()
-	v.store.Close()
-}
+func (v *validator) stop() { v.store.Close() }
 
 func (v *validator) losePower() {
 	v.disk.CutPower()
@@ -92,12 +93,30 @@ func (v *validator) losePower() {
 	v.start()
 }
 
-// awaitCheckpoints waits until those of all final blocks are saved.
-func (v *validator) awaitCheckpoints() {
-	if job := v.view.Load().commitment.next; job != nil {
-		job.hurry()
+// upkeep runs the jobs that are due.
+func (v *validator) upkeep() error {
+	var jobs job.Manual
+	v.StartUpkeep(&jobs)
+	return jobs.Drain(time.Time{})
+}
+
+// saveCheckpoints saves that of any final block, whether or not it is due.
+func (v *validator) saveCheckpoints() {
+	must.Do(v.upkeep())
+	v.due.Store(v.unsaved)
+	v.unsaved = nil
+	must.Do(v.upkeep())
+}
+
+// apply does with a block what consensus would.
+func (v *validator) apply(l link) error {
+	if _, err := v.Execute(l.Block, l.batches); err != nil {
+		return err
 	}
-	v.jobs.Wait()
+	if err := v.Finalize(v.world.proof(l)); err != nil {
+		return err
+	}
+	return v.upkeep()
 }
 
 // link is a block with its batches, and its results once they are known.
@@ -145,7 +164,7 @@ func (w *world) proof(l link) chain.FinalBlock {
 // settle executes and finalizes a child of the final block.
 func (v *validator) settle(instructions ...[]byte) link {
 	child := v.grow(v.tip(), instructions)
-	must.Do(v.Finalize(v.world.proof(child)))
+	must.Do(errors.Join(v.Finalize(v.world.proof(child)), v.upkeep()))
 	return child
 }
 
@@ -163,7 +182,7 @@ func (v *validator) lead(count int) (links []link) {
 func (v *validator) follow(links []link) {
 	for _, l := range links {
 		if l.Height > v.Final().Height {
-			must.Do(v.Apply(v.world.proof(l), dataOf(l.batches)))
+			must.Do(v.apply(l))
 		}
 	}
 }

@@ -1,10 +1,11 @@
 package replica
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
-	"os"
+	"math/rand/v2"
 	"slices"
 
 	"github.com/tidewater-clearing/tidewater/instruction"
@@ -25,23 +26,34 @@ type base struct {
 
 func (b *base) refCount() uint64 { return b.commitment.refs.start(len(b.commitment.refs.pieces)) }
 
+// Config is what a replica is made from.
+type Config struct {
+	Store   *store.Store
+	Network *chain.Network
+	// Opening is the opening positions. Only Open reads it.
+	Opening *io.SectionReader
+	Seed    [32]byte
+	// Limits, if not zero, replace the ledger's, which no test could reach.
+	Limits ledger.Limits
+}
+
 // Open starts from the newest sound checkpoint, or else from the opening
 // positions, and replays the final blocks after it as far as they can be read.
 // So after damage it may come up lower than it stopped, and the node must catch
 // up before it answers. If sound data can't be used, Open fails and deletes nothing.
-func Open(from *store.Store, network *chain.Network, openingPath string) (*Replica, error) {
-	r := &Replica{store: from, network: network, closing: make(chan struct{})}
+func Open(config Config) (*Replica, error) {
+	r := &Replica{store: config.Store, network: config.Network, limits: config.Limits}
+	r.saveDelay = rand.New(rand.NewChaCha8(config.Seed)).Uint64N(r.checkpointInterval() / 4)
 	r.offers.byHeight = map[uint64]*offer{}
-	r.verifier = instruction.NewVerifier(network.ID, r.Key)
-	if err := r.open(openingPath); err != nil {
-		r.Close()
+	r.verifier = instruction.NewVerifier(r.network.ID, r.Key)
+	if err := r.open(config.Opening); err != nil {
 		return nil, fmt.Errorf("opening the ledger: %w", err)
 	}
 	return r, nil
 }
 
-func (r *Replica) open(openingPath string) error {
-	start, err := r.newestBase(openingPath)
+func (r *Replica) open(opening *io.SectionReader) error {
+	start, err := r.newestBase(opening)
 	if err != nil {
 		return err
 	}
@@ -52,18 +64,30 @@ func (r *Replica) open(openingPath string) error {
 		return err
 	}
 	for height := start.final.Height + 1; height <= r.store.Height(); height++ {
-		final, batches, err := r.readBlock(height)
+		block, err := r.readPastBlock(height)
 		if errors.Is(err, store.ErrCorrupt) || errors.Is(err, store.ErrPruned) {
 			return nil
 		}
 		if err == nil {
-			err = r.executeFinal(final, batches, false)
+			err = r.replay([]PastBlock{block}, stored)
 		}
 		if err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+func (r *Replica) readPastBlock(height uint64) (PastBlock, error) {
+	block, err := r.Listing(height)
+	if err != nil {
+		return block, err
+	}
+	encoded, err := r.store.Batches(height)
+	if err == nil {
+		block.Contents, err = decodeBatches(encoded)
+	}
+	return block, err
 }
 
 func (r *Replica) readBlock(height uint64) (chain.FinalBlock, [][]byte, error) {
@@ -75,7 +99,7 @@ func (r *Replica) readBlock(height uint64) (chain.FinalBlock, [][]byte, error) {
 	return final, batches, err
 }
 
-func (r *Replica) newestBase(openingPath string) (*base, error) {
+func (r *Replica) newestBase(opening *io.SectionReader) (*base, error) {
 	for _, height := range slices.Backward(r.store.Checkpoints()) {
 		start, err := r.loadCheckpoint(height)
 		switch {
@@ -90,25 +114,16 @@ func (r *Replica) newestBase(openingPath string) (*base, error) {
 		}
 		// One that needs more of the ref log than is left stays, for when that has been rebuilt.
 	}
-	return r.loadOpening(openingPath)
+	return r.loadOpening(opening)
 }
 
-func (r *Replica) loadOpening(path string) (*base, error) {
-	file, err := os.Open(path)
+func (r *Replica) loadOpening(opening *io.SectionReader) (*base, error) {
+	opened, err := ledger.Open(r.network.Genesis, io.NewSectionReader(opening, 0, opening.Size()), opening.Size())
 	if err != nil {
 		return nil, err
 	}
-	defer file.Close()
-	info, err := file.Stat()
-	if err != nil {
-		return nil, err
-	}
-	opened, err := ledger.Open(r.network.Genesis, file, info.Size())
-	if err != nil {
-		return nil, fmt.Errorf("%s: %w", path, err)
-	}
-	opening := r.network.Genesis.Opening
-	return &base{r.network.Origin, chain.Results{State: opening}, opened, commitment{running: opening, expectedSize: info.Size()}, false}, nil
+	hash := r.network.Genesis.Opening
+	return &base{r.network.Origin, chain.Results{State: hash}, opened, commitment{Summary: Summary{running: hash}}, false}, nil
 }
 
 func (r *Replica) loadCheckpoint(height uint64) (*base, error) {
@@ -143,12 +158,12 @@ func (r *Replica) readState(final chain.FinalBlock, state io.Reader, size int64)
 	if err != nil {
 		return nil, err
 	}
-	c.next = finishedJob(final.Height, checkpointRoot(hasher.pieces(), c.refs.listing()), hasher.size)
+	c.next = &checkpoint{height: final.Height, root: new(checkpointRoot(hasher.pieces(), c.refs.listing()))}
 	return &base{final, final.Finality.Results(), restored, c, false}, nil
 }
 
 // levelStore moves the store up to a base that is ahead of it. An import means to
-// give up the blocks before it, even if a crash came in between. But a checkpoint
+// skip the blocks before it, even if a crash came in between. But a checkpoint
 // of our own shows that we had those blocks, and have lost only some of them.
 func (r *Replica) levelStore(start *base) error {
 	switch height := start.final.Height; {
@@ -166,6 +181,7 @@ func (r *Replica) adopt(start *base) error {
 	if err := r.levelStore(start); err != nil {
 		return err
 	}
+	start.ledger.Limits, r.scheduled = cmp.Or(r.limits, start.ledger.Limits), start.final.Height
 	e := &execution{block: start.final.Block, hash: start.final.Hash(), results: start.results, commitment: start.commitment}
 	r.ledger, r.applied, r.executed = start.ledger, []*execution{e}, map[chain.Hash]*execution{e.hash: e}
 	r.publish(start.final, e)

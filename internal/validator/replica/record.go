@@ -15,7 +15,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/validator/store"
 )
 
-// A record is a block's outcomes as the store keeps them: the number of
+// A record is a block's outcomes as the store keeps them: its summary, the number of
 // instructions in each batch, the number of leaves, the seed of their salts if there
 // are any, then each group's root and leaves. So one receipt takes only its own group
 // and that group's batches.
@@ -24,8 +24,8 @@ import (
 // how far on in the block the instruction is. For an instruction from an earlier
 // block that is 0, and its body follows.
 
-func encodeRecord(o *Outcomes, batches []*mempool.Batch) []byte {
-	out := make([]byte, 0, 2*len(batches)+3*o.count)
+func encodeRecord(summary Summary, o *Outcomes, batches []*mempool.Batch) []byte {
+	out := summary.Append(make([]byte, 0, 128+2*len(batches)+3*o.count))
 	for _, b := range batches {
 		out = binary.AppendUvarint(out, uint64(len(b.Bodies)))
 	}
@@ -70,6 +70,7 @@ type recordReader struct {
 func readRecord(final chain.FinalBlock, record []byte, readFrom func(int) ([][]byte, error)) (*recordReader, error) {
 	d := &recordReader{starts: []uint64{0}, batches: make([]*mempool.Batch, len(final.Batches)), readFrom: readFrom}
 	r := wire.NewReader(record)
+	summary := ReadSummary(r)
 	for i := range final.Batches {
 		d.starts = append(d.starts, d.starts[i]+min(r.Uvarint(), mempool.MaxSize))
 	}
@@ -82,7 +83,7 @@ func readRecord(final chain.FinalBlock, record []byte, readFrom func(int) ([][]b
 		d.roots, d.encoded = append(d.roots, chain.ReadHash(r)), append(d.encoded, r.Bytes(len(record)))
 	}
 	d.Excerpt = Excerpt{final, count, seed, make([]group, len(d.roots)), merkle.NewTree(d.roots)}
-	if r.Finish() != nil || d.crown.Root() != final.Finality.Results().Outcomes {
+	if r.Finish() != nil || !summary.Describes(final) || d.crown.Root() != final.Finality.Results().Outcomes {
 		return nil, d.corrupt()
 	}
 	return d, nil
@@ -149,6 +150,16 @@ func (d *recordReader) body(index uint64) ([]byte, error) {
 		d.batches[at] = b
 	}
 	return d.batches[at].Bodies[index-d.starts[at]], nil
+}
+
+// Listing returns a final block from the store, with its summary but without its contents.
+func (r *Replica) Listing(height uint64) (PastBlock, error) {
+	final, err := r.store.Block(height)
+	if err != nil {
+		return PastBlock{}, err
+	}
+	record, err := r.store.Outcomes(height)
+	return PastBlock{Final: final, Summary: ReadSummary(wire.NewReader(record))}, err
 }
 
 // CheckOutcomes verifies a final block's outcomes as another validator stores them.

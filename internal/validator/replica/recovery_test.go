@@ -60,7 +60,7 @@ func (v *validator) filesIn(folders ...string) map[string][]byte {
 func (v *validator) recoverFrom(leader *validator, links []link) {
 	for restarts := 0; v.Final().Height < leader.Final().Height; {
 		next := links[v.Final().Height]
-		err := v.Apply(v.world.proof(next), dataOf(next.batches))
+		err := v.apply(next)
 		if err == nil && next.Height == leader.Final().Height {
 			_, err = v.store.Refs().Read(0, int(v.store.Refs().Len()))
 		}
@@ -124,7 +124,7 @@ func TestEveryHarmToEveryKindOfFileIsRepaired(t *testing.T) {
 func (v *validator) survive(at target, harm string, running bool, leader *validator, links []link) {
 	// The log ends at a checkpoint, so damage to its last file is below that.
 	v.follow(links[:3*testInterval])
-	v.awaitCheckpoints()
+	v.saveCheckpoints()
 	if !running {
 		v.stop()
 	}
@@ -151,7 +151,7 @@ func (v *validator) survive(at target, harm string, running bool, leader *valida
 		}
 		v.agreeWith(leader, links)
 		v.expectWholeHistory(leader)
-		v.awaitCheckpoints()
+		v.saveCheckpoints()
 		v.losePower()
 	}
 }
@@ -161,7 +161,7 @@ func TestASoundCheckpointThatCannotBeLoadedStopsTheNodeAndIsKept(t *testing.T) {
 	w := newWorld(t)
 	v := w.validatorWith(pruningOptions)
 	v.lead(4 * testInterval)
-	v.awaitCheckpoints()
+	v.saveCheckpoints()
 	file := must.Get(openCheckpoint(v.store, 4*testInterval))
 	state := must.Get(io.ReadAll(file.state))
 	for _, spoiled := range [][]byte{append(state, 0), state[:len(state)-1], []byte("\x00\x00\x00\x07rubbish")} {
@@ -182,6 +182,6 @@ func TestASoundCheckpointThatCannotBeLoadedStopsTheNodeAndIsKept(t *testing.T) {
 		if v.start(); v.Final().Height != 4*testInterval {
 			t.Fatalf("at height %d", v.Final().Height)
 		}
-		v.awaitCheckpoints()
+		v.saveCheckpoints()
 	}
 }

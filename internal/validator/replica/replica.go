@@ -2,16 +2,18 @@
 // chain and with its store. Consensus has it execute blocks and finalize them,
 // the API reads from it, and catch-up exports and imports its checkpoints.
 //
-// A block is executed once, as soon as it is ratified. If another fork wins,
-// the ledger is taken back to the common ancestor and the other blocks run.
+// A block is executed before it is final, and nearly always only once. If another fork
+// wins, the ledger is taken back to the common ancestor and the other blocks run.
 // Readers only ever see final blocks, and only once they are on disk.
+//
+// The replica has no goroutines and no clock. Execute, Finalize, Replay and Import wait for
+// the disk, and belong in the Ledger lane. StartUpkeep hands out the rest of its work as jobs.
 package replica
 
 import (
 	"cmp"
 	"errors"
 	"fmt"
-	"io/fs"
 	"maps"
 	"slices"
 	"sync"
@@ -41,6 +43,7 @@ var (
 type Replica struct {
 	store    *store.Store
 	network  *chain.Network
+	limits   ledger.Limits
 	verifier *instruction.Verifier
 	view     atomic.Pointer[view]
 	archive  archive
@@ -53,8 +56,18 @@ type Replica struct {
 	executed map[chain.Hash]*execution
 	// applied is the newest final block, then the fork that the ledger is on.
 	applied []*execution
-	jobs    sync.WaitGroup
-	closing chan struct{}
+	// unsaved is the newest final checkpoint, until it is due to be saved.
+	unsaved *checkpoint
+	// scheduled is the height of the last checkpoint that was loaded or fell due.
+	scheduled uint64
+	// saveDelay is how many heights after its own a checkpoint falls due. Each validator
+	// draws its own, so that few are busy with it at any moment.
+	saveDelay uint64
+
+	// due waits for its job. Whoever takes it from here must release it.
+	due atomic.Pointer[checkpoint]
+	// upkeeping belongs to the loop.
+	upkeeping bool
 }
 
 // execution is a block and what came of it. All but the results are dropped
@@ -64,6 +77,8 @@ type execution struct {
 	hash    chain.Hash
 	batches []*mempool.Batch
 	results chain.Results
+	// summary is known beforehand only for a block that is replayed.
+	summary *Summary
 
 	outcomes   *Outcomes
 	refs       []refindex.Entry
@@ -76,14 +91,14 @@ type execution struct {
 func (r *Replica) Execute(block *chain.Block, batches []*mempool.Batch) (chain.Results, error) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	e, err := r.execute(block, batches)
+	e, err := r.execute(block, batches, nil)
 	if err != nil {
 		return chain.Results{}, err
 	}
 	return e.results, nil
 }
 
-func (r *Replica) execute(block *chain.Block, batches []*mempool.Batch) (*execution, error) {
+func (r *Replica) execute(block *chain.Block, batches []*mempool.Batch, summary *Summary) (*execution, error) {
 	hash := block.Hash()
 	if known := r.executed[hash]; known != nil || r.failure != nil {
 		return known, r.failure
@@ -97,7 +112,7 @@ func (r *Replica) execute(block *chain.Block, batches []*mempool.Batch) (*execut
 	case len(r.executed) > maxSpeculativeBlocks:
 		return nil, fmt.Errorf("height %d: %d blocks are not yet final", block.Height, maxSpeculativeBlocks)
 	}
-	e := &execution{block: block, hash: hash, batches: batches}
+	e := &execution{block: block, hash: hash, batches: batches, summary: summary}
 	if err := r.fail(r.reach(e)); err != nil {
 		return nil, err
 	}
@@ -122,8 +137,8 @@ func (r *Replica) reach(e *execution) error {
 func (r *Replica) undoTo(length int) {
 	for len(r.applied) > length {
 		top := r.applied[len(r.applied)-1]
-		if job := top.commitment.jobAt(top.block.Height); job != nil {
-			job.abandon()
+		if taken := top.commitment.takenAt(top.block.Height); taken != nil {
+			taken.release()
 		}
 		r.ledger.Undo()
 		top.outcomes, top.refs, top.commitment = nil, nil, commitment{}
@@ -152,66 +167,110 @@ func (r *Replica) apply(e *execution) error {
 	return err
 }
 
-// Finalize makes an executed block final. It must be the child of the last
-// one, and its proof must have been verified. It is on disk when this returns.
-func (r *Replica) Finalize(final chain.FinalBlock) error {
+// Finalize makes executed blocks final, and waits for the disk once for all of them.
+// They must be in order, with verified proofs. Any that are final already are passed over.
+func (r *Replica) Finalize(finals ...chain.FinalBlock) error {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	return r.finalize(final, true)
+	return r.finalize(finals, live)
 }
 
-// Apply executes and finalizes the next block, whose proof has been verified.
-func (r *Replica) Apply(final chain.FinalBlock, encodedBatches [][]byte) error {
+// A PastBlock is a final block with all that it takes to replay it.
+type PastBlock struct {
+	Final    chain.FinalBlock
+	Contents []*mempool.Batch
+	Summary  Summary
+}
+
+// Replay executes and finalizes blocks, as Finalize takes them. Their summaries must describe them.
+func (r *Replica) Replay(blocks ...PastBlock) error {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	return r.executeFinal(final, encodedBatches, true)
+	return r.replay(blocks, fetched)
 }
 
-func (r *Replica) executeFinal(final chain.FinalBlock, encodedBatches [][]byte, save bool) error {
-	batches, err := decodeBatches(encodedBatches)
-	if err != nil {
-		return fmt.Errorf("height %d: %w", final.Height, err)
-	}
-	if _, err := r.execute(final.Block, batches); err != nil {
-		return err
-	}
-	return r.finalize(final, save)
-}
+// A provenance is where a final block has come from.
+type provenance int
 
-func (r *Replica) finalize(final chain.FinalBlock, save bool) error {
-	e := r.executed[final.Hash()]
-	switch {
-	case r.failure != nil || e == r.applied[0]:
-		return r.failure
-	case e == nil || final.Parent != r.applied[0].hash:
-		return fmt.Errorf("height %d is not an executed child of final height %d", final.Height, r.applied[0].block.Height)
-	case e.results != final.Finality.Results():
-		return r.fail(fmt.Errorf("%w: height %d gave %+v here, but %+v is final", ErrDiverged, final.Height, e.results, final.Finality.Results()))
-	}
-	if err := r.fail(r.reach(e)); err != nil {
-		return err
-	}
-	if save {
-		if err := r.fail(r.store.Append(final, dataOf(e.batches), encodeRecord(e.outcomes, e.batches))); err != nil {
+const (
+	live    provenance = iota // consensus
+	fetched                   // a peer's history
+	stored                    // this validator's own
+)
+
+func (r *Replica) replay(blocks []PastBlock, from provenance) error {
+	finals := make([]chain.FinalBlock, len(blocks))
+	for i, block := range blocks {
+		finals[i] = block.Final
+		if block.Final.Height <= r.applied[0].block.Height {
+			continue
+		}
+		if _, err := r.execute(block.Final.Block, block.Contents, &block.Summary); err != nil {
 			return err
 		}
 	}
-	return r.fail(r.commit(e, final))
+	return r.finalize(finals, from)
 }
 
-func (r *Replica) commit(e *execution, final chain.FinalBlock) error {
+func (r *Replica) finalize(finals []chain.FinalBlock, from provenance) error {
+	for len(finals) > 0 && finals[0].Height <= r.applied[0].block.Height {
+		finals = finals[1:]
+	}
+	if r.failure != nil || len(finals) == 0 {
+		return r.failure
+	}
+	if err := r.reachFinal(finals); err != nil {
+		return err
+	}
+	if from != stored {
+		if err := r.fail(r.save(finals)); err != nil {
+			return err
+		}
+	}
+	for _, final := range finals {
+		if err := r.fail(r.commit(r.applied[1], final, from)); err != nil {
+			return err
+		}
+	}
+	r.dropDeadForks()
+	return nil
+}
+
+// reachFinal checks the results of blocks that have become final, and puts the ledger on their fork.
+func (r *Replica) reachFinal(finals []chain.FinalBlock) error {
+	parent := r.applied[0]
+	for _, final := range finals {
+		e := r.executed[final.Hash()]
+		if e == nil || final.Parent != parent.hash {
+			return fmt.Errorf("height %d is not an executed child of final height %d", final.Height, parent.block.Height)
+		}
+		if e.results != final.Finality.Results() {
+			return r.fail(fmt.Errorf("%w: height %d gave %+v here, but %+v is final", ErrDiverged, final.Height, e.results, final.Finality.Results()))
+		}
+		parent = e
+	}
+	return r.fail(r.reach(parent))
+}
+
+func (r *Replica) save(finals []chain.FinalBlock) error {
+	blocks := make([]store.WholeBlock, len(finals))
+	for i, final := range finals {
+		e := r.applied[1+i]
+		blocks[i] = store.WholeBlock{Final: final, Batches: dataOf(e.batches), Outcomes: encodeRecord(e.commitment.Summary, e.outcomes, e.batches)}
+	}
+	return r.store.Append(blocks...)
+}
+
+func (r *Replica) commit(e *execution, final chain.FinalBlock, from provenance) error {
 	if err := r.store.Refs().Append(e.refs); err != nil {
 		return err
 	}
 	r.ledger.Commit()
 	e.outcomes.Final = final
 	r.publish(final, e)
-	if job := e.commitment.jobAt(final.Height); job != nil {
-		job.final <- final
-	}
+	r.scheduleCheckpoint(e, final, from != live)
 	e.batches, e.outcomes, e.refs = nil, nil, nil
 	r.applied = slices.Delete(r.applied, 0, 1)
-	r.dropDeadForks()
 	return nil
 }
 
@@ -232,14 +291,6 @@ func (r *Replica) fail(err error) error {
 		r.failure = err
 	}
 	return err
-}
-
-// Close stops the background work. The store stays open.
-func (r *Replica) Close() {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	r.stopJobs()
-	r.failure = fs.ErrClosed
 }
 
 func decodeBatches(encoded [][]byte) (batches []*mempool.Batch, err error) {

@@ -40,7 +40,7 @@ func TestForksAndPowerLossesChangeNoResult(t *testing.T) {
 					}
 				case final < executed:
 					final++
-					must.Do(v.Finalize(w.proof(links[final])))
+					must.Do(errors.Join(v.Finalize(w.proof(links[final])), v.upkeep()))
 				}
 				if v.Final().Height != uint64(final) || v.Results() != links[final].results {
 					t.Fatalf("the final height is %d, want %d", v.Final().Height, final)
@@ -66,7 +66,7 @@ func TestCheckpointsFallDueWhileNothingIsFinal(t *testing.T) {
 		t.Fatalf("checkpoints %v were saved before they were final", saved)
 	}
 	v.follow(links)
-	if v.awaitCheckpoints(); len(v.store.Checkpoints()) != 2 {
+	if v.saveCheckpoints(); len(v.store.Checkpoints()) != 2 {
 		t.Fatalf("the checkpoints are %v", v.store.Checkpoints())
 	}
 	v.losePower()
@@ -149,8 +149,8 @@ func TestDivergenceIsFatal(t *testing.T) {
 	v.stop()
 	reopened := must.Get(store.Open(v.disk, "data", store.Options{}))
 	defer reopened.Close()
-	must.Do(reopened.Append(w.proof(wrong), nil, nil))
-	if _, err := Open(reopened, w.Network.Network, w.opening); !errors.Is(err, ErrDiverged) {
+	must.Do(reopened.Append(store.WholeBlock{Final: w.proof(wrong)}))
+	if _, err := w.open(reopened); !errors.Is(err, ErrDiverged) {
 		t.Errorf("replaying it: %v", err)
 	}
 }

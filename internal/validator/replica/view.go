@@ -7,7 +7,8 @@ import (
 )
 
 // recentBlocks is how many final blocks' outcomes are kept ready for receipts.
-const recentBlocks = 3
+// Every other block is empty, so these are the last three that hold transfers.
+const recentBlocks = 6
 
 // view is what readers see between one final block and the next. It never changes.
 type view struct {

@@ -66,7 +66,7 @@ func (s *Store) Batch(digest chain.Hash) ([]byte, error) {
 func (s *Store) PendingBatches() []chain.Hash {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return slices.DeleteFunc(s.tail.oldestFirst(), func(digest chain.Hash) bool { return s.tail.held[digest].final })
+	return slices.DeleteFunc(oldestFirst(s.tail.held), func(digest chain.Hash) bool { return s.tail.held[digest].final })
 }
 
 // A segmentReader reads the log as it was when the reader was made. It opens

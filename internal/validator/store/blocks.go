@@ -22,43 +22,56 @@ func (s *Store) Oldest() uint64 {
 	return s.oldest.height
 }
 
-// Append durably adds the next final block. Of its batches, given in the
-// block's order, only those that are not held are written.
+// A WholeBlock is all that the store keeps of a height.
+type WholeBlock struct {
+	Final    chain.FinalBlock
+	Batches  [][]byte // in the block's order
+	Outcomes []byte
+}
+
+// Append durably adds the next final blocks, with one sync for all of them. Of
+// their batches, only those that are not held are written.
 //
 // After damage the ledger may restart below the store's height. The blocks
 // that it then appends a second time are only written if they need repair.
-func (s *Store) Append(final chain.FinalBlock, batches [][]byte, outcomes []byte) error {
-	if len(batches) != len(final.Batches) {
-		return fmt.Errorf("height %d names %d batches but came with %d", final.Height, len(final.Batches), len(batches))
+func (s *Store) Append(blocks ...WholeBlock) error {
+	for _, block := range blocks {
+		if final := block.Final; len(block.Batches) != len(final.Batches) {
+			return fmt.Errorf("height %d names %d batches but came with %d", final.Height, len(final.Batches), len(block.Batches))
+		}
 	}
-	if final.Height <= s.Height() {
-		return s.appendAgain(final, batches, outcomes)
+	for ; len(blocks) > 0 && blocks[0].Final.Height <= s.Height(); blocks = blocks[1:] {
+		if err := s.appendAgain(blocks[0]); err != nil {
+			return err
+		}
 	}
-	if err := s.rollIfFull(); err != nil {
+	if err := s.rollIfFull(); err != nil || len(blocks) == 0 {
 		return err
 	}
 	s.syncing.Lock()
 	defer s.syncing.Unlock()
-	block := storedBlock{FinalBlock: final, outcomes: outcomes}
-	offset, err := s.writeBlock(&block, batches)
+	written, offsets, err := s.writeBlocks(blocks)
 	if err != nil {
 		return err
 	}
-	// Nobody may see the block until it is durable.
+	// Nobody may see the blocks until they are durable.
 	if err := s.sync(); err != nil {
 		return err
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.tail.noteBlock(block, offset)
+	for i, block := range written {
+		s.tail.noteBlock(block, offsets[i])
+	}
 	return nil
 }
 
-func (s *Store) appendAgain(final chain.FinalBlock, batches [][]byte, outcomes []byte) error {
+func (s *Store) appendAgain(block WholeBlock) error {
+	final := block.Final
 	stored, _, err := s.readBlock(final.Height, 0, math.MaxInt)
 	switch {
 	case errors.Is(err, ErrCorrupt):
-		return s.Repair(final, batches, outcomes)
+		return s.Repair(final, block.Batches, block.Outcomes)
 	case errors.Is(err, ErrPruned):
 		return nil
 	case err == nil && stored.Hash() != final.Hash():
@@ -67,24 +80,25 @@ func (s *Store) appendAgain(final chain.FinalBlock, batches [][]byte, outcomes [
 	return err
 }
 
-func (s *Store) writeBlock(block *storedBlock, batches [][]byte) (offset int64, err error) {
+func (s *Store) writeBlocks(blocks []WholeBlock) (written []storedBlock, offsets []int64, err error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if err := s.Err(); err != nil {
-		return 0, err
+		return nil, nil, err
 	}
-	if block.Height != s.tail.height()+1 {
-		return 0, fmt.Errorf("height %d does not follow the store's %d", block.Height, s.tail.height())
-	}
-	for i, digest := range block.Batches {
-		at, err := s.tail.putBatch(digest, batches[i])
-		if err != nil {
-			return 0, s.fail(err)
+	for i, block := range blocks {
+		if last := s.tail.height() + uint64(i); block.Final.Height != last+1 {
+			return nil, nil, fmt.Errorf("height %d does not follow the store's %d", block.Final.Height, last)
 		}
-		block.locations = append(block.locations, at)
 	}
-	at, err := s.tail.write(kindBlock, block.encode())
-	return at.offset, s.fail(err)
+	for _, block := range blocks {
+		stored, offset, err := s.tail.writeBlock(block)
+		if err != nil {
+			return nil, nil, s.fail(err)
+		}
+		written, offsets = append(written, stored), append(offsets, offset)
+	}
+	return written, offsets, nil
 }
 
 // Block returns a final block.

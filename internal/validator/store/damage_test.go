@@ -42,7 +42,7 @@ func TestAFlippedBitCostsOneBlock(t *testing.T) {
 			expectGaps(t, scrub(s), Gap{30, 30})
 			s = restart(t, files)
 			expectGaps(t, s.Gaps(), Gap{30, 30})
-			must.Succeed(t, errors.Join(s.Append(sample(29)), s.Append(sample(30)), grow(s, 100)))
+			must.Succeed(t, errors.Join(s.Append(whole(sample(29))), s.Append(whole(sample(30))), grow(s, 100)))
 			expectGaps(t, s.Gaps())
 			checkAll(t, restart(t, files))
 		}
@@ -135,7 +135,7 @@ func TestTheRecordsOfRepairCanBeLostToo(t *testing.T) {
 	cut := must.Get(files.Open(s.path(repairedFolder, 53)))
 	must.Succeed(t, errors.Join(s.remove(repairedFolder, 52), cut.Truncate(20), cut.Sync()))
 	expectGaps(t, scrub(s), Gap{51, 53})
-	files.Damage(s.gapsPath(), 10)
+	files.Damage("data/gaps", 10)
 	expectGaps(t, scrub(restart(t, files)), Gap{51, 53})
 }
 

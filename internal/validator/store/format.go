@@ -91,7 +91,8 @@ type heldBatch struct {
 
 func encodeHeld(held map[chain.Hash]heldBatch) []byte {
 	out := binary.AppendUvarint(nil, uint64(len(held)))
-	for digest, batch := range held {
+	for _, digest := range oldestFirst(held) {
+		batch := held[digest]
 		out = batch.appendTo(append(out, digest[:]...))
 		out = wire.AppendBool(binary.AppendUvarint(out, batch.since), batch.final)
 	}

@@ -29,6 +29,7 @@ type Gap struct{ First, Last uint64 }
 
 // gapList is kept in a file, so that a restart doesn't make the store look whole.
 type gapList struct {
+	name   string     // of the file
 	saving sync.Mutex // taken before mutex
 
 	mutex    sync.Mutex
@@ -103,33 +104,78 @@ func (l *gapList) takeUnsaved() []byte {
 	return out
 }
 
-func (s *Store) gapsPath() string { return filepath.Join(s.directory, "gaps") }
+func (s *Store) saveGaps() error { return s.saveList(&s.gaps) }
 
-func (s *Store) saveGaps() error {
-	s.gaps.saving.Lock()
-	defer s.gaps.saving.Unlock()
-	contents := s.gaps.takeUnsaved()
-	if err := s.Err(); err != nil || contents == nil {
-		return err
+func (s *Store) saveList(list *gapList) error {
+	list.saving.Lock()
+	defer list.saving.Unlock()
+	contents := list.takeUnsaved()
+	if contents == nil {
+		return nil
 	}
-	return s.fail(disk.WriteFile(s.fs, s.gapsPath(), record.Append(nil, kindGaps, contents)))
+	return disk.WriteFile(s.fs, filepath.Join(s.directory, list.name), record.Append(nil, kindGaps, contents))
 }
 
-// loadGaps does without a file that is missing or corrupt: Scrub then starts
-// from the oldest height, and finds the gaps again.
+// loadGaps does without a file that is corrupt. Scrub then starts from the oldest
+// height and finds the gaps again, and every height is taken to lack its signatures.
 func (s *Store) loadGaps() error {
-	contents, err := s.readSingleRecord(s.gapsPath())
-	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, ErrCorrupt) {
+	if err := s.loadList(&s.gaps); err != nil && !errors.Is(err, ErrCorrupt) {
+		return err
+	}
+	if err := s.loadList(&s.unsigned); !errors.Is(err, ErrCorrupt) {
+		return err
+	}
+	s.unsigned.add(Gap{1, EndOfTime})
+	return nil
+}
+
+func (s *Store) loadList(list *gapList) error {
+	contents, err := s.readSingleRecord(filepath.Join(s.directory, list.name))
+	if errors.Is(err, fs.ErrNotExist) {
 		return nil
 	} else if err != nil {
 		return err
 	}
 	r := wire.NewReader(contents)
-	s.gaps.scrubbed = r.Uvarint()
+	list.scrubbed = r.Uvarint()
 	for range r.Count(math.MaxInt) {
-		s.gaps.gaps = append(s.gaps.gaps, Gap{r.Uvarint(), r.Uvarint()})
+		list.gaps = append(list.gaps, Gap{r.Uvarint(), r.Uvarint()})
 	}
 	return finish(r)
+}
+
+// SaveGaps records the progress of repairs. Without it they would only be checked again after a restart.
+func (s *Store) SaveGaps() error {
+	if err := s.Err(); err != nil {
+		return err
+	}
+	return s.fail(errors.Join(s.saveList(&s.gaps), s.saveList(&s.unsigned)))
+}
+
+// EndOfTime is a height that will never be reached.
+const EndOfTime = 1 << 62
+
+// MarkUnsigned durably notes that some heights may lack desks' signatures. Those that the store
+// has not reached by the next start are forgotten.
+func (s *Store) MarkUnsigned(heights Gap) error {
+	s.unsigned.add(heights)
+	return s.SaveGaps()
+}
+
+// MarkSigned takes back MarkUnsigned.
+func (s *Store) MarkSigned(heights Gap) { s.unsigned.remove(heights) }
+
+// Unsigned returns the stored heights that are marked as unsigned, lowest first.
+func (s *Store) Unsigned() (unsigned []Gap) {
+	height := s.Height()
+	s.unsigned.mutex.Lock()
+	defer s.unsigned.mutex.Unlock()
+	for _, gap := range s.unsigned.gaps {
+		if gap.First <= height {
+			unsigned = append(unsigned, Gap{gap.First, min(gap.Last, height)})
+		}
+	}
+	return unsigned
 }
 
 // Gaps returns the gaps that are known, lowest first. A height leaves them

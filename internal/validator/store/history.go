@@ -189,11 +189,12 @@ func (s *Store) prune(keepFrom uint64) error {
 	return err
 }
 
-// SkipTo gives up all history, because the ledger has jumped to a checkpoint of
-// another validator's. The next block to be appended is the one after height.
-// An archive gives up nothing, and is left with a gap instead.
+// SkipTo moves the end of the log up, because the ledger has jumped to a checkpoint of
+// another validator's. The next block to be appended is the one after height. A store
+// that has blocks which are not due to be pruned keeps them, and is left with a gap.
+// So is any archive. Others begin their history afresh.
 func (s *Store) SkipTo(height uint64) error {
-	if s.options.Archive {
+	if last := s.Height(); s.options.Archive || s.Oldest() <= last && last+s.options.KeepHeights > height {
 		return s.LeaveGapTo(height)
 	}
 	s.checkpointing.Lock()

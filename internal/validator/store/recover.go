@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"math/rand/v2"
 	"slices"
 
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
@@ -90,7 +89,7 @@ func (s *Store) resume(t *tail) (err error) {
 	}
 	// Sizes differ so that validators don't all begin a segment at the same moment.
 	size := cmp.Or(s.options.SegmentSize, defaultSegmentSize)
-	t.limit, t.started, t.synced = size-rand.Int64N(size/4+1), t.file.Size(), t.file.Size()
+	t.limit, t.started, t.synced = size-s.random.Int64N(size/4+1), t.file.Size(), t.file.Size()
 	old := s.tail
 	if s.tail = t; old != nil {
 		return old.file.Close()

@@ -11,7 +11,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/validator/store/record"
 )
 
-// Repair stores a sound copy of a block in a gap. The log is never rewritten, so
+// Repair stores a sound copy of a block in a gap, or one with signatures that it lacked. The log is never rewritten, so
 // the copy gets a file of its own, which is read when the log fails.
 func (s *Store) Repair(final chain.FinalBlock, batches [][]byte, outcomes []byte) error {
 	if err := s.Err(); err != nil {
@@ -26,6 +26,18 @@ func (s *Store) Repair(final chain.FinalBlock, batches [][]byte, outcomes []byte
 	}
 	s.gaps.remove(Gap{final.Height, final.Height})
 	return s.saveGaps()
+}
+
+// RepairedBatches returns the batches that Repair stored for a height, even if the log's are sound.
+func (s *Store) RepairedBatches(height uint64) ([][]byte, error) {
+	contents, err := s.readSingleRecord(s.path(repairedFolder, height))
+	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, ErrCorrupt) {
+		return nil, ErrNotFound
+	} else if err != nil {
+		return nil, err
+	}
+	_, batches, err := decodeRepaired(contents)
+	return batches, err
 }
 
 // readRepaired returns ErrCorrupt if there is no sound copy, and notes the gap.

@@ -20,7 +20,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
-	"math"
+	"math/rand/v2"
 	"path/filepath"
 	"strings"
 	"sync"
@@ -51,6 +51,10 @@ type Options struct {
 	KeepHeights uint64
 	// SegmentSize is about how large a file of the log grows. 0 means 16 MiB.
 	SegmentSize int64
+	// RefTableEntries, if not 0, is how few refs the index takes to write a run.
+	RefTableEntries int
+	// Seed is all of the store's randomness. It must be unpredictable to others.
+	Seed [32]byte
 }
 
 // Store is safe for concurrent use.
@@ -61,6 +65,9 @@ type Store struct {
 	lock      io.Closer
 	refs      *refindex.Index
 	gaps      gapList
+	// unsigned are the heights that an archive may have stored without desks' signatures.
+	unsigned gapList
+	random   *rand.Rand // guarded by mutex
 
 	failOnce sync.Once
 	failure  error
@@ -83,6 +90,7 @@ type boundary struct{ segment, height uint64 }
 // Open locks a directory, making it if need be, and recovers what is in it.
 func Open(files disk.FS, directory string, options Options) (*Store, error) {
 	s := &Store{fs: files, directory: directory, options: options, failed: make(chan struct{})}
+	s.random, s.gaps.name, s.unsigned.name = rand.New(rand.NewChaCha8(options.Seed)), "gaps", "unsigned"
 	if err := s.open(); err != nil {
 		return nil, errors.Join(fmt.Errorf("opening the store: %w", err), s.Close())
 	}
@@ -105,11 +113,16 @@ func (s *Store) open() (err error) {
 	if err := s.recoverLog(); err != nil {
 		return err
 	}
-	s.gaps.remove(Gap{s.Height() + 1, math.MaxUint64}) // Those are appended again.
+	s.gaps.remove(Gap{s.Height() + 1, EndOfTime}) // Those are appended again.
+	s.unsigned.remove(Gap{s.Height() + 1, EndOfTime})
 	if err := errors.Join(s.pruneRepaired(), s.fs.MakeDirectory(s.folderPath(pieceFolder))); err != nil {
 		return err
 	}
-	s.refs, err = refindex.Open(s.fs, filepath.Join(s.directory, "refs"), func(err error) { s.fail(err) })
+	s.refs, err = refindex.Open(s.fs, filepath.Join(s.directory, "refs"), refindex.Options{
+		Random:       rand.New(rand.NewPCG(s.random.Uint64(), s.random.Uint64())),
+		TableEntries: s.options.RefTableEntries,
+		OnFailure:    func(err error) { s.fail(err) },
+	})
 	return err
 }
 

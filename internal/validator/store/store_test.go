@@ -33,6 +33,10 @@ func sample(height uint64) (final chain.FinalBlock, batches [][]byte, outcomes [
 	return chain.FinalBlock{Block: block, Finality: finality}, batches, fmt.Append(nil, "outcomes of ", height)
 }
 
+func whole(final chain.FinalBlock, batches [][]byte, outcomes []byte) WholeBlock {
+	return WholeBlock{final, batches, outcomes}
+}
+
 func open(t testing.TB, files disk.FS, options Options) *Store {
 	t.Helper()
 	s, err := Open(files, "data", options)
@@ -55,7 +59,7 @@ func grow(s *Store, to uint64) error {
 		if err := putBatchesOf(s, height+3); err != nil {
 			return err
 		}
-		if err := s.Append(sample(height)); err != nil {
+		if err := s.Append(whole(sample(height))); err != nil {
 			return err
 		}
 	}
@@ -142,7 +146,7 @@ func TestRealDiskKeepsBlocksAndRefusesASecondOpener(t *testing.T) {
 	if _, err := s.Block(41); !errors.Is(err, ErrNotFound) {
 		t.Fatal(err)
 	}
-	if err := s.Append(sample(42)); err == nil || s.Err() != nil {
+	if err := s.Append(whole(sample(42))); err == nil || s.Err() != nil {
 		t.Fatalf("appending out of order: %v, store: %v", err, s.Err())
 	}
 }
@@ -205,7 +209,7 @@ func TestNothingConfirmedIsLostWhereverTheDiskFails(t *testing.T) {
 		files.FailAfter(0, nil)
 		if failed = err != nil; failed {
 			<-s.Failed()
-			if !errors.Is(err, syscall.ENOSPC) || s.Sync() == nil || s.Append(sample(confirmed+1)) == nil {
+			if !errors.Is(err, syscall.ENOSPC) || s.Sync() == nil || s.Append(whole(sample(confirmed+1))) == nil {
 				t.Fatalf("step %d: %v did not stop the store", steps, err)
 			}
 		}
@@ -333,7 +337,7 @@ func BenchmarkHeight(b *testing.B) {
 			time.Sleep(time.Millisecond)
 		}
 		timed(&syncing, s.Sync)
-		timed(&appending, func() error { return s.Append(final, batches, make([]byte, 12_000)) })
+		timed(&appending, func() error { return s.Append(WholeBlock{final, batches, make([]byte, 12_000)}) })
 	}
 	for name, total := range map[string]time.Duration{"put": putting, "sync": syncing, "append": appending} {
 		b.ReportMetric(total.Seconds()*1000/float64(b.N), name+"-ms")

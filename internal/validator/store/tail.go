@@ -16,9 +16,9 @@ const (
 	writeBackSize = 256 << 10
 
 	// pendingHeights is for how many heights a batch in no final block is held.
-	pendingHeights = 256
+	pendingHeights = 512
 	// finalHeights is for how many heights a final batch can be found by digest.
-	finalHeights = 16
+	finalHeights = 32
 	// maxHeldBatches bounds the batches that can be found by digest.
 	maxHeldBatches = 1 << 16
 )
@@ -64,18 +64,31 @@ func (t *tail) putBatch(digest chain.Hash, data []byte) (location, error) {
 	return at, err
 }
 
+func (t *tail) writeBlock(block WholeBlock) (stored storedBlock, offset int64, err error) {
+	stored = storedBlock{FinalBlock: block.Final, outcomes: block.Outcomes}
+	for i, digest := range block.Final.Batches {
+		at, err := t.putBatch(digest, block.Batches[i])
+		if err != nil {
+			return stored, 0, err
+		}
+		stored.locations = append(stored.locations, at)
+	}
+	at, err := t.write(kindBlock, stored.encode())
+	return stored, at.offset, err
+}
+
 func (t *tail) noteBatch(digest chain.Hash, at location) {
 	if len(t.held) >= maxHeldBatches {
-		for _, old := range t.oldestFirst()[:maxHeldBatches/4] {
+		for _, old := range oldestFirst(t.held)[:maxHeldBatches/4] {
 			delete(t.held, old)
 		}
 	}
 	t.held[digest] = heldBatch{location: at, since: t.height()}
 }
 
-func (t *tail) oldestFirst() []chain.Hash {
-	return slices.SortedFunc(maps.Keys(t.held), func(a, b chain.Hash) int {
-		x, y := t.held[a], t.held[b]
+func oldestFirst(held map[chain.Hash]heldBatch) []chain.Hash {
+	return slices.SortedFunc(maps.Keys(held), func(a, b chain.Hash) int {
+		x, y := held[a], held[b]
 		return cmp.Or(cmp.Compare(x.segment, y.segment), cmp.Compare(x.offset, y.offset))
 	})
 }

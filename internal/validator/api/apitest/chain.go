@@ -6,8 +6,7 @@ import (
 	"bytes"
 	"context"
 	"fmt"
-	"os"
-	"path/filepath"
+	"io"
 	"slices"
 	"sync"
 	"testing"
@@ -38,7 +37,7 @@ type Chain struct {
 	SpreadDelay time.Duration
 
 	t       testing.TB
-	opening string
+	opening *io.SectionReader
 
 	stepping sync.Mutex
 	tip      *chain.Block
@@ -51,14 +50,14 @@ type Chain struct {
 
 // Start starts so many nodes. Everything stops when the test ends.
 func Start(t testing.TB, nodes int, adjustments ...func(*genesis.File)) *Chain {
-	c := &Chain{t: t, opening: filepath.Join(t.TempDir(), "opening"), seen: map[string]bool{}}
+	c := &Chain{t: t, seen: map[string]bool{}}
 	var holdings []ledger.Holding
 	for _, member := range ledgertest.Members[:ledgertest.Founders] {
 		holdings = append(holdings, ledger.Holding{Account: instruction.Account{Member: member}, Asset: Bond, Quantity: Holding})
 	}
 	var opening bytes.Buffer
 	hash := must.Get(ledger.WriteOpening(&opening, holdings))
-	must.Do(os.WriteFile(c.opening, opening.Bytes(), 0o600))
+	c.opening = io.NewSectionReader(bytes.NewReader(opening.Bytes()), 0, int64(opening.Len()))
 	adjustments = append(adjustments, ledgertest.Found, func(file *genesis.File) { file.Opening = hash })
 	c.Network = chaintest.New(t, slices.Repeat([]uint64{1}, nodes), adjustments...)
 	c.tip = c.Origin.Block

@@ -60,7 +60,7 @@ type Node struct {
 func (c *Chain) startNode(self stake.Index) *Node {
 	listener := must.Get(net.Listen("tcp", "127.0.0.1:0"))
 	storage := must.Get(store.Open(disk.NewMemory(), "data", store.Options{}))
-	n := &Node{Address: listener.Addr().String(), chain: c, ledger: must.Get(replica.Open(storage, c.Network.Network, c.opening))}
+	n := &Node{Address: listener.Addr().String(), chain: c, ledger: must.Get(replica.Open(replica.Config{Store: storage, Network: c.Network.Network, Opening: c.opening}))}
 	n.fault.Store(None)
 	n.ctx, n.kill = context.WithCancel(context.Background())
 	n.server = api.New(api.Backend{
@@ -77,7 +77,6 @@ func (c *Chain) startNode(self stake.Index) *Node {
 	c.t.Cleanup(func() {
 		n.kill()
 		serving.Wait()
-		n.ledger.Close()
 		storage.Close()
 	})
 	return n

@@ -53,32 +53,56 @@ const UnfinishedSuffix = ".unfinished"
 
 const replaceBufferSize = 256 << 10
 
-// Replace writes a whole file durably. A crash leaves the old file or the new one.
+// A Replacement is a whole file that is being written. A crash leaves the old file or the new one.
+type Replacement struct {
+	*bufio.Writer
+	fs   FS
+	path string
+	file File
+}
+
+// BeginReplacement must be followed by Finish or Abandon, unless it fails.
+func BeginReplacement(fs FS, path string) (*Replacement, error) {
+	file, err := fs.Create(path + UnfinishedSuffix)
+	if err != nil {
+		return nil, err
+	}
+	return &Replacement{bufio.NewWriterSize(eagerWriter{file}, replaceBufferSize), fs, path, file}, nil
+}
+
+// Finish durably puts the new file in the old one's place.
+func (r *Replacement) Finish() error {
+	err := r.Flush()
+	if err == nil {
+		err = r.file.Sync()
+	}
+	if err != nil {
+		return errors.Join(err, r.Abandon())
+	}
+	if err := r.file.Close(); err != nil {
+		return err
+	}
+	if err := r.fs.Rename(r.path+UnfinishedSuffix, r.path); err != nil {
+		return err
+	}
+	return r.fs.SyncDirectory(filepath.Dir(r.path))
+}
+
+// Abandon removes what was written: the disk may be full, and recovering will need the room.
+func (r *Replacement) Abandon() error {
+	return errors.Join(r.file.Close(), r.fs.Remove(r.path+UnfinishedSuffix))
+}
+
+// Replace is a Replacement that is written in one go.
 func Replace(fs FS, path string, write func(io.Writer) error) error {
-	unfinished := path + UnfinishedSuffix
-	file, err := fs.Create(unfinished)
+	replacement, err := BeginReplacement(fs, path)
 	if err != nil {
 		return err
 	}
-	if err := errors.Join(fill(file, write), file.Close()); err != nil {
-		// The disk may be full, and recovering will need the room.
-		return errors.Join(err, fs.Remove(unfinished))
+	if err := write(replacement); err != nil {
+		return errors.Join(err, replacement.Abandon())
 	}
-	if err := fs.Rename(unfinished, path); err != nil {
-		return err
-	}
-	return fs.SyncDirectory(filepath.Dir(path))
-}
-
-func fill(file File, write func(io.Writer) error) error {
-	buffered := bufio.NewWriterSize(eagerWriter{file}, replaceBufferSize)
-	if err := write(buffered); err != nil {
-		return err
-	}
-	if err := buffered.Flush(); err != nil {
-		return err
-	}
-	return file.Sync()
+	return replacement.Finish()
 }
 
 // eagerWriter keeps a large file from piling up in the page cache, where

@@ -3,7 +3,7 @@
 // The truth is a log of entries in the order of their becoming final, which is
 // the same on every validator. All else is derived from it, and is rebuilt if
 // lost: a hash table over the newest entries, and files of sorted fingerprints,
-// called runs, over the older ones. Runs are merged in the background so that
+// called runs, over the older ones. Runs are merged, step by step, so that
 // there are few. Nearly every lookup is of a new ref, so all but the very
 // largest runs have a filter in memory that answers "no" without a read.
 //
@@ -30,8 +30,6 @@ import (
 
 const (
 	logName = "log"
-	// maxFullTables may wait to be written before Append waits too.
-	maxFullTables = 2
 	// maxFilteredEntries is the largest run with a filter, which takes 12 MiB.
 	// Each run is at least twice as large as all newer ones together, so all
 	// filters take 18 MiB, and more only while a merge is under way.
@@ -42,6 +40,17 @@ const (
 type limits struct {
 	tableEntries    int
 	filteredEntries uint64
+	stepItems       int
+}
+
+// Options configure an Index.
+type Options struct {
+	// Random must be unpredictable to others. It belongs to the Index from now on.
+	Random *rand.Rand
+	// TableEntries, if not 0, makes tables small, so that a few refs are enough to make runs and merge them.
+	TableEntries int
+	// OnFailure hears of the first error of the disk, which is final for an Index.
+	OnFailure func(error)
 }
 
 // Index is the log of refs and its index. It is safe for concurrent use.
@@ -52,27 +61,32 @@ type Index struct {
 	log       entryLog
 	failure   atomic.Pointer[error]
 	onFailure func(error)
+	random    *rand.Rand
 
-	access  sync.RWMutex // held by callers, never by the tidier
+	// The three locks are taken in this order.
+	access  sync.RWMutex // held by lookups and appends, never by Compact
 	visible uint64
 	salt    salt
-	tidier  *tidier
 
-	layout sync.RWMutex // between callers and the tidier
-	runs   []*run       // oldest first, from entry 0 on
-	tables []*table     // they follow the runs; all but the last are full
+	compacting sync.Mutex // held for a step; runs and merges change only with this and layout
+
+	layout sync.RWMutex
+	runs   []*run   // oldest first, from entry 0 on
+	tables []*table // they follow the runs; all but the last are full
+	merges []merge  // under way, each of newer runs than the one before
+	credit int      // how many more items may be merged
+	due    atomic.Bool
 }
 
-// Open opens or creates the index in a directory. Any error of the disk is
-// final for an Index, and onFailure hears of the first. What was found corrupt
-// is gone at the next Open: a run is rebuilt, and the log is shorter.
-func Open(files disk.FS, directory string, onFailure func(error)) (*Index, error) {
+// Open opens or creates the index in a directory. What was found corrupt is gone
+// at the next Open: a run is rebuilt, and the log is shorter.
+func Open(files disk.FS, directory string, options Options) (*Index, error) {
 	// Validators that share a machine should not all write a run at the same height.
-	tableEntries := maxTableEntries - rand.IntN(maxTableEntries/4)
-	return open(files, directory, limits{tableEntries, maxFilteredEntries}, onFailure)
+	tableEntries := cmp.Or(min(options.TableEntries, maxTableEntries), maxTableEntries-options.Random.IntN(maxTableEntries/4))
+	return open(files, directory, limits{tableEntries, maxFilteredEntries, min(itemsPerStep, 2*tableEntries)}, options)
 }
 
-func open(files disk.FS, directory string, limits limits, onFailure func(error)) (*Index, error) {
+func open(files disk.FS, directory string, limits limits, options Options) (*Index, error) {
 	if err := files.MakeDirectory(directory); err != nil {
 		return nil, err
 	}
@@ -84,7 +98,7 @@ func open(files disk.FS, directory string, limits limits, onFailure func(error))
 	if err != nil {
 		return nil, err
 	}
-	x := &Index{fs: files, directory: directory, limits: limits, log: entryLog{File: file}, onFailure: onFailure}
+	x := &Index{fs: files, directory: directory, limits: limits, log: entryLog{File: file}, onFailure: options.OnFailure, random: options.Random}
 	if err := x.load(); err != nil {
 		return nil, errors.Join(fmt.Errorf("ref index: %w", err), x.Close())
 	}
@@ -98,8 +112,6 @@ func (x *Index) load() error {
 	if err != nil {
 		return err
 	}
-	x.tables = []*table{newTable(indexed)}
-	x.tidier = startTidier(x)
 	var entries []Entry
 	for sound := true; sound && indexed < x.log.count(); indexed += uint64(len(entries)) {
 		entries, err = x.log.read(entries[:0], indexed, int(min(entriesPerTransfer, x.log.count()-indexed)))
@@ -115,6 +127,8 @@ func (x *Index) load() error {
 
 // loadRuns opens the fewest runs that cover the start of the log, and removes all others.
 func (x *Index) loadRuns() (covered uint64, err error) {
+	x.compacting.Lock()
+	defer x.compacting.Unlock()
 	names, err := x.fs.List(x.directory)
 	if err != nil {
 		return 0, err
@@ -123,7 +137,7 @@ func (x *Index) loadRuns() (covered uint64, err error) {
 	slices.SortFunc(names, func(a, b string) int {
 		return cmp.Or(cmp.Compare(spanOf(a).first, spanOf(b).first), cmp.Compare(spanOf(b).end, spanOf(a).end))
 	})
-	x.salt = salt{rand.Uint64(), rand.Uint64()}
+	x.salt = salt{x.random.Uint64(), x.random.Uint64()}
 	for _, name := range names {
 		if s := spanOf(name); s.first == covered && s.end > covered && s.end <= x.log.count() {
 			if err := x.adopt(s); err == nil {
@@ -137,6 +151,7 @@ func (x *Index) loadRuns() (covered uint64, err error) {
 			return 0, err
 		}
 	}
+	x.tables = []*table{newTable(covered)}
 	return covered, x.fs.SyncDirectory(x.directory)
 }
 
@@ -161,17 +176,19 @@ func (x *Index) adopt(covered span) error {
 }
 
 func (x *Index) unload() (err error) {
-	if x.tidier != nil {
-		x.tidier.halt()
+	x.compacting.Lock()
+	defer x.compacting.Unlock()
+	for _, m := range x.merges {
+		err = errors.Join(err, m.file.Abandon())
 	}
 	for _, r := range x.runs {
 		err = errors.Join(err, r.file.Close())
 	}
-	x.tidier, x.runs, x.tables = nil, nil, nil
+	x.changeLayout(func() { x.runs, x.tables, x.merges = nil, nil, nil })
 	return err
 }
 
-// Close stops the background work and closes the files.
+// Close closes the files.
 func (x *Index) Close() error {
 	x.access.Lock()
 	defer x.access.Unlock()
@@ -274,6 +291,7 @@ func (x *Index) uncover(entries []Entry) (fresh []Entry, err error) {
 
 // index adds the log's next entries to the tables.
 func (x *Index) index(entries []Entry) error {
+	defer x.earnCredit(len(entries))
 	for len(entries) > 0 {
 		x.layout.RLock()
 		newest := x.tables[len(x.tables)-1]
@@ -283,7 +301,7 @@ func (x *Index) index(entries []Entry) error {
 			newest.add(x.salt.fingerprint(&entries[i].Key))
 		}
 		if entries = entries[count:]; len(newest.words) == x.limits.tableEntries {
-			if err := x.tidier.admit(); err != nil {
+			if err := x.beginTable(); err != nil {
 				return err
 			}
 		}

@@ -6,8 +6,11 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"runtime"
 	"slices"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -18,11 +21,11 @@ import (
 )
 
 // small makes runs with and without filters from a few thousand entries.
-var small = limits{tableEntries: 300, filteredEntries: 2000}
+var small = limits{tableEntries: 300, filteredEntries: 2000, stepItems: 600}
 
 func openWith(t testing.TB, files disk.FS, limits limits) *Index {
 	t.Helper()
-	x, err := open(files, "refs", limits, func(error) {})
+	x, err := open(files, "refs", limits, Options{Random: rand.New(rand.NewPCG(1, 2)), OnFailure: func(error) {}})
 	must.Succeed(t, err)
 	t.Cleanup(func() { x.Close() })
 	return x
@@ -41,7 +44,8 @@ func entries(history, first, end uint64) (made []Entry) {
 
 func appendAll(x *Index, all []Entry) error {
 	for block := range slices.Chunk(all, 217) {
-		if err := x.Append(block); err != nil {
+		// One step is not always enough, so merges are left under way, and overtaken.
+		if err := errors.Join(x.Append(block), x.Compact()); err != nil {
 			return err
 		}
 	}
@@ -72,26 +76,48 @@ func expect(t *testing.T, x *Index, present, absent []Entry) {
 	}
 }
 
-// settle waits until all is written and merged, and returns the runs' paths.
+// settle takes all the steps of compaction that are due, and returns the runs' paths.
 func settle(t testing.TB, x *Index) (paths []string) {
-	for ; ; time.Sleep(time.Millisecond) {
-		must.Succeed(t, x.Err())
-		x.layout.RLock()
-		settled := len(x.tables) == 1 && x.tidier.mergeStart(0) >= len(x.runs)-1
-		paths = nil
-		for _, r := range x.runs {
-			paths = append(paths, x.pathOf(r.span))
-		}
-		x.layout.RUnlock()
-		if settled {
-			return paths
-		}
+	for x.CompactionDue() {
+		must.Succeed(t, x.Compact())
 	}
+	for _, r := range x.runs {
+		paths = append(paths, x.pathOf(r.span))
+	}
+	return paths
+}
+
+func TestAppendCompactsIfNobodyElseDoes(t *testing.T) {
+	x := openWith(t, disk.NewMemory(), limits{tableEntries: 100, filteredEntries: 2000, stepItems: 200})
+	must.Succeed(t, x.Append(entries(1, 0, 20_000)))
+	if len(x.tables) > maxFullTables+1 || len(x.runs) > maxRuns {
+		t.Fatalf("%d tables and %d runs", len(x.tables), len(x.runs))
+	}
+	expect(t, x, entries(1, 0, 20_000), entries(2, 0, 100))
+}
+
+func TestLookupsAndAppendsGoOnDuringCompaction(t *testing.T) {
+	x := openWith(t, disk.NewMemory(), small)
+	var stop atomic.Bool
+	var compactor sync.WaitGroup
+	compactor.Go(func() {
+		for !stop.Load() && x.Compact() == nil {
+			runtime.Gosched()
+		}
+	})
+	for end := uint64(1000); end <= 10_000; end += 1000 {
+		must.Succeed(t, x.Append(entries(1, end-1000, end)))
+		expect(t, x, entries(1, 0, end), nil)
+	}
+	must.Succeed(t, errors.Join(x.Rewind(4000), x.Append(entries(2, 4000, 6000))))
+	stop.Store(true)
+	compactor.Wait()
+	expect(t, x, append(entries(1, 0, 4000), entries(2, 4000, 6000)...), entries(1, 4000, 6000))
 }
 
 func TestFindsEverythingWhileRunsAreMerged(t *testing.T) {
 	files := disk.NewMemory()
-	x := openWith(t, files, limits{tableEntries: 1500, filteredEntries: 30_000})
+	x := openWith(t, files, limits{tableEntries: 1500, filteredEntries: 30_000, stepItems: 3000})
 	const count, step = 90_000, 30_000
 	for end := uint64(step); end <= count; end += step {
 		must.Succeed(t, appendAll(x, entries(1, end-step, end)))
@@ -211,7 +237,7 @@ func FuzzOpenRun(f *testing.F) {
 		source.add(print << 39)
 	}
 	var seed bytes.Buffer
-	must.Succeed(f, (&run{span: covered, filter: newFilter(100)}).write(&seed, source.sorted()))
+	must.Get(newRunWriter(&run{span: covered, filter: newFilter(100)}, &seed, source.sorted()).write(itemsPerStep))
 	f.Add(seed.Bytes())
 	f.Fuzz(func(t *testing.T, data []byte) {
 		var sealed []byte // or the checksums would stop nearly every input
@@ -233,7 +259,7 @@ func FuzzOpenRun(f *testing.F) {
 func BenchmarkHistory(b *testing.B) {
 	for _, millions := range []uint64{1, 20, 60} {
 		b.Run(fmt.Sprint("runs/", millions, "M"), func(b *testing.B) {
-			x, err := Open(disk.OS{}, b.TempDir(), func(err error) { b.Error(err) })
+			x, err := Open(disk.OS{}, b.TempDir(), Options{Random: rand.New(rand.NewPCG(1, 2)), OnFailure: func(err error) { b.Error(err) }})
 			must.Succeed(b, err)
 			defer x.Close()
 			playHistory(b, x, millions*1_000_000, func() { settle(b, x) })

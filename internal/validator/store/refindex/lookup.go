@@ -54,6 +54,9 @@ func (s *search) run(x *Index, keys []Key) error {
 		s.prints[i], s.found[i] = x.salt.fingerprint(&keys[i]), false
 	}
 	for _, r := range x.runs {
+		if r.first >= x.visible {
+			return nil // A replay looks up just the entries that are hidden, so each would cost a read.
+		}
 		if err := s.inRun(x, r, keys); err != nil {
 			return err
 		}

@@ -93,12 +93,52 @@ func (w *pageWriter) finishItemPage() {
 	w.finishPage()
 }
 
-// write writes the run's file and fills its filter.
-func (r *run) write(out io.Writer, next source) error {
-	w := &pageWriter{out: out}
-	if err := r.writeItems(w, next); err != nil {
-		return err
+// A runWriter writes a run's file, a part at a time, and fills its filter.
+type runWriter struct {
+	pageWriter
+	run    *run
+	next   source
+	buffer []item
+	items  int // written so far
+}
+
+func newRunWriter(r *run, out io.Writer, next source) *runWriter {
+	return &runWriter{pageWriter: pageWriter{out: out}, run: r, next: next, buffer: make([]item, 0, itemsPerRead)}
+}
+
+// write adds about that many items, or else all that is left of the file.
+func (w *runWriter) write(count int) (finished bool, err error) {
+	for end := w.items + count; w.items < end && w.err == nil; {
+		items, err := w.next(w.buffer)
+		if err != nil {
+			return false, err
+		}
+		if len(items) == 0 {
+			w.finish()
+			return true, w.err
+		}
+		w.add(items)
 	}
+	return false, w.err
+}
+
+func (w *runWriter) add(items []item) {
+	pages, filter := w.run.homePages(), w.run.filter
+	for _, it := range items {
+		for w.written < scale(it.print, pages) || len(w.page) == pageContents {
+			w.finishItemPage()
+		}
+		w.page = it.appendTo(w.page)
+		if filter != nil {
+			filter.add(it.print)
+		}
+	}
+	w.items += len(items)
+}
+
+func (w *runWriter) finish() {
+	w.finishItemPage()
+	r := w.run
 	r.itemPages = w.written
 	for blocks := range slices.Chunk(r.filter, blocksPerPage) {
 		for _, block := range blocks {
@@ -112,30 +152,6 @@ func (r *run) write(out io.Writer, next source) error {
 		w.page = binary.LittleEndian.AppendUint64(w.page, word)
 	}
 	w.finishPage()
-	return w.err
-}
-
-func (r *run) writeItems(w *pageWriter, next source) (err error) {
-	pages := r.homePages()
-	items := make([]item, 0, itemsPerRead)
-	for w.err == nil {
-		if items, err = next(items[:0]); err != nil {
-			return err
-		} else if len(items) == 0 {
-			break
-		}
-		for _, it := range items {
-			for w.written < scale(it.print, pages) || len(w.page) == pageContents {
-				w.finishItemPage()
-			}
-			w.page = it.appendTo(w.page)
-			if r.filter != nil {
-				r.filter.add(it.print)
-			}
-		}
-	}
-	w.finishItemPage()
-	return w.err
 }
 
 // readPages visits the contents of as many pages as fill the buffer.

@@ -1,0 +1,98 @@
+package catchup
+
+import (
+	"errors"
+
+	"github.com/tidewater-clearing/tidewater/internal/protocol/wire"
+	"github.com/tidewater-clearing/tidewater/internal/validator/mempool"
+)
+
+var errLacking = errors.New("this validator doesn't have it")
+
+// reply reads the disk, and so runs off the loop. Whatever goes wrong, the peer is only told to
+// look elsewhere: the store notes damage for repair, and reports a failed disk by itself.
+func (s *server) reply(request message) message {
+	body, err := s.answer(request)
+	if err != nil {
+		return message{kind: unavailable, id: request.id}
+	}
+	return message{kind: answered, id: request.id, holdings: s.holdings(), body: body}
+}
+
+func (s *server) holdings() holdings {
+	h := holdings{oldest: s.Store.Oldest(), newest: s.Replica.Final().Height, checkpoint: s.Replica.Offered()}
+	for _, gap := range s.Store.Gaps() {
+		if gap.Last-gap.First >= h.gap.Last-h.gap.First {
+			h.gap = gap
+		}
+	}
+	return h
+}
+
+func (s *server) answer(request message) ([]byte, error) {
+	switch request.kind {
+	case askBlocks:
+		return s.blocks(request.height, min(request.count, maxBlocksPerAnswer))
+	case askBatches:
+		return s.batches(request.height, int(request.index), int(request.count))
+	case askSignedBatches:
+		return s.signedBatches(request.height, int(request.index), int(request.count))
+	case askOutcomes:
+		return s.Store.Outcomes(request.height)
+	case askManifest:
+		return s.manifest(request.height)
+	case askPiece:
+		return s.Replica.Piece(request.height, int(request.index))
+	}
+	return nil, nil
+}
+
+func (s *server) blocks(first uint64, count uint32) (body []byte, err error) {
+	for i := uint64(0); i < uint64(count) && len(body) < fullAnswer; i++ {
+		block, err := s.Replica.Listing(first + i)
+		if err != nil {
+			break
+		}
+		body = block.Summary.Append(block.Final.Append(body))
+	}
+	if len(body) == 0 {
+		return nil, errLacking
+	}
+	return body, nil
+}
+
+// batches reads no more of a large block than it sends.
+func (s *server) batches(height uint64, first, count int) (body []byte, err error) {
+	for next := first; next < first+count && len(body) < fullAnswer; {
+		some, err := s.Store.SomeBatches(height, next, fullAnswer-len(body))
+		if err != nil || len(some) == 0 {
+			return nil, errLacking
+		}
+		for _, data := range some[:min(len(some), first+count-next)] {
+			body = wire.AppendBytes(body, mempool.Bare(data))
+		}
+		next += len(some)
+	}
+	return body, nil
+}
+
+func (s *server) signedBatches(height uint64, first, count int) (body []byte, err error) {
+	all, err := s.Replica.SignedBatches(height)
+	if err != nil || first+count > len(all) {
+		return nil, errLacking
+	}
+	for next := first; next < first+count && len(body) < fullAnswer; next++ {
+		body = wire.AppendBytes(body, all[next])
+	}
+	return body, nil
+}
+
+func (s *server) manifest(least uint64) ([]byte, error) {
+	// The offer only ever gets newer, so this is checked first.
+	if s.Replica.Offered() >= least {
+		if manifest, offered := s.Replica.Offer(); offered {
+			return manifest, nil
+		}
+	}
+	return nil, errLacking
+}

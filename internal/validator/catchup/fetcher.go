@@ -1,0 +1,222 @@
+package catchup
+
+import (
+	"cmp"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
+	"github.com/tidewater-clearing/tidewater/internal/validator/job"
+)
+
+const (
+	// maxAttempts bounds the answers that are expected at once, and maxPerSource each peer's share of them.
+	maxAttempts, maxPerSource = 16, 4
+	// maxOverdueAttempts is how many more may have been given up on, and yet arrive.
+	maxOverdueAttempts = 48
+)
+
+// A request is put to one peer after another until one answers truly, or it is withdrawn.
+type request struct {
+	query message
+	// rank says which goes first: the lowest.
+	rank uint64
+	// servedBy reports whether it is worth putting to a peer with these holdings.
+	servedBy func(holdings) bool
+	// check runs off the loop, and returns what to do on the loop with a true answer. An error is a lie.
+	check func(body []byte) (accept func(now time.Time), err error)
+	cost  time.Duration // of check
+
+	// overdueAt is when it may be put to another peer.
+	overdueAt time.Time
+	checking  int
+	ended     bool
+}
+
+// An attempt is a request that has been put to a peer, who has not replied.
+type attempt struct {
+	id      uint64
+	request *request
+	source  *source
+	sentAt  time.Time
+	// overdueAt is when it stops counting among maxAttempts. It still takes up one of its
+	// peer's places, so a peer that is silent is soon asked nothing more.
+	overdueAt time.Time
+}
+
+// fetcher shares requests out among the relays.
+type fetcher struct {
+	*Config
+	sources
+	// changed is called once an answer has been accepted or refused.
+	changed  func(now time.Time)
+	requests []*request // by rank
+	attempts []*attempt // oldest first
+	nextID   uint64
+	// delivery is how long answers have lately taken, from anyone.
+	delivery time.Duration
+	wakeAt   time.Time
+}
+
+func newFetcher(config *Config, random *rand.Rand) *fetcher {
+	// A late answer to our previous process must not pass for a lie to this one. An inquiry's id is 0.
+	return &fetcher{Config: config, sources: newSources(config, random), nextID: 1 + random.Uint64()/2}
+}
+
+func (f *fetcher) add(r *request) *request {
+	after, _ := slices.BinarySearchFunc(f.requests, r.rank, func(other *request, rank uint64) int {
+		return cmp.Or(cmp.Compare(other.rank, rank), -1)
+	})
+	f.requests = slices.Insert(f.requests, after, r)
+	return r
+}
+
+// withdraw ends a request, which may be nil or have ended already.
+func (f *fetcher) withdraw(r *request) {
+	if r != nil && !r.ended {
+		r.ended = true
+		f.requests = slices.DeleteFunc(f.requests, func(other *request) bool { return other == r })
+	}
+}
+
+// dispatch puts as many requests to peers as there is room for.
+func (f *fetcher) dispatch(now time.Time) {
+	for len(f.attempts) > 0 && now.Sub(f.attempts[0].sentAt) >= answerLifetime {
+		f.Health.Shun(f.attempts[0].source.peer, now)
+		f.conclude(f.attempts[0]).learn(answerLifetime)
+	}
+	f.wakeAt = time.Time{}
+	if len(f.requests) == 0 {
+		return
+	}
+	f.inquireIfDue(now)
+	free, room := f.free(now), f.room(now)
+	for _, r := range f.requests {
+		if room <= 0 {
+			break
+		}
+		if r.checking == 0 && !now.Before(r.overdueAt) && f.attempt(now, r, free) {
+			room--
+		}
+	}
+	f.wakeAt = f.sources.wakeAt(now)
+	for _, a := range f.attempts {
+		if a.overdueAt.After(now) {
+			f.wakeAt = earliest(f.wakeAt, a.overdueAt)
+		}
+	}
+}
+
+// room returns how many more attempts may be made.
+func (f *fetcher) room(now time.Time) int {
+	expected := 0
+	for _, a := range f.attempts {
+		if now.Before(a.overdueAt) {
+			expected++
+		}
+	}
+	return min(maxAttempts-expected, maxAttempts+maxOverdueAttempts-len(f.attempts))
+}
+
+// attempt puts a request to the free peer that is likely to answer soonest, if any can.
+func (f *fetcher) attempt(now time.Time, r *request, free []*source) bool {
+	var best *source
+	for _, s := range free {
+		if s.attempts < maxPerSource && r.servedBy(s.holdings) && (best == nil || s.expected() < best.expected()) && !f.isAsked(s, r) {
+			best = s
+		}
+	}
+	if best == nil {
+		return false
+	}
+	r.query.id = f.nextID
+	f.nextID++
+	if !f.Peers.Send(best.peer, r.query.encode()) {
+		best.holdings = holdings{} // until it answers an inquiry
+		return f.attempt(now, r, free)
+	}
+	r.overdueAt = now.Add(min(max(overdueFactor*f.delivery, minOverdue), maxOverdue))
+	f.attempts = append(f.attempts, &attempt{r.query.id, r, best, now, r.overdueAt})
+	best.attempts++
+	f.Health.Expect(best.peer, r.overdueAt)
+	return true
+}
+
+func (f *fetcher) isAsked(s *source, r *request) bool {
+	return s.attempts > 0 && slices.ContainsFunc(f.attempts, func(a *attempt) bool { return a.source == s && a.request == r })
+}
+
+// conclude forgets an attempt. If it was its request's newest, another may be made at once.
+func (f *fetcher) conclude(a *attempt) *source {
+	f.attempts = slices.DeleteFunc(f.attempts, func(other *attempt) bool { return other == a })
+	if a.id == a.request.query.id {
+		a.request.overdueAt = time.Time{}
+	}
+	a.source.attempts--
+	return a.source
+}
+
+func (f *fetcher) receive(now time.Time, from stake.Index, reply message) {
+	s := f.byPeer[from]
+	if s != nil && reply.kind == answered {
+		s.holdings = reply.holdings
+	}
+	at := slices.IndexFunc(f.attempts, func(a *attempt) bool { return a.id == reply.id && a.source == s })
+	if at < 0 {
+		return
+	}
+	a := f.attempts[at]
+	f.conclude(a)
+	switch took := now.Sub(a.sentAt); reply.kind {
+	case busy:
+		s.refused(now, busyRest)
+	case unavailable:
+		s.refused(now, unavailableRest)
+	default:
+		s.learn(took)
+		f.delivery += (took - f.delivery) / 8
+		f.check(a.request, s, reply.body)
+	}
+}
+
+func (f *fetcher) check(r *request, from *source, body []byte) {
+	if r.ended {
+		return
+	}
+	r.checking++
+	var accept func(time.Time)
+	var lie error
+	f.Jobs.Start(job.Job{Lane: job.Check, Cost: r.cost, Work: func() error {
+		accept, lie = r.check(body)
+		return nil
+	}, Done: func(now time.Time) {
+		r.checking--
+		if lie != nil {
+			f.Peers.Ban(from.peer, "catch-up: "+lie.Error())
+			f.link(from.peer, false)
+		} else if !r.ended {
+			f.withdraw(r)
+			accept(now)
+		}
+		f.changed(now)
+	}})
+}
+
+// link asks a relay that has just been connected what it holds, so that this is known
+// by the time it is needed. It stops waiting for one that is gone.
+func (f *fetcher) link(peer stake.Index, up bool) {
+	s := f.byPeer[peer]
+	switch {
+	case s == nil:
+	case up:
+		f.inquire(s)
+	default:
+		s.holdings = holdings{}
+		for _, a := range slices.Clone(f.attempts) {
+			if a.source == s {
+				f.conclude(a)
+			}
+		}
+	}
+}

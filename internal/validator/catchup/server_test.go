@@ -1,0 +1,61 @@
+package catchup
+
+import (
+	"testing"
+	"time"
+
+	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
+)
+
+// hammer has each of the other nodes put a request to the first at its own interval,
+// for five seconds. It returns the MiB that each got.
+func hammer(t *testing.T, intervals []time.Duration, patient stake.Set) (got []int) {
+	c := newCluster(t, 1+len(intervals), keeping)
+	c.extend(transfers(30_000))
+	c.follow(1, c.nodes[0])
+	c.run(time.Second)
+	for elapsed := time.Duration(0); elapsed < 5*time.Second; elapsed += 10 * time.Millisecond {
+		for i, n := range c.nodes[1:] {
+			if elapsed%intervals[i] == 0 {
+				n.Send(0, message{kind: askBatches, id: 1, height: 1, count: 100, patient: patient.Has(n.index)}.encode())
+			}
+		}
+		c.run(10 * time.Millisecond)
+	}
+	c.run(2 * time.Second)
+	for _, n := range c.nodes[1:] {
+		got = append(got, n.received>>20)
+	}
+	return got
+}
+
+func TestTheBudgetHoldsAndFloodersStarveNobody(t *testing.T) {
+	const flood = 10 * time.Millisecond
+	got := hammer(t, []time.Duration{flood, flood, flood, 500 * time.Millisecond}, stake.Set{})
+	if total := got[0] + got[1] + got[2] + got[3]; total < 5*servingRate>>20 || total > 6*servingRate>>20 || got[3] != 10 {
+		t.Fatalf("served %v MiB", got)
+	}
+}
+
+func TestRepairsWaitForThoseWhoCatchUp(t *testing.T) {
+	const flood = 10 * time.Millisecond
+	if got := hammer(t, []time.Duration{flood, flood, flood}, stake.SetOf(1, 2)); got[0]+got[1] > got[2]/8 {
+		t.Fatalf("served %v MiB", got)
+	}
+}
+
+func TestNonsenseIsRefusedAndHarmless(t *testing.T) {
+	c := newCluster(t, 4, keeping)
+	c.follow(20, c.nodes[0])
+	for kind := askHoldings; kind.isRequest(); kind++ {
+		for _, height := range []uint64{0, 16, 21, 1<<64 - 1} {
+			for _, number := range []uint32{0, 1, 1<<32 - 1} {
+				c.nodes[0].server.reply(message{kind: kind, height: height, index: number, count: 1})
+				c.nodes[0].server.reply(message{kind: kind, height: height, count: number})
+			}
+		}
+	}
+	if gaps := c.nodes[0].Store.Gaps(); len(gaps) > 0 || c.catchUp(c.nodes[1]) != nil {
+		t.Fatalf("the server has suffered; its gaps are %v", gaps)
+	}
+}
