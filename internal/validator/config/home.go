@@ -84,7 +84,7 @@ func Default() Home {
 			Data:      "data",
 		},
 		Listen:  Listen{Peer: "0.0.0.0:7400", API: "127.0.0.1:7401", Admin: "127.0.0.1:7402"},
-		History: History{KeepBlocks: 43200},
+		History: History{KeepBlocks: 86400},
 		Log:     Log{Level: slog.LevelInfo, Format: "text"},
 	}
 }
