@@ -75,3 +75,5 @@ What tests and reviews have found, and the test that keeps each one away.
 - **Whoever held an expired signed copy could submit it first, and so use up the ref of a freshly signed retry** ([expiry](expiry.md)). `TestAnExpiredCopyDoesNotUseUpTheRef`, `TestAForgeryIsNeverAnAnswer`.
 - **The report and the audit both excused a slow return.** They counted a restarted validator only once it said that it voted, so a wait of 62 s after a power cut passed. They also excused any attack or wrong clock, or 1% of rows under attack, and a desk that had restarted ([audit](audit.md#who-is-connected)). `TestWhoIsConnectedGoesByTheClock`.
 - **The client's benchmark could not start:** it waited for twelve connections to eleven nodes. It now takes its size from the pool's.
+- **A seal after a long unsealed run and a power cut made every validator discard the blocks that it needed.** While they were executing their branch again, all of them took themselves to be behind, and pruned. Nothing was ever final again. Being behind now only starts catching up: no block is dropped while a proof of finality could still need it. `TestASealAfterALongUnsealedRunAndAPowerCutDiscardsNothing`.
+- **A committee's certificate counted at any iteration, opened or not.** With 32 seats, 33% of stake found a committee of its own in a second, and finalized a block dated 100 years ahead. A certificate now counts only in a wave that has opened, relays check a block's time before they ratify it, and a genesis needs at least 100 seats. `TestACommitteeCountsOnlyInAWaveThatHasOpened`, `TestRelaysRatifyNoBlockFromTheFuture`.

@@ -9,9 +9,9 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/protocol/wire"
 )
 
-// maxFinalityHeaders bounds a proof. It needs two headers, and one more for
+// MaxFinalityHeaders bounds a proof. It needs two headers, and one more for
 // each height in a row that went unsealed.
-const maxFinalityHeaders = 1 << 14
+const MaxFinalityHeaders = 1 << 14
 
 // Finality proves that a block is final, and what executing it did.
 type Finality struct {
@@ -91,7 +91,7 @@ func (f *Finality) Append(out []byte) []byte {
 // ReadFinality reads what Finality.Append wrote.
 func ReadFinality(r *wire.Reader) *Finality {
 	finality := new(Finality)
-	for count := r.Count(maxFinalityHeaders); count > 0 && r.Err() == nil; count-- {
+	for count := r.Count(MaxFinalityHeaders); count > 0 && r.Err() == nil; count-- {
 		finality.Headers = append(finality.Headers, ReadHeader(r))
 	}
 	if len(finality.Headers) < 2 {

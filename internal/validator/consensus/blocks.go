@@ -157,6 +157,9 @@ func (c *Core) receiveWarranted(from stake.Index, message *Warranted) bool {
 	if !wanted && (block.Height != c.height.number || len(c.height.validated.at(block.Iteration)) >= maxPerIteration) {
 		return false
 	}
+	if !wanted && !c.network.IsEmergency(block.Iteration) && c.network.Wave(block.Iteration) > c.height.wave {
+		return false
+	}
 	if !c.wellFormed(block) || c.network.VerifyWarrant(&block.Header, block.Warrant) != nil {
 		c.ban(from, "a malformed block or a forged warrant")
 		return false

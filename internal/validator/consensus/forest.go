@@ -54,7 +54,7 @@ func (f *forest) sealedHeight() uint64 { return placeOf(f.seal).Height }
 
 // behind counts from what has been executed, not from what is final: the seal that
 // ends a long run of unsealed heights finds everyone far above their final block.
-func (f *forest) behind() bool { return f.sealedHeight() > max(f.final.Height, f.executed)+maxLag }
+func (f *forest) behind() bool { return !f.whole && f.sealedHeight() > max(f.final.Height, f.executed)+maxLag }
 
 func (f *forest) tipHash() chain.Hash {
 	if f.tip == nil {
@@ -82,7 +82,7 @@ func (c *Core) needs(statement chain.Statement) bool {
 	case chain.Seal:
 		return statement.Height > c.forest.sealedHeight()
 	case chain.Validate:
-		return statement.Height == c.height.number && c.height.hasRoomFor(statement)
+		return statement.Height == c.height.number && c.network.Wave(statement.Iteration) <= c.height.wave && c.height.hasRoomFor(statement)
 	case chain.Request:
 		return statement.Height == c.height.number && c.network.Wave(statement.Iteration) >= c.height.wave
 	}
@@ -144,12 +144,10 @@ func (c *Core) adoptFinality(finality *chain.Finality) {
 	c.adoptRatified(c.self, finality.Latest())
 }
 
-// prune drops the blocks that are final or dead, or that catching up will bring.
+// prune keeps every block that a proof of finality could still need. Being far below
+// the seal does not show that anyone else has them: all may have lost power together.
 func (f *forest) prune() {
-	floor := f.final.Height
-	if f.behind() {
-		floor = f.sealedHeight() - maxLag
-	}
+	floor := max(f.final.Height, max(f.sealedHeight(), chain.MaxFinalityHeaders)-chain.MaxFinalityHeaders)
 	maps.DeleteFunc(f.blocks, func(_ chain.Hash, block *chain.Block) bool { return block.Height <= floor })
 }
 
@@ -157,9 +155,6 @@ func (f *forest) prune() {
 // If one is missing it asks for it.
 func (c *Core) path(to chain.Hash, height uint64) (path []*chain.Block, whole bool) {
 	f := &c.forest
-	if f.behind() {
-		return nil, false
-	}
 	for ; height > f.final.Height; height-- {
 		block := f.blocks[to]
 		if block == nil {

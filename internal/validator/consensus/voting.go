@@ -85,7 +85,7 @@ func (c *Core) ratify() {
 			continue
 		}
 		statement := offer.Statement(chain.Ratify)
-		if !c.maySign(statement) || c.inspect(offer.Block) != chain.Held {
+		if !c.maySign(statement) || c.inspect(offer.Block) != chain.Held || c.relay != nil && c.runsAhead(offer.Block) {
 			continue
 		}
 		c.save(Record{Block: offer.Block})

@@ -46,7 +46,7 @@ func (c *Core) holders(attempt int) []stake.Index {
 func (c *Core) requestBlocks() {
 	f := &c.forest
 	f.wanted = slices.DeleteFunc(f.wanted, func(w want) bool {
-		return f.blocks[w.block] != nil || w.height <= f.final.Height || f.behind()
+		return f.blocks[w.block] != nil || w.height <= f.final.Height
 	})
 	for i := range f.wanted {
 		w := &f.wanted[i]
