@@ -14,7 +14,7 @@ func (m Milliseconds) Duration() time.Duration { return time.Duration(m) * time.
 // Parameters are the settings that all validators must share. The measurements
 // behind the defaults are in journal/parameters.md.
 type Parameters struct {
-	// BlockInterval is the time between heights.
+	// BlockInterval is the time between blocks of transfers.
 	BlockInterval Milliseconds `json:"block_interval_ms"`
 	// CommitteeSeats is large enough that a committee almost always has a
 	// quorum when 30% of stake is offline.
@@ -22,8 +22,8 @@ type Parameters struct {
 	// SequentialIterations fail one after the other before emergency mode.
 	// With none, every height runs in emergency mode.
 	SequentialIterations uint32 `json:"sequential_iterations"`
-	// ParallelIterations open together in emergency mode: so many that the
-	// chance of all their proposers being absent is negligible.
+	// ParallelIterations is how many relays win a ticket to propose in emergency mode,
+	// on average: so many that the chance of all being absent is negligible.
 	ParallelIterations uint32 `json:"parallel_iterations"`
 	// IterationTimeout covers the few one-way trips from proposal to
 	// validation. It is flat: a timeout that fires early costs almost nothing,
@@ -37,9 +37,13 @@ type Parameters struct {
 	// ClockTolerance is how far ahead of a committee member's clock a block's
 	// time may jump, and so how much too early an instruction can expire.
 	ClockTolerance Milliseconds `json:"clock_tolerance_ms"`
-	// RollCall lets iterations that are known to be hopeless fail at once.
+	// RollCall lets a sequential iteration fail early when its proposer is absent.
 	RollCall bool `json:"roll_call"`
 
+	// RelayStakePercent is the share of stake that keeps a ledger and checks everything: the
+	// largest validators, until they hold this much. Forging a block takes this share less
+	// a third, so a higher one is safer, and dearer. docs/security.md has the figures.
+	RelayStakePercent uint32 `json:"relay_stake_percent"`
 	// MinimumRelays keeps a network with a few dominant validators from
 	// depending on those few for all its traffic.
 	MinimumRelays uint32 `json:"minimum_relays"`
@@ -64,6 +68,10 @@ type Parameters struct {
 // of every message that carries a block.
 const MaxBlockBatchesLimit = 4096
 
+// MinCommitteeSeats keeps a third of stake from holding two-thirds of a committee by
+// luck. With 32 seats that happens about once in 10,000 committees.
+const MinCommitteeSeats = 100
+
 // DefaultParameters suit some 2,000 validators with round trips of up to 160 ms.
 func DefaultParameters() Parameters {
 	return Parameters{
@@ -76,6 +84,7 @@ func DefaultParameters() Parameters {
 		EmergencyWait:        1000,
 		ClockTolerance:       2000,
 		RollCall:             true,
+		RelayStakePercent:    75,
 		MinimumRelays:        8,
 		Uplinks:              4,
 		Collectors:           4,
@@ -94,13 +103,14 @@ func (p Parameters) Validate() error {
 		value, least, most uint32
 	}{
 		{"block_interval_ms", uint32(p.BlockInterval), 50, tenMinutes},
-		{"committee_seats", p.CommitteeSeats, 1, 4096},
+		{"committee_seats", p.CommitteeSeats, MinCommitteeSeats, 4096},
 		{"sequential_iterations", p.SequentialIterations, 0, 64},
 		{"parallel_iterations", p.ParallelIterations, 1, 64},
 		{"iteration_timeout_ms", uint32(p.IterationTimeout), 20, tenMinutes},
 		{"max_iteration_timeout_ms", uint32(p.MaxIterationTimeout), uint32(p.IterationTimeout), tenMinutes},
 		{"emergency_wait_ms", uint32(p.EmergencyWait), 20, 12 * tenMinutes},
 		{"clock_tolerance_ms", uint32(p.ClockTolerance), 0, tenMinutes},
+		{"relay_stake_percent", p.RelayStakePercent, 67, 100},
 		{"minimum_relays", p.MinimumRelays, 1, 1024},
 		{"uplinks", p.Uplinks, 1, 16},
 		{"collectors", p.Collectors, 1, 16},

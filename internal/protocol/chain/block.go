@@ -29,7 +29,7 @@ type Header struct {
 	ParentIteration uint32
 	// Time is in milliseconds since 1970, and never before the parent's.
 	Time uint64
-	// Contents is the ContentsHash of the block's batches.
+	// Contents is the ContentsHash of the block's batches and nonces.
 	Contents Hash
 	// Results are the parent's, which keeps execution off the voting path.
 	Results Results
@@ -90,9 +90,28 @@ func ReadHashes(r *wire.Reader, limit int) (hashes []Hash) {
 	return hashes
 }
 
-// ContentsHash commits to a list of batches.
-func ContentsHash(batches []Hash) Hash {
-	return sha256.Sum256(AppendHashes([]byte("tidewater/contents"), batches))
+// ContentsHash commits to a block's batches and, in the rare block that has any, its nonces.
+func ContentsHash(batches []Hash, nonces ...Hash) Hash {
+	out := AppendHashes([]byte("tidewater/contents"), batches)
+	if len(nonces) > 0 {
+		out = AppendHashes(out, nonces)
+	}
+	return sha256.Sum256(out)
+}
+
+// IsClosing reports whether a height is that of a closing block. Heights come in pairs.
+// The odd one orders transfers. The even one follows at once, is empty, and records what
+// executing the odd one did, so that desks need not wait an interval for their outcomes.
+func IsClosing(height uint64) bool { return height%2 == 0 }
+
+// Closing returns the header that closes this one, given what executing this block did.
+// It has no proposer. It keeps its parent's iteration, because two rival parents
+// could otherwise use up each other's Ratify votes, and stop the chain.
+func (h *Header) Closing(results Results) Header {
+	return Header{
+		Height: h.Height + 1, Iteration: h.Iteration, Parent: h.Hash(), ParentIteration: h.Iteration,
+		Time: h.Time, Contents: ContentsHash(nil), Results: results,
+	}
 }
 
 // A Block orders instructions by naming the batches that hold them. Blocks are
@@ -100,20 +119,43 @@ func ContentsHash(batches []Hash) Hash {
 type Block struct {
 	Header
 	Batches []Hash
+	// Nonces are digests of the nonces of validators that have just started: see NonceProof.
+	Nonces []Hash
+	// Ticket is the proposer's right to an iteration of emergency mode, and nil in any other.
+	Ticket *Ticket
 	// Warrant is why the network considered the block: its committee's Validate
-	// certificate or, for an emergency block, a quorum's Request. A candidate
-	// has none yet.
+	// certificate, or what stands in for that. An emergency block has a Request
+	// certificate, and a closing block an Execute certificate. A candidate has none yet.
 	Warrant *Certificate
+}
+
+// HasItsContents reports whether the block's lists are those that its header commits to.
+func (b *Block) HasItsContents() bool { return b.Contents == ContentsHash(b.Batches, b.Nonces...) }
+
+// Outline returns the block without its contents, which is all that a leaf sees of it.
+func (b *Block) Outline() *Block {
+	return &Block{Header: b.Header, Ticket: b.Ticket, Warrant: b.Warrant}
 }
 
 // Append appends the block's encoding.
 func (b *Block) Append(out []byte) []byte {
-	return AppendOptional(AppendHashes(b.Header.Append(out), b.Batches), b.Warrant)
+	return AppendOptional(b.Ticket.append(b.appendContents(b.Header.Append(out))), b.Warrant)
+}
+
+func (b *Block) appendContents(out []byte) []byte {
+	return AppendHashes(AppendHashes(out, b.Batches), b.Nonces)
+}
+
+func (b *Block) readContents(r *wire.Reader) {
+	b.Batches, b.Nonces = ReadHashes(r, genesis.MaxBlockBatchesLimit), ReadHashes(r, MaxBlockNonces)
 }
 
 // ReadBlock reads what Block.Append wrote.
 func ReadBlock(r *wire.Reader) *Block {
-	return &Block{Header: ReadHeader(r), Batches: ReadHashes(r, genesis.MaxBlockBatchesLimit), Warrant: ReadOptional(r)}
+	block := &Block{Header: ReadHeader(r)}
+	block.readContents(r)
+	block.Ticket, block.Warrant = readTicket(r), ReadOptional(r)
+	return block
 }
 
 // Holding says whether a validator has a block's contents.

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 
-	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/wire"
 )
 
@@ -112,7 +111,7 @@ func (b FinalBlock) Verify(network *Network) error {
 	if err := b.Finality.Verify(network); err != nil {
 		return err
 	}
-	if b.Header != *b.Finality.Header() || b.Contents != ContentsHash(b.Batches) {
+	if b.Header != *b.Finality.Header() || !b.HasItsContents() {
 		return errors.New("the proof is of another block")
 	}
 	return nil
@@ -120,13 +119,14 @@ func (b FinalBlock) Verify(network *Network) error {
 
 // Append appends the encoding of any final block but the origin.
 func (b FinalBlock) Append(out []byte) []byte {
-	return AppendHashes(b.Finality.Append(out), b.Batches)
+	return b.appendContents(b.Finality.Append(out))
 }
 
 // ReadFinalBlock reads what FinalBlock.Append wrote.
 func ReadFinalBlock(r *wire.Reader) FinalBlock {
 	finality := ReadFinality(r)
-	block := &Block{Batches: ReadHashes(r, genesis.MaxBlockBatchesLimit), Warrant: finality.Warrant}
+	block := &Block{Warrant: finality.Warrant}
+	block.readContents(r)
 	if r.Err() == nil {
 		block.Header = *finality.Header()
 	}

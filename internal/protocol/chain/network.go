@@ -86,6 +86,17 @@ func (n *Network) Electorate(statement Statement) stake.Electorate {
 	return n.Table
 }
 
+// Threshold returns the weight, in its electorate, that certifies the statement.
+func (n *Network) Threshold(statement Statement) uint64 {
+	switch statement.Kind {
+	case Validate:
+		return stake.Quorum(uint64(n.Parameters.CommitteeSeats))
+	case Execute:
+		return n.Table.Total()/3 + 1 // Results are a matter of fact, so one honest signer is enough.
+	}
+	return stake.Quorum(n.Table.Total())
+}
+
 // Votable reports whether an honest validator could ever vote for the statement.
 func (n *Network) Votable(statement Statement) bool {
 	switch statement.Kind {
@@ -93,6 +104,8 @@ func (n *Network) Votable(statement Statement) bool {
 		return statement == RequestFor(statement.Height, statement.Iteration) && n.IsEmergency(statement.Iteration)
 	case Validate:
 		return !n.IsEmergency(statement.Iteration)
+	case Execute:
+		return IsClosing(statement.Height)
 	default:
 		return statement.Kind.ShowsRatified()
 	}
@@ -108,22 +121,30 @@ func (n *Network) VerifyCertificate(certificate *Certificate) error {
 	if !n.Votable(certificate.Statement) || !certificate.Signers.Within(n.Table.Len()) {
 		return fmt.Errorf("the %s certificate is malformed", certificate.Kind)
 	}
-	if !n.Electorate(certificate.Statement).IsQuorum(certificate.Signers) {
+	if stake.Weigh(n.Electorate(certificate.Statement), certificate.Signers) < n.Threshold(certificate.Statement) {
 		return fmt.Errorf("the %s certificate is short of a quorum", certificate.Kind)
 	}
-	signers := make([]uint32, 0, certificate.Signers.Len())
-	for signer := range certificate.Signers.All() {
-		signers = append(signers, uint32(signer))
-	}
-	if !n.Keys.VerifySum(signers, n.Message(certificate.Statement), certificate.Sum) {
+	if !n.VerifySigners(certificate) {
 		return fmt.Errorf("the %s certificate has a wrong signature, or is from another chain", certificate.Kind)
 	}
 	return nil
 }
 
+// VerifySigners reports whether the certificate's signers signed it, however few they are.
+func (n *Network) VerifySigners(certificate *Certificate) bool {
+	signers := make([]uint32, 0, certificate.Signers.Len())
+	for signer := range certificate.Signers.All() {
+		signers = append(signers, uint32(signer))
+	}
+	return n.Keys.VerifySum(signers, n.Message(certificate.Statement), certificate.Sum)
+}
+
 // WarrantFor returns the statement that the block's warrant must certify.
 func (n *Network) WarrantFor(header *Header) Statement {
-	if n.IsEmergency(header.Iteration) {
+	switch {
+	case IsClosing(header.Height) && header.Contents == ContentsHash(nil):
+		return header.Statement(Execute)
+	case n.IsEmergency(header.Iteration):
 		return RequestFor(header.Height, header.Iteration)
 	}
 	return header.Statement(Validate)

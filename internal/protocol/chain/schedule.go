@@ -9,7 +9,11 @@ import (
 )
 
 const (
-	// validatorsPerRelay bounds how many leaves each relay has to feed.
+	// WaveLength is the number of iterations in a wave. The first few are sequential and the
+	// last is the emergency block's. Tickets choose among the others, which are so many that
+	// nobody can tell which committees will be needed.
+	WaveLength = 1024
+	// validatorsPerRelay bounds how many leaves each relay has to serve, on average.
 	validatorsPerRelay = 16
 	// maxRemembered bounds each cache of draws.
 	maxRemembered = 128
@@ -18,26 +22,28 @@ const (
 // schedule says who does what. Every draw comes from the chain's ID, the height
 // and the iteration, so no proposer can bias it and no fork can change it.
 type schedule struct {
-	relays   []stake.Index
-	relaySet stake.Set
+	relays     []stake.Index
+	relaySet   stake.Set
+	relayStake uint64
 	// largest is the relays by falling stake.
-	largest, backstop []stake.Index
+	largest, fallback []stake.Index
 	committees        cache[*stake.Committee]
 	proposers         cache[stake.Index]
 	collectors        cache[[]stake.Index]
 }
 
-// chooseRelays makes the largest validators relays, until they hold a quorum.
-// Then any other quorum, and any two-thirds of stake that is online, includes
-// an honest relay.
+// chooseRelays makes the largest validators relays, until they hold their share of
+// stake. That is more than two-thirds, so every quorum has over a third of all stake
+// in relays, and one of those is honest.
 func (n *Network) chooseRelays() {
 	atLeast := max(int(n.Parameters.MinimumRelays), n.Table.Len()/validatorsPerRelay)
-	n.largest = n.Table.LargestQuorum(atLeast)
+	n.largest = n.Table.LargestHolding(n.Parameters.RelayStakePercent, atLeast)
+	n.relayStake = n.Table.Sum(stake.SetOf(n.largest...))
 	n.relays = n.Table.Order(n.seed("relays", 0, 0), n.largest)
 	n.relaySet = stake.SetOf(n.relays...)
 	for rest := n.Table.Total(); rest >= stake.Quorum(n.Table.Total()); {
-		n.backstop = n.largest[:len(n.backstop)+1]
-		rest -= n.Table.Of(n.backstop[len(n.backstop)-1])
+		n.fallback = n.largest[:len(n.fallback)+1]
+		rest -= n.Table.Of(n.fallback[len(n.fallback)-1])
 	}
 }
 
@@ -53,9 +59,9 @@ func (n *Network) Relays() []stake.Index { return n.relays }
 // IsRelay reports whether a validator is a relay rather than a leaf.
 func (n *Network) IsRelay(validator stake.Index) bool { return n.relaySet.Has(validator) }
 
-// Backstop returns the fewest relays without whom there is no quorum. So every
+// FallbackCollectors returns the fewest relays without whom there is no quorum. So every
 // quorum that is honest and online includes one of them. Don't modify the slice.
-func (n *Network) Backstop() []stake.Index { return n.backstop }
+func (n *Network) FallbackCollectors() []stake.Index { return n.fallback }
 
 // Uplinks returns the relays in the order in which a leaf tries them. It is a
 // random order that takes turns between bands of stake, one band for each uplink.
@@ -79,18 +85,19 @@ func (n *Network) Uplinks(leaf stake.Index) []stake.Index {
 	return order
 }
 
-// Collectors returns the relays in the order in which a height's votes try
-// them. Don't modify the slice.
+// Collectors returns the relays in the order in which a height's votes try them. A
+// closing block has the same as its parent. Don't modify the slice.
 func (n *Network) Collectors(height uint64) []stake.Index {
-	return n.collectors.get(height, 0, func() []stake.Index {
-		return n.Table.Order(n.seed("collectors", height, 0), n.relays)
+	pair := (height + 1) / 2
+	return n.collectors.get(pair, 0, func() []stake.Index {
+		return n.Table.Order(n.seed("collectors", pair, 0), n.relays)
 	})
 }
 
-// Proposer returns the validator who may propose in an iteration.
+// Proposer returns the relay that may propose in a sequential iteration.
 func (n *Network) Proposer(height uint64, iteration uint32) stake.Index {
 	return n.proposers.get(height, iteration, func() stake.Index {
-		return n.Table.Draw(n.seed("proposer", height, iteration))
+		return n.Table.Draw(n.seed("proposer", height, iteration), n.largest)
 	})
 }
 
@@ -101,20 +108,20 @@ func (n *Network) Committee(height uint64, iteration uint32) *stake.Committee {
 	})
 }
 
-// WaveLength is the number of iterations in a wave, its emergency block included.
-func (n *Network) WaveLength() uint32 {
-	return n.Parameters.SequentialIterations + n.Parameters.ParallelIterations + 1
+// IsSequential reports whether an iteration is one of a height's first, whose proposers are public.
+func (n *Network) IsSequential(iteration uint32) bool {
+	return iteration < n.Parameters.SequentialIterations
 }
 
 // Wave returns the wave that an iteration belongs to.
-func (n *Network) Wave(iteration uint32) uint32 { return iteration / n.WaveLength() }
+func (n *Network) Wave(iteration uint32) uint32 { return iteration / WaveLength }
 
 // EmergencyIteration returns a wave's last iteration, that of its emergency block.
-func (n *Network) EmergencyIteration(wave uint32) uint32 { return (wave+1)*n.WaveLength() - 1 }
+func (n *Network) EmergencyIteration(wave uint32) uint32 { return (wave+1)*WaveLength - 1 }
 
 // IsEmergency reports whether an iteration is that of an emergency block.
 func (n *Network) IsEmergency(iteration uint32) bool {
-	return iteration%n.WaveLength() == n.WaveLength()-1
+	return iteration%WaveLength == WaveLength-1
 }
 
 type turn struct {

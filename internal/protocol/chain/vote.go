@@ -15,9 +15,10 @@ type Kind byte
 const (
 	// Propose: this is my candidate.
 	Propose Kind = iota + 1
-	// Validate, from a committee: I hold its contents and find it fit.
+	// Validate, from a committee: it builds on my tip. A relay adds: I hold its contents and find it fit.
 	Validate
-	// Ratify: I hold its contents on disk, and its header agrees with my ledger.
+	// Ratify: it is validated and builds on my tip. A relay adds: I hold its contents
+	// on disk, and its header agrees with my ledger.
 	Ratify
 	// Attest: I saw it ratified, and will never build on a higher iteration.
 	Attest
@@ -25,10 +26,13 @@ const (
 	Seal
 	// Request: this wave has failed, and I ask for its emergency block.
 	Request
+	// Execute, from a relay, of a closing block: I executed its parent, and got these results.
+	Execute
 )
 
 var kindNames = map[Kind]string{
 	Propose: "propose", Validate: "validate", Ratify: "ratify", Attest: "attest", Seal: "seal", Request: "request",
+	Execute: "execute",
 }
 
 func (k Kind) String() string { return kindNames[k] }
@@ -72,7 +76,7 @@ func (s Statement) Append(out []byte) []byte {
 // ReadStatement reads what Statement.Append wrote.
 func ReadStatement(r *wire.Reader) Statement {
 	statement := Statement{Kind: Kind(r.Byte()), Height: r.Uint64(), Iteration: r.Uint32(), Block: ReadHash(r), ParentIteration: r.Uint32()}
-	if statement.Kind < Propose || statement.Kind > Request {
+	if statement.Kind < Propose || statement.Kind > Execute {
 		r.Fail("unknown kind of statement")
 	}
 	return statement

@@ -46,6 +46,16 @@ func (s Set) Has(validator Index) bool {
 	return int(validator/8) < len(s) && s[validator/8]&(1<<(validator%8)) != 0
 }
 
+// HasAll reports whether every member of other is in the set.
+func (s Set) HasAll(other Set) bool {
+	for i, members := range other {
+		if i >= len(s) || members&^s[i] != 0 {
+			return false
+		}
+	}
+	return true
+}
+
 // Len returns the number of validators in the set.
 func (s Set) Len() (count int) {
 	for _, members := range s {

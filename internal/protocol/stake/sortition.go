@@ -46,14 +46,13 @@ func Shuffle(seed Seed, validators []Index) []Index {
 	return (&draws{seed: seed}).shuffle(slices.Clone(validators))
 }
 
-// Draw picks one validator with a chance proportional to its stake.
-func (t *Table) Draw(seed Seed) Index {
-	point := (&draws{seed: seed}).below(t.total)
-	validator := Index(0)
-	for ; point >= t.stakes[validator]; validator++ {
-		point -= t.stakes[validator]
+// Draw picks one of the given validators, with a chance proportional to its stake.
+func (t *Table) Draw(seed Seed, validators []Index) Index {
+	point := (&draws{seed: seed}).below(t.Sum(SetOf(validators...)))
+	for ; point >= t.stakes[validators[0]]; validators = validators[1:] {
+		point -= t.stakes[validators[0]]
 	}
-	return validator
+	return validators[0]
 }
 
 // Order draws all the given validators one after another, each time with a
@@ -122,5 +121,12 @@ func (c *Committee) IsQuorum(validators Set) bool {
 type Electorate interface {
 	Total() uint64
 	Of(validator Index) uint64
-	IsQuorum(validators Set) bool
+}
+
+// Weigh returns the stake or the seats that some validators hold.
+func Weigh(electorate Electorate, validators Set) (weight uint64) {
+	for validator := range validators.All() {
+		weight += electorate.Of(validator)
+	}
+	return weight
 }

@@ -58,12 +58,7 @@ func (t *Table) Of(validator Index) uint64 {
 }
 
 // Sum returns the stake that a set of validators holds.
-func (t *Table) Sum(validators Set) (sum uint64) {
-	for validator := range validators.All() {
-		sum += t.Of(validator)
-	}
-	return sum
-}
+func (t *Table) Sum(validators Set) uint64 { return Weigh(t, validators) }
 
 // Quorum returns the least amount that is strictly more than two-thirds of total.
 func Quorum(total uint64) uint64 { return total/3*2 + total%3*2/3 + 1 }
@@ -78,13 +73,14 @@ func (t *Table) Largest() []Index {
 	return order
 }
 
-// LargestQuorum returns the fewest of the largest validators that hold a
-// quorum, and more of them if that makes fewer than atLeast.
-func (t *Table) LargestQuorum(atLeast int) []Index {
+// LargestHolding returns the fewest of the largest validators that hold a percentage
+// of all stake, and more of them if that makes fewer than atLeast.
+func (t *Table) LargestHolding(percent uint32, atLeast int) []Index {
 	order := t.Largest()
+	share := t.total/100*uint64(percent) + (t.total%100*uint64(percent)+99)/100
 	var held uint64
 	for count, validator := range order {
-		if count >= atLeast && held >= Quorum(t.total) {
+		if count >= atLeast && held >= share {
 			return order[:count]
 		}
 		held += t.stakes[validator]

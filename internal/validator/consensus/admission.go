@@ -1,11 +1,15 @@
 package consensus
 
 import (
+	"crypto/sha256"
+	"errors"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
+	"github.com/tidewater-clearing/tidewater/internal/validator/timer"
 )
 
 // never is a height that no chain reaches.
@@ -14,10 +18,11 @@ const never = math.MaxUint64
 // admission decides when a validator that has just started may sign. It can't
 // tell an old disk from a current one by itself, so it first assumes the worst.
 //
-// If the chain is moving, the driver gets a fresh nonce into a block. That block
+// If the chain is moving, it gets a fresh nonce into a block. That block
 // was ratified after this start, by a quorum that hadn't seen its height h
 // ratified, so nothing above h had been. Whatever this key signed before is
-// then at h+1 or lower, and signing from h+2 is safe whatever the disk says.
+// then at h+1 or lower, and signing from h+2 is safe whatever the disk says. The nonce
+// goes out at once, before a relay has caught up, in case the chain stalls meanwhile.
 //
 // If the chain has stalled it may be waiting for this very validator. Then it
 // relies on its record, unless that is missing or a peer has shown it a vote of
@@ -33,11 +38,14 @@ type admission struct {
 	remembered  map[chain.Statement]bool
 	start       uint64
 	connectedAt time.Time
-	greetAt     time.Time
+	// nonceAt is the height of the block that holds the nonce, or 0.
+	nonce   chain.Nonce
+	nonceAt uint64
 }
 
-func newAdmission(start uint64) admission {
-	return admission{from: never, floor: never, remembered: map[chain.Statement]bool{}, start: start}
+func newAdmission(start uint64, seed stake.Seed) admission {
+	digest := sha256.Sum256(append([]byte("tidewater/nonce"), seed[:]...))
+	return admission{from: never, floor: never, remembered: map[chain.Statement]bool{}, start: start, nonce: chain.Nonce(digest[:])}
 }
 
 // Standing says whether a validator votes, and if not, why.
@@ -64,16 +72,25 @@ func (c *Core) standing() Standing {
 
 func (c *Core) admitted(height uint64) bool { return height >= c.admission.from }
 
-// NonceRatified says that a ratified block of this height holds a nonce which
-// the driver drew at random since it started.
-func (c *Core) NonceRatified(now time.Time, height uint64) Effects {
-	c.now = now
+// Nonce returns this start's nonce, and whether it is still waiting for a block.
+func (c *Core) Nonce() (nonce chain.Nonce, waiting bool) {
+	return c.admission.nonce, c.admission.nonceAt == 0
+}
+
+// AddNonceProof takes a proof that a ratified block holds this start's nonce.
+func (c *Core) AddNonceProof(proof *chain.NonceProof) (news bool, err error) {
 	a := &c.admission
-	a.from = min(a.from, height+2)
+	if a.nonceAt != 0 || !slices.Contains(proof.Nonces, a.nonce) {
+		return false, nil
+	}
+	if err := proof.Verify(c.network); err != nil {
+		return false, err
+	}
+	a.nonceAt, a.from = proof.Block.Height, min(a.from, proof.Block.Height+2)
 	if a.from < a.floor || a.overridden {
 		c.setFloor(a.from)
 	}
-	return c.Tick(now)
+	return true, nil
 }
 
 func (c *Core) setFloor(floor uint64) {
@@ -81,35 +98,33 @@ func (c *Core) setFloor(floor uint64) {
 	c.save(Record{Floor: &floor})
 }
 
-// connected needs no answer if the validator is a quorum by itself.
-func (c *Core) connected() bool {
-	table := c.network.Table
-	return !c.admission.connectedAt.IsZero() || table.Of(c.self) >= stake.Quorum(table.Total())
+// Connect says that a peer has answered, after showing any vote of ours that it remembers.
+func (c *Core) Connect() (news bool) {
+	news = c.admission.connectedAt.IsZero()
+	if news {
+		c.admission.connectedAt = c.clock.Now
+	}
+	return news
 }
 
-// greet asks what has happened meanwhile, until someone answers. A relay asks all
-// the others, since any may remember its votes, and its leaves, who may be all there is.
-func (c *Core) greet() {
-	a := &c.admission
-	if !a.connectedAt.IsZero() || !c.due(a.greetAt) {
-		return
-	}
-	a.greetAt = c.after(c.pace.resendInterval())
-	if c.broadcast(c.position(false)); c.relay != nil {
-		c.send(c.position(false), c.relay.subscribers...)
-	}
+// Connected needs no answer if the validator is a quorum by itself.
+func (c *Core) Connected() bool {
+	table := c.network.Table
+	return !c.admission.connectedAt.IsZero() || table.Of(c.self) >= stake.Quorum(table.Total())
 }
 
 // decideAdmission falls back on the record once the chain has stalled.
 func (c *Core) decideAdmission() {
 	a := &c.admission
-	if c.admitted(c.height.number-1) || a.floor >= a.from || !c.connected() || c.forest.behind() {
+	if c.admitted(c.height.number-1) || a.floor >= a.from || !c.Connected() || c.behind() {
 		return
 	}
-	if c.due(later(a.connectedAt, c.height.enteredAt).Add(c.pace.interval + c.pace.timeout)) {
-		if a.from = a.floor; a.overridden {
-			c.setFloor(a.floor)
-		}
+	if !c.clock.Due(timer.Later(a.connectedAt, c.height.enteredAt).Add(c.timers.readmissionWait())) {
+		return
+	}
+	a.from = a.floor
+	if a.overridden {
+		c.setFloor(a.floor)
 	}
 }
 
@@ -129,18 +144,18 @@ func (c *Core) noticeOwn(statement chain.Statement) {
 
 func (c *Core) contradicts(statement chain.Statement) bool {
 	a := &c.admission
-	return isRecorded(statement.Kind) && statement.Height > a.start &&
+	return IsRecorded(statement.Kind) && statement.Height > a.start &&
 		statement.Height >= a.floor && statement.Height < a.from && !a.remembered[statement]
 }
 
-func (c *Core) receiveReminder(from stake.Index, vote chain.Vote) bool {
+// AddOwnVote takes a vote of this validator's that a peer remembers.
+func (c *Core) AddOwnVote(vote chain.Vote) (news bool, err error) {
 	if vote.Signer != c.self || !c.contradicts(vote.Statement) {
-		return false
+		return false, nil
 	}
 	if !c.network.VerifyVote(vote) {
-		c.ban(from, "a reminder with a wrong signature")
-		return false
+		return false, errors.New("a reminder with a wrong signature")
 	}
 	c.noticeOwn(vote.Statement)
-	return true
+	return true, nil
 }

@@ -1,10 +1,11 @@
 package consensus
 
 import (
-	"cmp"
+	"errors"
 	"slices"
 	"time"
 
+	"github.com/tidewater-clearing/tidewater/internal/protocol/bls"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
 )
@@ -13,20 +14,24 @@ import (
 // block that gets ratified all the same is fetched by its hash.
 const maxPerIteration = 2
 
-// An offer is a block of the current height: a candidate, or with its warrant.
+// A Candidate is a block with its proposer's signature.
+type Candidate struct {
+	Block     *chain.Block
+	Signature bls.Signature
+}
+
+// An offer is a block of the current height: a candidate, or one that is validated.
 type offer struct {
 	*chain.Block
-	hash   chain.Hash
-	from   stake.Index
-	spread bool
-	// signature is the proposer's, on a candidate.
-	signature Ballot
+	hash chain.Hash
+	from stake.Index
+	// proposal is a candidate's.
+	proposal chain.Vote
 
 	fetched, judged, refused bool      // as a candidate
-	previewed                bool      // as a candidate
-	voted                    bool      // for it, as a candidate or with its warrant
+	announced                bool      // to other validators
+	voted                    bool      // to validate it, or to ratify it
 	votedAt                  time.Time // to ratify it
-	announced                bool
 }
 
 // offers are sorted by iteration.
@@ -61,49 +66,53 @@ func (o offers) at(iteration uint32) offers {
 	return o[first:last]
 }
 
-func (h *height) hasRoomFor(validation chain.Statement) bool {
-	return h.validated.find(validation.Block) == nil && len(h.validated.at(validation.Iteration)) < maxPerIteration &&
-		!slices.ContainsFunc(h.awaited, func(awaited awaited) bool { return awaited.warrant.Block == validation.Block })
+func (o offers) hasRoomFor(iteration uint32, hash chain.Hash) bool {
+	return o.find(hash) == nil && len(o.at(iteration)) < maxPerIteration
 }
 
-func (c *Core) wellFormed(block *chain.Block) bool {
-	return len(block.Batches) <= int(c.network.Parameters.MaxBlockBatches) && block.Contents == chain.ContentsHash(block.Batches)
+// kept returns what this validator keeps of a block, or nil if the block is malformed.
+func (c *Core) kept(block *chain.Block) *chain.Block {
+	if !c.relay {
+		return block.Outline()
+	}
+	if len(block.Batches) > int(c.network.Parameters.MaxBlockBatches) || len(block.Nonces) > len(c.network.Relays()) || !block.HasItsContents() {
+		return nil
+	}
+	return block
 }
 
-func (c *Core) receiveCandidate(from stake.Index, candidate *Candidate) (news bool) {
-	if parent := candidate.Parent; parent != nil && parent.Kind.ShowsRatified() {
-		news = c.receiveCertificate(from, parent, false)
+// AddCandidate takes a candidate from a peer. Like the other Add methods, it reports
+// whether that was news, and fails only on what no honest peer would send.
+func (c *Core) AddCandidate(from stake.Index, candidate Candidate) (news bool, err error) {
+	h, statement := c.height, candidate.Block.Statement(chain.Propose)
+	if statement.Height != h.number || chain.IsClosing(h.number) || c.network.Wave(statement.Iteration) != h.wave ||
+		!h.candidates.hasRoomFor(statement.Iteration, statement.Block) {
+		return false, nil
 	}
-	h, block := c.height, candidate.Block
-	if block.Height != h.number || c.network.Wave(block.Iteration) != h.wave || c.network.IsEmergency(block.Iteration) ||
-		len(h.candidates.at(block.Iteration)) >= maxPerIteration || h.candidates.find(block.Hash()) != nil {
-		return news
+	block := c.kept(candidate.Block)
+	if block == nil || block.Warrant != nil || !c.network.VerifyTicket(block) {
+		return false, errors.New("a malformed candidate")
 	}
-	proposal := chain.Vote{Statement: block.Statement(chain.Propose), Signer: c.network.Proposer(block.Height, block.Iteration), Signature: candidate.Signature}
-	if block.Warrant != nil || !c.wellFormed(block) || !c.network.VerifyVote(proposal) {
-		c.ban(from, "a malformed or forged candidate")
-		return news
+	proposal := chain.Vote{Statement: statement, Signer: c.network.ProposerOf(block), Signature: candidate.Signature}
+	if !c.network.VerifyVote(proposal) {
+		return false, errors.New("a forged candidate")
 	}
 	if proposal.Signer == c.self {
-		c.noticeOwn(proposal.Statement)
+		c.noticeOwn(statement)
 	}
 	c.adoptCandidate(from, block, proposal)
-	return true
+	return true, nil
 }
 
 func (c *Core) adoptCandidate(from stake.Index, block *chain.Block, proposal chain.Vote) {
 	h := c.height
 	for _, rival := range h.candidates.at(block.Iteration) {
-		c.accuse(chain.Evidence{First: rival.signature.vote(rival.Statement(chain.Propose)), Second: proposal})
+		if c.relay && rival.proposal.Signer == proposal.Signer && rival.hash != proposal.Block {
+			c.effects.Evidence = append(c.effects.Evidence, chain.Evidence{First: rival.proposal, Second: proposal})
+		}
 	}
-	h.candidates.insert(&offer{Block: block, hash: proposal.Block, from: from, signature: Ballot{proposal.Signer, proposal.Signature}})
-	if from == c.self || !c.network.IsRelay(from) {
-		c.broadcast(&Candidate{Block: block, Signature: proposal.Signature, Parent: c.forest.tip})
-	}
-	if c.relay != nil {
-		committee := c.network.Committee(block.Height, block.Iteration)
-		members := slices.DeleteFunc(slices.Clone(c.relay.subscribers), func(leaf stake.Index) bool { return committee.Of(leaf) == 0 })
-		c.send(&Candidate{Block: block, Signature: proposal.Signature}, members...)
+	if h.candidates.find(proposal.Block) == nil {
+		h.candidates.insert(&offer{Block: block, hash: proposal.Block, from: from, proposal: proposal})
 	}
 }
 
@@ -118,67 +127,61 @@ func (c *Core) fetchCandidates() {
 	}
 }
 
-// awaited is a validated block whose candidate never came.
-type awaited struct {
-	warrant *chain.Certificate
-	spread  bool
+// AddBlock takes a validated block: one of the current height, or one that Missing names.
+func (c *Core) AddBlock(from stake.Index, received *chain.Block) (news bool, err error) {
+	hash := received.Hash()
+	wanted := slices.Contains(c.forest.missing, hash)
+	if c.forest.blocks[hash] != nil || !wanted && !c.expects(received, hash) {
+		return false, nil
+	}
+	block := c.kept(received)
+	if block == nil || c.network.VerifyWarrant(&block.Header, block.Warrant) != nil {
+		return false, errors.New("a malformed block or a forged certificate")
+	}
+	// A committee counts only with a ticket, or an attacker could search a whole wave for
+	// one that is its own. For a ratified block, honest relays have seen to that.
+	if !wanted && block.Warrant.Kind == chain.Validate && !c.network.VerifyTicket(block) {
+		return false, errors.New("a block without the right ticket")
+	}
+	if block.Warrant.Kind != chain.Validate && c.Needs(block.Warrant.Statement) {
+		c.AdoptCertificate(from, block.Warrant)
+	}
+	// A relay builds the blocks that have no proposer by itself.
+	if wanted || !c.relay || block.Warrant.Kind == chain.Validate {
+		c.adoptBlock(from, block)
+	}
+	return true, nil
 }
 
-func (c *Core) adoptValidation(from stake.Index, warrant *chain.Certificate, spread bool) {
-	if c.joinWarrant(from, warrant, spread) {
-		return
-	}
-	c.height.awaited = appendBounded(c.height.awaited, maxWanted, awaited{warrant, spread})
-	if c.leaf != nil {
-		c.blamePreviewer()
-		from = c.self // The quorum may be waiting, so it asks all its uplinks at once.
-	}
-	c.want(warrant.Block, warrant.Height, from)
-}
-
-// joinWarrant adopts the block that a verified warrant names, and reports whether it was here.
-func (c *Core) joinWarrant(from stake.Index, warrant *chain.Certificate, spread bool) bool {
-	h := c.height
-	bare := cmp.Or(h.candidates.find(warrant.Block), h.previews.find(warrant.Block))
-	if bare == nil || warrant.Statement != c.network.WarrantFor(&bare.Header) {
+func (c *Core) expects(block *chain.Block, hash chain.Hash) bool {
+	h, validation := c.height, c.network.WarrantFor(&block.Header)
+	switch {
+	case block.Height != h.number || chain.IsClosing(h.number) != (validation.Kind == chain.Execute):
 		return false
+	case c.relay || validation.Kind == chain.Validate:
+		return c.Needs(validation)
 	}
-	c.adoptBlock(from, &chain.Block{Header: bare.Header, Batches: bare.Batches, Warrant: warrant}, spread)
-	return true
+	return h.validated.hasRoomFor(block.Iteration, hash)
 }
 
-func (c *Core) receiveWarranted(from stake.Index, message *Warranted) bool {
-	block := message.Block
+// adoptValidation takes a committee's certificate for a candidate that is here.
+func (c *Core) adoptValidation(from stake.Index, certificate *chain.Certificate) {
+	block := *c.height.candidates.find(certificate.Block).Block
+	block.Warrant = certificate
+	c.adoptBlock(from, &block)
+}
+
+// adoptBlock takes a block whose certificate has been verified.
+func (c *Core) adoptBlock(from stake.Index, block *chain.Block) {
 	hash := block.Hash()
-	if c.forest.blocks[hash] != nil || block.Height <= c.forest.final.Height {
-		return false
+	if c.forest.blocks[hash] == nil {
+		c.forest.blocks[hash] = block
 	}
-	wanted := slices.ContainsFunc(c.forest.wanted, func(w want) bool { return w.block == hash })
-	if !wanted && (block.Height != c.height.number || len(c.height.validated.at(block.Iteration)) >= maxPerIteration) {
-		return false
-	}
-	if !wanted && !c.network.IsEmergency(block.Iteration) && c.network.Wave(block.Iteration) > c.height.wave {
-		return false
-	}
-	if !c.wellFormed(block) || c.network.VerifyWarrant(&block.Header, block.Warrant) != nil {
-		c.ban(from, "a malformed block or a forged warrant")
-		return false
-	}
-	toSpread := func(a awaited) bool { return a.spread && a.warrant.Block == hash }
-	c.adoptBlock(from, block, !c.network.IsRelay(from) || slices.ContainsFunc(c.height.awaited, toSpread))
-	return true
-}
-
-// adoptBlock takes a block whose warrant has been verified.
-func (c *Core) adoptBlock(from stake.Index, block *chain.Block, spread bool) {
-	hash := block.Hash()
-	c.forest.blocks[hash] = block
 	if block.Height != c.height.number || c.height.validated.find(hash) != nil {
 		return
 	}
-	c.height.validated.insert(&offer{Block: block, hash: hash, from: from, spread: spread})
-	c.effects.Fetch = append(c.effects.Fetch, Fetch{block, from})
-	if block.Warrant.Kind == chain.Request && c.needs(block.Warrant.Statement) {
-		c.adoptCertificate(from, block.Warrant, spread)
+	c.height.validated.insert(&offer{Block: c.forest.blocks[hash], hash: hash, from: from})
+	if len(block.Batches) > 0 {
+		c.effects.Fetch = append(c.effects.Fetch, Fetch{block, from})
 	}
 }

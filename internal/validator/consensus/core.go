@@ -1,29 +1,33 @@
 // Package consensus decides which blocks are attested and final.
 //
-// A Core is a pure state machine: it has no goroutines, clock, randomness or
-// I/O. Its driver, a node or the simulator, hands it one event at a time and
-// carries out the Effects that come back.
+// A Core is a pure state machine: it has no goroutines, clock, randomness or I/O, and
+// it knows nothing of who talks to whom. Package overlay hands it candidates, blocks
+// and certificates, calls Advance, and takes its votes to where they are counted.
 //
-// A height goes like this; docs/protocol.md has the whole of it.
+// Heights come in pairs. docs/protocol.md has the whole of it.
 //
-//	proposer  --Candidate-->  committee  --Validate-->  validated
-//	all stake --Ratify-->     ratified: the next height may build on it
-//	all stake --Attest-->     attested
-//	all stake --Seal-->       sealed: irrevocable, and its ancestors are final
+//	odd:  a block of transfers, once in each block interval
+//	  proposer  --Propose-->   candidate
+//	  committee --Validate-->  validated
+//	  all stake --Ratify-->    ratified: the next height may build on it
+//	  all stake --Attest-->    attested
+//	even: its closing block, at once
+//	  relays    --Execute-->   validated: these are the results of its parent
+//	  all stake --Ratify-->    ratified
+//	  all stake --Seal-->      sealed: irrevocable, so its parent is final
 //
-// Safety rests on signing.go and on verifying certificates (forest.go), and on
-// nothing else. The other files only choose when to sign and whom to tell, so a
-// mistake there, or a lie that they believe, costs time and no more.
+// Relays hold a block's contents and execute it. Leaves see only headers and
+// certificates, and keep the same signing rules.
 //
-// Start at Core.advance, which lists every step. The steps are in:
+// Safety rests on signing.go, admission.go and the verifying of certificates. The
+// other files only choose when to sign, so a mistake there costs time and no more.
 //
-//	height, pace, rollcall, benched   when an iteration opens, and when it has failed
-//	propose, blocks, voting           making blocks, receiving them, and voting on them
-//	forest, want                      certificates, the tip and finality; missing blocks
-//	signing, record, admission        the signing rules, across restarts too
-//	leaf, relay, forward, preview     how votes, certificates and blocks travel
-//	tally, collect, evidence          adding votes up, and catching liars
-//	resend                            repairing losses, and ending a stall
+// Start at Core.Advance, which lists every step. The steps are in:
+//
+//	pacemaker, timers            when an iteration opens, and when it has failed
+//	propose, blocks, voting      making blocks, taking them in, and voting on them
+//	forest, finality             certificates, the tip, and what is final
+//	signing, record, admission   the signing rules, across restarts too
 package consensus
 
 import (
@@ -31,23 +35,31 @@ import (
 
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
+	"github.com/tidewater-clearing/tidewater/internal/validator/timer"
 )
 
-// banTime is how long a peer caught with a wrong signature is ignored, which
-// bounds the verifying that liars can make us do.
-const banTime = 10 * time.Minute
-
 // A Host answers for the blocks' contents, which the core never sees. Its
-// methods don't block; when an answer may have changed, the driver calls Tick.
+// methods don't block; when an answer may have changed, Advance is called again.
 type Host interface {
 	// Results returns what executing a block did, if it has been executed.
 	Results(block chain.Hash) (chain.Results, bool)
 	Holds(block *chain.Block) chain.Holding
 	// Select picks batches for a child of the branch, which isn't final yet.
 	Select(branch []*chain.Block) []chain.Hash
+	// Full reports whether a block that the host holds has no room for another batch.
+	Full(block *chain.Block) bool
 	// Censors reports whether a child of the branch has room and still leaves
 	// out what has been waiting since before the given time.
 	Censors(candidate *chain.Block, branch []*chain.Block, heldBefore time.Time) bool
+}
+
+// Hints are what a relay has heard from its peers. They are unsigned, so nothing
+// depends on them but speed.
+type Hints interface {
+	// SkipProposer reports whether the proposer of a sequential iteration seems to be absent.
+	SkipProposer(height uint64, iteration uint32) bool
+	// Nonces returns the digests of nonces that are waiting for a block.
+	Nonces() []chain.Hash
 }
 
 // A Config starts a Core.
@@ -55,14 +67,15 @@ type Config struct {
 	Network *chain.Network
 	Self    stake.Index
 	Signer  chain.Signer
-	Host    Host
-	// Final is the newest final block on disk, or the network's origin.
+	// Host is nil on a leaf.
+	Host Host
+	// Final is the newest final block on a relay's disk, or the network's origin.
 	Final chain.FinalBlock
 	// Records are what earlier runs saved, in order. A validator that has never
 	// run starts with FirstRecord; without a Floor the record counts as lost.
 	Records []Record
-	// Near lists the validators of this one's region, if known. Only speed depends on it.
-	Near stake.Set
+	// Seed must be secret, and drawn afresh at every start.
+	Seed stake.Seed
 	// Breach stands in for chain.Breach, so that tests can show each rule is needed.
 	Breach func(a, b chain.Statement) (chain.Rule, bool)
 }
@@ -71,224 +84,92 @@ type Config struct {
 type Core struct {
 	network *chain.Network
 	self    stake.Index
+	relay   bool
 	signer  chain.Signer
 	host    Host
+	hints   Hints
+	clock   *timer.Clock
 
 	forest    forest    // blocks and certificates
 	height    *height   // the attempt at the height above the tip
 	memory    memory    // what this validator has signed
 	admission admission // whether it may sign at all
-	pace      pace      // how long to wait
-	benched   benched   // proposers that have failed lately
-	relay     *relay    // nil on a leaf
-	leaf      *leaf     // nil on a relay
-	banned    map[stake.Index]time.Time
-
-	now      time.Time
-	deadline time.Time
-	effects  Effects
+	timers    timers    // how long to wait
+	effects   Effects
 }
 
-// New restores a core from what its driver kept. Call Tick next.
-func New(config Config, now time.Time) *Core {
+// Effects are what the core needs done. Nothing in them may be modified.
+type Effects struct {
+	// Validated blocks are worth ratifying, so other validators should see them.
+	Validated []*chain.Block
+	// Fetch names blocks whose contents the host should get.
+	Fetch []Fetch
+	// Save must be on disk, with all contents that the host holds, before
+	// anything below happens.
+	Save []Record
+
+	// Proposed are this validator's own candidates.
+	Proposed []*Candidate
+	// Endorsed candidates are fit, so the leaves of their committees should see them.
+	Endorsed []*Candidate
+	Votes    []chain.Vote
+	Report
+}
+
+// A Report is what the rest of the validator learns from consensus.
+type Report struct {
+	// Branch, if not nil, leads from the final block (exclusive) to the tip, and may go one
+	// block further, to the child that is likely to be ratified. The host should execute it.
+	Branch []*chain.Block
+	// Attested blocks each have an attestation certificate of their own.
+	Attested []chain.Header
+	// Final blocks come in order. A relay has executed them. A leaf has only their
+	// outlines, and skips those that it missed.
+	Final    []chain.FinalBlock
+	Evidence []chain.Evidence
+}
+
+// A Fetch names a block, and a peer that should have its contents.
+type Fetch struct {
+	Block *chain.Block
+	From  stake.Index
+}
+
+// New restores a core from what its driver kept. The core reads the time from the
+// clock, and leaves its deadlines there.
+func New(config Config, hints Hints, clock *timer.Clock) *Core {
 	c := &Core{
-		network: config.Network, self: config.Self, signer: config.Signer, host: config.Host,
-		forest:  newForest(config.Final),
-		pace:    newPace(config.Network.Parameters),
-		benched: benched{},
-		banned:  map[stake.Index]time.Time{},
-		now:     now, deadline: now,
-	}
-	if c.network.IsRelay(c.self) {
-		c.relay = newRelay()
-	} else {
-		c.leaf = newLeaf(c.network, c.self, config.Near)
+		network: config.Network, self: config.Self, relay: config.Network.IsRelay(config.Self),
+		signer: config.Signer, host: config.Host, hints: hints, clock: clock,
+		timers: newTimers(config.Network.Parameters),
 	}
 	c.restore(config)
 	return c
 }
 
-// Tick lets the core act on the time and on the host's answers. Call it by
-// Deadline, and whenever those answers may have changed.
-func (c *Core) Tick(now time.Time) Effects {
-	c.now = now
-	c.advance()
-	return c.takeEffects()
-}
-
-// Deadline returns when the core next needs a Tick. Any call may change it.
-func (c *Core) Deadline() time.Time { return c.deadline }
-
-// Receive takes a message from an authenticated peer, and may keep it.
-func (c *Core) Receive(now time.Time, from stake.Index, message Message) Effects {
-	c.now = now
-	newcomer := c.relay != nil && !c.relay.serves(from)
-	if c.listensTo(from) && c.dispatch(from, message) {
-		c.advance()
-	}
-	if newcomer && c.relay.serves(from) {
-		c.welcome(from)
-	}
-	return c.takeEffects()
-}
-
-// Disconnected says that the connection to a peer has just broken, which saves
-// waiting for its silence.
-func (c *Core) Disconnected(now time.Time, peer stake.Index) Effects {
-	c.now = now
-	if c.leaf != nil {
-		c.dropUplink(peer)
-	} else {
-		c.relay.unsubscribe(peer)
-		c.noteUnreachable(peer)
-	}
-	return c.Tick(now)
-}
-
-// CaughtUp says that the driver has verified and applied the chain up to a
-// final block that it fetched by itself.
-func (c *Core) CaughtUp(now time.Time, final chain.FinalBlock) Effects {
-	c.now = now
-	if final.Height > c.forest.final.Height {
-		c.setFinal(final)
-		c.adoptFinality(final.Finality)
-		if c.leaf != nil && c.connected() {
-			c.addUplink() // An uplink may say enough to look alive, and too little to keep up by.
-		}
-	}
-	return c.Tick(now)
-}
-
-// listensTo notes that a peer is alive, and reports whether it has any business with us.
-func (c *Core) listensTo(from stake.Index) bool {
-	if !c.network.Table.Has(from) || from == c.self || c.now.Before(c.banned[from]) {
-		return false
-	}
-	switch {
-	case c.leaf != nil:
-		c.leaf.heard(from)
-		return c.network.IsRelay(from)
-	case !c.network.IsRelay(from):
-		c.relay.subscribe(from, c.now)
-	default:
-		delete(c.relay.unreachable, from)
-	}
-	return true
-}
-
-// dispatch reports whether the message taught the core anything. Most don't,
-// since everything arrives several times over.
-func (c *Core) dispatch(from stake.Index, message Message) (news bool) {
-	switch message := message.(type) {
-	case *Candidate:
-		return c.receiveCandidate(from, message)
-	case *Warranted:
-		return c.receiveWarranted(from, message)
-	case *Certified:
-		return c.receiveCertificate(from, message.Certificate, message.Spread)
-	case *Votes:
-		return c.relay != nil && c.receiveVotes(from, message)
-	case *BlockRequest:
-		c.serveBlock(from, message.Block)
-	case *CheckIn:
-		return c.relay != nil && c.receiveCheckIn(from, message)
-	case *Roll:
-		return c.relay != nil && c.receiveRoll(from, message)
-	case *Outlook:
-		return c.leaf != nil && c.receiveOutlook(from, message)
-	case *Position:
-		return c.receivePosition(from, message)
-	case *Reminder:
-		return c.receiveReminder(from, message.Vote)
-	case *PreviewRequest:
-		if c.relay != nil {
-			c.receivePreviewRequest(from, message.Height)
-		}
-	case *Preview:
-		return c.leaf != nil && c.receivePreview(from, message.Block)
-	}
-	return false
-}
-
-// advance does everything that has become possible. Each step looks at the
+// Advance does everything that has become possible. Each step looks at the
 // state rather than at what changed, so no order of events can skip one.
-func (c *Core) advance() {
-	for again := true; again; {
-		c.deadline = c.now.Add(c.pace.interval)
-		c.followTip()
-		c.noteExecution()
-		c.finalize()
-		c.decideAdmission()
-		c.attest()
-		c.checkIn()
-		c.openIterations()
+func (c *Core) Advance() Effects {
+	c.followTip()
+	c.finalize()
+	c.decideAdmission()
+	c.attest()
+	c.openIterations()
+	if c.relay {
+		c.buildClosingBlock()
 		c.buildEmergencyBlock()
 		c.propose()
 		c.fetchCandidates()
-		c.validate()
+	}
+	c.validate()
+	c.ratify()
+	if c.relay {
 		c.announce()
-		c.ratify()
-		again = c.relay != nil && c.collect()
+		c.vouchForResults()
 	}
-	c.greet()
-	c.requestBlocks()
-	c.resend()
-	if c.relay != nil {
-		c.forwardVotes()
-		c.callRoll()
-		c.preview()
-	} else {
-		c.tendUplinks()
-		c.ensurePreviews()
-	}
-}
-
-// due reports whether a time has come, and otherwise asks for a Tick then.
-func (c *Core) due(at time.Time) bool {
-	if !c.now.Before(at) {
-		return true
-	}
-	c.wakeAt(at)
-	return false
-}
-
-// after returns a time so long from now, and asks for a Tick then.
-func (c *Core) after(wait time.Duration) time.Time {
-	at := c.now.Add(wait)
-	c.wakeAt(at)
-	return at
-}
-
-func (c *Core) wakeAt(at time.Time) {
-	if at.Before(c.deadline) {
-		c.deadline = at
-	}
-}
-
-// ban is for a peer that sent what no honest one could have.
-func (c *Core) ban(peer stake.Index, reason string) {
-	if peer == c.self || c.now.Before(c.banned[peer]) {
-		return
-	}
-	c.banned[peer] = c.now.Add(banTime)
-	c.effects.Offences = append(c.effects.Offences, Offence{peer, reason})
-	if c.leaf != nil {
-		c.replaceUplink(peer)
-	}
-}
-
-func later(a, b time.Time) time.Time {
-	if a.After(b) {
-		return a
-	}
-	return b
-}
-
-func earlier(a, b time.Time) time.Time {
-	if a.Before(b) {
-		return a
-	}
-	return b
+	effects := c.effects
+	c.effects = Effects{}
+	return effects
 }
 
 // appendBounded adds an item to a list, after dropping all but its newest keep.

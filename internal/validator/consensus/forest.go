@@ -9,12 +9,32 @@ import (
 )
 
 const (
-	// maxLag is how far the core follows the chain block by block. Beyond that
-	// the driver catches up in bulk.
-	maxLag = 8
+	// maxLag is how many heights a relay makes up block by block. Beyond that
+	// it catches up in bulk as well.
+	maxLag = 16
 	// maxRecent final blocks are kept for peers that lag.
 	maxRecent = 2 * maxLag
+	// maxExecutions bounds the Execute certificates kept. A height seldom has two.
+	maxExecutions = 16
 )
+
+// A Place is a height and an iteration.
+type Place struct {
+	Height    uint64
+	Iteration uint32
+}
+
+// Beats is the fork choice: the higher height, and within it the lower iteration.
+func (p Place) Beats(other Place) bool {
+	return p.Height > other.Height || p.Height == other.Height && p.Iteration < other.Iteration
+}
+
+func placeOf(certificate *chain.Certificate) Place {
+	if certificate == nil {
+		return Place{}
+	}
+	return Place{certificate.Height, certificate.Iteration}
+}
 
 // forest holds what has been verified: the blocks above the final one, and the
 // best certificate of each kind. An older certificate proves nothing that a
@@ -25,36 +45,27 @@ type forest struct {
 	recent    []*chain.Block
 	blocks    map[chain.Hash]*chain.Block
 
-	tip      *chain.Certificate // shows the best block ratified; nil at the origin
-	attested *chain.Certificate
-	seal     *chain.Certificate
+	tip        *chain.Certificate // shows the best block ratified; nil at the origin
+	attested   *chain.Certificate
+	seal       *chain.Certificate
+	executions []*chain.Certificate
+	// unreported are the attested blocks whose headers have yet to arrive.
+	unreported []chain.Hash
 	// source last brought news, so it is the one to ask for the blocks behind it.
 	source stake.Index
 
-	// branch leads from the final block to the tip, if whole is set.
+	// branch leads from a relay's final block to the tip, if whole is set.
 	branch []*chain.Block
 	whole  bool
-	wanted []want
-	// executed is the height of the highest tip that the host has executed.
-	executed uint64
+	// missing are the ratified blocks that the last Advance found it needed.
+	missing []chain.Hash
 }
 
 func newForest(final chain.FinalBlock) forest {
 	return forest{final: final, finalHash: final.Hash(), recent: []*chain.Block{final.Block}, blocks: map[chain.Hash]*chain.Block{}}
 }
 
-func placeOf(certificate *chain.Certificate) Place {
-	if certificate == nil {
-		return Place{}
-	}
-	return Place{certificate.Height, certificate.Iteration}
-}
-
 func (f *forest) sealedHeight() uint64 { return placeOf(f.seal).Height }
-
-// behind counts from what has been executed, not from what is final: the seal that
-// ends a long run of unsealed heights finds everyone far above their final block.
-func (f *forest) behind() bool { return !f.whole && f.sealedHeight() > max(f.final.Height, f.executed)+maxLag }
 
 func (f *forest) tipHash() chain.Hash {
 	if f.tip == nil {
@@ -71,9 +82,26 @@ func (f *forest) tipBlock() *chain.Block {
 	return f.blocks[f.tip.Block]
 }
 
-// needs reports whether a certificate of the statement would be news.
-func (c *Core) needs(statement chain.Statement) bool {
-	place := Place{statement.Height, statement.Iteration}
+func (f *forest) execution(statement chain.Statement) *chain.Certificate {
+	for _, certificate := range f.executions {
+		if certificate.Statement == statement {
+			return certificate
+		}
+	}
+	return nil
+}
+
+// behind is false for a relay that has every block up to the tip, however far below the
+// seal it is. The seal that ends a long run of unsealed heights finds everyone so.
+func (c *Core) behind() bool {
+	f := &c.forest
+	return c.relay && !f.whole && f.sealedHeight() > f.final.Height+maxLag
+}
+
+// Needs reports whether a certificate of the statement would be news.
+func (c *Core) Needs(statement chain.Statement) bool {
+	h, place := c.height, Place{statement.Height, statement.Iteration}
+	ofTransfers := statement.Height == h.number && !chain.IsClosing(h.number)
 	switch statement.Kind {
 	case chain.Ratify:
 		return place.Beats(placeOf(c.forest.tip))
@@ -82,38 +110,38 @@ func (c *Core) needs(statement chain.Statement) bool {
 	case chain.Seal:
 		return statement.Height > c.forest.sealedHeight()
 	case chain.Validate:
-		return statement.Height == c.height.number && c.network.Wave(statement.Iteration) <= c.height.wave && c.height.hasRoomFor(statement)
+		return ofTransfers && c.network.Wave(statement.Iteration) <= h.wave && h.validated.hasRoomFor(statement.Iteration, statement.Block)
 	case chain.Request:
-		return statement.Height == c.height.number && c.network.Wave(statement.Iteration) >= c.height.wave
+		return ofTransfers && c.network.Wave(statement.Iteration) >= h.wave
+	case chain.Execute:
+		return c.relay && (statement.Height == h.number || statement.Height == h.number+1) && c.forest.execution(statement) == nil
 	}
 	return false
 }
 
-func (c *Core) receiveCertificate(from stake.Index, certificate *chain.Certificate, spread bool) bool {
-	if !c.needs(certificate.Statement) {
-		return false
+// AddCertificate takes a certificate from a peer. A committee's is news only if its
+// candidate is here, since the candidate has the ticket.
+func (c *Core) AddCertificate(from stake.Index, certificate *chain.Certificate) (news bool, err error) {
+	if !c.Needs(certificate.Statement) || certificate.Kind == chain.Validate && !c.Knows(certificate.Statement) {
+		return false, nil
 	}
 	if err := c.network.VerifyCertificate(certificate); err != nil {
-		c.ban(from, err.Error())
-		return false
+		return false, err
 	}
-	c.adoptCertificate(from, certificate, spread || !c.network.IsRelay(from))
-	return true
+	c.AdoptCertificate(from, certificate)
+	return true, nil
 }
 
-// adoptCertificate takes a verified certificate that the core needs.
-func (c *Core) adoptCertificate(from stake.Index, certificate *chain.Certificate, spread bool) {
-	if certificate.Kind == chain.Validate {
-		c.adoptValidation(from, certificate, spread) // Passed on only if it is worth ratifying.
-		return
-	}
-	if c.relay != nil {
-		c.send(&Certified{Certificate: certificate}, c.relay.subscribers...)
-		c.passOn(certificate, spread)
-	}
-	if certificate.Kind == chain.Request {
+// AdoptCertificate is AddCertificate for one that is verified, and known to be news.
+func (c *Core) AdoptCertificate(from stake.Index, certificate *chain.Certificate) {
+	switch certificate.Kind {
+	case chain.Validate:
+		c.adoptValidation(from, certificate)
+	case chain.Request:
 		c.adoptRequest(certificate)
-	} else {
+	case chain.Execute:
+		c.forest.executions = appendBounded(c.forest.executions, maxExecutions, certificate)
+	default:
 		c.adoptRatified(from, certificate)
 	}
 }
@@ -125,23 +153,17 @@ func (c *Core) adoptRatified(from stake.Index, certificate *chain.Certificate) {
 	if certificate.Signers.Has(c.self) {
 		c.noticeOwn(certificate.Statement)
 	}
-	if certificate.Kind.Attests() && c.needs(certificate.As(chain.Attest)) {
-		f.attested = certificate
-		c.effects.Attested = append(c.effects.Attested, certificate.Statement)
+	if certificate.Kind.Attests() && c.Needs(certificate.As(chain.Attest)) {
+		f.attested, f.unreported = certificate, appendBounded(f.unreported, 1, certificate.Block)
 	}
-	if certificate.Kind == chain.Seal && c.needs(certificate.Statement) {
+	if certificate.Kind == chain.Seal && c.Needs(certificate.Statement) {
 		f.seal = certificate
 		f.prune()
 	}
-	if c.needs(certificate.As(chain.Ratify)) {
+	if c.Needs(certificate.As(chain.Ratify)) {
 		f.tip, f.whole = certificate, false
 		c.moveToTip()
 	}
-}
-
-func (c *Core) adoptFinality(finality *chain.Finality) {
-	c.adoptRatified(c.self, finality.Seal)
-	c.adoptRatified(c.self, finality.Latest())
 }
 
 // prune keeps every block that a proof of finality could still need. Being far below
@@ -151,95 +173,48 @@ func (f *forest) prune() {
 	maps.DeleteFunc(f.blocks, func(_ chain.Hash, block *chain.Block) bool { return block.Height <= floor })
 }
 
-// path returns the blocks from the final one (exclusive) up to a ratified one.
-// If one is missing it asks for it.
-func (c *Core) path(to chain.Hash, height uint64) (path []*chain.Block, whole bool) {
-	f := &c.forest
-	for ; height > f.final.Height; height-- {
-		block := f.blocks[to]
-		if block == nil {
-			c.want(to, height, f.source)
-			return nil, false
-		}
-		path, to = append(path, block), block.Parent
+// path returns the blocks from the final one (exclusive) up to a ratified one. If one
+// is missing it says so in f.missing, and returns those above it.
+func (f *forest) path(to chain.Hash, height uint64) (path []*chain.Block, whole bool) {
+	for ; height > f.final.Height && f.blocks[to] != nil; height-- {
+		path, to = append(path, f.blocks[to]), f.blocks[to].Parent
 	}
 	slices.Reverse(path)
-	return path, to == f.finalHash
+	if height > f.final.Height {
+		f.miss(to)
+		return path, false
+	}
+	if to != f.finalHash {
+		return nil, false
+	}
+	return path, true
 }
 
-// followTip has the host execute the branch, once all its blocks are known.
+func (f *forest) miss(block chain.Hash) {
+	if !slices.Contains(f.missing, block) {
+		f.missing = append(f.missing, block)
+	}
+}
+
+// followTip has a relay's host execute the branch, once all its blocks are known.
+// A leaf needs only the tip's header, for its time.
 func (c *Core) followTip() {
 	f := &c.forest
-	if f.whole {
+	f.missing = nil
+	if f.tipBlock() == nil {
+		f.miss(f.tip.Block)
+	}
+	if f.whole || !c.relay {
 		return
 	}
-	if f.branch, f.whole = c.path(f.tipHash(), placeOf(f.tip).Height); !f.whole {
+	f.branch, f.whole = f.path(f.tipHash(), placeOf(f.tip).Height)
+	if !f.whole {
 		return
 	}
-	c.effects.Branch = f.branch
+	c.effects.Branch, c.height.favourite = f.branch, chain.Hash{}
 	for _, block := range f.branch {
 		if c.host.Holds(block) == chain.Missing {
 			c.effects.Fetch = append(c.effects.Fetch, Fetch{block, f.source})
 		}
 	}
-}
-
-func (c *Core) noteExecution() {
-	f := &c.forest
-	if height := placeOf(f.tip).Height; f.whole && height > f.executed {
-		if _, executed := c.host.Results(f.tipHash()); executed {
-			f.executed = height
-		}
-	}
-}
-
-// finalize reports the blocks that are irrevocable, have an attested
-// descendant, and have been executed.
-func (c *Core) finalize() {
-	for {
-		proof := c.nextFinality()
-		if proof == nil {
-			return
-		}
-		hash := proof.Header().Hash()
-		if _, executed := c.host.Results(hash); !executed {
-			return
-		}
-		final := chain.FinalBlock{Block: c.forest.blocks[hash], Finality: proof}
-		c.effects.Final = append(c.effects.Final, final)
-		c.setFinal(final)
-	}
-}
-
-// nextFinality proves the child of the final block final, if it can.
-func (c *Core) nextFinality() *chain.Finality {
-	f := &c.forest
-	next := f.final.Height + 1
-	proof := chain.Finality{Seal: f.seal}
-	switch sealed := f.sealedHeight(); {
-	case sealed == next && f.attested.Height > next:
-		proof.Attestation = f.attested
-	case sealed <= next:
-		return nil
-	}
-	path, whole := c.path(proof.Latest().Block, proof.Latest().Height)
-	if !whole || proof.Attestation != nil && path[0].Hash() != f.seal.Block {
-		return nil
-	}
-	proof.Warrant = path[0].Warrant
-	for _, block := range path {
-		proof.Headers = append(proof.Headers, block.Header)
-	}
-	return &proof
-}
-
-func (c *Core) setFinal(final chain.FinalBlock) {
-	f := &c.forest
-	f.final, f.finalHash = final, final.Hash()
-	f.recent = appendBounded(f.recent, maxRecent, final.Block)
-	if f.whole = f.whole && len(f.branch) > 0 && f.branch[0] == final.Block; f.whole {
-		f.branch = f.branch[1:]
-	}
-	f.prune()
-	c.judgeProposers(final.Block)
 }

@@ -1,11 +1,13 @@
 package consensus
 
 import (
+	"slices"
+
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 )
 
-// childHeader starts the header of a block on the tip, at the tip's time. It
-// fails until the tip has arrived and been executed.
+// childHeader starts the header of an empty block on the tip, at the tip's time. It
+// fails until the tip has arrived and been executed, so only a relay can call it.
 func (c *Core) childHeader(iteration uint32) (chain.Header, bool) {
 	f := &c.forest
 	if !f.whole {
@@ -19,71 +21,118 @@ func (c *Core) childHeader(iteration uint32) (chain.Header, bool) {
 	}, executed
 }
 
-// propose makes a candidate for the lowest of our iterations that have just
-// opened. If its time jumps, it makes another that keeps to the grid.
+// CanPropose reports whether this relay may sign, and has executed the tip.
+func (c *Core) CanPropose() bool {
+	_, ready := c.childHeader(0)
+	return ready && c.admitted(c.height.number)
+}
+
+// propose makes a candidate for each of this relay's iterations that has just opened.
 func (c *Core) propose() {
 	h := c.height
-	if !c.admitted(h.number) {
+	if h.proposedBelow == h.open || !c.admitted(h.number) {
 		return
 	}
-	jumped := false
-	for iteration := max(h.proposedBelow, h.wave*c.network.WaveLength()); iteration < h.open; iteration++ {
-		if c.network.Proposer(h.number, iteration) != c.self || c.isBenched(iteration) || jumped && c.mayJump(iteration) {
-			continue
+	header, ready := c.childHeader(0)
+	if !ready {
+		return
+	}
+	for iteration := h.proposedBelow; h.wave == 0 && iteration < h.open && c.network.IsSequential(iteration); iteration++ {
+		if c.network.Proposer(h.number, iteration) == c.self {
+			c.proposeAt(iteration, header, nil)
 		}
-		header, ready := c.childHeader(iteration)
-		if !ready {
-			return
-		}
-		block := &chain.Block{Header: header, Batches: c.host.Select(c.forest.branch)}
-		block.Time, block.Contents = c.blockTime(header.Time, iteration), chain.ContentsHash(block.Batches)
-		if proposal, signed := c.sign(block.Statement(chain.Propose)); signed {
-			c.adoptCandidate(c.self, block, proposal)
-			if jumped = block.Time > c.nextOnGrid(); !jumped {
-				break
-			}
+	}
+	if c.inEmergencyMode() {
+		ticket := c.drawTicket()
+		if iteration, won := c.network.TicketIteration(ticket, h.wave); won {
+			c.proposeAt(iteration, header, ticket)
 		}
 	}
 	h.proposedBelow = h.open
 }
 
-// blockTime keeps to the grid, so that the height after a late one opens sooner
+func (c *Core) proposeAt(iteration uint32, header chain.Header, ticket *chain.Ticket) {
+	block := &chain.Block{Header: header, Batches: c.host.Select(c.forest.branch), Nonces: c.hints.Nonces(), Ticket: ticket}
+	block.Iteration, block.Time, block.Contents = iteration, c.blockTime(iteration, c.host.Full(block)), chain.ContentsHash(block.Batches, block.Nonces...)
+	if proposal, signed := c.sign(block.Statement(chain.Propose)); signed {
+		c.adoptCandidate(c.self, block, proposal)
+		c.effects.Proposed = append(c.effects.Proposed, &Candidate{block, proposal.Signature})
+	}
+}
+
+// blockTime keeps to the grid, so that the block after a late one opens sooner
 // and nobody's wait adds up two delays. After a stall it jumps ahead, so as not
-// to owe more than one block.
-func (c *Core) blockTime(parent uint64, iteration uint32) uint64 {
-	now := c.now.UnixMilli()
-	onGrid := max(int64(parent), min(int64(c.nextOnGrid()), now))
+// to owe more than one block. A full block is dated an interval back, which has
+// everyone open the next at once, so that a backlog drains in blocks of the usual size.
+func (c *Core) blockTime(iteration uint32, full bool) uint64 {
+	latest := c.clock.Now.UnixMilli()
+	overdue := latest - c.timers.interval.Milliseconds()
+	if full {
+		latest = overdue
+	}
+	onGrid := max(int64(c.forest.tipBlock().Time), min(int64(c.nextOnGrid()), latest))
 	if !c.mayJump(iteration) {
 		return uint64(onGrid)
 	}
-	return uint64(max(onGrid, now-c.pace.interval.Milliseconds()))
+	return uint64(max(onGrid, overdue))
 }
 
-// nextOnGrid is the latest time that a committee accepts whatever its clocks say.
+// nextOnGrid is the latest time that relays accept whatever their clocks say.
 func (c *Core) nextOnGrid() uint64 {
 	return c.forest.tipBlock().Time + uint64(c.network.Parameters.BlockInterval)
 }
 
-// mayJump is false in the higher half of emergency mode. A committee whose clocks
-// are slow refuses every jump, and would otherwise leave nothing but empty blocks.
-// Where waves are short that half may fail too, height after height, so after two
-// emergency blocks in a row no iteration is risked on a jump.
+// mayJump allows for relays with slow clocks, which refuse every jump and would otherwise
+// leave nothing but empty blocks. Every other iteration of emergency mode keeps to the
+// grid, and so does every iteration after an emergency block.
 func (c *Core) mayJump(iteration uint32) bool {
-	parameters, parent := c.network.Parameters, c.forest.tipBlock()
-	if c.network.IsEmergency(parent.Iteration) && c.network.IsEmergency(parent.ParentIteration) {
-		return false
-	}
-	return iteration%c.network.WaveLength() < parameters.SequentialIterations+parameters.ParallelIterations/2
+	return !c.network.IsEmergency(c.forest.tipBlock().Iteration) && (c.network.IsSequential(iteration) || iteration%2 == 0)
 }
 
 // buildEmergencyBlock needs no proposer: the block follows from its parent.
 func (c *Core) buildEmergencyBlock() {
-	h := c.height
-	if h.request == nil || h.emergency.iteration == h.request.Iteration && h.emergency.parent == c.forest.tipHash() {
+	if request := c.height.request; request != nil {
+		if header, ready := c.childHeader(request.Iteration); ready {
+			c.adoptBlock(c.self, &chain.Block{Header: header, Warrant: request})
+		}
+	}
+}
+
+// buildClosingBlock needs no proposer either. But a leaf can't work out the results, and
+// one that ratified false ones would have spent its only vote at this height. So the block
+// waits for an Execute certificate, which has an honest relay among its signers.
+func (c *Core) buildClosingBlock() {
+	if !chain.IsClosing(c.height.number) {
 		return
 	}
-	if header, ready := c.childHeader(h.request.Iteration); ready {
-		h.emergency.iteration, h.emergency.parent = header.Iteration, header.Parent
-		c.adoptBlock(c.self, &chain.Block{Header: header, Warrant: h.request}, false)
+	header, ready := c.childHeader(c.forest.tip.Iteration)
+	if !ready {
+		return
+	}
+	statement := header.Statement(chain.Execute)
+	c.vouch(statement)
+	if certificate := c.forest.execution(statement); certificate != nil {
+		c.adoptBlock(c.self, &chain.Block{Header: header, Warrant: certificate})
+	}
+}
+
+// vouchForResults signs for the closing block of each block that this relay has voted to
+// ratify, so that the Execute certificate is ready as soon as the Ratify certificate is.
+func (c *Core) vouchForResults() {
+	for _, offer := range c.height.validated {
+		if !offer.voted || chain.IsClosing(offer.Height) {
+			continue
+		}
+		if results, executed := c.host.Results(offer.hash); executed {
+			closing := offer.Closing(results)
+			c.vouch(closing.Statement(chain.Execute))
+		}
+	}
+}
+
+func (c *Core) vouch(statement chain.Statement) {
+	m := &c.memory
+	if c.Needs(statement) && !slices.Contains(m.vouched, statement) && c.vote(statement) {
+		m.vouched = appendBounded(m.vouched, maxExecutions, statement)
 	}
 }

@@ -14,8 +14,10 @@ type Record struct {
 	Signed *chain.Statement
 	// Tip is the certificate behind a vote: a lock that can't be shown deadlocks.
 	Tip *chain.Certificate
-	// Block is one that it ratified, and so must be able to serve.
+	// Block is one that a relay ratified, and so must be able to serve.
 	Block *chain.Block
+	// Final is the newest block that a leaf has reported final.
+	Final *chain.FinalBlock
 	// Floor is the height from which the record is complete. The newest counts,
 	// and must be kept for ever.
 	Floor *uint64
@@ -40,6 +42,8 @@ func (r Record) Height() uint64 {
 		return r.Tip.Height
 	case r.Block != nil:
 		return r.Block.Height
+	case r.Final != nil:
+		return r.Final.Height
 	}
 	return 0
 }
@@ -50,6 +54,7 @@ const (
 	blockTag
 	floorTag
 	overrideTag
+	finalTag
 )
 
 // Append appends the record's encoding.
@@ -61,6 +66,8 @@ func (r Record) Append(out []byte) []byte {
 		return r.Tip.Append(append(out, tipTag))
 	case r.Block != nil:
 		return r.Block.Append(append(out, blockTag))
+	case r.Final != nil:
+		return r.Final.Append(append(out, finalTag))
 	case r.Override:
 		return append(out, overrideTag)
 	}
@@ -77,6 +84,8 @@ func DecodeRecord(data []byte) (record Record, err error) {
 		record.Tip = chain.ReadCertificate(r)
 	case blockTag:
 		record.Block = chain.ReadBlock(r)
+	case finalTag:
+		record.Final = new(chain.ReadFinalBlock(r))
 	case floorTag:
 		record.Floor = new(r.Uint64())
 	case overrideTag:
@@ -91,25 +100,16 @@ func (c *Core) save(record Record) { c.effects.Save = append(c.effects.Save, rec
 
 // restore rebuilds the state that the records describe.
 func (c *Core) restore(config Config) {
-	c.memory.breach = config.Breach
-	if config.Breach == nil {
-		c.memory.breach = chain.Breach
-	}
-	c.admission = newAdmission(config.Final.Height)
-	c.height = c.newHeight(config.Final.Height + 1)
+	final := config.Final
 	for _, record := range config.Records {
-		switch {
-		case record.Signed != nil:
-			c.memory.signed = append(c.memory.signed, *record.Signed)
-			c.admission.remembered[*record.Signed] = true
-		case record.Floor != nil:
-			c.admission.floor, c.admission.overridden = *record.Floor, record.Override
-		case record.Block != nil && record.Block.Height > config.Final.Height:
-			c.forest.blocks[record.Block.Hash()] = record.Block
+		if record.Final != nil && !c.relay && record.Final.Height > final.Height {
+			final = *record.Final
 		}
 	}
-	if config.Final.Finality != nil {
-		c.adoptFinality(config.Final.Finality)
+	c.forest, c.height, c.admission = newForest(final), c.newHeight(final.Height+1), newAdmission(final.Height, config.Seed)
+	c.restoreMemory(config)
+	if final.Finality != nil {
+		c.adoptFinality(final.Finality)
 	}
 	for _, record := range config.Records {
 		if record.Tip != nil {
@@ -117,9 +117,25 @@ func (c *Core) restore(config Config) {
 		}
 	}
 	for _, record := range config.Records {
-		if record.Block != nil && record.Block.Height == c.height.number {
-			c.adoptBlock(c.self, record.Block, false)
+		if record.Block != nil && record.Block.Height > final.Height {
+			c.adoptBlock(c.self, record.Block)
 		}
 	}
-	c.effects = Effects{Fetch: c.effects.Fetch, Save: c.effects.Save} // The rest is old news.
+	c.forest.unreported = nil // That is old news.
+}
+
+func (c *Core) restoreMemory(config Config) {
+	c.memory.breach = config.Breach
+	if config.Breach == nil {
+		c.memory.breach = chain.Breach
+	}
+	for _, record := range config.Records {
+		switch {
+		case record.Signed != nil:
+			c.memory.signed = append(c.memory.signed, *record.Signed)
+			c.admission.remembered[*record.Signed] = true
+		case record.Floor != nil:
+			c.admission.floor, c.admission.overridden = *record.Floor, record.Override
+		}
+	}
 }

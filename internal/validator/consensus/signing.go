@@ -16,12 +16,14 @@ import (
 type memory struct {
 	signed   []chain.Statement
 	savedTip *chain.Certificate
-	breach   func(a, b chain.Statement) (chain.Rule, bool)
+	// vouched are its latest Execute statements, so that each is signed once.
+	vouched []chain.Statement
+	breach  func(a, b chain.Statement) (chain.Rule, bool)
 }
 
-// isRecorded reports whether a rule constrains the kind. Validate and Request
+// IsRecorded reports whether a rule constrains the kind. Validate, Request and Execute
 // promise nothing about the future, so they needn't wait for the disk.
-func isRecorded(kind chain.Kind) bool { return kind != chain.Validate && kind != chain.Request }
+func IsRecorded(kind chain.Kind) bool { return kind == chain.Propose || kind.ShowsRatified() }
 
 func (m *memory) permits(statement chain.Statement) bool {
 	return !slices.ContainsFunc(m.signed, func(signed chain.Statement) bool {
@@ -39,12 +41,12 @@ func (c *Core) maySign(statement chain.Statement) bool {
 	return c.admitted(statement.Height) && c.memory.permits(statement)
 }
 
-// sign is the only use of the vote key.
+// sign is the only use of the vote key, but for tickets.
 func (c *Core) sign(statement chain.Statement) (vote chain.Vote, signed bool) {
 	if !c.maySign(statement) {
 		return vote, false
 	}
-	if isRecorded(statement.Kind) && !slices.Contains(c.memory.signed, statement) {
+	if IsRecorded(statement.Kind) && !slices.Contains(c.memory.signed, statement) {
 		if tip := c.forest.tip; tip != c.memory.savedTip {
 			c.memory.savedTip = tip
 			c.save(Record{Tip: tip})
@@ -55,17 +57,15 @@ func (c *Core) sign(statement chain.Statement) (vote chain.Vote, signed bool) {
 	return chain.Vote{Statement: statement, Signer: c.self, Signature: c.signer.Sign(c.network.Message(statement))}, true
 }
 
-// vote signs a statement, if the rules allow, and sends the vote on its way.
+// vote signs a statement, if the rules allow.
 func (c *Core) vote(statement chain.Statement) bool {
 	vote, signed := c.sign(statement)
-	if !signed {
-		return false
+	if signed {
+		c.effects.Votes = append(c.effects.Votes, vote)
 	}
-	votes := &Votes{Statement: statement, Ballots: []Ballot{{c.self, vote.Signature}}}
-	if c.relay != nil {
-		c.receiveVotes(c.self, votes)
-	} else {
-		c.sendOwnVote(votes)
-	}
-	return true
+	return signed
+}
+
+func (c *Core) drawTicket() *chain.Ticket {
+	return &chain.Ticket{Proposer: c.self, Signature: c.signer.Sign(c.network.TicketMessage(c.height.number, c.height.wave))}
 }

@@ -6,78 +6,108 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 )
 
-// inspect reports whether a block builds on the tip, agrees with our ledger and
-// has all its contents here. Missing means that it yet may.
+// inspect reports whether a block builds on the tip and, on a relay, whether it agrees
+// with the ledger and has all its contents here. Missing means that it yet may.
 //
-// A leaf that is still executing the tip leaves the results to the relays, as it
-// does desks' signatures: every quorum has an honest one. Otherwise each height of an
-// outage would wait for the slowest leaves. It checks them before it reports the tip final.
-// Near maxLag it waits after all: a leaf that fell behind would stop voting altogether.
+// A leaf leaves contents and results to the relays: every quorum has an honest one.
 func (c *Core) inspect(block *chain.Block) chain.Holding {
-	expected, ready := c.childHeader(block.Iteration)
-	if !ready && c.relay == nil && c.forest.whole && len(c.forest.branch) < maxLag && !c.network.IsEmergency(block.Iteration) {
-		expected.Results, ready = block.Results, true
-	}
-	switch {
-	case !ready || block.Parent != expected.Parent:
+	switch f := &c.forest; {
+	case block.Parent != f.tipHash():
 		return chain.Missing
-	case c.network.IsEmergency(block.Iteration) && block.Header != expected,
-		block.ParentIteration != expected.ParentIteration, block.Results != expected.Results, block.Time < expected.Time:
+	case block.ParentIteration != placeOf(f.tip).Iteration: // The Lock rule goes by what the block claims.
+		return chain.Invalid
+	case !c.relay:
+		return chain.Held
+	}
+	empty, ready := c.childHeader(block.Iteration)
+	proposed := block.Warrant == nil || block.Warrant.Kind == chain.Validate
+	switch {
+	case !ready:
+		return chain.Missing
+	case !proposed && block.Header != empty, block.Results != empty.Results, block.Time < empty.Time:
 		return chain.Invalid
 	}
 	return c.host.Holds(block)
 }
 
 // validate judges the candidates of open iterations, and votes if we have seats.
+//
+// Emergency mode brings a dozen candidates at once. For a short while a relay backs only
+// the lowest that is fit, so that they usually cost one round of votes instead of a dozen.
 func (c *Core) validate() {
 	h := c.height
 	for _, candidate := range h.candidates {
-		if candidate.Iteration >= h.open {
+		if c.relay && candidate.Iteration >= h.open {
 			return
 		}
 		if !candidate.judged {
 			c.judge(candidate)
 		}
-		if !candidate.judged || candidate.refused || !c.hasSeatToUse(candidate.Iteration) {
+		if !candidate.judged || candidate.refused {
 			continue
 		}
-		if statement := candidate.Statement(chain.Validate); c.needs(statement) && c.mayClimb(h.ratified, candidate.Iteration) {
-			candidate.voted = c.vote(statement)
+		if c.Needs(candidate.proposal.As(chain.Validate)) && c.mayClimb(h.ratified, candidate.Iteration) {
+			c.endorse(candidate)
+		}
+		if c.relay && candidate.Ticket != nil && c.putsLowestFirst() {
+			return
 		}
 	}
 }
 
-// hasSeatToUse reports whether we sit on an iteration's committee and have yet to vote in it.
-func (c *Core) hasSeatToUse(iteration uint32) bool {
-	return c.network.Committee(c.height.number, iteration).Of(c.self) > 0 &&
-		!slices.ContainsFunc(c.height.candidates.at(iteration), func(candidate *offer) bool { return candidate.voted })
+func (c *Core) putsLowestFirst() bool {
+	h := c.height
+	if h.emergencyAt.IsZero() {
+		h.emergencyAt = c.clock.Now
+	}
+	return !c.clock.Due(h.emergencyAt.Add(c.timers.lowestFirstWait()))
 }
 
-// judge adds to inspect the checks that depend on this validator's own clock
-// and view. They belong to the committee, so that Ratify can be unanimous.
+// endorse backs a fit candidate, unless another of its iteration came first.
+func (c *Core) endorse(candidate *offer) {
+	h := c.height
+	if slices.ContainsFunc(h.candidates.at(candidate.Iteration), func(rival *offer) bool { return rival.announced && rival != candidate }) {
+		return
+	}
+	if !candidate.announced && c.relay {
+		c.effects.Endorsed = append(c.effects.Endorsed, &Candidate{candidate.Block, candidate.proposal.Signature})
+		if candidate.Ticket == nil && len(h.validated) == 0 {
+			c.executeEarly(candidate)
+		}
+	}
+	candidate.announced = true
+	if !candidate.voted && c.network.Committee(h.number, candidate.Iteration).Of(c.self) > 0 {
+		candidate.voted = c.vote(candidate.proposal.As(chain.Validate))
+	}
+}
+
+// judge adds to inspect the checks that depend on a relay's own clock and view.
 func (c *Core) judge(candidate *offer) {
 	holding := c.inspect(candidate.Block)
 	if holding == chain.Missing {
 		return
 	}
 	candidate.judged = true
-	candidate.refused = holding == chain.Invalid || c.isBenched(candidate.Iteration) || c.runsAhead(candidate.Block) || c.censors(candidate.Block)
+	candidate.refused = holding == chain.Invalid || c.relay && (c.runsAhead(candidate.Block) || c.censors(candidate.Block))
 	if candidate.refused {
-		c.wakeAt(c.now) // The next iteration may open at once.
+		c.clock.WakeAt(c.clock.Now) // The next iteration may open at once.
 	}
 }
 
 func (c *Core) runsAhead(block *chain.Block) bool {
-	return block.Time > max(c.nextOnGrid(), uint64(max(0, c.now.Add(c.network.Parameters.ClockTolerance.Duration()).UnixMilli())))
+	tolerated := c.clock.Now.Add(c.network.Parameters.ClockTolerance.Duration())
+	return block.Time > max(c.nextOnGrid(), uint64(max(0, tolerated.UnixMilli())))
 }
 
 // censors applies in the first wave only, and not after an emergency block, so
 // that a disagreement about what was waiting can't keep every block empty.
 func (c *Core) censors(block *chain.Block) bool {
 	return c.height.wave == 0 && !c.network.IsEmergency(block.ParentIteration) &&
-		c.host.Censors(block, c.forest.branch, c.height.opening.Add(-c.pace.timeout))
+		c.host.Censors(block, c.forest.branch, c.height.opening.Add(-c.timers.timeout))
 }
 
+// ratify checks a block's time again. A committee may have been captured, and a block from
+// the far future would expire every instruction for good.
 func (c *Core) ratify() {
 	h := c.height
 	for _, offer := range h.validated {
@@ -85,25 +115,53 @@ func (c *Core) ratify() {
 			continue
 		}
 		statement := offer.Statement(chain.Ratify)
-		if !c.maySign(statement) || c.inspect(offer.Block) != chain.Held || c.relay != nil && c.runsAhead(offer.Block) {
+		if !c.maySign(statement) || c.inspect(offer.Block) != chain.Held || c.relay && c.runsAhead(offer.Block) {
 			continue
 		}
-		c.save(Record{Block: offer.Block})
-		offer.voted, offer.votedAt = c.vote(statement), c.now
+		if c.relay {
+			c.save(Record{Block: offer.Block})
+			c.executeEarly(offer)
+		}
+		offer.voted, offer.votedAt = c.vote(statement), c.clock.Now
 		c.climb(&h.ratified, offer.Iteration)
 	}
 }
 
-// attest signs for the tip whatever the rules allow. At iteration 0 attesting is
-// sealing. Higher up, others may be unable to seal, so both votes are needed.
+// executeEarly has the host execute a block that is likely to be ratified, while the
+// votes for it are on their way.
+func (c *Core) executeEarly(offer *offer) {
+	if h := c.height; h.favourite != offer.hash {
+		h.favourite = offer.hash
+		c.effects.Branch = append(slices.Clip(c.forest.branch), offer.Block)
+	}
+}
+
+// announce picks the validated blocks that are worth passing on, so that a dozen
+// parallel iterations don't make a dozen broadcasts.
+func (c *Core) announce() {
+	h := c.height
+	for _, offer := range h.validated {
+		if !offer.announced && offer.Parent == c.forest.tipHash() && c.mayClimb(h.announced, offer.Iteration) {
+			offer.announced = true
+			c.climb(&h.announced, offer.Iteration)
+			c.effects.Validated = append(c.effects.Validated, offer.Block)
+		}
+	}
+}
+
+// attest signs for the tip whatever the rules allow. At iteration 0 attesting is sealing.
+// Higher up, others may be unable to seal, so a closing block needs both votes. A block of
+// transfers needs no seal: whoever could seal it can seal its closing block.
 func (c *Core) attest() {
 	tip := c.forest.tip
 	if tip == nil || c.height.attested == tip.Block || !c.admitted(tip.Height) {
 		return
 	}
 	c.height.attested = tip.Block
+	if tip.Iteration == 0 || chain.IsClosing(tip.Height) {
+		c.vote(tip.As(chain.Seal))
+	}
 	if tip.Iteration > 0 {
 		c.vote(tip.As(chain.Attest))
 	}
-	c.vote(tip.As(chain.Seal))
 }

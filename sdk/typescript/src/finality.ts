@@ -5,6 +5,9 @@ import type { Genesis } from "./genesis.js";
 import type { VoteKeys } from "./keys.js";
 import { Reader, check, equal, hash, hashSize, join, u32, u64, u8 } from "./wire.js";
 
+/** Iterations in a wave, of which the last is the emergency block. */
+const waveLength = 1024;
+
 const maxHeaders = 16_384;
 const headerSize = 152;
 const statementSize = 49;
@@ -72,7 +75,7 @@ export function verifyFinality(genesis: Genesis, keys: VoteKeys, proof: Uint8Arr
   }));
   checkChain(headers);
   const [first, last] = [headers[0], headers.at(-1)!];
-  const emergency = first.iteration % genesis.wave === genesis.wave - 1;
+  const emergency = first.iteration % waveLength === waveLength - 1;
   check(!emergency || equal(first.contents, hash("tidewater/contents", u8(0))), "an emergency block is not empty");
 
   const verify = (certificate: Certificate, kind: Quorum["kind"], header: Header) =>

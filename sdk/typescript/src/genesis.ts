@@ -18,13 +18,12 @@ export interface Genesis {
   validators: Validator[];
   totalStake: bigint;
   committeeSeats: number;
-  /** Iterations in a wave, of which the last is the emergency block. */
-  wave: number;
 }
 
 const parameterNames = [
   "block_interval_ms", "committee_seats", "sequential_iterations", "parallel_iterations", "iteration_timeout_ms",
-  "max_iteration_timeout_ms", "emergency_wait_ms", "clock_tolerance_ms", "roll_call", "minimum_relays", "uplinks",
+  "max_iteration_timeout_ms", "emergency_wait_ms", "clock_tolerance_ms", "roll_call", "relay_stake_percent",
+  "minimum_relays", "uplinks",
   "collectors", "batchers", "max_block_batches", "max_block_bytes", "checkpoint_interval",
 ];
 
@@ -33,15 +32,13 @@ export function parseGenesis(text: string): Genesis {
   const file = parseObject(text, "the genesis file");
   check(typeof file.name === "string" && file.parameters && file.roles && file.validators?.length > 0, "this is not a genesis file");
   const validators: Validator[] = file.validators.map(parseValidator);
-  const { committee_seats, sequential_iterations, parallel_iterations } = file.parameters;
   return {
     name: file.name,
     chainId: chainId(file, validators),
     tableId: hash("tidewater/stake", join(validators.flatMap((each) => [u64(each.stake), each.voteKey]))),
     validators,
     totalStake: validators.reduce((total, each) => total + each.stake, 0n),
-    committeeSeats: Number(committee_seats),
-    wave: Number(sequential_iterations + parallel_iterations) + 1,
+    committeeSeats: Number(file.parameters.committee_seats),
   };
 }
 

@@ -7,6 +7,7 @@ import (
 
 	"github.com/tidewater-clearing/tidewater/internal/lab/bench/record"
 	"github.com/tidewater-clearing/tidewater/internal/lab/workload"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 )
 
 // A fault's window runs from this long before it to this long after.
@@ -58,9 +59,8 @@ const (
 
 func (r *Report) paceOf(iteration uint32) pace {
 	parameters := r.record.Runs[0].Parameters
-	wave := parameters.SequentialIterations + parameters.ParallelIterations + 1
 	switch {
-	case iteration%wave == wave-1:
+	case iteration%chain.WaveLength == chain.WaveLength-1:
 		return emergencyBlock
 	case iteration >= parameters.SequentialIterations:
 		return emergencyMode

@@ -3,11 +3,11 @@
 import { byId, count, html } from "./elements.js";
 
 const maxRows = 100;
+const waveLength = 1024;
 
 /** decidedBy names an iteration that is not one of a height's first, sequential ones. */
 export function decidedBy({ parameters }, iteration) {
-  const wave = parameters.sequential_iterations + parameters.parallel_iterations + 1;
-  if (iteration % wave === wave - 1) return "emergency block";
+  if (iteration % waveLength === waveLength - 1) return "emergency block";
   return iteration >= parameters.sequential_iterations ? "emergency" : "";
 }
 

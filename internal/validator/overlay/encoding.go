@@ -1,4 +1,4 @@
-package consensus
+package overlay
 
 import (
 	"encoding/binary"
@@ -7,21 +7,21 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/wire"
+	"github.com/tidewater-clearing/tidewater/internal/validator/consensus"
 )
 
 const (
 	candidateTag byte = iota + 1
-	warrantedTag
+	validatedTag
 	certifiedTag
 	votesTag
 	blockRequestTag
 	checkInTag
 	rollTag
-	outlookTag
-	positionTag
+	syncTag
 	reminderTag
-	previewRequestTag
-	previewTag
+	noncesTag
+	readmissionTag
 )
 
 func (m *Candidate) Append(out []byte) []byte {
@@ -30,8 +30,8 @@ func (m *Candidate) Append(out []byte) []byte {
 	return chain.AppendOptional(out, m.Parent)
 }
 
-func (m *Warranted) Append(out []byte) []byte {
-	return m.Block.Append(append(out, warrantedTag))
+func (m *Validated) Append(out []byte) []byte {
+	return m.Block.Append(append(out, validatedTag))
 }
 
 func (m *Certified) Append(out []byte) []byte {
@@ -54,44 +54,36 @@ func (m *BlockRequest) Append(out []byte) []byte {
 }
 
 func (m *CheckIn) Append(out []byte) []byte {
-	return Place(*m).append(append(out, checkInTag))
+	return binary.BigEndian.AppendUint64(append(out, checkInTag), m.Height)
 }
 
 func (m *Roll) Append(out []byte) []byte {
-	out = binary.BigEndian.AppendUint64(append(out, rollTag), m.Height)
-	return m.Present.Append(out)
+	return m.Votes.Append(append(out, rollTag))
 }
 
-func (m *Outlook) Append(out []byte) []byte {
-	out = Place{m.Height, m.Hopeful}.append(append(out, outlookTag))
-	return binary.BigEndian.AppendUint64(out, m.Present)
-}
-
-func (m *Position) Append(out []byte) []byte {
-	out = m.Tip.append(append(out, positionTag))
-	out = m.Attested.append(out)
+func (m *Sync) Append(out []byte) []byte {
+	out = appendPlace(appendPlace(append(out, syncTag), m.Tip), m.Attested)
 	out = binary.BigEndian.AppendUint64(out, m.Sealed)
 	out = binary.BigEndian.AppendUint32(out, m.Wave)
 	out = binary.BigEndian.AppendUint32(out, m.Lowest)
-	out = wire.AppendBool(out, m.Returning)
-	return wire.AppendBool(out, m.Reply)
+	out = wire.AppendBool(wire.AppendBool(out, m.Returning), m.Reply)
+	return append(out, m.Nonce[:]...)
 }
 
 func (m *Reminder) Append(out []byte) []byte {
 	return m.Vote.Append(append(out, reminderTag))
 }
 
-func (m *PreviewRequest) Append(out []byte) []byte {
-	return binary.BigEndian.AppendUint64(append(out, previewRequestTag), m.Height)
+func (m *Nonces) Append(out []byte) []byte {
+	return append(binary.BigEndian.AppendUint64(append(out, noncesTag), m.Height), m.Digest[:]...)
 }
 
-func (m *Preview) Append(out []byte) []byte {
-	return m.Block.Append(append(out, previewTag))
+func (m *Readmission) Append(out []byte) []byte {
+	return m.Proof.Append(append(out, readmissionTag))
 }
 
-func (p Place) append(out []byte) []byte {
-	out = binary.BigEndian.AppendUint64(out, p.Height)
-	return binary.BigEndian.AppendUint32(out, p.Iteration)
+func appendPlace(out []byte, place consensus.Place) []byte {
+	return binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(out, place.Height), place.Iteration)
 }
 
 // Decode reads a message. The result doesn't refer to data.
@@ -107,9 +99,9 @@ func Decode(data []byte) (Message, error) {
 func readMessage(r *wire.Reader) Message {
 	switch r.Byte() {
 	case candidateTag:
-		return &Candidate{Block: chain.ReadBlock(r), Signature: readSignature(r), Parent: chain.ReadOptional(r)}
-	case warrantedTag:
-		return &Warranted{Block: chain.ReadBlock(r)}
+		return &Candidate{consensus.Candidate{Block: chain.ReadBlock(r), Signature: readSignature(r)}, chain.ReadOptional(r)}
+	case validatedTag:
+		return &Validated{Block: chain.ReadBlock(r)}
 	case certifiedTag:
 		return &Certified{Certificate: chain.ReadCertificate(r), Spread: r.Bool()}
 	case votesTag:
@@ -117,25 +109,31 @@ func readMessage(r *wire.Reader) Message {
 	case blockRequestTag:
 		return &BlockRequest{Block: chain.ReadHash(r)}
 	case checkInTag:
-		return &CheckIn{Height: r.Uint64(), Iteration: r.Uint32()}
+		return &CheckIn{Height: r.Uint64()}
 	case rollTag:
-		return &Roll{Height: r.Uint64(), Present: stake.ReadSet(r)}
-	case outlookTag:
-		return &Outlook{Height: r.Uint64(), Hopeful: r.Uint32(), Present: r.Uint64()}
-	case positionTag:
-		return &Position{
-			Tip: Place{r.Uint64(), r.Uint32()}, Attested: Place{r.Uint64(), r.Uint32()}, Sealed: r.Uint64(),
-			Wave: r.Uint32(), Lowest: r.Uint32(), Returning: r.Bool(), Reply: r.Bool(),
-		}
+		return &Roll{Votes: chain.ReadCertificate(r)}
+	case syncTag:
+		return readSync(r)
 	case reminderTag:
 		return &Reminder{Vote: chain.ReadVote(r)}
-	case previewRequestTag:
-		return &PreviewRequest{Height: r.Uint64()}
-	case previewTag:
-		return &Preview{Block: chain.ReadBlock(r)}
+	case noncesTag:
+		return &Nonces{Height: r.Uint64(), Digest: chain.ReadHash(r)}
+	case readmissionTag:
+		return &Readmission{Proof: chain.ReadNonceProof(r)}
 	}
 	r.Fail("unknown kind of message")
 	return nil
+}
+
+func readSync(r *wire.Reader) *Sync {
+	progress := consensus.Progress{Tip: readPlace(r), Attested: readPlace(r), Sealed: r.Uint64(), Wave: r.Uint32(), Lowest: r.Uint32()}
+	sync := &Sync{Progress: progress, Returning: r.Bool(), Reply: r.Bool()}
+	r.Fill(sync.Nonce[:])
+	return sync
+}
+
+func readPlace(r *wire.Reader) consensus.Place {
+	return consensus.Place{Height: r.Uint64(), Iteration: r.Uint32()}
 }
 
 func readVotes(r *wire.Reader) *Votes {

@@ -1,4 +1,4 @@
-package consensus
+package overlay
 
 import (
 	"slices"
@@ -14,26 +14,26 @@ const (
 )
 
 // seekEvidence looks for the same signer in the tallies that conflict with this one.
-func (c *Core) seekEvidence(t *tally, ballot Ballot) {
+func (r *Router) seekEvidence(t *tally, ballot Ballot) {
 	for _, statement := range t.rivals {
-		rival := c.relay.byStatement[statement]
+		rival := r.relay.byStatement[statement]
 		if rival == nil || !rival.signers.Has(ballot.Signer) {
 			continue
 		}
 		part := rival.parts[slices.IndexFunc(rival.parts, func(p *part) bool { return p.signers.Has(ballot.Signer) })]
-		c.accuse(chain.Evidence{First: part.ballotOf(ballot.Signer).vote(statement), Second: ballot.vote(t.statement)})
+		r.accuse(chain.Evidence{First: part.ballotOf(ballot.Signer).vote(statement), Second: ballot.vote(t.statement)})
 	}
 }
 
 // accuse reports evidence if it is sound, once for each validator.
-func (c *Core) accuse(evidence chain.Evidence) {
-	r := c.relay
-	if r == nil || r.accused.Has(evidence.First.Signer) || r.accusations >= maxAccusations {
+func (r *Router) accuse(evidence chain.Evidence) {
+	s := r.relay
+	if s.accused.Has(evidence.First.Signer) || s.accusations >= maxAccusations {
 		return
 	}
-	r.accusations++
-	if _, err := evidence.Verify(c.network); err == nil {
-		r.accused.Add(evidence.First.Signer)
-		c.effects.Evidence = append(c.effects.Evidence, evidence)
+	s.accusations++
+	if _, err := evidence.Verify(r.network); err == nil {
+		s.accused.Add(evidence.First.Signer)
+		r.effects.Evidence = append(r.effects.Evidence, evidence)
 	}
 }

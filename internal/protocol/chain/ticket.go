@@ -1,0 +1,93 @@
+package chain
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"math/big"
+
+	"github.com/tidewater-clearing/tidewater/internal/protocol/bls"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/wire"
+)
+
+// A Ticket gives a relay an iteration of emergency mode.
+//
+// With a public schedule, an attacker could cut off each height's few proposers in
+// turn, or a few members of each committee, and no block of transfers would ever be
+// made. So emergency mode is a secret lottery. A ticket is the relay's signature of
+// the height and the wave. Nobody else can foresee it, and the relay can't choose it,
+// since a key has only one BLS signature for a message.
+type Ticket struct {
+	Proposer  stake.Index
+	Signature bls.Signature
+}
+
+// TicketMessage returns the bytes that a ticket signs.
+func (n *Network) TicketMessage(height uint64, wave uint32) []byte {
+	out := append([]byte("tidewater/ticket"), n.ID[:]...)
+	return binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(out, height), wave)
+}
+
+// TicketIteration returns the iteration that a ticket wins, without checking its signature.
+//
+// The signature's hash picks a point below the relays' total stake. The ticket wins if
+// that is below ParallelIterations times its holder's stake, and the nearer it is to
+// zero, the lower its iteration. So every unit of stake has the same chance of being first.
+func (n *Network) TicketIteration(ticket *Ticket, wave uint32) (iteration uint32, won bool) {
+	if !n.IsRelay(ticket.Proposer) {
+		return 0, false
+	}
+	first := n.Parameters.SequentialIterations
+	places := uint64(WaveLength - 1 - first)
+	digest := sha256.Sum256(ticket.Signature[:])
+	place := product(binary.BigEndian.Uint64(digest[:]), n.relayStake, places)
+	place.Div(place.Rsh(place, 64), product(uint64(n.Parameters.ParallelIterations), n.Table.Of(ticket.Proposer)))
+	if !place.IsUint64() || place.Uint64() >= places {
+		return 0, false
+	}
+	return wave*WaveLength + first + uint32(place.Uint64()), true
+}
+
+func product(factors ...uint64) *big.Int {
+	result := big.NewInt(1)
+	for _, factor := range factors {
+		result.Mul(result, new(big.Int).SetUint64(factor))
+	}
+	return result
+}
+
+// ProposerOf returns who a block that has a proposer says that it is. VerifyTicket checks the claim.
+func (n *Network) ProposerOf(block *Block) stake.Index {
+	if block.Ticket != nil {
+		return block.Ticket.Proposer
+	}
+	return n.Proposer(block.Height, block.Iteration)
+}
+
+// VerifyTicket reports whether a proposed block has the ticket that its iteration needs.
+func (n *Network) VerifyTicket(block *Block) bool {
+	ticket, wave := block.Ticket, n.Wave(block.Iteration)
+	if ticket == nil {
+		return n.IsSequential(block.Iteration)
+	}
+	iteration, won := n.TicketIteration(ticket, wave)
+	return won && iteration == block.Iteration &&
+		n.Keys.VerifyEach([]uint32{uint32(ticket.Proposer)}, n.TicketMessage(block.Height, wave), []bls.Signature{ticket.Signature})
+}
+
+func (t *Ticket) append(out []byte) []byte {
+	out = wire.AppendBool(out, t != nil)
+	if t == nil {
+		return out
+	}
+	return append(binary.BigEndian.AppendUint32(out, uint32(t.Proposer)), t.Signature[:]...)
+}
+
+func readTicket(r *wire.Reader) *Ticket {
+	if !r.Bool() {
+		return nil
+	}
+	ticket := &Ticket{Proposer: stake.Index(r.Uint32())}
+	r.Fill(ticket.Signature[:])
+	return ticket
+}

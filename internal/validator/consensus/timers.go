@@ -1,0 +1,85 @@
+package consensus
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tidewater-clearing/tidewater/genesis"
+)
+
+// maxDoublings bounds how far emergency blocks stretch the emergency wait.
+const maxDoublings = 4
+
+// timers holds every wait of the core. They stretch on a network that is slower than
+// the genesis expects, which would otherwise make nothing but emergency blocks. The
+// measure is the time from ratifying a block to seeing it ratified, and the median of
+// the last few ignores a stall.
+type timers struct {
+	parameters genesis.Parameters
+	// interval is the time from one block of transfers to the next.
+	interval time.Duration
+	// timeout is how long a sequential iteration has to be validated, and a validated block to be ratified.
+	timeout time.Duration
+	// emergencyWait is how long emergency mode runs, before any doubling.
+	emergencyWait time.Duration
+
+	rounds    [5]time.Duration
+	observed  int
+	doublings int
+}
+
+// proposerWait is how long a relay waits to hear from a proposer, which takes
+// fewer trips than validating its candidate.
+func (t *timers) proposerWait() time.Duration { return t.timeout / 2 }
+
+// lowestFirstWait is how long emergency mode's lowest candidate has the committees to
+// itself. It is about one round of votes.
+func (t *timers) lowestFirstWait() time.Duration { return t.timeout / 2 }
+
+// requestWait is how long emergency mode runs before validators request the empty block.
+// Stretching and doubling multiply, so together they have a cap.
+func (t *timers) requestWait() time.Duration {
+	longest := max(t.parameters.EmergencyWait.Duration(), 2*t.parameters.MaxIterationTimeout.Duration())
+	return min(t.emergencyWait<<t.doublings, longest)
+}
+
+// readmissionWait is how long the chain must stand still before a validator that has just
+// started falls back on its signing record. A moving chain makes a height in less.
+func (t *timers) readmissionWait() time.Duration { return t.interval + t.timeout }
+
+// stallTime is how long a height takes when every one of its iterations fails.
+func (t *timers) stallTime() time.Duration {
+	return time.Duration(t.parameters.SequentialIterations+2)*t.timeout + t.requestWait()
+}
+
+func newTimers(parameters genesis.Parameters) timers {
+	return timers{
+		parameters:    parameters,
+		interval:      parameters.BlockInterval.Duration(),
+		timeout:       parameters.IterationTimeout.Duration(),
+		emergencyWait: parameters.EmergencyWait.Duration(),
+	}
+}
+
+func (t *timers) observeRound(round time.Duration) {
+	least, most := t.parameters.IterationTimeout.Duration(), t.parameters.MaxIterationTimeout.Duration()
+	t.rounds[t.observed%len(t.rounds)] = min(round, most)
+	t.observed++
+	sorted := t.rounds
+	slices.Sort(sorted[:])
+	// Proposing and validating take up to two rounds' worth of trips.
+	t.timeout = min(max(least, 2*sorted[len(sorted)/2]), most)
+	t.emergencyWait = time.Duration(float64(t.parameters.EmergencyWait.Duration()) * float64(t.timeout) / float64(least))
+}
+
+// observeHeight covers contents that are slow while votes are quick, as when
+// relays work off a backlog. Emergency blocks would then win every height, and
+// the backlog only grow. So each doubles the wait for the next, and each height
+// that didn't need the extra time halves it.
+func (t *timers) observeHeight(emergency bool, took time.Duration) {
+	if emergency {
+		t.doublings = min(t.doublings+1, maxDoublings)
+	} else if took < t.emergencyWait {
+		t.doublings = max(t.doublings-1, 0)
+	}
+}

@@ -1,0 +1,90 @@
+package overlay
+
+import (
+	"slices"
+
+	"github.com/tidewater-clearing/tidewater/internal/protocol/bls"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
+)
+
+// collect makes one certificate if it can, and reports whether anything changed.
+func (r *Router) collect() bool {
+	for _, t := range r.relay.tallies {
+		if t.electorate == nil {
+			r.weigh(t)
+		}
+		if !t.hasQuorum() {
+			continue
+		}
+		if t.quorumAt.IsZero() {
+			t.quorumAt = r.clock.Now
+		}
+		if t.certified || !r.core.Needs(t.statement) || t.statement.Kind == chain.Validate && !r.core.Knows(t.statement) {
+			continue
+		}
+		certificate, expelled := r.addUp(t)
+		if certificate != nil {
+			t.certified = true
+			r.core.AdoptCertificate(r.self, certificate)
+			r.passOn(certificate, true)
+		}
+		if certificate != nil || expelled {
+			return true
+		}
+	}
+	return false
+}
+
+// addUp returns the sum of a tally's votes. If that is wrong, it expels the liars instead.
+func (r *Router) addUp(t *tally) (certificate *chain.Certificate, expelled bool) {
+	parts := t.distinct()
+	sum, valid := r.sumOf(t.statement, parts)
+	if !valid {
+		return nil, r.expelLiars(t.statement, parts)
+	}
+	return &chain.Certificate{Statement: t.statement, Signers: slices.Clone(t.signers), Sum: sum}, false
+}
+
+// expelLiars traces a wrong sum to its senders, and reports whether it found any.
+// A sum also fails when its signers have picked keys that cancel out, which is no
+// fault of the relay that carried their votes, so a suspect is checked again.
+func (r *Router) expelLiars(statement chain.Statement, parts []*part) (found bool) {
+	for _, suspect := range bisect(parts, func(parts []*part) bool { _, valid := r.sumOf(statement, parts); return valid }) {
+		if signers, signatures := split(suspect.ballots); !r.network.Keys.VerifyEach(signers, r.network.Message(statement), signatures) {
+			r.expel(suspect.source)
+			found = true
+		}
+	}
+	return found
+}
+
+func (r *Router) sumOf(statement chain.Statement, parts []*part) (sum bls.Sum, valid bool) {
+	var ballots []Ballot
+	for _, part := range parts {
+		ballots = append(ballots, part.ballots...)
+	}
+	signers, signatures := split(ballots)
+	sum, valid = r.network.Keys.Add(signatures)
+	return sum, valid && r.network.Keys.VerifySum(signers, r.network.Message(statement), sum)
+}
+
+func split(ballots []Ballot) (signers []uint32, signatures []bls.Signature) {
+	signers, signatures = make([]uint32, len(ballots)), make([]bls.Signature, len(ballots))
+	for i, ballot := range ballots {
+		signers[i], signatures[i] = uint32(ballot.Signer), ballot.Signature
+	}
+	return signers, signatures
+}
+
+// bisect finds the items to blame in a list that is known to be invalid.
+func bisect[Item any](items []Item, valid func([]Item) bool) (guilty []Item) {
+	if len(items) == 1 {
+		return items
+	}
+	for _, half := range [][]Item{items[:len(items)/2], items[len(items)/2:]} {
+		if !valid(half) {
+			guilty = append(guilty, bisect(half, valid)...)
+		}
+	}
+	return guilty
+}

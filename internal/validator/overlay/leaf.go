@@ -1,0 +1,187 @@
+package overlay
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"slices"
+	"time"
+
+	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
+	"github.com/tidewater-clearing/tidewater/internal/validator/overlay/health"
+)
+
+const (
+	// maxOwnVotes bounds the votes that a leaf keeps for sending again.
+	maxOwnVotes = 32
+	// spareUplinks is how many more uplinks than usual a leaf may take when it is stuck.
+	spareUplinks = 4
+	// rotateEvery is the number of blocks of transfers after which a leaf gives up its oldest uplink.
+	// That sheds the spares, and spreads leaves over relays that have come back.
+	rotateEvery = 16
+	// roveEvery is the number of resends after which a leaf that has all its spares tries yet another.
+	roveEvery = 3
+)
+
+// leaf is the state of a validator that talks to a few relays only.
+//
+// It draws them in secret, by stake, so an attacker can't choose to be all of anyone's
+// uplinks, and is so by chance for very little stake. A leaf can't tell which uplink drops
+// its votes, so when a vote gets no certificate it keeps them all and adds fresh ones.
+//
+// There are no heartbeats: they would outnumber the votes. Every uplink owes the seal of
+// each closing block, and one that stays silent then is replaced. That puts the handshakes
+// in the quiet time between blocks, rather than in the height that an outage has just slowed.
+type leaf struct {
+	seed  stake.Seed
+	draws uint64
+	near  stake.Set
+	// uplinks is oldest first. It is replaced, never modified, since envelopes share it.
+	uplinks []stake.Index
+	// reviewAt is when they will all have answered, or zero if they owe nothing.
+	reviewAt time.Time
+	// pair counts the closing blocks that it has seen sealed.
+	pair uint64
+
+	votes  []ownVote
+	sentAt time.Time
+}
+
+type ownVote struct {
+	*Votes
+	at time.Time
+}
+
+func (r *Router) sendUp(message Message) {
+	r.leaf.sentAt = r.clock.Now
+	r.send(message, r.leaf.uplinks...)
+}
+
+func (r *Router) voteThroughUplinks(votes *Votes) {
+	r.leaf.votes = appendBounded(r.leaf.votes, maxOwnVotes, ownVote{votes, r.clock.Now})
+	r.sendUp(votes)
+	// Its uplinks may be carrying requests and keeping back everything else.
+	if votes.Statement.Kind == chain.Request {
+		r.addSpareUplink()
+	}
+}
+
+func (r *Router) resendOwnVotes(to ...stake.Index) {
+	wave := r.core.Attempt().Wave
+	for _, vote := range r.leaf.votes {
+		if statement := vote.Statement; r.awaitsCertificate(statement) && (statement.Kind != chain.Validate || r.network.Wave(statement.Iteration) == wave) {
+			r.send(vote.Votes, to...)
+		}
+	}
+}
+
+// resendAsLeaf is called while a height is overdue, for the so manyth time.
+func (r *Router) resendAsLeaf(count int) {
+	l := r.leaf
+	r.askUplinks()
+	r.resendOwnVotes(l.uplinks...)
+	unanswered := slices.ContainsFunc(l.votes, func(vote ownVote) bool {
+		return r.awaitsCertificate(vote.Statement) && r.clock.Now.Sub(vote.at) > r.answerWait()
+	})
+	if unanswered && len(l.uplinks) < r.mostUplinks() || count%roveEvery == 0 {
+		r.addSpareUplink()
+	}
+}
+
+// askUplinks compares progress with every uplink, which also finds out those that are gone.
+func (r *Router) askUplinks() {
+	r.sendUp(r.sync(false))
+	r.expectAnswers(r.firstAnswerWait(), r.leaf.uplinks...)
+}
+
+func (r *Router) expectAnswers(within time.Duration, from ...stake.Index) {
+	deadline := r.clock.After(within)
+	for _, uplink := range from {
+		r.health.Expect(uplink, deadline)
+	}
+	if r.leaf.reviewAt.IsZero() {
+		r.leaf.reviewAt = deadline
+	}
+}
+
+func (r *Router) tendUplinks() {
+	l := r.leaf
+	if pair := r.core.Progress().Sealed / 2; pair > l.pair {
+		l.pair = pair
+		r.followSeal()
+	}
+	if !l.reviewAt.IsZero() && r.clock.Due(l.reviewAt) {
+		l.reviewAt = time.Time{}
+		r.replaceLostUplinks()
+	}
+	if r.clock.Due(l.sentAt.Add(r.keepAliveWait())) {
+		r.askUplinks()
+	}
+}
+
+// followSeal expects the other uplinks to deliver the seal that one just has.
+func (r *Router) followSeal() {
+	l := r.leaf
+	r.expectAnswers(r.answerWait(), slices.DeleteFunc(slices.Clone(l.uplinks), func(uplink stake.Index) bool {
+		return r.clock.Now.Sub(r.health.HeardAt(uplink)) < r.bundleWait()
+	})...)
+	if (l.pair+uint64(r.self))%rotateEvery == 0 && len(l.uplinks) < len(r.network.Relays()) && len(l.uplinks) > 1 {
+		l.uplinks = l.uplinks[1:]
+	}
+}
+
+// replaceUplinksIfCutOff doesn't wait for the next seal, which could not arrive.
+func (r *Router) replaceUplinksIfCutOff() {
+	if !slices.ContainsFunc(r.leaf.uplinks, func(uplink stake.Index) bool { return r.state(uplink).Reachable() }) {
+		r.replaceLostUplinks()
+	}
+}
+
+func (r *Router) replaceLostUplinks() {
+	l := r.leaf
+	lost := func(uplink stake.Index) bool { return !r.state(uplink).Reachable() }
+	before := l.uplinks
+	l.uplinks = slices.DeleteFunc(slices.Clone(before), lost)
+	r.fillUplinks(before...)
+}
+
+func (r *Router) mostUplinks() int { return int(r.network.Parameters.Uplinks) + spareUplinks }
+
+// fillUplinks draws relays until there are enough, avoiding some if it can.
+func (r *Router) fillUplinks(avoided ...stake.Index) {
+	for len(r.leaf.uplinks) < int(r.network.Parameters.Uplinks) {
+		if !r.addUplink(avoided) && !r.addUplink(nil) {
+			return
+		}
+	}
+}
+
+func (r *Router) addSpareUplink() {
+	if l := r.leaf; r.addUplink(nil) && len(l.uplinks) > r.mostUplinks() {
+		l.uplinks = l.uplinks[1:]
+	}
+}
+
+// addUplink reports whether there was a relay left to draw.
+//
+// When much stake is away a quorum waits for the leaves, and a relay next door saves each
+// vote and certificate a trip. So every other draw is within the leaf's own region.
+func (r *Router) addUplink(avoided []stake.Index) bool {
+	l := r.leaf
+	choices := slices.DeleteFunc(slices.Clone(r.network.Relays()), func(relay stake.Index) bool {
+		return slices.Contains(l.uplinks, relay) || slices.Contains(avoided, relay) || r.state(relay) == health.Banned
+	})
+	if len(choices) == 0 {
+		return false
+	}
+	l.draws++
+	if l.draws%2 == 0 && slices.ContainsFunc(choices, l.near.Has) {
+		choices = slices.DeleteFunc(choices, func(relay stake.Index) bool { return !l.near.Has(relay) })
+	}
+	drawn := r.network.Table.Draw(sha256.Sum256(binary.BigEndian.AppendUint64(l.seed[:], l.draws)), choices)
+	l.uplinks = append(slices.Clip(l.uplinks), drawn)
+	r.send(r.sync(false), drawn)
+	r.resendOwnVotes(drawn)
+	r.expectAnswers(r.firstAnswerWait(), drawn)
+	return true
+}

@@ -1,0 +1,76 @@
+package overlay
+
+import (
+	"github.com/tidewater-clearing/tidewater/internal/protocol/bls"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
+	"github.com/tidewater-clearing/tidewater/internal/validator/consensus"
+)
+
+// A Message passes between routers. Nothing in one is trusted until it is checked.
+type Message interface {
+	// Append appends the message's encoding, which Decode reads.
+	Append(out []byte) []byte
+}
+
+// A Candidate is a proposer's block on its way to the relays or, in outline, to a leaf that has seats.
+type Candidate struct {
+	consensus.Candidate
+	// Parent shows the parent ratified, to a relay that may not have heard yet.
+	Parent *chain.Certificate
+}
+
+// Validated is a block with its committee's certificate, or what stands in for that. A leaf gets its outline.
+type Validated struct{ Block *chain.Block }
+
+// Certified carries a certificate.
+type Certified struct {
+	Certificate *chain.Certificate
+	// Spread asks a relay to tell all the others, if it is news.
+	Spread bool
+}
+
+// Votes are signatures of one statement: a leaf's own, or those that a relay
+// has checked and answers for.
+type Votes struct {
+	Statement chain.Statement
+	Ballots   []Ballot
+}
+
+// A Ballot is one signer's part of Votes.
+type Ballot struct {
+	Signer    stake.Index
+	Signature bls.Signature
+}
+
+// A BlockRequest asks a relay for a validated block.
+type BlockRequest struct{ Block chain.Hash }
+
+// A CheckIn says that its sender, a proposer of a height that is about to open, is ready.
+type CheckIn struct{ Height uint64 }
+
+// A Roll is all the votes that a collector has for a statement, added up, whether or not they are a quorum.
+type Roll struct{ Votes *chain.Certificate }
+
+// A Sync says how far its sender has got, so that the receiver can send what it lacks.
+type Sync struct {
+	consensus.Progress
+	// Returning asks for a Reminder.
+	Returning bool
+	// Reply is set on an answer, which gets none.
+	Reply bool
+	// Nonce, unless it is zero, is a leaf's, for its uplink to get into a block.
+	Nonce chain.Nonce
+}
+
+// A Reminder shows a returning validator the last vote of its own that a relay saw.
+type Reminder struct{ Vote chain.Vote }
+
+// Nonces asks proposers to put the digest of the nonces that a relay has gathered into a block.
+type Nonces struct {
+	Height uint64
+	Digest chain.Hash
+}
+
+// A Readmission shows a returning leaf its nonce in a ratified block.
+type Readmission struct{ Proof *chain.NonceProof }

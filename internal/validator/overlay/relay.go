@@ -1,0 +1,174 @@
+package overlay
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
+	"github.com/tidewater-clearing/tidewater/internal/validator/consensus"
+)
+
+// keptHeights is how far below the open height votes still count, if only in the roll call.
+const keptHeights = 3
+
+// relay is the state of a validator that carries others' messages.
+//
+// Votes go from a leaf to its uplinks, which check them and pass them on in
+// bundles to the height's collectors. A collector adds them up and sends the
+// certificate to every relay, and each relay tells its leaves. So collectors can
+// change with every block of transfers, and no leaf has to know who they are.
+type relay struct {
+	// subscribers is replaced, never modified, since envelopes share it.
+	subscribers []stake.Index
+	served      stake.Set
+	// height is the one that the rest was last cleared for.
+	height uint64
+	// shown are the height's candidates that have gone to the leaves.
+	shown []*Candidate
+
+	tallies     []*tally
+	byStatement map[chain.Statement]*tally
+	// touched lists the tallies that each peer has contributed to, oldest first.
+	touched map[stake.Index][]*tally
+	// latest is the newest vote that each peer sent as its own, to remind it of after a restart.
+	latest map[stake.Index]chain.Vote
+	// wideThrough is the last height of the pair at which the first collectors last failed.
+	wideThrough uint64
+
+	accused     stake.Set
+	accusations int // at this height
+	rollCall
+	nonces
+}
+
+func newRelay() *relay {
+	return &relay{
+		byStatement: map[chain.Statement]*tally{}, touched: map[stake.Index][]*tally{}, latest: map[stake.Index]chain.Vote{},
+		rollCall: rollCall{checkIns: map[stake.Index]uint64{}, rolledAt: map[stake.Index]time.Time{}},
+		nonces:   nonces{waiting: map[stake.Index]chain.Nonce{}, digests: map[stake.Index]Nonces{}},
+	}
+}
+
+// forgetOldHeights drops what can't matter any more.
+func (r *Router) forgetOldHeights() {
+	s, height := r.relay, r.core.Attempt().Height
+	if s.height == height {
+		return
+	}
+	s.height, s.accusations = height, 0
+	s.shown = slices.DeleteFunc(s.shown, func(candidate *Candidate) bool { return candidate.Block.Height < height })
+	s.dropTallies(func(t *tally) bool { return t.statement.Height+keptHeights < height })
+	r.expireSubscribers()
+}
+
+// subscribe reports whether the leaf is new here.
+func (s *relay) subscribe(leaf stake.Index) (added bool) {
+	if s.served.Has(leaf) {
+		return false
+	}
+	s.served.Add(leaf)
+	s.subscribers = append(slices.Clip(s.subscribers), leaf)
+	return true
+}
+
+func (s *relay) unsubscribe(leaf stake.Index) {
+	if s.served.Has(leaf) {
+		s.subscribers = slices.DeleteFunc(slices.Clone(s.subscribers), func(other stake.Index) bool { return other == leaf })
+		s.served = stake.SetOf(s.subscribers...)
+		delete(s.waiting, leaf)
+	}
+}
+
+func (r *Router) expireSubscribers() {
+	for _, leaf := range r.relay.subscribers {
+		if r.clock.Now.Sub(r.health.HeardAt(leaf)) > r.subscriptionTime() {
+			r.relay.unsubscribe(leaf)
+		}
+	}
+}
+
+// showCommittee sends a candidate's outline to the leaves that have seats.
+func (r *Router) showCommittee(candidate *consensus.Candidate) {
+	block := candidate.Block
+	outline := &Candidate{Candidate: consensus.Candidate{Block: block.Outline(), Signature: candidate.Signature}}
+	r.relay.shown = appendBounded(r.relay.shown, int(2*r.network.Parameters.ParallelIterations), outline)
+	committee := r.network.Committee(block.Height, block.Iteration)
+	r.send(outline, slices.DeleteFunc(slices.Clone(r.relay.subscribers), func(leaf stake.Index) bool { return committee.Of(leaf) == 0 })...)
+}
+
+// welcome shows a new subscriber the candidates that it has seats for. It may have
+// lost every other uplink, and their committees may be waiting for it.
+func (r *Router) welcome(leaf stake.Index) {
+	for _, candidate := range r.relay.shown {
+		block := candidate.Block
+		if r.awaitsCertificate(block.Statement(chain.Validate)) && r.network.Committee(block.Height, block.Iteration).Of(leaf) > 0 {
+			r.send(candidate, leaf)
+		}
+	}
+}
+
+// collectors returns whom to send a height's votes to: the start of its order, up
+// to enough that are thought present. Relays may disagree about who is, and still
+// share the first that is alive.
+func (r *Router) collectors(height uint64) []stake.Index {
+	order, count := r.network.Collectors(height), 0
+	for present := uint32(0); count < len(order) && present < r.network.Parameters.Collectors; count++ {
+		if !r.isAbsent(order[count]) {
+			present++
+		}
+	}
+	if height > r.relay.wideThrough {
+		return order[:count]
+	}
+	return r.withFallback(order[:count])
+}
+
+// withFallback adds the fallback collectors, which no fault short of a third of stake
+// can silence. One step always suffices, so a stall's traffic stays flat.
+func (r *Router) withFallback(collectors []stake.Index) []stake.Index {
+	wide := slices.Clone(collectors)
+	for _, relay := range r.network.FallbackCollectors() {
+		if !slices.Contains(collectors, relay) {
+			wide = append(wide, relay)
+		}
+	}
+	return wide
+}
+
+// passOn tells others of a certificate that was news. A collector tells every relay,
+// however it learnt, or a faulty one could keep the others quiet by telling them first.
+// A certificate that validates a block waits until the core finds the block worth ratifying.
+func (r *Router) passOn(certificate *chain.Certificate, spread bool) {
+	if certificate.Kind == chain.Validate {
+		return
+	}
+	if spread || slices.Contains(r.collectors(certificate.Height), r.self) {
+		r.broadcast(&Certified{Certificate: certificate})
+	}
+	if certificate.Kind != chain.Execute {
+		r.send(&Certified{Certificate: certificate}, r.relay.subscribers...)
+	}
+}
+
+// announce passes on a validated block. A relay that is no collector echoes its committee's
+// certificate to them, since one that was shown to only a few would have those ratify alone.
+func (r *Router) announce(block *chain.Block) {
+	if certificate := block.Warrant; certificate.Kind == chain.Validate {
+		collectors, t := r.collectors(block.Height), r.relay.byStatement[certificate.Statement]
+		if slices.Contains(collectors, r.self) || t != nil && t.certified {
+			r.broadcast(&Certified{Certificate: certificate})
+		} else {
+			r.send(&Certified{Certificate: certificate}, collectors...)
+		}
+	}
+	r.send(&Validated{block.Outline()}, r.relay.subscribers...)
+}
+
+// sendBlock sends a relay the whole of a block, and a leaf its outline.
+func (r *Router) sendBlock(block *chain.Block, to stake.Index) {
+	if !r.network.IsRelay(to) {
+		block = block.Outline()
+	}
+	r.send(&Validated{block}, to)
+}

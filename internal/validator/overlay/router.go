@@ -1,0 +1,325 @@
+// Package overlay decides who tells what to whom. It carries a validator's votes to where
+// they are counted, and brings its consensus core the candidates, blocks and certificates.
+//
+// Relays are connected to each other, and each leaf to a few relays, its uplinks.
+// Nothing is gossiped:
+//
+//	candidate     proposer -> every relay -> those of its leaves that have seats
+//	vote          leaf -> its uplinks -> the height's collectors
+//	certificate   collector -> every relay -> its leaves
+//
+// So no validator has many more connections than there are relays. Nobody on the way
+// is trusted, since the core verifies whatever it is given. A mistake here, or a lie that
+// is believed, costs time and no more. Even so, one rule keeps liars from costing much:
+// only a certificate counts as progress, never what a peer merely says.
+//
+// Like the core, a Router is a pure state machine. Its parts are in:
+//
+//	leaf, relay                        uplinks, subscribers, and passing things on
+//	forward, tally, collect, evidence  adding votes up, and catching liars
+//	rollcall                           who is present
+//	nonces                             getting a returning validator's nonce into a block
+//	sync, fetch                        repairing losses, and ending a stall
+//	timers                             every wait, with its reason
+package overlay
+
+import (
+	"time"
+
+	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
+	"github.com/tidewater-clearing/tidewater/internal/validator/consensus"
+	"github.com/tidewater-clearing/tidewater/internal/validator/overlay/health"
+	"github.com/tidewater-clearing/tidewater/internal/validator/timer"
+)
+
+// A Config starts a Router and its core.
+type Config struct {
+	consensus.Config
+	Health *health.View
+	// Near lists the validators of this one's region, if known. Only speed depends on it.
+	Near stake.Set
+}
+
+// A Router connects a consensus core to its peers. It is not safe for concurrent use.
+type Router struct {
+	network *chain.Network
+	self    stake.Index
+	core    *consensus.Core
+	health  *health.View
+	clock   timer.Clock
+
+	relay              *relay // nil on a leaf
+	leaf               *leaf  // nil on a relay
+	resends, greetings repeats
+	wants              []want
+
+	effects Effects
+}
+
+// Effects are what the driver must do, in the order of the fields, before it
+// calls the router again. Nothing in them may be modified.
+type Effects struct {
+	// Send depends on nothing unsaved, so it needn't wait for the disk.
+	Send []Envelope
+	// Fetch names blocks whose contents the host should get.
+	Fetch []consensus.Fetch
+	// Save must be on disk, with all contents that the host holds, before
+	// anything below happens.
+	Save          []consensus.Record
+	SendAfterSave []Envelope
+	consensus.Report
+	Offences []Offence
+}
+
+// An Envelope addresses a message. Delivery may fail. To may include the
+// sender itself, which the driver skips.
+type Envelope struct {
+	To      []stake.Index
+	Message Message
+}
+
+// An Offence is a message that no honest peer would send. Unlike evidence, it
+// proves nothing to anyone else. The peer is already banned in the health view.
+type Offence struct {
+	Peer   stake.Index
+	Reason string
+}
+
+// Status adds the router's view to the core's.
+type Status struct {
+	consensus.Status
+	// Proposer is the relay that is expected to propose the next block of transfers.
+	Proposer stake.Index
+	// Present is the stake that answered the last roll call. Only a relay knows it.
+	Present uint64
+	// Uplinks are a leaf's relays.
+	Uplinks []stake.Index
+}
+
+// New restores a validator's part in consensus from what its driver kept. Call Tick next.
+func New(config Config, now time.Time) *Router {
+	r := &Router{network: config.Network, self: config.Self, health: config.Health, clock: timer.Clock{Now: now, Deadline: now}}
+	r.core = consensus.New(config.Config, hints{r}, &r.clock)
+	if r.network.IsRelay(r.self) {
+		r.relay = newRelay()
+	} else {
+		r.leaf = &leaf{seed: config.Seed, near: config.Near, sentAt: now}
+		r.fillUplinks()
+	}
+	return r
+}
+
+// Tick lets the router act on the time and on the host's answers. Call it by
+// Deadline, and whenever those answers may have changed.
+func (r *Router) Tick(now time.Time) Effects {
+	r.clock.Now = now
+	r.advance()
+	return r.takeEffects()
+}
+
+// Deadline returns when the router next needs a Tick. Any call may change it.
+func (r *Router) Deadline() time.Time { return r.clock.Deadline }
+
+// Receive takes a message from an authenticated peer, and may keep it.
+func (r *Router) Receive(now time.Time, from stake.Index, message Message) Effects {
+	r.clock.Now = now
+	if !r.listensTo(from) {
+		return Effects{}
+	}
+	r.health.Heard(from, now)
+	newcomer := !r.network.IsRelay(from) && r.relay.subscribe(from)
+	news, err := r.dispatch(from, message)
+	if err != nil {
+		r.ban(from, err.Error())
+	}
+	if news {
+		r.advance()
+	}
+	if newcomer {
+		r.welcome(from)
+	}
+	return r.takeEffects()
+}
+
+// Disconnected says that the connection to a peer has just broken, which saves
+// waiting for its silence.
+func (r *Router) Disconnected(now time.Time, peer stake.Index) Effects {
+	r.clock.Now = now
+	wasReachable := r.state(peer) == health.Responsive
+	r.health.LinkChanged(peer, false, now)
+	if r.relay != nil {
+		r.relay.unsubscribe(peer)
+	} else if wasReachable {
+		r.replaceUplinksIfCutOff()
+	}
+	return r.Tick(now)
+}
+
+// CaughtUp says that the driver has verified and applied the chain up to a
+// final block that it fetched by itself.
+func (r *Router) CaughtUp(now time.Time, final chain.FinalBlock) Effects {
+	r.clock.Now = now
+	r.core.CaughtUp(final)
+	return r.Tick(now)
+}
+
+// Status describes the validator as of the last call.
+func (r *Router) Status() Status {
+	status := Status{Status: r.core.Status()}
+	if r.relay != nil {
+		status.Proposer, status.Present = r.likelyProposer(), r.relay.presentStake
+	} else {
+		status.Uplinks = r.leaf.uplinks
+	}
+	return status
+}
+
+func (r *Router) state(peer stake.Index) health.State { return r.health.State(peer, r.clock.Now) }
+
+func (r *Router) listensTo(from stake.Index) bool {
+	return r.network.Table.Has(from) && from != r.self && r.state(from) != health.Banned && (r.relay != nil || r.network.IsRelay(from))
+}
+
+// dispatch reports whether the message taught us anything. Most don't, since everything
+// arrives several times over. It fails only on what no honest peer would send.
+func (r *Router) dispatch(from stake.Index, message Message) (news bool, err error) {
+	switch message := message.(type) {
+	case *Candidate:
+		return r.receiveCandidate(from, message)
+	case *Validated:
+		return r.core.AddBlock(from, message.Block)
+	case *Certified:
+		return r.receiveCertificate(from, message.Certificate, message.Spread)
+	case *Sync:
+		return r.receiveSync(from, message), nil
+	case *Reminder:
+		return r.core.AddOwnVote(message.Vote)
+	case *Readmission:
+		return r.core.AddNonceProof(message.Proof)
+	}
+	if r.relay == nil {
+		return false, nil
+	}
+	switch message := message.(type) {
+	case *Votes:
+		return r.receiveVotes(from, message)
+	case *BlockRequest:
+		r.serveBlock(from, message.Block)
+	case *CheckIn:
+		r.receiveCheckIn(from, message)
+	case *Roll:
+		return false, r.receiveRoll(from, message.Votes)
+	case *Nonces:
+		r.receiveNonces(from, message)
+	}
+	return false, nil
+}
+
+// advance runs the core until no certificate can be made, and then sees to the routing.
+func (r *Router) advance() {
+	for again := true; again; {
+		r.clock.Deadline = r.clock.Now.Add(r.interval())
+		r.route(r.core.Advance())
+		again = r.relay != nil && (r.collect() || r.proveNonces())
+	}
+	r.greet()
+	r.requestBlocks()
+	r.resend()
+	if r.relay != nil {
+		r.forgetOldHeights()
+		r.forwardVotes()
+		r.checkIn()
+		r.callRoll()
+		r.announceNonces()
+	} else {
+		r.tendUplinks()
+	}
+}
+
+// route turns the core's effects into the router's.
+func (r *Router) route(from consensus.Effects) {
+	for _, block := range from.Validated {
+		r.announce(block)
+	}
+	to := &r.effects
+	to.Fetch, to.Save = append(to.Fetch, from.Fetch...), append(to.Save, from.Save...)
+	for _, own := range from.Proposed {
+		r.broadcast(&Candidate{*own, r.core.Tip()})
+	}
+	for _, candidate := range from.Endorsed {
+		r.showCommittee(candidate)
+	}
+	for _, vote := range from.Votes {
+		r.sendOwnVote(vote)
+	}
+	if from.Branch != nil {
+		to.Branch = from.Branch
+	}
+	to.Attested, to.Final = append(to.Attested, from.Attested...), append(to.Final, from.Final...)
+	for _, evidence := range from.Evidence {
+		r.accuse(evidence)
+	}
+}
+
+func (r *Router) receiveCandidate(from stake.Index, message *Candidate) (news bool, err error) {
+	if parent := message.Parent; parent != nil && parent.Kind.ShowsRatified() {
+		if news, err = r.receiveCertificate(from, parent, false); err != nil {
+			return false, err
+		}
+	}
+	added, err := r.core.AddCandidate(from, message.Candidate)
+	return news || added, err
+}
+
+func (r *Router) receiveCertificate(from stake.Index, certificate *chain.Certificate, spread bool) (news bool, err error) {
+	news, err = r.core.AddCertificate(from, certificate)
+	switch {
+	case r.relay == nil:
+	case news:
+		r.passOn(certificate, spread || !r.network.IsRelay(from))
+	case err == nil && certificate.Kind == chain.Validate && r.core.Needs(certificate.Statement) && r.network.IsRelay(from):
+		r.send(&BlockRequest{certificate.Block}, from) // Its candidate never came.
+	}
+	return news, err
+}
+
+func (r *Router) sendOwnVote(vote chain.Vote) {
+	votes := &Votes{Statement: vote.Statement, Ballots: []Ballot{{r.self, vote.Signature}}}
+	if r.relay != nil {
+		r.count(r.self, votes)
+	} else {
+		r.voteThroughUplinks(votes)
+	}
+}
+
+// ban is for a peer that sent what no honest one could have.
+func (r *Router) ban(peer stake.Index, reason string) {
+	if peer != r.self && r.health.Ban(peer, r.clock.Now) {
+		r.effects.Offences = append(r.effects.Offences, Offence{peer, reason})
+	}
+}
+
+func (r *Router) takeEffects() Effects {
+	effects := r.effects
+	r.effects = Effects{}
+	return effects
+}
+
+func (r *Router) send(message Message, to ...stake.Index) {
+	switch {
+	case len(to) == 0:
+	case len(r.effects.Save) == 0:
+		r.effects.Send = append(r.effects.Send, Envelope{to, message})
+	default:
+		r.effects.SendAfterSave = append(r.effects.SendAfterSave, Envelope{to, message})
+	}
+}
+
+// broadcast sends a relay's message to all the others.
+func (r *Router) broadcast(message Message) { r.send(message, r.network.Relays()...) }
+
+// appendBounded adds an item to a list, after dropping all but its newest keep.
+func appendBounded[Item any](list []Item, keep int, item Item) []Item {
+	return append(list[max(0, len(list)-keep):], item)
+}

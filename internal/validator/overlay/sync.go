@@ -1,0 +1,144 @@
+package overlay
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
+	"github.com/tidewater-clearing/tidewater/internal/validator/consensus"
+)
+
+// patientGreetings is how many a leaf sends before it takes a spare uplink. A nonce needs two intervals at most.
+const patientGreetings = 6
+
+// repeats counts the times that a validator has repeated itself. Resends are counted afresh at each height.
+type repeats struct {
+	height uint64
+	count  int
+	nextAt time.Time
+}
+
+// resend is what ends a stall, and repairs any lost message. While its height is
+// overdue a validator repeats its votes and compares progress with those
+// upstream. The cost is the same every second, however long it lasts.
+func (r *Router) resend() {
+	attempt := r.core.Attempt()
+	if r.resends.height != attempt.Height {
+		r.resends = repeats{height: attempt.Height}
+	}
+	if r.resends.count == 0 && !r.clock.Due(attempt.Opening.Add(r.overdueWait())) || !r.clock.Due(r.resends.nextAt) {
+		return
+	}
+	r.resends.count++
+	r.resends.nextAt = r.clock.After(r.resendInterval())
+	if r.leaf != nil {
+		r.resendAsLeaf(r.resends.count)
+	} else {
+		r.resendAsRelay(attempt.Height)
+	}
+}
+
+func (r *Router) resendAsRelay(height uint64) {
+	r.expireSubscribers()
+	r.forgetDeparted()
+	r.send(r.sync(false), r.withFallback(r.collectors(height))...)
+	var fullest *tally
+	for _, t := range r.relay.tallies {
+		if t.statement.Kind == chain.Validate || !r.core.Needs(t.statement) || !r.core.Knows(t.statement) {
+			continue
+		}
+		if len(t.checked) > 0 {
+			r.send(&Votes{t.statement, slices.Clip(t.checked)}, r.withFallback(r.collectors(t.statement.Height))...)
+		}
+		if fullest == nil || t.statement.Height > fullest.statement.Height || t.statement.Height == fullest.statement.Height && t.weight > fullest.weight {
+			fullest = t
+		}
+	}
+	if fullest != nil && r.resends.count > 2 {
+		r.reportRoll(fullest)
+	}
+}
+
+// forgetDeparted drops the votes of leaves that have gone to other uplinks, which
+// repeat them now. Or else every relay would come to repeat every leaf's.
+func (r *Router) forgetDeparted() {
+	s := r.relay
+	departed := func(peer stake.Index) bool { return !s.served.Has(peer) && !r.network.IsRelay(peer) }
+	for source, touched := range s.touched {
+		if departed(source) {
+			s.withdraw(source, len(touched))
+			delete(s.touched, source)
+		}
+	}
+	for _, t := range s.tallies {
+		t.checked = slices.DeleteFunc(slices.Clone(t.checked), func(ballot Ballot) bool { return departed(ballot.Signer) })
+		t.queued = nil
+		for _, ballot := range slices.Concat(t.checked, t.unchecked) {
+			t.queued.Add(ballot.Signer)
+		}
+	}
+}
+
+// greet asks what has happened meanwhile. A relay asks until someone answers: all the other
+// relays, since any may remember its votes, and its leaves, who may be all there is. A leaf
+// goes on until its nonce is in a block, and takes more uplinks if that is slow to happen.
+func (r *Router) greet() {
+	_, nonceWaits := r.core.Nonce()
+	if r.relay != nil && r.core.Connected() || r.leaf != nil && !nonceWaits || !r.clock.Due(r.greetings.nextAt) {
+		return
+	}
+	r.greetings.count++
+	r.greetings.nextAt = r.clock.After(r.resendInterval())
+	switch {
+	case r.relay != nil:
+		r.broadcast(r.sync(false))
+		r.send(r.sync(false), r.relay.subscribers...)
+	case r.greetings.count == 1 || r.resends.count > 0: // New uplinks are greeted anyway, and so are all in a stall.
+	case r.greetings.count%patientGreetings == 0:
+		r.addSpareUplink()
+	default:
+		r.askUplinks()
+	}
+}
+
+func (r *Router) sync(reply bool) *Sync {
+	message := &Sync{Progress: r.core.Progress(), Returning: r.core.Status().Standing != consensus.Voting, Reply: reply}
+	if nonce, waits := r.core.Nonce(); waits && r.leaf != nil {
+		message.Nonce = nonce
+	}
+	return message
+}
+
+func (r *Router) receiveSync(from stake.Index, theirs *Sync) (news bool) {
+	certificates, block := r.core.Beyond(theirs.Progress)
+	for _, certificate := range certificates {
+		r.send(&Certified{Certificate: certificate, Spread: theirs.Reply}, from)
+	}
+	if r.relay != nil {
+		news = r.answerAsRelay(from, theirs, block)
+	}
+	if !theirs.Reply {
+		r.send(r.sync(true), from)
+		return news
+	}
+	return r.core.Connect() || news // An answer comes after any reminder, so only an answer counts.
+}
+
+// answerAsRelay reports whether a nonce is the first to wait here.
+func (r *Router) answerAsRelay(to stake.Index, theirs *Sync, block *chain.Block) (news bool) {
+	s := r.relay
+	if block != nil {
+		r.sendBlock(block, to)
+	}
+	if vote, found := s.latest[to]; found && theirs.Returning {
+		r.send(&Reminder{vote}, to)
+	}
+	if theirs.Nonce == (chain.Nonce{}) || r.network.IsRelay(to) {
+		delete(s.waiting, to)
+		return false
+	}
+	news = len(s.waiting) == 0
+	s.waiting[to] = theirs.Nonce
+	return news
+}

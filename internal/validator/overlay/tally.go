@@ -1,0 +1,225 @@
+package overlay
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
+	"github.com/tidewater-clearing/tidewater/internal/validator/consensus"
+)
+
+const (
+	// maxTalliesPerPeer bounds what one peer can make a relay remember. Beyond
+	// it, the peer's oldest contribution gives way, and nobody else's.
+	maxTalliesPerPeer = 96
+	// Beyond crowdedTallies, a leaf opens a tally only for what the relay knows to
+	// be real. Its uplink showed it the block, so an honest leaf loses nothing.
+	crowdedTallies = 1024
+)
+
+// A tally gathers the votes for one statement. They are added up unchecked and
+// the sum is verified once. Each peer's part is kept apart, so that a wrong
+// signature can be traced to its sender and undone without losing anyone else's.
+type tally struct {
+	statement chain.Statement
+	// electorate is nil until a validation's candidate is here. Otherwise each made-up
+	// iteration would cost a committee to draw.
+	electorate stake.Electorate
+	threshold  uint64
+	parts      []*part
+	bySource   map[stake.Index]*part
+	signers    stake.Set
+	weight     uint64
+	quorumAt   time.Time
+	// certified and rolled keep a certificate and a roll from being made twice.
+	certified, rolled bool
+	// rivals are the statements that nobody may sign along with this one.
+	rivals []chain.Statement
+	outbox
+}
+
+// A part is the ballots that one peer sent.
+type part struct {
+	source  stake.Index
+	signers stake.Set
+	ballots []Ballot
+}
+
+// ballotOf returns the ballot of one of the part's signers.
+func (p *part) ballotOf(signer stake.Index) Ballot {
+	return p.ballots[slices.IndexFunc(p.ballots, func(ballot Ballot) bool { return ballot.Signer == signer })]
+}
+
+func (b Ballot) vote(statement chain.Statement) chain.Vote {
+	return chain.Vote{Statement: statement, Signer: b.Signer, Signature: b.Signature}
+}
+
+func (t *tally) hasQuorum() bool { return t.electorate != nil && t.weight >= t.threshold }
+
+func (t *tally) count(signer stake.Index) {
+	if t.electorate != nil && !t.signers.Has(signer) {
+		t.weight += t.electorate.Of(signer)
+	}
+	t.signers.Add(signer)
+}
+
+// weigh gives a tally its electorate, if it can.
+func (r *Router) weigh(t *tally) {
+	if t.statement.Kind != chain.Validate || r.core.Knows(t.statement) {
+		t.electorate, t.threshold = r.network.Electorate(t.statement), r.network.Threshold(t.statement)
+		t.weight = stake.Weigh(t.electorate, t.signers)
+	}
+}
+
+func (t *tally) remove(source stake.Index) {
+	delete(t.bySource, source)
+	t.parts = slices.DeleteFunc(t.parts, func(p *part) bool { return p.source == source })
+	t.signers, t.weight = nil, 0
+	for _, part := range t.parts {
+		for _, ballot := range part.ballots {
+			t.count(ballot.Signer)
+		}
+	}
+}
+
+// distinct returns the parts without the ballots that an earlier part has.
+func (t *tally) distinct() (parts []*part) {
+	var seen stake.Set
+	for _, whole := range t.parts {
+		fresh := &part{source: whole.source}
+		for _, ballot := range whole.ballots {
+			if !seen.Has(ballot.Signer) {
+				seen.Add(ballot.Signer)
+				fresh.ballots = append(fresh.ballots, ballot)
+			}
+		}
+		if len(fresh.ballots) > 0 {
+			parts = append(parts, fresh)
+		}
+	}
+	return parts
+}
+
+// receiveVotes reports whether the votes have completed a quorum.
+func (r *Router) receiveVotes(from stake.Index, votes *Votes) (quorum bool, err error) {
+	statement := votes.Statement
+	if len(votes.Ballots) == 0 || !r.isTimely(statement) {
+		return false, nil
+	}
+	// A leaf sends only its own vote. A relay answers for those that it passes on.
+	fromLeaf := !r.network.IsRelay(from)
+	if !r.network.Votable(statement) || fromLeaf && (len(votes.Ballots) > 1 || votes.Ballots[0].Signer != from) {
+		return false, errors.New("malformed votes")
+	}
+	return (!fromLeaf || r.leafMayTally(statement)) && r.count(from, votes), nil
+}
+
+// count adds votes to their tally, and reports whether they have completed a quorum.
+// It queues this relay's own, and its leaves', for the collectors.
+func (r *Router) count(from stake.Index, votes *Votes) (quorum bool) {
+	t := r.tallyOf(votes.Statement)
+	part, hadQuorum := r.relay.partOf(t, from), t.hasQuorum()
+	for _, ballot := range votes.Ballots {
+		if r.addBallot(t, part, ballot) && (from == r.self || !r.network.IsRelay(from)) {
+			r.enqueue(t, ballot)
+		}
+	}
+	return t.hasQuorum() && !hadQuorum
+}
+
+// isTimely allows for a sender that is one height ahead, and so may be vouching for the height after.
+func (r *Router) isTimely(statement chain.Statement) bool {
+	attempt := r.core.Attempt()
+	if statement.Height > attempt.Height+2 || statement.Height+keptHeights < attempt.Height {
+		return false
+	}
+	return statement.Kind != chain.Validate || statement.Height >= attempt.Height && r.network.Wave(statement.Iteration) <= attempt.Wave+1
+}
+
+func (r *Router) leafMayTally(statement chain.Statement) bool {
+	return len(r.relay.tallies) < crowdedTallies || r.relay.byStatement[statement] != nil || r.worthForwarding(statement)
+}
+
+// addBallot reports whether the part has taken the ballot.
+func (r *Router) addBallot(t *tally, part *part, ballot Ballot) bool {
+	signer := ballot.Signer
+	if part.signers.Has(signer) || !r.network.Table.Has(signer) || len(part.ballots) >= r.maxRepeats() && t.signers.Has(signer) {
+		return false
+	}
+	part.signers.Add(signer)
+	part.ballots = append(part.ballots, ballot)
+	t.count(signer)
+	r.seekEvidence(t, ballot)
+	if signer == part.source && consensus.IsRecorded(t.statement.Kind) && t.statement.Height >= r.relay.latest[signer].Height {
+		r.relay.latest[signer] = ballot.vote(t.statement)
+	}
+	return true
+}
+
+// maxRepeats is the size from which a part takes only signers that the tally lacks:
+// twice a relay's share of the validators. In a long stall leaves go from relay to
+// relay, and every part would come to hold every vote.
+func (r *Router) maxRepeats() int {
+	return 2 * int(r.network.Parameters.Uplinks) * r.network.Table.Len() / len(r.network.Relays())
+}
+
+func (r *Router) tallyOf(statement chain.Statement) *tally {
+	s := r.relay
+	if t := s.byStatement[statement]; t != nil {
+		return t
+	}
+	t := &tally{statement: statement, bySource: map[stake.Index]*part{}}
+	r.weigh(t)
+	for _, other := range s.tallies {
+		if _, broken := chain.Breach(statement, other.statement); broken && len(t.rivals) < maxRivals {
+			t.rivals = append(t.rivals, other.statement)
+			other.rivals = appendBounded(other.rivals, maxRivals, statement)
+		}
+	}
+	s.tallies, s.byStatement[statement] = append(s.tallies, t), t
+	return t
+}
+
+func (s *relay) partOf(t *tally, source stake.Index) *part {
+	if t.bySource[source] == nil {
+		t.bySource[source] = &part{source: source}
+		t.parts = append(t.parts, t.bySource[source])
+		s.touched[source] = append(s.touched[source], t)
+		if len(s.touched[source]) > maxTalliesPerPeer {
+			s.withdraw(source, 1)
+		}
+	}
+	return t.bySource[source]
+}
+
+// withdraw removes so many of a peer's contributions, oldest first.
+func (s *relay) withdraw(source stake.Index, count int) {
+	for _, t := range s.touched[source][:count] {
+		t.remove(source)
+		if len(t.parts) == 0 {
+			delete(s.byStatement, t.statement)
+		}
+	}
+	s.touched[source] = slices.Delete(s.touched[source], 0, count)
+	s.tallies = slices.DeleteFunc(s.tallies, func(t *tally) bool { return len(t.parts) == 0 })
+}
+
+func (s *relay) dropTallies(drop func(*tally) bool) {
+	for _, t := range s.tallies {
+		if drop(t) {
+			delete(s.byStatement, t.statement)
+		}
+	}
+	s.tallies = slices.DeleteFunc(s.tallies, drop)
+	for source, touched := range s.touched {
+		s.touched[source] = slices.DeleteFunc(touched, drop)
+	}
+}
+
+// expel bans a peer that sent a wrong signature, and discards all its votes.
+func (r *Router) expel(source stake.Index) {
+	r.ban(source, "a vote with a wrong signature")
+	r.relay.withdraw(source, len(r.relay.touched[source]))
+}

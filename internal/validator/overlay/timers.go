@@ -1,0 +1,44 @@
+package overlay
+
+import "time"
+
+// Every wait of the overlay. Most are parts of the core's iteration timeout, and so
+// stretch with it on a slow network. The figures are for the default of 600 ms.
+
+func (r *Router) interval() time.Duration { return r.network.Parameters.BlockInterval.Duration() }
+
+// bundleWait (10 ms) is how long a relay gathers its leaves' votes, so that one packet
+// and one pairing check serve many.
+func (r *Router) bundleWait() time.Duration { return r.core.Timeout() / 60 }
+
+// lazyBundleWait (150 ms) is for votes that no desk is waiting for.
+func (r *Router) lazyBundleWait() time.Duration { return r.core.Timeout() / 4 }
+
+// answerWait (400 ms) is how long those upstream have to answer a vote: two round trips and some slack.
+func (r *Router) answerWait() time.Duration { return r.core.Timeout() * 2 / 3 }
+
+// firstAnswerWait (900 ms) is for an uplink that may have to be connected first.
+func (r *Router) firstAnswerWait() time.Duration { return r.core.Timeout() * 3 / 2 }
+
+// checkInLead (200 ms) is how long before the opening a proposer checks in: one trip and some slack.
+func (r *Router) checkInLead() time.Duration { return r.core.Timeout() / 3 }
+
+// rollWait (400 ms) is how long after a quorum the late votes have, before the roll is reported.
+func (r *Router) rollWait() time.Duration { return r.core.Timeout() * 2 / 3 }
+
+// askAgainWait (200 ms, then longer) is how long a missing block is waited for, after so many requests.
+func (r *Router) askAgainWait(attempts int) time.Duration {
+	return r.core.Timeout() / 3 * time.Duration(min(attempts, 5))
+}
+
+// overdueWait (1.2 s) is how long after a height's opening something must have been lost.
+func (r *Router) overdueWait() time.Duration { return 2 * r.core.Timeout() }
+
+// resendInterval (1 s) paces a stall's traffic, and a returning validator's greetings.
+func (r *Router) resendInterval() time.Duration { return r.core.Timeout() * 5 / 3 }
+
+// keepAliveWait (4 s) is the longest that a leaf stays quiet. One that isn't voting must still be served.
+func (r *Router) keepAliveWait() time.Duration { return 2 * r.interval() }
+
+// subscriptionTime (10 s) is how long a relay serves a leaf that it no longer hears from.
+func (r *Router) subscriptionTime() time.Duration { return 5 * max(r.interval(), r.resendInterval()) }
