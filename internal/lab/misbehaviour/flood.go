@@ -80,7 +80,7 @@ func (a *attacker) floodConsensus(victim stake.Index, count int, signature bls.S
 // floodBatches sends a batch that the victim has, and asks for it back.
 func (a *attacker) floodBatches(victim stake.Index) {
 	if payload := a.lastBatch.Load(); payload != nil {
-		digest := sha256.Sum256(mempool.Bare((*payload)[1:]))
+		digest := sha256.Sum256(mempool.Unsigned((*payload)[1:]))
 		a.transport.Send(victim, peer.Batch, *payload)
 		a.transport.Send(victim, peer.Batch, chain.AppendHashes([]byte{batchWant}, []chain.Hash{digest}))
 	}

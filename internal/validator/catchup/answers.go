@@ -69,7 +69,7 @@ func (s *server) batches(height uint64, first, count int) (body []byte, err erro
 			return nil, errLacking
 		}
 		for _, data := range some[:min(len(some), first+count-next)] {
-			body = wire.AppendBytes(body, mempool.Bare(data))
+			body = wire.AppendBytes(body, mempool.Unsigned(data))
 		}
 		next += len(some)
 	}

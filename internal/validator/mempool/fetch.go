@@ -1,257 +1,155 @@
 package mempool
 
 import (
+	"cmp"
+	"encoding/binary"
 	"maps"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
 )
 
+// A relay that lacks a few of a block's batches asks whoever showed it the block.
+//
+// If it lacks many, so may all the others: a crowd may have just come back, or a faulty batcher
+// may have sent them to the proposer alone. No proposer could send 200 copies of a whole block in
+// time. So each batch has a hub, a relay that its digest picks. The hub asks whoever showed the
+// block, and everyone else asks the hub, which answers as soon as it has the batch.
+// Hubs fail too, so each try has another, and later tries turn to whoever showed the block again.
 const (
-	// maxWantedBlocks bounds the wants, in full blocks. Repairs may use one.
-	maxWantedBlocks = 8
-	// hedgeSlack is allowed on top of a round trip before others are asked too.
-	hedgeSlack = 50 * time.Millisecond
-	// maxHedgeWait is the longest that a peer's steady answers hold off a hedge,
-	// how long a repair is waited for, and how often a batch that nobody seems
-	// to have is asked for.
-	maxHedgeWait = time.Second
-	// eagerTries is how many times a batch is asked for before slowing down.
-	eagerTries = 6
-	// hedgeWidth is how many peers each hedge goes to.
-	hedgeWidth = 2
-	// A validator that reads slowly, for want of CPU or bandwidth, would take its own
-	// delay for its peers' and ask others, whose copies would slow it further. So a peer
-	// gets credit for each batch asked of it and each that it sends, up to maxHedgeWait.
-	askCredit, answerCredit = 2 * time.Millisecond, 40 * time.Millisecond
-	// But a faulty peer can earn credit for ever, with batches that don't matter. So every
-	// rivalGap others are asked as well. A leaf may really be that slow, and has the least
-	// bandwidth to spare: it asks just one other, and then waits for leafRivalGap.
-	rivalGap, leafRivalGap = 3 * time.Second, 12 * time.Second
+	// fewBatches or fewer are asked for directly.
+	fewBatches = 4
+	// hubTries is how many tries go to hubs before whoever showed the block gets every other one.
+	hubTries = 2
+	// maxFetches bounds the blocks being fetched that are not ratified.
+	maxFetches = 64
 )
 
-// want is a batch that has been asked for.
-type want struct {
-	// named says that a block names it. Otherwise it is a repair, asked for once.
-	named bool
-	// ratified says that a quorum has ratified that block.
-	ratified bool
-	round    uint64
-	// from showed the block, and so should have the batch.
-	from    stake.Index
-	tries   int
-	asked   stake.Index
-	askedAt time.Time
-	// rivalledAt is when others were last asked, while the one asked was still answering.
-	rivalledAt time.Time
+// A fetch is the search for one block's batches.
+type fetch struct {
+	block *chain.Block
+	hash  chain.Hash
+	// from showed the block, and so should have its batches. It may be nobody.
+	from stake.Index
+	// wanted is what was missing at the last try, and has not come since.
+	wanted map[chain.Hash]bool
+	// room is how many more bytes may come before the block is known to be too large.
+	room           int
+	tries          int
+	askedAt, askAt time.Time
 }
 
-func (s *state) fetch(digests []chain.Hash, from stake.Index) {
-	if from == s.Self || !s.Network.Table.Has(from) {
-		from = nobody
-	}
-	fresh := false
-	for _, digest := range digests[:min(len(digests), s.shelf.maxBatches)] {
-		if h := s.shelf.held[digest]; h != nil {
-			s.name(h)
-			continue
-		}
-		if s.intake.bad[digest] {
-			continue
-		}
-		w := s.wants[digest]
-		if w == nil || !w.named {
-			w, fresh = &want{named: true, from: nobody}, true
-			s.wants[digest] = w
-		}
-		if w.round = s.shelf.round; from != nobody {
-			w.from = from
-		}
-		s.intake.awaited = true
-	}
-	if fresh {
-		s.trimWants()
-		s.hasten()
-		s.askIfDue()
-	}
-}
-
-func (s *state) fetchRatified(digests []chain.Hash) {
-	s.fetch(digests, nobody)
-	for _, digest := range digests {
-		if w := s.wants[digest]; w != nil {
-			w.ratified = true
-		}
-	}
-	s.hasten()
-}
-
-// trimWants makes room by giving up on the batches that have been asked for
-// most often, which are the likeliest never to have existed.
-func (s *state) trimWants() {
-	wants := s.wants
-	excess := len(wants) - maxWantedBlocks*s.shelf.maxBatches
-	if excess <= 0 {
+// Fetch gets those of a block's batches that are missing, until its height is final.
+func (p *Pool) Fetch(now time.Time, block *chain.Block, from stake.Index) {
+	p.now = now
+	if block.Height <= p.chain.final || p.Holds(block) != chain.Missing {
 		return
 	}
-	hopeless := slices.SortedFunc(maps.Keys(wants), func(a, b chain.Hash) int { return wants[b].tries - wants[a].tries })
-	for _, digest := range hopeless[:excess] {
-		delete(wants, digest)
+	if from == p.config.Self || !slices.Contains(p.others, from) {
+		from = nobody
 	}
+	hash := block.Hash()
+	if known := slices.IndexFunc(p.fetches, func(f *fetch) bool { return f.hash == hash }); known >= 0 {
+		if from != nobody {
+			p.fetches[known].from = from
+		}
+		return
+	}
+	p.makeRoomToFetch()
+	f := &fetch{block: block, hash: hash, from: from}
+	p.fetches = append(p.fetches, f)
+	p.ask(f)
 }
 
-// wantOnce reports whether a batch should be asked for as a repair.
-func (s *state) wantOnce(digest chain.Hash, from stake.Index) bool {
-	if s.knows(digest) || s.wants[digest] != nil || len(s.wants) >= s.shelf.maxBatches {
-		return false
+// makeRoomToFetch gives up on the candidate that has been tried most often, whose batches are the
+// likeliest never to have existed. A ratified block's do exist.
+func (p *Pool) makeRoomToFetch() {
+	if len(p.fetches) < maxFetches+len(p.chain.ratified) {
+		return
 	}
-	s.wants[digest] = &want{tries: 1, asked: from, askedAt: s.now}
-	s.wakeAt(s.now.Add(maxHedgeWait))
-	return true
-}
-
-func (s *state) expireWants() {
-	maps.DeleteFunc(s.wants, func(_ chain.Hash, w *want) bool {
-		return w.named && s.shelf.round-w.round > pendingRounds
+	candidates := slices.DeleteFunc(slices.Clone(p.fetches), func(f *fetch) bool {
+		return slices.ContainsFunc(p.chain.ratified, func(block *chain.Block) bool { return block.Hash() == f.hash })
 	})
+	hopeless := slices.MaxFunc(candidates, func(a, b *fetch) int { return cmp.Compare(a.tries, b.tries) })
+	p.fetches = slices.DeleteFunc(p.fetches, func(f *fetch) bool { return f == hopeless })
 }
 
-// askIfDue asks for every named batch whose last request is overdue.
-func (s *state) askIfDue() {
-	neighbours := sync.OnceValue(s.shuffledNeighbours)
+func (p *Pool) askIfDue() {
+	p.fetches = slices.DeleteFunc(p.fetches, func(f *fetch) bool {
+		return p.isDue(f.askAt) && p.Holds(f.block) != chain.Missing
+	})
+	for _, f := range p.fetches {
+		if p.isDue(f.askAt) {
+			p.ask(f)
+		}
+	}
+}
+
+func (p *Pool) ask(f *fetch) {
+	missing := slices.DeleteFunc(slices.Clone(f.block.Batches), func(digest chain.Hash) bool { return p.held.byDigest[digest] != nil })
+	f.wanted, f.room = make(map[chain.Hash]bool, len(missing)), p.limits.block-p.knownSize(f.block)
+	f.askedAt, f.askAt = p.now, p.now.Add(f.wait())
+	if len(missing) == 0 {
+		return // They are being checked, but may yet be dropped for an unknown key.
+	}
 	requests := map[stake.Index][]chain.Hash{}
-	for digest, w := range s.wants {
-		switch {
-		case !s.due(s.hedgeTime(w)):
-		case !w.named:
-			if !s.stillAnswering(w) || s.due(s.rivalTime(w)) {
-				delete(s.wants, digest)
-			}
-		case s.intake.checking[digest] != nil: // it may yet be dropped for an unknown key
-			s.wakeAt(s.now.Add(assumedRoundTrip))
-		case s.stillAnswering(w):
-			if s.due(s.rivalTime(w)) {
-				for _, rival := range s.rivals(w, neighbours()) {
-					requests[rival] = append(requests[rival], digest)
-				}
-				w.rivalledAt = s.now
-				s.wakeAt(s.rivalTime(w))
-			}
-		default:
-			for _, source := range s.nextSources(w, neighbours()) {
-				requests[source] = append(requests[source], digest)
-				w.asked = source
-			}
-			w.tries, w.askedAt, w.rivalledAt = w.tries+1, s.now, time.Time{}
-			s.wakeAt(s.hedgeTime(w))
-		}
+	for _, digest := range missing {
+		f.wanted[digest] = true
+		source := p.source(f, digest, len(missing))
+		requests[source] = append(requests[source], digest)
 	}
-	for source, digests := range requests {
-		s.ask(source, digests)
-		s.probe(source, probeGap)
+	for _, source := range slices.Sorted(maps.Keys(requests)) {
+		p.request(source, requests[source])
 	}
+	f.tries++
 }
 
-func (s *state) extendCredit(peer stake.Index, by time.Duration) {
-	c := s.contact(peer)
-	c.creditUntil = s.now.Add(min(max(c.creditUntil.Sub(s.now), 0)+by, maxHedgeWait))
+// wait doubles with every second try.
+func (f *fetch) wait() time.Duration { return min(minFetchWait<<min(f.tries/2, 8), maxFetchWait) }
+
+// source chooses whom to ask for one of so many missing batches. It may be nobody.
+func (p *Pool) source(f *fetch, digest chain.Hash, missing int) stake.Index {
+	direct := f.tries%2 == 0 && (missing <= fewBatches || f.tries >= hubTries)
+	for try := range hubTries {
+		direct = direct || f.tries == 0 && p.hub(digest, try) == p.config.Self
+	}
+	if direct && f.from != nobody && p.isUsable(f.from) {
+		return f.from
+	}
+	if hub := p.hub(digest, f.tries); f.tries < hubTries && hub != p.config.Self && p.isUsable(hub) {
+		return hub
+	}
+	return append(p.drawRelays(1), nobody)[0]
 }
 
-// stillAnswering is false once the pong is in, since that comes behind the answers.
-// Rivals slow the answers down, so from then on they needn't keep the credit up.
-func (s *state) stillAnswering(w *want) bool {
-	if w.tries == 0 {
-		return false
-	}
-	c := s.contact(w.asked)
-	return (c.owesPong || c.silent) && (!w.rivalledAt.IsZero() || !s.due(c.creditUntil))
+func (p *Pool) hub(digest chain.Hash, try int) stake.Index {
+	relays := p.config.Network.Relays()
+	return relays[binary.BigEndian.Uint32(digest[try%8*4:])%uint32(len(relays))]
 }
 
-func (s *state) rivalTime(w *want) time.Time {
-	switch {
-	case w.rivalledAt.IsZero():
-		return w.askedAt.Add(rivalGap)
-	case s.relay:
-		return w.rivalledAt.Add(rivalGap)
-	}
-	return w.rivalledAt.Add(leafRivalGap)
-}
-
-func (s *state) rivals(w *want, neighbours []stake.Index) (rivals []stake.Index) {
-	for _, neighbour := range neighbours {
-		if neighbour != w.asked && (len(rivals) == 0 || s.relay && len(rivals) < hedgeWidth) {
-			rivals = append(rivals, neighbour)
-		}
-	}
-	return rivals
-}
-
-// shuffledNeighbours falls back on all relays, since silence may be out of date.
-func (s *state) shuffledNeighbours() []stake.Index {
-	neighbours := s.neighbours()
-	if len(neighbours) == 0 {
-		neighbours = slices.DeleteFunc(slices.Clone(s.Network.Relays()), func(relay stake.Index) bool { return relay == s.Self })
-	}
-	s.random.Shuffle(len(neighbours), func(i, j int) { neighbours[i], neighbours[j] = neighbours[j], neighbours[i] })
-	return neighbours
-}
-
-// nextSources begins with whoever showed the block. But a leaf tries its feed
-// first: the batches are probably on their way from there, and would come twice.
-func (s *state) nextSources(w *want, neighbours []stake.Index) (sources []stake.Index) {
-	if w.tries == 0 {
-		switch {
-		case s.feedIsFlowing():
-			return []stake.Index{s.feed.relay}
-		case w.from != nobody && !s.silent(w.from):
-			return []stake.Index{w.from}
-		}
-	}
-	if w.from != nobody && w.from != w.asked && w.tries > 0 {
-		sources = append(sources, w.from)
-	}
-	for _, neighbour := range neighbours {
-		if len(sources) < min(hedgeWidth, w.tries+1) && !slices.Contains(sources, neighbour) {
-			sources = append(sources, neighbour)
-		}
-	}
-	if relays := s.Network.Relays(); !s.relay && w.tries >= eagerTries { // a leaf's few neighbours may all be withholding
-		sources = append(sources, relays[s.random.IntN(len(relays))])
-	}
-	return sources
-}
-
-// hedgeTime is when to ask someone else. While the last one asked keeps
-// answering it is probably just busy, and asking others would double the bytes.
-// Each hedge waits twice as long as the last, or congestion would feed on itself.
-func (s *state) hedgeTime(w *want) time.Time {
-	if w.tries == 0 {
-		return s.now
-	}
-	latest := w.askedAt.Add(maxHedgeWait)
-	if !w.named || w.tries > eagerTries {
-		return latest
-	}
-	c := s.contact(w.asked)
-	if c.silent {
-		return w.askedAt.Add(hedgeSlack)
-	}
-	heard := w.askedAt
-	if c.answeredAt.After(heard) {
-		heard = c.answeredAt
-	}
-	if hedge := heard.Add((c.patience() - answerSlack + hedgeSlack) << (w.tries - 1)); hedge.Before(latest) {
-		return hedge
-	}
-	return latest
-}
-
-func (s *state) ask(peer stake.Index, digests []chain.Hash) {
+func (p *Pool) request(from stake.Index, digests []chain.Hash) {
 	for some := range slices.Chunk(digests, maxDigests) {
-		s.extendCredit(peer, time.Duration(len(some))*askCredit)
-		s.send(peer, message{kind: kindWant, digests: some})
+		p.config.Peers.Send(from, message{kind: kindRequest, digests: some}.encode())
 	}
+}
+
+// noteFetched reports whether a block is waiting for a batch that has come, and the height of the highest such.
+//
+// While the answers keep coming, this relay is probably just slow to read them, and asking
+// others would double the bytes. So each puts the next try off, but never beyond maxFetchWait.
+func (p *Pool) noteFetched(b *Batch) (height uint64, wanted bool) {
+	for _, f := range p.fetches {
+		if !f.wanted[b.Digest] || f.room < 0 {
+			continue
+		}
+		delete(f.wanted, b.Digest)
+		f.room -= b.Size
+		height, wanted = max(height, f.block.Height), true
+		if next := earlier(p.now.Add(minFetchWait), f.askedAt.Add(maxFetchWait)); next.After(f.askAt) {
+			f.askAt = next
+		}
+	}
+	return height, wanted
 }

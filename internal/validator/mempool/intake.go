@@ -1,205 +1,200 @@
 package mempool
 
 import (
-	"bytes"
+	"cmp"
+	"crypto/sha256"
 	"errors"
 	"slices"
+	"time"
 
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
+	"github.com/tidewater-clearing/tidewater/internal/validator/job"
 )
 
 const (
-	// These bound the bytes that wait for a signature check, from one relay and
-	// from one leaf. Each job counts for jobOverhead more than its size, so that
-	// no peer can fill the lane with small ones.
-	maxCheckingFromRelay = 8 << 20
-	maxCheckingFromLeaf  = 2 << 20
-	jobOverhead          = 32 << 10
-	// maxOffered bounds the bytes that one peer has offered and that wait their turn.
-	maxOffered = 2 << 20
+	// lotSize is how many bytes of waiting batches are checked together. Signatures are cheaper
+	// in bulk, so a relay that has fallen behind checks faster than one that keeps up.
+	lotSize = MaxSize
+	// maxLots bounds the checks under way, and so how long a batch that a vote needs waits behind others.
+	maxLots = 4
+	// checkCost is about what one instruction's signatures take, for the simulator.
+	checkCost = 22 * time.Microsecond
 	// maxBad bounds the digests that are remembered as bad.
 	maxBad = 4096
 )
 
-// intake is the way from the network onto the shelf: a batch is admitted,
-// checked if this is a relay, stored, and only then held.
+var errEmptyBatch = errors.New("a batch has no instructions")
+
+// intake is the way in for other relays' batches. None is held until all its signatures have
+// been checked here, whoever has voted for it.
 type intake struct {
-	checking   map[chain.Hash]*shelved // bounded by the lane
-	admissions admissions
-	bad        map[chain.Hash]bool
-	// awaited says that holds has answered Missing since the last change.
-	awaited bool
+	waiting []*arrival
+	lots    int
+	// bad has the batches that every honest relay would refuse, and why.
+	bad map[chain.Hash]error
 
 	receivedBytes, duplicateBytes uint64
 }
 
-// knows reports whether there is no point in being sent a batch.
-func (s *state) knows(digest chain.Hash) bool {
-	return s.shelf.held[digest] != nil || s.intake.checking[digest] != nil || s.intake.bad[digest]
+// An arrival is a batch that is being checked.
+type arrival struct {
+	*heldBatch
+	source stake.Index
+	// vouched marks the instructions that have passed a check here before.
+	vouched []bool
+
+	// The job fills in these.
+	fault    error
+	answered []bool
 }
 
-func (s *state) receiveBatch(from stake.Index, m message) {
-	s.intake.receivedBytes += uint64(len(m.payload))
-	if s.takeSignatures(m) {
-		return
+func (p *Pool) receiveBatch(from stake.Index, payload []byte) {
+	p.intake.receivedBytes += uint64(len(payload))
+	batch, err := Decode(payload[1:])
+	if err == nil && len(batch.Bodies) == 0 {
+		err = errEmptyBatch
 	}
-	w := s.wants[m.digest]
-	named := w != nil && w.named
-	if s.knows(m.digest) || !named && s.shelf.isRetired(m.digest) {
-		s.intake.duplicateBytes += uint64(len(m.payload))
-		return
-	}
-	if m.batch == nil {
-		s.condemn(m.digest)
-		s.Transport.Ban(from, "sent a malformed batch")
-		return
-	}
-	if s.relay && !m.batch.signed() {
-		return
-	}
-	fromBatcher := m.batch.Batcher == from && s.Network.IsRelay(from)
-	direct, early := s.relay && fromBatcher, s.proposal.near && fromBatcher && w == nil
-	expected := w != nil || direct || early || from == s.feed.relay
-	if !named && !(expected && s.hasRoomFor(s.ownerOf(m.batch, from), from)) {
-		return
-	}
-	if w != nil {
-		s.contact(from).answeredAt = s.now
-		s.extendCredit(from, answerCredit)
-	}
-	if !early {
-		s.feed.count(from)
-	}
-	s.admit(&shelved{Batch: m.batch, payload: m.payload, source: from, direct: direct, shared: true, checked: s.relay})
-	if named {
-		s.hasten()
-	}
-}
-
-// isForgery tells a fault that every validator would find from an unknown key,
-// which may only mean that this one is behind. Such a batch is dropped without
-// blame, and gossip or a fetch brings it again.
-func isForgery(fault error) bool {
-	return fault != nil && !errors.Is(fault, instruction.ErrUnknownKey)
-}
-
-// reject bans only relays, since leaves pass batches on unchecked.
-func (s *state) reject(h *shelved, fault error) {
-	if !isForgery(fault) {
-		return
-	}
-	s.condemn(h.Digest)
-	if s.Network.IsRelay(h.source) {
-		s.Transport.Ban(h.source, "sent a bad batch: "+fault.Error())
-	}
-}
-
-func (s *state) condemn(digest chain.Hash) {
-	if len(s.intake.bad) >= maxBad {
-		clear(s.intake.bad)
-	}
-	s.intake.bad[digest] = true
-	delete(s.wants, digest)
-	s.noteChange()
-}
-
-// receiveOffer checks what a relay batches or passes on, since it will answer
-// for it.
-func (s *state) receiveOffer(from stake.Index, items [][]byte) {
-	c := s.contact(from)
-	if !s.relay || c.offeredBytes >= maxOffered {
-		return
-	}
-	for _, item := range items {
-		c.offered, c.offeredBytes = append(c.offered, item), c.offeredBytes+len(item)
-	}
-	s.checkOffered(from)
-}
-
-// checkOffered has one job in the lane for each peer. A relay that can't keep up
-// then finishes the batches that blocks wait for before it takes on more, and
-// checks offers in large lots, which is cheaper. Copies of what has got into a
-// batch meanwhile cost no check.
-func (s *state) checkOffered(from stake.Index) {
-	for c := s.contact(from); len(c.offered) > 0 && !c.checkingOffer; {
-		instructions, size := s.takeOffered(from)
-		c.checkingOffer = len(instructions) > 0 && s.startFor(from, size, func() func() {
-			faults := s.Verifier.VerifyEach(instructions)
-			return func() {
-				c.checkingOffer = false
-				s.acceptChecked(from, instructions, faults)
-				s.checkOffered(from)
-			}
-		})
-	}
-}
-
-// takeOffered takes a batch's worth of a peer's items, and returns those that need a check.
-func (s *state) takeOffered(from stake.Index) (instructions [][]byte, size int) {
-	c := s.contact(from)
-	count := fitting(c.offered)
-	for _, item := range c.offered[:count] {
-		c.offeredBytes -= len(item)
-		switch k := s.key(item); {
-		case s.shelf.index[k].batch != nil || s.cutter.keys[k]:
-		case isNonce(item):
-			s.accept(from, item)
-		default:
-			instructions, size = append(instructions, item), size+len(item)
+	if err != nil {
+		p.config.Peers.Ban(from, "sent a malformed batch: "+err.Error())
+		// Anyone can append wrong signatures to a sound batch, so they say nothing against it.
+		if !errors.Is(err, errWrongSignatures) {
+			p.condemn(sha256.Sum256(Unsigned(payload[1:])), err)
 		}
+		return
 	}
-	c.offered = slices.Delete(c.offered, 0, count)
-	return instructions, size
-}
-
-// vouches reports whether these very bytes have passed a check here.
-func (s *state) vouches(item []byte) bool {
-	body, signatures := split(item)
-	found := s.shelf.index[s.hash(body)]
-	return s.relay && found.batch != nil && found.signatures == s.hash(signatures) || s.enteredHere(item)
-}
-
-func (s *state) acceptChecked(from stake.Index, instructions [][]byte, faults []error) {
-	for i, fault := range faults {
-		if isForgery(fault) {
-			c := s.contact(from)
-			c.offered, c.offeredBytes = nil, 0
-			s.Transport.Ban(from, "offered a bad instruction: "+fault.Error())
-			return
-		}
-		if fault == nil {
-			s.accept(from, instructions[i])
-		}
+	if batch.Signed() == nil || p.intake.bad[batch.Digest] != nil {
+		return
+	}
+	owner := nobody
+	if batch.Batcher == from {
+		owner = from
+	}
+	if p.held.byDigest[batch.Digest] != nil {
+		p.intake.duplicateBytes += uint64(len(payload))
+	} else if height, named := p.noteFetched(batch); named || !p.chain.retired[batch.Digest] && p.hasRoomFor(owner) {
+		h := p.track(batch, payload, owner)
+		h.spread, h.namedAt = true, height
+		p.intake.waiting = append(p.intake.waiting, &arrival{heldBatch: h, source: from})
+		p.startChecks()
 	}
 }
 
-// accept copies the item, which would otherwise keep its whole offer in memory.
-func (s *state) accept(from stake.Index, item []byte) {
-	if s.Network.IsRelay(from) {
-		s.collect(bytes.Clone(item))
-	} else {
-		s.adopt(bytes.Clone(item))
-	}
-}
+// allowance is how much one relay's batches may take while no block has ordered them. It is all
+// the room that is left, so a few relays can use much of it, and many can never use it up.
+func (p *Pool) allowance() int { return max(p.limits.intake-p.held.totalWaiting, p.limits.reserve) }
 
-// startFor starts an urgent job on a peer's account, if that has room.
-func (s *state) startFor(peer stake.Index, size int, work job) bool {
-	c, limit := s.contact(peer), maxCheckingFromLeaf
-	if s.Network.IsRelay(peer) {
-		limit = maxCheckingFromRelay
+func (p *Pool) hasRoomFor(owner stake.Index) bool { return p.held.waitingBytes[owner] < p.allowance() }
+
+// startChecks begins with the batches that votes wait for. Then come the smallest, which a flood's are not.
+func (p *Pool) startChecks() {
+	in := &p.intake
+	if in.lots == maxLots {
+		return
 	}
-	size += jobOverhead
-	queued := c.checkingBytes < limit && s.start(urgent, func() func() {
-		finish := work()
-		return func() {
-			c.checkingBytes -= size
-			finish()
-		}
+	slices.SortStableFunc(in.waiting, func(a, b *arrival) int {
+		return cmp.Or(cmp.Compare(max(b.namedAt, p.chain.final), max(a.namedAt, p.chain.final)), cmp.Compare(a.Size, b.Size))
 	})
-	if queued {
-		c.checkingBytes += size
+	for len(in.waiting) > 0 && in.lots < maxLots {
+		count, size := 0, 0
+		for count < len(in.waiting) && size < lotSize {
+			size += in.waiting[count].Size
+			count++
+		}
+		if size < lotSize && in.lots > 0 {
+			return // It can grow while the others are checked.
+		}
+		p.startLot(slices.Clone(in.waiting[:count]))
+		in.waiting = slices.Delete(in.waiting, 0, count)
 	}
-	return queued
+}
+
+func (p *Pool) startLot(lot []*arrival) {
+	unvouched, finalBefore := 0, p.chain.final
+	for _, a := range lot {
+		a.vouched = make([]bool, 0, len(a.Bodies))
+		for body, signatures := range a.parts {
+			vouched := p.vouches(body, signatures)
+			a.vouched = append(a.vouched, vouched)
+			if !vouched {
+				unvouched++
+			}
+		}
+	}
+	p.intake.lots++
+	p.config.Jobs.Start(job.Job{
+		Lane: job.Check, Cost: time.Duration(unvouched) * checkCost,
+		Work: func() error {
+			checkLot(lot, p.config.Verifier, p.config.Answered)
+			return nil
+		},
+		Done: func(now time.Time) {
+			p.now = now
+			p.intake.lots--
+			p.finishLot(lot, finalBefore)
+		},
+	})
+}
+
+// checkLot runs off the loop. If the lot fails, each batch gets a check of its own.
+func checkLot(lot []*arrival, verifier Verifier, answered func(*instruction.Instruction) bool) {
+	unchecked := make([][][]byte, len(lot))
+	var in instruction.Instruction
+	for i, a := range lot {
+		a.answered = make([]bool, len(a.Bodies))
+		for index, encoded := range a.Whole() {
+			a.answered[index] = in.Parse(encoded) == nil && answered(&in)
+			if !a.vouched[index] {
+				unchecked[i] = append(unchecked[i], encoded)
+			}
+		}
+	}
+	if len(lot) > 1 && verifier.VerifyAll(slices.Concat(unchecked...)) == nil {
+		return
+	}
+	for i, a := range lot {
+		a.fault = verifier.VerifyAll(unchecked[i])
+	}
+}
+
+// finishLot takes the final height at which the check began.
+func (p *Pool) finishLot(lot []*arrival, finalBefore uint64) {
+	awaited := false
+	for _, a := range lot {
+		if a.fault != nil {
+			p.reject(a, finalBefore)
+			continue
+		}
+		p.hold(a.heldBatch, a.answered)
+		p.save(a.heldBatch)
+		awaited = awaited || a.namedAt > p.chain.final
+	}
+	p.startChecks()
+	if awaited {
+		p.config.Changed(p.now)
+	}
+}
+
+// reject tells a fault that every relay would find from an unknown key, which may only mean that
+// this one is behind. Such a batch is dropped without blame, and fetched again if a block names it.
+// But those who voted for a block can only have known keys from the blocks before it.
+func (p *Pool) reject(a *arrival, finalBefore uint64) {
+	p.untrack(a.heldBatch)
+	knowsEveryKey := slices.ContainsFunc(p.chain.ratified, func(block *chain.Block) bool {
+		return block.Height <= finalBefore+1 && slices.Contains(block.Batches, a.Digest)
+	})
+	if knowsEveryKey || !errors.Is(a.fault, instruction.ErrUnknownKey) {
+		p.config.Peers.Ban(a.source, "sent a bad batch: "+a.fault.Error())
+		p.condemn(a.Digest, a.fault)
+	}
+}
+
+func (p *Pool) condemn(digest chain.Hash, fault error) {
+	if len(p.intake.bad) >= maxBad {
+		clear(p.intake.bad)
+	}
+	p.intake.bad[digest] = fault
+	p.alarmIfForged()
+	p.config.Changed(p.now)
 }

@@ -1,7 +1,6 @@
 package mempool
 
 import (
-	"crypto/sha256"
 	"encoding/binary"
 	"errors"
 
@@ -16,85 +15,50 @@ const maxDigests = 512
 type kind byte
 
 const (
-	kindBatch       kind = iota + 1 // a batch: pushed, fed or asked for
-	kindOffer                       // get these items into a batch
-	kindWant                        // send me these batches, now or when you get them
-	kindInventory                   // at this final height, I have these batches
-	kindConfirm                     // tell me, with an inventory, which of these reached you
-	kindPing                        // are you there?
-	kindPong                        // the ping's number, returned
-	kindSubscribe                   // feed me, or go on feeding me: with signatures, unless the number is 0
-	kindUnsubscribe                 // stop
-	kindBeat                        // your feed is alive, and will speak again within this many milliseconds
+	kindBatch           kind = iota + 1 // a signed batch, from its batcher or as requested
+	kindInventory                       // I have these batches, and you should too
+	kindRequest                         // send me these, now or when you get them
+	kindAcknowledgement                 // of your inventory, these had reached me
 	kindCount
 )
 
-// message has the fields of every kind. Each kind uses few.
+// message has the fields of every kind but kindBatch, whose payload is kept as it came.
 type message struct {
-	kind    kind
-	number  uint64
+	kind kind
+	// stamp is the time of an inventory by its sender's clock. The acknowledgement returns it.
+	stamp uint64
+	// final is the final height of an inventory's sender.
+	final   uint64
 	digests []chain.Hash
-	items   [][]byte
-
-	// A decoded kindBatch has these. The batch is nil if it is malformed, which
-	// is the fault of whoever named that digest as much as of the sender.
-	payload []byte
-	digest  chain.Hash
-	batch   *Batch
 }
 
-func (k kind) hasNumber() bool {
-	return k == kindInventory || k == kindPing || k == kindPong || k == kindSubscribe || k == kindBeat
-}
-
-func (k kind) hasDigests() bool { return k == kindWant || k == kindInventory || k == kindConfirm }
-
-// encode is for every kind but kindBatch, whose payload is passed on as it came.
 func (m message) encode() []byte {
 	out := []byte{byte(m.kind)}
-	if m.kind.hasNumber() {
-		out = binary.AppendUvarint(out, m.number)
+	if m.kind != kindRequest {
+		out = binary.AppendUvarint(out, m.stamp)
 	}
-	if m.kind.hasDigests() {
-		out = chain.AppendHashes(out, m.digests)
+	if m.kind == kindInventory {
+		out = binary.AppendUvarint(out, m.final)
 	}
-	if m.kind == kindOffer {
-		out = appendItems(out, m.items)
-	}
-	return out
+	return chain.AppendHashes(out, m.digests)
 }
 
 func batchPayload(data []byte) []byte { return append([]byte{byte(kindBatch)}, data...) }
 
 func decodeMessage(payload []byte) (message, error) {
 	if len(payload) == 0 || payload[0] == 0 || kind(payload[0]) >= kindCount {
-		return message{}, errors.New("unknown kind of batch message")
+		return message{}, errors.New("unknown kind of mempool message")
 	}
-	m, body := message{kind: kind(payload[0])}, payload[1:]
+	m, r := message{kind: kind(payload[0])}, wire.NewReader(payload[1:])
 	if m.kind == kindBatch {
-		return decodeBatchMessage(payload)
+		return m, nil
 	}
-	r := wire.NewReader(body)
-	if m.kind.hasNumber() {
-		m.number = r.Uvarint()
+	if m.kind != kindRequest {
+		m.stamp = r.Uvarint()
 	}
-	if m.kind.hasDigests() {
-		m.digests = chain.ReadHashes(r, maxDigests)
+	if m.kind == kindInventory {
+		m.final = r.Uvarint()
 	}
-	if m.kind == kindOffer {
-		m.items = readItems(r)
-	}
+	m.digests = chain.ReadHashes(r, maxDigests)
 	return m, r.Finish()
-}
-
-// decodeBatchMessage fails only for signatures that the digest doesn't stand for, or
-// that are misshapen. Anyone can append such to a sound batch, so they say nothing against it.
-func decodeBatchMessage(payload []byte) (message, error) {
-	batch, err := Decode(payload[1:])
-	if errors.Is(err, errWrongSignatures) {
-		return message{}, err
-	} else if err != nil {
-		return message{kind: kindBatch, payload: payload, digest: sha256.Sum256(Bare(payload[1:]))}, nil
-	}
-	return message{kind: kindBatch, payload: payload, digest: batch.Digest, batch: batch}, nil
 }

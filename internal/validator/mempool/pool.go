@@ -1,44 +1,51 @@
+// Package mempool spreads instructions among the relays, ahead of the blocks that order them.
+//
+// The relay that takes an instruction from a desk puts it in a batch, and sends the batch
+// straight to every other relay. Each checks the signatures and stores it. A block then
+// only names batches by digest, so a proposal is small, parallel iterations cost almost
+// nothing, and a dead proposer loses nothing. No relay stands between a desk's node and
+// the proposer, so there is none to fail over from.
+//
+// A Pool is a state machine. It has no goroutines, clock or I/O of its own, and the same
+// calls with the same seed send the same messages. In the order in which an instruction
+// meets them, the files are:
+//
+//	submit     what desks gave this relay, which it sees into a final block
+//	cut        when to make a batch
+//	shares     whose instructions go into a batch, and which batches into a block
+//	intake     checking the batches of other relays
+//	held       the batches in memory, and when they are forgotten
+//	inventory  learning that a batch has arrived, and sending it again if not
+//	blocks     answering consensus about a block's contents
+//	fetch      asking for the batches that a block names
+//	serve      answering such requests
 package mempool
 
 import (
-	"context"
-	"errors"
-	"fmt"
 	"log/slog"
-	"runtime"
-	"slices"
-	"sync"
+	"math/rand/v2"
 	"time"
 
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
-	"github.com/tidewater-clearing/tidewater/internal/validator/peer"
+	"github.com/tidewater-clearing/tidewater/internal/validator/job"
+	"github.com/tidewater-clearing/tidewater/internal/validator/overlay/health"
 )
 
-const (
-	// maxJobs bounds each lane's queue.
-	maxJobs = 1024
-	// maxWorkers bounds the cores that signature checks can take.
-	maxWorkers = 8
-)
+// nobody stands in for a validator where there is none.
+const nobody = ^stake.Index(0)
 
-// ErrOverloaded means that the node can't take more instructions for now,
-// because too many are waiting or because the chain has stalled.
-var ErrOverloaded = errors.New("too many instructions are waiting for a block")
-
-// Transport is the part of *peer.Transport that a pool uses.
-type Transport interface {
-	Send(to stake.Index, channel peer.Channel, payload []byte) bool
-	Handle(channel peer.Channel, handler func(from stake.Index, payload []byte))
-	OnLink(observer func(peer stake.Index, up bool))
+// Peers carries a pool's messages. Neither method may block.
+type Peers interface {
+	// Send may lose the message. The payload is shared, and must not be modified.
+	Send(to stake.Index, payload []byte) bool
 	Ban(peer stake.Index, reason string)
 }
 
-// Verifier is the part of *instruction.Verifier that a pool uses.
+// Verifier is the part of *instruction.Verifier that a pool uses. Jobs call it concurrently.
 type Verifier interface {
 	VerifyAll(encoded [][]byte) error
-	VerifyEach(encoded [][]byte) []error
 }
 
 // Store is the part of *store.Store that a pool uses.
@@ -50,259 +57,169 @@ type Store interface {
 	Height() uint64
 }
 
-// Config is what a pool is made from.
+// Config is what a pool is made from. Only a relay has one.
 type Config struct {
-	Network   *chain.Network
-	Self      stake.Index
-	Transport Transport
-	Verifier  Verifier
-	Store     Store
-	Logger    *slog.Logger // optional
+	Network *chain.Network
+	Self    stake.Index
+	Seed    uint64
+	Health  *health.View
+	// Jobs must run a sync of the store on lane Contents. A batch counts as held as soon
+	// as its write has been started there, and the lane's order then makes it durable.
+	Jobs     job.Runner
+	Peers    Peers
+	Verifier Verifier
+	// Answered reports whether an instruction has a final outcome. Jobs call it concurrently.
+	Answered func(*instruction.Instruction) bool
+	Store    Store
+	Logger   *slog.Logger // optional
+
+	// Changed is called when a batch that a block was waiting for has been held or found bad.
+	// Holds, Select, Censors and Full never call it.
+	Changed func(now time.Time)
+	// Forged is called if a ratified block holds what no honest relay would have accepted.
+	// Over a third of stake is then faulty, and the validator must stop.
+	Forged func(block *chain.Block, fault error)
 }
 
 // Stats is a pool's state, for metrics.
 type Stats struct {
 	// PendingBatches are held and not yet final.
 	PendingBatches int
-	// Outstanding counts the items that entered here and are not yet final.
+	// Outstanding counts the instructions that were submitted here and are not yet final.
 	Outstanding int
 	// Wanted counts the batches being fetched.
 	Wanted int
-	// Subscribers counts the leaves that this relay feeds.
-	Subscribers int
 	// ReceivedBytes counts all the batches that have arrived since the start,
 	// and DuplicateBytes those that were here already.
 	ReceivedBytes, DuplicateBytes uint64
 }
 
-// Pool is a validator's batches and its part in spreading them. It is safe for
-// concurrent use, and no method waits for a signature check or the network.
+// A Pool is a relay's batches and its part in spreading them. It is not safe for concurrent use.
 type Pool struct {
-	lanes   [laneCount]chan job
-	changed chan struct{}
+	config Config
+	limits limits
+	random *rand.Rand
+	// others are the other relays.
+	others []stake.Index
+	// now is the time of the event in hand, or else of the last.
+	now time.Time
 
-	mutex sync.Mutex
-	state *state
-	timer *time.Timer
-	armed time.Time // when the timer fires; zero if it won't
+	submissions submissions
+	cutter      cutter
+	shares      shares
+	intake      intake
+	held        heldBatches
+	chain       chainView
+	inventory   inventory
+	fetches     []*fetch
+	requesters  map[stake.Index]*requester
 }
 
-// New loads the batches that the store kept, and takes over the transport's
-// Batch channel. It must be called before the transport runs.
-func New(config Config) (*Pool, error) {
-	if !config.Network.Table.Has(config.Self) {
-		return nil, fmt.Errorf("there is no validator %d", config.Self)
+// New reads back the batches that the store kept.
+func New(config Config, now time.Time) *Pool {
+	if config.Logger == nil {
+		config.Logger = slog.New(slog.DiscardHandler)
 	}
-	p := &Pool{changed: make(chan struct{}, 1), timer: time.NewTimer(0)}
-	for lane := range p.lanes {
-		p.lanes[lane] = make(chan job, maxJobs)
+	p := &Pool{
+		config: config, now: now,
+		limits:      newLimits(config.Network),
+		random:      rand.New(rand.NewPCG(config.Seed, uint64(config.Self))),
+		submissions: submissions{outstanding: map[key]*submission{}, lines: map[uint64]*line{}},
+		cutter:      cutter{opening: now, proposer: config.Self},
+		shares:      newShares(config.Network.Genesis),
+		intake:      intake{bad: map[chain.Hash]error{}},
+		held:        newHeldBatches(),
+		chain:       chainView{final: config.Store.Height(), finalAt: now, retired: map[chain.Hash]bool{}},
+		inventory:   inventory{epoch: now, requested: map[chain.Hash]time.Time{}},
+		requesters:  map[stake.Index]*requester{},
 	}
-	p.state = newState(config, p.start, time.Now())
-	config.Transport.Handle(peer.Batch, func(from stake.Index, payload []byte) {
-		m, err := decodeMessage(payload)
-		if err != nil {
-			config.Transport.Ban(from, err.Error())
-			return
-		}
-		p.do(func(s *state) { s.receive(from, m) })
-	})
-	config.Transport.OnLink(func(peer stake.Index, up bool) {
-		p.do(func(s *state) { s.linkChanged(peer, up) })
-	})
-	return p, nil
-}
-
-// Run does the pool's timed and slow work until ctx ends. It returns nil: a
-// failing disk is for the store to report.
-func (p *Pool) Run(ctx context.Context) error {
-	var workers sync.WaitGroup
-	defer workers.Wait()
-	for range min(runtime.GOMAXPROCS(0), maxWorkers) {
-		workers.Go(func() { p.work(ctx, urgent) })
-	}
-	workers.Go(func() { p.work(ctx, background) })
-	for {
-		select {
-		case <-p.timer.C:
-			p.do(func(s *state) {
-				p.armed = time.Time{}
-				s.tick()
-			})
-		case <-ctx.Done():
-			return nil
+	for _, relay := range config.Network.Relays() {
+		if relay != config.Self {
+			p.others = append(p.others, relay)
 		}
 	}
+	p.restore()
+	return p
 }
 
-// Submit takes instructions that have passed the door's checks, all or none,
-// and sees them into a final block. It keeps the slices. If batched is not
-// nil, it is called once, when other validators hold them all, and must not block.
-func (p *Pool) Submit(encoded [][]byte, batched func()) (err error) {
-	for _, item := range encoded {
-		if len(item) <= minItemSize || len(item) > instruction.MaxSize {
-			return instruction.ErrMalformed
-		}
+// Receive takes a peer's message, and keeps the payload.
+func (p *Pool) Receive(now time.Time, from stake.Index, payload []byte) {
+	p.now = now
+	if !p.config.Network.IsRelay(from) {
+		p.config.Peers.Ban(from, "a leaf has no business with batches")
+		return
 	}
-	p.do(func(s *state) { err = s.submit(encoded, batched) })
-	return err
-}
-
-// Flooding reports whether Submit would turn these away because too many of one
-// sender's wait here already. They need not have been checked.
-func (p *Pool) Flooding(encoded [][]byte) (flooding bool) {
-	p.do(func(s *state) { flooding = slices.ContainsFunc(encoded, s.lineIsFull) })
-	return flooding
-}
-
-// Vouches says of each instruction whether its signatures have been checked here.
-func (p *Pool) Vouches(encoded [][]byte) []bool {
-	vouched := make([]bool, len(encoded))
-	p.do(func(s *state) {
-		for i, item := range encoded {
-			vouched[i] = s.vouches(item)
-		}
-	})
-	return vouched
-}
-
-// Announce sees a nonce into a final block.
-func (p *Pool) Announce(nonce Nonce) {
-	p.do(func(s *state) { s.announce(nonce) })
-}
-
-// SetUplinks tells a leaf which relays it has links to. With none it takes no feed.
-func (p *Pool) SetUplinks(uplinks []stake.Index) {
-	p.do(func(s *state) { s.setUplinks(uplinks) })
-}
-
-// SetNextOpening tells a batcher when the next proposer will choose its batches.
-func (p *Pool) SetNextOpening(at time.Time, proposer stake.Index) {
-	p.do(func(s *state) { s.setNextOpening(at, proposer) })
-}
-
-// SetProposing tells a leaf whether it will propose soon, and so should check
-// signatures as relays always do, except in the batches that are ordered already.
-func (p *Pool) SetProposing(proposing bool, ordered map[chain.Hash]bool) {
-	p.do(func(s *state) { s.setProposing(proposing, ordered) })
-}
-
-// SetBehind says whether this validator is catching up, and so should take no
-// batches that it would only fetch again, and no work for others.
-func (p *Pool) SetBehind(behind bool) {
-	p.do(func(s *state) {
-		s.behind = behind
-		s.chooseFeed()
-	})
-}
-
-// Holds judges a block's contents, and keeps the batches it has from expiring.
-func (p *Pool) Holds(digests []chain.Hash) (holding chain.Holding) {
-	p.do(func(s *state) { holding = s.holds(digests) })
-	return holding
-}
-
-// Changed receives a value when Holds has said Missing and may now say otherwise.
-func (p *Pool) Changed() <-chan struct{} { return p.changed }
-
-// Fetch gets those of a block's batches that are missing, from the validator
-// who showed the block or from others, until the chain has moved well on.
-func (p *Pool) Fetch(digests []chain.Hash, from stake.Index) {
-	p.do(func(s *state) { s.fetch(digests, from) })
-}
-
-// FetchRatified is Fetch for a block that a quorum has ratified.
-func (p *Pool) FetchRatified(digests []chain.Hash) {
-	p.do(func(s *state) { s.fetchRatified(digests) })
-}
-
-// Select returns the batches to propose, oldest first. Those of the ancestors
-// that are not yet final must be excluded.
-func (p *Pool) Select(exclude map[chain.Hash]bool) (digests []chain.Hash) {
-	p.do(func(s *state) { digests = s.selectBatches(exclude) })
-	return digests
-}
-
-// Censors reports whether a candidate has room, yet leaves out most of what
-// this validator has held since before the given time.
-func (p *Pool) Censors(named []chain.Hash, exclude map[chain.Hash]bool, heldBefore time.Time) (censors bool) {
-	p.do(func(s *state) { censors = s.censors(named, exclude, heldBefore) })
-	return censors
-}
-
-// Get returns a batch, or nil if it is not here. It reads the disk only for
-// one that has been final for some heights.
-func (p *Pool) Get(digest chain.Hash) (batch *Batch) {
-	p.do(func(s *state) {
-		if h := s.shelf.held[digest]; h != nil {
-			batch = h.Batch
-		}
-	})
-	if batch == nil {
-		batch = load(p.state.Store, digest).batch
+	m, err := decodeMessage(payload)
+	if err != nil {
+		p.config.Peers.Ban(from, err.Error())
+		return
 	}
-	return batch
+	switch m.kind {
+	case kindBatch:
+		p.receiveBatch(from, payload)
+	case kindInventory:
+		p.receiveInventory(from, m)
+	case kindAcknowledgement:
+		p.receiveAcknowledgement(from, m)
+	case kindRequest:
+		p.serve(from, m.digests)
+	}
 }
 
-// Ages says for how long the instructions in these batches have been held here.
-func (p *Pool) Ages(digests []chain.Hash) (oldest, mean time.Duration) {
-	p.do(func(s *state) { oldest, mean = s.ages(digests) })
-	return oldest, mean
+// Link takes news of a connection. A peer that has reconnected may have missed batches.
+func (p *Pool) Link(now time.Time, peer stake.Index, up bool) {
+	p.now = now
+	if up && p.config.Network.IsRelay(peer) {
+		p.sendInventory(p.listing(), peer)
+	}
 }
 
-// Retire tells the pool of a final block. It must be called for every height
-// in order, except those skipped by importing a checkpoint.
-func (p *Pool) Retire(height uint64, digests []chain.Hash) {
-	p.do(func(s *state) { s.retire(height, digests) })
+// Tick does whatever is due. It may be called early.
+func (p *Pool) Tick(now time.Time) {
+	p.now = now
+	if p.isDue(p.cutter.cutAt) {
+		p.cut()
+	}
+	if p.isDue(p.inventory.sendAt) {
+		p.advertise()
+	}
+	p.askIfDue()
+}
+
+// Deadline returns when Tick must next be called, or zero if nothing is planned.
+func (p *Pool) Deadline() time.Time {
+	deadline := earlier(p.cutter.cutAt, p.inventory.sendAt)
+	for _, f := range p.fetches {
+		deadline = earlier(deadline, f.askAt)
+	}
+	return deadline
 }
 
 // Stats returns the current counts.
-func (p *Pool) Stats() (stats Stats) {
-	p.do(func(s *state) { stats = s.stats() })
+func (p *Pool) Stats() Stats {
+	stats := Stats{
+		Outstanding:   len(p.submissions.outstanding),
+		ReceivedBytes: p.intake.receivedBytes, DuplicateBytes: p.intake.duplicateBytes,
+	}
+	for _, h := range p.held.inOrder {
+		if h.stage != final {
+			stats.PendingBatches++
+		}
+	}
+	for _, f := range p.fetches {
+		stats.Wanted += len(f.wanted)
+	}
 	return stats
 }
 
-// do runs one step of the state, then carries out what that asked for.
-func (p *Pool) do(step func(*state)) {
-	p.mutex.Lock()
-	s := p.state
-	s.now = time.Now()
-	step(s)
-	if s.alarm != p.armed && !s.alarm.IsZero() {
-		p.armed = s.alarm
-		p.timer.Reset(time.Until(s.alarm))
-	}
-	changed, callbacks := s.changed, s.callbacks
-	s.changed, s.callbacks = false, nil
-	p.mutex.Unlock()
+func (p *Pool) isDue(at time.Time) bool { return !at.IsZero() && !at.After(p.now) }
 
-	if changed {
-		select {
-		case p.changed <- struct{}{}:
-		default:
-		}
+// earlier takes the zero time to mean never.
+func earlier(a, b time.Time) time.Time {
+	if a.IsZero() || !b.IsZero() && b.Before(a) {
+		return b
 	}
-	for _, callback := range callbacks {
-		callback()
-	}
+	return a
 }
 
-func (p *Pool) start(lane lane, j job) bool {
-	select {
-	case p.lanes[lane] <- j:
-		return true
-	default:
-		return false
-	}
-}
-
-func (p *Pool) work(ctx context.Context, lane lane) {
-	for {
-		select {
-		case j := <-p.lanes[lane]:
-			finish := j()
-			p.do(func(*state) { finish() })
-		case <-ctx.Done():
-			return
-		}
-	}
-}
+func (p *Pool) isUsable(peer stake.Index) bool { return p.config.Health.State(peer, p.now).Usable() }

@@ -1,125 +1,106 @@
 package mempool
 
 import (
-	"slices"
 	"time"
 
 	"golang.org/x/time/rate"
 
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
+	"github.com/tidewater-clearing/tidewater/internal/validator/job"
 )
 
 const (
-	// A request for a batch that has not arrived is parked for between one and
-	// two of these, by when the asker has asked others.
-	parkTime = time.Second
-	// maxParked and maxParkedPerPeer bound the requests parked in one parkTime.
-	maxParked        = 32 << 10
-	maxParkedPerPeer = 1024
-	// maxLookups bounds the store's reads that are queued for peers.
-	maxLookups = 256
-	// A few bytes ask for a whole batch, so answers are limited, in bytes a
-	// second: to each peer, to all leaves together, and to all relays together.
-	// Whoever is turned away asks others, which spreads the work. After a quiet
-	// spell, burstSeconds' worth may go at once.
-	peerServingRate  = 4 << 20
-	groupServingRate = 6 << 20
-	burstSeconds     = 2
+	// A few bytes ask for a whole batch, so answers are limited. servingRate, in bytes a second, is
+	// shared out evenly among the other relays, though each gets minServingRate at least. After a
+	// quiet spell one may have a whole block at once. Whoever is turned away asks others.
+	servingRate    = 64 << 20
+	minServingRate = 512 << 10
+	// maxParked bounds one peer's requests for batches that have not arrived here.
+	maxParked = 1024
+	// maxLookups bounds the batches that one request can have read from the disk.
+	maxLookups = 64
+	// readCost is about what reading a batch takes, for the simulator.
+	readCost = 100 * time.Microsecond
 )
 
-// server answers requests for batches.
-type server struct {
-	// parked holds the newer generation of requests, then the older.
-	parked   [2]map[chain.Hash][]stake.Index
-	parkedBy map[stake.Index]int // of the newer generation
-	count    int
-	turned   time.Time
-
-	lookups        int
-	leaves, relays *rate.Limiter
+// A requester is what is kept about a relay that has asked for batches.
+type requester struct {
+	allowance *rate.Limiter
+	// parked is what it asked for that had not arrived, and when.
+	parked map[chain.Hash]time.Time
+	// lookingUp says that the disk is being read for it.
+	lookingUp bool
 }
 
-func newServer() server {
-	return server{
-		leaves: rate.NewLimiter(groupServingRate, burstSeconds*groupServingRate),
-		relays: rate.NewLimiter(groupServingRate, burstSeconds*groupServingRate),
+func (p *Pool) serve(to stake.Index, digests []chain.Hash) {
+	r := p.requesters[to]
+	if r == nil {
+		limit := rate.Limit(max(servingRate/max(len(p.others), 1), minServingRate))
+		r = &requester{allowance: rate.NewLimiter(limit, p.limits.block), parked: map[chain.Hash]time.Time{}}
+		p.requesters[to] = r
 	}
-}
-
-func (s *state) serve(to stake.Index, digests []chain.Hash) {
+	if len(r.parked)+len(digests) > maxParked {
+		clear(r.parked)
+	}
+	var absent []chain.Hash
 	for _, digest := range digests {
-		h := s.shelf.held[digest]
-		switch {
-		case h != nil && s.justFed(to, h):
-		case h != nil:
-			s.answer(to, h)
-		case s.shelf.isRetired(digest):
-			s.lookUp(to, digest)
-		case s.park(to, digest) && !s.knows(digest) && s.wants[digest] == nil:
-			s.lookUp(to, digest) // it may have been final before this node started
+		h := p.held.byDigest[digest]
+		if h != nil && h.stage != checking {
+			p.answer(to, h.payload)
+			continue
+		}
+		r.parked[digest] = p.now
+		if h == nil && len(absent) < maxLookups {
+			absent = append(absent, digest)
 		}
 	}
+	p.lookUp(to, absent)
 }
 
-func (s *state) answer(to stake.Index, h *shelved) {
-	c, payload := s.contact(to), h.carry(s.needsSignatures(to))
-	if c.allowance == nil {
-		c.allowance = rate.NewLimiter(peerServingRate, burstSeconds*peerServingRate)
-	}
-	group := s.server.leaves
-	if s.Network.IsRelay(to) {
-		group = s.server.relays
-	}
-	if payload != nil && c.allowance.AllowN(s.now, len(payload)) && group.AllowN(s.now, len(payload)) {
-		s.push(to, payload)
+func (p *Pool) answer(to stake.Index, payload []byte) {
+	if p.requesters[to].allowance.AllowN(p.now, len(payload)) {
+		p.config.Peers.Send(to, payload)
 	}
 }
 
-func (s *state) lookUp(to stake.Index, digest chain.Hash) {
-	queued := s.server.lookups < maxLookups && s.start(background, func() func() {
-		m := load(s.Store, digest)
-		return func() {
-			s.server.lookups--
-			if m.batch != nil && s.shelf.held[digest] == nil && !s.intake.bad[digest] {
-				s.answer(to, &shelved{Batch: m.batch, payload: m.payload})
+// lookUp serves batches that have been final for a while, and are only on disk.
+func (p *Pool) lookUp(to stake.Index, digests []chain.Hash) {
+	r := p.requesters[to]
+	if len(digests) == 0 || r.lookingUp || r.allowance.TokensAt(p.now) < MaxSize {
+		return
+	}
+	r.lookingUp = true
+	var payloads [][]byte
+	p.config.Jobs.Start(job.Job{
+		Lane: job.Serve, Cost: time.Duration(len(digests)) * readCost,
+		Work: func() error {
+			for _, digest := range digests {
+				if batch, payload := load(p.config.Store, digest); batch != nil {
+					payloads = append(payloads, payload)
+				}
 			}
-		}
+			return nil
+		},
+		Done: func(now time.Time) {
+			p.now, r.lookingUp = now, false
+			for _, payload := range payloads {
+				p.answer(to, payload)
+			}
+		},
 	})
-	if queued {
-		s.server.lookups++
-	}
 }
 
-// park reports whether the request is new and found room.
-func (s *state) park(peer stake.Index, digest chain.Hash) bool {
-	v := &s.server
-	if age := s.now.Sub(v.turned); age >= parkTime {
-		v.parked = [2]map[chain.Hash][]stake.Index{{}, v.parked[0]}
-		v.parkedBy, v.count, v.turned = map[stake.Index]int{}, 0, s.now
-		if age >= 2*parkTime {
-			v.parked[1] = nil
+// answerParked sends a batch that has just been held to those who asked for it too soon.
+func (p *Pool) answerParked(h *heldBatch) {
+	for _, relay := range p.others {
+		r := p.requesters[relay]
+		if r == nil {
+			continue
 		}
-	}
-	if v.count >= maxParked || v.parkedBy[peer] >= maxParkedPerPeer || slices.Contains(v.parked[0][digest], peer) {
-		return false
-	}
-	v.parked[0][digest] = append(v.parked[0][digest], peer)
-	v.parkedBy[peer]++
-	v.count++
-	return true
-}
-
-func (s *state) answerParked(h *shelved) {
-	var askers []stake.Index
-	for _, generation := range s.server.parked {
-		askers = append(askers, generation[h.Digest]...)
-		delete(generation, h.Digest)
-	}
-	slices.Sort(askers)
-	for _, asker := range slices.Compact(askers) {
-		if asker != h.source && !s.justFed(asker, h) {
-			s.answer(asker, h)
+		if askedAt, asked := r.parked[h.Digest]; asked && p.now.Sub(askedAt) < parkTime {
+			p.answer(relay, h.payload)
 		}
+		delete(r.parked, h.Digest)
 	}
 }

@@ -1,0 +1,134 @@
+package mempool
+
+import (
+	"math"
+	"time"
+
+	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
+)
+
+// A transfer's wait depends on which block it makes, not on when its batch was cut. So a
+// relay aims one cut to reach the next proposer just in time. The others come before it, ever
+// closer together, so that the last batches are small and quickly checked, and little is lost
+// if one is late. With eight cuts in 2 s, they precede the aimed one by 0, 88, 250, 459, 707,
+// 988, 1,299 and 1,637 ms.
+//
+// Each batch costs every relay a packet, and the block a place in its list. So the more
+// relays are making batches, the fewer cuts each makes.
+const (
+	// maxBatchRate is how many batches a second all relays together aim to stay within.
+	maxBatchRate = 300
+	// minCuts in an interval are made if the rate allows, however short the interval.
+	minCuts = 3
+)
+
+// cutter is a relay's plan for its own batches.
+type cutter struct {
+	// opening is when proposer will choose the next block's batches.
+	opening  time.Time
+	proposer stake.Index
+	// cutAt is zero while nothing waits for a batch.
+	cutAt  time.Time
+	serial uint64
+}
+
+// NextOpening says when the next block of transfers will be proposed, and by whom.
+func (p *Pool) NextOpening(now, at time.Time, proposer stake.Index) {
+	p.now = now
+	p.cutter.opening, p.cutter.proposer = at, proposer
+	if p.cutter.cutAt.After(now) {
+		p.planCut()
+	}
+}
+
+func (p *Pool) blockInterval() time.Duration {
+	return p.config.Network.Parameters.BlockInterval.Duration()
+}
+
+// planCut finds the first cut after now. If the height is late, the plan repeats.
+func (p *Pool) planCut() {
+	interval, cuts := p.blockInterval(), p.cutsPerInterval()
+	lead := func(cut int) time.Duration {
+		part := float64(cut) / float64(cuts)
+		return time.Duration(float64(interval) * part * math.Sqrt(part))
+	}
+	// A larger last batch takes longer to check.
+	aim := p.cutter.opening.Add(-p.timeToProposer() - aimMargin - lead(1)/16)
+	left := aim.Sub(p.now) % interval
+	if left <= 0 {
+		left += interval
+	}
+	next := cuts - 1
+	for lead(next) >= left {
+		next--
+	}
+	p.cutter.cutAt = p.now.Add(left - lead(next))
+}
+
+func (p *Pool) cutsPerInterval() int {
+	interval := p.blockInterval()
+	// Two-thirds of the block's list leaves room for the batches that missed the last block.
+	budget := min(int(interval*maxBatchRate/time.Second), p.limits.blockBatches*2/3)
+	return max(1, min(budget/max(len(p.held.owned), 1), max(minCuts, int(interval/cutSpacing))))
+}
+
+func (p *Pool) timeToProposer() time.Duration {
+	proposer := p.cutter.proposer
+	if proposer == p.config.Self {
+		return 0
+	}
+	if !p.isUsable(proposer) {
+		proposer = nobody // Whoever stands in for it may be anywhere.
+	}
+	roundTrip, _ := p.config.Health.RoundTrip(proposer)
+	return roundTrip / 2
+}
+
+// cut batches as much as the members' shares allow, and plans to come back for the rest.
+func (p *Pool) cut() {
+	made := false
+	for _, tier := range p.takeShares() {
+		for len(tier) > 0 {
+			count, size := fitting(tier)
+			p.publish(tier[:count], size)
+			tier, made = tier[count:], true
+		}
+	}
+	if made {
+		p.advertise()
+	}
+	p.cutter.cutAt = time.Time{}
+	if len(p.submissions.lines) > 0 {
+		p.planCut()
+	}
+}
+
+// fitting returns how many of the first instructions fit in one batch, and its size at most.
+func fitting(instructions [][]byte) (count, size int) {
+	size = headerRoom
+	for count < len(instructions) && size+sizeInBatch(instructions[count]) <= MaxSize {
+		size += sizeInBatch(instructions[count])
+		count++
+	}
+	return count, size
+}
+
+// publish sends a new batch to the next proposer first, since 200 copies take a while to leave the machine.
+func (p *Pool) publish(instructions [][]byte, size int) {
+	c := &p.cutter
+	c.serial = max(c.serial+1, uint64(p.now.UnixNano()))
+	payload := appendBatch(append(make([]byte, 0, 1+size), byte(kindBatch)), p.config.Self, c.serial, instructions)
+	if c.proposer != p.config.Self {
+		p.config.Peers.Send(c.proposer, payload)
+	}
+	for _, relay := range p.others {
+		if relay != c.proposer {
+			p.config.Peers.Send(relay, payload)
+		}
+	}
+	batch, _ := Decode(payload[1:]) // Can't fail: Submit took only instructions of a possible size.
+	h := p.track(batch, payload, p.config.Self)
+	h.spread = len(p.others) == 0
+	p.hold(h, nil)
+	p.save(h)
+}

@@ -1,0 +1,250 @@
+package mempool
+
+import (
+	"hash/maphash"
+	"slices"
+	"time"
+
+	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
+	"github.com/tidewater-clearing/tidewater/internal/validator/job"
+)
+
+const (
+	// pendingRounds is how long a batch is kept if no block takes it. Only a flood's wait so long.
+	pendingRounds = 16
+	// strayRounds takes its place for a batch that didn't come from its batcher. Such are
+	// mostly left over from candidates that lost, which can name far more than a relay may send.
+	strayRounds = 4
+	// finalHeights is how long a final batch stays in memory, for relays that lag.
+	finalHeights = 2
+	// writeCost is about what writing a batch takes, for the simulator.
+	writeCost = 30 * time.Microsecond
+)
+
+// A stage is how far a batch has come. It goes back from ordered if its block is replaced.
+type stage uint8
+
+const (
+	checking stage = iota // its signatures are being checked, so it doesn't count as held
+	pending               // it waits for a block
+	ordered               // a ratified block names it
+	final                 // a final block names it
+)
+
+// A heldBatch is a signed batch in memory.
+type heldBatch struct {
+	*Batch
+	// payload is the message that carries it.
+	payload []byte
+	// owner is its batcher if it came from there, and otherwise nobody.
+	owner   stake.Index
+	stage   stage
+	keys    []key
+	charges []charge
+
+	// spread says that other relays have it. Of this relay's own batches, witnesses have said so.
+	spread    bool
+	witnesses stake.Set
+
+	since time.Time
+	round uint64
+	// namedAt is the height of the highest block that has named it, ratified or not.
+	namedAt uint64
+	// passes counts the ratified blocks that could have taken it, and didn't.
+	passes int
+	// overdueSince is when the first of those that had room was ratified, or zero.
+	overdueSince time.Time
+}
+
+// A key stands for some exact bytes. The hash's seed is secret, so nobody can make two collide.
+// Keys are only ever compared for equality, so the seed has no effect on what a pool does.
+type key uint64
+
+// indexed is where an instruction's body is, and with which signatures.
+type indexed struct {
+	batch      *heldBatch
+	signatures key
+}
+
+// heldBatches is all the batches that a relay has in memory.
+type heldBatches struct {
+	// byDigest has those that are being checked too. inOrder has the rest, oldest first.
+	byDigest map[chain.Hash]*heldBatch
+	inOrder  []*heldBatch
+	// index finds the first batch that has an instruction.
+	index map[key]indexed
+	seed  maphash.Seed
+
+	// waitingBytes is the cost of each owner's batches that no block has ordered.
+	waitingBytes map[stake.Index]int
+	totalWaiting int
+	// owned counts the batches of each owner that has any. So it lists the relays that are making batches.
+	owned    map[stake.Index]int
+}
+
+func newHeldBatches() heldBatches {
+	return heldBatches{
+		byDigest: map[chain.Hash]*heldBatch{}, index: map[key]indexed{}, seed: maphash.MakeSeed(),
+		waitingBytes: map[stake.Index]int{}, owned: map[stake.Index]int{},
+	}
+}
+
+func (all *heldBatches) key(data []byte) key { return key(maphash.Bytes(all.seed, data)) }
+
+// pending returns the batches that a new block could name, oldest first.
+func (all *heldBatches) pending() (batches []*heldBatch) {
+	for _, h := range all.inOrder {
+		if h.stage == pending {
+			batches = append(batches, h)
+		}
+	}
+	return batches
+}
+
+// Get returns a batch, or nil if it is not in memory. Those of a block that is held and not final always are.
+func (p *Pool) Get(digest chain.Hash) *Batch {
+	if h := p.held.byDigest[digest]; h != nil && h.stage != checking {
+		return h.Batch
+	}
+	return nil
+}
+
+// track starts to count a batch against its owner.
+func (p *Pool) track(batch *Batch, payload []byte, owner stake.Index) *heldBatch {
+	h := &heldBatch{Batch: batch, payload: payload, owner: owner}
+	p.held.byDigest[h.Digest] = h
+	p.count(h, +1)
+	return h
+}
+
+func (p *Pool) untrack(h *heldBatch) {
+	delete(p.held.byDigest, h.Digest)
+	p.count(h, -1)
+}
+
+func (p *Pool) setStage(h *heldBatch, to stage) {
+	p.count(h, -1)
+	h.stage = to
+	p.count(h, +1)
+}
+
+func (p *Pool) count(h *heldBatch, sign int) {
+	all := &p.held
+	if h.stage < ordered {
+		all.waitingBytes[h.owner] += sign * p.limits.cost(h.Batch)
+		all.totalWaiting += sign * p.limits.cost(h.Batch)
+	}
+	all.owned[h.owner] += sign
+	if all.owned[h.owner] == 0 {
+		delete(all.owned, h.owner)
+	}
+}
+
+// hold takes a batch whose signatures are sound, and which of its instructions have an
+// outcome already, if that is known.
+func (p *Pool) hold(h *heldBatch, answered []bool) {
+	all := &p.held
+	h.since, h.round, h.keys = p.now, p.chain.round, make([]key, 0, len(h.Bodies))
+	copies := make([]bool, 0, len(h.Bodies))
+	for body, signatures := range h.parts {
+		k := all.key(body)
+		_, isCopy := all.index[k]
+		if !isCopy {
+			all.index[k] = indexed{h, all.key(signatures)}
+		}
+		h.keys, copies = append(h.keys, k), append(copies, isCopy)
+	}
+	h.charges = chargesOf(h.Batch, h.owner, func(index int) bool { return copies[index] || answered != nil && answered[index] })
+	all.inOrder = append(all.inOrder, h)
+	p.setStage(h, p.chain.stageOf(h.Digest))
+	p.reviewSubmissions(h)
+	p.answerParked(h)
+	if p.shouldList(h) {
+		p.planInventory(p.now.Add(inventoryInterval))
+	}
+}
+
+func (p *Pool) save(h *heldBatch) {
+	p.config.Jobs.Start(job.Job{
+		Lane: job.Contents, Cost: writeCost,
+		Work: func() error { return p.config.Store.PutBatch(h.Digest, h.Signed()) },
+	})
+}
+
+// restore puts back what the store kept, which was checked before it was written.
+// Any of it may be in a ratified block.
+func (p *Pool) restore() {
+	for _, digest := range p.config.Store.PendingBatches() {
+		batch, payload := load(p.config.Store, digest)
+		if batch == nil || len(batch.Bodies) == 0 {
+			continue
+		}
+		owner := nobody
+		if p.config.Network.IsRelay(batch.Batcher) {
+			owner = batch.Batcher
+		}
+		h := p.track(batch, payload, owner)
+		h.spread = owner != p.config.Self || len(p.others) == 0
+		p.hold(h, nil)
+	}
+}
+
+// load returns nil if the store has no sound, signed copy.
+func load(store Store, digest chain.Hash) (batch *Batch, payload []byte) {
+	data, err := store.Batch(digest)
+	if err != nil {
+		return nil, nil
+	}
+	payload = batchPayload(data)
+	batch, err = Decode(payload[1:])
+	if err != nil || batch.Digest != digest || batch.Signed() == nil {
+		return nil, nil
+	}
+	return batch, payload
+}
+
+// forget drops the batches that are doomed, except any that a block which may yet be final has named.
+func (p *Pool) forget(doomed func(*heldBatch) bool) {
+	all := &p.held
+	all.inOrder = slices.DeleteFunc(all.inOrder, func(h *heldBatch) bool {
+		if h.namedAt > p.chain.final || !doomed(h) {
+			return false
+		}
+		p.untrack(h)
+		for _, k := range h.keys {
+			if all.index[k].batch == h {
+				delete(all.index, k)
+			}
+		}
+		if h.stage != final {
+			p.giveUpOn(h)
+		}
+		return true
+	})
+}
+
+func (p *Pool) hasExpired(h *heldBatch) bool {
+	switch {
+	case h.stage == final:
+		return p.chain.final >= h.namedAt+finalHeights
+	case h.owner == nobody:
+		return p.chain.round > h.round+strayRounds
+	default:
+		return p.chain.round > h.round+pendingRounds
+	}
+}
+
+// Ages says for how long the instructions in these batches have been held here.
+func (p *Pool) Ages(now time.Time, digests []chain.Hash) (oldest, mean time.Duration) {
+	var milliseconds, count int64
+	for _, digest := range digests {
+		if h := p.held.byDigest[digest]; h != nil && h.stage != checking {
+			age := now.Sub(h.since)
+			oldest = max(oldest, age)
+			milliseconds += age.Milliseconds() * int64(len(h.Bodies))
+			count += int64(len(h.Bodies))
+		}
+	}
+	return oldest, time.Duration(milliseconds/max(count, 1)) * time.Millisecond
+}

@@ -1,0 +1,148 @@
+package mempool
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
+)
+
+// A batch is sent once, and may be lost. So its batcher lists it in an inventory, to the next
+// proposer and to a few relays drawn at random, until a block orders it. They request what they
+// lack, and acknowledge the rest. That tells the batcher that the batch has spread, and how far
+// off the proposer is.
+//
+// The batcher may be dead, or may have left some relays out on purpose. So once a block with room
+// has passed a batch over, every relay that has it lists it too, and so does each that gets it from
+// them. It reaches all in a second or two. While all is well, no relay lists another's batches.
+const (
+	// listeners is how many relays get an inventory, beside the proposer.
+	listeners = 4
+	// witnesses is how many must acknowledge a batch before it counts as spread.
+	witnesses = 2
+	// maxRequests bounds the batches that are requested on account of one inventory.
+	maxRequests = 128
+	// maxLag is how many heights behind an inventory's sender may be. If it is further,
+	// its pending batches are probably final ones that this relay no longer remembers.
+	maxLag = 16
+)
+
+type inventory struct {
+	// epoch is what stamps count from.
+	epoch time.Time
+	// sendAt is zero while there is nothing to list.
+	sendAt time.Time
+	// requested has when each batch was last requested, and is bounded by maxDigests.
+	requested map[chain.Hash]time.Time
+}
+
+func (p *Pool) shouldList(h *heldBatch) bool {
+	return h.stage == pending && (h.owner == p.config.Self || h.owner == nobody || !h.overdueSince.IsZero())
+}
+
+// listing returns the batches to list or, if they are too many, a random choice of them.
+func (p *Pool) listing() (digests []chain.Hash) {
+	for _, h := range p.held.inOrder {
+		if p.shouldList(h) {
+			digests = append(digests, h.Digest)
+		}
+	}
+	if len(digests) > maxDigests {
+		p.random.Shuffle(len(digests), func(i, j int) { digests[i], digests[j] = digests[j], digests[i] })
+	}
+	return digests[:min(len(digests), maxDigests)]
+}
+
+func (p *Pool) planInventory(at time.Time) { p.inventory.sendAt = earlier(p.inventory.sendAt, at) }
+
+func (p *Pool) advertise() {
+	digests := p.listing()
+	p.inventory.sendAt = time.Time{}
+	if len(digests) == 0 {
+		return
+	}
+	p.planInventory(p.now.Add(inventoryInterval))
+	to := p.drawRelays(listeners)
+	if proposer := p.cutter.proposer; proposer != p.config.Self && !slices.Contains(to, proposer) {
+		to = append(to, proposer)
+	}
+	p.sendInventory(digests, to...)
+}
+
+// drawRelays prefers those that seem well. It falls back on the rest, since the fault may be this relay's own.
+func (p *Pool) drawRelays(count int) []stake.Index {
+	var well, unwell []stake.Index
+	for _, i := range p.random.Perm(len(p.others)) {
+		if len(well) == count {
+			break
+		} else if p.isUsable(p.others[i]) {
+			well = append(well, p.others[i])
+		} else {
+			unwell = append(unwell, p.others[i])
+		}
+	}
+	return append(well, unwell...)[:min(count, len(p.others))]
+}
+
+func (p *Pool) sendInventory(digests []chain.Hash, to ...stake.Index) {
+	if len(digests) == 0 {
+		return
+	}
+	stamp := uint64(p.now.Sub(p.inventory.epoch).Microseconds())
+	payload := message{kind: kindInventory, stamp: stamp, final: p.chain.final, digests: digests}.encode()
+	for _, relay := range to {
+		p.config.Peers.Send(relay, payload)
+		// The answer may wait behind batches, so it gets longer than a ping would.
+		p.config.Health.Expect(relay, p.now.Add(p.config.Health.Patience(relay)+inventoryInterval))
+	}
+}
+
+func (p *Pool) receiveInventory(from stake.Index, m message) {
+	var have, lack []chain.Hash
+	wanted := m.final+maxLag >= p.chain.final && (p.hasRoomFor(from) || p.hasRoomFor(nobody))
+	for _, digest := range m.digests {
+		if p.held.byDigest[digest] != nil || p.chain.retired[digest] {
+			have = append(have, digest)
+		} else if wanted && len(lack) < maxRequests && p.mayRequest(digest) {
+			lack = append(lack, digest)
+		}
+	}
+	p.config.Peers.Send(from, message{kind: kindAcknowledgement, stamp: m.stamp, digests: have}.encode())
+	p.request(from, lack)
+}
+
+func (p *Pool) mayRequest(digest chain.Hash) bool {
+	requested := p.inventory.requested
+	if p.intake.bad[digest] != nil || p.now.Before(requested[digest].Add(requestGap)) {
+		return false
+	}
+	if len(requested) >= maxDigests {
+		clear(requested)
+	}
+	requested[digest] = p.now
+	return true
+}
+
+// receiveAcknowledgement believes its sender, since little hangs on it. A false stamp makes batches
+// early or late for that relay's own blocks. A false witness lets a desk send its second copy sooner.
+func (p *Pool) receiveAcknowledgement(from stake.Index, m message) {
+	p.config.Health.Measured(from, p.now.Sub(p.inventory.epoch)-time.Duration(m.stamp)*time.Microsecond)
+	for _, digest := range m.digests {
+		h := p.held.byDigest[digest]
+		if h == nil || h.spread {
+			continue
+		}
+		h.witnesses.Add(from)
+		if h.witnesses.Len() >= min(witnesses, len(p.others)) {
+			p.noteSpread(h)
+		}
+	}
+}
+
+func (p *Pool) noteSpread(h *heldBatch) {
+	if !h.spread {
+		h.spread, h.witnesses = true, nil
+		p.reviewSubmissions(h)
+	}
+}

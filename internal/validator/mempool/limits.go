@@ -1,0 +1,60 @@
+package mempool
+
+import (
+	"time"
+
+	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
+)
+
+// The timers. None of them judges a peer, and none decides what is safe.
+const (
+	// cutSpacing is the mean time between a relay's batches, while few relays are making any.
+	// Shorter would cost packets; longer would leave more to resend when the relay fails.
+	cutSpacing = 250 * time.Millisecond
+	// aimMargin is how early the last batch should reach the proposer, which has yet to
+	// check it, and may think that the height opens a little sooner.
+	aimMargin = 30 * time.Millisecond
+	// inventoryInterval is how often a relay lists the batches that it wants others to have,
+	// unless a new batch makes it do so sooner.
+	inventoryInterval = 500 * time.Millisecond
+	// requestGap spaces out the requests for a batch that many relays list at once.
+	// It is far below a round trip, so one that lists a batch and withholds it delays nobody.
+	requestGap = 20 * time.Millisecond
+	// spreadTime is ample for a batch to reach the proposer. One that came later than
+	// this before a block's time was not passed over by that block.
+	spreadTime = 400 * time.Millisecond
+	// minFetchWait covers a round trip between regions. The wait before a block's batches
+	// are asked for again doubles from it up to maxFetchWait, or congestion would feed itself.
+	minFetchWait, maxFetchWait = 200 * time.Millisecond, 2 * time.Second
+	// parkTime is how long a request waits for a batch to arrive here. The asker has gone elsewhere by then.
+	parkTime = maxFetchWait
+	// roundTime is the least that a round lasts. Batches age in rounds, and a round ends with a final
+	// block, so nothing expires during a stall, nor all at once when many blocks become final together.
+	roundTime = time.Second
+	// stallTime without a final block makes a relay turn submissions away, so that a stall
+	// of any length leaves the relays no more than this much traffic to work off.
+	stallTime = 30 * time.Second
+)
+
+// limits are the bounds that follow from the genesis. All but the first are in bytes.
+type limits struct {
+	blockBatches, block int
+	// backlog is what honest relays together let wait in batches that no block has ordered.
+	// The rest waits where it was submitted, which costs the other relays nothing.
+	backlog int
+	// intake is what a relay takes from others unasked. It is well above backlog, which
+	// relays overshoot when a flood begins everywhere at once.
+	intake int
+	// reserve is what a relay takes from each other one, however much it holds.
+	reserve int
+}
+
+func newLimits(network *chain.Network) limits {
+	block := int(network.Parameters.MaxBlockBytes)
+	l := limits{blockBatches: int(network.Parameters.MaxBlockBatches), block: block, backlog: 3 * block, intake: 12 * block}
+	l.reserve = 2 * l.intake / max(len(network.Relays()), 32)
+	return l
+}
+
+// cost is the part of a block that a batch uses up, by its size or by its place in the list.
+func (l limits) cost(b *Batch) int { return max(b.Size, l.block/l.blockBatches) }

@@ -1,0 +1,204 @@
+package mempool
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"github.com/tidewater-clearing/tidewater/genesis"
+	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
+)
+
+// Blocks are shared out by weighted fair queueing. Every instruction that waits in a batch is
+// charged to an account, and stands in that account's line. Its rank is its place in the line,
+// divided by the account's weight. A batch's rank is the mean of its instructions', and a
+// block that can't take every batch takes those of the lowest rank. So whoever has little
+// waiting goes first, and a flood gets only the room that nobody else wants.
+//
+// An instruction is charged to its sender, unless it is a replay: one that has an outcome
+// already, or is in an earlier batch. Any validator can make those out of other members'
+// instructions, so they are charged to the relay that sent them.
+//
+// A block takes a batch whole. So a relay keeps members with long lines out of the batches
+// of those with short ones, and batches no more than blocks will soon take. Every relay
+// sees every batch, and so all know about how long each line is. No block is judged by any of this.
+const (
+	// replayWeight is the weight of a relay's own account. A member's is 1, unless the genesis says more.
+	replayWeight = 1.0 / 8
+	// deskRelays is about how many relays one member's desks use at once.
+	deskRelays = 16
+	// tiers is the number of kinds of batch that a relay makes. The first is for members within their
+	// share, and each of the others for those with up to tierRatio times as much.
+	tiers, tierRatio = 3, 8
+)
+
+// An account is a member, or a relay for its replays.
+type account struct {
+	replays bool
+	holder  uint64
+}
+
+// A charge is the bytes of one batch that stand in one account's line.
+type charge struct {
+	account
+	bytes int
+}
+
+// shares are the members' weights.
+type shares struct {
+	weights map[uint64]uint32
+	total   float64
+}
+
+func newShares(file *genesis.File) shares {
+	s := shares{weights: map[uint64]uint32{}}
+	for _, member := range file.Members {
+		s.weights[member.ID] = member.Weight
+		s.total += s.weight(account{holder: member.ID})
+	}
+	s.total = max(s.total, 1)
+	return s
+}
+
+func (s shares) weight(a account) float64 {
+	if a.replays {
+		return replayWeight
+	}
+	return float64(max(s.weights[a.holder], 1))
+}
+
+// chargesOf takes which of a batch's instructions are replays.
+func chargesOf(b *Batch, owner stake.Index, isReplay func(index int) bool) (charges []charge) {
+	places, index := map[account]int{}, 0
+	for body, signatures := range b.parts {
+		payer := account{replays: true, holder: uint64(owner)}
+		if !isReplay(index) {
+			payer = account{holder: instruction.SenderOf(body)}
+		}
+		if _, listed := places[payer]; !listed {
+			places[payer] = len(charges)
+			charges = append(charges, charge{account: payer})
+		}
+		charges[places[payer]].bytes += len(body) + len(signatures)
+		index++
+	}
+	return charges
+}
+
+// byRank sorts batches that are in the order of their arrival.
+func (s shares) byRank(batches []*heldBatch) []*heldBatch {
+	lines, ranks := map[account]int{}, make(map[*heldBatch]float64, len(batches))
+	for _, h := range batches {
+		sum, bytes := 0.0, 0
+		for _, c := range h.charges {
+			sum += float64(c.bytes*(lines[c.account]+c.bytes/2)) / s.weight(c.account)
+			lines[c.account] += c.bytes
+			bytes += c.bytes
+		}
+		ranks[h] = sum / float64(bytes)
+	}
+	return slices.SortedStableFunc(slices.Values(batches), func(a, b *heldBatch) int { return cmp.Compare(ranks[a], ranks[b]) })
+}
+
+// A claim is what one member has waiting, as a relay works out its next batches. All is in bytes.
+type claim struct {
+	member uint64
+	weight float64
+	// share is the member's part of the backlog when all want theirs.
+	share int
+	// everywhere is the member's line, and here the part of it that is in this relay's batches.
+	everywhere, here int
+	tier             int
+}
+
+// room is what is left of the backlog, and of what other relays take from this one.
+type room struct {
+	backlog, intake int
+	// crowd is how many relays are taken to be spending the backlog's room at this moment.
+	crowd int
+}
+
+// takeShares takes from the members' lines here what may be batched now, in turns.
+func (p *Pool) takeShares() (taken [tiers][][]byte) {
+	claims, left := p.claims()
+	for len(claims) > 0 {
+		claims = slices.DeleteFunc(claims, func(c *claim) bool {
+			s := p.submissions.head(c.member)
+			if s == nil || !c.spend(len(s.encoded), &left) {
+				return true
+			}
+			p.submissions.dequeue(c.member)
+			taken[c.tier] = append(taken[c.tier], s.encoded)
+			return false
+		})
+	}
+	return taken
+}
+
+// spend reports whether the member may have one more instruction batched, and if so charges for it.
+//
+// A member within its share always may. Beyond that, its line may be as long as the backlog's
+// free room, times its weight. This is the "dynamic threshold" by which a switch shares its
+// buffer: one member alone gets half of the backlog, ten an eleventh each, and some is always left.
+func (c *claim) spend(bytes int, left *room) bool {
+	withinShare := c.here < c.share/deskRelays && c.everywhere < c.share
+	if !withinShare && (float64(c.everywhere) >= c.weight*float64(left.backlog) || left.intake <= 0) {
+		return false
+	}
+	c.here += bytes
+	left.backlog -= bytes * left.crowd
+	left.intake -= bytes
+	if withinShare {
+		c.everywhere += bytes
+	} else {
+		c.everywhere += bytes * left.crowd
+	}
+	return true
+}
+
+// claims returns those of the members that have submissions waiting here.
+func (p *Pool) claims() (claims []*claim, left room) {
+	left = room{
+		backlog: p.limits.backlog,
+		intake:  p.allowance()/2 - p.held.waitingBytes[p.config.Self], // Half is kept for members within their shares.
+		crowd:   max(len(p.held.owned), len(p.others)/4, 1),
+	}
+	byMember := map[uint64]*claim{}
+	for _, member := range slices.Sorted(maps.Keys(p.submissions.lines)) {
+		weight := p.shares.weight(account{holder: member})
+		byMember[member] = &claim{member: member, weight: weight, share: int(float64(p.limits.backlog) * weight / p.shares.total)}
+		claims = append(claims, byMember[member])
+	}
+	for _, h := range p.held.pending() {
+		for _, charged := range h.charges {
+			if charged.replays {
+				continue
+			}
+			left.backlog -= charged.bytes
+			if c := byMember[charged.holder]; c != nil {
+				c.add(charged.bytes, h.owner == p.config.Self)
+			}
+		}
+	}
+	for _, c := range claims {
+		c.chooseTier(p.submissions.lines[c.member], min(len(p.others)+1, deskRelays))
+	}
+	return claims, left
+}
+
+func (c *claim) add(bytes int, here bool) {
+	c.everywhere += bytes
+	if here {
+		c.here += bytes
+	}
+}
+
+// chooseTier counts what the member has here as if its other relays had as much. A flood
+// then gets batches of its own from the start, before any other relay's have arrived.
+func (c *claim) chooseTier(queued *line, relays int) {
+	demand := max(c.everywhere, relays*(c.here+queued.bytes-len(queued.waiting)*submissionOverhead))
+	for limit := c.share; demand > limit && c.tier < tiers-1; limit *= tierRatio {
+		c.tier++
+	}
+}
