@@ -90,7 +90,7 @@ func DefaultParameters() Parameters {
 		Collectors:           4,
 		Batchers:             8,
 		MaxBlockBatches:      1024,
-		MaxBlockBytes:        32 << 20,
+		MaxBlockBytes:        6 << 20,
 		CheckpointInterval:   64,
 	}
 }

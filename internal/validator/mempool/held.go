@@ -80,7 +80,7 @@ type heldBatches struct {
 	waitingBytes map[stake.Index]int
 	totalWaiting int
 	// owned counts the batches of each owner that has any. So it lists the relays that are making batches.
-	owned    map[stake.Index]int
+	owned map[stake.Index]int
 }
 
 func newHeldBatches() heldBatches {

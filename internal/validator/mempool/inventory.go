@@ -19,8 +19,9 @@ import (
 const (
 	// listeners is how many relays get an inventory, beside the proposer.
 	listeners = 4
-	// witnesses is how many must acknowledge a batch before it counts as spread.
-	witnesses = 2
+	// witnesses is how many must acknowledge a batch before it counts as spread. It is most of
+	// those asked, so that a relay which has just been cut off with some others rarely finds them.
+	witnesses = 3
 	// maxRequests bounds the batches that are requested on account of one inventory.
 	maxRequests = 128
 	// maxLag is how many heights behind an inventory's sender may be. If it is further,
@@ -134,7 +135,7 @@ func (p *Pool) receiveAcknowledgement(from stake.Index, m message) {
 			continue
 		}
 		h.witnesses.Add(from)
-		if h.witnesses.Len() >= min(witnesses, len(p.others)) {
+		if h.witnesses.Len() >= min(witnesses, (len(p.others)+1)/2) {
 			p.noteSpread(h)
 		}
 	}

@@ -1,0 +1,290 @@
+package mempool
+
+import (
+	"errors"
+	"slices"
+	"testing"
+
+	"github.com/tidewater-clearing/tidewater/genesis"
+	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
+)
+
+func TestHolds(t *testing.T) {
+	w := newStalledWorld(t, 3, smallBlocks, func(f *genesis.File) { f.Parameters.MaxBlockBatches = 16 })
+	n := w.relays[0]
+	good, bad := w.plant(w.relays[1], 1, sound, n), w.plant(w.relays[2], 1, forged, n)
+	var large, many []chain.Hash
+	for range 12 {
+		large = append(large, w.plant(w.relays[1], 1000, sound, n))
+	}
+	for range 17 {
+		many = append(many, w.plant(w.relays[1], 1, sound, n))
+	}
+	w.run(second)
+	for name, c := range map[string]struct {
+		batches []chain.Hash
+		want    chain.Holding
+	}{
+		"nothing": {nil, chain.Held}, "sound": {[]chain.Hash{good}, chain.Held}, "nearly too large": {large[:10], chain.Held},
+		"unknown": {[]chain.Hash{good, {1}}, chain.Missing}, "forged": {[]chain.Hash{{1}, bad}, chain.Invalid},
+		"repeated": {[]chain.Hash{good, good}, chain.Invalid}, "too large": {large, chain.Invalid}, "too many": {many, chain.Invalid},
+	} {
+		if got := n.pool.Holds(w.blockOf(1, c.batches...)); got != c.want {
+			t.Errorf("%s: %v, not %v", name, got, c.want)
+		}
+	}
+	if !slices.Equal(n.banned, []stake.Index{2}) || n.disk[bad] != nil || n.disk[good] == nil {
+		t.Errorf("it banned %v, or stored the wrong batch", n.banned)
+	}
+}
+
+func TestABatchIsNotHeldUntilItHasBeenChecked(t *testing.T) {
+	w := newStalledWorld(t, 2)
+	n := w.relays[0]
+	n.slowness = 100
+	block := w.blockOf(1, w.plant(w.relays[1], 1000, sound, n))
+	n.do(func() { n.pool.Ratified(w.now, []*chain.Block{block}) })
+	w.run(second)
+	if n.pool.Holds(block) != chain.Missing || n.has(block.Batches...) || len(n.pool.Select(nil)) > 0 || n.changes > 0 {
+		t.Fatal("it took the batch on trust")
+	}
+	w.until(2*second, "it says that the block is held", func() bool { return n.changes == 1 && n.pool.Holds(block) == chain.Held })
+}
+
+func TestAForgeryInARatifiedBlockRaisesTheAlarm(t *testing.T) {
+	for _, arrivesFirst := range []bool{true, false} {
+		w := newStalledWorld(t, 3)
+		n := w.relays[0]
+		block := w.blockOf(1, w.plant(w.relays[1], 3, forged, n))
+		if arrivesFirst {
+			n.fetch(block, w.relays[1])
+			w.run(second)
+		}
+		if n.alarm != nil {
+			t.Fatal("a mere candidate raised it")
+		}
+		n.do(func() { n.pool.Ratified(w.now, []*chain.Block{block}) })
+		w.run(second)
+		if !errors.Is(n.alarm, instruction.ErrBadSignature) || n.pool.Holds(block) != chain.Invalid {
+			t.Errorf("the alarm is %v", n.alarm)
+		}
+	}
+}
+
+func TestAnUnknownKeyIsNobodysFaultUntilTheParentIsFinal(t *testing.T) {
+	for _, learns := range []bool{true, false} {
+		w := newStalledWorld(t, 2)
+		behind, ahead := w.relays[0], w.relays[1]
+		ahead.knowsNewKey = true
+		parent, block := w.blockOf(1), w.blockOf(2, w.plant(behind, 1, newKey, ahead))
+		behind.do(func() { behind.pool.Ratified(w.now, []*chain.Block{parent, block}) })
+		w.run(3 * second)
+		if behind.checked == 0 || behind.pool.Holds(block) != chain.Missing || behind.alarm != nil || behind.banned != nil {
+			t.Fatalf("after %d checks, the alarm is %v and %v are banned", behind.checked, behind.alarm, behind.banned)
+		}
+		behind.knowsNewKey = learns
+		behind.do(func() { behind.finalize(parent) })
+		w.run(3 * second)
+		if behind.has(block.Batches...) != learns || (behind.alarm == nil) != learns {
+			t.Errorf("if it learns the key: %v; the alarm: %v", learns, behind.alarm)
+		}
+	}
+}
+
+func TestOnlyTheSignaturesThatWereCheckedAreVouchedFor(t *testing.T) {
+	w := newStalledWorld(t, 3)
+	genuine := w.submit(w.relays[0])
+	forgery := &transfer{encoded: slices.Clone(genuine.encoded)}
+	forgery.encoded[len(forgery.encoded)-1] = forged
+	for _, n := range w.relays[:2] { // The first has it from a desk, and the second in a batch.
+		if got := n.pool.Vouches([][]byte{genuine.encoded, forgery.encoded}); !slices.Equal(got, []bool{true, false}) {
+			t.Errorf("relay %d vouches %v", n.index, got)
+		}
+		payload, digest := w.batchOf(w.relays[2], forgery)
+		w.relays[2].sendTo(payload, n)
+		w.run(second)
+		if n.pool.Holds(w.blockOf(1, digest)) != chain.Invalid {
+			t.Errorf("relay %d took a known body with forged signatures", n.index)
+		}
+	}
+}
+
+// Or anyone could get a sound batch condemned, by sending it on with other signatures or none.
+func TestWrongOrMissingSignaturesSayNothingAgainstABatch(t *testing.T) {
+	w := newStalledWorld(t, 3)
+	n, batcher, liar := w.relays[0], w.relays[1], w.relays[2]
+	payload, digest := w.batchOf(batcher, w.makeUp(1, sound))
+	liar.sendTo(batchPayload(Unsigned(payload[1:])), n)
+	liar.sendTo(append(slices.Clone(payload[:len(payload)-1]), forged), n)
+	w.run(second)
+	if n.pool.Holds(w.blockOf(1, digest)) != chain.Missing || !slices.Equal(n.banned, []stake.Index{liar.index}) {
+		t.Fatalf("it judged the batch, or banned %v", n.banned)
+	}
+	batcher.sendTo(payload, n)
+	w.until(second, "the sound batch is held", func() bool { return n.has(digest) })
+}
+
+func TestLeavesAndEmptyBatchesAreTurnedAway(t *testing.T) {
+	w := newStalledWorld(t, 2)
+	n := w.relays[0]
+	payload, digest := w.batchOf(w.relays[1], w.makeUp(1, sound))
+	n.pool.Receive(w.now, 2, payload)
+	empty := w.plant(w.relays[1], 0, sound, n)
+	w.run(second)
+	if n.has(digest) || n.pool.Holds(w.blockOf(1, empty)) != chain.Invalid || !slices.Equal(n.banned, []stake.Index{2, 1}) {
+		t.Errorf("it banned %v", n.banned)
+	}
+}
+
+func TestWaitingBatchesAreCheckedTogetherAndJudgedApart(t *testing.T) {
+	for _, verdict := range []byte{sound, forged} {
+		w := newStalledWorld(t, 7)
+		n := w.relays[0]
+		var good []chain.Hash
+		for range 20 {
+			good = append(good, w.plant(w.relays[3], 10, sound, n))
+		}
+		doubtful := w.plant(w.relays[6], 10, verdict, n)
+		w.run(second)
+		if !n.has(good...) || n.has(doubtful) != (verdict == sound) || verdict == sound && n.lots != 2 || slices.Contains(n.banned, 3) {
+			t.Errorf("%d checks, and %v are banned", n.lots, n.banned)
+		}
+	}
+}
+
+func TestWhatABlockNamesIsCheckedFirstAndThenWhatIsSmall(t *testing.T) {
+	w := newStalledWorld(t, 4)
+	n := w.relays[0]
+	var flood []chain.Hash
+	for range 30 {
+		flood = append(flood, w.plant(w.relays[3], 1000, sound, n))
+	}
+	small := w.plant(w.relays[3], 10, sound, n)
+	w.run(2 * ms)
+	n.fetch(w.blockOf(1, flood[29]), w.relays[3])
+	w.until(second, "both are held", func() bool { return n.has(flood[29], small) })
+	if n.has(flood[20]) {
+		t.Error("they waited their turn")
+	}
+}
+
+func TestOnlyBatchesThatNoOpenHeightNamesExpire(t *testing.T) {
+	w := newStalledWorld(t, 2)
+	n := w.relays[0]
+	unnamed, named := w.plant(w.relays[1], 1, sound, n), w.plant(w.relays[1], 1, sound, n)
+	w.run(10 * pendingRounds * roundTime)
+	n.pool.Holds(w.blockOf(100, named))
+	for height := range uint64(50) {
+		n.finalize(w.blockOf(height + 1))
+	}
+	if !n.has(unnamed) {
+		t.Fatal("a stall, or a quick run of blocks, made a batch expire")
+	}
+	for height := range uint64(pendingRounds + 1) {
+		w.run(roundTime)
+		n.finalize(w.blockOf(height + 51))
+	}
+	if n.has(unnamed) || !n.has(named) {
+		t.Errorf("it has the unnamed batch: %v, and the named: %v", n.has(unnamed), n.has(named))
+	}
+}
+
+func TestAnOrderedBatchIsNotProposedAgainUnlessItsBlockIsReplaced(t *testing.T) {
+	w := newStalledWorld(t, 2)
+	n := w.relays[0]
+	payload, digest := w.batchOf(w.relays[1], w.makeUp(1, sound))
+	w.relays[1].sendTo(payload, n)
+	w.run(second)
+	block, rival, child := w.blockOf(1, digest), w.blockOf(1), w.blockOf(2)
+	for i, c := range []struct {
+		branch []*chain.Block
+		want   int
+	}{{[]*chain.Block{block}, 0}, {[]*chain.Block{rival}, 1}, {[]*chain.Block{block, child}, 0}, {[]*chain.Block{w.blockOf(2)}, 0}} {
+		if got := len(n.pool.Select(c.branch)); got != c.want {
+			t.Errorf("step %d: it proposes %d batches", i, got)
+		}
+	}
+	for _, final := range []*chain.Block{block, child, w.blockOf(3), w.blockOf(4)} {
+		n.finalize(final)
+	}
+	w.relays[1].sendTo(payload, n)
+	w.run(second)
+	if n.has(digest) {
+		t.Error("a late copy was taken for new")
+	}
+	again := w.blockOf(5, digest)
+	n.fetch(again, w.relays[1])
+	w.relays[1].sendTo(payload, n)
+	w.until(second, "a block that names it again can be had", func() bool { return n.pool.Holds(again) == chain.Held })
+	if len(n.pool.Select(nil)) > 0 {
+		t.Error("it proposes a final batch")
+	}
+}
+
+func TestACheckpointDropsWhatItMayHaveCoveredButNoSubmission(t *testing.T) {
+	w := newStalledWorld(t, 2)
+	n := w.relays[0]
+	theirs := w.plant(w.relays[1], 1, sound, n)
+	w.submit(n)
+	w.run(second)
+	n.do(func() { n.finalize(w.blockOf(100)) })
+	w.run(second)
+	if selected := n.pool.Select(nil); n.has(theirs) || len(selected) != 1 {
+		t.Errorf("it proposes %d batches", len(selected))
+	}
+}
+
+func TestCensors(t *testing.T) {
+	w := newStalledWorld(t, 3, smallBlocks)
+	judge, batcher := w.relays[0], w.relays[1]
+	censors := func(batches ...chain.Hash) bool {
+		return judge.pool.Censors(w.blockOf(9, batches...), nil, w.now.Add(-600*ms))
+	}
+	expect := func(want bool, when string, batches ...chain.Hash) {
+		t.Helper()
+		if censors(batches...) != want {
+			t.Errorf("%s: the verdict is not %v", when, want)
+		}
+	}
+	expect(false, "nothing waits")
+	victim, junk := w.plant(batcher, 1, sound, judge), w.plant(batcher, 1, sound, judge)
+	w.run(200 * ms)
+	expect(false, "the batches have only just come")
+	w.run(second)
+	expect(true, "an empty candidate")
+	expect(false, "the proposer may never have been shown the batch", junk)
+
+	judge.do(func() { judge.pool.Ratified(w.now, []*chain.Block{w.blockOf(1, w.plant(batcher, 1, sound, judge))}) })
+	w.run(second)
+	expect(false, "the block that passed it over may have been full", junk)
+	judge.do(func() { judge.pool.Ratified(w.now, []*chain.Block{w.blockOf(2, junk)}) })
+	other := w.plant(batcher, 1, sound, judge)
+	w.run(500 * ms)
+	expect(false, "it has only just been listed to the proposer", other)
+	w.run(500 * ms)
+	expect(true, "it is overdue", other)
+	expect(false, "it is named", victim)
+	if !w.relays[2].has(victim) {
+		t.Error("the judge holds against proposers a batch that it has not spread")
+	}
+	var full []chain.Hash
+	for range 10 {
+		full = append(full, w.plant(batcher, 1000, sound, judge))
+	}
+	w.run(second)
+	expect(false, "the candidate is full", full...)
+}
+
+func TestAgesAreOfInstructionsNotOfBatches(t *testing.T) {
+	w := newStalledWorld(t, 2)
+	n := w.relays[0]
+	old := w.plant(w.relays[1], 1, sound, n)
+	w.run(4 * second)
+	young := w.plant(w.relays[1], 3, sound, n)
+	w.run(second + 40*ms)
+	if oldest, mean := n.pool.Ages(w.now, []chain.Hash{old, young, {1}}); oldest.Round(10*ms) != 5*second || mean.Round(10*ms) != 2*second {
+		t.Errorf("the oldest is %v, and the mean %v", oldest, mean)
+	}
+}

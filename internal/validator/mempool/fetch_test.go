@@ -1,0 +1,163 @@
+package mempool
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
+)
+
+func (w *world) plantMany(batches, size int, from *node, to ...*node) (digests []chain.Hash) {
+	for range batches {
+		digests = append(digests, w.plant(from, size, sound, to...))
+	}
+	return digests
+}
+
+// withoutInventories leaves fetching as the only way to get a batch.
+func withoutInventories(_, _ stake.Index, payload []byte) bool {
+	return kind(payload[0]) == kindInventory
+}
+
+func TestAFetchGetsPastSilentPeers(t *testing.T) {
+	for _, batches := range []int{1, 50} {
+		w := newStalledWorld(t, 10)
+		n, proposer := w.relays[0], w.relays[1]
+		block := w.blockOf(1, w.plantMany(batches, 1, proposer, w.relays[2:]...)...)
+		w.run(second)
+		for _, silent := range w.relays[1:4] {
+			silent.paused = true
+		}
+		n.fetch(block, proposer)
+		w.until(2*second, "it is fetched", func() bool { return n.pool.Holds(block) == chain.Held })
+	}
+}
+
+func TestABlockShownToItsProposerAloneIsSpreadByMany(t *testing.T) {
+	w := newStalledWorld(t, 60)
+	w.lose = withoutInventories
+	proposer, liars := w.relays[0], w.relays[42:]
+	block := w.blockOf(1, w.plantMany(40, 100, liars[0], proposer)...)
+	w.run(second)
+	for _, n := range w.relays {
+		n.paused, n.egress = slices.Contains(liars, n), 8<<20 // One copy of the block takes 50 ms.
+		n.fetch(block, proposer)
+	}
+	began := w.now
+	w.until(1500*ms, "all the honest have it", func() bool {
+		return !slices.ContainsFunc(w.relays[:42], func(n *node) bool { return n.pool.Holds(block) != chain.Held })
+	})
+	copies := proposer.sentBytes / proposer.pool.knownSize(block)
+	t.Logf("that took %v, and the proposer sent %d copies", w.now.Sub(began), copies)
+	if copies > 12 {
+		t.Error("that is too many")
+	}
+}
+
+func TestAPeerThatTricklesAnswersCannotHoldOffAskingOthers(t *testing.T) {
+	w := newStalledWorld(t, 4)
+	victim, liar := w.relays[0], w.relays[1]
+	w.lose = func(from, to stake.Index, payload []byte) bool {
+		return to == liar.index || withoutInventories(from, to, payload)
+	}
+	var digests []chain.Hash
+	for i := range 300 {
+		payload, digest := w.batchOf(liar, w.makeUp(1, sound))
+		liar.sendTo(payload, w.relays[2:]...)
+		w.after(second+time.Duration(i)*20*ms, func() { liar.sendTo(payload, victim) })
+		digests = append(digests, digest)
+	}
+	w.run(second)
+	victim.fetch(w.blockOf(1, digests...), liar)
+	w.until(5*second, "it has them before the liar is through", func() bool { return victim.has(digests...) })
+}
+
+func TestARelayThatGetsItsAnswersSlowlyDoesNotDrownInThem(t *testing.T) {
+	w := newStalledWorld(t, 8)
+	w.lose = withoutInventories
+	n := w.relays[0]
+	block := w.blockOf(1, w.plantMany(200, 20, w.relays[1], w.relays[2:]...)...)
+	w.run(second)
+	for _, other := range w.relays[1:] {
+		other.egress = 50_000 // Together they need over a second.
+	}
+	n.fetch(block, w.relays[2])
+	w.until(10*second, "it is fetched", func() bool { return n.pool.Holds(block) == chain.Held })
+	w.run(10 * second)
+	if stats := n.pool.Stats(); stats.DuplicateBytes > stats.ReceivedBytes/4 {
+		t.Errorf("%+v", stats)
+	}
+}
+
+func TestMadeUpCandidatesDoNotCrowdOutARatifiedBlock(t *testing.T) {
+	w := newStalledWorld(t, 4)
+	victim := w.relays[0]
+	tip := w.blockOf(1, w.plant(w.relays[1], 1, sound, w.relays[2:]...))
+	w.lose = func(_, to stake.Index, _ []byte) bool { return to == victim.index }
+	victim.do(func() { victim.pool.Ratified(w.now, []*chain.Block{tip}) })
+	w.run(5 * second)
+	for i := range 3 * maxFetches {
+		victim.fetch(w.blockOf(2, chain.Hash{byte(i)}), w.relays[3])
+	}
+	if count := len(victim.pool.fetches); count > maxFetches+1 {
+		t.Errorf("it is fetching %d blocks", count)
+	}
+	w.lose = withoutInventories
+	w.until(3*maxFetchWait, "the tip is fetched", func() bool { return victim.has(tip.Batches...) })
+}
+
+func TestCandidatesThatLoseDoNotPileUpBatches(t *testing.T) {
+	w := newStalledWorld(t, 3, smallBlocks)
+	victim, liar, most := w.relays[0], w.relays[1], 0
+	w.lose = func(from, _ stake.Index, _ []byte) bool { return from == victim.index }
+	for height := range uint64(12) {
+		var payloads [][]byte
+		var digests []chain.Hash
+		for range 40 { // four times what a block may hold
+			payload, digest := w.batchOf(w.relays[2], slices.Repeat([]*transfer{w.makeUp(1, sound)}, 1000)...)
+			payloads, digests = append(payloads, payload), append(digests, digest)
+		}
+		victim.fetch(w.blockOf(height+1, digests...), liar)
+		for _, payload := range payloads {
+			liar.sendTo(payload, victim)
+		}
+		w.run(roundTime)
+		victim.finalize(w.blockOf(height + 1))
+		most = max(most, victim.pool.held.totalWaiting)
+	}
+	if most > victim.pool.limits.intake {
+		t.Errorf("it held %d bytes", most)
+	}
+}
+
+func TestARestartedRelayHoldsAndServesWhatItStored(t *testing.T) {
+	w := newStalledWorld(t, 3)
+	w.lose = withoutInventories
+	n, asker := w.relays[0], w.relays[2]
+	digests := w.plantMany(2, 1, w.relays[1], n)
+	w.run(second)
+	n.finalize(w.blockOf(1, digests[0]))
+	n.boot()
+	if !slices.Equal(n.pool.Select(nil), digests[1:]) {
+		t.Error("it doesn't propose what was pending")
+	}
+	asker.fetch(w.blockOf(1, digests...), n)
+	w.until(150*ms, "both are served", func() bool { return asker.has(digests...) })
+}
+
+// A few bytes ask for a whole batch, and may do so again and again.
+func TestAskingWithoutPauseGetsOnlyTheServingRate(t *testing.T) {
+	const relays, seconds = 65, 5
+	w := newStalledWorld(t, relays, smallBlocks)
+	victim, liar := w.relays[0], w.relays[3]
+	request := message{kind: kindRequest, digests: w.plantMany(4, 1000, liar, victim)}.encode()
+	w.run(second)
+	w.lose = func(from, _ stake.Index, _ []byte) bool { return from == victim.index }
+	w.every(5*ms, seconds*second, func() { liar.sendTo(request, victim) })
+	w.run(seconds * second)
+	if allowed := seconds * servingRate / (relays - 1); victim.sentBytes < allowed || victim.sentBytes > allowed+victim.pool.limits.block {
+		t.Errorf("it sent %d bytes", victim.sentBytes)
+	}
+}

@@ -1,0 +1,208 @@
+package mempool
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/tidewater-clearing/tidewater/genesis"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
+)
+
+// flooders are the ten members that world.submit leaves out.
+var flooders = []uint64{170, 171, 172, 173, 174, 175, 176, 177, 178, 179}
+
+func (w *world) every(gap, duration time.Duration, event func()) {
+	for at := time.Duration(0); at < duration; at += gap {
+		w.after(at, event)
+	}
+}
+
+// flood has each member offer so many instructions to each relay, ten times a second.
+// If shared is set, every relay gets the same ones.
+func (w *world) flood(senders []uint64, count int, duration time.Duration, shared bool) {
+	w.every(100*ms, duration, func() {
+		for _, member := range senders {
+			var encoded [][]byte
+			for _, n := range w.relays {
+				if !shared {
+					encoded = nil
+				}
+				for len(encoded) < count && (len(encoded) == 0 || !n.pool.Flooding(encoded[:1])) {
+					encoded = append(encoded, w.makeUp(member, sound).encoded)
+				}
+				n.do(func() { _ = n.pool.Submit(w.now, encoded, nil) })
+			}
+		}
+	})
+}
+
+func (w *world) honest() []*transfer {
+	return slices.DeleteFunc(slices.Clone(w.transfers), func(t *transfer) bool { return t.member >= flooders[0] })
+}
+
+func (w *world) countOrdered(member uint64) (count int) {
+	for _, t := range w.transfers {
+		if t.member == member && !t.ordered.IsZero() {
+			count++
+		}
+	}
+	return count
+}
+
+func (w *world) expectFullBlocks(least int) {
+	w.Helper()
+	if len(w.blocks) < least {
+		w.Errorf("there were only %d blocks, so they were not full", len(w.blocks))
+	}
+}
+
+func TestTenMembersThatFloodDelayOnlyThemselves(t *testing.T) {
+	for _, shared := range []bool{false, true} {
+		w := newWorld(t, 8, smallBlocks)
+		w.load(500, 8*second, w.relays[:3]...)
+		w.flood(flooders, 40, 6*second, shared)
+		w.run(10 * second)
+		w.expectWithin(w.interval()+slack, w.honest(), ordered)
+		w.expectFullBlocks(10)
+		least, most := w.countOrdered(flooders[0]), w.countOrdered(flooders[9])
+		if max(least, most) > min(least, most)*5/4 {
+			t.Errorf("two flooders had %d and %d ordered", least, most)
+		}
+	}
+}
+
+func TestMembersThatWantMoreShareBlocksByWeight(t *testing.T) {
+	w := newWorld(t, 4, smallBlocks, func(f *genesis.File) { f.Members[170].Weight = 3 })
+	w.flood(flooders[:2], 500, 8*second, false)
+	w.run(8 * second)
+	if ratio := float64(w.countOrdered(170)) / float64(w.countOrdered(171)); ratio < 2.4 || ratio > 3.6 {
+		t.Errorf("weights of 3 and 1 had %d and %d ordered", w.countOrdered(170), w.countOrdered(171))
+	}
+}
+
+func TestAMemberAloneMayFillBlocks(t *testing.T) {
+	w := newWorld(t, 4, smallBlocks)
+	w.flood(flooders[:1], 100, 6*second, false)
+	w.run(10 * second)
+	w.expectWithin(w.interval()+slack, w.transfers, ordered)
+}
+
+func TestRelaysThatReplayDelayNobody(t *testing.T) {
+	for _, target := range []string{"one member's old instructions", "everyone's new ones", "tiny batches"} {
+		w := newWorld(t, 10, smallBlocks)
+		for range 900 {
+			w.relays[0].submit(w.makeUp(7, sound))
+		}
+		old := w.transfers
+		w.run(8 * second) // They are final, and forgotten by the pools.
+		w.load(500, 8*second, w.relays[:3]...)
+		w.every(100*ms, 8*second, func() {
+			for _, liar := range w.relays[7:] {
+				batches := [][]*transfer{old}
+				if target == "everyone's new ones" {
+					batches[0] = slices.DeleteFunc(slices.Clone(w.transfers[len(w.transfers)-900:]), func(t *transfer) bool { return t.spread.IsZero() })
+				} else if target == "tiny batches" {
+					batches = slices.Collect(slices.Chunk(old[:100], 1))
+				}
+				for _, batch := range batches {
+					payload, _ := w.batchOf(liar, batch...)
+					liar.sendTo(payload, w.relays...)
+				}
+			}
+		})
+		w.run(11 * second)
+		t.Log(target)
+		w.expectWithin(w.interval()+slack+100*ms, w.transfers, ordered)
+		w.expectFullBlocks(12)
+	}
+}
+
+// A faulty relay takes a desk's instruction, and buries it behind a flood of its own.
+func TestAnInstructionBuriedInAFloodIsBatchedAgain(t *testing.T) {
+	w := newWorld(t, 4, smallBlocks)
+	liar, victim := w.relays[3], w.makeUp(1, sound)
+	w.every(100*ms, 9*second, func() {
+		w.plant(liar, 1000, sound, w.relays...)
+		w.plant(liar, 1000, sound, w.relays...)
+	})
+	w.run(2 * second)
+	buried := []*transfer{victim}
+	for range 1000 {
+		buried = append(buried, w.makeUp(members-1, sound))
+	}
+	payload, digest := w.batchOf(liar, buried...)
+	liar.sendTo(payload, w.relays...)
+	w.until(second, "it is held", func() bool { return w.relays[0].has(digest) })
+	victim.submitted = w.now
+	w.relays[0].submit(victim)
+	w.run(7 * second)
+	w.expectWithin(5*second, buried[:1], ordered)
+	if !buried[1].ordered.IsZero() && !buried[1].ordered.After(victim.ordered) {
+		t.Error("it was not buried deep enough to show anything")
+	}
+}
+
+func TestWhatRelaysSendUnaskedIsBoundedAndLeavesRoomForOthers(t *testing.T) {
+	w := newStalledWorld(t, 7, smallBlocks)
+	victim := w.relays[0]
+	for range 60 {
+		for _, liar := range w.relays[4:] {
+			w.plant(liar, 1000, sound, victim)
+		}
+	}
+	w.run(5 * second)
+	if limits := victim.pool.limits; victim.pool.held.totalWaiting > limits.intake {
+		t.Errorf("it holds %d bytes, over the %d allowed", victim.pool.held.totalWaiting, limits.intake)
+	}
+	digest := w.plant(w.relays[1], 1000, sound, victim)
+	own := w.submit(victim)
+	w.until(second, "others' batches are still taken, and its own made", func() bool { return victim.has(digest) && !own.spread.IsZero() })
+}
+
+func TestABacklogDrainsInBlocksWithinTheLimitAndIsSentOnce(t *testing.T) {
+	w := newWorld(t, 7, smallBlocks)
+	w.stalled = true
+	for i := range 50_000 {
+		w.submit(w.relays[i%3])
+	}
+	w.run(5 * second)
+	if p := w.relays[6].pool; p.held.totalWaiting > p.limits.backlog*3/2 {
+		t.Errorf("%d bytes wait in batches, for a backlog of %d", p.held.totalWaiting, p.limits.backlog)
+	}
+	w.stalled = false
+	w.run(6 * second)
+	w.waits(w.transfers, ordered)
+	if w.copies > 0 || w.slowest > 300*ms {
+		t.Errorf("%d copies, and a block that took %v to be held", w.copies, w.slowest)
+	}
+	w.expectDrained()
+}
+
+func TestOverloadIsRefusedMemberByMember(t *testing.T) {
+	w := newStalledWorld(t, 2)
+	n := w.relays[0]
+	for _, member := range flooders {
+		for refused := false; !refused; {
+			transfer := w.makeUp(member, sound)
+			n.submit(transfer)
+			refused = transfer.refused
+		}
+	}
+	if queued := n.pool.submissions.queuedBytes; queued > maxQueued || w.submit(n).refused {
+		t.Errorf("with %d bytes queued, another member was turned away", queued)
+	}
+}
+
+func TestAFullBlockHasAsManyBatchesAsItMay(t *testing.T) {
+	w := newStalledWorld(t, 2, func(f *genesis.File) { f.Parameters.MaxBlockBatches = 5 })
+	var planted []chain.Hash
+	for range 8 {
+		planted = append(planted, w.plant(w.relays[1], 1, sound, w.relays[0]))
+	}
+	w.run(second)
+	p := w.relays[0].pool
+	if selected := p.Select(nil); !slices.Equal(selected, planted[:5]) || !p.Full(w.blockOf(1, selected...)) {
+		t.Errorf("it chose %d batches", len(selected))
+	}
+}

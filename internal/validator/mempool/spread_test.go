@@ -1,0 +1,227 @@
+package mempool
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/tidewater-clearing/tidewater/genesis"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
+)
+
+// slack is the way to the farthest proposer, the margin for its check, and the way from it to a quorum.
+const slack = 220 * ms
+
+func TestAHealthyNetworkSendsAndChecksEverythingOnceAndMissesNoBlock(t *testing.T) {
+	for _, interval := range []genesis.Milliseconds{2000, 600} {
+		w := newWorld(t, 12, func(f *genesis.File) { f.Parameters.BlockInterval = interval })
+		w.load(500, 8*second, w.relays[:5]...)
+		w.run(12 * second)
+		w.expectWithin(w.interval()+slack, w.transfers, ordered)
+		w.expectWithin(550*ms, w.transfers, spread)
+		idle := w.relays[11]
+		if w.copies > 0 || idle.checked != len(w.transfers) || idle.pool.Stats().DuplicateBytes > 0 {
+			t.Errorf("%d copies in blocks, %d of %d checked, and %+v", w.copies, idle.checked, len(w.transfers), idle.pool.Stats())
+		}
+		w.expectDrained()
+	}
+}
+
+func TestTinyNetworks(t *testing.T) {
+	for relays := 1; relays <= 4; relays++ {
+		w := newWorld(t, relays)
+		w.load(20, 3*second, w.relays...)
+		w.run(6 * second)
+		w.expectWithin(w.interval()+slack, w.transfers, ordered)
+		w.expectWithin(550*ms, w.transfers, spread)
+		w.expectDrained()
+	}
+}
+
+func TestTheMoreRelaysMakeBatchesTheFewerEachMakes(t *testing.T) {
+	w := newWorld(t, 100)
+	w.load(1000, 6*second, w.relays...)
+	w.run(9 * second)
+	w.expectWithin(w.interval()+slack+20*ms, w.transfers, ordered)
+	if count := len(w.blocks[2].Batches); count > 2*maxBatchRate {
+		t.Errorf("a block has %d batches", count)
+	}
+}
+
+func TestACopyOfWhatHasSpreadCostsNothing(t *testing.T) {
+	w := newWorld(t, 7)
+	first := w.submit(w.relays[0])
+	w.until(second, "it spreads", func() bool { return !first.spread.IsZero() })
+	w.run(50 * ms)
+	first.spread = time.Time{}
+	w.relays[2].submit(first)
+	if first.spread != w.now || !w.relays[2].pool.Vouches([][]byte{first.encoded})[0] {
+		t.Error("the second relay didn't know it at once")
+	}
+	w.expectDrained()
+	if first.ordered.IsZero() || w.copies > 0 {
+		t.Errorf("ordered at %v, with %d copies", first.ordered, w.copies)
+	}
+}
+
+func TestACopyThatWaitsForACutIsDroppedWhenAnotherRelaysBatchComes(t *testing.T) {
+	w := newWorld(t, 4)
+	transfer := w.submit(w.relays[0])
+	payload, _ := w.batchOf(w.relays[3], transfer)
+	w.relays[3].sendTo(payload, w.relays...)
+	w.expectDrained()
+	if transfer.ordered.IsZero() || w.copies > 0 || w.relays[0].checked > 0 {
+		t.Errorf("ordered at %v, with %d copies and %d checks", transfer.ordered, w.copies, w.relays[0].checked)
+	}
+}
+
+func TestNoTransferAtALiveRelayNoticesAnOutage(t *testing.T) {
+	for at := 2 * second; at < 4*second; at += 230 * ms {
+		w := newWorld(t, 13)
+		w.load(200, 8*second, w.relays[4:9]...)
+		w.run(at)
+		for _, n := range slices.Concat(w.relays[:2], w.relays[11:]) {
+			n.paused = true
+		}
+		w.run(12 * second)
+		w.expectWithin(w.interval()+slack+80*ms, w.transfers, ordered)
+		w.expectWithin(1500*ms, w.transfers, spread)
+	}
+}
+
+func TestAnIsolatedRelayKeepsItsInstructionsUntilTheHeal(t *testing.T) {
+	w := newWorld(t, 7)
+	isolated := w.relays[4]
+	w.lose = func(from, _ stake.Index, _ []byte) bool { return from == isolated.index }
+	transfer := w.submit(isolated)
+	w.run(7 * second)
+	if !transfer.spread.IsZero() {
+		t.Error("it said that the instruction had spread")
+	}
+	w.lose, transfer.submitted = nil, w.now
+	w.expectDrained()
+	w.expectWithin(second, w.transfers, spread)
+	w.expectWithin(w.interval()+second, w.transfers, ordered)
+}
+
+func TestABatchShownToOneRelayReachesAllOnceItIsPassedOver(t *testing.T) {
+	w := newWorld(t, 40)
+	victim, liar := w.relays[1], w.relays[2]
+	transfer := w.makeUp(1, sound)
+	payload, digest := w.batchOf(liar, transfer)
+	liar.sendTo(payload, victim)
+	w.run(100 * ms)
+	victim.submit(transfer)
+	w.until(2*w.interval(), "most have it before the next proposal", func() bool {
+		return len(slices.DeleteFunc(slices.Clone(w.relays), func(n *node) bool { return n.has(digest) })) < 10
+	})
+	w.expectDrained()
+	w.expectWithin(2*w.interval()+second, w.transfers, ordered)
+}
+
+func TestALossyNetworkLosesNoInstruction(t *testing.T) {
+	w, random := newWorld(t, 10), rand.New(rand.NewPCG(1, 2))
+	w.lose = func(stake.Index, stake.Index, []byte) bool { return random.IntN(100) < 30 }
+	w.load(100, 10*second, w.relays...)
+	w.run(25 * second)
+	w.expectWithin(4*w.interval(), w.transfers, ordered)
+	w.expectDrained()
+}
+
+func TestAStallKeepsMemoryAndTrafficFlat(t *testing.T) {
+	w := newWorld(t, 5)
+	w.stalled = true
+	w.load(50, 2*stallTime, w.relays...)
+	w.run(stallTime + second)
+	before, sent := w.relays[0].pool.Stats(), w.relays[0].sentMessages
+	w.run(stallTime)
+	if after := w.relays[0].pool.Stats(); after != before || w.relays[0].sentMessages-sent > 20*int(stallTime/second) {
+		t.Errorf("%+v became %+v, in %d messages", before, after, w.relays[0].sentMessages-sent)
+	}
+	w.stalled = false
+	w.expectDrained()
+	for _, transfer := range w.transfers {
+		if late := transfer.submitted.Sub(epoch) >= stallTime; transfer.refused != late || transfer.ordered.IsZero() != late {
+			t.Fatalf("%+v", transfer)
+		}
+	}
+}
+
+func TestARelayThatReconnectsGetsWhatIsWaiting(t *testing.T) {
+	w := newStalledWorld(t, 30)
+	away := w.relays[7]
+	w.lose = func(_, to stake.Index, _ []byte) bool { return to == away.index }
+	w.load(100, second, w.relays[:5]...)
+	w.run(2 * second)
+	w.lose = nil
+	w.everywhere(func(n *node) { n.pool.Link(w.now, away.index, true) })
+	w.until(300*ms, "it has checked everything", func() bool { return away.checked == len(w.transfers) })
+}
+
+func TestAfterAPowerCutWhatWasStoredIsOrderedOnce(t *testing.T) {
+	w := newWorld(t, 7)
+	w.stalled = true
+	w.load(200, 2*second, w.relays[:3]...)
+	w.run(3 * second)
+	for _, n := range w.relays {
+		n.checked = 0
+		n.boot()
+	}
+	w.relays[0].paused, w.relays[1].paused = true, true
+	for _, transfer := range w.transfers {
+		w.relays[4].submit(transfer)
+	}
+	w.stalled = false
+	w.run(second)
+	w.waits(w.transfers, ordered)
+	if w.copies > 0 || w.relays[5].checked > 0 {
+		t.Errorf("%d copies, and %d checks", w.copies, w.relays[5].checked)
+	}
+	w.expectDrained()
+}
+
+func TestTheSameSeedSendsTheSameMessages(t *testing.T) {
+	trace := func() []byte {
+		w, random := newWorld(t, 9, smallBlocks), rand.New(rand.NewPCG(1, 2))
+		w.trace, w.lose = sha256.New(), func(stake.Index, stake.Index, []byte) bool { return random.IntN(100) < 20 }
+		w.load(12_000, 2*second, w.relays[:6]...)
+		w.run(10 * second)
+		return w.trace.Sum(nil)
+	}
+	if !bytes.Equal(trace(), trace()) {
+		t.Error("two runs differ")
+	}
+}
+
+// BenchmarkTwoHundredRelays reports, in simulated time, what the design costs at full size. Each
+// relay checks an instruction in 22 µs, and can send 125 MB a second.
+func BenchmarkTwoHundredRelays(b *testing.B) {
+	for _, c := range []struct{ interval, rate, entries int }{
+		{2000, 3000, 12}, {2000, 3000, 200}, {500, 3000, 12}, {500, 3000, 200}, {2000, 15_000, 12}, {2000, 15_000, 36},
+	} {
+		b.Run(fmt.Sprintf("%dms,%d/s,through-%d", c.interval, c.rate, c.entries), func(b *testing.B) {
+			const seconds = 8
+			w := newWorld(b, 200, func(f *genesis.File) { f.Parameters.BlockInterval = genesis.Milliseconds(c.interval) })
+			for _, n := range w.relays {
+				n.egress = 125 << 20
+			}
+			w.load(c.rate, seconds*second, w.relays[:c.entries]...)
+			w.run((seconds + 4) * second)
+			waits, busiest, messages := w.waits(w.transfers, ordered), 0, 0
+			for _, n := range w.relays {
+				busiest, messages = max(busiest, n.sentBytes), messages+n.sentMessages
+			}
+			largest := slices.MaxFunc(w.blocks[1:], func(a, b *chain.Block) int { return len(a.Batches) - len(b.Batches) })
+			b.ReportMetric(float64(waits[len(waits)*99/100]/ms), "p99-ms")
+			b.ReportMetric(float64(waits[len(waits)-1]/ms), "worst-ms")
+			b.ReportMetric(float64(busiest)/seconds/1e6, "busiest-MB/s")
+			b.ReportMetric(float64(messages)/seconds/200, "messages/s/relay")
+			b.ReportMetric(float64(len(largest.Batches)), "batches/block")
+		})
+	}
+}
