@@ -74,7 +74,7 @@ func newForge(t *testing.T, name string) *forge {
 	const unit = 1 << 54
 	stakes := []uint64{9 * unit, 5 * unit, 4 * unit, 2 * unit, 3 * unit, 2 * unit, 2 * unit, unit, unit, unit - 1, 1}
 	network := chaintest.New(t, stakes, ledgertest.Found, func(file *genesis.File) {
-		file.Name, file.Parameters.CommitteeSeats = name, 16
+		file.Name, file.Parameters.CommitteeSeats = name, genesis.MinCommitteeSeats
 		file.Members = append(file.Members, genesis.Member{ID: math.MaxUint64, Name: `Société "18"`, Key: genesis.Key(ledgertest.Key(math.MaxUint64, 0))})
 	})
 	verifier, _ := NewVerifier(network.Genesis)
@@ -177,7 +177,7 @@ func (f *forge) shapes() {
 		grandchild := f.Child(f.child, chain.Results{})
 		p.Headers, p.Seal = append(p.Headers, grandchild.Header), certify(grandchild, chain.Seal)
 	})
-	f.addProof("an iteration of the second wave", genuine, f.rebuild(func(h *chain.Header) { h.Iteration = f.WaveLength() + 2 }))
+	f.addProof("an iteration of the second wave", genuine, f.rebuild(func(h *chain.Header) { h.Iteration = chain.WaveLength + 2 }))
 	f.addProof("an emergency block", genuine, f.rebuild(func(h *chain.Header) { h.Iteration, h.Contents = f.EmergencyIteration(1), chain.ContentsHash(nil) }))
 	f.addProof("an emergency block with contents", forged, f.rebuild(func(h *chain.Header) { h.Iteration = f.EmergencyIteration(0) }))
 	f.addProof("only attested", forged, pair(certify(f.block, chain.Attest), certify(f.child, chain.Attest)))

@@ -88,15 +88,18 @@ func (r *run) runningHere(validators []int) []int {
 }
 
 // chooseByRole takes as much stake as the fault names from those who will be
-// missed most: in turn the next heights' proposers, their collectors and the
-// batchers, then the stand-ins of each, and then the largest.
+// missed most: the proposers and collectors of each coming block in turn.
 func (r *run) chooseByRole(ctx context.Context, fault workload.Fault) []int {
-	height := r.heightAt(ctx, fault.At)
 	var ranked []int
-	for turn, batcher := range r.chain.Relays()[:min(len(r.chain.Relays()), int(r.chain.WaveLength()))] {
-		ranked = append(ranked,
-			int(r.chain.Proposer(height+1, uint32(turn))), int(r.chain.Collectors(height + 1)[turn]), int(batcher),
-			int(r.chain.Collectors(height)[turn]), int(r.chain.Proposer(height+2, uint32(turn))), int(r.chain.Collectors(height + 2)[turn]))
+	parameters := r.chain.Parameters
+	for height := r.heightAt(ctx, fault.At) | 1; len(ranked) < len(r.chain.Relays()); height += 2 {
+		for iteration := range parameters.SequentialIterations {
+			ranked = append(ranked, int(r.chain.Proposer(height, iteration)))
+		}
+		collectors := r.chain.Collectors(height)
+		for _, collector := range collectors[:min(len(collectors), int(parameters.Collectors))] {
+			ranked = append(ranked, int(collector))
+		}
 	}
 	return r.workload.Take(append(ranked, r.workload.LargestFirst()...), r.workload.Held(fault.Validators))
 }
@@ -117,8 +120,11 @@ func (r *run) heightAt(ctx context.Context, at workload.Millis) (guess uint64) {
 	return guess
 }
 
+// pairOf returns the height of transfers that a height is, or closes.
+func pairOf(height uint64) uint64 { return (max(height, 1) - 1) | 1 }
+
 func (r *run) askHeightAt(ctx context.Context, source *watcher, at workload.Millis) (uint64, error) {
-	const lookBack, networkTime = 16, 1500
+	const lookBack, networkTime = 32, 1500
 	ctx, stop := context.WithTimeout(ctx, queryTime)
 	defer stop()
 	listed, err := source.connection.Service().ListBlocks(ctx, &v1.ListBlocksRequest{
@@ -130,7 +136,7 @@ func (r *run) askHeightAt(ctx context.Context, source *watcher, at workload.Mill
 	then, interval := r.timeOf(at).UnixMilli(), int64(r.chain.Parameters.BlockInterval)
 	for index, proven := range slices.Backward(listed.Blocks) {
 		if age := then - proven.Block.GetTimeMs(); age > 2*interval+networkTime || index == 0 {
-			return proven.Block.GetHeight() + uint64(max(0, age/interval)), nil
+			return pairOf(proven.Block.GetHeight()) + 2*uint64(max(0, age/interval)), nil
 		}
 	}
 	return 0, errors.New("no block is final yet")

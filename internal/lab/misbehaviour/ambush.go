@@ -8,7 +8,7 @@ import (
 
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
-	"github.com/tidewater-clearing/tidewater/internal/validator/consensus"
+	"github.com/tidewater-clearing/tidewater/internal/validator/overlay"
 	"github.com/tidewater-clearing/tidewater/internal/validator/peer"
 )
 
@@ -72,9 +72,9 @@ func (a *attacker) waits() bool {
 }
 
 // springOn starts the ambush if a message is this attacker's candidate for iteration 0.
-func (a *attacker) springOn(message consensus.Message) {
+func (a *attacker) springOn(message overlay.Message) {
 	about, found := subject(message)
-	if _, hearsay := message.(*consensus.Votes); hearsay || !found {
+	if _, hearsay := message.(*overlay.Votes); hearsay || !found {
 		return
 	}
 	a.ambush.mutex.Lock()
@@ -107,8 +107,8 @@ func (a *attacker) spring(height uint64) {
 	a.count("sprang an ambush")
 }
 
-func signalled(message consensus.Message) (height uint64, is bool) {
-	if votes, is := message.(*consensus.Votes); is && votes.Statement.Kind == chain.Propose {
+func signalled(message overlay.Message) (height uint64, is bool) {
+	if votes, is := message.(*overlay.Votes); is && votes.Statement.Kind == chain.Propose {
 		return votes.Statement.Height, true
 	}
 	return 0, false
@@ -116,7 +116,7 @@ func signalled(message consensus.Message) (height uint64, is bool) {
 
 // holdsBack keeps for later a message that goes beyond the twins. Neither is sealed
 // before both are ratified: a side that is catching up would be shown that seal.
-func (a *attacker) holdsBack(to stake.Index, message consensus.Message) bool {
+func (a *attacker) holdsBack(to stake.Index, message overlay.Message) bool {
 	about, _ := subject(message)
 	a.ambush.mutex.Lock()
 	defer a.ambush.mutex.Unlock()
@@ -129,9 +129,9 @@ func (a *attacker) holdsBack(to stake.Index, message consensus.Message) bool {
 	return true
 }
 
-func (a *attacker) hasOwnBallot(message consensus.Message) bool {
-	votes, is := message.(*consensus.Votes)
-	return is && slices.ContainsFunc(votes.Ballots, func(ballot consensus.Ballot) bool { return ballot.Signer == a.self })
+func (a *attacker) hasOwnBallot(message overlay.Message) bool {
+	votes, is := message.(*overlay.Votes)
+	return is && slices.ContainsFunc(votes.Ballots, func(ballot overlay.Ballot) bool { return ballot.Signer == a.self })
 }
 
 // hidesHistory is true while only one twin is sealed, since that seal proves its parent final.
@@ -142,7 +142,7 @@ func (s *ambush) hidesHistory() bool {
 }
 
 // repeat notes a twin, a certificate of one or a vote for one, to be sent again and again.
-func (a *attacker) repeat(message consensus.Message) {
+func (a *attacker) repeat(message overlay.Message) {
 	about, found := subject(message)
 	a.ambush.mutex.Lock()
 	defer a.ambush.mutex.Unlock()
@@ -150,13 +150,13 @@ func (a *attacker) repeat(message consensus.Message) {
 	if !found || s.stage != holding || about.Height != s.height || about.Iteration != 0 {
 		return
 	}
-	if _, certified := message.(*consensus.Certified); certified && about.Kind.ShowsRatified() {
+	if _, certified := message.(*overlay.Certified); certified && about.Kind.ShowsRatified() {
 		s.ratified = keep(s.ratified, about.Block)
 		if about.Kind == chain.Seal {
 			s.sealed = keep(s.sealed, about.Block)
 		}
 	}
-	_, forRelays := message.(*consensus.Votes)
+	_, forRelays := message.(*overlay.Votes)
 	plot, camp, payload := a.plot(), a.campOfBlock(about), string(message.Append(nil))
 	for to := range stake.Index(a.network.Table.Len()) {
 		if plot.campOf(to) == camp && (!forRelays || a.network.IsRelay(to)) {

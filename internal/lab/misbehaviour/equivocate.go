@@ -7,6 +7,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
 	"github.com/tidewater-clearing/tidewater/internal/validator/consensus"
+	"github.com/tidewater-clearing/tidewater/internal/validator/overlay"
 	"github.com/tidewater-clearing/tidewater/internal/validator/peer"
 )
 
@@ -49,12 +50,14 @@ func (p Plot) campOf(validator stake.Index) int {
 	return int(validator) % 2
 }
 
-// campOfBlock follows from the statement alone, so accomplices agree without talking.
+// campOfBlock follows from the statement alone, so accomplices agree without talking. They
+// can't tell from it who won a ticket, and a closing block shows whatever its parent did.
 func (a *attacker) campOfBlock(about chain.Statement) int {
+	if chain.IsClosing(about.Height) || !a.network.IsSequential(about.Iteration) {
+		return everyCamp
+	}
 	plot := a.plot()
 	switch camp := plot.campOf(a.network.Proposer(about.Height, about.Iteration)); {
-	case a.network.IsEmergency(about.Iteration):
-		return everyCamp
 	case camp == everyCamp:
 		return int(about.Block[0]) % 2
 	case plot.Sides == nil:
@@ -65,33 +68,31 @@ func (a *attacker) campOfBlock(about chain.Statement) int {
 }
 
 // subject returns a statement about the block that a message concerns.
-func subject(message consensus.Message) (about chain.Statement, found bool) {
+func subject(message overlay.Message) (about chain.Statement, found bool) {
 	switch message := message.(type) {
-	case *consensus.Candidate:
+	case *overlay.Candidate:
 		about = message.Block.Statement(chain.Propose)
-	case *consensus.Preview:
-		about = message.Block.Statement(chain.Propose)
-	case *consensus.Warranted:
+	case *overlay.Validated:
 		about = message.Block.Statement(chain.Validate)
-	case *consensus.Certified:
+	case *overlay.Certified:
 		about = message.Certificate.Statement
-	case *consensus.Votes:
+	case *overlay.Votes:
 		about = message.Statement
 	}
 	return about, about.Block != chain.Hash{}
 }
 
 // mayShow is asked about every message that leaves, the attacker's own too.
-func (a *attacker) mayShow(to stake.Index, message consensus.Message) bool {
+func (a *attacker) mayShow(to stake.Index, message overlay.Message) bool {
 	if a.waits() {
 		if a.springOn(message); a.waits() {
 			return true
 		}
 	}
-	if _, is := message.(*consensus.Candidate); is {
+	if _, is := message.(*overlay.Candidate); is {
 		a.hear(message)
 	}
-	if _, is := message.(*consensus.Certified); is {
+	if _, is := message.(*overlay.Certified); is {
 		a.repeat(message)
 	}
 	if a.holdsBack(to, message) {
@@ -106,7 +107,7 @@ func (a *attacker) mayShow(to stake.Index, message consensus.Message) bool {
 }
 
 // overhear is told of every message that arrives, and reports whether it is for the node.
-func (a *attacker) overhear(from stake.Index, message consensus.Message) (keep bool) {
+func (a *attacker) overhear(from stake.Index, message overlay.Message) (keep bool) {
 	if height, is := signalled(message); is {
 		a.spring(height)
 		return false
@@ -120,9 +121,9 @@ func (a *attacker) overhear(from stake.Index, message consensus.Message) (keep b
 
 // hear backs a block the first time that it turns up, and matches one of the
 // attacker's own with a twin.
-func (a *attacker) hear(message consensus.Message) {
+func (a *attacker) hear(message overlay.Message) {
 	about, found := subject(message)
-	if _, hearsay := message.(*consensus.Votes); hearsay || !found {
+	if _, hearsay := message.(*overlay.Votes); hearsay || !found {
 		return
 	}
 	if a.repeat(message); !a.backed.add(about.Block) {
@@ -130,13 +131,13 @@ func (a *attacker) hear(message consensus.Message) {
 	}
 	a.back(about)
 	if a.isOwnCandidate(message) {
-		a.proposeTwins(message.(*consensus.Candidate))
+		a.proposeTwins(message.(*overlay.Candidate))
 	}
 }
 
 // carry passes honest votes round their own camp, which may have no collector.
-func (a *attacker) carry(from stake.Index, message consensus.Message) {
-	votes, is := message.(*consensus.Votes)
+func (a *attacker) carry(from stake.Index, message overlay.Message) {
+	votes, is := message.(*overlay.Votes)
 	if is && a.network.IsRelay(a.self) && a.plot().campOf(from) != everyCamp && a.campOfBlock(votes.Statement) != everyCamp {
 		a.tellRelays(votes, 1)
 	}
@@ -146,7 +147,7 @@ func (a *attacker) carry(from stake.Index, message consensus.Message) {
 // that doesn't exist.
 func (a *attacker) back(about chain.Statement) {
 	for _, kind := range []chain.Kind{chain.Validate, chain.Ratify, chain.Attest, chain.Seal} {
-		if statement := about.As(kind); a.network.Votable(statement) {
+		if statement := about.As(kind); a.network.Votable(statement) && (kind != chain.Validate || !chain.IsClosing(about.Height)) {
 			vote := a.vote(statement)
 			a.repeat(vote)
 			a.tellRelays(vote, 1)
@@ -160,11 +161,11 @@ func (a *attacker) back(about chain.Statement) {
 
 // proposeTwins gives the other camp a block with other contents. An ambush
 // isn't risked on that: a committee may take it for censorship.
-func (a *attacker) proposeTwins(candidate *consensus.Candidate) {
+func (a *attacker) proposeTwins(candidate *overlay.Candidate) {
 	twin := *candidate.Block
 	if !a.plot().allowsAmbush() {
 		twin.Batches = twin.Batches[:max(0, len(twin.Batches)-1)]
-		twin.Contents = chain.ContentsHash(twin.Batches)
+		twin.Contents = chain.ContentsHash(twin.Batches, twin.Nonces...)
 	}
 	for camp := candidate.Block.Hash()[0] % 2; twin.Hash()[0]%2 == camp; {
 		twin.Time++
@@ -172,13 +173,13 @@ func (a *attacker) proposeTwins(candidate *consensus.Candidate) {
 	proposal := twin.Statement(chain.Propose)
 	a.backed.add(proposal.Block)
 	a.tellRelays(candidate, 1)
-	a.tellRelays(&consensus.Candidate{Block: &twin, Signature: a.vote(proposal).Ballots[0].Signature, Parent: candidate.Parent}, 1)
+	a.tellRelays(&overlay.Candidate{Candidate: consensus.Candidate{Block: &twin, Signature: a.vote(proposal).Ballots[0].Signature}, Parent: candidate.Parent}, 1)
 	a.back(proposal)
 	a.count("proposed two blocks")
 }
 
 // tellRelays sends to one relay in every so many, if mayShow lets it.
-func (a *attacker) tellRelays(message consensus.Message, every int) {
+func (a *attacker) tellRelays(message overlay.Message, every int) {
 	payload, relays := message.Append(nil), a.network.Relays()
 	for i := 0; i < len(relays); i += every {
 		a.transport.Send(relays[i], peer.Consensus, payload)

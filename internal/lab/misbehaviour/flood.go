@@ -11,8 +11,8 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/protocol/bls"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
-	"github.com/tidewater-clearing/tidewater/internal/validator/consensus"
 	"github.com/tidewater-clearing/tidewater/internal/validator/mempool"
+	"github.com/tidewater-clearing/tidewater/internal/validator/overlay"
 	"github.com/tidewater-clearing/tidewater/internal/validator/peer"
 )
 
@@ -29,7 +29,7 @@ func (a *attacker) gather(channel peer.Channel, payload []byte) {
 	if channel == peer.Batch && isKind(payload, batchItself) {
 		a.lastBatch.Store(&payload)
 	} else if channel == peer.Consensus {
-		if message, is := decode(payload).(*consensus.Certified); is {
+		if message, is := decode(payload).(*overlay.Certified); is {
 			a.lastCertificate.Store(message.Certificate)
 		}
 	}
@@ -60,11 +60,11 @@ func (a *attacker) floodConsensus(victim stake.Index, count int, signature bls.S
 	for range count / 4 {
 		madeUp := chain.Statement{Kind: chain.Ratify, Height: certificate.Height + 1, Iteration: rand.Uint32N(16)}
 		binary.BigEndian.PutUint64(madeUp.Block[:], rand.Uint64())
-		for _, message := range []consensus.Message{
-			&consensus.Votes{Statement: madeUp, Ballots: []consensus.Ballot{{Signer: a.self, Signature: signature}}},
-			&consensus.Certified{Certificate: certificate, Spread: true},
-			&consensus.BlockRequest{Block: certificate.Block},
-			&consensus.Position{Returning: true},
+		for _, message := range []overlay.Message{
+			&overlay.Votes{Statement: madeUp, Ballots: []overlay.Ballot{{Signer: a.self, Signature: signature}}},
+			&overlay.Certified{Certificate: certificate, Spread: true},
+			&overlay.BlockRequest{Block: certificate.Block},
+			&overlay.Sync{Returning: true},
 		} {
 			if a.transport.Send(victim, peer.Consensus, message.Append(nil)) {
 				a.count("flooded")

@@ -9,8 +9,8 @@ import (
 
 	"github.com/tidewater-clearing/tidewater/internal/lab/workload"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
-	"github.com/tidewater-clearing/tidewater/internal/validator/consensus"
 	"github.com/tidewater-clearing/tidewater/internal/validator/mempool"
+	"github.com/tidewater-clearing/tidewater/internal/validator/overlay"
 	"github.com/tidewater-clearing/tidewater/internal/validator/peer"
 	v1 "github.com/tidewater-clearing/tidewater/proto/tidewater/v1"
 )
@@ -46,13 +46,13 @@ func (a *attacker) forge(to stake.Index, channel peer.Channel, payload []byte) [
 // forgeSignatures uses real points of the curve, which only a pairing shows up.
 func (a *attacker) forgeSignatures(to stake.Index, payload []byte) []byte {
 	switch message := decode(payload).(type) {
-	case *consensus.Votes:
+	case *overlay.Votes:
 		if a.lieFor(to) == inVotes {
 			a.count("forged a vote")
 			message.Ballots[0].Signature = a.signer.Sign(payload)
 			return message.Append(nil)
 		}
-	case *consensus.Certified:
+	case *overlay.Certified:
 		if a.lieFor(to) == inCertificates {
 			a.count("forged a certificate")
 			message.Certificate.Height++ // So that it is news.

@@ -18,8 +18,8 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/lab/workload"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
-	"github.com/tidewater-clearing/tidewater/internal/validator/consensus"
 	"github.com/tidewater-clearing/tidewater/internal/validator/node"
+	"github.com/tidewater-clearing/tidewater/internal/validator/overlay"
 	"github.com/tidewater-clearing/tidewater/internal/validator/peer"
 )
 
@@ -113,19 +113,19 @@ const (
 func isKind(payload []byte, kind byte) bool { return len(payload) > 0 && payload[0] == kind }
 
 // decode returns nil for what an accomplice has garbled.
-func decode(payload []byte) consensus.Message {
-	message, _ := consensus.Decode(payload)
+func decode(payload []byte) overlay.Message {
+	message, _ := overlay.Decode(payload)
 	return message
 }
 
-func (a *attacker) isOwnCandidate(message consensus.Message) bool {
-	candidate, is := message.(*consensus.Candidate)
-	return is && a.network.Proposer(candidate.Block.Height, candidate.Block.Iteration) == a.self
+func (a *attacker) isOwnCandidate(message overlay.Message) bool {
+	candidate, is := message.(*overlay.Candidate)
+	return is && candidate.Block.HasItsContents() && a.network.ProposerOf(candidate.Block) == a.self
 }
 
-func (a *attacker) vote(statement chain.Statement) *consensus.Votes {
-	ballot := consensus.Ballot{Signer: a.self, Signature: a.signer.Sign(a.network.Message(statement))}
-	return &consensus.Votes{Statement: statement, Ballots: []consensus.Ballot{ballot}}
+func (a *attacker) vote(statement chain.Statement) *overlay.Votes {
+	ballot := overlay.Ballot{Signer: a.self, Signature: a.signer.Sign(a.network.Message(statement))}
+	return &overlay.Votes{Statement: statement, Ballots: []overlay.Ballot{ballot}}
 }
 
 // count logs a trick the first time, and then each time that its count doubles.

@@ -4,7 +4,7 @@ import (
 	"time"
 
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
-	"github.com/tidewater-clearing/tidewater/internal/validator/consensus"
+	"github.com/tidewater-clearing/tidewater/internal/validator/overlay"
 )
 
 const (
@@ -20,7 +20,7 @@ type event struct {
 	at      time.Duration
 	process *process
 	from    stake.Index
-	message consensus.Message
+	message overlay.Message
 	do      func()
 }
 

@@ -5,7 +5,7 @@ import (
 
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
-	"github.com/tidewater-clearing/tidewater/internal/validator/consensus"
+	"github.com/tidewater-clearing/tidewater/internal/validator/overlay"
 )
 
 // An ambush is the attack on the seal. The coalition never votes in the open, so
@@ -13,7 +13,7 @@ import (
 // to just enough of the committee for the coalition to validate it in secret. While
 // a higher iteration is being ratified, it shows its own to the leaves, who pass
 // nothing on. They ratify that too, and so can't seal the higher one. Sprung early,
-// it also keeps them from ratifying the higher one for a while.
+// they ratify it first.
 type ambush struct {
 	candidate *chain.Block
 	// warrant is the secret validation.
@@ -23,21 +23,21 @@ type ambush struct {
 }
 
 // letsThrough keeps back the coalition's votes, and whatever would give an ambush
-// away, which previews and bare warrants might. The rest goes out, so that its
+// away, which a committee's certificate might. The rest goes out, so that its
 // relays look alive and keep their leaves.
-func (p *process) letsThrough(message consensus.Message) bool {
+func (p *process) letsThrough(message overlay.Message) bool {
 	switch message := message.(type) {
-	case *consensus.Votes, *consensus.Preview:
+	case *overlay.Votes:
 		return false
-	case *consensus.Warranted:
-		return p.world.machines[p.world.network.Proposer(message.Block.Height, message.Block.Iteration)].honest()
-	case *consensus.Certified:
+	case *overlay.Validated:
+		return message.Block.Warrant.Kind != chain.Validate || p.world.machines[p.world.network.ProposerOf(message.Block)].honest()
+	case *overlay.Certified:
 		return message.Certificate.Kind.ShowsRatified()
 	}
 	return true
 }
 
-func (p *process) layAmbush(candidate *consensus.Candidate) {
+func (p *process) layAmbush(candidate *overlay.Candidate) {
 	w, block := p.world, candidate.Block
 	c := w.coalition
 	c.ambushes = slices.DeleteFunc(c.ambushes, func(a *ambush) bool { return a.candidate.Height < block.Height })
@@ -45,7 +45,7 @@ func (p *process) layAmbush(candidate *consensus.Candidate) {
 		return
 	}
 	c.ambushes = append(c.ambushes, &ambush{candidate: block})
-	p.spokesman().send(consensus.Envelope{To: w.audience(block), Message: candidate})
+	p.spokesman().send(overlay.Envelope{To: w.audience(block), Message: candidate})
 }
 
 // audience returns the honest leaves of a block's committee, and as few of its
@@ -76,8 +76,8 @@ func (p *process) spokesman() *process {
 	return p
 }
 
-func (p *process) lieInWait(message consensus.Message) {
-	votes, _ := message.(*consensus.Votes)
+func (p *process) lieInWait(message overlay.Message) {
+	votes, _ := message.(*overlay.Votes)
 	if votes == nil {
 		return
 	}
@@ -106,10 +106,10 @@ func (p *process) spring(a *ambush) {
 	w := p.world
 	a.sprung = true
 	w.note("AMBUSH with %s", describeBlock(a.candidate))
-	block := &chain.Block{Header: a.candidate.Header, Batches: a.candidate.Batches, Warrant: a.warrant}
+	block := &chain.Block{Header: a.candidate.Header, Ticket: a.candidate.Ticket, Warrant: a.warrant}
 	leaves := slices.DeleteFunc(w.network.Table.Largest(), w.network.IsRelay)
 	// A quarter of them hold far more than the quorum can spare, and are quickly told.
-	p.spokesman().send(consensus.Envelope{To: leaves[:(len(leaves)+3)/4], Message: &consensus.Warranted{Block: block}})
+	p.spokesman().send(overlay.Envelope{To: leaves[:(len(leaves)+3)/4], Message: &overlay.Validated{Block: block}})
 }
 
 // attacks are those of the attack study.

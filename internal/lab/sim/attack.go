@@ -9,6 +9,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
 	"github.com/tidewater-clearing/tidewater/internal/validator/consensus"
+	"github.com/tidewater-clearing/tidewater/internal/validator/overlay"
 )
 
 // maxOverheard bounds the messages that the coalition keeps for replaying.
@@ -35,7 +36,7 @@ type coalition struct {
 	// ballots are those overheard for each statement, until they make a certificate.
 	ballots   map[chain.Statement]map[stake.Index]bls.Signature
 	certified map[chain.Statement]bool
-	overheard []consensus.Message
+	overheard []overlay.Message
 	ambushes  []*ambush
 }
 
@@ -49,7 +50,7 @@ func (w *world) corrupt(m *machine, conduct conduct) {
 }
 
 // overhear sees each message that a faulty process receives.
-func (p *process) overhear(message consensus.Message) {
+func (p *process) overhear(message overlay.Message) {
 	c := p.world.coalition
 	c.overheard = append(c.overheard[max(0, len(c.overheard)-maxOverheard):], message)
 	switch {
@@ -60,27 +61,47 @@ func (p *process) overhear(message consensus.Message) {
 	}
 }
 
-func (p *process) voteForEverything(message consensus.Message) {
+func (p *process) voteForEverything(message overlay.Message) {
 	w := p.world
 	switch message := message.(type) {
-	case *consensus.Candidate:
+	case *overlay.Candidate:
 		p.voteFor(message.Block.Statement(chain.Validate))
-	case *consensus.Warranted:
+	case *overlay.Validated:
 		for _, kind := range []chain.Kind{chain.Ratify, chain.Attest, chain.Seal} {
 			p.voteFor(message.Block.Statement(kind))
 		}
-	case *consensus.Votes:
+		p.falsifyResults(message.Block)
+	case *overlay.Votes:
 		if certificate := w.pool(message); certificate != nil {
-			p.after(w.upTo(2*time.Second), func() { p.sendToSome(&consensus.Certified{Certificate: certificate}) })
+			p.after(w.upTo(2*time.Second), func() { p.sendToSome(&overlay.Certified{Certificate: certificate}) })
 		}
 	}
+}
+
+// falsifyResults offers a closing block or an emergency block with wrong results, which
+// a leaf can't tell from the right ones, and signs for it.
+func (p *process) falsifyResults(block *chain.Block) {
+	wrong := *block
+	if block.Warrant == nil || block.Warrant.Kind != chain.Request {
+		wrong = chain.Block{Header: block.Closing(resultsOf(block.Hash()))}
+	}
+	if wrong.Results != resultsOf(wrong.Parent) {
+		return
+	}
+	wrong.Results.State[0]++
+	if wrong.Warrant != nil {
+		p.sendToSome(&overlay.Validated{Block: &wrong})
+	} else if chain.IsClosing(wrong.Height) {
+		p.voteFor(wrong.Statement(chain.Execute))
+	}
+	p.voteFor(wrong.Statement(chain.Ratify))
 }
 
 func (p *process) voteFor(statement chain.Statement) {
 	if !p.votedFor[statement] {
 		p.votedFor[statement] = true
-		ballot := consensus.Ballot{Signer: p.index, Signature: p.sign(statement)}
-		p.sendToSome(&consensus.Votes{Statement: statement, Ballots: []consensus.Ballot{ballot}})
+		ballot := overlay.Ballot{Signer: p.index, Signature: p.sign(statement)}
+		p.sendToSome(&overlay.Votes{Statement: statement, Ballots: []overlay.Ballot{ballot}})
 	}
 }
 
@@ -88,14 +109,14 @@ func (p *process) sign(statement chain.Statement) bls.Signature {
 	return p.signer.Sign(p.world.network.Message(statement))
 }
 
-func (p *process) sendToSome(message consensus.Message) {
+func (p *process) sendToSome(message overlay.Message) {
 	everyone := p.world.shuffled()
-	p.send(consensus.Envelope{To: everyone[:1+p.world.random.IntN(len(everyone))], Message: message})
+	p.send(overlay.Envelope{To: everyone[:1+p.world.random.IntN(len(everyone))], Message: message})
 }
 
 // pool adds votes to the coalition's, and returns a certificate as soon as they
 // make a quorum with its own.
-func (w *world) pool(votes *consensus.Votes) *chain.Certificate {
+func (w *world) pool(votes *overlay.Votes) *chain.Certificate {
 	c, statement := w.coalition, votes.Statement
 	if c.certified[statement] || !w.network.Votable(statement) {
 		return nil
@@ -110,7 +131,8 @@ func (w *world) pool(votes *consensus.Votes) *chain.Certificate {
 		}
 	}
 	signers := stake.SetOf(slices.Collect(maps.Keys(ballots))...)
-	if signers.AddAll(c.members); !electorate.IsQuorum(signers) {
+	signers.AddAll(c.members)
+	if stake.Weigh(electorate, signers) < w.network.Threshold(statement) {
 		return nil
 	}
 	signatures := slices.Collect(maps.Values(ballots))
@@ -124,19 +146,19 @@ func (w *world) pool(votes *consensus.Votes) *chain.Certificate {
 }
 
 // misbehave sends what a faulty process's core asks for, or something else.
-func (p *process) misbehave(envelope consensus.Envelope) {
+func (p *process) misbehave(envelope overlay.Envelope) {
 	w, conduct := p.world, p.conduct
-	candidate, _ := envelope.Message.(*consensus.Candidate)
-	own := candidate != nil && w.network.Proposer(candidate.Block.Height, candidate.Block.Iteration) == p.index
+	candidate, _ := envelope.Message.(*overlay.Candidate)
+	own := candidate != nil && w.network.ProposerOf(candidate.Block) == p.index
 	switch {
 	case own && conduct.mute:
 		return
-	case own && conduct.blocksSeal:
+	case own && conduct.blocksSeal && w.network.IsRelay(envelope.To[0]):
 		p.layAmbush(candidate)
 		return
-	case conduct.blocksSeal && !p.letsThrough(envelope.Message):
+	case conduct.blocksSeal && (own || !p.letsThrough(envelope.Message)):
 		return
-	case own && conduct.equivocates:
+	case own && conduct.equivocates && w.network.IsRelay(envelope.To[0]):
 		p.sendToSome(p.rival(candidate))
 		p.after(w.upTo(time.Second), func() { p.sendToSome(p.rival(candidate)) })
 	}
@@ -153,7 +175,7 @@ func (p *process) misbehave(envelope consensus.Envelope) {
 }
 
 // rival returns another candidate for the same iteration, fit or unfit.
-func (p *process) rival(candidate *consensus.Candidate) *consensus.Candidate {
+func (p *process) rival(candidate *overlay.Candidate) *overlay.Candidate {
 	w, block := p.world, *candidate.Block
 	switch w.random.IntN(8) {
 	case 0:
@@ -169,8 +191,8 @@ func (p *process) rival(candidate *consensus.Candidate) *consensus.Candidate {
 	default:
 		block.Time += 1 + w.random.Uint64N(20)
 	}
-	block.Contents = chain.ContentsHash(block.Batches)
-	return &consensus.Candidate{Block: &block, Signature: p.sign(block.Statement(chain.Propose)), Parent: candidate.Parent}
+	block.Contents = chain.ContentsHash(block.Batches, block.Nonces...)
+	return &overlay.Candidate{Candidate: consensus.Candidate{Block: &block, Signature: p.sign(block.Statement(chain.Propose))}, Parent: candidate.Parent}
 }
 
 // plant gives a batch of the coalition's to a share of the machines. One that
@@ -187,10 +209,10 @@ func (w *world) plant(share float64) chain.Hash {
 }
 
 // garble changes one byte of a message, if what results can be decoded.
-func (w *world) garble(message consensus.Message) consensus.Message {
+func (w *world) garble(message overlay.Message) overlay.Message {
 	encoded := message.Append(nil)
 	encoded[w.random.IntN(len(encoded))] ^= 1 << w.random.IntN(8)
-	if garbled, err := consensus.Decode(encoded); err == nil {
+	if garbled, err := overlay.Decode(encoded); err == nil {
 		return garbled
 	}
 	return message
@@ -198,24 +220,27 @@ func (w *world) garble(message consensus.Message) consensus.Message {
 
 // lie returns false advice, a vote for something made up, or an old message.
 // None of them shows that its sender is faulty.
-func (p *process) lie() consensus.Message {
+func (p *process) lie() overlay.Message {
 	w := p.world
-	height := p.core.Status().Ratified + w.random.Uint64N(3)
-	iteration := w.random.Uint32N(2 * w.network.WaveLength())
+	height := p.router.Status().Ratified + w.random.Uint64N(3)
+	iteration := pick(w.random, 0, 1, w.random.Uint32N(2*chain.WaveLength))
 	switch overheard := w.coalition.overheard; w.random.IntN(6) {
 	case 0:
-		return &consensus.Roll{Height: height, Present: w.choose(nil, w.network.Table.Total()/4*3)}
+		statement := chain.RequestFor(height, w.network.EmergencyIteration(0))
+		sum, _ := w.network.Keys.Add([]bls.Signature{p.sign(statement)})
+		return &overlay.Roll{Votes: &chain.Certificate{Statement: statement, Signers: stake.SetOf(p.index), Sum: sum}}
 	case 1:
-		return &consensus.Outlook{Height: height, Hopeful: iteration}
+		return &overlay.Nonces{Height: height, Digest: chain.Hash{byte(iteration)}}
 	case 2:
-		return &consensus.CheckIn{Height: height, Iteration: w.random.Uint32N(2)}
+		return &overlay.CheckIn{Height: height}
 	case 3:
 		statement := chain.Statement{Kind: pick(w.random, chain.Ratify, chain.Attest, chain.Seal), Height: height, Iteration: iteration}
-		return &consensus.Votes{Statement: statement, Ballots: []consensus.Ballot{{Signer: p.index, Signature: p.sign(statement)}}}
+		return &overlay.Votes{Statement: statement, Ballots: []overlay.Ballot{{Signer: p.index, Signature: p.sign(statement)}}}
 	case 4:
 		if len(overheard) > 0 {
 			return pick(w.random, overheard...)
 		}
 	}
-	return &consensus.Position{Tip: consensus.Place{Height: height, Iteration: iteration}, Returning: w.chance(0.5), Reply: w.chance(0.5)}
+	progress := consensus.Progress{Tip: consensus.Place{Height: height, Iteration: iteration}}
+	return &overlay.Sync{Progress: progress, Returning: w.chance(0.5), Reply: w.chance(0.5), Nonce: chain.Nonce{byte(iteration)}}
 }

@@ -104,6 +104,7 @@ func drawParameters(random *rand.Rand) genesis.Parameters {
 	p.SequentialIterations, p.ParallelIterations = random.Uint32N(4), pick[uint32](random, 2, 4, 14, 32)
 	p.Uplinks, p.Collectors = 1+random.Uint32N(4), 1+random.Uint32N(4)
 	p.MaxBlockBatches = pick(random, 32, p.MaxBlockBatches)
+	p.RelayStakePercent = pick[uint32](random, 67, 75, 90)
 	p.RollCall = random.IntN(4) > 0
 	return p
 }
@@ -167,11 +168,11 @@ func (s *storm) heal() (resumedIn time.Duration) {
 	s.run(s.batchEvery)
 	transfers := s.desks.filling
 	resumed := func(p *process) bool {
-		return transfers.finalBy(p.final.Height) && p.core.Status().Standing == consensus.Voting
+		return transfers.finalBy(p.final.Height) && p.router.Status().Standing == consensus.Voting
 	}
 	s.runUntil(resumeWithin, func() bool { healed = slices.DeleteFunc(healed, resumed); return len(healed) == 0 })
 	for _, p := range healed {
-		s.fail("%v has not resumed: %+v", p, p.core.Status())
+		s.fail("%v has not resumed: %+v", p, p.router.Status())
 	}
 	return s.now - healedAt
 }

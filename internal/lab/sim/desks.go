@@ -12,15 +12,14 @@ import (
 
 const (
 	never = time.Duration(math.MaxInt64)
-	// deskTrip is the time from a desk to its node, and again from there to a batcher.
+	// deskTrip is the time from a desk to its relay, and again what that waits to cut a batch.
 	deskTrip = 60 * time.Millisecond
-	// checkTime is what a relay takes to check a batch, and leafTrip to pass it on.
+	// checkTime is what a relay takes to check a batch.
 	checkTime = 20 * time.Millisecond
-	leafTrip  = 80 * time.Millisecond
-	// failover is how long a dead batcher is waited for, until everyone avoids it.
-	failover = 500 * time.Millisecond
-	// sparesPerBatcher is the pool's: how many relays it probes when a batcher fails.
-	sparesPerBatcher = 4
+	// failover is how long a desk waits for a relay that is gone, before it turns to another.
+	failover = 700 * time.Millisecond
+	// entryRelays is how many relays the desks use at a time.
+	entryRelays = 8
 	// resubmitAfter is when desks submit again, so that any relay can serve a batch.
 	resubmitAfter = 2 * time.Second
 )
@@ -64,10 +63,8 @@ type desks struct {
 	batches []*batch
 	// filling is the batch that takes what is submitted now.
 	filling *batch
-	// avoided lists the batchers that have been found dead.
-	avoided stake.Set
-	// finalAt counts the honest processes that have made each height final.
-	finalAt   []int
+	// entries are the relays that the desks submit to.
+	entries   [entryRelays]*machine
 	confirmed uint64
 	marks     int
 }
@@ -123,79 +120,64 @@ func (w *world) submit() {
 	w.after(w.batchEvery+2*deskTrip, func() { w.spread(b) })
 }
 
-// spread has one of the batchers send a batch to everyone.
+// spread has one of the desks' relays send a batch to all the others.
 func (w *world) spread(b *batch) {
-	batcher := w.chooseBatcher()
-	if batcher.process == nil || batcher.process.paused {
+	entry := &w.desks.entries[w.random.IntN(entryRelays)]
+	if *entry == nil {
+		*entry = w.anyRelay()
+	}
+	if !(*entry).running() {
 		w.after(failover, func() {
-			w.probeRelays()
+			w.replaceEntries()
 			w.spread(b)
 		})
 		return
 	}
 	for _, m := range w.machines {
-		if m.process == nil || !w.reaches(batcher, m) || w.chance(w.weather.loss) || b.arrival(m) != never {
+		if m.process == nil || !m.process.relay || !w.reaches(*entry, m) || w.chance(w.weather.loss) || b.arrival(m) != never {
 			continue
 		}
-		at := w.now + w.trip(batcher, m) + checkTime
-		if !m.process.relay {
-			at += leafTrip
-		}
-		b.arrives(m, at)
+		b.arrives(m, w.now+w.trip(*entry, m)+checkTime)
 		if m.process.fetching[b] != 0 {
 			m.process.wake(b.arrival(m))
 		}
 	}
 }
 
-// probeRelays finds out who else is dead, as the pool does when a batcher fails:
-// among those that it avoids already, and a few spares. Any further down the
-// order cost another failover.
-func (w *world) probeRelays() {
-	known, spares := w.desks.avoided, sparesPerBatcher*int(w.parameters.Batchers)
-	w.desks.avoided = nil
-	for _, relay := range w.network.Relays() {
-		if !known.Has(relay) {
-			if spares--; spares < 0 {
-				continue
-			}
-		}
-		if p := w.machines[relay].process; p == nil || p.paused {
-			w.desks.avoided.Add(relay)
+func (m *machine) running() bool { return m.process != nil && !m.process.paused }
+
+// replaceEntries has the desks leave the relays that are gone for others that answer.
+func (w *world) replaceEntries() {
+	answering := slices.DeleteFunc(slices.Clone(w.network.Relays()), func(relay stake.Index) bool { return !w.machines[relay].running() })
+	for i, entry := range w.desks.entries {
+		if len(answering) > 0 && (entry == nil || !entry.running()) {
+			w.desks.entries[i] = w.machines[pick(w.random, answering...)]
 		}
 	}
 }
 
-// chooseBatcher draws one of the first relays that aren't known to be dead.
-func (w *world) chooseBatcher() *machine {
-	var batchers []*machine
-	for _, relay := range w.network.Relays() {
-		if !w.desks.avoided.Has(relay) && len(batchers) < int(w.parameters.Batchers) {
-			batchers = append(batchers, w.machines[relay])
-		}
-	}
-	if len(batchers) == 0 {
-		return w.anyRelay()
-	}
-	return pick(w.random, batchers...)
-}
-
-// confirm notes that a process has gone from one final height to another. A desk
-// has its receipt one trip after half of the running honest validators have.
-func (w *world) confirm(from, to uint64) {
+// confirm gives desks their receipts, one trip after half of the running honest relays have them.
+func (w *world) confirm() {
 	d := &w.desks
-	for uint64(len(d.finalAt)) <= to {
-		d.finalAt = append(d.finalAt, 0)
-	}
-	for height := from + 1; height <= to; height++ {
-		d.finalAt[height]++
-	}
-	for ; d.confirmed < to && 2*d.finalAt[d.confirmed+1] >= w.running; d.confirmed++ {
+	for ; w.isFinalOnHalf(d.confirmed + 1); d.confirmed++ {
 		for _, digest := range w.judge.final[d.confirmed+1].Batches {
 			b := d.find(digest)
 			b.confirmedAt = min(b.confirmedAt, w.now+deskTrip)
 		}
 	}
+}
+
+func (w *world) isFinalOnHalf(height uint64) bool {
+	running, final := 0, 0
+	for _, relay := range w.network.Relays() {
+		if p := w.machines[relay].process; p != nil && p.honest() {
+			running++
+			if p.final.Height >= height {
+				final++
+			}
+		}
+	}
+	return final > 0 && 2*final >= running
 }
 
 // submittedBetween returns the desks' batches of a stretch of time.

@@ -6,7 +6,7 @@ import (
 
 	"github.com/tidewater-clearing/tidewater/internal/lab/sim/standin"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
-	"github.com/tidewater-clearing/tidewater/internal/validator/consensus"
+	"github.com/tidewater-clearing/tidewater/internal/validator/overlay"
 )
 
 // strike brings one fault after another until the storm is over.
@@ -63,17 +63,17 @@ type grudge struct {
 	share        float64
 }
 
-func (g grudge) delay(message consensus.Message, to *machine) time.Duration {
+func (g grudge) delay(message overlay.Message, to *machine) time.Duration {
 	if g.share == 0 {
 		return 0
 	}
 	var about chain.Statement
 	switch message := message.(type) {
-	case *consensus.Votes:
+	case *overlay.Votes:
 		about = message.Statement
-	case *consensus.Certified:
+	case *overlay.Certified:
 		about = message.Certificate.Statement
-	case *consensus.Warranted:
+	case *overlay.Validated:
 		about = message.Block.Statement(chain.Validate)
 	default:
 		return 0

@@ -8,9 +8,9 @@ import (
 )
 
 const (
-	// executionTime is the least that a block takes, and half the most.
-	executionTime = 40 * time.Millisecond
-	// watchEvery is how often a node asks whether it should catch up or announce its nonce.
+	// leastExecution is the least that a block of transfers takes, and half the most.
+	leastExecution = 40 * time.Millisecond
+	// watchEvery is how often a node asks whether it should catch up.
 	watchEvery = time.Second
 	// catchUpTime is the longest that fetching and applying final blocks takes.
 	catchUpTime = 2 * time.Second
@@ -18,7 +18,7 @@ const (
 	refetchWait = 250 * time.Millisecond
 )
 
-// host is the part of a process that stands in for the pool, the ledger and
+// host is the part of a relay's process that stands in for the pool, the ledger and
 // catching up. Its methods are on process.
 type host struct {
 	final     chain.FinalBlock
@@ -33,10 +33,6 @@ type host struct {
 	// oldest is the first batch that may not be final here.
 	oldest int
 
-	// nonce is the batch that carries this process's nonce.
-	nonce *batch
-	// safeFrom is the height from which the nonce lets it sign, once that is ratified.
-	safeFrom uint64
 	// stuckAt is the final height at the last watch, plus one, if more was sealed then.
 	stuckAt uint64
 }
@@ -69,7 +65,7 @@ func (p *process) Holds(block *chain.Block) chain.Holding {
 	case last > p.world.now:
 		p.wake(last)
 		return chain.Missing
-	case invalid && p.relay && p.honest(): // Leaves check no signatures.
+	case invalid && p.honest():
 		return chain.Invalid
 	}
 	return chain.Held
@@ -117,6 +113,10 @@ func (p *process) Select(branch []*chain.Block) []chain.Hash {
 	return waiting[:min(len(waiting), int(p.world.parameters.MaxBlockBatches))]
 }
 
+func (p *process) Full(block *chain.Block) bool {
+	return len(block.Batches) >= int(p.world.parameters.MaxBlockBatches)
+}
+
 func (p *process) Censors(candidate *chain.Block, branch []*chain.Block, heldBefore time.Time) bool {
 	return p.honest() && len(candidate.Batches) < int(p.world.parameters.MaxBlockBatches) &&
 		len(p.waiting(heldBefore.Sub(epoch)-p.skew, append(slices.Clip(branch), candidate)...)) > 0
@@ -125,7 +125,6 @@ func (p *process) Censors(candidate *chain.Block, branch []*chain.Block, heldBef
 // fetch gets a block's batches that aren't on their way: from one peer, and then
 // from relays at random until the block's height is final.
 func (p *process) fetch(block *chain.Block, from *machine) {
-	p.world.judge.learn(block)
 	for _, digest := range block.Batches {
 		if b := p.world.desks.find(digest); b != nil {
 			p.fetchBatch(b, from, block.Height)
@@ -160,17 +159,15 @@ func (w *world) anyRelay() *machine { return w.machines[pick(w.random, w.network
 // follow takes a new branch to execute.
 func (p *process) follow(branch []*chain.Block) {
 	p.branch = branch
-	for _, block := range branch {
-		p.seekNonce(block)
-	}
 	p.execute()
 }
 
-func (p *process) extraExecution() time.Duration {
-	if p.world.slowLeaves && p.world.network.IsRelay(p.index) {
-		return 0
+// executionTime is next to nothing for an empty block.
+func (w *world) executionTime(block *chain.Block) time.Duration {
+	if len(block.Batches) == 0 {
+		return step
 	}
-	return p.world.extraExecution
+	return leastExecution + w.upTo(leastExecution) + w.extraExecution
 }
 
 // execute starts on the branch's next block, if its contents are here.
@@ -187,7 +184,7 @@ func (p *process) execute() {
 			return
 		}
 		p.executing = true
-		p.after(executionTime+p.world.upTo(executionTime)+p.extraExecution(), func() {
+		p.after(p.world.executionTime(block), func() {
 			p.executing, p.executed[hash] = false, block.Height
 			p.execute()
 			p.tick()
@@ -196,7 +193,6 @@ func (p *process) execute() {
 }
 
 func (p *process) finalize(final chain.FinalBlock) {
-	from := p.final.Height
 	p.final, p.finalHash, p.disk.final = final, final.Hash(), final
 	p.disk.forget()
 	for hash, height := range p.executed {
@@ -204,24 +200,16 @@ func (p *process) finalize(final chain.FinalBlock) {
 			delete(p.executed, hash)
 		}
 	}
-	if p.honest() {
-		p.world.confirm(from, final.Height)
+	if p.honest() && p.relay {
+		p.world.confirm()
 	}
 }
 
-func (p *process) seekNonce(block *chain.Block) {
-	if p.safeFrom == 0 && p.nonce != nil && slices.Contains(block.Batches, p.nonce.digest()) {
-		p.safeFrom = block.Height + 2
-		p.after(0, func() { p.carryOut(p.core.NonceRatified(p.clock(), block.Height)) })
-	}
-}
-
-// watch does a node's chores: catching up, announcing its nonce, and asking for
-// batches that it has missed.
+// watch does a relay's chores: catching up, and asking for batches that it has missed.
 func (p *process) watch() {
 	w := p.world
 	p.after(watchEvery, p.watch)
-	status := p.core.Status()
+	status := p.router.Status()
 	lagging := status.Sealed > status.Final+1
 	if status.Behind || lagging && p.stuckAt == status.Final+1 {
 		p.catchUp(w.anyRelay())
@@ -229,9 +217,6 @@ func (p *process) watch() {
 	}
 	if p.stuckAt = 0; lagging {
 		p.stuckAt = status.Final + 1
-	}
-	if p.safeFrom == 0 && (p.nonce == nil || p.nonce.finalBy(p.final.Height)) && status.Connected {
-		p.nonce = w.desks.filling
 	}
 	for _, b := range p.unsettled() {
 		if b.submittedAt+resubmitAfter < w.now && !b.planted && !b.finalBy(p.final.Height) {
@@ -250,7 +235,7 @@ func (p *process) catchUp(from *machine) {
 			w.note("%v catches up from height %d to %d", p, p.final.Height, final.Height)
 			p.finalize(final)
 			p.execute()
-			p.carryOut(p.core.CaughtUp(p.clock(), final))
+			p.carryOut(p.router.CaughtUp(p.clock(), final))
 		}
 	})
 }

@@ -1,11 +1,12 @@
 package sim
 
 import (
+	"errors"
 	"slices"
 
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
-	"github.com/tidewater-clearing/tidewater/internal/validator/consensus"
+	"github.com/tidewater-clearing/tidewater/internal/validator/overlay"
 )
 
 // judge holds the world to its promises.
@@ -22,8 +23,10 @@ type judge struct {
 	polls map[uint64][]*poll
 	// irrevocable is the block of each height that is sealed or has a sealed descendant.
 	irrevocable map[uint64]*chain.Block
-	// final is the chain that has been reported final, from the origin.
+	// final is the chain that relays have reported final, from the origin.
 	final []*chain.Block
+	// finalHeaders has the first block that anyone reported final at each height.
+	finalHeaders map[uint64]chain.Header
 	// verified is the last proof that was, since most validators have the same.
 	verified chain.Finality
 	// highestAttested is the highest height at which a block could be attested.
@@ -40,30 +43,39 @@ type poll struct {
 func newJudge(w *world) judge {
 	return judge{
 		world: w, blocks: map[chain.Hash]*chain.Block{}, polls: map[uint64][]*poll{},
-		irrevocable: map[uint64]*chain.Block{}, final: []*chain.Block{w.network.Origin.Block},
+		irrevocable: map[uint64]*chain.Block{}, final: []*chain.Block{w.network.Origin.Block}, finalHeaders: map[uint64]chain.Header{},
 	}
 }
 
-func (j *judge) learn(block *chain.Block) { j.blocks[block.Hash()] = block }
+// learn looks for a block in a message.
+func (j *judge) learn(message overlay.Message) {
+	switch message := message.(type) {
+	case *overlay.Candidate:
+		j.blocks[message.Block.Hash()] = message.Block
+	case *overlay.Validated:
+		j.blocks[message.Block.Hash()] = message.Block
+	}
+}
 
 // sent looks for the sender's own signature in a message.
-func (j *judge) sent(m *machine, message consensus.Message) {
+func (j *judge) sent(m *machine, message overlay.Message) {
+	j.learn(message)
 	if !m.honest() {
 		return
 	}
 	switch message := message.(type) {
-	case *consensus.Candidate:
-		if j.network.Proposer(message.Block.Height, message.Block.Iteration) == m.index {
+	case *overlay.Candidate:
+		if j.network.ProposerOf(message.Block) == m.index {
 			j.signed(m, message.Block.Statement(chain.Propose))
 		}
 		if message.Parent != nil {
-			j.sent(m, &consensus.Certified{Certificate: message.Parent})
+			j.sent(m, &overlay.Certified{Certificate: message.Parent})
 		}
-	case *consensus.Certified:
+	case *overlay.Certified:
 		if message.Certificate.Signers.Has(m.index) {
 			j.signed(m, message.Certificate.Statement)
 		}
-	case *consensus.Votes:
+	case *overlay.Votes:
 		for i := range message.Ballots {
 			if message.Ballots[i].Signer == m.index {
 				j.signed(m, message.Statement)
@@ -88,7 +100,7 @@ func (j *judge) signed(m *machine, statement chain.Statement) {
 	if poll.signers.Has(m.index) {
 		return
 	}
-	if m.rolledBack && (m.process.safeFrom == 0 || statement.Height < m.process.safeFrom) {
+	if m.rolledBack && !m.process.readmittedBy(statement.Height) {
 		j.excuse(m)
 	}
 	j.checkRules(m, statement)
@@ -98,11 +110,17 @@ func (j *judge) signed(m *machine, statement chain.Statement) {
 	poll.weight += electorate.Of(m.index)
 	if statement.Kind == chain.Propose {
 		j.note("%v signs %v", m, statement)
-	} else if !poll.quorum && poll.weight+j.faultyShare(electorate, poll) >= stake.Quorum(electorate.Total()) {
+	} else if !poll.quorum && poll.weight+j.faultyShare(electorate, poll) >= j.network.Threshold(statement) {
 		poll.quorum = true
 		j.note("quorum for %v", statement)
 		j.certified(statement)
 	}
+}
+
+// readmittedBy reports whether its nonce lets a process sign at a height, whatever its record says.
+func (p *process) readmittedBy(height uint64) bool {
+	nonceAt := p.router.Status().NonceAt
+	return nonceAt > 0 && height >= nonceAt+2
 }
 
 // excuse counts a validator among the faulty, as the documents say of one that
@@ -187,17 +205,19 @@ func (j *judge) checkAttested(height uint64) {
 }
 
 // reported checks what an honest process tells its desks and operator.
-func (j *judge) reported(p *process, effects *consensus.Effects) {
-	for _, statement := range effects.Attested {
-		if !statement.Kind.Attests() || !j.hasQuorum(statement) {
-			j.fail("%v reports %v without a quorum", p, statement)
+func (j *judge) reported(p *process, effects *overlay.Effects) {
+	for _, header := range effects.Attested {
+		if attest := header.Statement(chain.Attest); !j.hasQuorum(attest) && !j.hasQuorum(attest.As(chain.Seal)) {
+			j.fail("%v reports %v without a quorum", p, attest)
 		}
 	}
-	for i, final := range effects.Final {
-		if final.Height != p.final.Height+uint64(i)+1 {
-			j.fail("%v reports height %d final after %d", p, final.Height, p.final.Height+uint64(i))
+	last := p.final.Height
+	for _, final := range effects.Final {
+		if final.Height <= last || p.relay && final.Height != last+1 {
+			j.fail("%v reports height %d final after %d", p, final.Height, last)
 			return
 		}
+		last = final.Height
 		j.checkFinal(p, final)
 	}
 	for _, evidence := range effects.Evidence {
@@ -216,28 +236,32 @@ func (j *judge) reported(p *process, effects *consensus.Effects) {
 }
 
 func (j *judge) checkFinal(p *process, final chain.FinalBlock) {
-	if _, executed := p.executed[final.Hash()]; !executed {
+	if _, executed := p.executed[final.Hash()]; p.relay && !executed {
 		j.fail("%v reports %s final without having executed it", p, describeBlock(final.Block))
 	}
-	if err := j.verify(final); err != nil {
+	if err := j.verify(p, final); err != nil {
 		j.fail("%v reports %s final with a wrong proof: %v", p, describeBlock(final.Block), err)
 	}
-	if final.Height == uint64(len(j.final)) {
-		j.extend(final)
+	if other, reported := j.finalHeaders[final.Height]; reported && other != final.Header {
+		j.fail("%v reports %s final, and another %s", p, describeBlock(final.Block), describeBlock(&chain.Block{Header: other}))
 	}
-	if final.Height < uint64(len(j.final)) && j.final[final.Height].Header != final.Header {
-		j.fail("%v reports %s final, and another %s", p, describeBlock(final.Block), describeBlock(j.final[final.Height]))
+	j.finalHeaders[final.Height] = final.Header
+	if p.relay && final.Height == uint64(len(j.final)) {
+		j.extend(final)
 	}
 }
 
-func (j *judge) verify(final chain.FinalBlock) error {
+func (j *judge) verify(p *process, final chain.FinalBlock) error {
+	if final.Header != *final.Finality.Header() || p.relay && !final.HasItsContents() {
+		return errors.New("it is of another block")
+	}
 	proof, last := final.Finality, &j.verified
 	if proof.Seal == last.Seal && proof.Attestation == last.Attestation && proof.Warrant == last.Warrant &&
 		final.Header == *last.Header() && slices.Equal(proof.Headers, last.Headers) {
 		return nil
 	}
 	j.verified = *proof
-	return final.Verify(j.network)
+	return proof.Verify(j.network)
 }
 
 // extend takes a block that is reported final for the first time.

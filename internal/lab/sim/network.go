@@ -6,7 +6,7 @@ import (
 
 	"github.com/tidewater-clearing/tidewater/internal/lab/sim/standin"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
-	"github.com/tidewater-clearing/tidewater/internal/validator/consensus"
+	"github.com/tidewater-clearing/tidewater/internal/validator/overlay"
 )
 
 const (
@@ -59,12 +59,12 @@ func (w *world) answers(from, to *machine) bool {
 	return to.process != nil && !to.process.paused && to.honest() && w.reaches(from, to) && w.reaches(to, from) && !w.chance(w.weather.loss)
 }
 
-func (p *process) send(envelope consensus.Envelope) {
+func (p *process) send(envelope overlay.Envelope) {
 	w, message := p.world, envelope.Message
 	w.scratch = message.Append(w.scratch[:0])
 	size := len(w.scratch) + framing
 	if w.encoded {
-		decoded, err := consensus.Decode(w.scratch)
+		decoded, err := overlay.Decode(w.scratch)
 		if err != nil {
 			if p.honest() {
 				w.fail("%v sent a message that can't be decoded: %v", p, err)
@@ -92,7 +92,7 @@ func (p *process) send(envelope consensus.Envelope) {
 	}
 }
 
-func (p *process) deliver(message consensus.Message, to *machine) {
+func (p *process) deliver(message overlay.Message, to *machine) {
 	w, weather := p.world, &p.world.weather
 	arrival := event{at: max(p.freeAt, p.connect(to)) + w.trip(p.machine, to), process: to.process, from: p.index, message: message}
 	if weather.jitter > 0 {
@@ -132,7 +132,7 @@ func (w *world) reset(gone *process) {
 		}
 		peer.after(w.trip(gone.machine, m), func() {
 			delete(peer.links, gone.index)
-			peer.carryOut(peer.core.Disconnected(peer.clock(), gone.index))
+			peer.carryOut(peer.router.Disconnected(peer.clock(), gone.index))
 		})
 	}
 }
@@ -142,28 +142,28 @@ func (p *process) linked(peer *process) bool {
 	return p.relay && peer.relay || dialled(p, peer.index) || dialled(peer, p.index)
 }
 
-func describe(message consensus.Message) string {
+func describe(message overlay.Message) string {
 	switch message := message.(type) {
-	case *consensus.Candidate:
+	case *overlay.Candidate:
 		return fmt.Sprintf("candidate %s", describeBlock(message.Block))
-	case *consensus.Warranted:
-		return fmt.Sprintf("warranted %s", describeBlock(message.Block))
-	case *consensus.Preview:
-		return fmt.Sprintf("preview %s", describeBlock(message.Block))
-	case *consensus.Certified:
+	case *overlay.Validated:
+		return fmt.Sprintf("validated %s", describeBlock(message.Block))
+	case *overlay.Certified:
 		return fmt.Sprintf("certificate of %v", message.Certificate.Statement)
-	case *consensus.Votes:
+	case *overlay.Votes:
 		var signers []stake.Index
 		for _, ballot := range message.Ballots {
 			signers = append(signers, ballot.Signer)
 		}
 		return fmt.Sprintf("%v by %v", message.Statement, signers)
-	case *consensus.BlockRequest:
+	case *overlay.BlockRequest:
 		return fmt.Sprintf("request for block %x", message.Block[:3])
-	case *consensus.Roll:
-		return fmt.Sprintf("roll of height %d: %d present", message.Height, message.Present.Len())
-	case *consensus.Reminder:
+	case *overlay.Roll:
+		return fmt.Sprintf("roll of height %d: %d present", message.Votes.Height, message.Votes.Signers.Len())
+	case *overlay.Readmission:
+		return fmt.Sprintf("%d nonces in %s", len(message.Proof.Nonces), describeBlock(message.Proof.Block))
+	case *overlay.Reminder:
 		return fmt.Sprintf("reminder of %v", message.Vote.Statement)
 	}
-	return fmt.Sprintf("%T%+v", message, message)[len("*consensus."):]
+	return fmt.Sprintf("%T%+v", message, message)[len("*overlay."):]
 }

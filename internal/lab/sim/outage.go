@@ -1,13 +1,13 @@
 package sim
 
 import (
-	"cmp"
 	"fmt"
 	"io"
 	"slices"
 	"time"
 
 	"github.com/tidewater-clearing/tidewater/genesis"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
 )
 
@@ -55,8 +55,10 @@ var victimOrders = []victimOrder{
 		return slices.DeleteFunc(w.shuffled(), func(validator stake.Index) bool { return w.machines[validator].region != 0 })
 	}},
 	{"proposers", func(w *world) (proposers []stake.Index) {
-		for iteration := range w.network.EmergencyIteration(0) {
-			proposers = append(proposers, w.network.Proposer(w.nextHeight(), iteration))
+		for height := w.nextHeight(); len(proposers) < len(w.network.Relays()); height += 2 {
+			for iteration := range max(1, w.parameters.SequentialIterations) {
+				proposers = append(proposers, w.network.Proposer(height, iteration))
+			}
 		}
 		return proposers
 	}},
@@ -64,25 +66,14 @@ var victimOrders = []victimOrder{
 	{"relays", func(w *world) []stake.Index {
 		return slices.DeleteFunc(reversed(w.network.Table.Largest()), func(validator stake.Index) bool { return !w.network.IsRelay(validator) })
 	}},
-	{"uplinks", uplinksOfMostStake},
-}
-
-// uplinksOfMostStake aims to cut off as many leaves as it can: it takes the relays
-// of each band of stake (see chain.Network.Uplinks) from the smallest up, as far as
-// a like amount of stake from every band goes.
-func uplinksOfMostStake(w *world) []stake.Index {
-	table, relays := w.network.Table, len(w.network.Relays())
-	order, bands := table.Largest()[:relays], min(relays, int(w.parameters.Uplinks))
-	cost := map[stake.Index]uint64{}
-	for band := range bands {
-		var sum uint64
-		for _, relay := range reversed(order[band*relays/bands : (band+1)*relays/bands]) {
-			sum += table.Of(relay)
-			cost[relay] = sum
+	{"roles", func(w *world) (ranked []stake.Index) {
+		for height := w.nextHeight(); len(ranked) < len(w.network.Relays()); height += 2 {
+			collectors := w.network.Collectors(height)
+			ranked = append(ranked, w.network.Proposer(height, 0), w.network.Proposer(height, 1))
+			ranked = append(ranked, collectors[:min(len(collectors), int(w.parameters.Collectors))]...)
 		}
-	}
-	slices.SortStableFunc(order, func(a, b stake.Index) int { return cmp.Compare(cost[a], cost[b]) })
-	return order
+		return ranked
+	}},
 }
 
 func reversed(validators []stake.Index) []stake.Index {
@@ -97,11 +88,11 @@ func (w *world) shuffled() (validators []stake.Index) {
 	return validators
 }
 
-// nextHeight returns the lowest height for which nothing has been proposed.
+// nextHeight returns the lowest height of transfers for which nothing has been proposed.
 func (w *world) nextHeight() uint64 {
-	height := uint64(len(w.judge.final))
+	height := uint64(len(w.judge.final)) | 1
 	for len(w.judge.polls[height]) > 0 {
-		height++
+		height += 2
 	}
 	return height
 }
@@ -170,8 +161,10 @@ func (w *world) measure(kind string, from, to time.Duration) (Result, error) {
 	}
 	slices.Sort(result.Waits)
 	for _, block := range w.judge.final[batches[0].height : batches[len(batches)-1].height+1] {
-		result.Heights++
-		result.Retried += int(min(block.Iteration, 1))
+		if !chain.IsClosing(block.Height) {
+			result.Heights++
+			result.Retried += int(min(block.Iteration, 1))
+		}
 	}
 	return result, nil
 }

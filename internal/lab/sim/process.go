@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"encoding/binary"
 	"fmt"
 	"slices"
 	"time"
@@ -8,6 +9,8 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
 	"github.com/tidewater-clearing/tidewater/internal/validator/consensus"
+	"github.com/tidewater-clearing/tidewater/internal/validator/overlay"
+	"github.com/tidewater-clearing/tidewater/internal/validator/overlay/health"
 )
 
 const (
@@ -36,12 +39,21 @@ func (d *disk) forget() {
 	})
 }
 
-// A process drives one core from its start to its crash, as a node does.
+// keepLeafsFinal allows for a leaf that saved a final block, and crashed before it reported it.
+func (d *disk) keepLeafsFinal() {
+	for _, record := range d.records {
+		if record.Final != nil && record.Final.Height > d.final.Height {
+			d.final = *record.Final
+		}
+	}
+}
+
+// A process drives one router from its start to its crash, as a node does.
 type process struct {
 	*machine
-	world *world
-	core  *consensus.Core
-	relay bool
+	world  *world
+	router *overlay.Router
+	relay  bool
 	host
 
 	// links says when each connection that a leaf has dialled is ready.
@@ -63,14 +75,16 @@ type process struct {
 func (w *world) start(m *machine) {
 	p := &process{machine: m, world: w, relay: w.network.IsRelay(m.index), links: map[stake.Index]time.Duration{}}
 	p.host, p.votedFor = newHost(m.disk.final), map[chain.Statement]bool{}
-	if m.process = p; m.honest() {
-		w.running++
+	m.process = p
+	config := consensus.Config{
+		Network: w.network, Self: m.index, Signer: m.signer, Final: w.network.Origin, Records: slices.Clone(m.disk.records), Breach: p.breach,
 	}
-	p.core = consensus.New(consensus.Config{
-		Network: w.network, Self: m.index, Signer: m.signer, Host: p,
-		Final: m.disk.final, Records: slices.Clone(m.disk.records), Breach: p.breach,
-	}, p.clock())
-	p.after(w.upTo(watchEvery), p.watch)
+	binary.BigEndian.PutUint64(config.Seed[:], w.random.Uint64())
+	if p.relay {
+		config.Host, config.Final = p, m.disk.final
+		p.after(w.upTo(watchEvery), p.watch)
+	}
+	p.router = overlay.New(overlay.Config{Config: config, Health: new(health.View)}, p.clock())
 	p.after(0, p.tick)
 }
 
@@ -90,13 +104,12 @@ func (w *world) crash(m *machine, reset bool) {
 	m.disk.records = append(m.disk.records, p.saving[:w.random.IntN(len(p.saving)+1)]...)
 	for _, record := range m.disk.records {
 		if record.Tip != nil { // One that it put together itself gets out after the restart.
-			w.judge.sent(m, &consensus.Certified{Certificate: record.Tip})
+			w.judge.sent(m, &overlay.Certified{Certificate: record.Tip})
 		}
 	}
-	if m.process = nil; m.honest() {
-		w.running--
-	}
+	m.process = nil
 	w.desks.lose(m)
+	m.disk.keepLeafsFinal()
 	if reset {
 		w.reset(p)
 	}
@@ -124,7 +137,7 @@ func (p *process) handle(e *event) {
 		if !p.honest() {
 			p.overhear(e.message)
 		}
-		p.carryOut(p.core.Receive(p.clock(), e.from, e.message))
+		p.carryOut(p.router.Receive(p.clock(), e.from, e.message))
 	case e.at == p.tickAt:
 		p.tickIfDue()
 	}
@@ -138,19 +151,19 @@ func (p *process) unblock() {
 	}
 }
 
-func (p *process) tick() { p.carryOut(p.core.Tick(p.clock())) }
+func (p *process) tick() { p.carryOut(p.router.Tick(p.clock())) }
 
 // tickIfDue gives no tick that the core hasn't asked for, so that none can hide
 // a deadline that it forgot.
 func (p *process) tickIfDue() {
 	p.tickAt = 0
-	if p.core.Deadline().After(p.clock()) {
+	if p.router.Deadline().After(p.clock()) {
 		p.spins = 0
 		p.awaitDeadline()
 		return
 	}
 	p.tick()
-	if p.spins++; p.core.Deadline().After(p.clock()) {
+	if p.spins++; p.router.Deadline().After(p.clock()) {
 		p.spins = 0
 	} else if p.spins > maxSpins {
 		p.world.fail("%v keeps asking for a tick at once", p)
@@ -158,14 +171,14 @@ func (p *process) tickIfDue() {
 }
 
 func (p *process) awaitDeadline() {
-	at := max(p.core.Deadline().Sub(epoch)-p.skew+step-1, p.world.now+step) / step * step
+	at := max(p.router.Deadline().Sub(epoch)-p.skew+step-1, p.world.now+step) / step * step
 	if p.tickAt == 0 || at < p.tickAt {
 		p.tickAt = at
 		p.world.add(event{at: at, process: p})
 	}
 }
 
-func (p *process) carryOut(effects consensus.Effects) {
+func (p *process) carryOut(effects overlay.Effects) {
 	w := p.world
 	p.freeAt = max(p.freeAt, w.now) + w.meter.Spent
 	p.awaitDeadline()
@@ -175,6 +188,11 @@ func (p *process) carryOut(effects consensus.Effects) {
 	for _, fetch := range effects.Fetch {
 		p.fetch(fetch.Block, w.machines[fetch.From])
 	}
+	for _, record := range effects.Save {
+		if record.Block != nil {
+			w.judge.blocks[record.Block.Hash()] = record.Block
+		}
+	}
 	if len(effects.Save) > 0 {
 		p.save(effects)
 	} else {
@@ -183,7 +201,7 @@ func (p *process) carryOut(effects consensus.Effects) {
 }
 
 // save blocks the process until the records are on disk.
-func (p *process) save(effects consensus.Effects) {
+func (p *process) save(effects overlay.Effects) {
 	w := p.world
 	if p.saving = effects.Save; w.encoded {
 		p.saving = w.reread(effects.Save)
@@ -210,7 +228,7 @@ func (w *world) reread(records []consensus.Record) (decoded []consensus.Record) 
 }
 
 // finish carries out the effects that come after the disk.
-func (p *process) finish(effects *consensus.Effects) {
+func (p *process) finish(effects *overlay.Effects) {
 	if !p.sendAll(effects.SendAfterSave) {
 		return
 	}
@@ -229,7 +247,7 @@ func (p *process) finish(effects *consensus.Effects) {
 }
 
 // sendAll reports whether the process has survived it.
-func (p *process) sendAll(envelopes []consensus.Envelope) bool {
+func (p *process) sendAll(envelopes []overlay.Envelope) bool {
 	for _, envelope := range envelopes {
 		switch {
 		case p.doomed():

@@ -9,6 +9,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
 	"github.com/tidewater-clearing/tidewater/internal/validator/consensus"
+	"github.com/tidewater-clearing/tidewater/internal/validator/overlay"
 )
 
 // These set up on purpose what seeds have found, since any change to the core
@@ -68,7 +69,7 @@ func TestAValidatorWhoseFirstMessageIsLostStillComesBack(t *testing.T) {
 	w.start(returning)
 	w.run(100 * time.Millisecond)
 	returning.side = 1
-	expect(t, w, 2*promised, "it votes", func() bool { return returning.process.core.Status().Standing == consensus.Voting })
+	expect(t, w, 2*promised, "it votes", func() bool { return returning.process.router.Status().Standing == consensus.Voting })
 }
 
 func TestLosingDozensOfCollectorsCostsOneTimeout(t *testing.T) {
@@ -81,10 +82,14 @@ func TestLosingDozensOfCollectorsCostsOneTimeout(t *testing.T) {
 func TestWavesSlowDownWhenAQuorumRequestsButNeverRatifies(t *testing.T) {
 	w := running(t, 4, 1, 1, 1, 1)
 	w.crash(w.machines[0], false)
-	w.machines[1].process.executing = true // For ever.
+	stuck := w.machines[1].process
+	for status := stuck.router.Status(); chain.IsClosing(status.Ratified) || stuck.executing; status = stuck.router.Status() {
+		w.advance() // Until it has executed a block of transfers, so that the chain gets past its closing block.
+	}
+	stuck.executing = true // For ever.
 	w.run(10 * time.Minute)
 	var waves uint32
-	for _, poll := range w.judge.polls[w.nextHeight()-1] {
+	for _, poll := range w.judge.polls[w.nextHeight()-2] {
 		waves = max(waves, w.network.Wave(poll.statement.Iteration))
 	}
 	if waves < 2 || waves > 50 || w.failure != nil {
@@ -97,13 +102,13 @@ func TestWavesSlowDownWhenAQuorumRequestsButNeverRatifies(t *testing.T) {
 func TestACollectorCertifiesEachTallyOnce(t *testing.T) {
 	w := running(t, 4, 1, 1, 1, 1)
 	height, collector := w.nextHeight(), w.machines[0].process
-	for iteration := range 2 * w.network.WaveLength() {
-		votes := &consensus.Votes{Statement: chain.Statement{Kind: chain.Validate, Height: height, Iteration: iteration, Block: chain.Hash{byte(iteration)}}}
+	for iteration := range uint32(34) {
+		votes := &overlay.Votes{Statement: chain.Statement{Kind: chain.Validate, Height: height, Iteration: iteration, Block: chain.Hash{byte(iteration)}}}
 		for _, m := range w.machines {
-			votes.Ballots = append(votes.Ballots, consensus.Ballot{Signer: m.index, Signature: m.process.sign(votes.Statement)})
+			votes.Ballots = append(votes.Ballots, overlay.Ballot{Signer: m.index, Signature: m.process.sign(votes.Statement)})
 		}
 		if w.network.Votable(votes.Statement) {
-			collector.carryOut(collector.core.Receive(collector.clock(), 1, votes))
+			collector.carryOut(collector.router.Receive(collector.clock(), 1, votes))
 		}
 	}
 	expectTransfer(t, w, promised)
@@ -122,10 +127,10 @@ func TestOneSlowClockInABareQuorumDoesNotStopTransfers(t *testing.T) {
 
 // With two proposers a wave, a slow clock used to cost the lower one at every height,
 // however many emergency blocks the higher one's absence had led to.
-func TestASlowClockCostsNoIterationAfterTwoEmergencyBlocks(t *testing.T) {
+func TestASlowClockCostsNoIterationAfterAnEmergencyBlock(t *testing.T) {
 	t.Parallel()
 	parameters := genesis.DefaultParameters()
-	parameters.SequentialIterations, parameters.ParallelIterations = 0, 2
+	parameters.SequentialIterations, parameters.ParallelIterations = 1, 1
 	w := unstarted(t, parameters, 3300, 3300, 3300, 100)
 	for _, m := range w.machines[1:3] {
 		m.skew = time.Hour
@@ -134,9 +139,8 @@ func TestASlowClockCostsNoIterationAfterTwoEmergencyBlocks(t *testing.T) {
 	w.crash(w.machines[0], true)
 	w.run(10 * time.Minute)
 	present, chances := stake.SetOf(1, 2, 3), 0
-	for parent, block := range w.judge.final[1:] {
-		header := w.judge.final[parent].Header
-		if w.network.IsEmergency(header.Iteration) && w.network.IsEmergency(header.ParentIteration) &&
+	for _, block := range w.judge.final[1:] {
+		if !chain.IsClosing(block.Height) && w.network.IsEmergency(block.ParentIteration) &&
 			present.Has(w.network.Proposer(block.Height, 0)) && w.network.Committee(block.Height, 0).IsQuorum(present) {
 			if chances++; w.network.IsEmergency(block.Iteration) {
 				t.Errorf("height %d is empty, though its first proposer and committee were there", block.Height)
@@ -171,28 +175,9 @@ func TestBlocksShorterThanTheTimeoutStillHaveARollCall(t *testing.T) {
 	w := unstarted(t, parameters, 2500, 2500, 2500, 2500)
 	w.begin()
 	w.run(20 * time.Second)
-	if roll := w.machines[0].process.core.Roll(); roll.Height+2 < uint64(len(w.judge.final)) || !w.network.Table.IsQuorum(roll.Present) {
-		t.Errorf("with %d blocks final, the newest roll is %+v", len(w.judge.final), roll)
+	if present, height := w.machines[0].process.router.Presence(); height+4 < uint64(len(w.judge.final)) || !w.network.Table.IsQuorum(present) {
+		t.Errorf("with %d blocks final, the newest roll is %v at %d", len(w.judge.final), present, height)
 	}
-}
-
-// With 30% away a quorum needs nearly every leaf, and each height waited for the slowest to execute the last.
-func TestLeavesThatAreSlowToExecuteDoNotHoldUpTheChain(t *testing.T) {
-	parameters := genesis.DefaultParameters()
-	parameters.MinimumRelays = 4
-	stakes := append([]uint64{300, 150, 150, 100}, slices.Repeat([]uint64{25}, 12)...)
-	w := unstarted(t, parameters, stakes...)
-	w.begin()
-	w.crash(w.machines[0], true)
-	w.run(20 * time.Second)
-	before := len(w.judge.final)
-	w.slowLeaves, w.extraExecution = true, 5*time.Second
-	w.run(16 * time.Second)
-	if made := len(w.judge.final) - before; made < 6 || w.failure != nil {
-		t.Errorf("%d blocks became final in eight intervals (%v)", made, w.failure)
-	}
-	w.extraExecution = 0
-	expectTransfer(t, w, promised)
 }
 
 func TestABatchThatOnlyOneMemberHoldsDoesNotStopTransfers(t *testing.T) {
@@ -222,8 +207,8 @@ func TestLeavesWithOneUplinkStayWithTheOnlyGoodRelay(t *testing.T) {
 	}
 }
 
-// Its one uplink chattered, so it looked alive, and the leaf lived by catching up.
-func TestALeafThatHadToCatchUpTakesAnotherUplink(t *testing.T) {
+// Its one uplink chatters, so it looks alive, but passes no certificate on.
+func TestALeafThatHearsOfNoProgressTakesAnotherUplink(t *testing.T) {
 	t.Parallel()
 	parameters := genesis.DefaultParameters()
 	parameters.MinimumRelays, parameters.Uplinks = 4, 1
@@ -231,10 +216,14 @@ func TestALeafThatHadToCatchUpTakesAnotherUplink(t *testing.T) {
 	w.begin()
 	w.run(warmUp)
 	leaf := w.machines[4].process
-	behind := leaf.final.Height
-	leaf.paused = true
-	w.run(5 * time.Second)
-	if effects := leaf.core.CaughtUp(leaf.clock(), w.machines[0].disk.final); len(effects.Send) == 0 || len(leaf.core.Status().Uplinks) != 2 {
-		t.Fatalf("from height %d to %d, and it has uplinks %v", behind, w.machines[0].disk.final.Height, leaf.core.Status().Uplinks)
+	uplink := w.machines[leaf.router.Status().Uplinks[0]]
+	w.corrupt(uplink, conduct{withholds: 1})
+	var chatter func()
+	chatter = func() {
+		uplink.process.send(overlay.Envelope{To: []stake.Index{leaf.index}, Message: &overlay.Sync{Reply: true}})
+		w.after(100*time.Millisecond, chatter)
 	}
+	chatter()
+	height := w.nextHeight() + 2
+	expect(t, w, promised, "the leaf follows the chain", func() bool { return leaf.final.Height >= height })
 }

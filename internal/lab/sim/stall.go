@@ -109,7 +109,7 @@ func (w *world) footprint() (bytes int) {
 	seen := map[uintptr]bool{}
 	for _, m := range w.machines {
 		if m.process != nil {
-			bytes += reachable(reflect.ValueOf(m.process.core), seen)
+			bytes += reachable(reflect.ValueOf(m.process.router), seen)
 		}
 	}
 	return bytes

@@ -1,6 +1,8 @@
 package chain_test
 
 import (
+	"encoding/binary"
+	"math/rand/v2"
 	"slices"
 	"testing"
 
@@ -46,7 +48,8 @@ func TestCertificates(t *testing.T) {
 }
 
 func TestOnlyValidateGoesBySeats(t *testing.T) {
-	network := chaintest.New(t, []uint64{1, 1, 1, 1}, func(file *genesis.File) { file.Parameters.CommitteeSeats = 1 })
+	network := chaintest.New(t, []uint64{1, 1, 1, 1})
+	network.Parameters.CommitteeSeats = 1
 	statement := chain.Statement{Kind: chain.Validate, Height: 5}
 	for validator := range stake.Index(4) {
 		seated := network.Committee(5, 0).Of(validator) == 1
@@ -59,57 +62,83 @@ func TestOnlyValidateGoesBySeats(t *testing.T) {
 	}
 }
 
-func TestRelaysHoldAQuorumAndDoAllTheRouting(t *testing.T) {
+func TestRelaysHoldTheirShareAndDoAllTheRouting(t *testing.T) {
 	for _, shape := range stake.Shapes {
 		stakes, _ := stake.Generate(shape, 60, 1)
 		network := chaintest.New(t, stakes)
 		relays := stake.SetOf(network.Relays()...)
-		if !network.Table.IsQuorum(relays) || relays.Len() < int(network.Parameters.MinimumRelays) || relays.Len() == 60 {
+		if 4*float64(network.Table.Sum(relays)) < 3*float64(network.Table.Total()) || !network.IsRelay(network.Proposer(7, 0)) || relays.Len() < int(network.Parameters.MinimumRelays) || relays.Len() == 60 {
 			t.Errorf("%s: %d relays hold %d of %d", shape, relays.Len(), network.Table.Sum(relays), network.Table.Total())
 		}
-		for _, order := range [][]stake.Index{network.Collectors(7), network.Uplinks(7)} {
+		for _, order := range [][]stake.Index{network.Collectors(7), network.Collectors(9)} {
 			if !slices.Equal(stake.SetOf(order...), relays) {
 				t.Errorf("%s: %v is not an order of the relays", shape, order)
 			}
 		}
-		if slices.Equal(network.Collectors(7), network.Collectors(8)) || slices.Equal(network.Uplinks(7), network.Uplinks(8)) {
+		if slices.Equal(network.Collectors(7), network.Collectors(9)) {
 			t.Errorf("%s: the work isn't spread", shape)
 		}
 	}
 }
 
 func TestWaves(t *testing.T) {
-	network := chaintest.New(t, []uint64{1}, func(file *genesis.File) {
-		file.Parameters.SequentialIterations, file.Parameters.ParallelIterations = 1, 2
-	})
-	for iteration, wave := range []uint32{0, 0, 0, 0, 1, 1, 1, 1, 2} {
-		iteration, emergency := uint32(iteration), iteration == 3 || iteration == 7
+	network := chaintest.New(t, []uint64{1})
+	for iteration, wave := range map[uint32]uint32{0: 0, 1022: 0, 1023: 0, 1024: 1, 2047: 1, 2048: 2} {
+		emergency := iteration == 1023 || iteration == 2047
 		if network.Wave(iteration) != wave || network.IsEmergency(iteration) != emergency || (network.EmergencyIteration(wave) == iteration) != emergency {
 			t.Errorf("iteration %d is out of place", iteration)
 		}
 	}
 }
 
-func TestNeitherTheSmallRelaysNorTheLargeAreAllOfALeafsUplinks(t *testing.T) {
-	stakes, _ := stake.Generate("zipf", 64, 0)
-	network := chaintest.New(t, stakes)
-	largest := network.Table.Largest()
-	large := stake.SetOf(largest[:len(network.Relays())/2]...)
-	for _, leaf := range largest[len(network.Relays()):] {
-		uplinks := network.Uplinks(leaf)[:network.Parameters.Uplinks]
-		if count := len(slices.DeleteFunc(slices.Clone(uplinks), large.Has)); count == 0 || count == len(uplinks) {
-			t.Errorf("leaf %d has %d small uplinks of %d", leaf, count, len(uplinks))
+func TestTicketsAreWonInProportionToStake(t *testing.T) {
+	const heights = 2000
+	network := chaintest.New(t, append([]uint64{60}, slices.Repeat([]uint64{2}, 70)...), func(file *genesis.File) {
+		file.Parameters.RelayStakePercent, file.Parameters.ParallelIterations = 100, 3
+	})
+	random := rand.New(rand.NewPCG(1, 2))
+	winners, largestFirst, decided := 0, 0, 0
+	for range heights {
+		lowest, first := network.EmergencyIteration(1), stake.Index(0)
+		for relay := range stake.Index(network.Table.Len()) {
+			ticket := &chain.Ticket{Proposer: relay}
+			binary.BigEndian.PutUint64(ticket.Signature[:], random.Uint64())
+			iteration, won := network.TicketIteration(ticket, 1)
+			if !won {
+				continue
+			}
+			if winners++; network.Wave(iteration) != 1 || network.IsEmergency(iteration) {
+				t.Fatalf("a ticket of wave 1 wins iteration %d", iteration)
+			}
+			if iteration < lowest {
+				lowest, first = iteration, relay
+			}
 		}
+		if !network.IsEmergency(lowest) {
+			decided++
+			largestFirst += int(1 - min(first, 1))
+		}
+	}
+	if mean, share := float64(winners)/heights, float64(largestFirst)/float64(decided); mean < 2.85 || mean > 3.15 || share < 0.27 || share > 0.40 {
+		t.Errorf("%.2f winners a height, and 30%% of stake is first in %.0f%% of them", mean, 100*share)
 	}
 }
 
-func TestTheBackstopIsJustEnoughToDenyAQuorum(t *testing.T) {
+func TestAnExecuteCertificateNeedsMoreThanAThird(t *testing.T) {
+	network := chaintest.New(t, []uint64{100, 1, 199})
+	statement := chain.Statement{Kind: chain.Execute, Height: 2}
+	if network.VerifyCertificate(network.Certify(statement, 0)) == nil || network.VerifyCertificate(network.Certify(statement, 0, 1)) != nil {
+		t.Error("exactly a third must fail, and one unit more must pass")
+	}
+}
+
+func TestTheFallbackCollectorsAreJustEnoughToDenyAQuorum(t *testing.T) {
 	for _, stakes := range [][]uint64{{1}, {1, 1, 1}, {1, 1, 1, 1}, {9, 1, 1, 1}, {5, 4, 3, 3, 2, 2, 1}} {
 		network := chaintest.New(t, stakes)
-		largest, count := network.Table.Largest(), len(network.Backstop())
-		if !slices.Equal(network.Backstop(), largest[:count]) ||
+		largest, count := network.Table.Largest(), len(network.FallbackCollectors())
+		if !slices.Equal(network.FallbackCollectors(), largest[:count]) ||
 			network.Table.IsQuorum(stake.SetOf(largest[count:]...)) || !network.Table.IsQuorum(stake.SetOf(largest[count-1:]...)) {
-			t.Errorf("stakes %v have the backstop %v", stakes, network.Backstop())
+			t.Errorf("stakes %v have the fallback collectors %v", stakes, network.FallbackCollectors())
 		}
 	}
 }

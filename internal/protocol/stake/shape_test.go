@@ -83,7 +83,7 @@ func FuzzRead(f *testing.F) {
 	f.Add("# stakes\n5\n9223372036854775800\n")
 	f.Fuzz(func(t *testing.T, text string) {
 		stakes, _ := Read(strings.NewReader(text))
-		if table, err := NewTable(stakes); err == nil && !table.Has(table.Draw(seed(0))) {
+		if table, err := NewTable(stakes); err == nil && !table.Has(table.Draw(seed(0), table.indexes())) {
 			t.Error("drew a stranger")
 		}
 	})

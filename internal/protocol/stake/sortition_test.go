@@ -20,7 +20,7 @@ func seed(number int) Seed { return sha256.Sum256(binary.BigEndian.AppendUint64(
 func TestFixedVectors(t *testing.T) {
 	table := mustTable(t, uneven...)
 	for number, want := range []Index{4, 5, 5, 4, 5, 4, 2, 4, 6, 5} {
-		if got := table.Draw(seed(number)); got != want {
+		if got := table.Draw(seed(number), table.indexes()); got != want {
 			t.Errorf("draw %d: got %d, want %d", number, got, want)
 		}
 	}
@@ -45,7 +45,7 @@ func TestDrawsAreFair(t *testing.T) {
 		picks  func(Seed, Index) bool
 		chance func(Index) float64
 	}{
-		"proposer":        {func(s Seed, v Index) bool { return table.Draw(s) == v }, byStake},
+		"proposer":        {func(s Seed, v Index) bool { return table.Draw(s, table.indexes()) == v }, byStake},
 		"first collector": {func(s Seed, v Index) bool { return table.Order(s, table.indexes())[0] == v }, byStake},
 		"single seat":     {func(s Seed, v Index) bool { return table.Committee(s, 1).Of(v) == 1 }, byStake},
 		"first uplink":    {func(s Seed, v Index) bool { return Shuffle(s, table.indexes())[0] == v }, func(Index) float64 { return 1.0 / 7 }},
@@ -90,7 +90,7 @@ func TestEveryoneGetsAFairNumberOfSeatsToWithinOne(t *testing.T) {
 func TestOrderNamesEachOnce(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		table := anyTable(t)
-		given := table.LargestQuorum(0)
+		given := table.LargestHolding(67, 0)
 		order := table.Order(seed(rapid.Int().Draw(t, "seed")), given)
 		if len(order) != len(given) || !slices.Equal(SetOf(order...), SetOf(given...)) {
 			t.Fatalf("%v became %v", given, order)

@@ -1,6 +1,7 @@
-package consensus
+package overlay
 
 import (
+	"bytes"
 	"cmp"
 	"crypto/sha256"
 	"fmt"
@@ -14,6 +15,9 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain/chaintest"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/wire"
+	"github.com/tidewater-clearing/tidewater/internal/validator/consensus"
+	"github.com/tidewater-clearing/tidewater/internal/validator/overlay/health"
+	"github.com/tidewater-clearing/tidewater/internal/validator/timer"
 )
 
 // A cluster runs real cores, with real signatures, on a pretend clock and network.
@@ -39,7 +43,9 @@ type cluster struct {
 
 	batches []chain.Hash
 	blocks  map[string]*chain.Block // by name
-	final   []chain.FinalBlock
+	// final is the relays' chain, and finalHeaders what anyone has reported.
+	final        []chain.FinalBlock
+	finalHeaders map[uint64]chain.Header
 	diary
 }
 
@@ -53,18 +59,21 @@ type packet struct {
 type validator struct {
 	*cluster
 	self    stake.Index
-	core    *Core // nil while it is stopped
+	router  *Router // nil while it is stopped
 	results map[chain.Hash]chain.Results
-	nonce   chain.Hash
-	signed  []chain.Statement // in all its lives
-	status  Status
+	// branch is the last that it was told to execute.
+	branch        []*chain.Block
+	starts        byte
+	cannotCatchUp bool
+	signed        []chain.Statement // in all its lives
+	status        Status
 
 	disk, backup disk
 }
 
 type disk struct {
 	final   chain.FinalBlock
-	records []Record
+	records []consensus.Record
 }
 
 // newCluster founds the relays a, b, c and d, with 20% of stake each, and the
@@ -74,6 +83,7 @@ func newCluster(t testing.TB, adjustments ...func(*genesis.File)) *cluster {
 		p := &file.Parameters
 		p.BlockInterval, p.IterationTimeout, p.MaxIterationTimeout, p.EmergencyWait = 2000, 600, 10_000, 1000
 		p.SequentialIterations, p.ParallelIterations, p.CommitteeSeats = 2, 14, 100
+		p.RelayStakePercent = 75
 		p.MinimumRelays, p.Uplinks, p.Collectors, p.RollCall = 4, 2, 2, true
 	}
 	network := chaintest.New(t, []uint64{20, 20, 20, 20, 10, 10}, append([]func(*genesis.File){pinned}, adjustments...)...)
@@ -85,9 +95,10 @@ func newCluster(t testing.TB, adjustments ...func(*genesis.File)) *cluster {
 	c := &cluster{
 		TB: t, Network: network, start: start, now: start, delay: 10 * time.Millisecond,
 		blocks: map[string]*chain.Block{}, final: []chain.FinalBlock{network.Origin}, proposedAt: map[chain.Hash]time.Time{},
+		finalHeaders: map[uint64]chain.Header{},
 	}
 	for self := range stake.Index(network.Table.Len()) {
-		c.validators = append(c.validators, &validator{cluster: c, self: self, disk: disk{network.Origin, []Record{FirstRecord()}}})
+		c.validators = append(c.validators, &validator{cluster: c, self: self, disk: disk{network.Origin, []consensus.Record{consensus.FirstRecord()}}})
 	}
 	for _, v := range c.validators {
 		v.boot()
@@ -100,14 +111,14 @@ func (c *cluster) runUntil(limit time.Time, done func() bool) bool {
 	for !done() {
 		at, event := limit, func() {}
 		for _, v := range c.validators {
-			if v.core != nil && v.core.Deadline().Before(at) {
-				at, event = v.core.Deadline(), func() { v.carryOut(v.core.Tick(c.now)) }
+			if v.router != nil && v.router.Deadline().Before(at) {
+				at, event = v.router.Deadline(), func() { v.carryOut(v.router.Tick(c.now)) }
 			}
 		}
 		if len(c.inFlight) > 0 && !c.inFlight[0].arrival.After(at) {
 			at, event = c.inFlight[0].arrival, c.deliver
 		}
-		if c.now = later(c.now, at); at == limit {
+		if c.now = timer.Later(c.now, at); at == limit {
 			return false
 		}
 		event()
@@ -138,8 +149,8 @@ func (c *cluster) deliver() {
 	if err != nil {
 		c.Fatalf("%s sent %T: %v", nameOf(p.from), p.message, err)
 	}
-	if v := c.validators[p.to]; v.core != nil {
-		v.carryOut(v.core.Receive(c.now, p.from, message))
+	if v := c.validators[p.to]; v.router != nil {
+		v.carryOut(v.router.Receive(c.now, p.from, message))
 	}
 }
 
@@ -151,14 +162,18 @@ func (c *cluster) newBatch() chain.Hash {
 func resultsOf(block chain.Hash) chain.Results { return chain.Results{Outcomes: block} }
 
 func (v *validator) boot() {
-	v.nonce, v.status = v.newBatch(), Status{}
+	v.starts, v.status, v.branch = v.starts+1, Status{}, nil
 	v.results = map[chain.Hash]chain.Results{v.disk.final.Hash(): resultsOf(v.disk.final.Hash())}
-	v.core = New(Config{Network: v.Network.Network, Self: v.self, Signer: v, Host: v, Final: v.disk.final, Records: v.disk.records}, v.now)
+	config := consensus.Config{Network: v.Network.Network, Self: v.self, Signer: v, Final: v.Origin, Records: v.disk.records, Seed: stake.Seed{byte(v.self), v.starts}}
+	if v.IsRelay(v.self) {
+		config.Host, config.Final = v, v.disk.final
+	}
+	v.router = New(Config{Config: config, Health: new(health.View)}, v.now)
 }
 
 func (v *validator) carryOut(effects Effects) {
 	for _, record := range effects.Save {
-		saved, err := DecodeRecord(record.Append(nil))
+		saved, err := consensus.DecodeRecord(record.Append(nil))
 		if err != nil {
 			v.Fatal(err)
 		}
@@ -171,16 +186,22 @@ func (v *validator) carryOut(effects Effects) {
 	for _, final := range effects.Final {
 		v.finalize(final)
 	}
-	v.execute(effects.Branch)
-	if newest := v.final[len(v.final)-1]; v.core.Status().Behind && newest.Height > v.disk.final.Height {
+	if effects.Branch != nil {
+		v.branch = effects.Branch
+		v.execute()
+	}
+	if newest := v.final[len(v.final)-1]; v.router.Status().Behind && !v.cannotCatchUp && newest.Height > v.disk.final.Height {
 		v.note(v.self, "catches up")
 		v.disk.final, v.results[newest.Hash()] = newest, resultsOf(newest.Hash())
-		v.carryOut(v.core.CaughtUp(v.now, newest))
+		v.carryOut(v.router.CaughtUp(v.now, newest))
 	}
 }
 
 func (v *validator) send(envelope Envelope) {
-	if candidate, ok := envelope.Message.(*Candidate); ok {
+	if validated, ok := envelope.Message.(*Validated); ok && v.blocks[blockName(validated.Block.Statement(chain.Propose))] == nil {
+		v.blocks[blockName(validated.Block.Statement(chain.Propose))] = validated.Block
+	}
+	if candidate, ok := envelope.Message.(*Candidate); ok && candidate.Block.HasItsContents() {
 		v.blocks[blockName(candidate.Block.Statement(chain.Propose))] = candidate.Block
 		v.proposedAt[candidate.Block.Hash()] = cmp.Or(v.proposedAt[candidate.Block.Hash()], v.now)
 	}
@@ -191,39 +212,44 @@ func (v *validator) send(envelope Envelope) {
 	}
 }
 
-func (v *validator) execute(branch []*chain.Block) {
-	if v.busy.Has(v.self) {
+func (v *validator) execute() {
+	if v.busy.Has(v.self) || v.router == nil {
 		return
 	}
-	for _, block := range branch {
+	for _, block := range v.branch {
 		v.results[block.Hash()] = resultsOf(block.Hash())
 	}
-	for _, block := range branch {
-		if slices.Contains(block.Batches, v.nonce) {
-			v.nonce = chain.Hash{}
-			v.note(v.self, fmt.Sprint("sees its nonce at ", block.Height))
-			v.carryOut(v.core.NonceRatified(v.now, block.Height))
-		}
-	}
-	if branch != nil {
-		v.carryOut(v.core.Tick(v.now))
+	v.carryOut(v.router.Tick(v.now))
+}
+
+// resumeAllBut has every validator that isn't busy execute its branch.
+func (c *cluster) resumeAllBut(busy stake.Set) {
+	c.busy = busy
+	for _, v := range c.validators {
+		v.execute()
 	}
 }
 
 func (v *validator) finalize(final chain.FinalBlock) {
-	if final.Height == uint64(len(v.final)) {
-		if err := final.Verify(v.Network.Network); err != nil {
-			v.Fatalf("%s reported height %d final: %v", nameOf(v.self), final.Height, err)
-		}
+	if err := final.Finality.Verify(v.Network.Network); err != nil {
+		v.Fatalf("%s reported height %d final: %v", nameOf(v.self), final.Height, err)
+	}
+	if other, reported := v.finalHeaders[final.Height]; reported && other != final.Header || final.Height <= v.disk.final.Height {
+		v.Fatalf("%s forked or went back at height %d", nameOf(v.self), final.Height)
+	}
+	if v.IsRelay(v.self) && final.Parent != v.disk.final.Hash() {
+		v.Fatalf("%s skipped to height %d", nameOf(v.self), final.Height)
+	}
+	if v.IsRelay(v.self) && final.Height == uint64(len(v.final)) {
 		v.final = append(v.final, final)
 	}
-	if final.Parent != v.disk.final.Hash() || final.Header != v.final[final.Height].Header {
-		v.Fatalf("%s forked or skipped at height %d", nameOf(v.self), final.Height)
-	}
-	v.disk.final = final
+	v.finalHeaders[final.Height], v.disk.final = final.Header, final
 }
 
 func (v *validator) Sign(message []byte) bls.Signature {
+	if !bytes.HasPrefix(message, []byte("tidewater/vote")) {
+		return v.VoteKeys[v.self].Sign(message)
+	}
 	statement := chain.ReadStatement(wire.NewReader(message[len(message)-len(chain.Statement{}.Append(nil)):]))
 	for _, earlier := range v.signed {
 		if rule, broken := chain.Breach(earlier, statement); broken {
@@ -247,11 +273,13 @@ func (v *validator) Holds(block *chain.Block) chain.Holding {
 	return chain.Held
 }
 
+func (v *validator) Full(*chain.Block) bool { return false }
+
 func (v *validator) Censors(*chain.Block, []*chain.Block, time.Time) bool { return false }
 
 func (v *validator) Select(branch []*chain.Block) []chain.Hash {
 	var used []chain.Hash
-	for _, final := range v.final[:v.core.forest.final.Height+1] {
+	for _, final := range v.final[:v.router.Status().Final+1] {
 		used = append(used, final.Batches...)
 	}
 	for _, block := range branch {

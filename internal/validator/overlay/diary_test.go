@@ -1,4 +1,4 @@
-package consensus
+package overlay
 
 import (
 	"fmt"
@@ -8,6 +8,7 @@ import (
 
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
+	"github.com/tidewater-clearing/tidewater/internal/validator/consensus"
 )
 
 // A diary is what validators have done, in the words that stories use.
@@ -58,11 +59,11 @@ func (d *diary) transcript(hidden [][]string) string {
 
 func (v *validator) report(effects Effects) {
 	for _, attested := range effects.Attested {
-		v.note(v.self, "attested "+blockName(attested))
+		v.note(v.self, "attested "+blockName(attested.Statement(chain.Attest)))
 	}
 	for _, final := range effects.Final {
 		v.note(v.self, "final "+blockName(final.Statement(chain.Seal)))
-		if slices.Contains(final.Batches, v.transfer) {
+		if block := v.blocks[blockName(final.Statement(chain.Seal))]; block != nil && slices.Contains(block.Batches, v.transfer) {
 			v.note(v.self, "settles the transfer in "+blockName(final.Statement(chain.Seal)))
 		}
 	}
@@ -79,10 +80,15 @@ func (v *validator) report(effects Effects) {
 		}
 		v.note(v.self, fmt.Sprintf("bans %s for %s", nameOf(offence.Peer), offence.Reason))
 	}
-	v.reportStatus(v.core.Status())
+	v.reportStatus(v.router.Status())
 }
 
+var standings = map[consensus.Standing]string{consensus.Voting: "may vote", consensus.SittingOut: "sits out", consensus.WithoutRecord: "lacks a record"}
+
 func (v *validator) reportStatus(status Status) {
+	if status.NonceAt != v.status.NonceAt {
+		v.note(v.self, fmt.Sprint("sees its nonce at ", status.NonceAt))
+	}
 	if status.Emergency && !v.status.Emergency {
 		v.note(v.self, fmt.Sprint("emergency at ", status.Ratified+1))
 	}
@@ -90,7 +96,7 @@ func (v *validator) reportStatus(status Status) {
 		v.note(v.self, fmt.Sprint("stalled at ", status.Ratified+1))
 	}
 	if status.Standing != v.status.Standing {
-		v.note(v.self, map[Standing]string{Voting: "may vote", SittingOut: "sits out", WithoutRecord: "lacks a record"}[status.Standing])
+		v.note(v.self, standings[status.Standing])
 	}
 	v.status = status
 }
@@ -113,9 +119,9 @@ func namesOf(validators stake.Set) (names string) {
 	return names
 }
 
-// blockName is "height.iteration", and names the parent unless that is of iteration 0.
+// blockName is "height.iteration", and names the parent unless that is of iteration 0, or the block closes it.
 func blockName(s chain.Statement) string {
-	if s.ParentIteration == 0 {
+	if s.ParentIteration == 0 || chain.IsClosing(s.Height) {
 		return fmt.Sprintf("%d.%d", s.Height, s.Iteration)
 	}
 	return fmt.Sprintf("%d.%d on %d.%d", s.Height, s.Iteration, s.Height-1, s.ParentIteration)

@@ -1,4 +1,4 @@
-package consensus
+package overlay
 
 import (
 	"bytes"
@@ -16,6 +16,8 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain/chaintest"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
+	"github.com/tidewater-clearing/tidewater/internal/validator/consensus"
+	"github.com/tidewater-clearing/tidewater/internal/validator/overlay/health"
 )
 
 // The cast of newCluster.
@@ -44,31 +46,42 @@ func newAttacker(t testing.TB, seed uint64) attacker {
 
 func pick[Value any](a attacker, values ...Value) Value { return values[a.random.IntN(len(values))] }
 
+func (a attacker) core() *consensus.Core { return a.validators[relayA].router.core }
+
 func (a attacker) height() uint64 {
-	now := a.validators[relayA].core.height.number
+	now := a.core().Attempt().Height
 	return pick(a, now, now, now, now, now-1, now+1, now-2, 0, now+1000, math.MaxUint64-1, math.MaxUint64)
 }
 
 func (a attacker) iteration() uint32 {
-	return pick(a, 0, 0, 1, 16, a.random.Uint32N(40), a.random.Uint32(), math.MaxUint32)
+	return pick(a, 0, 0, 1, chain.WaveLength-1, a.random.Uint32N(3*chain.WaveLength), a.random.Uint32(), math.MaxUint32)
 }
 
 func (a attacker) block() *chain.Block {
-	core := a.validators[relayA].core
-	block := &chain.Block{Batches: make([]chain.Hash, pick(a, 0, 1, 1, 30, 2000))}
-	block.Header, _ = core.childHeader(a.iteration())
-	block.Height, block.Contents = a.height(), pick(a, chain.ContentsHash(block.Batches), chain.ContentsHash(block.Batches), chain.Hash{})
+	block := &chain.Block{Batches: make([]chain.Hash, pick(a, 0, 1, 1, 30, 2000)), Nonces: make([]chain.Hash, pick(a, 0, 0, 0, 1, 100))}
+	if tip := a.core().Tip(); a.core().Block(tip.Block) != nil {
+		block.Header = a.core().Block(tip.Block).Closing(resultsOf(tip.Block))
+	}
+	block.Iteration = a.iteration()
+	if a.random.IntN(3) == 0 {
+		wave := a.Wave(block.Iteration)
+		block.Ticket = &chain.Ticket{Proposer: pick(a, relayD, a.signer()), Signature: a.VoteKeys[relayD].Sign(a.TicketMessage(block.Height, wave))}
+		won, _ := a.TicketIteration(block.Ticket, wave)
+		block.Iteration = pick(a, won, won, block.Iteration)
+	}
+	contents := chain.ContentsHash(block.Batches, block.Nonces...)
+	block.Height, block.Contents = a.height(), pick(a, contents, contents, chain.Hash{})
 	block.Time = pick(a, block.Time, block.Time+a.random.Uint64N(1000), 0, math.MaxInt64, math.MaxUint64)
 	return block
 }
 
 func (a attacker) statement() chain.Statement {
 	statement := chain.Statement{Height: a.height(), Iteration: a.iteration(), Block: chain.Hash{byte(a.random.Uint32())}, ParentIteration: a.iteration()}
-	known := []chain.Statement{statement, statement, chain.RequestFor(statement.Height, statement.Iteration), a.validators[relayA].core.forest.tip.Statement}
-	for _, candidate := range a.validators[relayA].core.height.candidates {
-		known = append(known, candidate.Statement(chain.Propose))
+	known := []chain.Statement{statement, statement, chain.RequestFor(statement.Height, statement.Iteration), a.core().Tip().Statement}
+	for _, candidate := range a.validators[relayA].router.relay.shown {
+		known = append(known, candidate.Block.Statement(chain.Propose))
 	}
-	return pick(a, known...).As(chain.Kind(1 + a.random.IntN(int(chain.Request))))
+	return pick(a, known...).As(chain.Kind(1 + a.random.IntN(int(chain.Execute))))
 }
 
 // signature is the signer's own half the time, if the attacker has its key.
@@ -88,7 +101,7 @@ func (a attacker) set() stake.Set {
 }
 
 func (a attacker) certificate(statement chain.Statement) *chain.Certificate {
-	if tip := a.validators[relayA].core.forest.tip; a.random.IntN(4) == 0 {
+	if tip := a.core().Tip(); a.random.IntN(4) == 0 {
 		return pick(a, tip, a.final[1].Warrant, &chain.Certificate{Statement: statement, Signers: tip.Signers, Sum: tip.Sum})
 	}
 	return &chain.Certificate{Statement: statement, Signers: a.set(), Sum: pick(a, bls.Sum{}, bls.Sum{0xc0})}
@@ -105,25 +118,30 @@ func (a attacker) votes(from stake.Index) *Votes {
 
 func (a attacker) message(from stake.Index) Message {
 	block, statement := a.block(), a.statement()
-	switch a.random.IntN(14) {
+	switch a.random.IntN(16) {
 	case 0, 1:
-		signature := a.signature(block.Statement(chain.Propose), a.Proposer(block.Height, block.Iteration))
-		return &Candidate{block, signature, pick(a, nil, nil, a.certificate(statement))}
+		signature := a.signature(block.Statement(chain.Propose), a.ProposerOf(block))
+		return &Candidate{consensus.Candidate{Block: block, Signature: signature}, pick(a, nil, nil, a.certificate(statement))}
 	case 2:
 		block.Warrant = pick(a, nil, a.certificate(a.WarrantFor(&block.Header)))
-		return &Warranted{block}
+		return &Validated{block}
 	case 3:
 		return &Certified{a.certificate(statement), pick(a, true, false)}
 	case 4:
 		return &BlockRequest{pick(a, statement.Block, a.Origin.Hash())}
 	case 5:
-		return &CheckIn{a.height(), a.iteration()}
+		return &CheckIn{a.height()}
 	case 6:
-		return &Roll{a.height(), a.set()}
+		return &Roll{a.certificate(statement)}
 	case 7:
-		return &Outlook{a.height(), a.iteration(), a.random.Uint64()}
+		return &Nonces{a.height(), statement.Block}
 	case 8:
-		return &Position{Place{a.height(), a.iteration()}, Place{a.height(), a.iteration()}, a.height(), a.iteration(), a.iteration(), pick(a, true, false), pick(a, true, false)}
+		place := func() consensus.Place { return consensus.Place{Height: a.height(), Iteration: a.iteration()} }
+		progress := consensus.Progress{Tip: place(), Attested: place(), Sealed: a.height(), Wave: a.iteration(), Lowest: a.iteration()}
+		return &Sync{progress, pick(a, true, false), pick(a, true, false), chain.Nonce{byte(a.random.Uint32())}}
+	case 10:
+		nonce, _ := a.validators[leafE].router.core.Nonce()
+		return &Readmission{&chain.NonceProof{Nonces: []chain.Nonce{nonce}, Block: block, Certificate: a.certificate(statement)}}
 	case 9:
 		return &Reminder{chain.Vote{Statement: statement, Signer: a.signer(), Signature: a.signature(statement, relayD)}}
 	}
@@ -135,8 +153,8 @@ func (a attacker) message(from stake.Index) Message {
 func (a attacker) strike(from, to stake.Index, data []byte) {
 	if message, err := Decode(data); err == nil {
 		victim := a.validators[to]
-		clear(victim.core.banned)
-		victim.carryOut(victim.core.Receive(a.now, from, message))
+		victim.router.health = new(health.View)
+		victim.carryOut(victim.router.Receive(a.now, from, message))
 	}
 }
 
@@ -154,14 +172,13 @@ func (a attacker) barrage(count int) {
 	}
 }
 
-// footprint counts the bytes that a core keeps alive, without what its driver owns.
-func footprint(core *Core) int {
-	own := *core
-	own.network, own.signer, own.host = nil, nil, nil
-	return reachable(reflect.ValueOf(own), map[uintptr]bool{})
-}
+// footprint counts the bytes that a router and its core keep alive, without what their driver owns.
+func footprint(router *Router) int { return reachable(reflect.ValueOf(router), map[uintptr]bool{}) }
 
 func reachable(value reflect.Value, seen map[uintptr]bool) (size int) {
+	if value.Type() == reflect.TypeFor[*chain.Network]() || value.Type() == reflect.TypeFor[*validator]() {
+		return 0
+	}
 	switch value.Kind() {
 	case reflect.Pointer, reflect.Interface:
 		if value.IsNil() || value.Kind() == reflect.Pointer && seen[value.Pointer()] {
@@ -202,7 +219,7 @@ func TestHostileMessagesLeaveMemoryFlat(t *testing.T) {
 	for range 10 {
 		a.barrage(600)
 		for _, victim := range []stake.Index{relayA, leafE} {
-			if size := footprint(a.validators[victim].core); size > mostBytes {
+			if size := footprint(a.validators[victim].router); size > mostBytes {
 				t.Fatalf("%s holds %d bytes", nameOf(victim), size)
 			}
 		}
@@ -221,12 +238,12 @@ func TestQuietFloodsLeaveMemoryFlat(t *testing.T) {
 		},
 	} {
 		a := newAttacker(t, 3)
-		relay := a.validators[relayA].core
+		relay := a.validators[relayA].router
 		flood := func(first, count int) int {
 			for n := first; n < first+count; n++ {
-				a.strike(leafF, relayA, (&Votes{statement(relay.height.number, n), []Ballot{{Signer: leafF}}}).Append(nil))
+				a.strike(leafF, relayA, (&Votes{statement(relay.core.Attempt().Height, n), []Ballot{{Signer: leafF}}}).Append(nil))
 				if n < maxTalliesPerPeer { // An accomplice keeps these tallies alive.
-					a.strike(relayD, relayA, (&Votes{statement(relay.height.number, n), []Ballot{{Signer: relayD}}}).Append(nil))
+					a.strike(relayD, relayA, (&Votes{statement(relay.core.Attempt().Height, n), []Ballot{{Signer: relayD}}}).Append(nil))
 				}
 			}
 			return footprint(relay)
@@ -239,9 +256,10 @@ func TestQuietFloodsLeaveMemoryFlat(t *testing.T) {
 
 func TestVotesForDistantIterationsAreNotKept(t *testing.T) {
 	a := newAttacker(t, 4)
-	relay := a.validators[relayA].core
+	relay := a.validators[relayA].router
+	a.strike(relayD, relayA, (&CheckIn{}).Append(nil))
 	before := footprint(relay)
-	statement := chain.Statement{Kind: chain.Validate, Height: relay.height.number, Iteration: 1000}
+	statement := chain.Statement{Kind: chain.Validate, Height: relay.core.Attempt().Height, Iteration: 1000 * chain.WaveLength}
 	a.strike(relayD, relayA, (&Votes{statement, []Ballot{{Signer: relayD}}}).Append(nil))
 	if after := footprint(relay); after != before {
 		t.Errorf("grew from %d to %d bytes", before, after)
@@ -262,7 +280,7 @@ func TestKeysThatCancelDoNotFrameARelay(t *testing.T) {
 	first := ballot(leafE)
 	opposite := Ballot{leafF, bls.Signature(new(blst.P1).Sub(new(blst.P1Affine).Deserialize(first.Signature[:])).Serialize())}
 
-	collector := c.validators[relayA].core
+	collector := c.validators[relayA].router
 	collector.Receive(c.now, relayB, &Votes{statement, []Ballot{first, opposite}})
 	collector.Receive(c.now, relayC, &Votes{statement, []Ballot{ballot(relayB), ballot(relayC)}})
 	offences := collector.Receive(c.now, relayD, &Votes{statement, []Ballot{{relayD, first.Signature}}}).Offences
@@ -282,8 +300,6 @@ func FuzzDecode(f *testing.F) {
 	for range 100 {
 		f.Add(a.message(relayD).Append(nil))
 	}
-	f.Add((&PreviewRequest{a.height()}).Append(nil))
-	f.Add((&Preview{a.block()}).Append(nil))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		if message, err := Decode(data); err == nil && !bytes.Equal(message.Append(nil), data) {
 			t.Fatalf("%+v has two encodings", message)
@@ -296,11 +312,11 @@ func FuzzDecode(f *testing.F) {
 }
 
 func FuzzDecodeRecord(f *testing.F) {
-	for _, record := range slices.Concat(newAttacker(f, 6).validators[relayA].disk.records, []Record{OverrideRecord()}) {
+	for _, record := range slices.Concat(newAttacker(f, 6).validators[relayA].disk.records, []consensus.Record{consensus.OverrideRecord()}) {
 		f.Add(record.Append(nil))
 	}
 	f.Fuzz(func(t *testing.T, data []byte) {
-		if record, err := DecodeRecord(data); err == nil && !bytes.Equal(record.Append(nil), data) {
+		if record, err := consensus.DecodeRecord(data); err == nil && !bytes.Equal(record.Append(nil), data) {
 			t.Errorf("%+v has two encodings", record)
 		}
 	})
@@ -309,17 +325,18 @@ func FuzzDecodeRecord(f *testing.F) {
 // A proposer has some iteration of most heights, and a candidate can name 128 MiB.
 func TestContentsAreFetchedOnlyAsTheirIterationNears(t *testing.T) {
 	a := newAttacker(t, 7)
-	relay := a.validators[relayA].core
-	iteration := a.Parameters.SequentialIterations + a.Parameters.ParallelIterations - 1
-	block := &chain.Block{Batches: []chain.Hash{{1}}}
-	block.Header, _ = relay.childHeader(iteration)
+	relay := a.validators[relayA].router
+	parent := a.core().Block(a.core().Tip().Block)
+	block := &chain.Block{Header: parent.Closing(resultsOf(parent.Hash())), Batches: []chain.Hash{{1}}}
+	block.Ticket = &chain.Ticket{Proposer: relayD, Signature: a.VoteKeys[relayD].Sign(a.TicketMessage(block.Height, 0))}
+	block.Iteration, _ = a.TicketIteration(block.Ticket, 0)
 	block.Contents = chain.ContentsHash(block.Batches)
-	proposal := a.Vote(block.Statement(chain.Propose), a.Proposer(block.Height, iteration))
-	if fetches := relay.Receive(a.now, relayD, &Candidate{Block: block, Signature: proposal.Signature}).Fetch; len(fetches) > 0 {
-		t.Errorf("iteration %d is fetched with %d open", iteration, relay.height.open)
+	candidate := consensus.Candidate{Block: block, Signature: a.Vote(block.Statement(chain.Propose), relayD).Signature}
+	if fetches := relay.Receive(a.now, relayD, &Candidate{Candidate: candidate}).Fetch; len(fetches) > 0 {
+		t.Errorf("iteration %d is fetched before any has opened", block.Iteration)
 	}
 	for second := range time.Duration(10) {
-		if slices.ContainsFunc(relay.Tick(a.now.Add(second*time.Second)).Fetch, func(fetch Fetch) bool { return fetch.Block == block }) {
+		if slices.ContainsFunc(relay.Tick(a.now.Add(second*time.Second)).Fetch, func(fetch consensus.Fetch) bool { return fetch.Block == block }) {
 			return
 		}
 	}
@@ -331,7 +348,7 @@ func TestACrowdOfLeavesOpensFewTallies(t *testing.T) {
 	const relays, leaves = 8, 40
 	network := chaintest.New(t, append(slices.Repeat([]uint64{100}, relays), slices.Repeat([]uint64{1}, leaves)...))
 	now := time.UnixMilli(int64(network.Genesis.Time))
-	relay := New(Config{Network: network.Network, Final: network.Origin}, now)
+	relay := New(Config{Config: consensus.Config{Network: network.Network, Final: network.Origin}, Health: new(health.View)}, now)
 	for leaf := stake.Index(relays); leaf < relays+leaves; leaf++ {
 		for n := range maxTalliesPerPeer {
 			madeUp := chain.Statement{Kind: chain.Ratify, Height: 1, Block: chain.Hash{byte(leaf), byte(n)}}

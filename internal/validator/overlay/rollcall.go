@@ -26,6 +26,7 @@ type rollCall struct {
 	present      stake.Set
 	presentStake uint64
 	rollHeight   uint64
+	rollAt       time.Time
 	// rolledAt is when each collector's last roll was verified.
 	rolledAt map[stake.Index]time.Time
 	// checkIns has the last height for which each relay checked in.
@@ -90,10 +91,12 @@ func (r *Router) likelyProposer() stake.Index {
 	return r.network.Proposer(height, 0)
 }
 
+// isAbsent goes by the last roll, unless the relay has been heard from since.
 func (r *Router) isAbsent(relay stake.Index) bool {
 	s := r.relay
 	hasRoll := r.network.Parameters.RollCall && s.present != nil && s.rollHeight+rollLifetime >= r.core.Attempt().Height
-	return relay != r.self && (hasRoll && !s.present.Has(relay) || r.state(relay) >= health.Broken)
+	missed := hasRoll && !s.present.Has(relay) && r.health.HeardAt(relay).Before(s.rollAt)
+	return relay != r.self && (missed || r.state(relay) >= health.Broken)
 }
 
 // isRollCall reports whether everyone who is present votes for the statement.
@@ -145,7 +148,7 @@ func (r *Router) receiveRoll(from stake.Index, votes *chain.Certificate) error {
 func (r *Router) joinRoll(votes *chain.Certificate) {
 	s := r.relay
 	if votes.Height > s.rollHeight {
-		s.rollHeight, s.present = votes.Height, nil
+		s.rollHeight, s.rollAt, s.present = votes.Height, r.clock.Now, nil
 	}
 	if votes.Height == s.rollHeight {
 		s.present.AddAll(votes.Signers)

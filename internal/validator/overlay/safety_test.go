@@ -1,9 +1,10 @@
-package consensus
+package overlay
 
 import (
 	"testing"
 	"time"
 
+	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
 )
@@ -12,32 +13,169 @@ import (
 // branch again. Nobody has a final block to offer, so nobody may drop the blocks it holds.
 func TestASealAfterALongUnsealedRunAndAPowerCutDiscardsNothing(t *testing.T) {
 	c := newCluster(t)
-	c.mustPlay("begin", "await all attested 4.0 within=20s\ndrop seal\nawait all signs seal 16.* within=40s\nrefute all final 4.*")
-	seal := c.Certify(c.validators[relayA].core.forest.tip.As(chain.Seal))
+	c.mustPlay("begin", "await all attested 4.0 within=20s\ndrop seal\nawait all signs seal 24.* within=40s\nrefute all final 4.*")
+	seal := c.Certify(c.validators[relayA].router.core.Tip().As(chain.Seal))
 	c.mustPlay("power cut", "stop all\nheal")
 	c.busy = c.group("all")
 	c.mustPlay("restart", "start all")
 	c.post(packet{from: relayB, to: relayA, message: &Certified{Certificate: seal, Spread: true}})
 	c.mustPlay("the seal spreads", "run 100ms")
 	c.resumeAllBut(nil)
-	c.mustPlay("execution finishes", "await all final 15.* within=1m")
+	c.mustPlay("execution finishes", "await all final 23.* within=1m")
 }
 
 // An attacker can search the public schedule for a committee that is its own.
 func TestACommitteeCountsOnlyInAWaveThatHasOpened(t *testing.T) {
 	c := newCluster(t)
-	c.mustPlay("begin", "await all attested 4.0 within=20s\ndrop propose\nforge block 5.1000 on 4.0 from=d\nrun 1s\nrefute all signs ratify 5.1000")
+	c.mustPlay("begin", "await all attested 4.0 within=20s\ndrop propose")
+	c.pushBlock(c.ticketedBlock(relayD, 1))
+	c.mustPlay("its ticket is of the next wave", "run 1s\nrefute all signs ratify 5.*")
+}
+
+func TestACommitteeCountsOnlyWithItsTicket(t *testing.T) {
+	for name, spoil := range map[string]func(*chain.Block){
+		"the right one":       nil,
+		"none":                func(block *chain.Block) { block.Ticket = nil },
+		"another iteration's": func(block *chain.Block) { block.Iteration++ },
+		"another relay's":     func(block *chain.Block) { block.Ticket.Proposer = relayC },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := newCluster(t)
+			c.mustPlay("begin", "await all attested 4.0 within=20s\ndrop propose")
+			block, verdict := c.ticketedBlock(relayD, 0), "expect"
+			if spoil != nil {
+				spoil(block)
+				verdict = "refute"
+			}
+			c.pushBlock(block)
+			c.mustPlay("validated", "run 1s\n"+verdict+" abcef signs ratify 5.*")
+		})
+	}
+}
+
+// ticketedBlock makes a child of 4.0 for the iteration that a relay wins in a wave.
+func (c *cluster) ticketedBlock(relay stake.Index, wave uint32) *chain.Block {
+	block := c.forgeBlock([]string{"5.0", "on", "4.0"})
+	block.Ticket = &chain.Ticket{Proposer: relay, Signature: c.VoteKeys[relay].Sign(c.TicketMessage(5, wave))}
+	block.Iteration, _ = c.TicketIteration(block.Ticket, wave)
+	return block
+}
+
+// pushBlock has d show everyone a block, with the certificate of a committee that is wholly corrupt.
+func (c *cluster) pushBlock(block *chain.Block) {
+	c.faulty = stake.SetOf(relayD)
+	block.Warrant = c.Certify(c.WarrantFor(&block.Header))
+	for to := range c.group("all").All() {
+		c.post(packet{from: relayD, to: to, message: &Validated{block}})
+	}
 }
 
 func TestRelaysRatifyNoBlockFromTheFuture(t *testing.T) {
 	c := newCluster(t)
 	c.mustPlay("begin", "await all attested 4.0 within=20s\ndrop propose")
-	c.faulty = stake.SetOf(relayD)
 	block := c.forgeBlock([]string{"5.0", "on", "4.0"})
 	block.Time += uint64((100 * 365 * 24 * time.Hour).Milliseconds())
-	block.Warrant = c.Certify(c.WarrantFor(&block.Header))
-	for to := range c.group("all").All() {
-		c.post(packet{from: relayD, to: to, message: &Warranted{block}})
-	}
+	c.pushBlock(block)
 	c.mustPlay("a corrupt committee has validated it", "run 2s\nrefute abc signs ratify 5.0")
+}
+
+// A vote says which iteration its block's parent has, and the Lock rule goes by that.
+func TestNobodyRatifiesABlockThatMisstatesItsParentsIteration(t *testing.T) {
+	c := newCluster(t)
+	c.mustPlay("begin", "await all attested 4.0 within=20s\ndrop propose 5.0\nawait all attested 6.1\ndrop propose")
+	block := c.forgeBlock([]string{"7.0", "on", "6.1"})
+	block.ParentIteration = 0
+	c.pushBlock(block)
+	c.mustPlay("a corrupt committee has validated it", "run 1s\nrefute all signs ratify 7.0")
+}
+
+func TestRelaysRatifyNoBlockThatGoesBackInTime(t *testing.T) {
+	c := newCluster(t)
+	c.mustPlay("begin", "await all attested 4.0 within=20s\ndrop propose")
+	block := c.forgeBlock([]string{"5.0", "on", "4.0"})
+	block.Time--
+	c.pushBlock(block)
+	c.mustPlay("a corrupt committee has validated it", "run 1s\nrefute abc signs ratify 5.0")
+}
+
+// The attacker d and the leaves c, e and f are one unit of stake short of a quorum,
+// so a single vote from relay a or b would ratify the wrong block.
+func newClusterOnTheBrink(t *testing.T) *cluster {
+	return newCluster(t, func(file *genesis.File) {
+		file.Parameters.MinimumRelays, file.Parameters.RelayStakePercent = 3, 67
+		for i, held := range []uint64{169, 168, 110, 333, 110, 110} {
+			file.Validators[i].Stake = held
+		}
+	})
+}
+
+func TestWrongResultsAreNotRatifiedThoughEveryLeafSigns(t *testing.T) {
+	for name, falsify := range map[string]func(*chain.Results){
+		"outcomes": func(results *chain.Results) { results.Outcomes[0]++ },
+		"state":    func(results *chain.Results) { results.State[0]++ },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := newClusterOnTheBrink(t)
+			c.mustPlay("start", "await all attested 4.0 within=20s\nstop d")
+			wrong := c.forgeBlock([]string{"5.0", "on", "4.0"})
+			wrong.Batches, wrong.Contents = c.batches, chain.ContentsHash(c.batches)
+			falsify(&wrong.Results)
+			c.pushBlock(wrong)
+			c.pushVotes(wrong, chain.Ratify, chain.Attest, chain.Seal)
+			c.mustPlay("leaves can't tell", "run 500ms\nexpect cef signs ratify 5.0\nrefute ab signs ratify 5.0")
+			c.mustPlay("the chain goes on", "transfer\nawait abcef settles the transfer")
+			for _, final := range c.final[1:] {
+				if final.Results != resultsOf(final.Parent) {
+					t.Errorf("height %d is final with wrong results", final.Height)
+				}
+			}
+		})
+	}
+}
+
+// A closing height has one iteration, so a leaf that ratified false results would stop the chain for good.
+func TestALeafRatifiesAClosingBlockOnlyOnTheWordOfAThirdOfStake(t *testing.T) {
+	c := newClusterOnTheBrink(t)
+	c.mustPlay("start", "await all attested 4.0 within=20s\nhold execute 6.*\nawait all attested 5.0\nstop d")
+	wrong := &chain.Block{Header: c.blockNamed("5.0").Closing(chain.Results{})}
+	wrong.Warrant = c.Certify(wrong.Statement(chain.Execute), relayD)
+	c.faulty = stake.SetOf(relayD)
+	for leaf := range c.group("cef").All() {
+		c.validators[leaf].carryOut(c.validators[leaf].router.Receive(c.now, relayD, &Validated{wrong}))
+	}
+	c.mustPlay("a third less one unit is not enough", "refute all signs ratify 6.*\nheal\nawait abcef final 5.0")
+}
+
+// pushVotes sends everyone d's votes for a block.
+func (c *cluster) pushVotes(block *chain.Block, kinds ...chain.Kind) {
+	for _, kind := range kinds {
+		vote := c.Vote(block.Statement(kind), relayD)
+		for to := range c.group("all").All() {
+			c.post(packet{from: relayD, to: to, message: &Votes{vote.Statement, []Ballot{{relayD, vote.Signature}}}})
+		}
+	}
+}
+
+// A block that is only validated says nothing of how far the chain had got.
+func TestOnlyARatifiedBlockWithItsOwnNonceReadmitsAValidator(t *testing.T) {
+	c := newCluster(t)
+	c.mustPlay("begin", "await all attested 4.0 within=20s\nstop e\nwipe e\nstart e")
+	c.faulty = stake.SetOf(relayD)
+	leaf := c.validators[leafE].router
+	nonce, _ := leaf.core.Nonce()
+	readmitted := func(kind chain.Kind, inBlock, claimed chain.Nonce) bool {
+		block := c.forgeBlock([]string{"5.0", "on", "4.0"})
+		block.Nonces = []chain.Hash{chain.NoncesHash([]chain.Nonce{inBlock})}
+		block.Contents = chain.ContentsHash(block.Batches, block.Nonces...)
+		leaf.core.AddNonceProof(&chain.NonceProof{Nonces: []chain.Nonce{claimed}, Block: block, Certificate: c.Certify(block.Statement(kind))})
+		return leaf.Status().NonceAt != 0
+	}
+	if readmitted(chain.Validate, nonce, nonce) || readmitted(chain.Ratify, chain.Nonce{1}, nonce) || readmitted(chain.Ratify, chain.Nonce{1}, chain.Nonce{1}) {
+		t.Fatal("it was readmitted on a proof that proves nothing")
+	}
+	if !readmitted(chain.Ratify, nonce, nonce) {
+		t.Fatal("it was not readmitted on a sound proof")
+	}
 }

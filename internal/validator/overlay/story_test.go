@@ -1,4 +1,4 @@
-package consensus
+package overlay
 
 import (
 	"cmp"
@@ -13,6 +13,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
+	"github.com/tidewater-clearing/tidewater/internal/validator/consensus"
 )
 
 // TestStories plays the scripts in testdata, whose README explains the steps.
@@ -23,7 +24,7 @@ func TestStories(t *testing.T) {
 		datadriven.RunTest(t, path, func(t *testing.T, scene *datadriven.TestData) string {
 			if scene.Cmd == "begin" {
 				c = newCluster(t, func(file *genesis.File) { file.Parameters.RollCall = !scene.HasArg("no-roll-call") })
-				c.mustPlay(scene.Pos, "await all attested 4.0 within=20s")
+				c.mustPlay(scene.Pos, "await all attested 4.* within=20s\nrun 100ms")
 				c.diary = diary{}
 			}
 			c.TB = t
@@ -38,7 +39,7 @@ func hiddenFacts(scene *datadriven.TestData) [][]string {
 	case scene.HasArg("quietly"):
 		return [][]string{{}}
 	case scene.HasArg("votes"):
-		return [][]string{{"signs", "validate"}}
+		return [][]string{{"signs", "validate"}, {"signs", "execute"}}
 	}
 	return [][]string{{"signs"}}
 }
@@ -122,7 +123,7 @@ func (c *cluster) check(s step) (problem string) {
 func (v *validator) operate(s step) {
 	switch s.verb {
 	case "stop":
-		v.core = nil
+		v.router = nil
 	case "start":
 		v.boot()
 	case "back-up":
@@ -131,8 +132,13 @@ func (v *validator) operate(s step) {
 		v.disk = v.backup
 	case "wipe":
 		v.disk = disk{final: v.Origin}
+	case "slow":
+		v.cannotCatchUp = true
+	case "quick":
+		v.cannotCatchUp = false
+		v.execute()
 	case "override":
-		v.disk.records = append(v.disk.records, OverrideRecord())
+		v.disk.records = append(v.disk.records, consensus.OverrideRecord())
 	default:
 		v.Fatalf("no such step: %s", s.verb)
 	}
@@ -180,7 +186,7 @@ func statementsIn(message Message) []chain.Statement {
 			return []chain.Statement{message.Block.Statement(chain.Propose), message.Parent.Statement}
 		}
 		return []chain.Statement{message.Block.Statement(chain.Propose)}
-	case *Warranted:
+	case *Validated:
 		return []chain.Statement{message.Block.Warrant.Statement}
 	case *Certified:
 		return []chain.Statement{message.Certificate.Statement}
@@ -208,7 +214,7 @@ func (c *cluster) forge(s step) {
 	c.faulty.Add(from)
 	var message Message
 	if s.words[0] == "block" {
-		message = &Warranted{c.forgeBlock(s.words[1:])}
+		message = &Validated{c.forgeBlock(s.words[1:])}
 	} else {
 		message = c.forgeVote(s, from)
 	}
@@ -223,6 +229,10 @@ func (c *cluster) forgeBlock(name []string) *chain.Block {
 	block := c.Child(parent, resultsOf(parent.Hash()), chain.Hash{0xff})
 	if _, err := fmt.Sscanf(name[0], "%d.%d", &block.Height, &block.Iteration); err != nil {
 		c.Fatal(err)
+	}
+	block.Time = parent.Time
+	if chain.IsClosing(block.Height) {
+		block = &chain.Block{Header: parent.Closing(resultsOf(parent.Hash()))}
 	}
 	block.Warrant = c.Certify(c.WarrantFor(&block.Header))
 	c.blocks[blockName(block.Statement(chain.Propose))] = block
