@@ -148,7 +148,7 @@ func (s *Server) WatchBlocks(ctx context.Context, _ *v1.WatchBlocksRequest, stre
 // block there only if it is sealed, because one that is merely attested may have been
 // replaced since.
 func (s *Server) firstReports() (reports []report) {
-	final := s.backend.Ledger.Final()
+	final := s.final()
 	if header, found := s.reports.highestAttested(); found && header.Height > final.Height {
 		reports = append(reports, report{v1.Stage_STAGE_ATTESTED, header})
 	} else if proof := final.Finality; proof != nil && proof.Attestation == nil {
@@ -219,7 +219,7 @@ func (s *Server) GetNetwork(context.Context, *v1.GetNetworkRequest) (*v1.GetNetw
 	if status.Condition == CatchingUp || status.Unsure {
 		return response, nil
 	}
-	response.Final = describe(v1.Stage_STAGE_FINAL, &s.backend.Ledger.Final().Header)
+	response.Final = describe(v1.Stage_STAGE_FINAL, &s.final().Header)
 	if header, found := s.reports.highestAttested(); found && header.Height > response.Final.Height {
 		response.Attested = describe(v1.Stage_STAGE_ATTESTED, &header)
 	}

@@ -51,7 +51,7 @@ func rejection(fault error) *v1.FieldError {
 
 // current fails unless the node is sure that what it says of the ledger is not stale.
 func (s *Server) current() error {
-	if status := s.backend.Status(); status.Unsure && status.Condition != CatchingUp {
+	if status := s.backend.Status(); status.Unsure && !status.Halted && status.Condition != CatchingUp {
 		return retryError(connect.CodeUnavailable, "this node has not seen the chain move since it started", catchUpPause)
 	}
 	return s.serving()
@@ -60,7 +60,10 @@ func (s *Server) current() error {
 // serving fails while the node is catching up. It is the weaker check, and is enough for
 // taking instructions and giving receipts, since a receipt can't be stale.
 func (s *Server) serving() error {
-	if s.backend.Status().Condition == CatchingUp {
+	switch status := s.backend.Status(); {
+	case status.Halted:
+		return retryError(connect.CodeUnavailable, status.Reason, catchUpPause)
+	case status.Condition == CatchingUp:
 		return retryError(connect.CodeUnavailable, "this node is catching up", catchUpPause)
 	}
 	return nil

@@ -47,6 +47,10 @@ type Status struct {
 	CatchUp      Progress
 	// Unsure means that the node may know less than it reported before it started.
 	Unsure bool
+	// Halted means that it has raised an alarm, and answers nothing about the chain.
+	Halted bool
+	// Final is a leaf's newest final block. A relay's ledger speaks for itself.
+	Final chain.FinalBlock
 }
 
 // Progress is how far catching up has come. Target is 0 until it is known.
@@ -68,8 +72,9 @@ type Pool interface {
 type Backend struct {
 	Network *chain.Network
 	Self    stake.Index
-	Ledger  *replica.Replica
-	Pool    Pool
+	// A leaf has neither Ledger nor Pool, and answers only the calls in forLeaves.
+	Ledger *replica.Replica
+	Pool   Pool
 	// Status is called for every request, so it must be cheap.
 	Status   func() Status
 	Evidence func() []chain.Evidence
@@ -121,8 +126,10 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener, keys TLS, pag
 	group, ctx := errgroup.WithContext(ctx)
 	server := newHTTPServer(ctx, s.handler(pages))
 	server.TLSConfig = config
-	next := s.backend.Ledger.Final().Height + 1
-	group.Go(func() error { s.follow(ctx, next); return nil })
+	if s.backend.Ledger != nil {
+		next := s.backend.Ledger.Final().Height + 1
+		group.Go(func() error { s.follow(ctx, next); return nil })
+	}
 	group.Go(func() error { return server.ServeTLS(limitedListener{listener, newLimiter(maxConnections)}, "", "") })
 	<-ctx.Done()
 	server.Close()
@@ -139,7 +146,7 @@ func (s *Server) handler(pages http.Handler) http.Handler {
 		connect.WithCompression("gzip", nil, nil), // hashes and signatures don't compress
 		connect.WithCodec(protoCodec{}), connect.WithCodec(jsonCodec("json")), connect.WithCodec(jsonCodec("json; charset=utf-8")))
 	mux := http.NewServeMux()
-	mux.Handle(path, s.limitCalls(service))
+	mux.Handle(path, s.limitCalls(s.referToRelays(service)))
 	mux.Handle("/", limitPages(pages))
 	return mux
 }

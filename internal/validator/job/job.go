@@ -33,6 +33,9 @@ const (
 	Lanes
 )
 
+// Urgent reports whether votes wait for the lane, so that the end of its jobs should overtake other events.
+func (l Lane) Urgent() bool { return l <= Ledger }
+
 // A Job is a piece of slow work. Work passes its result to Done in variables that both capture.
 type Job struct {
 	Lane Lane

@@ -8,29 +8,33 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
+	"github.com/tidewater-clearing/tidewater/internal/validator/engine"
+	"github.com/tidewater-clearing/tidewater/internal/validator/mempool"
 	"github.com/tidewater-clearing/tidewater/internal/validator/peer"
 )
 
 // metrics are mostly read from the node's parts when they are scraped.
 type metrics struct {
-	registry                 *prometheus.Registry
-	factory                  promauto.Factory
-	network                  *chain.Network
-	heights, saves, executes prometheus.Histogram
-	blocks                   *prometheus.CounterVec
+	registry *prometheus.Registry
+	factory  promauto.Factory
+	network  *chain.Network
+	steps    [engine.Steps]prometheus.Histogram
+	blocks   *prometheus.CounterVec
 }
 
 func newMetrics(n *node) *metrics {
 	m := &metrics{registry: prometheus.NewRegistry(), network: n.network}
 	m.registry.MustRegister(collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}), collectors.NewGoCollector())
 	m.factory = promauto.With(prometheus.WrapRegistererWithPrefix("tidewater_", m.registry))
-	m.heights = m.histogram("height_seconds", "Time from a height's opening until it is ratified.", 0.025)
-	m.saves = m.histogram("vote_sync_seconds", "Time that a vote waits for the disk.", 0.001)
-	m.executes = m.histogram("execution_seconds", "Time to execute a block.", 0.004)
-	m.blocks = m.factory.NewCounterVec(prometheus.CounterOpts{Name: "final_blocks_total", Help: "Final blocks, by how their height was decided."}, []string{"by"})
+	m.steps[engine.Deciding] = m.histogram("height_seconds", "Time from the opening of a block of transfers until it is ratified.", 0.025)
+	m.steps[engine.Saving] = m.histogram("vote_sync_seconds", "Time that a vote waits for the disk.", 0.001)
+	m.steps[engine.Executing] = m.histogram("execution_seconds", "Time to execute a block.", 0.004)
+	m.blocks = m.factory.NewCounterVec(prometheus.CounterOpts{Name: "final_blocks_total", Help: "Final blocks of transfers, by how their height was decided."}, []string{"by"})
 	m.watchConsensus(n)
 	m.watchPeers(n)
-	m.watchPool(n)
+	if n.network.IsRelay(n.self) {
+		m.watchRelay(n)
+	}
 	return m
 }
 
@@ -47,11 +51,11 @@ func (m *metrics) counter(name, help string, labels prometheus.Labels, read func
 }
 
 func (m *metrics) watchConsensus(n *node) {
-	m.gauge("final_height", "The highest final block on disk.", nil, func() uint64 { return n.replica.Final().Height })
+	m.gauge("final_height", "The highest final block on disk.", nil, func() uint64 { return n.engine.Status().Final })
 	m.gauge("stake_total", "All stake.", nil, n.network.Table.Total)
-	m.gauge("stake_present", "The stake that answered the last roll call.", nil, func() uint64 { return n.status.get().Present })
+	m.gauge("alarm", "1 if this validator has found a ratified block false, and halted.", nil, func() uint64 { return oneIf(n.engine.Status().Alarm != "") })
 	m.gauge("voting", "1 if this validator votes.", nil, func() uint64 { return oneIf(n.describe().Voting) })
-	m.gauge("evidence", "Validators caught breaking a signing rule.", nil, func() uint64 { return uint64(len(n.evidence.all())) })
+	m.gauge("evidence", "Validators caught breaking a signing rule.", nil, func() uint64 { return uint64(len(n.engine.Evidence())) })
 	for condition, name := range conditions {
 		m.gauge("condition", "1 for the validator's present condition.", prometheus.Labels{"condition": name},
 			func() uint64 { return oneIf(n.describe().Condition == condition) })
@@ -70,12 +74,16 @@ func (m *metrics) watchPeers(n *node) {
 	}
 }
 
-func (m *metrics) watchPool(n *node) {
-	m.gauge("pending_batches", "Batches held that are not yet final.", nil, func() uint64 { return uint64(n.pool.Stats().PendingBatches) })
-	m.gauge("outstanding_instructions", "Instructions taken here that are not yet final.", nil, func() uint64 { return uint64(n.pool.Stats().Outstanding) })
-	m.gauge("fed_leaves", "Leaves that get their batches from this relay.", nil, func() uint64 { return uint64(n.pool.Stats().Subscribers) })
-	m.counter("batch_bytes_total", "Bytes of batches received.", nil, func() uint64 { return n.pool.Stats().ReceivedBytes })
-	m.counter("duplicate_batch_bytes_total", "Bytes of batches received more than once.", nil, func() uint64 { return n.pool.Stats().DuplicateBytes })
+func (m *metrics) watchRelay(n *node) {
+	pool := func() (stats mempool.Stats) {
+		n.loop.inTurn(func(time.Time) { stats = n.engine.PoolStats() })
+		return stats
+	}
+	m.gauge("stake_present", "The stake that answered the last roll call.", nil, func() uint64 { return n.engine.Status().Present })
+	m.gauge("pending_batches", "Batches held that are not yet final.", nil, func() uint64 { return uint64(pool().PendingBatches) })
+	m.gauge("outstanding_instructions", "Instructions taken here that are not yet final.", nil, func() uint64 { return uint64(pool().Outstanding) })
+	m.counter("batch_bytes_total", "Bytes of batches received.", nil, func() uint64 { return pool().ReceivedBytes })
+	m.counter("duplicate_batch_bytes_total", "Bytes of batches received more than once.", nil, func() uint64 { return pool().DuplicateBytes })
 }
 
 func oneIf(condition bool) uint64 {
@@ -85,11 +93,10 @@ func oneIf(condition bool) uint64 {
 	return 0
 }
 
-func (m *metrics) timeHeight(took time.Duration) { m.heights.Observe(max(0, took.Seconds())) }
-func (m *metrics) timeSave(began time.Time)      { m.saves.Observe(time.Since(began).Seconds()) }
-func (m *metrics) timeExecution(began time.Time) { m.executes.Observe(time.Since(began).Seconds()) }
-
 func (m *metrics) countFinal(final chain.FinalBlock) {
+	if chain.IsClosing(final.Height) {
+		return // It has its parent's iteration.
+	}
 	by := "sequential_iteration"
 	if m.network.IsEmergency(final.Iteration) {
 		by = "emergency_block"

@@ -1,9 +1,5 @@
-// Package node runs a validator. It wires the other packages together and
-// carries out the consensus core's effects; it makes no decision of its own.
-//
-// Two goroutines do that. The driver owns the core and the signing record, and
-// waits for nothing but its own fsync. The executor owns the ledger's progress:
-// it executes, finalizes and catches up, and may take its time.
+// Package node runs a validator on a real machine. It gives an engine its sockets, disk,
+// clock and threads, and connects it to the API, the console and the metrics. It decides nothing.
 package node
 
 import (
@@ -14,7 +10,7 @@ import (
 	"io"
 	"log/slog"
 	"net"
-	"os"
+	"path/filepath"
 	"slices"
 	"time"
 
@@ -27,12 +23,15 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/validator/api"
 	"github.com/tidewater-clearing/tidewater/internal/validator/config"
 	"github.com/tidewater-clearing/tidewater/internal/validator/console"
-	"github.com/tidewater-clearing/tidewater/internal/validator/mempool"
+	"github.com/tidewater-clearing/tidewater/internal/validator/engine"
 	"github.com/tidewater-clearing/tidewater/internal/validator/peer"
-	"github.com/tidewater-clearing/tidewater/internal/validator/replica"
 	"github.com/tidewater-clearing/tidewater/internal/validator/store"
 	"github.com/tidewater-clearing/tidewater/internal/validator/store/disk"
 )
+
+// alarmTime is how long a validator that has halted goes on serving its status and
+// metrics before it exits, so that monitoring which looks every 15 s is sure to see why.
+const alarmTime = 30 * time.Second
 
 // Options say which validator to run, and in what surroundings.
 type Options struct {
@@ -59,44 +58,36 @@ type node struct {
 	key     config.ValidatorKey
 	near    stake.Set // the validators of its region
 
-	store     *store.Store
-	replica   *replica.Replica
 	transport *peer.Transport
-	pool      *mempool.Pool
-	catchUp   *catchUpLoop
+	loop      *loop
+	engine    *engine.Engine
 	api       *api.Server
 	console   *console.Console
-	evidence  *evidence
-	driver    *driver
-	executor  *executor
 	metrics   *metrics
-	status    status
 
-	apiListener, adminListener net.Listener
-	closers                    []func() error
+	apiListener, adminListener, peerListener net.Listener
 }
 
 // Run runs a validator until ctx ends, or until it can't go on safely.
 func Run(ctx context.Context, options Options) error {
-	n := &node{Options: options, log: newLogger(options.Home.Log, options.Log)}
+	n := &node{Options: options, log: newLogger(options.Home.Log, options.Log), loop: newLoop(options.Now)}
 	defer n.close()
-	for _, step := range []func() error{n.identify, n.openData, n.listen, n.assemble} {
+	for _, step := range []func() error{n.identify, n.checkUnused, n.listen, n.assemble} {
 		if err := step(); err != nil {
 			return err
 		}
 	}
 	n.log.Info("started", "validator", n.self, "relay", n.network.IsRelay(n.self), "chain", n.network.ID,
-		"final", n.replica.Final().Height, "api", n.apiListener.Addr().String())
+		"final", n.engine.Status().Final, "api", n.apiListener.Addr().String())
+	n.loop.start(n.engine)
 	group, running := errgroup.WithContext(ctx)
-	for _, part := range []func(context.Context) error{
-		n.transport.Run, n.pool.Run, n.catchUp.run, n.driver.run, n.executor.run, n.serveAPI, n.serveAdmin, n.watchDisk, n.paceCollector,
-	} {
+	for _, part := range []func(context.Context) error{n.transport.Run, n.serveAPI, n.serveAdmin, n.watchEngine, n.paceCollector} {
 		group.Go(func() error { return part(running) })
 	}
 	if err := group.Wait(); err != nil && !errors.Is(err, context.Canceled) {
 		return err
 	}
-	n.log.Info("stopped", "final", n.replica.Final().Height)
+	n.log.Info("stopped", "final", n.engine.Status().Final)
 	return nil
 }
 
@@ -130,36 +121,13 @@ func (n *node) identify() error {
 	return nil
 }
 
-func (n *node) openData() (err error) {
-	options := store.Options{Archive: n.Home.History.Archive, KeepHeights: n.Home.History.KeepBlocks}
-	rand.Read(options.Seed[:])
-	if n.store, err = store.Open(n.FS, n.Home.Paths.Data, options); err != nil {
-		return err
-	}
-	n.closers = append(n.closers, n.store.Close)
-	if n.replica, err = n.openReplica(); err != nil {
-		return err
-	}
-	if n.evidence, err = openEvidence(n.FS, n.Home.Paths.Data); err != nil {
-		return err
-	}
-	n.closers = append(n.closers, n.evidence.log.Close)
-	return nil
-}
-
-func (n *node) openReplica() (*replica.Replica, error) {
-	opening, err := os.Open(n.Home.Paths.Opening)
+// checkUnused tells a second process on one home what is wrong, before it finds its ports taken.
+func (n *node) checkUnused() error {
+	lock, err := store.Lock(n.FS, n.Home.Paths.Data)
 	if err != nil {
-		return nil, err
+		return fmt.Errorf("%s: %w", n.Home.Paths.Data, err)
 	}
-	defer opening.Close()
-	info, err := opening.Stat()
-	if err != nil {
-		return nil, err
-	}
-	config := replica.Config{Store: n.store, Network: n.network, Opening: io.NewSectionReader(opening, 0, info.Size())}
-	rand.Read(config.Seed[:])
-	return replica.Open(config)
+	return lock.Close()
 }
 
 func (n *node) listen() (err error) {
@@ -175,13 +143,12 @@ func (n *node) listen() (err error) {
 	if err != nil {
 		return err
 	}
-	listener, err := n.listenOn("listen.peer", n.Home.Listen.Peer)
-	if err != nil {
+	if n.peerListener, err = n.listenOn("listen.peer", n.Home.Listen.Peer); err != nil {
 		return err
 	}
 	n.transport, err = peer.New(peer.Config{
 		Self: n.self, Key: n.key.Network.Ed25519(), ChainID: n.network.ID, Peers: peers,
-		Listener: listener, Shaper: n.Shaper, Logger: n.log,
+		Listener: n.peerListener, Shaper: n.Shaper, Logger: n.log,
 	})
 	return err
 }
@@ -191,7 +158,6 @@ func (n *node) listenOn(field, address string) (net.Listener, error) {
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", field, err)
 	}
-	n.closers = append(n.closers, listener.Close)
 	return listener, nil
 }
 
@@ -215,37 +181,64 @@ func (n *node) peers() ([]peer.Peer, error) {
 }
 
 func (n *node) assemble() (err error) {
-	n.pool, err = mempool.New(mempool.Config{
-		Network: n.network, Self: n.self, Transport: n.transport, Verifier: n.replica.Verifier(), Store: n.store, Logger: n.log,
-	})
-	if err != nil {
+	wiring, history := n.wire(), n.Home.History
+	settings := engine.Config{
+		Network: n.network, Self: n.self, Signer: wiring.Signer, Near: n.near,
+		Files: n.FS, Data: n.Home.Paths.Data, Opening: n.Home.Paths.Opening,
+		Store:     store.Options{Archive: history.Archive, KeepHeights: history.KeepBlocks},
+		Transport: n.transport, Jobs: &n.loop.lanes, Observer: observer{n}, Log: n.log, WrapHost: wiring.WrapHost,
+	}
+	rand.Read(settings.Seed[:])
+	if n.engine, err = engine.Open(settings, n.Now); err != nil {
 		return err
 	}
-	n.executor = newExecutor(n)
-	n.catchUp = newCatchUpLoop(n)
-	wiring := n.wire()
+	n.loop.connect(n.transport)
 	n.api = api.New(api.Backend{
-		Network: n.network, Self: n.self, Ledger: n.replica, Pool: wiring.Door, Status: n.describe, Evidence: n.evidence.all,
-		Interceptors: wiring.Interceptors,
+		Network: n.network, Self: n.self, Ledger: n.engine.Replica(), Pool: wiring.Door,
+		Status: n.describe, Evidence: n.engine.Evidence, Interceptors: wiring.Interceptors,
 	})
 	n.console = console.New(console.Node{Network: n.network, Self: n.self, Status: n.consoleStatus})
 	n.metrics = newMetrics(n)
-	n.driver, err = newDriver(n, wiring)
-	return err
+	return nil
 }
 
-func (n *node) watchDisk(ctx context.Context) error {
+// watchEngine ends the node when a job or the disk fails, or some time after an alarm.
+func (n *node) watchEngine(ctx context.Context) error {
+	var diskFailed <-chan struct{}
+	if chainData := n.engine.Store(); chainData != nil {
+		diskFailed = chainData.Failed()
+	}
 	select {
-	case <-n.store.Failed():
-		return fmt.Errorf("the disk has failed: %w", n.store.Err())
+	case <-diskFailed:
+		return fmt.Errorf("the disk has failed: %w", n.engine.Err())
+	case <-n.loop.failed:
+		return n.loop.failure
+	case <-n.loop.alarm:
 	case <-ctx.Done():
 		return nil
 	}
+	select {
+	case <-time.After(alarmTime):
+	case <-ctx.Done():
+	}
+	return fmt.Errorf("%s; once that is explained, remove %s", n.engine.Status().Reason(), filepath.Join(n.Home.Paths.Data, engine.AlarmFile))
 }
 
 // close ignores errors: whatever matters was synced before anything relied on it.
 func (n *node) close() {
-	for _, close := range slices.Backward(n.closers) {
-		_ = close()
+	n.loop.stop()
+	if n.engine != nil {
+		_ = n.engine.Close()
+	}
+	for _, listener := range []net.Listener{n.apiListener, n.adminListener, n.peerListener} {
+		if listener != nil {
+			_ = listener.Close()
+		}
 	}
 }
+
+// Found gives a validator that has never run its first signing record.
+func Found(home config.Home) error { return engine.Found(disk.OS{}, home.Paths.Data) }
+
+// OverrideRecord is engine.OverrideRecord for a stopped validator's home.
+func OverrideRecord(home config.Home) error { return engine.OverrideRecord(disk.OS{}, home.Paths.Data) }

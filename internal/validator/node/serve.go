@@ -24,7 +24,7 @@ func (n *node) monitoring() *http.ServeMux {
 func (n *node) serveHealth(response http.ResponseWriter, _ *http.Request) {
 	status := n.describe()
 	response.Header().Set("Content-Type", "application/json")
-	if status.Condition == api.Stalled || status.Condition == api.CatchingUp || status.Condition == api.Repairing {
+	if status.Condition != api.Healthy && status.Condition != api.Emergency {
 		response.WriteHeader(http.StatusServiceUnavailable)
 	}
 	_ = json.NewEncoder(response).Encode(struct { // A caller that has gone needs no answer.

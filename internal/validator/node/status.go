@@ -1,115 +1,69 @@
 package node
 
 import (
-	"cmp"
-	"fmt"
-	"strings"
-	"sync"
+	"context"
 	"time"
 
+	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/validator/api"
-	"github.com/tidewater-clearing/tidewater/internal/validator/consensus"
+	"github.com/tidewater-clearing/tidewater/internal/validator/console"
+	"github.com/tidewater-clearing/tidewater/internal/validator/engine"
 )
 
-var standings = map[consensus.Standing]string{
-	consensus.Voting:     "voting",
-	consensus.SittingOut: "sitting out the heights at which it may have voted before it restarted",
-	consensus.WithoutRecord: "not voting: its signing record is missing, corrupt or contradicted; " +
-		"it votes again once the chain has moved on, or after `tidewater override-record`",
+// To a desk, a validator that has halted is one whose chain doesn't move. Its reason says why.
+var apiConditions = [...]api.Condition{
+	engine.CatchingUp: api.CatchingUp, engine.Healthy: api.Healthy, engine.Emergency: api.Emergency,
+	engine.Repairing: api.Repairing, engine.Stalled: api.Stalled, engine.Halted: api.Stalled,
 }
 
-// status shares the core's status with the other goroutines.
-type status struct {
-	mutex sync.Mutex
-	core  consensus.Status
-	// movedAt is when the chain was last seen to grow by a height.
-	movedAt time.Time
-	// nonceAt is the height of a block that was ratified after this start, or 0.
-	// Whatever the validator reported final before is at least two lower. Nothing
-	// else shows that its disk, and those of the peers in reach, are not old.
-	nonceAt uint64
-	// level is set when it has caught up with the peers in reach, and has seen the
-	// chain either move on or stall.
-	level bool
-}
-
-func (s *status) set(core consensus.Status) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if s.core.Connected && core.Ratified == s.core.Ratified+1 {
-		s.movedAt = time.Now()
-	}
-	s.core = core
-}
-
-func (s *status) movedWithin(period time.Duration) bool {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	return time.Since(s.movedAt) < period
-}
-
-func (s *status) get() consensus.Status {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	return s.core
-}
-
-func (s *status) noteNonce(height uint64) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.nonceAt = cmp.Or(s.nonceAt, height)
-}
-
-func (s *status) awaitsNonce() bool {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	return s.nonceAt == 0
-}
-
-// judge takes the final height that is on disk. It reports whether the validator is
-// level, and whether it is sure to know all that it reported before it started.
-func (s *status) judge(final uint64) (level, sure bool) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	core := s.core
-	sure = s.nonceAt > 0 && final+2 >= s.nonceAt
-	fetched := core.Connected && final >= core.Final && final+1 >= core.Sealed
-	s.level = !core.Behind && (s.level || fetched && (sure || core.Standing == consensus.Voting || core.Stalled))
-	return s.level, sure
-}
-
-// describe is the validator's condition in the API's terms.
+// describe is the engine's status in the API's terms.
 func (n *node) describe() api.Status {
-	core, final := n.status.get(), n.replica.Final().Height
-	level, sure := n.status.judge(final)
-	gaps := n.store.Gaps()
-	status := api.Status{Condition: api.Healthy, Voting: core.Standing == consensus.Voting, StakePresent: core.Present, Unsure: !sure}
-	switch {
-	case !level:
-		status.Condition, status.Voting, status.Reason = api.CatchingUp, false, n.whyCatchingUp(core, final)
-		status.CatchUp.Height, status.CatchUp.Target = final, max(final+1, core.Sealed)-1
-	case core.Stalled:
-		status.Condition = api.Stalled
-		status.Reason = fmt.Sprintf("height %d has no quorum: a third of the stake or more is offline or out of reach", core.Ratified+1)
-	case n.Home.History.Archive && len(gaps) > 0:
-		status.Condition = api.Repairing
-		status.Reason = fmt.Sprintf("blocks %d to %d of the archive are damaged or missing, and it is asking its peers for them", gaps[0].First, gaps[0].Last)
-	case core.Emergency:
-		status.Condition = api.Emergency
-		status.Reason = fmt.Sprintf("the first iterations of height %d have failed, and the rest run in parallel", core.Ratified+1)
+	status := n.engine.Status()
+	return api.Status{
+		Condition: apiConditions[status.Condition], Reason: status.Reason(), Voting: status.Voting, StakePresent: status.Present,
+		CatchUp: api.Progress{Height: status.Final, Target: status.Target},
+		Unsure:  status.Unsure, Halted: status.Condition == engine.Halted, Final: status.Newest,
 	}
-	if status.Condition != api.CatchingUp && !status.Voting {
-		status.Reason = strings.TrimPrefix(status.Reason+"; this validator is "+standings[core.Standing], "; ")
-	}
-	return status
 }
 
-func (n *node) whyCatchingUp(core consensus.Status, final uint64) string {
-	switch {
-	case !core.Connected:
-		return "no relay has answered yet"
-	case core.Sealed > final+1:
-		return fmt.Sprintf("fetching the chain: at height %d of %d", final, core.Sealed-1)
+// consoleStatus is the engine's status in the console's terms.
+func (n *node) consoleStatus(context.Context) (console.Status, error) {
+	status, presence := n.describe(), console.Presence{RollCall: n.network.IsRelay(n.self)}
+	if !n.loop.inTurn(func(time.Time) { presence.Validators, presence.Height = n.engine.Presence() }) {
+		return console.Status{}, errStopped
 	}
-	return "making sure that its copy of the chain is the newest"
+	return console.Status{
+		Condition: conditions[status.Condition], Reason: status.Reason, Voting: status.Voting,
+		Current:      status.Condition != api.CatchingUp && !status.Unsure,
+		StakePresent: status.StakePresent, Presence: presence,
+	}, nil
+}
+
+// observer passes the engine's news on to the API, the console and the metrics.
+type observer struct{ node *node }
+
+func (o observer) Attested(header chain.Header) {
+	o.node.api.Attested(header)
+	o.node.console.Attested(header.Statement(chain.Attest))
+}
+
+func (o observer) Finalized(final engine.Final) {
+	n := o.node
+	n.api.Finalized(final.FinalBlock)
+	n.metrics.countFinal(final.FinalBlock)
+	if !final.Fetched {
+		n.console.Finalized(final.Header, console.Measures{
+			Outcomes: final.Outcomes, StakePresent: n.engine.Status().Present, LongestWait: final.LongestWait, MeanWait: final.MeanWait,
+		})
+	}
+}
+
+func (o observer) Voted() {
+	if o.node.Voted != nil {
+		o.node.Voted()
+	}
+}
+
+func (o observer) Timed(step engine.Step, took time.Duration) {
+	o.node.metrics.steps[step].Observe(took.Seconds())
 }

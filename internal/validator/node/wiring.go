@@ -21,8 +21,8 @@ type Wiring struct {
 	Transport *peer.Transport
 	Log       *slog.Logger
 
-	// These may be wrapped or replaced.
-	Host         consensus.Host
+	// WrapHost may be set, and the rest wrapped or replaced. Only a relay has a host, or uses its door.
+	WrapHost     func(consensus.Host) consensus.Host
 	Door         api.Pool
 	Interceptors []connect.Interceptor
 }
@@ -30,7 +30,7 @@ type Wiring struct {
 func (n *node) wire() Wiring {
 	wiring := Wiring{
 		Network: n.network, Self: n.self, Signer: bls.NewSecretKey(n.key.Vote), Transport: n.transport, Log: n.log,
-		Host: host{n}, Door: n.pool,
+		Door: n.loop,
 	}
 	if n.Rewire != nil {
 		n.Rewire(&wiring)

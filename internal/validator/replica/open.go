@@ -35,6 +35,14 @@ type Config struct {
 	Seed    [32]byte
 	// Limits, if not zero, replace the ledger's, which no test could reach.
 	Limits ledger.Limits
+	// NewVerifier, if not nil, stands in for instruction.NewVerifier.
+	NewVerifier func(instruction.KeySource) Verifier
+}
+
+// A Verifier checks desks' signatures. *instruction.Verifier is the real one, and explains the methods.
+type Verifier interface {
+	VerifyAll(encoded [][]byte) error
+	VerifyEach(encoded [][]byte) []error
 }
 
 // Open starts from the newest sound checkpoint, or else from the opening
@@ -46,6 +54,9 @@ func Open(config Config) (*Replica, error) {
 	r.saveDelay = rand.New(rand.NewChaCha8(config.Seed)).Uint64N(r.checkpointInterval() / 4)
 	r.offers.byHeight = map[uint64]*offer{}
 	r.verifier = instruction.NewVerifier(r.network.ID, r.Key)
+	if config.NewVerifier != nil {
+		r.verifier = config.NewVerifier(r.Key)
+	}
 	if err := r.open(config.Opening); err != nil {
 		return nil, fmt.Errorf("opening the ledger: %w", err)
 	}

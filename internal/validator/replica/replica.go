@@ -19,7 +19,6 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/validator/ledger"
 	"github.com/tidewater-clearing/tidewater/internal/validator/mempool"
@@ -44,7 +43,7 @@ type Replica struct {
 	store    *store.Store
 	network  *chain.Network
 	limits   ledger.Limits
-	verifier *instruction.Verifier
+	verifier Verifier
 	view     atomic.Pointer[view]
 	archive  archive
 	offers   offers

@@ -46,7 +46,7 @@ func (r *Replica) Key(member, version uint64) (instruction.Key, bool) {
 }
 
 // Verifier checks signatures against Key.
-func (r *Replica) Verifier() *instruction.Verifier { return r.verifier }
+func (r *Replica) Verifier() Verifier { return r.verifier }
 
 // Member returns a member's final standing.
 func (r *Replica) Member(id uint64) (ledger.Member, bool) { return r.view.Load().ledger.Member(id) }

@@ -97,11 +97,22 @@ func Open(files disk.FS, directory string, options Options) (*Store, error) {
 	return s, nil
 }
 
-func (s *Store) open() (err error) {
-	if err := s.fs.MakeDirectory(s.directory); err != nil {
-		return err
+// Lock keeps other processes out of a directory, making it if need be. It is for those who don't open its store.
+func Lock(files disk.FS, directory string) (io.Closer, error) {
+	if err := files.MakeDirectory(directory); err != nil {
+		return nil, err
 	}
-	if s.lock, err = s.fs.Lock(filepath.Join(s.directory, "lock")); err != nil {
+	return files.Lock(filepath.Join(directory, "lock"))
+}
+
+// Exists reports whether a store has ever been opened in a directory.
+func Exists(files disk.FS, directory string) bool {
+	segments, _ := files.List(filepath.Join(directory, string(segmentFolder))) // A missing directory has none.
+	return len(segments) > 0
+}
+
+func (s *Store) open() (err error) {
+	if s.lock, err = Lock(s.fs, s.directory); err != nil {
 		return err
 	}
 	if s.checkpoints, err = s.prepare(checkpointFolder); err != nil {

@@ -1,21 +1,20 @@
-package node
+package engine
 
 import (
 	"errors"
 	"fmt"
 	"path/filepath"
 
-	"github.com/tidewater-clearing/tidewater/internal/validator/config"
 	"github.com/tidewater-clearing/tidewater/internal/validator/consensus"
 	"github.com/tidewater-clearing/tidewater/internal/validator/store"
 	"github.com/tidewater-clearing/tidewater/internal/validator/store/disk"
 	"github.com/tidewater-clearing/tidewater/internal/validator/store/signing"
 )
 
-// signingDirectory is inside the data directory. A backup must leave it out.
-const signingDirectory = "signing"
+// SigningDirectory is inside the data directory. A backup must leave it out.
+const SigningDirectory = "signing"
 
-// signingRecord keeps the core's records on disk.
+// signingRecord keeps the core's records on disk. Once the engine is open, only jobs of the Record lane use it.
 type signingRecord struct {
 	log *signing.Log
 	// tip is the height of the newest certificate saved. It must outlive the votes
@@ -24,7 +23,7 @@ type signingRecord struct {
 }
 
 func openSigningRecord(files disk.FS, data string) (*signingRecord, []consensus.Record, signing.Condition, error) {
-	log, found, err := signing.Open(files, filepath.Join(data, signingDirectory))
+	log, found, err := signing.Open(files, filepath.Join(data, SigningDirectory))
 	if err != nil {
 		return nil, nil, found.Condition, err
 	}
@@ -49,30 +48,30 @@ func (s *signingRecord) save(records []consensus.Record, final uint64) error {
 }
 
 // Found gives a validator that has never run its first signing record.
-func Found(home config.Home) error { return vouchForRecord(home, false) }
+func Found(files disk.FS, data string) error {
+	return vouchForRecord(files, data, consensus.FirstRecord())
+}
 
 // OverrideRecord lets a stopped validator vote on a stalled chain although its
 // signing record is missing, corrupt or contradicted. It may then contradict its
 // earlier votes, so its stake counts within the faulty third.
-func OverrideRecord(home config.Home) error { return vouchForRecord(home, true) }
+func OverrideRecord(files disk.FS, data string) error {
+	return vouchForRecord(files, data, consensus.OverrideRecord())
+}
 
-func vouchForRecord(home config.Home, override bool) error {
-	data, err := store.Open(disk.OS{}, home.Paths.Data, store.Options{}) // For its lock.
+func vouchForRecord(files disk.FS, data string, floor consensus.Record) error {
+	lock, err := store.Lock(files, data)
 	if err != nil {
 		return err
 	}
-	defer data.Close()
-	record, _, condition, err := openSigningRecord(disk.OS{}, home.Paths.Data)
+	defer lock.Close()
+	record, _, condition, err := openSigningRecord(files, data)
 	if err != nil {
 		return err
 	}
 	defer record.log.Close()
-	if !override && (condition != signing.Missing || data.Height() > 0) {
-		return fmt.Errorf("%s: this validator has run before", home.Paths.Data)
+	if !floor.Override && (condition != signing.Missing || store.Exists(files, data)) {
+		return fmt.Errorf("%s: this validator has run before", data)
 	}
-	first := consensus.FirstRecord()
-	if override {
-		first = consensus.OverrideRecord()
-	}
-	return record.save([]consensus.Record{first}, 0)
+	return record.save([]consensus.Record{floor}, 0)
 }

@@ -1,0 +1,52 @@
+package api
+
+import (
+	"fmt"
+	"net/http"
+	"slices"
+	"strings"
+
+	"connectrpc.com/connect"
+
+	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
+	"github.com/tidewater-clearing/tidewater/proto/tidewater/v1/tidewaterv1connect"
+)
+
+// namedRelays is how many relays a leaf suggests in its place.
+const namedRelays = 4
+
+// forLeaves are the calls that need no ledger.
+var forLeaves = []string{
+	tidewaterv1connect.DeskServiceGetNetworkProcedure,
+	tidewaterv1connect.DeskServiceWatchBlocksProcedure,
+	tidewaterv1connect.DeskServiceListEvidenceProcedure,
+}
+
+// referToRelays has a leaf refuse every other call, and say where to make it.
+func (s *Server) referToRelays(service http.Handler) http.Handler {
+	if s.backend.Ledger != nil {
+		return service
+	}
+	network := s.backend.Network
+	var names []string
+	for _, relay := range network.Relays()[:min(namedRelays, len(network.Relays()))] {
+		names = append(names, fmt.Sprint(relay))
+	}
+	refusal := fmt.Errorf("validator %d is a leaf, and keeps no ledger; ask a relay, such as validator %s", s.backend.Self, strings.Join(names, " or "))
+	errorWriter := connect.NewErrorWriter()
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if slices.Contains(forLeaves, r.URL.Path) {
+			service.ServeHTTP(w, r)
+		} else {
+			errorWriter.Write(w, r, connect.NewError(connect.CodeFailedPrecondition, refusal))
+		}
+	})
+}
+
+// final returns the newest final block, which a leaf has too.
+func (s *Server) final() chain.FinalBlock {
+	if s.backend.Ledger == nil {
+		return s.backend.Status().Final
+	}
+	return s.backend.Ledger.Final()
+}

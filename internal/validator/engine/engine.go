@@ -1,0 +1,275 @@
+// Package engine is a whole validator as one deterministic state machine.
+//
+// It joins consensus, the mempool, catch-up and the replica, and makes every decision
+// that lies between them. Messages and the time go in; messages, jobs and a deadline come
+// out. It has no goroutines, clock or randomness of its own, so package node can run it on
+// a real machine, and the simulator on an imagined one, and both run the same validator.
+//
+// Every validator has a driver (driver.go), which carries out what consensus asks for, and
+// an outbox (outbox.go), which holds a vote back until it is on disk. A leaf is no more than
+// that. A relay (relay.go) also has a mempool, and an executor (executor.go) that moves its
+// ledger along behind consensus. All that is slow happens in jobs: see package job.
+package engine
+
+import (
+	"errors"
+	"io"
+	"log/slog"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
+	"github.com/tidewater-clearing/tidewater/internal/validator/consensus"
+	"github.com/tidewater-clearing/tidewater/internal/validator/job"
+	"github.com/tidewater-clearing/tidewater/internal/validator/ledger"
+	"github.com/tidewater-clearing/tidewater/internal/validator/overlay"
+	"github.com/tidewater-clearing/tidewater/internal/validator/overlay/health"
+	"github.com/tidewater-clearing/tidewater/internal/validator/peer"
+	"github.com/tidewater-clearing/tidewater/internal/validator/replica"
+	"github.com/tidewater-clearing/tidewater/internal/validator/store"
+	"github.com/tidewater-clearing/tidewater/internal/validator/store/disk"
+)
+
+// A Transport carries messages to other validators. *peer.Transport is the real one, and
+// explains the methods. None of them may block, or call the engine.
+type Transport interface {
+	Send(to stake.Index, channel peer.Channel, payload []byte) bool
+	Keep(peers []stake.Index)
+	Ban(peer stake.Index, reason string)
+}
+
+// Config is a validator's identity and surroundings.
+type Config struct {
+	Network *chain.Network
+	Self    stake.Index
+	Signer  chain.Signer
+	// Seed must be secret, and new at every start.
+	Seed [32]byte
+	// Near lists the validators of this one's region, if known.
+	Near stake.Set
+
+	Files disk.FS
+	// Data is the directory for all that the validator writes.
+	Data string
+	// Opening is the file of opening positions, and Store says how much history to keep. A leaf uses neither.
+	Opening string
+	Store   store.Options
+
+	Transport Transport
+	Jobs      job.Runner
+	Observer  Observer
+	Log       *slog.Logger
+
+	// WrapHost, if not nil, lets a test come between a relay's consensus and its contents.
+	WrapHost func(consensus.Host) consensus.Host
+	// Limits and NewVerifier, if set, let the simulator shrink the ledger and stand in for desks' signatures.
+	Limits      ledger.Limits
+	NewVerifier func(instruction.KeySource) replica.Verifier
+}
+
+// An Engine is a validator. Its methods must be called one at a time, as must its jobs' Done,
+// except for those that say that they are safe for concurrent use.
+type Engine struct {
+	config Config
+	health health.View
+	router *overlay.Router
+	outbox outbox
+	// relay is nil on a leaf.
+	relay    *relay
+	evidence *evidence
+	closers  []io.Closer
+
+	// now is the time of the last message or job, either of which can get a peer banned.
+	now time.Time
+	// core is the status of consensus as of its last call.
+	core overlay.Status
+	// stale is set when the host's answers may have changed since then.
+	stale bool
+	// final is the newest block that is on disk as final, and has been announced.
+	final chain.FinalBlock
+	// level is set once it has caught up with the peers in reach, until it falls behind again.
+	level bool
+	alarm string
+	// gap is the first in an archive's history, or zero.
+	gap    store.Gap
+	status atomic.Pointer[Status]
+}
+
+// Open locks the data directory and recovers what is in it, which on a relay may take seconds.
+// So it takes a clock, and reads it when that is done. Call Tick next.
+func Open(config Config, clock func() time.Time) (*Engine, error) {
+	e := &Engine{config: config, stale: true}
+	if err := e.open(clock); err != nil {
+		return nil, errors.Join(err, e.Close())
+	}
+	e.lookForGaps()
+	e.publish()
+	return e, nil
+}
+
+func (e *Engine) open(clock func() time.Time) (err error) {
+	if e.config.Network.IsRelay(e.config.Self) {
+		e.relay, err = openRelay(e, clock)
+	} else {
+		err = e.lockData()
+	}
+	if err != nil {
+		return err
+	}
+	if e.evidence, err = openEvidence(e.config.Files, e.config.Data); err != nil {
+		return err
+	}
+	e.closers = append(e.closers, e.evidence.log)
+	if e.alarm, err = readAlarm(e.config.Files, e.config.Data); err != nil {
+		return err
+	}
+	return e.openConsensus(clock())
+}
+
+// lockData is for a leaf. A relay's store takes the same lock.
+func (e *Engine) lockData() error {
+	lock, err := store.Lock(e.config.Files, e.config.Data)
+	if err == nil {
+		e.closers = append(e.closers, lock)
+	}
+	return err
+}
+
+// Close releases the data directory, once no job is running. It needn't sync:
+// whatever matters was synced before anything relied on it.
+func (e *Engine) Close() (err error) {
+	for _, closer := range slices.Backward(e.closers) {
+		err = errors.Join(err, closer.Close())
+	}
+	return err
+}
+
+// Receive takes a message from an authenticated peer, and owns its payload.
+func (e *Engine) Receive(now time.Time, from stake.Index, channel peer.Channel, payload []byte) {
+	if e.halted() {
+		return
+	}
+	e.now = now
+	switch {
+	case channel == peer.Consensus:
+		e.receiveConsensus(now, from, payload)
+	case e.relay != nil:
+		e.relay.receive(now, from, channel, payload)
+	}
+	e.settle(now)
+}
+
+// Link says that a connection to a peer was made, or that it broke or could not be made.
+func (e *Engine) Link(now time.Time, other stake.Index, up bool) {
+	if e.halted() {
+		return
+	}
+	if up {
+		e.health.LinkChanged(other, true, now)
+	} else {
+		e.carryOut(now, e.router.Disconnected(now, other))
+	}
+	if e.relay != nil {
+		e.relay.pool.Link(now, other, up)
+		e.relay.catchUp.Link(now, other, up)
+	}
+	e.settle(now)
+}
+
+// Tick acts on the time. Call it by Deadline.
+func (e *Engine) Tick(now time.Time) {
+	if e.halted() {
+		return
+	}
+	e.stale = e.stale || isDue(e.router.Deadline(), now)
+	if e.relay != nil {
+		e.relay.tick(now)
+	}
+	e.settle(now)
+}
+
+// Deadline returns when the engine next needs a Tick, or zero if it never will. Any call or job may change it.
+func (e *Engine) Deadline() time.Time {
+	switch {
+	case e.halted():
+		return time.Time{}
+	case e.relay == nil:
+		return e.router.Deadline()
+	}
+	return earliest(e.router.Deadline(), e.relay.deadline())
+}
+
+// settle ends every call. It lets each part act on what the others have done, until none has news.
+func (e *Engine) settle(now time.Time) {
+	for again := true; again && !e.halted(); again = e.stale {
+		if e.stale {
+			e.stale = false
+			e.carryOut(now, e.router.Tick(now))
+		}
+		if e.relay != nil {
+			e.relay.advance(now)
+		}
+	}
+	e.publish()
+}
+
+// jobs is the Runner that the engine gives its parts. A job's end is an event like any other.
+type jobs struct{ *Engine }
+
+func (j jobs) Start(slow job.Job) {
+	var diverged error
+	j.config.Jobs.Start(job.Job{
+		Lane: slow.Lane, Cost: slow.Cost,
+		Work: func() error {
+			err := slow.Work()
+			if errors.Is(err, replica.ErrDiverged) {
+				diverged, err = err, nil
+			}
+			return err
+		},
+		Done: func(now time.Time) {
+			j.now = now
+			if diverged != nil {
+				j.raiseAlarm(diverged)
+			}
+			if slow.Done != nil && !j.halted() {
+				slow.Done(now)
+			}
+			if slow.Lane != job.Check {
+				j.lookForGaps()
+			}
+			j.settle(now)
+		},
+	})
+}
+
+// channel is the transport as one part sees it.
+type channel struct {
+	*Engine
+	which peer.Channel
+}
+
+func (c channel) Send(to stake.Index, payload []byte) bool {
+	return !c.halted() && c.config.Transport.Send(to, c.which, payload)
+}
+
+func (c channel) Ban(other stake.Index, reason string) {
+	c.health.Ban(other, c.now)
+	c.config.Transport.Ban(other, reason)
+}
+
+// isDue takes a deadline, where zero means none.
+func isDue(deadline, now time.Time) bool { return !deadline.IsZero() && !now.Before(deadline) }
+
+// earliest takes deadlines, where zero means none.
+func earliest(deadlines ...time.Time) (first time.Time) {
+	for _, deadline := range deadlines {
+		if first.IsZero() || !deadline.IsZero() && deadline.Before(first) {
+			first = deadline
+		}
+	}
+	return first
+}

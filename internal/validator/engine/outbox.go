@@ -1,0 +1,93 @@
+package engine
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tidewater-clearing/tidewater/internal/validator/consensus"
+	"github.com/tidewater-clearing/tidewater/internal/validator/job"
+)
+
+// What a sync takes of a processor, for the simulator.
+const syncCost = 100 * time.Microsecond
+
+// The outbox keeps a vote from leaving before it is on disk, and the loop from waiting for that.
+//
+// Consensus goes on while the disk works, so whatever it says after a vote may carry that
+// vote: in a certificate, say, or in the proof that a block is final. So everything that it
+// says waits, in order, for all that it asked to save before. Records that come up during
+// one save go to disk together in the next.
+type outbox struct {
+	record *signingRecord
+	// saving is on its way to the disk, and next waits for its turn. Either may be nil.
+	saving, next *save
+}
+
+// A save is records that go to disk together, and what waits for them.
+type save struct {
+	records []consensus.Record
+	waiting []func(now time.Time)
+	since   time.Time
+	// syncs counts its jobs that have yet to end.
+	syncs int
+}
+
+// afterSaves does something once all the records so far are on disk.
+func (e *Engine) afterSaves(now time.Time, do func(now time.Time)) {
+	switch o := &e.outbox; {
+	case o.next != nil:
+		o.next.waiting = append(o.next.waiting, do)
+	case o.saving != nil:
+		o.saving.waiting = append(o.saving.waiting, do)
+	default:
+		do(now)
+	}
+}
+
+func (e *Engine) save(now time.Time, records []consensus.Record) {
+	o := &e.outbox
+	if o.next == nil {
+		o.next = &save{since: now}
+	}
+	o.next.records = append(o.next.records, records...)
+	e.startNextSave()
+}
+
+// startNextSave syncs the signing record and, at the same time, the contents that a Ratify promises.
+func (e *Engine) startNextSave() {
+	o := &e.outbox
+	if o.saving != nil || o.next == nil {
+		return
+	}
+	o.saving, o.next = o.next, nil
+	records, final := o.saving.records, e.final.Height
+	e.startSync(job.Record, func() error { return o.record.save(records, final) })
+	if e.relay != nil && slices.ContainsFunc(records, promisesContents) {
+		e.startSync(job.Contents, e.relay.store.Sync) // The lane has every held batch ahead of this.
+	}
+}
+
+func promisesContents(record consensus.Record) bool {
+	return record.Block != nil && len(record.Block.Batches) > 0
+}
+
+func (e *Engine) startSync(lane job.Lane, sync func() error) {
+	e.outbox.saving.syncs++
+	jobs{e}.Start(job.Job{Lane: lane, Cost: syncCost, Work: sync, Done: e.synced})
+}
+
+func (e *Engine) synced(now time.Time) {
+	saved := e.outbox.saving
+	if saved.syncs--; saved.syncs > 0 {
+		return
+	}
+	for _, do := range saved.waiting {
+		do(now)
+	}
+	e.outbox.saving = nil
+	e.startNextSave()
+	e.config.Observer.Timed(Saving, now.Sub(saved.since))
+	if slices.ContainsFunc(saved.records, func(record consensus.Record) bool { return record.Signed != nil }) {
+		e.config.Observer.Voted()
+	}
+}

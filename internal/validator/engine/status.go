@@ -1,0 +1,137 @@
+package engine
+
+import (
+	"fmt"
+	"strings"
+
+	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
+	"github.com/tidewater-clearing/tidewater/internal/validator/consensus"
+	"github.com/tidewater-clearing/tidewater/internal/validator/store"
+)
+
+// A Condition is how a validator and the network are doing, in a word.
+type Condition int
+
+const (
+	// CatchingUp validators answer nothing about the chain.
+	CatchingUp Condition = iota
+	Healthy
+	// Emergency means that the first iterations of the open height have failed.
+	Emergency
+	// Repairing means that an archive has a gap in its history.
+	Repairing
+	// Stalled means that the open height has had no quorum for some time.
+	Stalled
+	// Halted means that the validator has raised an alarm.
+	Halted
+)
+
+// Status is what a validator knows about itself.
+type Status struct {
+	Condition Condition
+	Voting    bool
+	// Unsure means that it may know less than it reported before it started.
+	Unsure bool
+	// Final is on its disk, and Target is the highest height that it knows to be final.
+	Final, Target uint64
+	// Newest is the block of height Final.
+	Newest chain.FinalBlock
+	// Present is the stake that answered the last roll call. Only a relay knows it.
+	Present uint64
+	// Alarm says why it has halted.
+	Alarm string
+
+	// These are for Reason.
+	connected bool
+	open      uint64
+	standing  consensus.Standing
+	gap       store.Gap
+}
+
+var standings = map[consensus.Standing]string{
+	consensus.Voting:     "voting",
+	consensus.SittingOut: "sitting out the heights at which it may have voted before it restarted",
+	consensus.WithoutRecord: "not voting: its signing record is missing, corrupt or contradicted; " +
+		"it votes again once the chain has moved on, or after `tidewater override-record`",
+}
+
+// Status returns the status as of the last call or job. It is safe for concurrent use.
+func (e *Engine) Status() Status { return *e.status.Load() }
+
+func (e *Engine) publish() {
+	status := e.judge()
+	if last := e.status.Load(); last == nil || *last != status {
+		e.status.Store(new(status))
+	}
+}
+
+// judge works out the status.
+//
+// A validator can't tell an old disk from a current one, and the peers in reach may have old disks
+// too. Only its nonce can: the block that holds it was ratified after this start, so whatever the
+// validator reported final before is at least two heights lower. From there on it is sure.
+func (e *Engine) judge() Status {
+	core := &e.core
+	sure := core.NonceAt > 0 && e.final.Height+2 >= core.NonceAt
+	fetched := core.Connected && e.final.Height >= core.Final && e.final.Height+1 >= core.Sealed
+	e.level = !core.Behind && (e.level || fetched && (sure || core.Standing == consensus.Voting || core.Stalled))
+	status := Status{
+		Condition: Healthy, Unsure: !sure || e.halted(), Voting: e.level && !e.halted() && core.Standing == consensus.Voting,
+		Final: e.final.Height, Target: max(e.final.Height+1, core.Sealed) - 1, Present: core.Present, Alarm: e.alarm, Newest: e.final,
+		connected: core.Connected, open: core.Ratified + 1, standing: core.Standing, gap: e.gap,
+	}
+	switch {
+	case e.halted():
+		status.Condition = Halted
+	case !e.level:
+		status.Condition = CatchingUp
+	case core.Stalled:
+		status.Condition = Stalled
+	case status.gap != store.Gap{}:
+		status.Condition = Repairing
+	case core.Emergency:
+		status.Condition = Emergency
+	}
+	return status
+}
+
+// lookForGaps follows every job that uses the disk, which is what finds and repairs them.
+func (e *Engine) lookForGaps() {
+	if e.relay == nil || !e.config.Store.Archive {
+		return
+	}
+	e.gap = store.Gap{}
+	if gaps := e.relay.store.Gaps(); len(gaps) > 0 {
+		e.gap = gaps[0]
+	}
+}
+
+// Reason says in words why all is not well, or is empty.
+func (s Status) Reason() (reason string) {
+	switch s.Condition {
+	case Halted:
+		return "ALARM: this validator has halted, because the chain and its own ledger disagree: " + s.Alarm
+	case CatchingUp:
+		return s.whyCatchingUp()
+	case Stalled:
+		reason = fmt.Sprintf("height %d has no quorum: a third of the stake or more is offline or out of reach", s.open)
+	case Repairing:
+		reason = fmt.Sprintf("blocks %d to %d of the archive are damaged or missing, and it is asking its peers for them", s.gap.First, s.gap.Last)
+	case Emergency:
+		reason = fmt.Sprintf("the first iterations of height %d have failed, and the rest run in parallel", s.open)
+	}
+	if !s.Voting {
+		reason = strings.TrimPrefix(reason+"; this validator is "+standings[s.standing], "; ")
+	}
+	return reason
+}
+
+func (s Status) whyCatchingUp() string {
+	switch {
+	case !s.connected:
+		return "no relay has answered yet"
+	case s.Target > s.Final:
+		return fmt.Sprintf("fetching the chain: at height %d of %d", s.Final, s.Target)
+	}
+	return "making sure that its copy of the chain is the newest"
+}

@@ -1,0 +1,141 @@
+package node
+
+import (
+	"errors"
+	"sync"
+	"time"
+
+	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
+	"github.com/tidewater-clearing/tidewater/internal/validator/engine"
+	"github.com/tidewater-clearing/tidewater/internal/validator/job"
+	"github.com/tidewater-clearing/tidewater/internal/validator/peer"
+)
+
+var errStopped = errors.New("the validator has stopped")
+
+// loop lets one goroutine at a time call the engine. It has no goroutine of its own: whoever has an event
+// takes a lock and makes the call, which saves waking another thread for every message.
+type loop struct {
+	engine *engine.Engine
+	now    func() time.Time
+	lanes  lanes
+	// alarm is closed once the engine has halted, and failed once a job has set failure.
+	alarm, failed chan struct{}
+	failure       error
+	// begun is closed by start or stop. Jobs that the engine starts while it opens wait for that to end.
+	begun chan struct{}
+	begin func()
+
+	// Bulk events queue for their own lock first, so a vote never has more than one of them ahead of it.
+	bulk  sync.Mutex
+	mutex sync.Mutex
+	// running is false before start, and after stop or a failure.
+	running, halted bool
+	timer           *time.Timer
+	deadline        time.Time
+}
+
+func newLoop(now func() time.Time) *loop {
+	l := &loop{now: now, alarm: make(chan struct{}), failed: make(chan struct{})}
+	l.begun = make(chan struct{})
+	l.begin, l.lanes.finish = sync.OnceFunc(func() { close(l.begun) }), l.finish
+	return l
+}
+
+// start gives an engine its first tick.
+func (l *loop) start(opened *engine.Engine) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.engine, l.running, l.timer = opened, true, time.AfterFunc(0, l.tick)
+	l.begin()
+}
+
+// stop returns once nothing uses the engine any more.
+func (l *loop) stop() {
+	l.mutex.Lock()
+	l.running = false
+	l.mutex.Unlock()
+	l.begin()
+	l.lanes.stop()
+}
+
+// urgently makes a call of the engine, and reports false if it has stopped.
+func (l *loop) urgently(call func(now time.Time)) bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if !l.running {
+		return false
+	}
+	call(l.now())
+	if deadline := l.engine.Deadline(); !deadline.IsZero() && !deadline.Equal(l.deadline) {
+		l.deadline = deadline
+		l.timer.Reset(deadline.Sub(l.now()))
+	}
+	if !l.halted && l.engine.Status().Condition == engine.Halted {
+		l.halted = true
+		close(l.alarm)
+	}
+	return true
+}
+
+// inTurn is urgently for whatever no vote waits for.
+func (l *loop) inTurn(call func(now time.Time)) bool {
+	l.bulk.Lock()
+	defer l.bulk.Unlock()
+	return l.urgently(call)
+}
+
+func (l *loop) tick() {
+	l.urgently(func(now time.Time) {
+		l.deadline = time.Time{}
+		l.engine.Tick(now)
+	})
+}
+
+func (l *loop) finish(ended job.Job, err error) {
+	<-l.begun
+	switch {
+	case err != nil:
+		l.urgently(func(time.Time) {
+			l.running, l.failure = false, err
+			close(l.failed)
+		})
+	case ended.Done == nil:
+	case ended.Lane.Urgent():
+		l.urgently(ended.Done)
+	default:
+		l.inTurn(ended.Done)
+	}
+}
+
+// connect has a transport deliver to the engine.
+func (l *loop) connect(transport *peer.Transport) {
+	for channel, enter := range map[peer.Channel]func(func(time.Time)) bool{peer.Consensus: l.urgently, peer.Batch: l.inTurn, peer.CatchUp: l.inTurn} {
+		transport.Handle(channel, func(from stake.Index, payload []byte) {
+			enter(func(now time.Time) { l.engine.Receive(now, from, channel, payload) })
+		})
+	}
+	transport.OnLink(func(other stake.Index, up bool) {
+		l.urgently(func(now time.Time) { l.engine.Link(now, other, up) })
+	})
+}
+
+// Submit, Flooding and Vouches implement api.Pool.
+
+func (l *loop) Submit(encoded [][]byte, spread func()) error {
+	err := errStopped
+	l.inTurn(func(now time.Time) { err = l.engine.Submit(now, encoded, spread) })
+	return err
+}
+
+func (l *loop) Flooding(encoded [][]byte) (flooding bool) {
+	l.inTurn(func(time.Time) { flooding = l.engine.Flooding(encoded) })
+	return flooding
+}
+
+func (l *loop) Vouches(encoded [][]byte) (vouched []bool) {
+	if !l.inTurn(func(time.Time) { vouched = l.engine.Vouches(encoded) }) {
+		return make([]bool, len(encoded))
+	}
+	return vouched
+}
