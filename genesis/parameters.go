@@ -55,8 +55,9 @@ type Parameters struct {
 	// Batchers share the work of sending every transfer to every relay.
 	Batchers uint32 `json:"batchers"`
 
-	// MaxBlockBatches and MaxBlockBytes bound a block's contents. They leave
-	// room for the backlog after an outage and for 50,000 transfers a second.
+	// MaxBlockBatches and MaxBlockBytes bound a block's contents. The default is about
+	// 42,000 transfers, which a small machine checks and executes well within an interval.
+	// A full block has the next open at once, so it is no limit on the rate.
 	MaxBlockBatches uint32 `json:"max_block_batches"`
 	MaxBlockBytes   uint32 `json:"max_block_bytes"`
 	// CheckpointInterval is the number of heights between checkpoints, which is

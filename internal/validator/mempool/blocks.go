@@ -153,13 +153,11 @@ func (p *Pool) Censors(candidate *chain.Block, branch []*chain.Block, heldBefore
 func (p *Pool) Ratified(now time.Time, branch []*chain.Block) {
 	p.now = now
 	p.follow(branch)
-	followsTransfers := false
 	for _, block := range p.chain.ratified {
-		isSuccessor := followsTransfers && len(block.Batches) == 0
-		if block.Height > p.chain.counted && !isSuccessor {
+		if block.Height > p.chain.counted && !chain.IsClosing(block.Height) {
 			p.countPasses(block)
 		}
-		p.chain.counted, followsTransfers = max(p.chain.counted, block.Height), len(block.Batches) > 0
+		p.chain.counted = max(p.chain.counted, block.Height)
 		p.Fetch(now, block, nobody)
 	}
 	p.alarmIfForged()

@@ -259,7 +259,7 @@ func TestCensors(t *testing.T) {
 	judge.do(func() { judge.pool.Ratified(w.now, []*chain.Block{w.blockOf(1, w.plant(batcher, 1, sound, judge))}) })
 	w.run(second)
 	expect(false, "the block that passed it over may have been full", junk)
-	judge.do(func() { judge.pool.Ratified(w.now, []*chain.Block{w.blockOf(2, junk)}) })
+	judge.do(func() { judge.pool.Ratified(w.now, []*chain.Block{w.blockOf(3, junk)}) })
 	other := w.plant(batcher, 1, sound, judge)
 	w.run(500 * ms)
 	expect(false, "it has only just been listed to the proposer", other)

@@ -74,11 +74,11 @@ func (p *Pool) cutsPerInterval() int {
 
 func (p *Pool) timeToProposer() time.Duration {
 	proposer := p.cutter.proposer
+	if !p.isUsable(proposer) || p.cutter.opening.Before(p.now) {
+		proposer = nobody // The next one may be anywhere.
+	}
 	if proposer == p.config.Self {
 		return 0
-	}
-	if !p.isUsable(proposer) {
-		proposer = nobody // Whoever stands in for it may be anywhere.
 	}
 	roundTrip, _ := p.config.Health.RoundTrip(proposer)
 	return roundTrip / 2

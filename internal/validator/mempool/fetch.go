@@ -17,12 +17,15 @@ import (
 // may have sent them to the proposer alone. No proposer could send 200 copies of a whole block in
 // time. So each batch has a hub, a relay that its digest picks. The hub asks whoever showed the
 // block, and everyone else asks the hub, which answers as soon as it has the batch.
-// Hubs fail too, so each try has another, and later tries turn to whoever showed the block again.
+// Hubs fail too, so the second try has another. After that, tries go to relays that have answered,
+// and every third to whoever showed the block.
 const (
 	// fewBatches or fewer are asked for directly.
 	fewBatches = 4
-	// hubTries is how many tries go to hubs before whoever showed the block gets every other one.
+	// hubTries is how many tries go to hubs.
 	hubTries = 2
+	// triesPerDoubling is how many tries are made before the wait between them doubles.
+	triesPerDoubling = 3
 	// maxFetches bounds the blocks being fetched that are not ratified.
 	maxFetches = 64
 )
@@ -33,8 +36,10 @@ type fetch struct {
 	hash  chain.Hash
 	// from showed the block, and so should have its batches. It may be nobody.
 	from stake.Index
-	// wanted is what was missing at the last try, and has not come since.
-	wanted map[chain.Hash]bool
+	// wanted is what was missing at the last try and has not come since, and who was asked for it.
+	wanted map[chain.Hash]stake.Index
+	// answered have sent a batch that was wanted, and failed have let a try go by without.
+	answered, failed stake.Set
 	// room is how many more bytes may come before the block is known to be too large.
 	room           int
 	tries          int
@@ -88,17 +93,26 @@ func (p *Pool) askIfDue() {
 }
 
 func (p *Pool) ask(f *fetch) {
+	for _, silent := range f.wanted {
+		f.failed.Add(silent)
+	}
 	missing := slices.DeleteFunc(slices.Clone(f.block.Batches), func(digest chain.Hash) bool { return p.held.byDigest[digest] != nil })
-	f.wanted, f.room = make(map[chain.Hash]bool, len(missing)), p.limits.block-p.knownSize(f.block)
-	f.askedAt, f.askAt = p.now, p.now.Add(f.wait())
-	if len(missing) == 0 {
+	f.wanted, f.room = make(map[chain.Hash]stake.Index, len(missing)), p.limits.block-p.knownSize(f.block)
+	f.askedAt, f.askAt = p.now, p.now.Add(min(minFetchWait<<min(f.tries/triesPerDoubling, 8), maxFetchWait))
+	if len(missing) == 0 || len(p.others) == 0 {
 		return // They are being checked, but may yet be dropped for an unknown key.
 	}
-	requests := map[stake.Index][]chain.Hash{}
-	for _, digest := range missing {
-		f.wanted[digest] = true
+	requests, fallbacks := map[stake.Index][]chain.Hash{}, p.fallbacks(f)
+	for i, digest := range missing {
 		source := p.source(f, digest, len(missing))
+		if source == nobody {
+			source = fallbacks[i%len(fallbacks)]
+		}
+		f.wanted[digest] = source
 		requests[source] = append(requests[source], digest)
+	}
+	if len(missing) <= fewBatches && f.tries > 0 {
+		requests[fallbacks[len(fallbacks)-1]] = missing // A second copy of so few costs little.
 	}
 	for _, source := range slices.Sorted(maps.Keys(requests)) {
 		p.request(source, requests[source])
@@ -106,27 +120,37 @@ func (p *Pool) ask(f *fetch) {
 	f.tries++
 }
 
-// wait doubles with every second try.
-func (f *fetch) wait() time.Duration { return min(minFetchWait<<min(f.tries/2, 8), maxFetchWait) }
-
-// source chooses whom to ask for one of so many missing batches. It may be nobody.
+// source chooses whom to ask for one of so many missing batches, or nobody if anyone will do.
 func (p *Pool) source(f *fetch, digest chain.Hash, missing int) stake.Index {
-	direct := f.tries%2 == 0 && (missing <= fewBatches || f.tries >= hubTries)
+	direct := f.tries%(hubTries+1) == hubTries || f.tries == 0 && missing <= fewBatches
 	for try := range hubTries {
 		direct = direct || f.tries == 0 && p.hub(digest, try) == p.config.Self
 	}
-	if direct && f.from != nobody && p.isUsable(f.from) {
+	if direct && f.from != nobody && p.config.Health.State(f.from, p.now).Reachable() {
 		return f.from
 	}
-	if hub := p.hub(digest, f.tries); f.tries < hubTries && hub != p.config.Self && p.isUsable(hub) {
-		return hub
+	if f.tries < hubTries && p.isWorthAsking(f, p.hub(digest, f.tries)) {
+		return p.hub(digest, f.tries)
 	}
-	return append(p.drawRelays(1), nobody)[0]
+	return nobody
+}
+
+// fallbacks returns some relays that have not failed this fetch: those that have answered, if any have.
+func (p *Pool) fallbacks(f *fetch) []stake.Index {
+	answered := slices.DeleteFunc(slices.Collect(f.answered.All()), func(relay stake.Index) bool { return !p.isWorthAsking(f, relay) })
+	if len(answered) > 0 {
+		return answered
+	}
+	return p.drawRelays(listeners, func(relay stake.Index) bool { return p.isWorthAsking(f, relay) })
+}
+
+func (p *Pool) isWorthAsking(f *fetch, relay stake.Index) bool {
+	return relay != p.config.Self && !f.failed.Has(relay) && p.isUsable(relay)
 }
 
 func (p *Pool) hub(digest chain.Hash, try int) stake.Index {
 	relays := p.config.Network.Relays()
-	return relays[binary.BigEndian.Uint32(digest[try%8*4:])%uint32(len(relays))]
+	return relays[binary.BigEndian.Uint32(digest[4*try:])%uint32(len(relays))]
 }
 
 func (p *Pool) request(from stake.Index, digests []chain.Hash) {
@@ -138,16 +162,18 @@ func (p *Pool) request(from stake.Index, digests []chain.Hash) {
 // noteFetched reports whether a block is waiting for a batch that has come, and the height of the highest such.
 //
 // While the answers keep coming, this relay is probably just slow to read them, and asking
-// others would double the bytes. So each puts the next try off, but never beyond maxFetchWait.
-func (p *Pool) noteFetched(b *Batch) (height uint64, wanted bool) {
+// others would double the bytes. So each puts the next try off, but never beyond maxFetchWait,
+// and not if its sender has failed already.
+func (p *Pool) noteFetched(from stake.Index, b *Batch) (height uint64, wanted bool) {
 	for _, f := range p.fetches {
-		if !f.wanted[b.Digest] || f.room < 0 {
+		if _, asked := f.wanted[b.Digest]; !asked || f.room < 0 {
 			continue
 		}
 		delete(f.wanted, b.Digest)
 		f.room -= b.Size
+		f.answered.Add(from)
 		height, wanted = max(height, f.block.Height), true
-		if next := earlier(p.now.Add(minFetchWait), f.askedAt.Add(maxFetchWait)); next.After(f.askAt) {
+		if next := earlier(p.now.Add(minFetchWait), f.askedAt.Add(maxFetchWait)); next.After(f.askAt) && !f.failed.Has(from) {
 			f.askAt = next
 		}
 	}

@@ -73,7 +73,7 @@ func (p *Pool) receiveBatch(from stake.Index, payload []byte) {
 	}
 	if p.held.byDigest[batch.Digest] != nil {
 		p.intake.duplicateBytes += uint64(len(payload))
-	} else if height, named := p.noteFetched(batch); named || !p.chain.retired[batch.Digest] && p.hasRoomFor(owner) {
+	} else if height, named := p.noteFetched(from, batch); named || !p.chain.retired[batch.Digest] && p.hasRoomFor(owner) {
 		h := p.track(batch, payload, owner)
 		h.spread, h.namedAt = true, height
 		p.intake.waiting = append(p.intake.waiting, &arrival{heldBatch: h, source: from})

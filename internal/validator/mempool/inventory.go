@@ -64,26 +64,27 @@ func (p *Pool) advertise() {
 		return
 	}
 	p.planInventory(p.now.Add(inventoryInterval))
-	to := p.drawRelays(listeners)
+	to := p.drawRelays(listeners, p.isUsable)
 	if proposer := p.cutter.proposer; proposer != p.config.Self && !slices.Contains(to, proposer) {
 		to = append(to, proposer)
 	}
 	p.sendInventory(digests, to...)
 }
 
-// drawRelays prefers those that seem well. It falls back on the rest, since the fault may be this relay's own.
-func (p *Pool) drawRelays(count int) []stake.Index {
-	var well, unwell []stake.Index
-	for _, i := range p.random.Perm(len(p.others)) {
-		if len(well) == count {
-			break
-		} else if p.isUsable(p.others[i]) {
-			well = append(well, p.others[i])
-		} else {
-			unwell = append(unwell, p.others[i])
+// drawRelays draws up to count of the other relays that are fit. If none is, the fault may be
+// this relay's own, and it draws from all.
+func (p *Pool) drawRelays(count int, fit func(stake.Index) bool) (drawn []stake.Index) {
+	all := slices.Clone(p.others)
+	p.random.Shuffle(len(all), func(i, j int) { all[i], all[j] = all[j], all[i] })
+	for _, relay := range all {
+		if len(drawn) < count && fit(relay) {
+			drawn = append(drawn, relay)
 		}
 	}
-	return append(well, unwell...)[:min(count, len(p.others))]
+	if len(drawn) == 0 {
+		return all[:min(count, len(all))]
+	}
+	return drawn
 }
 
 func (p *Pool) sendInventory(digests []chain.Hash, to ...stake.Index) {

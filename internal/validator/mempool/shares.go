@@ -28,6 +28,8 @@ const (
 	replayWeight = 1.0 / 8
 	// deskRelays is about how many relays one member's desks use at once.
 	deskRelays = 16
+	// minCrowd relays at least are taken to be making batches at once: see room.
+	minCrowd = 4
 	// tiers is the number of kinds of batch that a relay makes. The first is for members within their
 	// share, and each of the others for those with up to tierRatio times as much.
 	tiers, tierRatio = 3, 8
@@ -115,7 +117,8 @@ type claim struct {
 // room is what is left of the backlog, and of what other relays take from this one.
 type room struct {
 	backlog, intake int
-	// crowd is how many relays are taken to be spending the backlog's room at this moment.
+	// crowd is how many relays are taken to be spending the backlog's room at this moment: those that
+	// have made batches lately, or a quarter of all, since the others may be about to begin.
 	crowd int
 }
 
@@ -124,12 +127,14 @@ func (p *Pool) takeShares() (taken [tiers][][]byte) {
 	claims, left := p.claims()
 	for len(claims) > 0 {
 		claims = slices.DeleteFunc(claims, func(c *claim) bool {
-			s := p.submissions.head(c.member)
-			if s == nil || !c.spend(len(s.encoded), &left) {
-				return true
+			for range int(c.weight) {
+				s := p.submissions.head(c.member)
+				if s == nil || !c.spend(len(s.encoded), &left) {
+					return true
+				}
+				p.submissions.dequeue(c.member)
+				taken[c.tier] = append(taken[c.tier], s.encoded)
 			}
-			p.submissions.dequeue(c.member)
-			taken[c.tier] = append(taken[c.tier], s.encoded)
 			return false
 		})
 	}
@@ -162,7 +167,7 @@ func (p *Pool) claims() (claims []*claim, left room) {
 	left = room{
 		backlog: p.limits.backlog,
 		intake:  p.allowance()/2 - p.held.waitingBytes[p.config.Self], // Half is kept for members within their shares.
-		crowd:   max(len(p.held.owned), len(p.others)/4, 1),
+		crowd:   max(len(p.held.owned), len(p.others)/4, minCrowd),
 	}
 	byMember := map[uint64]*claim{}
 	for _, member := range slices.Sorted(maps.Keys(p.submissions.lines)) {

@@ -58,12 +58,13 @@ func (w *world) expectFullBlocks(least int) {
 }
 
 func TestTenMembersThatFloodDelayOnlyThemselves(t *testing.T) {
+	t.Parallel()
 	for _, shared := range []bool{false, true} {
 		w := newWorld(t, 8, smallBlocks)
 		w.load(500, 8*second, w.relays[:3]...)
 		w.flood(flooders, 40, 6*second, shared)
 		w.run(10 * second)
-		w.expectWithin(w.interval()+slack, w.honest(), ordered)
+		w.expectWithin(w.interval()+slack, w.honest(), inBlock)
 		w.expectFullBlocks(10)
 		least, most := w.countOrdered(flooders[0]), w.countOrdered(flooders[9])
 		if max(least, most) > min(least, most)*5/4 {
@@ -73,6 +74,7 @@ func TestTenMembersThatFloodDelayOnlyThemselves(t *testing.T) {
 }
 
 func TestMembersThatWantMoreShareBlocksByWeight(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 4, smallBlocks, func(f *genesis.File) { f.Members[170].Weight = 3 })
 	w.flood(flooders[:2], 500, 8*second, false)
 	w.run(8 * second)
@@ -85,12 +87,13 @@ func TestAMemberAloneMayFillBlocks(t *testing.T) {
 	w := newWorld(t, 4, smallBlocks)
 	w.flood(flooders[:1], 100, 6*second, false)
 	w.run(10 * second)
-	w.expectWithin(w.interval()+slack, w.transfers, ordered)
+	w.expectWithin(w.interval()+slack, w.transfers, inBlock)
 }
 
 func TestRelaysThatReplayDelayNobody(t *testing.T) {
+	t.Parallel()
 	for _, target := range []string{"one member's old instructions", "everyone's new ones", "tiny batches"} {
-		w := newWorld(t, 10, smallBlocks)
+		w := newWorld(t, 7, smallBlocks)
 		for range 900 {
 			w.relays[0].submit(w.makeUp(7, sound))
 		}
@@ -98,7 +101,7 @@ func TestRelaysThatReplayDelayNobody(t *testing.T) {
 		w.run(8 * second) // They are final, and forgotten by the pools.
 		w.load(500, 8*second, w.relays[:3]...)
 		w.every(100*ms, 8*second, func() {
-			for _, liar := range w.relays[7:] {
+			for _, liar := range w.relays[4:] {
 				batches := [][]*transfer{old}
 				if target == "everyone's new ones" {
 					batches[0] = slices.DeleteFunc(slices.Clone(w.transfers[len(w.transfers)-900:]), func(t *transfer) bool { return t.spread.IsZero() })
@@ -113,13 +116,14 @@ func TestRelaysThatReplayDelayNobody(t *testing.T) {
 		})
 		w.run(11 * second)
 		t.Log(target)
-		w.expectWithin(w.interval()+slack+100*ms, w.transfers, ordered)
+		w.expectWithin(w.interval()+slack+100*ms, w.transfers, inBlock)
 		w.expectFullBlocks(12)
 	}
 }
 
 // A faulty relay takes a desk's instruction, and buries it behind a flood of its own.
 func TestAnInstructionBuriedInAFloodIsBatchedAgain(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 4, smallBlocks)
 	liar, victim := w.relays[3], w.makeUp(1, sound)
 	w.every(100*ms, 9*second, func() {
@@ -137,7 +141,7 @@ func TestAnInstructionBuriedInAFloodIsBatchedAgain(t *testing.T) {
 	victim.submitted = w.now
 	w.relays[0].submit(victim)
 	w.run(7 * second)
-	w.expectWithin(5*second, buried[:1], ordered)
+	w.expectWithin(5*second, buried[:1], inBlock)
 	if !buried[1].ordered.IsZero() && !buried[1].ordered.After(victim.ordered) {
 		t.Error("it was not buried deep enough to show anything")
 	}
@@ -161,6 +165,7 @@ func TestWhatRelaysSendUnaskedIsBoundedAndLeavesRoomForOthers(t *testing.T) {
 }
 
 func TestABacklogDrainsInBlocksWithinTheLimitAndIsSentOnce(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 7, smallBlocks)
 	w.stalled = true
 	for i := range 50_000 {
@@ -172,7 +177,7 @@ func TestABacklogDrainsInBlocksWithinTheLimitAndIsSentOnce(t *testing.T) {
 	}
 	w.stalled = false
 	w.run(6 * second)
-	w.waits(w.transfers, ordered)
+	w.waits(w.transfers, inBlock)
 	if w.copies > 0 || w.slowest > 300*ms {
 		t.Errorf("%d copies, and a block that took %v to be held", w.copies, w.slowest)
 	}

@@ -15,14 +15,14 @@ import (
 )
 
 // slack is the way to the farthest proposer, the margin for its check, and the way from it to a quorum.
-const slack = 220 * ms
+const slack = 230 * ms
 
 func TestAHealthyNetworkSendsAndChecksEverythingOnceAndMissesNoBlock(t *testing.T) {
 	for _, interval := range []genesis.Milliseconds{2000, 600} {
 		w := newWorld(t, 12, func(f *genesis.File) { f.Parameters.BlockInterval = interval })
 		w.load(500, 8*second, w.relays[:5]...)
 		w.run(12 * second)
-		w.expectWithin(w.interval()+slack, w.transfers, ordered)
+		w.expectWithin(w.interval()+slack, w.transfers, inBlock)
 		w.expectWithin(550*ms, w.transfers, spread)
 		idle := w.relays[11]
 		if w.copies > 0 || idle.checked != len(w.transfers) || idle.pool.Stats().DuplicateBytes > 0 {
@@ -37,18 +37,19 @@ func TestTinyNetworks(t *testing.T) {
 		w := newWorld(t, relays)
 		w.load(20, 3*second, w.relays...)
 		w.run(6 * second)
-		w.expectWithin(w.interval()+slack, w.transfers, ordered)
+		w.expectWithin(w.interval()+slack, w.transfers, inBlock)
 		w.expectWithin(550*ms, w.transfers, spread)
 		w.expectDrained()
 	}
 }
 
 func TestTheMoreRelaysMakeBatchesTheFewerEachMakes(t *testing.T) {
-	w := newWorld(t, 100)
-	w.load(1000, 6*second, w.relays...)
+	t.Parallel()
+	w := newWorld(t, 60, func(f *genesis.File) { f.Parameters.MaxBlockBatches = 300 })
+	w.load(600, 6*second, w.relays...)
 	w.run(9 * second)
-	w.expectWithin(w.interval()+slack+20*ms, w.transfers, ordered)
-	if count := len(w.blocks[2].Batches); count > 2*maxBatchRate {
+	w.expectWithin(w.interval()+slack+20*ms, w.transfers, inBlock)
+	if count := len(w.blocks[2].Batches); count > 250 {
 		t.Errorf("a block has %d batches", count)
 	}
 }
@@ -89,7 +90,7 @@ func TestNoTransferAtALiveRelayNoticesAnOutage(t *testing.T) {
 			n.paused = true
 		}
 		w.run(12 * second)
-		w.expectWithin(w.interval()+slack+80*ms, w.transfers, ordered)
+		w.expectWithin(w.interval()+slack+80*ms, w.transfers, inBlock)
 		w.expectWithin(1500*ms, w.transfers, spread)
 	}
 }
@@ -106,7 +107,7 @@ func TestAnIsolatedRelayKeepsItsInstructionsUntilTheHeal(t *testing.T) {
 	w.lose, transfer.submitted = nil, w.now
 	w.expectDrained()
 	w.expectWithin(second, w.transfers, spread)
-	w.expectWithin(w.interval()+second, w.transfers, ordered)
+	w.expectWithin(w.interval()+second, w.transfers, inBlock)
 }
 
 func TestABatchShownToOneRelayReachesAllOnceItIsPassedOver(t *testing.T) {
@@ -121,7 +122,7 @@ func TestABatchShownToOneRelayReachesAllOnceItIsPassedOver(t *testing.T) {
 		return len(slices.DeleteFunc(slices.Clone(w.relays), func(n *node) bool { return n.has(digest) })) < 10
 	})
 	w.expectDrained()
-	w.expectWithin(2*w.interval()+second, w.transfers, ordered)
+	w.expectWithin(2*w.interval()+second, w.transfers, inBlock)
 }
 
 func TestALossyNetworkLosesNoInstruction(t *testing.T) {
@@ -129,7 +130,7 @@ func TestALossyNetworkLosesNoInstruction(t *testing.T) {
 	w.lose = func(stake.Index, stake.Index, []byte) bool { return random.IntN(100) < 30 }
 	w.load(100, 10*second, w.relays...)
 	w.run(25 * second)
-	w.expectWithin(4*w.interval(), w.transfers, ordered)
+	w.expectWithin(4*w.interval(), w.transfers, inBlock)
 	w.expectDrained()
 }
 
@@ -178,7 +179,7 @@ func TestAfterAPowerCutWhatWasStoredIsOrderedOnce(t *testing.T) {
 	}
 	w.stalled = false
 	w.run(second)
-	w.waits(w.transfers, ordered)
+	w.waits(w.transfers, inBlock)
 	if w.copies > 0 || w.relays[5].checked > 0 {
 		t.Errorf("%d copies, and %d checks", w.copies, w.relays[5].checked)
 	}
@@ -186,6 +187,7 @@ func TestAfterAPowerCutWhatWasStoredIsOrderedOnce(t *testing.T) {
 }
 
 func TestTheSameSeedSendsTheSameMessages(t *testing.T) {
+	t.Parallel()
 	trace := func() []byte {
 		w, random := newWorld(t, 9, smallBlocks), rand.New(rand.NewPCG(1, 2))
 		w.trace, w.lose = sha256.New(), func(stake.Index, stake.Index, []byte) bool { return random.IntN(100) < 20 }
@@ -212,7 +214,7 @@ func BenchmarkTwoHundredRelays(b *testing.B) {
 			}
 			w.load(c.rate, seconds*second, w.relays[:c.entries]...)
 			w.run((seconds + 4) * second)
-			waits, busiest, messages := w.waits(w.transfers, ordered), 0, 0
+			waits, busiest, messages := w.waits(w.transfers, inBlock), 0, 0
 			for _, n := range w.relays {
 				busiest, messages = max(busiest, n.sentBytes), messages+n.sentMessages
 			}

@@ -188,7 +188,7 @@ func (w *world) load(perSecond int, duration time.Duration, to ...*node) {
 }
 
 func spread(t *transfer) time.Time  { return t.spread }
-func ordered(t *transfer) time.Time { return t.ordered }
+func inBlock(t *transfer) time.Time { return t.ordered }
 
 // waits returns the sorted times from submission until a moment, and fails if one never came.
 func (w *world) waits(transfers []*transfer, moment func(*transfer) time.Time) (waits []time.Duration) {
