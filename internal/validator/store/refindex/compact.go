@@ -75,7 +75,7 @@ func (x *Index) mustMerge() bool { return len(x.merges) > 0 || x.mergeStart() < 
 // beginTable follows the newest table, which is full, with another.
 func (x *Index) beginTable() error {
 	x.layout.Lock()
-	x.tables = append(x.tables, newTable(x.tables[len(x.tables)-1].end()))
+	x.tables = append(x.tables, newTable(x.tables[len(x.tables)-1].end(), x.limits.tableEntries))
 	x.layout.Unlock()
 	for x.overgrown() {
 		x.compacting.Lock()

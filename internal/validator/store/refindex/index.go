@@ -151,7 +151,7 @@ func (x *Index) loadRuns() (covered uint64, err error) {
 			return 0, err
 		}
 	}
-	x.tables = []*table{newTable(covered)}
+	x.tables = []*table{newTable(covered, x.limits.tableEntries)}
 	return covered, x.fs.SyncDirectory(x.directory)
 }
 

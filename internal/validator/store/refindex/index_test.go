@@ -232,7 +232,7 @@ func FuzzDecodeEntries(f *testing.F) {
 
 func FuzzOpenRun(f *testing.F) {
 	covered := span{0, 100}
-	source := newTable(0)
+	source := newTable(0, maxTableEntries)
 	for print := range covered.end {
 		source.add(print << 39)
 	}

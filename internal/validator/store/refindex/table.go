@@ -14,7 +14,6 @@ const (
 
 	// maxTableEntries bounds a table at 2 MiB.
 	maxTableEntries = 1 << (offsetBits - 1)
-	tableSlots      = 2 * maxTableEntries
 )
 
 // A salt is a validator's own secret, so that a member who tries many refs
@@ -43,17 +42,19 @@ type table struct {
 	slots []uint32 // the fingerprint's low bits above the offset plus one; 0 is free
 }
 
-func newTable(first uint64) *table {
-	return &table{first: first, words: make([]uint64, 0, maxTableEntries), slots: make([]uint32, tableSlots)}
+func newTable(first uint64, entries int) *table {
+	return &table{first: first, words: make([]uint64, 0, entries), slots: make([]uint32, 2*entries)}
 }
 
 func (t *table) end() uint64 { return t.first + uint64(len(t.words)) }
 
+func (t *table) size() uint64 { return uint64(len(t.slots)) }
+
 func (t *table) add(print uint64) {
 	t.words = append(t.words, print<<offsetBits|uint64(len(t.words)))
-	slot := scale(print, tableSlots)
+	slot := scale(print, t.size())
 	for t.slots[slot] != 0 {
-		slot = (slot + 1) % tableSlots
+		slot = (slot + 1) % t.size()
 	}
 	t.slots[slot] = uint32(print<<offsetBits) | uint32(len(t.words))
 }
@@ -61,7 +62,7 @@ func (t *table) add(print uint64) {
 // find appends the numbers of the entries with a fingerprint, oldest first.
 func (t *table) find(numbers []uint64, print uint64) []uint64 {
 	tag := uint32(print << offsetBits)
-	for slot := scale(print, tableSlots); t.slots[slot] != 0; slot = (slot + 1) % tableSlots {
+	for slot := scale(print, t.size()); t.slots[slot] != 0; slot = (slot + 1) % t.size() {
 		if t.slots[slot]&^offsetMask != tag {
 			continue
 		}
