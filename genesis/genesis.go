@@ -51,7 +51,13 @@ type Member struct {
 	ID   uint64 `json:"id"`
 	Name string `json:"name"`
 	Key  Key    `json:"key"`
+	// Weight is its share of a block when members want more than blocks hold. If it
+	// is not given it is 1, as for a member that is admitted later.
+	Weight uint32 `json:"weight,omitempty"`
 }
+
+// MaxWeight bounds a member's weight.
+const MaxWeight = 1000
 
 // Roles name the members who may do more than transfer what they hold.
 type Roles struct {
@@ -160,6 +166,9 @@ func (f *File) validateMembers() error {
 		if member.Key == (Key{}) {
 			return fmt.Errorf("members[%d].key: missing", i)
 		}
+		if member.Weight > MaxWeight {
+			return fmt.Errorf("members[%d].weight: %d is over %d", i, member.Weight, MaxWeight)
+		}
 		members[member.ID] = true
 	}
 	roles := f.Roles
@@ -233,5 +242,11 @@ func (f *File) ChainID() Hash {
 		}
 	}
 	out = binary.BigEndian.AppendUint32(out, f.Roles.OperatorThreshold)
-	return sha256.Sum256(append(out, f.Opening[:]...))
+	out = append(out, f.Opening[:]...)
+	for _, member := range f.Members {
+		if member.Weight > 0 {
+			out = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(out, member.ID), member.Weight)
+		}
+	}
+	return sha256.Sum256(out)
 }

@@ -18,6 +18,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/lab/workload"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
+	"github.com/tidewater-clearing/tidewater/internal/validator/consensus"
 	"github.com/tidewater-clearing/tidewater/internal/validator/node"
 	"github.com/tidewater-clearing/tidewater/internal/validator/overlay"
 	"github.com/tidewater-clearing/tidewater/internal/validator/peer"
@@ -57,7 +58,7 @@ func Corrupt(ctx context.Context, wiring *node.Wiring, plot func() devnet.Plot) 
 		plot: func() Plot { return Plot{Plot: plot(), Patient: patient} },
 	}
 	wiring.Transport.Tap(a)
-	wiring.Host = censoringHost{wiring.Host, a}
+	wiring.WrapHost = func(host consensus.Host) consensus.Host { return censoringHost{host, a} }
 	wiring.Door = censoringDoor{wiring.Door, a}
 	wiring.Interceptors = append(wiring.Interceptors, receiptForger{a})
 	go a.flood(ctx)
