@@ -12,6 +12,7 @@ In three runs of 64 validators on one 32-core machine, at 3,000 transfers a seco
 | [relays](relays.md) | One static backbone, instead of sampled collectors and signature checks everywhere |
 | [parameters](parameters.md) | Committee size, timeouts and the roll call, against Dusk's values |
 | [network](network.md) | Links and batches, and the erasure-coded rival |
+| [encoding](encoding.md) | Why peers' messages are not protobuf |
 | [failover](failover.md) | How the client avoids waiting on a bad relay |
 | [leaves](leaves.md) | Half the bytes for a leaf, and a quicker way back when it is cut off |
 | [throughput](throughput.md) | What limits the rate |

@@ -10,7 +10,7 @@ What tests and reviews have found, and the test that keeps each one away.
 - **Dropping a corrupt block also lost the good blocks before it**, because its batches lie earlier in the log. Blocks are no longer dropped. `TestAFlippedBitCostsOneBlock`.
 - **A relay that jumped to a checkpoint gave up all its blocks,** so two outages in a row could leave a recent receipt with nobody but the archives. Found by reading. It now keeps them, and fetches those that it skipped. `TestARelayThatJumpsKeepsItsHistoryAndFillsTheGap`.
 - **A peer that claimed pruned blocks and never sent them could keep a validator from jumping to a checkpoint.** `TestJumpsWhenBlocksAreClaimedButNeverSent`.
-- **A relay that batched its own submissions could ask only paused relays to confirm them**, and the submitter waited for gossip. It now asks random relays, and asks again. `TestBatchersFailTogether`.
+- **A relay that batched its own submissions could ask only paused relays to confirm them**, and the submitter waited for gossip. It now asks random relays, and asks again. `TestNoTransferAtALiveRelayNoticesAnOutage`.
 - **A validator's reported final height could fall.** Restarted on an old or empty disk, with only others like it in reach, it took the chain to be stalled and answered from what they had. It now reports no height or position until its nonce is in a ratified block. `TestTheReportedHeightDoesNotFallWhenOnlyOldDisksAreInReach`.
 - **Once relays were a few seconds behind with checking batches, every height became an emergency block**, also after the load had ended: votes were quick, so no wait stretched, and empty blocks never shrank the backlog. Each emergency block now doubles the emergency wait. Story `slow-contents`.
 - **The last relay left, among leaves, never voted again after a restart**: it waited for an answer from other relays. It now asks its leaves too. `TestTheOnlyRelayLeftIsAdmittedByItsLeaves`.
@@ -20,14 +20,14 @@ What tests and reviews have found, and the test that keeps each one away.
 - **A collector could hang for good.** With quorums for more than 17 validations whose candidates it lacked, each one that it certified pushed another out of its memory. `TestACollectorCertifiesEachTallyOnce`.
 - **One slow clock in a bare quorum left nothing but emergency blocks**, since it refused every proposer's time. The higher half of emergency mode now proposes a time that no clock refuses. `TestOneSlowClockInABareQuorumDoesNotStopTransfers`.
 - **So did one batch that only a few held**: to them every proposer seemed to censor. That check was to lapse in the second wave, but the emergency block always ended the height first. It now lapses after an emergency block. `TestABatchThatOnlyOneMemberHoldsDoesNotStopTransfers`.
-- **A relay short of CPU made more work for itself.** Hundreds of tiny offers filled a peer's allowance of checks, so its batches were dropped and fetched again; copies were batched again while the first waited to be stored; and the door checked every copy that desks sent again. `TestOffersDoNotCrowdOutBatchesOnARelayThatIsBehind`, `TestACopyIsNotBatchedWhileTheFirstWaitsToBeStored`.
+- **A relay short of CPU made more work for itself.** Hundreds of tiny offers filled a peer's allowance of checks, so its batches were dropped and fetched again; copies were batched again while the first waited to be stored; and the door checked every copy that desks sent again. `TestWhatABlockNamesIsCheckedFirstAndThenWhatIsSmall`, `TestACopyOfWhatHasSpreadCostsNothing`.
 - **A node could have a desk count one incoming payment twice**, by repeating its true receipt in a stream of outcomes, or pass old ones off as new. The cursor was a count of what the node had sent; it is now a place that the Merkle path proves. `TestAnOutcomeIsNeverPassedOnTwice`, `TestOldOutcomesDoNotPassForNewOnes`. One node's refusal also ended the stream. `TestOneNodesRefusalDoesNotEndTheOutcomes`.
 - **Six small liars could have the client report a rejection while an honest node was connected and unasked.** Every working node is now asked first. `TestAJuryOfLiarsIsNotBelievedBeforeEveryWorkingNodeIsAsked`.
 - **Any warm node could send the client messages of 128 MiB**, which decoding multiplies. `TestAHugeMessageIsNotDecoded`.
 - **A lagging node could report a block final without having reported the later block attested**, which the audit found. The attestation in the proof is now reported first. `TestBlocksAreReportedInOrder`. The first fix could report an iteration 1 after the iteration 0 that had replaced it, which the audit found too. `TestAReplacedBlockIsNotReportedAfterItsReplacement`.
 - **With short block intervals, catching up paused for 4 s at a time**, since a height was always being decided; and asker and server took their short turns at different times, so that a validator on a busy machine had not voted 30 s after its restart. There are no pauses any more, only a budget ([stampede](stampede.md)). `TestTheBudgetHoldsAndFloodersStarveNobody`.
 - **A faulty proposer could stall the chain for good.** A validator asked only once for the batches of a ratified block, and candidates that named 8,192 made-up ones pushed that request out. It then never executed the tip, and so never voted. The executor now asks again. `TestTheTipIsFetchedAfterMadeUpBatchesCrowdItOut`.
-- **Four small relays could have every submission refused, for ever and at almost no cost**, by filling the backlog with empty batches. Each batcher now has a reserve, and a turn in a full block. `TestRelaysThatFillTheBacklogDoNotShutDesksOut`.
+- **Four small relays could have every submission refused, for ever and at almost no cost**, by filling the backlog with empty batches. Each batcher now has a reserve, and a turn in a full block. `TestWhatRelaysSendUnaskedIsBoundedAndLeavesRoomForOthers`.
 - **A proposer could have every relay hold 256 MiB for each of its iterations, for 64 heights**, even iterations that never opened. `TestContentsAreFetchedOnlyAsTheirIterationNears`, `TestCandidatesThatLoseDoNotPileUpBatches`.
 - **A stranger with no key could shut every desk out of a node**, with five connections of idle `Settle` streams, or a queue of forgeries to check. The address that holds the most now makes way. `TestAStrangersIdleStreamsShutNoDeskOut`, `TestAStrangersIdleConnectionsShutNoDeskOut`, `TestAStrangersQueueOfForgeriesIsNotADesksQueue`.
 - **A dozen leaves that never finished their messages had every other leaf cut off** as soon as it sent over 32 KiB. `TestUnfinishedMessagesOfOtherLeavesDoNotCutOffAnOrdinaryOne`.
@@ -38,8 +38,8 @@ What tests and reviews have found, and the test that keeps each one away.
 - **In a soak, restarted devnet validators found their API port taken**, because that machine hands out ports from 16384 and the devnet's began at 17400. They now begin at 10400. `TestLocalPortsLieBelowThoseThatSystemsHandOut`.
 - **The bench counted a validator's stake twice** if a fault listed it twice. `TestAValidatorListedTwiceCountsOnce`.
 - **A client that had once found the relays away never went back to them**, and the bench starts its client before its validators. When the 94 smallest of 100 were then paused, it had no live node for 4 s, and the worst wait was 7.5 s. Leaves now stand in only until relays answer. `TestOnlyRelaysAreSentAnything`.
-- **After a 45 s stall, starved relays received ten times what they batched**, and 55,837 rows were still open 55 s later. Entry nodes offered their whole backlog at once, and again when it timed out. They now have a window. `TestABacklogIsOfferedAWindowAtATime`.
-- **Leaves stayed heaped on whichever relays had started first**, so that the busiest sent three times the median. `TestLeavesReturnToAFeedThatComesBack`.
+- **After a 45 s stall, starved relays received ten times what they batched**, and 55,837 rows were still open 55 s later. Entry nodes offered their whole backlog at once, and again when it timed out. They now have a window. `TestABacklogDrainsInBlocksWithinTheLimitAndIsSentOnce`.
+- **Leaves stayed heaped on whichever relays had started first**, so that the busiest sent three times the median. Leaves no longer get batches.
 - **When nearly all leaves returned together, the few relays served them at 1 MiB/s each**, and 30 were still behind after 24 s. A relay now serves at half a leaf's rate. Trial `pause-smallest` of `make faults`.
 - **Behind a one-way partition, transfers waited up to 12 s.** Relays that heard the chain but weren't heard kept up with it and confirmed each other's batches, so the client found them out only by a block that lacked a transfer, and might then choose two more of them. It now keeps a copy at a signer of every working node's newest certificate. (Going by the first certificate to arrive wasn't enough: such relays count each other's votes.) `TestRelaysThatHearButAreNotHeardAreFoundOut`.
 - **The first soak stalled for good after 15 minutes**, because relays served catching up at only 1 MiB/s (above). Only the soak itself tests it at that length.
@@ -50,13 +50,13 @@ What tests and reviews have found, and the test that keeps each one away.
 - **A committee member that changed uplinks never saw the open candidates**, so a committee that needed it lost its iteration. `TestANewUplinkShowsAMemberItsCandidate`.
 - **A leaf that lost every uplink just after the opening expected nothing of them**, and took over 2 s to look for others. `TestALeafThatLosesEveryUplinkAtTheOpeningSoonHasOthers`.
 - **Any validator with a member's key could crash any relay, and have the others ban it.** Without its signature the shortest instruction, a Suspend, is 9 bytes, and a batch's items had to be 10. A relay that was offered one sent out a batch that nobody could read, itself included. `TestTheShortestInstructionOfEachKindCanBeBatched`.
-- **A faulty relay could keep a validator from ever fetching a batch**, and so stall the chain: each batch that it sent bought it more patience, and it could invite requests for as many as it liked. Others are now asked after 3 s regardless. The price is that a leaf which needs 5 to 10 s to read a block gets 1.4 to 1.9 copies in the simulation. `TestAPeerThatKeepsAnsweringCannotHoldOffAskingOthers`.
+- **A faulty relay could keep a validator from ever fetching a batch**, and so stall the chain: each batch that it sent bought it more patience, and it could invite requests for as many as it liked. Others are now asked after 3 s regardless. The price is that a leaf which needs 5 to 10 s to read a block gets 1.4 to 1.9 copies in the simulation. `TestAPeerThatTricklesAnswersCannotHoldOffAskingOthers`.
 - **Two censoring nodes could keep a transfer from its desk for ever**, by ending each block only after beginning the next: the client took them to be busy, and withdrew copies only at the end of the newest block. The older test of liars could not have shown it, since its liars had no names and so never got a first copy. `TestCensorsThatStayOneBlockBehindLoseTheirCopies`.
 - **Once batches were named by their bare form, a flooding relay in the test build asked for digests that nobody had**, and so no longer made its victim send the batch back. Found by reading; only the flood trials of `make faults` play it.
 - **After a stall the client moved its backlog from one node to the next**, since every busy node came under suspicion and every fresh leaf was trusted. Even a relay that was sending the backlog's receipts counted as behind. `TestWhenRoomIsShortTheOldestGoFirstAndGoOnce`, `TestABusyRelayWorksAndAnIdleDebtorDoesNot`.
-- **After a power cut on 2,000 validators, 39 on the slowest machines never voted again.** A validator that read slowly asked other peers for what was already on its way, and the copies slowed it further. `TestASlowLeafDoesNotDrownInItsOwnRequests`.
+- **After a power cut on 2,000 validators, 39 on the slowest machines never voted again.** A validator that read slowly asked other peers for what was already on its way, and the copies slowed it further. `TestARelayThatGetsItsAnswersSlowlyDoesNotDrownInThem`.
 - **With a 64-bit hash of the terms, a sender could grind two instructions that counted as one.** The second got the receipt of the first, so an honest cosigner's client would ban every node that it asked. A collision took 15 core-minutes. The hash has 128 bits again. `TestTermsWhoseHashesBeginAlikeAreNotTakenForARetry`.
-- **One member could make the others wait 42 s** by flooding ([floods](floods.md)), or have a node refuse everyone by sending copies of one instruction. `TestOneMembersFloodWaitsWhileOthersGoPast`, `TestOneMemberCannotTakeEveryWatch`.
+- **One member could make the others wait 42 s** by flooding ([floods](floods.md)), or have a node refuse everyone by sending copies of one instruction. `TestTenMembersThatFloodDelayOnlyThemselves`, `TestOneMemberCannotTakeEveryWatch`.
 - **With two proposers a wave, a bare quorum and slow clocks, only empty blocks were made for five minutes** (seed 325715). The lower proposer's time was always refused, and the higher one's iteration kept lacking a proposer or a committee. After two emergency blocks in a row, no proposer's time jumps. `TestASlowClockCostsNoIterationAfterTwoEmergencyBlocks`.
 - **A batcher could pad a batch's signatures with any bytes**, which counted towards a block's size. When signatures moved to the end, the fuzz target stopped checking their spelling. `FuzzDecode` of `internal/validator/mempool`.
 - **With blocks shorter than the iteration timeout there was never a roll call**, and a healthy network showed no stake present. `TestBlocksShorterThanTheTimeoutStillHaveARollCall`.

@@ -10,7 +10,7 @@ taken. The waits are the other members'.
 | | p99 | Worst | Rows over 10 s | Flood taken, a second |
 |---|---|---|---|---|
 | Before (`7b50caf`), two runs | 29.3, 31.0 s | 40.0, 42.0 s | 28,149 and 32,615 | 40,000 |
-| With [turns](../docs/network.md#batches-internalbatch), two runs | 7.9, 6.8 s | 8.4, 8.0 s | 0 | 24,000 and 27,000 |
+| With [turns](../docs/network.md#batches), two runs | 7.9, 6.8 s | 8.4, 8.0 s | 0 | 24,000 and 27,000 |
 
 The price: with 8 validators on 8 cores, and one honest member sending nine-tenths of 14,000 a second, p99 went from 4.18 to 4.55 s (one run each).
 In the generated workloads the busiest member sends 2%, and the rule never applies.

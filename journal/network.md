@@ -116,4 +116,4 @@ against a lying relay. We have not run them at that size.
 
 A relay that batches its own submissions asked the first three relays that it didn't suspect to confirm
 the batch. With 24 relays paused those were paused too, and the submitter heard after 1.8 s, by gossip. It
-now asks random relays, and asks again (`TestBatchersFailTogether`).
+now asks random relays, and asks again (`TestNoTransferAtALiveRelayNoticesAnOutage`).

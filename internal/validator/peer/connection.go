@@ -8,16 +8,11 @@ import (
 	"time"
 )
 
-const (
-	// A dialled connection that nobody keeps is closed after between one and two
-	// of these without traffic.
-	idleTime = time.Minute
-	// maxUnfinished bounds the memory held by all leaves' partly sent messages.
-	// Each may go on beyond it with up to maxTrustedLength, or a dozen leaves could
-	// have every other's offer or candidate cut off. Relays are few enough for
-	// the channels' own limits to do.
-	maxUnfinished = 128 << 20
-)
+// maxUnfinished bounds the memory held by all leaves' partly sent messages.
+// Each may go on beyond it with up to maxTrustedLength, or a dozen leaves could
+// have every other's votes cut off. Relays are few enough for
+// the channels' own limits to do.
+const maxUnfinished = 128 << 20
 
 var errCrowded = errors.New("too many unfinished messages")
 

@@ -10,15 +10,9 @@ import (
 	"fmt"
 	"math/big"
 	"net"
-	"time"
 
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
 )
-
-// handshakeTimeout is long because a paused peer's kernel still accepts the
-// connection, and the peer answers the moment it resumes. A dead path is
-// caught sooner, by stuckTimeout.
-const handshakeTimeout = 10 * time.Second
 
 // identity proves who this validator is and learns who the other side is.
 // Certificates are mere envelopes for the genesis keys: the handshake proves

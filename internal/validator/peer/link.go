@@ -15,18 +15,6 @@ import (
 )
 
 const (
-	// dialTimeout covers the kernel's first retransmission, after 1 s, and
-	// starts afresh before its backoff sets in.
-	dialTimeout = 2 * time.Second
-	minBackoff  = 50 * time.Millisecond
-	maxBackoff  = time.Second
-	// maxRefusedBackoff applies when nobody listens at the address. It can be
-	// longer, because a validator that starts again dials its own peers.
-	maxRefusedBackoff = 3 * time.Second
-	// settleTime is how long a connection must last to count as a success, and
-	// how long two between the same pair may overlap.
-	settleTime = 2 * time.Second
-
 	// A peer that sends faster than its rate, in bytes a second, is read more
 	// slowly. Each message counts for messageCost more than its size.
 	relayRate   = 256 << 20

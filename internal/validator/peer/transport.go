@@ -20,17 +20,11 @@ import (
 	"time"
 
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
+	"github.com/tidewater-clearing/tidewater/internal/validator/overlay/health"
 )
 
-const (
-	// maxHandshakes bounds the inbound connections that have not yet said who they are.
-	maxHandshakes = 512
-	// acceptPause is the wait after a failed accept, usually for want of file descriptors.
-	acceptPause = 50 * time.Millisecond
-	// banTime is short because a banned validator's stake counts as offline
-	// here, and it may have been repaired in the meantime.
-	banTime = 30 * time.Second
-)
+// maxHandshakes bounds the inbound connections that have not yet said who they are.
+const maxHandshakes = 512
 
 // Peer is what a validator must know about another to talk to it.
 type Peer struct {
@@ -176,10 +170,10 @@ func (t *Transport) Keep(peers []stake.Index) {
 	}
 }
 
-// Ban cuts off a peer that broke the protocol, for a while.
+// Ban closes the link to a peer that broke the protocol, and keeps it closed for as long as a ban lasts.
 func (t *Transport) Ban(peer stake.Index, reason string) {
-	if l := t.link(peer); l != nil && l.ban(time.Now().Add(banTime)) {
-		t.config.Logger.Warn("peer banned", "peer", peer, "reason", reason, "for", banTime)
+	if l := t.link(peer); l != nil && l.ban(time.Now().Add(health.BanTime)) {
+		t.config.Logger.Warn("peer banned", "peer", peer, "reason", reason, "for", health.BanTime)
 	}
 }
 
