@@ -35,8 +35,9 @@ var layers = [][]string{
 	{"internal/validator/catchup", "internal/validator/replica"},
 	{"internal/validator/mempool"},
 	{"internal/validator/peer", "internal/validator/store"},
+	{"internal/validator/overlay"},
 	{"internal/validator/consensus"},
-	{"internal/validator/job"},
+	{"internal/validator/job", "internal/validator/timer"},
 	{"internal/validator/ledger", "internal/validator/overlay/health"},
 	{"internal/lab/workload", "internal/csvfile"},
 	{"internal/protocol", "internal/must"},
@@ -125,7 +126,7 @@ func TestWhatStandsApartFromTheNodePullsInNoneOfIt(t *testing.T) {
 		"receipt":                      formats,
 		"client":                       append([]string{"internal/protocol/access"}, formats...),
 		"internal/lab/audit":           append([]string{"internal/lab/bench/record", "internal/csvfile", "internal/lab/workload"}, formats...),
-		"internal/validator/consensus": append([]string{"internal/validator/overlay/health"}, formats...),
+		"internal/validator/consensus": append([]string{"internal/validator/timer"}, formats...),
 		"internal/validator/ledger":    {"internal/protocol/bls", "internal/protocol/merkle", "internal/protocol/stake", "internal/protocol/wire"},
 	} {
 		for _, reached := range graph.reach(t, name) {

@@ -26,7 +26,7 @@ What tests and reviews have found, and the test that keeps each one away.
 - **Any warm node could send the client messages of 128 MiB**, which decoding multiplies. `TestAHugeMessageIsNotDecoded`.
 - **A lagging node could report a block final without having reported the later block attested**, which the audit found. The attestation in the proof is now reported first. `TestBlocksAreReportedInOrder`. The first fix could report an iteration 1 after the iteration 0 that had replaced it, which the audit found too. `TestAReplacedBlockIsNotReportedAfterItsReplacement`.
 - **With short block intervals, catching up paused for 4 s at a time**, since a height was always being decided; and asker and server took their short turns at different times, so that a validator on a busy machine had not voted 30 s after its restart. There are no pauses any more, only a budget ([stampede](stampede.md)). `TestTheBudgetHoldsAndFloodersStarveNobody`.
-- **A faulty proposer could stall the chain for good.** A validator asked only once for the batches of a ratified block, and candidates that named 8,192 made-up ones pushed that request out. It then never executed the tip, and so never voted. The executor now asks again. `TestTheTipIsFetchedAfterMadeUpBatchesCrowdItOut`.
+- **A faulty proposer could stall the chain for good.** A validator asked only once for the batches of a ratified block, and candidates that named 8,192 made-up ones pushed that request out. It then never executed the tip, and so never voted. That request can no longer be pushed out. `TestMadeUpCandidatesDoNotCrowdOutARatifiedBlock`.
 - **Four small relays could have every submission refused, for ever and at almost no cost**, by filling the backlog with empty batches. Each batcher now has a reserve, and a turn in a full block. `TestWhatRelaysSendUnaskedIsBoundedAndLeavesRoomForOthers`.
 - **A proposer could have every relay hold 256 MiB for each of its iterations, for 64 heights**, even iterations that never opened. `TestContentsAreFetchedOnlyAsTheirIterationNears`, `TestCandidatesThatLoseDoNotPileUpBatches`.
 - **A stranger with no key could shut every desk out of a node**, with five connections of idle `Settle` streams, or a queue of forgeries to check. The address that holds the most now makes way. `TestAStrangersIdleStreamsShutNoDeskOut`, `TestAStrangersIdleConnectionsShutNoDeskOut`, `TestAStrangersQueueOfForgeriesIsNotADesksQueue`.
@@ -46,9 +46,9 @@ What tests and reviews have found, and the test that keeps each one away.
 - **The bench kept every copy that it made for `restart_old_disk`**, and a soak filled its machine's disk after 14 minutes. `TestASavedDiskIsDeletedAfterItsLastUse`.
 - **After a power cut on 2,000 validators, three reported a final block before any node had reported a later one.** The later block was attested and the proof held; but their watchers connected just afterwards, and a stream began with the final block alone. It now begins with the attested block that follows. `TestBlocksAreReportedInOrder`.
 - **With one uplink each and one good relay in three, only empty blocks were made** (seed 274945). Stuck leaves left the good relay as readily as a bad one, and by the time they found it they repeated only their request for the emergency block. A leaf with fewer than four uplinks now adds one instead, and goes on repeating its lowest validation. `TestLeavesWithOneUplinkStayWithTheOnlyGoodRelay`.
-- **A leaf whose one uplink dropped nine messages in ten took 259 s to vote again** (seed 37167). The relay looked alive, and catching up kept the leaf from ever being stuck. `TestALeafThatHadToCatchUpTakesAnotherUplink`.
+- **A leaf whose one uplink dropped nine messages in ten took 259 s to vote again** (seed 37167). The relay looked alive, and catching up kept the leaf from ever being stuck. `TestALeafThatHearsOfNoProgressTakesAnotherUplink`.
 - **A committee member that changed uplinks never saw the open candidates**, so a committee that needed it lost its iteration. `TestANewUplinkShowsAMemberItsCandidate`.
-- **A leaf that lost every uplink just after the opening expected nothing of them**, and took over 2 s to look for others. `TestALeafThatLosesEveryUplinkAtTheOpeningSoonHasOthers`.
+- **A leaf that lost every uplink just after the opening expected nothing of them**, and took over 2 s to look for others. `TestALeafThatSilentlyLosesEveryUplinkSoonFollowsTheChainAgain`.
 - **Any validator with a member's key could crash any relay, and have the others ban it.** Without its signature the shortest instruction, a Suspend, is 9 bytes, and a batch's items had to be 10. A relay that was offered one sent out a batch that nobody could read, itself included. `TestTheShortestInstructionOfEachKindCanBeBatched`.
 - **A faulty relay could keep a validator from ever fetching a batch**, and so stall the chain: each batch that it sent bought it more patience, and it could invite requests for as many as it liked. Others are now asked after 3 s regardless. The price is that a leaf which needs 5 to 10 s to read a block gets 1.4 to 1.9 copies in the simulation. `TestAPeerThatTricklesAnswersCannotHoldOffAskingOthers`.
 - **Two censoring nodes could keep a transfer from its desk for ever**, by ending each block only after beginning the next: the client took them to be busy, and withdrew copies only at the end of the newest block. The older test of liars could not have shown it, since its liars had no names and so never got a first copy. `TestCensorsThatStayOneBlockBehindLoseTheirCopies`.
@@ -57,13 +57,13 @@ What tests and reviews have found, and the test that keeps each one away.
 - **After a power cut on 2,000 validators, 39 on the slowest machines never voted again.** A validator that read slowly asked other peers for what was already on its way, and the copies slowed it further. `TestARelayThatGetsItsAnswersSlowlyDoesNotDrownInThem`.
 - **With a 64-bit hash of the terms, a sender could grind two instructions that counted as one.** The second got the receipt of the first, so an honest cosigner's client would ban every node that it asked. A collision took 15 core-minutes. The hash has 128 bits again. `TestTermsWhoseHashesBeginAlikeAreNotTakenForARetry`.
 - **One member could make the others wait 42 s** by flooding ([floods](floods.md)), or have a node refuse everyone by sending copies of one instruction. `TestTenMembersThatFloodDelayOnlyThemselves`, `TestOneMemberCannotTakeEveryWatch`.
-- **With two proposers a wave, a bare quorum and slow clocks, only empty blocks were made for five minutes** (seed 325715). The lower proposer's time was always refused, and the higher one's iteration kept lacking a proposer or a committee. After two emergency blocks in a row, no proposer's time jumps. `TestASlowClockCostsNoIterationAfterTwoEmergencyBlocks`.
+- **With two proposers a wave, a bare quorum and slow clocks, only empty blocks were made for five minutes** (seed 325715). The lower proposer's time was always refused, and the higher one's iteration kept lacking a proposer or a committee. After two emergency blocks in a row, no proposer's time jumps. `TestASlowClockCostsNoIterationAfterAnEmergencyBlock`.
 - **A batcher could pad a batch's signatures with any bytes**, which counted towards a block's size. When signatures moved to the end, the fuzz target stopped checking their spelling. `FuzzDecode` of `internal/validator/mempool`.
 - **With blocks shorter than the iteration timeout there was never a roll call**, and a healthy network showed no stake present. `TestBlocksShorterThanTheTimeoutStillHaveARollCall`.
 - **A height that needed some returning validators kept them from catching up**: everyone was voting, so nobody served the last few blocks for 4 s at a time, and transfers waited 11.8 s. Serving no longer depends on what consensus is doing. `TestFollowsAChainThatMovesMeanwhile`.
 - **The bench gave up on 11 of 122 machines, and so killed another 11% of stake,** when the one validator that it asked for the height was catching up. Asking the others too still failed on one machine, so now it guesses if none can answer.
 - **The audit called a run unsafe that wasn't.** Five machines chose another 30% by role than the rest, and each recorded its whole choice. The audit added them up to 39% and expected a stall; 29.7% had been killed. A record now names only what its own machine did. Neither fix has been run on many machines.
-- **Leaves that voted ahead of their execution without limit fell behind, and stalled a chain that needed them for 21 s** ([backlog](backlog.md#the-slowest-leaves)). `TestLaggingLeavesPaceTheChainABlockAtATime`.
+- **Leaves that voted ahead of their execution without limit fell behind, and stalled a chain that needed them for 21 s** ([backlog](backlog.md#the-slowest-leaves)). Leaves no longer execute.
 - **The admission check confirmed guesses at a trade,** because it looked the terms up before it checked the signatures, and a replaced key was given the receipts of later trades. `TestARightGuessAtATradeGetsTheSameAnswerAsAWrongOne`. So was a `Submit`, `Settle` or `GetStatus` that began just before the replacement. `TestAKeyThatIsReplacedWhileItWaitsGetsNoLaterReceipt`.
 - **A header's `outcomes` and `state`, and the sibling hashes in a receipt, confirmed guesses at other members' trades** ([salts](salts.md)). `TestNoPublishedHashConfirmsAGuess`.
 - **`GET /overview.json` with a multipart body wrote it to the node's disk,** 2 GiB in 13 s and with no key. `Submit` read and discarded a body of any size too. Every listener now comes from one constructor, and pages take no body ([API limits](api-limits.md)). `TestNoRouteTakesAnEndlessBody`, `TestNoCallerCanHoldARequestOpen`.
