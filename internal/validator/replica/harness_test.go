@@ -29,12 +29,14 @@ type world struct {
 	*chaintest.Network
 	opening *io.SectionReader
 	source  *ledgertest.Source
+	proofs  map[[2]any]chain.FinalBlock // by block and results, since signing is slow
 }
 
 func foundWorld(t testing.TB, holdings []ledger.Holding, adjust func(*genesis.File)) *world {
 	var opening bytes.Buffer
 	hash := must.Get(ledger.WriteOpening(&opening, holdings))
 	w := &world{TB: t, opening: io.NewSectionReader(bytes.NewReader(opening.Bytes()), 0, int64(opening.Len())), source: ledgertest.NewSource(1)}
+	w.proofs = map[[2]any]chain.FinalBlock{}
 	w.Network = chaintest.New(t, []uint64{1}, adjust, func(file *genesis.File) { file.Opening = hash })
 	return w
 }
@@ -158,7 +160,11 @@ func (v *validator) randomInstructions(parent link) [][]byte {
 }
 
 func (w *world) proof(l link) chain.FinalBlock {
-	return w.Finalize(l.Block, w.Child(l.Block, l.results))
+	key := [2]any{l.Hash(), l.results}
+	if _, known := w.proofs[key]; !known {
+		w.proofs[key] = w.Finalize(l.Block, w.Child(l.Block, l.results))
+	}
+	return w.proofs[key]
 }
 
 // settle executes and finalizes a child of the final block.

@@ -17,8 +17,8 @@ import (
 )
 
 var (
-	archiveOptions = store.Options{Archive: true, SegmentSize: 16 << 10}
-	pruningOptions = store.Options{KeepHeights: testInterval, SegmentSize: 16 << 10}
+	archiveOptions = store.Options{Archive: true, SegmentSize: 16 << 10, RefTableEntries: 128}
+	pruningOptions = store.Options{KeepHeights: testInterval, SegmentSize: 16 << 10, RefTableEntries: 128}
 )
 
 // harms are what can happen to a file of a size.
@@ -62,7 +62,7 @@ func (v *validator) recoverFrom(leader *validator, links []link) {
 		next := links[v.Final().Height]
 		err := v.apply(next)
 		if err == nil && next.Height == leader.Final().Height {
-			_, err = v.store.Refs().Read(0, int(v.store.Refs().Len()))
+			err = v.lookUpEveryRef()
 		}
 		for ; err != nil; err = v.tryToStart() {
 			if restarts++; restarts > 8 || !errors.Is(err, store.ErrCorrupt) {
@@ -71,6 +71,14 @@ func (v *validator) recoverFrom(leader *validator, links []link) {
 			v.stop()
 		}
 	}
+}
+
+func (v *validator) lookUpEveryRef() error {
+	entries, err := v.store.Refs().Read(0, int(v.store.Refs().Len()))
+	for i := 0; i < len(entries) && err == nil; i++ {
+		_, _, err = v.store.Refs().Lookup(entries[i].Key)
+	}
+	return err
 }
 
 // repairFrom scrubs the history and fills its gaps. It returns how many blocks that took.
@@ -105,7 +113,10 @@ func TestEveryHarmToEveryKindOfFileIsRepaired(t *testing.T) {
 	w := newWorld(t)
 	leader := w.validator()
 	links := leader.lead(4*testInterval + 3)
-	targets := []target{{"data/chain", 0}, {"data/chain", 0.5}, {"data/chain", 1}, {"data/checkpoints", 0}, {"data/checkpoints", 1}, {"data/refs", 1}}
+	targets := []target{
+		{"data/chain", 0}, {"data/chain", 0.5}, {"data/chain", 1}, {"data/checkpoints", 0}, {"data/checkpoints", 1},
+		{"data/refs", 0}, {"data/refs", 1}, // a run of the index, and the log
+	}
 	for _, options := range []store.Options{archiveOptions, pruningOptions} {
 		for _, at := range targets {
 			for harm := range harms {

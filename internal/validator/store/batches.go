@@ -72,10 +72,10 @@ func (s *Store) PendingBatches() []chain.Hash {
 // A segmentReader reads the log as it was when the reader was made. It opens
 // files of its own, so that reading takes no lock.
 type segmentReader struct {
-	store       *Store
-	oldest      boundary
-	tail        blockTable
-	tailOpening opening
+	store      *Store
+	oldest     boundary
+	tail       blockTable
+	tailHeader segmentHeader
 
 	segment uint64
 	file    disk.File
@@ -85,7 +85,7 @@ func (s *Store) newReader() *segmentReader {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	t := s.tail
-	return &segmentReader{store: s, oldest: s.oldest, tail: blockTable{t.segment, t.first, t.height() + 1, t.blocks}, tailOpening: t.opening}
+	return &segmentReader{store: s, oldest: s.oldest, tail: blockTable{t.segment, t.first, t.height() + 1, t.blocks}, tailHeader: t.segmentHeader}
 }
 
 // abandonSegment has the next write begin a new segment, if a read has found the

@@ -17,10 +17,10 @@ const (
 	// maxCheckpoints leaves one to fall back on, and to serve while the newest is not yet vouched for.
 	maxCheckpoints = 2
 
-	// A checkpoint's file is its contents in sealed pages, then their sealed length.
+	// A checkpoint's file is its contents in pages, then their length, each with a checksum.
 	checkpointPageSize = 64 << 10
-	sealedPageSize     = checkpointPageSize + record.SealSize
-	trailerSize        = 8 + record.SealSize
+	storedPageSize     = checkpointPageSize + record.ChecksumSize
+	trailerSize        = 8 + record.ChecksumSize
 )
 
 // Checkpoints returns the heights of the checkpoints, oldest first.
@@ -41,7 +41,7 @@ func (s *Store) WriteCheckpoint(height uint64, write func(io.Writer) error) erro
 	}
 	var abandoned error
 	err := disk.Replace(s.fs, s.path(checkpointFolder, height), func(out io.Writer) error {
-		pages := &pageWriter{store: s, out: out, page: make([]byte, 0, sealedPageSize)}
+		pages := &pageWriter{store: s, out: out, page: make([]byte, 0, storedPageSize)}
 		if abandoned = write(pages); abandoned != nil {
 			return abandoned
 		}
@@ -114,7 +114,7 @@ func (w *pageWriter) flush() error {
 	if err := w.store.Err(); err != nil || len(w.page) == 0 {
 		return err
 	}
-	_, err := w.out.Write(record.Seal(w.page, 0, w.size/checkpointPageSize))
+	_, err := w.out.Write(record.AppendChecksum(w.page, 0, w.size/checkpointPageSize))
 	w.size, w.page = w.size+uint64(len(w.page)), w.page[:0]
 	return w.store.fail(err)
 }
@@ -123,7 +123,7 @@ func (w *pageWriter) finish() error {
 	if err := w.flush(); err != nil {
 		return err
 	}
-	_, err := w.out.Write(record.Seal(binary.LittleEndian.AppendUint64(nil, w.size), 0, 0))
+	_, err := w.out.Write(record.AppendChecksum(binary.LittleEndian.AppendUint64(nil, w.size), 0, 0))
 	return err
 }
 
@@ -151,7 +151,7 @@ func (s *Store) OpenCheckpoint(height uint64) (*Checkpoint, error) {
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("checkpoint %d: %w", height, err), file.Close())
 	}
-	return &Checkpoint{file: file, size: size, buffer: make([]byte, sealedPageSize)}, nil
+	return &Checkpoint{file: file, size: size, buffer: make([]byte, storedPageSize)}, nil
 }
 
 func readTrailer(file disk.File) (size int64, err error) {
@@ -159,12 +159,12 @@ func readTrailer(file disk.File) (size int64, err error) {
 	if err := record.ReadFull(file, trailer, file.Size()-trailerSize); err != nil {
 		return 0, err
 	}
-	if trailer, err = record.Unseal(trailer, 0); err != nil {
+	if trailer, err = record.CheckPage(trailer, 0); err != nil {
 		return 0, err
 	}
 	size = int64(binary.LittleEndian.Uint64(trailer))
 	pages := (size + checkpointPageSize - 1) / checkpointPageSize
-	if size < 0 || file.Size() != size+pages*record.SealSize+trailerSize {
+	if size < 0 || file.Size() != size+pages*record.ChecksumSize+trailerSize {
 		return 0, ErrCorrupt
 	}
 	return size, nil
@@ -198,10 +198,10 @@ func (c *Checkpoint) load(number int64) (err error) {
 		return nil
 	}
 	c.number, c.contents = number, nil
-	page := c.buffer[:min(checkpointPageSize, c.size-number*checkpointPageSize)+record.SealSize]
-	if err := record.ReadFull(c.file, page, number*sealedPageSize); err != nil {
+	page := c.buffer[:min(checkpointPageSize, c.size-number*checkpointPageSize)+record.ChecksumSize]
+	if err := record.ReadFull(c.file, page, number*storedPageSize); err != nil {
 		return err
 	}
-	c.contents, err = record.Unseal(page, uint64(number))
+	c.contents, err = record.CheckPage(page, uint64(number))
 	return err
 }

@@ -15,11 +15,11 @@ import (
 // went before, so that starting up reads only the last segment, and finding a
 // height needs no list of segments in memory.
 const (
-	kindOpening byte = iota + 1 // an opening
-	kindTable                   // the offsets of the previous segment's blocks
-	kindHeld                    // the batches in earlier segments that later blocks may name
-	kindBatch                   // a digest and a batch
-	kindBlock                   // a storedBlock
+	kindHeader byte = iota + 1 // a segmentHeader
+	kindTable                  // the offsets of the previous segment's blocks
+	kindHeld                   // the batches in earlier segments that later blocks may name
+	kindBatch                  // a digest and a batch
+	kindBlock                  // a storedBlock
 
 	// These are each alone in a file.
 	kindRepaired
@@ -39,24 +39,24 @@ func (l location) appendTo(out []byte) []byte {
 
 func readLocation(r *wire.Reader) location { return location{r.Uvarint(), int64(r.Uvarint())} }
 
-// An opening describes a segment.
-type opening struct {
+// A segmentHeader is the first record of a segment.
+type segmentHeader struct {
 	first uint64 // the height of its first block
 	start uint64 // the height after the last jump to a checkpoint, or 1
 	needs uint64 // the oldest segment that this one or a later one may point into
 }
 
-func (o opening) encode() []byte {
-	return binary.AppendUvarint(binary.AppendUvarint(binary.AppendUvarint(nil, o.first), o.start), o.needs)
+func (h segmentHeader) encode() []byte {
+	return binary.AppendUvarint(binary.AppendUvarint(binary.AppendUvarint(nil, h.first), h.start), h.needs)
 }
 
-func decodeOpening(data []byte) (opening, error) {
+func decodeHeader(data []byte) (segmentHeader, error) {
 	r := wire.NewReader(data)
-	o := opening{r.Uvarint(), r.Uvarint(), r.Uvarint()}
-	if o.start == 0 || o.start > o.first {
+	h := segmentHeader{r.Uvarint(), r.Uvarint(), r.Uvarint()}
+	if h.start == 0 || h.start > h.first {
 		r.Fail("heights out of order")
 	}
-	return o, finish(r)
+	return h, finish(r)
 }
 
 func finish(r *wire.Reader) error {

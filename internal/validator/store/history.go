@@ -11,7 +11,7 @@ import (
 const maxCachedTables = 8
 
 // lostBlock stands in a table for a block that was damaged when the table was
-// made. No block has this offset, since a segment begins with its opening.
+// made. No block has this offset, since a segment begins with its header.
 const lostBlock = 0
 
 // A blockTable locates the blocks of one segment. It answers for the heights
@@ -62,7 +62,7 @@ func (r *segmentReader) findTable(height uint64) (blockTable, error) {
 	if err != nil {
 		return blockTable{}, err
 	}
-	_, next, err := r.nextOpening(above)
+	_, next, err := r.nextHeader(above)
 	if err != nil || above == r.oldest.segment {
 		return blockTable{end: next.first}, err
 	}
@@ -79,14 +79,14 @@ func (r *segmentReader) findTable(height uint64) (blockTable, error) {
 	return table, nil
 }
 
-// readTable reads a segment's first height from its opening, and the offsets of
+// readTable reads a segment's first height from its header, and the offsets of
 // its blocks from the head of the next segment.
 func (r *segmentReader) readTable(segment uint64) (first uint64, offsets []int64, err error) {
-	own, err := r.readOpening(segment)
+	own, err := r.readHeader(segment)
 	if err != nil {
 		return 0, nil, err
 	}
-	next, err := r.readOpening(segment + 1)
+	next, err := r.readHeader(segment + 1)
 	if err != nil {
 		return 0, nil, err
 	}
@@ -104,11 +104,11 @@ func (r *segmentReader) firstAbove(height uint64) (uint64, error) {
 	low, high := r.oldest.segment, r.tail.segment
 	for low < high {
 		middle := low + (high-low)/2
-		_, o, err := r.nextOpening(middle)
+		_, h, err := r.nextHeader(middle)
 		if err != nil {
 			return 0, err
 		}
-		if o.first > height {
+		if h.first > height {
 			high = middle
 		} else {
 			low = middle + 1
@@ -117,30 +117,30 @@ func (r *segmentReader) firstAbove(height uint64) (uint64, error) {
 	return low, nil
 }
 
-func (r *segmentReader) readOpening(segment uint64) (opening, error) {
-	payload, err := r.read(location{segment: segment}, kindOpening)
+func (r *segmentReader) readHeader(segment uint64) (segmentHeader, error) {
+	payload, err := r.read(location{segment: segment}, kindHeader)
 	if err != nil {
-		return opening{}, err
+		return segmentHeader{}, err
 	}
-	return decodeOpening(payload)
+	return decodeHeader(payload)
 }
 
-// nextOpening returns the opening of a segment, or of the next one of which
-// anything can be read. If the opening itself is damaged, the segment's blocks
+// nextHeader returns the header of a segment, or of the next one of which
+// anything can be read. If the header itself is damaged, the segment's blocks
 // tell its first height, and its other fields are 0.
-func (r *segmentReader) nextOpening(segment uint64) (uint64, opening, error) {
+func (r *segmentReader) nextHeader(segment uint64) (uint64, segmentHeader, error) {
 	for ; segment < r.tail.segment; segment++ {
-		if o, err := r.readOpening(segment); !errors.Is(err, ErrCorrupt) {
-			return segment, o, err
+		if h, err := r.readHeader(segment); !errors.Is(err, ErrCorrupt) {
+			return segment, h, err
 		}
 		scanned, err := r.store.scanSegment(segment)
 		if err != nil {
-			return 0, opening{}, err
+			return 0, segmentHeader{}, err
 		} else if scanned.first != 0 {
-			return segment, scanned.opening, nil
+			return segment, scanned.segmentHeader, nil
 		}
 	}
-	return segment, r.tailOpening, nil
+	return segment, r.tailHeader, nil
 }
 
 // findOldest works out where history begins, given the oldest segment. The
@@ -149,14 +149,14 @@ func (s *Store) findOldest(oldest uint64) error {
 	reader := s.newReader()
 	defer reader.close()
 	for next := oldest; ; {
-		segment, o, err := reader.nextOpening(next)
+		segment, h, err := reader.nextHeader(next)
 		if err != nil {
 			return err
 		}
-		if o.needs >= oldest || o.needs == 0 || segment == reader.tail.segment {
+		if h.needs >= oldest || h.needs == 0 || segment == reader.tail.segment {
 			s.mutex.Lock()
 			defer s.mutex.Unlock()
-			s.oldest = boundary{oldest, max(o.first, s.tail.start)}
+			s.oldest = boundary{oldest, max(h.first, s.tail.start)}
 			return nil
 		}
 		next = segment + 1
@@ -167,13 +167,13 @@ func (s *Store) findOldest(oldest uint64) error {
 func (s *Store) prune(keepFrom uint64) error {
 	reader := s.newReader()
 	defer reader.close()
-	oldest, keep := reader.oldest.segment, reader.tailOpening.needs
+	oldest, keep := reader.oldest.segment, reader.tailHeader.needs
 	if keepFrom < reader.tail.first {
 		above, err := reader.firstAbove(keepFrom)
 		if err != nil || above == oldest {
 			return err
 		}
-		_, holder, err := reader.nextOpening(above - 1)
+		_, holder, err := reader.nextHeader(above - 1)
 		if err != nil {
 			return err
 		}
@@ -210,7 +210,7 @@ func (s *Store) skipTo(height uint64) error {
 	if height < s.tail.height() {
 		return fmt.Errorf("can't skip back to height %d from %d", height, s.tail.height())
 	}
-	if err := s.roll(opening{first: height + 1, start: height + 1}); err != nil {
+	if err := s.roll(segmentHeader{first: height + 1, start: height + 1}); err != nil {
 		return err
 	}
 	s.oldest.height = height + 1
@@ -228,5 +228,5 @@ func (s *Store) LeaveGapTo(height uint64) error {
 	if err := s.saveGaps(); err != nil {
 		return err
 	}
-	return s.roll(opening{first: height + 1, start: s.tail.start})
+	return s.roll(segmentHeader{first: height + 1, start: s.tail.start})
 }

@@ -24,7 +24,7 @@ func (s *Store) recoverLog() error {
 	}
 	if len(segments) == 0 {
 		s.oldest.segment, s.oldest.height = 1, 1
-		return s.beginSegment(1, opening{first: 1, start: 1}, nil, nil)
+		return s.beginSegment(1, segmentHeader{first: 1, start: 1}, nil, nil)
 	}
 	if err := s.recoverTail(segments); err != nil {
 		return err
@@ -51,7 +51,7 @@ func (s *Store) recoverTail(segments []uint64) error {
 			return s.succeed(t, last)
 		}
 	}
-	return s.beginSegment(last+1, opening{first: 1, start: 1}, nil, nil)
+	return s.beginSegment(last+1, segmentHeader{first: 1, start: 1}, nil, nil)
 }
 
 // succeed begins a segment after the last one, to follow on from a damaged one.
@@ -76,7 +76,7 @@ func (s *Store) succeed(damaged *tail, last uint64) error {
 	if damaged.segment != last {
 		table = nil
 	}
-	return s.beginSegment(last+1, opening{first: damaged.height() + 1, start: max(damaged.start, 1)}, table, damaged.held)
+	return s.beginSegment(last+1, segmentHeader{first: damaged.height() + 1, start: max(damaged.start, 1)}, table, damaged.held)
 }
 
 // resume makes a sound segment the one that is written to.
@@ -118,8 +118,8 @@ func (s *Store) scanSegment(segment uint64) (*tail, error) {
 // replay takes in one sound record of the segment.
 func (t *tail) replay(offset int64, kind byte, payload []byte) (err error) {
 	switch {
-	case kind == kindOpening && offset == 0:
-		t.opening, err = decodeOpening(payload)
+	case kind == kindHeader && offset == 0:
+		t.segmentHeader, err = decodeHeader(payload)
 	case kind == kindTable:
 	case kind == kindHeld:
 		t.held, err = decodeHeld(payload)
@@ -201,12 +201,12 @@ func (s *Store) heightsTouching(first, last uint64) (Gap, error) {
 	reader := s.newReader()
 	defer reader.close()
 	for next := last + 1; next <= s.tail.segment; {
-		segment, o, err := reader.nextOpening(next)
+		segment, h, err := reader.nextHeader(next)
 		if err != nil {
 			return Gap{}, err
 		}
-		if o.needs > last {
-			return Gap{gap.First, o.first - 1}, nil
+		if h.needs > last {
+			return Gap{gap.First, h.first - 1}, nil
 		}
 		next = segment + 1
 	}

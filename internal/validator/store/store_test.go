@@ -347,15 +347,15 @@ func BenchmarkHeight(b *testing.B) {
 func FuzzRecordsOfTheLog(f *testing.F) {
 	final, _, outcomes := sample(3)
 	f.Add(storedBlock{final, make([]location, 3), outcomes}.encode())
-	f.Add(opening{5, 1, 2}.encode())
+	f.Add(segmentHeader{5, 1, 2}.encode())
 	f.Add(encodeOffsets([]int64{1, 300}))
 	f.Add(encodeHeld(map[chain.Hash]heldBatch{{1}: {since: 4}}))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		if block, err := decodeBlock(data); err == nil && !bytes.Equal(block.encode(), data) {
 			t.Error("a block has two encodings")
 		}
-		if o, err := decodeOpening(data); err == nil && !bytes.Equal(o.encode(), data) {
-			t.Error("an opening has two encodings")
+		if h, err := decodeHeader(data); err == nil && !bytes.Equal(h.encode(), data) {
+			t.Error("a header has two encodings")
 		}
 		if offsets, err := decodeOffsets(data); err == nil && !bytes.Equal(encodeOffsets(offsets), data) {
 			t.Error("a table has two encodings")

@@ -25,7 +25,7 @@ const (
 
 // tail is the last segment, and what is known from reading it.
 type tail struct {
-	opening
+	segmentHeader
 	segment uint64
 	file    disk.File
 	limit   int64
@@ -109,18 +109,18 @@ func (t *tail) expire(height uint64) {
 	})
 }
 
-func (s *Store) beginSegment(segment uint64, o opening, blocks []int64, held map[chain.Hash]heldBatch) error {
-	o.needs = segment
+func (s *Store) beginSegment(segment uint64, h segmentHeader, blocks []int64, held map[chain.Hash]heldBatch) error {
+	h.needs = segment
 	for _, batch := range held {
-		o.needs = min(o.needs, batch.segment)
+		h.needs = min(h.needs, batch.segment)
 	}
-	contents := record.Append(nil, kindOpening, o.encode())
+	contents := record.Append(nil, kindHeader, h.encode())
 	contents = record.Append(contents, kindTable, encodeOffsets(blocks))
 	contents = record.Append(contents, kindHeld, encodeHeld(held))
 	if err := disk.WriteFile(s.fs, s.path(segmentFolder, segment), contents); err != nil {
 		return err
 	}
-	t := &tail{opening: o, segment: segment, held: map[chain.Hash]heldBatch{}}
+	t := &tail{segmentHeader: h, segment: segment, held: map[chain.Hash]heldBatch{}}
 	maps.Copy(t.held, held)
 	if err := s.resume(t); err != nil {
 		return err
@@ -130,15 +130,15 @@ func (s *Store) beginSegment(segment uint64, o opening, blocks []int64, held map
 }
 
 // roll ends the tail and begins another. Both locks must be held.
-func (s *Store) roll(o opening) error {
+func (s *Store) roll(h segmentHeader) error {
 	if err := s.Err(); err != nil {
 		return err
 	}
 	if err := s.tail.file.Sync(); err != nil {
 		return s.fail(err)
 	}
-	s.tail.expire(o.first - 1)
-	return s.fail(s.beginSegment(s.tail.segment+1, o, s.tail.blocks, s.tail.held))
+	s.tail.expire(h.first - 1)
+	return s.fail(s.beginSegment(s.tail.segment+1, h, s.tail.blocks, s.tail.held))
 }
 
 // rollIfFull doesn't wait for a sync that is under way: the next caller will do it.
@@ -150,7 +150,7 @@ func (s *Store) rollIfFull() error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if t := s.tail; t.full() {
-		return s.roll(opening{first: t.height() + 1, start: t.start})
+		return s.roll(segmentHeader{first: t.height() + 1, start: t.start})
 	}
 	return nil
 }

@@ -120,18 +120,18 @@ func ReadFull(source io.ReaderAt, buffer []byte, offset int64) error {
 	return err
 }
 
-// SealSize is the size of the checksum that Seal appends.
-const SealSize = 4
+// ChecksumSize is the size of the checksum that AppendChecksum appends.
+const ChecksumSize = 4
 
-// Seal appends a checksum of buffer[start:], the page with this number. The
+// AppendChecksum appends a checksum of buffer[start:], the page with this number. The
 // number is part of it, so a page that lands in the wrong place is noticed.
-func Seal(buffer []byte, start int, number uint64) []byte {
+func AppendChecksum(buffer []byte, start int, number uint64) []byte {
 	return binary.LittleEndian.AppendUint32(buffer, pageChecksum(buffer[start:], number))
 }
 
-// Unseal checks a sealed page and returns its contents.
-func Unseal(page []byte, number uint64) ([]byte, error) {
-	size := len(page) - SealSize
+// CheckPage checks a page against its checksum, and returns its contents.
+func CheckPage(page []byte, number uint64) ([]byte, error) {
+	size := len(page) - ChecksumSize
 	if size < 0 || pageChecksum(page[:size], number) != binary.LittleEndian.Uint32(page[size:]) {
 		return nil, ErrCorrupt
 	}

@@ -22,11 +22,11 @@ func FuzzScanAcceptsOnlyWhatAppendWrites(f *testing.F) {
 }
 
 func TestMisplacedPageIsCorrupt(t *testing.T) {
-	page := Seal([]byte("contents"), 0, 7)
-	if contents, err := Unseal(page, 7); err != nil || string(contents) != "contents" {
+	page := AppendChecksum([]byte("contents"), 0, 7)
+	if contents, err := CheckPage(page, 7); err != nil || string(contents) != "contents" {
 		t.Fatal(contents, err)
 	}
-	if _, err := Unseal(page, 8); !errors.Is(err, ErrCorrupt) {
+	if _, err := CheckPage(page, 8); !errors.Is(err, ErrCorrupt) {
 		t.Fatal(err)
 	}
 }

@@ -52,7 +52,7 @@ func decodeEntry(data []byte) Entry {
 }
 
 const (
-	storedSize = EntrySize + record.SealSize
+	storedSize = EntrySize + record.ChecksumSize
 	// entriesPerTransfer bounds the buffer of one read or write of the log.
 	entriesPerTransfer = 2048
 	// maxDirtyEntries is how many entries are written between write-backs.
@@ -73,7 +73,7 @@ func (l *entryLog) append(entries []Entry) error {
 		first := l.count()
 		l.buffer = l.buffer[:0]
 		for i, entry := range part {
-			l.buffer = record.Seal(AppendEntry(l.buffer, entry), i*storedSize, first+uint64(i))
+			l.buffer = record.AppendChecksum(AppendEntry(l.buffer, entry), i*storedSize, first+uint64(i))
 		}
 		if _, err := l.Write(l.buffer); err != nil {
 			return err
@@ -95,7 +95,7 @@ func (l *entryLog) read(entries []Entry, first uint64, count int) ([]Entry, erro
 			return entries, err
 		}
 		for stored := range slices.Chunk(part, storedSize) {
-			encoded, err := record.Unseal(stored, number)
+			encoded, err := record.CheckPage(stored, number)
 			if err != nil {
 				return entries, err
 			}

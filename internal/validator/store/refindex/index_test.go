@@ -242,7 +242,7 @@ func FuzzOpenRun(f *testing.F) {
 	f.Fuzz(func(t *testing.T, data []byte) {
 		var sealed []byte // or the checksums would stop nearly every input
 		for page := range slices.Chunk(data[:len(data)/pageSize*pageSize], pageSize) {
-			sealed = record.Seal(append(sealed, page[:pageContents]...), len(sealed), uint64(len(sealed)/pageSize))
+			sealed = record.AppendChecksum(append(sealed, page[:pageContents]...), len(sealed), uint64(len(sealed)/pageSize))
 		}
 		files := disk.NewMemory()
 		must.Succeed(t, disk.WriteFile(files, "run", sealed))

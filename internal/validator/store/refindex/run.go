@@ -11,13 +11,13 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/validator/store/record"
 )
 
-// A run's file is a sequence of sealed pages: items sorted by fingerprint, the
+// A run's file is a sequence of checksummed pages: items sorted by fingerprint, the
 // filter if it has one, and a summary. An item sits in the page that its
 // fingerprint scales to, or spills into the next, so finding it takes one read
 // and no index in memory.
 const (
 	pageSize     = 1024
-	pageContents = pageSize - record.SealSize
+	pageContents = pageSize - record.ChecksumSize
 	itemSize     = 12
 	itemsPerPage = pageContents / itemSize
 	// meanItemsPerPage leaves enough room that few pages spill.
@@ -68,7 +68,7 @@ type run struct {
 	itemPages uint64 // they come first
 }
 
-// pageWriter seals and numbers pages.
+// pageWriter numbers pages and appends their checksums.
 type pageWriter struct {
 	out     io.Writer
 	page    []byte
@@ -78,7 +78,7 @@ type pageWriter struct {
 
 func (w *pageWriter) finishPage() {
 	var padding [pageContents]byte
-	w.page = record.Seal(append(w.page, padding[len(w.page):]...), 0, w.written)
+	w.page = record.AppendChecksum(append(w.page, padding[len(w.page):]...), 0, w.written)
 	if w.err == nil {
 		_, w.err = w.out.Write(w.page)
 	}
@@ -160,7 +160,7 @@ func (r *run) readPages(buffer []byte, first uint64, visit func(contents []byte)
 		return err
 	}
 	for page := range slices.Chunk(buffer, pageSize) {
-		contents, err := record.Unseal(page, first)
+		contents, err := record.CheckPage(page, first)
 		if err != nil {
 			return err
 		}
