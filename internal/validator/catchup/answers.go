@@ -41,8 +41,10 @@ func (s *server) answer(request message) ([]byte, error) {
 		return s.Store.Outcomes(request.height)
 	case askManifest:
 		return s.manifest(request.height)
-	case askPiece:
-		return s.Replica.Piece(request.height, int(request.index))
+	case askState:
+		return s.Replica.StatePiece(request.height, int(request.index))
+	case askRefs:
+		return s.Replica.RefPiece(int(request.index))
 	}
 	return nil, nil
 }

@@ -113,8 +113,8 @@ func TestJumpsToACheckpointWhenTheBlocksAreGone(t *testing.T) {
 func TestJumpsOverALongRefLog(t *testing.T) {
 	c := foundCluster(t, 4, pruning, 4)
 	c.follow(4*70+2, c.nodes[0])
-	if must.Succeed(t, c.catchUp(c.nodes[3])); asked(askPiece, c.nodes) < 70 {
-		t.Fatalf("it took only %d pieces", asked(askPiece, c.nodes))
+	if must.Succeed(t, c.catchUp(c.nodes[3])); asked(askRefs, c.nodes) < 70 {
+		t.Fatalf("it took only %d pieces", asked(askRefs, c.nodes))
 	}
 }
 
@@ -142,7 +142,7 @@ func TestTurnsToANewerCheckpointWhenItsOwnIsPruned(t *testing.T) {
 	c := newCluster(t, 4, pruning)
 	returning := c.nodes[3]
 	c.follow(70, c.nodes[0])
-	refuse(busy, func(request message) bool { return request.kind == askPiece && request.height == 64 }, c.nodes[0])
+	refuse(busy, func(request message) bool { return request.kind == askState && request.height == 64 }, c.nodes[0])
 	c.reach(returning)
 	c.run(2 * time.Second)
 	c.follow(100, c.nodes[0])
@@ -191,7 +191,8 @@ func TestLiarsAreBannedAndChangeNothing(t *testing.T) {
 		"altered batch":    {askBatches, flip},
 		"extra batches":    {askBatches, func(_ *cluster, body []byte) []byte { return slices.Repeat(body, 2) }},
 		"altered manifest": {askManifest, flip},
-		"altered piece":    {askPiece, flip},
+		"altered state":    {askState, flip},
+		"altered refs":     {askRefs, flip},
 	}
 	for name, lie := range lies {
 		t.Run(name, func(t *testing.T) {
@@ -258,8 +259,8 @@ func TestPiecesAlreadyHeldAreNotFetchedAgain(t *testing.T) {
 	var given []uint32
 	var restarted bool
 	refuse(busy, func(request message) bool {
-		withheld := request.kind == askPiece && request.index == 8 && !restarted
-		if request.kind == askPiece && !withheld {
+		withheld := request.kind == askRefs && request.index == 7 && !restarted
+		if request.kind == askRefs && !withheld {
 			given = append(given, request.index)
 		}
 		return withheld
@@ -269,9 +270,9 @@ func TestPiecesAlreadyHeldAreNotFetchedAgain(t *testing.T) {
 	returning.restart()
 	restarted = true
 	must.Succeed(t, c.catchUp(returning))
-	// Piece 0 is the state; 1 and 2 are the refs up to heights 8 and 16.
-	if slices.Sort(given); !slices.Equal(given, []uint32{0, 3, 4, 5, 6, 7, 8}) {
-		t.Fatalf("pieces %v were sent", given)
+	// Pieces 0 and 1 are the refs up to heights 8 and 16.
+	if slices.Sort(given); !slices.Equal(given, []uint32{2, 3, 4, 5, 6, 7}) || server.asked[askState] != 1 {
+		t.Fatalf("pieces %v of the refs were sent, and the state %d times", given, server.asked[askState])
 	}
 }
 
@@ -338,7 +339,7 @@ func TestBatchesThatAreHereAlreadyAreNotFetched(t *testing.T) {
 func FuzzMessages(f *testing.F) {
 	certificate := &chain.Certificate{Statement: chain.Statement{Kind: chain.Seal}}
 	proof := &chain.Finality{Headers: make([]chain.Header, 2), Warrant: certificate, Seal: certificate}
-	f.Add(message{kind: askPiece, id: 1, height: 8, index: 2}.encode())
+	f.Add(message{kind: askState, id: 1, height: 8, index: 2}.encode())
 	f.Add(message{kind: answered, holdings: holdings{oldest: 1, newest: 300}, body: []byte("\x03one\x03two")}.encode())
 	f.Add(replica.Summary{}.Append(chain.FinalBlock{Block: &chain.Block{}, Finality: proof}.Append(nil)))
 	f.Fuzz(func(t *testing.T, data []byte) {

@@ -156,19 +156,24 @@ func (s *Service) stagedPieces(manifest *replica.Manifest) func(index int) ([]by
 func (s *spell) requestPieces(j *jump) {
 	j.requests = slices.DeleteFunc(j.requests, func(r *request) bool { return r.ended })
 	for ; len(j.wanted) > 0 && j.underWay < maxPiecesAhead; j.wanted = j.wanted[1:] {
-		height, hash := j.manifest.Height, j.manifest.Pieces[j.wanted[0]]
 		j.underWay++
-		j.requests = append(j.requests, s.fetcher.add(&request{
-			query: message{kind: askPiece, height: height, index: uint32(j.wanted[0])},
-			rank:  height, servedBy: offersCheckpoint(height), cost: answerCost,
-			check: func(piece []byte) (func(time.Time), error) {
-				if sha256.Sum256(piece) != hash {
-					return nil, errors.New("it sent a piece that is not the checkpoint's")
-				}
-				return func(time.Time) { s.stage(j, hash, piece) }, nil
-			},
-		}))
+		j.requests = append(j.requests, s.fetcher.add(s.pieceRequest(j, j.wanted[0])))
 	}
+}
+
+func (s *spell) pieceRequest(j *jump, index int) *request {
+	height, hash := j.manifest.Height, j.manifest.Pieces[index]
+	r := &request{query: message{kind: askState, height: height, index: uint32(index)}, rank: height, servedBy: offersCheckpoint(height), cost: answerCost}
+	if inLog := index - j.manifest.StatePieces(); inLog >= 0 {
+		r.query, r.servedBy = message{kind: askRefs, index: uint32(inLog)}, func(h holdings) bool { return h.newest >= height }
+	}
+	r.check = func(piece []byte) (func(time.Time), error) {
+		if sha256.Sum256(piece) != hash {
+			return nil, errors.New("it sent a piece that is not the checkpoint's")
+		}
+		return func(time.Time) { s.stage(j, hash, piece) }, nil
+	}
+	return r
 }
 
 func (s *spell) stage(j *jump, hash chain.Hash, piece []byte) {

@@ -101,14 +101,17 @@ func (c *cluster) newNode(files disk.FS, directory string, options store.Options
 }
 
 func (n *node) open() {
-	c, seed := n.cluster, [32]byte{byte(n.index), byte(n.cluster.source.Uint32())}
-	n.options.Seed = seed
+	c := n.cluster
+	n.options.Seed = [32]byte{byte(n.index), byte(n.life)}
 	saved := must.Get(store.Open(n.files, n.directory, n.options))
 	opening := io.NewSectionReader(bytes.NewReader(c.opening), 0, int64(len(c.opening)))
+	n.serve(saved, must.Get(replica.Open(replica.Config{Store: saved, Network: c.network.Network, Opening: opening, Seed: n.options.Seed})))
+}
+
+func (n *node) serve(saved *store.Store, ledger *replica.Replica) {
 	n.Service = New(Config{
-		Network: c.network.Network, Self: n.index, Seed: seed, Jobs: n, Peers: n, Health: new(health.View),
-		Store: saved, Archive: n.options.Archive, Logger: slog.New(slog.DiscardHandler),
-		Replica: must.Get(replica.Open(replica.Config{Store: saved, Network: c.network.Network, Opening: opening, Seed: seed})),
+		Network: n.cluster.network.Network, Self: n.index, Seed: n.options.Seed, Jobs: n, Peers: n, Health: new(health.View),
+		Store: saved, Replica: ledger, Archive: n.options.Archive, Logger: slog.New(slog.DiscardHandler),
 		Applied: func(_ time.Time, finals []chain.FinalBlock) {
 			for _, final := range finals {
 				n.applied = append(n.applied, final.Height)

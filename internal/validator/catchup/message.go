@@ -27,8 +27,10 @@ const (
 	askOutcomes
 	// askManifest is answered with the manifest of a checkpoint at height or above.
 	askManifest
-	// askPiece is answered with piece index of the checkpoint of height.
-	askPiece
+	// askState is answered with piece index of the state in the checkpoint of height.
+	askState
+	// askRefs is answered with piece index of the ref log.
+	askRefs
 
 	answered
 	busy

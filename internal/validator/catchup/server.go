@@ -23,6 +23,9 @@ const (
 	maxWaiting = 8
 	// fairShares is how many peers can be served at once before any is thought to have had too much.
 	fairShares = 8
+	// jumpWeight makes a checkpoint's bytes count for more against that share. Those who
+	// need only blocks are nearly done, and once they are, they vote and help to serve.
+	jumpWeight = 4
 )
 
 type server struct {
@@ -93,15 +96,18 @@ func (s *server) serveNext(now time.Time) {
 	}, Done: func(now time.Time) {
 		s.serving = false
 		s.Peers.Send(next.by, reply)
-		s.charge(now, next.by, len(reply))
+		s.charge(now, next, len(reply))
 		s.serveNext(now)
 	}})
 }
 
-func (s *server) charge(now time.Time, peer stake.Index, bytes int) {
+func (s *server) charge(now time.Time, served queued, bytes int) {
 	price := time.Duration(bytes+requestCost) * time.Second / servingRate
 	s.paidAt = now.Add(max(s.paidAt.Sub(now), 0) + price)
-	s.usedUntil[peer] = now.Add(min(max(s.usedUntil[peer].Sub(now), 0)+fairShares*price, usageMemory))
+	if served.kind == askState || served.kind == askRefs {
+		price *= jumpWeight
+	}
+	s.usedUntil[served.by] = now.Add(min(max(s.usedUntil[served.by].Sub(now), 0)+fairShares*price, usageMemory))
 }
 
 // report answers all inquiries at once. It takes a job because the store may be waiting for the disk.

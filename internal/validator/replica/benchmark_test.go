@@ -3,15 +3,11 @@
 package replica
 
 import (
-	"fmt"
-	"math"
-	"math/rand/v2"
 	"runtime"
 	"syscall"
 	"testing"
 	"time"
 
-	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/must"
 	"github.com/tidewater-clearing/tidewater/internal/validator/ledger"
@@ -22,82 +18,19 @@ import (
 
 // Run these with GOGC=25 -cpu 1 -benchtime 128x, which spans two checkpoints.
 
-const (
-	marketMembers  = 180
-	marketAccounts = 1_000_000
-	marketBonds    = 50_000
-	blockTransfers = 6000
-)
+const blockTransfers = 6000
 
-// market has a million accounts, each with cash and two bonds. Half the time an
-// account is any at all, and half the time one of a busy few.
-type market struct {
-	*rand.Rand
-	bonds []string
-	refs  int
-}
+// market has a million accounts.
+type market struct{ *ledgertest.Market }
 
-func newMarket() *market {
-	m := &market{Rand: rand.New(rand.NewPCG(1, 2))}
-	for i := range marketBonds {
-		body := fmt.Sprintf("XS%09d", i*7919)
-		digit, _ := instruction.ISINCheckDigit(body)
-		m.bonds = append(m.bonds, body+string(digit))
-	}
-	return m
-}
-
-// skewed maps a fraction to one of count things, the first far likelier than the last.
-func skewed(fraction float64, count int) int { return int(math.Pow(float64(count+1), fraction)) - 1 }
-
-func scatter(n int) float64 { return float64(uint64(n)*0x9e3779b97f4a7c15>>11) / (1 << 53) }
-
-func (m *market) account(n int) instruction.Account {
-	return instruction.Account{Member: uint64(skewed(scatter(3*n), marketMembers)), Number: uint64(n)}
-}
-
-func (m *market) bond(account, which int) string {
-	return m.bonds[skewed(scatter(3*account+1+which), marketBonds)]
-}
-
-func (m *market) trader() int {
-	if m.IntN(2) == 0 {
-		return m.IntN(marketAccounts)
-	}
-	return skewed(m.Float64(), marketAccounts)
-}
+func newMarket() *market { return &market{ledgertest.NewMarket(1_000_000)} }
 
 func (m *market) found(b *testing.B) *world {
 	var holdings []ledger.Holding
-	for n := range marketAccounts {
-		for _, asset := range []string{"USD", m.bond(n, 0), m.bond(n, 1)} {
-			holdings = append(holdings, ledger.Holding{Account: m.account(n), Asset: asset, Quantity: 1e9})
-		}
-	}
-	return foundWorld(b, holdings, func(file *genesis.File) {
-		for id := range uint64(marketMembers) {
-			file.Members = append(file.Members, genesis.Member{ID: id, Key: genesis.Key(ledgertest.Key(id, 0))})
-		}
+	m.Holdings(func(account instruction.Account, asset string, quantity uint64) {
+		holdings = append(holdings, ledger.Holding{Account: account, Asset: asset, Quantity: quantity})
 	})
-}
-
-// transfer is free of payment, or of the given kind, with equal odds.
-func (m *market) transfer(paid instruction.Kind) instruction.Instruction {
-	m.refs++
-	seller := m.trader()
-	in := instruction.Instruction{Kind: instruction.FOP, Ref: fmt.Sprintf("TRADE-%010d", m.refs), Expiry: 1 << 42,
-		From: m.account(seller), To: m.account(m.trader()), ISIN: m.bond(seller, m.IntN(2)), Quantity: 1 + m.Uint64N(10_000)}
-	if m.IntN(2) == 0 {
-		in.Kind, in.Currency, in.Amount = paid, "USD", in.Quantity*99
-	}
-	return in
-}
-
-func (m *market) block() (instructions [][]byte) {
-	for range blockTransfers {
-		instructions = append(instructions, ledgertest.Body(m.transfer(instruction.DVP), nil))
-	}
-	return instructions
+	return foundWorld(b, holdings, m.Found)
 }
 
 func processTime() time.Duration {
@@ -142,8 +75,8 @@ func (m *market) run(b *testing.B, v *validator, paid instruction.Kind, backlog 
 	defer v.stop()
 	var next [][]byte
 	for len(next) < backlog {
-		if in := m.transfer(instruction.Deliver); in.Kind == instruction.Deliver {
-			in.From.Member = uint64(len(next) % marketMembers)
+		if in := m.Transfer(instruction.Deliver); in.Kind == instruction.Deliver {
+			in.From.Member = uint64(len(next) % ledgertest.MarketMembers)
 			next = append(next, ledgertest.Body(in, nil))
 		}
 	}
@@ -162,7 +95,7 @@ func (m *market) run(b *testing.B, v *validator, paid instruction.Kind, backlog 
 		instructions := next
 		next = nil
 		for range blockTransfers {
-			in := m.transfer(paid)
+			in := m.Transfer(paid)
 			if instructions = append(instructions, ledgertest.Body(in, nil)); in.Kind == instruction.Deliver {
 				in.Kind = instruction.Receive
 				next = append(next, ledgertest.Body(in, nil))
@@ -206,12 +139,51 @@ func BenchmarkOpen(b *testing.B) {
 	}
 	b.Run("opening", open)
 	v := w.onDisk(directory)
-	for range 2*w.Parameters.CheckpointInterval - 1 {
-		v.settle(m.block()...)
+	for height := range 2*int(w.Parameters.CheckpointInterval) - 1 {
+		v.settle(m.Block((height + 1) % 2 * blockTransfers)...)
 	}
 	v.saveCheckpoints()
 	v.stop()
-	b.Run("checkpoint and 63 blocks", open)
+	b.Run("checkpoint and 63 heights", open)
+}
+
+// BenchmarkCriticalPath measures what desks wait for between a block's validation and their receipts.
+func BenchmarkCriticalPath(b *testing.B) {
+	m := newMarket()
+	v := m.found(b).onDisk(b.TempDir())
+	defer v.stop()
+	spoil, spent := cacheSpoiler(b), map[string]time.Duration{}
+	timed := func(name string, work func()) {
+		start := time.Now()
+		work()
+		spent[name] += time.Since(start)
+	}
+	execute := func(name string, parent link, size int) link {
+		l := v.world.child(parent, m.Block(size))
+		for _, held := range l.batches {
+			must.Do(v.store.PutBatch(held.Digest, held.Data))
+		}
+		must.Do(v.store.Sync())
+		spoil()
+		timed(name, func() { l.results = must.Get(v.Execute(l.Block, l.batches)) })
+		return l
+	}
+	finalize := func(name string, l link) {
+		final := v.world.proof(l)
+		timed(name, func() { must.Do(v.Finalize(final)) })
+		must.Do(v.upkeep())
+	}
+	for b.Loop() {
+		execute("execute-ms", v.tip(), blockTransfers)
+		sibling := execute("switch-ms", v.tip(), blockTransfers)
+		empty := execute("execute-empty-ms", sibling, 0)
+		finalize("finalize-ms", sibling)
+		finalize("finalize-empty-ms", empty)
+	}
+	b.ReportMetric(0, "ns/op")
+	for name, total := range spent {
+		b.ReportMetric(total.Seconds()*1000/float64(b.N), name)
+	}
 }
 
 // BenchmarkOldReceipt measures what a retry costs once its block has left memory.
@@ -221,7 +193,7 @@ func BenchmarkOldReceipt(b *testing.B) {
 	v := m.found(b).onDisk(b.TempDir())
 	defer v.stop()
 	for range blocks + recentBlocks {
-		v.settle(m.block()...)
+		v.settle(m.Block(blockTransfers)...)
 	}
 	b.Run("whole block", func(b *testing.B) {
 		for i := 0; b.Loop(); i++ {

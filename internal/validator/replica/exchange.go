@@ -71,11 +71,11 @@ func (m *Manifest) Complete(piece func(index int) ([]byte, error)) error {
 	return nil
 }
 
-// offer is what serving one checkpoint needs. It is only worked out on demand.
+// offer is what a checkpoint's manifest is made from. It is only worked out on demand.
 type offer struct {
 	final       chain.FinalBlock
 	statePieces []chain.Hash
-	refs        refLog
+	refs        refListing
 }
 
 // offers has at most one entry for each checkpoint in the store.
@@ -93,7 +93,7 @@ func (r *Replica) Offer() ([]byte, bool) {
 		return nil, false
 	}
 	out := append(view.final.Finality.Append(o.final.Append(nil)), view.commitment.running[:]...)
-	return o.refs.listing().append(chain.AppendHashes(out, o.statePieces)), true
+	return o.refs.append(chain.AppendHashes(out, o.statePieces)), true
 }
 
 // Offered returns the height of the checkpoint that Offer would describe, or 0.
@@ -141,25 +141,24 @@ func (r *Replica) readOffer(height uint64) (*offer, error) {
 	if err == nil {
 		_, err = io.Copy(hasher, file.state)
 	}
-	return &offer{file.final, hasher.pieces(), c.refs}, err
+	return &offer{file.final, hasher.pieces(), c.refs.listing()}, err
 }
 
-// Piece returns one of the pieces that a checkpoint's manifest lists.
-func (r *Replica) Piece(height uint64, index int) ([]byte, error) {
-	o, err := r.offerOf(height)
-	if err != nil {
-		return nil, err
-	}
-	switch refPiece := index - len(o.statePieces); {
-	case index < 0 || refPiece >= len(o.refs.pieces):
-		return nil, fmt.Errorf("piece %d of checkpoint %d: %w", index, height, store.ErrNotFound)
-	case refPiece >= 0:
-		first := o.refs.start(refPiece)
-		entries, err := r.store.Refs().Read(first, int(o.refs.pieces[refPiece].end-first))
-		return appendEntries(make([]byte, 0, len(entries)*refindex.EntrySize), entries), err
-	}
+// StatePiece returns one of the pieces of a checkpoint's state.
+func (r *Replica) StatePiece(height uint64, index int) ([]byte, error) {
 	piece, err := r.readStatePiece(height, int64(index)*pieceSize)
 	return piece, r.discardIfCorrupt(height, err)
+}
+
+// RefPiece returns one of the pieces of the ref log. All checkpoints cut it alike, so any
+// validator that has passed a checkpoint's height has these, whether or not it saved that one.
+func (r *Replica) RefPiece(index int) ([]byte, error) {
+	log := &r.view.Load().commitment.refs
+	if index < 0 || index >= len(log.pieces) {
+		return nil, fmt.Errorf("piece %d of the ref log: %w", index, store.ErrNotFound)
+	}
+	entries, err := r.store.Refs().Read(log.start(index), int(log.pieces[index].end-log.start(index)))
+	return appendEntries(make([]byte, 0, len(entries)*refindex.EntrySize), entries), err
 }
 
 func (r *Replica) readStatePiece(height uint64, offset int64) ([]byte, error) {
@@ -168,6 +167,9 @@ func (r *Replica) readStatePiece(height uint64, offset int64) ([]byte, error) {
 		return nil, err
 	}
 	defer file.Close()
+	if offset < 0 || offset >= file.state.Size() {
+		return nil, fmt.Errorf("offset %d of checkpoint %d: %w", offset, height, store.ErrNotFound)
+	}
 	piece := make([]byte, min(pieceSize, file.state.Size()-offset))
 	_, err = io.ReadFull(io.NewSectionReader(file.state, offset, int64(len(piece))), piece)
 	return piece, err

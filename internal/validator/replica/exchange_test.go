@@ -24,9 +24,16 @@ func (v *validator) manifest() (*Manifest, []byte) {
 	return must.Get(CheckManifest(v.network, data)), data
 }
 
+func (v *validator) piece(m *Manifest, index int) ([]byte, error) {
+	if index < m.statePieces {
+		return v.StatePiece(m.Height, index)
+	}
+	return v.RefPiece(index - m.statePieces)
+}
+
 func (v *validator) importFrom(server *validator) error {
 	m, _ := server.manifest()
-	piece := func(i int) ([]byte, error) { return server.Piece(m.Height, i) }
+	piece := func(i int) ([]byte, error) { return server.piece(m, i) }
 	must.Do(m.Complete(piece))
 	return v.Import(m, piece)
 }
@@ -50,7 +57,7 @@ func TestManifestDoesNotGrowWithTheRefLog(t *testing.T) {
 		t.Errorf("the manifest grew from %d bytes to %d", before, after)
 	}
 	m, _ := leader.manifest()
-	if m.Complete(func(i int) ([]byte, error) { return append(must.Get(leader.Piece(m.Height, i)), 0), nil }) == nil {
+	if m.Complete(func(i int) ([]byte, error) { return append(must.Get(leader.piece(m, i)), 0), nil }) == nil {
 		t.Error("hashes were taken from a wrong piece")
 	}
 	must.Do(v.importFrom(leader))
@@ -123,7 +130,7 @@ func TestImportInManyPieces(t *testing.T) {
 	}
 	for bad := range m.Pieces {
 		err := v.Import(m, func(i int) ([]byte, error) {
-			piece := must.Get(leader.Piece(m.Height, i))
+			piece := must.Get(leader.piece(m, i))
 			if sha256.Sum256(piece) != m.Pieces[i] || len(piece) > pieceSize {
 				t.Fatalf("piece %d is not the one listed", i)
 			}

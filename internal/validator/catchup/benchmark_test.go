@@ -1,0 +1,141 @@
+package catchup
+
+import (
+	"fmt"
+	"os"
+	"runtime"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/internal/must"
+	"github.com/tidewater-clearing/tidewater/internal/validator/ledger"
+	"github.com/tidewater-clearing/tidewater/internal/validator/ledger/ledgertest"
+	"github.com/tidewater-clearing/tidewater/internal/validator/store"
+	"github.com/tidewater-clearing/tidewater/internal/validator/store/disk"
+)
+
+// A busy chain makes a height a second: a block of 6,000 transfers, then an empty one.
+// The relays leave just before a checkpoint, so they have the most to replay from their own disks.
+const (
+	oldHeight, leavingHeight, returnHeight = 127, 319, 439
+	blockTransfers                         = 6000
+	// A fifth of the relays stay, as 40 of 200 would.
+	relayCount, stayingCount = 20, 4
+)
+
+// BenchmarkReturn measures how long a relay takes from opening its data to being level with a
+// chain that waits for it: alone, and in a crowd of sixteen. One kept its disk while it was away for two
+// minutes; one has a copy from three minutes before that; one has none.
+//
+// The work is real, on the real disk, and takes as long as it takes here on a core of the relay's
+// own. Only the clock and the network are simulated: see machine. Run it with -benchtime 1x -cpu 1.
+// The largest size needs about 20 GB of memory and as much disk.
+func BenchmarkReturn(b *testing.B) {
+	for _, millions := range []int{3, 10, 30} {
+		b.Run(fmt.Sprint(millions, "M-positions"), func(b *testing.B) {
+			c, disks := foundMarket(b, millions*1_000_000/3)
+			for _, kind := range []string{"kept", "old", "empty"} {
+				b.Run(kind, func(b *testing.B) { c.playReturn(b, disks, 1, kind) })
+			}
+			crowd := slices.Repeat([]string{"kept", "kept", "old", "empty"}, (relayCount-stayingCount)/4)
+			b.Run("crowd", func(b *testing.B) { c.playReturn(b, disks, 1, crowd...) })
+			b.Run("crowd-on-half-cores", func(b *testing.B) { c.playReturn(b, disks, 2, crowd...) })
+		})
+	}
+}
+
+var aDay = store.Options{KeepHeights: 86_400}
+
+// foundMarket makes the chain, and a directory for each kind of disk that a relay may return with.
+func foundMarket(b *testing.B, accounts int) (c *cluster, disks map[string]string) {
+	market := ledgertest.NewMarket(accounts)
+	var holdings []ledger.Holding
+	market.Holdings(func(account instruction.Account, asset string, quantity uint64) {
+		holdings = append(holdings, ledger.Holding{Account: account, Asset: asset, Quantity: quantity})
+	})
+	c, disks = foundNetwork(b, relayCount, holdings, market.Found), map[string]string{"empty": b.TempDir()}
+	c.author = c.newNode(disk.OS{}, b.TempDir(), aDay)
+	c.author.open()
+	for height := 1; height <= returnHeight; height++ {
+		var block [][]byte
+		for _, body := range market.Block(height % 2 * blockTransfers) {
+			block = append(block, append(body, make([]byte, 96)...)) // half have two signatures
+		}
+		c.extend(block)
+		c.batches = nil
+		if kind := map[int]string{oldHeight: "old", leavingHeight: "kept"}[height]; kind != "" {
+			disks[kind] = copyOf(b, c.author.directory)
+		}
+	}
+	return c, disks
+}
+
+func copyOf(b *testing.B, directory string) string {
+	copied := b.TempDir()
+	must.Succeed(b, os.CopyFS(copied, os.DirFS(directory)))
+	syncAll(b, copied)
+	return copied
+}
+
+// syncAll keeps the writing back of a copy out of what is measured.
+func syncAll(b *testing.B, directory string) {
+	for _, entry := range must.Get(os.ReadDir(directory)) {
+		if path := directory + "/" + entry.Name(); entry.IsDir() {
+			syncAll(b, path)
+		} else {
+			file := must.Get(os.Open(path))
+			must.Succeed(b, file.Sync())
+			must.Succeed(b, file.Close())
+		}
+	}
+}
+
+func (c *cluster) playReturn(b *testing.B, disks map[string]string, slowdown float64, kinds ...string) {
+	c.TB, c.nodes, c.events, c.slowdown = b, nil, nil, slowdown
+	for index := range relayCount {
+		c.nodes = append(c.nodes, c.newNode(disk.OS{}, "", aDay))
+		if n := c.nodes[index]; index < stayingCount {
+			n.serve(c.author.Store, c.author.Replica)
+			n.connect()
+			b.Cleanup(func() { n.Service = nil }) // The store is the author's.
+		}
+	}
+	c.run(time.Second)
+	began, returning := c.now, c.nodes[stayingCount:][:len(kinds)]
+	slowest := map[string]time.Duration{}
+	for i, n := range returning {
+		n.directory = copyOf(b, disks[kinds[i]])
+		runtime.GC()
+		opening := c.timed(n.open)
+		slowest[kinds[i]+"-open-s"] = max(slowest[kinds[i]+"-open-s"], opening)
+		c.schedule(began.Add(opening), n.connect)
+		// A handshake and a seal take three round trips.
+		c.schedule(began.Add(opening+3*120*time.Millisecond), func() { c.reach(n) })
+	}
+	c.runUntil(10*time.Minute, func() (level bool) {
+		level = true
+		for i, n := range returning {
+			if len(n.applied) == 0 || n.Active() {
+				level, slowest[kinds[i]+"-level-s"] = false, c.now.Sub(began)
+			}
+		}
+		return level
+	})
+	must.Succeed(b, c.catchUp(returning...))
+	for name, took := range slowest {
+		b.ReportMetric(took.Seconds(), name)
+	}
+	c.reportTraffic(b, returning)
+}
+
+func (c *cluster) reportTraffic(b *testing.B, returning []*node) {
+	var received, sent int
+	for _, n := range returning {
+		received, sent = received+n.received, sent+n.sent
+	}
+	b.ReportMetric(0, "ns/op")
+	b.ReportMetric(float64(received/len(returning))/1e6, "MB-each")
+	b.ReportMetric(100*float64(sent)/float64(received), "%-from-the-crowd")
+}
