@@ -64,10 +64,12 @@ func (r *Receipt) fileFields() []Field {
 
 // MarshalJSON returns the receipt's file: one flat object of strings.
 // Verifier.Verify reads it back.
-func (r *Receipt) MarshalJSON() ([]byte, error) {
+func (r *Receipt) MarshalJSON() ([]byte, error) { return marshalFields(r.fileFields()) }
+
+func marshalFields(fields []Field) ([]byte, error) {
 	var out []byte
 	separator := '{'
-	for _, field := range r.fileFields() {
+	for _, field := range fields {
 		value, err := json.Marshal(field.Value)
 		if err != nil {
 			return nil, err
@@ -80,15 +82,9 @@ func (r *Receipt) MarshalJSON() ([]byte, error) {
 // verifyFile checks the proof in a file, and then that the file says exactly
 // what the proof says: a person who reads a file that passed is never misled.
 func (v *Verifier) verifyFile(data []byte) (*Receipt, error) {
-	claims, err := readClaims(data)
+	claims, err := v.readFile(data, fileFormat)
 	if err != nil {
-		return nil, fmt.Errorf("not a receipt: %w", err)
-	}
-	if claims["format"] != fileFormat {
-		return nil, fmt.Errorf("format: must be %q", fileFormat)
-	}
-	if claims["chain_id"] != v.network.ID.String() {
-		return nil, fmt.Errorf("chain_id: the receipt is from another chain than %v", v.network.ID)
+		return nil, err
 	}
 	finality, err := hex.DecodeString(claims["finality"])
 	if err != nil {
@@ -99,19 +95,40 @@ func (v *Verifier) verifyFile(data []byte) (*Receipt, error) {
 		return nil, fmt.Errorf("inclusion: %w", err)
 	}
 	receipt, err := v.verifyParts(finality, inclusion)
+	if err == nil {
+		err = checkClaims(claims, receipt.fileFields())
+	}
 	if err != nil {
 		return nil, err
 	}
-	for _, proven := range receipt.fileFields() {
+	return receipt, nil
+}
+
+func (v *Verifier) readFile(data []byte, format string) (map[string]string, error) {
+	claims, err := readClaims(data)
+	if err != nil {
+		return nil, fmt.Errorf("not a receipt: %w", err)
+	}
+	if claims["format"] != format {
+		return nil, fmt.Errorf("format: must be %q", format)
+	}
+	if claims["chain_id"] != v.network.ID.String() {
+		return nil, fmt.Errorf("chain_id: the receipt is from another chain than %v", v.network.ID)
+	}
+	return claims, nil
+}
+
+func checkClaims(claims map[string]string, fields []Field) error {
+	for _, proven := range fields {
 		if claimed := claims[proven.Name]; claimed != proven.Value {
-			return nil, fmt.Errorf("%s: the file says %.80q, but its proof says %.80q", proven.Name, claimed, proven.Value)
+			return fmt.Errorf("%s: the file says %.80q, but its proof says %.80q", proven.Name, claimed, proven.Value)
 		}
 		delete(claims, proven.Name)
 	}
 	if len(claims) > 0 {
-		return nil, fmt.Errorf("%.80q: the proof says nothing of this", slices.Sorted(maps.Keys(claims))[0])
+		return fmt.Errorf("%.80q: the proof says nothing of this", slices.Sorted(maps.Keys(claims))[0])
 	}
-	return receipt, nil
+	return nil
 }
 
 // readClaims is stricter than json.Unmarshal, which would let a repeated name

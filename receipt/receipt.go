@@ -49,7 +49,7 @@ type Receipt struct {
 	*Block
 	// Instruction is the copy that the ledger executed. If it was sent more than
 	// once, its expiry and signers may be those of an earlier try. Its Signatures
-	// only name the signers: their bytes are in no receipt.
+	// only name the signers: their bytes are in an Authorisation.
 	Instruction instruction.Instruction
 	Outcome     instruction.Outcome
 	// Order sorts a block's receipts as they were executed. It has gaps: it is

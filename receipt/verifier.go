@@ -3,6 +3,7 @@ package receipt
 import (
 	"bytes"
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"sync"
 
@@ -39,9 +40,16 @@ func (v *Verifier) Verify(data []byte) (*Receipt, error) {
 	if len(data) > MaxSize {
 		return nil, fmt.Errorf("not a receipt: larger than %d bytes", MaxSize)
 	}
+	if !bytes.HasPrefix(data, []byte(magic)) {
+		return v.verifyFile(data)
+	}
+	return v.verifyCompact(data)
+}
+
+func (v *Verifier) verifyCompact(data []byte) (*Receipt, error) {
 	parts, compact := bytes.CutPrefix(data, []byte(magic))
 	if !compact {
-		return v.verifyFile(data)
+		return nil, errors.New("not a receipt in its compact form")
 	}
 	r := wire.NewReader(parts)
 	finality, inclusion := r.Bytes(MaxSize), r.Bytes(MaxSize)

@@ -73,6 +73,14 @@ func TestADesksDay(t *testing.T) {
 	os.WriteFile("forged.json", bytes.Replace(genuine, []byte(`"quantity": "5"`), []byte(`"quantity": "6"`), 1), 0o600)
 	expect("verify --json forged.json A.json", `"verified": false`, "1 of 2 did not verify")
 
+	expect("authorisation B --key 1.key", "signer_2 2 signer_2_key_version 0", "")
+	expect("authorisation A --sender 1 --key 2.key --out signed.json --node "+chain.Nodes[0].Address, "signer_1 1", "")
+	expect("authorisation A --sender 1 --key 3.key", "", "that you are a party to")
+	expect("verify signed.json", "signed.json: verified status final outcome settled", "")
+	genuine, _ = os.ReadFile("signed.json")
+	os.WriteFile("forged.json", bytes.Replace(genuine, []byte(`"signer_1": "1"`), []byte(`"signer_1": "3"`), 1), 0o600)
+	expect("verify forged.json", "NOT VERIFIED", "1 of 1 did not verify")
+
 	chain.Nodes[1].Fail(apitest.CatchingUp)
 	expect("status --node "+chain.Nodes[1].Address, "condition catching up", "")
 	expect(transfer+" --ref D --quantity 1 --timeout 2s --node "+chain.Nodes[1].Address, "", "nothing was sent")

@@ -17,10 +17,11 @@ func newVerifyCommand() *cobra.Command {
 	var asJSON, checkKeys bool
 	command := &cobra.Command{
 		Use:   "verify --genesis FILE RECEIPT...",
-		Short: "Verify receipts offline",
+		Short: "Verify receipts and authorisations offline",
 		Long: `Verify receipts against the genesis file alone, and print what each proves. No node is asked.
 
 A receipt is a JSON file or the compact form that the API gives; - reads standard input.
+What "tidewater authorisation" saves is verified likewise, with its signatures.
 The exit status is 0 only if every receipt is genuine. A genuine receipt may be of a refusal: read its outcome.`,
 		Example: "  tidewater verify --genesis genesis.json T-1001.json",
 		Args:    cobra.MinimumNArgs(1),
@@ -31,11 +32,11 @@ The exit status is 0 only if every receipt is genuine. A genuine receipt may be 
 			}
 			failed := 0
 			for _, path := range paths {
-				r, err := verifyFile(verifier, path, command.InOrStdin())
+				fields, err := verifyFile(verifier, path, command.InOrStdin())
 				if err != nil {
 					failed++
 				}
-				if err := printVerdict(command.OutOrStdout(), path, r, err, asJSON); err != nil {
+				if err := printVerdict(command.OutOrStdout(), path, fields, err, asJSON); err != nil {
 					return err
 				}
 			}
@@ -63,7 +64,8 @@ func loadVerifier(path string, checkKeys bool) (*receipt.Verifier, error) {
 	return receipt.NewVerifier(file)
 }
 
-func verifyFile(verifier *receipt.Verifier, path string, input io.Reader) (*receipt.Receipt, error) {
+// verifyFile returns what a file proves.
+func verifyFile(verifier *receipt.Verifier, path string, input io.Reader) ([]receipt.Field, error) {
 	if path != "-" {
 		file, err := os.Open(path)
 		if err != nil {
@@ -76,15 +78,21 @@ func verifyFile(verifier *receipt.Verifier, path string, input io.Reader) (*rece
 	if err != nil {
 		return nil, err
 	}
-	return verifier.Verify(data)
+	var proof interface{ Fields() []receipt.Field }
+	if receipt.IsAuthorisation(data) {
+		proof, err = verifier.VerifyAuthorisation(data)
+	} else {
+		proof, err = verifier.Verify(data)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return proof.Fields(), nil
 }
 
-func printVerdict(output io.Writer, path string, r *receipt.Receipt, fault error, asJSON bool) error {
-	var fields []receipt.Field
+func printVerdict(output io.Writer, path string, fields []receipt.Field, fault error, asJSON bool) error {
 	verdict := "verified"
-	if fault == nil {
-		fields = r.Fields()
-	} else {
+	if fault != nil {
 		verdict, fields = "NOT VERIFIED", []receipt.Field{{Name: "error", Value: fault.Error()}}
 	}
 	if !asJSON {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/validator/job"
+	"github.com/tidewater-clearing/tidewater/internal/validator/mempool"
 	"github.com/tidewater-clearing/tidewater/internal/validator/replica"
 	"github.com/tidewater-clearing/tidewater/internal/validator/store"
 )
@@ -180,10 +181,8 @@ func (r *repairs) askForBatches(now time.Time, each *repair) {
 	r.ask(now, each, query, func(body []byte) (func(), error) {
 		// A batch's digest covers the hash of its signatures, and decoding checks them against that.
 		encoded, batches, err := checkBatches(body, digests)
-		for i, batch := range batches {
-			if signed && len(encoded[i]) < batch.Size {
-				err = errors.New("it left out the signatures")
-			}
+		if signed && slices.ContainsFunc(batches, func(batch *mempool.Batch) bool { return batch.Signed() == nil }) {
+			err = errors.New("it left out the signatures")
 		}
 		return func() { each.batches = append(each.batches, encoded...) }, err
 	})

@@ -21,7 +21,7 @@ func (x *execution) admit(p *prepared) instruction.Outcome {
 	case len(x.members.list) >= x.ledger.Limits.Members:
 		return instruction.LimitReached
 	}
-	x.ownMembers().add(member{id: p.Subject, keys: []instruction.Key{p.Key}})
+	x.ownMembers().add(member{id: p.Subject, keys: []memberKey{{p.Key, p.key}}})
 	// An admission that was undone leaves its empty book for the next one.
 	if len(x.ledger.books) < len(x.members.list) {
 		x.ledger.books = append(x.ledger.books, newBook())
@@ -44,6 +44,6 @@ func (x *execution) replaceKey(p *prepared) instruction.Outcome {
 	if len(sender.keys) >= x.ledger.Limits.KeyVersions {
 		return instruction.LimitReached
 	}
-	sender.keys = append(slices.Clip(sender.keys), p.Key)
+	sender.keys = append(slices.Clip(sender.keys), memberKey{p.Key, p.key})
 	return instruction.Settled
 }

@@ -28,9 +28,16 @@ type members struct {
 
 type member struct {
 	id        uint64
-	keys      []instruction.Key // by version; the last is current
+	keys      []memberKey // by version; the last is current
 	suspended bool
 	unmatched int
+}
+
+// A memberKey is one version of a member's key.
+type memberKey struct {
+	key instruction.Key
+	// origin names the leaf of the admission or replacement that brought it in. It is zero for a founder's first.
+	origin RefKey
 }
 
 func (m *members) index(id uint64) (uint32, bool) {
@@ -114,9 +121,18 @@ func (l *Ledger) CheckParties(in *instruction.Instruction) error {
 // committed block.
 func (l *Ledger) Key(member, version uint64) (instruction.Key, bool) {
 	if m := l.finalMembers.Load().find(member); m != nil && version < uint64(len(m.keys)) {
-		return m.keys[version], true
+		return m.keys[version].key, true
 	}
 	return instruction.Key{}, false
+}
+
+// KeyOrigin names the leaf that brought in a version of a member's key, as of the last
+// committed block. There is none for a key of the genesis file.
+func (l *Ledger) KeyOrigin(member, version uint64) (RefKey, bool) {
+	if m := l.finalMembers.Load().find(member); m != nil && version < uint64(len(m.keys)) {
+		return m.keys[version].origin, m.keys[version].origin != RefKey{}
+	}
+	return RefKey{}, false
 }
 
 // Member returns a member as of the last committed block.
@@ -126,5 +142,5 @@ func (l *Ledger) Member(id uint64) (Member, bool) {
 		return Member{}, false
 	}
 	version := len(m.keys) - 1
-	return Member{id, m.keys[version], uint64(version), m.suspended}, true
+	return Member{id, m.keys[version].key, uint64(version), m.suspended}, true
 }

@@ -21,7 +21,7 @@ func Open(file *genesis.File, opening io.Reader, size int64) (*Ledger, error) {
 	}
 	founders := new(members)
 	for _, founder := range file.Members {
-		founders.add(member{id: founder.ID, keys: []instruction.Key{instruction.Key(founder.Key)}})
+		founders.add(member{id: founder.ID, keys: []memberKey{{key: instruction.Key(founder.Key)}}})
 	}
 	sum := sha256.New()
 	d := newDecoder(io.TeeReader(opening, sum), size)
@@ -131,9 +131,10 @@ func (d *decoder) finish() error {
 func (d *decoder) members() *members {
 	m := new(members)
 	for count := d.count(unlimited); count > 0 && d.err == nil; count-- {
-		next := member{id: d.number(), keys: make([]instruction.Key, d.count(unlimited)), suspended: d.take(1)[0] != 0}
+		next := member{id: d.number(), keys: make([]memberKey, d.count(unlimited)), suspended: d.take(1)[0] != 0}
 		for version := range next.keys {
-			next.keys[version] = instruction.Key(d.take(len(instruction.Key{})))
+			next.keys[version].key = instruction.Key(d.take(len(instruction.Key{})))
+			next.keys[version].origin = RefKey(d.take(len(RefKey{})))
 		}
 		if len(next.keys) == 0 || m.find(next.id) != nil {
 			d.fail("member %d has no key or is repeated", next.id)

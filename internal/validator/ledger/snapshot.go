@@ -150,8 +150,9 @@ func (e encoder) members(m *members) {
 	for _, member := range m.list {
 		e.numbers(member.id, uint64(len(member.keys)))
 		e.Write(wire.AppendBool(e.AvailableBuffer(), member.suspended))
-		for _, key := range member.keys {
-			e.Write(key[:])
+		for _, version := range member.keys {
+			e.Write(version.key[:])
+			e.Write(version.origin[:])
 		}
 	}
 }

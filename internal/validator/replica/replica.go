@@ -302,10 +302,13 @@ func decodeBatches(encoded [][]byte) (batches []*mempool.Batch, err error) {
 	return batches, nil
 }
 
+// dataOf keeps desks' signatures where the batches came with them.
 func dataOf(batches []*mempool.Batch) [][]byte {
 	encoded := make([][]byte, len(batches))
 	for i, b := range batches {
-		encoded[i] = b.Data
+		if encoded[i] = b.Signed(); encoded[i] == nil {
+			encoded[i] = b.Data
+		}
 	}
 	return encoded
 }

@@ -1,10 +1,14 @@
 package replica
 
 import (
+	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
 
+	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/internal/validator/ledger"
 	"github.com/tidewater-clearing/tidewater/internal/validator/mempool"
 	"github.com/tidewater-clearing/tidewater/internal/validator/store"
 )
@@ -26,7 +30,37 @@ func (r *Replica) SignedBatches(height uint64) ([][]byte, error) {
 	return batches, err
 }
 
+// Signatures returns the bytes of the signatures of a final instruction that used its ref.
+func (r *Replica) Signatures(in *instruction.Instruction) ([]byte, error) {
+	// One that waited to be matched came in the block of its first outcome.
+	place, found, err := r.findAny(r.Final().Height, ledger.FirstKey(in.Sender(), in.Ref))
+	if err != nil || !found {
+		return nil, cmp.Or(err, store.ErrNotFound)
+	}
+	encoded, err := r.SignedBatches(place.Height)
+	if err != nil {
+		return nil, err
+	}
+	batches, err := decodeBatches(encoded)
+	wanted := in.AppendBody(nil)
+	for _, batch := range batches {
+		if at := slices.IndexFunc(batch.Bodies, func(body []byte) bool { return bytes.Equal(body, wanted) }); at >= 0 {
+			return batch.Whole()[at][len(wanted):], nil
+		}
+	}
+	return nil, cmp.Or(err, store.ErrNotFound)
+}
+
+// FindKey returns the leaf that brought in a version of a member's key. There is none for a key of the genesis file.
+func (r *Replica) FindKey(member, version uint64) (Place, bool, error) {
+	view := r.view.Load()
+	if origin, brought := view.ledger.KeyOrigin(member, version); brought {
+		return r.findAny(view.final.Height, origin)
+	}
+	return Place{}, false, nil
+}
+
 func isUnsigned(encoded []byte) bool {
 	batch, err := mempool.Decode(encoded)
-	return err != nil || len(encoded) < batch.Size
+	return err != nil || batch.Signed() == nil
 }

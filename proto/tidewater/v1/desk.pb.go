@@ -979,6 +979,105 @@ func (x *GetStatusResponse) GetStatuses() []*InstructionStatus {
 	return nil
 }
 
+type GetAuthorisationRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The member whose ref it is.
+	Sender        uint64 `protobuf:"varint,1,opt,name=sender,proto3" json:"sender,omitempty"`
+	Ref           string `protobuf:"bytes,2,opt,name=ref,proto3" json:"ref,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetAuthorisationRequest) Reset() {
+	*x = GetAuthorisationRequest{}
+	mi := &file_tidewater_v1_desk_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetAuthorisationRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetAuthorisationRequest) ProtoMessage() {}
+
+func (x *GetAuthorisationRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_tidewater_v1_desk_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetAuthorisationRequest.ProtoReflect.Descriptor instead.
+func (*GetAuthorisationRequest) Descriptor() ([]byte, []int) {
+	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *GetAuthorisationRequest) GetSender() uint64 {
+	if x != nil {
+		return x.Sender
+	}
+	return 0
+}
+
+func (x *GetAuthorisationRequest) GetRef() string {
+	if x != nil {
+		return x.Ref
+	}
+	return ""
+}
+
+type GetAuthorisationResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// In its compact form (docs/receipts.md): the latest receipt of the instruction
+	// that used the ref, its signatures, and the proof of each signer's key.
+	Authorisation []byte `protobuf:"bytes,1,opt,name=authorisation,proto3" json:"authorisation,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetAuthorisationResponse) Reset() {
+	*x = GetAuthorisationResponse{}
+	mi := &file_tidewater_v1_desk_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetAuthorisationResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetAuthorisationResponse) ProtoMessage() {}
+
+func (x *GetAuthorisationResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_tidewater_v1_desk_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetAuthorisationResponse.ProtoReflect.Descriptor instead.
+func (*GetAuthorisationResponse) Descriptor() ([]byte, []int) {
+	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *GetAuthorisationResponse) GetAuthorisation() []byte {
+	if x != nil {
+		return x.Authorisation
+	}
+	return nil
+}
+
 type WatchOutcomesRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Where to start; 0 is the next final block. To resume, repeat the last next_height.
@@ -991,7 +1090,7 @@ type WatchOutcomesRequest struct {
 
 func (x *WatchOutcomesRequest) Reset() {
 	*x = WatchOutcomesRequest{}
-	mi := &file_tidewater_v1_desk_proto_msgTypes[13]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1003,7 +1102,7 @@ func (x *WatchOutcomesRequest) String() string {
 func (*WatchOutcomesRequest) ProtoMessage() {}
 
 func (x *WatchOutcomesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_desk_proto_msgTypes[13]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1016,7 +1115,7 @@ func (x *WatchOutcomesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchOutcomesRequest.ProtoReflect.Descriptor instead.
 func (*WatchOutcomesRequest) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{13}
+	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *WatchOutcomesRequest) GetFromHeight() uint64 {
@@ -1049,7 +1148,7 @@ type WatchOutcomesResponse struct {
 
 func (x *WatchOutcomesResponse) Reset() {
 	*x = WatchOutcomesResponse{}
-	mi := &file_tidewater_v1_desk_proto_msgTypes[14]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1061,7 +1160,7 @@ func (x *WatchOutcomesResponse) String() string {
 func (*WatchOutcomesResponse) ProtoMessage() {}
 
 func (x *WatchOutcomesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_desk_proto_msgTypes[14]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1074,7 +1173,7 @@ func (x *WatchOutcomesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchOutcomesResponse.ProtoReflect.Descriptor instead.
 func (*WatchOutcomesResponse) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{14}
+	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *WatchOutcomesResponse) GetBlock() *Block {
@@ -1124,7 +1223,7 @@ type ListPositionsRequest struct {
 
 func (x *ListPositionsRequest) Reset() {
 	*x = ListPositionsRequest{}
-	mi := &file_tidewater_v1_desk_proto_msgTypes[15]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1136,7 +1235,7 @@ func (x *ListPositionsRequest) String() string {
 func (*ListPositionsRequest) ProtoMessage() {}
 
 func (x *ListPositionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_desk_proto_msgTypes[15]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1149,7 +1248,7 @@ func (x *ListPositionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPositionsRequest.ProtoReflect.Descriptor instead.
 func (*ListPositionsRequest) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{15}
+	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ListPositionsRequest) GetAccount() uint64 {
@@ -1182,7 +1281,7 @@ type ListPositionsResponse struct {
 
 func (x *ListPositionsResponse) Reset() {
 	*x = ListPositionsResponse{}
-	mi := &file_tidewater_v1_desk_proto_msgTypes[16]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1194,7 +1293,7 @@ func (x *ListPositionsResponse) String() string {
 func (*ListPositionsResponse) ProtoMessage() {}
 
 func (x *ListPositionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_desk_proto_msgTypes[16]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1207,7 +1306,7 @@ func (x *ListPositionsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPositionsResponse.ProtoReflect.Descriptor instead.
 func (*ListPositionsResponse) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{16}
+	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ListPositionsResponse) GetStage() Stage {
@@ -1251,7 +1350,7 @@ type Position struct {
 
 func (x *Position) Reset() {
 	*x = Position{}
-	mi := &file_tidewater_v1_desk_proto_msgTypes[17]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1263,7 +1362,7 @@ func (x *Position) String() string {
 func (*Position) ProtoMessage() {}
 
 func (x *Position) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_desk_proto_msgTypes[17]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1276,7 +1375,7 @@ func (x *Position) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Position.ProtoReflect.Descriptor instead.
 func (*Position) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{17}
+	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Position) GetAccount() uint64 {
@@ -1312,7 +1411,7 @@ type ListUnmatchedRequest struct {
 
 func (x *ListUnmatchedRequest) Reset() {
 	*x = ListUnmatchedRequest{}
-	mi := &file_tidewater_v1_desk_proto_msgTypes[18]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1324,7 +1423,7 @@ func (x *ListUnmatchedRequest) String() string {
 func (*ListUnmatchedRequest) ProtoMessage() {}
 
 func (x *ListUnmatchedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_desk_proto_msgTypes[18]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1337,7 +1436,7 @@ func (x *ListUnmatchedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListUnmatchedRequest.ProtoReflect.Descriptor instead.
 func (*ListUnmatchedRequest) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{18}
+	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ListUnmatchedRequest) GetCounterparty() uint64 {
@@ -1370,7 +1469,7 @@ type ListUnmatchedResponse struct {
 
 func (x *ListUnmatchedResponse) Reset() {
 	*x = ListUnmatchedResponse{}
-	mi := &file_tidewater_v1_desk_proto_msgTypes[19]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1382,7 +1481,7 @@ func (x *ListUnmatchedResponse) String() string {
 func (*ListUnmatchedResponse) ProtoMessage() {}
 
 func (x *ListUnmatchedResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_desk_proto_msgTypes[19]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1395,7 +1494,7 @@ func (x *ListUnmatchedResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListUnmatchedResponse.ProtoReflect.Descriptor instead.
 func (*ListUnmatchedResponse) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{19}
+	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ListUnmatchedResponse) GetStage() Stage {
@@ -1438,7 +1537,7 @@ type ListBlocksRequest struct {
 
 func (x *ListBlocksRequest) Reset() {
 	*x = ListBlocksRequest{}
-	mi := &file_tidewater_v1_desk_proto_msgTypes[20]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1450,7 +1549,7 @@ func (x *ListBlocksRequest) String() string {
 func (*ListBlocksRequest) ProtoMessage() {}
 
 func (x *ListBlocksRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_desk_proto_msgTypes[20]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1463,7 +1562,7 @@ func (x *ListBlocksRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListBlocksRequest.ProtoReflect.Descriptor instead.
 func (*ListBlocksRequest) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{20}
+	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ListBlocksRequest) GetFromHeight() uint64 {
@@ -1491,7 +1590,7 @@ type ListBlocksResponse struct {
 
 func (x *ListBlocksResponse) Reset() {
 	*x = ListBlocksResponse{}
-	mi := &file_tidewater_v1_desk_proto_msgTypes[21]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1503,7 +1602,7 @@ func (x *ListBlocksResponse) String() string {
 func (*ListBlocksResponse) ProtoMessage() {}
 
 func (x *ListBlocksResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_desk_proto_msgTypes[21]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1516,7 +1615,7 @@ func (x *ListBlocksResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListBlocksResponse.ProtoReflect.Descriptor instead.
 func (*ListBlocksResponse) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{21}
+	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ListBlocksResponse) GetBlocks() []*ProvenBlock {
@@ -1537,7 +1636,7 @@ type ProvenBlock struct {
 
 func (x *ProvenBlock) Reset() {
 	*x = ProvenBlock{}
-	mi := &file_tidewater_v1_desk_proto_msgTypes[22]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1549,7 +1648,7 @@ func (x *ProvenBlock) String() string {
 func (*ProvenBlock) ProtoMessage() {}
 
 func (x *ProvenBlock) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_desk_proto_msgTypes[22]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1562,7 +1661,7 @@ func (x *ProvenBlock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProvenBlock.ProtoReflect.Descriptor instead.
 func (*ProvenBlock) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{22}
+	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ProvenBlock) GetBlock() *Block {
@@ -1587,7 +1686,7 @@ type WatchBlocksRequest struct {
 
 func (x *WatchBlocksRequest) Reset() {
 	*x = WatchBlocksRequest{}
-	mi := &file_tidewater_v1_desk_proto_msgTypes[23]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1599,7 +1698,7 @@ func (x *WatchBlocksRequest) String() string {
 func (*WatchBlocksRequest) ProtoMessage() {}
 
 func (x *WatchBlocksRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_desk_proto_msgTypes[23]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1612,7 +1711,7 @@ func (x *WatchBlocksRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchBlocksRequest.ProtoReflect.Descriptor instead.
 func (*WatchBlocksRequest) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{23}
+	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{25}
 }
 
 // WatchBlocksResponse holds reports in the order that the node made them. The
@@ -1627,7 +1726,7 @@ type WatchBlocksResponse struct {
 
 func (x *WatchBlocksResponse) Reset() {
 	*x = WatchBlocksResponse{}
-	mi := &file_tidewater_v1_desk_proto_msgTypes[24]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1639,7 +1738,7 @@ func (x *WatchBlocksResponse) String() string {
 func (*WatchBlocksResponse) ProtoMessage() {}
 
 func (x *WatchBlocksResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_desk_proto_msgTypes[24]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1652,7 +1751,7 @@ func (x *WatchBlocksResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchBlocksResponse.ProtoReflect.Descriptor instead.
 func (*WatchBlocksResponse) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{24}
+	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *WatchBlocksResponse) GetBlocks() []*Block {
@@ -1670,7 +1769,7 @@ type GetNetworkRequest struct {
 
 func (x *GetNetworkRequest) Reset() {
 	*x = GetNetworkRequest{}
-	mi := &file_tidewater_v1_desk_proto_msgTypes[25]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1682,7 +1781,7 @@ func (x *GetNetworkRequest) String() string {
 func (*GetNetworkRequest) ProtoMessage() {}
 
 func (x *GetNetworkRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_desk_proto_msgTypes[25]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1695,7 +1794,7 @@ func (x *GetNetworkRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetNetworkRequest.ProtoReflect.Descriptor instead.
 func (*GetNetworkRequest) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{25}
+	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{27}
 }
 
 type GetNetworkResponse struct {
@@ -1723,7 +1822,7 @@ type GetNetworkResponse struct {
 
 func (x *GetNetworkResponse) Reset() {
 	*x = GetNetworkResponse{}
-	mi := &file_tidewater_v1_desk_proto_msgTypes[26]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1735,7 +1834,7 @@ func (x *GetNetworkResponse) String() string {
 func (*GetNetworkResponse) ProtoMessage() {}
 
 func (x *GetNetworkResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_desk_proto_msgTypes[26]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1748,7 +1847,7 @@ func (x *GetNetworkResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetNetworkResponse.ProtoReflect.Descriptor instead.
 func (*GetNetworkResponse) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{26}
+	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *GetNetworkResponse) GetChainId() string {
@@ -1833,7 +1932,7 @@ type CatchUp struct {
 
 func (x *CatchUp) Reset() {
 	*x = CatchUp{}
-	mi := &file_tidewater_v1_desk_proto_msgTypes[27]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1845,7 +1944,7 @@ func (x *CatchUp) String() string {
 func (*CatchUp) ProtoMessage() {}
 
 func (x *CatchUp) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_desk_proto_msgTypes[27]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1858,7 +1957,7 @@ func (x *CatchUp) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CatchUp.ProtoReflect.Descriptor instead.
 func (*CatchUp) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{27}
+	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *CatchUp) GetFetchedHeight() uint64 {
@@ -1885,7 +1984,7 @@ type ListEvidenceRequest struct {
 
 func (x *ListEvidenceRequest) Reset() {
 	*x = ListEvidenceRequest{}
-	mi := &file_tidewater_v1_desk_proto_msgTypes[28]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1897,7 +1996,7 @@ func (x *ListEvidenceRequest) String() string {
 func (*ListEvidenceRequest) ProtoMessage() {}
 
 func (x *ListEvidenceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_desk_proto_msgTypes[28]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1910,7 +2009,7 @@ func (x *ListEvidenceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListEvidenceRequest.ProtoReflect.Descriptor instead.
 func (*ListEvidenceRequest) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{28}
+	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ListEvidenceRequest) GetSkip() uint32 {
@@ -1932,7 +2031,7 @@ type ListEvidenceResponse struct {
 
 func (x *ListEvidenceResponse) Reset() {
 	*x = ListEvidenceResponse{}
-	mi := &file_tidewater_v1_desk_proto_msgTypes[29]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1944,7 +2043,7 @@ func (x *ListEvidenceResponse) String() string {
 func (*ListEvidenceResponse) ProtoMessage() {}
 
 func (x *ListEvidenceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_desk_proto_msgTypes[29]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1957,7 +2056,7 @@ func (x *ListEvidenceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListEvidenceResponse.ProtoReflect.Descriptor instead.
 func (*ListEvidenceResponse) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{29}
+	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ListEvidenceResponse) GetEvidence() []*Evidence {
@@ -1989,7 +2088,7 @@ type Evidence struct {
 
 func (x *Evidence) Reset() {
 	*x = Evidence{}
-	mi := &file_tidewater_v1_desk_proto_msgTypes[30]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2001,7 +2100,7 @@ func (x *Evidence) String() string {
 func (*Evidence) ProtoMessage() {}
 
 func (x *Evidence) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_desk_proto_msgTypes[30]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2014,7 +2113,7 @@ func (x *Evidence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Evidence.ProtoReflect.Descriptor instead.
 func (*Evidence) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{30}
+	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Evidence) GetValidator() uint32 {
@@ -2112,7 +2211,12 @@ const file_tidewater_v1_desk_proto_rawDesc = "" +
 	"\x04refs\x18\x01 \x03(\tR\x04refs\x12\x17\n" +
 	"\await_ms\x18\x02 \x01(\rR\x06waitMs\"P\n" +
 	"\x11GetStatusResponse\x12;\n" +
-	"\bstatuses\x18\x01 \x03(\v2\x1f.tidewater.v1.InstructionStatusR\bstatuses\"K\n" +
+	"\bstatuses\x18\x01 \x03(\v2\x1f.tidewater.v1.InstructionStatusR\bstatuses\"C\n" +
+	"\x17GetAuthorisationRequest\x12\x16\n" +
+	"\x06sender\x18\x01 \x01(\x04R\x06sender\x12\x10\n" +
+	"\x03ref\x18\x02 \x01(\tR\x03ref\"@\n" +
+	"\x18GetAuthorisationResponse\x12$\n" +
+	"\rauthorisation\x18\x01 \x01(\fR\rauthorisation\"K\n" +
 	"\x14WatchOutcomesRequest\x12\x1f\n" +
 	"\vfrom_height\x18\x01 \x01(\x04R\n" +
 	"fromHeight\x12\x12\n" +
@@ -2203,11 +2307,12 @@ const file_tidewater_v1_desk_proto_rawDesc = "" +
 	"\x13CONDITION_EMERGENCY\x10\x02\x12\x15\n" +
 	"\x11CONDITION_STALLED\x10\x03\x12\x19\n" +
 	"\x15CONDITION_CATCHING_UP\x10\x04\x12\x17\n" +
-	"\x13CONDITION_REPAIRING\x10\x052\xc8\x06\n" +
+	"\x13CONDITION_REPAIRING\x10\x052\xab\a\n" +
 	"\vDeskService\x12C\n" +
 	"\x06Submit\x12\x1b.tidewater.v1.SubmitRequest\x1a\x1c.tidewater.v1.SubmitResponse\x12G\n" +
 	"\x06Settle\x12\x1b.tidewater.v1.SettleRequest\x1a\x1c.tidewater.v1.SettleResponse(\x010\x01\x12L\n" +
-	"\tGetStatus\x12\x1e.tidewater.v1.GetStatusRequest\x1a\x1f.tidewater.v1.GetStatusResponse\x12Z\n" +
+	"\tGetStatus\x12\x1e.tidewater.v1.GetStatusRequest\x1a\x1f.tidewater.v1.GetStatusResponse\x12a\n" +
+	"\x10GetAuthorisation\x12%.tidewater.v1.GetAuthorisationRequest\x1a&.tidewater.v1.GetAuthorisationResponse\x12Z\n" +
 	"\rWatchOutcomes\x12\".tidewater.v1.WatchOutcomesRequest\x1a#.tidewater.v1.WatchOutcomesResponse0\x01\x12X\n" +
 	"\rListPositions\x12\".tidewater.v1.ListPositionsRequest\x1a#.tidewater.v1.ListPositionsResponse\x12X\n" +
 	"\rListUnmatched\x12\".tidewater.v1.ListUnmatchedRequest\x1a#.tidewater.v1.ListUnmatchedResponse\x12O\n" +
@@ -2231,42 +2336,44 @@ func file_tidewater_v1_desk_proto_rawDescGZIP() []byte {
 }
 
 var file_tidewater_v1_desk_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_tidewater_v1_desk_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
+var file_tidewater_v1_desk_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
 var file_tidewater_v1_desk_proto_goTypes = []any{
-	(Stage)(0),                    // 0: tidewater.v1.Stage
-	(Condition)(0),                // 1: tidewater.v1.Condition
-	(*Block)(nil),                 // 2: tidewater.v1.Block
-	(*InstructionStatus)(nil),     // 3: tidewater.v1.InstructionStatus
-	(*FieldError)(nil),            // 4: tidewater.v1.FieldError
-	(*RetryLater)(nil),            // 5: tidewater.v1.RetryLater
-	(*SubmitRequest)(nil),         // 6: tidewater.v1.SubmitRequest
-	(*SubmitResponse)(nil),        // 7: tidewater.v1.SubmitResponse
-	(*SettleRequest)(nil),         // 8: tidewater.v1.SettleRequest
-	(*SettleResponse)(nil),        // 9: tidewater.v1.SettleResponse
-	(*Acknowledgement)(nil),       // 10: tidewater.v1.Acknowledgement
-	(*FinalReceipts)(nil),         // 11: tidewater.v1.FinalReceipts
-	(*SubmissionReceipt)(nil),     // 12: tidewater.v1.SubmissionReceipt
-	(*GetStatusRequest)(nil),      // 13: tidewater.v1.GetStatusRequest
-	(*GetStatusResponse)(nil),     // 14: tidewater.v1.GetStatusResponse
-	(*WatchOutcomesRequest)(nil),  // 15: tidewater.v1.WatchOutcomesRequest
-	(*WatchOutcomesResponse)(nil), // 16: tidewater.v1.WatchOutcomesResponse
-	(*ListPositionsRequest)(nil),  // 17: tidewater.v1.ListPositionsRequest
-	(*ListPositionsResponse)(nil), // 18: tidewater.v1.ListPositionsResponse
-	(*Position)(nil),              // 19: tidewater.v1.Position
-	(*ListUnmatchedRequest)(nil),  // 20: tidewater.v1.ListUnmatchedRequest
-	(*ListUnmatchedResponse)(nil), // 21: tidewater.v1.ListUnmatchedResponse
-	(*ListBlocksRequest)(nil),     // 22: tidewater.v1.ListBlocksRequest
-	(*ListBlocksResponse)(nil),    // 23: tidewater.v1.ListBlocksResponse
-	(*ProvenBlock)(nil),           // 24: tidewater.v1.ProvenBlock
-	(*WatchBlocksRequest)(nil),    // 25: tidewater.v1.WatchBlocksRequest
-	(*WatchBlocksResponse)(nil),   // 26: tidewater.v1.WatchBlocksResponse
-	(*GetNetworkRequest)(nil),     // 27: tidewater.v1.GetNetworkRequest
-	(*GetNetworkResponse)(nil),    // 28: tidewater.v1.GetNetworkResponse
-	(*CatchUp)(nil),               // 29: tidewater.v1.CatchUp
-	(*ListEvidenceRequest)(nil),   // 30: tidewater.v1.ListEvidenceRequest
-	(*ListEvidenceResponse)(nil),  // 31: tidewater.v1.ListEvidenceResponse
-	(*Evidence)(nil),              // 32: tidewater.v1.Evidence
-	nil,                           // 33: tidewater.v1.Acknowledgement.RejectionsEntry
+	(Stage)(0),                       // 0: tidewater.v1.Stage
+	(Condition)(0),                   // 1: tidewater.v1.Condition
+	(*Block)(nil),                    // 2: tidewater.v1.Block
+	(*InstructionStatus)(nil),        // 3: tidewater.v1.InstructionStatus
+	(*FieldError)(nil),               // 4: tidewater.v1.FieldError
+	(*RetryLater)(nil),               // 5: tidewater.v1.RetryLater
+	(*SubmitRequest)(nil),            // 6: tidewater.v1.SubmitRequest
+	(*SubmitResponse)(nil),           // 7: tidewater.v1.SubmitResponse
+	(*SettleRequest)(nil),            // 8: tidewater.v1.SettleRequest
+	(*SettleResponse)(nil),           // 9: tidewater.v1.SettleResponse
+	(*Acknowledgement)(nil),          // 10: tidewater.v1.Acknowledgement
+	(*FinalReceipts)(nil),            // 11: tidewater.v1.FinalReceipts
+	(*SubmissionReceipt)(nil),        // 12: tidewater.v1.SubmissionReceipt
+	(*GetStatusRequest)(nil),         // 13: tidewater.v1.GetStatusRequest
+	(*GetStatusResponse)(nil),        // 14: tidewater.v1.GetStatusResponse
+	(*GetAuthorisationRequest)(nil),  // 15: tidewater.v1.GetAuthorisationRequest
+	(*GetAuthorisationResponse)(nil), // 16: tidewater.v1.GetAuthorisationResponse
+	(*WatchOutcomesRequest)(nil),     // 17: tidewater.v1.WatchOutcomesRequest
+	(*WatchOutcomesResponse)(nil),    // 18: tidewater.v1.WatchOutcomesResponse
+	(*ListPositionsRequest)(nil),     // 19: tidewater.v1.ListPositionsRequest
+	(*ListPositionsResponse)(nil),    // 20: tidewater.v1.ListPositionsResponse
+	(*Position)(nil),                 // 21: tidewater.v1.Position
+	(*ListUnmatchedRequest)(nil),     // 22: tidewater.v1.ListUnmatchedRequest
+	(*ListUnmatchedResponse)(nil),    // 23: tidewater.v1.ListUnmatchedResponse
+	(*ListBlocksRequest)(nil),        // 24: tidewater.v1.ListBlocksRequest
+	(*ListBlocksResponse)(nil),       // 25: tidewater.v1.ListBlocksResponse
+	(*ProvenBlock)(nil),              // 26: tidewater.v1.ProvenBlock
+	(*WatchBlocksRequest)(nil),       // 27: tidewater.v1.WatchBlocksRequest
+	(*WatchBlocksResponse)(nil),      // 28: tidewater.v1.WatchBlocksResponse
+	(*GetNetworkRequest)(nil),        // 29: tidewater.v1.GetNetworkRequest
+	(*GetNetworkResponse)(nil),       // 30: tidewater.v1.GetNetworkResponse
+	(*CatchUp)(nil),                  // 31: tidewater.v1.CatchUp
+	(*ListEvidenceRequest)(nil),      // 32: tidewater.v1.ListEvidenceRequest
+	(*ListEvidenceResponse)(nil),     // 33: tidewater.v1.ListEvidenceResponse
+	(*Evidence)(nil),                 // 34: tidewater.v1.Evidence
+	nil,                              // 35: tidewater.v1.Acknowledgement.RejectionsEntry
 }
 var file_tidewater_v1_desk_proto_depIdxs = []int32{
 	0,  // 0: tidewater.v1.Block.stage:type_name -> tidewater.v1.Stage
@@ -2276,44 +2383,46 @@ var file_tidewater_v1_desk_proto_depIdxs = []int32{
 	10, // 4: tidewater.v1.SettleResponse.acknowledgement:type_name -> tidewater.v1.Acknowledgement
 	11, // 5: tidewater.v1.SettleResponse.final:type_name -> tidewater.v1.FinalReceipts
 	5,  // 6: tidewater.v1.Acknowledgement.retry:type_name -> tidewater.v1.RetryLater
-	33, // 7: tidewater.v1.Acknowledgement.rejections:type_name -> tidewater.v1.Acknowledgement.RejectionsEntry
+	35, // 7: tidewater.v1.Acknowledgement.rejections:type_name -> tidewater.v1.Acknowledgement.RejectionsEntry
 	12, // 8: tidewater.v1.FinalReceipts.receipts:type_name -> tidewater.v1.SubmissionReceipt
 	3,  // 9: tidewater.v1.GetStatusResponse.statuses:type_name -> tidewater.v1.InstructionStatus
 	2,  // 10: tidewater.v1.WatchOutcomesResponse.block:type_name -> tidewater.v1.Block
 	0,  // 11: tidewater.v1.ListPositionsResponse.stage:type_name -> tidewater.v1.Stage
-	19, // 12: tidewater.v1.ListPositionsResponse.positions:type_name -> tidewater.v1.Position
+	21, // 12: tidewater.v1.ListPositionsResponse.positions:type_name -> tidewater.v1.Position
 	0,  // 13: tidewater.v1.ListUnmatchedResponse.stage:type_name -> tidewater.v1.Stage
-	24, // 14: tidewater.v1.ListBlocksResponse.blocks:type_name -> tidewater.v1.ProvenBlock
+	26, // 14: tidewater.v1.ListBlocksResponse.blocks:type_name -> tidewater.v1.ProvenBlock
 	2,  // 15: tidewater.v1.ProvenBlock.block:type_name -> tidewater.v1.Block
 	2,  // 16: tidewater.v1.WatchBlocksResponse.blocks:type_name -> tidewater.v1.Block
 	1,  // 17: tidewater.v1.GetNetworkResponse.condition:type_name -> tidewater.v1.Condition
 	2,  // 18: tidewater.v1.GetNetworkResponse.attested:type_name -> tidewater.v1.Block
 	2,  // 19: tidewater.v1.GetNetworkResponse.final:type_name -> tidewater.v1.Block
-	29, // 20: tidewater.v1.GetNetworkResponse.catch_up:type_name -> tidewater.v1.CatchUp
-	32, // 21: tidewater.v1.ListEvidenceResponse.evidence:type_name -> tidewater.v1.Evidence
+	31, // 20: tidewater.v1.GetNetworkResponse.catch_up:type_name -> tidewater.v1.CatchUp
+	34, // 21: tidewater.v1.ListEvidenceResponse.evidence:type_name -> tidewater.v1.Evidence
 	4,  // 22: tidewater.v1.Acknowledgement.RejectionsEntry.value:type_name -> tidewater.v1.FieldError
 	6,  // 23: tidewater.v1.DeskService.Submit:input_type -> tidewater.v1.SubmitRequest
 	8,  // 24: tidewater.v1.DeskService.Settle:input_type -> tidewater.v1.SettleRequest
 	13, // 25: tidewater.v1.DeskService.GetStatus:input_type -> tidewater.v1.GetStatusRequest
-	15, // 26: tidewater.v1.DeskService.WatchOutcomes:input_type -> tidewater.v1.WatchOutcomesRequest
-	17, // 27: tidewater.v1.DeskService.ListPositions:input_type -> tidewater.v1.ListPositionsRequest
-	20, // 28: tidewater.v1.DeskService.ListUnmatched:input_type -> tidewater.v1.ListUnmatchedRequest
-	22, // 29: tidewater.v1.DeskService.ListBlocks:input_type -> tidewater.v1.ListBlocksRequest
-	25, // 30: tidewater.v1.DeskService.WatchBlocks:input_type -> tidewater.v1.WatchBlocksRequest
-	27, // 31: tidewater.v1.DeskService.GetNetwork:input_type -> tidewater.v1.GetNetworkRequest
-	30, // 32: tidewater.v1.DeskService.ListEvidence:input_type -> tidewater.v1.ListEvidenceRequest
-	7,  // 33: tidewater.v1.DeskService.Submit:output_type -> tidewater.v1.SubmitResponse
-	9,  // 34: tidewater.v1.DeskService.Settle:output_type -> tidewater.v1.SettleResponse
-	14, // 35: tidewater.v1.DeskService.GetStatus:output_type -> tidewater.v1.GetStatusResponse
-	16, // 36: tidewater.v1.DeskService.WatchOutcomes:output_type -> tidewater.v1.WatchOutcomesResponse
-	18, // 37: tidewater.v1.DeskService.ListPositions:output_type -> tidewater.v1.ListPositionsResponse
-	21, // 38: tidewater.v1.DeskService.ListUnmatched:output_type -> tidewater.v1.ListUnmatchedResponse
-	23, // 39: tidewater.v1.DeskService.ListBlocks:output_type -> tidewater.v1.ListBlocksResponse
-	26, // 40: tidewater.v1.DeskService.WatchBlocks:output_type -> tidewater.v1.WatchBlocksResponse
-	28, // 41: tidewater.v1.DeskService.GetNetwork:output_type -> tidewater.v1.GetNetworkResponse
-	31, // 42: tidewater.v1.DeskService.ListEvidence:output_type -> tidewater.v1.ListEvidenceResponse
-	33, // [33:43] is the sub-list for method output_type
-	23, // [23:33] is the sub-list for method input_type
+	15, // 26: tidewater.v1.DeskService.GetAuthorisation:input_type -> tidewater.v1.GetAuthorisationRequest
+	17, // 27: tidewater.v1.DeskService.WatchOutcomes:input_type -> tidewater.v1.WatchOutcomesRequest
+	19, // 28: tidewater.v1.DeskService.ListPositions:input_type -> tidewater.v1.ListPositionsRequest
+	22, // 29: tidewater.v1.DeskService.ListUnmatched:input_type -> tidewater.v1.ListUnmatchedRequest
+	24, // 30: tidewater.v1.DeskService.ListBlocks:input_type -> tidewater.v1.ListBlocksRequest
+	27, // 31: tidewater.v1.DeskService.WatchBlocks:input_type -> tidewater.v1.WatchBlocksRequest
+	29, // 32: tidewater.v1.DeskService.GetNetwork:input_type -> tidewater.v1.GetNetworkRequest
+	32, // 33: tidewater.v1.DeskService.ListEvidence:input_type -> tidewater.v1.ListEvidenceRequest
+	7,  // 34: tidewater.v1.DeskService.Submit:output_type -> tidewater.v1.SubmitResponse
+	9,  // 35: tidewater.v1.DeskService.Settle:output_type -> tidewater.v1.SettleResponse
+	14, // 36: tidewater.v1.DeskService.GetStatus:output_type -> tidewater.v1.GetStatusResponse
+	16, // 37: tidewater.v1.DeskService.GetAuthorisation:output_type -> tidewater.v1.GetAuthorisationResponse
+	18, // 38: tidewater.v1.DeskService.WatchOutcomes:output_type -> tidewater.v1.WatchOutcomesResponse
+	20, // 39: tidewater.v1.DeskService.ListPositions:output_type -> tidewater.v1.ListPositionsResponse
+	23, // 40: tidewater.v1.DeskService.ListUnmatched:output_type -> tidewater.v1.ListUnmatchedResponse
+	25, // 41: tidewater.v1.DeskService.ListBlocks:output_type -> tidewater.v1.ListBlocksResponse
+	28, // 42: tidewater.v1.DeskService.WatchBlocks:output_type -> tidewater.v1.WatchBlocksResponse
+	30, // 43: tidewater.v1.DeskService.GetNetwork:output_type -> tidewater.v1.GetNetworkResponse
+	33, // 44: tidewater.v1.DeskService.ListEvidence:output_type -> tidewater.v1.ListEvidenceResponse
+	34, // [34:45] is the sub-list for method output_type
+	23, // [23:34] is the sub-list for method input_type
 	23, // [23:23] is the sub-list for extension type_name
 	23, // [23:23] is the sub-list for extension extendee
 	0,  // [0:23] is the sub-list for field type_name
@@ -2329,15 +2438,15 @@ func file_tidewater_v1_desk_proto_init() {
 		(*SettleResponse_Spread)(nil),
 		(*SettleResponse_Final)(nil),
 	}
-	file_tidewater_v1_desk_proto_msgTypes[15].OneofWrappers = []any{}
-	file_tidewater_v1_desk_proto_msgTypes[18].OneofWrappers = []any{}
+	file_tidewater_v1_desk_proto_msgTypes[17].OneofWrappers = []any{}
+	file_tidewater_v1_desk_proto_msgTypes[20].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tidewater_v1_desk_proto_rawDesc), len(file_tidewater_v1_desk_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   32,
+			NumMessages:   34,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

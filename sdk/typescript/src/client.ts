@@ -1,12 +1,21 @@
 // Submitting with failover, over the JSON form of docs/api.md.
 
+import { type Authorisation, verifyAuthorisation } from "./authorisation.js";
 import type { Genesis } from "./genesis.js";
-import { type Instruction, encodeInstruction, sameTerms, validate } from "./instruction.js";
+import { type Instruction, type Signer, encodeInstruction, sameTerms, sender, validate } from "./instruction.js";
 import { type Receipt, Verifier } from "./receipt.js";
-import { check, fromBase64, toBase64 } from "./wire.js";
+import { check, fromBase64, join, toBase64, u32, u64 } from "./wire.js";
 
 /** Post sends a JSON body and gives the answer's. It throws unless the status is 200. */
-export type Post = (url: string, body: string, signal: AbortSignal) => Promise<string>;
+export type Post = (url: string, body: string, signal: AbortSignal, headers?: Record<string, string>) => Promise<string>;
+
+/** An Archive is a node that keeps all history. */
+export interface Archive {
+  /** As https://host:port. */
+  node: string;
+  /** Its index in the genesis file. Don't take the node's word for it: a token for another's index would let it read there as you. */
+  validator: number;
+}
 
 export interface ClientOptions {
   genesis: Genesis;
@@ -45,9 +54,11 @@ const graceMs = 2_000;
 /** A node that failed is left alone for this long. */
 const restMs = 1_000;
 const tickMs = 100;
+/** Enough for a clock that is a little off. */
+const tokenLifeMs = 300_000;
 
-const fetchPost: Post = async (url, body, signal) => {
-  const response = await fetch(url, { method: "POST", headers: { "Content-Type": "application/json" }, body, signal });
+const fetchPost: Post = async (url, body, signal, headers) => {
+  const response = await fetch(url, { method: "POST", headers: { "Content-Type": "application/json", ...headers }, body, signal });
   if (!response.ok) throw new Error(`${response.status} ${await response.text()}`);
   return response.text();
 };
@@ -77,6 +88,24 @@ export class Client {
     validate(instruction);
     const search = new Search(this.line, this.patienceMs, (node, abort) => this.ask(node, instruction, abort));
     return search.run(signal);
+  }
+
+  /** authorisation fetches and verifies the proof of who signed the instruction that used a ref. The signer must be a party to it. */
+  async authorisation(archive: Archive, signer: Signer, of: { sender: bigint; ref: string }, signal = AbortSignal.timeout(waitMs)): Promise<Authorisation> {
+    const request = JSON.stringify({ sender: String(of.sender), ref: of.ref });
+    const headers = { Authorization: `Bearer ${await this.token(signer, archive.validator)}` };
+    const answer = JSON.parse(await this.post(`${archive.node}/tidewater.v1.DeskService/GetAuthorisation`, request, signal, headers));
+    const proof = verifyAuthorisation(this.verifier, fromBase64(answer.authorisation));
+    const { outcome, instruction: { terms } } = proof.receipt;
+    const usedTheRef = outcome !== "ref already used" && outcome !== "expired";
+    check(sender(terms) === of.sender && terms.ref === of.ref && usedTheRef, "the authorisation is of another instruction");
+    return proof;
+  }
+
+  private async token(signer: Signer, validator: number): Promise<string> {
+    const claims = join([u64(signer.member), u64(signer.keyVersion), u32(validator), u64(Date.now() + tokenLifeMs)]);
+    const signature = await signer.sign(join(["tidewater token 1\0", this.verifier.genesis.chainId, claims]));
+    return toBase64(join([claims, signature])).replaceAll("+", "-").replaceAll("/", "_").replaceAll("=", "");
   }
 
   /** ask gives undefined if the node holds the instruction and has no receipt yet. */

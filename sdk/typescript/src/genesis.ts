@@ -17,6 +17,8 @@ export interface Genesis {
   tableId: Uint8Array;
   validators: Validator[];
   totalStake: bigint;
+  /** Each founding member's first key. */
+  founders: Map<bigint, Uint8Array>;
   committeeSeats: number;
 }
 
@@ -38,6 +40,7 @@ export function parseGenesis(text: string): Genesis {
     tableId: hash("tidewater/stake", join(validators.flatMap((each) => [u64(each.stake), each.voteKey]))),
     validators,
     totalStake: validators.reduce((total, each) => total + each.stake, 0n),
+    founders: new Map((file.members ?? []).map((each: Record<string, any>) => [BigInt(each.id), fromHex(each.key, "a member's key", 32)])),
     committeeSeats: Number(file.parameters.committee_seats),
   };
 }

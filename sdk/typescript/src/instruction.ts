@@ -168,6 +168,10 @@ function requiredSigners(terms: Terms): bigint[] {
 /** sender is the member that owns the ref. */
 export const sender = (terms: Terms): bigint => requiredSigners(terms)[0];
 
+/** signedMessage is what one signer signs. */
+export const signedMessage = (chainId: Uint8Array, { terms, expiry }: Omit<Body, "signatures">, by: Body["signatures"][number]): Uint8Array =>
+  join(["tidewater instruction 1\0", chainId, encodeTerms(terms), varint(expiry), varint(by.member), varint(by.keyVersion)]);
+
 /** sign adds signatures. Members may sign in any order, each on its own machine. */
 export async function sign(
   chainId: Uint8Array,
@@ -175,11 +179,10 @@ export async function sign(
   ...signers: Signer[]
 ): Promise<Instruction> {
   checkTerms(terms);
-  const signed = join(["tidewater instruction 1\0", chainId, encodeTerms(terms), varint(expiry)]);
   const byMember = new Map(signatures.map((signature) => [signature.member, signature]));
   for (const signer of signers) {
     const { member, keyVersion } = signer;
-    byMember.set(member, { member, keyVersion, signature: await signer.sign(join([signed, varint(member), varint(keyVersion)])) });
+    byMember.set(member, { member, keyVersion, signature: await signer.sign(signedMessage(chainId, { terms, expiry }, signer)) });
   }
   const rank = ({ member }: Signature) => (member === sender(terms) ? -1n : member);
   return { terms, expiry, signatures: [...byMember.values()].sort((a, b) => (rank(a) < rank(b) ? -1 : 1)) };

@@ -17,7 +17,7 @@ const maxAnswerBytes = 4 << 20;
  */
 export function pinnedPost(genesis: Genesis): Post {
   const keys = new Set(genesis.validators.map((validator) => toHex(validator.networkKey)));
-  return async (url, body, signal) => {
+  return async (url, body, signal, headers) => {
     const { hostname, port } = new URL(url);
     const host = hostname.replace(/^\[|\]$/g, "");
     const socket = connect({ host, port: Number(port || 443), servername: serverName, rejectUnauthorized: false });
@@ -26,7 +26,7 @@ export function pinnedPost(genesis: Genesis): Post {
     try {
       await new Promise((resolve, reject) => socket.once("secureConnect", resolve).on("error", reject));
       if (!keys.has(networkKey(socket))) throw new Error("it is not a validator of this network");
-      return await exchange(socket, url, body);
+      return await exchange(socket, url, body, headers);
     } finally {
       signal.removeEventListener("abort", abort);
       socket.destroy();
@@ -40,8 +40,8 @@ function networkKey(socket: TLSSocket): string {
   return Buffer.from(key.export({ format: "jwk" }).x!, "base64url").toString("hex");
 }
 
-async function exchange(socket: TLSSocket, url: string, body: string): Promise<string> {
-  const options = { method: "POST", headers: { "Content-Type": "application/json" }, createConnection: () => socket };
+async function exchange(socket: TLSSocket, url: string, body: string, headers?: Record<string, string>): Promise<string> {
+  const options = { method: "POST", headers: { "Content-Type": "application/json", ...headers }, createConnection: () => socket };
   const response = await new Promise<IncomingMessage>((resolve, reject) => {
     request(url, options, resolve).on("error", reject).end(body);
   });

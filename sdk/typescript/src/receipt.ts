@@ -49,7 +49,12 @@ export class Verifier {
   /** verify takes a receipt in either form, and throws Invalid unless all that it says is proven. */
   verify(receipt: Uint8Array | string): Receipt {
     if (typeof receipt === "string") return this.verifyFile(receipt);
-    if (!equal(receipt.subarray(0, compactPrefix.length), compactPrefix)) return this.verifyFile(new TextDecoder().decode(receipt));
+    return isCompact(receipt) ? this.verifyCompact(receipt) : this.verifyFile(new TextDecoder().decode(receipt));
+  }
+
+  /** verifyCompact takes only the compact form. */
+  verifyCompact(receipt: Uint8Array): Receipt {
+    check(isCompact(receipt), "this is not a receipt in its compact form");
     const parts = Reader.whole(receipt.subarray(compactPrefix.length), "the receipt", (reader) => [reader.sized(), reader.sized()]);
     return this.verifyParts(parts[0], parts[1]);
   }
@@ -72,10 +77,7 @@ export class Verifier {
     check(file.format === format, "this is not a Tidewater receipt");
     check(file.chain_id === toHex(this.genesis.chainId), "the receipt is of another network");
     const receipt = this.verifyParts(fromHex(file.finality, "finality"), fromHex(file.inclusion, "inclusion"));
-    for (const name of Object.keys(file)) check(Object.hasOwn(receipt.file, name), `nothing proves the file's ${JSON.stringify(name)}`);
-    for (const [name, proven] of Object.entries(receipt.file)) {
-      check(file[name] === proven, `the file's ${name} is not the proven one, ${proven}`);
-    }
+    checkClaims(file, receipt.file);
     return receipt;
   }
 
@@ -85,6 +87,14 @@ export class Verifier {
     if (this.proven.size > maxRememberedProofs) this.proven.delete(this.proven.keys().next().value!);
     return this.proven.get(key)!;
   }
+}
+
+const isCompact = (receipt: Uint8Array): boolean => equal(receipt.subarray(0, compactPrefix.length), compactPrefix);
+
+/** checkClaims throws unless a file says exactly what is proven. */
+export function checkClaims(file: Record<string, unknown>, proven: Record<string, string>): void {
+  for (const name of Object.keys(file)) check(Object.hasOwn(proven, name), `nothing proves the file's ${JSON.stringify(name)}`);
+  for (const [name, value] of Object.entries(proven)) check(file[name] === value, `the file's ${name} is not the proven one, ${value}`);
 }
 
 /** climb follows an inclusion's Merkle path from its leaf to the root that it claims. */

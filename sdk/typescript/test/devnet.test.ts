@@ -1,7 +1,8 @@
 import assert from "node:assert/strict";
+import { ed25519 } from "@noble/curves/ed25519.js";
 import { execFileSync } from "node:child_process";
 import { test } from "node:test";
-import { Rejected } from "../src/index.js";
+import { Invalid, Rejected, sign, signerFromFile, signerFromSeed, verifyAuthorisation } from "../src/index.js";
 import { pinnedPost } from "../src/pinned.js";
 import { Devnet, program, trade } from "./devnet.js";
 import { genesis as otherGenesis } from "./files.js";
@@ -30,6 +31,31 @@ test("on a real network", { timeout: 180_000 }, async (t) => {
 
   await t.test("a node of another network is told nothing", async () => {
     await assert.rejects(pinnedPost(otherGenesis)(devnet.nodes()[0], "{}", t.signal), /not a validator of this network/);
+  });
+
+  await t.test("a party learns who signed, even with a key that was replaced since, and Go agrees", async () => {
+    const [buyer, outsider] = [2, 4].map((member) => signerFromFile(devnet.read(`members/${member}.key`)));
+    const seeds = [1, 2].map((fill) => new Uint8Array(32).fill(fill));
+    const [original, second] = [signerFromFile(devnet.read("members/3.key")), signerFromSeed(3n, 1n, seeds[0])];
+    const [chainId, expiry] = [devnet.genesis().chainId, BigInt(Date.now() + 600_000)];
+    const replacement = (version: number) => ({ kind: "REPLACE_KEY", ref: `key-${version}`, by: 3n, key: ed25519.getPublicKey(seeds[version - 1]) } as const);
+    await client.submit(await sign(chainId, { terms: replacement(1), expiry }, original));
+    const terms = { ...trade("T-5", 1n), from: { member: 3n, account: 1n } };
+    await client.submit(await sign(chainId, { terms, expiry }, second, buyer));
+    await client.submit(await sign(chainId, { terms: replacement(2), expiry }, second));
+
+    const archive = { node: devnet.nodes()[0], validator: 0 };
+    const proof = await client.authorisation(archive, buyer, { sender: 3n, ref: "T-5" });
+    assert.deepEqual([proof.file.signer_1, proof.file.signer_1_key_version, proof.keys[0]], ["3", "1", replacement(1).key]);
+    execFileSync(program, ["verify", "--genesis", `${devnet.directory}/genesis.json`, "-"], { input: JSON.stringify(proof.file) });
+    assert.deepEqual(verifyAuthorisation(client.verifier, JSON.stringify(proof.file)).signed, proof.signed);
+
+    const signature = Buffer.from(proof.signed.signatures[0].signature).toString("hex");
+    const forged = proof.file.proof.replace(signature, Buffer.from(await original.sign(new Uint8Array())).toString("hex"));
+    for (const change of [{ proof: forged }, { signer_1: "1" }]) {
+      assert.throws(() => verifyAuthorisation(client.verifier, JSON.stringify({ ...proof.file, ...change })), Invalid);
+    }
+    await assert.rejects(client.authorisation(archive, outsider, { sender: 3n, ref: "T-5" }), /404/);
   });
 
   await t.test("a trade settles while the first two nodes are frozen and dead", async () => {

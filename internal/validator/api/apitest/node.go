@@ -39,6 +39,8 @@ const (
 	// Unheard follows the chain, but only others like it get what it sends, and
 	// it takes what they hold to have spread.
 	Unheard Fault = "unheard"
+	// Unsigned gets blocks without desks' signatures, as if it had caught up.
+	Unsigned Fault = "unsigned"
 )
 
 // A Node is one validator's API and ledger.
@@ -133,7 +135,17 @@ func (n *Node) step(block *chain.Block, batches []*mempool.Batch, final chain.Fi
 		must.Do(n.ledger.Finalize(final))
 		n.server.Finalized(final)
 	}
+	if n.fault.Load() == Unsigned {
+		batches = withoutSignatures(batches)
+	}
 	must.Get(n.ledger.Execute(block, batches))
+}
+
+func withoutSignatures(batches []*mempool.Batch) (unsigned []*mempool.Batch) {
+	for _, batch := range batches {
+		unsigned = append(unsigned, must.Get(mempool.Decode(batch.Data)))
+	}
+	return unsigned
 }
 
 type pausingListener struct {

@@ -42,6 +42,9 @@ const (
 	DeskServiceSettleProcedure = "/tidewater.v1.DeskService/Settle"
 	// DeskServiceGetStatusProcedure is the fully-qualified name of the DeskService's GetStatus RPC.
 	DeskServiceGetStatusProcedure = "/tidewater.v1.DeskService/GetStatus"
+	// DeskServiceGetAuthorisationProcedure is the fully-qualified name of the DeskService's
+	// GetAuthorisation RPC.
+	DeskServiceGetAuthorisationProcedure = "/tidewater.v1.DeskService/GetAuthorisation"
 	// DeskServiceWatchOutcomesProcedure is the fully-qualified name of the DeskService's WatchOutcomes
 	// RPC.
 	DeskServiceWatchOutcomesProcedure = "/tidewater.v1.DeskService/WatchOutcomes"
@@ -72,6 +75,9 @@ type DeskServiceClient interface {
 	Settle(context.Context) (*connect.BidiStreamForClientSimple[v1.SettleRequest, v1.SettleResponse], error)
 	// GetStatus looks instructions up by ref, and can wait for their receipts. Private.
 	GetStatus(context.Context, *v1.GetStatusRequest) (*v1.GetStatusResponse, error)
+	// GetAuthorisation gives the proof of who signed a final instruction that the
+	// member is a party to. Only an archive is sure to have it. Private.
+	GetAuthorisation(context.Context, *v1.GetAuthorisationRequest) (*v1.GetAuthorisationResponse, error)
 	// WatchOutcomes streams every final outcome that the member is a party to. Private.
 	WatchOutcomes(context.Context, *v1.WatchOutcomesRequest) (*connect.ServerStreamForClient[v1.WatchOutcomesResponse], error)
 	// ListPositions lists the member's final positions. Private.
@@ -116,6 +122,12 @@ func NewDeskServiceClient(httpClient connect.HTTPClient, baseURL string, opts ..
 			httpClient,
 			baseURL+DeskServiceGetStatusProcedure,
 			connect.WithSchema(deskServiceMethods.ByName("GetStatus")),
+			connect.WithClientOptions(opts...),
+		),
+		getAuthorisation: connect.NewClient[v1.GetAuthorisationRequest, v1.GetAuthorisationResponse](
+			httpClient,
+			baseURL+DeskServiceGetAuthorisationProcedure,
+			connect.WithSchema(deskServiceMethods.ByName("GetAuthorisation")),
 			connect.WithClientOptions(opts...),
 		),
 		watchOutcomes: connect.NewClient[v1.WatchOutcomesRequest, v1.WatchOutcomesResponse](
@@ -165,16 +177,17 @@ func NewDeskServiceClient(httpClient connect.HTTPClient, baseURL string, opts ..
 
 // deskServiceClient implements DeskServiceClient.
 type deskServiceClient struct {
-	submit        *connect.Client[v1.SubmitRequest, v1.SubmitResponse]
-	settle        *connect.Client[v1.SettleRequest, v1.SettleResponse]
-	getStatus     *connect.Client[v1.GetStatusRequest, v1.GetStatusResponse]
-	watchOutcomes *connect.Client[v1.WatchOutcomesRequest, v1.WatchOutcomesResponse]
-	listPositions *connect.Client[v1.ListPositionsRequest, v1.ListPositionsResponse]
-	listUnmatched *connect.Client[v1.ListUnmatchedRequest, v1.ListUnmatchedResponse]
-	listBlocks    *connect.Client[v1.ListBlocksRequest, v1.ListBlocksResponse]
-	watchBlocks   *connect.Client[v1.WatchBlocksRequest, v1.WatchBlocksResponse]
-	getNetwork    *connect.Client[v1.GetNetworkRequest, v1.GetNetworkResponse]
-	listEvidence  *connect.Client[v1.ListEvidenceRequest, v1.ListEvidenceResponse]
+	submit           *connect.Client[v1.SubmitRequest, v1.SubmitResponse]
+	settle           *connect.Client[v1.SettleRequest, v1.SettleResponse]
+	getStatus        *connect.Client[v1.GetStatusRequest, v1.GetStatusResponse]
+	getAuthorisation *connect.Client[v1.GetAuthorisationRequest, v1.GetAuthorisationResponse]
+	watchOutcomes    *connect.Client[v1.WatchOutcomesRequest, v1.WatchOutcomesResponse]
+	listPositions    *connect.Client[v1.ListPositionsRequest, v1.ListPositionsResponse]
+	listUnmatched    *connect.Client[v1.ListUnmatchedRequest, v1.ListUnmatchedResponse]
+	listBlocks       *connect.Client[v1.ListBlocksRequest, v1.ListBlocksResponse]
+	watchBlocks      *connect.Client[v1.WatchBlocksRequest, v1.WatchBlocksResponse]
+	getNetwork       *connect.Client[v1.GetNetworkRequest, v1.GetNetworkResponse]
+	listEvidence     *connect.Client[v1.ListEvidenceRequest, v1.ListEvidenceResponse]
 }
 
 // Submit calls tidewater.v1.DeskService.Submit.
@@ -194,6 +207,15 @@ func (c *deskServiceClient) Settle(ctx context.Context) (*connect.BidiStreamForC
 // GetStatus calls tidewater.v1.DeskService.GetStatus.
 func (c *deskServiceClient) GetStatus(ctx context.Context, req *v1.GetStatusRequest) (*v1.GetStatusResponse, error) {
 	response, err := c.getStatus.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// GetAuthorisation calls tidewater.v1.DeskService.GetAuthorisation.
+func (c *deskServiceClient) GetAuthorisation(ctx context.Context, req *v1.GetAuthorisationRequest) (*v1.GetAuthorisationResponse, error) {
+	response, err := c.getAuthorisation.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -265,6 +287,9 @@ type DeskServiceHandler interface {
 	Settle(context.Context, *connect.BidiStream[v1.SettleRequest, v1.SettleResponse]) error
 	// GetStatus looks instructions up by ref, and can wait for their receipts. Private.
 	GetStatus(context.Context, *v1.GetStatusRequest) (*v1.GetStatusResponse, error)
+	// GetAuthorisation gives the proof of who signed a final instruction that the
+	// member is a party to. Only an archive is sure to have it. Private.
+	GetAuthorisation(context.Context, *v1.GetAuthorisationRequest) (*v1.GetAuthorisationResponse, error)
 	// WatchOutcomes streams every final outcome that the member is a party to. Private.
 	WatchOutcomes(context.Context, *v1.WatchOutcomesRequest, *connect.ServerStream[v1.WatchOutcomesResponse]) error
 	// ListPositions lists the member's final positions. Private.
@@ -305,6 +330,12 @@ func NewDeskServiceHandler(svc DeskServiceHandler, opts ...connect.HandlerOption
 		DeskServiceGetStatusProcedure,
 		svc.GetStatus,
 		connect.WithSchema(deskServiceMethods.ByName("GetStatus")),
+		connect.WithHandlerOptions(opts...),
+	)
+	deskServiceGetAuthorisationHandler := connect.NewUnaryHandlerSimple(
+		DeskServiceGetAuthorisationProcedure,
+		svc.GetAuthorisation,
+		connect.WithSchema(deskServiceMethods.ByName("GetAuthorisation")),
 		connect.WithHandlerOptions(opts...),
 	)
 	deskServiceWatchOutcomesHandler := connect.NewServerStreamHandlerSimple(
@@ -357,6 +388,8 @@ func NewDeskServiceHandler(svc DeskServiceHandler, opts ...connect.HandlerOption
 			deskServiceSettleHandler.ServeHTTP(w, r)
 		case DeskServiceGetStatusProcedure:
 			deskServiceGetStatusHandler.ServeHTTP(w, r)
+		case DeskServiceGetAuthorisationProcedure:
+			deskServiceGetAuthorisationHandler.ServeHTTP(w, r)
 		case DeskServiceWatchOutcomesProcedure:
 			deskServiceWatchOutcomesHandler.ServeHTTP(w, r)
 		case DeskServiceListPositionsProcedure:
@@ -390,6 +423,10 @@ func (UnimplementedDeskServiceHandler) Settle(context.Context, *connect.BidiStre
 
 func (UnimplementedDeskServiceHandler) GetStatus(context.Context, *v1.GetStatusRequest) (*v1.GetStatusResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tidewater.v1.DeskService.GetStatus is not implemented"))
+}
+
+func (UnimplementedDeskServiceHandler) GetAuthorisation(context.Context, *v1.GetAuthorisationRequest) (*v1.GetAuthorisationResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tidewater.v1.DeskService.GetAuthorisation is not implemented"))
 }
 
 func (UnimplementedDeskServiceHandler) WatchOutcomes(context.Context, *v1.WatchOutcomesRequest, *connect.ServerStream[v1.WatchOutcomesResponse]) error {

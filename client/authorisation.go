@@ -1,0 +1,40 @@
+package client
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/tidewater-clearing/tidewater/instruction"
+	v1 "github.com/tidewater-clearing/tidewater/proto/tidewater/v1"
+	"github.com/tidewater-clearing/tidewater/receipt"
+)
+
+// Authorisation fetches and verifies the proof of who signed the final instruction that used a
+// sender's ref. The signer must be a party to it. Only an archive is sure to have the proof:
+// if the client's usual nodes don't, ask one through Connect.
+func (c *Client) Authorisation(ctx context.Context, signer instruction.Signer, sender uint64, ref string) (*receipt.Authorisation, error) {
+	return firstAnswer(ctx, c, queryTimeout, func(ctx context.Context, n *Connection) (*receipt.Authorisation, error) {
+		return n.Authorisation(ctx, signer, sender, ref)
+	})
+}
+
+// Authorisation is Client.Authorisation at this node.
+func (n *Connection) Authorisation(ctx context.Context, signer instruction.Signer, sender uint64, ref string) (*receipt.Authorisation, error) {
+	ctx, err := n.as(ctx, signer)
+	if err != nil {
+		return nil, err
+	}
+	response, err := n.service.GetAuthorisation(ctx, &v1.GetAuthorisationRequest{Sender: sender, Ref: ref})
+	if err != nil {
+		return nil, err
+	}
+	a, err := n.client.receipts.VerifyAuthorisation(response.Authorisation)
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrForged, err)
+	}
+	// A copy that was refused for its ref or its expiry has a true receipt too, but it did not use the ref.
+	if outcome := a.Receipt.Outcome; a.Signed.Sender() != sender || a.Signed.Ref != ref || outcome == instruction.RefUsed || outcome == instruction.Expired {
+		return nil, fmt.Errorf("%w: the authorisation is of another instruction", ErrForged)
+	}
+	return a, nil
+}

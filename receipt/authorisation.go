@@ -1,0 +1,156 @@
+package receipt
+
+import (
+	"bytes"
+	"encoding/binary"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/tidewater-clearing/tidewater/genesis"
+	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/wire"
+)
+
+const (
+	authorisationFormat = "tidewater authorisation 1"
+	authorisationMagic  = authorisationFormat + "\x00"
+)
+
+// An Authorisation shows who signed an instruction that has a final outcome. A receipt
+// only names the signers, on a quorum's word. This adds their signatures, and proof
+// that each key was its member's, even if the member has replaced it since.
+type Authorisation struct {
+	Receipt *Receipt
+	// Signed is the receipt's instruction with its signatures, which have been verified.
+	Signed instruction.Instruction
+	// Keys has the key that made each of the signatures.
+	Keys []instruction.Key
+
+	compact []byte
+}
+
+// JoinAuthorisation makes the compact form of an authorisation. It takes a receipt in its compact
+// form, the bytes of all its signatures, and for each signer the receipt of the admission or
+// replacement that brought in its key. That is empty for a key in the genesis file.
+func JoinAuthorisation(receipt, signatures []byte, keyReceipts [][]byte) []byte {
+	out := wire.AppendBytes(wire.AppendBytes([]byte(authorisationMagic), receipt), signatures)
+	out = binary.AppendUvarint(out, uint64(len(keyReceipts)))
+	for _, each := range keyReceipts {
+		out = wire.AppendBytes(out, each)
+	}
+	return out
+}
+
+// Compact returns the authorisation's compact form.
+func (a *Authorisation) Compact() []byte { return a.compact }
+
+// IsAuthorisation tells an authorisation from a receipt, in either form. It verifies nothing.
+func IsAuthorisation(data []byte) bool {
+	claims, _ := readClaims(data)
+	return claims["format"] == authorisationFormat || bytes.HasPrefix(data, []byte(authorisationMagic))
+}
+
+// VerifyAuthorisation checks an authorisation, given as a JSON file or in its compact form.
+func (v *Verifier) VerifyAuthorisation(data []byte) (*Authorisation, error) {
+	if len(data) > MaxSize {
+		return nil, fmt.Errorf("not an authorisation: larger than %d bytes", MaxSize)
+	}
+	if bytes.HasPrefix(data, []byte(authorisationMagic)) {
+		return v.verifyAuthorisation(bytes.Clone(data))
+	}
+	claims, err := v.readFile(data, authorisationFormat)
+	if err != nil {
+		return nil, err
+	}
+	compact, err := hex.DecodeString(claims["proof"])
+	if err != nil {
+		return nil, fmt.Errorf("proof: %w", err)
+	}
+	a, err := v.verifyAuthorisation(compact)
+	if err == nil {
+		err = checkClaims(claims, a.fileFields())
+	}
+	if err != nil {
+		return nil, err
+	}
+	return a, nil
+}
+
+func (v *Verifier) verifyAuthorisation(compact []byte) (*Authorisation, error) {
+	parts, found := bytes.CutPrefix(compact, []byte(authorisationMagic))
+	r := wire.NewReader(parts)
+	receipt, signatures, keyReceipts := r.Bytes(MaxSize), r.Bytes(MaxSize), make([][]byte, r.Count(instruction.MaxSignatures))
+	for i := range keyReceipts {
+		keyReceipts[i] = r.Bytes(MaxSize)
+	}
+	if !found || r.Finish() != nil {
+		return nil, errors.New("not an authorisation")
+	}
+	a := &Authorisation{compact: compact}
+	var err error
+	if a.Receipt, err = v.verifyCompact(receipt); err != nil {
+		return nil, err
+	}
+	a.Signed, err = instruction.Decode(append(a.Receipt.Instruction.AppendBody(nil), signatures...))
+	if err != nil || len(keyReceipts) != len(a.Signed.Signatures) {
+		return nil, errors.New("signatures: there must be one, and one key, for each of the receipt's signers")
+	}
+	keys := map[uint64]instruction.Key{}
+	for i, signer := range a.Signed.Signatures {
+		if keys[signer.Member], err = v.proveKey(signer, keyReceipts[i]); err != nil {
+			return nil, fmt.Errorf("version %d of member %d's key: %w", signer.KeyVersion, signer.Member, err)
+		}
+		a.Keys = append(a.Keys, keys[signer.Member])
+	}
+	proven := func(member, _ uint64) (instruction.Key, bool) { return keys[member], true }
+	if err := instruction.NewVerifier(v.network.ID, proven).Verify(&a.Signed); err != nil {
+		return nil, err
+	}
+	return a, nil
+}
+
+// proveKey returns the very version that a signer names. Any other would let whoever
+// stole an old key, or holds a later one, sign in its place. One receipt is enough for
+// any version, since a replacement settles only if it is signed with the current one.
+func (v *Verifier) proveKey(signer instruction.Signature, keyReceipt []byte) (instruction.Key, error) {
+	if len(keyReceipt) == 0 {
+		founders := v.network.Genesis.Members
+		at := slices.IndexFunc(founders, func(founder genesis.Member) bool { return founder.ID == signer.Member })
+		if at < 0 || signer.KeyVersion != 0 {
+			return instruction.Key{}, errors.New("it is not in the genesis file")
+		}
+		return instruction.Key(founders[at].Key), nil
+	}
+	r, err := v.verifyCompact(keyReceipt)
+	if err != nil {
+		return instruction.Key{}, err
+	}
+	in := &r.Instruction
+	admitted := in.Kind == instruction.Admit && in.Subject == signer.Member && signer.KeyVersion == 0
+	replaced := in.Kind == instruction.ReplaceKey && in.By == signer.Member && in.Signatures[0].KeyVersion+1 == signer.KeyVersion
+	if r.Outcome != instruction.Settled || !admitted && !replaced {
+		return instruction.Key{}, errors.New("its receipt did not bring it in")
+	}
+	return in.Key, nil
+}
+
+// Fields says in words what the authorisation proves.
+func (a *Authorisation) Fields() []Field {
+	fields := a.Receipt.Fields()
+	for i, signer := range a.Signed.Signatures {
+		name := fmt.Sprint("signer_", i+1)
+		fields = append(fields, Field{name, decimal(signer.Member)},
+			Field{name + "_key_version", decimal(signer.KeyVersion)}, Field{name + "_key", hex.EncodeToString(a.Keys[i][:])})
+	}
+	return fields
+}
+
+func (a *Authorisation) fileFields() []Field {
+	return slices.Concat([]Field{{"format", authorisationFormat}}, a.Fields(), []Field{{"proof", hex.EncodeToString(a.compact)}})
+}
+
+// MarshalJSON returns the authorisation's file: one flat object of strings.
+// Verifier.VerifyAuthorisation reads it back.
+func (a *Authorisation) MarshalJSON() ([]byte, error) { return marshalFields(a.fileFields()) }

@@ -1,0 +1,73 @@
+// The proof of who signed an instruction: docs/receipts.md.
+
+import { ed25519 } from "@noble/curves/ed25519.js";
+import { type Instruction, type Signature, signedMessage } from "./instruction.js";
+import { parseObject } from "./json.js";
+import { type Receipt, type Verifier, checkClaims } from "./receipt.js";
+import { Reader, check, equal, fromHex, join, toHex, u8 } from "./wire.js";
+
+/** An Authorisation has been verified. It may still be of a refusal, or of someone else's instruction. */
+export interface Authorisation {
+  receipt: Receipt;
+  /** The receipt's instruction, with its signatures. */
+  signed: Instruction;
+  /** The key that made each signature. Its member may have replaced it since. */
+  keys: Uint8Array[];
+  /** JSON.stringify this to get a file that any verifier reads. */
+  file: Record<string, string>;
+}
+
+const format = "tidewater authorisation 1";
+const compactPrefix = join([format, u8(0)]);
+const maxSigners = 16;
+const signatureSize = 64;
+
+const isCompact = (bytes: Uint8Array): boolean => equal(bytes.subarray(0, compactPrefix.length), compactPrefix);
+
+/** verifyAuthorisation takes one in either form, offline, and throws Invalid unless all that it says is proven. */
+export function verifyAuthorisation(verifier: Verifier, authorisation: Uint8Array | string): Authorisation {
+  if (typeof authorisation !== "string" && isCompact(authorisation)) return verifyCompact(verifier, authorisation);
+  const file = parseObject(typeof authorisation === "string" ? authorisation : new TextDecoder().decode(authorisation), "the authorisation");
+  const verified = verifyCompact(verifier, fromHex(file.proof, "proof"));
+  checkClaims(file, verified.file);
+  return verified;
+}
+
+function verifyCompact(verifier: Verifier, compact: Uint8Array): Authorisation {
+  check(isCompact(compact), "this is not a Tidewater authorisation");
+  const parts = Reader.whole(compact.subarray(compactPrefix.length), "the authorisation", (reader) => (
+    { receipt: reader.sized(), signatures: reader.sized(), keyReceipts: reader.list(maxSigners, () => reader.sized()) }
+  ));
+  const receipt = verifier.verifyCompact(parts.receipt);
+  const { terms, expiry, signatures: signers } = receipt.instruction;
+  check(parts.keyReceipts.length === signers.length, "there must be one key for each signer");
+  const signatures = Reader.whole(parts.signatures, "the signatures", (reader) => (
+    signers.map((signer) => ({ ...signer, signature: reader.take(signatureSize) }))
+  ));
+  const keys = signatures.map((signer, i) => proveKey(verifier, signer, parts.keyReceipts[i]));
+  const { inclusion: _inclusion, finality: _finality, ...described } = receipt.file;
+  const file: Record<string, string> = { ...described, format };
+  signatures.forEach((signer, i) => {
+    const message = signedMessage(verifier.genesis.chainId, receipt.instruction, signer);
+    check(ed25519.verify(signer.signature, message, keys[i], { zip215: true }), `member ${signer.member}'s signature is wrong`);
+    file[`signer_${i + 1}`] = String(signer.member);
+    file[`signer_${i + 1}_key_version`] = String(signer.keyVersion);
+    file[`signer_${i + 1}_key`] = toHex(keys[i]);
+  });
+  return { receipt, signed: { terms, expiry, signatures }, keys, file: { ...file, proof: toHex(compact) } };
+}
+
+/** proveKey gives the very version that a signer names. Any other would let whoever stole an old key sign in its place. */
+function proveKey(verifier: Verifier, { member, keyVersion }: Signature, keyReceipt: Uint8Array): Uint8Array {
+  const unproven = `nothing proves version ${keyVersion} of member ${member}'s key`;
+  if (keyReceipt.length === 0) {
+    const key = verifier.genesis.founders.get(member);
+    check(key && keyVersion === 0n, unproven);
+    return key;
+  }
+  const { outcome, instruction: { terms, signatures } } = verifier.verifyCompact(keyReceipt);
+  check(outcome === "settled", unproven);
+  if (terms.kind === "ADMIT" && terms.subject === member && keyVersion === 0n) return terms.key;
+  check(terms.kind === "REPLACE_KEY" && terms.by === member && signatures[0].keyVersion + 1n === keyVersion, unproven);
+  return terms.key;
+}
