@@ -14,8 +14,6 @@ const (
 	maxLag = 16
 	// maxRecent final blocks are kept for peers that lag.
 	maxRecent = 2 * maxLag
-	// maxExecutions bounds the Execute certificates kept. A height seldom has two.
-	maxExecutions = 16
 )
 
 // A Place is a height and an iteration.
@@ -45,9 +43,11 @@ type forest struct {
 	recent    []*chain.Block
 	blocks    map[chain.Hash]*chain.Block
 
-	tip        *chain.Certificate // shows the best block ratified; nil at the origin
-	attested   *chain.Certificate
-	seal       *chain.Certificate
+	tip      *chain.Certificate // shows the best block ratified; nil at the origin
+	attested *chain.Certificate
+	seal     *chain.Certificate
+	// executions has an Execute certificate for each block of the tip's pair that honest
+	// relays voted to ratify. Any of those may yet turn out to be the tip.
 	executions []*chain.Certificate
 	// unreported are the attested blocks whose headers have yet to arrive.
 	unreported []chain.Hash
@@ -140,7 +140,7 @@ func (c *Core) AdoptCertificate(from stake.Index, certificate *chain.Certificate
 	case chain.Request:
 		c.adoptRequest(certificate)
 	case chain.Execute:
-		c.forest.executions = appendBounded(c.forest.executions, maxExecutions, certificate)
+		c.forest.executions = append(c.forest.executions, certificate)
 	default:
 		c.adoptRatified(from, certificate)
 	}

@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"slices"
 	"time"
 
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
@@ -60,6 +61,7 @@ func (c *Core) moveToTip() {
 	}
 	c.height = c.newHeight(tip.Height + 1)
 	c.memory.forgetBelow(tip.Height)
+	c.forest.executions = slices.DeleteFunc(c.forest.executions, func(old *chain.Certificate) bool { return old.Height <= tip.Height })
 }
 
 // nextSlot returns when the next block of transfers is due: one block interval after the

@@ -133,6 +133,6 @@ func (c *Core) vouchForResults() {
 func (c *Core) vouch(statement chain.Statement) {
 	m := &c.memory
 	if c.Needs(statement) && !slices.Contains(m.vouched, statement) && c.vote(statement) {
-		m.vouched = appendBounded(m.vouched, maxExecutions, statement)
+		m.vouched = append(m.vouched, statement)
 	}
 }

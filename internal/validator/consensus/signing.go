@@ -34,6 +34,7 @@ func (m *memory) permits(statement chain.Statement) bool {
 
 func (m *memory) forgetBelow(height uint64) {
 	m.signed = slices.DeleteFunc(m.signed, func(signed chain.Statement) bool { return signed.Height < height })
+	m.vouched = slices.DeleteFunc(m.vouched, func(vouched chain.Statement) bool { return vouched.Height <= height })
 }
 
 // maySign reports whether sign would succeed.
