@@ -20,6 +20,7 @@ var Scenarios = []Scenario{
 	{"outage", "the victims drop out by the given means, then return (above a third of stake: a stall)", (*generator).outage},
 	{"absence", "the victims drop out for good", (*generator).absence},
 	{"three-outages", "a region is killed, then the largest validators, then others are cut off silently", (*generator).threeOutages},
+	{"four-outages", "those three in quicker succession, and then the coming proposers and collectors are paused", (*generator).fourOutages},
 	{"second-wave", "the victims return, and just afterwards as much other stake drops out", (*generator).secondWave},
 	{"under-third", "an outage of the most stake that still leaves a quorum", func(g *generator) error { return g.edge(0) }},
 	{"third", "an outage of one unit of stake more than that", func(g *generator) error { return g.edge(1) }},
@@ -43,6 +44,8 @@ const (
 	// recovery is the quiet between outages: time to come back, and then the
 	// 10 s before the next that its waits are measured from.
 	recovery Millis = 40_000
+	// quickRecovery is no multiple of an interval, so that each outage strikes at another point of a height.
+	quickRecovery Millis = 22_450
 	// justAfter is the time that a few restarted validators need to vote again.
 	justAfter   Millis = 12_000
 	surgeLength Millis = 15_000
@@ -90,11 +93,21 @@ func (g *generator) absence() error {
 	return err
 }
 
-func (g *generator) threeOutages() error {
+// outages are the kinds that matter most, as victims and means.
+var outages = [][2]string{{"region", "kill"}, {"largest", "kill"}, {"random", "partition"}, {"roles", "pause"}}
+
+func (g *generator) threeOutages() error { return g.inTurn(outages[:3], recovery) }
+
+func (g *generator) fourOutages() error { return g.inTurn(outages, quickRecovery) }
+
+func (g *generator) inTurn(outages [][2]string, quiet Millis) error {
 	from, until := g.span()
-	for _, outage := range [][2]string{{"region", "kill"}, {"largest", "kill"}, {"random", "partition"}} {
-		g.add(g.dropOut(g.victims(outage[0], g.Recipe.Share), outage[1], from, until)...)
-		from, until = until+recovery, until+recovery+until-from
+	for _, outage := range outages {
+		for _, fault := range g.dropOut(g.victims(outage[0], g.Recipe.Share), outage[1], from, until) {
+			fault.RolesFirst = outage[0] == "roles"
+			g.add(fault)
+		}
+		from, until = until+quiet, until+quiet+until-from
 	}
 	return nil
 }
