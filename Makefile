@@ -11,7 +11,7 @@ demo:
 
 test: lint model test-typescript
 	go test -race ./...
-	go test ./internal/lab/sim
+	go test ./internal/lab/sim/...
 
 test-typescript:
 ifeq ($(shell command -v npm),)

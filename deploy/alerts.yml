@@ -9,6 +9,11 @@ groups:
         labels: {severity: page}
         annotations: {summary: "{{ $labels.instance }} does not answer. A full or failing disk stops a validator: read its log."}
 
+      - alert: TidewaterAlarm
+        expr: max_over_time(tidewater_alarm[5m]) == 1
+        labels: {severity: page}
+        annotations: {summary: "{{ $labels.instance }} has found a ratified block false, and has halted."}
+
       - alert: TidewaterStalled
         expr: tidewater_condition{condition="stalled"} == 1
         for: 15s

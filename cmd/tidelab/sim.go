@@ -53,7 +53,8 @@ func newSimCommand() *cobra.Command {
 		Short: "Run the consensus core on a simulated clock, network and disk",
 		Long: "Each seed draws a network of 4 to 40 validators, and troubles it with delays, losses, partitions,\n" +
 			"crashes, lost disks, wrong clocks and attackers. No promise may break, and once a bare quorum is\n" +
-			"healed, transfers must become final. The subcommands measure large networks instead.",
+			"healed, transfers must become final. `sim whole` runs whole validators, and the other\n" +
+			"subcommands measure large networks.",
 		Example: "  tidelab sim --seeds 100000\n  tidelab sim --seed 42 --messages\n  tidelab sim --without lock",
 		Args:    cobra.NoArgs,
 		PersistentPreRun: func(*cobra.Command, []string) {
@@ -85,7 +86,7 @@ func newSimCommand() *cobra.Command {
 		newWaitsCommand("outages", "Measure the wait for transfers when stake drops out at once", sim.Study.Outage),
 		newWaitsCommand("attacks", "Measure the wait for transfers while stake attacks", sim.Study.Attack),
 		newWaitsCommand("brink", "Measure the wait for transfers with a third of stake less one unit away", sim.Study.Brink),
-		newStallCommand(), newTrafficCommand(), newSweepCommand(),
+		newWholeCommand(), newStallCommand(), newTrafficCommand(), newSweepCommand(),
 	)
 	return command
 }

@@ -1,0 +1,102 @@
+package whole
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/internal/validator/store"
+)
+
+// askAgainPause is how often a desk asks an archive that is repairing its history.
+const askAgainPause = time.Second
+
+// audit asks every relay for every confirmed receipt again. An archive must give them all, if need be
+// once it has repaired what it found damaged. Any other may say that it has pruned one. Then
+// it checks every receipt that was ever given against the naive ledger.
+func (w *world) audit() {
+	needed := w.judge.highest
+	owed := map[*machine][]*order{}
+	for _, m := range w.relays {
+		owed[m] = slices.Clone(w.desks.confirmed)
+	}
+	for end := w.now + recoverWithin; w.failure == nil; w.run(askAgainPause) {
+		var complaint error
+		for _, m := range w.relays {
+			complaint = errors.Join(complaint, w.askAgain(m, needed, owed))
+		}
+		if complaint == nil && uint64(len(w.judge.leaves)) > needed {
+			break
+		}
+		if w.now > end {
+			w.fail("after %v of asking, with the naive ledger at height %d of %d: %v", recoverWithin, len(w.judge.leaves)-1, needed, complaint)
+		}
+	}
+	for _, o := range w.desks.confirmed {
+		w.checkAnswers(o)
+	}
+}
+
+// askAgain strikes off what a relay answers for, and returns why it hasn't answered for the rest.
+func (w *world) askAgain(m *machine, needed uint64, owed map[*machine][]*order) (complaint error) {
+	p := m.process
+	if len(owed[m]) == 0 {
+		return nil
+	}
+	if p == nil || p.engine.Status().Final < needed {
+		return fmt.Errorf("%v is not at height %d", m, needed)
+	}
+	owed[m] = slices.DeleteFunc(owed[m], func(o *order) bool {
+		err := w.askFor(p, o)
+		if err != nil {
+			complaint = fmt.Errorf("%v has no receipt for %v, of height %d: %w", m, o, o.answers[0].Height, err)
+		}
+		return err == nil
+	})
+	return complaint
+}
+
+func (w *world) askFor(p *process, o *order) error {
+	place, found, err := p.engine.Replica().FindTerms(&o.Instruction)
+	if err != nil {
+		return err
+	}
+	if !found {
+		w.fail("%v knows nothing of %v, which was confirmed at height %d", p, o, o.answers[0].Height)
+		return nil
+	}
+	err = w.desks.verify(p, o, place)
+	if errors.Is(err, store.ErrPruned) && !p.storeOptions.Archive {
+		return nil
+	}
+	return err
+}
+
+// stageOf tells apart the outcomes that another may follow. An unmatched instruction has yet to end,
+// and one that has expired is answered by any later copy of its terms.
+func stageOf(outcome instruction.Outcome) instruction.Outcome {
+	if outcome == instruction.Unmatched || outcome == instruction.Expired {
+		return outcome
+	}
+	return instruction.Settled
+}
+
+// checkAnswers allows an instruction one answer of each stage.
+func (w *world) checkAnswers(o *order) {
+	for _, given := range o.answers {
+		if given.Height >= uint64(len(w.judge.leaves)) {
+			continue // It expired unmatched during the audit.
+		}
+		leaves := w.judge.leaves[given.Height]
+		if given.Index >= len(leaves) || leaves[given.Index] != given.leaf {
+			w.fail("%v got a receipt of height %d that the naive ledger would not give", o, given.Height)
+		}
+		if slices.ContainsFunc(o.answers, func(other answer) bool {
+			return other.Place != given.Place && stageOf(other.leaf.Outcome) == stageOf(given.leaf.Outcome)
+		}) {
+			w.fail("%v was answered twice", o)
+		}
+	}
+}

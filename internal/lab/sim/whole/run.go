@@ -1,0 +1,176 @@
+package whole
+
+import (
+	"fmt"
+	"io"
+	"runtime/debug"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/tidewater-clearing/tidewater/internal/must"
+	"github.com/tidewater-clearing/tidewater/internal/validator/engine"
+)
+
+// The timers.
+const (
+	// maxTrouble is the longest that faults go on for, and so the longest that one lasts.
+	maxTrouble = 60 * time.Second
+	// recoverWithin is generous, because after long trouble every timeout has been stretched to its limit.
+	recoverWithin = 90 * time.Second
+	// settleTime lets those timeouts shrink again before an outage is measured.
+	settleTime = 12 * time.Second
+	// outageTime is how long desks go on sending once the stake has dropped out.
+	outageTime = 8 * time.Second
+	// promisedWait is the longest that a desk may wait with 70% of stake connected.
+	promisedWait = 10 * time.Second
+)
+
+// outageChance is the share of runs that end by measuring an outage.
+const outageChance = 0.2
+
+// Options say how much a run tells.
+type Options struct {
+	// Trace, if not nil, is told what happens, and with Messages every message.
+	Trace    io.Writer
+	Messages bool
+}
+
+// A Result is what a run measured.
+type Result struct {
+	// Recovery is the time from the end of the last fault until every validator voted and had caught up.
+	Recovery time.Duration
+	// OutageWait is the longest that a desk waited with up to 30% of stake away, or 0 if the run had no such outage.
+	OutageWait time.Duration
+	// Heights were made final, and Receipts verified. At most Unsealed heights in a row went without a seal.
+	Heights, Receipts, Unsealed int
+}
+
+// Run plays one seed, and returns an error if a promise is broken.
+func (o Options) Run(seed uint64) (result Result, err error) {
+	defer func() {
+		if panicked := recover(); panicked != nil {
+			err = fmt.Errorf("panic: %v\n%s", panicked, debug.Stack())
+		}
+		if err != nil {
+			err = fmt.Errorf("seed %d: %w", seed, err)
+		}
+	}()
+	w, err := newWorld(o, seed)
+	if err != nil {
+		return result, err
+	}
+	w.begin()
+	w.trouble()
+	result.Recovery = w.recover()
+	if w.chance(outageChance) {
+		result.OutageWait = w.outage()
+		w.recover()
+	}
+	w.audit()
+	result.Heights, result.Receipts, result.Unsealed = len(w.judge.leaves)-1, w.desks.receipts, w.judge.longestUnsealed
+	return result, w.failure
+}
+
+func (w *world) begin() {
+	w.note("%+v", w.network.Parameters)
+	for _, m := range w.machines {
+		w.note("%v: stake %d, relay %t, exposure %d, keeps %d heights, slowness %v",
+			m, w.network.Table.Of(m.index), m.relay, m.exposure, m.storeOptions.KeepHeights, m.slowness)
+		must.Do(engine.Found(m.disk, dataDirectory))
+		w.after(w.upTo(time.Second), m.startUnlessHeld)
+	}
+	w.desks.open()
+}
+
+// trouble strikes with a few kinds of fault, and then ends them all. With every kind
+// in every run, the chain would seldom get far enough for the rarer ones to matter.
+func (w *world) trouble() {
+	var kinds []fault
+	for range 2 + w.random.IntN(5) {
+		kinds = append(kinds, pick(w.random, faults...))
+	}
+	var ends []func()
+	w.run(w.upTo(15 * time.Second))
+	meanGap := pick(w.random, 2*time.Second, 5*time.Second, 10*time.Second)
+	for end := w.now + maxTrouble/4 + w.upTo(maxTrouble*3/4); w.now < end && w.failure == nil; {
+		if m := w.anyMachine(); m.exposure > losesPower {
+			m.backup = m.disk.Backup()
+		}
+		undo := sync.OnceFunc(pick(w.random, kinds...)(w))
+		ends = append(ends, undo)
+		w.after(w.upTo(pick(w.random, time.Second, 4*time.Second, 15*time.Second, maxTrouble)), undo)
+		w.run(w.upTo(2 * meanGap))
+	}
+	for _, undo := range ends {
+		undo()
+	}
+}
+
+// recover waits until every validator is back, and every instruction has its answer.
+func (w *world) recover() time.Duration {
+	w.note("HEALED")
+	w.desks.close()
+	healedAt, reached := w.now, w.judge.highest
+	isAway := func(m *machine) bool {
+		if m.process == nil {
+			return true
+		}
+		status := m.process.engine.Status()
+		return !status.Voting || status.Unsure || status.Condition == engine.CatchingUp || status.Final <= reached
+	}
+	if !w.runUntil(recoverWithin, func() bool { return !slices.ContainsFunc(w.machines, isAway) }) && w.failure == nil {
+		w.failToRecover(w.machines[max(0, slices.IndexFunc(w.machines, isAway))])
+	}
+	took := w.now - healedAt
+	w.awaitAnswers(recoverWithin - took)
+	return took
+}
+
+func (w *world) awaitAnswers(limit time.Duration) {
+	if !w.runUntil(limit, w.desks.allAnswered) && !w.desks.allAnswered() {
+		w.fail("%v has no answer %v after the last fault", w.desks.pending[0], recoverWithin)
+	}
+}
+
+func (w *world) failToRecover(away *machine) {
+	for _, m := range w.machines {
+		if m.process != nil {
+			status := m.process.engine.Status()
+			w.note("%v is at height %d of %d: %s", m, status.Final, status.Target, status.Reason())
+		}
+	}
+	if away.process == nil {
+		w.fail("%v does not run %v after the last fault", away, recoverWithin)
+	} else {
+		w.fail("%v is not back %v after the last fault: %s", away, recoverWithin, away.process.engine.Status().Reason())
+	}
+}
+
+// outage takes away as much of 30% of stake as it can, and returns the longest wait meanwhile.
+func (w *world) outage() time.Duration {
+	w.run(settleTime)
+	w.desks.longestWait = 0
+	w.desks.open()
+	w.run(w.upTo(4 * time.Second))
+	var away uint64
+	var releases []func()
+	for _, index := range w.random.Perm(len(w.machines)) {
+		m := w.machines[index]
+		if weight := w.network.Table.Of(m.index); 10*(away+weight) <= 3*w.network.Table.Total() {
+			w.note("OUTAGE of %v", m)
+			away += weight
+			releases = append(releases, pick(w.random, m.holdDown, m.holdWithoutPower)())
+		}
+	}
+	w.run(outageTime)
+	w.desks.close()
+	w.awaitAnswers(recoverWithin)
+	if w.desks.longestWait >= promisedWait {
+		w.fail("with 70%% of stake connected, a desk waited %v", w.desks.longestWait)
+	}
+	for _, release := range releases {
+		release()
+	}
+	return w.desks.longestWait
+}

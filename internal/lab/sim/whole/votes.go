@@ -1,0 +1,109 @@
+package whole
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/tidewater-clearing/tidewater/internal/protocol/bls"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/wire"
+	"github.com/tidewater-clearing/tidewater/internal/validator/consensus"
+)
+
+// markSize is how much of a signature tells it from all others.
+const markSize = 8
+
+// A voteWatch holds a process's vote key, and sees to it that no vote leaves before all that it
+// promises is on disk. It knows no message's format: it looks for the signature's own bytes,
+// and for those of any sum that it has gone into, in everything that the process sends or reports.
+type voteWatch struct {
+	*process
+	unsaved []*signedVote
+	// lookedAt is the count of syncs at which the disk was last searched.
+	lookedAt int
+}
+
+type signedVote struct {
+	statement chain.Statement
+	marks     [][]byte
+}
+
+// Sign implements chain.Signer.
+func (v *voteWatch) Sign(message []byte) bls.Signature {
+	signature := v.signer.Sign(message)
+	statement, isVote := v.world.statementOf(message)
+	if isVote && consensus.IsRecorded(statement.Kind) {
+		mark := slices.Clone(signature[:markSize])
+		v.unsaved, v.lookedAt = append(v.unsaved, &signedVote{statement, [][]byte{mark}}), -1
+		v.world.withheld.learn(statement, mark)
+	}
+	return signature
+}
+
+func (w *world) statementOf(message []byte) (chain.Statement, bool) {
+	size := len(chain.Statement{}.Append(nil))
+	statement := chain.ReadStatement(wire.NewReader(message[max(0, len(message)-size):]))
+	return statement, bytes.Equal(w.network.Message(statement), message)
+}
+
+// watchedKeys tell the running process's watch of every sum that it makes.
+type watchedKeys struct {
+	chain.Keys
+	world *world
+}
+
+func (k watchedKeys) Add(signatures []bls.Signature) (bls.Sum, bool) {
+	sum, ok := k.Keys.Add(signatures)
+	for _, vote := range k.world.current.votes.unsaved {
+		if slices.ContainsFunc(signatures, func(added bls.Signature) bool { return bytes.HasPrefix(added[:], vote.marks[0]) }) {
+			vote.marks = append(vote.marks, slices.Clone(sum[:markSize]))
+		}
+	}
+	return sum, ok
+}
+
+// checkLeaving is given everything that leaves the process.
+func (v *voteWatch) checkLeaving(payload []byte) {
+	v.releaseSaved()
+	for _, vote := range v.unsaved {
+		if slices.ContainsFunc(vote.marks, func(mark []byte) bool { return bytes.Contains(payload, mark) }) {
+			v.world.fail("%v lets %v out before %s is on disk", v.process, vote.statement, v.lacks(vote.statement))
+		}
+	}
+}
+
+// releaseSaved passes the votes that are free to leave on to the judge.
+func (v *voteWatch) releaseSaved() {
+	if v.lookedAt == v.disk.syncs {
+		return
+	}
+	v.lookedAt = v.disk.syncs
+	v.unsaved = slices.DeleteFunc(v.unsaved, func(vote *signedVote) bool {
+		if v.lacks(vote.statement) != "" {
+			return false
+		}
+		v.world.judge.signed(v.process, vote.statement)
+		return true
+	})
+}
+
+// lacks names what a vote promises and a power cut would lose, if there is anything.
+// Damage to its chain data excuses a relay, since it can't know.
+func (v *voteWatch) lacks(statement chain.Statement) string {
+	if !v.disk.keeps(consensus.Record{Signed: &statement}.Append(nil), true) {
+		return "its record"
+	}
+	if statement.Kind != chain.Ratify || !v.relay || v.harmed {
+		return ""
+	}
+	block := v.world.judge.blocks[statement.Block]
+	if block == nil {
+		return "" // Its host was never asked about it, so it is empty.
+	}
+	for _, digest := range block.Batches {
+		if contents, err := v.engine.Store().Batch(digest); err != nil || !v.disk.keeps(contents, false) {
+			return "a batch of its block"
+		}
+	}
+	return ""
+}

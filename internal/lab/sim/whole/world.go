@@ -1,0 +1,234 @@
+// Package whole simulates whole validators: the real engine, with its consensus,
+// mempool, catch-up, ledger and store, on a simulated clock, network and disk. A run
+// depends on nothing but its seed, so any failure can be replayed.
+//
+// A world (this file) has a machine for each validator. A process on it gives an engine
+// what a node would: a loop and lanes that charge for time (process.go), links to its peers
+// (network.go) and a disk (disk.go). Desks send signed instructions and collect their
+// receipts (desks.go). Faults strike at random (faults.go), and are then healed (run.go).
+// All the while a judge holds the validators to their promises (judge.go, votes.go),
+// and at the end it asks for every receipt again (audit.go).
+//
+// No validator here lies. Attackers, and networks of thousands, are for package sim.
+package whole
+
+import (
+	"bytes"
+	"fmt"
+	"math/rand/v2"
+	"time"
+
+	"github.com/tidewater-clearing/tidewater/genesis"
+	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/internal/lab/sim/standin"
+	"github.com/tidewater-clearing/tidewater/internal/must"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
+	"github.com/tidewater-clearing/tidewater/internal/validator/ledger"
+	"github.com/tidewater-clearing/tidewater/internal/validator/ledger/ledgertest"
+	"github.com/tidewater-clearing/tidewater/internal/validator/ledger/naive"
+	"github.com/tidewater-clearing/tidewater/internal/validator/store"
+	"github.com/tidewater-clearing/tidewater/internal/validator/store/disk"
+)
+
+// Real signatures would take most of a run's time, so only one seed in so many has them.
+const (
+	realDeskSignaturesEvery = 25
+	realVoteSignaturesEvery = 1000
+)
+
+// epoch is when every simulated chain starts.
+var epoch = time.UnixMilli(1_800_000_000_000)
+
+type world struct {
+	Options
+	agenda
+	random  *rand.Rand
+	network *chain.Network
+	// opening is the file of opening positions.
+	opening []byte
+	limits  ledger.Limits
+	// realSignatures is set if desks sign with Ed25519.
+	realSignatures bool
+	meter          standin.Meter
+
+	machines, relays []*machine
+	// current is the process whose code is running.
+	current  *process
+	weather  weather
+	withheld withheld
+	desks    desks
+	judge    judge
+	// failure is the first broken promise.
+	failure error
+}
+
+// A machine outlives the processes that run on it.
+type machine struct {
+	world  *world
+	index  stake.Index
+	signer chain.Signer
+	relay  bool
+	region int
+	// skew is how wrong its clock is.
+	skew time.Duration
+	// side is its side of a partition. Side 0 reaches everyone.
+	side       int
+	processors int
+	// slowness multiplies what jobs cost. Blocks here are small, so it is usually above 1.
+	slowness, usualSlowness float64
+
+	disk         *drive
+	storeOptions store.Options
+	// backup is an older copy of its disk.
+	backup *disk.Memory
+	// exposure is the worst that may be done to its disk.
+	exposure exposure
+	// harmed is set once its chain data has been damaged, and rolledBack once an old signing record has been restored.
+	harmed, rolledBack bool
+
+	process *process // nil while it is down
+	// held counts the faults that keep it down.
+	held int
+}
+
+// exposure keeps faults within what the system promises to survive.
+type exposure int
+
+const (
+	// losesPower loses nothing that was synced. Such machines are archives, and every quorum has one.
+	losesPower exposure = iota
+	// losesChain may also lose anything but its signing record.
+	losesChain
+	// losesRecord may lose that too. Such machines hold under a third of stake.
+	losesRecord
+)
+
+func newWorld(options Options, seed uint64) (*world, error) {
+	w := &world{Options: options, random: rand.New(rand.NewPCG(seed, 2)), realSignatures: seed%realDeskSignaturesEvery == 0}
+	file := &genesis.File{Name: fmt.Sprint("seed ", seed), Time: uint64(epoch.UnixMilli()), Parameters: w.drawParameters()}
+	holdings := w.found(file)
+	// Each founder starts with 15 positions.
+	w.limits = ledger.Limits{Members: ledgertest.Founders + 1, Assets: pick(w.random, 4, 8), Positions: pick(w.random, 15, 16, 17, 100), KeyVersions: 3, Unmatched: 2}
+	signers, keys, err := standin.Enrol(file, w.drawStakes(), seed, seed%realVoteSignaturesEvery == realVoteSignaturesEvery-1)
+	if err != nil {
+		return nil, err
+	}
+	w.meter.Keys = watchedKeys{keys, w}
+	if w.network, err = chain.NewNetworkWithKeys(file, &w.meter); err != nil {
+		return nil, err
+	}
+	for index, signer := range signers {
+		w.addMachine(stake.Index(index), signer)
+	}
+	w.drawExposures()
+	w.judge, w.desks = newJudge(w, holdings), newDesks(w)
+	return w, nil
+}
+
+// found gives the genesis its members and opening positions.
+func (w *world) found(file *genesis.File) (holdings []naive.Holding) {
+	var positions []ledger.Holding
+	ledgertest.Found(file)
+	ledgertest.Holdings(func(account instruction.Account, asset string, quantity uint64) {
+		holding := ledger.Holding{Account: account, Asset: asset, Quantity: quantity}
+		positions, holdings = append(positions, holding), append(holdings, naive.Holding(holding))
+	})
+	var opening bytes.Buffer
+	file.Opening = must.Get(ledger.WriteOpening(&opening, positions))
+	w.opening = opening.Bytes()
+	return holdings
+}
+
+// drawParameters keeps the real timing, and makes small whatever has an edge that a short run should reach.
+func (w *world) drawParameters() genesis.Parameters {
+	p := genesis.DefaultParameters()
+	p.MinimumRelays = pick[uint32](w.random, 1, 3, 4, 4)
+	p.MaxBlockBatches = pick(w.random, 16, p.MaxBlockBatches)
+	p.CheckpointInterval = pick[uint32](w.random, 4, 8, 8, 16, 32)
+	return p
+}
+
+func (w *world) drawStakes() []uint64 {
+	stakes := make([]uint64, 4+w.random.IntN(4))
+	even := w.chance(0.3)
+	for i := range stakes {
+		stakes[i] = 100
+		if !even {
+			stakes[i] = 50 + w.random.Uint64N(uint64(600/(i+2)))
+		}
+	}
+	return stakes
+}
+
+func (w *world) addMachine(index stake.Index, signer chain.Signer) {
+	m := &machine{
+		world: w, index: index, signer: signer, relay: w.network.IsRelay(index), region: w.random.IntN(regions),
+		skew: w.upTo(200 * time.Millisecond), processors: 1 + w.random.IntN(4), usualSlowness: pick(w.random, 1.0, 3, 10),
+		disk:         w.newDrive(),
+		storeOptions: store.Options{Archive: true, SegmentSize: pick[int64](w.random, 4<<10, 16<<10, 64<<10), RefTableEntries: pick(w.random, 16, 64, 256)},
+	}
+	m.slowness = m.usualSlowness
+	w.machines = append(w.machines, m)
+	if m.relay {
+		w.relays = append(w.relays, m)
+	}
+}
+
+// drawExposures makes archives of relays with a third of stake, and lets most of the others prune.
+func (w *world) drawExposures() {
+	var sturdy, fragile uint64
+	total := w.network.Table.Total()
+	for _, index := range w.random.Perm(len(w.machines)) {
+		m := w.machines[index]
+		switch weight := w.network.Table.Of(m.index); {
+		case m.relay && 3*sturdy < total:
+			sturdy += weight
+			continue
+		case 3*(fragile+weight) < total:
+			m.exposure, fragile = losesRecord, fragile+weight
+		default:
+			m.exposure = losesChain
+		}
+		m.storeOptions.KeepHeights = pick[uint64](w.random, 0, 1, 8)
+		m.storeOptions.Archive = m.storeOptions.KeepHeights == 0
+	}
+}
+
+func (m *machine) String() string { return fmt.Sprint("v", m.index) }
+
+func (m *machine) clock() time.Time { return epoch.Add(m.world.now + m.skew) }
+
+// runUntil runs until a condition holds, the limit has passed or a promise is
+// broken, and reports whether the condition holds.
+func (w *world) runUntil(limit time.Duration, done func() bool) bool {
+	const checkEvery = 100 * time.Millisecond
+	for end := w.now + limit; w.now < end && w.failure == nil; {
+		for until := w.now + checkEvery; w.failure == nil && w.step(until); {
+		}
+		if w.failure == nil && done() {
+			return true
+		}
+	}
+	return false
+}
+
+func (w *world) run(length time.Duration) { w.runUntil(length, func() bool { return false }) }
+
+func (w *world) fail(format string, arguments ...any) {
+	if w.failure == nil {
+		w.failure = fmt.Errorf("at %.3f s: %s", w.now.Seconds(), fmt.Sprintf(format, arguments...))
+		w.note("BROKEN: "+format, arguments...)
+	}
+}
+
+func (w *world) chance(probability float64) bool {
+	return probability > 0 && w.random.Float64() < probability
+}
+
+// upTo draws a length of time that is at most the limit.
+func (w *world) upTo(limit time.Duration) time.Duration {
+	return time.Duration(w.random.Int64N(int64(limit) + 1))
+}
+
+func pick[Item any](random *rand.Rand, items ...Item) Item { return items[random.IntN(len(items))] }

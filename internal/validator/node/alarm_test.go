@@ -1,0 +1,50 @@
+package node_test
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
+	"github.com/tidewater-clearing/tidewater/internal/validator/consensus"
+	"github.com/tidewater-clearing/tidewater/internal/validator/engine"
+	"github.com/tidewater-clearing/tidewater/internal/validator/node"
+	v1 "github.com/tidewater-clearing/tidewater/proto/tidewater/v1"
+)
+
+// A lyingHost has consensus ratify other results than the ledger's.
+type lyingHost struct{ consensus.Host }
+
+func (h lyingHost) Results(block chain.Hash) (chain.Results, bool) {
+	results, executed := h.Host.Results(block)
+	results.State[0]++
+	return results, executed
+}
+
+// The validator is a quorum by itself, so whatever it is made to vote for is ratified.
+func TestAFalseRatifiedBlockHaltsARelayAcrossRestarts(t *testing.T) {
+	n := startNetwork(t, 1)
+	v := n.validators[0]
+	n.transfer("before")
+	v.stop()
+	v.rewire = func(wiring *node.Wiring) {
+		wiring.WrapHost = func(host consensus.Host) consensus.Host { return lyingHost{host} }
+	}
+	alarm := filepath.Join(v.home.Paths.Data, engine.AlarmFile)
+	for range 2 {
+		v.start()
+		v.await("halted", func(status *v1.GetNetworkResponse) bool {
+			_, err := os.Stat(alarm)
+			return err == nil && strings.Contains(status.Reason, "ALARM") && !status.Voting && status.Final == nil
+		})
+		if _, err := v.api.Positions(t.Context(), n.member); err == nil {
+			t.Error("it gives positions after the alarm")
+		}
+		v.cancel()
+		if err := <-v.ended; err == nil || !strings.Contains(err.Error(), alarm) {
+			t.Fatalf("it ended with: %v", err)
+		}
+		v.rewire = nil
+	}
+}

@@ -1,0 +1,49 @@
+package disk
+
+import (
+	"maps"
+	"slices"
+)
+
+// Kill ends the process that uses the file system: it releases locks and ends open
+// files. Unlike CutPower it loses nothing, and what was not synced stays so.
+func (m *Memory) Kill() {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	clear(m.locks)
+	m.failure = nil
+	m.boot++
+}
+
+// Backup returns a file system with a durable copy of every file as it is now.
+func (m *Memory) Backup() *Memory {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	backup := NewMemory()
+	for path, file := range m.files {
+		data := slices.Clone(file.data)
+		backup.files[path] = &contents{data: data, synced: data}
+	}
+	backup.durable = maps.Clone(backup.files)
+	return backup
+}
+
+// Paths returns the paths of all files, sorted.
+func (m *Memory) Paths() []string {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return slices.Sorted(maps.Keys(m.files))
+}
+
+// AnyDurable reports whether a power loss would leave some file that fits. The
+// test is given what would be left of the file, and must not keep or change it.
+func (m *Memory) AnyDurable(fits func(path string, data []byte) bool) bool {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	for path, file := range m.durable {
+		if fits(path, file.synced) {
+			return true
+		}
+	}
+	return false
+}
