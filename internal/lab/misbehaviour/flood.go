@@ -74,7 +74,8 @@ func (a *attacker) floodConsensus(victim stake.Index, count int, signature bls.S
 	// A few bytes ask for a whole block.
 	request := binary.BigEndian.AppendUint64([]byte{catchUpAskBatches}, rand.Uint64())
 	request = binary.BigEndian.AppendUint64(request, 1+rand.Uint64N(max(1, certificate.Height)))
-	a.transport.Send(victim, peer.CatchUp, binary.BigEndian.AppendUint32(request, 0))
+	const first, batches, patient = 0, 16, 0
+	a.transport.Send(victim, peer.CatchUp, append(binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(request, first), batches), patient))
 }
 
 // floodBatches sends a batch that the victim has, and asks for it back.

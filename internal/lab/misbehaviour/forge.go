@@ -9,6 +9,7 @@ import (
 
 	"github.com/tidewater-clearing/tidewater/internal/lab/workload"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/wire"
 	"github.com/tidewater-clearing/tidewater/internal/validator/mempool"
 	"github.com/tidewater-clearing/tidewater/internal/validator/overlay"
 	"github.com/tidewater-clearing/tidewater/internal/validator/peer"
@@ -38,9 +39,21 @@ func (a *attacker) forge(to stake.Index, channel peer.Channel, payload []byte) [
 	case channel == peer.CatchUp && isKind(payload, catchUpAnswer) && a.answers.Add(1)%4 > 0:
 		// Some answers are true, or nobody would get as far as asking for blocks.
 		a.count("forged history")
-		return alter(payload, catchUpHeaderSize)
+		return forgeHistory(payload)
 	}
 	return payload
+}
+
+// forgeHistory alters the blocks or pieces in an answer. If it has none, it alters what the liar claims to hold.
+func forgeHistory(answer []byte) []byte {
+	r := wire.NewReader(answer[catchUpHeaderSize:])
+	for range catchUpHoldings {
+		r.Uvarint()
+	}
+	if r.Remaining() == 0 {
+		return alter(answer, catchUpHeaderSize)
+	}
+	return alter(answer, len(answer)-r.Remaining())
 }
 
 // forgeSignatures uses real points of the curve, which only a pairing shows up.

@@ -107,8 +107,9 @@ func (a *attacker) Incoming(from stake.Index, channel peer.Channel, payload []by
 // that keep their formats to themselves.
 const (
 	batchItself, batchOffer, batchWant = 1, 2, 3
-	catchUpAskBatches, catchUpAnswer   = 3, 7
-	catchUpHeaderSize                  = 9
+	catchUpAskBatches, catchUpAnswer   = 3, 9
+	// An answer's header is followed by five numbers, which say what its sender holds.
+	catchUpHeaderSize, catchUpHoldings = 9, 5
 )
 
 func isKind(payload []byte, kind byte) bool { return len(payload) > 0 && payload[0] == kind }

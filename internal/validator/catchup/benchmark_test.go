@@ -1,3 +1,5 @@
+//go:build unix
+
 package catchup
 
 import (
@@ -5,6 +7,7 @@ import (
 	"os"
 	"runtime"
 	"slices"
+	"syscall"
 	"testing"
 	"time"
 
@@ -29,8 +32,9 @@ const (
 // chain that waits for it: alone, and in a crowd of sixteen. One kept its disk while it was away for two
 // minutes; one has a copy from three minutes before that; one has none.
 //
-// The work is real, on the real disk, and takes as long as it takes here on a core of the relay's
-// own. Only the clock and the network are simulated: see machine. Run it with -benchtime 1x -cpu 1.
+// The work is real, on real files, and each relay has one core, which is charged the processor time that
+// the work takes here. The clock, the network and the wait for the disk are simulated: see machine and
+// meter. So a busy computer hardly changes the result. Run it with -benchtime 1x -cpu 1.
 // The largest size needs about 20 GB of memory and as much disk.
 func BenchmarkReturn(b *testing.B) {
 	for _, millions := range []int{3, 10, 30} {
@@ -56,7 +60,7 @@ func foundMarket(b *testing.B, accounts int) (c *cluster, disks map[string]strin
 		holdings = append(holdings, ledger.Holding{Account: account, Asset: asset, Quantity: quantity})
 	})
 	c, disks = foundNetwork(b, relayCount, holdings, market.Found), map[string]string{"empty": b.TempDir()}
-	c.author = c.newNode(disk.OS{}, b.TempDir(), aDay)
+	c.author = c.newNode(meter{waited: new(time.Duration)}, b.TempDir(), aDay)
 	c.author.open()
 	for height := 1; height <= returnHeight; height++ {
 		var block [][]byte
@@ -75,27 +79,60 @@ func foundMarket(b *testing.B, accounts int) (c *cluster, disks map[string]strin
 func copyOf(b *testing.B, directory string) string {
 	copied := b.TempDir()
 	must.Succeed(b, os.CopyFS(copied, os.DirFS(directory)))
-	syncAll(b, copied)
 	return copied
 }
 
-// syncAll keeps the writing back of a copy out of what is measured.
-func syncAll(b *testing.B, directory string) {
-	for _, entry := range must.Get(os.ReadDir(directory)) {
-		if path := directory + "/" + entry.Name(); entry.IsDir() {
-			syncAll(b, path)
-		} else {
-			file := must.Get(os.Open(path))
-			must.Succeed(b, file.Sync())
-			must.Succeed(b, file.Close())
-		}
+// A sync takes syncLatency, and then the bytes written since the last one at diskRate a second.
+const syncLatency, diskRate = 5 * time.Millisecond, 200e6
+
+// meter is the real file system, but that it only adds up how long its syncs would take.
+type meter struct {
+	disk.OS
+	waited *time.Duration
+}
+
+type meteredFile struct {
+	disk.File
+	waited *time.Duration
+	synced int64
+}
+
+func (m meter) watch(file disk.File, err error) (disk.File, error) {
+	if err != nil {
+		return nil, err
+	}
+	return &meteredFile{file, m.waited, file.Size()}, nil
+}
+
+func (m meter) Create(path string) (disk.File, error) { return m.watch(m.OS.Create(path)) }
+func (m meter) Open(path string) (disk.File, error)   { return m.watch(m.OS.Open(path)) }
+func (f *meteredFile) StartSync()                     {}
+
+func (m meter) SyncDirectory(string) error {
+	*m.waited += syncLatency
+	return nil
+}
+
+func (f *meteredFile) Sync() error {
+	*f.waited += syncLatency + time.Duration(float64(max(f.Size()-f.synced, 0))/diskRate*float64(time.Second))
+	f.synced = f.Size()
+	return nil
+}
+
+// stopwatch counts processor time so many times over, and the waits for the disk once.
+func (m meter) stopwatch(slowdown int) func() time.Duration {
+	return func() time.Duration {
+		var usage syscall.Rusage
+		must.Do(syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
+		return time.Duration(slowdown)*time.Duration(usage.Utime.Nano()+usage.Stime.Nano()) + *m.waited
 	}
 }
 
-func (c *cluster) playReturn(b *testing.B, disks map[string]string, slowdown float64, kinds ...string) {
-	c.TB, c.nodes, c.events, c.slowdown = b, nil, nil, slowdown
+func (c *cluster) playReturn(b *testing.B, disks map[string]string, slowdown int, kinds ...string) {
+	files := meter{waited: new(time.Duration)}
+	c.TB, c.nodes, c.events, c.stopwatch = b, nil, nil, files.stopwatch(slowdown)
 	for index := range relayCount {
-		c.nodes = append(c.nodes, c.newNode(disk.OS{}, "", aDay))
+		c.nodes = append(c.nodes, c.newNode(files, "", aDay))
 		if n := c.nodes[index]; index < stayingCount {
 			n.serve(c.author.Store, c.author.Replica)
 			n.connect()
@@ -108,7 +145,7 @@ func (c *cluster) playReturn(b *testing.B, disks map[string]string, slowdown flo
 	for i, n := range returning {
 		n.directory = copyOf(b, disks[kinds[i]])
 		runtime.GC()
-		opening := c.timed(n.open)
+		opening := c.timed(0, n.open)
 		slowest[kinds[i]+"-open-s"] = max(slowest[kinds[i]+"-open-s"], opening)
 		c.schedule(began.Add(opening), n.connect)
 		// A handshake and a seal take three round trips.

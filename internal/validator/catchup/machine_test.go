@@ -20,8 +20,8 @@ const (
 type clock struct {
 	now    time.Time
 	events []event // soonest first
-	// slowdown, if not 0, has a job take that many times as long as its Work really did, whatever its Cost.
-	slowdown float64
+	// stopwatch, if set, says how long a job takes, whatever its Cost.
+	stopwatch func() time.Duration
 }
 
 type event struct {
@@ -51,10 +51,14 @@ func (c *clock) runUntil(limit time.Duration, condition func() bool) bool {
 
 func (c *clock) run(duration time.Duration) { c.runUntil(duration, func() bool { return false }) }
 
-func (c *clock) timed(work func()) time.Duration {
-	began := time.Now()
+func (c *clock) timed(cost time.Duration, work func()) time.Duration {
+	if c.stopwatch == nil {
+		work()
+		return cost
+	}
+	began := c.stopwatch()
 	work()
-	return time.Duration(c.slowdown * float64(time.Since(began)))
+	return c.stopwatch() - began
 }
 
 func later(a, b time.Time) time.Time { return a.Add(max(b.Sub(a), 0)) }
@@ -105,10 +109,7 @@ func (n *node) compute(duration time.Duration) (doneAt time.Time) {
 func (n *node) Start(next job.Job) {
 	n.post(n.cluster.now, func(time.Time) {
 		var err error
-		cost := n.cluster.timed(func() { err = next.Work() })
-		if n.cluster.slowdown == 0 {
-			cost = next.Cost
-		}
+		cost := n.cluster.timed(next.Cost, func() { err = next.Work() })
 		if doneAt := n.compute(cost); err != nil {
 			n.failure = err
 			n.disconnect()
