@@ -98,7 +98,10 @@ var outages = [][2]string{{"region", "kill"}, {"largest", "kill"}, {"random", "p
 
 func (g *generator) threeOutages() error { return g.inTurn(outages[:3], recovery) }
 
-func (g *generator) fourOutages() error { return g.inTurn(outages, quickRecovery) }
+func (g *generator) fourOutages() error {
+	g.lastAtLeast(g.FaultAt + 4*g.FaultFor + 3*quickRecovery.Duration())
+	return g.inTurn(outages, quickRecovery)
+}
 
 func (g *generator) inTurn(outages [][2]string, quiet Millis) error {
 	from, until := g.span()
