@@ -20,7 +20,7 @@ What tests and reviews have found, and the test that keeps each one away.
 - **A collector could hang for good.** With quorums for more than 17 validations whose candidates it lacked, each one that it certified pushed another out of its memory. `TestACollectorCertifiesEachTallyOnce`.
 - **One slow clock in a bare quorum left nothing but emergency blocks**, since it refused every proposer's time. The higher half of emergency mode now proposes a time that no clock refuses. `TestOneSlowClockInABareQuorumDoesNotStopTransfers`.
 - **So did one batch that only a few held**: to them every proposer seemed to censor. That check was to lapse in the second wave, but the emergency block always ended the height first. It now lapses after an emergency block. `TestABatchThatOnlyOneMemberHoldsDoesNotStopTransfers`.
-- **A relay short of CPU made more work for itself.** Hundreds of tiny offers filled a peer's allowance of checks, so its batches were dropped and fetched again; copies were batched again while the first waited to be stored; and the door checked every copy that desks sent again. `TestWhatABlockNamesIsCheckedFirstAndThenWhatIsSmall`, `TestACopyOfWhatHasSpreadCostsNothing`.
+- **A relay short of CPU made more work for itself.** Hundreds of tiny offers filled a peer's allowance of checks, so its batches were dropped and fetched again; copies were batched again while the first waited to be stored; and the door checked every copy that desks sent again. `TestWhatABlockNamesIsCheckedFirstAndAFloodLast`, `TestACopyOfWhatHasSpreadCostsNothing`.
 - **A node could have a desk count one incoming payment twice**, by repeating its true receipt in a stream of outcomes, or pass old ones off as new. The cursor was a count of what the node had sent; it is now a place that the Merkle path proves. `TestAnOutcomeIsNeverPassedOnTwice`, `TestOldOutcomesDoNotPassForNewOnes`. One node's refusal also ended the stream. `TestOneNodesRefusalDoesNotEndTheOutcomes`.
 - **Six small liars could have the client report a rejection while an honest node was connected and unasked.** Every working node is now asked first. `TestAJuryOfLiarsIsNotBelievedBeforeEveryWorkingNodeIsAsked`.
 - **Any warm node could send the client messages of 128 MiB**, which decoding multiplies. `TestAHugeMessageIsNotDecoded`.

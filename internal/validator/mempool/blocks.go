@@ -99,6 +99,19 @@ func (p *Pool) Full(block *chain.Block) bool {
 	return len(block.Batches) >= p.limits.blockBatches || p.knownSize(block)+MaxSize > p.limits.block
 }
 
+// hasRoom reports whether a held block's proposer has no excuse for leaving a batch out. One that has
+// checked half a block of new instructions may not have got round to the rest. Replays are no excuse,
+// unless they fill the block, and then the next opens at once.
+func (p *Pool) hasRoom(block *chain.Block) bool {
+	fresh := 0
+	for _, digest := range block.Batches {
+		if h := p.held.byDigest[digest]; h != nil {
+			fresh += freshBytes(h.charges)
+		}
+	}
+	return fresh < p.limits.block/2 && !p.Full(block)
+}
+
 // Select returns the batches for a block on top of a ratified branch, oldest first.
 func (p *Pool) Select(branch []*chain.Block) (digests []chain.Hash) {
 	p.follow(branch)
@@ -136,7 +149,7 @@ func (p *Pool) ration(waiting []*heldBatch) []*heldBatch {
 // was waiting: an honest one is empty only while no desk has anything to lose.
 func (p *Pool) Censors(candidate *chain.Block, branch []*chain.Block, heldBefore time.Time) bool {
 	p.follow(branch)
-	if p.Full(candidate) {
+	if !p.hasRoom(candidate) {
 		return false
 	}
 	return slices.ContainsFunc(p.held.pending(), func(h *heldBatch) bool {
@@ -198,7 +211,7 @@ func (p *Pool) restage() {
 
 // countPasses notes the batches that a ratified block has left out, though they had had time to reach its proposer.
 func (p *Pool) countPasses(block *chain.Block) {
-	hadRoom := p.Holds(block) == chain.Held && !p.Full(block)
+	hadRoom := p.Holds(block) == chain.Held && p.hasRoom(block)
 	inTime := time.UnixMilli(int64(block.Time)).Add(-spreadTime)
 	for _, h := range p.held.pending() {
 		if !h.since.Before(inTime) {

@@ -154,17 +154,23 @@ func TestWaitingBatchesAreCheckedTogetherAndJudgedApart(t *testing.T) {
 	}
 }
 
-func TestWhatABlockNamesIsCheckedFirstAndThenWhatIsSmall(t *testing.T) {
+func TestWhatABlockNamesIsCheckedFirstAndAFloodLast(t *testing.T) {
 	w := newStalledWorld(t, 4)
 	n := w.relays[0]
 	var flood []chain.Hash
 	for range 30 {
 		flood = append(flood, w.plant(w.relays[3], 1000, sound, n))
 	}
+	var everyones []*transfer
+	for i := range uint64(1100) {
+		everyones = append(everyones, w.makeUp(i%members, sound))
+	}
+	payload, large := w.batchOf(w.relays[3], everyones...)
+	w.relays[3].sendTo(payload, n)
 	small := w.plant(w.relays[3], 10, sound, n)
 	w.run(2 * ms)
 	n.fetch(w.blockOf(1, flood[29]), w.relays[3])
-	w.until(second, "both are held", func() bool { return n.has(flood[29], small) })
+	w.until(second, "they are held", func() bool { return n.has(flood[29], small, large) })
 	if n.has(flood[20]) {
 		t.Error("they waited their turn")
 	}
@@ -275,6 +281,15 @@ func TestCensors(t *testing.T) {
 	}
 	w.run(second)
 	expect(false, "the candidate is full", full...)
+	expect(false, "its proposer has had plenty to check", full[:6]...)
+	var replays []chain.Hash
+	for range 6 {
+		payload, digest := w.batchOf(batcher, w.transfers[len(w.transfers)-1000:]...)
+		batcher.sendTo(payload, judge)
+		replays = append(replays, digest)
+	}
+	w.run(second)
+	expect(true, "it is padded with replays", replays...)
 }
 
 func TestAgesAreOfInstructionsNotOfBatches(t *testing.T) {

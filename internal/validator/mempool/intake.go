@@ -32,6 +32,9 @@ var errEmptyBatch = errors.New("a batch has no instructions")
 type intake struct {
 	waiting []*arrival
 	lots    int
+	// uncheckedBytes counts those being checked too. While checks are what holds a network
+	// back, it is most of the backlog.
+	uncheckedBytes int
 	// bad has the batches that every honest relay would refuse, and why.
 	bad map[chain.Hash]error
 
@@ -42,6 +45,8 @@ type intake struct {
 type arrival struct {
 	*heldBatch
 	source stake.Index
+	// rank orders the checks. It is zero until there has been a choice to make.
+	rank float64
 	// vouched marks the instructions that have passed a check here before.
 	vouched []bool
 
@@ -77,6 +82,7 @@ func (p *Pool) receiveBatch(from stake.Index, payload []byte) {
 		h := p.track(batch, payload, owner)
 		h.spread, h.namedAt = true, height
 		p.intake.waiting = append(p.intake.waiting, &arrival{heldBatch: h, source: from})
+		p.intake.uncheckedBytes += batch.Size
 		p.startChecks()
 	}
 }
@@ -87,15 +93,25 @@ func (p *Pool) allowance() int { return max(p.limits.intake-p.held.totalWaiting,
 
 func (p *Pool) hasRoomFor(owner stake.Index) bool { return p.held.waitingBytes[owner] < p.allowance() }
 
-// startChecks begins with the batches that votes wait for. Then come the smallest, which a flood's are not.
+// sortWaiting puts first the batches that votes wait for. The rest go by the rank that each would
+// have if nothing else were waiting, which is high for a flood's. It can't depend on other
+// unchecked batches, whose senders may be made up. And so all relays check in about the same order.
+func (p *Pool) sortWaiting() {
+	for _, a := range p.intake.waiting {
+		if a.rank == 0 {
+			a.rank = p.shares.rank(chargesOf(a.Batch, a.owner, func(int) bool { return false }), nil)
+		}
+	}
+	slices.SortStableFunc(p.intake.waiting, func(a, b *arrival) int {
+		return cmp.Or(cmp.Compare(max(b.namedAt, p.chain.final), max(a.namedAt, p.chain.final)), cmp.Compare(a.rank, b.rank))
+	})
+}
+
 func (p *Pool) startChecks() {
 	in := &p.intake
-	if in.lots == maxLots {
-		return
+	if in.uncheckedBytes > lotSize && in.lots < maxLots {
+		p.sortWaiting()
 	}
-	slices.SortStableFunc(in.waiting, func(a, b *arrival) int {
-		return cmp.Or(cmp.Compare(max(b.namedAt, p.chain.final), max(a.namedAt, p.chain.final)), cmp.Compare(a.Size, b.Size))
-	})
 	for len(in.waiting) > 0 && in.lots < maxLots {
 		count, size := 0, 0
 		for count < len(in.waiting) && size < lotSize {
@@ -162,6 +178,7 @@ func checkLot(lot []*arrival, verifier Verifier, answered func(*instruction.Inst
 func (p *Pool) finishLot(lot []*arrival, finalBefore uint64) {
 	awaited := false
 	for _, a := range lot {
+		p.intake.uncheckedBytes -= a.Size
 		if a.fault != nil {
 			p.reject(a, finalBefore)
 			continue

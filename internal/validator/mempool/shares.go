@@ -88,17 +88,34 @@ func chargesOf(b *Batch, owner stake.Index, isReplay func(index int) bool) (char
 	return charges
 }
 
+// freshBytes leaves out the replays.
+func freshBytes(charges []charge) (bytes int) {
+	for _, c := range charges {
+		if !c.replays {
+			bytes += c.bytes
+		}
+	}
+	return bytes
+}
+
+// rank is that of a batch with these charges, behind what is in the lines already.
+func (s shares) rank(charges []charge, lines map[account]int) float64 {
+	sum, bytes := 0.0, 0
+	for _, c := range charges {
+		sum += float64(c.bytes*(lines[c.account]+c.bytes/2)) / s.weight(c.account)
+		bytes += c.bytes
+	}
+	return sum / float64(bytes)
+}
+
 // byRank sorts batches that are in the order of their arrival.
 func (s shares) byRank(batches []*heldBatch) []*heldBatch {
 	lines, ranks := map[account]int{}, make(map[*heldBatch]float64, len(batches))
 	for _, h := range batches {
-		sum, bytes := 0.0, 0
+		ranks[h] = s.rank(h.charges, lines)
 		for _, c := range h.charges {
-			sum += float64(c.bytes*(lines[c.account]+c.bytes/2)) / s.weight(c.account)
 			lines[c.account] += c.bytes
-			bytes += c.bytes
 		}
-		ranks[h] = sum / float64(bytes)
 	}
 	return slices.SortedStableFunc(slices.Values(batches), func(a, b *heldBatch) int { return cmp.Compare(ranks[a], ranks[b]) })
 }
@@ -165,7 +182,7 @@ func (c *claim) spend(bytes int, left *room) bool {
 // claims returns those of the members that have submissions waiting here.
 func (p *Pool) claims() (claims []*claim, left room) {
 	left = room{
-		backlog: p.limits.backlog,
+		backlog: p.limits.backlog - p.intake.uncheckedBytes,
 		intake:  p.allowance()/2 - p.held.waitingBytes[p.config.Self], // Half is kept for members within their shares.
 		crowd:   max(len(p.held.owned), len(p.others)/4, minCrowd),
 	}

@@ -13,12 +13,12 @@ const (
 	// maxQueued bounds the bytes of the submissions that are in no batch yet, and maxOutstanding
 	// those that are in no final block. Each time that one is submitted, it counts for
 	// submissionOverhead more than its size.
-	maxQueued          = 32 << 20
+	maxQueued          = 16 << 20
 	maxOutstanding     = 128 << 20
 	submissionOverhead = 160
 	// lineParts limits one member's line to this fraction of the room that is left in the queue.
 	// So however many members flood, they leave some room for the others.
-	lineParts = 4
+	lineParts = 16
 )
 
 // ErrOverloaded means that the relay can't take more instructions for now,
