@@ -17,13 +17,17 @@ import (
 // slack is the way to the farthest proposer, the margin for its check, and the way from it to a quorum.
 const slack = 230 * ms
 
+// spreadLimit is the longest gap between cuts, how far a new proposer can move the next, and the
+// longest round trip. It must stay below the 700 ms after which a client gives up on a relay.
+const spreadLimit = (363 + 100 + 160 + 5) * ms
+
 func TestAHealthyNetworkSendsAndChecksEverythingOnceAndMissesNoBlock(t *testing.T) {
 	for _, interval := range []genesis.Milliseconds{2000, 600} {
 		w := newWorld(t, 12, func(f *genesis.File) { f.Parameters.BlockInterval = interval })
 		w.load(500, 8*second, w.relays[:5]...)
 		w.run(12 * second)
 		w.expectWithin(w.interval()+slack, w.transfers, inBlock)
-		w.expectWithin(550*ms, w.transfers, spread)
+		w.expectWithin(spreadLimit, w.transfers, spread)
 		idle := w.relays[11]
 		if w.copies > 0 || idle.checked != len(w.transfers) || idle.pool.Stats().DuplicateBytes > 0 {
 			t.Errorf("%d copies in blocks, %d of %d checked, and %+v", w.copies, idle.checked, len(w.transfers), idle.pool.Stats())
@@ -38,7 +42,7 @@ func TestTinyNetworks(t *testing.T) {
 		w.load(20, 3*second, w.relays...)
 		w.run(6 * second)
 		w.expectWithin(w.interval()+slack, w.transfers, inBlock)
-		w.expectWithin(550*ms, w.transfers, spread)
+		w.expectWithin(spreadLimit, w.transfers, spread)
 		w.expectDrained()
 	}
 }
