@@ -75,7 +75,7 @@ func newForge(t *testing.T, name string) *forge {
 	stakes := []uint64{9 * unit, 5 * unit, 4 * unit, 2 * unit, 3 * unit, 2 * unit, 2 * unit, unit, unit, unit - 1, 1}
 	network := chaintest.New(t, stakes, ledgertest.Found, func(file *genesis.File) {
 		file.Name, file.Parameters.CommitteeSeats = name, genesis.MinCommitteeSeats
-		file.Members = append(file.Members, genesis.Member{ID: math.MaxUint64, Name: `Société "18"`, Key: genesis.Key(ledgertest.Key(math.MaxUint64, 0))})
+		file.Members = append(file.Members, genesis.Member{ID: math.MaxUint64, Name: `Société "18"`, Key: genesis.Key(ledgertest.Key(math.MaxUint64, 0)), Weight: 3})
 	})
 	verifier, _ := NewVerifier(network.Genesis)
 	f := &forge{fixture: &fixture{Network: network, verifier: verifier}, t: t}

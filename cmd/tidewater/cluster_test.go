@@ -2,10 +2,13 @@ package main
 
 import (
 	"os/exec"
+	"path/filepath"
 	"strings"
 	"testing"
 
+	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/internal/cli/clitest"
+	"github.com/tidewater-clearing/tidewater/internal/must"
 )
 
 func TestMain(m *testing.M) { clitest.Main(m, main) }
@@ -36,7 +39,14 @@ func TestFoundingNeedsOnlyPublicKeys(t *testing.T) {
 	clitest.Self.Fail(t, dir, found, "member: 8")
 	clitest.WriteText(t, dir, "holdings.csv", "member,account,asset,quantity\n7,1,USD,5\n")
 	clitest.Self.Fail(t, dir, found+" --parameter seats=1", "seats")
+	clitest.Self.Fail(t, dir, found+" --weight 8=2", "8 is not a member")
+	clitest.WriteText(t, dir, "members.csv", "member,name,public_key,roles,weight\n7,Alice,"+member+",issuer operator,0\n")
+	clitest.Self.Fail(t, dir, found, "line 2: weight")
+	clitest.WriteText(t, dir, "members.csv", "member,name,public_key,roles,weight\n7,Alice,"+member+",issuer operator,4\n")
 	clitest.Self.Succeed(t, dir, found)
+	if weight := must.Get(genesis.Load(filepath.Join(dir, "genesis.json"))).Members[0].Weight; weight != 4 {
+		t.Errorf("the member's weight is %d", weight)
+	}
 	clitest.Self.Fail(t, dir, found, "never replaced")
 
 	const initialize = "init --home home --genesis genesis.json --opening opening.state --addresses addresses.csv --key "

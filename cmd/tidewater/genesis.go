@@ -27,6 +27,7 @@ member runs ` + "`tidewater keygen`" + ` and sends the public key that it prints
 
   --validators  name,stake,public_key
   --members     member,name,public_key,roles   roles: any of "issuer cash_agent operator"
+                and, if you like, weight       a member's share of a full block; 1 if empty
   --holdings    member,account,asset,quantity  asset: an ISIN or a currency, in minor units
 
 Every validator needs both files. A desk needs only genesis.json.`,
@@ -48,6 +49,7 @@ Every validator needs both files. A desk needs only genesis.json.`,
 	flags.StringVar(&out, "out", "", "directory to write")
 	flags.Uint32Var(&charter.OperatorThreshold, "operator-threshold", 0, "how many operators must sign together (default: a majority)")
 	flags.TimeVar(&charter.Start, "start", time.Time{}, []string{time.RFC3339}, "when the chain starts, in RFC 3339 (default: now)")
+	cli.AddWeightFlag(flags, &charter.Weights)
 	parameters.Add(flags)
 	flags.BoolVar(&asJSON, "json", false, "print JSON")
 	cli.Require(command, "name", "validators", "members", "out")

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -53,6 +54,21 @@ func ChangeParameters(parameters *genesis.Parameters, object string) error {
 	return decoder.Decode(parameters)
 }
 
+// AddWeightFlag declares --weight, which sets members' shares of a block.
+func AddWeightFlag(flags *pflag.FlagSet, weights *map[uint64]uint32) {
+	*weights = map[uint64]uint32{}
+	flags.Func("weight", "a member's share of a full block, as `MEMBER=WEIGHT`; the others' is 1; repeatable", func(setting string) error {
+		memberText, weightText, _ := strings.Cut(setting, "=")
+		member, memberErr := strconv.ParseUint(memberText, 10, 64)
+		weight, weightErr := strconv.ParseUint(weightText, 10, 32)
+		if memberErr != nil || weightErr != nil || weight < 1 || weight > genesis.MaxWeight {
+			return fmt.Errorf("expected a member's number, =, and a weight between 1 and %d", genesis.MaxWeight)
+		}
+		(*weights)[member] = uint32(weight)
+		return nil
+	})
+}
+
 // StakeFlags choose a stake table.
 type StakeFlags struct {
 	Validators int
@@ -92,11 +108,13 @@ type NetworkFlags struct {
 	host             int
 	seed, keepBlocks uint64
 	roundTrips       []time.Duration
+	weights          map[uint64]uint32
 }
 
 // Add declares the flags.
 func (n *NetworkFlags) Add(flags *pflag.FlagSet) {
 	n.parameters.Add(flags)
+	AddWeightFlag(flags, &n.weights)
 	flags.DurationSliceVar(&n.roundTrips, "round-trips", devnet.DefaultRoundTrips, "added between the pairs of regions on one machine; 0s for none")
 	flags.Uint64Var(&n.keepBlocks, "keep-blocks", 0, "prune all but this many final blocks (default: keep all)")
 	flags.Uint64Var(&n.seed, "seed", 0, "derives every key (default: a new one, or 1 with --hosts)")
@@ -106,7 +124,7 @@ func (n *NetworkFlags) Add(flags *pflag.FlagSet) {
 
 // Options describes a devnet for a workload.
 func (n *NetworkFlags) Options(founded *workload.Workload) (options devnet.Options, err error) {
-	options = devnet.Options{Dir: n.Dir, Workload: founded, Seed: n.seed, KeepBlocks: n.keepBlocks, Host: n.host, RoundTrips: n.roundTrips}
+	options = devnet.Options{Dir: n.Dir, Workload: founded, Seed: n.seed, KeepBlocks: n.keepBlocks, Host: n.host, RoundTrips: n.roundTrips, Weights: n.weights}
 	if options.Parameters, err = n.parameters.Parameters(); err != nil || n.hosts == "" {
 		return options, err
 	}

@@ -27,6 +27,7 @@ type Row struct {
 }
 
 // Read calls visit for each line after the header, which must name the columns.
+// One that is listed with a question mark after its name may be left out, and then reads as empty.
 func Read(source io.Reader, columns []string, visit func(*Row)) error {
 	reader := csv.NewReader(source)
 	reader.ReuseRecord = true
@@ -35,7 +36,10 @@ func Read(source io.Reader, columns []string, visit func(*Row)) error {
 	if err != nil {
 		return fmt.Errorf("line 1: expected the header %s: %w", strings.Join(columns, ","), err)
 	}
-	row := Row{columns: columns, words: map[string]string{}}
+	row := Row{words: map[string]string{}}
+	for _, column := range columns {
+		row.columns = append(row.columns, strings.TrimSuffix(column, "?"))
+	}
 	row.places, err = locate(columns, header)
 	if err != nil {
 		return err
@@ -81,8 +85,9 @@ func locate(columns, header []string) ([]int, error) {
 	const byteOrderMark = "\ufeff"
 	places := make([]int, len(columns))
 	for index, column := range columns {
+		column, optional := strings.CutSuffix(column, "?")
 		places[index] = slices.IndexFunc(header, func(name string) bool { return strings.Trim(name, " "+byteOrderMark) == column })
-		if places[index] < 0 {
+		if places[index] < 0 && !optional {
 			return nil, fmt.Errorf("line 1: the header lacks the column %s", column)
 		}
 	}
@@ -91,7 +96,7 @@ func locate(columns, header []string) ([]int, error) {
 
 // field is empty where a line ends early.
 func (r *Row) field(column string) string {
-	if place := r.places[slices.Index(r.columns, column)]; place < len(r.fields) {
+	if place := r.places[slices.Index(r.columns, column)]; place >= 0 && place < len(r.fields) {
 		return r.fields[place]
 	}
 	return ""

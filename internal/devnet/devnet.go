@@ -35,6 +35,8 @@ type Options struct {
 	// faults say what each validator must be ready for; Play plays them.
 	Workload   *workload.Workload
 	Parameters genesis.Parameters
+	// Weights are some members' shares of a block.
+	Weights map[uint64]uint32
 	// Seed derives all keys. Zero means the one that Dir has, or else a new one.
 	Seed uint64
 	// KeepBlocks is how much history validators keep. Zero keeps all.

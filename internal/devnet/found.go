@@ -58,6 +58,9 @@ func (s secrets) member(id uint64) config.MemberKey {
 // writeNetwork writes what all validators share, unless it is already there.
 func (c *Cluster) writeNetwork(options Options, secrets secrets, sites []site) (resumed bool, err error) {
 	c.Genesis = newGenesis(options, secrets)
+	if err := founding.SetWeights(c.Genesis, options.Weights); err != nil {
+		return false, err
+	}
 	founded, err := os.ReadFile(filepath.Join(c.Dir, foundedFile))
 	switch resumed = err == nil; {
 	case resumed:

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"encoding/hex"
 	"fmt"
+	"maps"
 	"os"
 	"slices"
 	"strings"
@@ -30,15 +31,18 @@ func readValidators(path string) ([]genesis.Validator, error) {
 	})
 }
 
-// readMembers reads a file with the columns member,name,public_key,roles. The
-// roles, if any, are among issuer, cash_agent and operator, between spaces.
+// readMembers reads a file with the columns member,name,public_key,roles, and perhaps weight.
+// The roles, if any, are among issuer, cash_agent and operator, between spaces.
 func readMembers(path string) ([]genesis.Member, genesis.Roles, error) {
 	var roles genesis.Roles
 	holders := map[string]*[]uint64{"issuer": &roles.Issuers, "cash_agent": &roles.CashAgents, "operator": &roles.Operators}
-	members, err := csvfile.CollectFile(path, []string{"member", "name", "public_key", "roles"}, func(row *csvfile.Row) genesis.Member {
+	members, err := csvfile.CollectFile(path, []string{"member", "name", "public_key", "roles", "weight?"}, func(row *csvfile.Row) genesis.Member {
 		member := genesis.Member{ID: row.Uint("member"), Name: row.Word("name")}
 		if splitKey(row, "member", member.Key[:]); instruction.Key(member.Key).Check() != nil {
 			row.Fail("public_key", "is not a usable Ed25519 key")
+		}
+		if row.Trimmed("weight") != "" {
+			member.Weight = readWeight(row)
 		}
 		for role := range strings.FieldsSeq(row.Word("roles")) {
 			if list, known := holders[role]; known {
@@ -52,6 +56,14 @@ func readMembers(path string) ([]genesis.Member, genesis.Roles, error) {
 	return members, roles, err
 }
 
+func readWeight(row *csvfile.Row) uint32 {
+	weight := row.Uint("weight")
+	if weight < 1 || weight > genesis.MaxWeight {
+		row.Fail("weight", fmt.Sprintf("is not between 1 and %d", genesis.MaxWeight))
+	}
+	return uint32(weight)
+}
+
 // splitKey fills the parts from the row's public key.
 func splitKey(row *csvfile.Row, owner string, parts ...[]byte) {
 	key := row.Hex("public_key")
@@ -61,6 +73,18 @@ func splitKey(row *csvfile.Row, owner string, parts ...[]byte) {
 	for _, part := range parts {
 		key = key[copy(part, key):]
 	}
+}
+
+// SetWeights gives some of a file's members their shares of a block.
+func SetWeights(file *genesis.File, weights map[uint64]uint32) error {
+	for _, id := range slices.Sorted(maps.Keys(weights)) {
+		index := slices.IndexFunc(file.Members, func(member genesis.Member) bool { return member.ID == id })
+		if index < 0 {
+			return fmt.Errorf("weight: %d is not a member", id)
+		}
+		file.Members[index].Weight = weights[id]
+	}
+	return nil
 }
 
 // Charter is what the founders have agreed on.
@@ -73,6 +97,8 @@ type Charter struct {
 	Validators, Members, Holdings string
 	// OperatorThreshold is a majority if it is zero.
 	OperatorThreshold uint32
+	// Weights take the place of those in the members' file.
+	Weights map[uint64]uint32
 }
 
 // Found checks the charter's files, and writes the network's.
@@ -85,6 +111,9 @@ func (c Charter) Found(genesisPath, openingPath string) (_ *genesis.File, err er
 		return nil, err
 	}
 	if file.Members, file.Roles, err = readMembers(c.Members); err != nil {
+		return nil, err
+	}
+	if err := SetWeights(file, c.Weights); err != nil {
 		return nil, err
 	}
 	operators := uint32(len(file.Roles.Operators))

@@ -65,5 +65,6 @@ function chainId({ name, time_ms, parameters, members, roles, opening }: Record<
     list<Record<string, any>>(members ?? [], (each) => [u64(each.id), sized(each.name), fromHex(each.key, "a member's key", 32)]),
     ids(roles.issuers), ids(roles.cash_agents), ids(roles.operators), u32(roles.operator_threshold),
     fromHex(opening, "opening", 32),
+    join(((members ?? []) as Record<string, any>[]).flatMap((each) => (each.weight > 0n ? [u64(each.id), u32(each.weight)] : []))),
   );
 }
