@@ -124,6 +124,7 @@ func (r *run) play(ctx context.Context) {
 	recorders.Go(func() { r.showProgress(recording) })
 	if r.desk != nil {
 		players.Go(func() { r.desk.play(ctx) })
+		players.Go(func() { r.desk.playFloods(ctx) })
 	}
 	if len(r.cluster.Validators) > 0 {
 		players.Go(func() { r.playFaults(ctx) })

@@ -41,6 +41,7 @@ type attacker struct {
 
 	backed backed
 	ambush ambush
+	hoard  hoard
 	// lastBatch and lastCertificate are raw material for forgeries.
 	lastBatch       atomic.Pointer[[]byte]
 	lastCertificate atomic.Pointer[chain.Certificate]
@@ -62,6 +63,7 @@ func Corrupt(ctx context.Context, wiring *node.Wiring, plot func() devnet.Plot) 
 	wiring.Door = censoringDoor{wiring.Door, a}
 	wiring.Interceptors = append(wiring.Interceptors, receiptForger{a})
 	go a.flood(ctx)
+	go a.replay(ctx)
 	go a.tendAmbush(ctx)
 }
 
@@ -96,6 +98,10 @@ func (a *attacker) Incoming(from stake.Index, channel peer.Channel, payload []by
 		if channel == peer.Batch && isKind(payload, batchOffer) {
 			a.count("dropped an offer")
 			return false
+		}
+	case workload.Replay:
+		if channel == peer.Batch && isKind(payload, batchItself) {
+			a.hoard.add(payload[1:])
 		}
 	case workload.LieAndFlood:
 		a.gather(channel, payload)

@@ -23,6 +23,8 @@ const (
 	Heal             Action = "heal"
 	Byzantine        Action = "byzantine"
 	Clock            Action = "clock"
+	// Flood is the one action of members, not of validators.
+	Flood Action = "flood"
 )
 
 // Restarts reports whether the action ends with a fresh process.
@@ -40,9 +42,11 @@ const (
 	LieAndFlood Behaviour = "lie_and_flood"
 	// Silent votes, but never proposes.
 	Silent Behaviour = "silent"
+	// Replay stuffs batches with instructions that it has seen.
+	Replay Behaviour = "replay"
 )
 
-var behaviours = []Behaviour{Equivocate, Censor, LieAndFlood, Silent}
+var behaviours = []Behaviour{Equivocate, Censor, LieAndFlood, Silent, Replay}
 
 // Fault is one entry of faults.json.
 type Fault struct {
@@ -55,6 +59,10 @@ type Fault struct {
 	OneWay     bool      `json:"one_way,omitempty"`
 	Behaviour  Behaviour `json:"behaviour,omitempty"`
 	Offset     Millis    `json:"offset_ms,omitempty"`
+	// Members flood together, offering Rate instructions a second until Until.
+	Members []uint64 `json:"members,omitempty"`
+	Rate    int      `json:"rate,omitempty"`
+	Until   Millis   `json:"until_ms,omitempty"`
 	// RolesFirst swaps Validators for as much stake chosen during the run:
 	// whoever is about to collect, batch or propose. With a restart or resume
 	// it means those who were last chosen.
@@ -116,6 +124,11 @@ func (f Fault) check(down []bool) error {
 	}
 	switch f.Action {
 	case Heal:
+		return nil
+	case Flood:
+		if len(f.Members) == 0 || f.Rate < 1 || f.Until <= f.At || f.Validators != nil {
+			return errors.New("a flood needs members, a rate and an until_ms after at_ms, and names no validators")
+		}
 		return nil
 	case Partition:
 		return f.checkSides(len(down))
@@ -191,6 +204,8 @@ func (w *Workload) Describe(fault Fault) string {
 	switch {
 	case fault.Action == Heal:
 		return "heal"
+	case fault.Action == Flood:
+		return fmt.Sprintf("flood: %d members offer %d/s for %v", len(fault.Members), fault.Rate, (fault.Until - fault.At).Duration())
 	case fault.Action == Partition && fault.OneWay:
 		return fmt.Sprintf("one-way partition: %s to %s", who(fault.Sides[0]), who(fault.Sides[1]))
 	case fault.Action == Partition:

@@ -73,10 +73,13 @@ func (g *generator) troubles() []trouble {
 		outage("kill", func(_, end *Fault) { end.Action = RestartEmptyDisk }),
 		outage("kill", func(start, end *Fault) { end.Action, end.DiskFrom = RestartOldDisk, new(g.between(0, start.At)) }),
 		outage("kill", func(start, _ *Fault) {
-			start.Action, start.Behaviour = Byzantine, behaviours[g.random.IntN(len(behaviours))]
+			start.Action, start.Behaviour = Byzantine, drawnBehaviours[g.random.IntN(len(drawnBehaviours))]
 		}),
 		outage("kill", func(start, end *Fault) {
 			start.Action, start.Offset, end.Action = Clock, g.between(-300_000, 300_000), Clock
 		}),
 	}
 }
+
+// drawnBehaviours never changes, so that a seed keeps its schedule.
+var drawnBehaviours = []Behaviour{Equivocate, Censor, LieAndFlood, Silent}

@@ -35,6 +35,8 @@ var Scenarios = []Scenario{
 	{"censor", "the victims propose empty blocks and drop submissions", misbehave(Censor)},
 	{"silent", "the victims vote but never propose", misbehave(Silent)},
 	{"flood", "the victims send forgeries and bad signatures", misbehave(LieAndFlood)},
+	{"replay", "the victims stuff their batches with instructions that they have seen", misbehave(Replay)},
+	{"greedy-members", "ten more members together offer every relay 100,000 instructions a second", (*generator).greedyMembers},
 	{"clocks", "the victims' clocks are wrong by minutes, half ahead and half behind", (*generator).clocks},
 	{"burst", "no faults, but 15 s at the burst rate", (*generator).burst},
 	{"random", "a schedule drawn from the seed", (*generator).randomFaults},
@@ -187,6 +189,18 @@ func misbehave(behaviour Behaviour) func(*generator) error {
 		g.add(Fault{At: MillisOf(g.FaultAt), Action: Byzantine, Validators: g.victims(g.Victims, g.Recipe.Share), Behaviour: behaviour})
 		return nil
 	}
+}
+
+// greedyMembers have no rows of their own, so every wait that is measured is another member's.
+func (g *generator) greedyMembers() error {
+	const members, firstMember, rate = 10, 1 << 40, 100_000
+	from, until := g.span()
+	flood := Fault{At: from, Action: Flood, Rate: rate, Until: until}
+	for member := range uint64(members) {
+		flood.Members = append(flood.Members, firstMember+member)
+	}
+	g.add(flood)
+	return nil
 }
 
 func (g *generator) clocks() error {

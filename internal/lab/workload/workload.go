@@ -89,6 +89,11 @@ func (w *Workload) Members() []uint64 {
 	for _, transfer := range w.Transfers {
 		named[transfer.From.Member], named[transfer.To.Member] = true, true
 	}
+	for _, fault := range w.Faults {
+		for _, member := range fault.Members {
+			named[member] = true
+		}
+	}
 	return slices.Sorted(maps.Keys(named))
 }
 

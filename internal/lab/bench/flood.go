@@ -1,0 +1,91 @@
+package bench
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/tidewater-clearing/tidewater/client"
+	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/internal/lab/workload"
+	v1 "github.com/tidewater-clearing/tidewater/proto/tidewater/v1"
+)
+
+const (
+	// floodCallSize is how many instructions a flooding member sends in one call.
+	floodCallSize = 256
+	// floodPause follows a refusal, however long the relay asked for.
+	floodPause = 100 * time.Millisecond
+)
+
+// A flooder is a member that sends every relay as much as it will take, and wants no receipts.
+type flooder struct {
+	*desk
+	signer instruction.Signer
+	pace   *rate.Limiter
+	// made counts its instructions, and taken those that a relay has accepted.
+	made, taken atomic.Int64
+}
+
+// playFloods plays the part of each flood that falls to this desk's members.
+func (d *desk) playFloods(ctx context.Context) {
+	var flooding sync.WaitGroup
+	defer flooding.Wait()
+	for _, fault := range d.workload.Faults {
+		for _, member := range fault.Members {
+			if fault.Action == workload.Flood && d.members[member] {
+				pace := rate.NewLimiter(rate.Limit(fault.Rate)/rate.Limit(len(fault.Members)), floodCallSize)
+				flooding.Go(func() { (&flooder{desk: d, signer: d.signers[member], pace: pace}).flood(ctx, fault) })
+			}
+		}
+	}
+}
+
+func (f *flooder) flood(ctx context.Context, fault workload.Fault) {
+	if f.sleepUntil(ctx, fault.At) != nil {
+		return
+	}
+	ctx, stop := context.WithDeadline(ctx, f.timeOf(fault.Until))
+	defer stop()
+	var sending sync.WaitGroup
+	for _, relay := range f.chain.Relays() {
+		sending.Go(func() {
+			connection := f.client.Connect(f.network.Nodes([]int{int(relay)})[0])
+			defer connection.Close()
+			f.floodRelay(ctx, connection, fault)
+		})
+	}
+	sending.Wait()
+	f.display.say("member %d flooded, and had %d instructions taken", f.signer.Member, f.taken.Load())
+}
+
+// floodRelay offers what was refused again, so that signing is never what limits it.
+func (f *flooder) floodRelay(ctx context.Context, relay *client.Connection, fault workload.Fault) {
+	var request v1.SubmitRequest
+	for f.pace.WaitN(ctx, floodCallSize) == nil {
+		for len(request.Instructions) < floodCallSize {
+			request.Instructions = append(request.Instructions, f.overdraft(fault))
+		}
+		if _, err := relay.Service().Submit(ctx, &request); err != nil {
+			sleep(ctx, floodPause)
+			continue
+		}
+		f.taken.Add(floodCallSize)
+		request.Instructions = nil
+	}
+}
+
+// overdraft makes an instruction that must be checked, ordered and executed, and then moves nothing.
+func (f *flooder) overdraft(fault workload.Fault) []byte {
+	in := instruction.Instruction{
+		Kind: instruction.FOP, Ref: fmt.Sprintf("flood-%d-%d", fault.At, f.made.Add(1)), Expiry: f.expiry,
+		From: instruction.Account{Member: f.signer.Member, Number: 1 << 62}, To: instruction.Account{Member: f.signer.Member},
+		ISIN: "US0378331005", Quantity: 1,
+	}
+	in.Sign(f.chain.ID, f.signer)
+	return in.Encode()
+}
