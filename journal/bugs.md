@@ -78,3 +78,5 @@ What tests and reviews have found, and the test that keeps each one away.
 - **A seal after a long unsealed run and a power cut made every validator discard the blocks that it needed.** While they were executing their branch again, all of them took themselves to be behind, and pruned. Nothing was ever final again. Being behind now only starts catching up: no block is dropped while a proof of finality could still need it. `TestASealAfterALongUnsealedRunAndAPowerCutDiscardsNothing`.
 - **A committee's certificate counted at any iteration, opened or not.** With 32 seats, 33% of stake found a committee of its own in a second, and finalized a block dated 100 years ahead. A certificate now counts only in a wave that has opened, relays check a block's time before they ratify it, and a genesis needs at least 100 seats. `TestACommitteeCountsOnlyInAWaveThatHasOpened`, `TestRelaysRatifyNoBlockFromTheFuture`.
 - **A height that went through many waves could never be closed.** Relays kept only the last 16 Execute certificates, and a collector makes each one once, so the one for the block that was ratified in the end was gone. Found by seed 4029 before it was released. They are now kept until their height is over. Story `many-waves`.
+- **One message could crash a collector during a stall.** A ballot in a stranger's name left an empty tally, and the search for the liar in an empty list never ended. `TestAnEmptyTallyDoesNotCrashACollector`.
+- **Two ways in which a closing block could never be ratified.** Relays signed Execute only once, and had forgotten those votes when the block won many waves later. And a leaf kept two blocks of an iteration, so the closing blocks of two rivals shut out the tip's. `TestARelayVouchesAgainForTheBlockThatIsRatified`, `TestClosingBlocksOfRivalsDoNotCrowdOutTheTips`.

@@ -98,7 +98,7 @@ func TestWavesSlowDownWhenAQuorumRequestsButNeverRatifies(t *testing.T) {
 }
 
 // A collector that has a quorum for more validations than it awaits candidates of
-// used to certify them in turn, for ever.
+// used to certify them in turn, for ever. Now it certifies none without its candidate.
 func TestACollectorCertifiesEachTallyOnce(t *testing.T) {
 	w := running(t, 4, 1, 1, 1, 1)
 	height, collector := w.nextHeight(), w.machines[0].process

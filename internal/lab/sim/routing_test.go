@@ -47,7 +47,14 @@ func TestALeafIsSentNoListOfBatches(t *testing.T) {
 func TestALeafThatSilentlyLosesEveryUplinkSoonFollowsTheChainAgain(t *testing.T) {
 	w := withSmallLeaves(t)
 	leaf := w.machines[19].process
-	w.drop(stake.SetOf(leaf.router.Status().Uplinks...), false)
+	opening := w.machines[0].process.router.Status().Opening
+	w.run(opening.Sub(w.machines[0].process.clock()) + 20*time.Millisecond)
+	lost := leaf.router.Status().Uplinks
+	w.drop(stake.SetOf(lost...), false)
+	// Its height is overdue after two timeouts, and its uplinks then have one and a half to answer.
+	expect(t, w, w.parameters.IterationTimeout.Duration()*7/2, "it has new uplinks", func() bool {
+		return slices.ContainsFunc(leaf.router.Status().Uplinks, func(uplink stake.Index) bool { return !slices.Contains(lost, uplink) })
+	})
 	height := w.nextHeight()
 	expect(t, w, promised, "it follows the chain", func() bool { return leaf.final.Height >= height })
 }

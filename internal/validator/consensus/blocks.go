@@ -160,8 +160,10 @@ func (c *Core) expects(block *chain.Block, hash chain.Hash) bool {
 		return false
 	case c.relay || validation.Kind == chain.Validate:
 		return c.Needs(validation)
+	case validation.Kind == chain.Execute:
+		return true // Each has an honest signer, which bounds them. The tip's must never lack room.
 	}
-	return h.validated.hasRoomFor(block.Iteration, hash)
+	return h.validated.hasRoomFor(block.Iteration, hash) // A Request certificate fits any number of headers.
 }
 
 // adoptValidation takes a committee's certificate for a candidate that is here.

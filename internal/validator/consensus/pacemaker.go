@@ -36,6 +36,9 @@ type height struct {
 	emergencyAt time.Time
 	// favourite is the block that the host has been asked to execute ahead of its certificate.
 	favourite chain.Hash
+	// vouched are the Execute statements signed here. The closing height starts a new list, so
+	// a vote that was lost and forgotten long before its block won is signed again.
+	vouched []chain.Statement
 
 	proposedBelow       uint32
 	ratified, announced ladder

@@ -131,8 +131,8 @@ func (c *Core) vouchForResults() {
 }
 
 func (c *Core) vouch(statement chain.Statement) {
-	m := &c.memory
-	if c.Needs(statement) && !slices.Contains(m.vouched, statement) && c.vote(statement) {
-		m.vouched = append(m.vouched, statement)
+	h := c.height
+	if c.Needs(statement) && !slices.Contains(h.vouched, statement) && c.vote(statement) {
+		h.vouched = append(h.vouched, statement)
 	}
 }

@@ -16,9 +16,7 @@ import (
 type memory struct {
 	signed   []chain.Statement
 	savedTip *chain.Certificate
-	// vouched are its latest Execute statements, so that each is signed once.
-	vouched []chain.Statement
-	breach  func(a, b chain.Statement) (chain.Rule, bool)
+	breach   func(a, b chain.Statement) (chain.Rule, bool)
 }
 
 // IsRecorded reports whether a rule constrains the kind. Validate, Request and Execute
@@ -34,7 +32,6 @@ func (m *memory) permits(statement chain.Statement) bool {
 
 func (m *memory) forgetBelow(height uint64) {
 	m.signed = slices.DeleteFunc(m.signed, func(signed chain.Statement) bool { return signed.Height < height })
-	m.vouched = slices.DeleteFunc(m.vouched, func(vouched chain.Statement) bool { return vouched.Height <= height })
 }
 
 // maySign reports whether sign would succeed.

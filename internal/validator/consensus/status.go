@@ -91,7 +91,7 @@ func (c *Core) Knows(statement chain.Statement) bool {
 	case chain.Request:
 		return statement == chain.RequestFor(h.number, c.network.EmergencyIteration(h.wave))
 	case chain.Execute:
-		return slices.Contains(c.memory.vouched, statement)
+		return slices.Contains(h.vouched, statement)
 	}
 	if tip != nil && statement == tip.As(statement.Kind) {
 		return true

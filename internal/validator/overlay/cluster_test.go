@@ -234,6 +234,9 @@ func (v *validator) finalize(final chain.FinalBlock) {
 	if err := final.Finality.Verify(v.Network.Network); err != nil {
 		v.Fatalf("%s reported height %d final: %v", nameOf(v.self), final.Height, err)
 	}
+	if final.Header != *final.Finality.Header() || v.IsRelay(v.self) && !final.HasItsContents() {
+		v.Fatalf("%s reported height %d final with the proof of another block", nameOf(v.self), final.Height)
+	}
 	if other, reported := v.finalHeaders[final.Height]; reported && other != final.Header || final.Height <= v.disk.final.Height {
 		v.Fatalf("%s forked or went back at height %d", nameOf(v.self), final.Height)
 	}

@@ -78,7 +78,7 @@ func split(ballots []Ballot) (signers []uint32, signatures []bls.Signature) {
 
 // bisect finds the items to blame in a list that is known to be invalid.
 func bisect[Item any](items []Item, valid func([]Item) bool) (guilty []Item) {
-	if len(items) == 1 {
+	if len(items) <= 1 {
 		return items
 	}
 	for _, half := range [][]Item{items[:len(items)/2], items[len(items)/2:]} {

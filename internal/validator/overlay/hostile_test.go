@@ -363,3 +363,15 @@ func TestACrowdOfLeavesOpensFewTallies(t *testing.T) {
 		t.Error("a vote that matters found no room")
 	}
 }
+
+// A ballot in a stranger's name opens a tally and leaves it empty. In a stall, a collector
+// reports its fullest tally, which is that one if it has no vote of its own.
+func TestAnEmptyTallyDoesNotCrashACollector(t *testing.T) {
+	c := newCluster(t)
+	c.faulty = stake.SetOf(relayD)
+	c.mustPlay("nobody can vote", "stop all\nwipe abc\nstart abc")
+	for relay := range c.group("abc").All() {
+		c.post(packet{from: relayD, to: relay, message: &Votes{chain.RequestFor(1, c.EmergencyIteration(0)), []Ballot{{Signer: 99}}}})
+	}
+	c.mustPlay("the stall lasts", "run 10s\nexpect abc stalled at 1")
+}

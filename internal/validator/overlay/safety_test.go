@@ -99,7 +99,7 @@ func TestRelaysRatifyNoBlockThatGoesBackInTime(t *testing.T) {
 	c.mustPlay("a corrupt committee has validated it", "run 1s\nrefute abc signs ratify 5.0")
 }
 
-// The attacker d and the leaves c, e and f are one unit of stake short of a quorum,
+// The attacker d and the leaves c, e and f are as near to a quorum as a genesis allows,
 // so a single vote from relay a or b would ratify the wrong block.
 func newClusterOnTheBrink(t *testing.T) *cluster {
 	return newCluster(t, func(file *genesis.File) {
@@ -133,6 +133,21 @@ func TestWrongResultsAreNotRatifiedThoughEveryLeafSigns(t *testing.T) {
 			}
 		})
 	}
+}
+
+// A relay that has not executed the parent yet can't tell either, and must wait rather than trust.
+func TestARelayThatLagsRatifiesNothingOnTrust(t *testing.T) {
+	c := newClusterOnTheBrink(t)
+	c.mustPlay("start", "await all attested 4.0 within=20s\nstop d")
+	c.busy = c.group("ab")
+	wrong := c.forgeBlock([]string{"5.0", "on", "4.0"})
+	wrong.Results.State[0]++
+	for relay := range c.busy.All() {
+		delete(c.validators[relay].results, wrong.Parent)
+	}
+	c.pushBlock(wrong)
+	c.pushVotes(wrong, chain.Ratify, chain.Attest, chain.Seal)
+	c.mustPlay("relays lag", "run 5s\nexpect cef signs ratify 5.0\nrefute ab signs ratify 5.*")
 }
 
 // A closing height has one iteration, so a leaf that ratified false results would stop the chain for good.
@@ -178,4 +193,33 @@ func TestOnlyARatifiedBlockWithItsOwnNonceReadmitsAValidator(t *testing.T) {
 	if !readmitted(chain.Ratify, nonce, nonce) {
 		t.Fatal("it was not readmitted on a sound proof")
 	}
+}
+
+// Rival blocks can share an iteration, as emergency blocks on different parents do, and
+// each has a closing block. The tip's must find room after any number of the others.
+func TestClosingBlocksOfRivalsDoNotCrowdOutTheTips(t *testing.T) {
+	c := newCluster(t)
+	c.mustPlay("begin", "await all attested 4.0 within=20s\nhold execute 6.*\nawait all attested 5.0\nstop d")
+	for offset := range uint64(3) {
+		rival := c.blockNamed("5.0").Header
+		rival.Time += 1 + offset
+		closing := &chain.Block{Header: rival.Closing(resultsOf(rival.Hash()))}
+		closing.Warrant = c.Certify(closing.Statement(chain.Execute))
+		for leaf := range c.group("ef").All() {
+			c.validators[leaf].carryOut(c.validators[leaf].router.Receive(c.now, relayD, &Validated{closing}))
+		}
+	}
+	c.mustPlay("the quorum needs a leaf", "heal\nawait abcef final 5.0")
+}
+
+// A relay keeps only so many of its own votes, and a few waves use them up. If the Execute
+// votes for an early block were lost and that block wins after all, it must vouch again.
+func TestARelayVouchesAgainForTheBlockThatIsRatified(t *testing.T) {
+	c := newCluster(t)
+	c.mustPlay("begin", "await all attested 4.0 within=20s\nhold ratify 5.*\ndrop execute\nawait abcd signs execute 6.0\nrun 50ms")
+	for relay := range c.group("abcd").All() {
+		state := c.validators[relay].router.relay
+		state.withdraw(relay, len(state.touched[relay]))
+	}
+	c.mustPlay("its Ratify votes turn up", "heal\nawait all final 5.0 within=3s")
 }
