@@ -80,3 +80,4 @@ What tests and reviews have found, and the test that keeps each one away.
 - **A height that went through many waves could never be closed.** Relays kept only the last 16 Execute certificates, and a collector makes each one once, so the one for the block that was ratified in the end was gone. Found by seed 4029 before it was released. They are now kept until their height is over. Story `many-waves`.
 - **One message could crash a collector during a stall.** A ballot in a stranger's name left an empty tally, and the search for the liar in an empty list never ended. `TestAnEmptyTallyDoesNotCrashACollector`.
 - **Two ways in which a closing block could never be ratified.** Relays signed Execute only once, and had forgotten those votes when the block won many waves later. And a leaf kept two blocks of an iteration, so the closing blocks of two rivals shut out the tip's. `TestARelayVouchesAgainForTheBlockThatIsRatified`, `TestClosingBlocksOfRivalsDoNotCrowdOutTheTips`.
+- **Replay and the background repair could write the same damaged block at once,** through one temporary file, and the second rename stopped the node. `TestCorruptChainDataIsFetchedAgain` met it in about one run in five. `TestOneBlockMayBeRepairedTwiceAtOnce`.

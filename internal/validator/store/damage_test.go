@@ -5,6 +5,7 @@ import (
 	"errors"
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"testing"
 
 	"github.com/tidewater-clearing/tidewater/internal/must"
@@ -151,4 +152,25 @@ func TestASoundRecordThatMakesNoSenseStopsTheStoreAndIsKept(t *testing.T) {
 			t.Fatalf("kind %d: %v", kind, err)
 		}
 	}
+}
+
+// Replay and the background repair may both come to the same damaged block.
+func TestOneBlockMayBeRepairedTwiceAtOnce(t *testing.T) {
+	s, err := Open(disk.OS{}, t.TempDir(), archive)
+	must.Succeed(t, err)
+	defer s.Close()
+	must.Succeed(t, s.LeaveGapTo(20))
+	var group sync.WaitGroup
+	for range 2 {
+		group.Go(func() {
+			for height := uint64(1); height <= 20; height++ {
+				if err := s.Repair(sample(height)); err != nil {
+					t.Error(err)
+					return
+				}
+			}
+		})
+	}
+	group.Wait()
+	checkAll(t, s)
 }

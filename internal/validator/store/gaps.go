@@ -110,10 +110,10 @@ func (s *Store) saveList(list *gapList) error {
 	list.saving.Lock()
 	defer list.saving.Unlock()
 	contents := list.takeUnsaved()
-	if contents == nil {
-		return nil
+	if err := s.Err(); err != nil || contents == nil {
+		return err
 	}
-	return disk.WriteFile(s.fs, filepath.Join(s.directory, list.name), record.Append(nil, kindGaps, contents))
+	return s.fail(disk.WriteFile(s.fs, filepath.Join(s.directory, list.name), record.Append(nil, kindGaps, contents)))
 }
 
 // loadGaps does without a file that is corrupt. Scrub then starts from the oldest

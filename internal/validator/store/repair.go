@@ -11,9 +11,12 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/validator/store/record"
 )
 
-// Repair stores a sound copy of a block in a gap, or one with signatures that it lacked. The log is never rewritten, so
-// the copy gets a file of its own, which is read when the log fails.
+// Repair stores a sound copy of a block in a gap, or one with signatures that it
+// lacked. The log is never rewritten, so the copy gets a file of its own, which is
+// read when the log fails.
 func (s *Store) Repair(final chain.FinalBlock, batches [][]byte, outcomes []byte) error {
+	s.repairing.Lock()
+	defer s.repairing.Unlock()
 	if err := s.Err(); err != nil {
 		return err
 	}

@@ -80,6 +80,9 @@ type Store struct {
 	oldest  boundary
 	tables  []blockTable // of recently read segments, at most maxCachedTables
 
+	// repairing keeps two copies of one block from being written through the same temporary file.
+	repairing sync.Mutex
+
 	checkpointing sync.Mutex // held while a checkpoint is written or removed; taken before syncing
 	checkpoints   []uint64   // guarded by mutex
 }
