@@ -52,8 +52,6 @@ type Parameters struct {
 	Uplinks uint32 `json:"uplinks"`
 	// Collectors is the number of relays that a vote goes to at first.
 	Collectors uint32 `json:"collectors"`
-	// Batchers share the work of sending every transfer to every relay.
-	Batchers uint32 `json:"batchers"`
 
 	// MaxBlockBatches and MaxBlockBytes bound a block's contents. The default is about
 	// 42,000 transfers, which a small machine checks and executes well within an interval.
@@ -89,7 +87,6 @@ func DefaultParameters() Parameters {
 		MinimumRelays:        8,
 		Uplinks:              4,
 		Collectors:           4,
-		Batchers:             8,
 		MaxBlockBatches:      1024,
 		MaxBlockBytes:        6 << 20,
 		CheckpointInterval:   64,
@@ -115,7 +112,6 @@ func (p Parameters) Validate() error {
 		{"minimum_relays", p.MinimumRelays, 1, 1024},
 		{"uplinks", p.Uplinks, 1, 16},
 		{"collectors", p.Collectors, 1, 16},
-		{"batchers", p.Batchers, 1, 64},
 		{"max_block_batches", p.MaxBlockBatches, 1, MaxBlockBatchesLimit},
 		{"max_block_bytes", p.MaxBlockBytes, 1 << 20, 256 << 20},
 		{"checkpoint_interval", p.CheckpointInterval, 4, 1 << 20},

@@ -52,8 +52,7 @@ func (n *Network) seed(purpose string, height uint64, iteration uint32) stake.Se
 	return sha256.Sum256(binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(out, height), iteration))
 }
 
-// Relays returns the relays in a fixed order drawn by stake. The first are the
-// batchers. Don't modify the slice.
+// Relays returns the relays in a fixed order drawn by stake. Don't modify the slice.
 func (n *Network) Relays() []stake.Index { return n.relays }
 
 // IsRelay reports whether a validator is a relay rather than a leaf.

@@ -481,13 +481,13 @@ s more sides than steps");let o=n.reduce((s,i,c)=>e>>BigInt(c)&1n?St(Tt(1),i,s):
 subject:a,key:f}=Ye(r),u={format:ir,status:"final",outcome:t,kind:r.kind,sender:Ge(r),ref:r.ref,from_member:n?.member,from_account:n?.account,to_member:o?.member,to_account:o?.account,...s,...i,target:c,
 subject:a,key:f&&vt(f),height:e.height,iteration:e.iteration,block_hash:vt(e.hash),block_time:new Date(Number(e.timeMs)).toJSON()};return Object.fromEntries(Object.entries(u).filter(([,d])=>d!==void 0).
 map(([d,l])=>[d,String(l)]))}var Xi="tidewater authorisation 1",Na=gt([Xi,Tt(0)]);var tc=["block_interval_ms","committee_seats","sequential_iterations","parallel_iterations","iteration_timeout_ms","max_iteration_timeout_ms","emergency_wait_ms","clock_tolerance_ms","roll_call","rela\
-y_stake_percent","minimum_relays","uplinks","collectors","batchers","max_block_batches","max_block_bytes","checkpoint_interval"];function Co(r){let t=he(r,"the genesis file");M(typeof t.name=="string"&&
-t.parameters&&t.roles&&t.validators?.length>0,"this is not a genesis file");let e=t.validators.map(ec);return{name:t.name,chainId:nc(t,e),tableId:St("tidewater/stake",gt(e.flatMap(n=>[Nt(n.stake),n.voteKey]))),
-validators:e,totalStake:e.reduce((n,o)=>n+o.stake,0n),founders:new Map((t.members??[]).map(n=>[BigInt(n.id),jt(n.key,"a member's key",32)])),committeeSeats:Number(t.parameters.committee_seats)}}function ec(r){
-return M(/^[1-9]\d*$/.test(r.stake),"a validator's stake is not a positive integer"),{name:r.name,stake:BigInt(r.stake),voteKey:jt(r.vote_key,"vote_key",96),proofOfPossession:jt(r.proof_of_possession,
-"proof_of_possession",48),networkKey:jt(r.network_key,"network_key",32)}}function nc({name:r,time_ms:t,parameters:e,members:n,roles:o,opening:s},i){let c=a=>Be(a??[],f=>[Nt(f)]);return St("tidewater/g\
-enesis",ee(r),Nt(t),...tc.map(a=>a==="roll_call"?Tt(e[a]?1:0):Lt(e[a])),Be(i,a=>[ee(a.name),Nt(a.stake),a.voteKey,a.proofOfPossession,a.networkKey]),Be(n??[],a=>[Nt(a.id),ee(a.name),jt(a.key,"a member\
-'s key",32)]),c(o.issuers),c(o.cash_agents),c(o.operators),Lt(o.operator_threshold),jt(s,"opening",32),gt((n??[]).flatMap(a=>a.weight>0n?[Nt(a.id),Lt(a.weight)]:[])))}export{Te as Verifier,Co as parseGenesis};
+y_stake_percent","minimum_relays","uplinks","collectors","max_block_batches","max_block_bytes","checkpoint_interval"];function Co(r){let t=he(r,"the genesis file");M(typeof t.name=="string"&&t.parameters&&
+t.roles&&t.validators?.length>0,"this is not a genesis file");let e=t.validators.map(ec);return{name:t.name,chainId:nc(t,e),tableId:St("tidewater/stake",gt(e.flatMap(n=>[Nt(n.stake),n.voteKey]))),validators:e,
+totalStake:e.reduce((n,o)=>n+o.stake,0n),founders:new Map((t.members??[]).map(n=>[BigInt(n.id),jt(n.key,"a member's key",32)])),committeeSeats:Number(t.parameters.committee_seats)}}function ec(r){return M(
+/^[1-9]\d*$/.test(r.stake),"a validator's stake is not a positive integer"),{name:r.name,stake:BigInt(r.stake),voteKey:jt(r.vote_key,"vote_key",96),proofOfPossession:jt(r.proof_of_possession,"proof_of\
+_possession",48),networkKey:jt(r.network_key,"network_key",32)}}function nc({name:r,time_ms:t,parameters:e,members:n,roles:o,opening:s},i){let c=a=>Be(a??[],f=>[Nt(f)]);return St("tidewater/genesis",ee(
+r),Nt(t),...tc.map(a=>a==="roll_call"?Tt(e[a]?1:0):Lt(e[a])),Be(i,a=>[ee(a.name),Nt(a.stake),a.voteKey,a.proofOfPossession,a.networkKey]),Be(n??[],a=>[Nt(a.id),ee(a.name),jt(a.key,"a member's key",32)]),
+c(o.issuers),c(o.cash_agents),c(o.operators),Lt(o.operator_threshold),jt(s,"opening",32),gt((n??[]).flatMap(a=>a.weight>0n?[Nt(a.id),Lt(a.weight)]:[])))}export{Te as Verifier,Co as parseGenesis};
 /*! Bundled license information:
 
 @noble/curves/utils.js:
