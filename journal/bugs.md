@@ -81,3 +81,5 @@ What tests and reviews have found, and the test that keeps each one away.
 - **One message could crash a collector during a stall.** A ballot in a stranger's name left an empty tally, and the search for the liar in an empty list never ended. `TestAnEmptyTallyDoesNotCrashACollector`.
 - **Two ways in which a closing block could never be ratified.** Relays signed Execute only once, and had forgotten those votes when the block won many waves later. And a leaf kept two blocks of an iteration, so the closing blocks of two rivals shut out the tip's. `TestARelayVouchesAgainForTheBlockThatIsRatified`, `TestClosingBlocksOfRivalsDoNotCrowdOutTheTips`.
 - **Replay and the background repair could write the same damaged block at once,** through one temporary file, and the second rename stopped the node. `TestCorruptChainDataIsFetchedAgain` met it in about one run in five. `TestOneBlockMayBeRepairedTwiceAtOnce`.
+- **A relay that came up below its store's height, after damage, could call an honest block forged.** The mempool took the store's height to mean that every earlier key was known, but keys come from the ledger. The simulator of whole validators found it. `TestManySeedsOfWholeValidatorsBreakNoPromise`.
+- **Under a flood, relays let twice the intended backlog pile up, and refused honest proposers as censors.** Batches that waited for their check counted for nothing, and a proposer was blamed for those that it had not yet got round to. `TestCensors`, `TestWhatABlockNamesIsCheckedFirstAndAFloodLast`.

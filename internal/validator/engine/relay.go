@@ -45,7 +45,7 @@ func openRelay(e *Engine, clock func() time.Time) (r *relay, err error) {
 	r.executions = map[chain.Hash]*execution{final.Hash(): {block: final.Block, results: r.replica.Results()}}
 	poolSeed := e.seedFor("mempool")
 	r.pool = mempool.New(mempool.Config{
-		Network: c.Network, Self: c.Self, Seed: binary.LittleEndian.Uint64(poolSeed[:]), Health: &e.health,
+		Network: c.Network, Self: c.Self, Final: final.Height, Seed: binary.LittleEndian.Uint64(poolSeed[:]), Health: &e.health,
 		Jobs: jobs{e}, Peers: channel{e, peer.Batch}, Verifier: r.replica.Verifier(), Store: r.store, Logger: c.Log,
 		Answered: r.isAnswered, Forged: e.foundFalse,
 		Changed: func(time.Time) { r.starved, e.stale = false, true },

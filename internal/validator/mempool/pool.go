@@ -52,17 +52,18 @@ type Verifier interface {
 type Store interface {
 	PutBatch(digest chain.Hash, data []byte) error
 	Batch(digest chain.Hash) ([]byte, error)
-	// PendingBatches are those that no block up to Height names.
+	// PendingBatches are those that no stored block names.
 	PendingBatches() []chain.Hash
-	Height() uint64
 }
 
 // Config is what a pool is made from. Only a relay has one.
 type Config struct {
 	Network *chain.Network
 	Self    stake.Index
-	Seed    uint64
-	Health  *health.View
+	// Final is the height of the ledger, up to which Verifier knows every key. After damage, the store's can be higher.
+	Final  uint64
+	Seed   uint64
+	Health *health.View
 	// Jobs must run a sync of the store on lane Contents. A batch counts as held as soon
 	// as its write has been started there, and the lane's order then makes it durable.
 	Jobs     job.Runner
@@ -129,7 +130,7 @@ func New(config Config, now time.Time) *Pool {
 		shares:      newShares(config.Network.Genesis),
 		intake:      intake{bad: map[chain.Hash]error{}},
 		held:        newHeldBatches(),
-		chain:       chainView{final: config.Store.Height(), finalAt: now, retired: map[chain.Hash]bool{}},
+		chain:       chainView{final: config.Final, finalAt: now, retired: map[chain.Hash]bool{}},
 		inventory:   inventory{epoch: now, requested: map[chain.Hash]time.Time{}},
 		requesters:  map[stake.Index]*requester{},
 	}

@@ -280,7 +280,7 @@ type node struct {
 func (n *node) boot() {
 	n.health, n.armed, n.paused, n.unread = new(health.View), time.Time{}, false, nil
 	n.pool = New(Config{
-		Network: n.network, Self: n.index, Seed: 1, Health: n.health, Jobs: n, Peers: n, Verifier: n, Store: n,
+		Network: n.network, Self: n.index, Final: n.finalHeight, Seed: 1, Health: n.health, Jobs: n, Peers: n, Verifier: n, Store: n,
 		Answered: func(in *instruction.Instruction) bool { return len(in.Ref) == 8 && n.transferOf([]byte(in.Ref)).final },
 		Changed:  func(time.Time) { n.changes++ },
 		Forged:   func(_ *chain.Block, fault error) { n.alarm = fault },
@@ -410,5 +410,3 @@ func (n *node) PendingBatches() []chain.Hash {
 	digests := slices.SortedFunc(maps.Keys(n.disk), func(a, b chain.Hash) int { return bytes.Compare(a[:], b[:]) })
 	return slices.DeleteFunc(digests, func(digest chain.Hash) bool { return n.finals[digest] })
 }
-
-func (n *node) Height() uint64 { return n.finalHeight }
