@@ -38,6 +38,7 @@ In three runs of 64 validators on one 32-core machine, at 3,000 transfers a seco
 | [backlog](backlog.md) | Where the time goes after a stall |
 | [floods](floods.md) | Keeping one member from making the others wait |
 | [simulator](simulator.md) | What 100,000 seeds showed |
+| [attacks](attacks.md) | What an adversary who reads the schedule can make desks wait |
 | [bench](bench.md), [audit](audit.md) | Measuring and checking, so as to be believed |
 | [bugs](bugs.md) | Every bug found, with its test |
 

@@ -8,6 +8,7 @@ import (
 	"os/signal"
 	"runtime/debug"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -84,7 +85,7 @@ func newSimCommand() *cobra.Command {
 	command.Flags().StringVar(&without, "without", "", "leave out a signing rule (once, lock, seal), to see a promise break")
 	command.AddCommand(
 		newWaitsCommand("outages", "Measure the wait for transfers when stake drops out at once", sim.Study.Outage),
-		newWaitsCommand("attacks", "Measure the wait for transfers while stake attacks", sim.Study.Attack),
+		newAttacksCommand(),
 		newWaitsCommand("brink", "Measure the wait for transfers with a third of stake less one unit away", sim.Study.Brink),
 		newWholeCommand(), newStallCommand(), newTrafficCommand(), newSweepCommand(),
 	)
@@ -129,6 +130,17 @@ func newWaitsCommand(name, short string, measure func(sim.Study, uint64) (sim.Re
 		}
 		return err
 	})
+}
+
+func newAttacksCommand() *cobra.Command {
+	var only string
+	command := newWaitsCommand("attacks", "Measure the wait for transfers while stake attacks", func(study sim.Study, seed uint64) (sim.Result, error) {
+		study.Strategy = only
+		return study.Attack(seed)
+	})
+	command.Long = "Successive seeds take these strategies in turn:\n\n  " + strings.Join(sim.Strategies(), "\n  ")
+	command.Flags().StringVar(&only, "strategy", "", "try only this strategy")
+	return command
 }
 
 func newStallCommand() *cobra.Command {

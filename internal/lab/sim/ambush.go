@@ -112,29 +112,11 @@ func (p *process) spring(a *ambush) {
 	p.spokesman().send(overlay.Envelope{To: leaves[:(len(leaves)+3)/4], Message: &overlay.Validated{Block: block}})
 }
 
-// attacks are those of the attack study.
-var attacks = []struct {
-	name    string
-	conduct conduct
-}{
-	{"blocks the seal", conduct{blocksSeal: true}},
-	{"splits the vote", conduct{blocksSeal: true, early: true}},
-	{"censors", conduct{censors: true}},
-	{"never proposes", conduct{mute: true}},
-}
+func ambushLate(a *adversary)  { a.layAmbushes(false) }
+func ambushEarly(a *adversary) { a.layAmbushes(true) }
 
-// Attack has the study's share of stake attack from the first height on, so that
-// the measurement includes the time before any attacker is known. Successive seeds
-// take each attack in turn, by validators at random and then by the largest.
-func (s Study) Attack(seed uint64) (Result, error) {
-	w, err := s.world(seed)
-	if err != nil {
-		return Result{}, err
+func (a *adversary) layAmbushes(early bool) {
+	for member := range a.coalition.members.All() {
+		a.machines[member].conduct = &conduct{blocksSeal: true, early: early}
 	}
-	attack, order := attacks[seed%uint64(len(attacks))], victimOrders[seed/uint64(len(attacks))%2]
-	for attacker := range w.choose(order.rank(w), s.amount(w)).All() {
-		w.corrupt(w.machines[attacker], attack.conduct)
-	}
-	w.begin()
-	return w.measure(attack.name+", "+order.name, s.warmUp(), s.warmUp()+before+after)
 }

@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"maps"
 	"slices"
 	"time"
 
@@ -28,37 +27,40 @@ type conduct struct {
 	// Each message has these chances of being withheld from a recipient, of being
 	// followed by a lie, and of being garbled.
 	withholds, lies, garbles float64
+	// adversary, if not nil, directs it.
+	adversary *adversary
 }
 
 // coalition is what the faulty know: they share their keys and all that they hear.
 type coalition struct {
-	members stake.Set
-	// ballots are those overheard for each statement, until they make a certificate.
-	ballots   map[chain.Statement]map[stake.Index]bls.Signature
-	certified map[chain.Statement]bool
+	members   stake.Set
+	pools     map[chain.Statement]*pool
 	overheard []overlay.Message
 	ambushes  []*ambush
 }
 
 func (w *world) corrupt(m *machine, conduct conduct) {
 	if w.coalition == nil {
-		w.coalition = &coalition{ballots: map[chain.Statement]map[stake.Index]bls.Signature{}, certified: map[chain.Statement]bool{}}
+		w.coalition = &coalition{pools: map[chain.Statement]*pool{}}
 	}
 	m.conduct = &conduct
 	w.coalition.members.Add(m.index)
 	w.judge.faulty.Add(m.index)
 }
 
-// overhear sees each message that a faulty process receives.
-func (p *process) overhear(message overlay.Message) {
+// overhear sees each message that a faulty process receives, and returns what its core gets.
+func (p *process) overhear(from stake.Index, message overlay.Message) overlay.Message {
 	c := p.world.coalition
 	c.overheard = append(c.overheard[max(0, len(c.overheard)-maxOverheard):], message)
 	switch {
+	case p.conduct.adversary.active():
+		return p.conduct.adversary.hear(p, from, message)
 	case p.conduct.blocksSeal:
 		p.lieInWait(message)
 	case p.conduct.equivocates:
 		p.voteForEverything(message)
 	}
+	return message
 }
 
 func (p *process) voteForEverything(message overlay.Message) {
@@ -114,35 +116,42 @@ func (p *process) sendToSome(message overlay.Message) {
 	p.send(overlay.Envelope{To: everyone[:1+p.world.random.IntN(len(everyone))], Message: message})
 }
 
+// A pool is the votes for one statement that the coalition has overheard, and its own stake.
+type pool struct {
+	signers    stake.Set
+	signatures []bls.Signature
+	weight     uint64
+	certified  bool
+}
+
 // pool adds votes to the coalition's, and returns a certificate as soon as they
 // make a quorum with its own.
 func (w *world) pool(votes *overlay.Votes) *chain.Certificate {
 	c, statement := w.coalition, votes.Statement
-	if c.certified[statement] || !w.network.Votable(statement) {
+	held := c.pools[statement]
+	if held != nil && held.certified || !w.network.Votable(statement) {
 		return nil
 	}
-	if c.ballots[statement] == nil {
-		c.ballots[statement] = map[stake.Index]bls.Signature{}
+	electorate := w.network.Electorate(statement)
+	if held == nil {
+		held = &pool{signers: slices.Clone(c.members), weight: stake.Weigh(electorate, c.members)}
+		c.pools[statement] = held
 	}
-	ballots, electorate := c.ballots[statement], w.network.Electorate(statement)
 	for _, ballot := range votes.Ballots {
-		if !c.members.Has(ballot.Signer) && electorate.Of(ballot.Signer) > 0 {
-			ballots[ballot.Signer] = ballot.Signature
+		if !held.signers.Has(ballot.Signer) && electorate.Of(ballot.Signer) > 0 {
+			held.signers.Add(ballot.Signer)
+			held.signatures, held.weight = append(held.signatures, ballot.Signature), held.weight+electorate.Of(ballot.Signer)
 		}
 	}
-	signers := stake.SetOf(slices.Collect(maps.Keys(ballots))...)
-	signers.AddAll(c.members)
-	if stake.Weigh(electorate, signers) < w.network.Threshold(statement) {
+	if held.weight < w.network.Threshold(statement) {
 		return nil
 	}
-	signatures := slices.Collect(maps.Values(ballots))
 	for member := range c.members.All() {
-		signatures = append(signatures, w.machines[member].signer.Sign(w.network.Message(statement)))
+		held.signatures = append(held.signatures, w.machines[member].signer.Sign(w.network.Message(statement)))
 	}
-	sum, _ := w.network.Keys.Add(signatures)
-	c.certified[statement] = true
-	delete(c.ballots, statement)
-	return &chain.Certificate{Statement: statement, Signers: signers, Sum: sum}
+	sum, _ := w.network.Keys.Add(held.signatures)
+	held.signatures, held.certified = nil, true
+	return &chain.Certificate{Statement: statement, Signers: held.signers, Sum: sum}
 }
 
 // misbehave sends what a faulty process's core asks for, or something else.
@@ -151,7 +160,7 @@ func (p *process) misbehave(envelope overlay.Envelope) {
 	candidate, _ := envelope.Message.(*overlay.Candidate)
 	own := candidate != nil && w.network.ProposerOf(candidate.Block) == p.index
 	switch {
-	case own && conduct.mute:
+	case own && conduct.mute, conduct.adversary.active() && !conduct.adversary.lets(p, envelope):
 		return
 	case own && conduct.blocksSeal && w.network.IsRelay(envelope.To[0]):
 		p.layAmbush(candidate)
@@ -176,23 +185,23 @@ func (p *process) misbehave(envelope overlay.Envelope) {
 
 // rival returns another candidate for the same iteration, fit or unfit.
 func (p *process) rival(candidate *overlay.Candidate) *overlay.Candidate {
-	w, block := p.world, *candidate.Block
-	switch w.random.IntN(8) {
-	case 0:
-		block.Results.State[0]++
-	case 1:
-		block.Time += uint64(w.upTo(time.Hour).Milliseconds())
-	case 2: // A batch with a wrong signature, for everyone.
-		block.Batches = append(slices.Clip(block.Batches), w.plant(1))
-	case 3: // One that only a few have.
-		block.Batches = append(slices.Clip(block.Batches), w.plant(0.3))
-	case 4: // One that nobody has.
-		block.Batches = append(slices.Clip(block.Batches), chain.Hash{0xff})
-	default:
-		block.Time += 1 + w.random.Uint64N(20)
-	}
-	block.Contents = chain.ContentsHash(block.Batches, block.Nonces...)
-	return &overlay.Candidate{Candidate: consensus.Candidate{Block: &block, Signature: p.sign(block.Statement(chain.Propose))}, Parent: candidate.Parent}
+	w := p.world
+	return p.revise(candidate, func(block *chain.Block) {
+		switch w.random.IntN(8) {
+		case 0:
+			block.Results.State[0]++
+		case 1:
+			block.Time += uint64(w.upTo(time.Hour).Milliseconds())
+		case 2: // A batch with a wrong signature, for everyone.
+			block.Batches = append(slices.Clip(block.Batches), w.plant(1))
+		case 3: // One that only a few have.
+			block.Batches = append(slices.Clip(block.Batches), w.plant(0.3))
+		case 4:
+			addMissingBatch(block)
+		default:
+			block.Time += 1 + w.random.Uint64N(20)
+		}
+	})
 }
 
 // plant gives a batch of the coalition's to a share of the machines. One that

@@ -144,7 +144,7 @@ func (w *world) spread(b *batch) {
 	}
 }
 
-func (m *machine) running() bool { return m.process != nil && !m.process.paused }
+func (m *machine) running() bool { return m.process != nil && !m.process.paused && !m.cutOff }
 
 // replaceEntries has the desks leave the relays that are gone for others that answer.
 func (w *world) replaceEntries() {
@@ -170,7 +170,7 @@ func (w *world) confirm() {
 func (w *world) isFinalOnHalf(height uint64) bool {
 	running, final := 0, 0
 	for _, relay := range w.network.Relays() {
-		if p := w.machines[relay].process; p != nil && p.honest() {
+		if p := w.machines[relay].process; p != nil && p.honest() && !p.cutOff {
 			running++
 			if p.final.Height >= height {
 				final++

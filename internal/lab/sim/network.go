@@ -51,6 +51,9 @@ func (w *world) trip(from, to *machine) time.Duration {
 }
 
 func (w *world) reaches(from, to *machine) bool {
+	if from.cutOff || to.cutOff {
+		return false
+	}
 	return from.side == to.side || from.side == 0 || to.side == 0 || w.weather.oneWay && from.side > to.side
 }
 

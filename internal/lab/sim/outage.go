@@ -29,6 +29,8 @@ type Study struct {
 	Parameters genesis.Parameters
 	// Share is the fraction of stake that drops out or attacks.
 	Share float64
+	// Strategy, if not empty, is the only attack to try.
+	Strategy string
 	// Trace, if not nil, is told what happens, and with Messages every message.
 	Trace    io.Writer
 	Messages bool
@@ -49,8 +51,8 @@ type victimOrder struct {
 
 var victimOrders = []victimOrder{
 	{"random", func(*world) []stake.Index { return nil }},
-	{"largest", func(w *world) []stake.Index { return w.network.Table.Largest() }},
-	{"smallest", func(w *world) []stake.Index { return reversed(w.network.Table.Largest()) }},
+	{"largest", largest},
+	{"smallest", smallest},
 	{"region", func(w *world) []stake.Index {
 		return slices.DeleteFunc(w.shuffled(), func(validator stake.Index) bool { return w.machines[validator].region != 0 })
 	}},
@@ -63,9 +65,7 @@ var victimOrders = []victimOrder{
 		return proposers
 	}},
 	{"collectors", func(w *world) []stake.Index { return w.network.Collectors(w.nextHeight()) }},
-	{"relays", func(w *world) []stake.Index {
-		return slices.DeleteFunc(reversed(w.network.Table.Largest()), func(validator stake.Index) bool { return !w.network.IsRelay(validator) })
-	}},
+	{"relays", smallestRelays},
 	{"roles", func(w *world) (ranked []stake.Index) {
 		for height := w.nextHeight(); len(ranked) < len(w.network.Relays()); height += 2 {
 			collectors := w.network.Collectors(height)

@@ -135,7 +135,7 @@ func (p *process) handle(e *event) {
 		e.do()
 	case e.message != nil:
 		if !p.honest() {
-			p.overhear(e.message)
+			e.message = p.overhear(e.from, e.message)
 		}
 		p.carryOut(p.router.Receive(p.clock(), e.from, e.message))
 	case e.at == p.tickAt:

@@ -73,6 +73,8 @@ type machine struct {
 	skew time.Duration
 	// side is its side of a partition. Side 0 reaches everyone.
 	side int
+	// cutOff loses everything that it sends or is sent.
+	cutOff bool
 	// twin is another machine with the same key.
 	twin *machine
 	// conduct is nil on an honest machine.

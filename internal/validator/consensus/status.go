@@ -20,7 +20,9 @@ type Status struct {
 	// NonceAt is the height of a block that was ratified after this start, or 0.
 	NonceAt uint64
 	// Opening is when the next block of transfers opens, or opened.
-	Opening            time.Time
+	Opening time.Time
+	// Timeout is the iteration timeout, as it has stretched.
+	Timeout            time.Duration
 	Emergency, Stalled bool
 	Standing           Standing
 }
@@ -32,6 +34,7 @@ func (c *Core) Status() Status {
 		Final: c.forest.final.Height, Sealed: c.forest.sealedHeight(), Ratified: h.number - 1,
 		Behind: c.behind(), Connected: c.Connected(), NonceAt: c.admission.nonceAt,
 		Opening:   h.opening,
+		Timeout:   c.timers.timeout,
 		Emergency: h.open > c.network.Parameters.SequentialIterations,
 		Stalled:   c.clock.Now.Sub(h.opening) > c.timers.stallTime(),
 		Standing:  c.standing(),

@@ -1,0 +1,90 @@
+package sim
+
+import (
+	"slices"
+
+	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
+)
+
+// strategies are the attacks of the attack study. journal/attacks.md says what each has cost.
+var strategies = []strategy{
+	// On the way of the votes: routing.go.
+	{"drop-votes", smallestRelays, []tactic{withholdVotes}},
+	{"drop-votes-largest", largest, []tactic{withholdVotes}},
+	{"false-roll", coming(firstProposer, smallestCollector), []tactic{withholdVotes, lieInRolls, lieInHints, backdate}},
+	{"mute-collectors", coming(allCollectors), []tactic{withholdVotes}},
+	{"slow-collectors", coming(allCollectors), []tactic{withholdVotes, collectSlowly}},
+	{"capture-uplinks", coming(allCollectors), []tactic{outrunUplinks}},
+
+	// As proposers: proposals.go.
+	{"never-propose", coming(allProposers), []tactic{withholdVotes, proposeNothing}},
+	{"empty-blocks", coming(allProposers), []tactic{withholdVotes, proposeEmpty}},
+	{"missing-batch", coming(allProposers), []tactic{withholdVotes, nameMissingBatch}},
+	{"postdate", coming(firstProposer), []tactic{withholdVotes, omitNewest, postdate}},
+	{"last-moment", coming(allProposers), []tactic{withholdVotes, omitNewest, postdate, proposeAtLastMoment}},
+	{"stuff-blocks", coming(firstProposer), []tactic{withholdVotes, stuff, postdate}},
+	{"rare-batch", coming(firstProposer, smallestCollector), []tactic{withholdVotes, omitNewest, postdate, nameRareBatch}},
+
+	// With two blocks at a height: ambush.go and rivals.go.
+	{"ambush", coming(firstProposer), []tactic{ambushLate}},
+	{"split-vote", coming(firstProposer), []tactic{ambushEarly}},
+	{"spoil-seal", coming(firstProposer, smallestCollector), []tactic{withholdVotes, spoilSeal}},
+	{"strand-leaves", coming(firstProposer, smallestCollector), []tactic{withholdVotes, omitNewest, postdate, strandLeaves}},
+
+	// On honest relays' processors: exhaustion.go.
+	{"forged-quorums", smallestRelays, []tactic{withholdVotes, forgeQuorums}},
+	{"forged-certificates", smallest, []tactic{withholdVotes, forgeCertificates}},
+	{"crowd-relays", smallest, []tactic{withholdVotes, crowdRelays}},
+
+	// Outages that move, with nobody faulty: pursuit.go.
+	{"follow-proposers", nil, []tactic{follow(allProposers)}},
+	{"follow-roles", nil, []tactic{follow(allProposers, allCollectors, cheapestSeats)}},
+	{"follow-tickets", nil, []tactic{followTickets}},
+	{"flicker", nil, []tactic{flicker}},
+	{"rolling-restarts", nil, []tactic{restartInTurn}},
+}
+
+func largest(w *world) []stake.Index  { return w.network.Table.Largest() }
+func smallest(w *world) []stake.Index { return reversed(largest(w)) }
+
+func smallestRelays(w *world) []stake.Index { return reversed(largest(w)[:len(w.network.Relays())]) }
+
+// A role picks validators by what they have to do at a height of transfers.
+type role func(w *world, height uint64) []stake.Index
+
+func firstProposer(w *world, height uint64) []stake.Index {
+	return []stake.Index{w.network.Proposer(height, 0)}
+}
+
+func allProposers(w *world, height uint64) (proposers []stake.Index) {
+	for iteration := range w.parameters.SequentialIterations {
+		proposers = append(proposers, w.network.Proposer(height, iteration))
+	}
+	return proposers
+}
+
+func allCollectors(w *world, height uint64) []stake.Index { return w.firstCollectors(height) }
+
+// smallestCollector is the cheapest way to overhear the relays' votes.
+func smallestCollector(w *world, height uint64) []stake.Index {
+	return []stake.Index{slices.MinFunc(w.firstCollectors(height), w.byStake)}
+}
+
+func (w *world) holders(roles []role, height uint64) (holders []stake.Index) {
+	for _, role := range roles {
+		holders = append(holders, role(w, height)...)
+	}
+	return holders
+}
+
+// coming ranks the holders of some roles by how soon they are needed, so that the
+// adversary has them all for as many heights in a row as it can afford.
+func coming(roles ...role) func(*world) []stake.Index {
+	return func(w *world) (ranked []stake.Index) {
+		first, pairs := w.nextHeight(), uint64(attackLength/w.parameters.BlockInterval.Duration())
+		for pair := range pairs {
+			ranked = append(ranked, w.holders(roles, first+2*pair)...)
+		}
+		return append(ranked, smallestRelays(w)...)
+	}
+}
