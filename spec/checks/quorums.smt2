@@ -1,4 +1,4 @@
-; The one fact about stake that the other proofs use. Any two groups p and q,
+; The two facts about stake that the other proofs use. Any two groups p and q,
 ; of any number of validators, split all stake into these eight sums.
 
 (declare-const honest-both Int)    (declare-const faulty-both Int)
@@ -13,6 +13,12 @@
 (define-fun faulty () Int (+ faulty-both faulty-only-p faulty-only-q faulty-neither))
 (define-fun total () Int (+ faulty honest-both honest-only-p honest-only-q honest-neither))
 (define-fun quorum ((weight Int)) Bool (> (* 3 weight) (* 2 total)))
+
+(echo "proved: with under a third of stake faulty, a group with over a third has an honest member")
+(push)
+  (assert (and (< (* 3 faulty) total) (> (* 3 p) total) (= 0 honest-both honest-only-p)))
+  (check-sat)
+(pop)
 
 (assert (and (quorum p) (quorum q) (= honest-both 0)))
 

@@ -4,7 +4,7 @@
 (include "model/any-network.smt2")
 (include "model/protocol.smt2")
 (include "model/returning.smt2")
-(assert (and ratifies-upwards (= gap 2)))
+(assert (and ratifies-upwards nonce-needs-ratifying (= gap 2)))
 
 ; Why it works: the nonce's quorum shares an honest validator with the quorum
 ; of any block ratified before the loss, and that validator's heights don't go
@@ -25,6 +25,9 @@
 (declare-const a-parent Block)
 (declare-const b-nonce Block)
 (assert (and (= a-parent (parent a)) (= b-nonce (nonce-block v k b))))
+
+(echo "proved: an Attest or Seal certificate will do for the nonce, since it shows its block ratified")
+(push) (assert (and (attested b) (not (ratified b)))) (check-sat) (pop)
 
 (echo "proved: lemma, the height at which a validator ratifies never goes down, even across records")
 (push)

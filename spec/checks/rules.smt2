@@ -15,6 +15,13 @@
   (check-sat)
 (pop)
 
+(echo "proved: there too, a group with over a third has an honest member")
+(push)
+  (declare-const g Group)
+  (assert (and (over-a-third g) (not (exists ((v Validator)) (and (honest v) (in v g))))))
+  (check-sat)
+(pop)
+
 (push)
   (assert (and rule-once rule-lock rule-seal (not (honest v4))))
 

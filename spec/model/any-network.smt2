@@ -16,3 +16,10 @@
   (! (=> (and (quorum p) (quorum q))
          (and (honest (shared p q)) (in (shared p q) p) (in (shared p q) q)))
      :pattern ((quorum p) (quorum q)))))
+
+; A group with over a third of stake has an honest member.
+(declare-fun over-a-third (Group) Bool)
+(declare-fun honest-member (Group) Validator)
+(assert (forall ((g Group))
+  (! (=> (over-a-third g) (and (honest (honest-member g)) (in (honest-member g) g)))
+     :pattern ((over-a-third g)))))

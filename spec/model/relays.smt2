@@ -1,11 +1,15 @@
-; A block is unsound if it holds a desk's bad signature, or results that executing
-; its parent doesn't give. Only relays always check both before they ratify. Every
-; other validator, honest or not, may ratify an unsound block.
+; Relays and leaves. A block is sound if every desk's signature in it is right, and its
+; header has the results that executing its parent gives.
+;
+; A leaf has no ledger and no contents, so nothing here holds it back. Honest or not, it
+; may ratify an unsound block: one from a captured committee, or an emergency block with
+; false results, which a Request certificate validates as well as it does the true one.
 
 (declare-const relays Group)
-(declare-fun unsound (Block) Bool)
+(declare-fun sound (Block) Bool)
+(declare-fun on-disk (Validator Block) Bool) ; with its contents
 
-(assert (not (unsound genesis)))
+(assert (sound genesis))
 (assert (forall ((v Validator) (b Block))
   (=> (and (honest v) (in v relays) (signed v Ratify b))
-      (not (unsound b)))))
+      (and (sound b) (on-disk v b)))))

@@ -1,8 +1,14 @@
 ; Any honest validator may lose its signing record, any number of times. It
 ; then draws a nonce, waits to see a ratified block that holds it, and signs
-; only at heights at least `gap` above that block.
+; only at heights at least `gap` above that block: its new record's floor.
+;
+; Nothing here asks it to have a ledger, or any other block, when it sends the nonce or
+; sees it ratified. So the nonce may go first, and a floor that is on disk stays good
+; through any stall or restart. A restart with a sound record begins no new one.
 
 (declare-const gap Int)
+; If this is false, a committee's certificate will do. The model takes any block to have one.
+(declare-const nonce-needs-ratifying Bool)
 
 ; When a vote was first signed, and when a block's Ratify certificate first existed.
 (declare-fun signed-at (Validator Kind Block) Int)
@@ -44,7 +50,7 @@
 (assert (forall ((v Validator) (k Kind) (b Block))
   (! (=> (and (honest v) (signed v k b) (> (record v k b) 0))
          (let ((fresh (nonce-block v k b)))
-           (and (quorum (signers Ratify fresh))
+           (and (=> nonce-needs-ratifying (quorum (signers Ratify fresh)))
                 (< (ratified-at fresh) (signed-at v k b))
                 (>= (height b) (+ (height fresh) gap))
                 (forall ((u Validator))

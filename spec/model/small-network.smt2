@@ -16,6 +16,7 @@
      (ite (has-v3 g) (stake v3) 0) (ite (has-v4 g) (stake v4) 0)))
 (define-fun total () Int (weight (group true true true true)))
 (define-fun quorum ((g Group)) Bool (> (* 3 (weight g)) (* 2 total)))
+(define-fun over-a-third ((g Group)) Bool (> (* 3 (weight g)) total))
 
 (declare-const faulty Group)
 (assert (< (* 3 (weight faulty)) total))
