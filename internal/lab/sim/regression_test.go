@@ -120,8 +120,16 @@ func TestOneSlowClockInABareQuorumDoesNotStopTransfers(t *testing.T) {
 	for _, m := range w.machines[1:3] {
 		m.skew = 5 * time.Minute // To the fourth, who seldom proposes, all that they propose runs ahead.
 	}
+	before := len(w.judge.final)
 	for range 10 {
 		expectTransfer(t, w, promised)
+	}
+	// A block just after an emergency block keeps to the grid anyway, so count only the others.
+	keptToTheGrid := func(block *chain.Block) bool {
+		return block.Ticket != nil && block.Ticket.Proposer != 3 && !w.network.IsEmergency(block.ParentIteration)
+	}
+	if !slices.ContainsFunc(w.judge.final[before+2:], keptToTheGrid) {
+		t.Error("emergency mode never succeeded until an emergency block had wasted a height")
 	}
 }
 
@@ -205,6 +213,26 @@ func TestLeavesWithOneUplinkStayWithTheOnlyGoodRelay(t *testing.T) {
 	for range 10 {
 		expectTransfer(t, w, promised)
 	}
+}
+
+// Its uplinks and all its spares may be dropping its votes, so a stuck leaf never stops trying others.
+func TestAStuckLeafTriesEveryRelayInTheEnd(t *testing.T) {
+	t.Parallel()
+	const relays, stopped = 13, 5
+	parameters := genesis.DefaultParameters()
+	parameters.MinimumRelays, parameters.Uplinks = relays, 1
+	w := unstarted(t, parameters, append(slices.Repeat([]uint64{100}, relays), 1)...)
+	w.begin()
+	w.run(warmUp)
+	for _, m := range w.machines[:stopped] {
+		w.crash(m, false)
+	}
+	untried := slices.Clone(w.machines[stopped:relays])
+	expect(t, w, 3*time.Minute, "it has tried every relay that is up", func() bool {
+		uplinks := w.machines[relays].process.router.Status().Uplinks
+		untried = slices.DeleteFunc(untried, func(m *machine) bool { return slices.Contains(uplinks, m.index) })
+		return len(untried) == 0
+	})
 }
 
 // Its one uplink chatters, so it looks alive, but passes no certificate on.
