@@ -21,14 +21,14 @@ type rival struct {
 	validated, ratified, executed *chain.Certificate
 	// overtaken is set once a higher iteration is validated, and shown once this block is then.
 	overtaken, shown bool
-	// misled are the leaves that have been told of its closing block.
-	misled stake.Set
+	// ripe are the leaves that have ratified the other closing block, and have yet to hear of this one's.
+	ripe []stake.Index
 }
 
 // witnesses returns as few honest relays as make a quorum with the adversary and the leaves that
-// it can reach, with a margin for late votes. None is a collector, who would tell everyone.
+// it can reach, with a margin for late votes. Collectors come last, since they tell everyone.
 func (a *adversary) witnesses(block *chain.Block) (witnesses []stake.Index) {
-	const margin = 1.06
+	const margin = 1.04
 	signers := slices.Clone(a.coalition.members)
 	for leaf, uplink := range a.uplinkOf {
 		if uplink != nil {
@@ -38,11 +38,12 @@ func (a *adversary) witnesses(block *chain.Block) (witnesses []stake.Index) {
 	suffice := func(electorate stake.Electorate) bool {
 		return float64(stake.Weigh(electorate, signers)) > margin*float64(stake.Quorum(electorate.Total()))
 	}
-	for _, relay := range a.honestRelays {
+	collectors := stake.SetOf(slices.Concat(a.firstCollectors(block.Height), a.network.FallbackCollectors())...)
+	for _, relay := range slices.Concat(slices.DeleteFunc(slices.Clone(a.honestRelays), collectors.Has), a.honestRelays) {
 		if suffice(a.network.Table) && suffice(a.network.Committee(block.Height, block.Iteration)) {
 			break
 		}
-		if !slices.Contains(a.firstCollectors(block.Height), relay) {
+		if !signers.Has(relay) {
 			signers.Add(relay)
 			witnesses = append(witnesses, relay)
 		}
@@ -52,7 +53,7 @@ func (a *adversary) witnesses(block *chain.Block) (witnesses []stake.Index) {
 
 // raiseRivals makes a rival at each height where the adversary proposes first, and proposes
 // nothing else. It passes on all votes that it hears from that height or the next.
-func (a *adversary) raiseRivals(use func(r *rival, p *process, from stake.Index, votes *overlay.Votes)) {
+func (a *adversary) raiseRivals(use func(r *rival, from stake.Index, votes *overlay.Votes)) {
 	rivals := map[uint64]*rival{}
 	a.onProposing = append(a.onProposing, func(p *process, candidate *overlay.Candidate) *overlay.Candidate {
 		if block := candidate.Block; block.Iteration == 0 {
@@ -66,10 +67,10 @@ func (a *adversary) raiseRivals(use func(r *rival, p *process, from stake.Index,
 		certified, is := message.(*overlay.Certified)
 		return is && certified.Certificate.Kind == chain.Validate
 	})
-	a.onVotes(func(p *process, from stake.Index, votes *overlay.Votes) {
+	a.onVotes(func(_ *process, from stake.Index, votes *overlay.Votes) {
 		if r := rivals[(votes.Statement.Height-1)|1]; r != nil {
 			a.nurse(r, votes)
-			use(r, p, from, votes)
+			use(r, from, votes)
 		}
 	})
 }
@@ -100,15 +101,20 @@ func (a *adversary) nurse(r *rival, votes *overlay.Votes) {
 // then has it ratify the rival's too. The Seal rule now keeps it from sealing the first, and
 // the second is never ratified. Nothing becomes final until a height passes without a rival.
 func spoilSeal(a *adversary) {
-	a.raiseRivals(func(r *rival, p *process, from stake.Index, votes *overlay.Votes) {
+	a.raiseRivals(func(r *rival, from stake.Index, votes *overlay.Votes) {
 		statement := votes.Statement
-		if statement.Kind != chain.Ratify || !chain.IsClosing(statement.Height) || a.network.IsRelay(from) ||
-			r.ratified == nil || r.executed == nil || r.misled.Has(from) {
+		if statement.Kind == chain.Ratify && chain.IsClosing(statement.Height) && statement.Iteration > 0 && !a.network.IsRelay(from) {
+			r.ripe = append(r.ripe, from)
+		}
+		if r.ratified == nil || r.executed == nil || len(r.ripe) == 0 {
 			return
 		}
-		r.misled.Add(from)
-		p.tell(&overlay.Certified{Certificate: r.ratified}, from)
-		p.tell(&overlay.Validated{Block: &chain.Block{Header: r.block.Closing(resultsOf(r.block.Hash())), Warrant: r.executed}}, from)
+		closing := &chain.Block{Header: r.block.Closing(resultsOf(r.block.Hash())), Warrant: r.executed}
+		for _, leaf := range r.ripe {
+			a.uplinkOf[leaf].tell(&overlay.Certified{Certificate: r.ratified}, leaf)
+			a.uplinkOf[leaf].tell(&overlay.Validated{Block: closing}, leaf)
+		}
+		r.ripe = nil
 	})
 }
 
@@ -116,7 +122,7 @@ func spoilSeal(a *adversary) {
 // block that the relays build on the other, until the height is overdue and they compare progress.
 func strandLeaves(a *adversary) {
 	told := map[*rival]bool{}
-	a.raiseRivals(func(r *rival, _ *process, _ stake.Index, _ *overlay.Votes) {
+	a.raiseRivals(func(r *rival, _ stake.Index, _ *overlay.Votes) {
 		if r.ratified != nil && !told[r] {
 			told[r] = true
 			a.tellLeaves(&overlay.Certified{Certificate: r.ratified})

@@ -11,8 +11,8 @@ import (
 
 // Tactics against the way that votes and certificates travel.
 
-// longestTrip is what the adversary allows for a message to arrive.
-const longestTrip = 90 * time.Millisecond
+// What the adversary allows for a message to arrive.
+const shortestTrip, longestTrip = 40 * time.Millisecond, 90 * time.Millisecond
 
 // withholdVotes has the adversary cast no vote, carry none and count none, so that every
 // quorum needs nearly all honest stake. In all else its relays look healthy, and keep their leaves.
@@ -69,7 +69,7 @@ func collectSlowly(a *adversary) {
 			return
 		}
 		if dueAt[statement] == 0 && a.network.IsRelay(from) {
-			dueAt[statement] = a.now + a.status().Timeout*2/3 - 2*longestTrip
+			dueAt[statement] = a.now + a.status().Timeout*2/3 - shortestTrip - longestTrip
 		}
 		if certificate := a.pool(votes); certificate != nil {
 			p.after(dueAt[statement]-a.now, func() { p.tellRelays(&overlay.Certified{Certificate: certificate}) })
