@@ -3,14 +3,12 @@ package bench
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"sync"
 
 	"github.com/tidewater-clearing/tidewater/internal/lab/bench/record"
 	"github.com/tidewater-clearing/tidewater/internal/lab/workload"
-	v1 "github.com/tidewater-clearing/tidewater/proto/tidewater/v1"
 )
 
 // step is a fault, or the saving of the disks that a later fault goes back to.
@@ -85,59 +83,4 @@ func (r *run) runningHere(validators []int) []int {
 	return slices.DeleteFunc(slices.Clone(validators), func(number int) bool {
 		return !slices.ContainsFunc(r.watched, func(w *watcher) bool { return w.number == number })
 	})
-}
-
-// chooseByRole takes as much stake as the fault names from those who will be
-// missed most: the proposers and collectors of each coming block in turn.
-func (r *run) chooseByRole(ctx context.Context, fault workload.Fault) []int {
-	var ranked []int
-	parameters := r.chain.Parameters
-	for height := r.heightAt(ctx, fault.At) | 1; len(ranked) < len(r.chain.Relays()); height += 2 {
-		for iteration := range parameters.SequentialIterations {
-			ranked = append(ranked, int(r.chain.Proposer(height, iteration)))
-		}
-		collectors := r.chain.Collectors(height)
-		for _, collector := range collectors[:min(len(collectors), int(parameters.Collectors))] {
-			ranked = append(ranked, int(collector))
-		}
-	}
-	return r.workload.Take(append(ranked, r.workload.LargestFirst()...), r.workload.Held(fault.Validators))
-}
-
-// heightAt works out which height is open at a time. Every machine should come to
-// the same answer, so it counts from a block that is long final on all of them.
-// If all the validators here are down or catching up, it can only guess.
-func (r *run) heightAt(ctx context.Context, at workload.Millis) (guess uint64) {
-	for _, source := range r.watched {
-		guess = max(guess, source.finalHeight.Load()+2)
-		if source.state().Running && !source.returning() {
-			if height, err := r.askHeightAt(ctx, source, at); err == nil {
-				return height
-			}
-		}
-	}
-	r.display.say("no validator here knows the height, so the roles are those of height %d", guess)
-	return guess
-}
-
-// pairOf returns the height of transfers that a height is, or closes.
-func pairOf(height uint64) uint64 { return (max(height, 1) - 1) | 1 }
-
-func (r *run) askHeightAt(ctx context.Context, source *watcher, at workload.Millis) (uint64, error) {
-	const lookBack, networkTime = 32, 1500
-	ctx, stop := context.WithTimeout(ctx, queryTime)
-	defer stop()
-	listed, err := source.connection.Service().ListBlocks(ctx, &v1.ListBlocksRequest{
-		FromHeight: max(source.finalHeight.Load(), lookBack+1) - lookBack, Limit: 2 * lookBack,
-	})
-	if err != nil {
-		return 0, err
-	}
-	then, interval := r.timeOf(at).UnixMilli(), int64(r.chain.Parameters.BlockInterval)
-	for index, proven := range slices.Backward(listed.Blocks) {
-		if age := then - proven.Block.GetTimeMs(); age > 2*interval+networkTime || index == 0 {
-			return pairOf(proven.Block.GetHeight()) + 2*uint64(max(0, age/interval)), nil
-		}
-	}
-	return 0, errors.New("no block is final yet")
 }

@@ -19,7 +19,7 @@ export interface Archive {
 
 export interface ClientOptions {
   genesis: Genesis;
-  /** Every node that you know, as https://host:port. */
+  /** The relays, as https://host:port: see relayNodes. A leaf among them only wastes a try. */
   nodes: string[];
   /** By default fetch, which needs nodes with ordinary certificates. See pinnedPost for the others. */
   post?: Post;

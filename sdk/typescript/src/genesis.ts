@@ -20,6 +20,8 @@ export interface Genesis {
   /** Each founding member's first key. */
   founders: Map<bigint, Uint8Array>;
   committeeSeats: number;
+  /** The numbers of the validators that keep a ledger, largest first. Only they serve desks. */
+  relays: number[];
 }
 
 const parameterNames = [
@@ -42,7 +44,25 @@ export function parseGenesis(text: string): Genesis {
     totalStake: validators.reduce((total, each) => total + each.stake, 0n),
     founders: new Map((file.members ?? []).map((each: Record<string, any>) => [BigInt(each.id), fromHex(each.key, "a member's key", 32)])),
     committeeSeats: Number(file.parameters.committee_seats),
+    relays: chooseRelays(validators, file.parameters),
   };
+}
+
+const validatorsPerRelay = 16;
+
+/** chooseRelays takes the largest validators until they hold their share of stake, and are enough in number. */
+function chooseRelays(validators: Validator[], parameters: Record<string, any>): number[] {
+  const atLeast = Math.max(Number(parameters.minimum_relays), Math.floor(validators.length / validatorsPerRelay));
+  const needed = validators.reduce((total, each) => total + each.stake, 0n) * BigInt(parameters.relay_stake_percent);
+  const largestFirst = [...validators.keys()].sort((a, b) => Number(validators[b].stake - validators[a].stake));
+  const relays: number[] = [];
+  let held = 0n;
+  for (const validator of largestFirst) {
+    if (relays.length >= atLeast && held * 100n >= needed) break;
+    relays.push(validator);
+    held += validators[validator].stake;
+  }
+  return relays;
 }
 
 function parseValidator(entry: Record<string, any>): Validator {

@@ -1,5 +1,6 @@
 // Signs Tidewater instructions, submits them, and verifies their receipts, in Node.js or a browser.
 
+export { relayNodes } from "./addresses.js";
 export { type Authorisation, verifyAuthorisation } from "./authorisation.js";
 export { type Archive, Client, type ClientOptions, type Post, Rejected, Undecided } from "./client.js";
 export type { FinalBlock, Quorum } from "./finality.js";

@@ -2,13 +2,13 @@ import assert from "node:assert/strict";
 import { ed25519 } from "@noble/curves/ed25519.js";
 import { execFileSync } from "node:child_process";
 import { test } from "node:test";
-import { Invalid, Rejected, sign, signerFromFile, signerFromSeed, verifyAuthorisation } from "../src/index.js";
+import { Invalid, Rejected, relayNodes, sign, signerFromFile, signerFromSeed, verifyAuthorisation } from "../src/index.js";
 import { pinnedPost } from "../src/pinned.js";
 import { Devnet, program, trade } from "./devnet.js";
 import { genesis as otherGenesis } from "./files.js";
 
 test("on a real network", { timeout: 180_000 }, async (t) => {
-  const devnet = await Devnet.start(t, "--validators", "4", "--block-interval", "500ms", "--round-trips", "0s");
+  const devnet = await Devnet.start(t, "--validators", "12", "--block-interval", "500ms", "--round-trips", "0s");
   const client = devnet.client();
   const first = await client.submit(await devnet.sign(trade("T-1", 500n), 1, 2));
 
@@ -27,6 +27,13 @@ test("on a real network", { timeout: 180_000 }, async (t) => {
   await t.test("a wrong signature is rejected", async () => {
     const signed = await devnet.sign(trade("T-3", 1n), 1, 2);
     await assert.rejects(client.submit({ ...signed, terms: trade("T-3", 2n) }), Rejected);
+  });
+
+  await t.test("the relays are exactly the nodes that take submissions", async () => {
+    const post = pinnedPost(devnet.genesis());
+    const takes = (node: string) => post(`${node}/tidewater.v1.DeskService/Submit`, '{"instructions":["AA=="]}', t.signal).then(() => true, () => false);
+    const relays = relayNodes(devnet.genesis(), devnet.read("addresses.csv"));
+    assert.deepEqual(await Promise.all(devnet.nodes().map(takes)), devnet.nodes().map((node) => relays.includes(node)));
   });
 
   await t.test("a node of another network is told nothing", async () => {

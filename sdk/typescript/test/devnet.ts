@@ -4,7 +4,7 @@ import { mkdtempSync, readFileSync, rmSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import type { TestContext } from "node:test";
-import { Client, type Terms, parseGenesis, sign, signerFromFile } from "../src/index.js";
+import { Client, type Terms, parseGenesis, relayNodes, sign, signerFromFile } from "../src/index.js";
 import { pinnedPost } from "../src/pinned.js";
 import { inRepository } from "./files.js";
 
@@ -40,7 +40,7 @@ export class Devnet {
   read = (path: string): string => readFileSync(join(this.directory, path), "utf8");
   genesis = () => parseGenesis(this.read("genesis.json"));
   nodes = (): string[] => this.read("addresses.csv").match(/https:[^,\s]+/g)!;
-  client = (nodes = this.nodes()): Client => new Client({ genesis: this.genesis(), nodes, post: pinnedPost(this.genesis()) });
+  client = (nodes = relayNodes(this.genesis(), this.read("addresses.csv"))): Client => new Client({ genesis: this.genesis(), nodes, post: pinnedPost(this.genesis()) });
 
   sign(terms: Terms, ...members: number[]) {
     const signers = members.map((member) => signerFromFile(this.read(`members/${member}.key`)));

@@ -38,6 +38,7 @@ type Stall struct {
 // Chain counts the final blocks that were reported.
 type Chain struct {
 	Heights int `json:"heights"`
+	// The next three count blocks of transfers, since a closing block shares its parent's iteration.
 	// Retried were won by a later sequential iteration, EmergencyMode by a
 	// parallel one, and EmergencyBlocks by none.
 	Retried         int `json:"retried"`
@@ -74,7 +75,10 @@ func (r *Report) summarizeChain() {
 	paces := map[pace]int{}
 	var gap workload.Millis
 	for index, final := range r.finals {
-		if paces[r.paceOf(final.Iteration)]++; index > 0 {
+		if !chain.IsClosing(final.Height) {
+			paces[r.paceOf(final.Iteration)]++
+		}
+		if index > 0 {
 			gap = max(gap, final.At-r.finals[index-1].At)
 		}
 	}

@@ -13,6 +13,7 @@ import (
 
 	"github.com/tidewater-clearing/tidewater/internal/lab/bench/record"
 	"github.com/tidewater-clearing/tidewater/internal/lab/workload"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 )
 
 //go:embed page.html
@@ -91,8 +92,8 @@ func (r *Report) throughputChart() *chart {
 	// Receipts come a block at a time. Centring the buckets on the first block
 	// keeps a little jitter from putting two blocks in one and none in the next.
 	var shift workload.Millis
-	if len(r.finals) > 1 {
-		shift = (r.finals[1].At+bucket/2)%bucket - bucket
+	if first := slices.IndexFunc(r.answers, record.Answer.Proven); first >= 0 {
+		shift = (r.answers[first].Answered+bucket/2)%bucket - bucket
 	}
 	each := 1 / bucket.Duration().Seconds()
 	for row, answer := range r.answers {
@@ -109,8 +110,11 @@ func (r *Report) throughputChart() *chart {
 func (r *Report) iterationChart() *chart {
 	// In emergency mode an iteration's number is drawn by lot, and says nothing of the time taken.
 	top := r.record.Runs[0].Parameters.SequentialIterations
-	c := r.newChart("Iteration of each height", "by when it was first reported final; emergency mode runs along the top", 100, float64(top))
+	c := r.newChart("Iteration of each block of transfers", "by when it was first reported final; emergency mode runs along the top", 100, float64(top))
 	for _, final := range r.finals {
+		if chain.IsClosing(final.Height) {
+			continue
+		}
 		hint := fmt.Sprintf("height %d, iteration %d", final.Height, final.Iteration)
 		c.Dots = append(c.Dots, dot{c.x(final.At), c.y(float64(final.Iteration)), string(r.paceOf(final.Iteration)), hint})
 	}

@@ -1,0 +1,80 @@
+package bench
+
+import (
+	"context"
+	"errors"
+
+	"github.com/tidewater-clearing/tidewater/internal/lab/workload"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
+	v1 "github.com/tidewater-clearing/tidewater/proto/tidewater/v1"
+)
+
+// heightsPerInterval counts a block of transfers and the block that closes it.
+const heightsPerInterval = 2
+
+// chooseByRole takes as much stake as the fault names from those who will be missed
+// most: the proposers and collectors of each coming block in turn, and then the largest.
+// Nobody can know who will propose in emergency mode.
+func (r *run) chooseByRole(ctx context.Context, fault workload.Fault) []int {
+	const minRanked = 32 // reaches past the open block, however few the relays
+	var ranked []int
+	parameters := r.chain.Parameters
+	for height := r.heightAt(ctx, fault.At); len(ranked) < max(minRanked, len(r.chain.Relays())); height += heightsPerInterval {
+		for iteration := range parameters.SequentialIterations {
+			ranked = append(ranked, int(r.chain.Proposer(height+heightsPerInterval, iteration)))
+		}
+		collectors := r.chain.Collectors(height)
+		for _, collector := range collectors[:min(len(collectors), int(parameters.Collectors))] {
+			ranked = append(ranked, int(collector))
+		}
+	}
+	return r.workload.Take(append(ranked, r.workload.LargestFirst()...), r.workload.Held(fault.Validators))
+}
+
+// heightAt works out which block of transfers was the last to open by a time. Every machine
+// should come to the same answer, so it counts from a block that is long final on all of them.
+// Only a relay has that block. If none answers, it can only guess.
+func (r *run) heightAt(ctx context.Context, at workload.Millis) uint64 {
+	const relaysToTry = 4
+	var final uint64
+	down := []int{}
+	for _, watcher := range r.watched {
+		final = max(final, watcher.finalHeight.Load())
+		if !watcher.state().Running || watcher.returning() {
+			down = append(down, watcher.number)
+		}
+	}
+	relays := workload.Without(r.relays(), down)
+	for _, relay := range relays[:min(len(relays), relaysToTry)] {
+		if height, err := r.askHeightAt(ctx, relay, final, at); err == nil {
+			return height
+		}
+	}
+	guess := final | 1
+	r.display.say("no relay says what the height is, so the roles are those after height %d", guess)
+	return guess
+}
+
+func (r *run) askHeightAt(ctx context.Context, relay int, final uint64, at workload.Millis) (uint64, error) {
+	const lookBack, networkTime = 32, 1500
+	ctx, stop := context.WithTimeout(ctx, queryTime)
+	defer stop()
+	connection := r.client.Connect(r.network.Nodes([]int{relay})[0])
+	defer connection.Close()
+	listed, err := connection.Service().ListBlocks(ctx, &v1.ListBlocksRequest{FromHeight: max(final, lookBack+1) - lookBack, Limit: 2 * lookBack})
+	if err != nil {
+		return 0, err
+	}
+	var height uint64
+	then, interval := r.timeOf(at).UnixMilli(), int64(r.chain.Parameters.BlockInterval)
+	for _, proven := range listed.Blocks {
+		age := then - proven.Block.GetTimeMs()
+		if !chain.IsClosing(proven.Block.GetHeight()) && (height == 0 || age > 2*interval+networkTime) {
+			height = proven.Block.GetHeight() + heightsPerInterval*uint64(max(0, age/interval))
+		}
+	}
+	if height == 0 {
+		return 0, errors.New("no block is final yet")
+	}
+	return height, nil
+}
