@@ -32,7 +32,7 @@ type chainView struct {
 	// ratified is the blocks above final, in order. ordered has their batches.
 	ratified []*chain.Block
 	ordered  map[chain.Hash]bool
-	// counted is the height of the last block whose passes have been counted.
+	// counted is the height of the highest block that has been ratified, and so had its passes counted.
 	counted uint64
 	// retired has the batches of recent final blocks, and retirements the same, oldest first.
 	retired     map[chain.Hash]bool

@@ -169,10 +169,17 @@ func TestWhatABlockNamesIsCheckedFirstAndAFloodLast(t *testing.T) {
 	w.relays[3].sendTo(payload, n)
 	small := w.plant(w.relays[3], 10, sound, n)
 	w.run(2 * ms)
+	rival := w.blockOf(1, flood[14:23]...)
+	rival.Iteration = 1
+	n.fetch(rival, w.relays[3])
 	n.fetch(w.blockOf(1, flood[29]), w.relays[3])
-	w.until(second, "they are held", func() bool { return n.has(flood[29], small, large) })
-	if n.has(flood[20]) {
-		t.Error("they waited their turn")
+	for _, c := range []struct{ first, later []chain.Hash }{
+		{flood[29:], flood[16:23]}, {flood[14:23], []chain.Hash{large}}, {[]chain.Hash{small, large}, flood[24:29]},
+	} {
+		w.until(second, "they are held", func() bool { return n.has(c.first...) })
+		if slices.ContainsFunc(c.later, func(digest chain.Hash) bool { return n.has(digest) }) {
+			t.Error("the checks were out of order")
+		}
 	}
 }
 

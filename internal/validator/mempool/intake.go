@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"crypto/sha256"
 	"errors"
+	"math"
 	"slices"
 	"time"
 
@@ -45,7 +46,8 @@ type intake struct {
 type arrival struct {
 	*heldBatch
 	source stake.Index
-	// rank orders the checks. It is zero until there has been a choice to make.
+	// turn and then rank order the checks. They are zero until there has been a choice to make.
+	turn int
 	rank float64
 	// vouched marks the instructions that have passed a check here before.
 	vouched []bool
@@ -97,14 +99,37 @@ func (p *Pool) hasRoomFor(owner stake.Index) bool { return p.held.waitingBytes[o
 // have if nothing else were waiting, which is high for a flood's. It can't depend on other
 // unchecked batches, whose senders may be made up. And so all relays check in about the same order.
 func (p *Pool) sortWaiting() {
+	turns := p.turns()
 	for _, a := range p.intake.waiting {
+		a.turn = cmp.Or(turns[a.Digest], math.MaxInt)
 		if a.rank == 0 {
 			a.rank = p.shares.rank(chargesOf(a.Batch, a.owner, func(int) bool { return false }), nil)
 		}
 	}
 	slices.SortStableFunc(p.intake.waiting, func(a, b *arrival) int {
-		return cmp.Or(cmp.Compare(max(b.namedAt, p.chain.final), max(a.namedAt, p.chain.final)), cmp.Compare(a.rank, b.rank))
+		return cmp.Or(cmp.Compare(a.turn, b.turn), cmp.Compare(a.rank, b.rank))
 	})
+}
+
+// turns numbers the batches that votes wait for, from 1: those of ratified blocks, and then each
+// candidate's, from the lowest iteration. Working on all candidates at once would finish none in time.
+func (p *Pool) turns() map[chain.Hash]int {
+	blocks := slices.Clone(p.chain.ratified)
+	for _, f := range p.fetches {
+		if f.block.Height > p.chain.counted {
+			blocks = append(blocks, f.block)
+		}
+	}
+	slices.SortStableFunc(blocks, func(a, b *chain.Block) int {
+		return cmp.Or(cmp.Compare(a.Height, b.Height), cmp.Compare(a.Iteration, b.Iteration))
+	})
+	turns := map[chain.Hash]int{}
+	for index, block := range slices.Backward(blocks) {
+		for _, digest := range block.Batches {
+			turns[digest] = index + 1
+		}
+	}
+	return turns
 }
 
 func (p *Pool) startChecks() {
