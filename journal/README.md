@@ -9,6 +9,7 @@ In three runs of 64 validators on one 32-core machine, at 3,000 transfers a seco
 | The main job | |
 |---|---|
 | [wait](wait.md) | Where a transfer's 4.6 s go, and what shrank them |
+| [signing-rules](signing-rules.md) | Why all stake votes, and the three rules that make it safe |
 | [relays](relays.md) | One static backbone, instead of sampled collectors and signature checks everywhere |
 | [parameters](parameters.md) | Committee size, timeouts and the roll call, against Dusk's values |
 | [network](network.md) | Links and batches, and the erasure-coded rival |
