@@ -44,7 +44,7 @@ var ErrPruned = errors.New("the outcome is final, but its block has been pruned:
 
 // ErrDisputed means that some nodes rejected an instruction, others said that it has an
 // outcome which they have pruned, and neither side has the stake to be believed. Ask
-// a node that keeps the archive, or mend the instruction and send it under the same ref.
+// a node that keeps the archive, or correct the instruction and send it under the same ref.
 var ErrDisputed = errors.New("the nodes disagree on whether it has an outcome")
 
 // A Node is a validator's API.
@@ -181,7 +181,7 @@ func (c *Client) Ready(ctx context.Context) error {
 // a refusal it has no receipt, and it leaves the ref unused.
 //
 // If it is the word of Nodes, they still hold a signed instruction that may yet
-// settle. So mend it and send it under the same ref, never under a new one.
+// settle. So correct it and send it under the same ref, never under a new one.
 type RejectedError struct {
 	Field, Problem string
 	// Nodes is how many nodes said so, or 0 if the client saw the fault itself.

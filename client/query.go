@@ -141,9 +141,9 @@ type Position struct {
 	Quantity uint64 `json:"quantity,string"`
 }
 
-// A Statement lists a member's positions as a final block left them. Unlike a
+// An AccountStatement lists a member's positions as a final block left them. Unlike a
 // receipt it comes with no proof: it is the word of the node that it names.
-type Statement struct {
+type AccountStatement struct {
 	Height    uint64     `json:"final_height"`
 	Validator string     `json:"validator"`
 	Positions []Position `json:"positions"`
@@ -151,25 +151,25 @@ type Statement struct {
 
 // Positions returns the signer's positions. They are never older than a block
 // that this client has already seen final.
-func (c *Client) Positions(ctx context.Context, signer instruction.Signer) (Statement, error) {
+func (c *Client) Positions(ctx context.Context, signer instruction.Signer) (AccountStatement, error) {
 	seen, err := c.knownFinal(ctx)
 	if err != nil {
-		return Statement{}, err
+		return AccountStatement{}, err
 	}
-	return firstAnswer(ctx, c, listingTimeout, func(ctx context.Context, n *Connection) (Statement, error) {
+	return firstAnswer(ctx, c, listingTimeout, func(ctx context.Context, n *Connection) (AccountStatement, error) {
 		statement, err := n.Positions(ctx, signer)
 		if err == nil && statement.Height < seen {
-			return Statement{}, fmt.Errorf("%s is at height %d, behind %d", statement.Validator, statement.Height, seen)
+			return AccountStatement{}, fmt.Errorf("%s is at height %d, behind %d", statement.Validator, statement.Height, seen)
 		}
 		return statement, err
 	})
 }
 
 // Positions returns the signer's positions according to this node.
-func (n *Connection) Positions(ctx context.Context, signer instruction.Signer) (Statement, error) {
+func (n *Connection) Positions(ctx context.Context, signer instruction.Signer) (AccountStatement, error) {
 	ctx, err := n.as(ctx, signer)
 	if err != nil {
-		return Statement{}, err
+		return AccountStatement{}, err
 	}
 	positions := []Position{}
 	height, err := readPages(func(token []byte) (page, int, error) {
@@ -180,13 +180,13 @@ func (n *Connection) Positions(ctx context.Context, signer instruction.Signer) (
 		return response, len(positions), err
 	})
 	if err != nil {
-		return Statement{}, err
+		return AccountStatement{}, err
 	}
 	slices.SortFunc(positions, func(a, b Position) int {
 		return cmp.Or(cmp.Compare(a.Account, b.Account), cmp.Compare(a.Asset, b.Asset))
 	})
 	validator, _ := n.validator()
-	return Statement{height, n.client.network.Genesis.Validators[validator].Name, positions}, nil
+	return AccountStatement{height, n.client.network.Genesis.Validators[validator].Name, positions}, nil
 }
 
 // A Status says how far the first instruction with some ref has come.

@@ -10,7 +10,7 @@ import (
 )
 
 // Waiting lists the one-sided instructions that a final block left unmatched.
-// Like a Statement it is one node's word: check the terms against your own
+// Like an AccountStatement it is one node's word: check the terms against your own
 // record of the trade before you instruct the other side.
 type Waiting struct {
 	Height uint64

@@ -155,7 +155,7 @@ func (f *forge) rebuild(change func(*chain.Header)) func(*chain.Finality) {
 	return func(p *chain.Finality) {
 		block := *f.block
 		change(&block.Header)
-		block.Warrant = f.Certify(f.WarrantFor(&block.Header))
+		block.Validation = f.Certify(f.ValidationFor(&block.Header))
 		*p = *f.Finalize(&block, f.Child(&block, f.child.Results)).Finality
 	}
 }
@@ -187,8 +187,8 @@ func (f *forge) shapes() {
 	f.addProof("sealed, with no later block", forged, func(p *chain.Finality) { p.Headers, p.Seal = p.Headers[:1], certify(f.block, chain.Seal) })
 	f.addProof("the child of another block", forged, sealedChild(func(h *chain.Header) { h.Parent[0]++ }))
 	f.addProof("a child that skips a height", forged, sealedChild(func(h *chain.Header) { h.Height++ }))
-	f.addProof("the child's warrant", forged, func(p *chain.Finality) { p.Warrant = f.child.Warrant })
-	f.addProof("a request in place of the committee", forged, func(p *chain.Finality) { p.Warrant = f.Certify(chain.RequestFor(1, 0)) })
+	f.addProof("the child's validation", forged, func(p *chain.Finality) { p.Validation = f.child.Validation })
+	f.addProof("a request in place of the committee", forged, func(p *chain.Finality) { p.Validation = f.Certify(chain.RequestFor(1, 0)) })
 	proof := f.finality.Append(nil)
 	f.add("a proof with a byte left over", forged, Join(append(slices.Clone(proof), 0), f.inclusion(0)))
 	f.add("a proof whose flag is 2", forged, Join(append(slices.Clone(proof[:len(proof)-1]), 2), f.inclusion(0)))
@@ -206,8 +206,8 @@ func (f *forge) quorums() {
 		p.Seal, p.Attestation = f.Certify(f.block.Statement(chain.Seal)), f.Certify(f.child.Statement(chain.Attest), 0, 1, 2, 3)
 	})
 	// Only a verifier that draws the same committee gets these two right.
-	f.addProof("a quorum of seats without one of stake", genuine, func(p *chain.Finality) { p.Warrant = f.Certify(validate, f.seatsAgainstStake(true)...) })
-	f.addProof("a quorum of stake without one of seats", forged, func(p *chain.Finality) { p.Warrant = f.Certify(validate, f.seatsAgainstStake(false)...) })
+	f.addProof("a quorum of seats without one of stake", genuine, func(p *chain.Finality) { p.Validation = f.Certify(validate, f.seatsAgainstStake(true)...) })
+	f.addProof("a quorum of stake without one of seats", forged, func(p *chain.Finality) { p.Validation = f.Certify(validate, f.seatsAgainstStake(false)...) })
 }
 
 // seatsAgainstStake finds signers who are a quorum by one measure and not by the other.
@@ -238,9 +238,9 @@ func (f *forge) signatures() {
 		p.Seal = f.Certify(f.child.Statement(chain.Attest))
 		p.Seal.Kind = chain.Seal
 	})
-	f.addProof("a warrant with the seal's signature", forged, func(p *chain.Finality) {
-		p.Warrant = f.Certify(p.Warrant.Statement)
-		p.Warrant.Sum = p.Seal.Sum
+	f.addProof("a validation with the seal's signature", forged, func(p *chain.Finality) {
+		p.Validation = f.Certify(p.Validation.Statement)
+		p.Validation.Sum = p.Seal.Sum
 	})
 	f.add("the same validators on another chain", forged, newForge(f.t, "other").compact(0))
 }

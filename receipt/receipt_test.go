@@ -127,7 +127,7 @@ func TestOnlyAFinalBlockOfThisChainVerifies(t *testing.T) {
 		}},
 		{"sealed, with a child that nobody signed", "not final", func(p *chain.Finality) { p.Seal = f.Certify(f.block.Statement(chain.Seal)) }},
 		{"exactly two-thirds of stake", "short of a quorum", func(p *chain.Finality) { p.Seal = f.Certify(seal, 0, 1, 2, 3) }},
-		{"half of the committee", "short of a quorum", func(p *chain.Finality) { p.Warrant = f.Certify(p.Warrant.Statement, 0, 1, 2) }},
+		{"half of the committee", "short of a quorum", func(p *chain.Finality) { p.Validation = f.Certify(p.Validation.Statement, 0, 1, 2) }},
 		{"a signer who did not sign", "wrong signature", func(p *chain.Finality) {
 			p.Seal = f.Certify(seal, 0, 1, 2, 3)
 			p.Seal.Signers.Add(4)
@@ -192,7 +192,7 @@ func TestCertificatesAreCheckedOncePerBlock(t *testing.T) {
 		})
 	}
 	if all.Wait(); keys.checks.Load() != 2 {
-		t.Errorf("%d checks for a warrant and a seal", keys.checks.Load())
+		t.Errorf("%d checks for a validation and a seal", keys.checks.Load())
 	}
 }
 

@@ -46,7 +46,7 @@ Unlike a receipt, the list comes with no proof: it is the word of the validator 
 	return command
 }
 
-func printPositions(output io.Writer, member uint64, statement client.Statement) error {
+func printPositions(output io.Writer, member uint64, statement client.AccountStatement) error {
 	fmt.Fprintf(output, "Member %d at final height %d, according to %s\n", member, statement.Height, statement.Validator)
 	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', tabwriter.AlignRight)
 	fmt.Fprintln(table, "account\tasset\tquantity\t")

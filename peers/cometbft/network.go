@@ -60,7 +60,7 @@ func planNetwork(load *workload.Workload, dir string, tuning tuning) (*network, 
 	for _, validator := range load.Validators {
 		regions = append(regions, slices.Index(names, validator.Region))
 	}
-	// Peer exchange would mend a split network, but slowly. Spare CometBFT that.
+	// Peer exchange would repair a split network, but slowly. Spare CometBFT that.
 	for seed := range uint64(maxLayouts) {
 		links := randomRings(len(load.Validators), tuning.Peers/2, seed)
 		if staysConnected(links, load.Faults) {

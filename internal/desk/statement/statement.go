@@ -21,9 +21,9 @@ import (
 	"github.com/tidewater-clearing/tidewater/receipt"
 )
 
-// A Statement covers the blocks from FromHeight to ToHeight, both included.
+// An AccountStatement covers the blocks from FromHeight to ToHeight, both included.
 // Opening plus Movements is Closing.
-type Statement struct {
+type AccountStatement struct {
 	Member     uint64 `json:"member,string"`
 	FromHeight uint64 `json:"from_height"`
 	ToHeight   uint64 `json:"to_height"`
@@ -48,12 +48,12 @@ type Movement struct {
 }
 
 // Draw makes the signer's statement. If to is 0, it runs to the newest final height.
-func Draw(ctx context.Context, c *client.Client, signer instruction.Signer, from, to uint64) (*Statement, error) {
+func Draw(ctx context.Context, c *client.Client, signer instruction.Signer, from, to uint64) (*AccountStatement, error) {
 	newest, err := c.Positions(ctx, signer)
 	if err != nil {
 		return nil, err
 	}
-	s := &Statement{Member: signer.Member, FromHeight: max(from, 1), ToHeight: cmp.Or(to, newest.Height), Validator: newest.Validator}
+	s := &AccountStatement{Member: signer.Member, FromHeight: max(from, 1), ToHeight: cmp.Or(to, newest.Height), Validator: newest.Validator}
 	if s.ToHeight > newest.Height {
 		return nil, fmt.Errorf("height %d is not final yet: the newest is %d", s.ToHeight, newest.Height)
 	}
@@ -141,7 +141,7 @@ func before(after []client.Position, moved []Movement) ([]client.Position, error
 }
 
 // WriteCSV writes the opening positions, the movements and the closing positions.
-func (s *Statement) WriteCSV(output io.Writer) error {
+func (s *AccountStatement) WriteCSV(output io.Writer) error {
 	lines := csv.NewWriter(output)
 	write := func(fields ...string) { _ = lines.Write(fields) } // Error tells of any failure.
 	decimal := func(number uint64) string { return strconv.FormatUint(number, 10) }

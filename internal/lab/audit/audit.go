@@ -34,7 +34,7 @@ var promises = []struct {
 	{"lower-iteration", "Any other attested block is replaced only by a lower iteration.", (*run).checkLowerIteration},
 	{"retries", "A retry gets the first answer, and never settles again.", (*run).checkRetries},
 	{"refs", "Of the instructions that share a ref, the first uses it and the others are refused.", (*run).checkRefs},
-	{"door", "Malformed instructions are rejected, and no others.", (*run).checkDoor},
+	{"door", "Malformed instructions are rejected, and no others.", (*run).checkAdmission},
 	{"outcomes", "Each outcome is the one that the ledger's rules give, in the chain's order.", func(r *run, t *Tally) { *t = r.replayed().outcomes }},
 	{"no-overdraft", "No position is ever negative.", func(r *run, t *Tally) { *t = r.replayed().overdrafts }},
 	{"positions", "Positions are what the receipts add up to: both legs or neither, and once.", func(r *run, t *Tally) { *t = r.replayed().positions }},

@@ -112,11 +112,11 @@ var doctorings = []struct {
 		s.Statements[0].Changed = append(s.Statements[0].Changed, record.Position{Account: 99, Asset: "EUR", Quantity: 1})
 	}},
 	{"a statement from mid-run", "", func(s *story) {
-		s.Statements[0] = record.Statement{Member: 1, Height: 1, Changed: []record.Position{{Account: 10, Asset: bond, Quantity: 998}, {Account: 10, Asset: "USD", Quantity: 4}}}
+		s.Statements[0] = record.AccountStatement{Member: 1, Height: 1, Changed: []record.Position{{Account: 10, Asset: bond, Quantity: 998}, {Account: 10, Asset: "USD", Quantity: 4}}}
 	}},
 	{"a chain with a past", "", func(s *story) {
 		s.workload.Holdings[0].Quantity = 1
-		s.Statements = append(s.Statements, record.Statement{Member: 1, Before: true, Changed: []record.Position{{Account: 10, Asset: bond, Quantity: 1000}}})
+		s.Statements = append(s.Statements, record.AccountStatement{Member: 1, Before: true, Changed: []record.Position{{Account: 10, Asset: bond, Quantity: 1000}}})
 	}},
 
 	{"10 s with exactly 70%", "ten-seconds", func(s *story) { s.Answers[15].Answered = 25_000 }},

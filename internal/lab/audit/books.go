@@ -65,7 +65,7 @@ func (b books) position(account workload.Account, asset string) *position {
 }
 
 // read visits each of a member's positions with what the statement says of it.
-func (b books) read(statement record.Statement, visit func(slot slot, p *position, stated uint64)) {
+func (b books) read(statement record.AccountStatement, visit func(slot slot, p *position, stated uint64)) {
 	changed := map[*position]uint64{}
 	for _, line := range statement.Changed {
 		changed[b.position(workload.Account{Member: statement.Member, Number: line.Account}, line.Asset)] = line.Quantity

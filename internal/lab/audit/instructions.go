@@ -59,7 +59,7 @@ func (r *run) checkRefs(t *Tally) {
 	}
 }
 
-func (r *run) checkDoor(t *Tally) {
+func (r *run) checkAdmission(t *Tally) {
 	for row, answers := range r.answers {
 		for _, answer := range answers {
 			if valid := wellFormed(&r.workload.Transfers[row]); t.fails(valid == (answer.Outcome == record.Rejected)) {
@@ -74,7 +74,7 @@ var (
 	currencyShape = regexp.MustCompile(`^[A-Z]{3}$`)
 )
 
-// wellFormed follows docs/ledger.md, and not the code that the door runs.
+// wellFormed follows docs/ledger.md, and not the code of the admission check.
 func wellFormed(transfer *workload.Transfer) bool {
 	inRange := func(units uint64) bool { return units >= 1 && units < 1e18 }
 	length := utf8.RuneCountInString(transfer.Ref)

@@ -20,7 +20,7 @@ type replay struct {
 	// From then on each may or may not have settled.
 	doubts []*order
 	// statements are yet to be compared, by height.
-	statements []record.Statement
+	statements []record.AccountStatement
 
 	outcomes, overdrafts, positions Tally
 }
@@ -56,9 +56,9 @@ func (r *run) doubts() (doubts []*order) {
 	return doubts
 }
 
-func (r *run) closingStatements() []record.Statement {
-	statements := slices.DeleteFunc(slices.Clone(r.record.Statements), func(s record.Statement) bool { return s.Before })
-	slices.SortFunc(statements, func(a, b record.Statement) int { return cmp.Compare(a.Height, b.Height) })
+func (r *run) closingStatements() []record.AccountStatement {
+	statements := slices.DeleteFunc(slices.Clone(r.record.Statements), func(s record.AccountStatement) bool { return s.Before })
+	slices.SortFunc(statements, func(a, b record.AccountStatement) int { return cmp.Compare(a.Height, b.Height) })
 	return statements
 }
 
@@ -151,8 +151,8 @@ func (r *run) checkConservation(t *Tally) {
 }
 
 // statementsOfOneMoment returns each member's last, or why they can't be added up.
-func (r *run) statementsOfOneMoment() (last map[uint64]record.Statement, why string) {
-	last = map[uint64]record.Statement{}
+func (r *run) statementsOfOneMoment() (last map[uint64]record.AccountStatement, why string) {
+	last = map[uint64]record.AccountStatement{}
 	for _, statement := range r.closingStatements() {
 		last[statement.Member] = statement
 	}

@@ -69,7 +69,7 @@ func (s *story) writeRows() {
 	rows[rowUnpaid].Amount = 1000
 	rows[rowMalformed].ISIN = "US0378331006"
 	s.workload.Transfers = rows
-	s.Statements = []record.Statement{
+	s.Statements = []record.AccountStatement{
 		{Member: 1, Height: 99, Changed: []record.Position{{Account: 10, Asset: bond, Quantity: 1000 - tradeCount}, {Account: 10, Asset: "USD", Quantity: 2 * tradeCount}}},
 		{Member: 2, Height: 99, Changed: []record.Position{{Account: 20, Asset: bond, Quantity: tradeCount}, {Account: 20, Asset: "USD", Quantity: 1000 - 2*tradeCount}}},
 	}

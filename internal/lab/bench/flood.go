@@ -25,8 +25,8 @@ const (
 // A flooder is a member that sends every relay as much as it will take, and wants no receipts.
 type flooder struct {
 	*desk
-	signer instruction.Signer
-	pace   *rate.Limiter
+	signer  instruction.Signer
+	limiter *rate.Limiter
 	// made counts its instructions, and taken those that a relay has accepted.
 	made, taken atomic.Int64
 }
@@ -38,8 +38,8 @@ func (d *desk) playFloods(ctx context.Context) {
 	for _, fault := range d.workload.Faults {
 		for _, member := range fault.Members {
 			if fault.Action == workload.Flood && d.members[member] {
-				pace := rate.NewLimiter(rate.Limit(fault.Rate)/rate.Limit(len(fault.Members)), floodCallSize)
-				flooding.Go(func() { (&flooder{desk: d, signer: d.signers[member], pace: pace}).flood(ctx, fault) })
+				limiter := rate.NewLimiter(rate.Limit(fault.Rate)/rate.Limit(len(fault.Members)), floodCallSize)
+				flooding.Go(func() { (&flooder{desk: d, signer: d.signers[member], limiter: limiter}).flood(ctx, fault) })
 			}
 		}
 	}
@@ -66,7 +66,7 @@ func (f *flooder) flood(ctx context.Context, fault workload.Fault) {
 // floodRelay offers what was refused again, so that signing is never what limits it.
 func (f *flooder) floodRelay(ctx context.Context, relay *client.Connection, fault workload.Fault) {
 	var request v1.SubmitRequest
-	for f.pace.WaitN(ctx, floodCallSize) == nil {
+	for f.limiter.WaitN(ctx, floodCallSize) == nil {
 		for len(request.Instructions) < floodCallSize {
 			request.Instructions = append(request.Instructions, f.overdraft(fault))
 		}

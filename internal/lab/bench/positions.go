@@ -23,7 +23,7 @@ const (
 
 // warmUp connects to the nodes. If the chain has a past, the workload's holdings
 // are out of date, so it returns the positions that the load will start from.
-func (d *desk) warmUp(ctx context.Context) ([]record.Statement, error) {
+func (d *desk) warmUp(ctx context.Context) ([]record.AccountStatement, error) {
 	if d.joinsLate() {
 		return nil, nil
 	}
@@ -41,7 +41,7 @@ func (d *desk) warmUp(ctx context.Context) ([]record.Statement, error) {
 }
 
 // readPositions asks only honest nodes, since a statement comes with no proof.
-func (d *desk) readPositions(ctx context.Context, before bool) (statements []record.Statement, err error) {
+func (d *desk) readPositions(ctx context.Context, before bool) (statements []record.AccountStatement, err error) {
 	reader, err := client.New(client.Options{Genesis: d.network.Genesis, Nodes: d.network.Nodes(d.neverByzantine())})
 	if err != nil {
 		return nil, err
@@ -61,7 +61,7 @@ func (d *desk) readPositions(ctx context.Context, before bool) (statements []rec
 					return cmp.Or(err, ctx.Err())
 				}
 			}
-			statement := record.Statement{Member: member, Before: before, Height: read.Height, Changed: changes(opening[member], read.Positions)}
+			statement := record.AccountStatement{Member: member, Before: before, Height: read.Height, Changed: changes(opening[member], read.Positions)}
 			mutex.Lock()
 			defer mutex.Unlock()
 			statements = append(statements, statement)

@@ -138,7 +138,7 @@ func (r *run) prepare(ctx context.Context) (err error) {
 	if err := r.awaitVoting(ctx); err != nil {
 		return err
 	}
-	var before []record.Statement
+	var before []record.AccountStatement
 	if r.desk != nil {
 		if before, err = r.desk.warmUp(ctx); err != nil {
 			return err

@@ -147,7 +147,7 @@ func (w *watcher) watch(ctx context.Context) {
 	following.Go(func() {
 		for ok := true; ok; ok = w.pause(ctx) == nil {
 			if state := w.state(); state.Running {
-				// Any break in the stream is mended by asking again.
+				// Any break in the stream is repaired by asking again.
 				w.connection.Reports(ctx, func(report client.Report) { w.observe(state.Life, report) })
 			}
 		}

@@ -27,17 +27,17 @@ func (h censoringHost) Censors(candidate *chain.Block, branch []*chain.Block, he
 	return !h.attacker.is(workload.Censor) && h.Host.Censors(candidate, branch, heldBefore)
 }
 
-// censoringDoor drops submissions, and tells the desk that they are on their way.
-type censoringDoor struct {
+// censoringPool drops submissions, and tells the desk that they are on their way.
+type censoringPool struct {
 	api.Pool
 	attacker *attacker
 }
 
-func (d censoringDoor) Submit(encoded [][]byte, spread func()) error {
-	if !d.attacker.is(workload.Censor) {
-		return d.Pool.Submit(encoded, spread)
+func (p censoringPool) Submit(encoded [][]byte, spread func()) error {
+	if !p.attacker.is(workload.Censor) {
+		return p.Pool.Submit(encoded, spread)
 	}
-	d.attacker.count("dropped a submission")
+	p.attacker.count("dropped a submission")
 	if spread != nil {
 		spread()
 	}

@@ -75,7 +75,7 @@ func (a *attacker) forgeSignatures(to stake.Index, payload []byte) []byte {
 	return payload
 }
 
-// forgeBatch spoils the last signature, or in a bare batch the last body, and
+// forgeBatch spoils the last signature, or in an unsigned batch the last body, and
 // claims the batch as the liar's own.
 func (a *attacker) forgeBatch(payload []byte) []byte {
 	const signatureSize = 64

@@ -60,7 +60,7 @@ func Corrupt(ctx context.Context, wiring *node.Wiring, plot func() devnet.Plot) 
 	}
 	wiring.Transport.Tap(a)
 	wiring.WrapHost = func(host consensus.Host) consensus.Host { return censoringHost{host, a} }
-	wiring.Door = censoringDoor{wiring.Door, a}
+	wiring.Pool = censoringPool{wiring.Pool, a}
 	wiring.Interceptors = append(wiring.Interceptors, receiptForger{a})
 	go a.flood(ctx)
 	go a.replay(ctx)

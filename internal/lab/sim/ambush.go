@@ -16,8 +16,8 @@ import (
 // they ratify it first.
 type ambush struct {
 	candidate *chain.Block
-	// warrant is the secret validation.
-	warrant *chain.Certificate
+	// validation is the committee's secret certificate.
+	validation *chain.Certificate
 	// rivalled is set once it is time to spring.
 	rivalled, sprung bool
 }
@@ -30,7 +30,7 @@ func (p *process) letsThrough(message overlay.Message) bool {
 	case *overlay.Votes:
 		return false
 	case *overlay.Validated:
-		return message.Block.Warrant.Kind != chain.Validate || p.world.machines[p.world.network.ProposerOf(message.Block)].honest()
+		return message.Block.Validation.Kind != chain.Validate || p.world.machines[p.world.network.ProposerOf(message.Block)].honest()
 	case *overlay.Certified:
 		return message.Certificate.Kind.ShowsRatified()
 	}
@@ -91,12 +91,12 @@ func (p *process) lieInWait(message overlay.Message) {
 			continue
 		}
 		if validation != nil && statement.Block == a.candidate.Hash() {
-			a.warrant = validation
+			a.validation = validation
 		}
 		if statement.Iteration > a.candidate.Iteration && (statement.Kind == chain.Ratify || validation != nil && p.conduct.early) {
 			a.rivalled = true
 		}
-		if a.rivalled && a.warrant != nil {
+		if a.rivalled && a.validation != nil {
 			p.spring(a)
 		}
 	}
@@ -106,7 +106,7 @@ func (p *process) spring(a *ambush) {
 	w := p.world
 	a.sprung = true
 	w.note("AMBUSH with %s", describeBlock(a.candidate))
-	block := &chain.Block{Header: a.candidate.Header, Ticket: a.candidate.Ticket, Warrant: a.warrant}
+	block := &chain.Block{Header: a.candidate.Header, Ticket: a.candidate.Ticket, Validation: a.validation}
 	leaves := slices.DeleteFunc(w.network.Table.Largest(), w.network.IsRelay)
 	// A quarter of them hold far more than the quorum can spare, and are quickly told.
 	p.spokesman().send(overlay.Envelope{To: leaves[:(len(leaves)+3)/4], Message: &overlay.Validated{Block: block}})

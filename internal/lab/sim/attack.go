@@ -84,14 +84,14 @@ func (p *process) voteForEverything(message overlay.Message) {
 // a leaf can't tell from the right ones, and signs for it.
 func (p *process) falsifyResults(block *chain.Block) {
 	wrong := *block
-	if block.Warrant == nil || block.Warrant.Kind != chain.Request {
+	if block.Validation == nil || block.Validation.Kind != chain.Request {
 		wrong = chain.Block{Header: block.Closing(resultsOf(block.Hash()))}
 	}
 	if wrong.Results != resultsOf(wrong.Parent) {
 		return
 	}
 	wrong.Results.State[0]++
-	if wrong.Warrant != nil {
+	if wrong.Validation != nil {
 		p.sendToSome(&overlay.Validated{Block: &wrong})
 	} else if chain.IsClosing(wrong.Height) {
 		p.voteFor(wrong.Statement(chain.Execute))

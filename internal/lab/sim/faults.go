@@ -11,16 +11,16 @@ import (
 
 // strike brings one fault after another until the storm is over.
 func (s *storm) strike() {
-	pace := pick(s.random, time.Second, 3*time.Second, 8*time.Second)
+	longestGap := pick(s.random, time.Second, 3*time.Second, 8*time.Second)
 	faults := []func(){s.changeWeather, s.holdGrudge, s.partition, s.kill, s.pause}
 	// Each run leaves some kinds out, so that the others go deeper.
 	faults = append(slices.DeleteFunc(faults, func(func()) bool { return s.chance(0.3) }), s.backUp)
 	var next func()
 	next = func() {
 		pick(s.random, faults...)()
-		s.later(s.upTo(pace), next)
+		s.later(s.upTo(longestGap), next)
 	}
-	s.later(s.upTo(pace), next)
+	s.later(s.upTo(longestGap), next)
 }
 
 func (s *storm) later(wait time.Duration, do func()) {

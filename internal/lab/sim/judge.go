@@ -256,7 +256,7 @@ func (j *judge) verify(p *process, final chain.FinalBlock) error {
 		return errors.New("it is of another block")
 	}
 	proof, last := final.Finality, &j.verified
-	if proof.Seal == last.Seal && proof.Attestation == last.Attestation && proof.Warrant == last.Warrant &&
+	if proof.Seal == last.Seal && proof.Attestation == last.Attestation && proof.Validation == last.Validation &&
 		final.Header == *last.Header() && slices.Equal(proof.Headers, last.Headers) {
 		return nil
 	}

@@ -90,7 +90,7 @@ func (a *adversary) nurse(r *rival, votes *overlay.Votes) {
 	if r.overtaken && r.validated != nil && !r.shown {
 		r.shown = true
 		block := *r.block
-		block.Warrant = r.validated
+		block.Validation = r.validated
 		a.note("RIVAL %s is shown", describeBlock(&block))
 		r.proposer.tell(&overlay.Validated{Block: &block}, r.witnesses...)
 		a.tellLeaves(&overlay.Validated{Block: block.Outline()})
@@ -109,7 +109,7 @@ func spoilSeal(a *adversary) {
 		if r.ratified == nil || r.executed == nil || len(r.ripe) == 0 {
 			return
 		}
-		closing := &chain.Block{Header: r.block.Closing(resultsOf(r.block.Hash())), Warrant: r.executed}
+		closing := &chain.Block{Header: r.block.Closing(resultsOf(r.block.Hash())), Validation: r.executed}
 		for _, leaf := range r.ripe {
 			a.uplinkOf[leaf].tell(&overlay.Certified{Certificate: r.ratified}, leaf)
 			a.uplinkOf[leaf].tell(&overlay.Validated{Block: closing}, leaf)

@@ -2,7 +2,7 @@ package workload
 
 // randomFaults strings episodes together, with a short quiet after each. Every
 // episode stays within what the promises assume: under a third of stake
-// misbehaves or loses its disk, and everything is mended before the end.
+// misbehaves or loses its disk, and everything is repaired before the end.
 func (g *generator) randomFaults() error {
 	const longestEpisode, shortestQuiet Millis = 18_000, 10_000
 	end := MillisOf(g.Duration)

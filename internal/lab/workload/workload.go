@@ -3,7 +3,7 @@
 //
 // The file formats are a public interface, described in docs/bench.md. Reading
 // is strict about what cannot be played and lenient about the rest: a transfer
-// that no ledger would accept is still a row, to be turned away at the door.
+// that no ledger would accept is still a row, to be rejected by the admission check.
 package workload
 
 import (
@@ -50,7 +50,7 @@ const (
 )
 
 // OutOfRange stands for a quantity or amount that is negative or does not fit
-// in 64 bits. Like the number it replaces, it is turned away at the door.
+// in 64 bits. Like the number it replaces, it is rejected by the admission check.
 const OutOfRange = math.MaxUint64
 
 // Transfer is one row of transfers.csv.

@@ -123,10 +123,10 @@ type Block struct {
 	Nonces []Hash
 	// Ticket is the proposer's right to an iteration of emergency mode, and nil in any other.
 	Ticket *Ticket
-	// Warrant is why the network considered the block: its committee's Validate
+	// Validation is why the network considered the block: its committee
 	// certificate, or what stands in for that. An emergency block has a Request
 	// certificate, and a closing block an Execute certificate. A candidate has none yet.
-	Warrant *Certificate
+	Validation *Certificate
 }
 
 // HasItsContents reports whether the block's lists are those that its header commits to.
@@ -134,12 +134,12 @@ func (b *Block) HasItsContents() bool { return b.Contents == ContentsHash(b.Batc
 
 // Outline returns the block without its contents, which is all that a leaf sees of it.
 func (b *Block) Outline() *Block {
-	return &Block{Header: b.Header, Ticket: b.Ticket, Warrant: b.Warrant}
+	return &Block{Header: b.Header, Ticket: b.Ticket, Validation: b.Validation}
 }
 
 // Append appends the block's encoding.
 func (b *Block) Append(out []byte) []byte {
-	return AppendOptional(b.Ticket.append(b.appendContents(b.Header.Append(out))), b.Warrant)
+	return AppendOptional(b.Ticket.append(b.appendContents(b.Header.Append(out))), b.Validation)
 }
 
 func (b *Block) appendContents(out []byte) []byte {
@@ -154,7 +154,7 @@ func (b *Block) readContents(r *wire.Reader) {
 func ReadBlock(r *wire.Reader) *Block {
 	block := &Block{Header: ReadHeader(r)}
 	block.readContents(r)
-	block.Ticket, block.Warrant = readTicket(r), ReadOptional(r)
+	block.Ticket, block.Validation = readTicket(r), ReadOptional(r)
 	return block
 }
 

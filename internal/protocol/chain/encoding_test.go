@@ -60,12 +60,12 @@ func fuzz[Value interface{ Append([]byte) []byte }](f *testing.F, example Value,
 
 func FuzzReadBlock(f *testing.F) {
 	l := newLine(f)
-	fuzz(f, l.block, chain.ReadBlock, func(block *chain.Block) { _ = l.VerifyWarrant(&block.Header, block.Warrant) })
+	fuzz(f, l.block, chain.ReadBlock, func(block *chain.Block) { _ = l.VerifyValidation(&block.Header, block.Validation) })
 }
 
 func FuzzReadCertificate(f *testing.F) {
 	l := newLine(f)
-	fuzz(f, l.block.Warrant, chain.ReadCertificate, func(certificate *chain.Certificate) { _ = l.VerifyCertificate(certificate) })
+	fuzz(f, l.block.Validation, chain.ReadCertificate, func(certificate *chain.Certificate) { _ = l.VerifyCertificate(certificate) })
 }
 
 func FuzzReadEvidence(f *testing.F) {

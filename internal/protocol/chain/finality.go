@@ -16,8 +16,8 @@ const MaxFinalityHeaders = 1 << 14
 type Finality struct {
 	// Headers are the block's and then its descendants', at least one.
 	Headers []Header
-	// Warrant is the block's: see Block.
-	Warrant *Certificate
+	// Validation is the block's: see Block.
+	Validation *Certificate
 	// Seal makes the block irrevocable. Usually it is of the last header, and
 	// so also attests a later block.
 	Seal *Certificate
@@ -44,7 +44,7 @@ func (f *Finality) Verify(network *Network) error {
 	if err := f.verifyShape(); err != nil {
 		return err
 	}
-	if err := network.VerifyWarrant(f.Header(), f.Warrant); err != nil {
+	if err := network.VerifyValidation(f.Header(), f.Validation); err != nil {
 		return err
 	}
 	if f.Attestation != nil {
@@ -84,7 +84,7 @@ func (f *Finality) Append(out []byte) []byte {
 	for i := range f.Headers {
 		out = f.Headers[i].Append(out)
 	}
-	return AppendOptional(f.Seal.Append(f.Warrant.Append(out)), f.Attestation)
+	return AppendOptional(f.Seal.Append(f.Validation.Append(out)), f.Attestation)
 }
 
 // ReadFinality reads what Finality.Append wrote.
@@ -96,7 +96,7 @@ func ReadFinality(r *wire.Reader) *Finality {
 	if len(finality.Headers) < 2 {
 		r.Fail("not final: there is no later block")
 	}
-	finality.Warrant, finality.Seal, finality.Attestation = ReadCertificate(r), ReadCertificate(r), ReadOptional(r)
+	finality.Validation, finality.Seal, finality.Attestation = ReadCertificate(r), ReadCertificate(r), ReadOptional(r)
 	return finality
 }
 
@@ -125,7 +125,7 @@ func (b FinalBlock) Append(out []byte) []byte {
 // ReadFinalBlock reads what FinalBlock.Append wrote.
 func ReadFinalBlock(r *wire.Reader) FinalBlock {
 	finality := ReadFinality(r)
-	block := &Block{Warrant: finality.Warrant}
+	block := &Block{Validation: finality.Validation}
 	block.readContents(r)
 	if r.Err() == nil {
 		block.Header = *finality.Header()

@@ -29,7 +29,7 @@ func (l line) certify(kind chain.Kind, block *chain.Block) *chain.Certificate {
 func (l line) emergency(batches ...chain.Hash) chain.FinalBlock {
 	block := l.Child(l.Origin.Block, chain.Results{}, batches...)
 	block.Iteration = l.EmergencyIteration(0)
-	block.Warrant = l.Certify(chain.RequestFor(1, block.Iteration))
+	block.Validation = l.Certify(chain.RequestFor(1, block.Iteration))
 	return l.Finalize(block, l.Child(block, chain.Results{}))
 }
 
@@ -72,13 +72,13 @@ func TestForgedFinality(t *testing.T) {
 		"a relabelled attestation":   func(f *chain.Finality) { f.Seal.Sum = l.certify(chain.Attest, l.child).Sum },
 		"a seal short of a quorum":   func(f *chain.Finality) { f.Seal = short(chain.Seal, l.child) },
 		"other results":              func(f *chain.Finality) { f.Headers[1].Results.Outcomes[0]++ },
-		"a rival under the seal":     func(f *chain.Finality) { f.Headers[0], f.Warrant = rival.Header, rival.Warrant },
+		"a rival under the seal":     func(f *chain.Finality) { f.Headers[0], f.Validation = rival.Header, rival.Validation },
 		"a skipped header": func(f *chain.Finality) {
 			f.Headers[1], f.Seal = l.grandchild.Header, l.certify(chain.Seal, l.grandchild)
 		},
-		"no warrant":             func(f *chain.Finality) { f.Warrant = nil },
-		"a rival's warrant":      func(f *chain.Finality) { f.Warrant = rival.Warrant },
-		"a short warrant":        func(f *chain.Finality) { f.Warrant = short(chain.Validate, l.block) },
+		"no validation":          func(f *chain.Finality) { f.Validation = nil },
+		"a rival's validation":   func(f *chain.Finality) { f.Validation = rival.Validation },
+		"a short validation":     func(f *chain.Finality) { f.Validation = short(chain.Validate, l.block) },
 		"a full emergency block": func(f *chain.Finality) { *f = *l.emergency(chain.Hash{1}).Finality },
 		"attested twice, unsealed": func(f *chain.Finality) {
 			f.Seal, f.Attestation = l.certify(chain.Attest, l.block), l.certify(chain.Attest, l.child)

@@ -139,8 +139,8 @@ func (n *Network) VerifySigners(certificate *Certificate) bool {
 	return n.Keys.VerifySum(signers, n.Message(certificate.Statement), certificate.Sum)
 }
 
-// WarrantFor returns the statement that the block's warrant must certify.
-func (n *Network) WarrantFor(header *Header) Statement {
+// ValidationFor returns the statement that the block's validation must certify: see Block.
+func (n *Network) ValidationFor(header *Header) Statement {
 	switch {
 	case IsClosing(header.Height) && header.Contents == ContentsHash(nil):
 		return header.Statement(Execute)
@@ -150,13 +150,13 @@ func (n *Network) WarrantFor(header *Header) Statement {
 	return header.Statement(Validate)
 }
 
-// VerifyWarrant checks a block's warrant.
-func (n *Network) VerifyWarrant(header *Header, warrant *Certificate) error {
-	if warrant == nil || warrant.Statement != n.WarrantFor(header) {
-		return errors.New("the committee's certificate is missing or is of another block")
+// VerifyValidation checks the certificate that validates a block.
+func (n *Network) VerifyValidation(header *Header, validation *Certificate) error {
+	if validation == nil || validation.Statement != n.ValidationFor(header) {
+		return errors.New("the certificate that validates the block is missing or is of another")
 	}
-	if warrant.Kind == Request && header.Contents != ContentsHash(nil) {
+	if validation.Kind == Request && header.Contents != ContentsHash(nil) {
 		return errors.New("an emergency block must be empty")
 	}
-	return n.VerifyCertificate(warrant)
+	return n.VerifyCertificate(validation)
 }

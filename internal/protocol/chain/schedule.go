@@ -62,28 +62,6 @@ func (n *Network) IsRelay(validator stake.Index) bool { return n.relaySet.Has(va
 // quorum that is honest and online includes one of them. Don't modify the slice.
 func (n *Network) FallbackCollectors() []stake.Index { return n.fallback }
 
-// Uplinks returns the relays in the order in which a leaf tries them. It is a
-// random order that takes turns between bands of stake, one band for each uplink.
-// Every relay still gets about as many leaves, but an outage of the many small
-// relays, or of the few large, takes no leaf's uplinks all at once.
-func (n *Network) Uplinks(leaf stake.Index) []stake.Index {
-	count := min(len(n.largest), int(n.Parameters.Uplinks))
-	bands := make([][]stake.Index, count)
-	for i := range bands {
-		band := n.largest[i*len(n.largest)/count : (i+1)*len(n.largest)/count]
-		bands[(i+int(leaf))%count] = stake.Shuffle(n.seed("uplinks", uint64(i), uint32(leaf)), band)
-	}
-	order := make([]stake.Index, 0, len(n.largest))
-	for turn := 0; len(order) < len(n.largest); turn++ {
-		for _, band := range bands {
-			if turn < len(band) {
-				order = append(order, band[turn])
-			}
-		}
-	}
-	return order
-}
-
 // Collectors returns the relays in the order in which a height's votes try them. A
 // closing block has the same as its parent. Don't modify the slice.
 func (n *Network) Collectors(height uint64) []stake.Index {

@@ -41,11 +41,6 @@ func (d *draws) shuffle(validators []Index) []Index {
 	return validators
 }
 
-// Shuffle returns the validators in a random order that ignores stake.
-func Shuffle(seed Seed, validators []Index) []Index {
-	return (&draws{seed: seed}).shuffle(slices.Clone(validators))
-}
-
 // Draw picks one of the given validators, with a chance proportional to its stake.
 func (t *Table) Draw(seed Seed, validators []Index) Index {
 	point := (&draws{seed: seed}).below(t.Sum(SetOf(validators...)))

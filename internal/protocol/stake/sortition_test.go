@@ -24,7 +24,7 @@ func TestFixedVectors(t *testing.T) {
 			t.Errorf("draw %d: got %d, want %d", number, got, want)
 		}
 	}
-	if got := Shuffle(seed(0), table.indexes()); !slices.Equal(got, []Index{5, 0, 1, 4, 6, 3, 2}) {
+	if got := (&draws{seed: seed(0)}).shuffle(table.indexes()); !slices.Equal(got, []Index{5, 0, 1, 4, 6, 3, 2}) {
 		t.Errorf("shuffle: %v", got)
 	}
 	if got := table.Order(seed(0), table.indexes()); !slices.Equal(got, []Index{4, 5, 0, 6, 2, 3, 1}) {
@@ -48,7 +48,6 @@ func TestDrawsAreFair(t *testing.T) {
 		"proposer":        {func(s Seed, v Index) bool { return table.Draw(s, table.indexes()) == v }, byStake},
 		"first collector": {func(s Seed, v Index) bool { return table.Order(s, table.indexes())[0] == v }, byStake},
 		"single seat":     {func(s Seed, v Index) bool { return table.Committee(s, 1).Of(v) == 1 }, byStake},
-		"first uplink":    {func(s Seed, v Index) bool { return Shuffle(s, table.indexes())[0] == v }, func(Index) float64 { return 1.0 / 7 }},
 	} {
 		for _, validator := range table.indexes() {
 			count, chance := 0.0, test.chance(validator)

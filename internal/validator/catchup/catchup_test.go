@@ -338,7 +338,7 @@ func TestBatchesThatAreHereAlreadyAreNotFetched(t *testing.T) {
 
 func FuzzMessages(f *testing.F) {
 	certificate := &chain.Certificate{Statement: chain.Statement{Kind: chain.Seal}}
-	proof := &chain.Finality{Headers: make([]chain.Header, 2), Warrant: certificate, Seal: certificate}
+	proof := &chain.Finality{Headers: make([]chain.Header, 2), Validation: certificate, Seal: certificate}
 	f.Add(message{kind: askState, id: 1, height: 8, index: 2}.encode())
 	f.Add(message{kind: answered, holdings: holdings{oldest: 1, newest: 300}, body: []byte("\x03one\x03two")}.encode())
 	f.Add(replica.Summary{}.Append(chain.FinalBlock{Block: &chain.Block{}, Finality: proof}.Append(nil)))

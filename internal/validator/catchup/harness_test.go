@@ -172,7 +172,7 @@ func (c *cluster) extend(instructions [][]byte) {
 	block := c.network.Child(ledger.Final().Block, ledger.Results(), digests...)
 	child := chain.Block{Header: chain.Header{Height: block.Height + 1, Parent: block.Hash(), Results: c.author.execute(block, signed)}}
 	seal := c.network.Certify(child.Statement(chain.Seal), 0, 1, 2)
-	final := chain.FinalBlock{Block: block, Finality: &chain.Finality{Headers: []chain.Header{block.Header, child.Header}, Warrant: block.Warrant, Seal: seal}}
+	final := chain.FinalBlock{Block: block, Finality: &chain.Finality{Headers: []chain.Header{block.Header, child.Header}, Validation: block.Validation, Seal: seal}}
 	c.author.finalize(final)
 	c.finals, c.batches = append(c.finals, final), append(c.batches, signed)
 }
@@ -211,7 +211,7 @@ func transfers(count int) (encoded [][]byte) {
 // follow extends the chain to a height with random blocks, and brings nodes up to it as consensus would have.
 func (c *cluster) follow(height int, nodes ...*node) {
 	for len(c.finals) < height {
-		// Every block uses a new ref, which takes a member whose key and standing stay as they are.
+		// Every block uses a new ref, which takes a member who keeps its key and is never suspended.
 		bodies := slices.DeleteFunc(c.source.Block(60, int64(c.author.Replica.Final().Time), nil), func(body []byte) bool {
 			return body[0] == byte(instruction.ReplaceKey) || body[0] == byte(instruction.Suspend)
 		})

@@ -90,7 +90,7 @@ func (c *Core) AddCandidate(from stake.Index, candidate Candidate) (news bool, e
 		return false, nil
 	}
 	block := c.kept(candidate.Block)
-	if block == nil || block.Warrant != nil || !c.network.VerifyTicket(block) {
+	if block == nil || block.Validation != nil || !c.network.VerifyTicket(block) {
 		return false, errors.New("a malformed candidate")
 	}
 	proposal := chain.Vote{Statement: statement, Signer: c.network.ProposerOf(block), Signature: candidate.Signature}
@@ -135,26 +135,26 @@ func (c *Core) AddBlock(from stake.Index, received *chain.Block) (news bool, err
 		return false, nil
 	}
 	block := c.kept(received)
-	if block == nil || c.network.VerifyWarrant(&block.Header, block.Warrant) != nil {
+	if block == nil || c.network.VerifyValidation(&block.Header, block.Validation) != nil {
 		return false, errors.New("a malformed block or a forged certificate")
 	}
 	// A committee counts only with a ticket, or an attacker could search a whole wave for
 	// one that is its own. For a ratified block, honest relays have seen to that.
-	if !wanted && block.Warrant.Kind == chain.Validate && !c.network.VerifyTicket(block) {
+	if !wanted && block.Validation.Kind == chain.Validate && !c.network.VerifyTicket(block) {
 		return false, errors.New("a block without the right ticket")
 	}
-	if block.Warrant.Kind != chain.Validate && c.Needs(block.Warrant.Statement) {
-		c.AdoptCertificate(from, block.Warrant)
+	if block.Validation.Kind != chain.Validate && c.Needs(block.Validation.Statement) {
+		c.AdoptCertificate(from, block.Validation)
 	}
 	// A relay builds the blocks that have no proposer by itself.
-	if wanted || !c.relay || block.Warrant.Kind == chain.Validate {
+	if wanted || !c.relay || block.Validation.Kind == chain.Validate {
 		c.adoptBlock(from, block)
 	}
 	return true, nil
 }
 
 func (c *Core) expects(block *chain.Block, hash chain.Hash) bool {
-	h, validation := c.height, c.network.WarrantFor(&block.Header)
+	h, validation := c.height, c.network.ValidationFor(&block.Header)
 	switch {
 	case block.Height != h.number || chain.IsClosing(h.number) != (validation.Kind == chain.Execute):
 		return false
@@ -169,7 +169,7 @@ func (c *Core) expects(block *chain.Block, hash chain.Hash) bool {
 // adoptValidation takes a committee's certificate for a candidate that is here.
 func (c *Core) adoptValidation(from stake.Index, certificate *chain.Certificate) {
 	block := *c.height.candidates.find(certificate.Block).Block
-	block.Warrant = certificate
+	block.Validation = certificate
 	c.adoptBlock(from, &block)
 }
 

@@ -58,7 +58,7 @@ func (c *Core) nextFinality() *chain.Finality {
 	if len(path) < 2 || !whole && c.relay || proof.Attestation != nil && path[0].Hash() != f.seal.Block {
 		return nil
 	}
-	proof.Warrant = path[0].Warrant
+	proof.Validation = path[0].Validation
 	for _, block := range path {
 		proof.Headers = append(proof.Headers, block.Header)
 	}

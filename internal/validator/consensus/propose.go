@@ -93,7 +93,7 @@ func (c *Core) mayJump(iteration uint32) bool {
 func (c *Core) buildEmergencyBlock() {
 	if request := c.height.request; request != nil {
 		if header, ready := c.childHeader(request.Iteration); ready {
-			c.adoptBlock(c.self, &chain.Block{Header: header, Warrant: request})
+			c.adoptBlock(c.self, &chain.Block{Header: header, Validation: request})
 		}
 	}
 }
@@ -112,7 +112,7 @@ func (c *Core) buildClosingBlock() {
 	statement := header.Statement(chain.Execute)
 	c.vouch(statement)
 	if certificate := c.forest.execution(statement); certificate != nil {
-		c.adoptBlock(c.self, &chain.Block{Header: header, Warrant: certificate})
+		c.adoptBlock(c.self, &chain.Block{Header: header, Validation: certificate})
 	}
 }
 

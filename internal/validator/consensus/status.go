@@ -77,7 +77,7 @@ func (c *Core) Block(hash chain.Hash) *chain.Block {
 		return block
 	}
 	for _, recent := range c.forest.recent {
-		if recent.Warrant != nil && recent.Hash() == hash {
+		if recent.Validation != nil && recent.Hash() == hash {
 			return recent
 		}
 	}

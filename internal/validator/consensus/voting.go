@@ -20,7 +20,7 @@ func (c *Core) inspect(block *chain.Block) chain.Holding {
 		return chain.Held
 	}
 	empty, ready := c.childHeader(block.Iteration)
-	proposed := block.Warrant == nil || block.Warrant.Kind == chain.Validate
+	proposed := block.Validation == nil || block.Validation.Kind == chain.Validate
 	switch {
 	case !ready:
 		return chain.Missing

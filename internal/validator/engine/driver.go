@@ -132,6 +132,6 @@ func (e *Engine) Presence() (present stake.Set, height uint64) {
 		return e.router.Presence()
 	}
 	present = slices.Clone(proof.Seal.Signers)
-	present.AddAll(proof.Warrant.Signers)
+	present.AddAll(proof.Validation.Signers)
 	return present, e.final.Height
 }

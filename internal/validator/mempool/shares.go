@@ -28,8 +28,8 @@ const (
 	replayWeight = 1.0 / 8
 	// deskRelays is about how many relays one member's desks use at once.
 	deskRelays = 16
-	// minCrowd relays at least are taken to be making batches at once: see room.
-	minCrowd = 4
+	// minBatchers relays at least are taken to be making batches at once: see room.
+	minBatchers = 4
 	// tiers is the number of kinds of batch that a relay makes. The first is for members within their
 	// share, and each of the others for those with up to tierRatio times as much.
 	tiers, tierRatio = 3, 8
@@ -134,9 +134,9 @@ type claim struct {
 // room is what is left of the backlog, and of what other relays take from this one.
 type room struct {
 	backlog, intake int
-	// crowd is how many relays are taken to be spending the backlog's room at this moment: those that
+	// batchers is how many relays are taken to be spending the backlog's room at this moment: those that
 	// have made batches lately, or a quarter of all, since the others may be about to begin.
-	crowd int
+	batchers int
 }
 
 // takeShares takes from the members' lines here what may be batched now, in turns.
@@ -169,12 +169,12 @@ func (c *claim) spend(bytes int, left *room) bool {
 		return false
 	}
 	c.here += bytes
-	left.backlog -= bytes * left.crowd
+	left.backlog -= bytes * left.batchers
 	left.intake -= bytes
 	if withinShare {
 		c.everywhere += bytes
 	} else {
-		c.everywhere += bytes * left.crowd
+		c.everywhere += bytes * left.batchers
 	}
 	return true
 }
@@ -182,9 +182,9 @@ func (c *claim) spend(bytes int, left *room) bool {
 // claims returns those of the members that have submissions waiting here.
 func (p *Pool) claims() (claims []*claim, left room) {
 	left = room{
-		backlog: p.limits.backlog - p.intake.uncheckedBytes,
-		intake:  p.allowance()/2 - p.held.waitingBytes[p.config.Self], // Half is kept for members within their shares.
-		crowd:   max(len(p.held.owned), len(p.others)/4, minCrowd),
+		backlog:  p.limits.backlog - p.intake.uncheckedBytes,
+		intake:   p.allowance()/2 - p.held.waitingBytes[p.config.Self], // Half is kept for members within their shares.
+		batchers: max(len(p.held.owned), len(p.others)/4, minBatchers),
 	}
 	byMember := map[uint64]*claim{}
 	for _, member := range slices.Sorted(maps.Keys(p.submissions.lines)) {

@@ -194,7 +194,7 @@ func (n *node) assemble() (err error) {
 	}
 	n.loop.connect(n.transport)
 	n.api = api.New(api.Backend{
-		Network: n.network, Self: n.self, Ledger: n.engine.Replica(), Pool: wiring.Door,
+		Network: n.network, Self: n.self, Ledger: n.engine.Replica(), Pool: wiring.Pool,
 		Status: n.describe, Evidence: n.engine.Evidence, Interceptors: wiring.Interceptors,
 	})
 	n.console = console.New(console.Node{Network: n.network, Self: n.self, Status: n.consoleStatus})

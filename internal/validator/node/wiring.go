@@ -21,16 +21,16 @@ type Wiring struct {
 	Transport *peer.Transport
 	Log       *slog.Logger
 
-	// WrapHost may be set, and the rest wrapped or replaced. Only a relay has a host, or uses its door.
+	// WrapHost may be set, and the rest wrapped or replaced. Only a relay has a host, or takes submissions into its pool.
 	WrapHost     func(consensus.Host) consensus.Host
-	Door         api.Pool
+	Pool         api.Pool
 	Interceptors []connect.Interceptor
 }
 
 func (n *node) wire() Wiring {
 	wiring := Wiring{
 		Network: n.network, Self: n.self, Signer: bls.NewSecretKey(n.key.Vote), Transport: n.transport, Log: n.log,
-		Door: n.loop,
+		Pool: n.loop,
 	}
 	if n.Rewire != nil {
 		n.Rewire(&wiring)

@@ -102,7 +102,7 @@ func (a attacker) set() stake.Set {
 
 func (a attacker) certificate(statement chain.Statement) *chain.Certificate {
 	if tip := a.core().Tip(); a.random.IntN(4) == 0 {
-		return pick(a, tip, a.final[1].Warrant, &chain.Certificate{Statement: statement, Signers: tip.Signers, Sum: tip.Sum})
+		return pick(a, tip, a.final[1].Validation, &chain.Certificate{Statement: statement, Signers: tip.Signers, Sum: tip.Sum})
 	}
 	return &chain.Certificate{Statement: statement, Signers: a.set(), Sum: pick(a, bls.Sum{}, bls.Sum{0xc0})}
 }
@@ -123,7 +123,7 @@ func (a attacker) message(from stake.Index) Message {
 		signature := a.signature(block.Statement(chain.Propose), a.ProposerOf(block))
 		return &Candidate{consensus.Candidate{Block: block, Signature: signature}, pick(a, nil, nil, a.certificate(statement))}
 	case 2:
-		block.Warrant = pick(a, nil, a.certificate(a.WarrantFor(&block.Header)))
+		block.Validation = pick(a, nil, a.certificate(a.ValidationFor(&block.Header)))
 		return &Validated{block}
 	case 3:
 		return &Certified{a.certificate(statement), pick(a, true, false)}

@@ -154,7 +154,7 @@ func (r *Router) passOn(certificate *chain.Certificate, spread bool) {
 // announce passes on a validated block. A relay that is no collector echoes its committee's
 // certificate to them, since one that was shown to only a few would have those ratify alone.
 func (r *Router) announce(block *chain.Block) {
-	if certificate := block.Warrant; certificate.Kind == chain.Validate {
+	if certificate := block.Validation; certificate.Kind == chain.Validate {
 		collectors, t := r.collectors(block.Height), r.relay.byStatement[certificate.Statement]
 		if slices.Contains(collectors, r.self) || t != nil && t.certified {
 			r.broadcast(&Certified{Certificate: certificate})

@@ -65,7 +65,7 @@ func (c *cluster) ticketedBlock(relay stake.Index, wave uint32) *chain.Block {
 // pushBlock has d show everyone a block, with the certificate of a committee that is wholly corrupt.
 func (c *cluster) pushBlock(block *chain.Block) {
 	c.faulty = stake.SetOf(relayD)
-	block.Warrant = c.Certify(c.WarrantFor(&block.Header))
+	block.Validation = c.Certify(c.ValidationFor(&block.Header))
 	for to := range c.group("all").All() {
 		c.post(packet{from: relayD, to: to, message: &Validated{block}})
 	}
@@ -155,7 +155,7 @@ func TestALeafRatifiesAClosingBlockOnlyOnTheWordOfAThirdOfStake(t *testing.T) {
 	c := newClusterOnTheBrink(t)
 	c.mustPlay("start", "await all attested 4.0 within=20s\nhold execute 6.*\nawait all attested 5.0\nstop d")
 	wrong := &chain.Block{Header: c.blockNamed("5.0").Closing(chain.Results{})}
-	wrong.Warrant = c.Certify(wrong.Statement(chain.Execute), relayD)
+	wrong.Validation = c.Certify(wrong.Statement(chain.Execute), relayD)
 	c.faulty = stake.SetOf(relayD)
 	for leaf := range c.group("cef").All() {
 		c.validators[leaf].carryOut(c.validators[leaf].router.Receive(c.now, relayD, &Validated{wrong}))
@@ -204,7 +204,7 @@ func TestClosingBlocksOfRivalsDoNotCrowdOutTheTips(t *testing.T) {
 		rival := c.blockNamed("5.0").Header
 		rival.Time += 1 + offset
 		closing := &chain.Block{Header: rival.Closing(resultsOf(rival.Hash()))}
-		closing.Warrant = c.Certify(closing.Statement(chain.Execute))
+		closing.Validation = c.Certify(closing.Statement(chain.Execute))
 		for leaf := range c.group("ef").All() {
 			c.validators[leaf].carryOut(c.validators[leaf].router.Receive(c.now, relayD, &Validated{closing}))
 		}

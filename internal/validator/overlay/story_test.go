@@ -187,7 +187,7 @@ func statementsIn(message Message) []chain.Statement {
 		}
 		return []chain.Statement{message.Block.Statement(chain.Propose)}
 	case *Validated:
-		return []chain.Statement{message.Block.Warrant.Statement}
+		return []chain.Statement{message.Block.Validation.Statement}
 	case *Certified:
 		return []chain.Statement{message.Certificate.Statement}
 	case *Votes:
@@ -223,7 +223,7 @@ func (c *cluster) forge(s step) {
 	}
 }
 
-// forgeBlock makes up "3.0 on 2.1", with a warrant from a committee that is wholly corrupt.
+// forgeBlock makes up "3.0 on 2.1", with the certificate of a committee that is wholly corrupt.
 func (c *cluster) forgeBlock(name []string) *chain.Block {
 	parent := c.blockNamed(name[2])
 	block := c.Child(parent, resultsOf(parent.Hash()), chain.Hash{0xff})
@@ -234,7 +234,7 @@ func (c *cluster) forgeBlock(name []string) *chain.Block {
 	if chain.IsClosing(block.Height) {
 		block = &chain.Block{Header: parent.Closing(resultsOf(parent.Hash()))}
 	}
-	block.Warrant = c.Certify(c.WarrantFor(&block.Header))
+	block.Validation = c.Certify(c.ValidationFor(&block.Header))
 	c.blocks[blockName(block.Statement(chain.Propose))] = block
 	return block
 }

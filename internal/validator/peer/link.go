@@ -97,7 +97,7 @@ func (l *link) connected() bool {
 	return l.current != nil
 }
 
-// ban reports whether the peer was in good standing until now.
+// ban reports whether the peer was not banned already.
 func (l *link) ban(until time.Time) bool {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()

@@ -15,14 +15,14 @@ func TestDamageAnywhereCostsOnlyHeight(t *testing.T) {
 	w := newWorld(t)
 	leader := w.validator()
 	links := append([]link{w.origin()}, leader.lead(2*testInterval+3)...)
-	for _, shelf := range []string{"data/checkpoints", "data/refs", "data/chain"} {
+	for _, directory := range []string{"data/checkpoints", "data/refs", "data/chain"} {
 		for tenth := range int64(10) {
 			v := w.validator()
 			v.follow(links)
 			v.saveCheckpoints()
 			v.stop()
-			names := must.Get(v.disk.List(shelf))
-			path := filepath.Join(shelf, names[len(names)-1])
+			names := must.Get(v.disk.List(directory))
+			path := filepath.Join(directory, names[len(names)-1])
 			file := must.Get(v.disk.Open(path))
 			v.disk.Damage(path, file.Size()*(2*tenth+1)/20)
 			must.Do(file.Close())

@@ -104,7 +104,7 @@ func (o *Outcomes) Concerning(member uint64) []int {
 type archive struct {
 	excerpting sync.Mutex
 	// excerpted is the block last asked for. Retries of a backlog come in
-	// thousands of small parcels, nearly all for the same one.
+	// thousands of small submissions, nearly all for the same one.
 	excerpted *recordReader
 
 	mutex  sync.Mutex

@@ -48,7 +48,7 @@ func (r *Replica) Key(member, version uint64) (instruction.Key, bool) {
 // Verifier checks signatures against Key.
 func (r *Replica) Verifier() Verifier { return r.verifier }
 
-// Member returns a member's final standing.
+// Member returns a member as the final ledger has it.
 func (r *Replica) Member(id uint64) (ledger.Member, bool) { return r.view.Load().ledger.Member(id) }
 
 // Positions returns a member's final positions, by account and then asset, and their height.

@@ -24,12 +24,12 @@ var small = Options{SegmentSize: 8 << 10}
 // sample makes up a height's block. The store verifies nothing, so nothing is signed.
 func sample(height uint64) (final chain.FinalBlock, batches [][]byte, outcomes []byte) {
 	certificate := &chain.Certificate{Statement: chain.Statement{Kind: chain.Seal}}
-	block := &chain.Block{Header: chain.Header{Height: height}, Warrant: certificate}
+	block := &chain.Block{Header: chain.Header{Height: height}, Validation: certificate}
 	for i := range height % 4 {
 		batches = append(batches, bytes.Repeat(fmt.Appendf(nil, "batch %d of %d;", i, height), 40))
 		block.Batches = append(block.Batches, sha256.Sum256(batches[i]))
 	}
-	finality := &chain.Finality{Headers: []chain.Header{block.Header, {}}, Warrant: certificate, Seal: certificate}
+	finality := &chain.Finality{Headers: []chain.Header{block.Header, {}}, Validation: certificate, Seal: certificate}
 	return chain.FinalBlock{Block: block, Finality: finality}, batches, fmt.Append(nil, "outcomes of ", height)
 }
 

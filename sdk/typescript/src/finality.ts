@@ -67,9 +67,9 @@ function readCertificate(proof: Reader): Certificate {
 }
 
 export function verifyFinality(genesis: Genesis, keys: VoteKeys, proof: Uint8Array): FinalBlock {
-  const { headers, warrant, seal, attestation } = Reader.whole(proof, "the finality proof", (reader) => ({
+  const { headers, validation, seal, attestation } = Reader.whole(proof, "the finality proof", (reader) => ({
     headers: reader.list(maxHeaders, () => readHeader(reader)),
-    warrant: readCertificate(reader),
+    validation: readCertificate(reader),
     seal: readCertificate(reader),
     attestation: reader.flag() ? readCertificate(reader) : undefined,
   }));
@@ -80,7 +80,7 @@ export function verifyFinality(genesis: Genesis, keys: VoteKeys, proof: Uint8Arr
 
   const verify = (certificate: Certificate, kind: Quorum["kind"], header: Header) =>
     verifyCertificate(genesis, keys, certificate, kind, header);
-  const quorums = [verify(warrant, emergency ? "request" : "validate", first), verify(seal, "seal", attestation ? first : last)];
+  const quorums = [verify(validation, emergency ? "request" : "validate", first), verify(seal, "seal", attestation ? first : last)];
   if (attestation) quorums.push(verify(attestation, "attest", last));
   return { height: first.height, iteration: first.iteration, hash: first.hash, timeMs: first.timeMs, outcomes: headers[1].outcomes, quorums };
 }

@@ -18,7 +18,7 @@ type Record struct {
 	Genesis      []byte
 	Answers      []Answer
 	Receipts     []Receipt
-	Statements   []Statement
+	Statements   []AccountStatement
 	Observations []Observation
 	Events       []Event
 	Samples      []Sample

@@ -90,8 +90,8 @@ type Receipt struct {
 	Receipt json.RawMessage `json:"receipt"`
 }
 
-// Statement is a member's positions, as read through the API.
-type Statement struct {
+// AccountStatement is a member's positions, as read through the API.
+type AccountStatement struct {
 	Member uint64 `json:"member"`
 	// Before marks a statement from before the load, on a chain with a past.
 	Before bool   `json:"before,omitempty"`

@@ -21,7 +21,7 @@ const flushEvery = time.Second
 type Writer struct {
 	Answers      Stream[Answer]
 	Receipts     Stream[Receipt]
-	Statements   Stream[Statement]
+	Statements   Stream[AccountStatement]
 	Observations Stream[Observation]
 	Events       Stream[Event]
 	Samples      Stream[Sample]

@@ -48,17 +48,17 @@ type Chain struct {
 	LongestGap Wait `json:"longest_gap_ms"`
 }
 
-// pace says how a height was decided.
-type pace string
+// decision says how a height was decided.
+type decision string
 
 const (
-	ordinary       pace = "ordinary"
-	retried        pace = "retried"
-	emergencyMode  pace = "emergency-mode"
-	emergencyBlock pace = "emergency-block"
+	ordinary       decision = "ordinary"
+	retried        decision = "retried"
+	emergencyMode  decision = "emergency-mode"
+	emergencyBlock decision = "emergency-block"
 )
 
-func (r *Report) paceOf(iteration uint32) pace {
+func (r *Report) decisionAt(iteration uint32) decision {
 	parameters := r.record.Runs[0].Parameters
 	switch {
 	case iteration%chain.WaveLength == chain.WaveLength-1:
@@ -72,11 +72,11 @@ func (r *Report) paceOf(iteration uint32) pace {
 }
 
 func (r *Report) summarizeChain() {
-	paces := map[pace]int{}
+	decisions := map[decision]int{}
 	var gap workload.Millis
 	for index, final := range r.finals {
 		if !chain.IsClosing(final.Height) {
-			paces[r.paceOf(final.Iteration)]++
+			decisions[r.decisionAt(final.Iteration)]++
 		}
 		if index > 0 {
 			gap = max(gap, final.At-r.finals[index-1].At)
@@ -84,7 +84,7 @@ func (r *Report) summarizeChain() {
 	}
 	r.Summary.Chain = Chain{
 		Heights: len(r.finals), LongestGap: Wait(gap),
-		Retried: paces[retried], EmergencyMode: paces[emergencyMode], EmergencyBlocks: paces[emergencyBlock],
+		Retried: decisions[retried], EmergencyMode: decisions[emergencyMode], EmergencyBlocks: decisions[emergencyBlock],
 	}
 }
 

@@ -116,7 +116,7 @@ func (r *Report) iterationChart() *chart {
 			continue
 		}
 		hint := fmt.Sprintf("height %d, iteration %d", final.Height, final.Iteration)
-		c.Dots = append(c.Dots, dot{c.x(final.At), c.y(float64(final.Iteration)), string(r.paceOf(final.Iteration)), hint})
+		c.Dots = append(c.Dots, dot{c.x(final.At), c.y(float64(final.Iteration)), string(r.decisionAt(final.Iteration)), hint})
 	}
 	c.Legend = []line{
 		{Class: string(ordinary), Name: "first try"}, {Class: string(retried), Name: "retried"},

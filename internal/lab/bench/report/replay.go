@@ -53,8 +53,8 @@ func comparePlaces(a, b record.Answer) int {
 func (r *Report) replay() {
 	r.checkRetries()
 	ledger := r.openLedger()
-	statements := slices.DeleteFunc(slices.Clone(r.record.Statements), func(statement record.Statement) bool { return statement.Before })
-	slices.SortFunc(statements, func(a, b record.Statement) int { return cmp.Compare(a.Height, b.Height) })
+	statements := slices.DeleteFunc(slices.Clone(r.record.Statements), func(statement record.AccountStatement) bool { return statement.Before })
+	slices.SortFunc(statements, func(a, b record.AccountStatement) int { return cmp.Compare(a.Height, b.Height) })
 	compareBelow := func(height uint64) {
 		for ; len(statements) > 0 && statements[0].Height < height; statements = statements[1:] {
 			r.compare(ledger, statements[0])
@@ -130,7 +130,7 @@ func (r *Report) openLedger() *naiveLedger {
 	return ledger
 }
 
-func positionsOf(statement record.Statement) map[position]uint64 {
+func positionsOf(statement record.AccountStatement) map[position]uint64 {
 	positions := make(map[position]uint64, len(statement.Changed))
 	for _, changed := range statement.Changed {
 		positions[position{workload.Account{Member: statement.Member, Number: changed.Account}, changed.Asset}] = changed.Quantity
@@ -195,7 +195,7 @@ func (r *Report) apply(ledger *naiveLedger, answer record.Answer) {
 	}
 }
 
-func (r *Report) compare(ledger *naiveLedger, statement record.Statement) {
+func (r *Report) compare(ledger *naiveLedger, statement record.AccountStatement) {
 	r.Summary.MembersCompared++
 	reported := positionsOf(statement)
 	for at := range ledger.moved[statement.Member] {

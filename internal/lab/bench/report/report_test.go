@@ -50,7 +50,7 @@ func soundRun() *run {
 			{Row: 2, Answered: 3000, Outcome: record.Settled, Place: place(2, 0)},
 			{Row: 3, Answered: 6000, Outcome: record.Refused, Reason: "ref already used", Place: place(3, 0)},
 		},
-		Statements: []record.Statement{
+		Statements: []record.AccountStatement{
 			{Member: 1, Height: 3, Changed: []record.Position{{Asset: bond, Quantity: 3}, {Asset: "USD", Quantity: 30}}},
 			{Member: 2, Height: 1},
 		},

@@ -72,15 +72,15 @@ func (n *Network) Child(parent *chain.Block, results chain.Results, batches ...c
 		Height: parent.Height + 1, Parent: parent.Hash(), ParentIteration: parent.Iteration,
 		Time: parent.Time + uint64(n.Parameters.BlockInterval), Contents: chain.ContentsHash(batches), Results: results,
 	}}
-	block.Warrant = n.Certify(n.WarrantFor(&block.Header))
+	block.Validation = n.Certify(n.ValidationFor(&block.Header))
 	return block
 }
 
 // Finalize proves a block final by sealing its child.
 func (n *Network) Finalize(block, child *chain.Block) chain.FinalBlock {
 	return chain.FinalBlock{Block: block, Finality: &chain.Finality{
-		Headers: []chain.Header{block.Header, child.Header},
-		Warrant: block.Warrant,
-		Seal:    n.Certify(child.Statement(chain.Seal)),
+		Headers:    []chain.Header{block.Header, child.Header},
+		Validation: block.Validation,
+		Seal:       n.Certify(child.Statement(chain.Seal)),
 	}}
 }

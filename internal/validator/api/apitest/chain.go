@@ -141,7 +141,7 @@ func (c *Chain) propose(results chain.Results) (*chain.Block, []*mempool.Batch) 
 	}
 	block := c.Child(c.tip, results, digests...)
 	block.Time = uint64(time.Now().UnixMilli())
-	block.Warrant = c.Certify(c.WarrantFor(&block.Header))
+	block.Validation = c.Certify(c.ValidationFor(&block.Header))
 	return block, batches
 }
 
