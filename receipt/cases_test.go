@@ -36,7 +36,7 @@ func TestSharedCases(t *testing.T) {
 	const genesisPath, casesPath = "testdata/cases/genesis.json", "testdata/cases/receipts.json"
 	if *update {
 		f := newForge(t, "cases")
-		for _, add := range []func(){f.kinds, f.shapes, f.quorums, f.signatures, f.inclusions, f.files} {
+		for _, add := range []func(){f.kinds, f.shapes, f.closingBlocks, f.quorums, f.signatures, f.inclusions, f.files} {
 			add()
 		}
 		text, err := json.MarshalIndent(f.cases, "", " ")
@@ -195,6 +195,23 @@ func (f *forge) shapes() {
 	f.add("a count that is not in its shortest form", forged, Join(append([]byte{0x82, 0}, proof[1:]...), f.inclusion(0)))
 	f.add("a receipt that is cut short", forged, f.compact(0)[:len(f.compact(0))-1])
 	f.add("a receipt with a byte left over", forged, append(f.compact(0), 0))
+}
+
+// A real closing block has no outcomes, but lists of blocks give its proof. A forge can give it some.
+func (f *forge) closingBlocks() {
+	add := func(name string, genuine bool, iteration uint32, kind chain.Kind, signers ...stake.Index) {
+		f.addProof(name, genuine, func(p *chain.Finality) {
+			f.rebuild(func(h *chain.Header) { h.Height, h.Iteration, h.Contents = 2, iteration, chain.ContentsHash(nil) })(p)
+			p.Validation = f.Certify(p.Header().Statement(kind), signers...)
+		})
+	}
+	add("a closing block that a third of stake and one unit executed", genuine, 0, chain.Execute, 0, 7, 10)
+	add("a closing block that exactly a third of stake executed", forged, 0, chain.Execute, 0, 7)
+	add("the closing block of an emergency block", genuine, f.EmergencyIteration(0), chain.Execute)
+	add("a closing block with a committee's certificate", forged, 0, chain.Validate)
+	f.addProof("a block of transfers with an execute certificate", forged, func(p *chain.Finality) {
+		p.Validation = f.Certify(f.block.Statement(chain.Execute))
+	})
 }
 
 func (f *forge) quorums() {

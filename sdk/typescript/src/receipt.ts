@@ -62,7 +62,7 @@ export class Verifier {
   /** verifyParts takes the two parts as the API's streams give them. */
   verifyParts(finality: Uint8Array, inclusion: Uint8Array): Receipt {
     const { leaf, root } = climb(inclusion);
-    const block = this.finalBlock(finality);
+    const block = this.verifyBlock(finality);
     check(equal(root, block.outcomes), "this instruction and outcome are not in the block");
     const outcome = outcomes[leaf[0] - 1];
     check(outcome, "the outcome is unknown");
@@ -72,6 +72,14 @@ export class Verifier {
     return { instruction, outcome, block, file: { ...describe(instruction, outcome, block), ...proof } };
   }
 
+  /** verifyBlock checks a finality proof alone, such as those that ListBlocks gives. */
+  verifyBlock(finality: Uint8Array): FinalBlock {
+    const key = toHex(hash(finality));
+    if (!this.proven.has(key)) this.proven.set(key, verifyFinality(this.genesis, this.keys, finality));
+    if (this.proven.size > maxRememberedProofs) this.proven.delete(this.proven.keys().next().value!);
+    return this.proven.get(key)!;
+  }
+
   private verifyFile(text: string): Receipt {
     const file = parseObject(text, "the receipt");
     check(file.format === format, "this is not a Tidewater receipt");
@@ -79,13 +87,6 @@ export class Verifier {
     const receipt = this.verifyParts(fromHex(file.finality, "finality"), fromHex(file.inclusion, "inclusion"));
     checkClaims(file, receipt.file);
     return receipt;
-  }
-
-  private finalBlock(finality: Uint8Array): FinalBlock {
-    const key = toHex(hash(finality));
-    if (!this.proven.has(key)) this.proven.set(key, verifyFinality(this.genesis, this.keys, finality));
-    if (this.proven.size > maxRememberedProofs) this.proven.delete(this.proven.keys().next().value!);
-    return this.proven.get(key)!;
   }
 }
 

@@ -153,6 +153,7 @@ test("the console in emergency mode", { timeout: 180_000 }, async (t) => {
   const devnet = await Devnet.start(t, "--validators", "4", "--force-emergency");
   const page = await (await openBrowser(t)).newPage();
   await page.goto(/console +(\S+)/.exec(devnet.greeting)![1]);
-  await shows(page, "#reason", / ([1-9]\d*) of the last \1 heights needed emergency mode/);
+  await shows(page, "#reason", / ([1-9]\d*) of the last \1 blocks of transfers needed emergency mode/);
   await shows(page, "tr[data-stage=final]", "emergency");
+  await shows(page, "tr[data-stage=final]", "closing block");
 });

@@ -2,7 +2,7 @@ import assert from "node:assert/strict";
 import { ed25519 } from "@noble/curves/ed25519.js";
 import { execFileSync } from "node:child_process";
 import { test } from "node:test";
-import { Invalid, Rejected, relayNodes, sign, signerFromFile, signerFromSeed, verifyAuthorisation } from "../src/index.js";
+import { Invalid, Rejected, Verifier, relayNodes, sign, signerFromFile, signerFromSeed, verifyAuthorisation } from "../src/index.js";
 import { pinnedPost } from "../src/pinned.js";
 import { Devnet, program, trade } from "./devnet.js";
 import { genesis as otherGenesis } from "./files.js";
@@ -22,6 +22,14 @@ test("on a real network", { timeout: 180_000 }, async (t) => {
     const [retry, ...refused] = await Promise.all(terms.map(async (each) => client.submit(await devnet.sign(each, 1, 2))));
     assert.deepEqual(retry.instruction, first.instruction);
     assert.deepEqual(refused.map((receipt) => receipt.outcome), ["ref already used", "short of securities"]);
+  });
+
+  await t.test("a listing's closing blocks verify too", async () => {
+    const [relay] = relayNodes(devnet.genesis(), devnet.read("addresses.csv"));
+    const answer = await pinnedPost(devnet.genesis())(`${relay}/tidewater.v1.DeskService/ListBlocks`, '{"fromHeight":"1","limit":2}', t.signal);
+    const verifier = new Verifier(devnet.genesis());
+    const [transfers, closing] = JSON.parse(answer).blocks.map(({ finality }: { finality: string }) => verifier.verifyBlock(Buffer.from(finality, "base64")));
+    assert.deepEqual([transfers.height, closing.height, closing.quorums[0].kind], [1n, 2n, "execute"]);
   });
 
   await t.test("a wrong signature is rejected", async () => {

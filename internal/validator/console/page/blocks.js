@@ -5,6 +5,9 @@ import { byId, count, html } from "./elements.js";
 const maxRows = 100;
 const waveLength = 1024;
 
+/** closes is true of a closing block, which only repeats its parent's iteration. */
+export const closes = (block) => block.height % 2 === 0;
+
 /** decidedBy names an iteration that is not one of a height's first, sequential ones. */
 export function decidedBy({ parameters }, iteration) {
   if (iteration % waveLength === waveLength - 1) return "emergency block";
@@ -12,13 +15,13 @@ export function decidedBy({ parameters }, iteration) {
 }
 
 function row(network, block, stage) {
-  const notes = [decidedBy(network, block.iteration), block.replaced && `replaced ${block.replaced.join(", ")}`];
+  const notes = [closes(block) ? "closing block" : decidedBy(network, block.iteration), block.replaced && `replaced ${block.replaced.join(", ")}`];
   return html("tr", { "data-stage": stage },
     html("td", {}, count(block.height)),
     html("td", {}, html("span", { class: `stage ${stage}` }, stage)),
     html("td", {}, String(block.iteration), html("small", {}, notes.filter(Boolean).join("; "))),
-    // Until a block is final it has no outcomes to count.
-    html("td", { class: "number" }, stage === "final" ? count(block.outcomes) : "–"),
+    // Until a block is final it has no outcomes to count, and a closing block never has any.
+    html("td", { class: "number" }, stage === "final" && !closes(block) ? count(block.outcomes) : "–"),
     html("td", { class: "number" }, html("code", { title: block.hash }, block.hash.slice(0, 8))));
 }
 

@@ -1,10 +1,10 @@
 // The two answers that come first: is it confirming, and how much stake is there?
 
-import { decidedBy } from "./blocks.js";
+import { closes, decidedBy } from "./blocks.js";
 import { byId, count, percent, say, sentence, shareOf } from "./elements.js";
 
 const verdicts = { healthy: "Healthy", emergency: "Emergency mode", stalled: "Stalled", catching_up: "Catching up", repairing: "Repairing the archive", unreachable: "Node unreachable" };
-const recentHeights = 30;
+const recentBlocks = 30;
 
 function announce(condition, reason) {
   document.body.dataset.condition = condition;
@@ -21,10 +21,10 @@ function explain({ overview, final, network }) {
   const reason = sentence(overview.reason);
   if (overview.condition === "stalled") return `${reason} Nothing final is lost, and the chain resumes by itself.`;
   if (overview.condition !== "healthy" || reason) return reason;
-  const recent = final.slice(-recentHeights);
+  const recent = final.filter((block) => !closes(block)).slice(-recentBlocks);
   if (recent.length === 0) return "Waiting for a block to become final.";
   const hard = recent.filter((block) => decidedBy(network, block.iteration)).length;
-  return `Blocks are becoming final. ${hard || "None"} of the last ${recent.length} heights needed emergency mode.`;
+  return `Blocks are becoming final. ${hard || "None"} of the last ${recent.length} blocks of transfers needed emergency mode.`;
 }
 
 function ago(milliseconds) {

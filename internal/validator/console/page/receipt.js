@@ -7,7 +7,7 @@ const maxFileBytes = 32 << 20;
 const banner = (kind, title, detail) => html("p", { class: `banner ${kind}` }, html("strong", {}, title), detail);
 const show = (...elements) => byId("receipt-result").replaceChildren(...elements);
 
-const quorumNames = { validate: "Committee", request: "Requested by", seal: "Sealed by", attest: "Attested by" };
+const quorumNames = { validate: "Committee", request: "Requested by", execute: "Executed by", seal: "Sealed by", attest: "Attested by" };
 
 /** facts come from the proof, never from the file's own words. */
 function facts({ file, block }) {
