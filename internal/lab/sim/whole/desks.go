@@ -39,6 +39,7 @@ type desks struct {
 	pending, confirmed []*order
 	receipts           int
 	longestWait        time.Duration
+	slowest            *order
 }
 
 // An order is an instruction, and what has come of it.
@@ -202,8 +203,8 @@ func (d *desks) verify(p *process, o *order, place replica.Place) error {
 }
 
 func (d *desks) finish(o *order) {
-	if !o.answered && o.isTransfer() {
-		d.longestWait = max(d.longestWait, d.now+deskTrip-o.signedAt)
+	if wait := d.now + deskTrip - o.signedAt; !o.answered && o.isTransfer() && wait > d.longestWait {
+		d.longestWait, d.slowest = wait, o
 	}
 	o.answered, d.pending = true, slices.DeleteFunc(d.pending, func(other *order) bool { return other == o })
 }

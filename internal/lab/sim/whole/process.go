@@ -15,8 +15,8 @@ const (
 	perEvent = 30 * time.Microsecond
 	// timeSlice is how long a job runs before the machine's load and speed are looked at again.
 	timeSlice = 100 * time.Millisecond
-	// maxIdleTicks in a row, each due as soon as the last has ended, are a loop that spins.
-	maxIdleTicks = 1000
+	// maxIdleTicks in a row that leave the deadline in the past are a loop that spins.
+	maxIdleTicks = 100
 )
 
 // A process is one life of a validator: an engine, and the threads that a node would give it.
@@ -180,27 +180,28 @@ func (p *process) spent() time.Duration { return perEvent + p.world.meter.Spent 
 func (p *process) setTimer() {
 	w := p.world
 	due := max(w.now+p.engine.Deadline().Sub(p.clock()), p.freeAt)
-	if due > p.freeAt {
-		p.idleTicks = 0
-	}
 	if p.tickAt != 0 && p.tickAt <= due {
 		return
 	}
 	p.tickAt = due
 	p.after(due-w.now, func() {
-		if p.tickAt != due {
-			return
+		if p.tickAt == due {
+			p.post(true, p.tick)
 		}
-		p.tickAt = 0
-		if p.engine.Deadline().After(p.clock()) {
-			p.setTimer()
-			return
-		}
-		if p.idleTicks++; p.idleTicks > maxIdleTicks {
-			w.fail("%v spins: its deadline stays in the past", p)
-		}
-		p.post(true, p.engine.Tick)
 	})
+}
+
+func (p *process) tick(now time.Time) {
+	p.tickAt = 0
+	if !p.engine.Deadline().After(now) {
+		p.engine.Tick(now)
+	}
+	p.idleTicks++
+	if p.engine.Deadline().After(now) {
+		p.idleTicks = 0
+	} else if p.idleTicks > maxIdleTicks {
+		p.world.fail("%v spins: its deadline stays in the past", p)
+	}
 }
 
 // Start implements job.Runner.

@@ -167,7 +167,7 @@ func (w *world) outage() time.Duration {
 	w.desks.close()
 	w.awaitAnswers(recoverWithin)
 	if w.desks.longestWait >= promisedWait {
-		w.fail("with 70%% of stake connected, a desk waited %v", w.desks.longestWait)
+		w.fail("with 70%% of stake connected, %v waited %v", w.desks.slowest, w.desks.longestWait)
 	}
 	for _, release := range releases {
 		release()

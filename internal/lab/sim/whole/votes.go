@@ -2,6 +2,7 @@ package whole
 
 import (
 	"bytes"
+	"fmt"
 	"slices"
 
 	"github.com/tidewater-clearing/tidewater/internal/protocol/bls"
@@ -102,7 +103,7 @@ func (v *voteWatch) lacks(statement chain.Statement) string {
 	}
 	for _, digest := range block.Batches {
 		if contents, err := v.engine.Store().Batch(digest); err != nil || !v.disk.keeps(contents, false) {
-			return "a batch of its block"
+			return fmt.Sprintf("batch %.6v of its block (%v)", digest, err)
 		}
 	}
 	return ""
