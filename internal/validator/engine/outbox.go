@@ -6,6 +6,8 @@ import (
 
 	"github.com/tidewater-clearing/tidewater/internal/validator/consensus"
 	"github.com/tidewater-clearing/tidewater/internal/validator/job"
+	"github.com/tidewater-clearing/tidewater/internal/validator/mempool"
+	"github.com/tidewater-clearing/tidewater/internal/validator/store"
 )
 
 // What a sync takes of a processor, for the simulator.
@@ -62,13 +64,35 @@ func (e *Engine) startNextSave() {
 	o.saving, o.next = o.next, nil
 	records, final := o.saving.records, e.final.Height
 	e.startSync(job.Record, func() error { return o.record.save(records, final) })
-	if e.relay != nil && slices.ContainsFunc(records, promisesContents) {
-		e.startSync(job.Contents, e.relay.store.Sync) // The lane has every held batch ahead of this.
+	if promised := e.promisedBatches(records); len(promised) > 0 {
+		e.startSync(job.Contents, func() error { return secure(e.relay.store, promised) })
 	}
 }
 
-func promisesContents(record consensus.Record) bool {
-	return record.Block != nil && len(record.Block.Batches) > 0
+// promisedBatches leaves out those that the mempool has let go of, which it does only once their height is final.
+func (e *Engine) promisedBatches(records []consensus.Record) (promised []*mempool.Batch) {
+	for _, record := range records {
+		if record.Block == nil || e.relay == nil {
+			continue
+		}
+		for _, digest := range record.Block.Batches {
+			if batch := e.relay.pool.Get(digest); batch != nil {
+				promised = append(promised, batch)
+			}
+		}
+	}
+	return promised
+}
+
+// secure makes batches durable. The store nearly always has them, and then writes nothing. But it
+// and the mempool each forget batches by their own rules, and a vote must not depend on their agreeing.
+func secure(into *store.Store, batches []*mempool.Batch) error {
+	for _, batch := range batches {
+		if err := into.PutBatch(batch.Digest, batch.Signed()); err != nil {
+			return err
+		}
+	}
+	return into.Sync()
 }
 
 func (e *Engine) startSync(lane job.Lane, sync func() error) {

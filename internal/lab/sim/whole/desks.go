@@ -96,7 +96,7 @@ func (d *desks) issue(most int) {
 		}
 	}
 	d.pending = append(d.pending, lot...)
-	d.send(lot)
+	d.send(lot, d.random.IntN(len(d.relays)))
 }
 
 // keyVersions are the members' current ones, as of the naive ledger.
@@ -108,8 +108,8 @@ func (d *desks) keyVersions() map[uint64]uint64 {
 	return versions
 }
 
-// send gives a lot to a relay that accepts connections, again and again until all of it is answered.
-func (d *desks) send(lot []*order) {
+// send gives a lot to the relays that accept connections, one after the other, until all of it is answered.
+func (d *desks) send(lot []*order, turn int) {
 	lot = slices.DeleteFunc(slices.Clone(lot), func(o *order) bool { return o.answered })
 	if len(lot) == 0 {
 		return
@@ -119,10 +119,10 @@ func (d *desks) send(lot []*order) {
 	}
 	running := slices.DeleteFunc(slices.Clone(d.relays), func(m *machine) bool { return m.process == nil })
 	if len(running) > 0 {
-		p := pick(d.random, running...).process
+		p := running[turn%len(running)].process
 		p.after(d.upTo(deskTrip), func() { p.post(false, func(now time.Time) { d.submit(p, now, lot) }) })
 	}
-	d.after(resendPause, func() { d.send(lot) })
+	d.after(resendPause, func() { d.send(lot, turn+1) })
 }
 
 // submit does what the API does with a submission.
@@ -175,7 +175,9 @@ func (d *desks) fetch(p *process, o *order) bool {
 	if !final {
 		return false
 	}
-	if d.verify(p, o, place) == nil && !o.answered {
+	if d.verify(p, o, place) != nil {
+		o.signedAt = d.now // It was confirmed long ago. The search for an archive is no part of the promised wait.
+	} else if !o.answered {
 		d.confirmed = append(d.confirmed, o)
 		d.finish(o)
 	}
