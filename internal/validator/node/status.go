@@ -35,7 +35,7 @@ func (n *node) consoleStatus(context.Context) (console.Status, error) {
 	return console.Status{
 		Condition: conditions[status.Condition], Reason: status.Reason, Voting: status.Voting,
 		Current:      status.Condition != api.CatchingUp && !status.Unsure,
-		StakePresent: status.StakePresent, Presence: presence,
+		StakePresent: n.network.Table.Sum(presence.Validators), Presence: presence,
 	}, nil
 }
 

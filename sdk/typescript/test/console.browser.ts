@@ -83,8 +83,8 @@ test("the console", { timeout: 600_000 }, async (t) => {
   await step("shows a leaf's view, over TLS", async () => {
     await leaf.goto(devnet.nodes()[9]);
     await shows(leaf, "#viewpoint", "leaf");
-    await shows(leaf, "#stake-share", "100.0%");
     // A certificate has a quorum of signers, and may leave out the rest.
+    await shows(leaf, "#stake-share", /^≥ (70|80|90|100)\.0%$/);
     await shows(leaf, "#validator-counts", /^(10 present|9 present1 unknown|8 present2 unknown|7 present3 unknown)$/);
   });
 
@@ -97,7 +97,7 @@ test("the console", { timeout: 600_000 }, async (t) => {
   });
 
   await step("calls nobody absent on a leaf", async () => {
-    await shows(leaf, "#stake-share", "70.0%");
+    await shows(leaf, "#stake-share", "≥ 70.0%");
     await shows(leaf, "#validator-counts", /^7 present3 unknown$/);
     await leaf.close();
   });

@@ -46,11 +46,11 @@ export function drawCondition(view) {
 function quorumMargin({ overview, network: { total } }) {
   const present = BigInt(overview.stake_present);
   const gap = percent(Math.abs(shareOf(present, total) - 2 / 3));
-  if (present === 0n) return { quorum: "unknown", margin: "no roll call yet" };
+  if (present === 0n) return { quorum: "unknown", margin: overview.relay ? "no roll call yet" : "no final block yet" };
   if (overview.condition === "catching_up") return { quorum: "unknown", margin: "when this node last knew" };
   if (3n * present <= 2n * total) return { quorum: "no", margin: `a quorum needs over ${gap} more` };
   if (overview.condition === "stalled") return { quorum: "unknown", margin: "before the stall; not counted since" };
-  return { quorum: "yes", margin: `${gap} of stake above the two-thirds line` };
+  return { quorum: "yes", margin: `${overview.relay ? "" : "at least "}${gap} of stake above the two-thirds line` };
 }
 
 /** isCounted is false while the node's count of the stake present is missing or outdated. */
@@ -62,7 +62,8 @@ export function drawStake(view) {
   const { quorum, margin } = quorumMargin(view);
   byId("stake").dataset.quorum = quorum;
   byId("stake-fill").style.width = percent(share, 2);
-  say("stake-share", share ? percent(share) : "–");
+  // A leaf gets no roll call, and a certificate may leave out anyone beyond its quorum.
+  say("stake-share", share ? `${overview.relay ? "" : "≥ "}${percent(share)}` : "–");
   say("stake-margin", margin);
-  say("stake-source", !share ? "" : overview.relay ? `roll call at height ${count(overview.presence.height)}` : "as its relays report");
+  say("stake-source", !share ? "" : overview.relay ? `roll call at height ${count(overview.presence.height)}` : "signers of its newest certificates");
 }
