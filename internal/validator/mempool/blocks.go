@@ -9,14 +9,8 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 )
 
-const (
-	// maxRetired bounds the final batches that are remembered, so that a late copy isn't taken for new.
-	maxRetired = 1 << 14
-	// maxPasses is how many blocks may pass a batch over before it is given up on. It is then no
-	// longer evidence against a proposer, and a relay whose submissions are in it batches them itself.
-	// An honest backlog is three blocks long at most.
-	maxPasses = 3
-)
+// maxRetired bounds the final batches that are remembered, so that a late copy isn't taken for new.
+const maxRetired = 1 << 14
 
 var (
 	errTooLarge = errors.New("the block is over the limit")
@@ -32,8 +26,9 @@ type chainView struct {
 	// ratified is the blocks above final, in order. ordered has their batches.
 	ratified []*chain.Block
 	ordered  map[chain.Hash]bool
-	// counted is the height of the highest block that has been ratified, and so had its passes counted.
-	counted uint64
+	// tip is the highest height that has been ratified, which it was at tipAt.
+	tip   uint64
+	tipAt time.Time
 	// retired has the batches of recent final blocks, and retirements the same, oldest first.
 	retired     map[chain.Hash]bool
 	retirements []chain.Hash
@@ -99,19 +94,6 @@ func (p *Pool) Full(block *chain.Block) bool {
 	return len(block.Batches) >= p.limits.blockBatches || p.knownSize(block)+MaxSize > p.limits.block
 }
 
-// hasRoom reports whether a held block's proposer has no excuse for leaving a batch out. One that has
-// checked half a block of new instructions may not have got round to the rest. Replays are no excuse,
-// unless they fill the block, and then the next opens at once.
-func (p *Pool) hasRoom(block *chain.Block) bool {
-	fresh := 0
-	for _, digest := range block.Batches {
-		if h := p.held.byDigest[digest]; h != nil {
-			fresh += freshBytes(h.charges)
-		}
-	}
-	return fresh < p.limits.block/2 && !p.Full(block)
-}
-
 // Select returns the batches for a block on top of a ratified branch, oldest first.
 func (p *Pool) Select(branch []*chain.Block) (digests []chain.Hash) {
 	p.follow(branch)
@@ -128,38 +110,29 @@ func (p *Pool) Select(branch []*chain.Block) (digests []chain.Hash) {
 	return digests
 }
 
-// ration keeps the batches of the lowest rank that fit in a block, in the order in which they were.
+// ration chooses among more batches than fit, and keeps their order. First it takes all that are within
+// their members' fair shares, since other relays hold it to that. The rest of the room goes by rank.
 func (p *Pool) ration(waiting []*heldBatch) []*heldBatch {
-	chosen, size := map[*heldBatch]bool{}, 0
+	chosen, lines, size := map[*heldBatch]bool{}, map[account]int{}, 0
+	take := func(h *heldBatch) (fits bool) {
+		fits = size+h.Size <= p.limits.block && len(chosen) < p.limits.blockBatches
+		if fits {
+			chosen[h] = true
+			size += h.Size
+		}
+		return fits
+	}
+	for _, h := range waiting {
+		if p.shares.rank(h.charges, lines) <= p.fairRank() && take(h) {
+			join(lines, h.charges)
+		}
+	}
 	for _, h := range p.shares.byRank(waiting) {
-		size += h.Size
-		if size > p.limits.block || len(chosen) == p.limits.blockBatches {
+		if !chosen[h] && !take(h) {
 			break
 		}
-		chosen[h] = true
 	}
 	return slices.DeleteFunc(waiting, func(h *heldBatch) bool { return !chosen[h] })
-}
-
-// Censors reports whether a candidate has room, yet leaves out what its proposer must have had.
-//
-// An attacker can show a batch to the committee alone, so merely holding one proves nothing
-// against a proposer. But a batch that was overdue before heldBefore has since been listed to the
-// proposer and to all the others. And a candidate that names nothing at all is refused if anything
-// was waiting: an honest one is empty only while no desk has anything to lose.
-func (p *Pool) Censors(candidate *chain.Block, branch []*chain.Block, heldBefore time.Time) bool {
-	p.follow(branch)
-	if !p.hasRoom(candidate) {
-		return false
-	}
-	return slices.ContainsFunc(p.held.pending(), func(h *heldBatch) bool {
-		if h.passes > maxPasses || !h.spread {
-			return false
-		} else if len(candidate.Batches) == 0 {
-			return h.since.Before(heldBefore)
-		}
-		return !h.overdueSince.IsZero() && h.overdueSince.Before(heldBefore) && !slices.Contains(candidate.Batches, h.Digest)
-	})
 }
 
 // Ratified takes the ratified blocks up to the tip, and fetches whatever they lack.
@@ -167,10 +140,10 @@ func (p *Pool) Ratified(now time.Time, branch []*chain.Block) {
 	p.now = now
 	p.follow(branch)
 	for _, block := range p.chain.ratified {
-		if block.Height > p.chain.counted && !chain.IsClosing(block.Height) {
+		if block.Height > p.chain.tip {
 			p.countPasses(block)
+			p.chain.tip, p.chain.tipAt = block.Height, now
 		}
-		p.chain.counted = max(p.chain.counted, block.Height)
 		p.Fetch(now, block, nobody)
 	}
 	p.alarmIfForged()
@@ -206,25 +179,6 @@ func (p *Pool) restage() {
 		p.setStage(h, stage)
 		h.spread = true
 		p.reviewSubmissions(h)
-	}
-}
-
-// countPasses notes the batches that a ratified block has left out, though they had had time to reach its proposer.
-func (p *Pool) countPasses(block *chain.Block) {
-	hadRoom := p.Holds(block) == chain.Held && p.hasRoom(block)
-	inTime := time.UnixMilli(int64(block.Time)).Add(-spreadTime)
-	for _, h := range p.held.pending() {
-		if !h.since.Before(inTime) {
-			continue
-		}
-		h.passes++
-		if hadRoom && h.overdueSince.IsZero() {
-			h.overdueSince = p.now
-			p.planInventory(p.now)
-		}
-		if h.passes >= maxPasses && h.owner != p.config.Self {
-			p.giveUpOn(h)
-		}
 	}
 }
 

@@ -282,21 +282,48 @@ func TestCensors(t *testing.T) {
 	if !w.relays[2].has(victim) {
 		t.Error("the judge holds against proposers a batch that it has not spread")
 	}
-	var full []chain.Hash
-	for range 10 {
-		full = append(full, w.plant(batcher, 1000, sound, judge))
+}
+
+func TestStuffingABlockExcusesOnlyLeavingOutAFlood(t *testing.T) {
+	w := newStalledWorld(t, 3)
+	judge, liar := w.relays[0], w.relays[1]
+	var everyones []*transfer
+	for member := range uint64(80) {
+		everyones = append(everyones, w.makeUp(member, sound))
+	}
+	payload, victim := w.batchOf(w.relays[2], everyones...)
+	w.relays[2].sendTo(payload, judge)
+	flood := w.plant(w.relays[2], 1000, sound, judge)
+	w.run(100 * ms)
+	filling := judge.pool.limits.block / judge.pool.Get(flood).Size
+	stuffings := map[string][]chain.Hash{"large": w.plantMany(filling, 1000, liar, judge), "tiny": w.plantMany(1024, 1, liar, judge)}
+	w.run(3 * second)
+	for range filling {
+		payload, digest := w.batchOf(liar, slices.Repeat(w.transfers[80:90], 100)...)
+		liar.sendTo(payload, judge)
+		stuffings["replayed"] = append(stuffings["replayed"], digest)
 	}
 	w.run(second)
-	expect(false, "the candidate is full", full...)
-	expect(false, "its proposer has had plenty to check", full[:6]...)
-	var replays []chain.Hash
-	for range 6 {
-		payload, digest := w.batchOf(batcher, w.transfers[len(w.transfers)-1000:]...)
-		batcher.sendTo(payload, judge)
-		replays = append(replays, digest)
+	// The liar dates its blocks back, and makes them in quick succession.
+	first := w.plantMany(filling, 1000, liar, judge)
+	for height := range uint64(10) {
+		block := w.blockOf(height + 1)
+		if block.Time = 0; height%2 == 0 {
+			block.Batches = first
+		}
+		w.run(300 * ms)
+		judge.do(func() { judge.pool.Ratified(w.now, []*chain.Block{block}) })
 	}
 	w.run(second)
-	expect(true, "it is padded with replays", replays...)
+	for name, stuffing := range stuffings {
+		full, fair := w.blockOf(11, stuffing...), w.blockOf(11, append(slices.Clone(stuffing[1:]), victim)...)
+		if judge.pool.Holds(full) != chain.Held || !judge.pool.Full(full) || !judge.pool.Censors(full, nil, w.now) {
+			t.Errorf("a block of %s batches may leave desks out", name)
+		}
+		if judge.pool.Censors(fair, nil, w.now) || !judge.has(flood) {
+			t.Errorf("a block of %s batches must take a flood", name)
+		}
+	}
 }
 
 func TestAgesAreOfInstructionsNotOfBatches(t *testing.T) {

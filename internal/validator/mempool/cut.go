@@ -129,6 +129,6 @@ func (p *Pool) publish(instructions [][]byte, size int) {
 	batch, _ := Decode(payload[1:]) // Can't fail: Submit took only instructions of a possible size.
 	h := p.track(batch, payload, p.config.Self)
 	h.spread = len(p.others) == 0
-	p.hold(h, nil)
+	p.hold(h)
 	p.save(h)
 }

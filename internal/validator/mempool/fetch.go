@@ -17,13 +17,15 @@ import (
 // may have sent them to the proposer alone. No proposer could send 200 copies of a whole block in
 // time. So each batch has a hub, a relay that its digest picks. The hub asks whoever showed the
 // block, and everyone else asks the hub, which answers as soon as it has the batch.
-// Hubs fail too, so the second try has another. After that, tries go to relays that have answered,
+// Hubs fail too, so the second try has another. After that, tries go to the relays likeliest to have it,
 // and every third to whoever showed the block.
 const (
 	// fewBatches or fewer are asked for directly.
 	fewBatches = 4
 	// hubTries is how many tries go to hubs.
 	hubTries = 2
+	// fallbackCount is how many other relays one try goes to.
+	fallbackCount = 4
 	// triesPerDoubling is how many tries are made before the wait between them doubles.
 	triesPerDoubling = 3
 	// maxFetches bounds the blocks being fetched that are not ratified.
@@ -57,8 +59,12 @@ func (p *Pool) Fetch(now time.Time, block *chain.Block, from stake.Index) {
 	}
 	hash := block.Hash()
 	if known := slices.IndexFunc(p.fetches, func(f *fetch) bool { return f.hash == hash }); known >= 0 {
+		f := p.fetches[known]
 		if from != nobody {
-			p.fetches[known].from = from
+			f.from = from
+		}
+		if block.Validation != nil {
+			f.block = block
 		}
 		return
 	}
@@ -112,7 +118,9 @@ func (p *Pool) ask(f *fetch) {
 		requests[source] = append(requests[source], digest)
 	}
 	if len(missing) <= fewBatches && f.tries > 0 {
-		requests[fallbacks[len(fallbacks)-1]] = missing // A second copy of so few costs little.
+		for _, relay := range fallbacks {
+			requests[relay] = missing // More copies of so few cost little.
+		}
 	}
 	for _, source := range slices.Sorted(maps.Keys(requests)) {
 		p.request(source, requests[source])
@@ -135,13 +143,20 @@ func (p *Pool) source(f *fetch, digest chain.Hash, missing int) stake.Index {
 	return nobody
 }
 
-// fallbacks returns some relays that have not failed this fetch: those that have answered, if any have.
+// fallbacks returns some relays that have not failed this fetch. The best are those that have answered,
+// and the next best those that validated the block, some of which are honest and hold it.
 func (p *Pool) fallbacks(f *fetch) []stake.Index {
-	answered := slices.DeleteFunc(slices.Collect(f.answered.All()), func(relay stake.Index) bool { return !p.isWorthAsking(f, relay) })
-	if len(answered) > 0 {
-		return answered
+	likely := []stake.Set{f.answered}
+	if f.block.Validation != nil {
+		likely = append(likely, f.block.Validation.Signers)
 	}
-	return p.drawRelays(listeners, func(relay stake.Index) bool { return p.isWorthAsking(f, relay) })
+	for _, relays := range likely {
+		fit := func(relay stake.Index) bool { return relays.Has(relay) && p.isWorthAsking(f, relay) }
+		if slices.ContainsFunc(p.others, fit) {
+			return p.drawRelays(fallbackCount, fit)
+		}
+	}
+	return p.drawRelays(fallbackCount, func(relay stake.Index) bool { return p.isWorthAsking(f, relay) })
 }
 
 func (p *Pool) isWorthAsking(f *fetch, relay stake.Index) bool {

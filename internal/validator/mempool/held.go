@@ -42,10 +42,15 @@ type heldBatch struct {
 	stage   stage
 	keys    []key
 	charges []charge
+	// answered marks the instructions that had an outcome when it was checked. It is nil if it needed no check here.
+	answered []bool
 
 	// spread says that other relays have it. Of this relay's own batches, witnesses have said so.
 	spread    bool
 	witnesses stake.Set
+
+	// watched says that a submission here relies on it.
+	watched bool
 
 	since time.Time
 	round uint64
@@ -53,7 +58,7 @@ type heldBatch struct {
 	namedAt uint64
 	// passes counts the ratified blocks that could have taken it, and didn't.
 	passes int
-	// overdueSince is when the first of those that had room was ratified, or zero.
+	// overdueSince is when the first of those that owed it a place was ratified, or zero.
 	overdueSince time.Time
 }
 
@@ -72,7 +77,7 @@ type heldBatches struct {
 	// byDigest has those that are being checked too. inOrder has the rest, oldest first.
 	byDigest map[chain.Hash]*heldBatch
 	inOrder  []*heldBatch
-	// index finds the first batch that has an instruction.
+	// index finds the batch that has ordered an instruction, or else the first that had it.
 	index map[key]indexed
 	seed  maphash.Seed
 
@@ -127,6 +132,14 @@ func (p *Pool) setStage(h *heldBatch, to stage) {
 	p.count(h, -1)
 	h.stage = to
 	p.count(h, +1)
+	if to < ordered || !slices.ContainsFunc(h.charges, func(c charge) bool { return c.replays }) {
+		return
+	}
+	for _, k := range h.keys {
+		if entry, found := p.held.index[k]; found && entry.batch.stage < ordered {
+			p.held.index[k] = indexed{h, entry.signatures}
+		}
+	}
 }
 
 func (p *Pool) count(h *heldBatch, sign int) {
@@ -141,9 +154,8 @@ func (p *Pool) count(h *heldBatch, sign int) {
 	}
 }
 
-// hold takes a batch whose signatures are sound, and which of its instructions have an
-// outcome already, if that is known.
-func (p *Pool) hold(h *heldBatch, answered []bool) {
+// hold takes a batch whose signatures are sound.
+func (p *Pool) hold(h *heldBatch) {
 	all := &p.held
 	h.since, h.round, h.keys = p.now, p.chain.round, make([]key, 0, len(h.Bodies))
 	copies := make([]bool, 0, len(h.Bodies))
@@ -155,7 +167,7 @@ func (p *Pool) hold(h *heldBatch, answered []bool) {
 		}
 		h.keys, copies = append(h.keys, k), append(copies, isCopy)
 	}
-	h.charges = chargesOf(h.Batch, h.owner, func(index int) bool { return copies[index] || answered != nil && answered[index] })
+	h.charges = p.chargesOf(h, func(index int) bool { return copies[index] || h.answered != nil && h.answered[index] })
 	all.inOrder = append(all.inOrder, h)
 	p.setStage(h, p.chain.stageOf(h.Digest))
 	p.reviewSubmissions(h)
@@ -186,7 +198,7 @@ func (p *Pool) restore() {
 		}
 		h := p.track(batch, payload, owner)
 		h.spread = owner != p.config.Self || len(p.others) == 0
-		p.hold(h, nil)
+		p.hold(h)
 	}
 }
 

@@ -52,9 +52,8 @@ type arrival struct {
 	// vouched marks the instructions that have passed a check here before.
 	vouched []bool
 
-	// The job fills in these.
-	fault    error
-	answered []bool
+	// fault is for the job to fill in, as is the batch's answered.
+	fault error
 }
 
 func (p *Pool) receiveBatch(from stake.Index, payload []byte) {
@@ -103,7 +102,7 @@ func (p *Pool) sortWaiting() {
 	for _, a := range p.intake.waiting {
 		a.turn = cmp.Or(turns[a.Digest], math.MaxInt)
 		if a.rank == 0 {
-			a.rank = p.shares.rank(chargesOf(a.Batch, a.owner, func(int) bool { return false }), nil)
+			a.rank = p.shares.rank(p.chargesOf(a.heldBatch, func(int) bool { return false }), nil)
 		}
 	}
 	slices.SortStableFunc(p.intake.waiting, func(a, b *arrival) int {
@@ -116,7 +115,7 @@ func (p *Pool) sortWaiting() {
 func (p *Pool) turns() map[chain.Hash]int {
 	blocks := slices.Clone(p.chain.ratified)
 	for _, f := range p.fetches {
-		if f.block.Height > p.chain.counted {
+		if f.block.Height > p.chain.tip {
 			blocks = append(blocks, f.block)
 		}
 	}
@@ -208,7 +207,7 @@ func (p *Pool) finishLot(lot []*arrival, finalBefore uint64) {
 			p.reject(a, finalBefore)
 			continue
 		}
-		p.hold(a.heldBatch, a.answered)
+		p.hold(a.heldBatch)
 		p.save(a.heldBatch)
 		awaited = awaited || a.namedAt > p.chain.final
 	}

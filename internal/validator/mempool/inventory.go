@@ -1,6 +1,7 @@
 package mempool
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -13,9 +14,9 @@ import (
 // lack, and acknowledge the rest. That tells the batcher that the batch has spread, and how far
 // off the proposer is.
 //
-// The batcher may be dead, or may have left some relays out on purpose. So once a block with room
-// has passed a batch over, every relay that has it lists it too, and so does each that gets it from
-// them. It reaches all in a second or two. While all is well, no relay lists another's batches.
+// The batcher may have died halfway through sending, or have left some relays out on purpose. So a relay
+// that a desk has given the same instructions lists the batch too. And once it is overdue, every relay that
+// has it does, and so does each that gets it from them. It then reaches all in a second or two.
 const (
 	// listeners is how many relays get an inventory, beside the proposer.
 	listeners = 4
@@ -39,7 +40,7 @@ type inventory struct {
 }
 
 func (p *Pool) shouldList(h *heldBatch) bool {
-	return h.stage == pending && (h.owner == p.config.Self || h.owner == nobody || !h.overdueSince.IsZero())
+	return h.stage == pending && (h.owner == p.config.Self || h.watched || h.owner == nobody || !h.overdueSince.IsZero())
 }
 
 // listing returns the batches to list or, if they are too many, a random choice of them.
@@ -71,18 +72,25 @@ func (p *Pool) advertise() {
 	p.sendInventory(digests, to...)
 }
 
-// drawRelays draws up to count of the other relays that are fit. If none is, the fault may be
-// this relay's own, and it draws from all.
+// drawRelays draws up to count of the other relays that are fit, by stake, since an attacker can have
+// most of the small ones. If none is fit, the fault may be this relay's own, and it draws from all.
 func (p *Pool) drawRelays(count int, fit func(stake.Index) bool) (drawn []stake.Index) {
-	all := slices.Clone(p.others)
-	p.random.Shuffle(len(all), func(i, j int) { all[i], all[j] = all[j], all[i] })
-	for _, relay := range all {
-		if len(drawn) < count && fit(relay) {
-			drawn = append(drawn, relay)
+	type lot struct {
+		relay stake.Index
+		value float64
+	}
+	lots := make([]lot, len(p.others))
+	for i, relay := range p.others {
+		lots[i] = lot{relay, p.random.ExpFloat64() / float64(p.config.Network.Table.Of(relay))}
+	}
+	slices.SortFunc(lots, func(a, b lot) int { return cmp.Compare(a.value, b.value) })
+	for _, next := range lots {
+		if len(drawn) < count && fit(next.relay) {
+			drawn = append(drawn, next.relay)
 		}
 	}
-	if len(drawn) == 0 {
-		return all[:min(count, len(all))]
+	if len(drawn) == 0 && len(lots) > 0 {
+		return p.drawRelays(count, func(stake.Index) bool { return true })
 	}
 	return drawn
 }

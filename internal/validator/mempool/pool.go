@@ -17,6 +17,7 @@
 //	held       the batches in memory, and when they are forgotten
 //	inventory  learning that a batch has arrived, and sending it again if not
 //	blocks     answering consensus about a block's contents
+//	censorship refusing a candidate that leaves desks waiting
 //	fetch      asking for the batches that a block names
 //	serve      answering such requests
 package mempool

@@ -7,7 +7,6 @@ import (
 
 	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/instruction"
-	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
 )
 
 // Blocks are shared out by weighted fair queueing. Every instruction that waits in a batch is
@@ -22,7 +21,7 @@ import (
 //
 // A block takes a batch whole. So a relay keeps members with long lines out of the batches
 // of those with short ones, and batches no more than blocks will soon take. Every relay
-// sees every batch, and so all know about how long each line is. No block is judged by any of this.
+// sees every batch, and so all know about how long each line is.
 const (
 	// replayWeight is the weight of a relay's own account. A member's is 1, unless the genesis says more.
 	replayWeight = 1.0 / 8
@@ -41,10 +40,11 @@ type account struct {
 	holder  uint64
 }
 
-// A charge is the bytes of one batch that stand in one account's line.
+// A charge is the part of one batch that stands in one account's line.
 type charge struct {
 	account
-	bytes int
+	// bytes is its size, and cost its part of the batch's cost, which for a tiny batch is far more.
+	bytes, cost int
 }
 
 // shares are the members' weights.
@@ -71,10 +71,10 @@ func (s shares) weight(a account) float64 {
 }
 
 // chargesOf takes which of a batch's instructions are replays.
-func chargesOf(b *Batch, owner stake.Index, isReplay func(index int) bool) (charges []charge) {
-	places, index := map[account]int{}, 0
-	for body, signatures := range b.parts {
-		payer := account{replays: true, holder: uint64(owner)}
+func (p *Pool) chargesOf(h *heldBatch, isReplay func(index int) bool) (charges []charge) {
+	places, index, bytes := map[account]int{}, 0, 0
+	for body, signatures := range h.parts {
+		payer := account{replays: true, holder: uint64(h.owner)}
 		if !isReplay(index) {
 			payer = account{holder: instruction.SenderOf(body)}
 		}
@@ -83,7 +83,11 @@ func chargesOf(b *Batch, owner stake.Index, isReplay func(index int) bool) (char
 			charges = append(charges, charge{account: payer})
 		}
 		charges[places[payer]].bytes += len(body) + len(signatures)
+		bytes += len(body) + len(signatures)
 		index++
+	}
+	for i := range charges {
+		charges[i].cost = charges[i].bytes * p.limits.cost(h.Batch) / bytes
 	}
 	return charges
 }
@@ -100,12 +104,24 @@ func freshBytes(charges []charge) (bytes int) {
 
 // rank is that of a batch with these charges, behind what is in the lines already.
 func (s shares) rank(charges []charge, lines map[account]int) float64 {
-	sum, bytes := 0.0, 0
+	sum, cost := 0.0, 0
 	for _, c := range charges {
-		sum += float64(c.bytes*(lines[c.account]+c.bytes/2)) / s.weight(c.account)
-		bytes += c.bytes
+		sum += float64(c.cost*(lines[c.account]+c.cost/2)) / s.weight(c.account)
+		cost += c.cost
 	}
-	return sum / float64(bytes)
+	return sum / float64(cost)
+}
+
+func join(lines map[account]int, charges []charge) {
+	for _, c := range charges {
+		lines[c.account] += c.cost
+	}
+}
+
+// fairRank is the highest at which a block can take every batch. If each batch taken has at most this
+// rank behind those taken before it, their costs add up to no more than twice it times all the weights.
+func (p *Pool) fairRank() float64 {
+	return float64(p.limits.block) / 2 / (p.shares.total + replayWeight*float64(len(p.others)+2))
 }
 
 // byRank sorts batches that are in the order of their arrival.
@@ -113,9 +129,7 @@ func (s shares) byRank(batches []*heldBatch) []*heldBatch {
 	lines, ranks := map[account]int{}, make(map[*heldBatch]float64, len(batches))
 	for _, h := range batches {
 		ranks[h] = s.rank(h.charges, lines)
-		for _, c := range h.charges {
-			lines[c.account] += c.bytes
-		}
+		join(lines, h.charges)
 	}
 	return slices.SortedStableFunc(slices.Values(batches), func(a, b *heldBatch) int { return cmp.Compare(ranks[a], ranks[b]) })
 }

@@ -55,6 +55,9 @@ func (w *world) expectFullBlocks(least int) {
 	if len(w.blocks) < least {
 		w.Errorf("there were only %d blocks, so they were not full", len(w.blocks))
 	}
+	if w.refusals > 0 {
+		w.Errorf("honest blocks were refused %d times", w.refusals)
+	}
 }
 
 func TestTenMembersThatFloodDelayOnlyThemselves(t *testing.T) {
@@ -126,9 +129,9 @@ func TestAnInstructionBuriedInAFloodIsBatchedAgain(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, 4, smallBlocks)
 	liar, victim := w.relays[3], w.makeUp(1, sound)
-	w.every(100*ms, 9*second, func() {
+	w.every(50*ms, 1800*ms, func() {
 		w.plant(liar, 1000, sound, w.relays...)
-		w.plant(liar, 1000, sound, w.relays...)
+		w.plant(w.relays[2], 1000, sound, w.relays...)
 	})
 	w.run(2 * second)
 	buried := []*transfer{victim}
@@ -141,7 +144,7 @@ func TestAnInstructionBuriedInAFloodIsBatchedAgain(t *testing.T) {
 	victim.submitted = w.now
 	w.relays[0].submit(victim)
 	w.run(7 * second)
-	w.expectWithin(5*second, buried[:1], inBlock)
+	w.expectWithin(4*second, buried[:1], inBlock)
 	if !buried[1].ordered.IsZero() && !buried[1].ordered.After(victim.ordered) {
 		t.Error("it was not buried deep enough to show anything")
 	}
@@ -178,8 +181,8 @@ func TestABacklogDrainsInBlocksWithinTheLimitAndIsSentOnce(t *testing.T) {
 	w.stalled = false
 	w.run(6 * second)
 	w.waits(w.transfers, inBlock)
-	if w.copies > 0 || w.slowest > 300*ms {
-		t.Errorf("%d copies, and a block that took %v to be held", w.copies, w.slowest)
+	if w.copies > 0 || w.refusals > 0 || w.slowest > 300*ms {
+		t.Errorf("%d copies, %d refusals, and a block that took %v to be held", w.copies, w.refusals, w.slowest)
 	}
 	w.expectDrained()
 }

@@ -129,6 +129,19 @@ func TestABatchShownToOneRelayReachesAllOnceItIsPassedOver(t *testing.T) {
 	w.expectWithin(2*w.interval()+second, w.transfers, inBlock)
 }
 
+func TestABatchWhoseBatcherDiedWhileSendingMakesTheNextBlock(t *testing.T) {
+	w := newWorld(t, 40)
+	w.run(w.interval() - 300*ms)
+	dead, second, transfer := w.relays[1], w.relays[2], w.makeUp(1, sound)
+	payload, _ := w.batchOf(dead, transfer)
+	dead.sendTo(payload, second)
+	dead.paused = true
+	w.run(700 * ms)
+	second.submit(transfer)
+	w.expectDrained()
+	w.expectWithin(w.interval()+500*ms, w.transfers, inBlock)
+}
+
 func TestALossyNetworkLosesNoInstruction(t *testing.T) {
 	w, random := newWorld(t, 10), rand.New(rand.NewPCG(1, 2))
 	w.lose = func(stake.Index, stake.Index, []byte) bool { return random.IntN(100) < 30 }

@@ -19,6 +19,8 @@ type standIn struct {
 	blocks []*chain.Block
 	// copies counts the instructions that blocks have held more than once.
 	copies int
+	// refusals counts the times that a relay has taken an honest block for a censor's.
+	refusals int
 	// slowest is the longest that a block has taken to be held by a quorum.
 	slowest time.Duration
 }
@@ -78,6 +80,9 @@ func (w *world) awaitQuorum(block *chain.Block, transfers []*transfer, full bool
 	for _, n := range w.relays {
 		if !n.paused && n.pool.Holds(block) == chain.Held {
 			holders++
+			if w.lose == nil && n.pool.Censors(block, w.branch, proposed.Add(-600*ms)) {
+				w.refusals++
+			}
 		}
 	}
 	if 3*holders <= 2*len(w.relays) {

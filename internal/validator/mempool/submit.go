@@ -134,8 +134,15 @@ func (p *Pool) enter(encoded []byte) *submission {
 	all.outstandingBytes += s.cost
 	if s.batch == nil {
 		p.enqueue(s)
+	} else {
+		p.relyOn(s, s.batch)
 	}
 	return s
+}
+
+func (p *Pool) relyOn(s *submission, h *heldBatch) {
+	s.batch, h.watched = h, true
+	p.planInventory(p.now.Add(inventoryInterval))
 }
 
 func (p *Pool) enqueue(s *submission) {
@@ -211,7 +218,7 @@ func (p *Pool) submissionsIn(h *heldBatch) func(yield func(*submission) bool) {
 func (p *Pool) reviewSubmissions(h *heldBatch) {
 	for s := range p.submissionsIn(h) {
 		if h.owner == p.config.Self || s.batch == nil && !s.letDown {
-			s.batch = h
+			p.relyOn(s, h)
 		}
 		if h.spread {
 			for _, w := range s.waiters {

@@ -259,7 +259,6 @@ type node struct {
 	armed  time.Time
 
 	paused bool
-	unread []func()
 	// slowness multiplies what its jobs cost, beyond once.
 	slowness  time.Duration
 	busyUntil time.Time
@@ -278,7 +277,7 @@ type node struct {
 }
 
 func (n *node) boot() {
-	n.health, n.armed, n.paused, n.unread = new(health.View), time.Time{}, false, nil
+	n.health, n.armed, n.paused = new(health.View), time.Time{}, false
 	n.pool = New(Config{
 		Network: n.network, Self: n.index, Final: n.finalHeight, Seed: 1, Health: n.health, Jobs: n, Peers: n, Verifier: n, Store: n,
 		Answered: func(in *instruction.Instruction) bool { return len(in.Ref) == 8 && n.transferOf([]byte(in.Ref)).final },
@@ -291,7 +290,6 @@ func (n *node) boot() {
 // do runs one event on the node's loop.
 func (n *node) do(event func()) {
 	if n.paused {
-		n.unread = append(n.unread, event)
 		return
 	}
 	event()
@@ -304,14 +302,6 @@ func (n *node) do(event func()) {
 			}
 		})
 	}
-}
-
-func (n *node) resume() {
-	n.paused = false
-	for _, event := range n.unread {
-		n.do(event)
-	}
-	n.unread = nil
 }
 
 func (n *node) submit(t *transfer) {

@@ -1,0 +1,97 @@
+package mempool
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
+)
+
+// The schedule of proposers is public, so an attacker can buy many heights in a row. Relays must
+// therefore refuse a candidate that leaves desks waiting, even one that is stuffed full of junk.
+//
+// But an attacker can also show a batch to the committee alone, to get honest proposers refused. So
+// merely holding a batch proves nothing. It must be overdue: a ratified block owed it a place and left
+// it out, and every relay that holds it has since been listing it to the next proposer and to the others.
+const (
+	// leniency lowers the rank up to which a block owes a batch a place. Relays can differ a little
+	// about a batch's rank, since they learn at different times that an instruction has an outcome.
+	leniency = 0.75
+	// maxPasses is how many blocks may leave out another relay's batch, rightly or not, before one whose
+	// submissions are in it batches them itself. An honest backlog is three blocks long at most.
+	maxPasses = 3
+)
+
+// Censors reports whether a candidate leaves out a batch that it owes a place, and that was overdue before
+// heldBefore. One that names nothing at all is refused if anything was waiting by then: an honest
+// candidate is empty only while no desk has anything to lose.
+func (p *Pool) Censors(candidate *chain.Block, branch []*chain.Block, heldBefore time.Time) bool {
+	p.follow(branch)
+	evidence := slices.DeleteFunc(p.held.pending(), func(h *heldBatch) bool {
+		since := h.overdueSince
+		if len(candidate.Batches) == 0 {
+			since = h.since
+		}
+		return !h.spread || since.IsZero() || !since.Before(heldBefore) || slices.Contains(candidate.Batches, h.Digest)
+	})
+	return len(evidence) > 0 && slices.ContainsFunc(evidence, p.owes(candidate))
+}
+
+// owes returns a test of whether a block that is held should have taken one more batch.
+//
+// An honest proposer takes every batch that is within its members' fair shares, whatever else it was
+// shown: see ration. It takes the rest too if there is room, unless it has had so much to check that it
+// may not have got round to them.
+func (p *Pool) owes(block *chain.Block) func(*heldBatch) bool {
+	lines, served, fresh := map[account]int{}, map[key]bool{}, 0
+	for _, digest := range block.Batches {
+		h := p.held.byDigest[digest]
+		if h == nil || h.stage == checking {
+			continue
+		}
+		charges := p.chargesOf(h, func(index int) bool {
+			isReplay := p.isSpent(h, index) || served[h.keys[index]]
+			served[h.keys[index]] = true
+			return isReplay
+		})
+		join(lines, charges)
+		fresh += freshBytes(charges)
+	}
+	hasRoom := fresh < p.limits.block/2 && !p.Full(block)
+	isFair := func(charges []charge) bool { return p.shares.rank(charges, lines) <= leniency*p.fairRank() }
+	return func(h *heldBatch) bool {
+		return hasRoom || isFair(h.charges) &&
+			isFair(p.chargesOf(h, func(index int) bool { return p.isSpent(h, index) || served[h.keys[index]] }))
+	}
+}
+
+// isSpent reports whether one of a batch's instructions has an outcome, or is ordered in another batch.
+// Unlike the batch's charges, that doesn't depend on which copy came here first.
+func (p *Pool) isSpent(h *heldBatch, index int) bool {
+	holder := p.held.index[h.keys[index]].batch
+	return h.answered != nil && h.answered[index] || holder == nil || holder != h && holder.stage >= ordered || holder.stage == final
+}
+
+// countPasses notes the batches that a ratified block has left out, though they had had time to reach its proposer.
+func (p *Pool) countPasses(block *chain.Block) {
+	// A proposer can date its block back, but can't have made it before its parent was ratified.
+	proposed := time.UnixMilli(int64(block.Time))
+	if proposed.Before(p.chain.tipAt) {
+		proposed = p.chain.tipAt
+	}
+	passed := slices.DeleteFunc(p.held.pending(), func(h *heldBatch) bool { return proposed.Sub(h.since) < spreadTime })
+	if len(passed) == 0 || chain.IsClosing(block.Height) {
+		return
+	}
+	held, owed := p.Holds(block) == chain.Held, p.owes(block)
+	for _, h := range passed {
+		h.passes++
+		if held && h.overdueSince.IsZero() && owed(h) {
+			h.overdueSince = p.now
+			p.planInventory(p.now)
+		}
+		if h.passes >= maxPasses && h.owner != p.config.Self {
+			p.giveUpOn(h)
+		}
+	}
+}
