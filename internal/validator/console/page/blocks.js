@@ -14,20 +14,21 @@ export function decidedBy({ parameters }, iteration) {
   return iteration >= parameters.sequential_iterations ? "emergency" : "";
 }
 
-function row(network, block, stage) {
+function row({ network, overview }, block, stage) {
   const notes = [closes(block) ? "closing block" : decidedBy(network, block.iteration), block.replaced && `replaced ${block.replaced.join(", ")}`];
   return html("tr", { "data-stage": stage },
     html("td", {}, count(block.height)),
     html("td", {}, html("span", { class: `stage ${stage}` }, stage)),
-    html("td", {}, String(block.iteration), html("small", {}, notes.filter(Boolean).join("; "))),
-    // Until a block is final it has no outcomes to count, and a closing block never has any.
-    html("td", { class: "number" }, stage === "final" && !closes(block) ? count(block.outcomes) : "–"),
+    html("td", {}, String(block.iteration), html("small", { class: closes(block) && !block.replaced ? "routine" : "" }, notes.filter(Boolean).join("; "))),
+    // Until a block is final it has no outcomes to count, a closing block never has any, and a leaf sees none.
+    html("td", { class: "number" }, stage === "final" && !closes(block) && overview.relay ? count(block.outcomes) : "–"),
     html("td", { class: "number" }, html("code", { title: block.hash }, block.hash.slice(0, 8))));
 }
 
-export function drawBlocks({ network, overview, final }) {
+export function drawBlocks(view) {
+  const { overview, final } = view;
   const attested = (overview.attested ?? []).toSorted((a, b) => b.height - a.height || a.iteration - b.iteration);
   byId("block-rows").replaceChildren(
-    ...attested.map((block) => row(network, block, "attested")),
-    ...final.slice(-maxRows).reverse().map((block) => row(network, block, "final")));
+    ...attested.map((block) => row(view, block, "attested")),
+    ...final.slice(-maxRows).reverse().map((block) => row(view, block, "final")));
 }
