@@ -25,6 +25,8 @@ type Fault struct {
 	// FirstVote is, for a restart, the time from each process's start to its first vote.
 	// Its groups are those of returnGroups that have any validator.
 	FirstVote map[string]Waits `json:"first_vote,omitempty"`
+	// CaughtUp is VotingAfter for each of the same groups. A first vote can come sooner.
+	CaughtUp map[string]Waits `json:"caught_up,omitempty"`
 }
 
 // Stall is a time in which the faults left no quorum.
@@ -96,7 +98,10 @@ func (r *Report) summarizeFaults() {
 			Window: r.waitsBetween(fault.At-windowBefore, fault.At+windowAfter),
 		}
 		if fault.Action.Restarts() {
-			summary.VotingAfter, summary.FirstVote = new(r.votingAfter(fault.Fault)), r.firstVotes(fault.Fault, r.played[index+1:])
+			ready := r.votingAfter(fault.Fault)
+			summary.VotingAfter = new(Summarize(waitsOf(fault.Validators, ready)))
+			summary.CaughtUp = r.byReturnGroup(fault.Fault, ready)
+			summary.FirstVote = r.byReturnGroup(fault.Fault, r.firstVotes(fault.Fault, r.played[index+1:]))
 		}
 		r.Summary.Faults = append(r.Summary.Faults, summary)
 	}
@@ -120,22 +125,26 @@ func (r *Report) named(kind record.EventKind) []int {
 	return slices.Compact(named)
 }
 
-func (r *Report) votingAfter(restart workload.Fault) Waits {
+func (r *Report) votingAfter(restart workload.Fault) map[int]Wait {
 	took := map[int]Wait{}
 	for _, event := range slices.Backward(r.record.Events) {
 		if event.Kind == record.Voting && event.At >= restart.At {
 			took[event.Validators[0]] = Wait(event.At - restart.At)
 		}
 	}
-	var waits []Wait
-	for _, validator := range restart.Validators {
-		wait, voted := took[validator]
-		if !voted {
+	return took
+}
+
+// waitsOf gives Forever to a validator that has no wait.
+func waitsOf(validators []int, took map[int]Wait) (waits []Wait) {
+	for _, validator := range validators {
+		wait, ended := took[validator]
+		if !ended {
 			wait = Forever
 		}
 		waits = append(waits, wait)
 	}
-	return Summarize(waits)
+	return waits
 }
 
 const leaves, relaysWithDisk, relaysWithoutDisk = "leaves", "relays_with_disk", "relays_without_disk"
@@ -144,7 +153,7 @@ var returnGroups = []string{leaves, relaysWithDisk, relaysWithoutDisk}
 
 // firstVotes counts only the processes that this restart began. One that was
 // ended before it could vote has waited for ever.
-func (r *Report) firstVotes(restart workload.Fault, later []played) map[string]Waits {
+func (r *Report) firstVotes(restart workload.Fault, later []played) map[int]Wait {
 	restartedAgain, took := map[int]workload.Millis{}, map[int]Wait{}
 	for _, fault := range slices.Backward(later) {
 		for _, validator := range fault.Validators {
@@ -161,18 +170,17 @@ func (r *Report) firstVotes(restart workload.Fault, later []played) map[string]W
 			took[event.Validators[0]] = Wait(event.At - event.Started)
 		}
 	}
-	waits := map[string][]Wait{}
+	return took
+}
+
+func (r *Report) byReturnGroup(restart workload.Fault, took map[int]Wait) map[string]Waits {
+	members, groups := map[string][]int{}, map[string]Waits{}
 	for _, validator := range restart.Validators {
-		wait, voted := took[validator]
-		if !voted {
-			wait = Forever
-		}
 		group := r.returnGroup(validator, restart.Action)
-		waits[group] = append(waits[group], wait)
+		members[group] = append(members[group], validator)
 	}
-	groups := map[string]Waits{}
-	for group, waits := range waits {
-		groups[group] = Summarize(waits)
+	for group, validators := range members {
+		groups[group] = Summarize(waitsOf(validators, took))
 	}
 	return groups
 }
@@ -191,7 +199,8 @@ func (r *Report) returnGroup(validator int, action workload.Action) string {
 func (f Fault) FirstVotes() (lines []string) {
 	for _, group := range returnGroups {
 		if waits, returned := f.FirstVote[group]; returned {
-			lines = append(lines, fmt.Sprintf("%s: median %v, last %v", strings.ReplaceAll(group, "_", " "), waits.P50, waits.Max))
+			lines = append(lines, fmt.Sprintf("%s: median %v, last %v; all caught up after %v",
+				strings.ReplaceAll(group, "_", " "), waits.P50, waits.Max, f.CaughtUp[group].Max))
 		}
 	}
 	return lines
