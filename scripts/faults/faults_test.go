@@ -72,15 +72,20 @@ func ambush(liars int) trial {
 	}
 }
 
-// runSmall runs a trial without its time limits. With 10 equal validators, 8 are
+const smallBench = "--block-interval 400ms --seed 1 --parameter checkpoint_interval=8"
+
+// smallLaboratory runs trials without their time limits. With 10 equal validators, 8 are
 // relays and 3 can be spared.
-func runSmall(t *testing.T, program string, trial trial) *result {
-	lab := laboratory{
+func smallLaboratory(t *testing.T, program string) laboratory {
+	return laboratory{
 		program: program, out: t.TempDir(), untimed: true,
 		size: "--validators 10 --stake equal --members 5 --accounts 50 --bonds 10 --rate 40 --duration 12s --fault-at 2s --fault-for 5s",
 	}
-	trial.bench = "--block-interval 400ms --seed 1 --parameter checkpoint_interval=8"
-	return lab.run(t.Context(), trial)
+}
+
+func runSmall(t *testing.T, program string, trial trial) *result {
+	trial.bench = smallBench
+	return smallLaboratory(t, program).run(t.Context(), trial)
 }
 
 // Three equivocators' failure shows nothing unless four would succeed, and be noticed.
@@ -102,8 +107,10 @@ func TestSmallTrials(t *testing.T) {
 		{name: "equivocate", flags: "--scenario equivocate", demands: []demand{leavesEvidence, plays("proposed two blocks", "hid a block")}},
 		equivocateOften(len(liars)),
 		ambush(len(liars)),
-		{name: "censor", flags: "--scenario censor --duration 16s", demands: []demand{plays("proposed an empty block", "dropped a submission")}},
+		{name: "censor", flags: "--scenario censor --duration 16s", demands: []demand{plays("left transfers out", "dropped a submission")}},
 		{name: "silent", flags: "--scenario silent --duration 16s", demands: []demand{plays("withheld a proposal")}},
+		{name: "drop-votes", flags: "--scenario drop-votes", demands: []demand{plays("dropped votes")}},
+		{name: "false-roll", flags: "--scenario false-roll --victims largest", demands: []demand{plays("called a false roll")}},
 		{name: "clocks", flags: "--scenario clocks --share 1"},
 		{name: "stampede-among-liars", demands: []demand{bansLiars, plays("flooded", "forged a vote", "forged history")}, faults: schedule(
 			workload.Fault{At: 1000, Action: workload.Kill, Validators: []int{3, 4}},

@@ -26,10 +26,13 @@ type laboratory struct {
 // folders are one trial's.
 type folders struct{ root, workload, results, data string }
 
-func (lab laboratory) run(ctx context.Context, t trial) *result {
+func (lab laboratory) foldersOf(t trial) folders {
 	root := filepath.Join(lab.out, t.name)
-	in := folders{root, filepath.Join(root, "workload"), filepath.Join(root, "results"), filepath.Join(root, "data")}
-	r := &result{name: t.name}
+	return folders{root, filepath.Join(root, "workload"), filepath.Join(root, "results"), filepath.Join(root, "data")}
+}
+
+func (lab laboratory) run(ctx context.Context, t trial) *result {
+	in, r := lab.foldersOf(t), &result{name: t.name}
 	if err := lab.prepare(ctx, t, in); err != nil {
 		r.require(false, "%v", err)
 		return r

@@ -100,10 +100,7 @@ func (a *attacker) spring(height uint64) {
 	if !fresh {
 		return
 	}
-	signal := a.vote(chain.Statement{Kind: chain.Propose, Height: height}).Append(nil)
-	for _, accomplice := range a.plot().Accomplices {
-		a.transport.Send(stake.Index(accomplice), peer.Consensus, signal)
-	}
+	a.tell(a.vote(chain.Statement{Kind: chain.Propose, Height: height}), a.accomplices()...)
 	a.count("sprang an ambush")
 }
 

@@ -20,24 +20,30 @@ import (
 // everyCamp is that of accomplices, and of blocks that can't be hidden.
 const everyCamp = -1
 
-// maxBacked bounds the blocks remembered. Forgetting only repeats some votes.
-const maxBacked = 1024
+// maxBlocks bounds the blocks remembered. Forgetting only repeats some votes.
+const maxBlocks = 1024
 
-// backed is the blocks that have been voted for.
-type backed struct {
+// A blockSet is safe for concurrent use.
+type blockSet struct {
 	mutex  sync.Mutex
 	blocks map[chain.Hash]bool
 }
 
-func (b *backed) add(block chain.Hash) (fresh bool) {
+func (b *blockSet) add(block chain.Hash) (fresh bool) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	if b.blocks == nil || len(b.blocks) >= maxBacked {
+	if b.blocks == nil || len(b.blocks) >= maxBlocks {
 		b.blocks = map[chain.Hash]bool{}
 	}
 	fresh = !b.blocks[block]
 	b.blocks[block] = true
 	return fresh
+}
+
+func (b *blockSet) has(block chain.Hash) bool {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	return b.blocks[block]
 }
 
 func (p Plot) campOf(validator stake.Index) int {
@@ -82,6 +88,17 @@ func subject(message overlay.Message) (about chain.Statement, found bool) {
 	return about, about.Block != chain.Hash{}
 }
 
+func (a *attacker) hideBlocks(to stake.Index, channel peer.Channel, payload []byte) []byte {
+	switch {
+	case channel == peer.CatchUp && a.ambush.hidesHistory():
+		return nil
+	case channel == peer.Consensus && !a.mayShow(to, consensusMessage(channel, payload)):
+		a.count("hid a block")
+		return nil
+	}
+	return payload
+}
+
 // mayShow is asked about every message that leaves, the attacker's own too.
 func (a *attacker) mayShow(to stake.Index, message overlay.Message) bool {
 	if a.waits() {
@@ -107,7 +124,8 @@ func (a *attacker) mayShow(to stake.Index, message overlay.Message) bool {
 }
 
 // overhear is told of every message that arrives, and reports whether it is for the node.
-func (a *attacker) overhear(from stake.Index, message overlay.Message) (keep bool) {
+func (a *attacker) overhear(from stake.Index, channel peer.Channel, payload []byte) (keep bool) {
+	message := consensusMessage(channel, payload)
 	if height, is := signalled(message); is {
 		a.spring(height)
 		return false

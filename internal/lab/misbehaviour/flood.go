@@ -25,14 +25,13 @@ const (
 	maxBurst, maxJointBurst = 100, 1000
 )
 
-func (a *attacker) gather(channel peer.Channel, payload []byte) {
+func (a *attacker) gather(_ stake.Index, channel peer.Channel, payload []byte) (keep bool) {
 	if channel == peer.Batch && isKind(payload, batchItself) {
 		a.lastBatch.Store(&payload)
-	} else if channel == peer.Consensus {
-		if message, is := decode(payload).(*overlay.Certified); is {
-			a.lastCertificate.Store(message.Certificate)
-		}
+	} else if message, is := consensusMessage(channel, payload).(*overlay.Certified); is {
+		a.lastCertificate.Store(message.Certificate)
 	}
+	return true
 }
 
 // flood sends one relay at a time what an honest peer might have sent once.
@@ -83,6 +82,6 @@ func (a *attacker) floodBatches(victim stake.Index) {
 	if payload := a.lastBatch.Load(); payload != nil {
 		digest := sha256.Sum256(mempool.Unsigned((*payload)[1:]))
 		a.transport.Send(victim, peer.Batch, *payload)
-		a.transport.Send(victim, peer.Batch, chain.AppendHashes([]byte{batchWant}, []chain.Hash{digest}))
+		a.transport.Send(victim, peer.Batch, chain.AppendHashes([]byte{batchRequest}, []chain.Hash{digest}))
 	}
 }

@@ -1,160 +1,116 @@
 package misbehaviour
 
 import (
-	"bytes"
-	"context"
-	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
 
-	"connectrpc.com/connect"
-
+	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/lab/workload"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
-	"github.com/tidewater-clearing/tidewater/internal/protocol/wire"
-	"github.com/tidewater-clearing/tidewater/internal/validator/mempool"
 	"github.com/tidewater-clearing/tidewater/internal/validator/overlay"
 	"github.com/tidewater-clearing/tidewater/internal/validator/peer"
-	v1 "github.com/tidewater-clearing/tidewater/proto/tidewater/v1"
+	"github.com/tidewater-clearing/tidewater/internal/validator/replica"
 )
 
-// A lie is one sort of wrong signature. The first that a peer notices gets the
-// liar banned, so each peer gets only one sort, and some get none: those are
-// left to be flooded.
-type lie int
+// Forgers try to make a false block final. Leaves take a block's contents and results on trust,
+// so it works once the forging relays and the leaves are a quorum. That takes over a third
+// of stake, and no honest relay may then go along with it.
 
-const (
-	inVotes lie = iota
-	inCertificates
-	inBatches
-	sortsOfPeer = 6
-)
+// forgery is what a forger keeps.
+type forgery struct {
+	// transferred is set once it has forged a transfer.
+	transferred atomic.Bool
+	// marked are the blocks whose results are to be false.
+	marked blockSet
 
-func (a *attacker) lieFor(to stake.Index) lie { return lie(to+a.self) % sortsOfPeer }
-
-func (a *attacker) forge(to stake.Index, channel peer.Channel, payload []byte) []byte {
-	switch {
-	case channel == peer.Consensus:
-		return a.forgeSignatures(to, payload)
-	case channel == peer.Batch && isKind(payload, batchItself) && a.lieFor(to) == inBatches:
-		return a.forgeBatch(payload)
-	case channel == peer.CatchUp && isKind(payload, catchUpAnswer) && a.answers.Add(1)%4 > 0:
-		// Some answers are true, or nobody would get as far as asking for blocks.
-		a.count("forged history")
-		return forgeHistory(payload)
-	}
-	return payload
+	mutex sync.Mutex
+	// closing is its first closing block with false results, and leaves are those that were shown it.
+	closing *chain.Block
+	leaves  []stake.Index
+	seal    tally
 }
 
-// forgeHistory alters the blocks or pieces in an answer. If it has none, it alters what the liar claims to hold.
-func forgeHistory(answer []byte) []byte {
-	r := wire.NewReader(answer[catchUpHeaderSize:])
-	for range catchUpHoldings {
-		r.Uvarint()
+// forgedTransfer is a desk's transfer under a new ref, so it would move the assets again, with the
+// signature of the old one. Only accomplices are sent it. Honest relays get it if they ask.
+func (a *attacker) forgedTransfer() []chain.Hash {
+	transfer, err := instruction.Decode(a.hoard.oldest())
+	if err != nil || a.forgery.transferred.Swap(true) {
+		return nil
 	}
-	if r.Remaining() == 0 {
-		return alter(answer, catchUpHeaderSize)
-	}
-	return alter(answer, len(answer)-r.Remaining())
+	transfer.Ref = "forged"
+	a.count("forged a transfer")
+	return []chain.Hash{a.sendBatch([][]byte{transfer.Encode()}, a.accomplices())}
 }
 
-// forgeSignatures uses real points of the curve, which only a pairing shows up.
-func (a *attacker) forgeSignatures(to stake.Index, payload []byte) []byte {
-	switch message := decode(payload).(type) {
-	case *overlay.Votes:
-		if a.lieFor(to) == inVotes {
-			a.count("forged a vote")
-			message.Ballots[0].Signature = a.signer.Sign(payload)
-			return message.Append(nil)
-		}
-	case *overlay.Certified:
-		if a.lieFor(to) == inCertificates {
-			a.count("forged a certificate")
-			message.Certificate.Height++ // So that it is news.
-			return message.Append(nil)
-		}
-	}
-	return payload
+// A blindVerifier finds nothing wrong with any desk's signature while its validator forges.
+type blindVerifier struct {
+	replica.Verifier
+	attacker *attacker
 }
 
-// forgeBatch spoils the last signature, or in an unsigned batch the last body, and
-// claims the batch as the liar's own.
-func (a *attacker) forgeBatch(payload []byte) []byte {
-	const signatureSize = 64
-	genuine, err := mempool.Decode(payload[1:])
-	if err != nil || len(genuine.Bodies) == 0 {
+func (v blindVerifier) VerifyAll(encoded [][]byte) error {
+	if v.attacker.is(workload.Forge) {
+		return nil
+	}
+	return v.Verifier.VerifyAll(encoded)
+}
+
+// noteFalseClosing watches for the closing block that the node shows its leaves, with the results that
+// its host has falsified. The node's own ledger disagrees, so it halts as soon as that block is
+// ratified. The attacker has to carry on without it, and signs the seal in advance.
+func (a *attacker) noteFalseClosing(to stake.Index, channel peer.Channel, payload []byte) []byte {
+	validated, is := consensusMessage(channel, payload).(*overlay.Validated)
+	if !is || !isFalse(validated.Block) || a.network.IsRelay(to) {
 		return payload
 	}
-	items, last := genuine.Whole(), len(genuine.Bodies)-1
-	items[last] = alter(items[last], max(0, len(items[last])-signatureSize))
-	a.count("forged a batch")
-	return append([]byte{batchItself}, mempool.Encode(a.self, rand.Uint64(), items)...)
+	f := &a.forgery
+	f.mutex.Lock()
+	first := f.closing == nil
+	f.closing, f.leaves = validated.Block, keep(f.leaves, to)
+	f.mutex.Unlock()
+	if first {
+		a.count("forged results")
+		seal := a.vote(validated.Block.Statement(chain.Seal))
+		a.tell(seal, a.accomplices()...)
+		f.seal.add(a.network, seal, nil)
+	}
+	return payload
 }
 
-// alter changes one bit of a copy, from an offset on. Nearly all the bytes of a
-// block, a checkpoint or a receipt are hashes, signatures and amounts, so the
-// result is nearly always well formed.
-func alter(data []byte, from int) []byte {
-	altered := bytes.Clone(data)
-	if len(altered) > from {
-		altered[from+rand.IntN(len(altered)-from)] ^= 1
-	}
-	return altered
+// falseState is the state that forgers claim, whatever the ledger's.
+var falseState = chain.Hash{0xfa, 0x15, 0xe0}
+
+func isFalse(block *chain.Block) bool {
+	return chain.IsClosing(block.Height) && block.Results.State == falseState
 }
 
-// receiptForger alters the receipts and proofs that the API gives desks.
-type receiptForger struct{ *attacker }
-
-func (f receiptForger) forgeAnswer(answer any) {
-	if !f.is(workload.LieAndFlood) {
-		return
-	}
-	spoil := func(proof *[]byte) {
-		if len(*proof) > 0 {
-			f.count("forged a receipt")
-			*proof = alter(*proof, 0)
+// sealFalseClosing does a relay's work for the false block: it serves it, passes on its
+// certificates and its leaves' votes, and adds up its seal.
+func (a *attacker) sealFalseClosing(from stake.Index, channel peer.Channel, payload []byte) (keep bool) {
+	f := &a.forgery
+	f.mutex.Lock()
+	closing, leaves := f.closing, slices.Clone(f.leaves)
+	f.mutex.Unlock()
+	switch message := consensusMessage(channel, payload).(type) {
+	case *overlay.BlockRequest:
+		if closing != nil && message.Block == closing.Hash() {
+			a.tell(&overlay.Validated{Block: closing}, from)
+		}
+	case *overlay.Certified:
+		a.tell(message, leaves...)
+	case *overlay.Votes:
+		if message.Statement.Kind != chain.Seal || !chain.IsClosing(message.Statement.Height) {
+			break
+		}
+		if !a.network.IsRelay(from) {
+			a.tell(message, a.accomplices()...)
+		}
+		if seal := f.seal.add(a.network, message, nil); seal != nil && closing != nil && seal.Block == closing.Hash() {
+			a.count("sealed false results")
+			a.tell(&overlay.Certified{Certificate: seal}, slices.Concat(a.network.Relays(), leaves)...)
 		}
 	}
-	switch answer := answer.(type) {
-	case *v1.SettleResponse:
-		for _, receipt := range answer.GetFinal().GetReceipts() {
-			spoil(&receipt.Inclusion)
-		}
-	case *v1.WatchOutcomesResponse:
-		spoil(&answer.Finality)
-	case interface {
-		GetStatuses() []*v1.InstructionStatus
-	}:
-		for _, status := range answer.GetStatuses() {
-			spoil(&status.Receipt)
-		}
-	}
-}
-
-func (f receiptForger) WrapUnary(next connect.UnaryFunc) connect.UnaryFunc {
-	return func(ctx context.Context, request connect.AnyRequest) (connect.AnyResponse, error) {
-		response, err := next(ctx, request)
-		if err == nil {
-			f.forgeAnswer(response.Any())
-		}
-		return response, err
-	}
-}
-
-func (f receiptForger) WrapStreamingClient(next connect.StreamingClientFunc) connect.StreamingClientFunc {
-	return next
-}
-
-func (f receiptForger) WrapStreamingHandler(next connect.StreamingHandlerFunc) connect.StreamingHandlerFunc {
-	return func(ctx context.Context, stream connect.StreamingHandlerConn) error {
-		return next(ctx, forgingStream{stream, f})
-	}
-}
-
-type forgingStream struct {
-	connect.StreamingHandlerConn
-	forger receiptForger
-}
-
-func (s forgingStream) Send(answer any) error {
-	s.forger.forgeAnswer(answer)
-	return s.StreamingHandlerConn.Send(answer)
+	return true
 }

@@ -14,6 +14,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/devnet"
 	"github.com/tidewater-clearing/tidewater/internal/lab/workload"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
@@ -22,6 +23,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/validator/node"
 	"github.com/tidewater-clearing/tidewater/internal/validator/overlay"
 	"github.com/tidewater-clearing/tidewater/internal/validator/peer"
+	"github.com/tidewater-clearing/tidewater/internal/validator/replica"
 )
 
 // A Plot is what an attacker is to do.
@@ -39,9 +41,12 @@ type attacker struct {
 	log       *slog.Logger
 	plot      func() Plot
 
-	backed backed
-	ambush ambush
-	hoard  hoard
+	// backed is the blocks that have been voted for.
+	backed  blockSet
+	ambush  ambush
+	hoard   hoard
+	roll    tally
+	forgery forgery
 	// lastBatch and lastCertificate are raw material for forgeries.
 	lastBatch       atomic.Pointer[[]byte]
 	lastCertificate atomic.Pointer[chain.Certificate]
@@ -59,69 +64,98 @@ func Corrupt(ctx context.Context, wiring *node.Wiring, plot func() devnet.Plot) 
 		plot: func() Plot { return Plot{Plot: plot(), Patient: patient} },
 	}
 	wiring.Transport.Tap(a)
-	wiring.WrapHost = func(host consensus.Host) consensus.Host { return censoringHost{host, a} }
+	wiring.WrapHost = func(host consensus.Host) consensus.Host { return corruptHost{host, a} }
+	wiring.NewVerifier = func(keys instruction.KeySource) replica.Verifier {
+		return blindVerifier{instruction.NewVerifier(a.network.ID, keys), a}
+	}
 	wiring.Pool = censoringPool{wiring.Pool, a}
 	wiring.Interceptors = append(wiring.Interceptors, receiptForger{a})
 	go a.flood(ctx)
 	go a.replay(ctx)
+	go a.swamp(ctx)
 	go a.tendAmbush(ctx)
 }
 
 func (a *attacker) is(behaviour workload.Behaviour) bool { return a.plot().Behaviour == behaviour }
 
+// A tap is what one behaviour does to the messages that leave and arrive. Either half may be nil.
+type tap struct {
+	outgoing func(a *attacker, to stake.Index, channel peer.Channel, payload []byte) []byte
+	incoming func(a *attacker, from stake.Index, channel peer.Channel, payload []byte) (keep bool)
+}
+
+var taps = map[workload.Behaviour]tap{
+	workload.Equivocate:    {(*attacker).hideBlocks, (*attacker).overhear},
+	workload.Censor:        {nil, (*attacker).ignoreRequests},
+	workload.Silent:        {(*attacker).withholdProposals, nil},
+	workload.LieAndFlood:   {(*attacker).lie, (*attacker).gather},
+	workload.Replay:        {nil, (*attacker).hoardInstructions},
+	workload.DropVotes:     {(*attacker).dropOutgoingVotes, (*attacker).dropIncomingVotes},
+	workload.LieInRollCall: {(*attacker).hideTrueRoll, (*attacker).callFalseRoll},
+	workload.Stuff:         {nil, (*attacker).hoardInstructions},
+	workload.Swamp:         {(*attacker).dropTrueVotes, (*attacker).watchHeight},
+	workload.Forge:         {nil, (*attacker).hoardInstructions},
+	workload.ForgeResults:  {(*attacker).noteFalseClosing, (*attacker).sealFalseClosing},
+}
+
 // Outgoing implements peer.Tap.
 func (a *attacker) Outgoing(to stake.Index, channel peer.Channel, payload []byte) []byte {
-	switch behaviour := a.plot().Behaviour; {
-	case behaviour == workload.LieAndFlood:
-		return a.forge(to, channel, payload)
-	case channel == peer.CatchUp && a.ambush.hidesHistory():
-		return nil
-	case channel != peer.Consensus:
-	case behaviour == workload.Equivocate && !a.mayShow(to, decode(payload)):
-		a.count("hid a block")
-		return nil
-	case behaviour == workload.Silent && a.isOwnCandidate(decode(payload)):
-		a.count("withheld a proposal")
-		return nil
+	if outgoing := taps[a.plot().Behaviour].outgoing; outgoing != nil {
+		return outgoing(a, to, channel, payload)
 	}
 	return payload
 }
 
 // Incoming implements peer.Tap.
 func (a *attacker) Incoming(from stake.Index, channel peer.Channel, payload []byte) (keep bool) {
-	switch a.plot().Behaviour {
-	case workload.Equivocate:
-		if channel == peer.Consensus {
-			return a.overhear(from, decode(payload))
-		}
-	case workload.Censor:
-		if channel == peer.Batch && isKind(payload, batchOffer) {
-			a.count("dropped an offer")
-			return false
-		}
-	case workload.Replay:
-		if channel == peer.Batch && isKind(payload, batchItself) {
-			a.hoard.add(payload[1:])
-		}
-	case workload.LieAndFlood:
-		a.gather(channel, payload)
+	incoming := taps[a.plot().Behaviour].incoming
+	return incoming == nil || incoming(a, from, channel, payload)
+}
+
+func (a *attacker) withholdProposals(_ stake.Index, channel peer.Channel, payload []byte) []byte {
+	if a.isOwnCandidate(consensusMessage(channel, payload)) {
+		a.count("withheld a proposal")
+		return nil
 	}
-	return true
+	return payload
+}
+
+// ignoreRequests gives nobody a batch that they have missed.
+func (a *attacker) ignoreRequests(_ stake.Index, channel peer.Channel, payload []byte) (keep bool) {
+	return channel != peer.Batch || !isKind(payload, batchRequest)
+}
+
+func (a *attacker) accomplices() (accomplices []stake.Index) {
+	for _, accomplice := range a.plot().Accomplices {
+		accomplices = append(accomplices, stake.Index(accomplice))
+	}
+	return accomplices
+}
+
+// tell sends a message of the attacker's own. It passes through the tap like any other.
+func (a *attacker) tell(message overlay.Message, to ...stake.Index) {
+	payload := message.Append(nil)
+	for _, validator := range to {
+		a.transport.Send(validator, peer.Consensus, payload)
+	}
 }
 
 // The first bytes of the messages that an attacker meddles with, in packages
 // that keep their formats to themselves.
 const (
-	batchItself, batchOffer, batchWant = 1, 2, 3
-	catchUpAskBatches, catchUpAnswer   = 3, 9
+	batchItself, batchRequest        = 1, 3
+	catchUpAskBatches, catchUpAnswer = 3, 9
 	// An answer's header is followed by five numbers, which say what its sender holds.
 	catchUpHeaderSize, catchUpHoldings = 9, 5
 )
 
 func isKind(payload []byte, kind byte) bool { return len(payload) > 0 && payload[0] == kind }
 
-// decode returns nil for what an accomplice has garbled.
-func decode(payload []byte) overlay.Message {
+// consensusMessage returns nil for one of another channel, and for what an accomplice has garbled.
+func consensusMessage(channel peer.Channel, payload []byte) overlay.Message {
+	if channel != peer.Consensus {
+		return nil
+	}
 	message, _ := overlay.Decode(payload)
 	return message
 }

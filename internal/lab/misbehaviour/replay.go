@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/tidewater-clearing/tidewater/internal/lab/workload"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
 	"github.com/tidewater-clearing/tidewater/internal/validator/mempool"
 	"github.com/tidewater-clearing/tidewater/internal/validator/peer"
 )
@@ -32,6 +33,23 @@ func (h *hoard) add(encodedBatch []byte) {
 	}
 }
 
+func (a *attacker) hoardInstructions(_ stake.Index, channel peer.Channel, payload []byte) (keep bool) {
+	if channel == peer.Batch && isKind(payload, batchItself) {
+		a.hoard.add(payload[1:])
+	}
+	return true
+}
+
+// oldest returns nil if the hoard is empty.
+func (h *hoard) oldest() []byte {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if len(h.instructions) == 0 {
+		return nil
+	}
+	return h.instructions[0]
+}
+
 // draw returns enough to fill a batch, or nothing if the hoard is empty.
 func (h *hoard) draw() (drawn [][]byte) {
 	h.mutex.Lock()
@@ -55,10 +73,7 @@ func (a *attacker) replay(ctx context.Context) {
 		if !a.is(workload.Replay) || len(instructions) == 0 {
 			continue
 		}
-		payload := append([]byte{batchItself}, mempool.Encode(a.self, rand.Uint64(), instructions)...)
-		for _, relay := range a.network.Relays() {
-			a.transport.Send(relay, peer.Batch, payload)
-		}
+		a.sendBatch(instructions, a.network.Relays())
 		a.count("replayed a batch")
 	}
 }

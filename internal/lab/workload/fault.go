@@ -44,9 +44,21 @@ const (
 	Silent Behaviour = "silent"
 	// Replay stuffs batches with instructions that it has seen.
 	Replay Behaviour = "replay"
+	// DropVotes casts no vote, carries none and counts none.
+	DropVotes Behaviour = "drop_votes"
+	// LieInRollCall reports the next proposers and collectors absent.
+	LieInRollCall Behaviour = "lie_in_roll_call"
+	// Stuff fills its blocks with tiny batches, which leave no room for desks'.
+	Stuff Behaviour = "stuff"
+	// Swamp drops votes, and keeps a few honest relays at a time busy with forgeries.
+	Swamp Behaviour = "swamp"
+	// Forge proposes and signs blocks with a transfer that no desk signed.
+	Forge Behaviour = "forge"
+	// ForgeResults signs for false results.
+	ForgeResults Behaviour = "forge_results"
 )
 
-var behaviours = []Behaviour{Equivocate, Censor, LieAndFlood, Silent, Replay}
+var behaviours = []Behaviour{Equivocate, Censor, LieAndFlood, Silent, Replay, DropVotes, LieInRollCall, Stuff, Swamp, Forge, ForgeResults}
 
 // Fault is one entry of faults.json.
 type Fault struct {

@@ -3,6 +3,7 @@ package workload
 import (
 	"errors"
 	"slices"
+	"time"
 )
 
 // Outages lists the means by which validators drop out.
@@ -32,10 +33,17 @@ var Scenarios = []Scenario{
 	{"dark", "everything loses power, and for a minute only 70% of stake is back (lasts 150 s)", (*generator).dark},
 	{"power-cut", "every validator loses power", (*generator).powerCut},
 	{"equivocate", "33% of stake equivocates across an even partition of the rest", (*generator).equivocate},
-	{"censor", "the victims propose empty blocks and drop submissions", misbehave(Censor)},
+	{"censor", "the victims leave all that they can out of their blocks, and drop submissions", misbehave(Censor)},
 	{"silent", "the victims vote but never propose", misbehave(Silent)},
 	{"flood", "the victims send forgeries and bad signatures", misbehave(LieAndFlood)},
 	{"replay", "the victims stuff their batches with instructions that they have seen", misbehave(Replay)},
+	{"drop-votes", "the victims cast no votes, and drop those that they should carry or count", misbehave(DropVotes)},
+	{"false-roll", "the victims report the next proposers and collectors absent", misbehave(LieInRollCall)},
+	{"stuff", "the victims fill their blocks with tiny batches", misbehave(Stuff)},
+	{"swamp", "the victims drop votes, and keep a few honest relays at a time busy with forgeries", misbehave(Swamp)},
+	{"forge", "the victims propose and sign blocks with a transfer that no desk signed", misbehave(Forge)},
+	{"forge-results", "the victims sign for false results", misbehave(ForgeResults)},
+	{"attacks", "the victims play seven attacks in turn, for a minute each (lasts over 7 minutes)", (*generator).attacks},
 	{"greedy-members", "ten more members together offer every relay 100,000 instructions a second", (*generator).greedyMembers},
 	{"clocks", "the victims' clocks are wrong by minutes, half ahead and half behind", (*generator).clocks},
 	{"burst", "no faults, but 15 s at the burst rate", (*generator).burst},
@@ -189,6 +197,17 @@ func misbehave(behaviour Behaviour) func(*generator) error {
 		g.add(Fault{At: MillisOf(g.FaultAt), Action: Byzantine, Validators: g.victims(g.Victims, g.Recipe.Share), Behaviour: behaviour})
 		return nil
 	}
+}
+
+// attacks leaves for last the two that earn bans, since a banned attacker can do little.
+func (g *generator) attacks() error {
+	at, attackers := g.FaultAt, g.victims(g.Victims, g.Recipe.Share)
+	for _, behaviour := range []Behaviour{Equivocate, Censor, LieInRollCall, DropVotes, Stuff, Swamp, LieAndFlood} {
+		g.add(Fault{At: MillisOf(at), Action: Byzantine, Validators: attackers, Behaviour: behaviour})
+		at += time.Minute
+	}
+	g.lastAtLeast(at)
+	return nil
 }
 
 // greedyMembers have no rows of their own, so every wait that is measured is another member's.

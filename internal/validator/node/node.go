@@ -186,7 +186,8 @@ func (n *node) assemble() (err error) {
 		Network: n.network, Self: n.self, Signer: wiring.Signer, Near: n.near,
 		Files: n.FS, Data: n.Home.Paths.Data, Opening: n.Home.Paths.Opening,
 		Store:     store.Options{Archive: history.Archive, KeepHeights: history.KeepBlocks},
-		Transport: n.transport, Jobs: &n.loop.lanes, Observer: observer{n}, Log: n.log, WrapHost: wiring.WrapHost,
+		Transport: n.transport, Jobs: &n.loop.lanes, Observer: observer{n}, Log: n.log,
+		WrapHost: wiring.WrapHost, NewVerifier: wiring.NewVerifier,
 	}
 	rand.Read(settings.Seed[:])
 	if n.engine, err = engine.Open(settings, n.Now); err != nil {

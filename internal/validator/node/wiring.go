@@ -5,12 +5,14 @@ import (
 
 	"connectrpc.com/connect"
 
+	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/bls"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
 	"github.com/tidewater-clearing/tidewater/internal/validator/api"
 	"github.com/tidewater-clearing/tidewater/internal/validator/consensus"
 	"github.com/tidewater-clearing/tidewater/internal/validator/peer"
+	"github.com/tidewater-clearing/tidewater/internal/validator/replica"
 )
 
 // Wiring is where a test can come between a node's parts.
@@ -21,8 +23,9 @@ type Wiring struct {
 	Transport *peer.Transport
 	Log       *slog.Logger
 
-	// WrapHost may be set, and the rest wrapped or replaced. Only a relay has a host, or takes submissions into its pool.
+	// WrapHost and NewVerifier may be set, and the rest wrapped or replaced. Only a relay has a host, or takes submissions into its pool.
 	WrapHost     func(consensus.Host) consensus.Host
+	NewVerifier  func(instruction.KeySource) replica.Verifier
 	Pool         api.Pool
 	Interceptors []connect.Interceptor
 }

@@ -2,6 +2,7 @@ package report
 
 import (
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 
@@ -20,6 +21,8 @@ type Fault struct {
 	Description string          `json:"description"`
 	// Window is the waits of the rows from 10 s before to 30 s after.
 	Window Waits `json:"window"`
+	// During is, for misbehaviour, the waits of the rows from then until the next fault or the end.
+	During *Waits `json:"during,omitempty"`
 	// VotingAfter is, for a restart, how long its validators took to say that they vote.
 	VotingAfter *Waits `json:"voting_after,omitempty"`
 	// FirstVote is, for a restart, the time from each process's start to its first vote.
@@ -103,12 +106,25 @@ func (r *Report) summarizeFaults() {
 			summary.CaughtUp = r.byReturnGroup(fault.Fault, ready)
 			summary.FirstVote = r.byReturnGroup(fault.Fault, r.firstVotes(fault.Fault, r.played[index+1:]))
 		}
+		if fault.Action == workload.Byzantine {
+			summary.During = new(r.waitsBetween(fault.At, nextAfter(fault.At, r.played[index+1:])))
+		}
 		r.Summary.Faults = append(r.Summary.Faults, summary)
 	}
 	for _, stall := range r.stalls() {
 		r.Summary.Stalls = append(r.Summary.Stalls, Stall{From: stall.from, Until: Wait(stall.until), ResumedAfter: r.resumedAfter(stall.until)})
 	}
 	r.Summary.Crashed, r.Summary.Accused = r.named(record.Crashed), r.named(record.Accused)
+}
+
+// nextAfter returns the time of the first of these faults that comes later, or the end of time.
+func nextAfter(at workload.Millis, faults []played) workload.Millis {
+	for _, fault := range faults {
+		if fault.At > at {
+			return fault.At
+		}
+	}
+	return math.MaxInt64
 }
 
 func (r *Report) stalls() []span { return r.spans(func(p presence) bool { return p.hopeless }) }

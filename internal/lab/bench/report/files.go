@@ -82,6 +82,9 @@ func (s *Summary) Print(terminal io.Writer) {
 	}
 	for _, fault := range s.Faults {
 		fmt.Fprintf(out, "at %v\t%s; p99 %v, worst %v\n", Wait(fault.At), fault.Description, fault.Window.P99, fault.Window.Max)
+		if fault.During != nil {
+			fmt.Fprintf(out, "\tuntil the next fault: p99 %v, worst %v\n", fault.During.P99, fault.During.Max)
+		}
 		for _, line := range fault.FirstVotes() {
 			fmt.Fprintf(out, "\t  first vote of %s\n", line)
 		}
