@@ -274,7 +274,7 @@ func TestCensors(t *testing.T) {
 	expect(false, "the block that passed it over may have been full", junk)
 	judge.do(func() { judge.pool.Ratified(w.now, []*chain.Block{w.blockOf(3, junk)}) })
 	other := w.plant(batcher, 1, sound, judge)
-	w.run(500 * ms)
+	w.run(second)
 	expect(false, "it has only just been listed to the proposer", other)
 	w.run(500 * ms)
 	expect(true, "it is overdue", other)
@@ -322,6 +322,33 @@ func TestStuffingABlockExcusesOnlyLeavingOutAFlood(t *testing.T) {
 		}
 		if judge.pool.Censors(fair, nil, w.now) || !judge.has(flood) {
 			t.Errorf("a block of %s batches must take a flood", name)
+		}
+	}
+}
+
+// Liars give each relay batches of its own, to have it take every honest proposer for a censor.
+func TestBatchesShownToOneRelayEachGetNoHonestProposerRefused(t *testing.T) {
+	t.Parallel()
+	for _, stuffing := range []bool{false, true} {
+		w := newWorld(t, 24, smallBlocks)
+		w.load(100, 8*second, w.relays[:3]...)
+		liars := w.relays[21:]
+		w.every(700*ms, 8*second, func() {
+			for i, n := range w.relays[:21] {
+				payload, _ := w.batchOf(liars[0], w.makeUp(flooders[i%5], sound))
+				liars[0].sendTo(payload, n)
+			}
+		})
+		junk := slices.Repeat([]*transfer{w.makeUp(members-1, sound)}, 1000)
+		w.every(60*ms, 4*second, func() {
+			if payload, _ := w.batchOf(liars[2], junk...); stuffing { // It takes up the room for batches that are passed on.
+				liars[1].sendTo(payload, w.relays...)
+			}
+		})
+		w.run(11 * second)
+		w.expectWithin(w.interval()+slack+minFetchWait, w.honest(), inBlock) // Voters must fetch what the proposer alone had.
+		if w.refusals > 0 {
+			t.Errorf("with stuffing %v, honest blocks were refused %d times", stuffing, w.refusals)
 		}
 	}
 }

@@ -22,17 +22,15 @@ const (
 	maxPasses = 3
 )
 
-// Censors reports whether a candidate leaves out a batch that it owes a place, and that was overdue before
+// Censors reports whether a candidate leaves out a batch that it owes a place, and that was overdue well before
 // heldBefore. One that names nothing at all is refused if anything was waiting by then: an honest
 // candidate is empty only while no desk has anything to lose.
 func (p *Pool) Censors(candidate *chain.Block, branch []*chain.Block, heldBefore time.Time) bool {
 	p.follow(branch)
 	evidence := slices.DeleteFunc(p.held.pending(), func(h *heldBatch) bool {
-		since := h.overdueSince
-		if len(candidate.Batches) == 0 {
-			since = h.since
-		}
-		return !h.spread || since.IsZero() || !since.Before(heldBefore) || slices.Contains(candidate.Batches, h.Digest)
+		overdue := !h.overdueSince.IsZero() && h.overdueSince.Add(overdueGrace).Before(heldBefore)
+		waited := overdue || len(candidate.Batches) == 0 && h.since.Before(heldBefore)
+		return !h.spread || !waited || slices.Contains(candidate.Batches, h.Digest)
 	})
 	return len(evidence) > 0 && slices.ContainsFunc(evidence, p.owes(candidate))
 }

@@ -2,6 +2,7 @@ package mempool
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
@@ -35,6 +36,9 @@ type cutter struct {
 // NextOpening says when the next block of transfers will be proposed, and by whom.
 func (p *Pool) NextOpening(now, at time.Time, proposer stake.Index) {
 	p.now = now
+	if proposer != p.cutter.proposer && slices.ContainsFunc(p.held.pending(), func(h *heldBatch) bool { return h.passes > 0 }) {
+		p.planInventory(now)
+	}
 	p.cutter.opening, p.cutter.proposer = at, proposer
 	if p.cutter.cutAt.After(now) {
 		p.planCut()

@@ -37,7 +37,8 @@ type heldBatch struct {
 	*Batch
 	// payload is the message that carries it.
 	payload []byte
-	// owner is its batcher if it came from there, and otherwise nobody.
+	// source sent it. owner is its batcher if that is who sent it, and otherwise nobody.
+	source  stake.Index
 	owner   stake.Index
 	stage   stage
 	keys    []key
@@ -62,6 +63,13 @@ type heldBatch struct {
 	overdueSince time.Time
 }
 
+// A quota is a relay's room for its own batches, or for those that it passes on. They are apart so that
+// passing on another's flood can't shut out its own.
+type quota struct {
+	source   stake.Index
+	passedOn bool
+}
+
 // A key stands for some exact bytes. The hash's seed is secret, so nobody can make two collide.
 // Keys are only ever compared for equality, so the seed has no effect on what a pool does.
 type key uint64
@@ -81,8 +89,8 @@ type heldBatches struct {
 	index map[key]indexed
 	seed  maphash.Seed
 
-	// waitingBytes is the cost of each owner's batches that no block has ordered.
-	waitingBytes map[stake.Index]int
+	// waitingBytes is the cost of the batches in each quota that no block has ordered.
+	waitingBytes map[quota]int
 	totalWaiting int
 	// owned counts the batches of each owner that has any. So it lists the relays that are making batches.
 	owned map[stake.Index]int
@@ -91,7 +99,7 @@ type heldBatches struct {
 func newHeldBatches() heldBatches {
 	return heldBatches{
 		byDigest: map[chain.Hash]*heldBatch{}, index: map[key]indexed{}, seed: maphash.MakeSeed(),
-		waitingBytes: map[stake.Index]int{}, owned: map[stake.Index]int{},
+		waitingBytes: map[quota]int{}, owned: map[stake.Index]int{},
 	}
 }
 
@@ -115,9 +123,12 @@ func (p *Pool) Get(digest chain.Hash) *Batch {
 	return nil
 }
 
-// track starts to count a batch against its owner.
-func (p *Pool) track(batch *Batch, payload []byte, owner stake.Index) *heldBatch {
-	h := &heldBatch{Batch: batch, payload: payload, owner: owner}
+// track starts to count a batch against the relay that sent it.
+func (p *Pool) track(batch *Batch, payload []byte, source stake.Index) *heldBatch {
+	h := &heldBatch{Batch: batch, payload: payload, source: source, owner: nobody}
+	if batch.Batcher == source {
+		h.owner = source
+	}
 	p.held.byDigest[h.Digest] = h
 	p.count(h, +1)
 	return h
@@ -145,7 +156,7 @@ func (p *Pool) setStage(h *heldBatch, to stage) {
 func (p *Pool) count(h *heldBatch, sign int) {
 	all := &p.held
 	if h.stage < ordered {
-		all.waitingBytes[h.owner] += sign * p.limits.cost(h.Batch)
+		all.waitingBytes[quota{h.source, h.owner == nobody}] += sign * p.limits.cost(h.Batch)
 		all.totalWaiting += sign * p.limits.cost(h.Batch)
 	}
 	all.owned[h.owner] += sign
@@ -172,8 +183,8 @@ func (p *Pool) hold(h *heldBatch) {
 	p.setStage(h, p.chain.stageOf(h.Digest))
 	p.reviewSubmissions(h)
 	p.answerParked(h)
-	if p.shouldList(h) {
-		p.planInventory(p.now.Add(inventoryInterval))
+	if h.owner == nobody && p.shouldList(h) {
+		p.planInventory(p.now.Add(passOnDelay))
 	}
 }
 
@@ -192,13 +203,14 @@ func (p *Pool) restore() {
 		if batch == nil || len(batch.Bodies) == 0 {
 			continue
 		}
-		owner := nobody
+		source := nobody
 		if p.config.Network.IsRelay(batch.Batcher) {
-			owner = batch.Batcher
+			source = batch.Batcher
 		}
-		h := p.track(batch, payload, owner)
-		h.spread = owner != p.config.Self || len(p.others) == 0
+		h := p.track(batch, payload, source)
+		h.spread = source != p.config.Self || len(p.others) == 0
 		p.hold(h)
+		p.planInventory(p.now.Add(inventoryInterval))
 	}
 }
 

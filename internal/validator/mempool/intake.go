@@ -45,7 +45,6 @@ type intake struct {
 // An arrival is a batch that is being checked.
 type arrival struct {
 	*heldBatch
-	source stake.Index
 	// turn and then rank order the checks. They are zero until there has been a choice to make.
 	turn int
 	rank float64
@@ -73,26 +72,22 @@ func (p *Pool) receiveBatch(from stake.Index, payload []byte) {
 	if batch.Signed() == nil || p.intake.bad[batch.Digest] != nil {
 		return
 	}
-	owner := nobody
-	if batch.Batcher == from {
-		owner = from
-	}
 	if p.held.byDigest[batch.Digest] != nil {
 		p.intake.duplicateBytes += uint64(len(payload))
-	} else if height, named := p.noteFetched(from, batch); named || !p.chain.retired[batch.Digest] && p.hasRoomFor(owner) {
-		h := p.track(batch, payload, owner)
+	} else if height, named := p.noteFetched(from, batch); named || !p.chain.retired[batch.Digest] && p.hasRoomIn(quota{from, batch.Batcher != from}) {
+		h := p.track(batch, payload, from)
 		h.spread, h.namedAt = true, height
-		p.intake.waiting = append(p.intake.waiting, &arrival{heldBatch: h, source: from})
+		p.intake.waiting = append(p.intake.waiting, &arrival{heldBatch: h})
 		p.intake.uncheckedBytes += batch.Size
 		p.startChecks()
 	}
 }
 
-// allowance is how much one relay's batches may take while no block has ordered them. It is all
+// allowance is how much one quota holds. It is all
 // the room that is left, so a few relays can use much of it, and many can never use it up.
 func (p *Pool) allowance() int { return max(p.limits.intake-p.held.totalWaiting, p.limits.reserve) }
 
-func (p *Pool) hasRoomFor(owner stake.Index) bool { return p.held.waitingBytes[owner] < p.allowance() }
+func (p *Pool) hasRoomIn(q quota) bool { return p.held.waitingBytes[q] < p.allowance() }
 
 // sortWaiting puts first the batches that votes wait for. The rest go by the rank that each would
 // have if nothing else were waiting, which is high for a flood's. It can't depend on other

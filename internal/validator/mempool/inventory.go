@@ -40,7 +40,14 @@ type inventory struct {
 }
 
 func (p *Pool) shouldList(h *heldBatch) bool {
-	return h.stage == pending && (h.owner == p.config.Self || h.watched || h.owner == nobody || !h.overdueSince.IsZero())
+	switch {
+	case h.stage != pending:
+		return false
+	case h.owner == p.config.Self || h.watched || !h.overdueSince.IsZero():
+		return true
+	default: // It may be overdue where it came from. A flood's is not worth passing on for that.
+		return h.owner == nobody && p.shares.rank(h.charges, nil) <= p.fairRank()
+	}
 }
 
 // listing returns the batches to list or, if they are too many, a random choice of them.
@@ -110,7 +117,7 @@ func (p *Pool) sendInventory(digests []chain.Hash, to ...stake.Index) {
 
 func (p *Pool) receiveInventory(from stake.Index, m message) {
 	var have, lack []chain.Hash
-	wanted := m.final+maxLag >= p.chain.final && (p.hasRoomFor(from) || p.hasRoomFor(nobody))
+	wanted := m.final+maxLag >= p.chain.final && (p.hasRoomIn(quota{from, false}) || p.hasRoomIn(quota{from, true}))
 	for _, digest := range m.digests {
 		if p.held.byDigest[digest] != nil || p.chain.retired[digest] {
 			have = append(have, digest)

@@ -197,7 +197,7 @@ func (c *claim) spend(bytes int, left *room) bool {
 func (p *Pool) claims() (claims []*claim, left room) {
 	left = room{
 		backlog:  p.limits.backlog - p.intake.uncheckedBytes,
-		intake:   p.allowance()/2 - p.held.waitingBytes[p.config.Self], // Half is kept for members within their shares.
+		intake:   p.allowance()/2 - p.held.waitingBytes[quota{source: p.config.Self}], // Half is kept for members within their shares.
 		batchers: max(len(p.held.owned), len(p.others)/4, minBatchers),
 	}
 	byMember := map[uint64]*claim{}
