@@ -16,8 +16,8 @@ func (m Milliseconds) Duration() time.Duration { return time.Duration(m) * time.
 type Parameters struct {
 	// BlockInterval is the time between blocks of transfers.
 	BlockInterval Milliseconds `json:"block_interval_ms"`
-	// CommitteeSeats is large enough that a committee almost always has a
-	// quorum when 30% of stake is offline.
+	// CommitteeSeats is large enough that a committee has a quorum when 30% of stake
+	// is offline, even if an attacker picks that 30% from among its smallest members.
 	CommitteeSeats uint32 `json:"committee_seats"`
 	// SequentialIterations fail one after the other before emergency mode.
 	// With none, every height runs in emergency mode.
@@ -75,7 +75,7 @@ const MinCommitteeSeats = 100
 func DefaultParameters() Parameters {
 	return Parameters{
 		BlockInterval:        2000,
-		CommitteeSeats:       256,
+		CommitteeSeats:       2048,
 		SequentialIterations: 2,
 		ParallelIterations:   14,
 		IterationTimeout:     600,

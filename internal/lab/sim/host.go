@@ -1,10 +1,12 @@
 package sim
 
 import (
+	"encoding/binary"
 	"slices"
 	"time"
 
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
 )
 
 const (
@@ -14,6 +16,10 @@ const (
 	watchEvery = time.Second
 	// catchUpTime is the longest that fetching and applying final blocks takes.
 	catchUpTime = 2 * time.Second
+	// askAtOnce is how many relays the pool asks for a batch when the first has failed it.
+	askAtOnce = 2
+	// spreadTime is what the pool allows for a batch to reach the proposer.
+	spreadTime = 400 * time.Millisecond
 	// refetchWait is how long a peer that doesn't answer is waited for.
 	refetchWait = 250 * time.Millisecond
 )
@@ -117,9 +123,24 @@ func (p *process) Full(block *chain.Block) bool {
 	return len(block.Batches) >= int(p.world.parameters.MaxBlockBatches)
 }
 
+// Censors is the pool's rule. A batch is evidence against a proposer only once a block has passed
+// it over, unless the candidate is empty. A full block is an excuse only if it is full of the desks' batches.
 func (p *process) Censors(candidate *chain.Block, branch []*chain.Block, heldBefore time.Time) bool {
-	return p.honest() && len(candidate.Batches) < int(p.world.parameters.MaxBlockBatches) &&
-		len(p.waiting(heldBefore.Sub(epoch)-p.skew, append(slices.Clip(branch), candidate)...)) > 0
+	before := heldBefore.Sub(epoch) - p.skew
+	if len(candidate.Batches) > 0 {
+		before = min(before, p.passedOverBefore(branch))
+	}
+	stuffed := slices.ContainsFunc(candidate.Batches, func(digest chain.Hash) bool { return p.world.desks.find(digest).planted })
+	return p.honest() && (stuffed || !p.Full(candidate)) && len(p.waiting(before, append(slices.Clip(branch), candidate)...)) > 0
+}
+
+// passedOverBefore returns the time before which a batch should have been in the last block of transfers.
+func (p *process) passedOverBefore(branch []*chain.Block) time.Duration {
+	tip := p.final.Block
+	if len(branch) > 0 {
+		tip = branch[len(branch)-1]
+	}
+	return time.UnixMilli(int64(tip.Time)).Sub(epoch) - p.skew - spreadTime
 }
 
 // fetch gets a block's batches that aren't on their way: from one peer, and then
@@ -150,8 +171,21 @@ func (p *process) fetchBatch(b *batch, from *machine, height uint64) {
 	p.after(refetchWait, func() {
 		height := p.fetching[b]
 		delete(p.fetching, b)
-		p.fetchBatch(b, w.anyRelay(), height)
+		p.fetchBatch(b, w.likelyHolder(p, b), height)
 	})
+}
+
+// likelyHolder asks a few relays drawn by stake, as the pool does, and returns one that answers if any does.
+func (w *world) likelyHolder(p *process, b *batch) (holder *machine) {
+	for range askAtOnce {
+		var seed stake.Seed
+		binary.BigEndian.PutUint64(seed[:], w.random.Uint64())
+		holder = w.machines[w.network.Table.Draw(seed, w.network.Relays())]
+		if w.answers(p.machine, holder) && b.servedBy(holder, w.now) {
+			break
+		}
+	}
+	return holder
 }
 
 func (w *world) anyRelay() *machine { return w.machines[pick(w.random, w.network.Relays()...)] }

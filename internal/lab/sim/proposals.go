@@ -30,10 +30,9 @@ func proposeEmpty(a *adversary) {
 // omitNewest leaves out as much as it can without being refused for censorship.
 func omitNewest(a *adversary) {
 	a.changeBlocks(func(p *process, block *chain.Block) {
-		status := p.router.Status()
-		excusedFrom := status.Opening.Sub(epoch) - status.Timeout + 2*longestTrip
+		excusedFrom, all := p.passedOverBefore(p.branch)+2*longestTrip, block.Batches
 		block.Batches = slices.DeleteFunc(slices.Clone(block.Batches), func(digest chain.Hash) bool {
-			return a.desks.find(digest).arrival(p.machine) > excusedFrom
+			return digest != all[0] && a.desks.find(digest).arrival(p.machine) > excusedFrom
 		})
 	})
 }

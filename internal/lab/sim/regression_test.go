@@ -103,12 +103,10 @@ func TestACollectorCertifiesEachTallyOnce(t *testing.T) {
 	w := running(t, 4, 1, 1, 1, 1)
 	height, collector := w.nextHeight(), w.machines[0].process
 	for iteration := range uint32(34) {
-		votes := &overlay.Votes{Statement: chain.Statement{Kind: chain.Validate, Height: height, Iteration: iteration, Block: chain.Hash{byte(iteration)}}}
-		for _, m := range w.machines {
-			votes.Ballots = append(votes.Ballots, overlay.Ballot{Signer: m.index, Signature: m.process.sign(votes.Statement)})
-		}
-		if w.network.Votable(votes.Statement) {
-			collector.carryOut(collector.router.Receive(collector.clock(), 1, votes))
+		statement := chain.Statement{Kind: chain.Validate, Height: height, Iteration: iteration, Block: chain.Hash{byte(iteration)}}
+		for _, m := range w.machines[1:] {
+			votes := &overlay.Votes{Statement: statement, Ballots: []overlay.Ballot{{Signer: m.index, Signature: m.process.sign(statement)}}}
+			collector.carryOut(collector.router.Receive(collector.clock(), m.index, votes))
 		}
 	}
 	expectTransfer(t, w, promised)

@@ -3,7 +3,6 @@ package sim
 import (
 	"bytes"
 	"encoding/xml"
-	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -53,19 +52,10 @@ func TestEveryOutageKeepsThePromisedWait(t *testing.T) {
 	}
 }
 
-// unanswered are the strategies that the protocol has no answer to yet. journal/attacks.md has their figures.
-var unanswered = []string{
-	"last-moment", "stuff-blocks", "rare-batch", "spoil-seal", "strand-leaves",
-	"forged-quorums", "forged-certificates", "crowd-relays", "follow-roles", "follow-tickets",
-}
-
 func TestEveryAttackKeepsThePromisedWait(t *testing.T) {
 	study := smallStudy(t, 24)
 	for _, strategy := range Strategies() {
 		t.Run(strategy, func(t *testing.T) {
-			if slices.Contains(unanswered, strategy) {
-				t.Skip("it is known to break the promise")
-			}
 			study.Strategy = strategy
 			results, err := Each(0, 2, study.Attack)
 			if err != nil {

@@ -105,7 +105,7 @@ func (n *Network) Votable(statement Statement) bool {
 	case Validate:
 		return !n.IsEmergency(statement.Iteration)
 	case Execute:
-		return IsClosing(statement.Height)
+		return IsClosing(statement.Height) || n.IsEmergency(statement.Iteration)
 	default:
 		return statement.Kind.ShowsRatified()
 	}

@@ -26,7 +26,7 @@ const (
 	Seal
 	// Request: this wave has failed, and I ask for its emergency block.
 	Request
-	// Execute, from a relay, of a closing block: I executed its parent, and got these results.
+	// Execute, from a relay, of a closing or emergency block: I executed its parent, and got these results.
 	Execute
 )
 

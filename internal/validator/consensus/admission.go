@@ -53,7 +53,8 @@ type Standing int
 
 const (
 	Voting Standing = iota
-	// SittingOut lasts a few heights after every start, or until the chain stalls.
+	// SittingOut lasts a few heights after every start, or until the chain stalls. On a
+	// relay it also lasts for as long as the ledger is stale.
 	SittingOut
 	// WithoutRecord is SittingOut with a signing record that is missing, corrupt
 	// or contradicted. On a stalled chain it lasts until an operator overrides it.
@@ -70,7 +71,14 @@ func (c *Core) standing() Standing {
 	return SittingOut
 }
 
-func (c *Core) admitted(height uint64) bool { return height >= c.admission.from }
+func (c *Core) admitted(height uint64) bool { return height >= c.admission.from && c.isLevel() }
+
+// isLevel reports whether a relay's ledger is within the tip's pair of heights. Some of its
+// votes would be safe without, but a relay that hasn't caught up has no business voting.
+func (c *Core) isLevel() bool {
+	f := &c.forest
+	return !c.relay || max(f.executed, f.final.Height)+2 >= placeOf(f.tip).Height
+}
 
 // Nonce returns this start's nonce, and whether it is still waiting for a block.
 func (c *Core) Nonce() (nonce chain.Nonce, waiting bool) {
@@ -116,7 +124,7 @@ func (c *Core) Connected() bool {
 // decideAdmission falls back on the record once the chain has stalled.
 func (c *Core) decideAdmission() {
 	a := &c.admission
-	if c.admitted(c.height.number-1) || a.floor >= a.from || !c.Connected() || c.behind() {
+	if a.from < c.height.number || a.floor >= a.from || !c.Connected() || c.behind() {
 		return
 	}
 	if !c.clock.Due(timer.Later(a.connectedAt, c.height.enteredAt).Add(c.timers.readmissionWait())) {

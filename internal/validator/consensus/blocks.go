@@ -163,7 +163,8 @@ func (c *Core) expects(block *chain.Block, hash chain.Hash) bool {
 	case validation.Kind == chain.Execute:
 		return true // Each has an honest signer, which bounds them. The tip's must never lack room.
 	}
-	return h.validated.hasRoomFor(block.Iteration, hash) // A Request certificate fits any number of headers.
+	// A Request certificate fits any number of headers, and the one that relays vouch for must never lack room.
+	return h.validated.hasRoomFor(block.Iteration, hash) || c.forest.execution(block.Statement(chain.Execute)) != nil
 }
 
 // adoptValidation takes a committee's certificate for a candidate that is here.

@@ -151,6 +151,7 @@ func New(config Config, hints Hints, clock *timer.Clock) *Core {
 // state rather than at what changed, so no order of events can skip one.
 func (c *Core) Advance() Effects {
 	c.followTip()
+	c.noteExecution()
 	c.finalize()
 	c.decideAdmission()
 	c.attest()

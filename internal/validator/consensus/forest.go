@@ -57,6 +57,8 @@ type forest struct {
 	// branch leads from a relay's final block to the tip, if whole is set.
 	branch []*chain.Block
 	whole  bool
+	// executed is the height of the highest block of the branch that the host has executed.
+	executed uint64
 	// missing are the ratified blocks that the last Advance found it needed.
 	missing []chain.Hash
 }
@@ -114,7 +116,7 @@ func (c *Core) Needs(statement chain.Statement) bool {
 	case chain.Request:
 		return ofTransfers && c.network.Wave(statement.Iteration) >= h.wave
 	case chain.Execute:
-		return c.relay && (statement.Height == h.number || statement.Height == h.number+1) && c.forest.execution(statement) == nil
+		return (c.relay || ofTransfers) && (statement.Height == h.number || statement.Height == h.number+1) && c.forest.execution(statement) == nil
 	}
 	return false
 }
@@ -215,6 +217,15 @@ func (c *Core) followTip() {
 	for _, block := range f.branch {
 		if c.host.Holds(block) == chain.Missing {
 			c.effects.Fetch = append(c.effects.Fetch, Fetch{block, f.source})
+		}
+	}
+}
+
+func (c *Core) noteExecution() {
+	f := &c.forest
+	for i := len(f.branch) - 1; f.whole && i >= 0 && f.branch[i].Height > f.executed; i-- {
+		if c.hasExecuted(f.branch[i].Hash()) {
+			f.executed = f.branch[i].Height
 		}
 	}
 }

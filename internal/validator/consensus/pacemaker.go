@@ -21,6 +21,8 @@ type height struct {
 	number    uint64
 	enteredAt time.Time
 	opening   time.Time
+	// lastSlot is when the last block of transfers with a proposer was due, or zero if that is unknown.
+	lastSlot time.Time
 
 	wave uint32
 	// request ended the last wave.
@@ -29,6 +31,8 @@ type height struct {
 	open      uint32
 	openedAt  time.Time
 	requested bool
+	// contested is set once an iteration with a proposer has opened.
+	contested bool
 
 	candidates offers
 	validated  offers
@@ -59,37 +63,34 @@ func (c *Core) moveToTip() {
 	if winner := left.validated.find(tip.Block); winner != nil && winner.voted {
 		c.timers.observeRound(c.clock.Now.Sub(winner.votedAt))
 	}
-	if !chain.IsClosing(left.number) {
+	if !chain.IsClosing(left.number) && left.contested {
 		c.timers.observeHeight(c.network.IsEmergency(tip.Iteration), c.clock.Now.Sub(left.opening))
 	}
 	c.height = c.newHeight(tip.Height + 1)
+	if tip.Height == left.number && c.Connected() {
+		c.height.lastSlot = left.lastSlot
+		if left.contested {
+			c.height.lastSlot = left.opening
+		}
+	}
 	c.memory.forgetBelow(tip.Height)
 	c.forest.executions = slices.DeleteFunc(c.forest.executions, func(old *chain.Certificate) bool { return old.Height <= tip.Height })
 }
 
 // nextSlot returns when the next block of transfers is due: one block interval after the
-// time in the tip, which keeps all validators on one grid. A wrong clock, ours or the
-// proposer's, can move that by one interval at most.
+// time in the tip, which keeps all validators on one grid. But a proposer could date its
+// block ahead to keep desks waiting, so the grid may slip only a little at each height.
 func (c *Core) nextSlot() time.Time {
-	now, entered := c.clock.Now, c.height.enteredAt
-	latest := entered.Add(c.timers.interval)
-	tip := c.forest.tipBlock()
-	if tip == nil {
-		return latest
+	now, h := c.clock.Now, c.height
+	slot := h.enteredAt.Add(c.timers.interval)
+	if tip := c.forest.tipBlock(); tip != nil {
+		// Going through now keeps its monotonic reading, if it has one.
+		slot = timer.Earlier(slot, now.Add(time.UnixMilli(int64(tip.Time)).Add(c.timers.interval).Sub(now)))
 	}
-	// Going through now keeps its monotonic reading, if it has one.
-	slot := now.Add(time.UnixMilli(int64(tip.Time)).Add(c.timers.interval).Sub(now))
-	return timer.Later(entered, timer.Earlier(slot, latest))
-}
-
-func (c *Core) schedule() {
-	h := c.height
-	h.opening = c.nextSlot()
-	// If the closing block gets no seal, desks are waiting for another height to make their
-	// transfers final. Hurrying makes an attack on the seal cheap to sit out.
-	if c.forest.sealedHeight()+1 < h.number {
-		h.opening = timer.Earlier(h.opening, h.enteredAt.Add(c.timers.timeout))
+	if !h.lastSlot.IsZero() {
+		slot = timer.Earlier(slot, h.lastSlot.Add(c.timers.interval+c.timers.maxSlip()))
 	}
+	return timer.Later(h.enteredAt, slot)
 }
 
 func (c *Core) openIterations() {
@@ -98,7 +99,11 @@ func (c *Core) openIterations() {
 		return
 	}
 	if h.open == 0 {
-		c.schedule()
+		h.opening = c.nextSlot()
+		if c.awaitsSeal() {
+			c.recoverSeal()
+			return
+		}
 		if !c.clock.Due(h.opening) {
 			return
 		}
@@ -113,8 +118,32 @@ func (c *Core) openIterations() {
 	// No hint shortens this wait, or a liar could have every height end empty. Each wave is
 	// longer than the last, since stake that requests but never ratifies could otherwise
 	// have them follow one another for ever, each leaving blocks to remember.
-	if !h.requested && !c.isRatifying() && c.clock.Due(h.openedAt.Add(c.timers.requestWait()*time.Duration(h.wave+1))) {
-		h.requested = c.vote(chain.RequestFor(h.number, h.open))
+	if !c.isRatifying() && c.clock.Due(h.openedAt.Add(c.timers.requestWait()*time.Duration(h.wave+1))) {
+		c.request()
+	}
+}
+
+func (c *Core) request() {
+	if h := c.height; !h.requested {
+		h.requested = c.vote(chain.RequestFor(h.number, c.network.EmergencyIteration(h.wave)))
+	}
+}
+
+// awaitsSeal reports whether the tip may never get its seal. That can happen above
+// iteration 0, if a lower iteration was ratified too, and some voted to close that one.
+// An emergency block is left out, or slow seals could make every block an empty one.
+func (c *Core) awaitsSeal() bool {
+	tip := placeOf(c.forest.tip)
+	return tip.Iteration > 0 && !c.network.IsEmergency(tip.Iteration) && tip.Height > c.forest.sealedHeight()
+}
+
+// recoverSeal gets the desks their receipts through the seal of a later block. A proposer
+// could spoil that one in the same way, and an attacker can be the first proposer for many
+// heights in a row. So no iteration opens, and the height goes to the emergency block,
+// which has no rival. If the seal turns up after all, the height opens as usual.
+func (c *Core) recoverSeal() {
+	if c.clock.Due(c.height.enteredAt.Add(c.timers.sealWait())) {
+		c.request()
 	}
 }
 
@@ -124,7 +153,7 @@ func (c *Core) inEmergencyMode() bool {
 
 func (c *Core) openNext() {
 	h := c.height
-	h.open, h.openedAt = h.open+1, c.clock.Now
+	h.open, h.openedAt, h.contested = h.open+1, c.clock.Now, true
 	if h.open > c.network.Parameters.SequentialIterations {
 		h.open = c.network.EmergencyIteration(h.wave)
 	}

@@ -89,11 +89,19 @@ func (c *Core) mayJump(iteration uint32) bool {
 	return !c.network.IsEmergency(c.forest.tipBlock().Iteration) && (c.network.IsSequential(iteration) || iteration%2 == 0)
 }
 
-// buildEmergencyBlock needs no proposer: the block follows from its parent.
+// buildEmergencyBlock needs no proposer: the block follows from its parent. A relay vouches
+// for its results as soon as it requests it, since leaves wait for that as they do for a closing block.
 func (c *Core) buildEmergencyBlock() {
-	if request := c.height.request; request != nil {
-		if header, ready := c.childHeader(request.Iteration); ready {
-			c.adoptBlock(c.self, &chain.Block{Header: header, Validation: request})
+	h := c.height
+	if h.requested {
+		if header, ready := c.childHeader(c.network.EmergencyIteration(h.wave)); ready {
+			c.vouch(header.Statement(chain.Execute))
+		}
+	}
+	if h.request != nil {
+		if header, ready := c.childHeader(h.request.Iteration); ready {
+			c.vouch(header.Statement(chain.Execute))
+			c.adoptBlock(c.self, &chain.Block{Header: header, Validation: h.request})
 		}
 	}
 }

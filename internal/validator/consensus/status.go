@@ -145,6 +145,12 @@ func (c *Core) Beyond(theirs Progress) (certificates []*chain.Certificate, block
 		return certificates, nil
 	}
 	share(h.request, h.request != nil && (theirs.Tip.Height+1 < h.number || theirs.Wave < h.wave))
+	if h.request != nil {
+		if emergency := h.validated.at(h.request.Iteration); len(emergency) > 0 {
+			vouched := f.execution(emergency[len(emergency)-1].Statement(chain.Execute))
+			share(vouched, vouched != nil)
+		}
+	}
 	if lowest := c.lowestValidated(); lowest != nil && (theirs.Tip != placeOf(f.tip) || lowest.Iteration < theirs.Lowest) {
 		block = lowest
 	}

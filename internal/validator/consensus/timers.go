@@ -36,6 +36,13 @@ func (t *timers) proposerWait() time.Duration { return t.timeout / 2 }
 // itself. It is about one round of votes.
 func (t *timers) lowestFirstWait() time.Duration { return t.timeout / 2 }
 
+// sealWait is how long a closing block has to be sealed in: a round of votes, even if its first collectors fail.
+func (t *timers) sealWait() time.Duration { return t.timeout }
+
+// maxSlip is how much later than an interval after the last a block of transfers may be due.
+// It lets a validator that runs early find the grid again within a few heights.
+func (t *timers) maxSlip() time.Duration { return t.timeout / 4 }
+
 // requestWait is how long emergency mode runs before validators request the empty block.
 // Stretching and doubling multiply, so together they have a cap.
 func (t *timers) requestWait() time.Duration {

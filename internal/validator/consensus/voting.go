@@ -16,6 +16,8 @@ func (c *Core) inspect(block *chain.Block) chain.Holding {
 		return chain.Missing
 	case block.ParentIteration != placeOf(f.tip).Iteration: // The Lock rule goes by what the block claims.
 		return chain.Invalid
+	case !c.relay && c.network.ValidationFor(&block.Header).Kind == chain.Request && f.execution(block.Statement(chain.Execute)) == nil:
+		return chain.Missing
 	case !c.relay:
 		return chain.Held
 	}
@@ -151,14 +153,15 @@ func (c *Core) announce() {
 
 // attest signs for the tip whatever the rules allow. At iteration 0 attesting is sealing.
 // Higher up, others may be unable to seal, so a closing block needs both votes. A block of
-// transfers needs no seal: whoever could seal it can seal its closing block.
+// transfers needs no seal: whoever could seal it can seal its closing block. An emergency
+// block gets one all the same, since desks may be waiting for it to make an earlier block final.
 func (c *Core) attest() {
 	tip := c.forest.tip
 	if tip == nil || c.height.attested == tip.Block || !c.admitted(tip.Height) {
 		return
 	}
 	c.height.attested = tip.Block
-	if tip.Iteration == 0 || chain.IsClosing(tip.Height) {
+	if tip.Iteration == 0 || chain.IsClosing(tip.Height) || c.network.IsEmergency(tip.Iteration) {
 		c.vote(tip.As(chain.Seal))
 	}
 	if tip.Iteration > 0 {

@@ -282,7 +282,12 @@ func (v *validator) Censors(*chain.Block, []*chain.Block, time.Time) bool { retu
 
 func (v *validator) Select(branch []*chain.Block) []chain.Hash {
 	var used []chain.Hash
-	for _, final := range v.final[:v.router.Status().Final+1] {
+	for _, block := range v.branch { // The core may have found these final in this very call.
+		if block.Height <= v.router.Status().Final {
+			used = append(used, block.Batches...)
+		}
+	}
+	for _, final := range v.final[:v.disk.final.Height+1] {
 		used = append(used, final.Batches...)
 	}
 	for _, block := range branch {

@@ -46,11 +46,15 @@ func (r *Router) addUp(t *tally) (certificate *chain.Certificate, expelled bool)
 }
 
 // expelLiars traces a wrong sum to its senders, and reports whether it found any.
-// A sum also fails when its signers have picked keys that cancel out, which is no
-// fault of the relay that carried their votes, so a suspect is checked again.
+//
+// A sum also fails when its signers have picked keys that cancel out, which is no fault of
+// the relay that carried their votes. Without any one of them the rest no longer cancel, so
+// two more checks tell the cases apart, however many votes the suspect has sent.
 func (r *Router) expelLiars(statement chain.Statement, parts []*part) (found bool) {
-	for _, suspect := range bisect(parts, func(parts []*part) bool { _, valid := r.sumOf(statement, parts); return valid }) {
-		if signers, signatures := split(suspect.ballots); !r.network.Keys.VerifyEach(signers, r.network.Message(statement), signatures) {
+	valid := func(parts ...*part) bool { _, valid := r.sumOf(statement, parts); return valid }
+	for _, suspect := range bisect(parts, func(parts []*part) bool { return valid(parts...) }) {
+		first, rest := &part{ballots: suspect.ballots[:1]}, &part{ballots: suspect.ballots[1:]}
+		if len(rest.ballots) == 0 || !valid(first) || !valid(rest) {
 			r.expel(suspect.source)
 			found = true
 		}
@@ -81,10 +85,13 @@ func bisect[Item any](items []Item, valid func([]Item) bool) (guilty []Item) {
 	if len(items) <= 1 {
 		return items
 	}
-	for _, half := range [][]Item{items[:len(items)/2], items[len(items)/2:]} {
-		if !valid(half) {
-			guilty = append(guilty, bisect(half, valid)...)
-		}
+	first, second := items[:len(items)/2], items[len(items)/2:]
+	if valid(first) {
+		return bisect(second, valid)
+	}
+	guilty = bisect(first, valid)
+	if !valid(second) {
+		guilty = slices.Concat(guilty, bisect(second, valid))
 	}
 	return guilty
 }

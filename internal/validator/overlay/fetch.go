@@ -53,7 +53,7 @@ func (r *Router) holders(attempt int) []stake.Index {
 }
 
 func (r *Router) serveBlock(to stake.Index, hash chain.Hash) {
-	if block := r.core.Block(hash); block != nil {
+	if block := r.core.Block(hash); block != nil && r.mayAnswer(to) {
 		r.sendBlock(block, to)
 	}
 }

@@ -1,12 +1,16 @@
 package overlay
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
 )
+
+// maxLot bounds the ballots that are checked in one step, which is about 10 ms of work.
+const maxLot = 128
 
 // outbox holds the ballots that a relay must get to the collectors: its own and
 // its leaves'.
@@ -15,6 +19,8 @@ type outbox struct {
 	queued    stake.Set
 	unchecked []Ballot
 	checked   []Ballot
+	// doubt is how many times the lot has been halved, to find a wrong signature.
+	doubt int
 	// flushAt is when to check and send what is waiting. A short delay gathers
 	// votes into one packet and one pairing check.
 	flushAt time.Time
@@ -28,11 +34,12 @@ func (r *Router) enqueue(t *tally, ballot Ballot) {
 		return
 	}
 	t.queued.Add(ballot.Signer)
+	if ballot.Signer == r.self {
+		r.forward(t, []Ballot{ballot})
+		return
+	}
 	wait := r.bundleWait()
-	switch {
-	case ballot.Signer == r.self:
-		wait = 0
-	case !r.holdsUpDesks(t.statement):
+	if !r.holdsUpDesks(t.statement) {
 		wait = r.lazyBundleWait()
 	}
 	if len(t.unchecked) == 0 || r.clock.Now.Add(wait).Before(t.flushAt) {
@@ -59,7 +66,7 @@ func (r *Router) forwardVotes() {
 			r.relay.wideThrough = max(r.relay.wideThrough, t.statement.Height+t.statement.Height%2)
 			r.send(&Votes{t.statement, slices.Clip(t.checked)}, r.collectors(t.statement.Height)...)
 		}
-		if waiting && r.clock.Due(t.flushAt) {
+		if waiting && r.clock.Due(t.flushAt) && r.mayCheckLeaves() {
 			liars = append(liars, r.flush(t)...)
 		}
 	}
@@ -78,26 +85,43 @@ func (r *Router) holdsUpDesks(statement chain.Statement) bool {
 	return r.awaitsCertificate(statement) && (!statement.Kind.Attests() || chain.IsClosing(statement.Height))
 }
 
-// flush checks the waiting ballots, sends on the right ones and returns the wrong.
+// flush checks one lot of the waiting ballots, and sends it on or returns its one wrong ballot.
+//
+// Leaves are many and cheap, and each can cost a relay a failed check before it is banned.
+// So a relay never searches for liars in one go. It halves the lot after a failure, doubles it
+// after a success, and rests in between. The largest leaves go first, since a quorum needs them most.
 func (r *Router) flush(t *tally) (wrong []Ballot) {
-	message := r.network.Message(t.statement)
-	valid := func(ballots []Ballot) bool {
-		signers, signatures := split(ballots)
-		return len(ballots) == 1 && ballots[0].Signer == r.self || r.network.Keys.VerifyEach(signers, message, signatures)
+	slices.SortStableFunc(t.unchecked, func(a, b Ballot) int { return cmp.Compare(r.network.Table.Of(b.Signer), r.network.Table.Of(a.Signer)) })
+	lot := slices.Clone(t.unchecked[:min(len(t.unchecked), maxLot>>t.doubt)])
+	signers, signatures := split(lot)
+	switch {
+	case r.network.Keys.VerifyEach(signers, r.network.Message(t.statement), signatures):
+		t.unchecked, t.doubt = t.unchecked[len(lot):], max(0, t.doubt-1)
+		r.forward(t, lot)
+	case len(lot) == 1:
+		t.unchecked, wrong = t.unchecked[1:], lot
+		r.restFromLeaves()
+	default:
+		for maxLot>>t.doubt >= len(lot) {
+			t.doubt++
+		}
+		r.restFromLeaves()
 	}
-	ballots := t.unchecked
-	if !valid(ballots) {
-		wrong = bisect(ballots, valid)
-		ballots = slices.DeleteFunc(slices.Clone(ballots), func(ballot Ballot) bool { return slices.Contains(wrong, ballot) })
+	if len(t.unchecked) > 0 {
+		r.clock.WakeAt(r.clock.Now)
 	}
-	t.unchecked = nil
-	if len(ballots) == 0 {
-		return wrong
-	}
+	return wrong
+}
+
+// forward sends ballots that are known to be right to the collectors.
+func (r *Router) forward(t *tally, ballots []Ballot) {
 	if len(t.checked) == 0 {
 		t.widenAt = r.clock.After(r.answerWait())
 	}
 	t.checked = append(t.checked, ballots...)
 	r.send(&Votes{t.statement, ballots}, r.collectors(t.statement.Height)...)
-	return wrong
 }
+
+func (r *Router) mayCheckLeaves() bool { return r.clock.Due(r.relay.restUntil) }
+
+func (r *Router) restFromLeaves() { r.relay.restUntil = r.clock.After(forgeryRest) }

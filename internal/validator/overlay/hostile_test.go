@@ -282,7 +282,8 @@ func TestKeysThatCancelDoNotFrameARelay(t *testing.T) {
 
 	collector := c.validators[relayA].router
 	collector.Receive(c.now, relayB, &Votes{statement, []Ballot{first, opposite}})
-	collector.Receive(c.now, relayC, &Votes{statement, []Ballot{ballot(relayB), ballot(relayC)}})
+	collector.Receive(c.now, relayC, &Votes{statement, []Ballot{ballot(relayC)}})
+	collector.count(relayA, &Votes{statement, []Ballot{ballot(relayA)}})
 	offences := collector.Receive(c.now, relayD, &Votes{statement, []Ballot{{relayD, first.Signature}}}).Offences
 	if len(offences) != 1 || offences[0].Peer != relayD {
 		t.Errorf("blamed %v", offences)

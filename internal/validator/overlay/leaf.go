@@ -88,6 +88,14 @@ func (r *Router) resendAsLeaf(count int) {
 	}
 }
 
+// correctUplinks shows this leaf's tip to uplinks that may have a worse one at the same height.
+// A faulty relay may have shown it to leaves alone, which would then refuse what relays build.
+func (r *Router) correctUplinks(theirs *chain.Certificate, uplinks ...stake.Index) {
+	if tip := r.core.Tip(); tip != nil && theirs.Kind == chain.Ratify && theirs.Height == tip.Height && theirs.Iteration > tip.Iteration {
+		r.send(&Certified{Certificate: tip, Spread: true}, uplinks...)
+	}
+}
+
 // askUplinks compares progress with every uplink, which also finds out those that are gone.
 func (r *Router) askUplinks() {
 	r.sendUp(r.sync(false))

@@ -7,10 +7,15 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
 	"github.com/tidewater-clearing/tidewater/internal/validator/consensus"
+	"github.com/tidewater-clearing/tidewater/internal/validator/timer"
 )
 
-// keptHeights is how far below the open height votes still count, if only in the roll call.
-const keptHeights = 3
+const (
+	// keptHeights is how far below the open height votes still count, if only in the roll call.
+	keptHeights = 3
+	// answerBurst is how many questions a peer may ask at once, after a quiet while.
+	answerBurst = 3
+)
 
 // relay is the state of a validator that carries others' messages.
 //
@@ -36,6 +41,11 @@ type relay struct {
 	// wideThrough is the last height of the pair at which the first collectors last failed.
 	wideThrough uint64
 
+	// restUntil is when leaves' signatures may next be checked.
+	restUntil time.Time
+	// answeredTo is how far each peer has drawn on its allowance of answers.
+	answeredTo map[stake.Index]time.Time
+
 	accused     stake.Set
 	accusations int // at this height
 	rollCall
@@ -45,8 +55,9 @@ type relay struct {
 func newRelay() *relay {
 	return &relay{
 		byStatement: map[chain.Statement]*tally{}, touched: map[stake.Index][]*tally{}, latest: map[stake.Index]chain.Vote{},
-		rollCall: rollCall{checkIns: map[stake.Index]uint64{}, rolledAt: map[stake.Index]time.Time{}},
-		nonces:   nonces{waiting: map[stake.Index]chain.Nonce{}, digests: map[stake.Index]Nonces{}},
+		answeredTo: map[stake.Index]time.Time{},
+		rollCall:   rollCall{checkIns: map[stake.Index]uint64{}, rolledAt: map[stake.Index]time.Time{}},
+		nonces:     nonces{waiting: map[stake.Index]chain.Nonce{}, digests: map[stake.Index]Nonces{}},
 	}
 }
 
@@ -86,6 +97,19 @@ func (r *Router) expireSubscribers() {
 			r.relay.unsubscribe(leaf)
 		}
 	}
+}
+
+// mayAnswer keeps a crowd of leaves from making a relay do nothing but answer them.
+func (r *Router) mayAnswer(peer stake.Index) bool {
+	if r.network.IsRelay(peer) {
+		return true
+	}
+	drawnTo := timer.Later(r.relay.answeredTo[peer], r.clock.Now.Add(-answerBurst*r.answerGap())).Add(r.answerGap())
+	if drawnTo.After(r.clock.Now) {
+		return false
+	}
+	r.relay.answeredTo[peer] = drawnTo
+	return true
 }
 
 // showCommittee sends a candidate's outline to the leaves that have seats.
@@ -146,7 +170,7 @@ func (r *Router) passOn(certificate *chain.Certificate, spread bool) {
 	if spread || slices.Contains(r.collectors(certificate.Height), r.self) {
 		r.broadcast(&Certified{Certificate: certificate})
 	}
-	if certificate.Kind != chain.Execute {
+	if certificate.Kind != chain.Execute || !chain.IsClosing(certificate.Height) { // A closing block carries its own.
 		r.send(&Certified{Certificate: certificate}, r.relay.subscribers...)
 	}
 }

@@ -273,11 +273,20 @@ func (r *Router) receiveCandidate(from stake.Index, message *Candidate) (news bo
 }
 
 func (r *Router) receiveCertificate(from stake.Index, certificate *chain.Certificate, spread bool) (news bool, err error) {
+	if r.relay != nil && !r.network.IsRelay(from) && !r.mayCheckLeaves() {
+		return false, nil
+	}
+	before := r.core.Tip()
 	news, err = r.core.AddCertificate(from, certificate)
 	switch {
-	case r.relay == nil:
+	case r.leaf != nil && news && before != nil:
+		r.correctUplinks(before, r.leaf.uplinks...)
+	case r.leaf != nil:
+		r.correctUplinks(certificate, from)
 	case news:
 		r.passOn(certificate, spread || !r.network.IsRelay(from))
+	case err != nil && !r.network.IsRelay(from):
+		r.restFromLeaves()
 	case err == nil && certificate.Kind == chain.Validate && r.core.Needs(certificate.Statement) && r.network.IsRelay(from):
 		r.send(&BlockRequest{certificate.Block}, from) // Its candidate never came.
 	}

@@ -111,6 +111,9 @@ func (r *Router) sync(reply bool) *Sync {
 }
 
 func (r *Router) receiveSync(from stake.Index, theirs *Sync) (news bool) {
+	if r.relay != nil && !r.mayAnswer(from) {
+		return theirs.Reply && r.core.Connect()
+	}
 	certificates, block := r.core.Beyond(theirs.Progress)
 	for _, certificate := range certificates {
 		r.send(&Certified{Certificate: certificate, Spread: theirs.Reply}, from)

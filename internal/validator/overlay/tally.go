@@ -108,9 +108,12 @@ func (r *Router) receiveVotes(from stake.Index, votes *Votes) (quorum bool, err 
 	if len(votes.Ballots) == 0 || !r.isTimely(statement) {
 		return false, nil
 	}
-	// A leaf sends only its own vote. A relay answers for those that it passes on.
+	// A leaf sends only its own vote. A relay sends its own and its leaves', and answers for them.
 	fromLeaf := !r.network.IsRelay(from)
-	if !r.network.Votable(statement) || fromLeaf && (len(votes.Ballots) > 1 || votes.Ballots[0].Signer != from) {
+	foreign := func(ballot Ballot) bool {
+		return ballot.Signer != from && (fromLeaf || r.network.IsRelay(ballot.Signer))
+	}
+	if !r.network.Votable(statement) || fromLeaf && len(votes.Ballots) > 1 || slices.ContainsFunc(votes.Ballots, foreign) {
 		return false, errors.New("malformed votes")
 	}
 	return (!fromLeaf || r.leafMayTally(statement)) && r.count(from, votes), nil

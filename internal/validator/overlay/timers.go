@@ -5,6 +5,10 @@ import "time"
 // Every wait of the overlay. Most are parts of the core's iteration timeout, and so
 // stretch with it on a slow network. The figures are for the default of 600 ms.
 
+// forgeryRest is how long a relay checks nothing of its leaves' after one has cost it a failed
+// check. It is two pairings' time, which leaves half of the relay for its own votes.
+const forgeryRest = 4 * time.Millisecond
+
 func (r *Router) interval() time.Duration { return r.network.Parameters.BlockInterval.Duration() }
 
 // bundleWait (10 ms) is how long a relay gathers its leaves' votes, so that one packet
@@ -36,6 +40,9 @@ func (r *Router) overdueWait() time.Duration { return 2 * r.core.Timeout() }
 
 // resendInterval (1 s) paces a stall's traffic, and a returning validator's greetings.
 func (r *Router) resendInterval() time.Duration { return r.core.Timeout() * 5 / 3 }
+
+// answerGap (900 ms) is the least time between a relay's full answers to one peer. No honest one asks more often for long.
+func (r *Router) answerGap() time.Duration { return r.resendInterval() * 9 / 10 }
 
 // keepAliveWait (4 s) is the longest that a leaf stays quiet. One that isn't voting must still be served.
 func (r *Router) keepAliveWait() time.Duration { return 2 * r.interval() }
