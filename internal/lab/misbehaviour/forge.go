@@ -96,6 +96,9 @@ func (a *attacker) sealFalseClosing(from stake.Index, channel peer.Channel, payl
 	switch message := consensusMessage(channel, payload).(type) {
 	case *overlay.BlockRequest:
 		if closing != nil && message.Block == closing.Hash() {
+			if a.network.IsRelay(from) && from%2 == 1 {
+				return false // Half of the relays must notice without ever seeing the block.
+			}
 			a.tell(&overlay.Validated{Block: closing}, from)
 		}
 	case *overlay.Certified:

@@ -2,7 +2,6 @@ package engine
 
 import (
 	"errors"
-	"fmt"
 	"maps"
 	"slices"
 	"time"
@@ -26,8 +25,8 @@ const (
 type executor struct {
 	// branch leads up from a final block. Only its last block may not be ratified yet.
 	branch []link
-	// checked counts the branch's blocks that are known not to be false.
-	checked int
+	// Of the branch's first blocks, so many are ratified, and so many of those are known not to be false.
+	ratified, checked int
 	// executions has the newest final block, and those above it that were executed on any fork.
 	executions map[chain.Hash]*execution
 	// finals are proven, and wait for the disk.
@@ -76,6 +75,7 @@ func (r *relay) takeBranch(now time.Time, branch []*chain.Block) {
 	if last := len(branch) - 1; last >= 0 && branch[last].Height > r.engine.core.Ratified {
 		branch = branch[:last]
 	}
+	r.ratified = len(branch)
 	r.pool.Ratified(now, branch)
 }
 
@@ -188,21 +188,4 @@ func (r *relay) applied(now time.Time, final Final) {
 	r.movedAt, r.starved = now, false
 	r.pool.Final(now, final.Block)
 	r.engine.announce(final)
-}
-
-// checkBranch compares each ratified block with what executing its parent gave here.
-// The mempool does the same for desks' signatures, and the replica for blocks that were fetched.
-func (r *relay) checkBranch() {
-	for ; r.checked < len(r.branch) && r.branch[r.checked].Height <= r.engine.core.Ratified; r.checked++ {
-		block := r.branch[r.checked]
-		switch parent := r.executions[block.Parent]; {
-		case block.Height <= r.engine.final.Height:
-		case parent == nil:
-			return
-		case parent.results != block.Results:
-			r.engine.foundFalse(block.Block, fmt.Errorf("it gives its parent the results %+v, and here they are %+v", block.Results, parent.results))
-		case parent.block.Time > block.Time:
-			r.engine.foundFalse(block.Block, errors.New("its time is before its parent's"))
-		}
-	}
 }

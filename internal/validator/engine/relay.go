@@ -114,6 +114,7 @@ func (r *relay) deadline() time.Time {
 // than at what has changed, so no order of events can skip a step.
 func (r *relay) advance(now time.Time) {
 	r.checkBranch()
+	r.checkWithheldTip()
 	r.startNextJob(now)
 	r.catchUpIfStuck(now)
 }

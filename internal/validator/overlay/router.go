@@ -175,6 +175,9 @@ func (r *Router) Status() Status {
 	return status
 }
 
+// Tip returns the certificate of the best ratified block, or nil at the origin.
+func (r *Router) Tip() *chain.Certificate { return r.core.Tip() }
+
 func (r *Router) state(peer stake.Index) health.State { return r.health.State(peer, r.clock.Now) }
 
 func (r *Router) listensTo(from stake.Index) bool {
