@@ -7,6 +7,9 @@ import (
 	"time"
 
 	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/internal/validator/ledger"
+	"github.com/tidewater-clearing/tidewater/internal/validator/ledger/ledgertest"
+	"github.com/tidewater-clearing/tidewater/internal/validator/ledger/naive"
 	"github.com/tidewater-clearing/tidewater/internal/validator/store"
 )
 
@@ -36,6 +39,23 @@ func (w *world) audit() {
 	}
 	for _, o := range w.desks.confirmed {
 		w.checkAnswers(o)
+	}
+	for _, m := range w.relays {
+		w.checkPositions(m)
+	}
+}
+
+// checkPositions compares a relay's with the naive ledger's. It may be a few empty heights behind.
+func (w *world) checkPositions(m *machine) {
+	if m.process == nil {
+		return // It has just found damage, and is starting again.
+	}
+	for _, member := range ledgertest.Members {
+		height, positions := m.process.engine.Replica().Positions(member)
+		same := func(a ledger.Holding, b naive.Holding) bool { return naive.Holding(a) == b }
+		if height >= w.judge.lastChange && height < uint64(len(w.judge.leaves)) && !slices.EqualFunc(positions, w.judge.ledger.Holdings(member), same) {
+			w.fail("%v and the naive ledger differ in the positions of member %d", m, member)
+		}
 	}
 }
 

@@ -33,6 +33,8 @@ type judge struct {
 	// ledger has executed the final chain up to the last height of leaves, which starts with the origin's.
 	ledger *naive.Ledger
 	leaves [][]naive.Leaf
+	// lastChange is the last of those heights that had any outcome.
+	lastChange uint64
 }
 
 type poll struct {
@@ -192,6 +194,9 @@ func (j *judge) execute(p *process) {
 		j.ledger = j.ledger.After(int64(outcomes.Final.Time), j.bodiesOf(p, outcomes.Final.Block))
 		leaves := j.ledger.Leaves
 		j.leaves = append(j.leaves, leaves)
+		if len(leaves) > 0 {
+			j.lastChange = height
+		}
 		same := len(leaves) == outcomes.Len()
 		for index := 0; same && index < len(leaves); index++ {
 			same = leaves[index] == leafOf(outcomes.Leaf(index))
