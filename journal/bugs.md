@@ -17,7 +17,7 @@ What tests and reviews have found, and the test that keeps each one away.
 - **A returning validator whose first message was lost never came back** while the chain kept moving, because it asked again only when a height was overdue. `TestAValidatorWhoseFirstMessageIsLostStillComesBack`.
 - **An outage of a height's first 48 collectors cost over 4 s**, since votes tried 16 more each second. They now go in one step to the relays without whom there is no quorum. `TestLosingDozensOfCollectorsCostsOneTimeout`.
 - **Waves followed one another every two seconds, for ever, if a quorum requested but didn't ratify**, and each left blocks in memory. Each wave is now longer than the last, so memory grows with the square root of the time. `TestWavesSlowDownWhenAQuorumRequestsButNeverRatifies`.
-- **A collector could hang for good.** With quorums for more than 17 validations whose candidates it lacked, each one that it certified pushed another out of its memory. `TestACollectorCertifiesEachTallyOnce`.
+- **A collector could hang for good.** With quorums for more than 17 validations whose candidates it lacked, each one that it certified pushed another out of its memory. `TestACollectorIsNotCaughtByValidationsOfNoCandidate`.
 - **One slow clock in a bare quorum left nothing but emergency blocks**, since it refused every proposer's time. The higher half of emergency mode now proposes a time that no clock refuses. `TestOneSlowClockInABareQuorumDoesNotStopTransfers`.
 - **So did one batch that only a few held**: to them every proposer seemed to censor. That check was to lapse in the second wave, but the emergency block always ended the height first. It now lapses after an emergency block. `TestABatchThatOnlyOneMemberHoldsDoesNotStopTransfers`.
 - **A relay short of CPU made more work for itself.** Hundreds of tiny offers filled a peer's allowance of checks, so its batches were dropped and fetched again; copies were batched again while the first waited to be stored; and the door checked every copy that desks sent again. `TestWhatABlockNamesIsCheckedFirstAndAFloodLast`, `TestACopyOfWhatHasSpreadCostsNothing`.

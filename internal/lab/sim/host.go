@@ -20,6 +20,8 @@ const (
 	askAtOnce = 2
 	// spreadTime is what the pool allows for a batch to reach the proposer.
 	spreadTime = 400 * time.Millisecond
+	// overdueGrace is what it allows for a batch that was passed over to be listed to the next proposer.
+	overdueGrace = 700 * time.Millisecond
 	// refetchWait is how long a peer that doesn't answer is waited for.
 	refetchWait = 250 * time.Millisecond
 )
@@ -38,6 +40,10 @@ type host struct {
 	fetching map[*batch]uint64
 	// oldest is the first batch that may not be final here.
 	oldest int
+	// passes are those of the blocks up to height counted, which was ratified at countedAt.
+	passes    []pass
+	counted   uint64
+	countedAt time.Duration
 
 	// stuckAt is the final height at the last watch, plus one, if more was sealed then.
 	stuckAt uint64
@@ -128,19 +134,37 @@ func (p *process) Full(block *chain.Block) bool {
 func (p *process) Censors(candidate *chain.Block, branch []*chain.Block, heldBefore time.Time) bool {
 	before := heldBefore.Sub(epoch) - p.skew
 	if len(candidate.Batches) > 0 {
-		before = min(before, p.passedOverBefore(branch))
+		before = min(before, p.overdueBefore(before))
 	}
 	stuffed := slices.ContainsFunc(candidate.Batches, func(digest chain.Hash) bool { return p.world.desks.find(digest).planted })
 	return p.honest() && (stuffed || !p.Full(candidate)) && len(p.waiting(before, append(slices.Clip(branch), candidate)...)) > 0
 }
 
-// passedOverBefore returns the time before which a batch should have been in the last block of transfers.
-func (p *process) passedOverBefore(branch []*chain.Block) time.Duration {
-	tip := p.final.Block
-	if len(branch) > 0 {
-		tip = branch[len(branch)-1]
+// A pass is a block of transfers that was ratified at some time, and should have had the batches from before another.
+type pass struct{ at, owedBefore time.Duration }
+
+// countPasses notes the branch's blocks that have just been ratified.
+func (p *process) countPasses(branch []*chain.Block) {
+	for _, block := range branch {
+		if block.Height <= p.counted || block.Height > p.router.Status().Ratified {
+			continue
+		}
+		if !chain.IsClosing(block.Height) {
+			proposed := max(time.UnixMilli(int64(block.Time)).Sub(epoch)-p.skew, p.countedAt)
+			p.passes = append(p.passes, pass{p.world.now, min(proposed, p.world.now) - spreadTime})
+		}
+		p.counted, p.countedAt = block.Height, p.world.now
 	}
-	return time.UnixMilli(int64(tip.Time)).Sub(epoch) - p.skew - spreadTime
+}
+
+// overdueBefore returns when a batch must have come, to have been overdue for a while by some time.
+func (p *process) overdueBefore(by time.Duration) time.Duration {
+	for _, pass := range slices.Backward(p.passes) {
+		if pass.at+overdueGrace < by {
+			return pass.owedBefore
+		}
+	}
+	return 0
 }
 
 // fetch gets a block's batches that aren't on their way: from one peer, and then
@@ -193,6 +217,7 @@ func (w *world) anyRelay() *machine { return w.machines[pick(w.random, w.network
 // follow takes a new branch to execute.
 func (p *process) follow(branch []*chain.Block) {
 	p.branch = branch
+	p.countPasses(branch)
 	p.execute()
 }
 

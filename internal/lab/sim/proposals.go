@@ -28,12 +28,22 @@ func proposeEmpty(a *adversary) {
 }
 
 // omitNewest leaves out as much as it can without being refused for censorship.
+// After an emergency block, that is everything.
 func omitNewest(a *adversary) {
 	a.changeBlocks(func(p *process, block *chain.Block) {
-		excusedFrom, all := p.passedOverBefore(p.branch)+2*longestTrip, block.Batches
-		block.Batches = slices.DeleteFunc(slices.Clone(block.Batches), func(digest chain.Hash) bool {
-			return digest != all[0] && a.desks.find(digest).arrival(p.machine) > excusedFrom
+		status, all := p.router.Status(), block.Batches
+		excusedFrom := p.overdueBefore(status.Opening.Sub(epoch)-status.Timeout+longestTrip) + 2*longestTrip
+		block.Batches = slices.DeleteFunc(slices.Clone(all), func(digest chain.Hash) bool {
+			return a.network.IsEmergency(block.ParentIteration) || digest != all[0] && a.desks.find(digest).arrival(p.machine) > excusedFrom
 		})
+	})
+}
+
+// proposeLate holds a candidate back for almost as long as relays wait for one.
+func proposeLate(a *adversary) {
+	a.onProposing = append(a.onProposing, func(p *process, candidate *overlay.Candidate) *overlay.Candidate {
+		p.after(p.router.Status().Timeout/2-longestTrip, func() { p.tellRelays(candidate) })
+		return nil
 	})
 }
 

@@ -99,7 +99,7 @@ func TestWavesSlowDownWhenAQuorumRequestsButNeverRatifies(t *testing.T) {
 
 // A collector that has a quorum for more validations than it awaits candidates of
 // used to certify them in turn, for ever. Now it certifies none without its candidate.
-func TestACollectorCertifiesEachTallyOnce(t *testing.T) {
+func TestACollectorIsNotCaughtByValidationsOfNoCandidate(t *testing.T) {
 	w := running(t, 4, 1, 1, 1, 1)
 	height, collector := w.nextHeight(), w.machines[0].process
 	for iteration := range uint32(34) {

@@ -51,8 +51,8 @@ func (a *adversary) witnesses(block *chain.Block) (witnesses []stake.Index) {
 	return witnesses
 }
 
-// raiseRivals makes a rival at each height where the adversary proposes first, and proposes
-// nothing else. It passes on all votes that it hears from that height or the next.
+// raiseRivals makes a rival at each height where the adversary proposes first.
+// It passes on all votes that it hears from that height or the next.
 func (a *adversary) raiseRivals(use func(r *rival, from stake.Index, votes *overlay.Votes)) {
 	rivals := map[uint64]*rival{}
 	a.onProposing = append(a.onProposing, func(p *process, candidate *overlay.Candidate) *overlay.Candidate {
@@ -60,8 +60,9 @@ func (a *adversary) raiseRivals(use func(r *rival, from stake.Index, votes *over
 			rivals[block.Height] = &rival{proposer: p, block: block, witnesses: a.witnesses(block)}
 			p.tell(candidate, rivals[block.Height].witnesses...)
 			a.tellLeaves(outlineOf(candidate))
+			return nil
 		}
-		return nil
+		return candidate
 	})
 	a.mutes = append(a.mutes, func(message overlay.Message) bool {
 		certified, is := message.(*overlay.Certified)

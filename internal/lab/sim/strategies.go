@@ -21,6 +21,7 @@ var strategies = []strategy{
 	{"empty-blocks", coming(allProposers), []tactic{withholdVotes, proposeEmpty}},
 	{"missing-batch", coming(allProposers), []tactic{withholdVotes, nameMissingBatch}},
 	{"postdate", coming(firstProposer), []tactic{withholdVotes, omitNewest, postdate}},
+	{"late-and-thin", coming(firstProposer), []tactic{withholdVotes, omitNewest, proposeLate}},
 	{"last-moment", coming(allProposers), []tactic{withholdVotes, omitNewest, postdate, proposeAtLastMoment}},
 	{"stuff-blocks", coming(firstProposer), []tactic{withholdVotes, stuff, postdate}},
 	{"rare-batch", coming(firstProposer, smallestCollector), []tactic{withholdVotes, omitNewest, postdate, nameRareBatch}},
@@ -29,11 +30,15 @@ var strategies = []strategy{
 	{"ambush", coming(firstProposer), []tactic{ambushLate}},
 	{"split-vote", coming(firstProposer), []tactic{ambushEarly}},
 	{"spoil-seal", coming(firstProposer, smallestCollector), []tactic{withholdVotes, spoilSeal}},
+	{"emergency-loop", coming(allProposers, smallestCollector), []tactic{withholdVotes, omitNewest, spoilSeal}},
 	{"strand-leaves", coming(firstProposer, smallestCollector), []tactic{withholdVotes, omitNewest, postdate, strandLeaves}},
 
 	// On honest relays' processors: exhaustion.go.
 	{"forged-quorums", smallestRelays, []tactic{withholdVotes, forgeQuorums}},
 	{"forged-certificates", smallest, []tactic{withholdVotes, forgeCertificates}},
+	{"forged-candidates", smallest, []tactic{withholdVotes, forgeCandidates}},
+	{"forged-votes", largestLeaves, []tactic{withholdVotes, forgeVotes}},
+	{"pester-relays", smallestRelays, []tactic{withholdVotes, pester}},
 	{"crowd-relays", smallest, []tactic{withholdVotes, crowdRelays}},
 
 	// Outages that move, with nobody faulty: pursuit.go.
@@ -48,6 +53,16 @@ func largest(w *world) []stake.Index  { return w.network.Table.Largest() }
 func smallest(w *world) []stake.Index { return reversed(largest(w)) }
 
 func smallestRelays(w *world) []stake.Index { return reversed(largest(w)[:len(w.network.Relays())]) }
+
+// largestLeaves leaves a quorum in need of the smallest ones, and then takes relays.
+func largestLeaves(w *world) []stake.Index {
+	table := w.network.Table
+	leaves := largest(w)[len(w.network.Relays()):]
+	for left := uint64(0); left < table.Total()/20 && len(leaves) > 0; leaves = leaves[:len(leaves)-1] {
+		left += table.Of(leaves[len(leaves)-1])
+	}
+	return slices.Concat(leaves, smallestRelays(w))
+}
 
 // A role picks validators by what they have to do at a height of transfers.
 type role func(w *world, height uint64) []stake.Index
