@@ -220,6 +220,9 @@ func (j *judge) reported(p *process, effects *overlay.Effects) {
 		last = final.Height
 		j.checkFinal(p, final)
 	}
+	if effects.Forgery != nil && j.without == "" {
+		j.fail("%v raises a false alarm: %v", p, effects.Forgery)
+	}
 	for _, evidence := range effects.Evidence {
 		rule, err := evidence.Verify(j.network)
 		j.note("%v proves that v%d broke the %s rule", p, evidence.First.Signer, rule)

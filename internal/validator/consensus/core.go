@@ -127,6 +127,8 @@ type Report struct {
 	// outlines, and skips those that it missed.
 	Final    []chain.FinalBlock
 	Evidence []chain.Evidence
+	// Forgery, if not nil, says that a quorum has ratified a false block, and the validator must halt.
+	Forgery error
 }
 
 // A Fetch names a block, and a peer that should have its contents.
@@ -157,6 +159,7 @@ func (c *Core) Advance() Effects {
 	c.attest()
 	c.openIterations()
 	if c.relay {
+		c.checkClosingBlock()
 		c.buildClosingBlock()
 		c.buildEmergencyBlock()
 		c.propose()

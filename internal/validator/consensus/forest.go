@@ -57,6 +57,8 @@ type forest struct {
 	// branch leads from a relay's final block to the tip, if whole is set.
 	branch []*chain.Block
 	whole  bool
+	// closed and closing are the last tips of a pair, until the second is known to close the first.
+	closed, closing *chain.Certificate
 	// executed is the height of the highest block of the branch that the host has executed.
 	executed uint64
 	// missing are the ratified blocks that the last Advance found it needed.
@@ -163,6 +165,9 @@ func (c *Core) adoptRatified(from stake.Index, certificate *chain.Certificate) {
 		f.prune()
 	}
 	if c.Needs(certificate.As(chain.Ratify)) {
+		if chain.IsClosing(certificate.Height) && placeOf(f.tip) == (Place{certificate.Height - 1, certificate.Iteration}) {
+			f.closed, f.closing = f.tip, certificate
+		}
 		f.tip, f.whole = certificate, false
 		c.moveToTip()
 	}

@@ -53,6 +53,9 @@ func (e *Engine) receiveConsensus(now time.Time, from stake.Index, payload []byt
 // carryOut does what a call of consensus has asked for. Whatever others can see waits for the disk.
 // The rest begins at once, so that a block is fetched and executed while the vote for it is being saved.
 func (e *Engine) carryOut(now time.Time, effects overlay.Effects) {
+	if effects.Forgery != nil {
+		e.raiseAlarm(effects.Forgery)
+	}
 	e.noteStatus(now, e.router.Status())
 	e.send(now, effects.Send)
 	if len(effects.Save) > 0 {

@@ -24,6 +24,7 @@
 package overlay
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
@@ -260,6 +261,7 @@ func (r *Router) route(from consensus.Effects) {
 		to.Branch = from.Branch
 	}
 	to.Attested, to.Final = append(to.Attested, from.Attested...), append(to.Final, from.Final...)
+	to.Forgery = cmp.Or(to.Forgery, from.Forgery)
 	for _, evidence := range from.Evidence {
 		r.accuse(evidence)
 	}

@@ -223,3 +223,13 @@ func TestARelayVouchesAgainForTheBlockThatIsRatified(t *testing.T) {
 	}
 	c.mustPlay("its Ratify votes turn up", "heal\nawait all final 5.0 within=3s")
 }
+
+// Forgers with over a third of stake need never show honest relays the block that they sealed.
+func TestARelayRaisesTheAlarmOnAFalseClosingBlockThatItIsNeverShown(t *testing.T) {
+	c := newCluster(t)
+	c.mustPlay("start", "await all attested 4.0 within=20s\nhold execute 6.*\nawait all attested 5.0\nstop bcd")
+	c.faulty = c.group("bcd")
+	wrong := c.blockNamed("5.0").Closing(chain.Results{})
+	c.post(packet{from: relayD, to: relayA, message: &Certified{Certificate: c.Certify(wrong.Statement(chain.Seal), relayB, relayC, relayD, leafE)}})
+	c.mustPlay("only the seal is shown", "await a raises the alarm within=100ms\nrefute a final 5.*")
+}
