@@ -22,8 +22,8 @@ import (
 // A busy chain makes a height a second: a block of 6,000 transfers, then an empty one.
 // The relays leave just before a checkpoint, so they have the most to replay from their own disks.
 const (
-	oldHeight, leavingHeight, returnHeight = 127, 319, 439
-	blockTransfers                         = 6000
+	oldHeight, leavingHeight = 127, 319
+	blockTransfers           = 6000
 	// A fifth of the relays stay, as 40 of 200 would.
 	relayCount, stayingCount = 20, 4
 )
@@ -39,7 +39,7 @@ const (
 func BenchmarkReturn(b *testing.B) {
 	for _, millions := range []int{3, 10, 30} {
 		b.Run(fmt.Sprint(millions, "M-positions"), func(b *testing.B) {
-			c, disks := foundMarket(b, millions*1_000_000/3)
+			c, disks := foundMarket(b, millions*1_000_000/3, 2*time.Minute)
 			for _, kind := range []string{"kept", "old", "empty"} {
 				b.Run(kind, func(b *testing.B) { c.playReturn(b, disks, 1, kind) })
 			}
@@ -50,19 +50,30 @@ func BenchmarkReturn(b *testing.B) {
 	}
 }
 
-var aDay = store.Options{KeepHeights: 86_400}
+// BenchmarkAbsence is BenchmarkReturn for a relay that kept its disk, but was away for longer.
+func BenchmarkAbsence(b *testing.B) {
+	for _, absence := range []time.Duration{10 * time.Minute, time.Hour} {
+		b.Run(absence.String(), func(b *testing.B) {
+			c, disks := foundMarket(b, 1_000_000, absence)
+			b.Run("alone", func(b *testing.B) { c.playReturn(b, disks, 1, "kept") })
+		})
+	}
+}
+
+// So little is kept that old and empty disks must take a checkpoint, as they would on an older chain.
+var shortHistory = store.Options{KeepHeights: 128}
 
 // foundMarket makes the chain, and a directory for each kind of disk that a relay may return with.
-func foundMarket(b *testing.B, accounts int) (c *cluster, disks map[string]string) {
+func foundMarket(b *testing.B, accounts int, absence time.Duration) (c *cluster, disks map[string]string) {
 	market := ledgertest.NewMarket(accounts)
 	var holdings []ledger.Holding
 	market.Holdings(func(account instruction.Account, asset string, quantity uint64) {
 		holdings = append(holdings, ledger.Holding{Account: account, Asset: asset, Quantity: quantity})
 	})
 	c, disks = foundNetwork(b, relayCount, holdings, market.Found), map[string]string{"empty": b.TempDir()}
-	c.author = c.newNode(meter{waited: new(time.Duration)}, b.TempDir(), aDay)
+	c.author = c.newNode(meter{waited: new(time.Duration)}, b.TempDir(), shortHistory)
 	c.author.open()
-	for height := 1; height <= returnHeight; height++ {
+	for height := 1; height <= leavingHeight+int(absence.Seconds()); height++ {
 		var block [][]byte
 		for _, body := range market.Block(height % 2 * blockTransfers) {
 			block = append(block, append(body, make([]byte, 96)...)) // half have two signatures
@@ -132,7 +143,7 @@ func (c *cluster) playReturn(b *testing.B, disks map[string]string, slowdown int
 	files := meter{waited: new(time.Duration)}
 	c.TB, c.nodes, c.events, c.stopwatch = b, nil, nil, files.stopwatch(slowdown)
 	for index := range relayCount {
-		c.nodes = append(c.nodes, c.newNode(files, "", aDay))
+		c.nodes = append(c.nodes, c.newNode(files, "", shortHistory))
 		if n := c.nodes[index]; index < stayingCount {
 			n.serve(c.author.Store, c.author.Replica)
 			n.connect()
