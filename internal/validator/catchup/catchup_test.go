@@ -13,6 +13,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/validator/replica"
 	"github.com/tidewater-clearing/tidewater/internal/validator/store"
+	"github.com/tidewater-clearing/tidewater/internal/validator/store/disk"
 )
 
 var (
@@ -224,6 +225,27 @@ func TestPeersThatPromiseButDontDeliverCostLittle(t *testing.T) {
 		must.Succeed(t, c.catchUp(c.nodes[11]))
 		if took := c.now.Sub(began); took > 10*time.Second || excuse == 0 && asked(askBatches, c.nodes[3:11]) > 8*maxPerSource {
 			t.Errorf("excuse %d: it took %v, and they were asked %d times", excuse, took, asked(askBatches, c.nodes[3:11]))
+		}
+	}
+}
+
+// Under a third of the stake can be most of the relays.
+func TestAMajorityOfSilentRelaysDelaysAReturnOnlyBriefly(t *testing.T) {
+	c := foundCluster(t, 100, keeping, never)
+	honest, silent, returning := c.nodes[:10], c.nodes[10:99], c.nodes[99]
+	c.follow(120, c.nodes[0])
+	for _, n := range slices.Concat(honest[1:], silent) {
+		n.serve(c.nodes[0].Store, c.nodes[0].Replica)
+	}
+	refuse(0, func(request message) bool { return request.kind != askHoldings }, silent...)
+	for range 4 {
+		returning.files = disk.NewMemory()
+		returning.restart()
+		c.run(time.Second)
+		began := c.now
+		must.Succeed(t, c.catchUp(returning))
+		if took := c.now.Sub(began); took > 10*time.Second {
+			t.Errorf("it took %v", took)
 		}
 	}
 }
