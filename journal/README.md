@@ -34,7 +34,7 @@ In three runs of 64 validators on one 32-core machine, at 3,000 transfers a seco
 | Faults | |
 |---|---|
 | [coming-back](coming-back.md) | A nonce in a block, instead of a poll of the stake |
-| [catching-up](catching-up.md), [stampede](stampede.md) | Fetching the chain, and why a crowd must wait its turn |
+| [catching-up](catching-up.md), [stampede](stampede.md) | A relay's return in seconds, and how it grows; a budget for serving instead of pauses |
 | [faults](faults.md) | Trials on real processes, and what they broke |
 | [backlog](backlog.md) | Where the time goes after a stall |
 | [floods](floods.md) | Keeping one member from making the others wait |
@@ -47,5 +47,6 @@ In three runs of 64 validators on one 32-core machine, at 3,000 transfers a seco
 |---|---|
 | [desk-commands](desk-commands.md) | Files, ISO 20022, and who owns a bond |
 | [api-limits](api-limits.md) | One bound on the memory of all calls, and pages of one height |
+| [authorisations](authorisations.md) | Proving who signed, after the keys have been replaced |
 | [salts](salts.md) | Keeping a published hash from confirming a guess at a trade |
 | [console](console.md) | The console and the TypeScript client |

@@ -1,21 +1,67 @@
-# Catching up
+# A relay's return
 
-**The problem.** 800 validators return at once, eight to a core, and must be level within 60 s without
-slowing the 1,200 that vote.
+**The problem.** A relay may not vote until its ledger is at the tip, and it counts as connected 10 s after it starts, or 30 s if it lost its disk.
+Four-fifths of the relays may come back at once, after two minutes, to a chain that waits for them. The first design took about a minute
+([stampede](stampede.md)). It also ran on goroutines and the wall clock, so the simulator could not run it.
 
-**What we did.** Nothing is queued at a server: it answers or says "busy", and the client goes elsewhere.
-Clients pick leaves at random, so the crowd spreads without coordination, and those that are done serve the
-rest. Blocks are listed with their proofs first, 16 at a time, and their batches fetched from several peers
-while earlier blocks execute. Every block's own proof is verified, though the hash chain would do for safety,
-because it is stored and later shown in receipts.
+## Where the time went
 
-**Measured.** `BenchmarkStampede`, one run: eight validators, two with empty disks, return after 60 blocks of
-6,000 transfers over two million positions. They *and* their twelve servers share one core, 160 ms apart, with
-disks in memory. All were level after 16.6 s. They made 185 inquiries, 70 requests for checkpoint pieces and
-484 for batches, 12 of those to relays. This leaves out start-up, real disks and a chain that moves meanwhile.
+A profile of a restart, and a count of what two minutes at 3,000 transfers a second hold, showed that execution was the smaller part.
 
-**Guessed, not measured:** the serving rates, and the costs that choose between blocks and a checkpoint.
+| For two minutes' absence, with three million positions | Cost | What we did |
+|---|---|---|
+| Waiting for servers, which gave 1 to 2 MiB/s each and paused while a height was decided | tens of seconds | One budget of 16 MiB/s, and no pauses |
+| A sync for each of 120 heights | 120 syncs, which we have seen average 45 ms | One sync for up to 32 blocks |
+| Hashing and writing each checkpoint that the replay passes | 0.25 s each, and ten times that with 30 million positions | A final block comes with the root that a quorum vouched for. Only the last checkpoint is saved, once the relay is level |
+| A survey of the peers before the first fetch, and another to see whether it was done | two round trips or more, and then a second gap | Consensus gives the goal and keeps raising it. Peers say what they hold when they connect, and in every answer |
+| Replaying its own disk from the newest checkpoint | up to 1.6 s | `checkpoint_interval` stays at 64 heights, which is now one minute and not two: 0.9 s |
+| Executing 360,000 transfers | about 1.1 s | Nothing |
+| Verifying 120 proofs | about 0.3 s | Nothing. The last proof would do for safety, but each is later shown in receipts |
 
-**What we had wrong.** The choice first rested on what peers *say* they hold. A peer that claimed pruned blocks and
-never sent them would have kept a validator from the checkpoint for ever. Now a failed attempt counts as
-"gone" (`TestJumpsWhenBlocksAreClaimedButNeverSent`).
+The price of the vouched root is that a relay which replays does not check the roots that it passes. It still checks every block's outcomes and
+every quantity written, and the root of any checkpoint that it saves.
+
+An archive returns like any other relay, and fetches the blocks that it skipped and desks' signatures afterwards. Fetching signed blocks from height 1
+first would have tripled the bytes before its first vote, and kept it from voting at all while nobody had them.
+
+## How it grows
+
+`go test ./internal/validator/catchup -run - -bench 'Return|Absence' -benchtime 1x -cpu 1` does the real work on real files, and charges its processor
+time to one simulated core for each relay, 80 to 160 ms apart. The chain is seven minutes old and waits for them. Four relays have stayed, and sixteen
+return in the crowd: eight with their disks, four with old ones and four with none. The figures are seconds from opening the data to being level, for the
+slowest of each kind, in one run. They leave out starting the process and the last steps to a vote, and certificates have 20 signers instead of 2,000.
+
+| Positions | With its disk: alone | in the crowd | on half a core | Empty disk: alone | in the crowd | on half a core |
+|---|---|---|---|---|---|---|
+| 3 million | 3.4 | 5.7 | 7.9 | 3.8 | 9.5 | 12.1 |
+| 10 million | 4.3 | 5.7 | 9.7 | 5.6 | 13.0 | 16.0 |
+| 30 million | 6.1 | 9.4 | **13.6** | 11.7 | 26.6 | **32.7** |
+
+An old disk was never much slower than an empty one. Each further million positions costs about 0.1 s with a disk and 0.3 s without, alone. At 30 million the
+targets hold only with a whole core, and with little to spare.
+
+**A longer absence still costs more.** With its disk and alone, a relay took 6.1 s after ten minutes and 19.4 s after an hour, so the 10 s last for about 25 minutes.
+A jump saves executing what was missed, but not fetching it: each transfer leaves a ref of 40 bytes, against 57 for the instruction. An empty disk needs every ref since
+the chain began, and at this rate misses its 30 s once the chain is about an hour and a half old. Only a bound on the ref log can cure that ([cost](cost.md)).
+
+## On real processes
+
+The `mass-return` scenario, with 20 relays of which 16 return, a million accounts and 3,000 transfers a second, all of them archives. One run each, on one machine.
+
+| | Level after | Desks' worst wait, during the absence and then during the return |
+|---|---|---|
+| 32 cores, otherwise nearly idle | 4.0 to 4.5 s | 2.53 s, 2.65 s |
+| Everything on 8 cores that others were using too | about 12 s | 3.21 s, 3.88 s |
+
+In `dark`, with 30 validators, the relays voted 3.7 s after the power came back, and no row was late.
+
+## What we had wrong
+
+- **The first crowd was slow for want of servers:** 7.1 s with a disk and 12.1 s without, and only 14% of the bytes came from the crowd itself. Those who were level
+  could not serve a checkpoint that they had replayed past. But two-thirds of its bytes are refs, which they do have. Serving those from anyone, and charging a jump's
+  bytes four times over so that those who are nearly done go first, gave 5.2 and 8.2 s, and 49%. (Those runs were timed by the clock and the real disk.)
+- **The starved run above reported first votes after 4.9 s.** Relays were sealing blocks as leaves do, before their ledgers had caught up.
+- **We expected silent relays to be ruinous,** since a third of the stake can be nine-tenths of the relays. With 89 of 99 silent, twenty returns took 2.7 to 7.5 s. Learning to distrust
+  untried peers made that 2.0 to 6.4 s, which was not worth another mechanism.
+- **The choice between blocks and a checkpoint first rested on what peers say they hold.** A peer that claimed pruned blocks and never sent them would have kept a relay
+  from the checkpoint for ever. Six seconds without progress now count as "gone".

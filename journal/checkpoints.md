@@ -9,11 +9,12 @@ header has to commit to them. The workload and machine are those of [execution.m
 - **A running hash, and a checkpoint every 64 heights that enters the header 32 heights later,** costs 0.6–1.0 µs a transfer. It was
   chosen. The price is that a single position has no proof: a statement of positions is one node's word.
 
-Every validator takes the checkpoint at the same height, and several may share a core. So writing is spread over an eighth of the
-interval, and execution is held up only while one member's book is copied.
+Every relay takes the checkpoint at the same height, and several may share a core. Writing was first paced, with a pause after each page, which took a
+goroutine, a clock and a way to hurry or abandon it. Now it is one plain job, and each relay starts it a random number of heights later, up to a quarter of the interval.
+Execution is held up only while one member's book is copied.
 
 The root falls due at a fixed height, whether or not the checkpoint's block is final by then. Waiting for finality there would let a
-run of unsealed heights stop the chain for good. So a checkpoint that is not final after a quarter of the interval is hashed from the
+run of unsealed heights stop the chain for good. So a checkpoint that has not been saved by then is hashed from the
 speculative state, and written later. `TestCheckpointsFallDueWhileNothingIsFinal` covers it.
 
 ## Starting up
@@ -25,8 +26,8 @@ speculative state, and written later. `TestCheckpointsFallDueWhileNothingIsFinal
 | From the opening positions | 0.25–0.32 s |
 | From a checkpoint and 63 blocks, about the worst case | 1.5–1.6 s |
 
-The aim was under a second, which the worst case misses. About a fifth of it is the ref index reading entries that it has hidden for
-the replay. Halving the interval would about halve the replay and double the cost of checkpoints; starts are rare, so it stays.
+The aim was under a second, which the worst case missed. Since every other height became an empty one, the same interval holds half the transfers, and the worst
+case takes 0.9 to 1.1 s. That doubles the cost of checkpoints, to about 0.005 core, but only relays pay it now, and a [quick return](catching-up.md) is worth more.
 
 ## What is not solved
 

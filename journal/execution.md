@@ -38,6 +38,17 @@ Blocks run before they are final. Keeping each block's changes in an overlay wou
 and so miss the cache twice. Forks are rare, so the ledger changes in place and keeps an undo log. This was reasoned, not measured.
 The same log gives queries their final positions and lets a checkpoint be written while blocks go on, without a second copy.
 
+## On the desks' path
+
+A block is now executed between its validation and its closing block, so desks wait for it. `-bench CriticalPath -cpu 1`, with cold caches and 6,000 transfers, in one run:
+
+| Execute, with the tree | Undo it and execute a sibling | Finalize, with the sync | An empty block: execute | finalize |
+|---|---|---|---|---|
+| 16 ms | 25 ms | 1.8 ms | 0.04 ms | 0.4 ms |
+
+The profile is flat: about a third is positions, a quarter parsing and looking up refs, and a fifth the tree. Halving it would take threads, to save 8 ms of a wait of
+2,400, so we left it. An empty block keeps its sync, because a node's final height must never go down, even across a power cut. Blocks that become final together share one.
+
 ## Matching and the other kinds
 
 They were there from the first commit, so there is no "before". A plain transfer pays for them with one `switch`, a look at its

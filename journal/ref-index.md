@@ -35,5 +35,6 @@ After that it is about 2.2 µs, because the largest runs have no filter and cost
 calls were 43% of the profile at 20 million. Filters for everything would avoid that, but take 390 MB more
 each day. We have not measured runs that outgrow the page cache; there each such read goes to the disk.
 
-**Spikes.** Each validator picks its table size at random, so neighbours don't write runs at the same height,
-and a merge rests 5 ms after every 32,000 entries.
+**Spikes.** Each validator picks its table size at random, so neighbours don't write runs at the same height. Merging was first a goroutine that rested
+5 ms after every 32,000 entries. Now it is jobs of about 4 ms, and each new ref pays for 128 entries of it, so it needs no clock and can't run away with the disk.
+The figures above are from before that change.

@@ -42,5 +42,9 @@ Those runs were on other machines, and other changes came between.
 Holding back had its own cost, which the stampede never showed: when a height needs the validators that are catching up, it waits for those whom it won't serve.
 So the newest 16 blocks are always served, and the pause lasts one interval in three ([bugs.md](bugs.md)).
 
-**Still open.** In a soak, 17 of 20 validators returned at one old height. They took each other's word that there was nothing newer, lost 15 s at a time asking
-for a pruned block, and then shared three servers for a checkpoint of 124 pieces. Some took a minute. Catching up should be told the height that consensus has seen sealed.
+## A budget instead
+
+All of the above tuned a design in which 2,000 validators had ledgers, and each fix needed another. With 70% of stake connected, desks still waited
+a minute after a mass return. Now only some 200 relays have ledgers, so a tenth as many fetch, and the pauses, the thread priorities and the exception for the
+newest blocks are gone. A server makes one answer at a time, within 16 MiB/s, for whoever has lately had least. That bounds what serving can take from its votes
+without asking what consensus is doing, so it can't hold back those whom the chain is waiting for. [catching-up](catching-up.md) has the measurements.
