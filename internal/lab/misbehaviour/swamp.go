@@ -25,9 +25,9 @@ func (a *attacker) watchHeight(from stake.Index, channel peer.Channel, payload [
 	return a.dropIncomingVotes(from, channel, payload)
 }
 
-// dropTrueVotes lets out only the forged ones, which name every validator.
+// dropTrueVotes lets out only the forged ones, which name no block.
 func (a *attacker) dropTrueVotes(to stake.Index, channel peer.Channel, payload []byte) []byte {
-	if votes, is := consensusMessage(channel, payload).(*overlay.Votes); is && len(votes.Ballots) == a.network.Table.Len() {
+	if votes, is := consensusMessage(channel, payload).(*overlay.Votes); is && votes.Statement.Kind == chain.Execute && votes.Statement.Block == (chain.Hash{}) {
 		return payload
 	}
 	return a.dropOutgoingVotes(to, channel, payload)
@@ -65,17 +65,18 @@ func (a *attacker) victimGroups() (groups [][]stake.Index) {
 	return groups
 }
 
-// dearestForgery claims that everyone has ratified a block that doesn't exist. From a relay, the
-// victim checks each signature. A leaf may send no votes but its own, so it sends a certificate.
+// dearestForgery has a relay claim that every leaf vouches for a block that doesn't exist. That takes
+// only a third of stake, so the victim adds the votes up and looks for the liars. A leaf may send no
+// votes but its own, so it sends a certificate.
 func (a *attacker) dearestForgery(last *chain.Certificate) overlay.Message {
-	madeUp, everyone := chain.Statement{Kind: chain.Ratify, Height: last.Height + 2, Iteration: uint32(a.self)}, a.network.Table.Largest()
+	madeUp, everyone := chain.Statement{Kind: chain.Execute, Height: (last.Height + 2) &^ 1}, a.network.Table.Largest()
 	signature := a.signer.Sign(a.network.Message(madeUp))
 	if !a.network.IsRelay(a.self) {
 		sum, _ := a.network.Keys.Add([]bls.Signature{signature})
 		return &overlay.Certified{Certificate: &chain.Certificate{Statement: madeUp, Signers: stake.SetOf(everyone...), Sum: sum}}
 	}
 	votes := &overlay.Votes{Statement: madeUp}
-	for _, signer := range everyone {
+	for _, signer := range append(everyone[len(a.network.Relays()):], a.self) {
 		votes.Ballots = append(votes.Ballots, overlay.Ballot{Signer: signer, Signature: signature})
 	}
 	return votes
