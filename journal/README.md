@@ -12,7 +12,8 @@ In three runs of 64 validators on one 32-core machine, at 3,000 transfers a seco
 | [signing-rules](signing-rules.md) | Why all stake votes, and the three rules that make it safe |
 | [relays](relays.md) | One static backbone, instead of sampled collectors and signature checks everywhere |
 | [parameters](parameters.md) | Committee size, timeouts and the roll call, against Dusk's values |
-| [network](network.md) | Links and batches, and the erasure-coded rival |
+| [network](network.md) | Links, and batches against their erasure-coded rival |
+| [batchers](batchers.md) | Why the relay that takes a transfer batches it, and when |
 | [encoding](encoding.md) | Why peers' messages are not protobuf |
 | [failover](failover.md) | How the client avoids waiting on a bad relay |
 | [leaves](leaves.md) | Half the bytes for a leaf, and a quicker way back when it is cut off |
@@ -36,8 +37,8 @@ In three runs of 64 validators on one 32-core machine, at 3,000 transfers a seco
 | [coming-back](coming-back.md) | A nonce in a block, instead of a poll of the stake |
 | [catching-up](catching-up.md), [stampede](stampede.md) | A relay's return in seconds, and how it grows; a budget for serving instead of pauses |
 | [faults](faults.md) | Trials on real processes, and what they broke |
-| [backlog](backlog.md) | Where the time goes after a stall |
-| [floods](floods.md) | Keeping one member from making the others wait |
+| [backlog](backlog.md) | Small blocks one after another, and where the time goes after a stall |
+| [floods](floods.md) | Sharing blocks among members, and censors that stuff them |
 | [simulator](simulator.md) | What 100,000 seeds showed |
 | [attacks](attacks.md) | What an adversary who reads the schedule can make desks wait |
 | [bench](bench.md), [audit](audit.md) | Measuring and checking, so as to be believed |

@@ -1,5 +1,29 @@
 # Clearing a backlog
 
+## In small blocks, one straight after another
+
+A backlog used to become one block of up to 32 MiB. That outlasted the next height's timers, which ended in an empty block, and nobody had a receipt until all of it had been
+checked and executed. Blocks now hold 6 MiB, or about 42,000 transfers, and a full one has the next open at once.
+
+| Limit | |
+|---|---|
+| 32 MiB, as before | 220,000 transfers: 5 s of one core to check. The rest of this page is about what that cost |
+| 6 MiB (kept) | About a second to check. An interval's worth at 15,000 a second fits, so such a load never waits for a second block |
+| 4 MiB (not run) | A burst of 12,000 a second only just fits, and 15,000 does not |
+| A limit that follows how late blocks are (not built) | Every relay must agree on it, or a candidate is valid for some and not others |
+
+Only about three blocks' worth waits in batches. The rest waits at the relay that took it, or at the desk, where it costs the other relays nothing.
+On one shared machine, with eight relays, one run each:
+
+| | Waiting | First receipt, after the restart | Backlog cleared |
+|---|---|---|---|
+| 40% of stake killed for 60 s; 16 validators on 8 cores | 180,000 | 3.2 s | 9.7 s |
+| `dark`: every validator loses power for 45 s, and 72% of stake returns; 32 validators | 135,000 | 3.3 s | no row late; the longest wait ended about 6 s after the restart |
+
+A burst of 12,000 a second for 15 s had a worst wait of 2.6 s. None of this has been run on 2,000 validators.
+
+The sections below are from before that, when leaves executed blocks too.
+
 After a stall, every waiting transfer is owed its receipt within 10 s. Three trials of [`make faults`](../docs/performance/faults.md)
 missed that, and so did a power cut on 2,000 validators. We read each block's size and times from the bench's records, and ran `perf`
 over the whole machine while it recovered.

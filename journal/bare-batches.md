@@ -1,5 +1,7 @@
 # Bare batches: don't send what nobody checks
 
+*Leaves have since stopped receiving batches at all. The unsigned form remains, for relays that replay final blocks.*
+
 **The problem.** On 2,000 validators a burst of 10,000 transfers a second waited up to 18 s. Relays were sending 23 to 28 MB/s each, and
 heights ran late. Two rounds of tuning, fewer duplicates and evener feeds, had only brought that down from 20 s. Of the 142 bytes that each
 validator received for a transfer, 96 were desks' signatures, and 1,870 of the 2,000 never looked at them: only relays check.

@@ -1,27 +1,44 @@
-# One member's flood
+# Sharing blocks among members
 
-Blocks have room for over 100,000 instructions a second, far more than validators can check and execute, and every queue was first come,
-first served. So one member could make everyone wait.
+**The problem.** There are no fees, and members can sign far more than validators can check. First come, first served let one member make the others wait 42 s.
+Our first answer held back any member with more pending than all the others together, and more than an allowance that grew and shrank with blocks' lateness.
+Beside it stood a reserve for each batcher, and turns for batchers in a full block. That brought one flooder down to 8.4 s. But two members together passed the
+test, and a validator's replays counted against their innocent sender.
 
-**Measured** with 16 validators (8 relays) on 4 cores of a shared machine, and 179 members sending 1,000 transfers a second for 50 s through
-`tidewater bench --attach`. For 30 s a throwaway program sent every node parcels of 1,024 valid instructions of one more member's, as fast as they were
-taken. The waits are the other members'.
+**What we did.** Weighted fair queueing, with weights in the genesis: [docs/network.md](../docs/network.md#shares) has the rules. Every limit is a *dynamic threshold*, as in
+a switch's shared buffer (Choudhury and Hahne, 1998): each party may have as much as is still free. It needs no count of the flooders, and never fills.
 
-| | p99 | Worst | Rows over 10 s | Flood taken, a second |
-|---|---|---|---|---|
-| Before (`7b50caf`), two runs | 29.3, 31.0 s | 40.0, 42.0 s | 28,149 and 32,615 | 40,000 |
-| With [turns](../docs/network.md#batches), two runs | 7.9, 6.8 s | 8.4, 8.0 s | 0 | 24,000 and 27,000 |
+**Measured** with 16 validators, of which 8 are relays, on 6 cores of a busy machine. That is half a core for each relay. 180 members send 1,000 transfers a second, and the waits are theirs.
 
-The price: with 8 validators on 8 cores, and one honest member sending nine-tenths of 14,000 a second, p99 went from 4.18 to 4.55 s (one run each).
-In the generated workloads the busiest member sends 2%, and the rule never applies.
+    tidelab workload --out W --validators 16 --rate 1000 --duration 45s --fault-at 10s --fault-for 25s --scenario greedy-members    # or replay
+    taskset -c 0-5 tidelab bench --workload W --out O
 
-The allowance could fall to 4,096 in those runs. It now stops at 16,384: an outage makes blocks late too, and three late blocks would have
-held back an honest member that sends most of the usual load. We have not repeated the runs since.
+| Ten members offer 100,000 a second | p99 | Worst | Rows late |
+|---|---|---|---|
+| Allowances and reserves | 31.5 s | 34.5 s | 23,842 |
+| Fair queueing, as first built | 10.1 s | 13.6 s | 481 |
+| Unchecked batches count as backlog, and a flood's are checked last | 6.4 s | 7.1 s | 0 |
+| As kept, two runs | 6.8, 5.2 s | 7.9, 6.6 s | 0 |
 
-**Not built.** A quota at each node can't work: a desk uses 12 nodes and a flooder all of them. A fixed quota for the network would cap a large honest
-member on machines with room to spare. Counting final outcomes can't be framed by replays, but learns of a burst 4 s too late.
+The first row also had leaves that executed, and no closing block, which is worth 2 s of the difference. With 30% of stake replaying, and so every block full, the worst waits of two runs were 3.0 and 3.2 s.
+**Neither has been measured at full size.** There 200 relays can begin a flood at once, before any sees the others', and by arithmetic overshoot the backlog about four times.
 
-**What we had wrong.** In the first three runs the flooding member also had rows in the honest load, which one client sent for everybody. A node refuses a
-parcel whole, so other members' rows waited with the flooder's, up to 21 s. That remains so for members who share a client.
+**What we had wrong.** We shared out blocks, but what runs out first is the time to check signatures. Batches waiting for their check belonged to no member yet, so batchers saw room
+that wasn't there, and 39 MB piled up against a bound of 19. And we checked the smallest batches first, so an honest batch that had grown large waited behind the flood.
 
-It has not been measured at full size. There 130 relays spend a member's room at once, while the rule reckons with 32, so a burst can be four times the allowance.
+**Not built.**
+- *A quota at each relay.* A desk uses a few relays, and a flooder all 200.
+- *Equal turns for batchers.* Honest load is at about a dozen relays, which would get a sixteenth of a block between them.
+- *A line for each member at each batcher.* It needs no test for replays, but ten flooders then have 2,000 lines.
+- *Shares as a rule of validity.* A batch mixes members, and relays differ about what is a replay, so honest blocks would be invalid for some.
+
+## Censors that stuff their blocks
+
+A full block used to be excused whatever it left out. The schedule is public, so 30% of stake can be the first proposer of 30 heights in a row, and in the simulator it kept desks waiting 64 s.
+
+Refusing every block that differs from one's own choice would hand the attacker a better weapon: it could give each relay a batch of its own, and have every honest proposer refused.
+So the test must not depend on what else the judge has been shown. The proposer first takes every batch whose rank, *behind those already taken*, is under a bound at which they
+must all fit. A judge can check that from the block alone. And it counts only a batch that was passed over once, and that it has since listed to the proposer.
+
+At first the judge used its own record of which copy of an instruction had come first. Members that sent every relay the same instructions then had honest blocks refused,
+since each relay had seen its own copy first. `TestTenMembersThatFloodDelayOnlyThemselves` now counts refusals.

@@ -20,7 +20,7 @@ const (
 	askAtOnce = 2
 	// spreadTime is what the pool allows for a batch to reach the proposer.
 	spreadTime = 400 * time.Millisecond
-	// overdueGrace is what it allows for a batch that was passed over to be listed to the next proposer.
+	// overdueGrace is what it allows for a batch that was passed over to reach a proposer that is secret, and so is not told directly.
 	overdueGrace = 700 * time.Millisecond
 	// refetchWait is how long a peer that doesn't answer is waited for.
 	refetchWait = 250 * time.Millisecond
@@ -133,8 +133,10 @@ func (p *process) Full(block *chain.Block) bool {
 // it over, unless the candidate is empty. A full block is an excuse only if it is full of the desks' batches.
 func (p *process) Censors(candidate *chain.Block, branch []*chain.Block, heldBefore time.Time) bool {
 	before := heldBefore.Sub(epoch) - p.skew
-	if len(candidate.Batches) > 0 {
+	if len(candidate.Batches) > 0 && p.world.network.IsSequential(candidate.Iteration) {
 		before = min(before, p.overdueBefore(before))
+	} else if len(candidate.Batches) > 0 {
+		before = min(before, p.overdueBefore(before-overdueGrace))
 	}
 	stuffed := slices.ContainsFunc(candidate.Batches, func(digest chain.Hash) bool { return p.world.desks.find(digest).planted })
 	return p.honest() && (stuffed || !p.Full(candidate)) && len(p.waiting(before, append(slices.Clip(branch), candidate)...)) > 0
@@ -157,10 +159,10 @@ func (p *process) countPasses(branch []*chain.Block) {
 	}
 }
 
-// overdueBefore returns when a batch must have come, to have been overdue for a while by some time.
+// overdueBefore returns when a batch must have come, to have been overdue by some time.
 func (p *process) overdueBefore(by time.Duration) time.Duration {
 	for _, pass := range slices.Backward(p.passes) {
-		if pass.at+overdueGrace < by {
+		if pass.at < by {
 			return pass.owedBefore
 		}
 	}

@@ -48,8 +48,8 @@ type Host interface {
 	Select(branch []*chain.Block) []chain.Hash
 	// Full reports whether a block that the host holds has no room for another batch.
 	Full(block *chain.Block) bool
-	// Censors reports whether a child of the branch has room and still leaves
-	// out what has been waiting since before the given time.
+	// Censors reports whether a child of the branch leaves out what it owes
+	// a place, and what its proposer must have had before the given time.
 	Censors(candidate *chain.Block, branch []*chain.Block, heldBefore time.Time) bool
 }
 

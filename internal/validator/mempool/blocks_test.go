@@ -252,8 +252,11 @@ func TestACheckpointDropsWhatItMayHaveCoveredButNoSubmission(t *testing.T) {
 func TestCensors(t *testing.T) {
 	w := newStalledWorld(t, 3, smallBlocks)
 	judge, batcher := w.relays[0], w.relays[1]
+	var iteration uint32
 	censors := func(batches ...chain.Hash) bool {
-		return judge.pool.Censors(w.blockOf(9, batches...), nil, w.now.Add(-600*ms))
+		candidate := w.blockOf(9, batches...)
+		candidate.Iteration = iteration
+		return judge.pool.Censors(candidate, nil, w.now.Add(-600*ms))
 	}
 	expect := func(want bool, when string, batches ...chain.Hash) {
 		t.Helper()
@@ -274,13 +277,31 @@ func TestCensors(t *testing.T) {
 	expect(false, "the block that passed it over may have been full", junk)
 	judge.do(func() { judge.pool.Ratified(w.now, []*chain.Block{w.blockOf(3, junk)}) })
 	other := w.plant(batcher, 1, sound, judge)
-	w.run(second)
-	expect(false, "it has only just been listed to the proposer", other)
 	w.run(500 * ms)
+	expect(false, "it has only just been listed to the proposer", other)
+	w.run(200 * ms)
 	expect(true, "it is overdue", other)
+	iteration = 100
+	expect(false, "it may not have reached a secret proposer yet", other)
+	w.run(overdueGrace)
+	expect(true, "it has reached everyone", other)
 	expect(false, "it is named", victim)
 	if !w.relays[2].has(victim) {
 		t.Error("the judge holds against proposers a batch that it has not spread")
+	}
+}
+
+func TestTheProposersThatAnOverdueBatchIsHeldAgainstAtOnceAreToldOfItAtOnce(t *testing.T) {
+	w := newStalledWorld(t, 100)
+	judge := w.relays[0]
+	digest := w.plant(w.relays[1], 1, sound, judge)
+	w.run(second)
+	judge.do(func() { judge.pool.Ratified(w.now, []*chain.Block{w.blockOf(1)}) })
+	w.run(250 * ms)
+	for iteration := range judge.pool.warnedIterations() {
+		if !w.relays[w.network.Proposer(3, iteration)].has(digest) {
+			t.Errorf("the proposer of iteration %d lacks it", iteration)
+		}
 	}
 }
 

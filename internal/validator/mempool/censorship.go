@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
 )
 
 // The schedule of proposers is public, so an attacker can buy many heights in a row. Relays must
@@ -12,7 +13,7 @@ import (
 //
 // But an attacker can also show a batch to the committee alone, to get honest proposers refused. So
 // merely holding a batch proves nothing. It must be overdue: a ratified block owed it a place and left
-// it out, and every relay that holds it has since been listing it to the next proposer and to the others.
+// it out, and every relay that holds it has since been listing it to the next proposers and to the others.
 const (
 	// leniency lowers the rank up to which a block owes a batch a place. Relays can differ a little
 	// about a batch's rank, since they learn at different times that an instruction has an outcome.
@@ -20,19 +21,46 @@ const (
 	// maxPasses is how many blocks may leave out another relay's batch, rightly or not, before one whose
 	// submissions are in it batches them itself. An honest backlog is three blocks long at most.
 	maxPasses = 3
+	// maxWarned bounds the proposers that every relay with an overdue batch lists it to.
+	maxWarned = 2
 )
 
-// Censors reports whether a candidate leaves out a batch that it owes a place, and that was overdue well before
+// Censors reports whether a candidate leaves out a batch that it owes a place, and that was overdue before
 // heldBefore. One that names nothing at all is refused if anything was waiting by then: an honest
 // candidate is empty only while no desk has anything to lose.
 func (p *Pool) Censors(candidate *chain.Block, branch []*chain.Block, heldBefore time.Time) bool {
 	p.follow(branch)
+	grace := overdueGrace
+	if candidate.Iteration < p.warnedIterations() {
+		grace = 0
+	}
 	evidence := slices.DeleteFunc(p.held.pending(), func(h *heldBatch) bool {
-		overdue := !h.overdueSince.IsZero() && h.overdueSince.Add(overdueGrace).Before(heldBefore)
+		overdue := !h.overdueSince.IsZero() && h.overdueSince.Add(grace).Before(heldBefore)
 		waited := overdue || len(candidate.Batches) == 0 && h.since.Before(heldBefore)
 		return !h.spread || !waited || slices.Contains(candidate.Batches, h.Digest)
 	})
 	return len(evidence) > 0 && slices.ContainsFunc(evidence, p.owes(candidate))
+}
+
+// warnedIterations is how many of a height's first proposers are told of overdue batches directly.
+// The others, most of which are secret, must wait for the batches to reach everyone.
+func (p *Pool) warnedIterations() uint32 {
+	return min(p.config.Network.Parameters.SequentialIterations, maxWarned)
+}
+
+// toWarn returns those proposers of the next block of transfers, if any batch is overdue.
+func (p *Pool) toWarn() (proposers []stake.Index) {
+	if !slices.ContainsFunc(p.held.pending(), func(h *heldBatch) bool { return !h.overdueSince.IsZero() }) {
+		return nil
+	}
+	height := p.chain.tip + 1
+	if chain.IsClosing(height) {
+		height++
+	}
+	for iteration := range p.warnedIterations() {
+		proposers = append(proposers, p.config.Network.Proposer(height, iteration))
+	}
+	return proposers
 }
 
 // owes returns a test of whether a block that is held should have taken one more batch.

@@ -73,8 +73,10 @@ func (p *Pool) advertise() {
 	}
 	p.planInventory(p.now.Add(inventoryInterval))
 	to := p.drawRelays(listeners, p.isUsable)
-	if proposer := p.cutter.proposer; proposer != p.config.Self && !slices.Contains(to, proposer) {
-		to = append(to, proposer)
+	for _, proposer := range append(p.toWarn(), p.cutter.proposer) {
+		if proposer != p.config.Self && !slices.Contains(to, proposer) {
+			to = append(to, proposer)
+		}
 	}
 	p.sendInventory(digests, to...)
 }

@@ -20,7 +20,8 @@ const (
 	// passOnDelay is how long a relay gathers others' batches that it has been passed, before it lists them in turn.
 	passOnDelay = 100 * time.Millisecond
 	// overdueGrace is how long an overdue batch has to reach every relay, beyond the time that consensus
-	// allows any batch, before it is held against a proposer. It takes three or four rounds of passing on.
+	// allows any batch, before it is held against a proposer that was not told directly.
+	// It takes three or four rounds of passing on.
 	overdueGrace = 700 * time.Millisecond
 	// requestGap spaces out the requests for a batch that many relays list at once.
 	// It is far below a round trip, so one that lists a batch and withholds it delays nobody.
