@@ -30,6 +30,7 @@ var layers = [][]string{
 	{"internal/lab/bench/record"},
 	{"internal/lab/sim"},
 	{"internal/validator/node", "internal/validator/config", "internal/validator/founding"},
+	{"internal/validator/observer"},
 	{"internal/validator/engine"},
 	{"internal/validator/api", "internal/validator/console"},
 	{"internal/validator/catchup", "internal/validator/replica"},

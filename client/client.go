@@ -47,9 +47,10 @@ var ErrPruned = errors.New("the outcome is final, but its block has been pruned:
 // a node that keeps the archive, or correct the instruction and send it under the same ref.
 var ErrDisputed = errors.New("the nodes disagree on whether it has an outcome")
 
-// A Node is a validator's API.
+// A Node is a validator's API, or an observer's.
 type Node struct {
-	// Address is https://host:port, or just host:port.
+	// Address is https://host:port, or just host:port. An observer is not in the genesis
+	// file, so its address has its public key too: https://key@host:port, or key@host:port.
 	Address string
 	// Name is the validator's name in the genesis file. It is optional, and lets
 	// the client pass over leaves, which serve no desks, without calling them.

@@ -31,7 +31,7 @@ const (
 )
 
 // A Connection talks to one node, with no failover. It connects when first
-// used, and only to a validator of the genesis file.
+// used, and only to a validator of the genesis file or to the observer that its address names.
 type Connection struct {
 	client  *Client
 	service tidewaterv1connect.DeskServiceClient
@@ -48,15 +48,19 @@ type Connection struct {
 func (c *Client) Connect(node Node) *Connection {
 	n := &Connection{client: c}
 	n.ctx, n.close = context.WithCancel(c.ctx)
+	base, observer, _ := parseAddress(node.Address) // Every call reports a bad address.
+	handshake := access.DeskTLS(c.network.Genesis, func(validator stake.Index) error { return n.identify(node, validator) })
+	if observer != nil {
+		handshake, n.identified, n.identity = access.ObserverTLS(*observer), true, access.ObserverNumber(*observer)
+	}
 	transport := &http.Transport{
 		DialContext:         n.dial,
-		TLSClientConfig:     access.DeskTLS(c.network.Genesis, func(validator stake.Index) error { return n.identify(node, validator) }),
+		TLSClientConfig:     handshake,
 		TLSHandshakeTimeout: answerTimeout,
 		DisableCompression:  true,
 		Protocols:           new(http.Protocols),
 	}
 	transport.Protocols.SetHTTP2(true)
-	base, _ := baseURL(node.Address) // Every call reports a bad address.
 	within := func(limit int) tidewaterv1connect.DeskServiceClient {
 		return tidewaterv1connect.NewDeskServiceClient(&http.Client{Transport: transport}, base,
 			connect.WithReadMaxBytes(limit), connect.WithAcceptCompression("gzip", nil, nil))
@@ -65,12 +69,19 @@ func (c *Client) Connect(node Node) *Connection {
 	return n
 }
 
-func baseURL(address string) (string, error) {
-	base := "https://" + strings.TrimSuffix(strings.TrimPrefix(address, "https://"), "/")
-	if parsed, err := url.Parse(base); err != nil || parsed.Hostname() == "" || parsed.Path != "" {
-		return address, fmt.Errorf("node: %q is neither https://host:port nor host:port", address)
+// parseAddress returns a node's URL, and its key if it is an observer.
+func parseAddress(address string) (base string, observer *genesis.Key, _ error) {
+	parsed, err := url.Parse("https://" + strings.TrimSuffix(strings.TrimPrefix(address, "https://"), "/"))
+	if err != nil || parsed.Hostname() == "" || parsed.Path != "" {
+		return address, nil, fmt.Errorf("node: %q is neither https://host:port nor host:port", address)
 	}
-	return base, nil
+	if parsed.User != nil {
+		observer = new(genesis.Key)
+		if observer.UnmarshalText([]byte(parsed.User.String())) != nil {
+			return address, nil, fmt.Errorf("node: what comes before the @ in %q is not an observer's public key", address)
+		}
+	}
+	return "https://" + parsed.Host, observer, nil
 }
 
 func (n *Connection) dial(ctx context.Context, network, address string) (net.Conn, error) {
@@ -102,6 +113,21 @@ func (n *Connection) validator() (_ stake.Index, known bool) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	return n.identity, n.identified
+}
+
+// isLeaf is false until the node has shown who it is.
+func (n *Connection) isLeaf() bool {
+	number, known := n.validator()
+	return known && !access.IsObserver(number) && !n.client.network.IsRelay(number)
+}
+
+// name is for a node that has answered.
+func (n *Connection) name() string {
+	number, _ := n.validator()
+	if access.IsObserver(number) {
+		return "an observer"
+	}
+	return n.client.network.Genesis.Validators[number].Name
 }
 
 // Close ends the connection and every call on it.

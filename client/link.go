@@ -4,10 +4,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"connectrpc.com/connect"
 
+	"github.com/tidewater-clearing/tidewater/internal/protocol/access"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
 	v1 "github.com/tidewater-clearing/tidewater/proto/tidewater/v1"
 )
@@ -29,7 +31,8 @@ type link struct {
 	connection *Connection
 	hangUp     context.CancelFunc
 	outgoing   chan *v1.SettleRequest
-	validator  stake.Index
+	// validator is the node's place in sets of nodes. Observers come after all validators.
+	validator stake.Index
 
 	dialled time.Time
 	serving bool // it has acknowledged something
@@ -78,7 +81,7 @@ func (c *Client) dial(node *candidate, now time.Time) {
 	context.AfterFunc(ctx, l.connection.Close)
 	c.workers.Go(func() {
 		err := c.converse(ctx, l)
-		if validator, known := l.connection.validator(); known && !c.network.IsRelay(validator) {
+		if l.connection.isLeaf() {
 			err = errLeaf
 		}
 		c.mutex.Lock()
@@ -182,9 +185,12 @@ func (c *Client) acknowledge(l *link, acknowledgement *v1.Acknowledgement, now t
 	s, trip := l.unacknowledged[0].submission, now.Sub(l.unacknowledged[0].sent)
 	l.unacknowledged = l.unacknowledged[1:]
 	if !l.serving {
-		l.validator, _ = l.connection.validator()
-		if !c.network.IsRelay(l.validator) {
+		if l.connection.isLeaf() {
 			return nil, errLeaf
+		}
+		l.validator, _ = l.connection.validator()
+		if access.IsObserver(l.validator) {
+			l.validator = stake.Index(c.network.Table.Len() + slices.Index(c.candidates, l.node))
 		}
 		// The first exchange also took the round trips of TCP and TLS.
 		l.serving, l.working, l.behindSince, l.shortestTrip = true, true, now, trip/3

@@ -94,8 +94,13 @@ func (c *Client) credible(nodes stake.Set) bool {
 
 // includesHonest reports whether the validators hold a third of stake or more.
 func (c *Client) includesHonest(nodes stake.Set) bool {
-	table := c.network.Table
-	return table.Sum(nodes) > table.Total()-stake.Quorum(table.Total())
+	table, held := c.network.Table, uint64(0)
+	for node := range nodes.All() {
+		if int(node) < table.Len() { // An observer has no stake.
+			held += table.Of(node)
+		}
+	}
+	return held > table.Total()-stake.Quorum(table.Total())
 }
 
 // recount lets copies count again once all that their nodes rejected is gone.

@@ -63,7 +63,7 @@ func rank(network *chain.Network, nodes []Node) (candidates []*candidate, _ erro
 		named[validator.Name] = stake.Index(index)
 	}
 	for _, node := range nodes {
-		if _, err := baseURL(node.Address); err != nil {
+		if _, _, err := parseAddress(node.Address); err != nil {
 			return nil, err
 		}
 		weight := uint64(1)

@@ -185,8 +185,7 @@ func (n *Connection) Positions(ctx context.Context, signer instruction.Signer) (
 	slices.SortFunc(positions, func(a, b Position) int {
 		return cmp.Or(cmp.Compare(a.Account, b.Account), cmp.Compare(a.Asset, b.Asset))
 	})
-	validator, _ := n.validator()
-	return AccountStatement{height, n.client.network.Genesis.Validators[validator].Name, positions}, nil
+	return AccountStatement{height, n.name(), positions}, nil
 }
 
 // A Status says how far the first instruction with some ref has come.

@@ -1,4 +1,4 @@
-# Prometheus alert rules for validators that are scraped as the job "tidewater",
+# Prometheus alert rules for validators and observers that are scraped as the job "tidewater",
 # every 15 s or more often. docs/operating.md says what to do about each.
 groups:
   - name: tidewater
@@ -62,3 +62,9 @@ groups:
         for: 10m
         labels: {severity: warning}
         annotations: {summary: "The votes of {{ $labels.instance }} wait {{ $value | humanizeDuration }} for its disk."}
+
+      - alert: TidewaterPermitExpires
+        expr: tidewater_permit_expiry_seconds - time() < 14 * 86400
+        for: 10m
+        labels: {severity: warning}
+        annotations: {summary: "The permit of the observer {{ $labels.instance }} expires within two weeks."}

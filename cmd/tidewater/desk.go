@@ -28,7 +28,7 @@ func (d *desk) addFlags(command *cobra.Command) {
 	flags := command.Flags()
 	flags.SortFlags = false
 	flags.StringVar(&d.genesis, "genesis", "genesis.json", "the network's genesis `FILE`, which is all that is trusted")
-	flags.StringSliceVar(&d.nodes, "node", nil, "a node's `HOST:PORT`; give several for failover")
+	flags.StringSliceVar(&d.nodes, "node", nil, "a node's `HOST:PORT`, or an observer's KEY@HOST:PORT; give several for failover")
 	flags.StringVar(&d.addresses, "addresses", "", "`FILE` that lists every node (default: addresses.csv beside the genesis file)")
 	flags.DurationVar(&d.timeout, "timeout", time.Minute, "how long to wait for an answer")
 	flags.BoolVar(&d.json, "json", false, "print JSON")

@@ -79,6 +79,7 @@ func runDevnet(command *cobra.Command, options devnet.Options) error {
 	options.OnCrash = func(validator *devnet.Validator, err error) {
 		fmt.Fprintf(out, "%v; its log ends:\n%s", err, validator.LogTail(2<<10))
 	}
+	options.OnObserverCrash = options.OnCrash
 	cluster, err := devnet.Found(options)
 	if err != nil {
 		return err
@@ -98,6 +99,9 @@ func introduce(out io.Writer, cluster *devnet.Cluster, founded *workload.Workloa
 	if watched := cluster.Console(); watched != nil {
 		fmt.Fprintf(out, "  API        %s\n", cluster.Addresses[watched.Number].API)
 		fmt.Fprintf(out, "  console    http://%s  (validator %d)\n", watched.Admin, watched.Number)
+	}
+	for _, observer := range cluster.Observers {
+		fmt.Fprintf(out, "  observer   %s  (member %d's; console http://%s)\n", observer.Node.Address, observer.Member, observer.Admin)
 	}
 	fmt.Fprintf(out, "  keys       of %d members, in %s\n", len(cluster.Genesis.Members), filepath.Dir(cluster.MemberKeyPath(0)))
 	if bond := slices.IndexFunc(founded.Holdings, func(holding workload.Holding) bool { return instruction.CheckISIN(holding.Asset) == nil }); bond >= 0 {

@@ -16,14 +16,16 @@ func newInitCommand() *cobra.Command {
 	home := config.Default()
 	command := &cobra.Command{
 		Use:   "init --home DIR --key FILE --genesis FILE --opening FILE --addresses FILE",
-		Short: "Make a home directory for a validator that has never voted",
+		Short: "Make a home directory for a validator that has never voted, or for an observer",
 		Long: `Check the files, then write a commented config.toml and an empty signing record.
 
 The empty record asserts that this key has never signed a vote on this network. So run init once
-for each key, and never to replace a lost disk: for that, keep config.toml and just start the node.`,
+for each key, and never to replace a lost disk: for that, keep config.toml and just start the node.
+
+With --permit, make the home of a member's observer instead. That signs nothing, and has no record.`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			validator, err := founding.Init(dir, home)
+			name, err := initHome(dir, home)
 			if err != nil {
 				return err
 			}
@@ -31,7 +33,7 @@ for each key, and never to replace a lost disk: for that, keep config.toml and j
 			if err != nil {
 				return err
 			}
-			fmt.Fprintf(command.OutOrStdout(), "%s is the home of %s. Start it with: tidewater node --home %[1]s\n", dir, validator.Name)
+			fmt.Fprintf(command.OutOrStdout(), "%s is the home of %s. Start it with: tidewater node --home %[1]s\n", dir, name)
 			fmt.Fprintln(command.OutOrStdout(), "Chain id", file.ChainID())
 			return nil
 		},
@@ -39,7 +41,8 @@ for each key, and never to replace a lost disk: for that, keep config.toml and j
 	flags := command.Flags()
 	flags.SortFlags = false
 	flags.StringVar(&dir, "home", "", "directory to make")
-	flags.StringVar(&home.Paths.Key, "key", "", "the validator's secret key, from keygen")
+	flags.StringVar(&home.Paths.Key, "key", "", "the node's secret key, from keygen")
+	flags.StringVar(&home.Paths.Permit, "permit", "", "for an observer: its member's permit, from the permit command")
 	flags.StringVar(&home.Paths.Genesis, "genesis", "", "the network's genesis.json")
 	flags.StringVar(&home.Paths.Opening, "opening", "", "the network's opening.state")
 	flags.StringVar(&home.Paths.Addresses, "addresses", "", "CSV file with the columns validator,peer,api[,region], in the order of genesis")
@@ -49,4 +52,14 @@ for each key, and never to replace a lost disk: for that, keep config.toml and j
 	flags.BoolVar(&home.History.Archive, "archive", false, "keep every block")
 	cli.Require(command, "home", "key", "genesis", "opening", "addresses")
 	return command
+}
+
+// initHome returns whose home it has made.
+func initHome(dir string, home config.Home) (string, error) {
+	if home.IsObserver() {
+		permit, err := founding.InitObserver(dir, home)
+		return fmt.Sprintf("an observer of member %d", permit.Member), err
+	}
+	validator, err := founding.Init(dir, home)
+	return validator.Name, err
 }

@@ -16,7 +16,7 @@ func newKeygenCommand() *cobra.Command {
 	var asJSON bool
 	command := &cobra.Command{
 		Use:   "keygen",
-		Short: "Make a validator's or a member's secret key, and print its public key",
+		Short: "Make a validator's, a member's or an observer's secret key, and print its public key",
 		Long: `Write a new secret key to a file that only you can read, and print the public key, which is all
 that anyone else needs. An existing file is never replaced.`,
 	}
@@ -33,14 +33,24 @@ that anyone else needs. An existing file is never replaced.`,
 		_, err := fmt.Fprintln(command.OutOrStdout(), public)
 		return err
 	}
+	command.AddCommand(newValidatorKeyCommand(save), newMemberKeyCommand(save), newObserverKeyCommand(save))
+	return command
+}
 
-	validator := &cobra.Command{
+// A keySaver writes a secret key, and prints its public one.
+type keySaver func(command *cobra.Command, write func(path string) error, public string) error
+
+func newValidatorKeyCommand(save keySaver) *cobra.Command {
+	return &cobra.Command{
 		Use: "validator --out FILE", Short: "Make the keys with which a validator votes and connects", Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			key := config.ValidatorKey{Vote: config.NewSeed(), Network: config.NewSeed()}
 			return save(command, key.Write, founding.PublicKey(founding.Validator("", 0, key)))
 		},
 	}
+}
+
+func newMemberKeyCommand(save keySaver) *cobra.Command {
 	var key config.MemberKey
 	member := &cobra.Command{
 		Use: "member --member NUMBER --out FILE", Short: "Make the key with which a member signs instructions", Args: cobra.NoArgs,
@@ -53,6 +63,16 @@ that anyone else needs. An existing file is never replaced.`,
 	member.Flags().Uint64Var(&key.Member, "member", 0, "the member's number")
 	member.Flags().Uint64Var(&key.Version, "version", 0, "for a replacement, one more than the version of the key that it replaces")
 	cli.Require(member, "member")
-	command.AddCommand(validator, member)
-	return command
+	return member
+}
+
+func newObserverKeyCommand(save keySaver) *cobra.Command {
+	return &cobra.Command{
+		Use: "observer --out FILE", Short: "Make the key by which relays and desks know an observer", Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			key := config.ObserverKey{Network: config.NewSeed()}
+			public := key.Public()
+			return save(command, key.Write, hex.EncodeToString(public[:]))
+		},
+	}
 }

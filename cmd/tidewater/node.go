@@ -16,10 +16,10 @@ func newNodeCommand() *cobra.Command {
 	var directory string
 	command := &cobra.Command{
 		Use:   "node",
-		Short: "Run a validator",
-		Long: `Run the validator whose home directory "tidewater init" made, until it is interrupted.
+		Short: "Run a validator or an observer",
+		Long: `Run the validator or observer whose home directory "tidewater init" made, until it is interrupted.
 
-After every start it catches up and sits out a few heights before it votes.`,
+After every start it catches up before it answers, and a validator sits out a few heights before it votes.`,
 		Example: "  tidewater node --home /var/lib/tidewater",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
@@ -30,7 +30,7 @@ After every start it catches up and sits out a few heights before it votes.`,
 			return node.Run(command.Context(), node.Options{Home: home, FS: disk.OS{}, Now: time.Now, Log: command.ErrOrStderr(), OwnsProcess: true})
 		},
 	}
-	command.Flags().StringVar(&directory, "home", ".", "the validator's home directory")
+	command.Flags().StringVar(&directory, "home", ".", "the node's home directory")
 	return command
 }
 

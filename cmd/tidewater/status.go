@@ -119,8 +119,12 @@ func describeNetwork(network *v1.GetNetworkResponse) (fields []receipt.Field) {
 			add(inWords(block.Stage, "STAGE_"), "height %d, iteration %d, %s", block.Height, block.Iteration, block.Hash)
 		}
 	}
-	add("validator", "%d", network.Validator)
-	add("voting", "%t", network.Voting)
+	if network.ObserverOf != nil {
+		add("observer of", "member %d", *network.ObserverOf)
+	} else {
+		add("validator", "%d", network.Validator)
+		add("voting", "%t", network.Voting)
+	}
 	add("chain", "%s", network.ChainId)
 	return fields
 }

@@ -105,7 +105,7 @@ func (t *StakeFlags) Stakes(seed uint64) ([]uint64, error) {
 type NetworkFlags struct {
 	parameters       ParameterFlags
 	Dir, hosts       string
-	host             int
+	host, observers  int
 	seed, keepBlocks uint64
 	roundTrips       []time.Duration
 	weights          map[uint64]uint32
@@ -117,6 +117,7 @@ func (n *NetworkFlags) Add(flags *pflag.FlagSet) {
 	AddWeightFlag(flags, &n.weights)
 	flags.DurationSliceVar(&n.roundTrips, "round-trips", devnet.DefaultRoundTrips, "added between the pairs of regions on one machine; 0s for none")
 	flags.Uint64Var(&n.keepBlocks, "keep-blocks", 0, "prune all but this many final blocks (default: keep all)")
+	flags.IntVar(&n.observers, "observers", 0, "run this many observers, for the members in turn; a bench's desks then use only them")
 	flags.Uint64Var(&n.seed, "seed", 0, "derives every key (default: a new one, or 1 with --hosts)")
 	flags.StringVar(&n.hosts, "hosts", "", "CSV file of the machines, with the columns host,region,runs (validators or desks)")
 	flags.IntVar(&n.host, "host", 0, "which row of --hosts this machine is, from 0")
@@ -125,6 +126,7 @@ func (n *NetworkFlags) Add(flags *pflag.FlagSet) {
 // Options describes a devnet for a workload.
 func (n *NetworkFlags) Options(founded *workload.Workload) (options devnet.Options, err error) {
 	options = devnet.Options{Dir: n.Dir, Workload: founded, Seed: n.seed, KeepBlocks: n.keepBlocks, Host: n.host, RoundTrips: n.roundTrips, Weights: n.weights}
+	options.Observers = n.observers
 	if options.Parameters, err = n.parameters.Parameters(); err != nil || n.hosts == "" {
 		return options, err
 	}

@@ -41,6 +41,8 @@ type Options struct {
 	Seed uint64
 	// KeepBlocks is how much history validators keep. Zero keeps all.
 	KeepBlocks uint64
+	// Observers is how many to run, for the members in turn. With Hosts, each machine that runs desks has that many.
+	Observers int
 
 	// Hosts spreads the validators over many machines, of which this one is
 	// Hosts[Host]. Without it, all run here and listen on loopback.
@@ -49,8 +51,8 @@ type Options struct {
 	// RoundTrips are added between the pairs of regions, in turn, on one machine.
 	RoundTrips []time.Duration
 
-	// OnCrash is told of each validator that ends without being asked to.
-	OnCrash func(*Validator, error)
+	// OnCrash is told of each validator that ends without being asked to, and OnObserverCrash of each observer.
+	OnCrash, OnObserverCrash func(*Validator, error)
 	// OnFirstVote is told when a process has saved and sent its first vote, and when it was started.
 	OnFirstVote func(validator *Validator, started time.Time)
 }
@@ -63,6 +65,8 @@ type Cluster struct {
 	Network
 	// Validators are those that run on this machine.
 	Validators []*Validator
+	// Observers run on this machine too.
+	Observers []*Observer
 	// Resumed says that the directory already held the network.
 	Resumed bool
 
@@ -110,6 +114,9 @@ func (c *Cluster) found(options Options) error {
 	if err := c.Each(func(v *Validator) error { return c.writeHome(v, sites[v.Number], secrets, options) }); err != nil {
 		return err
 	}
+	if err := c.foundObservers(options, secrets, program); err != nil {
+		return err
+	}
 	return c.markFounded(options)
 }
 
@@ -117,7 +124,7 @@ func (c *Cluster) homeOf(validator int) string {
 	return filepath.Join(c.Dir, "validators", strconv.Itoa(validator))
 }
 
-// Start starts every validator of this machine.
+// Start starts every validator and observer of this machine.
 func (c *Cluster) Start() error {
 	network, err := chain.NewNetworkWithKeys(c.Genesis, nil)
 	if err != nil {
@@ -128,6 +135,11 @@ func (c *Cluster) Start() error {
 	for _, v := range c.Validators {
 		if isRelay(v) {
 			relays++
+		}
+	}
+	for _, observer := range c.Observers {
+		if err := observer.start(); err != nil {
+			return err
 		}
 	}
 	return c.Each(func(v *Validator) error {
@@ -142,6 +154,9 @@ func (c *Cluster) Close() {
 		v.retire()
 		return nil
 	})
+	for _, observer := range c.Observers {
+		observer.retire()
+	}
 	for _, held := range c.held {
 		held.Close()
 	}

@@ -127,14 +127,19 @@ func newGenesis(options Options, secrets secrets) *genesis.File {
 	return file
 }
 
-// writeHome always writes the configuration, since ports may have changed.
-func (c *Cluster) writeHome(v *Validator, site site, secrets secrets, options Options) error {
+func (c *Cluster) newHome(site site, options Options) config.Home {
 	home := config.Default()
 	home.Paths.Genesis, home.Paths.Opening, home.Paths.Addresses = c.GenesisPath(), c.openingPath(), c.AddressesPath()
 	home.Listen = site.listen()
 	if home.History.Archive = options.KeepBlocks == 0; !home.History.Archive {
 		home.History.KeepBlocks = options.KeepBlocks
 	}
+	return home
+}
+
+// writeHome always writes the configuration, since ports may have changed.
+func (c *Cluster) writeHome(v *Validator, site site, secrets secrets, options Options) error {
+	home := c.newHome(site, options)
 	v.Admin = home.Listen.Admin
 	if err := home.Write(v.home); err != nil || c.Resumed {
 		return err

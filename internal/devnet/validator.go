@@ -35,6 +35,8 @@ type Validator struct {
 	// Admin is the host:port of its metrics and profiles.
 	Admin string
 
+	// kind is "validator", unless this is the process of an Observer.
+	kind    string
 	home    string
 	program string
 	threads int
@@ -66,7 +68,7 @@ type process struct {
 }
 
 func newValidator(number int, home string, options Options, program string) *Validator {
-	v := &Validator{Number: number, home: home, program: program, onCrash: options.OnCrash, onFirstVote: options.OnFirstVote}
+	v := &Validator{Number: number, kind: "validator", home: home, program: program, onCrash: options.OnCrash, onFirstVote: options.OnFirstVote}
 	if options.Hosts == nil {
 		v.conditions.Delays = delaysFrom(number, options.Workload, options.RoundTrips)
 	}
@@ -151,7 +153,7 @@ func (v *Validator) watch(p *process) {
 	}
 	v.mutex.Unlock()
 	if crashed && v.onCrash != nil {
-		v.onCrash(v, fmt.Errorf("validator %d ended by itself (%v)", v.Number, p.ProcessState))
+		v.onCrash(v, fmt.Errorf("%s %d ended by itself (%v)", v.kind, v.Number, p.ProcessState))
 	}
 }
 

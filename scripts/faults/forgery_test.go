@@ -3,7 +3,6 @@ package main
 import (
 	"os"
 	"path/filepath"
-	"regexp"
 	"slices"
 	"strconv"
 	"testing"
@@ -13,11 +12,10 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/lab/workload"
 )
 
-var alarmLine = regexp.MustCompile(`msg="ALARM.* reason="ratified block (\d+)\.`)
-
 // With relay_stake_percent at 67, seven of ten equal validators are relays. Four of those and the three
 // leaves are a quorum. That is beyond the promise, but an honest relay must still not be fooled.
 func TestEveryHonestRelayHaltsWhenFortyPercentForges(t *testing.T) {
+	t.Parallel()
 	program := string(clitest.Build(t, "tidelab"))
 	forgers, honestRelays, leaves := []int{0, 1, 2, 3}, []int{4, 5, 6}, []int{7, 8, 9}
 	// A closing block's results are its parent's, so the false outcomes are one height below it.
@@ -55,7 +53,7 @@ func runForgery(t *testing.T, program string, behaviour workload.Behaviour, forg
 // alarmHeight returns the height of the block that a relay halted for.
 func alarmHeight(t *testing.T, in folders, relay int) uint64 {
 	log, err := os.ReadFile(filepath.Join(in.data, "validators", strconv.Itoa(relay), "log"))
-	alarm := alarmLine.FindSubmatch(log)
+	alarm := haltLine.FindSubmatch(log)
 	if alarm == nil {
 		t.Fatalf("relay %d raised no alarm (%v)", relay, err)
 	}
@@ -70,4 +68,13 @@ func highestFinal(recorded *record.Record, validators ...int) (height uint64) {
 		}
 	}
 	return height
+}
+
+func TestNoObserverIsFooledWhenFortyPercentForges(t *testing.T) {
+	t.Parallel()
+	forgery := forgeBeyondAThird("--duration 10s ")
+	forgery.bench += " " + smallBench + " --parameter minimum_relays=1"
+	if r := smallLaboratory(t, string(clitest.Build(t, "tidelab"))).run(t.Context(), forgery); len(r.misses) > 0 {
+		t.Error(r.row())
+	}
 }

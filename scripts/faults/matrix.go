@@ -23,6 +23,8 @@ type trial struct {
 	// environment is added to that of the bench and its validators.
 	environment []string
 	demands     []demand
+	// forgery says that it goes beyond the promises, and is judged only by whether anyone was fooled.
+	forgery bool
 }
 
 // A demand notes what a result misses.
@@ -67,6 +69,10 @@ func matrix(seeds int) []trial {
 	add("stuff", "--scenario stuff --victims largest", everyoneInTime, plays("stuffed a block"))
 	add("swamp", "--scenario swamp", everyoneInTime, bansLiars, plays("swamped"))
 	add("forge", "--scenario forge --victims largest", everyoneInTime, bansLiars, plays("forged a transfer"))
+	trials = append(trials, forgeBeyondAThird(usual), trial{
+		name: "observed-outage", flags: usual + "--scenario outage --means pause --victims largest", bench: "--observers 2",
+		demands: []demand{everyoneInTime},
+	})
 	add("clocks", "--scenario clocks")
 	add("clocks-all", "--scenario clocks --share 1")
 	for seed := 1; seed <= seeds; seed++ {

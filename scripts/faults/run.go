@@ -45,6 +45,10 @@ func (lab laboratory) run(ctx context.Context, t trial) *result {
 		r.require(false, "%v", cmp.Or(err, unread))
 		return r
 	}
+	if t.forgery {
+		r.judgeForgery(in)
+		return r
+	}
 	r.require(err == nil || r.Late > 0 || r.Violations > 0, "%v", err)
 	if !lab.untimed {
 		promptly(r)
@@ -79,7 +83,7 @@ func (lab laboratory) call(ctx context.Context, in folders, environment []string
 
 // discardBulk leaves the validators' logs, and removes gigabytes of their disks.
 func (in folders) discardBulk() {
-	disks, _ := filepath.Glob(filepath.Join(in.data, "validators/*/data*"))
+	disks, _ := filepath.Glob(filepath.Join(in.data, "*/*/data*"))
 	for _, disk := range disks {
 		os.RemoveAll(disk)
 	}

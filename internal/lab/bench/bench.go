@@ -91,11 +91,13 @@ func Run(ctx context.Context, options Options) (err error) {
 	if err := r.prepare(ctx); err != nil {
 		return cmp.Or(context.Cause(ctx), err)
 	}
+	before := r.observersUsage()
 	r.play(ctx)
+	unsaved := r.saveObservers(ctx, before)
 	r.client.Close()
 	r.cluster.Close()
 	r.keepLogs()
-	return errors.Join(context.Cause(ctx), r.record.Close())
+	return errors.Join(context.Cause(ctx), unsaved, r.record.Close())
 }
 
 func (r *run) check() error {
@@ -104,6 +106,8 @@ func (r *run) check() error {
 		return errors.New("faults cannot be played on a network that is already running")
 	case r.Attach != "" && r.Devnet.Hosts != nil:
 		return errors.New("a network that is already running is loaded from one machine, without hosts")
+	case r.Attach != "" && r.Devnet.Observers > 0:
+		return errors.New("observers cannot be added to a network that is already running")
 	case r.Devnet.Hosts != nil && r.StartAt.IsZero():
 		return errors.New("many machines need a common time to start at")
 	}

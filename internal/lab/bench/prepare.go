@@ -20,7 +20,7 @@ import (
 func (r *run) found() (err error) {
 	if r.Attach == "" {
 		r.display.say("founding a network of %d validators", len(r.workload.Validators))
-		r.Devnet.OnCrash, r.Devnet.OnFirstVote = r.crashed, r.firstVoted
+		r.Devnet.OnCrash, r.Devnet.OnObserverCrash, r.Devnet.OnFirstVote = r.crashed, r.observerCrashed, r.firstVoted
 		r.cluster, err = devnet.Found(r.Devnet)
 	} else {
 		r.cluster = &devnet.Cluster{Resumed: true}
@@ -67,6 +67,9 @@ func (r *run) connect() (err error) {
 	if share == nil && len(r.cluster.Validators) > 0 {
 		// The client is only for watching, so the one relay that it must have is enough.
 		nodes = r.network.Nodes(r.relays()[:1])
+	}
+	if len(r.cluster.Observers) > 0 {
+		nodes = r.cluster.ObserverNodes()
 	}
 	if r.client, err = client.New(client.Options{Genesis: r.network.Genesis, Nodes: nodes}); err != nil {
 		return err
@@ -136,6 +139,9 @@ func (r *run) prepare(ctx context.Context) (err error) {
 		return err
 	}
 	if err := r.awaitVoting(ctx); err != nil {
+		return err
+	}
+	if err := r.awaitObservers(ctx); err != nil {
 		return err
 	}
 	var before []record.AccountStatement

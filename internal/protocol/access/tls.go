@@ -69,22 +69,38 @@ func selfSigned(key crypto.Signer) (tls.Certificate, error) {
 	return tls.Certificate{Certificate: [][]byte{certificate}, PrivateKey: key}, err
 }
 
+// ObserverTLS completes a handshake only with the holder of an observer's key.
+func ObserverTLS(observer genesis.Key) *tls.Config {
+	return pinned(func(key ed25519.PublicKey) error {
+		if !key.Equal(ed25519.PublicKey(observer[:])) {
+			return errors.New("the node is not the observer with that key")
+		}
+		return nil
+	})
+}
+
 // DeskTLS completes a handshake only with a validator of the genesis file, and
 // only if accept has no objection to which one it is.
 func DeskTLS(file *genesis.File, accept func(stake.Index) error) *tls.Config {
+	return pinned(func(key ed25519.PublicKey) error {
+		validator := slices.IndexFunc(file.Validators, func(v genesis.Validator) bool {
+			return key.Equal(ed25519.PublicKey(v.NetworkKey[:]))
+		})
+		if validator < 0 {
+			return errors.New("the node is not a validator of this genesis file; give an observer as KEY@HOST:PORT")
+		}
+		return accept(stake.Index(validator))
+	})
+}
+
+func pinned(accept func(ed25519.PublicKey) error) *tls.Config {
 	return &tls.Config{
 		MinVersion:         tls.VersionTLS13,
 		ServerName:         genesisName,
 		InsecureSkipVerify: true, // of certificate chains: VerifyConnection checks the key instead
 		VerifyConnection: func(state tls.ConnectionState) error {
 			key, _ := state.PeerCertificates[0].PublicKey.(ed25519.PublicKey)
-			validator := slices.IndexFunc(file.Validators, func(v genesis.Validator) bool {
-				return key.Equal(ed25519.PublicKey(v.NetworkKey[:]))
-			})
-			if validator < 0 {
-				return errors.New("the node is not a validator of this genesis file")
-			}
-			return accept(stake.Index(validator))
+			return accept(key)
 		},
 	}
 }

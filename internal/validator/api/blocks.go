@@ -209,7 +209,7 @@ func (s *Server) ListBlocks(ctx context.Context, request *v1.ListBlocksRequest) 
 func (s *Server) GetNetwork(context.Context, *v1.GetNetworkRequest) (*v1.GetNetworkResponse, error) {
 	status, network := s.backend.Status(), s.backend.Network
 	response := &v1.GetNetworkResponse{
-		ChainId: network.ID.String(), Validator: uint32(s.backend.Self),
+		ChainId: network.ID.String(), Validator: uint32(s.backend.Self), ObserverOf: s.backend.ObserverOf,
 		Condition: status.Condition, Reason: status.Reason, Voting: status.Voting,
 		StakePresent: status.StakePresent, StakeTotal: network.Table.Total(),
 	}

@@ -22,6 +22,12 @@ const (
 	overloadPause = 500 * time.Millisecond
 	// catchUpPause is the same for a node that is behind, which takes longer to pass.
 	catchUpPause = time.Second
+	// feedLife ends an observer's stream. It frees the place of one that has vanished, and gives others a turn.
+	feedLife = 3 * time.Minute
+	// feedBurst is how much of a feed's rate can be saved up: enough to send an ordinary block at once.
+	feedBurst = 500 * time.Millisecond
+	// maxReadCharge is the most that one read is charged for, so that a relay that was paused doesn't owe for the pause.
+	maxReadCharge = 100 * time.Millisecond
 )
 
 // What all callers together may have in progress. Each is shared by a limiter.
@@ -81,6 +87,20 @@ const (
 	// receiptsPerMessage lets a desk verify a block's first receipts while the
 	// rest are on their way, and acknowledgements get in between.
 	receiptsPerMessage = 512
+)
+
+// What observers may cost a relay. A member can permit any number of them, so the limits are the member's.
+const (
+	maxFeeds, maxFeedsOfOne = 64, 4
+	// The rates are in bytes a second. At 3,000 transfers a second the chain grows by 0.43 MiB,
+	// so all places can follow it together, and one member can catch up at 18 times its pace.
+	feedRate, feedRateOfOne = 32 << 20, 8 << 20
+	// messageCost and openingCost, in bytes, stand for the work of any message, and of admitting an observer.
+	messageCost, openingCost = 16 << 10, 256 << 10
+	// readingCost is the bytes that a second of reading the disk counts for. So observers get it for a quarter of the time at most.
+	readingCost = 4 * feedRate
+	// feedMessageBytes is the size at which no batch is added to a message.
+	feedMessageBytes = 256 << 10
 )
 
 // How far the reader of a stream may fall behind before it loses the stream.

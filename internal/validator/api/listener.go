@@ -83,7 +83,7 @@ func (s *Server) limitCalls(service http.Handler) http.Handler {
 			c.manyRequests = true
 			c.SetReadDeadline(time.Time{})
 			c.SetWriteDeadline(time.Time{})
-		case tidewaterv1connect.DeskServiceWatchBlocksProcedure, tidewaterv1connect.DeskServiceWatchOutcomesProcedure:
+		case tidewaterv1connect.DeskServiceWatchBlocksProcedure, tidewaterv1connect.DeskServiceWatchOutcomesProcedure, tidewaterv1connect.FeedServiceFollowProcedure:
 			c.SetWriteDeadline(time.Time{})
 		default:
 			inProgress = s.calls

@@ -72,6 +72,10 @@ type Pool interface {
 type Backend struct {
 	Network *chain.Network
 	Self    stake.Index
+	// ObserverOf is set on an observer, to its member.
+	ObserverOf *uint64
+	// ServesObservers has a relay offer its feed.
+	ServesObservers bool
 	// A leaf has neither Ledger nor Pool, and answers only the calls in forLeaves.
 	Ledger *replica.Replica
 	Pool   Pool
@@ -89,11 +93,12 @@ type TLS struct {
 }
 
 // A Server answers desks. Its exported methods are those of the schema, and
-// the three with which the node drives it: Serve, Attested and Finalized.
+// those for the node: Serve, Attested, Finalized and FeedStats.
 type Server struct {
 	backend Backend
 	waiting waitingList
 	reports reportLog
+	feeds   feeds
 
 	streams, calls, bytes *limiter
 	awaited               *semaphore.Weighted
@@ -111,7 +116,7 @@ func New(backend Backend) *Server {
 		waiting: waitingList{watches: map[name]*watch{}, bySender: map[uint64]int{}, sessions: map[*session]bool{}},
 		streams: newLimiter(maxStreams), calls: newLimiter(maxCalls), bytes: newLimiter(maxHeldBytes),
 		awaited: semaphore.NewWeighted(maxAwaited), listing: semaphore.NewWeighted(1),
-		checking: newCheckers(),
+		checking: newCheckers(), feeds: feeds{byMember: map[uint64]*feedShare{}, reading: semaphore.NewWeighted(1)},
 	}
 }
 
@@ -141,12 +146,14 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener, keys TLS, pag
 }
 
 func (s *Server) handler(pages http.Handler) http.Handler {
-	path, service := tidewaterv1connect.NewDeskServiceHandler(s,
+	options := connect.WithHandlerOptions(
 		connect.WithReadMaxBytes(maxRequestBytes), connect.WithInterceptors(s.backend.Interceptors...),
 		connect.WithCompression("gzip", nil, nil), // hashes and signatures don't compress
 		connect.WithCodec(protoCodec{}), connect.WithCodec(jsonCodec("json")), connect.WithCodec(jsonCodec("json; charset=utf-8")))
 	mux := http.NewServeMux()
-	mux.Handle(path, s.limitCalls(s.referToRelays(service)))
+	serve := func(path string, service http.Handler) { mux.Handle(path, s.limitCalls(s.referToRelays(service))) }
+	serve(tidewaterv1connect.NewDeskServiceHandler(s, options))
+	serve(tidewaterv1connect.NewFeedServiceHandler(s, options))
 	mux.Handle("/", limitPages(pages))
 	return mux
 }

@@ -29,14 +29,15 @@ const FileName = "config.toml"
 // less, a peer that was away briefly could not catch up from blocks.
 const MinKeepBlocks = 64
 
-// Home is a validator's configuration. After Load, every path in it is usable
+// Home is a validator's or an observer's configuration. After Load, every path in it is usable
 // as it stands.
 type Home struct {
-	Paths   Paths   `toml:"paths"`
-	Listen  Listen  `toml:"listen"`
-	TLS     TLS     `toml:"tls"`
-	History History `toml:"history"`
-	Log     Log     `toml:"log"`
+	Paths     Paths     `toml:"paths"`
+	Listen    Listen    `toml:"listen"`
+	TLS       TLS       `toml:"tls"`
+	History   History   `toml:"history"`
+	Observers Observers `toml:"observers"`
+	Log       Log       `toml:"log"`
 }
 
 // Paths says where the validator's files are.
@@ -46,6 +47,16 @@ type Paths struct {
 	Opening   string `toml:"opening"`
 	Addresses string `toml:"addresses"`
 	Data      string `toml:"data"`
+	// Permit is set only for an observer.
+	Permit string `toml:"permit"`
+}
+
+// IsObserver reports whether the home is an observer's, and not a validator's.
+func (h Home) IsObserver() bool { return h.Paths.Permit != "" }
+
+// Observers says what a relay does for members' observers.
+type Observers struct {
+	Serve bool `toml:"serve"`
 }
 
 // Listen holds the host:port of each listener. An empty Admin turns it off.
@@ -83,9 +94,10 @@ func Default() Home {
 			Addresses: "addresses.csv",
 			Data:      "data",
 		},
-		Listen:  Listen{Peer: "0.0.0.0:7400", API: "127.0.0.1:7401", Admin: "127.0.0.1:7402"},
-		History: History{KeepBlocks: 86400},
-		Log:     Log{Level: slog.LevelInfo, Format: "text"},
+		Listen:    Listen{Peer: "0.0.0.0:7400", API: "127.0.0.1:7401", Admin: "127.0.0.1:7402"},
+		History:   History{KeepBlocks: 86400},
+		Observers: Observers{Serve: true},
+		Log:       Log{Level: slog.LevelInfo, Format: "text"},
 	}
 }
 
@@ -101,7 +113,7 @@ func Load(dir string) (Home, error) {
 		return Home{}, fmt.Errorf("%s: %w", path, err)
 	}
 	paths := &home.Paths
-	for _, path := range []*string{&paths.Key, &paths.Genesis, &paths.Opening, &paths.Addresses, &paths.Data, &home.TLS.Certificate, &home.TLS.Key} {
+	for _, path := range []*string{&paths.Key, &paths.Genesis, &paths.Opening, &paths.Addresses, &paths.Data, &paths.Permit, &home.TLS.Certificate, &home.TLS.Key} {
 		if *path != "" && !filepath.IsAbs(*path) {
 			*path = filepath.Join(dir, *path)
 		}

@@ -9,6 +9,8 @@ import (
 	"fmt"
 	"io"
 	"os"
+
+	"github.com/tidewater-clearing/tidewater/genesis"
 )
 
 // maxKeyFileBytes bounds what is read from a file that should hold a key.
@@ -52,12 +54,19 @@ type MemberKey struct {
 	Signing Seed
 }
 
+// ObserverKey holds the secret with which an observer proves itself to relays and desks.
+type ObserverKey struct{ Network Seed }
+
+// Public returns the key that a permit names.
+func (k ObserverKey) Public() genesis.Key { return genesis.Key(k.Network.Ed25519()[ed25519.SeedSize:]) }
+
 const (
+	observerKind  = "observer"
 	validatorKind = "validator"
 	memberKind    = "member"
 )
 
-// keyFile is the JSON on disk, for either kind of key.
+// keyFile is the JSON on disk, for any kind of key.
 type keyFile struct {
 	Kind    string  `json:"kind"`
 	Member  *uint64 `json:"member,omitempty"`
@@ -75,6 +84,16 @@ func ReadValidatorKey(path string) (ValidatorKey, error) {
 // ReadMemberKey reads a member's key file, unless others could too.
 func ReadMemberKey(path string) (MemberKey, error) {
 	return readKey(path, parseMemberKey)
+}
+
+// ReadObserverKey reads an observer's key file, unless others could too.
+func ReadObserverKey(path string) (ObserverKey, error) {
+	return readKey(path, parseObserverKey)
+}
+
+// Write saves the key for its owner's eyes only. It never replaces a file.
+func (k ObserverKey) Write(path string) error {
+	return keyFile{Kind: observerKind, Network: hex.EncodeToString(k.Network[:])}.write(path)
 }
 
 // Write saves the key for its owner's eyes only. It never replaces a file.
@@ -131,7 +150,7 @@ func parseKeyFile(text []byte, kind string) (keyFile, error) {
 	if json.Unmarshal(text, &file) != nil {
 		return file, errors.New("not a key file made by `tidewater keygen`")
 	}
-	return file, demand(file.Kind == kind, "kind: expected a %s's key", kind)
+	return file, demand(file.Kind == kind, "kind: expected the %s's key", kind)
 }
 
 func parseValidatorKey(text []byte) (key ValidatorKey, err error) {
@@ -140,6 +159,15 @@ func parseValidatorKey(text []byte) (key ValidatorKey, err error) {
 		return key, err
 	}
 	err = errors.Join(key.Vote.parse("vote_secret", file.Vote), key.Network.parse("network_secret", file.Network))
+	return key, err
+}
+
+func parseObserverKey(text []byte) (key ObserverKey, err error) {
+	file, err := parseKeyFile(text, observerKind)
+	if err != nil {
+		return key, err
+	}
+	err = key.Network.parse("network_secret", file.Network)
 	return key, err
 }
 

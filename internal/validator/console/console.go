@@ -49,11 +49,13 @@ type Presence struct {
 	RollCall bool `json:"roll_call"`
 }
 
-// Node is the validator that a console shows.
+// Node is the validator or observer that a console shows.
 type Node struct {
 	Network *chain.Network
 	Self    stake.Index
-	Status  func(context.Context) (Status, error)
+	// ObserverOf is set on an observer, to its member.
+	ObserverOf *uint64
+	Status     func(context.Context) (Status, error)
 }
 
 // A Console shows one node. The node tells it of blocks through Attested and Finalized.
@@ -94,9 +96,10 @@ func (c *Console) serveGenesis(response http.ResponseWriter, _ *http.Request) {
 }
 
 type overview struct {
-	ChainID   chain.Hash  `json:"chain_id"`
-	Validator stake.Index `json:"validator"`
-	Relay     bool        `json:"relay"`
+	ChainID    chain.Hash  `json:"chain_id"`
+	Validator  stake.Index `json:"validator"`
+	Relay      bool        `json:"relay"`
+	ObserverOf *uint64     `json:"observer_of,omitempty,string"`
 	// Now is the node's clock, by which all of the overview's times are taken.
 	Now int64 `json:"now_ms"`
 	Status
@@ -112,7 +115,7 @@ func (c *Console) serveOverview(response http.ResponseWriter, request *http.Requ
 		return
 	}
 	view := overview{
-		ChainID: c.node.Network.ID, Validator: c.node.Self, Relay: c.node.Network.IsRelay(c.node.Self),
+		ChainID: c.node.Network.ID, Validator: c.node.Self, Relay: c.node.Network.IsRelay(c.node.Self), ObserverOf: c.node.ObserverOf,
 		Now: time.Now().UnixMilli(), Status: status,
 	}
 	if status.Current {

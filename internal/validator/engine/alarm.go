@@ -19,7 +19,8 @@ import (
 // AlarmFile is in the data directory.
 const AlarmFile = "alarm"
 
-func readAlarm(files disk.FS, data string) (string, error) {
+// ReadAlarm returns the reason of an alarm that was raised before, or nothing.
+func ReadAlarm(files disk.FS, data string) (string, error) {
 	reason, err := disk.ReadFile(files, filepath.Join(data, AlarmFile))
 	switch {
 	case errors.Is(err, fs.ErrNotExist):
@@ -30,6 +31,14 @@ func readAlarm(files disk.FS, data string) (string, error) {
 	return string(reason), err
 }
 
+// WriteAlarm saves the reason of an alarm.
+func WriteAlarm(files disk.FS, data, reason string) error {
+	if err := disk.WriteFile(files, filepath.Join(data, AlarmFile), []byte(reason)); err != nil {
+		return fmt.Errorf("saving the alarm (%s): %w", reason, err)
+	}
+	return nil
+}
+
 func (e *Engine) halted() bool { return e.alarm != "" }
 
 // raiseAlarm halts the validator at once: not even a vote that is being saved will leave.
@@ -38,13 +47,10 @@ func (e *Engine) raiseAlarm(cause error) {
 		return
 	}
 	e.alarm = cause.Error()
-	path, reason := filepath.Join(e.config.Data, AlarmFile), []byte(e.alarm)
+	path, reason := filepath.Join(e.config.Data, AlarmFile), e.alarm
 	e.config.Log.Error("ALARM: a ratified block is false, and this validator has halted", "reason", e.alarm, "file", path)
 	e.config.Jobs.Start(job.Job{Lane: job.Record, Cost: syncCost, Work: func() error {
-		if err := disk.WriteFile(e.config.Files, path, reason); err != nil {
-			return fmt.Errorf("saving the alarm (%s): %w", reason, err)
-		}
-		return nil
+		return WriteAlarm(e.config.Files, e.config.Data, reason)
 	}})
 }
 

@@ -63,7 +63,7 @@ func (e *Engine) carryOut(now time.Time, effects overlay.Effects) {
 	}
 	e.send(now, effects.SendAfterSave)
 	for _, header := range effects.Attested {
-		e.afterSaves(now, func(time.Time) { e.config.Observer.Attested(header) })
+		e.afterSaves(now, func(time.Time) { e.config.Audience.Attested(header) })
 	}
 	if e.relay != nil {
 		e.relay.follow(now, &effects)
@@ -99,7 +99,7 @@ func (e *Engine) announce(final Final) {
 	e.final = final.FinalBlock
 	e.publish()
 	e.config.Log.Debug("final", "height", final.Height, "iteration", final.Iteration, "fetched", final.Fetched)
-	e.config.Observer.Finalized(final)
+	e.config.Audience.Finalized(final)
 }
 
 // noteStatus passes on what has changed in the status of consensus.
@@ -115,7 +115,7 @@ func (e *Engine) noteStatus(now time.Time, status overlay.Status) {
 		e.relay.pool.NextOpening(now, status.Opening, status.Proposer)
 	}
 	if status.Ratified == before.Ratified+1 && before.Connected && !chain.IsClosing(status.Ratified) {
-		c.Observer.Timed(Deciding, max(0, now.Sub(before.Opening)))
+		c.Audience.Timed(Deciding, max(0, now.Sub(before.Opening)))
 	}
 	if status.Stalled && !before.Stalled {
 		c.Log.Warn("stalled: no quorum", "height", status.Ratified+1)

@@ -60,7 +60,7 @@ type Config struct {
 
 	Transport Transport
 	Jobs      job.Runner
-	Observer  Observer
+	Audience  Audience
 	Log       *slog.Logger
 
 	// WrapHost, if not nil, lets a test come between a relay's consensus and its contents.
@@ -123,7 +123,7 @@ func (e *Engine) open(clock func() time.Time) (err error) {
 		return err
 	}
 	e.closers = append(e.closers, e.evidence.log)
-	if e.alarm, err = readAlarm(e.config.Files, e.config.Data); err != nil {
+	if e.alarm, err = ReadAlarm(e.config.Files, e.config.Data); err != nil {
 		return err
 	}
 	return e.openConsensus(clock())

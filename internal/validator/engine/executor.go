@@ -128,7 +128,7 @@ func (r *relay) startExecuting(since time.Time, block link) {
 			return
 		}
 		r.executions[block.hash], r.movedAt, r.engine.stale = done, now, true
-		r.engine.config.Observer.Timed(Executing, now.Sub(since))
+		r.engine.config.Audience.Timed(Executing, now.Sub(since))
 	})
 }
 

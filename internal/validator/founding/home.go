@@ -1,6 +1,7 @@
 package founding
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"os"
@@ -8,6 +9,7 @@ import (
 	"slices"
 
 	"github.com/tidewater-clearing/tidewater/genesis"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/access"
 	"github.com/tidewater-clearing/tidewater/internal/validator/config"
 	"github.com/tidewater-clearing/tidewater/internal/validator/node"
 )
@@ -18,10 +20,8 @@ func Init(dir string, home config.Home) (validator genesis.Validator, err error)
 	if _, err := os.Stat(filepath.Join(dir, config.FileName)); err == nil {
 		return validator, fmt.Errorf("%s is a home already; a second empty signing record could let its validator sign twice", dir)
 	}
-	for _, path := range []*string{&home.Paths.Key, &home.Paths.Genesis, &home.Paths.Opening, &home.Paths.Addresses} {
-		if *path, err = filepath.Abs(*path); err != nil {
-			return validator, err
-		}
+	if err := makeAbsolute(&home.Paths); err != nil {
+		return validator, err
 	}
 	if validator, err = identify(home.Paths); err != nil {
 		return validator, err
@@ -38,18 +38,55 @@ func Init(dir string, home config.Home) (validator genesis.Validator, err error)
 	return validator, nil
 }
 
-// identify checks that the files fit together. Proofs of possession take too
-// long to check at every start, so this is where a validator checks them.
-func identify(paths config.Paths) (none genesis.Validator, err error) {
-	key, keyErr := config.ReadValidatorKey(paths.Key)
+// InitObserver makes a home for an observer, and returns its permit.
+func InitObserver(dir string, home config.Home) (none access.Permit, err error) {
+	if _, err := os.Stat(filepath.Join(dir, config.FileName)); err == nil {
+		return none, fmt.Errorf("%s is a home already", dir)
+	}
+	if err := makeAbsolute(&home.Paths); err != nil {
+		return none, err
+	}
+	file, err := readNetwork(home.Paths)
+	if err != nil {
+		return none, err
+	}
+	_, permit, err := config.ReadObserver(home.Paths, file.ChainID())
+	if err := cmp.Or(err, file.VerifyProofs()); err != nil {
+		return none, err
+	}
+	return permit, home.Write(dir)
+}
+
+func makeAbsolute(paths *config.Paths) (err error) {
+	for _, path := range []*string{&paths.Key, &paths.Genesis, &paths.Opening, &paths.Addresses, &paths.Permit} {
+		if *path != "" && err == nil {
+			*path, err = filepath.Abs(*path)
+		}
+	}
+	return err
+}
+
+// readNetwork checks that the files which all nodes share fit together.
+func readNetwork(paths config.Paths) (*genesis.File, error) {
 	file, genesisErr := genesis.Load(paths.Genesis)
 	addresses, addressesErr := config.ReadAddresses(paths.Addresses)
 	_, openingErr := os.Stat(paths.Opening)
-	if err := errors.Join(keyErr, genesisErr, addressesErr, openingErr); err != nil {
-		return none, err
+	if err := errors.Join(genesisErr, addressesErr, openingErr); err != nil {
+		return nil, err
 	}
 	if len(addresses) != len(file.Validators) {
-		return none, fmt.Errorf("%s: lists %d validators, but genesis has %d", paths.Addresses, len(addresses), len(file.Validators))
+		return nil, fmt.Errorf("%s: lists %d validators, but genesis has %d", paths.Addresses, len(addresses), len(file.Validators))
+	}
+	return file, nil
+}
+
+// identify finds a validator by its key. Proofs of possession take too
+// long to check at every start, so this is where a validator checks them.
+func identify(paths config.Paths) (none genesis.Validator, err error) {
+	key, keyErr := config.ReadValidatorKey(paths.Key)
+	file, networkErr := readNetwork(paths)
+	if err := errors.Join(keyErr, networkErr); err != nil {
+		return none, err
 	}
 	own := Validator("", 0, key)
 	index := slices.IndexFunc(file.Validators, func(listed genesis.Validator) bool { return PublicKey(listed) == PublicKey(own) })

@@ -1,6 +1,7 @@
 package node_test
 
 import (
+	"errors"
 	"io"
 	"net/http"
 	"os"
@@ -15,11 +16,15 @@ func TestTheAlertsUseMetricsThatExist(t *testing.T) {
 	n.transfer("so that a block is counted")
 	rules, err := os.ReadFile("../../../deploy/alerts.yml")
 	n.check(err)
-	response, err := http.Get("http://" + n.validators[0].home.Listen.Admin + "/metrics")
-	n.check(err)
-	defer response.Body.Close()
-	metrics, err := io.ReadAll(response.Body)
-	n.check(err)
+	observer, _ := n.startObserver()
+	var metrics []byte
+	for _, each := range []*validator{n.validators[0], observer} {
+		response, err := http.Get("http://" + each.home.Listen.Admin + "/metrics")
+		n.check(err)
+		page, err := io.ReadAll(response.Body)
+		n.check(errors.Join(err, response.Body.Close()))
+		metrics = append(metrics, page...)
+	}
 	used := regexp.MustCompile(`tidewater_\w+(\{\w+="\w+"\}|\{\w+=)?`).FindAllString(string(rules), -1)
 	if len(used) == 0 {
 		t.Fatal("the rules use no metric")

@@ -33,6 +33,7 @@ const (
 // network is whole nodes in this process, on real disks and sockets.
 type network struct {
 	*testing.T
+	cluster    *devnet.Cluster
 	validators []*validator
 	client     *client.Client
 	member     instruction.Signer
@@ -55,13 +56,14 @@ type validator struct {
 func startNetwork(t *testing.T, size int) *network {
 	t.Parallel()
 	founding := &workload.Workload{Holdings: []workload.Holding{{Account: workload.Account{Member: 1}, Asset: bond, Quantity: 1000}}}
+	founding.Holdings = append(founding.Holdings, workload.Holding{Account: workload.Account{Member: 2}, Asset: bond, Quantity: 1})
 	for range size {
 		founding.Validators = append(founding.Validators, workload.Validator{Stake: 1})
 	}
 	parameters := genesis.DefaultParameters()
 	parameters.BlockInterval, parameters.IterationTimeout, parameters.EmergencyWait, parameters.CheckpointInterval = 300, 200, 300, 4
-	cluster, err := devnet.Found(devnet.Options{Dir: t.TempDir(), Workload: founding, Parameters: parameters})
-	n := &network{T: t}
+	cluster, err := devnet.Found(devnet.Options{Dir: t.TempDir(), Workload: founding, Parameters: parameters, Observers: 1})
+	n := &network{T: t, cluster: cluster}
 	n.check(err)
 	t.Cleanup(cluster.Close)
 	nodes := cluster.Nodes(founding.Everyone())

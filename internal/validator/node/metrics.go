@@ -8,6 +8,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
+	"github.com/tidewater-clearing/tidewater/internal/validator/api"
 	"github.com/tidewater-clearing/tidewater/internal/validator/engine"
 	"github.com/tidewater-clearing/tidewater/internal/validator/mempool"
 	"github.com/tidewater-clearing/tidewater/internal/validator/peer"
@@ -22,18 +23,18 @@ type metrics struct {
 	blocks   *prometheus.CounterVec
 }
 
-func newMetrics(n *node) *metrics {
-	m := &metrics{registry: prometheus.NewRegistry(), network: n.network}
+// newMetrics has those that every node has.
+func newMetrics(network *chain.Network, status func() api.Status) *metrics {
+	m := &metrics{registry: prometheus.NewRegistry(), network: network}
 	m.registry.MustRegister(collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}), collectors.NewGoCollector())
 	m.factory = promauto.With(prometheus.WrapRegistererWithPrefix("tidewater_", m.registry))
-	m.steps[engine.Deciding] = m.histogram("height_seconds", "Time from the opening of a block of transfers until it is ratified.", 0.025)
-	m.steps[engine.Saving] = m.histogram("vote_sync_seconds", "Time that a vote waits for the disk.", 0.001)
-	m.steps[engine.Executing] = m.histogram("execution_seconds", "Time to execute a block.", 0.004)
 	m.blocks = m.factory.NewCounterVec(prometheus.CounterOpts{Name: "final_blocks_total", Help: "Final blocks of transfers, by how their height was decided."}, []string{"by"})
-	m.watchConsensus(n)
-	m.watchPeers(n)
-	if n.network.IsRelay(n.self) {
-		m.watchRelay(n)
+	m.gauge("final_height", "The highest final block on disk.", nil, func() uint64 { return status().CatchUp.Height })
+	m.gauge("stake_total", "All stake.", nil, network.Table.Total)
+	m.gauge("alarm", "1 if this node has found a ratified block false, and halted.", nil, func() uint64 { return oneIf(status().Halted) })
+	for condition, name := range conditions {
+		m.gauge("condition", "1 for the node's present condition.", prometheus.Labels{"condition": name},
+			func() uint64 { return oneIf(status().Condition == condition) })
 	}
 	return m
 }
@@ -50,15 +51,15 @@ func (m *metrics) counter(name, help string, labels prometheus.Labels, read func
 	m.factory.NewCounterFunc(prometheus.CounterOpts{Name: name, Help: help, ConstLabels: labels}, func() float64 { return float64(read()) })
 }
 
-func (m *metrics) watchConsensus(n *node) {
-	m.gauge("final_height", "The highest final block on disk.", nil, func() uint64 { return n.engine.Status().Final })
-	m.gauge("stake_total", "All stake.", nil, n.network.Table.Total)
-	m.gauge("alarm", "1 if this validator has found a ratified block false, and halted.", nil, func() uint64 { return oneIf(n.engine.Status().Alarm != "") })
+func (m *metrics) watchValidator(n *node) {
+	m.steps[engine.Deciding] = m.histogram("height_seconds", "Time from the opening of a block of transfers until it is ratified.", 0.025)
+	m.steps[engine.Saving] = m.histogram("vote_sync_seconds", "Time that a vote waits for the disk.", 0.001)
+	m.steps[engine.Executing] = m.histogram("execution_seconds", "Time to execute a block.", 0.004)
 	m.gauge("voting", "1 if this validator votes.", nil, func() uint64 { return oneIf(n.describe().Voting) })
 	m.gauge("evidence", "Validators caught breaking a signing rule.", nil, func() uint64 { return uint64(len(n.engine.Evidence())) })
-	for condition, name := range conditions {
-		m.gauge("condition", "1 for the validator's present condition.", prometheus.Labels{"condition": name},
-			func() uint64 { return oneIf(n.describe().Condition == condition) })
+	m.watchPeers(n)
+	if n.keepsLedger {
+		m.watchRelay(n)
 	}
 }
 
@@ -80,6 +81,8 @@ func (m *metrics) watchRelay(n *node) {
 		return stats
 	}
 	m.gauge("stake_present", "The stake that answered the last roll call.", nil, func() uint64 { return n.engine.Status().Present })
+	m.gauge("observer_streams", "Streams to observers that are open now.", nil, func() uint64 { return uint64(n.api.FeedStats().Streams) })
+	m.counter("observer_sent_bytes_total", "Bytes sent to observers.", nil, func() uint64 { return n.api.FeedStats().SentBytes })
 	m.gauge("pending_batches", "Batches held that are not yet final.", nil, func() uint64 { return uint64(pool().PendingBatches) })
 	m.gauge("outstanding_instructions", "Instructions taken here that are not yet final.", nil, func() uint64 { return uint64(pool().Outstanding) })
 	m.counter("batch_bytes_total", "Bytes of batches received.", nil, func() uint64 { return pool().ReceivedBytes })

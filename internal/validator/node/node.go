@@ -1,24 +1,19 @@
 // Package node runs a validator on a real machine. It gives an engine its sockets, disk,
 // clock and threads, and connects it to the API, the console and the metrics. It decides nothing.
+// It does the same for an observer, which shares with a validator all that is in front.go.
 package node
 
 import (
 	"context"
 	"crypto/rand"
-	"errors"
 	"fmt"
 	"io"
-	"log/slog"
 	"net"
-	"path/filepath"
 	"slices"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/bls"
-	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
 	"github.com/tidewater-clearing/tidewater/internal/validator/api"
 	"github.com/tidewater-clearing/tidewater/internal/validator/config"
@@ -29,11 +24,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/validator/store/disk"
 )
 
-// alarmTime is how long a validator that has halted goes on serving its status and
-// metrics before it exits, so that monitoring which looks every 15 s is sure to see why.
-const alarmTime = 30 * time.Second
-
-// Options say which validator to run, and in what surroundings.
+// Options say which node to run, and in what surroundings.
 type Options struct {
 	Home config.Home
 	FS   disk.FS
@@ -51,28 +42,25 @@ type Options struct {
 
 // node holds a validator's parts.
 type node struct {
-	Options
-	log     *slog.Logger
-	network *chain.Network
-	self    stake.Index
-	key     config.ValidatorKey
-	near    stake.Set // the validators of its region
+	front
+	self stake.Index
+	key  config.ValidatorKey
+	near stake.Set // the validators of its region
 
-	transport *peer.Transport
-	loop      *loop
-	engine    *engine.Engine
-	api       *api.Server
-	console   *console.Console
-	metrics   *metrics
-
-	apiListener, adminListener, peerListener net.Listener
+	transport    *peer.Transport
+	peerListener net.Listener
+	loop         *loop
+	engine       *engine.Engine
 }
 
-// Run runs a validator until ctx ends, or until it can't go on safely.
+// Run runs a validator or an observer until ctx ends, or until it can't go on safely.
 func Run(ctx context.Context, options Options) error {
-	n := &node{Options: options, log: newLogger(options.Home.Log, options.Log), loop: newLoop(options.Now)}
+	if options.Home.IsObserver() {
+		return runObserver(ctx, options)
+	}
+	n := &node{front: front{Options: options}, loop: newLoop(options.Now)}
 	defer n.close()
-	for _, step := range []func() error{n.identify, n.checkUnused, n.listen, n.assemble} {
+	for _, step := range []func() error{n.prepare, n.identify, n.checkUnused, n.listen, n.listenForPeers, n.assemble} {
 		if err := step(); err != nil {
 			return err
 		}
@@ -80,35 +68,16 @@ func Run(ctx context.Context, options Options) error {
 	n.log.Info("started", "validator", n.self, "relay", n.network.IsRelay(n.self), "chain", n.network.ID,
 		"final", n.engine.Status().Final, "api", n.apiListener.Addr().String())
 	n.loop.start(n.engine)
-	group, running := errgroup.WithContext(ctx)
-	for _, part := range []func(context.Context) error{n.transport.Run, n.serveAPI, n.serveAdmin, n.watchEngine, n.paceCollector} {
-		group.Go(func() error { return part(running) })
-	}
-	if err := group.Wait(); err != nil && !errors.Is(err, context.Canceled) {
+	if err := n.serve(ctx, n.transport.Run, n.watchEngine); err != nil {
 		return err
 	}
 	n.log.Info("stopped", "final", n.engine.Status().Final)
 	return nil
 }
 
-func newLogger(settings config.Log, out io.Writer) *slog.Logger {
-	options := &slog.HandlerOptions{Level: settings.Level}
-	if settings.Format == "json" {
-		return slog.New(slog.NewJSONHandler(out, options))
-	}
-	return slog.New(slog.NewTextHandler(out, options))
-}
-
 // identify finds this validator in the genesis by its keys.
-func (n *node) identify() error {
-	paths := n.Home.Paths
-	file, err := genesis.Load(paths.Genesis)
-	if err != nil {
-		return err
-	}
-	if n.network, err = chain.NewNetwork(file); err != nil {
-		return fmt.Errorf("%s: %w", paths.Genesis, err)
-	}
+func (n *node) identify() (err error) {
+	paths, file := n.Home.Paths, n.network.Genesis
 	if n.key, err = config.ReadValidatorKey(paths.Key); err != nil {
 		return err
 	}
@@ -117,28 +86,12 @@ func (n *node) identify() error {
 	if index < 0 {
 		return fmt.Errorf("%s: these are not the keys of a validator in %s", paths.Key, paths.Genesis)
 	}
-	n.self = stake.Index(index)
+	n.self, n.networkKey = stake.Index(index), n.key.Network.Ed25519()
+	n.keepsLedger = n.network.IsRelay(n.self)
 	return nil
 }
 
-// checkUnused tells a second process on one home what is wrong, before it finds its ports taken.
-func (n *node) checkUnused() error {
-	lock, err := store.Lock(n.FS, n.Home.Paths.Data)
-	if err != nil {
-		return fmt.Errorf("%s: %w", n.Home.Paths.Data, err)
-	}
-	return lock.Close()
-}
-
-func (n *node) listen() (err error) {
-	if n.apiListener, err = n.listenOn("listen.api", n.Home.Listen.API); err != nil {
-		return err
-	}
-	if n.Home.Listen.Admin != "" {
-		if n.adminListener, err = n.listenOn("listen.admin", n.Home.Listen.Admin); err != nil {
-			return err
-		}
-	}
+func (n *node) listenForPeers() error {
 	peers, err := n.peers()
 	if err != nil {
 		return err
@@ -153,23 +106,12 @@ func (n *node) listen() (err error) {
 	return err
 }
 
-func (n *node) listenOn(field, address string) (net.Listener, error) {
-	listener, err := net.Listen("tcp", address)
-	if err != nil {
-		return nil, fmt.Errorf("%s: %w", field, err)
-	}
-	return listener, nil
-}
-
 func (n *node) peers() ([]peer.Peer, error) {
-	addresses, err := config.ReadAddresses(n.Home.Paths.Addresses)
+	addresses, err := n.readAddresses()
 	if err != nil {
 		return nil, err
 	}
 	validators := n.network.Genesis.Validators
-	if len(addresses) != len(validators) {
-		return nil, fmt.Errorf("%s: %d addresses for %d validators", n.Home.Paths.Addresses, len(addresses), len(validators))
-	}
 	peers := make([]peer.Peer, len(addresses))
 	for i, address := range addresses {
 		if address.Region != "" && address.Region == addresses[n.self].Region {
@@ -186,7 +128,7 @@ func (n *node) assemble() (err error) {
 		Network: n.network, Self: n.self, Signer: wiring.Signer, Near: n.near,
 		Files: n.FS, Data: n.Home.Paths.Data, Opening: n.Home.Paths.Opening,
 		Store:     store.Options{Archive: history.Archive, KeepHeights: history.KeepBlocks},
-		Transport: n.transport, Jobs: &n.loop.lanes, Observer: observer{n}, Log: n.log,
+		Transport: n.transport, Jobs: &n.loop.lanes, Audience: audience{n}, Log: n.log,
 		WrapHost: wiring.WrapHost, NewVerifier: wiring.NewVerifier,
 	}
 	rand.Read(settings.Seed[:])
@@ -194,12 +136,14 @@ func (n *node) assemble() (err error) {
 		return err
 	}
 	n.loop.connect(n.transport)
+	n.status = n.describe
 	n.api = api.New(api.Backend{
-		Network: n.network, Self: n.self, Ledger: n.engine.Replica(), Pool: wiring.Pool,
+		Network: n.network, Self: n.self, Ledger: n.engine.Replica(), Pool: wiring.Pool, ServesObservers: n.Home.Observers.Serve,
 		Status: n.describe, Evidence: n.engine.Evidence, Interceptors: wiring.Interceptors,
 	})
 	n.console = console.New(console.Node{Network: n.network, Self: n.self, Status: n.consoleStatus})
-	n.metrics = newMetrics(n)
+	n.metrics = newMetrics(n.network, n.status)
+	n.metrics.watchValidator(n)
 	return nil
 }
 
@@ -218,11 +162,7 @@ func (n *node) watchEngine(ctx context.Context) error {
 	case <-ctx.Done():
 		return nil
 	}
-	select {
-	case <-time.After(alarmTime):
-	case <-ctx.Done():
-	}
-	return fmt.Errorf("%s; once that is explained, remove %s", n.engine.Status().Reason(), filepath.Join(n.Home.Paths.Data, engine.AlarmFile))
+	return n.soundAlarm(ctx)
 }
 
 // close ignores errors: whatever matters was synced before anything relied on it.
@@ -231,11 +171,7 @@ func (n *node) close() {
 	if n.engine != nil {
 		_ = n.engine.Close()
 	}
-	for _, listener := range []net.Listener{n.apiListener, n.adminListener, n.peerListener} {
-		if listener != nil {
-			_ = listener.Close()
-		}
-	}
+	n.closeListeners(n.peerListener)
 }
 
 // Found gives a validator that has never run its first signing record.

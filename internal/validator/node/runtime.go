@@ -23,12 +23,12 @@ const (
 // which hold no pointers and cost the collector little. So the slack is a fixed
 // amount, plus twice what must be scanned: that grows with a backlog, when there
 // is no time to spare.
-func (n *node) paceCollector(ctx context.Context) error {
-	if !n.OwnsProcess || os.Getenv("GOGC") != "" {
+func (f *front) paceCollector(ctx context.Context) error {
+	if !f.OwnsProcess || os.Getenv("GOGC") != "" {
 		return nil
 	}
 	slack := uint64(leafSlack)
-	if n.network.IsRelay(n.self) {
+	if f.keepsLedger {
 		slack = relaySlack
 	}
 	heap := []runtimemetrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/heap:bytes"}}

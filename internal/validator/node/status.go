@@ -39,31 +39,22 @@ func (n *node) consoleStatus(context.Context) (console.Status, error) {
 	}, nil
 }
 
-// observer passes the engine's news on to the API, the console and the metrics.
-type observer struct{ node *node }
+// audience passes the engine's news on to the API, the console and the metrics.
+type audience struct{ node *node }
 
-func (o observer) Attested(header chain.Header) {
-	o.node.api.Attested(header)
-	o.node.console.Attested(header.Statement(chain.Attest))
+func (a audience) Attested(header chain.Header) {
+	a.node.api.Attested(header)
+	a.node.console.Attested(header.Statement(chain.Attest))
 }
 
-func (o observer) Finalized(final engine.Final) {
-	n := o.node
-	n.api.Finalized(final.FinalBlock)
-	n.metrics.countFinal(final.FinalBlock)
-	if !final.Fetched {
-		n.console.Finalized(final.Header, console.Measures{
-			Outcomes: final.Outcomes, StakePresent: n.engine.Status().Present, LongestWait: final.LongestWait, MeanWait: final.MeanWait,
-		})
+func (a audience) Finalized(final engine.Final) { a.node.finalized(final) }
+
+func (a audience) Voted() {
+	if a.node.Voted != nil {
+		a.node.Voted()
 	}
 }
 
-func (o observer) Voted() {
-	if o.node.Voted != nil {
-		o.node.Voted()
-	}
-}
-
-func (o observer) Timed(step engine.Step, took time.Duration) {
-	o.node.metrics.steps[step].Observe(took.Seconds())
+func (a audience) Timed(step engine.Step, took time.Duration) {
+	a.node.metrics.steps[step].Observe(took.Seconds())
 }

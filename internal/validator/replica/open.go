@@ -52,6 +52,7 @@ type Verifier interface {
 func Open(config Config) (*Replica, error) {
 	r := &Replica{store: config.Store, network: config.Network, limits: config.Limits}
 	r.saveDelay = rand.New(rand.NewChaCha8(config.Seed)).Uint64N(r.checkpointInterval() / 4)
+	r.preview.Store(&Preview{Replaced: make(chan struct{})})
 	r.offers.byHeight = map[uint64]*offer{}
 	r.verifier = instruction.NewVerifier(r.network.ID, r.Key)
 	if config.NewVerifier != nil {

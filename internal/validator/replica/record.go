@@ -162,6 +162,9 @@ func (r *Replica) Listing(height uint64) (PastBlock, error) {
 	return PastBlock{Final: final, Summary: ReadSummary(wire.NewReader(record))}, err
 }
 
+// StoredOutcomes returns a final block's outcomes as CheckOutcomes takes them.
+func (r *Replica) StoredOutcomes(height uint64) ([]byte, error) { return r.store.Outcomes(height) }
+
 // CheckOutcomes verifies a final block's outcomes as another validator stores them.
 func CheckOutcomes(final chain.FinalBlock, encodedBatches [][]byte, record []byte) error {
 	_, err := decodeOutcomes(final, encodedBatches, record)

@@ -45,6 +45,7 @@ type Replica struct {
 	limits   ledger.Limits
 	verifier Verifier
 	view     atomic.Pointer[view]
+	preview  atomic.Pointer[Preview]
 	archive  archive
 	offers   offers
 
@@ -94,6 +95,7 @@ func (r *Replica) Execute(block *chain.Block, batches []*mempool.Batch) (chain.R
 	if err != nil {
 		return chain.Results{}, err
 	}
+	r.publishPreview(block.Height, batches)
 	return e.results, nil
 }
 

@@ -30,6 +30,23 @@ func (r *Replica) SignedBatches(height uint64) ([][]byte, error) {
 	return batches, err
 }
 
+// SomeSignedBatches is SignedBatches from an index on. It returns at least one, and stops once they add up to enough bytes.
+func (r *Replica) SomeSignedBatches(height uint64, first, enough int) ([][]byte, error) {
+	some, err := r.store.SomeBatches(height, first, enough)
+	if err != nil || !slices.ContainsFunc(some, isUnsigned) {
+		return some, err
+	}
+	all, err := r.SignedBatches(height)
+	if err != nil {
+		return nil, err
+	}
+	some = nil
+	for ; first < len(all) && enough > 0; first++ {
+		some, enough = append(some, all[first]), enough-len(all[first])
+	}
+	return some, nil
+}
+
 // Signatures returns the bytes of the signatures of a final instruction that used its ref.
 func (r *Replica) Signatures(in *instruction.Instruction) ([]byte, error) {
 	// One that waited to be matched came in the block of its first outcome.
@@ -60,7 +77,4 @@ func (r *Replica) FindKey(member, version uint64) (Place, bool, error) {
 	return Place{}, false, nil
 }
 
-func isUnsigned(encoded []byte) bool {
-	batch, err := mempool.Decode(encoded)
-	return err != nil || batch.Signed() == nil
-}
+func isUnsigned(encoded []byte) bool { return len(mempool.Unsigned(encoded)) == len(encoded) }

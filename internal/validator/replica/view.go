@@ -4,6 +4,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/validator/ledger"
+	"github.com/tidewater-clearing/tidewater/internal/validator/mempool"
 )
 
 // recentBlocks is how many final blocks' outcomes are kept ready for receipts.
@@ -29,6 +30,23 @@ func (r *Replica) publish(final chain.FinalBlock, e *execution) {
 	next.recent[final.Height%recentBlocks] = e.outcomes
 	r.view.Store(next)
 }
+
+// A Preview is the contents of the last block with any that was executed. It may never become final.
+type Preview struct {
+	Height  uint64
+	Batches []*mempool.Batch
+	// Replaced is closed when there is a newer preview.
+	Replaced chan struct{}
+}
+
+func (r *Replica) publishPreview(height uint64, batches []*mempool.Batch) {
+	if len(batches) > 0 {
+		close(r.preview.Swap(&Preview{height, batches, make(chan struct{})}).Replaced)
+	}
+}
+
+// Preview returns the newest preview.
+func (r *Replica) Preview() *Preview { return r.preview.Load() }
 
 // Final returns the newest final block.
 func (r *Replica) Final() chain.FinalBlock { return r.view.Load().final }

@@ -1801,7 +1801,7 @@ type GetNetworkResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// In hexadecimal.
 	ChainId string `protobuf:"bytes,1,opt,name=chain_id,json=chainId,proto3" json:"chain_id,omitempty"`
-	// This node's index in the genesis file.
+	// This node's index in the genesis file. An observer has a number that is made from its key.
 	Validator uint32    `protobuf:"varint,2,opt,name=validator,proto3" json:"validator,omitempty"`
 	Condition Condition `protobuf:"varint,3,opt,name=condition,proto3,enum=tidewater.v1.Condition" json:"condition,omitempty"`
 	// Why, if it is not healthy or does not vote.
@@ -1815,7 +1815,9 @@ type GetNetworkResponse struct {
 	Attested *Block `protobuf:"bytes,8,opt,name=attested,proto3" json:"attested,omitempty"`
 	Final    *Block `protobuf:"bytes,9,opt,name=final,proto3" json:"final,omitempty"`
 	// Only while catching up.
-	CatchUp       *CatchUp `protobuf:"bytes,10,opt,name=catch_up,json=catchUp,proto3" json:"catch_up,omitempty"`
+	CatchUp *CatchUp `protobuf:"bytes,10,opt,name=catch_up,json=catchUp,proto3" json:"catch_up,omitempty"`
+	// Only from an observer: the member that it belongs to.
+	ObserverOf    *uint64 `protobuf:"varint,11,opt,name=observer_of,json=observerOf,proto3,oneof" json:"observer_of,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1918,6 +1920,13 @@ func (x *GetNetworkResponse) GetCatchUp() *CatchUp {
 		return x.CatchUp
 	}
 	return nil
+}
+
+func (x *GetNetworkResponse) GetObserverOf() uint64 {
+	if x != nil && x.ObserverOf != nil {
+		return *x.ObserverOf
+	}
+	return 0
 }
 
 // CatchUp is progress, not a claim about the chain.
@@ -2267,7 +2276,7 @@ const file_tidewater_v1_desk_proto_rawDesc = "" +
 	"\x12WatchBlocksRequest\"B\n" +
 	"\x13WatchBlocksResponse\x12+\n" +
 	"\x06blocks\x18\x01 \x03(\v2\x13.tidewater.v1.BlockR\x06blocks\"\x13\n" +
-	"\x11GetNetworkRequest\"\x88\x03\n" +
+	"\x11GetNetworkRequest\"\xbe\x03\n" +
 	"\x12GetNetworkResponse\x12\x19\n" +
 	"\bchain_id\x18\x01 \x01(\tR\achainId\x12\x1c\n" +
 	"\tvalidator\x18\x02 \x01(\rR\tvalidator\x125\n" +
@@ -2280,7 +2289,10 @@ const file_tidewater_v1_desk_proto_rawDesc = "" +
 	"\battested\x18\b \x01(\v2\x13.tidewater.v1.BlockR\battested\x12)\n" +
 	"\x05final\x18\t \x01(\v2\x13.tidewater.v1.BlockR\x05final\x120\n" +
 	"\bcatch_up\x18\n" +
-	" \x01(\v2\x15.tidewater.v1.CatchUpR\acatchUp\"U\n" +
+	" \x01(\v2\x15.tidewater.v1.CatchUpR\acatchUp\x12$\n" +
+	"\vobserver_of\x18\v \x01(\x04H\x00R\n" +
+	"observerOf\x88\x01\x01B\x0e\n" +
+	"\f_observer_of\"U\n" +
 	"\aCatchUp\x12%\n" +
 	"\x0efetched_height\x18\x01 \x01(\x04R\rfetchedHeight\x12#\n" +
 	"\rtarget_height\x18\x02 \x01(\x04R\ftargetHeight\")\n" +
@@ -2440,6 +2452,7 @@ func file_tidewater_v1_desk_proto_init() {
 	}
 	file_tidewater_v1_desk_proto_msgTypes[17].OneofWrappers = []any{}
 	file_tidewater_v1_desk_proto_msgTypes[20].OneofWrappers = []any{}
+	file_tidewater_v1_desk_proto_msgTypes[28].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -13,13 +13,13 @@ export type Post = (url: string, body: string, signal: AbortSignal, headers?: Re
 export interface Archive {
   /** As https://host:port. */
   node: string;
-  /** Its index in the genesis file. Don't take the node's word for it: a token for another's index would let it read there as you. */
+  /** Its index in the genesis file, or its observerNumber. Don't take the node's word for it: a token for another's index would let it read there as you. */
   validator: number;
 }
 
 export interface ClientOptions {
   genesis: Genesis;
-  /** The relays, as https://host:port: see relayNodes. A leaf among them only wastes a try. */
+  /** The relays, as https://host:port: see relayNodes. A leaf among them only wastes a try. Or your own observers. */
   nodes: string[];
   /** By default fetch, which needs nodes with ordinary certificates. See pinnedPost for the others. */
   post?: Post;

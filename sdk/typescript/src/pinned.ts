@@ -13,10 +13,11 @@ const maxAnswerBytes = 4 << 20;
 
 /**
  * pinnedPost needs no certificate authority. It talks only to a node that proves
- * it holds one of the genesis file's network keys, and sends nothing before then.
+ * it holds one of the genesis file's network keys, or the key of one of your observers
+ * (in hexadecimal, as keygen prints it), and sends nothing before then.
  */
-export function pinnedPost(genesis: Genesis): Post {
-  const keys = new Set(genesis.validators.map((validator) => toHex(validator.networkKey)));
+export function pinnedPost(genesis: Genesis, observers: string[] = []): Post {
+  const keys = new Set([...genesis.validators.map((validator) => toHex(validator.networkKey)), ...observers]);
   return async (url, body, signal, headers) => {
     const { hostname, port } = new URL(url);
     const host = hostname.replace(/^\[|\]$/g, "");
@@ -25,7 +26,7 @@ export function pinnedPost(genesis: Genesis): Post {
     signal.addEventListener("abort", abort);
     try {
       await new Promise((resolve, reject) => socket.once("secureConnect", resolve).on("error", reject));
-      if (!keys.has(networkKey(socket))) throw new Error("it is not a validator of this network");
+      if (!keys.has(networkKey(socket))) throw new Error("it is not a validator of this network, nor one of your observers");
       return await exchange(socket, url, body, headers);
     } finally {
       signal.removeEventListener("abort", abort);
@@ -52,4 +53,9 @@ async function exchange(socket: TLSSocket, url: string, body: string, headers?: 
   }
   if (response.statusCode !== 200) throw new Error(`${response.statusCode} ${answer}`);
   return answer;
+}
+
+/** observerNumber is what an observer has in place of a validator's index, for Archive.validator. */
+export function observerNumber(key: string): number {
+  return (Number.parseInt(key.slice(0, 8), 16) | 0x8000_0000) >>> 0;
 }

@@ -2,13 +2,13 @@ import assert from "node:assert/strict";
 import { ed25519 } from "@noble/curves/ed25519.js";
 import { execFileSync } from "node:child_process";
 import { test } from "node:test";
-import { Invalid, Rejected, Verifier, relayNodes, sign, signerFromFile, signerFromSeed, verifyAuthorisation } from "../src/index.js";
-import { pinnedPost } from "../src/pinned.js";
+import { Client, Invalid, Rejected, Verifier, relayNodes, sign, signerFromFile, signerFromSeed, verifyAuthorisation } from "../src/index.js";
+import { observerNumber, pinnedPost } from "../src/pinned.js";
 import { Devnet, program, trade } from "./devnet.js";
 import { genesis as otherGenesis } from "./files.js";
 
 test("on a real network", { timeout: 180_000 }, async (t) => {
-  const devnet = await Devnet.start(t, "--validators", "12", "--block-interval", "500ms", "--round-trips", "0s");
+  const devnet = await Devnet.start(t, "--validators", "12", "--block-interval", "500ms", "--round-trips", "0s", "--observers", "1");
   const client = devnet.client();
   const first = await client.submit(await devnet.sign(trade("T-1", 500n), 1, 2));
 
@@ -30,6 +30,20 @@ test("on a real network", { timeout: 180_000 }, async (t) => {
     const verifier = new Verifier(devnet.genesis());
     const [transfers, closing] = JSON.parse(answer).blocks.map(({ finality }: { finality: string }) => verifier.verifyBlock(Buffer.from(finality, "base64")));
     assert.deepEqual([transfers.height, closing.height, closing.quorums[0].kind], [1n, 2n, "execute"]);
+  });
+
+  await t.test("a member's observer serves it, once its key is pinned", async () => {
+    const [, key, address] = /observer +(\w+)@(\S+)/.exec(devnet.greeting)!;
+    const node = `https://${address}`;
+    await assert.rejects(pinnedPost(devnet.genesis())(node, "{}", t.signal), /nor one of your observers/);
+    const own = new Client({ genesis: devnet.genesis(), nodes: [node], post: pinnedPost(devnet.genesis(), [key]) });
+    assert.equal((await own.submit(await devnet.sign(trade("O-1", 1n), 1, 2))).outcome, "settled");
+    const ask = () => own.authorisation({ node, validator: observerNumber(key) }, signerFromFile(devnet.read("members/1.key")), { sender: 1n, ref: "O-1" });
+    // It answers private calls only once it has seen a block that is newer than its start.
+    for (let turn = 0; !(await ask().catch(() => undefined)); turn++) {
+      assert.ok(turn < 10 || (await ask()));
+      await own.submit(await devnet.sign(trade(`O-wait-${turn}`, 1n), 1, 2));
+    }
   });
 
   await t.test("a wrong signature is rejected", async () => {

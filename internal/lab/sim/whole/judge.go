@@ -108,7 +108,7 @@ func (j *judge) isAttested(header chain.Header) bool {
 	return weight >= stake.Quorum(j.network.Table.Total())
 }
 
-// Attested implements engine.Observer.
+// Attested implements engine.Audience.
 func (p *process) Attested(header chain.Header) {
 	j := &p.world.judge
 	p.votes.releaseSaved()
@@ -131,7 +131,7 @@ func (j *judge) checkReplacement(height uint64) {
 	}
 }
 
-// Finalized implements engine.Observer.
+// Finalized implements engine.Audience.
 func (p *process) Finalized(final engine.Final) {
 	j := &p.world.judge
 	p.votes.checkLeaving(final.Finality.Append(nil))
@@ -148,10 +148,10 @@ func (p *process) Finalized(final engine.Final) {
 	}
 }
 
-// Voted implements engine.Observer.
+// Voted implements engine.Audience.
 func (p *process) Voted() {}
 
-// Timed implements engine.Observer.
+// Timed implements engine.Audience.
 func (p *process) Timed(engine.Step, time.Duration) {}
 
 // checkProof is the judge's own work, which the process isn't charged for.

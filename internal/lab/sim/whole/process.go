@@ -73,7 +73,7 @@ func (p *process) config() engine.Config {
 	config := engine.Config{
 		Network: w.network, Self: p.index, Signer: &p.votes,
 		Files: p.disk, Data: dataDirectory, Opening: openingPath, Store: p.storeOptions, Limits: w.limits,
-		Transport: p, Jobs: p, Observer: p, WrapHost: w.judge.watch, Log: slog.New(slog.DiscardHandler),
+		Transport: p, Jobs: p, Audience: p, WrapHost: w.judge.watch, Log: slog.New(slog.DiscardHandler),
 	}
 	binary.LittleEndian.PutUint64(config.Seed[:], w.random.Uint64())
 	if !w.realSignatures {

@@ -66,7 +66,7 @@ func (c *Chain) startNode(self stake.Index) *Node {
 	n.fault.Store(None)
 	n.ctx, n.kill = context.WithCancel(context.Background())
 	n.server = api.New(api.Backend{
-		Network: c.Network.Network, Self: self, Ledger: n.ledger, Pool: n,
+		Network: c.Network.Network, Self: self, Ledger: n.ledger, Pool: n, ServesObservers: true,
 		Status: n.status, Evidence: func() []chain.Evidence { return n.Evidence },
 	})
 	pages := console.New(console.Node{Network: c.Network.Network, Self: self, Status: func(context.Context) (console.Status, error) {

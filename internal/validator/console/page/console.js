@@ -45,7 +45,9 @@ async function poll() {
 function draw() {
   const { overview, network } = view;
   const role = `${overview.relay ? "relay" : "leaf"}, ${overview.voting ? "voting" : "not voting"}`;
-  say("viewpoint", `as seen by ${network.validators[overview.validator].name} (${role})`);
+  say("viewpoint", overview.observer_of
+    ? `as checked by member ${overview.observer_of}'s observer`
+    : `as seen by ${network.validators[overview.validator].name} (${role})`);
   say("chain", overview.chain_id.slice(0, 16));
   byId("chain").title = overview.chain_id;
   for (const part of [drawCondition, drawStake, drawTrends, drawBlocks, drawValidators]) part(view);

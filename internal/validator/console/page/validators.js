@@ -78,5 +78,5 @@ export function drawValidators(view) {
   say("validator-detail", named.length ? `Largest absent: ${named.join(", ")}` : groups.unknown.length ? "" : "Every validator answered.");
   say("validator-note", overview.relay
     ? "Area is stake. Absent means not heard in time for the last roll call."
-    : "Area is stake. A leaf sees only who signed its newest certificates; a relay sees who is absent.");
+    : "Area is stake. This node sees only who signed its newest certificates; a relay sees who is absent.");
 }

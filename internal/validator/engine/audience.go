@@ -6,9 +6,9 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 )
 
-// An Observer hears what a validator has to tell its desks and its operator.
+// An Audience hears what a validator has to tell its desks and its operator.
 // It is called on the loop, so it must be quick.
-type Observer interface {
+type Audience interface {
 	// Attested says that this very block has an attestation.
 	Attested(chain.Header)
 	// Finalized says that a block is final, and on disk. Heights rise, and may skip.

@@ -1,0 +1,271 @@
+package api
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"connectrpc.com/connect"
+	"golang.org/x/sync/semaphore"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/tidewater-clearing/tidewater/internal/protocol/access"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
+	"github.com/tidewater-clearing/tidewater/internal/validator/replica"
+	v1 "github.com/tidewater-clearing/tidewater/proto/tidewater/v1"
+)
+
+// A feed only reads the replica, so an observer never touches the loop that carries votes. What it
+// can still use up is processor time, disk and bandwidth. Those all go with the bytes that are sent,
+// so each message is paid for, from its member's budget and from that of all observers together.
+
+// feeds are the streams to all observers.
+type feeds struct {
+	// reading lets one of them at a time use the disk.
+	reading *semaphore.Weighted
+	sent    atomic.Uint64
+
+	mutex sync.Mutex
+	all   feedShare
+	// byMember outlives the streams, or opening a new one would clear a debt.
+	byMember map[uint64]*feedShare
+}
+
+type feedShare struct {
+	streams int
+	// paidAt is when its rate will have paid for all that was sent so far.
+	paidAt time.Time
+}
+
+// A feed is one observer's stream.
+type feed struct {
+	*Server
+	ctx     context.Context
+	stream  *connect.ServerStream[v1.FollowResponse]
+	request *v1.FollowRequest
+	permit  access.Permit
+	share   *feedShare
+	// previewed lists the batches that were sent ahead of their block, which was to have the height previewedAt.
+	previewed   map[chain.Hash]bool
+	previewedAt uint64
+	// lapsed says why the permit is no longer good, which it was until the height lapsedAt.
+	lapsed   error
+	lapsedAt uint64
+}
+
+// Follow implements the schema.
+func (s *Server) Follow(ctx context.Context, request *v1.FollowRequest, stream *connect.ServerStream[v1.FollowResponse]) (err error) {
+	if !s.backend.ServesObservers {
+		return connect.NewError(connect.CodeFailedPrecondition, errors.New("this node serves no observers"))
+	}
+	ctx, stop := context.WithTimeout(ctx, feedLife)
+	defer stop()
+	f := &feed{Server: s, ctx: ctx, stream: stream, request: request}
+	if err := f.admit(); err != nil {
+		return err
+	}
+	if f.share = s.feeds.join(f.permit.Member); f.share == nil {
+		return overloaded("it has no place for another observer, or another of this member's")
+	}
+	defer s.feeds.leave(f.share)
+	err = cmp.Or(f.pay(openingCost), f.send(new(v1.FollowResponse)))
+	for height := max(request.FromHeight, 1); err == nil; height++ {
+		if err = f.await(height); err == nil {
+			err = f.sendBlock(height)
+		}
+	}
+	return err
+}
+
+func (f *feed) admit() error {
+	if err := f.serving(); err != nil {
+		return err
+	}
+	release, err := f.awaitTurn(f.ctx)
+	if err != nil {
+		return err
+	}
+	defer release()
+	if f.permit, err = access.OpenCredential(f.request.Credential, f.backend.Network.ID, f.backend.Self); err != nil {
+		return unauthenticated(err)
+	}
+	key, known := f.backend.Ledger.Key(f.permit.Member, f.permit.KeyVersion)
+	if !known {
+		return unauthenticated(fmt.Errorf("member %d has no key of version %d", f.permit.Member, f.permit.KeyVersion))
+	}
+	if err := f.permit.Check(key, time.Now()); err != nil {
+		return unauthenticated(err)
+	}
+	return f.checkStanding()
+}
+
+func (f *feed) checkStanding() error {
+	switch member, _ := f.backend.Ledger.Member(f.permit.Member); {
+	case member.KeyVersion != f.permit.KeyVersion:
+		return unauthenticated(fmt.Errorf("member %d has replaced the key that signed the permit", f.permit.Member))
+	case member.Suspended:
+		return unauthenticated(fmt.Errorf("member %d is suspended", f.permit.Member))
+	}
+	return nil
+}
+
+// await returns once a height is final. Meanwhile it sends the contents that are likely
+// to become final next, so that the observer has checked their signatures by then.
+func (f *feed) await(height uint64) error {
+	ledger := f.backend.Ledger
+	for {
+		advanced, preview := ledger.Advanced(), ledger.Preview()
+		if f.lapsed == nil {
+			f.lapsed, f.lapsedAt = f.checkStanding(), ledger.Final().Height
+		}
+		// The observer still gets the block that ended its permit, and so stops taking the old key too.
+		if f.lapsed != nil && height > f.lapsedAt {
+			return f.lapsed
+		}
+		if ledger.Final().Height >= height {
+			return nil
+		}
+		// A closing block becomes final only after the next block of transfers has been executed.
+		if f.previewedAt < height && (preview.Height == height || preview.Height == height+1) {
+			if err := f.sendPreview(preview); err != nil {
+				return err
+			}
+		}
+		select {
+		case <-advanced:
+		case <-preview.Replaced:
+		case <-f.ctx.Done():
+			return f.ctx.Err()
+		}
+	}
+}
+
+func (f *feed) sendPreview(preview *replica.Preview) error {
+	f.previewed, f.previewedAt = map[chain.Hash]bool{}, preview.Height
+	message, size := new(v1.FollowResponse), 0
+	for index, batch := range preview.Batches {
+		if signed := batch.Signed(); signed != nil {
+			f.previewed[batch.Digest] = true
+			message.Batches, size = append(message.Batches, signed), size+len(signed)
+		}
+		if size >= feedMessageBytes || index == len(preview.Batches)-1 {
+			if err := f.send(message); err != nil {
+				return err
+			}
+			message, size = new(v1.FollowResponse), 0
+		}
+	}
+	return nil
+}
+
+// sendBlock sends a final block, after those of its batches that were not previewed.
+func (f *feed) sendBlock(height uint64) error {
+	ledger, last := f.backend.Ledger, new(v1.FollowResponse)
+	var block chain.FinalBlock
+	err := f.read(height, func() (err error) {
+		if block, err = ledger.Block(height); err == nil && f.request.WithOutcomes {
+			last.Outcomes, err = ledger.StoredOutcomes(height)
+		}
+		return err
+	})
+	for next := 0; err == nil && next < len(block.Batches); {
+		if f.previewed[block.Batches[next]] {
+			next++
+			continue
+		}
+		some := new(v1.FollowResponse)
+		err = f.read(height, func() (err error) {
+			some.Batches, err = ledger.SomeSignedBatches(height, next, feedMessageBytes)
+			return err
+		})
+		if next += len(some.Batches); err == nil {
+			err = f.send(some)
+		}
+	}
+	if err != nil {
+		return err
+	}
+	if f.previewedAt <= height {
+		f.previewed = nil
+	}
+	last.Block = block.Append(nil)
+	return f.send(last)
+}
+
+// read pays for the time that it takes, since a little data can be slow to find.
+func (f *feed) read(height uint64, read func() error) error {
+	if err := f.feeds.reading.Acquire(f.ctx, 1); err != nil {
+		return err
+	}
+	began := time.Now()
+	err := read()
+	f.feeds.reading.Release(1)
+	if err != nil {
+		err = connect.NewError(connect.CodeNotFound, fmt.Errorf("this relay lacks block %d or its signatures; an archive has them", height))
+	}
+	return cmp.Or(f.pay(int(min(time.Since(began), maxReadCharge).Seconds()*readingCost)), err)
+}
+
+func (f *feed) send(message *v1.FollowResponse) error {
+	if err := cmp.Or(f.pay(messageCost+proto.Size(message)), f.serving()); err != nil {
+		return err
+	}
+	message.FinalHeight, message.StakePresent = f.backend.Ledger.Final().Height, f.backend.Status().StakePresent
+	f.feeds.sent.Add(uint64(proto.Size(message)))
+	return holdAndSend(f.ctx, f.stream.Send, message)
+}
+
+// pay waits until both budgets can afford some bytes. The member's comes first, so that
+// one that is over its own holds no place in the common queue meanwhile.
+func (f *feed) pay(bytes int) error {
+	time.Sleep(f.feeds.charge(f.share, bytes, feedRateOfOne))
+	time.Sleep(f.feeds.charge(&f.feeds.all, bytes, feedRate))
+	return f.ctx.Err()
+}
+
+// charge returns how long to wait. A stream has one charge at a time, so busy streams take turns.
+func (f *feeds) charge(share *feedShare, bytes int, rate time.Duration) time.Duration {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	debt := max(time.Until(share.paidAt), 0) + time.Duration(bytes)*time.Second/rate
+	share.paidAt = time.Now().Add(debt)
+	return debt - feedBurst
+}
+
+// join returns the member's share, or nil if there is no place.
+func (f *feeds) join(member uint64) *feedShare {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	share := cmp.Or(f.byMember[member], new(feedShare))
+	if f.all.streams == maxFeeds || share.streams == maxFeedsOfOne {
+		return nil
+	}
+	f.byMember[member] = share
+	f.all.streams++
+	share.streams++
+	return share
+}
+
+func (f *feeds) leave(share *feedShare) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	f.all.streams--
+	share.streams--
+}
+
+// FeedStats say what a relay does for observers.
+type FeedStats struct {
+	Streams   int
+	SentBytes uint64
+}
+
+// FeedStats returns them as of now.
+func (s *Server) FeedStats() FeedStats {
+	s.feeds.mutex.Lock()
+	defer s.feeds.mutex.Unlock()
+	return FeedStats{s.feeds.all.streams, s.feeds.sent.Load()}
+}

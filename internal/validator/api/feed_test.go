@@ -1,0 +1,105 @@
+package api_test
+
+import (
+	"context"
+	"crypto/ed25519"
+	"net/http"
+	"testing"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/tidewater-clearing/tidewater/genesis"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/access"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
+	"github.com/tidewater-clearing/tidewater/internal/validator/api/apitest"
+	"github.com/tidewater-clearing/tidewater/internal/validator/ledger/ledgertest"
+	v1 "github.com/tidewater-clearing/tidewater/proto/tidewater/v1"
+	"github.com/tidewater-clearing/tidewater/proto/tidewater/v1/tidewaterv1connect"
+)
+
+var observerKey = ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
+
+func permitOf(chainID chain.Hash, member, version uint64, life time.Duration) access.Permit {
+	return access.NewPermit(chainID, ledgertest.Signer(member, version), genesis.Key(observerKey[ed25519.SeedSize:]), time.Now().Add(life))
+}
+
+// follow opens a feed at node 0, and returns it once it has sent its first message.
+func follow(ctx context.Context, c *apitest.Chain, credential []byte) (*connect.ServerStreamForClient[v1.FollowResponse], error) {
+	transport := &http.Transport{TLSClientConfig: access.DeskTLS(c.Genesis, func(stake.Index) error { return nil })}
+	service := tidewaterv1connect.NewFeedServiceClient(&http.Client{Transport: transport}, "https://"+c.Nodes[0].Address)
+	stream, err := service.Follow(ctx, &v1.FollowRequest{Credential: credential})
+	if err == nil && !stream.Receive() {
+		err = stream.Err()
+	}
+	return stream, err
+}
+
+func TestAFeedNeedsAMembersPermitAndTheObserversKey(t *testing.T) {
+	c := apitest.Start(t, 2)
+	good, borrowed := permitOf(c.ID, 1, 0, time.Hour), permitOf(c.ID, 2, 0, time.Hour)
+	borrowed.Member = 1
+	for name, credential := range map[string][]byte{
+		"none":              nil,
+		"for another relay": good.Credential(observerKey, 1),
+		"without the key":   good.Credential(ledgertest.Signer(2, 0).Secret, 0),
+		"of another member": borrowed.Credential(observerKey, 0),
+		"of a stranger":     permitOf(c.ID, 999, 0, time.Hour).Credential(observerKey, 0),
+		"of a key to come":  permitOf(c.ID, 1, 1, time.Hour).Credential(observerKey, 0),
+		"for another chain": permitOf(chain.Hash{1}, 1, 0, time.Hour).Credential(observerKey, 0),
+		"that has run out":  permitOf(c.ID, 1, 0, -time.Minute).Credential(observerKey, 0),
+	} {
+		if _, err := follow(t.Context(), c, credential); connect.CodeOf(err) != connect.CodeUnauthenticated {
+			t.Errorf("a credential %s: %v", name, err)
+		}
+	}
+	if _, err := follow(t.Context(), c, good.Credential(observerKey, 0)); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestOneMembersObserversHaveOnlyFourPlaces(t *testing.T) {
+	c := apitest.Start(t, 1)
+	for place := range 5 {
+		_, err := follow(t.Context(), c, permitOf(c.ID, 1, 0, time.Hour).Credential(observerKey, 0))
+		if (place < 4) != (err == nil) || err != nil && connect.CodeOf(err) != connect.CodeResourceExhausted {
+			t.Errorf("stream %d: %v", place, err)
+		}
+	}
+	if _, err := follow(t.Context(), c, permitOf(c.ID, 2, 0, time.Hour).Credential(observerKey, 0)); err != nil {
+		t.Errorf("another member: %v", err)
+	}
+}
+
+// A slow machine only makes this easier to pass. Each opening costs a thirty-second of a second's budget.
+func TestOpeningFeedsOverAndOverIsPaidFor(t *testing.T) {
+	c, began := apitest.Start(t, 1), time.Now()
+	for opened := 0; opened < 64; {
+		ctx, hangUp := context.WithCancel(t.Context())
+		if _, err := follow(ctx, c, permitOf(c.ID, 1, 0, time.Hour).Credential(observerKey, 0)); err == nil {
+			opened++
+		}
+		hangUp()
+	}
+	if took := time.Since(began); took < 1500*time.Millisecond {
+		t.Errorf("two seconds' budget was spent in %v", took)
+	}
+}
+
+func TestAFeedSendsABlocksBatchesOnceAndBeforeItIsFinal(t *testing.T) {
+	c := apitest.Start(t, 1)
+	stream, err := follow(t.Context(), c, permitOf(c.ID, 1, 0, time.Hour).Credential(observerKey, 0))
+	if err != nil {
+		t.Fatal(err)
+	}
+	c.Offer(c.Transfer("early", 1).Encode())
+	c.Step()
+	if !stream.Receive() || len(stream.Msg().Batches) != 1 || stream.Msg().Block != nil {
+		t.Fatalf("before the block is final: %v, %v", stream.Msg(), stream.Err())
+	}
+	c.Step()
+	if !stream.Receive() || len(stream.Msg().Batches) != 0 || stream.Msg().Block == nil {
+		t.Errorf("once it is: %v, %v", stream.Msg(), stream.Err())
+	}
+}

@@ -1,0 +1,189 @@
+package node
+
+import (
+	"context"
+	"crypto/ed25519"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"net"
+	"net/http"
+	"net/http/pprof"
+	"path/filepath"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tidewater-clearing/tidewater/genesis"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
+	"github.com/tidewater-clearing/tidewater/internal/validator/api"
+	"github.com/tidewater-clearing/tidewater/internal/validator/config"
+	"github.com/tidewater-clearing/tidewater/internal/validator/console"
+	"github.com/tidewater-clearing/tidewater/internal/validator/engine"
+	"github.com/tidewater-clearing/tidewater/internal/validator/store"
+)
+
+// alarmTime is how long a validator that has halted goes on serving its status and
+// metrics before it exits, so that monitoring which looks every 15 s is sure to see why.
+const alarmTime = 30 * time.Second
+
+// front is all of a node that desks and operators see.
+type front struct {
+	Options
+	log        *slog.Logger
+	network    *chain.Network
+	networkKey ed25519.PrivateKey
+	// keepsLedger is false on a leaf.
+	keepsLedger bool
+
+	status  func() api.Status
+	api     *api.Server
+	console *console.Console
+	metrics *metrics
+
+	apiListener, adminListener net.Listener
+}
+
+func (f *front) prepare() error {
+	f.log = newLogger(f.Home.Log, f.Log)
+	file, err := genesis.Load(f.Home.Paths.Genesis)
+	if err != nil {
+		return err
+	}
+	if f.network, err = chain.NewNetwork(file); err != nil {
+		return fmt.Errorf("%s: %w", f.Home.Paths.Genesis, err)
+	}
+	return nil
+}
+
+func newLogger(settings config.Log, out io.Writer) *slog.Logger {
+	options := &slog.HandlerOptions{Level: settings.Level}
+	if settings.Format == "json" {
+		return slog.New(slog.NewJSONHandler(out, options))
+	}
+	return slog.New(slog.NewTextHandler(out, options))
+}
+
+func (f *front) readAddresses() ([]config.Address, error) {
+	addresses, err := config.ReadAddresses(f.Home.Paths.Addresses)
+	if validators := f.network.Table.Len(); err == nil && len(addresses) != validators {
+		return nil, fmt.Errorf("%s: %d addresses for %d validators", f.Home.Paths.Addresses, len(addresses), validators)
+	}
+	return addresses, err
+}
+
+// checkUnused tells a second process on one home what is wrong, before it finds its ports taken.
+func (f *front) checkUnused() error {
+	lock, err := store.Lock(f.FS, f.Home.Paths.Data)
+	if err != nil {
+		return fmt.Errorf("%s: %w", f.Home.Paths.Data, err)
+	}
+	return lock.Close()
+}
+
+func (f *front) listen() (err error) {
+	if f.apiListener, err = f.listenOn("listen.api", f.Home.Listen.API); err != nil {
+		return err
+	}
+	if f.Home.Listen.Admin != "" {
+		if f.adminListener, err = f.listenOn("listen.admin", f.Home.Listen.Admin); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (f *front) listenOn(field, address string) (net.Listener, error) {
+	listener, err := net.Listen("tcp", address)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", field, err)
+	}
+	return listener, nil
+}
+
+func (f *front) closeListeners(others ...net.Listener) {
+	for _, listener := range append(others, f.apiListener, f.adminListener) {
+		if listener != nil {
+			_ = listener.Close()
+		}
+	}
+}
+
+// serve runs the front and the node's other parts, until ctx ends or one of them fails.
+func (f *front) serve(ctx context.Context, parts ...func(context.Context) error) error {
+	group, running := errgroup.WithContext(ctx)
+	for _, part := range append(parts, f.serveAPI, f.serveAdmin, f.paceCollector) {
+		group.Go(func() error { return part(running) })
+	}
+	if err := group.Wait(); !errors.Is(err, context.Canceled) {
+		return err
+	}
+	return nil
+}
+
+// soundAlarm returns the error with which a node that has halted ends, some time later.
+func (f *front) soundAlarm(ctx context.Context) error {
+	select {
+	case <-time.After(alarmTime):
+	case <-ctx.Done():
+	}
+	return fmt.Errorf("%s; once that is explained, remove %s", f.status().Reason, filepath.Join(f.Home.Paths.Data, engine.AlarmFile))
+}
+
+// finalized passes a final block on to the API, the console and the metrics.
+func (f *front) finalized(final engine.Final) {
+	f.api.Finalized(final.FinalBlock)
+	f.metrics.countFinal(final.FinalBlock)
+	if !final.Fetched {
+		f.console.Finalized(final.Header, console.Measures{
+			Outcomes: final.Outcomes, StakePresent: f.status().StakePresent, LongestWait: final.LongestWait, MeanWait: final.MeanWait,
+		})
+	}
+}
+
+// monitoring returns the routes that both listeners offer.
+func (f *front) monitoring() *http.ServeMux {
+	routes := http.NewServeMux()
+	routes.Handle("/", f.console.Handler())
+	routes.HandleFunc("GET /health", f.serveHealth)
+	routes.Handle("GET /metrics", promhttp.HandlerFor(f.metrics.registry, promhttp.HandlerOpts{MaxRequestsInFlight: 4, DisableCompression: true}))
+	return routes
+}
+
+// serveHealth answers 200 while transfers are being confirmed and an archive is whole, and 503 otherwise.
+func (f *front) serveHealth(response http.ResponseWriter, _ *http.Request) {
+	status := f.status()
+	response.Header().Set("Content-Type", "application/json")
+	if status.Condition != api.Healthy && status.Condition != api.Emergency {
+		response.WriteHeader(http.StatusServiceUnavailable)
+	}
+	_ = json.NewEncoder(response).Encode(struct { // A caller that has gone needs no answer.
+		Condition string `json:"condition"`
+		Reason    string `json:"reason,omitempty"`
+		Voting    bool   `json:"voting"`
+	}{conditions[status.Condition], status.Reason, status.Voting})
+}
+
+var conditions = map[api.Condition]string{
+	api.Healthy: "healthy", api.Emergency: "emergency", api.Stalled: "stalled", api.CatchingUp: "catching_up", api.Repairing: "repairing",
+}
+
+func (f *front) serveAPI(ctx context.Context) error {
+	certificate := api.TLS{NetworkKey: f.networkKey, CertificateFile: f.Home.TLS.Certificate, KeyFile: f.Home.TLS.Key}
+	return f.api.Serve(ctx, f.apiListener, certificate, f.monitoring())
+}
+
+// serveAdmin adds profiling, on an address that the configuration holds to loopback.
+func (f *front) serveAdmin(ctx context.Context) error {
+	if f.adminListener == nil {
+		return nil
+	}
+	routes := f.monitoring()
+	routes.HandleFunc("/debug/pprof/", pprof.Index)
+	routes.HandleFunc("/debug/pprof/profile", pprof.Profile)
+	routes.HandleFunc("/debug/pprof/trace", pprof.Trace)
+	return api.ServePages(ctx, f.adminListener, routes)
+}

@@ -1,0 +1,112 @@
+package node
+
+import (
+	"context"
+	"slices"
+
+	"github.com/tidewater-clearing/tidewater/internal/protocol/access"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
+	"github.com/tidewater-clearing/tidewater/internal/validator/api"
+	"github.com/tidewater-clearing/tidewater/internal/validator/config"
+	"github.com/tidewater-clearing/tidewater/internal/validator/console"
+	"github.com/tidewater-clearing/tidewater/internal/validator/observer"
+	"github.com/tidewater-clearing/tidewater/internal/validator/store"
+)
+
+// observerNode holds an observer's parts.
+type observerNode struct {
+	front
+	permit   access.Permit
+	observer *observer.Observer
+}
+
+func runObserver(ctx context.Context, options Options) error {
+	n := &observerNode{front: front{Options: options, keepsLedger: true}}
+	defer n.close()
+	for _, step := range []func() error{n.prepare, n.identify, n.checkUnused, n.listen, n.open} {
+		if err := step(); err != nil {
+			return err
+		}
+	}
+	n.assemble()
+	n.log.Info("started", "observer_of", n.permit.Member, "key", n.permit.Observer, "permit_expires", n.permit.Expiry,
+		"chain", n.network.ID, "final", n.status().Final.Height, "api", n.apiListener.Addr().String())
+	if err := n.serve(ctx, n.follow); err != nil {
+		return err
+	}
+	n.log.Info("stopped", "final", n.status().Final.Height)
+	return nil
+}
+
+func (n *observerNode) identify() error {
+	key, permit, err := config.ReadObserver(n.Home.Paths, n.network.ID)
+	n.networkKey, n.permit = key.Network.Ed25519(), permit
+	return err
+}
+
+func (n *observerNode) currentPermit() (access.Permit, error) {
+	_, permit, err := config.ReadObserver(n.Home.Paths, n.network.ID)
+	return permit, err
+}
+
+func (n *observerNode) open() error {
+	addresses, err := n.readAddresses()
+	if err != nil {
+		return err
+	}
+	settings := observer.Config{
+		Network: n.network, Key: n.networkKey, Permit: n.currentPermit,
+		Files: n.FS, Data: n.Home.Paths.Data, Opening: n.Home.Paths.Opening,
+		Store:     store.Options{Archive: n.Home.History.Archive, KeepHeights: n.Home.History.KeepBlocks},
+		Finalized: n.finalized, Log: n.log,
+	}
+	for _, address := range addresses {
+		settings.APIs = append(settings.APIs, address.API)
+	}
+	n.observer, err = observer.Open(settings)
+	return err
+}
+
+func (n *observerNode) assemble() {
+	self := access.ObserverNumber(n.permit.Observer)
+	n.status = n.observer.Status
+	n.api = api.New(api.Backend{
+		Network: n.network, Self: self, ObserverOf: &n.permit.Member, Ledger: n.observer.Replica(), Pool: n.observer,
+		Status: n.status, Evidence: func() []chain.Evidence { return nil }, // It sees no votes.
+	})
+	n.console = console.New(console.Node{Network: n.network, Self: self, ObserverOf: &n.permit.Member, Status: n.consoleStatus})
+	n.metrics = newMetrics(n.network, n.status)
+	n.metrics.gauge("permit_expiry_seconds", "When the observer's permit expires, in Unix time.", nil, func() uint64 {
+		permit, _ := n.currentPermit() // One that can't be read has expired.
+		return uint64(max(permit.Expiry.Unix(), 0))
+	})
+}
+
+// consoleStatus has only the signers of the newest certificates to show, as on a leaf.
+func (n *observerNode) consoleStatus(context.Context) (console.Status, error) {
+	status := n.status()
+	shown := console.Status{
+		Condition: conditions[status.Condition], Reason: status.Reason,
+		Current: status.Condition != api.CatchingUp && !status.Unsure, StakePresent: status.StakePresent,
+	}
+	if proof := status.Final.Finality; proof != nil {
+		shown.Presence = console.Presence{Height: status.Final.Height, Validators: slices.Clone(proof.Seal.Signers)}
+		shown.Presence.Validators.AddAll(proof.Validation.Signers)
+	}
+	return shown, nil
+}
+
+// follow ends the node when the disk fails, or some time after an alarm.
+func (n *observerNode) follow(ctx context.Context) error {
+	if err := n.observer.Run(ctx); err != nil || !n.status().Halted {
+		return err
+	}
+	return n.soundAlarm(ctx)
+}
+
+func (n *observerNode) close() {
+	if n.observer != nil {
+		_ = n.observer.Close() // Whatever matters was synced before anything relied on it.
+	}
+	n.closeListeners()
+}

@@ -1,0 +1,146 @@
+package node_test
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/tidewater-clearing/tidewater/client"
+	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/access"
+	"github.com/tidewater-clearing/tidewater/internal/validator/config"
+	v1 "github.com/tidewater-clearing/tidewater/proto/tidewater/v1"
+	"github.com/tidewater-clearing/tidewater/receipt"
+)
+
+// startObserver returns once member 1's observer has caught up. The desk knows no other node.
+func (n *network) startObserver() (observer *validator, desk *client.Client) {
+	address := n.cluster.Observers[0].Node
+	home, err := config.Load(n.cluster.ObserverHome(0))
+	n.check(err)
+	observer = &validator{network: n, number: len(n.validators), home: home, api: n.client.Connect(address)}
+	observer.start()
+	n.Cleanup(observer.stop)
+	observer.awaitFinal()
+	desk, err = client.New(client.Options{Genesis: n.cluster.Genesis, Nodes: []client.Node{address}})
+	n.check(err)
+	n.Cleanup(desk.Close)
+	return observer, desk
+}
+
+// awaitFinal returns the first final height that the node reports.
+func (v *validator) awaitFinal() uint64 {
+	v.Helper()
+	return v.await("caught up", func(status *v1.GetNetworkResponse) bool { return status.Final != nil }).Final.Height
+}
+
+func (n *network) settleAt(desk *client.Client, in *instruction.Instruction, signers ...instruction.Signer) *receipt.Receipt {
+	n.Helper()
+	ctx, stop := context.WithTimeout(n.Context(), patience)
+	defer stop()
+	answer, err := desk.Transfer(ctx, in, signers...)
+	if n.check(err); answer.Outcome != instruction.Settled {
+		n.Fatalf("%s: %v", in.Ref, answer.Outcome)
+	}
+	return answer
+}
+
+func TestADeskNeedsOnlyItsObserver(t *testing.T) {
+	n := startNetwork(t, 4)
+	early := n.transfer("before the observer")
+	_, desk := n.startObserver()
+	settled := n.settleAt(desk, n.instruction("through the observer"))
+	if statement, err := desk.Positions(t.Context(), n.member); err != nil || statement.Height < settled.Height || statement.Positions[0].Quantity != 998 {
+		t.Errorf("positions: %+v, %v", statement, err)
+	}
+	if proof, err := desk.Authorisation(t.Context(), n.member, 1, "before the observer"); err != nil || proof.Receipt.BlockHash != early.BlockHash {
+		t.Errorf("the signatures of a block that it caught up on: %v", err)
+	}
+	stranger := n.instruction("to a stranger")
+	stranger.To.Member, stranger.Signatures = 99, nil
+	if _, err := desk.Transfer(t.Context(), stranger, n.member); !errors.As(err, new(*client.RejectedError)) {
+		t.Errorf("a transfer to a stranger: %v", err)
+	}
+	impostor := client.Node{Address: strings.Repeat("ab", 32) + "@" + strings.Split(n.cluster.Observers[0].Node.Address, "@")[1]}
+	if _, err := desk.Connect(impostor).Status(t.Context()); err == nil {
+		t.Error("the client talks to an observer with another key than it was given")
+	}
+	for _, v := range n.validators {
+		v.stop()
+		n.settleAt(desk, n.instruction("without "+v.home.Listen.API))
+		v.start()
+		v.awaitVoting(0)
+	}
+}
+
+func TestAnObserverWithAnOldOrEmptyDiskCatchesUpBeforeItAnswers(t *testing.T) {
+	n := startNetwork(t, 1)
+	observer, desk := n.startObserver()
+	backup := t.TempDir()
+	observer.stop()
+	n.check(os.CopyFS(backup, os.DirFS(observer.home.Paths.Data)))
+	observer.start()
+	n.settleAt(desk, n.instruction("first"))
+	for _, disk := range []string{backup, t.TempDir()} {
+		reported := observer.awaitFinal()
+		observer.stop()
+		n.check(errors.Join(os.RemoveAll(observer.home.Paths.Data), os.CopyFS(observer.home.Paths.Data, os.DirFS(disk))))
+		observer.start()
+		if first := observer.awaitFinal(); first < reported {
+			t.Errorf("it reports height %d after %d", first, reported)
+		}
+	}
+}
+
+func TestAnObserversArchiveIsRepaired(t *testing.T) {
+	n := startNetwork(t, 1)
+	observer, desk := n.startObserver()
+	before := n.settleAt(desk, n.instruction("before"))
+	observer.await("past some checkpoints", func(status *v1.GetNetworkResponse) bool { return status.Final.GetHeight() > before.Height+12 })
+	observer.stop()
+	path := filepath.Join(observer.home.Paths.Data, "chain", "0000000000000001")
+	data, err := os.ReadFile(path)
+	n.check(err)
+	n.check(os.WriteFile(path, bytes.ReplaceAll(data, []byte("before"), []byte("bdfore")), 0o600))
+	observer.start()
+	observer.await("whole", func(status *v1.GetNetworkResponse) bool {
+		repaired, _ := os.ReadDir(filepath.Join(observer.home.Paths.Data, "repaired"))
+		return len(repaired) > 0 && status.Final != nil && status.Condition == v1.Condition_CONDITION_HEALTHY
+	})
+	if proof, err := desk.Authorisation(t.Context(), n.member, 1, "before"); err != nil || proof.Receipt.BlockHash != before.BlockHash {
+		t.Errorf("the damaged block's signatures: %v", err)
+	}
+}
+
+func TestAnObserverIsAdmittedOnlyByItsMembersCurrentKey(t *testing.T) {
+	n := startNetwork(t, 1)
+	observer, desk := n.startObserver()
+	awaitRefusal := func(why string) {
+		observer.await("refused because "+why, func(status *v1.GetNetworkResponse) bool {
+			return status.Condition == v1.Condition_CONDITION_STALLED && strings.Contains(status.Reason, why)
+		})
+	}
+	next, expiry := config.ObserverKey{Network: config.NewSeed()}, time.Now().Add(time.Hour)
+	replacement := &instruction.Instruction{Kind: instruction.ReplaceKey, By: 1, Ref: "replace", Expiry: expiry.UnixMilli(), Key: instruction.Key(next.Public())}
+	n.settleAt(desk, replacement, n.member) // The receipt is of the last block that the old permit gets.
+	awaitRefusal("has replaced the key")
+
+	n.member = instruction.Signer{Member: 1, KeyVersion: 1, Secret: next.Network.Ed25519()}
+	key, _, err := config.ReadObserver(observer.home.Paths, desk.ChainID())
+	other, otherErr := config.ReadMemberKey(n.cluster.MemberKeyPath(2))
+	n.check(errors.Join(err, otherErr))
+	for _, signer := range []instruction.Signer{n.member, {Member: 2, Secret: other.Signing.Ed25519()}} {
+		n.check(config.WritePermit(observer.home.Paths.Permit, access.NewPermit(desk.ChainID(), signer, key.Public(), expiry)))
+		n.settleAt(desk, n.instruction(fmt.Sprint("under the permit of ", signer.Member)))
+	}
+	observer.stop() // Its open stream is still under the permit before.
+	observer.start()
+	n.settleAt(desk, &instruction.Instruction{Kind: instruction.Suspend, By: 1, Ref: "suspend", Expiry: expiry.UnixMilli(), Subject: 2}, n.member)
+	awaitRefusal("is suspended")
+}

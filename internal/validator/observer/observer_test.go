@@ -1,0 +1,243 @@
+package observer_test
+
+import (
+	"bytes"
+	"context"
+	"crypto/ed25519"
+	"crypto/tls"
+	"fmt"
+	"io"
+	"log/slog"
+	"net/http"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/tidewater-clearing/tidewater/genesis"
+	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/internal/must"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/access"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/chain/chaintest"
+	"github.com/tidewater-clearing/tidewater/internal/validator/api"
+	"github.com/tidewater-clearing/tidewater/internal/validator/engine"
+	"github.com/tidewater-clearing/tidewater/internal/validator/ledger"
+	"github.com/tidewater-clearing/tidewater/internal/validator/ledger/ledgertest"
+	"github.com/tidewater-clearing/tidewater/internal/validator/mempool"
+	"github.com/tidewater-clearing/tidewater/internal/validator/observer"
+	"github.com/tidewater-clearing/tidewater/internal/validator/replica"
+	"github.com/tidewater-clearing/tidewater/internal/validator/store"
+	"github.com/tidewater-clearing/tidewater/internal/validator/store/disk"
+	v1 "github.com/tidewater-clearing/tidewater/proto/tidewater/v1"
+	"github.com/tidewater-clearing/tidewater/proto/tidewater/v1/tidewaterv1connect"
+)
+
+const (
+	bond = "US0378331005"
+	// Every chain is this long, and any falsehood in it is at falseHeight.
+	length, falseHeight = 8, 5
+)
+
+// A world has all the validators' keys, so it can make anything final.
+type world struct {
+	*chaintest.Network
+	t       *testing.T
+	opening []byte
+	files   *disk.Memory
+}
+
+func newWorld(t *testing.T, relays int) *world {
+	t.Parallel()
+	var opening bytes.Buffer
+	hash := must.Get(ledger.WriteOpening(&opening, []ledger.Holding{{Account: instruction.Account{Member: 1}, Asset: bond, Quantity: 1000}}))
+	network := chaintest.New(t, slices.Repeat([]uint64{1}, relays), ledgertest.Found, func(file *genesis.File) {
+		file.Opening, file.Time = hash, uint64(time.Now().Add(-time.Hour).UnixMilli())
+	})
+	w := &world{Network: network, t: t, opening: opening.Bytes(), files: disk.NewMemory()}
+	must.Do(disk.WriteFile(w.files, "opening", w.opening))
+	return w
+}
+
+// A forgery changes a block's transfer, or the block itself, before all stake signs it.
+type forgery struct {
+	transfer func(*instruction.Instruction)
+	block    func(*chain.Block)
+	// at is the height that it changes.
+	at uint64
+}
+
+// instructionAt replaces the sender's key in the first block, so that every later one needs a key that the block before may have brought.
+func (w *world) instructionAt(height uint64) *instruction.Instruction {
+	in, version := &instruction.Instruction{Kind: instruction.ReplaceKey, By: 1, Key: ledgertest.Key(1, 1)}, uint64(0)
+	if height > 1 {
+		in, version = &instruction.Instruction{Kind: instruction.FOP, From: instruction.Account{Member: 1}, To: instruction.Account{Member: 2}, ISIN: bond, Quantity: 1}, 1
+	}
+	in.Ref, in.Expiry = fmt.Sprint(height), time.Now().Add(time.Hour).UnixMilli()
+	in.Sign(w.ID, ledgertest.Signer(1, version))
+	return in
+}
+
+// makeChain returns each block with its batch, as one message.
+func (w *world) makeChain(forged forgery) (messages []*v1.FollowResponse) {
+	opening := io.NewSectionReader(bytes.NewReader(w.opening), 0, int64(len(w.opening)))
+	executor := must.Get(replica.Open(replica.Config{Store: must.Get(store.Open(disk.NewMemory(), "data", store.Options{})), Network: w.Network.Network, Opening: opening}))
+	parent, results := w.Origin.Block, executor.Results()
+	for height := uint64(1); height <= length+1; height++ {
+		in := w.instructionAt(height)
+		if forged.transfer != nil && height == forged.at {
+			forged.transfer(in)
+		}
+		batch := must.Get(mempool.Decode(mempool.Encode(0, height, [][]byte{in.Encode()})))
+		block := w.Child(parent, results, batch.Digest)
+		if forged.block != nil && height == forged.at {
+			forged.block(block)
+			block.Validation = w.Certify(w.ValidationFor(&block.Header))
+		}
+		if height > 1 {
+			messages[height-2].Block = w.Finalize(parent, block).Append(nil)
+		}
+		messages = append(messages, &v1.FollowResponse{Batches: [][]byte{batch.Signed()}, FinalHeight: length})
+		parent, results = block, must.Get(executor.Execute(block, []*mempool.Batch{batch}))
+	}
+	return messages[:length]
+}
+
+// A feed is a relay that sends what it is told to, from the height that is asked for, and then nothing.
+type feed func() []*v1.FollowResponse
+
+func (f feed) Follow(ctx context.Context, request *v1.FollowRequest, stream *connect.ServerStream[v1.FollowResponse]) error {
+	messages := f()
+	for _, message := range messages[min(int(request.FromHeight)-1, len(messages)):] {
+		if err := stream.Send(message); err != nil {
+			return err
+		}
+	}
+	<-ctx.Done()
+	return nil
+}
+
+func sending(messages ...*v1.FollowResponse) feed {
+	return func() []*v1.FollowResponse { return messages }
+}
+
+// start runs an observer, and returns it with the highest height that it has shown.
+func (w *world) start(feeds ...feed) (_ *observer.Observer, shown *atomic.Uint64, stop func()) {
+	shown = new(atomic.Uint64)
+	config := observer.Config{
+		Network: w.Network.Network, Key: ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)), Files: w.files, Data: "data", Opening: "opening",
+		Permit:    func() (access.Permit, error) { return access.Permit{}, nil },
+		Finalized: func(final engine.Final) { shown.Store(final.Height) }, Log: slog.New(slog.NewTextHandler(w.t.Output(), nil)),
+	}
+	for number, each := range feeds {
+		listener := must.Get(tls.Listen("tcp", "127.0.0.1:0", must.Get(access.NodeTLS(w.NetworkKeys[number], "", ""))))
+		_, handler := tidewaterv1connect.NewFeedServiceHandler(each)
+		server := &http.Server{Handler: handler, ErrorLog: slog.NewLogLogger(slog.DiscardHandler, slog.LevelError)}
+		go server.Serve(listener)
+		w.t.Cleanup(func() { server.Close() })
+		config.APIs = append(config.APIs, "https://"+listener.Addr().String())
+	}
+	o := must.Get(observer.Open(config))
+	ctx, cancel := context.WithCancel(context.Background())
+	var running sync.WaitGroup
+	running.Go(func() { must.Do(o.Run(ctx)) })
+	stop = sync.OnceFunc(func() { cancel(); running.Wait(); o.Close() })
+	w.t.Cleanup(stop)
+	return o, shown, stop
+}
+
+func (w *world) await(o *observer.Observer, wanted func(api.Status) bool) api.Status {
+	w.t.Helper()
+	for deadline := time.Now().Add(time.Minute); !wanted(o.Status()); time.Sleep(10 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			w.t.Fatalf("its status stays %+v", o.Status())
+		}
+	}
+	return o.Status()
+}
+
+func hasEnded(status api.Status) bool {
+	return status.Halted || status.Final.Height == length && status.Condition != api.CatchingUp
+}
+
+func TestAFalseBlockIsNeverShownThoughAllStakeSignedIt(t *testing.T) {
+	// A block's results are in its child's header.
+	for name, forged := range map[string]forgery{
+		"signature": {at: falseHeight, transfer: func(in *instruction.Instruction) { in.Quantity++ }},
+		"key":       {at: falseHeight, transfer: func(in *instruction.Instruction) { in.Signatures[0].KeyVersion++ }},
+		"outcomes":  {at: falseHeight + 1, block: func(block *chain.Block) { block.Results.Outcomes[0]++ }},
+		"state":     {at: falseHeight + 1, block: func(block *chain.Block) { block.Results.State[0]++ }},
+		"time":      {at: falseHeight, block: func(block *chain.Block) { block.Time -= 10_000 }},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t, 1)
+			for _, relay := range []feed{sending(w.makeChain(forged)...), sending()} { // The alarm outlasts a restart.
+				o, shown, stop := w.start(relay)
+				status := w.await(o, hasEnded)
+				if !strings.Contains(status.Reason, fmt.Sprintf("final block %d.0", falseHeight)) || !status.Halted {
+					t.Fatalf("its status is %+v", status)
+				}
+				if shown.Load() >= falseHeight || o.Replica().Final().Height != falseHeight-1 {
+					t.Errorf("it has shown height %d, and its ledger is at %d", shown.Load(), o.Replica().Final().Height)
+				}
+				stop()
+			}
+		})
+	}
+}
+
+func TestTwoFinalChainsRaiseTheAlarm(t *testing.T) {
+	w := newWorld(t, 2)
+	rival := w.makeChain(forgery{at: falseHeight, block: func(block *chain.Block) { block.Time++ }})
+	var asked sync.WaitGroup // so that both streams start from the first height
+	asked.Add(2)
+	together := func(messages []*v1.FollowResponse) feed {
+		return sync.OnceValue(func() []*v1.FollowResponse { asked.Done(); asked.Wait(); return messages })
+	}
+	o, _, _ := w.start(together(rival), together(w.makeChain(forgery{})))
+	w.await(o, func(status api.Status) bool { return status.Halted })
+}
+
+// One relay in eight is honest, and says nothing until all the others have had their turn.
+func TestLyingRelaysNeitherFoolNorHaltAnObserver(t *testing.T) {
+	w := newWorld(t, 8)
+	honest, other := w.makeChain(forgery{}), w.makeChain(forgery{at: 1, transfer: func(in *instruction.Instruction) { in.Ref = "other" }})
+	uncertified := slices.Clone(other[0].Block)
+	uncertified[len(uncertified)/2]++
+	lies := []*v1.FollowResponse{
+		{Batches: other[0].Batches, Block: uncertified},
+		{Batches: other[0].Batches, Block: honest[0].Block},
+		{Batches: [][]byte{mempool.Unsigned(honest[0].Batches[0])}, Block: honest[0].Block},
+		{Batches: other[0].Batches, FinalHeight: 1 << 40},
+		{Block: []byte("nonsense")},
+		honest[1],
+		{},
+	}
+	var tried sync.WaitGroup
+	tried.Add(len(lies))
+	everyoneTried := make(chan struct{})
+	go func() { tried.Wait(); close(everyoneTried) }()
+	feeds := []feed{func() []*v1.FollowResponse {
+		select {
+		case <-everyoneTried:
+			return honest
+		default:
+			return nil
+		}
+	}}
+	for _, lie := range lies {
+		feeds = append(feeds, sync.OnceValue(func() []*v1.FollowResponse { tried.Done(); return []*v1.FollowResponse{lie} }))
+	}
+	o, _, _ := w.start(feeds...)
+	status := w.await(o, hasEnded)
+	if status.Halted {
+		t.Error(status.Reason)
+	}
+	if !status.Unsure {
+		t.Error("it takes a chain that ended an hour ago for the newest")
+	}
+}

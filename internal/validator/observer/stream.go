@@ -1,0 +1,181 @@
+package observer
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net/http"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/tidewater-clearing/tidewater/internal/protocol/access"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/wire"
+	"github.com/tidewater-clearing/tidewater/internal/validator/mempool"
+	v1 "github.com/tidewater-clearing/tidewater/proto/tidewater/v1"
+	"github.com/tidewater-clearing/tidewater/proto/tidewater/v1/tidewaterv1connect"
+)
+
+const (
+	// maxMessageBytes holds the longest proof, with a block's outcomes.
+	maxMessageBytes = 16 << 20
+	// maxHeldBlocks bounds the batches that a relay has sent and no final block has named.
+	// An honest one sends the next block's, and at worst those of a rival that lost.
+	maxHeldBlocks = 3
+)
+
+var (
+	errLie      = errors.New("it sent what no honest relay would")
+	errLate     = errors.New("it has not sent the next block in time")
+	errRotation = errors.New("it is another relay's turn")
+)
+
+// A wholeBlock is a proven block, with the batches that it names. Nothing in them has been checked.
+type wholeBlock struct {
+	chain.FinalBlock
+	batches  []*mempool.Batch
+	outcomes []byte
+	// arrivedAt is when the first of its batches came.
+	arrivedAt time.Time
+	// relayHeight is the newest that its sender says is final.
+	relayHeight uint64
+}
+
+// A stream is one relay's feed.
+//
+// What a relay merely sends is no sign of life: only proven blocks are. It starts with some
+// patience, which runs down while the observer waits for it, and each block gives back the time
+// by which that block moved the chain. So one that is silent, or drips, is soon replaced.
+type stream struct {
+	*Observer
+	relay *relay
+	next  uint64
+	// repairs is set for a stream of old blocks, which come with their outcomes.
+	repairs       bool
+	firstPatience time.Duration
+
+	held      map[chain.Hash]heldBatch
+	heldBytes uint64
+}
+
+type heldBatch struct {
+	*mempool.Batch
+	arrivedAt time.Time
+}
+
+// run passes each block to take, and returns why it ended.
+func (s *stream) run(ctx context.Context, take func(*wholeBlock) error) error {
+	ctx, end := context.WithCancelCause(ctx)
+	defer end(nil)
+	defer time.AfterFunc(streamLife+rand.N(streamLife), func() { end(errRotation) }).Stop()
+	overdue := time.AfterFunc(greetingTime, func() { end(errLate) })
+	defer overdue.Stop()
+	messages, err := s.open(ctx)
+	if err != nil {
+		return cmp.Or(context.Cause(ctx), err)
+	}
+	defer messages.Close()
+	s.held = map[chain.Hash]heldBatch{}
+	patience, chainTime := s.firstPatience, s.replica.Final().Time
+	for waitingSince := time.Now(); messages.Receive(); waitingSince = time.Now() {
+		overdue.Stop()
+		patience -= time.Since(waitingSince)
+		block, err := s.receive(messages.Msg())
+		if block != nil {
+			err = take(block)
+			moved := time.Duration(max(block.Time, chainTime)-chainTime) * time.Millisecond
+			patience, chainTime = min(patience+min(moved, s.patience()), s.patience()), block.Time
+		}
+		if err != nil {
+			return err
+		}
+		overdue.Reset(patience)
+	}
+	return cmp.Or(context.Cause(ctx), messages.Err(), errors.New("it ended the stream"))
+}
+
+// open makes a connection of its own, which ends with ctx.
+func (s *stream) open(ctx context.Context) (*connect.ServerStreamForClient[v1.FollowResponse], error) {
+	permit, err := s.config.Permit()
+	if err != nil {
+		return nil, err
+	}
+	transport := &http.Transport{
+		TLSClientConfig: access.DeskTLS(s.config.Network.Genesis, func(answering stake.Index) error {
+			if answering != s.relay.number {
+				return fmt.Errorf("validator %d answers at its address", answering)
+			}
+			return nil
+		}),
+		TLSHandshakeTimeout: greetingTime, DisableKeepAlives: true, DisableCompression: true,
+	}
+	feed := tidewaterv1connect.NewFeedServiceClient(&http.Client{Transport: transport}, s.relay.api,
+		connect.WithReadMaxBytes(maxMessageBytes), connect.WithAcceptCompression("gzip", nil, nil))
+	return feed.Follow(ctx, &v1.FollowRequest{Credential: permit.Credential(s.config.Key, s.relay.number), FromHeight: s.next, WithOutcomes: s.repairs})
+}
+
+// receive returns the block that a message completes, if any.
+func (s *stream) receive(message *v1.FollowResponse) (block *wholeBlock, err error) {
+	if err := s.hold(message.Batches); err != nil {
+		return nil, err
+	}
+	if len(message.Block) > 0 {
+		if block, err = s.assemble(message); err != nil {
+			return nil, fmt.Errorf("%w: %w", errLie, err)
+		}
+		s.next++
+	}
+	s.noteWord(message, s.replica.Final())
+	return block, nil
+}
+
+func (s *stream) hold(encoded [][]byte) error {
+	for _, data := range encoded {
+		batch, err := mempool.Decode(data)
+		if err != nil || batch.Signed() == nil {
+			return fmt.Errorf("%w: a batch is malformed, or has no signatures", errLie)
+		}
+		if s.held[batch.Digest].Batch != nil {
+			continue
+		}
+		s.held[batch.Digest], s.heldBytes = heldBatch{batch, time.Now()}, s.heldBytes+uint64(batch.Size)
+		if s.heldBytes > maxHeldBlocks*uint64(s.config.Network.Parameters.MaxBlockBytes) {
+			return errors.New("it has sent too many batches that are in no final block")
+		}
+		if s.next > s.replica.Final().Height {
+			s.checks.start(batch, s.next)
+		}
+	}
+	return nil
+}
+
+func (s *stream) assemble(message *v1.FollowResponse) (*wholeBlock, error) {
+	r := wire.NewReader(message.Block)
+	block := &wholeBlock{FinalBlock: chain.ReadFinalBlock(r), outcomes: message.Outcomes, arrivedAt: time.Now(), relayHeight: message.FinalHeight}
+	if r.Finish() != nil || block.Height != s.next {
+		return nil, fmt.Errorf("this is not block %d", s.next)
+	}
+	if err := block.Verify(s.config.Network); err != nil {
+		return nil, err
+	}
+	for _, digest := range block.Batches {
+		batch := s.held[digest]
+		if batch.Batch == nil {
+			return nil, fmt.Errorf("block %d came without its batches", s.next)
+		}
+		if block.batches = append(block.batches, batch.Batch); batch.arrivedAt.Before(block.arrivedAt) {
+			block.arrivedAt = batch.arrivedAt
+		}
+	}
+	for _, batch := range block.batches {
+		if s.held[batch.Digest].Batch != nil {
+			delete(s.held, batch.Digest)
+			s.heldBytes -= uint64(batch.Size)
+		}
+	}
+	return block, nil
+}

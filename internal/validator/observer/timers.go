@@ -1,0 +1,32 @@
+package observer
+
+import "time"
+
+// Every timer of the package.
+const (
+	// greetingTime is how long a relay has to connect and send its first message: four round trips of 160 ms, and slack.
+	greetingTime = 1500 * time.Millisecond
+	// lagMargin is how much longer than a block interval a relay may take over the next block.
+	// Heights that need emergency mode take about that much longer.
+	lagMargin = 2 * time.Second
+	// maxPatienceFactor bounds how far that wait grows while no block gets through.
+	maxPatienceFactor = 4
+	// A stream ends after between one and two of streamLife, so that no choice of relays lasts.
+	streamLife = time.Minute
+	// redialPause follows every stream, so that relays which all refuse are not hammered.
+	redialPause = 100 * time.Millisecond
+	// relayRest is how long a relay whose stream has ended is left alone.
+	relayRest = time.Second
+	// liarRest is the same for one that has sent something provably false.
+	liarRest = 10 * time.Minute
+
+	// stallMargin is how much longer than two block intervals there may be no new block before that is called a stall.
+	stallMargin = 2 * time.Second
+	// staleAge is how old its newest block may be before an observer that knows of newer ones says that it is catching up.
+	staleAge = 15 * time.Second
+
+	// scrubInterval is how often a little more history is read for damage, and the gaps are looked at.
+	scrubInterval = time.Second
+	// scrubRest keeps a short history from being read over and over.
+	scrubRest = time.Hour
+)
