@@ -1,6 +1,6 @@
 # Needs Go and a C compiler; Go fetches everything else.
 
-.PHONY: build faults fuzz demo test test-typescript test-console lint generate model cometbft
+.PHONY: build faults fuzz mutants demo test test-typescript test-console lint generate model cometbft
 
 build:
 	go build -o bin/ ./cmd/...
@@ -30,6 +30,10 @@ test-console:
 # For example: make faults FLAGS='-only kill -at-once 2'
 faults: build
 	go run ./scripts/faults $(FLAGS)
+
+# One-line faults, each of which some test must notice. For example: make mutants FLAGS='-only ledger'
+mutants:
+	go run ./scripts/mutants $(FLAGS)
 
 # Every fuzz target. A failing input is saved in its package's testdata/fuzz.
 FUZZTIME ?= 30s
