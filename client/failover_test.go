@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -12,6 +13,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/must"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
 	"github.com/tidewater-clearing/tidewater/internal/validator/api/apitest"
+	v1 "github.com/tidewater-clearing/tidewater/proto/tidewater/v1"
 	"github.com/tidewater-clearing/tidewater/receipt"
 )
 
@@ -154,12 +156,36 @@ func TestRelaysThatHearButAreNotHeardAreFoundOut(t *testing.T) {
 	}
 	chain.Run(testInterval)
 	submitMany(t, c, chain, "", 3*transfers)()
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	for range 20 {
-		if l := c.choose(new(submission), time.Now()); l != nil && l.validator != unheard {
-			t.Fatalf("first copies still go to relay %d", l.validator)
+	var first *link
+	eventually(t, "the relay that is heard works", func() bool {
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		first = c.choose(new(submission), time.Now())
+		return slices.ContainsFunc(c.links, func(l *link) bool { return l.validator == unheard && l.working })
+	})
+	if first == nil || first.validator != unheard {
+		t.Error("first copies don't go to it")
+	}
+}
+
+func TestARelayThatSendsABacklogsReceiptsIsNotBehind(t *testing.T) {
+	t.Parallel()
+	chain := apitest.Start(t, 1)
+	withheld := make(chan *v1.FinalReceipts, 1)
+	c := warmClient(t, chain, []Node{startLiar(t, chain, 0, lie{response: func(response *v1.SettleResponse) {
+		if final := response.GetFinal(); len(final.GetReceipts()) > 0 {
+			response.Event = &v1.SettleResponse_Final{Final: &v1.FinalReceipts{Finality: final.Finality, Complete: true}}
+			select {
+			case withheld <- final:
+			default:
+			}
 		}
+	}})})
+	must.Do(c.Submit(t.Context(), chain.Transfer("old", 1), func(*receipt.Receipt, error) {}))
+	chain.Run(testInterval)
+	final, slow, began := <-withheld, &link{serving: true}, time.Now()
+	if answers, err := c.onFinal(slow, final); err != nil || len(answers) != 1 || !slow.works(slow.height+1, minSpreadTime, began) {
+		t.Errorf("%d answers and %v, or the relay counts as behind", len(answers), err)
 	}
 }
 

@@ -3,6 +3,7 @@ package client
 import (
 	"slices"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/tidewater-clearing/tidewater/genesis"
@@ -137,4 +138,80 @@ func TestACopyLapsesOnlyIfSomethingSentWellAfterItWasAnsweredFirst(t *testing.T)
 			t.Errorf("%s: %d lapses, and %d copies are left", name, s.lapses, len(s.copies))
 		}
 	}
+}
+
+// crowdOfLinks gives an offline client that many working links.
+func (c *Client) crowdOfLinks(count int) {
+	for validator := len(c.links); validator < count; validator++ {
+		l := *c.links[0]
+		l.node, l.validator, l.outgoing = new(candidate), stake.Index(validator), make(chan *v1.SettleRequest, maxUnacknowledged)
+		c.links = append(c.links, &l)
+	}
+}
+
+// reviewAndSpread has every relay say at once that it has spread what it is sent.
+func (c *Client) reviewAndSpread(s *submission, now time.Time) {
+	c.reviewSubmissions(now)
+	for i := range s.copies {
+		s.copies[i].release(s)
+		s.copies[i].spreadAt = now
+	}
+}
+
+func TestCopiesAreBoundedHoweverLongAnAnswerTakes(t *testing.T) {
+	for lapses, want := range []int{2, 4, 8, 8, 8} {
+		c, now := offlineClient(), time.Now()
+		c.crowdOfLinks(20)
+		s := c.enqueue(t)
+		s.lapses = lapses
+		for minute := range time.Duration(30) {
+			c.reviewAndSpread(s, now.Add(minute*time.Minute))
+		}
+		if len(s.copies) != want {
+			t.Errorf("after %d lapses it has %d copies, want %d", lapses, len(s.copies), want)
+		}
+	}
+}
+
+// Any three of the four relays may hear and not be heard. The desk sends nothing else, so only
+// the chain's moving gives them away, and a block must still be left of the ten seconds.
+func TestALoneSubmissionGetsPastThreeUnheardRelaysInTime(t *testing.T) {
+	const interval, closingLead, limit = 2 * time.Second, 200 * time.Millisecond, 7400 * time.Millisecond
+	for phase := time.Duration(0); phase < interval; phase += 4 * reviewInterval {
+		c, start := offlineClient(), time.Now()
+		c.crowdOfLinks(4)
+		s := c.enqueue(t)
+		for elapsed := time.Duration(0); elapsed < limit; elapsed += reviewInterval {
+			c.reviewAndSpread(s, start.Add(elapsed))
+			// A closing block becomes final just before the next block of transfers does.
+			if at := elapsed + phase; at%interval == 0 || (at+closingLead)%interval == 0 {
+				c.advance(c.final+1, start.Add(elapsed))
+			}
+		}
+		if s.tried.Len() < len(c.links) {
+			t.Errorf("sent %v after a block, it had reached only %d relays by %v", phase, s.tried.Len(), limit)
+		}
+	}
+}
+
+func TestASubmissionFillsUpWhileRoomIsShort(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := offlineClient()
+		step := func(unspread int) {
+			c.mutex.Lock()
+			c.add(&item{ctx: t.Context()}, route{})
+			c.links[0].unspread, c.links[1].unspread = unspread, unspread
+			c.reviewSubmissions(time.Now())
+			c.mutex.Unlock()
+			time.Sleep(2 * linger)
+		}
+		step(window)
+		step(window)
+		if len(c.queue) != 1 || len(c.queue[0].items) != 2 {
+			t.Fatal("it was closed with nowhere to go")
+		}
+		if step(0); len(c.queue[0].copies) != 1 {
+			t.Error("it was not sent once there was room")
+		}
+	})
 }

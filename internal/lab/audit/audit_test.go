@@ -92,11 +92,12 @@ var doctorings = []struct {
 	{"an expired copy and a retry with the same expiry disagree", "retries", func(s *story) {
 		s.Answers[rowOfRetry].Outcome, s.Answers[rowOfRetry].Reason, s.Runs[0].Expiry = record.Refused, "expired", 1
 	}},
-	{"an expired copy, and a fresh one that settles", "", func(s *story) {
-		s.Answers[rowOfRetry].Outcome, s.Answers[rowOfRetry].Reason = record.Refused, "expired"
-		s.Runs = append(s.Runs, s.Runs[0])
-		s.Runs[0].Expiry = 1
-	}},
+	{"an expired copy, and a fresh one that settles", "", func(s *story) { s.expireACopy(2, 0) }},
+	{"a copy expires later in the block that settled its terms", "retries", func(s *story) { s.expireACopy(2, 9) }},
+	{"a copy expires in a later block", "retries", func(s *story) { s.expireACopy(3, 0) }},
+	{"a copy expires before any run's expiry", "retries", func(s *story) { s.expireACopy(2, 0); s.Runs[0].Expiry = 1 << 41 }},
+	{"an expired instruction leaves its ref to other terms", "", func(s *story) { s.expireAndReuse() }},
+	{"an expired instruction is said to have used its ref", "refs", func(s *story) { s.expireAndReuse().Reason = "ref already used" }},
 	{"two instructions in one place", "outcomes", func(s *story) { s.Answers[21].Order = 0 }},
 	{"an overdraft", "outcomes no-overdraft", func(s *story) {
 		s.workload.Transfers[rowCount-1].Quantity = 1000
@@ -171,6 +172,21 @@ var doctorings = []struct {
 	{"a crash", "no-crash", func(s *story) {
 		s.Events = append(s.Events, record.Event{At: 5, Kind: record.Crashed, Validators: []int{1}})
 	}},
+}
+
+// expireACopy answers the retry as expired, at a place, and has a second run sign with another expiry.
+func (s *story) expireACopy(height uint64, order uint32) {
+	answer := &s.Answers[rowOfRetry]
+	answer.Outcome, answer.Reason, answer.Place = record.Refused, "expired", record.Place{Height: height, Order: order, BlockHash: s.hashes[height]}
+	s.Runs = append(s.Runs, s.Runs[0])
+	s.Runs[0].Expiry = 1
+}
+
+// expireAndReuse has one row expire, and returns the answer to a later one with its ref.
+func (s *story) expireAndReuse() *record.Answer {
+	s.Answers[rowOverdrawn].Reason, s.Runs[0].Expiry = "expired", 1
+	s.workload.Transfers[rowUnpaid].Ref = s.workload.Transfers[rowOverdrawn].Ref
+	return &s.Answers[rowUnpaid]
 }
 
 // split cuts the network from 70 s to 80 s, which the story takes no notice of.

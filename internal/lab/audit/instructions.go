@@ -31,7 +31,8 @@ func (r *run) checkRetries(t *Tally) {
 // before another was executed. Each of a desk's runs signs with one expiry.
 func (r *run) mayBeAnOlderCopy(answer, later *record.Answer) bool {
 	signedAgain := slices.ContainsFunc(r.record.Runs, func(machine record.Run) bool { return machine.Expiry != r.record.Runs[0].Expiry })
-	return signedAgain && r.mayHaveExpired(answer) && (later.Reason == expired || answer.Height <= later.Height)
+	before := answer.Height < later.Height || answer.Height == later.Height && answer.Order < later.Order
+	return signedAgain && r.mayHaveExpired(answer) && (later.Reason == expired || before)
 }
 
 func (r *run) checkRefs(t *Tally) {

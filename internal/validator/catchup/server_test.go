@@ -37,6 +37,18 @@ func TestTheBudgetHoldsAndFloodersStarveNobody(t *testing.T) {
 	}
 }
 
+func TestRequestsAreRefusedRatherThanQueued(t *testing.T) {
+	c := newCluster(t, 2, keeping)
+	c.follow(1, c.nodes[0])
+	server := c.nodes[0].server
+	for id := range 100 {
+		server.receive(c.now, 1, message{kind: askBlocks, id: uint64(id), height: 1, count: 1})
+	}
+	if len(server.waiting) != maxWaiting {
+		t.Errorf("%d requests wait", len(server.waiting))
+	}
+}
+
 func TestRepairsWaitForThoseWhoCatchUp(t *testing.T) {
 	const flood = 10 * time.Millisecond
 	if got := hammer(t, []time.Duration{flood, flood, flood}, stake.SetOf(1, 2)); got[0]+got[1] > got[2]/8 {

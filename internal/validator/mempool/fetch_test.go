@@ -35,6 +35,17 @@ func TestAFetchGetsPastSilentPeers(t *testing.T) {
 	}
 }
 
+func TestOneMissingBatchIsHadAtTheSecondTry(t *testing.T) {
+	w := newStalledWorld(t, 6)
+	w.lose = withoutInventories
+	n, proposer := w.relays[0], w.relays[1]
+	block := w.blockOf(1, w.plant(proposer, 1, sound, w.relays[2:]...))
+	proposer.paused, w.relays[2].paused = true, true
+	w.run(second)
+	n.fetch(block, proposer)
+	w.until(450*ms, "it is fetched, and consensus is told", func() bool { return n.has(block.Batches...) && n.changes > 0 })
+}
+
 func TestABlockShownToItsProposerAloneIsSpreadByMany(t *testing.T) {
 	w := newStalledWorld(t, 60)
 	w.lose = withoutInventories
@@ -82,7 +93,7 @@ func TestAPeerThatTricklesAnswersCannotHoldOffAskingOthers(t *testing.T) {
 	}
 	w.run(second)
 	victim.fetch(w.blockOf(1, digests...), liar)
-	w.until(5*second, "it has them before the liar is through", func() bool { return victim.has(digests...) })
+	w.until(4*second, "it has them before the liar is through", func() bool { return victim.has(digests...) })
 }
 
 func TestARelayThatGetsItsAnswersSlowlyDoesNotDrownInThem(t *testing.T) {
@@ -156,6 +167,26 @@ func TestARestartedRelayHoldsAndServesWhatItStored(t *testing.T) {
 	}
 	asker.fetch(w.blockOf(1, digests...), n)
 	w.until(150*ms, "both are served", func() bool { return asker.has(digests...) })
+}
+
+func TestAFinalBatchThatALaggardListsIsNotProposedAgainAfterARestart(t *testing.T) {
+	w := newStalledWorld(t, 2)
+	n, laggard := w.relays[0], w.relays[1]
+	w.lose = func(stake.Index, stake.Index, []byte) bool { return true }
+	w.submit(laggard)
+	w.run(second)
+	late := laggard.pool.Select(nil)
+	n.finalize(w.blockOf(1, late...)) // before the batch arrives
+	w.lose = nil
+	for _, restart := range []bool{false, true} {
+		if restart {
+			n.finalize(w.blockOf(2))
+			n.boot()
+		}
+		if w.run(5 * second); len(late) != 1 || len(n.pool.Select(nil)) > 0 {
+			t.Fatalf("it would be proposed again; restarted: %t", restart)
+		}
+	}
 }
 
 // A few bytes ask for a whole batch, and may do so again and again.

@@ -202,6 +202,36 @@ func TestOverloadIsRefusedMemberByMember(t *testing.T) {
 	}
 }
 
+func TestUnderOverloadNothingThatWasTakenIsLost(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 2, smallBlocks)
+	w.stalled = true
+	for refused := false; !refused; {
+		transfer := w.makeUp(flooders[0], sound)
+		w.relays[0].submit(transfer)
+		refused = transfer.refused
+	}
+	w.run(2 * second)
+	w.stalled = false
+	w.expectDrained()
+	w.waits(w.transfers[:len(w.transfers)-1], inBlock)
+}
+
+func TestARelayThatHasUsedUpItsRoomMayStillSendWhatABlockNames(t *testing.T) {
+	w := newStalledWorld(t, 3, smallBlocks)
+	victim, flooder := w.relays[0], w.relays[1]
+	w.plantMany(100, 1000, flooder, victim)
+	w.run(5 * second)
+	payload, digest := w.batchOf(flooder, w.makeUp(1, sound))
+	flooder.sendTo(payload, victim)
+	if w.run(second); victim.has(digest) {
+		t.Fatal("the flood is too weak to show anything")
+	}
+	victim.fetch(w.blockOf(1, digest), flooder)
+	flooder.sendTo(payload, victim)
+	w.until(second, "it is held", func() bool { return victim.has(digest) })
+}
+
 func TestAFullBlockHasAsManyBatchesAsItMay(t *testing.T) {
 	w := newStalledWorld(t, 2, func(f *genesis.File) { f.Parameters.MaxBlockBatches = 5 })
 	var planted []chain.Hash

@@ -114,6 +114,22 @@ func TestAnIsolatedRelayKeepsItsInstructionsUntilTheHeal(t *testing.T) {
 	w.expectWithin(w.interval()+second, w.transfers, inBlock)
 }
 
+func TestARelayCutOffForLongerThanABatchLivesKeepsItsInstructions(t *testing.T) {
+	w := newWorld(t, 12)
+	alone := w.relays[5]
+	w.lose = func(from, to stake.Index, _ []byte) bool { return from == alone.index || to == alone.index }
+	alone.absent = true
+	transfer := w.submit(alone)
+	w.run(3 * pendingRounds * w.interval())
+	if !transfer.spread.IsZero() {
+		t.Error("it said that the instruction had spread")
+	}
+	w.lose, transfer.submitted = nil, w.now
+	w.expectDrained()
+	w.expectWithin(2*second, w.transfers, spread)
+	w.expectWithin(2*w.interval(), w.transfers, inBlock)
+}
+
 func TestABatchShownToOneRelayReachesAllOnceItIsPassedOver(t *testing.T) {
 	w := newWorld(t, 40)
 	victim, liar := w.relays[1], w.relays[2]
@@ -152,13 +168,14 @@ func TestALossyNetworkLosesNoInstruction(t *testing.T) {
 }
 
 func TestAStallKeepsMemoryAndTrafficFlat(t *testing.T) {
+	const long = 8 * time.Minute
 	w := newWorld(t, 5)
 	w.stalled = true
-	w.load(50, 2*stallTime, w.relays...)
+	w.load(50, stallTime+long, w.relays...)
 	w.run(stallTime + second)
 	before, sent := w.relays[0].pool.Stats(), w.relays[0].sentMessages
-	w.run(stallTime)
-	if after := w.relays[0].pool.Stats(); after != before || w.relays[0].sentMessages-sent > 20*int(stallTime/second) {
+	w.run(long)
+	if after := w.relays[0].pool.Stats(); after != before || w.relays[0].sentMessages-sent > 20*int(long/second) {
 		t.Errorf("%+v became %+v, in %d messages", before, after, w.relays[0].sentMessages-sent)
 	}
 	w.stalled = false

@@ -30,7 +30,7 @@ const step = 160 * ms
 
 func (w *world) proposer() *node {
 	for turn := int(w.height / 2 * 5); ; turn++ {
-		if n := w.relays[turn%len(w.relays)]; !n.paused {
+		if n := w.relays[turn%len(w.relays)]; !n.paused && !n.absent {
 			return n
 		}
 	}

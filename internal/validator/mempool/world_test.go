@@ -259,6 +259,8 @@ type node struct {
 	armed  time.Time
 
 	paused bool
+	// absent keeps it from proposing.
+	absent bool
 	// slowness multiplies what its jobs cost, beyond once.
 	slowness  time.Duration
 	busyUntil time.Time

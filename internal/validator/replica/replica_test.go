@@ -73,6 +73,16 @@ func TestCheckpointsFallDueWhileNothingIsFinal(t *testing.T) {
 	v.agreeWith(leader, links)
 }
 
+// executedSince reports whether a place is after another, and holds a copy of the instruction that came in time.
+func (v *validator) executedSince(earlier, place Place, in *instruction.Instruction) bool {
+	if place.Height < earlier.Height || place.Height == earlier.Height && place.Index <= earlier.Index {
+		return false
+	}
+	body, outcome := must.Get(v.Outcomes(place.Height)).Leaf(place.Index)
+	executed := must.Get(instruction.DecodeBody(body))
+	return outcome != instruction.Expired && executed.SameTerms(in)
+}
+
 func TestEveryLeafProvesItselfAndCanBeFound(t *testing.T) {
 	v := newWorld(t).validator()
 	links := v.lead(20)
@@ -87,7 +97,7 @@ func TestEveryLeafProvesItselfAndCanBeFound(t *testing.T) {
 			here, answer := Place{l.Height, i}, v.placeOf(&in)
 			first, _, _ := v.Find(in.Sender(), in.Ref)
 			// An expired copy is answered by a later one with its terms, if that has used the ref.
-			superseded := outcome == instruction.Expired && answer == first && answer.Height >= l.Height
+			superseded := outcome == instruction.Expired && answer == first && v.executedSince(here, answer, &in)
 			if outcome.Ended() && answer != here && !superseded {
 				t.Fatalf("leaf %d of height %d is found at %v", i, l.Height, answer)
 			}

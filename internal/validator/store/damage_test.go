@@ -41,6 +41,10 @@ func TestAFlippedBitCostsOneBlock(t *testing.T) {
 			damage(t, files, text)
 			s := restart(t, files)
 			expectGaps(t, scrub(s), Gap{30, 30})
+			if err := check(s, 30); !errors.Is(err, ErrCorrupt) {
+				t.Fatalf("reading it gave %v", err)
+			}
+			must.Succeed(t, errors.Join(check(s, 29), check(s, 31)))
 			s = restart(t, files)
 			expectGaps(t, s.Gaps(), Gap{30, 30})
 			must.Succeed(t, errors.Join(s.Append(whole(sample(29))), s.Append(whole(sample(30))), grow(s, 100)))
@@ -61,6 +65,19 @@ func TestDamageToASegmentsHeadCostsNoBlock(t *testing.T) {
 		t.Fatalf("height %d", s.Height())
 	}
 	checkAll(t, s)
+}
+
+func TestDamageUnderARunningStoreHidesNoOtherBlock(t *testing.T) {
+	files := disk.NewMemory()
+	s := open(t, files, archive)
+	must.Succeed(t, grow(s, 200))
+	files.Damage(s.path(segmentFolder, s.tail.segment/2), 0)
+	damage(t, files, "batch 1 of 30;")
+	for height := uint64(1); height <= 200; height++ {
+		if err := check(s, height); errors.Is(err, ErrCorrupt) != (height == 30) || err != nil && height != 30 {
+			t.Errorf("height %d: %v", height, err)
+		}
+	}
 }
 
 // Three files are harmed at once, anywhere, and the store is made whole again.
