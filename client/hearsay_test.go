@@ -10,6 +10,8 @@ import (
 
 	"connectrpc.com/connect"
 
+	"github.com/tidewater-clearing/tidewater/internal/must"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
 	"github.com/tidewater-clearing/tidewater/internal/validator/api/apitest"
 	"github.com/tidewater-clearing/tidewater/internal/validator/ledger/ledgertest"
 	v1 "github.com/tidewater-clearing/tidewater/proto/tidewater/v1"
@@ -186,5 +188,22 @@ func TestOneLiarCannotCallARefFinalWhileTheOthersFail(t *testing.T) {
 	c := warmClient(t, chain, []Node{startLiar(t, chain, 0, forged), startLiar(t, chain, 1, pruned)})
 	if _, err := c.Status(testContext(t), ledgertest.Signer(1, 0), "never sent"); err == nil || errors.Is(err, ErrPruned) {
 		t.Errorf("got %v", err)
+	}
+}
+
+// An outage may leave a desk with only liars in reach for a while.
+func TestAFewSmallNodesAreNotBelievedThoughNoOtherIsInReach(t *testing.T) {
+	c := offlineClient()
+	c.network.Table, c.candidates = must.Get(stake.NewTable(slices.Repeat([]uint64{1}, 30))), make([]*candidate, 30)
+	c.links = nil
+	s := c.enqueue(t)
+	for liar := range stake.Index(6) {
+		if verdict := c.verdict(s, s.items[0]); verdict != nil {
+			t.Fatalf("on the word of %d nodes: %v", liar, verdict)
+		}
+		s.object(&link{validator: liar}, s.items[0], &RejectedError{})
+	}
+	if c.verdict(s, s.items[0]) == nil {
+		t.Error("six are not believed either")
 	}
 }

@@ -10,7 +10,6 @@ const (
 	client      = "client"
 	consensus   = "internal/validator/consensus"
 	engine      = "internal/validator/engine"
-	faults      = "scripts/faults"
 	instruction = "instruction"
 	ledger      = "internal/validator/ledger"
 	mempool     = "internal/validator/mempool"
@@ -106,7 +105,7 @@ var mutants = []mutant{
 	{"a relay votes with a stale ledger", consensus + "/admission.go",
 		` && c.isLevel()`, ``, []string{overlay, sim, whole}},
 	{"the floor is forgotten with old votes", engine + "/record.go",
-		`Pinned: record.Floor != nil`, `Pinned: false`, []string{whole, node}},
+		`Pinned: record.Floor != nil`, `Pinned: false`, []string{engine}},
 
 	// Finality proofs and receipts.
 	{"a proof's headers need not be a chain", chain + "/finality.go",
@@ -135,6 +134,8 @@ var mutants = []mutant{
 		`const jury = 6`, `const jury = 1`, []string{client}},
 	{"a node can repeat an outcome", client + "/outcomes.go",
 		`r.Order >= cursor.Order`, `true`, []string{client}},
+	{"a relay that sends a backlog's receipts counts as behind", client + "/receipts.go",
+		`l.behindSince = now`, ``, []string{client}},
 
 	// The ledger.
 	{"a retry within unfinalized blocks settles again", ledger + "/execute.go",
@@ -167,12 +168,22 @@ var mutants = []mutant{
 		`final.Verify(network), witness.Verify(network)`, `final.Verify(network)`, []string{replica, catchup}},
 	{"a staged piece is not checked again", replica + "/exchange.go",
 		`err == nil && sha256.Sum256(data) != s.Pieces[index]`, `false && sha256.Sum256(data) != s.Pieces[index]`, []string{replica, catchup}},
+	{"a server queues requests without bound", catchup + "/server.go",
+		`len(s.waiting) > maxWaiting`, `false`, []string{catchup}},
+
+	// Spreading batches.
+	{"made-up candidates crowd out the fetch of a ratified block", mempool + "/fetch.go",
+		`return block.Hash() == f.hash`, `return false`, []string{mempool}},
+	{"a peer that trickles answers holds off asking others", mempool + "/fetch.go",
+		`f.askedAt.Add(maxFetchWait)`, `p.now.Add(maxFetchWait)`, []string{mempool}},
+	{"a restarted relay takes a laggard's final batches for new", mempool + "/inventory.go",
+		` && m.final >= p.chain.forgotten`, ``, []string{mempool}},
 
 	// Alarms.
-	{"false results in a ratified block raise no alarm", engine + "/executor.go",
-		`parent.results != block.Results`, `false`, []string{node, faults}},
-	{"a ratified block that goes back in time raises no alarm", engine + "/executor.go",
-		`parent.block.Time > block.Time`, `false`, []string{node}},
+	{"false results in a ratified block raise no alarm", engine + "/alarm.go",
+		`parent.results != block.Results`, `false`, []string{engine}},
+	{"a ratified block that goes back in time raises no alarm", engine + "/alarm.go",
+		`parent.block.Time > block.Time`, `false`, []string{engine}},
 	{"a forged signature in a ratified block raises no alarm", mempool + "/blocks.go",
 		`p.config.Forged(block, fault)`, ``, []string{mempool}},
 	{"a restart clears the alarm", engine + "/alarm.go",

@@ -64,6 +64,7 @@ var doctorings = []struct {
 		s.Answers[1].BlockHash[0]++
 	}},
 	{"a final height that falls over a restart", "final-height", func(s *story) { s.reportAgain(s.reported(2, record.Final, 20), 60_500) }},
+	{"a final height that falls by one", "final-height", func(s *story) { s.reportAgain(s.reported(2, record.Final, 22), 60_500) }},
 	{"a final height repeated by a new stream", "", func(s *story) { s.reportAgain(s.reported(2, record.Final, 23), 60_500) }},
 
 	{"a third status", "never-blurred", func(s *story) { s.reported(3, record.Attested, 4).Status = "accepted" }},

@@ -59,6 +59,7 @@ func TestWhatIsFinal(t *testing.T) {
 func TestForgedFinality(t *testing.T) {
 	l := newLine(t)
 	rival := l.Child(l.Origin.Block, chain.Results{}, chain.Hash{9})
+	stuffed := l.Child(l.block, chain.Results{}, chain.Hash{9})
 	short := func(kind chain.Kind, block *chain.Block) *chain.Certificate {
 		return l.Certify(block.Statement(kind), 0, 1)
 	}
@@ -80,6 +81,10 @@ func TestForgedFinality(t *testing.T) {
 		"a rival's validation":   func(f *chain.Finality) { f.Validation = rival.Validation },
 		"a short validation":     func(f *chain.Finality) { f.Validation = short(chain.Validate, l.block) },
 		"a full emergency block": func(f *chain.Finality) { *f = *l.emergency(chain.Hash{1}).Finality },
+		"a closing block with contents, on a third's word": func(f *chain.Finality) {
+			*f = *l.Finalize(stuffed, l.Child(stuffed, chain.Results{})).Finality
+			f.Validation = l.certify(chain.Execute, stuffed)
+		},
 		"attested twice, unsealed": func(f *chain.Finality) {
 			f.Seal, f.Attestation = l.certify(chain.Attest, l.block), l.certify(chain.Attest, l.child)
 		},

@@ -38,7 +38,7 @@ func TestTheBudgetHoldsAndFloodersStarveNobody(t *testing.T) {
 }
 
 func TestRequestsAreRefusedRatherThanQueued(t *testing.T) {
-	c := newCluster(t, 2, keeping)
+	c := newCluster(t, 4, keeping)
 	c.follow(1, c.nodes[0])
 	server := c.nodes[0].server
 	for id := range 100 {

@@ -32,7 +32,9 @@ type chainView struct {
 	// retired has the batches of recent final blocks, and retirements the same, oldest first.
 	retired     map[chain.Hash]bool
 	retirements []chain.Hash
-	alarmed     bool
+	// forgotten is the height up to which the final blocks' batches were never seen, or were before a restart.
+	forgotten uint64
+	alarmed   bool
 }
 
 func (c *chainView) stageOf(digest chain.Hash) stage {
@@ -199,6 +201,9 @@ func (p *Pool) Final(now time.Time, block *chain.Block) {
 		return
 	}
 	skipped := block.Height > c.final+1
+	if skipped {
+		c.forgotten = block.Height - 1
+	}
 	c.final, c.finalAt = block.Height, now
 	if now.Sub(c.roundAt) >= roundTime {
 		c.round, c.roundAt = c.round+1, now

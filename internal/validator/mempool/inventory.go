@@ -119,7 +119,9 @@ func (p *Pool) sendInventory(digests []chain.Hash, to ...stake.Index) {
 
 func (p *Pool) receiveInventory(from stake.Index, m message) {
 	var have, lack []chain.Hash
-	wanted := m.final+maxLag >= p.chain.final && (p.hasRoomIn(quota{from, false}) || p.hasRoomIn(quota{from, true}))
+	// What a sender that is further behind takes for pending may be final, without this relay's knowing.
+	level := m.final+maxLag >= p.chain.final && m.final >= p.chain.forgotten
+	wanted := level && (p.hasRoomIn(quota{from, false}) || p.hasRoomIn(quota{from, true}))
 	for _, digest := range m.digests {
 		if p.held.byDigest[digest] != nil || p.chain.retired[digest] {
 			have = append(have, digest)

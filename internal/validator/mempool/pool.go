@@ -131,7 +131,7 @@ func New(config Config, now time.Time) *Pool {
 		shares:      newShares(config.Network.Genesis),
 		intake:      intake{bad: map[chain.Hash]error{}},
 		held:        newHeldBatches(),
-		chain:       chainView{final: config.Final, finalAt: now, retired: map[chain.Hash]bool{}},
+		chain:       chainView{final: config.Final, forgotten: config.Final, finalAt: now, retired: map[chain.Hash]bool{}},
 		inventory:   inventory{epoch: now, requested: map[chain.Hash]time.Time{}},
 		requesters:  map[stake.Index]*requester{},
 	}

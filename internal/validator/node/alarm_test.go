@@ -48,3 +48,22 @@ func TestAFalseRatifiedBlockHaltsARelayAcrossRestarts(t *testing.T) {
 		v.rewire = nil
 	}
 }
+
+// The chain on this disk is sound, as it is when the false block was ratified and never became final.
+func TestOnlyRemovingTheAlarmsFileLetsAValidatorGoOn(t *testing.T) {
+	n := startNetwork(t, 1)
+	v := n.validators[0]
+	v.stop()
+	alarm := filepath.Join(v.home.Paths.Data, engine.AlarmFile)
+	n.check(os.WriteFile(alarm, []byte("an earlier finding"), 0o600))
+	v.start()
+	status := v.await("halted or voting", func(status *v1.GetNetworkResponse) bool {
+		return status.Voting || strings.Contains(status.Reason, "an earlier finding")
+	})
+	if v.cancel(); <-v.ended == nil || status.Voting {
+		t.Fatal("it went on")
+	}
+	n.check(os.Remove(alarm))
+	v.start()
+	n.transfer("after")
+}

@@ -7,6 +7,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
+	"github.com/tidewater-clearing/tidewater/internal/validator/consensus"
 )
 
 // The first seal after a long unsealed run reaches everyone while they execute their
@@ -232,4 +233,23 @@ func TestARelayRaisesTheAlarmOnAFalseClosingBlockThatItIsNeverShown(t *testing.T
 	wrong := c.blockNamed("5.0").Closing(chain.Results{})
 	c.post(packet{from: relayD, to: relayA, message: &Certified{Certificate: c.Certify(wrong.Statement(chain.Seal), relayB, relayC, relayD, leafE)}})
 	c.mustPlay("only the seal is shown", "await a raises the alarm within=100ms\nrefute a final 5.*")
+}
+
+// Otherwise anyone could propose in the proposer's place, or get it convicted of proposing twice.
+func TestACandidateCountsOnlyWithItsProposersSignature(t *testing.T) {
+	c := newCluster(t)
+	c.mustPlay("begin", "await all attested 4.0 within=20s\ndrop propose")
+	block := c.forgeBlock([]string{"5.0", "on", "4.0"})
+	block.Validation = nil
+	proposer := c.Proposer(5, 0)
+	impostor := (proposer + 1) % 4
+	for _, receiver := range []stake.Index{(proposer + 2) % 4, leafE} {
+		for _, signer := range []stake.Index{impostor, proposer} {
+			candidate := consensus.Candidate{Block: block, Signature: c.Vote(block.Statement(chain.Propose), signer).Signature}
+			news, err := c.validators[receiver].router.core.AddCandidate(impostor, candidate)
+			if genuine := signer == proposer; news != genuine || (err == nil) != genuine {
+				t.Errorf("signed by %s, it is news to %s: %t, with the error %v", nameOf(signer), nameOf(receiver), news, err)
+			}
+		}
+	}
 }

@@ -1,0 +1,17 @@
+package api
+
+import (
+	"errors"
+	"testing"
+)
+
+type floodedPool struct{ Pool }
+
+func (floodedPool) Flooding([][]byte) bool { return true }
+
+// The server has no ledger to check signatures with, so it must not get that far.
+func TestAFloodIsTurnedAwayBeforeItsSignaturesAreChecked(t *testing.T) {
+	if _, err := New(Backend{Pool: floodedPool{}}).admit(t.Context(), submission{encoded: [][]byte{{1}}}); !errors.Is(err, errFlooding) {
+		t.Errorf("got %v", err)
+	}
+}

@@ -1,0 +1,32 @@
+package engine
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/tidewater-clearing/tidewater/internal/must"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
+	"github.com/tidewater-clearing/tidewater/internal/validator/consensus"
+	"github.com/tidewater-clearing/tidewater/internal/validator/store/disk"
+)
+
+// Without its floor a record counts as lost, and its validator could not help to end a stall.
+func TestTheFloorOutlivesTheVotesThatAreForgotten(t *testing.T) {
+	files := disk.NewMemory()
+	must.Succeed(t, Found(files, "data"))
+	record, _, _, err := openSigningRecord(files, "data")
+	must.Succeed(t, err)
+	const heights = 3000
+	for height := uint64(1); height <= heights; height++ {
+		vote := chain.Statement{Kind: chain.Seal, Height: height}
+		must.Succeed(t, record.save([]consensus.Record{{Tip: &chain.Certificate{Statement: vote}}, {Signed: &vote}}, height-1))
+	}
+	files.CutPower()
+	_, records, _, err := openSigningRecord(files, "data")
+	if must.Succeed(t, err); len(records) >= 2*heights {
+		t.Fatal("nothing was forgotten, so this shows nothing")
+	}
+	if !slices.ContainsFunc(records, func(record consensus.Record) bool { return record.Floor != nil }) {
+		t.Error("the floor is gone")
+	}
+}
