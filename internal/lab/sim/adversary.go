@@ -24,7 +24,7 @@ const attackLength = time.Minute
 // send, and strategies.go combines tactics.
 type adversary struct {
 	*world
-	// budget is the stake that it may hold, or keep away.
+	// budget is the honest stake that it may keep away, which is what it may hold and doesn't.
 	budget uint64
 	endsAt time.Duration
 	// relays and leaves are its own, and honestRelays the other relays, by falling stake.
@@ -46,10 +46,13 @@ type tactic func(*adversary)
 // A strategy is a choice of validators, and what they do.
 type strategy struct {
 	name string
-	// recruits ranks those that the adversary would like to own. It is nil for an outage.
-	recruits func(*world) []stake.Index
+	// recruits is nil for an outage.
+	recruits recruiter
 	tactics  []tactic
 }
+
+// A recruiter picks the validators that the adversary owns, within an amount of stake.
+type recruiter func(w *world, amount uint64) stake.Set
 
 // Strategies returns the names of the attacks, in the order in which seeds take them.
 func Strategies() (names []string) {
@@ -84,7 +87,8 @@ func (w *world) launch(strategy strategy, budget uint64) {
 	a := &adversary{world: w, budget: budget, endsAt: w.now + attackLength, uplinkOf: make([]*process, len(w.machines))}
 	var members stake.Set
 	if strategy.recruits != nil {
-		members = w.choose(strategy.recruits(w), budget)
+		members = strategy.recruits(w, budget)
+		a.budget -= w.network.Table.Sum(members)
 	}
 	for _, validator := range w.network.Table.Largest() {
 		switch p := w.machines[validator].process; {

@@ -112,6 +112,25 @@ func proposeAtLastMoment(a *adversary) {
 	})
 }
 
+// splitTickets uses up the sequential iterations with missing batches, and shows its candidates of emergency
+// mode to only every other relay. Those back a candidate that can't be validated, if it is the lowest.
+func splitTickets(a *adversary) {
+	a.onProposing = append(a.onProposing, func(p *process, candidate *overlay.Candidate) *overlay.Candidate {
+		if candidate.Block.Ticket == nil {
+			return p.revise(candidate, addMissingBatch)
+		}
+		for i := 0; i < len(a.honestRelays); i += 2 {
+			p.tell(candidate, a.honestRelays[i])
+		}
+		return nil
+	})
+}
+
+// omitNonces keeps returning validators from voting for as long as the adversary proposes.
+func omitNonces(a *adversary) {
+	a.changeBlocks(func(_ *process, block *chain.Block) { block.Nonces = nil })
+}
+
 // nameRareBatch gives a batch to as few honest relays as can validate a block with the
 // adversary's help. All the others must find it before they ratify.
 func nameRareBatch(a *adversary) {

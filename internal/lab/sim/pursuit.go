@@ -10,13 +10,15 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/validator/consensus"
 )
 
-// Outages that move. Every validator is honest, and the adversary's stake is what it may keep away at any one moment.
+// Outages that move. The adversary's budget is the honest stake that it may keep away at any one moment.
 
 const (
 	// lookEvery is how often the adversary looks at the chain.
 	lookEvery = 10 * time.Millisecond
 	// reactionTime is what it takes to hear of a candidate, and to cut someone off for it.
 	reactionTime = 100 * time.Millisecond
+	// downTime is how long a validator that it restarts is away.
+	downTime = time.Second
 )
 
 // cutOff loses all messages to and from the victims, and lets everyone else back.
@@ -113,7 +115,6 @@ func flicker(a *adversary) {
 // restartInTurn restarts those with roles and as many others as it may. It strikes again as soon as
 // they all vote, since a validator that is still waiting for its nonce counts as away.
 func restartInTurn(a *adversary) {
-	const downTime = time.Second
 	isAway := func(m *machine) bool {
 		return m.process == nil || m.process.router.Status().Standing != consensus.Voting
 	}
@@ -121,12 +122,24 @@ func restartInTurn(a *adversary) {
 		if slices.ContainsFunc(a.machines, isAway) {
 			return
 		}
-		victims := a.choose(a.holders([]role{allProposers, allCollectors}, a.nextHeight()), a.budget)
-		a.drop(victims, false)
-		a.after(downTime, func() {
-			for victim := range victims.All() {
-				a.start(a.machines[victim])
-			}
-		})
+		a.restart(a.choose(a.holders([]role{allProposers, allCollectors}, a.nextHeight()), a.budget))
+	})
+}
+
+// restartByTheClock doesn't look whether the last victims vote. Like the bench, it counts them
+// as back ten seconds after their start.
+func restartByTheClock(a *adversary) {
+	a.every(downTime+promised, func() {
+		honest := slices.DeleteFunc(a.shuffled(), a.coalition.members.Has)
+		a.restart(a.affordable(honest))
+	})
+}
+
+func (a *adversary) restart(victims stake.Set) {
+	a.drop(victims, false)
+	a.after(downTime, func() {
+		for victim := range victims.All() {
+			a.start(a.machines[victim])
+		}
 	})
 }

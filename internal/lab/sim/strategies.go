@@ -9,8 +9,8 @@ import (
 // strategies are the attacks of the attack study. journal/attacks.md says what each has cost.
 var strategies = []strategy{
 	// On the way of the votes: routing.go.
-	{"drop-votes", smallestRelays, []tactic{withholdVotes}},
-	{"drop-votes-largest", largest, []tactic{withholdVotes}},
+	{"drop-votes", first(smallestRelays), []tactic{withholdVotes}},
+	{"drop-votes-largest", first(largest), []tactic{withholdVotes}},
 	{"false-roll", coming(firstProposer, smallestCollector), []tactic{withholdVotes, lieInRolls, lieInHints, backdate}},
 	{"mute-collectors", coming(allCollectors), []tactic{withholdVotes}},
 	{"slow-collectors", coming(allCollectors), []tactic{withholdVotes, collectSlowly}},
@@ -23,6 +23,7 @@ var strategies = []strategy{
 	{"postdate", coming(firstProposer), []tactic{withholdVotes, omitNewest, postdate}},
 	{"late-and-thin", coming(firstProposer), []tactic{withholdVotes, omitNewest, proposeLate}},
 	{"last-moment", coming(allProposers), []tactic{withholdVotes, omitNewest, postdate, proposeAtLastMoment}},
+	{"split-tickets", coming(allProposers), []tactic{withholdVotes, omitNewest, splitTickets}},
 	{"stuff-blocks", coming(firstProposer), []tactic{withholdVotes, stuff, postdate}},
 	{"rare-batch", coming(firstProposer, smallestCollector), []tactic{withholdVotes, omitNewest, postdate, nameRareBatch}},
 
@@ -34,19 +35,30 @@ var strategies = []strategy{
 	{"strand-leaves", coming(firstProposer, smallestCollector), []tactic{withholdVotes, omitNewest, postdate, strandLeaves}},
 
 	// On honest relays' processors: exhaustion.go.
-	{"forged-quorums", smallestRelays, []tactic{withholdVotes, forgeQuorums}},
-	{"forged-certificates", smallest, []tactic{withholdVotes, forgeCertificates}},
-	{"forged-candidates", smallest, []tactic{withholdVotes, forgeCandidates}},
-	{"forged-votes", largestLeaves, []tactic{withholdVotes, forgeVotes}},
-	{"pester-relays", smallestRelays, []tactic{withholdVotes, pester}},
-	{"crowd-relays", smallest, []tactic{withholdVotes, crowdRelays}},
+	{"forged-quorums", first(smallestRelays), []tactic{withholdVotes, forgeQuorums}},
+	{"forged-certificates", first(smallest), []tactic{withholdVotes, forgeCertificates}},
+	{"forged-candidates", first(smallest), []tactic{withholdVotes, forgeCandidates}},
+	{"forged-votes", first(largestLeaves), []tactic{withholdVotes, forgeVotes}},
+	{"pester-relays", first(smallestRelays), []tactic{withholdVotes, pester}},
+	{"crowd-relays", first(smallest), []tactic{withholdVotes, crowdRelays}},
 
-	// Outages that move, with nobody faulty: pursuit.go.
+	// With outages that move: pursuit.go.
 	{"follow-proposers", nil, []tactic{follow(allProposers)}},
 	{"follow-roles", nil, []tactic{follow(allProposers, allCollectors, cheapestSeats)}},
 	{"follow-tickets", nil, []tactic{followTickets}},
 	{"flicker", nil, []tactic{flicker}},
 	{"rolling-restarts", nil, []tactic{restartInTurn}},
+	{"keep-nonces-out", half(coming(firstProposer)), []tactic{withholdVotes, omitNonces, omitNewest, restartByTheClock}},
+}
+
+// first takes validators in the order of a ranking.
+func first(rank func(*world) []stake.Index) recruiter {
+	return func(w *world, amount uint64) stake.Set { return w.choose(rank(w), amount) }
+}
+
+// half leaves the other half of the adversary's share for an outage.
+func half(recruit recruiter) recruiter {
+	return func(w *world, amount uint64) stake.Set { return recruit(w, amount/2) }
 }
 
 func largest(w *world) []stake.Index  { return w.network.Table.Largest() }
@@ -92,14 +104,14 @@ func (w *world) holders(roles []role, height uint64) (holders []stake.Index) {
 	return holders
 }
 
-// coming ranks the holders of some roles by how soon they are needed, so that the
+// coming takes the holders of some roles by how soon they are needed, so that the
 // adversary has them all for as many heights in a row as it can afford.
-func coming(roles ...role) func(*world) []stake.Index {
-	return func(w *world) (ranked []stake.Index) {
-		first, pairs := w.nextHeight(), uint64(attackLength/w.parameters.BlockInterval.Duration())
+func coming(roles ...role) recruiter {
+	return first(func(w *world) (ranked []stake.Index) {
+		next, pairs := w.nextHeight(), uint64(attackLength/w.parameters.BlockInterval.Duration())
 		for pair := range pairs {
-			ranked = append(ranked, w.holders(roles, first+2*pair)...)
+			ranked = append(ranked, w.holders(roles, next+2*pair)...)
 		}
 		return append(ranked, smallestRelays(w)...)
-	}
+	})
 }
