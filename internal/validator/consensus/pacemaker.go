@@ -33,6 +33,8 @@ type height struct {
 	requested bool
 	// contested is set once an iteration with a proposer has opened.
 	contested bool
+	// recovering is set if its iterations never opened for want of a seal, and afterRecovery at the next pair.
+	recovering, afterRecovery bool
 
 	candidates offers
 	validated  offers
@@ -68,13 +70,21 @@ func (c *Core) moveToTip() {
 	}
 	c.height = c.newHeight(tip.Height + 1)
 	if tip.Height == left.number && c.Connected() {
-		c.height.lastSlot = left.lastSlot
-		if left.contested {
-			c.height.lastSlot = left.opening
-		}
+		c.height.inherit(left)
 	}
 	c.memory.forgetBelow(tip.Height)
 	c.forest.executions = slices.DeleteFunc(c.forest.executions, func(old *chain.Certificate) bool { return old.Height <= tip.Height })
+}
+
+// inherit carries over what this validator saw of the last height of transfers.
+func (h *height) inherit(left *height) {
+	h.lastSlot, h.afterRecovery = left.lastSlot, left.afterRecovery
+	if !chain.IsClosing(left.number) {
+		h.afterRecovery = left.recovering
+	}
+	if left.contested {
+		h.lastSlot = left.opening
+	}
 }
 
 // nextSlot returns when the next block of transfers is due: one block interval after the
@@ -100,7 +110,8 @@ func (c *Core) openIterations() {
 	}
 	if h.open == 0 {
 		h.opening = c.nextSlot()
-		if c.awaitsSeal() {
+		h.recovering = c.awaitsSeal()
+		if h.recovering {
 			c.recoverSeal()
 			return
 		}

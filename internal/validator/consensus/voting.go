@@ -101,10 +101,11 @@ func (c *Core) runsAhead(block *chain.Block) bool {
 	return block.Time > max(c.nextOnGrid(), uint64(max(0, tolerated.UnixMilli())))
 }
 
-// censors applies in the first wave only, and not after an emergency block, so
-// that a disagreement about what was waiting can't keep every block empty.
+// censors applies in the first wave only, and not after a height whose candidates all failed,
+// so that a disagreement about what was waiting can't keep every block empty. An emergency
+// block that only recovered a seal is no such failure, and an attacker can bring one about.
 func (c *Core) censors(block *chain.Block) bool {
-	return c.height.wave == 0 && !c.network.IsEmergency(block.ParentIteration) &&
+	return c.height.wave == 0 && (!c.network.IsEmergency(block.ParentIteration) || c.height.afterRecovery) &&
 		c.host.Censors(block, c.forest.branch, c.height.opening.Add(-c.timers.timeout))
 }
 

@@ -54,7 +54,7 @@ func (r *Router) expelLiars(statement chain.Statement, parts []*part) (found boo
 	valid := func(parts ...*part) bool { _, valid := r.sumOf(statement, parts); return valid }
 	for _, suspect := range bisect(parts, func(parts []*part) bool { return valid(parts...) }) {
 		first, rest := &part{ballots: suspect.ballots[:1]}, &part{ballots: suspect.ballots[1:]}
-		if len(rest.ballots) == 0 || !valid(first) || !valid(rest) {
+		if !valid(first) || len(rest.ballots) > 0 && !valid(rest) {
 			r.expel(suspect.source)
 			found = true
 		}

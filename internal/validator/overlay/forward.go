@@ -1,7 +1,6 @@
 package overlay
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -91,7 +90,7 @@ func (r *Router) holdsUpDesks(statement chain.Statement) bool {
 // So a relay never searches for liars in one go. It halves the lot after a failure, doubles it
 // after a success, and rests in between. The largest leaves go first, since a quorum needs them most.
 func (r *Router) flush(t *tally) (wrong []Ballot) {
-	slices.SortStableFunc(t.unchecked, func(a, b Ballot) int { return cmp.Compare(r.network.Table.Of(b.Signer), r.network.Table.Of(a.Signer)) })
+	slices.SortFunc(t.unchecked, func(a, b Ballot) int { return r.largestFirst(a.Signer, b.Signer) })
 	lot := slices.Clone(t.unchecked[:min(len(t.unchecked), maxLot>>t.doubt)])
 	signers, signatures := split(lot)
 	switch {
@@ -116,7 +115,7 @@ func (r *Router) flush(t *tally) (wrong []Ballot) {
 // forward sends ballots that are known to be right to the collectors.
 func (r *Router) forward(t *tally, ballots []Ballot) {
 	if len(t.checked) == 0 {
-		t.widenAt = r.clock.After(r.answerWait())
+		t.widenAt = r.clock.After(r.collectorWait())
 	}
 	t.checked = append(t.checked, ballots...)
 	r.send(&Votes{t.statement, ballots}, r.collectors(t.statement.Height)...)

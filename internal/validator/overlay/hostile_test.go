@@ -376,3 +376,26 @@ func TestAnEmptyTallyDoesNotCrashACollector(t *testing.T) {
 	}
 	c.mustPlay("the stall lasts", "run 10s\nexpect abc stalled at 1")
 }
+
+// Each of two honest relays carries one of the keys, so each part is sound and their sum is not.
+func TestKeysThatCancelAcrossTwoRelaysFrameNeither(t *testing.T) {
+	c := newCluster(t, func(file *genesis.File) {
+		const signFlag = 0x20
+		file.Validators[leafF].VoteKey = file.Validators[leafE].VoteKey
+		file.Validators[leafF].VoteKey[0] ^= signFlag
+	})
+	c.faulty = stake.SetOf(relayD, leafE, leafF)
+	statement := chain.Statement{Kind: chain.Ratify, Height: 1}
+	first := Ballot{leafE, c.Vote(statement, leafE).Signature}
+	opposite := Ballot{leafF, bls.Signature(new(blst.P1).Sub(new(blst.P1Affine).Deserialize(first.Signature[:])).Serialize())}
+
+	collector := c.validators[relayA].router
+	collector.Receive(c.now, relayB, &Votes{statement, []Ballot{first}})
+	collector.Receive(c.now, relayC, &Votes{statement, []Ballot{opposite}})
+	collector.count(relayA, &Votes{statement, []Ballot{{relayA, c.Vote(statement, relayA).Signature}}})
+	collector.Receive(c.now, relayD, &Votes{statement, []Ballot{{relayD, first.Signature}}})
+	collector.expelLiars(statement, collector.relay.byStatement[statement].distinct())
+	if offences := collector.takeEffects().Offences; len(offences) != 1 || offences[0].Peer != relayD {
+		t.Errorf("blamed %v", offences)
+	}
+}

@@ -1,6 +1,7 @@
 package overlay
 
 import (
+	"maps"
 	"slices"
 
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
@@ -10,6 +11,9 @@ import (
 const (
 	// maxBundles is how many of its own lists of nonces a relay watches the chain for.
 	maxBundles = 4
+	// maxBundled bounds the leaves in one list, since each of them is sent all of it. The
+	// largest go first. The others have other uplinks, or wait for the next block.
+	maxBundled = 128
 	// nonceLifetime is the number of heights for which proposers keep offering a digest.
 	nonceLifetime = 2
 )
@@ -45,22 +49,15 @@ func (r *Router) announceNonces() {
 		!r.core.Connected() || !r.clock.Due(attempt.Opening.Add(-r.checkInLead())) {
 		return
 	}
-	added := bundle{nonces: []chain.Nonce{own}}
-	for _, leaf := range s.subscribers {
-		if nonce, waits := s.waiting[leaf]; waits {
-			added.nonces, added.leaves = append(added.nonces, nonce), append(added.leaves, leaf)
-		}
+	leaves := slices.SortedFunc(maps.Keys(s.waiting), r.largestFirst)
+	added := bundle{nonces: []chain.Nonce{own}, leaves: leaves[:min(len(leaves), maxBundled)]}
+	for _, leaf := range added.leaves {
+		added.nonces = append(added.nonces, s.waiting[leaf])
 	}
 	added.digest = chain.NoncesHash(added.nonces)
 	s.bundles = appendBounded(s.bundles, maxBundles-1, added)
 	s.digests[r.self] = Nonces{attempt.Height, added.digest}
 	r.broadcast(new(s.digests[r.self]))
-}
-
-func (r *Router) receiveNonces(from stake.Index, message *Nonces) {
-	if r.network.IsRelay(from) {
-		r.relay.digests[from] = *message
-	}
 }
 
 // Nonces returns the digests for a proposer's block.

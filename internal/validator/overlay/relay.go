@@ -1,6 +1,7 @@
 package overlay
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -99,12 +100,19 @@ func (r *Router) expireSubscribers() {
 	}
 }
 
-// mayAnswer keeps a crowd of leaves from making a relay do nothing but answer them.
+// largestFirst orders validators by falling stake, which is how much a quorum needs them.
+func (r *Router) largestFirst(a, b stake.Index) int {
+	return cmp.Or(cmp.Compare(r.network.Table.Of(b), r.network.Table.Of(a)), cmp.Compare(a, b))
+}
+
+// mayAnswer keeps a crowd from making a relay do nothing but answer it. Another relay may
+// ask more often than a leaf, since it may have a run of blocks to fetch.
 func (r *Router) mayAnswer(peer stake.Index) bool {
+	gap := r.answerGap()
 	if r.network.IsRelay(peer) {
-		return true
+		gap /= 4
 	}
-	drawnTo := timer.Later(r.relay.answeredTo[peer], r.clock.Now.Add(-answerBurst*r.answerGap())).Add(r.answerGap())
+	drawnTo := timer.Later(r.relay.answeredTo[peer], r.clock.Now.Add(-answerBurst*r.answerGap())).Add(gap)
 	if drawnTo.After(r.clock.Now) {
 		return false
 	}

@@ -74,12 +74,6 @@ func (r *Router) isProposer(height uint64) bool {
 	return false
 }
 
-func (r *Router) receiveCheckIn(from stake.Index, checkIn *CheckIn) {
-	if r.network.IsRelay(from) {
-		r.relay.checkIns[from] = checkIn.Height
-	}
-}
-
 // likelyProposer returns the first proposer of the next block of transfers that isn't known to be absent.
 func (r *Router) likelyProposer() stake.Index {
 	height := r.core.Attempt().Height | 1

@@ -188,6 +188,9 @@ func (r *Router) listensTo(from stake.Index) bool {
 // dispatch reports whether the message taught us anything. Most don't, since everything
 // arrives several times over. It fails only on what no honest peer would send.
 func (r *Router) dispatch(from stake.Index, message Message) (news bool, err error) {
+	if !r.network.IsRelay(from) && !isLeafsToSend(message) {
+		return false, nil
+	}
 	switch message := message.(type) {
 	case *Candidate:
 		return r.receiveCandidate(from, message)
@@ -211,13 +214,21 @@ func (r *Router) dispatch(from stake.Index, message Message) (news bool, err err
 	case *BlockRequest:
 		r.serveBlock(from, message.Block)
 	case *CheckIn:
-		r.receiveCheckIn(from, message)
+		r.relay.checkIns[from] = message.Height
 	case *Roll:
 		return false, r.receiveRoll(from, message.Votes)
 	case *Nonces:
-		r.receiveNonces(from, message)
+		r.relay.digests[from] = *message
 	}
 	return false, nil
+}
+
+func isLeafsToSend(message Message) bool {
+	switch message.(type) {
+	case *Votes, *Certified, *Sync, *BlockRequest:
+		return true
+	}
+	return false
 }
 
 // advance runs the core until no certificate can be made, and then sees to the routing.

@@ -21,6 +21,13 @@ func (r *Router) lazyBundleWait() time.Duration { return r.core.Timeout() / 4 }
 // answerWait (400 ms) is how long those upstream have to answer a vote: two round trips and some slack.
 func (r *Router) answerWait() time.Duration { return r.core.Timeout() * 2 / 3 }
 
+// collectorWait (400 ms) is how long the first collectors have, before the fallback ones are asked
+// too. It stretches by half at most. Otherwise faulty collectors could answer just in time, have
+// that taken for a slow network, and so earn a longer wait at every height.
+func (r *Router) collectorWait() time.Duration {
+	return min(r.answerWait(), r.network.Parameters.IterationTimeout.Duration())
+}
+
 // firstAnswerWait (900 ms) is for an uplink that may have to be connected first.
 func (r *Router) firstAnswerWait() time.Duration { return r.core.Timeout() * 3 / 2 }
 
