@@ -142,6 +142,8 @@ func (n *Network) VerifySigners(certificate *Certificate) bool {
 // ValidationFor returns the statement that the block's validation must certify: see Block.
 func (n *Network) ValidationFor(header *Header) Statement {
 	switch {
+	case IsClosing(header.Height) && header.Contents == ContentsHash(nil):
+		return header.Statement(Execute)
 	case n.IsEmergency(header.Iteration):
 		return RequestFor(header.Height, header.Iteration)
 	}

@@ -85,7 +85,7 @@ func (c *Core) kept(block *chain.Block) *chain.Block {
 // whether that was news, and fails only on what no honest peer would send.
 func (c *Core) AddCandidate(from stake.Index, candidate Candidate) (news bool, err error) {
 	h, statement := c.height, candidate.Block.Statement(chain.Propose)
-	if statement.Height != h.number || c.network.Wave(statement.Iteration) != h.wave ||
+	if statement.Height != h.number || chain.IsClosing(h.number) || c.network.Wave(statement.Iteration) != h.wave ||
 		!h.candidates.hasRoomFor(statement.Iteration, statement.Block) {
 		return false, nil
 	}
@@ -156,7 +156,7 @@ func (c *Core) AddBlock(from stake.Index, received *chain.Block) (news bool, err
 func (c *Core) expects(block *chain.Block, hash chain.Hash) bool {
 	h, validation := c.height, c.network.ValidationFor(&block.Header)
 	switch {
-	case block.Height != h.number:
+	case block.Height != h.number || chain.IsClosing(h.number) != (validation.Kind == chain.Execute):
 		return false
 	case c.relay || validation.Kind == chain.Validate:
 		return c.Needs(validation)

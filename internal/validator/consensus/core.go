@@ -159,6 +159,8 @@ func (c *Core) Advance() Effects {
 	c.attest()
 	c.openIterations()
 	if c.relay {
+		c.checkClosingBlock()
+		c.buildClosingBlock()
 		c.buildEmergencyBlock()
 		c.propose()
 		c.fetchCandidates()
@@ -167,6 +169,7 @@ func (c *Core) Advance() Effects {
 	c.ratify()
 	if c.relay {
 		c.announce()
+		c.vouchForResults()
 	}
 	effects := c.effects
 	c.effects = Effects{}

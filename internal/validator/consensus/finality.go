@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"fmt"
 	"slices"
 
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
@@ -88,4 +89,21 @@ func (c *Core) CaughtUp(final chain.FinalBlock) {
 func (c *Core) adoptFinality(finality *chain.Finality) {
 	c.adoptRatified(c.self, finality.Seal)
 	c.adoptRatified(c.self, finality.Latest())
+}
+
+// checkClosingBlock catches false results from their certificate alone, since whoever has
+// enough stake to forge them can also keep the block itself from honest relays.
+func (c *Core) checkClosingBlock() {
+	f := &c.forest
+	if f.closed == nil || f.blocks[f.closed.Block] == nil {
+		return
+	}
+	results, executed := c.host.Results(f.closed.Block)
+	if !executed {
+		return
+	}
+	if right := f.blocks[f.closed.Block].Closing(results); right.Hash() != f.closing.Block {
+		c.effects.Forgery = fmt.Errorf("ratified block %d.%d (%v) does not have the results that its parent gives here", right.Height, right.Iteration, f.closing.Block)
+	}
+	f.closed, f.closing = nil, nil
 }

@@ -57,6 +57,8 @@ type forest struct {
 	// branch leads from a relay's final block to the tip, if whole is set.
 	branch []*chain.Block
 	whole  bool
+	// closed and closing are the last tips of a pair, until the second is known to close the first.
+	closed, closing *chain.Certificate
 	// executed is the height of the highest block of the branch that the host has executed.
 	executed uint64
 	// missing are the ratified blocks that the last Advance found it needed.
@@ -103,7 +105,7 @@ func (c *Core) behind() bool {
 // Needs reports whether a certificate of the statement would be news.
 func (c *Core) Needs(statement chain.Statement) bool {
 	h, place := c.height, Place{statement.Height, statement.Iteration}
-	ofTransfers := statement.Height == h.number
+	ofTransfers := statement.Height == h.number && !chain.IsClosing(h.number)
 	switch statement.Kind {
 	case chain.Ratify:
 		return place.Beats(placeOf(c.forest.tip))
@@ -163,6 +165,9 @@ func (c *Core) adoptRatified(from stake.Index, certificate *chain.Certificate) {
 		f.prune()
 	}
 	if c.Needs(certificate.As(chain.Ratify)) {
+		if chain.IsClosing(certificate.Height) && placeOf(f.tip) == (Place{certificate.Height - 1, certificate.Iteration}) {
+			f.closed, f.closing = f.tip, certificate
+		}
 		f.tip, f.whole = certificate, false
 		c.moveToTip()
 	}

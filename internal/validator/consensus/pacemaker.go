@@ -16,7 +16,7 @@ import (
 // starts the next wave. An iteration never closes, and the lowest wins, so opening one
 // too early costs some traffic and nothing else.
 //
-// A closing height is an ordinary one that opens at once, and whose blocks are empty.
+// A closing height has only one possible block, and so no iterations and no timeouts.
 type height struct {
 	number    uint64
 	enteredAt time.Time
@@ -82,7 +82,7 @@ func (h *height) inherit(left *height) {
 	if !chain.IsClosing(left.number) {
 		h.afterRecovery = left.recovering
 	}
-	if left.contested && !chain.IsClosing(left.number) {
+	if left.contested {
 		h.lastSlot = left.opening
 	}
 }
@@ -105,10 +105,12 @@ func (c *Core) nextSlot() time.Time {
 
 func (c *Core) openIterations() {
 	h := c.height
+	if chain.IsClosing(h.number) {
+		return
+	}
 	if h.open == 0 {
-		if !chain.IsClosing(h.number) {
-			h.opening, h.recovering = c.nextSlot(), c.awaitsSeal()
-		}
+		h.opening = c.nextSlot()
+		h.recovering = c.awaitsSeal()
 		if h.recovering {
 			c.recoverSeal()
 			return

@@ -54,9 +54,6 @@ func (c *Core) propose() {
 func (c *Core) proposeAt(iteration uint32, header chain.Header, ticket *chain.Ticket) {
 	block := &chain.Block{Header: header, Batches: c.host.Select(c.forest.branch), Nonces: c.hints.Nonces(), Ticket: ticket}
 	block.Iteration, block.Time, block.Contents = iteration, c.blockTime(iteration, c.host.Full(block)), chain.ContentsHash(block.Batches, block.Nonces...)
-	if chain.IsClosing(header.Height) {
-		block.Batches, block.Nonces, block.Time, block.Contents = nil, nil, header.Time, header.Contents
-	}
 	if proposal, signed := c.sign(block.Statement(chain.Propose)); signed {
 		c.adoptCandidate(c.self, block, proposal)
 		c.effects.Proposed = append(c.effects.Proposed, &Candidate{block, proposal.Signature})
@@ -105,6 +102,38 @@ func (c *Core) buildEmergencyBlock() {
 		if header, ready := c.childHeader(h.request.Iteration); ready {
 			c.vouch(header.Statement(chain.Execute))
 			c.adoptBlock(c.self, &chain.Block{Header: header, Validation: h.request})
+		}
+	}
+}
+
+// buildClosingBlock needs no proposer either. But a leaf can't work out the results, and
+// one that ratified false ones would have spent its only vote at this height. So the block
+// waits for an Execute certificate, which has an honest relay among its signers.
+func (c *Core) buildClosingBlock() {
+	if !chain.IsClosing(c.height.number) {
+		return
+	}
+	header, ready := c.childHeader(c.forest.tip.Iteration)
+	if !ready {
+		return
+	}
+	statement := header.Statement(chain.Execute)
+	c.vouch(statement)
+	if certificate := c.forest.execution(statement); certificate != nil {
+		c.adoptBlock(c.self, &chain.Block{Header: header, Validation: certificate})
+	}
+}
+
+// vouchForResults signs for the closing block of each block that this relay has voted to
+// ratify, so that the Execute certificate is ready as soon as the Ratify certificate is.
+func (c *Core) vouchForResults() {
+	for _, offer := range c.height.validated {
+		if !offer.voted || chain.IsClosing(offer.Height) {
+			continue
+		}
+		if results, executed := c.host.Results(offer.hash); executed {
+			closing := offer.Closing(results)
+			c.vouch(closing.Statement(chain.Execute))
 		}
 	}
 }

@@ -26,7 +26,7 @@ func (c *Core) inspect(block *chain.Block) chain.Holding {
 	switch {
 	case !ready:
 		return chain.Missing
-	case !proposed && block.Header != empty, chain.IsClosing(block.Height) && block.Contents != empty.Contents, block.Results != empty.Results, block.Time < empty.Time:
+	case !proposed && block.Header != empty, block.Results != empty.Results, block.Time < empty.Time:
 		return chain.Invalid
 	}
 	return c.host.Holds(block)
@@ -105,7 +105,7 @@ func (c *Core) runsAhead(block *chain.Block) bool {
 // so that a disagreement about what was waiting can't keep every block empty. An emergency
 // block that only recovered a seal is no such failure, and an attacker can bring one about.
 func (c *Core) censors(block *chain.Block) bool {
-	return !chain.IsClosing(block.Height) && c.height.wave == 0 && (!c.network.IsEmergency(block.ParentIteration) || c.height.afterRecovery) &&
+	return c.height.wave == 0 && (!c.network.IsEmergency(block.ParentIteration) || c.height.afterRecovery) &&
 		c.host.Censors(block, c.forest.branch, c.height.opening.Add(-c.timers.timeout))
 }
 
@@ -162,7 +162,9 @@ func (c *Core) attest() {
 		return
 	}
 	c.height.attested = tip.Block
-	c.vote(tip.As(chain.Seal))
+	if tip.Iteration == 0 || chain.IsClosing(tip.Height) || c.network.IsEmergency(tip.Iteration) {
+		c.vote(tip.As(chain.Seal))
+	}
 	if tip.Iteration > 0 {
 		c.vote(tip.As(chain.Attest))
 	}

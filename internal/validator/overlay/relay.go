@@ -178,7 +178,9 @@ func (r *Router) passOn(certificate *chain.Certificate, spread bool) {
 	if spread || slices.Contains(r.collectors(certificate.Height), r.self) {
 		r.broadcast(&Certified{Certificate: certificate})
 	}
-	r.send(&Certified{Certificate: certificate}, r.relay.subscribers...)
+	if certificate.Kind != chain.Execute || !chain.IsClosing(certificate.Height) { // A closing block carries its own.
+		r.send(&Certified{Certificate: certificate}, r.relay.subscribers...)
+	}
 }
 
 // announce passes on a validated block. A relay that is no collector echoes its committee's
