@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
+	"github.com/tidewater-clearing/tidewater/internal/validator/mempool"
 )
 
 // A download is a verified block whose batches are on their way. Until its turn
@@ -26,7 +27,7 @@ func (s *Service) fetchBlocks(ctx context.Context, from *sources, target uint64)
 	defer group.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	downloads := make(chan *download, maxRequests-2)
+	downloads := make(chan *download, maxReplayed)
 	var unlisted error
 	group.Go(func() error {
 		defer close(downloads)
@@ -87,6 +88,13 @@ func (s *Service) apply(final chain.FinalBlock, batches [][]byte) error {
 	if err := s.Replica.Apply(final, batches); err != nil && final.Height > s.height() {
 		return err
 	}
+	var nonces []mempool.Nonce
+	for _, data := range batches {
+		if b, err := mempool.Decode(data); err == nil {
+			nonces = append(nonces, b.Nonces...)
+		}
+	}
+	s.Passed(final.Height, nonces)
 	s.Applied(final)
 	return nil
 }

@@ -3,8 +3,9 @@
 //
 // Only proofs of finality move a returning validator, so it never chooses among
 // forks and trusts no peer. It asks a few peers how far they are, and then
-// fetches from many at once: final blocks and their batches, after a checkpoint
-// if that is cheaper or the blocks are gone. Each answer is checked as it
+// fetches from many at once: what each missed block did to the ledger, after a
+// checkpoint if that is cheaper or the blocks are gone. The blocks themselves are
+// filled in later. Each answer is checked as it
 // arrives, so a lie is traced to its teller. The desks' signatures are not
 // even fetched: a final block has a quorum's word for them.
 //
@@ -23,6 +24,7 @@ import (
 
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
+	"github.com/tidewater-clearing/tidewater/internal/validator/mempool"
 	"github.com/tidewater-clearing/tidewater/internal/validator/peer"
 	"github.com/tidewater-clearing/tidewater/internal/validator/replica"
 	"github.com/tidewater-clearing/tidewater/internal/validator/store"
@@ -36,6 +38,10 @@ var ErrUnfinished = errors.New("catching up is unfinished")
 // got further ahead than consensus follows by itself.
 const closeEnough = 2
 
+// maxReplayed is the largest gap that is closed by executing its blocks, which
+// leaves nothing to fill in later.
+const maxReplayed = 6
+
 // Config connects catching up to the rest of a validator.
 type Config struct {
 	Network   *chain.Network
@@ -46,10 +52,11 @@ type Config struct {
 	// Archive forbids jumping to a checkpoint, which gives up all history before it.
 	Archive bool
 	// Applied, if set, is called by Run with each block that it makes final.
-	// After a jump, the first is the checkpoint's.
+	// Of a jump or a leg, it hears only of the last.
 	Applied func(chain.FinalBlock)
-	// Voting, if set, reports whether a height is being decided just now.
-	Voting func() bool
+	// Passed, if set, is called by Run with the nonces of each height that it makes
+	// final, except in a jump.
+	Passed func(height uint64, nonces []mempool.Nonce)
 	Logger *slog.Logger // optional
 }
 
@@ -87,8 +94,8 @@ func New(config Config) *Service {
 	if config.Applied == nil {
 		config.Applied = func(chain.FinalBlock) {}
 	}
-	if config.Voting == nil {
-		config.Voting = func() bool { return false }
+	if config.Passed == nil {
+		config.Passed = func(uint64, []mempool.Nonce) {}
 	}
 	s := &Service{
 		Config:   config,
@@ -109,13 +116,6 @@ func (s *Service) receive(from stake.Index, payload []byte) {
 		s.server.serve(from, m)
 	default:
 		s.exchange.deliver(from, m)
-	}
-}
-
-// yield waits while a height is being decided. Nobody would serve us then.
-func (s *Service) yield(ctx context.Context) {
-	for ctx.Err() == nil && s.server.budget.mustYield(time.Now(), s.Voting()) {
-		time.Sleep(reserveTime / 2)
 	}
 }
 
@@ -155,7 +155,11 @@ func (s *Service) reach(ctx context.Context, from *sources, target uint64) error
 			return err
 		}
 	}
-	err := s.fetchBlocks(ctx, from, target)
+	fetch := s.fetchDifferences
+	if target <= s.height()+maxReplayed {
+		fetch = s.fetchBlocks
+	}
+	err := fetch(ctx, from, target)
 	if !errors.Is(err, ErrUnfinished) {
 		return err
 	}

@@ -43,26 +43,6 @@ func TestFetchesBlocksOfAnySizeInOrder(t *testing.T) {
 	must.Succeed(t, returning.Run(t.Context()))
 }
 
-// A height that lacked a quorum kept everyone voting, and so kept its last few blocks from those it was waiting for.
-func TestTheNewestBlocksAreFetchedWhileAHeightIsBeingDecided(t *testing.T) {
-	c := newCluster(t, 4, archive)
-	c.follow(nearHeights, c.nodes...)
-	c.follow(nearHeights+6, c.nodes[:3]...)
-	for _, n := range c.nodes {
-		voting := func() bool { return true }
-		n.Voting, n.server.Voting = voting, voting
-		n.server.budget.longestYield, n.server.budget.largest = time.Hour, 1<<40
-	}
-	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
-	defer cancel()
-	if err := c.nodes[3].Run(ctx); err != nil || c.nodes[3].height() != nearHeights+6 {
-		t.Fatalf("at height %d: %v", c.nodes[3].height(), err)
-	}
-	if (message{kind: askBatches, height: 6}).isNear(nearHeights+6) || (message{kind: askPiece, height: 6}).isNear(6) {
-		t.Error("old blocks and checkpoints must still wait")
-	}
-}
-
 func TestJumpsToACheckpointWhenTheBlocksAreGone(t *testing.T) {
 	c := newCluster(t, 4, pruning)
 	empty, old := c.nodes[2], c.nodes[3]

@@ -19,9 +19,9 @@ const manifestsCompared = 3
 // Rough costs, in bytes of a checkpoint that would take as long to fetch and take in.
 const (
 	pieceCost = 1 << 20
-	// An instruction is fetched, hashed twice, executed and written.
-	instructionCost = 300
-	// A block has two certificates to verify and a sync to wait for.
+	// An instruction's changes to positions are fetched, hashed, applied and written.
+	instructionCost = 60
+	// A height takes a request, and its share of a leg's proof and sync.
 	blockCost = 256 << 10
 )
 

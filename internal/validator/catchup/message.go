@@ -25,6 +25,10 @@ const (
 	askManifest
 	// askPiece is answered with piece index of the checkpoint of height.
 	askPiece
+	// askLeg is answered with the outline and proof of the leg that begins at height.
+	askLeg
+	// askDifference is answered with piece index of height's difference.
+	askDifference
 
 	answered
 	busy

@@ -3,59 +3,84 @@ package catchup
 import (
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/wire"
 	"github.com/tidewater-clearing/tidewater/internal/validator/mempool"
 	"github.com/tidewater-clearing/tidewater/internal/validator/peer"
 )
 
-// maxStandings bounds the questions about our standing that are worked on at
-// once. They are cheap, and outside the budget so that a busy server is still found.
-const maxStandings = 32
+const (
+	// maxStandings bounds the questions about our standing that are worked on at
+	// once. They are cheap, and outside the queue so that a busy server is still found.
+	maxStandings = 32
+	// servingRate, in bytes a second, is half of a gigabit link. Votes overtake it on each connection.
+	servingRate = 64 << 20
+	// requestCost, in bytes, stands for the work of any request, however small its answer.
+	requestCost = 32 << 10
+)
 
 type server struct {
 	Config
-	budget    *budget
+	queue     queue
+	rate      *rate.Limiter
 	standings chan struct{}
 }
 
 func newServer(config Config) *server {
-	network := config.Network
-	rate := min(max(networkServingRate/network.Table.Len(), leastServingRate), servingRate)
-	if network.IsRelay(config.Self) && 2*len(network.Relays()) < network.Table.Len() {
-		rate /= 2 // It has other work; but the leaves who could serve may be the ones returning.
+	return &server{
+		Config: config, queue: queue{table: config.Network.Table, peers: map[stake.Index]asker{}},
+		rate: rate.NewLimiter(servingRate, peer.CatchUp.MaxPayload()), standings: make(chan struct{}, maxStandings),
 	}
-	return &server{Config: config, budget: newBudget(float64(rate), network.Parameters.BlockInterval.Duration()), standings: make(chan struct{}, maxStandings)}
 }
 
 // serve returns at once, since the peer's votes arrive on the same goroutine.
 func (s *server) serve(from stake.Index, request message) {
-	reply := func(kind kind, body []byte) {
-		s.Transport.Send(from, peer.CatchUp, message{kind: kind, id: request.id, body: body}.encode())
+	if request.kind == askStanding {
+		s.serveStanding(from, request)
+		return
 	}
-	switch {
-	case request.kind == askStanding:
-		select {
-		case s.standings <- struct{}{}:
-			go func() {
-				reply(answered, s.standing(request.height).encode())
-				<-s.standings
-			}()
-		default:
-			reply(busy, nil)
-		}
-	case s.budget.admit(time.Now(), from, s.Voting(), request.isNear(s.Replica.Final().Height)):
+	added, start := s.queue.add(time.Now(), from, request)
+	if !added {
+		s.reply(from, request, busy, nil)
+	} else if start {
+		go s.work()
+	}
+}
+
+func (s *server) reply(to stake.Index, request message, kind kind, body []byte) {
+	s.Transport.Send(to, peer.CatchUp, message{kind: kind, id: request.id, body: body}.encode())
+}
+
+func (s *server) serveStanding(from stake.Index, request message) {
+	select {
+	case s.standings <- struct{}{}:
 		go func() {
-			body, err := s.answer(request)
-			s.budget.settle(len(body))
-			if err != nil {
-				reply(unavailable, nil)
-			} else {
-				reply(answered, body)
-			}
+			s.reply(from, request, answered, s.standing(request.height).encode())
+			<-s.standings
 		}()
 	default:
-		reply(busy, nil)
+		s.reply(from, request, busy, nil)
+	}
+}
+
+func (s *server) work() {
+	for {
+		turn, overdue, found := s.queue.next(time.Now())
+		if !found {
+			return
+		} else if overdue {
+			s.reply(turn.from, turn.request, busy, nil)
+			continue
+		}
+		body, err := s.answer(turn.request)
+		if err != nil {
+			s.reply(turn.from, turn.request, unavailable, nil)
+		} else {
+			s.reply(turn.from, turn.request, answered, body)
+		}
+		time.Sleep(s.rate.ReserveN(time.Now(), min(requestCost+len(body), s.rate.Burst())).Delay())
 	}
 }
 
@@ -76,6 +101,10 @@ func (s *server) answer(request message) ([]byte, error) {
 		return s.batches(request.height, int(request.index))
 	case askOutcomes:
 		return s.Store.Outcomes(request.height)
+	case askLeg:
+		return s.Replica.OfferLeg(request.height)
+	case askDifference:
+		return s.Replica.DifferencePiece(request.height, int(request.index))
 	case askManifest:
 		manifest, _ := s.Replica.Offer()
 		return manifest, nil

@@ -13,7 +13,7 @@ import (
 
 const (
 	// maxRequests bounds what is fetched at once, and maxPerSource each peer's share of it.
-	maxRequests, maxPerSource = 8, 2
+	maxRequests, maxPerSource = 16, 4
 	// wantedSources is how many peers that have what is needed are enough to stop looking.
 	wantedSources = 6
 	// presumedLatency is an untried peer's.
@@ -22,6 +22,8 @@ const (
 	relayHandicap = 8
 	// maxStrikes bounds the doubling of a silent peer's rest, and of the time it gets next.
 	maxStrikes = 3
+	// busyRest is the least time that a busy peer is left alone.
+	busyRest = 100 * time.Millisecond
 	// lookInterval is how often those who wait look whether a rest is over.
 	lookInterval = 50 * time.Millisecond
 )
@@ -107,9 +109,6 @@ func (s *sources) offer(need need) bool {
 // that it refuses is a lie.
 func (s *sources) fetch(ctx context.Context, need need, request message, accept func(body []byte) error) error {
 	for deadline := time.Now().Add(s.timing.patience); ; {
-		if !request.isNear(s.target()) {
-			s.yield(ctx)
-		}
 		peer, timeout, err := s.engage(ctx, need, deadline)
 		if err != nil {
 			return err
@@ -181,7 +180,7 @@ func (s *sources) release(peer stake.Index, took time.Duration, err error) {
 	case err == nil:
 		source.latency, source.strikes = (source.latency+took)/2, 0
 	case errors.Is(err, errBusy):
-		source.restUntil = time.Now().Add(reserveTime + rand.N(reserveTime))
+		source.restUntil = time.Now().Add(busyRest + rand.N(busyRest))
 	case errors.Is(err, errSilent), errors.Is(err, errUnavailable):
 		// It stays a last resort: the fault may be ours, or it may be all there is.
 		source.restUntil = time.Now().Add(s.timing.probe << source.strikes)

@@ -17,9 +17,9 @@ const (
 	// A probe asks more peers the fewer have answered, so that it finds the
 	// living in a network that is mostly dead.
 	minProbe, maxProbe = 8, 32
-	// leavesPerRelay is their proportion in a probe. A few relays are asked
-	// because they are the likeliest to be up to date.
-	leavesPerRelay = 4
+	// leavesPerRelay is their proportion in a probe. Relays are asked because they
+	// are the likeliest to be up to date, and a leaf has links to four already.
+	leavesPerRelay = 2
 	// A survey makes do with any answer after hastyProbes, and gives up after maxProbes.
 	hastyProbes, maxProbes = 2, 10
 )

@@ -1,12 +1,6 @@
 package ledger
 
-import (
-	"crypto/sha256"
-	"encoding/binary"
-	"hash"
-
-	"github.com/tidewater-clearing/tidewater/instruction"
-)
+import "github.com/tidewater-clearing/tidewater/instruction"
 
 // stride is how many instructions are prepared together. Execution mostly waits
 // for memory, and a stride's misses are taken side by side instead of in turn.
@@ -17,7 +11,7 @@ type scratch struct {
 	window   [stride]prepared
 	keys     [stride]RefKey
 	searches [2 * stride]search
-	written  []byte
+	journal  journal
 	changes  []change
 	// fetched keeps the compiler from dropping the loads that warm the cache.
 	fetched byte
@@ -39,12 +33,11 @@ type prepared struct {
 // execution is one block being applied to the top layer.
 type execution struct {
 	*layer
-	ledger    *Ledger
-	parent    registry
-	block     Block
-	history   History
-	leaves    []Leaf
-	positions hash.Hash
+	ledger  *Ledger
+	parent  registry
+	block   Block
+	history History
+	leaves  []Leaf
 }
 
 func (l *Ledger) begin(block Block, history History) *execution {
@@ -54,10 +47,11 @@ func (l *Ledger) begin(block Block, history History) *execution {
 	if cap(top.undo.changes) < 3*count {
 		top.undo.changes = make([]change, 0, 4*count)
 	}
-	l.scratch.changes, l.scratch.written = nil, l.scratch.written[:0]
+	l.scratch.changes = nil
+	l.scratch.journal.reset()
 	l.layers = append(l.layers, top)
 	return &execution{layer: top, ledger: l, parent: parent.registry, block: block, history: history,
-		leaves: make([]Leaf, 0, count), positions: sha256.New()}
+		leaves: make([]Leaf, 0, count)}
 }
 
 func (x *execution) run() error {
@@ -74,13 +68,9 @@ func (x *execution) run() error {
 				return err
 			}
 		}
-		x.positions.Write(scratch.written)
-		scratch.written = scratch.written[:0]
 	}
 	return nil
 }
-
-func (x *execution) digest() [32]byte { return [32]byte(x.positions.Sum(nil)) }
 
 func (x *execution) prepare(window []prepared, bodies [][]byte) error {
 	keys := x.ledger.scratch.keys[:len(window)]
@@ -165,5 +155,5 @@ func (x *execution) decide(p *prepared, body []byte) instruction.Outcome {
 // write is the only way in which a block changes a position.
 func (x *execution) write(at place, quantity uint64) {
 	x.undo.record(at.member, at.position, x.ledger.books[at.member].set(at.position, at.hint, quantity))
-	x.ledger.scratch.written = binary.BigEndian.AppendUint64(x.ledger.scratch.written, quantity)
+	x.ledger.scratch.journal.noteWrite(at.member, at.position, quantity)
 }

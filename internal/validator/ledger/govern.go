@@ -21,12 +21,16 @@ func (x *execution) admit(p *prepared) instruction.Outcome {
 	case len(x.members.list) >= maxMembers:
 		return instruction.LimitReached
 	}
-	x.ownMembers().add(member{id: p.Subject, keys: []instruction.Key{p.Key}})
+	x.addMember(member{id: p.Subject, keys: []instruction.Key{p.Key}})
+	return instruction.Settled
+}
+
+func (x *execution) addMember(newcomer member) {
+	x.ownMembers().add(newcomer)
 	// An admission that was undone leaves its empty book for the next one.
 	if len(x.ledger.books) < len(x.members.list) {
 		x.ledger.books = append(x.ledger.books, newBook())
 	}
-	return instruction.Settled
 }
 
 func (x *execution) setSuspended(subject uint64, suspended bool) instruction.Outcome {

@@ -83,9 +83,8 @@ type Effects struct {
 	// Refs has one entry for each leaf. The caller must copy them before the next
 	// Apply, and add them to the History before it commits the block.
 	Refs []Ref
-	// Positions is a hash of every quantity written, so that a validator whose
-	// positions have gone wrong finds out as soon as it uses one.
-	Positions [32]byte
+	// Changes is the rest of what it did, for Advance.
+	Changes []byte
 }
 
 func newLedger(roles genesis.Roles, height uint64, state registry, books []*book) *Ledger {
@@ -108,7 +107,7 @@ func (l *Ledger) Apply(block Block, history History) (Effects, error) {
 		l.pop()
 		return Effects{}, err
 	}
-	return Effects{Leaves: x.leaves, Refs: l.pending.newest(x.refs), Positions: x.digest()}, nil
+	return Effects{Leaves: x.leaves, Refs: l.pending.newest(x.refs), Changes: x.changes()}, nil
 }
 
 // Undo takes back the newest block, which must not be committed or have an
@@ -135,6 +134,10 @@ func (l *Ledger) pop() {
 func (l *Ledger) Commit() {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
+	l.commit()
+}
+
+func (l *Ledger) commit() {
 	l.final++
 	l.pending.dropOldest(l.layers[l.final].refs)
 	l.finalMembers.Store(l.layers[l.final].members)

@@ -154,13 +154,17 @@ func (x *execution) match(p *prepared, body []byte) instruction.Outcome {
 		x.end(other, outcome)
 		return outcome
 	}
-	sender := x.ownMembers().find(p.Sender())
-	if sender.unmatched >= MaxUnmatched {
+	if x.members.find(p.Sender()).unmatched >= MaxUnmatched {
 		return instruction.TooManyUnmatched
 	}
-	sender.unmatched++
-	x.ownUnmatched().add(&p.Instruction, body)
+	x.beginWaiting(&p.Instruction, body)
+	x.ledger.scratch.journal.noteWaiting(body)
 	return instruction.Unmatched
+}
+
+func (x *execution) beginWaiting(in *instruction.Instruction, body []byte) {
+	x.ownMembers().find(in.Sender()).unmatched++
+	x.ownUnmatched().add(in, body)
 }
 
 func (x *execution) cancel(p *prepared) instruction.Outcome {
@@ -183,10 +187,15 @@ func (x *execution) expireUnmatched() {
 }
 
 func (x *execution) end(w *waiting, outcome instruction.Outcome) {
+	x.ceaseWaiting(w)
+	x.ledger.scratch.journal.noteEnding(w)
+	x.emit(Leaf{Body: w.body, Source: Earlier, Outcome: outcome}, EndingKey(w.key), w.terms)
+}
+
+func (x *execution) ceaseWaiting(w *waiting) {
 	u := x.ownUnmatched()
 	u.bySender.Delete(w)
 	u.byTrade.Delete(w)
 	u.byExpiry.Delete(w)
 	x.ownMembers().find(w.sender).unmatched--
-	x.emit(Leaf{Body: w.body, Source: Earlier, Outcome: outcome}, EndingKey(w.key), w.terms)
 }

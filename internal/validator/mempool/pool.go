@@ -170,6 +170,15 @@ func (p *Pool) Announce(nonce Nonce) {
 	p.do(func(s *state) { s.announce(nonce) })
 }
 
+// Withdraw stops offering a nonce that has been seen in a block by other means.
+func (p *Pool) Withdraw(nonce Nonce) {
+	p.do(func(s *state) {
+		if own := s.entry.outstanding[s.key(nonceItem(nonce))]; own != nil {
+			s.forget(own)
+		}
+	})
+}
+
 // SetUplinks tells a leaf which relays it has links to. With none it takes no feed.
 func (p *Pool) SetUplinks(uplinks []stake.Index) {
 	p.do(func(s *state) { s.setUplinks(uplinks) })

@@ -32,7 +32,10 @@ type executor struct {
 	executions map[chain.Hash]execution
 
 	// nonce is on its way into a block, to prove that time has moved on.
-	nonce *mempool.Nonce
+	nonce mempool.Nonce
+	// nonceAt is the height of that block, or 0; admitted says that the core knows.
+	nonceAt  uint64
+	admitted bool
 	// laggingSince is when a sealed block's parent was first seen not to be final here.
 	laggingSince time.Time
 }
@@ -90,6 +93,7 @@ func (e *executor) remember(block *chain.Block, results chain.Results) {
 }
 
 func (e *executor) run(ctx context.Context) error {
+	e.announceNonce()
 	timer := time.NewTimer(0)
 	for {
 		select {
@@ -104,7 +108,7 @@ func (e *executor) run(ctx context.Context) error {
 		if err := e.catchUpIfBehind(ctx); err != nil {
 			return err
 		}
-		e.announceNonce()
+		e.admit()
 		pause, err := e.executeNext()
 		if err != nil {
 			return err
@@ -176,7 +180,9 @@ func (e *executor) executeNext() (time.Duration, error) {
 	e.metrics.timeExecution(began)
 	e.remember(block, results)
 	signal(e.executed)
-	e.seekNonce(block, batches)
+	for _, b := range batches {
+		e.noteNonces(block.Height, b.Nonces)
+	}
 	return 0, nil
 }
 
@@ -248,10 +254,9 @@ func (e *executor) catchUpIfBehind(ctx context.Context) error {
 	if !e.mustCatchUp(status) {
 		return nil
 	}
+	oldest := e.store.Oldest()
 	e.log.Info("catching up", "final", e.replica.Final().Height, "sealed", status.Sealed)
-	var err error
-	inBackground(func() { err = e.catchUp.Run(ctx) })
-	if errors.Is(err, catchup.ErrUnfinished) {
+	if err := e.catchUp.Run(ctx); errors.Is(err, catchup.ErrUnfinished) {
 		e.log.Warn("still behind", "error", err)
 	} else if err != nil {
 		return err
@@ -259,25 +264,45 @@ func (e *executor) catchUpIfBehind(ctx context.Context) error {
 	final := e.replica.Final()
 	e.log.Info("fetched the chain", "final", final.Height)
 	e.remember(final.Block, e.replica.Results())
-	e.laggingSince, e.nonce = time.Time{}, nil // Its block may have been among those fetched.
+	e.laggingSince = time.Time{}
+	if e.nonceAt == 0 && e.store.Oldest() > oldest {
+		e.announceNonce() // A jump may have skipped its block.
+	}
 	e.driver.post(func(core *consensus.Core, now time.Time) consensus.Effects { return core.CaughtUp(now, final) })
 	return nil
 }
 
 func (e *executor) announceNonce() {
-	if status := e.status.get(); e.nonce == nil && status.Connected && !status.Behind && e.status.awaitsNonce() {
-		e.nonce = new(mempool.Nonce)
-		rand.Read(e.nonce[:])
-		e.pool.Announce(*e.nonce)
+	rand.Read(e.nonce[:])
+	e.pool.Announce(e.nonce)
+}
+
+// noteNonces looks for this start's nonce among those of a ratified block.
+func (e *executor) noteNonces(height uint64, nonces []mempool.Nonce) {
+	if e.nonceAt == 0 && slices.Contains(nonces, e.nonce) {
+		e.nonceAt = height
+		e.pool.Withdraw(e.nonce)
 	}
 }
 
-// seekNonce looks into a block of the branch, which is ratified.
-func (e *executor) seekNonce(block *chain.Block, batches []*mempool.Batch) {
-	if e.nonce != nil && slices.ContainsFunc(batches, func(b *mempool.Batch) bool { return slices.Contains(b.Nonces, *e.nonce) }) {
-		e.status.noteNonce(block.Height)
-		e.driver.post(func(core *consensus.Core, now time.Time) consensus.Effects {
-			return core.NonceRatified(now, block.Height)
-		})
+// admit tells the core of the nonce's block, but only once the ledger is level:
+// nothing may be signed on a stale one.
+func (e *executor) admit() {
+	status := e.status.get()
+	if e.admitted || e.nonceAt == 0 || status.Behind || e.executedHeight()+1 < status.Ratified {
+		return
 	}
+	e.admitted = true
+	height := e.nonceAt
+	e.status.noteNonce(height)
+	e.driver.post(func(core *consensus.Core, now time.Time) consensus.Effects { return core.NonceRatified(now, height) })
+}
+
+func (e *executor) executedHeight() (height uint64) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	for _, execution := range e.executions {
+		height = max(height, execution.block.Height)
+	}
+	return height
 }

@@ -86,7 +86,7 @@ func Run(ctx context.Context, options Options) error {
 		"final", n.replica.Final().Height, "api", n.apiListener.Addr().String())
 	group, running := errgroup.WithContext(ctx)
 	for _, part := range []func(context.Context) error{
-		n.transport.Run, n.pool.Run, n.mend, n.driver.run, n.executor.run, n.serveAPI, n.serveAdmin, n.watchDisk, n.paceCollector,
+		n.transport.Run, n.pool.Run, n.mend, n.fill, n.driver.run, n.executor.run, n.serveAPI, n.serveAdmin, n.watchDisk, n.paceCollector,
 	} {
 		group.Go(func() error { return part(running) })
 	}
@@ -136,8 +136,7 @@ func (n *node) openData() (err error) {
 		return err
 	}
 	n.closers = append(n.closers, n.store.Close)
-	inBackground(func() { n.replica, err = replica.Open(n.store, n.network, n.Home.Paths.Opening) })
-	if err != nil {
+	if n.replica, err = replica.Open(n.store, n.network, n.Home.Paths.Opening); err != nil {
 		return err
 	}
 	n.closers = append(n.closers, func() error { n.replica.Close(); return nil })
@@ -210,7 +209,7 @@ func (n *node) assemble() (err error) {
 	n.executor = newExecutor(n)
 	n.catchUp = catchup.New(catchup.Config{
 		Network: n.network, Self: n.self, Transport: n.transport, Store: n.store, Replica: n.replica,
-		Archive: n.Home.History.Archive, Applied: n.executor.applied, Voting: n.isDeciding, Logger: n.log,
+		Archive: n.Home.History.Archive, Applied: n.executor.applied, Passed: n.executor.noteNonces, Logger: n.log,
 	})
 	wiring := n.wire()
 	n.api = api.New(api.Backend{
@@ -225,6 +224,11 @@ func (n *node) assemble() (err error) {
 
 func (n *node) mend(ctx context.Context) error {
 	n.catchUp.Mend(ctx)
+	return nil
+}
+
+func (n *node) fill(ctx context.Context) error {
+	n.catchUp.Fill(ctx)
 	return nil
 }
 

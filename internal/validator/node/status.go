@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"strings"
 	"sync"
-	"time"
 
 	"github.com/tidewater-clearing/tidewater/internal/validator/api"
 	"github.com/tidewater-clearing/tidewater/internal/validator/consensus"
@@ -22,8 +21,6 @@ var standings = map[consensus.Standing]string{
 type status struct {
 	mutex sync.Mutex
 	core  consensus.Status
-	// movedAt is when the chain was last seen to grow by a height.
-	movedAt time.Time
 	// nonceAt is the height of a block that was ratified after this start, or 0.
 	// Whatever the validator reported final before is at least two lower. Nothing
 	// else shows that its disk, and those of the peers in reach, are not old.
@@ -36,16 +33,7 @@ type status struct {
 func (s *status) set(core consensus.Status) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.core.Connected && core.Ratified == s.core.Ratified+1 {
-		s.movedAt = time.Now()
-	}
 	s.core = core
-}
-
-func (s *status) movedWithin(period time.Duration) bool {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	return time.Since(s.movedAt) < period
 }
 
 func (s *status) get() consensus.Status {
@@ -58,12 +46,6 @@ func (s *status) noteNonce(height uint64) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.nonceAt = cmp.Or(s.nonceAt, height)
-}
-
-func (s *status) awaitsNonce() bool {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	return s.nonceAt == 0
 }
 
 // judge takes the final height that is on disk. It reports whether the validator is
@@ -108,13 +90,4 @@ func (n *node) whyCatchingUp(core consensus.Status, final uint64) string {
 		return fmt.Sprintf("fetching the chain: at height %d of %d", final, core.Sealed-1)
 	}
 	return "making sure that its copy of the chain is the newest"
-}
-
-// isDeciding reports whether the network is in the busy part of a height: from
-// the last batches before it opens until it is sealed. A height that is merely
-// late counts, since bulk traffic may be why. A chain that has stopped doesn't.
-func (n *node) isDeciding() bool {
-	core, interval := n.status.get(), n.network.Parameters.BlockInterval.Duration()
-	untilOpening := core.Opening.Sub(n.Now())
-	return n.status.movedWithin(5*interval) && (untilOpening < interval/6 || core.Sealed < core.Ratified && untilOpening > interval/2)
 }

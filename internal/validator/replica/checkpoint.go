@@ -28,12 +28,12 @@ func (r *Replica) followCheckpoints(e *execution) error {
 	interval, c := uint64(r.network.Parameters.CheckpointInterval), &e.commitment
 	switch age := e.block.Height % interval; {
 	case age == 0:
-		c.refs.closePiece()
-		c.next = r.startJob(e.block.Height, *c)
+		r.beginCheckpoint(e)
 	case c.next == nil:
-	case age == interval/4:
+	case age >= interval/4 && age < interval/2:
 		c.next.hurry()
 	case age == interval/2:
+		c.next.hurry()
 		<-c.next.hashed
 		if c.next.err != nil {
 			return fmt.Errorf("checkpoint %d: %w", c.next.height, c.next.err)
@@ -41,6 +41,11 @@ func (r *Replica) followCheckpoints(e *execution) error {
 		c.vouched, c.expectedSize, c.next = checkpointName{c.next.height, c.next.root}, c.next.size, nil
 	}
 	return nil
+}
+
+func (r *Replica) beginCheckpoint(e *execution) {
+	e.commitment.refs.closePiece()
+	e.commitment.next = r.startJob(e.block.Height, e.commitment)
 }
 
 // A job hashes and saves one checkpoint in the background. Normally it does both

@@ -4,7 +4,6 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"hash"
-	"slices"
 
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/wire"
@@ -46,8 +45,8 @@ type checkpointName struct {
 	root   chain.Hash
 }
 
-func (c *commitment) extend(outcomes, positions chain.Hash, refs []refindex.Entry) {
-	c.running = sha256.Sum256(slices.Concat([]byte("tidewater/running"), c.running[:], outcomes[:], positions[:]))
+func (c *commitment) extend(summary Summary, refs []refindex.Entry) {
+	c.running = summary.after(c.running)
 	c.refs.extend(refs)
 }
 

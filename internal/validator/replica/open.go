@@ -24,7 +24,7 @@ type base struct {
 func (b *base) refCount() uint64 { return b.commitment.refs.start(len(b.commitment.refs.pieces)) }
 
 // Open starts from the newest sound checkpoint, or else from the opening
-// positions, and replays the final blocks after it. It drops whatever it finds
+// positions, and takes over the differences of the heights after it. It drops whatever it finds
 // damaged, and so may come up lower than it stopped: the node must catch up
 // before it answers.
 func Open(from *store.Store, network *chain.Network, openingPath string) (*Replica, error) {
@@ -49,15 +49,10 @@ func (r *Replica) open(openingPath string) error {
 	if err := r.adopt(start); err != nil {
 		return err
 	}
-	for height := start.final.Height + 1; height <= r.store.Height(); height++ {
-		final, batches, err := r.readBlock(height)
-		if errors.Is(err, store.ErrCorrupt) || errors.Is(err, store.ErrPruned) {
-			return r.store.DropFrom(height)
-		}
-		if err == nil {
-			err = r.executeFinal(final, batches, false)
-		}
-		if err != nil {
+	for r.Final().Height < r.store.Height() {
+		if err := r.replayLeg(); errors.Is(err, store.ErrCorrupt) || errors.Is(err, store.ErrPruned) {
+			return r.store.DropFrom(r.Final().Height + 1)
+		} else if err != nil {
 			return err
 		}
 	}

@@ -67,6 +67,8 @@ type execution struct {
 
 	outcomes   *Outcomes
 	refs       []refindex.Entry
+	difference []byte
+	summary    Summary
 	commitment commitment
 }
 
@@ -126,7 +128,7 @@ func (r *Replica) undoTo(length int) {
 			job.abandon()
 		}
 		r.ledger.Undo()
-		top.outcomes, top.refs, top.commitment = nil, nil, commitment{}
+		top.outcomes, top.refs, top.difference, top.commitment = nil, nil, nil, commitment{}
 		r.applied = slices.Delete(r.applied, len(r.applied)-1, len(r.applied))
 	}
 }
@@ -144,7 +146,9 @@ func (r *Replica) apply(e *execution) error {
 	}
 	e.results.Outcomes = e.outcomes.crown.Root()
 	e.commitment = r.applied[len(r.applied)-1].commitment
-	e.commitment.extend(e.results.Outcomes, effects.Positions, e.refs)
+	e.difference = encodeDifference(e.batches, effects)
+	e.summary = summarize(e.results.Outcomes, e.difference)
+	e.commitment.extend(e.summary, e.refs)
 	r.applied = append(r.applied, e)
 	err = r.followCheckpoints(e)
 	e.results.State = e.commitment.state()
@@ -156,17 +160,13 @@ func (r *Replica) apply(e *execution) error {
 func (r *Replica) Finalize(final chain.FinalBlock) error {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	return r.finalize(final, true)
+	return r.finalize(final)
 }
 
 // Apply executes and finalizes the next block, whose proof has been verified.
 func (r *Replica) Apply(final chain.FinalBlock, encodedBatches [][]byte) error {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	return r.executeFinal(final, encodedBatches, true)
-}
-
-func (r *Replica) executeFinal(final chain.FinalBlock, encodedBatches [][]byte, save bool) error {
 	batches, err := decodeBatches(encodedBatches)
 	if err != nil {
 		return fmt.Errorf("height %d: %w", final.Height, err)
@@ -174,10 +174,10 @@ func (r *Replica) executeFinal(final chain.FinalBlock, encodedBatches [][]byte, 
 	if _, err := r.execute(final.Block, batches); err != nil {
 		return err
 	}
-	return r.finalize(final, save)
+	return r.finalize(final)
 }
 
-func (r *Replica) finalize(final chain.FinalBlock, save bool) error {
+func (r *Replica) finalize(final chain.FinalBlock) error {
 	e := r.executed[final.Hash()]
 	switch {
 	case r.failure != nil || e == r.applied[0]:
@@ -190,10 +190,9 @@ func (r *Replica) finalize(final chain.FinalBlock, save bool) error {
 	if err := r.fail(r.reach(e)); err != nil {
 		return err
 	}
-	if save {
-		if err := r.fail(r.store.Append(final, dataOf(e.batches), encodeRecord(e.outcomes, e.batches))); err != nil {
-			return err
-		}
+	difference := store.Differences{Outline: outline{e.commitment.vouched, []Summary{e.summary}}.append(nil), Each: [][]byte{e.difference}}
+	if err := r.fail(r.store.Append(final, dataOf(e.batches), encodeRecord(e.outcomes, e.batches), difference)); err != nil {
+		return err
 	}
 	return r.fail(r.commit(e, final))
 }
@@ -208,7 +207,7 @@ func (r *Replica) commit(e *execution, final chain.FinalBlock) error {
 	if job := e.commitment.jobAt(final.Height); job != nil {
 		job.final <- final
 	}
-	e.batches, e.outcomes, e.refs = nil, nil, nil
+	e.batches, e.outcomes, e.refs, e.difference = nil, nil, nil, nil
 	r.applied = slices.Delete(r.applied, 0, 1)
 	r.dropDeadForks()
 	return nil

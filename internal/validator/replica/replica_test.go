@@ -146,7 +146,7 @@ func TestDivergenceIsFatal(t *testing.T) {
 	v.stop()
 	reopened := must.Get(store.Open(v.disk, "data", store.Options{}))
 	defer reopened.Close()
-	must.Do(reopened.Append(w.proof(wrong), nil, nil))
+	must.Do(reopened.Append(w.proof(wrong), nil, nil, store.Differences{Outline: outline{Summaries: []Summary{{}}}.append(nil), Each: [][]byte{nil}}))
 	if _, err := Open(reopened, w.Network.Network, w.opening); !errors.Is(err, ErrDiverged) {
 		t.Errorf("replaying it: %v", err)
 	}

@@ -24,17 +24,21 @@ func (s *Store) Oldest() uint64 {
 
 // Append durably adds the next final block. Of its batches, given in the
 // block's order, only those that are not held are written.
-func (s *Store) Append(final chain.FinalBlock, batches [][]byte, outcomes []byte) error {
+func (s *Store) Append(final chain.FinalBlock, batches [][]byte, outcomes []byte, difference Differences) error {
 	if len(batches) != len(final.Batches) {
 		return fmt.Errorf("height %d names %d batches but came with %d", final.Height, len(final.Batches), len(batches))
 	}
+	return s.append(storedBlock{FinalBlock: final, outcomes: outcomes}, batches, difference)
+}
+
+func (s *Store) append(block storedBlock, batches [][]byte, differences Differences) error {
 	if err := s.rollIfFull(); err != nil {
 		return err
 	}
 	s.syncing.Lock()
 	defer s.syncing.Unlock()
-	block := storedBlock{FinalBlock: final, outcomes: outcomes}
-	offset, err := s.writeBlock(&block, batches)
+	block.outline = differences.Outline
+	offset, err := s.writeBlock(&block, batches, differences.Each)
 	if err != nil {
 		return err
 	}
@@ -48,17 +52,24 @@ func (s *Store) Append(final chain.FinalBlock, batches [][]byte, outcomes []byte
 	return nil
 }
 
-func (s *Store) writeBlock(block *storedBlock, batches [][]byte) (offset int64, err error) {
+func (s *Store) writeBlock(block *storedBlock, batches, differences [][]byte) (offset int64, err error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if err := s.Err(); err != nil {
 		return 0, err
 	}
-	if block.Height != s.tail.height()+1 {
+	if len(differences) == 0 || block.Height != s.tail.height()+uint64(len(differences)) {
 		return 0, fmt.Errorf("height %d does not follow the store's %d", block.Height, s.tail.height())
 	}
-	for i, digest := range block.Batches {
-		at, err := s.tail.putBatch(digest, batches[i])
+	for _, difference := range differences {
+		at, err := s.tail.write(kindDifference, difference)
+		if err != nil {
+			return 0, s.fail(err)
+		}
+		block.differences = append(block.differences, at)
+	}
+	for i, data := range batches {
+		at, err := s.tail.putBatch(block.Batches[i], data)
 		if err != nil {
 			return 0, s.fail(err)
 		}
@@ -96,16 +107,18 @@ func (s *Store) readBlock(height uint64, first, enough int) (storedBlock, [][]by
 	defer reader.close()
 	block, err := reader.block(height)
 	var batches [][]byte
-	if err == nil {
+	if err == nil && block.unfilled {
+		err = ErrUnfilled
+	} else if err == nil {
 		batches, err = takeBatches(block, first, enough, func(i int) ([]byte, error) {
 			return reader.batch(block.locations[i], block.Batches[i])
 		})
 	}
 	if errors.Is(err, ErrCorrupt) && height < s.Oldest() {
 		err = ErrPruned // while we were reading
-	} else if errors.Is(err, ErrCorrupt) {
+	} else if errors.Is(err, ErrCorrupt) || errors.Is(err, ErrUnfilled) {
 		var all [][]byte
-		if block, all, err = s.readMended(height); err == nil {
+		if block, all, err = s.readMended(height, err); err == nil {
 			batches, err = takeBatches(block, first, enough, func(i int) ([]byte, error) { return all[i], nil })
 		}
 	}
@@ -136,7 +149,7 @@ func (r *segmentReader) block(height uint64) (storedBlock, error) {
 		return storedBlock{}, err
 	}
 	block, err := decodeBlock(payload)
-	if err == nil && block.Height != height {
+	if err == nil && (height < block.first() || height > block.Height) {
 		err = ErrCorrupt
 	}
 	return block, err

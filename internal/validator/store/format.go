@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"math"
+	"slices"
 
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/wire"
@@ -15,11 +16,12 @@ import (
 // went before, so that starting up reads only the last segment, and finding a
 // height needs no list of segments in memory.
 const (
-	kindOpening byte = iota + 1 // an opening
-	kindTable                   // the offsets of the previous segment's blocks
-	kindHeld                    // the batches in earlier segments that later blocks may name
-	kindBatch                   // a digest and a batch
-	kindBlock                   // a storedBlock
+	kindOpening    byte = iota + 1 // an opening
+	kindTable                      // the offsets of the previous segment's blocks
+	kindHeld                       // the batches in earlier segments that later blocks may name
+	kindBatch                      // a digest and a batch
+	kindBlock                      // a storedBlock
+	kindDifference                 // what one height's block did
 
 	// These are each alone in a file.
 	kindMended
@@ -107,16 +109,24 @@ func decodeHeld(data []byte) (map[chain.Hash]heldBatch, error) {
 	return held, finish(r)
 }
 
-// A storedBlock is a final block, where its batches are, and its outcomes.
+// A storedBlock ends a leg. It is a final block, where the leg's differences are
+// and, unless it is unfilled, where its batches are, and its outcomes.
 type storedBlock struct {
 	chain.FinalBlock
-	locations []location
-	outcomes  []byte
+	outline     []byte
+	differences []location
+	unfilled    bool
+	locations   []location
+	outcomes    []byte
 }
 
+// first returns the first height of the leg.
+func (b storedBlock) first() uint64 { return b.Height + 1 - uint64(len(b.differences)) }
+
 func (b storedBlock) encode() []byte {
-	out := b.FinalBlock.Append(nil)
-	for _, location := range b.locations {
+	out := wire.AppendBytes(b.FinalBlock.Append(nil), b.outline)
+	out = binary.AppendUvarint(wire.AppendBool(out, b.unfilled), uint64(len(b.differences)))
+	for _, location := range slices.Concat(b.differences, b.locations) {
 		out = location.appendTo(out)
 	}
 	return append(out, b.outcomes...)
@@ -124,8 +134,11 @@ func (b storedBlock) encode() []byte {
 
 func decodeBlock(data []byte) (storedBlock, error) {
 	r := wire.NewReader(data)
-	block := storedBlock{FinalBlock: chain.ReadFinalBlock(r)}
-	for range block.Batches {
+	block := storedBlock{FinalBlock: chain.ReadFinalBlock(r), outline: r.Bytes(math.MaxInt), unfilled: r.Bool()}
+	for range r.Count(math.MaxInt) {
+		block.differences = append(block.differences, readLocation(r))
+	}
+	for i := 0; i < len(block.Batches) && !block.unfilled; i++ {
 		block.locations = append(block.locations, readLocation(r))
 	}
 	block.outcomes = r.Take(r.Remaining())

@@ -17,7 +17,7 @@ const maxDamaged = 16
 // Damaged gives the heights of blocks that a read has found corrupt.
 func (s *Store) Damaged() <-chan uint64 { return s.damaged }
 
-// Mend stores a sound copy of a corrupt block. The log is never rewritten, so
+// Mend stores a sound copy of a corrupt or unfilled block. The log is never rewritten, so
 // the copy gets a file of its own, which is read when the log fails.
 func (s *Store) Mend(final chain.FinalBlock, batches [][]byte, outcomes []byte) error {
 	if err := s.Err(); err != nil {
@@ -30,8 +30,8 @@ func (s *Store) Mend(final chain.FinalBlock, batches [][]byte, outcomes []byte) 
 	return s.fail(disk.WriteFile(s.fs, s.path(mendedShelf, final.Height), record.Append(nil, kindMended, contents)))
 }
 
-// readMended returns ErrCorrupt if there is no copy, and asks for one.
-func (s *Store) readMended(height uint64) (block storedBlock, batches [][]byte, err error) {
+// readMended returns why the log failed if there is no copy. For a corrupt block it asks for one.
+func (s *Store) readMended(height uint64, why error) (block storedBlock, batches [][]byte, err error) {
 	file, err := s.fs.Open(s.path(mendedShelf, height))
 	if err == nil {
 		defer file.Close()
@@ -39,6 +39,9 @@ func (s *Store) readMended(height uint64) (block storedBlock, batches [][]byte, 
 		if _, contents, err = record.Read(file, 0, nil); err == nil {
 			block, batches, err = decodeMended(contents)
 		}
+	}
+	if errors.Is(err, fs.ErrNotExist) && errors.Is(why, ErrUnfilled) {
+		return block, nil, ErrUnfilled
 	}
 	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, ErrCorrupt) {
 		err = ErrCorrupt

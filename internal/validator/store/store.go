@@ -63,6 +63,9 @@ type Store struct {
 
 	checkpointing sync.Mutex // held while a checkpoint is written or removed; taken before syncing
 	checkpoints   []uint64   // guarded by mutex
+
+	filling      sync.Mutex // taken before syncing
+	unfilledFrom uint64
 }
 
 // Open locks a directory, making it if need be, and recovers what is in it.
@@ -87,7 +90,7 @@ func (s *Store) open() (err error) {
 	if err := s.recoverLog(); err != nil {
 		return err
 	}
-	if err := errors.Join(s.pruneMended(), s.fs.MakeDirectory(s.shelfPath(pieceShelf))); err != nil {
+	if err := errors.Join(s.pruneMended(), s.findUnfilled(), s.fs.MakeDirectory(s.shelfPath(pieceShelf))); err != nil {
 		return err
 	}
 	s.refs, err = refindex.Open(s.fs, filepath.Join(s.directory, "refs"), func(err error) { s.fail(err) })
@@ -160,6 +163,7 @@ const (
 	checkpointShelf shelf = "checkpoints"
 	mendedShelf     shelf = "mended"
 	pieceShelf      shelf = "pieces"
+	unfilledShelf   shelf = "unfilled"
 
 	numberFormat = "%016d"
 )

@@ -377,7 +377,7 @@ func BenchmarkHeight(b *testing.B) {
 			time.Sleep(time.Millisecond)
 		}
 		timed(&syncing, s.Sync)
-		timed(&appending, func() error { return s.Append(final, batches, make([]byte, 12_000)) })
+		timed(&appending, func() error { return s.Append(final, batches, make([]byte, 12_000), Differences{Each: [][]byte{nil}}) })
 	}
 	for name, total := range map[string]time.Duration{"put": putting, "sync": syncing, "append": appending} {
 		b.ReportMetric(total.Seconds()*1000/float64(b.N), name+"-ms")

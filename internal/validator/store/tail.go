@@ -79,9 +79,11 @@ func (t *tail) oldestFirst() []chain.Hash {
 }
 
 func (t *tail) noteBlock(block storedBlock, offset int64) {
-	t.blocks = append(t.blocks, offset)
-	for i, digest := range block.Batches {
-		t.held[digest] = heldBatch{location: block.locations[i], since: block.Height, final: true}
+	for range block.differences {
+		t.blocks = append(t.blocks, offset)
+	}
+	for i, at := range block.locations {
+		t.held[block.Batches[i]] = heldBatch{location: at, since: block.Height, final: true}
 	}
 	if block.Height%finalHeights == 0 {
 		t.expire(block.Height)
@@ -106,9 +108,10 @@ func (t *tail) replay(offset int64, kind byte, payload []byte) (err error) {
 		}
 	case t.held != nil && kind == kindBatch && len(payload) >= len(chain.Hash{}):
 		t.noteBatch(chain.Hash(payload), location{t.segment, offset})
+	case t.held != nil && kind == kindDifference:
 	case t.held != nil && kind == kindBlock:
 		block, err := decodeBlock(payload)
-		if err != nil || block.Height != t.height()+1 {
+		if err != nil || block.first() != t.height()+1 {
 			return ErrCorrupt
 		}
 		t.noteBlock(block, offset)
