@@ -3,6 +3,7 @@ package main
 import (
 	"fmt"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
@@ -35,7 +36,7 @@ func newWorkloadCommand() *cobra.Command {
 			}
 			output := command.OutOrStdout()
 			fmt.Fprintf(output, "%s: %d validators, %d positions, %d transfers in %v\n",
-				out, len(generated.Validators), len(generated.Holdings), len(generated.Transfers), recipe.Duration)
+				out, len(generated.Validators), len(generated.Holdings), len(generated.Transfers), generated.LastRow().Duration().Round(time.Second))
 			for _, fault := range generated.Faults {
 				fmt.Fprintf(output, "%7.1f s  %s\n", fault.At.Duration().Seconds(), generated.Describe(fault))
 			}

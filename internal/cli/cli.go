@@ -59,7 +59,7 @@ func NewValidatorCommand(corrupt devnet.Corrupter) *cobra.Command {
 	return &cobra.Command{
 		Use: "validator HOME", Hidden: true, Args: cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
-			return devnet.RunValidator(command.Context(), arguments[0], command.InOrStdin(), corrupt)
+			return devnet.RunValidator(command.Context(), arguments[0], command.InOrStdin(), command.OutOrStdout(), corrupt)
 		},
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"sync"
 
 	"github.com/tidewater-clearing/tidewater/internal/lab/workload"
 	"github.com/tidewater-clearing/tidewater/internal/validator/config"
@@ -27,8 +28,9 @@ type Plot struct {
 type Corrupter func(ctx context.Context, wiring *node.Wiring, plot func() Plot)
 
 // RunValidator is the child's side of a Validator. It runs the ordinary node,
-// in the conditions that arrive on control, until control is closed.
-func RunValidator(ctx context.Context, dir string, control io.Reader, corrupt Corrupter) error {
+// in the conditions that arrive on control, until control is closed. It writes one
+// byte to news when it first votes.
+func RunValidator(ctx context.Context, dir string, control io.Reader, news io.Writer, corrupt Corrupter) error {
 	home, err := config.Load(dir)
 	if err != nil {
 		return err
@@ -41,6 +43,7 @@ func RunValidator(ctx context.Context, dir string, control io.Reader, corrupt Co
 	var world world
 	world.apply(first)
 	options := node.Options{Home: home, FS: disk.OS{}, Shaper: &world, Now: world.now, Log: os.Stderr, OwnsProcess: true}
+	options.Voted = sync.OnceFunc(func() { news.Write([]byte{'\n'}) })
 	if first.MayLosePower {
 		if options.FS, err = disk.Track(filepath.Join(dir, notesFile)); err != nil {
 			return err

@@ -49,6 +49,8 @@ type Options struct {
 
 	// OnCrash is told of each validator that ends without being asked to.
 	OnCrash func(*Validator, error)
+	// OnFirstVote is told when a process has saved and sent its first vote, and when it was started.
+	OnFirstVote func(validator *Validator, started time.Time)
 }
 
 // DefaultRoundTrips are those between three continents.

@@ -41,12 +41,16 @@ func (v *Validator) countRestores(at workload.Millis, change int) int {
 	return v.restores[at]
 }
 
-// restoreDisk deletes a saved disk after its last use, or a long run would fill the machine with them.
+// restoreDisk moves a saved disk into place at its last use. That is quick, and a
+// long run doesn't fill the machine with them.
 func (v *Validator) restoreDisk(at workload.Millis) error {
-	if err := v.replaceDisk(v.savedDisk(at)); err != nil || v.countRestores(at, -1) > 0 {
+	if v.countRestores(at, -1) > 0 {
+		return v.replaceDisk(v.savedDisk(at))
+	}
+	if err := os.RemoveAll(v.dataDir()); err != nil {
 		return err
 	}
-	return os.RemoveAll(v.savedDisk(at))
+	return os.Rename(v.savedDisk(at), v.dataDir())
 }
 
 func (v *Validator) saveDisk(at workload.Millis) error {

@@ -12,6 +12,7 @@ import (
 	"slices"
 	"strconv"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -37,7 +38,9 @@ type Validator struct {
 	home    string
 	program string
 	share   share
-	onCrash func(*Validator, error)
+
+	onCrash     func(*Validator, error)
+	onFirstVote func(*Validator, time.Time)
 
 	mutex      sync.Mutex
 	conditions conditions
@@ -54,13 +57,16 @@ type Validator struct {
 // process is one run of a validator.
 type process struct {
 	*exec.Cmd
-	control io.Writer
+	control   io.Writer
+	news      io.Reader
+	startedAt time.Time
+	voted     atomic.Bool
 	// ended is closed once the process is gone.
 	ended chan struct{}
 }
 
 func newValidator(number int, home string, options Options, program string) *Validator {
-	v := &Validator{Number: number, home: home, program: program, onCrash: options.OnCrash}
+	v := &Validator{Number: number, home: home, program: program, onCrash: options.OnCrash, onFirstVote: options.OnFirstVote}
 	if options.Hosts == nil {
 		v.conditions.Delays = delaysFrom(number, options.Workload, options.RoundTrips)
 	}
@@ -115,10 +121,14 @@ func (v *Validator) start() error {
 	started := &process{Cmd: exec.Command(v.program, "devnet", "validator", v.home), ended: make(chan struct{})}
 	// Of two settings the later counts, so the user's own GOMAXPROCS wins.
 	started.Env = append([]string{"GOMAXPROCS=" + strconv.Itoa(v.share.threads)}, os.Environ()...)
-	started.Stdout, started.Stderr, started.SysProcAttr = log, log, childAttributes()
+	started.Stderr, started.SysProcAttr = log, childAttributes()
 	if started.control, err = started.StdinPipe(); err != nil {
 		return err
 	}
+	if started.news, err = started.StdoutPipe(); err != nil {
+		return err
+	}
+	started.startedAt = time.Now()
 	if err := started.Start(); err != nil {
 		return err
 	}
@@ -134,6 +144,14 @@ func (v *Validator) start() error {
 
 // watch tells a crash from a kill by whether the process is still the current one.
 func (v *Validator) watch(p *process) {
+	if count, _ := p.news.Read(make([]byte, 1)); count > 0 {
+		p.voted.Store(true)
+		if v.onFirstVote != nil {
+			v.onFirstVote(v, p.startedAt)
+		}
+	}
+	// Waiting on the pipe costs no thread, as waiting on the process would.
+	io.Copy(io.Discard, p.news)
 	p.Wait()
 	close(p.ended)
 	v.mutex.Lock()
@@ -225,13 +243,18 @@ type State struct {
 	Running bool
 	// Honest is false from a byzantine fault until the next start.
 	Honest bool
+	// Voted is true once the present process has sent a vote.
+	Voted bool
 }
 
 // State returns the validator's situation.
 func (v *Validator) State() State {
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
-	return State{Life: v.life, Running: v.process != nil && !v.paused, Honest: v.conditions.Behaviour == ""}
+	return State{
+		Life: v.life, Running: v.process != nil && !v.paused, Honest: v.conditions.Behaviour == "",
+		Voted: v.process != nil && v.process.voted.Load(),
+	}
 }
 
 // Usage is what a validator has used of its machine.

@@ -40,7 +40,7 @@ var promises = []struct {
 	{"positions", "Positions are what the receipts add up to: both legs or neither, and once.", func(r *run, t *Tally) { *t = r.replayed().positions }},
 	{"conservation", "Transfers neither create nor destroy any asset.", (*run).checkConservation},
 	{"ten-seconds", "With at least 70% of stake connected, confirmation takes under 10 s.", (*run).checkTenSeconds},
-	{"under-attack", "While up to 30% of stake misbehaves, 99% of confirmations take under 10 s.", (*run).checkUnderAttack},
+	{"under-attack", "While up to 30% of stake misbehaves, confirmation still takes under 10 s.", (*run).checkUnderAttack},
 	{"keeps-confirming", "With just under a third of stake offline, confirmation goes on.", (*run).checkKeepsConfirming},
 	{"stalls-safely", "With a third or more offline, nothing new is confirmed.", (*run).checkStallsSafely},
 	{"resumes", "After a stall, confirmation resumes within 5 s of a quorum being back and caught up.", (*run).checkResumes},

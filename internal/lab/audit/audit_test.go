@@ -114,7 +114,8 @@ var doctorings = []struct {
 	{"10 s with exactly 70%", "ten-seconds", func(s *story) { s.Answers[15].Answered = 25_000 }},
 	{"just under 10 s", "", func(s *story) { s.Answers[15].Answered = 24_999 }},
 	{"10 s with 67%", "", func(s *story) { s.Answers[35].Answered = 47_000 }},
-	{"a row of the stall is left behind", "ten-seconds", func(s *story) { s.Answers[55].Answered = 77_000 }},
+	{"a row of the stall is left behind", "ten-seconds", func(s *story) { s.Answers[55].Answered = 80_000 }},
+	{"a row of the stall comes just under 20 s after the restart", "", func(s *story) { s.Answers[55].Answered = 79_999 }},
 	{"slow under attack", "under-attack", func(s *story) { s.Answers[100].Answered = 110_000 }},
 	{"no progress with 67%", "keeps-confirming", func(s *story) { s.holdBack(35_000, 49_000) }},
 	{"confirmed without a quorum", "stalls-safely", func(s *story) { s.Answers[55].Answered = 59_000 }},
@@ -141,7 +142,7 @@ var doctorings = []struct {
 		s.outside = []workload.Fault{{At: 125_000, Action: workload.Kill, Validators: []int{3}}}
 		s.forget(119)
 	}},
-	{"a desk that lost power sends late", "", func(s *story) {
+	{"a desk that lost power is no excuse", "ten-seconds", func(s *story) {
 		s.Runs = append(s.Runs, s.Runs[0])
 		s.Answers[15].Sent, s.Answers[15].Answered = 70_000, 71_000
 	}},
@@ -152,7 +153,7 @@ var doctorings = []struct {
 		s.drop(record.Accused, 125_000)
 		s.workload.Faults[5] = workload.Fault{At: 90_000, Action: workload.Heal}
 	}},
-	{"a network that never comes back can't excuse itself", "answered votes-again", func(s *story) {
+	{"a network that never comes back can't excuse itself", "under-attack answered votes-again", func(s *story) {
 		s.drop(record.Voting, 61_000)
 		s.drop(record.Voting, 66_000)
 		s.forget(100)

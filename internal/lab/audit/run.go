@@ -70,7 +70,7 @@ func newRun(played *workload.Workload, recorded *record.Record, outside []worklo
 	r.arrangeAnswers()
 	r.arrangeOrders()
 	r.arrangeReports()
-	r.timeline = newTimeline(played, r.faults, recorded.Events)
+	r.timeline = newTimeline(played, r.faults, recorded.Events, r.finals)
 	r.replayed = sync.OnceValue(r.replay)
 	return r, nil
 }

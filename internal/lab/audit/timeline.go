@@ -15,8 +15,8 @@ const patience millis = 30_000
 // from the faults, and not from what nodes say of the network.
 //
 // A fault takes effect some time between when it is due and when the last
-// machine has played it. Meanwhile its validators count as absent for the
-// promises of progress, and as present for the promise to stall.
+// machine has played it. Meanwhile its validators count as present for the promise
+// to stall. For the promises of progress, see connected.go.
 type timeline struct {
 	periods []period
 	total   uint64
@@ -31,7 +31,9 @@ type span struct{ from, until millis }
 // period is a span in which nothing changes.
 type period struct {
 	span
-	// voting is the most honest stake that is surely connected and voting.
+	// connected is the honest stake that counts toward the 70%.
+	connected uint64
+	// voting is that, or more if validators say sooner that they vote.
 	voting uint64
 	// able adds those who have restarted on their own disks, and so need
 	// nobody's help to vote again.
@@ -59,10 +61,10 @@ type change struct {
 	apply func(*world)
 }
 
-func newTimeline(played *workload.Workload, faults []workload.Fault, events []record.Event) *timeline {
+func newTimeline(played *workload.Workload, faults []workload.Fault, events []record.Event, finals map[uint64]*record.Observation) *timeline {
 	w := newWorld(played.Stakes())
 	end, now := played.LastRow()+patience, millis(0)
-	for _, change := range changesOf(faults, events) {
+	for _, change := range changesOf(faults, events, finals) {
 		if until := min(change.at, end); until > now {
 			w.pass(span{now, until})
 			now = until
@@ -75,7 +77,10 @@ func newTimeline(played *workload.Workload, faults []workload.Fault, events []re
 	return &w.timeline
 }
 
-func changesOf(faults []workload.Fault, events []record.Event) (changes []change) {
+func changesOf(faults []workload.Fault, events []record.Event, finals map[uint64]*record.Observation) (changes []change) {
+	for _, final := range finals {
+		changes = append(changes, change{final.At, func(w *world) { w.lastNewBlock = final.At }})
+	}
 	done, chosen := map[int]millis{}, map[int][]int{}
 	for _, event := range events {
 		switch event.Kind {
@@ -93,7 +98,9 @@ func changesOf(faults []workload.Fault, events []record.Event) (changes []change
 		var finish func()
 		changes = append(changes,
 			change{fault.At, func(w *world) { finish = w.begin(fault) }},
-			change{max(fault.At, done[index]), func(*world) { finish() }})
+			change{max(fault.At, done[index]), func(*world) { finish() }},
+			change{fault.At + comebackTime, func(*world) {}},
+			change{fault.At + lostDiskTime, func(*world) {}})
 	}
 	slices.SortStableFunc(changes, func(a, b change) int { return cmp.Compare(a.at, b.at) })
 	return changes

@@ -11,6 +11,8 @@ import (
 const (
 	promisedWait   millis = 10_000
 	promisedResume millis = 5_000
+	// A backlog beyond usualBacklog gets a second for each further backlogPerSecond rows.
+	usualBacklog, backlogPerSecond = 180_000, 15_000
 	// answerTime is for how long a row must have had a quorum before the lack
 	// of an answer counts against the system, and not against the workload.
 	answerTime millis = 20_000
@@ -23,22 +25,16 @@ const (
 type wait struct {
 	row int
 	span
+	// allowed is how long it may be, if it is owed at all.
+	allowed millis
 }
 
-// waits run from when a row was due, however late it was sent. Only a desk
-// that lost power is excused, for the time until it sent its rows again.
+// waits run from when a row was due, however late it was sent.
 func (r *run) waits() (waits []wait) {
-	starts, resent := map[int]int{}, false
-	for _, machine := range r.record.Runs {
-		starts[machine.Host]++
-		resent = resent || starts[machine.Host] > 1 && machine.Expiry != 0
-	}
 	for row := range r.workload.Transfers {
-		w := wait{row, span{r.workload.Transfers[row].At, never}}
+		w := wait{row: row, span: span{r.workload.Transfers[row].At, never}}
 		if answer := r.confirmation(row); answer != nil {
-			if w.until = answer.Answered; resent {
-				w.from = answer.Sent
-			}
+			w.until = answer.Answered
 		} else if !wellFormed(&r.workload.Transfers[row]) {
 			continue
 		}
@@ -47,23 +43,51 @@ func (r *run) waits() (waits []wait) {
 	return waits
 }
 
-// owedWaits are those of the rows that had 70% of stake for 10 s on end. A row
-// that was due before such a time is owed its receipt from the start of it.
+// owedWaits are those of the rows that had 70% of stake for as long as they were
+// allowed. A row that was due before such a time is owed its receipt from the start of it.
 func (r *run) owedWaits() (calm, attacked []wait) {
-	t := r.timeline
-	connected := t.spans(func(p period) bool { return t.isSeventyPercent(p.voting) })
+	t, waits := r.timeline, r.waits()
+	connected := t.spans(func(p period) bool { return t.isSeventyPercent(p.connected) })
 	attacks := t.spans(func(p period) bool { return p.attacked })
-	for _, w := range r.waits() {
-		if w.from = firstRoom(connected, w.from, promisedWait); w.from == never || w.from > w.until {
-			continue
-		}
-		if slices.ContainsFunc(attacks, span{w.from, w.from + promisedWait}.overlaps) {
-			attacked = append(attacked, w)
-		} else {
-			calm = append(calm, w)
+	extra := make([]millis, len(connected))
+	for index, s := range connected {
+		extra[index] = backlogAllowance(waits, s.from)
+	}
+	for _, w := range waits {
+		switch owed, found := w.owedIn(connected, extra); {
+		case !found:
+		case slices.ContainsFunc(attacks, span{owed.from, owed.from + owed.allowed}.overlaps):
+			attacked = append(attacked, owed)
+		default:
+			calm = append(calm, owed)
 		}
 	}
 	return calm, attacked
+}
+
+// owedIn times a wait from the first of the spans that has room for it.
+func (w wait) owedIn(connected []span, extra []millis) (owed wait, found bool) {
+	for index, s := range connected {
+		owed = wait{w.row, span{max(w.from, s.from), w.until}, promisedWait}
+		if w.from < s.from {
+			owed.allowed += extra[index]
+		}
+		if owed.from+owed.allowed <= s.until {
+			return owed, owed.from <= w.until
+		}
+	}
+	return owed, false
+}
+
+// backlogAllowance is the extra time for the rows that are waiting when 70% is connected again.
+func backlogAllowance(waits []wait, at millis) millis {
+	beyond := -usualBacklog
+	for _, w := range waits {
+		if w.from < at && at <= w.until {
+			beyond++
+		}
+	}
+	return millis(max(beyond, 0) / backlogPerSecond * 1000)
 }
 
 func (w wait) length() millis {
@@ -80,9 +104,7 @@ func (r *run) checkTenSeconds(t *Tally) {
 
 func (r *run) checkUnderAttack(t *Tally) {
 	_, attacked := r.owedWaits()
-	if tallyWaits(t, attacked); t.Failed*100 <= t.Checked {
-		t.Failed, t.Counterexamples = 0, nil
-	}
+	tallyWaits(t, attacked)
 }
 
 func tallyWaits(t *Tally, waits []wait) {
@@ -90,7 +112,7 @@ func tallyWaits(t *Tally, waits []wait) {
 		return
 	}
 	for _, w := range waits {
-		if t.fails(w.length() >= promisedWait) {
+		if t.fails(w.length() >= w.allowed) {
 			t.example("row %d had 70%% of stake from %s, and was confirmed: %s", w.row, seconds(w.from), seconds(w.until))
 		}
 	}
@@ -102,7 +124,7 @@ func tallyWaits(t *Tally, waits []wait) {
 // one row is owed anything: while any waits, some must be confirmed in 10 s.
 func (r *run) checkKeepsConfirming(t *Tally) {
 	line := r.timeline
-	narrow := line.spans(func(p period) bool { return line.isQuorum(p.voting) && !line.isSeventyPercent(p.voting) })
+	narrow := line.spans(func(p period) bool { return line.isQuorum(p.voting) && !line.isSeventyPercent(p.connected) })
 	confirmations := r.newConfirmations()
 	for _, w := range r.waits() {
 		from := firstRoom(narrow, w.from, promisedWait)

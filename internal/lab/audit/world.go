@@ -13,6 +13,12 @@ type world struct {
 	// partitions are those that may be in force: the last one played, and any
 	// being played. A whole network is a partition with no sides.
 	partitions []*partition
+	// scheduled are all that have fallen due, in order.
+	scheduled []*partition
+	// lastNewBlock is when a final block was last heard of for the first time.
+	lastNewBlock millis
+	// stalledSince is never while those with signing records are a quorum.
+	stalledSince millis
 }
 
 type validator struct {
@@ -24,18 +30,21 @@ type validator struct {
 	// changing counts the faults that are being played on it.
 	changing int
 	life     *life
+	comeback
 }
 
 type partition struct {
 	// sideOf leaves out those who reach everyone.
 	sideOf map[int]int
+	// ended is when the next was due.
+	ended millis
 }
 
 func newWorld(stakes []uint64) *world {
-	w := &world{partitions: []*partition{{}}}
+	w := &world{partitions: []*partition{{}}, scheduled: []*partition{{ended: never}}, stalledSince: never}
 	w.misbehaved = map[int]bool{}
 	for _, stake := range stakes {
-		w.validators = append(w.validators, validator{stake: stake})
+		w.validators = append(w.validators, validator{stake: stake, comeback: comeback{since: -comebackTime}})
 		w.total += stake
 	}
 	return w
@@ -64,6 +73,9 @@ func (w *world) begin(fault workload.Fault) (finish func()) {
 
 func (w *world) suffer(number int, fault workload.Fault) {
 	v, restarts := &w.validators[number], fault.Action.Restarts()
+	if restarts || fault.Action == workload.Resume && v.paused && !v.down {
+		v.begin(fault)
+	}
 	switch {
 	case fault.Action == workload.Kill || restarts:
 		if v.life != nil {
@@ -86,7 +98,7 @@ func (w *world) suffer(number int, fault workload.Fault) {
 }
 
 func (w *world) beginPartition(fault workload.Fault) (finish func()) {
-	next := &partition{sideOf: map[int]int{}}
+	next := &partition{sideOf: map[int]int{}, ended: never}
 	for side, members := range fault.Sides {
 		// Nothing is signed without a round trip, so one way is as bad as both.
 		// But it cuts only the first two sides apart.
@@ -97,7 +109,8 @@ func (w *world) beginPartition(fault workload.Fault) (finish func()) {
 			next.sideOf[number] = side
 		}
 	}
-	w.partitions = append(w.partitions, next)
+	w.scheduled[len(w.scheduled)-1].ended = fault.At
+	w.partitions, w.scheduled = append(w.partitions, next), append(w.scheduled, next)
 	return func() { w.partitions = w.partitions[max(0, slices.Index(w.partitions, next)):] }
 }
 
@@ -111,13 +124,14 @@ func (w *world) vote(numbers []int, at millis) {
 
 // pass adds a period in which the world stays as it is.
 func (w *world) pass(s span) {
-	p := period{span: s, voting: w.total, able: w.total}
+	p := period{span: s, connected: w.connectedAt(s.from), voting: w.total, able: w.total}
 	for _, partition := range w.partitions {
 		p.voting = min(p.voting, w.clique(partition, func(v *validator) bool { return v.sound() && !v.returning }))
 		p.able = min(p.able, w.clique(partition, func(v *validator) bool { return v.sound() && !v.lostDisk }))
-		p.possible = max(p.possible, w.reach(partition))
+		p.possible = max(p.possible, w.reach(partition, func(v *validator) bool { return v.awake() || v.changing > 0 }))
 		p.partitioned = p.partitioned || len(partition.sideOf) > 0
 	}
+	p.voting, p.able = max(p.voting, p.connected), max(p.able, p.connected)
 	couldReturn := w.isQuorum(p.able) && !p.partitioned
 	for _, v := range w.validators {
 		p.attacked = p.attacked || v.attacker
@@ -139,9 +153,9 @@ func (w *world) clique(p *partition, counted func(*validator) bool) uint64 {
 	return bridges + slices.Max(sides)
 }
 
-// reach is the most stake that may be awake and in touch, even through others.
-func (w *world) reach(p *partition) uint64 {
-	sides, bridges := w.divide(p, func(v *validator) bool { return v.awake() || v.changing > 0 })
+// reach is the most counted stake that may be in touch, even through others.
+func (w *world) reach(p *partition, counted func(*validator) bool) uint64 {
+	sides, bridges := w.divide(p, counted)
 	if bridges == 0 {
 		return slices.Max(sides)
 	}

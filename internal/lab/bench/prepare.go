@@ -19,7 +19,7 @@ import (
 func (r *run) found() (err error) {
 	if r.Attach == "" {
 		r.display.say("founding a network of %d validators", len(r.workload.Validators))
-		r.Devnet.OnCrash = r.crashed
+		r.Devnet.OnCrash, r.Devnet.OnFirstVote = r.crashed, r.firstVoted
 		r.cluster, err = devnet.Found(r.Devnet)
 	} else {
 		r.cluster = &devnet.Cluster{Resumed: true}
@@ -44,6 +44,14 @@ func (r *run) crashed(validator *devnet.Validator, err error) {
 	}
 	r.display.say("%v", err)
 	r.record.Events.Add(record.Event{At: r.now(), Kind: record.Crashed, Validators: []int{validator.Number}, Reason: err.Error()})
+}
+
+func (r *run) firstVoted(validator *devnet.Validator, started time.Time) {
+	if r.begun.Load() {
+		r.record.Events.Add(record.Event{
+			At: r.now(), Kind: record.Voted, Validators: []int{validator.Number}, Started: workload.MillisOf(started.Sub(r.start)),
+		})
+	}
 }
 
 func (r *run) connect() (err error) {

@@ -123,7 +123,12 @@ func (w *watcher) returning() bool {
 	return state.Running && w.votingLife.Load() < int64(state.Life)
 }
 
-func (r *run) anyReturning() bool { return slices.ContainsFunc(r.watched, (*watcher).returning) }
+func (r *run) anyReturning() bool {
+	return slices.ContainsFunc(r.watched, func(w *watcher) bool {
+		state := w.state()
+		return w.returning() || state.Running && state.Life > 1 && !state.Voted
+	})
+}
 
 func (w *watcher) watch(ctx context.Context) {
 	var following sync.WaitGroup

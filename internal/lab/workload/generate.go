@@ -73,7 +73,7 @@ func Generate(recipe Recipe) (*Workload, error) {
 		return nil, fmt.Errorf("duration: the scenario's last fault comes at %v", g.Faults[count-1].At.Duration())
 	}
 	// The market has a stream of its own, so that scenarios share their traffic.
-	market := openMarket(recipe, rand.New(rand.NewPCG(recipe.Seed, 1)))
+	market := openMarket(g.Recipe, rand.New(rand.NewPCG(recipe.Seed, 1)))
 	g.Holdings = market.holdings
 	g.Transfers = market.trade(market.arrivals(g.surgeFrom, g.surgeUntil))
 	return &g.Workload, nil

@@ -41,7 +41,7 @@ func (g *generator) randomTroubles(from, until Millis) {
 	each := g.Units(0.15+0.18*g.random.Float64()) / uint64(count)
 	for _, drawn := range g.random.Perm(len(troubles))[:count] {
 		victims := g.Take(candidates, each)
-		candidates = without(candidates, victims)
+		candidates = Without(candidates, victims)
 		if slack := (until - from) / 3; len(victims) > 0 {
 			g.add(troubles[drawn](victims, from+g.between(0, slack), until-g.between(0, slack))...)
 		}

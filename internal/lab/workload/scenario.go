@@ -25,6 +25,10 @@ var Scenarios = []Scenario{
 	{"third", "an outage of one unit of stake more than that", func(g *generator) error { return g.edge(1) }},
 	{"split", "an even partition", (*generator).split},
 	{"stampede", "40% of the validators return together: a quarter with empty disks, a quarter with old ones", (*generator).stampede},
+	{"mass-return", "80% of the validators return like that after 2 minutes (lasts 3 minutes)", (*generator).massReturn},
+	{"long-absence", "the smallest fifth of the validators return after 10 minutes (lasts 11 minutes)", (*generator).longAbsence},
+	{"handover", "the smallest 30% of stake returns, some with empty disks, and then the largest 30% is killed (lasts 150 s)", (*generator).handover},
+	{"dark", "everything loses power, and for a minute only 70% of stake is back (lasts 150 s)", (*generator).dark},
 	{"power-cut", "every validator loses power", (*generator).powerCut},
 	{"equivocate", "33% of stake equivocates across an even partition of the rest", (*generator).equivocate},
 	{"censor", "the victims propose empty blocks and drop submissions", misbehave(Censor)},
@@ -56,7 +60,7 @@ func (g *generator) dropOut(victims []int, means string, from, until Millis) []F
 	case "pause":
 		return []Fault{{At: from, Action: Pause, Validators: victims}, {At: until, Action: Resume, Validators: victims}}
 	case "partition":
-		sides := [][]int{victims, without(g.Everyone(), victims)}
+		sides := [][]int{victims, Without(g.Everyone(), victims)}
 		return []Fault{{At: from, Action: Partition, Sides: sides}, {At: until, Action: Heal}}
 	}
 	return []Fault{{At: from, Action: Kill, Validators: victims, PowerLoss: means == "power"}, {At: until, Action: Restart, Validators: victims}}
@@ -98,7 +102,7 @@ func (g *generator) threeOutages() error {
 func (g *generator) secondWave() error {
 	from, until := g.span()
 	first := g.victims(g.Victims, g.Recipe.Share)
-	second := g.Take(without(g.LargestFirst(), first), g.Units(g.Recipe.Share))
+	second := g.Take(Without(g.LargestFirst(), first), g.Units(g.Recipe.Share))
 	g.add(g.dropOut(first, g.Means, from, until)...)
 	g.add(g.dropOut(second, g.Means, until+justAfter, until+justAfter+until-from)...)
 	return nil
@@ -119,7 +123,11 @@ func (g *generator) split() error {
 
 func (g *generator) stampede() error {
 	from, until := g.span()
-	crowd := g.crowd(len(g.Validators) * 2 / 5)
+	g.returnTogether(g.crowd(len(g.Validators)*2/5), from, until)
+	return nil
+}
+
+func (g *generator) returnTogether(crowd []int, from, until Millis) {
 	quarter, before := len(crowd)/4, from/2
 	g.add(
 		Fault{At: from, Action: Kill, Validators: crowd},
@@ -127,15 +135,14 @@ func (g *generator) stampede() error {
 		Fault{At: until, Action: RestartOldDisk, Validators: crowd[quarter : 2*quarter], DiskFrom: &before},
 		Fault{At: until, Action: Restart, Validators: crowd[2*quarter:]},
 	)
-	return nil
 }
 
 // crowd draws that many validators at random, and then trades its largest for
 // the smallest outside it until it holds no more than the share.
 func (g *generator) crowd(size int) []int {
 	crowd := g.ranked("random")[:size]
-	largestInside := without(g.LargestFirst(), without(g.Everyone(), crowd))
-	smallestOutside := without(g.ranked("smallest"), crowd)
+	largestInside := Without(g.LargestFirst(), Without(g.Everyone(), crowd))
+	smallestOutside := Without(g.ranked("smallest"), crowd)
 	for trade := 0; trade < size && g.Held(crowd) > g.Units(g.Recipe.Share); trade++ {
 		crowd[slices.Index(crowd, largestInside[trade])] = smallestOutside[trade]
 	}
@@ -153,7 +160,7 @@ func (g *generator) equivocate() error {
 	liars := g.victims(g.Victims, 0.33)
 	g.add(
 		Fault{At: from, Action: Byzantine, Validators: liars, Behaviour: Equivocate},
-		Fault{At: from, Action: Partition, Sides: g.halves(without(g.Everyone(), liars))},
+		Fault{At: from, Action: Partition, Sides: g.halves(Without(g.Everyone(), liars))},
 		Fault{At: until, Action: Heal},
 	)
 	return nil

@@ -87,7 +87,7 @@ func (g *generator) victims(order string, share float64) []int {
 // such a set by luck, so the little that is missing is moved to one of them.
 func (g *generator) exactly(stake uint64) ([]int, error) {
 	victims := g.Take(g.ranked(g.Victims), stake)
-	others := without(g.LargestFirst(), victims)
+	others := Without(g.LargestFirst(), victims)
 	missing := stake - g.Held(victims)
 	if len(victims) == 0 || len(others) == 0 || g.Validators[others[0]].Stake <= missing {
 		return nil, errors.New("the stake table is too coarse to cut at a third")
@@ -99,11 +99,16 @@ func (g *generator) exactly(stake uint64) ([]int, error) {
 
 // halves splits validators into two sides of nearly equal stake.
 func (g *generator) halves(validators []int) [][]int {
-	largestFirst := without(g.LargestFirst(), without(g.Everyone(), validators))
+	largestFirst := Without(g.LargestFirst(), Without(g.Everyone(), validators))
 	half := g.Take(largestFirst, g.Held(validators)/2)
-	return [][]int{half, without(validators, half)}
+	return [][]int{half, Without(validators, half)}
 }
 
-func without(validators, excluded []int) []int {
-	return slices.DeleteFunc(slices.Clone(validators), func(validator int) bool { return slices.Contains(excluded, validator) })
+// Without returns, in their order, the validators that are not excluded.
+func Without(validators, excluded []int) []int {
+	isExcluded := make(map[int]bool, len(excluded))
+	for _, validator := range excluded {
+		isExcluded[validator] = true
+	}
+	return slices.DeleteFunc(slices.Clone(validators), func(validator int) bool { return isExcluded[validator] })
 }

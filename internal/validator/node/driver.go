@@ -108,6 +108,9 @@ func (d *driver) carryOut(effects consensus.Effects) error {
 		return err
 	}
 	d.send(effects.SendAfterSave)
+	if d.Voted != nil && slices.ContainsFunc(effects.Save, func(record consensus.Record) bool { return record.Signed != nil }) {
+		d.Voted()
+	}
 	d.reportAttested(effects)
 	d.executor.follow(effects.Branch, effects.Final)
 	for _, offence := range effects.Offences {

@@ -45,6 +45,8 @@ type Options struct {
 	Shaper peer.Shaper
 	// Rewire, if not nil, is called once before the node runs.
 	Rewire func(*Wiring)
+	// Voted, if not nil, is called whenever a new vote has been saved and sent.
+	Voted func()
 }
 
 // node holds a validator's parts.

@@ -135,6 +135,8 @@ const (
 	Played EventKind = "played"
 	// Voting means that a validator that was started says that it votes.
 	Voting EventKind = "voting"
+	// Voted means that a restarted validator has saved and sent its first vote.
+	Voted EventKind = "voted"
 	// Waiting means that a validator that was started does not vote yet.
 	Waiting EventKind = "waiting"
 	// Crashed means that a validator ended without being told to.
@@ -152,6 +154,8 @@ type Event struct {
 	// Validators is left out of a played fault unless they were chosen by role. Then
 	// it has those of them that this machine runs.
 	Validators []int `json:"validators,omitempty"`
+	// Started is, for Voted, when the process was started.
+	Started workload.Millis `json:"started_ms,omitempty"`
 	// Reason says what a validator waits for, or how it crashed.
 	Reason string `json:"reason,omitempty"`
 }

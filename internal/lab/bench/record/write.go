@@ -158,7 +158,7 @@ func (s *Stream[Entry]) flush(path string) (err error) {
 			return err
 		}
 	}
-	return s.compressor.Flush()
+	return errors.Join(s.compressor.Flush(), s.file.Sync())
 }
 
 func (s *Stream[Entry]) close() error {

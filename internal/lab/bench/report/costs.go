@@ -47,7 +47,7 @@ type usage struct {
 // another record, made after its machine lost power.
 func (r *Report) usages() []*usage {
 	const lateSample workload.Millis = 2_000
-	until := r.workload.LastRow() + lateSample
+	until := r.lastRow + lateSample
 	usages, previous := map[int]*usage{}, map[int]record.Sample{}
 	for _, sample := range r.record.Samples {
 		before, sampled := previous[sample.Validator]

@@ -1,7 +1,9 @@
 package report
 
 import (
+	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/tidewater-clearing/tidewater/internal/lab/bench/record"
 	"github.com/tidewater-clearing/tidewater/internal/lab/workload"
@@ -17,8 +19,11 @@ type Fault struct {
 	Description string          `json:"description"`
 	// Window is the waits of the rows from 10 s before to 30 s after.
 	Window Waits `json:"window"`
-	// VotingAfter is, for a restart, how long its validators took to vote again.
+	// VotingAfter is, for a restart, how long its validators took to say that they vote.
 	VotingAfter *Waits `json:"voting_after,omitempty"`
+	// FirstVote is, for a restart, the time from each process's start to its first vote.
+	// Its groups are those of returnGroups that have any validator.
+	FirstVote map[string]Waits `json:"first_vote,omitempty"`
 }
 
 // Stall is a time in which the faults left no quorum.
@@ -81,13 +86,13 @@ func (r *Report) summarizeChain() {
 
 func (r *Report) summarizeFaults() {
 	r.Summary.Faults, r.Summary.Stalls = []Fault{}, []Stall{}
-	for _, fault := range r.played {
+	for index, fault := range r.played {
 		summary := Fault{
 			At: fault.At, Done: fault.done, Description: r.workload.Describe(fault.Fault),
 			Window: r.waitsBetween(fault.At-windowBefore, fault.At+windowAfter),
 		}
 		if fault.Action.Restarts() {
-			summary.VotingAfter = new(r.votingAfter(fault.Fault))
+			summary.VotingAfter, summary.FirstVote = new(r.votingAfter(fault.Fault)), r.firstVotes(fault.Fault, r.played[index+1:])
 		}
 		r.Summary.Faults = append(r.Summary.Faults, summary)
 	}
@@ -127,6 +132,65 @@ func (r *Report) votingAfter(restart workload.Fault) Waits {
 		waits = append(waits, wait)
 	}
 	return Summarize(waits)
+}
+
+const leaves, relaysWithDisk, relaysWithoutDisk = "leaves", "relays_with_disk", "relays_without_disk"
+
+var returnGroups = []string{leaves, relaysWithDisk, relaysWithoutDisk}
+
+// firstVotes counts only the processes that this restart began. One that was
+// ended before it could vote has waited for ever.
+func (r *Report) firstVotes(restart workload.Fault, later []played) map[string]Waits {
+	restartedAgain, took := map[int]workload.Millis{}, map[int]Wait{}
+	for _, fault := range slices.Backward(later) {
+		for _, validator := range fault.Validators {
+			if fault.Action.Restarts() {
+				restartedAgain[validator] = fault.At
+			}
+		}
+	}
+	for _, event := range slices.Backward(r.record.Events) {
+		if event.Kind != record.Voted || event.Started < restart.At {
+			continue
+		}
+		if next, again := restartedAgain[event.Validators[0]]; !again || event.Started < next {
+			took[event.Validators[0]] = Wait(event.At - event.Started)
+		}
+	}
+	waits := map[string][]Wait{}
+	for _, validator := range restart.Validators {
+		wait, voted := took[validator]
+		if !voted {
+			wait = Forever
+		}
+		group := r.returnGroup(validator, restart.Action)
+		waits[group] = append(waits[group], wait)
+	}
+	groups := map[string]Waits{}
+	for group, waits := range waits {
+		groups[group] = Summarize(waits)
+	}
+	return groups
+}
+
+func (r *Report) returnGroup(validator int, action workload.Action) string {
+	switch {
+	case !slices.Contains(r.record.Runs[0].Relays, validator):
+		return leaves
+	case action == workload.Restart:
+		return relaysWithDisk
+	}
+	return relaysWithoutDisk
+}
+
+// FirstVotes says in words how long each group took to vote.
+func (f Fault) FirstVotes() (lines []string) {
+	for _, group := range returnGroups {
+		if waits, returned := f.FirstVote[group]; returned {
+			lines = append(lines, fmt.Sprintf("%s: median %v, last %v", strings.ReplaceAll(group, "_", " "), waits.P50, waits.Max))
+		}
+	}
+	return lines
 }
 
 func (r *Report) resumedAfter(end workload.Millis) Wait {

@@ -81,11 +81,10 @@ func (s *Summary) Print(terminal io.Writer) {
 		}
 	}
 	for _, fault := range s.Faults {
-		fmt.Fprintf(out, "at %v\t%s; p99 %v, worst %v", Wait(fault.At), fault.Description, fault.Window.P99, fault.Window.Max)
-		if fault.VotingAfter != nil {
-			fmt.Fprintf(out, "; all voting after %v", fault.VotingAfter.Max)
+		fmt.Fprintf(out, "at %v\t%s; p99 %v, worst %v\n", Wait(fault.At), fault.Description, fault.Window.P99, fault.Window.Max)
+		for _, line := range fault.FirstVotes() {
+			fmt.Fprintf(out, "\t  first vote of %s\n", line)
 		}
-		fmt.Fprintln(out)
 	}
 	for _, stall := range s.Stalls {
 		fmt.Fprintf(out, "stall\tfrom %v until %v; confirming again %v later\n", Wait(stall.From), stall.Until, stall.ResumedAfter)

@@ -128,15 +128,18 @@ func (r *Report) stakeChart() *chart {
 		return nil
 	}
 	var steps []point
+	total := float64(r.workload.Held(r.workload.Everyone()))
 	for index, presence := range r.presence {
-		until := r.end
-		if index+1 < len(r.presence) {
-			until = r.presence[index+1].from
+		if index == 0 || presence.connected != r.presence[index-1].connected && presence.from < r.end {
+			percent := 100 * float64(presence.connected) / total
+			if index > 0 {
+				steps[len(steps)-1].at = presence.from
+			}
+			steps = append(steps, point{presence.from, percent}, point{r.end, percent})
 		}
-		steps = append(steps, point{presence.from, 100 * presence.connected}, point{until, 100 * presence.connected})
 	}
-	c := r.newChart("Stake connected and voting", "per cent", 100, 100)
-	c.rule(200.0/3, "two-thirds")
+	c := r.newChart("Stake connected", "per cent; it counts 10 s after it returns, or 30 s with a lost disk", 100, 100)
+	c.rule(70, "70%")
 	c.plot("main", "", steps)
 	return c
 }

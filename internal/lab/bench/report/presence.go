@@ -1,11 +1,21 @@
 package report
 
 import (
-	"cmp"
 	"slices"
 
 	"github.com/tidewater-clearing/tidewater/internal/lab/bench/record"
 	"github.com/tidewater-clearing/tidewater/internal/lab/workload"
+)
+
+// Who is connected goes by the schedule and the clock, never by what a validator
+// says of itself. Otherwise, the slower a network came back, the less it would owe.
+const (
+	// returnTime is how long after a start, a resume or a heal a validator counts.
+	returnTime workload.Millis = 10_000
+	// rebuildTime takes its place if the disk was lost or rolled back.
+	rebuildTime workload.Millis = 30_000
+	// timeInFlight is how long votes that were already cast may go on finishing heights.
+	timeInFlight workload.Millis = 2_000
 )
 
 // played is a fault as it happened.
@@ -18,50 +28,64 @@ type played struct {
 // presence is what the faults have left of the network, from a time on.
 type presence struct {
 	from workload.Millis
-	// connected is the fraction of stake that is voting and can all talk.
-	connected float64
+	// connected is the most honest stake that counts, and can all talk.
+	connected uint64
 	// hopeless means that no quorum can possibly form.
 	hopeless bool
-	// attacked means that some validator misbehaves or has a wrong clock.
-	attacked bool
 }
 
-// standing is one validator's part in presence.
-type standing struct{ down, paused, returning, byzantine, skewed bool }
+// member is one validator's part in presence.
+type member struct {
+	down, paused, byzantine bool
+	// countsFrom ends its time to come back.
+	countsFrom workload.Millis
+	// rebuilding lasts from the loss of its disk until it first counts.
+	rebuilding bool
+	// recordless lasts from the same loss until the chain has given it a new signing
+	// record, which it does by recordBy unless it stalls. Then the validator is stranded.
+	recordless, stranded bool
+	recordBy             workload.Millis
+}
 
-func (s standing) running() bool { return !s.down && !s.paused }
-func (s standing) voting() bool  { return s.running() && !s.returning }
+func (m member) running() bool { return !m.down && !m.paused }
+
+// cut is a partition, which goes on counting for a while after its end.
+type cut struct {
+	sides [][]int
+	until workload.Millis
+}
 
 // network follows the effect of faults.
 type network struct {
 	*workload.Workload
-	standings []standing
+	now       workload.Millis
+	members   []member
 	partition workload.Fault
+	cuts      []cut
+	// stalled means that, since stalledAt, those with signing records have had no quorum.
+	stalled   bool
+	stalledAt workload.Millis
 }
 
 // followFaults works out who was present when. A crash that no fault asked for
 // changes nothing here: it is no excuse for a late answer.
 func (r *Report) followFaults() {
 	r.gatherPlayed()
-	type change struct {
-		at    workload.Millis
-		apply func()
-	}
-	state := network{Workload: r.workload, standings: make([]standing, len(r.workload.Validators))}
-	changes := []change{{0, func() {}}}
+	faults, finals, moments := map[workload.Millis][]played{}, map[workload.Millis]bool{}, []workload.Millis{0}
 	for _, fault := range r.played {
-		changes = append(changes, change{fault.At, func() { state.apply(fault.Fault) }})
+		faults[fault.At], moments = append(faults[fault.At], fault), append(moments, fault.At, fault.At+returnTime, fault.At+rebuildTime)
 	}
-	for _, event := range r.record.Events {
-		if event.Kind == record.Voting {
-			changes = append(changes, change{event.At, func() { state.standings[event.Validators[0]].returning = false }})
-		}
+	for _, final := range r.finals {
+		finals[final.At], moments = true, append(moments, final.At)
 	}
-	slices.SortStableFunc(changes, func(a, b change) int { return cmp.Compare(a.at, b.at) })
-	for index, change := range changes {
-		if change.apply(); index == len(changes)-1 || changes[index+1].at > change.at {
-			r.presence = append(r.presence, state.presence(change.at))
+	slices.Sort(moments)
+	state := network{Workload: r.workload, members: make([]member, len(r.workload.Validators))}
+	for _, state.now = range slices.Compact(moments) {
+		for _, fault := range faults[state.now] {
+			state.apply(fault.Fault)
 		}
+		state.followRecords(finals[state.now])
+		r.presence = append(r.presence, presence{from: state.now, connected: state.connected(), hopeless: !state.mayHaveQuorum(member.running)})
 	}
 }
 
@@ -86,66 +110,108 @@ func (r *Report) gatherPlayed() {
 
 func (n *network) apply(fault workload.Fault) {
 	if fault.Action == workload.Partition || fault.Action == workload.Heal {
-		n.partition = fault
+		n.repartition(fault)
 		return
 	}
 	for _, validator := range fault.Validators {
-		switch s := &n.standings[validator]; fault.Action {
-		case workload.Kill:
-			*s = standing{down: true, skewed: s.skewed}
-		case workload.Pause, workload.Resume:
-			s.paused = fault.Action == workload.Pause
-		case workload.Byzantine:
-			s.byzantine = true
-		case workload.Clock:
-			s.skewed = fault.Offset != 0
-		default:
-			*s = standing{returning: true, skewed: s.skewed}
+		switch m := &n.members[validator]; {
+		case fault.Action == workload.Kill:
+			m.down, m.paused, m.byzantine = true, false, false
+		case fault.Action == workload.Pause:
+			m.paused = !m.down
+		case fault.Action == workload.Byzantine:
+			m.byzantine = true
+		case fault.Action == workload.Resume && m.paused:
+			m.comeBack(n.now)
+		case fault.Action.Restarts():
+			if fault.Action != workload.Restart {
+				m.rebuilding, m.recordless = true, true
+			}
+			m.byzantine = false
+			m.comeBack(n.now)
 		}
 	}
 }
 
-func (n *network) presence(from workload.Millis) presence {
-	total := n.Held(n.Everyone())
-	running, bridged := n.largestGroup(standing.running)
-	// A validator that hears two sides can carry votes between them.
+func (m *member) comeBack(now workload.Millis) {
+	m.down, m.paused, m.countsFrom, m.recordBy = false, false, now+returnTime, now+returnTime
+	if m.rebuilding {
+		m.countsFrom = now + rebuildTime
+	}
+}
+
+func (n *network) repartition(fault workload.Fault) {
+	n.partition = workload.Fault{}
+	for index := range n.cuts {
+		n.cuts[index].until = min(n.cuts[index].until, n.now+returnTime)
+	}
+	if fault.Action == workload.Partition {
+		if fault.OneWay {
+			fault.Sides = fault.Sides[:2]
+		}
+		n.partition, n.cuts = fault, append(n.cuts, cut{fault.Sides, workload.Millis(Forever)})
+	}
+}
+
+// followRecords makes the one allowance for validators: without a signing record,
+// none can vote until the chain moves. Only the faults can stall it, and it is taken
+// to move once a quorum is connected, if no new block has shown that sooner.
+func (n *network) followRecords(newBlock bool) {
+	n.cuts = slices.DeleteFunc(n.cuts, func(c cut) bool { return c.until <= n.now })
+	stalled := !n.mayHaveQuorum(func(m member) bool { return m.running() && !m.recordless })
+	if stalled && !n.stalled {
+		n.stalledAt = n.now
+	}
+	n.stalled = stalled
+	// A block that was on its way when the stall began shows nothing.
+	newBlock = newBlock && n.now > n.stalledAt+timeInFlight && n.mayHaveQuorum(member.running)
+	moves := newBlock || !stalled && n.isQuorum(n.connected())
+	for index := range n.members {
+		m := &n.members[index]
+		if !m.running() {
+			continue
+		}
+		m.stranded = m.recordless && (stalled || m.stranded) && !moves
+		m.recordless = m.recordless && (m.stranded || n.now < m.recordBy)
+		m.rebuilding = m.rebuilding && n.now < m.countsFrom
+	}
+}
+
+func (n *network) isQuorum(stake uint64) bool { return n.Held(n.Everyone())-stake <= n.Spare() }
+
+// mayHaveQuorum is hopeful: a validator that hears two sides can carry votes between them.
+func (n *network) mayHaveQuorum(counts func(member) bool) bool {
+	counted, sides := n.those(counts), n.partition.Sides
+	bridged := len(workload.Without(counted, slices.Concat(sides...))) > 0
 	if bridged || n.partition.OneWay {
-		running = n.stake(n.Everyone(), standing.running)
+		return n.isQuorum(n.Held(counted))
 	}
-	voting, _ := n.largestGroup(standing.voting)
-	return presence{
-		from:      from,
-		connected: float64(voting) / float64(total),
-		hopeless:  total-running > n.Spare(),
-		attacked:  slices.ContainsFunc(n.standings, func(s standing) bool { return s.byzantine || s.skewed }),
-	}
+	return n.isQuorum(n.largestGroup(counted, []cut{{sides: sides}}))
 }
 
-// largestGroup returns the most stake that counts and can all talk, and whether
-// any of it is on no side of the partition.
-func (n *network) largestGroup(counts func(standing) bool) (stake uint64, bridged bool) {
-	sides := n.partition.Sides
-	if n.partition.Action != workload.Partition {
-		sides = nil
-	} else if n.partition.OneWay {
-		sides = sides[:2]
-	}
-	var onSides, largest uint64
-	for _, side := range sides {
-		held := n.stake(side, counts)
-		onSides, largest = onSides+held, max(largest, held)
-	}
-	free := n.stake(n.Everyone(), counts) - onSides
-	return free + largest, free > 0
+func (n *network) connected() uint64 {
+	return n.largestGroup(n.those(func(m member) bool {
+		return m.running() && !m.byzantine && !m.stranded && m.countsFrom <= n.now
+	}), n.cuts)
 }
 
-func (n *network) stake(validators []int, counts func(standing) bool) (stake uint64) {
-	for _, validator := range validators {
-		if counts(n.standings[validator]) {
-			stake += n.Validators[validator].Stake
+func (n *network) those(counts func(member) bool) []int {
+	return slices.DeleteFunc(n.Everyone(), func(validator int) bool { return !counts(n.members[validator]) })
+}
+
+// largestGroup returns the most stake of the validators that none of the cuts divides.
+func (n *network) largestGroup(validators []int, cuts []cut) (largest uint64) {
+	if len(cuts) == 0 || len(validators) == 0 {
+		return n.Held(validators)
+	}
+	sides := cuts[0].sides
+	for side := range sides {
+		group := workload.Without(validators, workload.Without(slices.Concat(sides...), sides[side]))
+		if n.Held(group) > largest {
+			largest = max(largest, n.largestGroup(group, cuts[1:]))
 		}
 	}
-	return stake
+	return largest
 }
 
 // span is a stretch of time. Until is Forever if it never ended.

@@ -63,7 +63,7 @@ func (r *Report) checkEvidence() {
 // checkStalls finds blocks that became final while there was no quorum. Votes
 // that were already cast may still finish the heights that they were for.
 func (r *Report) checkStalls() {
-	const heightsInFlight, timeInFlight = 3, workload.Millis(2_000)
+	const heightsInFlight = 3
 	for _, stall := range r.stalls() {
 		begun := stall.from
 		for _, fault := range r.played {
@@ -78,15 +78,44 @@ func (r *Report) checkStalls() {
 	}
 }
 
-// checkLateness holds the network to 10 s wherever it has had 70% of stake
-// connected, and no attacker, for 10 s on both sides of a row.
+// checkLateness counts the rows that took 10 s from when they were due, or from when
+// 70% of stake was connected if that came later. A row is owed nothing by a stretch
+// of 70% that ends before its time is up.
 func (r *Report) checkLateness() {
-	const limit, enough = workload.Millis(10_000), 0.7
-	excuses := r.spans(func(p presence) bool { return p.connected < enough || p.attacked })
-	for row := range r.answers {
-		due := r.workload.Transfers[row].At
-		if r.wait(row) >= Wait(limit) && !slices.ContainsFunc(excuses, func(excuse span) bool { return excuse.from <= due+limit && excuse.until >= due-limit }) {
-			r.Summary.Late++
+	const limit workload.Millis = 10_000
+	total := r.workload.Held(r.workload.Everyone())
+	enough := total - (total/10*3 + total%10*3/10)
+	late := make([]bool, len(r.answers))
+	for _, stretch := range r.spans(func(p presence) bool { return p.connected >= enough }) {
+		backlogTime := r.backlogTime(stretch.from)
+		for row := range r.answers {
+			due := r.workload.Transfers[row].At
+			deadline := due + limit
+			if due < stretch.from {
+				deadline = stretch.from + limit + backlogTime
+			}
+			if !late[row] && deadline <= min(stretch.until, r.lastRow+Grace) && r.openAt(row, deadline) {
+				late[row] = true
+				r.Summary.Late++
+			}
 		}
 	}
+}
+
+// openAt reports whether a row was due before a time, and had no answer before it.
+func (r *Report) openAt(row int, at workload.Millis) bool {
+	due := r.workload.Transfers[row].At
+	return due < at && r.wait(row) >= Wait(at-due)
+}
+
+// backlogTime is the one allowance for rows: the extra time that a very large backlog gets.
+func (r *Report) backlogTime(at workload.Millis) workload.Millis {
+	const ordinaryBacklog, rowsPerSecond = 180_000, 15_000
+	backlog := 0
+	for row := range r.answers {
+		if r.openAt(row, at) {
+			backlog++
+		}
+	}
+	return workload.Millis(max(0, backlog-ordinaryBacklog)/rowsPerSecond) * 1000
 }

@@ -77,8 +77,8 @@ type Report struct {
 	presence []presence
 	// finals has each final height's first report, by height.
 	finals []record.Observation
-	// end is the time of the last thing recorded.
-	end workload.Millis
+	// end is the time of the last thing recorded, and lastRow that of the last row.
+	end, lastRow workload.Millis
 }
 
 // New works out the results of a run.
@@ -86,7 +86,7 @@ func New(w *workload.Workload, recorded *record.Record) (*Report, error) {
 	if err := checkFits(w, recorded); err != nil {
 		return nil, err
 	}
-	r := &Report{workload: w, record: recorded}
+	r := &Report{workload: w, record: recorded, lastRow: w.LastRow()}
 	r.sort()
 	r.followFaults()
 	r.Summary = Summary{Validators: len(w.Validators), Rows: len(w.Transfers), Findings: []string{}}
@@ -122,7 +122,7 @@ func (r *Report) sort() {
 	for row := range r.answers {
 		r.answers[row] = record.Answer{Row: row, Outcome: record.Unknown}
 	}
-	r.end = r.workload.LastRow()
+	r.end = r.lastRow
 	deadline := r.end + Grace
 	for _, answer := range r.record.Answers {
 		first := &r.answers[answer.Row]

@@ -78,7 +78,7 @@ func (r *Report) waitsBetween(from, until workload.Millis) Waits {
 }
 
 func (r *Report) countAnswers() {
-	summary, last := &r.Summary, r.workload.LastRow()
+	summary, last := &r.Summary, r.lastRow
 	first := last
 	for row, answer := range r.answers {
 		due := r.workload.Transfers[row].At

@@ -1,0 +1,78 @@
+package workload
+
+import (
+	"cmp"
+	"slices"
+	"time"
+)
+
+// These scenarios have times of their own, so that their results can be compared
+// from one version to the next. Each lengthens a run that is too short for it.
+
+func (g *generator) lastAtLeast(duration time.Duration) { g.Duration = max(g.Duration, duration) }
+
+// massReturn takes the smallest validators, and then trades some of those for others
+// drawn at random while the share has room, so that relays return too.
+func (g *generator) massReturn() error {
+	g.lastAtLeast(3 * time.Minute)
+	limit, smallest := g.Units(g.Recipe.Share), g.ranked("smallest")
+	crowd := g.Take(smallest[:len(smallest)*4/5], limit)
+	g.random.Shuffle(len(crowd), func(a, b int) { crowd[a], crowd[b] = crowd[b], crowd[a] })
+	held := g.Held(crowd)
+	for index, other := range Without(g.ranked("random"), crowd) {
+		if index >= len(crowd) {
+			break
+		}
+		if traded := held - g.Validators[crowd[index]].Stake + g.Validators[other].Stake; traded <= limit {
+			crowd[index], held = other, traded
+		}
+	}
+	g.random.Shuffle(len(crowd), func(a, b int) { crowd[a], crowd[b] = crowd[b], crowd[a] })
+	g.returnTogether(crowd, 20_000, 140_000)
+	return nil
+}
+
+func (g *generator) longAbsence() error {
+	g.lastAtLeast(11 * time.Minute)
+	absent := g.Take(g.ranked("smallest")[:(len(g.Validators)+4)/5], g.Units(g.Recipe.Share))
+	g.add(g.dropOut(absent, "kill", 20_000, 620_000)...)
+	return nil
+}
+
+// handover needs the validators that have just come back.
+func (g *generator) handover() error {
+	g.lastAtLeast(150 * time.Second)
+	small, large := g.smallAndLarge()
+	wiped := []int{}
+	for index := 0; index < len(small); index += 5 {
+		wiped = append(wiped, small[index])
+	}
+	g.add(
+		Fault{At: 10_000, Action: Kill, Validators: small},
+		Fault{At: 70_000, Action: Restart, Validators: Without(small, wiped)},
+		Fault{At: 70_000, Action: RestartEmptyDisk, Validators: wiped},
+	)
+	g.add(g.dropOut(large, "kill", 90_000, 135_000)...)
+	return nil
+}
+
+func (g *generator) dark() error {
+	g.lastAtLeast(150 * time.Second)
+	_, large := g.smallAndLarge()
+	g.add(
+		Fault{At: 20_000, Action: Kill, Validators: g.Everyone(), PowerLoss: true},
+		Fault{At: 65_000, Action: Restart, Validators: Without(g.Everyone(), large)},
+		Fault{At: 120_000, Action: Restart, Validators: large},
+	)
+	return nil
+}
+
+// smallAndLarge returns the smallest validators that hold the share, smallest first,
+// and the largest of the others that hold it too.
+func (g *generator) smallAndLarge() (small, large []int) {
+	order := g.Everyone()
+	slices.SortStableFunc(order, func(a, b int) int { return cmp.Compare(g.Validators[a].Stake, g.Validators[b].Stake) })
+	small = Without(order, Without(order, g.Take(order, g.Units(g.Recipe.Share))))
+	slices.Reverse(order)
+	return small, g.Take(Without(order, small), g.Units(g.Recipe.Share))
+}
