@@ -2,7 +2,6 @@ package catchup
 
 import (
 	"bytes"
-	"context"
 	"errors"
 	"slices"
 	"strings"

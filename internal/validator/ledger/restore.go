@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math/bits"
 
 	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/instruction"
@@ -179,9 +180,9 @@ func (d *decoder) book(assets int) *book {
 	b, entries := newBook(), make([]entry, 0, entriesAtOnce)
 	var last position
 	for count := d.count(maxPositions); count > 0; count-- {
-		account, asset, quantity := last.account+d.number(), d.number(), d.number()
-		next := position{account, uint32(asset)}
-		if asset >= uint64(assets) || quantity == 0 || quantity > MaxPosition || b.size+len(entries) > 0 && last.precedes(next) == 0 {
+		step, asset, quantity := d.threeNumbers()
+		next := position{last.account + step, uint32(asset)}
+		if asset >= uint64(assets) || quantity == 0 || quantity > MaxPosition || last.precedes(next) == 0 && b.size+len(entries) > 0 {
 			d.fail("bad position")
 			break
 		}
@@ -191,4 +192,29 @@ func (d *decoder) book(assets int) *book {
 		}
 	}
 	return b
+}
+
+// threeNumbers is most of what starting a validator costs, so it takes short
+// numbers a word at a time.
+func (d *decoder) threeNumbers() (a, b, c uint64) {
+	if window := d.window; len(window) >= 3*8 {
+		a, first := shortNumber(window)
+		b, second := shortNumber(window[first:])
+		c, third := shortNumber(window[first+second:])
+		if size := first + second + third; first > 0 && second > 0 && third > 0 {
+			d.window, d.remaining = window[size:], d.remaining-int64(size)
+			return a, b, c
+		}
+	}
+	return d.number(), d.number(), d.number()
+}
+
+// shortNumber decodes a varint of up to eight bytes without a branch. For a longer one size is 0.
+func shortNumber(data []byte) (value uint64, size int) {
+	word := binary.LittleEndian.Uint64(data)
+	ends := ^word & 0x8080808080808080
+	word &= (ends ^ (ends - 1)) & 0x7f7f7f7f7f7f7f7f
+	word = word&0x007f007f007f007f | word&0x7f007f007f007f00>>1
+	word = word&0x00003fff00003fff | word&0x3fff00003fff0000>>2
+	return word&0x0fffffff | word&0x0fffffff00000000>>4, (bits.TrailingZeros64(ends) + 1) / 8 * min(bits.OnesCount64(ends), 1)
 }

@@ -22,7 +22,7 @@ import (
 var small = Options{SegmentSize: 8 << 10}
 
 // sample makes up a height's block. The store verifies nothing, so nothing is signed.
-func sample(height uint64) (final chain.FinalBlock, batches [][]byte, outcomes []byte) {
+func sample(height uint64) (final chain.FinalBlock, batches [][]byte, outcomes []byte, difference Differences) {
 	certificate := &chain.Certificate{Statement: chain.Statement{Kind: chain.Seal}}
 	block := &chain.Block{Header: chain.Header{Height: height}, Warrant: certificate}
 	for i := range height % 4 {
@@ -30,7 +30,14 @@ func sample(height uint64) (final chain.FinalBlock, batches [][]byte, outcomes [
 		block.Batches = append(block.Batches, sha256.Sum256(batches[i]))
 	}
 	finality := &chain.Finality{Headers: []chain.Header{block.Header, {}}, Warrant: certificate, Seal: certificate}
-	return chain.FinalBlock{Block: block, Finality: finality}, batches, fmt.Append(nil, "outcomes of ", height)
+	return chain.FinalBlock{Block: block, Finality: finality}, batches, fmt.Append(nil, "outcomes of ", height), differences(height, height)
+}
+
+func differences(first, last uint64) (d Differences) {
+	for height := first; height <= last; height++ {
+		d.Each = append(d.Each, fmt.Append(nil, "difference of ", height))
+	}
+	return d
 }
 
 func open(t testing.TB, files disk.FS, options Options) *Store {
@@ -42,7 +49,7 @@ func open(t testing.TB, files disk.FS, options Options) *Store {
 }
 
 func putBatchesOf(s *Store, height uint64) (err error) {
-	final, batches, _ := sample(height)
+	final, batches, _, _ := sample(height)
 	for i, digest := range final.Batches {
 		err = errors.Join(err, s.PutBatch(digest, batches[i]))
 	}
@@ -63,7 +70,7 @@ func grow(s *Store, to uint64) error {
 }
 
 func check(s *Store, height uint64) error {
-	want, wantBatches, wantOutcomes := sample(height)
+	want, wantBatches, wantOutcomes, _ := sample(height)
 	final, blockErr := s.Block(height)
 	batches, batchesErr := s.Batches(height)
 	outcomes, outcomesErr := s.Outcomes(height)
@@ -152,7 +159,7 @@ func TestBatchIsWrittenOnce(t *testing.T) {
 	s := open(t, files, small)
 	must.Succeed(t, putBatchesOf(s, 7))
 	must.Succeed(t, grow(s, 12))
-	_, batches, _ := sample(7)
+	_, batches, _, _ := sample(7)
 	if copies := bytes.Count(logContents(t, files), batches[0]); copies != 1 {
 		t.Fatalf("%d copies", copies)
 	}
@@ -170,7 +177,7 @@ func TestPendingBatchesSurviveUntilTheyExpire(t *testing.T) {
 	s = open(t, files, small)
 	want := []chain.Hash{orphan}
 	for height := uint64(101); height <= 103; height++ {
-		final, _, _ := sample(height)
+		final, _, _, _ := sample(height)
 		want = append(want, final.Batches...)
 	}
 	if got := s.PendingBatches(); !reflect.DeepEqual(got, want) {
@@ -369,7 +376,7 @@ func BenchmarkHeight(b *testing.B) {
 		*total += time.Since(began)
 	}
 	for b.Loop() {
-		final, _, _ := sample(s.Height() + 1)
+		final, _, _, _ := sample(s.Height() + 1)
 		final.Batches = nil
 		for i, data := range batches {
 			final.Batches = append(final.Batches, sha256.Sum256(fmt.Append(nil, final.Height, i)))
@@ -385,8 +392,8 @@ func BenchmarkHeight(b *testing.B) {
 }
 
 func FuzzRecordsOfTheLog(f *testing.F) {
-	final, _, outcomes := sample(3)
-	f.Add(storedBlock{final, make([]location, 3), outcomes}.encode())
+	final, _, outcomes, _ := sample(3)
+	f.Add(storedBlock{FinalBlock: final, locations: make([]location, 3), outcomes: outcomes}.encode())
 	f.Add(opening{5, 1, 2}.encode())
 	f.Add(encodeOffsets([]int64{1, 300}))
 	f.Add(encodeHeld(map[chain.Hash]heldBatch{{1}: {since: 4}}))
