@@ -166,13 +166,6 @@ func (p *process) follow(branch []*chain.Block) {
 	p.execute()
 }
 
-func (p *process) extraExecution() time.Duration {
-	if p.world.slowLeaves && p.world.network.IsRelay(p.index) {
-		return 0
-	}
-	return p.world.extraExecution
-}
-
 // execute starts on the branch's next block, if its contents are here.
 func (p *process) execute() {
 	for _, block := range p.branch {
@@ -187,7 +180,7 @@ func (p *process) execute() {
 			return
 		}
 		p.executing = true
-		p.after(executionTime+p.world.upTo(executionTime)+p.extraExecution(), func() {
+		p.after(executionTime+p.world.upTo(executionTime)+p.world.extraExecution, func() {
 			p.executing, p.executed[hash] = false, block.Height
 			p.execute()
 			p.tick()

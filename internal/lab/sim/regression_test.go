@@ -176,25 +176,6 @@ func TestBlocksShorterThanTheTimeoutStillHaveARollCall(t *testing.T) {
 	}
 }
 
-// With 30% away a quorum needs nearly every leaf, and each height waited for the slowest to execute the last.
-func TestLeavesThatAreSlowToExecuteDoNotHoldUpTheChain(t *testing.T) {
-	parameters := genesis.DefaultParameters()
-	parameters.MinimumRelays = 4
-	stakes := append([]uint64{300, 150, 150, 100}, slices.Repeat([]uint64{25}, 12)...)
-	w := unstarted(t, parameters, stakes...)
-	w.begin()
-	w.crash(w.machines[0], true)
-	w.run(20 * time.Second)
-	before := len(w.judge.final)
-	w.slowLeaves, w.extraExecution = true, 5*time.Second
-	w.run(16 * time.Second)
-	if made := len(w.judge.final) - before; made < 6 || w.failure != nil {
-		t.Errorf("%d blocks became final in eight intervals (%v)", made, w.failure)
-	}
-	w.extraExecution = 0
-	expectTransfer(t, w, promised)
-}
-
 func TestABatchThatOnlyOneMemberHoldsDoesNotStopTransfers(t *testing.T) {
 	w := running(t, 4, 3300, 3300, 3300, 100)
 	w.crash(w.machines[0], true)

@@ -58,8 +58,6 @@ type world struct {
 	scratch   []byte
 	// extraExecution is how much longer than usual blocks take just now, as a backlog's do.
 	extraExecution time.Duration
-	// slowLeaves confines that to leaves.
-	slowLeaves bool
 	// running counts the honest processes.
 	running int
 	// failure is the first broken promise.

@@ -126,13 +126,15 @@ func TestLiarsAreBannedAndChangeNothing(t *testing.T) {
 			proof.Seal = c.network.Certify(proof.Seal.Statement, 0, 1)
 			return standing{height: 1000, proof: proof}.encode()
 		}},
-		"altered block":    {askFinals, func(_ *cluster, body []byte) []byte { return flip(body) }},
-		"other height":     {askFinals, func(c *cluster, _ []byte) []byte { return c.finals[0].Append(nil) }},
-		"no blocks":        {askFinals, func(*cluster, []byte) []byte { return nil }},
-		"altered batch":    {askBatches, func(_ *cluster, body []byte) []byte { return flip(body) }},
-		"extra batches":    {askBatches, func(_ *cluster, body []byte) []byte { return slices.Repeat(body, 2) }},
-		"altered manifest": {askManifest, func(_ *cluster, body []byte) []byte { return flip(body) }},
-		"altered piece":    {askPiece, func(_ *cluster, body []byte) []byte { return flip(body) }},
+		"altered block":      {askFinals, func(_ *cluster, body []byte) []byte { return flip(body) }},
+		"other height":       {askFinals, func(c *cluster, _ []byte) []byte { return c.finals[0].Append(nil) }},
+		"no blocks":          {askFinals, func(*cluster, []byte) []byte { return nil }},
+		"altered batch":      {askBatches, func(_ *cluster, body []byte) []byte { return flip(body) }},
+		"extra batches":      {askBatches, func(_ *cluster, body []byte) []byte { return slices.Repeat(body, 2) }},
+		"altered leg":        {askLeg, func(_ *cluster, body []byte) []byte { return flip(body) }},
+		"altered difference": {askDifference, func(_ *cluster, body []byte) []byte { return flip(body) }},
+		"altered manifest":   {askManifest, func(_ *cluster, body []byte) []byte { return flip(body) }},
+		"altered piece":      {askPiece, func(_ *cluster, body []byte) []byte { return flip(body) }},
 	}
 	for name, lie := range lies {
 		t.Run(name, func(t *testing.T) {
@@ -140,7 +142,11 @@ func TestLiarsAreBannedAndChangeNothing(t *testing.T) {
 			c := newCluster(t, 4, archive)
 			honest, liar, returning := c.nodes[0], c.nodes[1], c.nodes[3]
 			c.links.Stop(2)
-			c.follow(44, honest, liar)
+			height := 44 // a checkpoint, and then blocks
+			if lie.about == askLeg || lie.about == askDifference {
+				height, returning.Archive = 47, true
+			}
+			c.follow(height, honest, liar)
 			liar.behave(func(request, reply message) *message {
 				if request.kind == lie.about {
 					reply.body = lie.tell(c, reply.body)
@@ -158,7 +164,7 @@ func TestLiarsAreBannedAndChangeNothing(t *testing.T) {
 				return &reply
 			})
 			must.Succeed(t, c.catchUp(returning))
-			if !banned.Load() || returning.bestProof.Load() != 44 {
+			if !banned.Load() || returning.bestProof.Load() != uint64(height) {
 				t.Fatalf("banned: %v, proved: %d", banned.Load(), returning.bestProof.Load())
 			}
 		})
@@ -181,7 +187,7 @@ func TestPeersThatPromiseButDontDeliverArePassedOver(t *testing.T) {
 	}
 	c.nodes[7].Archive = true
 	must.Succeed(t, c.catchUp(c.nodes[7]))
-	if asked := served(askBatches, c.nodes[4:5]); asked > 8 {
+	if asked := served(askDifference, c.nodes[4:5]); asked > 8 {
 		t.Fatalf("the silent peer was asked %d times", asked)
 	}
 }
@@ -194,7 +200,7 @@ func TestJumpsWhenBlocksAreClaimedButNeverSent(t *testing.T) {
 	// With so small a gap, blocks look cheaper than the checkpoint.
 	for _, n := range c.nodes[:2] {
 		n.behave(func(request, reply message) *message {
-			if request.kind == askFinals && request.height <= 64 {
+			if (request.kind == askFinals || request.kind == askLeg) && request.height <= 64 {
 				return &message{kind: unavailable, id: request.id}
 			}
 			return &reply
@@ -280,7 +286,7 @@ func TestACrowdIsServedByLeavesAndByItself(t *testing.T) {
 		group.Wait()
 	}
 	together(crowd[2:])
-	if byRelays, byLeaves := served(askBatches, relays), served(askBatches, leaves); byRelays > byLeaves/4 {
+	if byRelays, byLeaves := served(askDifference, relays), served(askDifference, leaves); byLeaves == 0 || byRelays > byLeaves/4 {
 		t.Fatalf("relays got %d requests and leaves %d", byRelays, byLeaves)
 	}
 	for peer := range stake.Index(24) {

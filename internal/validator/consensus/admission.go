@@ -103,7 +103,7 @@ func (c *Core) greet() {
 // decideAdmission falls back on the record once the chain has stalled.
 func (c *Core) decideAdmission() {
 	a := &c.admission
-	if c.admitted(c.height.number-1) || a.floor >= a.from || !c.connected() || c.forest.behind() {
+	if c.admitted(c.height.number-1) || a.floor >= a.from || !c.connected() || !c.isLevel() {
 		return
 	}
 	if c.due(later(a.connectedAt, c.height.enteredAt).Add(c.pace.interval + c.pace.timeout)) {

@@ -8,16 +8,8 @@ import (
 
 // inspect reports whether a block builds on the tip, agrees with our ledger and
 // has all its contents here. Missing means that it yet may.
-//
-// A leaf that is still executing the tip leaves the results to the relays, as it
-// does desks' signatures: every quorum has an honest one. Otherwise each height of an
-// outage would wait for the slowest leaves. It checks them before it reports the tip final.
-// Near maxLag it waits after all: a leaf that fell behind would stop voting altogether.
 func (c *Core) inspect(block *chain.Block) chain.Holding {
 	expected, ready := c.childHeader(block.Iteration)
-	if !ready && c.relay == nil && c.forest.whole && len(c.forest.branch) < maxLag && !c.network.IsEmergency(block.Iteration) {
-		expected.Results, ready = block.Results, true
-	}
 	switch {
 	case !ready || block.Parent != expected.Parent:
 		return chain.Missing
@@ -94,11 +86,25 @@ func (c *Core) ratify() {
 	}
 }
 
+// isLevel reports whether the ledger is no staler than that of one who ratified the tip.
+func (c *Core) isLevel() bool {
+	f := &c.forest
+	if placeOf(f.tip).Height <= max(f.final.Height, f.executed)+1 {
+		return true
+	}
+	tip := f.tipBlock()
+	if tip == nil {
+		return false
+	}
+	_, executed := c.host.Results(tip.Parent)
+	return executed
+}
+
 // attest signs for the tip whatever the rules allow. At iteration 0 attesting is
 // sealing. Higher up, others may be unable to seal, so both votes are needed.
 func (c *Core) attest() {
 	tip := c.forest.tip
-	if tip == nil || c.height.attested == tip.Block || !c.admitted(tip.Height) {
+	if tip == nil || c.height.attested == tip.Block || !c.admitted(tip.Height) || !c.isLevel() {
 		return
 	}
 	c.height.attested = tip.Block

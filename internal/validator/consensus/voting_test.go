@@ -1,7 +1,6 @@
 package consensus
 
 import (
-	"fmt"
 	"testing"
 
 	"github.com/tidewater-clearing/tidewater/genesis"
@@ -30,12 +29,12 @@ func TestWrongResultsAreNotRatifiedWhileEveryLeafLags(t *testing.T) {
 
 			wrong := c.pushWrongBlock(relayD, falsify)
 			ratifies := "signs " + statementName(wrong.Statement(chain.Ratify))
-			c.mustPlay("relays lag too", fmt.Sprintf("run 500ms\nexpect cef %[1]s\nrefute ab %[1]s", ratifies))
+			c.mustPlay("relays lag too", "run 500ms\nrefute abcef "+ratifies)
 
 			c.resumeAllBut(c.group("cef"))
-			c.mustPlay("only leaves lag", "transfer\nawait ab settles the transfer\nrefute cef final 5.*")
+			c.mustPlay("only leaves lag", "transfer\nrun 5s\nrefute cef signs ratify 6.*\nrefute cef final 5.*")
 			c.resumeAllBut(nil)
-			c.mustPlay("nobody lags", "await cef settles the transfer\nrefute ab "+ratifies)
+			c.mustPlay("nobody lags", "await cef settles the transfer\nrefute abcef "+ratifies)
 			for _, final := range c.final[1:] {
 				if final.Results != resultsOf(final.Parent) {
 					t.Errorf("height %d is final with wrong results", final.Height)
@@ -45,8 +44,7 @@ func TestWrongResultsAreNotRatifiedWhileEveryLeafLags(t *testing.T) {
 	}
 }
 
-// Leaves that the quorum needed voted their way so far ahead that they had to catch
-// up in bulk, and the chain stalled until they had executed every block.
+// No validator votes on a stale ledger, so a quorum that needs slow leaves goes at their pace.
 func TestLaggingLeavesPaceTheChainABlockAtATime(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t)
@@ -56,7 +54,7 @@ func TestLaggingLeavesPaceTheChainABlockAtATime(t *testing.T) {
 
 	leaves, relay := c.validators[leafE:], c.validators[relayA].core
 	stuck := relay.Status().Ratified
-	if ahead := stuck - leaves[0].core.Status().Final; ahead != maxLag {
+	if ahead := stuck - leaves[0].core.Status().Final; ahead > 2 {
 		t.Fatalf("the chain is %d heights ahead of the leaves", ahead)
 	}
 	c.busy = nil

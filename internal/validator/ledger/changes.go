@@ -185,15 +185,21 @@ func (x *execution) takeWaiting(r *wire.Reader) {
 func (x *execution) takePositions(member uint32, lists [][]byte) error {
 	book := x.ledger.books[member]
 	watched := slices.ContainsFunc(x.ledger.layers, func(l *layer) bool { return l.snapshots > 0 })
-	var near hint
+	var window [stride]entry
+	var hints [stride]hint
 	for _, list := range lists {
 		r := wire.NewReader(list)
 		for r.Remaining() > 0 {
-			p, quantity := position{r.Uvarint(), uint32(r.Uvarint())}, r.Uvarint()
-			book.seek(p, &near)
-			before := book.set(p, near, quantity)
-			if watched {
-				x.undo.record(member, p, before)
+			entries := window[:0]
+			for r.Remaining() > 0 && len(entries) < stride {
+				entries = append(entries, entry{position{r.Uvarint(), uint32(r.Uvarint())}, r.Uvarint()})
+			}
+			x.aim(book, entries, hints[:])
+			for i, e := range entries {
+				before := book.set(e.position, hints[i], e.quantity)
+				if watched {
+					x.undo.record(member, e.position, before)
+				}
 			}
 		}
 		if err := r.Finish(); err != nil {
@@ -201,4 +207,19 @@ func (x *execution) takePositions(member uint32, lists [][]byte) error {
 		}
 	}
 	return nil
+}
+
+// aim finds and loads the pages of some entries side by side, as prefetch does.
+func (x *execution) aim(b *book, entries []entry, hints []hint) {
+	clear(hints[:len(entries)])
+	for rest := len(b.tabs); rest > 1; rest -= rest >> 1 {
+		for i := range entries {
+			hints[i].tab += rest >> 1 &^ entries[i].precedes(b.tabs[hints[i].tab+rest>>1].floor())
+		}
+	}
+	var fetched byte
+	for i := range entries {
+		fetched += b.page(&b.tabs[hints[i].tab]).touch()
+	}
+	x.ledger.scratch.fetched = fetched
 }

@@ -170,6 +170,12 @@ func (p *Pool) Announce(nonce Nonce) {
 	p.do(func(s *state) { s.announce(nonce) })
 }
 
+// OfferNonce hands a nonce to a relay, once. It is for a validator that has no
+// pool yet, and which should still Announce the nonce when it has.
+func OfferNonce(transport Transport, relay stake.Index, nonce Nonce) {
+	transport.Send(relay, peer.Batch, message{kind: kindOffer, items: [][]byte{nonceItem(nonce)}}.encode())
+}
+
 // Withdraw stops offering a nonce that has been seen in a block by other means.
 func (p *Pool) Withdraw(nonce Nonce) {
 	p.do(func(s *state) {

@@ -16,9 +16,6 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/validator/replica"
 )
 
-// backlogInstructions take a core about 50 ms to execute.
-const backlogInstructions = 16_000
-
 // executor moves the ledger along behind the core.
 type executor struct {
 	*node
@@ -31,9 +28,7 @@ type executor struct {
 	finals     []chain.FinalBlock
 	executions map[chain.Hash]execution
 
-	// nonce is on its way into a block, to prove that time has moved on.
-	nonce mempool.Nonce
-	// nonceAt is the height of that block, or 0; admitted says that the core knows.
+	// nonceAt is the height of the block that holds the nonce, or 0; admitted says that the core knows.
 	nonceAt  uint64
 	admitted bool
 	// laggingSince is when a sealed block's parent was first seen not to be final here.
@@ -93,7 +88,7 @@ func (e *executor) remember(block *chain.Block, results chain.Results) {
 }
 
 func (e *executor) run(ctx context.Context) error {
-	e.announceNonce()
+	e.pool.Announce(e.nonce)
 	timer := time.NewTimer(0)
 	for {
 		select {
@@ -171,7 +166,7 @@ func (e *executor) executeNext() (time.Duration, error) {
 		}
 	}
 	began := time.Now()
-	results, err := e.execute(block, batches)
+	results, err := e.replica.Execute(block, batches)
 	if errors.Is(err, replica.ErrUnknownParent) {
 		return idle, nil // Catching up has left this branch behind.
 	} else if err != nil {
@@ -184,21 +179,6 @@ func (e *executor) executeNext() (time.Duration, error) {
 		e.noteNonces(block.Height, b.Nonces)
 	}
 	return 0, nil
-}
-
-// execute has a leaf give way while it works off a backlog. The relays have that
-// to execute too, and to check and answer besides, and desks wait for them.
-func (e *executor) execute(block *chain.Block, batches []*mempool.Batch) (results chain.Results, err error) {
-	work, count := func() { results, err = e.replica.Execute(block, batches) }, 0
-	for _, b := range batches {
-		count += len(b.Bodies)
-	}
-	if count < backlogInstructions || e.network.IsRelay(e.self) {
-		work()
-	} else {
-		inBackground(work)
-	}
-	return results, err
 }
 
 // nextBlock returns the first block of the branch that hasn't been executed, and when to start.
@@ -266,15 +246,11 @@ func (e *executor) catchUpIfBehind(ctx context.Context) error {
 	e.remember(final.Block, e.replica.Results())
 	e.laggingSince = time.Time{}
 	if e.nonceAt == 0 && e.store.Oldest() > oldest {
-		e.announceNonce() // A jump may have skipped its block.
+		rand.Read(e.nonce[:]) // A jump may have skipped the last one's block.
+		e.pool.Announce(e.nonce)
 	}
 	e.driver.post(func(core *consensus.Core, now time.Time) consensus.Effects { return core.CaughtUp(now, final) })
 	return nil
-}
-
-func (e *executor) announceNonce() {
-	rand.Read(e.nonce[:])
-	e.pool.Announce(e.nonce)
 }
 
 // noteNonces looks for this start's nonce among those of a ratified block.

@@ -8,6 +8,7 @@ package node
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"io"
@@ -57,6 +58,8 @@ type node struct {
 	self    stake.Index
 	key     config.ValidatorKey
 	near    stake.Set // the validators of its region
+	// nonce is on its way into a block, to prove that time has moved on.
+	nonce mempool.Nonce
 
 	store     *store.Store
 	replica   *replica.Replica
@@ -79,7 +82,7 @@ type node struct {
 func Run(ctx context.Context, options Options) error {
 	n := &node{Options: options, log: newLogger(options.Home.Log, options.Log)}
 	defer n.close()
-	for _, step := range []func() error{n.identify, n.openData, n.listen, n.assemble} {
+	for _, step := range []func() error{n.identify, n.openStore, n.listen, n.sendNonce, n.openData, n.assemble} {
 		if err := step(); err != nil {
 			return err
 		}
@@ -129,7 +132,7 @@ func (n *node) identify() error {
 	return nil
 }
 
-func (n *node) openData() (err error) {
+func (n *node) openStore() (err error) {
 	options := store.Options{KeepHeights: n.Home.History.KeepBlocks}
 	if n.Home.History.Archive {
 		options.KeepHeights = 0
@@ -138,6 +141,23 @@ func (n *node) openData() (err error) {
 		return err
 	}
 	n.closers = append(n.closers, n.store.Close)
+	return nil
+}
+
+// sendNonce comes before the ledger is loaded, since it is several seconds from a
+// nonce to the first height at which the validator may sign.
+func (n *node) sendNonce() error {
+	rand.Read(n.nonce[:])
+	n.transport.DialEarly()
+	n.closers = append(n.closers, n.transport.Close)
+	relays := slices.DeleteFunc(n.network.Uplinks(n.self), func(relay stake.Index) bool { return relay == n.self })
+	for _, relay := range relays[:min(len(relays), int(n.network.Parameters.Uplinks))] {
+		mempool.OfferNonce(n.transport, relay, n.nonce)
+	}
+	return nil
+}
+
+func (n *node) openData() (err error) {
 	if n.replica, err = replica.Open(n.store, n.network, n.Home.Paths.Opening); err != nil {
 		return err
 	}

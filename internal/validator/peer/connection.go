@@ -100,7 +100,8 @@ func (c *connection) deliver(f frame) {
 	t.traffic[f.channel].receivedBytes.Add(uint64(f.size))
 	if f.last {
 		cost += messageCost
-		if handler := t.handlers[f.channel]; handler != nil && (t.tap == nil || t.tap.Incoming(c.link.peer, f.channel, f.payload)) {
+		h := t.hooks.Load()
+		if handler := h.handlers[f.channel]; handler != nil && (h.tap == nil || h.tap.Incoming(c.link.peer, f.channel, f.payload)) {
 			handler(c.link.peer, f.payload)
 		}
 	}

@@ -315,7 +315,7 @@ func (l *link) change(update func() (news bool)) {
 	up := !l.down
 	l.mutex.Unlock()
 	if news {
-		for _, observer := range l.transport.observers {
+		for _, observer := range l.transport.hooks.Load().observers {
 			observer(l.peer, up)
 		}
 	}

@@ -70,12 +70,13 @@ type Config struct {
 
 // Transport is one validator's end of all its links. It is safe for concurrent use.
 type Transport struct {
-	config    Config
-	identity  *identity
-	handlers  [channelCount]func(from stake.Index, payload []byte)
-	observers []func(peer stake.Index, up bool)
-	tap       Tap
-	traffic   [channelCount]counters
+	config   Config
+	identity *identity
+	// hooks are those in force, and staged those that Run will put in force.
+	hooks   atomic.Pointer[hooks]
+	staged  hooks
+	start   func()
+	traffic [channelCount]counters
 	// unfinished counts the bytes of messages that leaves have begun to send.
 	unfinished atomic.Int64
 	// links are made on first use: a leaf talks to few of the 2,000.
@@ -89,7 +90,14 @@ type Transport struct {
 	keeping  sync.Mutex // makes each Keep take effect as a whole
 }
 
-// New returns a transport that queues what it is given until Run is called.
+// hooks are who hears from a transport.
+type hooks struct {
+	handlers  [channelCount]func(from stake.Index, payload []byte)
+	observers []func(peer stake.Index, up bool)
+	tap       Tap
+}
+
+// New returns a transport that queues what it is given until Run or DialEarly is called.
 func New(config Config) (*Transport, error) {
 	if config.Logger == nil {
 		config.Logger = slog.New(slog.DiscardHandler)
@@ -105,6 +113,8 @@ func New(config Config) (*Transport, error) {
 		started:  make(chan struct{}),
 	}
 	t.lifetime, t.stop = context.WithCancel(context.Background())
+	t.hooks.Store(new(hooks))
+	t.start = sync.OnceFunc(func() { close(t.started) })
 	return t, nil
 }
 
@@ -112,7 +122,7 @@ func New(config Config) (*Transport, error) {
 // Run. The handler owns the payload. It runs on the goroutine that reads from
 // the peer, so while it blocks, that peer's votes wait too.
 func (t *Transport) Handle(channel Channel, handler func(from stake.Index, payload []byte)) {
-	t.handlers[channel] = handler
+	t.staged.handlers[channel] = handler
 }
 
 // OnLink adds an observer of links, and must be called before Run. A link is
@@ -120,31 +130,40 @@ func (t *Transport) Handle(channel Channel, handler func(from stake.Index, paylo
 // closing an idle one is not news. One peer's events arrive in order. Up may
 // repeat, when the peer has reconnected and so may have lost messages.
 func (t *Transport) OnLink(observer func(peer stake.Index, up bool)) {
-	t.observers = append(t.observers, observer)
+	t.staged.observers = append(t.staged.observers, observer)
 }
 
 // Tap is for tests, and must be called before Run.
-func (t *Transport) Tap(tap Tap) { t.tap = tap }
+func (t *Transport) Tap(tap Tap) { t.staged.tap = tap }
+
+// DialEarly lets messages go out before Run. Until then, whatever comes back is dropped.
+// If Run is never called, Close must be.
+func (t *Transport) DialEarly() { t.start() }
+
+// Close closes all connections.
+func (t *Transport) Close() error {
+	t.spawning.Lock()
+	t.stop()
+	t.spawning.Unlock()
+	t.workers.Wait()
+	return nil
+}
 
 // Run accepts and dials connections until ctx ends, then closes them all.
 func (t *Transport) Run(ctx context.Context) error {
 	defer context.AfterFunc(ctx, t.stop)()
 	context.AfterFunc(t.lifetime, func() { t.config.Listener.Close() })
-	close(t.started)
-	err := t.accept()
-
-	t.spawning.Lock()
-	t.stop()
-	t.spawning.Unlock()
-	t.workers.Wait()
-	return err
+	t.hooks.Store(&t.staged)
+	t.start()
+	defer t.Close()
+	return t.accept()
 }
 
 // Send queues a message, dialling the peer if need be, and reports whether
 // there was room for it. The payload is shared and must never be modified.
 func (t *Transport) Send(to stake.Index, channel Channel, payload []byte) bool {
-	if t.tap != nil {
-		if payload = t.tap.Outgoing(to, channel, payload); payload == nil {
+	if tap := t.hooks.Load().tap; tap != nil {
+		if payload = tap.Outgoing(to, channel, payload); payload == nil {
 			return true
 		}
 	}
