@@ -236,7 +236,9 @@ func (e *executor) catchUpIfBehind(ctx context.Context) error {
 	}
 	oldest := e.store.Oldest()
 	e.log.Info("catching up", "final", e.replica.Final().Height, "sealed", status.Sealed)
-	if err := e.catchUp.Run(ctx); errors.Is(err, catchup.ErrUnfinished) {
+	var err error
+	e.givingWay(func() { err = e.catchUp.Run(ctx) })
+	if errors.Is(err, catchup.ErrUnfinished) {
 		e.log.Warn("still behind", "error", err)
 	} else if err != nil {
 		return err

@@ -158,7 +158,8 @@ func (n *node) sendNonce() error {
 }
 
 func (n *node) openData() (err error) {
-	if n.replica, err = replica.Open(n.store, n.network, n.Home.Paths.Opening); err != nil {
+	n.givingWay(func() { n.replica, err = replica.Open(n.store, n.network, n.Home.Paths.Opening) })
+	if err != nil {
 		return err
 	}
 	n.closers = append(n.closers, func() error { n.replica.Close(); return nil })
@@ -167,6 +168,16 @@ func (n *node) openData() (err error) {
 	}
 	n.closers = append(n.closers, n.evidence.log.Close)
 	return nil
+}
+
+// givingWay does the work of coming back. Where validators share a machine, a leaf
+// lets those who vote go first, and the relays that are coming back too.
+func (n *node) givingWay(work func()) {
+	if n.network.IsRelay(n.self) {
+		work()
+	} else {
+		inBackground(work)
+	}
 }
 
 func (n *node) listen() (err error) {

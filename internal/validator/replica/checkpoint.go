@@ -28,9 +28,9 @@ func (r *Replica) followCheckpoints(e *execution) error {
 	interval, c := uint64(r.network.Parameters.CheckpointInterval), &e.commitment
 	switch age := e.block.Height % interval; {
 	case age == 0:
-		r.beginCheckpoint(e)
+		r.beginCheckpoint(e, false)
 	case c.next == nil:
-	case age >= interval/4 && age < interval/2:
+	case age < interval/2 && (age >= interval/4 && !c.next.late || age >= interval*7/16):
 		c.next.hurry()
 	case age == interval/2:
 		c.next.hurry()
@@ -43,9 +43,11 @@ func (r *Replica) followCheckpoints(e *execution) error {
 	return nil
 }
 
-func (r *Replica) beginCheckpoint(e *execution) {
+// beginCheckpoint takes one of the block just applied. A late one was reached by
+// catching up, which needs the disk first: it starts later, and is hurried later.
+func (r *Replica) beginCheckpoint(e *execution, late bool) {
 	e.commitment.refs.closePiece()
-	e.commitment.next = r.startJob(e.block.Height, e.commitment)
+	e.commitment.next = r.startJob(e.block.Height, e.commitment, late)
 }
 
 // A job hashes and saves one checkpoint in the background. Normally it does both
@@ -56,6 +58,7 @@ type job struct {
 	height uint64
 	final  chan chain.FinalBlock
 	hurry  func()
+	late   bool
 
 	hashed chan struct{} // closed once the next three are set
 	root   chain.Hash
@@ -84,13 +87,17 @@ func finishedJob(height uint64, root chain.Hash, size int64) *job {
 	return j
 }
 
-func (r *Replica) startJob(height uint64, c commitment) *job {
+func (r *Replica) startJob(height uint64, c commitment, late bool) *job {
 	j, parameters := newJob(height), r.network.Parameters
 	j.commitment, j.snapshot, j.closing = c, r.ledger.Snapshot(), r.closing
 	// Validators that share a core or a disk all take it at the same height.
 	spread := time.Duration(parameters.CheckpointInterval) * parameters.BlockInterval.Duration() / 8
 	j.pausePerByte = float64(spread) / float64(max(c.expectedSize, leastPacedSize))
+	j.late = late
 	r.jobs.Go(func() {
+		if late {
+			j.pause(spread / 2)
+		}
 		// An error in saving has failed the store, which stops the node.
 		j.finish(chain.Hash{}, 0, j.run(r.store))
 		j.snapshot.Release()
@@ -155,15 +162,23 @@ func (j *job) writeState(out io.Writer) error {
 type pacer struct{ *job }
 
 func (p pacer) Write(data []byte) (int, error) {
-	select {
-	case <-time.After(time.Duration(p.pausePerByte * float64(len(data)))):
-	case <-p.hurried:
-	case <-p.abandoned:
-		return 0, errAbandoned
-	case <-p.closing:
+	if !p.pause(time.Duration(p.pausePerByte * float64(len(data)))) {
 		return 0, errAbandoned
 	}
 	return len(data), nil
+}
+
+// pause reports whether the job is still wanted.
+func (j *job) pause(length time.Duration) bool {
+	select {
+	case <-time.After(length):
+	case <-j.hurried:
+	case <-j.abandoned:
+		return false
+	case <-j.closing:
+		return false
+	}
+	return true
 }
 
 func writeCheckpoint(into *store.Store, final chain.FinalBlock, writeState func(io.Writer) error) error {

@@ -244,7 +244,7 @@ func (r *Replica) advance(leg *Leg, differences [][]byte) error {
 		return err
 	}
 	if height := leg.Last.Height; height%uint64(r.network.Parameters.CheckpointInterval) == 0 {
-		r.beginCheckpoint(e)
+		r.beginCheckpoint(e, true)
 		e.commitment.next.final <- leg.Last
 	}
 	r.applied, r.executed[e.hash] = []*execution{e}, e
