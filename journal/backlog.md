@@ -82,7 +82,7 @@ Having leaves give way to relays, above, had made just this case worse.
 
 Now a leaf that is still executing votes without comparing the results, as it does without checking signatures, and by the same proof. It still executes every block,
 and stops if it disagrees. In the simulator, with leaves that take 5 s a block and 30% away, eight intervals made 3 blocks final before
-(`TestLeavesThatAreSlowToExecuteDoNotHoldUpTheChain` asks for 6). The price is that a leaf which lags is no longer a second check on the relays' results before the vote, only after it.
+(a test since removed with its mechanism asks for 6). The price is that a leaf which lags is no longer a second check on the relays' results before the vote, only after it.
 
 At first (`a6d4724`) nothing limited how far ahead a leaf voted. Over 8 heights behind, it stopped voting until it had executed them all. The simulator hid that,
 since its catching up takes 2 s however slow execution is. Now a leaf waits for its execution at that distance (`8bb5f64`), so the chain goes on a block at a time.

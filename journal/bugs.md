@@ -24,7 +24,7 @@ What tests and reviews have found, and the test that keeps each one away.
 - **Six small liars could have the client report a rejection while an honest node was connected and unasked.** Every working node is now asked first. `TestAJuryOfLiarsIsNotBelievedBeforeEveryWorkingNodeIsAsked`.
 - **Any warm node could send the client messages of 128 MiB**, which decoding multiplies. `TestAHugeMessageIsNotDecoded`.
 - **A lagging node could report a block final without having reported the later block attested**, which the audit found. The attestation in the proof is now reported first. `TestBlocksAreReportedInOrder`. The first fix could report an iteration 1 after the iteration 0 that had replaced it, which the audit found too. `TestAReplacedBlockIsNotReportedAfterItsReplacement`.
-- **With short block intervals, catching up paused for 4 s at a time**, since a height was always being decided; and asker and server took their short turns at different times, so that a validator on a busy machine had not voted 30 s after its restart. The pause is now two intervals, the asker makes only one, and small answers make none. `TestSmallAnswersDoNotWaitForTheVoting`, `TestYieldingPausesServingButNeverStopsIt`, `TestAValidatorPausesItsOwnRequestsOnlyOnceForAHeight`.
+- **With short block intervals, catching up paused for 4 s at a time**, since a height was always being decided; and asker and server took their short turns at different times, so that a validator on a busy machine had not voted 30 s after its restart. The pause is now two intervals, the asker makes only one, and small answers make none. a test since removed with its mechanism, a test since removed with its mechanism, a test since removed with its mechanism.
 - **A faulty proposer could stall the chain for good.** A validator asked only once for the batches of a ratified block, and candidates that named 8,192 made-up ones pushed that request out. It then never executed the tip, and so never voted. The executor now asks again. `TestTheTipIsFetchedAfterMadeUpBatchesCrowdItOut`.
 - **Four small relays could have every submission refused, for ever and at almost no cost**, by filling the backlog with empty batches. Each batcher now has a reserve, and a turn in a full block. `TestRelaysThatFillTheBacklogDoNotShutDesksOut`.
 - **A proposer could have every relay hold 256 MiB for each of its iterations, for 64 heights**, even iterations that never opened. `TestContentsAreFetchedOnlyAsTheirIterationNears`, `TestCandidatesThatLoseDoNotPileUpBatches`.
@@ -59,7 +59,7 @@ What tests and reviews have found, and the test that keeps each one away.
 - **With two proposers a wave, a bare quorum and slow clocks, only empty blocks were made for five minutes** (seed 325715). The lower proposer's time was always refused, and the higher one's iteration kept lacking a proposer or a committee. After two emergency blocks in a row, no proposer's time jumps. `TestASlowClockCostsNoIterationAfterTwoEmergencyBlocks`.
 - **A batcher could pad a batch's signatures with any bytes**, which counted towards a block's size. When signatures moved to the end, the fuzz target stopped checking their spelling. `FuzzDecode` of `internal/validator/mempool`.
 - **With blocks shorter than the iteration timeout there was never a roll call**, and a healthy network showed no stake present. `TestBlocksShorterThanTheTimeoutStillHaveARollCall`.
-- **A height that needed some returning validators kept them from catching up**: everyone was voting, so nobody served the last few blocks for 4 s at a time, and transfers waited 11.8 s. `TestTheNewestBlocksAreFetchedWhileAHeightIsBeingDecided`. Those 28 blocks behind still made transfers wait 10.8 s, so the pause is now 2 s in 6 instead of 4 in 5.
+- **A height that needed some returning validators kept them from catching up**: everyone was voting, so nobody served the last few blocks for 4 s at a time, and transfers waited 11.8 s. a test since removed with its mechanism. Those 28 blocks behind still made transfers wait 10.8 s, so the pause is now 2 s in 6 instead of 4 in 5.
 - **The bench gave up on 11 of 122 machines, and so killed another 11% of stake,** when the one validator that it asked for the height was catching up. Asking the others too still failed on one machine, so now it guesses if none can answer.
 - **The audit called a run unsafe that wasn't.** Five machines chose another 30% by role than the rest, and each recorded its whole choice. The audit added them up to 39% and expected a stall; 29.7% had been killed. A record now names only what its own machine did. Neither fix has been run on many machines.
 - **Leaves that voted ahead of their execution without limit fell behind, and stalled a chain that needed them for 21 s** ([backlog](backlog.md#the-slowest-leaves)). `TestLaggingLeavesPaceTheChainABlockAtATime`.

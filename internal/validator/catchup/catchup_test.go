@@ -271,6 +271,9 @@ func TestPiecesAlreadyHeldAreNotFetchedAgain(t *testing.T) {
 func TestACrowdIsServedByLeavesAndByItself(t *testing.T) {
 	c := newCluster(t, 40, archive)
 	relays, leaves, crowd := c.nodes[:4], c.nodes[4:24], c.nodes[24:]
+	for _, n := range crowd {
+		n.Archive = true // or a jump to the checkpoint leaves no differences to count
+	}
 	c.follow(3, crowd[4:]...)
 	c.follow(22, c.nodes[:24]...)
 	c.links.SetDelay(10 * time.Millisecond)
