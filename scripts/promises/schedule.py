@@ -1,0 +1,172 @@
+#!/usr/bin/env python3
+"""schedule.py NAME WORKLOAD_DIR: give a workload overlapping outages, returns and bursts.
+
+Make the workload first, of any size:  tidelab workload --out DIR --duration 150s ...
+This rewrites faults.json and adds rows to transfers.csv, always in the same way. A burst has four
+times the workload's rate, so 12,000 a second for the usual 3,000.
+
+  baton      Five groups of 30% fail in turn, each in the millisecond that the one before counts again.
+  stalls     Three stalls, each of which ends with no more than 70% of stake and a backlog.
+  crossfire  A long pause, one-way cuts, power lost while catching up, and then the coming proposers.
+"""
+import csv
+import json
+import random
+import sys
+
+BURST_FACTOR = 4
+BURST_REF = "BURST"
+
+
+class Table:
+    """The stake table, from which groups are picked."""
+
+    def __init__(self, directory):
+        with open(f"{directory}/stake.csv") as file:
+            rows = list(csv.DictReader(file))
+        self.stake = {int(row["validator"]): int(row["stake"]) for row in rows}
+        self.region = {int(row["validator"]): row["region"] for row in rows}
+        self.total = sum(self.stake.values())
+        self.by_size = sorted(self.stake, key=lambda validator: (-self.stake[validator], validator))
+
+    def pick(self, percent, candidates, but=()):
+        """Take candidates in order, passing over any that would exceed the share."""
+        room, chosen, excluded = self.total * percent // 100, [], set(but)
+        for validator in candidates:
+            if validator not in excluded and self.stake[validator] <= room:
+                room -= self.stake[validator]
+                excluded.add(validator)
+                chosen.append(validator)
+        return chosen
+
+    def others(self, group):
+        return sorted(set(self.stake) - set(group))
+
+    def tiers(self):
+        """Three groups of 30%: the largest relays, the next ones, and nearly all the leaves."""
+        large = self.pick(30, self.by_size)
+        small = self.pick(30, reversed(self.by_size), but=large)
+        return large, self.pick(30, self.by_size, but=large + small), small
+
+    def stripes(self):
+        """Three groups of 30%, each with validators of every size."""
+        groups = []
+        for offset in range(3):
+            groups.append(self.pick(30, self.by_size[offset::3] + self.by_size, but=sum(groups, [])))
+        return groups
+
+
+def at(seconds, action, validators=None, **more):
+    fault = {"at_ms": round(seconds * 1000), "action": action, **more}
+    return fault if validators is None else {**fault, "validators": validators}
+
+
+def old_disk(seconds, validators, from_seconds):
+    return at(seconds, "restart_old_disk", validators, disk_from_ms=round(from_seconds * 1000))
+
+
+def cut(seconds, first, second, **more):
+    return at(seconds, "partition", sides=[first, second], **more)
+
+
+def baton(table):
+    """70% counts at every moment, so every row is owed within 10 s of being due."""
+    large, middle, small = table.tiers()
+    home = table.region[table.by_size[0]]
+    region = table.pick(30, [validator for validator in table.by_size if table.region[validator] == home])
+    faults = [
+        at(6, "kill", small, power_loss=True),
+        at(24, "restart_empty_disk", small[0::2]),
+        old_disk(24, small[1::2], 3),
+        at(54, "kill", large, power_loss=True),
+        at(66, "restart_empty_disk", large[0::2]),
+        old_disk(66, large[1::2], 15),
+        at(96, "pause", middle),
+        at(108, "resume", middle),
+        cut(118, region, table.others(region)),
+        at(128, "heal"),
+        at(138, "kill", large),
+        at(148, "restart", large),
+    ]
+    return faults, [(22, 32), (52, 72), (92, 100), (106, 122), (134, 142)]
+
+
+def stalls(table):
+    """Each stall is ended by stake that was away, while stake that was present stays down."""
+    large, middle, small = table.tiers()
+    spare = table.others(large + middle + small)
+    faults = [
+        cut(6, large, table.others(large)),
+        at(16, "pause", spare),
+        # The partition heals just as others fail. The backlog is about 180,000 rows, the most without an allowance.
+        at(36, "kill", small, power_loss=True),
+        at(36, "heal"),
+        at(36, "resume", spare),
+        # The small ones miss the whole backlog, and are needed as soon as the power is back.
+        at(58, "kill", table.others(small), power_loss=True),
+        at(68, "restart", table.others(middle)),
+        # Relays without signing records get just over 10 s of a moving chain, which earns them no allowance.
+        at(94, "restart_empty_disk", middle[0::2]),
+        old_disk(94, middle[1::2], 12),
+        at(104.2, "kill", large, power_loss=True),
+        at(142, "restart", large),
+    ]
+    return faults, [(20, 30), (66, 80), (92, 100), (120, 134)]
+
+
+def crossfire(table):
+    """Leaves lose their relays along with the stake. 70% counts at every moment."""
+    first, second, third = table.stripes()
+    faults = [
+        at(4, "pause", first),
+        at(44, "resume", first),
+        cut(54, second, table.others(second), one_way=True),
+        cut(64, table.others(second), second, one_way=True),
+        at(76, "heal"),
+        at(86, "kill", third, power_loss=True),
+        at(88, "restart_empty_disk", third),
+        at(92, "kill", third, power_loss=True),
+        at(94, "restart", third[0::2]),
+        old_disk(94, third[1::2], 30),
+        at(124, "pause", table.pick(30, table.by_size), roles_first=True),
+        at(134, "resume", table.pick(30, table.by_size), roles_first=True),
+        at(144, "kill", first, power_loss=True),
+        at(149, "restart", first),
+    ]
+    return faults, [(20, 30), (40, 58), (72, 96), (120, 136)]
+
+
+def add_bursts(directory, bursts):
+    """Fill each (from, until) in seconds with copies of the workload's own rows, under new refs."""
+    with open(f"{directory}/transfers.csv") as file:
+        header = next(file)
+        lines = [line for line in file if f",{BURST_REF}" not in line]
+    if not header.startswith("at_ms,ref,"):
+        sys.exit("transfers.csv was not made by tidelab workload")
+    originals, draw = len(lines), random.Random(1)
+    extra_per_ms = (BURST_FACTOR - 1) * originals / (due_ms(lines[-1]) + 1)
+    for start, end in bursts:
+        for index in range(round((end - start) * 1000 * extra_per_ms)):
+            terms = lines[int(draw.random() * originals)].split(",", 2)[2]
+            lines.append(f"{int(start * 1000 + index / extra_per_ms)},{BURST_REF}{len(lines)},{terms}")
+    with open(f"{directory}/transfers.csv", "w") as file:
+        file.write(header + "".join(sorted(lines, key=due_ms)))
+
+
+def due_ms(line):
+    return int(line[: line.index(",")])
+
+
+def main():
+    schedules = {"baton": baton, "stalls": stalls, "crossfire": crossfire}
+    if len(sys.argv) != 3 or sys.argv[1] not in schedules:
+        sys.exit(__doc__)
+    name, directory = sys.argv[1:]
+    faults, bursts = schedules[name](Table(directory))
+    with open(f"{directory}/faults.json", "w") as file:
+        json.dump([fault for fault in faults if fault.get("validators") != []], file)
+    add_bursts(directory, bursts)
+
+
+if __name__ == "__main__":
+    main()
