@@ -87,3 +87,6 @@ What tests and reviews have found, and the test that keeps each one away.
 - **Transfers whose batcher was killed halfway through sending missed two blocks.** The desk's second relay had the batch, so it did nothing, and the proposers did not. It now lists the batch to them. `TestABatchWhoseBatcherDiedWhileSendingMakesTheNextBlock`.
 - **Forgers with 40% of stake could seal false results and keep the block to themselves,** and honest relays then only reported a stall. A closing block follows from its parent, so a relay now knows from the certificate alone. `TestARelayRaisesTheAlarmOnAFalseClosingBlockThatItIsNeverShown`.
 - **A relay attested blocks while its ledger was still stale,** as soon as its nonce was in a block. That was safe, but against the rule that a node catches up before it votes, and it made returns look quicker than they were. Story `return-nonce`.
+- **A relay that had restarted proposed final batches again,** if a batcher a few heights behind still listed them. No transfer settled twice, but they took up room. The guard and its test were both lost when the mempool was rewritten. `TestAFinalBatchThatALaggardListsIsNotProposedAgainAfterARestart`.
+- **The bench's equivocators got themselves banned before they could do harm,** once a relay might no longer pass on other relays' votes. So the trials with 30% of them showed nothing. They now add up the votes themselves. `TestFourEquivocatorsOfTenReplaceABlockAndAreFoundOut` noticed.
+- **The audit excused a copy that expired after its terms had settled,** if both were in one block. `TestDoctoredRecordsBreakExactlyTheirPromises`.

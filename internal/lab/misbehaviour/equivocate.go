@@ -124,7 +124,7 @@ func (a *attacker) mayShow(to stake.Index, message overlay.Message) bool {
 }
 
 // overhear is told of every message that arrives, and reports whether it is for the node.
-func (a *attacker) overhear(from stake.Index, channel peer.Channel, payload []byte) (keep bool) {
+func (a *attacker) overhear(_ stake.Index, channel peer.Channel, payload []byte) (keep bool) {
 	message := consensusMessage(channel, payload)
 	if height, is := signalled(message); is {
 		a.spring(height)
@@ -132,7 +132,7 @@ func (a *attacker) overhear(from stake.Index, channel peer.Channel, payload []by
 	}
 	if !a.waits() {
 		a.hear(message)
-		a.carry(from, message)
+		a.collect(message)
 	}
 	return true
 }
@@ -153,11 +153,16 @@ func (a *attacker) hear(message overlay.Message) {
 	}
 }
 
-// carry passes honest votes round their own camp, which may have no collector.
-func (a *attacker) carry(from stake.Index, message overlay.Message) {
+// collect certifies a hidden block for its camp, which may have no collector. The attacker's
+// node won't do that for both twins, and a relay that passed on other relays' votes would be banned.
+func (a *attacker) collect(message overlay.Message) {
 	votes, is := message.(*overlay.Votes)
-	if is && a.network.IsRelay(a.self) && a.plot().campOf(from) != everyCamp && a.campOfBlock(votes.Statement) != everyCamp {
-		a.tellRelays(votes, 1)
+	if !is || !a.network.IsRelay(a.self) || a.campOfBlock(votes.Statement) == everyCamp {
+		return
+	}
+	votes = &overlay.Votes{Statement: votes.Statement, Ballots: slices.Concat(votes.Ballots, a.vote(votes.Statement).Ballots)}
+	if certificate := a.hidden.of(votes.Statement).add(a.network, votes, nil); certificate != nil {
+		a.tellRelays(&overlay.Certified{Certificate: certificate}, 1)
 	}
 }
 

@@ -41,8 +41,9 @@ type attacker struct {
 	log       *slog.Logger
 	plot      func() Plot
 
-	// backed is the blocks that have been voted for.
+	// backed is the blocks that have been voted for, and hidden the votes for those that one camp is not shown.
 	backed  blockSet
+	hidden  tallies
 	ambush  ambush
 	hoard   hoard
 	roll    tally

@@ -52,12 +52,30 @@ func (t *tally) add(network *chain.Network, votes *overlay.Votes, without []stak
 			t.signatures = append(t.signatures, ballot.Signature)
 		}
 	}
-	if !network.Table.IsQuorum(t.signers) {
+	if stake.Weigh(network.Electorate(t.statement), t.signers) < network.Threshold(t.statement) {
 		return nil
 	}
 	t.done = true
 	sum, _ := network.Keys.Add(t.signatures)
 	return &chain.Certificate{Statement: t.statement, Signers: t.signers, Sum: sum}
+}
+
+// tallies has one for each of the latest statements.
+type tallies struct {
+	mutex       sync.Mutex
+	byStatement map[chain.Statement]*tally
+}
+
+func (t *tallies) of(statement chain.Statement) *tally {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.byStatement == nil || len(t.byStatement) >= maxBlocks {
+		t.byStatement = map[chain.Statement]*tally{}
+	}
+	if t.byStatement[statement] == nil {
+		t.byStatement[statement] = &tally{statement: statement}
+	}
+	return t.byStatement[statement]
 }
 
 // callFalseRoll has a collector report a bare quorum as present, without the next height's
