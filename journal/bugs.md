@@ -90,3 +90,5 @@ What tests and reviews have found, and the test that keeps each one away.
 - **A relay that had restarted proposed final batches again,** if a batcher a few heights behind still listed them. No transfer settled twice, but they took up room. The guard and its test were both lost when the mempool was rewritten. `TestAFinalBatchThatALaggardListsIsNotProposedAgainAfterARestart`.
 - **The bench's equivocators got themselves banned before they could do harm,** once a relay might no longer pass on other relays' votes. So the trials with 30% of them showed nothing. They now add up the votes themselves. `TestFourEquivocatorsOfTenReplaceABlockAndAreFoundOut` noticed.
 - **The audit excused a copy that expired after its terms had settled,** if both were in one block. `TestDoctoredRecordsBreakExactlyTheirPromises`.
+- **A relay could ratify a block without one of its batches on disk.** A batch counted as stored for as long as the mempool held it, but the store forgets batches by rules of its own, and had done so while the relay caught up. The simulator of whole validators met it once in 5,000 seeds. The sync before a Ratify now puts the block's batches again. `TestManySeedsOfWholeValidatorsBreakNoPromise` has the check.
+- **Forgers who sealed a false closing block and withheld it raised no alarm,** only a stall. A relay now knows such a block by its hash. `TestEveryHonestRelayHaltsWhenFortyPercentForges`.
