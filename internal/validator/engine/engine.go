@@ -105,7 +105,7 @@ func Open(config Config, clock func() time.Time) (*Engine, error) {
 	if err := e.open(clock); err != nil {
 		return nil, errors.Join(err, e.Close())
 	}
-	e.lookForGaps()
+	e.gap = e.firstGap()
 	e.publish()
 	return e, nil
 }
@@ -221,12 +221,16 @@ type jobs struct{ *Engine }
 
 func (j jobs) Start(slow job.Job) {
 	var diverged error
+	var gap store.Gap
 	j.config.Jobs.Start(job.Job{
 		Lane: slow.Lane, Cost: slow.Cost,
 		Work: func() error {
 			err := slow.Work()
 			if errors.Is(err, replica.ErrDiverged) {
 				diverged, err = err, nil
+			}
+			if slow.Lane == job.Upkeep { // That lane looks for gaps every second, and repairs them.
+				gap = j.firstGap()
 			}
 			return err
 		},
@@ -238,8 +242,8 @@ func (j jobs) Start(slow job.Job) {
 			if slow.Done != nil && !j.halted() {
 				slow.Done(now)
 			}
-			if slow.Lane != job.Check {
-				j.lookForGaps()
+			if slow.Lane == job.Upkeep {
+				j.gap = gap
 			}
 			j.settle(now)
 		},

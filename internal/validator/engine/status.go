@@ -95,15 +95,14 @@ func (e *Engine) judge() Status {
 	return status
 }
 
-// lookForGaps follows every job that uses the disk, which is what finds and repairs them.
-func (e *Engine) lookForGaps() {
-	if e.relay == nil || !e.config.Store.Archive {
-		return
+// firstGap is zero unless this is an archive with a gap. It may wait for the disk, so it is not for the loop.
+func (e *Engine) firstGap() store.Gap {
+	if e.relay != nil && e.config.Store.Archive {
+		if gaps := e.relay.store.Gaps(); len(gaps) > 0 {
+			return gaps[0]
+		}
 	}
-	e.gap = store.Gap{}
-	if gaps := e.relay.store.Gaps(); len(gaps) > 0 {
-		e.gap = gaps[0]
-	}
+	return store.Gap{}
 }
 
 // Reason says in words why all is not well, or is empty.
