@@ -38,6 +38,7 @@ With eight batchers the like of this gave 2,147 / 2,265 ms *to the proposal*, an
 | Those with roles paused, likewise | 16 | 2.63 / 2.90 | |
 | 500 ms blocks: that cut; that kill | 16 | 1.11 / 1.95; 1.50 / 1.79 | 0.18; 0.24 |
 | 15,000 a second for 3 minutes | 8 | 2.47 / 2.77 | 0.59 |
+| 30,000 a second for 1 minute | 8 | 2.54 / 2.76 | 1.12 |
 
 **The price.** When every relay has desks, each handles about 440 small messages a second in each direction, and a block lists 720 batches. Before, a relay sent about 520 a second to its leaves.
 We have not measured that case on real processes. And nothing but the desk's client spreads the sending: one relay that took all of 15,000 a second would have to send 450 MB/s.

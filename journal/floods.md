@@ -19,6 +19,7 @@ a switch's shared buffer (Choudhury and Hahne, 1998): each party may have as muc
 | Fair queueing, as first built | 10.1 s | 13.6 s | 481 |
 | Unchecked batches count as backlog, and a flood's are checked last | 6.4 s | 7.1 s | 0 |
 | As kept, two runs | 6.8, 5.2 s | 7.9, 6.6 s | 0 |
+| As kept, with 32 relays at 0.4 core each, and 3,000 honest transfers a second | 5.3 s | 7.9 s | 0 |
 
 The first row also had leaves that executed, and no closing block, which is worth 2 s of the difference. With 30% of stake replaying, and so every block full, the worst waits of two runs were 3.0 and 3.2 s.
 **Neither has been measured at full size.** There 200 relays can begin a flood at once, before any sees the others', and by arithmetic overshoot the backlog about four times.
