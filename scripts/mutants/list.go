@@ -5,16 +5,20 @@ const (
 	access      = "internal/protocol/access"
 	api         = "internal/validator/api"
 	audit       = "internal/lab/audit"
+	bls         = "internal/protocol/bls"
 	catchup     = "internal/validator/catchup"
 	chain       = "internal/protocol/chain"
 	client      = "client"
 	consensus   = "internal/validator/consensus"
+	disk        = "internal/validator/store/disk"
 	engine      = "internal/validator/engine"
 	instruction = "instruction"
 	ledger      = "internal/validator/ledger"
 	mempool     = "internal/validator/mempool"
 	node        = "internal/validator/node"
+	observer    = "internal/validator/observer"
 	overlay     = "internal/validator/overlay"
+	peer        = "internal/validator/peer"
 	receipt     = "receipt"
 	replica     = "internal/validator/replica"
 	signing     = "internal/validator/store/signing"
@@ -90,6 +94,22 @@ var mutants = []mutant{
 		`return n.IsSequential(block.Iteration)`, `return true`, []string{chain, overlay, sim}},
 	{"a validated block's ticket is not checked", consensus + "/blocks.go",
 		`!wanted && block.Validation.Kind == chain.Validate`, `false`, []string{overlay, sim}},
+	{"signatures whose errors cancel pass as each signer's", bls + "/bls.go",
+		`rand.Read(weights)`, `rand.Read(weights[:1]); for i := range points { weights[8*i] = 1 }`, []string{bls}},
+	{"a signature outside the subgroup passes in a lot", bls + "/bls.go",
+		`!points[i].SigValidate(true)`, `i < 0`, []string{bls}},
+	{"a vote names no chain", chain + "/network.go",
+		`append(out, n.ID[:]...), n.tableID`, `out, n.tableID`, []string{chain, receipt}},
+
+	// Routing.
+	{"a relay passes on its leaves' votes unchecked", overlay + "/forward.go",
+		`case r.network.Keys.VerifyEach(`, `case true || r.network.Keys.VerifyEach(`, []string{overlay, sim}},
+	{"a relay may pass on other relays' votes", overlay + "/tally.go",
+		`(fromLeaf || r.network.IsRelay(ballot.Signer))`, `fromLeaf`, []string{overlay, sim}},
+	{"a roll can make a validator up", overlay + "/rollcall.go",
+		`!r.network.VerifySigners(votes)`, `false`, []string{overlay, sim}},
+	{"a validator answers in another's place", peer + "/identity.go",
+		`peer != want`, `false`, []string{peer}},
 
 	// Coming back.
 	{"signing resumes one height after the nonce", consensus + "/admission.go",
@@ -106,6 +126,16 @@ var mutants = []mutant{
 		` && c.isLevel()`, ``, []string{overlay, sim, whole}},
 	{"the floor is forgotten with old votes", engine + "/record.go",
 		`Pinned: record.Floor != nil`, `Pinned: false`, []string{engine}},
+	{"a returning validator is not reminded of its vote", overlay + "/sync.go",
+		`r.send(&Reminder{vote}, to)`, `_ = vote`, []string{overlay, sim}},
+	{"a peer's question counts as an answer", overlay + "/sync.go",
+		`r.send(r.sync(true), from)`, `r.send(r.sync(true), from); r.core.Connect()`, []string{overlay, sim}},
+	{"a forged reminder is believed", consensus + "/admission.go",
+		`!c.network.VerifyVote(vote)`, `false`, []string{overlay, sim}},
+	{"a nonce's certificate is not verified", chain + "/nonce.go",
+		`return network.VerifyCertificate(p.Certificate)`, `return nil`, []string{overlay}},
+	{"a validator that has run can be founded afresh", engine + "/record.go",
+		` || store.Exists(files, data)`, ``, []string{engine}},
 
 	// Finality proofs and receipts.
 	{"a proof's headers need not be a chain", chain + "/finality.go",
@@ -122,6 +152,12 @@ var mutants = []mutant{
 		`sha256.Sum256(finality)`, `sha256.Sum256(finality[:min(len(finality), 153)])`, []string{receipt}},
 	{"an old copy's expiry answers a fresh copy", instruction + "/outcome.go",
 		`if outcome == Expired {`, `if false {`, []string{instruction, client}},
+	{"a receipt's file may say what its proof doesn't", receipt + "/file.go",
+		`len(claims) > 0`, `false`, []string{receipt}},
+	{"a refused replacement proves a key", receipt + "/authorisation.go",
+		`r.Outcome != instruction.Settled || `, ``, []string{api}},
+	{"a founder's first key stands in for a later version", receipt + "/authorisation.go",
+		`at < 0 || signer.KeyVersion != 0`, `at < 0`, []string{api}},
 
 	// The client.
 	{"the client takes another instruction's receipt", client + "/receipts.go",
@@ -154,6 +190,10 @@ var mutants = []mutant{
 		`signature.KeyVersion != uint64(len(signer.keys)-1)`, `false`, []string{ledger}},
 	{"an expired instruction is still matched", ledger + "/matching.go",
 		` && w.expiry >= now`, ``, []string{ledger}},
+	{"an operator's signature counts towards its own suspension", ledger + "/members.go",
+		`in.Kind == instruction.Suspend && `, `false && `, []string{ledger}},
+	{"an expired copy uses up its ref", ledger + "/execute.go",
+		`[]RefKey{ExpiredKey(p.key, p.terms, p.Expiry)}`, `[]RefKey{p.key}`, []string{ledger}},
 
 	// Storage and catching up.
 	{"a signing record that has lost its end counts as intact", signing + "/signing.go",
@@ -170,6 +210,14 @@ var mutants = []mutant{
 		`err == nil && sha256.Sum256(data) != s.Pieces[index]`, `false && sha256.Sum256(data) != s.Pieces[index]`, []string{replica, catchup}},
 	{"a server queues requests without bound", catchup + "/server.go",
 		`len(s.waiting) > maxWaiting`, `false`, []string{catchup}},
+	{"refs are not synced before a checkpoint", store + "/checkpoints.go",
+		`, s.refs.Sync()`, ``, []string{store, replica}},
+	{"a file's renaming is not synced", disk + "/disk.go",
+		`return r.fs.SyncDirectory(filepath.Dir(r.path))`, `_ = filepath.Dir; return nil`, []string{disk, signing}},
+	{"a replica carries on with other results than the final ones", replica + "/replica.go",
+		`e.results != final.Finality.Results()`, `false`, []string{replica}},
+	{"a fetched block's summary is not checked", catchup + "/blocks.go",
+		`!block.Summary.Describes(block.Final)`, `false`, []string{catchup}},
 
 	// Spreading batches.
 	{"made-up candidates crowd out the fetch of a ratified block", mempool + "/fetch.go",
@@ -188,6 +236,8 @@ var mutants = []mutant{
 		`p.config.Forged(block, fault)`, ``, []string{mempool}},
 	{"a restart clears the alarm", engine + "/alarm.go",
 		`return string(reason), err`, `return "", err`, []string{node}},
+	{"an observer takes a block's proof on trust", observer + "/stream.go",
+		`block.Verify(s.config.Network); err != nil`, `block.Verify(s.config.Network); false`, []string{observer}},
 
 	// The API.
 	{"a token is good at any node", access + "/token.go",

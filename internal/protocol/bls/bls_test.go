@@ -120,23 +120,36 @@ func TestProofsAndVotesHaveSeparateDomains(t *testing.T) {
 // signature would make a second valid signature but for the subgroup check.
 func TestSignaturesOutsideTheSubgroup(t *testing.T) {
 	_, keys, signatures := signedByThree(t)
-	compressed := Sum{0: 0x80, 47: 1}
-	for new(blst.P1Affine).Uncompress(compressed[:]) == nil {
-		compressed[47]++
-	}
-	stray, torsion := new(blst.P1Affine).Uncompress(compressed[:]), new(blst.P1)
-	order, _ := new(big.Int).SetString("73eda753299d7d483339d80809a1d80553bda402fffe5bfeffffffff00000001", 16)
-	for bit := order.BitLen() - 1; bit >= 0; bit-- { // The library's multiplication assumes the subgroup.
-		if torsion = torsion.Add(torsion); order.Bit(bit) == 1 {
-			torsion = torsion.Add(stray)
+	// Multiplying by the subgroup's order leaves a point that is wholly outside it, and then by a third
+	// of the cofactor either the identity or one of order 3. One random weight in three makes that vanish.
+	torsion, small := new(blst.P1Affine), new(blst.P1Affine)
+	for compressed := (Sum{0: 0x80, 47: 1}); small.Equals(new(blst.P1Affine)); compressed[47]++ {
+		if point := new(blst.P1Affine).Uncompress(compressed[:]); point != nil {
+			torsion = times(point, "73eda753299d7d483339d80809a1d80553bda402fffe5bfeffffffff00000001")
+			small = times(torsion, "13242eaac71ca0722eaae38e55558e39")
 		}
 	}
-	signatures[0] = shifted(signatures[0], torsion.ToAffine(), new(blst.P1Affine))
-	for _, count := range []int{1, 3} {
-		if verifiesAsSum(keys, everyone[:count], message, signatures[:count]) || keys.VerifyEach(everyone[:count], message, signatures[:count]) {
-			t.Errorf("passed among %d", count)
+	sound := signatures[0]
+	for _, stray := range []*blst.P1Affine{torsion, small} {
+		signatures[0] = shifted(sound, stray, new(blst.P1Affine))
+		for _, count := range slices.Repeat([]int{1, 3}, 50) {
+			if verifiesAsSum(keys, everyone[:count], message, signatures[:count]) || keys.VerifyEach(everyone[:count], message, signatures[:count]) {
+				t.Fatalf("passed among %d", count)
+			}
 		}
 	}
+}
+
+// times multiplies by a hexadecimal factor. The library's multiplication assumes the subgroup.
+func times(point *blst.P1Affine, hexadecimal string) *blst.P1Affine {
+	factor, _ := new(big.Int).SetString(hexadecimal, 16)
+	product := new(blst.P1)
+	for bit := factor.BitLen() - 1; bit >= 0; bit-- {
+		if product = product.Add(product); factor.Bit(bit) == 1 {
+			product = product.Add(point)
+		}
+	}
+	return product.ToAffine()
 }
 
 func TestKeysOutsideTheSubgroup(t *testing.T) {

@@ -2,11 +2,13 @@ package engine
 
 import (
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/tidewater-clearing/tidewater/internal/must"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/validator/consensus"
+	"github.com/tidewater-clearing/tidewater/internal/validator/store"
 	"github.com/tidewater-clearing/tidewater/internal/validator/store/disk"
 )
 
@@ -28,5 +30,17 @@ func TestTheFloorOutlivesTheVotesThatAreForgotten(t *testing.T) {
 	}
 	if !slices.ContainsFunc(records, func(record consensus.Record) bool { return record.Floor != nil }) {
 		t.Error("the floor is gone")
+	}
+}
+
+// Founding it again would let a relay that has lost its record vote as if it had never voted.
+func TestAValidatorThatHasRunCannotBeFoundedAgain(t *testing.T) {
+	withRecord, withChain := disk.NewMemory(), disk.NewMemory()
+	must.Succeed(t, Found(withRecord, "data"))
+	must.Succeed(t, must.Get(store.Open(withChain, "data", store.Options{})).Close())
+	for name, files := range map[string]disk.FS{"a record": withRecord, "only a chain": withChain} {
+		if err := Found(files, "data"); err == nil || !strings.Contains(err.Error(), "has run before") {
+			t.Errorf("with %s: %v", name, err)
+		}
 	}
 }

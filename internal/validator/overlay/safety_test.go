@@ -253,3 +253,35 @@ func TestACandidateCountsOnlyWithItsProposersSignature(t *testing.T) {
 		}
 	}
 }
+
+// A forger could otherwise name a height long past, and have the validator vote where it has voted before.
+func TestANonceCountsOnlyUnderAQuorumsSignature(t *testing.T) {
+	c := newCluster(t)
+	c.mustPlay("begin", "await all attested 4.0 within=20s\nstop e\nwipe e\nstart e")
+	leaf := c.validators[leafE].router
+	nonce, _ := leaf.core.Nonce()
+	block := c.forgeBlock([]string{"5.0", "on", "4.0"})
+	block.Nonces = []chain.Hash{chain.NoncesHash([]chain.Nonce{nonce})}
+	block.Contents = chain.ContentsHash(block.Batches, block.Nonces...)
+	short, padded := c.Certify(block.Statement(chain.Ratify), relayD), c.Certify(block.Statement(chain.Ratify))
+	padded.Sum = short.Sum
+	for _, forged := range []*chain.Certificate{short, padded} {
+		if _, err := leaf.core.AddNonceProof(&chain.NonceProof{Nonces: []chain.Nonce{nonce}, Block: block, Certificate: forged}); err == nil || leaf.Status().NonceAt != 0 {
+			t.Errorf("it was readmitted on the word of one relay, for %d", forged.Signers.Len())
+		}
+	}
+}
+
+func TestARollCannotMakeAValidatorUp(t *testing.T) {
+	c := newCluster(t)
+	c.mustPlay("begin", "stop f\nawait abcde attested 4.0 within=20s\nrun 1s")
+	collector := c.validators[relayA].router.collectors(4)[0]
+	receiver := c.validators[(collector+1)%4].router
+	roll := c.Certify(c.blockNamed("4.0").Statement(chain.Seal), relayA, relayB, relayC, relayD, leafE)
+	roll.Signers.Add(leafF)
+	clear(receiver.relay.rolledAt)
+	err := receiver.receiveRoll(collector, roll)
+	if present, _ := receiver.Presence(); err == nil || present.Has(leafF) {
+		t.Errorf("%v are present, and the error is %v", present, err)
+	}
+}

@@ -1,0 +1,61 @@
+# Testing the tests with one-line faults
+
+**The problem.** A review made six small faults by hand, such as sending votes before they are saved, and `make test` passed with every one.
+A suite that is green says little until it has been seen to turn red.
+
+**What we built.** `make mutants` makes each fault of [a list](../scripts/mutants/list.go) in turn, and fails if no test notices.
+
+- The faults are written by hand, from what the documents promise. A tool that flips every operator would make thousands, mostly harmless, and each costs a run of the tests.
+- They reach the compiler through an overlay, so the tree is never changed, and the build cache is shared. The overlay is in `GOFLAGS`, so the programs that tests build have the fault too.
+- Each mutant names the packages that should kill it. Only one that survives those goes on to all the other Go tests. The race detector, the linters, the model and the TypeScript tests are left out, which can only make a kill harder.
+- A test kills only if it then passes without the fault. That rule found a test that was already failing ([bugs](bugs.md): the equivocators).
+- A fault that doesn't compile fails the run. `TestEveryMutantStillFitsTheCode`, in `make test`, fails as soon as a line that the list names has changed.
+
+## What survived at first
+
+Someone who had written none of the code chose 76 faults before reading any test, and 27 more afterwards. The review's six were all killed by then, though the
+client's bound on copies only by accident, and it now has a test of its own. These 13 were not. The first nine survived all the Go tests; the last four were tried on their nearest packages.
+
+| Fault | Why nothing noticed | Now killed by |
+|---|---|---|
+| A candidate's signature is not checked | No test sent an otherwise sound candidate under another's signature | `TestACandidateCountsOnlyWithItsProposersSignature` |
+| An Execute certificate validates a block with contents | Not among the forged proofs | `TestForgedFinality` |
+| The floor is forgotten with old votes | No run signed enough for the record to be rewritten | `TestTheFloorOutlivesTheVotesThatAreForgotten` |
+| A restart clears the alarm | The test's false block was on disk, so it raised the alarm afresh | `TestOnlyRemovingTheAlarmsFileLetsAValidatorGoOn` |
+| A ratified block that goes back in time raises no alarm | No forger did that | `TestARatifiedBlockThatBeliesItsParentRaisesTheAlarm` |
+| Lapses double the client's copies without end | The test's bound was one copy for each node, which the client can't exceed | `TestCopiesAreBoundedHoweverLongAnAnswerTakes` |
+| One node's rejection is believed | An honest node was always in reach, and was asked anyway | `TestAFewSmallNodesAreNotBelievedThoughNoOtherIsInReach` |
+| A flooding member's signatures are checked all the same | The API's pretend pool never saw a flood | `TestAFloodIsTurnedAwayBeforeItsSignaturesAreChecked` |
+| The audit misses a final height that falls by one | The doctored record fell by three | `TestDoctoredRecordsBreakExactlyTheirPromises` |
+| A nonce's certificate is not verified | The test varied everything but the signatures | `TestANonceCountsOnlyUnderAQuorumsSignature` |
+| A roll can make a validator up | No test looked at who was present after a forged roll | `TestARollCannotMakeAValidatorUp` |
+| A relay that has lost its record can be founded afresh | Untested | `TestAValidatorThatHasRunCannotBeFoundedAgain` |
+| A signature outside the subgroup passes in a lot | The test's stray point had a large order. One of order 3 passes a third of the time | `TestSignaturesOutsideTheSubgroup` |
+
+In each case the code was right and a test was missing. The ledger, which is compared with a naive one, had no survivor. Most survivors were checks
+that only a liar, or a rare history, ever reaches. One in eight survived, so a fresh list would find more.
+
+One more fault is not in the list, since no test could kill it: leaving out `SigValidate` in `bls.verify`. The library checks the subgroup there itself.
+
+## Tests that were rewritten with their code
+
+We also compared every fault and attack test of `428f5aa` with what took its place, after the client, the mempool, catching up and recovery had been rewritten.
+Most that had gone were of mechanisms that are gone too: leaves that fetch batches, offers to batchers, pausing to vote, dropping damaged blocks. These had become weaker, and were restored.
+
+| What was no longer checked | Test |
+|---|---|
+| A restarted relay doesn't propose a final batch again. **The code had lost this too** | `TestAFinalBatchThatALaggardListsIsNotProposedAgainAfterARestart` |
+| One missing batch is fetched past silent peers in 450 ms, not 2 s | `TestOneMissingBatchIsHadAtTheSecondTry` |
+| A peer that trickles answers delays a fetch by 4 s at most, not 5 | `TestAPeerThatTricklesAnswersCannotHoldOffAskingOthers` |
+| A relay is cut off both ways, for longer than its batch lives | `TestARelayCutOffForLongerThanABatchLivesKeepsItsInstructions` |
+| A stall lasts eight minutes, not one | `TestAStallKeepsMemoryAndTrafficFlat` |
+| What was taken before a refusal is all ordered | `TestUnderOverloadNothingThatWasTakenIsLost` |
+| A flooder's batch is still taken if a block names it | `TestARelayThatHasUsedUpItsRoomMayStillSendWhatABlockNames` |
+| A server's queue is bounded | `TestRequestsAreRefusedRatherThanQueued` |
+| Damage is reported by a read, and hides nothing while the store runs | `TestAFlippedBitCostsOneBlock`, `TestDamageUnderARunningStoreHidesNoOtherBlock` |
+| Only a later copy that was executed answers for an expired one | `TestEveryLeafProvesItselfAndCanBeFound`, and the audit's `retries` |
+| The client gets past unheard relays in bounded time, and then prefers the one that is heard | `TestALoneSubmissionGetsPastThreeUnheardRelaysInTime`, `TestRelaysThatHearButAreNotHeardAreFoundOut` |
+| A backlog fills its submissions, and its receipts keep a relay in good standing | `TestASubmissionFillsUpWhileRoomIsShort`, `TestARelayThatSendsABacklogsReceiptsIsNotBehind` |
+
+One can't be restored as it was. The old client sent a copy to a certificate's signer, so it got past unheard relays without waiting for any block. The new one
+[waits for the chain to move on](failover.md), and a desk that sends nothing else may lose up to 7.4 s that way.
