@@ -60,6 +60,8 @@ type Hints interface {
 	SkipProposer(height uint64, iteration uint32) bool
 	// Nonces returns the digests of nonces that are waiting for a block.
 	Nonces() []chain.Hash
+	// OmitsNonces reports whether a candidate leaves out this relay's own digest, as the last block did.
+	OmitsNonces(candidate *chain.Block) bool
 }
 
 // A Config starts a Core.

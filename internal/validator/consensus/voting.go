@@ -106,7 +106,7 @@ func (c *Core) runsAhead(block *chain.Block) bool {
 // block that only recovered a seal is no such failure, and an attacker can bring one about.
 func (c *Core) censors(block *chain.Block) bool {
 	return c.height.wave == 0 && (!c.network.IsEmergency(block.ParentIteration) || c.height.afterRecovery) &&
-		c.host.Censors(block, c.forest.branch, c.height.opening.Add(-c.timers.timeout))
+		(c.hints.OmitsNonces(block) || c.host.Censors(block, c.forest.branch, c.height.opening.Add(-c.timers.timeout)))
 }
 
 // ratify checks a block's time again. A committee may have been captured, and a block from

@@ -59,7 +59,7 @@ type Sync struct {
 	Returning bool
 	// Reply is set on an answer, which gets none.
 	Reply bool
-	// Nonce, unless it is zero, is a leaf's, for its uplink to get into a block.
+	// Nonce, unless it is zero, is the sender's, for the receiver to get into a block.
 	Nonce chain.Nonce
 }
 
@@ -72,5 +72,5 @@ type Nonces struct {
 	Digest chain.Hash
 }
 
-// A Readmission shows a returning leaf its nonce in a ratified block.
+// A Readmission shows a returning validator its nonce in a ratified block.
 type Readmission struct{ Proof *chain.NonceProof }

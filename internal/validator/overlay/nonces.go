@@ -11,7 +11,7 @@ import (
 const (
 	// maxBundles is how many of its own lists of nonces a relay watches the chain for.
 	maxBundles = 4
-	// maxBundled bounds the leaves in one list, since each of them is sent all of it. The
+	// maxBundled bounds the validators in one list, since each of them is sent all of it. The
 	// largest go first. The others have other uplinks, or wait for the next block.
 	maxBundled = 128
 	// nonceLifetime is the number of heights for which proposers keep offering a digest.
@@ -25,8 +25,12 @@ const (
 // that are waiting, its own among them, and sends the list's digest to the other relays.
 // Proposers put the digests into their blocks. So 1,600 validators that return together
 // add one hash for each relay to a block, and no backlog of transfers can hold them up.
+//
+// A faulty proposer could leave the digests out, and so keep validators from voting. So a
+// relay refuses the second block in a row that lacks its own. A returning relay has no vote
+// to refuse with, so when its digest is left out, it gives its nonce to the other relays.
 type nonces struct {
-	// waiting has the nonces of this relay's leaves.
+	// waiting has the nonces that others have given this relay.
 	waiting map[stake.Index]chain.Nonce
 	bundles []bundle
 	// digests has the last that each relay sent.
@@ -39,7 +43,7 @@ type nonces struct {
 type bundle struct {
 	digest chain.Hash
 	nonces []chain.Nonce
-	leaves []stake.Index
+	owners []stake.Index
 }
 
 func (r *Router) announceNonces() {
@@ -49,10 +53,10 @@ func (r *Router) announceNonces() {
 		!r.core.Connected() || !r.clock.Due(attempt.Opening.Add(-r.checkInLead())) {
 		return
 	}
-	leaves := slices.SortedFunc(maps.Keys(s.waiting), r.largestFirst)
-	added := bundle{nonces: []chain.Nonce{own}, leaves: leaves[:min(len(leaves), maxBundled)]}
-	for _, leaf := range added.leaves {
-		added.nonces = append(added.nonces, s.waiting[leaf])
+	owners := slices.SortedFunc(maps.Keys(s.waiting), r.largestFirst)
+	added := bundle{nonces: []chain.Nonce{own}, owners: owners[:min(len(owners), maxBundled)]}
+	for _, owner := range added.owners {
+		added.nonces = append(added.nonces, s.waiting[owner])
 	}
 	added.digest = chain.NoncesHash(added.nonces)
 	s.bundles = appendBounded(s.bundles, maxBundles-1, added)
@@ -71,6 +75,13 @@ func (h hints) Nonces() (digests []chain.Hash) {
 	return digests
 }
 
+// OmitsNonces goes by this relay's own digests only. It knows that it sent those to the proposer.
+func (h hints) OmitsNonces(candidate *chain.Block) bool {
+	s := h.relay
+	return len(s.bundles) > 1 && s.digests[h.self].Height == candidate.Height &&
+		!slices.ContainsFunc(s.bundles, func(b bundle) bool { return slices.Contains(candidate.Nonces, b.digest) })
+}
+
 // proveNonces looks for this relay's bundles in a new tip, and reports whether its own core has news.
 func (r *Router) proveNonces() (news bool) {
 	s, tip := r.relay, r.core.Tip()
@@ -82,20 +93,29 @@ func (r *Router) proveNonces() (news bool) {
 		return false
 	}
 	s.searched = tip.Block
-	s.bundles = slices.DeleteFunc(s.bundles, func(b bundle) bool {
-		found := slices.Contains(block.Nonces, b.digest)
-		if found {
-			news = r.readmit(b, &chain.NonceProof{Nonces: b.nonces, Block: block, Certificate: tip}) || news
-		}
-		return found
-	})
-	return news
+	found := slices.IndexFunc(s.bundles, func(b bundle) bool { return slices.Contains(block.Nonces, b.digest) })
+	if found < 0 {
+		r.askOthersForReadmission(block)
+		return false
+	}
+	included := s.bundles[found]
+	s.bundles = s.bundles[found+1:]
+	return r.readmit(included, &chain.NonceProof{Nonces: included.nonces, Block: block, Certificate: tip})
+}
+
+// askOthersForReadmission takes a block that has left out a digest which was sent in good time.
+func (r *Router) askOthersForReadmission(block *chain.Block) {
+	if nonce, waits := r.core.Nonce(); waits && len(r.relay.bundles) > 1 && !chain.IsClosing(block.Height) {
+		request := r.sync(false)
+		request.Nonce = nonce
+		r.broadcast(request)
+	}
 }
 
 func (r *Router) readmit(b bundle, proof *chain.NonceProof) (news bool) {
-	r.send(&Readmission{proof}, b.leaves...)
-	for _, leaf := range b.leaves {
-		delete(r.relay.waiting, leaf) // If the proof is lost, or is for an earlier start, the leaf asks again.
+	r.send(&Readmission{proof}, b.owners...)
+	for _, owner := range b.owners {
+		delete(r.relay.waiting, owner) // If the proof is lost, or is for an earlier start, its owner asks again.
 	}
 	news, _ = r.core.AddNonceProof(proof)
 	return news

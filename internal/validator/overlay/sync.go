@@ -137,7 +137,7 @@ func (r *Router) answerAsRelay(to stake.Index, theirs *Sync, block *chain.Block)
 	if vote, found := s.latest[to]; found && theirs.Returning {
 		r.send(&Reminder{vote}, to)
 	}
-	if theirs.Nonce == (chain.Nonce{}) || r.network.IsRelay(to) {
+	if theirs.Nonce == (chain.Nonce{}) {
 		delete(s.waiting, to)
 		return false
 	}
