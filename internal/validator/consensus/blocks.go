@@ -25,8 +25,9 @@ type offer struct {
 	*chain.Block
 	hash chain.Hash
 	from stake.Index
-	// proposal is a candidate's.
-	proposal chain.Vote
+	// proposal and arrivedAt are a candidate's.
+	proposal  chain.Vote
+	arrivedAt time.Time
 
 	fetched, judged, refused bool      // as a candidate
 	announced                bool      // to other validators
@@ -112,7 +113,7 @@ func (c *Core) adoptCandidate(from stake.Index, block *chain.Block, proposal cha
 		}
 	}
 	if h.candidates.find(proposal.Block) == nil {
-		h.candidates.insert(&offer{Block: block, hash: proposal.Block, from: from, proposal: proposal})
+		h.candidates.insert(&offer{Block: block, hash: proposal.Block, from: from, proposal: proposal, arrivedAt: c.clock.Now})
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
+	"github.com/tidewater-clearing/tidewater/internal/validator/timer"
 )
 
 // inspect reports whether a block builds on the tip and, on a relay, whether it agrees
@@ -90,7 +91,7 @@ func (c *Core) judge(candidate *offer) {
 		return
 	}
 	candidate.judged = true
-	candidate.refused = holding == chain.Invalid || c.relay && (c.runsAhead(candidate.Block) || c.censors(candidate.Block))
+	candidate.refused = holding == chain.Invalid || c.relay && (c.runsAhead(candidate.Block) || c.censors(candidate))
 	if candidate.refused {
 		c.clock.WakeAt(c.clock.Now) // The next iteration may open at once.
 	}
@@ -104,9 +105,15 @@ func (c *Core) runsAhead(block *chain.Block) bool {
 // censors applies in the first wave only, and not after a height whose candidates all failed,
 // so that a disagreement about what was waiting can't keep every block empty. An emergency
 // block that only recovered a seal is no such failure, and an attacker can bring one about.
-func (c *Core) censors(block *chain.Block) bool {
-	return c.height.wave == 0 && (!c.network.IsEmergency(block.ParentIteration) || c.height.afterRecovery) &&
-		(c.hints.OmitsNonces(block) || c.host.Censors(block, c.forest.branch, c.height.opening.Add(-c.timers.timeout)))
+//
+// A candidate is held to what was waiting when it arrived, so keeping it back excuses nothing.
+func (c *Core) censors(candidate *offer) bool {
+	h := c.height
+	if h.wave > 0 || c.network.IsEmergency(candidate.ParentIteration) && !h.afterRecovery {
+		return false
+	}
+	heldBefore := timer.Later(h.opening, candidate.arrivedAt.Add(-c.timers.proposerWait())).Add(-c.timers.timeout)
+	return c.hints.OmitsNonces(candidate.Block) || c.host.Censors(candidate.Block, c.forest.branch, heldBefore)
 }
 
 // ratify checks a block's time again. A committee may have been captured, and a block from
