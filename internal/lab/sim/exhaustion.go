@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -105,6 +106,15 @@ func crowdRelays(a *adversary) {
 		statement := block.Statement(chain.Attest)
 		for _, leaf := range a.leaves {
 			leaf.tell(&overlay.Votes{Statement: statement, Ballots: []overlay.Ballot{{Signer: leaf.index, Signature: leaf.sign(statement)}}}, victims...)
+		}
+	})
+}
+
+// crowdNonces has its leaves pretend to every relay that they have just started, ahead of the smaller leaves that really have.
+func crowdNonces(a *adversary) {
+	a.every(a.parameters.BlockInterval.Duration(), func() {
+		for _, leaf := range a.leaves {
+			leaf.tell(&overlay.Sync{Progress: consensus.Progress{Tip: consensus.Place{Height: math.MaxUint32}}, Nonce: chain.Nonce{1}, Reply: true}, a.network.Relays()...)
 		}
 	})
 }

@@ -135,6 +135,22 @@ func restartByTheClock(a *adversary) {
 	})
 }
 
+// handOver has the smallest leaves lose their disks. When the bench would count them as back, it takes as much other stake away.
+func handOver(a *adversary) {
+	const allowed = 30 * time.Second
+	isKept := func(validator stake.Index) bool {
+		return a.network.IsRelay(validator) || a.coalition.members.Has(validator)
+	}
+	wiped := a.affordable(slices.DeleteFunc(smallest(a.world), isKept))
+	a.restart(wiped)
+	for leaf := range wiped.All() {
+		m := a.machines[leaf]
+		m.disk, m.forgotThrough = disk{final: a.network.Origin}, m.signedThrough
+	}
+	a.after(allowed, func() { a.cutOff(a.affordable(a.honestRelays)) })
+	a.after(attackLength, func() { a.cutOff(nil) })
+}
+
 func (a *adversary) restart(victims stake.Set) {
 	a.drop(victims, false)
 	a.after(downTime, func() {

@@ -119,6 +119,30 @@ func spoilSeal(a *adversary) {
 	})
 }
 
+// sealLate completes a spoilt seal with the adversary's own votes, once the relays have requested the
+// emergency block for want of it. They then no longer know why that block came.
+func sealLate(a *adversary) {
+	seals := map[uint64]*chain.Certificate{}
+	a.onVotes(func(p *process, from stake.Index, votes *overlay.Votes) {
+		switch statement := votes.Statement; {
+		case statement.Kind == chain.Seal && statement.Iteration > 0 && seals[statement.Height] == nil:
+			seals[statement.Height] = a.pool(votes)
+		case statement.Kind == chain.Request && a.network.IsRelay(from) && seals[statement.Height-1] != nil:
+			seal := seals[statement.Height-1]
+			delete(seals, seal.Height)
+			p.after(shortestTrip, func() { p.tellRelays(&overlay.Certified{Certificate: seal}) })
+		}
+	})
+	a.onVotes(func(p *process, _ stake.Index, votes *overlay.Votes) {
+		if votes.Statement.Kind != chain.Request {
+			return
+		}
+		if request := a.pool(votes); request != nil {
+			p.after(longestTrip, func() { p.tellRelays(&overlay.Certified{Certificate: request}) })
+		}
+	})
+}
+
 // strandLeaves makes the rival the leaves' tip as soon as it is ratified. They refuse the closing
 // block that the relays build on the other, until the height is overdue and they compare progress.
 func strandLeaves(a *adversary) {

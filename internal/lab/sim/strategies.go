@@ -23,6 +23,7 @@ var strategies = []strategy{
 	{"postdate", coming(firstProposer), []tactic{withholdVotes, omitNewest, postdate}},
 	{"late-and-thin", coming(firstProposer), []tactic{withholdVotes, omitNewest, proposeLate}},
 	{"last-moment", coming(allProposers), []tactic{withholdVotes, omitNewest, postdate, proposeAtLastMoment}},
+	{"slow-and-late", coming(allCollectors, allProposers), []tactic{withholdVotes, collectSlowly, omitNewest, proposeAtLastMoment}},
 	{"split-tickets", coming(allProposers), []tactic{withholdVotes, omitNewest, splitTickets}},
 	{"stuff-blocks", coming(firstProposer), []tactic{withholdVotes, stuff, postdate}},
 	{"rare-batch", coming(firstProposer, smallestCollector), []tactic{withholdVotes, omitNewest, postdate, nameRareBatch}},
@@ -32,6 +33,7 @@ var strategies = []strategy{
 	{"split-vote", coming(firstProposer), []tactic{ambushEarly}},
 	{"spoil-seal", coming(firstProposer, smallestCollector), []tactic{withholdVotes, spoilSeal}},
 	{"emergency-loop", coming(allProposers, smallestCollector), []tactic{withholdVotes, omitNewest, spoilSeal}},
+	{"late-seal", coming(allProposers, smallestCollector), []tactic{withholdVotes, omitNewest, spoilSeal, sealLate}},
 	{"strand-leaves", coming(firstProposer, smallestCollector), []tactic{withholdVotes, omitNewest, postdate, strandLeaves}},
 
 	// On honest relays' processors: exhaustion.go.
@@ -49,6 +51,7 @@ var strategies = []strategy{
 	{"flicker", nil, []tactic{flicker}},
 	{"rolling-restarts", nil, []tactic{restartInTurn}},
 	{"keep-nonces-out", half(coming(firstProposer)), []tactic{withholdVotes, omitNonces, omitNewest, restartByTheClock}},
+	{"crowd-nonces", half(first(largestLeaves)), []tactic{withholdVotes, crowdNonces, handOver}},
 }
 
 // first takes validators in the order of a ranking.
