@@ -8,8 +8,12 @@ times the workload's rate, so 12,000 a second for the usual 3,000.
   baton      Five groups of 30% fail in turn, each in the millisecond that the one before counts again.
   stalls     Three stalls, each of which ends with no more than 70% of stake and a backlog.
   crossfire  A long pause, one-way cuts, power lost while catching up, and then the coming proposers.
+  mute       One-way cuts of a region, of as many relays as 30% can hold, and of the largest.
+  stale      Validators restart among others that are far behind, and whose chain then seems to move.
+  random-N   Hand-overs, stalls and attacks, drawn from the seed N.
 """
 import csv
+import itertools
 import json
 import random
 import sys
@@ -42,6 +46,16 @@ class Table:
     def others(self, group):
         return sorted(set(self.stake) - set(group))
 
+    def one_region(self):
+        """As much of one region as 30% can hold."""
+        regions = [[v for v in self.by_size if self.region[v] == name] for name in sorted(set(self.region.values()))]
+        return max((self.pick(30, region) for region in regions), key=lambda group: sum(map(self.stake.get, group)))
+
+    def relays(self):
+        """By the default parameters: the largest that hold 75%, and at least eight."""
+        held = itertools.accumulate(map(self.stake.get, self.by_size))
+        return self.by_size[: max(8, len(self.stake) // 16, 1 + sum(4 * part < 3 * self.total for part in held))]
+
     def tiers(self):
         """Three groups of 30%: the largest relays, the next ones, and nearly all the leaves."""
         large = self.pick(30, self.by_size)
@@ -72,8 +86,7 @@ def cut(seconds, first, second, **more):
 def baton(table):
     """70% counts at every moment, so every row is owed within 10 s of being due."""
     large, middle, small = table.tiers()
-    home = table.region[table.by_size[0]]
-    region = table.pick(30, [validator for validator in table.by_size if table.region[validator] == home])
+    region = table.one_region()
     faults = [
         at(6, "kill", small, power_loss=True),
         at(24, "restart_empty_disk", small[0::2]),
@@ -136,6 +149,73 @@ def crossfire(table):
     return faults, [(20, 30), (40, 58), (72, 96), (120, 136)]
 
 
+def mute(table):
+    """Desks still reach the relays that are cut off, and those still reach each other."""
+    many_relays = table.pick(30, reversed(table.relays()))
+    groups = [table.one_region(), many_relays, table.tiers()[0], many_relays, table.stripes()[1]]
+    faults = []
+    for turn, group in enumerate(groups):
+        start = 6 + 28.3 * turn
+        faults += [cut(start, group, table.others(group), one_way=True), at(start + 18, "heal")]
+    return faults, [(4, 12), (32, 42), (118, 126)]
+
+
+def stale(table):
+    """Those that restart have reported far greater heights than any that they can now learn of."""
+    relays = table.relays()
+    oldest = table.pick(6, reversed(relays))
+    older = table.pick(6, reversed(relays), but=oldest)
+    movers = table.pick(9, reversed(relays), but=oldest + older) + table.pick(9, table.others(relays))
+    minority = oldest + older + movers
+    faults = [
+        cut(4, oldest, table.others(oldest)),
+        at(30, "partition", sides=[oldest, older, table.others(oldest + older)]),
+        at(70, "partition", sides=[oldest + movers, older, table.others(minority)]),
+        at(70, "kill", movers, power_loss=True),
+        at(72, "restart_empty_disk", movers[0::3]),
+        old_disk(72, movers[1::3], 2),
+        at(72, "restart", movers[2::3]),
+        cut(90, minority, table.others(minority)),
+        at(115, "heal"),
+    ]
+    return faults, [(112, 122)]
+
+
+ATTACKS = "equivocate censor silent lie_and_flood replay drop_votes lie_in_roll_call stuff swamp forge forge_results".split()
+
+
+def outage(table, draw, group, start, end):
+    """The faults that take a group away and bring it back, and the seconds until it counts again."""
+    means = draw.choice(["kill", "wipe", "pause", "cut", "attack", "attack"])
+    if means == "pause":
+        return [at(start, "pause", group), at(end, "resume", group)], 10
+    if means == "cut":
+        return [cut(start, *draw.sample([group, table.others(group)], 2), one_way=draw.random() < 0.5), at(end, "heal")], 10
+    if means == "attack":
+        return [at(start, "byzantine", group, behaviour=draw.choice(ATTACKS)), at(end, "restart", group)], 10
+    kill = at(start, "kill", group, power_loss=draw.random() < 0.5)
+    if means == "kill":
+        return [kill, at(end, "restart", group)], 10
+    return [kill, at(end, "restart_empty_disk", group[0::2]), old_disk(end, group[1::2], draw.uniform(1, start))], 30
+
+
+def drawn(table, seed):
+    """Each outage starts as the last one's stake counts again, and some of them are deepened into a stall."""
+    draw, faults, bursts, start = random.Random(seed), [], [], 4
+    while start < 130:
+        order = draw.choice([table.by_size, table.by_size[::-1], draw.sample(table.by_size, len(table.by_size))])
+        group, end = table.pick(30, order), start + draw.uniform(11, 19)
+        episode, return_seconds = outage(table, draw, group, start, end)
+        if draw.random() < 0.25:
+            more = table.pick(30, table.by_size, but=group)
+            episode += [at(start + 3, "kill", more, power_loss=True), at(start + 9, "restart", more)]
+        faults += episode
+        burst = draw.choice([start, end]) - 2
+        bursts.append((burst, min(burst + 8, 150)))
+        start = end + return_seconds
+    return sorted(faults, key=lambda fault: fault["at_ms"]), bursts
+
+
 def add_bursts(directory, bursts):
     """Fill each (from, until) in seconds with copies of the workload's own rows, under new refs."""
     with open(f"{directory}/transfers.csv") as file:
@@ -158,11 +238,12 @@ def due_ms(line):
 
 
 def main():
-    schedules = {"baton": baton, "stalls": stalls, "crossfire": crossfire}
-    if len(sys.argv) != 3 or sys.argv[1] not in schedules:
+    schedules = {"baton": baton, "stalls": stalls, "crossfire": crossfire, "mute": mute, "stale": stale}
+    if len(sys.argv) != 3 or not (sys.argv[1] in schedules or sys.argv[1].startswith("random-")):
         sys.exit(__doc__)
     name, directory = sys.argv[1:]
-    faults, bursts = schedules[name](Table(directory))
+    table = Table(directory)
+    faults, bursts = schedules[name](table) if name in schedules else drawn(table, name)
     with open(f"{directory}/faults.json", "w") as file:
         json.dump([fault for fault in faults if fault.get("validators") != []], file)
     add_bursts(directory, bursts)

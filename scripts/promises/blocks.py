@@ -1,0 +1,65 @@
+"""The promises about what nodes report: one chain, heights that never fall, and stages that never blur."""
+from record import Verdict
+
+
+def one_chain(record, final):
+    verdict = Verdict("one-chain")
+    for claim in [report for report in record.reports if report.status == "final"] + list(record.receipted()):
+        verdict.expect(final.setdefault(claim.height, claim.block_hash) == claim.block_hash, claim, "but", final[claim.height])
+    return verdict
+
+
+def stages(record):
+    heights, blurred = Verdict("final-height"), Verdict("never-blurred")
+    final, attested = {}, {}
+    for report in record.reports:
+        node, before = report.validator, final.get(report.validator, 0)
+        if report.status == "final":
+            heights.expect(report.height >= before, report, "after", before)
+            blurred.expect(report.height < attested.get(node, 0), report, "with no later block attested")
+            final[node] = max(before, report.height)
+        else:
+            blurred.expect(report.status == "attested" and report.height > before, report, "after", before, "was final")
+            attested[node] = max(attested.get(node, 0), report.height)
+    return [heights, blurred]
+
+
+def replacement(record):
+    """Whoever reported it attested, only a lower iteration takes a block's place."""
+    verdict = Verdict("lower-iteration")
+    final = {report.height: report for report in record.reports if report.status == "final"}
+    last, replaced = {}, set()
+    for report in record.reports:
+        for earlier, later in ((last.get((report.validator, report.height)), report), (report, final.get(report.height))):
+            if earlier and later:
+                is_same = earlier.block_hash == later.block_hash
+                verdict.expect(is_same or later.iteration < earlier.iteration, earlier, "then", later)
+                replaced.update([] if is_same else [earlier.block_hash])
+        last[report.validator, report.height] = report
+    verdict.note = f"{len(replaced)} blocks were replaced"
+    return verdict
+
+
+def polls(lines, final):
+    """What probe.py was told. A node's answers to one call are in order, since it is asked one thing at a time."""
+    heights, reversal = Verdict("polled-heights"), Verdict("polled-outcomes")
+    highest, outcomes, confirmed = {}, {}, set()
+    for line in lines:
+        node, ref = line["node"], line.get("ref")
+        if ref is None:
+            before = highest.get((node, line["call"]), 0)
+            is_on_chain = "hash" not in line or final.setdefault(line["height"], line["hash"]) == line["hash"]
+            heights.expect(line["height"] >= before and is_on_chain, line, "after", before)
+            highest[node, line["call"]] = max(before, line["height"])
+        elif line["stage"] == "STAGE_FINAL":
+            confirmed.add((node, ref))
+            outcome = (line["height"], line["outcome"])
+            reversal.expect(not line["outcome"] or outcomes.setdefault(ref, outcome) == outcome, line, "but", outcomes.get(ref))
+        else:
+            reversal.expect((node, ref) not in confirmed and not line["outcome"], line, "from a node that had called it final")
+    return [heights, reversal]
+
+
+def check(record, polled):
+    final = {}
+    return [one_chain(record, final), *stages(record), replacement(record), *polls(polled, final)]

@@ -1,0 +1,135 @@
+"""Works out from the schedule alone who is connected, and so when each row is owed its receipt."""
+import math
+from bisect import bisect_left
+from itertools import groupby
+
+PROMISE_MS = 10_000
+RETURN_MS = 10_000
+LOST_DISK_RETURN_MS = 30_000
+RECORD_REBUILT_MS = 10_000  # A stall this soon after a start excuses a validator that has no signing record.
+FREE_BACKLOG, BACKLOG_PER_SECOND = 180_000, 15_000
+LOST_DISK = ("restart_empty_disk", "restart_old_disk")
+
+
+class Network:
+    """The state that the faults so far have left."""
+
+    def __init__(self, record):
+        self.record = record
+        self.down, self.paused, self.misbehaving, self.cut_off = set(), set(), set(), set()
+        self.sides = []
+        self.counts_from = dict.fromkeys(record.stake, -math.inf)
+        self.recordless_since = {}
+
+    def play(self, fault):
+        action, now, validators = fault["action"], fault["at_ms"], set(fault.get("validators", []))
+        if action == "kill":
+            self.down |= validators
+            self.paused -= validators
+        elif action.startswith("restart"):
+            self.down -= validators
+            self.paused -= validators
+            self.misbehaving -= validators
+            self.delay(validators, now + (LOST_DISK_RETURN_MS if action in LOST_DISK else RETURN_MS))
+            self.recordless_since |= dict.fromkeys(validators if action in LOST_DISK else [], now)
+        elif action == "pause":
+            self.paused |= validators - self.down
+        elif action == "resume":
+            self.delay(validators & self.paused, now + RETURN_MS)
+            self.paused -= validators
+        elif action == "byzantine":
+            self.misbehaving |= validators
+        elif action in ("partition", "heal"):
+            self.divide([set(side) for side in fault.get("sides", [])], now)
+
+    def delay(self, validators, until):
+        for validator in validators:
+            self.counts_from[validator] = max(self.counts_from[validator], until)
+
+    def divide(self, sides, now):
+        main = max(sides, key=self.record.held, default=set())
+        cut_off = set().union(*sides) - main
+        self.delay(self.cut_off - cut_off, now + RETURN_MS)
+        self.sides, self.cut_off = sides, cut_off
+
+    def running(self):
+        return set(self.record.stake) - self.down - self.paused
+
+    def working(self):
+        return self.running() - self.cut_off - self.misbehaving
+
+    def could_sign_together(self):
+        """The most stake that could sign one block. A running validator on no side might bridge a partition."""
+        running = self.running()
+        if running - set().union(*self.sides):
+            return self.record.held(running)
+        return max((self.record.held(running & side) for side in self.sides), default=0)
+
+
+def states(record):
+    """Yield (from, until, played by, network) for each stretch between faults."""
+    network, since, played = Network(record), -math.inf, -math.inf
+    for now, faults in groupby(record.faults, key=lambda fault: fault["at_ms"]):
+        yield since, now, played, network
+        since = now
+        for fault in faults:
+            network.play(fault)
+            played = max(played, fault["played_ms"])
+    yield since, math.inf, played, network
+
+
+def chain_moves(record):
+    """The times at which a height was first reported final."""
+    times, highest = [], 0
+    for report in record.reports:
+        if report.status == "final" and report.height > highest:
+            times.append(report.at_ms)
+            highest = report.height
+    return times + [math.inf]
+
+
+def excuse_the_recordless(record, network, now, moves):
+    """The first allowance: those without a signing record wait for a chain that the others can't move."""
+    waiting = {validator for validator, since in network.recordless_since.items() if now <= since + RECORD_REBUILT_MS}
+    if waiting and 3 * record.held(network.working() - waiting) <= 2 * record.total:
+        # A block whose votes were all cast before the stall may still be reported just after it.
+        network.delay(waiting, moves[bisect_left(moves, now + 2_000)])
+
+
+def connected_stretches(record, is_enough):
+    """The [from, until] in which the stake that counts is enough."""
+    stretches, moves = [], chain_moves(record)
+    for since, until, _, network in states(record):
+        excuse_the_recordless(record, network, since, moves)
+        held, start = 0, math.inf
+        for validator in sorted(network.working(), key=network.counts_from.get):
+            held += record.stake[validator]
+            if is_enough(held):
+                start = max(since, network.counts_from[validator])
+                break
+        if stretches and stretches[-1][1] == start:
+            stretches[-1][1] = until
+        elif start < until:
+            stretches.append([start, until])
+    return stretches
+
+
+class Deadlines:
+    def __init__(self, record):
+        self.record = record
+        stretches = connected_stretches(record, lambda held: 10 * held >= 7 * record.total)
+        self.stretches = [(since, until, self.backlog_allowance(since)) for since, until in stretches]
+
+    def backlog_allowance(self, since):
+        due = sum(row.at_ms <= since for row in self.record.rows)
+        answered = sum(answer.answered_ms <= since for answer in self.record.first_answers.values())
+        return 1000 * max(0, due - answered - FREE_BACKLOG) // BACKLOG_PER_SECOND
+
+    def of(self, due_ms):
+        """When a row's clock starts and when it runs out, or None if 70% never counts for long enough."""
+        for since, until, allowance in self.stretches:
+            start = max(due_ms, since)
+            deadline = start + PROMISE_MS + (allowance if due_ms <= since else 0)
+            if deadline <= until:
+                return start, deadline
+        return None

@@ -1,0 +1,92 @@
+"""The promises about time: when the ledger must answer, and when it must not."""
+import math
+from bisect import bisect_left
+
+import clock
+from record import Verdict
+
+
+def ten_seconds(record):
+    verdict, deadlines, waits = Verdict("ten-seconds"), clock.Deadlines(record), []
+    for index, row in enumerate(record.rows):
+        owed = deadlines.of(row.at_ms)
+        if owed:
+            answer = record.first_answers.get(index)
+            answered = answer.answered_ms if answer else math.inf
+            verdict.expect(answered <= owed[1], "row", index, "due", row.at_ms, "owed by", owed[1], "answered", answered)
+            waits.append((answered - owed[0], row.at_ms))
+    if waits:
+        waits.sort()
+        p99, (worst, due) = waits[math.ceil(len(waits) * 0.99) - 1][0], waits[-1]
+        verdict.note = f"p99 {p99 / 1000:.2f} s, worst {worst / 1000:.2f} s (due at {due / 1000:.1f} s)"
+    return verdict
+
+
+def answered(record):
+    verdict = Verdict("answered")
+    for index, row in enumerate(record.rows):
+        verdict.expect(index in record.first_answers, "row", index, "due", row.at_ms)
+    return verdict
+
+
+def keeps_confirming(record):
+    """With any quorum, even one under 70%, no 10 s pass without a receipt."""
+    verdict = Verdict("keeps-confirming")
+    times = sorted(answer.answered_ms for answer in record.receipted()) + [math.inf]
+    for since, until in clock.connected_stretches(record, lambda held: 3 * held > 2 * record.total):
+        for start in range(int(max(since, 0)), int(min(until, record.rows[-1].at_ms)) - clock.PROMISE_MS, 1000):
+            verdict.expect(times[bisect_left(times, start)] <= start + clock.PROMISE_MS, "no receipt for 10 s from", start)
+    return verdict
+
+
+def stalls_safely(record):
+    """What is sent while no quorum could sign gets no receipt until one can."""
+    verdict = Verdict("stalls-safely")
+    for _, until, played, network in clock.states(record):
+        if 3 * network.could_sign_together() <= 2 * record.total:
+            sent_before = {record.rows[answer.row][1:] for answer in record.answers if answer.sent_ms <= played}
+            for answer in record.receipted():
+                if played < answer.sent_ms < until and record.rows[answer.row][1:] not in sent_before:
+                    verdict.expect(answer.answered_ms >= until, answer, "in a stall from", played, "to", until)
+    return verdict
+
+
+def first_votes(record):
+    """A restarted validator votes within the time after which it counts, if it is left alone with a quorum."""
+    verdict, worst = Verdict("votes-in-time"), {}
+    votes = {}
+    for event in record.events:
+        if event["kind"] == "voted":
+            votes.setdefault(event["validators"][0], []).append(event["at_ms"])
+    stretches = clock.connected_stretches(record, lambda held: 3 * held > 2 * record.total)
+    absences = [(since, until, set(record.stake) - network.working()) for since, until, _, network in clock.states(record)]
+    for fault in (fault for fault in record.faults if fault["action"].startswith("restart")):
+        start, is_lost = fault["at_ms"], fault["action"] in clock.LOST_DISK
+        for validator in fault["validators"]:
+            kind = "leaf" if validator not in record.run["relays"] else "relay, lost disk" if is_lost else "relay"
+            end = start + (clock.LOST_DISK_RETURN_MS if kind == "relay, lost disk" else clock.RETURN_MS)
+            has_quorum = any(since <= start and end <= until for since, until in stretches)
+            is_disturbed = any(since < end and start < until and validator in away for since, until, away in absences)
+            if has_quorum and not is_disturbed and end <= record.reports[-1].at_ms:
+                voted = min((time for time in votes.get(validator, []) if time >= start), default=math.inf)
+                verdict.expect(voted <= end, kind, validator, fault["action"], "at", start, "voted at", voted)
+                worst[kind] = max(worst.get(kind, 0), voted - start)
+    verdict.note = "; ".join(f"{kind} {wait / 1000:.1f} s" for kind, wait in sorted(worst.items()))
+    return verdict
+
+
+def conduct(record):
+    crashes, evidence = Verdict("no-crash"), Verdict("evidence")
+    guilty = {validator for fault in record.faults if fault["action"] == "byzantine" for validator in fault["validators"]}
+    named = {kind: set() for kind in ("crashed", "accused")}
+    for event in record.events:
+        named.get(event["kind"], set()).update(event.get("validators", []))
+    for validator in (set(record.stake) | named["crashed"]) - guilty:
+        crashes.expect(validator not in named["crashed"], "validator", validator)
+        evidence.expect(validator not in named["accused"], "validator", validator)
+    return crashes, evidence
+
+
+def check(record):
+    timely = [ten_seconds, answered, keeps_confirming, stalls_safely, first_votes]
+    return [promise(record) for promise in timely] + list(conduct(record))

@@ -1,0 +1,134 @@
+"""Checks the sampled receipts as docs/receipts.md says. Only the BLS signatures are left to `tidewater verify`."""
+import hashlib
+import io
+import itertools
+import json
+import struct
+import subprocess
+import tempfile
+from collections import Counter, namedtuple
+from functools import cache
+from pathlib import Path
+
+import clock
+from record import Verdict
+
+VALIDATE, ATTEST, SEAL = 2, 4, 5
+Header = namedtuple("Header", "height iteration parent parent_iteration time_ms contents outcomes state hash")
+Certificate = namedtuple("Certificate", "statement signers")
+
+
+def digest(*parts):
+    return hashlib.sha256(b"".join(parts)).digest()
+
+
+def varint(number):
+    return bytes([number]) if number < 128 else bytes([number % 128 + 128]) + varint(number // 128)
+
+
+class Reader(io.BytesIO):
+    def varint(self):
+        byte = self.read(1)[0]
+        return byte if byte < 128 else byte - 128 + 128 * self.varint()
+
+    def header(self):
+        raw = self.read(152)
+        return Header(*struct.unpack(">QI32sIQ32s32s32s", raw), digest(b"tidewater/header", raw))
+
+    def certificate(self):
+        statement, bitmap = struct.unpack(">BQI32sI", self.read(49)), int.from_bytes(self.read(self.varint()), "little")
+        self.read(48)
+        return Certificate(statement, {index for index in range(bitmap.bit_length()) if bitmap >> index & 1})
+
+
+def statement_of(kind, header):
+    return kind, header.height, header.iteration, header.hash, header.parent_iteration
+
+
+def committee(record, header):
+    seed = digest(b"tidewater/committee", bytes.fromhex(record.run["chain_id"]), struct.pack(">QI", header.height, header.iteration))
+    words = (word for block in itertools.count() for word in struct.unpack(">4Q", digest(seed, struct.pack(">Q", block))))
+    line = sorted(record.stake)
+    for index in range(len(line) - 1, 0, -1):
+        other = next(words) * (index + 1) >> 64
+        line[index], line[other] = line[other], line[index]
+    offset, size = next(words) * record.total >> 64, record.run["parameters"]["committee_seats"]
+    seats, queue, passed = Counter(), iter(line), 0
+    for seat in range(size):
+        while passed <= (seat * record.total + offset) // size:
+            validator = next(queue)
+            passed += record.stake[validator]
+        seats[validator] += 1
+    return seats
+
+
+@cache
+def read_finality(record, text):
+    """Return the headers, the sealers, and whether the proof has the shape and the stake that finality needs."""
+    reader = Reader(bytes.fromhex(text))
+    headers = [reader.header() for _ in range(reader.varint())]
+    validation, seal = reader.certificate(), reader.certificate()
+    needed = [(seal, statement_of(SEAL, headers[-1]))]
+    if reader.read(1) == b"\1":
+        needed = [(seal, statement_of(SEAL, headers[0])), (reader.certificate(), statement_of(ATTEST, headers[-1]))]
+    seats = committee(record, headers[0])
+    is_final = (
+        len(headers) >= 2
+        and all((child.parent, child.height) == (parent.hash, parent.height + 1) for parent, child in itertools.pairwise(headers))
+        and all(given.statement == statement and 3 * record.held(given.signers) > 2 * record.total for given, statement in needed)
+        and validation.statement == statement_of(VALIDATE, headers[0])
+        and 3 * sum(seats[signer] for signer in validation.signers) > 2 * seats.total()
+    )
+    return headers, seal.signers, is_final
+
+
+def read_inclusion(text):
+    reader = Reader(bytes.fromhex(text))
+    leaf = reader.read(reader.varint())
+    sides, root = reader.varint(), digest(b"\0", leaf)
+    for step in range(reader.varint()):
+        root = digest(b"\1", reader.read(32), root) if sides >> step & 1 else digest(b"\1", root, reader.read(32))
+    return leaf, root
+
+
+def encode_terms(row):
+    def text(value):
+        return varint(len(value.encode())) + value.encode()
+
+    accounts = b"".join(varint(int(number)) for number in (row.from_member, row.from_account, row.to_member, row.to_account))
+    terms = text(row.ref) + accounts + text(row.isin) + varint(int(row.quantity))
+    return b"\1" + terms if row.kind == "FOP" else b"\2" + terms + text(row.currency) + varint(int(row.amount))
+
+
+def signatures(samples, program, genesis):
+    verdict = Verdict("signatures")
+    if genesis:
+        with tempfile.TemporaryDirectory() as directory:
+            paths = [Path(directory, f"{index}.json") for index in range(len(samples))]
+            for path, sample in zip(paths, samples):
+                path.write_text(json.dumps(sample["receipt"]))
+            result = subprocess.run([program, "verify", "--check-keys", "--genesis", genesis, *paths], capture_output=True, text=True)
+        verdict.expect(result.returncode == 0, result.stderr[-300:])
+        verdict.note = f"{len(samples)} receipts at once"
+    return verdict
+
+
+def check(record, program, genesis):
+    proofs, sealers = Verdict("receipts"), Verdict("sealers-were-up")
+    samples = list(record.lines("receipts"))
+    running = [(played, until, network.running()) for _, until, played, network in clock.states(record)]
+    ends = [played for played, _, _ in running[1:]] + [float("inf")]
+    starts = [float("-inf")] + [until for _, until, _ in running[:-1]]
+    first_sent = {}
+    for answer in record.receipted():
+        first_sent[answer.height] = min(answer.sent_ms, first_sent.get(answer.height, answer.sent_ms))
+    for sample in samples:
+        answer = record.first_answers[sample.get("row", 0)]
+        headers, signers, is_final = read_finality(record, sample["receipt"]["finality"])
+        leaf, root = read_inclusion(sample["receipt"]["inclusion"])
+        proves_row = root == headers[1].outcomes and leaf[17:].startswith(encode_terms(record.rows[answer.row]))
+        proven = (headers[0].height, headers[0].hash.hex(), leaf[0] == 1)
+        proofs.expect(is_final and proves_row and proven == (answer.height, answer.block_hash, answer.outcome == "settled"), answer)
+        able = [up for start, end, (_, _, up) in zip(starts, ends, running) if start <= answer.answered_ms and first_sent[answer.height] <= end]
+        sealers.expect(not signers.difference(*able), answer, "was sealed by", sorted(signers.difference(*able))[:5])
+    return [proofs, sealers, signatures(samples, program, genesis)]

@@ -1,0 +1,94 @@
+"""Reads a workload and the raw record of a run, as docs/bench.md describes them."""
+import csv
+import gzip
+import json
+from collections import namedtuple
+from pathlib import Path
+
+Row = namedtuple("Row", "at_ms ref kind from_member from_account to_member to_account isin quantity currency amount")
+Answer = namedtuple("Answer", "row sent_ms answered_ms outcome reason height order block_hash")
+Report = namedtuple("Report", "at_ms validator status height iteration block_hash")
+
+# The record leaves out zero fields, so each of its shapes has a blank to fill them from.
+BLANK_ANSWER = Answer(0, 0, 0, "unknown", "", 0, 0, "")
+BLANK_REPORT = Report(0, 0, "", 0, 0, "")
+
+
+def read_csv(path):
+    with open(path, newline="") as file:
+        yield from csv.DictReader(file)
+
+
+def read_lines(path):
+    """A file that was cut short is good as far as it goes."""
+    try:
+        with gzip.open(path, "rt") as file:
+            yield from (json.loads(line) for line in file if line.endswith("\n"))
+    except EOFError:
+        return
+
+
+def fill(blank, fields):
+    return blank._make(map(fields.get, blank._fields, blank))
+
+
+class Record:
+    def __init__(self, workload, directories):
+        self.workload = Path(workload)
+        self.hosts = sorted(run.parent for directory in directories for run in Path(directory).glob("**/records/*/run.json"))
+        if not self.hosts:
+            raise SystemExit("there is no record in those directories")
+        self.run = json.loads((self.hosts[0] / "run.json").read_text())
+        self.stake = {int(row["validator"]): int(row["stake"]) for row in read_csv(self.workload / "stake.csv")}
+        self.total = sum(self.stake.values())
+        self.rows = [Row(int(row["at_ms"]), *map(row.get, Row._fields[1:])) for row in read_csv(self.workload / "transfers.csv")]
+        self.answers = [fill(BLANK_ANSWER, line) for line in self.lines("answers") if line["outcome"] != "unknown"]
+        self.first_answers = {answer.row: answer for answer in reversed(self.answers)}
+        self.reports = [fill(BLANK_REPORT, line) for line in self.lines("observations")]
+        self.reports.sort(key=lambda report: report.at_ms)
+        self.events = list(self.lines("events"))
+        self.faults = self.read_faults()
+
+    def lines(self, name):
+        for host in self.hosts:
+            path = host / f"{name}.jsonl.gz"
+            if path.exists():
+                yield from read_lines(path)
+
+    def read_faults(self):
+        """Add to each fault when the last machine had played it, and whom it hit if that was chosen by role."""
+        path = self.workload / "faults.json"
+        faults = (json.loads(path.read_text()) if path.exists() else None) or []
+        for index, fault in enumerate(faults):
+            played = [event for event in self.events if event["kind"] == "played" and event.get("fault", 0) == index]
+            fault["played_ms"] = max([fault["at_ms"]] + [event.get("at_ms", 0) for event in played])
+            if fault.get("roles_first"):
+                fault["validators"] = [validator for event in played for validator in event.get("validators", [])]
+        return faults
+
+    def held(self, validators):
+        return sum(self.stake[validator] for validator in validators)
+
+    def receipted(self):
+        return (answer for answer in self.answers if answer.outcome in ("settled", "refused"))
+
+    def holdings(self):
+        rows = read_csv(self.workload / "holdings.csv")
+        return {(row["member"], row["account"], row["asset"]): int(row["quantity"]) for row in rows}
+
+
+class Verdict:
+    """How often one promise was put to the test, and each time that it failed."""
+
+    def __init__(self, name):
+        self.name, self.checked, self.failures, self.note = name, 0, [], ""
+
+    def expect(self, holds, *evidence):
+        self.checked += 1
+        if not holds:
+            self.failures.append(evidence)
+
+    def __str__(self):
+        word = "BROKEN" if self.failures else "kept" if self.checked else "not exercised"
+        head = f"{word:14}{self.name:18}{len(self.failures)} of {self.checked} failed. {self.note}".rstrip()
+        return "\n".join([head] + ["    " + " ".join(map(str, evidence)) for evidence in self.failures[:3]])
