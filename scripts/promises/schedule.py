@@ -166,16 +166,18 @@ def stale(table):
     oldest = table.pick(6, reversed(relays))
     older = table.pick(6, reversed(relays), but=oldest)
     movers = table.pick(9, reversed(relays), but=oldest + older) + table.pick(9, table.others(relays))
+    empty, old, intact = movers[0::3], movers[1::3], movers[2::3]
     minority = oldest + older + movers
     faults = [
         cut(4, oldest, table.others(oldest)),
         at(30, "partition", sides=[oldest, older, table.others(oldest + older)]),
-        at(70, "partition", sides=[oldest + movers, older, table.others(minority)]),
+        at(70, "partition", sides=[oldest + empty + old, older, intact, table.others(minority)]),
         at(70, "kill", movers, power_loss=True),
-        at(72, "restart_empty_disk", movers[0::3]),
-        old_disk(72, movers[1::3], 2),
-        at(72, "restart", movers[2::3]),
-        cut(90, minority, table.others(minority)),
+        at(72, "restart_empty_disk", empty),
+        old_disk(72, old, 2),
+        at(72, "restart", intact),
+        at(85, "partition", sides=[oldest + older + empty + old, intact, table.others(minority)]),
+        cut(100, minority, table.others(minority)),
         at(115, "heal"),
     ]
     return faults, [(112, 122)]
