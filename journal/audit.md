@@ -38,3 +38,7 @@ machine that was shared with other work (load average 24 to 56).
 
 **We expected `dark` to fail too, and at this size it doesn't.** Nobody has missed a block in it, so a return costs only loading a ledger, and 246
 small ones load in 5 s on 32 cores. The failure on 2,000 validators had ten times the accounts, and one core for eight of them.
+
+With leaves that keep no ledger, the same two and `mass-return` have no late row (one run each, at a load average of 50 to 160 from other work). Every
+validator voted within 5.0 s of its start. The worst waits were 3.9 s in `handover` and 4.0 s in `mass-return`. When we first ran all three side by side,
+which asks more than the 32 cores have, all three were late, by up to 14 s: the promise assumes that machines keep up.

@@ -44,3 +44,8 @@ pipe has a second use: the bench waits on it instead of on the process, which ha
 **Thousands on one machine.** Sampling every validator at the same instant is a burst of work that can hold up a height, so samples take turns. A validator
 is asked for its status once a second until it has voted, not five times. Founding 2,000 validators takes 2.8 s on four cores, and each process then spends
 0.09 s reading the genesis file.
+
+**All 2,000 at full load don't fit on 32 cores yet.** In the one try, on a shared machine, all were voting 45 s after they were started and every row was answered rightly,
+but after 30 s at the median. The 1,802 leaves are cheap. The 198 relays each check every signature, at about 0.16 core, which is the whole machine.
+
+**One desk drives 30,000 a second.** On 24 validators, for 30 s, p99 was 2.45 s at 15,000 a second and 2.51 s at 30,000, and no row left more than 20 ms late.

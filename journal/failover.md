@@ -51,6 +51,21 @@ for lapses, as did the last at first, with 12.0 s. Lapsing what has been overtak
 newest certificate, leaves that stood in for relays, and a separate mode for backlogs, which undid most of the others. It was up to 0.1 s better at p99 in these runs,
 and a second better against liars. We gave that up for one rule that can be reasoned about.
 
+## On real validators
+
+100 validators at 3,000 transfers a second, with 30% of stake faulty for 30 s; one run each, two networks side by side on a shared machine.
+
+| Fault | p99, s | Worst, s |
+|---|---|---|
+| A region is cut off, and desks still reach it | 2.56 | 2.99 |
+| The next proposers and collectors are paused | 2.60 | 3.22 |
+| Lying and flooding | 2.91 | 3.15 |
+| Censoring | 3.29 | 4.70 |
+
+After a power cut of all 100 for a minute, the first receipt came 4.8 s after the processes were started, and the last of the 180,000 rows that waited came
+after 13.1 s, which is 3.1 s after they count as connected. Relays received each row about once. Even on a machine so overloaded that waits passed 20 s, the typical relay received
+only 8% more than once each, so failover does not feed an overload.
+
 ## Relays that hear but aren't heard
 
 Behind a one-way partition, relays keep up with the chain, and say in good faith that a submission has spread, since they reach each other. An early client waited 12.1 s

@@ -50,7 +50,7 @@ func matrix(seeds int) []trial {
 	add("stampede", "--scenario stampede", everyoneInTime)
 	add("stampede-checkpoint", "--scenario stampede --fault-for 34s", everyoneInTime)
 	trials[len(trials)-1].bench = "--parameter checkpoint_interval=8 --keep-blocks 64"
-	// The least history that a validator may keep is 128 s, so only this outage outlasts it.
+	// The least history that a validator may keep is 64 heights, about a minute, so only this outage outlasts it.
 	add("stampede-pruned", "--scenario stampede --fault-for 170s --duration 205s", everyoneInTime)
 	trials[len(trials)-1].bench = "--parameter checkpoint_interval=8 --keep-blocks 64"
 	// These three have times of their own, and lengthen the run to fit.
