@@ -48,10 +48,15 @@ the chain began, and at this rate misses its 30 s once the chain is about an hou
 
 The `mass-return` scenario, with 20 relays of which 16 return, a million accounts and 3,000 transfers a second, all of them archives. One run each, on one machine.
 
-| | Level after | Desks' worst wait, during the absence and then during the return |
+| | The last was back after | Desks' worst wait, during the absence and then during the return |
 |---|---|---|
-| 32 cores, otherwise nearly idle | 4.0 to 4.5 s | 2.53 s, 2.65 s |
-| Everything on 8 cores that others were using too | about 12 s | 3.21 s, 3.88 s |
+| Before, at `c1b0bfa`; 32 cores with a load of about 30 | 9.7 s, to vote | 4.62 s, 4.54 s |
+| 32 cores, otherwise nearly idle | 4.5 s, to be level | 2.53 s, 2.65 s |
+| 32 cores with a load of 94 to 137 | **10.2 s** with its disk and 8.6 s without, to vote | 2.65 s, 4.86 s |
+| Everything on 8 cores that others were using too | **about 12 s**, to be level | 3.21 s, 3.88 s |
+
+The machine's load differed too much for the first row to be compared with the others, and so small a network never showed the old design at its worst.
+The last two rows show that a return is bound by the processor: with well under a core each, relays miss the 10 s, and slow those that share their cores.
 
 In `dark`, with 30 validators, the relays voted 3.7 s after the power came back, and no row was late.
 
