@@ -9,6 +9,7 @@ import (
 	"bytes"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/tidewater-clearing/tidewater/internal/lab/sim"
 	"github.com/tidewater-clearing/tidewater/internal/must"
@@ -43,6 +44,29 @@ func TestTheSameSeedGivesTheSameTrace(t *testing.T) {
 			if !slices.Equal(first[line], second[line]) {
 				t.Fatalf("seed %d, line %d:\n%s\n%s", seed, line+1, first[line], second[line])
 			}
+		}
+	}
+}
+
+// Random faults seldom line up like this, and it once stopped the chain for good.
+func TestASealThatFindsEveryoneExecutingALongBranchAgainMakesItFinal(t *testing.T) {
+	for seed := range uint64(5) {
+		w := must.Get(newWorld(Options{}, seed))
+		w.begin()
+		w.run(10 * time.Second)
+		deliverSeals := withholdSeals(w)
+		w.run(time.Minute)
+		restorePower, speedUp := cutPowerToAll(w), w.onAll(func(m *machine) func() { return m.slowDown(3000) })
+		restorePower()
+		w.run(2 * time.Second)
+		deliverSeals()
+		w.run(5 * time.Second)
+		speedUp()
+		w.recover()
+		w.audit()
+		must.Succeed(t, w.failure)
+		if w.judge.longestUnsealed < 20 {
+			t.Errorf("seed %d had only %d unsealed heights in a row", seed, w.judge.longestUnsealed)
 		}
 	}
 }
