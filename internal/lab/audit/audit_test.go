@@ -93,6 +93,7 @@ var doctorings = []struct {
 	{"an expired copy and a retry with the same expiry disagree", "retries", func(s *story) {
 		s.Answers[rowOfRetry].Outcome, s.Answers[rowOfRetry].Reason, s.Runs[0].Expiry = record.Refused, "expired", 1
 	}},
+	{"a copy expires first, though nothing was signed again", "retries", func(s *story) { s.expireACopy(2, 0); s.Runs = s.Runs[:1] }},
 	{"an expired copy, and a fresh one that settles", "", func(s *story) { s.expireACopy(2, 0) }},
 	{"a copy expires later in the block that settled its terms", "retries", func(s *story) { s.expireACopy(2, 9) }},
 	{"a copy expires in a later block", "retries", func(s *story) { s.expireACopy(3, 0) }},
