@@ -36,6 +36,8 @@ type Options struct {
 	// starts as soon as all its validators vote.
 	StartAt time.Time
 	Out     string
+	// HostileObservers is how many members' observers take all that they can from the largest relay.
+	HostileObservers int
 	// Progress is told what is happening.
 	Progress io.Writer
 }
@@ -127,6 +129,7 @@ func (r *run) play(ctx context.Context) {
 	recorders.Go(func() { r.sampleCosts(recording) })
 	recorders.Go(func() { r.showProgress(recording) })
 	if r.desk != nil {
+		recorders.Go(func() { r.desk.playHostileObservers(recording) })
 		players.Go(func() { r.desk.play(ctx) })
 		players.Go(func() { r.desk.playFloods(ctx) })
 	}

@@ -67,6 +67,9 @@ func (o *Observer) check(block *wholeBlock) error {
 
 func (o *Observer) announce(block *wholeBlock) {
 	final := engine.Final{FinalBlock: block.FinalBlock, Fetched: !o.noteBlock(block)}
+	if !final.Fetched {
+		o.relays.forgive()
+	}
 	if outcomes, err := o.replica.Outcomes(block.Height); err == nil && outcomes.Len() > 0 { // Only the console shows it.
 		final.Outcomes, final.LongestWait = outcomes.Len(), time.Since(block.arrivedAt)
 		final.MeanWait = final.LongestWait

@@ -1,9 +1,10 @@
 package observer
 
 import (
+	"cmp"
 	"context"
 	"errors"
-	"math"
+	"log/slog"
 	"math/rand/v2"
 	"sync"
 	"time"
@@ -24,6 +25,8 @@ type relay struct {
 
 	inUse     bool
 	restUntil time.Time
+	// failedAt is when a stream of it last ended without a block, or zero if that is forgiven.
+	failedAt time.Time
 }
 
 type relays struct {
@@ -41,35 +44,54 @@ func newRelays(network *chain.Network, apis []string) *relays {
 	return r
 }
 
-// draw picks a relay that is not resting, or returns nil. It goes by stake, since faults are
-// bounded in stake and not in number. Unless shared is set, the relay is the caller's until released.
-func (r *relays) draw(shared bool) (drawn *relay) {
+// take picks a relay for the caller alone, or returns nil. It draws by stake, since faults are bounded in
+// stake and not in number. But none gets a second chance until all have had a first, so even a small relay
+// is soon found if it alone has the next block, as an archive may.
+func (r *relays) take() (taken *relay, failedBefore bool) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	now, least := time.Now(), math.Inf(1)
+	now, least := time.Now(), 0.0
 	for _, each := range r.all {
+		if each.inUse || now.Before(each.restUntil) {
+			continue
+		}
 		lot := rand.ExpFloat64() / float64(each.stake)
-		if (shared || !each.inUse) && now.After(each.restUntil) && lot < least {
-			drawn, least = each, lot
+		if taken == nil || cmp.Or(each.failedAt.Compare(taken.failedAt), cmp.Compare(lot, least)) < 0 {
+			taken, least = each, lot
 		}
 	}
-	if drawn != nil && !shared {
-		drawn.inUse = true
+	if taken == nil {
+		return nil, false
 	}
-	return drawn
+	taken.inUse = true
+	return taken, !taken.failedAt.IsZero()
 }
 
-func (r *relays) release(used *relay, rest time.Duration) {
+func (r *relays) release(used *relay, delivered, lied bool) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	used.inUse, used.restUntil = false, time.Now().Add(rest)
+	used.inUse, used.failedAt = false, time.Now()
+	if lied {
+		used.restUntil = time.Now().Add(liarRest)
+	} else if delivered {
+		used.failedAt = time.Time{}
+	}
+}
+
+// forgive is for when the observer has the newest block. Any relay may well have the next.
+func (r *relays) forgive() {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for _, each := range r.all {
+		each.failedAt = time.Time{}
+	}
 }
 
 // followRelays follows one relay after another, until ctx ends or the observer can't go on.
 func (o *Observer) followRelays(ctx context.Context) error {
 	for factor := time.Duration(1); pause(ctx, redialPause); {
-		source := o.relays.draw(false)
-		if source == nil {
+		source, failedBefore := o.relays.take()
+		if source == nil || failedBefore && !pause(ctx, secondChancePause) {
 			continue
 		}
 		before, failure := o.replica.Final().Height, error(nil)
@@ -81,7 +103,7 @@ func (o *Observer) followRelays(ctx context.Context) error {
 		if failure != nil {
 			return failure
 		}
-		o.streamEnded(source, ended)
+		o.streamEnded(source, s.next > before+1, ended)
 		// A link that is slow for the size of the next block must get it through in the end.
 		if o.replica.Final().Height > before {
 			factor = 1
@@ -92,14 +114,13 @@ func (o *Observer) followRelays(ctx context.Context) error {
 	return nil
 }
 
-func (o *Observer) streamEnded(source *relay, why error) {
-	rest := relayRest
-	if errors.Is(why, errLie) {
-		rest = liarRest
-		o.config.Log.Warn("a relay lied", "relay", source.number, "error", why)
+func (o *Observer) streamEnded(source *relay, delivered bool, why error) {
+	level, lied := slog.LevelDebug, errors.Is(why, errLie)
+	if lied {
+		level = slog.LevelWarn
 	}
-	o.config.Log.Debug("a stream ended", "relay", source.number, "error", why)
-	o.relays.release(source, rest)
+	o.config.Log.Log(context.Background(), level, "a relay's stream has ended", "relay", source.number, "reason", why)
+	o.relays.release(source, delivered, lied)
 	o.noteTrouble(source, why)
 }
 

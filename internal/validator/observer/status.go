@@ -40,7 +40,7 @@ func (o *Observer) noteWord(message *v1.FollowResponse, final chain.FinalBlock) 
 	defer o.mutex.Unlock()
 	o.heard, o.target = true, message.FinalHeight
 	o.present = min(message.StakePresent, o.config.Network.Table.Total())
-	// A new stream of a relay with a newer block must not pass for the end of the chain.
+	// A stalled chain brings no block to be level with.
 	o.level = o.level || len(message.Block) == 0 && message.FinalHeight == final.Height
 }
 

@@ -13,11 +13,11 @@ const (
 	maxPatienceFactor = 4
 	// A stream ends after between one and two of streamLife, so that no choice of relays lasts.
 	streamLife = time.Minute
-	// redialPause follows every stream, so that relays which all refuse are not hammered.
+	// redialPause follows every stream, so that a search among relays that refuse is not a flood.
 	redialPause = 100 * time.Millisecond
-	// relayRest is how long a relay whose stream has ended is left alone.
-	relayRest = time.Second
-	// liarRest is the same for one that has sent something provably false.
+	// secondChancePause is added once every relay has failed, as in a stall or when the permit has lapsed.
+	secondChancePause = 500 * time.Millisecond
+	// liarRest is how long a relay is left alone that has sent something provably false.
 	liarRest = 10 * time.Minute
 
 	// stallMargin is how much longer than two block intervals there may be no new block before that is called a stall.
