@@ -48,6 +48,7 @@ In three runs of 64 validators on one 32-core machine, at 3,000 transfers a seco
 
 | For users | |
 |---|---|
+| [observers](observers.md) | Following final blocks over the API, and what that can cost a relay |
 | [desk-commands](desk-commands.md) | Files, ISO 20022, and who owns a bond |
 | [api-limits](api-limits.md) | One bound on the memory of all calls, and pages of one height |
 | [authorisations](authorisations.md) | Proving who signed, after the keys have been replaced |

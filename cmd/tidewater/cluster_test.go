@@ -57,3 +57,25 @@ func TestFoundingNeedsOnlyPublicKeys(t *testing.T) {
 	}
 	clitest.Self.Fail(t, dir, initialize+"two.key", "a home already")
 }
+
+func TestAnObserversHomeNeedsAPermitForItsKeyAndChain(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	validator, member := clitest.Self.Succeed(t, dir, "keygen validator --out one.key"), clitest.Self.Succeed(t, dir, "keygen member --member 7 --out desk.key")
+	clitest.WriteText(t, dir, "validators.csv", "name,stake,public_key\none,1,"+validator+"\n")
+	clitest.WriteText(t, dir, "members.csv", "member,name,public_key,roles\n7,Alice,"+member+",operator\n")
+	clitest.WriteText(t, dir, "addresses.csv", "validator,peer,api\n0,one:7400,https://one:7401\n")
+	clitest.Self.Succeed(t, dir, "genesis --name test --validators validators.csv --members members.csv --out .")
+	clitest.Self.Succeed(t, dir, "genesis --name other --validators validators.csv --members members.csv --out other")
+
+	permit := "permit --key desk.key --out permit.json --observer " + clitest.Self.Succeed(t, dir, "keygen observer --out observer.key")
+	const initialize = "init --home home --permit permit.json --genesis genesis.json --opening opening.state --addresses addresses.csv --key "
+	clitest.Self.Succeed(t, dir, permit+" --genesis other/genesis.json")
+	clitest.Self.Fail(t, dir, initialize+"observer.key", "for another network")
+	clitest.Self.Succeed(t, dir, permit)
+	clitest.Self.Succeed(t, dir, "keygen observer --out stranger.key")
+	clitest.Self.Fail(t, dir, initialize+"stranger.key", "for another observer")
+	if output := clitest.Self.Succeed(t, dir, initialize+"observer.key"); !strings.Contains(output, "observer of member 7") {
+		t.Error(output)
+	}
+}

@@ -130,7 +130,7 @@ func newGenesis(options Options, secrets secrets) *genesis.File {
 func (c *Cluster) newHome(site site, options Options) config.Home {
 	home := config.Default()
 	home.Paths.Genesis, home.Paths.Opening, home.Paths.Addresses = c.GenesisPath(), c.openingPath(), c.AddressesPath()
-	home.Listen = site.listen()
+	home.Listen, home.Observers.Serve = site.listen(), true
 	if home.History.Archive = options.KeepBlocks == 0; !home.History.Archive {
 		home.History.KeepBlocks = options.KeepBlocks
 	}

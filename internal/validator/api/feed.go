@@ -26,8 +26,9 @@ import (
 // feeds are the streams to all observers.
 type feeds struct {
 	// reading lets one of them at a time use the disk.
-	reading *semaphore.Weighted
-	sent    atomic.Uint64
+	reading   *semaphore.Weighted
+	admitting *limiter
+	sent      atomic.Uint64
 
 	mutex sync.Mutex
 	all   feedShare
@@ -65,11 +66,8 @@ func (s *Server) Follow(ctx context.Context, request *v1.FollowRequest, stream *
 	ctx, stop := context.WithTimeout(ctx, feedLife)
 	defer stop()
 	f := &feed{Server: s, ctx: ctx, stream: stream, request: request}
-	if err := f.admit(); err != nil {
+	if err := f.admitInTurn(); err != nil {
 		return err
-	}
-	if f.share = s.feeds.join(f.permit.Member); f.share == nil {
-		return overloaded("it has no place for another observer, or another of this member's")
 	}
 	defer s.feeds.leave(f.share)
 	err = cmp.Or(f.pay(openingCost), f.send(new(v1.FollowResponse)))
@@ -81,15 +79,26 @@ func (s *Server) Follow(ctx context.Context, request *v1.FollowRequest, stream *
 	return err
 }
 
-func (f *feed) admit() error {
+// admitInTurn bounds the work on calls that are refused, which no member's budget pays for.
+func (f *feed) admitInTurn() error {
 	if err := f.serving(); err != nil {
 		return err
 	}
-	release, err := f.awaitTurn(f.ctx)
-	if err != nil {
-		return err
+	turn := f.feeds.admitting.claim(connectionOf(f.ctx))
+	if !turn.grow(1) {
+		return overloaded("too many observers are asking")
 	}
-	defer release()
+	err := f.admit()
+	if err == nil {
+		turn.release()
+	} else {
+		time.AfterFunc(refusalTime, turn.release)
+	}
+	return err
+}
+
+// admit gives the feed its share, if it returns nil.
+func (f *feed) admit() (err error) {
 	if f.permit, err = access.OpenCredential(f.request.Credential, f.backend.Network.ID, f.backend.Self); err != nil {
 		return unauthenticated(err)
 	}
@@ -100,7 +109,13 @@ func (f *feed) admit() error {
 	if err := f.permit.Check(key, time.Now()); err != nil {
 		return unauthenticated(err)
 	}
-	return f.checkStanding()
+	if err := f.checkStanding(); err != nil {
+		return err
+	}
+	if f.share = f.feeds.join(f.permit.Member); f.share == nil {
+		return overloaded("it has no place for another observer, or another of this member's")
+	}
+	return nil
 }
 
 func (f *feed) checkStanding() error {

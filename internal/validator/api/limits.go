@@ -26,6 +26,8 @@ const (
 	feedLife = 3 * time.Minute
 	// feedBurst is how much of a feed's rate can be saved up: enough to send an ordinary block at once.
 	feedBurst = 500 * time.Millisecond
+	// refusalTime is how long an observer that is refused keeps its turn to be admitted.
+	refusalTime = 100 * time.Millisecond
 	// maxReadCharge is the most that one read is charged for, so that a relay that was paused doesn't owe for the pause.
 	maxReadCharge = 100 * time.Millisecond
 )
@@ -92,6 +94,8 @@ const (
 // What observers may cost a relay. A member can permit any number of them, so the limits are the member's.
 const (
 	maxFeeds, maxFeedsOfOne = 64, 4
+	// maxAdmitting, with refusalTime, lets 160 credentials a second be checked in vain.
+	maxAdmitting = 16
 	// The rates are in bytes a second. At 3,000 transfers a second the chain grows by 0.43 MiB,
 	// so all places can follow it together, and one member can catch up at 18 times its pace.
 	feedRate, feedRateOfOne = 32 << 20, 8 << 20

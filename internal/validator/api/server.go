@@ -116,7 +116,8 @@ func New(backend Backend) *Server {
 		waiting: waitingList{watches: map[name]*watch{}, bySender: map[uint64]int{}, sessions: map[*session]bool{}},
 		streams: newLimiter(maxStreams), calls: newLimiter(maxCalls), bytes: newLimiter(maxHeldBytes),
 		awaited: semaphore.NewWeighted(maxAwaited), listing: semaphore.NewWeighted(1),
-		checking: newCheckers(), feeds: feeds{byMember: map[uint64]*feedShare{}, reading: semaphore.NewWeighted(1)},
+		checking: newCheckers(),
+		feeds:    feeds{admitting: newLimiter(maxAdmitting), byMember: map[uint64]*feedShare{}, reading: semaphore.NewWeighted(1)},
 	}
 }
 

@@ -56,6 +56,7 @@ func (h Home) IsObserver() bool { return h.Paths.Permit != "" }
 
 // Observers says what a relay does for members' observers.
 type Observers struct {
+	// Serve is off by default, because it shows every member's instructions to any member.
 	Serve bool `toml:"serve"`
 }
 
@@ -94,10 +95,9 @@ func Default() Home {
 			Addresses: "addresses.csv",
 			Data:      "data",
 		},
-		Listen:    Listen{Peer: "0.0.0.0:7400", API: "127.0.0.1:7401", Admin: "127.0.0.1:7402"},
-		History:   History{KeepBlocks: 86400},
-		Observers: Observers{Serve: true},
-		Log:       Log{Level: slog.LevelInfo, Format: "text"},
+		Listen:  Listen{Peer: "0.0.0.0:7400", API: "127.0.0.1:7401", Admin: "127.0.0.1:7402"},
+		History: History{KeepBlocks: 86400},
+		Log:     Log{Level: slog.LevelInfo, Format: "text"},
 	}
 }
 

@@ -9,6 +9,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/validator/api"
 	"github.com/tidewater-clearing/tidewater/internal/validator/config"
 	"github.com/tidewater-clearing/tidewater/internal/validator/console"
+	"github.com/tidewater-clearing/tidewater/internal/validator/engine"
 	"github.com/tidewater-clearing/tidewater/internal/validator/observer"
 	"github.com/tidewater-clearing/tidewater/internal/validator/store"
 )
@@ -58,7 +59,7 @@ func (n *observerNode) open() error {
 		Network: n.network, Key: n.networkKey, Permit: n.currentPermit,
 		Files: n.FS, Data: n.Home.Paths.Data, Opening: n.Home.Paths.Opening,
 		Store:     store.Options{Archive: n.Home.History.Archive, KeepHeights: n.Home.History.KeepBlocks},
-		Finalized: n.finalized, Log: n.log,
+		Finalized: n.checked, Log: n.log,
 	}
 	for _, address := range addresses {
 		settings.APIs = append(settings.APIs, address.API)
@@ -82,16 +83,23 @@ func (n *observerNode) assemble() {
 	})
 }
 
+// checked passes on a block that has passed. Its proof is all that an observer hears of attestations.
+func (n *observerNode) checked(final engine.Final) {
+	n.finalized(final)
+	n.console.Attested(final.Finality.Latest().Statement)
+}
+
 // consoleStatus has only the signers of the newest certificates to show, as on a leaf.
 func (n *observerNode) consoleStatus(context.Context) (console.Status, error) {
 	status := n.status()
 	shown := console.Status{
 		Condition: conditions[status.Condition], Reason: status.Reason,
-		Current: status.Condition != api.CatchingUp && !status.Unsure, StakePresent: status.StakePresent,
+		Current: status.Condition != api.CatchingUp && !status.Unsure,
 	}
 	if proof := status.Final.Finality; proof != nil {
 		shown.Presence = console.Presence{Height: status.Final.Height, Validators: slices.Clone(proof.Seal.Signers)}
 		shown.Presence.Validators.AddAll(proof.Validation.Signers)
+		shown.StakePresent = n.network.Table.Sum(shown.Presence.Validators)
 	}
 	return shown, nil
 }
