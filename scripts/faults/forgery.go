@@ -16,11 +16,12 @@ import (
 const forgeryObservers = 3
 
 // forgeBeyondAThird has relays with 40% of stake forge a transfer. Leaves take a block's contents on
-// trust and hold nearly a third, so the block becomes final. The desks use only observers.
+// trust and hold nearly a third, so the block becomes final. The desks use only observers. Stakes are
+// equal, since with a few large ones the relays would hold well over 67%, and the attack would fail.
 func forgeBeyondAThird(flags string) trial {
 	return trial{
-		name: "forge-40", flags: flags + "--scenario forge --victims largest --share 0.4", forgery: true,
-		bench: "--parameter relay_stake_percent=67 --observers " + strconv.Itoa(forgeryObservers),
+		name: "forge-40", flags: flags + "--stake equal --scenario forge --victims largest --share 0.4", forgery: true,
+		bench: "--parameter relay_stake_percent=67 --parameter minimum_relays=1 --observers " + strconv.Itoa(forgeryObservers),
 	}
 }
 

@@ -73,7 +73,7 @@ func highestFinal(recorded *record.Record, validators ...int) (height uint64) {
 func TestNoObserverIsFooledWhenFortyPercentForges(t *testing.T) {
 	t.Parallel()
 	forgery := forgeBeyondAThird("--duration 10s ")
-	forgery.bench += " " + smallBench + " --parameter minimum_relays=1"
+	forgery.bench += " " + smallBench
 	if r := smallLaboratory(t, string(clitest.Build(t, "tidelab"))).run(t.Context(), forgery); len(r.misses) > 0 {
 		t.Error(r.row())
 	}

@@ -69,7 +69,7 @@ func matrix(seeds int) []trial {
 	add("stuff", "--scenario stuff --victims largest", everyoneInTime, plays("stuffed a block"))
 	add("swamp", "--scenario swamp", everyoneInTime, bansLiars, plays("swamped"))
 	add("forge", "--scenario forge --victims largest", everyoneInTime, bansLiars, plays("forged a transfer"))
-	trials = append(trials, forgeBeyondAThird(usual), trial{
+	trials = append(trials, forgeBeyondAThird(usual+"--validators 30 "), trial{
 		name: "observed-outage", flags: usual + "--scenario outage --means pause --victims largest", bench: "--observers 2",
 		demands: []demand{everyoneInTime},
 	})
