@@ -58,9 +58,18 @@ and asks for a fifth every 10 ms. There were four validators on four threads eac
 
 The bytes stop growing, and the wait doesn't follow the attack. The last row's extra cost is some thousands of refused calls a second, which anyone who can reach the API can cause.
 
+## Faults
+
+In the trial `forge-40`, 12 of 30 equal validators forge a transfer, and with the nine leaves they make it final. All three observers and all nine honest relays halted,
+and no receipt came from that height or above. When the same stake forges *results*, the bench's forgers serve the false block to nobody. The observers then showed nothing false, but only stalled.
+To halt there too, a relay that has halted would have to pass on the false block with its certificate, and the observer would have to execute a block that is not final.
+
+`observed-outage` pauses 30% of 40 validators. It has run twice, both times with a load average near 480 on 32 cores. The first run **missed**, with a worst wait of 11.0 s. The relays themselves
+took up to 8 s over a block, starting before the pause, and the observers answered within 0.7 s of the first relay. The second passed, with 8.3 s. It has yet to run on a quiet machine.
+
 ## What we had wrong
 
 - **Refusals were free.** At first a credential was verified before any budget applied, and 30 hostile members took 3.0 cores of a relay (of 24 validators, with 8 threads). Now a refusal holds one of 16 turns for 0.1 s.
 - **Ending a stream as soon as its key is replaced** would have kept the replacing block from the observer, so it would have gone on taking the old key and never given that receipt. The stream now ends after that block.
 - **Drawing relays by stake alone** would take hundreds of tries to find a small archive. Now none is tried twice until all have been.
-- **The first forgery trial used uneven stakes, and the attack failed.** The eight relays that a small network must have held far more than 67%. The trial noticed, since it demands the observers' alarms.
+- **The first forgery trial used uneven stakes, and the attack failed.** The eight relays that a small network must have held 84%, and not 67%. The trial noticed, since it demands the observers' alarms.

@@ -81,6 +81,9 @@ func (s *Server) Follow(ctx context.Context, request *v1.FollowRequest, stream *
 
 // admitInTurn bounds the work on calls that are refused, which no member's budget pays for.
 func (f *feed) admitInTurn() error {
+	if status := f.backend.Status(); status.Halted {
+		return connect.NewError(connect.CodeDataLoss, errors.New(status.Reason))
+	}
 	if err := f.serving(); err != nil {
 		return err
 	}

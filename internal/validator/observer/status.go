@@ -6,6 +6,8 @@ import (
 	"sync"
 	"time"
 
+	"connectrpc.com/connect"
+
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/validator/api"
 	"github.com/tidewater-clearing/tidewater/internal/validator/store"
@@ -30,8 +32,10 @@ type state struct {
 	target, present uint64
 	// trouble is why the last stream failed. One that was merely late doesn't replace a better reason.
 	trouble string
-	gap     store.Gap
-	alarm   string
+	// rumour is set while trouble is a relay's word that it has raised its alarm, which nothing but a new block replaces.
+	rumour bool
+	gap    store.Gap
+	alarm  string
 }
 
 // noteWord takes what a relay says of itself. Its word alone never makes the observer stop answering.
@@ -49,7 +53,7 @@ func (o *Observer) noteBlock(block *wholeBlock) bool {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
 	dated, wasLevel := time.UnixMilli(int64(block.Time)), o.level
-	o.movedAt, o.trouble = time.Now(), ""
+	o.movedAt, o.trouble, o.rumour = time.Now(), "", false
 	// Blocks become final in pairs.
 	if newest := block.relayHeight <= block.Height+2; newest {
 		o.level = true
@@ -66,9 +70,11 @@ func (o *Observer) noteBlock(block *wholeBlock) bool {
 func (o *Observer) noteTrouble(source *relay, why error) {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
-	if !errors.Is(why, errRotation) && (o.trouble == "" || !errors.Is(why, errLate)) {
-		o.trouble = fmt.Sprintf("; relay %d: %.*s", source.number, maxQuoteLength, why)
+	if o.rumour || errors.Is(why, errRotation) || o.trouble != "" && errors.Is(why, errLate) {
+		return
 	}
+	o.trouble = fmt.Sprintf("; relay %d: %.*s", source.number, maxQuoteLength, why)
+	o.rumour = connect.CodeOf(why) == connect.CodeDataLoss
 }
 
 // Alarm says why the observer has halted, or is empty.

@@ -42,7 +42,7 @@ const (
 // FeedServiceClient is a client for the tidewater.v1.FeedService service.
 type FeedServiceClient interface {
 	// Follow streams the final chain with all its contents, desks' signatures included.
-	// The relay ends the stream after a few minutes.
+	// The relay ends the stream after a few minutes. One that has raised its alarm answers data_loss, with the reason.
 	Follow(context.Context, *v1.FollowRequest) (*connect.ServerStreamForClient[v1.FollowResponse], error)
 }
 
@@ -79,7 +79,7 @@ func (c *feedServiceClient) Follow(ctx context.Context, req *v1.FollowRequest) (
 // FeedServiceHandler is an implementation of the tidewater.v1.FeedService service.
 type FeedServiceHandler interface {
 	// Follow streams the final chain with all its contents, desks' signatures included.
-	// The relay ends the stream after a few minutes.
+	// The relay ends the stream after a few minutes. One that has raised its alarm answers data_loss, with the reason.
 	Follow(context.Context, *v1.FollowRequest, *connect.ServerStream[v1.FollowResponse]) error
 }
 
