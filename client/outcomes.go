@@ -56,9 +56,11 @@ func (c *Client) History(ctx context.Context, signer instruction.Signer, from Cu
 		// Any one node's refusal may be a lie, so it takes a whole round of them.
 		if !isRefusal(err) && connect.CodeOf(err) != connect.CodeNotFound {
 			refusals = 0
-		} else if refusals++; refusals >= len(links) {
-			return err
 		} else {
+			refusals++
+			if refusals >= len(links) {
+				return err
+			}
 			continue
 		}
 		if err = pause(ctx, err); err != nil {

@@ -129,7 +129,8 @@ func (f *fileSubmission) note(answer bulk.Answer) error {
 		return nil
 	}
 	line.Outcome, line.Height = r.Outcome.String(), r.Height
-	switch t.Unknown--; r.Outcome {
+	t.Unknown--
+	switch r.Outcome {
 	case instruction.Settled:
 		t.Settled++
 	case instruction.Unmatched:

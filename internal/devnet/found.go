@@ -62,7 +62,8 @@ func (c *Cluster) writeNetwork(options Options, secrets secrets, sites []site) (
 		return false, err
 	}
 	founded, err := os.ReadFile(filepath.Join(c.Dir, foundedFile))
-	switch resumed = err == nil; {
+	resumed = err == nil
+	switch {
 	case resumed:
 		err = c.checkSame(options, string(founded))
 	case errors.Is(err, fs.ErrNotExist):
@@ -131,7 +132,8 @@ func (c *Cluster) newHome(site site, options Options) config.Home {
 	home := config.Default()
 	home.Paths.Genesis, home.Paths.Opening, home.Paths.Addresses = c.GenesisPath(), c.openingPath(), c.AddressesPath()
 	home.Listen, home.Observers.Serve = site.listen(), true
-	if home.History.Archive = options.KeepBlocks == 0; !home.History.Archive {
+	home.History.Archive = options.KeepBlocks == 0
+	if !home.History.Archive {
 		home.History.KeepBlocks = options.KeepBlocks
 	}
 	return home

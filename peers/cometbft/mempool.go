@@ -91,7 +91,8 @@ func (m *mempool) oldest(room int64) (bundles [][]byte) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	for _, p := range m.pending {
-		if room -= types.ComputeProtoSizeForTxs([]types.Tx{p.bundle}); room < 0 {
+		room -= types.ComputeProtoSizeForTxs([]types.Tx{p.bundle})
+		if room < 0 {
 			break
 		}
 		bundles = append(bundles, p.bundle)

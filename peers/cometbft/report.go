@@ -100,7 +100,8 @@ func newReport(load *workload.Workload, record record, costs []cost, tuning tuni
 		r.Sent += float64(cost.sent) / cost.running.Seconds() / float64(len(ran))
 		resident = append(resident, cost.last.RSS)
 	}
-	if slices.Sort(resident); len(resident) > 0 {
+	slices.Sort(resident)
+	if len(resident) > 0 {
 		r.RSS = float64(resident[len(resident)/2]) / 1e6
 	}
 	return r

@@ -53,13 +53,15 @@ func (lab laboratory) runAll(ctx context.Context, trials []trial, only string, a
 			result := lab.run(ctx, trial)
 			printing.Lock()
 			defer printing.Unlock()
-			if fmt.Println(result.row()); len(result.misses) > 0 {
+			fmt.Println(result.row())
+			if len(result.misses) > 0 {
 				failed++
 			}
 			return nil
 		})
 	}
-	if group.Wait(); failed > 0 {
+	group.Wait()
+	if failed > 0 {
 		return fmt.Errorf("%d trials missed; see %s", failed, filepath.Join(lab.out, "TRIAL"))
 	}
 	return ctx.Err()

@@ -86,7 +86,8 @@ type Tally struct {
 
 // fails counts a case, and reports whether to describe it with example.
 func (t *Tally) fails(failed bool) bool {
-	if t.Checked++; failed {
+	t.Checked++
+	if failed {
 		t.Failed++
 	}
 	return failed && len(t.Counterexamples) < maxCounterexamples

@@ -130,7 +130,8 @@ func (p *replay) compareStatements(upToHeight uint64) {
 // checkConservation adds up the statements, with no help from the receipts.
 func (r *run) checkConservation(t *Tally) {
 	closing, why := r.statementsOfOneMoment()
-	if t.Note = why; why != "" {
+	t.Note = why
+	if why != "" {
 		return
 	}
 	books, growth := r.openBooks(), map[string]*big.Int{}

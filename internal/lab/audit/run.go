@@ -102,7 +102,8 @@ func (r *run) validate() (err error) {
 		exist("validator", validators, report.Validator)
 	}
 	for _, event := range r.record.Events {
-		if exist("validator", validators, event.Validators...); event.Kind == record.Played {
+		exist("validator", validators, event.Validators...)
+		if event.Kind == record.Played {
 			exist("fault", len(r.workload.Faults), event.Fault)
 		}
 	}

@@ -59,7 +59,8 @@ func (w *world) begin(fault workload.Fault) (finish func()) {
 	for _, number := range fault.Validators {
 		v := &w.validators[number]
 		wasAwake := v.awake()
-		if w.suffer(number, fault); wasAwake != v.awake() {
+		w.suffer(number, fault)
+		if wasAwake != v.awake() {
 			v.changing++
 			changing = append(changing, v)
 		}

@@ -29,7 +29,8 @@ func (r *run) found() (err error) {
 	if err != nil {
 		return err
 	}
-	if r.network = r.cluster.Network; len(r.network.Addresses) != len(r.workload.Validators) {
+	r.network = r.cluster.Network
+	if len(r.network.Addresses) != len(r.workload.Validators) {
 		return fmt.Errorf("the network has %d validators, but the workload %d", len(r.network.Addresses), len(r.workload.Validators))
 	}
 	return nil

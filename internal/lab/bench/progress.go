@@ -55,8 +55,10 @@ func (r *run) showProgress(ctx context.Context) {
 			var height uint64
 			var running, voting int
 			for _, watcher := range r.watched {
-				if height = max(height, watcher.finalHeight.Load()); watcher.state().Running {
-					if running++; !watcher.returning() {
+				height = max(height, watcher.finalHeight.Load())
+				if watcher.state().Running {
+					running++
+					if !watcher.returning() {
 						voting++
 					}
 				}

@@ -201,7 +201,8 @@ func (r *run) gatherEvidence(ctx context.Context) {
 			}
 		})
 	}
-	if asking.Wait(); len(accused) > 0 {
+	asking.Wait()
+	if len(accused) > 0 {
 		r.record.Events.Add(record.Event{At: r.now(), Kind: record.Accused, Validators: slices.Sorted(maps.Keys(accused))})
 	}
 }

@@ -102,7 +102,8 @@ func (a *attacker) hideBlocks(to stake.Index, channel peer.Channel, payload []by
 // mayShow is asked about every message that leaves, the attacker's own too.
 func (a *attacker) mayShow(to stake.Index, message overlay.Message) bool {
 	if a.waits() {
-		if a.springOn(message); a.waits() {
+		a.springOn(message)
+		if a.waits() {
 			return true
 		}
 	}
@@ -144,7 +145,8 @@ func (a *attacker) hear(message overlay.Message) {
 	if _, hearsay := message.(*overlay.Votes); hearsay || !found {
 		return
 	}
-	if a.repeat(message); !a.backed.add(about.Block) {
+	a.repeat(message)
+	if !a.backed.add(about.Block) {
 		return
 	}
 	a.back(about)

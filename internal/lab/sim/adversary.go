@@ -144,7 +144,8 @@ func (a *adversary) lets(p *process, envelope overlay.Envelope) bool {
 		return false
 	}
 	for _, change := range a.onProposing {
-		if candidate = change(p, candidate); candidate == nil {
+		candidate = change(p, candidate)
+		if candidate == nil {
 			return false
 		}
 	}

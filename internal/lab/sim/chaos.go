@@ -160,7 +160,8 @@ func (s *storm) heal() (resumedIn time.Duration) {
 			s.crash(m, s.chance(0.5))
 			continue
 		}
-		if s.revive(m); m.honest() {
+		s.revive(m)
+		if m.honest() {
 			healed = append(healed, m.process)
 		}
 	}

@@ -40,7 +40,8 @@ func (s *storm) some() []*machine {
 
 func (s *storm) changeWeather() {
 	grudge := s.weather.grudge
-	if s.weather = fairWeather; s.chance(0.7) {
+	s.weather = fairWeather
+	if s.chance(0.7) {
 		s.weather = weather{
 			slowness: pick(s.random, 0.05, 1, 1, 4, 15), jitter: pick(s.random, 0, 50*time.Millisecond, time.Second),
 			loss: pick(s.random, 0, 0, 0.05, 0.4), duplication: pick(s.random, 0, 0.2), lateness: pick(s.random, 0, 0.05, 0.5),
@@ -89,7 +90,8 @@ func (s *storm) partition() {
 	sides := pick(s.random, 0, 2, 2, 3)
 	var assigned []int
 	for _, m := range s.machines {
-		if m.side = 0; sides > 0 && !s.chance(0.1) {
+		m.side = 0
+		if sides > 0 && !s.chance(0.1) {
 			m.side = 1 + s.random.IntN(sides)
 		}
 		assigned = append(assigned, m.side)

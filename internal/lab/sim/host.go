@@ -276,7 +276,8 @@ func (p *process) watch() {
 		p.catchUp(w.anyRelay())
 		return
 	}
-	if p.stuckAt = 0; lagging {
+	p.stuckAt = 0
+	if lagging {
 		p.stuckAt = status.Final + 1
 	}
 	for _, b := range p.unsettled() {

@@ -20,7 +20,8 @@ func Each[Result any](first uint64, count int, run func(seed uint64) (Result, er
 	group.SetLimit(runtime.GOMAXPROCS(0))
 	for i := 0; i < count && failed.Load() < maxFailures; i++ {
 		group.Go(func() error {
-			if results[i], failures[i] = run(first + uint64(i)); failures[i] != nil {
+			results[i], failures[i] = run(first + uint64(i))
+			if failures[i] != nil {
 				failed.Add(1)
 			}
 			return nil

@@ -163,7 +163,8 @@ func (p *process) tickIfDue() {
 		return
 	}
 	p.tick()
-	if p.spins++; p.router.Deadline().After(p.clock()) {
+	p.spins++
+	if p.router.Deadline().After(p.clock()) {
 		p.spins = 0
 	} else if p.spins > maxSpins {
 		p.world.fail("%v keeps asking for a tick at once", p)
@@ -203,7 +204,8 @@ func (p *process) carryOut(effects overlay.Effects) {
 // save blocks the process until the records are on disk.
 func (p *process) save(effects overlay.Effects) {
 	w := p.world
-	if p.saving = effects.Save; w.encoded {
+	p.saving = effects.Save
+	if w.encoded {
 		p.saving = w.reread(effects.Save)
 	}
 	w.after(w.upTo(w.weather.sync), func() {

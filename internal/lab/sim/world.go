@@ -126,7 +126,8 @@ func (w *world) begin() {
 func (w *world) runUntil(limit time.Duration, done func() bool) bool {
 	const checkEvery = 100 * time.Millisecond
 	for end := w.now + limit; w.now < end && w.failure == nil; {
-		if w.advance(); w.now%checkEvery == 0 && done() {
+		w.advance()
+		if w.now%checkEvery == 0 && done() {
 			return true
 		}
 	}

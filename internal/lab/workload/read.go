@@ -107,7 +107,8 @@ func readValidators(source io.Reader) ([]Validator, error) {
 	validators := make([]Validator, len(byNumber))
 	for number := range validators {
 		var listed bool
-		if validators[number], listed = byNumber[uint64(number)]; !listed {
+		validators[number], listed = byNumber[uint64(number)]
+		if !listed {
 			return nil, fmt.Errorf("validator: %d is missing; validators count from 0", number)
 		}
 	}

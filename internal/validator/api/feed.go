@@ -115,7 +115,8 @@ func (f *feed) admit() (err error) {
 	if err := f.checkStanding(); err != nil {
 		return err
 	}
-	if f.share = f.feeds.join(f.permit.Member); f.share == nil {
+	f.share = f.feeds.join(f.permit.Member)
+	if f.share == nil {
 		return overloaded("it has no place for another observer, or another of this member's")
 	}
 	return nil
@@ -200,7 +201,8 @@ func (f *feed) sendBlock(height uint64) error {
 			some.Batches, err = ledger.SomeSignedBatches(height, next, feedMessageBytes)
 			return err
 		})
-		if next += len(some.Batches); err == nil {
+		next += len(some.Batches)
+		if err == nil {
 			err = f.send(some)
 		}
 	}

@@ -107,7 +107,8 @@ func (r *relay) isExecutable(block link) bool {
 }
 
 func (r *relay) startExecuting(since time.Time, block link) {
-	if r.starved = r.pool.Holds(block.Block) != chain.Held; r.starved {
+	r.starved = r.pool.Holds(block.Block) != chain.Held
+	if r.starved {
 		return
 	}
 	done, cost := &execution{block: block.Block}, blockCost

@@ -102,7 +102,8 @@ func (e *Engine) startSync(lane job.Lane, sync func() error) {
 
 func (e *Engine) synced(now time.Time) {
 	saved := e.outbox.saving
-	if saved.syncs--; saved.syncs > 0 {
+	saved.syncs--
+	if saved.syncs > 0 {
 		return
 	}
 	for _, do := range saved.waiting {

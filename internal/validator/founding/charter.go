@@ -38,7 +38,8 @@ func readMembers(path string) ([]genesis.Member, genesis.Roles, error) {
 	holders := map[string]*[]uint64{"issuer": &roles.Issuers, "cash_agent": &roles.CashAgents, "operator": &roles.Operators}
 	members, err := csvfile.CollectFile(path, []string{"member", "name", "public_key", "roles", "weight?"}, func(row *csvfile.Row) genesis.Member {
 		member := genesis.Member{ID: row.Uint("member"), Name: row.Word("name")}
-		if splitKey(row, "member", member.Key[:]); instruction.Key(member.Key).Check() != nil {
+		splitKey(row, "member", member.Key[:])
+		if instruction.Key(member.Key).Check() != nil {
 			row.Fail("public_key", "is not a usable Ed25519 key")
 		}
 		if row.Trimmed("weight") != "" {

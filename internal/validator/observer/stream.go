@@ -167,7 +167,8 @@ func (s *stream) assemble(message *v1.FollowResponse) (*wholeBlock, error) {
 		if batch.Batch == nil {
 			return nil, fmt.Errorf("block %d came without its batches", s.next)
 		}
-		if block.batches = append(block.batches, batch.Batch); batch.arrivedAt.Before(block.arrivedAt) {
+		block.batches = append(block.batches, batch.Batch)
+		if batch.arrivedAt.Before(block.arrivedAt) {
 			block.arrivedAt = batch.arrivedAt
 		}
 	}

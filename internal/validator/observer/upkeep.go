@@ -55,7 +55,8 @@ func (o *Observer) noteGaps() []store.Gap {
 	gaps := o.store.Gaps()
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
-	if o.gap = (store.Gap{}); len(gaps) > 0 && o.config.Store.Archive {
+	o.gap = (store.Gap{})
+	if len(gaps) > 0 && o.config.Store.Archive {
 		o.gap = gaps[0]
 	}
 	return gaps

@@ -168,7 +168,8 @@ func (c *connection) gather(frames []byte) (_ []byte, wait time.Duration, finish
 			q.counters.sentMessages.Add(1)
 		}
 		before := len(frames)
-		if frames, rest = appendFrame(frames, channel, rest); len(rest) == 0 {
+		frames, rest = appendFrame(frames, channel, rest)
+		if len(rest) == 0 {
 			rest = nil
 		}
 		c.sending[channel] = rest

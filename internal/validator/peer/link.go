@@ -203,7 +203,8 @@ func (l *link) attach(s *stream, from origin) {
 	c := newConnection(l, s, from)
 	admitted := false
 	l.change(func() bool {
-		if admitted = !time.Now().Before(l.bannedUntil); admitted {
+		admitted = !time.Now().Before(l.bannedUntil)
+		if admitted {
 			l.install(c)
 			l.down = false
 		}

@@ -138,7 +138,8 @@ func (t *Transport) Run(ctx context.Context) error {
 // there was room for it. The payload is shared and must never be modified.
 func (t *Transport) Send(to stake.Index, channel Channel, payload []byte) bool {
 	if t.tap != nil {
-		if payload = t.tap.Outgoing(to, channel, payload); payload == nil {
+		payload = t.tap.Outgoing(to, channel, payload)
+		if payload == nil {
 			return true
 		}
 	}

@@ -131,7 +131,8 @@ func (l *refLog) extend(entries []refindex.Entry) {
 		}
 		count := min(len(entries), entriesPerWrite, refsPerPiece-l.openCount)
 		l.open.Write(appendEntries(buffer, entries[:count]))
-		if entries, l.openCount = entries[count:], l.openCount+count; l.openCount == refsPerPiece {
+		entries, l.openCount = entries[count:], l.openCount+count
+		if l.openCount == refsPerPiece {
 			l.closePiece()
 		}
 	}
@@ -194,7 +195,8 @@ func (p *pieceHasher) Write(data []byte) (int, error) {
 	for rest := data; len(rest) > 0; {
 		taken := min(len(rest), pieceSize-int(p.size%pieceSize))
 		p.open.Write(rest[:taken])
-		if rest, p.size = rest[taken:], p.size+int64(taken); p.size%pieceSize == 0 {
+		rest, p.size = rest[taken:], p.size+int64(taken)
+		if p.size%pieceSize == 0 {
 			p.hashes = append(p.hashes, chain.Hash(p.open.Sum(nil)))
 			p.open.Reset()
 		}

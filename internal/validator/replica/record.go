@@ -45,7 +45,8 @@ func encodeRecord(summary Summary, o *Outcomes, batches []*mempool.Batch) []byte
 func appendLeaves(out []byte, leaves []ledger.Leaf) []byte {
 	previous := int32(-1)
 	for _, leaf := range leaves {
-		if out = append(out, byte(leaf.Outcome)); leaf.Source == ledger.Earlier {
+		out = append(out, byte(leaf.Outcome))
+		if leaf.Source == ledger.Earlier {
 			out = wire.AppendBytes(append(out, 0), leaf.Body)
 		} else {
 			out, previous = binary.AppendUvarint(out, uint64(leaf.Source-previous)), leaf.Source
@@ -120,9 +121,11 @@ func (d *recordReader) readLeaves(encoded []byte, count int) (leaves []ledger.Le
 	var passed uint64
 	for i := range leaves {
 		leaves[i].Outcome = instruction.Outcome(r.Byte())
-		if step := r.Uvarint(); step == 0 {
+		step := r.Uvarint()
+		passed += step
+		if step == 0 {
 			leaves[i].Body = r.Bytes(instruction.MaxSize)
-		} else if passed += step; err == nil {
+		} else if err == nil {
 			leaves[i].Body, err = d.body(passed - 1)
 		}
 	}

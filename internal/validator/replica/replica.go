@@ -308,7 +308,8 @@ func decodeBatches(encoded [][]byte) (batches []*mempool.Batch, err error) {
 func dataOf(batches []*mempool.Batch) [][]byte {
 	encoded := make([][]byte, len(batches))
 	for i, b := range batches {
-		if encoded[i] = b.Signed(); encoded[i] == nil {
+		encoded[i] = b.Signed()
+		if encoded[i] == nil {
 			encoded[i] = b.Data
 		}
 	}

@@ -42,7 +42,8 @@ func (s *Store) WriteCheckpoint(height uint64, write func(io.Writer) error) erro
 	var abandoned error
 	err := disk.Replace(s.fs, s.path(checkpointFolder, height), func(out io.Writer) error {
 		pages := &pageWriter{store: s, out: out, page: make([]byte, 0, storedPageSize)}
-		if abandoned = write(pages); abandoned != nil {
+		abandoned = write(pages)
+		if abandoned != nil {
 			return abandoned
 		}
 		return pages.finish()
@@ -100,7 +101,8 @@ type pageWriter struct {
 func (w *pageWriter) Write(data []byte) (int, error) {
 	for rest := data; len(rest) > 0; {
 		taken := min(len(rest), checkpointPageSize-len(w.page))
-		if w.page, rest = append(w.page, rest[:taken]...), rest[taken:]; len(w.page) < checkpointPageSize {
+		w.page, rest = append(w.page, rest[:taken]...), rest[taken:]
+		if len(w.page) < checkpointPageSize {
 			break
 		}
 		if err := w.flush(); err != nil {

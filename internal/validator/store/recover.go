@@ -91,7 +91,8 @@ func (s *Store) resume(t *tail) (err error) {
 	size := cmp.Or(s.options.SegmentSize, defaultSegmentSize)
 	t.limit, t.started, t.synced = size-s.random.Int64N(size/4+1), t.file.Size(), t.file.Size()
 	old := s.tail
-	if s.tail = t; old != nil {
+	s.tail = t
+	if old != nil {
 		return old.file.Close()
 	}
 	return nil

@@ -67,7 +67,8 @@ func (r *Record) add(dir string) error {
 	if err != nil {
 		return err
 	}
-	if r.Runs = append(r.Runs, run); !run.SameAs(r.Runs[0]) {
+	r.Runs = append(r.Runs, run)
+	if !run.SameAs(r.Runs[0]) {
 		return errors.New("is of another run than the records before it")
 	}
 	if text, err := os.ReadFile(filepath.Join(dir, GenesisFile)); err == nil {

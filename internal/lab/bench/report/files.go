@@ -39,7 +39,8 @@ func (r *Report) writeResults(out *csvfile.Writer) {
 		} else {
 			out.Int(int64(answer.Answered))
 		}
-		if out.Text(string(answer.Outcome)); answer.Proven() {
+		out.Text(string(answer.Outcome))
+		if answer.Proven() {
 			out.Uint(answer.Height).Text(answer.BlockHash.String()).End()
 		} else {
 			out.Text("").Text("").End()

@@ -97,7 +97,8 @@ func (r *Report) throughputChart() *chart {
 	}
 	each := 1 / bucket.Duration().Seconds()
 	for row, answer := range r.answers {
-		if due[r.workload.Transfers[row].At/bucket].value += each; answer.Outcome == record.Settled {
+		due[r.workload.Transfers[row].At/bucket].value += each
+		if answer.Outcome == record.Settled {
 			answered[min(max(0, answer.Answered-shift)/bucket, r.end/bucket)].value += each
 		}
 	}

@@ -97,7 +97,8 @@ func (r *Report) gatherPlayed() {
 		}
 		for _, event := range r.record.Events {
 			if event.Kind == record.Played && event.Fault == index {
-				if happened.done = event.At; fault.RolesFirst {
+				happened.done = event.At
+				if fault.RolesFirst {
 					happened.Validators = slices.Compact(slices.Sorted(slices.Values(slices.Concat(happened.Validators, event.Validators))))
 				}
 			}

@@ -61,7 +61,8 @@ func (r *Report) replay() {
 		}
 	}
 	for _, answer := range inChainOrder(r.record.Answers) {
-		if compareBelow(answer.Height); answer.Height > ledger.since {
+		compareBelow(answer.Height)
+		if answer.Height > ledger.since {
 			r.apply(ledger, answer)
 		}
 	}
@@ -167,12 +168,14 @@ func (l *naiveLedger) judge(transfer *workload.Transfer) (outcome instruction.Ou
 	legs := legsOf(transfer)
 	certain = !l.doubtfulRefs[nameOf(transfer)]
 	for _, leg := range legs {
-		if certain = certain && !l.doubtful[leg.from]; l.get(leg.from) < leg.quantity {
+		certain = certain && !l.doubtful[leg.from]
+		if l.get(leg.from) < leg.quantity {
 			return leg.short, certain
 		}
 	}
 	for _, leg := range legs {
-		if certain = certain && !l.doubtful[leg.to]; leg.from != leg.to && l.get(leg.to) > math.MaxInt64-leg.quantity {
+		certain = certain && !l.doubtful[leg.to]
+		if leg.from != leg.to && l.get(leg.to) > math.MaxInt64-leg.quantity {
 			return instruction.Overflow, certain
 		}
 	}

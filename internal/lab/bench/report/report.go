@@ -132,7 +132,8 @@ func (r *Report) sort() {
 	}
 	seen := map[uint64]bool{}
 	for _, observation := range r.record.Observations {
-		if r.end = max(r.end, observation.At); observation.Status == record.Final && !seen[observation.Height] {
+		r.end = max(r.end, observation.At)
+		if observation.Status == record.Final && !seen[observation.Height] {
 			seen[observation.Height] = true
 			r.finals = append(r.finals, observation)
 		}
@@ -155,7 +156,8 @@ func (r *Report) describeMachines() {
 const maxFindings = 20
 
 func (r *Report) violation(format string, arguments ...any) {
-	if r.Summary.Violations++; len(r.Summary.Findings) < maxFindings {
+	r.Summary.Violations++
+	if len(r.Summary.Findings) < maxFindings {
 		r.Summary.Findings = append(r.Summary.Findings, fmt.Sprintf(format, arguments...))
 	}
 }

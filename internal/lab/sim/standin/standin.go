@@ -85,7 +85,8 @@ type Meter struct {
 
 // charge panics in a core that is going round in circles, since nothing else can stop it.
 func (m *Meter) charge(cost time.Duration) {
-	if m.Spent += cost; m.Spent > time.Minute {
+	m.Spent += cost
+	if m.Spent > time.Minute {
 		panic("a core has checked a minute's worth of signatures in one call")
 	}
 }

@@ -214,7 +214,8 @@ func (f *memoryFile) use(apply func() error) error {
 
 func (f *memoryFile) ReadAt(buffer []byte, offset int64) (read int, err error) {
 	err = f.use(func() error {
-		if read = copy(buffer, f.data[min(offset, int64(len(f.data))):]); read < len(buffer) {
+		read = copy(buffer, f.data[min(offset, int64(len(f.data))):])
+		if read < len(buffer) {
 			return io.EOF
 		}
 		return nil
@@ -225,7 +226,8 @@ func (f *memoryFile) ReadAt(buffer []byte, offset int64) (read int, err error) {
 func (f *memoryFile) Write(data []byte) (written int, err error) {
 	err = f.use(func() error {
 		failure := f.memory.spend()
-		if written = len(data); failure != nil {
+		written = len(data)
+		if failure != nil {
 			written /= 2
 		}
 		f.data = append(f.data, data[:written]...)

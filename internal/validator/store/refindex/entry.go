@@ -79,7 +79,8 @@ func (l *entryLog) append(entries []Entry) error {
 			return err
 		}
 	}
-	if l.dirty += len(entries); l.dirty > maxDirtyEntries {
+	l.dirty += len(entries)
+	if l.dirty > maxDirtyEntries {
 		l.dirty = 0
 		l.StartSync()
 	}

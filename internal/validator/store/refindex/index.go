@@ -115,7 +115,8 @@ func (x *Index) load() error {
 	var entries []Entry
 	for sound := true; sound && indexed < x.log.count(); indexed += uint64(len(entries)) {
 		entries, err = x.log.read(entries[:0], indexed, int(min(entriesPerTransfer, x.log.count()-indexed)))
-		if sound = err == nil; !sound && !errors.Is(err, record.ErrCorrupt) {
+		sound = err == nil
+		if !sound && !errors.Is(err, record.ErrCorrupt) {
 			return err
 		}
 		if err := x.index(entries); err != nil {
@@ -300,7 +301,8 @@ func (x *Index) index(entries []Entry) error {
 		for i := range count {
 			newest.add(x.salt.fingerprint(&entries[i].Key))
 		}
-		if entries = entries[count:]; len(newest.words) == x.limits.tableEntries {
+		entries = entries[count:]
+		if len(newest.words) == x.limits.tableEntries {
 			if err := x.beginTable(); err != nil {
 				return err
 			}

@@ -63,7 +63,8 @@ func (s *search) run(x *Index, keys []Key) error {
 	}
 	for _, t := range x.tables {
 		for i := range keys {
-			if s.numbers = t.find(s.numbers[:0], s.prints[i]); len(s.numbers) == 0 {
+			s.numbers = t.find(s.numbers[:0], s.prints[i])
+			if len(s.numbers) == 0 {
 				continue
 			}
 			if err := s.confirm(x, i, keys[i]); err != nil {

@@ -222,7 +222,8 @@ func (r *run) find(numbers []uint64, print uint64, buffer *[pageSize]byte) ([]ui
 		err := r.readPages(buffer[:], page, func(contents []byte) {
 			for ; len(contents) > 0 && !passed; contents = contents[itemSize:] {
 				it := decodeItem(contents)
-				if passed = it.print > print; it.print == print {
+				passed = it.print > print
+				if it.print == print {
 					numbers = append(numbers, it.number)
 				}
 			}

@@ -219,7 +219,8 @@ func (l *Log) Sync() error {
 			err = appendDurably(l.marks, l.mark())
 		}
 	}
-	if l.unsynced = l.unsynced[:0]; err != nil {
+	l.unsynced = l.unsynced[:0]
+	if err != nil {
 		l.failure = fmt.Errorf("signing log: %w", err)
 	}
 	return l.failure
