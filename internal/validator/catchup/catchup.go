@@ -31,6 +31,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/validator/overlay/health"
 	"github.com/tidewater-clearing/tidewater/internal/validator/replica"
 	"github.com/tidewater-clearing/tidewater/internal/validator/store"
+	"github.com/tidewater-clearing/tidewater/internal/validator/timer"
 )
 
 // Peers reaches other validators. Neither method may wait.
@@ -146,7 +147,7 @@ func (s *Service) Tick(now time.Time) {
 
 // Deadline returns when Tick is next due.
 func (s *Service) Deadline() time.Time {
-	return earliest(s.repairs.wakeAt, earliest(s.fetcher.wakeAt, s.server.wakeAt))
+	return timer.FirstDeadline(s.repairs.wakeAt, s.fetcher.wakeAt, s.server.wakeAt)
 }
 
 func (s *Service) height() uint64 { return s.Replica.Final().Height }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
 	"github.com/tidewater-clearing/tidewater/internal/validator/job"
+	"github.com/tidewater-clearing/tidewater/internal/validator/timer"
 )
 
 const (
@@ -103,7 +104,7 @@ func (f *fetcher) dispatch(now time.Time) {
 	f.wakeAt = f.sources.wakeAt(now)
 	for _, a := range f.attempts {
 		if a.overdueAt.After(now) {
-			f.wakeAt = earliest(f.wakeAt, a.overdueAt)
+			f.wakeAt = timer.FirstDeadline(f.wakeAt, a.overdueAt)
 		}
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
+	"github.com/tidewater-clearing/tidewater/internal/validator/timer"
 )
 
 // peersPerInquiry goes round 200 relays in about three seconds.
@@ -90,7 +91,7 @@ func (s *sources) wakeAt(now time.Time) time.Time {
 	at := s.inquiredAt.Add(inquiryInterval)
 	for _, each := range s.all {
 		if each.restUntil.After(now) {
-			at = earliest(at, each.restUntil)
+			at = timer.FirstDeadline(at, each.restUntil)
 		}
 	}
 	return at

@@ -45,11 +45,3 @@ const (
 	// usageMemory is how long a peer that has had more than its share stays at the back of the queue.
 	usageMemory = 10 * time.Second
 )
-
-// earliest returns the earlier of two deadlines, of which zero is none.
-func earliest(a, b time.Time) time.Time {
-	if a.IsZero() || !b.IsZero() && b.Before(a) {
-		return b
-	}
-	return a
-}

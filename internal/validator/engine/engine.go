@@ -31,6 +31,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/validator/replica"
 	"github.com/tidewater-clearing/tidewater/internal/validator/store"
 	"github.com/tidewater-clearing/tidewater/internal/validator/store/disk"
+	"github.com/tidewater-clearing/tidewater/internal/validator/timer"
 )
 
 // A Transport carries messages to other validators. *peer.Transport is the real one, and
@@ -184,7 +185,7 @@ func (e *Engine) Tick(now time.Time) {
 	if e.halted() {
 		return
 	}
-	e.stale = e.stale || isDue(e.router.Deadline(), now)
+	e.stale = e.stale || timer.HasPassed(e.router.Deadline(), now)
 	if e.relay != nil {
 		e.relay.tick(now)
 	}
@@ -199,7 +200,7 @@ func (e *Engine) Deadline() time.Time {
 	case e.relay == nil:
 		return e.router.Deadline()
 	}
-	return earliest(e.router.Deadline(), e.relay.deadline())
+	return timer.FirstDeadline(e.router.Deadline(), e.relay.deadline())
 }
 
 // settle ends every call. It lets each part act on what the others have done, until none has news.
@@ -263,17 +264,4 @@ func (c channel) Send(to stake.Index, payload []byte) bool {
 func (c channel) Ban(other stake.Index, reason string) {
 	c.health.Ban(other, c.now)
 	c.config.Transport.Ban(other, reason)
-}
-
-// isDue takes a deadline, where zero means none.
-func isDue(deadline, now time.Time) bool { return !deadline.IsZero() && !now.Before(deadline) }
-
-// earliest takes deadlines, where zero means none.
-func earliest(deadlines ...time.Time) (first time.Time) {
-	for _, deadline := range deadlines {
-		if first.IsZero() || !deadline.IsZero() && deadline.Before(first) {
-			first = deadline
-		}
-	}
-	return first
 }

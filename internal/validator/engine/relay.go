@@ -15,6 +15,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/validator/peer"
 	"github.com/tidewater-clearing/tidewater/internal/validator/replica"
 	"github.com/tidewater-clearing/tidewater/internal/validator/store"
+	"github.com/tidewater-clearing/tidewater/internal/validator/timer"
 )
 
 // ErrHalted means that the validator has raised an alarm, and takes no more work.
@@ -98,16 +99,16 @@ func (r *relay) receive(now time.Time, from stake.Index, on peer.Channel, payloa
 }
 
 func (r *relay) tick(now time.Time) {
-	if isDue(r.pool.Deadline(), now) {
+	if timer.HasPassed(r.pool.Deadline(), now) {
 		r.pool.Tick(now)
 	}
-	if isDue(r.catchUp.Deadline(), now) {
+	if timer.HasPassed(r.catchUp.Deadline(), now) {
 		r.catchUp.Tick(now)
 	}
 }
 
 func (r *relay) deadline() time.Time {
-	return earliest(r.pool.Deadline(), r.catchUp.Deadline(), r.patienceEnds())
+	return timer.FirstDeadline(r.pool.Deadline(), r.catchUp.Deadline(), r.patienceEnds())
 }
 
 // advance does whatever has become possible. It looks at the state rather
@@ -137,7 +138,7 @@ func (r *relay) patienceEnds() time.Time {
 func (r *relay) catchUpIfStuck(now time.Time) {
 	if !r.lags() {
 		r.movedAt = now
-	} else if r.engine.core.Behind || r.catchUp.Active() || isDue(r.patienceEnds(), now) {
+	} else if r.engine.core.Behind || r.catchUp.Active() || timer.HasPassed(r.patienceEnds(), now) {
 		r.goal = r.knownFinal()
 		r.catchUp.Reach(now, r.goal)
 	}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
+	"github.com/tidewater-clearing/tidewater/internal/validator/timer"
 )
 
 // A relay that lacks a few of a block's batches asks whoever showed it the block.
@@ -89,10 +90,10 @@ func (p *Pool) makeRoomToFetch() {
 
 func (p *Pool) askIfDue() {
 	p.fetches = slices.DeleteFunc(p.fetches, func(f *fetch) bool {
-		return p.isDue(f.askAt) && p.Holds(f.block) != chain.Missing
+		return timer.HasPassed(f.askAt, p.now) && p.Holds(f.block) != chain.Missing
 	})
 	for _, f := range p.fetches {
-		if p.isDue(f.askAt) {
+		if timer.HasPassed(f.askAt, p.now) {
 			p.ask(f)
 		}
 	}
@@ -188,7 +189,7 @@ func (p *Pool) noteFetched(from stake.Index, b *Batch) (height uint64, wanted bo
 		f.room -= b.Size
 		f.answered.Add(from)
 		height, wanted = max(height, f.block.Height), true
-		if next := earlier(p.now.Add(minFetchWait), f.askedAt.Add(maxFetchWait)); next.After(f.askAt) && !f.failed.Has(from) {
+		if next := timer.FirstDeadline(p.now.Add(minFetchWait), f.askedAt.Add(maxFetchWait)); next.After(f.askAt) && !f.failed.Has(from) {
 			f.askAt = next
 		}
 	}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
+	"github.com/tidewater-clearing/tidewater/internal/validator/timer"
 )
 
 // A batch is sent once, and may be lost. So its batcher lists it in an inventory, to the next
@@ -63,7 +64,9 @@ func (p *Pool) listing() (digests []chain.Hash) {
 	return digests[:min(len(digests), maxDigests)]
 }
 
-func (p *Pool) planInventory(at time.Time) { p.inventory.sendAt = earlier(p.inventory.sendAt, at) }
+func (p *Pool) planInventory(at time.Time) {
+	p.inventory.sendAt = timer.FirstDeadline(p.inventory.sendAt, at)
+}
 
 func (p *Pool) advertise() {
 	digests := p.listing()

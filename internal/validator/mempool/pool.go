@@ -32,6 +32,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
 	"github.com/tidewater-clearing/tidewater/internal/validator/job"
 	"github.com/tidewater-clearing/tidewater/internal/validator/overlay/health"
+	"github.com/tidewater-clearing/tidewater/internal/validator/timer"
 )
 
 // nobody stands in for a validator where there is none.
@@ -179,10 +180,10 @@ func (p *Pool) Link(now time.Time, peer stake.Index, up bool) {
 // Tick does whatever is due. It may be called early.
 func (p *Pool) Tick(now time.Time) {
 	p.now = now
-	if p.isDue(p.cutter.cutAt) {
+	if timer.HasPassed(p.cutter.cutAt, p.now) {
 		p.cut()
 	}
-	if p.isDue(p.inventory.sendAt) {
+	if timer.HasPassed(p.inventory.sendAt, p.now) {
 		p.advertise()
 	}
 	p.askIfDue()
@@ -190,9 +191,9 @@ func (p *Pool) Tick(now time.Time) {
 
 // Deadline returns when Tick must next be called, or zero if nothing is planned.
 func (p *Pool) Deadline() time.Time {
-	deadline := earlier(p.cutter.cutAt, p.inventory.sendAt)
+	deadline := timer.FirstDeadline(p.cutter.cutAt, p.inventory.sendAt)
 	for _, f := range p.fetches {
-		deadline = earlier(deadline, f.askAt)
+		deadline = timer.FirstDeadline(deadline, f.askAt)
 	}
 	return deadline
 }
@@ -212,16 +213,6 @@ func (p *Pool) Stats() Stats {
 		stats.Wanted += len(f.wanted)
 	}
 	return stats
-}
-
-func (p *Pool) isDue(at time.Time) bool { return !at.IsZero() && !at.After(p.now) }
-
-// earlier takes the zero time to mean never.
-func earlier(a, b time.Time) time.Time {
-	if a.IsZero() || !b.IsZero() && b.Before(a) {
-		return b
-	}
-	return a
 }
 
 func (p *Pool) isUsable(peer stake.Index) bool { return p.config.Health.State(peer, p.now).Usable() }

@@ -46,3 +46,16 @@ func Earlier(a, b time.Time) time.Time {
 	}
 	return b
 }
+
+// FirstDeadline returns the earliest of some deadlines. The zero time stands for no deadline.
+func FirstDeadline(deadlines ...time.Time) (first time.Time) {
+	for _, deadline := range deadlines {
+		if first.IsZero() || !deadline.IsZero() && deadline.Before(first) {
+			first = deadline
+		}
+	}
+	return first
+}
+
+// HasPassed reports whether a deadline has come. The zero time stands for no deadline, and never comes.
+func HasPassed(deadline, now time.Time) bool { return !deadline.IsZero() && !now.Before(deadline) }
