@@ -3,6 +3,8 @@
 package tidewater
 
 import (
+	"fmt"
+	"go/ast"
 	"go/parser"
 	"go/token"
 	"io/fs"
@@ -150,6 +152,63 @@ func TestThePureCoresImportNoInputOrRandomness(t *testing.T) {
 			if impure.MatchString(imported) {
 				t.Errorf("%s imports %s", name, imported)
 			}
+		}
+	}
+}
+
+// stateMachines must do the same thing twice from one seed, or the simulator could not replay a failure.
+var stateMachines = []string{"engine", "overlay", "overlay/health", "consensus", "mempool", "catchup", "replica", "ledger", "timer", "job"}
+
+var (
+	// A state machine may be given a logger, a file system and a seed. It may not import the real things.
+	impureImport = regexp.MustCompile(`^"(log|(os|net|syscall|context|crypto/rand|golang.org/x/sync)(/.*)?)"$`)
+	// These read the real clock or disk, or the process's own source of randomness.
+	impureName = regexp.MustCompile(`^(time\.(Now|Since|Until|Sleep|After|AfterFunc|Tick|NewTimer|NewTicker)|disk\.OS|` +
+		`rand\.(N|U?[iI]nt\w*|\w*Float\d+|Perm|Shuffle|Read)|\w+\.Go)$`)
+)
+
+func TestTheStateMachinesHaveNoClockGoroutinesOrRandomnessOfTheirOwn(t *testing.T) {
+	files, sources := token.NewFileSet(), readAll(t, ".go")
+	for _, machine := range stateMachines {
+		checked := 0
+		for name, source := range sources {
+			if path.Dir(name) != "internal/validator/"+machine || strings.HasSuffix(name, "_test.go") {
+				continue
+			}
+			file, err := parser.ParseFile(files, name, source, 0)
+			if err != nil {
+				t.Fatal(err)
+			}
+			for node := range ast.Preorder(file) {
+				if what := impurity(node); what != "" {
+					t.Errorf("%v: a state machine uses %s", files.Position(node.Pos()), what)
+				}
+			}
+			checked++
+		}
+		if checked == 0 {
+			t.Errorf("there is no package %s", machine)
+		}
+	}
+}
+
+// impurity names what a piece of code takes from the real machine, or is empty.
+func impurity(node ast.Node) string {
+	switch node := node.(type) {
+	case *ast.GoStmt:
+		return "a goroutine"
+	case *ast.ImportSpec:
+		return impureImport.FindString(node.Path.Value)
+	case *ast.SelectorExpr:
+		return impureName.FindString(fmt.Sprintf("%v.%v", node.X, node.Sel))
+	}
+	return ""
+}
+
+func TestTheOperatorsProgramLinksNothingOfTheLabButTheWorkloadsFormats(t *testing.T) {
+	for _, reached := range readImports(t).reach(t, "cmd/tidewater") {
+		if strings.HasPrefix(reached, "internal/lab/") && reached != "internal/lab/workload" {
+			t.Errorf("tidewater pulls in %s", reached)
 		}
 	}
 }

@@ -22,8 +22,8 @@ func newStatusCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "status [REF --key FILE]",
 		Short: "Show how the network is doing, or how far an instruction has come",
-		Long: `Without a ref, show a node's view of the network: healthy, emergency, stalled or catching up,
-and why. With one --node, that very node answers.
+		Long: `Without a ref, show a node's view of the network: healthy, emergency, stalled, catching up or
+repairing, and why. With one --node, that very node answers. Only a relay knows how much stake is present.
 
 With a ref, show the status of your instruction:
   unknown   no node that was asked has seen it
@@ -111,6 +111,8 @@ func describeNetwork(network *v1.GetNetworkResponse) (fields []receipt.Field) {
 	}
 	if progress := network.CatchUp; progress != nil {
 		add("progress", "fetched up to height %d of %d", progress.FetchedHeight, progress.TargetHeight)
+	} else if network.StakePresent == 0 {
+		add("stake present", "unknown: this node has had no roll call, and a leaf never gets one")
 	} else {
 		add("stake present", "%.1f%% (a quorum is over 66.7%%)", 100*float64(network.StakePresent)/float64(network.StakeTotal))
 	}

@@ -1807,7 +1807,7 @@ type GetNetworkResponse struct {
 	// Why, if it is not healthy or does not vote.
 	Reason string `protobuf:"bytes,4,opt,name=reason,proto3" json:"reason,omitempty"`
 	Voting bool   `protobuf:"varint,5,opt,name=voting,proto3" json:"voting,omitempty"`
-	// The stake lately seen voting, of stake_total. A quorum is over two-thirds.
+	// The stake at the last roll call, of stake_total. A quorum is over two-thirds. 0 means unknown, as on a leaf.
 	StakePresent uint64 `protobuf:"varint,6,opt,name=stake_present,json=stakePresent,proto3" json:"stake_present,omitempty"`
 	StakeTotal   uint64 `protobuf:"varint,7,opt,name=stake_total,json=stakeTotal,proto3" json:"stake_total,omitempty"`
 	// The highest attested block above the final one, if any, and the final one.
