@@ -8,7 +8,8 @@ In three runs of 64 validators on one 32-core machine, at 3,000 transfers a seco
 
 | The main job | |
 |---|---|
-| [wait](wait.md) | Where a transfer's 4.6 s go, and what shrank them |
+| [closing-block](closing-block.md) | The later block comes at once: with a proposer or without |
+| [wait](wait.md) | Where a transfer's wait went before that, and what shrank it |
 | [signing-rules](signing-rules.md) | Why all stake votes, and the three rules that make it safe |
 | [relays](relays.md) | One static backbone, instead of sampled collectors and signature checks everywhere |
 | [parameters](parameters.md) | Committee size, timeouts and the roll call, against Dusk's values |
@@ -16,7 +17,8 @@ In three runs of 64 validators on one 32-core machine, at 3,000 transfers a seco
 | [batchers](batchers.md) | Why the relay that takes a transfer batches it, and when |
 | [encoding](encoding.md) | Why peers' messages are not protobuf |
 | [failover](failover.md) | How the client avoids waiting on a bad relay |
-| [leaves](leaves.md) | Half the bytes for a leaf, and a quicker way back when it is cut off |
+| [roles](roles.md) | Leaves without a ledger, against every validator with one |
+| [leaves](leaves.md) | What a leaf was sent while it still had a ledger |
 | [throughput](throughput.md) | What limits the rate |
 | [cometbft](cometbft.md) | Making the comparison fair |
 

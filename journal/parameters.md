@@ -89,3 +89,17 @@ Both were found by reading the traces of the worst outages at 2,000 validators.
 - **Which relays a leaf uses.** With four at random, losing the many small relays cut off more stake than the
   quorum could spare (p99 5.7 s, in one run). With one from each band of stake it is 5.2 s. An outage aimed at
   the bands still costs that much, and is the worst that we know.
+
+## Since closing blocks and secret tickets
+
+The figures above are from before [closing blocks](closing-block.md). Three choices have changed.
+
+**2,048 seats instead of 256.** A seat of 256 is 0.39% of stake, and most seats go to validators that hold far less. So a third of a committee can be cut off for well under a third of stake. An adversary that
+read the tickets as they appeared, and cut off the cheapest seats 100 ms later, kept desks waiting for 62 s. With 2,048 seats the same strategy costs 5.3 s. They also end the 3% of committees that had no quorum when 30% of stake was away.
+The price is that more leaves have a seat, and so check one more signature in each interval.
+
+**The roll call no longer judges committees, and leaves get no advice.** It used to skip any iteration whose committee seemed to lack a quorum, and relays told their leaves. One unsigned lie could make every iteration look hopeless.
+With large committees there is nothing left to skip but an absent proposer, and a leaf needs no advice, because it validates whatever its uplinks show it.
+
+**Proposers are no longer suspended.** A proposer that lost its iteration used to be skipped for a while. An attacker has dozens of proposers, and could also have honest ones suspended.
+A proposer that checks in and then does nothing costs 300 ms.
