@@ -33,8 +33,8 @@ type height struct {
 	requested bool
 	// contested is set once an iteration with a proposer has opened.
 	contested bool
-	// recovering is set if its iterations never opened for want of a seal, and afterRecovery at the next pair.
-	recovering, afterRecovery bool
+	// failed is set once a whole wave has run out on this validator's own clock, and afterFailure at the next pair.
+	failed, afterFailure bool
 
 	candidates offers
 	validated  offers
@@ -78,9 +78,9 @@ func (c *Core) moveToTip() {
 
 // inherit carries over what this validator saw of the last height of transfers.
 func (h *height) inherit(left *height) {
-	h.lastSlot, h.afterRecovery = left.lastSlot, left.afterRecovery
+	h.lastSlot, h.afterFailure = left.lastSlot, left.afterFailure
 	if !chain.IsClosing(left.number) {
-		h.afterRecovery = left.recovering
+		h.afterFailure = left.failed
 	}
 	if left.contested {
 		h.lastSlot = left.opening
@@ -110,8 +110,7 @@ func (c *Core) openIterations() {
 	}
 	if h.open == 0 {
 		h.opening = c.nextSlot()
-		h.recovering = c.awaitsSeal()
-		if h.recovering {
+		if c.awaitsSeal() {
 			c.recoverSeal()
 			return
 		}
@@ -130,6 +129,7 @@ func (c *Core) openIterations() {
 	// longer than the last, since stake that requests but never ratifies could otherwise
 	// have them follow one another for ever, each leaving blocks to remember.
 	if !c.isRatifying() && c.clock.Due(h.openedAt.Add(c.timers.requestWait()*time.Duration(h.wave+1))) {
+		h.failed = true
 		c.request()
 	}
 }

@@ -104,12 +104,12 @@ func (c *Core) runsAhead(block *chain.Block) bool {
 
 // censors applies in the first wave only, and not after a height whose candidates all failed,
 // so that a disagreement about what was waiting can't keep every block empty. An emergency
-// block that only recovered a seal is no such failure, and an attacker can bring one about.
+// block alone is no sign of that, since an attacker can bring one about by spoiling a seal.
 //
 // A candidate is held to what was waiting when it arrived, so keeping it back excuses nothing.
 func (c *Core) censors(candidate *offer) bool {
 	h := c.height
-	if h.wave > 0 || c.network.IsEmergency(candidate.ParentIteration) && !h.afterRecovery {
+	if h.wave > 0 || h.afterFailure {
 		return false
 	}
 	heldBefore := timer.Later(h.opening, candidate.arrivedAt.Add(-c.timers.proposerWait())).Add(-c.timers.timeout)

@@ -1,6 +1,7 @@
 package overlay
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 
@@ -11,9 +12,9 @@ import (
 const (
 	// maxBundles is how many of its own lists of nonces a relay watches the chain for.
 	maxBundles = 4
-	// maxBundled bounds the validators in one list, since each of them is sent all of it. The
-	// largest go first. The others have other uplinks, or wait for the next block.
-	maxBundled = 128
+	// maxBundled bounds the validators in one list, since each of them is sent all of it.
+	// The others have other uplinks, or wait for the next block.
+	maxBundled = 256
 	// nonceLifetime is the number of heights for which proposers keep offering a digest.
 	nonceLifetime = 2
 )
@@ -32,7 +33,9 @@ const (
 type nonces struct {
 	// waiting has the nonces that others have given this relay.
 	waiting map[stake.Index]chain.Nonce
-	bundles []bundle
+	// readmittedAt is the last height at which each validator was readmitted here.
+	readmittedAt map[stake.Index]uint64
+	bundles      []bundle
 	// digests has the last that each relay sent.
 	digests map[stake.Index]Nonces
 	// searched is the last tip that was searched for this relay's bundles.
@@ -53,7 +56,10 @@ func (r *Router) announceNonces() {
 		!r.core.Connected() || !r.clock.Due(attempt.Opening.Add(-r.checkInLead())) {
 		return
 	}
-	owners := slices.SortedFunc(maps.Keys(s.waiting), r.largestFirst)
+	// Those that were served last go last, or faulty leaves could ask again and again, and crowd the others out.
+	owners := slices.SortedFunc(maps.Keys(s.waiting), func(a, b stake.Index) int {
+		return cmp.Or(cmp.Compare(s.readmittedAt[a], s.readmittedAt[b]), r.largestFirst(a, b))
+	})
 	added := bundle{nonces: []chain.Nonce{own}, owners: owners[:min(len(owners), maxBundled)]}
 	for _, owner := range added.owners {
 		added.nonces = append(added.nonces, s.waiting[owner])
@@ -115,6 +121,7 @@ func (r *Router) askOthersForReadmission(block *chain.Block) {
 func (r *Router) readmit(b bundle, proof *chain.NonceProof) (news bool) {
 	r.send(&Readmission{proof}, b.owners...)
 	for _, owner := range b.owners {
+		r.relay.readmittedAt[owner] = proof.Block.Height
 		delete(r.relay.waiting, owner) // If the proof is lost, or is for an earlier start, its owner asks again.
 	}
 	news, _ = r.core.AddNonceProof(proof)

@@ -58,7 +58,7 @@ func newRelay() *relay {
 		byStatement: map[chain.Statement]*tally{}, touched: map[stake.Index][]*tally{}, latest: map[stake.Index]chain.Vote{},
 		answeredTo: map[stake.Index]time.Time{},
 		rollCall:   rollCall{checkIns: map[stake.Index]uint64{}, rolledAt: map[stake.Index]time.Time{}},
-		nonces:     nonces{waiting: map[stake.Index]chain.Nonce{}, digests: map[stake.Index]Nonces{}},
+		nonces:     nonces{waiting: map[stake.Index]chain.Nonce{}, readmittedAt: map[stake.Index]uint64{}, digests: map[stake.Index]Nonces{}},
 	}
 }
 
