@@ -69,7 +69,7 @@ func collectSlowly(a *adversary) {
 			return
 		}
 		if dueAt[statement] == 0 && a.network.IsRelay(from) {
-			dueAt[statement] = a.now + min(a.status().Timeout*2/3, a.parameters.IterationTimeout.Duration()) - shortestTrip - longestTrip
+			dueAt[statement] = a.now + a.parameters.IterationTimeout.Duration()*2/3 - shortestTrip - longestTrip
 		}
 		if certificate := a.pool(votes); certificate != nil {
 			p.after(dueAt[statement]-a.now, func() { p.tellRelays(&overlay.Certified{Certificate: certificate}) })

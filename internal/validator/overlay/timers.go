@@ -22,10 +22,10 @@ func (r *Router) lazyBundleWait() time.Duration { return r.core.Timeout() / 4 }
 func (r *Router) answerWait() time.Duration { return r.core.Timeout() * 2 / 3 }
 
 // collectorWait (400 ms) is how long the first collectors have, before the fallback ones are asked
-// too. It stretches by half at most. Otherwise faulty collectors could answer just in time, have
+// too. It alone never stretches. Otherwise faulty collectors could answer just in time, have
 // that taken for a slow network, and so earn a longer wait at every height.
 func (r *Router) collectorWait() time.Duration {
-	return min(r.answerWait(), r.network.Parameters.IterationTimeout.Duration())
+	return r.network.Parameters.IterationTimeout.Duration() * 2 / 3
 }
 
 // firstAnswerWait (900 ms) is for an uplink that may have to be connected first.
