@@ -29,7 +29,7 @@ We preferred (a) for staying wholly within the brief's design, unless (b) was cl
     tidelab sim outages --validators 400 --seeds 96
     tidelab sim attacks --validators 400 --seeds 64
 
-@@REAL@@
+
 
 The mean differs by one round of votes. The tail differs by more, because (a) draws a second proposer in every interval, at a moment when there is no time for a check-in.
 The attacks were written against (b), and the repairs too, so that row flatters (b) somewhat.

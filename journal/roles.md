@@ -8,7 +8,7 @@ and 1,600 of them did so at once. With 2,000 validators on 250 cores and 70% of 
 serving, a limit on lag.
 
 **What we chose.** Only relays keep a ledger. A leaf keeps its signing record and its newest proof of finality, and sees only headers and certificates. It has nothing to catch up on, so its return does not
-depend on how long it was away. All three heuristics are gone. A member that wants to check everything by itself runs an [observer](observers.md).
+depend on how long it was away. All three heuristics are gone. A member that wants to check everything by itself runs an observer.
 
 ## Both sides, built
 
@@ -32,7 +32,7 @@ With 250 validators, a million accounts and 3,000 transfers a second on one 32-c
 | | the same, at low priority | 12 s, 16.4 s | 12.3 s | 8,017 |
 
 Most of `dark`'s wait is the 45 s without power. The runs at low priority were on a machine that seemed slower.
-@@ROLES@@
+
 
 Differences made catching up two to three times quicker, and still missed 10 s. What was left is not replay. Each returning validator must load 2.5 million positions, and write and index every ref that it
 missed, and that grows with the absence. The crowd's writes also delayed the votes of those on the same disk. On a machine with a disk four times as fast no row was late, and the last leaf of the mass return voted after
@@ -56,7 +56,7 @@ three layers of rules for when to ask a second peer. And in an outage no vote no
 Fewer validators check results. If relays hold a share `r` of stake, anyone with more than `r − 1/3` among them can have the leaves complete a quorum for false results. That is outside the promise, which covers
 under a third, but we want slack. So `relay_stake_percent` is a genesis parameter.
 
-@@SHARE@@
+
 
 Whatever the stake, an honest relay or observer that sees a false block ratified stops and raises an alarm, so a member with its own observer is never fooled.
 
