@@ -38,8 +38,10 @@ type nonces struct {
 	bundles      []bundle
 	// digests has the last that each relay sent.
 	digests map[stake.Index]Nonces
-	// searched is the last tip that was searched for this relay's bundles.
-	searched chain.Hash
+	// ratified is of the newest block of transfers, which is searched for this relay's bundles when it
+	// is here. The tip moves on within one round of votes, and a block can take as long to fetch.
+	ratified *chain.Certificate
+	searched bool
 }
 
 // A bundle is a list of nonces whose digest has been sent out.
@@ -88,30 +90,33 @@ func (h hints) OmitsNonces(candidate *chain.Block) bool {
 		!slices.ContainsFunc(s.bundles, func(b bundle) bool { return slices.Contains(candidate.Nonces, b.digest) })
 }
 
-// proveNonces looks for this relay's bundles in a new tip, and reports whether its own core has news.
+// proveNonces looks for this relay's bundles in a ratified block, and reports whether its own core has news.
 func (r *Router) proveNonces() (news bool) {
 	s, tip := r.relay, r.core.Tip()
-	if len(s.bundles) == 0 || tip == nil || tip.Block == s.searched {
+	if tip != nil && tip != s.ratified && !chain.IsClosing(tip.Height) {
+		s.ratified, s.searched = tip, len(s.bundles) == 0
+	}
+	if s.ratified == nil || s.searched {
 		return false
 	}
-	block := r.core.Block(tip.Block)
+	block := r.core.Block(s.ratified.Block)
 	if block == nil {
 		return false
 	}
-	s.searched = tip.Block
+	s.searched = true
 	found := slices.IndexFunc(s.bundles, func(b bundle) bool { return slices.Contains(block.Nonces, b.digest) })
 	if found < 0 {
-		r.askOthersForReadmission(block)
+		r.askOthersForReadmission()
 		return false
 	}
 	included := s.bundles[found]
 	s.bundles = s.bundles[found+1:]
-	return r.readmit(included, &chain.NonceProof{Nonces: included.nonces, Block: block, Certificate: tip})
+	return r.readmit(included, &chain.NonceProof{Nonces: included.nonces, Block: block, Certificate: s.ratified})
 }
 
-// askOthersForReadmission takes a block that has left out a digest which was sent in good time.
-func (r *Router) askOthersForReadmission(block *chain.Block) {
-	if nonce, waits := r.core.Nonce(); waits && len(r.relay.bundles) > 1 && !chain.IsClosing(block.Height) {
+// askOthersForReadmission is for a relay whose digest a block has left out, though it was sent in good time.
+func (r *Router) askOthersForReadmission() {
+	if nonce, waits := r.core.Nonce(); waits && len(r.relay.bundles) > 1 {
 		request := r.sync(false)
 		request.Nonce = nonce
 		r.broadcast(request)
