@@ -93,3 +93,4 @@ What tests and reviews have found, and the test that keeps each one away.
 - **A relay could ratify a block without one of its batches on disk.** A batch counted as stored for as long as the mempool held it, but the store forgets batches by rules of its own, and had done so while the relay caught up. The simulator of whole validators met it once in 5,000 seeds. The sync before a Ratify now puts the block's batches again. `TestManySeedsOfWholeValidatorsBreakNoPromise` has the check.
 - **Forgers who sealed a false closing block and withheld it raised no alarm,** only a stall. A relay now knows such a block by its hash. `TestEveryHonestRelayHaltsWhenFortyPercentForges`.
 - **A returning relay could miss its own readmission.** It looked for its nonce only in its tip, which moves on to the closing block in one round, often before a block that it had to fetch is there. Under load, relays with empty disks then missed the 10 s before a stall. Story `return-nonce`.
+- **`late` and the audit gave a validator with a lost disk its 30 s all over again** if it was paused or killed before they were up, which excused rows that were owed. It now counts at the later of 30 s after that start and 10 s after its return. `TestWhoIsConnectedGoesByTheClock`, in both packages.

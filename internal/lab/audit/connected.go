@@ -23,9 +23,9 @@ const (
 type comeback struct {
 	// since is when it was last started or resumed.
 	since millis
-	// slow means that its disk was lost, and that it has not counted since.
-	slow   bool
-	record recordState
+	// rebuiltBy is lostDiskTime after its last start with a lost disk.
+	rebuiltBy millis
+	record    recordState
 }
 
 // recordState is that of a validator's signing record.
@@ -42,15 +42,12 @@ const (
 func (c *comeback) begin(fault workload.Fault) {
 	c.since = fault.At
 	if fault.Action == workload.RestartEmptyDisk || fault.Action == workload.RestartOldDisk {
-		c.slow, c.record = true, max(c.record, recordAwaited)
+		c.rebuiltBy, c.record = fault.At+lostDiskTime, max(c.record, recordAwaited)
 	}
 }
 
 func (c *comeback) isOver(now millis) bool {
-	if c.slow {
-		return now >= c.since+lostDiskTime
-	}
-	return now >= c.since+comebackTime
+	return now >= max(c.since+comebackTime, c.rebuiltBy)
 }
 
 // connectedAt returns the most honest stake that counts and is in touch, after
@@ -71,7 +68,6 @@ func (w *world) connectedAt(now millis) uint64 {
 		if !v.awake() {
 			continue
 		}
-		v.slow = v.slow && !v.isOver(now)
 		switch {
 		case v.record == recordSound:
 		case moved:

@@ -43,6 +43,15 @@ func TestWhoIsConnectedGoesByTheClock(t *testing.T) {
 		"so does a quorum under 70%": {faults: []workload.Fault{
 			kill(10, 1, 3), fault(20, workload.RestartEmptyDisk, 0), fault(60, workload.Restart, 1),
 		}, want: "0-10 70-"},
+		"a pause after a lost disk ends 10 s after the resume": {faults: []workload.Fault{
+			fault(20, workload.RestartEmptyDisk, 0), kill(31, 1), fault(50, workload.Pause, 0), fault(60, workload.Resume, 0),
+		}, want: "0-31 70-"},
+		"or 30 s after the start, if that is later": {faults: []workload.Fault{
+			fault(20, workload.RestartEmptyDisk, 0), kill(31, 1), fault(32, workload.Pause, 0), fault(35, workload.Resume, 0),
+		}, want: "0-31 50-"},
+		"and so does a restart with the disk kept": {faults: []workload.Fault{
+			fault(20, workload.RestartOldDisk, 0), kill(31, 1), kill(45, 0), fault(46, workload.Restart, 0),
+		}, want: "0-31 56-"},
 		"a wrong clock is no excuse": {faults: []workload.Fault{{At: 10_000, Action: workload.Clock, Validators: []int{0, 1}, Offset: 60_000}}, want: "0-"},
 	} {
 		played := &workload.Workload{Validators: fiveValidators, Transfers: []workload.Transfer{{At: 200_000}}}

@@ -39,9 +39,7 @@ type member struct {
 	down, paused, byzantine bool
 	// countsFrom ends its time to come back.
 	countsFrom workload.Millis
-	// rebuilding lasts from the loss of its disk until it first counts.
-	rebuilding bool
-	// recordless lasts from the same loss until the chain has given it a new signing
+	// recordless lasts from the loss of its disk until the chain has given it a new signing
 	// record, which it does by recordBy unless it stalls. Then the validator is stranded.
 	recordless, stranded bool
 	recordBy             workload.Millis
@@ -126,7 +124,7 @@ func (n *network) apply(fault workload.Fault) {
 			m.comeBack(n.now)
 		case fault.Action.Restarts():
 			if fault.Action != workload.Restart {
-				m.rebuilding, m.recordless = true, true
+				m.countsFrom, m.recordless = n.now+rebuildTime, true
 			}
 			m.byzantine = false
 			m.comeBack(n.now)
@@ -134,11 +132,9 @@ func (n *network) apply(fault workload.Fault) {
 	}
 }
 
+// comeBack neither cuts short nor renews the time that a lost disk is given.
 func (m *member) comeBack(now workload.Millis) {
-	m.down, m.paused, m.countsFrom, m.recordBy = false, false, now+returnTime, now+returnTime
-	if m.rebuilding {
-		m.countsFrom = now + rebuildTime
-	}
+	m.down, m.paused, m.countsFrom, m.recordBy = false, false, max(m.countsFrom, now+returnTime), now+returnTime
 }
 
 func (n *network) repartition(fault workload.Fault) {
@@ -174,7 +170,6 @@ func (n *network) followRecords(newBlock bool) {
 		}
 		m.stranded = m.recordless && (stalled || m.stranded) && !moves
 		m.recordless = m.recordless && (m.stranded || n.now < m.recordBy)
-		m.rebuilding = m.rebuilding && n.now < m.countsFrom
 	}
 }
 
