@@ -211,7 +211,7 @@ func (f Fault) Unreachable(sender int) []int {
 // Describe says in a few words what the fault does to the workload's network.
 func (w *Workload) Describe(fault Fault) string {
 	who := func(validators []int) string {
-		return fmt.Sprintf("%d (%.1f%% of stake)", len(validators), 100*w.Share(validators))
+		return fmt.Sprintf("%d of %d validators (%.1f%% of stake)", len(validators), len(w.Validators), 100*w.Share(validators))
 	}
 	switch {
 	case fault.Action == Heal:

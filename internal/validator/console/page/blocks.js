@@ -1,6 +1,6 @@
 // The newest blocks, each either attested or final.
 
-import { byId, count, html } from "./elements.js";
+import { byId, count, html, keepsLedger } from "./elements.js";
 
 const maxRows = 100;
 const waveLength = 1024;
@@ -19,9 +19,9 @@ function row({ network, overview }, block, stage) {
   return html("tr", { "data-stage": stage },
     html("td", {}, count(block.height)),
     html("td", {}, html("span", { class: `stage ${stage}` }, stage)),
-    html("td", {}, String(block.iteration), html("small", { class: closes(block) && !block.replaced ? "routine" : "" }, notes.filter(Boolean).join("; "))),
+    html("td", {}, `${block.iteration} `, html("small", { class: closes(block) && !block.replaced ? "routine" : "" }, notes.filter(Boolean).join("; "))),
     // Until a block is final it has no outcomes to count, a closing block never has any, and a leaf sees none.
-    html("td", { class: "number" }, stage === "final" && !closes(block) && overview.relay ? count(block.outcomes) : "–"),
+    html("td", { class: "number" }, stage === "final" && !closes(block) && keepsLedger(overview) ? count(block.outcomes) : "–"),
     html("td", { class: "number" }, html("code", { title: block.hash }, block.hash.slice(0, 8))));
 }
 

@@ -10,6 +10,9 @@ export const html = (tag, attributes = {}, ...children) => fill(document.createE
 export const svg = (tag, attributes = {}, ...children) =>
   fill(document.createElementNS("http://www.w3.org/2000/svg", tag), attributes, children);
 
+/** keepsLedger is false on a leaf, which never sees an instruction. */
+export const keepsLedger = (overview) => overview.relay || Boolean(overview.observer_of);
+
 export const byId = (id) => document.getElementById(id);
 
 /** say leaves unchanged text alone, so that it stays selected and isn't read aloud again. */

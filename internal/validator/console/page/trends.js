@@ -1,6 +1,6 @@
 // Presence, the wait and throughput over the last minutes, by the node's clock.
 
-import { byId, count, percent, say, shareOf, svg } from "./elements.js";
+import { byId, count, keepsLedger, percent, say, shareOf, svg } from "./elements.js";
 
 const minute = 60_000;
 const spans = [2 * minute, 4 * minute, 10 * minute];
@@ -22,13 +22,17 @@ export function drawTrends({ overview, network, final, samples }) {
   say("presence-figure", presence.length ? percent(Math.min(...values(presence))) : "–");
   drawChart("presence-chart", period, { top: 1, label: (share) => percent(share, 0), limit: 2 / 3, area: true, main: presence });
 
+  if (!keepsLedger(overview)) {
+    for (const note of ["wait-note", "throughput-note"]) say(note, "A leaf sees no instructions. A relay’s console shows this.");
+  }
+
   const waits = (field) => shown(final.filter((block) => block.longest_wait_ms > 0).map((block) => [block.final_at_ms, block[field] / 1000]));
   const longest = waits("longest_wait_ms");
   const worst = Math.max(0, ...values(longest));
   say("wait-figure", worst ? `${worst.toFixed(1)} s` : "–");
   drawChart("wait-chart", period, { top: roundUp(Math.max(10, worst)), label: (seconds) => `${seconds} s`, main: longest, second: waits("mean_wait_ms") });
 
-  const rates = throughput(final, period);
+  const rates = keepsLedger(overview) ? throughput(final, period) : [];
   say("throughput-figure", rates.length ? formatRate(rates.at(-1)[1]) : "–");
   drawChart("throughput-chart", period, { top: roundUp(Math.max(1, ...values(rates))), label: count, area: true, main: rates });
 }
