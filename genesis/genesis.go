@@ -80,7 +80,7 @@ type File struct {
 	Members    []Member    `json:"members"`
 	Roles      Roles       `json:"roles"`
 	// Opening commits to the opening positions. They are a file of their own,
-	// which only validators need.
+	// which desks don't need.
 	Opening Hash `json:"opening"`
 }
 

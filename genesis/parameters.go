@@ -34,7 +34,7 @@ type Parameters struct {
 	// EmergencyWait is how long emergency mode runs before validators request
 	// the empty block. It is the longer wait since that block settles nothing.
 	EmergencyWait Milliseconds `json:"emergency_wait_ms"`
-	// ClockTolerance is how far ahead of a committee member's clock a block's
+	// ClockTolerance is how far ahead of a relay's clock a block's
 	// time may jump, and so how much too early an instruction can expire.
 	ClockTolerance Milliseconds `json:"clock_tolerance_ms"`
 	// RollCall lets a sequential iteration fail early when its proposer is absent.
@@ -59,7 +59,7 @@ type Parameters struct {
 	MaxBlockBatches uint32 `json:"max_block_batches"`
 	MaxBlockBytes   uint32 `json:"max_block_bytes"`
 	// CheckpointInterval is the number of heights between checkpoints, which is
-	// about the most that a validator with an empty disk replays.
+	// about the most that a relay with an empty disk replays.
 	CheckpointInterval uint32 `json:"checkpoint_interval"`
 }
 

@@ -83,7 +83,7 @@ func (in *Instruction) Answers(encoded []byte, outcome Outcome) bool {
 	return bytes.HasPrefix(encoded, prefix)
 }
 
-// A Salt is the part of a leaf that only validators and the instruction's parties
+// A Salt is the part of a leaf that only relays, observers and the instruction's parties
 // know. Without it, anyone who saw the leaf's hash could test guesses at the trade.
 type Salt [16]byte
 

@@ -51,7 +51,7 @@ func newSimCommand() *cobra.Command {
 	var without string
 	command := &cobra.Command{
 		Use:   "sim",
-		Short: "Run the consensus core on a simulated clock, network and disk",
+		Short: "Run validators on a simulated clock, network and disk",
 		Long: "Each seed draws a network of 4 to 40 validators, and troubles it with delays, losses, partitions,\n" +
 			"crashes, lost disks, wrong clocks and attackers. No promise may break, and once a bare quorum is\n" +
 			"healed, transfers must become final. `sim whole` runs whole validators, and the other\n" +

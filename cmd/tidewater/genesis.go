@@ -20,7 +20,7 @@ func newGenesisCommand() *cobra.Command {
 	var out string
 	var asJSON bool
 	command := &cobra.Command{
-		Use:   "genesis --name NAME --validators FILE --members FILE --holdings FILE --out DIR",
+		Use:   "genesis --name NAME --validators FILE --members FILE [--holdings FILE] --out DIR",
 		Short: "Found a network from CSV files and public keys",
 		Long: `Write genesis.json and opening.state. Nobody needs anyone else's secret: each validator and
 member runs ` + "`tidewater keygen`" + ` and sends the public key that it prints.

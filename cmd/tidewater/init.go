@@ -49,7 +49,7 @@ With --permit, make the home of a member's observer instead. That signs nothing,
 	flags.StringVar(&home.Listen.Peer, "listen-peer", home.Listen.Peer, "where other validators connect")
 	flags.StringVar(&home.Listen.API, "listen-api", home.Listen.API, "where desks connect")
 	flags.StringVar(&home.Listen.Admin, "listen-admin", home.Listen.Admin, "loopback address for metrics and profiling")
-	flags.BoolVar(&home.History.Archive, "archive", false, "keep every block")
+	flags.BoolVar(&home.History.Archive, "archive", false, "keep every block; this has no effect on a leaf")
 	flags.BoolVar(&home.Observers.Serve, "serve-observers", false, "as a relay, send the chain to members' observers, which then see every instruction")
 	cli.Require(command, "home", "key", "genesis", "opening", "addresses")
 	return command

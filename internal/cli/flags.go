@@ -26,7 +26,7 @@ type ParameterFlags struct {
 
 // Add declares the flags.
 func (p *ParameterFlags) Add(flags *pflag.FlagSet) {
-	flags.DurationVar(&p.blockInterval, "block-interval", genesis.DefaultParameters().BlockInterval.Duration(), "time between blocks")
+	flags.DurationVar(&p.blockInterval, "block-interval", genesis.DefaultParameters().BlockInterval.Duration(), "time between blocks of transfers")
 	flags.BoolVar(&p.forceEmergency, "force-emergency", false, "run every height in emergency mode, with no sequential iterations")
 	flags.StringArrayVar(&p.others, "parameter", nil, "any parameter, by its name in genesis.json, such as committee_seats=128; repeatable")
 }

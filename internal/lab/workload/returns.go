@@ -16,19 +16,19 @@ func (g *generator) lastAtLeast(duration time.Duration) { g.Duration = max(g.Dur
 func (g *generator) massReturn() error {
 	g.lastAtLeast(3 * time.Minute)
 	limit, smallest := g.Units(g.Recipe.Share), g.ranked("smallest")
-	crowd := g.Take(smallest[:len(smallest)*4/5], limit)
-	g.random.Shuffle(len(crowd), func(a, b int) { crowd[a], crowd[b] = crowd[b], crowd[a] })
-	held := g.Held(crowd)
-	for index, other := range Without(g.ranked("random"), crowd) {
-		if index >= len(crowd) {
+	away := g.Take(smallest[:len(smallest)*4/5], limit)
+	g.random.Shuffle(len(away), func(a, b int) { away[a], away[b] = away[b], away[a] })
+	held := g.Held(away)
+	for index, other := range Without(g.ranked("random"), away) {
+		if index >= len(away) {
 			break
 		}
-		if traded := held - g.Validators[crowd[index]].Stake + g.Validators[other].Stake; traded <= limit {
-			crowd[index], held = other, traded
+		if traded := held - g.Validators[away[index]].Stake + g.Validators[other].Stake; traded <= limit {
+			away[index], held = other, traded
 		}
 	}
-	g.random.Shuffle(len(crowd), func(a, b int) { crowd[a], crowd[b] = crowd[b], crowd[a] })
-	g.returnTogether(crowd, 20_000, 140_000)
+	g.random.Shuffle(len(away), func(a, b int) { away[a], away[b] = away[b], away[a] })
+	g.returnTogether(away, 20_000, 140_000)
 	return nil
 }
 

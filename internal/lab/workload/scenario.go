@@ -149,30 +149,30 @@ func (g *generator) split() error {
 
 func (g *generator) stampede() error {
 	from, until := g.span()
-	g.returnTogether(g.crowd(len(g.Validators)*2/5), from, until)
+	g.returnTogether(g.drawWithinShare(len(g.Validators)*2/5), from, until)
 	return nil
 }
 
-func (g *generator) returnTogether(crowd []int, from, until Millis) {
-	quarter, before := len(crowd)/4, from/2
+func (g *generator) returnTogether(away []int, from, until Millis) {
+	quarter, before := len(away)/4, from/2
 	g.add(
-		Fault{At: from, Action: Kill, Validators: crowd},
-		Fault{At: until, Action: RestartEmptyDisk, Validators: crowd[:quarter]},
-		Fault{At: until, Action: RestartOldDisk, Validators: crowd[quarter : 2*quarter], DiskFrom: &before},
-		Fault{At: until, Action: Restart, Validators: crowd[2*quarter:]},
+		Fault{At: from, Action: Kill, Validators: away},
+		Fault{At: until, Action: RestartEmptyDisk, Validators: away[:quarter]},
+		Fault{At: until, Action: RestartOldDisk, Validators: away[quarter : 2*quarter], DiskFrom: &before},
+		Fault{At: until, Action: Restart, Validators: away[2*quarter:]},
 	)
 }
 
-// crowd draws that many validators at random, and then trades its largest for
+// drawWithinShare draws that many validators at random, and then trades its largest for
 // the smallest outside it until it holds no more than the share.
-func (g *generator) crowd(size int) []int {
-	crowd := g.ranked("random")[:size]
-	largestInside := Without(g.LargestFirst(), Without(g.Everyone(), crowd))
-	smallestOutside := Without(g.ranked("smallest"), crowd)
-	for trade := 0; trade < size && g.Held(crowd) > g.Units(g.Recipe.Share); trade++ {
-		crowd[slices.Index(crowd, largestInside[trade])] = smallestOutside[trade]
+func (g *generator) drawWithinShare(size int) []int {
+	away := g.ranked("random")[:size]
+	largestInside := Without(g.LargestFirst(), Without(g.Everyone(), away))
+	smallestOutside := Without(g.ranked("smallest"), away)
+	for trade := 0; trade < size && g.Held(away) > g.Units(g.Recipe.Share); trade++ {
+		away[slices.Index(away, largestInside[trade])] = smallestOutside[trade]
 	}
-	return g.Take(crowd, g.Units(g.Recipe.Share))
+	return g.Take(away, g.Units(g.Recipe.Share))
 }
 
 func (g *generator) powerCut() error {

@@ -165,8 +165,7 @@ const (
 	// Missing contents may still arrive, or are still being checked.
 	Missing Holding = iota
 	// Held contents have been given to the store, and will be on disk after its next
-	// sync. A relay holds only contents whose every signature it has checked, or
-	// that a quorum has ratified already.
+	// sync. A relay holds only contents whose every signature it has checked.
 	Held
 	// Invalid contents have a wrong signature, or are too large.
 	Invalid

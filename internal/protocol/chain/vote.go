@@ -101,7 +101,7 @@ func ReadVote(r *wire.Reader) Vote {
 	return vote
 }
 
-// A Certificate is a quorum's votes for one statement, added up.
+// A Certificate is votes for one statement, added up. Network.Threshold says how many it needs.
 type Certificate struct {
 	Statement
 	Signers stake.Set

@@ -19,9 +19,9 @@ import (
 	v1 "github.com/tidewater-clearing/tidewater/proto/tidewater/v1"
 )
 
-// A feed only reads the replica, so an observer never touches the loop that carries votes. What it
-// can still use up is processor time, disk and bandwidth. Those all go with the bytes that are sent,
-// so each message is paid for, from its member's budget and from that of all observers together.
+// A feed only reads the replica, so an observer never touches the loop that carries votes. It can
+// still use up processor time, disk and bandwidth, which all grow with the bytes that are sent. So
+// each message is charged to two budgets: its member's, and that of all observers together.
 
 // feeds are the streams to all observers.
 type feeds struct {

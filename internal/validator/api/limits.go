@@ -97,7 +97,7 @@ const (
 	// maxAdmitting, with refusalTime, lets 160 credentials a second be checked in vain.
 	maxAdmitting = 16
 	// The rates are in bytes a second. At 3,000 transfers a second the chain grows by 0.43 MiB,
-	// so all places can follow it together, and one member can catch up at 18 times its pace.
+	// so all places can follow it together, and one member can catch up 18 times as fast.
 	feedRate, feedRateOfOne = 32 << 20, 8 << 20
 	// messageCost and openingCost, in bytes, stand for the work of any message, and of admitting an observer.
 	messageCost, openingCost = 16 << 10, 256 << 10

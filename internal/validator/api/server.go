@@ -56,7 +56,7 @@ type Status struct {
 // Progress is how far catching up has come. Target is 0 until it is known.
 type Progress struct{ Height, Target uint64 }
 
-// A Pool gets instructions into blocks. *mempool.Pool is the real one.
+// A Pool gets instructions into blocks. On a relay it leads to the mempool, and on an observer to a client.
 type Pool interface {
 	// Submit takes all of the instructions, or fails because it is overloaded.
 	// It calls spread, if not nil, once other validators hold them.

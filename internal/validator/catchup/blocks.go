@@ -14,7 +14,7 @@ import (
 // to a request. Then each one's batches are fetched, by any peer that has them. Then
 // those that are whole are replayed in order, several to a sync of the disk.
 const (
-	// maxHeightsAhead of the replay are listed. They are two minutes of the chain.
+	// maxHeightsAhead bounds how far listing runs ahead of the replay. It is two minutes of the chain.
 	maxHeightsAhead = 8 * maxBlocksPerAnswer
 	// maxBytesAhead bounds the batches that wait in memory or are asked for, but for the next block's.
 	maxBytesAhead = 48 << 20
@@ -141,7 +141,8 @@ func checkBlocks(network *chain.Network, body []byte, first uint64, count int) (
 	return listed, nil
 }
 
-// heldBatches finds those that the mempool has stored. They are all that the newest blocks have.
+// heldBatches returns those of a block's batches that the mempool has stored. For the newest blocks
+// that is all of them.
 func (s *Service) heldBatches(digests []chain.Hash) []*mempool.Batch {
 	held := make([]*mempool.Batch, len(digests))
 	for i, digest := range digests {
@@ -195,7 +196,8 @@ func checkBatches(body []byte, digests []chain.Hash) (encoded [][]byte, batches 
 		}
 		batches = append(batches, batch)
 	}
-	// Or a peer could spin a block out over a thousand slow answers.
+	// An answer must be complete or full. Otherwise a peer could spin a block out over a thousand slow
+	// answers.
 	if len(batches) < len(digests) && len(body) < fullAnswer {
 		return nil, nil, errors.New("it held back batches that had room")
 	}

@@ -69,7 +69,7 @@ type Service struct {
 	spell *spell
 }
 
-// A spell is one time of catching up.
+// A spell lasts from learning that this relay is behind until it is level again.
 type spell struct {
 	*Service
 	began time.Time
@@ -186,8 +186,9 @@ func (s *spell) end(now time.Time) {
 	}})
 }
 
-// doubtSignatures has an archive note, before it stores them, that the blocks from here
-// on may lack their signatures. The end of the spell limits that, or else the next start.
+// doubtSignatures has an archive note on disk, before it stores any block, that every height from here
+// on may lack desks' signatures. The mark is cut back to the heights that were really fetched when the
+// spell ends or, after a crash, at the next start.
 func (s *spell) doubtSignatures() {
 	if s.Archive {
 		s.Jobs.Start(job.Job{Lane: job.Ledger, Work: func() error {

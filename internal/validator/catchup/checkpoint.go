@@ -13,7 +13,8 @@ import (
 )
 
 const (
-	// pieceCost is that of taking in one piece of a checkpoint, and pieceTransfer that of fetching it in a crowd.
+	// pieceCost is the time to take in one piece of a checkpoint, and pieceTransfer to fetch it while many
+	// others do.
 	pieceCost, pieceTransfer = 15 * time.Millisecond, 100 * time.Millisecond
 	// maxPiecesAhead bounds the pieces that are asked for or wait to be staged.
 	maxPiecesAhead = 2 * maxAttempts
@@ -108,9 +109,9 @@ func (s *spell) requestManifest(least uint64) {
 	})}
 }
 
-// weigh jumps if no peer delivers the next block, or if that is quicker. A jump fetches
-// the refs that were missed, which are nearly as large as the instructions. So what it
-// saves is executing those, and verifying the blocks' proofs.
+// weigh decides whether to jump to the checkpoint. It does if no peer delivers the next block, or if
+// jumping is quicker. A jump must still fetch the refs that were missed, which are nearly as large as
+// the instructions. So all that it saves is executing those, and verifying the blocks' proofs.
 func (s *spell) weigh(now time.Time, j *jump, manifest *replica.Manifest, heldRefs uint64) {
 	if manifest.Height <= s.height() {
 		s.jump = nil
@@ -127,8 +128,9 @@ func (s *spell) weigh(now time.Time, j *jump, manifest *replica.Manifest, heldRe
 	s.findWantedPieces(j)
 }
 
-// findWantedPieces looks which pieces are not staged yet. A long ref log's hashes are
-// in the state, so then it first wants only that, and is called again.
+// findWantedPieces lists the pieces that are not staged yet. The manifest omits the hashes of a long
+// ref log's older pieces, which are in the state instead. In that case it first asks only for the
+// state, and is called again once that is here.
 func (s *spell) findWantedPieces(j *jump) {
 	var wanted []int
 	var complete bool

@@ -9,10 +9,10 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/validator/job"
 )
 
-// A server must not let a crowd that returns get in the way of its votes. So it makes
-// one answer at a time, and no more bytes a second than its budget. A few requests wait
-// their turn, and the rest are told "busy" and go elsewhere. The turn goes to the peer
-// that has lately had least, so one that asks without pause only delays itself.
+// However many relays return at once, serving them must not delay this relay's votes. So it makes one
+// answer at a time, and no more bytes a second than its budget. A few requests wait their turn, and
+// the rest are told "busy" and go elsewhere. The turn goes to the peer that has lately had least, so
+// one that asks without pause only delays itself.
 const (
 	// servingRate, in bytes a second, takes about a twentieth of a core. It is
 	// a hundred times what the chain grows by at 3,000 transfers a second.
@@ -58,7 +58,7 @@ func (s *server) receive(now time.Time, from stake.Index, request message) {
 		s.report()
 		return
 	}
-	// The chain never waits for a ledger that isn't a relay's.
+	// No vote depends on the ledger of a peer that isn't a relay, so its requests go last.
 	request.patient = request.patient || !s.Network.IsRelay(from)
 	s.waiting = append(s.waiting, queued{from, request})
 	s.serveNext(now)

@@ -27,7 +27,8 @@ func (s *source) expected() time.Duration { return s.delivery * time.Duration(s.
 
 func (s *source) learn(took time.Duration) { s.delivery = (s.delivery + took) / 2 }
 
-// refused also moves it down the line, or one that refuses quickly would always be asked first.
+// refused rests a source, and counts it as slower. Otherwise one that refuses quickly would always be
+// asked first.
 func (s *source) refused(now time.Time, rest time.Duration) {
 	s.restUntil, s.delivery = now.Add(rest), min(s.delivery+rest, answerLifetime)
 }

@@ -8,7 +8,7 @@ const (
 	// who came back with us become sources within seconds, and are found this way.
 	inquiryInterval = 500 * time.Millisecond
 	// presumedDelivery is how long an untried peer is taken to need for an answer. Each
-	// gets a random extra of up to as much again, which spreads a crowd over the servers.
+	// gets a random extra of up to as much again, which spreads returning relays over the servers.
 	presumedDelivery = 250 * time.Millisecond
 	// A request is overdue, and is put to a second peer as well, after overdueFactor times
 	// what answers have lately taken. So a slow link of our own doesn't lead to copies.

@@ -18,11 +18,11 @@ const never = math.MaxUint64
 // admission decides when a validator that has just started may sign. It can't
 // tell an old disk from a current one by itself, so it first assumes the worst.
 //
-// If the chain is moving, it gets a fresh nonce into a block. That block
-// was ratified after this start, by a quorum that hadn't seen its height h
-// ratified, so nothing above h had been. Whatever this key signed before is
-// then at h+1 or lower, and signing from h+2 is safe whatever the disk says. The nonce
-// goes out at once, before a relay has caught up, in case the chain stalls meanwhile.
+// If the chain is moving, it draws a nonce and has it put into a block. Say that this block is
+// ratified at height h. A quorum voted for it after this start, and no validator goes back to ratify
+// at a lower height, so nothing above h had been ratified by then. So whatever this key signed earlier
+// is at h+1 or lower, and signing from h+2 is safe whatever the disk says. The nonce goes out at once,
+// even before a relay has caught up, in case the chain stalls meanwhile.
 //
 // If the chain has stalled it may be waiting for this very validator. Then it
 // relies on its record, unless that is missing or a peer has shown it a vote of
@@ -73,8 +73,9 @@ func (c *Core) standing() Standing {
 
 func (c *Core) admitted(height uint64) bool { return height >= c.admission.from && c.isLevel() }
 
-// isLevel reports whether a relay's ledger is within the tip's pair of heights. Some of its
-// votes would be safe without, but a relay that hasn't caught up has no business voting.
+// isLevel reports whether a relay has executed the chain to within two heights of its tip. It signs
+// nothing otherwise. Attesting would be safe without a ledger, but we promise that a relay catches up
+// before it votes.
 func (c *Core) isLevel() bool {
 	f := &c.forest
 	return !c.relay || max(f.executed, f.final.Height)+2 >= placeOf(f.tip).Height
@@ -115,7 +116,8 @@ func (c *Core) Connect() (news bool) {
 	return news
 }
 
-// Connected needs no answer if the validator is a quorum by itself.
+// Connected reports whether a peer has answered since the start. A validator that is a quorum by
+// itself needs no answer.
 func (c *Core) Connected() bool {
 	table := c.network.Table
 	return !c.admission.connectedAt.IsZero() || table.Of(c.self) >= stake.Quorum(table.Total())
@@ -136,8 +138,9 @@ func (c *Core) decideAdmission() {
 	}
 }
 
-// noticeOwn takes a verified signature of this validator's key. After an override
-// gaps are expected, and what peers remember is the best record there is.
+// noticeOwn takes a statement that this validator's key is proven to have signed. If the signing
+// record lacks it, the record is an old one, and can't be relied on. After an operator's override that
+// is expected, so the statement is added to the record instead.
 func (c *Core) noticeOwn(statement chain.Statement) {
 	switch {
 	case !c.contradicts(statement):
@@ -150,6 +153,7 @@ func (c *Core) noticeOwn(statement chain.Statement) {
 	}
 }
 
+// contradicts reports whether the signing record should have had the statement, and didn't.
 func (c *Core) contradicts(statement chain.Statement) bool {
 	a := &c.admission
 	return IsRecorded(statement.Kind) && statement.Height > a.start &&

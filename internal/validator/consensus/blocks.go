@@ -139,8 +139,9 @@ func (c *Core) AddBlock(from stake.Index, received *chain.Block) (news bool, err
 	if block == nil || c.network.VerifyValidation(&block.Header, block.Validation) != nil {
 		return false, errors.New("a malformed block or a forged certificate")
 	}
-	// A committee counts only with a ticket, or an attacker could search a whole wave for
-	// one that is its own. For a ratified block, honest relays have seen to that.
+	// In emergency mode a committee's certificate counts only with the proposer's ticket. Otherwise an
+	// attacker could search a whole wave for a committee that it controls. A block that we asked for is
+	// ratified, so honest relays have checked its ticket already.
 	if !wanted && block.Validation.Kind == chain.Validate && !c.network.VerifyTicket(block) {
 		return false, errors.New("a block without the right ticket")
 	}
@@ -154,6 +155,7 @@ func (c *Core) AddBlock(from stake.Index, received *chain.Block) (news bool, err
 	return true, nil
 }
 
+// expects reports whether a validated block that nobody asked for is worth checking and keeping.
 func (c *Core) expects(block *chain.Block, hash chain.Hash) bool {
 	h, validation := c.height, c.network.ValidationFor(&block.Header)
 	switch {
@@ -162,9 +164,10 @@ func (c *Core) expects(block *chain.Block, hash chain.Hash) bool {
 	case c.relay || validation.Kind == chain.Validate:
 		return c.Needs(validation)
 	case validation.Kind == chain.Execute:
-		return true // Each has an honest signer, which bounds them. The tip's must never lack room.
+		return true // An honest relay signed for each of these, so they are few, and one may close the tip.
 	}
-	// A Request certificate fits any number of headers, and the one that relays vouch for must never lack room.
+	// A Request certificate names no block, so a faulty relay can attach it to any number of false
+	// emergency blocks. They must not take the place of the true one, which has an Execute certificate.
 	return h.validated.hasRoomFor(block.Iteration, hash) || c.forest.execution(block.Statement(chain.Execute)) != nil
 }
 

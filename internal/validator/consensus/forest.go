@@ -57,7 +57,8 @@ type forest struct {
 	// branch leads from a relay's final block to the tip, if whole is set.
 	branch []*chain.Block
 	whole  bool
-	// closed and closing are the last tips of a pair, until the second is known to close the first.
+	// closed and closing are the certificates of a block of transfers and of its closing block. They are
+	// kept until checkClosingBlock has compared the second with this relay's own results.
 	closed, closing *chain.Certificate
 	// executed is the height of the highest block of the branch that the host has executed.
 	executed uint64
@@ -95,8 +96,9 @@ func (f *forest) execution(statement chain.Statement) *chain.Certificate {
 	return nil
 }
 
-// behind is false for a relay that has every block up to the tip, however far below the
-// seal it is. The seal that ends a long run of unsealed heights finds everyone so.
+// behind reports whether a relay should catch up in bulk: it lacks a block below the tip, and the
+// newest seal is far above its final block. Distance alone is not enough. When a seal ends a long run
+// of unsealed heights, every relay is that far below it, and has nothing to fetch.
 func (c *Core) behind() bool {
 	f := &c.forest
 	return c.relay && !f.whole && f.sealedHeight() > f.final.Height+maxLag
@@ -173,8 +175,8 @@ func (c *Core) adoptRatified(from stake.Index, certificate *chain.Certificate) {
 	}
 }
 
-// prune keeps every block that a proof of finality could still need. Being far below
-// the seal does not show that anyone else has them: all may have lost power together.
+// prune keeps every block that a proof of finality could still need, even one far below the seal.
+// Perhaps no validator has made it final yet, as after a power cut that hit them all.
 func (f *forest) prune() {
 	floor := max(f.final.Height, max(f.sealedHeight(), chain.MaxFinalityHeaders)-chain.MaxFinalityHeaders)
 	maps.DeleteFunc(f.blocks, func(_ chain.Hash, block *chain.Block) bool { return block.Height <= floor })

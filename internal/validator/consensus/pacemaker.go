@@ -87,9 +87,10 @@ func (h *height) inherit(left *height) {
 	}
 }
 
-// nextSlot returns when the next block of transfers is due: one block interval after the
-// time in the tip, which keeps all validators on one grid. But a proposer could date its
-// block ahead to keep desks waiting, so the grid may slip only a little at each height.
+// nextSlot returns when the next block of transfers is due: one block interval after the time in the
+// tip. So all validators follow the same timetable, which we call the grid. But a proposer could date
+// its block ahead to keep desks waiting. So a slot is never more than an interval and maxSlip after
+// the last one.
 func (c *Core) nextSlot() time.Time {
 	now, h := c.clock.Now, c.height
 	slot := h.enteredAt.Add(c.timers.interval)
@@ -140,9 +141,9 @@ func (c *Core) request() {
 	}
 }
 
-// awaitsSeal reports whether the tip may never get its seal. That can happen above
-// iteration 0, if a lower iteration was ratified too, and some voted to close that one.
-// An emergency block is left out, or slow seals could make every block an empty one.
+// awaitsSeal reports whether the tip has no seal, and may never get one. That can happen above
+// iteration 0: if a lower iteration was ratified too, the Seal rule bars those who ratified its
+// closing block. It is false on an emergency block, or slow seals could make every block empty.
 func (c *Core) awaitsSeal() bool {
 	tip := placeOf(c.forest.tip)
 	return tip.Iteration > 0 && !c.network.IsEmergency(tip.Iteration) && tip.Height > c.forest.sealedHeight()
@@ -170,7 +171,8 @@ func (c *Core) openNext() {
 	}
 }
 
-// isRatifying gives a block that has been validated one more timeout, to be ratified in.
+// isRatifying reports whether this validator ratified or passed on a block less than a timeout ago.
+// That block will probably win, so the pacemaker waits for it.
 func (c *Core) isRatifying() bool {
 	return !c.clock.Due(timer.Later(c.height.ratified.at, c.height.announced.at).Add(c.timers.timeout))
 }
@@ -212,6 +214,7 @@ type ladder struct {
 	at     time.Time
 }
 
+// mayClimb reports whether the ladder lets this validator take a block of the iteration now.
 func (c *Core) mayClimb(l ladder, iteration uint32) bool {
 	return !c.relay || l.at.IsZero() || iteration < l.lowest || c.network.IsEmergency(iteration) || c.clock.Due(l.at.Add(c.timers.timeout))
 }

@@ -60,10 +60,12 @@ func (c *Core) proposeAt(iteration uint32, header chain.Header, ticket *chain.Ti
 	}
 }
 
-// blockTime keeps to the grid, so that the block after a late one opens sooner
-// and nobody's wait adds up two delays. After a stall it jumps ahead, so as not
-// to owe more than one block. A full block is dated an interval back, which has
-// everyone open the next at once, so that a backlog drains in blocks of the usual size.
+// blockTime returns the time for a new block. That is usually one interval after its parent's, however
+// late the block is. The next height then opens on time, and no transfer is delayed twice.
+//
+// There are two exceptions. After a stall the time jumps to one interval before the clock, or the
+// chain would race through every slot that it had missed. And a full block is dated an interval back,
+// so that the next opens at once and a backlog drains.
 func (c *Core) blockTime(iteration uint32, full bool) uint64 {
 	latest := c.clock.Now.UnixMilli()
 	overdue := latest - c.timers.interval.Milliseconds()
@@ -82,9 +84,9 @@ func (c *Core) nextOnGrid() uint64 {
 	return c.forest.tipBlock().Time + uint64(c.network.Parameters.BlockInterval)
 }
 
-// mayJump allows for relays with slow clocks, which refuse every jump and would otherwise
-// leave nothing but empty blocks. Every other iteration of emergency mode keeps to the
-// grid, and so does every iteration after an emergency block.
+// mayJump reports whether a block's time may jump ahead of the grid. Relays with slow clocks refuse
+// such a block, so if every candidate jumped, only empty blocks could win. So there is no jump in the
+// odd iterations of emergency mode, nor just after an emergency block.
 func (c *Core) mayJump(iteration uint32) bool {
 	return !c.network.IsEmergency(c.forest.tipBlock().Iteration) && (c.network.IsSequential(iteration) || iteration%2 == 0)
 }
@@ -106,9 +108,9 @@ func (c *Core) buildEmergencyBlock() {
 	}
 }
 
-// buildClosingBlock needs no proposer either. But a leaf can't work out the results, and
-// one that ratified false ones would have spent its only vote at this height. So the block
-// waits for an Execute certificate, which has an honest relay among its signers.
+// buildClosingBlock makes the tip's closing block, which has no proposer either. A leaf can't work out
+// the results, and if it ratified false ones it would have spent its only vote at this height. So the
+// block waits for an Execute certificate, which has an honest relay among its signers.
 func (c *Core) buildClosingBlock() {
 	if !chain.IsClosing(c.height.number) {
 		return

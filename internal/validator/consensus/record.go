@@ -12,7 +12,8 @@ import (
 type Record struct {
 	// Signed is a statement that the validator has put its name to.
 	Signed *chain.Statement
-	// Tip is the certificate behind a vote: a lock that can't be shown deadlocks.
+	// Tip is the certificate of the tip at the time of a vote. The Lock rule may bind the validator to
+	// that block, and if it could not show the block to others after a restart, they might deadlock.
 	Tip *chain.Certificate
 	// Block is one that a relay ratified, and so must be able to serve.
 	Block *chain.Block

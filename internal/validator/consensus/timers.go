@@ -79,10 +79,10 @@ func (t *timers) observeRound(round time.Duration) {
 	t.emergencyWait = time.Duration(float64(t.parameters.EmergencyWait.Duration()) * float64(t.timeout) / float64(least))
 }
 
-// observeHeight covers contents that are slow while votes are quick, as when
-// relays work off a backlog. Emergency blocks would then win every height, and
-// the backlog only grow. So each doubles the wait for the next, and each height
-// that didn't need the extra time halves it.
+// observeHeight adapts the emergency wait to blocks that are slow to check while votes are quick, as
+// when relays work off a backlog. An empty emergency block would then win every height, and the
+// backlog would only grow. So each emergency block doubles the wait, and each height that didn't need
+// the extra time halves it.
 func (t *timers) observeHeight(emergency bool, took time.Duration) {
 	if emergency {
 		t.doublings = min(t.doublings+1, maxDoublings)

@@ -7,8 +7,9 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/validator/timer"
 )
 
-// inspect reports whether a block builds on the tip and, on a relay, whether it agrees
-// with the ledger and has all its contents here. Missing means that it yet may.
+// inspect returns Held if a block builds on the tip and, on a relay, agrees with the ledger and has
+// all its contents here. It returns Invalid if that can never be so, and Missing if it is too early to
+// tell.
 //
 // A leaf leaves contents and results to the relays: every quorum has an honest one.
 func (c *Core) inspect(block *chain.Block) chain.Holding {
@@ -116,8 +117,9 @@ func (c *Core) censors(candidate *offer) bool {
 	return c.hints.OmitsNonces(candidate.Block) || c.host.Censors(candidate.Block, c.forest.branch, heldBefore)
 }
 
-// ratify checks a block's time again. A committee may have been captured, and a block from
-// the far future would expire every instruction for good.
+// ratify votes for the validated blocks that are fit. A relay checks a block's time itself, in case an
+// attacker controls the committee: a block from the far future would expire every instruction for
+// good.
 func (c *Core) ratify() {
 	h := c.height
 	for _, offer := range h.validated {
@@ -159,10 +161,12 @@ func (c *Core) announce() {
 	}
 }
 
-// attest signs for the tip whatever the rules allow. At iteration 0 attesting is sealing.
-// Higher up, others may be unable to seal, so a closing block needs both votes. A block of
-// transfers needs no seal: whoever could seal it can seal its closing block. An emergency
-// block gets one all the same, since desks may be waiting for it to make an earlier block final.
+// attest signs Attest and Seal for the tip, as far as the signing rules allow.
+//
+// At iteration 0 there is no lower iteration, so everyone may seal, and Seal alone is sent. Higher up,
+// some may be barred from sealing, so Attest is sent. A closing block then gets Seal too, and so does
+// an emergency block, since desks may need that seal for an earlier block. A proposed block doesn't,
+// because whoever could seal it can seal its closing block.
 func (c *Core) attest() {
 	tip := c.forest.tip
 	if tip == nil || c.height.attested == tip.Block || !c.admitted(tip.Height) {

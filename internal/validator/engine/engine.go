@@ -217,7 +217,8 @@ func (e *Engine) settle(now time.Time) {
 	e.publish()
 }
 
-// jobs is the Runner that the engine gives its parts. A job's end is an event like any other.
+// jobs is the Runner that the engine gives its parts. After each job it lets every part act, as it
+// does after a message.
 type jobs struct{ *Engine }
 
 func (j jobs) Start(slow job.Job) {

@@ -25,7 +25,8 @@ const (
 type executor struct {
 	// branch leads up from a final block. Only its last block may not be ratified yet.
 	branch []link
-	// Of the branch's first blocks, so many are ratified, and so many of those are known not to be false.
+	// ratified counts the branch's blocks that are ratified, and checked those of them that checkBranch
+	// has seen.
 	ratified, checked int
 	// executions has the newest final block, and those above it that were executed on any fork.
 	executions map[chain.Hash]*execution
@@ -79,8 +80,8 @@ func (r *relay) takeBranch(now time.Time, branch []*chain.Block) {
 	r.pool.Ratified(now, branch)
 }
 
-// takeFinals must see the blocks while they are still executed, although they
-// can't be finalized until the votes in their proofs are on disk.
+// takeFinals queues blocks to be finalized, once the votes in their proofs are on disk. It takes their
+// batches now, since their executions may have been dropped by then.
 func (r *relay) takeFinals(now time.Time, finals []chain.FinalBlock) {
 	var proven []finalization
 	for _, final := range finals {

@@ -67,9 +67,10 @@ func (e *Engine) publish() {
 
 // judge works out the status.
 //
-// A validator can't tell an old disk from a current one, and the peers in reach may have old disks
-// too. Only its nonce can: the block that holds it was ratified after this start, so whatever the
-// validator reported final before is at least two heights lower. From there on it is sure.
+// A validator's reported final height must never fall. But it can't tell an old disk from a current
+// one, and the peers in reach may have old disks too. Only its nonce settles that. The block that
+// holds the nonce was ratified after this start, so whatever the validator reported final before is at
+// least two heights lower. Until it has got that far again, it is Unsure.
 func (e *Engine) judge() Status {
 	core := &e.core
 	sure := core.NonceAt > 0 && e.final.Height+2 >= core.NonceAt

@@ -1,6 +1,6 @@
 // Package job is how a validator's deterministic parts get slow work done.
 //
-// Those parts (consensus, mempool, catch-up and the engine that joins them) all
+// Those parts (consensus, overlay, mempool, catch-up and the engine that joins them) all
 // run on one loop, one call at a time, and need no locks. Votes pass through that
 // loop too, so nothing on it may wait for the disk or take long. A part hands such
 // work to a Runner instead, and hears of the result in a later call on the loop.

@@ -32,7 +32,8 @@ type chainView struct {
 	// retired has the batches of recent final blocks, and retirements the same, oldest first.
 	retired     map[chain.Hash]bool
 	retirements []chain.Hash
-	// forgotten is the height up to which the final blocks' batches were never seen, or were before a restart.
+	// forgotten is the height up to which the pool doesn't know which batches are final, after a restart
+	// or a jump.
 	forgotten uint64
 	alarmed   bool
 }

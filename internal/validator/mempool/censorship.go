@@ -18,16 +18,17 @@ const (
 	// leniency lowers the rank up to which a block owes a batch a place. Relays can differ a little
 	// about a batch's rank, since they learn at different times that an instruction has an outcome.
 	leniency = 0.75
-	// maxPasses is how many blocks may leave out another relay's batch, rightly or not, before one whose
-	// submissions are in it batches them itself. An honest backlog is three blocks long at most.
+	// maxPasses is how many blocks may leave out another relay's batch before this relay stops relying on
+	// it, and puts its own desks' instructions in a batch of its own. An honest backlog is three blocks
+	// long at most.
 	maxPasses = 3
 	// maxWarned bounds the proposers that every relay with an overdue batch lists it to.
 	maxWarned = 2
 )
 
-// Censors reports whether a candidate leaves out a batch that it owes a place, and that was overdue before
-// heldBefore. One that names nothing at all is refused if anything was waiting by then: an honest
-// candidate is empty only while no desk has anything to lose.
+// Censors reports whether a candidate leaves out a batch that it owes a place, and that was overdue
+// before heldBefore. For an empty candidate it is enough that any batch was waiting by then, since an
+// honest proposer makes an empty block only when it has nothing.
 func (p *Pool) Censors(candidate *chain.Block, branch []*chain.Block, heldBefore time.Time) bool {
 	p.follow(branch)
 	grace := overdueGrace
@@ -63,11 +64,11 @@ func (p *Pool) toWarn() (proposers []stake.Index) {
 	return proposers
 }
 
-// owes returns a test of whether a block that is held should have taken one more batch.
+// owes returns a function that says whether a block should also have taken a given batch.
 //
-// An honest proposer takes every batch that is within its members' fair shares, whatever else it was
-// shown: see ration. It takes the rest too if there is room, unless it has had so much to check that it
-// may not have got round to them.
+// An honest proposer takes every batch that is within its members' fair shares, whatever else it
+// holds: see ration. So a block always owes those a place. It owes the others one only if it is under
+// half full, since a busy proposer may not have finished checking them.
 func (p *Pool) owes(block *chain.Block) func(*heldBatch) bool {
 	lines, served, fresh := map[account]int{}, map[key]bool{}, 0
 	for _, digest := range block.Batches {

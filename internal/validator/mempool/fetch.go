@@ -14,12 +14,13 @@ import (
 
 // A relay that lacks a few of a block's batches asks whoever showed it the block.
 //
-// If it lacks many, so may all the others: a crowd may have just come back, or a faulty batcher
-// may have sent them to the proposer alone. No proposer could send 200 copies of a whole block in
-// time. So each batch has a hub, a relay that its digest picks. The hub asks whoever showed the
-// block, and everyone else asks the hub, which answers as soon as it has the batch.
-// Hubs fail too, so the second try has another. After that, tries go to the relays likeliest to have it,
-// and every third to whoever showed the block.
+// If it lacks many, all the other relays may lack them too: they may have just come back together, or
+// a faulty batcher may have sent them to the proposer alone. No proposer could send 200 copies of a
+// whole block in time. So each batch has a hub, a relay that its digest picks. The hub asks whoever
+// showed the block, and everyone else asks the hub, which answers as soon as it has the batch.
+//
+// A hub can fail, so the second try goes to another. Later tries go to the relays that are likeliest
+// to have the batch, and every third one to whoever showed the block.
 const (
 	// fewBatches or fewer are asked for directly.
 	fewBatches = 4
@@ -177,9 +178,9 @@ func (p *Pool) request(from stake.Index, digests []chain.Hash) {
 
 // noteFetched reports whether a block is waiting for a batch that has come, and the height of the highest such.
 //
-// While the answers keep coming, this relay is probably just slow to read them, and asking
-// others would double the bytes. So each puts the next try off, but never beyond maxFetchWait,
-// and not if its sender has failed already.
+// While answers keep coming, this relay is probably just slow to read them, and asking others would
+// only double the traffic. So each answer postpones the next try, though never beyond maxFetchWait. An
+// answer from a relay that has already missed a try postpones nothing.
 func (p *Pool) noteFetched(from stake.Index, b *Batch) (height uint64, wanted bool) {
 	for _, f := range p.fetches {
 		if _, asked := f.wanted[b.Digest]; !asked || f.room < 0 {

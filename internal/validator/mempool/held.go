@@ -11,10 +11,11 @@ import (
 )
 
 const (
-	// pendingRounds is how long a batch is kept if no block takes it. Only a flood's wait so long.
+	// pendingRounds is how long a batch is kept if no block takes it, which happens only in a flood. A
+	// round is a second or more in which a block became final: see roundTime.
 	pendingRounds = 16
-	// strayRounds takes its place for a batch that didn't come from its batcher. Such are
-	// mostly left over from candidates that lost, which can name far more than a relay may send.
+	// strayRounds is the same for a batch that didn't come from its batcher. Most of those were fetched
+	// for candidates that lost, and candidates can name far more than one relay may send.
 	strayRounds = 4
 	// finalHeights is how long a final batch stays in memory, for relays that lag.
 	finalHeights = 2
@@ -46,7 +47,8 @@ type heldBatch struct {
 	// answered marks the instructions that had an outcome when it was checked. It is nil if it needed no check here.
 	answered []bool
 
-	// spread says that other relays have it. Of this relay's own batches, witnesses have said so.
+	// spread says that other relays have it. For this relay's own batches, that is set once enough
+	// witnesses have acknowledged it.
 	spread    bool
 	witnesses stake.Set
 
@@ -63,8 +65,8 @@ type heldBatch struct {
 	overdueSince time.Time
 }
 
-// A quota is a relay's room for its own batches, or for those that it passes on. They are apart so that
-// passing on another's flood can't shut out its own.
+// A quota is the room that this relay gives another. Each has one for the batches that it made and one
+// for those that it passes on, so that passing on a flood can't shut out its own.
 type quota struct {
 	source   stake.Index
 	passedOn bool
@@ -228,7 +230,8 @@ func load(store Store, digest chain.Hash) (batch *Batch, payload []byte) {
 	return batch, payload
 }
 
-// forget drops the batches that are doomed, except any that a block which may yet be final has named.
+// forget drops the batches that doomed picks, but keeps any that is named by a block which may yet
+// become final.
 func (p *Pool) forget(doomed func(*heldBatch) bool) {
 	all := &p.held
 	all.inOrder = slices.DeleteFunc(all.inOrder, func(h *heldBatch) bool {

@@ -15,8 +15,8 @@ import (
 )
 
 const (
-	// lotSize is how many bytes of waiting batches are checked together. Signatures are cheaper
-	// in bulk, so a relay that has fallen behind checks faster than one that keeps up.
+	// A lot is waiting batches that are checked together, and lotSize is its size in bytes. Signatures are
+	// cheaper in bulk, so a relay that has fallen behind checks faster than one that keeps up.
 	lotSize = MaxSize
 	// maxLots bounds the checks under way, and so how long a batch that a vote needs waits behind others.
 	maxLots = 4
@@ -83,15 +83,16 @@ func (p *Pool) receiveBatch(from stake.Index, payload []byte) {
 	}
 }
 
-// allowance is how much one quota holds. It is all
-// the room that is left, so a few relays can use much of it, and many can never use it up.
+// allowance is how many bytes one quota may hold: as many as are still free in all, and never less
+// than the reserve. So a few relays can use much of the room, but however many try, some is left.
 func (p *Pool) allowance() int { return max(p.limits.intake-p.held.totalWaiting, p.limits.reserve) }
 
 func (p *Pool) hasRoomIn(q quota) bool { return p.held.waitingBytes[q] < p.allowance() }
 
-// sortWaiting puts first the batches that votes wait for. The rest go by the rank that each would
-// have if nothing else were waiting, which is high for a flood's. It can't depend on other
-// unchecked batches, whose senders may be made up. And so all relays check in about the same order.
+// sortWaiting orders the batches that wait to be checked. Those that a vote waits for go first. The
+// rest go by the rank that each would have if nothing else were waiting, which puts a flood's last.
+// Other unchecked batches don't count towards that rank, since their senders may be forged. So all
+// relays check in about the same order.
 func (p *Pool) sortWaiting() {
 	turns := p.turns()
 	for _, a := range p.intake.waiting {
@@ -193,7 +194,8 @@ func checkLot(lot []*arrival, verifier Verifier, answered func(*instruction.Inst
 	}
 }
 
-// finishLot takes the final height at which the check began.
+// finishLot holds or rejects each batch of a lot. finalBefore was the final height when the check
+// began.
 func (p *Pool) finishLot(lot []*arrival, finalBefore uint64) {
 	awaited := false
 	for _, a := range lot {
@@ -212,9 +214,12 @@ func (p *Pool) finishLot(lot []*arrival, finalBefore uint64) {
 	}
 }
 
-// reject tells a fault that every relay would find from an unknown key, which may only mean that
-// this one is behind. Such a batch is dropped without blame, and fetched again if a block names it.
-// But those who voted for a block can only have known keys from the blocks before it.
+// reject drops a batch that failed its check. Usually every relay would find the same fault, so the
+// batch is remembered as bad and its sender is banned.
+//
+// The exception is a key that this relay doesn't know, since it may only be behind. Then nobody is
+// blamed, and the batch is fetched again if a block names it. But if that block is ratified and its
+// parent is final here, this relay knows every key that the voters did, and the batch is bad.
 func (p *Pool) reject(a *arrival, finalBefore uint64) {
 	p.untrack(a.heldBatch)
 	knowsEveryKey := slices.ContainsFunc(p.chain.ratified, func(block *chain.Block) bool {

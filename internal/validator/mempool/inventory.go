@@ -15,9 +15,10 @@ import (
 // lack, and acknowledge the rest. That tells the batcher that the batch has spread, and how far
 // off the proposer is.
 //
-// The batcher may have died halfway through sending, or have left some relays out on purpose. So a relay
-// that a desk has given the same instructions lists the batch too. And once it is overdue, every relay that
-// has it does, and so does each that gets it from them. It then reaches all in a second or two.
+// The batcher may have died halfway through sending, or have left some relays out on purpose. So a
+// relay also lists another's batch if its own desks' instructions are in it. Once a batch is overdue,
+// every relay that has it lists it, and so does each relay that gets it from them. It then reaches all
+// of them in a second or two.
 const (
 	// listeners is how many relays get an inventory, beside the proposer.
 	listeners = 4
@@ -46,7 +47,7 @@ func (p *Pool) shouldList(h *heldBatch) bool {
 		return false
 	case h.owner == p.config.Self || h.watched || !h.overdueSince.IsZero():
 		return true
-	default: // It may be overdue where it came from. A flood's is not worth passing on for that.
+	default: // One that was passed on to us may be overdue elsewhere. So we list it too, unless it is part of a flood.
 		return h.owner == nobody && p.shares.rank(h.charges, nil) <= p.fairRank()
 	}
 }
@@ -122,7 +123,8 @@ func (p *Pool) sendInventory(digests []chain.Hash, to ...stake.Index) {
 
 func (p *Pool) receiveInventory(from stake.Index, m message) {
 	var have, lack []chain.Hash
-	// What a sender that is further behind takes for pending may be final, without this relay's knowing.
+	// A sender that is far behind may list batches that became final long ago, which this relay has
+	// forgotten.
 	level := m.final+maxLag >= p.chain.final && m.final >= p.chain.forgotten
 	wanted := level && (p.hasRoomIn(quota{from, false}) || p.hasRoomIn(quota{from, true}))
 	for _, digest := range m.digests {
@@ -148,8 +150,9 @@ func (p *Pool) mayRequest(digest chain.Hash) bool {
 	return true
 }
 
-// receiveAcknowledgement believes its sender, since little hangs on it. A false stamp makes batches
-// early or late for that relay's own blocks. A false witness lets a desk send its second copy sooner.
+// receiveAcknowledgement believes its sender, since a lie does little harm. A false stamp only spoils
+// our timing of batches for the liar's own blocks. A false claim to hold a batch only makes a desk
+// send its second copy sooner.
 func (p *Pool) receiveAcknowledgement(from stake.Index, m message) {
 	p.config.Health.Measured(from, p.now.Sub(p.inventory.epoch)-time.Duration(m.stamp)*time.Microsecond)
 	for _, digest := range m.digests {

@@ -62,12 +62,13 @@ type Store interface {
 type Config struct {
 	Network *chain.Network
 	Self    stake.Index
-	// Final is the height of the ledger, up to which Verifier knows every key. After damage, the store's can be higher.
+	// Final is the height of the ledger, up to which Verifier knows every key. After damage to the disk,
+	// it can be below the store's height.
 	Final  uint64
 	Seed   uint64
 	Health *health.View
-	// Jobs must run a sync of the store on lane Contents. A batch counts as held as soon
-	// as its write has been started there, and the lane's order then makes it durable.
+	// Jobs runs the writes of batches, on lane Contents. A batch counts as held as soon as its write is
+	// queued. So whoever needs it on disk must sync the store on that same lane, behind the write.
 	Jobs     job.Runner
 	Peers    Peers
 	Verifier Verifier

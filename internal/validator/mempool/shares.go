@@ -70,7 +70,8 @@ func (s shares) weight(a account) float64 {
 	return float64(max(s.weights[a.holder], 1))
 }
 
-// chargesOf takes which of a batch's instructions are replays.
+// chargesOf splits a batch's cost among the accounts that pay for it. isReplay says which of its
+// instructions are replays.
 func (p *Pool) chargesOf(h *heldBatch, isReplay func(index int) bool) (charges []charge) {
 	places, index, bytes := map[account]int{}, 0, 0
 	for body, signatures := range h.parts {
@@ -92,7 +93,7 @@ func (p *Pool) chargesOf(h *heldBatch, isReplay func(index int) bool) (charges [
 	return charges
 }
 
-// freshBytes leaves out the replays.
+// freshBytes returns the size of the instructions that are not replays.
 func freshBytes(charges []charge) (bytes int) {
 	for _, c := range charges {
 		if !c.replays {
@@ -102,7 +103,8 @@ func freshBytes(charges []charge) (bytes int) {
 	return bytes
 }
 
-// rank is that of a batch with these charges, behind what is in the lines already.
+// rank returns the rank that a batch with these charges would have, if it joined the ends of these
+// lines.
 func (s shares) rank(charges []charge, lines map[account]int) float64 {
 	sum, cost := 0.0, 0
 	for _, c := range charges {
@@ -118,8 +120,8 @@ func join(lines map[account]int, charges []charge) {
 	}
 }
 
-// fairRank is the highest at which a block can take every batch. If each batch taken has at most this
-// rank behind those taken before it, their costs add up to no more than twice it times all the weights.
+// fairRank is the rank up to which a batch is within its members' fair shares. All such batches fit in
+// one block: their costs add up to at most twice this rank times the sum of all weights.
 func (p *Pool) fairRank() float64 {
 	return float64(p.limits.block) / 2 / (p.shares.total + replayWeight*float64(len(p.others)+2))
 }
@@ -230,8 +232,9 @@ func (c *claim) add(bytes int, here bool) {
 	}
 }
 
-// chooseTier counts what the member has here as if its other relays had as much. A flood
-// then gets batches of its own from the start, before any other relay's have arrived.
+// chooseTier decides which kind of batch takes the member's instructions, by how far its demand
+// exceeds its share. It supposes that each of the member's other relays has as much waiting as this
+// one. So a flood is kept apart from its first batch on, before other relays' batches show it.
 func (c *claim) chooseTier(queued *line, relays int) {
 	demand := max(c.everywhere, relays*(c.here+queued.bytes-len(queued.waiting)*submissionOverhead))
 	for limit := c.share; demand > limit && c.tier < tiers-1; limit *= tierRatio {

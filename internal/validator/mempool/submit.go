@@ -32,7 +32,8 @@ type submission struct {
 	cost    int
 	// batch is the one that is expected to take it into a block, and may be another relay's.
 	batch *heldBatch
-	// letDown says that such a batch has failed, so only one of this relay's own will do.
+	// letDown says that another relay's batch has failed it once, so from now on it relies only on this
+	// relay's.
 	letDown bool
 	waiters []*waiter
 }

@@ -26,10 +26,6 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/validator/store"
 )
 
-// alarmTime is how long a validator that has halted goes on serving its status and
-// metrics before it exits, so that monitoring which looks every 15 s is sure to see why.
-const alarmTime = 30 * time.Second
-
 // front is all of a node that desks and operators see.
 type front struct {
 	Options
@@ -115,7 +111,7 @@ func (f *front) closeListeners(others ...net.Listener) {
 // serve runs the front and the node's other parts, until ctx ends or one of them fails.
 func (f *front) serve(ctx context.Context, parts ...func(context.Context) error) error {
 	group, running := errgroup.WithContext(ctx)
-	for _, part := range append(parts, f.serveAPI, f.serveAdmin, f.paceCollector) {
+	for _, part := range append(parts, f.serveAPI, f.serveAdmin, f.tuneGarbageCollection) {
 		group.Go(func() error { return part(running) })
 	}
 	if err := group.Wait(); !errors.Is(err, context.Canceled) {

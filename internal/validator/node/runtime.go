@@ -15,15 +15,13 @@ const (
 	relaySlack = 24 << 20
 	// leastSlackPercent keeps collections rare however large the positions grow.
 	leastSlackPercent = 10
-	pacingInterval    = 2 * time.Second
 )
 
-// paceCollector sets how much garbage may pile up, unless the operator has. Go
-// allows as much again as is live, but most of what is live here is positions,
-// which hold no pointers and cost the collector little. So the slack is a fixed
-// amount, plus twice what must be scanned: that grows with a backlog, when there
-// is no time to spare.
-func (f *front) paceCollector(ctx context.Context) error {
+// tuneGarbageCollection sets how much garbage may pile up, unless the operator has set GOGC. Go allows
+// as much again as is live. But most of what is live here is positions, which hold no pointers and
+// cost little to collect around. So we allow a fixed amount, plus twice the memory that must be
+// scanned. That part grows with a backlog, when there is no time to spare.
+func (f *front) tuneGarbageCollection(ctx context.Context) error {
 	if !f.OwnsProcess || os.Getenv("GOGC") != "" {
 		return nil
 	}
@@ -32,7 +30,7 @@ func (f *front) paceCollector(ctx context.Context) error {
 		slack = relaySlack
 	}
 	heap := []runtimemetrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/heap:bytes"}}
-	for percent, ticks := 0, time.Tick(pacingInterval); ; {
+	for percent, ticks := 0, time.Tick(tuningInterval); ; {
 		runtimemetrics.Read(heap)
 		live, scanned := max(heap[0].Value.Uint64(), slack), heap[1].Value.Uint64()
 		if wanted := int(min(max(100*(slack+2*scanned)/live, leastSlackPercent), 100)); wanted != percent {

@@ -8,12 +8,11 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
 )
 
-// maxLot bounds the ballots that are checked in one step, which is about 10 ms of work.
+// A lot is the ballots that are checked together, with one pairing. maxLot of them take about 10 ms.
 const maxLot = 128
 
-// outbox holds the ballots that a relay must get to the collectors: its own and
-// its leaves'.
-type outbox struct {
+// forwarding holds the ballots that a relay must get to the collectors: its own and its leaves'.
+type forwarding struct {
 	// queued lets each signer in once, even if its part is withdrawn and sent again.
 	queued    stake.Set
 	unchecked []Ballot
@@ -48,7 +47,7 @@ func (r *Router) enqueue(t *tally, ballot Ballot) {
 }
 
 // worthForwarding keeps made-up statements from costing a signature check or
-// crowding the collectors. It can change as blocks and certificates arrive.
+// being sent to the collectors. It can change as blocks and certificates arrive.
 func (r *Router) worthForwarding(statement chain.Statement) bool {
 	return (r.core.Needs(statement) || isRollCall(statement)) && r.core.Knows(statement)
 }
@@ -74,12 +73,14 @@ func (r *Router) forwardVotes() {
 	}
 }
 
-// awaitsCertificate leaves out the statements that have lost to another.
+// awaitsCertificate reports whether a certificate of the statement is still of use. A committee's is
+// not once another candidate has been validated.
 func (r *Router) awaitsCertificate(statement chain.Statement) bool {
 	return r.core.Needs(statement) && (statement.Kind != chain.Validate || !r.core.Attempt().Validated)
 }
 
-// holdsUpDesks leaves out the attestation of a block of transfers, which its closing block's seal overtakes.
+// holdsUpDesks reports whether receipts wait for a certificate of the statement. They don't wait for
+// the attestation of a block of transfers, since its closing block's seal does as well.
 func (r *Router) holdsUpDesks(statement chain.Statement) bool {
 	return r.awaitsCertificate(statement) && (!statement.Kind.Attests() || chain.IsClosing(statement.Height))
 }

@@ -356,7 +356,7 @@ func TestACrowdOfLeavesOpensFewTallies(t *testing.T) {
 			relay.Receive(now, leaf, &Votes{madeUp, []Ballot{{Signer: leaf}}})
 		}
 	}
-	if count := len(relay.relay.tallies); count > crowdedTallies {
+	if count := len(relay.relay.tallies); count > manyTallies {
 		t.Errorf("%d tallies", count)
 	}
 	request := chain.RequestFor(1, network.EmergencyIteration(0))

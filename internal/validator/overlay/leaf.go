@@ -25,9 +25,9 @@ const (
 
 // leaf is the state of a validator that talks to a few relays only.
 //
-// It draws them in secret, by stake, so an attacker can't choose to be all of anyone's
-// uplinks, and is so by chance for very little stake. A leaf can't tell which uplink drops
-// its votes, so when a vote gets no certificate it keeps them all and adds fresh ones.
+// It draws them in secret and by stake. So an attacker can't arrange to be all of a leaf's uplinks,
+// and the leaves for which it is so by chance hold very little stake. A leaf can't tell which uplink
+// drops its votes, so when a vote gets no certificate it keeps them all and adds fresh ones.
 //
 // There are no heartbeats: they would outnumber the votes. Every uplink owes the seal of
 // each closing block, and one that stays silent then is replaced. That puts the handshakes
@@ -75,7 +75,8 @@ func (r *Router) resendOwnVotes(to ...stake.Index) {
 	}
 }
 
-// resendAsLeaf is called while a height is overdue, for the so manyth time.
+// resendAsLeaf repeats a leaf's votes while a height is overdue. count is how often it has done so at
+// this height.
 func (r *Router) resendAsLeaf(count int) {
 	l := r.leaf
 	r.askUplinks()
@@ -88,8 +89,9 @@ func (r *Router) resendAsLeaf(count int) {
 	}
 }
 
-// correctUplinks shows this leaf's tip to uplinks that may have a worse one at the same height.
-// A faulty relay may have shown it to leaves alone, which would then refuse what relays build.
+// correctUplinks sends this leaf's tip to uplinks that may know only a higher iteration of the same
+// height. A faulty relay may have shown the lower one to leaves alone, and they would then refuse
+// everything that the relays build.
 func (r *Router) correctUplinks(theirs *chain.Certificate, uplinks ...stake.Index) {
 	if tip := r.core.Tip(); tip != nil && theirs.Kind == chain.Ratify && theirs.Height == tip.Height && theirs.Iteration > tip.Iteration {
 		r.send(&Certified{Certificate: tip, Spread: true}, uplinks...)

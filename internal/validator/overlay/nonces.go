@@ -27,9 +27,10 @@ const (
 // Proposers put the digests into their blocks. So 1,600 validators that return together
 // add one hash for each relay to a block, and no backlog of transfers can hold them up.
 //
-// A faulty proposer could leave the digests out, and so keep validators from voting. So a
-// relay refuses the second block in a row that lacks its own. A returning relay has no vote
-// to refuse with, so when its digest is left out, it gives its nonce to the other relays.
+// A faulty proposer could leave the digests out, and so keep validators from voting. So a relay
+// refuses the second block in a row that lacks its own digest. A relay that is itself returning can't
+// vote, and so can't refuse. When its digest is left out, it gives its nonce to the other relays, as a
+// leaf would.
 type nonces struct {
 	// waiting has the nonces that others have given this relay.
 	waiting map[stake.Index]chain.Nonce

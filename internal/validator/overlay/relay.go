@@ -39,7 +39,8 @@ type relay struct {
 	touched map[stake.Index][]*tally
 	// latest is the newest vote that each peer sent as its own, to remind it of after a restart.
 	latest map[stake.Index]chain.Vote
-	// wideThrough is the last height of the pair at which the first collectors last failed.
+	// wideThrough is the height up to which votes also go to the fallback collectors, since the first ones
+	// have failed.
 	wideThrough uint64
 
 	// restUntil is when leaves' signatures may next be checked.
@@ -105,8 +106,9 @@ func (r *Router) largestFirst(a, b stake.Index) int {
 	return cmp.Or(cmp.Compare(r.network.Table.Of(b), r.network.Table.Of(a)), cmp.Compare(a, b))
 }
 
-// mayAnswer keeps a crowd from making a relay do nothing but answer it. Another relay may
-// ask more often than a leaf, since it may have a run of blocks to fetch.
+// mayAnswer limits how often each peer is answered, so that many of them together can't take all of a
+// relay's time. Another relay may ask more often than a leaf, since it may have a run of blocks to
+// fetch.
 func (r *Router) mayAnswer(peer stake.Index) bool {
 	gap := r.answerGap()
 	if r.network.IsRelay(peer) {
@@ -140,9 +142,9 @@ func (r *Router) welcome(leaf stake.Index) {
 	}
 }
 
-// collectors returns whom to send a height's votes to: the start of its order, up
-// to enough that are thought present. Relays may disagree about who is, and still
-// share the first that is alive.
+// collectors returns whom to send a height's votes to. It takes relays from the start of the height's
+// order until enough of them are thought present, and keeps the absent ones too. So even relays that
+// disagree about who is present all send to the first one that is alive.
 func (r *Router) collectors(height uint64) []stake.Index {
 	order, count := r.network.Collectors(height), 0
 	for present := uint32(0); count < len(order) && present < r.network.Parameters.Collectors; count++ {
@@ -168,9 +170,9 @@ func (r *Router) withFallback(collectors []stake.Index) []stake.Index {
 	return wide
 }
 
-// passOn tells others of a certificate that was news. A collector tells every relay,
-// however it learnt, or a faulty one could keep the others quiet by telling them first.
-// A certificate that validates a block waits until the core finds the block worth ratifying.
+// passOn tells others of a certificate that was news. A collector tells every relay even if it didn't
+// make the certificate itself. Otherwise a faulty collector could silence the honest ones by sending
+// it to them alone. A committee's certificate is left to announce.
 func (r *Router) passOn(certificate *chain.Certificate, spread bool) {
 	if certificate.Kind == chain.Validate {
 		return
@@ -183,8 +185,9 @@ func (r *Router) passOn(certificate *chain.Certificate, spread bool) {
 	}
 }
 
-// announce passes on a validated block. A relay that is no collector echoes its committee's
-// certificate to them, since one that was shown to only a few would have those ratify alone.
+// announce passes on a validated block. A relay that is no collector also sends the committee's
+// certificate to the collectors. Otherwise an attacker could show it to only a few relays, which would
+// then be the only ones to ratify the block.
 func (r *Router) announce(block *chain.Block) {
 	if certificate := block.Validation; certificate.Kind == chain.Validate {
 		collectors, t := r.collectors(block.Height), r.relay.byStatement[certificate.Statement]

@@ -60,8 +60,8 @@ func (r *Router) resendAsRelay(height uint64) {
 	}
 }
 
-// forgetDeparted drops the votes of leaves that have gone to other uplinks, which
-// repeat them now. Or else every relay would come to repeat every leaf's.
+// forgetDeparted drops the votes of leaves that have moved to other uplinks, which now repeat those
+// votes. Otherwise, in a long stall, every relay would end up repeating every leaf's.
 func (r *Router) forgetDeparted() {
 	s := r.relay
 	departed := func(peer stake.Index) bool { return !s.served.Has(peer) && !r.network.IsRelay(peer) }
@@ -80,9 +80,10 @@ func (r *Router) forgetDeparted() {
 	}
 }
 
-// greet asks what has happened meanwhile. A relay asks until someone answers: all the other
-// relays, since any may remember its votes, and its leaves, who may be all there is. A leaf
-// goes on until its nonce is in a block, and takes more uplinks if that is slow to happen.
+// greet asks peers what has happened since this validator last ran. A relay asks until someone
+// answers. It asks all other relays, since any of them may remember its votes, and its leaves, since
+// it may be the only relay that is up. A leaf asks until its nonce is in a block, and takes more
+// uplinks if that is slow to happen.
 func (r *Router) greet() {
 	_, nonceWaits := r.core.Nonce()
 	if r.relay != nil && r.core.Connected() || r.leaf != nil && !nonceWaits || !r.clock.Due(r.greetings.nextAt) {

@@ -14,9 +14,9 @@ const (
 	// maxTalliesPerPeer bounds what one peer can make a relay remember. Beyond
 	// it, the peer's oldest contribution gives way, and nobody else's.
 	maxTalliesPerPeer = 96
-	// Beyond crowdedTallies, a leaf opens a tally only for what the relay knows to
+	// Beyond manyTallies, a leaf opens a tally only for what the relay knows to
 	// be real. Its uplink showed it the block, so an honest leaf loses nothing.
-	crowdedTallies = 1024
+	manyTallies = 1024
 )
 
 // A tally gathers the votes for one statement. They are added up unchecked and
@@ -37,7 +37,7 @@ type tally struct {
 	certified, rolled bool
 	// rivals are the statements that nobody may sign along with this one.
 	rivals []chain.Statement
-	outbox
+	forwarding
 }
 
 // A part is the ballots that one peer sent.
@@ -142,7 +142,7 @@ func (r *Router) isTimely(statement chain.Statement) bool {
 }
 
 func (r *Router) leafMayTally(statement chain.Statement) bool {
-	return len(r.relay.tallies) < crowdedTallies || r.relay.byStatement[statement] != nil || r.worthForwarding(statement)
+	return len(r.relay.tallies) < manyTallies || r.relay.byStatement[statement] != nil || r.worthForwarding(statement)
 }
 
 // addBallot reports whether the part has taken the ballot.
@@ -161,9 +161,9 @@ func (r *Router) addBallot(t *tally, part *part, ballot Ballot) bool {
 	return true
 }
 
-// maxRepeats is the size from which a part takes only signers that the tally lacks:
-// twice a relay's share of the validators. In a long stall leaves go from relay to
-// relay, and every part would come to hold every vote.
+// maxRepeats is the number of ballots beyond which a part takes only signers that the tally lacks. It
+// is twice the number of leaves that a relay usually serves. In a long stall leaves move from relay to
+// relay, so without this bound every part would come to hold every vote.
 func (r *Router) maxRepeats() int {
 	return 2 * int(r.network.Parameters.Uplinks) * r.network.Table.Len() / len(r.network.Relays())
 }

@@ -45,7 +45,7 @@ func (r *Router) askAgainWait(attempts int) time.Duration {
 // overdueWait (1.2 s) is how long after a height's opening something must have been lost.
 func (r *Router) overdueWait() time.Duration { return 2 * r.core.Timeout() }
 
-// resendInterval (1 s) paces a stall's traffic, and a returning validator's greetings.
+// resendInterval (1 s) is how often a validator repeats itself in a stall, or when it has just started.
 func (r *Router) resendInterval() time.Duration { return r.core.Timeout() * 5 / 3 }
 
 // answerGap (900 ms) is the least time between a relay's full answers to one peer. No honest one asks more often for long.

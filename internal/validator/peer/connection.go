@@ -8,13 +8,12 @@ import (
 	"time"
 )
 
-// maxUnfinished bounds the memory held by all leaves' partly sent messages.
-// Each may go on beyond it with up to maxTrustedLength, or a dozen leaves could
-// have every other's votes cut off. Relays are few enough for
-// the channels' own limits to do.
+// maxUnfinished bounds the memory held by all leaves' partly sent messages. Even when it is used up,
+// each leaf may still have maxTrustedLength. Otherwise a dozen faulty leaves could cut off the votes
+// of all the others. Relays are so few that the channels' own limits are enough for them.
 const maxUnfinished = 128 << 20
 
-var errCrowded = errors.New("too many unfinished messages")
+var errTooManyUnfinished = errors.New("too many unfinished messages")
 
 // connection moves frames over one stream, with a goroutine for each direction.
 type connection struct {
@@ -81,7 +80,7 @@ func (c *connection) read() error {
 		if growth := reader.unfinished() - charged; leaf && growth != 0 {
 			charged += growth
 			if t.unfinished.Add(int64(growth)) > maxUnfinished && growth > 0 && charged > maxTrustedLength {
-				return errCrowded
+				return errTooManyUnfinished
 			}
 		}
 		c.deliver(f)

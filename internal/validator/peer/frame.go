@@ -11,7 +11,7 @@ import (
 // A message travels as one or more frames. A frame's header is its channel, in
 // one byte, and how much of the message remains, in three. The body is that
 // much or maxFrameBody, whichever is less. Frames of different channels
-// interleave, which is how a vote overtakes a snapshot.
+// interleave, which is how a vote overtakes a checkpoint.
 const (
 	frameHeaderSize = 4
 	maxFrameBody    = 32 << 10

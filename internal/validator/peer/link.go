@@ -44,7 +44,7 @@ type link struct {
 	peer      stake.Index
 	inbound   *rate.Limiter
 	// reporting is held, outside mutex, from a change of state until the
-	// observers have heard of it, so that they hear in order.
+	// watchers have heard of it, so that they hear in order.
 	reporting sync.Mutex
 
 	mutex       sync.Mutex
@@ -295,7 +295,7 @@ func (l *link) fail(cause error) bool {
 }
 
 // change runs update under the mutex and, if that returns true, tells the
-// observers, who are free to send.
+// watchers, who are free to send.
 func (l *link) change(update func() (news bool)) {
 	l.reporting.Lock()
 	defer l.reporting.Unlock()
@@ -304,8 +304,8 @@ func (l *link) change(update func() (news bool)) {
 	up := !l.down
 	l.mutex.Unlock()
 	if news {
-		for _, observer := range l.transport.observers {
-			observer(l.peer, up)
+		for _, watcher := range l.transport.watchers {
+			watcher(l.peer, up)
 		}
 	}
 }

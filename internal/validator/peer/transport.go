@@ -64,12 +64,12 @@ type Config struct {
 
 // Transport is one validator's end of all its links. It is safe for concurrent use.
 type Transport struct {
-	config    Config
-	identity  *identity
-	handlers  [channelCount]func(from stake.Index, payload []byte)
-	observers []func(peer stake.Index, up bool)
-	tap       Tap
-	traffic   [channelCount]counters
+	config   Config
+	identity *identity
+	handlers [channelCount]func(from stake.Index, payload []byte)
+	watchers []func(peer stake.Index, up bool)
+	tap      Tap
+	traffic  [channelCount]counters
 	// unfinished counts the bytes of messages that leaves have begun to send.
 	unfinished atomic.Int64
 	// links are made on first use: a leaf talks to few of the 2,000.
@@ -109,12 +109,12 @@ func (t *Transport) Handle(channel Channel, handler func(from stake.Index, paylo
 	t.handlers[channel] = handler
 }
 
-// OnLink adds an observer of links, and must be called before Run. A link is
+// OnLink adds a watcher of links, and must be called before Run. A link is
 // up when a connection is made, and down when that breaks or a dial fails;
 // closing an idle one is not news. One peer's events arrive in order. Up may
 // repeat, when the peer has reconnected and so may have lost messages.
-func (t *Transport) OnLink(observer func(peer stake.Index, up bool)) {
-	t.observers = append(t.observers, observer)
+func (t *Transport) OnLink(watcher func(peer stake.Index, up bool)) {
+	t.watchers = append(t.watchers, watcher)
 }
 
 // Tap is for tests, and must be called before Run.

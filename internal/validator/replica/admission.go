@@ -43,8 +43,8 @@ func (r *Replica) Check(encoded [][]byte, vouched []bool) []error {
 	return verdicts
 }
 
-// checkParties lets a retry through even if its signers have since lost their
-// standing: a rejection would suggest that the first one never settled.
+// checkParties lets a retry through even if its signers have since been suspended or
+// replaced their keys: a rejection would suggest that the first one never settled.
 func (r *Replica) checkParties(in *instruction.Instruction) error {
 	objection := r.view.Load().ledger.CheckParties(in)
 	if objection == nil {

@@ -1,4 +1,4 @@
-// Package replica is a validator's copy of the ledger, kept in step with the
+// Package replica is a relay's or an observer's copy of the ledger, kept in step with the
 // chain and with its store. Consensus has it execute blocks and finalize them,
 // the API reads from it, and catch-up exports and imports its checkpoints.
 //

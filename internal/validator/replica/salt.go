@@ -12,11 +12,11 @@ import (
 // tree. A trade has so few likely values that its plain hash would give it away, so
 // each leaf is hashed with a salt that a stranger can't guess.
 //
-// All validators must choose the same salts, and desks shouldn't have to do anything
+// All relays must choose the same salts, and desks shouldn't have to do anything
 // for them. So the secret comes from what every desk sends anyway and no receipt
 // shows: its signature. A batch's digest covers its signatures, the block's seed
 // covers its batches' digests and the running hash, and the next running hash covers
-// the seed. Only a validator sees any of the three. To work out a seed, a stranger
+// the seed. Only a relay or an observer sees any of the three. To work out a seed, a stranger
 // would need every signature since genesis.
 
 // A saltSeed is the secret from which the salts of one block's leaves are made.

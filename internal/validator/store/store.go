@@ -1,4 +1,4 @@
-// Package store keeps a validator's copy of the chain: batches, final blocks
+// Package store keeps a relay's or an observer's copy of the chain: batches, final blocks
 // with their outcomes, checkpoints and the ref index.
 //
 // Three rules say what happens when something is wrong:

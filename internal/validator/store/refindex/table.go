@@ -17,7 +17,7 @@ const (
 )
 
 // A salt is a validator's own secret, so that a member who tries many refs
-// can't find ones that crowd into one place.
+// can't find ones that collide.
 type salt [2]uint64
 
 // fingerprint returns printBits evenly spread bits that depend on all of a key.
