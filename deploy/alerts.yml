@@ -7,7 +7,7 @@ groups:
         expr: up{job="tidewater"} == 0
         for: 1m
         labels: {severity: page}
-        annotations: {summary: "{{ $labels.instance }} does not answer. A full or failing disk stops a validator: read its log."}
+        annotations: {summary: "{{ $labels.instance }} does not answer. A full or failing disk stops a node: read its log."}
 
       - alert: TidewaterAlarm
         expr: max_over_time(tidewater_alarm[5m]) == 1
@@ -31,6 +31,7 @@ groups:
         labels: {severity: page}
         annotations: {summary: "{{ $labels.instance }} holds new proof that a validator broke a signing rule."}
 
+      # Only relays take a roll call, so only they have tidewater_stake_present.
       - alert: TidewaterStakeLow
         expr: tidewater_stake_present / tidewater_stake_total < 0.8 and tidewater_voting == 1
         for: 2m
@@ -55,7 +56,7 @@ groups:
           / sum without (by) (rate(tidewater_final_blocks_total[10m])) > 0.1
         for: 5m
         labels: {severity: warning}
-        annotations: {summary: "{{ $value | humanizePercentage }} of heights needed emergency mode."}
+        annotations: {summary: "{{ $value | humanizePercentage }} of blocks of transfers needed emergency mode."}
 
       - alert: TidewaterSlowDisk
         expr: histogram_quantile(0.99, rate(tidewater_vote_sync_seconds_bucket[5m])) > 0.25

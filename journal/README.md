@@ -1,6 +1,7 @@
 # Journal
 
-One file for each key decision: the problem, what was tried, the numbers, and what we had wrong.
+One file for each key decision: the problem, what was tried, the numbers, and what we had wrong. Entries are history, so the older ones use
+older words and commands. One that has been superseded says so in its first line. [The documents](../docs/architecture.md) describe the system as it is.
 
 **The baseline** is `e26da0c`, tagged `baseline`: the first commit that did the main job from end to end.
 In three runs of 64 validators on one 32-core machine, at 3,000 transfers a second for two minutes, every row was answered, with a p99 of
@@ -19,12 +20,12 @@ In three runs of 64 validators on one 32-core machine, at 3,000 transfers a seco
 | [failover](failover.md) | How the client avoids waiting on a bad relay |
 | [roles](roles.md) | Leaves without a ledger, against every validator with one |
 | [leaves](leaves.md) | What a leaf was sent while it still had a ledger |
-| [throughput](throughput.md) | What limits the rate |
+| [throughput](throughput.md) | What limited the rate, before every relay batched |
 | [cometbft](cometbft.md) | Making the comparison fair |
 
 | A validator's cost | |
 |---|---|
-| [bare-batches](bare-batches.md) | Leaving out the two-thirds of the bytes that only relays check |
+| [bare-batches](bare-batches.md) | Batches without desks' signatures, from when leaves were sent them |
 | [execution](execution.md) | Positions in memory, a few microseconds a transfer |
 | [cost](cost.md) | What grows with age, packed positions, and why the ref log has no bound |
 | [desk-signatures](desk-signatures.md) | Checking Ed25519 in the library's batches, and why we dropped our own |
@@ -37,7 +38,7 @@ In three runs of 64 validators on one 32-core machine, at 3,000 transfers a seco
 | Faults | |
 |---|---|
 | [coming-back](coming-back.md) | A nonce in a block, instead of a poll of the stake |
-| [catching-up](catching-up.md), [stampede](stampede.md) | A relay's return in seconds, and how it grows; a budget for serving instead of pauses |
+| [catching-up](catching-up.md), [stampede](stampede.md) | A relay's return in seconds, and how it grows; the first design, in which every validator caught up |
 | [faults](faults.md) | Trials on real processes, and what they broke |
 | [backlog](backlog.md) | Small blocks one after another, and where the time goes after a stall |
 | [floods](floods.md) | Sharing blocks among members, and censors that stuff them |

@@ -1,5 +1,7 @@
 # Clearing a backlog
 
+*Only the first section is current. The rest was superseded by it, by [batchers](batchers.md) and by [roles](roles.md).*
+
 ## In small blocks, one straight after another
 
 A backlog used to become one block of up to 32 MiB. That outlasted the next height's timers, which ended in an empty block, and nobody had a receipt until all of it had been

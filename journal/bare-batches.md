@@ -1,6 +1,6 @@
 # Bare batches: don't send what nobody checks
 
-*Leaves have since stopped receiving batches at all. The unsigned form remains, for relays that replay final blocks.*
+*Superseded by [roles](roles.md): leaves now get no batches at all. A bare batch is now called unsigned, and serves relays that replay final blocks.*
 
 **The problem.** On 2,000 validators a burst of 10,000 transfers a second waited up to 18 s. Relays were sending 23 to 28 MB/s each, and
 heights ran late. Two rounds of tuning, fewer duplicates and evener feeds, had only brought that down from 20 s. Of the 142 bytes that each

@@ -1,5 +1,7 @@
 # Coming back: a nonce in a block, not a poll of the stake
 
+*The nonce now travels in the block, and not in a batch: see [the last section](#the-nonce-goes-first-and-in-the-block).*
+
 **The problem.** A validator can't tell an old disk from a current one, so after every start it
 must learn which heights it may already have voted at. Old proofs can be replayed, so the answer
 has to be fresh. The starting design asked a quorum of the other stake to sign a nonce. With 30%

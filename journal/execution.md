@@ -1,5 +1,7 @@
 # Executing blocks cheaply
 
+*Partly superseded by [roles](roles.md): only relays and observers execute now. How they do it is unchanged.*
+
 Every validator executes every transfer and holds every position, so this sets the floor of its cost. The aim for a whole validator
 is 0.02 core and 150 MB at 3,000 transfers a second: under 7 µs a transfer, network included.
 

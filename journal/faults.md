@@ -1,5 +1,7 @@
 # Faults on real processes
 
+*These runs predate [roles](roles.md) and [batchers](batchers.md). The offers, feeds and priorities that they tuned are gone.*
+
 `make faults` runs each trial on 100 validator processes (8 of them relays) at 3,000 transfers a second, for about
 60 s, with round trips of 80 to 160 ms, and judges it by the bench's report and the audit. `make test` runs it in small.
 

@@ -1,5 +1,7 @@
 # What a leaf is sent, and how it finds new uplinks
 
+*Superseded by [roles](roles.md): a leaf now gets only headers and certificates, and has no feed.*
+
 All figures are the simulator's, with 2,000 validators unless it says otherwise. "Before" is `6eb0ef0`.
 
 ## One copy of the block

@@ -1,5 +1,7 @@
 # Parameters: ours against Dusk's
 
+*Partly superseded by [its last section](#since-closing-blocks-and-secret-tickets). `tidewater sim` is now `tidelab sim`.*
+
 **The problem.** Dusk's values were chosen for 10 s blocks and little absence. We promise a transfer
 in under 10 s just after 30% of stake has gone. Which values matter for that, and where should they be?
 

@@ -1,5 +1,7 @@
 # Relays: one backbone for votes, batches and signature checks
 
+*Partly superseded by [roles](roles.md): relays now hold 75% of stake, and alone keep the ledger and propose.*
+
 **The problem.** The starting design had three kinds of role, each sampled by stake:
 16 collectors with a connection to every validator, relays for batches, and committees that
 check signatures. Three things about it looked bad on paper, all at the moment we care about.

@@ -1,5 +1,7 @@
 # The simulator, and what it has shown
 
+*The figures predate [closing-block](closing-block.md); see [attacks](attacks.md) for newer ones, and [engine](engine.md) for the second simulator. `tidewater sim` is now `tidelab sim`.*
+
 **The problem.** The signing rules have a proof. Liveness had nothing, and the failures that we fear need
 2,000 validators or a rare order of events. `tidewater sim` drives the real core from a seed;
 `--seed S` replays one run with a trace, and `--messages` adds every message.

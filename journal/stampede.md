@@ -1,5 +1,7 @@
 # The stampede: a crowd that catches up must not congest those who vote
 
+*Superseded by [roles](roles.md) and [catching-up](catching-up.md): only relays catch up now.*
+
 **The problem.** 800 of 2,000 validators return after two minutes, while the rest hold 70% of stake and so are all needed.
 Catching up had a byte budget and had passed its own benchmark. On 125 two-core machines the first try made transfers
 wait 31 s. Nothing was wrong or lost, and the chain recovered once the load ended.

@@ -1,5 +1,7 @@
 # What limits the rate
 
+*Partly superseded by [batchers](batchers.md) and [floods](floods.md): offers to batchers are gone, and members now share blocks by weight.*
+
 The runs are in [docs/performance/one-machine.md](../docs/performance/one-machine.md). At 50,000/s on 16 validators a relay takes
 2.3 cores and a leaf 0.3, and the machine runs out of CPU before any one thread does. The pairs below are single runs, side by side
 on a machine that was busy with other work, so only the comparison within a pair means anything.

@@ -1,5 +1,7 @@
 # Where a transfer's wait goes
 
+*Superseded by [closing-block](closing-block.md) and [batchers](batchers.md): the later block now comes at once, and only relays propose.*
+
 A receipt needs a later block. A transfer that just misses a block waits one interval for the next and another for the one
 after, so with 2 s blocks the slowest wait **4 s, plus the time from the desk to the proposer, plus the time to decide a height**.
 Only those two terms, and what an outage adds to them, are ours to shrink.
