@@ -59,16 +59,7 @@ func matrix(seeds int) []trial {
 	add("mass-return", "--scenario mass-return", everyoneInTime)
 	add("long-stall", "--scenario outage --share 0.45 --fault-at 5s --fault-for 45s --duration 75s", stallsAndResumes)
 	add("power-cut", "--scenario power-cut --fault-for 5s", stallsAndResumes)
-	add("equivocate", "--scenario equivocate", leavesEvidence, plays("proposed two blocks", "hid a block"))
-	add("censor", "--scenario censor", everyoneInTime, plays("left transfers out", "dropped a submission"))
-	add("silent", "--scenario silent", everyoneInTime, plays("withheld a proposal"))
-	add("flood", "--scenario flood", everyoneInTime, bansLiars, plays("flooded", "forged a vote", "forged a receipt"))
-	add("flood-smallest", "--scenario flood --victims smallest", everyoneInTime, bansLiars, plays("flooded", "forged a vote"))
-	add("drop-votes", "--scenario drop-votes", everyoneInTime, plays("dropped votes"))
-	add("false-roll", "--scenario false-roll", everyoneInTime, plays("called a false roll"))
-	add("stuff", "--scenario stuff --victims largest", everyoneInTime, plays("stuffed a block"))
-	add("swamp", "--scenario swamp", everyoneInTime, bansLiars, plays("swamped"))
-	add("forge", "--scenario forge --victims largest", everyoneInTime, bansLiars, plays("forged a transfer"))
+	addAttacks(add)
 	trials = append(trials, forgeBeyondAThird(usual+"--validators 30 "), trial{
 		name: "observed-outage", flags: usual + "--scenario outage --means pause --victims largest", bench: "--observers 2",
 		demands: []demand{everyoneInTime},
@@ -79,6 +70,19 @@ func matrix(seeds int) []trial {
 		add(fmt.Sprintf("random-%02d", seed), fmt.Sprintf("--scenario random --seed %d", seed))
 	}
 	return trials
+}
+
+func addAttacks(add func(name, flags string, demands ...demand)) {
+	add("equivocate", "--scenario equivocate", leavesEvidence, plays("proposed two blocks", "hid a block"))
+	add("censor", "--scenario censor", everyoneInTime, plays("left transfers out", "dropped a submission"))
+	add("silent", "--scenario silent", everyoneInTime, plays("withheld a proposal"))
+	add("flood", "--scenario flood", everyoneInTime, bansLiars, plays("flooded", "forged a vote", "forged a receipt"))
+	add("flood-smallest", "--scenario flood --victims smallest", everyoneInTime, bansLiars, plays("flooded", "forged a vote"))
+	add("drop-votes", "--scenario drop-votes", everyoneInTime, plays("dropped votes"))
+	add("false-roll", "--scenario false-roll", everyoneInTime, plays("called a false roll"))
+	add("stuff", "--scenario stuff --victims largest", everyoneInTime, plays("stuffed a block"))
+	add("swamp", "--scenario swamp", everyoneInTime, bansLiars, plays("swamped"))
+	add("forge", "--scenario forge --victims largest", everyoneInTime, bansLiars, plays("forged a transfer"))
 }
 
 // timedPromises are those of the audit that have a time limit.

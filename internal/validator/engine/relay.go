@@ -47,7 +47,7 @@ func openRelay(e *Engine, clock func() time.Time) (r *relay, err error) {
 	poolSeed := e.seedFor("mempool")
 	r.pool = mempool.New(mempool.Config{
 		Network: c.Network, Self: c.Self, Final: final.Height, Seed: binary.LittleEndian.Uint64(poolSeed[:]), Health: &e.health,
-		Jobs: jobs{e}, Peers: channel{e, peer.Batch}, Verifier: r.replica.Verifier(), Store: r.store, Logger: c.Log,
+		Jobs: jobs{e}, Peers: channel{e, peer.Batch}, Verifier: r.replica.Verifier(), Store: r.store,
 		Answered: r.isAnswered, Forged: e.foundFalse,
 		Changed: func(time.Time) { r.starved, e.stale = false, true },
 	}, r.movedAt)

@@ -23,7 +23,6 @@
 package mempool
 
 import (
-	"log/slog"
 	"math/rand/v2"
 	"time"
 
@@ -75,7 +74,6 @@ type Config struct {
 	// Answered reports whether an instruction has a final outcome. Jobs call it concurrently.
 	Answered func(*instruction.Instruction) bool
 	Store    Store
-	Logger   *slog.Logger // optional
 
 	// Changed is called when a batch that a block was waiting for has been held or found bad.
 	// Holds, Select, Censors and Full never call it.
@@ -91,8 +89,6 @@ type Stats struct {
 	PendingBatches int
 	// Outstanding counts the instructions that were submitted here and are not yet final.
 	Outstanding int
-	// Wanted counts the batches being fetched.
-	Wanted int
 	// ReceivedBytes counts all the batches that have arrived since the start,
 	// and DuplicateBytes those that were here already.
 	ReceivedBytes, DuplicateBytes uint64
@@ -121,9 +117,6 @@ type Pool struct {
 
 // New reads back the batches that the store kept.
 func New(config Config, now time.Time) *Pool {
-	if config.Logger == nil {
-		config.Logger = slog.New(slog.DiscardHandler)
-	}
 	p := &Pool{
 		config: config, now: now,
 		limits:      newLimits(config.Network),
@@ -209,9 +202,6 @@ func (p *Pool) Stats() Stats {
 		if h.stage != final {
 			stats.PendingBatches++
 		}
-	}
-	for _, f := range p.fetches {
-		stats.Wanted += len(f.wanted)
 	}
 	return stats
 }

@@ -190,9 +190,6 @@ func (v *View) State(peer stake.Index, now time.Time) State {
 // HeardAt returns when the peer was last heard from, or zero.
 func (v *View) HeardAt(peer stake.Index) time.Time { return v.read(peer).heardAt }
 
-// AnswerBy returns when the peer turns silent, or zero if it owes nothing.
-func (v *View) AnswerBy(peer stake.Index) time.Time { return v.read(peer).answerBy }
-
 // RoundTrip returns the fastest recent round trip, which is the best guess at the network's
 // own. Until one has been measured, it returns an assumed one and false.
 func (v *View) RoundTrip(peer stake.Index) (roundTrip time.Duration, measured bool) {
