@@ -1,4 +1,125 @@
 # Attacks on the wait
 
-`tidelab sim attacks` gives 30% of stake to an adversary that knows everything public.
-[strategies.go](../internal/lab/sim/strategies.go) lists what it tries.
+We promise a receipt within 10 s while 70% of stake is honest and connected. A review found three attacks that kept desks
+waiting for ever, and our own attack study had missed them all: its attackers were chosen at random or by size, and whoever wrote
+the defences had written the attacks. So the simulator now has an adversary, written by someone who wrote none of the repairs.
+The target is a p99 under 6 s, and no wait over 10 s.
+
+    tidelab sim attacks --seeds 1000                         # every strategy in turn
+    tidelab sim attacks --strategy spoil-seal --seed 3       # one run, traced
+
+## What the adversary may do
+
+It holds 30% of stake, and picks it by the public schedule of proposers, committees and collectors. What one of its machines hears,
+all know at once. It can't sign for honest validators, delay their messages, or foresee their tickets and uplinks, and it reaches only those
+leaves that have one of its relays for an uplink. In the outages it owns nothing, and may instead keep any 30% away at each moment.
+
+An attack lasts a minute, and the transfers of its first 30 s count. So a wait of about a minute means "for as long as it likes".
+[strategies.go](../internal/lab/sim/strategies.go) combines the tactics. Nearly all begin by withholding every vote. A quorum then needs 66.7 of the 70 honest points of
+stake, so whatever delays another 3.4% delays everyone.
+
+Two facts did most of the harm. **The schedule is public and relays are small,** so 30% of stake buys the first proposer of over 30 heights in a row. A trick that costs one
+height can then be played for a minute. And **validators are cheap:** the same 30% is 150 relays, or 1,800 leaves, and each could cost a relay some work.
+
+## What each strategy cost
+
+Waits are in seconds, with 2,000 validators. "Before" is the worst of one to three seeds, before the repair beside it. "Now" is two seeds of each at cef34ee.
+It took three rounds of attack and repair.
+
+| Strategy | What it does | Worst before | Repair | p99 now | Worst now |
+|---|---|---|---|---|---|
+| `stuff-blocks` | Fills its blocks with tiny batches, since a full block was never a censor's | 64 | A block owes each member its share, full or not | 5.6 | 5.9 |
+| `follow-tickets` | Cuts off the cheapest seats of the committees that tickets have just revealed | 62 | 2,048 seats, so that none is cheap | 4.8 | 5.0 |
+| `pester-relays` | 150 relays ask the same two for news, 100 times a second | 52 | Answers are rationed | 3.3 | 3.5 |
+| `forged-quorums` | Each relay claims every validator's vote, which took 122 ms to disprove | 42 | A liar costs a few pairings, and a relay may carry only leaves' votes | 5.5 | 6.2 |
+| `spoil-seal` | Has a second block ratified in secret, and leaves close that one too, so they may not seal | 39, with 600 | A spoilt seal leads to the emergency block | 4.8 | 5.1 |
+| `crowd-nonces` | Large leaves keep sending nonces, so small ones never vote again. Then an outage | 34 ¹ | Those that were served last go last | 3.0 | 3.2 |
+| `forged-certificates` | 1,800 leaves each cost a few relays a pairing | 24 | A relay rests from its leaves after a failed check | 3.1 | 3.2 |
+| `emergency-loop` | Spoils the seal of its own empty block, since the block after an emergency block could censor | 24 ¹ | Only a wave that failed excuses censorship | 6.5 | 6.9 |
+| `crowd-relays` | 1,800 leaves take the same two uplinks, and keep asking them for news | 21 | Answers are rationed, and lists of nonces bounded | 3.3 | 3.5 |
+| `late-seal` | `emergency-loop`, with the seal completed just too late | 19 ¹ | The same, by the relay's own clock | 6.4 | 6.7 |
+| `slow-and-late` | `slow-collectors` and `last-moment` together | 17 | The wait for collectors never stretches | 8.1 | 8.7 |
+| `slow-collectors` | Hands out certificates just in time, so the timeout grows by a third again and again | 15 | The same | 3.8 | 3.8 |
+| `forged-candidates` | As `forged-certificates`, with a message that the first repair had missed | 14 | Relays take no blocks from leaves | 3.1 | 3.2 |
+| `last-moment` | Uses up two timeouts, and then wins with a stale, thin block | 8.7 | A candidate is held to what was waiting when it arrived | 6.4 | 6.6 |
+| `rare-batch` | Names a batch that only those who validate it have | 8.5 | Batches are fetched from signers, by stake | 6.1 | 6.3 |
+| `strand-leaves` | Shows a secretly ratified block to leaves alone, who then refuse the relays' closing block | 8.5 | Leaves correct their uplinks | 6.2 | 6.6 |
+| `keep-nonces-out` | 15% leave nonces out of their blocks, while another 15% keeps restarting | 8.0 | None aimed at it | 6.3 | 6.6 |
+| `late-and-thin` | Proposes late, and leaves out all that is tolerated | 7.5 | Overdue batches go straight to the proposers | 5.8 | 5.8 |
+| `flicker` | Cuts off another 30% every 2 s | 4.6 to 8.1 | None | 11.0 | 11.6 |
+| `follow-roles` | Cuts off each height's proposers, collectors and cheapest seats | 5.3 to 7.3 | None | 6.2 | 6.7 |
+| `postdate` | Dates its blocks 2 s ahead, so that the next opens late | 5.6 | The grid slips by a quarter of a timeout at most | 5.3 | 5.5 |
+
+¹ The hole was opened by an earlier repair.
+
+The others never hurt much. Their worst waits now:
+
+| Strategy | What it does | Worst |
+|---|---|---|
+| `forged-votes` | Leaves send every relay wrong signatures | 5.2 |
+| `follow-proposers` | Cuts off each height's public proposers | 4.9 |
+| `split-tickets` | Shows its lowest ticket to half of the relays | 4.5 |
+| `missing-batch` | Names a batch that nobody has | 4.5 |
+| `ambush` | Validates a lower iteration in secret, and shows it to leaves late | 4.5 |
+| `split-vote` | The same, early | 4.5 |
+| `never-propose` | Checks in, and proposes nothing | 4.0 |
+| `rolling-restarts` | Restarts another 30% as soon as the last votes again | 3.9 |
+| `empty-blocks` | Proposes empty blocks | 3.6 |
+| `mute-collectors` | Is all the collectors, and counts nothing | 3.6 |
+| `drop-votes-largest` | The largest carry none | 3.6 |
+| `drop-votes` | The smallest relays carry no votes | 3.5 |
+| `false-roll` | Reports the next proposers and collectors absent, and lies in every unsigned message | 3.3 |
+| `capture-uplinks` | Makes honest uplinks look late, and then drops the votes of the leaves that it has won | 3.3 |
+
+**Where that leaves the target.** Over those 70 runs the p99 is 6.2 s and the worst wait 11.6 s, so it is narrowly missed. With 300 validators, 420 runs gave 5.6 and 7.5 s.
+No run broke a promise of safety.
+
+- Only `flicker` has gone over 10 s (`--strategy flicker --seed 31`). We think that those who come back have lost their votes, and repeat them only once the height is
+  overdue, by when others are gone. The bench would excuse this, since it counts a validator 10 s after its return. The promise as written does not.
+- Censorship sets the p99. A batch is evidence against a proposer only after one block has passed it over, which costs an interval whenever the adversary proposes.
+
+Reviewing the repairs also found that two leaves with opposite keys could get an honest relay banned (`TestKeysThatCancelAcrossTwoRelaysFrameNeither`).
+
+## Guesses that failed
+
+- **The three old attacks are dead.** A roll is signed, so a false one can only leave validators out, which opens an iteration early. Uplinks are drawn in secret,
+  so `drop-votes` finds no leaves to cut off. Tickets keep `follow-proposers` from knowing whom to follow.
+- **Winning leaves by making honest uplinks look late** (`capture-uplinks`). The adversary's share of uplinks rose from 41% to 47%, and it was all the uplinks
+  of 1.4% of stake at most. It needs 3.4%.
+- **The old ambush on the seal** no longer bites, since a closing block is sealed whatever became of its parent's votes. It took a second *ratified* block to spoil a seal again.
+- **The first `spoil-seal` mostly failed.** It showed its secret block to the largest relays, who are the fallback collectors, and they told everyone. Shown to
+  middling relays it spoilt every seal.
+- **The first `slow-collectors` did nothing.** It held certificates 50 ms too briefly, so the timeout settled at 620 ms instead of growing. A feedback loop
+  that an attacker feeds is harmless or unbounded, with little between.
+- **Splitting relays over the lowest ticket** (`split-tickets`) costs half a timeout, and no more.
+- **Small networks hide the attacks on processors.** With 300 validators `crowd-relays` cost nothing, and with 2,000 it cost 21 s. `make test` runs every strategy
+  on 24 validators, which guards the logic and says nothing about those.
+- **A model that is stricter than the code flatters it.** The simulator's stand-in for the mempool refused censors sooner than the real one does, which hid 2 s.
+
+## On real processes
+
+The bench has the strategies that need no shared keys ([bench.md](../docs/bench.md#misbehaviour)). This is the scenario `attacks` with 40 equal validators, 12 of them attacking, at
+500 transfers a second on one busy machine. It is one run, at aff6a2d, before the repairs to consensus and most of those to the mempool. These attackers are not chosen by the schedule.
+
+| For a minute | p99 | Worst |
+|---|---|---|
+| `equivocate` | 4.0 s | 6.0 s, at the change to `censor` |
+| `censor` | 5.9 s | 9.1 s |
+| `lie_in_roll_call` | 2.6 s | 3.7 s |
+| `drop_votes` | 2.7 s | 4.6 s, at the change to `stuff` |
+| `stuff` | 4.4 s | 4.7 s |
+| `swamp` | 3.5 s | 5.2 s |
+| `lie_and_flood` | 3.1 s | 3.4 s |
+
+Equivocators later went toothless for a while: once relays could carry only leaves' votes, they were banned at once. The test in which 40% must manage a fork caught that.
+`censor` used to propose empty blocks, which relays refuse at once, so it had stopped doing harm. It now names the fewest batches that they tolerate.
+
+With 40% of stake and `relay_stake_percent` at 67, `forge` and `forge_results` do make a false block final, and every honest relay halts with an alarm before it reports that block final
+(`TestEveryHonestRelayHaltsWhenFortyPercentForges`). At first, forgers who kept their block to themselves set off no alarm.
+
+## What this doesn't show
+
+- The simulator charges for signatures and for sending, but not for reading a message or searching a list. A flood of made-up votes is free there, and is not on a real relay.
+- Its mempool is a model. `stuff-blocks`, `rare-batch` and the censors test that model's rules, and the mempool's own tests check the real ones.
+- The adversary follows fixed strategies, and doesn't wait for the luckiest stretch of the schedule. Seeds stand in for that.
+- It never restarts validators faster than they can vote again. That would stall the chain, with more than 30% away.

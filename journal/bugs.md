@@ -95,3 +95,4 @@ What tests and reviews have found, and the test that keeps each one away.
 - **A returning relay could miss its own readmission.** It looked for its nonce only in its tip, which moves on to the closing block in one round, often before a block that it had to fetch is there. Under load, relays with empty disks then missed the 10 s before a stall. Story `return-nonce`.
 - **`late` and the audit gave a validator with a lost disk its 30 s all over again** if it was paused or killed before they were up, which excused rows that were owed. It now counts at the later of 30 s after that start and 10 s after its return. `TestWhoIsConnectedGoesByTheClock`, in both packages.
 - **A leaf said "stake present 0.0%" in `tidewater status`, and a throughput of 0 in its console,** though it knows neither. An observer's console hid its counts of instructions as if it were a leaf. Found by using them.
+- **An adversary that picks its stake by the public schedule could keep desks waiting in thirteen ways,** three of them opened by repairs of the others. [attacks.md](attacks.md) lists each, and `tidelab sim attacks --strategy` replays it.

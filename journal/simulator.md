@@ -82,7 +82,8 @@ those of the next height, "relays" the smallest of them, and "uplinks" as many l
 
 ## 30% of stake attacks
 
-`tidewater sim attacks` (at 617e2a1), with 2,000 validators. The attackers are the largest or at random.
+This was the first attack study (at 617e2a1), with 2,000 validators. Its attackers were the largest or at random, and it missed the
+attacks that matter. [attacks.md](attacks.md) has the present one.
 
 | Attack | runs | median | p99 | the worst run's p99 | worst |
 |---|---|---|---|---|---|
