@@ -7,7 +7,7 @@
 // everything to one and soon after to a second, and takes each receipt from
 // whichever has it first. pool.go decides which relays to use; link.go whether one
 // works; submission.go keeps every outstanding instruction with one that does;
-// overdue.go finds out the relays that only say that they do; and
+// frontier.go finds out the relays that only say that they do; and
 // objections.go decides when to believe a rejection.
 package client
 

@@ -45,9 +45,15 @@ type link struct {
 	overloaded     bool
 	pausedUntil    time.Time
 
-	// unspread counts the instructions that it has yet to spread. It has spread none since spreadAt.
-	unspread int
-	spreadAt time.Time
+	// unspread counts the instructions that it has yet to spread, and owed those of them that are not
+	// spares. It has spread none of the latter since spreadAt. A spare has spread already, so it proves nothing.
+	unspread, owed int
+	spreadAt       time.Time
+	// clearedTo is when its oldest unanswered copy was sent, or when the newest block was made if that is earlier.
+	clearedTo  time.Time
+	passedOver bool
+	// delivered is the last block to hold something that no other relay can have got into it.
+	delivered uint64
 	// height is the block up to which it has sent all its receipts. If that is not
 	// the newest, it has been behind, and has answered nothing, since behindSince.
 	height      uint64
@@ -64,9 +70,12 @@ type request struct {
 // or cut off fails at whichever falls due first. One that is merely busy keeps doing some
 // of both, so a backlog never makes the client send it all again.
 func (l *link) works(final uint64, spreadTime time.Duration, now time.Time) bool {
-	stuck := l.unspread > 0 && now.Sub(l.spreadAt) > spreadTime
 	behind := l.height < final && now.Sub(l.behindSince) > min(l.shortestTrip, minSpreadTime)+lagMargin
-	return l.serving && !stuck && !behind
+	return l.serving && !l.stuck(spreadTime, now) && !behind
+}
+
+func (l *link) stuck(spreadTime time.Duration, now time.Time) bool {
+	return l.owed > 0 && now.Sub(l.spreadAt) > spreadTime
 }
 
 func (l *link) trusted(now time.Time) bool { return l.working && now.After(l.node.suspectedUntil) }
@@ -141,11 +150,14 @@ func (l *link) hasRoom(now time.Time) bool {
 	return l.working && l.unspread < window && len(l.unacknowledged) < maxUnacknowledged
 }
 
-func (l *link) send(s *submission, now time.Time) {
-	if l.unspread == 0 {
+func (l *link) send(s *submission, spare bool, now time.Time) {
+	if l.owed == 0 {
 		l.spreadAt = now
 	}
 	l.unspread += len(s.items)
+	if !spare {
+		l.owed += len(s.items)
+	}
 	l.enqueue(s, s.request(), now)
 }
 
@@ -222,8 +234,10 @@ func (c *Client) onSpread(l *link, number uint64) {
 	}
 	h.release(s)
 	h.spreadAt = time.Now()
-	l.spreadAt = h.spreadAt
+	if !h.spare {
+		l.spreadAt = h.spreadAt
+	}
 	if len(s.copies) == 1 {
-		c.usualSpread += (min(l.spreadAt.Sub(h.sent), maxSpreadTime) - c.usualSpread) / 32
+		c.usualSpread += (min(h.spreadAt.Sub(h.sent), maxSpreadTime) - c.usualSpread) / 32
 	}
 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
+	"github.com/tidewater-clearing/tidewater/receipt"
 )
 
 const (
@@ -46,9 +47,8 @@ type nodePool struct {
 	links        []*link      // the oldest first
 	lastFailure  error
 	lastReplaced time.Time
-	// final is the highest height that any node has proved, which it did at advancedAt.
-	final      uint64
-	advancedAt time.Time
+	// final is the highest height that any node has proved.
+	final uint64
 }
 
 // rank leaves out the nodes that are known to be leaves, and draws the order of the
@@ -109,7 +109,9 @@ func (c *Client) replaceOne(now time.Time) {
 	if now.Sub(c.lastReplaced) < replaceInterval || len(c.links) < poolSize {
 		return
 	}
-	bad := slices.DeleteFunc(slices.Clone(c.links), func(l *link) bool { return l.trusted(now) || now.Sub(l.dialled) < maxSpreadTime })
+	bad := slices.DeleteFunc(slices.Clone(c.links), func(l *link) bool {
+		return l.working && !c.frontier.starves(l) || now.Sub(l.dialled) < maxSpreadTime
+	})
 	if len(bad) > poolSize/2 && c.nextCandidate(now) != nil {
 		c.lastReplaced = now
 		c.drop(bad[0], errReplaced, now)
@@ -155,8 +157,8 @@ func (p *nodePool) ready(now time.Time) bool {
 }
 
 // advance notes a verified block, which every relay is now expected to have.
-func (c *Client) advance(height uint64, now time.Time) {
-	if height <= c.final {
+func (c *Client) advance(block *receipt.Block, now time.Time) {
+	if block.Height <= c.final {
 		return
 	}
 	for _, l := range c.links {
@@ -164,8 +166,8 @@ func (c *Client) advance(height uint64, now time.Time) {
 			l.behindSince = now
 		}
 	}
-	c.withdrawOverdue(now)
-	c.final, c.advancedAt = height, now
+	c.final = block.Height
+	c.noteBlock(block, now)
 }
 
 func (p *nodePool) anyRoom(now time.Time) bool {
@@ -174,10 +176,13 @@ func (p *nodePool) anyRoom(now time.Time) bool {
 
 // choose picks the relay for one more copy, or nil. A near one gets the first, for
 // speed, and a far one the next, so that the two don't share a region's fate.
-func (p *nodePool) choose(s *submission, now time.Time) *link {
+func (c *Client) choose(s *submission, now time.Time) *link {
+	// A relay that is passed over stands in for no other. But it gets its share of the usual spares:
+	// left idle in a backlog, it would soon seem the best, and all the others would be passed over.
+	usual := !slices.ContainsFunc(s.copies, holding.live) || len(s.copies) < c.options.Copies && !hasNoGoodCopy(s, now)
 	fit := make([]*link, 0, poolSize)
-	for _, l := range p.links {
-		if l.hasRoom(now) && s.copyAt(l) == nil {
+	for _, l := range c.links {
+		if l.hasRoom(now) && s.copyAt(l) == nil && (usual || !l.passedOver) {
 			fit = append(fit, l)
 		}
 	}
@@ -185,7 +190,10 @@ func (p *nodePool) choose(s *submission, now time.Time) *link {
 		return nil
 	}
 	fit = prefer(fit, func(l *link) bool { return !s.tried.Has(l.validator) })
-	fit = prefer(fit, func(l *link) bool { return l.trusted(now) })
+	if hasNoGoodCopy(s, now) {
+		fit = prefer(fit, func(l *link) bool { return !l.passedOver })
+		fit = prefer(fit, func(l *link) bool { return l.trusted(now) })
+	}
 	if s.route.fixed && s.tried.Len() == 0 {
 		return fit[s.route.slot%uint(len(fit))]
 	}
@@ -197,7 +205,8 @@ func (p *nodePool) choose(s *submission, now time.Time) *link {
 	}
 	load := func(l *link) int { return l.unspread / entryShare }
 	least := load(slices.MinFunc(fit, func(a, b *link) int { return load(a) - load(b) }))
-	return prefer(prefer(fit, func(l *link) bool { return load(l) == least }), isNear)[0]
+	fit = prefer(prefer(fit, func(l *link) bool { return load(l) == least }), isNear)
+	return slices.MaxFunc(fit, func(a, b *link) int { return cmp.Compare(a.delivered, b.delivered) })
 }
 
 // prefer keeps only the better links, if there are any.

@@ -46,14 +46,14 @@ func (c *Client) onFinal(l *link, final *v1.FinalReceipts) (answers []answer, er
 	defer c.mutex.Unlock()
 	now := time.Now()
 	for _, claim := range claims {
-		c.frontier.pass(claim.submission, block)
 		answers = c.accept(answers, claim, now)
 	}
 	if len(answers) > 0 {
 		l.behindSince = now
+		c.frontier.answeredAt = now
 	}
 	if news {
-		c.advance(height, now)
+		c.advance(block, now)
 	}
 	if final.Complete {
 		l.height = max(l.height, height)
@@ -93,11 +93,8 @@ func (c *Client) accept(answers []answer, claim claim, now time.Time) []answer {
 			l.node.suspect(now)
 		}
 	}
-	// Another relay has got it through, so one that still hasn't spread it had no excuse.
-	for _, h := range claim.submission.copies {
-		if !h.spread() && now.Sub(h.sent) > c.spreadTime() {
-			h.link.node.suspect(now)
-		}
+	if l := claim.submission.soleHolder(); l != nil {
+		l.delivered = max(l.delivered, claim.receipt.Height)
 	}
 	return c.conclude(answers, claim.submission, claim.item, claim.receipt, nil)
 }

@@ -21,7 +21,7 @@ import (
 //
 // A copy stops counting when its relay stops working (see link.works), and the
 // submission goes to another at once. That leaves the relay that says that it has
-// spread a submission and has not. Only the chain can give it away: see overdue.go.
+// spread a submission and has not. Only the chain can give it away: see frontier.go.
 
 // maxSubmissionItems keeps a submission's admission check to some milliseconds.
 const maxSubmissionItems = 256
@@ -55,14 +55,8 @@ type submission struct {
 	forming  bool
 	disputed bool // some node objects to an item
 
-	copies []holding
+	copies []holding // the oldest first
 	tried  stake.Set // the validators that have ever been sent it
-	// started is when its first copy was sent, or the first since it was last overdue.
-	started time.Time
-	// waited is for how long the chain has moved since then.
-	waited time.Duration
-	// lapses counts the times that it has lost copies for being overdue.
-	lapses int
 }
 
 // A holding is one relay's copy of a submission.
@@ -70,6 +64,8 @@ type holding struct {
 	link     *link
 	sent     time.Time
 	spreadAt time.Time // when the relay said that others have it, if it has
+	blocks   int       // the frontier's count at that time
+	spare    bool      // another copy counted when this one was sent
 	refused  bool      // the relay objects to some of it
 }
 
@@ -127,7 +123,7 @@ func (o *outbox) finishForming(s *submission) {
 func (c *Client) reviewSubmissions(now time.Time) []answer {
 	answers := c.settleWithoutReceipts(now)
 	c.queue = slices.DeleteFunc(c.queue, func(s *submission) bool { return s.open == 0 })
-	c.withdrawOvertaken(now)
+	c.findPassedOver(now)
 	c.crowded = false
 	for _, needsCopy := range []func(*submission, time.Time) bool{hasNoCopy, hasNoGoodCopy, c.needsSpare} {
 		for _, s := range c.queue {
@@ -164,14 +160,26 @@ func hasNoGoodCopy(s *submission, _ time.Time) bool {
 }
 
 // needsSpare waits out the spread time, so that the next relay has the submission already.
-// Each lapse doubles the copies, so that liars can't keep being lucky.
+// One that a block has passed over gets twice the copies, in time for the next.
 func (c *Client) needsSpare(s *submission, now time.Time) bool {
-	return len(s.copies) < c.options.Copies<<min(s.lapses, maxDoublings) && now.Sub(s.started) > c.spreadTime() &&
-		slices.ContainsFunc(s.copies, holding.spread)
+	if !slices.ContainsFunc(s.copies, holding.spread) {
+		return false
+	}
+	missing, headStart, since := c.options.Copies, c.spreadTime(), now
+	if c.frontier.passed(s.copies[0].sent) {
+		missing, headStart = 2*missing, passMargin
+	}
+	for _, h := range s.copies {
+		if !h.link.passedOver {
+			missing, since = missing-1, earliest(since, h.sent)
+		}
+	}
+	return missing > 0 && now.Sub(since) > headStart
 }
 
 func (h holding) spread() bool { return !h.spreadAt.IsZero() }
-func (h holding) counts() bool { return h.link.working && !h.refused }
+func (h holding) live() bool   { return h.link.working && !h.refused }
+func (h holding) counts() bool { return h.live() && !h.link.passedOver }
 
 // sendCopy reports whether any relay could take one.
 func (c *Client) sendCopy(s *submission, now time.Time) bool {
@@ -180,12 +188,10 @@ func (c *Client) sendCopy(s *submission, now time.Time) bool {
 		return false
 	}
 	c.finishForming(s)
-	if len(s.copies) == 0 {
-		s.started, s.waited = now, 0
-	}
-	s.copies = append(s.copies, holding{link: l, sent: now})
+	spare := !hasNoGoodCopy(s, now)
+	s.copies = append(s.copies, holding{link: l, sent: now, blocks: c.frontier.blocks, spare: spare})
 	s.tried.Add(l.validator)
-	l.send(s, now)
+	l.send(s, spare, now)
 	return true
 }
 
@@ -198,6 +204,15 @@ func (s *submission) copyAt(l *link) *holding {
 	return nil
 }
 
+// soleHolder returns the relay whose copy counts, if there is just one.
+func (s *submission) soleHolder() *link {
+	first := slices.IndexFunc(s.copies, holding.counts)
+	if first < 0 || slices.ContainsFunc(s.copies[first+1:], holding.counts) {
+		return nil
+	}
+	return s.copies[first].link
+}
+
 func (s *submission) withdraw(l *link) {
 	if h := s.copyAt(l); h != nil {
 		h.release(s)
@@ -207,8 +222,12 @@ func (s *submission) withdraw(l *link) {
 
 // release gives the relay back the room that a copy takes until it has spread.
 func (h *holding) release(s *submission) {
-	if !h.spread() {
-		h.link.unspread -= len(s.items)
+	if h.spread() {
+		return
+	}
+	h.link.unspread -= len(s.items)
+	if !h.spare {
+		h.link.owed -= len(s.items)
 	}
 }
 

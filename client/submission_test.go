@@ -10,7 +10,6 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
 	v1 "github.com/tidewater-clearing/tidewater/proto/tidewater/v1"
-	"github.com/tidewater-clearing/tidewater/receipt"
 )
 
 // offlineClient has two working links that lead nowhere, and no goroutines.
@@ -87,55 +86,14 @@ func TestABusyRelayWorksAndAnIdleDebtorDoesNot(t *testing.T) {
 		works bool
 	}{
 		"owing nothing":                  {link{height: 5, spreadAt: long, behindSince: long}, true},
-		"spreading a backlog":            {link{height: 5, unspread: window, spreadAt: now}, true},
-		"spreading nothing":              {link{height: 5, unspread: 1, spreadAt: long}, false},
+		"spreading a backlog":            {link{height: 5, owed: window, spreadAt: now}, true},
+		"spreading nothing":              {link{height: 5, owed: 1, spreadAt: long}, false},
 		"sending an old block's answers": {link{height: 2, behindSince: now}, true},
 		"behind":                         {link{height: 4, behindSince: long}, false},
 	} {
 		test.serving = true
 		if test.link.works(5, minSpreadTime, now) != test.works {
 			t.Errorf("a relay that is %s works: %t", name, !test.works)
-		}
-	}
-}
-
-func TestOnlyAMovingChainMakesASubmissionOverdue(t *testing.T) {
-	c, now := offlineClient(), time.Now()
-	s := c.enqueue(t)
-	c.sendCopy(s, now)
-	holder := s.copies[0].link
-	for height, gap := range []time.Duration{time.Second, time.Hour, 2 * time.Second, 2 * time.Second} {
-		if len(s.copies) == 0 {
-			t.Fatalf("it was overdue at height %d", height)
-		}
-		now = now.Add(gap)
-		c.advance(uint64(height+1), now)
-	}
-	if !c.sendCopy(s, now) || len(s.copies) != 1 || s.copies[0].link == holder || holder.trusted(now) || holder.unspread != 0 {
-		t.Errorf("it did not start afresh at the other relay: %+v", s)
-	}
-}
-
-func TestACopyLapsesOnlyIfSomethingSentWellAfterItWasAnsweredFirst(t *testing.T) {
-	now := time.Now()
-	for name, test := range map[string]struct {
-		sent, proposed time.Duration // after the copy had spread
-		relayHeight    uint64
-		lapses         int
-	}{
-		"overtaken":                            {time.Second, time.Second, 5, 1},
-		"next in a backlog":                    {0, time.Minute, 5, 0},
-		"a retry answered by an older block":   {time.Second, 0, 5, 0},
-		"its receipts may still be on the way": {time.Second, time.Second, 4, 0},
-	} {
-		c := offlineClient()
-		s := c.enqueue(t)
-		c.sendCopy(s, now)
-		s.copies[0].spreadAt, s.copies[0].link.height = now, test.relayHeight
-		c.frontier.pass(&submission{started: now.Add(test.sent)}, &receipt.Block{Height: 5, Time: uint64(now.Add(test.proposed).UnixMilli())})
-		c.withdrawOvertaken(now)
-		if s.lapses != test.lapses || len(s.copies) != 1-test.lapses {
-			t.Errorf("%s: %d lapses, and %d copies are left", name, s.lapses, len(s.copies))
 		}
 	}
 }
@@ -159,37 +117,17 @@ func (c *Client) reviewAndSpread(s *submission, now time.Time) {
 }
 
 func TestCopiesAreBoundedHoweverLongAnAnswerTakes(t *testing.T) {
-	for lapses, want := range []int{2, 4, 8, 8, 8} {
+	for passedOver, want := range []int{2, 5} {
 		c, now := offlineClient(), time.Now()
 		c.crowdOfLinks(20)
 		s := c.enqueue(t)
-		s.lapses = lapses
+		c.reviewAndSpread(s, now)
+		c.frontier.madeAt = now.Add(time.Duration(passedOver) * time.Second)
 		for minute := range time.Duration(30) {
-			c.reviewAndSpread(s, now.Add(minute*time.Minute))
+			c.reviewAndSpread(s, now.Add((minute+1)*time.Minute))
 		}
 		if len(s.copies) != want {
-			t.Errorf("after %d lapses it has %d copies, want %d", lapses, len(s.copies), want)
-		}
-	}
-}
-
-// Any three of the four relays may hear and not be heard. The desk sends nothing else, so only
-// the chain's moving gives them away, and a block must still be left of the ten seconds.
-func TestALoneSubmissionGetsPastThreeUnheardRelaysInTime(t *testing.T) {
-	const interval, closingLead, limit = 2 * time.Second, 200 * time.Millisecond, 7400 * time.Millisecond
-	for phase := time.Duration(0); phase < interval; phase += 4 * reviewInterval {
-		c, start := offlineClient(), time.Now()
-		c.crowdOfLinks(4)
-		s := c.enqueue(t)
-		for elapsed := time.Duration(0); elapsed < limit; elapsed += reviewInterval {
-			c.reviewAndSpread(s, start.Add(elapsed))
-			// A closing block becomes final just before the next block of transfers does.
-			if at := elapsed + phase; at%interval == 0 || (at+closingLead)%interval == 0 {
-				c.advance(c.final+1, start.Add(elapsed))
-			}
-		}
-		if s.tried.Len() < len(c.links) {
-			t.Errorf("sent %v after a block, it had reached only %d relays by %v", phase, s.tried.Len(), limit)
+			t.Errorf("passed over %d times, it has %d copies, want %d", passedOver, len(s.copies), want)
 		}
 	}
 }

@@ -16,12 +16,13 @@ const (
 	// to a relay that vanishes. The most keeps slow relays from buying patience.
 	minSpreadTime, maxSpreadTime = 700 * time.Millisecond, 2 * time.Second
 	// lagMargin is how much later than another, beyond its round trip, a relay may
-	// send a block's receipts. Relays learn of a seal, or get a batch, within about
-	// 150 ms of each other, so it is also by how much a submission may be overtaken.
+	// send a block's receipts. Relays learn of a seal within about 150 ms of each other.
 	lagMargin = 300 * time.Millisecond
-	// overdueMargin is how much longer than a block interval the chain may move without
-	// answering a submission. Spreading it and deciding its block take about half of that.
-	overdueMargin = 2 * time.Second
+	// passMargin is how long before a block is made a submission must be sent, for the block to
+	// have passed it over. The way through a far relay to a far proposer takes half of it.
+	passMargin = 500 * time.Millisecond
+	// decisionTime is about the least that a block takes from its making to its receipts, across regions.
+	decisionTime = 300 * time.Millisecond
 	// suspicionTime is how long a relay is a last resort after failing to get a submission through.
 	suspicionTime = time.Minute
 	// An overloaded relay is left alone for as long as it asks, within these bounds.

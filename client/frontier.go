@@ -1,0 +1,103 @@
+package client
+
+import (
+	"time"
+
+	"github.com/tidewater-clearing/tidewater/receipt"
+)
+
+// That a relay has spread a submission is only its word. It may have dropped it, or be slow,
+// or reach none but a few that are cut off with it. The client finds out from the chain: a relay
+// is passed over when a final block leaves out something that it was sent in good time. None
+// of its copies counts then, and they go to relays that have not been passed over.
+//
+// Blocks also leave things out when they are full, or their proposers censor, and other relays
+// would do no better. So a relay is measured against the best in the pool. While all have about
+// as much waiting, none is passed over. Nor is any during a stall, which has no blocks.
+
+// maxBlocks is for how many blocks of transfers a copy is relied on, even if no relay does better: they
+// may all have lost theirs. It is twice the backlog that relays allow themselves.
+const maxBlocks = 6
+
+// A frontier says how far the chain has come, by the client's own clock.
+type frontier struct {
+	// blocks counts the blocks of transfers that the client has seen.
+	blocks int
+	// blockTime is the newest final block's own. The client learned of it at learnedAt, and reckons that it was made at madeAt.
+	blockTime         uint64
+	learnedAt, madeAt time.Time
+	// backlog is how long before that the best relay was sent its oldest unanswered copy.
+	backlog time.Duration
+	// answeredAt is when the last receipt came.
+	answeredAt time.Time
+}
+
+// noteBlock takes a new final block. Its time is by another's clock, so it is believed only within what the
+// client has seen for itself. A closing block has its parent's time, and could not have held anything.
+func (c *Client) noteBlock(block *receipt.Block, now time.Time) {
+	f := &c.frontier
+	if block.Time == f.blockTime {
+		return
+	}
+	f.madeAt = earliest(latest(time.UnixMilli(int64(block.Time)), f.learnedAt), now.Add(-decisionTime))
+	f.blockTime, f.learnedAt, f.blocks = block.Time, now, f.blocks+1
+	for _, s := range c.queue {
+		for len(s.copies) > 0 && f.blocks-s.copies[0].blocks > maxBlocks {
+			s.withdraw(s.copies[0].link)
+		}
+	}
+}
+
+// passed reports whether something sent at that time has waited too long for the newest block to
+// leave it out. That is twice as long as anything that the best relay holds, and a margin.
+func (f *frontier) passed(sent time.Time) bool {
+	return f.madeAt.Sub(sent) > 2*f.backlog+passMargin
+}
+
+// starves reports whether the newest block left out what a relay holds, and had nothing for the desk at all.
+func (f *frontier) starves(l *link) bool {
+	return f.answeredAt.Before(f.learnedAt) && f.madeAt.Sub(l.clearedTo) > passMargin
+}
+
+// findPassedOver judges each relay that has sent all its receipts. One that fails
+// is a last resort for first copies, long after its last copy has been answered.
+func (c *Client) findPassedOver(now time.Time) {
+	for _, l := range c.links {
+		l.clearedTo = c.frontier.madeAt
+	}
+	for _, s := range c.queue {
+		for _, h := range s.copies {
+			if !h.refused {
+				h.link.clearedTo = earliest(h.link.clearedTo, h.sent)
+			}
+		}
+	}
+	c.frontier.backlog = suspicionTime
+	for _, l := range c.links {
+		if l.working && !l.overloaded {
+			c.frontier.backlog = min(c.frontier.backlog, c.frontier.madeAt.Sub(l.clearedTo))
+		}
+	}
+	for _, l := range c.links {
+		if l.height >= c.final {
+			l.passedOver = c.frontier.passed(l.clearedTo)
+		}
+		if l.passedOver || l.stuck(c.spreadTime(), now) {
+			l.node.suspect(now)
+		}
+	}
+}
+
+func earliest(a, b time.Time) time.Time {
+	if b.Before(a) {
+		return b
+	}
+	return a
+}
+
+func latest(a, b time.Time) time.Time {
+	if b.After(a) {
+		return b
+	}
+	return a
+}

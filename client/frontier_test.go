@@ -1,0 +1,233 @@
+package client
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/tidewater-clearing/tidewater/receipt"
+)
+
+// The times of a model's network.
+const (
+	modelInterval = 2 * time.Second
+	modelSpread   = 200 * time.Millisecond
+	modelDecision = 500 * time.Millisecond
+	healthyWait   = modelSpread + modelInterval + modelDecision
+	never         = time.Hour
+)
+
+// A conduct is how long a relay takes to say that something new to it has spread, and to get it to
+// the proposer. Every relay hears all the others, and says at once that what they have spread has.
+type conduct struct{ says, does time.Duration }
+
+var (
+	sound    = conduct{modelSpread, modelSpread}
+	failings = map[string]conduct{
+		"mute with its witnesses": {600 * time.Millisecond, never},
+		"mute alone":              {never, never},
+		"lying":                   {0, never},
+		"slow":                    {modelSpread, 3 * time.Second},
+	}
+)
+
+// A model runs a client's failover against made-up relays and blocks, in a synctest bubble.
+type model struct {
+	*Client
+	t     *testing.T
+	start time.Time
+	// The first faulty relays, which are the ones that the client favours, have the failing from failsAt.
+	faulty  int
+	failing conduct
+	failsAt time.Duration
+	// capacity is how many submissions a block holds, and skew how far ahead the chain's clock is.
+	capacity int
+	skew     time.Duration
+
+	submitted, proposable map[*submission]time.Time
+	block                 []*submission
+	worst                 time.Duration
+	copies                int
+	// lastMistake is when a faulty relay last got a first copy.
+	lastMistake time.Duration
+}
+
+func newModel(t *testing.T, relays int) *model {
+	m := &model{
+		Client: offlineClient(), t: t, start: time.Now(), capacity: 1 << 30,
+		submitted: map[*submission]time.Time{}, proposable: map[*submission]time.Time{},
+	}
+	m.crowdOfLinks(relays)
+	return m
+}
+
+// run submits so many at each review for a while, and goes on until all are answered.
+func (m *model) run(each int, duration time.Duration) {
+	for end := time.Now().Add(duration); time.Now().Before(end) || len(m.submissions) > 0; m.step() {
+		for i := 0; i < each && time.Now().Before(end); i++ {
+			m.submitted[m.enqueue(m.t)] = time.Now()
+		}
+		if time.Since(end) > time.Minute {
+			m.t.Fatal("some submissions are never answered")
+		}
+	}
+}
+
+func (m *model) step() {
+	now := time.Now()
+	switch time.Since(m.start) % modelInterval {
+	case 0:
+		m.block = slices.DeleteFunc(slices.Clone(m.queue), func(s *submission) bool { return !m.hasSpread(s) })
+		m.block = m.block[:min(len(m.block), m.capacity)]
+	case modelDecision:
+		m.finalize(now)
+	}
+	for _, l := range m.links {
+		l.working = l.works(m.final, m.spreadTime(), now)
+	}
+	m.reviewSubmissions(now)
+	for index, l := range m.links {
+		m.serve(index, l)
+	}
+	time.Sleep(reviewInterval)
+}
+
+func (m *model) hasSpread(s *submission) bool {
+	at, known := m.proposable[s]
+	return known && !at.After(time.Now())
+}
+
+func (m *model) finalize(now time.Time) {
+	block := &receipt.Block{Height: m.final + 1, Time: uint64(now.Add(m.skew - modelDecision).UnixMilli())}
+	for _, s := range m.block {
+		m.accept(nil, claim{submission: s, item: s.items[0], receipt: &receipt.Receipt{Block: block}}, now)
+		m.worst = max(m.worst, now.Sub(m.submitted[s]))
+	}
+	m.advance(block, now)
+	for _, l := range m.links {
+		l.height = block.Height
+	}
+}
+
+func (m *model) serve(index int, l *link) {
+	now, behaviour := time.Now(), sound
+	if index < m.faulty && now.Sub(m.start) >= m.failsAt {
+		behaviour = m.failing
+	}
+	for _, sent := range l.unacknowledged {
+		<-l.outgoing
+		s := sent.submission
+		m.copies++
+		if behaviour != sound && s.tried.Len() == 1 {
+			m.lastMistake = now.Sub(m.start)
+		}
+		if at, known := m.proposable[s]; !known || at.After(now.Add(behaviour.does)) {
+			m.proposable[s] = now.Add(behaviour.does)
+		}
+	}
+	l.unacknowledged = nil
+	for _, s := range m.queue {
+		if h := s.copyAt(l); h != nil && !h.spread() && (m.hasSpread(s) || now.Sub(h.sent) >= behaviour.says) {
+			m.onSpread(l, s.number)
+		}
+	}
+}
+
+func (m *model) copiesEach() float64 { return float64(m.copies) / float64(len(m.submitted)) }
+
+// A submission that is sent too late for one block to judge its relay misses that and the next.
+const oneBlockLost = passMargin + 2*modelInterval + modelDecision + 2*reviewInterval
+
+func TestARelayThatGetsNothingIntoBlocksCostsOneBlock(t *testing.T) {
+	for name, failing := range failings {
+		t.Run(name, func(t *testing.T) {
+			var worst, mistaken time.Duration
+			for phase := time.Duration(0); phase < modelInterval; phase += modelInterval / 5 {
+				synctest.Test(t, func(t *testing.T) {
+					m := newModel(t, 13)
+					m.faulty, m.failing, m.failsAt = 4, failing, 2*modelInterval+phase
+					m.run(2, 10*modelInterval)
+					worst, mistaken = max(worst, m.worst), max(mistaken, m.lastMistake-m.failsAt)
+				})
+			}
+			t.Logf("the worst wait was %v, and faulty relays got first copies for %v", worst, mistaken)
+			if worst > oneBlockLost || mistaken > 4*modelInterval+modelDecision {
+				t.Fail()
+			}
+		})
+	}
+}
+
+func TestALoneSubmissionGetsPastThreeLiarsInOneBlock(t *testing.T) {
+	for phase := time.Duration(0); phase < modelInterval; phase += 4 * reviewInterval {
+		for skew, limit := range map[time.Duration]time.Duration{0: oneBlockLost, time.Hour: oneBlockLost, -time.Hour: oneBlockLost + modelInterval} {
+			synctest.Test(t, func(t *testing.T) {
+				m := newModel(t, 4)
+				m.faulty, m.failing, m.skew = 3, failings["lying"], skew
+				for time.Since(m.start) < modelInterval+phase {
+					m.step()
+				}
+				if m.run(1, reviewInterval); m.worst > limit {
+					t.Errorf("sent %v after a block, with the chain's clock %v ahead, it waited %v", phase, skew, m.worst)
+				}
+			})
+		}
+	}
+}
+
+func TestSoundRelaysGetTwoCopiesWhateverTheClocksSay(t *testing.T) {
+	for _, skew := range []time.Duration{0, time.Hour, -time.Hour} {
+		synctest.Test(t, func(t *testing.T) {
+			m := newModel(t, poolSize)
+			m.skew = skew
+			m.run(2, 10*modelInterval)
+			if m.worst > healthyWait || m.copiesEach() > 2 || !m.links[0].trusted(time.Now()) {
+				t.Errorf("with the chain's clock %v ahead: %.2f copies each, and a wait of %v", skew, m.copiesEach(), m.worst)
+			}
+		})
+	}
+}
+
+func TestFullBlocksCostFewCopies(t *testing.T) {
+	for _, load := range []struct {
+		each     int
+		duration time.Duration
+	}{{2000, reviewInterval}, {8, 5 * modelInterval}, {6, 10 * modelInterval}, {16, 3 * modelInterval}} {
+		t.Run(fmt.Sprint(load), func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				m := newModel(t, poolSize)
+				m.capacity = 400
+				m.run(load.each, load.duration)
+				t.Logf("%.2f copies each, and a wait of %v", m.copiesEach(), m.worst)
+				if m.copiesEach() > 2.7 {
+					t.Fail()
+				}
+			})
+		})
+	}
+}
+
+func TestAStallPassesNoRelayOver(t *testing.T) {
+	c, now := offlineClient(), time.Now()
+	c.advance(&receipt.Block{Height: 1, Time: uint64(now.UnixMilli())}, now)
+	c.sendCopy(c.enqueue(t), now)
+	c.advance(&receipt.Block{Height: 2, Time: uint64(now.UnixMilli())}, now.Add(time.Hour))
+	c.links[0].height, c.links[1].height = 2, 2
+	if c.findPassedOver(now.Add(time.Hour)); c.links[0].passedOver || c.links[1].passedOver {
+		t.Error("a relay is blamed")
+	}
+}
+
+func TestARelayIsJudgedOnlyOnceItHasSentItsReceipts(t *testing.T) {
+	c, now := offlineClient(), time.Now()
+	c.sendCopy(c.enqueue(t), now.Add(-time.Second))
+	c.advance(&receipt.Block{Height: 1, Time: uint64(now.UnixMilli())}, now.Add(modelDecision))
+	for height, want := range []bool{false, true} {
+		c.links[0].height = uint64(height)
+		if c.findPassedOver(now); c.links[0].passedOver != want {
+			t.Errorf("at height %d it is passed over: %t", height, !want)
+		}
+	}
+}
