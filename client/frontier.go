@@ -48,8 +48,8 @@ func (c *Client) noteBlock(block *receipt.Block, now time.Time) {
 	}
 }
 
-// passed reports whether something sent at that time has waited too long for the newest block to
-// leave it out. That is twice as long as anything that the best relay holds, and a margin.
+// passed reports whether the newest block should have held something that was sent at that time. It
+// should if that had waited over twice as long as anything at the best relay, plus a margin.
 func (f *frontier) passed(sent time.Time) bool {
 	return f.madeAt.Sub(sent) > 2*f.backlog+passMargin
 }

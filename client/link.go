@@ -15,8 +15,8 @@ import (
 )
 
 const (
-	// window is how many instructions a relay may hold that it has not yet spread. It
-	// paces a backlog to what the relay gets done, and bounds what is lost with it.
+	// window is how many instructions a relay may hold that it has not yet spread. So a
+	// backlog goes out only as fast as the relay works, and little is lost if the relay fails.
 	window = 2048
 	// maxUnacknowledged bounds the messages on their way, however small.
 	maxUnacknowledged = 512

@@ -85,8 +85,8 @@ func (c *Client) weigh(it *item) error {
 	return rejection
 }
 
-// credible reports whether so many nodes can be taken at their word. Failing an
-// honest one for certain, it takes several, or all that the client was given.
+// credible reports whether these nodes together can be taken at their word. They can if they hold so
+// much stake that one must be honest. Otherwise it takes several, or all that the client was given.
 func (c *Client) credible(nodes stake.Set) bool {
 	const jury = 6
 	return c.includesHonest(nodes) || nodes.Len() >= min(jury, len(c.candidates))

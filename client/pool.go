@@ -17,13 +17,11 @@ const (
 	// poolSize relays are kept connected: enough that some survive any outage that
 	// leaves a quorum, and that a few are near.
 	poolSize = 16
-	// entryShare is how many instructions a relay may have waiting to spread before the
-	// next gets first copies too. That is some 400 a second. Each relay that takes any sends
-	// batches to all the others, so few are cheaper; but it sends each instruction to them
-	// all, so one can't take many.
+	// entryShare is how many instructions a relay may have waiting to spread before the client starts on
+	// another. That comes to some 400 a second. Using few relays is cheaper, since each one sends batches
+	// to all the others. But a relay sends every instruction to all the others too, so one can't take
+	// many.
 	entryShare = 128
-	// Relays within nearMargin of the shortest round trip count as near.
-	nearMargin = 25 * time.Millisecond
 )
 
 var (

@@ -76,8 +76,8 @@ type outbox struct {
 	queue       []*submission // the same, oldest first; answered ones leave at the next review
 	lastNumber  uint64
 	lastSweep   time.Time
-	// crowded says that the last review left a submission unsent, so new ones must queue behind it.
-	crowded bool
+	// backlogged says that the last review left a submission unsent, so new ones must queue behind it.
+	backlogged bool
 	// usualSpread is the smoothed time from sending a first copy to hearing that it has spread.
 	usualSpread time.Duration
 	frontier    frontier
@@ -96,7 +96,7 @@ func (c *Client) add(entry *item, via route) {
 		time.AfterFunc(linger, func() {
 			c.mutex.Lock()
 			defer c.mutex.Unlock()
-			if s.forming && !c.crowded {
+			if s.forming && !c.backlogged {
 				c.sendCopy(s, time.Now())
 			}
 		})
@@ -105,7 +105,7 @@ func (c *Client) add(entry *item, via route) {
 	s.open++
 	if len(s.items) == maxSubmissionItems {
 		c.finishForming(s)
-		if !c.crowded {
+		if !c.backlogged {
 			c.sendCopy(s, time.Now())
 		}
 	}
@@ -124,11 +124,11 @@ func (c *Client) reviewSubmissions(now time.Time) []answer {
 	answers := c.settleWithoutReceipts(now)
 	c.queue = slices.DeleteFunc(c.queue, func(s *submission) bool { return s.open == 0 })
 	c.findPassedOver(now)
-	c.crowded = false
+	c.backlogged = false
 	for _, needsCopy := range []func(*submission, time.Time) bool{hasNoCopy, hasNoGoodCopy, c.needsSpare} {
 		for _, s := range c.queue {
 			if needsCopy(s, now) && !c.sendCopy(s, now) && !c.anyRoom(now) {
-				c.crowded = len(s.copies) == 0
+				c.backlogged = len(s.copies) == 0
 				return answers
 			}
 		}

@@ -23,6 +23,9 @@ const (
 	passMargin = 500 * time.Millisecond
 	// decisionTime is about the least that a block takes from its making to its receipts, across regions.
 	decisionTime = 300 * time.Millisecond
+	// nearMargin is how much longer than the shortest a round trip may be, for its relay to count
+	// as near. It is well below the difference between regions.
+	nearMargin = 25 * time.Millisecond
 	// suspicionTime is how long a relay is a last resort after failing to get a submission through.
 	suspicionTime = time.Minute
 	// An overloaded relay is left alone for as long as it asks, within these bounds.
@@ -36,8 +39,8 @@ const (
 	// redialTime is the longest wait before a relay that failed is tried again, and so
 	// the longest that it takes to find one that has come back.
 	redialTime = time.Second
-	// replaceInterval paces the replacement of links that are open but no good, so that
-	// a stall, in which all are so, costs a trickle.
+	// replaceInterval is the least time between replacing links that are open but no good.
+	// In a stall they all are, and the client should not keep redialling.
 	replaceInterval = time.Second
 	// banTime keeps a node away that sent something provably false, or is no relay.
 	banTime = 10 * time.Minute

@@ -1,4 +1,4 @@
-// Package sim runs the real consensus core on a simulated clock, network and
+// Package sim runs the real consensus core and overlay on a simulated clock, network and
 // disk. A run depends on nothing but its seed, so any failure can be replayed.
 //
 // A world (world.go) has a machine for each validator. A process on it drives a
