@@ -15,6 +15,13 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/lab/workload"
 )
 
+const benchHelp = `Start one validator process for each row of stake.csv, play the transfers and faults on
+schedule through the public API, and write the results. A broken promise makes the exit status
+non-zero. docs/bench.md describes the files.
+
+On many machines, run the same command on each with its own --host, then merge their output
+directories with ` + "`tidelab report`."
+
 func newBenchCommand() *cobra.Command {
 	var options bench.Options
 	var network cli.NetworkFlags
@@ -22,12 +29,7 @@ func newBenchCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "bench --workload DIR --out DIR",
 		Short: "Play a workload of transfers and faults on real validators, and report",
-		Long: `Start one validator process for each row of stake.csv, play the transfers and faults on
-schedule through the public API, and write the results. A broken promise makes the exit status
-non-zero. docs/bench.md describes the files.
-
-On many machines, run the same command on each with its own --host, then merge their output
-directories with ` + "`tidelab report`.",
+		Long:  benchHelp,
 		Example: `  tidelab workload --out outage --scenario outage
   tidelab bench --workload outage --out results`,
 		Args: cobra.NoArgs,

@@ -46,7 +46,8 @@ func (d *desk) playHostileObservers(ctx context.Context) {
 			})
 		}
 	}
-	if streams.Wait(); len(members) > 0 {
+	streams.Wait()
+	if len(members) > 0 {
 		d.display.say("hostile observers took %.1f MiB/s from validator %d", float64(taken.Load())/(1<<20)/time.Since(began).Seconds(), victim)
 	}
 }
