@@ -23,7 +23,7 @@ export interface ClientOptions {
   nodes: string[];
   /** By default fetch, which needs nodes with ordinary certificates. See pinnedPost for the others. */
   post?: Post;
-  /** How long an instruction may go unanswered before one more node gets it. */
+  /** How long an instruction may go unanswered before two more nodes get it. By default, long enough for a block to have passed it over. */
   patienceMs?: number;
 }
 
@@ -47,6 +47,8 @@ export class Undecided extends Error {
 /** An instruction starts at two nodes, so that losing one costs no time. */
 const firstCopies = 2;
 const maxCopies = 6;
+/** Beyond a block interval, for an instruction to reach the proposer and its block to be decided. */
+const decisionMs = 1_200;
 const rejectionsToBelieve = 6;
 const waitMs = 10_000;
 /** Beyond waitMs, for the answer to travel. */
@@ -71,7 +73,7 @@ export class Client {
   private readonly post: Post;
   private readonly patienceMs: number;
 
-  constructor({ genesis, nodes, post = fetchPost, patienceMs = 5_000 }: ClientOptions) {
+  constructor({ genesis, nodes, post = fetchPost, patienceMs = genesis.blockIntervalMs + decisionMs }: ClientOptions) {
     check(nodes.length > 0, "a client needs at least one node");
     for (const node of nodes) check(URL.canParse(node), `${node} is not a URL`);
     this.verifier = new Verifier(genesis);
@@ -129,6 +131,7 @@ class Search {
   private readonly rejecting = new Set<string>();
   /** Nodes whose last word was that they took it in. */
   private readonly holding = new Set<string>();
+  private waits = 0;
   private trouble = "no node has answered";
   private end!: (result: Receipt | Error) => void;
   private ended = false;
@@ -144,7 +147,8 @@ class Search {
     const ending = new Promise<Receipt | Error>((resolve) => (this.end = resolve));
     const tick = () => {
       if (signal.aborted) return this.end(new Undecided(`no receipt yet: ${this.trouble}`));
-      this.widen(Math.min(maxCopies, firstCopies + Math.floor((performance.now() - started) / this.patienceMs)));
+      if (performance.now() - started >= (this.waits + 1) * this.patienceMs) this.losePatience();
+      this.widen(Math.min(maxCopies, firstCopies * (this.waits + 1)));
     };
     const ticker = setInterval(tick, tickMs);
     tick();
@@ -154,6 +158,19 @@ class Search {
     for (const call of this.calls.values()) call.abort();
     if (result instanceof Error) throw result;
     return result;
+  }
+
+  /**
+   * losePatience leaves the calls open, but later instructions start elsewhere. Being first with the
+   * receipt earns a node nothing, since one that hears the others and is not heard can be that.
+   */
+  private losePatience(): void {
+    this.waits++;
+    for (const node of this.calls.keys()) this.putLast(node);
+  }
+
+  private putLast(node: string): void {
+    this.line.push(...this.line.splice(this.line.indexOf(node), 1));
   }
 
   private widen(copies: number): void {
@@ -168,7 +185,7 @@ class Search {
     this.calls.set(node, call);
     try {
       const receipt = await this.ask(node, call.signal);
-      if (receipt) return this.succeed(node, receipt);
+      if (receipt) return this.end(receipt);
       this.holding.add(node);
       this.rejecting.delete(node);
       this.setAside(node, "it is not final");
@@ -183,17 +200,11 @@ class Search {
     }
   }
 
-  /** succeed puts the node first in line, so that later instructions start where this one ended. */
-  private succeed(node: string, receipt: Receipt): void {
-    this.line.unshift(...this.line.splice(this.line.indexOf(node), 1));
-    this.end(receipt);
-  }
-
   private setAside(node: string, trouble: string): void {
     // A rejection says more than a node that is down.
     if (this.rejecting.size === 0 || this.rejecting.has(node)) this.trouble = `${node}: ${trouble}`;
     this.restingUntil.set(node, performance.now() + restMs);
-    this.line.push(...this.line.splice(this.line.indexOf(node), 1));
+    this.putLast(node);
   }
 
   /** One node's rejection may be a lie, and one that has yet to answer may be about to settle it. */

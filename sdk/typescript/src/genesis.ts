@@ -20,6 +20,7 @@ export interface Genesis {
   /** Each founding member's first key. */
   founders: Map<bigint, Uint8Array>;
   committeeSeats: number;
+  blockIntervalMs: number;
   /** The numbers of the validators that keep a ledger, largest first. Only they serve desks. */
   relays: number[];
 }
@@ -44,6 +45,7 @@ export function parseGenesis(text: string): Genesis {
     totalStake: validators.reduce((total, each) => total + each.stake, 0n),
     founders: new Map((file.members ?? []).map((each: Record<string, any>) => [BigInt(each.id), fromHex(each.key, "a member's key", 32)])),
     committeeSeats: Number(file.parameters.committee_seats),
+    blockIntervalMs: Number(file.parameters.block_interval_ms),
     relays: chooseRelays(validators, file.parameters),
   };
 }

@@ -61,3 +61,24 @@ test("believes a rejection by every node", async () => {
 test("is undecided when it is told to stop", async () => {
   await assert.rejects(submit(["rejecting", "pending", "forging"], 500), Undecided);
 });
+
+// A mute node follows the chain, so it is as quick as any with the receipt of what another has got into a block.
+test("does not start again with mute nodes that have kept it waiting", async () => {
+  const asked: string[] = [];
+  let settled = new AbortController();
+  const client = new Client({
+    genesis, nodes: ["mute/0", "mute/1", "mute/2", "heard/3", "heard/4", "heard/5"].map((node) => `https://${node}`), patienceMs: 200,
+    post: async (url, _, signal) => {
+      const block = settled;
+      asked.push(url);
+      if (url.includes("heard")) await setTimeout(1).then(() => block.abort());
+      else await Promise.race([once(block.signal, "abort"), once(signal, "abort")]);
+      return url.includes("heard") ? setTimeout(20).then(() => behaviours.honest(signal)) : behaviours.honest(signal);
+    },
+  });
+  await client.submit({ ...ours.instruction, signatures });
+  asked.length = 0;
+  settled = new AbortController();
+  await client.submit({ ...ours.instruction, signatures });
+  assert.ok(asked.slice(0, 2).some((url) => url.includes("heard")), `it started at ${asked}`);
+});
