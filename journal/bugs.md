@@ -96,3 +96,5 @@ What tests and reviews have found, and the test that keeps each one away.
 - **`late` and the audit gave a validator with a lost disk its 30 s all over again** if it was paused or killed before they were up, which excused rows that were owed. It now counts at the later of 30 s after that start and 10 s after its return. `TestWhoIsConnectedGoesByTheClock`, in both packages.
 - **A leaf said "stake present 0.0%" in `tidewater status`, and a throughput of 0 in its console,** though it knows neither. An observer's console hid its counts of instructions as if it were a leaf. Found by using them.
 - **An adversary that picks its stake by the public schedule could keep desks waiting in thirteen ways,** three of them opened by repairs of the others. [attacks.md](attacks.md) lists each, and `tidelab sim attacks --strategy` replays it.
+- **One flipped bit in `evidence/` lost every proof,** and the next proof overwrote them. `TestAFlippedBitCostsOneProofAtMost`.
+- **One flipped bit in the ref log deleted all the sound entries after it,** which a network that prunes can't recompute. They are now set aside. `TestTheEntriesAfterACorruptOneAreNeverLost`, `TestAPruningNodeNeedsOnlyTheOneRefThatIsDamaged`.

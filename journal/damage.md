@@ -20,5 +20,11 @@ its checksum and makes no sense is our fault, and stops the node. [storage.md](.
 **What it costs.** The scrub reads at most 4 MiB a second. A missing segment is noticed at the next start, but a flipped bit in an old
 one only when the scrub or a reader gets there: a pass over a terabyte takes three days.
 
-**What is still cut.** The ref log is cut at its first corrupt entry, and the sound entries after it go too. They are recomputed from
-the chain or fetched with a checkpoint. Keeping them would need a way to patch one entry of an append-only file.
+**The ref log.** At first it was still cut at its first corrupt entry, on the argument that the rest can be recomputed or fetched. That fails
+on a network that prunes: one flipped bit in each relay's log, even years apart and at different places, and all are cut once they are read,
+with no blocks to recompute from. Now the end is [set aside](../docs/storage.md#a-damaged-ref-log) until the log has grown back. Patching the one entry
+in place would spare the copy and the long fetch, but needs a second file that every read consults, and a request for single entries. So
+when all relays are damaged at once, nothing is lost, but the repair is by hand.
+
+**Evidence.** It was kept in a log like the signing record's, which gives all of its records or none. That is right for votes, where a part is
+worse than nothing, and wrong for proofs, which stand alone. Each now has its own file. Salvaging one log would still lose all after a damaged length.

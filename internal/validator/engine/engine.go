@@ -120,10 +120,9 @@ func (e *Engine) open(clock func() time.Time) (err error) {
 	if err != nil {
 		return err
 	}
-	if e.evidence, err = openEvidence(e.config.Files, e.config.Data); err != nil {
+	if e.evidence, err = openEvidence(e.config.Files, e.config.Data, e.config.Log); err != nil {
 		return err
 	}
-	e.closers = append(e.closers, e.evidence.log)
 	if e.alarm, err = ReadAlarm(e.config.Files, e.config.Data); err != nil {
 		return err
 	}

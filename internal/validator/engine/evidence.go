@@ -1,36 +1,83 @@
 package engine
 
 import (
+	"errors"
+	"fmt"
+	"log/slog"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync/atomic"
 
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/wire"
 	"github.com/tidewater-clearing/tidewater/internal/validator/job"
 	"github.com/tidewater-clearing/tidewater/internal/validator/store/disk"
-	"github.com/tidewater-clearing/tidewater/internal/validator/store/signing"
+	"github.com/tidewater-clearing/tidewater/internal/validator/store/record"
 )
 
 // evidence keeps, for ever, the first proof against each validator that this one
-// has caught breaking a signing rule.
+// has caught breaking a signing rule. A proof can't be fetched again, so each has
+// a file of its own, and damage to one leaves the others alone.
 type evidence struct {
-	log    *signing.Log
-	proofs atomic.Pointer[[]chain.Evidence]
+	files     disk.FS
+	directory string
+	proofs    atomic.Pointer[[]chain.Evidence]
 }
 
-func openEvidence(files disk.FS, data string) (*evidence, error) {
-	log, found, err := signing.Open(files, filepath.Join(data, "evidence"))
+func openEvidence(files disk.FS, data string, log *slog.Logger) (*evidence, error) {
+	e := &evidence{files: files, directory: filepath.Join(data, "evidence")}
+	if err := files.MakeDirectory(e.directory); err != nil {
+		return nil, err
+	}
+	names, err := files.List(e.directory)
 	if err != nil {
 		return nil, err
 	}
 	var proofs []chain.Evidence
-	for _, record := range found.Records {
-		proofs = append(proofs, chain.ReadEvidence(wire.NewReader(record.Data)))
+	for _, name := range names {
+		if strings.HasSuffix(name, disk.UnfinishedSuffix) {
+			continue
+		}
+		path := filepath.Join(e.directory, name)
+		proof, err := readProof(files, path)
+		switch {
+		case errors.Is(err, record.ErrCorrupt):
+			log.Warn("a proof against a validator is damaged, and is left out", "file", path)
+		case err != nil:
+			return nil, fmt.Errorf("%s: %w", path, err)
+		default:
+			proofs = append(proofs, proof)
+		}
 	}
-	e := &evidence{log: log}
 	e.proofs.Store(&proofs)
 	return e, nil
+}
+
+func readProof(files disk.FS, path string) (chain.Evidence, error) {
+	contents, err := disk.ReadFile(files, path)
+	if err == nil {
+		contents, err = record.CheckPage(contents, 0)
+	}
+	if err != nil {
+		return chain.Evidence{}, err
+	}
+	reader := wire.NewReader(contents)
+	proof := chain.ReadEvidence(reader)
+	if reader.Finish() != nil {
+		return chain.Evidence{}, record.ErrUnusable
+	}
+	return proof, nil
+}
+
+// save numbers the files, since callers page through the proofs in the order of their finding.
+func (e *evidence) save(proof chain.Evidence) error {
+	earlier, err := e.files.List(e.directory)
+	if err != nil {
+		return err
+	}
+	name := fmt.Sprintf("%06d-validator-%d", len(earlier), proof.First.Signer)
+	return disk.WriteFile(e.files, filepath.Join(e.directory, name), record.AppendChecksum(proof.Append(nil), 0, 0))
 }
 
 func (e *Engine) keepEvidence(proof chain.Evidence) {
@@ -40,10 +87,7 @@ func (e *Engine) keepEvidence(proof chain.Evidence) {
 	}
 	e.config.Log.Warn("a validator broke a signing rule", "validator", proof.First.Signer, "first", proof.First.String(), "second", proof.Second.String())
 	e.evidence.proofs.Store(new(append(slices.Clip(kept), proof)))
-	jobs{e}.Start(job.Job{Lane: job.Upkeep, Cost: syncCost, Work: func() error {
-		e.evidence.log.Append(signing.Record{Data: proof.Append(nil)})
-		return e.evidence.log.Sync()
-	}})
+	jobs{e}.Start(job.Job{Lane: job.Upkeep, Cost: syncCost, Work: func() error { return e.evidence.save(proof) }})
 }
 
 // Evidence returns the proofs that this validator keeps. It is safe for concurrent use.

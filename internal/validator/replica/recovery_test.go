@@ -196,3 +196,26 @@ func TestASoundCheckpointThatCannotBeLoadedStopsTheNodeAndIsKept(t *testing.T) {
 		v.saveCheckpoints()
 	}
 }
+
+// If every node of a network that prunes has such damage, nobody has anything to fetch.
+func TestAPruningNodeNeedsOnlyTheOneRefThatIsDamaged(t *testing.T) {
+	const path, entrySize = "data/refs/log", 44
+	v := newWorld(t).validatorWith(pruningOptions)
+	v.lead(8 * testInterval)
+	v.saveCheckpoints()
+	sound := must.Get(disk.ReadFile(v.disk, path))
+	v.disk.Damage(path, 3*entrySize)
+	if err := v.lookUpEveryRef(); !errors.Is(err, store.ErrCorrupt) {
+		t.Fatal(err)
+	}
+	v.stop()
+	if v.start(); v.Final().Height != 0 {
+		t.Fatal("the chain was not pruned, so this shows nothing")
+	}
+	v.stop()
+	aside := must.Get(disk.ReadFile(v.disk, fmt.Sprintf("data/refs/entries-3-%d.aside", len(sound)/entrySize)))
+	must.Get(must.Get(v.disk.Open(path)).Write(slices.Concat(sound[3*entrySize:4*entrySize], aside[entrySize:])))
+	if v.start(); v.Final().Height != 8*testInterval || v.lookUpEveryRef() != nil {
+		t.Errorf("at height %d", v.Final().Height)
+	}
+}

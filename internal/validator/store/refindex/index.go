@@ -63,6 +63,8 @@ type Index struct {
 	onFailure func(error)
 	random    *rand.Rand
 
+	cutting sync.Mutex // held while the log is cut or synced; no other lock is taken under it
+
 	// The three locks are taken in this order.
 	access  sync.RWMutex // held by lookups and appends, never by Compact
 	visible uint64
@@ -79,7 +81,7 @@ type Index struct {
 }
 
 // Open opens or creates the index in a directory. What was found corrupt is gone
-// at the next Open: a run is rebuilt, and the log is shorter.
+// at the next Open: a run is rebuilt, and the log is shorter, with its end set aside.
 func Open(files disk.FS, directory string, options Options) (*Index, error) {
 	// Validators that share a machine should not all write a run at the same height.
 	tableEntries := cmp.Or(min(options.TableEntries, maxTableEntries), maxTableEntries-options.Random.IntN(maxTableEntries/4))
@@ -123,7 +125,7 @@ func (x *Index) load() error {
 			return err
 		}
 	}
-	return x.log.cut(indexed)
+	return x.cutLog(indexed)
 }
 
 // loadRuns opens the fewest runs that cover the start of the log, and removes all others.
@@ -134,7 +136,7 @@ func (x *Index) loadRuns() (covered uint64, err error) {
 	if err != nil {
 		return 0, err
 	}
-	names = slices.DeleteFunc(names, func(name string) bool { return name == logName })
+	names = slices.DeleteFunc(names, func(name string) bool { return name == logName || asideSpanOf(name).end > 0 })
 	slices.SortFunc(names, func(a, b string) int {
 		return cmp.Or(cmp.Compare(spanOf(a).first, spanOf(b).first), cmp.Compare(spanOf(b).end, spanOf(a).end))
 	})
@@ -237,10 +239,16 @@ func (x *Index) Rewind(count uint64) error {
 
 // Sync makes all entries durable.
 func (x *Index) Sync() error {
+	x.cutting.Lock()
+	defer x.cutting.Unlock()
 	if err := x.Err(); err != nil {
 		return err
 	}
-	return x.fail(x.log.Sync())
+	synced := x.log.count()
+	if err := x.log.Sync(); err != nil {
+		return x.fail(err)
+	}
+	return x.fail(x.removeAside(synced))
 }
 
 // Append adds entries to the log.
@@ -264,7 +272,7 @@ func (x *Index) Append(entries []Entry) error {
 }
 
 // uncover returns those of the entries that the log doesn't already hold,
-// hidden. If it holds others in their place, it drops them.
+// hidden. If it holds others in their place, it sets those aside.
 func (x *Index) uncover(entries []Entry) (fresh []Entry, err error) {
 	overlap := int(min(x.log.count()-x.visible, uint64(len(entries))))
 	hidden, err := x.log.read(nil, x.visible, overlap)
@@ -281,7 +289,7 @@ func (x *Index) uncover(entries []Entry) (fresh []Entry, err error) {
 	if err := x.unload(); err != nil {
 		return nil, err
 	}
-	if err := x.log.cut(x.visible + uint64(same)); err != nil {
+	if err := x.cutLog(x.visible + uint64(same)); err != nil {
 		return nil, err
 	}
 	if err = x.load(); err == nil && x.log.count() != x.visible+uint64(same) {
@@ -331,7 +339,7 @@ func (x *Index) read(empty []Entry, first uint64, count int) ([]Entry, error) {
 	}
 	failure := x.fail(err)
 	if errors.Is(err, record.ErrCorrupt) {
-		failure = errors.Join(failure, x.log.cut(first+uint64(len(entries))))
+		failure = errors.Join(failure, x.cutLog(first+uint64(len(entries))))
 	}
 	return nil, failure
 }

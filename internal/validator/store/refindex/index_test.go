@@ -23,9 +23,13 @@ import (
 // small makes runs with and without filters from a few thousand entries.
 var small = limits{tableEntries: 300, filteredEntries: 2000, stepItems: 600}
 
+func testOptions() Options {
+	return Options{Random: rand.New(rand.NewPCG(1, 2)), OnFailure: func(error) {}}
+}
+
 func openWith(t testing.TB, files disk.FS, limits limits) *Index {
 	t.Helper()
-	x, err := open(files, "refs", limits, Options{Random: rand.New(rand.NewPCG(1, 2)), OnFailure: func(error) {}})
+	x, err := open(files, "refs", limits, testOptions())
 	must.Succeed(t, err)
 	t.Cleanup(func() { x.Close() })
 	return x
