@@ -98,3 +98,4 @@ What tests and reviews have found, and the test that keeps each one away.
 - **An adversary that picks its stake by the public schedule could keep desks waiting in thirteen ways,** three of them opened by repairs of the others. [attacks.md](attacks.md) lists each, and `tidelab sim attacks --strategy` replays it.
 - **One flipped bit in `evidence/` lost every proof,** and the next proof overwrote them. `TestAFlippedBitCostsOneProofAtMost`.
 - **One flipped bit in the ref log deleted all the sound entries after it,** which a network that prunes can't recompute. They are now set aside. `TestTheEntriesAfterACorruptOneAreNeverLost`, `TestAPruningNodeNeedsOnlyTheOneRefThatIsDamaged`.
+- **Refused calls cost a relay processor time without bound,** and needed no key. They are now [rationed](refusals.md). `TestAFloodOfRefusedCallsIsSlowedAndADeskAtItsAddressIsNot`, `TestRejectedInstructionsSlowTheirConnection`.

@@ -56,7 +56,7 @@ and asks for a fifth every 10 ms. There were four validators on four threads eac
 | 16, who fill all 64 places | 19 MiB/s | 0.58 | 2.24, 2.39 s |
 | 30 | 18 MiB/s | 1.34 | 2.21, 2.37 s |
 
-The bytes stop growing, and the wait doesn't follow the attack. The last row's extra cost is some thousands of refused calls a second, which anyone who can reach the API can cause.
+The bytes stop growing, and the wait doesn't follow the attack. The last row's extra cost is some thousands of refused calls a second, which anyone who can reach the API could cause, until [refusals were rationed](refusals.md).
 
 ## Faults
 

@@ -45,6 +45,7 @@ func (s *Server) admit(ctx context.Context, sent submission) ([]arrival, error) 
 	}
 	arrivals, watches := s.check(sent)
 	release()
+	connectionOf(ctx).account.chargeSubmission(len(watches), countRejected(arrivals))
 	if !s.waiting.add(watches) {
 		return nil, errFull
 	}
@@ -96,6 +97,15 @@ func (s *Server) check(sent submission) ([]arrival, []*watch) {
 		watches = append(watches, &watch{name: nameOf(&a.instruction), encoded: encoded, session: sent.session, slot: slot{sent.number, uint32(i)}, since: height})
 	}
 	return arrivals, watches
+}
+
+func countRejected(arrivals []arrival) (count int) {
+	for i := range arrivals {
+		if arrivals[i].rejection != nil {
+			count++
+		}
+	}
+	return count
 }
 
 // recall looks for the instruction's outcome.

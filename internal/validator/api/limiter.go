@@ -8,6 +8,7 @@ import (
 	"runtime"
 	"slices"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/semaphore"
 )
@@ -26,6 +27,25 @@ type connection struct {
 	checking *semaphore.Weighted
 	// counted is its share of the limit on connections.
 	counted *claim
+	account account
+	closed  chan struct{}
+	// hangUp closes the socket, and leaves its place to whoever calls it.
+	hangUp func() error
+}
+
+// newConnection shares what an earlier one from the same address has, if there is one.
+func newConnection(socket net.Conn, connections *limiter) *connection {
+	c := &connection{Conn: socket, address: addressOf(socket), closed: make(chan struct{})}
+	c.checking, c.account.debt = newCheckers(), new(debt)
+	if earlier := connections.anyFrom(c.address); earlier != nil {
+		c.checking, c.account.debt = earlier.checking, earlier.account.debt
+	}
+	c.counted = connections.claim(c)
+	c.hangUp = sync.OnceValue(func() error {
+		close(c.closed)
+		return socket.Close()
+	})
+	return c
 }
 
 // addressOf counts an IPv6 network as one address, since whoever has one has 2^64.
@@ -37,8 +57,12 @@ func addressOf(socket net.Conn) netip.Prefix {
 }
 
 func (c *connection) Close() error {
-	c.counted.release()
-	return c.Conn.Close()
+	if _, unpaid := c.account.waits(); unpaid > 0 {
+		time.AfterFunc(unpaid, c.counted.release)
+	} else {
+		c.counted.release()
+	}
+	return c.hangUp()
 }
 
 // A limiter shares one resource among addresses: connections, streams, calls or bytes.
@@ -109,7 +133,7 @@ func (l *limiter) evictAbove(total int) bool {
 		return false
 	}
 	newest := largest.claims[len(largest.claims)-1]
-	newest.connection.Conn.Close()
+	newest.connection.hangUp()
 	l.empty(newest)
 	return true
 }
@@ -150,11 +174,7 @@ func (l limitedListener) Accept() (net.Conn, error) {
 		if err != nil {
 			return nil, err
 		}
-		c := &connection{Conn: socket, address: addressOf(socket), checking: newCheckers()}
-		if earlier := l.connections.anyFrom(c.address); earlier != nil {
-			c.checking = earlier.checking
-		}
-		c.counted = l.connections.claim(c)
+		c := newConnection(socket, l.connections)
 		if c.counted.grow(1) {
 			return c, nil
 		}

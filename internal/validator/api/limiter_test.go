@@ -7,6 +7,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -100,5 +101,18 @@ func TestUnfinishedRequestsHoldLittleMemory(t *testing.T) {
 	}
 	if held := heapInUse(); held > most {
 		t.Errorf("%d MiB are in use", held>>20)
+	}
+}
+
+// A slow machine can only make this take longer, which passes.
+func TestRejectedInstructionsSlowTheirConnection(t *testing.T) {
+	d := newDesk(t)
+	rubbish := &v1.SubmitRequest{Instructions: slices.Repeat([][]byte{{0}}, 1024)}
+	began := time.Now()
+	for range 5 {
+		must.Get(d.Submit(d.ctx, rubbish))
+	}
+	if took := time.Since(began); took < time.Second {
+		t.Errorf("5,000 were rejected in %v", took)
 	}
 }

@@ -28,6 +28,10 @@ const (
 	feedBurst = 500 * time.Millisecond
 	// refusalTime is how long an observer that is refused keeps its turn to be admitted.
 	refusalTime = 100 * time.Millisecond
+	// rejectionTime is the debt for a rejected instruction: about ten times what it costs to check a forgery.
+	rejectionTime = time.Millisecond
+	// refusalBurst is the debt that an address may have before any connection waits: about one whole submission.
+	refusalBurst = time.Second
 	// maxReadCharge is the most that one read is charged for, so that a relay that was paused doesn't owe for the pause.
 	maxReadCharge = 100 * time.Millisecond
 )
@@ -45,6 +49,14 @@ const (
 	// itemBytes is counted for each instruction or ref of a request, however short, for
 	// its decoded form and its status.
 	itemBytes = 256
+)
+
+// Refusals, counted in rejected instructions.
+const (
+	// callWeight is what a refused call counts for, so an address gets 250 a second.
+	callWeight = 4
+	// refusalCredit is how far a connection's refusals may outrun its accepted work before it can be slowed.
+	refusalCredit = 2 * maxRequestItems
 )
 
 // Waiting for outcomes.

@@ -7,6 +7,7 @@ import (
 	"log"
 	"net"
 	"net/http"
+	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect"
@@ -78,6 +79,7 @@ func (s *Server) limitCalls(service http.Handler) http.Handler {
 		from, inProgress := connectionOf(r.Context()), s.streams
 		c := &call{ResponseController: http.NewResponseController(w), ReadCloser: r.Body, held: s.bytes.claim(from)}
 		defer c.held.release()
+		defer func() { from.account.chargeCall(c.served.Load()) }()
 		switch r.URL.Path {
 		case tidewaterv1connect.DeskServiceSettleProcedure:
 			c.manyRequests = true
@@ -114,6 +116,7 @@ type call struct {
 	manyRequests bool
 	// received is the size so far of the request that is being read.
 	received int
+	served   atomic.Bool
 }
 
 type callKey struct{}
@@ -184,6 +187,7 @@ func holdAndSend[Message proto.Message](ctx context.Context, send func(Message) 
 		return noMemory()
 	}
 	defer sending.release()
+	callOf(ctx).served.Store(true)
 	return send(message)
 }
 

@@ -148,7 +148,8 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener, keys TLS, pag
 
 func (s *Server) handler(pages http.Handler) http.Handler {
 	options := connect.WithHandlerOptions(
-		connect.WithReadMaxBytes(maxRequestBytes), connect.WithInterceptors(s.backend.Interceptors...),
+		connect.WithReadMaxBytes(maxRequestBytes),
+		connect.WithInterceptors(connect.UnaryInterceptorFunc(markServed)), connect.WithInterceptors(s.backend.Interceptors...),
 		connect.WithCompression("gzip", nil, nil), // hashes and signatures don't compress
 		connect.WithCodec(protoCodec{}), connect.WithCodec(jsonCodec("json")), connect.WithCodec(jsonCodec("json; charset=utf-8")))
 	mux := http.NewServeMux()

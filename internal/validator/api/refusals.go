@@ -1,0 +1,93 @@
+package api
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"connectrpc.com/connect"
+)
+
+// The limiters bound what is in progress, but a refusal is over at once, and the caller can
+// ask for the next. So each refusal also puts its address in debt, which time pays off.
+//
+// A desk may share its address with a flooder, so it is not the address that waits. Each
+// connection has credit, which refusals use up and accepted work restores. One that has none
+// left is not read while the debt is large. And a connection keeps its place among
+// maxConnections until its refusals are paid for, even if it has closed, so that a new one is no way out.
+
+// A debt is when an address will have paid for its refusals so far.
+type debt struct {
+	mutex  sync.Mutex
+	paidAt time.Time
+}
+
+// An account is one connection's part in its address's debt, whose mutex guards it.
+type account struct {
+	debt *debt
+	// spent is how much of refusalCredit is used up.
+	spent int
+	// paidAt is when its newest refusal will be paid for.
+	paidAt      time.Time
+	pausedUntil time.Time
+}
+
+// charge counts instructions that were accepted and rejected. A call that is served
+// counts as one accepted, and one that is refused as callWeight rejected.
+func (a *account) charge(accepted, rejected int) {
+	a.debt.mutex.Lock()
+	defer a.debt.mutex.Unlock()
+	a.spent = min(max(a.spent+rejected-accepted, 0), refusalCredit)
+	if rejected == 0 {
+		return
+	}
+	owed := max(time.Until(a.debt.paidAt), 0) + time.Duration(rejected)*rejectionTime
+	a.debt.paidAt = time.Now().Add(owed)
+	a.paidAt = a.debt.paidAt
+	if a.spent == refusalCredit {
+		a.pausedUntil = a.paidAt.Add(-refusalBurst)
+	}
+}
+
+// chargeSubmission counts one that has nothing good in it as a refused call too.
+func (a *account) chargeSubmission(accepted, rejected int) {
+	if accepted == 0 && rejected > 0 {
+		rejected += callWeight
+	}
+	a.charge(accepted, rejected)
+}
+
+func (a *account) chargeCall(served bool) {
+	if served {
+		a.charge(1, 0)
+	} else {
+		a.charge(0, callWeight)
+	}
+}
+
+// waits returns how long the connection goes unread, and how long it keeps its place.
+func (a *account) waits() (pause, unpaid time.Duration) {
+	a.debt.mutex.Lock()
+	defer a.debt.mutex.Unlock()
+	return time.Until(a.pausedUntil), time.Until(a.paidAt)
+}
+
+func (c *connection) Read(into []byte) (int, error) {
+	if pause, _ := c.account.waits(); pause > 0 {
+		select {
+		case <-time.After(pause):
+		case <-c.closed:
+		}
+	}
+	return c.Conn.Read(into)
+}
+
+// markServed notes the calls that succeed. Any other is a refusal, in whichever layer it
+// failed. A stream is served once it has been sent a message: see holdAndSend.
+func markServed(next connect.UnaryFunc) connect.UnaryFunc {
+	return func(ctx context.Context, request connect.AnyRequest) (connect.AnyResponse, error) {
+		response, err := next(ctx, request)
+		callOf(ctx).served.Store(err == nil)
+		return response, err
+	}
+}

@@ -1,0 +1,105 @@
+package api
+
+import (
+	"context"
+	"net"
+	"net/http"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
+	"github.com/tidewater-clearing/tidewater/internal/validator/replica"
+	v1 "github.com/tidewater-clearing/tidewater/proto/tidewater/v1"
+	"github.com/tidewater-clearing/tidewater/proto/tidewater/v1/tidewaterv1connect"
+)
+
+// An office is one address, whose callers reach a server through pipes.
+type office struct {
+	listener pipeListener
+	refused  atomic.Int64
+}
+
+func newOffice(t *testing.T, connections int) *office {
+	o := &office{listener: make(pipeListener)}
+	node := New(Backend{Ledger: new(replica.Replica), Status: func() Status { return Status{} }, Evidence: func() []chain.Evidence { return nil }})
+	server := newHTTPServer(t.Context(), node.handler(nil))
+	server.Protocols = inTheClear()
+	go server.Serve(limitedListener{o.listener, newLimiter(connections)})
+	t.Cleanup(func() { server.Close() })
+	return o
+}
+
+func inTheClear() *http.Protocols {
+	protocols := new(http.Protocols)
+	protocols.SetUnencryptedHTTP2(true)
+	return protocols
+}
+
+// caller returns a client with a connection of its own.
+func (o *office) caller(freshEachTime bool) tidewaterv1connect.DeskServiceClient {
+	transport := &http.Transport{Protocols: inTheClear(), DisableKeepAlives: freshEachTime, DialContext: func(context.Context, string, string) (net.Conn, error) {
+		near, far := net.Pipe()
+		o.listener <- far
+		return near, nil
+	}}
+	return tidewaterv1connect.NewDeskServiceClient(&http.Client{Transport: transport}, "http://node", connect.WithGRPC())
+}
+
+func (o *office) callWithoutAToken(ctx context.Context, node tidewaterv1connect.DeskServiceClient) {
+	if _, err := node.GetStatus(ctx, new(v1.GetStatusRequest)); connect.CodeOf(err) == connect.CodeUnauthenticated {
+		o.refused.Add(1)
+	}
+}
+
+// flood offers 2,000 calls a second until ctx ends.
+func (o *office) flood(ctx context.Context, freshEachTime bool) (wait func()) {
+	var flooders sync.WaitGroup
+	for range 2 {
+		node := o.caller(freshEachTime)
+		flooders.Go(func() {
+			for ; ctx.Err() == nil; time.Sleep(time.Millisecond) {
+				o.callWithoutAToken(ctx, node)
+			}
+		})
+	}
+	return flooders.Wait
+}
+
+func TestAFloodOfRefusedCallsIsSlowedAndADeskAtItsAddressIsNot(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		o := newOffice(t, maxConnections)
+		ctx, stop := context.WithTimeout(t.Context(), 10*time.Second)
+		defer stop()
+		wait, desk := o.flood(ctx, false), o.caller(false)
+		for round := 1; round < 1000; round++ {
+			time.Sleep(9 * time.Millisecond)
+			began := time.Now()
+			if round%10 == 0 {
+				o.callWithoutAToken(ctx, desk)
+			}
+			if _, err := desk.ListEvidence(ctx, new(v1.ListEvidenceRequest)); err != nil || time.Since(began) > 0 {
+				t.Errorf("the desk waited %v: %v", time.Since(began), err)
+				break
+			}
+		}
+		if wait(); o.refused.Load() > 3000 {
+			t.Errorf("%d calls were refused in 10 s", o.refused.Load())
+		}
+	})
+}
+
+func TestHangingUpClearsNoDebt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		o := newOffice(t, 16)
+		ctx, stop := context.WithTimeout(t.Context(), time.Second)
+		defer stop()
+		if o.flood(ctx, true)(); o.refused.Load() > 300 {
+			t.Errorf("%d calls were refused in a second", o.refused.Load())
+		}
+	})
+}
