@@ -12,8 +12,9 @@ const maxDoublings = 4
 
 // timers holds every wait of the core. They stretch on a network that is slower than
 // the genesis expects, which would otherwise make nothing but emergency blocks. The
-// measure is the time from ratifying a block to seeing it ratified, and the median of
-// the last few ignores a stall.
+// measure is the time from ratifying a block to seeing it ratified, and only the shortest
+// of the last few counts. A slow network makes every round slow. Lost messages make only
+// some slow, and longer waits would just delay their repair.
 type timers struct {
 	parameters genesis.Parameters
 	// interval is the time from one block of transfers to the next.
@@ -72,10 +73,8 @@ func (t *timers) observeRound(round time.Duration) {
 	least, most := t.parameters.IterationTimeout.Duration(), t.parameters.MaxIterationTimeout.Duration()
 	t.rounds[t.observed%len(t.rounds)] = min(round, most)
 	t.observed++
-	sorted := t.rounds
-	slices.Sort(sorted[:])
 	// Proposing and validating take up to two rounds' worth of trips.
-	t.timeout = min(max(least, 2*sorted[len(sorted)/2]), most)
+	t.timeout = min(max(least, 2*slices.Min(t.rounds[:])), most)
 	t.emergencyWait = time.Duration(float64(t.parameters.EmergencyWait.Duration()) * float64(t.timeout) / float64(least))
 }
 
