@@ -153,10 +153,12 @@ func (a *attacker) repeat(message overlay.Message) {
 			s.sealed = keep(s.sealed, about.Block)
 		}
 	}
-	_, forRelays := message.(*overlay.Votes)
+	_, isVote := message.(*overlay.Votes)
 	plot, camp, payload := a.plot(), a.campOfBlock(about), string(message.Append(nil))
 	for to := range stake.Index(a.network.Table.Len()) {
-		if plot.campOf(to) == camp && (!forRelays || a.network.IsRelay(to)) {
+		// Accomplices get the votes too: a camp that has no collector depends on them to add those up.
+		addsUp := isVote && plot.campOf(to) == everyCamp && to != a.self
+		if addsUp || plot.campOf(to) == camp && (!isVote || a.network.IsRelay(to)) {
 			s.repeated = keep(s.repeated, letter{to, payload})
 		}
 	}
