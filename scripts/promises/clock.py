@@ -123,7 +123,7 @@ class Deadlines:
     def backlog_allowance(self, since):
         due = sum(row.at_ms <= since for row in self.record.rows)
         answered = sum(answer.answered_ms <= since for answer in self.record.first_answers.values())
-        return 1000 * max(0, due - answered - FREE_BACKLOG) // BACKLOG_PER_SECOND
+        return 1000 * (max(0, due - answered - FREE_BACKLOG) // BACKLOG_PER_SECOND)
 
     def of(self, due_ms):
         """When a row's clock starts and when it runs out, or None if 70% never counts for long enough."""

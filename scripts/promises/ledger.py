@@ -1,6 +1,9 @@
 """Replays the answers in the chain's order under the rules of docs/ledger.md."""
+import math
 import re
+from collections import deque
 from functools import cache
+from itertools import chain, groupby
 
 from record import Verdict
 
@@ -44,32 +47,36 @@ def settle(positions, row):
     return "settled"
 
 
-def replay(record, positions):
-    outcomes, retries = Verdict("outcomes"), Verdict("retries")
-    first, used_refs = {}, set()
-    for answer in sorted(record.receipted(), key=lambda answer: (answer.height, answer.order)):
-        row = record.rows[answer.row]
-        if terms(row) in first:
-            retries.expect(answer[3:] == first[terms(row)][3:], answer, "after", first[terms(row)])
-            continue
-        first[terms(row)] = answer
-        expected = "ref already used" if (row.from_member, row.ref) in used_refs else settle(positions, row)
-        used_refs.add((row.from_member, row.ref))
-        outcomes.expect((answer.reason or answer.outcome) == expected, answer, "should be", expected)
-    return [outcomes, retries]
+def replay(record, opening):
+    outcomes, retries, positions = Verdict("outcomes"), Verdict("retries"), Verdict("positions")
+    ledger, first, used_refs = dict(opening), {}, set()
+    statements = sorted(record.lines("statements"), key=lambda statement: statement["height"])
+    answers = deque(sorted(record.receipted(), key=lambda answer: (answer.height, answer.order)))
+    for height, stated in chain(groupby(statements, key=lambda statement: statement["height"]), [(math.inf, [])]):
+        while answers and answers[0].height <= height:
+            answer = answers.popleft()
+            row = record.rows[answer.row]
+            if terms(row) in first:
+                retries.expect(answer[3:] == first[terms(row)][3:], answer, "after", first[terms(row)])
+                continue
+            first[terms(row)] = answer
+            expected = "ref already used" if (row.from_member, row.ref) in used_refs else settle(ledger, row)
+            used_refs.add((row.from_member, row.ref))
+            outcomes.expect((answer.reason or answer.outcome) == expected, answer, "should be", expected)
+        compare(positions, stated, opening, ledger)
+    return [outcomes, retries, positions]
 
 
-def statements(record, opening, closing):
-    verdict, changes = Verdict("positions"), {}
-    for (member, account, asset), quantity in closing.items():
+def compare(verdict, statements, opening, ledger):
+    changes = {}
+    for (member, account, asset), quantity in ledger.items():
         if quantity != opening.get((member, account, asset), 0):
             changes.setdefault(member, {})[account, asset] = quantity
-    for statement in record.lines("statements"):
+    for statement in statements:
         member, lines = str(statement.get("member", 0)), statement.get("changed") or []
         stated = {(str(line.get("account", 0)), line["asset"]): line.get("quantity", 0) for line in lines}
         differences = stated.items() ^ changes.get(member, {}).items()
         verdict.expect(not differences, "member", member, sorted(differences)[:4])
-    return verdict
 
 
 def check(record):
@@ -79,6 +86,4 @@ def check(record):
     if admission.failures or len(record.first_answers) < len(record.rows):
         # An unanswered row may have settled, and then no later outcome can be judged.
         return [admission, Verdict("outcomes"), Verdict("retries"), Verdict("positions")]
-    opening = record.holdings()
-    positions = dict(opening)
-    return [admission, *replay(record, positions), statements(record, opening, positions)]
+    return [admission, *replay(record, record.holdings())]

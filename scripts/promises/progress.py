@@ -13,7 +13,7 @@ def ten_seconds(record):
         if owed:
             answer = record.first_answers.get(index)
             answered = answer.answered_ms if answer else math.inf
-            verdict.expect(answered <= owed[1], "row", index, "due", row.at_ms, "owed by", owed[1], "answered", answered)
+            verdict.expect(answered < owed[1], "row", index, "due", row.at_ms, "owed by", owed[1], "answered", answered)
             waits.append((answered - owed[0], row.at_ms))
     if waits:
         waits.sort()
