@@ -3,12 +3,17 @@
 
 Start it beside `tidelab bench --data DIR`, and give what it prints to `check.py --polls`.
 Its own transfers stay within one account, so they change no position.
+With --observer, which needs a bench with --observers, it also runs an observer, which it kills and rolls back in turn.
 """
 import argparse
+import atexit
 import http.client
 import itertools
 import json
 import random
+import shutil
+import signal
+import socket
 import ssl
 import subprocess
 import sys
@@ -21,6 +26,8 @@ from record import read_csv
 POLL_SECONDS = 0.25  # Several polls fit in the few seconds for which a returning node is behind.
 PATIENCE_SECONDS = 2  # A paused node never answers.
 TRANSFER_SECONDS = 5  # Often enough that any old disk lacks some of them.
+OBSERVER_LIFE_SECONDS = 17  # Long enough to check a bench's whole chain, and out of step with the schedules.
+OBSERVER = -1
 
 
 class Node:
@@ -29,7 +36,7 @@ class Node:
         self.token = None
         context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
         context.check_hostname, context.verify_mode = False, ssl.CERT_NONE
-        self.connection = http.client.HTTPSConnection(address, context=context, timeout=PATIENCE_SECONDS)
+        self.connection = http.client.HTTPSConnection(address.split("@")[-1], context=context, timeout=PATIENCE_SECONDS)
 
     def call(self, name, request):
         """The answer, or an empty one if the node refuses or is away."""
@@ -81,18 +88,61 @@ class Desk:
         self.run("transfer", "--ref", ref, "--from", "0/0", "--to", "0/0", "--isin", "US0378331005", "--quantity", "1", "--timeout", "5s")
 
 
+class Observer:
+    """A member's own observer, set up as docs/operating.md says."""
+
+    def __init__(self, desk):
+        self.program, self.process = desk.program, None
+        self.home, key, permit = (desk.data / name for name in ("probe-observer", "probe-observer.key", "probe-permit.json"))
+        public = subprocess.check_output([self.program, "keygen", "observer", "--out", key], text=True).split()[-1]
+        desk.run("permit", "--observer", public, "--out", permit)
+        files = {"--genesis": "genesis.json", "--opening": "opening.state", "--addresses": "addresses.csv"}
+        options = [part for flag, name in files.items() for part in (flag, desk.data / name)]
+        api = free_address()
+        options += ["--key", key, "--permit", permit, "--listen-api", api, "--listen-admin", free_address()]
+        subprocess.check_output([self.program, "init", "--home", self.home, *options])
+        self.address = f"{public}@{api}"
+
+    def suffer(self):
+        """Each life ends with SIGKILL, and the next starts on the same disk, an empty one, or the one that the first life left."""
+        data, old = self.home / "data", self.home / "old"
+        for disk in itertools.cycle(["same", "empty", "old"]):
+            self.process = subprocess.Popen([self.program, "node", "--home", self.home], stdout=sys.stderr)
+            time.sleep(OBSERVER_LIFE_SECONDS)
+            self.process.kill()
+            self.process.wait()
+            if not old.exists():
+                shutil.copytree(data, old)
+            if disk != "same":
+                shutil.rmtree(data)
+            if disk == "old":
+                shutil.copytree(old, data)
+
+
+def free_address():
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        return f"127.0.0.1:{listener.getsockname()[1]}"
+
+
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("data", type=Path, help="the bench's --data directory")
     parser.add_argument("--tidewater", default="bin/tidewater", help="the program that signs")
+    parser.add_argument("--observer", action="store_true", help="also run an observer, and ask it too")
     arguments = parser.parse_args()
     sys.stdout.reconfigure(line_buffering=True)
     while not (arguments.data / "founded").exists():
         time.sleep(POLL_SECONDS)
     desk = Desk(arguments.tidewater, arguments.data)
-    for row in read_csv(arguments.data / "addresses.csv"):
-        node = Node(int(row["validator"]), row["api"].removeprefix("https://"), desk)
-        threading.Thread(target=node.watch, daemon=True).start()
+    addresses = {int(row["validator"]): row["api"].removeprefix("https://") for row in read_csv(arguments.data / "addresses.csv")}
+    if arguments.observer:
+        observer = Observer(desk)
+        addresses[OBSERVER] = observer.address
+        threading.Thread(target=observer.suffer, daemon=True).start()
+        atexit.register(lambda: observer.process.kill())
+        signal.signal(signal.SIGTERM, lambda *_: sys.exit())
+    for index, address in addresses.items():
+        threading.Thread(target=Node(index, address, desk).watch, daemon=True).start()
     for number in itertools.count():
         desk.transfer(f"PROBE{number}")
         time.sleep(TRANSFER_SECONDS)
