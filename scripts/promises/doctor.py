@@ -3,6 +3,7 @@
 
 A sample of rows, with those on either side of every fault, is answered 5 ms before its deadline, and then 5 ms after it.
 All three must count none of them late, and then all of them, whatever the validators said of themselves.
+Then single lines are falsified, each of which must break one of check.py's promises.
 """
 import argparse
 import gzip
@@ -13,10 +14,11 @@ import subprocess
 import sys
 import tempfile
 from bisect import bisect_left
+from contextlib import contextmanager
 from pathlib import Path
 
 import clock
-from record import Record, read_lines
+from record import Record, Verdict, read_lines
 
 MARGIN_MS = 5
 SAMPLE = 300
@@ -48,25 +50,63 @@ def fall_back(validator):
     return change
 
 
-def judge(record, tidelab, changes):
-    """What the report, the audit and check.py count in the changed record: (late rows, falls of a final height)."""
+def falsify(which, /, **fields):
+    """Change these fields in the last line that has all the values in `which`."""
 
-    def output(*command):
-        return subprocess.run(command, capture_output=True, text=True).stdout
+    def change(lines):
+        for line in reversed(lines):
+            if which.items() <= line.items():
+                line.update(fields)
+                break
+        return lines
 
+    return change
+
+
+FALSEHOODS = {
+    "receipts": {"receipts": lambda lines: [line | {"row": lines[0].get("row", 0)} for line in lines]},
+    "one-chain": {"answers": falsify({"outcome": "settled"}, block_hash="00")},
+    "never-blurred": {"observations": falsify({"status": "final"}, height=10**6)},
+    "lower-iteration": {"observations": lambda lines: [lines[0] | {"block_hash": "00"}] + lines},
+    "admission": {"answers": falsify({"outcome": "settled"}, outcome="rejected")},
+    "outcomes": {"answers": falsify({"outcome": "settled"}, outcome="refused", reason="short of cash")},
+    "retries": {"answers": lambda lines: lines + [lines[0] | {"height": 10**6}]},
+    "positions": {"statements": falsify({}, changed=[])},
+    "answered": {"answers": falsify({"outcome": "settled"}, outcome="unknown")},
+    "no-crash": {"events": lambda lines: lines + [{"kind": "crashed", "validators": [-1]}]},
+}
+
+
+def output(*command):
+    return subprocess.run(command, capture_output=True, text=True).stdout
+
+
+@contextmanager
+def doctored(record, changes):
+    """A copy of the record, in which each named file's lines have been through its change."""
     with tempfile.TemporaryDirectory() as directory:
         for host in record.hosts:
             copy = shutil.copytree(host, Path(directory, "records", host.name))
             for name, change in changes.items():
                 path = copy / f"{name}.jsonl.gz"
                 if path.exists():
-                    path.write_bytes(gzip.compress("".join(json.dumps(line) + "\n" for line in change(list(read_lines(path)))).encode(), 1))
+                    text = "".join(json.dumps(line) + "\n" for line in change(list(read_lines(path))))
+                    path.write_bytes(gzip.compress(text.encode(), compresslevel=1))
+        yield directory
+
+
+def failures(record, directory):
+    lines = output(sys.executable, Path(__file__).with_name("check.py"), record.workload, directory)
+    return {name: int(failed) for name, failed in re.findall(r"(\S+) +(\d+) of \d+ failed", lines)}
+
+
+def judge(record, tidelab, changes):
+    """What the report, the audit and check.py count in the changed record: (late rows, falls of a final height)."""
+    with doctored(record, changes) as directory:
         output(tidelab, "report", "--workload", record.workload, "--out", directory, directory)
         report = json.loads(Path(directory, "report.json").read_text())
         verdicts = json.loads(output(tidelab, "audit", "--json", "--workload", record.workload, directory))["verdicts"]
-        audit = {verdict["name"]: verdict["failed"] for verdict in verdicts}
-        lines = output(sys.executable, Path(__file__).with_name("check.py"), record.workload, directory)
-        check = {name: int(failed) for name, failed in re.findall(r"(\S+) +(\d+) of \d+ failed", lines)}
+        audit, check = {verdict["name"]: verdict["failed"] for verdict in verdicts}, failures(record, directory)
     return {
         "report": (report["late"], report["violations"]),
         "audit": (audit["ten-seconds"] + audit["under-attack"], audit["final-height"]),
@@ -89,13 +129,18 @@ def main():
         ("just late, and nobody says that it is back", {"answers": answer_at(deadlines, MARGIN_MS), "events": never_back}, (len(deadlines), 0)),
         ("the smallest validator's final height falls", {"observations": fall_back(smallest)}, (0, 1)),
     ]
-    missed = False
+    verdicts = []
     for name, changes, expected in trials:
         counts = judge(record, arguments.tidelab, changes)
-        is_right = set(counts.values()) == {expected}
-        print("right" if is_right else "WRONG", f"{name}: expected {expected}, got {counts}", flush=True)
-        missed |= not is_right
-    raise SystemExit(missed)
+        verdicts.append(Verdict("all agree"))
+        verdicts[-1].expect(set(counts.values()) == {expected}, counts)
+        verdicts[-1].note = f"{name}: expected {expected}"
+    verdicts.append(Verdict("check.py notices"))
+    for promise, changes in FALSEHOODS.items():
+        with doctored(record, changes) as directory:
+            verdicts[-1].expect(failures(record, directory).get(promise), promise)
+    print(*verdicts, sep="\n")
+    raise SystemExit(any(verdict.failures for verdict in verdicts))
 
 
 if __name__ == "__main__":

@@ -3,6 +3,7 @@ import hashlib
 import io
 import itertools
 import json
+import math
 import struct
 import subprocess
 import tempfile
@@ -113,15 +114,23 @@ def signatures(samples, program, genesis):
     return verdict
 
 
+def could_have_signed(record):
+    """For each height, who ran at some time between the sending of its first row and its first receipt."""
+    states = [(since, played, network.running()) for since, _, played, network in clock.states(record)]
+    ends = [played for _, played, _ in states[1:]] + [math.inf]
+    sent, answered = {}, {}
+    for answer in record.receipted():
+        sent[answer.height] = min(answer.sent_ms, sent.get(answer.height, math.inf))
+        answered[answer.height] = min(answer.answered_ms, answered.get(answer.height, math.inf))
+    return {
+        height: set().union(*(running for (since, _, running), end in zip(states, ends) if since <= answered[height] and sent[height] <= end))
+        for height in sent
+    }
+
+
 def check(record, program, genesis):
     proofs, sealers = Verdict("receipts"), Verdict("sealers-were-up")
-    samples = list(record.lines("receipts"))
-    running = [(played, until, network.running()) for _, until, played, network in clock.states(record)]
-    ends = [played for played, _, _ in running[1:]] + [float("inf")]
-    starts = [float("-inf")] + [until for _, until, _ in running[:-1]]
-    first_sent = {}
-    for answer in record.receipted():
-        first_sent[answer.height] = min(answer.sent_ms, first_sent.get(answer.height, answer.sent_ms))
+    samples, able = list(record.lines("receipts")), could_have_signed(record)
     for sample in samples:
         answer = record.first_answers[sample.get("row", 0)]
         headers, signers, is_final = read_finality(record, sample["receipt"]["finality"])
@@ -129,6 +138,5 @@ def check(record, program, genesis):
         proves_row = root == headers[1].outcomes and leaf[17:].startswith(encode_terms(record.rows[answer.row]))
         proven = (headers[0].height, headers[0].hash.hex(), leaf[0] == 1)
         proofs.expect(is_final and proves_row and proven == (answer.height, answer.block_hash, answer.outcome == "settled"), answer)
-        able = [up for start, end, (_, _, up) in zip(starts, ends, running) if start <= answer.answered_ms and first_sent[answer.height] <= end]
-        sealers.expect(not signers.difference(*able), answer, "was sealed by", sorted(signers.difference(*able))[:5])
+        sealers.expect(signers <= able[answer.height], answer, "was sealed by", sorted(signers - able[answer.height])[:5])
     return [proofs, sealers, signatures(samples, program, genesis)]
