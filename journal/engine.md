@@ -57,8 +57,26 @@ The first check knows no message's format. It looks for the bytes of the signatu
 
 ## What it has shown
 
-Seeds 0 to 19,999 break no promise. They made 992,388 heights final and verified 30 million receipts, at 0.16 CPU-s a seed. `make test` runs 300, and checks that 20 give the same trace twice, to the checksum of every message.
+At `307eb5b`, seeds 20,000 to 39,999 break no promise. They made 994,633 heights final and verified 30 million receipts, and went up to 57 heights without a seal.
+Every validator voted again 1.7 s after the last fault at the median, 6.0 s at p99 and 29 s at worst. With up to 30% of stake away, a run's longest wait was 2.5 s at the median
+and 8.1 s at worst. Seeds 0 to 19,999 were clean some commits earlier. A seed takes about 0.16 s of a core. `make test` runs 300, and checks that 20 give the same trace twice, down to
+the checksum of every message. Any change to the validator sends a seed another way, so a seed's number means something only with its commit.
 
-**Bugs.** It found two in its first 5,000 seeds, both of them between packages: a Ratify without one of its batches on disk, and a false alarm on a relay that had come up below its store's height.
+**Would it have found the three ways to lose the chain?** We undid each fix in turn, and changed nothing in the simulator. It knew of them in the sense that we had chosen its kinds of fault
+with them in mind, but no seed is aimed at one.
+
+| Undone | Seeds that fail | The first | It says |
+|---|---|---|---|
+| Both legs of a trade count against the position limit | 8 of 1,500 | 227 | the ledger and the naive one differ |
+| An archive leaves a gap instead of skipping to its checkpoint | 27 of 1,500 | 5 | an archive has pruned a confirmed receipt |
+| A seal doesn't make a relay discard its branch | **0 of 20,000** | | |
+| A vote waits for its record | 30 of 30 | 0 | it left before it was on disk |
+| A Ratify waits for its batches | 30 of 30 | 0 | the same |
+
+All but the third were run at `ec1f672`. The first is caught where the limit is overshot, before any restart. We didn't put back the check in `Restore` that turned it into a wipe.
+The third needs 16 unsealed heights, everyone stopped, slow execution and a late seal, all in that order, and random faults didn't line up so. When they are lined up by hand
+the simulator shows it at once: that is `TestASealThatFindsEveryoneExecutingALongBranchAgainMakesItFinal`. So bugs that need four coincidences are still beyond it.
+
+**Bugs.** It found two in its first 10,000 runs, both of them between packages: a Ratify without one of its batches on disk, and a false alarm on a relay that had come up below its store's height.
 It raised three false complaints too, which we fixed in the simulator. A job begun on a slow machine stayed slow after the healing. A busy loop was taken for one that spins. And the
 wait counted operators' instructions that had lost their authority on the way, and the search for an archive that still had an old receipt.

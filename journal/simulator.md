@@ -6,6 +6,8 @@
 2,000 validators or a rare order of events. `tidewater sim` drives the real core from a seed;
 `--seed S` replays one run with a trace, and `--messages` adds every message.
 
+This page is about the simulator of consensus. [engine.md](engine.md) is about the one that runs whole validators.
+
 ## What is modelled
 
 - Round trips are 80, 120 and 160 ms between three regions and 80 ms within one. A leaf's new link costs a
