@@ -22,8 +22,8 @@ passed, a second gets it, so that two owe the receipt. Every 25 ms one rule is a
 The middle two ask whether the *relay* makes progress, not whether one submission is old. So a busy relay is never taken for a dead one, and a
 backlog needs no rules of its own. A relay may hold 2,048 instructions that it has not yet spread, which paces a backlog to what the relays get done.
 
-That leaves the relay that says that it has spread a submission and has dropped it. Its copy *lapses* when something sent later is answered first,
-or when the chain has moved for an interval and 2 s without answering it. The relay is then a last resort for a minute, and the submission gets twice the copies.
+That leaves the relay that says that it has spread a submission and has not. It is *passed over* when a final block leaves out something that it was sent
+0.5 s before the block was made. Then none of its copies counts, and it is a last resort for a minute. [The last section](#relays-that-hear-but-arent-heard) has the whole rule.
 
 ## What was compared
 
@@ -45,11 +45,11 @@ copies on failed relays, and it gains 0.1 s at p99. And every relay that takes a
 network's signature checks and traffic. A copy that follows the spreading is recognised, and costs one relay a lookup and a receipt.
 
 **The last row** is slow in the stand-in, where a miss takes two intervals to show and two more to repair. The middle three columns had only the timer
-for lapses, as did the last at first, with 12.0 s. Lapsing what has been overtaken brought it to 9.25.
+for lapses, as did the last at first, with 12.0 s. Lapsing what has been overtaken brought it to 9.25. Lapses have since been replaced, and it is now 7.87, 8.35.
 
 **The former client** had three grades of trust with doubling suspicion, up to two timed hedges for each submission, a test of silence, a copy for a signer of each relay's
 newest certificate, leaves that stood in for relays, and a separate mode for backlogs, which undid most of the others. It was up to 0.1 s better at p99 in these runs,
-and a second better against liars. We gave that up for one rule that can be reasoned about.
+and at the time a second better against liars. We gave that up for one rule that can be reasoned about.
 
 ## On real validators
 
@@ -69,5 +69,59 @@ only 8% more than once each, so failover does not feed an overload.
 ## Relays that hear but aren't heard
 
 Behind a one-way partition, relays keep up with the chain, and say in good faith that a submission has spread, since they reach each other. An early client waited 12.1 s
-with 10 of its 13 relays in that state, because it kept choosing among them. The test of certificates' signers was added for this. Lapses now cover it, since the first
-block that overtakes their copies marks all such relays at once. `TestRelaysThatHearButAreNotHeardAreFoundOut`.
+with 10 of its 13 relays in that state. A test of certificates' signers was added for this, and later gave way to *lapses*: a copy was withdrawn when something sent later
+was answered first, or after 4 s. We thought that lapses covered the case. The schedule `mute` showed otherwise, with waits of up to 10.9 s. There were four causes.
+
+- A mute relay hears every batch, so it says at once that a *spare* (a second copy) has spread. That counted as progress, and hid the first copies that it was failing to spread.
+- A copy could be overtaken only once it was said to have spread, and only by the desk's later submissions. Those mostly went to the same relay.
+- The timer blamed every holder, sound or not. Once all relays were suspects, the mute ones got first copies again.
+- A lapsed submission started afresh at one relay, and its further copies often came too late for the next block.
+
+**The rule now** (`client/frontier.go`). At each final block, a relay's *lag* is how long before the block was made it was sent its oldest unanswered copy. It is passed over if that is
+more than 0.5 s plus twice the least lag in the pool. Its copies stop counting, and go to relays that are not passed over. A submission that the block itself left out
+gets four, the last three after 0.5 s. In a backlog all relays lag, so the same rule leaves them alone. Besides, spreading a spare is no longer progress, first copies favour the near relay
+that last earned a receipt by itself, and any copy is sent afresh after six blocks.
+
+The model in `client/frontier_test.go` has 13 relays, of which the four that the client favours fail, at five moments between blocks. A healthy wait there is 2.7 s at most.
+These are the worst waits in five runs, in seconds.
+
+| The four relays are | Lapses | Passing over |
+|---|---|---|
+| mute, with witnesses | 6.8 | 5.0 |
+| mute, each alone | 10.2 | 4.5 |
+| lying | 5.8 | 5.0 |
+| slow, by 3 s | 5.5 | 5.0 |
+
+The hard part was not to make backlogs worse. These are copies of each submission, in the same model with 16 sound relays and full blocks. Two is the least.
+
+| Option | Five blocks' worth at once | 1.6 times what blocks hold, for 10 s | 3.2 times, for 6 s |
+|---|---|---|---|
+| Lapses | 3.60 | 2.00 | 3.92 |
+| Passed over at 0.5 s more than the least lag | 4.72 | 4.98 | |
+| At 0.5 s more than twice the least lag | 2.00 | 4.74 | |
+| That, and a relay that is passed over still gets spares (kept) | 2.00 | 2.18 | 2.09 |
+
+In the third row a relay that had been passed over fell idle, so seemed the best, and made all the others look bad. A mild overload still costs a tenth more copies than it did,
+since its first block can't be told from a failing relay.
+
+Two options were not built. *Stricter witnesses* would want three answers to one inventory, but a mute group with 40% of the relays' stake gives those in about a third
+of tries, and it does nothing against liars. *Certificates' signers* say nothing of liars either, and a mute relay puts its own votes in the seals that it shows.
+
+**On real validators:** 40 of equal stake, with both clients side by side on a shared machine whose load average was 100 to 330. One run each; p99 and worst wait in seconds.
+
+| | Lapses | Passing over |
+|---|---|---|
+| `mute`, 1,000 a second with bursts of 4,000 | 6.45, 10.23; 48 rows late | 4.60, 5.80; none late |
+| A relay's cores and KB/s sent, in that run | 0.105, 256 | 0.105, 253 |
+| `crossfire`, 500 a second with bursts of 2,000 | 3.25, 5.98 | 3.37, 4.42 |
+| No faults, 1,000 a second | 2.65, 3.04; 0.082 core | 2.63, 3.06; 0.083 core |
+| No faults, but 24 validators starved of processor time | 30.3, 34.9; 481 KB/s | 32.0, 35.2; 448 KB/s |
+
+In an earlier pair of `mute` runs the machine was so busy that heights took up to 5 s. Both broke the promise, and a draft of the new client did worse: 19.3 s against 15.2 s.
+We put that down to the machine, and the last row was run to check it, but we have not shown it.
+
+**What is left.** A mute relay still costs the rows that it holds one block, where a killed one costs none, because only a block can expose it. Four copies can all fall on faulty relays that
+have not been tried yet. In a backlog a relay is found out only when its lag is twice the others'. And a desk whose clock is far ahead of the chain's finds out one block later.
+
+**The TypeScript client** sees no blocks, so it goes by time. It used to add one node every 5 s, and to favour whichever was first with a receipt, which a mute relay can be. It now adds two after
+a block interval and 1.2 s, and sends the nodes that kept it waiting to the back of its line.
