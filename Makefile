@@ -9,9 +9,14 @@ demo:
 	go build -o bin/tidewater ./cmd/tidewater
 	@scripts/demo.sh bin/tidewater
 
+# The race detector would find nothing in these, and make them up to ten times slower. The trials
+# only start other processes, and go first since they mostly wait. The rest keep to one goroutine a test.
+WITHOUT_RACE = ./scripts/faults ./scripts/mutants ./internal/lab/sim/... ./internal/lab/audit ./internal/lab/workload \
+	$(addprefix ./internal/validator/,catchup ledger mempool overlay)
+
 test: lint model test-typescript
-	go test -race ./...
-	go test ./internal/lab/sim/...
+	go test $(WITHOUT_RACE)
+	go test -race $(filter-out $(shell go list $(WITHOUT_RACE)),$(shell go list ./...))
 
 test-typescript:
 ifeq ($(shell command -v npm),)
