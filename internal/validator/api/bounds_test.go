@@ -68,6 +68,7 @@ func TestNoRouteTakesAnEndlessBody(t *testing.T) {
 func TestUnreadAnswersHoldLittleMemory(t *testing.T) {
 	const calls, most = 250, 128 << 20
 	d := newDesk(t)
+	d.ctx = t.Context() // The answers can take a slow machine minutes to make, which is not what this is about.
 	in := d.Transfer("ref", 1)
 	d.finalize(in)
 	body, token := `{"refs": ["ref"`+strings.Repeat(`,"ref"`, 1023)+`]}`, d.token(1, 0)
