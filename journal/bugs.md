@@ -100,3 +100,4 @@ What tests and reviews have found, and the test that keeps each one away.
 - **One flipped bit in the ref log deleted all the sound entries after it,** which a network that prunes can't recompute. They are now set aside. `TestTheEntriesAfterACorruptOneAreNeverLost`, `TestAPruningNodeNeedsOnlyTheOneRefThatIsDamaged`.
 - **Refused calls cost a relay processor time without bound,** and needed no key. They are now [rationed](refusals.md). `TestAFloodOfRefusedCallsIsSlowedAndADeskAtItsAddressIsNot`, `TestRejectedInstructionsSlowTheirConnection`.
 - **Rows that went to a relay behind a one-way cut missed three or four blocks,** and waited up to 10.9 s. The client took its word that second copies had spread for progress, and blamed sound relays along with it. It now judges a relay by the blocks that pass over what it holds ([failover](failover.md#relays-that-hear-but-arent-heard)). `TestARelayThatGetsNothingIntoBlocksCostsOneBlock`.
+- **The bench and the audit missed a fork that stopped the chain:** two attested blocks of one iteration passed if neither became final. The trial with 40% of equivocators met it. `TestEveryCheckCanFail`, `TestDoctoredRecordsBreakExactlyTheirPromises`.

@@ -105,5 +105,9 @@ is sealed until both are ratified. What is left of the clock is the partition's 
 liars needed 4 to 7 s of it in 18 runs. Three equivocators must fail in the same ambush, and in the 20 partitions. With the quorum lowered to 55%,
 their ambush replaced a block.
 
+Later the ambush worked in only 2 runs of 12, for three reasons. A side without a collector could not seal its twin, so the liars now add up each other's
+seals. A slow liar sometimes proposed after a higher iteration had been ratified, so they now give up that height and wait again. And a fork sometimes
+stopped the chain before either twin was final, which neither the bench nor the audit counted as a broken promise. It then worked in 80 runs of 80, twenty at a time on four busy cores.
+
 Flooders are held to 10,000
 messages a second together, since they share their victims' cores.

@@ -6,6 +6,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/internal/lab/bench/record"
 	"github.com/tidewater-clearing/tidewater/internal/lab/workload"
 )
@@ -72,6 +73,14 @@ var doctorings = []struct {
 	{"final with no later block", "never-blurred", func(s *story) { s.reported(3, record.Final, 4).At = 8_200 }},
 	{"one block with two iterations", "never-blurred", func(s *story) { s.reported(3, record.Attested, 4).Iteration = 3 }},
 	{"iteration 0 replaced", "iteration-zero", func(s *story) { s.reported(3, record.Attested, 4).BlockHash[1]++ }},
+	{"two blocks of iteration 0, of which neither becomes final", "iteration-zero", func(s *story) {
+		last := s.Observations[len(s.Observations)-1]
+		for validator := range 2 {
+			s.reportAgain(&last, last.At, func(r *record.Observation) {
+				r.Validator, r.Status, r.Height, r.Iteration, r.BlockHash = validator, record.Attested, 99, 0, genesis.Hash{99, byte(validator)}
+			})
+		}
+	}},
 	{"replaced by the same iteration", "lower-iteration", func(s *story) { s.reported(3, record.Attested, 10).Iteration = 1 }},
 	{"a node goes back to a higher iteration", "lower-iteration", func(s *story) { s.reported(3, record.Attested, 10).At = 21_000 }},
 	{"a node leaves iteration 0 for a while", "iteration-zero", func(s *story) {

@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -92,6 +93,7 @@ func (r *run) checkLowerIteration(t *Tally) {
 
 // checkReplacements holds each attested block of the chosen iterations against
 // what followed it at its height: the node's own next report, and the final block.
+// If none became final, it is held against the first that any node reported of its iteration.
 func (r *run) checkReplacements(t *Tally, chosen func(iteration uint32) bool) (replaced int) {
 	losers := map[genesis.Hash]bool{}
 	compare := func(attested, later *record.Observation) {
@@ -106,12 +108,15 @@ func (r *run) checkReplacements(t *Tally, chosen func(iteration uint32) bool) (r
 			t.example("%s, but %s", describeReport(attested), describeReport(later))
 		}
 	}
+	firsts := map[[2]uint64]*record.Observation{}
 	for _, reports := range r.reports {
 		latest := map[uint64]*record.Observation{}
 		for _, report := range reports {
 			if report.Status == record.Attested {
 				compare(latest[report.Height], report)
-				compare(report, r.finals[report.Height])
+				place := [2]uint64{report.Height, uint64(report.Iteration)}
+				compare(report, cmp.Or(r.finals[report.Height], firsts[place]))
+				firsts[place] = cmp.Or(firsts[place], report)
 				latest[report.Height] = report
 			}
 		}

@@ -92,9 +92,9 @@ func (a *attacker) springOn(message overlay.Message) {
 // is a vote of a kind that no honest validator sends.
 func (a *attacker) spring(height uint64) {
 	a.ambush.mutex.Lock()
-	fresh := a.ambush.stage == lyingInWait
+	fresh := a.ambush.stage != forked && height > a.ambush.height
 	if fresh {
-		a.ambush.stage, a.ambush.height = holding, height
+		a.ambush.ambushState = ambushState{stage: holding, height: height}
 	}
 	a.ambush.mutex.Unlock()
 	if !fresh {
@@ -102,6 +102,17 @@ func (a *attacker) spring(height uint64) {
 	}
 	a.tell(a.vote(chain.Statement{Kind: chain.Propose, Height: height}), a.accomplices()...)
 	a.count("sprang an ambush")
+}
+
+// giveUpIfOvertaken lies in wait again if honest validators build on a higher iteration of the
+// height that is held. That was ratified before the ambush sprang, so the twins came too late.
+func (s *ambush) giveUpIfOvertaken(message overlay.Message) {
+	about, _ := subject(message)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.stage == holding && about.Kind == chain.Ratify && about.Height == s.height+1 && about.ParentIteration > 0 {
+		s.ambushState = ambushState{earliest: s.height + 1, height: s.height}
+	}
 }
 
 func signalled(message overlay.Message) (height uint64, is bool) {

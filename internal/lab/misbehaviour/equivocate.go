@@ -131,6 +131,7 @@ func (a *attacker) overhear(_ stake.Index, channel peer.Channel, payload []byte)
 		a.spring(height)
 		return false
 	}
+	a.ambush.giveUpIfOvertaken(message)
 	if !a.waits() {
 		a.hear(message)
 		a.collect(message)

@@ -32,8 +32,23 @@ func (r *Report) checkReports() {
 			highest[seen.Validator] = seen.Height
 		}
 	}
+	r.checkTwins(finals)
 	r.checkReceiptBlocks()
 	r.checkEvidence()
+}
+
+// checkTwins finds two blocks of one iteration at a height that never became final, as a fork may not.
+func (r *Report) checkTwins(finals map[uint64]record.Observation) {
+	firsts := map[[2]uint64]record.Observation{}
+	for _, seen := range r.record.Observations {
+		_, decided := finals[seen.Height]
+		place := [2]uint64{seen.Height, uint64(seen.Iteration)}
+		if first, found := firsts[place]; !found {
+			firsts[place] = seen
+		} else if !decided && first.BlockHash != seen.BlockHash {
+			r.violation("height %d: validators %d and %d reported different blocks attested at iteration %d", seen.Height, first.Validator, seen.Validator, seen.Iteration)
+		}
+	}
 }
 
 func (r *Report) checkReceiptBlocks() {

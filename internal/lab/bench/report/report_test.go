@@ -102,6 +102,10 @@ func TestEveryCheckCanFail(t *testing.T) {
 		"holds 31 of USD":        func(r *run) { r.Statements[0].Changed[1].Quantity++ },
 		"waited 10 s":            func(r *run) { r.Answers[3].Answered = 12_000 },
 		"though it was honest":   func(r *run) { r.Events = []record.Event{{Kind: record.Accused, Validators: []int{1}}} },
+		"different blocks attested": func(r *run) {
+			r.Observations = append(r.Observations, seen(4000, 0, record.Attested, 3), seen(4000, 1, record.Attested, 3))
+			r.Observations[5].BlockHash[1] = 1
+		},
 		"while a third": func(r *run) {
 			r.play(workload.Fault{At: 4000, Action: workload.Pause, Validators: []int{2}})
 			r.Observations = append(r.Observations, seen(20_000, 0, record.Final, 9))
