@@ -137,8 +137,9 @@ func (m *model) serve(index int, l *link) {
 
 func (m *model) copiesEach() float64 { return float64(m.copies) / float64(len(m.submitted)) }
 
-// A submission that is sent too late for one block to judge its relay misses that and the next.
-const oneBlockLost = passMargin + 2*modelInterval + modelDecision + 2*reviewInterval
+// A submission that is sent too late for one block to judge its relay misses that and the next. The limit
+// is not derived from the client's timers, since raising one would then loosen it.
+const oneBlockLost = 550*time.Millisecond + 2*modelInterval + modelDecision
 
 func TestARelayThatGetsNothingIntoBlocksCostsOneBlock(t *testing.T) {
 	for name, failing := range failings {
@@ -209,14 +210,78 @@ func TestFullBlocksCostFewCopies(t *testing.T) {
 	}
 }
 
+// showBlock has every relay show the client the next block, which was made at that time.
+func (c *Client) showBlock(made, now time.Time) {
+	c.advance(&receipt.Block{Height: c.final + 1, Time: uint64(made.UnixMilli())}, now)
+	for _, l := range c.links {
+		l.height = c.final
+	}
+	c.findPassedOver(now)
+}
+
+// A stall may end with a closing block, or with a block of transfers that was made before it.
 func TestAStallPassesNoRelayOver(t *testing.T) {
+	for _, sinceLast := range []time.Duration{0, modelInterval} {
+		c, start := offlineClient(), time.Now()
+		c.showBlock(start, start.Add(modelDecision))
+		s, end := c.enqueue(t), start.Add(time.Hour)
+		c.sendCopy(s, start.Add(modelInterval))
+		holder := s.copies[0].link
+		c.onSpread(holder, s.number)
+		if c.findPassedOver(end); holder.passedOver {
+			t.Error("the relay is blamed during the stall")
+		}
+		if c.showBlock(start.Add(sinceLast), end); len(s.copies) != 1 || !holder.trusted(end) {
+			t.Errorf("the relay is blamed by a block made %v after the last", sinceLast)
+		}
+	}
+}
+
+// No relay does better than another here, so none is passed over, and only the count of blocks is left.
+func TestASubmissionThatEveryRelayHasLostIsSentAfresh(t *testing.T) {
 	c, now := offlineClient(), time.Now()
-	c.advance(&receipt.Block{Height: 1, Time: uint64(now.UnixMilli())}, now)
-	c.sendCopy(c.enqueue(t), now)
-	c.advance(&receipt.Block{Height: 2, Time: uint64(now.UnixMilli())}, now.Add(time.Hour))
-	c.links[0].height, c.links[1].height = 2, 2
-	if c.findPassedOver(now.Add(time.Hour)); c.links[0].passedOver || c.links[1].passedOver {
-		t.Error("a relay is blamed")
+	s := c.enqueue(t)
+	for range c.links {
+		c.sendCopy(s, now)
+	}
+	for blocks := range maxBlocks + 1 {
+		if len(s.copies) != len(c.links) {
+			t.Fatalf("it has %d copies after %d blocks of transfers", len(s.copies), blocks)
+		}
+		now = now.Add(modelInterval)
+		c.showBlock(now, now.Add(modelDecision))
+		c.showBlock(now, now.Add(modelInterval)) // its closing block
+	}
+	if len(s.copies) != 0 || c.links[0].unspread != 0 || c.links[0].owed != 0 || !c.sendCopy(s, now) {
+		t.Errorf("it did not start afresh: %+v", s)
+	}
+}
+
+// Its word about a spare costs a relay nothing, since the others have that already.
+func TestARelayThatSpreadsOnlySparesBecomesALastResort(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := offlineClient()
+		mute, shared := c.links[0], c.enqueue(t)
+		c.sendCopy(c.enqueue(t), time.Now())
+		c.sendCopy(shared, time.Now())
+		c.sendCopy(shared, time.Now())
+		shared.withdraw(mute)
+		c.sendCopy(shared, time.Now())
+		time.Sleep(c.spreadTime() + reviewInterval)
+		c.onSpread(mute, shared.number)
+		if c.findPassedOver(time.Now()); mute.trusted(time.Now()) {
+			t.Error("it would get more first copies")
+		}
+	})
+}
+
+// A node may answer a retry with a block of any age.
+func TestAnOldBlockChangesNoJudgement(t *testing.T) {
+	c, now := offlineClient(), time.Now()
+	c.advance(&receipt.Block{Height: 5, Time: uint64(now.UnixMilli())}, now)
+	before := c.frontier
+	if c.advance(&receipt.Block{Height: 3, Time: 1}, now.Add(time.Second)); c.final != 5 || c.frontier != before {
+		t.Errorf("the client is at height %d, with %+v", c.final, c.frontier)
 	}
 }
 

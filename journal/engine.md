@@ -49,7 +49,7 @@ The first check knows no message's format. It looks for the bytes of the signatu
 
 **What it leaves out.**
 - Nobody lies, and nobody forges: that is for the first simulator and the bench.
-- The API, the client and the transport are imitated, not run. A transfer's wait counts from its last signing, and not at all once its receipt has been pruned.
+- The API, the client and the transport are imitated, not run. Each signing of a transfer has a wait of its own, which ends when it is answered or its key is replaced. A repeat of an old transfer whose receipt has been pruned is not timed.
 - Faults stay within what can be survived. Archives with a third of stake only ever lose power, and under a third of stake loses signing records.
 - Desks' signatures are real in one seed of 25, and validators' in one of 1,000. The rest are keyed hashes.
 - A job's work happens at one instant, so races between lanes are left to the race detector. Power can fail in the middle of a job, though.

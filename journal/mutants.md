@@ -59,3 +59,18 @@ Most that had gone were of mechanisms that are gone too: leaves that fetch batch
 
 One can't be restored as it was. The old client sent a copy to a certificate's signer, so it got past unheard relays without waiting for any block. The new one
 [waits for the chain to move on](failover.md), and a desk that sends nothing else may lose up to 7.4 s that way.
+
+## A second review
+
+Someone who had written none of the later replacements planted faults against them. Each of these survived the tests of its nearest packages.
+
+| Fault | Why nothing noticed | Now killed by |
+|---|---|---|
+| Relays vote for a censor's block | With 24 skewed stakes, censors own so few proposers in a row that desks waited only 7 s | `TestEveryAttackOnEqualStakesKeepsThePromisedWait` |
+| The client judges relays by closing blocks | The client's model has none | `TestASubmissionThatEveryRelayHasLostIsSentAfresh` |
+| A block made before a stall blames the relays once it is final | The test's two blocks had one time, so the second was ignored | `TestAStallPassesNoRelayOver` |
+| An old block, in answer to a retry, takes the client back | The case went with the test that had it | `TestAnOldBlockChangesNoJudgement` |
+| A relay's word about spares hides that it spreads nothing else | Blocks give it away too, though later | `TestARelayThatSpreadsOnlySparesBecomesALastResort` |
+| After a checkpoint, a laggard's final batches are taken for new | Only a restart was tested | `TestABatchThatALaggardListsIsNotProposedIfACheckpointMayHaveCoveredIt` |
+
+A timeout that follows the median round was noticed only by a story's timestamps, and now has `TestOnlyFiveSlowRoundsInARowStretchTheTimeout`.

@@ -3,6 +3,7 @@ package sim
 import (
 	"bytes"
 	"encoding/xml"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -53,11 +54,22 @@ func TestEveryOutageKeepsThePromisedWait(t *testing.T) {
 }
 
 func TestEveryAttackKeepsThePromisedWait(t *testing.T) {
-	study := smallStudy(t, 24)
+	tryEveryAttack(t, smallStudy(t, 24), 2)
+}
+
+// Where a few validators hold most of the stake, an adversary can seldom afford two proposers in a
+// row. Here it can afford many, so desks would wait too long if relays let censors be.
+func TestEveryAttackOnEqualStakesKeepsThePromisedWait(t *testing.T) {
+	study := smallStudy(t, 40)
+	study.Stakes = slices.Repeat([]uint64{1000}, len(study.Stakes))
+	tryEveryAttack(t, study, 1)
+}
+
+func tryEveryAttack(t *testing.T, study Study, seeds int) {
 	for _, strategy := range Strategies() {
 		t.Run(strategy, func(t *testing.T) {
 			study.Strategy = strategy
-			results, err := Each(0, 2, study.Attack)
+			results, err := Each(0, seeds, study.Attack)
 			if err != nil {
 				t.Fatal(err)
 			}

@@ -189,6 +189,22 @@ func TestAFinalBatchThatALaggardListsIsNotProposedAgainAfterARestart(t *testing.
 	}
 }
 
+func TestABatchThatALaggardListsIsNotProposedIfACheckpointMayHaveCoveredIt(t *testing.T) {
+	w := newStalledWorld(t, 2)
+	n, laggard := w.relays[0], w.relays[1]
+	w.lose = func(stake.Index, stake.Index, []byte) bool { return true }
+	w.submit(laggard)
+	w.run(second)
+	n.finalize(w.blockOf(3))
+	w.lose = nil
+	if w.run(5 * second); len(laggard.pool.Select(nil)) != 1 || len(n.pool.Select(nil)) > 0 {
+		t.Error("it would be proposed again")
+	}
+	laggard.finalize(w.blockOf(1))
+	laggard.finalize(w.blockOf(2))
+	w.until(5*second, "it is taken from a sender that has caught up", func() bool { return len(n.pool.Select(nil)) == 1 })
+}
+
 // A few bytes ask for a whole batch, and may do so again and again.
 func TestAskingWithoutPauseGetsOnlyTheServingRate(t *testing.T) {
 	const relays, seconds = 65, 5

@@ -47,6 +47,8 @@ type order struct {
 	instruction.Instruction
 	encoded  []byte
 	signedAt time.Duration
+	// issuedAfter was the highest final height when it was issued.
+	issuedAfter uint64
 	// askedOf are the processes that will send its receipt.
 	askedOf  []*process
 	answered bool
@@ -92,7 +94,7 @@ func (d *desks) issue(most int) {
 	var lot []*order
 	for _, body := range d.source.Block(most, epoch.Add(d.now+promisedWait).UnixMilli(), d.keyVersions()) {
 		if in, err := instruction.DecodeBody(body); err == nil {
-			lot = append(lot, &order{Instruction: in})
+			lot = append(lot, &order{Instruction: in, issuedAfter: d.judge.highest})
 		}
 	}
 	d.pending = append(d.pending, lot...)
@@ -175,9 +177,10 @@ func (d *desks) fetch(p *process, o *order) bool {
 	if !final {
 		return false
 	}
-	if d.verify(p, o, place) != nil {
-		o.signedAt = d.now // It was confirmed long ago. The search for an archive is no part of the promised wait.
-	} else if !o.answered {
+	switch err := d.verify(p, o, place); {
+	case err != nil && place.Height <= o.issuedAfter:
+		o.signedAt = d.now // It repeats an old one. The search for an archive is no part of the promised wait.
+	case err == nil && !o.answered:
 		d.confirmed = append(d.confirmed, o)
 		d.finish(o)
 	}
@@ -204,9 +207,14 @@ func (d *desks) verify(p *process, o *order, place replica.Place) error {
 	return nil
 }
 
-func (d *desks) finish(o *order) {
+// noteWait is called when an order is answered, or a new key makes its signature worthless.
+func (d *desks) noteWait(o *order) {
 	if wait := d.now + deskTrip - o.signedAt; !o.answered && o.isTransfer() && wait > d.longestWait {
 		d.longestWait, d.slowest = wait, o
 	}
+}
+
+func (d *desks) finish(o *order) {
+	d.noteWait(o)
 	o.answered, d.pending = true, slices.DeleteFunc(d.pending, func(other *order) bool { return other == o })
 }

@@ -15,7 +15,7 @@ const (
 	perEvent = 30 * time.Microsecond
 	// timeSlice is how long a job runs before the machine's load and speed are looked at again.
 	timeSlice = 100 * time.Millisecond
-	// maxIdleTicks in a row that leave the deadline in the past are a loop that spins.
+	// maxIdleTicks in a row that leave the deadline no further off than the end of the tick are a loop that spins.
 	maxIdleTicks = 100
 )
 
@@ -197,10 +197,10 @@ func (p *process) tick(now time.Time) {
 		p.engine.Tick(now)
 	}
 	p.idleTicks++
-	if p.engine.Deadline().After(now) {
+	if p.engine.Deadline().After(now.Add(perEvent)) {
 		p.idleTicks = 0
 	} else if p.idleTicks > maxIdleTicks {
-		p.world.fail("%v spins: its deadline stays in the past", p)
+		p.world.fail("%v spins: its deadline is always due", p)
 	}
 }
 

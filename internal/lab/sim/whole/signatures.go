@@ -27,6 +27,7 @@ func (d *desks) sign(o *order) {
 	}
 	if o.encoded != nil {
 		d.note("%v is signed again, with a new key", o)
+		d.noteWait(o)
 	}
 	for index, signature := range o.Signatures {
 		o.Signatures[index].KeyVersion = members[signature.Member].KeyVersion

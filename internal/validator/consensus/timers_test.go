@@ -1,0 +1,36 @@
+package consensus
+
+import (
+	"testing"
+	"time"
+
+	"github.com/tidewater-clearing/tidewater/genesis"
+)
+
+// The timeout also paces the resending of lost messages, so stretching it for them would delay their repair.
+func TestOnlyFiveSlowRoundsInARowStretchTheTimeout(t *testing.T) {
+	const quick, slow = 200 * time.Millisecond, time.Second
+	usual := newTimers(genesis.DefaultParameters())
+	for slowInARow := range 5 {
+		timers := usual
+		for range 3 {
+			for range slowInARow {
+				timers.observeRound(slow)
+				if timers.timeout != usual.timeout || timers.requestWait() != usual.requestWait() {
+					t.Fatalf("with %d slow rounds in a row, the timeout is %v", slowInARow, timers.timeout)
+				}
+			}
+			timers.observeRound(quick)
+		}
+	}
+	timers := usual
+	for range 5 {
+		timers.observeRound(slow)
+	}
+	if timers.timeout != 2*slow {
+		t.Errorf("on a slow network the timeout is %v", timers.timeout)
+	}
+	if timers.observeRound(quick); timers.timeout != usual.timeout {
+		t.Errorf("after a quick round the timeout is still %v", timers.timeout)
+	}
+}
