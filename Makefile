@@ -13,10 +13,15 @@ demo:
 # only start other processes, and go first since they mostly wait. The rest keep to one goroutine a test.
 WITHOUT_RACE = ./scripts/faults ./scripts/mutants ./internal/lab/sim/... ./internal/lab/audit ./internal/lab/workload \
 	$(addprefix ./internal/validator/,catchup ledger mempool overlay)
+WITH_RACE = $(filter-out $(shell go list $(WITHOUT_RACE)),$(shell go list ./...))
+# Other tests of the replica need the detector, but not this one, which is its longest.
+LONG_AND_SERIAL = TestEveryHarmToEveryKindOfFileIsRepaired
 
+# lint has vetted everything already.
 test: lint model test-typescript
-	go test $(WITHOUT_RACE)
-	go test -race $(filter-out $(shell go list $(WITHOUT_RACE)),$(shell go list ./...))
+	go test -vet=off $(WITHOUT_RACE) ./internal/validator/replica
+	@echo go test -race, for the other packages
+	@go test -vet=off -race -skip $(LONG_AND_SERIAL) $(WITH_RACE)
 
 test-typescript:
 ifeq ($(shell command -v npm),)

@@ -12,7 +12,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
 )
 
-// `make test` runs many more seeds, without the race detector.
+// TestManySeedsBreakNoPromise has many more seeds, but is not built with the race detector.
 func TestChaosBreaksNoPromise(t *testing.T) {
 	t.Parallel()
 	if _, err := Each(0, 24, Chaos{}.Run); err != nil {
