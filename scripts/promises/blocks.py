@@ -28,8 +28,10 @@ def replacement(record):
     """Whoever reported it attested, only a lower iteration takes a block's place."""
     verdict = Verdict("lower-iteration")
     final = {report.height: report for report in record.reports if report.status == "final"}
-    last, replaced = {}, set()
+    last, replaced, by_iteration = {}, set(), {}
     for report in record.reports:
+        twin = by_iteration.setdefault((report.height, report.iteration), report)
+        verdict.expect(twin.block_hash == report.block_hash, twin, "has a twin", report)
         for earlier, later in ((last.get((report.validator, report.height)), report), (report, final.get(report.height))):
             if earlier and later:
                 is_same = earlier.block_hash == later.block_hash

@@ -33,7 +33,7 @@ OBSERVER = -1
 class Node:
     def __init__(self, index, address, desk):
         self.index, self.address, self.desk = index, address, desk
-        self.token = None
+        self.token, self.chain_id = None, None
         context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
         context.check_hostname, context.verify_mode = False, ssl.CERT_NONE
         self.connection = http.client.HTTPSConnection(address.split("@")[-1], context=context, timeout=PATIENCE_SECONDS)
@@ -56,11 +56,14 @@ class Node:
 
     def poll(self):
         network = self.call("GetNetwork", {})
+        self.chain_id = self.chain_id or network.get("chainId")
+        if not network or network["chainId"] != self.chain_id:
+            return  # Once the bench has ended, another network may take the port.
         if "final" in network:
             self.note("GetNetwork", network["final"], hash=network["final"]["hash"])
         for proven in self.call("ListBlocks", {}).get("blocks", []):
             self.note("ListBlocks", proven["block"], hash=proven["block"]["hash"])
-        if network and not self.token:
+        if not self.token:
             self.token = self.desk.run("token", "--node", self.address, "--timeout", "2s").strip()
         positions = self.call("ListPositions", {"account": "999999999"})
         if positions:
