@@ -81,3 +81,21 @@ A bound needs one of two changes, which are the members' to make:
 - **A trade date among the terms**, with refs unique for a date, and dates older than some window refused outright. Nothing settles twice, and the log is
   dropped a day at a time. A retry after the window gets "too old", and must ask an archive for its outcome.
 - **Refs that count up.** A member's used refs then shrink to a number and a few gaps, but its own references would no longer do.
+
+## Relays and leaves: where the CPU goes
+
+The sections above are from when leaves executed blocks. We profiled again at `5c9cd0b`, to see whether 2,000 validators could be made to fit one 32-core machine
+([they don't](../docs/performance/one-machine.md#all-2000-validators-dont-fit)). These are 40 s of `/debug/pprof/profile` from 8 relays and 60 leaves of 250, at 3,000 transfers
+a second, on a machine with more work than cores.
+
+| A relay, 0.17 core | | A leaf, 0.008 core | |
+|---|---|---|---|
+| Desks' signatures | 47% | Checking certificates | 35% |
+| BLS: votes and certificates | 25% | Checking blocks' committee certificates | 22% |
+| Executing | 6% | Signing its votes | 6% |
+| System calls | 4% | Syncing its signing record | 5% |
+| Allocating | 2% | The scheduler | 5% |
+| | | Metrics, which the bench samples | 4% |
+
+We changed nothing. About seven-tenths of each is cryptography, and desks' signatures alone come to 16 cores on 200 relays. Syncs, wake-ups and garbage together are
+about a seventh of a leaf, so removing all of them would not bring the network near 32 cores. Only checking less would, and that changes who is trusted.
