@@ -182,6 +182,35 @@ func TestANodeThatIsCatchingUpGivesNoStaleAnswer(t *testing.T) {
 	}
 }
 
+func TestANodeWithNothingLeftToFetchSettlesButSaysNothingUnproved(t *testing.T) {
+	d := newDesk(t)
+	d.Nodes[0].Fail(apitest.MakingSure)
+	sound, forged := d.Transfer("ref", 1), d.Transfer("forged", 1)
+	forged.Signatures[0].Bytes[0] ^= 1
+	stream := must.Get(d.Settle(d.ctx))
+	must.Do(stream.Send(&v1.SettleRequest{Submission: 1, Instructions: [][]byte{sound.Encode()}}))
+	for must.Get(stream.Receive()).GetAcknowledgement() == nil {
+	}
+	d.finalize()
+	for len(must.Get(stream.Receive()).GetFinal().GetReceipts()) == 0 {
+	}
+
+	must.Do(stream.Send(&v1.SettleRequest{Submission: 2, Instructions: [][]byte{forged.Encode()}}))
+	response, rejectionErr := stream.Receive()
+	for rejectionErr == nil && response.GetAcknowledgement() == nil {
+		response, rejectionErr = stream.Receive()
+	}
+	_, submitErr := d.Submit(d.ctx, &v1.SubmitRequest{Instructions: [][]byte{sound.Encode()}})
+	_, statusErr := d.GetStatus(d.as(1), &v1.GetStatusRequest{Refs: []string{"ref"}})
+	_, positionsErr := d.ListPositions(d.as(1), &v1.ListPositionsRequest{})
+	_, blocksErr := d.ListBlocks(d.ctx, &v1.ListBlocksRequest{})
+	for i, err := range []error{rejectionErr, submitErr, statusErr, positionsErr, blocksErr} {
+		if connect.CodeOf(err) != connect.CodeUnavailable {
+			t.Errorf("call %d: got %v", i, err)
+		}
+	}
+}
+
 func TestJSON(t *testing.T) {
 	d := newDesk(t)
 	item := fmt.Sprintf("%q", base64.StdEncoding.EncodeToString(d.Transfer("ref", 1).Encode()))

@@ -69,6 +69,15 @@ func (s *Server) serving() error {
 	return nil
 }
 
+// settling is the weakest check, and is for Settle alone. After a stall the desks' backlog takes seconds
+// to check, and a relay that has nothing left to fetch would otherwise be idle until it may vote.
+func (s *Server) settling() error {
+	if status := s.backend.Status(); status.Fetched && !status.Halted {
+		return nil
+	}
+	return s.serving()
+}
+
 func checkCount(field string, count int) error {
 	if count == 0 || count > maxRequestItems {
 		return invalid(field, "there must be 1 to %d, not %d", maxRequestItems, count)

@@ -47,6 +47,9 @@ type Status struct {
 	CatchUp      Progress
 	// Unsure means that the node may know less than it reported before it started.
 	Unsure bool
+	// Fetched means that it has every final block that its peers have told it of. It may
+	// still be catching up, while it makes sure that there are no newer ones.
+	Fetched bool
 	// Halted means that it has raised an alarm, and answers nothing about the chain.
 	Halted bool
 	// Final is a leaf's newest final block. A relay's ledger speaks for itself.

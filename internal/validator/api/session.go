@@ -43,7 +43,7 @@ type session struct {
 
 // Settle implements the schema.
 func (s *Server) Settle(ctx context.Context, stream *connect.BidiStream[v1.SettleRequest, v1.SettleResponse]) error {
-	if err := s.serving(); err != nil {
+	if err := s.settling(); err != nil {
 		return err
 	}
 	desk := &session{stream: stream, wake: make(chan struct{}, 1)}
@@ -74,7 +74,7 @@ func (s *Server) read(desk *session) error {
 			return err
 		}
 		call.endRequest()
-		if err := cmp.Or(s.serving(), hold(desk.ctx, itemBytes*len(request.Instructions))); err != nil {
+		if err := cmp.Or(s.settling(), hold(desk.ctx, itemBytes*len(request.Instructions))); err != nil {
 			return err
 		}
 		acknowledgement := &v1.Acknowledgement{Submission: request.Submission}
@@ -96,10 +96,14 @@ func (s *Server) receive(desk *session, request *v1.SettleRequest, acknowledgeme
 	if err := checkCount("instructions", len(request.Instructions)); err != nil {
 		return err
 	}
+	catchingUp := s.serving()
 	arrivals, err := s.admit(desk.ctx, submission{encoded: request.Instructions, session: desk, number: request.Submission})
 	if err != nil {
 		acknowledgement.Retry = retryLater(err.Error(), overloadPause)
 		return nil
+	}
+	if catchingUp != nil && countRejected(arrivals) > 0 {
+		return catchingUp // A rejection has no proof, and a newer block may hold the signer's key.
 	}
 	retries := map[uint64][]match{}
 	acknowledgement.Rejections = map[uint32]*v1.FieldError{}

@@ -197,7 +197,7 @@ func (s *Server) follow(ctx context.Context, next uint64) {
 }
 
 func (s *Server) resolve(height uint64) error {
-	if err := s.serving(); err != nil {
+	if err := s.settling(); err != nil {
 		return err
 	}
 	outcomes, err := s.backend.Ledger.Outcomes(height)

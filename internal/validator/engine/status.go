@@ -32,6 +32,8 @@ type Status struct {
 	Voting    bool
 	// Unsure means that it may know less than it reported before it started.
 	Unsure bool
+	// Fetched means that it has every final block that its peers have told it of.
+	Fetched bool
 	// Final is on its disk, and Target is the highest height that it knows to be final.
 	Final, Target uint64
 	// Newest is the block of height Final.
@@ -79,7 +81,7 @@ func (e *Engine) judge() Status {
 	status := Status{
 		Condition: Healthy, Unsure: !sure || e.halted(), Voting: e.level && !e.halted() && core.Standing == consensus.Voting,
 		Final: e.final.Height, Target: max(e.final.Height+1, core.Sealed) - 1, Present: core.Present, Alarm: e.alarm, Newest: e.final,
-		connected: core.Connected, open: core.Ratified + 1, standing: core.Standing, gap: e.gap,
+		Fetched: fetched && !core.Behind, connected: core.Connected, open: core.Ratified + 1, standing: core.Standing, gap: e.gap,
 	}
 	switch {
 	case e.halted():

@@ -22,7 +22,7 @@ func (n *node) describe() api.Status {
 	return api.Status{
 		Condition: apiConditions[status.Condition], Reason: status.Reason(), Voting: status.Voting, StakePresent: status.Present,
 		CatchUp: api.Progress{Height: status.Final, Target: status.Target},
-		Unsure:  status.Unsure, Halted: status.Condition == engine.Halted, Final: status.Newest,
+		Unsure:  status.Unsure, Fetched: status.Fetched, Halted: status.Condition == engine.Halted, Final: status.Newest,
 	}
 }
 

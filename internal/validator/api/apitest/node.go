@@ -31,6 +31,8 @@ const (
 	CutOff     Fault = "cut off"
 	CatchingUp Fault = "catching up"
 	Overloaded Fault = "overloaded"
+	// MakingSure is CatchingUp with nothing left to fetch.
+	MakingSure Fault = "making sure"
 	// Lagging learns of an attestation only from the proof of finality that holds it.
 	Lagging Fault = "lagging"
 	// Censoring drops what it acknowledges, and Deceiving also says it has spread.
@@ -96,6 +98,9 @@ func (n *Node) status() api.Status {
 	if n.fault.Load() == CatchingUp {
 		return api.Status{Condition: api.CatchingUp, Reason: "it has been away", CatchUp: api.Progress{Height: 1, Target: 9}}
 	}
+	if n.fault.Load() == MakingSure {
+		return api.Status{Condition: api.CatchingUp, Reason: "it has just started", Unsure: true, Fetched: true}
+	}
 	return api.Status{Condition: api.Healthy, Voting: true, StakePresent: n.chain.Table.Total()}
 }
 
@@ -107,7 +112,7 @@ func (n *Node) Submit(encoded [][]byte, spread func()) error {
 		return mempool.ErrOverloaded
 	case Deceiving, Unheard:
 		spread()
-	case None:
+	case None, MakingSure:
 		offer := func() { n.chain.Offer(encoded...); spread() }
 		if delay := n.chain.SpreadDelay; delay > 0 {
 			time.AfterFunc(delay, offer)
