@@ -1,6 +1,6 @@
 # Clearing a backlog
 
-*Only the first section is current. The rest was superseded by it, by [batchers](batchers.md) and by [roles](roles.md).*
+*Only the first two sections are current. The rest was superseded by it, by [batchers](batchers.md) and by [roles](roles.md).*
 
 ## In small blocks, one straight after another
 
@@ -24,7 +24,29 @@ On one shared machine, with eight relays, one run each:
 
 A burst of 12,000 a second for 15 s had a worst wait of 2.6 s. None of this has been run on 2,000 validators.
 
-The sections below are from before that, when leaves executed blocks too.
+## Checking the backlog while the relays wait to vote
+
+`dark` with 100 validators on one machine of eight cores left 16,351 rows late. We guessed that desks' second copies were being checked
+again. They weren't. In a run that missed too, a relay checked 200,000 instructions for about as many rows, and only 7% of what the blocks held was a repeat.
+The cores were simply full. Of 128 core-seconds in the 21 s after the restart, relays spent 39 on desks' signatures and 49 on everything else, of which
+execution, at 8, was the largest part. Leaves spent 35, mostly on votes, and the desks 5.
+
+But for the first 3 s the cores were nearly idle. A restarted validator waits 2.6 s before it relies on its signing record, and until then a relay turned desks away.
+Now `Settle` works as soon as the relay has every final block that its peers know of. All that it says of the ledger has a proof, so an old disk can't make it false.
+A rejection has no proof, so the relay ends the stream instead. Every other call still waits.
+
+| One run each, on eight cores of a shared machine | Turned away | Taken (kept) |
+|---|---|---|
+| The last row that was owed by 85 s came at | 80.6 s | 76.6 s |
+| The first block of transfers held about | 6,000 | 45,000 |
+| Confirmation resumed, after the restart at 65 s | 5.3 s | 5.1 s |
+
+The first block is now full, which can delay the first receipt: a draft of this change resumed after 6.3 s. We left two things alone. [Our own batch equation](desk-signatures.md) would save a quarter
+of the signatures' cost at most. And in that run which missed, 17,000 rows that were not yet owed overtook 5,000 that were, since blocks are shared out by member and not by age.
+
+## Before leaves gave up the ledger
+
+The rest of this page is from when leaves executed blocks too.
 
 After a stall, every waiting transfer is owed its receipt within 10 s. Three trials of [`make faults`](../docs/performance/faults.md)
 missed that, and so did a power cut on 2,000 validators. We read each block's size and times from the bench's records, and ran `perf`
