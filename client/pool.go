@@ -32,10 +32,16 @@ var (
 // A candidate is a node and its record, which outlives any one connection.
 type candidate struct {
 	Node
+	// weight is its stake, if that is known. Of the nodes that may be dialled, the one whose turn is least goes first.
+	weight, turn   float64
 	linked         bool
 	redialAt       time.Time
 	suspectedUntil time.Time
 }
+
+// drawTurn puts a node in line after the given turn. Waits that are exponential
+// make the next in line a fresh draw by stake, whatever has been drawn before.
+func (n *candidate) drawTurn(after float64) { n.turn = after + rand.ExpFloat64()/n.weight }
 
 func (n *candidate) suspect(now time.Time) { n.suspectedUntil = now.Add(suspicionTime) }
 
@@ -43,6 +49,7 @@ func (n *candidate) suspect(now time.Time) { n.suspectedUntil = now.Add(suspicio
 type nodePool struct {
 	candidates   []*candidate // the best first
 	links        []*link      // the oldest first
+	turn         float64      // that of the node dialled last
 	lastFailure  error
 	lastReplaced time.Time
 	// final is the highest height that any node has proved.
@@ -56,7 +63,7 @@ func rank(network *chain.Network, nodes []Node) (candidates []*candidate, _ erro
 	if len(nodes) == 0 {
 		return nil, errors.New("nodes: give at least one")
 	}
-	named, draws := map[string]stake.Index{}, map[*candidate]float64{}
+	named := map[string]stake.Index{}
 	for index, validator := range network.Genesis.Validators {
 		named[validator.Name] = stake.Index(index)
 	}
@@ -70,14 +77,15 @@ func rank(network *chain.Network, nodes []Node) (candidates []*candidate, _ erro
 		} else if known {
 			weight = network.Table.Of(validator)
 		}
-		next := &candidate{Node: node}
-		candidates, draws[next] = append(candidates, next), rand.ExpFloat64()/float64(weight)
+		next := &candidate{Node: node, weight: float64(weight)}
+		next.drawTurn(0)
+		candidates = append(candidates, next)
 	}
 	if len(candidates) == 0 {
 		largest := network.Genesis.Validators[network.Table.Largest()[0]].Name
 		return nil, fmt.Errorf("nodes: all are leaves; only relays serve desks, such as %s", largest)
 	}
-	slices.SortFunc(candidates, func(a, b *candidate) int { return cmp.Compare(draws[a], draws[b]) })
+	slices.SortFunc(candidates, func(a, b *candidate) int { return cmp.Compare(a.turn, b.turn) })
 	return candidates, nil
 }
 
@@ -108,7 +116,8 @@ func (c *Client) replaceOne(now time.Time) {
 		return
 	}
 	bad := slices.DeleteFunc(slices.Clone(c.links), func(l *link) bool {
-		return l.working && !c.frontier.starves(l) || now.Sub(l.dialled) < maxSpreadTime
+		starved := l.height >= c.final && c.frontier.starves(l) // Until then its receipts may be on their way.
+		return l.working && !l.passedOver && !starved || now.Sub(l.dialled) < maxSpreadTime
 	})
 	if len(bad) > poolSize/2 && c.nextCandidate(now) != nil {
 		c.lastReplaced = now
@@ -116,10 +125,11 @@ func (c *Client) replaceOne(now time.Time) {
 	}
 }
 
-// nextCandidate takes those that have never failed first, and then the longest ago.
+// nextCandidate draws by stake, also among the nodes that have failed or been replaced. If it took the
+// untried first, the pool would drift towards the smallest relays, most of which 30% of stake can hold.
 func (p *nodePool) nextCandidate(now time.Time) (best *candidate) {
 	for _, n := range p.candidates {
-		if !n.linked && !now.Before(n.redialAt) && (best == nil || n.redialAt.Before(best.redialAt)) {
+		if !n.linked && !now.Before(n.redialAt) && (best == nil || n.turn < best.turn) {
 			best = n
 		}
 	}
@@ -140,6 +150,7 @@ func (c *Client) drop(l *link, cause error, now time.Time) {
 			s.withdraw(l)
 		}
 	}
+	l.node.drawTurn(c.turn)
 	l.node.linked, l.node.redialAt = false, now.Add(redialTime/2+rand.N(redialTime/2))
 	if errors.Is(cause, ErrForged) || errors.Is(cause, errLeaf) {
 		l.node.redialAt = now.Add(banTime)
