@@ -83,7 +83,7 @@ func (l *link) trusted(now time.Time) bool { return l.working && now.After(l.nod
 func (c *Client) dial(node *candidate, now time.Time) {
 	ctx, hangUp := context.WithCancel(c.ctx)
 	l := &link{node: node, connection: c.Connect(node.Node), hangUp: hangUp, outgoing: make(chan *v1.SettleRequest, maxUnacknowledged), dialled: now}
-	node.linked, c.turn = true, max(c.turn, node.turn)
+	c.take(node)
 	c.links = append(c.links, l)
 	l.ping(now)
 	// Closing the socket also frees a writer that a paused node has blocked.

@@ -136,6 +136,8 @@ func (p *nodePool) nextCandidate(now time.Time) (best *candidate) {
 	return best
 }
 
+func (p *nodePool) take(node *candidate) { node.linked, p.turn = true, max(p.turn, node.turn) }
+
 // drop closes a link. What it held is sent elsewhere at the next review.
 func (c *Client) drop(l *link, cause error, now time.Time) {
 	if l.dropped {

@@ -101,3 +101,4 @@ What tests and reviews have found, and the test that keeps each one away.
 - **Refused calls cost a relay processor time without bound,** and needed no key. They are now [rationed](refusals.md). `TestAFloodOfRefusedCallsIsSlowedAndADeskAtItsAddressIsNot`, `TestRejectedInstructionsSlowTheirConnection`.
 - **Rows that went to a relay behind a one-way cut missed three or four blocks,** and waited up to 10.9 s. The client took its word that second copies had spread for progress, and blamed sound relays along with it. It now judges a relay by the blocks that pass over what it holds ([failover](failover.md#relays-that-hear-but-arent-heard)). `TestARelayThatGetsNothingIntoBlocksCostsOneBlock`.
 - **The bench and the audit missed a fork that stopped the chain:** two attested blocks of one iteration passed if neither became final. The trial with 40% of equivocators met it. `TestEveryCheckCanFail`, `TestDoctoredRecordsBreakExactlyTheirPromises`.
+- **The client's pool drifted towards the smallest relays,** so a one-way cut of 30% of stake could take 15 of its 16, and rows waited 21.6 s ([failover](failover.md#relays-that-hear-but-arent-heard)). `TestThePoolStaysDrawnByStakeHoweverManyRelaysItHasTried`, `TestRelaysAreReplacedOnlyOnceABlockHasPassedMostOfThemOver`.
