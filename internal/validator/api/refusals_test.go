@@ -30,7 +30,10 @@ func newOffice(t *testing.T, connections int) *office {
 	server := newHTTPServer(t.Context(), node.handler(nil))
 	server.Protocols = inTheClear()
 	go server.Serve(limitedListener{o.listener, newLimiter(connections)})
-	t.Cleanup(func() { server.Close() })
+	t.Cleanup(func() {
+		synctest.Wait() // for a dial that has outlived its call
+		server.Close()
+	})
 	return o
 }
 
