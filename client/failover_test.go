@@ -3,7 +3,6 @@ package client
 import (
 	"context"
 	"errors"
-	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -156,16 +155,6 @@ func TestRelaysThatHearButAreNotHeardAreFoundOut(t *testing.T) {
 	}
 	chain.Run(testInterval)
 	submitMany(t, c, chain, "", 3*transfers)()
-	var first *link
-	eventually(t, "the relay that is heard works", func() bool {
-		c.mutex.Lock()
-		defer c.mutex.Unlock()
-		first = c.choose(new(submission), time.Now())
-		return slices.ContainsFunc(c.links, func(l *link) bool { return l.validator == unheard && l.working })
-	})
-	if first == nil || first.validator != unheard {
-		t.Error("first copies don't go to it")
-	}
 }
 
 func TestARelayThatSendsABacklogsReceiptsIsNotBehind(t *testing.T) {

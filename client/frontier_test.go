@@ -178,6 +178,28 @@ func TestALoneSubmissionGetsPastThreeLiarsInOneBlock(t *testing.T) {
 	}
 }
 
+// With real relays this would depend on the machine, since a sound one that is starved is rightly passed over too.
+// A relay is found out only when a block leaves out what it holds, so each of the three gets a block to do that.
+func TestFirstCopiesEndUpAtTheOnlyRelayThatIsHeard(t *testing.T) {
+	for _, failing := range []string{"lying", "mute with its witnesses", "mute alone"} {
+		for phase := time.Duration(0); phase < modelInterval; phase += modelInterval / 5 {
+			synctest.Test(t, func(t *testing.T) {
+				m := newModel(t, 4)
+				m.faulty, m.failing = 3, failings[failing]
+				for time.Since(m.start) < phase {
+					m.step()
+				}
+				if m.run(1, 30*reviewInterval); m.choose(new(submission), time.Now()) == m.links[0] {
+					t.Errorf("%s, %v after a block: first copies still go to the relay that failed them", failing, phase)
+				}
+				if m.run(1, 3*modelInterval); !m.links[3].trusted(time.Now()) || m.choose(new(submission), time.Now()) != m.links[3] {
+					t.Errorf("%s, %v after a block: first copies don't go to it", failing, phase)
+				}
+			})
+		}
+	}
+}
+
 func TestSoundRelaysGetTwoCopiesWhateverTheClocksSay(t *testing.T) {
 	for _, skew := range []time.Duration{0, time.Hour, -time.Hour} {
 		synctest.Test(t, func(t *testing.T) {
@@ -293,6 +315,20 @@ func TestARelayIsJudgedOnlyOnceItHasSentItsReceipts(t *testing.T) {
 		c.links[0].height = uint64(height)
 		if c.findPassedOver(now); c.links[0].passedOver != want {
 			t.Errorf("at height %d it is passed over: %t", height, !want)
+		}
+	}
+}
+
+func TestFirstCopiesGoToTheRelayThatLastDeliveredAlone(t *testing.T) {
+	for index := range 4 {
+		m, now := newModel(t, 4), time.Now()
+		s := m.enqueue(t)
+		s.route.fixed, s.route.slot = true, uint(index)
+		m.sendCopy(s, now)
+		m.onSpread(m.links[index], s.number)
+		m.accept(nil, claim{submission: s, item: s.items[0], receipt: &receipt.Receipt{Block: &receipt.Block{Height: 1}}}, now)
+		if m.choose(new(submission), now) != m.links[index] {
+			t.Errorf("they don't go to relay %d", index)
 		}
 	}
 }

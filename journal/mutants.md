@@ -54,7 +54,7 @@ Most that had gone were of mechanisms that are gone too: leaves that fetch batch
 | A server's queue is bounded | `TestRequestsAreRefusedRatherThanQueued` |
 | Damage is reported by a read, and hides nothing while the store runs | `TestAFlippedBitCostsOneBlock`, `TestDamageUnderARunningStoreHidesNoOtherBlock` |
 | Only a later copy that was executed answers for an expired one | `TestEveryLeafProvesItselfAndCanBeFound`, and the audit's `retries` |
-| The client gets past unheard relays in bounded time, and then prefers the one that is heard | `TestALoneSubmissionGetsPastThreeLiarsInOneBlock`, `TestRelaysThatHearButAreNotHeardAreFoundOut` |
+| The client gets past unheard relays in bounded time, and then prefers the one that is heard | `TestALoneSubmissionGetsPastThreeLiarsInOneBlock`, `TestFirstCopiesEndUpAtTheOnlyRelayThatIsHeard`, `TestRelaysThatHearButAreNotHeardAreFoundOut` |
 | A backlog fills its submissions, and its receipts keep a relay in good standing | `TestASubmissionFillsUpWhileRoomIsShort`, `TestARelayThatSendsABacklogsReceiptsIsNotBehind` |
 
 One can't be restored as it was. The old client sent a copy to a certificate's signer, so it got past unheard relays without waiting for any block. The new one
