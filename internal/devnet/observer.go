@@ -45,7 +45,7 @@ func (c *Cluster) foundObservers(options Options, secrets secrets, program strin
 	if len(c.Genesis.Members) == 0 {
 		return errors.New("observers: the network has no member to admit them")
 	}
-	sites, err := c.placeHere(options.Observers)
+	sites, err := c.placeHere(options.Observers, reserve)
 	if err != nil {
 		return err
 	}

@@ -102,7 +102,7 @@ func (s site) listen() config.Listen {
 
 func (c *Cluster) place(options Options) ([]site, error) {
 	if options.Hosts == nil {
-		return c.placeHere(len(options.Workload.Validators))
+		return c.placeHere(len(options.Workload.Validators), reserve)
 	}
 	if options.Host < 0 || options.Host >= len(options.Hosts) {
 		return nil, fmt.Errorf("host: %d is not one of the %d hosts, which count from 0", options.Host, len(options.Hosts))
@@ -118,7 +118,7 @@ func (c *Cluster) place(options Options) ([]site, error) {
 	return sites, err
 }
 
-func (c *Cluster) placeHere(validators int) ([]site, error) {
+func (c *Cluster) placeHere(validators int, reserve func(block int) (claim io.Closer, free bool)) ([]site, error) {
 	var sites []site
 	for block := firstLocalPort; block+portsPerBlock <= lastPort && len(sites) < validators; block += portsPerBlock {
 		claim, free := reserve(block)

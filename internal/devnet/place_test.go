@@ -1,14 +1,14 @@
 package devnet
 
-import "testing"
+import (
+	"io"
+	"testing"
+)
 
+// It reserves no real ports, since a large network on the same machine may hold all the low ones.
 func TestLocalPortsLieBelowThoseThatSystemsHandOut(t *testing.T) {
 	const lowestHandedOut = 16384
-	cluster := new(Cluster)
-	sites, err := cluster.placeHere(300)
-	for _, claim := range cluster.held {
-		defer claim.Close()
-	}
+	sites, err := new(Cluster).placeHere(300, func(int) (io.Closer, bool) { return nil, true })
 	if err != nil {
 		t.Fatal(err)
 	}
