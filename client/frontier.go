@@ -23,6 +23,8 @@ const maxBlocks = 6
 type frontier struct {
 	// blocks counts the blocks of transfers that the client has seen.
 	blocks int
+	// counted is the last of them whose passes have been counted.
+	counted int
 	// blockTime is the newest final block's own. The client learned of it at learnedAt, and reckons that it was made at madeAt.
 	blockTime         uint64
 	learnedAt, madeAt time.Time
@@ -84,6 +86,20 @@ func (c *Client) findPassedOver(now time.Time) {
 		}
 		if l.passedOver || l.stuck(c.spreadTime(), now) {
 			l.node.suspect(now)
+		}
+	}
+}
+
+// countPasses notes the submissions that the newest block has passed over, once its receipts have had time to arrive.
+func (c *Client) countPasses(now time.Time) {
+	f := &c.frontier
+	if f.counted == f.blocks || now.Sub(f.learnedAt) < lagMargin {
+		return
+	}
+	f.counted = f.blocks
+	for _, s := range c.queue {
+		if len(s.copies) > 0 && f.passed(s.copies[0].sent) {
+			s.passes++
 		}
 	}
 }

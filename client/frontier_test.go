@@ -332,3 +332,22 @@ func TestFirstCopiesGoToTheRelayThatLastDeliveredAlone(t *testing.T) {
 		}
 	}
 }
+
+// Under stress sound relays are passed over too, and the one that isn't may be mute and merely idle.
+func TestASubmissionThatIsPassedOverReachesRelaysThatAreToo(t *testing.T) {
+	c, now := offlineClient(), time.Now()
+	c.crowdOfLinks(8)
+	other, s := c.enqueue(t), c.enqueue(t)
+	for _, l := range c.links[1:] {
+		other.copies = append(other.copies, holding{link: l, sent: now, spreadAt: now})
+	}
+	s.copies = []holding{{link: c.links[1], sent: now, spreadAt: now}}
+	now = now.Add(modelInterval)
+	c.showBlock(now.Add(-decisionTime), now)
+	for range poolSize {
+		c.reviewAndSpread(s, now.Add(lagMargin))
+	}
+	if len(s.copies) < 6 {
+		t.Errorf("it has %d copies", len(s.copies))
+	}
+}

@@ -117,7 +117,7 @@ func (c *Client) replaceOne(now time.Time) {
 	}
 	bad := slices.DeleteFunc(slices.Clone(c.links), func(l *link) bool {
 		starved := l.height >= c.final && c.frontier.starves(l) // Until then its receipts may be on their way.
-		return l.working && !l.passedOver && !starved || now.Sub(l.dialled) < maxSpreadTime
+		return l.working && !starved || now.Sub(l.dialled) < maxSpreadTime
 	})
 	if len(bad) > poolSize/2 && c.nextCandidate(now) != nil {
 		c.lastReplaced = now
@@ -127,13 +127,28 @@ func (c *Client) replaceOne(now time.Time) {
 
 // nextCandidate draws by stake, also among the nodes that have failed or been replaced. If it took the
 // untried first, the pool would drift towards the smallest relays, most of which 30% of stake can hold.
+//
+// If the draw falls on one that has just failed, it waits for that one. While the network is down they
+// all have, and to take whichever is due next would be to draw by number.
 func (p *nodePool) nextCandidate(now time.Time) (best *candidate) {
-	for _, n := range p.candidates {
-		if !n.linked && !now.Before(n.redialAt) && (best == nil || n.turn < best.turn) {
-			best = n
-		}
+	if len(p.candidates) > poolSize {
+		best = p.firstInLine(now.Add(redialTime))
+	} else {
+		best = p.firstInLine(now) // There is room for all, so nothing to draw.
+	}
+	if best == nil || best.redialAt.After(now) {
+		return nil
 	}
 	return best
+}
+
+func (p *nodePool) firstInLine(dueBy time.Time) (first *candidate) {
+	for _, n := range p.candidates {
+		if !n.linked && !n.redialAt.After(dueBy) && (first == nil || n.turn < first.turn) {
+			first = n
+		}
+	}
+	return first
 }
 
 func (p *nodePool) take(node *candidate) { node.linked, p.turn = true, max(p.turn, node.turn) }
@@ -190,7 +205,7 @@ func (p *nodePool) anyRoom(now time.Time) bool {
 func (c *Client) choose(s *submission, now time.Time) *link {
 	// A relay that is passed over stands in for no other. But it gets its share of the usual spares:
 	// left idle in a backlog, it would soon seem the best, and all the others would be passed over.
-	usual := !slices.ContainsFunc(s.copies, holding.live) || len(s.copies) < c.options.Copies && !hasNoGoodCopy(s, now)
+	usual := !slices.ContainsFunc(s.copies, holding.live) || len(s.copies) < c.options.Copies && !hasNoGoodCopy(s, now) || c.lacksExtraCopies(s)
 	fit := make([]*link, 0, poolSize)
 	for _, l := range c.links {
 		if l.hasRoom(now) && s.copyAt(l) == nil && (usual || !l.passedOver) {
@@ -201,6 +216,10 @@ func (c *Client) choose(s *submission, now time.Time) *link {
 		return nil
 	}
 	fit = prefer(fit, func(l *link) bool { return !s.tried.Has(l.validator) })
+	if s.passes > 0 {
+		fit = prefer(fit, func(l *link) bool { return !l.passedOver })
+		return fit[rand.IntN(len(fit))]
+	}
 	if hasNoGoodCopy(s, now) {
 		fit = prefer(fit, func(l *link) bool { return !l.passedOver })
 		fit = prefer(fit, func(l *link) bool { return l.trusted(now) })

@@ -8,7 +8,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/receipt"
 )
 
-// Fifty large relays hold as much as 150 small ones, and each link is replaced as soon as it is made.
+// Fifty large relays hold as much as 150 small ones, and every link fails as soon as it is made.
 func TestThePoolStaysDrawnByStakeHoweverManyRelaysItHasTried(t *testing.T) {
 	c, now := offlineClient(), time.Now()
 	c.candidates = nil
@@ -21,12 +21,14 @@ func TestThePoolStaysDrawnByStakeHoweverManyRelaysItHasTried(t *testing.T) {
 	large := 0
 	for range draws {
 		node := c.nextCandidate(now)
+		for ; node == nil; node = c.nextCandidate(now) {
+			now = now.Add(reviewInterval)
+		}
 		if node.weight > 1 {
 			large++
 		}
 		c.take(node)
 		c.drop(&link{node: node, hangUp: func() {}}, errReplaced, now)
-		now = now.Add(replaceInterval)
 	}
 	if large < draws*45/100 || large > draws*55/100 {
 		t.Errorf("half of the stake got %d of %d places", large, draws)
@@ -52,10 +54,9 @@ func TestRelaysAreReplacedOnlyOnceABlockHasPassedMostOfThemOver(t *testing.T) {
 	for _, l := range c.links {
 		l.height = c.final
 	}
-	c.frontier.answeredAt = now // The one sound relay has got something else through.
 	c.findPassedOver(now)
 	c.replaceOne(now)
 	if len(c.links) == poolSize {
-		t.Error("all but one are passed over, and none is replaced")
+		t.Error("the block had nothing for the desk, and no relay is replaced")
 	}
 }

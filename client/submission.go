@@ -26,6 +26,9 @@ import (
 // maxSubmissionItems keeps a submission's admission check to some milliseconds.
 const maxSubmissionItems = 256
 
+// copiesPerPass is how many more relays get a submission each time that a block passes it over.
+const copiesPerPass = 4
+
 // An item is one submitted instruction.
 type item struct {
 	ctx     context.Context
@@ -57,6 +60,7 @@ type submission struct {
 
 	copies []holding // the oldest first
 	tried  stake.Set // the validators that have ever been sent it
+	passes int       // the blocks that have passed it over
 }
 
 // A holding is one relay's copy of a submission.
@@ -124,6 +128,7 @@ func (c *Client) reviewSubmissions(now time.Time) []answer {
 	answers := c.settleWithoutReceipts(now)
 	c.queue = slices.DeleteFunc(c.queue, func(s *submission) bool { return s.open == 0 })
 	c.findPassedOver(now)
+	c.countPasses(now)
 	c.backlogged = false
 	for _, needsCopy := range []func(*submission, time.Time) bool{hasNoCopy, hasNoGoodCopy, c.needsSpare} {
 		for _, s := range c.queue {
@@ -160,21 +165,26 @@ func hasNoGoodCopy(s *submission, _ time.Time) bool {
 }
 
 // needsSpare waits out the spread time, so that the next relay has the submission already.
-// One that a block has passed over gets twice the copies, in time for the next.
 func (c *Client) needsSpare(s *submission, now time.Time) bool {
+	if c.lacksExtraCopies(s) {
+		return true
+	}
 	if !slices.ContainsFunc(s.copies, holding.spread) {
 		return false
 	}
-	missing, headStart, since := c.options.Copies, c.spreadTime(), now
-	if c.frontier.passed(s.copies[0].sent) {
-		missing, headStart = 2*missing, passMargin
-	}
+	missing, since := c.options.Copies, now
 	for _, h := range s.copies {
 		if !h.link.passedOver {
 			missing, since = missing-1, earliest(since, h.sent)
 		}
 	}
-	return missing > 0 && now.Sub(since) > headStart
+	return missing > 0 && now.Sub(since) > c.spreadTime()
+}
+
+// lacksExtraCopies is the rule that needs no judgement of relays. Each block that passes a submission over
+// earns it more copies, at any relays. So a few blocks bring it to a sound one, however wrong the client is about them.
+func (c *Client) lacksExtraCopies(s *submission) bool {
+	return s.passes > 0 && len(s.copies) < c.options.Copies+copiesPerPass*s.passes
 }
 
 func (h holding) spread() bool { return !h.spreadAt.IsZero() }

@@ -117,12 +117,16 @@ func (c *Client) reviewAndSpread(s *submission, now time.Time) {
 }
 
 func TestCopiesAreBoundedHoweverLongAnAnswerTakes(t *testing.T) {
-	for passedOver, want := range []int{2, 5} {
+	for passedOver, want := range []int{2, 6, 10} {
 		c, now := offlineClient(), time.Now()
 		c.crowdOfLinks(20)
 		s := c.enqueue(t)
 		c.reviewAndSpread(s, now)
-		c.frontier.madeAt = now.Add(time.Duration(passedOver) * time.Second)
+		for range passedOver {
+			now = now.Add(modelInterval)
+			c.showBlock(now.Add(-decisionTime), now)
+			c.reviewAndSpread(s, now.Add(lagMargin))
+		}
 		for minute := range time.Duration(30) {
 			c.reviewAndSpread(s, now.Add((minute+1)*time.Minute))
 		}
