@@ -117,9 +117,9 @@ func (c *Client) reviewAndSpread(s *submission, now time.Time) {
 }
 
 func TestCopiesAreBoundedHoweverLongAnAnswerTakes(t *testing.T) {
-	for passedOver, want := range []int{2, 6, 10} {
+	for passedOver, want := range map[int]int{0: 2, 1: 6, 2: 10, 50: poolSize} {
 		c, now := offlineClient(), time.Now()
-		c.crowdOfLinks(20)
+		c.crowdOfLinks(poolSize)
 		s := c.enqueue(t)
 		c.reviewAndSpread(s, now)
 		for range passedOver {
