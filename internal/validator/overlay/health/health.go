@@ -33,8 +33,9 @@ const (
 	minShunning = 2 * time.Second
 	// maxShunning ends the doubling. A peer that goes this long without failing starts afresh.
 	maxShunning = time.Minute
-	// BanTime is short, because a banned validator's stake counts as offline, and it may have been repaired.
-	BanTime = 30 * time.Second
+	// BanTime is short, because a banned validator's stake is offline, and it may have been repaired. A
+	// restarted validator counts as connected after 10 s, so by then its ban must be over and its links back.
+	BanTime = 7 * time.Second
 )
 
 // State is what is thought of a peer. A higher one is worse, so states can rank peers.
