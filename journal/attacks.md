@@ -23,7 +23,7 @@ height can then be played for a minute. And **validators are cheap:** the same 3
 
 ## What each strategy cost
 
-Waits are in seconds, with 2,000 validators. "Before" is the worst of one to three seeds, before the repair beside it. "Now" is two seeds of each at cef34ee.
+Waits are in seconds, with 2,000 validators. "Before" is the worst of one to three seeds, before the repair beside it. "Now" is two seeds of each at `cef34ee`, before one last repair that is described below.
 It took three rounds of attack and repair.
 
 | Strategy | What it does | Worst before | Repair | p99 now | Worst now |
@@ -71,12 +71,35 @@ The others never hurt much. Their worst waits now:
 | `false-roll` | Reports the next proposers and collectors absent, and lies in every unsigned message | 3.3 |
 | `capture-uplinks` | Makes honest uplinks look late, and then drops the votes of the leaves that it has won | 3.3 |
 
-**Where that leaves the target.** Over those 70 runs the p99 is 6.2 s and the worst wait 11.6 s, so it is narrowly missed. With 300 validators, 420 runs gave 5.6 and 7.5 s.
-No run broke a promise of safety.
+**Where that left the target.** Over those 70 runs the p99 was 6.2 s and the worst wait 11.6 s, so it was narrowly missed. Only `flicker` had gone over 10 s.
 
-- Only `flicker` has gone over 10 s (`--strategy flicker --seed 31`). We think that those who come back have lost their votes, and repeat them only once the height is
-  overdue, by when others are gone. The bench would excuse this, since it counts a validator 10 s after its return. The promise as written does not.
-- Censorship sets the p99. A batch is evidence against a proposer only after one block has passed it over, which costs an interval whenever the adversary proposes.
+We guessed that those who came back repeated their votes too late. That was half of it. Each cut made some rounds slow, the timeout followed the *median* of the last five, and so the waits that repair
+losses grew with the losses. These are 48 runs of `flicker` on 500 validators:
+
+| | p99 | Worst |
+|---|---|---|
+| As it was | 6.13 s | 9.61 s |
+| The time between resends never stretches | 6.38 s | 10.27 s |
+| Nor does the time to the first resend | 6.03 s | 8.25 s |
+| The timeout follows the *shortest* of the last five rounds (kept) | 5.83 s | 8.02 s |
+
+The last adds no rule. A slow network makes every round slow, so the shortest round still measures it.
+
+**Now.** Over 1,000 runs on 2,000 validators at `f5fc935` the p99 is **5.97 s** and the worst wait **8.22 s**. No run broke a promise of safety. The margin on the p99 is next to nothing, and it depends on the mix of strategies.
+These are the ones whose own p99 is over 6 s, in 28 or 29 runs each:
+
+| Strategy | p99 | Worst |
+|---|---|---|
+| `slow-and-late` | 7.09 s | 8.22 s |
+| `emergency-loop` | 6.51 s | 7.13 s |
+| `last-moment` | 6.36 s | 6.77 s |
+| `flicker` | 6.30 s | 8.06 s |
+| `late-seal` | 6.25 s | 7.12 s |
+| `strand-leaves` | 6.22 s | 6.65 s |
+
+Bans were later cut from 30 s to 7 s ([bugs](bugs.md)), so forgers come back more often. In four runs each, the p99 of `forged-votes` rose from 5.1 to 5.6 s, and that of `forged-quorums` from 4.2 to 4.7 s.
+
+Censorship sets the p99. A batch is evidence against a proposer only after one block has passed it over, which costs an interval whenever the adversary proposes.
 
 Reviewing the repairs also found that two leaves with opposite keys could get an honest relay banned (`TestKeysThatCancelAcrossTwoRelaysFrameNeither`).
 
@@ -97,6 +120,8 @@ Reviewing the repairs also found that two leaves with opposite keys could get an
 - **A model that is stricter than the code flatters it.** The simulator's stand-in for the mempool refused censors sooner than the real one does, which hid 2 s.
 
 ## On real processes
+
+[The results on 2,000 validators](../docs/performance.md#under-attack) are the newest. What follows is the first run.
 
 The bench has the strategies that need no shared keys ([bench.md](../docs/bench.md#misbehaviour)). This is the scenario `attacks` with 40 equal validators, 12 of them attacking, at
 500 transfers a second on one busy machine. It is one run, at aff6a2d, before the repairs to consensus and most of those to the mempool. These attackers are not chosen by the schedule.

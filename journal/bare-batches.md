@@ -23,7 +23,7 @@ form is a prefix of the signed: a relay feeds its leaves from the same buffer. T
 | A leaf's disk at the end, MB | 22, 21, 21 | 9.8, 9.7, 9.8 |
 | p99, s | 4.50, 4.58, 4.54 | 4.52, 4.52, 4.52 |
 
-Where nothing is short, the wait doesn't change. [The results on 2,000 validators](../docs/performance.md) show what it does where something is.
+Where nothing is short, the wait doesn't change. The results on 2,000 validators (`docs/performance.md` at `c1b0bfa`) show what it does where something is.
 
 **What it costs.**
 - A receipt names who signed, and no longer holds their signatures. No verifier checked them: they can't be checked from the genesis file once a key is replaced.

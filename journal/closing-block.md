@@ -29,9 +29,20 @@ We preferred (a) for staying wholly within the brief's design, unless (b) was cl
     tidelab sim outages --validators 400 --seeds 96
     tidelab sim attacks --validators 400 --seeds 64
 
+On real processes the two were closer. These are 100 validators on one 8-core VM, in `four-outages`, one run each:
 
+| p99, worst | (a) | (b) |
+|---|---|---|
+| The whole run | 2.84 s, **3.40 s** | **2.70 s**, 5.02 s |
+| A region is killed | 2.69 s, 2.82 s | 2.64 s, 2.87 s |
+| The largest are killed | 3.04 s, 3.23 s | 2.77 s, 3.00 s |
+| A silent cut | 2.68 s, 3.19 s | 3.18 s, 5.02 s |
+| Those with roles are paused | 3.03 s, 3.40 s | 2.74 s, 2.95 s |
 
-The mean differs by one round of votes. The tail differs by more, because (a) draws a second proposer in every interval, at a moment when there is no time for a check-in.
+(b) was worse in the silent cut. We think that some rows went to a relay as it was cut off, which can happen in either design, but did not check. So the case for (b) rests mostly on the simulator.
+(a) was not run on 2,000 real validators.
+
+In the simulator the mean differs by one round of votes. The tail differs by more, because (a) draws a second proposer in every interval, at a moment when there is no time for a check-in.
 The attacks were written against (b), and the repairs too, so that row flatters (b) somewhat.
 
 ## What made it work

@@ -120,6 +120,23 @@ of tries, and it does nothing against liars. *Certificates' signers* say nothing
 In an earlier pair of `mute` runs the machine was so busy that heights took up to 5 s. Both broke the promise, and a draft of the new client did worse: 19.3 s against 15.2 s.
 We put that down to the machine, and the last row was run to check it, but we have not shown it.
 
+**On 2,000 validators it still failed,** with 65,697 rows late and a worst wait of 21.6 s (`f5fc935`). Two desks of three got one relay's window of rows into each block, or none.
+We spent our first guesses on the rules above, and all were wrong. Printing the client's pool showed the cause at once: 15 of its 16 relays were mute, where a draw by stake gives about seven.
+
+- The pool had *started* as a draw by stake. But a relay that failed or was replaced gave way to one not yet tried, and those are ever smaller. The 144 smallest relays hold just 30% of stake.
+- And it replaced a sound relay at most blocks. Between the first word of a block and its receipts, every relay seemed to have got nothing into it.
+
+So each replacement became a fresh draw by stake, and a relay is judged only once it has sent its receipts. No run with equal stakes or with a dozen relays could have shown this.
+
+**That was not enough:** 33,100 rows were still late, and the worst waited 20.4 s. Two more things were wrong.
+
+- A client that starts before the network has tried every relay, and then takes whichever is due next. That is a draw by number again. It now waits for the relay that it has drawn.
+- Under stress, sound relays are passed over too. Every stand-in then went to the few relays that were idle or new, which were often mute. A mute relay says "spread" at once, so it had room
+  for the whole backlog. We had also tried replacing relays that are passed over, and took that out again, since it only supplied more new ones.
+
+Each rule so far had tried to judge relays better. The one that worked needs no judgement: **every block that passes a submission over earns it four more copies, at any relays.** However wrong the client
+is about its pool, a few blocks reach a sound relay. We made both changes at once, so we can't say how much each gave. [The results](../docs/performance.md#overlapping-faults) have the same schedule afterwards.
+
 **What is left.** A mute relay still costs the rows that it holds one block, where a killed one costs none, because only a block can expose it. Four copies can all fall on faulty relays that
 have not been tried yet. In a backlog a relay is found out only when its lag is twice the others'. And a desk whose clock is far ahead of the chain's finds out one block later.
 

@@ -33,6 +33,8 @@ With 250 validators, a million accounts and 3,000 transfers a second on one 32-c
 
 Most of `dark`'s wait is the 45 s without power. The runs at low priority were on a machine that seemed slower.
 
+Without ledgers on the leaves, on 2,000 validators and 252 cores, the same three had no late row. In `handover` the last leaf voted after 5.2 s and the worst wait was 3.3 s. In `mass-return` those were 6.1 and 3.0 s.
+[One machine](../docs/performance/one-machine.md) has the runs with 250 validators.
 
 Differences made catching up two to three times quicker, and still missed 10 s. What was left is not replay. Each returning validator must load 2.5 million positions, and write and index every ref that it
 missed, and that grows with the absence. The crowd's writes also delayed the votes of those on the same disk. On a machine with a disk four times as fast no row was late, and the last leaf of the mass return voted after
@@ -54,9 +56,15 @@ three layers of rules for when to ask a second peer. And in an outage no vote no
 ## The price, and the relays' share
 
 Fewer validators check results. If relays hold a share `r` of stake, anyone with more than `r − 1/3` among them can have the leaves complete a quorum for false results. That is outside the promise, which covers
-under a third, but we want slack. So `relay_stake_percent` is a genesis parameter.
+under a third, but we want slack. So `relay_stake_percent` is a genesis parameter. These are healthy runs of 2,000 validators at `cef34ee`, and the one at 75 was on fewer cores to a machine:
 
+| `relay_stake_percent` | Relays | Stake that could forge | Mean cost | Mean traffic | p99 |
+|---|---|---|---|---|---|
+| 67 | 131 | over 33.7% | 0.023 core | 38 KB/s | 2.70 s |
+| 75 | 198 | over 41.7% | 0.026 core | 53 KB/s | 2.71 s |
+| 80 | 272 | over 46.7% | 0.033 core | 69 KB/s | 2.80 s |
 
+We kept 75. It buys eight points of slack for 0.003 core, and the next five points cost twice that.
 
 Whatever the stake, an honest relay or observer that sees a false block ratified stops and raises an alarm, so a member with its own observer is never fooled.
 

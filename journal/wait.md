@@ -29,7 +29,7 @@ a block, over three desks:
 We expected it to cost 5% more bytes, since a desk's two copies could now meet different batchers. On busier machines it cost 17%,
 and one outage got worse than the baseline: p99 6.2 s against 5.4. So the client now gives its first copy a head start (`e980202`).
 The extra bytes went (497 KB/s received to 424, as in the baseline), and that outage's p99 fell to 5.1 s.
-[docs/performance.md](../docs/performance.md) has the alternating runs against `baseline`.
+`docs/performance.md` at `c1b0bfa` has the alternating runs against `baseline`.
 
 ## Deciding a height
 
