@@ -9,7 +9,8 @@ import (
 // That a relay has spread a submission is only its word. It may have dropped it, or be slow,
 // or reach none but a few that are cut off with it. The client finds out from the chain: a relay
 // is passed over when a final block leaves out something that it was sent in good time. None
-// of its copies counts then, and they go to relays that have not been passed over.
+// of its copies counts then, and they go to relays that have not been passed over. That judgement can
+// be wrong, so what was left out also gets more copies, at any relays: see lacksExtraCopies.
 //
 // Blocks also leave things out when they are full, or their proposers censor, and other relays
 // would do no better. So a relay is measured against the best in the pool. While all have about

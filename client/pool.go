@@ -205,10 +205,11 @@ func (p *nodePool) anyRoom(now time.Time) bool {
 func (c *Client) choose(s *submission, now time.Time) *link {
 	// A relay that is passed over stands in for no other. But it gets its share of the usual spares:
 	// left idle in a backlog, it would soon seem the best, and all the others would be passed over.
-	usual := !slices.ContainsFunc(s.copies, holding.live) || len(s.copies) < c.options.Copies && !hasNoGoodCopy(s, now) || c.lacksExtraCopies(s)
+	usual := !slices.ContainsFunc(s.copies, holding.live) || len(s.copies) < c.options.Copies && !hasNoGoodCopy(s, now)
+	anyRelay := usual || c.lacksExtraCopies(s)
 	fit := make([]*link, 0, poolSize)
 	for _, l := range c.links {
-		if l.hasRoom(now) && s.copyAt(l) == nil && (usual || !l.passedOver) {
+		if l.hasRoom(now) && s.copyAt(l) == nil && (anyRelay || !l.passedOver) {
 			fit = append(fit, l)
 		}
 	}
@@ -216,7 +217,7 @@ func (c *Client) choose(s *submission, now time.Time) *link {
 		return nil
 	}
 	fit = prefer(fit, func(l *link) bool { return !s.tried.Has(l.validator) })
-	if s.passes > 0 {
+	if s.passes > 0 { // Any finer preference would send all such copies to the same few relays.
 		fit = prefer(fit, func(l *link) bool { return !l.passedOver })
 		return fit[rand.IntN(len(fit))]
 	}
