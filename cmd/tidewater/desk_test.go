@@ -60,7 +60,8 @@ func TestADesksDay(t *testing.T) {
 	expect(transfer+" --ref A --quantity 6", "outcome ref already used", "refused")
 	expect(transfer+" --ref B --quantity 0", "", "quantity:")
 	expect(transfer+" --ref B --quantity 1 --currency USD --amount 9", "", "member 2")
-	expect(transfer+" --ref B --quantity 1 --currency USD --amount 9 --key 2.key", "kind DVP", "short of cash")
+	expect(transfer+" --ref B --quantity 1 --currency USD --amount 9 --key 2.key", "currency USD amount 9.00", "short of cash")
+	expect(transfer+" --ref B --quantity 1 --amount 9.005 --currency USD", "", "more decimals than the 2 of USD")
 	expect(transfer+" --ref C --quantity 1 --sign-only", `"instructions": [ "`, "")
 	expect("status C --key 1.key", "status unknown", "")
 	expect("status A --key 1.key --wait", "quantity 5", "")
@@ -86,11 +87,11 @@ func TestADesksDay(t *testing.T) {
 	expect(transfer+" --ref D --quantity 1 --timeout 2s --node "+chain.Nodes[1].Address, "", "nothing was sent")
 }
 
-const trade = " --from 1/0 --to 2/0 --isin " + apitest.Bond + " --quantity 5 --currency USD --amount 70"
+const trade = " --from 1/0 --to 2/0 --isin " + apitest.Bond + " --quantity 5 --currency USD --amount 0.70"
 
 func TestMatching(t *testing.T) {
 	_, expect := openDesk(t)
-	expect("fund --key 2.key --ref F --to 2/0 --currency USD --amount 100", "outcome settled", "")
+	expect("fund --key 2.key --ref F --to 2/0 --currency USD --amount 1", "outcome settled", "")
 	expect("deliver --key 2.key --ref A"+trade, "", "for member 1 to send")
 	expect("deliver --key 1.key --ref A --no-wait"+trade, "outcome unmatched", "")
 	expect("deliver --key 1.key --ref A --timeout 2s"+trade, "", "may still settle")
@@ -122,12 +123,12 @@ func TestSupplyAndStatements(t *testing.T) {
 	expect("redeem --key 3.key --ref C --draft C --from 2/0"+bond+"4", "yet_to_sign member 2", "")
 	expect("cosign C --key 1.key", "", "for member 3 to send")
 	expect("cosign C --key 2.key --submit", "outcome settled", "")
-	expect("fund --key 2.key --ref F --to 2/0 --currency USD --amount 100", "outcome settled", "")
-	expect("withdraw --key 2.key --ref W --from 2/0 --currency USD --amount 30", "outcome settled", "")
+	expect("fund --key 2.key --ref F --to 2/0 --currency USD --amount 1", "outcome settled", "")
+	expect("withdraw --key 2.key --ref W --from 2/0 --currency USD --amount 0.3", "outcome settled", "")
 
 	at := issued.Height
 	expect("statement --key 2.key", ",0,GB0002634946,-4,REDEEM,C,3,", "")
-	expect("statement --key 2.key", ",0,USD,70,,,,", "")
+	expect("statement --key 2.key", ",0,USD,0.70,,,,", "")
 	expect("statement --key 2.key --from-height "+at+" --to-height "+at, "1000000009,,,, movement,"+at+`,0,GB0002634946,9,ISSUE,"""=B""",3,`, "")
 	expect("statement --key 2.key --json --to-height "+at, `"closing": [ { "account": "0", "asset": "GB0002634946", "quantity": "9" }`, "")
 	expect("statement --key 2.key --to-height 999999", "", "not final yet")
@@ -210,7 +211,7 @@ func TestISO20022(t *testing.T) {
 	clitest.WriteText(t, ".", "sale.xml", message)
 	expect("iso20022 sale.xml --key 1.key --replies out --no-wait", "outcome unmatched", "")
 	replied("sale.sese.024.xml", "<Umtchd>")
-	expect("fund --key 2.key --ref F --to 2/0 --currency USD --amount 100", "outcome settled", "")
+	expect("fund --key 2.key --ref F --to 2/0 --currency USD --amount 1", "outcome settled", "")
 	expect("receive --key 2.key --ref B"+trade, "outcome settled", "")
 	expect("iso20022 sale.xml --key 1.key --replies out", "outcome settled", "")
 	replied("sale.sese.025.xml", `<Amt Ccy="USD">0.70</Amt>`)

@@ -28,7 +28,7 @@ Both legs move or neither does, and nothing is reserved meanwhile.
 The command waits until the instruction is matched, cancelled or lapsed, or for --timeout if that
 is given. Running it again is always safe. The exit status is 0 only if the trade settled, or with
 --no-wait if it is unmatched.`,
-		Example: "  tidewater " + name + " --key desk.key --ref T-7 --from 1/10 --to 2/20 --isin US0378331005 --quantity 500 --currency USD --amount 4975000",
+		Example: "  tidewater " + name + " --key desk.key --ref T-7 --from 1/10 --to 2/20 --isin US0378331005 --quantity 500 --currency USD --amount 497.50",
 	})
 	requireFrom(command, &in, "the seller's account, which delivers and is paid")
 	requireTo(command, &in, "the buyer's account, which receives and pays")

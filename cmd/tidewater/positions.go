@@ -20,7 +20,7 @@ func newPositionsCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "positions --key FILE",
 		Short: "List a member's final positions",
-		Long: `List what the key's member holds, as of the newest final block. Quantities are in minor units.
+		Long: `List what the key's member holds, as of the newest final block. With --json, cash is in minor units.
 
 Unlike a receipt, the list comes with no proof: it is the word of the validator that it names.`,
 		Example: "  tidewater positions --key alice.key --account 10",
@@ -51,7 +51,7 @@ func printPositions(output io.Writer, member uint64, statement client.AccountSta
 	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', tabwriter.AlignRight)
 	fmt.Fprintln(table, "account\tasset\tquantity\t")
 	for _, position := range statement.Positions {
-		fmt.Fprintf(table, "%d\t%s\t%d\t\n", position.Account, position.Asset, position.Quantity)
+		fmt.Fprintf(table, "%d\t%s\t%s\t\n", position.Account, position.Asset, instruction.FormatAmount(position.Asset, position.Quantity))
 	}
 	return table.Flush()
 }

@@ -25,10 +25,14 @@ func printable(text string) string {
 	return text
 }
 
-// printFields prints names and values in two columns.
+// printFields prints names and values in two columns, with amounts in their currency's decimals.
 func printFields(output io.Writer, fields []receipt.Field) error {
 	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
+	currency := asObject(fields)["currency"]
 	for _, field := range fields {
+		if units, err := strconv.ParseUint(field.Value, 10, 64); err == nil && strings.HasSuffix(field.Name, "amount") {
+			field.Value = instruction.FormatAmount(currency, units)
+		}
 		fmt.Fprintf(table, "%s\t%s\n", field.Name, printable(field.Value))
 	}
 	return table.Flush()

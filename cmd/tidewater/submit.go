@@ -25,6 +25,7 @@ func newSubmitCommand() *cobra.Command {
 The first line names the columns, in any order; leave out or leave empty those that a kind lacks:
   ref,kind,from_member,from_account,to_member,to_account,isin,quantity,currency,amount,target
 The kinds are FOP, DVP, DELIVER, RECEIVE, CANCEL, ISSUE, REDEEM, FUND and WITHDRAW.
+An amount is in its currency's decimals, such as 497.50.
 
 Lines settle independently and in any order, unless --in-order is given.
 

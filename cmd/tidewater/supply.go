@@ -48,7 +48,7 @@ func newFundCommand() *cobra.Command {
 		Short: "Credit an account with cash that was paid in",
 		Long: `Credit an account with cash. The key must be that of a cash agent named in the genesis file.
 A currency belongs to the agent that first funded it, and no other can fund or withdraw it.`,
-		Example: "  tidewater fund --key agent.key --ref F-1 --to 2/20 --currency USD --amount 500000000",
+		Example: "  tidewater fund --key agent.key --ref F-1 --to 2/20 --currency USD --amount 5000000.00",
 	})
 	requireTo(command, &in, "the account that gets it")
 	requireCash(command, &in)
@@ -64,7 +64,7 @@ func newWithdrawCommand() *cobra.Command {
 		Short: "Debit an account with cash that is to be paid out",
 		Long: `Take cash off the ledger. The first key must be that of the currency's cash agent. Another
 member's cash needs its signature too, so write a --draft for it to cosign.`,
-		Example: "  tidewater withdraw --key agent.key --ref W-1 --from 2/20 --currency USD --amount 100000 --draft W-1.draft",
+		Example: "  tidewater withdraw --key agent.key --ref W-1 --from 2/20 --currency USD --amount 1000.00 --draft W-1.draft",
 	})
 	requireFrom(command, &in, "the account that holds it")
 	requireCash(command, &in)

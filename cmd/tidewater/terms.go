@@ -25,13 +25,20 @@ func requireTo(command *cobra.Command, in *instruction.Instruction, usage string
 
 func requireSecurities(command *cobra.Command, in *instruction.Instruction) {
 	command.Flags().StringVar(&in.ISIN, "isin", "", "the bond's `ISIN`")
-	command.Flags().Uint64Var(&in.Quantity, "quantity", 0, "how much of it, in minor units")
+	command.Flags().Uint64Var(&in.Quantity, "quantity", 0, "how much of it, in whole units of face amount")
 	cli.Require(command, "isin", "quantity")
 }
 
 func addCash(command *cobra.Command, in *instruction.Instruction) {
 	command.Flags().StringVar(&in.Currency, "currency", "", "the currency's three-letter `CODE`")
-	command.Flags().Uint64Var(&in.Amount, "amount", 0, "how much of it, in minor units such as cents")
+	amount := command.Flags().String("amount", "", "how much of it, as a `NUMBER` such as 497.50")
+	// What the amount means depends on the currency, which may come after it.
+	command.PreRunE = func(*cobra.Command, []string) (err error) {
+		if in.Currency != "" && *amount != "" {
+			in.Amount, err = instruction.ParseAmount(in.Currency, *amount)
+		}
+		return err
+	}
 }
 
 func requireCash(command *cobra.Command, in *instruction.Instruction) {

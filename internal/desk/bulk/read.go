@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/tidewater-clearing/tidewater/instruction"
@@ -87,6 +88,9 @@ func (r *reading) add(number int, record []string) error {
 	for i, column := range r.columns {
 		fields[column] = strings.TrimSpace(record[i])
 	}
+	if err := toMinorUnits(fields); err != nil {
+		return err
+	}
 	const anyExpiry = 1 // The real one is set on signing.
 	in, err := drafts.Parse(fields, r.signers[0].Member, anyExpiry)
 	if err != nil {
@@ -101,6 +105,16 @@ func (r *reading) add(number int, record []string) error {
 	r.refs[name{in.Sender(), in.Ref}] = number
 	signers, err := r.signersOf(&in)
 	r.lines = append(r.lines, Line{number, in, signers})
+	return err
+}
+
+// toMinorUnits rewrites a line's amount, which is in its currency's decimals.
+func toMinorUnits(fields map[string]string) error {
+	if fields["amount"] == "" || fields["currency"] == "" {
+		return nil
+	}
+	units, err := instruction.ParseAmount(fields["currency"], fields["amount"])
+	fields["amount"] = strconv.FormatUint(units, 10)
 	return err
 }
 

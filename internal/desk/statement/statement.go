@@ -147,18 +147,25 @@ func (s *AccountStatement) WriteCSV(output io.Writer) error {
 	decimal := func(number uint64) string { return strconv.FormatUint(number, 10) }
 	writePositions := func(entry string, height uint64, positions []client.Position) {
 		for _, p := range positions {
-			write(entry, decimal(height), decimal(p.Account), p.Asset, decimal(p.Quantity), "", "", "", "")
+			write(entry, decimal(height), decimal(p.Account), p.Asset, instruction.FormatAmount(p.Asset, p.Quantity), "", "", "", "")
 		}
 	}
 	write("entry", "height", "account", "asset", "quantity", "kind", "ref", "counterparty", "time")
 	writePositions("opening", s.FromHeight-1, s.Opening)
 	for _, m := range s.Movements {
-		write("movement", decimal(m.Height), decimal(m.Account), m.Asset, strconv.FormatInt(m.Quantity, 10),
+		write("movement", decimal(m.Height), decimal(m.Account), m.Asset, m.signedAmount(),
 			m.Kind, harmless(m.Ref), decimal(m.Counterparty), m.Time.Format(time.RFC3339))
 	}
 	writePositions("closing", s.ToHeight, s.Closing)
 	lines.Flush()
 	return lines.Error()
+}
+
+func (m *Movement) signedAmount() string {
+	if m.Quantity < 0 {
+		return "-" + instruction.FormatAmount(m.Asset, uint64(-m.Quantity))
+	}
+	return instruction.FormatAmount(m.Asset, uint64(m.Quantity))
 }
 
 // harmless quotes a ref, which may be another member's text, if a spreadsheet

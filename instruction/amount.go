@@ -1,0 +1,60 @@
+package instruction
+
+import (
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+)
+
+// unusualDecimals lists ISO 4217's currencies whose minor unit is not a hundredth.
+// Those that have none, such as gold, are counted in whole units.
+var unusualDecimals = map[int][]string{
+	0: strings.Fields("BIF CLP DJF GNF ISK JPY KMF KRW PYG RWF UGX UYI VND VUV XAF XOF XPF XAG XAU XBA XBB XBC XBD XDR XPD XPT XSU XTS XUA XXX"),
+	3: strings.Fields("BHD IQD JOD KWD LYD OMR TND"),
+	4: strings.Fields("CLF UYW"),
+}
+
+// Decimals says how many decimal places an asset's minor unit stands for: 2 for
+// USD, 0 for JPY. A bond has none, since it is counted in whole units of face amount.
+func Decimals(asset string) int {
+	if len(asset) != currencyLength {
+		return 0
+	}
+	for decimals, currencies := range unusualDecimals {
+		if slices.Contains(currencies, asset) {
+			return decimals
+		}
+	}
+	return 2
+}
+
+// FormatAmount writes minor units of a currency or a bond as people do: 49750 of USD is 497.50.
+func FormatAmount(asset string, units uint64) string {
+	digits, decimals := strconv.FormatUint(units, 10), Decimals(asset)
+	if decimals == 0 {
+		return digits
+	}
+	digits = strings.Repeat("0", max(0, decimals+1-len(digits))) + digits
+	return digits[:len(digits)-decimals] + "." + digits[len(digits)-decimals:]
+}
+
+var decimalPattern = regexp.MustCompile(`^\+?([0-9]*)(?:\.([0-9]*))?$`)
+
+// ParseAmount is the inverse of FormatAmount. It takes any number of leading and
+// trailing zeros, and never rounds.
+func ParseAmount(asset, text string) (uint64, error) {
+	parts, decimals := decimalPattern.FindStringSubmatch(text), Decimals(asset)
+	if parts == nil || parts[1]+parts[2] == "" {
+		return 0, invalid("amount", "%.40q is not a number such as 497.50", text)
+	}
+	fraction := strings.TrimRight(parts[2], "0")
+	if len(fraction) > decimals {
+		return 0, invalid("amount", "%.40q has more decimals than the %d of %s", text, decimals, asset)
+	}
+	units, err := strconv.ParseUint("0"+parts[1]+fraction+strings.Repeat("0", decimals-len(fraction)), 10, 64)
+	if err != nil || units > MaxQuantity {
+		return 0, invalid("amount", "%.40q is over the limit of %s", text, FormatAmount(asset, MaxQuantity))
+	}
+	return units, nil
+}
