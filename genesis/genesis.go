@@ -51,6 +51,8 @@ type Member struct {
 	ID   uint64 `json:"id"`
 	Name string `json:"name"`
 	Key  Key    `json:"key"`
+	// BIC names it in ISO 20022 messages. It is optional, and has eleven characters.
+	BIC string `json:"bic,omitempty"`
 	// Weight is its share of a block when members want more than blocks hold. If it
 	// is not given it is 1, as for a member that is admitted later.
 	Weight uint32 `json:"weight,omitempty"`
@@ -73,6 +75,8 @@ type Roles struct {
 // A File founds a network.
 type File struct {
 	Name string `json:"name"`
+	// BIC is the depository's own, which is the place of settlement in ISO 20022 messages. It is optional.
+	BIC string `json:"bic,omitempty"`
 	// Time is when the chain starts, in milliseconds since 1970.
 	Time       uint64      `json:"time_ms"`
 	Parameters Parameters  `json:"parameters"`
@@ -140,7 +144,7 @@ func (f *File) Validate() error {
 	if _, err := f.Table(); err != nil {
 		return fmt.Errorf("validators: %w", err)
 	}
-	return errors.Join(f.Parameters.Validate(), f.validateKeys(), f.validateMembers())
+	return errors.Join(f.Parameters.Validate(), f.validateKeys(), f.validateMembers(), f.validateBICs())
 }
 
 func (f *File) validateKeys() error {
@@ -184,6 +188,20 @@ func (f *File) validateMembers() error {
 		validateRole("operators", roles.Operators, members))
 }
 
+func (f *File) validateBICs() error {
+	used := map[string]bool{}
+	for i, member := range f.Members {
+		if err := instruction.CheckBIC(member.BIC); err != nil {
+			return fmt.Errorf("members[%d].%w", i, err)
+		}
+		if member.BIC != "" && used[member.BIC] {
+			return fmt.Errorf("members[%d].bic: %s is used twice", i, member.BIC)
+		}
+		used[member.BIC] = true
+	}
+	return instruction.CheckBIC(f.BIC)
+}
+
 func validateRole(role string, holders []uint64, members map[uint64]bool) error {
 	named := map[uint64]bool{}
 	for _, holder := range holders {
@@ -223,7 +241,7 @@ func (f *File) TableID() Hash {
 // ChainID is the hash of everything in the file, however its JSON is laid out.
 // Every signature covers it, so none is good on another chain.
 func (f *File) ChainID() Hash {
-	out := wire.AppendBytes([]byte("tidewater/genesis"), f.Name)
+	out := wire.AppendBytes(wire.AppendBytes([]byte("tidewater/genesis"), f.Name), f.BIC)
 	out = binary.BigEndian.AppendUint64(out, f.Time)
 	out, _ = binary.Append(out, binary.BigEndian, f.Parameters) // Can't fail: every field has a fixed size.
 	out = binary.AppendUvarint(out, uint64(len(f.Validators)))
@@ -234,6 +252,7 @@ func (f *File) ChainID() Hash {
 	out = binary.AppendUvarint(out, uint64(len(f.Members)))
 	for _, member := range f.Members {
 		out = append(wire.AppendBytes(binary.BigEndian.AppendUint64(out, member.ID), member.Name), member.Key[:]...)
+		out = wire.AppendBytes(out, member.BIC)
 	}
 	for _, holders := range [][]uint64{f.Roles.Issuers, f.Roles.CashAgents, f.Roles.Operators} {
 		out = binary.AppendUvarint(out, uint64(len(holders)))

@@ -43,6 +43,9 @@ func (in *Instruction) AppendTerms(b []byte) []byte {
 	if uses&hasKey != 0 {
 		b = append(b, in.Key[:]...)
 	}
+	if uses&hasBIC != 0 {
+		b = wire.AppendBytes(b, in.BIC)
+	}
 	return b
 }
 
@@ -187,6 +190,9 @@ func (in *Instruction) readTerms(r *wire.Reader) {
 	}
 	if uses&hasKey != 0 {
 		r.Fill(in.Key[:])
+	}
+	if uses&hasBIC != 0 {
+		in.BIC = readText(r)
 	}
 }
 

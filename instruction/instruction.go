@@ -35,7 +35,7 @@ const (
 	Fund
 	// Withdraw destroys Amount of Currency in From. The cash agent By and the holder sign.
 	Withdraw
-	// Admit makes Subject a member with Key. Enough operators sign, By first.
+	// Admit makes Subject a member with Key, and with BIC if it has one. Enough operators sign, By first.
 	Admit
 	// Suspend stops Subject from sending or receiving. Enough operators sign, By first.
 	Suspend
@@ -83,6 +83,7 @@ type Instruction struct {
 	Target  string
 	Subject uint64
 	Key     Key
+	BIC     string
 
 	// Signatures holds the sender's first, then the others' by ascending member.
 	Signatures []Signature
@@ -135,7 +136,7 @@ func (in *Instruction) MayRead(executed *Instruction) bool {
 }
 
 // fields is a set of optional fields. They are encoded in this order.
-type fields uint8
+type fields uint16
 
 const (
 	hasBy fields = 1 << iota
@@ -146,6 +147,7 @@ const (
 	hasTarget
 	hasSubject
 	hasKey
+	hasBIC
 )
 
 var kinds = [...]struct {
@@ -161,7 +163,7 @@ var kinds = [...]struct {
 	Redeem:     {"REDEEM", hasBy | hasFrom | hasSecurities},
 	Fund:       {"FUND", hasBy | hasTo | hasCash},
 	Withdraw:   {"WITHDRAW", hasBy | hasFrom | hasCash},
-	Admit:      {"ADMIT", hasBy | hasSubject | hasKey},
+	Admit:      {"ADMIT", hasBy | hasSubject | hasKey | hasBIC},
 	Suspend:    {"SUSPEND", hasBy | hasSubject},
 	Reinstate:  {"REINSTATE", hasBy | hasSubject},
 	ReplaceKey: {"REPLACE_KEY", hasBy | hasKey},

@@ -51,7 +51,7 @@ func oneOfEachKind() []Instruction {
 		{Kind: Redeem, By: 3, From: from, ISIN: isin, Quantity: 1},
 		{Kind: Fund, By: 3, To: to, Currency: "EUR", Amount: 2},
 		{Kind: Withdraw, By: 3, From: from, Currency: "EUR", Amount: 2},
-		{Kind: Admit, By: 3, Subject: 900, Key: key},
+		{Kind: Admit, By: 3, Subject: 900, Key: key, BIC: "ALDRGB2LXXX"},
 		{Kind: Suspend, By: 3, Subject: 4},
 		{Kind: Reinstate, By: 3, Subject: 4},
 		{Kind: ReplaceKey, By: 3, Key: key},

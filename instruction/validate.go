@@ -1,6 +1,7 @@
 package instruction
 
 import (
+	"cmp"
 	"fmt"
 	"unicode/utf8"
 
@@ -58,6 +59,7 @@ func (in *Instruction) ValidateUnsigned() error {
 		{"target", hasTarget, in.Target != ""},
 		{"subject", hasSubject, in.Subject != 0},
 		{"key", hasKey, in.Key != Key{}},
+		{"bic", hasBIC, in.BIC != ""},
 	} {
 		if field.set && uses&field.bit == 0 {
 			return invalid(field.name, "has no place in a %v", in.Kind)
@@ -94,7 +96,7 @@ func (in *Instruction) validateUsedFields() error {
 		return checkRef("target", in.Target)
 	}
 	if uses&hasKey != 0 {
-		return in.Key.Check()
+		return cmp.Or(in.Key.Check(), CheckBIC(in.BIC))
 	}
 	return nil
 }

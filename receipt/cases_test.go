@@ -100,7 +100,7 @@ func (f *forge) everyKind() (leaves [][]byte) {
 		{Kind: instruction.Reinstate, Ref: "E", By: 1, Subject: most},
 		{Kind: instruction.ReplaceKey, Ref: "K", By: 0, Key: ledgertest.Key(0, 1)},
 		{Kind: instruction.Cancel, Ref: "C", By: 3, Target: "T-1"},
-		{Kind: instruction.Admit, Ref: "A", By: 1, Subject: 9, Key: ledgertest.Key(9, 0)},
+		{Kind: instruction.Admit, Ref: "A", By: 1, Subject: 9, Key: ledgertest.Key(9, 0), BIC: "ALDRGB2LXXX"},
 		{Kind: instruction.FOP, Ref: "the odd leaf", From: b, To: a, ISIN: bond, Quantity: 1},
 	} {
 		in.Expiry = 1_900_000_000_000

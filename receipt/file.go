@@ -52,6 +52,7 @@ func Describe(in *instruction.Instruction) []Field {
 	add(in.Target != "", Field{"target", in.Target})
 	add(in.Kind.ByOperators(), Field{"subject", decimal(in.Subject)})
 	add(in.Key != instruction.Key{}, Field{"key", hex.EncodeToString(in.Key[:])})
+	add(in.BIC != "", Field{"bic", in.BIC})
 	return fields
 }
 

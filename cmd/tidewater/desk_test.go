@@ -136,7 +136,7 @@ func TestSupplyAndStatements(t *testing.T) {
 
 func TestMembership(t *testing.T) {
 	_, expect := openDesk(t)
-	admit := "admit --ref A --member 9 --public-key " + expect("keygen member --member 9 --out 9.key", "", "")
+	admit := "admit --ref A --member 9 --bic ALDRGB2L --public-key " + expect("keygen member --member 9 --out 9.key", "", "")
 	expect(admit+" --key 2.key", "", "not an operator")
 	expect(admit+" --key 1.key", "", "1 more of the operators")
 	expect(admit+" --key 1.key --draft A", "signed_by 1", "")
@@ -145,7 +145,7 @@ func TestMembership(t *testing.T) {
 	signed, _ := os.ReadFile("A")
 	os.WriteFile("altered", bytes.Replace(signed, []byte(`"subject": "9"`), []byte(`"subject": "8"`), 1), 0o600)
 	expect("cosign altered --submit", "", "wrong signature")
-	expect("cosign A --submit", "outcome settled", "")
+	expect("cosign A --submit", "bic ALDRGB2LXXX", "")
 
 	const gift = "transfer --key 1.key --from 1/0 --to 9/0 --quantity 1 --isin " + apitest.Bond
 	expect("suspend --key 3.key --key 0.key --ref S --member 9", "outcome settled", "")

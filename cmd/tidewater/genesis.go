@@ -28,6 +28,7 @@ member runs ` + "`tidewater keygen`" + ` and sends the public key that it prints
   --validators  name,stake,public_key
   --members     member,name,public_key,roles   roles: any of "issuer cash_agent operator"
                 and, if you like, weight       a member's share of a full block; 1 if empty
+                and bic                        its name in ISO 20022 messages
   --holdings    member,account,asset,quantity  asset: an ISIN or a currency, in minor units
 
 Every validator needs both files. A desk needs only genesis.json.`,
@@ -43,6 +44,7 @@ Every validator needs both files. A desk needs only genesis.json.`,
 	flags := command.Flags()
 	flags.SortFlags = false
 	flags.StringVar(&charter.Name, "name", "", "the network's name")
+	flags.StringVar(&charter.BIC, "bic", "", "the depository's BIC, which is the place of settlement in ISO 20022 messages")
 	flags.StringVar(&charter.Validators, "validators", "", "CSV file of the validators")
 	flags.StringVar(&charter.Members, "members", "", "CSV file of the members")
 	flags.StringVar(&charter.Holdings, "holdings", "", "CSV file of the opening positions (default: none)")

@@ -109,9 +109,9 @@ func replaceKey(key interface{ Write(path string) error }, path string) error {
 }
 
 // newGenesis leaves the start time at zero, so that machines need not agree on
-// one. The first member has every role.
+// one. The first member has every role. BICs are in ZZ, which is no country's code.
 func newGenesis(options Options, secrets secrets) *genesis.File {
-	file := &genesis.File{Name: "devnet", Parameters: options.Parameters}
+	file := &genesis.File{Name: "devnet", BIC: "TDWRZZ22XXX", Parameters: options.Parameters}
 	file.Validators = make([]genesis.Validator, len(options.Workload.Validators))
 	inParallel(len(file.Validators), func(number int) error {
 		stake := options.Workload.Validators[number].Stake
@@ -119,7 +119,11 @@ func newGenesis(options Options, secrets secrets) *genesis.File {
 		return nil
 	})
 	for _, id := range options.Workload.Members() {
-		file.Members = append(file.Members, founding.Member(fmt.Sprintf("member%d", id), secrets.member(id)))
+		member := founding.Member(fmt.Sprintf("member%d", id), secrets.member(id))
+		if id < 1000 {
+			member.BIC = fmt.Sprintf("M%03dZZ22XXX", id)
+		}
+		file.Members = append(file.Members, member)
 	}
 	if len(file.Members) > 0 {
 		first := []uint64{file.Members[0].ID}

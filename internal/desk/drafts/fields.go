@@ -16,7 +16,7 @@ import (
 
 // Names lists the fields that an instruction's terms can have.
 var Names = []string{"ref", "kind", "sender", "from_member", "from_account", "to_member", "to_account",
-	"isin", "quantity", "currency", "amount", "target", "subject", "key"}
+	"isin", "quantity", "currency", "amount", "target", "subject", "key", "bic"}
 
 // Parse returns a valid, unsigned instruction. An empty field is an absent one.
 // A transfer's sender follows from its accounts. Any other kind's is the sender
@@ -32,7 +32,7 @@ func Parse(fields map[string]string, sender uint64, expiry int64) (instruction.I
 		From: instruction.Account{Member: r.number("from_member"), Number: r.number("from_account")},
 		To:   instruction.Account{Member: r.number("to_member"), Number: r.number("to_account")},
 		ISIN: fields["isin"], Quantity: r.number("quantity"), Currency: fields["currency"], Amount: r.number("amount"),
-		Subject: r.number("subject"), Key: r.key(),
+		Subject: r.number("subject"), Key: r.key(), BIC: fields["bic"],
 	}
 	if fields["sender"] != "" {
 		sender = r.number("sender")

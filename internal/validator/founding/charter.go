@@ -31,13 +31,13 @@ func readValidators(path string) ([]genesis.Validator, error) {
 	})
 }
 
-// readMembers reads a file with the columns member,name,public_key,roles, and perhaps weight.
+// readMembers reads a file with the columns member,name,public_key,roles, and perhaps weight and bic.
 // The roles, if any, are among issuer, cash_agent and operator, between spaces.
 func readMembers(path string) ([]genesis.Member, genesis.Roles, error) {
 	var roles genesis.Roles
 	holders := map[string]*[]uint64{"issuer": &roles.Issuers, "cash_agent": &roles.CashAgents, "operator": &roles.Operators}
-	members, err := csvfile.CollectFile(path, []string{"member", "name", "public_key", "roles", "weight?"}, func(row *csvfile.Row) genesis.Member {
-		member := genesis.Member{ID: row.Uint("member"), Name: row.Word("name")}
+	members, err := csvfile.CollectFile(path, []string{"member", "name", "public_key", "roles", "weight?", "bic?"}, func(row *csvfile.Row) genesis.Member {
+		member := genesis.Member{ID: row.Uint("member"), Name: row.Word("name"), BIC: instruction.FullBIC(row.Trimmed("bic"))}
 		splitKey(row, "member", member.Key[:])
 		if instruction.Key(member.Key).Check() != nil {
 			row.Fail("public_key", "is not a usable Ed25519 key")
@@ -91,6 +91,8 @@ func SetWeights(file *genesis.File, weights map[uint64]uint32) error {
 // Charter is what the founders have agreed on.
 type Charter struct {
 	Name string
+	// BIC is the depository's, and optional.
+	BIC string
 	// Start is now if it is zero.
 	Start      time.Time
 	Parameters genesis.Parameters
@@ -107,7 +109,7 @@ func (c Charter) Found(genesisPath, openingPath string) (_ *genesis.File, err er
 	if _, err := os.Stat(genesisPath); err == nil {
 		return nil, fmt.Errorf("%s already founds a network, and is never replaced", genesisPath)
 	}
-	file := &genesis.File{Name: c.Name, Time: uint64(cmp.Or(c.Start, time.Now()).UnixMilli()), Parameters: c.Parameters}
+	file := &genesis.File{Name: c.Name, BIC: instruction.FullBIC(c.BIC), Time: uint64(cmp.Or(c.Start, time.Now()).UnixMilli()), Parameters: c.Parameters}
 	if file.Validators, err = readValidators(c.Validators); err != nil {
 		return nil, err
 	}

@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"slices"
+	"strings"
 
 	"github.com/tidewater-clearing/tidewater/instruction"
 )
@@ -16,12 +17,12 @@ func (x *execution) ownMembers() *members {
 
 func (x *execution) admit(p *prepared) instruction.Outcome {
 	switch {
-	case x.members.find(p.Subject) != nil:
+	case x.members.find(p.Subject) != nil, x.members.withBIC(p.BIC) != nil:
 		return instruction.AlreadyMember
 	case len(x.members.list) >= x.ledger.Limits.Members:
 		return instruction.LimitReached
 	}
-	x.ownMembers().add(member{id: p.Subject, keys: []memberKey{{p.Key, p.key}}})
+	x.ownMembers().add(member{id: p.Subject, bic: strings.Clone(p.BIC), keys: []memberKey{{p.Key, p.key}}})
 	// An admission that was undone leaves its empty book for the next one.
 	if len(x.ledger.books) < len(x.members.list) {
 		x.ledger.books = append(x.ledger.books, newBook())

@@ -18,6 +18,7 @@ type Member struct {
 	Key        instruction.Key
 	KeyVersion uint64
 	Suspended  bool
+	BIC        string
 }
 
 // members numbers the members in the order of their admission.
@@ -28,6 +29,7 @@ type members struct {
 
 type member struct {
 	id        uint64
+	bic       string
 	keys      []memberKey // by version; the last is current
 	suspended bool
 	unmatched int
@@ -51,6 +53,15 @@ func (m *members) find(id uint64) *member {
 		return &m.list[index]
 	}
 	return nil
+}
+
+// withBIC returns nil if no member has the BIC. Only an admission or a question asks, so there is no index.
+func (m *members) withBIC(bic string) *member {
+	index := slices.IndexFunc(m.list, func(listed member) bool { return listed.bic == bic })
+	if bic == "" || index < 0 {
+		return nil
+	}
+	return &m.list[index]
 }
 
 func (m *members) add(newcomer member) {
@@ -142,5 +153,13 @@ func (l *Ledger) Member(id uint64) (Member, bool) {
 		return Member{}, false
 	}
 	version := len(m.keys) - 1
-	return Member{id, m.keys[version].key, uint64(version), m.suspended}, true
+	return Member{id, m.keys[version].key, uint64(version), m.suspended, m.bic}, true
+}
+
+// MemberWithBIC is Member for the one that has a BIC.
+func (l *Ledger) MemberWithBIC(bic string) (Member, bool) {
+	if m := l.finalMembers.Load().withBIC(bic); m != nil {
+		return l.Member(m.id)
+	}
+	return Member{}, false
 }

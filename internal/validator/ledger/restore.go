@@ -21,7 +21,7 @@ func Open(file *genesis.File, opening io.Reader, size int64) (*Ledger, error) {
 	}
 	founders := new(members)
 	for _, founder := range file.Members {
-		founders.add(member{id: founder.ID, keys: []memberKey{{key: instruction.Key(founder.Key)}}})
+		founders.add(member{id: founder.ID, bic: founder.BIC, keys: []memberKey{{key: instruction.Key(founder.Key)}}})
 	}
 	sum := sha256.New()
 	d := newDecoder(io.TeeReader(opening, sum), size)
@@ -132,6 +132,7 @@ func (d *decoder) members() *members {
 	m := new(members)
 	for count := d.count(unlimited); count > 0 && d.err == nil; count-- {
 		next := member{id: d.number(), keys: make([]memberKey, d.count(unlimited)), suspended: d.take(1)[0] != 0}
+		next.bic = string(d.take(d.count(instruction.MaxSize)))
 		for version := range next.keys {
 			next.keys[version].key = instruction.Key(d.take(len(instruction.Key{})))
 			next.keys[version].origin = RefKey(d.take(len(RefKey{})))

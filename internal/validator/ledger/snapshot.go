@@ -150,6 +150,7 @@ func (e encoder) members(m *members) {
 	for _, member := range m.list {
 		e.numbers(member.id, uint64(len(member.keys)))
 		e.Write(wire.AppendBool(e.AvailableBuffer(), member.suspended))
+		e.Write(wire.AppendBytes(e.AvailableBuffer(), member.bic))
 		for _, version := range member.keys {
 			e.Write(version.key[:])
 			e.Write(version.origin[:])

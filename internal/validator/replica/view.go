@@ -69,6 +69,11 @@ func (r *Replica) Verifier() Verifier { return r.verifier }
 // Member returns a member as the final ledger has it.
 func (r *Replica) Member(id uint64) (ledger.Member, bool) { return r.view.Load().ledger.Member(id) }
 
+// MemberWithBIC is Member for the one that has a BIC.
+func (r *Replica) MemberWithBIC(bic string) (ledger.Member, bool) {
+	return r.view.Load().ledger.MemberWithBIC(bic)
+}
+
 // Positions returns a member's final positions, by account and then asset, and their height.
 func (r *Replica) Positions(member uint64) (uint64, []ledger.Holding) {
 	return r.view.Load().ledger.Positions(member)

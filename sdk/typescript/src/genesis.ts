@@ -78,13 +78,13 @@ function parseValidator(entry: Record<string, any>): Validator {
   };
 }
 
-function chainId({ name, time_ms, parameters, members, roles, opening }: Record<string, any>, validators: Validator[]): Uint8Array {
+function chainId({ name, bic, time_ms, parameters, members, roles, opening }: Record<string, any>, validators: Validator[]): Uint8Array {
   const ids = (role: bigint[] | null) => list(role ?? [], (id) => [u64(id)]);
   return hash(
-    "tidewater/genesis", sized(name), u64(time_ms),
+    "tidewater/genesis", sized(name), sized(bic ?? ""), u64(time_ms),
     ...parameterNames.map((each) => (each === "roll_call" ? u8(parameters[each] ? 1 : 0) : u32(parameters[each]))),
     list(validators, (each) => [sized(each.name), u64(each.stake), each.voteKey, each.proofOfPossession, each.networkKey]),
-    list<Record<string, any>>(members ?? [], (each) => [u64(each.id), sized(each.name), fromHex(each.key, "a member's key", 32)]),
+    list<Record<string, any>>(members ?? [], (each) => [u64(each.id), sized(each.name), fromHex(each.key, "a member's key", 32), sized(each.bic ?? "")]),
     ids(roles.issuers), ids(roles.cash_agents), ids(roles.operators), u32(roles.operator_threshold),
     fromHex(opening, "opening", 32),
     join(((members ?? []) as Record<string, any>[]).flatMap((each) => (each.weight > 0n ? [u64(each.id), u32(each.weight)] : []))),

@@ -17,6 +17,8 @@ interface Fields {
   target: string;
   subject: bigint;
   key: Uint8Array;
+  /** Eleven characters, or empty for none. */
+  bic: string;
 }
 
 // In the order of their bytes, from 1. `signers` names the fields whose
@@ -31,7 +33,7 @@ const kinds = {
   REDEEM: { fields: ["by", "from", "securities"], signers: ["by", "from"] },
   FUND: { fields: ["by", "to", "cash"], signers: ["by"] },
   WITHDRAW: { fields: ["by", "from", "cash"], signers: ["by", "from"] },
-  ADMIT: { fields: ["by", "subject", "key"], signers: ["by"] },
+  ADMIT: { fields: ["by", "subject", "key", "bic"], signers: ["by"] },
   SUSPEND: { fields: ["by", "subject"], signers: ["by"] },
   REINSTATE: { fields: ["by", "subject"], signers: ["by"] },
   REPLACE_KEY: { fields: ["by", "key"], signers: ["by"] },
@@ -133,6 +135,11 @@ const codecs: { [F in keyof Fields]: Codec<Fields[F]> } = {
   target: { write: sized, read: (reader) => reader.text(), check: (target) => checkRef(target, "target") },
   subject: member,
   key: { write: (key) => key, read: (reader) => reader.take(32), check: checkKey },
+  bic: {
+    write: sized,
+    read: (reader) => reader.text(),
+    check: (bic) => check(/^([A-Z0-9]{4}[A-Z]{2}[A-Z0-9]{5})?$/.test(bic), "bic must be empty, or a BIC of eleven characters"),
+  },
 };
 
 /** fieldsOf lets code that serves every kind reach whichever fields these terms have. */

@@ -112,11 +112,11 @@ function climb(inclusion: Uint8Array): { leaf: Uint8Array; root: Uint8Array } {
 }
 
 function describe({ terms }: Body, outcome: Outcome, block: FinalBlock): Record<string, string> {
-  const { from, to, securities, cash, target, subject, key } = fieldsOf(terms);
+  const { from, to, securities, cash, target, subject, key, bic } = fieldsOf(terms);
   const values = {
     format, status: "final", outcome, kind: terms.kind, sender: sender(terms), ref: terms.ref,
     from_member: from?.member, from_account: from?.account, to_member: to?.member, to_account: to?.account,
-    ...securities, ...cash, target, subject, key: key && toHex(key),
+    ...securities, ...cash, target, subject, key: key && toHex(key), bic: bic || undefined,
     height: block.height, iteration: block.iteration, block_hash: toHex(block.hash),
     block_time: new Date(Number(block.timeMs)).toJSON(),
   };

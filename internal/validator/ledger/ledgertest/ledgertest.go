@@ -151,6 +151,7 @@ func (s *Source) fresh(now int64) instruction.Instruction {
 		in.Target = "ref-0"
 	case instruction.Admit:
 		in.Subject, in.Key = pick(s, Members), s.spare
+		in.BIC = []string{"", "ALDRGB2LXXX", "BRCHUS33XXX"}[(in.By+in.Subject)%3]
 	case instruction.Suspend, instruction.Reinstate:
 		in.Subject = pick(s, Members)
 	case instruction.ReplaceKey:

@@ -36,6 +36,7 @@ type (
 		Key        instruction.Key
 		KeyVersion uint64
 		Suspended  bool
+		BIC        string
 	}
 	Holding struct {
 		Account  instruction.Account
@@ -70,7 +71,7 @@ func New(file *genesis.File, holdings []Holding, limits Limits) *Ledger {
 	n := &Ledger{roles: file.Roles, limits: limits, positions: map[position]uint64{}, Members: map[uint64]Member{},
 		owners: map[string]uint64{}, usedRefs: map[name]bool{}, seenTerms: map[string]bool{}, expired: map[signedCopy]bool{}}
 	for _, m := range file.Members {
-		n.Members[m.ID] = Member{ID: m.ID, Key: instruction.Key(m.Key)}
+		n.Members[m.ID] = Member{ID: m.ID, Key: instruction.Key(m.Key), BIC: m.BIC}
 	}
 	for _, holding := range holdings {
 		n.positions[position{holding.Account, holding.Asset}] += holding.Quantity
@@ -141,24 +142,28 @@ func (n *Ledger) decide(in instruction.Instruction) instruction.Outcome {
 		if n.end(func(w instruction.Instruction) bool { return w.Sender() == in.By && w.Ref == in.Target }, func() instruction.Outcome { return instruction.Cancelled }) == 0 {
 			return instruction.NothingToCancel
 		}
-	case in.Kind == instruction.Admit && subjectKnown:
+	case in.Kind == instruction.Admit && (subjectKnown || n.hasBIC(in.BIC)):
 		return instruction.AlreadyMember
 	case in.Kind == instruction.Admit && len(n.Members) == n.limits.Members,
 		in.Kind == instruction.ReplaceKey && int(n.Members[in.By].KeyVersion)+1 == n.limits.KeyVersions:
 		return instruction.LimitReached
 	case in.Kind == instruction.Admit:
-		n.Members[in.Subject] = Member{ID: in.Subject, Key: in.Key}
+		n.Members[in.Subject] = Member{ID: in.Subject, Key: in.Key, BIC: in.BIC}
 	case in.Kind.ByOperators() && !subjectKnown:
 		return instruction.UnknownMember
 	case in.Kind.ByOperators():
 		subject.Suspended = in.Kind == instruction.Suspend
 		n.Members[in.Subject] = subject
 	case in.Kind == instruction.ReplaceKey:
-		n.Members[in.By] = Member{in.By, in.Key, n.Members[in.By].KeyVersion + 1, n.Members[in.By].Suspended}
+		n.Members[in.By] = Member{in.By, in.Key, n.Members[in.By].KeyVersion + 1, n.Members[in.By].Suspended, n.Members[in.By].BIC}
 	default:
 		return n.trade(in)
 	}
 	return instruction.Settled
+}
+
+func (n *Ledger) hasBIC(bic string) bool {
+	return bic != "" && slices.ContainsFunc(slices.Collect(maps.Values(n.Members)), func(m Member) bool { return m.BIC == bic })
 }
 
 func (n *Ledger) trade(in instruction.Instruction) instruction.Outcome {

@@ -45,6 +45,9 @@ const (
 	// DeskServiceGetAuthorisationProcedure is the fully-qualified name of the DeskService's
 	// GetAuthorisation RPC.
 	DeskServiceGetAuthorisationProcedure = "/tidewater.v1.DeskService/GetAuthorisation"
+	// DeskServiceGetAdmissionProcedure is the fully-qualified name of the DeskService's GetAdmission
+	// RPC.
+	DeskServiceGetAdmissionProcedure = "/tidewater.v1.DeskService/GetAdmission"
 	// DeskServiceWatchOutcomesProcedure is the fully-qualified name of the DeskService's WatchOutcomes
 	// RPC.
 	DeskServiceWatchOutcomesProcedure = "/tidewater.v1.DeskService/WatchOutcomes"
@@ -78,6 +81,9 @@ type DeskServiceClient interface {
 	// GetAuthorisation gives the proof of who signed a final instruction that the
 	// member is a party to. Only an archive is sure to have it. Private.
 	GetAuthorisation(context.Context, *v1.GetAuthorisationRequest) (*v1.GetAuthorisationResponse, error)
+	// GetAdmission gives the receipt of a member's admission, which proves its BIC.
+	// Only an archive is sure to have it. Founders are in the genesis file instead. Private.
+	GetAdmission(context.Context, *v1.GetAdmissionRequest) (*v1.GetAdmissionResponse, error)
 	// WatchOutcomes streams every final outcome that the member is a party to. Private.
 	WatchOutcomes(context.Context, *v1.WatchOutcomesRequest) (*connect.ServerStreamForClient[v1.WatchOutcomesResponse], error)
 	// ListPositions lists the member's final positions. Private.
@@ -128,6 +134,12 @@ func NewDeskServiceClient(httpClient connect.HTTPClient, baseURL string, opts ..
 			httpClient,
 			baseURL+DeskServiceGetAuthorisationProcedure,
 			connect.WithSchema(deskServiceMethods.ByName("GetAuthorisation")),
+			connect.WithClientOptions(opts...),
+		),
+		getAdmission: connect.NewClient[v1.GetAdmissionRequest, v1.GetAdmissionResponse](
+			httpClient,
+			baseURL+DeskServiceGetAdmissionProcedure,
+			connect.WithSchema(deskServiceMethods.ByName("GetAdmission")),
 			connect.WithClientOptions(opts...),
 		),
 		watchOutcomes: connect.NewClient[v1.WatchOutcomesRequest, v1.WatchOutcomesResponse](
@@ -181,6 +193,7 @@ type deskServiceClient struct {
 	settle           *connect.Client[v1.SettleRequest, v1.SettleResponse]
 	getStatus        *connect.Client[v1.GetStatusRequest, v1.GetStatusResponse]
 	getAuthorisation *connect.Client[v1.GetAuthorisationRequest, v1.GetAuthorisationResponse]
+	getAdmission     *connect.Client[v1.GetAdmissionRequest, v1.GetAdmissionResponse]
 	watchOutcomes    *connect.Client[v1.WatchOutcomesRequest, v1.WatchOutcomesResponse]
 	listPositions    *connect.Client[v1.ListPositionsRequest, v1.ListPositionsResponse]
 	listUnmatched    *connect.Client[v1.ListUnmatchedRequest, v1.ListUnmatchedResponse]
@@ -216,6 +229,15 @@ func (c *deskServiceClient) GetStatus(ctx context.Context, req *v1.GetStatusRequ
 // GetAuthorisation calls tidewater.v1.DeskService.GetAuthorisation.
 func (c *deskServiceClient) GetAuthorisation(ctx context.Context, req *v1.GetAuthorisationRequest) (*v1.GetAuthorisationResponse, error) {
 	response, err := c.getAuthorisation.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// GetAdmission calls tidewater.v1.DeskService.GetAdmission.
+func (c *deskServiceClient) GetAdmission(ctx context.Context, req *v1.GetAdmissionRequest) (*v1.GetAdmissionResponse, error) {
+	response, err := c.getAdmission.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -290,6 +312,9 @@ type DeskServiceHandler interface {
 	// GetAuthorisation gives the proof of who signed a final instruction that the
 	// member is a party to. Only an archive is sure to have it. Private.
 	GetAuthorisation(context.Context, *v1.GetAuthorisationRequest) (*v1.GetAuthorisationResponse, error)
+	// GetAdmission gives the receipt of a member's admission, which proves its BIC.
+	// Only an archive is sure to have it. Founders are in the genesis file instead. Private.
+	GetAdmission(context.Context, *v1.GetAdmissionRequest) (*v1.GetAdmissionResponse, error)
 	// WatchOutcomes streams every final outcome that the member is a party to. Private.
 	WatchOutcomes(context.Context, *v1.WatchOutcomesRequest, *connect.ServerStream[v1.WatchOutcomesResponse]) error
 	// ListPositions lists the member's final positions. Private.
@@ -336,6 +361,12 @@ func NewDeskServiceHandler(svc DeskServiceHandler, opts ...connect.HandlerOption
 		DeskServiceGetAuthorisationProcedure,
 		svc.GetAuthorisation,
 		connect.WithSchema(deskServiceMethods.ByName("GetAuthorisation")),
+		connect.WithHandlerOptions(opts...),
+	)
+	deskServiceGetAdmissionHandler := connect.NewUnaryHandlerSimple(
+		DeskServiceGetAdmissionProcedure,
+		svc.GetAdmission,
+		connect.WithSchema(deskServiceMethods.ByName("GetAdmission")),
 		connect.WithHandlerOptions(opts...),
 	)
 	deskServiceWatchOutcomesHandler := connect.NewServerStreamHandlerSimple(
@@ -390,6 +421,8 @@ func NewDeskServiceHandler(svc DeskServiceHandler, opts ...connect.HandlerOption
 			deskServiceGetStatusHandler.ServeHTTP(w, r)
 		case DeskServiceGetAuthorisationProcedure:
 			deskServiceGetAuthorisationHandler.ServeHTTP(w, r)
+		case DeskServiceGetAdmissionProcedure:
+			deskServiceGetAdmissionHandler.ServeHTTP(w, r)
 		case DeskServiceWatchOutcomesProcedure:
 			deskServiceWatchOutcomesHandler.ServeHTTP(w, r)
 		case DeskServiceListPositionsProcedure:
@@ -427,6 +460,10 @@ func (UnimplementedDeskServiceHandler) GetStatus(context.Context, *v1.GetStatusR
 
 func (UnimplementedDeskServiceHandler) GetAuthorisation(context.Context, *v1.GetAuthorisationRequest) (*v1.GetAuthorisationResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tidewater.v1.DeskService.GetAuthorisation is not implemented"))
+}
+
+func (UnimplementedDeskServiceHandler) GetAdmission(context.Context, *v1.GetAdmissionRequest) (*v1.GetAdmissionResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tidewater.v1.DeskService.GetAdmission is not implemented"))
 }
 
 func (UnimplementedDeskServiceHandler) WatchOutcomes(context.Context, *v1.WatchOutcomesRequest, *connect.ServerStream[v1.WatchOutcomesResponse]) error {

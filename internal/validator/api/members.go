@@ -1,0 +1,40 @@
+package api
+
+import (
+	"context"
+	"errors"
+
+	"connectrpc.com/connect"
+
+	v1 "github.com/tidewater-clearing/tidewater/proto/tidewater/v1"
+)
+
+var errAdmissionPruned = errors.New("this node no longer has the block that admitted the member; ask one that keeps the archive")
+
+// GetAdmission implements the schema.
+func (s *Server) GetAdmission(ctx context.Context, request *v1.GetAdmissionRequest) (*v1.GetAdmissionResponse, error) {
+	if _, err := s.caller(ctx); err != nil {
+		return nil, err
+	}
+	// It may read a block, and so takes its turn with the listings.
+	if err := s.listing.Acquire(ctx, 1); err != nil {
+		return nil, err
+	}
+	defer s.listing.Release(1)
+	response, id := new(v1.GetAdmissionResponse), request.Member
+	if request.Bic != "" {
+		member, known := s.backend.Ledger.MemberWithBIC(request.Bic)
+		if !known {
+			return response, nil
+		}
+		id = member.ID
+	}
+	place, admitted, err := s.backend.Ledger.FindKey(id, 0)
+	if admitted {
+		response.Receipt, _, err = s.receiptAt(place)
+	}
+	if err != nil {
+		return nil, connect.NewError(connect.CodeNotFound, errAdmissionPruned)
+	}
+	return response, hold(ctx, len(response.Receipt))
+}
