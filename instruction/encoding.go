@@ -19,6 +19,7 @@ var ErrMalformed = invalid("instruction", "is malformed")
 func (in *Instruction) AppendTerms(b []byte) []byte {
 	uses := in.Kind.fields()
 	b = wire.AppendBytes(append(b, byte(in.Kind)), in.Ref)
+	b = binary.AppendUvarint(b, uint64(in.Stamp))
 	if uses&hasBy != 0 {
 		b = binary.AppendUvarint(b, in.By)
 	}
@@ -166,7 +167,7 @@ func (in *Instruction) finish(r *wire.Reader) error {
 
 func (in *Instruction) readTerms(r *wire.Reader) {
 	uses := in.Kind.fields()
-	in.Ref = readText(r)
+	in.Ref, in.Stamp = readText(r), int64(r.Uvarint())
 	if uses&hasBy != 0 {
 		in.By = r.Uvarint()
 	}

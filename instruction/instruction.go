@@ -69,6 +69,10 @@ type Instruction struct {
 	Kind Kind
 	// Ref is the sender's own name for the instruction.
 	Ref string
+	// Stamp is when the instruction was first signed, in Unix milliseconds. It is one of
+	// the terms, so a retry must keep it. It lets the ledger forget old refs: an instruction
+	// whose stamp is older than what the ledger remembers is never carried out.
+	Stamp int64
 	// Expiry is the last block time, in Unix milliseconds, at which it may settle.
 	Expiry int64
 

@@ -34,7 +34,7 @@ func signed(in Instruction, others ...uint64) Instruction {
 }
 
 func trade() Instruction {
-	return Instruction{Kind: DVP, Ref: "T-1", Expiry: 1_800_000_000_000, From: Account{5, 300}, To: Account{2, 1},
+	return Instruction{Kind: DVP, Ref: "T-1", Stamp: 1_799_999_400_000, Expiry: 1_800_000_000_000, From: Account{5, 300}, To: Account{2, 1},
 		ISIN: "US0378331005", Quantity: 1000, Currency: "USD", Amount: 99_500}
 }
 

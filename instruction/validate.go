@@ -15,6 +15,8 @@ const (
 	MaxQuantity = 999_999_999_999_999_999
 	// MaxSignatures bounds how many operators can sign one instruction.
 	MaxSignatures = 16
+	// maxStamp is the end of the year 9999, the last that can be written as text.
+	maxStamp = 253_402_300_799_999
 )
 
 // FieldError says which field of an instruction is wrong, and why.
@@ -72,6 +74,9 @@ func (in *Instruction) validateUsedFields() error {
 	uses := in.Kind.fields()
 	if err := checkRef("ref", in.Ref); err != nil {
 		return err
+	}
+	if in.Stamp < 0 || in.Stamp > maxStamp {
+		return invalid("stamp", "must be a time from 1970 to 9999, in milliseconds")
 	}
 	if in.Expiry <= 0 {
 		return invalid("expiry", "must be a time after 1970, in milliseconds")

@@ -87,7 +87,7 @@ func (f *forge) everyKind() (leaves [][]byte) {
 	const bond, most = "XS0000000017", math.MaxUint64
 	a, b := instruction.Account{Member: most, Number: most - 1}, instruction.Account{Member: 0, Number: 300}
 	for i, in := range []instruction.Instruction{
-		{Kind: instruction.DVP, Ref: "T-1", From: a, To: b, ISIN: bond, Quantity: 500, Currency: "EUR", Amount: instruction.MaxQuantity},
+		{Kind: instruction.DVP, Ref: "T-1", Stamp: 1_799_999_400_123, From: a, To: b, ISIN: bond, Quantity: 500, Currency: "EUR", Amount: instruction.MaxQuantity},
 		{Kind: instruction.Deliver, Ref: "\ufeffopens with a byte order mark", From: a, To: b, ISIN: bond, Quantity: 1, Currency: "EUR", Amount: 2},
 		{Kind: instruction.FOP, Ref: strings.Repeat("𝄞", 35), From: a, To: b, ISIN: "AU0000XVGZA3", Quantity: 1},
 		{Kind: instruction.Receive, Ref: `<b>"ref": {1}\`, From: a, To: b, ISIN: bond, Quantity: 1, Currency: "EUR", Amount: 2},

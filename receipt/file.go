@@ -32,7 +32,7 @@ func (r *Receipt) Fields() []Field {
 			{"height", decimal(r.Height)},
 			{"iteration", decimal(uint64(r.Iteration))},
 			{"block_hash", r.BlockHash.String()},
-			{"block_time", time.UnixMilli(int64(r.Time)).UTC().Format(timeLayout)},
+			{"block_time", formatTime(int64(r.Time))},
 			{"chain_id", r.ChainID.String()},
 		})
 }
@@ -45,6 +45,7 @@ func Describe(in *instruction.Instruction) []Field {
 			fields = append(fields, more...)
 		}
 	}
+	add(in.Stamp != 0, Field{"stamp", formatTime(in.Stamp)})
 	add(in.Kind.HasFrom(), Field{"from_member", decimal(in.From.Member)}, Field{"from_account", decimal(in.From.Number)})
 	add(in.Kind.HasTo(), Field{"to_member", decimal(in.To.Member)}, Field{"to_account", decimal(in.To.Number)})
 	add(in.ISIN != "", Field{"isin", in.ISIN}, Field{"quantity", decimal(in.Quantity)})
@@ -55,6 +56,8 @@ func Describe(in *instruction.Instruction) []Field {
 	add(in.BIC != "", Field{"bic", in.BIC})
 	return fields
 }
+
+func formatTime(unixMilli int64) string { return time.UnixMilli(unixMilli).UTC().Format(timeLayout) }
 
 func decimal(number uint64) string { return strconv.FormatUint(number, 10) }
 

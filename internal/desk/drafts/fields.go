@@ -8,6 +8,7 @@ import (
 	"maps"
 	"slices"
 	"strconv"
+	"time"
 
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/wire"
@@ -15,7 +16,7 @@ import (
 )
 
 // Names lists the fields that an instruction's terms can have.
-var Names = []string{"ref", "kind", "sender", "from_member", "from_account", "to_member", "to_account",
+var Names = []string{"ref", "stamp", "kind", "sender", "from_member", "from_account", "to_member", "to_account",
 	"isin", "quantity", "currency", "amount", "target", "subject", "key", "bic"}
 
 // Parse returns a valid, unsigned instruction. An empty field is an absent one.
@@ -28,7 +29,7 @@ func Parse(fields map[string]string, sender uint64, expiry int64) (instruction.I
 	}
 	r := reader{fields: fields}
 	in := instruction.Instruction{
-		Kind: kind, Ref: fields["ref"], Expiry: expiry, Target: fields["target"],
+		Kind: kind, Ref: fields["ref"], Stamp: r.time("stamp"), Expiry: expiry, Target: fields["target"],
 		From: instruction.Account{Member: r.number("from_member"), Number: r.number("from_account")},
 		To:   instruction.Account{Member: r.number("to_member"), Number: r.number("to_account")},
 		ISIN: fields["isin"], Quantity: r.number("quantity"), Currency: fields["currency"], Amount: r.number("amount"),
@@ -73,6 +74,17 @@ func (r *reader) number(name string) uint64 {
 		r.fail(name, "%q is not a whole number that fits in 64 bits", r.fields[name])
 	}
 	return number
+}
+
+func (r *reader) time(name string) (unixMilli int64) {
+	if r.fields[name] == "" {
+		return 0
+	}
+	parsed, err := time.Parse(time.RFC3339, r.fields[name])
+	if err != nil {
+		r.fail(name, "%q is not a time like 2027-01-04T09:30:00Z", r.fields[name])
+	}
+	return parsed.UnixMilli()
 }
 
 func (r *reader) key() instruction.Key {

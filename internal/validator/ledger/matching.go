@@ -60,7 +60,7 @@ func newUnmatched() *unmatched {
 func tradeOf(in *instruction.Instruction, side instruction.Kind) [32]byte {
 	var buffer [128]byte
 	trade := *in
-	trade.Kind, trade.Ref = side, ""
+	trade.Kind, trade.Ref, trade.Stamp = side, "", 0
 	return sha256.Sum256(trade.AppendTerms(buffer[:0]))
 }
 

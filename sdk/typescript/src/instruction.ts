@@ -43,8 +43,11 @@ export type Kind = keyof typeof kinds;
 const kindNames = Object.keys(kinds) as Kind[];
 const operatorKinds: Kind[] = ["ADMIT", "SUSPEND", "REINSTATE"];
 
-/** Terms are what a member asks for. The same terms never take effect twice. */
-export type Terms = { [K in Kind]: { kind: K; ref: string } & Pick<Fields, (typeof kinds)[K]["fields"][number]> }[Kind];
+/**
+ * Terms are what a member asks for. The same terms never take effect twice. The stamp is when they
+ * were first signed, in milliseconds since 1970: store it with the ref, since a retry must keep it.
+ */
+export type Terms = { [K in Kind]: { kind: K; ref: string; stamp?: bigint } & Pick<Fields, (typeof kinds)[K]["fields"][number]> }[Kind];
 
 export interface Signature { member: bigint; keyVersion: bigint; signature: Uint8Array }
 
@@ -78,6 +81,7 @@ export function signerFromFile(text: string): Signer {
 }
 
 const maxSigners = 16;
+const maxStamp = 253_402_300_799_999n;
 const signatureSize = 64;
 
 function checkRef(ref: string, name: string): void {
@@ -153,15 +157,16 @@ function checkTerms(terms: Terms): void {
   check(kindNames.includes(terms.kind), `kind ${terms.kind} is unknown`);
   const wanted: string[] = ["kind", "ref", ...kinds[terms.kind].fields];
   // A field that was dropped in silence could turn a payment into a gift.
-  for (const field of Object.keys(terms)) check(wanted.includes(field), `${terms.kind} has no ${field}`);
+  for (const field of Object.keys(terms)) check(wanted.includes(field) || field === "stamp", `${terms.kind} has no ${field}`);
   for (const field of wanted) check(field in terms, `${terms.kind} needs ${field}`);
   checkRef(terms.ref, "ref");
+  check((terms.stamp ?? 0n) <= maxStamp, "stamp must be a time from 1970 to 9999, in milliseconds");
   eachField(terms, (codec, value) => codec.check?.(value));
 }
 
 function encodeTerms(terms: Terms): Uint8Array {
   const kind = u8(kindNames.indexOf(terms.kind) + 1);
-  return join([kind, sized(terms.ref), ...eachField(terms, (codec, value) => codec.write(value))]);
+  return join([kind, sized(terms.ref), varint(terms.stamp ?? 0n), ...eachField(terms, (codec, value) => codec.write(value))]);
 }
 
 /** sameTerms says whether a receipt for one answers the other. An "expired" one must have the same expiry too. */
@@ -228,8 +233,9 @@ function readBody(reader: Reader): Body {
   const kind = kindNames[reader.u8() - 1];
   check(kind, "the instruction's kind is unknown");
   const ref = reader.text();
+  const stamp = reader.varint();
   const fields = Object.fromEntries(kinds[kind].fields.map((field) => [field, codecs[field].read(reader)]));
   const expiry = reader.varint();
   const signatures = reader.list(maxSigners, () => ({ member: reader.varint(), keyVersion: reader.varint() }));
-  return { terms: { kind, ref, ...fields } as Terms, expiry, signatures };
+  return { terms: { kind, ref, ...(stamp > 0n && { stamp }), ...fields } as Terms, expiry, signatures };
 }

@@ -115,6 +115,7 @@ function describe({ terms }: Body, outcome: Outcome, block: FinalBlock): Record<
   const { from, to, securities, cash, target, subject, key, bic } = fieldsOf(terms);
   const values = {
     format, status: "final", outcome, kind: terms.kind, sender: sender(terms), ref: terms.ref,
+    stamp: terms.stamp ? new Date(Number(terms.stamp)).toJSON() : undefined,
     from_member: from?.member, from_account: from?.account, to_member: to?.member, to_account: to?.account,
     ...securities, ...cash, target, subject, key: key && toHex(key), bic: bic || undefined,
     height: block.height, iteration: block.iteration, block_hash: toHex(block.hash),

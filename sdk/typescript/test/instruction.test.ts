@@ -8,7 +8,7 @@ const chainId = Uint8Array.of(7, ...new Uint8Array(31));
 const signer = (member: bigint) => signerFromSeed(member, 0n, Buffer.from(String(member).padStart(32, "0")));
 const expiry = 1_800_000_000_000n;
 const terms: Terms = {
-  kind: "DVP", ref: "T-1", from: { member: 5n, account: 300n }, to: { member: 2n, account: 1n },
+  kind: "DVP", ref: "T-1", stamp: 1_799_999_400_000n, from: { member: 5n, account: 300n }, to: { member: 2n, account: 1n },
   securities: { isin: "US0378331005", quantity: 1000n }, cash: { currency: "USD", amount: 99_500n },
 };
 
