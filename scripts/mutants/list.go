@@ -109,7 +109,7 @@ var mutants = []mutant{
 	{"a roll can make a validator up", overlay + "/rollcall.go",
 		`!r.network.VerifySigners(votes)`, `false`, []string{overlay, sim}},
 	{"a validator answers in another's place", peer + "/identity.go",
-		`peer != want`, `false`, []string{peer}},
+		`!known.allows(want, theirs)`, `false`, []string{peer}},
 
 	// Coming back.
 	{"signing resumes one height after the nonce", consensus + "/admission.go",

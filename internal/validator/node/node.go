@@ -100,7 +100,7 @@ func (n *node) listenForPeers() error {
 		return err
 	}
 	n.transport, err = peer.New(peer.Config{
-		Self: n.self, Key: n.key.Network.Ed25519(), ChainID: n.network.ID, Peers: peers,
+		Self: n.self, ChainID: n.network.ID, Directory: peer.Directory{Key: n.key.Network.Ed25519(), Peers: peers},
 		Listener: n.peerListener, Shaper: n.Shaper, Logger: n.log,
 	})
 	return err
@@ -117,7 +117,7 @@ func (n *node) peers() ([]peer.Peer, error) {
 		if address.Region != "" && address.Region == addresses[n.self].Region {
 			n.near.Add(stake.Index(i))
 		}
-		peers[i] = peer.Peer{Key: validators[i].NetworkKey[:], Address: address.Peer, Relay: n.network.IsRelay(stake.Index(i))}
+		peers[i] = peer.Peer{Keys: []genesis.Key{validators[i].NetworkKey}, Addresses: []string{address.Peer}, Relay: n.network.IsRelay(stake.Index(i))}
 	}
 	return peers, nil
 }

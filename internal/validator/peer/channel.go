@@ -58,8 +58,8 @@ type counters struct {
 // Stats returns the current counts.
 func (t *Transport) Stats() Stats {
 	var stats Stats
-	for i := range t.links {
-		if l := t.links[i].Load(); l != nil && l.connected() {
+	for _, l := range t.allLinks() {
+		if l.connected() {
 			stats.Links++
 		}
 	}

@@ -70,14 +70,18 @@ func (c *connection) wake() {
 func (c *connection) read() error {
 	t := c.link.transport
 	reader := frameReader{source: c.stream.tls}
-	leaf, charged := !t.config.Peers[c.link.peer].Relay, 0
+	charged := 0
 	defer func() { t.unfinished.Add(int64(-charged)) }()
 	for c.ended.Err() == nil {
 		f, err := reader.next()
 		if err != nil {
 			return err
 		}
-		if growth := reader.unfinished() - charged; leaf && growth != 0 {
+		growth := -charged
+		if !c.link.relay.Load() {
+			growth += reader.unfinished()
+		}
+		if growth != 0 {
 			charged += growth
 			if t.unfinished.Add(int64(growth)) > maxUnfinished && growth > 0 && charged > maxTrustedLength {
 				return errTooManyUnfinished

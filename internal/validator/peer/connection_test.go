@@ -4,13 +4,15 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"strings"
 	"testing"
 	"time"
 )
 
 // unplugged returns a link's current connection, with nothing running on it.
 func unplugged(t *testing.T) *connection {
-	transport := &Transport{config: Config{Peers: make([]Peer, 2)}}
+	transport := new(Transport)
+	transport.directory.Store(&directory{Directory: Directory{Peers: make([]Peer, 2)}})
 	transport.lifetime, transport.stop = context.WithCancel(t.Context())
 	transport.stop()
 	l := newLink(transport, 1)
@@ -102,4 +104,15 @@ func FuzzFrames(f *testing.F) {
 			t.Fatalf("%d bytes became %d", len(frames), total)
 		}
 	})
+}
+
+func TestACallerOfAnotherVersionIsRefusedByName(t *testing.T) {
+	ours := protocolsOf([32]byte{1})
+	err := ours.checkOffer([]string{strings.Replace(ours.link, "/"+linkVersion+"/", "/77/", 1)})
+	if !errors.Is(err, errOtherVersion) || !strings.Contains(err.Error(), `"77"`) {
+		t.Errorf("got %v", err)
+	}
+	if err := ours.checkOffer([]string{protocolsOf([32]byte{2}).link}); err == nil || errors.Is(err, errOtherVersion) {
+		t.Errorf("for another chain, got %v", err)
+	}
 }

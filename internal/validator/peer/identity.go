@@ -3,103 +3,112 @@ package peer
 import (
 	"context"
 	"crypto/ed25519"
-	"crypto/rand"
 	"crypto/tls"
-	"crypto/x509"
 	"errors"
 	"fmt"
-	"math/big"
 	"net"
+	"slices"
+	"strings"
 
+	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
 )
 
-// identity proves who this validator is and learns who the other side is.
-// Certificates are mere envelopes for the genesis keys: the handshake proves
-// possession of the key, so no issuer, name or date matters.
-type identity struct {
-	tls     *tls.Config
-	indexes map[[ed25519.PublicKeySize]byte]stake.Index // everyone but this validator
+// linkVersion names the format of frames and messages. It is part of the application protocol,
+// so two builds that would misread each other never exchange a message.
+const linkVersion = "1"
+
+var (
+	errStranger = errors.New("peer's key is not another validator's")
+	// errOtherVersion is worth an operator's notice, which a stranger is not.
+	errOtherVersion = errors.New("peer speaks another version of the link protocol")
+)
+
+// protocols are the two things that a connection can be for.
+type protocols struct{ link, introduction string }
+
+func protocolsOf(chainID [32]byte) protocols {
+	link := fmt.Sprintf("tidewater/%s/%x", linkVersion, chainID)
+	return protocols{link, link + "/introduction"}
 }
 
-func newIdentity(config Config) (*identity, error) {
-	if uint(config.Self) >= uint(len(config.Peers)) {
-		return nil, fmt.Errorf("validator %d is not among the %d peers", config.Self, len(config.Peers))
+// checkOffer names the version of a caller that is of this chain, and has no protocol in common with us.
+func (p protocols) checkOffer(offered []string) error {
+	if len(offered) == 0 || slices.Contains(offered, p.link) || slices.Contains(offered, p.introduction) {
+		return nil
 	}
-	if len(config.Key) != ed25519.PrivateKeySize || !config.Peers[config.Self].Key.Equal(config.Key.Public()) {
-		return nil, fmt.Errorf("the network key is not that of validator %d", config.Self)
+	if parts := strings.Split(offered[0], "/"); len(parts) >= 3 && parts[2] == strings.Split(p.link, "/")[2] {
+		return fmt.Errorf("%w: %.8q, and this build speaks %q", errOtherVersion, parts[1], linkVersion)
 	}
-	id := &identity{indexes: make(map[[ed25519.PublicKeySize]byte]stake.Index, len(config.Peers))}
-	for i, peer := range config.Peers {
-		if len(peer.Key) != ed25519.PublicKeySize {
-			return nil, fmt.Errorf("validator %d has a network key of %d bytes", i, len(peer.Key))
-		}
-		if stake.Index(i) != config.Self {
-			id.indexes[[ed25519.PublicKeySize]byte(peer.Key)] = stake.Index(i)
-		}
-	}
-	template := &x509.Certificate{SerialNumber: big.NewInt(1)}
-	certificate, err := x509.CreateCertificate(rand.Reader, template, template, config.Key.Public(), config.Key)
-	if err != nil {
-		return nil, fmt.Errorf("making the network certificate: %w", err)
-	}
-	id.tls = &tls.Config{
+	return errors.New("peer is on another chain")
+}
+
+// newTLS leaves it to verify to judge the other side's key.
+func newTLS(certificate tls.Certificate, verify func(protocol string, theirs genesis.Key) error, offered ...string) *tls.Config {
+	return &tls.Config{
 		MinVersion:                  tls.VersionTLS13,
-		Certificates:                []tls.Certificate{{Certificate: [][]byte{certificate}, PrivateKey: config.Key}},
-		NextProtos:                  []string{fmt.Sprintf("tidewater/1/%x", config.ChainID)},
+		Certificates:                []tls.Certificate{certificate},
+		NextProtos:                  offered,
 		CurvePreferences:            []tls.CurveID{tls.X25519},
 		ClientAuth:                  tls.RequireAnyClientCert,
 		SessionTicketsDisabled:      true,
 		DynamicRecordSizingDisabled: true,
 		InsecureSkipVerify:          true, // of certificate chains: VerifyConnection checks the key instead
 		VerifyConnection: func(state tls.ConnectionState) error {
-			_, err := id.recognise(state)
-			return err
+			key, isEd25519 := state.PeerCertificates[0].PublicKey.(ed25519.PublicKey)
+			if !isEd25519 || !slices.Contains(offered, state.NegotiatedProtocol) {
+				return errors.New("peer is no validator of this chain")
+			}
+			return verify(state.NegotiatedProtocol, genesis.Key(key))
 		},
 	}
-	return id, nil
 }
 
 // call opens a stream on a socket that was dialled to reach the given peer.
-func (id *identity) call(ctx context.Context, socket net.Conn, want stake.Index) (*stream, error) {
-	s, peer, err := id.handshake(ctx, socket, tls.Client)
-	if err == nil && peer != want {
-		s.close()
-		return nil, fmt.Errorf("validator %d answered in place of %d", peer, want)
-	}
-	return s, err
+func (t *Transport) call(ctx context.Context, socket net.Conn, want stake.Index) (*stream, error) {
+	known := t.directory.Load()
+	s := &stream{socket: corkedSocket{Conn: socket}, ours: known.Key}
+	s.tls = tls.Client(&s.socket, newTLS(known.certificate, func(_ string, theirs genesis.Key) error {
+		s.theirs = theirs
+		if !known.allows(want, theirs) {
+			return fmt.Errorf("a key that is not validator %d's answered", want)
+		}
+		return nil
+	}, t.protocols.link))
+	return s, s.handshake(ctx)
 }
 
 // answer opens a stream on an accepted socket.
-func (id *identity) answer(ctx context.Context, socket net.Conn) (*stream, stake.Index, error) {
-	return id.handshake(ctx, socket, tls.Server)
+func (t *Transport) answer(ctx context.Context, socket net.Conn) (s *stream, caller stake.Index, err error) {
+	known := t.directory.Load()
+	s = &stream{socket: corkedSocket{Conn: socket}, ours: known.Key}
+	config := newTLS(known.certificate, func(protocol string, theirs genesis.Key) error {
+		index, found := known.indexes[theirs]
+		if !found && protocol == t.protocols.introduction {
+			index, found = known.Former[theirs]
+		}
+		s.theirs, caller = theirs, index
+		if !found || index == t.config.Self {
+			return errStranger
+		}
+		return nil
+	}, t.protocols.link, t.protocols.introduction)
+	config.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+		return nil, t.protocols.checkOffer(hello.SupportedProtos)
+	}
+	s.tls = tls.Server(&s.socket, config)
+	err = s.handshake(ctx)
+	return s, caller, err
 }
 
-func (id *identity) handshake(ctx context.Context, socket net.Conn, side func(net.Conn, *tls.Config) *tls.Conn) (*stream, stake.Index, error) {
-	s := &stream{socket: corkedSocket{Conn: socket}}
-	s.tls = side(&s.socket, id.tls)
-	err := tune(socket)
+// handshake closes the stream if it fails.
+func (s *stream) handshake(ctx context.Context) error {
+	err := tune(s.socket.Conn)
 	if err == nil {
 		err = s.tls.HandshakeContext(ctx)
 	}
 	if err != nil {
 		s.close()
-		return nil, 0, err
 	}
-	peer, err := id.recognise(s.tls.ConnectionState())
-	return s, peer, err
-}
-
-func (id *identity) recognise(state tls.ConnectionState) (stake.Index, error) {
-	if state.NegotiatedProtocol != id.tls.NextProtos[0] {
-		return 0, errors.New("peer is on another chain or protocol version")
-	}
-	if len(state.PeerCertificates) == 1 {
-		if key, ok := state.PeerCertificates[0].PublicKey.(ed25519.PublicKey); ok {
-			if peer, ok := id.indexes[[ed25519.PublicKeySize]byte(key)]; ok {
-				return peer, nil
-			}
-		}
-	}
-	return 0, errors.New("peer's key is not another validator's")
+	return err
 }

@@ -4,8 +4,8 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
-	"net"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -42,33 +42,44 @@ const (
 type link struct {
 	transport *Transport
 	peer      stake.Index
+	relay     atomic.Bool
 	inbound   *rate.Limiter
 	// reporting is held, outside mutex, from a change of state until the
 	// watchers have heard of it, so that they hear in order.
 	reporting sync.Mutex
 
-	mutex       sync.Mutex
-	queues      [channelCount]queue
-	connections [2]*connection // by origin
-	current     *connection
-	kept        bool
-	dialling    bool
-	down        bool // as last reported
-	backoff     time.Duration
-	nextDial    time.Time
-	bannedUntil time.Time
+	mutex        sync.Mutex
+	queues       [channelCount]queue
+	connections  [2]*connection // by origin
+	current      *connection
+	kept         bool
+	dialling     bool
+	down         bool // as last reported
+	backoff      time.Duration
+	nextDial     time.Time
+	bannedUntil  time.Time
+	introducedAt time.Time
+	// failedDials chooses among the peer's addresses. It belongs to whoever is dialling.
+	failedDials int
 }
 
 func newLink(t *Transport, peer stake.Index) *link {
-	limit := leafRate
-	if t.config.Peers[peer].Relay {
-		limit = relayRate
-	}
-	l := &link{transport: t, peer: peer, inbound: rate.NewLimiter(rate.Limit(limit), limit)}
+	l := &link{transport: t, peer: peer, inbound: rate.NewLimiter(leafRate, leafRate)}
+	l.setRate(t.directory.Load().peer(peer).Relay)
 	for channel := range channelCount {
 		l.queues[channel] = queue{channel: channel, counters: &t.traffic[channel]}
 	}
 	return l
+}
+
+func (l *link) setRate(relay bool) {
+	limit := leafRate
+	if relay {
+		limit = relayRate
+	}
+	l.relay.Store(relay)
+	l.inbound.SetLimit(rate.Limit(limit))
+	l.inbound.SetBurst(limit)
 }
 
 func (l *link) send(channel Channel, m message) bool {
@@ -167,6 +178,7 @@ func (l *link) dial() {
 		l.attach(stream, dialled)
 		return
 	}
+	l.failedDials++
 	limit := maxBackoff
 	if errors.Is(err, syscall.ECONNREFUSED) {
 		limit = maxRefusedBackoff
@@ -181,12 +193,15 @@ func (l *link) open() (*stream, error) {
 	t := l.transport
 	ctx, cancel := context.WithTimeout(t.lifetime, handshakeTimeout)
 	defer cancel()
-	dialer := net.Dialer{Timeout: dialTimeout}
-	socket, err := dialer.DialContext(ctx, "tcp", t.config.Peers[l.peer].Address)
+	addresses := t.directory.Load().peer(l.peer).Addresses
+	if len(addresses) == 0 {
+		return nil, errors.New("no address is known")
+	}
+	socket, err := dial(ctx, addresses[l.failedDials%len(addresses)])
 	if err != nil {
 		return nil, err
 	}
-	return t.identity.call(ctx, socket, l.peer)
+	return t.call(ctx, socket, l.peer)
 }
 
 // backOff counts from the start of the failed attempt, so one that timed out
@@ -206,6 +221,7 @@ func (l *link) attach(s *stream, from origin) {
 		admitted = !time.Now().Before(l.bannedUntil)
 		if admitted {
 			l.install(c)
+			l.reviewLocked() // The directory may have changed during the handshake.
 			l.down = false
 		}
 		return admitted

@@ -1,9 +1,12 @@
 package peer
 
 import (
+	"crypto/ed25519"
 	"crypto/tls"
 	"net"
 	"sync"
+
+	"github.com/tidewater-clearing/tidewater/genesis"
 )
 
 // maxWrite is about the most that goes into one system call, and so the most
@@ -19,6 +22,9 @@ type writeBuffer [maxWrite + 2*maxFrameBody]byte
 type stream struct {
 	tls    *tls.Conn
 	socket corkedSocket
+	// ours and theirs are the keys that the handshake showed.
+	ours   ed25519.PrivateKey
+	theirs genesis.Key
 }
 
 // write sends frames in one system call, where TLS by itself would make one

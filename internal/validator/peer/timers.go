@@ -28,4 +28,8 @@ const (
 	// connection, and the peer answers the moment it resumes. A dead path is
 	// caught sooner, by stuckTimeout.
 	handshakeTimeout = 10 * time.Second
+	// introductionGap is how often one validator is given an introduction. A leaked key gets no more.
+	introductionGap = 500 * time.Millisecond
+	// warningGap is how often the log says that callers speak another version.
+	warningGap = time.Minute
 )

@@ -1,7 +1,7 @@
 // Package peer carries messages between validators.
 //
 // Each pair of validators shares one link: a TLS 1.3 connection that either
-// side may dial, authenticated both ways by the network keys in the genesis.
+// side may dial, authenticated both ways by the network keys in the stake table.
 // Delivery is best effort. Sending never blocks, and a message is dropped when
 // its queue is full, when it has gone stale, or when its connection breaks, so
 // the layers above resend what matters. They also notice silence: there are no
@@ -10,14 +10,17 @@ package peer
 
 import (
 	"context"
-	"crypto/ed25519"
 	"errors"
 	"fmt"
 	"log/slog"
+	"maps"
 	"net"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"golang.org/x/time/rate"
 
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
 	"github.com/tidewater-clearing/tidewater/internal/validator/overlay/health"
@@ -25,14 +28,6 @@ import (
 
 // maxHandshakes bounds the inbound connections that have not yet said who they are.
 const maxHandshakes = 512
-
-// Peer is what a validator must know about another to talk to it.
-type Peer struct {
-	Key     ed25519.PublicKey
-	Address string
-	// Relay allows the peer a far higher rate than a leaf's.
-	Relay bool
-}
 
 // A Shaper imitates a wide-area network and its faults on one machine.
 type Shaper interface {
@@ -52,10 +47,9 @@ type Tap interface {
 // Config describes a validator's place in the network.
 type Config struct {
 	Self    stake.Index
-	Key     ed25519.PrivateKey
 	ChainID [32]byte
-	// Peers lists every validator, this one included, by index.
-	Peers []Peer
+	// Directory applies until the first Update.
+	Directory
 	// Listener is closed when Run returns.
 	Listener net.Listener
 	Shaper   Shaper       // optional
@@ -64,16 +58,24 @@ type Config struct {
 
 // Transport is one validator's end of all its links. It is safe for concurrent use.
 type Transport struct {
-	config   Config
-	identity *identity
-	handlers [channelCount]func(from stake.Index, payload []byte)
-	watchers []func(peer stake.Index, up bool)
-	tap      Tap
-	traffic  [channelCount]counters
+	config    Config
+	protocols protocols
+	directory atomic.Pointer[directory]
+	handlers  [channelCount]func(from stake.Index, payload []byte)
+	watchers  []func(peer stake.Index, up bool)
+	tap       Tap
+	traffic   [channelCount]counters
 	// unfinished counts the bytes of messages that leaves have begun to send.
 	unfinished atomic.Int64
 	// links are made on first use: a leaf talks to few of the 2,000.
-	links []atomic.Pointer[link]
+	links   map[stake.Index]*link
+	linking sync.RWMutex
+
+	introduce func(question []byte) []byte
+	// introductions limits the bytes of all answers together.
+	introductions *rate.Limiter
+	// versionWarnings keeps callers from filling the log.
+	versionWarnings rate.Sometimes
 
 	started  chan struct{}
 	lifetime context.Context
@@ -88,18 +90,16 @@ func New(config Config) (*Transport, error) {
 	if config.Logger == nil {
 		config.Logger = slog.New(slog.DiscardHandler)
 	}
-	identity, err := newIdentity(config)
-	if err != nil {
-		return nil, err
-	}
 	t := &Transport{
-		config:   config,
-		identity: identity,
-		links:    make([]atomic.Pointer[link], len(config.Peers)),
-		started:  make(chan struct{}),
+		config:          config,
+		protocols:       protocolsOf(config.ChainID),
+		links:           map[stake.Index]*link{},
+		introductions:   rate.NewLimiter(MaxIntroduction, MaxIntroduction),
+		versionWarnings: rate.Sometimes{Interval: warningGap},
+		started:         make(chan struct{}),
 	}
 	t.lifetime, t.stop = context.WithCancel(context.Background())
-	return t, nil
+	return t, t.Update(config.Directory)
 }
 
 // Handle sets the receiver of a channel's messages, and must be called before
@@ -164,10 +164,8 @@ func (t *Transport) Keep(peers []stake.Index) {
 	for _, peer := range peers {
 		kept[t.link(peer)] = true
 	}
-	for i := range t.links {
-		if l := t.links[i].Load(); l != nil {
-			l.keep(kept[l])
-		}
+	for _, l := range t.allLinks() {
+		l.keep(kept[l])
 	}
 }
 
@@ -180,14 +178,27 @@ func (t *Transport) Ban(peer stake.Index, reason string) {
 
 // link returns nil for this validator itself and for one that doesn't exist.
 func (t *Transport) link(peer stake.Index) *link {
-	if peer == t.config.Self || uint(peer) >= uint(len(t.links)) {
+	if peer == t.config.Self || uint(peer) >= uint(len(t.directory.Load().Peers)) {
 		return nil
 	}
-	if l := t.links[peer].Load(); l != nil {
+	t.linking.RLock()
+	l := t.links[peer]
+	t.linking.RUnlock()
+	if l != nil {
 		return l
 	}
-	t.links[peer].CompareAndSwap(nil, newLink(t, peer))
-	return t.links[peer].Load()
+	t.linking.Lock()
+	defer t.linking.Unlock()
+	if t.links[peer] == nil {
+		t.links[peer] = newLink(t, peer)
+	}
+	return t.links[peer]
+}
+
+func (t *Transport) allLinks() []*link {
+	t.linking.RLock()
+	defer t.linking.RUnlock()
+	return slices.Collect(maps.Values(t.links))
 }
 
 func (t *Transport) shape(to stake.Index) (delay time.Duration, cut bool) {
@@ -226,12 +237,23 @@ func (t *Transport) accept() error {
 }
 
 func (t *Transport) admit(ctx context.Context, socket net.Conn) {
-	stream, peer, err := t.identity.answer(ctx, socket)
-	if err != nil {
-		t.config.Logger.Debug("connection refused", "from", socket.RemoteAddr(), "error", err)
-		return
+	stream, caller, err := t.answer(ctx, socket)
+	switch {
+	case err != nil:
+	case stream.tls.ConnectionState().NegotiatedProtocol == t.protocols.introduction:
+		err = t.giveIntroduction(ctx, stream, caller)
+	default:
+		if l := t.link(caller); l != nil {
+			l.attach(stream, accepted)
+		} else {
+			stream.close() // The change that named it has just been withdrawn.
+		}
 	}
-	t.link(peer).attach(stream, accepted)
+	if errors.Is(err, errOtherVersion) {
+		t.versionWarnings.Do(func() { t.config.Logger.Warn("connection refused", "from", socket.RemoteAddr(), "error", err) })
+	} else if err != nil {
+		t.config.Logger.Debug("connection refused", "from", socket.RemoteAddr(), "error", err)
+	}
 }
 
 // spawn starts a goroutine that Run waits for, unless Run is over.

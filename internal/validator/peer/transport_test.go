@@ -203,10 +203,10 @@ func TestOutsidersAreRefused(t *testing.T) {
 	r := record(t, 3)
 	outsiders := map[string]func(*peer.Config){
 		"unknown key": func(c *peer.Config) {
-			c.Peers[1].Key, c.Key, _ = ed25519.GenerateKey(nil)
+			_, c.Key, _ = ed25519.GenerateKey(nil)
 		},
 		"another chain": func(c *peer.Config) { c.ChainID[0]++ },
-		"wrong address": func(c *peer.Config) { c.Peers[0].Key, c.Peers[2].Key = c.Peers[2].Key, c.Peers[0].Key },
+		"wrong address": func(c *peer.Config) { c.Peers[0].Keys, c.Peers[2].Keys = c.Peers[2].Keys, c.Peers[0].Keys },
 	}
 	for name, alter := range outsiders {
 		t.Run(name, func(t *testing.T) {
@@ -225,7 +225,7 @@ func TestSilentStrangersLockNobodyOut(t *testing.T) {
 	r := record(t, 2)
 	var first net.Conn
 	for i := range 520 {
-		socket, err := net.Dial("tcp", r.Configs[0].Peers[0].Address)
+		socket, err := net.Dial("tcp", r.Configs[0].Peers[0].Addresses[0])
 		if err != nil {
 			t.Fatal(err)
 		}

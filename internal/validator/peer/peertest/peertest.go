@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/internal/must"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
 	"github.com/tidewater-clearing/tidewater/internal/validator/peer"
@@ -49,8 +50,8 @@ func Start(test testing.TB, count int, setup func(self stake.Index, transport *p
 		listener, err := listen()
 		must.Succeed(n.test, err)
 		self := stake.Index(i)
-		peers[i] = peer.Peer{Key: public, Address: listener.Addr().String(), Relay: true}
-		n.Configs = append(n.Configs, peer.Config{Self: self, Key: private, Peers: peers, Listener: listener, Shaper: shaper{n, self}})
+		peers[i] = peer.Peer{Keys: []genesis.Key{genesis.Key(public)}, Addresses: []string{listener.Addr().String()}, Relay: true}
+		n.Configs = append(n.Configs, peer.Config{Self: self, Directory: peer.Directory{Key: private, Peers: peers}, Listener: listener, Shaper: shaper{n, self}})
 	}
 	for i := range peers {
 		n.run(stake.Index(i))
@@ -76,7 +77,7 @@ func (n *Network) Restart(validator stake.Index) {
 	n.test.Helper()
 	n.Stop(validator)
 	config := &n.Configs[validator]
-	listener, err := net.Listen("tcp", config.Peers[validator].Address)
+	listener, err := net.Listen("tcp", config.Peers[validator].Addresses[0])
 	must.Succeed(n.test, err)
 	config.Listener = listener
 	n.run(validator)

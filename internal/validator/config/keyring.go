@@ -1,0 +1,72 @@
+package config
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/tidewater-clearing/tidewater/internal/validator/store/disk"
+)
+
+// A validator's keyring is the file that its configuration names, and any others that have the same name
+// with a number after it: validator.key, validator.key.2, validator.key.3. The chain says which one is in
+// use. So replacing a key only adds a file, and no crash can leave the files and the chain at odds.
+
+// ReadKeyring returns a validator's keys, oldest first. Those that its operator has destroyed are not missed.
+func ReadKeyring(path string) ([]ValidatorKey, error) {
+	numbers, err := keyNumbers(path)
+	if err != nil {
+		return nil, err
+	}
+	if len(numbers) == 0 {
+		numbers = []int{1} // Reading it says what is missing.
+	}
+	keys := make([]ValidatorKey, len(numbers))
+	for index, number := range numbers {
+		if keys[index], err = ReadValidatorKey(keyPath(path, number)); err != nil {
+			return nil, err
+		}
+	}
+	return keys, nil
+}
+
+// AddValidatorKey draws a new key, and returns once it is safely in the keyring.
+func AddValidatorKey(path string) (key ValidatorKey, file string, err error) {
+	numbers, err := keyNumbers(path)
+	if err != nil {
+		return key, "", err
+	}
+	key, file = ValidatorKey{Vote: NewSeed(), Network: NewSeed()}, keyPath(path, slices.Max(append(numbers, 1))+1)
+	// A running node must never find half a key. Linking, unlike renaming, replaces no file.
+	draft := fmt.Sprintf("%s.%d%s", file, os.Getpid(), disk.UnfinishedSuffix)
+	if err := key.Write(draft); err != nil {
+		return key, "", err
+	}
+	return key, file, errors.Join(os.Link(draft, file), os.Remove(draft), disk.OS{}.SyncDirectory(filepath.Dir(path)))
+}
+
+func keyPath(path string, number int) string {
+	if number == 1 {
+		return path
+	}
+	return path + "." + strconv.Itoa(number)
+}
+
+func keyNumbers(path string) (numbers []int, err error) {
+	entries, err := os.ReadDir(filepath.Dir(path))
+	base := filepath.Base(path)
+	for _, entry := range entries {
+		number, _ := strconv.Atoi(strings.TrimPrefix(entry.Name(), base+"."))
+		number = cmp.Or(number, 1)
+		if number > 0 && entry.Name() == keyPath(base, number) {
+			numbers = append(numbers, number)
+		}
+	}
+	slices.Sort(numbers)
+	return numbers, err
+}

@@ -1,0 +1,113 @@
+package peer
+
+import (
+	"crypto/ed25519"
+	"crypto/rand"
+	"crypto/tls"
+	"crypto/x509"
+	"fmt"
+	"math/big"
+	"slices"
+
+	"github.com/tidewater-clearing/tidewater/genesis"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
+)
+
+// Peer is what a validator must know about another to talk to it.
+type Peer struct {
+	// Keys are those that it may show: two while it replaces one, and none once it has retired.
+	Keys []genesis.Key
+	// Addresses are tried in turn. It has two while it moves.
+	Addresses []string
+	// Relay allows the peer a far higher rate than a leaf's.
+	Relay bool
+}
+
+// A Directory says who is who. It changes with the stake table, and nothing in it may be modified.
+type Directory struct {
+	// Key is the one that this validator shows.
+	Key ed25519.PrivateKey
+	// Peers lists every validator, this one included, by index.
+	Peers []Peer
+	// Former are keys that validators once had. They get an introduction, and no link.
+	Former map[genesis.Key]stake.Index
+}
+
+// directory is a Directory that is ready for handshakes.
+type directory struct {
+	Directory
+	certificate tls.Certificate
+	indexes     map[genesis.Key]stake.Index
+}
+
+func newDirectory(given Directory) (*directory, error) {
+	certificate, err := certify(given.Key)
+	if err != nil {
+		return nil, err
+	}
+	d := &directory{Directory: given, certificate: certificate, indexes: make(map[genesis.Key]stake.Index, len(given.Peers))}
+	for index, peer := range given.Peers {
+		for _, key := range peer.Keys {
+			d.indexes[key] = stake.Index(index)
+		}
+	}
+	return d, nil
+}
+
+// certify puts a key in an envelope. The handshake proves possession of the key, so no issuer, name or date matters.
+func certify(key ed25519.PrivateKey) (tls.Certificate, error) {
+	template := &x509.Certificate{SerialNumber: big.NewInt(1)}
+	certificate, err := x509.CreateCertificate(rand.Reader, template, template, key.Public(), key)
+	if err != nil {
+		return tls.Certificate{}, fmt.Errorf("making the network certificate: %w", err)
+	}
+	return tls.Certificate{Certificate: [][]byte{certificate}, PrivateKey: key}, nil
+}
+
+// peer returns the zero Peer for a validator that doesn't exist.
+func (d *directory) peer(index stake.Index) Peer {
+	if uint(index) >= uint(len(d.Peers)) {
+		return Peer{}
+	}
+	return d.Peers[index]
+}
+
+func (d *directory) allows(index stake.Index, key genesis.Key) bool {
+	return slices.Contains(d.peer(index).Keys, key)
+}
+
+// Update replaces the directory. A connection is closed if the peer showed a key that is no longer its own.
+// If this validator's key is new, every connection is made afresh, and nothing that is queued is lost.
+func (t *Transport) Update(given Directory) error {
+	next, err := newDirectory(given)
+	if err != nil {
+		return err
+	}
+	t.directory.Store(next)
+	for _, l := range t.allLinks() {
+		l.review()
+	}
+	return nil
+}
+
+// review holds a link to the present directory.
+func (l *link) review() {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.reviewLocked()
+	l.stir()
+}
+
+func (l *link) reviewLocked() {
+	known := l.transport.directory.Load()
+	l.setRate(known.peer(l.peer).Relay)
+	for _, c := range l.connections {
+		switch {
+		case c == nil:
+		case !known.allows(l.peer, c.stream.theirs):
+			c.close()
+		case !known.Key.Equal(c.stream.ours):
+			l.retireLocked(c)
+		}
+	}
+}
