@@ -2,7 +2,6 @@ package misbehaviour
 
 import (
 	"slices"
-	"sync"
 	"sync/atomic"
 
 	"github.com/tidewater-clearing/tidewater/instruction"
@@ -22,14 +21,11 @@ import (
 type forgery struct {
 	// transferred is set once it has forged a transfer.
 	transferred atomic.Bool
-	// marked are the blocks whose results are to be false.
-	marked blockSet
-
-	mutex sync.Mutex
-	// closing is its first closing block with false results, and leaves are those that were shown it.
-	closing *chain.Block
-	leaves  []stake.Index
-	seal    tally
+	// falseClosings are the closing blocks that it has given false results, and votes are the votes for them.
+	falseClosings blockSet
+	votes         tallies
+	// marked is the block whose results are to be false.
+	marked atomic.Pointer[chain.Block]
 }
 
 // forgedTransfer is a desk's transfer under a new ref, so it would move the assets again, with the
@@ -57,63 +53,82 @@ func (v blindVerifier) VerifyAll(encoded [][]byte) error {
 	return v.Verifier.VerifyAll(encoded)
 }
 
-// noteFalseClosing watches for the closing block that the node shows its leaves, with the results that
-// its host has falsified. The node's own ledger disagrees, so it halts as soon as that block is
-// ratified. The attacker has to carry on without it, and signs the seal in advance.
-func (a *attacker) noteFalseClosing(to stake.Index, channel peer.Channel, payload []byte) []byte {
-	validated, is := consensusMessage(channel, payload).(*overlay.Validated)
-	if !is || !isFalse(validated.Block) || a.network.IsRelay(to) {
-		return payload
-	}
-	f := &a.forgery
-	f.mutex.Lock()
-	first := f.closing == nil
-	f.closing, f.leaves = validated.Block, keep(f.leaves, to)
-	f.mutex.Unlock()
-	if first {
-		a.count("forged results")
-		seal := a.vote(validated.Block.Statement(chain.Seal))
-		a.tell(seal, a.accomplices()...)
-		f.seal.add(a.network, seal, nil)
-	}
-	return payload
-}
-
 // falseState is the state that forgers claim, whatever the ledger's.
 var falseState = chain.Hash{0xfa, 0x15, 0xe0}
 
-func isFalse(block *chain.Block) bool {
-	return chain.IsClosing(block.Height) && block.Results.State == falseState
+// falsify returns the results that the node is to sign for a block.
+func (a *attacker) falsify(block chain.Hash, results chain.Results) chain.Results {
+	marked := a.forgery.marked.Load()
+	if marked == nil || marked.Hash() != block {
+		return results
+	}
+	results.State = falseState
+	if closing := marked.Closing(results); a.forgery.falseClosings.add(closing.Hash()) {
+		a.count("forged results")
+	}
+	return results
 }
 
-// sealFalseClosing does a relay's work for the false block: it serves it, passes on its
-// certificates and its leaves' votes, and adds up its seal.
-func (a *attacker) sealFalseClosing(from stake.Index, channel peer.Channel, payload []byte) (keep bool) {
-	f := &a.forgery
-	f.mutex.Lock()
-	closing, leaves := f.closing, slices.Clone(f.leaves)
-	f.mutex.Unlock()
+// certifyFalseClosing does a relay's work for a false closing block, and keeps that from the node. The node's
+// own ledger disagrees with the block, so it would halt on seeing it ratified, and leave the job half done.
+func (a *attacker) certifyFalseClosing(from stake.Index, channel peer.Channel, payload []byte) (keep bool) {
 	switch message := consensusMessage(channel, payload).(type) {
 	case *overlay.BlockRequest:
-		if closing != nil && message.Block == closing.Hash() {
-			if a.network.IsRelay(from) && from%2 == 1 {
-				return false // Half of the relays must notice without ever seeing the block.
-			}
-			a.tell(&overlay.Validated{Block: closing}, from)
-		}
+		// Half of the relays must notice without ever seeing the block.
+		return !a.forgery.falseClosings.has(message.Block) || !a.network.IsRelay(from) || from%2 == 0
 	case *overlay.Certified:
-		a.tell(message, leaves...)
+		if a.decidesForgery(message.Certificate.Statement) {
+			a.tell(message, a.leaves()...)
+			return false
+		}
+		a.giveUpIfClosedTruly(message.Certificate.Statement)
 	case *overlay.Votes:
-		if message.Statement.Kind != chain.Seal || !chain.IsClosing(message.Statement.Height) {
-			break
-		}
-		if !a.network.IsRelay(from) {
-			a.tell(message, a.accomplices()...)
-		}
-		if seal := f.seal.add(a.network, message, nil); seal != nil && closing != nil && seal.Block == closing.Hash() {
-			a.count("sealed false results")
-			a.tell(&overlay.Certified{Certificate: seal}, slices.Concat(a.network.Relays(), leaves)...)
+		if a.decidesForgery(message.Statement) {
+			a.collectFalseVotes(from, message)
+			return false
 		}
 	}
 	return true
+}
+
+func (a *attacker) decidesForgery(statement chain.Statement) bool {
+	return statement.Kind != chain.Execute && a.forgery.falseClosings.has(statement.Block)
+}
+
+// giveUpIfClosedTruly keeps the node alive for another try, if too few accomplices joined in this one.
+func (a *attacker) giveUpIfClosedTruly(certified chain.Statement) {
+	marked := a.forgery.marked.Load()
+	if marked != nil && certified.Height > marked.Height && !a.forgery.falseClosings.has(certified.Block) {
+		a.forgery.marked.CompareAndSwap(marked, nil)
+	}
+}
+
+// collectFalseVotes makes every accomplice a collector. Each joins in any vote that a leaf has cast,
+// so it doesn't matter which of them the leaves happen to have as uplinks.
+func (a *attacker) collectFalseVotes(from stake.Index, votes *overlay.Votes) {
+	if !a.network.IsRelay(from) {
+		a.tell(votes, a.accomplices()...)
+	}
+	own := a.vote(votes.Statement)
+	if slices.ContainsFunc(votes.Ballots, func(ballot overlay.Ballot) bool { return !a.network.IsRelay(ballot.Signer) }) {
+		a.tell(own, a.accomplices()...)
+	}
+	own.Ballots = append(own.Ballots, votes.Ballots...)
+	certificate := a.forgery.votes.of(votes.Statement).add(a.network, own, nil)
+	if certificate == nil {
+		return
+	}
+	if certificate.Kind == chain.Seal {
+		a.count("sealed false results")
+	}
+	a.tell(&overlay.Certified{Certificate: certificate}, slices.Concat(a.network.Relays(), a.leaves())...)
+}
+
+func (a *attacker) leaves() (leaves []stake.Index) {
+	for validator := range stake.Index(a.network.Table.Len()) {
+		if !a.network.IsRelay(validator) {
+			leaves = append(leaves, validator)
+		}
+	}
+	return leaves
 }

@@ -57,17 +57,17 @@ func (h corruptHost) Full(block *chain.Block) bool {
 func (h corruptHost) Holds(block *chain.Block) chain.Holding {
 	if a := h.attacker; a.is(workload.ForgeResults) && !chain.IsClosing(block.Height) && len(block.Batches) == 0 &&
 		slices.Contains(a.accomplices(), a.network.ProposerOf(block)) {
-		a.forgery.marked.add(block.Hash())
+		a.forgery.marked.Store(block)
 	}
 	return h.Host.Holds(block)
 }
 
 func (h corruptHost) Results(block chain.Hash) (chain.Results, bool) {
 	results, executed := h.Host.Results(block)
-	if h.attacker.forgery.marked.has(block) {
-		results.State = falseState
+	if !executed {
+		return results, false
 	}
-	return results, executed
+	return h.attacker.falsify(block, results), true
 }
 
 // censoringPool drops submissions, and tells the desk that they are on their way.

@@ -96,7 +96,7 @@ var taps = map[workload.Behaviour]tap{
 	workload.Stuff:         {nil, (*attacker).hoardInstructions},
 	workload.Swamp:         {(*attacker).dropTrueVotes, (*attacker).watchHeight},
 	workload.Forge:         {nil, (*attacker).hoardInstructions},
-	workload.ForgeResults:  {(*attacker).noteFalseClosing, (*attacker).sealFalseClosing},
+	workload.ForgeResults:  {nil, (*attacker).certifyFalseClosing},
 }
 
 // Outgoing implements peer.Tap.
