@@ -2,6 +2,7 @@ package refindex
 
 import (
 	"errors"
+	"io/fs"
 	"path/filepath"
 	"slices"
 
@@ -184,9 +185,18 @@ func (x *Index) continueMerge(m merge) error {
 		}
 	})
 	for _, input := range replaced {
-		err = errors.Join(err, input.file.Close(), x.fs.Remove(x.pathOf(input.span)))
+		err = errors.Join(err, x.discard(input))
 	}
 	return err
+}
+
+// discard removes a run that has been merged. One that is gone already was read through its open file, so nothing is lost.
+func (x *Index) discard(merged *run) error {
+	closing := merged.file.Close()
+	if err := x.fs.Remove(x.pathOf(merged.span)); !errors.Is(err, fs.ErrNotExist) {
+		return errors.Join(closing, err)
+	}
+	return closing
 }
 
 func (x *Index) checkedItems(r *run) source {
