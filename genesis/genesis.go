@@ -4,6 +4,7 @@ package genesis
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/ed25519"
 	"crypto/sha256"
 	"encoding/binary"
@@ -14,6 +15,7 @@ import (
 	"io"
 	"os"
 	"runtime"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -70,6 +72,13 @@ type Roles struct {
 	// Operators admit and suspend members when OperatorThreshold of them sign.
 	Operators         []uint64 `json:"operators"`
 	OperatorThreshold uint32   `json:"operator_threshold"`
+	// RecoveryDelay is how long a member has to object before the operators can give it a new key. If it is not given it is a week.
+	RecoveryDelay Milliseconds `json:"key_recovery_delay_ms,omitempty"`
+}
+
+// KeyRecoveryDelay is RecoveryDelay, or its default.
+func (r Roles) KeyRecoveryDelay() time.Duration {
+	return cmp.Or(r.RecoveryDelay.Duration(), 7*24*time.Hour)
 }
 
 // A File founds a network.
@@ -166,6 +175,9 @@ func (f *File) validateMembers() error {
 	for i, member := range f.Members {
 		if members[member.ID] {
 			return fmt.Errorf("members[%d].id: %d is used twice", i, member.ID)
+		}
+		if instruction.IsPetitioner(member.ID) {
+			return fmt.Errorf("members[%d].id: %d is kept for a validator", i, member.ID)
 		}
 		if member.Key == (Key{}) {
 			return fmt.Errorf("members[%d].key: missing", i)
@@ -266,6 +278,9 @@ func (f *File) ChainID() Hash {
 		if member.Weight > 0 {
 			out = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(out, member.ID), member.Weight)
 		}
+	}
+	if f.Roles.RecoveryDelay > 0 {
+		out = binary.BigEndian.AppendUint32(out, uint32(f.Roles.RecoveryDelay))
 	}
 	return sha256.Sum256(out)
 }

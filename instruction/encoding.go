@@ -9,7 +9,7 @@ import (
 )
 
 // MaxSize bounds the encoding of any valid instruction.
-const MaxSize = 400 + MaxSignatures*(2*binary.MaxVarintLen64+64)
+const MaxSize = 400 + MaxAmendmentSize + MaxSignatures*(2*binary.MaxVarintLen64+64)
 
 // ErrMalformed means that some bytes are not the encoding of an instruction.
 var ErrMalformed = invalid("instruction", "is malformed")
@@ -46,6 +46,9 @@ func (in *Instruction) AppendTerms(b []byte) []byte {
 	}
 	if uses&hasBIC != 0 {
 		b = wire.AppendBytes(b, in.BIC)
+	}
+	if uses&hasGovernance != 0 {
+		b = in.Governance.appendUsed(b, uses)
 	}
 	return b
 }
@@ -194,6 +197,9 @@ func (in *Instruction) readTerms(r *wire.Reader) {
 	}
 	if uses&hasBIC != 0 {
 		in.BIC = readText(r)
+	}
+	if uses&hasGovernance != 0 {
+		in.Governance.readUsed(r, uses)
 	}
 }
 

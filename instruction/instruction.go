@@ -88,6 +88,7 @@ type Instruction struct {
 	Subject uint64
 	Key     Key
 	BIC     string
+	Governance
 
 	// Signatures holds the sender's first, then the others' by ascending member.
 	Signatures []Signature
@@ -121,7 +122,7 @@ func (in *Instruction) Concerns(member uint64) bool {
 	return in.Sender() == member ||
 		in.Kind.HasFrom() && in.From.Member == member ||
 		in.Kind.HasTo() && in.To.Member == member ||
-		in.Kind.ByOperators() && in.Subject == member
+		in.Kind.HasSubject() && in.Subject == member
 }
 
 // MayRead reports whether whoever holds this signed instruction may see the receipt
@@ -140,7 +141,7 @@ func (in *Instruction) MayRead(executed *Instruction) bool {
 }
 
 // fields is a set of optional fields. They are encoded in this order.
-type fields uint16
+type fields uint32
 
 const (
 	hasBy fields = 1 << iota
@@ -167,10 +168,21 @@ var kinds = [...]struct {
 	Redeem:     {"REDEEM", hasBy | hasFrom | hasSecurities},
 	Fund:       {"FUND", hasBy | hasTo | hasCash},
 	Withdraw:   {"WITHDRAW", hasBy | hasFrom | hasCash},
-	Admit:      {"ADMIT", hasBy | hasSubject | hasKey | hasBIC},
-	Suspend:    {"SUSPEND", hasBy | hasSubject},
-	Reinstate:  {"REINSTATE", hasBy | hasSubject},
+	Admit:      {"ADMIT", hasBy | hasSubject | hasKey | hasBIC | byOperators},
+	Suspend:    {"SUSPEND", hasBy | hasSubject | byOperators},
+	Reinstate:  {"REINSTATE", hasBy | hasSubject | byOperators},
 	ReplaceKey: {"REPLACE_KEY", hasBy | hasKey},
+
+	Amend:       {"AMEND", hasBy | hasAmendment},
+	Petition:    {"PETITION", hasBy | hasKey | hasAmendment},
+	Retract:     {"RETRACT", hasBy | hasSerial | byOperators},
+	Appoint:     {"APPOINT", hasBy | hasSubject | hasRole | byOperators},
+	Dismiss:     {"DISMISS", hasBy | hasSubject | hasRole | byOperators},
+	Assign:      {"ASSIGN", hasBy | hasSubject | hasAsset | byOperators},
+	AnnounceKey: {"ANNOUNCE_KEY", hasBy | hasSubject | hasKey | hasVersion | byOperators},
+	Object:      {"OBJECT", hasBy},
+	RestoreKey:  {"RESTORE_KEY", hasBy | hasSubject | hasKey | hasVersion | byOperators},
+	RevokeKey:   {"REVOKE_KEY", hasBy | hasKey},
 }
 
 // fields is empty for an unknown kind.
@@ -188,7 +200,7 @@ func (k Kind) HasFrom() bool { return k.fields()&hasFrom != 0 }
 func (k Kind) HasTo() bool { return k.fields()&hasTo != 0 }
 
 // ByOperators reports whether the kind is signed by a threshold of operators.
-func (k Kind) ByOperators() bool { return k.fields()&hasSubject != 0 }
+func (k Kind) ByOperators() bool { return k.fields()&byOperators != 0 }
 
 func (k Kind) String() string {
 	if k.fields() == 0 {
@@ -200,7 +212,7 @@ func (k Kind) String() string {
 // ParseKind is the inverse of Kind.String.
 func ParseKind(name string) (Kind, error) {
 	for k := FOP; int(k) < len(kinds); k++ {
-		if kinds[k].name == name {
+		if kinds[k].name == name && name != "" {
 			return k, nil
 		}
 	}

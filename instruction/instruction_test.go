@@ -40,6 +40,7 @@ func trade() Instruction {
 
 func oneOfEachKind() []Instruction {
 	key, _ := testKeys(9, 0)
+	petitioner, _ := testKeys(ValidatorSender(7), 0)
 	from, to, isin := Account{5, math.MaxUint64}, Account{2, 0}, "AU0000XVGZA3"
 	all := []Instruction{
 		{Kind: FOP, From: from, To: to, ISIN: isin, Quantity: MaxQuantity},
@@ -55,6 +56,16 @@ func oneOfEachKind() []Instruction {
 		{Kind: Suspend, By: 3, Subject: 4},
 		{Kind: Reinstate, By: 3, Subject: 4},
 		{Kind: ReplaceKey, By: 3, Key: key},
+		{Kind: Amend, By: 3, Governance: Governance{Amendment: "\xff\x00"}},
+		{Kind: Petition, By: ValidatorSender(7), Key: petitioner, Governance: Governance{Amendment: "\x01"}},
+		{Kind: Retract, By: 3, Governance: Governance{Serial: 300}},
+		{Kind: Appoint, By: 3, Subject: 4, Governance: Governance{Role: Issuer}},
+		{Kind: Dismiss, By: 3, Subject: 4, Governance: Governance{Role: CashAgent}},
+		{Kind: Assign, By: 3, Subject: 4, Governance: Governance{Asset: isin}},
+		{Kind: AnnounceKey, By: 3, Subject: 4, Key: key, Governance: Governance{Version: 1}},
+		{Kind: Object, By: 3},
+		{Kind: RestoreKey, By: 3, Subject: 4, Key: key, Governance: Governance{Version: 1}},
+		{Kind: RevokeKey, By: 3, Key: key},
 	}
 	for i, in := range all {
 		in.Ref, in.Expiry = "ref "+in.Kind.String(), 1

@@ -54,10 +54,16 @@ var outcomeNames = [...]string{
 	AlreadyMember:     "already a member",
 	LimitReached:      "limit reached",
 	Lapsed:            "lapsed",
+
+	AmendmentRefused: "amendment refused",
+	TooManyChanges:   "too many changes at once",
+	NothingToRetract: "nothing to retract",
+	NotAnnounced:     "no such notice",
+	TooSoon:          "the notice has not run out",
 }
 
 // Known reports whether o is one of the outcomes above.
-func (o Outcome) Known() bool { return o != 0 && int(o) < len(outcomeNames) }
+func (o Outcome) Known() bool { return int(o) < len(outcomeNames) && outcomeNames[o] != "" }
 
 // Refused reports whether the instruction has ended without settling.
 func (o Outcome) Refused() bool { return o.Known() && o != Settled && o != Unmatched }

@@ -67,7 +67,7 @@ func (in *Instruction) ValidateUnsigned() error {
 			return invalid(field.name, "has no place in a %v", in.Kind)
 		}
 	}
-	return in.validateUsedFields()
+	return cmp.Or(in.checkGovernanceUnused(), in.validateUsedFields())
 }
 
 func (in *Instruction) validateUsedFields() error {
@@ -101,7 +101,10 @@ func (in *Instruction) validateUsedFields() error {
 		return checkRef("target", in.Target)
 	}
 	if uses&hasKey != 0 {
-		return cmp.Or(in.Key.Check(), CheckBIC(in.BIC))
+		return cmp.Or(in.Key.Check(), CheckBIC(in.BIC), in.validateGovernance())
+	}
+	if uses&hasGovernance != 0 {
+		return in.validateGovernance()
 	}
 	return nil
 }

@@ -44,7 +44,7 @@ func NewVerifier(chainID [32]byte, source KeySource) *Verifier {
 func (v *Verifier) Verify(in *Instruction) error {
 	for i := range in.Signatures {
 		signature := &in.Signatures[i]
-		key, err := v.key(signature)
+		key, err := v.key(in, signature)
 		if err != nil {
 			return err
 		}
@@ -67,7 +67,7 @@ func (v *Verifier) VerifyAll(encoded [][]byte) error {
 		}
 		for i := range in.Signatures {
 			signature := &in.Signatures[i]
-			key, err := v.key(signature)
+			key, err := v.key(&in, signature)
 			if err != nil {
 				return err
 			}
@@ -97,7 +97,10 @@ func (v *Verifier) VerifyEach(encoded [][]byte) []error {
 	return verdicts
 }
 
-func (v *Verifier) key(of *Signature) (*voi.ExpandedPublicKey, error) {
+func (v *Verifier) key(in *Instruction, of *Signature) (*voi.ExpandedPublicKey, error) {
+	if in.Kind == Petition { // Whether the key is its sender's is for the ledger to say.
+		return voi.NewExpandedPublicKey(in.Key[:])
+	}
 	name := [2]uint64{of.Member, of.KeyVersion}
 	v.mutex.RLock()
 	expanded := v.cache[name]

@@ -113,7 +113,8 @@ func (v *Verifier) verifyAuthorisation(compact []byte) (*Authorisation, error) {
 
 // proveKey returns the very version that a signer names. Any other would let whoever
 // stole an old key, or holds a later one, sign in its place. One receipt is enough for
-// any version, since a replacement settles only if it is signed with the current one.
+// any version, since a replacement settles only if it is signed with the current one,
+// and a restoration only if it names the next.
 func (v *Verifier) proveKey(signer instruction.Signature, keyReceipt []byte) (instruction.Key, error) {
 	if len(keyReceipt) == 0 {
 		founders := v.network.Genesis.Members
@@ -129,8 +130,9 @@ func (v *Verifier) proveKey(signer instruction.Signature, keyReceipt []byte) (in
 	}
 	in := &r.Instruction
 	admitted := in.Kind == instruction.Admit && in.Subject == signer.Member && signer.KeyVersion == 0
-	replaced := in.Kind == instruction.ReplaceKey && in.By == signer.Member && in.Signatures[0].KeyVersion+1 == signer.KeyVersion
-	if r.Outcome != instruction.Settled || !admitted && !replaced {
+	replaced := (in.Kind == instruction.ReplaceKey || in.Kind == instruction.RevokeKey) && in.By == signer.Member && in.Signatures[0].KeyVersion+1 == signer.KeyVersion
+	restored := in.Kind == instruction.RestoreKey && in.Subject == signer.Member && in.Version == signer.KeyVersion
+	if r.Outcome != instruction.Settled || !admitted && !replaced && !restored {
 		return instruction.Key{}, errors.New("its receipt did not bring it in")
 	}
 	return in.Key, nil

@@ -51,9 +51,14 @@ func Describe(in *instruction.Instruction) []Field {
 	add(in.ISIN != "", Field{"isin", in.ISIN}, Field{"quantity", decimal(in.Quantity)})
 	add(in.Currency != "", Field{"currency", in.Currency}, Field{"amount", decimal(in.Amount)})
 	add(in.Target != "", Field{"target", in.Target})
-	add(in.Kind.ByOperators(), Field{"subject", decimal(in.Subject)})
+	add(in.Kind.HasSubject(), Field{"subject", decimal(in.Subject)})
 	add(in.Key != instruction.Key{}, Field{"key", hex.EncodeToString(in.Key[:])})
 	add(in.BIC != "", Field{"bic", in.BIC})
+	add(in.Version != 0, Field{"version", decimal(in.Version)})
+	add(in.Kind == instruction.Retract, Field{"serial", decimal(in.Serial)})
+	add(in.Role != 0, Field{"role", in.Role.String()})
+	add(in.Asset != "", Field{"asset", in.Asset})
+	add(in.Amendment != "", Field{"amendment", hex.EncodeToString([]byte(in.Amendment))})
 	return fields
 }
 

@@ -96,7 +96,7 @@ func (r *reading) add(number int, record []string) error {
 	if err != nil {
 		return err
 	}
-	if in.Kind.ByOperators() || in.Kind == instruction.ReplaceKey {
+	if in.Kind.ByOperators() || in.Kind == instruction.ReplaceKey || in.Kind >= instruction.Amend {
 		return fmt.Errorf("kind: a %v has a command of its own", in.Kind)
 	}
 	if earlier, used := r.refs[name{in.Sender(), in.Ref}]; used {

@@ -4,6 +4,7 @@
 package drafts
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -17,7 +18,7 @@ import (
 
 // Names lists the fields that an instruction's terms can have.
 var Names = []string{"ref", "stamp", "kind", "sender", "from_member", "from_account", "to_member", "to_account",
-	"isin", "quantity", "currency", "amount", "target", "subject", "key", "bic"}
+	"isin", "quantity", "currency", "amount", "target", "subject", "key", "bic", "version", "serial", "role", "asset"}
 
 // Parse returns a valid, unsigned instruction. An empty field is an absent one.
 // A transfer's sender follows from its accounts. Any other kind's is the sender
@@ -34,6 +35,7 @@ func Parse(fields map[string]string, sender uint64, expiry int64) (instruction.I
 		To:   instruction.Account{Member: r.number("to_member"), Number: r.number("to_account")},
 		ISIN: fields["isin"], Quantity: r.number("quantity"), Currency: fields["currency"], Amount: r.number("amount"),
 		Subject: r.number("subject"), Key: r.key(), BIC: fields["bic"],
+		Governance: instruction.Governance{Version: r.number("version"), Serial: r.number("serial"), Role: r.role(), Asset: fields["asset"]},
 	}
 	if fields["sender"] != "" {
 		sender = r.number("sender")
@@ -93,6 +95,14 @@ func (r *reader) key() instruction.Key {
 		r.fail("key", "must be 64 hexadecimal digits")
 	}
 	return key
+}
+
+func (r *reader) role() instruction.Role {
+	role, err := instruction.ParseRole(r.fields["role"])
+	if r.fields["role"] != "" {
+		r.err = cmp.Or(r.err, err)
+	}
+	return role
 }
 
 // compare checks that the fields given are exactly those that the instruction's kind

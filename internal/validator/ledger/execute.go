@@ -101,7 +101,7 @@ func (x *execution) prepare(window []prepared, bodies [][]byte) error {
 // execute gives an instruction its outcome, unless it already has one or is not
 // its sender's to answer for.
 func (x *execution) execute(p *prepared, index int) error {
-	if p.malformed || x.members.authorise(&p.Instruction, &x.ledger.roles) != nil {
+	if p.malformed || x.members.authorise(&p.Instruction) != nil {
 		return nil
 	}
 	leaf := Leaf{Body: x.block.Bodies[index], Source: int32(index)}
@@ -165,9 +165,9 @@ func (x *execution) decide(p *prepared, body []byte) instruction.Outcome {
 	case instruction.Suspend, instruction.Reinstate:
 		return x.setSuspended(p.Subject, p.Kind == instruction.Suspend)
 	case instruction.ReplaceKey:
-		return x.replaceKey(p)
+		return x.addKey(p.By, p)
 	}
-	return instruction.NotPermitted
+	return x.govern(p)
 }
 
 // write is the only way in which a block changes a position.

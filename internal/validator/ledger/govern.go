@@ -38,13 +38,13 @@ func (x *execution) setSuspended(subject uint64, suspended bool) instruction.Out
 	return instruction.Settled
 }
 
-// replaceKey is open to a suspended member too: a leaked key is a likely reason
-// for the suspension.
-func (x *execution) replaceKey(p *prepared) instruction.Outcome {
-	sender := x.ownMembers().find(p.By)
-	if len(sender.keys) >= x.ledger.Limits.KeyVersions {
+// addKey makes an instruction's key the next version of a member's. It is open to a
+// suspended member too: a leaked key is a likely reason for the suspension.
+func (x *execution) addKey(id uint64, p *prepared) instruction.Outcome {
+	holder := x.ownMembers().find(id)
+	if len(holder.keys) >= x.ledger.Limits.KeyVersions {
 		return instruction.LimitReached
 	}
-	sender.keys = append(slices.Clip(sender.keys), memberKey{p.Key, p.key})
+	holder.keys, holder.notice = append(slices.Clip(holder.keys), memberKey{p.Key, p.key}), nil
 	return instruction.Settled
 }

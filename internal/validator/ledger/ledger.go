@@ -20,7 +20,6 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/instruction"
 )
 
@@ -30,7 +29,6 @@ type Ledger struct {
 	// Limits start as the standard ones. A test may shrink them before the first block.
 	Limits Limits
 
-	roles genesis.Roles
 	// finalMembers lets signatures be checked while a block is being executed.
 	finalMembers atomic.Pointer[members]
 
@@ -93,8 +91,8 @@ type Effects struct {
 	Positions [32]byte
 }
 
-func newLedger(roles genesis.Roles, height uint64, state registry, books []*book) *Ledger {
-	l := &Ledger{Limits: standardLimits, roles: roles, books: books}
+func newLedger(height uint64, state registry, books []*book) *Ledger {
+	l := &Ledger{Limits: standardLimits, books: books}
 	l.layers = []*layer{{height: height, registry: state}}
 	l.finalMembers.Store(state.members)
 	return l

@@ -115,7 +115,7 @@ func asNaive(holdings []Holding) (converted []naive.Holding) {
 
 // restore returns the ledger that a step's snapshot holds.
 func (r *trial) restore(s step) *Ledger {
-	restored, err := Restore(r.ledger.roles, s.height, bytes.NewReader(s.early), int64(len(s.early)))
+	restored, err := Restore(s.height, bytes.NewReader(s.early), int64(len(s.early)))
 	if err != nil || !bytes.Equal(encode(restored.Snapshot()), s.early) {
 		r.Fatalf("the state at height %d does not survive a checkpoint: %v", s.height, err)
 	}
@@ -264,7 +264,7 @@ func TestAStateBeyondTheLimitsIsStillRestored(t *testing.T) {
 	}
 	must.Get(l.Apply(block, mapHistory{}))
 	snapshot := encode(l.Snapshot())
-	restored, err := Restore(l.roles, 1, bytes.NewReader(snapshot), int64(len(snapshot)))
+	restored, err := Restore(1, bytes.NewReader(snapshot), int64(len(snapshot)))
 	must.Succeed(t, err)
 	if member, _ := restored.Member(0); member.KeyVersion != uint64(standardLimits.KeyVersions) {
 		t.Errorf("key version %d", member.KeyVersion)
@@ -360,7 +360,7 @@ func FuzzRestore(f *testing.F) {
 	must.Get(l.Apply(block, mapHistory{}))
 	f.Add(encode(l.Snapshot()))
 	f.Fuzz(func(t *testing.T, data []byte) {
-		if restored, err := Restore(l.roles, 1, bytes.NewReader(data), int64(len(data))); err == nil {
+		if restored, err := Restore(1, bytes.NewReader(data), int64(len(data))); err == nil {
 			must.Get(restored.Apply(block, mapHistory{}))
 			restored.Positions(0)
 			encode(restored.Snapshot())

@@ -169,6 +169,15 @@ func (x *execution) cancel(p *prepared) instruction.Outcome {
 	return instruction.Settled
 }
 
+// cancelAllOf ends all that a member has waiting, oldest first.
+func (x *execution) cancelAllOf(member uint64) {
+	own := slices.DeleteFunc(x.unmatched.concerning(member), func(w *waiting) bool { return w.sender != member })
+	slices.SortFunc(own, func(a, b *waiting) int { return cmp.Compare(a.arrival, b.arrival) })
+	for _, w := range own {
+		x.end(w, instruction.Cancelled)
+	}
+}
+
 func (x *execution) lapseUnmatched() {
 	for range maxLapsesPerBlock {
 		soonest, found := x.unmatched.byExpiry.Min()

@@ -25,6 +25,7 @@ type Member struct {
 type members struct {
 	list    []member
 	indexes table // id to index + 1
+	roles   genesis.Roles
 }
 
 type member struct {
@@ -32,6 +33,7 @@ type member struct {
 	bic       string
 	keys      []memberKey // by version; the last is current
 	suspended bool
+	notice    *Notice
 	unmatched int
 }
 
@@ -69,12 +71,15 @@ func (m *members) add(newcomer member) {
 	m.indexes.set(newcomer.id, uint64(len(m.list)))
 }
 
-func (m *members) clone() *members { return &members{slices.Clone(m.list), m.indexes.clone()} }
+func (m *members) clone() *members { return &members{slices.Clone(m.list), m.indexes.clone(), m.roles} }
 
 // authorise decides whether an instruction's signers may speak for it. One that
 // fails leaves no trace: otherwise the holder of a replaced key, or anyone who
 // stripped an operator's signature in transit, could use up the sender's ref.
-func (m *members) authorise(in *instruction.Instruction, roles *genesis.Roles) error {
+func (m *members) authorise(in *instruction.Instruction) error {
+	if in.Kind == instruction.Petition {
+		return nil // Its key is judged with its amendment.
+	}
 	for i := range in.Signatures {
 		signature := &in.Signatures[i]
 		signer := m.find(signature.Member)
@@ -83,12 +88,12 @@ func (m *members) authorise(in *instruction.Instruction, roles *genesis.Roles) e
 			return fmt.Errorf("%w: member %d, version %d", instruction.ErrUnknownKey, signature.Member, signature.KeyVersion)
 		case signature.KeyVersion != uint64(len(signer.keys)-1):
 			return fmt.Errorf("%w: member %d now signs with version %d", ErrKeyReplaced, signer.id, len(signer.keys)-1)
-		case in.Kind.ByOperators() && (signer.suspended || !slices.Contains(roles.Operators, signer.id)):
+		case in.Kind.ByOperators() && (signer.suspended || !slices.Contains(m.roles.Operators, signer.id)):
 			return &instruction.FieldError{Field: "signatures", Problem: fmt.Sprintf("member %d is not an operator in good standing", signer.id)}
 		}
 	}
 	if in.Kind.ByOperators() {
-		return checkThreshold(in, int(roles.OperatorThreshold))
+		return checkThreshold(in, int(m.roles.OperatorThreshold))
 	}
 	return nil
 }
@@ -119,13 +124,13 @@ func (l *Ledger) CheckParties(in *instruction.Instruction) error {
 	}{
 		{"from_member", in.Kind.HasFrom(), in.From.Member},
 		{"to_member", in.Kind.HasTo(), in.To.Member},
-		{"by", true, in.Sender()},
+		{"by", in.Kind != instruction.Petition, in.Sender()},
 	} {
 		if party.named && known.find(party.member) == nil {
 			return &instruction.FieldError{Field: party.field, Problem: fmt.Sprintf("%d is not a member", party.member)}
 		}
 	}
-	return known.authorise(in, &l.roles)
+	return known.authorise(in)
 }
 
 // Key returns a version of a member's key, current or not, as of the last

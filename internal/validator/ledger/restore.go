@@ -19,7 +19,7 @@ func Open(file *genesis.File, opening io.Reader, size int64) (*Ledger, error) {
 	if len(file.Members) > standardLimits.Members {
 		return nil, fmt.Errorf("the genesis file has more than %d members", standardLimits.Members)
 	}
-	founders := new(members)
+	founders := &members{roles: file.Roles}
 	for _, founder := range file.Members {
 		founders.add(member{id: founder.ID, bic: founder.BIC, keys: []memberKey{{key: instruction.Key(founder.Key)}}})
 	}
@@ -34,11 +34,11 @@ func Open(file *genesis.File, opening io.Reader, size int64) (*Ledger, error) {
 	if genesis.Hash(sum.Sum(nil)) != file.Opening {
 		return nil, errors.New("opening positions: they are not the ones that the genesis file names")
 	}
-	return newLedger(file.Roles, 0, state, books), nil
+	return newLedger(0, state, books), nil
 }
 
 // Restore returns the ledger that wrote a snapshot of size bytes at that height.
-func Restore(roles genesis.Roles, height uint64, snapshot io.Reader, size int64) (*Ledger, error) {
+func Restore(height uint64, snapshot io.Reader, size int64) (*Ledger, error) {
 	d := newDecoder(snapshot, size)
 	state := registry{members: d.members()}
 	state.unmatched, state.assets = d.unmatched(state.members), d.assets()
@@ -50,7 +50,7 @@ func Restore(roles genesis.Roles, height uint64, snapshot io.Reader, size int64)
 	if err := d.finish(); err != nil {
 		return nil, fmt.Errorf("snapshot: %w", err)
 	}
-	return newLedger(roles, height, state, books), nil
+	return newLedger(height, state, books), nil
 }
 
 // decoder reads a stream that is too large to hold in memory beside the ledger
@@ -140,8 +140,10 @@ func (d *decoder) members() *members {
 		if len(next.keys) == 0 || m.find(next.id) != nil {
 			d.fail("member %d has no key or is repeated", next.id)
 		}
+		next.notice = d.notice(&next)
 		m.add(next)
 	}
+	m.roles = d.roles()
 	return m
 }
 

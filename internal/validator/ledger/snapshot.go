@@ -155,7 +155,9 @@ func (e encoder) members(m *members) {
 			e.Write(version.key[:])
 			e.Write(version.origin[:])
 		}
+		e.notice(member.notice)
 	}
+	e.roles(m.roles)
 }
 
 func (e encoder) assets(a *assets) {

@@ -16,9 +16,9 @@ type supply struct {
 
 func (x *execution) supplyOf(p *prepared) supply {
 	if p.Kind == instruction.Issue || p.Kind == instruction.Redeem {
-		return supply{p.bond, p.Quantity, x.ledger.roles.Issuers, instruction.ShortOfSecurities}
+		return supply{p.bond, p.Quantity, x.members.roles.Issuers, instruction.ShortOfSecurities}
 	}
-	return supply{p.cash, p.Amount, x.ledger.roles.CashAgents, instruction.ShortOfCash}
+	return supply{p.cash, p.Amount, x.members.roles.CashAgents, instruction.ShortOfCash}
 }
 
 // permit returns an account's position in the asset, if sender may change its supply there.

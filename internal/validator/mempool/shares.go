@@ -17,7 +17,7 @@ import (
 //
 // An instruction is charged to its sender, unless it is a replay: one that has an outcome
 // already, or is in an earlier batch. Any validator can make those out of other members'
-// instructions, so they are charged to the relay that sent them.
+// instructions, so they are charged to the relay that sent them. So is a petition, which anyone can sign.
 //
 // A block takes a batch whole. So a relay keeps members with long lines out of the batches
 // of those with short ones, and batches no more than blocks will soon take. Every relay
@@ -76,8 +76,8 @@ func (p *Pool) chargesOf(h *heldBatch, isReplay func(index int) bool) (charges [
 	places, index, bytes := map[account]int{}, 0, 0
 	for body, signatures := range h.parts {
 		payer := account{replays: true, holder: uint64(h.owner)}
-		if !isReplay(index) {
-			payer = account{holder: instruction.SenderOf(body)}
+		if sender := instruction.SenderOf(body); !isReplay(index) && !instruction.IsPetitioner(sender) {
+			payer = account{holder: sender}
 		}
 		if _, listed := places[payer]; !listed {
 			places[payer] = len(charges)

@@ -40,7 +40,7 @@ func Found(file *genesis.File) {
 	for _, id := range Members[:Founders] {
 		file.Members = append(file.Members, genesis.Member{ID: id, Name: fmt.Sprint(id), Key: genesis.Key(Key(id, 0))})
 	}
-	file.Roles = genesis.Roles{Issuers: []uint64{1, 3}, CashAgents: []uint64{2, 3}, Operators: []uint64{0, 1, 3}, OperatorThreshold: 2}
+	file.Roles = genesis.Roles{Issuers: []uint64{1, 3}, CashAgents: []uint64{2, 3}, Operators: []uint64{0, 1, 3}, OperatorThreshold: 2, RecoveryDelay: 2000}
 }
 
 // Holdings calls hold with each opening position. Some are about to overflow.
@@ -76,6 +76,8 @@ type Source struct {
 	*rand.Rand
 	earlier []instruction.Instruction
 	spare   instruction.Key
+	// versions are those of the members' keys, for the block that is being drawn.
+	versions map[uint64]uint64
 }
 
 // NewSource returns a source that depends only on its seed.
@@ -86,6 +88,7 @@ func NewSource(seed uint64) *Source {
 // Block draws up to size bodies for a block of that time, which mostly name the
 // given key versions.
 func (s *Source) Block(size int, now int64, versions map[uint64]uint64) (bodies [][]byte) {
+	s.versions = versions
 	for range s.IntN(size + 1) {
 		in := s.draw(now)
 		s.earlier = append(s.earlier, in)
@@ -132,6 +135,9 @@ func (s *Source) fresh(now int64) instruction.Instruction {
 		kind = instruction.Reinstate
 	}
 	in := instruction.Instruction{Kind: kind, Ref: fmt.Sprint("ref-", len(s.earlier)), Expiry: now + 1000*(s.Int64N(12)-1)}
+	if s.IntN(8) == 0 {
+		return s.governing(in)
+	}
 	if kind > instruction.Receive {
 		in.By = s.member()
 	}

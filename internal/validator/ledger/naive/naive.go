@@ -26,6 +26,7 @@ type Ledger struct {
 	seenTerms map[string]bool
 	expired   map[signedCopy]bool
 	waiting   []instruction.Instruction
+	notices   map[uint64]notice
 }
 
 // Limits, Member and Holding can be converted to and from the real ledger's.
@@ -69,7 +70,7 @@ type signedCopy struct {
 // New returns the state at height 0.
 func New(file *genesis.File, holdings []Holding, limits Limits) *Ledger {
 	n := &Ledger{roles: file.Roles, limits: limits, positions: map[position]uint64{}, Members: map[uint64]Member{},
-		owners: map[string]uint64{}, usedRefs: map[name]bool{}, seenTerms: map[string]bool{}, expired: map[signedCopy]bool{}}
+		owners: map[string]uint64{}, usedRefs: map[name]bool{}, seenTerms: map[string]bool{}, expired: map[signedCopy]bool{}, notices: map[uint64]notice{}}
 	for _, m := range file.Members {
 		n.Members[m.ID] = Member{ID: m.ID, Key: instruction.Key(m.Key), BIC: m.BIC}
 	}
@@ -86,7 +87,7 @@ func New(file *genesis.File, holdings []Holding, limits Limits) *Ledger {
 // After returns the state that follows a block with this time and these bodies.
 func (n *Ledger) After(now int64, bodies [][]byte) *Ledger {
 	n = &Ledger{maps.Clone(n.Members), nil, n.roles, n.limits, maps.Clone(n.positions), maps.Clone(n.owners),
-		maps.Clone(n.usedRefs), maps.Clone(n.seenTerms), maps.Clone(n.expired), slices.Clone(n.waiting)}
+		maps.Clone(n.usedRefs), maps.Clone(n.seenTerms), maps.Clone(n.expired), slices.Clone(n.waiting), n.notices}
 	byExpiry := slices.Clone(n.waiting)
 	slices.SortStableFunc(byExpiry, func(a, b instruction.Instruction) int { return cmp.Compare(a.Expiry, b.Expiry) })
 	for _, in := range byExpiry {
@@ -106,7 +107,7 @@ func (n *Ledger) After(now int64, bodies [][]byte) *Ledger {
 		case now > in.Expiry:
 			outcome, n.expired[signedCopy{terms, in.Expiry}] = instruction.Expired, true
 		default:
-			outcome, n.usedRefs[ref], n.seenTerms[terms] = n.decide(in), true, true
+			outcome, n.usedRefs[ref], n.seenTerms[terms] = n.decide(in, now), true, true
 		}
 		n.Leaves = append(n.Leaves, Leaf{string(body), outcome})
 	}
@@ -130,10 +131,12 @@ func (n *Ledger) authorised(in instruction.Instruction) bool {
 	return !in.Kind.ByOperators() || counted >= n.roles.OperatorThreshold
 }
 
-func (n *Ledger) decide(in instruction.Instruction) instruction.Outcome {
+func (n *Ledger) decide(in instruction.Instruction, now int64) instruction.Outcome {
 	subject, subjectKnown := n.Members[in.Subject]
 	owner, owned := n.owners[in.ISIN+in.Currency]
 	switch {
+	case in.Kind >= instruction.Amend || in.Kind == instruction.ReplaceKey:
+		return n.govern(in, now)
 	case (in.Kind == instruction.Issue || in.Kind == instruction.Redeem) && !slices.Contains(n.roles.Issuers, in.By),
 		(in.Kind == instruction.Fund || in.Kind == instruction.Withdraw) && !slices.Contains(n.roles.CashAgents, in.By),
 		in.Kind.HasFrom() != in.Kind.HasTo() && owned && owner != in.By:
@@ -144,8 +147,7 @@ func (n *Ledger) decide(in instruction.Instruction) instruction.Outcome {
 		}
 	case in.Kind == instruction.Admit && (subjectKnown || n.hasBIC(in.BIC)):
 		return instruction.AlreadyMember
-	case in.Kind == instruction.Admit && len(n.Members) == n.limits.Members,
-		in.Kind == instruction.ReplaceKey && int(n.Members[in.By].KeyVersion)+1 == n.limits.KeyVersions:
+	case in.Kind == instruction.Admit && len(n.Members) == n.limits.Members:
 		return instruction.LimitReached
 	case in.Kind == instruction.Admit:
 		n.Members[in.Subject] = Member{ID: in.Subject, Key: in.Key, BIC: in.BIC}
@@ -154,8 +156,6 @@ func (n *Ledger) decide(in instruction.Instruction) instruction.Outcome {
 	case in.Kind.ByOperators():
 		subject.Suspended = in.Kind == instruction.Suspend
 		n.Members[in.Subject] = subject
-	case in.Kind == instruction.ReplaceKey:
-		n.Members[in.By] = Member{in.By, in.Key, n.Members[in.By].KeyVersion + 1, n.Members[in.By].Suspended, n.Members[in.By].BIC}
 	default:
 		return n.trade(in)
 	}
@@ -196,6 +196,11 @@ func (n *Ledger) trade(in instruction.Instruction) instruction.Outcome {
 	}
 	n.waiting = append(n.waiting, in)
 	return instruction.Unmatched
+}
+
+func (n *Ledger) cancelAllOf(member uint64) {
+	for n.end(func(w instruction.Instruction) bool { return w.Sender() == member }, func() instruction.Outcome { return instruction.Cancelled }) != 0 {
+	}
 }
 
 // end ends the oldest waiting instruction that fits, if there is one.

@@ -1,0 +1,192 @@
+package instruction
+
+import (
+	"encoding/binary"
+	"fmt"
+
+	"github.com/tidewater-clearing/tidewater/internal/protocol/wire"
+)
+
+// The kinds by which the network is governed. docs/governance.md has their rules.
+const (
+	// Amend has the member By hand in an Amendment, which proves its own authority.
+	Amend Kind = iota + 32
+	// Petition is Amend for a sender that is not a member: a validator, or Anyone.
+	// It is signed with its own Key, which for a validator must be its network key.
+	Petition
+	// Retract takes back the operators' amendment with this Serial, unless it has
+	// started. Serial 0 takes back the validators' own. Enough operators sign, By first.
+	Retract
+	// Appoint gives Subject a Role, and Dismiss takes it away. Enough operators sign, By first.
+	Appoint
+	Dismiss
+	// Assign makes Subject the issuer or cash agent of Asset. Enough operators sign, By first.
+	Assign
+	// AnnounceKey gives notice that Key is to be this Version of Subject's, which has lost
+	// the one before. Enough operators sign, By first.
+	AnnounceKey
+	// Object ends the notice of a new key for By.
+	Object
+	// RestoreKey does what AnnounceKey gave notice of, once the delay is over. Enough operators sign, By first.
+	RestoreKey
+	// RevokeKey is ReplaceKey that also cancels all that By has waiting.
+	RevokeKey
+)
+
+// The outcomes that only those kinds have. All are refusals.
+const (
+	// AmendmentRefused means that the amendment lacks its authority, or can't be applied.
+	AmendmentRefused Outcome = iota + 48
+	// TooManyChanges means that there is no room for the amendment just now.
+	TooManyChanges
+	NothingToRetract
+	// NotAnnounced means that there is no such notice of a new key, or no longer.
+	NotAnnounced
+	// TooSoon means that the member still has time to object.
+	TooSoon
+)
+
+// The fields that only those kinds have. They are encoded in this order, after all others.
+const (
+	hasVersion fields = 1 << (24 + iota)
+	hasSerial
+	hasRole
+	hasAsset
+	hasAmendment
+	// byOperators is not a field, but says who signs.
+	byOperators
+
+	hasGovernance = hasVersion | hasSerial | hasRole | hasAsset | hasAmendment
+)
+
+// MaxAmendmentSize has room for the stakes of 5,000 validators, or about 200 newcomers.
+const MaxAmendmentSize = 60 << 10
+
+// Governance is the fields of an Instruction that only the governing kinds use.
+type Governance struct {
+	Version uint64
+	Serial  uint64
+	Role    Role
+	// Asset is an ISIN or a currency.
+	Asset string
+	// Amendment holds the bytes of a change to the validators, the operators or the protocol.
+	Amendment string
+}
+
+// A Role is a right to change the supply of assets.
+type Role uint8
+
+const (
+	Issuer Role = iota + 1
+	CashAgent
+)
+
+func (r Role) String() string {
+	switch r {
+	case Issuer:
+		return "issuer"
+	case CashAgent:
+		return "cash-agent"
+	}
+	return fmt.Sprintf("role %d", uint8(r))
+}
+
+// ParseRole is the inverse of Role.String.
+func ParseRole(name string) (Role, error) {
+	for _, role := range []Role{Issuer, CashAgent} {
+		if role.String() == name {
+			return role, nil
+		}
+	}
+	return 0, invalid("role", "%q is neither %v nor %v", name, Issuer, CashAgent)
+}
+
+// Senders of petitions have numbers that no member can have, so that their refs are their own.
+const (
+	firstPetitioner uint64 = 18_000_000_000_000_000_000
+	// Anyone sends the petitions of those who are neither members nor validators.
+	Anyone = firstPetitioner + 99_999
+)
+
+// ValidatorSender is the sender of a validator's petitions.
+func ValidatorSender(validator uint32) uint64 { return firstPetitioner + uint64(validator) }
+
+// IsPetitioner reports whether a number is Anyone's or a validator's, and so can't be a member's.
+func IsPetitioner(sender uint64) bool { return sender >= firstPetitioner && sender <= Anyone }
+
+// HasSubject reports whether the kind is about a member other than its sender.
+func (k Kind) HasSubject() bool { return k.fields()&hasSubject != 0 }
+
+func (g *Governance) appendUsed(b []byte, uses fields) []byte {
+	if uses&hasVersion != 0 {
+		b = binary.AppendUvarint(b, g.Version)
+	}
+	if uses&hasSerial != 0 {
+		b = binary.AppendUvarint(b, g.Serial)
+	}
+	if uses&hasRole != 0 {
+		b = append(b, byte(g.Role))
+	}
+	if uses&hasAsset != 0 {
+		b = wire.AppendBytes(b, g.Asset)
+	}
+	if uses&hasAmendment != 0 {
+		b = wire.AppendBytes(b, g.Amendment)
+	}
+	return b
+}
+
+func (g *Governance) readUsed(r *wire.Reader, uses fields) {
+	if uses&hasVersion != 0 {
+		g.Version = r.Uvarint()
+	}
+	if uses&hasSerial != 0 {
+		g.Serial = r.Uvarint()
+	}
+	if uses&hasRole != 0 {
+		g.Role = Role(r.Byte())
+	}
+	if uses&hasAsset != 0 {
+		g.Asset = readText(r)
+	}
+	if uses&hasAmendment != 0 {
+		g.Amendment = readText(r)
+	}
+}
+
+func (in *Instruction) checkGovernanceUnused() error {
+	for _, field := range [...]struct {
+		name string
+		bit  fields
+		set  bool
+	}{
+		{"version", hasVersion, in.Version != 0},
+		{"serial", hasSerial, in.Serial != 0},
+		{"role", hasRole, in.Role != 0},
+		{"asset", hasAsset, in.Asset != ""},
+		{"amendment", hasAmendment, in.Amendment != ""},
+	} {
+		if field.set && in.Kind.fields()&field.bit == 0 {
+			return invalid(field.name, "has no place in a %v", in.Kind)
+		}
+	}
+	return nil
+}
+
+func (in *Instruction) validateGovernance() error {
+	switch uses := in.Kind.fields(); {
+	case in.Kind == Petition && !IsPetitioner(in.By):
+		return invalid("by", "a member sends an %v, not a %v", Amend, Petition)
+	case in.Kind == Admit && IsPetitioner(in.Subject):
+		return invalid("subject", "numbers from %d to %d are kept for validators", firstPetitioner, Anyone)
+	case uses&hasVersion != 0 && in.Version == 0:
+		return invalid("version", "must be one more than that of the key that was lost")
+	case uses&hasRole != 0 && in.Role != Issuer && in.Role != CashAgent:
+		return invalid("role", "is neither %v nor %v", Issuer, CashAgent)
+	case uses&hasAsset != 0:
+		return CheckAsset(in.Asset)
+	case uses&hasAmendment != 0 && (in.Amendment == "" || len(in.Amendment) > MaxAmendmentSize):
+		return invalid("amendment", "must have 1 to %d bytes, not %d", MaxAmendmentSize, len(in.Amendment))
+	}
+	return nil
+}

@@ -1,0 +1,82 @@
+package naive
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/tidewater-clearing/tidewater/instruction"
+)
+
+type notice struct {
+	key   instruction.Key
+	until int64
+}
+
+// govern is docs/governance.md.
+func (n *Ledger) govern(in instruction.Instruction, now int64) instruction.Outcome {
+	subject, known := n.Members[in.Subject]
+	if in.Kind.HasSubject() && !known {
+		return instruction.UnknownMember
+	}
+	n.notices = maps.Clone(n.notices)
+	pending, announced := n.notices[in.Subject]
+	switch in.Kind {
+	case instruction.Appoint, instruction.Dismiss, instruction.Assign:
+		return n.changeOffices(in)
+	case instruction.AnnounceKey:
+		if in.Version != subject.KeyVersion+1 {
+			return instruction.NotPermitted
+		}
+		n.notices[in.Subject] = notice{in.Key, now + n.roles.KeyRecoveryDelay().Milliseconds()}
+	case instruction.Object:
+		if _, announced := n.notices[in.By]; !announced {
+			return instruction.NotAnnounced
+		}
+		delete(n.notices, in.By)
+	case instruction.RestoreKey:
+		if !announced || pending.key != in.Key || in.Version != subject.KeyVersion+1 {
+			return instruction.NotAnnounced
+		}
+		if now <= pending.until {
+			return instruction.TooSoon
+		}
+		return n.giveKey(in.Subject, in.Key)
+	case instruction.ReplaceKey, instruction.RevokeKey:
+		outcome := n.giveKey(in.By, in.Key)
+		if outcome == instruction.Settled && in.Kind == instruction.RevokeKey {
+			n.cancelAllOf(in.By)
+		}
+		return outcome
+	}
+	return instruction.Settled
+}
+
+func (n *Ledger) giveKey(id uint64, key instruction.Key) instruction.Outcome {
+	member := n.Members[id]
+	member.Key, member.KeyVersion = key, member.KeyVersion+1
+	if int(member.KeyVersion) == n.limits.KeyVersions {
+		return instruction.LimitReached
+	}
+	n.Members[id] = member
+	delete(n.notices, id)
+	return instruction.Settled
+}
+
+func (n *Ledger) changeOffices(in instruction.Instruction) instruction.Outcome {
+	holders := &n.roles.Issuers
+	if in.Role == instruction.CashAgent || len(in.Asset) == 3 {
+		holders = &n.roles.CashAgents
+	}
+	_, exists := n.owners[in.Asset]
+	switch {
+	case in.Kind == instruction.Appoint:
+		*holders = append(slices.Clone(*holders), in.Subject)
+	case in.Kind == instruction.Dismiss:
+		*holders = slices.DeleteFunc(slices.Clone(*holders), func(holder uint64) bool { return holder == in.Subject })
+	case !exists || !slices.Contains(*holders, in.Subject):
+		return instruction.NotPermitted
+	default:
+		n.owners[in.Asset] = in.Subject
+	}
+	return instruction.Settled
+}
