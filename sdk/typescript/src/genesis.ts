@@ -88,5 +88,6 @@ function chainId({ name, bic, time_ms, parameters, members, roles, opening }: Re
     ids(roles.issuers), ids(roles.cash_agents), ids(roles.operators), u32(roles.operator_threshold),
     fromHex(opening, "opening", 32),
     join(((members ?? []) as Record<string, any>[]).flatMap((each) => (each.weight > 0n ? [u64(each.id), u32(each.weight)] : []))),
+    ...(roles.key_recovery_delay_ms > 0n ? [u32(roles.key_recovery_delay_ms)] : []),
   );
 }
