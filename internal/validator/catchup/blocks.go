@@ -214,7 +214,7 @@ func sizeOf(batches []*mempool.Batch) (bytes int) {
 }
 
 func (s *spell) replayWhatIsWhole() {
-	if s.working || s.blocks.first != s.height()+1 {
+	if s.working || s.Replica.IsBlank() || s.blocks.first != s.height()+1 {
 		return
 	}
 	var whole []replica.PastBlock

@@ -65,6 +65,8 @@ type Service struct {
 	fetcher *fetcher
 	server  *server
 	repairs repairs
+	// interval is that of checkpoints.
+	interval uint64
 	// spell is nil while this validator is level.
 	spell *spell
 }
@@ -89,12 +91,26 @@ type spell struct {
 
 // New returns a service that is level, as far as it knows.
 func New(config Config) *Service {
-	s := &Service{Config: config}
+	s := &Service{Config: config, interval: uint64(config.Network.Parameters.CheckpointInterval)}
 	s.fetcher = newFetcher(&s.Config, rand.New(rand.NewChaCha8(config.Seed)))
 	s.fetcher.changed = s.Tick
 	s.server = newServer(&s.Config)
 	s.repairs = repairs{Service: s, wakeAt: time.Unix(0, 0)}
 	return s
+}
+
+// Follow says which electorate is in force, and which validators keep a ledger.
+func (s *Service) Follow(now time.Time, network *chain.Network, relays []stake.Index) {
+	s.interval, s.server.relays = uint64(network.Parameters.CheckpointInterval), stake.SetOf(relays...)
+	for _, each := range s.fetcher.all {
+		if !s.server.relays.Has(each.peer) {
+			s.fetcher.link(each.peer, false)
+		}
+	}
+	for _, added := range s.fetcher.follow(relays) {
+		s.fetcher.inquire(added)
+	}
+	s.Tick(now)
 }
 
 // Reach says that a height is final, and has the replica brought there. It never gives

@@ -111,6 +111,20 @@ func TestJumpsToACheckpointWhenTheBlocksAreGone(t *testing.T) {
 }
 
 // Each checkpoint ends a piece of the ref log, so this has more than a manifest lists.
+func TestWithoutTheOpeningPositionsItWaitsForACheckpoint(t *testing.T) {
+	c := newCluster(t, 4, keeping)
+	newcomer := c.nodes[3]
+	newcomer.serve(newcomer.Store, must.Get(replica.Open(replica.Config{Store: newcomer.Store, Network: c.network.Network})))
+	c.follow(7, c.nodes[:3]...)
+	c.reach(newcomer)
+	c.run(2 * stuckAfter)
+	c.follow(14, c.nodes[:3]...)
+	must.Succeed(t, c.catchUp(newcomer))
+	if !slices.Equal(newcomer.applied, heights(8, 14)) {
+		t.Fatalf("applied %v", newcomer.applied)
+	}
+}
+
 func TestJumpsOverALongRefLog(t *testing.T) {
 	c := foundCluster(t, 4, pruning, 4)
 	c.follow(4*70+2, c.nodes[0])

@@ -70,7 +70,7 @@ func (s *spell) abandonJump() {
 
 // considerJump asks for a manifest, once for each checkpoint that is far enough ahead. Blocks go on meanwhile.
 func (s *spell) considerJump(now time.Time, stuck bool) {
-	interval := uint64(s.Network.Parameters.CheckpointInterval)
+	interval := s.interval
 	newest := (max(s.goal, interval/2) - interval/2) / interval * interval
 	worthWeighing := newest > s.weighed && (newest >= s.height()+interval || s.nextBlockIsGone())
 	if newest > s.height() && (stuck || worthWeighing) {
@@ -79,9 +79,9 @@ func (s *spell) considerJump(now time.Time, stuck bool) {
 	}
 }
 
-// nextBlockIsGone goes by what the peers say.
+// nextBlockIsGone goes by what the peers say. To a blank replica, it might as well be.
 func (s *spell) nextBlockIsGone() bool {
-	return s.fetcher.claim(offersCheckpoint(s.height()+1)) && !s.fetcher.claim(holdsBlock(s.height()+1))
+	return s.Replica.IsBlank() || s.fetcher.claim(offersCheckpoint(s.height()+1)) && !s.fetcher.claim(holdsBlock(s.height()+1))
 }
 
 func (s *spell) awaitManifest(now time.Time, stuck bool) {

@@ -61,8 +61,11 @@ type fetcher struct {
 }
 
 func newFetcher(config *Config, random *rand.Rand) *fetcher {
+	f := &fetcher{Config: config, sources: sources{config: config, random: random}}
+	f.follow(config.Network.Relays())
 	// A late answer to our previous process must not pass for a lie to this one. An inquiry's id is 0.
-	return &fetcher{Config: config, sources: newSources(config, random), nextID: 1 + random.Uint64()/2}
+	f.nextID = 1 + random.Uint64()/2
+	return f
 }
 
 func (f *fetcher) add(r *request) *request {

@@ -30,6 +30,7 @@ const (
 
 type server struct {
 	*Config
+	relays  stake.Set
 	waiting []queued
 	serving bool
 	// paidAt is when the budget will have paid for all answers so far.
@@ -49,7 +50,7 @@ type queued struct {
 }
 
 func newServer(config *Config) *server {
-	return &server{Config: config, usedUntil: map[stake.Index]time.Time{}}
+	return &server{Config: config, relays: stake.SetOf(config.Network.Relays()...), usedUntil: map[stake.Index]time.Time{}}
 }
 
 func (s *server) receive(now time.Time, from stake.Index, request message) {
@@ -59,7 +60,7 @@ func (s *server) receive(now time.Time, from stake.Index, request message) {
 		return
 	}
 	// No vote depends on the ledger of a peer that isn't a relay, so its requests go last.
-	request.patient = request.patient || !s.Network.IsRelay(from)
+	request.patient = request.patient || !s.relays.Has(from)
 	s.waiting = append(s.waiting, queued{from, request})
 	s.serveNext(now)
 	if len(s.waiting) > maxWaiting {

@@ -36,22 +36,30 @@ func (s *source) refused(now time.Time, rest time.Duration) {
 // sources are all the other relays, in an order of this validator's own.
 type sources struct {
 	config      *Config
+	random      *rand.Rand
 	all         []*source
 	byPeer      map[stake.Index]*source
 	nextInquiry int
 	inquiredAt  time.Time
 }
 
-func newSources(config *Config, random *rand.Rand) sources {
-	s := sources{config: config, byPeer: map[stake.Index]*source{}}
-	relays := config.Network.Relays()
-	for _, i := range random.Perm(len(relays)) {
-		if peer := relays[i]; peer != config.Self {
-			s.byPeer[peer] = &source{peer: peer, delivery: presumedDelivery + time.Duration(random.Int64N(int64(presumedDelivery)))}
-			s.all = append(s.all, s.byPeer[peer])
+// follow replaces the relays, and keeps what it has learnt of those that stay.
+func (s *sources) follow(relays []stake.Index) (added []*source) {
+	before := s.byPeer
+	s.all, s.byPeer, s.nextInquiry = nil, map[stake.Index]*source{}, 0
+	for _, i := range s.random.Perm(len(relays)) {
+		peer := relays[i]
+		if peer == s.config.Self {
+			continue
 		}
+		each := before[peer]
+		if each == nil {
+			each = &source{peer: peer, delivery: presumedDelivery + time.Duration(s.random.Int64N(int64(presumedDelivery)))}
+			added = append(added, each)
+		}
+		s.all, s.byPeer[peer] = append(s.all, each), each
 	}
-	return s
+	return added
 }
 
 func (s *sources) inquire(of *source) {

@@ -133,7 +133,7 @@ func TestLeavesAndEmptyBatchesAreTurnedAway(t *testing.T) {
 	n.pool.Receive(w.now, 2, payload)
 	empty := w.plant(w.relays[1], 0, sound, n)
 	w.run(second)
-	if n.has(digest) || n.pool.Holds(w.blockOf(1, empty)) != chain.Invalid || !slices.Equal(n.banned, []stake.Index{2, 1}) {
+	if n.has(digest) || n.pool.Holds(w.blockOf(1, empty)) != chain.Invalid || !slices.Equal(n.banned, []stake.Index{1}) {
 		t.Errorf("it banned %v", n.banned)
 	}
 }

@@ -206,7 +206,7 @@ func (p *Pool) restore() {
 			continue
 		}
 		source := nobody
-		if p.config.Network.IsRelay(batch.Batcher) {
+		if p.mesh.Has(batch.Batcher) {
 			source = batch.Batcher
 		}
 		h := p.track(batch, payload, source)

@@ -42,7 +42,7 @@ const (
 	stallTime = 30 * time.Second
 )
 
-// limits are the bounds that follow from the genesis. All but the first are in bytes.
+// limits are the bounds that follow from the parameters. All but the first are in bytes.
 type limits struct {
 	blockBatches, block int
 	// backlog is what honest relays together let wait in batches that no block has ordered.

@@ -24,6 +24,7 @@ package mempool
 
 import (
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/tidewater-clearing/tidewater/instruction"
@@ -99,8 +100,9 @@ type Pool struct {
 	config Config
 	limits limits
 	random *rand.Rand
-	// others are the other relays.
+	// others are the other relays, and mesh is all of them.
 	others []stake.Index
+	mesh   stake.Set
 	// now is the time of the event in hand, or else of the last.
 	now time.Time
 
@@ -119,7 +121,6 @@ type Pool struct {
 func New(config Config, now time.Time) *Pool {
 	p := &Pool{
 		config: config, now: now,
-		limits:      newLimits(config.Network),
 		random:      rand.New(rand.NewPCG(config.Seed, uint64(config.Self))),
 		submissions: submissions{outstanding: map[key]*submission{}, lines: map[uint64]*line{}},
 		cutter:      cutter{opening: now, proposer: config.Self},
@@ -130,21 +131,25 @@ func New(config Config, now time.Time) *Pool {
 		inventory:   inventory{epoch: now, requested: map[chain.Hash]time.Time{}},
 		requesters:  map[stake.Index]*requester{},
 	}
-	for _, relay := range config.Network.Relays() {
-		if relay != config.Self {
-			p.others = append(p.others, relay)
-		}
-	}
+	p.Follow(now, config.Network, config.Network.Relays())
 	p.restore()
 	return p
+}
+
+// Follow says which electorate is in force, and who gets batches: its relays, and those that are about
+// to be or just were. A relay that is new here may have missed the batches that are waiting.
+func (p *Pool) Follow(now time.Time, network *chain.Network, relays []stake.Index) {
+	before := p.mesh
+	p.now, p.config.Network, p.limits, p.mesh = now, network, newLimits(network), stake.SetOf(relays...)
+	p.others = slices.DeleteFunc(slices.Clone(relays), func(relay stake.Index) bool { return relay == p.config.Self })
+	p.sendInventory(p.listing(), slices.DeleteFunc(slices.Clone(p.others), before.Has)...)
 }
 
 // Receive takes a peer's message, and keeps the payload.
 func (p *Pool) Receive(now time.Time, from stake.Index, payload []byte) {
 	p.now = now
-	if !p.config.Network.IsRelay(from) {
-		p.config.Peers.Ban(from, "a leaf has no business with batches")
-		return
+	if !p.mesh.Has(from) {
+		return // It may have heard of a change of relays before this one has, or after.
 	}
 	m, err := decodeMessage(payload)
 	if err != nil {
@@ -166,7 +171,7 @@ func (p *Pool) Receive(now time.Time, from stake.Index, payload []byte) {
 // Link takes news of a connection. A peer that has reconnected may have missed batches.
 func (p *Pool) Link(now time.Time, peer stake.Index, up bool) {
 	p.now = now
-	if up && p.config.Network.IsRelay(peer) {
+	if up && p.mesh.Has(peer) {
 		p.sendInventory(p.listing(), peer)
 	}
 }

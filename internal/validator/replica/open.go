@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
@@ -30,7 +31,8 @@ func (b *base) refCount() uint64 { return b.commitment.refs.start(len(b.commitme
 type Config struct {
 	Store   *store.Store
 	Network *chain.Network
-	// Opening is the opening positions. Only Open reads it.
+	// Opening is the opening positions. Only Open reads it. Without them a replica is blank
+	// until it has imported a checkpoint.
 	Opening *io.SectionReader
 	Seed    [32]byte
 	// Limits, if not zero, replace the ledger's, which no test could reach.
@@ -50,7 +52,7 @@ type Verifier interface {
 // So after damage it may come up lower than it stopped, and the node must catch
 // up before it answers. If sound data can't be used, Open fails and deletes nothing.
 func Open(config Config) (*Replica, error) {
-	r := &Replica{store: config.Store, network: config.Network, limits: config.Limits}
+	r := &Replica{store: config.Store, network: config.Network, limits: config.Limits, withoutOpening: config.Opening == nil}
 	r.saveDelay = rand.New(rand.NewChaCha8(config.Seed)).Uint64N(r.checkpointInterval() / 4)
 	r.preview.Store(&Preview{Replaced: make(chan struct{})})
 	r.offers.byHeight = map[uint64]*offer{}
@@ -75,7 +77,7 @@ func (r *Replica) open(opening *io.SectionReader) error {
 	if err := r.adopt(start); err != nil {
 		return err
 	}
-	for height := start.final.Height + 1; height <= r.store.Height(); height++ {
+	for height := start.final.Height + 1; height <= r.store.Height() && !r.IsBlank(); height++ {
 		block, err := r.readPastBlock(height)
 		if errors.Is(err, store.ErrCorrupt) || errors.Is(err, store.ErrPruned) {
 			return nil
@@ -129,8 +131,17 @@ func (r *Replica) newestBase(opening *io.SectionReader) (*base, error) {
 	return r.loadOpening(opening)
 }
 
+// IsBlank reports whether the replica has had no state to start from. It can't execute any block.
+func (r *Replica) IsBlank() bool { return r.withoutOpening && r.Final().Height == 0 }
+
 func (r *Replica) loadOpening(opening *io.SectionReader) (*base, error) {
-	opened, err := ledger.Open(r.network.Genesis, io.NewSectionReader(opening, 0, opening.Size()), opening.Size())
+	file := *r.network.Genesis
+	if opening == nil {
+		var nothing bytes.Buffer
+		file.Opening, _ = ledger.WriteOpening(&nothing, nil) // A buffer takes everything.
+		opening = io.NewSectionReader(bytes.NewReader(nothing.Bytes()), 0, int64(nothing.Len()))
+	}
+	opened, err := ledger.Open(&file, io.NewSectionReader(opening, 0, opening.Size()), opening.Size())
 	if err != nil {
 		return nil, err
 	}

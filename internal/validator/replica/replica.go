@@ -40,14 +40,15 @@ var (
 
 // Replica is safe for concurrent use.
 type Replica struct {
-	store    *store.Store
-	network  *chain.Network
-	limits   ledger.Limits
-	verifier Verifier
-	view     atomic.Pointer[view]
-	preview  atomic.Pointer[Preview]
-	archive  archive
-	offers   offers
+	store          *store.Store
+	network        *chain.Network
+	limits         ledger.Limits
+	verifier       Verifier
+	view           atomic.Pointer[view]
+	preview        atomic.Pointer[Preview]
+	archive        archive
+	offers         offers
+	withoutOpening bool
 
 	// mutex is held by whatever changes the ledger.
 	mutex    sync.Mutex

@@ -53,6 +53,8 @@ type Options struct {
 	SegmentSize int64
 	// RefTableEntries, if not 0, is how few refs the index takes to write a run.
 	RefTableEntries int
+	// Locked says that the caller holds the directory's Lock.
+	Locked bool
 	// Seed is all of the store's randomness. It must be unpredictable to others.
 	Seed [32]byte
 }
@@ -100,12 +102,19 @@ func Open(files disk.FS, directory string, options Options) (*Store, error) {
 	return s, nil
 }
 
-// Lock keeps other processes out of a directory, making it if need be. It is for those who don't open its store.
+// Lock keeps other processes out of a directory, making it if need be. It refuses one of another format.
 func Lock(files disk.FS, directory string) (io.Closer, error) {
 	if err := files.MakeDirectory(directory); err != nil {
 		return nil, err
 	}
-	return files.Lock(filepath.Join(directory, "lock"))
+	lock, err := files.Lock(filepath.Join(directory, "lock"))
+	if err != nil {
+		return nil, err
+	}
+	if err := checkFormat(files, directory); err != nil {
+		return nil, errors.Join(err, lock.Close())
+	}
+	return lock, nil
 }
 
 // Exists reports whether a store has ever been opened in a directory.
@@ -115,8 +124,10 @@ func Exists(files disk.FS, directory string) bool {
 }
 
 func (s *Store) open() (err error) {
-	if s.lock, err = Lock(s.fs, s.directory); err != nil {
-		return err
+	if !s.options.Locked {
+		if s.lock, err = Lock(s.fs, s.directory); err != nil {
+			return err
+		}
 	}
 	if s.checkpoints, err = s.prepare(checkpointFolder); err != nil {
 		return err

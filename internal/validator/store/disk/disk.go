@@ -133,3 +133,12 @@ func ReadFile(fs FS, path string) ([]byte, error) {
 	_, err = io.ReadFull(io.NewSectionReader(file, 0, file.Size()), data)
 	return data, err
 }
+
+// Touch durably makes an empty file, whose name is all that it has to say.
+func Touch(fs FS, path string) error {
+	file, err := fs.Create(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(file.Close(), fs.SyncDirectory(filepath.Dir(path)))
+}
