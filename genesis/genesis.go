@@ -92,6 +92,7 @@ type File struct {
 	Validators []Validator `json:"validators"`
 	Members    []Member    `json:"members"`
 	Roles      Roles       `json:"roles"`
+	Settlement Settlement  `json:"settlement,omitzero"`
 	// Opening commits to the opening positions. They are a file of their own,
 	// which desks don't need.
 	Opening Hash `json:"opening"`
@@ -153,7 +154,7 @@ func (f *File) Validate() error {
 	if _, err := f.Table(); err != nil {
 		return fmt.Errorf("validators: %w", err)
 	}
-	return errors.Join(f.Parameters.Validate(), f.validateKeys(), f.validateMembers(), f.validateBICs())
+	return errors.Join(f.Parameters.Validate(), f.validateKeys(), f.validateMembers(), f.validateBICs(), f.Settlement.validate())
 }
 
 func (f *File) validateKeys() error {
@@ -273,7 +274,7 @@ func (f *File) ChainID() Hash {
 		}
 	}
 	out = binary.BigEndian.AppendUint32(out, f.Roles.OperatorThreshold)
-	out = append(out, f.Opening[:]...)
+	out = f.Settlement.append(append(out, f.Opening[:]...))
 	for _, member := range f.Members {
 		if member.Weight > 0 {
 			out = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(out, member.ID), member.Weight)

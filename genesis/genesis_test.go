@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/tidewater-clearing/tidewater/genesis"
+	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain/chaintest"
 )
 
@@ -15,6 +16,7 @@ func example(t testing.TB) *genesis.File {
 	return chaintest.New(t, []uint64{1<<60 + 1, 2}, func(file *genesis.File) {
 		file.Members = []genesis.Member{{ID: 7, Name: "broker", Key: genesis.Key{7}}, {ID: 9, Name: "custodian", Key: genesis.Key{9}}}
 		file.Roles = genesis.Roles{Issuers: []uint64{7}, CashAgents: []uint64{9}, Operators: []uint64{7, 9}, OperatorThreshold: 2}
+		file.Settlement = genesis.Settlement{Holidays: []instruction.Date{20_822}, Tolerances: []genesis.Tolerance{genesis.EuroTolerance}}
 	}).Genesis
 }
 
@@ -44,6 +46,8 @@ func eachChange(value reflect.Value, path string, check func(path string)) {
 		value.SetString(value.String() + "x")
 	case reflect.Bool:
 		value.SetBool(!value.Bool())
+	case reflect.Int64:
+		value.SetInt(value.Int() ^ 1)
 	default:
 		value.SetUint(value.Uint() ^ 1)
 	}

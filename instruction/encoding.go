@@ -18,7 +18,7 @@ var ErrMalformed = invalid("instruction", "is malformed")
 // but the expiry and the signatures. It is a prefix of the whole encoding.
 func (in *Instruction) AppendTerms(b []byte) []byte {
 	uses := in.Kind.fields()
-	b = wire.AppendBytes(append(b, byte(in.Kind)), in.Ref)
+	b = wire.AppendBytes(append(b, in.kindByte()), in.Ref)
 	b = binary.AppendUvarint(b, uint64(in.Stamp))
 	if uses&hasBy != 0 {
 		b = binary.AppendUvarint(b, in.By)
@@ -36,7 +36,7 @@ func (in *Instruction) AppendTerms(b []byte) []byte {
 		b = binary.AppendUvarint(wire.AppendBytes(b, in.Currency), in.Amount)
 	}
 	if uses&hasTarget != 0 {
-		b = wire.AppendBytes(b, in.Target)
+		b = in.appendTarget(b)
 	}
 	if uses&hasSubject != 0 {
 		b = binary.AppendUvarint(b, in.Subject)
@@ -49,6 +49,9 @@ func (in *Instruction) AppendTerms(b []byte) []byte {
 	}
 	if uses&hasGovernance != 0 {
 		b = in.Governance.appendUsed(b, uses)
+	}
+	if in.Scheduled() {
+		b = in.Schedule.append(b)
 	}
 	return b
 }
@@ -140,14 +143,13 @@ func Split(encoded []byte) (body, signatures []byte) {
 
 // SenderOf returns the sender of an encoded instruction or body. It validates nothing.
 func SenderOf(encoded []byte) uint64 {
-	r := wire.NewReader(encoded)
-	in := Instruction{Kind: Kind(r.Byte())}
-	in.readTerms(r)
+	var in Instruction
+	in.readTerms(wire.NewReader(encoded))
 	return in.Sender()
 }
 
 func (in *Instruction) readBody(r *wire.Reader) {
-	*in = Instruction{Kind: Kind(r.Byte()), Signatures: in.Signatures[:0]}
+	*in = Instruction{Signatures: in.Signatures[:0]}
 	in.readTerms(r)
 	in.Expiry = int64(r.Uvarint())
 	for range r.Count(MaxSignatures) {
@@ -169,6 +171,8 @@ func (in *Instruction) finish(r *wire.Reader) error {
 }
 
 func (in *Instruction) readTerms(r *wire.Reader) {
+	first := r.Byte()
+	in.Kind = Kind(first &^ scheduled)
 	uses := in.Kind.fields()
 	in.Ref, in.Stamp = readText(r), int64(r.Uvarint())
 	if uses&hasBy != 0 {
@@ -187,7 +191,7 @@ func (in *Instruction) readTerms(r *wire.Reader) {
 		in.Currency, in.Amount = readText(r), r.Uvarint()
 	}
 	if uses&hasTarget != 0 {
-		in.Target = readText(r)
+		in.readTarget(r)
 	}
 	if uses&hasSubject != 0 {
 		in.Subject = r.Uvarint()
@@ -200,6 +204,9 @@ func (in *Instruction) readTerms(r *wire.Reader) {
 	}
 	if uses&hasGovernance != 0 {
 		in.Governance.readUsed(r, uses)
+	}
+	if first&scheduled != 0 {
+		in.Schedule = readSchedule(r)
 	}
 }
 

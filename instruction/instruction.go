@@ -25,7 +25,8 @@ const (
 	Deliver
 	// Receive is To's side of a DVP. It waits for a Deliver with equal terms.
 	Receive
-	// Cancel withdraws By's unmatched instruction whose ref is Target.
+	// Cancel withdraws By's consent to the open instruction Target. A trade that both
+	// sides have agreed to is cancelled once both have done so.
 	Cancel
 	// Issue creates Quantity of ISIN in To. By is the bond's issuer.
 	Issue
@@ -43,6 +44,12 @@ const (
 	Reinstate
 	// ReplaceKey makes Key the next version of By's key.
 	ReplaceKey
+	// DeliverFree and ReceiveFree are the two sides of a FOP, and are matched as Deliver and Receive are.
+	DeliverFree
+	ReceiveFree
+	// Hold keeps the open instruction Target from settling, until By sends Release.
+	Hold
+	Release
 )
 
 // Account is one of a member's accounts. Every number names an account, which
@@ -81,13 +88,17 @@ type Instruction struct {
 	Quantity uint64
 	Currency string
 	Amount   uint64
+	// Schedule is for trades: see Kind.IsTrade.
+	Schedule Schedule
 
-	// By is the sender of every kind but the four transfers.
-	By      uint64
-	Target  string
-	Subject uint64
-	Key     Key
-	BIC     string
+	// By is the sender of every kind but the trades.
+	By     uint64
+	Target string
+	// TargetSender is nil if Target is By's own ref. The second signer of a DVP names the first here.
+	TargetSender *uint64
+	Subject      uint64
+	Key          Key
+	BIC          string
 	Governance
 
 	// Signatures holds the sender's first, then the others' by ascending member.
@@ -97,9 +108,9 @@ type Instruction struct {
 // Sender is the member to whom the ref belongs.
 func (in *Instruction) Sender() uint64 {
 	switch in.Kind {
-	case FOP, DVP, Deliver:
+	case FOP, DVP, Deliver, DeliverFree:
 		return in.From.Member
-	case Receive:
+	case Receive, ReceiveFree:
 		return in.To.Member
 	}
 	return in.By
@@ -172,6 +183,11 @@ var kinds = [...]struct {
 	Suspend:    {"SUSPEND", hasBy | hasSubject | byOperators},
 	Reinstate:  {"REINSTATE", hasBy | hasSubject | byOperators},
 	ReplaceKey: {"REPLACE_KEY", hasBy | hasKey},
+
+	DeliverFree: {"DELIVER_FREE", hasFrom | hasTo | hasSecurities},
+	ReceiveFree: {"RECEIVE_FREE", hasFrom | hasTo | hasSecurities},
+	Hold:        {"HOLD", hasBy | hasTarget},
+	Release:     {"RELEASE", hasBy | hasTarget},
 
 	Amend:       {"AMEND", hasBy | hasAmendment},
 	Petition:    {"PETITION", hasBy | hasKey | hasAmendment},

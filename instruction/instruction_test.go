@@ -48,6 +48,10 @@ func oneOfEachKind() []Instruction {
 		{Kind: Deliver, From: from, To: to, ISIN: isin, Quantity: 1, Currency: "EUR", Amount: 2},
 		{Kind: Receive, From: from, To: to, ISIN: isin, Quantity: 1, Currency: "EUR", Amount: 2},
 		{Kind: Cancel, By: 3, Target: strings.Repeat("𝄞", MaxRefLength)},
+		{Kind: DeliverFree, From: from, To: to, ISIN: isin, Quantity: 1, Schedule: Schedule{Hold: true}},
+		{Kind: ReceiveFree, From: from, To: to, ISIN: isin, Quantity: 1, Schedule: Schedule{MaxDate, 7, MaxTime, true, false, true, Top}},
+		{Kind: Hold, By: 3, Target: "T-1", TargetSender: new(uint64(0))},
+		{Kind: Release, By: 3, Target: "T-1"},
 		{Kind: Issue, By: 3, To: to, ISIN: isin, Quantity: 1},
 		{Kind: Redeem, By: 3, From: from, ISIN: isin, Quantity: 1},
 		{Kind: Fund, By: 3, To: to, Currency: "EUR", Amount: 2},
@@ -136,6 +140,13 @@ func TestErrorsNameTheField(t *testing.T) {
 		{"ref", func(in *Instruction) { in.Ref = strings.Repeat("r", 36) }},
 		{"ref", func(in *Instruction) { in.Ref = "\xff" }},
 		{"expiry", func(in *Instruction) { in.Expiry = -1 }},
+		{"give_up", func(in *Instruction) { in.Schedule = Schedule{Due: 5, GiveUp: 4} }},
+		{"due", func(in *Instruction) { in.Schedule.Due = MaxTime + 1 }},
+		{"partial", func(in *Instruction) { in.Schedule.Partial = true }},
+		{"priority", func(in *Instruction) { in.Schedule.Priority = Top + 1 }},
+		{"schedule", func(in *Instruction) {
+			*in = Instruction{Kind: Hold, Ref: "r", Target: "t", Expiry: 1, Schedule: Schedule{Wait: true}}
+		}},
 		{"isin", func(in *Instruction) { in.ISIN = "US0378331006" }},
 		{"isin", func(in *Instruction) { in.ISIN = "us0378331005" }},
 		{"isin", func(in *Instruction) { in.ISIN = "USD" }},
@@ -182,10 +193,11 @@ func TestParseDoesNotAllocate(t *testing.T) {
 func FuzzDecodeLeaf(f *testing.F) {
 	for _, in := range oneOfEachKind() {
 		f.Add(AppendLeaf(nil, in.AppendBody(nil), Settled, Salt{1}))
+		f.Add((&Progress{Total: Movement{1, 2}, Held: ToSide}).Append(AppendLeaf(nil, in.AppendBody(nil), OnHold, Salt{1})))
 	}
 	f.Fuzz(func(t *testing.T, leaf []byte) {
-		in, outcome, err := DecodeLeaf(leaf)
-		if err == nil && (in.Validate() != nil || !bytes.Equal(AppendLeaf(nil, in.AppendBody(nil), outcome, Salt(leaf[1:])), leaf)) {
+		in, outcome, progress, err := DecodeLeaf(leaf)
+		if err == nil && (in.Validate() != nil || !bytes.Equal(progress.Append(AppendLeaf(nil, in.AppendBody(nil), outcome, Salt(leaf[1:]))), leaf)) {
 			t.Fatalf("%x decodes, but is not the canonical form of a valid instruction", leaf)
 		}
 		if sender := SenderOf(leaf[min(1+len(Salt{}), len(leaf)):]); err == nil && sender != in.Sender() {

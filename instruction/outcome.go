@@ -4,19 +4,22 @@ import (
 	"bytes"
 	"encoding/binary"
 	"fmt"
+
+	"github.com/tidewater-clearing/tidewater/internal/protocol/wire"
 )
 
 // Outcome is what the ledger did with an instruction. The zero value is none.
+//
+// An outcome is an ending or a step. An instruction has one ending, and may have steps before it.
 type Outcome uint8
 
 const (
 	// Settled means that the instruction took effect in full.
 	Settled Outcome = iota + 1
-	// Unmatched means that a Deliver or Receive now waits for its other side.
-	// It is the only outcome that is followed by another.
-	Unmatched
+	_
 
-	// The rest are refusals: the instruction moved nothing, and never will.
+	// The other endings are refusals: the instruction will never move anything
+	// more. Unless it had a step of PartlySettled, it has moved nothing.
 
 	ShortOfSecurities
 	ShortOfCash
@@ -29,17 +32,41 @@ const (
 	MemberSuspended
 	NotPermitted
 	Cancelled
-	TooManyUnmatched
+	TooManyOpen
 	NothingToCancel
 	AlreadyMember
 	LimitReached
-	// Lapsed means that an unmatched instruction waited until its expiry.
+	// Lapsed means that an open instruction waited for as long as it could.
 	Lapsed
+	// NotOpen answers a Hold or a Release of something that is not open, or is not its sender's to hold.
+	NotOpen
+	// AlreadyRequested answers a Cancel while an earlier one of the same side waits for the other side's.
+	AlreadyRequested
+)
+
+// stepBit is set in every step and in no ending.
+const stepBit = 0x80
+
+// The steps. After any of them the instruction is open. After all but the first, it is matched or needs no matching.
+const (
+	// Unmatched means that one side of a trade waits for the other.
+	Unmatched Outcome = stepBit + iota
+	// AwaitingDate means that the trade is not due yet.
+	AwaitingDate
+	// OnHold means that one side or both have put it on hold.
+	OnHold
+	// AwaitingSecurities and AwaitingCash mean that it is due and short, and is tried again when it can settle.
+	AwaitingSecurities
+	AwaitingCash
+	// PartlySettled means that a part has settled, and the rest awaits securities.
+	PartlySettled
+	// CancellationRequested means that one side has asked to cancel the trade, which may
+	// still settle. It is a step of the trade, and of the Cancel.
+	CancellationRequested
 )
 
 var outcomeNames = [...]string{
 	Settled:           "settled",
-	Unmatched:         "unmatched",
 	ShortOfSecurities: "short of securities",
 	ShortOfCash:       "short of cash",
 	Expired:           "expired",
@@ -49,27 +76,47 @@ var outcomeNames = [...]string{
 	MemberSuspended:   "member suspended",
 	NotPermitted:      "not permitted",
 	Cancelled:         "cancelled",
-	TooManyUnmatched:  "too many unmatched instructions",
+	TooManyOpen:       "too many open instructions",
 	NothingToCancel:   "nothing to cancel",
 	AlreadyMember:     "already a member",
 	LimitReached:      "limit reached",
 	Lapsed:            "lapsed",
+	NotOpen:           "not open",
+	AlreadyRequested:  "cancellation already requested",
 
 	AmendmentRefused: "amendment refused",
 	TooManyChanges:   "too many changes at once",
 	NothingToRetract: "nothing to retract",
 	NotAnnounced:     "no such notice",
 	TooSoon:          "the notice has not run out",
+
+	Unmatched:             "unmatched",
+	AwaitingDate:          "awaiting date",
+	OnHold:                "on hold",
+	AwaitingSecurities:    "awaiting securities",
+	AwaitingCash:          "awaiting cash",
+	PartlySettled:         "partly settled",
+	CancellationRequested: "cancellation requested",
 }
 
 // Known reports whether o is one of the outcomes above.
 func (o Outcome) Known() bool { return int(o) < len(outcomeNames) && outcomeNames[o] != "" }
 
+// Outcomes returns all the known outcomes, in the order of their bytes.
+func Outcomes() (all []Outcome) {
+	for o := range Outcome(len(outcomeNames)) {
+		if o.Known() {
+			all = append(all, o)
+		}
+	}
+	return all
+}
+
 // Refused reports whether the instruction has ended without settling.
-func (o Outcome) Refused() bool { return o.Known() && o != Settled && o != Unmatched }
+func (o Outcome) Refused() bool { return o.Ended() && o != Settled }
 
 // Ended reports whether this is the instruction's last outcome.
-func (o Outcome) Ended() bool { return o.Known() && o != Unmatched }
+func (o Outcome) Ended() bool { return o.Known() && o&stepBit == 0 }
 
 func (o Outcome) String() string {
 	if !o.Known() {
@@ -94,19 +141,26 @@ func (in *Instruction) Answers(encoded []byte, outcome Outcome) bool {
 type Salt [16]byte
 
 // MaxLeafSize bounds a leaf.
-const MaxLeafSize = 1 + len(Salt{}) + MaxSize
+const MaxLeafSize = 1 + len(Salt{}) + MaxSize + MaxProgressSize
 
 // AppendLeaf appends the content of a leaf of a block's outcome tree: the
-// outcome's byte, the salt, then the instruction's body.
+// outcome's byte, the salt, then the instruction's body. Progress.Append adds the rest, if there is any.
 func AppendLeaf(b, body []byte, outcome Outcome, salt Salt) []byte {
 	return append(append(append(b, byte(outcome)), salt[:]...), body...)
 }
 
-// DecodeLeaf returns the instruction and outcome that AppendLeaf was given.
-func DecodeLeaf(leaf []byte) (Instruction, Outcome, error) {
+// DecodeLeaf returns what AppendLeaf and Progress.Append were given.
+func DecodeLeaf(leaf []byte) (Instruction, Outcome, Progress, error) {
 	if len(leaf) == 0 || !Outcome(leaf[0]).Known() {
-		return Instruction{}, 0, invalid("outcome", "is not known")
+		return Instruction{}, 0, Progress{}, invalid("outcome", "is not known")
 	}
-	in, err := DecodeBody(leaf[min(1+len(Salt{}), len(leaf)):])
-	return in, Outcome(leaf[0]), err
+	var in Instruction
+	r := wire.NewReader(bytes.Clone(leaf))
+	r.Take(1 + len(Salt{}))
+	in.readBody(r)
+	progress := ReadProgress(r)
+	if err := in.finish(r); err != nil {
+		return Instruction{}, 0, Progress{}, err
+	}
+	return in, Outcome(leaf[0]), progress, nil
 }

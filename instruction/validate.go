@@ -15,8 +15,6 @@ const (
 	MaxQuantity = 999_999_999_999_999_999
 	// MaxSignatures bounds how many operators can sign one instruction.
 	MaxSignatures = 16
-	// maxStamp is the end of the year 9999, the last that can be written as text.
-	maxStamp = 253_402_300_799_999
 )
 
 // FieldError says which field of an instruction is wrong, and why.
@@ -59,6 +57,7 @@ func (in *Instruction) ValidateUnsigned() error {
 		{"currency", hasCash, in.Currency != ""},
 		{"amount", hasCash, in.Amount != 0},
 		{"target", hasTarget, in.Target != ""},
+		{"target_sender", hasTarget, in.TargetSender != nil},
 		{"subject", hasSubject, in.Subject != 0},
 		{"key", hasKey, in.Key != Key{}},
 		{"bic", hasBIC, in.BIC != ""},
@@ -72,10 +71,10 @@ func (in *Instruction) ValidateUnsigned() error {
 
 func (in *Instruction) validateUsedFields() error {
 	uses := in.Kind.fields()
-	if err := checkRef("ref", in.Ref); err != nil {
+	if err := cmp.Or(checkRef("ref", in.Ref), in.validateSchedule()); err != nil {
 		return err
 	}
-	if in.Stamp < 0 || in.Stamp > maxStamp {
+	if in.Stamp < 0 || in.Stamp > MaxTime {
 		return invalid("stamp", "must be a time from 1970 to 9999, in milliseconds")
 	}
 	if in.Expiry <= 0 {
@@ -98,7 +97,7 @@ func (in *Instruction) validateUsedFields() error {
 		}
 	}
 	if uses&hasTarget != 0 {
-		return checkRef("target", in.Target)
+		return in.validateTarget()
 	}
 	if uses&hasKey != 0 {
 		return cmp.Or(in.Key.Check(), CheckBIC(in.BIC), in.validateGovernance())

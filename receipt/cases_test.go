@@ -75,6 +75,7 @@ func newForge(t *testing.T, name string) *forge {
 	stakes := []uint64{9 * unit, 5 * unit, 4 * unit, 2 * unit, 3 * unit, 2 * unit, 2 * unit, unit, unit, unit - 1, 1}
 	network := chaintest.New(t, stakes, ledgertest.Found, func(file *genesis.File) {
 		file.Name, file.Parameters.CommitteeSeats = name, genesis.MinCommitteeSeats
+		file.Settlement = genesis.Settlement{DayLength: 5000, ClosedAtWeekends: true, Holidays: []instruction.Date{20_822}, Tolerances: []genesis.Tolerance{genesis.EuroTolerance}, MaxOpen: 9}
 		file.Members = append(file.Members, genesis.Member{ID: math.MaxUint64, Name: `Société "18"`, Key: genesis.Key(ledgertest.Key(math.MaxUint64, 0)), Weight: 3})
 	})
 	verifier, _ := NewVerifier(network.Genesis)
@@ -86,6 +87,10 @@ func newForge(t *testing.T, name string) *forge {
 func (f *forge) everyKind() (leaves [][]byte) {
 	const bond, most = "XS0000000017", math.MaxUint64
 	a, b := instruction.Account{Member: most, Number: most - 1}, instruction.Account{Member: 0, Number: 300}
+	dated := instruction.Schedule{Traded: 20_822, Due: 1_799_107_200_000, GiveUp: instruction.MaxTime, Wait: true, Partial: true, Priority: instruction.Top}
+	progress := instruction.Progress{Moved: instruction.Movement{Quantity: 2, Amount: 3}, Total: instruction.Movement{Quantity: 4, Amount: 5},
+		Held: instruction.ToSide, Cancelling: instruction.FromSide, Netted: true}
+	outcomes := slices.Insert(instruction.Outcomes()[:instruction.AlreadyRequested-1], 1, instruction.Unmatched)
 	for i, in := range []instruction.Instruction{
 		{Kind: instruction.DVP, Ref: "T-1", Stamp: 1_799_999_400_123, From: a, To: b, ISIN: bond, Quantity: 500, Currency: "EUR", Amount: instruction.MaxQuantity},
 		{Kind: instruction.Deliver, Ref: "\ufeffopens with a byte order mark", From: a, To: b, ISIN: bond, Quantity: 1, Currency: "EUR", Amount: 2},
@@ -101,6 +106,10 @@ func (f *forge) everyKind() (leaves [][]byte) {
 		{Kind: instruction.ReplaceKey, Ref: "K", By: 0, Key: ledgertest.Key(0, 1)},
 		{Kind: instruction.Cancel, Ref: "C", By: 3, Target: "T-1"},
 		{Kind: instruction.Admit, Ref: "A", By: 1, Subject: 9, Key: ledgertest.Key(9, 0), BIC: "ALDRGB2LXXX"},
+		{Kind: instruction.Hold, Ref: "H", By: 3, Target: "T-1", TargetSender: new(uint64(0))},
+		{Kind: instruction.Release, Ref: "L", By: 3, Target: "T-1"},
+		{Kind: instruction.DeliverFree, Ref: "D", From: b, To: a, ISIN: bond, Quantity: 1, Schedule: instruction.Schedule{Hold: true}},
+		{Kind: instruction.ReceiveFree, Ref: "G", From: b, To: a, ISIN: bond, Quantity: 9, Schedule: dated},
 		{Kind: instruction.FOP, Ref: "the odd leaf", From: b, To: a, ISIN: bond, Quantity: 1},
 	} {
 		in.Expiry = 1_900_000_000_000
@@ -113,7 +122,11 @@ func (f *forge) everyKind() (leaves [][]byte) {
 		for _, member := range signers {
 			in.Sign(f.ID, ledgertest.Signer(member, 0))
 		}
-		leaves = append(leaves, instruction.AppendLeaf(nil, in.AppendBody(nil), instruction.Outcome(i+1), instruction.Salt{byte(i), 15: 0xff}))
+		leaves = append(leaves, instruction.AppendLeaf(nil, in.AppendBody(nil), outcomes[i%len(outcomes)], instruction.Salt{byte(i), 15: 0xff}))
+		if in.Scheduled() {
+			leaves[i] = progress.Append(leaves[i])
+			leaves[i][0] = byte(instruction.PartlySettled)
+		}
 	}
 	return leaves
 }
@@ -145,7 +158,7 @@ func (f *forge) addProof(name string, genuine bool, change func(*chain.Finality)
 
 func (f *forge) kinds() {
 	for i, leaf := range f.leaves {
-		in, outcome, _ := instruction.DecodeLeaf(leaf)
+		in, outcome, _, _ := instruction.DecodeLeaf(leaf)
 		f.cases = append(f.cases, sharedCase{Name: in.Kind.String() + ", " + outcome.String(), Genuine: genuine, File: string(f.file(f.t, i))})
 	}
 }

@@ -26,8 +26,9 @@ type Field struct{ Name, Value string }
 // JSON readers would round them.
 func (r *Receipt) Fields() []Field {
 	return slices.Concat(
-		[]Field{{"status", "final"}, {"outcome", r.Outcome.String()}},
+		describeOutcome(r.Outcome),
 		Describe(&r.Instruction),
+		describeProgress(r.Progress),
 		[]Field{
 			{"height", decimal(r.Height)},
 			{"iteration", decimal(uint64(r.Iteration))},
@@ -51,6 +52,9 @@ func Describe(in *instruction.Instruction) []Field {
 	add(in.ISIN != "", Field{"isin", in.ISIN}, Field{"quantity", decimal(in.Quantity)})
 	add(in.Currency != "", Field{"currency", in.Currency}, Field{"amount", decimal(in.Amount)})
 	add(in.Target != "", Field{"target", in.Target})
+	if in.TargetSender != nil {
+		add(true, Field{"target_sender", decimal(*in.TargetSender)})
+	}
 	add(in.Kind.HasSubject(), Field{"subject", decimal(in.Subject)})
 	add(in.Key != instruction.Key{}, Field{"key", hex.EncodeToString(in.Key[:])})
 	add(in.BIC != "", Field{"bic", in.BIC})
@@ -59,7 +63,7 @@ func Describe(in *instruction.Instruction) []Field {
 	add(in.Role != 0, Field{"role", in.Role.String()})
 	add(in.Asset != "", Field{"asset", in.Asset})
 	add(in.Amendment != "", Field{"amendment", hex.EncodeToString([]byte(in.Amendment))})
-	return fields
+	return append(fields, describeSchedule(in.Schedule)...)
 }
 
 func formatTime(unixMilli int64) string { return time.UnixMilli(unixMilli).UTC().Format(timeLayout) }

@@ -52,6 +52,7 @@ type Receipt struct {
 	// only name the signers: their bytes are in an Authorisation.
 	Instruction instruction.Instruction
 	Outcome     instruction.Outcome
+	Progress    instruction.Progress
 	// Order sorts a block's receipts as they were executed. It has gaps: it is
 	// the way down the Merkle tree, which unlike an index the path does prove.
 	Order uint32
@@ -76,13 +77,16 @@ func (b *Block) Open(inclusion []byte) (*Receipt, error) {
 	if sides >= uint64(width) || !merkle.Verify(b.outcomes, merkle.Leaf(leaf), int(sides), width, path) {
 		return nil, errors.New("inclusion: the block does not hold this instruction with this outcome")
 	}
-	in, outcome, err := instruction.DecodeLeaf(leaf)
+	in, outcome, progress, err := instruction.DecodeLeaf(leaf)
 	if err != nil {
 		return nil, fmt.Errorf("inclusion: %w", err)
 	}
 	order := uint32(sides) << (maxPathLength - len(path))
-	return &Receipt{Block: b, Instruction: in, Outcome: outcome, Order: order, inclusion: inclusion}, nil
+	return &Receipt{Block: b, Instruction: in, Outcome: outcome, Progress: progress, Order: order, inclusion: inclusion}, nil
 }
+
+// Moved returns what this very outcome moved. Of a trade, that may be a part, and the cash is the seller's amount.
+func (r *Receipt) Moved() instruction.Movement { return r.Instruction.Moved(r.Outcome, r.Progress) }
 
 // AppendInclusion appends the inclusion of the leaf at index among count. It
 // records on which side each sibling lies rather than index and count, which

@@ -156,7 +156,7 @@ func TestMessagesFitTheSchemas(t *testing.T) {
 	}
 	m := goodMessages["deliver"].read(t)
 	messages := []Reply{m.Reject(errors.New(strings.Repeat(`<&"é_@>`, 50)))}
-	for outcome := instruction.Unmatched; outcome.Known(); outcome++ {
+	for _, outcome := range instruction.Outcomes()[1:] {
 		messages = append(messages, answer(m, outcome))
 	}
 	for _, good := range goodMessages {

@@ -72,8 +72,8 @@ type step struct {
 
 func TestAgreesWithNaiveLedgerThroughForksAndRestarts(t *testing.T) {
 	seen := runTrials(t, standardLimits)
-	for outcome := instruction.Settled; outcome.Known(); outcome++ {
-		if seen[outcome] == 0 && outcome != instruction.TooManyUnmatched && outcome != instruction.LimitReached {
+	for outcome := instruction.ShortOfSecurities; outcome <= instruction.Lapsed; outcome++ {
+		if seen[outcome] == 0 && outcome != instruction.TooManyOpen && outcome != instruction.LimitReached {
 			t.Errorf("the trials never produced %q", outcome)
 		}
 	}
@@ -83,7 +83,7 @@ func TestAgreesWithNaiveLedgerThroughForksAndRestarts(t *testing.T) {
 var tightLimits = Limits{Members: ledgertest.Founders + 1, Assets: 4, Positions: 16, KeyVersions: 3, Unmatched: 2}
 
 func TestEveryStateAtTheLimitsSurvivesACheckpoint(t *testing.T) {
-	if seen := runTrials(t, tightLimits); seen[instruction.LimitReached] == 0 || seen[instruction.TooManyUnmatched] == 0 {
+	if seen := runTrials(t, tightLimits); seen[instruction.LimitReached] == 0 || seen[instruction.TooManyOpen] == 0 {
 		t.Errorf("the trials never reached the limits: %v", seen)
 	}
 }
@@ -229,7 +229,7 @@ func TestUnmatchedInstructionsAreBoundedAndExpireInBoundedSteps(t *testing.T) {
 		block Block
 		want  map[instruction.Outcome]int
 	}{
-		{Block{10, flood}, map[instruction.Outcome]int{instruction.Unmatched: 3 * MaxUnmatched, instruction.TooManyUnmatched: 3}},
+		{Block{10, flood}, map[instruction.Outcome]int{instruction.Unmatched: 3 * MaxUnmatched, instruction.TooManyOpen: 3}},
 		// Member 2's instructions have expired but are not yet gone: they must not match.
 		{Block{11, [][]byte{ledgertest.Body(late, nil)}}, map[instruction.Outcome]int{instruction.Lapsed: maxLapsesPerBlock, instruction.Unmatched: 1}},
 		{Block{12, nil}, map[instruction.Outcome]int{instruction.Lapsed: 3*MaxUnmatched - maxLapsesPerBlock}},

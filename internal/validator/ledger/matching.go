@@ -153,7 +153,7 @@ func (x *execution) match(p *prepared, body []byte) instruction.Outcome {
 	}
 	sender := x.ownMembers().find(p.Sender())
 	if sender.unmatched >= x.ledger.Limits.Unmatched {
-		return instruction.TooManyUnmatched
+		return instruction.TooManyOpen
 	}
 	sender.unmatched++
 	x.ownUnmatched().add(&p.Instruction, body)

@@ -65,8 +65,9 @@ function proveKey(verifier: Verifier, { member, keyVersion }: Signature, keyRece
     check(key && keyVersion === 0n, unproven);
     return key;
   }
-  const { outcome, instruction: { terms, signatures } } = verifier.verifyCompact(keyReceipt);
-  check(outcome === "settled", unproven);
+  const receipt = verifier.verifyCompact(keyReceipt);
+  const { terms, signatures } = receipt.instruction;
+  check(receipt.status === "final" && receipt.outcome === "settled", unproven);
   if (terms.kind === "ADMIT" && terms.subject === member && keyVersion === 0n) return terms.key;
   check(terms.kind === "REPLACE_KEY" && terms.by === member && signatures[0].keyVersion + 1n === keyVersion, unproven);
   return terms.key;

@@ -3,7 +3,7 @@
 import { type Authorisation, verifyAuthorisation } from "./authorisation.js";
 import type { Genesis } from "./genesis.js";
 import { type Instruction, type Signer, encodeInstruction, sameTerms, sender, validate } from "./instruction.js";
-import { type Receipt, Verifier } from "./receipt.js";
+import { type Ending, type Receipt, type Step, Verifier } from "./receipt.js";
 import { check, fromBase64, join, toBase64, u32, u64 } from "./wire.js";
 
 /** Post sends a JSON body and gives the answer's. It throws unless the status is 200. */
@@ -83,13 +83,14 @@ export class Client {
   }
 
   /**
-   * submit waits for a verified receipt of these very terms, through any outage, until
-   * the signal aborts. Read the receipt's outcome: a refusal has a receipt too.
+   * submit waits for the verified ending of these very terms, through any outage, until the signal
+   * aborts. Read its outcome: a refusal has a receipt too. Meanwhile onStep gets the newest step
+   * whenever there is a newer one, so it may miss a step that another follows closely.
    */
-  async submit(instruction: Instruction, signal = AbortSignal.timeout(60_000)): Promise<Receipt> {
+  async submit(instruction: Instruction, signal = AbortSignal.timeout(60_000), onStep?: (step: Step) => void): Promise<Ending> {
     validate(instruction);
-    const search = new Search(this.line, this.patienceMs, (node, abort) => this.ask(node, instruction, abort));
-    return search.run(signal);
+    const ask = (node: string, afterHeight: bigint, abort: AbortSignal) => this.ask(node, instruction, afterHeight, abort);
+    return new Search(this.line, this.patienceMs, ask, onStep).run(signal);
   }
 
   /** authorisation fetches and verifies the proof of who signed the instruction that used a ref. The signer must be a party to it. */
@@ -98,8 +99,9 @@ export class Client {
     const headers = { Authorization: `Bearer ${await this.token(signer, archive.validator)}` };
     const answer = JSON.parse(await this.post(`${archive.node}/tidewater.v1.DeskService/GetAuthorisation`, request, signal, headers));
     const proof = verifyAuthorisation(this.verifier, fromBase64(answer.authorisation));
-    const { outcome, instruction: { terms } } = proof.receipt;
-    const usedTheRef = outcome !== "ref already used" && outcome !== "expired";
+    const { receipt } = proof;
+    const { terms } = receipt.instruction;
+    const usedTheRef = receipt.status === "open" || (receipt.outcome !== "ref already used" && receipt.outcome !== "expired");
     check(sender(terms) === of.sender && terms.ref === of.ref && usedTheRef, "the authorisation is of another instruction");
     return proof;
   }
@@ -111,15 +113,16 @@ export class Client {
   }
 
   /** ask gives undefined if the node holds the instruction and has no receipt yet. */
-  private async ask(node: string, instruction: Instruction, signal: AbortSignal): Promise<Receipt | undefined> {
-    const request = JSON.stringify({ instructions: [toBase64(encodeInstruction(instruction))], waitMs });
+  private async ask(node: string, instruction: Instruction, afterHeight: bigint, signal: AbortSignal): Promise<Receipt | undefined> {
+    const request = JSON.stringify({ instructions: [toBase64(encodeInstruction(instruction))], waitMs, stepsAfterHeight: afterHeight > 0n ? String(afterHeight) : undefined });
     const [status] = JSON.parse(await this.post(`${node}/tidewater.v1.DeskService/Submit`, request, signal)).statuses;
     if (status.stage === "STAGE_REJECTED") throw new Rejected(status.rejection.field, status.rejection.problem);
-    if (status.stage !== "STAGE_FINAL") return undefined;
-    check(status.receipt, "the node has pruned the receipt's block");
-    const receipt = this.verifier.verify(fromBase64(status.receipt));
+    if (status.stage !== "STAGE_FINAL" && !status.stepReceipt) return undefined;
+    check(status.receipt || status.stepReceipt, "the node has pruned the receipt's block");
+    const receipt = this.verifier.verify(fromBase64(status.receipt || status.stepReceipt));
     check(sameTerms(receipt.instruction.terms, instruction.terms), "the receipt is for other terms");
-    check(receipt.outcome !== "expired" || receipt.instruction.expiry === instruction.expiry, "the receipt is for a copy with another expiry");
+    const expired = receipt.status === "final" && receipt.outcome === "expired";
+    check(!expired || receipt.instruction.expiry === instruction.expiry, "the receipt is for a copy with another expiry");
     return receipt;
   }
 }
@@ -133,20 +136,24 @@ class Search {
   private readonly holding = new Set<string>();
   private waits = 0;
   private trouble = "no node has answered";
-  private end!: (result: Receipt | Error) => void;
+  private end!: (result: Ending | Error) => void;
+  /** The height of the newest step. Once there is one, the wait is no node's fault. */
+  private steppedAt = 0n;
   private ended = false;
 
   constructor(
     private readonly line: string[],
     private readonly patienceMs: number,
-    private readonly ask: (node: string, signal: AbortSignal) => Promise<Receipt | undefined>,
+    private readonly ask: (node: string, afterHeight: bigint, signal: AbortSignal) => Promise<Receipt | undefined>,
+    private readonly onStep?: (step: Step) => void,
   ) {}
 
-  async run(signal: AbortSignal): Promise<Receipt> {
+  async run(signal: AbortSignal): Promise<Ending> {
     const started = performance.now();
-    const ending = new Promise<Receipt | Error>((resolve) => (this.end = resolve));
+    const ending = new Promise<Ending | Error>((resolve) => (this.end = resolve));
     const tick = () => {
-      if (signal.aborted) return this.end(new Undecided(`no receipt yet: ${this.trouble}`));
+      if (signal.aborted) return this.end(new Undecided(`no ending yet: ${this.trouble}`));
+      if (this.steppedAt > 0n) return this.widen(firstCopies);
       if (performance.now() - started >= (this.waits + 1) * this.patienceMs) this.losePatience();
       this.widen(Math.min(maxCopies, firstCopies * (this.waits + 1)));
     };
@@ -184,11 +191,12 @@ class Search {
     const deadline = setTimeout(() => call.abort(), waitMs + graceMs);
     this.calls.set(node, call);
     try {
-      const receipt = await this.ask(node, call.signal);
-      if (receipt) return this.end(receipt);
+      const receipt = await this.ask(node, this.steppedAt, call.signal);
+      if (receipt?.status === "final") return this.end(receipt);
+      if (receipt) this.takeStep(receipt);
       this.holding.add(node);
       this.rejecting.delete(node);
-      this.setAside(node, "it is not final");
+      this.setAside(node, receipt?.step ?? "it is not final");
     } catch (error) {
       if (this.ended) return;
       this.holding.delete(node);
@@ -198,6 +206,12 @@ class Search {
       clearTimeout(deadline);
       this.calls.delete(node);
     }
+  }
+
+  private takeStep(step: Step): void {
+    if (step.block.height <= this.steppedAt || this.ended) return;
+    this.steppedAt = step.block.height;
+    this.onStep?.(step);
   }
 
   private setAside(node: string, trouble: string): void {
@@ -212,6 +226,6 @@ class Search {
     this.rejecting.add(node);
     const awaited = [...this.calls.keys()].some((each) => !this.rejecting.has(each));
     const enough = this.rejecting.size >= Math.min(rejectionsToBelieve, this.line.length);
-    if (enough && !awaited && this.holding.size === 0) this.end(rejected);
+    if (enough && !awaited && this.holding.size === 0 && this.steppedAt === 0n) this.end(rejected);
   }
 }

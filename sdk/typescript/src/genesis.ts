@@ -1,6 +1,7 @@
 // The genesis file, which is all that a desk trusts: docs/receipts.md.
 
 import { parseObject } from "./json.js";
+import { Calendar } from "./schedule.js";
 import { check, fromHex, hash, join, list, sized, u32, u64, u8 } from "./wire.js";
 
 export interface Validator {
@@ -21,6 +22,7 @@ export interface Genesis {
   founders: Map<bigint, Uint8Array>;
   committeeSeats: number;
   blockIntervalMs: number;
+  calendar: Calendar;
   /** The numbers of the validators that keep a ledger, largest first. Only they serve desks. */
   relays: number[];
 }
@@ -46,6 +48,7 @@ export function parseGenesis(text: string): Genesis {
     founders: new Map((file.members ?? []).map((each: Record<string, any>) => [BigInt(each.id), fromHex(each.key, "a member's key", 32)])),
     committeeSeats: Number(file.parameters.committee_seats),
     blockIntervalMs: Number(file.parameters.block_interval_ms),
+    calendar: new Calendar(file.time_ms, file.settlement),
     relays: chooseRelays(validators, file.parameters),
   };
 }
@@ -78,7 +81,16 @@ function parseValidator(entry: Record<string, any>): Validator {
   };
 }
 
-function chainId({ name, bic, time_ms, parameters, members, roles, opening }: Record<string, any>, validators: Validator[]): Uint8Array {
+function encodeSettlement({ day_ms, closed_at_weekends, holidays, tolerances, max_open }: Record<string, any>): Uint8Array {
+  const rules = join([
+    u32(day_ms ?? 0), u8(closed_at_weekends ? 1 : 0), list<string>(holidays ?? [], (date) => [sized(date)]),
+    list<Record<string, any>>(tolerances ?? [], (each) => [sized(each.currency), ...[each.threshold, each.small, each.large].map((amount) => u64(BigInt(amount ?? 0)))]),
+    u32(max_open ?? 0),
+  ]);
+  return rules.some((byte) => byte !== 0) ? join(["tidewater/settlement", rules]) : new Uint8Array();
+}
+
+function chainId({ name, bic, time_ms, parameters, members, roles, settlement, opening }: Record<string, any>, validators: Validator[]): Uint8Array {
   const ids = (role: bigint[] | null) => list(role ?? [], (id) => [u64(id)]);
   return hash(
     "tidewater/genesis", sized(name), sized(bic ?? ""), u64(time_ms),
@@ -86,7 +98,7 @@ function chainId({ name, bic, time_ms, parameters, members, roles, opening }: Re
     list(validators, (each) => [sized(each.name), u64(each.stake), each.voteKey, each.proofOfPossession, each.networkKey]),
     list<Record<string, any>>(members ?? [], (each) => [u64(each.id), sized(each.name), fromHex(each.key, "a member's key", 32), sized(each.bic ?? "")]),
     ids(roles.issuers), ids(roles.cash_agents), ids(roles.operators), u32(roles.operator_threshold),
-    fromHex(opening, "opening", 32),
+    fromHex(opening, "opening", 32), encodeSettlement(settlement ?? {}),
     join(((members ?? []) as Record<string, any>[]).flatMap((each) => (each.weight > 0n ? [u64(each.id), u32(each.weight)] : []))),
     ...(roles.key_recovery_delay_ms > 0n ? [u32(roles.key_recovery_delay_ms)] : []),
   );

@@ -9,5 +9,6 @@ export {
   type Account, type Body, type Cash, type Instruction, type Kind, type Securities, type Signature, type Signer, type Terms,
   decodeInstruction, encodeInstruction, sameTerms, sender, sign, signerFromFile, signerFromSeed, validate,
 } from "./instruction.js";
-export { type Outcome, type Receipt, Verifier } from "./receipt.js";
+export { type Ending, type Outcome, type Receipt, type Step, type StepName, Verifier } from "./receipt.js";
+export type { Calendar, Movement, Priority, Progress, Schedule, Sides } from "./schedule.js";
 export { Invalid } from "./wire.js";

@@ -2,6 +2,7 @@
 
 import { ed25519 } from "@noble/curves/ed25519.js";
 import { parseObject } from "./json.js";
+import { type Schedule, checkSchedule, encodeSchedule, readSchedule } from "./schedule.js";
 import { Reader, check, equal, fromHex, join, list, sized, u8, varint } from "./wire.js";
 
 export interface Account { member: bigint; account: bigint }
@@ -14,29 +15,33 @@ interface Fields {
   to: Account;
   securities: Securities;
   cash: Cash;
-  target: string;
+  /** One's own ref, or for the second signer of a DVP, the first signer's. */
+  target: string | { sender: bigint; ref: string };
   subject: bigint;
   key: Uint8Array;
   /** Eleven characters, or empty for none. */
   bic: string;
 }
 
-// In the order of their bytes, from 1. `signers` names the fields whose
-// members must sign, the sender first.
+// `signers` names the fields whose members must sign, the sender first.
 const kinds = {
-  FOP: { fields: ["from", "to", "securities"], signers: ["from"] },
-  DVP: { fields: ["from", "to", "securities", "cash"], signers: ["from", "to"] },
-  DELIVER: { fields: ["from", "to", "securities", "cash"], signers: ["from"] },
-  RECEIVE: { fields: ["from", "to", "securities", "cash"], signers: ["to"] },
-  CANCEL: { fields: ["by", "target"], signers: ["by"] },
-  ISSUE: { fields: ["by", "to", "securities"], signers: ["by"] },
-  REDEEM: { fields: ["by", "from", "securities"], signers: ["by", "from"] },
-  FUND: { fields: ["by", "to", "cash"], signers: ["by"] },
-  WITHDRAW: { fields: ["by", "from", "cash"], signers: ["by", "from"] },
-  ADMIT: { fields: ["by", "subject", "key", "bic"], signers: ["by"] },
-  SUSPEND: { fields: ["by", "subject"], signers: ["by"] },
-  REINSTATE: { fields: ["by", "subject"], signers: ["by"] },
-  REPLACE_KEY: { fields: ["by", "key"], signers: ["by"] },
+  FOP: { byte: 1, fields: ["from", "to", "securities"], signers: ["from"] },
+  DVP: { byte: 2, fields: ["from", "to", "securities", "cash"], signers: ["from", "to"] },
+  DELIVER: { byte: 3, fields: ["from", "to", "securities", "cash"], signers: ["from"] },
+  RECEIVE: { byte: 4, fields: ["from", "to", "securities", "cash"], signers: ["to"] },
+  CANCEL: { byte: 5, fields: ["by", "target"], signers: ["by"] },
+  ISSUE: { byte: 6, fields: ["by", "to", "securities"], signers: ["by"] },
+  REDEEM: { byte: 7, fields: ["by", "from", "securities"], signers: ["by", "from"] },
+  FUND: { byte: 8, fields: ["by", "to", "cash"], signers: ["by"] },
+  WITHDRAW: { byte: 9, fields: ["by", "from", "cash"], signers: ["by", "from"] },
+  ADMIT: { byte: 10, fields: ["by", "subject", "key", "bic"], signers: ["by"] },
+  SUSPEND: { byte: 11, fields: ["by", "subject"], signers: ["by"] },
+  REINSTATE: { byte: 12, fields: ["by", "subject"], signers: ["by"] },
+  REPLACE_KEY: { byte: 13, fields: ["by", "key"], signers: ["by"] },
+  DELIVER_FREE: { byte: 14, fields: ["from", "to", "securities"], signers: ["from"] },
+  RECEIVE_FREE: { byte: 15, fields: ["from", "to", "securities"], signers: ["to"] },
+  HOLD: { byte: 16, fields: ["by", "target"], signers: ["by"] },
+  RELEASE: { byte: 17, fields: ["by", "target"], signers: ["by"] },
 } as const;
 
 export type Kind = keyof typeof kinds;
@@ -47,7 +52,7 @@ const operatorKinds: Kind[] = ["ADMIT", "SUSPEND", "REINSTATE"];
  * Terms are what a member asks for. The same terms never take effect twice. The stamp is when they
  * were first signed, in milliseconds since 1970: store it with the ref, since a retry must keep it.
  */
-export type Terms = { [K in Kind]: { kind: K; ref: string; stamp?: bigint } & Pick<Fields, (typeof kinds)[K]["fields"][number]> }[Kind];
+export type Terms = { [K in Kind]: { kind: K; ref: string; stamp?: bigint; schedule?: Schedule } & Pick<Fields, (typeof kinds)[K]["fields"][number]> }[Kind];
 
 export interface Signature { member: bigint; keyVersion: bigint; signature: Uint8Array }
 
@@ -80,6 +85,8 @@ export function signerFromFile(text: string): Signer {
   return signerFromSeed(file.member, file.version ?? 0n, fromHex(file.signing_secret, "signing_secret", 32));
 }
 
+/** Set in the kind's byte when a schedule ends the terms. */
+const scheduled = 0x80;
 const maxSigners = 16;
 const maxStamp = 253_402_300_799_999n;
 const signatureSize = 64;
@@ -136,7 +143,14 @@ const codecs: { [F in keyof Fields]: Codec<Fields[F]> } = {
       checkQuantity(value.amount, "amount");
     },
   },
-  target: { write: sized, read: (reader) => reader.text(), check: (target) => checkRef(target, "target") },
+  target: {
+    write: (target) => join(typeof target === "string" ? [sized(target), u8(0)] : [sized(target.ref), u8(1), varint(target.sender)]),
+    read(reader) {
+      const ref = reader.text();
+      return reader.flag() ? { sender: reader.varint(), ref } : ref;
+    },
+    check: (target) => checkRef(typeof target === "string" ? target : target.ref, "target"),
+  },
   subject: member,
   key: { write: (key) => key, read: (reader) => reader.take(32), check: checkKey },
   bic: {
@@ -156,17 +170,22 @@ function eachField<T>(terms: Terms, visit: (codec: Codec<any>, value: unknown) =
 function checkTerms(terms: Terms): void {
   check(kindNames.includes(terms.kind), `kind ${terms.kind} is unknown`);
   const wanted: string[] = ["kind", "ref", ...kinds[terms.kind].fields];
+  const optional = ["stamp", ...(wanted.includes("from") && wanted.includes("to") ? ["schedule"] : [])];
   // A field that was dropped in silence could turn a payment into a gift.
-  for (const field of Object.keys(terms)) check(wanted.includes(field) || field === "stamp", `${terms.kind} has no ${field}`);
+  for (const field of Object.keys(terms)) check(wanted.includes(field) || optional.includes(field), `${terms.kind} has no ${field}`);
   for (const field of wanted) check(field in terms, `${terms.kind} needs ${field}`);
   checkRef(terms.ref, "ref");
   check((terms.stamp ?? 0n) <= maxStamp, "stamp must be a time from 1970 to 9999, in milliseconds");
   eachField(terms, (codec, value) => codec.check?.(value));
+  checkSchedule(terms.schedule ?? {}, wanted.includes("securities"));
+  const { by, target } = fieldsOf(terms);
+  check(typeof target !== "object" || target.sender !== by, "the target's sender must be left out for one's own instruction");
 }
 
 function encodeTerms(terms: Terms): Uint8Array {
-  const kind = u8(kindNames.indexOf(terms.kind) + 1);
-  return join([kind, sized(terms.ref), varint(terms.stamp ?? 0n), ...eachField(terms, (codec, value) => codec.write(value))]);
+  const schedule = encodeSchedule(terms.schedule);
+  const kind = u8(kinds[terms.kind].byte | (schedule.length > 0 ? scheduled : 0));
+  return join([kind, sized(terms.ref), varint(terms.stamp ?? 0n), ...eachField(terms, (codec, value) => codec.write(value)), schedule]);
 }
 
 /** sameTerms says whether a receipt for one answers the other. An "expired" one must have the same expiry too. */
@@ -229,12 +248,14 @@ export function decodeInstruction(bytes: Uint8Array): Instruction {
 
 export const decodeBody = (bytes: Uint8Array): Body => Reader.whole(bytes, "the instruction", readBody);
 
-function readBody(reader: Reader): Body {
-  const kind = kindNames[reader.u8() - 1];
+export function readBody(reader: Reader): Body {
+  const first = reader.u8();
+  const kind = kindNames.find((name) => kinds[name].byte === (first & ~scheduled));
   check(kind, "the instruction's kind is unknown");
   const ref = reader.text();
   const stamp = reader.varint();
   const fields = Object.fromEntries(kinds[kind].fields.map((field) => [field, codecs[field].read(reader)]));
+  if (first & scheduled) fields.schedule = readSchedule(reader) as any;
   const expiry = reader.varint();
   const signatures = reader.list(maxSigners, () => ({ member: reader.varint(), keyVersion: reader.varint() }));
   return { terms: { kind, ref, ...(stamp > 0n && { stamp }), ...fields } as Terms, expiry, signatures };

@@ -2,28 +2,54 @@
 
 import { type FinalBlock, verifyFinality } from "./finality.js";
 import type { Genesis } from "./genesis.js";
-import { type Body, decodeBody, fieldsOf, sender, validate } from "./instruction.js";
+import { type Body, fieldsOf, readBody, sender, validate } from "./instruction.js";
 import { parseObject } from "./json.js";
 import { VoteKeys } from "./keys.js";
+import { type Progress, describeLifecycle, readProgress } from "./schedule.js";
 import { Reader, check, equal, fromHex, hash, join, toHex, u8 } from "./wire.js";
 
-// In the order of their bytes, from 1.
-const outcomes = [
-  "settled", "unmatched", "short of securities", "short of cash", "expired", "ref already used",
-  "position would overflow", "unknown member", "member suspended", "not permitted", "cancelled",
-  "too many unmatched instructions", "nothing to cancel", "already a member", "limit reached", "lapsed",
-] as const;
+const outcomes = {
+  1: "settled", 3: "short of securities", 4: "short of cash", 5: "expired", 6: "ref already used",
+  7: "position would overflow", 8: "unknown member", 9: "member suspended", 10: "not permitted", 11: "cancelled",
+  12: "too many open instructions", 13: "nothing to cancel", 14: "already a member", 15: "limit reached", 16: "lapsed",
+  17: "not open", 18: "cancellation already requested",
+} as const;
 
-/** Only "settled" moved anything. "unmatched" is not an ending: one more outcome follows. */
-export type Outcome = (typeof outcomes)[number];
+const steps = {
+  128: "unmatched", 129: "awaiting date", 130: "on hold", 131: "awaiting securities", 132: "awaiting cash",
+  133: "partly settled", 134: "cancellation requested",
+} as const;
 
-/** A Receipt has been verified. It may still be of a refusal, or of someone else's instruction. */
-export interface Receipt {
+/** An Outcome is how an instruction ended. */
+export type Outcome = (typeof outcomes)[keyof typeof outcomes];
+
+/** A StepName says how an instruction stood that was still open. */
+export type StepName = (typeof steps)[keyof typeof steps];
+
+interface Proven {
   instruction: Body;
-  outcome: Outcome;
+  /** Only of a one-sided or scheduled trade, and only once there is something to say. */
+  progress?: Progress;
   block: FinalBlock;
   /** JSON.stringify this to get a file that any verifier reads. */
   file: Record<string, string>;
+}
+
+/** An Ending is an instruction's last receipt. */
+export interface Ending extends Proven { status: "final"; outcome: Outcome }
+
+/** A Step is the receipt of an instruction that stays open. It has no outcome. */
+export interface Step extends Proven { status: "open"; step: StepName }
+
+/** A Receipt has been verified. It may still be of a step, of a refusal, or of someone else's instruction. */
+export type Receipt = Ending | Step;
+
+type Standing = Pick<Ending, "status" | "outcome"> | Pick<Step, "status" | "step">;
+
+function standingOf(byte: number): Standing {
+  if (byte in steps) return { status: "open", step: steps[byte as keyof typeof steps] };
+  check(byte in outcomes, "the outcome is unknown");
+  return { status: "final", outcome: outcomes[byte as keyof typeof outcomes] };
 }
 
 const format = "tidewater receipt 1";
@@ -64,12 +90,13 @@ export class Verifier {
     const { leaf, root } = climb(inclusion);
     const block = this.verifyBlock(finality);
     check(equal(root, block.outcomes), "this instruction and outcome are not in the block");
-    const outcome = outcomes[leaf[0] - 1];
-    check(outcome, "the outcome is unknown");
-    const instruction = decodeBody(leaf.subarray(1 + saltSize));
+    const standing = standingOf(leaf[0]);
+    const { instruction, progress } = Reader.whole(leaf.subarray(1 + saltSize), "the instruction", (reader) => (
+      { instruction: readBody(reader), progress: reader.atEnd() ? undefined : readProgress(reader) }
+    ));
     validate(instruction);
     const proof = { chain_id: toHex(this.genesis.chainId), inclusion: toHex(inclusion), finality: toHex(finality) };
-    return { instruction, outcome, block, file: { ...describe(instruction, outcome, block), ...proof } };
+    return { ...standing, instruction, progress, block, file: { ...describe(instruction, standing, progress, block), ...proof } };
   }
 
   /** verifyBlock checks a finality proof alone, such as those that ListBlocks gives. */
@@ -111,13 +138,15 @@ function climb(inclusion: Uint8Array): { leaf: Uint8Array; root: Uint8Array } {
   return { leaf, root };
 }
 
-function describe({ terms }: Body, outcome: Outcome, block: FinalBlock): Record<string, string> {
+function describe({ terms }: Body, standing: Standing, progress: Progress | undefined, block: FinalBlock): Record<string, string> {
   const { from, to, securities, cash, target, subject, key, bic } = fieldsOf(terms);
   const values = {
-    format, status: "final", outcome, kind: terms.kind, sender: sender(terms), ref: terms.ref,
+    format, ...standing, kind: terms.kind, sender: sender(terms), ref: terms.ref,
     stamp: terms.stamp ? new Date(Number(terms.stamp)).toJSON() : undefined,
     from_member: from?.member, from_account: from?.account, to_member: to?.member, to_account: to?.account,
-    ...securities, ...cash, target, subject, key: key && toHex(key), bic: bic || undefined,
+    ...securities, ...cash, ...(typeof target === "object" ? { target: target.ref, target_sender: target.sender } : { target }),
+    subject, key: key && toHex(key), bic: bic || undefined,
+    ...describeLifecycle(terms.schedule, progress),
     height: block.height, iteration: block.iteration, block_hash: toHex(block.hash),
     block_time: new Date(Number(block.timeMs)).toJSON(),
   };

@@ -96,6 +96,7 @@ export class Reader {
     return Uint8Array.from(this.data.subarray(this.offset, (this.offset += size)));
   }
 
+  atEnd = (): boolean => this.offset === this.data.length;
   u8 = (): number => this.take(1)[0];
   u32 = (): number => new DataView(this.take(4).buffer).getUint32(0);
   u64 = (): bigint => new DataView(this.take(8).buffer).getBigUint64(0);

@@ -29,9 +29,10 @@ function facts({ file, block }) {
   ].filter(([, value]) => value);
 }
 
-function headline({ outcome }) {
+function headline({ outcome, step, progress }) {
   if (outcome === "settled") return banner("settled", "Verified: settled", "It is final, and can never be undone.");
-  if (outcome === "unmatched") return banner("unsettled", "Verified: unmatched", "It was waiting for its other side, and had not settled.");
+  if (step) return banner("unsettled", `Verified step: ${step}`, "This is not an ending. The instruction was still open.");
+  if (progress?.total.quantity) return banner("unsettled", `Verified: ${outcome}`, "A part settled, and the rest never will.");
   return banner("unsettled", `Verified: ${outcome}`, "It did not settle, and never will.");
 }
 

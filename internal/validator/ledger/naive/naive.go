@@ -192,7 +192,7 @@ func (n *Ledger) trade(in instruction.Instruction) instruction.Outcome {
 	}
 	others := func(w instruction.Instruction) bool { return w.Sender() != in.Sender() }
 	if len(slices.DeleteFunc(slices.Clone(n.waiting), others)) == n.limits.Unmatched {
-		return instruction.TooManyUnmatched
+		return instruction.TooManyOpen
 	}
 	n.waiting = append(n.waiting, in)
 	return instruction.Unmatched

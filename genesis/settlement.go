@@ -1,0 +1,149 @@
+package genesis
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/wire"
+)
+
+// Settlement is a network's rules for trades that have dates, or wait. With the
+// zero value every day is a business day, and amounts must match exactly.
+type Settlement struct {
+	// DayLength, if not zero, gives a test network short days. The first starts with
+	// the chain, and has that moment's date. Otherwise days run from midnight UTC.
+	DayLength Milliseconds `json:"day_ms,omitempty"`
+	// ClosedAtWeekends and Holidays, which must be in order, say which days are not business days.
+	ClosedAtWeekends bool               `json:"closed_at_weekends,omitempty"`
+	Holidays         []instruction.Date `json:"holidays,omitempty"`
+	Tolerances       []Tolerance        `json:"tolerances,omitempty"`
+	// MaxOpen is how many open instructions one member may have; 0 means DefaultMaxOpen.
+	MaxOpen uint32 `json:"max_open,omitempty"`
+}
+
+// DefaultMaxOpen lets eight members have a million instructions open between them.
+const DefaultMaxOpen = 1 << 17
+
+const (
+	realDay     = 24 * 60 * 60 * 1000
+	shortestDay = 100
+	maxHolidays = 4096
+)
+
+// A Tolerance is how far the two sides' amounts of a dated trade may differ, in
+// minor units: by Small if the seller's is at most Threshold, and by Large above.
+type Tolerance struct {
+	Currency  string `json:"currency"`
+	Threshold uint64 `json:"threshold,string"`
+	Small     uint64 `json:"small,string"`
+	Large     uint64 `json:"large,string"`
+}
+
+// EuroTolerance is that of Europe's depositories: EUR 2 up to EUR 100,000, and EUR 25 above.
+var EuroTolerance = Tolerance{Currency: "EUR", Threshold: 100_000_00, Small: 2_00, Large: 25_00}
+
+// Allows reports whether two amounts are near enough.
+func (t Tolerance) Allows(sellers, buyers uint64) bool {
+	difference := max(sellers, buyers) - min(sellers, buyers)
+	return difference <= t.Small || sellers > t.Threshold && difference <= t.Large
+}
+
+// Tolerance returns a currency's, which allows no difference if none is listed.
+func (s *Settlement) Tolerance(currency string) Tolerance {
+	for _, tolerance := range s.Tolerances {
+		if tolerance.Currency == currency {
+			return tolerance
+		}
+	}
+	return Tolerance{}
+}
+
+func (s *Settlement) validate() error {
+	if s.DayLength != 0 && (s.DayLength < shortestDay || s.DayLength > realDay) {
+		return fmt.Errorf("settlement.day_ms: %d is not between %d and %d", s.DayLength, shortestDay, realDay)
+	}
+	if len(s.Holidays) > maxHolidays || !slices.IsSorted(s.Holidays) {
+		return fmt.Errorf("settlement.holidays: must be at most %d dates, in order", maxHolidays)
+	}
+	for i, tolerance := range s.Tolerances {
+		if instruction.CheckCurrency(tolerance.Currency) != nil || s.Tolerance(tolerance.Currency) != tolerance {
+			return fmt.Errorf("settlement.tolerances[%d].currency: is not a currency, or is named twice", i)
+		}
+		if tolerance.Small > tolerance.Large || tolerance.Large > instruction.MaxQuantity {
+			return errors.New("settlement.tolerances: large must be at least small, and of at most 18 digits")
+		}
+	}
+	return nil
+}
+
+// append appends nothing for the zero value.
+func (s *Settlement) append(out []byte) []byte {
+	if s.DayLength == 0 && !s.ClosedAtWeekends && len(s.Holidays) == 0 && len(s.Tolerances) == 0 && s.MaxOpen == 0 {
+		return out
+	}
+	out = binary.BigEndian.AppendUint32(append(out, "tidewater/settlement"...), uint32(s.DayLength))
+	out = binary.AppendUvarint(wire.AppendBool(out, s.ClosedAtWeekends), uint64(len(s.Holidays)))
+	for _, holiday := range s.Holidays {
+		out = wire.AppendBytes(out, holiday.String())
+	}
+	out = binary.AppendUvarint(out, uint64(len(s.Tolerances)))
+	for _, t := range s.Tolerances {
+		out, _ = binary.Append(wire.AppendBytes(out, t.Currency), binary.BigEndian, []uint64{t.Threshold, t.Small, t.Large}) // Can't fail.
+	}
+	return binary.BigEndian.AppendUint32(out, s.MaxOpen)
+}
+
+// A Calendar relates a network's dates to its blocks' times, which are in Unix milliseconds.
+type Calendar struct {
+	// The day with the date first begins at start.
+	first            instruction.Date
+	start, dayLength int64
+	closedAtWeekends bool
+	holidays         []instruction.Date
+}
+
+// Calendar returns the network's calendar.
+func (f *File) Calendar() Calendar {
+	c := Calendar{dayLength: realDay, closedAtWeekends: f.Settlement.ClosedAtWeekends, holidays: f.Settlement.Holidays}
+	if f.Settlement.DayLength != 0 {
+		c.first, c.start, c.dayLength = instruction.Date(f.Time/realDay), int64(f.Time), int64(f.Settlement.DayLength)
+	}
+	return c
+}
+
+// DateAt returns the date at a time.
+func (c Calendar) DateAt(time int64) instruction.Date {
+	since := time - c.start
+	if since < 0 {
+		since -= c.dayLength - 1 // to round down
+	}
+	return c.first + instruction.Date(since/c.dayLength)
+}
+
+// Start returns the time at which a date begins. It is the Due of a trade with that settlement date.
+func (c Calendar) Start(date instruction.Date) int64 {
+	return c.start + int64(date-c.first)*c.dayLength
+}
+
+// IsBusinessDay reports whether dated trades fall due on a date.
+func (c Calendar) IsBusinessDay(date instruction.Date) bool {
+	_, holiday := slices.BinarySearch(c.holidays, date)
+	weekend := date.Weekday() == time.Saturday || date.Weekday() == time.Sunday
+	return !holiday && !(weekend && c.closedAtWeekends)
+}
+
+// AddBusinessDays returns the business day that is so many after a date: T+1 is AddBusinessDays(T, 1).
+// With a count of 0 it returns the date itself if that is a business day, and otherwise the next.
+func (c Calendar) AddBusinessDays(date instruction.Date, count int) instruction.Date {
+	for count > 0 || !c.IsBusinessDay(date) {
+		date++
+		if c.IsBusinessDay(date) {
+			count--
+		}
+	}
+	return date
+}

@@ -1,0 +1,215 @@
+package instruction
+
+import (
+	"encoding/binary"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/tidewater-clearing/tidewater/internal/protocol/wire"
+)
+
+// A Schedule says when a trade is to settle, and what becomes of it if it can't.
+// The zero Schedule has it tried once, at once.
+//
+// An instruction with any other stays open until it has an ending. Its Expiry is
+// then only the last time at which it may enter the ledger.
+type Schedule struct {
+	// Traded is the trade date, or zero for none. Both sides must give the same.
+	Traded Date
+	// Due is the time, in Unix milliseconds, before which it is not to settle. For a
+	// settlement date, take genesis.Calendar.Start. Both sides must give the same.
+	Due int64
+	// GiveUp, if not zero, has it lapse at that time, when that is sooner than the calendar would.
+	GiveUp int64
+	// Wait has a trade that is short wait for what it lacks. Both sides must ask for that.
+	Wait bool
+	// Hold enters it on hold, until its sender releases it.
+	Hold bool
+	// Partial lets it settle in parts while securities are lacking. Both sides must allow that.
+	Partial  bool
+	Priority Priority
+}
+
+// Dated reports whether the schedule has a trade date or a time to settle.
+func (s Schedule) Dated() bool { return s.Traded != 0 || s.Due != 0 }
+
+// A Priority orders the trades that wait for one position. A trade has the higher of its two sides'.
+type Priority uint8
+
+// The priorities, lowest first.
+const (
+	Normal Priority = iota
+	High
+	Top
+)
+
+var priorityNames = []string{Normal: "normal", High: "high", Top: "top"}
+
+func (p Priority) String() string {
+	if p > Top {
+		return fmt.Sprintf("priority %d", uint8(p))
+	}
+	return priorityNames[p]
+}
+
+// ParsePriority is the inverse of Priority.String.
+func ParsePriority(name string) (Priority, error) {
+	index := slices.Index(priorityNames, name)
+	if index < 0 {
+		return 0, invalid("priority", "%q is not normal, high or top", name)
+	}
+	return Priority(index), nil
+}
+
+// A Date counts days from 1 January 1970.
+type Date int64
+
+const (
+	secondsPerDay = 24 * 60 * 60
+	// MaxDate is the last day of the year 9999.
+	MaxDate Date = 2_932_896
+	// MaxTime is the last millisecond of MaxDate.
+	MaxTime = int64(MaxDate+1)*secondsPerDay*1000 - 1
+)
+
+// ParseDate reads a date such as 2027-01-05.
+func ParseDate(text string) (Date, error) {
+	midnight, err := time.Parse(time.DateOnly, text)
+	if err != nil || midnight.Unix() <= 0 {
+		return 0, fmt.Errorf("%q is not a date after 1970, such as 2027-01-05", text)
+	}
+	return Date(midnight.Unix() / secondsPerDay), nil
+}
+
+func (d Date) String() string {
+	return time.Unix(int64(d)*secondsPerDay, 0).UTC().Format(time.DateOnly)
+}
+
+// Weekday returns the date's day of the week.
+func (d Date) Weekday() time.Weekday { return time.Weekday((d%7 + 7 + Date(time.Thursday)) % 7) }
+
+// MarshalText implements encoding.TextMarshaler.
+func (d Date) MarshalText() ([]byte, error) { return []byte(d.String()), nil }
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (d *Date) UnmarshalText(text []byte) (err error) {
+	*d, err = ParseDate(string(text))
+	return err
+}
+
+// scheduled is set in the kind's byte when a schedule ends the terms, so that an
+// instruction without one spends no byte on it.
+const scheduled = 0x80
+
+// The bits of a schedule's first byte. The priority takes those above them.
+const (
+	waitBit = 1 << iota
+	holdBit
+	partialBit
+	priorityShift = iota
+)
+
+func bitIf(set bool, bit byte) byte {
+	if set {
+		return bit
+	}
+	return 0
+}
+
+// Scheduled reports whether the instruction has a schedule.
+func (in *Instruction) Scheduled() bool { return in.Schedule != Schedule{} }
+
+func (in *Instruction) kindByte() byte { return byte(in.Kind) | bitIf(in.Scheduled(), scheduled) }
+
+func (s *Schedule) append(b []byte) []byte {
+	b = append(b, bitIf(s.Wait, waitBit)|bitIf(s.Hold, holdBit)|bitIf(s.Partial, partialBit)|byte(s.Priority)<<priorityShift)
+	return binary.AppendUvarint(binary.AppendUvarint(binary.AppendUvarint(b, uint64(s.Traded)), uint64(s.Due)), uint64(s.GiveUp))
+}
+
+func readSchedule(r *wire.Reader) Schedule {
+	bits := r.Byte()
+	s := Schedule{Wait: bits&waitBit != 0, Hold: bits&holdBit != 0, Partial: bits&partialBit != 0, Priority: Priority(bits >> priorityShift)}
+	s.Traded, s.Due, s.GiveUp = Date(r.Uvarint()), int64(r.Uvarint()), int64(r.Uvarint())
+	if s == (Schedule{}) {
+		r.Fail("an empty schedule")
+	}
+	return s
+}
+
+func (in *Instruction) validateSchedule() error {
+	switch s := &in.Schedule; {
+	case !in.Scheduled():
+		return nil
+	case !in.Kind.IsTrade():
+		return invalid("schedule", "has no place in a %v", in.Kind)
+	case s.Traded < 0 || s.Traded > MaxDate:
+		return invalid("trade_date", "must be between the years 1970 and 9999")
+	case s.Due < 0 || s.Due > MaxTime:
+		return invalid("due", "must be between the years 1970 and 9999")
+	case s.GiveUp != 0 && (s.GiveUp < s.Due || s.GiveUp > MaxTime):
+		return invalid("give_up", "must be between the time that it is due and the year 9999")
+	case s.Priority > Top:
+		return invalid("priority", "must be normal, high or top")
+	case s.Partial && (!s.Wait || in.Quantity == 0):
+		return invalid("partial", "is only for securities, in a trade that may wait for the rest")
+	}
+	return nil
+}
+
+// IsTrade reports whether the kind moves assets between two accounts, and so may have a schedule.
+func (k Kind) IsTrade() bool { return k.HasFrom() && k.HasTo() }
+
+// OtherSide returns the kind that this one is matched with, if it is one side of a trade.
+func (k Kind) OtherSide() (_ Kind, oneSided bool) {
+	switch k {
+	case Deliver:
+		return Receive, true
+	case Receive:
+		return Deliver, true
+	case DeliverFree:
+		return ReceiveFree, true
+	case ReceiveFree:
+		return DeliverFree, true
+	}
+	return 0, false
+}
+
+// OneSided reports whether the kind must be matched before it settles.
+func (k Kind) OneSided() bool {
+	_, oneSided := k.OtherSide()
+	return oneSided
+}
+
+// Receives reports whether the kind is the receiver's side of a trade.
+func (k Kind) Receives() bool { return k == Receive || k == ReceiveFree }
+
+// TargetName returns the sender and the ref of the instruction that a Cancel, Hold or Release is about.
+func (in *Instruction) TargetName() (sender uint64, ref string) {
+	if in.TargetSender != nil {
+		return *in.TargetSender, in.Target
+	}
+	return in.By, in.Target
+}
+
+func (in *Instruction) appendTarget(b []byte) []byte {
+	b = wire.AppendBool(wire.AppendBytes(b, in.Target), in.TargetSender != nil)
+	if in.TargetSender != nil {
+		b = binary.AppendUvarint(b, *in.TargetSender)
+	}
+	return b
+}
+
+func (in *Instruction) readTarget(r *wire.Reader) {
+	in.Target = readText(r)
+	if r.Bool() {
+		in.TargetSender = new(r.Uvarint())
+	}
+}
+
+func (in *Instruction) validateTarget() error {
+	if in.TargetSender != nil && *in.TargetSender == in.By {
+		return invalid("target_sender", "must be left out for one's own instruction")
+	}
+	return checkRef("target", in.Target)
+}

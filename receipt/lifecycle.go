@@ -1,0 +1,46 @@
+package receipt
+
+import "github.com/tidewater-clearing/tidewater/instruction"
+
+// describeOutcome gives a step no field called outcome, so that a program which
+// reads only that field can't take a step for an ending.
+func describeOutcome(outcome instruction.Outcome) []Field {
+	if outcome.Ended() {
+		return []Field{{"status", "final"}, {"outcome", outcome.String()}}
+	}
+	return []Field{{"status", "open"}, {"step", outcome.String()}}
+}
+
+// fieldList leaves out the fields that have nothing to say.
+type fieldList []Field
+
+func (l *fieldList) add(used bool, name, value string) {
+	if used {
+		*l = append(*l, Field{name, value})
+	}
+}
+
+func describeSchedule(s instruction.Schedule) (fields fieldList) {
+	if s == (instruction.Schedule{}) {
+		return nil
+	}
+	fields.add(s.Traded != 0, "trade_date", s.Traded.String())
+	fields.add(s.Due != 0, "due", formatTime(s.Due))
+	fields.add(s.GiveUp != 0, "give_up", formatTime(s.GiveUp))
+	fields.add(s.Wait, "wait", "yes")
+	fields.add(s.Hold, "hold", "yes")
+	fields.add(s.Partial, "partial", "yes")
+	fields.add(s.Priority != instruction.Normal, "priority", s.Priority.String())
+	return fields
+}
+
+func describeProgress(p instruction.Progress) (fields fieldList) {
+	fields.add(p.Moved.Quantity != 0, "moved_quantity", decimal(p.Moved.Quantity))
+	fields.add(p.Moved.Amount != 0, "moved_amount", decimal(p.Moved.Amount))
+	fields.add(p.Total.Quantity != p.Moved.Quantity, "total_quantity", decimal(p.Total.Quantity))
+	fields.add(p.Total.Amount != p.Moved.Amount, "total_amount", decimal(p.Total.Amount))
+	fields.add(p.Held != 0, "held_by", p.Held.String())
+	fields.add(p.Cancelling != 0, "cancellation_requested_by", p.Cancelling.String())
+	fields.add(p.Netted, "netted", "yes")
+	return fields
+}

@@ -1,0 +1,137 @@
+// Dates, waiting, and how far a trade has come: docs/lifecycle.md.
+
+import { type Reader, check, join, u8, varint } from "./wire.js";
+
+const priorities = ["normal", "high", "top"] as const;
+export type Priority = (typeof priorities)[number];
+
+/** A Schedule says when a trade is to settle, and what becomes of it if it can't. Without one it is tried once, at once. */
+export interface Schedule {
+  /** Such as "2027-01-04". Both sides must give the same. */
+  tradeDate?: string;
+  /** It is not to settle before this time, in milliseconds since 1970. For a settlement date, take Calendar.start. Both sides must give the same. */
+  due?: bigint;
+  /** It lapses at this time, if that is sooner than the calendar has it lapse. */
+  giveUp?: bigint;
+  /** If it is short it waits for what it lacks. Both sides must ask for that. */
+  wait?: boolean;
+  /** It enters on hold. */
+  hold?: boolean;
+  /** It may settle in parts. Both sides must allow that. */
+  partial?: boolean;
+  priority?: Priority;
+}
+
+const dayMs = 86_400_000;
+/** The end of the year 9999. */
+const maxTime = 253_402_300_799_999n;
+const maxDay = maxTime / BigInt(dayMs);
+
+/** dateOf and dayOf convert between a date and its number of days since 1970. */
+export const dateOf = (day: number): string => new Date(day * dayMs).toJSON().slice(0, 10);
+
+export function dayOf(date: string): number {
+  const day = Date.parse(date) / dayMs;
+  check(Number.isInteger(day) && day > 0 && dateOf(day) === date, `${date} is not a date after 1970, such as 2027-01-05`);
+  return day;
+}
+
+/** encodeSchedule gives no bytes for a schedule that asks for nothing. */
+export function encodeSchedule({ tradeDate, due, giveUp, wait, hold, partial, priority }: Schedule = {}): Uint8Array {
+  const bits = (wait ? 1 : 0) | (hold ? 2 : 0) | (partial ? 4 : 0) | (priorities.indexOf(priority ?? "normal") << 3);
+  const bytes = join([u8(bits), varint(tradeDate === undefined ? 0 : dayOf(tradeDate)), varint(due ?? 0n), varint(giveUp ?? 0n)]);
+  return bytes.some((byte) => byte !== 0) ? bytes : new Uint8Array();
+}
+
+export function readSchedule(reader: Reader): Schedule {
+  const [bits, day, due, giveUp] = [reader.u8(), reader.varint(), reader.varint(), reader.varint()];
+  check(bits >> 3 < priorities.length && day <= maxDay, "the schedule is malformed");
+  const schedule = withoutBlanks<Schedule>({
+    tradeDate: day > 0n ? dateOf(Number(day)) : undefined, due, giveUp,
+    wait: (bits & 1) > 0, hold: (bits & 2) > 0, partial: (bits & 4) > 0, priority: bits >> 3 > 0 ? priorities[bits >> 3] : undefined,
+  });
+  check(Object.keys(schedule).length > 0, "the schedule is empty");
+  return schedule;
+}
+
+const withoutBlanks = <T extends object>(values: T): T => Object.fromEntries(Object.entries(values).filter(([, value]) => value)) as T;
+
+export function checkSchedule(schedule: Schedule, ofSecurities: boolean): void {
+  const { tradeDate, due = 0n, giveUp = 0n, wait, hold, partial, priority = "normal", ...others } = schedule;
+  check(Object.keys(others).length === 0, `a schedule has no ${Object.keys(others)[0]}`);
+  check(priorities.includes(priority), "priority must be normal, high or top");
+  check(due <= maxTime && giveUp <= maxTime, "due and giveUp must be between the years 1970 and 9999");
+  check(giveUp === 0n || giveUp >= due, "giveUp must not be before due");
+  check(!partial || (wait && ofSecurities), "partial is only for securities, in a trade that may wait for the rest");
+}
+
+export interface Movement { quantity: bigint; amount: bigint }
+
+const sides = ["neither", "from", "to", "both"] as const;
+export type Sides = (typeof sides)[number];
+
+/** Progress is what a receipt says of a one-sided or scheduled trade, beyond its outcome or step. */
+export interface Progress {
+  /** What this very receipt settled. The cash is out of the seller's amount. */
+  moved: Movement;
+  /** All that the trade has settled so far. */
+  total: Movement;
+  heldBy: Sides;
+  cancellationRequestedBy: Sides;
+  /** It settled in a set of trades, of which only the net changes were covered. */
+  netted: boolean;
+}
+
+export function readProgress(reader: Reader): Progress {
+  const movement = () => ({ quantity: reader.varint(), amount: reader.varint() });
+  const [bits, moved, total] = [reader.u8(), movement(), movement()];
+  check(bits < 32 && (bits || moved.quantity || moved.amount || total.quantity || total.amount), "the progress is malformed");
+  return { moved, total, heldBy: sides[bits & 3], cancellationRequestedBy: sides[(bits >> 2) & 3], netted: bits >= 16 };
+}
+
+/** describeLifecycle gives the fields of a receipt's file that speak of a schedule or of progress. */
+export function describeLifecycle({ tradeDate, due, giveUp, wait, hold, partial, priority }: Schedule = {}, progress?: Progress): object {
+  const time = (ms?: bigint) => ms && new Date(Number(ms)).toJSON();
+  const unless = <T>(value: T, usual: T) => value !== usual && value;
+  return withoutBlanks({
+    trade_date: tradeDate, due: time(due), give_up: time(giveUp), wait: wait && "yes", hold: hold && "yes", partial: partial && "yes", priority,
+    ...(progress && {
+      moved_quantity: progress.moved.quantity, moved_amount: progress.moved.amount,
+      total_quantity: unless(progress.total.quantity, progress.moved.quantity), total_amount: unless(progress.total.amount, progress.moved.amount),
+      held_by: unless(progress.heldBy, "neither"), cancellation_requested_by: unless(progress.cancellationRequestedBy, "neither"),
+      netted: progress.netted && "yes",
+    }),
+  });
+}
+
+/** A Calendar relates a network's dates to its blocks' times. */
+export class Calendar {
+  private readonly dayMs: number;
+  /** When the day numbered 0 began, or would have. */
+  private readonly origin: bigint;
+
+  /** It takes the genesis file's time_ms and settlement. */
+  constructor(timeMs: bigint, private readonly rules: { day_ms?: bigint; closed_at_weekends?: boolean; holidays?: string[] } = {}) {
+    this.dayMs = Number(rules.day_ms || dayMs);
+    this.origin = rules.day_ms ? timeMs - (timeMs / BigInt(dayMs)) * rules.day_ms : 0n;
+  }
+
+  dateAt = (timeMs: bigint): string => dateOf(Number((timeMs - this.origin) / BigInt(this.dayMs)));
+
+  /** start is the `due` of a trade with this settlement date. */
+  start = (date: string): bigint => this.origin + BigInt(dayOf(date)) * BigInt(this.dayMs);
+
+  isBusinessDay(date: string): boolean {
+    const weekend = new Date(date).getUTCDay() % 6 === 0;
+    return !this.rules.holidays?.includes(date) && !(weekend && this.rules.closed_at_weekends);
+  }
+
+  /** addBusinessDays(T, 1) is T+1. With 0 it gives the date itself if that is a business day, and otherwise the next. */
+  addBusinessDays(date: string, count: number): string {
+    while (count > 0 || !this.isBusinessDay(date)) {
+      date = dateOf(dayOf(date) + 1);
+      if (this.isBusinessDay(date)) count--;
+    }
+    return date;
+  }
+}
