@@ -22,6 +22,7 @@ In three runs of 64 validators on one 32-core machine, at 3,000 transfers a seco
 | [leaves](leaves.md) | What a leaf was sent while it still had a ledger |
 | [throughput](throughput.md) | What limited the rate, before every relay batched |
 | [cometbft](cometbft.md) | Making the comparison fair |
+| [netting](netting.md) | Which waiting trades settle together, against the linear relaxation |
 
 | A validator's cost | |
 |---|---|

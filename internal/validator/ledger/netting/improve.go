@@ -1,0 +1,87 @@
+package netting
+
+import (
+	"cmp"
+	"slices"
+)
+
+// improve tries the dropped trades again, the most valuable first, until a whole round gains nothing.
+func (s *search) improve(budget int) {
+	order := slices.Clone(s.admitted)
+	slices.SortStableFunc(order, func(a, b int32) int { return cmp.Compare(s.trades[b].value(), s.trades[a].value()) })
+	for before := int64(-1); s.value > before && budget > 0; {
+		before = s.value
+		budget -= len(order)
+		for _, number := range order {
+			if !s.taken[number] && budget > 0 {
+				s.steps = min(budget, stepsPerRetry)
+				budget -= s.steps
+				s.retry(number)
+				budget += s.steps
+			}
+		}
+	}
+}
+
+// stepsPerRetry keeps a few hopeless trades from spending what the others could use.
+const stepsPerRetry = 250_000
+
+func (s *search) retry(number int32) {
+	before := s.value
+	s.kept = number
+	if !s.takeWithSupplies(number) || !s.mendAbove(before) {
+		s.undo(0)
+	}
+	s.trail, s.kept = s.trail[:0], none
+}
+
+// mendAbove drops trades until nothing is overdrawn, and gives up as soon as the set is worth no more than floor.
+func (s *search) mendAbove(floor int64) bool {
+	s.takeOnwardDeliveries(s.kept)
+	var overdrawn worklist
+	for _, number := range s.trail {
+		s.noteOverdrafts(&overdrawn, number)
+	}
+	for s.value > floor {
+		position := s.nextOverdrawn(&overdrawn)
+		if position == none {
+			return true
+		}
+		number := s.cheapestDrop(position)
+		if number == none {
+			return false
+		}
+		s.toggle(number)
+		s.noteOverdrafts(&overdrawn, number)
+	}
+	return false
+}
+
+// takeWithSupplies takes a trade, and the deliveries that bring its seller the securities.
+func (s *search) takeWithSupplies(number int32) bool {
+	s.toggle(number)
+	leg := s.trades[number].Securities
+	for leg.moves() && s.net[leg.From] < 0 {
+		supply := s.bestFit(s.positions[leg.From].credits, false, -s.net[leg.From])
+		if supply == none || !s.takeWithSupplies(supply) {
+			return false
+		}
+	}
+	return true
+}
+
+// takeOnwardDeliveries takes the trades that a trade's securities make possible.
+func (s *search) takeOnwardDeliveries(number int32) {
+	leg := s.trades[number].Securities
+	if !leg.moves() || s.exhausted() {
+		return
+	}
+	deliveries := s.positions[leg.To].debits
+	s.steps -= len(deliveries)
+	for _, onward := range deliveries {
+		if !s.taken[onward] && s.trades[onward].Securities.Quantity <= s.net[leg.To] {
+			s.toggle(onward)
+			s.takeOnwardDeliveries(onward)
+		}
+	}
+}

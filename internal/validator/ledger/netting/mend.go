@@ -1,0 +1,149 @@
+package netting
+
+import "math/bits"
+
+// candidates is how many of a position's trades are compared for each one that is dropped. More choose no better.
+const candidates = 24
+
+// mendAll drops trades until nothing is overdrawn. Each position gets steps in proportion to its trades, so members
+// who build a puzzle spend only their own. A position that has run out drops its least urgent trades without looking.
+func (s *search) mendAll(budget int) {
+	var overdrawn worklist
+	allowance := make([]int, len(s.net))
+	for position := range s.positions {
+		allowance[position] = budget / (2*len(s.admitted) + 1) * len(s.positions[position].debits)
+		s.noteIfOverdrawn(&overdrawn, int32(position))
+	}
+	unseen := s.countDebits()
+	for position := s.nextOverdrawn(&overdrawn); position != none; position = s.nextOverdrawn(&overdrawn) {
+		s.steps = allowance[position]
+		number := s.cheapestDrop(position)
+		allowance[position] = s.steps
+		for number == none || !s.taken[number] {
+			unseen[position]--
+			number = s.positions[position].debits[unseen[position]]
+		}
+		s.flip(number)
+		s.noteOverdrafts(&overdrawn, number)
+	}
+}
+
+func (s *search) countDebits() []int {
+	counts := make([]int, len(s.positions))
+	for number := range counts {
+		counts[number] = len(s.positions[number].debits)
+	}
+	return counts
+}
+
+// A worklist has positions that may be overdrawn. Securities go first, since a trade that
+// lacks them can't settle, and choices about cash should not count on it.
+type worklist struct{ securities, cash []int32 }
+
+func (s *search) noteIfOverdrawn(list *worklist, position int32) {
+	switch {
+	case s.net[position] >= 0:
+	case s.positions[position].isCash:
+		list.cash = append(list.cash, position)
+	default:
+		list.securities = append(list.securities, position)
+	}
+}
+
+func (s *search) noteOverdrafts(list *worklist, toggled int32) {
+	for _, leg := range s.trades[toggled].legs() {
+		if leg.moves() {
+			s.noteIfOverdrawn(list, leg.From)
+			s.noteIfOverdrawn(list, leg.To)
+		}
+	}
+}
+
+func (s *search) nextOverdrawn(list *worklist) int32 {
+	for _, queue := range [...]*[]int32{&list.securities, &list.cash} {
+		for len(*queue) > 0 {
+			position := (*queue)[0]
+			*queue = (*queue)[1:]
+			if s.net[position] < 0 {
+				return position
+			}
+		}
+	}
+	return none
+}
+
+// A trial is what dropping a trade would do: the value that is lost, and how much of the overdraft goes.
+type trial struct {
+	trade        int32
+	loss, relief int64
+}
+
+// cheapestDrop returns the trade that an overdrawn position had best give up, or none if the steps run out first.
+// It goes round the position's trades from the least urgent, and carries on next time from where it stopped.
+func (s *search) cheapestDrop(overdrawn int32) int32 {
+	best, at := trial{trade: none}, &s.positions[overdrawn]
+	for seen, tried := 0, 0; seen < len(at.debits) && tried < candidates && !s.exhausted(); seen++ {
+		s.steps--
+		at.cursor = (at.cursor + len(at.debits) - 1) % len(at.debits)
+		number := at.debits[at.cursor]
+		if !s.taken[number] || number == s.kept {
+			continue
+		}
+		tried++
+		this, possible := s.tryDrop(overdrawn, number)
+		if possible && (best.trade == none || this.cheaperThan(best)) {
+			best = this
+		}
+	}
+	return best.trade
+}
+
+func (s *search) tryDrop(overdrawn, number int32) (this trial, possible bool) {
+	mark, value, net := len(s.trail), s.value, s.net[overdrawn]
+	defer s.undo(mark)
+	possible = s.dropWithDependants(number)
+	return trial{trade: number, loss: value - s.value, relief: max(min(s.net[overdrawn], 0)-net, 0)}, possible
+}
+
+func (t trial) cheaperThan(other trial) bool {
+	high, low := bits.Mul64(uint64(t.loss), uint64(other.relief))
+	otherHigh, otherLow := bits.Mul64(uint64(other.loss), uint64(t.relief))
+	return high < otherHigh || high == otherHigh && low < otherLow
+}
+
+// dropWithDependants drops a trade, and the onward deliveries that needed its securities.
+func (s *search) dropWithDependants(number int32) bool {
+	leg := s.trades[number].Securities
+	if !leg.moves() {
+		s.toggle(number)
+		return true
+	}
+	floor := min(s.net[leg.To], 0)
+	s.toggle(number)
+	for s.net[leg.To] < floor {
+		onward := s.bestFit(s.positions[leg.To].debits, true, floor-s.net[leg.To])
+		if onward == none || !s.dropWithDependants(onward) {
+			return false
+		}
+	}
+	return true
+}
+
+// bestFit returns the smallest delivery that covers a quantity, or else the largest, among those that are taken or those that are not.
+func (s *search) bestFit(among []int32, taken bool, needed int64) int32 {
+	if s.exhausted() {
+		return none
+	}
+	s.steps -= len(among)
+	best, size := int32(none), int64(0)
+	for _, number := range among {
+		if s.taken[number] != taken || number == s.kept {
+			continue
+		}
+		quantity := s.trades[number].Securities.Quantity
+		if size < needed && quantity > size || quantity >= needed && quantity < size {
+			best, size = number, quantity
+		}
+	}
+	return best
+}

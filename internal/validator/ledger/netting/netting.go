@@ -1,0 +1,77 @@
+// Package netting chooses waiting trades that can settle together although they can't settle one by one.
+//
+// A set of trades can settle if every position covers its net change. Finding the most valuable such
+// set is NP-hard, and every relay must find the same one in a fraction of a block interval. So this is a
+// local search in whole numbers, which counts its own steps:
+//
+//  1. Take every trade.
+//  2. While a position is overdrawn, drop the trade that mends most for the value that it loses.
+//  3. Try each dropped trade again, mend what that overdraws, and keep the result if it is worth more.
+//
+// A buyer that doesn't get its securities can't deliver them onward. So the value that a drop loses
+// includes the rest of the chain, and taking a trade again brings the rest of its chain back.
+//
+// journal/netting.md compares this with simpler methods and with the linear relaxation.
+package netting
+
+import (
+	"math"
+	"slices"
+)
+
+// A Leg moves a quantity between two positions, which are indices into the balances. A trade that
+// lacks one of its legs leaves it zero.
+type Leg struct {
+	From, To int32
+	Quantity int64
+}
+
+// A Trade settles both of its legs or neither. No position is used for both securities and cash.
+type Trade struct{ Securities, Cash Leg }
+
+// Budget is enough steps for 20,000 trades. They take at most about 0.2 s.
+const Budget = 20_000_000
+
+// MaxTrades is the most that Select considers. It keeps sums of values from overflowing.
+const MaxTrades = 1 << 17
+
+// maxValue is the most that one trade counts for, in minor units of any currency.
+const maxValue = 1 << 44
+
+// value is what settling a trade is worth. A free delivery is worth the least, unless another trade needs it.
+func (t *Trade) value() int64 { return min(t.Cash.Quantity, maxValue) + 1 }
+
+// Select returns which trades to settle. Their net change leaves no balance negative, and none overflows,
+// in whatever order they are booked. Trades come in order of priority, which decides between those that do
+// equally well. Beyond about budget steps, it only sorts the trades and goes through them a few times.
+func Select(trades []Trade, balances []int64, budget int) []bool {
+	s := newSearch(trades, balances)
+	s.mendAll(budget / 2)
+	s.improve(budget / 2)
+	return s.taken
+}
+
+// admissible returns the trades with which no position's turnover can overflow, by priority.
+func admissible(trades []Trade, balances []int64) (admitted []int32) {
+	turnover := slices.Clone(balances)
+	fits := func(leg Leg) bool {
+		return leg.Quantity == 0 || max(turnover[leg.From], turnover[leg.To]) <= math.MaxInt64-leg.Quantity
+	}
+	for number, trade := range trades[:min(len(trades), MaxTrades)] {
+		if !fits(trade.Securities) || !fits(trade.Cash) {
+			continue
+		}
+		for _, leg := range trade.legs() {
+			if leg.moves() {
+				turnover[leg.From] += leg.Quantity
+				turnover[leg.To] += leg.Quantity
+			}
+		}
+		admitted = append(admitted, int32(number))
+	}
+	return admitted
+}
+
+func (t *Trade) legs() [2]Leg { return [2]Leg{t.Securities, t.Cash} }
+
+func (l Leg) moves() bool { return l.Quantity != 0 && l.From != l.To }

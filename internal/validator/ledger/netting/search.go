@@ -1,0 +1,86 @@
+package netting
+
+import "slices"
+
+// A search is a set of trades, and the balances that settling it would leave.
+type search struct {
+	trades []Trade
+	// admitted are the trades that may be taken, by priority.
+	admitted []int32
+	taken    []bool
+	// net is negative where the set overdraws a position.
+	net       []int64
+	positions []position
+
+	value int64
+	// trail lists the trades that were taken or dropped, so that a trial can be undone.
+	trail []int32
+	// kept is a trade that is being tried again, and so may not be dropped; otherwise none.
+	kept int32
+	// steps is what the piece of work in hand may still spend.
+	steps int
+}
+
+type position struct {
+	// debits and credits are the admitted trades that take from it and add to it, by priority.
+	debits, credits []int32
+	// cursor is the last of the debits that was considered for dropping.
+	cursor int
+	isCash bool
+}
+
+const none = -1
+
+// newSearch starts with every trade taken.
+func newSearch(trades []Trade, balances []int64) *search {
+	s := &search{
+		trades: trades, admitted: admissible(trades, balances), taken: make([]bool, len(trades)),
+		net: slices.Clone(balances), positions: make([]position, len(balances)), kept: none,
+	}
+	for _, number := range s.admitted {
+		trade := &trades[number]
+		for _, leg := range trade.legs() {
+			if leg.moves() {
+				from, to := &s.positions[leg.From], &s.positions[leg.To]
+				from.debits, to.credits = append(from.debits, number), append(to.credits, number)
+			}
+		}
+		if trade.Cash.moves() {
+			s.positions[trade.Cash.From].isCash, s.positions[trade.Cash.To].isCash = true, true
+		}
+		s.flip(number)
+	}
+	return s
+}
+
+func (s *search) exhausted() bool { return s.steps <= 0 }
+
+// toggle takes a dropped trade or drops a taken one, in a way that can be undone.
+func (s *search) toggle(number int32) {
+	s.trail = append(s.trail, number)
+	s.flip(number)
+}
+
+func (s *search) undo(mark int) {
+	for len(s.trail) > mark {
+		last := len(s.trail) - 1
+		s.flip(s.trail[last])
+		s.trail = s.trail[:last]
+	}
+}
+
+func (s *search) flip(number int32) {
+	s.steps--
+	trade, sign := &s.trades[number], int64(1)
+	if s.taken[number] {
+		sign = -1
+	}
+	s.taken[number] = !s.taken[number]
+	s.value += sign * trade.value()
+	for _, leg := range trade.legs() {
+		if leg.moves() {
+			s.net[leg.From] -= sign * leg.Quantity
+			s.net[leg.To] += sign * leg.Quantity
+		}
+	}
+}
