@@ -1,7 +1,10 @@
 """Works out from the schedule alone who is connected, and so when each row is owed its receipt."""
 import math
 from bisect import bisect_left
+from fractions import Fraction
 from itertools import groupby
+
+from record import is_quorum, share
 
 PROMISE_MS = 10_000
 RETURN_MS = 10_000
@@ -9,6 +12,7 @@ LOST_DISK_RETURN_MS = 30_000
 RECORD_REBUILT_MS = 10_000  # A stall this soon after a start excuses a validator that has no signing record.
 FREE_BACKLOG, BACKLOG_PER_SECOND = 180_000, 15_000
 LOST_DISK = ("restart_empty_disk", "restart_old_disk")
+RESTARTS = ("restart", "upgrade", "downgrade", *LOST_DISK)
 
 
 class Network:
@@ -18,6 +22,7 @@ class Network:
         self.record = record
         self.down, self.paused, self.misbehaving, self.cut_off = set(), set(), set(), set()
         self.sides = []
+        self.term = record.terms[0]
         self.counts_from = dict.fromkeys(record.stake, -math.inf)
         self.recordless_since = {}
 
@@ -26,7 +31,7 @@ class Network:
         if action == "kill":
             self.down |= validators
             self.paused -= validators
-        elif action.startswith("restart"):
+        elif action in RESTARTS:
             self.down -= validators
             self.paused -= validators
             self.misbehaving -= validators
@@ -41,13 +46,18 @@ class Network:
             self.misbehaving |= validators
         elif action in ("partition", "heal"):
             self.divide([set(side) for side in fault.get("sides", [])], now)
+        elif action == "term":
+            self.term = fault["term"]
+
+    def share(self, validators):
+        return share(self.term, validators)
 
     def delay(self, validators, until):
         for validator in validators:
             self.counts_from[validator] = max(self.counts_from[validator], until)
 
     def divide(self, sides, now):
-        main = max(sides, key=self.record.held, default=set())
+        main = max(sides, key=self.share, default=set())
         cut_off = set().union(*sides) - main
         self.delay(self.cut_off - cut_off, now + RETURN_MS)
         self.sides, self.cut_off = sides, cut_off
@@ -62,14 +72,16 @@ class Network:
         """The most stake that could sign one block. A running validator on no side might bridge a partition."""
         running = self.running()
         if running - set().union(*self.sides):
-            return self.record.held(running)
-        return max((self.record.held(running & side) for side in self.sides), default=0)
+            return self.share(running)
+        return max((self.share(running & side) for side in self.sides), default=0)
 
 
 def states(record):
-    """Yield (from, until, played by, network) for each stretch between faults."""
+    """Yield (from, until, played by, network) for each stretch between faults and changes of the table."""
+    terms = [{"at_ms": term.at_ms, "played_ms": term.at_ms, "action": "term", "term": term} for term in record.terms[1:]]
+    happenings = sorted(record.faults + terms, key=lambda fault: fault["at_ms"])
     network, since, played = Network(record), -math.inf, -math.inf
-    for now, faults in groupby(record.faults, key=lambda fault: fault["at_ms"]):
+    for now, faults in groupby(happenings, key=lambda fault: fault["at_ms"]):
         yield since, now, played, network
         since = now
         for fault in faults:
@@ -88,10 +100,10 @@ def chain_moves(record):
     return times + [math.inf]
 
 
-def excuse_the_recordless(record, network, now, moves):
+def excuse_the_recordless(network, now, moves):
     """The first allowance: those without a signing record wait for a chain that the others can't move."""
     waiting = {validator for validator, since in network.recordless_since.items() if now <= since + RECORD_REBUILT_MS}
-    if waiting and 3 * record.held(network.working() - waiting) <= 2 * record.total:
+    if waiting and not is_quorum(network.share(network.working() - waiting)):
         # A block whose votes were all cast before the stall may still be reported just after it.
         network.delay(waiting, moves[bisect_left(moves, now + 2_000)])
 
@@ -100,13 +112,11 @@ def connected_stretches(record, is_enough):
     """The [from, until] in which the stake that counts is enough."""
     stretches, moves = [], chain_moves(record)
     for since, until, _, network in states(record):
-        excuse_the_recordless(record, network, since, moves)
-        held, start = 0, math.inf
-        for validator in sorted(network.working(), key=network.counts_from.get):
-            held += record.stake[validator]
-            if is_enough(held):
-                start = max(since, network.counts_from[validator])
-                break
+        excuse_the_recordless(network, since, moves)
+        working = network.working()
+        moments = sorted({max(since, network.counts_from[validator]) for validator in working})
+        counted = ((moment, [validator for validator in working if network.counts_from[validator] <= moment]) for moment in moments)
+        start = next((moment for moment, validators in counted if is_enough(network.share(validators))), math.inf)
         if stretches and stretches[-1][1] == start:
             stretches[-1][1] = until
         elif start < until:
@@ -117,7 +127,7 @@ def connected_stretches(record, is_enough):
 class Deadlines:
     def __init__(self, record):
         self.record = record
-        stretches = connected_stretches(record, lambda held: 10 * held >= 7 * record.total)
+        stretches = connected_stretches(record, lambda held: held >= Fraction(7, 10))
         self.stretches = [(since, until, self.backlog_allowance(since)) for since, until in stretches]
 
     def backlog_allowance(self, since):

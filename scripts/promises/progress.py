@@ -3,7 +3,7 @@ import math
 from bisect import bisect_left
 
 import clock
-from record import Verdict
+from record import Verdict, is_quorum
 
 
 def ten_seconds(record):
@@ -33,7 +33,7 @@ def keeps_confirming(record):
     """With any quorum, even one under 70%, no 10 s pass without a receipt."""
     verdict = Verdict("keeps-confirming")
     times = sorted(answer.answered_ms for answer in record.receipted()) + [math.inf]
-    for since, until in clock.connected_stretches(record, lambda held: 3 * held > 2 * record.total):
+    for since, until in clock.connected_stretches(record, is_quorum):
         for start in range(int(max(since, 0)), int(min(until, record.rows[-1].at_ms)) - clock.PROMISE_MS, 1000):
             verdict.expect(times[bisect_left(times, start)] <= start + clock.PROMISE_MS, "no receipt for 10 s from", start)
     return verdict
@@ -43,7 +43,7 @@ def stalls_safely(record):
     """What is sent while no quorum could sign gets no receipt until one can."""
     verdict = Verdict("stalls-safely")
     for _, until, played, network in clock.states(record):
-        if 3 * network.could_sign_together() <= 2 * record.total:
+        if not is_quorum(network.could_sign_together()):
             sent_before = {record.rows[answer.row][1:] for answer in record.answers if answer.sent_ms <= played}
             for answer in record.receipted():
                 if played < answer.sent_ms < until and record.rows[answer.row][1:] not in sent_before:
@@ -58,12 +58,13 @@ def first_votes(record):
     for event in record.events:
         if event["kind"] == "voted":
             votes.setdefault(event["validators"][0], []).append(event["at_ms"])
-    stretches = clock.connected_stretches(record, lambda held: 3 * held > 2 * record.total)
+    stretches = clock.connected_stretches(record, is_quorum)
     absences = [(since, until, set(record.stake) - network.working()) for since, until, _, network in clock.states(record)]
-    for fault in (fault for fault in record.faults if fault["action"].startswith("restart")):
+    for fault in (fault for fault in record.faults if fault["action"] in clock.RESTARTS):
         start, is_lost = fault["at_ms"], fault["action"] in clock.LOST_DISK
-        for validator in fault["validators"]:
-            kind = "leaf" if validator not in record.run["relays"] else "relay, lost disk" if is_lost else "relay"
+        term = record.term_at(start)
+        for validator in (validator for validator in fault["validators"] if all(table[validator] for table in term.tables)):
+            kind = "leaf" if validator not in term.relays else "relay, lost disk" if is_lost else "relay"
             end = start + (clock.LOST_DISK_RETURN_MS if kind == "relay, lost disk" else clock.RETURN_MS)
             has_quorum = any(since <= start and end <= until for since, until in stretches)
             is_disturbed = any(since < end and start < until and validator in away for since, until, away in absences)
@@ -72,6 +73,22 @@ def first_votes(record):
                 verdict.expect(voted <= end, kind, validator, fault["action"], "at", start, "voted at", voted)
                 worst[kind] = max(worst.get(kind, 0), voted - start)
     verdict.note = "; ".join(f"{kind} {wait / 1000:.1f} s" for kind, wait in sorted(worst.items()))
+    return verdict
+
+
+def tables(record):
+    """Each table is one that the operators had asked for, in their order, and comes in by a joint vote."""
+    verdict, asked = Verdict("tables"), [(-math.inf, record.stake)]
+    for fault in (fault for fault in record.faults if fault["action"] == "set_stake"):
+        stake = asked[-1][1] | dict(zip(fault["validators"], fault["stakes"]))
+        if 0 < sum(stake.values()) < 2**63:
+            asked.append((fault["at_ms"], stake))
+    for before, term in zip(record.terms, record.terms[1:]):
+        places = [place for place, (at_ms, stake) in enumerate(asked) if at_ms <= term.at_ms and stake == term.tables[-1]]
+        verdict.expect(places and len(before.tables) != len(term.tables), "the table from height", term.height)
+        asked = asked[min(places, default=0) :]
+    if len(record.terms) > 1:
+        verdict.note = f"{len(record.terms) // 2} changes; {len(asked) - 1} requests have not taken effect"
     return verdict
 
 
@@ -88,5 +105,5 @@ def conduct(record):
 
 
 def check(record):
-    timely = [ten_seconds, answered, keeps_confirming, stalls_safely, first_votes]
+    timely = [ten_seconds, answered, keeps_confirming, stalls_safely, first_votes, tables]
     return [promise(record) for promise in timely] + list(conduct(record))

@@ -12,7 +12,7 @@ from functools import cache
 from pathlib import Path
 
 import clock
-from record import Verdict
+from record import Verdict, is_quorum, share
 
 VALIDATE, ATTEST, SEAL = 2, 4, 5
 Header = namedtuple("Header", "height iteration parent parent_iteration time_ms contents outcomes state hash")
@@ -49,16 +49,17 @@ def statement_of(kind, header):
 def committee(record, header):
     seed = digest(b"tidewater/committee", bytes.fromhex(record.run["chain_id"]), struct.pack(">QI", header.height, header.iteration))
     words = (word for block in itertools.count() for word in struct.unpack(">4Q", digest(seed, struct.pack(">Q", block))))
-    line = sorted(record.stake)
+    stake = record.term_of(header.height).tables[0]
+    line, total = sorted(stake), sum(stake.values())
     for index in range(len(line) - 1, 0, -1):
         other = next(words) * (index + 1) >> 64
         line[index], line[other] = line[other], line[index]
-    offset, size = next(words) * record.total >> 64, record.run["parameters"]["committee_seats"]
+    offset, size = next(words) * total >> 64, record.run["parameters"]["committee_seats"]
     seats, queue, passed = Counter(), iter(line), 0
     for seat in range(size):
-        while passed <= (seat * record.total + offset) // size:
+        while passed <= (seat * total + offset) // size:
             validator = next(queue)
-            passed += record.stake[validator]
+            passed += stake[validator]
         seats[validator] += 1
     return seats
 
@@ -76,7 +77,7 @@ def read_finality(record, text):
     is_final = (
         len(headers) >= 2
         and all((child.parent, child.height) == (parent.hash, parent.height + 1) for parent, child in itertools.pairwise(headers))
-        and all(given.statement == statement and 3 * record.held(given.signers) > 2 * record.total for given, statement in needed)
+        and all(given.statement == statement and is_quorum(share(record.term_of(statement[1]), given.signers)) for given, statement in needed)
         and validation.statement == statement_of(VALIDATE, headers[0])
         and 3 * sum(seats[signer] for signer in validation.signers) > 2 * seats.total()
     )

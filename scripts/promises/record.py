@@ -2,12 +2,16 @@
 import csv
 import gzip
 import json
+import math
 from collections import namedtuple
+from fractions import Fraction
 from pathlib import Path
 
 Row = namedtuple("Row", "at_ms ref kind from_member from_account to_member to_account isin quantity currency amount")
 Answer = namedtuple("Answer", "row sent_ms answered_ms outcome reason height order block_hash")
 Report = namedtuple("Report", "at_ms validator status height iteration block_hash")
+# From when, and from which height, these tables vote: one, or during a change the old one and the new.
+Term = namedtuple("Term", "at_ms height tables relays")
 
 # The record leaves out zero fields, so each of its shapes has a blank to fill them from.
 BLANK_ANSWER = Answer(0, 0, 0, "unknown", "", 0, 0, "")
@@ -28,6 +32,15 @@ def read_lines(path):
         return
 
 
+def share(term, validators):
+    """Of the table in force, and during a change the smaller share of the two."""
+    return min(Fraction(sum(table[validator] for validator in validators), sum(table.values())) for table in term.tables)
+
+
+def is_quorum(fraction):
+    return fraction > Fraction(2, 3)
+
+
 def fill(blank, fields):
     return blank._make(map(fields.get, blank._fields, blank))
 
@@ -40,7 +53,6 @@ class Record:
             raise SystemExit("there is no record in those directories")
         self.run = json.loads((self.hosts[0] / "run.json").read_text())
         self.stake = {int(row["validator"]): int(row["stake"]) for row in read_csv(self.workload / "stake.csv")}
-        self.total = sum(self.stake.values())
         self.rows = [Row(int(row["at_ms"]), *map(row.get, Row._fields[1:])) for row in read_csv(self.workload / "transfers.csv")]
         self.answers = [fill(BLANK_ANSWER, line) for line in self.lines("answers") if line["outcome"] != "unknown"]
         self.first_answers = {answer.row: answer for answer in reversed(self.answers)}
@@ -48,6 +60,7 @@ class Record:
         self.reports.sort(key=lambda report: report.at_ms)
         self.events = list(self.lines("events"))
         self.faults = self.read_faults()
+        self.terms = self.read_terms()
 
     def lines(self, name):
         for host in self.hosts:
@@ -66,8 +79,20 @@ class Record:
                 fault["validators"] = [validator for event in played for validator in event.get("validators", [])]
         return faults
 
-    def held(self, validators):
-        return sum(self.stake[validator] for validator in validators)
+    def read_terms(self):
+        """A table's term starts with the first report of the block before its first."""
+        terms = [Term(-math.inf, 0, [self.stake], self.run["relays"])]
+        for height, line in sorted({line["height"]: line for line in self.lines("tables")}.items()):
+            since = next((report.at_ms for report in self.reports if report.height + 1 >= height), math.inf)
+            old = terms[-1].tables[:1] if line.get("joint") else []
+            terms.append(Term(since, height, old + [dict(enumerate(line["stakes"]))], line["relays"]))
+        return terms
+
+    def term_of(self, height):
+        return [term for term in self.terms if term.height <= height][-1]
+
+    def term_at(self, time_ms):
+        return [term for term in self.terms if term.at_ms <= time_ms][-1]
 
     def receipted(self):
         return (answer for answer in self.answers if answer.outcome in ("settled", "refused"))

@@ -10,6 +10,8 @@ times the workload's rate, so 12,000 a second for the usual 3,000.
   crossfire  A long pause, one-way cuts, power lost while catching up, and then the coming proposers.
   mute       One-way cuts of a region, of as many relays as 30% can hold, and of the largest.
   stale      Validators restart among others that are far behind, and whose chain then seems to move.
+  succession       Half the stake changes hands in three steps, with no other fault and no burst.
+  succession-drop  The same, and 30% of both tables loses power during the second step.
   random-N   Hand-overs, stalls and attacks, drawn from the seed N.
 """
 import csv
@@ -17,6 +19,7 @@ import itertools
 import json
 import random
 import sys
+from fractions import Fraction
 
 BURST_FACTOR = 4
 BURST_REF = "BURST"
@@ -183,6 +186,38 @@ def stale(table):
     return faults, [(112, 122)]
 
 
+STEPS_AT = (30, 65, 100)
+
+
+def handing_over(table):
+    """Three changes, and the stakes after each. In each, large validators with a sixth of all stake retire, and as many of the smallest take it."""
+    stake, heirs, gone, steps = dict(table.stake), reversed(table.by_size), [], []
+    for step, seconds in enumerate(STEPS_AT):
+        owed = (step + 1) * table.total // 6 - sum(map(table.stake.get, gone))
+        leaving = table.pick(Fraction(100 * owed, table.total), table.by_size[: len(stake) // 2], but=gone)
+        changed = dict.fromkeys(leaving, 0) | {heir: stake[heir] + stake[giver] for giver, heir in zip(leaving, heirs)}
+        stake, gone = stake | changed, gone + leaving
+        steps.append((at(seconds, "set_stake", list(changed), stakes=list(changed.values())), stake))
+    return steps
+
+
+def succession(table):
+    return [fault for fault, _ in handing_over(table)], []
+
+
+def succession_drop(table):
+    """The victims hold 30% of each table that they are away for, or as near as can be. They fail as the two tables start to vote together."""
+    steps = handing_over(table)
+    stakes, victims = [stake for _, stake in steps], []
+    rooms = [table.total * 3 // 10] * len(stakes)
+    for validator in sorted(table.stake, key=lambda v: (len({stake[v] for stake in stakes}), -stakes[0][v])):
+        if stakes[0][validator] and all(stake[validator] <= room for stake, room in zip(stakes, rooms)):
+            rooms = [room - stake[validator] for stake, room in zip(stakes, rooms)]
+            victims.append(validator)
+    outage = [at(STEPS_AT[1] + 6, "kill", victims, power_loss=True), at(STEPS_AT[2] + 25, "restart", victims)]
+    return sorted([fault for fault, _ in steps] + outage, key=lambda fault: fault["at_ms"]), []
+
+
 ATTACKS = "equivocate censor silent lie_and_flood replay drop_votes lie_in_roll_call stuff swamp forge forge_results".split()
 
 
@@ -241,6 +276,7 @@ def due_ms(line):
 
 def main():
     schedules = {"baton": baton, "stalls": stalls, "crossfire": crossfire, "mute": mute, "stale": stale}
+    schedules |= {"succession": succession, "succession-drop": succession_drop}
     if len(sys.argv) != 3 or not (sys.argv[1] in schedules or sys.argv[1].startswith("random-")):
         sys.exit(__doc__)
     name, directory = sys.argv[1:]

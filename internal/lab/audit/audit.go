@@ -48,6 +48,8 @@ var promises = []struct {
 	{"catches-up-first", "A node with an old or empty disk catches up before it reports.", (*run).checkCatchesUpFirst},
 	{"votes-again", "A restarted validator votes again by itself.", (*run).checkVotesAgain},
 	{"evidence", "Evidence names only validators that misbehaved, and never one that merely restarted.", (*run).checkEvidence},
+	{"tables", "Stakes change only as the operators ask, and by a joint vote of the old table and the new.", (*run).checkTables},
+	{"changes", "A change takes effect once 70% of both tables is connected.", (*run).checkChangesHappen},
 	{"no-crash", "No validator ends unless it is told to.", (*run).checkNoCrash},
 }
 

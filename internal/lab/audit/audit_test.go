@@ -180,6 +180,14 @@ var doctorings = []struct {
 	}},
 	{"evidence against one that restarted", "evidence", func(s *story) { s.Events = append(s.Events, record.Event{Kind: record.Accused, Validators: []int{2}}) }},
 	{"evidence against one that only censored", "evidence", func(s *story) { s.workload.Faults[5].Behaviour = workload.Censor }},
+	{"a table that nobody asked for", "tables", func(s *story) { s.workload.Faults[6].Stakes = []uint64{1, 1, 1, 1} }},
+	{"a change that never happens", "changes", func(s *story) { s.workload.Faults[6].At, s.Tables = 61_000, nil }},
+	{"a table before it was asked for", "tables", func(s *story) { s.workload.Faults[6].At = 110_000 }},
+	{"a change without a joint vote", "tables", func(s *story) { s.Tables = s.Tables[1:] }},
+	{"confirmed without a quorum of the new table", "stalls-safely", func(s *story) {
+		s.Tables, s.Tables[0].Stakes[1] = s.Tables[:1], 1000
+		s.outside = []workload.Fault{{At: 91_000, Action: workload.Pause, Validators: []int{1}}}
+	}},
 	{"a crash", "no-crash", func(s *story) {
 		s.Events = append(s.Events, record.Event{At: 5, Kind: record.Crashed, Validators: []int{1}})
 	}},
@@ -242,7 +250,7 @@ func TestARecordOfSomethingElseIsRefused(t *testing.T) {
 		"no genesis file":    func(s *story) { s.Genesis = nil },
 		"no such row":        func(s *story) { s.Answers[0].Row = rowCount },
 		"no such validator":  func(s *story) { s.Observations[0].Validator = -1 },
-		"no such fault":      func(s *story) { s.Events[0].Fault = 6 },
+		"no such fault":      func(s *story) { s.Events[0].Fault = 7 },
 		"no such voter":      func(s *story) { s.Events[6].Validators = []int{4} },
 		"no row for receipt": func(s *story) { s.Receipts[0].Row = -1 },
 	} {

@@ -41,7 +41,7 @@ const (
 
 func (c *comeback) begin(fault workload.Fault) {
 	c.since = fault.At
-	if fault.Action == workload.RestartEmptyDisk || fault.Action == workload.RestartOldDisk {
+	if fault.Action.LosesDisk() {
 		c.rebuiltBy, c.record = fault.At+lostDiskTime, max(c.record, recordAwaited)
 	}
 }
@@ -52,17 +52,17 @@ func (c *comeback) isOver(now millis) bool {
 
 // connectedAt returns the most honest stake that counts and is in touch, after
 // bringing each comeback up to that time.
-func (w *world) connectedAt(now millis) uint64 {
+func (w *world) connectedAt(now millis) share {
 	current := w.scheduled[len(w.scheduled)-1]
-	stalled := !w.isQuorum(w.reach(current, func(v *validator) bool { return v.awake() && v.record == recordSound }))
+	stalled := !isQuorum(w.reach(current, func(v *validator) bool { return v.awake() && v.record == recordSound }))
 	if stalled {
 		w.stalledSince = min(w.stalledSince, now)
 	} else {
 		w.stalledSince = never
 	}
-	seenMoving := w.lastNewBlock == now && (!stalled || now-w.stalledSince > blockOnItsWay) && w.isQuorum(w.reach(current, (*validator).awake))
+	seenMoving := w.lastNewBlock == now && (!stalled || now-w.stalledSince > blockOnItsWay) && isQuorum(w.reach(current, (*validator).awake))
 	// A quorum that is connected has no excuse for not moving the chain.
-	moved := seenMoving || !stalled && w.isQuorum(w.countedAt(now))
+	moved := seenMoving || !stalled && isQuorum(w.countedAt(now))
 	for number := range w.validators {
 		v := &w.validators[number]
 		if !v.awake() {
@@ -82,24 +82,24 @@ func (w *world) connectedAt(now millis) uint64 {
 	return w.countedAt(now)
 }
 
-func (w *world) countedAt(now millis) uint64 {
-	var counted []int
+func (w *world) thoseCounted(now millis) (counted []int) {
 	for number, v := range w.validators {
 		if v.awake() && !v.attacker && v.isOver(now) && v.record != recordStuck {
 			counted = append(counted, number)
 		}
 	}
+	return counted
+}
+
+func (w *world) countedAt(now millis) share {
 	recent := slices.IndexFunc(w.scheduled, func(p *partition) bool { return p.ended > now-comebackTime })
-	return w.undivided(counted, w.scheduled[recent:])
+	return w.undivided(w.thoseCounted(now), w.scheduled[recent:])
 }
 
 // undivided is the most stake of these validators that no partition has kept apart.
-func (w *world) undivided(numbers []int, partitions []*partition) (most uint64) {
+func (w *world) undivided(numbers []int, partitions []*partition) share {
 	if len(partitions) == 0 {
-		for _, number := range numbers {
-			most += w.validators[number].stake
-		}
-		return most
+		return w.shareOf(numbers)
 	}
 	var anywhere []int
 	sides := map[int][]int{}
@@ -113,8 +113,9 @@ func (w *world) undivided(numbers []int, partitions []*partition) (most uint64) 
 	if len(sides) == 0 {
 		return w.undivided(anywhere, partitions[1:])
 	}
+	most := w.shareOf(nil)
 	for _, side := range sides {
-		most = max(most, w.undivided(append(side, anywhere...), partitions[1:]))
+		most = larger(most, w.undivided(append(side, anywhere...), partitions[1:]))
 	}
 	return most
 }

@@ -55,9 +55,9 @@ func TestWhoIsConnectedGoesByTheClock(t *testing.T) {
 		"a wrong clock is no excuse": {faults: []workload.Fault{{At: 10_000, Action: workload.Clock, Validators: []int{0, 1}, Offset: 60_000}}, want: "0-"},
 	} {
 		played := &workload.Workload{Validators: fiveValidators, Transfers: []workload.Transfer{{At: 200_000}}}
-		line := newTimeline(played, test.faults, nil, map[uint64]*record.Observation{1: {At: test.newBlock * 1000}})
+		line := newTimeline(played, test.faults, nil, map[uint64]*record.Observation{1: {At: test.newBlock * 1000}}, nil)
 		var got []string
-		for _, s := range line.spans(func(p period) bool { return line.isSeventyPercent(p.connected) }) {
+		for _, s := range line.spans(func(p period) bool { return isSeventyPercent(p.connected) }) {
 			got = append(got, fmt.Sprintf("%d-", s.from/1000))
 			if s.until < 200_000 {
 				got[len(got)-1] += fmt.Sprint(s.until / 1000)

@@ -71,7 +71,7 @@ func newRun(played *workload.Workload, recorded *record.Record, outside []worklo
 	r.arrangeAnswers()
 	r.arrangeOrders()
 	r.arrangeReports()
-	r.timeline = newTimeline(played, r.faults, recorded.Events, r.finals)
+	r.timeline = newTimeline(played, r.faults, recorded.Events, r.finals, r.handovers())
 	r.replayed = sync.OnceValue(r.replay)
 	return r, nil
 }
@@ -106,6 +106,9 @@ func (r *run) validate() (err error) {
 		if event.Kind == record.Played {
 			exist("fault", len(r.workload.Faults), event.Fault)
 		}
+	}
+	if slices.ContainsFunc(r.record.Tables, func(table record.Table) bool { return len(table.Stakes) != validators }) {
+		return errors.New("the record is not of this workload: a table has other validators")
 	}
 	for _, fault := range r.faults {
 		exist("validator", validators, slices.Concat(fault.Validators, slices.Concat(fault.Sides...))...)

@@ -84,6 +84,13 @@ func (s *story) writeFaults() {
 		{At: 60_000, Action: workload.Restart, Validators: []int{1, 2}},
 		{At: 90_000, Action: workload.Byzantine, Validators: []int{0}, Behaviour: workload.Equivocate},
 	}
+	// Doubling every stake changes no share.
+	doubled := s.workload.Stakes()
+	for validator := range doubled {
+		doubled[validator] *= 2
+	}
+	s.workload.Faults = append(s.workload.Faults, workload.Fault{At: 91_000, Action: workload.SetStake, Validators: s.workload.Everyone(), Stakes: doubled})
+	s.Tables = []record.Table{{Height: 45, Epoch: 1, Joint: true, Stakes: doubled}, {Height: 47, Epoch: 1, Stakes: doubled}}
 	for index, fault := range s.workload.Faults {
 		s.Events = append(s.Events, record.Event{At: fault.At + 20, Kind: record.Played, Fault: index})
 	}

@@ -19,7 +19,6 @@ const patience millis = 30_000
 // to stall. For the promises of progress, see connected.go.
 type timeline struct {
 	periods []period
-	total   uint64
 	// lives holds every restart of every validator.
 	lives []*life
 	// misbehaved holds those that were ever told to sign what they should not.
@@ -32,14 +31,16 @@ type span struct{ from, until millis }
 type period struct {
 	span
 	// connected is the honest stake that counts toward the 70%.
-	connected uint64
+	connected share
+	// counted are those who count, wherever they are.
+	counted []int
 	// voting is that, or more if validators say sooner that they vote.
-	voting uint64
+	voting share
 	// able adds those who have restarted on their own disks, and so need
 	// nobody's help to vote again.
-	able uint64
+	able share
 	// possible is the most stake that could sign one certificate.
-	possible uint64
+	possible share
 
 	attacked, partitioned bool
 }
@@ -61,10 +62,10 @@ type change struct {
 	apply func(*world)
 }
 
-func newTimeline(played *workload.Workload, faults []workload.Fault, events []record.Event, finals map[uint64]*record.Observation) *timeline {
+func newTimeline(played *workload.Workload, faults []workload.Fault, events []record.Event, finals map[uint64]*record.Observation, handovers []handover) *timeline {
 	w := newWorld(played.Stakes())
 	end, now := played.LastRow()+patience, millis(0)
-	for _, change := range changesOf(faults, events, finals) {
+	for _, change := range changesOf(faults, events, finals, handovers) {
 		if until := min(change.at, end); until > now {
 			w.pass(span{now, until})
 			now = until
@@ -77,7 +78,10 @@ func newTimeline(played *workload.Workload, faults []workload.Fault, events []re
 	return &w.timeline
 }
 
-func changesOf(faults []workload.Fault, events []record.Event, finals map[uint64]*record.Observation) (changes []change) {
+func changesOf(faults []workload.Fault, events []record.Event, finals map[uint64]*record.Observation, handovers []handover) (changes []change) {
+	for _, h := range handovers {
+		changes = append(changes, change{h.at, func(w *world) { w.handOver(h.Table) }})
+	}
 	for _, final := range finals {
 		changes = append(changes, change{final.At, func(w *world) { w.lastNewBlock = final.At }})
 	}
@@ -134,13 +138,3 @@ func firstRoom(spans []span, notBefore, length millis) millis {
 
 func (s span) holds(at millis) bool     { return s.from <= at && at < s.until }
 func (s span) overlaps(other span) bool { return s.from < other.until && other.from < s.until }
-
-func (t *timeline) isQuorum(stake uint64) bool { return t.compare(stake, 2, 3) > 0 }
-
-func (t *timeline) isSeventyPercent(stake uint64) bool { return t.compare(stake, 7, 10) >= 0 }
-
-// compare holds stake against a fraction of the total, exactly.
-func (t *timeline) compare(stake, numerator, denominator uint64) int {
-	held, needed := whole(stake), whole(t.total)
-	return held.Mul(held, whole(denominator)).Cmp(needed.Mul(needed, whole(numerator)))
-}

@@ -47,7 +47,7 @@ func (r *run) waits() (waits []wait) {
 // allowed. A row that was due before such a time is owed its receipt from the start of it.
 func (r *run) owedWaits() (calm, attacked []wait) {
 	t, waits := r.timeline, r.waits()
-	connected := t.spans(func(p period) bool { return t.isSeventyPercent(p.connected) })
+	connected := t.spans(func(p period) bool { return isSeventyPercent(p.connected) })
 	attacks := t.spans(func(p period) bool { return p.attacked })
 	extra := make([]millis, len(connected))
 	for index, s := range connected {
@@ -124,7 +124,7 @@ func tallyWaits(t *Tally, waits []wait) {
 // one row is owed anything: while any waits, some must be confirmed in 10 s.
 func (r *run) checkKeepsConfirming(t *Tally) {
 	line := r.timeline
-	narrow := line.spans(func(p period) bool { return line.isQuorum(p.voting) && !line.isSeventyPercent(p.connected) })
+	narrow := line.spans(func(p period) bool { return isQuorum(p.voting) && !isSeventyPercent(p.connected) })
 	confirmations := r.newConfirmations()
 	for _, w := range r.waits() {
 		from := firstRoom(narrow, w.from, promisedWait)
@@ -155,7 +155,7 @@ func firstAfter(times []millis, at millis) millis {
 }
 
 func (t *timeline) stalls() []span {
-	return t.spans(func(p period) bool { return !t.isQuorum(p.possible) })
+	return t.spans(func(p period) bool { return !isQuorum(p.possible) })
 }
 
 // checkStallsSafely needs no allowance for what was on its way: nobody can have
@@ -190,7 +190,7 @@ func (r *run) highestBefore(at millis) (highest *record.Observation) {
 
 func (r *run) checkResumes(t *Tally) {
 	line := r.timeline
-	quorate := line.spans(func(p period) bool { return line.isQuorum(p.voting) })
+	quorate := line.spans(func(p period) bool { return isQuorum(p.voting) })
 	confirmations, slowest := r.newConfirmations(), millis(0)
 	for _, stall := range line.stalls() {
 		back := firstRoom(quorate, stall.until, promisedResume)
@@ -213,7 +213,7 @@ func (r *run) checkResumes(t *Tally) {
 // whatever they say. Otherwise a network that never came back would be excused.
 func (r *run) checkAnswered(t *Tally) {
 	line, excused := r.timeline, 0
-	quorate := line.spans(func(p period) bool { return line.isQuorum(p.able) })
+	quorate := line.spans(func(p period) bool { return isQuorum(p.able) })
 	for row, answers := range r.answers {
 		due := r.workload.Transfers[row].At
 		if len(answers) == 0 && firstRoom(quorate, due, answerTime) == never {

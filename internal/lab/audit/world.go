@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"math/big"
 	"slices"
 
 	"github.com/tidewater-clearing/tidewater/internal/lab/workload"
@@ -10,6 +11,8 @@ import (
 type world struct {
 	timeline
 	validators []validator
+	// tables is the one in force, and during a change the new one too.
+	tables [][]uint64
 	// partitions are those that may be in force: the last one played, and any
 	// being played. A whole network is a partition with no sides.
 	partitions []*partition
@@ -22,7 +25,6 @@ type world struct {
 }
 
 type validator struct {
-	stake                  uint64
 	down, paused, attacker bool
 	// returning is from a restart until it votes. If its disk was lost, that
 	// stays so through further restarts.
@@ -42,10 +44,9 @@ type partition struct {
 
 func newWorld(stakes []uint64) *world {
 	w := &world{partitions: []*partition{{}}, scheduled: []*partition{{ended: never}}, stalledSince: never}
-	w.misbehaved = map[int]bool{}
-	for _, stake := range stakes {
-		w.validators = append(w.validators, validator{stake: stake, comeback: comeback{since: -comebackTime}})
-		w.total += stake
+	w.misbehaved, w.tables = map[int]bool{}, [][]uint64{stakes}
+	for range stakes {
+		w.validators = append(w.validators, validator{comeback: comeback{since: -comebackTime}})
 	}
 	return w
 }
@@ -92,7 +93,7 @@ func (w *world) suffer(number int, fault workload.Fault) {
 		}
 	}
 	if restarts {
-		v.life = &life{validator: number, span: span{fault.At, never}, lostDisk: fault.Action != workload.Restart, voted: never}
+		v.life = &life{validator: number, span: span{fault.At, never}, lostDisk: fault.Action.LosesDisk(), voted: never}
 		v.returning, v.lostDisk = true, v.lostDisk || v.life.lostDisk
 		w.lives = append(w.lives, v.life)
 	}
@@ -125,18 +126,19 @@ func (w *world) vote(numbers []int, at millis) {
 
 // pass adds a period in which the world stays as it is.
 func (w *world) pass(s span) {
-	p := period{span: s, connected: w.connectedAt(s.from), voting: w.total, able: w.total}
+	p := period{span: s, connected: w.connectedAt(s.from), voting: big.NewRat(1, 1), able: big.NewRat(1, 1), possible: new(big.Rat)}
+	p.counted = w.thoseCounted(s.from)
 	for _, partition := range w.partitions {
-		p.voting = min(p.voting, w.clique(partition, func(v *validator) bool { return v.sound() && !v.returning }))
-		p.able = min(p.able, w.clique(partition, func(v *validator) bool { return v.sound() && !v.lostDisk }))
-		p.possible = max(p.possible, w.reach(partition, func(v *validator) bool { return v.awake() || v.changing > 0 }))
+		p.voting = smaller(p.voting, w.clique(partition, func(v *validator) bool { return v.sound() && !v.returning }))
+		p.able = smaller(p.able, w.clique(partition, func(v *validator) bool { return v.sound() && !v.lostDisk }))
+		p.possible = larger(p.possible, w.reach(partition, func(v *validator) bool { return v.awake() || v.changing > 0 }))
 		p.partitioned = p.partitioned || len(partition.sideOf) > 0
 	}
-	p.voting, p.able = max(p.voting, p.connected), max(p.able, p.connected)
-	couldReturn := w.isQuorum(p.able) && !p.partitioned
-	for _, v := range w.validators {
+	p.voting, p.able = larger(p.voting, p.connected), larger(p.able, p.connected)
+	couldReturn := isQuorum(p.able) && !p.partitioned
+	for number, v := range w.validators {
 		p.attacked = p.attacked || v.attacker
-		if v.returning && v.sound() && couldReturn {
+		if v.returning && v.sound() && couldReturn && w.hasStake(number) {
 			v.life.waited += s.until - s.from
 		}
 	}
@@ -149,40 +151,26 @@ func (v *validator) awake() bool { return !v.down && !v.paused }
 func (v *validator) sound() bool { return v.awake() && v.changing == 0 && !v.attacker }
 
 // clique is the most counted stake of which all reach each other directly.
-func (w *world) clique(p *partition, counted func(*validator) bool) uint64 {
-	sides, bridges := w.divide(p, counted)
-	return bridges + slices.Max(sides)
+func (w *world) clique(p *partition, counted func(*validator) bool) share {
+	return w.undivided(w.those(counted), []*partition{p})
 }
 
 // reach is the most counted stake that may be in touch, even through others.
-func (w *world) reach(p *partition, counted func(*validator) bool) uint64 {
-	sides, bridges := w.divide(p, counted)
-	if bridges == 0 {
-		return slices.Max(sides)
+func (w *world) reach(p *partition, counted func(*validator) bool) share {
+	numbers := w.those(counted)
+	for _, number := range numbers {
+		if _, placed := p.sideOf[number]; !placed {
+			return w.shareOf(numbers)
+		}
 	}
-	for _, stake := range sides {
-		bridges += stake
-	}
-	return bridges
+	return w.undivided(numbers, []*partition{p})
 }
 
-// divide adds up the counted stake on each side, and on none.
-func (w *world) divide(p *partition, counted func(*validator) bool) (sides []uint64, bridges uint64) {
-	sides = []uint64{0}
+func (w *world) those(counted func(*validator) bool) (numbers []int) {
 	for number := range w.validators {
-		v := &w.validators[number]
-		if !counted(v) {
-			continue
+		if counted(&w.validators[number]) {
+			numbers = append(numbers, number)
 		}
-		side, placed := p.sideOf[number]
-		if !placed {
-			bridges += v.stake
-			continue
-		}
-		for len(sides) <= side {
-			sides = append(sides, 0)
-		}
-		sides[side] += v.stake
 	}
-	return sides, bridges
+	return numbers
 }

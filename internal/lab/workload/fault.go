@@ -25,12 +25,28 @@ const (
 	Clock            Action = "clock"
 	// Flood is the one action of members, not of validators.
 	Flood Action = "flood"
+
+	// SetStake has the operators submit a change to the table.
+	SetStake Action = "set_stake"
+	// RotateKeys has each validator replace its keys.
+	RotateKeys Action = "rotate_keys"
+	// Upgrade restarts with a build that also supports the next protocol version, and Downgrade with one that doesn't.
+	Upgrade   Action = "upgrade"
+	Downgrade Action = "downgrade"
+	// RequestVersion has the operators ask for the next protocol version.
+	RequestVersion Action = "request_version"
 )
 
 // Restarts reports whether the action ends with a fresh process.
 func (a Action) Restarts() bool {
-	return a == Restart || a == RestartEmptyDisk || a == RestartOldDisk
+	return a == Restart || a == Upgrade || a == Downgrade || a.LosesDisk()
 }
+
+// LosesDisk reports whether that process starts on an empty disk or an old one.
+func (a Action) LosesDisk() bool { return a == RestartEmptyDisk || a == RestartOldDisk }
+
+// Amends reports whether the action is played by submitting an amendment.
+func (a Action) Amends() bool { return a == SetStake || a == RotateKeys || a == RequestVersion }
 
 // Behaviour names a way in which a validator misbehaves.
 type Behaviour string
@@ -71,6 +87,8 @@ type Fault struct {
 	OneWay     bool      `json:"one_way,omitempty"`
 	Behaviour  Behaviour `json:"behaviour,omitempty"`
 	Offset     Millis    `json:"offset_ms,omitempty"`
+	// Stakes are those that SetStake gives to Validators, in the same order.
+	Stakes []uint64 `json:"stakes,omitempty"`
 	// Members flood together, offering Rate instructions a second until Until.
 	Members []uint64 `json:"members,omitempty"`
 	Rate    int      `json:"rate,omitempty"`
@@ -135,8 +153,12 @@ func (f Fault) check(down []bool) error {
 		return errors.New("at_ms: must not be negative")
 	}
 	switch f.Action {
-	case Heal:
+	case Heal, RequestVersion:
 		return nil
+	case SetStake:
+		if len(f.Stakes) != len(f.Validators) || len(distinct(slices.Clone(f.Validators))) != len(f.Stakes) {
+			return errors.New("stakes: there must be one for each of validators, and none of those named twice")
+		}
 	case Flood:
 		if len(f.Members) == 0 || f.Rate < 1 || f.Until <= f.At || f.Validators != nil {
 			return errors.New("a flood needs members, a rate and an until_ms after at_ms, and names no validators")
@@ -152,7 +174,7 @@ func (f Fault) check(down []bool) error {
 		if !slices.Contains(behaviours, f.Behaviour) {
 			return fmt.Errorf("behaviour: %q is not one of %v", f.Behaviour, behaviours)
 		}
-	case Kill, Restart, RestartEmptyDisk, Pause, Resume, Clock:
+	case Kill, Restart, RestartEmptyDisk, Pause, Resume, Clock, RotateKeys, Upgrade, Downgrade:
 	default:
 		return errors.New("action: unknown")
 	}
@@ -210,12 +232,15 @@ func (f Fault) Unreachable(sender int) []int {
 
 // Describe says in a few words what the fault does to the workload's network.
 func (w *Workload) Describe(fault Fault) string {
+	before := w.AsScheduled(fault.At - 1)
 	who := func(validators []int) string {
-		return fmt.Sprintf("%d of %d validators (%.1f%% of stake)", len(validators), len(w.Validators), 100*w.Share(validators))
+		return fmt.Sprintf("%d of %d validators (%.1f%% of stake)", len(validators), len(w.Validators), 100*before.Share(validators))
 	}
 	switch {
-	case fault.Action == Heal:
-		return "heal"
+	case fault.Action == Heal || fault.Action == RequestVersion:
+		return string(fault.Action)
+	case fault.Action == SetStake:
+		return fmt.Sprintf("set_stake: %s, to hold %.1f%%", who(fault.Validators), 100*w.AsScheduled(fault.At).Share(fault.Validators))
 	case fault.Action == Flood:
 		return fmt.Sprintf("flood: %d members offer %d/s for %v", len(fault.Members), fault.Rate, (fault.Until - fault.At).Duration())
 	case fault.Action == Partition && fault.OneWay:

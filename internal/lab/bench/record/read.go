@@ -16,6 +16,8 @@ import (
 type Record struct {
 	Runs         []Run
 	Genesis      []byte
+	Handovers    []byte
+	Tables       []Table
 	Answers      []Answer
 	Receipts     []Receipt
 	Statements   []AccountStatement
@@ -74,7 +76,11 @@ func (r *Record) add(dir string) error {
 	if text, err := os.ReadFile(filepath.Join(dir, GenesisFile)); err == nil {
 		r.Genesis = text
 	}
+	if text, _ := os.ReadFile(filepath.Join(dir, HandoversFile)); len(text) > len(r.Handovers) {
+		r.Handovers = text
+	}
 	return errors.Join(
+		readStream(dir, tablesFile, &r.Tables),
 		readStream(dir, answersFile, &r.Answers),
 		readStream(dir, receiptsFile, &r.Receipts),
 		readStream(dir, statementsFile, &r.Statements),

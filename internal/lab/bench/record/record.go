@@ -28,6 +28,7 @@ const (
 	observationsFile = "observations.jsonl.gz"
 	eventsFile       = "events.jsonl.gz"
 	samplesFile      = "samples.jsonl.gz"
+	tablesFile       = "tables.jsonl.gz"
 	logsFile         = "logs.jsonl.gz"
 )
 
@@ -143,6 +144,8 @@ const (
 	Crashed EventKind = "crashed"
 	// Accused means that an honest validator holds evidence against these.
 	Accused EventKind = "accused"
+	// Amended means that a fault's amendment has been answered. It has a Reason if it was not accepted.
+	Amended EventKind = "amended"
 )
 
 // Event is something that happened to validators.

@@ -26,6 +26,9 @@ type Writer struct {
 	Events       Stream[Event]
 	Samples      Stream[Sample]
 	Logs         Stream[Log]
+	Tables       Stream[Table]
+	// Dir is the record's own folder.
+	Dir string
 
 	closing, closed chan struct{}
 	err             error
@@ -39,7 +42,7 @@ type flusher interface {
 func (w *Writer) streams() map[string]flusher {
 	return map[string]flusher{
 		answersFile: &w.Answers, receiptsFile: &w.Receipts, statementsFile: &w.Statements,
-		observationsFile: &w.Observations, eventsFile: &w.Events, samplesFile: &w.Samples, logsFile: &w.Logs,
+		observationsFile: &w.Observations, eventsFile: &w.Events, samplesFile: &w.Samples, logsFile: &w.Logs, tablesFile: &w.Tables,
 	}
 }
 
@@ -66,8 +69,8 @@ func Create(out string, run Run, genesisFile []byte) (*Writer, error) {
 	if err != nil {
 		return nil, err
 	}
-	writer := &Writer{closing: make(chan struct{}), closed: make(chan struct{})}
-	go writer.keepFlushing(dir)
+	writer := &Writer{Dir: dir, closing: make(chan struct{}), closed: make(chan struct{})}
+	go writer.keepFlushing()
 	return writer, nil
 }
 
@@ -98,7 +101,7 @@ func makeFolder(out string, host int) (string, error) {
 	}
 }
 
-func (w *Writer) keepFlushing(dir string) {
+func (w *Writer) keepFlushing() {
 	defer close(w.closed)
 	for last := false; !last; {
 		select {
@@ -107,7 +110,7 @@ func (w *Writer) keepFlushing(dir string) {
 		case <-time.After(flushEvery):
 		}
 		for name, stream := range w.streams() {
-			w.err = cmp.Or(w.err, stream.flush(filepath.Join(dir, name)))
+			w.err = cmp.Or(w.err, stream.flush(filepath.Join(w.Dir, name)))
 			if last {
 				w.err = cmp.Or(w.err, stream.close())
 			}

@@ -101,6 +101,7 @@ func (r *Report) summarizeFaults() {
 			Window: r.waitsBetween(fault.At-windowBefore, fault.At+windowAfter),
 		}
 		if fault.Action.Restarts() {
+			fault.Validators = r.withStake(fault.Validators, fault.At)
 			ready := r.votingAfter(fault.Fault)
 			summary.VotingAfter = new(Summarize(waitsOf(fault.Validators, ready)))
 			summary.CaughtUp = r.byReturnGroup(fault.Fault, ready)
@@ -192,7 +193,7 @@ func (r *Report) firstVotes(restart workload.Fault, later []played) map[int]Wait
 func (r *Report) byReturnGroup(restart workload.Fault, took map[int]Wait) map[string]Waits {
 	members, groups := map[string][]int{}, map[string]Waits{}
 	for _, validator := range restart.Validators {
-		group := r.returnGroup(validator, restart.Action)
+		group := r.returnGroup(validator, restart)
 		members[group] = append(members[group], validator)
 	}
 	for group, validators := range members {
@@ -201,11 +202,11 @@ func (r *Report) byReturnGroup(restart workload.Fault, took map[int]Wait) map[st
 	return groups
 }
 
-func (r *Report) returnGroup(validator int, action workload.Action) string {
+func (r *Report) returnGroup(validator int, restart workload.Fault) string {
 	switch {
-	case !r.isRelay(validator):
+	case !slices.Contains(r.termAt(restart.At).relays, validator):
 		return leaves
-	case action == workload.Restart:
+	case !restart.Action.LosesDisk():
 		return relaysWithDisk
 	}
 	return relaysWithoutDisk

@@ -64,6 +64,11 @@ func (r *Report) writeReceipts(dir string) error {
 			return err
 		}
 	}
+	if r.record.Handovers != nil {
+		if err := os.WriteFile(filepath.Join(dir, record.HandoversFile), r.record.Handovers, 0o644); err != nil {
+			return err
+		}
+	}
 	return os.WriteFile(filepath.Join(dir, record.GenesisFile), r.record.Genesis, 0o644)
 }
 
@@ -89,6 +94,9 @@ func (s *Summary) Print(terminal io.Writer) {
 		for _, line := range fault.FirstVotes() {
 			fmt.Fprintf(out, "\t  first vote of %s\n", line)
 		}
+	}
+	for _, change := range s.Changes {
+		fmt.Fprintf(out, "epoch %d\tfrom %v until %v, version %d; p99 %v, worst %v\n", change.Epoch, Wait(change.Started), change.Done, change.Version, change.Window.P99, change.Window.Max)
 	}
 	for _, stall := range s.Stalls {
 		fmt.Fprintf(out, "stall\tfrom %v until %v; confirming again %v later\n", Wait(stall.From), stall.Until, stall.ResumedAfter)

@@ -131,10 +131,9 @@ func (r *Report) stakeChart() *chart {
 		return nil
 	}
 	var steps []point
-	total := float64(r.workload.Held(r.workload.Everyone()))
 	for index, presence := range r.presence {
 		if index == 0 || presence.connected != r.presence[index-1].connected && presence.from < r.end {
-			percent := 100 * float64(presence.connected) / total
+			percent := presence.connected.percent()
 			if index > 0 {
 				steps[len(steps)-1].at = presence.from
 			}

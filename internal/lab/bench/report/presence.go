@@ -29,7 +29,7 @@ type played struct {
 type presence struct {
 	from workload.Millis
 	// connected is the most honest stake that counts, and can all talk.
-	connected uint64
+	connected share
 	// hopeless means that no quorum can possibly form.
 	hopeless bool
 }
@@ -56,7 +56,8 @@ type cut struct {
 // network follows the effect of faults.
 type network struct {
 	*workload.Workload
-	now       workload.Millis
+	now workload.Millis
+	term
 	members   []member
 	partition workload.Fault
 	cuts      []cut
@@ -76,9 +77,13 @@ func (r *Report) followFaults() {
 	for _, final := range r.finals {
 		finals[final.At], moments = true, append(moments, final.At)
 	}
+	for _, term := range r.terms {
+		moments = append(moments, term.from)
+	}
 	slices.Sort(moments)
 	state := network{Workload: r.workload, members: make([]member, len(r.workload.Validators))}
 	for _, state.now = range slices.Compact(moments) {
+		state.term = r.termAt(state.now)
 		for _, fault := range faults[state.now] {
 			state.apply(fault.Fault)
 		}
@@ -123,7 +128,7 @@ func (n *network) apply(fault workload.Fault) {
 		case fault.Action == workload.Resume && m.paused:
 			m.comeBack(n.now)
 		case fault.Action.Restarts():
-			if fault.Action != workload.Restart {
+			if fault.Action.LosesDisk() {
 				m.countsFrom, m.recordless = n.now+rebuildTime, true
 			}
 			m.byzantine = false
@@ -162,7 +167,7 @@ func (n *network) followRecords(newBlock bool) {
 	n.stalled = stalled
 	// A block that was on its way when the stall began shows nothing.
 	newBlock = newBlock && n.now > n.stalledAt+timeInFlight && n.mayHaveQuorum(member.running)
-	moves := newBlock || !stalled && n.isQuorum(n.connected())
+	moves := newBlock || !stalled && n.connected().isQuorum()
 	for index := range n.members {
 		m := &n.members[index]
 		if !m.running() {
@@ -173,19 +178,17 @@ func (n *network) followRecords(newBlock bool) {
 	}
 }
 
-func (n *network) isQuorum(stake uint64) bool { return n.Held(n.Everyone())-stake <= n.Spare() }
-
 // mayHaveQuorum is hopeful: a validator that hears two sides can carry votes between them.
 func (n *network) mayHaveQuorum(counts func(member) bool) bool {
 	counted, sides := n.those(counts), n.partition.Sides
 	bridged := len(workload.Without(counted, slices.Concat(sides...))) > 0
 	if bridged || n.partition.OneWay {
-		return n.isQuorum(n.Held(counted))
+		return n.shareOf(counted).isQuorum()
 	}
-	return n.isQuorum(n.largestGroup(counted, []cut{{sides: sides}}))
+	return n.largestGroup(counted, []cut{{sides: sides}}).isQuorum()
 }
 
-func (n *network) connected() uint64 {
+func (n *network) connected() share {
 	return n.largestGroup(n.those(func(m member) bool {
 		return m.running() && !m.byzantine && !m.stranded && m.countsFrom <= n.now
 	}), n.cuts)
@@ -196,15 +199,15 @@ func (n *network) those(counts func(member) bool) []int {
 }
 
 // largestGroup returns the most stake of the validators that none of the cuts divides.
-func (n *network) largestGroup(validators []int, cuts []cut) (largest uint64) {
+func (n *network) largestGroup(validators []int, cuts []cut) share {
 	if len(cuts) == 0 || len(validators) == 0 {
-		return n.Held(validators)
+		return n.shareOf(validators)
 	}
-	sides := cuts[0].sides
+	sides, largest := cuts[0].sides, nothing
 	for side := range sides {
 		group := workload.Without(validators, workload.Without(slices.Concat(sides...), sides[side]))
-		if n.Held(group) > largest {
-			largest = max(largest, n.largestGroup(group, cuts[1:]))
+		if n.shareOf(group).compare(largest) > 0 {
+			largest = slices.MaxFunc([]share{largest, n.largestGroup(group, cuts[1:])}, share.compare)
 		}
 	}
 	return largest

@@ -60,7 +60,7 @@ func TestWhoIsConnectedGoesByTheClock(t *testing.T) {
 			run.play(fault)
 		}
 		var got []string
-		for _, s := range run.report(t).spans(func(p presence) bool { return p.connected >= 70 }) {
+		for _, s := range run.report(t).spans(func(p presence) bool { return p.connected.isEnough() }) {
 			got = append(got, fmt.Sprintf("%d-", s.from/1000))
 			if s.until < 200_000 {
 				got[len(got)-1] += fmt.Sprint(s.until / 1000)
@@ -75,7 +75,7 @@ func TestWhoIsConnectedGoesByTheClock(t *testing.T) {
 func TestOnlyAVeryLargeBacklogGetsMoreTime(t *testing.T) {
 	for rows, late := range map[int]int{194_999: 194_999, 195_000: 0} {
 		r := &Report{workload: &workload.Workload{Validators: fiveValidators, Transfers: make([]workload.Transfer, rows)}, lastRow: 60_000}
-		r.presence = []presence{{from: 0, connected: 69}, {from: 50_000, connected: 70}}
+		r.presence = []presence{{from: 0, connected: share{69, 100}}, {from: 50_000, connected: seventyPercent}}
 		for range rows {
 			r.answers = append(r.answers, record.Answer{Outcome: record.Settled, Answered: 60_500})
 		}

@@ -98,10 +98,8 @@ func (r *Report) checkStalls() {
 // of 70% that ends before its time is up.
 func (r *Report) checkLateness() {
 	const limit workload.Millis = 10_000
-	total := r.workload.Held(r.workload.Everyone())
-	enough := total - (total/10*3 + total%10*3/10)
 	late := make([]bool, len(r.answers))
-	for _, stretch := range r.spans(func(p presence) bool { return p.connected >= enough }) {
+	for _, stretch := range r.spans(func(p presence) bool { return p.connected.isEnough() }) {
 		backlogTime := r.backlogTime(stretch.from)
 		for row := range r.answers {
 			due := r.workload.Transfers[row].At

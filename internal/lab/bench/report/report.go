@@ -48,9 +48,10 @@ type Summary struct {
 	// Costs has the groups "all", "relays" and "leaves".
 	Costs map[string]Costs `json:"costs"`
 
-	Chain  Chain   `json:"chain"`
-	Faults []Fault `json:"faults"`
-	Stalls []Stall `json:"stalls"`
+	Chain   Chain    `json:"chain"`
+	Faults  []Fault  `json:"faults"`
+	Stalls  []Stall  `json:"stalls"`
+	Changes []Change `json:"changes"`
 }
 
 // Err says which promises the run broke, if any.
@@ -75,6 +76,7 @@ type Report struct {
 	// played is the faults as they happened, and presence what they left connected.
 	played   []played
 	presence []presence
+	terms    []term
 	// finals has each final height's first report, by height.
 	finals []record.Observation
 	// end is the time of the last thing recorded, and lastRow that of the last row.
@@ -88,8 +90,9 @@ func New(w *workload.Workload, recorded *record.Record) (*Report, error) {
 	}
 	r := &Report{workload: w, record: recorded, lastRow: w.LastRow()}
 	r.sort()
-	r.followFaults()
 	r.Summary = Summary{Validators: len(w.Validators), Rows: len(w.Transfers), Findings: []string{}}
+	r.followTables()
+	r.followFaults()
 	r.describeMachines()
 	r.countAnswers()
 	r.measureCosts()
@@ -107,6 +110,7 @@ func checkFits(w *workload.Workload, recorded *record.Record) error {
 	noRow := func(row int) bool { return row < 0 || row >= len(w.Transfers) }
 	if recorded.Runs[0].Rows != len(w.Transfers) ||
 		slices.ContainsFunc(recorded.Answers, func(answer record.Answer) bool { return noRow(answer.Row) }) ||
+		slices.ContainsFunc(recorded.Tables, func(table record.Table) bool { return len(table.Stakes) != len(w.Validators) }) ||
 		slices.ContainsFunc(recorded.Events, func(event record.Event) bool { return slices.ContainsFunc(event.Validators, stranger) }) {
 		return errors.New("the records are not of this workload")
 	}

@@ -1,0 +1,123 @@
+package audit
+
+import (
+	"math/big"
+	"slices"
+
+	"github.com/tidewater-clearing/tidewater/internal/lab/bench/record"
+	"github.com/tidewater-clearing/tidewater/internal/lab/workload"
+)
+
+// A share is a fraction of all stake: of the table in force, and during a change the smaller of the two.
+type share = *big.Rat
+
+func isQuorum(s share) bool         { return s.Cmp(big.NewRat(2, 3)) > 0 }
+func isSeventyPercent(s share) bool { return s.Cmp(big.NewRat(7, 10)) >= 0 }
+
+func larger(shares ...share) share  { return slices.MaxFunc(shares, (*big.Rat).Cmp) }
+func smaller(shares ...share) share { return slices.MinFunc(shares, (*big.Rat).Cmp) }
+
+// shareOf weighs validators by the tables that vote now.
+func (w *world) shareOf(numbers []int) share {
+	least := big.NewRat(1, 1)
+	for _, stakes := range w.tables {
+		least = smaller(least, shareIn(stakes, numbers))
+	}
+	return least
+}
+
+func shareIn(stakes []uint64, numbers []int) share {
+	var held, total uint64
+	for _, stake := range stakes {
+		total += stake
+	}
+	for _, number := range numbers {
+		held += stakes[number]
+	}
+	return new(big.Rat).SetFrac(whole(held), whole(total))
+}
+
+func (w *world) hasStake(number int) bool {
+	return !slices.ContainsFunc(w.tables, func(stakes []uint64) bool { return stakes[number] == 0 })
+}
+
+// A handover is a table, and the time from which votes were its own.
+type handover struct {
+	record.Table
+	at millis
+}
+
+// handovers dates each table by the first report of the block before its first.
+func (r *run) handovers() (dated []handover) {
+	for _, table := range r.record.DistinctTables() {
+		at := never
+		for _, report := range r.record.Observations {
+			if report.Height+1 >= table.Height {
+				at = min(at, report.At)
+			}
+		}
+		dated = append(dated, handover{table, at})
+	}
+	return dated
+}
+
+func (w *world) handOver(to record.Table) {
+	if to.Joint {
+		w.tables = [][]uint64{w.tables[0], to.Stakes}
+	} else {
+		w.tables = [][]uint64{to.Stakes}
+	}
+}
+
+// askedFor returns the tables that the workload's operators ask for, in order, and when.
+func (r *run) askedFor() []handover {
+	asked := []handover{{Table: record.Table{Stakes: r.workload.Stakes()}}}
+	for _, fault := range r.faults {
+		if fault.Action != workload.SetStake {
+			continue
+		}
+		if stakes, valid := fault.ApplyTo(asked[len(asked)-1].Stakes); valid {
+			asked = append(asked, handover{record.Table{Stakes: stakes}, fault.At})
+		}
+	}
+	return asked
+}
+
+// checkTables holds each table against what had been asked for by then. One change may do several requests at once.
+func (r *run) checkTables(t *Tally) {
+	asked := r.askedFor()
+	previous := record.Table{Stakes: asked[0].Stakes}
+	for _, h := range r.handovers() {
+		place := slices.IndexFunc(asked, func(a handover) bool { return a.at <= h.at && slices.Equal(a.Stakes, h.Stakes) })
+		switch {
+		case t.fails(place < 0):
+			t.example("the table of epoch %d, from height %d, is none that the operators had asked for", h.Epoch, h.Height)
+		case t.fails(h.Joint == previous.Joint || !h.Joint && h.Epoch != previous.Epoch):
+			t.example("epoch %d, from height %d, did not come by a joint vote of the old table and the new", h.Epoch, h.Height)
+		}
+		asked, previous = asked[max(place, 0):], h.Table
+	}
+}
+
+// changeTime is how long a change may take with 70% of both tables connected. It covers a
+// turn that another change has had before it, and a new relay's fetching the ledger.
+const changeTime millis = 45_000
+
+// checkChangesHappen follows up only the last request, since a later one may have been joined to any other.
+func (r *run) checkChangesHappen(t *Tally) {
+	asked, happened := r.askedFor(), r.handovers()
+	last, inForce := asked[len(asked)-1], asked[0].Stakes
+	for _, h := range happened {
+		if !h.Joint {
+			inForce = h.Stakes
+		}
+	}
+	able := r.timeline.spans(func(p period) bool {
+		return p.from < r.workload.LastRow() && isSeventyPercent(p.connected) && !p.partitioned && isSeventyPercent(shareIn(last.Stakes, p.counted))
+	})
+	begun := firstRoom(able, last.at, changeTime)
+	owed, done := begun != never && begun+changeTime <= r.workload.LastRow(), slices.Equal(inForce, last.Stakes)
+	if len(asked) > 1 && (owed || done) && t.fails(!done) {
+		t.example("the stakes asked for at %s never took effect, though 70%% of both tables was connected from %s", seconds(last.at), seconds(begun))
+	}
+}

@@ -1,0 +1,99 @@
+package report
+
+import (
+	"cmp"
+	"math/bits"
+	"slices"
+
+	"github.com/tidewater-clearing/tidewater/internal/lab/bench/record"
+	"github.com/tidewater-clearing/tidewater/internal/lab/workload"
+)
+
+// A share is a fraction of a table's stake, kept exactly.
+type share struct{ held, total uint64 }
+
+var nothing, twoThirds, seventyPercent = share{0, 1}, share{2, 3}, share{7, 10}
+
+func (s share) compare(other share) int {
+	high, low := bits.Mul64(s.held, other.total)
+	otherHigh, otherLow := bits.Mul64(other.held, s.total)
+	return cmp.Or(cmp.Compare(high, otherHigh), cmp.Compare(low, otherLow))
+}
+
+func (s share) isQuorum() bool   { return s.compare(twoThirds) > 0 }
+func (s share) isEnough() bool   { return s.compare(seventyPercent) >= 0 }
+func (s share) percent() float64 { return 100 * float64(s.held) / float64(s.total) }
+
+// A term is the time in which one table votes, or two jointly.
+type term struct {
+	from   workload.Millis
+	tables [][]uint64
+	relays []int
+}
+
+// shareOf is the smaller share of the two, during a change.
+func (t term) shareOf(validators []int) share {
+	shares := make([]share, len(t.tables))
+	for index, stakes := range t.tables {
+		for _, stake := range stakes {
+			shares[index].total += stake
+		}
+		for _, validator := range validators {
+			shares[index].held += stakes[validator]
+		}
+	}
+	return slices.MinFunc(shares, share.compare)
+}
+
+// followTables starts each term when the block before its first was reported: the next vote was then its own.
+func (r *Report) followTables() {
+	inForce := r.workload.Stakes()
+	r.terms = []term{{0, [][]uint64{inForce}, r.record.Runs[0].Relays}}
+	r.Summary.Changes = []Change{}
+	for _, table := range r.record.DistinctTables() {
+		next := term{r.end, [][]uint64{table.Stakes}, table.Relays}
+		if first := slices.IndexFunc(r.record.Observations, func(seen record.Observation) bool { return seen.Height+1 >= table.Height }); first >= 0 {
+			next.from = max(0, r.record.Observations[first].At)
+		}
+		if table.Joint {
+			next.tables = append(next.tables, inForce)
+			r.Summary.Changes = append(r.Summary.Changes, Change{Epoch: table.Epoch, Version: table.Version, Started: next.from, Done: Forever})
+		} else if inForce = table.Stakes; len(r.Summary.Changes) > 0 {
+			r.Summary.Changes[len(r.Summary.Changes)-1].Done = Wait(next.from)
+		}
+		r.terms = append(r.terms, next)
+	}
+	for index := range r.Summary.Changes {
+		change := &r.Summary.Changes[index]
+		change.Window = r.waitsBetween(change.Started-changeWindow, min(workload.Millis(change.Done), r.end)+changeWindow)
+	}
+}
+
+// changeWindow takes in the rows that were waiting when a change started, or could be delayed by its end.
+const changeWindow workload.Millis = 4_000
+
+// Change is one change of the table, its keys or the protocol.
+type Change struct {
+	Epoch   uint32          `json:"epoch"`
+	Version uint32          `json:"version"`
+	Started workload.Millis `json:"started_ms"`
+	Done    Wait            `json:"done_ms"`
+	// Window is the waits of the rows from 4 s before its start to 4 s after its end.
+	Window Waits `json:"window"`
+}
+
+func (r *Report) termAt(at workload.Millis) term {
+	later := slices.IndexFunc(r.terms, func(t term) bool { return t.from > at })
+	if later < 0 {
+		later = len(r.terms)
+	}
+	return r.terms[max(0, later-1)]
+}
+
+// withStake leaves out the validators that had nothing to vote with at a time.
+func (r *Report) withStake(validators []int, at workload.Millis) []int {
+	tables := r.termAt(at).tables
+	return slices.DeleteFunc(slices.Clone(validators), func(validator int) bool {
+		return slices.ContainsFunc(tables, func(stakes []uint64) bool { return stakes[validator] == 0 })
+	})
+}

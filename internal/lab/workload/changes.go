@@ -1,0 +1,53 @@
+package workload
+
+import (
+	"math"
+	"slices"
+)
+
+// Amends reports whether any fault is played by submitting an amendment.
+func (w *Workload) Amends() bool {
+	return slices.ContainsFunc(w.Faults, func(fault Fault) bool { return fault.Action.Amends() })
+}
+
+// AsScheduled returns the workload with the stakes that it would have at a time, if
+// each change took effect the moment that it was submitted.
+func (w *Workload) AsScheduled(at Millis) *Workload {
+	stakes := w.Stakes()
+	for _, fault := range w.Faults {
+		if fault.Action == SetStake && fault.At <= at {
+			stakes, _ = fault.ApplyTo(stakes)
+		}
+	}
+	return w.WithStakes(stakes)
+}
+
+// WithStakes returns the workload with other stakes. It shares all else.
+func (w *Workload) WithStakes(stakes []uint64) *Workload {
+	changed := *w
+	changed.Validators = slices.Clone(w.Validators)
+	for validator := range min(len(stakes), len(w.Validators)) {
+		changed.Validators[validator].Stake = stakes[validator]
+	}
+	return &changed
+}
+
+// ApplyTo returns the stakes after a SetStake. One that leaves no stake, or more
+// than fits in 63 bits, is played all the same, and must change nothing.
+func (f Fault) ApplyTo(stakes []uint64) (after []uint64, valid bool) {
+	after = slices.Clone(stakes)
+	for place, validator := range f.Validators {
+		after[validator] = f.Stakes[place]
+	}
+	var total uint64
+	for _, stake := range after {
+		if stake > math.MaxInt64-total {
+			return stakes, false
+		}
+		total += stake
+	}
+	if total == 0 {
+		return stakes, false
+	}
+	return after, true
+}
