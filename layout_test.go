@@ -121,7 +121,7 @@ func TestImportsPointDown(t *testing.T) {
 }
 
 // formats are what anyone needs to check a receipt. They hold no part of a node.
-var formats = []string{"internal/protocol/bls", "internal/protocol/chain", "internal/protocol/merkle", "internal/protocol/stake", "internal/protocol/wire"}
+var formats = []string{"internal/protocol/bls", "internal/protocol/chain", "internal/protocol/epoch", "internal/protocol/merkle", "internal/protocol/stake", "internal/protocol/wire"}
 
 func TestWhatStandsApartFromTheNodePullsInNoneOfIt(t *testing.T) {
 	graph := readImports(t)
@@ -130,7 +130,7 @@ func TestWhatStandsApartFromTheNodePullsInNoneOfIt(t *testing.T) {
 		"client":                       append([]string{"internal/protocol/access"}, formats...),
 		"internal/lab/audit":           append([]string{"internal/lab/bench/record", "internal/csvfile", "internal/lab/workload"}, formats...),
 		"internal/validator/consensus": append([]string{"internal/validator/timer"}, formats...),
-		"internal/validator/ledger":    {"internal/protocol/bls", "internal/protocol/merkle", "internal/protocol/stake", "internal/protocol/wire"},
+		"internal/validator/ledger":    formats,
 	} {
 		for _, reached := range graph.reach(t, name) {
 			if strings.HasPrefix(reached, "internal/") && !slices.Contains(allowed, reached) {

@@ -242,15 +242,6 @@ func (f *File) VerifyProofs() error {
 	return group.Wait()
 }
 
-// TableID names the stake table: the hash of each validator's stake and vote key.
-func (f *File) TableID() Hash {
-	out := []byte("tidewater/stake")
-	for _, validator := range f.Validators {
-		out = append(binary.BigEndian.AppendUint64(out, validator.Stake), validator.VoteKey[:]...)
-	}
-	return sha256.Sum256(out)
-}
-
 // ChainID is the hash of everything in the file, however its JSON is laid out.
 // Every signature covers it, so none is good on another chain.
 func (f *File) ChainID() Hash {

@@ -57,13 +57,10 @@ func eachChange(value reflect.Value, path string, check func(path string)) {
 
 func TestTheChainIDCoversEveryField(t *testing.T) {
 	file := example(t)
-	chainID, tableID := file.ChainID(), file.TableID()
+	chainID := file.ChainID()
 	eachChange(reflect.ValueOf(file).Elem(), "", func(path string) {
 		if file.ChainID() == chainID {
 			t.Errorf("the chain's id leaves out %s", path)
-		}
-		if inTable := path == ".Validators.Stake" || path == ".Validators.VoteKey"; inTable == (file.TableID() == tableID) {
-			t.Errorf("the table's id is wrong about %s", path)
 		}
 	})
 	if file.Roles.Issuers, file.Roles.CashAgents = []uint64{7, 9}, nil; file.ChainID() == chainID {
@@ -75,7 +72,7 @@ func TestErrorsNameTheField(t *testing.T) {
 	for field, spoil := range map[string]func(*genesis.File){
 		"name":                                func(f *genesis.File) { f.Name = "" },
 		"time_ms":                             func(f *genesis.File) { f.Time = 1 << 53 },
-		"validators":                          func(f *genesis.File) { f.Validators[1].Stake = 0 },
+		"validators":                          func(f *genesis.File) { f.Validators[1].Stake = 1 << 63 },
 		"validators[1].vote_key":              func(f *genesis.File) { f.Validators[1].VoteKey = f.Validators[0].VoteKey },
 		"validators[0].network_key":           func(f *genesis.File) { f.Validators[0].NetworkKey = genesis.Key{} },
 		"members[1].id":                       func(f *genesis.File) { f.Members[1].ID = 7 },

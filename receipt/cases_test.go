@@ -201,7 +201,7 @@ func (f *forge) shapes() {
 	f.addProof("the child of another block", forged, sealedChild(func(h *chain.Header) { h.Parent[0]++ }))
 	f.addProof("a child that skips a height", forged, sealedChild(func(h *chain.Header) { h.Height++ }))
 	f.addProof("the child's validation", forged, func(p *chain.Finality) { p.Validation = f.child.Validation })
-	f.addProof("a request in place of the committee", forged, func(p *chain.Finality) { p.Validation = f.Certify(chain.RequestFor(1, 0)) })
+	f.addProof("a request in place of the committee", forged, func(p *chain.Finality) { p.Validation = f.Certify(chain.RequestFor(0, 1, 0)) })
 	proof := f.finality.Append(nil)
 	f.add("a proof with a byte left over", forged, Join(append(slices.Clone(proof), 0), f.inclusion(0)))
 	f.add("a proof whose flag is 2", forged, Join(append(slices.Clone(proof[:len(proof)-1]), 2), f.inclusion(0)))

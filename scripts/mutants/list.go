@@ -77,7 +77,7 @@ var mutants = []mutant{
 	{"exactly two-thirds is a quorum", stake + "/table.go",
 		`total%3*2/3 + 1`, `(total%3*2+2)/3`, []string{stake}},
 	{"exactly a third certifies Execute", chain + "/network.go",
-		`n.Table.Total()/3 + 1`, `n.Table.Total() / 3`, []string{chain, receipt}},
+		`total/3 + 1`, `total / 3`, []string{chain, receipt}},
 	{"half the seats validate", chain + "/network.go",
 		`stake.Quorum(uint64(n.Parameters.CommitteeSeats))`, `uint64(n.Parameters.CommitteeSeats)/2 + 1`, []string{chain, receipt}},
 	{"an Execute certificate validates a block with contents", chain + "/network.go",
@@ -99,7 +99,7 @@ var mutants = []mutant{
 	{"a signature outside the subgroup passes in a lot", bls + "/bls.go",
 		`!points[i].SigValidate(true)`, `i < 0`, []string{bls}},
 	{"a vote names no chain", chain + "/network.go",
-		`append(out, n.ID[:]...), n.tableID`, `out, n.tableID`, []string{chain, receipt}},
+		`append(append(out, chain[:]...), epoch[:]...)`, `out`, []string{chain, receipt}},
 
 	// Routing.
 	{"a relay passes on its leaves' votes unchecked", overlay + "/forward.go",

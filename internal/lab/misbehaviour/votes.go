@@ -52,7 +52,7 @@ func (t *tally) add(network *chain.Network, votes *overlay.Votes, without []stak
 			t.signatures = append(t.signatures, ballot.Signature)
 		}
 	}
-	if stake.Weigh(network.Electorate(t.statement), t.signers) < network.Threshold(t.statement) {
+	if !network.Certifies(t.statement, t.signers) {
 		return nil
 	}
 	t.done = true

@@ -132,9 +132,9 @@ func (w *world) pool(votes *overlay.Votes) *chain.Certificate {
 	if held != nil && held.certified || !w.network.Votable(statement) {
 		return nil
 	}
-	electorate := w.network.Electorate(statement)
+	electorate := w.network.Scale(statement)
 	if held == nil {
-		held = &pool{signers: slices.Clone(c.members), weight: stake.Weigh(electorate, c.members)}
+		held = &pool{signers: slices.Clone(c.members), weight: stake.Weigh(electorate, c.members).Old}
 		c.pools[statement] = held
 	}
 	for _, ballot := range votes.Ballots {
@@ -143,7 +143,7 @@ func (w *world) pool(votes *overlay.Votes) *chain.Certificate {
 			held.signatures, held.weight = append(held.signatures, ballot.Signature), held.weight+electorate.Of(ballot.Signer)
 		}
 	}
-	if held.weight < w.network.Threshold(statement) {
+	if held.weight < w.network.Threshold(statement).Old {
 		return nil
 	}
 	for member := range c.members.All() {
@@ -235,7 +235,7 @@ func (p *process) lie() overlay.Message {
 	iteration := pick(w.random, 0, 1, w.random.Uint32N(2*chain.WaveLength))
 	switch overheard := w.coalition.overheard; w.random.IntN(6) {
 	case 0:
-		statement := chain.RequestFor(height, w.network.EmergencyIteration(0))
+		statement := chain.RequestFor(0, height, w.network.EmergencyIteration(0))
 		sum, _ := w.network.Keys.Add([]bls.Signature{p.sign(statement)})
 		return &overlay.Roll{Votes: &chain.Certificate{Statement: statement, Signers: stake.SetOf(p.index), Sum: sum}}
 	case 1:

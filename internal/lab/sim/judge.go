@@ -106,11 +106,11 @@ func (j *judge) signed(m *machine, statement chain.Statement) {
 	j.checkRules(m, statement)
 	m.signedThrough = max(m.signedThrough, statement.Height)
 	poll.signers.Add(m.index)
-	electorate := j.network.Electorate(statement)
+	electorate := j.network.Scale(statement)
 	poll.weight += electorate.Of(m.index)
 	if statement.Kind == chain.Propose {
 		j.note("%v signs %v", m, statement)
-	} else if !poll.quorum && poll.weight+j.faultyShare(electorate, poll) >= j.network.Threshold(statement) {
+	} else if !poll.quorum && poll.weight+j.faultyShare(electorate, poll) >= j.network.Threshold(statement).Old {
 		poll.quorum = true
 		j.note("quorum for %v", statement)
 		j.certified(statement)
@@ -133,7 +133,7 @@ func (j *judge) excuse(m *machine) {
 }
 
 // faultyShare returns what the faulty could add to a poll.
-func (j *judge) faultyShare(electorate stake.Electorate, poll *poll) (weight uint64) {
+func (j *judge) faultyShare(electorate stake.Scale, poll *poll) (weight uint64) {
 	for validator := range j.faulty.All() {
 		if !poll.signers.Has(validator) {
 			weight += electorate.Of(validator)

@@ -35,8 +35,8 @@ func (a *adversary) witnesses(block *chain.Block) (witnesses []stake.Index) {
 			signers.Add(stake.Index(leaf))
 		}
 	}
-	suffice := func(electorate stake.Electorate) bool {
-		return float64(stake.Weigh(electorate, signers)) > margin*float64(stake.Quorum(electorate.Total()))
+	suffice := func(electorate stake.Scale) bool {
+		return float64(stake.Weigh(electorate, signers).Old) > margin*float64(stake.Quorum(electorate.Total()))
 	}
 	collectors := stake.SetOf(slices.Concat(a.firstCollectors(block.Height), a.network.FallbackCollectors())...)
 	for _, relay := range slices.Concat(slices.DeleteFunc(slices.Clone(a.honestRelays), collectors.Has), a.honestRelays) {

@@ -8,6 +8,8 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
+	"slices"
+	"sync"
 
 	blst "github.com/supranational/blst/bindings/go"
 
@@ -80,14 +82,57 @@ type Keys struct {
 }
 
 // NewKeys decodes keys whose proofs of possession the caller answers for.
-func NewKeys(keys []PublicKey) (*Keys, error) {
+func NewKeys(keys []PublicKey) (*Keys, error) { return new(Decoder).Keys(keys, nil) }
+
+// A Decoder decodes one table's keys after another's. They differ in few places, so it keeps
+// the last and decodes only those. It is safe for concurrent use.
+type Decoder struct {
+	mutex  sync.Mutex
+	keys   []PublicKey
+	points []blst.P2Affine
+}
+
+// Keys is NewKeys. A validator that has a second key as well gets the sum of the two.
+// The caller must not modify keys afterwards.
+func (d *Decoder) Keys(keys []PublicKey, second map[uint32]PublicKey) (*Keys, error) {
+	points, err := d.decode(keys)
+	if err != nil {
+		return nil, err
+	}
+	if len(second) > 0 {
+		points = slices.Clone(points)
+	}
+	for i, key := range second {
+		pair := blst.P2Affines{points[i], {}}
+		if pair[1].Uncompress(key[:]) == nil {
+			return nil, fmt.Errorf("the second key of %d is not a BLS12-381 public key", i)
+		}
+		points[i] = *pair.Add().ToAffine()
+	}
+	return &Keys{points, sumOf(points)}, nil
+}
+
+func (d *Decoder) decode(keys []PublicKey) ([]blst.P2Affine, error) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
 	points := make([]blst.P2Affine, len(keys))
 	for i, key := range keys {
-		if points[i].Uncompress(key[:]) == nil {
+		if i < len(d.keys) && d.keys[i] == key {
+			points[i] = d.points[i]
+		} else if points[i].Uncompress(key[:]) == nil {
 			return nil, fmt.Errorf("key %d is not a BLS12-381 public key", i)
 		}
 	}
-	return &Keys{points, sumOf(points)}, nil
+	if len(keys) > 1 { // A lone key is someone's consent being checked, and no table to compare the next with.
+		d.keys, d.points = keys, points
+	}
+	return points, nil
+}
+
+// Join adds up two signatures that the caller has made itself, giving one by the sum of their keys.
+func Join(a, b Signature) Signature {
+	points, _ := decode([]Signature{a, b})
+	return Signature(points.Add().Serialize())
 }
 
 // Add adds up signatures without checking them. It fails if one isn't a point.

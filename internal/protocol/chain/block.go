@@ -19,6 +19,9 @@ type Hash = merkle.Hash
 type Results struct {
 	Outcomes Hash // the Merkle root of its instructions and their outcomes
 	State    Hash // the ledger after it
+	// Change is the hash of the change of the table that is then proposed or running, or zero.
+	// It tells a leaf, which has no ledger, what to get ready for.
+	Change Hash
 }
 
 // A Header is the part of a block that is hashed and voted on.
@@ -33,16 +36,21 @@ type Header struct {
 	Contents Hash
 	// Results are the parent's, which keeps execution off the voting path.
 	Results Results
+	// Electorate votes on this block, and Next on the next pair of heights. A block of transfers
+	// and its closing block share both. They differ only if the former has a Transition.
+	Electorate, Next Electorate
 }
 
 // Hash names the header and its block.
 func (h *Header) Hash() Hash {
-	return sha256.Sum256(h.Append(append(make([]byte, 0, 192), "tidewater/header"...)))
+	return sha256.Sum256(h.Append(append(make([]byte, 0, 216), "tidewater/header"...)))
 }
 
 // Statement returns the claim of the given kind about this block.
 func (h *Header) Statement(kind Kind) Statement {
-	return Statement{Kind: kind, Height: h.Height, Iteration: h.Iteration, Block: h.Hash(), ParentIteration: h.ParentIteration}
+	return Statement{
+		Kind: kind, Electorate: h.Electorate, Height: h.Height, Iteration: h.Iteration, Block: h.Hash(), ParentIteration: h.ParentIteration,
+	}
 }
 
 // Append appends the header's encoding.
@@ -54,17 +62,30 @@ func (h *Header) Append(out []byte) []byte {
 	out = binary.BigEndian.AppendUint64(out, h.Time)
 	out = append(out, h.Contents[:]...)
 	out = append(out, h.Results.Outcomes[:]...)
-	return append(out, h.Results.State[:]...)
+	out = append(out, h.Results.State[:]...)
+	out = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(out, uint32(h.Electorate)), uint32(h.Next))
+	if h.Results.Change == (Hash{}) {
+		return append(out, 0)
+	}
+	return append(append(out, 1), h.Results.Change[:]...)
 }
 
 // ReadHeader reads what Header.Append wrote.
 func ReadHeader(r *wire.Reader) Header {
-	return Header{
+	header := Header{
 		Height: r.Uint64(), Iteration: r.Uint32(),
 		Parent: ReadHash(r), ParentIteration: r.Uint32(),
 		Time: r.Uint64(), Contents: ReadHash(r),
-		Results: Results{Outcomes: ReadHash(r), State: ReadHash(r)},
+		Results:    Results{Outcomes: ReadHash(r), State: ReadHash(r)},
+		Electorate: Electorate(r.Uint32()), Next: Electorate(r.Uint32()),
 	}
+	if r.Bool() {
+		header.Results.Change = ReadHash(r)
+		if header.Results.Change == (Hash{}) {
+			r.Fail("a header names a change whose hash is zero")
+		}
+	}
+	return header
 }
 
 // ReadHash reads 32 bytes.
@@ -110,7 +131,7 @@ func IsClosing(height uint64) bool { return height%2 == 0 }
 func (h *Header) Closing(results Results) Header {
 	return Header{
 		Height: h.Height + 1, Iteration: h.Iteration, Parent: h.Hash(), ParentIteration: h.Iteration,
-		Time: h.Time, Contents: ContentsHash(nil), Results: results,
+		Time: h.Time, Contents: ContentsHash(nil), Results: results, Electorate: h.Electorate, Next: h.Next,
 	}
 }
 
@@ -123,6 +144,8 @@ type Block struct {
 	Nonces []Hash
 	// Ticket is the proposer's right to an iteration of emergency mode, and nil in any other.
 	Ticket *Ticket
+	// Transition justifies a proposer in naming another electorate as Next, and is nil otherwise.
+	Transition *Transition
 	// Validation is why the network considered the block: its committee
 	// certificate, or what stands in for that. An emergency block has a Request
 	// certificate, and a closing block an Execute certificate. A candidate has none yet.
@@ -134,12 +157,12 @@ func (b *Block) HasItsContents() bool { return b.Contents == ContentsHash(b.Batc
 
 // Outline returns the block without its contents, which is all that a leaf sees of it.
 func (b *Block) Outline() *Block {
-	return &Block{Header: b.Header, Ticket: b.Ticket, Validation: b.Validation}
+	return &Block{Header: b.Header, Ticket: b.Ticket, Transition: b.Transition, Validation: b.Validation}
 }
 
 // Append appends the block's encoding.
 func (b *Block) Append(out []byte) []byte {
-	return AppendOptional(b.Ticket.append(b.appendContents(b.Header.Append(out))), b.Validation)
+	return AppendOptional(b.Transition.append(b.Ticket.append(b.appendContents(b.Header.Append(out)))), b.Validation)
 }
 
 func (b *Block) appendContents(out []byte) []byte {
@@ -154,7 +177,7 @@ func (b *Block) readContents(r *wire.Reader) {
 func ReadBlock(r *wire.Reader) *Block {
 	block := &Block{Header: ReadHeader(r)}
 	block.readContents(r)
-	block.Ticket, block.Validation = readTicket(r), ReadOptional(r)
+	block.Ticket, block.Transition, block.Validation = readTicket(r), readTransition(r), ReadOptional(r)
 	return block
 }
 

@@ -22,9 +22,11 @@ func TestWhatIsHashedAndSigned(t *testing.T) {
 	hash := func(first byte) string { return chain.Hash{first}.String() }
 	header := chain.Header{
 		Height: 1, Iteration: 2, Parent: chain.Hash{3}, ParentIteration: 4, Time: 5,
-		Contents: chain.Hash{6}, Results: chain.Results{Outcomes: chain.Hash{7}, State: chain.Hash{8}},
+		Contents: chain.Hash{6}, Results: chain.Results{Outcomes: chain.Hash{7}, State: chain.Hash{8}, Change: chain.Hash{9}},
+		Next: 11,
 	}
-	encoded := fromHex("0000000000000001", "00000002", hash(3), "00000004", "0000000000000005", hash(6), hash(7), hash(8))
+	encoded := fromHex("0000000000000001", "00000002", hash(3), "00000004", "0000000000000005", hash(6), hash(7), hash(8),
+		"00000000", "0000000b", "01", hash(9))
 	if header.Hash() != sha256.Sum256(append([]byte("tidewater/header"), encoded...)) {
 		t.Error("the header's hash has changed")
 	}
@@ -32,7 +34,7 @@ func TestWhatIsHashedAndSigned(t *testing.T) {
 		t.Error("the contents' hash has changed")
 	}
 	network := fourValidators(t)
-	signed := fromHex(network.ID.String(), network.Genesis.TableID().String(), "05", "0000000000000001", "00000002", header.Hash().String(), "00000004")
+	signed := fromHex(network.ID.String(), network.Epoch.String(), "05", "0000000000000001", "00000002", header.Hash().String(), "00000004", "00000000")
 	if !bytes.Equal(network.Message(header.Statement(chain.Seal)), slices.Concat([]byte("tidewater/vote"), signed)) {
 		t.Error("what a vote signs has changed")
 	}

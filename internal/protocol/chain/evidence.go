@@ -40,11 +40,15 @@ func Breach(a, b Statement) (Rule, bool) {
 // Evidence is two votes of one validator that break a rule.
 type Evidence struct{ First, Second Vote }
 
-// Verify returns the rule that the evidence proves its signer broke.
+// Verify returns the rule that the evidence proves its signer broke. The rules hold across
+// electorates, so the two votes may be of different ones, and signed with different keys.
 func (e Evidence) Verify(network *Network) (Rule, error) {
 	rule, broken := Breach(e.First.Statement, e.Second.Statement)
 	if !broken || e.First.Signer != e.Second.Signer {
 		return "", errors.New("the votes break no signing rule")
+	}
+	if _, err := network.For(max(e.First.Electorate, e.Second.Electorate)); err != nil {
+		return "", err
 	}
 	if !network.VerifyVote(e.First) || !network.VerifyVote(e.Second) {
 		return "", errors.New("a vote has a wrong signature")

@@ -39,10 +39,15 @@ func (f *Finality) Latest() *Certificate {
 	return f.Seal
 }
 
-// Verify checks the whole proof against nothing but the genesis.
+// Verify checks the whole proof against nothing but the genesis and the handovers since.
 func (f *Finality) Verify(network *Network) error {
 	if err := f.verifyShape(); err != nil {
 		return err
+	}
+	for i := range f.Headers {
+		if err := network.verifyTerm(f.Headers[i].Electorate, f.Headers[i].Height, f.Headers[i].Time); err != nil {
+			return err
+		}
 	}
 	if err := network.VerifyValidation(f.Header(), f.Validation); err != nil {
 		return err
@@ -60,7 +65,7 @@ func (f *Finality) verifyShape() error {
 		return errors.New("not final: there is no later block")
 	}
 	for i, child := range f.Headers[1:] {
-		if parent := &f.Headers[i]; child.Parent != parent.Hash() || child.Height != parent.Height+1 {
+		if parent := &f.Headers[i]; child.Parent != parent.Hash() || child.Height != parent.Height+1 || child.Electorate != parent.ChildElectorate() {
 			return fmt.Errorf("the header of height %d does not follow the one before it", child.Height)
 		}
 	}

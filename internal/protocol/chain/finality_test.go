@@ -29,7 +29,7 @@ func (l line) certify(kind chain.Kind, block *chain.Block) *chain.Certificate {
 func (l line) emergency(batches ...chain.Hash) chain.FinalBlock {
 	block := l.Child(l.Origin.Block, chain.Results{}, batches...)
 	block.Iteration = l.EmergencyIteration(0)
-	block.Validation = l.Certify(chain.RequestFor(1, block.Iteration))
+	block.Validation = l.Certify(chain.RequestFor(0, 1, block.Iteration))
 	return l.Finalize(block, l.Child(block, chain.Results{}))
 }
 

@@ -3,48 +3,43 @@ package chain
 import (
 	"errors"
 	"fmt"
+	"math"
 
 	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/bls"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
 )
 
-// A Signer holds a validator's vote key. *bls.SecretKey is the real one.
-type Signer interface {
-	Sign(message []byte) bls.Signature
-}
-
-// Keys check validators' signatures. *bls.Keys is the real one, and explains
-// the methods; the simulator has a cheap stand-in.
-type Keys interface {
-	Add(signatures []bls.Signature) (bls.Sum, bool)
-	VerifySum(signers []uint32, message []byte, sum bls.Sum) bool
-	VerifyEach(signers []uint32, message []byte, signatures []bls.Signature) bool
-}
-
-// A Network is everything that follows from the genesis file. It is safe for
-// concurrent use.
+// A Network is a chain as one of its electorates sees it: who votes, with what weight and keys,
+// and who does what. A method that is given a statement, or something that holds one, goes by the
+// electorate that the statement names, so any of a chain's Networks checks any of its proofs.
+// It is safe for concurrent use.
 type Network struct {
-	ID         Hash
-	Genesis    *genesis.File
+	ID      Hash
+	Genesis *genesis.File
+	// Origin is the block of height 0. Its parent is the chain's ID.
+	Origin FinalBlock
+	// Directory knows the other electorates. Without one, there are none.
+	Directory Directory
+
+	Electorate Electorate
+	// Epoch is the ID of the electorate's epoch, or of the newer of its two.
+	Epoch Hash
+	// Version and Parameters are those of the older epoch, if there are two.
+	Version    uint32
 	Parameters genesis.Parameters
 	Table      *stake.Table
 	Keys       Keys
-	// Origin is the block of height 0. Its parent is the chain's ID.
-	Origin FinalBlock
 
-	tableID Hash
-	schedule
+	// old and next are the same outside a change.
+	old, next *Membership
+	*schedule
 }
 
-// NewNetwork prepares a genesis file for use. It trusts the file's proofs of
-// possession: see genesis.File.VerifyProofs.
+// NewNetwork prepares a genesis file for use, and knows no later table: package epoch does.
+// It trusts the file's proofs of possession: see genesis.File.VerifyProofs.
 func NewNetwork(file *genesis.File) (*Network, error) {
-	voteKeys := make([]bls.PublicKey, len(file.Validators))
-	for i, validator := range file.Validators {
-		voteKeys[i] = validator.VoteKey
-	}
-	keys, err := bls.NewKeys(voteKeys)
+	keys, err := bls.NewKeys(voteKeysOf(file))
 	if err != nil {
 		return nil, fmt.Errorf("validators: %w", err)
 	}
@@ -60,68 +55,113 @@ func NewNetworkWithKeys(file *genesis.File, keys Keys) (*Network, error) {
 	if err != nil {
 		return nil, err
 	}
-	network := &Network{ID: file.ChainID(), Genesis: file, Parameters: file.Parameters, Table: table, Keys: keys, tableID: file.TableID()}
+	network := &Network{ID: file.ChainID(), Genesis: file}
 	network.Origin.Block = &Block{Header: Header{Parent: network.ID, Time: file.Time, Contents: ContentsHash(nil)}}
-	network.chooseRelays()
-	return network, nil
+	first := &Membership{ID: network.ID, Version: FirstVersion, Parameters: file.Parameters, Table: table, VoteKeys: voteKeysOf(file)}
+	return network.seat(Alone(0), first, first, table, keys), nil
 }
 
-// Message returns the bytes that a vote for the statement signs.
+func voteKeysOf(file *genesis.File) []bls.PublicKey {
+	keys := make([]bls.PublicKey, len(file.Validators))
+	for i, validator := range file.Validators {
+		keys[i] = validator.VoteKey
+	}
+	return keys
+}
+
+// VoteMessage returns the bytes that a vote signs. The epoch's ID covers its table and every one
+// before it, so two validators' votes add up only if they agree on what the electorate's name means.
+func VoteMessage(chain, epoch Hash, statement Statement) []byte {
+	out := append(make([]byte, 0, 136), "tidewater/vote"...)
+	return statement.Append(append(append(out, chain[:]...), epoch[:]...))
+}
+
+// Message returns the bytes that a vote for the statement signs. If its electorate is unknown,
+// they are bytes that no honest validator signs.
 func (n *Network) Message(statement Statement) []byte {
-	out := append(make([]byte, 0, 128), "tidewater/vote"...)
-	return statement.Append(append(append(out, n.ID[:]...), n.tableID[:]...))
+	own, err := n.For(statement.Electorate)
+	if err != nil {
+		return VoteMessage(n.ID, Hash{}, statement)
+	}
+	return VoteMessage(n.ID, own.Epoch, statement)
 }
 
 // VerifyVote checks one vote's signature.
 func (n *Network) VerifyVote(vote Vote) bool {
-	return n.Table.Has(vote.Signer) &&
+	n, err := n.For(vote.Electorate)
+	return err == nil && n.Table.Has(vote.Signer) &&
 		n.Keys.VerifyEach([]uint32{uint32(vote.Signer)}, n.Message(vote.Statement), []bls.Signature{vote.Signature})
 }
 
-// Electorate returns those whose quorum certifies the statement.
-func (n *Network) Electorate(statement Statement) stake.Electorate {
-	if statement.Kind == Validate {
+// Scale returns what weighs the votes for a statement. In an unknown electorate, nobody weighs anything.
+func (n *Network) Scale(statement Statement) stake.Scale {
+	n, err := n.For(statement.Electorate)
+	switch {
+	case err != nil:
+		return new(stake.Committee)
+	case statement.Kind == Validate:
 		return n.Committee(statement.Height, statement.Iteration)
 	}
 	return n.Table
 }
 
-// Threshold returns the weight, in its electorate, that certifies the statement.
-func (n *Network) Threshold(statement Statement) uint64 {
-	switch statement.Kind {
-	case Validate:
-		return stake.Quorum(uint64(n.Parameters.CommitteeSeats))
-	case Execute:
-		return n.Table.Total()/3 + 1 // Results are a matter of fact, so one honest signer is enough.
+// Threshold returns the weight, on its scale, that certifies the statement.
+func (n *Network) Threshold(statement Statement) stake.Weight {
+	n, err := n.For(statement.Electorate)
+	switch {
+	case err != nil:
+		return stake.Both(math.MaxUint64)
+	case statement.Kind == Validate:
+		return stake.Both(stake.Quorum(uint64(n.Parameters.CommitteeSeats)))
+	case statement.Kind == Execute: // Results are a matter of fact, so one honest signer is enough.
+		return n.Table.Threshold(func(total uint64) uint64 { return total/3 + 1 })
+	case statement.Kind == Ready && n.next.Upgrade:
+		old, next := n.Table.Columns()
+		return stake.Weight{Old: stake.Quorum(old.Total()), New: stake.Percent(next.Total(), UpgradePercent)}
 	}
-	return stake.Quorum(n.Table.Total())
+	return n.Table.Threshold(stake.Quorum)
+}
+
+// Certifies reports whether the signers' votes are enough for a certificate of the statement.
+func (n *Network) Certifies(statement Statement, signers stake.Set) bool {
+	return stake.Weigh(n.Scale(statement), signers).Reaches(n.Threshold(statement))
 }
 
 // Votable reports whether an honest validator could ever vote for the statement.
 func (n *Network) Votable(statement Statement) bool {
 	switch statement.Kind {
 	case Request:
-		return statement == RequestFor(statement.Height, statement.Iteration) && n.IsEmergency(statement.Iteration)
+		return statement == RequestFor(statement.Electorate, statement.Height, statement.Iteration) && n.IsEmergency(statement.Iteration)
 	case Validate:
 		return !n.IsEmergency(statement.Iteration)
 	case Execute:
 		return IsClosing(statement.Height) || n.IsEmergency(statement.Iteration)
+	case Ready:
+		return statement == ReadyFor(statement.Electorate.Epoch(), statement.Block, statement.Height)
 	default:
 		return statement.Kind.ShowsRatified()
 	}
 }
 
 // RequestFor returns the request for the emergency block of that iteration.
-func RequestFor(height uint64, iteration uint32) Statement {
-	return Statement{Kind: Request, Height: height, Iteration: iteration}
+func RequestFor(electorate Electorate, height uint64, iteration uint32) Statement {
+	return Statement{Kind: Request, Electorate: electorate, Height: height, Iteration: iteration}
 }
 
-// VerifyCertificate checks that a quorum signed the certificate's statement.
+// VerifyCertificate checks that a quorum signed the certificate's statement, and had a say at its height.
+// Neither ErrUnknownElectorate nor ErrOutOfTerm shows that whoever sent it is at fault.
 func (n *Network) VerifyCertificate(certificate *Certificate) error {
-	if !n.Votable(certificate.Statement) || !certificate.Signers.Within(n.Table.Len()) {
+	if err := n.verifyTerm(certificate.Electorate, certificate.Height, 0); err != nil {
+		return err
+	}
+	n, err := n.For(certificate.Electorate)
+	if err != nil {
+		return err
+	}
+	if !n.Votable(certificate.Statement) || !certificate.Signers.Within(n.Table.Len()) || certificate.Kind == Ready && certificate.Block != n.Epoch {
 		return fmt.Errorf("the %s certificate is malformed", certificate.Kind)
 	}
-	if stake.Weigh(n.Electorate(certificate.Statement), certificate.Signers) < n.Threshold(certificate.Statement) {
+	if !n.Certifies(certificate.Statement, certificate.Signers) {
 		return fmt.Errorf("the %s certificate is short of a quorum", certificate.Kind)
 	}
 	if !n.VerifySigners(certificate) {
@@ -132,6 +172,10 @@ func (n *Network) VerifyCertificate(certificate *Certificate) error {
 
 // VerifySigners reports whether the certificate's signers signed it, however few they are.
 func (n *Network) VerifySigners(certificate *Certificate) bool {
+	n, err := n.For(certificate.Electorate)
+	if err != nil {
+		return false
+	}
 	signers := make([]uint32, 0, certificate.Signers.Len())
 	for signer := range certificate.Signers.All() {
 		signers = append(signers, uint32(signer))
@@ -145,7 +189,7 @@ func (n *Network) ValidationFor(header *Header) Statement {
 	case IsClosing(header.Height) && header.Contents == ContentsHash(nil):
 		return header.Statement(Execute)
 	case n.IsEmergency(header.Iteration):
-		return RequestFor(header.Height, header.Iteration)
+		return RequestFor(header.Electorate, header.Height, header.Iteration)
 	}
 	return header.Statement(Validate)
 }

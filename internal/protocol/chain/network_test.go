@@ -37,7 +37,7 @@ func TestCertificates(t *testing.T) {
 		"another block":                altered(func(c *chain.Certificate) { c.Block[0]++ }),
 		"another parent iteration":     altered(func(c *chain.Certificate) { c.ParentIteration++ }),
 		"proposals":                    network.Certify(ratify.As(chain.Propose)),
-		"a request in mid-wave":        network.Certify(chain.RequestFor(5, 1)),
+		"a request in mid-wave":        network.Certify(chain.RequestFor(0, 5, 1)),
 		"a request that names a block": network.Certify(chain.Statement{Kind: chain.Request, Height: 5, Iteration: emergency, Block: chain.Hash{1}}),
 		"a validated emergency block":  network.Certify(chain.Statement{Kind: chain.Validate, Height: 5, Iteration: emergency}),
 	} {

@@ -3,6 +3,7 @@ package chain
 import (
 	"crypto/sha256"
 	"encoding/binary"
+	"slices"
 	"sync"
 
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
@@ -22,29 +23,40 @@ const (
 // schedule says who does what. Every draw comes from the chain's ID, the height
 // and the iteration, so no proposer can bias it and no fork can change it.
 type schedule struct {
-	relays     []stake.Index
-	relaySet   stake.Set
-	relayStake uint64
-	// largest is the relays by falling stake.
-	largest, fallback []stake.Index
-	committees        cache[*stake.Committee]
-	proposers         cache[stake.Index]
-	collectors        cache[[]stake.Index]
+	// relays are those of either table of a joint electorate. All the rest follows from its old table.
+	relays      []stake.Index
+	relaySet    stake.Set
+	proposerSet stake.Set
+	relayStake  uint64
+	// drawn is the relays in an order drawn by stake, and largest the same by falling stake.
+	drawn, largest, fallback []stake.Index
+	committees               cache[*stake.Committee]
+	proposers                cache[stake.Index]
+	collectors               cache[[]stake.Index]
 }
 
 // chooseRelays makes the largest validators relays, until they hold their share of
 // stake. That is more than two-thirds, so every quorum has over a third of all stake
 // in relays, and one of those is honest.
 func (n *Network) chooseRelays() {
-	atLeast := max(int(n.Parameters.MinimumRelays), n.Table.Len()/validatorsPerRelay)
+	n.schedule = new(schedule)
+	atLeast := max(int(n.Parameters.MinimumRelays), n.Table.Holders()/validatorsPerRelay)
 	n.largest = n.Table.LargestHolding(n.Parameters.RelayStakePercent, atLeast)
 	n.relayStake = n.Table.Sum(stake.SetOf(n.largest...))
-	n.relays = n.Table.Order(n.seed("relays", 0, 0), n.largest)
-	n.relaySet = stake.SetOf(n.relays...)
+	n.drawn = n.Table.Order(n.seed("relays", 0, 0), n.largest)
+	n.proposerSet = stake.SetOf(n.drawn...)
+	n.relays, n.relaySet = n.drawn, n.proposerSet
 	for rest := n.Table.Total(); rest >= stake.Quorum(n.Table.Total()); {
 		n.fallback = n.largest[:len(n.fallback)+1]
 		rest -= n.Table.Of(n.fallback[len(n.fallback)-1])
 	}
+}
+
+// addRelays appends those of the relays that are not relays yet.
+func (s *schedule) addRelays(relays []stake.Index) {
+	added := slices.DeleteFunc(slices.Clone(relays), s.relaySet.Has)
+	s.relays = slices.Concat(s.relays, added)
+	s.relaySet = stake.SetOf(s.relays...)
 }
 
 func (n *Network) seed(purpose string, height uint64, iteration uint32) stake.Seed {
@@ -52,7 +64,8 @@ func (n *Network) seed(purpose string, height uint64, iteration uint32) stake.Se
 	return sha256.Sum256(binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(out, height), iteration))
 }
 
-// Relays returns the relays in a fixed order drawn by stake. Don't modify the slice.
+// Relays returns the relays in a fixed order drawn by stake. In a joint electorate, those
+// that only the new table has come last. Don't modify the slice.
 func (n *Network) Relays() []stake.Index { return n.relays }
 
 // IsRelay reports whether a validator is a relay rather than a leaf.
@@ -67,7 +80,7 @@ func (n *Network) FallbackCollectors() []stake.Index { return n.fallback }
 func (n *Network) Collectors(height uint64) []stake.Index {
 	pair := (height + 1) / 2
 	return n.collectors.get(pair, 0, func() []stake.Index {
-		return n.Table.Order(n.seed("collectors", pair, 0), n.relays)
+		return n.Table.Order(n.seed("collectors", pair, 0), n.drawn)
 	})
 }
 

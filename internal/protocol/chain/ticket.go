@@ -34,7 +34,7 @@ func (n *Network) TicketMessage(height uint64, wave uint32) []byte {
 // that is below ParallelIterations times its holder's stake, and the nearer it is to
 // zero, the lower its iteration. So every unit of stake has the same chance of being first.
 func (n *Network) TicketIteration(ticket *Ticket, wave uint32) (iteration uint32, won bool) {
-	if !n.IsRelay(ticket.Proposer) {
+	if !n.proposerSet.Has(ticket.Proposer) {
 		return 0, false
 	}
 	first := n.Parameters.SequentialIterations
@@ -57,15 +57,24 @@ func product(factors ...uint64) *big.Int {
 }
 
 // ProposerOf returns who a block that has a proposer says that it is. VerifyTicket checks the claim.
+// If the block's electorate is unknown, the answer is no validator's index.
 func (n *Network) ProposerOf(block *Block) stake.Index {
 	if block.Ticket != nil {
 		return block.Ticket.Proposer
+	}
+	n, err := n.For(block.Electorate)
+	if err != nil {
+		return stake.MaxValidators
 	}
 	return n.Proposer(block.Height, block.Iteration)
 }
 
 // VerifyTicket reports whether a proposed block has the ticket that its iteration needs.
 func (n *Network) VerifyTicket(block *Block) bool {
+	n, err := n.For(block.Electorate)
+	if err != nil {
+		return false
+	}
 	ticket, wave := block.Ticket, n.Wave(block.Iteration)
 	if ticket == nil {
 		return n.IsSequential(block.Iteration)

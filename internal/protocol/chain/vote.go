@@ -28,11 +28,13 @@ const (
 	Request
 	// Execute, from a relay, of a closing or emergency block: I executed its parent, and got these results.
 	Execute
+	// Ready, from the joint electorate of a proposed change: I have checked the change, and can serve under it.
+	Ready
 )
 
 var kindNames = map[Kind]string{
 	Propose: "propose", Validate: "validate", Ratify: "ratify", Attest: "attest", Seal: "seal", Request: "request",
-	Execute: "execute",
+	Execute: "execute", Ready: "ready",
 }
 
 func (k Kind) String() string { return kindNames[k] }
@@ -44,9 +46,12 @@ func (k Kind) Attests() bool { return k == Attest || k == Seal }
 func (k Kind) ShowsRatified() bool { return k == Ratify || k.Attests() }
 
 // A Statement is what a vote signs. A Request names the iteration of the
-// emergency block that it asks for, and no block or parent.
+// emergency block that it asks for, and no block or parent. A Ready
+// names a change in place of a block, and a recent height.
 type Statement struct {
-	Kind            Kind
+	Kind Kind
+	// Electorate lets a collector or a verifier weigh the votes without the block.
+	Electorate      Electorate
 	Height          uint64
 	Iteration       uint32
 	Block           Hash
@@ -60,6 +65,9 @@ func (s Statement) As(kind Kind) Statement {
 }
 
 func (s Statement) String() string {
+	if s.Kind == Ready {
+		return fmt.Sprintf("ready %d for change %d", s.Height, s.Electorate.Epoch())
+	}
 	if s.Kind == Request {
 		return fmt.Sprintf("request %d.%d", s.Height, s.Iteration)
 	}
@@ -70,13 +78,16 @@ func (s Statement) String() string {
 func (s Statement) Append(out []byte) []byte {
 	out = binary.BigEndian.AppendUint64(append(out, byte(s.Kind)), s.Height)
 	out = append(binary.BigEndian.AppendUint32(out, s.Iteration), s.Block[:]...)
-	return binary.BigEndian.AppendUint32(out, s.ParentIteration)
+	return binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(out, s.ParentIteration), uint32(s.Electorate))
 }
 
 // ReadStatement reads what Statement.Append wrote.
 func ReadStatement(r *wire.Reader) Statement {
-	statement := Statement{Kind: Kind(r.Byte()), Height: r.Uint64(), Iteration: r.Uint32(), Block: ReadHash(r), ParentIteration: r.Uint32()}
-	if statement.Kind < Propose || statement.Kind > Execute {
+	statement := Statement{
+		Kind: Kind(r.Byte()), Height: r.Uint64(), Iteration: r.Uint32(), Block: ReadHash(r),
+		ParentIteration: r.Uint32(), Electorate: Electorate(r.Uint32()),
+	}
+	if statement.Kind < Propose || statement.Kind > Ready {
 		r.Fail("unknown kind of statement")
 	}
 	return statement

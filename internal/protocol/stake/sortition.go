@@ -101,6 +101,9 @@ func (c *Committee) Total() uint64 { return c.total }
 // Of returns a validator's seats.
 func (c *Committee) Of(validator Index) uint64 { return c.seats[validator] }
 
+// WeightOf implements Scale.
+func (c *Committee) WeightOf(validator Index) Weight { return Both(c.seats[validator]) }
+
 // IsQuorum reports whether validators hold more than two-thirds of the seats.
 func (c *Committee) IsQuorum(validators Set) bool {
 	var held uint64
@@ -110,18 +113,4 @@ func (c *Committee) IsQuorum(validators Set) bool {
 		}
 	}
 	return held >= Quorum(c.total)
-}
-
-// An Electorate is whoever may vote on something: a Table or a Committee.
-type Electorate interface {
-	Total() uint64
-	Of(validator Index) uint64
-}
-
-// Weigh returns the stake or the seats that some validators hold.
-func Weigh(electorate Electorate, validators Set) (weight uint64) {
-	for validator := range validators.All() {
-		weight += electorate.Of(validator)
-	}
-	return weight
 }

@@ -17,25 +17,34 @@ const MaxValidators = 1 << 14
 type Index uint32
 
 // A Table gives each validator's stake. It never changes.
+// A validator without stake has retired, or has yet to join, and keeps its index.
 type Table struct {
 	stakes []uint64
 	total  uint64
+	// old and next are the columns of a joint table, and nil in any other.
+	old, next *Table
 }
 
-// NewTable checks that every stake is positive and that their sum fits in 63 bits.
+// The reasons for which stakes make no table.
+var (
+	ErrEmpty    = errors.New("no validator would have any stake")
+	ErrOverflow = errors.New("the sum of the stakes does not fit in 63 bits")
+)
+
+// NewTable checks that the sum of the stakes is positive and fits in 63 bits.
 func NewTable(stakes []uint64) (*Table, error) {
 	if len(stakes) == 0 || len(stakes) > MaxValidators {
 		return nil, fmt.Errorf("there must be 1 to %d validators, not %d", MaxValidators, len(stakes))
 	}
 	table := &Table{stakes: slices.Clone(stakes)}
-	for validator, amount := range stakes {
-		if amount == 0 {
-			return nil, fmt.Errorf("validator %d has no stake", validator)
-		}
+	for _, amount := range stakes {
 		if amount > math.MaxInt64-table.total {
-			return nil, errors.New("the sum of the stakes does not fit in 63 bits")
+			return nil, ErrOverflow
 		}
 		table.total += amount
+	}
+	if table.total == 0 {
+		return nil, ErrEmpty
 	}
 	return table, nil
 }
@@ -58,15 +67,22 @@ func (t *Table) Of(validator Index) uint64 {
 }
 
 // Sum returns the stake that a set of validators holds.
-func (t *Table) Sum(validators Set) uint64 { return Weigh(t, validators) }
+func (t *Table) Sum(validators Set) uint64 { return Weigh(t, validators).Old }
 
 // Quorum returns the least amount that is strictly more than two-thirds of total.
 func Quorum(total uint64) uint64 { return total/3*2 + total%3*2/3 + 1 }
 
-// IsQuorum reports whether validators hold more than two-thirds of all stake.
-func (t *Table) IsQuorum(validators Set) bool { return t.Sum(validators) >= Quorum(t.total) }
+// Percent returns the least amount that is at least a percentage of total.
+func Percent(total uint64, percent uint32) uint64 {
+	return total/100*uint64(percent) + (total%100*uint64(percent)+99)/100
+}
 
-// Largest returns all validators by falling stake, and equals by rising index.
+// IsQuorum reports whether validators hold more than two-thirds of all stake, in each column.
+func (t *Table) IsQuorum(validators Set) bool {
+	return Weigh(t, validators).Reaches(t.Threshold(Quorum))
+}
+
+// Largest returns the validators that have stake, by falling stake, and equals by rising index.
 func (t *Table) Largest() []Index {
 	order := t.indexes()
 	slices.SortStableFunc(order, func(a, b Index) int { return cmp.Compare(t.stakes[b], t.stakes[a]) })
@@ -77,7 +93,7 @@ func (t *Table) Largest() []Index {
 // of all stake, and more of them if that makes fewer than atLeast.
 func (t *Table) LargestHolding(percent uint32, atLeast int) []Index {
 	order := t.Largest()
-	share := t.total/100*uint64(percent) + (t.total%100*uint64(percent)+99)/100
+	share := Percent(t.total, percent)
 	var held uint64
 	for count, validator := range order {
 		if count >= atLeast && held >= share {
@@ -88,10 +104,16 @@ func (t *Table) LargestHolding(percent uint32, atLeast int) []Index {
 	return order
 }
 
+// Holders returns the number of validators that have stake.
+func (t *Table) Holders() int { return len(t.indexes()) }
+
+// indexes leaves out those without stake, so that they have no bearing on any draw.
 func (t *Table) indexes() []Index {
-	indexes := make([]Index, len(t.stakes))
-	for i := range indexes {
-		indexes[i] = Index(i)
+	indexes := make([]Index, 0, len(t.stakes))
+	for i, amount := range t.stakes {
+		if amount > 0 {
+			indexes = append(indexes, Index(i))
+		}
 	}
 	return indexes
 }

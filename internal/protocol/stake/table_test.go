@@ -69,7 +69,7 @@ func TestLargestHolding(t *testing.T) {
 
 func TestBadTables(t *testing.T) {
 	for name, stakes := range map[string][]uint64{
-		"empty": nil, "zero stake": {1, 0}, "64 bits": {math.MaxInt64, 1}, "wrapping": {2, math.MaxUint64},
+		"empty": nil, "no stake": {0, 0}, "64 bits": {math.MaxInt64, 1}, "wrapping": {2, math.MaxUint64},
 		"too many": slices.Repeat([]uint64{1}, MaxValidators+1),
 	} {
 		if _, err := NewTable(stakes); err == nil {

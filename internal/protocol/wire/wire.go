@@ -44,6 +44,13 @@ func (r *Reader) Fail(reason string) {
 	}
 }
 
+// FailWith is Fail for a reason that callers may need to tell from others.
+func (r *Reader) FailWith(reason error) {
+	if r.err == nil {
+		r.rest, r.err = nil, fmt.Errorf("%w: %w", ErrMalformed, reason)
+	}
+}
+
 // Err returns the first error so far.
 func (r *Reader) Err() error { return r.err }
 

@@ -137,7 +137,7 @@ func (c *Core) openIterations() {
 
 func (c *Core) request() {
 	if h := c.height; !h.requested {
-		h.requested = c.vote(chain.RequestFor(h.number, c.network.EmergencyIteration(h.wave)))
+		h.requested = c.vote(chain.RequestFor(c.network.Electorate, h.number, c.network.EmergencyIteration(h.wave)))
 	}
 }
 

@@ -18,6 +18,7 @@ func (c *Core) childHeader(iteration uint32) (chain.Header, bool) {
 	return chain.Header{
 		Height: parent.Height + 1, Iteration: iteration, Parent: f.tipHash(), ParentIteration: parent.Iteration,
 		Time: parent.Time, Contents: chain.ContentsHash(nil), Results: results,
+		Electorate: parent.ChildElectorate(), Next: parent.ChildElectorate(),
 	}, executed
 }
 

@@ -92,7 +92,7 @@ func (c *Core) Knows(statement chain.Statement) bool {
 		candidate := h.candidates.find(statement.Block)
 		return candidate != nil && statement == candidate.proposal.As(chain.Validate)
 	case chain.Request:
-		return statement == chain.RequestFor(h.number, c.network.EmergencyIteration(h.wave))
+		return statement == chain.RequestFor(c.network.Electorate, h.number, c.network.EmergencyIteration(h.wave))
 	case chain.Execute:
 		return slices.Contains(h.vouched, statement)
 	}

@@ -77,7 +77,7 @@ func (a attacker) block() *chain.Block {
 
 func (a attacker) statement() chain.Statement {
 	statement := chain.Statement{Height: a.height(), Iteration: a.iteration(), Block: chain.Hash{byte(a.random.Uint32())}, ParentIteration: a.iteration()}
-	known := []chain.Statement{statement, statement, chain.RequestFor(statement.Height, statement.Iteration), a.core().Tip().Statement}
+	known := []chain.Statement{statement, statement, chain.RequestFor(0, statement.Height, statement.Iteration), a.core().Tip().Statement}
 	for _, candidate := range a.validators[relayA].router.relay.shown {
 		known = append(known, candidate.Block.Statement(chain.Propose))
 	}
@@ -359,7 +359,7 @@ func TestACrowdOfLeavesOpensFewTallies(t *testing.T) {
 	if count := len(relay.relay.tallies); count > manyTallies {
 		t.Errorf("%d tallies", count)
 	}
-	request := chain.RequestFor(1, network.EmergencyIteration(0))
+	request := chain.RequestFor(0, 1, network.EmergencyIteration(0))
 	if relay.Receive(now, relays, &Votes{request, []Ballot{{Signer: relays}}}); relay.relay.byStatement[request] == nil {
 		t.Error("a vote that matters found no room")
 	}
@@ -372,7 +372,7 @@ func TestAnEmptyTallyDoesNotCrashACollector(t *testing.T) {
 	c.faulty = stake.SetOf(relayD)
 	c.mustPlay("nobody can vote", "stop all\nwipe abc\nstart abc")
 	for relay := range c.group("abc").All() {
-		c.post(packet{from: relayD, to: relay, message: &Votes{chain.RequestFor(1, c.EmergencyIteration(0)), []Ballot{{Signer: 99}}}})
+		c.post(packet{from: relayD, to: relay, message: &Votes{chain.RequestFor(0, 1, c.EmergencyIteration(0)), []Ballot{{Signer: 99}}}})
 	}
 	c.mustPlay("the stall lasts", "run 10s\nexpect abc stalled at 1")
 }

@@ -51,7 +51,7 @@ func (r *Router) resendAsRelay(height uint64) {
 		if len(t.checked) > 0 {
 			r.send(&Votes{t.statement, slices.Clip(t.checked)}, r.withFallback(r.collectors(t.statement.Height))...)
 		}
-		if fullest == nil || t.statement.Height > fullest.statement.Height || t.statement.Height == fullest.statement.Height && t.weight > fullest.weight {
+		if fullest == nil || t.statement.Height > fullest.statement.Height || t.statement.Height == fullest.statement.Height && t.weight.Old > fullest.weight.Old {
 			fullest = t
 		}
 	}

@@ -26,12 +26,12 @@ type tally struct {
 	statement chain.Statement
 	// electorate is nil until a validation's candidate is here. Otherwise each made-up
 	// iteration would cost a committee to draw.
-	electorate stake.Electorate
-	threshold  uint64
+	electorate stake.Scale
+	threshold  stake.Weight
 	parts      []*part
 	bySource   map[stake.Index]*part
 	signers    stake.Set
-	weight     uint64
+	weight     stake.Weight
 	quorumAt   time.Time
 	// certified and rolled keep a certificate and a roll from being made twice.
 	certified, rolled bool
@@ -56,11 +56,11 @@ func (b Ballot) vote(statement chain.Statement) chain.Vote {
 	return chain.Vote{Statement: statement, Signer: b.Signer, Signature: b.Signature}
 }
 
-func (t *tally) hasQuorum() bool { return t.electorate != nil && t.weight >= t.threshold }
+func (t *tally) hasQuorum() bool { return t.electorate != nil && t.weight.Reaches(t.threshold) }
 
 func (t *tally) count(signer stake.Index) {
 	if t.electorate != nil && !t.signers.Has(signer) {
-		t.weight += t.electorate.Of(signer)
+		t.weight = t.weight.Plus(t.electorate.WeightOf(signer))
 	}
 	t.signers.Add(signer)
 }
@@ -68,7 +68,7 @@ func (t *tally) count(signer stake.Index) {
 // weigh gives a tally its electorate, if it can.
 func (r *Router) weigh(t *tally) {
 	if t.statement.Kind != chain.Validate || r.core.Knows(t.statement) {
-		t.electorate, t.threshold = r.network.Electorate(t.statement), r.network.Threshold(t.statement)
+		t.electorate, t.threshold = r.network.Scale(t.statement), r.network.Threshold(t.statement)
 		t.weight = stake.Weigh(t.electorate, t.signers)
 	}
 }
@@ -76,7 +76,7 @@ func (r *Router) weigh(t *tally) {
 func (t *tally) remove(source stake.Index) {
 	delete(t.bySource, source)
 	t.parts = slices.DeleteFunc(t.parts, func(p *part) bool { return p.source == source })
-	t.signers, t.weight = nil, 0
+	t.signers, t.weight = nil, stake.Weight{}
 	for _, part := range t.parts {
 		for _, ballot := range part.ballots {
 			t.count(ballot.Signer)

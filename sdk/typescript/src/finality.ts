@@ -9,8 +9,7 @@ import { Reader, check, equal, hash, hashSize, join, u32, u64, u8 } from "./wire
 const waveLength = 1024;
 
 const maxHeaders = 16_384;
-const headerSize = 152;
-const statementSize = 49;
+const statementSize = 53;
 const signatureSize = 48;
 const voteKinds = { validate: 2, attest: 4, seal: 5, request: 6, execute: 7 };
 
@@ -24,6 +23,8 @@ interface Header {
   contents: Uint8Array;
   outcomes: Uint8Array;
   state: Uint8Array;
+  electorate: number;
+  next: number;
 }
 
 interface Certificate { statement: Uint8Array; signers: Uint8Array; signature: Uint8Array }
@@ -48,9 +49,10 @@ export interface FinalBlock {
 }
 
 function readHeader(proof: Reader): Header {
-  const bytes = proof.take(headerSize);
+  const bytes = proof.take(160);
+  const change = proof.flag() ? [u8(1), proof.hash()] : [u8(0)];
   return Reader.whole(bytes, "a header", (reader) => ({
-    hash: hash("tidewater/header", bytes),
+    hash: hash("tidewater/header", bytes, ...change),
     height: reader.u64(),
     iteration: reader.u32(),
     parent: reader.hash(),
@@ -59,6 +61,8 @@ function readHeader(proof: Reader): Header {
     contents: reader.hash(),
     outcomes: reader.hash(),
     state: reader.hash(),
+    electorate: reader.u32(),
+    next: reader.u32(),
   }));
 }
 
@@ -101,11 +105,12 @@ function checkChain(headers: Header[]): void {
 
 function statement(kind: Quorum["kind"], header: Header): Uint8Array {
   const block = kind === "request" ? [new Uint8Array(hashSize), u32(0)] : [header.hash, u32(header.parentIteration)];
-  return join([u8(voteKinds[kind]), u64(header.height), u32(header.iteration), ...block]);
+  return join([u8(voteKinds[kind]), u64(header.height), u32(header.iteration), ...block, u32(header.electorate)]);
 }
 
 function verifyCertificate(genesis: Genesis, keys: VoteKeys, certificate: Certificate, kind: Quorum["kind"], header: Header): Quorum {
   check(equal(certificate.statement, statement(kind, header)), `the ${kind} certificate is for something else`);
+  check(header.electorate === 0, "the table is not known");
   const signers = listSigners(certificate.signers, genesis.validators.length);
   const [weights, total] = kind === "validate"
     ? [drawCommittee(genesis, header.height, header.iteration), BigInt(genesis.committeeSeats)]
@@ -113,7 +118,7 @@ function verifyCertificate(genesis: Genesis, keys: VoteKeys, certificate: Certif
   const held = signers.reduce((sum, signer) => sum + weights[signer], 0n);
   const [thirds, share] = kind === "execute" ? [1n, "a third"] : [2n, "two-thirds"];
   check(3n * held > thirds * total, `the ${kind} certificate's signers do not hold more than ${share}`);
-  const message = join(["tidewater/vote", genesis.chainId, genesis.tableId, certificate.statement]);
+  const message = join(["tidewater/vote", genesis.chainId, genesis.chainId, certificate.statement]);
   check(keys.signed(signers, message, certificate.signature), `the ${kind} certificate's signature is wrong`);
   return { kind, signers: signers.length, held, total };
 }

@@ -15,7 +15,6 @@ export interface Validator {
 export interface Genesis {
   name: string;
   chainId: Uint8Array;
-  tableId: Uint8Array;
   validators: Validator[];
   totalStake: bigint;
   /** Each founding member's first key. */
@@ -42,7 +41,6 @@ export function parseGenesis(text: string): Genesis {
   return {
     name: file.name,
     chainId: chainId(file, validators),
-    tableId: hash("tidewater/stake", join(validators.flatMap((each) => [u64(each.stake), each.voteKey]))),
     validators,
     totalStake: validators.reduce((total, each) => total + each.stake, 0n),
     founders: new Map((file.members ?? []).map((each: Record<string, any>) => [BigInt(each.id), fromHex(each.key, "a member's key", 32)])),

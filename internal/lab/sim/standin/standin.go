@@ -5,6 +5,7 @@ package standin
 import (
 	"crypto/sha256"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"time"
 
@@ -44,8 +45,61 @@ func Mix(x uint64) uint64 {
 	return x ^ x>>32
 }
 
+// Scheme is the chain.Scheme of stand-in signatures.
+type Scheme struct{}
+
+// NewKey returns the stand-in key that a secret makes, with its public key and its proof of possession.
+func NewKey(secret [32]byte) (chain.Signer, bls.PublicKey, bls.Sum) {
+	var public bls.PublicKey
+	copy(public[:], secret[:])
+	return keyOf(public), public, proofOf(public)
+}
+
+func keyOf(public bls.PublicKey) standIn { return standIn(Digest(public[:32])) }
+
+func proofOf(public bls.PublicKey) (proof bls.Sum) {
+	binary.LittleEndian.PutUint64(proof[:], keyOf(public).tag(0))
+	return proof
+}
+
+// Keys implements chain.Scheme.
+func (Scheme) Keys(public []bls.PublicKey, second map[uint32]bls.PublicKey) (chain.Keys, error) {
+	keys := make(standIns, len(public))
+	for i := range public {
+		keys[i].first = keyOf(public[i])
+	}
+	for i, key := range second {
+		keys[i].second = keyOf(key)
+	}
+	return keys, nil
+}
+
+// Join implements chain.Scheme.
+func (Scheme) Join(a, b bls.Signature) (sum bls.Signature) {
+	binary.LittleEndian.PutUint64(sum[:], binary.LittleEndian.Uint64(a[:])+binary.LittleEndian.Uint64(b[:]))
+	return sum
+}
+
+// VerifyProof implements chain.Scheme.
+func (Scheme) VerifyProof(key bls.PublicKey, proof bls.Sum) error {
+	if proof != proofOf(key) {
+		return errors.New("wrong proof of possession")
+	}
+	return nil
+}
+
+// A summed key is a validator's only key, or the sum of two while one replaces the other.
+type summed struct{ first, second standIn }
+
+func (s summed) tag(digest uint64) uint64 {
+	if s.second == 0 {
+		return s.first.tag(digest)
+	}
+	return s.first.tag(digest) + s.second.tag(digest)
+}
+
 // standIns is the chain.Keys of stand-in signatures.
-type standIns []standIn
+type standIns []summed
 
 func (standIns) Add(signatures []bls.Signature) (sum bls.Sum, ok bool) {
 	var total uint64
@@ -117,9 +171,9 @@ func Enrol(file *genesis.File, stakes []uint64, seed uint64, real bool) ([]chain
 			validator.VoteKey = key.Public()
 			signers, public = append(signers, key), append(public, validator.VoteKey)
 		} else {
-			key := standIn(Digest(secret[:]))
-			copy(validator.VoteKey[:], secret[:])
-			signers, cheap = append(signers, key), append(cheap, key)
+			key, voteKey, _ := NewKey(secret)
+			validator.VoteKey = voteKey
+			signers, cheap = append(signers, key), append(cheap, summed{first: keyOf(voteKey)})
 		}
 		file.Validators = append(file.Validators, validator)
 	}

@@ -1,0 +1,80 @@
+package chain
+
+import (
+	"github.com/tidewater-clearing/tidewater/internal/protocol/bls"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
+)
+
+// A Signer holds a validator's vote key. *bls.SecretKey is the real one.
+type Signer interface {
+	Sign(message []byte) bls.Signature
+}
+
+// Keys check validators' signatures. *bls.Keys is the real one, and explains
+// the methods; the simulator has a cheap stand-in.
+type Keys interface {
+	Add(signatures []bls.Signature) (bls.Sum, bool)
+	VerifySum(signers []uint32, message []byte, sum bls.Sum) bool
+	VerifyEach(signers []uint32, message []byte, signatures []bls.Signature) bool
+}
+
+// A Scheme is the signatures that votes use: BLS, or the simulator's stand-in.
+type Scheme interface {
+	// Keys prepares validators' keys for use. One that has a second key signs with the sum of the two.
+	Keys(keys []bls.PublicKey, second map[uint32]bls.PublicKey) (Keys, error)
+	// Join adds up two keys' signatures of one message, giving that of their sum.
+	Join(a, b bls.Signature) bls.Signature
+	// VerifyProof checks a proof of possession.
+	VerifyProof(key bls.PublicKey, proof bls.Sum) error
+}
+
+// BLS returns the real scheme. Use one for each chain, since it remembers the keys that it decoded last.
+func BLS() Scheme { return new(blsScheme) }
+
+type blsScheme struct{ decoder bls.Decoder }
+
+func (s *blsScheme) Keys(keys []bls.PublicKey, second map[uint32]bls.PublicKey) (Keys, error) {
+	return s.decoder.Keys(keys, second)
+}
+
+func (*blsScheme) Join(a, b bls.Signature) bls.Signature { return bls.Join(a, b) }
+
+func (*blsScheme) VerifyProof(key bls.PublicKey, proof bls.Sum) error { return key.VerifyProof(proof) }
+
+// A Keyring holds a validator's vote keys: one at first, and more as it replaces them.
+type Keyring interface {
+	// Signer returns nil if the key is not held.
+	Signer(key bls.PublicKey) Signer
+}
+
+// Signers is a Keyring that is held in memory.
+type Signers map[bls.PublicKey]Signer
+
+// Signer implements Keyring.
+func (s Signers) Signer(key bls.PublicKey) Signer { return s[key] }
+
+// Signer returns what signs for a validator in this electorate, if the keyring has the keys.
+// While a validator's key changes, that is its old and new keys together.
+func (n *Network) Signer(validator stake.Index, keyring Keyring) (Signer, bool) {
+	if !n.Table.Has(validator) {
+		return nil, false
+	}
+	next := keyring.Signer(n.next.VoteKeys[validator])
+	if !n.old.Table.Has(validator) || n.old.VoteKeys[validator] == n.next.VoteKeys[validator] {
+		return next, next != nil
+	}
+	old := keyring.Signer(n.old.VoteKeys[validator])
+	if old == nil || next == nil {
+		return nil, false
+	}
+	return jointSigner{n.next.Scheme, old, next}, true
+}
+
+type jointSigner struct {
+	scheme    Scheme
+	old, next Signer
+}
+
+func (j jointSigner) Sign(message []byte) bls.Signature {
+	return j.scheme.Join(j.old.Sign(message), j.next.Sign(message))
+}

@@ -1,0 +1,192 @@
+package epoch
+
+import (
+	"cmp"
+	"crypto/ed25519"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"slices"
+
+	voi "github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
+
+	"github.com/tidewater-clearing/tidewater/genesis"
+	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/bls"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/wire"
+)
+
+const (
+	// MaxAmendmentSize allows for a new stake for every validator, or some 300 newcomers.
+	MaxAmendmentSize = 96 << 10
+	// MaxOperators bounds the operators that an amendment can appoint, and its approvals.
+	MaxOperators = 64
+)
+
+// Why an amendment is refused. Each error of Draft.Add wraps one of these, and says more.
+var (
+	ErrNoProof          = errors.New("the proof of possession is missing or wrong")
+	ErrKeyUsed          = errors.New("a key is used twice")
+	ErrOverflow         = stake.ErrOverflow
+	ErrEmptyTable       = stake.ErrEmpty
+	ErrTooFewSignatures = errors.New("too few signatures")
+	ErrReplay           = errors.New("the amendment has been made or overtaken already")
+	ErrInvalid          = errors.New("the amendment is not valid")
+	// ErrFull is no fault of the amendment, which can go into a later change.
+	ErrFull = errors.New("the change is full")
+)
+
+// ErrUnknownKind means that an amendment is of a later version of the protocol than this build's.
+var ErrUnknownKind = errors.New("unknown kind of amendment, perhaps of a later protocol version")
+
+// An Amendment is one step of a change, with the signatures that authorise it.
+type Amendment struct {
+	Terms Terms
+	// Serial must exceed that of the last amendment by the same authority: the operators together (whose
+	// upgrades count apart), one validator, or one operator. So nothing is replayed, and yet an amendment
+	// stays good while others pass it. The time in milliseconds serves well. Evidence has none.
+	Serial uint64
+	// Approvals are operators' signatures, by rising member.
+	Approvals []Approval
+	// Consent is a validator's signature of its own RotateKeys, and zero in any other amendment.
+	Consent bls.Signature
+}
+
+// An Approval is one operator's signature of an amendment.
+type Approval struct {
+	Member    uint64
+	Signature [ed25519.SignatureSize]byte
+}
+
+// Terms say what an amendment does. They are a *SetStakes, *SetOperators, *Upgrade,
+// *RotateKeys, *ReplaceOperatorKey or *Convict.
+type Terms interface {
+	kind() byte
+	append(out []byte) []byte
+	// authorise checks the amendment's signatures against the epoch that it amends.
+	authorise(d *Draft, amendment *Amendment) error
+	// apply checks that the terms fit the epoch, and only then changes it.
+	apply(next *Epoch, serial uint64) error
+}
+
+const (
+	kindSetStakes byte = iota + 1
+	kindSetOperators
+	kindUpgrade
+	kindRotateKeys
+	kindReplaceOperatorKey
+	kindConvict
+)
+
+var termsReaders = map[byte]func(*wire.Reader) Terms{
+	kindSetStakes: readSetStakes, kindSetOperators: readSetOperators, kindUpgrade: readUpgrade,
+	kindRotateKeys: readRotateKeys, kindReplaceOperatorKey: readReplaceOperatorKey, kindConvict: readConvict,
+}
+
+// Approve adds an operator's signature, in place of any earlier one of its own.
+func (a *Amendment) Approve(chainID Hash, member uint64, secret ed25519.PrivateKey) {
+	approval := Approval{Member: member}
+	copy(approval.Signature[:], ed25519.Sign(secret, a.message(chainID)))
+	others := slices.DeleteFunc(slices.Clone(a.Approvals), func(earlier Approval) bool { return earlier.Member == member })
+	a.Approvals = append(others, approval)
+	slices.SortFunc(a.Approvals, func(a, b Approval) int { return cmp.Compare(a.Member, b.Member) })
+}
+
+// SignAsValidator adds a validator's consent to a RotateKeys. It signs with the vote key that is being replaced.
+func (a *Amendment) SignAsValidator(chainID Hash, voteKey chain.Signer) {
+	a.Consent = voteKey.Sign(a.message(chainID))
+}
+
+func (a *Amendment) message(chainID Hash) []byte {
+	return a.appendTerms(append([]byte("tidewater/amendment"), chainID[:]...))
+}
+
+// ZIP-215 leaves no signature on which two implementations could differ.
+var zip215 = &voi.Options{Verify: voi.VerifyOptionsZIP_215}
+
+// verifyApprovals checks that at least so many of the operators approve, and that nobody else claims to.
+func (a *Amendment) verifyApprovals(chainID Hash, operators []Operator, needed int) error {
+	message := a.message(chainID)
+	for _, approval := range a.Approvals {
+		i := slices.IndexFunc(operators, func(operator Operator) bool { return operator.Member == approval.Member })
+		if i < 0 {
+			return fmt.Errorf("%w: member %d has no say in it", ErrTooFewSignatures, approval.Member)
+		}
+		if !voi.VerifyWithOptions(operators[i].Key[:], message, approval.Signature[:], zip215) {
+			return fmt.Errorf("%w: that of operator %d is wrong, or is not by its present key", ErrTooFewSignatures, approval.Member)
+		}
+	}
+	if len(a.Approvals) < needed {
+		return fmt.Errorf("%w: it has %d, and needs %d", ErrTooFewSignatures, len(a.Approvals), needed)
+	}
+	return nil
+}
+
+func checkSerial(serial, last uint64) error {
+	if serial <= last {
+		return fmt.Errorf("%w: its serial is %d, and must be above %d", ErrReplay, serial, last)
+	}
+	return nil
+}
+
+func checkEd25519(key genesis.Key, whose string) error {
+	if instruction.Key(key).Check() != nil {
+		return fmt.Errorf("%w: %s is not a usable Ed25519 public key", ErrInvalid, whose)
+	}
+	return nil
+}
+
+func (a *Amendment) appendTerms(out []byte) []byte {
+	return wire.AppendBytes(binary.BigEndian.AppendUint64(append(out, a.Terms.kind()), a.Serial), a.Terms.append(nil))
+}
+
+// Append appends the amendment's encoding.
+func (a *Amendment) Append(out []byte) []byte {
+	out = appendList(a.appendTerms(out), a.Approvals, func(approval *Approval, out []byte) []byte {
+		return append(binary.BigEndian.AppendUint64(out, approval.Member), approval.Signature[:]...)
+	})
+	if a.Terms.kind() == kindRotateKeys {
+		return append(out, a.Consent[:]...)
+	}
+	return out
+}
+
+// DecodeAmendment reads exactly what Amendment.Append wrote. It checks no signature.
+func DecodeAmendment(data []byte) (*Amendment, error) {
+	if len(data) > MaxAmendmentSize {
+		return nil, fmt.Errorf("%w: it has %d bytes, over the limit of %d", ErrInvalid, len(data), MaxAmendmentSize)
+	}
+	r := wire.NewReader(data)
+	kind, amendment := r.Byte(), &Amendment{Serial: r.Uint64()}
+	terms, readTerms := wire.NewReader(r.Bytes(MaxAmendmentSize)), termsReaders[kind]
+	if r.Err() != nil {
+		return nil, r.Err()
+	}
+	if readTerms == nil {
+		return nil, fmt.Errorf("%w: %d", ErrUnknownKind, kind)
+	}
+	amendment.Terms, amendment.Approvals = readTerms(terms), readApprovals(r)
+	if kind == kindRotateKeys {
+		r.Fill(amendment.Consent[:])
+	}
+	if err := cmp.Or(terms.Finish(), r.Finish()); err != nil {
+		return nil, err
+	}
+	return amendment, nil
+}
+
+func readApprovals(r *wire.Reader) []Approval {
+	approvals := readList(r, MaxOperators, func(r *wire.Reader) Approval {
+		approval := Approval{Member: r.Uint64()}
+		r.Fill(approval.Signature[:])
+		return approval
+	})
+	for i := 1; i < len(approvals); i++ {
+		if approvals[i].Member <= approvals[i-1].Member {
+			r.Fail("an approval is repeated or out of order")
+		}
+	}
+	return approvals
+}

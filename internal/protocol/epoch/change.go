@@ -1,0 +1,192 @@
+package epoch
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/wire"
+)
+
+const (
+	// MaxAmendments bounds a change, and with it the signatures that every leaf checks for one.
+	MaxAmendments = 1024
+	// MaxChangeSize bounds a change's encoding.
+	MaxChangeSize = 1 << 20
+)
+
+// ErrOtherBase means that a change is to an epoch other than the one at hand.
+var ErrOtherBase = errors.New("the change is to another epoch")
+
+// A Change makes one epoch from another. It is never modified.
+type Change struct {
+	// Number is above that of every earlier change, even one that was withdrawn.
+	Number uint32
+	// Base is the ID of the epoch that it amends.
+	Base       Hash
+	Amendments []*Amendment
+}
+
+// Hash is the ID of the epoch that the change makes.
+func (c *Change) Hash() Hash { return sha256.Sum256(c.Append([]byte("tidewater/change"))) }
+
+// Append appends the change's encoding.
+func (c *Change) Append(out []byte) []byte {
+	out = append(binary.BigEndian.AppendUint32(out, c.Number), c.Base[:]...)
+	return appendList(out, c.Amendments, func(amendment **Amendment, out []byte) []byte {
+		return wire.AppendBytes(out, (*amendment).Append(nil))
+	})
+}
+
+// ReadChange reads what Change.Append wrote. The reader's error wraps ErrUnknownKind if that is the reason.
+func ReadChange(r *wire.Reader) *Change {
+	before := r.Remaining()
+	change := &Change{Number: r.Uint32(), Base: chain.ReadHash(r)}
+	change.Amendments = readList(r, MaxAmendments, func(r *wire.Reader) *Amendment {
+		amendment, err := DecodeAmendment(r.Bytes(MaxAmendmentSize))
+		if err != nil {
+			r.FailWith(err)
+		}
+		return amendment
+	})
+	if before-r.Remaining() > MaxChangeSize {
+		r.Fail("the change is too large")
+	}
+	return change
+}
+
+// Apply makes every check of a change, and returns the epoch that it makes. A new vote key
+// takes some milliseconds, so a large change takes seconds.
+func (e *Epoch) Apply(scheme chain.Scheme, change *Change) (*Epoch, error) {
+	return e.amend(scheme, change, (*Draft).Add)
+}
+
+// Redo is Apply without the signatures and proofs of possession, for a change that has passed it before.
+func (e *Epoch) Redo(change *Change) (*Epoch, error) { return e.amend(nil, change, (*Draft).Redo) }
+
+func (e *Epoch) amend(scheme chain.Scheme, change *Change, add func(*Draft, *Amendment) error) (*Epoch, error) {
+	if change.Base != e.ID {
+		return nil, fmt.Errorf("change %d: %w than %d", change.Number, ErrOtherBase, e.Number)
+	}
+	if change.Number <= e.Number || change.Number > chain.MaxEpoch || len(change.Amendments) == 0 {
+		return nil, fmt.Errorf("change %d is empty, or its number does not follow %d", change.Number, e.Number)
+	}
+	draft := e.Draft(scheme, change.Number)
+	for i, amendment := range change.Amendments {
+		if err := add(draft, amendment); err != nil {
+			return nil, fmt.Errorf("change %d, amendment %d: %w", change.Number, i+1, err)
+		}
+	}
+	_, next := draft.Finish()
+	return next, nil
+}
+
+// A Draft gathers amendments into a change. Each is checked against the epoch as those before it left it.
+type Draft struct {
+	scheme chain.Scheme
+	change Change
+	size   int
+	next   *Epoch
+}
+
+// Draft starts the change of that number to this epoch.
+func (e *Epoch) Draft(scheme chain.Scheme, number uint32) *Draft {
+	next := e.clone()
+	next.Number, next.ID, next.Upgrade, next.EarliestHeight = number, Hash{}, false, 0
+	draft := &Draft{scheme: scheme, change: Change{Number: number, Base: e.ID}, next: next}
+	draft.size = len(draft.change.Append(nil)) + binary.MaxVarintLen16
+	return draft
+}
+
+func (e *Epoch) clone() *Epoch {
+	copied := *e
+	copied.Validators, copied.Operators = slices.Clone(e.Validators), slices.Clone(e.Operators)
+	return &copied
+}
+
+// Add makes every check of an amendment, and adds it. If it fails, nothing has changed.
+func (d *Draft) Add(amendment *Amendment) error {
+	// Whatever is added must be read back by others, so it has to pass the decoder's limits too.
+	if _, err := DecodeAmendment(amendment.Append(nil)); err != nil {
+		return fmt.Errorf("%w: %w", ErrInvalid, err)
+	}
+	if err := d.checkSigner(amendment); err != nil {
+		return err
+	}
+	if err := amendment.Terms.authorise(d, amendment); err != nil {
+		return err
+	}
+	return d.prove(amendment)
+}
+
+// checkSigner checks that the amendment's authority exists, and has made no later one. That comes before
+// the signatures: one that replaced a key has a wrong signature when it is sent again, but is better called a replay.
+func (d *Draft) checkSigner(amendment *Amendment) error {
+	switch terms := amendment.Terms.(type) {
+	case *RotateKeys:
+		row, err := d.next.row(terms.Validator)
+		if err != nil {
+			return err
+		}
+		return checkSerial(amendment.Serial, row.Serial)
+	case *ReplaceOperatorKey:
+		operator, found := d.next.Operator(terms.Member)
+		if !found {
+			return fmt.Errorf("%w: member %d is not an operator", ErrInvalid, terms.Member)
+		}
+		return checkSerial(amendment.Serial, operator.Serial)
+	case *Upgrade:
+		return checkSerial(amendment.Serial, d.next.UpgradeSerial)
+	case *Convict:
+		return nil
+	}
+	return checkSerial(amendment.Serial, d.next.Serial)
+}
+
+// prove is Add without the authority, for which a handover's seal vouches. Nothing can vouch for a
+// proof of possession, since a key without one could forge that very seal.
+func (d *Draft) prove(amendment *Amendment) error {
+	switch terms := amendment.Terms.(type) {
+	case *SetStakes:
+		for i, newcomer := range terms.Newcomers {
+			if err := d.scheme.VerifyProof(newcomer.VoteKey, newcomer.Proof); err != nil {
+				return fmt.Errorf("%w for newcomer %d, %q: %w", ErrNoProof, i+1, newcomer.Name, err)
+			}
+		}
+	case *RotateKeys:
+		if err := d.scheme.VerifyProof(terms.VoteKey, terms.Proof); err != nil {
+			return fmt.Errorf("%w for validator %d: %w", ErrNoProof, terms.Validator, err)
+		}
+	}
+	return d.Redo(amendment)
+}
+
+// Redo is Add without the signatures and proofs of possession, for an amendment that has passed it before.
+func (d *Draft) Redo(amendment *Amendment) error {
+	size := d.size + len(wire.AppendBytes(nil, amendment.Append(nil)))
+	if len(d.change.Amendments) == MaxAmendments || size > MaxChangeSize {
+		return ErrFull
+	}
+	if err := d.checkSigner(amendment); err != nil {
+		return err
+	}
+	if err := amendment.Terms.apply(d.next, amendment.Serial); err != nil {
+		return err
+	}
+	d.change.Amendments, d.size = append(d.change.Amendments, amendment), size
+	return nil
+}
+
+// Len returns the number of amendments so far.
+func (d *Draft) Len() int { return len(d.change.Amendments) }
+
+// Finish returns the change so far, and the epoch that it makes. The draft may go on being used.
+func (d *Draft) Finish() (*Change, *Epoch) {
+	change, next := d.change, d.next.clone()
+	change.Amendments = slices.Clone(change.Amendments)
+	next.ID = change.Hash()
+	return &change, next
+}

@@ -1,0 +1,105 @@
+package epoch
+
+import (
+	"fmt"
+
+	"github.com/tidewater-clearing/tidewater/internal/protocol/bls"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/wire"
+)
+
+// Convict takes away the stake of a validator that broke a signing rule. The evidence is its own authority.
+type Convict struct {
+	Evidence chain.Evidence
+	// Epochs are the IDs that the two votes signed. With them, checking the votes takes no history.
+	// They need no check themselves, since the rules hold whichever epoch a vote is for.
+	Epochs [2]Hash
+}
+
+// NewConvict returns the amendment that acts on evidence, whose electorates the network must know.
+func NewConvict(network *chain.Network, evidence chain.Evidence) (*Amendment, error) {
+	terms := &Convict{Evidence: evidence}
+	for i, vote := range terms.votes() {
+		own, err := network.For(vote.Electorate)
+		if err != nil {
+			return nil, err
+		}
+		terms.Epochs[i] = own.Epoch
+	}
+	return &Amendment{Terms: terms}, nil
+}
+
+func (c *Convict) votes() [2]chain.Vote { return [2]chain.Vote{c.Evidence.First, c.Evidence.Second} }
+
+// Convicts checks the evidence's signatures. Each vote may be by the validator's present key, by its
+// former key, or by both at once, so that replacing a key is no escape. But a key is often replaced
+// because it has leaked, so the caller may want to refuse old news that rests on the former key alone.
+func (e *Epoch) Convicts(scheme chain.Scheme, c *Convict) (byFormerKey bool, err error) {
+	row, err := e.row(c.Evidence.First.Signer)
+	if err != nil {
+		return false, err
+	}
+	hasFormer := row.FormerVoteKey != bls.PublicKey{}
+	for i, vote := range c.votes() {
+		message := chain.VoteMessage(e.Chain, c.Epochs[i], vote.Statement)
+		switch {
+		case signedBy(scheme, message, vote.Signature, row.VoteKey):
+		case hasFormer && signedBy(scheme, message, vote.Signature, row.VoteKey, row.FormerVoteKey):
+		case hasFormer && signedBy(scheme, message, vote.Signature, row.FormerVoteKey):
+			byFormerKey = true
+		default:
+			return false, fmt.Errorf("%w: a vote is not signed with the present or the former key of validator %d", ErrInvalid, vote.Signer)
+		}
+	}
+	return byFormerKey, nil
+}
+
+// signedBy checks a signature by one key, or by the sum of two.
+func signedBy(scheme chain.Scheme, message []byte, signature bls.Signature, key bls.PublicKey, second ...bls.PublicKey) bool {
+	added := map[uint32]bls.PublicKey{}
+	for _, key := range second {
+		added[0] = key
+	}
+	keys, err := scheme.Keys([]bls.PublicKey{key}, added)
+	return err == nil && keys.VerifyEach([]uint32{0}, message, []bls.Signature{signature})
+}
+
+func (*Convict) kind() byte { return kindConvict }
+
+func (c *Convict) authorise(d *Draft, amendment *Amendment) error {
+	if len(amendment.Approvals) > 0 || amendment.Serial != 0 {
+		return fmt.Errorf("%w: evidence takes no approvals and no serial", ErrInvalid)
+	}
+	first, second := c.Evidence.First, c.Evidence.Second
+	if _, broken := chain.Breach(first.Statement, second.Statement); !broken || first.Signer != second.Signer {
+		return fmt.Errorf("%w: the votes break no signing rule", ErrInvalid)
+	}
+	_, err := d.next.Convicts(d.scheme, c)
+	return err
+}
+
+func (c *Convict) apply(next *Epoch, _ uint64) error {
+	culprit := c.Evidence.First.Signer
+	row, err := next.row(culprit)
+	if err != nil {
+		return err
+	}
+	if row.Convicted {
+		return fmt.Errorf("%w: validator %d was convicted before", ErrReplay, culprit)
+	}
+	stakes := next.stakes()
+	stakes[culprit] = 0
+	if err := checkStakes(stakes); err != nil {
+		return err
+	}
+	row.Stake, row.Convicted = 0, true
+	return nil
+}
+
+func (c *Convict) append(out []byte) []byte {
+	return append(append(c.Evidence.Append(out), c.Epochs[0][:]...), c.Epochs[1][:]...)
+}
+
+func readConvict(r *wire.Reader) Terms {
+	return &Convict{chain.ReadEvidence(r), [2]Hash{chain.ReadHash(r), chain.ReadHash(r)}}
+}

@@ -1,0 +1,178 @@
+// Package epoch defines how a chain's validators, operators, parameters and version change.
+//
+// An Epoch is all of those at one time, and epoch 0 is the genesis. A Change makes the next from it.
+// A change is a list of amendments, each of which carries its own authority, so that a leaf can
+// check it without a ledger. While a change runs, both epochs' tables vote. The seal that they make
+// together is the Handover, which proves the new epoch to anyone who knows the old one. A History
+// is the chain of handovers from the genesis, and says which table an electorate's name stands for.
+//
+// docs/receipts.md describes the same bytes in prose.
+package epoch
+
+import (
+	"encoding/binary"
+	"math"
+	"slices"
+
+	"github.com/tidewater-clearing/tidewater/genesis"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/bls"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/wire"
+)
+
+// A Hash is a SHA-256 digest.
+type Hash = chain.Hash
+
+// An Epoch is everything that consensus and a verifier need to know. It is never modified.
+type Epoch struct {
+	Chain Hash
+	// Number and ID are the number and hash of the change that made it. Those of epoch 0 are 0 and the chain's ID.
+	Number uint32
+	ID     Hash
+	// Upgrade is set if that change asked for a version or for parameters, from EarliestHeight on.
+	Upgrade        bool
+	EarliestHeight uint64
+
+	Version    uint32
+	Parameters genesis.Parameters
+	// Validators keep their places for ever: a newcomer is appended, and one that retires stays without stake.
+	Validators []Validator
+	Operators  []Operator
+	// Threshold is how many operators must approve an amendment, and Serial is that of the last one.
+	Threshold uint32
+	Serial    uint64
+	// UpgradeSerial is that of the last Upgrade. It is apart, since one may wait for days while stakes change.
+	UpgradeSerial uint64
+}
+
+// A Validator is a row of an epoch's table.
+type Validator struct {
+	Name       string
+	Stake      uint64
+	VoteKey    bls.PublicKey
+	NetworkKey genesis.Key
+	Addresses  Addresses
+	// FormerVoteKey is the key that VoteKey replaced, or zero. KeySince is the first epoch that has VoteKey.
+	FormerVoteKey bls.PublicKey
+	KeySince      uint32
+	// Serial is that of its last amendment.
+	Serial uint64
+	// Convicted is set once evidence has cost it its stake. It never gets any again.
+	Convicted bool
+}
+
+// Addresses say where a validator is. The genesis has none: those come from a file beside it.
+type Addresses struct {
+	// Peer is for other validators and API for desks. Each is a host and a port, or empty.
+	Peer, API string
+	Region    string
+}
+
+// An Operator is a member who has a say in amendments. Its key for those starts as its key in the
+// genesis. It is kept here, apart from the ledger's keys of members, so that a leaf knows it.
+type Operator struct {
+	Member uint64
+	Key    genesis.Key
+	// Serial is that of the last amendment that set its key.
+	Serial uint64
+}
+
+// First returns epoch 0 of a valid genesis file.
+func First(file *genesis.File) *Epoch {
+	id := file.ChainID()
+	first := &Epoch{Chain: id, ID: id, Version: chain.FirstVersion, Parameters: file.Parameters, Threshold: file.Roles.OperatorThreshold}
+	for _, v := range file.Validators {
+		first.Validators = append(first.Validators, Validator{Name: v.Name, Stake: v.Stake, VoteKey: v.VoteKey, NetworkKey: v.NetworkKey})
+	}
+	for _, operator := range file.Roles.Operators {
+		member := file.Members[slices.IndexFunc(file.Members, func(m genesis.Member) bool { return m.ID == operator })]
+		first.Operators = append(first.Operators, Operator{Member: operator, Key: genesis.Key(member.Key)})
+	}
+	return first
+}
+
+// Table returns the validators' stakes.
+func (e *Epoch) Table() *stake.Table {
+	table, _ := stake.NewTable(e.stakes()) // Can't fail: no epoch is made or read without this check.
+	return table
+}
+
+func (e *Epoch) stakes() []uint64 {
+	stakes := make([]uint64, len(e.Validators))
+	for i := range e.Validators {
+		stakes[i] = e.Validators[i].Stake
+	}
+	return stakes
+}
+
+// Operator finds a member among the operators.
+func (e *Epoch) Operator(member uint64) (Operator, bool) {
+	if i := e.operatorIndex(member); i >= 0 {
+		return e.Operators[i], true
+	}
+	return Operator{}, false
+}
+
+func (e *Epoch) operatorIndex(member uint64) int {
+	return slices.IndexFunc(e.Operators, func(operator Operator) bool { return operator.Member == member })
+}
+
+func (e *Epoch) membership(scheme chain.Scheme) *chain.Membership {
+	keys := make([]bls.PublicKey, len(e.Validators))
+	for i := range e.Validators {
+		keys[i] = e.Validators[i].VoteKey
+	}
+	return &chain.Membership{
+		Number: e.Number, ID: e.ID, Version: e.Version, Parameters: e.Parameters, Table: e.Table(),
+		VoteKeys: keys, Scheme: scheme, Upgrade: e.Upgrade, EarliestHeight: e.EarliestHeight,
+	}
+}
+
+// Append appends the epoch's encoding, which is for a ledger's snapshot.
+func (e *Epoch) Append(out []byte) []byte {
+	out = append(binary.BigEndian.AppendUint32(append(out, e.Chain[:]...), e.Number), e.ID[:]...)
+	out = binary.BigEndian.AppendUint64(wire.AppendBool(out, e.Upgrade), e.EarliestHeight)
+	out = appendParameters(binary.BigEndian.AppendUint32(out, e.Version), e.Parameters)
+	out = appendList(out, e.Validators, (*Validator).append)
+	out = appendList(out, e.Operators, func(operator *Operator, out []byte) []byte {
+		return binary.BigEndian.AppendUint64(operator.appendKey(out), operator.Serial)
+	})
+	out = binary.BigEndian.AppendUint32(out, e.Threshold)
+	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(out, e.Serial), e.UpgradeSerial)
+}
+
+// Read reads what Epoch.Append wrote. The caller answers for its being an epoch of the chain.
+func Read(r *wire.Reader) *Epoch {
+	e := &Epoch{
+		Chain: chain.ReadHash(r), Number: r.Uint32(), ID: chain.ReadHash(r), Upgrade: r.Bool(), EarliestHeight: r.Uint64(),
+		Version: r.Uint32(), Parameters: readParameters(r), Validators: readList(r, stake.MaxValidators, readValidator),
+		Operators: readList(r, math.MaxInt, func(r *wire.Reader) Operator {
+			operator := readOperatorKey(r)
+			operator.Serial = r.Uint64()
+			return operator
+		}),
+		Threshold: r.Uint32(), Serial: r.Uint64(), UpgradeSerial: r.Uint64(),
+	}
+	if _, err := stake.NewTable(e.stakes()); err != nil {
+		r.Fail(err.Error())
+	}
+	return e
+}
+
+func (v *Validator) append(out []byte) []byte {
+	out = binary.BigEndian.AppendUint64(wire.AppendBytes(out, v.Name), v.Stake)
+	out = v.Addresses.append(append(append(out, v.VoteKey[:]...), v.NetworkKey[:]...))
+	out = binary.BigEndian.AppendUint32(append(out, v.FormerVoteKey[:]...), v.KeySince)
+	return wire.AppendBool(binary.BigEndian.AppendUint64(out, v.Serial), v.Convicted)
+}
+
+func readValidator(r *wire.Reader) Validator {
+	v := Validator{Name: string(r.Bytes(math.MaxInt)), Stake: r.Uint64()}
+	r.Fill(v.VoteKey[:])
+	r.Fill(v.NetworkKey[:])
+	v.Addresses = readAddresses(r)
+	r.Fill(v.FormerVoteKey[:])
+	v.KeySince, v.Serial, v.Convicted = r.Uint32(), r.Uint64(), r.Bool()
+	return v
+}

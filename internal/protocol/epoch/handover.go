@@ -1,0 +1,56 @@
+package epoch
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/wire"
+)
+
+// MaxHandoverSize bounds a handover's encoding.
+const MaxHandoverSize = MaxChangeSize + 4096
+
+// A Handover proves an epoch to anyone who knows the one before: a quorum of each table sealed a block
+// together, and their votes signed the change's hash. A change may have several, and any will do.
+type Handover struct {
+	Change *Change
+	Header chain.Header
+	Seal   *chain.Certificate
+}
+
+// verify checks the seal, given the network of the two tables.
+func (h *Handover) verify(joint *chain.Network) error {
+	if h.Header.Electorate != joint.Electorate || h.Seal.Statement != h.Header.Statement(chain.Seal) {
+		return errors.New("its certificate is not both tables' seal of its header")
+	}
+	return joint.Within(nil).VerifyCertificate(h.Seal)
+}
+
+// follows checks that the terms of successive tables don't run backwards.
+func (h *Handover) follows(earlier *chain.Header) error {
+	if h.Header.Height <= earlier.Height || h.Header.Time < earlier.Time {
+		return fmt.Errorf("its block, of height %d, does not come after that of height %d", h.Header.Height, earlier.Height)
+	}
+	return nil
+}
+
+// Append appends the handover's encoding.
+func (h *Handover) Append(out []byte) []byte {
+	return h.Seal.Append(h.Header.Append(h.Change.Append(out)))
+}
+
+// ReadHandover reads what Handover.Append wrote.
+func ReadHandover(r *wire.Reader) *Handover {
+	return &Handover{ReadChange(r), chain.ReadHeader(r), chain.ReadCertificate(r)}
+}
+
+// DecodeHandover reads exactly one handover.
+func DecodeHandover(data []byte) (*Handover, error) {
+	r := wire.NewReader(data)
+	handover := ReadHandover(r)
+	if err := r.Finish(); err != nil {
+		return nil, fmt.Errorf("not a handover: %w", err)
+	}
+	return handover, nil
+}

@@ -1,0 +1,311 @@
+package epoch
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+
+	"github.com/tidewater-clearing/tidewater/genesis"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
+)
+
+const (
+	// A table of 2,000 validators takes most of a megabyte, and a year may have thousands. So a history keeps
+	// the last keptEpochs and one in every epochsPerLandmark, and makes any other again from its changes.
+	keptEpochs        = 3
+	epochsPerLandmark = 256
+	// keptNetworks allows for two changes' worth of electorates, and a few that an old receipt needs.
+	keptNetworks = 8
+	// keptProposals allows for forks that have yet to agree on whether a change was withdrawn.
+	keptProposals = 3
+)
+
+// ErrConflict means that a handover is of another line of tables than the one that is known. Unless it is
+// simply false, a quorum of some table has signed both, and only the one that was seen first is believed.
+var ErrConflict = errors.New("it contradicts a handover that is already known")
+
+// A History is the epochs of a chain, as far as handovers prove them, and the changes that have been
+// proposed to the last. It only grows. It is safe for concurrent use, and checks signatures without its lock.
+type History struct {
+	scheme chain.Scheme
+	first  *chain.Network
+	// built is shared with the history's forks.
+	built *networks
+
+	mutex sync.Mutex
+	// entries begin with the genesis. Their numbers rise.
+	entries   []entry
+	proposals []proposal
+	networks  networks
+}
+
+type entry struct {
+	number   uint32
+	id       Hash
+	header   chain.Header // the handover's, or the origin's
+	handover *Handover
+	epoch    *Epoch // nil if it is not kept
+}
+
+type proposal struct {
+	change *Change
+	epoch  *Epoch
+}
+
+// NewHistory starts from a genesis file, whose proofs of possession it trusts.
+func NewHistory(file *genesis.File, scheme chain.Scheme) (*History, error) {
+	if err := file.Validate(); err != nil {
+		return nil, err
+	}
+	epoch := First(file)
+	keys, err := scheme.Keys(epoch.membership(scheme).VoteKeys, nil)
+	if err != nil {
+		return nil, fmt.Errorf("validators: %w", err)
+	}
+	first, err := chain.NewNetworkWithKeys(file, keys)
+	if err != nil {
+		return nil, err
+	}
+	h := &History{scheme: scheme, built: new(networks), entries: []entry{{id: epoch.ID, header: first.Origin.Header, epoch: epoch}}}
+	h.first = first.Within(h)
+	return h, nil
+}
+
+// HistoryOf returns the history that a network came from, or nil if it knows only its genesis.
+func HistoryOf(network *chain.Network) *History {
+	history, _ := network.Directory.(*History)
+	return history
+}
+
+// Fork returns a history that knows what this one knows now, and then goes its own way.
+// They share their tables and draws, so a simulator can give one to each validator.
+func (h *History) Fork() *History {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	fork := &History{scheme: h.scheme, built: h.built, entries: slices.Clone(h.entries), proposals: slices.Clone(h.proposals)}
+	fork.first = h.first.Within(fork)
+	return fork
+}
+
+// Scheme returns the signature scheme that the history was given.
+func (h *History) Scheme() chain.Scheme { return h.scheme }
+
+// First returns the network of the genesis. Like any other, it checks the proofs of all.
+func (h *History) First() *chain.Network { return h.first }
+
+// Latest returns the last epoch that a handover proves. For a pair of heights or two after
+// the handover's block, the one before it still votes too.
+func (h *History) Latest() *Epoch {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	return h.latest()
+}
+
+func (h *History) latest() *Epoch { return h.entries[len(h.entries)-1].epoch }
+
+// Current returns the network of the latest epoch.
+func (h *History) Current() *chain.Network {
+	network, _ := h.Network(chain.Alone(h.Latest().Number)) // Can't fail: it was made to check its handover.
+	return network
+}
+
+// Epoch returns an epoch that a handover proves, or that a proposed change would make.
+func (h *History) Epoch(number uint32) (*Epoch, bool) {
+	h.mutex.Lock()
+	if proposed := h.proposal(number); proposed != nil {
+		h.mutex.Unlock()
+		return proposed.epoch, true
+	}
+	place, found := h.find(number)
+	if !found {
+		h.mutex.Unlock()
+		return nil, false
+	}
+	kept := place
+	for h.entries[kept].epoch == nil {
+		kept--
+	}
+	steps := slices.Clone(h.entries[kept : place+1])
+	h.mutex.Unlock()
+	epoch := steps[0].epoch
+	for _, step := range steps[1:] {
+		epoch, _ = epoch.Redo(step.handover.Change) // Can't fail: it has been done before.
+	}
+	return epoch, true
+}
+
+func (h *History) find(number uint32) (int, bool) {
+	return slices.BinarySearchFunc(h.entries, number, func(e entry, number uint32) int { return cmp.Compare(e.number, number) })
+}
+
+func (h *History) proposal(number uint32) *proposal {
+	for _, proposed := range h.proposals {
+		if proposed.change.Number == number {
+			return &proposed
+		}
+	}
+	return nil
+}
+
+// Change finds a change that is proposed or done, by its hash.
+func (h *History) Change(hash Hash) (*Change, bool) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	for _, proposed := range h.proposals {
+		if proposed.epoch.ID == hash {
+			return proposed.change, true
+		}
+	}
+	for _, done := range slices.Backward(h.entries[1:]) {
+		if done.id == hash {
+			return done.handover.Change, true
+		}
+	}
+	return nil, false
+}
+
+// Handovers returns at most limit of the handovers to epochs after the given one, oldest first.
+func (h *History) Handovers(after uint32, limit int) (handovers []*Handover) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	place, found := h.find(after)
+	if found {
+		place++
+	}
+	for _, done := range h.entries[place:][:min(limit, len(h.entries)-place)] {
+		handovers = append(handovers, done.handover)
+	}
+	return handovers
+}
+
+// Propose makes every check of a change to the latest epoch. From then on its Ready votes and its joint
+// electorate can be checked. The change takes the place of any other with its number, so the caller
+// must have found its hash in a ratified header.
+func (h *History) Propose(change *Change) error {
+	if _, known := h.Change(change.Hash()); known {
+		return nil
+	}
+	base := h.Latest()
+	next, err := base.Apply(h.scheme, change)
+	if err != nil {
+		return err
+	}
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if h.latest() != base {
+		return nil // A handover came meanwhile, so the change is done or dead.
+	}
+	h.proposals = slices.DeleteFunc(h.proposals, func(p proposal) bool { return p.change.Number == change.Number })
+	h.proposals = append(h.proposals[max(0, len(h.proposals)+1-keptProposals):], proposal{change, next})
+	return nil
+}
+
+// Complete extends the history with the handover that a joint seal makes of a proposed change.
+// If the change has a handover already, it returns that one.
+func (h *History) Complete(header chain.Header, seal *chain.Certificate) (*Handover, error) {
+	number := header.Electorate.Epoch()
+	h.mutex.Lock()
+	proposed := h.proposal(number)
+	h.mutex.Unlock()
+	if proposed != nil {
+		if err := h.Extend(&Handover{proposed.change, header, seal}); err != nil {
+			return nil, err
+		}
+	}
+	if done := h.Handovers(number-1, 1); len(done) == 1 && done[0].Change.Number == number {
+		return done[0], nil
+	}
+	return nil, fmt.Errorf("%v: %w", header.Electorate, chain.ErrUnknownElectorate)
+}
+
+// Extend checks a handover and adds it. One of a change that is done already is ignored.
+// One that needs an earlier handover first fails with ErrOtherBase.
+func (h *History) Extend(handover *Handover) error {
+	change, id := handover.Change, handover.Change.Hash()
+	h.mutex.Lock()
+	last, proposed := h.entries[len(h.entries)-1], h.proposal(change.Number)
+	done, conflict := h.compare(change, id)
+	h.mutex.Unlock()
+	if done {
+		return nil
+	}
+	next, err := h.verify(handover, &last, proposed)
+	if conflict {
+		err = ErrConflict
+	}
+	if err != nil {
+		return fmt.Errorf("the handover to epoch %d: %w", change.Number, err)
+	}
+	if !h.add(last.epoch, entry{next.Number, id, handover.Header, handover, next}) {
+		return h.Extend(handover) // Another came meanwhile, and is most likely of the same change.
+	}
+	return nil
+}
+
+// compare says whether a change is one of those that are done, or a rival of one.
+func (h *History) compare(change *Change, id Hash) (done, conflict bool) {
+	if place, found := h.find(change.Number); found && h.entries[place].id == id {
+		return true, false
+	}
+	retired := h.entries[:len(h.entries)-1]
+	return false, change.Base != h.latest().ID && slices.ContainsFunc(retired, func(e entry) bool { return e.id == change.Base })
+}
+
+func (h *History) verify(handover *Handover, last *entry, proposed *proposal) (next *Epoch, err error) {
+	if proposed != nil && proposed.epoch.ID == handover.Change.Hash() {
+		next = proposed.epoch
+	} else {
+		next, err = last.epoch.amend(h.scheme, handover.Change, (*Draft).prove)
+	}
+	if err := cmp.Or(err, handover.follows(&last.header)); err != nil {
+		return nil, err
+	}
+	joint, err := h.jointly(last.epoch, next)
+	if err != nil {
+		return nil, err
+	}
+	return next, handover.verify(joint)
+}
+
+// add reports whether base was still the latest epoch.
+func (h *History) add(base *Epoch, next entry) bool {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if h.latest() != base {
+		return false
+	}
+	h.entries, h.proposals = append(h.entries, next), nil
+	if old := len(h.entries) - 1 - keptEpochs; old > 0 && old%epochsPerLandmark != 0 {
+		h.entries[old].epoch = nil
+	}
+	return true
+}
+
+// Term implements chain.Directory. A joint electorate includes the table before it, so it may vote as
+// soon as its change is proposed. The new table alone has no say until its handover is known.
+func (h *History) Term(electorate chain.Electorate) (term chain.Term, err error) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	place, found := h.find(electorate.Epoch())
+	if !found && (!electorate.IsJoint() || h.proposal(electorate.Epoch()) == nil) {
+		return term, h.missing(electorate)
+	}
+	if electorate.IsJoint() {
+		term.After = h.entries[place-1].header.Height
+	} else {
+		term.After = h.entries[place].header.Height
+	}
+	if place+1 < len(h.entries) {
+		term.Before, term.Until = h.entries[place+1].header.Height, h.entries[place+1].header.Time
+	}
+	return term, nil
+}
+
+func (h *History) missing(electorate chain.Electorate) error {
+	if latest := h.latest().Number; electorate.Epoch() < latest {
+		return fmt.Errorf("%v: %w at any time, since its change was withdrawn", electorate, chain.ErrOutOfTerm)
+	}
+	return fmt.Errorf("%v: %w", electorate, chain.ErrUnknownElectorate)
+}

@@ -1,0 +1,137 @@
+package epoch
+
+import (
+	"encoding/binary"
+	"fmt"
+	"slices"
+
+	"github.com/tidewater-clearing/tidewater/genesis"
+	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/wire"
+)
+
+// byOperators is part of the terms that a threshold of operators must approve.
+type byOperators struct{}
+
+func (byOperators) authorise(d *Draft, amendment *Amendment) error {
+	if len(d.next.Operators) == 0 {
+		return fmt.Errorf("%w: this chain has no operators", ErrTooFewSignatures)
+	}
+	return amendment.verifyApprovals(d.next.Chain, d.next.Operators, int(d.next.Threshold))
+}
+
+// SetOperators replaces the list of operators. It is also how one that has lost its key gets another.
+type SetOperators struct {
+	byOperators
+	// Operators give members and keys. Their serials are ignored.
+	Operators []Operator
+	Threshold uint32
+}
+
+func (*SetOperators) kind() byte { return kindSetOperators }
+
+func (s *SetOperators) apply(next *Epoch, serial uint64) error {
+	if most := min(len(s.Operators), instruction.MaxSignatures); s.Threshold < 1 || int64(s.Threshold) > int64(most) {
+		return fmt.Errorf("%w: a threshold of %d is not between 1 and %d", ErrInvalid, s.Threshold, most)
+	}
+	var operators []Operator
+	for _, operator := range s.Operators {
+		if err := checkOperator(operator, operators); err != nil {
+			return err
+		}
+		former, _ := next.Operator(operator.Member)
+		operator.Serial = serial
+		if former.Key == operator.Key {
+			operator.Serial = former.Serial
+		}
+		operators = append(operators, operator)
+	}
+	next.Operators, next.Threshold, next.Serial = operators, s.Threshold, serial
+	return nil
+}
+
+// checkOperator refuses a shared key, with which one signature would count twice.
+func checkOperator(operator Operator, others []Operator) error {
+	for _, other := range others {
+		if other.Member == operator.Member {
+			return fmt.Errorf("%w: operator %d is named twice", ErrInvalid, operator.Member)
+		}
+		if other.Key == operator.Key {
+			return fmt.Errorf("%w: operators %d and %d have the same", ErrKeyUsed, other.Member, operator.Member)
+		}
+	}
+	return checkEd25519(operator.Key, fmt.Sprintf("the key of operator %d", operator.Member))
+}
+
+func (s *SetOperators) append(out []byte) []byte {
+	return binary.BigEndian.AppendUint32(appendList(out, s.Operators, (*Operator).appendKey), s.Threshold)
+}
+
+func readSetOperators(r *wire.Reader) Terms {
+	return &SetOperators{Operators: readList(r, MaxOperators, readOperatorKey), Threshold: r.Uint32()}
+}
+
+// ReplaceOperatorKey gives an operator a new key. It alone approves, with its old one.
+type ReplaceOperatorKey struct {
+	Member uint64
+	Key    genesis.Key
+}
+
+func (*ReplaceOperatorKey) kind() byte { return kindReplaceOperatorKey }
+
+func (k *ReplaceOperatorKey) authorise(d *Draft, amendment *Amendment) error {
+	operator, _ := d.next.Operator(k.Member)
+	return amendment.verifyApprovals(d.next.Chain, []Operator{operator}, 1)
+}
+
+func (k *ReplaceOperatorKey) apply(next *Epoch, serial uint64) error {
+	i := next.operatorIndex(k.Member)
+	operator := Operator{k.Member, k.Key, serial}
+	if err := checkOperator(operator, slices.Concat(next.Operators[:i], next.Operators[i+1:])); err != nil {
+		return err
+	}
+	next.Operators[i] = operator
+	return nil
+}
+
+func (k *ReplaceOperatorKey) append(out []byte) []byte {
+	return (&Operator{Member: k.Member, Key: k.Key}).appendKey(out)
+}
+
+func readReplaceOperatorKey(r *wire.Reader) Terms {
+	operator := readOperatorKey(r)
+	return &ReplaceOperatorKey{operator.Member, operator.Key}
+}
+
+// An Upgrade sets the protocol version and all of the parameters. A change that has one starts
+// only once chain.UpgradePercent of the new table's stake is ready.
+type Upgrade struct {
+	byOperators
+	// Version never falls, since what a later one has written may mean nothing to an earlier one.
+	Version    uint32
+	Parameters genesis.Parameters
+	// Height is the lowest at which the change may start.
+	Height uint64
+}
+
+func (*Upgrade) kind() byte { return kindUpgrade }
+
+func (u *Upgrade) apply(next *Epoch, serial uint64) error {
+	if u.Version < next.Version {
+		return fmt.Errorf("%w: version %d is before the present one, %d", ErrInvalid, u.Version, next.Version)
+	}
+	if err := u.Parameters.Validate(); err != nil {
+		return fmt.Errorf("%w: %w", ErrInvalid, err)
+	}
+	next.Version, next.Parameters, next.UpgradeSerial = u.Version, u.Parameters, serial
+	next.Upgrade, next.EarliestHeight = true, max(next.EarliestHeight, u.Height)
+	return nil
+}
+
+func (u *Upgrade) append(out []byte) []byte {
+	return appendParameters(binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint32(out, u.Version), u.Height), u.Parameters)
+}
+
+func readUpgrade(r *wire.Reader) Terms {
+	return &Upgrade{Version: r.Uint32(), Height: r.Uint64(), Parameters: readParameters(r)}
+}

@@ -1,0 +1,213 @@
+package epoch
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"unicode"
+	"unicode/utf8"
+
+	"github.com/tidewater-clearing/tidewater/genesis"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/bls"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/wire"
+)
+
+// SetStakes adds validators and sets stakes, all at once or not at all.
+type SetStakes struct {
+	byOperators
+	// Newcomers are appended to the table in this order.
+	Newcomers []Newcomer
+	Stakes    []Stake
+}
+
+// A Newcomer is a validator that joins.
+type Newcomer struct {
+	Name       string
+	Stake      uint64
+	VoteKey    bls.PublicKey
+	Proof      bls.Sum
+	NetworkKey genesis.Key
+	Addresses  Addresses
+}
+
+// A Stake is a validator's new stake. Zero retires it.
+type Stake struct {
+	Validator stake.Index
+	Amount    uint64
+}
+
+func (*SetStakes) kind() byte { return kindSetStakes }
+
+func (s *SetStakes) apply(next *Epoch, serial uint64) error {
+	if len(s.Newcomers)+len(s.Stakes) == 0 {
+		return fmt.Errorf("%w: it names no validator", ErrInvalid)
+	}
+	amended := Epoch{Validators: slices.Clone(next.Validators)}
+	if err := amended.setStakes(s.Stakes); err != nil {
+		return err
+	}
+	for _, n := range s.Newcomers {
+		row := Validator{Name: n.Name, Stake: n.Stake, VoteKey: n.VoteKey, NetworkKey: n.NetworkKey, Addresses: n.Addresses, KeySince: next.Number}
+		if err := amended.checkRow(&row, len(amended.Validators)); err != nil {
+			return err
+		}
+		amended.Validators = append(amended.Validators, row)
+	}
+	if err := checkStakes(amended.stakes()); err != nil {
+		return err
+	}
+	next.Validators, next.Serial = amended.Validators, serial
+	return nil
+}
+
+func (e *Epoch) setStakes(stakes []Stake) error {
+	var named stake.Set
+	for _, set := range stakes {
+		row, err := e.row(set.Validator)
+		switch {
+		case err != nil:
+			return err
+		case named.Has(set.Validator):
+			return fmt.Errorf("%w: validator %d is named twice", ErrInvalid, set.Validator)
+		case row.Convicted && set.Amount > 0:
+			return fmt.Errorf("%w: validator %d was convicted, and can return only as a newcomer with new keys", ErrInvalid, set.Validator)
+		}
+		named.Add(set.Validator)
+		row.Stake = set.Amount
+	}
+	return nil
+}
+
+func checkStakes(stakes []uint64) error {
+	_, err := stake.NewTable(stakes)
+	if err == nil || errors.Is(err, ErrEmptyTable) || errors.Is(err, ErrOverflow) {
+		return err
+	}
+	return fmt.Errorf("%w: %w", ErrInvalid, err)
+}
+
+func (e *Epoch) row(validator stake.Index) (*Validator, error) {
+	if uint64(validator) >= uint64(len(e.Validators)) {
+		return nil, fmt.Errorf("%w: there is no validator %d", ErrInvalid, validator)
+	}
+	return &e.Validators[validator], nil
+}
+
+// checkRow checks what is to be the row at an index. A vote key that was replaced stays taken,
+// since it still convicts the validator that had it.
+func (e *Epoch) checkRow(row *Validator, index int) error {
+	if row.VoteKey == (bls.PublicKey{}) {
+		return fmt.Errorf("%w: validator %d has no vote key", ErrInvalid, index)
+	}
+	for i := range e.Validators {
+		other := &e.Validators[i]
+		if row.VoteKey == other.FormerVoteKey || i != index && (row.VoteKey == other.VoteKey || row.NetworkKey == other.NetworkKey) {
+			return fmt.Errorf("%w: validator %d is given one that validator %d has or had", ErrKeyUsed, index, i)
+		}
+	}
+	if !isPrintable(row.Addresses.Peer) || !isPrintable(row.Addresses.API) || !isPrintable(row.Addresses.Region) ||
+		index == len(e.Validators) && !isPrintable(row.Name) {
+		return fmt.Errorf("%w: the name or an address of validator %d is not printable text", ErrInvalid, index)
+	}
+	if index < len(e.Validators) && row.NetworkKey == e.Validators[index].NetworkKey {
+		return nil
+	}
+	return checkEd25519(row.NetworkKey, fmt.Sprintf("the network key of validator %d", index))
+}
+
+// isPrintable keeps what goes into logs and onto terminals free of control characters.
+func isPrintable(text string) bool {
+	return utf8.ValidString(text) && !strings.ContainsFunc(text, unicode.IsControl)
+}
+
+func (s *SetStakes) append(out []byte) []byte {
+	out = appendList(out, s.Newcomers, func(n *Newcomer, out []byte) []byte {
+		out = binary.AppendUvarint(wire.AppendBytes(out, n.Name), n.Stake)
+		return n.Addresses.append(slices.Concat(out, n.VoteKey[:], n.Proof[:], n.NetworkKey[:]))
+	})
+	return appendList(out, s.Stakes, func(set *Stake, out []byte) []byte {
+		return binary.AppendUvarint(binary.AppendUvarint(out, uint64(set.Validator)), set.Amount)
+	})
+}
+
+func readSetStakes(r *wire.Reader) Terms {
+	newcomers := readList(r, stake.MaxValidators, func(r *wire.Reader) Newcomer {
+		n := Newcomer{Name: readText(r), Stake: r.Uvarint()}
+		n.VoteKey, n.Proof, n.NetworkKey = readKeys(r)
+		n.Addresses = readAddresses(r)
+		return n
+	})
+	stakes := readList(r, stake.MaxValidators, func(r *wire.Reader) Stake { return Stake{readIndex(r), r.Uvarint()} })
+	return &SetStakes{Newcomers: newcomers, Stakes: stakes}
+}
+
+func readKeys(r *wire.Reader) (voteKey bls.PublicKey, proof bls.Sum, networkKey genesis.Key) {
+	r.Fill(voteKey[:])
+	r.Fill(proof[:])
+	r.Fill(networkKey[:])
+	return voteKey, proof, networkKey
+}
+
+func readIndex(r *wire.Reader) stake.Index {
+	index := r.Uvarint()
+	if index >= stake.MaxValidators {
+		r.Fail("no validator has such an index")
+	}
+	return stake.Index(index)
+}
+
+// RotateKeys is a validator's own amendment: it replaces its keys and addresses. Any may stay as they were.
+type RotateKeys struct {
+	Validator  stake.Index
+	VoteKey    bls.PublicKey
+	Proof      bls.Sum
+	NetworkKey genesis.Key
+	Addresses  Addresses
+}
+
+func (*RotateKeys) kind() byte { return kindRotateKeys }
+
+// authorise asks for the vote key, which the stake depends on. The network key is used on
+// every connection, and whoever steals only that must not be able to take the other.
+func (k *RotateKeys) authorise(d *Draft, amendment *Amendment) error {
+	if len(amendment.Approvals) > 0 {
+		return fmt.Errorf("%w: only the validator signs for its own keys", ErrInvalid)
+	}
+	if !signedBy(d.scheme, amendment.message(d.next.Chain), amendment.Consent, d.next.Validators[k.Validator].VoteKey) {
+		return fmt.Errorf("%w: validator %d has not signed with its present vote key", ErrTooFewSignatures, k.Validator)
+	}
+	return nil
+}
+
+func (k *RotateKeys) apply(next *Epoch, serial uint64) error {
+	present := &next.Validators[k.Validator]
+	if present.Convicted {
+		return fmt.Errorf("%w: validator %d was convicted", ErrInvalid, k.Validator)
+	}
+	row := *present
+	// A key that is replaced within the change that brought it has signed no vote.
+	if k.VoteKey != row.VoteKey && row.KeySince != next.Number {
+		row.FormerVoteKey, row.KeySince = row.VoteKey, next.Number
+	}
+	row.VoteKey, row.NetworkKey, row.Addresses, row.Serial = k.VoteKey, k.NetworkKey, k.Addresses, serial
+	if err := next.checkRow(&row, int(k.Validator)); err != nil {
+		return err
+	}
+	*present = row
+	return nil
+}
+
+func (k *RotateKeys) append(out []byte) []byte {
+	out = binary.AppendUvarint(out, uint64(k.Validator))
+	return k.Addresses.append(slices.Concat(out, k.VoteKey[:], k.Proof[:], k.NetworkKey[:]))
+}
+
+func readRotateKeys(r *wire.Reader) Terms {
+	k := &RotateKeys{Validator: readIndex(r)}
+	k.VoteKey, k.Proof, k.NetworkKey = readKeys(r)
+	k.Addresses = readAddresses(r)
+	return k
+}
