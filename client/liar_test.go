@@ -272,20 +272,20 @@ func TestCensorsThatStayOneBlockBehindLoseTheirCopies(t *testing.T) {
 	wait()
 }
 
-// These two accounts took 15 core-minutes to find.
+// These two accounts took five core-minutes to find.
 func TestTermsWhoseHashesBeginAlikeAreNotTakenForARetry(t *testing.T) {
 	t.Parallel()
 	chain := apitest.Start(t, 1)
 	chain.Run(testInterval)
 	c := warmClient(t, chain, nodesOf(chain))
 	beginnings := map[[8]byte]bool{}
-	for i, account := range []uint64{12804708834527197831, 6481279726682857611} {
+	for i, account := range []string{"1e215698dcc582cb", "bb9777317c913205"} {
 		in := chain.Transfer("r", 1)
-		in.To.Number = account
+		in.To.ID = account
 		hash := sha256.Sum256(in.AppendTerms(nil))
 		beginnings[[8]byte(hash[:])] = true
 		r, err := c.Transfer(testContext(t), in, ledgertest.Signer(1, 0))
-		if want := []instruction.Outcome{instruction.Settled, instruction.RefUsed}[i]; err != nil || r.Outcome != want {
+		if want := []instruction.Outcome{instruction.UnknownAccount, instruction.RefUsed}[i]; err != nil || r.Outcome != want {
 			t.Fatalf("got %+v, %v, not %v", r, err, want)
 		}
 	}

@@ -136,7 +136,7 @@ func (c *Client) Network(ctx context.Context) (*v1.GetNetworkResponse, error) {
 
 // A Position is how much of an asset, in minor units, one account holds.
 type Position struct {
-	Account  uint64 `json:"account,string"`
+	Account  string `json:"account"`
 	Asset    string `json:"asset"`
 	Quantity uint64 `json:"quantity,string"`
 }
@@ -183,7 +183,7 @@ func (n *Connection) Positions(ctx context.Context, signer instruction.Signer) (
 		return AccountStatement{}, err
 	}
 	slices.SortFunc(positions, func(a, b Position) int {
-		return cmp.Or(cmp.Compare(a.Account, b.Account), cmp.Compare(a.Asset, b.Asset))
+		return cmp.Or(instruction.CompareAccountIDs(a.Account, b.Account), cmp.Compare(a.Asset, b.Asset))
 	})
 	return AccountStatement{height, n.name(), positions}, nil
 }

@@ -53,7 +53,8 @@ func (d desks) expectWaiting(want int, signer instruction.Signer, counterparty *
 func TestAnExpiredCopyDoesNotUseUpTheRef(t *testing.T) {
 	d := openDesks(t)
 	sender := ledgertest.Signer(1, 0)
-	in := instruction.Instruction{Kind: instruction.FOP, Ref: "late", From: instruction.Account{Member: 1}, ISIN: ledgertest.Bonds[0], Quantity: 1}
+	in := instruction.Instruction{Kind: instruction.FOP, Ref: "late", From: instruction.Account{Member: 1, ID: "0"}, To: instruction.Account{ID: "0"},
+		ISIN: ledgertest.Bonds[0], Quantity: 1}
 	send := func(expiry int64, want instruction.Outcome) uint64 {
 		t.Helper()
 		copied := in
@@ -76,7 +77,7 @@ func TestAnExpiredCopyDoesNotUseUpTheRef(t *testing.T) {
 func TestTwoDesksMatchAndCancel(t *testing.T) {
 	d := openDesks(t)
 	seller, buyer, outsider := ledgertest.Signer(1, 0), ledgertest.Signer(2, 0), ledgertest.Signer(3, 0)
-	from, to, bond := instruction.Account{Member: 1, Number: 7}, instruction.Account{Member: 2, Number: 8}, ledgertest.Bonds[2]
+	from, to, bond := instruction.Account{Member: 1, ID: "7"}, instruction.Account{Member: 2, ID: "8"}, ledgertest.Bonds[2]
 	d.expect(instruction.Settled, "issue", instruction.Instruction{Kind: instruction.Issue, By: 1, To: from, ISIN: bond, Quantity: 10}, seller)
 	d.expect(instruction.Settled, "fund", instruction.Instruction{Kind: instruction.Fund, By: 2, To: to, Currency: "EUR", Amount: 99}, buyer)
 	deliver := instruction.Instruction{Kind: instruction.Deliver, From: from, To: to, ISIN: bond, Quantity: 10, Currency: "EUR", Amount: 99}
@@ -102,7 +103,8 @@ func TestTwoDesksMatchAndCancel(t *testing.T) {
 func TestNewcomerIsAdmittedReplacesItsKeyAndIsSuspended(t *testing.T) {
 	d := openDesks(t)
 	first, second, old, current := ledgertest.Signer(0, 0), ledgertest.Signer(3, 0), ledgertest.Signer(5, 0), ledgertest.Signer(5, 1)
-	transfer := instruction.Instruction{Kind: instruction.FOP, From: instruction.Account{Member: 5}, ISIN: apitest.Bond, Quantity: 1}
+	transfer := instruction.Instruction{Kind: instruction.FOP, From: instruction.Account{Member: 5, ID: "0"}, To: instruction.Account{ID: "0"},
+		ISIN: apitest.Bond, Quantity: 1}
 	d.expect(instruction.Settled, "admit", instruction.Instruction{Kind: instruction.Admit, Subject: 5, Key: ledgertest.Key(5, 0)}, second, first)
 	d.expect(instruction.Settled, "replace", instruction.Instruction{Kind: instruction.ReplaceKey, By: 5, Key: ledgertest.Key(5, 1)}, old)
 
@@ -111,6 +113,8 @@ func TestNewcomerIsAdmittedReplacesItsKeyAndIsSuspended(t *testing.T) {
 	if _, err := d.Transfer(testContext(t), &stolen, old); !errors.As(err, new(*RejectedError)) {
 		t.Fatalf("with the old key: %v", err)
 	}
+	d.expect(instruction.UnknownAccount, "unopened", transfer, current)
+	d.expect(instruction.Settled, "open", instruction.Instruction{Kind: instruction.Open, To: transfer.From}, current)
 	d.expect(instruction.ShortOfSecurities, "empty", transfer, current)
 	d.expect(instruction.Settled, "suspend", instruction.Instruction{Kind: instruction.Suspend, Subject: 5}, first, second)
 	d.expect(instruction.MemberSuspended, "suspended", transfer, current)

@@ -24,10 +24,10 @@ func (in *Instruction) AppendTerms(b []byte) []byte {
 		b = binary.AppendUvarint(b, in.By)
 	}
 	if uses&hasFrom != 0 {
-		b = binary.AppendUvarint(binary.AppendUvarint(b, in.From.Member), in.From.Number)
+		b = in.From.append(b)
 	}
 	if uses&hasTo != 0 {
-		b = binary.AppendUvarint(binary.AppendUvarint(b, in.To.Member), in.To.Number)
+		b = in.To.append(b)
 	}
 	if uses&hasSecurities != 0 {
 		b = binary.AppendUvarint(wire.AppendBytes(b, in.ISIN), in.Quantity)
@@ -49,6 +49,9 @@ func (in *Instruction) AppendTerms(b []byte) []byte {
 	}
 	if uses&hasGovernance != 0 {
 		b = in.Governance.appendUsed(b, uses)
+	}
+	if uses&hasUnsolicited != 0 {
+		b = wire.AppendBool(b, in.Unsolicited)
 	}
 	if in.Scheduled() {
 		b = in.Schedule.append(b)
@@ -179,10 +182,10 @@ func (in *Instruction) readTerms(r *wire.Reader) {
 		in.By = r.Uvarint()
 	}
 	if uses&hasFrom != 0 {
-		in.From = Account{r.Uvarint(), r.Uvarint()}
+		in.From = readAccount(r)
 	}
 	if uses&hasTo != 0 {
-		in.To = Account{r.Uvarint(), r.Uvarint()}
+		in.To = readAccount(r)
 	}
 	if uses&hasSecurities != 0 {
 		in.ISIN, in.Quantity = readText(r), r.Uvarint()
@@ -204,6 +207,9 @@ func (in *Instruction) readTerms(r *wire.Reader) {
 	}
 	if uses&hasGovernance != 0 {
 		in.Governance.readUsed(r, uses)
+	}
+	if uses&hasUnsolicited != 0 {
+		in.Unsolicited = r.Bool()
 	}
 	if first&scheduled != 0 {
 		in.Schedule = readSchedule(r)

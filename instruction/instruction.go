@@ -52,12 +52,10 @@ const (
 	Release
 )
 
-// Account is one of a member's accounts. Every number names an account, which
-// is empty until something is moved into it.
-type Account struct {
-	Member uint64
-	Number uint64
-}
+const (
+	// Open opens the account To, or changes whether an open one accepts what is Unsolicited.
+	Open Kind = iota + 24
+)
 
 // Key is a member's Ed25519 public key.
 type Key [ed25519.PublicKeySize]byte
@@ -91,7 +89,7 @@ type Instruction struct {
 	// Schedule is for trades: see Kind.IsTrade.
 	Schedule Schedule
 
-	// By is the sender of every kind but the trades.
+	// By is the sender of the kinds that are not sent by the member of From or To.
 	By     uint64
 	Target string
 	// TargetSender is nil if Target is By's own ref. The second signer of a DVP names the first here.
@@ -100,6 +98,9 @@ type Instruction struct {
 	Key          Key
 	BIC          string
 	Governance
+
+	// Unsolicited lets other members deliver to the opened account a bond that it doesn't hold yet.
+	Unsolicited bool
 
 	// Signatures holds the sender's first, then the others' by ascending member.
 	Signatures []Signature
@@ -110,7 +111,7 @@ func (in *Instruction) Sender() uint64 {
 	switch in.Kind {
 	case FOP, DVP, Deliver, DeliverFree:
 		return in.From.Member
-	case Receive, ReceiveFree:
+	case Receive, ReceiveFree, Open:
 		return in.To.Member
 	}
 	return in.By
@@ -164,6 +165,7 @@ const (
 	hasSubject
 	hasKey
 	hasBIC
+	hasUnsolicited
 )
 
 var kinds = [...]struct {
@@ -199,6 +201,8 @@ var kinds = [...]struct {
 	Object:      {"OBJECT", hasBy},
 	RestoreKey:  {"RESTORE_KEY", hasBy | hasSubject | hasKey | hasVersion | byOperators},
 	RevokeKey:   {"REVOKE_KEY", hasBy | hasKey},
+
+	Open: {"OPEN", hasTo | hasUnsolicited},
 }
 
 // fields is empty for an unknown kind.
@@ -212,8 +216,11 @@ func (k Kind) fields() fields {
 // HasFrom reports whether the kind takes something out of the From account.
 func (k Kind) HasFrom() bool { return k.fields()&hasFrom != 0 }
 
-// HasTo reports whether the kind puts something into the To account.
+// HasTo reports whether the kind names a To account, which it opens or puts something into.
 func (k Kind) HasTo() bool { return k.fields()&hasTo != 0 }
+
+// HasBy reports whether the kind names its sender in By, and not by an account.
+func (k Kind) HasBy() bool { return k.fields()&hasBy != 0 }
 
 // ByOperators reports whether the kind is signed by a threshold of operators.
 func (k Kind) ByOperators() bool { return k.fields()&byOperators != 0 }

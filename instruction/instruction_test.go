@@ -5,7 +5,6 @@ import (
 	"crypto/ed25519"
 	"errors"
 	"fmt"
-	"math"
 	"reflect"
 	"strings"
 	"testing"
@@ -34,14 +33,14 @@ func signed(in Instruction, others ...uint64) Instruction {
 }
 
 func trade() Instruction {
-	return Instruction{Kind: DVP, Ref: "T-1", Stamp: 1_799_999_400_000, Expiry: 1_800_000_000_000, From: Account{5, 300}, To: Account{2, 1},
+	return Instruction{Kind: DVP, Ref: "T-1", Stamp: 1_799_999_400_000, Expiry: 1_800_000_000_000, From: Account{5, "300"}, To: Account{2, "1"},
 		ISIN: "US0378331005", Quantity: 1000, Currency: "USD", Amount: 99_500}
 }
 
 func oneOfEachKind() []Instruction {
 	key, _ := testKeys(9, 0)
 	petitioner, _ := testKeys(ValidatorSender(7), 0)
-	from, to, isin := Account{5, math.MaxUint64}, Account{2, 0}, "AU0000XVGZA3"
+	from, to, isin := Account{5, strings.Repeat("~", MaxAccountIDLength)}, Account{2, "0"}, "AU0000XVGZA3"
 	all := []Instruction{
 		{Kind: FOP, From: from, To: to, ISIN: isin, Quantity: MaxQuantity},
 		{Kind: DVP, From: from, To: to, ISIN: isin, Quantity: 1, Currency: "EUR", Amount: 2},
@@ -70,6 +69,7 @@ func oneOfEachKind() []Instruction {
 		{Kind: Object, By: 3},
 		{Kind: RestoreKey, By: 3, Subject: 4, Key: key, Governance: Governance{Version: 1}},
 		{Kind: RevokeKey, By: 3, Key: key},
+		{Kind: Open, To: from, Unsolicited: true},
 	}
 	for i, in := range all {
 		in.Ref, in.Expiry = "ref "+in.Kind.String(), 1

@@ -65,6 +65,13 @@ const (
 	CancellationRequested
 )
 
+const (
+	// UnknownAccount means that an account has not been opened.
+	UnknownAccount Outcome = iota + 32
+	// NotAccepted means that the receiving account holds none of the bond, and accepts nothing unsolicited.
+	NotAccepted
+)
+
 var outcomeNames = [...]string{
 	Settled:           "settled",
 	ShortOfSecurities: "short of securities",
@@ -89,6 +96,9 @@ var outcomeNames = [...]string{
 	NothingToRetract: "nothing to retract",
 	NotAnnounced:     "no such notice",
 	TooSoon:          "the notice has not run out",
+
+	UnknownAccount: "unknown account",
+	NotAccepted:    "not accepted by the account",
 
 	Unmatched:             "unmatched",
 	AwaitingDate:          "awaiting date",

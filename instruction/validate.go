@@ -61,6 +61,7 @@ func (in *Instruction) ValidateUnsigned() error {
 		{"subject", hasSubject, in.Subject != 0},
 		{"key", hasKey, in.Key != Key{}},
 		{"bic", hasBIC, in.BIC != ""},
+		{"unsolicited", hasUnsolicited, in.Unsolicited},
 	} {
 		if field.set && uses&field.bit == 0 {
 			return invalid(field.name, "has no place in a %v", in.Kind)
@@ -79,6 +80,9 @@ func (in *Instruction) validateUsedFields() error {
 	}
 	if in.Expiry <= 0 {
 		return invalid("expiry", "must be a time after 1970, in milliseconds")
+	}
+	if err := in.validateAccounts(); err != nil {
+		return err
 	}
 	if uses&hasSecurities != 0 {
 		if err := CheckISIN(in.ISIN); err != nil {

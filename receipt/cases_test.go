@@ -86,7 +86,7 @@ func newForge(t *testing.T, name string) *forge {
 
 func (f *forge) everyKind() (leaves [][]byte) {
 	const bond, most = "XS0000000017", math.MaxUint64
-	a, b := instruction.Account{Member: most, Number: most - 1}, instruction.Account{Member: 0, Number: 300}
+	a, b := instruction.Account{Member: most, ID: `<Client "A"/35 characters in all..>`}, instruction.Account{Member: 0, ID: "300"}
 	dated := instruction.Schedule{Traded: 20_822, Due: 1_799_107_200_000, GiveUp: instruction.MaxTime, Wait: true, Partial: true, Priority: instruction.Top}
 	progress := instruction.Progress{Moved: instruction.Movement{Quantity: 2, Amount: 3}, Total: instruction.Movement{Quantity: 4, Amount: 5},
 		Held: instruction.ToSide, Cancelling: instruction.FromSide, Netted: true}
@@ -104,6 +104,7 @@ func (f *forge) everyKind() (leaves [][]byte) {
 		{Kind: instruction.Suspend, Ref: "S", By: 1, Subject: 0},
 		{Kind: instruction.Reinstate, Ref: "E", By: 1, Subject: most},
 		{Kind: instruction.ReplaceKey, Ref: "K", By: 0, Key: ledgertest.Key(0, 1)},
+		{Kind: instruction.Open, Ref: "O", To: a, Unsolicited: true},
 		{Kind: instruction.Cancel, Ref: "C", By: 3, Target: "T-1"},
 		{Kind: instruction.Admit, Ref: "A", By: 1, Subject: 9, Key: ledgertest.Key(9, 0), BIC: "ALDRGB2LXXX"},
 		{Kind: instruction.Hold, Ref: "H", By: 3, Target: "T-1", TargetSender: new(uint64(0))},

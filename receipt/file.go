@@ -47,8 +47,8 @@ func Describe(in *instruction.Instruction) []Field {
 		}
 	}
 	add(in.Stamp != 0, Field{"stamp", formatTime(in.Stamp)})
-	add(in.Kind.HasFrom(), Field{"from_member", decimal(in.From.Member)}, Field{"from_account", decimal(in.From.Number)})
-	add(in.Kind.HasTo(), Field{"to_member", decimal(in.To.Member)}, Field{"to_account", decimal(in.To.Number)})
+	add(in.Kind.HasFrom(), Field{"from_member", decimal(in.From.Member)}, Field{"from_account", in.From.ID})
+	add(in.Kind.HasTo(), Field{"to_member", decimal(in.To.Member)}, Field{"to_account", in.To.ID})
 	add(in.ISIN != "", Field{"isin", in.ISIN}, Field{"quantity", decimal(in.Quantity)})
 	add(in.Currency != "", Field{"currency", in.Currency}, Field{"amount", decimal(in.Amount)})
 	add(in.Target != "", Field{"target", in.Target})
@@ -63,6 +63,7 @@ func Describe(in *instruction.Instruction) []Field {
 	add(in.Role != 0, Field{"role", in.Role.String()})
 	add(in.Asset != "", Field{"asset", in.Asset})
 	add(in.Amendment != "", Field{"amendment", hex.EncodeToString([]byte(in.Amendment))})
+	add(in.Kind == instruction.Open, Field{"unsolicited", strconv.FormatBool(in.Unsolicited)})
 	return append(fields, describeSchedule(in.Schedule)...)
 }
 

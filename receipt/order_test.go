@@ -9,6 +9,7 @@ import (
 
 func TestOrderFollowsExecutionInTreesOfAnyShape(t *testing.T) {
 	in := instruction.Instruction{Kind: instruction.FOP, Ref: "ref", Expiry: 1, ISIN: "XS0000000017", Quantity: 1, Signatures: make([]instruction.Signature, 1)}
+	in.From.ID, in.To.ID = "0", "1"
 	leaf := instruction.AppendLeaf(nil, in.AppendBody(nil), instruction.Settled, instruction.Salt{})
 	var hashes []merkle.Hash
 	for count := 1; count <= 40; count++ {

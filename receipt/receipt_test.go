@@ -38,7 +38,7 @@ func newFixture(t testing.TB, name string, transfers int) *fixture {
 	for i := range transfers {
 		in := instruction.Instruction{
 			Kind: instruction.DVP, Ref: fmt.Sprint("ref-", i), Expiry: 1_900_000_000_000,
-			From: instruction.Account{Member: 1, Number: 10}, To: instruction.Account{Member: 2, Number: 20},
+			From: instruction.Account{Member: 1, ID: "10"}, To: instruction.Account{Member: 2, ID: "20"},
 			ISIN: "US0378331005", Quantity: 500, Currency: "USD", Amount: instruction.MaxQuantity,
 		}
 		in.Sign(f.ID, ledgertest.Signer(1, 0))

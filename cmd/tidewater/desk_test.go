@@ -151,6 +151,10 @@ func TestMembership(t *testing.T) {
 	expect("suspend --key 3.key --key 0.key --ref S --member 9", "outcome settled", "")
 	expect(gift+" --ref B", "", "member suspended")
 	expect("reinstate --key 3.key --key 0.key --ref R --member 9", "outcome settled", "")
+	expect(gift+" --ref unopened", "", "unknown account")
+	expect("open --key 9.key --ref O-1 --account 9/0", "unsolicited false", "")
+	expect(gift+" --ref dust", "", "not accepted by the account")
+	expect("open --key 9.key --ref O-2 --account 9/0 --unsolicited", "outcome settled", "")
 	expect(gift+" --ref C", "outcome settled", "")
 
 	expect("replace-key --key 9.key --new-key 1.key --ref K", "", "--member 9 --version 1")

@@ -30,6 +30,8 @@ member runs ` + "`tidewater keygen`" + ` and sends the public key that it prints
                 and, if you like, weight       a member's share of a full block; 1 if empty
                 and bic                        its name in ISO 20022 messages
   --holdings    member,account,asset,quantity  asset: an ISIN or a currency, in minor units
+  --accounts    member,account,unsolicited     accounts to open beside those of the holdings;
+                                               unsolicited: true or false, as in ` + "`tidewater open`" + `
 
 Every validator needs both files. A desk needs only genesis.json.`,
 		Args: cobra.NoArgs,
@@ -48,6 +50,7 @@ Every validator needs both files. A desk needs only genesis.json.`,
 	flags.StringVar(&charter.Validators, "validators", "", "CSV file of the validators")
 	flags.StringVar(&charter.Members, "members", "", "CSV file of the members")
 	flags.StringVar(&charter.Holdings, "holdings", "", "CSV file of the opening positions (default: none)")
+	flags.StringVar(&charter.Accounts, "accounts", "", "CSV file of further accounts to open (default: none)")
 	flags.StringVar(&out, "out", "", "directory to write")
 	flags.Uint32Var(&charter.OperatorThreshold, "operator-threshold", 0, "how many operators must sign together (default: a majority)")
 	flags.TimeVar(&charter.Start, "start", time.Time{}, []string{time.RFC3339}, "when the chain starts, in RFC 3339 (default: now)")

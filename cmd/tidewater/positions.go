@@ -16,7 +16,7 @@ import (
 
 func newPositionsCommand() *cobra.Command {
 	var d memberDesk
-	var account uint64
+	var account string
 	command := &cobra.Command{
 		Use:   "positions --key FILE",
 		Short: "List a member's final positions",
@@ -41,7 +41,7 @@ Unlike a receipt, the list comes with no proof: it is the word of the validator 
 			})
 		},
 	}
-	command.Flags().Uint64Var(&account, "account", 0, "list only this account")
+	command.Flags().StringVar(&account, "account", "", "list only this account")
 	d.addFlags(command)
 	return command
 }
@@ -51,7 +51,7 @@ func printPositions(output io.Writer, member uint64, statement client.AccountSta
 	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', tabwriter.AlignRight)
 	fmt.Fprintln(table, "account\tasset\tquantity\t")
 	for _, position := range statement.Positions {
-		fmt.Fprintf(table, "%d\t%s\t%s\t\n", position.Account, position.Asset, instruction.FormatAmount(position.Asset, position.Quantity))
+		fmt.Fprintf(table, "%s\t%s\t%s\t\n", position.Account, position.Asset, instruction.FormatAmount(position.Asset, position.Quantity))
 	}
 	return table.Flush()
 }

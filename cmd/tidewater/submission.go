@@ -137,7 +137,7 @@ func (s *submission) sign(in instruction.Instruction, signers []instruction.Sign
 		return nil, err
 	}
 	in.Ref, in.Expiry = s.ref, time.Now().Add(s.life).UnixMilli()
-	if !in.Kind.HasFrom() || !in.Kind.HasTo() {
+	if in.Kind.HasBy() {
 		in.By = signers[0].Member
 	}
 	draft := &drafts.Draft{Instruction: in, Genesis: file}

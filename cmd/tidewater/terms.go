@@ -52,13 +52,11 @@ type accountFlag instruction.Account
 func (*accountFlag) Type() string   { return "MEMBER/ACCOUNT" }
 func (*accountFlag) String() string { return "" }
 
-func (a *accountFlag) Set(text string) error {
-	member, number, _ := strings.Cut(text, "/")
-	var badMember, badNumber error
-	a.Member, badMember = strconv.ParseUint(member, 10, 64)
-	a.Number, badNumber = strconv.ParseUint(number, 10, 64)
-	if badMember != nil || badNumber != nil {
-		return errors.New("must be a member's number and an account's, such as 7/1200")
+func (a *accountFlag) Set(text string) (err error) {
+	member, id, found := strings.Cut(text, "/")
+	if a.Member, err = strconv.ParseUint(member, 10, 64); err != nil || !found {
+		return errors.New("must be a member's number and its account's identifier, such as 7/CLIENT-12")
 	}
-	return nil
+	a.ID = id
+	return instruction.CheckAccountID(id)
 }

@@ -69,8 +69,8 @@ func printWaiting(output io.Writer, member uint64, waiting client.Waiting) error
 		if awaited == member {
 			who = "you"
 		}
-		fmt.Fprintf(table, "%s to %s\t%s\t%d/%d\t%d/%d\t%s\t%d\t%s\t%s\t%s\n", who, action, printable(in.Ref),
-			in.From.Member, in.From.Number, in.To.Member, in.To.Number, in.ISIN, in.Quantity, in.Currency, instruction.FormatAmount(in.Currency, in.Amount), formatTime(in.Expiry))
+		fmt.Fprintf(table, "%s to %s\t%s\t%v\t%v\t%s\t%d\t%s\t%s\t%s\n", who, action, printable(in.Ref),
+			in.From, in.To, in.ISIN, in.Quantity, in.Currency, instruction.FormatAmount(in.Currency, in.Amount), formatTime(in.Expiry))
 	}
 	return table.Flush()
 }

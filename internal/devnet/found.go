@@ -13,8 +13,10 @@ import (
 	"syscall"
 
 	"github.com/tidewater-clearing/tidewater/genesis"
+	"github.com/tidewater-clearing/tidewater/internal/lab/workload"
 	"github.com/tidewater-clearing/tidewater/internal/validator/config"
 	"github.com/tidewater-clearing/tidewater/internal/validator/founding"
+	"github.com/tidewater-clearing/tidewater/internal/validator/ledger"
 	"github.com/tidewater-clearing/tidewater/internal/validator/node"
 	"github.com/tidewater-clearing/tidewater/internal/validator/store/disk"
 )
@@ -79,7 +81,7 @@ func (c *Cluster) writeNetwork(options Options, secrets secrets, sites []site) (
 }
 
 func (c *Cluster) checkSame(options Options, chainID string) (err error) {
-	if c.Genesis.Opening, err = founding.WriteOpening(io.Discard, c.Genesis, options.Workload.Holdings); err != nil {
+	if c.Genesis.Opening, err = openingOf(options.Workload).Encode(io.Discard, c.Genesis); err != nil {
 		return err
 	}
 	if c.Genesis.ChainID().String() != chainID {
@@ -89,7 +91,7 @@ func (c *Cluster) checkSame(options Options, chainID string) (err error) {
 }
 
 func (c *Cluster) writeGenesis(options Options, secrets secrets) error {
-	if err := founding.Write(c.Genesis, options.Workload.Holdings, c.GenesisPath(), c.openingPath()); err != nil {
+	if err := founding.Write(c.Genesis, openingOf(options.Workload), c.GenesisPath(), c.openingPath()); err != nil {
 		return err
 	}
 	for _, member := range c.Genesis.Members {
@@ -98,6 +100,19 @@ func (c *Cluster) writeGenesis(options Options, secrets secrets) error {
 		}
 	}
 	return nil
+}
+
+// openingOf opens every account that a workload names. Its rows may deliver any bond to any of them.
+func openingOf(w *workload.Workload) founding.Opening {
+	accounts := w.Accounts()
+	opening := founding.Opening{Accounts: make([]ledger.Account, len(accounts)), Holdings: make([]ledger.Holding, len(w.Holdings))}
+	for i, account := range accounts {
+		opening.Accounts[i] = ledger.Account{Account: account.OnLedger(), Unsolicited: true}
+	}
+	for i, holding := range w.Holdings {
+		opening.Holdings[i] = ledger.Holding{Account: holding.Account.OnLedger(), Asset: holding.Asset, Quantity: holding.Quantity}
+	}
+	return opening
 }
 
 // replaceKey overwrites what an interrupted founding may have left.

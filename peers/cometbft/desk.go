@@ -90,7 +90,7 @@ func newDesk(network *network, transfers []workload.Transfer) *desk {
 func sign(transfer workload.Transfer, signers map[uint64]instruction.Signer) *instruction.Instruction {
 	in := &instruction.Instruction{
 		Kind: instruction.FOP, Ref: transfer.Ref, Expiry: time.Now().Add(24 * time.Hour).UnixMilli(),
-		From: instruction.Account(transfer.From), To: instruction.Account(transfer.To),
+		From: transfer.From.OnLedger(), To: transfer.To.OnLedger(),
 		ISIN: transfer.ISIN, Quantity: transfer.Quantity, Currency: transfer.Currency, Amount: transfer.Amount,
 	}
 	if transfer.Kind == workload.DVP {

@@ -33,7 +33,7 @@ func refOf(in *instruction.Instruction) digest {
 
 // position numbers members and assets as they turn up, to keep keys small.
 type position struct {
-	account       uint64
+	account       string
 	member, asset uint32
 }
 
@@ -49,7 +49,7 @@ type ledger struct {
 func newLedger(holdings []workload.Holding) *ledger {
 	l := &ledger{map[uint64]uint32{}, map[string]uint32{}, make(map[position]uint64, len(holdings)), map[digest]digest{}}
 	for _, holding := range holdings {
-		l.positions[l.position(instruction.Account(holding.Account), holding.Asset)] += holding.Quantity
+		l.positions[l.position(holding.Account.OnLedger(), holding.Asset)] += holding.Quantity
 	}
 	return l
 }
@@ -61,7 +61,7 @@ func (l *ledger) position(account instruction.Account, asset string) position {
 	if _, known := l.assets[asset]; !known {
 		l.assets[strings.Clone(asset)] = uint32(len(l.assets))
 	}
-	return position{account.Number, l.members[account.Member], l.assets[asset]}
+	return position{account.ID, l.members[account.Member], l.assets[asset]}
 }
 
 // execute takes an instruction whose signatures have been checked.

@@ -97,7 +97,7 @@ def encode_terms(row):
     def text(value):
         return varint(len(value.encode())) + value.encode()
 
-    accounts = b"".join(varint(int(number)) for number in (row.from_member, row.from_account, row.to_member, row.to_account))
+    accounts = varint(int(row.from_member)) + text(row.from_account) + varint(int(row.to_member)) + text(row.to_account)
     terms = text(row.ref) + accounts + text(row.isin) + varint(int(row.quantity))
     return b"\1" + terms if row.kind == "FOP" else b"\2" + terms + text(row.currency) + varint(int(row.amount))
 

@@ -18,7 +18,7 @@ import (
 
 // Names lists the fields that an instruction's terms can have.
 var Names = []string{"ref", "stamp", "kind", "sender", "from_member", "from_account", "to_member", "to_account",
-	"isin", "quantity", "currency", "amount", "target", "subject", "key", "bic", "version", "serial", "role", "asset"}
+	"isin", "quantity", "currency", "amount", "target", "subject", "key", "bic", "version", "serial", "role", "asset", "unsolicited"}
 
 // Parse returns a valid, unsigned instruction. An empty field is an absent one.
 // A transfer's sender follows from its accounts. Any other kind's is the sender
@@ -31,16 +31,16 @@ func Parse(fields map[string]string, sender uint64, expiry int64) (instruction.I
 	r := reader{fields: fields}
 	in := instruction.Instruction{
 		Kind: kind, Ref: fields["ref"], Stamp: r.time("stamp"), Expiry: expiry, Target: fields["target"],
-		From: instruction.Account{Member: r.number("from_member"), Number: r.number("from_account")},
-		To:   instruction.Account{Member: r.number("to_member"), Number: r.number("to_account")},
+		From: instruction.Account{Member: r.number("from_member"), ID: fields["from_account"]},
+		To:   instruction.Account{Member: r.number("to_member"), ID: fields["to_account"]},
 		ISIN: fields["isin"], Quantity: r.number("quantity"), Currency: fields["currency"], Amount: r.number("amount"),
-		Subject: r.number("subject"), Key: r.key(), BIC: fields["bic"],
+		Subject: r.number("subject"), Key: r.key(), BIC: fields["bic"], Unsolicited: r.flag("unsolicited"),
 		Governance: instruction.Governance{Version: r.number("version"), Serial: r.number("serial"), Role: r.role(), Asset: fields["asset"]},
 	}
 	if fields["sender"] != "" {
 		sender = r.number("sender")
 	}
-	if !kind.HasFrom() || !kind.HasTo() {
+	if kind.HasBy() {
 		in.By = sender
 	} else if fields["sender"] != "" && sender != in.Sender() {
 		r.fail("sender", "this %v is sent by member %d", kind, in.Sender())
@@ -89,6 +89,14 @@ func (r *reader) time(name string) (unixMilli int64) {
 	return parsed.UnixMilli()
 }
 
+// flag reads true or false. An empty field is false.
+func (r *reader) flag(name string) bool {
+	if text := r.fields[name]; text != "" && text != "true" && text != "false" {
+		r.fail(name, "%q is neither true nor false", text)
+	}
+	return r.fields[name] == "true"
+}
+
 func (r *reader) key() instruction.Key {
 	key, ok := ParseKey(r.fields["key"])
 	if !ok && r.fields["key"] != "" {
@@ -106,11 +114,11 @@ func (r *reader) role() instruction.Role {
 }
 
 // compare checks that the fields given are exactly those that the instruction's kind
-// uses. Zero is a valid member and a valid account, so an empty field must not pass for it.
+// uses. Zero is a valid member, so an empty field must not pass for it.
 func (r *reader) compare(in *instruction.Instruction) {
 	unused := maps.Clone(r.fields)
 	for _, field := range receipt.Describe(in) {
-		if r.fields[field.Name] == "" && field.Name != "sender" {
+		if r.fields[field.Name] == "" && field.Name != "sender" && field.Name != "unsolicited" {
 			r.fail(field.Name, "missing")
 		}
 		delete(unused, field.Name)

@@ -190,14 +190,14 @@ func (r *reader) parties(in *instruction.Instruction) {
 	if in.Kind == instruction.Receive {
 		own, ownSide, other, otherSide = other, otherSide, own, ownSide
 	}
-	*own = instruction.Account{Member: r.Member, Number: r.number("QtyAndAcctDtls/SfkpgAcct/Id")}
-	*other = instruction.Account{Member: r.member(otherSide), Number: r.number(otherSide + "/SfkpgAcct/Id")}
+	*own = instruction.Account{Member: r.Member, ID: r.take("QtyAndAcctDtls/SfkpgAcct/Id")}
+	*other = instruction.Account{Member: r.member(otherSide), ID: r.take(otherSide + "/SfkpgAcct/Id")}
 	for _, party := range []string{owner, ownSide} {
 		if r.has(party+"/Id/PrtryId/Id") && r.member(party) != r.Member {
 			r.fail(party, "is not member %d, whose key signs", r.Member)
 		}
 	}
-	if account := ownSide + "/SfkpgAcct/Id"; r.has(account) && r.number(account) != own.Number {
+	if account := ownSide + "/SfkpgAcct/Id"; r.has(account) && r.take(account) != own.ID {
 		r.fail(account, "differs from QtyAndAcctDtls/SfkpgAcct/Id")
 	}
 }

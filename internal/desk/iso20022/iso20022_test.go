@@ -66,7 +66,7 @@ func (g goodMessage) read(t *testing.T) *Message {
 func TestReading(t *testing.T) {
 	for name, good := range goodMessages {
 		want := instruction.Instruction{Kind: instruction.Deliver, Ref: "ISO-1", Expiry: time.Date(2027, 1, 5, 0, 0, 0, 0, time.UTC).UnixMilli() - 1,
-			From: instruction.Account{Member: 1, Number: 1}, To: instruction.Account{Member: 2, Number: 1},
+			From: instruction.Account{Member: 1, ID: "1"}, To: instruction.Account{Member: 2, ID: "1"},
 			ISIN: "XS0000000017", Quantity: 500, Currency: "USD", Amount: 49750}
 		good.adjust(&want)
 		if got := good.read(t).Instruction; !bytes.Equal(got.Encode(), want.Encode()) {

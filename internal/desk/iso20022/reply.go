@@ -73,7 +73,7 @@ func (m *Message) confirm(settled time.Time) Reply {
 	addParty := func(path string, account instruction.Account) {
 		add(path+"/Id/PrtryId/Id", strconv.FormatUint(account.Member, 10))
 		add(path+"/Id/PrtryId/Issr", memberScheme)
-		add(path+"/SfkpgAcct/Id", strconv.FormatUint(account.Number, 10))
+		add(path+"/SfkpgAcct/Id", account.ID)
 	}
 	add("TxIdDtls/AcctOwnrTxId", in.Ref)
 	add("TxIdDtls/SctiesMvmntTp", movement)
@@ -83,7 +83,7 @@ func (m *Message) confirm(settled time.Time) Reply {
 	add("TradDtls/FctvSttlmDt/Dt/DtTm", settled.UTC().Format(time.RFC3339))
 	add("FinInstrmId/ISIN", in.ISIN)
 	add("QtyAndAcctDtls/SttldQty/Qty/"+m.quantity.path, m.quantity.text)
-	add("QtyAndAcctDtls/SfkpgAcct/Id", strconv.FormatUint(own.Number, 10))
+	add("QtyAndAcctDtls/SfkpgAcct/Id", own.ID)
 	add("SttlmParams/SctiesTxTp/Cd", m.transactionType)
 	addParty("DlvrgSttlmPties/Pty1", in.From)
 	addParty("RcvgSttlmPties/Pty1", in.To)

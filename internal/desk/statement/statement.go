@@ -36,7 +36,7 @@ type AccountStatement struct {
 
 // A Movement is one change to one position.
 type Movement struct {
-	Account uint64 `json:"account,string"`
+	Account string `json:"account"`
 	Asset   string `json:"asset"`
 	// Quantity is negative for what left the account.
 	Quantity     int64     `json:"quantity,string"`
@@ -87,7 +87,7 @@ func movements(r *receipt.Receipt, member uint64) (moved []Movement) {
 	}
 	in := &r.Instruction
 	add := func(account instruction.Account, counterparty uint64, securities, cash int64) {
-		m := Movement{Account: account.Number, Height: r.Height, Time: time.UnixMilli(int64(r.Time)).UTC(),
+		m := Movement{Account: account.ID, Height: r.Height, Time: time.UnixMilli(int64(r.Time)).UTC(),
 			Kind: in.Kind.String(), Ref: in.Ref, Counterparty: counterparty}
 		if securities != 0 && account.Member == member {
 			m.Asset, m.Quantity = in.ISIN, securities
@@ -127,10 +127,10 @@ func before(after []client.Position, moved []Movement) ([]client.Position, error
 	}
 	positions := []client.Position{}
 	for _, p := range slices.SortedFunc(maps.Keys(held), func(a, b client.Position) int {
-		return cmp.Or(cmp.Compare(a.Account, b.Account), cmp.Compare(a.Asset, b.Asset))
+		return cmp.Or(instruction.CompareAccountIDs(a.Account, b.Account), cmp.Compare(a.Asset, b.Asset))
 	}) {
 		if held[p] < 0 {
-			return nil, fmt.Errorf("the nodes' positions and movements of %s in account %d don't add up: ask another node", p.Asset, p.Account)
+			return nil, fmt.Errorf("the nodes' positions and movements of %s in account %s don't add up: ask another node", p.Asset, p.Account)
 		}
 		p.Quantity = uint64(held[p])
 		if p.Quantity > 0 {
@@ -147,13 +147,13 @@ func (s *AccountStatement) WriteCSV(output io.Writer) error {
 	decimal := func(number uint64) string { return strconv.FormatUint(number, 10) }
 	writePositions := func(entry string, height uint64, positions []client.Position) {
 		for _, p := range positions {
-			write(entry, decimal(height), decimal(p.Account), p.Asset, instruction.FormatAmount(p.Asset, p.Quantity), "", "", "", "")
+			write(entry, decimal(height), p.Account, p.Asset, instruction.FormatAmount(p.Asset, p.Quantity), "", "", "", "")
 		}
 	}
 	write("entry", "height", "account", "asset", "quantity", "kind", "ref", "counterparty", "time")
 	writePositions("opening", s.FromHeight-1, s.Opening)
 	for _, m := range s.Movements {
-		write("movement", decimal(m.Height), decimal(m.Account), m.Asset, m.signedAmount(),
+		write("movement", decimal(m.Height), m.Account, m.Asset, m.signedAmount(),
 			m.Kind, harmless(m.Ref), decimal(m.Counterparty), m.Time.Format(time.RFC3339))
 	}
 	writePositions("closing", s.ToHeight, s.Closing)

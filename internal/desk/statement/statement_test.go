@@ -15,15 +15,15 @@ func TestAMatchedTradeCountsOnce(t *testing.T) {
 		var moved []Movement
 		for _, outcome := range []instruction.Outcome{instruction.Unmatched, instruction.Settled} {
 			for _, kind := range []instruction.Kind{instruction.Deliver, instruction.Receive} {
-				in := instruction.Instruction{Kind: kind, From: instruction.Account{Member: 1, Number: 10}, To: instruction.Account{Member: buyer, Number: 20},
+				in := instruction.Instruction{Kind: kind, From: instruction.Account{Member: 1, ID: "10"}, To: instruction.Account{Member: buyer, ID: "20"},
 					ISIN: bond, Quantity: 5, Currency: "USD", Amount: 70}
 				moved = append(moved, movements(&receipt.Receipt{Block: new(receipt.Block), Instruction: in, Outcome: outcome}, 1)...)
 			}
 		}
-		after := []client.Position{{Account: 10, Asset: "USD", Quantity: 70}}
-		want := []client.Position{{Account: 10, Asset: bond, Quantity: 5}}
+		after := []client.Position{{Account: "10", Asset: "USD", Quantity: 70}}
+		want := []client.Position{{Account: "10", Asset: bond, Quantity: 5}}
 		if buyer == 1 {
-			after, want = append(after, client.Position{Account: 20, Asset: bond, Quantity: 5}), append(want, client.Position{Account: 20, Asset: "USD", Quantity: 70})
+			after, want = append(after, client.Position{Account: "20", Asset: bond, Quantity: 5}), append(want, client.Position{Account: "20", Asset: "USD", Quantity: 70})
 		}
 		if got, err := before(after, moved); !slices.Equal(got, want) {
 			t.Errorf("with buyer %d: got %v, %v", buyer, got, err)

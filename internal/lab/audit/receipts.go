@@ -69,8 +69,13 @@ func (r *run) faultOf(kept keptReceipt) error {
 		return kept.err
 	}
 	in, row := kept.Instruction, r.workload.Transfers[kept.row]
+	from, fromNamed := workload.AccountOf(in.From)
+	to, toNamed := workload.AccountOf(in.To)
+	if !fromNamed || !toNamed {
+		return fmt.Errorf("is for the accounts %v and %v, which are not the workload's", in.From, in.To)
+	}
 	terms := workload.Terms{
-		Kind: workload.Kind(in.Kind.String()), From: workload.Account(in.From), To: workload.Account(in.To),
+		Kind: workload.Kind(in.Kind.String()), From: from, To: to,
 		ISIN: in.ISIN, Quantity: in.Quantity, Currency: in.Currency, Amount: in.Amount,
 	}
 	if in.Ref != row.Ref || terms != row.Terms {

@@ -104,7 +104,7 @@ func (s *story) writeFaults() {
 func (s *story) writeReceipt(t *testing.T) {
 	network, row := chaintest.New(t, s.workload.Stakes()), s.workload.Transfers[rowWithReceipt]
 	in := instruction.Instruction{
-		Kind: instruction.DVP, Ref: row.Ref, Expiry: 1, From: instruction.Account(row.From), To: instruction.Account(row.To),
+		Kind: instruction.DVP, Ref: row.Ref, Expiry: 1, From: row.From.OnLedger(), To: row.To.OnLedger(),
 		ISIN: row.ISIN, Quantity: row.Quantity, Currency: row.Currency, Amount: row.Amount,
 		Signatures: []instruction.Signature{{Member: 1}, {Member: 2}},
 	}

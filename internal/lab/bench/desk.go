@@ -62,7 +62,7 @@ func (d *desk) instruction(row int) instruction.Instruction {
 	}
 	return instruction.Instruction{
 		Kind: kind, Ref: transfer.Ref, Expiry: d.expiry,
-		From: instruction.Account(transfer.From), To: instruction.Account(transfer.To),
+		From: transfer.From.OnLedger(), To: transfer.To.OnLedger(),
 		ISIN: transfer.ISIN, Quantity: transfer.Quantity, Currency: transfer.Currency, Amount: transfer.Amount,
 	}
 }

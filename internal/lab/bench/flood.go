@@ -83,7 +83,7 @@ func (f *flooder) floodRelay(ctx context.Context, relay *client.Connection, faul
 func (f *flooder) overdraft(fault workload.Fault) []byte {
 	in := instruction.Instruction{
 		Kind: instruction.FOP, Ref: fmt.Sprintf("flood-%d-%d", fault.At, f.made.Add(1)), Expiry: f.expiry,
-		From: instruction.Account{Member: f.signer.Member, Number: 1 << 62}, To: instruction.Account{Member: f.signer.Member},
+		From: instruction.Account{Member: f.signer.Member, ID: "flood"}, To: instruction.Account{Member: f.signer.Member, ID: "0"},
 		ISIN: "US0378331005", Quantity: 1,
 	}
 	in.Sign(f.chain.ID, f.signer)

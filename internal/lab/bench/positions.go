@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tidewater-clearing/tidewater/client"
+	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/lab/bench/record"
 	"github.com/tidewater-clearing/tidewater/internal/lab/workload"
 )
@@ -101,9 +102,13 @@ func changes(opening []workload.Holding, current []client.Position) (changed []r
 		opened[key{holding.Account.Number, holding.Asset}] += holding.Quantity
 	}
 	for _, position := range current {
-		key := key{position.Account, position.Asset}
+		account, named := workload.AccountOf(instruction.Account{ID: position.Account})
+		if !named {
+			continue // Its member opened it by hand, so no row touches it.
+		}
+		key := key{account.Number, position.Asset}
 		if opened[key] != position.Quantity {
-			changed = append(changed, record.Position(position))
+			changed = append(changed, record.Position{Account: key.account, Asset: key.asset, Quantity: position.Quantity})
 		}
 		delete(opened, key)
 	}

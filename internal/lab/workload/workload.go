@@ -10,7 +10,10 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"strconv"
 	"time"
+
+	"github.com/tidewater-clearing/tidewater/instruction"
 )
 
 // Workload is everything that a run plays.
@@ -31,6 +34,18 @@ type Validator struct {
 type Account struct {
 	Member uint64
 	Number uint64
+}
+
+// OnLedger returns the account as the ledger knows it: its identifier is its number in decimal.
+func (a Account) OnLedger() instruction.Account {
+	return instruction.Account{Member: a.Member, ID: strconv.FormatUint(a.Number, 10)}
+}
+
+// AccountOf is the inverse of OnLedger. It fails for an account that no workload could name.
+func AccountOf(account instruction.Account) (named Account, ok bool) {
+	number, _ := strconv.ParseUint(account.ID, 10, 64)
+	named = Account{account.Member, number}
+	return named, named.OnLedger() == account
 }
 
 // Holding is an opening position. Its asset is an ISIN or a currency.
@@ -95,6 +110,27 @@ func (w *Workload) Members() []uint64 {
 		}
 	}
 	return slices.Sorted(maps.Keys(named))
+}
+
+// Accounts returns every account that the workload names, once each.
+func (w *Workload) Accounts() []Account {
+	numbers := map[uint64][]uint64{}
+	name := func(account Account) { numbers[account.Member] = append(numbers[account.Member], account.Number) }
+	for _, holding := range w.Holdings {
+		name(holding.Account)
+	}
+	for _, transfer := range w.Transfers {
+		name(transfer.From)
+		name(transfer.To)
+	}
+	var accounts []Account
+	for _, member := range slices.Sorted(maps.Keys(numbers)) {
+		slices.Sort(numbers[member])
+		for _, number := range slices.Compact(numbers[member]) {
+			accounts = append(accounts, Account{member, number})
+		}
+	}
+	return accounts
 }
 
 // Regions returns the regions in the order in which they are first named.

@@ -93,7 +93,7 @@ func TestStagesAreNeverBlurred(t *testing.T) {
 	expect(d.status(1, "ref"), v1.Stage_STAGE_PENDING)
 	d.Step()
 	expect(d.status(1, "ref"), v1.Stage_STAGE_ATTESTED)
-	if positions := must.Get(d.ListPositions(d.as(2), &v1.ListPositionsRequest{Account: new(uint64(7))})); len(positions.Positions) != 0 {
+	if positions := must.Get(d.ListPositions(d.as(2), &v1.ListPositionsRequest{Account: "7"})); len(positions.Positions) != 0 {
 		t.Errorf("an attested transfer shows in %v", positions)
 	}
 	if network := must.Get(d.GetNetwork(d.ctx, &v1.GetNetworkRequest{})); network.Attested.Height != 1 || network.Final.Height != 0 {
@@ -104,7 +104,7 @@ func TestStagesAreNeverBlurred(t *testing.T) {
 	if r := d.verify(d.status(1, "ref").Receipt); r.Outcome != instruction.Settled || r.Height != 1 {
 		t.Errorf("the receipt is %+v", r)
 	}
-	if positions := must.Get(d.ListPositions(d.as(2), &v1.ListPositionsRequest{Account: new(uint64(7))})); positions.Height != 1 || positions.Positions[0].Quantity != 5 {
+	if positions := must.Get(d.ListPositions(d.as(2), &v1.ListPositionsRequest{Account: "7"})); positions.Height != 1 || positions.Positions[0].Quantity != 5 {
 		t.Errorf("the final positions are %v", positions)
 	}
 	expect(d.status(2, "ref"), v1.Stage_STAGE_UNKNOWN) // refs are the sender's own

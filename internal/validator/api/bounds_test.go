@@ -125,8 +125,10 @@ func TestPositionsComeInPagesOfOneHeight(t *testing.T) {
 	pay := func(ref any, account uint64) {
 		in := instruction.Instruction{
 			Kind: instruction.FOP, Ref: fmt.Sprint(ref), Expiry: 1 << 50, ISIN: apitest.Bond, Quantity: 1,
-			From: instruction.Account{Member: 1}, To: instruction.Account{Member: 2, Number: account},
+			From: instruction.Account{Member: 1, ID: "0"}, To: instruction.Account{Member: 2, ID: fmt.Sprint(account)},
 		}
+		open := instruction.Instruction{Kind: instruction.Open, Ref: in.Ref, Expiry: in.Expiry, To: in.To, Unsolicited: true}
+		d.Offer(append(ledgertest.Body(open, nil), make([]byte, 64)...))
 		d.Offer(append(ledgertest.Body(in, nil), make([]byte, 64)...))
 	}
 	for account := range uint64(accounts) {

@@ -39,10 +39,10 @@ func listFor[Page proto.Message](ctx context.Context, s *Server, list func(membe
 // ListPositions implements the schema.
 func (s *Server) ListPositions(ctx context.Context, request *v1.ListPositionsRequest) (*v1.ListPositionsResponse, error) {
 	return listFor(ctx, s, func(member uint64) (*v1.ListPositionsResponse, error) {
-		page, err := s.backend.Ledger.ListPositions(ledger.Listing{Member: member, Only: request.Account, Token: request.PageToken, Limit: positionsPerPage})
+		page, err := s.backend.Ledger.ListPositions(ledger.Listing{Member: member, Account: request.Account, Token: request.PageToken, Limit: positionsPerPage})
 		response := &v1.ListPositionsResponse{Stage: v1.Stage_STAGE_FINAL, Height: page.Height, NextPageToken: page.Next}
 		for _, holding := range page.Items {
-			response.Positions = append(response.Positions, &v1.Position{Account: holding.Account.Number, Asset: holding.Asset, Quantity: holding.Quantity})
+			response.Positions = append(response.Positions, &v1.Position{Account: holding.Account.ID, Asset: holding.Asset, Quantity: holding.Quantity})
 		}
 		return response, err
 	})

@@ -67,10 +67,12 @@ var shortHistory = store.Options{KeepHeights: 128}
 func foundMarket(b *testing.B, accounts int, absence time.Duration) (c *cluster, disks map[string]string) {
 	market := ledgertest.NewMarket(accounts)
 	var holdings []ledger.Holding
+	var open []ledger.Account
 	market.Holdings(func(account instruction.Account, asset string, quantity uint64) {
 		holdings = append(holdings, ledger.Holding{Account: account, Asset: asset, Quantity: quantity})
+		open = append(open, ledger.Account{Account: account, Unsolicited: true})
 	})
-	c, disks = foundNetwork(b, relayCount, holdings, market.Found), map[string]string{"empty": b.TempDir()}
+	c, disks = foundNetwork(b, relayCount, holdings, market.Found, open...), map[string]string{"empty": b.TempDir()}
 	c.author = c.newNode(meter{waited: new(time.Duration)}, b.TempDir(), shortHistory)
 	c.author.open()
 	for height := 1; height <= leavingHeight+int(absence.Seconds()); height++ {

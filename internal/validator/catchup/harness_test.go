@@ -83,9 +83,9 @@ func foundCluster(t testing.TB, count int, options store.Options, checkpointInte
 }
 
 // foundNetwork makes every validator a relay, and any three of the first four a quorum.
-func foundNetwork(t testing.TB, count int, holdings []ledger.Holding, adjust func(*genesis.File)) *cluster {
+func foundNetwork(t testing.TB, count int, holdings []ledger.Holding, adjust func(*genesis.File), accounts ...ledger.Account) *cluster {
 	var opening bytes.Buffer
-	hash := must.Get(ledger.WriteOpening(&opening, holdings))
+	hash := must.Get(ledger.WriteOpening(&opening, holdings, accounts...))
 	c := &cluster{TB: t, clock: clock{now: time.Unix(1_800_000_000, 0)}, opening: opening.Bytes(), source: ledgertest.NewSource(1)}
 	stakes := append(slices.Repeat([]uint64{1000}, 4), slices.Repeat([]uint64{1}, count-4)...)
 	c.network = chaintest.New(t, stakes, adjust, func(file *genesis.File) {
@@ -197,7 +197,7 @@ func (n *node) finalize(final chain.FinalBlock) {
 // transfer makes an instruction that is well-formed, with room for a signature.
 func transfer(ref string) []byte {
 	return append(ledgertest.Body(instruction.Instruction{
-		Kind: instruction.FOP, Ref: ref, Expiry: 1 << 42, To: instruction.Account{Member: 1}, ISIN: ledgertest.Bonds[0], Quantity: 1,
+		Kind: instruction.FOP, Ref: ref, Expiry: 1 << 42, From: instruction.Account{ID: "0"}, To: instruction.Account{Member: 1, ID: "0"}, ISIN: ledgertest.Bonds[0], Quantity: 1,
 	}, nil), make([]byte, 64)...)
 }
 

@@ -13,7 +13,6 @@ import (
 	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/csvfile"
-	"github.com/tidewater-clearing/tidewater/internal/lab/workload"
 )
 
 // PublicKey joins a validator's vote key, proof of possession and network key
@@ -97,7 +96,7 @@ type Charter struct {
 	Start      time.Time
 	Parameters genesis.Parameters
 	// Validators, Members and Holdings are the paths of CSV files. Holdings is optional.
-	Validators, Members, Holdings string
+	Validators, Members, Accounts, Holdings string
 	// OperatorThreshold is a majority if it is zero.
 	OperatorThreshold uint32
 	// Weights take the place of those in the members' file.
@@ -124,11 +123,9 @@ func (c Charter) Found(genesisPath, openingPath string) (_ *genesis.File, err er
 	if err := file.VerifyProofs(); err != nil {
 		return nil, err
 	}
-	var holdings []workload.Holding
-	if c.Holdings != "" {
-		if holdings, err = workload.ReadHoldings(c.Holdings); err != nil {
-			return nil, err
-		}
+	opening, err := readOpening(c.Accounts, c.Holdings)
+	if err != nil {
+		return nil, err
 	}
-	return file, Write(file, holdings, genesisPath, openingPath)
+	return file, Write(file, opening, genesisPath, openingPath)
 }

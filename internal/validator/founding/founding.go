@@ -7,16 +7,11 @@ import (
 	"bufio"
 	"crypto/ed25519"
 	"errors"
-	"fmt"
-	"io"
 	"os"
 
 	"github.com/tidewater-clearing/tidewater/genesis"
-	"github.com/tidewater-clearing/tidewater/instruction"
-	"github.com/tidewater-clearing/tidewater/internal/lab/workload"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/bls"
 	"github.com/tidewater-clearing/tidewater/internal/validator/config"
-	"github.com/tidewater-clearing/tidewater/internal/validator/ledger"
 )
 
 // Validator returns the public side of a validator's key.
@@ -34,29 +29,9 @@ func public(seed config.Seed) genesis.Key {
 	return genesis.Key(seed.Ed25519().Public().(ed25519.PublicKey))
 }
 
-// WriteOpening encodes the opening state and returns the hash that genesis needs.
-func WriteOpening(out io.Writer, file *genesis.File, holdings []workload.Holding) (genesis.Hash, error) {
-	members := map[uint64]bool{}
-	for _, member := range file.Members {
-		members[member.ID] = true
-	}
-	opening := make([]ledger.Holding, len(holdings))
-	for index, holding := range holdings {
-		if !members[holding.Account.Member] {
-			return genesis.Hash{}, fmt.Errorf("holdings: member: %d is not among the members", holding.Account.Member)
-		}
-		opening[index] = ledger.Holding{Account: instruction.Account(holding.Account), Asset: holding.Asset, Quantity: holding.Quantity}
-	}
-	hash, err := ledger.WriteOpening(out, opening)
-	if err != nil {
-		return hash, fmt.Errorf("holdings: %w", err)
-	}
-	return hash, nil
-}
-
 // Write saves the opening state, completes the genesis file with its hash, and
 // saves that too.
-func Write(file *genesis.File, holdings []workload.Holding, genesisPath, openingPath string) error {
+func Write(file *genesis.File, state Opening, genesisPath, openingPath string) error {
 	if err := file.Validate(); err != nil {
 		return err
 	}
@@ -65,7 +40,7 @@ func Write(file *genesis.File, holdings []workload.Holding, genesisPath, opening
 		return err
 	}
 	buffered := bufio.NewWriter(opening)
-	file.Opening, err = WriteOpening(buffered, file, holdings)
+	file.Opening, err = state.Encode(buffered, file)
 	if err := errors.Join(err, buffered.Flush(), opening.Close()); err != nil {
 		return errors.Join(err, os.Remove(openingPath))
 	}

@@ -9,7 +9,7 @@ import (
 
 // position names a quantity within a book.
 type position struct {
-	account uint64
+	account uint64 // its number in the directory
 	asset   uint32
 }
 
@@ -22,7 +22,7 @@ func (p position) precedes(other position) int {
 	return -int(borrow)
 }
 
-// book is one member's non-zero positions, in order.
+// book is one member's accounts, and their non-zero positions in order.
 //
 // Positions are most of a validator's memory, and a checkpoint needs them in
 // order, so a Go map would be both too large and too slow to write out. A book is
@@ -33,6 +33,8 @@ func (p position) precedes(other position) int {
 // Where pages begin depends on the order of past changes, so it may differ between
 // validators. It must never affect an outcome or a snapshot.
 type book struct {
+	accounts directory
+
 	// Each index entry's page holds the positions from that entry's floor up to the
 	// next one's. The first floor is zero.
 	index []indexEntry
@@ -209,6 +211,7 @@ func (b *book) extend(entries []entry) {
 
 // copyTo overwrites another book, in the memory that it has already.
 func (b *book) copyTo(other *book) {
+	b.accounts.copyTo(&other.accounts)
 	other.index, other.free, other.size = append(other.index[:0], b.index...), append(other.free[:0], b.free...), b.size
 	other.slabs = slices.Grow(other.slabs[:0], len(b.slabs))[:len(b.slabs)]
 	for i, slab := range b.slabs {

@@ -28,11 +28,11 @@ type scratch struct {
 // prepared is an instruction with all that can be worked out before its turn.
 type prepared struct {
 	instruction.Instruction
-	malformed        bool
-	key              RefKey
-	terms            TermsHash
-	bond, cash       uint64 // asset codes
-	fromHint, toHint hint
+	malformed          bool
+	key                RefKey
+	terms              TermsHash
+	bond, cash         uint64 // asset codes
+	fromGuess, toGuess guess
 	// If the key is in the history, firstTerms is what it was first used for.
 	inHistory  bool
 	firstTerms TermsHash
@@ -154,6 +154,8 @@ func (x *execution) decide(p *prepared, body []byte) instruction.Outcome {
 		return x.transfer(p)
 	case instruction.Deliver, instruction.Receive:
 		return x.match(p, body)
+	case instruction.Open:
+		return x.open(p)
 	case instruction.Cancel:
 		return x.cancel(p)
 	case instruction.Issue, instruction.Fund:

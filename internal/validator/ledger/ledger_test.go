@@ -72,6 +72,9 @@ type step struct {
 
 func TestAgreesWithNaiveLedgerThroughForksAndRestarts(t *testing.T) {
 	seen := runTrials(t, standardLimits)
+	if seen[instruction.UnknownAccount] == 0 || seen[instruction.NotAccepted] == 0 {
+		t.Errorf("the trials never met an account that refuses: %v", seen)
+	}
 	for outcome := instruction.ShortOfSecurities; outcome <= instruction.Lapsed; outcome++ {
 		if seen[outcome] == 0 && outcome != instruction.TooManyOpen && outcome != instruction.LimitReached {
 			t.Errorf("the trials never produced %q", outcome)
@@ -80,7 +83,7 @@ func TestAgreesWithNaiveLedgerThroughForksAndRestarts(t *testing.T) {
 }
 
 // Every founder starts with 15 positions, and there is room for one more member and one more asset.
-var tightLimits = Limits{Members: ledgertest.Founders + 1, Assets: 4, Positions: 16, KeyVersions: 3, Unmatched: 2}
+var tightLimits = Limits{Members: ledgertest.Founders + 1, Assets: 4, Accounts: 6, Positions: 16, Unsolicited: 15, KeyVersions: 3, Unmatched: 2}
 
 func TestEveryStateAtTheLimitsSurvivesACheckpoint(t *testing.T) {
 	if seen := runTrials(t, tightLimits); seen[instruction.LimitReached] == 0 || seen[instruction.TooManyOpen] == 0 {
@@ -203,8 +206,8 @@ func (r *trial) compareFinalState() {
 }
 
 func delivery(member uint64, ref int) instruction.Instruction {
-	return instruction.Instruction{Kind: instruction.Deliver, Ref: fmt.Sprint(ref), Expiry: 10, From: instruction.Account{Member: member},
-		To: instruction.Account{Member: 77}, ISIN: ledgertest.Bonds[0], Quantity: 1, Currency: "USD", Amount: 1}
+	return instruction.Instruction{Kind: instruction.Deliver, Ref: fmt.Sprint(ref), Expiry: 10, From: instruction.Account{Member: member, ID: "0"},
+		To: instruction.Account{Member: 77, ID: "0"}, ISIN: ledgertest.Bonds[0], Quantity: 1, Currency: "USD", Amount: 1}
 }
 
 func tally(l *Ledger, block Block) map[instruction.Outcome]int {
@@ -245,12 +248,13 @@ func TestATradeWithinOneMemberRespectsItsLimit(t *testing.T) {
 	l := opened()
 	l.Limits.Positions = 17
 	issue := instruction.Instruction{Kind: instruction.Issue, Ref: "issue", Expiry: 10, By: 1,
-		To: instruction.Account{Number: 7}, ISIN: ledgertest.Bonds[2], Quantity: 2}
+		To: instruction.Account{Member: 1, ID: "new"}, ISIN: ledgertest.Bonds[2], Quantity: 2}
 	trade := instruction.Instruction{Kind: instruction.DVP, Ref: "trade", Expiry: 10,
-		From: issue.To, ISIN: issue.ISIN, Quantity: 1, Currency: "USD", Amount: 1}
-	got := tally(l, Block{Bodies: [][]byte{ledgertest.Body(issue, nil), ledgertest.Body(trade, nil)}})
-	if got[instruction.Settled] != 1 || got[instruction.LimitReached] != 1 || l.books[0].size != 16 {
-		t.Errorf("outcomes %v, and %d positions", got, l.books[0].size)
+		From: issue.To, To: instruction.Account{Member: 1, ID: "0"}, ISIN: issue.ISIN, Quantity: 1, Currency: "USD", Amount: 1}
+	open := instruction.Instruction{Kind: instruction.Open, Ref: "open", Expiry: 10, To: issue.To}
+	got := tally(l, Block{Bodies: [][]byte{ledgertest.Body(open, nil), ledgertest.Body(issue, nil), ledgertest.Body(trade, nil)}})
+	if got[instruction.Settled] != 2 || got[instruction.LimitReached] != 1 || l.books[1].size != 16 {
+		t.Errorf("outcomes %v, and %d positions", got, l.books[1].size)
 	}
 }
 
@@ -325,8 +329,8 @@ func TestOpening(t *testing.T) {
 		t.Error("the order of the holdings changes the opening")
 	}
 	for name, extra := range map[string]Holding{
-		"a bad asset": {Asset: "US0378331006", Quantity: 1},
-		"an overflow": {Asset: "USD", Quantity: MaxPosition},
+		"a bad asset": {Account: holdings[0].Account, Asset: "US0378331006", Quantity: 1},
+		"an overflow": {Account: holdings[0].Account, Asset: "USD", Quantity: MaxPosition},
 	} {
 		if _, err := WriteOpening(new(bytes.Buffer), append(holdings, extra)); err == nil {
 			t.Errorf("%s was accepted", name)
@@ -345,7 +349,7 @@ func TestLargeOpeningSurvivesItsEncoding(t *testing.T) {
 	file, _, _ := world()
 	var holdings []Holding
 	for number := range uint64(40_000) {
-		holdings = append(holdings, Holding{instruction.Account{Member: 1, Number: number * number * number}, "USD", number + 1})
+		holdings = append(holdings, Holding{instruction.Account{Member: 1, ID: fmt.Sprint(number * number * number)}, "USD", number + 1})
 	}
 	var opening bytes.Buffer
 	file.Opening = must.Get(WriteOpening(&opening, holdings))

@@ -18,8 +18,13 @@ type Limits struct {
 	// Assets counts the bonds and currencies that have ever existed.
 	Assets int
 	// The rest apply to each member. Positions counts those that are not zero.
-	Positions, KeyVersions, Unmatched int
+	Accounts, Positions, KeyVersions, Unmatched int
+	// Unsolicited is how many positions a member may have before others can start no more for it.
+	Unsolicited int
 }
 
 // standardLimits are part of the ledger's rules, as docs/ledger.md states them.
-var standardLimits = Limits{Members: 1 << 16, Assets: unknownAsset, Positions: 1 << 24, KeyVersions: 1 << 10, Unmatched: MaxUnmatched}
+var standardLimits = Limits{
+	Members: 1 << 16, Assets: unknownAsset,
+	Accounts: 1 << 22, Positions: 1 << 24, Unsolicited: 1 << 23, KeyVersions: 1 << 10, Unmatched: MaxUnmatched,
+}

@@ -33,7 +33,9 @@ var (
 // A Listing asks for one page of a member's positions or unmatched instructions.
 type Listing struct {
 	Member uint64
-	// Only, if not nil, is the one account to list, or the one counterparty.
+	// Account, if not empty, is the one account whose positions to list.
+	Account string
+	// Only, if not nil, is the one counterparty whose instructions to list.
 	Only *uint64
 	// Token is empty for the first page, and otherwise the Next of the page before.
 	Token []byte
@@ -103,18 +105,22 @@ type Holding struct {
 	Quantity uint64
 }
 
-// ListPositions lists non-zero positions by account. Within a page they are then by
-// asset, but an account's assets may be spread over pages in any order.
+// ListPositions lists non-zero positions. Pages follow the order in which the accounts
+// were opened, and each is sorted by account identifier and then by asset.
 func (l *Ledger) ListPositions(listing Listing) (Page[Holding], error) {
 	at, start, err := l.resume(listing.Token)
 	if err != nil {
 		return Page[Holding]{}, err
 	}
 	wanted := span{start.from, position{math.MaxUint64, unknownAsset}}
-	if only := listing.Only; only != nil {
-		wanted.end.account = *only
-		if start.from.account < *only {
-			wanted.from = position{account: *only}
+	names, only, open := l.accountsAt(at, listing.Member, listing.Account)
+	if listing.Account != "" && !open {
+		return Page[Holding]{at.height, nil, l.finish(at, nil)}, nil
+	}
+	if open {
+		wanted.end.account = only
+		if start.from.account < only {
+			wanted.from = position{account: only}
 		}
 	}
 	entries, read := l.entriesAt(at, listing.Member, wanted, listing.Limit)
@@ -122,7 +128,21 @@ func (l *Ledger) ListPositions(listing Listing) (Page[Holding], error) {
 	if read != wanted {
 		next = &bookmark{from: read.end}
 	}
-	return Page[Holding]{at.height, holdings(listing.Member, entries, at.assets), l.finish(at, next)}, nil
+	return Page[Holding]{at.height, holdings(listing.Member, entries, &names, at.assets), l.finish(at, next)}, nil
+}
+
+// accountsAt returns a directory that can name the accounts that were open after a committed
+// layer's block, and looks one up. That one may have been opened later, and then held nothing.
+func (l *Ledger) accountsAt(at *layer, member uint64, id string) (names directory, account uint64, open bool) {
+	index, known := at.members.index(member)
+	if !known {
+		return names, 0, false
+	}
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	accounts := &l.books[index].accounts
+	account, open = accounts.find(id)
+	return directory{text: accounts.text, ends: accounts.ends}, account, open
 }
 
 // A span is the positions from one up to, but not including, another.
@@ -172,17 +192,17 @@ func (l *Ledger) entriesAt(at *layer, member uint64, within span, limit int) ([]
 	return entries, within
 }
 
-func holdings(member uint64, entries []entry, known *assets) []Holding {
+func holdings(member uint64, entries []entry, accounts *directory, known *assets) []Holding {
 	holdings := make([]Holding, len(entries))
 	names := map[uint32]string{}
 	for i, e := range entries {
 		if names[e.asset] == "" {
 			names[e.asset] = assetName(known.codes[e.asset])
 		}
-		holdings[i] = Holding{instruction.Account{Member: member, Number: e.account}, names[e.asset], e.quantity}
+		holdings[i] = Holding{instruction.Account{Member: member, ID: accounts.id(e.account)}, names[e.asset], e.quantity}
 	}
 	slices.SortFunc(holdings, func(a, b Holding) int {
-		return cmp.Or(cmp.Compare(a.Account.Number, b.Account.Number), strings.Compare(a.Asset, b.Asset))
+		return cmp.Or(instruction.CompareAccountIDs(a.Account.ID, b.Account.ID), strings.Compare(a.Asset, b.Asset))
 	})
 	return holdings
 }

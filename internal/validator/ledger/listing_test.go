@@ -8,6 +8,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/must"
 	"github.com/tidewater-clearing/tidewater/internal/validator/ledger/ledgertest"
 )
@@ -59,12 +60,12 @@ func TestPagesAddUpToTheListingAtTheFirstOnesHeight(t *testing.T) {
 			}
 			_, want := c.Positions(member)
 			if seed%2 == 0 {
-				listing.Only = &ledgertest.Accounts[c.source.IntN(len(ledgertest.Accounts))]
-				want = slices.DeleteFunc(want, func(h Holding) bool { return h.Account.Number != *listing.Only })
+				listing.Account = ledgertest.Accounts[c.source.IntN(len(ledgertest.Accounts))]
+				want = slices.DeleteFunc(want, func(h Holding) bool { return h.Account.ID != listing.Account })
 			}
 			got := readSlowly(t, c, listing, c.ListPositions)
 			slices.SortFunc(got, func(a, b Holding) int {
-				return cmp.Or(cmp.Compare(a.Account.Number, b.Account.Number), strings.Compare(a.Asset, b.Asset))
+				return cmp.Or(instruction.CompareAccountIDs(a.Account.ID, b.Account.ID), strings.Compare(a.Asset, b.Asset))
 			})
 			if !slices.Equal(got, want) {
 				t.Fatalf("seed %d:\n got %v\nwant %v", seed, got, want)

@@ -143,7 +143,7 @@ func (x *execution) ownUnmatched() *unmatched {
 // match tries the trade at once if its other side is waiting, and both sides
 // then end alike. Otherwise the instruction waits.
 func (x *execution) match(p *prepared, body []byte) instruction.Outcome {
-	if _, _, refusal := x.parties(p.From.Member, p.To.Member); refusal != unrefused {
+	if _, _, refusal := x.locateBoth(p); refusal != unrefused {
 		return refusal
 	}
 	if other := x.unmatched.matchFor(&p.Instruction, x.block.Time); other != nil {

@@ -187,15 +187,32 @@ func (d *decoder) books(state registry) []*book {
 	return books
 }
 
+func (d *decoder) accounts(into *directory) {
+	count := d.count(maxAccounts)
+	into.reserve(count)
+	into.text = make([]byte, 0, d.count(count*instruction.MaxAccountIDLength))
+	for range count {
+		id := string(d.take(d.count(instruction.MaxAccountIDLength)))
+		account, added := into.add(id)
+		if !added || instruction.CheckAccountID(id) != nil {
+			d.fail("bad account")
+			break
+		}
+		into.unsolicited[account] = d.take(1)[0] != 0
+	}
+}
+
 func (d *decoder) book(assets int) *book {
 	// Enough for several pages, so that rounding up to whole ones wastes little.
 	const entriesAtOnce = 256
 	b, entries := newBook(), make([]entry, 0, entriesAtOnce)
+	d.accounts(&b.accounts)
 	var last position
 	for count := d.count(unlimited); count > 0; count-- {
 		account, asset, quantity := last.account+d.number(), d.number(), d.number()
 		next := position{account, uint32(asset)}
-		if asset >= uint64(assets) || quantity == 0 || quantity > MaxPosition || b.size+len(entries) > 0 && last.precedes(next) == 0 {
+		known := account < uint64(b.accounts.size()) && asset < uint64(assets)
+		if !known || quantity == 0 || quantity > MaxPosition || b.size+len(entries) > 0 && last.precedes(next) == 0 {
 			d.fail("bad position")
 			break
 		}

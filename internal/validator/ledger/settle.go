@@ -19,6 +19,11 @@ type leg struct {
 	source, target uint64
 }
 
+func legOf(asset uint32, from, to place) leg {
+	from.asset, to.asset = asset, asset
+	return leg{from: from, to: to}
+}
+
 func (x *execution) read(at *place) uint64 {
 	return x.ledger.books[at.member].get(at.position, &at.hint)
 }
@@ -39,21 +44,18 @@ func (x *execution) parties(first, second uint64) (uint32, uint32, instruction.O
 // transfer moves the securities, and the cash if there is any: both or neither.
 // A bond is never a currency, so the two legs can't touch the same position.
 func (x *execution) transfer(p *prepared) instruction.Outcome {
-	seller, buyer, refusal := x.parties(p.From.Member, p.To.Member)
+	seller, buyer, refusal := x.locateBoth(p)
 	if refusal != unrefused {
 		return refusal
 	}
-	bond := x.assets.index(p.bond)
-	securities := leg{from: place{seller, position{p.From.Number, bond}, p.fromHint}, to: place{buyer, position{p.To.Number, bond}, p.toHint}}
+	securities := legOf(x.assets.index(p.bond), seller, buyer)
 	x.plan(&securities, p.Quantity)
 	if securities.source < p.Quantity {
 		return instruction.ShortOfSecurities
 	}
 	var cash leg
 	if p.Amount > 0 {
-		cash.from, cash.to = securities.to, securities.from
-		cash.from.asset = x.assets.index(p.cash)
-		cash.to.asset = cash.from.asset
+		cash = legOf(x.assets.index(p.cash), securities.to, securities.from)
 		x.plan(&cash, p.Amount)
 		if cash.source < p.Amount {
 			return instruction.ShortOfCash
@@ -62,8 +64,13 @@ func (x *execution) transfer(p *prepared) instruction.Outcome {
 	if securities.overflows() || cash.overflows() {
 		return instruction.Overflow
 	}
+	if p.Kind == instruction.FOP && securities.target == 0 && seller.member != buyer.member {
+		if refusal := x.admitUnsolicited(buyer, true); refusal != unrefused {
+			return refusal
+		}
+	}
 	// Both legs count together: within one member, each may open a position.
-	for _, member := range [...]uint32{seller, buyer} {
+	for _, member := range [...]uint32{seller.member, buyer.member} {
 		if !x.hasRoom(member, securities.growth(member)+cash.growth(member)) {
 			return instruction.LimitReached
 		}

@@ -2,20 +2,16 @@ package ledger
 
 import (
 	"bufio"
-	"crypto/sha256"
 	"encoding/binary"
-	"fmt"
 	"io"
-	"maps"
-	"slices"
 
-	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/wire"
 )
 
 // A snapshot is the members, the unmatched instructions, the assets, their
 // owners and the books, in that order. An opening is the assets and the books
-// alone. Equal states have equal bytes, since validators agree on their hash.
+// alone. A book is a member's accounts, and then its positions.
+// Equal states have equal bytes, since validators agree on their hash.
 
 const bufferSize = 64 << 10
 
@@ -67,71 +63,6 @@ func (s *Snapshot) Write(w io.Writer) error {
 	return e.Flush()
 }
 
-// WriteOpening encodes the positions that a chain starts from, and returns the
-// hash by which its genesis file names them. Holdings of one asset in one
-// account add up, and their order does not matter.
-func WriteOpening(w io.Writer, holdings []Holding) ([32]byte, error) {
-	known, err := assetsOf(holdings)
-	if err != nil {
-		return [32]byte{}, err
-	}
-	books, err := booksOf(holdings, known)
-	if err != nil {
-		return [32]byte{}, err
-	}
-	sum := sha256.New()
-	e := encoder{bufio.NewWriterSize(io.MultiWriter(w, sum), bufferSize)}
-	e.assets(known)
-	e.number(len(books))
-	for _, member := range slices.Sorted(maps.Keys(books)) {
-		if err := e.book(member, books[member]); err != nil {
-			return [32]byte{}, err
-		}
-	}
-	err = e.Flush()
-	return [32]byte(sum.Sum(nil)), err
-}
-
-func assetsOf(holdings []Holding) (*assets, error) {
-	codes := map[uint64]bool{}
-	for i, holding := range holdings {
-		if err := instruction.CheckAsset(holding.Asset); err != nil {
-			return nil, fmt.Errorf("holding %d: %w", i, err)
-		}
-		codes[assetCode(holding.Asset)] = true
-	}
-	if len(codes) > standardLimits.Assets {
-		return nil, fmt.Errorf("holdings: more than %d assets", standardLimits.Assets)
-	}
-	known := new(assets)
-	for _, code := range slices.Sorted(maps.Keys(codes)) {
-		known.add(code)
-	}
-	return known, nil
-}
-
-func booksOf(holdings []Holding, known *assets) (map[uint64]*book, error) {
-	books := map[uint64]*book{}
-	for i, holding := range holdings {
-		b := books[holding.Account.Member]
-		if b == nil {
-			b = newBook()
-			books[holding.Account.Member] = b
-		}
-		at := position{holding.Account.Number, known.index(assetCode(holding.Asset))}
-		var near hint
-		held := b.get(at, &near)
-		if holding.Quantity > MaxPosition-held {
-			return nil, fmt.Errorf("holding %d: quantity: the position is over %d", i, uint64(MaxPosition))
-		}
-		b.set(at, near, held+holding.Quantity)
-		if b.size > standardLimits.Positions {
-			return nil, fmt.Errorf("holding %d: member %d has more than %d positions", i, holding.Account.Member, standardLimits.Positions)
-		}
-	}
-	return books, nil
-}
-
 // encoder relies on bufio.Writer's errors being sticky.
 type encoder struct{ *bufio.Writer }
 
@@ -165,10 +96,19 @@ func (e encoder) assets(a *assets) {
 	e.numbers(a.codes...)
 }
 
+func (e encoder) accounts(d *directory) {
+	e.numbers(uint64(d.size()), uint64(len(d.text)))
+	for account, unsolicited := range d.unsolicited {
+		e.Write(wire.AppendBool(wire.AppendBytes(e.AvailableBuffer(), d.bytes(uint64(account))), unsolicited))
+	}
+}
+
 func (e encoder) book(member uint64, b *book) error {
 	var account uint64
 	out := make([]byte, 0, maxPageEntries*3*binary.MaxVarintLen64)
-	e.numbers(member, uint64(b.size))
+	e.numbers(member)
+	e.accounts(&b.accounts)
+	e.number(b.size)
 	for entries := range b.all() {
 		out = out[:0]
 		for _, held := range entries {

@@ -26,8 +26,12 @@ func (x *execution) permit(sender uint64, s supply, account instruction.Account)
 	if !slices.Contains(s.entitled, sender) || !x.assets.mayChange(sender, s.code) {
 		return place{}, instruction.NotPermitted
 	}
-	_, holder, refusal := x.parties(sender, account.Member)
-	return place{member: holder, position: position{account.Number, x.assets.index(s.code)}}, refusal
+	if _, _, refusal := x.parties(sender, account.Member); refusal != unrefused {
+		return place{}, refusal
+	}
+	at, refusal := x.locate(account)
+	at.asset = x.assets.index(s.code)
+	return at, refusal
 }
 
 // create issues a bond or funds cash.
@@ -38,7 +42,12 @@ func (x *execution) create(p *prepared) instruction.Outcome {
 		return refusal
 	}
 	held := x.read(&to)
+	if held == 0 && p.By != p.To.Member {
+		refusal = x.admitUnsolicited(to, p.Kind == instruction.Issue)
+	}
 	switch {
+	case refusal != unrefused:
+		return refusal
 	case held > MaxPosition-s.quantity:
 		return instruction.Overflow
 	case held == 0 && !x.hasRoom(to.member, 1):

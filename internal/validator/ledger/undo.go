@@ -1,12 +1,22 @@
 package ledger
 
-import "iter"
+import (
+	"iter"
+	"slices"
+)
 
 // undoLog is the quantities that one block overwrote. Each member's changes are
 // chained, newest first, so one book can be taken back without reading the rest.
 type undoLog struct {
 	changes []change
 	newest  []uint32 // by member index; counts from 1, and 0 is none
+	// accounts has, by member index, the accounts that the block opened or changed, oldest first.
+	accounts map[uint32][]accountChange
+}
+
+type accountChange struct {
+	account                uint32
+	opened, wasUnsolicited bool
 }
 
 type change struct {
@@ -20,6 +30,13 @@ func (u *undoLog) record(member uint32, p position, before uint64) {
 	}
 	u.changes = append(u.changes, change{p.account, before, p.asset, u.newest[member]})
 	u.newest[member] = uint32(len(u.changes))
+}
+
+func (u *undoLog) recordAccount(member uint32, change accountChange) {
+	if u.accounts == nil {
+		u.accounts = map[uint32][]accountChange{}
+	}
+	u.accounts[member] = append(u.accounts[member], change)
 }
 
 // overwritten yields a member's changes, newest first: each position and what it held before.
@@ -39,5 +56,11 @@ func (u *undoLog) overwritten(member uint32) iter.Seq2[position, uint64] {
 func (u *undoLog) revert(member uint32, b *book) {
 	for p, before := range u.overwritten(member) {
 		b.set(p, hint{}, before)
+	}
+	for _, change := range slices.Backward(u.accounts[member]) {
+		b.accounts.unsolicited[change.account] = change.wasUnsolicited
+		if change.opened {
+			b.accounts.removeNewest()
+		}
 	}
 }

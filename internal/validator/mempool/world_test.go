@@ -149,7 +149,7 @@ func (w *world) makeUp(member uint64, verdict byte) *transfer {
 	}
 	in := instruction.Instruction{
 		Kind: instruction.FOP, Ref: string(ref), Expiry: 1, ISIN: "US0378331005", Quantity: 1,
-		From: instruction.Account{Member: member}, To: instruction.Account{Member: member, Number: 1},
+		From: instruction.Account{Member: member, ID: "0"}, To: instruction.Account{Member: member, ID: "1"},
 		Signatures: []instruction.Signature{{Member: member}},
 	}
 	t := &transfer{member: member, encoded: in.Encode(), submitted: w.now}

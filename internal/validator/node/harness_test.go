@@ -57,6 +57,7 @@ func startNetwork(t *testing.T, size int) *network {
 	t.Parallel()
 	founding := &workload.Workload{Holdings: []workload.Holding{{Account: workload.Account{Member: 1}, Asset: bond, Quantity: 1000}}}
 	founding.Holdings = append(founding.Holdings, workload.Holding{Account: workload.Account{Member: 2}, Asset: bond, Quantity: 1})
+	founding.Holdings = append(founding.Holdings, workload.Holding{Account: workload.Account{Member: 1, Number: 1}, Asset: bond})
 	for range size {
 		founding.Validators = append(founding.Validators, workload.Validator{Stake: 1})
 	}
@@ -107,7 +108,7 @@ func (n *network) transfer(ref string) *receipt.Receipt {
 func (n *network) instruction(ref string) *instruction.Instruction {
 	in := &instruction.Instruction{
 		Kind: instruction.FOP, Ref: ref, Expiry: time.Now().Add(time.Hour).UnixMilli(),
-		From: instruction.Account{Member: 1}, To: instruction.Account{Member: 1, Number: 1}, ISIN: bond, Quantity: 1,
+		From: instruction.Account{Member: 1, ID: "0"}, To: instruction.Account{Member: 1, ID: "1"}, ISIN: bond, Quantity: 1,
 	}
 	in.Sign(n.client.ChainID(), n.member)
 	return in

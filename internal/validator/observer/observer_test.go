@@ -54,7 +54,7 @@ type world struct {
 func newWorld(t *testing.T, relays int) *world {
 	t.Parallel()
 	var opening bytes.Buffer
-	hash := must.Get(ledger.WriteOpening(&opening, []ledger.Holding{{Account: instruction.Account{Member: 1}, Asset: bond, Quantity: 1000}}))
+	hash := must.Get(ledger.WriteOpening(&opening, []ledger.Holding{{Account: instruction.Account{Member: 1, ID: "0"}, Asset: bond, Quantity: 1000}}))
 	network := chaintest.New(t, slices.Repeat([]uint64{1}, relays), ledgertest.Found, func(file *genesis.File) {
 		file.Opening, file.Time = hash, uint64(time.Now().Add(-time.Hour).UnixMilli())
 	})
@@ -75,7 +75,7 @@ type forgery struct {
 func (w *world) instructionAt(height uint64) *instruction.Instruction {
 	in, version := &instruction.Instruction{Kind: instruction.ReplaceKey, By: 1, Key: ledgertest.Key(1, 1)}, uint64(0)
 	if height > 1 {
-		in, version = &instruction.Instruction{Kind: instruction.FOP, From: instruction.Account{Member: 1}, To: instruction.Account{Member: 2}, ISIN: bond, Quantity: 1}, 1
+		in, version = &instruction.Instruction{Kind: instruction.FOP, From: instruction.Account{Member: 1, ID: "0"}, To: instruction.Account{Member: 2, ID: "0"}, ISIN: bond, Quantity: 1}, 1
 	}
 	in.Ref, in.Expiry = fmt.Sprint(height), time.Now().Add(time.Hour).UnixMilli()
 	in.Sign(w.ID, ledgertest.Signer(1, version))

@@ -27,10 +27,12 @@ func newMarket() *market { return &market{ledgertest.NewMarket(1_000_000)} }
 
 func (m *market) found(b *testing.B) *world {
 	var holdings []ledger.Holding
+	var open []ledger.Account
 	m.Holdings(func(account instruction.Account, asset string, quantity uint64) {
 		holdings = append(holdings, ledger.Holding{Account: account, Asset: asset, Quantity: quantity})
+		open = append(open, ledger.Account{Account: account, Unsolicited: true})
 	})
-	return foundWorld(b, holdings, m.Found)
+	return foundWorld(b, holdings, m.Found, open...)
 }
 
 func processTime() time.Duration {

@@ -115,7 +115,7 @@ func (v *validator) standsAt(links []link, had int, witness *validator) {
 func TestImportInManyPieces(t *testing.T) {
 	var holdings []ledger.Holding
 	for number := range uint64(100_000) {
-		holdings = append(holdings, ledger.Holding{Account: instruction.Account{Member: 77, Number: 10 + number}, Asset: "USD", Quantity: 1 << 60})
+		holdings = append(holdings, ledger.Holding{Account: instruction.Account{Member: 77, ID: fmt.Sprint(10 + number)}, Asset: "USD", Quantity: 1 << 60})
 	}
 	w := newWorld(t, holdings...)
 	leader, v := w.validator(), w.validator()

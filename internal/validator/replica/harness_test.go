@@ -32,9 +32,9 @@ type world struct {
 	proofs  map[[2]any]chain.FinalBlock // by block and results, since signing is slow
 }
 
-func foundWorld(t testing.TB, holdings []ledger.Holding, adjust func(*genesis.File)) *world {
+func foundWorld(t testing.TB, holdings []ledger.Holding, adjust func(*genesis.File), accounts ...ledger.Account) *world {
 	var opening bytes.Buffer
-	hash := must.Get(ledger.WriteOpening(&opening, holdings))
+	hash := must.Get(ledger.WriteOpening(&opening, holdings, accounts...))
 	w := &world{TB: t, opening: io.NewSectionReader(bytes.NewReader(opening.Bytes()), 0, int64(opening.Len())), source: ledgertest.NewSource(1)}
 	w.proofs = map[[2]any]chain.FinalBlock{}
 	w.Network = chaintest.New(t, []uint64{1}, adjust, func(file *genesis.File) { file.Opening = hash })

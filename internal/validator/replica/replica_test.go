@@ -120,7 +120,7 @@ func TestEveryLeafProvesItselfAndCanBeFound(t *testing.T) {
 
 func transfer(ref string) instruction.Instruction {
 	return instruction.Instruction{Kind: instruction.FOP, Ref: ref, Expiry: 1 << 50,
-		From: instruction.Account{Member: 1}, To: instruction.Account{Member: 2}, ISIN: ledgertest.Bonds[0], Quantity: 1}
+		From: instruction.Account{Member: 1, ID: "0"}, To: instruction.Account{Member: 2, ID: "0"}, ISIN: ledgertest.Bonds[0], Quantity: 1}
 }
 
 func TestNothingIsVisibleBeforeItIsFinal(t *testing.T) {

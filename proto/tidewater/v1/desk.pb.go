@@ -1311,8 +1311,8 @@ func (x *WatchOutcomesResponse) GetNextSkip() uint32 {
 
 type ListPositionsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// If set, only this account.
-	Account *uint64 `protobuf:"varint,1,opt,name=account,proto3,oneof" json:"account,omitempty"`
+	// If not empty, only this account.
+	Account string `protobuf:"bytes,1,opt,name=account,proto3" json:"account,omitempty"`
 	// Empty for the first page. Otherwise the last next_page_token, from this same node.
 	PageToken     []byte `protobuf:"bytes,2,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1349,11 +1349,11 @@ func (*ListPositionsRequest) Descriptor() ([]byte, []int) {
 	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{19}
 }
 
-func (x *ListPositionsRequest) GetAccount() uint64 {
-	if x != nil && x.Account != nil {
-		return *x.Account
+func (x *ListPositionsRequest) GetAccount() string {
+	if x != nil {
+		return x.Account
 	}
-	return 0
+	return ""
 }
 
 func (x *ListPositionsRequest) GetPageToken() []byte {
@@ -1437,7 +1437,7 @@ func (x *ListPositionsResponse) GetNextPageToken() []byte {
 
 type Position struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
-	Account uint64                 `protobuf:"varint,1,opt,name=account,proto3" json:"account,omitempty"`
+	Account string                 `protobuf:"bytes,1,opt,name=account,proto3" json:"account,omitempty"`
 	// An ISIN or a currency.
 	Asset string `protobuf:"bytes,2,opt,name=asset,proto3" json:"asset,omitempty"`
 	// In minor units.
@@ -1476,11 +1476,11 @@ func (*Position) Descriptor() ([]byte, []int) {
 	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{21}
 }
 
-func (x *Position) GetAccount() uint64 {
+func (x *Position) GetAccount() string {
 	if x != nil {
 		return x.Account
 	}
-	return 0
+	return ""
 }
 
 func (x *Position) GetAsset() string {
@@ -2341,20 +2341,18 @@ const file_tidewater_v1_desk_proto_rawDesc = "" +
 	"inclusions\x12\x1f\n" +
 	"\vnext_height\x18\x04 \x01(\x04R\n" +
 	"nextHeight\x12\x1b\n" +
-	"\tnext_skip\x18\x05 \x01(\rR\bnextSkip\"`\n" +
-	"\x14ListPositionsRequest\x12\x1d\n" +
-	"\aaccount\x18\x01 \x01(\x04H\x00R\aaccount\x88\x01\x01\x12\x1d\n" +
+	"\tnext_skip\x18\x05 \x01(\rR\bnextSkip\"O\n" +
+	"\x14ListPositionsRequest\x12\x18\n" +
+	"\aaccount\x18\x01 \x01(\tR\aaccount\x12\x1d\n" +
 	"\n" +
-	"page_token\x18\x02 \x01(\fR\tpageTokenB\n" +
-	"\n" +
-	"\b_account\"\xb8\x01\n" +
+	"page_token\x18\x02 \x01(\fR\tpageToken\"\xb8\x01\n" +
 	"\x15ListPositionsResponse\x12)\n" +
 	"\x05stage\x18\x01 \x01(\x0e2\x13.tidewater.v1.StageR\x05stage\x12\x16\n" +
 	"\x06height\x18\x02 \x01(\x04R\x06height\x124\n" +
 	"\tpositions\x18\x03 \x03(\v2\x16.tidewater.v1.PositionR\tpositions\x12&\n" +
 	"\x0fnext_page_token\x18\x04 \x01(\fR\rnextPageToken\"V\n" +
 	"\bPosition\x12\x18\n" +
-	"\aaccount\x18\x01 \x01(\x04R\aaccount\x12\x14\n" +
+	"\aaccount\x18\x01 \x01(\tR\aaccount\x12\x14\n" +
 	"\x05asset\x18\x02 \x01(\tR\x05asset\x12\x1a\n" +
 	"\bquantity\x18\x03 \x01(\x04R\bquantity\"o\n" +
 	"\x14ListUnmatchedRequest\x12'\n" +
@@ -2558,7 +2556,6 @@ func file_tidewater_v1_desk_proto_init() {
 		(*SettleResponse_Spread)(nil),
 		(*SettleResponse_Final)(nil),
 	}
-	file_tidewater_v1_desk_proto_msgTypes[19].OneofWrappers = []any{}
 	file_tidewater_v1_desk_proto_msgTypes[22].OneofWrappers = []any{}
 	file_tidewater_v1_desk_proto_msgTypes[30].OneofWrappers = []any{}
 	type x struct{}

@@ -5,7 +5,7 @@ import { parseObject } from "./json.js";
 import { type Schedule, checkSchedule, encodeSchedule, readSchedule } from "./schedule.js";
 import { Reader, check, equal, fromHex, join, list, sized, u8, varint } from "./wire.js";
 
-export interface Account { member: bigint; account: bigint }
+export interface Account { member: bigint; account: string }
 export interface Securities { isin: string; quantity: bigint }
 export interface Cash { currency: string; amount: bigint }
 
@@ -21,6 +21,8 @@ interface Fields {
   key: Uint8Array;
   /** Eleven characters, or empty for none. */
   bic: string;
+  /** Whether other members may deliver to the account a bond that it doesn't hold yet. */
+  unsolicited: boolean;
 }
 
 // `signers` names the fields whose members must sign, the sender first.
@@ -42,6 +44,7 @@ const kinds = {
   RECEIVE_FREE: { byte: 15, fields: ["from", "to", "securities"], signers: ["to"] },
   HOLD: { byte: 16, fields: ["by", "target"], signers: ["by"] },
   RELEASE: { byte: 17, fields: ["by", "target"], signers: ["by"] },
+  OPEN: { byte: 24, fields: ["to", "unsolicited"], signers: ["to"] },
 } as const;
 
 export type Kind = keyof typeof kinds;
@@ -120,8 +123,12 @@ interface Codec<T> {
 
 const member: Codec<bigint> = { write: varint, read: (reader) => reader.varint() };
 const account: Codec<Account> = {
-  write: (value) => join([varint(value.member), varint(value.account)]),
-  read: (reader) => ({ member: reader.varint(), account: reader.varint() }),
+  write: (value) => join([varint(value.member), sized(value.account)]),
+  read: (reader) => ({ member: reader.varint(), account: reader.text() }),
+  check(value) {
+    const valid = typeof value.account === "string" && /^(?! )[ -~]{1,35}(?<! )$/.test(value.account);
+    check(valid, "account must be 1 to 35 printable ASCII characters, with no space at either end");
+  },
 };
 const codecs: { [F in keyof Fields]: Codec<Fields[F]> } = {
   by: member,
@@ -152,6 +159,15 @@ const codecs: { [F in keyof Fields]: Codec<Fields[F]> } = {
     check: (target) => checkRef(typeof target === "string" ? target : target.ref, "target"),
   },
   subject: member,
+  unsolicited: {
+    write: (value) => u8(value ? 1 : 0),
+    read(reader) {
+      const flag = reader.u8();
+      check(flag <= 1, "unsolicited is neither true nor false");
+      return flag === 1;
+    },
+    check: (value) => check(typeof value === "boolean", "unsolicited must be true or false"),
+  },
   key: { write: (key) => key, read: (reader) => reader.take(32), check: checkKey },
   bic: {
     write: sized,

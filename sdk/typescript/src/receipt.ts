@@ -13,6 +13,7 @@ const outcomes = {
   7: "position would overflow", 8: "unknown member", 9: "member suspended", 10: "not permitted", 11: "cancelled",
   12: "too many open instructions", 13: "nothing to cancel", 14: "already a member", 15: "limit reached", 16: "lapsed",
   17: "not open", 18: "cancellation already requested",
+  32: "unknown account", 33: "not accepted by the account",
 } as const;
 
 const steps = {
@@ -147,6 +148,7 @@ function describe({ terms }: Body, standing: Standing, progress: Progress | unde
     ...securities, ...cash, ...(typeof target === "object" ? { target: target.ref, target_sender: target.sender } : { target }),
     subject, key: key && toHex(key), bic: bic || undefined,
     ...describeLifecycle(terms.schedule, progress),
+    unsolicited: fieldsOf(terms).unsolicited,
     height: block.height, iteration: block.iteration, block_hash: toHex(block.hash),
     block_time: new Date(Number(block.timeMs)).toJSON(),
   };

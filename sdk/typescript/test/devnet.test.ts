@@ -69,7 +69,7 @@ test("on a real network", { timeout: 180_000 }, async (t) => {
     const [chainId, expiry] = [devnet.genesis().chainId, BigInt(Date.now() + 600_000)];
     const replacement = (version: number) => ({ kind: "REPLACE_KEY", ref: `key-${version}`, by: 3n, key: ed25519.getPublicKey(seeds[version - 1]) } as const);
     await client.submit(await sign(chainId, { terms: replacement(1), expiry }, original));
-    const terms = { ...trade("T-5", 1n), from: { member: 3n, account: 1n } };
+    const terms = { ...trade("T-5", 1n), from: { member: 3n, account: "1" } };
     await client.submit(await sign(chainId, { terms, expiry }, second, buyer));
     await client.submit(await sign(chainId, { terms: replacement(2), expiry }, second));
 

@@ -50,6 +50,6 @@ export class Devnet {
 
 /** trade is between two members of a devnet, whose accounts hold a million of the bond. */
 export const trade = (ref: string, quantity: bigint): Terms => ({
-  kind: "DVP", ref, from: { member: 1n, account: 1n }, to: { member: 2n, account: 1n },
+  kind: "DVP", ref, from: { member: 1n, account: "1" }, to: { member: 2n, account: "1" },
   securities: { isin: "XS0000000017", quantity }, cash: { currency: "USD", amount: 4_975_000n },
 });

@@ -8,7 +8,7 @@ const chainId = Uint8Array.of(7, ...new Uint8Array(31));
 const signer = (member: bigint) => signerFromSeed(member, 0n, Buffer.from(String(member).padStart(32, "0")));
 const expiry = 1_800_000_000_000n;
 const terms: Terms = {
-  kind: "DVP", ref: "T-1", stamp: 1_799_999_400_000n, from: { member: 5n, account: 300n }, to: { member: 2n, account: 1n },
+  kind: "DVP", ref: "T-1", stamp: 1_799_999_400_000n, from: { member: 5n, account: "300" }, to: { member: 2n, account: "1" },
   securities: { isin: "US0378331005", quantity: 1000n }, cash: { currency: "USD", amount: 99_500n },
 };
 
@@ -41,7 +41,7 @@ test("nothing wrong is signed", async () => {
     [{ securities: { isin: "US0378331006", quantity: 1n } }, /check digit/],
     [{ cash: { currency: "USD", amount: 10n ** 18n } }, /amount must/],
     [{ cash: { currency: "USD", amount: 2 ** 53 + 2 } }, /not an exact integer/],
-    [{ to: { member: -1n, account: 1n } }, /does not fit/],
+    [{ to: { member: -1n, account: "1" } }, /does not fit/],
   ] as const) {
     await assert.rejects(sign(chainId, { terms: { ...terms, ...change } as Terms, expiry }, signer(5n)), complaint);
   }

@@ -23,7 +23,8 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/validator/mempool"
 )
 
-// Each founder of ledgertest opens with Holding of Bond in account 0.
+// Each founder of ledgertest opens with Holding of Bond in account "0". Its accounts up to "9"
+// are open too, and all of them accept what is unsolicited.
 const (
 	Bond    = "US0378331005"
 	Holding = 1_000_000_000
@@ -52,11 +53,15 @@ type Chain struct {
 func Start(t testing.TB, nodes int, adjustments ...func(*genesis.File)) *Chain {
 	c := &Chain{t: t, seen: map[string]bool{}}
 	var holdings []ledger.Holding
+	var accounts []ledger.Account
 	for _, member := range ledgertest.Members[:ledgertest.Founders] {
-		holdings = append(holdings, ledger.Holding{Account: instruction.Account{Member: member}, Asset: Bond, Quantity: Holding})
+		holdings = append(holdings, ledger.Holding{Account: instruction.Account{Member: member, ID: "0"}, Asset: Bond, Quantity: Holding})
+		for id := range 10 {
+			accounts = append(accounts, ledger.Account{Account: instruction.Account{Member: member, ID: fmt.Sprint(id)}, Unsolicited: true})
+		}
 	}
 	var opening bytes.Buffer
-	hash := must.Get(ledger.WriteOpening(&opening, holdings))
+	hash := must.Get(ledger.WriteOpening(&opening, holdings, accounts...))
 	c.opening = io.NewSectionReader(bytes.NewReader(opening.Bytes()), 0, int64(opening.Len()))
 	adjustments = append(adjustments, ledgertest.Found, func(file *genesis.File) { file.Opening = hash })
 	c.Network = chaintest.New(t, slices.Repeat([]uint64{1}, nodes), adjustments...)
@@ -71,7 +76,7 @@ func Start(t testing.TB, nodes int, adjustments ...func(*genesis.File)) *Chain {
 func (c *Chain) Transfer(ref any, quantity uint64) *instruction.Instruction {
 	in := &instruction.Instruction{
 		Kind: instruction.FOP, Ref: fmt.Sprint(ref), Expiry: time.Now().Add(time.Hour).UnixMilli(),
-		From: instruction.Account{Member: 1}, To: instruction.Account{Member: 2, Number: 7}, ISIN: Bond, Quantity: quantity,
+		From: instruction.Account{Member: 1, ID: "0"}, To: instruction.Account{Member: 2, ID: "7"}, ISIN: Bond, Quantity: quantity,
 	}
 	in.Sign(c.ID, sender)
 	return in

@@ -15,8 +15,9 @@ import (
 var (
 	// Members are the founders, then two who can be admitted.
 	Members = []uint64{0, 1, 2, 3, 77, 5, math.MaxUint64}
-	// Accounts take from no bytes to eight in one of the ledger's pages.
-	Accounts = []uint64{0, 1, 1<<44 - 1, 1 << 44, math.MaxUint64}
+	// Accounts are open for every founder, and UnopenedAccounts for nobody.
+	Accounts         = []string{"0", "1", "7", "Client A/1", "CUSTODY-OMNIBUS-0123456789-ABCDEFGH"}
+	UnopenedAccounts = []string{"00", "new"}
 	// Bonds and Currencies each end with one that is not in the opening.
 	Bonds      = []string{"US0378331005", "AU0000XVGZA3", "GB0002634946"}
 	Currencies = []string{"USD", "EUR"}
@@ -46,13 +47,13 @@ func Found(file *genesis.File) {
 // Holdings calls hold with each opening position. Some are about to overflow.
 func Holdings(hold func(account instruction.Account, asset string, quantity uint64)) {
 	for _, member := range Members[:Founders] {
-		for _, number := range Accounts {
+		for _, id := range Accounts {
 			for _, asset := range []string{Bonds[0], Bonds[1], Currencies[0]} {
 				quantity := uint64(3)
-				if member == 3 && number == 1 {
+				if member == 3 && id == "1" {
 					quantity = math.MaxInt64 - 1
 				}
-				hold(instruction.Account{Member: member, Number: number}, asset, quantity)
+				hold(instruction.Account{Member: member, ID: id}, asset, quantity)
 			}
 		}
 	}
@@ -133,19 +134,21 @@ func (s *Source) fresh(now int64) instruction.Instruction {
 		kind = instruction.Kind(1 + s.IntN(int(instruction.Receive)))
 	} else if kind == instruction.Suspend && s.IntN(3) > 0 {
 		kind = instruction.Reinstate
+	} else if s.IntN(6) == 0 {
+		kind = instruction.Open
 	}
 	in := instruction.Instruction{Kind: kind, Ref: fmt.Sprint("ref-", len(s.earlier)), Expiry: now + 1000*(s.Int64N(12)-1)}
 	if s.IntN(8) == 0 {
 		return s.governing(in)
 	}
-	if kind > instruction.Receive {
+	if kind.HasBy() {
 		in.By = s.member()
 	}
 	if kind.HasFrom() {
-		in.From = instruction.Account{Member: s.member(), Number: pick(s, Accounts)}
+		in.From = s.account()
 	}
 	if kind.HasTo() {
-		in.To = instruction.Account{Member: s.member(), Number: pick(s, Accounts)}
+		in.To = s.account()
 	}
 	if kind <= instruction.Receive || kind == instruction.Issue || kind == instruction.Redeem {
 		in.ISIN, in.Quantity = pick(s, Bonds), 1+s.Uint64N(3)
@@ -153,6 +156,8 @@ func (s *Source) fresh(now int64) instruction.Instruction {
 	switch kind {
 	case instruction.DVP, instruction.Deliver, instruction.Receive, instruction.Fund, instruction.Withdraw:
 		in.Currency, in.Amount = pick(s, Currencies), 1+s.Uint64N(3)
+	case instruction.Open:
+		in.Unsolicited = s.IntN(3) > 0
 	case instruction.Cancel:
 		in.Target = "ref-0"
 	case instruction.Admit:
@@ -164,6 +169,13 @@ func (s *Source) fresh(now int64) instruction.Instruction {
 		in.Key = s.spare
 	}
 	return in
+}
+
+func (s *Source) account() instruction.Account {
+	if s.IntN(8) == 0 {
+		return instruction.Account{Member: s.member(), ID: pick(s, UnopenedAccounts)}
+	}
+	return instruction.Account{Member: s.member(), ID: pick(s, Accounts)}
 }
 
 func (s *Source) member() uint64 { return pick(s, Members[:Founders+s.IntN(3)]) }

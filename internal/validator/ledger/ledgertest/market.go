@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"strconv"
 
 	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/instruction"
@@ -41,7 +42,7 @@ func skewed(fraction float64, count int) int { return int(math.Pow(float64(count
 func scatter(n int) float64 { return float64(uint64(n)*0x9e3779b97f4a7c15>>11) / (1 << 53) }
 
 func (m *Market) account(n int) instruction.Account {
-	return instruction.Account{Member: uint64(skewed(scatter(3*n), MarketMembers)), Number: uint64(n)}
+	return instruction.Account{Member: uint64(skewed(scatter(3*n), MarketMembers)), ID: strconv.Itoa(n)}
 }
 
 func (m *Market) bond(account, which int) string {

@@ -20,6 +20,7 @@ type Ledger struct {
 
 	roles     genesis.Roles
 	limits    Limits
+	accounts  map[instruction.Account]bool // whether each accepts what is unsolicited
 	positions map[position]uint64
 	owners    map[string]uint64
 	usedRefs  map[name]bool
@@ -31,7 +32,7 @@ type Ledger struct {
 
 // Limits, Member and Holding can be converted to and from the real ledger's.
 type (
-	Limits struct{ Members, Assets, Positions, KeyVersions, Unmatched int }
+	Limits struct{ Members, Assets, Accounts, Positions, KeyVersions, Unmatched, Unsolicited int }
 	Member struct {
 		ID         uint64
 		Key        instruction.Key
@@ -69,12 +70,13 @@ type signedCopy struct {
 
 // New returns the state at height 0.
 func New(file *genesis.File, holdings []Holding, limits Limits) *Ledger {
-	n := &Ledger{roles: file.Roles, limits: limits, positions: map[position]uint64{}, Members: map[uint64]Member{},
+	n := &Ledger{roles: file.Roles, limits: limits, accounts: map[instruction.Account]bool{}, positions: map[position]uint64{}, Members: map[uint64]Member{},
 		owners: map[string]uint64{}, usedRefs: map[name]bool{}, seenTerms: map[string]bool{}, expired: map[signedCopy]bool{}, notices: map[uint64]notice{}}
 	for _, m := range file.Members {
 		n.Members[m.ID] = Member{ID: m.ID, Key: instruction.Key(m.Key), BIC: m.BIC}
 	}
 	for _, holding := range holdings {
+		n.accounts[holding.Account] = false
 		n.positions[position{holding.Account, holding.Asset}] += holding.Quantity
 		n.owners[holding.Asset] = file.Roles.Issuers[0]
 		if len(holding.Asset) == 3 {
@@ -86,7 +88,7 @@ func New(file *genesis.File, holdings []Holding, limits Limits) *Ledger {
 
 // After returns the state that follows a block with this time and these bodies.
 func (n *Ledger) After(now int64, bodies [][]byte) *Ledger {
-	n = &Ledger{maps.Clone(n.Members), nil, n.roles, n.limits, maps.Clone(n.positions), maps.Clone(n.owners),
+	n = &Ledger{maps.Clone(n.Members), nil, n.roles, n.limits, maps.Clone(n.accounts), maps.Clone(n.positions), maps.Clone(n.owners),
 		maps.Clone(n.usedRefs), maps.Clone(n.seenTerms), maps.Clone(n.expired), slices.Clone(n.waiting), n.notices}
 	byExpiry := slices.Clone(n.waiting)
 	slices.SortStableFunc(byExpiry, func(a, b instruction.Instruction) int { return cmp.Compare(a.Expiry, b.Expiry) })
@@ -180,6 +182,12 @@ func (n *Ledger) trade(in instruction.Instruction) instruction.Outcome {
 	if slices.ContainsFunc(parties, func(id uint64) bool { return n.Members[id].Suspended }) {
 		return instruction.MemberSuspended
 	}
+	if in.Kind == instruction.Open {
+		return n.open(in)
+	}
+	if in.Kind.HasFrom() && !n.isOpen(in.From) || in.Kind.HasTo() && !n.isOpen(in.To) {
+		return instruction.UnknownAccount
+	}
 	if in.Kind != instruction.Deliver && in.Kind != instruction.Receive {
 		return n.settle(in)
 	}
@@ -246,6 +254,9 @@ func (n *Ledger) settle(in instruction.Instruction) instruction.Outcome {
 	if slices.Max(slices.Collect(maps.Values(positions))) > math.MaxInt64 {
 		return instruction.Overflow
 	}
+	if refusal := n.refuseDust(in); refusal != 0 {
+		return refusal
+	}
 	return n.keepWithinLimits(in, positions)
 }
 
@@ -275,7 +286,7 @@ func (n *Ledger) Holdings(member uint64) []Holding {
 		}
 	}
 	slices.SortFunc(holdings, func(a, b Holding) int {
-		return cmp.Or(cmp.Compare(a.Account.Number, b.Account.Number), cmp.Compare(a.Asset, b.Asset))
+		return cmp.Or(instruction.CompareAccountIDs(a.Account.ID, b.Account.ID), cmp.Compare(a.Asset, b.Asset))
 	})
 	return holdings
 }

@@ -1,0 +1,68 @@
+package founding
+
+import (
+	"fmt"
+	"io"
+
+	"github.com/tidewater-clearing/tidewater/genesis"
+	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/internal/csvfile"
+	"github.com/tidewater-clearing/tidewater/internal/validator/ledger"
+)
+
+// Opening is the accounts and positions that a chain starts from. An account that has a
+// holding need not be among the accounts, unless it is to accept what is unsolicited.
+type Opening struct {
+	Accounts []ledger.Account
+	Holdings []ledger.Holding
+}
+
+// Encode writes the opening state and returns the hash that genesis needs.
+func (o Opening) Encode(out io.Writer, file *genesis.File) (genesis.Hash, error) {
+	members := map[uint64]bool{}
+	for _, member := range file.Members {
+		members[member.ID] = true
+	}
+	for _, account := range o.Accounts {
+		if !members[account.Member] {
+			return genesis.Hash{}, fmt.Errorf("accounts: member: %d is not among the members", account.Member)
+		}
+	}
+	for _, holding := range o.Holdings {
+		if !members[holding.Account.Member] {
+			return genesis.Hash{}, fmt.Errorf("holdings: member: %d is not among the members", holding.Account.Member)
+		}
+	}
+	hash, err := ledger.WriteOpening(out, o.Holdings, o.Accounts...)
+	if err != nil {
+		return hash, fmt.Errorf("holdings: %w", err)
+	}
+	return hash, nil
+}
+
+// readOpening reads the files of accounts and of holdings. Either path may be empty.
+func readOpening(accounts, holdings string) (o Opening, err error) {
+	if accounts != "" {
+		o.Accounts, err = csvfile.CollectFile(accounts, []string{"member", "account", "unsolicited?"}, func(row *csvfile.Row) ledger.Account {
+			unsolicited := row.Trimmed("unsolicited")
+			if unsolicited != "" && unsolicited != "true" && unsolicited != "false" {
+				row.Fail("unsolicited", "is neither true nor false")
+			}
+			return ledger.Account{Account: readAccount(row), Unsolicited: unsolicited == "true"}
+		})
+	}
+	if holdings != "" && err == nil {
+		o.Holdings, err = csvfile.CollectFile(holdings, []string{"member", "account", "asset", "quantity"}, func(row *csvfile.Row) ledger.Holding {
+			return ledger.Holding{Account: readAccount(row), Asset: row.Word("asset"), Quantity: row.Uint("quantity")}
+		})
+	}
+	return o, err
+}
+
+func readAccount(row *csvfile.Row) instruction.Account {
+	account := instruction.Account{Member: row.Uint("member"), ID: row.Word("account")}
+	if instruction.CheckAccountID(account.ID) != nil {
+		row.Fail("account", "is not 1 to 35 printable ASCII characters")
+	}
+	return account
+}

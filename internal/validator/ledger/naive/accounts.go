@@ -1,0 +1,36 @@
+package naive
+
+import "github.com/tidewater-clearing/tidewater/instruction"
+
+func (n *Ledger) isOpen(account instruction.Account) bool {
+	_, open := n.accounts[account]
+	return open
+}
+
+func (n *Ledger) open(in instruction.Instruction) instruction.Outcome {
+	others := 0
+	for account := range n.accounts {
+		if account.Member == in.To.Member && account != in.To {
+			others++
+		}
+	}
+	if others >= n.limits.Accounts {
+		return instruction.LimitReached
+	}
+	n.accounts[in.To] = in.Unsolicited
+	return instruction.Settled
+}
+
+// refuseDust judges a credit that starts a position for a member who has not signed for it.
+func (n *Ledger) refuseDust(in instruction.Instruction) instruction.Outcome {
+	oneSided := in.Kind == instruction.FOP || in.Kind == instruction.Issue || in.Kind == instruction.Fund
+	switch {
+	case !oneSided || in.Sender() == in.To.Member || n.positions[position{in.To, in.ISIN + in.Currency}] > 0:
+		return 0
+	case in.ISIN != "" && !n.accounts[in.To]:
+		return instruction.NotAccepted
+	case len(n.Holdings(in.To.Member)) >= n.limits.Unsolicited:
+		return instruction.LimitReached
+	}
+	return 0
+}
