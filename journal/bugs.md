@@ -106,3 +106,5 @@ What tests and reviews have found, and the test that keeps each one away.
 - **A ban outlasted the 10 s after which a repaired validator counts,** so the chain stopped for 12 s with 71% of stake connected. A ban now lasts 7 s, not 30. The schedule `random-11` of `scripts/promises` shows it.
 - **The forgers of results gave up halfway in one run of ten,** so the test that honest relays halt failed for want of an attack. A forger with no leaves never signed the seal, and one that collected the ratification halted before it told anyone. The attacker now collects those votes itself, and keeps them from its node: 40 runs of 40 forge a final block, against 36. `TestEveryHonestRelayHaltsWhenFortyPercentForges`.
 - **A relay stopped if a run of its ref index was deleted while it ran,** when the merge that had read the whole run could not remove it. `TestEveryHarmToEveryKindOfFileIsRepaired` met it once its instructions changed.
+- **A transfer could miss the last block of a backlog by 280 ms and wait a whole interval more,** since no cut was aimed at a block that follows a full one. `TestBatchesShownToOneRelayEachGetNoHonestProposerRefused` showed it once instructions were two bytes longer.
+- **An honest proposer could fill a block with replays, and be refused for it.** When another relay's copy of some instructions was ordered, the batch that had them first kept its rank. `TestTenMembersThatFloodDelayOnlyThemselves` met it once cuts moved.

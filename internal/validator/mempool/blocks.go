@@ -145,6 +145,7 @@ func (p *Pool) Ratified(now time.Time, branch []*chain.Block) {
 	for _, block := range p.chain.ratified {
 		if block.Height > p.chain.tip {
 			p.countPasses(block)
+			p.expectAfter(block)
 			p.chain.tip, p.chain.tipAt = block.Height, now
 		}
 		p.Fetch(now, block, nobody)

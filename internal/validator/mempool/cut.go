@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
 )
 
@@ -28,6 +29,10 @@ type cutter struct {
 	// opening is when proposer will choose the next block's batches.
 	opening  time.Time
 	proposer stake.Index
+	// closingTook is how long the last closing block took. After a full block, earliest is when
+	// the next will open if its closing block takes as long.
+	closingTook time.Duration
+	earliest    time.Time
 	// cutAt is zero while nothing waits for a batch.
 	cutAt  time.Time
 	serial uint64
@@ -45,6 +50,21 @@ func (p *Pool) NextOpening(now, at time.Time, proposer stake.Index) {
 	}
 }
 
+// expectAfter is told of each newly ratified block. The block after a full one doesn't wait for a
+// slot, so consensus can't say when it opens. Without an estimate no cut would be aimed at it, and
+// whatever missed a backlog's last block by a few hundred milliseconds would wait a whole interval more.
+func (p *Pool) expectAfter(block *chain.Block) {
+	switch {
+	case chain.IsClosing(block.Height):
+		p.cutter.closingTook, p.cutter.earliest = p.now.Sub(p.chain.tipAt), time.Time{}
+	case p.Full(block):
+		p.cutter.earliest = p.now.Add(p.cutter.closingTook)
+		if p.cutter.cutAt.After(p.now) {
+			p.planCut()
+		}
+	}
+}
+
 func (p *Pool) blockInterval() time.Duration {
 	return p.config.Network.Parameters.BlockInterval.Duration()
 }
@@ -56,8 +76,12 @@ func (p *Pool) planCut() {
 		part := float64(cut) / float64(cuts)
 		return time.Duration(float64(interval) * part * math.Sqrt(part))
 	}
+	opening := p.cutter.opening
+	if p.cutter.earliest.After(opening) {
+		opening = p.cutter.earliest
+	}
 	// A larger last batch takes longer to check.
-	aim := p.cutter.opening.Add(-p.timeToProposer() - aimMargin - lead(1)/16)
+	aim := opening.Add(-p.timeToProposer() - aimMargin - lead(1)/16)
 	left := aim.Sub(p.now) % interval
 	if left <= 0 {
 		left += interval

@@ -148,11 +148,29 @@ func (p *Pool) setStage(h *heldBatch, to stage) {
 	if to < ordered || !slices.ContainsFunc(h.charges, func(c charge) bool { return c.replays }) {
 		return
 	}
+	// The batches that had these instructions first now hold the replays. If they kept their
+	// rank, this relay would fill its next block with them, and the others would refuse it.
+	changed := map[*heldBatch]bool{}
 	for _, k := range h.keys {
 		if entry, found := p.held.index[k]; found && entry.batch.stage < ordered {
 			p.held.index[k] = indexed{h, entry.signatures}
+			changed[entry.batch], changed[h] = true, true
 		}
 	}
+	for batch := range changed {
+		p.recharge(batch)
+	}
+}
+
+// recharge counts as replays a batch's instructions that have an outcome, or that the index finds in another batch.
+func (p *Pool) recharge(h *heldBatch) {
+	seen := map[key]bool{}
+	h.charges = p.chargesOf(h, func(index int) bool {
+		k := h.keys[index]
+		isCopy := p.held.index[k].batch != h || seen[k]
+		seen[k] = true
+		return isCopy || h.answered != nil && h.answered[index]
+	})
 }
 
 func (p *Pool) count(h *heldBatch, sign int) {
