@@ -53,6 +53,9 @@ func (in *Instruction) AppendTerms(b []byte) []byte {
 	if uses&hasUnsolicited != 0 {
 		b = wire.AppendBool(b, in.Unsolicited)
 	}
+	if uses&hasRecord != 0 {
+		b = binary.AppendUvarint(b, uint64(in.Record))
+	}
 	if in.Scheduled() {
 		b = in.Schedule.append(b)
 	}
@@ -120,6 +123,9 @@ func (in *Instruction) Parse(data []byte) error {
 	in.readBody(r)
 	for i := range in.Signatures {
 		r.Fill(in.Signatures[i].Bytes[:])
+	}
+	if in.Kind.IsProceeds() {
+		return invalid("kind", "only the ledger writes a %v", in.Kind)
 	}
 	return in.finish(r)
 }
@@ -210,6 +216,9 @@ func (in *Instruction) readTerms(r *wire.Reader) {
 	}
 	if uses&hasUnsolicited != 0 {
 		in.Unsolicited = r.Bool()
+	}
+	if uses&hasRecord != 0 {
+		in.Record = int64(r.Uvarint())
 	}
 	if first&scheduled != 0 {
 		in.Schedule = readSchedule(r)

@@ -52,11 +52,6 @@ const (
 	Release
 )
 
-const (
-	// Open opens the account To, or changes whether an open one accepts what is Unsolicited.
-	Open Kind = iota + 24
-)
-
 // Key is a member's Ed25519 public key.
 type Key [ed25519.PublicKeySize]byte
 
@@ -101,6 +96,9 @@ type Instruction struct {
 
 	// Unsolicited lets other members deliver to the opened account a bond that it doesn't hold yet.
 	Unsolicited bool
+	// Record is the time, in Unix milliseconds, at which a payout counts the holders: those that the
+	// blocks before it have left. For a record date, take the start of the next. Zero means at once.
+	Record int64
 
 	// Signatures holds the sender's first, then the others' by ascending member.
 	Signatures []Signature
@@ -109,7 +107,7 @@ type Instruction struct {
 // Sender is the member to whom the ref belongs.
 func (in *Instruction) Sender() uint64 {
 	switch in.Kind {
-	case FOP, DVP, Deliver, DeliverFree:
+	case FOP, DVP, Deliver, DeliverFree, Pay, Coupon, Repay:
 		return in.From.Member
 	case Receive, ReceiveFree, Open:
 		return in.To.Member
@@ -125,12 +123,17 @@ func (in *Instruction) Cosigner() (member uint64, needed bool) {
 		return in.To.Member, in.To.Member != in.From.Member
 	case Redeem, Withdraw:
 		return in.From.Member, in.From.Member != in.By
+	case Repay:
+		return in.Subject, in.Subject != in.From.Member
 	}
 	return 0, false
 }
 
 // Concerns reports whether member is a party to the instruction.
 func (in *Instruction) Concerns(member uint64) bool {
+	if in.Kind.IsProceeds() {
+		return in.To.Member == member
+	}
 	return in.Sender() == member ||
 		in.Kind.HasFrom() && in.From.Member == member ||
 		in.Kind.HasTo() && in.To.Member == member ||
@@ -166,6 +169,7 @@ const (
 	hasKey
 	hasBIC
 	hasUnsolicited
+	hasRecord
 )
 
 var kinds = [...]struct {
@@ -202,7 +206,12 @@ var kinds = [...]struct {
 	RestoreKey:  {"RESTORE_KEY", hasBy | hasSubject | hasKey | hasVersion | byOperators},
 	RevokeKey:   {"REVOKE_KEY", hasBy | hasKey},
 
-	Open: {"OPEN", hasTo | hasUnsolicited},
+	Open:      {"OPEN", hasTo | hasUnsolicited},
+	Pay:       {"PAY", hasFrom | hasTo | hasCash},
+	Coupon:    {"COUPON", hasFrom | hasSecurities | hasCash | hasRecord},
+	Repay:     {"REPAY", hasFrom | hasSecurities | hasCash | hasSubject | hasRecord},
+	Interest:  {"INTEREST", hasBy | hasTo | hasSecurities | hasCash},
+	Principal: {"PRINCIPAL", hasBy | hasTo | hasSecurities | hasCash},
 }
 
 // fields is empty for an unknown kind.

@@ -70,6 +70,9 @@ func oneOfEachKind() []Instruction {
 		{Kind: RestoreKey, By: 3, Subject: 4, Key: key, Governance: Governance{Version: 1}},
 		{Kind: RevokeKey, By: 3, Key: key},
 		{Kind: Open, To: from, Unsolicited: true},
+		{Kind: Pay, From: from, To: to, Currency: "EUR", Amount: 2},
+		{Kind: Coupon, From: from, ISIN: isin, Quantity: 100, Currency: "EUR", Amount: 2, Record: 7, Schedule: Schedule{Due: 9, Wait: true}},
+		{Kind: Repay, From: from, ISIN: isin, Quantity: 1, Currency: "EUR", Amount: 100, Subject: 3},
 	}
 	for i, in := range all {
 		in.Ref, in.Expiry = "ref "+in.Kind.String(), 1

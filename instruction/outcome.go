@@ -65,13 +65,6 @@ const (
 	CancellationRequested
 )
 
-const (
-	// UnknownAccount means that an account has not been opened.
-	UnknownAccount Outcome = iota + 32
-	// NotAccepted means that the receiving account holds none of the bond, and accepts nothing unsolicited.
-	NotAccepted
-)
-
 var outcomeNames = [...]string{
 	Settled:           "settled",
 	ShortOfSecurities: "short of securities",
@@ -99,6 +92,9 @@ var outcomeNames = [...]string{
 
 	UnknownAccount: "unknown account",
 	NotAccepted:    "not accepted by the account",
+	RecordPassed:   "the record time has passed",
+	BeingRepaid:    "the bond is being repaid",
+	Paying:         "paying",
 
 	Unmatched:             "unmatched",
 	AwaitingDate:          "awaiting date",

@@ -70,7 +70,7 @@ func ReadProgress(r *wire.Reader) Progress {
 // Moved returns what a leaf of this instruction moved. Both sides of a matched trade
 // have a leaf, and the two speak of one movement.
 func (in *Instruction) Moved(outcome Outcome, progress Progress) Movement {
-	if outcome == Settled && progress == (Progress{}) {
+	if outcome == Settled && progress == (Progress{}) && !in.Kind.IsPayout() {
 		return Movement{in.Quantity, in.Amount}
 	}
 	return progress.Moved

@@ -141,7 +141,7 @@ func (in *Instruction) validateSchedule() error {
 	switch s := &in.Schedule; {
 	case !in.Scheduled():
 		return nil
-	case !in.Kind.IsTrade():
+	case !in.Kind.IsTrade() && !in.Kind.IsPayout():
 		return invalid("schedule", "has no place in a %v", in.Kind)
 	case s.Traded < 0 || s.Traded > MaxDate:
 		return invalid("trade_date", "must be between the years 1970 and 9999")

@@ -62,6 +62,7 @@ func (in *Instruction) ValidateUnsigned() error {
 		{"key", hasKey, in.Key != Key{}},
 		{"bic", hasBIC, in.BIC != ""},
 		{"unsolicited", hasUnsolicited, in.Unsolicited},
+		{"record", hasRecord, in.Record != 0},
 	} {
 		if field.set && uses&field.bit == 0 {
 			return invalid(field.name, "has no place in a %v", in.Kind)
@@ -84,21 +85,11 @@ func (in *Instruction) validateUsedFields() error {
 	if err := in.validateAccounts(); err != nil {
 		return err
 	}
-	if uses&hasSecurities != 0 {
-		if err := CheckISIN(in.ISIN); err != nil {
-			return err
-		}
-		if err := checkQuantity("quantity", in.Quantity); err != nil {
-			return err
-		}
+	if err := in.validateAssets(); err != nil {
+		return err
 	}
-	if uses&hasCash != 0 {
-		if err := CheckCurrency(in.Currency); err != nil {
-			return err
-		}
-		if err := checkQuantity("amount", in.Amount); err != nil {
-			return err
-		}
+	if uses&hasRecord != 0 {
+		return in.validatePayout()
 	}
 	if uses&hasTarget != 0 {
 		return in.validateTarget()
@@ -112,7 +103,26 @@ func (in *Instruction) validateUsedFields() error {
 	return nil
 }
 
+func (in *Instruction) validateAssets() error {
+	uses := in.Kind.fields()
+	if uses&hasSecurities != 0 {
+		if err := cmp.Or(CheckISIN(in.ISIN), checkQuantity("quantity", in.Quantity)); err != nil {
+			return err
+		}
+	}
+	if uses&hasCash == 0 {
+		return nil
+	}
+	if in.Amount == 0 && in.Kind.IsProceeds() {
+		return CheckCurrency(in.Currency) // A small holding's part rounds down to nothing.
+	}
+	return cmp.Or(CheckCurrency(in.Currency), checkQuantity("amount", in.Amount))
+}
+
 func (in *Instruction) validateSigners() error {
+	if in.Kind.IsProceeds() {
+		return in.validateUnsignable()
+	}
 	if len(in.Signatures) == 0 || in.Signatures[0].Member != in.Sender() {
 		return invalid("signatures", "the first must be that of the sender, member %d", in.Sender())
 	}

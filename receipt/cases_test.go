@@ -105,6 +105,11 @@ func (f *forge) everyKind() (leaves [][]byte) {
 		{Kind: instruction.Reinstate, Ref: "E", By: 1, Subject: most},
 		{Kind: instruction.ReplaceKey, Ref: "K", By: 0, Key: ledgertest.Key(0, 1)},
 		{Kind: instruction.Open, Ref: "O", To: a, Unsolicited: true},
+		{Kind: instruction.Pay, Ref: "P", From: a, To: b, Currency: "USD", Amount: 7},
+		{Kind: instruction.Coupon, Ref: "CPN", From: a, ISIN: bond, Quantity: 100, Currency: "USD", Amount: 7, Record: 1_799_107_200_000, Schedule: instruction.Schedule{Wait: true}},
+		{Kind: instruction.Repay, Ref: "RPY", From: a, ISIN: bond, Quantity: 1, Currency: "USD", Amount: 100, Subject: 3},
+		{Kind: instruction.Interest, Ref: "CPN", By: most, To: b, ISIN: bond, Quantity: 1, Currency: "USD"},
+		{Kind: instruction.Principal, Ref: "RPY", By: most, To: b, ISIN: bond, Quantity: 1, Currency: "USD", Amount: 100},
 		{Kind: instruction.Cancel, Ref: "C", By: 3, Target: "T-1"},
 		{Kind: instruction.Admit, Ref: "A", By: 1, Subject: 9, Key: ledgertest.Key(9, 0), BIC: "ALDRGB2LXXX"},
 		{Kind: instruction.Hold, Ref: "H", By: 3, Target: "T-1", TargetSender: new(uint64(0))},
@@ -119,6 +124,9 @@ func (f *forge) everyKind() (leaves [][]byte) {
 			signers = append(signers, cosigner)
 		} else if in.Kind.ByOperators() {
 			signers = append(signers, 3, 0)
+		}
+		if in.Kind.IsProceeds() {
+			signers = nil
 		}
 		for _, member := range signers {
 			in.Sign(f.ID, ledgertest.Signer(member, 0))

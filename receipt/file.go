@@ -64,6 +64,7 @@ func Describe(in *instruction.Instruction) []Field {
 	add(in.Asset != "", Field{"asset", in.Asset})
 	add(in.Amendment != "", Field{"amendment", hex.EncodeToString([]byte(in.Amendment))})
 	add(in.Kind == instruction.Open, Field{"unsolicited", strconv.FormatBool(in.Unsolicited)})
+	add(in.Record != 0, Field{"record", formatTime(in.Record)})
 	return append(fields, describeSchedule(in.Schedule)...)
 }
 

@@ -18,7 +18,7 @@ import (
 
 // Names lists the fields that an instruction's terms can have.
 var Names = []string{"ref", "stamp", "kind", "sender", "from_member", "from_account", "to_member", "to_account",
-	"isin", "quantity", "currency", "amount", "target", "subject", "key", "bic", "version", "serial", "role", "asset", "unsolicited"}
+	"isin", "quantity", "currency", "amount", "target", "subject", "key", "bic", "version", "serial", "role", "asset", "unsolicited", "record"}
 
 // Parse returns a valid, unsigned instruction. An empty field is an absent one.
 // A transfer's sender follows from its accounts. Any other kind's is the sender
@@ -34,7 +34,7 @@ func Parse(fields map[string]string, sender uint64, expiry int64) (instruction.I
 		From: instruction.Account{Member: r.number("from_member"), ID: fields["from_account"]},
 		To:   instruction.Account{Member: r.number("to_member"), ID: fields["to_account"]},
 		ISIN: fields["isin"], Quantity: r.number("quantity"), Currency: fields["currency"], Amount: r.number("amount"),
-		Subject: r.number("subject"), Key: r.key(), BIC: fields["bic"], Unsolicited: r.flag("unsolicited"),
+		Subject: r.number("subject"), Key: r.key(), BIC: fields["bic"], Unsolicited: r.flag("unsolicited"), Record: r.time("record"),
 		Governance: instruction.Governance{Version: r.number("version"), Serial: r.number("serial"), Role: r.role(), Asset: fields["asset"]},
 	}
 	if fields["sender"] != "" {

@@ -64,6 +64,18 @@ func (x *execution) find(member uint32, id string, g *guess) (place, instruction
 	return place{member: member, position: position{account: account}}, unrefused
 }
 
+// admitGift applies admitUnsolicited to the trades that only the giver signs.
+func (x *execution) admitGift(kind instruction.Kind, securities, cash *leg) instruction.Outcome {
+	gift := securities
+	if kind == instruction.Pay {
+		gift = cash
+	}
+	if kind != instruction.FOP && kind != instruction.Pay || gift.target > 0 || gift.from.member == gift.to.member {
+		return unrefused
+	}
+	return x.admitUnsolicited(gift.to, kind == instruction.FOP)
+}
+
 // admitUnsolicited judges a credit that would start a position, when the account's member
 // has not signed for it. Such credits are how dust arrives. A bond needs the account's standing
 // consent. Cash does not, as there are few currencies and an empty account must be payable. Neither

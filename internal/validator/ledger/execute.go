@@ -150,7 +150,7 @@ func (x *execution) emit(leaf Leaf, key RefKey, terms TermsHash) {
 // decide carries out an instruction that is in time, and whose ref is fresh.
 func (x *execution) decide(p *prepared, body []byte) instruction.Outcome {
 	switch p.Kind {
-	case instruction.FOP, instruction.DVP:
+	case instruction.FOP, instruction.DVP, instruction.Pay:
 		return x.transfer(p)
 	case instruction.Deliver, instruction.Receive:
 		return x.match(p, body)

@@ -77,6 +77,9 @@ func (m *members) clone() *members { return &members{slices.Clone(m.list), m.ind
 // fails leaves no trace: otherwise the holder of a replaced key, or anyone who
 // stripped an operator's signature in transit, could use up the sender's ref.
 func (m *members) authorise(in *instruction.Instruction) error {
+	if len(in.Signatures) == 0 {
+		return &instruction.FieldError{Field: "signatures", Problem: "there are none"}
+	}
 	if in.Kind == instruction.Petition {
 		return nil // Its key is judged with its amendment.
 	}

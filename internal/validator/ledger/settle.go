@@ -41,21 +41,26 @@ func (x *execution) parties(first, second uint64) (uint32, uint32, instruction.O
 	return a, b, unrefused
 }
 
-// transfer moves the securities, and the cash if there is any: both or neither.
+// transfer moves the securities and the cash, of which one may be absent: both or neither.
 // A bond is never a currency, so the two legs can't touch the same position.
 func (x *execution) transfer(p *prepared) instruction.Outcome {
 	seller, buyer, refusal := x.locateBoth(p)
 	if refusal != unrefused {
 		return refusal
 	}
-	securities := legOf(x.assets.index(p.bond), seller, buyer)
-	x.plan(&securities, p.Quantity)
+	var securities, cash leg
+	if p.Kind == instruction.Pay {
+		seller, buyer = buyer, seller
+	} else {
+		securities = legOf(x.assets.index(p.bond), seller, buyer)
+		x.plan(&securities, p.Quantity)
+		seller.hint, buyer.hint = securities.from.hint, securities.to.hint
+	}
 	if securities.source < p.Quantity {
 		return instruction.ShortOfSecurities
 	}
-	var cash leg
 	if p.Amount > 0 {
-		cash = legOf(x.assets.index(p.cash), securities.to, securities.from)
+		cash = legOf(x.assets.index(p.cash), buyer, seller)
 		x.plan(&cash, p.Amount)
 		if cash.source < p.Amount {
 			return instruction.ShortOfCash
@@ -64,10 +69,8 @@ func (x *execution) transfer(p *prepared) instruction.Outcome {
 	if securities.overflows() || cash.overflows() {
 		return instruction.Overflow
 	}
-	if p.Kind == instruction.FOP && securities.target == 0 && seller.member != buyer.member {
-		if refusal := x.admitUnsolicited(buyer, true); refusal != unrefused {
-			return refusal
-		}
+	if refusal := x.admitGift(p.Kind, &securities, &cash); refusal != unrefused {
+		return refusal
 	}
 	// Both legs count together: within one member, each may open a position.
 	for _, member := range [...]uint32{seller.member, buyer.member} {

@@ -23,6 +23,8 @@ interface Fields {
   bic: string;
   /** Whether other members may deliver to the account a bond that it doesn't hold yet. */
   unsolicited: boolean;
+  /** When a payout counts the holders, in milliseconds since 1970; 0 for at once. */
+  record: bigint;
 }
 
 // `signers` names the fields whose members must sign, the sender first.
@@ -45,6 +47,13 @@ const kinds = {
   HOLD: { byte: 16, fields: ["by", "target"], signers: ["by"] },
   RELEASE: { byte: 17, fields: ["by", "target"], signers: ["by"] },
   OPEN: { byte: 24, fields: ["to", "unsolicited"], signers: ["to"] },
+  PAY: { byte: 25, fields: ["from", "to", "cash"], signers: ["from"] },
+  // A payout pays the cash for each such quantity of the securities that a holder has.
+  COUPON: { byte: 26, fields: ["from", "securities", "cash", "record"], signers: ["from"] },
+  REPAY: { byte: 27, fields: ["from", "securities", "cash", "subject", "record"], signers: ["from", "subject"] },
+  // The ledger writes these, one for each holder, and nobody signs them.
+  INTEREST: { byte: 28, fields: ["by", "to", "securities", "cash"], signers: [] },
+  PRINCIPAL: { byte: 29, fields: ["by", "to", "securities", "cash"], signers: [] },
 } as const;
 
 export type Kind = keyof typeof kinds;
@@ -159,13 +168,10 @@ const codecs: { [F in keyof Fields]: Codec<Fields[F]> } = {
     check: (target) => checkRef(typeof target === "string" ? target : target.ref, "target"),
   },
   subject: member,
+  record: { ...member, check: (record) => check(record <= maxStamp, "record must be a time from 1970 to 9999, in milliseconds") },
   unsolicited: {
     write: (value) => u8(value ? 1 : 0),
-    read(reader) {
-      const flag = reader.u8();
-      check(flag <= 1, "unsolicited is neither true nor false");
-      return flag === 1;
-    },
+    read: (reader) => reader.flag(),
     check: (value) => check(typeof value === "boolean", "unsolicited must be true or false"),
   },
   key: { write: (key) => key, read: (reader) => reader.take(32), check: checkKey },
@@ -183,16 +189,26 @@ function eachField<T>(terms: Terms, visit: (codec: Codec<any>, value: unknown) =
   return kinds[terms.kind].fields.map((field) => visit(codecs[field], fieldsOf(terms)[field]));
 }
 
+const isProceeds = (terms: Terms): terms is Extract<Terms, { kind: "INTEREST" | "PRINCIPAL" }> => kinds[terms.kind].signers.length === 0;
+
+function checkPayout(record: bigint, { due, giveUp, wait, ...others }: Schedule): void {
+  check((due || record) >= record && (giveUp || record) >= record, "record must not be after the payment");
+  check(encodeSchedule(others).length === 0, "a payout can only be due, wait and give up");
+}
+
 function checkTerms(terms: Terms): void {
   check(kindNames.includes(terms.kind), `kind ${terms.kind} is unknown`);
   const wanted: string[] = ["kind", "ref", ...kinds[terms.kind].fields];
-  const optional = ["stamp", ...(wanted.includes("from") && wanted.includes("to") ? ["schedule"] : [])];
+  const optional = ["stamp", ...(wanted.includes("from") && (wanted.includes("to") || wanted.includes("record")) ? ["schedule"] : [])];
   // A field that was dropped in silence could turn a payment into a gift.
   for (const field of Object.keys(terms)) check(wanted.includes(field) || optional.includes(field), `${terms.kind} has no ${field}`);
   for (const field of wanted) check(field in terms, `${terms.kind} needs ${field}`);
   checkRef(terms.ref, "ref");
   check((terms.stamp ?? 0n) <= maxStamp, "stamp must be a time from 1970 to 9999, in milliseconds");
-  eachField(terms, (codec, value) => codec.check?.(value));
+  // A small holding's proceeds round down to nothing.
+  const unpaid = isProceeds(terms) && terms.cash.amount === 0n;
+  eachField(unpaid ? { ...terms, cash: { ...terms.cash, amount: 1n } } : terms, (codec, value) => codec.check?.(value));
+  if ("record" in terms) checkPayout(terms.record, terms.schedule ?? {});
   checkSchedule(terms.schedule ?? {}, wanted.includes("securities"));
   const { by, target } = fieldsOf(terms);
   check(typeof target !== "object" || target.sender !== by, "the target's sender must be left out for one's own instruction");
@@ -209,11 +225,11 @@ export const sameTerms = (a: Terms, b: Terms): boolean => equal(encodeTerms(a), 
 
 function requiredSigners(terms: Terms): bigint[] {
   const fields = fieldsOf(terms);
-  return [...new Set(kinds[terms.kind].signers.map((field) => BigInt(field === "by" ? fields.by! : fields[field]!.member)))];
+  return [...new Set(kinds[terms.kind].signers.map((field) => BigInt(field === "by" || field === "subject" ? fields[field]! : fields[field]!.member)))];
 }
 
 /** sender is the member that owns the ref. */
-export const sender = (terms: Terms): bigint => requiredSigners(terms)[0];
+export const sender = (terms: Terms): bigint => (isProceeds(terms) ? terms.by : requiredSigners(terms)[0]);
 
 /** signedMessage is what one signer signs. */
 export const signedMessage = (chainId: Uint8Array, { terms, expiry }: Omit<Body, "signatures">, by: Body["signatures"][number]): Uint8Array =>

@@ -13,12 +13,12 @@ const outcomes = {
   7: "position would overflow", 8: "unknown member", 9: "member suspended", 10: "not permitted", 11: "cancelled",
   12: "too many open instructions", 13: "nothing to cancel", 14: "already a member", 15: "limit reached", 16: "lapsed",
   17: "not open", 18: "cancellation already requested",
-  32: "unknown account", 33: "not accepted by the account",
+  32: "unknown account", 33: "not accepted by the account", 34: "the record time has passed", 35: "the bond is being repaid",
 } as const;
 
 const steps = {
   128: "unmatched", 129: "awaiting date", 130: "on hold", 131: "awaiting securities", 132: "awaiting cash",
-  133: "partly settled", 134: "cancellation requested",
+  133: "partly settled", 134: "cancellation requested", 144: "paying",
 } as const;
 
 /** An Outcome is how an instruction ended. */
@@ -140,7 +140,7 @@ function climb(inclusion: Uint8Array): { leaf: Uint8Array; root: Uint8Array } {
 }
 
 function describe({ terms }: Body, standing: Standing, progress: Progress | undefined, block: FinalBlock): Record<string, string> {
-  const { from, to, securities, cash, target, subject, key, bic } = fieldsOf(terms);
+  const { from, to, securities, cash, target, subject, key, bic, unsolicited, record } = fieldsOf(terms);
   const values = {
     format, ...standing, kind: terms.kind, sender: sender(terms), ref: terms.ref,
     stamp: terms.stamp ? new Date(Number(terms.stamp)).toJSON() : undefined,
@@ -148,7 +148,7 @@ function describe({ terms }: Body, standing: Standing, progress: Progress | unde
     ...securities, ...cash, ...(typeof target === "object" ? { target: target.ref, target_sender: target.sender } : { target }),
     subject, key: key && toHex(key), bic: bic || undefined,
     ...describeLifecycle(terms.schedule, progress),
-    unsolicited: fieldsOf(terms).unsolicited,
+    unsolicited, record: record ? new Date(Number(record)).toJSON() : undefined,
     height: block.height, iteration: block.iteration, block_hash: toHex(block.hash),
     block_time: new Date(Number(block.timeMs)).toJSON(),
   };

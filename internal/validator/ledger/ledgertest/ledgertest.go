@@ -134,8 +134,8 @@ func (s *Source) fresh(now int64) instruction.Instruction {
 		kind = instruction.Kind(1 + s.IntN(int(instruction.Receive)))
 	} else if kind == instruction.Suspend && s.IntN(3) > 0 {
 		kind = instruction.Reinstate
-	} else if s.IntN(6) == 0 {
-		kind = instruction.Open
+	} else if s.IntN(4) == 0 {
+		kind = pick(s, []instruction.Kind{instruction.Open, instruction.Pay})
 	}
 	in := instruction.Instruction{Kind: kind, Ref: fmt.Sprint("ref-", len(s.earlier)), Expiry: now + 1000*(s.Int64N(12)-1)}
 	if s.IntN(8) == 0 {
@@ -154,7 +154,7 @@ func (s *Source) fresh(now int64) instruction.Instruction {
 		in.ISIN, in.Quantity = pick(s, Bonds), 1+s.Uint64N(3)
 	}
 	switch kind {
-	case instruction.DVP, instruction.Deliver, instruction.Receive, instruction.Fund, instruction.Withdraw:
+	case instruction.DVP, instruction.Deliver, instruction.Receive, instruction.Fund, instruction.Withdraw, instruction.Pay:
 		in.Currency, in.Amount = pick(s, Currencies), 1+s.Uint64N(3)
 	case instruction.Open:
 		in.Unsolicited = s.IntN(3) > 0

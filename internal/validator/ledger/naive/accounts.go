@@ -23,7 +23,7 @@ func (n *Ledger) open(in instruction.Instruction) instruction.Outcome {
 
 // refuseDust judges a credit that starts a position for a member who has not signed for it.
 func (n *Ledger) refuseDust(in instruction.Instruction) instruction.Outcome {
-	oneSided := in.Kind == instruction.FOP || in.Kind == instruction.Issue || in.Kind == instruction.Fund
+	oneSided := in.Kind == instruction.FOP || in.Kind == instruction.Pay || in.Kind == instruction.Issue || in.Kind == instruction.Fund
 	switch {
 	case !oneSided || in.Sender() == in.To.Member || n.positions[position{in.To, in.ISIN + in.Currency}] > 0:
 		return 0

@@ -242,7 +242,7 @@ func (n *Ledger) settle(in instruction.Instruction) instruction.Outcome {
 		return true
 	}
 	debits, credits, payer, payee := in.Kind.HasFrom(), in.Kind.HasTo(), in.To, in.From
-	if debits != credits {
+	if debits != credits || in.Kind == instruction.Pay {
 		payer, payee = in.From, in.To
 	}
 	if !move(in.From, in.To, debits, credits, in.ISIN, in.Quantity) {
