@@ -47,11 +47,13 @@ type execution struct {
 	history   History
 	leaves    []Leaf
 	positions hash.Hash
+	// checks and anyonesChecks count the amendments that have been checked.
+	checks, anyonesChecks int
 }
 
 func (l *Ledger) begin(block Block, history History) *execution {
 	parent, count := l.tip(), len(block.Bodies)
-	top := &layer{height: parent.height + 1, registry: parent.registry}
+	top := &layer{height: parent.height + 1, time: block.Time, registry: parent.registry}
 	top.undo = undoLog{changes: l.scratch.changes, newest: make([]uint32, len(l.books))}
 	if cap(top.undo.changes) < 3*count {
 		top.undo.changes = make([]change, 0, 4*count)
@@ -63,6 +65,7 @@ func (l *Ledger) begin(block Block, history History) *execution {
 }
 
 func (x *execution) run() error {
+	x.followHeader()
 	x.lapseUnmatched()
 	scratch := &x.ledger.scratch
 	for first := 0; first < len(x.block.Bodies); first += stride {
@@ -79,6 +82,7 @@ func (x *execution) run() error {
 		x.positions.Write(scratch.written)
 		scratch.written = scratch.written[:0]
 	}
+	x.proposeChange()
 	return nil
 }
 
@@ -101,7 +105,7 @@ func (x *execution) prepare(window []prepared, bodies [][]byte) error {
 // execute gives an instruction its outcome, unless it already has one or is not
 // its sender's to answer for.
 func (x *execution) execute(p *prepared, index int) error {
-	if p.malformed || x.members.authorise(&p.Instruction) != nil {
+	if p.malformed || x.authorise(&p.Instruction) != nil {
 		return nil
 	}
 	leaf := Leaf{Body: x.block.Bodies[index], Source: int32(index)}

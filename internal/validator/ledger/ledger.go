@@ -21,6 +21,7 @@ import (
 	"sync/atomic"
 
 	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 )
 
 // Ledger is the positions, members and unmatched instructions after some
@@ -28,9 +29,12 @@ import (
 type Ledger struct {
 	// Limits start as the standard ones. A test may shrink them before the first block.
 	Limits Limits
+	// Scheme checks the signatures in amendments. A simulator may replace it before the first block.
+	Scheme chain.Scheme
 
 	// finalMembers lets signatures be checked while a block is being executed.
 	finalMembers atomic.Pointer[members]
+	finalAgenda  atomic.Pointer[finalAgenda]
 
 	mutex sync.Mutex
 	books []*book // by member index
@@ -45,6 +49,7 @@ type Ledger struct {
 // layer is the state after one block, and the way back to the state before it.
 type layer struct {
 	height uint64
+	time   int64
 	registry
 	undo      undoLog
 	refs      int // how many it added
@@ -59,6 +64,7 @@ type registry struct {
 	members   *members
 	assets    *assets
 	unmatched *unmatched
+	agenda    *agenda
 }
 
 // Block is what the ledger needs to know of a block.
@@ -67,6 +73,9 @@ type Block struct {
 	Time int64
 	// Bodies are its instructions, without their signatures.
 	Bodies [][]byte
+	// Starts is the number of the change that its header starts, or zero. Retires says that it ends one.
+	Starts  uint32
+	Retires bool
 }
 
 // Leaf is one outcome of a block.
@@ -89,12 +98,15 @@ type Effects struct {
 	// Positions is a hash of every quantity written, so that a validator whose
 	// positions have gone wrong finds out as soon as it uses one.
 	Positions [32]byte
+	// Succession is the same pointer from block to block while nothing in it changes.
+	Succession *Succession
 }
 
-func newLedger(height uint64, state registry, books []*book) *Ledger {
-	l := &Ledger{Limits: standardLimits, books: books}
-	l.layers = []*layer{{height: height, registry: state}}
-	l.finalMembers.Store(state.members)
+func newLedger(first *layer, books []*book) *Ledger {
+	l := &Ledger{Limits: standardLimits, Scheme: chain.BLS(), books: books}
+	l.layers = []*layer{first}
+	l.finalMembers.Store(first.members)
+	l.publishAgenda(first)
 	return l
 }
 
@@ -111,7 +123,7 @@ func (l *Ledger) Apply(block Block, history History) (Effects, error) {
 		l.pop()
 		return Effects{}, err
 	}
-	return Effects{Leaves: x.leaves, Refs: l.pending.newest(x.refs), Positions: x.digest()}, nil
+	return Effects{Leaves: x.leaves, Refs: l.pending.newest(x.refs), Positions: x.digest(), Succession: x.agenda.Succession}, nil
 }
 
 // Undo takes back the newest block, which must not be committed or have an
@@ -141,6 +153,7 @@ func (l *Ledger) Commit() {
 	l.final++
 	l.pending.dropOldest(l.layers[l.final].refs)
 	l.finalMembers.Store(l.layers[l.final].members)
+	l.publishAgenda(l.layers[l.final])
 	l.trim()
 }
 

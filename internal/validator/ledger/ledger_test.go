@@ -33,6 +33,7 @@ func world() (file *genesis.File, holdings []Holding, opening []byte) {
 	var buffer bytes.Buffer
 	file = &genesis.File{Opening: must.Get(WriteOpening(&buffer, holdings))}
 	ledgertest.Found(file)
+	seatValidators(file)
 	return file, holdings, buffer.Bytes()
 }
 
@@ -232,10 +233,10 @@ func TestUnmatchedInstructionsAreBoundedAndExpireInBoundedSteps(t *testing.T) {
 		block Block
 		want  map[instruction.Outcome]int
 	}{
-		{Block{10, flood}, map[instruction.Outcome]int{instruction.Unmatched: 3 * MaxUnmatched, instruction.TooManyOpen: 3}},
+		{Block{Time: 10, Bodies: flood}, map[instruction.Outcome]int{instruction.Unmatched: 3 * MaxUnmatched, instruction.TooManyOpen: 3}},
 		// Member 2's instructions have expired but are not yet gone: they must not match.
-		{Block{11, [][]byte{ledgertest.Body(late, nil)}}, map[instruction.Outcome]int{instruction.Lapsed: maxLapsesPerBlock, instruction.Unmatched: 1}},
-		{Block{12, nil}, map[instruction.Outcome]int{instruction.Lapsed: 3*MaxUnmatched - maxLapsesPerBlock}},
+		{Block{Time: 11, Bodies: [][]byte{ledgertest.Body(late, nil)}}, map[instruction.Outcome]int{instruction.Lapsed: maxLapsesPerBlock, instruction.Unmatched: 1}},
+		{Block{Time: 12, Bodies: nil}, map[instruction.Outcome]int{instruction.Lapsed: 3*MaxUnmatched - maxLapsesPerBlock}},
 	} {
 		if got := tally(l, test.block); !maps.Equal(got, test.want) {
 			t.Errorf("block %d: got %v, want %v", i, got, test.want)

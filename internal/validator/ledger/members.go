@@ -80,9 +80,6 @@ func (m *members) authorise(in *instruction.Instruction) error {
 	if len(in.Signatures) == 0 {
 		return &instruction.FieldError{Field: "signatures", Problem: "there are none"}
 	}
-	if in.Kind == instruction.Petition {
-		return nil // Its key is judged with its amendment.
-	}
 	for i := range in.Signatures {
 		signature := &in.Signatures[i]
 		signer := m.find(signature.Member)
@@ -119,6 +116,9 @@ func checkThreshold(in *instruction.Instruction, threshold int) error {
 // members, and is signed by those who may, as of the last committed block. It
 // does not check the signatures themselves.
 func (l *Ledger) CheckParties(in *instruction.Instruction) error {
+	if in.Kind == instruction.Petition {
+		return l.checkAmendment(in)
+	}
 	known := l.finalMembers.Load()
 	for _, party := range [...]struct {
 		field  string
@@ -127,13 +127,16 @@ func (l *Ledger) CheckParties(in *instruction.Instruction) error {
 	}{
 		{"from_member", in.Kind.HasFrom(), in.From.Member},
 		{"to_member", in.Kind.HasTo(), in.To.Member},
-		{"by", in.Kind != instruction.Petition, in.Sender()},
+		{"by", true, in.Sender()},
 	} {
 		if party.named && known.find(party.member) == nil {
 			return &instruction.FieldError{Field: party.field, Problem: fmt.Sprintf("%d is not a member", party.member)}
 		}
 	}
-	return known.authorise(in)
+	if err := known.authorise(in); err != nil || in.Kind != instruction.Amend {
+		return err
+	}
+	return l.checkAmendment(in)
 }
 
 // Key returns a version of a member's key, current or not, as of the last

@@ -13,6 +13,10 @@ func (x *execution) govern(p *prepared) instruction.Outcome {
 		return instruction.UnknownMember
 	}
 	switch p.Kind {
+	case instruction.Amend, instruction.Petition:
+		return x.amend(p)
+	case instruction.Retract:
+		return x.retract(p.Serial)
 	case instruction.Appoint, instruction.Dismiss:
 		return x.setRole(p.Subject, p.Role, p.Kind == instruction.Appoint)
 	case instruction.Assign:

@@ -11,6 +11,7 @@ import (
 
 	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/wire"
 )
 
@@ -26,6 +27,7 @@ func Open(file *genesis.File, opening io.Reader, size int64) (*Ledger, error) {
 	sum := sha256.New()
 	d := newDecoder(io.TeeReader(opening, sum), size)
 	state := registry{members: founders, unmatched: newUnmatched(), assets: d.assets()}
+	state.agenda = &agenda{Succession: &Succession{Epoch: epoch.First(file)}}
 	state.assets.assignOpeningOwners(file.Roles)
 	books := d.books(state)
 	if err := d.finish(); err != nil {
@@ -34,13 +36,14 @@ func Open(file *genesis.File, opening io.Reader, size int64) (*Ledger, error) {
 	if genesis.Hash(sum.Sum(nil)) != file.Opening {
 		return nil, errors.New("opening positions: they are not the ones that the genesis file names")
 	}
-	return newLedger(0, state, books), nil
+	return newLedger(&layer{registry: state}, books), nil
 }
 
 // Restore returns the ledger that wrote a snapshot of size bytes at that height.
 func Restore(height uint64, snapshot io.Reader, size int64) (*Ledger, error) {
 	d := newDecoder(snapshot, size)
-	state := registry{members: d.members()}
+	time := int64(d.number())
+	state := registry{agenda: d.agenda(), members: d.members()}
 	state.unmatched, state.assets = d.unmatched(state.members), d.assets()
 	state.assets.owners = make([]uint64, len(state.assets.codes))
 	for i := range state.assets.owners {
@@ -50,7 +53,7 @@ func Restore(height uint64, snapshot io.Reader, size int64) (*Ledger, error) {
 	if err := d.finish(); err != nil {
 		return nil, fmt.Errorf("snapshot: %w", err)
 	}
-	return newLedger(height, state, books), nil
+	return newLedger(&layer{height: height, time: time, registry: state}, books), nil
 }
 
 // decoder reads a stream that is too large to hold in memory beside the ledger

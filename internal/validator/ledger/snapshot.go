@@ -8,7 +8,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/protocol/wire"
 )
 
-// A snapshot is the members, the unmatched instructions, the assets, their
+// A snapshot is its block's time, the agenda, the members, the unmatched instructions, the assets, their
 // owners and the books, in that order. An opening is the assets and the books
 // alone. A book is a member's accounts, and then its positions.
 // Equal states have equal bytes, since validators agree on their hash.
@@ -42,6 +42,8 @@ func (s *Snapshot) Release() {
 // book at a time, so w may be as slow as it likes.
 func (s *Snapshot) Write(w io.Writer) error {
 	e := encoder{bufio.NewWriterSize(w, bufferSize)}
+	e.numbers(uint64(s.at.time))
+	e.agenda(s.at.agenda)
 	e.members(s.at.members)
 	waiting := s.at.unmatched.all()
 	e.number(len(waiting))

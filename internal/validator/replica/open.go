@@ -11,6 +11,7 @@ import (
 
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
 	"github.com/tidewater-clearing/tidewater/internal/validator/ledger"
 	"github.com/tidewater-clearing/tidewater/internal/validator/store"
 )
@@ -205,6 +206,9 @@ func (r *Replica) adopt(start *base) error {
 		return err
 	}
 	start.ledger.Limits, r.scheduled = cmp.Or(r.limits, start.ledger.Limits), start.final.Height
+	if history := epoch.HistoryOf(r.network); history != nil {
+		start.ledger.Scheme = history.Scheme()
+	}
 	e := &execution{block: start.final.Block, hash: start.final.Hash(), results: start.results, commitment: start.commitment}
 	r.ledger, r.applied, r.executed = start.ledger, []*execution{e}, map[chain.Hash]*execution{e.hash: e}
 	r.publish(start.final, e)

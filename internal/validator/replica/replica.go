@@ -149,7 +149,7 @@ func (r *Replica) undoTo(length int) {
 }
 
 func (r *Replica) apply(e *execution) error {
-	block := ledger.Block{Time: int64(e.block.Time), Bodies: bodiesOf(e.batches)}
+	block := ledger.Block{Time: int64(e.block.Time), Bodies: bodiesOf(e.batches), Starts: e.block.Starts(), Retires: e.block.Retires()}
 	effects, err := r.ledger.Apply(block, history{r.store.Refs()})
 	if err != nil {
 		return err
@@ -161,7 +161,7 @@ func (r *Replica) apply(e *execution) error {
 	for i, ref := range effects.Refs {
 		e.refs[i] = refindex.Entry(ref)
 	}
-	e.results.Outcomes = e.outcomes.crown.Root()
+	e.results.Outcomes, e.results.Change = e.outcomes.crown.Root(), effects.Succession.ChangeHash()
 	e.commitment.extend(seed, e.results.Outcomes, effects.Positions, e.refs)
 	r.applied = append(r.applied, e)
 	err = r.followCheckpoints(e)

@@ -21,6 +21,10 @@ func (n *Ledger) govern(in instruction.Instruction, now int64) instruction.Outco
 	n.notices = maps.Clone(n.notices)
 	pending, announced := n.notices[in.Subject]
 	switch in.Kind {
+	case instruction.Amend, instruction.Petition:
+		return n.amend(in, now)
+	case instruction.Retract:
+		return n.Agenda.retract(in.Serial)
 	case instruction.Appoint, instruction.Dismiss, instruction.Assign:
 		return n.changeOffices(in)
 	case instruction.AnnounceKey:

@@ -10,6 +10,8 @@ import (
 
 	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
 )
 
 // Ledger is the state after a block. It never changes.
@@ -28,6 +30,7 @@ type Ledger struct {
 	expired   map[signedCopy]bool
 	waiting   []instruction.Instruction
 	notices   map[uint64]notice
+	Agenda    Agenda
 }
 
 // Limits, Member and Holding can be converted to and from the real ledger's.
@@ -72,6 +75,7 @@ type signedCopy struct {
 func New(file *genesis.File, holdings []Holding, limits Limits) *Ledger {
 	n := &Ledger{roles: file.Roles, limits: limits, accounts: map[instruction.Account]bool{}, positions: map[position]uint64{}, Members: map[uint64]Member{},
 		owners: map[string]uint64{}, usedRefs: map[name]bool{}, seenTerms: map[string]bool{}, expired: map[signedCopy]bool{}, notices: map[uint64]notice{}}
+	n.Agenda = Agenda{Scheme: chain.BLS(), Epoch: epoch.First(file), fullAt: map[uint64]int64{}, replacedAt: map[uint64]int64{}}
 	for _, m := range file.Members {
 		n.Members[m.ID] = Member{ID: m.ID, Key: instruction.Key(m.Key), BIC: m.BIC}
 	}
@@ -89,7 +93,8 @@ func New(file *genesis.File, holdings []Holding, limits Limits) *Ledger {
 // After returns the state that follows a block with this time and these bodies.
 func (n *Ledger) After(now int64, bodies [][]byte) *Ledger {
 	n = &Ledger{maps.Clone(n.Members), nil, n.roles, n.limits, maps.Clone(n.accounts), maps.Clone(n.positions), maps.Clone(n.owners),
-		maps.Clone(n.usedRefs), maps.Clone(n.seenTerms), maps.Clone(n.expired), slices.Clone(n.waiting), n.notices}
+		maps.Clone(n.usedRefs), maps.Clone(n.seenTerms), maps.Clone(n.expired), slices.Clone(n.waiting), n.notices, n.Agenda}
+	n.followHeader(now)
 	byExpiry := slices.Clone(n.waiting)
 	slices.SortStableFunc(byExpiry, func(a, b instruction.Instruction) int { return cmp.Compare(a.Expiry, b.Expiry) })
 	for _, in := range byExpiry {
@@ -113,10 +118,14 @@ func (n *Ledger) After(now int64, bodies [][]byte) *Ledger {
 		}
 		n.Leaves = append(n.Leaves, Leaf{string(body), outcome})
 	}
+	n.Agenda.propose(now)
 	return n
 }
 
 func (n *Ledger) authorised(in instruction.Instruction) bool {
+	if in.Kind == instruction.Petition {
+		return n.Agenda.mayPetition(in)
+	}
 	var counted uint32
 	for _, signature := range in.Signatures {
 		m, known := n.Members[signature.Member]

@@ -1,0 +1,223 @@
+package ledger
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
+)
+
+// Amendments that have been accepted wait on the agenda, and the ledger makes changes of them,
+// one at a time. It only proposes: consensus starts a change once enough stake is ready for
+// it, ends it after a joint seal, and says both in headers.
+//
+// A change may never be ready. The stake that it names may be absent, or an upgrade may be
+// days ahead of the builds. That must not keep a validator from replacing a leaked key. So
+// amendments wait in three lanes, a change takes from one lane only, and one that has had its
+// turn gives way to whatever else is waiting. It comes back later under a new number.
+
+// A lane is the amendments that may share a change.
+type lane uint8
+
+const (
+	tableLane   lane = iota // the operators' stakes, newcomers and own list
+	ownLane                 // keys that their holders replace, and evidence
+	upgradeLane             // versions and parameters
+	laneCount
+)
+
+var lanes = [laneCount]struct {
+	// turn is how long a change may wait to be ready while others wait behind it.
+	turn time.Duration
+	// perChange bounds the signatures that every leaf checks for one change.
+	perChange int
+}{
+	tableLane: {30 * time.Second, maxTableAmendments}, // a new relay has the ledger to fetch
+	ownLane:   {30 * time.Second, 128},
+	// A validator that has the build is ready at once.
+	upgradeLane: {10 * time.Second, 1},
+}
+
+// maxTableAmendments of the largest size fit in one change.
+const maxTableAmendments = 16
+
+func laneOf(amendment *epoch.Amendment) lane {
+	switch amendment.Terms.(type) {
+	case *epoch.SetStakes, *epoch.SetOperators:
+		return tableLane
+	case *epoch.Upgrade:
+		return upgradeLane
+	}
+	return ownLane
+}
+
+// A Succession is the epoch in force, and the change to it that is proposed or running. It is never modified.
+type Succession struct {
+	Epoch *epoch.Epoch
+	// Change and the epoch that it makes are nil if there is none.
+	Change *epoch.Change
+	Next   *epoch.Epoch
+	// Started means that the two tables vote together, and that there is no way back.
+	Started bool
+}
+
+// ChangeHash is what a header says of the change: its hash, or zero.
+func (s *Succession) ChangeHash() chain.Hash {
+	if s.Next == nil {
+		return chain.Hash{}
+	}
+	return s.Next.ID
+}
+
+// base is the epoch that the waiting amendments will amend.
+func (s *Succession) base() *epoch.Epoch {
+	if s.Started {
+		return s.Next
+	}
+	return s.Epoch
+}
+
+// agenda is shared between blocks, and so are its parts: a block replaces what it changes.
+type agenda struct {
+	*Succession
+	// waiting includes the amendments of a change until it starts.
+	waiting []*epoch.Amendment
+	// number, lane and since are those of the last change that was proposed.
+	number uint32
+	lane   lane
+	since  int64
+	// serials are the highest that each lane has accepted, so that nobody can bring back what was retracted.
+	serials [laneCount]uint64
+	// spent says until when each sender has used up its tries: see spendTry.
+	spent map[uint64]int64
+	// answerable says until when each validator answers for the key that it last replaced.
+	answerable map[uint64]int64
+}
+
+// ownAgenda returns this block's own copy of the agenda, to be changed.
+func (x *execution) ownAgenda() *agenda {
+	if x.agenda == x.parent.agenda {
+		own := *x.agenda
+		own.waiting, own.spent, own.answerable = slices.Clone(own.waiting), stillToCome(own.spent, x.block.Time), stillToCome(own.answerable, x.block.Time)
+		x.agenda = &own
+	}
+	return x.agenda
+}
+
+func stillToCome(times map[uint64]int64, now int64) map[uint64]int64 {
+	kept := map[uint64]int64{}
+	maps.Copy(kept, times)
+	maps.DeleteFunc(kept, func(_ uint64, at int64) bool { return at <= now })
+	return kept
+}
+
+// followHeader comes before the block's instructions, so none of them can retract a change that it starts.
+func (x *execution) followHeader() {
+	now := x.agenda.Succession
+	switch {
+	case x.block.Starts != 0 && now.Change != nil && now.Change.Number == x.block.Starts:
+		own := x.ownAgenda()
+		own.Succession = &Succession{now.Epoch, now.Change, now.Next, true}
+		own.waiting = slices.DeleteFunc(own.waiting, own.isProposed)
+	case x.block.Retires && now.Started:
+		own := x.ownAgenda()
+		own.Succession = &Succession{Epoch: now.Next}
+		for _, amendment := range now.Change.Amendments {
+			if keys, rotates := amendment.Terms.(*epoch.RotateKeys); rotates && now.Next.Validators[keys.Validator].KeySince == now.Next.Number {
+				own.answerable[uint64(keys.Validator)] = x.block.Time + formerKeyLife.Milliseconds()
+			}
+		}
+		roles := &x.ownMembers().roles
+		roles.Operators, roles.OperatorThreshold = nil, now.Next.Threshold
+		for _, operator := range now.Next.Operators {
+			roles.Operators = append(roles.Operators, operator.Member)
+		}
+	}
+}
+
+func (a *agenda) isProposed(amendment *epoch.Amendment) bool {
+	return a.Change != nil && slices.Contains(a.Change.Amendments, amendment)
+}
+
+// retract takes the operators' amendment with a serial off the agenda, or with serial 0 every replacement of a key.
+func (x *execution) retract(serial uint64) instruction.Outcome {
+	named := func(amendment *epoch.Amendment) bool {
+		if laneOf(amendment) == ownLane {
+			return serial == 0 && !isEvidence(amendment)
+		}
+		return amendment.Serial == serial
+	}
+	if !slices.ContainsFunc(x.agenda.waiting, named) {
+		return instruction.NothingToRetract
+	}
+	own := x.ownAgenda()
+	own.waiting = slices.DeleteFunc(own.waiting, named)
+	if own.Change != nil && !own.Started && slices.ContainsFunc(own.Change.Amendments, named) {
+		own.Succession = &Succession{Epoch: own.Epoch}
+	}
+	return instruction.Settled
+}
+
+func isEvidence(amendment *epoch.Amendment) bool {
+	_, convicts := amendment.Terms.(*epoch.Convict)
+	return convicts
+}
+
+// proposeChange comes after the block's instructions.
+func (x *execution) proposeChange() {
+	if a := x.agenda; a.Started || len(a.waiting) == 0 || a.Change != nil && !a.hasHadItsTurn(x.block.Time) {
+		return
+	}
+	own := x.ownAgenda()
+	if own.Change != nil && own.lane == ownLane { // It may hold more than one change does.
+		own.waiting = append(slices.DeleteFunc(own.waiting, own.isProposed), own.Change.Amendments...)
+	}
+	own.Succession = &Succession{Epoch: own.Epoch}
+	for range laneCount {
+		own.lane = (own.lane + 1) % laneCount
+		if draft := own.draft(x.ledger.Scheme); draft.Len() > 0 {
+			own.Change, own.Next = draft.Finish()
+			own.number, own.since = own.Change.Number, x.block.Time
+			return
+		}
+	}
+}
+
+func (a *agenda) hasHadItsTurn(now int64) bool {
+	return len(a.waiting) > len(a.Change.Amendments) && now >= a.since+lanes[a.lane].turn.Milliseconds()
+}
+
+func (a *agenda) inLane(wanted lane) []*epoch.Amendment {
+	return slices.DeleteFunc(slices.Clone(a.waiting), func(amendment *epoch.Amendment) bool { return laneOf(amendment) != wanted })
+}
+
+// draft makes a change of the present lane, and drops the amendments that others have since
+// made impossible. Every leaf will check the change, so it must pass the very same checks here.
+func (a *agenda) draft(scheme chain.Scheme) *epoch.Draft {
+	draft, candidates := a.Epoch.Draft(scheme, a.number+1), a.inLane(a.lane)
+	// Evidence goes first, while the keys that signed it are still the culprit's.
+	evidence := slices.DeleteFunc(slices.Clone(candidates), func(amendment *epoch.Amendment) bool { return !isEvidence(amendment) })
+	for _, amendment := range append(evidence, slices.DeleteFunc(candidates, isEvidence)...) {
+		if draft.Len() == lanes[a.lane].perChange {
+			break
+		}
+		add := draft.Add
+		if _, rotates := amendment.Terms.(*epoch.RotateKeys); rotates {
+			add = draft.Redo // Nothing else could have replaced the key that was checked when it came.
+		}
+		if add(amendment) != nil {
+			a.waiting = slices.DeleteFunc(a.waiting, func(other *epoch.Amendment) bool { return other == amendment })
+		}
+	}
+	return draft
+}
+
+// Succession returns the epoch and the change as of the last committed block.
+func (l *Ledger) Succession() *Succession { return l.finalAgenda.Load().Succession }
+
+// Waiting returns the amendments that have been accepted and have not started, as of the last
+// committed block, in the order in which they wait. The caller must not change them.
+func (l *Ledger) Waiting() []*epoch.Amendment { return l.finalAgenda.Load().waiting }

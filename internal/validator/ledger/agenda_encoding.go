@@ -1,0 +1,122 @@
+package ledger
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/wire"
+)
+
+// How far a change has come, in a snapshot.
+const (
+	noChange = iota
+	proposedChange
+	startedChange
+)
+
+func (e encoder) agenda(a *agenda) {
+	e.sized(a.Epoch.Append(nil))
+	e.number(len(a.waiting))
+	for _, amendment := range a.waiting {
+		e.sized(amendment.Append(nil))
+	}
+	e.numbers(uint64(a.number), uint64(a.lane), uint64(a.since))
+	e.numbers(a.serials[:]...)
+	e.times(a.spent)
+	e.times(a.answerable)
+	switch {
+	case a.Change == nil:
+		e.number(noChange)
+	case a.Started:
+		e.number(startedChange)
+		e.sized(a.Change.Append(nil))
+	default: // Its amendments are among those that wait.
+		e.numbers(proposedChange, uint64(len(a.Change.Amendments)))
+		for _, amendment := range a.Change.Amendments {
+			e.number(slices.Index(a.waiting, amendment))
+		}
+	}
+}
+
+func (e encoder) sized(data []byte) {
+	e.number(len(data))
+	e.Write(data)
+}
+
+func (e encoder) times(times map[uint64]int64) {
+	e.number(len(times))
+	for _, key := range slices.Sorted(maps.Keys(times)) {
+		e.numbers(key, uint64(times[key]))
+	}
+}
+
+func (d *decoder) agenda() *agenda {
+	a := &agenda{Succession: &Succession{Epoch: decodeSized(d, epoch.Read)}}
+	for count := d.count(unlimited); count > 0 && d.err == nil; count-- {
+		amendment, err := epoch.DecodeAmendment(d.sized())
+		if err != nil {
+			d.fail("an amendment: %v", err)
+		}
+		a.waiting = append(a.waiting, amendment)
+	}
+	a.number, a.lane, a.since = uint32(d.number()), lane(d.number()%uint64(laneCount)), int64(d.number())
+	for i := range a.serials {
+		a.serials[i] = d.number()
+	}
+	a.spent, a.answerable = d.times(), d.times()
+	switch d.number() {
+	case noChange:
+		return a
+	case startedChange:
+		a.Change, a.Started = decodeSized(d, epoch.ReadChange), true
+	default:
+		a.Change = d.proposedChange(a)
+	}
+	if d.err == nil {
+		var err error
+		if a.Next, err = a.Epoch.Redo(a.Change); err != nil {
+			d.fail("%v", err)
+		}
+	}
+	return a
+}
+
+func (d *decoder) proposedChange(a *agenda) *epoch.Change {
+	change := &epoch.Change{Number: a.number, Base: a.Epoch.ID}
+	for count := d.count(epoch.MaxAmendments); count > 0; count-- {
+		place := d.number()
+		if place >= uint64(len(a.waiting)) {
+			d.fail("the proposed change has an amendment that is not waiting")
+			break
+		}
+		change.Amendments = append(change.Amendments, a.waiting[place])
+	}
+	return change
+}
+
+// sized reads bytes after their length. There may be more than the window holds.
+func (d *decoder) sized() (data []byte) {
+	for size := d.count(unlimited); len(data) < size && d.err == nil; {
+		data = append(data, d.take(min(size-len(data), bufferSize))...)
+	}
+	return data
+}
+
+func decodeSized[Value any](d *decoder, read func(*wire.Reader) Value) Value {
+	r := wire.NewReader(d.sized())
+	value := read(r)
+	if err := r.Finish(); err != nil {
+		d.fail("%v", err)
+	}
+	return value
+}
+
+func (d *decoder) times() map[uint64]int64 {
+	times := map[uint64]int64{}
+	for count := d.count(unlimited); count > 0 && d.err == nil; count-- {
+		key := d.number()
+		times[key] = int64(d.number())
+	}
+	return times
+}

@@ -1,0 +1,242 @@
+package naive
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/tidewater-clearing/tidewater/genesis"
+	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
+)
+
+const day = 24 * 60 * 60 * 1000
+
+// Agenda is the amendments and what has come of them. Package epoch says what each does to an epoch.
+type Agenda struct {
+	// Scheme checks signatures. It is BLS unless it is replaced at height 0.
+	Scheme chain.Scheme
+	Epoch  *epoch.Epoch
+	// Next is the epoch that the proposed or running change makes, or nil.
+	Next    *epoch.Epoch
+	Waiting []*epoch.Amendment
+
+	change  []*epoch.Amendment
+	started bool
+	number  uint32
+	lane    int
+	since   int64
+	serials [3]uint64
+	// fullAt is when each sender will have all its tries again, and replacedAt when each validator's vote key changed.
+	fullAt, replacedAt map[uint64]int64
+	// starts and retires are the next block's, and checks are this one's: Anyone's, and the others'.
+	starts  uint32
+	retires bool
+	checks  map[bool]int
+}
+
+const table, own, upgrade = 0, 1, 2
+
+func lane(amendment *epoch.Amendment) int {
+	switch amendment.Terms.(type) {
+	case *epoch.SetStakes, *epoch.SetOperators:
+		return table
+	case *epoch.Upgrade:
+		return upgrade
+	}
+	return own
+}
+
+func convicts(amendment *epoch.Amendment) bool {
+	_, is := amendment.Terms.(*epoch.Convict)
+	return is
+}
+
+func only(amendments []*epoch.Amendment, wanted func(*epoch.Amendment) bool) []*epoch.Amendment {
+	return slices.DeleteFunc(slices.Clone(amendments), func(amendment *epoch.Amendment) bool { return !wanted(amendment) })
+}
+
+func without(amendments, unwanted []*epoch.Amendment) []*epoch.Amendment {
+	return only(amendments, func(amendment *epoch.Amendment) bool { return !slices.Contains(unwanted, amendment) })
+}
+
+func (a *Agenda) inLane(wanted int) []*epoch.Amendment {
+	return only(a.Waiting, func(amendment *epoch.Amendment) bool { return lane(amendment) == wanted })
+}
+
+func (a *Agenda) base() *epoch.Epoch {
+	if a.started {
+		return a.Next
+	}
+	return a.Epoch
+}
+
+// Before returns the same state, told what the next block's header starts or retires.
+func (n *Ledger) Before(starts uint32, retires bool) *Ledger {
+	told := *n
+	told.Agenda.starts, told.Agenda.retires = starts, retires
+	return &told
+}
+
+func (n *Ledger) followHeader(now int64) {
+	a := &n.Agenda
+	a.fullAt, a.replacedAt, a.checks = maps.Clone(a.fullAt), maps.Clone(a.replacedAt), map[bool]int{}
+	if a.retires && a.started {
+		for index, validator := range a.Epoch.Validators {
+			if a.Next.Validators[index].VoteKey != validator.VoteKey {
+				a.replacedAt[uint64(index)] = now
+			}
+		}
+		a.Epoch, a.Next, a.change, a.started = a.Next, nil, nil, false
+		n.roles.Operators, n.roles.OperatorThreshold = nil, a.Epoch.Threshold
+		for _, operator := range a.Epoch.Operators {
+			n.roles.Operators = append(n.roles.Operators, operator.Member)
+		}
+	}
+	if a.Next != nil && a.starts == a.Next.Number {
+		a.Waiting, a.started = without(a.Waiting, a.change), true
+	}
+	a.starts, a.retires = 0, false
+}
+
+func (a *Agenda) mayPetition(in instruction.Instruction) bool {
+	for index, validator := range a.base().Validators {
+		if in.By == instruction.ValidatorSender(uint32(index)) {
+			return validator.NetworkKey == genesis.Key(in.Key)
+		}
+	}
+	return in.By == instruction.Anyone
+}
+
+func (n *Ledger) amend(in instruction.Instruction, now int64) instruction.Outcome {
+	a, anyone := &n.Agenda, in.By == instruction.Anyone
+	amendment, err := epoch.DecodeAmendment([]byte(in.Amendment))
+	if a.fullAt[in.By]-now > 7*day {
+		return instruction.LimitReached
+	}
+	if err != nil {
+		return instruction.AmendmentRefused
+	}
+	if refusal := n.screen(in.By, amendment); refusal != 0 {
+		return refusal
+	}
+	if !slices.Contains(n.roles.Operators, in.By) {
+		if a.checks[anyone]++; a.checks[anyone] > map[bool]int{true: 4, false: 64}[anyone] {
+			return instruction.TooManyChanges
+		}
+	}
+	passes := a.passes(amendment, now)
+	if !anyone && (!passes || lane(amendment) == own && !convicts(amendment)) {
+		a.fullAt[in.By] = max(a.fullAt[in.By], now) + day
+	}
+	if !passes {
+		return instruction.AmendmentRefused
+	}
+	a.Waiting, a.serials[lane(amendment)] = append(slices.Clone(a.Waiting), amendment), amendment.Serial
+	return instruction.Settled
+}
+
+func (n *Ledger) screen(sender uint64, amendment *epoch.Amendment) instruction.Outcome {
+	var refused, noRoom, keyTaken bool
+	switch terms := amendment.Terms.(type) {
+	case *epoch.Convict:
+		culprit, validators := int(terms.Evidence.First.Signer), n.Agenda.base().Validators
+		refused = culprit < len(validators) && validators[culprit].Convicted
+		for _, other := range only(n.Agenda.Waiting, convicts) {
+			refused = refused || int(other.Terms.(*epoch.Convict).Evidence.First.Signer) == culprit
+		}
+	case *epoch.RotateKeys:
+		refused = sender != instruction.ValidatorSender(uint32(terms.Validator))
+		for _, waiting := range n.Agenda.Waiting {
+			other, rotates := waiting.Terms.(*epoch.RotateKeys)
+			noRoom = noRoom || rotates && other.Validator == terms.Validator
+			keyTaken = keyTaken || rotates && (other.VoteKey == terms.VoteKey || other.NetworkKey == terms.NetworkKey)
+		}
+	case *epoch.ReplaceOperatorKey:
+		refused = sender != terms.Member || n.Members[sender].Key != instruction.Key(terms.Key)
+		for _, waiting := range n.Agenda.Waiting {
+			other, replaces := waiting.Terms.(*epoch.ReplaceOperatorKey)
+			noRoom = noRoom || replaces && other.Member == sender
+		}
+	default:
+		refused = instruction.IsPetitioner(sender) || amendment.Serial <= n.Agenda.serials[lane(amendment)]
+		noRoom = len(n.Agenda.inLane(lane(amendment))) == map[int]int{table: 16, upgrade: 1}[lane(amendment)]
+		keyTaken = !n.inGoodStanding(amendment)
+	}
+	switch {
+	case refused, keyTaken && !noRoom:
+		return instruction.AmendmentRefused
+	case noRoom:
+		return instruction.TooManyChanges
+	}
+	return 0
+}
+
+func (n *Ledger) inGoodStanding(amendment *epoch.Amendment) bool {
+	good := func(id uint64, key genesis.Key) bool {
+		member, known := n.Members[id]
+		return known && !member.Suspended && member.Key == instruction.Key(key)
+	}
+	for _, approval := range amendment.Approvals {
+		if operator, _ := n.Agenda.base().Operator(approval.Member); !good(approval.Member, operator.Key) {
+			return false
+		}
+	}
+	terms, appoints := amendment.Terms.(*epoch.SetOperators)
+	return !appoints || !slices.ContainsFunc(terms.Operators, func(operator epoch.Operator) bool { return !good(operator.Member, operator.Key) })
+}
+
+func (a *Agenda) passes(amendment *epoch.Amendment, now int64) bool {
+	draft := a.base().Draft(a.Scheme, a.number+1)
+	for _, earlier := range a.inLane(table) {
+		if lane(amendment) == table {
+			_ = draft.Redo(earlier)
+		}
+	}
+	if draft.Add(amendment) != nil {
+		return false
+	}
+	evidence, is := amendment.Terms.(*epoch.Convict)
+	if !is {
+		return true
+	}
+	culprit := evidence.Evidence.First.Signer
+	byFormerKey, _ := a.base().Convicts(a.Scheme, evidence)
+	return !byFormerKey || a.base().Validators[culprit].VoteKey != a.Epoch.Validators[culprit].VoteKey || now < a.replacedAt[uint64(culprit)]+day
+}
+
+func (a *Agenda) retract(serial uint64) instruction.Outcome {
+	named := only(a.Waiting, func(amendment *epoch.Amendment) bool {
+		return lane(amendment) != own && amendment.Serial == serial || lane(amendment) == own && !convicts(amendment) && serial == 0
+	})
+	if len(named) == 0 {
+		return instruction.NothingToRetract
+	}
+	if a.Waiting = without(a.Waiting, named); len(without(a.change, named)) < len(a.change) {
+		a.Next, a.change = nil, nil
+	}
+	return instruction.Settled
+}
+
+func (a *Agenda) propose(now int64) {
+	turn := map[int]int64{table: 30_000, own: 30_000, upgrade: 10_000}[a.lane]
+	if a.started || len(a.Waiting) == len(a.change) || a.Next != nil && now < a.since+turn {
+		return
+	}
+	if a.lane == own {
+		a.Waiting = append(without(a.Waiting, a.change), a.change...)
+	}
+	a.Next, a.change = nil, nil
+	for tried := 0; tried < 3 && a.Next == nil; tried++ {
+		a.lane = (a.lane + 1) % 3
+		draft, evidence := a.Epoch.Draft(a.Scheme, a.number+1), only(a.inLane(a.lane), convicts)
+		for _, amendment := range append(evidence, without(a.inLane(a.lane), evidence)...) {
+			if draft.Len() < 128 && draft.Add(amendment) != nil {
+				a.Waiting = without(a.Waiting, []*epoch.Amendment{amendment})
+			}
+		}
+		if change, next := draft.Finish(); draft.Len() > 0 {
+			a.change, a.Next, a.number, a.since = change.Amendments, next, change.Number, now
+		}
+	}
+}
