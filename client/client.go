@@ -42,6 +42,10 @@ var ErrClosed = errors.New("the client is closed")
 // asked no longer have the receipt. One that keeps the archive does.
 var ErrPruned = errors.New("the outcome is final, but its block has been pruned: ask a node that keeps the archive")
 
+// ErrTooOld means that an instruction's stamp is older than the refs that the ledger remembers. It can
+// no longer be carried out, but it may have been. A node that keeps the archive gives its receipt, or says that it has none.
+var ErrTooOld = errors.New("too old to say: it can't settle any more, but it may have; ask a node that keeps the archive")
+
 // ErrDisputed means that some nodes rejected an instruction, others said that it has an
 // outcome which they have pruned, and neither side has the stake to be believed. Ask
 // a node that keeps the archive, or correct the instruction and send it under the same ref.
@@ -213,7 +217,7 @@ func Via(n int) SubmitOption {
 //
 // done gets a verified receipt for the same sender, ref and terms (and, if it says
 // Expired, the same expiry); or a
-// *RejectedError, ErrPruned or ErrDisputed; or, if ctx or the client ends first, an error
+// *RejectedError, ErrPruned, ErrTooOld or ErrDisputed; or, if ctx or the client ends first, an error
 // that leaves the outcome open. The client never gives up by itself.
 func (c *Client) Submit(ctx context.Context, in *instruction.Instruction, done func(*receipt.Receipt, error), options ...SubmitOption) error {
 	if fault := in.Validate(); fault != nil {

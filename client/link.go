@@ -176,12 +176,15 @@ func (c *Client) onAcknowledgement(l *link, acknowledgement *v1.Acknowledgement)
 	c.mutex.Lock()
 	s, err := c.acknowledge(l, acknowledgement, time.Now())
 	c.mutex.Unlock()
-	if s == nil || len(acknowledgement.Rejections)+len(acknowledgement.Pruned) == 0 {
+	if s == nil || len(acknowledgement.Rejections)+len(acknowledgement.Pruned)+len(acknowledgement.TooOld) == 0 {
 		return nil, err
 	}
 	objections := map[uint32]error{}
 	for index, fault := range acknowledgement.Rejections {
 		objections[index] = &RejectedError{Field: fault.GetField(), Problem: fault.GetProblem()}
+	}
+	for _, index := range acknowledgement.TooOld {
+		objections[index] = ErrTooOld
 	}
 	for _, index := range acknowledgement.Pruned {
 		objections[index] = ErrPruned

@@ -11,7 +11,7 @@ import (
 )
 
 // A node objects to an instruction by rejecting it, or by saying that its receipt
-// has been pruned. Neither comes with a proof, so one node's word is not enough.
+// has been pruned or that it is too old, which are treated alike. None comes with a proof, so one node's word is not enough.
 
 // onObjections believes at once only what the client can check for itself.
 func (c *Client) onObjections(l *link, s *submission, objections map[uint32]error) (answers []answer, _ error) {
@@ -39,8 +39,8 @@ func (c *Client) onObjections(l *link, s *submission, objections map[uint32]erro
 // object notes that a node will not answer an item. It keeps the latest rejection.
 func (s *submission) object(l *link, it *item, objection error) {
 	it.objectors.Add(l.validator)
-	if objection == ErrPruned {
-		it.objection = cmp.Or(it.objection, objection)
+	if objection == ErrPruned || objection == ErrTooOld {
+		it.objection, it.forgotten = cmp.Or(it.objection, objection), objection
 		it.pruners.Add(l.validator)
 	} else {
 		it.objection = objection
@@ -76,10 +76,10 @@ func (c *Client) verdict(s *submission, it *item) error {
 func (c *Client) weigh(it *item) error {
 	rejection, rejected := errors.AsType[*RejectedError](it.objection)
 	if !rejected || c.includesHonest(it.pruners) {
-		return ErrPruned
+		return it.forgotten
 	}
 	if it.pruners.Len() > 0 && !c.includesHonest(it.rejecters) {
-		return fmt.Errorf("%w: %d have pruned it, and %d say %s: %s", ErrDisputed, it.pruners.Len(), it.rejecters.Len(), rejection.Field, rejection.Problem)
+		return fmt.Errorf("%w: %d no longer know of it, and %d say %s: %s", ErrDisputed, it.pruners.Len(), it.rejecters.Len(), rejection.Field, rejection.Problem)
 	}
 	rejection.Nodes = it.rejecters.Len()
 	return rejection

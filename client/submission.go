@@ -38,7 +38,8 @@ type item struct {
 	answered atomic.Bool
 
 	objectors stake.Set
-	objection error // a *RejectedError, or ErrPruned
+	objection error // a *RejectedError, or else forgotten
+	forgotten error // ErrPruned or ErrTooOld
 	// The objectors, by what they said.
 	rejecters, pruners stake.Set
 }

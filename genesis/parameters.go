@@ -61,6 +61,11 @@ type Parameters struct {
 	// CheckpointInterval is the number of heights between checkpoints, which is
 	// about the most that a relay with an empty disk replays.
 	CheckpointInterval uint32 `json:"checkpoint_interval"`
+	// The ledger forgets a ref once it is older than RefWindow and is not among the newest RefsKept. An instruction
+	// that is stamped before what is forgotten can't be carried out. A relay that returns must fetch all the
+	// refs that are remembered before it votes, so these two bound the time of its return.
+	RefWindow Milliseconds `json:"ref_window_ms"`
+	RefsKept  uint32       `json:"refs_kept"`
 }
 
 // MaxBlockBatchesLimit bounds Parameters.MaxBlockBatches, and with it the size
@@ -90,12 +95,14 @@ func DefaultParameters() Parameters {
 		MaxBlockBatches:      1024,
 		MaxBlockBytes:        6 << 20,
 		CheckpointInterval:   64,
+		RefWindow:            600_000,
+		RefsKept:             1_500_000,
 	}
 }
 
 // Validate names the first parameter that is out of range.
 func (p Parameters) Validate() error {
-	const tenMinutes = 600_000
+	const tenMinutes, oneWeek = 600_000, 604_800_000
 	for _, limit := range []struct {
 		name               string
 		value, least, most uint32
@@ -115,6 +122,8 @@ func (p Parameters) Validate() error {
 		{"max_block_batches", p.MaxBlockBatches, 1, MaxBlockBatchesLimit},
 		{"max_block_bytes", p.MaxBlockBytes, 1 << 20, 256 << 20},
 		{"checkpoint_interval", p.CheckpointInterval, 4, 1 << 20},
+		{"ref_window_ms", uint32(p.RefWindow), 1000, oneWeek},
+		{"refs_kept", p.RefsKept, 0, 1 << 30},
 	} {
 		if limit.value < limit.least || limit.value > limit.most {
 			return fmt.Errorf("parameters.%s: %d is not between %d and %d", limit.name, limit.value, limit.least, limit.most)

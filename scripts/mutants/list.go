@@ -180,10 +180,18 @@ var mutants = []mutant{
 		`l.behindSince = now`, ``, []string{client}},
 
 	// The ledger.
-	{"a retry within unfinalized blocks settles again", ledger + "/execute.go",
-		`firstTerms, used = first.Terms, pending`, `firstTerms, used = first.Terms, pending && false`, []string{ledger}},
-	{"an instruction expires a millisecond early", ledger + "/execute.go",
+	{"a retry within unfinalized blocks settles again", ledger + "/once.go",
+		`ref, found := x.ledger.pending.find(p.key)`, `ref, found := Ref{}, false`, []string{ledger}},
+	{"an instruction expires a millisecond early", ledger + "/once.go",
 		`x.block.Time > p.Expiry`, `x.block.Time >= p.Expiry`, []string{ledger}},
+	{"an instruction whose ref is forgotten settles again", ledger + "/once.go",
+		`x.memory.TooOld(p.Stamp) || `, ``, []string{ledger}},
+	{"a refused reuse settles once the first use is forgotten", ledger + "/once.go",
+		`x.log(user)`, ``, []string{ledger}},
+	{"a postdated ref is forgotten as soon as its time has come", ledger + "/postdated.go",
+		`x.log(soonest.Ref)`, ``, []string{ledger}},
+	{"a stall makes what waited for it too old", ledger + "/window.go",
+		`newest.Height-mark.Height >= uint64(parameters.RefWindow/parameters.BlockInterval)`, `true`, []string{ledger}},
 	{"a buyer may overdraw its cash by one", ledger + "/settle.go",
 		`cash.source < p.Amount`, `cash.source+1 < p.Amount`, []string{ledger}},
 	{"the cash leg may overflow", ledger + "/settle.go",
@@ -198,8 +206,8 @@ var mutants = []mutant{
 		` && w.expiry >= now`, ``, []string{ledger}},
 	{"an operator's signature counts towards its own suspension", ledger + "/members.go",
 		`in.Kind == instruction.Suspend && `, `false && `, []string{ledger}},
-	{"an expired copy uses up its ref", ledger + "/execute.go",
-		`[]RefKey{ExpiredKey(p.key, p.terms, p.Expiry)}`, `[]RefKey{p.key}`, []string{ledger}},
+	{"an expired copy uses up its ref", ledger + "/once.go",
+		`key := ExpiredKey(p.key, p.terms, p.Expiry)`, `key := p.key`, []string{ledger}},
 
 	// Storage and catching up.
 	{"a signing record that has lost its end counts as intact", signing + "/signing.go",

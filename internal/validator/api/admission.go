@@ -12,12 +12,13 @@ import (
 )
 
 // An arrival is what the admission check made of one instruction: rejected, already
-// final, or else pending.
+// final, too old to say, or else pending.
 type arrival struct {
 	instruction instruction.Instruction
 	rejection   *v1.FieldError
 	final       bool
 	place       replica.Place
+	tooOld      bool
 }
 
 // A submission is instructions that are taken in together.
@@ -52,7 +53,7 @@ func (s *Server) admit(ctx context.Context, sent submission) ([]arrival, error) 
 	var fresh [][]byte
 	var answered []*watch
 	for _, w := range watches {
-		if s.recall(&arrivals[w.slot.index]) {
+		if a := &arrivals[w.slot.index]; s.recall(a) || a.tooOld {
 			answered = append(answered, w)
 		} else {
 			fresh = append(fresh, w.encoded)
@@ -110,7 +111,9 @@ func countRejected(arrivals []arrival) (count int) {
 
 // recall looks for the instruction's outcome.
 func (s *Server) recall(a *arrival) bool {
+	tooOld := s.backend.Ledger.TooOld(&a.instruction) // first, so that an archive's search covers it
 	a.place, a.final = s.backend.Ledger.Recall(&a.instruction)
+	a.tooOld = tooOld && !a.final
 	return a.final
 }
 
@@ -137,6 +140,8 @@ func (s *Server) Submit(ctx context.Context, request *v1.SubmitRequest) (*v1.Sub
 		case a.final || s.recall(a):
 			status, _ := s.finalStatus(a.instruction.Ref, a.place)
 			return status, true, nil
+		case a.tooOld:
+			return &v1.InstructionStatus{Ref: a.instruction.Ref, Stage: v1.Stage_STAGE_TOO_OLD}, true, nil
 		}
 		return &v1.InstructionStatus{Ref: a.instruction.Ref, Stage: v1.Stage_STAGE_PENDING}, false, nil
 	})

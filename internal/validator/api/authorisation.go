@@ -40,7 +40,7 @@ func (s *Server) GetAuthorisation(ctx context.Context, request *v1.GetAuthorisat
 
 func (s *Server) authorisationFor(caller uint64, of name) ([]byte, error) {
 	ledger := s.backend.Ledger
-	place, found, err := ledger.Find(of.member, of.ref)
+	place, found, err := ledger.FindEver(of.member, of.ref)
 	if err != nil || !found {
 		return nil, errNotShown
 	}

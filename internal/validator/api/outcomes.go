@@ -51,7 +51,11 @@ func (s *Server) lookUp(of name) (*v1.InstructionStatus, bool, error) {
 			status.Stage, status.Height = v1.Stage_STAGE_ATTESTED, header.Height
 		}
 	}
-	place, final, err := s.backend.Ledger.Find(of.member, of.ref)
+	find := s.backend.Ledger.FindEver
+	if status.Stage != v1.Stage_STAGE_UNKNOWN { // A new use of a forgotten ref is on its way.
+		find = s.backend.Ledger.Find
+	}
+	place, final, err := find(of.member, of.ref)
 	if err != nil {
 		return nil, false, connect.NewError(connect.CodeInternal, err)
 	}

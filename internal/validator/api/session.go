@@ -110,6 +110,8 @@ func (s *Server) receive(desk *session, request *v1.SettleRequest, acknowledgeme
 	for i := range arrivals {
 		if a := &arrivals[i]; a.rejection != nil {
 			acknowledgement.Rejections[uint32(i)] = a.rejection
+		} else if a.tooOld {
+			acknowledgement.TooOld = append(acknowledgement.TooOld, uint32(i))
 		} else if a.final {
 			retries[a.place.Height] = append(retries[a.place.Height], match{slot{request.Submission, uint32(i)}, a.place.Index})
 		}

@@ -44,7 +44,7 @@ func (s *server) answer(request message) ([]byte, error) {
 	case askState:
 		return s.Replica.StatePiece(request.height, int(request.index))
 	case askRefs:
-		return s.Replica.RefPiece(int(request.index))
+		return s.Replica.RefPiece(request.height, int(request.count))
 	}
 	return nil, nil
 }

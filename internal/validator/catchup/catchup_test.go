@@ -110,7 +110,6 @@ func TestJumpsToACheckpointWhenTheBlocksAreGone(t *testing.T) {
 	c.follow(80, c.nodes...)
 }
 
-// Each checkpoint ends a piece of the ref log, so this has more than a manifest lists.
 func TestWithoutTheOpeningPositionsItWaitsForACheckpoint(t *testing.T) {
 	c := newCluster(t, 4, keeping)
 	newcomer := c.nodes[3]
@@ -295,9 +294,13 @@ func TestPiecesAlreadyHeldAreNotFetchedAgain(t *testing.T) {
 	var given []uint32
 	var restarted bool
 	refuse(busy, func(request message) bool {
-		withheld := request.kind == askRefs && request.index == 7 && !restarted
-		if request.kind == askRefs && !withheld {
-			given = append(given, request.index)
+		if request.kind != askRefs {
+			return false
+		}
+		piece := uint32(must.Get(server.Store.Refs().Read(request.height, 1))[0].Height-1) / 8
+		withheld := piece == 7 && !restarted
+		if !withheld {
+			given = append(given, piece)
 		}
 		return withheld
 	}, server)

@@ -128,9 +128,8 @@ func (s *spell) weigh(now time.Time, j *jump, manifest *replica.Manifest, heldRe
 	s.findWantedPieces(j)
 }
 
-// findWantedPieces lists the pieces that are not staged yet. The manifest omits the hashes of a long
-// ref log's older pieces, which are in the state instead. In that case it first asks only for the
-// state, and is called again once that is here.
+// findWantedPieces lists the pieces that are not staged yet. The hashes of the ref log's pieces are
+// in the state. So it first asks only for the state, and is called again once that is here.
 func (s *spell) findWantedPieces(j *jump) {
 	var wanted []int
 	var complete bool
@@ -139,7 +138,7 @@ func (s *spell) findWantedPieces(j *jump) {
 		complete = j.manifest.Complete(s.stagedPieces(j.manifest)) == nil
 		wanted = slices.DeleteFunc(s.Replica.Lacks(j.manifest), func(index int) bool {
 			_, err := s.Store.StagedPiece(j.manifest.Pieces[index])
-			return err == nil || !complete && index >= j.manifest.StatePieces()
+			return err == nil
 		})
 		if !complete {
 			return s.Store.Err()
@@ -166,8 +165,9 @@ func (s *spell) requestPieces(j *jump) {
 func (s *spell) pieceRequest(j *jump, index int) *request {
 	height, hash := j.manifest.Height, j.manifest.Pieces[index]
 	r := &request{query: message{kind: askState, height: height, index: uint32(index)}, rank: height, servedBy: offersCheckpoint(height), cost: answerCost}
-	if inLog := index - j.manifest.StatePieces(); inLog >= 0 {
-		r.query, r.servedBy = message{kind: askRefs, index: uint32(inLog)}, func(h holdings) bool { return h.newest >= height }
+	if index >= j.manifest.StatePieces() {
+		first, count := j.manifest.RefsIn(index)
+		r.query, r.servedBy = message{kind: askRefs, height: first, count: uint32(count)}, func(h holdings) bool { return h.newest >= height }
 	}
 	r.check = func(piece []byte) (func(time.Time), error) {
 		if sha256.Sum256(piece) != hash {

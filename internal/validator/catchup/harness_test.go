@@ -68,6 +68,7 @@ func foundCluster(t testing.TB, count int, options store.Options, checkpointInte
 	c := foundNetwork(t, count, holdings, func(file *genesis.File) {
 		ledgertest.Found(file)
 		file.Parameters.CheckpointInterval = checkpointInterval
+		file.Parameters.RefsKept = 0 // so that each checkpoint ends a piece of the ref log
 	})
 	c.author = c.newNode(disk.NewMemory(), "data", store.Options{})
 	c.author.open()

@@ -29,7 +29,7 @@ const (
 	askManifest
 	// askState is answered with piece index of the state in the checkpoint of height.
 	askState
-	// askRefs is answered with piece index of the ref log.
+	// askRefs is answered with count entries of the ref log, from the one whose number is in height.
 	askRefs
 
 	answered

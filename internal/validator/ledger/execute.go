@@ -4,7 +4,6 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"hash"
-	"slices"
 
 	"github.com/tidewater-clearing/tidewater/instruction"
 )
@@ -33,9 +32,9 @@ type prepared struct {
 	terms              TermsHash
 	bond, cash         uint64 // asset codes
 	fromGuess, toGuess guess
-	// If the key is in the history, firstTerms is what it was first used for.
-	inHistory  bool
-	firstTerms TermsHash
+	// If the key is in the history, committed is its newest entry there.
+	inHistory bool
+	committed Ref
 }
 
 // execution is one block being applied to the top layer.
@@ -65,6 +64,7 @@ func (l *Ledger) begin(block Block, history History) *execution {
 }
 
 func (x *execution) run() error {
+	x.moveWindow()
 	x.followHeader()
 	x.lapseUnmatched()
 	scratch := &x.ledger.scratch
@@ -97,58 +97,9 @@ func (x *execution) prepare(window []prepared, bodies [][]byte) error {
 		p.bond, p.cash = assetCode(p.ISIN), assetCode(p.Currency)
 		keys[i] = p.key
 	}
-	return x.history.LookupAll(keys, func(i int, first Ref) {
-		window[i].inHistory, window[i].firstTerms = true, first.Terms
+	return x.history.LookupAll(keys, func(i int, newest Ref) {
+		window[i].inHistory, window[i].committed = true, newest
 	})
-}
-
-// execute gives an instruction its outcome, unless it already has one or is not
-// its sender's to answer for.
-func (x *execution) execute(p *prepared, index int) error {
-	if p.malformed || x.authorise(&p.Instruction) != nil {
-		return nil
-	}
-	leaf := Leaf{Body: x.block.Bodies[index], Source: int32(index)}
-	firstTerms, used := p.firstTerms, p.inHistory
-	if !used {
-		first, pending := x.ledger.pending.find(p.key)
-		firstTerms, used = first.Terms, pending
-	}
-	switch {
-	case used && firstTerms == p.terms:
-		return nil
-	case used || x.block.Time > p.Expiry:
-		return x.refuse(leaf, p, used)
-	}
-	leaf.Outcome = x.decide(p, leaf.Body)
-	x.emit(leaf, p.key, p.terms)
-	return nil
-}
-
-// refuse answers, once, an instruction that is late or whose ref has other terms.
-// A late one must leave the ref unused. Its sender may have signed it again with
-// a later expiry, and whoever holds the old copy could otherwise get in first.
-func (x *execution) refuse(leaf Leaf, p *prepared, refUsed bool) error {
-	keys := []RefKey{ExpiredKey(p.key, p.terms, p.Expiry)}
-	leaf.Outcome = instruction.Expired
-	if refUsed {
-		keys, leaf.Outcome = append(keys, ReuseKey(p.key, p.terms)), instruction.RefUsed
-	}
-	answered := slices.ContainsFunc(keys, func(key RefKey) bool {
-		_, pending := x.ledger.pending.find(key)
-		return pending
-	})
-	if err := x.history.LookupAll(keys, func(int, Ref) { answered = true }); err != nil || answered {
-		return err
-	}
-	x.emit(leaf, keys[len(keys)-1], p.terms)
-	return nil
-}
-
-func (x *execution) emit(leaf Leaf, key RefKey, terms TermsHash) {
-	x.ledger.pending.add(Ref{Key: key, Terms: terms, Height: x.height, Leaf: uint32(len(x.leaves))})
-	x.leaves = append(x.leaves, leaf)
-	x.refs++
 }
 
 // decide carries out an instruction that is in time, and whose ref is fresh.

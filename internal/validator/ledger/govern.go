@@ -22,7 +22,7 @@ func (x *execution) admit(p *prepared) instruction.Outcome {
 	case len(x.members.list) >= x.ledger.Limits.Members:
 		return instruction.LimitReached
 	}
-	x.ownMembers().add(member{id: p.Subject, bic: strings.Clone(p.BIC), keys: []memberKey{{p.Key, p.key}}})
+	x.ownMembers().add(member{id: p.Subject, bic: strings.Clone(p.BIC), keys: []memberKey{{p.Key, p.key, x.height}}})
 	// An admission that was undone leaves its empty book for the next one.
 	if len(x.ledger.books) < len(x.members.list) {
 		x.ledger.books = append(x.ledger.books, newBook())
@@ -45,6 +45,6 @@ func (x *execution) addKey(id uint64, p *prepared) instruction.Outcome {
 	if len(holder.keys) >= x.ledger.Limits.KeyVersions {
 		return instruction.LimitReached
 	}
-	holder.keys, holder.notice = append(slices.Clip(holder.keys), memberKey{p.Key, p.key}), nil
+	holder.keys, holder.notice = append(slices.Clip(holder.keys), memberKey{p.Key, p.key, x.height}), nil
 	return instruction.Settled
 }

@@ -65,6 +65,7 @@ type registry struct {
 	assets    *assets
 	unmatched *unmatched
 	agenda    *agenda
+	memory    memory
 }
 
 // Block is what the ledger needs to know of a block.
@@ -92,9 +93,11 @@ const Earlier = -1
 // Effects is what a block did.
 type Effects struct {
 	Leaves []Leaf
-	// Refs has one entry for each leaf. The caller must copy them before the next
-	// Apply, and add them to the History before it commits the block.
+	// Refs are the block's entries of the ref log. The caller must copy them before the
+	// next Apply, and add them to the History before it commits the block.
 	Refs []Ref
+	// Remembered is what counts of the log after the block.
+	Remembered Remembered
 	// Positions is a hash of every quantity written, so that a validator whose
 	// positions have gone wrong finds out as soon as it uses one.
 	Positions [32]byte
@@ -123,7 +126,7 @@ func (l *Ledger) Apply(block Block, history History) (Effects, error) {
 		l.pop()
 		return Effects{}, err
 	}
-	return Effects{Leaves: x.leaves, Refs: l.pending.newest(x.refs), Positions: x.digest(), Succession: x.agenda.Succession}, nil
+	return Effects{Leaves: x.leaves, Refs: l.pending.newest(x.refs), Remembered: x.memory.Remembered, Positions: x.digest(), Succession: x.agenda.Succession}, nil
 }
 
 // Undo takes back the newest block, which must not be committed or have an

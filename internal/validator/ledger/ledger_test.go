@@ -37,8 +37,11 @@ func world() (file *genesis.File, holdings []Holding, opening []byte) {
 	return file, holdings, buffer.Bytes()
 }
 
-func opened() *Ledger {
+func opened() *Ledger { return openedWith(genesis.DefaultParameters()) }
+
+func openedWith(parameters genesis.Parameters) *Ledger {
 	file, _, opening := world()
+	file.Parameters = parameters
 	return must.Get(Open(file, bytes.NewReader(opening), int64(len(opening))))
 }
 
@@ -66,6 +69,8 @@ type step struct {
 	height uint64
 	naive  *naive.Ledger
 	refs   []Ref
+	// forgotten is how many entries of the log no longer count.
+	forgotten uint64
 	// early was encoded at once. The late one must match it, whatever came between.
 	early []byte
 	late  *Snapshot
@@ -94,12 +99,19 @@ func TestEveryStateAtTheLimitsSurvivesACheckpoint(t *testing.T) {
 
 // runTrials returns how often each outcome came up.
 func runTrials(t *testing.T, limits Limits) map[instruction.Outcome]int {
+	return runTrialsWith(t, limits, genesis.DefaultParameters())
+}
+
+func runTrialsWith(t *testing.T, limits Limits, parameters genesis.Parameters) map[instruction.Outcome]int {
 	seen := map[instruction.Outcome]int{}
 	for seed := range uint64(12) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			file, holdings, _ := world()
-			r := &trial{T: t, source: ledgertest.NewSource(seed), ledger: opened(), history: mapHistory{}, seen: seen}
-			r.ledger.Limits = limits
+			r := &trial{T: t, source: ledgertest.NewSource(seed), ledger: openedWith(parameters), history: mapHistory{}, seen: seen}
+			r.ledger.Limits, file.Parameters = limits, parameters
+			if parameters != genesis.DefaultParameters() {
+				r.source.StampSpread = 2 * int64(parameters.RefWindow)
+			}
 			r.steps = []step{r.step(0, naive.New(file, asNaive(holdings), naive.Limits(limits)), nil)}
 			for range 100 {
 				r.advance()
@@ -128,7 +140,7 @@ func (r *trial) restore(s step) *Ledger {
 }
 
 func (r *trial) step(height uint64, state *naive.Ledger, refs []Ref) step {
-	s := step{height, state, refs, encode(r.ledger.Snapshot()), r.ledger.Snapshot()}
+	s := step{height, state, refs, r.ledger.tip().memory.Forgotten.Refs, encode(r.ledger.Snapshot()), r.ledger.Snapshot()}
 	r.restore(s)
 	return s
 }
@@ -151,8 +163,8 @@ func (r *trial) advance() {
 		r.ledger.Undo()
 	default:
 		for _, ref := range r.steps[1].refs {
-			if _, repeated := r.history[ref.Key]; repeated {
-				r.Fatalf("two leaves share a key")
+			if earlier, repeated := r.history[ref.Key]; repeated && earlier.Terms != ref.Terms && earlier.Number >= r.steps[1].forgotten {
+				r.Fatalf("two instructions share a key")
 			}
 			r.history[ref.Key] = ref
 		}
@@ -181,8 +193,12 @@ func (r *trial) apply() {
 	for i, leaf := range effects.Leaves {
 		got = append(got, naive.Leaf{Body: string(leaf.Body), Outcome: leaf.Outcome})
 		r.seen[leaf.Outcome]++
-		if ref := effects.Refs[i]; ref.Height != parent.height+1 || ref.Leaf != uint32(i) {
-			r.Fatalf("the ref of leaf %d is %+v", i, ref)
+		in := must.Get(instruction.DecodeBody(leaf.Body))
+		logs := func(ref Ref) bool {
+			return ref == Ref{KeyOf(&in, Terms(&in), leaf.Outcome), Terms(&in), parent.height + 1, uint32(i), ref.Number}
+		}
+		if leaf.IsLogged() && !slices.ContainsFunc(effects.Refs, logs) {
+			r.Fatalf("leaf %d is not in the log", i)
 		}
 	}
 	if !slices.Equal(got, want.Leaves) {

@@ -24,6 +24,21 @@ type waiting struct {
 	sender, counterparty uint64
 	expiry               int64
 	arrival              uint64
+	// height and leaf are where its outcome is.
+	height uint64
+	leaf   uint32
+}
+
+// openRef returns the latest leaf of the open instruction that has a ref.
+func (r *registry) openRef(sender uint64, key RefKey) (Ref, bool) {
+	if r.unmatched.bySender.Len() == 0 {
+		return Ref{}, false
+	}
+	w, found := r.unmatched.bySender.Get(&waiting{sender: sender, key: key})
+	if !found {
+		return Ref{}, false
+	}
+	return Ref{Key: key, Terms: w.terms, Height: w.height, Leaf: w.leaf}, true
 }
 
 // unmatched is the waiting instructions, in the three orders that they are
@@ -71,11 +86,11 @@ func otherSide(in *instruction.Instruction) (side instruction.Kind, member uint6
 	return instruction.Deliver, in.From.Member
 }
 
-func (u *unmatched) add(in *instruction.Instruction, body []byte) {
+func (u *unmatched) add(in *instruction.Instruction, body []byte, height uint64, leaf uint32) {
 	_, counterparty := otherSide(in)
 	u.arrivals++
 	w := &waiting{body: bytes.Clone(body), key: FirstKey(in.Sender(), in.Ref), terms: Terms(in), trade: tradeOf(in, in.Kind),
-		sender: in.Sender(), counterparty: counterparty, expiry: in.Expiry, arrival: u.arrivals}
+		sender: in.Sender(), counterparty: counterparty, expiry: in.Expiry, arrival: u.arrivals, height: height, leaf: leaf}
 	u.bySender.ReplaceOrInsert(w)
 	u.byTrade.ReplaceOrInsert(w)
 	u.byExpiry.ReplaceOrInsert(w)
@@ -113,13 +128,14 @@ func (u *unmatched) concerning(member uint64) []*waiting {
 }
 
 // all returns every waiting instruction, oldest first.
-func (u *unmatched) all() [][]byte {
+func (u *unmatched) all() []*waiting {
 	found := make([]*waiting, 0, u.bySender.Len())
 	u.bySender.Ascend(func(w *waiting) bool {
 		found = append(found, w)
 		return true
 	})
-	return inOrderOfArrival(found)
+	slices.SortFunc(found, func(a, b *waiting) int { return cmp.Compare(a.arrival, b.arrival) })
+	return found
 }
 
 // inOrderOfArrival sorts the instructions, and returns their bodies.
@@ -156,7 +172,7 @@ func (x *execution) match(p *prepared, body []byte) instruction.Outcome {
 		return instruction.TooManyOpen
 	}
 	sender.unmatched++
-	x.ownUnmatched().add(&p.Instruction, body)
+	x.ownUnmatched().add(&p.Instruction, body, x.height, uint32(len(x.leaves)))
 	return instruction.Unmatched
 }
 
@@ -194,5 +210,5 @@ func (x *execution) end(w *waiting, outcome instruction.Outcome) {
 	u.byTrade.Delete(w)
 	u.byExpiry.Delete(w)
 	x.ownMembers().find(w.sender).unmatched--
-	x.emit(Leaf{Body: w.body, Source: Earlier, Outcome: outcome}, EndingKey(w.key), w.terms)
+	x.emit(Leaf{Body: w.body, Source: Earlier, Outcome: outcome}, w.key, w.terms)
 }

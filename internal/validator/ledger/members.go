@@ -42,6 +42,8 @@ type memberKey struct {
 	key instruction.Key
 	// origin names the leaf of the admission or replacement that brought it in. It is zero for a founder's first.
 	origin RefKey
+	// height is that leaf's, since its ref may be used again once it is forgotten.
+	height uint64
 }
 
 func (m *members) index(id uint64) (uint32, bool) {
@@ -150,11 +152,11 @@ func (l *Ledger) Key(member, version uint64) (instruction.Key, bool) {
 
 // KeyOrigin names the leaf that brought in a version of a member's key, as of the last
 // committed block. There is none for a key of the genesis file.
-func (l *Ledger) KeyOrigin(member, version uint64) (RefKey, bool) {
+func (l *Ledger) KeyOrigin(member, version uint64) (origin RefKey, height uint64, brought bool) {
 	if m := l.finalMembers.Load().find(member); m != nil && version < uint64(len(m.keys)) {
-		return m.keys[version].origin, m.keys[version].origin != RefKey{}
+		return m.keys[version].origin, m.keys[version].height, m.keys[version].origin != RefKey{}
 	}
-	return RefKey{}, false
+	return RefKey{}, 0, false
 }
 
 // Member returns a member as of the last committed block.

@@ -30,17 +30,22 @@ func (p *pendingRefs) home(key RefKey) (at int, tag uint32) {
 
 func (p *pendingRefs) next(at int) int { return (at + 1) & (len(p.slots) - 1) }
 
+// find returns the newest ref with a key.
 func (p *pendingRefs) find(key RefKey) (Ref, bool) {
 	if p.filled == 0 {
 		return Ref{}, false
 	}
+	newest := -1
 	for at, tag := p.home(key); p.slots[at].number != 0; at = p.next(at) {
 		index := int(p.slots[at].number) - 1
 		if p.slots[at].tag == tag && index >= p.first && index < len(p.refs) && p.refs[index].Key == key {
-			return p.refs[index], true
+			newest = max(newest, index)
 		}
 	}
-	return Ref{}, false
+	if newest < 0 {
+		return Ref{}, false
+	}
+	return p.refs[newest], true
 }
 
 func (p *pendingRefs) add(ref Ref) {

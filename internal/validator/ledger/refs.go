@@ -7,9 +7,9 @@ import (
 	"github.com/tidewater-clearing/tidewater/instruction"
 )
 
-// RefKey names a leaf for ever. A member's ref has up to four kinds of key:
-// FirstKey, EndingKey, a ReuseKey for each other set of terms sent under it, and
-// an ExpiredKey for each copy that came too late.
+// RefKey names an entry of the ref log. A member's ref has three kinds of key:
+// FirstKey, a ReuseKey for each other set of terms sent under it, and an
+// ExpiredKey for each copy that came too late.
 type RefKey = [16]byte
 
 // TermsHash tells a retry from a reuse of its ref. It can't be shorter: a sender
@@ -22,32 +22,27 @@ type Ref struct {
 	Terms  TermsHash
 	Height uint64
 	Leaf   uint32 // its index in the block
+	// Number is its place in the ref log, if that is where it was found.
+	Number uint64
 }
 
-// History is the refs of every committed block. It is the part of the state that
-// grows without bound, so the ledger leaves it to its caller.
+// History is the ref log, as far as the last committed block. It is the part of the
+// state that is too large for memory, so the ledger leaves it to its caller.
 type History interface {
-	// LookupAll calls found for each of keys that it has.
+	// LookupAll calls found with the newest entry of each of keys that it has. It may leave out what is forgotten.
 	LookupAll(keys []RefKey, found func(i int, ref Ref)) error
 }
 
 const (
 	firstDomain byte = iota
-	endingDomain
 	reuseDomain
 	expiredDomain
 )
 
-// FirstKey names the first outcome under a member's ref.
+// FirstKey names the outcomes of the instruction that used a member's ref.
 func FirstKey(member uint64, ref string) RefKey {
 	var buffer [64]byte
 	return shortHash(append(binary.BigEndian.AppendUint64(append(buffer[:0], firstDomain), member), ref...))
-}
-
-// EndingKey names the outcome that follows a first one of Unmatched.
-func EndingKey(first RefKey) RefKey {
-	var buffer [17]byte
-	return shortHash(append(append(buffer[:0], endingDomain), first[:]...))
 }
 
 // ReuseKey names the refusal of other terms under a ref that was already used.
@@ -60,6 +55,18 @@ func ReuseKey(first RefKey, terms TermsHash) RefKey {
 func ExpiredKey(first RefKey, terms TermsHash, expiry int64) RefKey {
 	var buffer [41]byte
 	return shortHash(binary.BigEndian.AppendUint64(append(append(append(buffer[:0], expiredDomain), first[:]...), terms[:]...), uint64(expiry)))
+}
+
+// KeyOf returns the key under which a leaf is logged.
+func KeyOf(in *instruction.Instruction, terms TermsHash, outcome instruction.Outcome) RefKey {
+	first := FirstKey(in.Sender(), in.Ref)
+	switch outcome {
+	case instruction.RefUsed:
+		return ReuseKey(first, terms)
+	case instruction.Expired:
+		return ExpiredKey(first, terms, in.Expiry)
+	}
+	return first
 }
 
 // Terms hashes an instruction's terms.

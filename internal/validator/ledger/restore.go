@@ -26,7 +26,7 @@ func Open(file *genesis.File, opening io.Reader, size int64) (*Ledger, error) {
 	}
 	sum := sha256.New()
 	d := newDecoder(io.TeeReader(opening, sum), size)
-	state := registry{members: founders, unmatched: newUnmatched(), assets: d.assets()}
+	state := registry{members: founders, unmatched: newUnmatched(), assets: d.assets(), memory: memory{postdated: newPostdated()}}
 	state.agenda = &agenda{Succession: &Succession{Epoch: epoch.First(file)}}
 	state.assets.assignOpeningOwners(file.Roles)
 	books := d.books(state)
@@ -43,7 +43,7 @@ func Open(file *genesis.File, opening io.Reader, size int64) (*Ledger, error) {
 func Restore(height uint64, snapshot io.Reader, size int64) (*Ledger, error) {
 	d := newDecoder(snapshot, size)
 	time := int64(d.number())
-	state := registry{agenda: d.agenda(), members: d.members()}
+	state := registry{agenda: d.agenda(), members: d.members(), memory: d.memory()}
 	state.unmatched, state.assets = d.unmatched(state.members), d.assets()
 	state.assets.owners = make([]uint64, len(state.assets.codes))
 	for i := range state.assets.owners {
@@ -139,6 +139,7 @@ func (d *decoder) members() *members {
 		for version := range next.keys {
 			next.keys[version].key = instruction.Key(d.take(len(instruction.Key{})))
 			next.keys[version].origin = RefKey(d.take(len(RefKey{})))
+			next.keys[version].height = d.number()
 		}
 		if len(next.keys) == 0 || m.find(next.id) != nil {
 			d.fail("member %d has no key or is repeated", next.id)
@@ -154,13 +155,14 @@ func (d *decoder) unmatched(m *members) *unmatched {
 	u := newUnmatched()
 	var in instruction.Instruction
 	for count := d.count(unlimited); count > 0; count-- {
+		height, leaf := d.number(), uint32(d.number())
 		body := d.take(d.count(instruction.MaxSize))
 		if in.ParseBody(body) != nil || m.find(in.Sender()) == nil {
 			d.fail("bad unmatched instruction")
 			break
 		}
 		m.find(in.Sender()).unmatched++
-		u.add(&in, body)
+		u.add(&in, body, height, leaf)
 	}
 	return u
 }

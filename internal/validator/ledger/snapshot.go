@@ -8,7 +8,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/protocol/wire"
 )
 
-// A snapshot is its block's time, the agenda, the members, the unmatched instructions, the assets, their
+// A snapshot is its block's time, the agenda, the members, the window, the unmatched instructions, the assets, their
 // owners and the books, in that order. An opening is the assets and the books
 // alone. A book is a member's accounts, and then its positions.
 // Equal states have equal bytes, since validators agree on their hash.
@@ -45,10 +45,12 @@ func (s *Snapshot) Write(w io.Writer) error {
 	e.numbers(uint64(s.at.time))
 	e.agenda(s.at.agenda)
 	e.members(s.at.members)
+	e.memory(s.at.memory)
 	waiting := s.at.unmatched.all()
 	e.number(len(waiting))
-	for _, body := range waiting {
-		e.Write(wire.AppendBytes(e.AvailableBuffer(), body))
+	for _, w := range waiting {
+		e.numbers(w.height, uint64(w.leaf))
+		e.Write(wire.AppendBytes(e.AvailableBuffer(), w.body))
 	}
 	e.assets(s.at.assets)
 	e.numbers(s.at.assets.owners...)
@@ -87,6 +89,7 @@ func (e encoder) members(m *members) {
 		for _, version := range member.keys {
 			e.Write(version.key[:])
 			e.Write(version.origin[:])
+			e.numbers(version.height)
 		}
 		e.notice(member.notice)
 	}

@@ -35,7 +35,7 @@ func (r *Replica) Check(encoded [][]byte, vouched []bool) []error {
 		}
 		_ = in.Parse(data) // It has parsed before.
 		if verdicts[i] == nil {
-			verdicts[i] = r.checkParties(&in)
+			verdicts[i] = r.checkAgainstLedger(&in)
 		} else if errors.Is(verdicts[i], instruction.ErrUnknownKey) {
 			verdicts[i] = cmp.Or(r.view.Load().ledger.CheckParties(&in), verdicts[i]) // which names the field
 		}
@@ -43,16 +43,20 @@ func (r *Replica) Check(encoded [][]byte, vouched []bool) []error {
 	return verdicts
 }
 
-// checkParties lets a retry through even if its signers have since been suspended or
+// checkAgainstLedger lets a retry through even if its signers have since been suspended or
 // replaced their keys: a rejection would suggest that the first one never settled.
-func (r *Replica) checkParties(in *instruction.Instruction) error {
-	objection := r.view.Load().ledger.CheckParties(in)
-	if objection == nil {
+func (r *Replica) checkAgainstLedger(in *instruction.Instruction) error {
+	view := r.view.Load()
+	objection := cmp.Or(view.ledger.CheckParties(in), view.refs.CheckPostdating(in))
+	switch tooOld := view.refs.TooOld(in.Stamp); {
+	case objection == nil && tooOld:
+		return r.checkTooOld(in)
+	case objection == nil || tooOld && !r.hasArchived(view):
 		return nil
 	}
 	// Whatever its terms, the ref's first use must be one that these keys may read.
 	// Otherwise the time taken to read a leaf would confirm a guess at the terms.
-	if first, used, _ := r.Find(in.Sender(), in.Ref); used && r.mayRead(in, first) {
+	if first, used, _ := r.FindEver(in.Sender(), in.Ref); used && r.mayRead(in, first) {
 		if _, answered := r.Recall(in); answered {
 			return nil
 		}

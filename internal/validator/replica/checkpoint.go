@@ -45,11 +45,12 @@ const maxUnsavedIntervals = 16
 func (r *Replica) checkpointInterval() uint64 { return uint64(r.network.Parameters.CheckpointInterval) }
 
 // followCheckpoints does what falls due at the height of the block just applied.
-func (r *Replica) followCheckpoints(e *execution) error {
+func (r *Replica) followCheckpoints(e *execution, effects *ledger.Effects) error {
 	interval, c := r.checkpointInterval(), &e.commitment
 	switch age := e.block.Height % interval; {
 	case age == 0:
-		c.refs.closePiece()
+		c.refs.closePiece(int(effects.Succession.Epoch.Parameters.RefsKept / piecesOfRefsKept))
+		c.refs.forget(effects.Remembered.Forgotten.Refs)
 		c.next = &checkpoint{height: e.block.Height, commitment: *c, snapshot: r.ledger.Snapshot()}
 	case age == interval/2 && c.next != nil:
 		root, err := c.next.findRoot(e.summary)
@@ -86,16 +87,23 @@ func (r *Replica) giveUpUnsaved() {
 	}
 }
 
-// StartUpkeep starts a job that saves a checkpoint or compacts the ref index, if either is
-// due, and goes on until neither is. Call it on the loop after each change to the replica.
+// StartUpkeep starts the most urgent job of upkeep, if any is due, and goes on
+// until none is. Call it on the loop after each change to the replica.
 func (r *Replica) StartUpkeep(jobs job.Runner) {
 	if r.upkeeping {
 		return
 	}
-	upkeep := job.Job{Lane: job.Upkeep, Cost: compactionCost, Work: r.store.Refs().Compact}
-	if due := r.due.Swap(nil); due != nil {
-		upkeep.Cost, upkeep.Work = checkpointCost, func() error { return due.save(r.store) }
-	} else if !r.store.Refs().CompactionDue() {
+	upkeep := job.Job{Lane: job.Upkeep, Cost: compactionCost}
+	switch due, archived := r.due.Swap(nil), r.store.ArchivedRefs(); {
+	case due != nil:
+		upkeep.Cost, upkeep.Work = checkpointCost, func() error { return r.saveCheckpoint(due) }
+	case r.store.Refs().CompactionDue():
+		upkeep.Work = r.store.Refs().Compact
+	case archived != nil && archived.CompactionDue():
+		upkeep.Work = archived.Compact
+	case r.archivingDue():
+		upkeep.Work = r.archiveSomeRefs
+	default:
 		return
 	}
 	upkeep.Done = func(time.Time) {
@@ -121,6 +129,16 @@ func (c *checkpoint) findRoot(final *Summary) (chain.Hash, error) {
 		}
 	}
 	return *c.root, nil
+}
+
+// saveCheckpoint also forgets the refs that neither this checkpoint nor the one before it needs.
+func (r *Replica) saveCheckpoint(c *checkpoint) error {
+	if err := c.save(r.store); err != nil {
+		return err
+	}
+	needed := r.neededRefs.Load()
+	r.neededRefs.CompareAndSwap(needed, max(needed, c.commitment.refs.first)) // An import may have overtaken it.
+	return r.store.Refs().Forget(min(needed, c.commitment.refs.first))
 }
 
 func (c *checkpoint) save(into *store.Store) error {
@@ -152,7 +170,7 @@ func (c *checkpoint) writeState(out io.Writer) error {
 	if err := c.snapshot.Write(out); err != nil {
 		return err
 	}
-	root := checkpointRoot(hasher.pieces(), c.commitment.refs.listing())
+	root := checkpointRoot(hasher.pieces(), c.commitment.refs.end())
 	if c.root != nil && *c.root != root {
 		return fmt.Errorf("%w: checkpoint %d has the root %v here, but %v is final", ErrDiverged, c.height, root, *c.root)
 	}

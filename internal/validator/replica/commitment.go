@@ -23,10 +23,10 @@ const (
 	pieceSize = 1 << 20
 	// refsPerPiece makes a piece of the ref log no larger.
 	refsPerPiece = pieceSize / refindex.EntrySize
+	// piecesOfRefsKept keeps a quiet network, whose refs span many checkpoints, from cutting its log into many tiny pieces.
+	piecesOfRefsKept = 64
 	// maxPieces is a petabyte of them.
 	maxPieces = 1 << 30
-	// maxListedRefPieces keeps a manifest small however long the ref log grows.
-	maxListedRefPieces = 64
 )
 
 // A Summary is the two parts of a block's Results.State.
@@ -81,29 +81,30 @@ func (c *commitment) takenAt(height uint64) *checkpoint {
 	return nil
 }
 
-// append encodes a commitment at a checkpoint's height, when no piece is open.
 func (c *commitment) append(out []byte) []byte {
-	out = binary.AppendUvarint(c.Summary.Append(out), uint64(len(c.refs.pieces)))
+	out = binary.AppendUvarint(c.Summary.Append(out), c.refs.first)
+	out = binary.AppendUvarint(out, uint64(len(c.refs.pieces)))
 	for _, piece := range c.refs.pieces {
 		out = append(binary.AppendUvarint(out, piece.end), piece.hash[:]...)
 	}
-	return out
+	return wire.AppendBytes(out, c.refs.open)
 }
 
 func readCommitment(r *wire.Reader) (c commitment) {
-	c.Summary = ReadSummary(r)
+	c.Summary, c.refs.first = ReadSummary(r), r.Uvarint()
 	for count := r.Count(maxPieces); count > 0 && r.Err() == nil; count-- {
 		c.refs.pieces = append(c.refs.pieces, refPiece{r.Uvarint(), chain.ReadHash(r)})
 	}
+	c.refs.open = slices.Clone(r.Bytes(pieceSize))
 	return c
 }
 
 // refLog hashes the ref log in pieces as it grows, so that no checkpoint has to
-// read it again. Copies share their pieces: only the newest may be extended.
+// read it again. Copies share their memory: only the newest may be extended.
 type refLog struct {
-	pieces    []refPiece
-	open      hash.Cloner // nil when openCount is 0
-	openCount int
+	first  uint64 // the number of entries that are forgotten, and so in no piece
+	pieces []refPiece
+	open   []byte // the entries after the last piece
 }
 
 type refPiece struct {
@@ -114,60 +115,35 @@ type refPiece struct {
 // start returns the number of entries before a piece.
 func (l *refLog) start(piece int) uint64 {
 	if piece == 0 {
-		return 0
+		return l.first
 	}
 	return l.pieces[piece-1].end
 }
 
+func (l *refLog) openCount() int { return len(l.open) / refindex.EntrySize }
+
+func (l *refLog) end() uint64 { return l.start(len(l.pieces)) + uint64(l.openCount()) }
+
 func (l *refLog) extend(entries []refindex.Entry) {
-	if l.open != nil {
-		l.open, _ = l.open.Clone() // can't fail for SHA-256
-	}
-	const entriesPerWrite = 128
-	buffer := make([]byte, 0, entriesPerWrite*refindex.EntrySize)
 	for len(entries) > 0 {
-		if l.open == nil {
-			l.open = sha256.New().(hash.Cloner)
-		}
-		count := min(len(entries), entriesPerWrite, refsPerPiece-l.openCount)
-		l.open.Write(appendEntries(buffer, entries[:count]))
-		entries, l.openCount = entries[count:], l.openCount+count
-		if l.openCount == refsPerPiece {
-			l.closePiece()
-		}
+		count := min(len(entries), refsPerPiece-l.openCount())
+		l.open, entries = appendEntries(slices.Grow(l.open, pieceSize-len(l.open)), entries[:count]), entries[count:]
+		l.closePiece(refsPerPiece)
 	}
 }
 
-func (l *refLog) closePiece() {
-	if l.open != nil {
-		l.pieces = append(l.pieces, refPiece{l.start(len(l.pieces)) + uint64(l.openCount), chain.Hash(l.open.Sum(nil))})
-		l.open, l.openCount = nil, 0
+// closePiece makes a piece of the open entries, if there are enough.
+func (l *refLog) closePiece(least int) {
+	if l.openCount() >= max(least, 1) {
+		l.pieces, l.open = append(l.pieces, refPiece{l.end(), sha256.Sum256(l.open)}), nil
 	}
 }
 
-// refListing is what a manifest says of the ref log: its length, and the hashes of its
-// newest pieces. The others are found at the start of the checkpoint's state.
-type refListing struct {
-	entries  uint64
-	unlisted int
-	newest   []chain.Hash
-}
-
-func (l *refLog) listing() refListing {
-	listing := refListing{entries: l.start(len(l.pieces)), unlisted: max(len(l.pieces)-maxListedRefPieces, 0)}
-	for _, piece := range l.pieces[listing.unlisted:] {
-		listing.newest = append(listing.newest, piece.hash)
+// forget drops the pieces that lie wholly below a number.
+func (l *refLog) forget(before uint64) {
+	for len(l.pieces) > 0 && l.pieces[0].end <= before {
+		l.first, l.pieces = l.pieces[0].end, l.pieces[1:]
 	}
-	return listing
-}
-
-func (l refListing) append(out []byte) []byte {
-	out = binary.BigEndian.AppendUint64(out, l.entries)
-	return chain.AppendHashes(binary.BigEndian.AppendUint64(out, uint64(l.unlisted)), l.newest)
-}
-
-func readRefListing(r *wire.Reader) refListing {
-	return refListing{r.Uint64(), int(r.Uint64()), chain.ReadHashes(r, maxListedRefPieces)}
 }
 
 func appendEntries(out []byte, entries []refindex.Entry) []byte {
@@ -177,9 +153,10 @@ func appendEntries(out []byte, entries []refindex.Entry) []byte {
 	return out
 }
 
-// checkpointRoot commits to the pieces of a checkpoint and of its ref log.
-func checkpointRoot(statePieces []chain.Hash, refs refListing) chain.Hash {
-	return sha256.Sum256(refs.append(chain.AppendHashes([]byte("tidewater/checkpoint"), statePieces)))
+// checkpointRoot commits to the pieces of a checkpoint's state, which opens with the hashes of its ref log.
+// The log's length is repeated here, since it tells a relay how much it has missed before it fetches anything.
+func checkpointRoot(statePieces []chain.Hash, refs uint64) chain.Hash {
+	return sha256.Sum256(binary.BigEndian.AppendUint64(chain.AppendHashes([]byte("tidewater/checkpoint"), statePieces), refs))
 }
 
 // pieceHasher hashes a stream in pieces.

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"crypto/sha256"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
@@ -19,14 +20,14 @@ import (
 // pieces can come from a different peer, and be checked alone.
 type Manifest struct {
 	Height uint64
-	// Pieces is the SHA-256 of each piece of the state, then of the ref log.
-	// Those of a long log's older pieces are zero until Complete.
+	// Pieces is the SHA-256 of each piece of the state. Complete adds those of the ref log.
 	Pieces []chain.Hash
-	// Refs is the length of the ref log.
+	// Refs is the length of the ref log, with what is forgotten.
 	Refs uint64
 
-	final                 chain.FinalBlock
-	statePieces, unlisted int
+	final       chain.FinalBlock
+	statePieces int
+	log         refLog
 }
 
 // CheckManifest verifies what another validator's Offer returned, against
@@ -34,7 +35,7 @@ type Manifest struct {
 func CheckManifest(network *chain.Network, data []byte) (*Manifest, error) {
 	r := wire.NewReader(data)
 	final, witness, running := chain.ReadFinalBlock(r), chain.ReadFinality(r), chain.ReadHash(r)
-	statePieces, refs := chain.ReadHashes(r, maxPieces), readRefListing(r)
+	statePieces, refs := chain.ReadHashes(r, maxPieces), r.Uint64()
 	if err := r.Finish(); err != nil {
 		return nil, fmt.Errorf("manifest: %w", err)
 	}
@@ -45,8 +46,7 @@ func CheckManifest(network *chain.Network, data []byte) (*Manifest, error) {
 	if err := errors.Join(final.Verify(network), witness.Verify(network)); err != nil {
 		return nil, fmt.Errorf("manifest: %w", err)
 	}
-	pieces := slices.Concat(statePieces, make([]chain.Hash, refs.unlisted), refs.newest)
-	return &Manifest{final.Height, pieces, refs.entries, final, len(statePieces), refs.unlisted}, nil
+	return &Manifest{Height: final.Height, Pieces: statePieces, Refs: refs, final: final, statePieces: len(statePieces)}, nil
 }
 
 // Final returns the checkpoint's block.
@@ -55,27 +55,30 @@ func (m *Manifest) Final() chain.FinalBlock { return m.final }
 // StatePieces returns how many of the pieces are of the state.
 func (m *Manifest) StatePieces() int { return m.statePieces }
 
-// Complete fills in the hashes that the manifest left out, if any, from the first
-// pieces of the state.
+// Complete adds the hashes of the ref log's pieces, which it reads from the first pieces of the state.
 func (m *Manifest) Complete(piece func(index int) ([]byte, error)) error {
-	if m.unlisted == 0 {
-		return nil
-	}
 	c, err := readSection(&stateReader{source: pieceSource{m, piece}}, int64(m.statePieces)*pieceSize, readCommitment)
 	if err != nil {
 		return err
 	}
-	for i, older := range c.refs.pieces[:m.unlisted] {
-		m.Pieces[m.statePieces+i] = older.hash
+	m.log, m.Pieces = c.refs, m.Pieces[:m.statePieces]
+	for _, piece := range m.log.pieces {
+		m.Pieces = append(m.Pieces, piece.hash)
 	}
 	return nil
+}
+
+// RefsIn says which entries of the ref log are in one of the pieces that Complete has added.
+func (m *Manifest) RefsIn(index int) (first uint64, count int) {
+	first = m.log.start(index - m.statePieces)
+	return first, int(m.log.pieces[index-m.statePieces].end - first)
 }
 
 // offer is what a checkpoint's manifest is made from. It is only worked out on demand.
 type offer struct {
 	final       chain.FinalBlock
 	statePieces []chain.Hash
-	refs        refListing
+	refs        uint64
 }
 
 // offers has at most one entry for each checkpoint in the store.
@@ -93,7 +96,7 @@ func (r *Replica) Offer() ([]byte, bool) {
 		return nil, false
 	}
 	out := append(view.final.Finality.Append(o.final.Append(nil)), view.commitment.running[:]...)
-	return o.refs.append(chain.AppendHashes(out, o.statePieces)), true
+	return binary.BigEndian.AppendUint64(chain.AppendHashes(out, o.statePieces), o.refs), true
 }
 
 // Offered returns the height of the checkpoint that Offer would describe, or 0.
@@ -141,7 +144,7 @@ func (r *Replica) readOffer(height uint64) (*offer, error) {
 	if err == nil {
 		_, err = io.Copy(hasher, file.state)
 	}
-	return &offer{file.final, hasher.pieces(), c.refs.listing()}, err
+	return &offer{file.final, hasher.pieces(), c.refs.end()}, err
 }
 
 // StatePiece returns one of the pieces of a checkpoint's state.
@@ -150,14 +153,13 @@ func (r *Replica) StatePiece(height uint64, index int) ([]byte, error) {
 	return piece, r.discardIfCorrupt(height, err)
 }
 
-// RefPiece returns one of the pieces of the ref log. All checkpoints cut it alike, so any
-// validator that has passed a checkpoint's height has these, whether or not it saved that one.
-func (r *Replica) RefPiece(index int) ([]byte, error) {
-	log := &r.view.Load().commitment.refs
-	if index < 0 || index >= len(log.pieces) {
-		return nil, fmt.Errorf("piece %d of the ref log: %w", index, store.ErrNotFound)
+// RefPiece returns some entries of the ref log. They are the same everywhere, so any validator
+// that has passed a checkpoint's height has its pieces, whether or not it saved that one.
+func (r *Replica) RefPiece(first uint64, count int) ([]byte, error) {
+	if count > refsPerPiece {
+		return nil, fmt.Errorf("%d entries of the ref log: %w", count, store.ErrNotFound)
 	}
-	entries, err := r.store.Refs().Read(log.start(index), int(log.pieces[index].end-log.start(index)))
+	entries, err := r.store.Refs().Read(first, count)
 	return appendEntries(make([]byte, 0, len(entries)*refindex.EntrySize), entries), err
 }
 
@@ -178,9 +180,9 @@ func (r *Replica) readStatePiece(height uint64, offset int64) ([]byte, error) {
 // Lacks returns the indexes of the pieces that Import will ask for: all but
 // those of the ref log that this validator has made itself.
 func (r *Replica) Lacks(m *Manifest) (indexes []int) {
-	held := len(r.view.Load().commitment.refs.pieces)
+	held := r.view.Load().refs.Newest.Refs
 	for i := range m.Pieces {
-		if i < m.statePieces || i >= m.statePieces+held {
+		if i < m.statePieces || m.log.pieces[i-m.statePieces].end > held {
 			indexes = append(indexes, i)
 		}
 	}
@@ -205,37 +207,63 @@ func (r *Replica) Import(m *Manifest, piece func(index int) ([]byte, error)) err
 		return err
 	}
 	start.imported = true
-	refCount := r.store.Refs().Len()
-	if err = r.importRefs(source, &start.commitment.refs); err == nil {
-		err = r.saveImported(source)
+	log, held := &start.commitment.refs, r.store.Refs().Len()
+	refPiece := func(hash chain.Hash) ([]byte, error) { return piece(slices.Index(m.Pieces, hash)) }
+	if err := log.checkPieces(held, refPiece); err != nil {
+		return err
 	}
-	if err != nil {
-		return errors.Join(err, r.fail(r.store.Refs().Rewind(refCount)))
+	// After a long absence the new refs replace the old, without which our own checkpoints are useless. So this one is saved first.
+	if err := r.saveImported(source); err != nil {
+		return err
 	}
 	r.giveUpUnsaved()
+	if err := r.fail(r.importRefs(log, max(held, log.first), refPiece)); err != nil {
+		return err
+	}
 	return r.fail(r.adopt(start))
 }
 
-// importRefs adds the entries that are missing: every validator's log begins alike.
-func (r *Replica) importRefs(source pieceSource, log *refLog) error {
-	index := r.store.Refs()
-	for i, piece := range log.pieces {
-		if piece.end <= index.Len() {
+// checkPieces makes sure that the pieces from an entry on can be had.
+func (l *refLog) checkPieces(from uint64, fetch func(chain.Hash) ([]byte, error)) error {
+	return l.eachPiece(from, fetch, func([]byte) error { return nil })
+}
+
+// eachPiece visits the log's encoded entries from a number on.
+func (l *refLog) eachPiece(from uint64, fetch func(chain.Hash) ([]byte, error), visit func([]byte) error) error {
+	for i, piece := range l.pieces {
+		if piece.end <= from {
 			continue
 		}
-		data, err := source.get(source.statePieces + i)
+		data, err := fetch(piece.hash)
 		if err != nil {
 			return err
 		}
+		if sha256.Sum256(data) != piece.hash {
+			return fmt.Errorf("the piece of the ref log that ends at %d: %w", piece.end, store.ErrCorrupt)
+		}
+		if err := visit(data[(max(from, l.start(i))-l.start(i))*refindex.EntrySize:]); err != nil {
+			return err
+		}
+	}
+	start := l.start(len(l.pieces))
+	return visit(l.open[(max(from, start)-start)*refindex.EntrySize:])
+}
+
+// importRefs adds the entries from a number on: every validator's log is the same.
+func (r *Replica) importRefs(log *refLog, from uint64, fetch func(chain.Hash) ([]byte, error)) error {
+	index := r.store.Refs()
+	index.Seek(from)
+	err := log.eachPiece(from, fetch, func(data []byte) error {
 		entries, err := refindex.DecodeEntries(data)
 		if err != nil {
 			return err
 		}
-		if err := index.Append(entries[index.Len()-log.start(i):]); err != nil {
-			return err
-		}
+		return index.Append(entries)
+	})
+	if err != nil {
+		return err
 	}
-	return nil
+	return index.Sync()
 }
 
 func (r *Replica) saveImported(source pieceSource) error {

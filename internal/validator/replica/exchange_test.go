@@ -28,7 +28,7 @@ func (v *validator) piece(m *Manifest, index int) ([]byte, error) {
 	if index < m.statePieces {
 		return v.StatePiece(m.Height, index)
 	}
-	return v.RefPiece(index - m.statePieces)
+	return v.RefPiece(m.RefsIn(index))
 }
 
 func (v *validator) importFrom(server *validator) error {
@@ -53,7 +53,7 @@ func TestManifestDoesNotGrowWithTheRefLog(t *testing.T) {
 		_, data := leader.manifest()
 		return len(data)
 	}
-	if before, after := grow(maxListedRefPieces+1), grow(5); after > before {
+	if before, after := grow(2), grow(5); after > before {
 		t.Errorf("the manifest grew from %d bytes to %d", before, after)
 	}
 	m, _ := leader.manifest()
@@ -125,6 +125,7 @@ func TestImportInManyPieces(t *testing.T) {
 	}
 	links := append([]link{leader.settle(many...)}, leader.lead(testInterval+testInterval/2-1)...)
 	m, _ := leader.manifest()
+	must.Do(m.Complete(func(i int) ([]byte, error) { return leader.piece(m, i) }))
 	if m.statePieces != 2 || len(m.Pieces) != 4 {
 		t.Fatalf("%d pieces, %d of them state", len(m.Pieces), m.statePieces)
 	}

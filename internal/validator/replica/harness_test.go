@@ -48,6 +48,7 @@ func newWorld(t testing.TB, holdings ...ledger.Holding) *world {
 	return foundWorld(t, holdings, func(file *genesis.File) {
 		ledgertest.Found(file)
 		file.Parameters.CheckpointInterval = testInterval
+		file.Parameters.RefsKept = 0 // so that each checkpoint ends a piece of the ref log
 	})
 }
 

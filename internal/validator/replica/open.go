@@ -26,8 +26,6 @@ type base struct {
 	imported bool
 }
 
-func (b *base) refCount() uint64 { return b.commitment.refs.start(len(b.commitment.refs.pieces)) }
-
 // Config is what a replica is made from.
 type Config struct {
 	Store   *store.Store
@@ -72,10 +70,8 @@ func (r *Replica) open(opening *io.SectionReader) error {
 	if err != nil {
 		return err
 	}
-	if err := r.store.Refs().Rewind(start.refCount()); err != nil {
-		return err
-	}
-	if err := r.adopt(start); err != nil {
+	r.store.Refs().Seek(start.commitment.refs.end())
+	if err := errors.Join(r.adopt(start), r.resumeArchiving()); err != nil {
 		return err
 	}
 	for height := start.final.Height + 1; height <= r.store.Height() && !r.IsBlank(); height++ {
@@ -124,8 +120,10 @@ func (r *Replica) newestBase(opening *io.SectionReader) (*base, error) {
 			}
 		case err != nil:
 			return nil, fmt.Errorf("checkpoint %d can't be loaded, and has been left as it is: %w", height, err)
-		case start.refCount() <= r.store.Refs().Len():
-			return start, nil
+		default:
+			if usable, err := r.hasRefsOf(start); usable || err != nil {
+				return start, err
+			}
 		}
 		// One that needs more of the ref log than is left stays, for when that has been rebuilt.
 	}
@@ -134,6 +132,17 @@ func (r *Replica) newestBase(opening *io.SectionReader) (*base, error) {
 
 // IsBlank reports whether the replica has had no state to start from. It can't execute any block.
 func (r *Replica) IsBlank() bool { return r.withoutOpening && r.Final().Height == 0 }
+
+// hasRefsOf finishes an import that was cut short, if the pieces are still staged.
+func (r *Replica) hasRefsOf(start *base) (bool, error) {
+	log, index := &start.commitment.refs, r.store.Refs()
+	if start.imported && !index.Holds(log.first, log.end()) && log.checkPieces(0, r.store.StagedPiece) == nil {
+		if err := r.importRefs(log, log.first, r.store.StagedPiece); err != nil {
+			return false, err
+		}
+	}
+	return index.Holds(log.first, log.end()), nil
+}
 
 func (r *Replica) loadOpening(opening *io.SectionReader) (*base, error) {
 	file := *r.network.Genesis
@@ -182,7 +191,7 @@ func (r *Replica) readState(final chain.FinalBlock, state io.Reader, size int64)
 	if err != nil {
 		return nil, err
 	}
-	c.next = &checkpoint{height: final.Height, root: new(checkpointRoot(hasher.pieces(), c.refs.listing()))}
+	c.next = &checkpoint{height: final.Height, root: new(checkpointRoot(hasher.pieces(), c.refs.end()))}
 	return &base{final, final.Finality.Results(), restored, c, false}, nil
 }
 
@@ -209,6 +218,7 @@ func (r *Replica) adopt(start *base) error {
 	if history := epoch.HistoryOf(r.network); history != nil {
 		start.ledger.Scheme = history.Scheme()
 	}
+	r.neededRefs.Store(start.commitment.refs.first)
 	e := &execution{block: start.final.Block, hash: start.final.Hash(), results: start.results, commitment: start.commitment}
 	r.ledger, r.applied, r.executed = start.ledger, []*execution{e}, map[chain.Hash]*execution{e.hash: e}
 	r.publish(start.final, e)

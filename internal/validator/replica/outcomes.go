@@ -67,8 +67,12 @@ func (e *Excerpt) Len() int { return e.count }
 
 // Leaf returns an instruction's body and its outcome.
 func (e *Excerpt) Leaf(index int) ([]byte, instruction.Outcome) {
-	leaf := &e.groups[index/groupSize].leaves[index%groupSize]
+	leaf := e.leaf(index)
 	return leaf.Body, leaf.Outcome
+}
+
+func (e *Excerpt) leaf(index int) *ledger.Leaf {
+	return &e.groups[index/groupSize].leaves[index%groupSize]
 }
 
 // AppendLeaf appends a leaf as it was hashed. Only its parties may be shown it.
@@ -133,6 +137,14 @@ func (r *Replica) Outcomes(height uint64) (*Outcomes, error) {
 			return old, nil
 		}
 	}
+	outcomes, err := r.readOutcomes(height)
+	if err == nil {
+		r.archive.blocks[r.archive.next], r.archive.next = outcomes, (r.archive.next+1)%archivedBlocks
+	}
+	return outcomes, err
+}
+
+func (r *Replica) readOutcomes(height uint64) (*Outcomes, error) {
 	final, batches, err := r.readBlock(height)
 	if err != nil {
 		return nil, err
@@ -141,11 +153,7 @@ func (r *Replica) Outcomes(height uint64) (*Outcomes, error) {
 	if err != nil {
 		return nil, err
 	}
-	outcomes, err := decodeOutcomes(final, batches, record)
-	if err == nil {
-		r.archive.blocks[r.archive.next], r.archive.next = outcomes, (r.archive.next+1)%archivedBlocks
-	}
-	return outcomes, err
+	return decodeOutcomes(final, batches, record)
 }
 
 // Excerpt is Outcomes for those who need only the leaves with these indexes,

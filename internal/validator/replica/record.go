@@ -123,7 +123,9 @@ func (d *recordReader) readLeaves(encoded []byte, count int) (leaves []ledger.Le
 		leaves[i].Outcome = instruction.Outcome(r.Byte())
 		step := r.Uvarint()
 		passed += step
+		leaves[i].Source = int32(passed - 1)
 		if step == 0 {
+			leaves[i].Source = ledger.Earlier
 			leaves[i].Body = r.Bytes(instruction.MaxSize)
 		} else if err == nil {
 			leaves[i].Body, err = d.body(passed - 1)

@@ -76,7 +76,7 @@ func (v *validator) recoverFrom(leader *validator, links []link) {
 func (v *validator) lookUpEveryRef() error {
 	entries, err := v.store.Refs().Read(0, int(v.store.Refs().Len()))
 	for i := 0; i < len(entries) && err == nil; i++ {
-		_, _, err = v.store.Refs().Lookup(entries[i].Key)
+		_, err = v.store.Refs().Lookup(entries[i].Key, 0, uint64(len(entries)))
 	}
 	return err
 }
@@ -199,11 +199,11 @@ func TestASoundCheckpointThatCannotBeLoadedStopsTheNodeAndIsKept(t *testing.T) {
 
 // If every node of a network that prunes has such damage, nobody has anything to fetch.
 func TestAPruningNodeNeedsOnlyTheOneRefThatIsDamaged(t *testing.T) {
-	const path, entrySize = "data/refs/log", 44
+	const path, entrySize = "data/refs/log-0", 44
 	v := newWorld(t).validatorWith(pruningOptions)
 	v.lead(8 * testInterval)
 	v.saveCheckpoints()
-	sound := must.Get(disk.ReadFile(v.disk, path))
+	sound, length := must.Get(disk.ReadFile(v.disk, path)), v.store.Refs().Len()
 	v.disk.Damage(path, 3*entrySize)
 	if err := v.lookUpEveryRef(); !errors.Is(err, store.ErrCorrupt) {
 		t.Fatal(err)
@@ -213,7 +213,7 @@ func TestAPruningNodeNeedsOnlyTheOneRefThatIsDamaged(t *testing.T) {
 		t.Fatal("the chain was not pruned, so this shows nothing")
 	}
 	v.stop()
-	aside := must.Get(disk.ReadFile(v.disk, fmt.Sprintf("data/refs/entries-3-%d.aside", len(sound)/entrySize)))
+	aside := must.Get(disk.ReadFile(v.disk, fmt.Sprintf("data/refs/entries-3-%d.aside", length)))
 	must.Get(must.Get(v.disk.Open(path)).Write(slices.Concat(sound[3*entrySize:4*entrySize], aside[entrySize:])))
 	if v.start(); v.Final().Height != 8*testInterval || v.lookUpEveryRef() != nil {
 		t.Errorf("at height %d", v.Final().Height)

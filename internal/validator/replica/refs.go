@@ -1,7 +1,9 @@
 package replica
 
 import (
+	"cmp"
 	"fmt"
+	"slices"
 
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
@@ -15,45 +17,117 @@ type Place struct {
 	Index  int
 }
 
-// Find returns the latest final leaf of the instruction that used a ref. It
-// covers every block up to what Final returned before the call. It never returns
+func placeOf(ref ledger.Ref) Place { return Place{ref.Height, int(ref.Leaf)} }
+
+// Find returns the latest final leaf of the instruction that has used a ref, if the ledger remembers
+// it. It covers every block up to what Final returned before the call. It never returns
 // an expired copy's leaf, which the caller could mistake for the end of a later copy.
 func (r *Replica) Find(member uint64, ref string) (Place, bool, error) {
-	key := ledger.FirstKey(member, ref)
-	return r.findAny(r.Final().Height, ledger.EndingKey(key), key)
+	return r.finder(false).latest(member, ledger.FirstKey(member, ref))
 }
 
-// FindTerms returns the latest final leaf that answers an instruction: its own,
-// or that of the one it is a retry of.
+// FindEver is Find that also searches what an archive has of forgotten refs. It finds the ref's latest use.
+func (r *Replica) FindEver(member uint64, ref string) (Place, bool, error) {
+	return r.finder(true).latest(member, ledger.FirstKey(member, ref))
+}
+
+// FindTerms returns the latest final leaf that answers an instruction: its own, or that of
+// the one it is a retry of. If it is too old, only an archive is sure to find that.
 func (r *Replica) FindTerms(in *instruction.Instruction) (Place, bool, error) {
-	final, key, terms := r.Final(), ledger.FirstKey(in.Sender(), in.Ref), ledger.Terms(in)
-	first, used, err := r.store.Refs().Lookup(key)
-	used = used && first.Height <= final.Height
-	switch {
-	case err != nil:
-		return Place{}, false, fmt.Errorf("looking up a ref: %w", err)
-	case used && first.Terms == terms:
-		return r.findAny(final.Height, ledger.EndingKey(key), key)
-	case used:
-		return r.findAny(final.Height, ledger.ExpiredKey(key, terms, in.Expiry), ledger.ReuseKey(key, terms))
-	case in.Expiry < int64(final.Time):
-		return r.findAny(final.Height, ledger.ExpiredKey(key, terms, in.Expiry))
-	}
-	return Place{}, false, nil
+	return r.finderFor(in).answer(in)
 }
 
-// findAny returns the leaf of the first of the keys that has one at a final height.
-func (r *Replica) findAny(final uint64, keys ...ledger.RefKey) (Place, bool, error) {
-	for _, key := range keys {
-		entry, found, err := r.store.Refs().Lookup(key)
-		if err != nil {
-			return Place{}, false, fmt.Errorf("looking up a ref: %w", err)
-		}
-		if found && entry.Height <= final {
-			return Place{entry.Height, int(entry.Leaf)}, true, nil
+// TooOld reports whether the ledger can no longer carry an instruction out, nor say whether it has.
+func (r *Replica) TooOld(in *instruction.Instruction) bool {
+	return r.view.Load().refs.TooOld(in.Stamp)
+}
+
+// A finder looks refs up as of one final block.
+type finder struct {
+	*view
+	log *refindex.Index
+	// archived is nil unless forgotten refs are to be searched too.
+	archived *refindex.Index
+}
+
+func (r *Replica) finder(forgottenToo bool) finder {
+	f := finder{view: r.view.Load(), log: r.store.Refs()}
+	if forgottenToo {
+		f.archived = r.store.ArchivedRefs()
+	}
+	return f
+}
+
+// finderFor spares the archive's index the search for every new instruction.
+func (r *Replica) finderFor(in *instruction.Instruction) finder {
+	f := r.finder(false)
+	if f.refs.TooOld(in.Stamp) {
+		f.archived = r.store.ArchivedRefs()
+	}
+	return f
+}
+
+func (f finder) answer(in *instruction.Instruction) (Place, bool, error) {
+	key, terms := ledger.FirstKey(in.Sender(), in.Ref), ledger.Terms(in)
+	uses, err := f.uses(in.Sender(), key)
+	if at := slices.IndexFunc(uses, func(use ledger.Ref) bool { return use.Terms == terms }); at >= 0 {
+		return placeOf(uses[at]), true, nil
+	}
+	// Nearly every instruction is new, and is spared these two searches.
+	var refusals []ledger.RefKey
+	if in.Expiry < int64(f.final.Time) {
+		refusals = append(refusals, ledger.ExpiredKey(key, terms, in.Expiry))
+	}
+	if len(uses) > 0 {
+		refusals = append(refusals, ledger.ReuseKey(key, terms))
+	}
+	for i := 0; i < len(refusals) && err == nil; i++ {
+		var logged []ledger.Ref
+		if logged, err = f.logged(nil, refusals[i]); len(logged) > 0 {
+			return placeOf(logged[0]), true, nil
 		}
 	}
-	return Place{}, false, nil
+	return Place{}, false, err
+}
+
+func (f finder) latest(member uint64, key ledger.RefKey) (Place, bool, error) {
+	uses, err := f.uses(member, key)
+	if len(uses) == 0 {
+		return Place{}, false, err
+	}
+	return placeOf(uses[0]), true, nil
+}
+
+// uses returns the known leaves of the instructions that have used a ref, newest first. A leaf may be there twice.
+func (f finder) uses(member uint64, key ledger.RefKey) ([]ledger.Ref, error) {
+	uses, err := f.logged(f.refs.Held(member, key), key)
+	slices.SortStableFunc(uses, func(a, b ledger.Ref) int { return byPlace(b, a) })
+	return uses, err
+}
+
+func byPlace(a, b ledger.Ref) int { return placeOf(a).compare(placeOf(b)) }
+
+func (p Place) compare(other Place) int {
+	return cmp.Or(cmp.Compare(p.Height, other.Height), cmp.Compare(p.Index, other.Index))
+}
+
+// logged appends the entries under a key.
+func (f finder) logged(refs []ledger.Ref, key ledger.RefKey) ([]ledger.Ref, error) {
+	entries, err := f.log.Lookup(key, f.refs.Forgotten.Refs, f.refs.Newest.Refs)
+	if err == nil && f.archived != nil {
+		var older []refindex.Entry
+		older, err = f.archived.Lookup(key, 0, f.archived.Len())
+		entries = append(entries, older...)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("looking up a ref: %w", err)
+	}
+	for _, entry := range entries {
+		if entry.Height <= f.final.Height { // An archive's index outlives a ledger that is being rebuilt.
+			refs = append(refs, refOf(entry, 0))
+		}
+	}
+	return refs, nil
 }
 
 // Executed returns the block that first uses a ref, if that block has been
@@ -62,15 +136,27 @@ func (r *Replica) Executed(member uint64, ref string) (chain.Header, bool) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	pending, found := r.ledger.PendingRef(ledger.FirstKey(member, ref))
-	if !found {
+	final := r.applied[0].block.Height
+	if !found || pending.Height <= final { // An old leaf is logged again when its ref is tried with other terms.
 		return chain.Header{}, false
 	}
-	return r.applied[pending.Height-r.applied[0].block.Height].block.Header, true
+	return r.applied[pending.Height-final].block.Header, true
 }
 
-// history lets the ledger read the ref index.
-type history struct{ index *refindex.Index }
+// history lets the ledger read the part of the ref log that the final block remembers.
+type history struct {
+	index *refindex.Index
+	ledger.Remembered
+}
 
 func (h history) LookupAll(keys []ledger.RefKey, found func(int, ledger.Ref)) error {
-	return h.index.LookupAll(keys, func(i int, entry refindex.Entry) { found(i, ledger.Ref(entry)) })
+	return h.index.LookupAll(keys, h.Forgotten.Refs, h.Newest.Refs, func(i int, number uint64, entry refindex.Entry) { found(i, refOf(entry, number)) })
+}
+
+func refOf(entry refindex.Entry, number uint64) ledger.Ref {
+	return ledger.Ref{Key: entry.Key, Terms: entry.Terms, Height: entry.Height, Leaf: entry.Leaf, Number: number}
+}
+
+func entryOf(ref ledger.Ref) refindex.Entry {
+	return refindex.Entry{Key: ref.Key, Terms: ref.Terms, Height: ref.Height, Leaf: ref.Leaf}
 }

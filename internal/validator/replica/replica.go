@@ -47,6 +47,7 @@ type Replica struct {
 	view           atomic.Pointer[view]
 	preview        atomic.Pointer[Preview]
 	archive        archive
+	archived       archiveProgress
 	offers         offers
 	withoutOpening bool
 
@@ -67,6 +68,8 @@ type Replica struct {
 
 	// due waits for its job. Whoever takes it from here must release it.
 	due atomic.Pointer[checkpoint]
+	// neededRefs is where the ref log of the newest checkpoint on disk begins.
+	neededRefs atomic.Uint64
 	// upkeeping belongs to the loop.
 	upkeeping bool
 }
@@ -150,7 +153,7 @@ func (r *Replica) undoTo(length int) {
 
 func (r *Replica) apply(e *execution) error {
 	block := ledger.Block{Time: int64(e.block.Time), Bodies: bodiesOf(e.batches), Starts: e.block.Starts(), Retires: e.block.Retires()}
-	effects, err := r.ledger.Apply(block, history{r.store.Refs()})
+	effects, err := r.ledger.Apply(block, history{r.store.Refs(), r.view.Load().refs.Remembered})
 	if err != nil {
 		return err
 	}
@@ -159,12 +162,12 @@ func (r *Replica) apply(e *execution) error {
 	e.outcomes = newOutcomes(effects.Leaves, seed)
 	e.refs = make([]refindex.Entry, len(effects.Refs))
 	for i, ref := range effects.Refs {
-		e.refs[i] = refindex.Entry(ref)
+		e.refs[i] = entryOf(ref)
 	}
 	e.results.Outcomes, e.results.Change = e.outcomes.crown.Root(), effects.Succession.ChangeHash()
 	e.commitment.extend(seed, e.results.Outcomes, effects.Positions, e.refs)
 	r.applied = append(r.applied, e)
-	err = r.followCheckpoints(e)
+	err = r.followCheckpoints(e, &effects)
 	e.results.State = e.commitment.state()
 	return err
 }

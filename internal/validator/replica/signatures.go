@@ -49,11 +49,14 @@ func (r *Replica) SomeSignedBatches(height uint64, first, enough int) ([][]byte,
 
 // Signatures returns the bytes of the signatures of a final instruction that used its ref.
 func (r *Replica) Signatures(in *instruction.Instruction) ([]byte, error) {
-	// One that waited to be matched came in the block of its first outcome.
-	place, found, err := r.findAny(r.Final().Height, ledger.FirstKey(in.Sender(), in.Ref))
-	if err != nil || !found {
+	// One that was open came in the block of its first outcome.
+	terms := ledger.Terms(in)
+	uses, err := r.finder(true).uses(in.Sender(), ledger.FirstKey(in.Sender(), in.Ref))
+	uses = slices.DeleteFunc(uses, func(use ledger.Ref) bool { return use.Terms != terms })
+	if len(uses) == 0 {
 		return nil, cmp.Or(err, store.ErrNotFound)
 	}
+	place := uses[len(uses)-1]
 	encoded, err := r.SignedBatches(place.Height)
 	if err != nil {
 		return nil, err
@@ -70,11 +73,19 @@ func (r *Replica) Signatures(in *instruction.Instruction) ([]byte, error) {
 
 // FindKey returns the leaf that brought in a version of a member's key. There is none for a key of the genesis file.
 func (r *Replica) FindKey(member, version uint64) (Place, bool, error) {
-	view := r.view.Load()
-	if origin, brought := view.ledger.KeyOrigin(member, version); brought {
-		return r.findAny(view.final.Height, origin)
+	origin, height, brought := r.view.Load().ledger.KeyOrigin(member, version)
+	if !brought {
+		return Place{}, false, nil
 	}
-	return Place{}, false, nil
+	outcomes, err := r.Outcomes(height) // Its ref may be forgotten long before its block is pruned.
+	var in instruction.Instruction
+	for index := 0; err == nil && index < outcomes.Len(); index++ {
+		leaf := outcomes.leaf(index)
+		if leaf.Outcome == instruction.Settled && in.ParseBody(leaf.Body) == nil && ledger.FirstKey(in.Sender(), in.Ref) == origin {
+			return Place{height, index}, true, nil
+		}
+	}
+	return Place{}, false, cmp.Or(err, store.ErrNotFound)
 }
 
 func isUnsigned(encoded []byte) bool { return len(mempool.Unsigned(encoded)) == len(encoded) }

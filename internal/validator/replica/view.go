@@ -17,12 +17,13 @@ type view struct {
 	results    chain.Results
 	commitment commitment
 	ledger     *ledger.Ledger
+	refs       ledger.FinalRefs
 	recent     [recentBlocks]*Outcomes
 	advanced   chan struct{}
 }
 
 func (r *Replica) publish(final chain.FinalBlock, e *execution) {
-	next := &view{final: final, results: e.results, commitment: e.commitment, ledger: r.ledger, advanced: make(chan struct{})}
+	next := &view{final: final, results: e.results, commitment: e.commitment, ledger: r.ledger, refs: r.ledger.FinalRefs(), advanced: make(chan struct{})}
 	if last := r.view.Load(); last != nil {
 		next.recent = last.recent
 		defer close(last.advanced)

@@ -61,12 +61,13 @@ type Options struct {
 
 // Store is safe for concurrent use.
 type Store struct {
-	fs        disk.FS
-	directory string
-	options   Options
-	lock      io.Closer
-	refs      *refindex.Index
-	gaps      gapList
+	fs           disk.FS
+	directory    string
+	options      Options
+	lock         io.Closer
+	refs         *refindex.Index
+	archivedRefs *refindex.Index // nil unless this is an archive
+	gaps         gapList
 	// unsigned are the heights that an archive may have stored without desks' signatures.
 	unsigned gapList
 	random   *rand.Rand // guarded by mutex
@@ -143,12 +144,19 @@ func (s *Store) open() (err error) {
 	if err := errors.Join(s.pruneRepaired(), s.fs.MakeDirectory(s.folderPath(pieceFolder))); err != nil {
 		return err
 	}
-	s.refs, err = refindex.Open(s.fs, filepath.Join(s.directory, "refs"), refindex.Options{
+	s.refs, err = s.openIndex("refs")
+	if err == nil && s.options.Archive {
+		s.archivedRefs, err = s.openIndex("archived-refs")
+	}
+	return err
+}
+
+func (s *Store) openIndex(name string) (*refindex.Index, error) {
+	return refindex.Open(s.fs, filepath.Join(s.directory, name), refindex.Options{
 		Random:       rand.New(rand.NewPCG(s.random.Uint64(), s.random.Uint64())),
 		TableEntries: s.options.RefTableEntries,
 		OnFailure:    func(err error) { s.fail(err) },
 	})
-	return err
 }
 
 // Close releases the directory. It doesn't sync.
@@ -162,6 +170,9 @@ func (s *Store) Close() (err error) {
 	defer s.lockAll()()
 	if s.refs != nil {
 		err = s.refs.Close()
+	}
+	if s.archivedRefs != nil {
+		err = errors.Join(err, s.archivedRefs.Close())
 	}
 	if s.tail != nil {
 		err = errors.Join(err, s.tail.file.Close())
@@ -181,7 +192,10 @@ func (s *Store) lockAll() (unlock func()) {
 	}
 }
 
-// Refs returns the ref index.
+// ArchivedRefs returns an archive's index of every ref since the chain began. It is nil on other nodes.
+func (s *Store) ArchivedRefs() *refindex.Index { return s.archivedRefs }
+
+// Refs returns the log of the refs that the ledger remembers, with its index.
 func (s *Store) Refs() *refindex.Index { return s.refs }
 
 // Failed is closed once the store has failed or been closed.

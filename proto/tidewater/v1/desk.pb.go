@@ -30,7 +30,7 @@ type Stage int32
 
 const (
 	Stage_STAGE_UNSPECIFIED Stage = 0
-	// This node knows nothing of it. Another node may.
+	// This node knows nothing of it. Another node may, and only an archive knows old refs.
 	Stage_STAGE_UNKNOWN Stage = 1
 	// This node turned it away in its admission check.
 	Stage_STAGE_REJECTED Stage = 2
@@ -40,6 +40,9 @@ const (
 	Stage_STAGE_ATTESTED Stage = 4
 	// Its block can never be undone. Only this stage has an outcome.
 	Stage_STAGE_FINAL Stage = 5
+	// Its stamp is older than the refs that the ledger remembers. It can't be carried
+	// out any more, but it may have been: ask an archive. Only Submit says this.
+	Stage_STAGE_TOO_OLD Stage = 6
 )
 
 // Enum value maps for Stage.
@@ -51,6 +54,7 @@ var (
 		3: "STAGE_PENDING",
 		4: "STAGE_ATTESTED",
 		5: "STAGE_FINAL",
+		6: "STAGE_TOO_OLD",
 	}
 	Stage_value = map[string]int32{
 		"STAGE_UNSPECIFIED": 0,
@@ -59,6 +63,7 @@ var (
 		"STAGE_PENDING":     3,
 		"STAGE_ATTESTED":    4,
 		"STAGE_FINAL":       5,
+		"STAGE_TOO_OLD":     6,
 	}
 )
 
@@ -693,7 +698,9 @@ type Acknowledgement struct {
 	// By index in the submission.
 	Rejections map[uint32]*FieldError `protobuf:"bytes,3,rep,name=rejections,proto3" json:"rejections,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// The indexes of retries whose outcome is final in a block that this node no longer has.
-	Pruned        []uint32 `protobuf:"varint,4,rep,packed,name=pruned,proto3" json:"pruned,omitempty"`
+	Pruned []uint32 `protobuf:"varint,4,rep,packed,name=pruned,proto3" json:"pruned,omitempty"`
+	// The indexes of those that are at STAGE_TOO_OLD.
+	TooOld        []uint32 `protobuf:"varint,5,rep,packed,name=too_old,json=tooOld,proto3" json:"too_old,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -752,6 +759,13 @@ func (x *Acknowledgement) GetRejections() map[uint32]*FieldError {
 func (x *Acknowledgement) GetPruned() []uint32 {
 	if x != nil {
 		return x.Pruned
+	}
+	return nil
+}
+
+func (x *Acknowledgement) GetTooOld() []uint32 {
+	if x != nil {
+		return x.TooOld
 	}
 	return nil
 }
@@ -2291,7 +2305,7 @@ const file_tidewater_v1_desk_proto_rawDesc = "" +
 	"\x0facknowledgement\x18\x01 \x01(\v2\x1d.tidewater.v1.AcknowledgementH\x00R\x0facknowledgement\x12\x18\n" +
 	"\x06spread\x18\x02 \x01(\x04H\x00R\x06spread\x123\n" +
 	"\x05final\x18\x03 \x01(\v2\x1b.tidewater.v1.FinalReceiptsH\x00R\x05finalB\a\n" +
-	"\x05event\"\xa1\x02\n" +
+	"\x05event\"\xba\x02\n" +
 	"\x0fAcknowledgement\x12\x1e\n" +
 	"\n" +
 	"submission\x18\x01 \x01(\x04R\n" +
@@ -2300,7 +2314,8 @@ const file_tidewater_v1_desk_proto_rawDesc = "" +
 	"\n" +
 	"rejections\x18\x03 \x03(\v2-.tidewater.v1.Acknowledgement.RejectionsEntryR\n" +
 	"rejections\x12\x16\n" +
-	"\x06pruned\x18\x04 \x03(\rR\x06pruned\x1aW\n" +
+	"\x06pruned\x18\x04 \x03(\rR\x06pruned\x12\x17\n" +
+	"\atoo_old\x18\x05 \x03(\rR\x06tooOld\x1aW\n" +
 	"\x0fRejectionsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12.\n" +
 	"\x05value\x18\x02 \x01(\v2\x18.tidewater.v1.FieldErrorR\x05value:\x028\x01\"\x84\x01\n" +
@@ -2406,14 +2421,15 @@ const file_tidewater_v1_desk_proto_rawDesc = "" +
 	"\tvalidator\x18\x01 \x01(\rR\tvalidator\x12\x12\n" +
 	"\x04rule\x18\x02 \x01(\tR\x04rule\x12\x16\n" +
 	"\x06height\x18\x03 \x01(\x04R\x06height\x12\x14\n" +
-	"\x05votes\x18\x04 \x01(\fR\x05votes*}\n" +
+	"\x05votes\x18\x04 \x01(\fR\x05votes*\x90\x01\n" +
 	"\x05Stage\x12\x15\n" +
 	"\x11STAGE_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rSTAGE_UNKNOWN\x10\x01\x12\x12\n" +
 	"\x0eSTAGE_REJECTED\x10\x02\x12\x11\n" +
 	"\rSTAGE_PENDING\x10\x03\x12\x12\n" +
 	"\x0eSTAGE_ATTESTED\x10\x04\x12\x0f\n" +
-	"\vSTAGE_FINAL\x10\x05*\xa1\x01\n" +
+	"\vSTAGE_FINAL\x10\x05\x12\x11\n" +
+	"\rSTAGE_TOO_OLD\x10\x06*\xa1\x01\n" +
 	"\tCondition\x12\x19\n" +
 	"\x15CONDITION_UNSPECIFIED\x10\x00\x12\x15\n" +
 	"\x11CONDITION_HEALTHY\x10\x01\x12\x17\n" +

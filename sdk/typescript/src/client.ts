@@ -117,6 +117,7 @@ export class Client {
     const request = JSON.stringify({ instructions: [toBase64(encodeInstruction(instruction))], waitMs, stepsAfterHeight: afterHeight > 0n ? String(afterHeight) : undefined });
     const [status] = JSON.parse(await this.post(`${node}/tidewater.v1.DeskService/Submit`, request, signal)).statuses;
     if (status.stage === "STAGE_REJECTED") throw new Rejected(status.rejection.field, status.rejection.problem);
+    check(status.stage !== "STAGE_TOO_OLD", "the stamp is too old for this node to say what became of it: ask an archive");
     if (status.stage !== "STAGE_FINAL" && !status.stepReceipt) return undefined;
     check(status.receipt || status.stepReceipt, "the node has pruned the receipt's block");
     const receipt = this.verifier.verify(fromBase64(status.receipt || status.stepReceipt));

@@ -511,17 +511,17 @@ record:p}=_e(e),h={format:pr,...t,kind:e.kind,sender:Qe(e),ref:e.ref,stamp:e.sta
 account,...i,...c,...typeof f=="object"?{target:f.ref,target_sender:f.sender}:{target:f},subject:a,key:u&&Rt(u),bic:d||void 0,...po(e.schedule,n),unsolicited:l,record:p?new Date(Number(p)).toJSON():void 0,
 height:r.height,iteration:r.iteration,block_hash:Rt(r.hash),block_time:new Date(Number(r.timeMs)).toJSON()};return Object.fromEntries(Object.entries(h).filter(([,y])=>y!==void 0).map(([y,b])=>[y,String(
 b)]))}var mc="tidewater authorisation 1",rf=pt([mc,yt(0)]);var wc=["block_interval_ms","committee_seats","sequential_iterations","parallel_iterations","iteration_timeout_ms","max_iteration_timeout_ms","emergency_wait_ms","clock_tolerance_ms","roll_call","rela\
-y_stake_percent","minimum_relays","uplinks","collectors","max_block_batches","max_block_bytes","checkpoint_interval"];function os(e){let t=be(e,"the genesis file");N(typeof t.name=="string"&&t.parameters&&
-t.roles&&t.validators?.length>0,"this is not a genesis file");let n=t.validators.map(Bc);return{name:t.name,chainId:Oc(t,n),validators:n,totalStake:n.reduce((r,o)=>r+o.stake,0n),founders:new Map((t.members??
-[]).map(r=>[BigInt(r.id),qt(r.key,"a member's key",32)])),committeeSeats:Number(t.parameters.committee_seats),blockIntervalMs:Number(t.parameters.block_interval_ms),calendar:new We(t.time_ms,t.settlement),
-relays:Ec(n,t.parameters)}}var xc=16;function Ec(e,t){let n=Math.max(Number(t.minimum_relays),Math.floor(e.length/xc)),r=e.reduce((c,f)=>c+f.stake,0n)*BigInt(t.relay_stake_percent),o=[...e.keys()].sort(
-(c,f)=>Number(e[f].stake-e[c].stake)),s=[],i=0n;for(let c of o){if(s.length>=n&&i*100n>=r)break;s.push(c),i+=e[c].stake}return s}function Bc(e){return N(/^[1-9]\d*$/.test(e.stake),"a validator's stake\
- is not a positive integer"),{name:e.name,stake:BigInt(e.stake),voteKey:qt(e.vote_key,"vote_key",96),proofOfPossession:qt(e.proof_of_possession,"proof_of_possession",48),networkKey:qt(e.network_key,"n\
-etwork_key",32)}}function vc({day_ms:e,closed_at_weekends:t,holidays:n,tolerances:r,max_open:o}){let s=pt([Ot(e??0),yt(t?1:0),fe(n??[],i=>[_t(i)]),fe(r??[],i=>[_t(i.currency),...[i.threshold,i.small,i.
-large].map(c=>It(BigInt(c??0)))]),Ot(o??0)]);return s.some(i=>i!==0)?pt(["tidewater/settlement",s]):new Uint8Array}function Oc({name:e,bic:t,time_ms:n,parameters:r,members:o,roles:s,settlement:i,opening:c},f){
-let a=u=>fe(u??[],d=>[It(d)]);return At("tidewater/genesis",_t(e),_t(t??""),It(n),...wc.map(u=>u==="roll_call"?yt(r[u]?1:0):Ot(r[u])),fe(f,u=>[_t(u.name),It(u.stake),u.voteKey,u.proofOfPossession,u.networkKey]),
-fe(o??[],u=>[It(u.id),_t(u.name),qt(u.key,"a member's key",32),_t(u.bic??"")]),a(s.issuers),a(s.cash_agents),a(s.operators),Ot(s.operator_threshold),qt(c,"opening",32),vc(i??{}),pt((o??[]).flatMap(u=>u.
-weight>0n?[It(u.id),Ot(u.weight)]:[])),...s.key_recovery_delay_ms>0n?[Ot(s.key_recovery_delay_ms)]:[])}export{Ae as Verifier,os as parseGenesis};
+y_stake_percent","minimum_relays","uplinks","collectors","max_block_batches","max_block_bytes","checkpoint_interval","ref_window_ms","refs_kept"];function os(e){let t=be(e,"the genesis file");N(typeof t.
+name=="string"&&t.parameters&&t.roles&&t.validators?.length>0,"this is not a genesis file");let n=t.validators.map(Bc);return{name:t.name,chainId:Oc(t,n),validators:n,totalStake:n.reduce((r,o)=>r+o.stake,
+0n),founders:new Map((t.members??[]).map(r=>[BigInt(r.id),qt(r.key,"a member's key",32)])),committeeSeats:Number(t.parameters.committee_seats),blockIntervalMs:Number(t.parameters.block_interval_ms),calendar:new We(
+t.time_ms,t.settlement),relays:Ec(n,t.parameters)}}var xc=16;function Ec(e,t){let n=Math.max(Number(t.minimum_relays),Math.floor(e.length/xc)),r=e.reduce((c,f)=>c+f.stake,0n)*BigInt(t.relay_stake_percent),
+o=[...e.keys()].sort((c,f)=>Number(e[f].stake-e[c].stake)),s=[],i=0n;for(let c of o){if(s.length>=n&&i*100n>=r)break;s.push(c),i+=e[c].stake}return s}function Bc(e){return N(/^[1-9]\d*$/.test(e.stake),
+"a validator's stake is not a positive integer"),{name:e.name,stake:BigInt(e.stake),voteKey:qt(e.vote_key,"vote_key",96),proofOfPossession:qt(e.proof_of_possession,"proof_of_possession",48),networkKey:qt(
+e.network_key,"network_key",32)}}function vc({day_ms:e,closed_at_weekends:t,holidays:n,tolerances:r,max_open:o}){let s=pt([Ot(e??0),yt(t?1:0),fe(n??[],i=>[_t(i)]),fe(r??[],i=>[_t(i.currency),...[i.threshold,
+i.small,i.large].map(c=>It(BigInt(c??0)))]),Ot(o??0)]);return s.some(i=>i!==0)?pt(["tidewater/settlement",s]):new Uint8Array}function Oc({name:e,bic:t,time_ms:n,parameters:r,members:o,roles:s,settlement:i,
+opening:c},f){let a=u=>fe(u??[],d=>[It(d)]);return At("tidewater/genesis",_t(e),_t(t??""),It(n),...wc.map(u=>u==="roll_call"?yt(r[u]?1:0):Ot(r[u])),fe(f,u=>[_t(u.name),It(u.stake),u.voteKey,u.proofOfPossession,
+u.networkKey]),fe(o??[],u=>[It(u.id),_t(u.name),qt(u.key,"a member's key",32),_t(u.bic??"")]),a(s.issuers),a(s.cash_agents),a(s.operators),Ot(s.operator_threshold),qt(c,"opening",32),vc(i??{}),pt((o??
+[]).flatMap(u=>u.weight>0n?[It(u.id),Ot(u.weight)]:[])),...s.key_recovery_delay_ms>0n?[Ot(s.key_recovery_delay_ms)]:[])}export{Ae as Verifier,os as parseGenesis};
 /*! Bundled license information:
 
 @noble/curves/utils.js:

@@ -75,8 +75,10 @@ func Body(in instruction.Instruction, versions map[uint64]uint64, others ...uint
 // Source draws instructions.
 type Source struct {
 	*rand.Rand
-	earlier []instruction.Instruction
-	spare   instruction.Key
+	// StampSpread, if not 0, is how far a stamp may be from the block's time, either way. Otherwise stamps are 0.
+	StampSpread int64
+	earlier     []instruction.Instruction
+	spare       instruction.Key
 	// versions are those of the members' keys, for the block that is being drawn.
 	versions map[uint64]uint64
 }
@@ -112,14 +114,18 @@ func (s *Source) Block(size int, now int64, versions map[uint64]uint64) (bodies 
 // draw returns a fresh instruction, or one that echoes an earlier one.
 func (s *Source) draw(now int64) instruction.Instruction {
 	fresh := s.fresh(now)
+	fresh.Stamp = s.stamp(now)
 	if len(s.earlier) == 0 || s.IntN(2) == 0 {
 		return fresh
 	}
 	echo := s.earlier[len(s.earlier)-1-s.IntN(min(len(s.earlier), 1<<s.IntN(10)))]
 	echo.Expiry = fresh.Expiry
+	if s.StampSpread > 0 && s.IntN(3) == 0 {
+		echo.Stamp = fresh.Stamp
+	}
 	switch oneSided := echo.Kind == instruction.Deliver || echo.Kind == instruction.Receive; {
 	case oneSided && s.IntN(4) == 0:
-		return instruction.Instruction{Kind: instruction.Cancel, Ref: fresh.Ref, Expiry: fresh.Expiry, By: echo.Sender(), Target: echo.Ref}
+		return instruction.Instruction{Kind: instruction.Cancel, Ref: fresh.Ref, Stamp: fresh.Stamp, Expiry: fresh.Expiry, By: echo.Sender(), Target: echo.Ref}
 	case oneSided && s.IntN(4) > 0:
 		echo.Kind, echo.Ref = pick(s, []instruction.Kind{instruction.Deliver, instruction.Receive}), fresh.Ref
 	case echo.Quantity > 0:
@@ -176,6 +182,16 @@ func (s *Source) account() instruction.Account {
 		return instruction.Account{Member: s.member(), ID: pick(s, UnopenedAccounts)}
 	}
 	return instruction.Account{Member: s.member(), ID: pick(s, Accounts)}
+}
+
+func (s *Source) stamp(now int64) int64 {
+	switch {
+	case s.StampSpread == 0:
+		return 0
+	case s.IntN(4) > 0:
+		return now
+	}
+	return now - s.StampSpread + s.Int64N(2*s.StampSpread)
 }
 
 func (s *Source) member() uint64 { return pick(s, Members[:Founders+s.IntN(3)]) }

@@ -25,9 +25,7 @@ type Ledger struct {
 	accounts  map[instruction.Account]bool // whether each accepts what is unsolicited
 	positions map[position]uint64
 	owners    map[string]uint64
-	usedRefs  map[name]bool
-	seenTerms map[string]bool
-	expired   map[signedCopy]bool
+	refs      refs
 	waiting   []instruction.Instruction
 	notices   map[uint64]notice
 	Agenda    Agenda
@@ -61,20 +59,10 @@ type position struct {
 	asset   string
 }
 
-type name struct {
-	member uint64
-	ref    string
-}
-
-type signedCopy struct {
-	terms  string
-	expiry int64
-}
-
 // New returns the state at height 0.
 func New(file *genesis.File, holdings []Holding, limits Limits) *Ledger {
 	n := &Ledger{roles: file.Roles, limits: limits, accounts: map[instruction.Account]bool{}, positions: map[position]uint64{}, Members: map[uint64]Member{},
-		owners: map[string]uint64{}, usedRefs: map[name]bool{}, seenTerms: map[string]bool{}, expired: map[signedCopy]bool{}, notices: map[uint64]notice{}}
+		owners: map[string]uint64{}, refs: refs{postdated: map[name]use{}}, notices: map[uint64]notice{}}
 	n.Agenda = Agenda{Scheme: chain.BLS(), Epoch: epoch.First(file), fullAt: map[uint64]int64{}, replacedAt: map[uint64]int64{}}
 	for _, m := range file.Members {
 		n.Members[m.ID] = Member{ID: m.ID, Key: instruction.Key(m.Key), BIC: m.BIC}
@@ -93,7 +81,7 @@ func New(file *genesis.File, holdings []Holding, limits Limits) *Ledger {
 // After returns the state that follows a block with this time and these bodies.
 func (n *Ledger) After(now int64, bodies [][]byte) *Ledger {
 	n = &Ledger{maps.Clone(n.Members), nil, n.roles, n.limits, maps.Clone(n.accounts), maps.Clone(n.positions), maps.Clone(n.owners),
-		maps.Clone(n.usedRefs), maps.Clone(n.seenTerms), maps.Clone(n.expired), slices.Clone(n.waiting), n.notices, n.Agenda}
+		n.refs.after(now, n.Agenda.Epoch.Parameters), slices.Clone(n.waiting), n.notices, n.Agenda}
 	n.followHeader(now)
 	byExpiry := slices.Clone(n.waiting)
 	slices.SortStableFunc(byExpiry, func(a, b instruction.Instruction) int { return cmp.Compare(a.Expiry, b.Expiry) })
@@ -104,19 +92,9 @@ func (n *Ledger) After(now int64, bodies [][]byte) *Ledger {
 	}
 	for _, body := range bodies {
 		in, err := instruction.DecodeBody(body)
-		ref, terms := name{in.Sender(), in.Ref}, string(in.AppendTerms(nil))
-		var outcome instruction.Outcome
-		switch {
-		case err != nil || !n.authorised(in) || n.seenTerms[terms] || n.expired[signedCopy{terms, in.Expiry}]:
-			continue
-		case n.usedRefs[ref]:
-			outcome, n.seenTerms[terms] = instruction.RefUsed, true
-		case now > in.Expiry:
-			outcome, n.expired[signedCopy{terms, in.Expiry}] = instruction.Expired, true
-		default:
-			outcome, n.usedRefs[ref], n.seenTerms[terms] = n.decide(in, now), true, true
+		if err == nil && n.authorised(in) {
+			n.take(in, now)
 		}
-		n.Leaves = append(n.Leaves, Leaf{string(body), outcome})
 	}
 	n.Agenda.propose(now)
 	return n
@@ -228,6 +206,7 @@ func (n *Ledger) end(fits func(instruction.Instruction) bool, how func() instruc
 	}
 	outcome := how()
 	n.Leaves = append(n.Leaves, Leaf{string(n.waiting[i].AppendBody(nil)), outcome})
+	n.refs.noteUse(n.waiting[i])
 	n.waiting = slices.Delete(n.waiting, i, i+1)
 	return outcome
 }

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"path/filepath"
 
 	"github.com/tidewater-clearing/tidewater/internal/validator/store/disk"
 	"github.com/tidewater-clearing/tidewater/internal/validator/store/record"
@@ -27,19 +26,19 @@ func asideSpanOf(name string) (s span) {
 
 func asideName(s span) string { return fmt.Sprintf(asideNameFormat, s.first, s.end) }
 
-// cutLog takes the entries from a number on out of the log.
-func (x *Index) cutLog(first uint64) error {
-	x.cutting.Lock()
-	defer x.cutting.Unlock()
-	rest := span{first, x.log.count()}
-	sound, err := x.log.anySound(rest)
+// cut takes the entries from a number on out of the log.
+func (l *entryLog) cut(first uint64) error {
+	l.files.Lock()
+	defer l.files.Unlock()
+	rest := span{first, l.end()}
+	sound, err := l.anySound(rest)
 	if sound {
-		err = x.setAside(rest)
+		err = disk.Replace(l.fs, l.path(asideName(rest)), func(out io.Writer) error { return l.copyFrom(out, first) })
 	}
 	if err != nil {
 		return err
 	}
-	return x.log.cut(first)
+	return l.truncate(first)
 }
 
 func (l *entryLog) anySound(among span) (bool, error) {
@@ -51,19 +50,26 @@ func (l *entryLog) anySound(among span) (bool, error) {
 	return false, nil
 }
 
-func (x *Index) setAside(s span) error {
-	return disk.Replace(x.fs, filepath.Join(x.directory, asideName(s)), func(out io.Writer) error {
-		_, err := io.Copy(out, io.NewSectionReader(x.log.File, int64(s.first*storedSize), int64((s.end-s.first)*storedSize)))
+// moveAside is for a segment that doesn't follow the one before it.
+func (l *entryLog) moveAside(s segment) error {
+	held := span{s.first, s.end()}
+	if err := s.Close(); err != nil {
 		return err
-	})
+	}
+	if held.count() == 0 {
+		return l.fs.Remove(l.path(segmentName(s.first)))
+	}
+	return l.fs.Rename(l.path(segmentName(s.first)), l.path(asideName(held)))
 }
 
-// removeAside removes the files whose entries are all among the log's first synced.
-func (x *Index) removeAside(synced uint64) error {
-	names, err := x.fs.List(x.directory)
+// removeAside removes the files whose entries are all below a number that the log has synced.
+func (l *entryLog) removeAside(synced uint64) error {
+	l.files.Lock()
+	defer l.files.Unlock()
+	names, err := l.fs.List(l.directory)
 	for _, name := range names {
 		if end := asideSpanOf(name).end; end > 0 && end <= synced {
-			err = errors.Join(err, x.fs.Remove(filepath.Join(x.directory, name)))
+			err = errors.Join(err, l.fs.Remove(l.path(name)))
 		}
 	}
 	return err

@@ -11,7 +11,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/validator/store/disk"
 )
 
-const logPath, logEntries = "refs/log", 1000
+const logPath, logEntries = "refs/log-0", 1000
 
 // damagedAt returns a disk whose log has a flipped bit in one entry, and the log as it was.
 func damagedAt(t *testing.T, number int64) (*disk.Memory, []byte) {

@@ -116,7 +116,7 @@ func (x *Index) step() error {
 
 func (x *Index) flush(full *table) error {
 	// A run must never outlive the entries that it points to.
-	if err := x.log.Sync(); err != nil {
+	if _, err := x.log.sync(); err != nil {
 		return err
 	}
 	d, err := x.beginRun(span{full.first, full.end()}, full.sorted())
@@ -149,12 +149,15 @@ func (x *Index) mergeStart() int {
 		if x.runs[i].filter == nil {
 			ratio = unfilteredRatio
 		}
-		if x.runs[i].count() < ratio*(x.runs[len(x.runs)-1].end-x.runs[i].end) {
+		if x.remembered(x.runs[i].span).count() < ratio*(x.runs[len(x.runs)-1].end-x.runs[i].end) {
 			return i
 		}
 	}
 	return len(x.runs)
 }
+
+// remembered returns the part of a span that is not forgotten.
+func (x *Index) remembered(s span) span { return span{min(max(s.first, x.log.first()), s.end), s.end} }
 
 func (x *Index) beginMerge(from int) error {
 	inputs := x.runs[from:]
@@ -163,7 +166,10 @@ func (x *Index) beginMerge(from int) error {
 	for _, older := range slices.Backward(inputs[:len(inputs)-1]) {
 		all = merged(x.checkedItems(older), all)
 	}
-	d, err := x.beginRun(span{inputs[0].first, inputs[len(inputs)-1].end}, all)
+	newest := inputs[len(inputs)-1]
+	covered := x.remembered(span{inputs[0].first, newest.end})
+	covered.first = min(covered.first, newest.first-1) // It must not take the name of a file that it replaces.
+	d, err := x.beginRun(covered, numberedFrom(covered.first, all))
 	if err == nil {
 		x.changeLayout(func() { x.merges = append(x.merges, merge{d, from, len(x.runs)}) })
 	}

@@ -1,4 +1,4 @@
-// Package refindex remembers every ref for ever, in bounded memory.
+// Package refindex finds refs among very many, in bounded memory.
 //
 // The truth is a log of entries in the order of their becoming final, which is
 // the same on every validator. All else is derived from it, and is rebuilt if
@@ -6,6 +6,9 @@
 // called runs, over the older ones. Runs are merged, step by step, so that
 // there are few. Nearly every lookup is of a new ref, so all but the very
 // largest runs have a filter in memory that answers "no" without a read.
+//
+// The log's old end can be forgotten. Its files go at once, and the runs shed their
+// forgotten items when they are next merged.
 //
 // Appends are not synced: after a crash the caller rewinds to its checkpoint
 // and appends the same entries again. Rewinding only hides entries, and
@@ -29,18 +32,21 @@ import (
 )
 
 const (
-	logName = "log"
 	// maxFilteredEntries is the largest run with a filter, which takes 12 MiB.
 	// Each run is at least twice as large as all newer ones together, so all
 	// filters take 18 MiB, and more only while a merge is under way.
 	maxFilteredEntries = 8 << 20
 )
 
+// ErrNotHeld means that some of the entries asked for are forgotten, or yet to come. It does the index no harm.
+var ErrNotHeld = errors.New("the ref log doesn't hold these entries")
+
 // limits are only changed by tests, which can't afford millions of entries.
 type limits struct {
 	tableEntries    int
 	filteredEntries uint64
 	stepItems       int
+	segmentEntries  uint64
 }
 
 // Options configure an Index.
@@ -63,17 +69,17 @@ type Index struct {
 	onFailure func(error)
 	random    *rand.Rand
 
-	cutting sync.Mutex // held while the log is cut or synced; no other lock is taken under it
-
 	// The three locks are taken in this order.
 	access  sync.RWMutex // held by lookups and appends, never by Compact
-	visible uint64
-	salt    salt
+	visible uint64       // the number of the next entry
+	// astray is set while that number is outside the log.
+	astray bool
+	salt   salt
 
 	compacting sync.Mutex // held for a step; runs and merges change only with this and layout
 
 	layout sync.RWMutex
-	runs   []*run   // oldest first, from entry 0 on
+	runs   []*run   // oldest first, from the log's first entry or before
 	tables []*table // they follow the runs; all but the last are full
 	merges []merge  // under way, each of newer runs than the one before
 	credit int      // how many more items may be merged
@@ -85,26 +91,24 @@ type Index struct {
 func Open(files disk.FS, directory string, options Options) (*Index, error) {
 	// Validators that share a machine should not all write a run at the same height.
 	tableEntries := cmp.Or(min(options.TableEntries, maxTableEntries), maxTableEntries-options.Random.IntN(maxTableEntries/4))
-	return open(files, directory, limits{tableEntries, maxFilteredEntries, min(itemsPerStep, 2*tableEntries)}, options)
+	segmentEntries := uint64(min(4*tableEntries, maxTableEntries))
+	return open(files, directory, limits{tableEntries, maxFilteredEntries, min(itemsPerStep, 2*tableEntries), segmentEntries}, options)
 }
 
 func open(files disk.FS, directory string, limits limits, options Options) (*Index, error) {
 	if err := files.MakeDirectory(directory); err != nil {
 		return nil, err
 	}
-	path := filepath.Join(directory, logName)
-	file, err := files.Open(path)
-	if errors.Is(err, fs.ErrNotExist) {
-		file, err = files.Create(path)
+	x := &Index{fs: files, directory: directory, limits: limits, onFailure: options.OnFailure, random: options.Random}
+	x.log = entryLog{fs: files, directory: directory, segmentEntries: limits.segmentEntries}
+	err := x.log.open()
+	if err == nil {
+		err = x.load()
 	}
 	if err != nil {
-		return nil, err
-	}
-	x := &Index{fs: files, directory: directory, limits: limits, log: entryLog{File: file}, onFailure: options.OnFailure, random: options.Random}
-	if err := x.load(); err != nil {
 		return nil, errors.Join(fmt.Errorf("ref index: %w", err), x.Close())
 	}
-	x.visible = x.log.count()
+	x.visible = x.log.end()
 	return x, nil
 }
 
@@ -115,8 +119,8 @@ func (x *Index) load() error {
 		return err
 	}
 	var entries []Entry
-	for sound := true; sound && indexed < x.log.count(); indexed += uint64(len(entries)) {
-		entries, err = x.log.read(entries[:0], indexed, int(min(entriesPerTransfer, x.log.count()-indexed)))
+	for sound := true; sound && indexed < x.log.end(); indexed += uint64(len(entries)) {
+		entries, err = x.log.read(entries[:0], indexed, int(min(entriesPerTransfer, x.log.end()-indexed)))
 		sound = err == nil
 		if !sound && !errors.Is(err, record.ErrCorrupt) {
 			return err
@@ -125,7 +129,7 @@ func (x *Index) load() error {
 			return err
 		}
 	}
-	return x.cutLog(indexed)
+	return x.log.cut(indexed)
 }
 
 // loadRuns opens the fewest runs that cover the start of the log, and removes all others.
@@ -136,13 +140,19 @@ func (x *Index) loadRuns() (covered uint64, err error) {
 	if err != nil {
 		return 0, err
 	}
-	names = slices.DeleteFunc(names, func(name string) bool { return name == logName || asideSpanOf(name).end > 0 })
+	names = slices.DeleteFunc(names, func(name string) bool {
+		_, isSegment := parseSegmentName(name)
+		return isSegment || asideSpanOf(name).end > 0
+	})
 	slices.SortFunc(names, func(a, b string) int {
 		return cmp.Or(cmp.Compare(spanOf(a).first, spanOf(b).first), cmp.Compare(spanOf(b).end, spanOf(a).end))
 	})
 	x.salt = salt{x.random.Uint64(), x.random.Uint64()}
+	covered = x.log.first()
 	for _, name := range names {
-		if s := spanOf(name); s.first == covered && s.end > covered && s.end <= x.log.count() {
+		s := spanOf(name)
+		follows := s.first == covered || s.first < covered && len(x.runs) == 0
+		if follows && s.end > covered && s.end <= x.log.end() {
 			if err := x.adopt(s); err == nil {
 				covered = s.end
 				continue
@@ -197,7 +207,7 @@ func (x *Index) Close() error {
 	defer x.access.Unlock()
 	closed := fs.ErrClosed
 	x.failure.CompareAndSwap(nil, &closed)
-	return errors.Join(x.unload(), x.log.Close())
+	return errors.Join(x.unload(), x.log.close())
 }
 
 // Err returns the error that ended the index, if any.
@@ -219,44 +229,63 @@ func (x *Index) fail(err error) error {
 	return x.Err()
 }
 
-// Len returns the number of entries.
+// Len returns the number of the next entry: how many there are, with those that are forgotten.
 func (x *Index) Len() uint64 {
 	x.access.RLock()
 	defer x.access.RUnlock()
 	return x.visible
 }
 
-// Rewind forgets all but the first count entries. They may be back after a restart.
-func (x *Index) Rewind(count uint64) error {
+// Holds reports whether the log has the entries from first up to end, hidden or not.
+func (x *Index) Holds(first, end uint64) bool {
+	return first == end || x.log.first() <= first && end <= x.log.end()
+}
+
+// Seek sets the number of the next entry, and hides those from there on. They may be back after a restart.
+// If the log neither holds that number nor ends at it, the next Append begins a new log in its place.
+func (x *Index) Seek(next uint64) {
 	x.access.Lock()
 	defer x.access.Unlock()
-	if count > x.visible {
-		return fmt.Errorf("ref index: can't rewind to %d entries from %d", count, x.visible)
+	x.visible, x.astray = next, next < x.log.first() || next > x.log.end()
+}
+
+// Forget gives back the space of the entries below a number, a file at a time.
+func (x *Index) Forget(before uint64) error {
+	x.access.Lock()
+	if err := x.Err(); err != nil {
+		x.access.Unlock()
+		return err
 	}
-	x.visible = count
-	return x.Err()
+	old := x.log.detach(min(before, x.visible))
+	x.log.files.Lock()
+	defer x.log.files.Unlock()
+	x.access.Unlock() // Lookups and appends needn't wait for the disk.
+	return x.fail(x.log.remove(old))
 }
 
 // Sync makes all entries durable.
 func (x *Index) Sync() error {
-	x.cutting.Lock()
-	defer x.cutting.Unlock()
 	if err := x.Err(); err != nil {
 		return err
 	}
-	synced := x.log.count()
-	if err := x.log.Sync(); err != nil {
-		return x.fail(err)
+	synced, err := x.log.sync()
+	if err == nil {
+		err = x.log.removeAside(synced)
 	}
-	return x.fail(x.removeAside(synced))
+	return x.fail(err)
 }
 
 // Append adds entries to the log.
 func (x *Index) Append(entries []Entry) error {
 	x.access.Lock()
 	defer x.access.Unlock()
-	if err := x.Err(); err != nil {
+	if err := x.Err(); err != nil || len(entries) == 0 {
 		return err
+	}
+	if x.astray {
+		if err := x.beginAfresh(); err != nil {
+			return x.fail(err)
+		}
 	}
 	fresh, err := x.uncover(entries)
 	if err == nil {
@@ -271,10 +300,21 @@ func (x *Index) Append(entries []Entry) error {
 	return x.fail(err)
 }
 
+func (x *Index) beginAfresh() error {
+	if err := x.unload(); err != nil {
+		return err
+	}
+	if err := x.log.beginAfresh(x.visible); err != nil {
+		return err
+	}
+	x.astray = false
+	return x.load()
+}
+
 // uncover returns those of the entries that the log doesn't already hold,
 // hidden. If it holds others in their place, it sets those aside.
 func (x *Index) uncover(entries []Entry) (fresh []Entry, err error) {
-	overlap := int(min(x.log.count()-x.visible, uint64(len(entries))))
+	overlap := int(min(x.log.end()-x.visible, uint64(len(entries))))
 	hidden, err := x.log.read(nil, x.visible, overlap)
 	if err != nil && !errors.Is(err, record.ErrCorrupt) {
 		return nil, err
@@ -289,10 +329,10 @@ func (x *Index) uncover(entries []Entry) (fresh []Entry, err error) {
 	if err := x.unload(); err != nil {
 		return nil, err
 	}
-	if err := x.cutLog(x.visible + uint64(same)); err != nil {
+	if err := x.log.cut(x.visible + uint64(same)); err != nil {
 		return nil, err
 	}
-	if err = x.load(); err == nil && x.log.count() != x.visible+uint64(same) {
+	if err = x.load(); err == nil && x.log.end() != x.visible+uint64(same) {
 		err = record.ErrCorrupt
 	}
 	return entries[same:], err
@@ -326,10 +366,23 @@ func (x *Index) Read(first uint64, count int) ([]Entry, error) {
 	if err := x.Err(); err != nil {
 		return nil, err
 	}
-	if count < 0 || first > x.visible || uint64(count) > x.visible-first {
-		return nil, fmt.Errorf("ref index: no %d entries from %d among %d", count, first, x.visible)
+	if count < 0 {
+		return nil, ErrNotHeld
+	}
+	if err := x.checkHeld(first, first+uint64(count)); err != nil {
+		return nil, err
 	}
 	return x.read(make([]Entry, 0, count), first, count)
+}
+
+func (x *Index) checkHeld(first, end uint64) error {
+	if !x.astray && x.log.end() < x.visible {
+		return x.fail(fmt.Errorf("the log has been cut short: %w", record.ErrCorrupt))
+	}
+	if first > end || end > x.visible || !x.Holds(first, end) {
+		return fmt.Errorf("%w: %d up to %d", ErrNotHeld, first, end)
+	}
+	return nil
 }
 
 func (x *Index) read(empty []Entry, first uint64, count int) ([]Entry, error) {
@@ -339,7 +392,7 @@ func (x *Index) read(empty []Entry, first uint64, count int) ([]Entry, error) {
 	}
 	failure := x.fail(err)
 	if errors.Is(err, record.ErrCorrupt) {
-		failure = errors.Join(failure, x.cutLog(first+uint64(len(entries))))
+		failure = errors.Join(failure, x.log.cut(first+uint64(len(entries))))
 	}
 	return nil, failure
 }

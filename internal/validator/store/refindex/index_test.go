@@ -2,6 +2,7 @@ package refindex
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -21,7 +22,7 @@ import (
 )
 
 // small makes runs with and without filters from a few thousand entries.
-var small = limits{tableEntries: 300, filteredEntries: 2000, stepItems: 600}
+var small = limits{tableEntries: 300, filteredEntries: 2000, stepItems: 600, segmentEntries: 1200}
 
 func testOptions() Options {
 	return Options{Random: rand.New(rand.NewPCG(1, 2)), OnFailure: func(error) {}}
@@ -63,7 +64,8 @@ func lookUp(x *Index, like []Entry) ([]Entry, error) {
 		keys[i] = like[i].Key
 	}
 	var found []Entry
-	err := x.LookupAll(keys, func(_ int, entry Entry) { found = append(found, entry) })
+	err := x.LookupAll(keys, x.log.first(), x.Len(), func(_ int, _ uint64, entry Entry) { found = append(found, entry) })
+	slices.SortFunc(found, func(a, b Entry) int { return cmp.Compare(a.Leaf, b.Leaf) })
 	return found, err
 }
 
@@ -74,7 +76,7 @@ func expect(t *testing.T, x *Index, present, absent []Entry) {
 	if !slices.Equal(found, present) {
 		t.Fatalf("found %d entries, want %d", len(found), len(present))
 	}
-	log, err := x.Read(0, int(x.Len()))
+	log, err := x.Read(x.log.first(), int(x.Len()-x.log.first()))
 	if err != nil || !slices.Equal(log, present) {
 		t.Fatalf("read %d entries, want %d: %v", len(log), len(present), err)
 	}
@@ -92,7 +94,7 @@ func settle(t testing.TB, x *Index) (paths []string) {
 }
 
 func TestAppendCompactsIfNobodyElseDoes(t *testing.T) {
-	x := openWith(t, disk.NewMemory(), limits{tableEntries: 100, filteredEntries: 2000, stepItems: 200})
+	x := openWith(t, disk.NewMemory(), limits{tableEntries: 100, filteredEntries: 2000, stepItems: 200, segmentEntries: 400})
 	must.Succeed(t, x.Append(entries(1, 0, 20_000)))
 	if len(x.tables) > maxFullTables+1 || len(x.runs) > maxRuns {
 		t.Fatalf("%d tables and %d runs", len(x.tables), len(x.runs))
@@ -113,7 +115,8 @@ func TestLookupsAndAppendsGoOnDuringCompaction(t *testing.T) {
 		must.Succeed(t, x.Append(entries(1, end-1000, end)))
 		expect(t, x, entries(1, 0, end), nil)
 	}
-	must.Succeed(t, errors.Join(x.Rewind(4000), x.Append(entries(2, 4000, 6000))))
+	x.Seek(4000)
+	must.Succeed(t, x.Append(entries(2, 4000, 6000)))
 	stop.Store(true)
 	compactor.Wait()
 	expect(t, x, append(entries(1, 0, 4000), entries(2, 4000, 6000)...), entries(1, 4000, 6000))
@@ -121,7 +124,7 @@ func TestLookupsAndAppendsGoOnDuringCompaction(t *testing.T) {
 
 func TestFindsEverythingWhileRunsAreMerged(t *testing.T) {
 	files := disk.NewMemory()
-	x := openWith(t, files, limits{tableEntries: 1500, filteredEntries: 30_000, stepItems: 3000})
+	x := openWith(t, files, limits{tableEntries: 1500, filteredEntries: 30_000, stepItems: 3000, segmentEntries: 6000})
 	const count, step = 90_000, 30_000
 	for end := uint64(step); end <= count; end += step {
 		must.Succeed(t, appendAll(x, entries(1, end-step, end)))
@@ -132,20 +135,20 @@ func TestFindsEverythingWhileRunsAreMerged(t *testing.T) {
 		t.Fatalf("runs: %v", runs)
 	}
 	must.Succeed(t, x.Close())
-	if names, _ := files.List("refs"); len(names) != len(runs)+1 {
+	if names, _ := files.List("refs"); len(names) != len(runs)+len(x.log.list()) {
 		t.Fatalf("files %v for runs %v", names, runs)
 	}
 	expect(t, openWith(t, files, small), entries(1, 0, count), entries(2, 0, 5000))
 }
 
-func TestOldestEntryWinsAndFingerprintsMayCollide(t *testing.T) {
+func TestNewestEntryWinsAndFingerprintsMayCollide(t *testing.T) {
 	x := openWith(t, disk.NewMemory(), small)
 	x.salt = salt{} // every key of history 0 now has the same fingerprint
 	original := entries(0, 0, 400)
 	must.Succeed(t, appendAll(x, original))
-	for _, entry := range original {
-		entry.Height++
-		must.Succeed(t, x.Append([]Entry{entry}))
+	for i := range original {
+		original[i].Height++
+		must.Succeed(t, x.Append(original[i:i+1]))
 	}
 	settle(t, x)
 	if found, err := lookUp(x, entries(0, 0, 410)); err != nil || !slices.Equal(found, original) {
@@ -153,15 +156,15 @@ func TestOldestEntryWinsAndFingerprintsMayCollide(t *testing.T) {
 	}
 }
 
-func TestRewindHidesAndAppendUncoversOrReplaces(t *testing.T) {
+func TestSeekHidesAndAppendUncoversOrReplaces(t *testing.T) {
 	x := openWith(t, disk.NewMemory(), small)
 	must.Succeed(t, appendAll(x, entries(1, 0, 5000)))
 	runs := settle(t, x)
-	must.Succeed(t, x.Rewind(1000))
+	x.Seek(1000)
 	expect(t, x, entries(1, 0, 1000), entries(1, 1000, 5000))
 	must.Succeed(t, appendAll(x, entries(1, 1000, 3000)))
 	expect(t, x, entries(1, 0, 3000), entries(1, 3000, 5000))
-	if !slices.Equal(settle(t, x), runs) || x.Rewind(3001) == nil {
+	if _, err := x.Read(3000, 1); !slices.Equal(settle(t, x), runs) || err == nil {
 		t.Fatal("the runs were rebuilt, or hidden entries counted")
 	}
 	must.Succeed(t, appendAll(x, entries(2, 3000, 6000)))
@@ -183,7 +186,10 @@ func TestSyncedEntriesSurviveWhereverTheDiskFails(t *testing.T) {
 		x.Close()
 		files.CutPowerUntidily(rand.New(rand.NewPCG(uint64(steps), 0)))
 		x = openWith(t, files, small)
-		must.Succeed(t, x.Rewind(synced))
+		if !x.Holds(0, synced) {
+			t.Fatalf("%d entries of %d are left", x.Len(), synced)
+		}
+		x.Seek(synced)
 		must.Succeed(t, appendAll(x, entries(1, synced, 2100)))
 		expect(t, x, entries(1, 0, 2100), entries(1, 2100, 2200))
 		must.Succeed(t, x.Close())
@@ -198,7 +204,7 @@ func TestCorruptionIsAnErrorAndIsGoneAfterRestarts(t *testing.T) {
 		files := disk.NewMemory()
 		x := openWith(t, files, small)
 		must.Succeed(t, appendAll(x, all))
-		paths := append(settle(t, x), "refs/log")
+		paths := append(settle(t, x), "refs/log-0", "refs/"+segmentName(x.log.list()[1].first))
 		must.Succeed(t, x.Close())
 		path := paths[trial%len(paths)]
 		contents, _ := disk.ReadFile(files, path)
@@ -217,6 +223,52 @@ func TestCorruptionIsAnErrorAndIsGoneAfterRestarts(t *testing.T) {
 		}
 		must.Succeed(t, appendAll(x, all[x.Len():]))
 		expect(t, x, all, nil)
+	}
+}
+
+func TestForgettingBoundsTheFilesAndSurvivesAnyFailure(t *testing.T) {
+	const window, step, total = 3000, 500, 20_000
+	for steps, failed := 0, true; failed; steps += 7 {
+		files := disk.NewMemory()
+		x := openWith(t, files, small)
+		files.FailAfter(steps, syscall.ENOSPC)
+		var synced uint64
+		floor := func() uint64 { return max(synced, window) - window }
+		for synced < total && x.Forget(floor()) == nil && appendAll(x, entries(1, synced, synced+step)) == nil && x.Sync() == nil {
+			synced += step
+		}
+		failed = synced < total
+		x.Close()
+		files.CutPowerUntidily(rand.New(rand.NewPCG(uint64(steps), 0)))
+		x = openWith(t, files, small)
+		if !x.Holds(floor(), synced) || x.log.first()+step+2*small.segmentEntries < floor() {
+			t.Fatalf("after %d steps, with %d synced, the log runs from %d to %d", steps, synced, x.log.first(), x.Len())
+		}
+		x.Seek(synced)
+		expect(t, x, entries(1, x.log.first(), synced), entries(1, 0, x.log.first()))
+		if len(x.runs) > 0 && x.runs[0].first+2*window < floor() {
+			t.Fatalf("with %d synced, a run begins at %d", synced, x.runs[0].first)
+		}
+		must.Succeed(t, x.Close())
+	}
+}
+
+func TestWhatIsForgottenIsAnErrorAndNeverAMiss(t *testing.T) {
+	x := openWith(t, disk.NewMemory(), small)
+	must.Succeed(t, errors.Join(appendAll(x, entries(1, 0, 5000)), x.Forget(4000)))
+	if _, err := x.Lookup(entries(1, 0, 1)[0].Key, 0, 5000); !errors.Is(err, ErrNotHeld) || x.Err() != nil {
+		t.Error(err, x.Err())
+	}
+}
+
+func TestALogBeginsAfreshAtANumberOutsideIt(t *testing.T) {
+	files := disk.NewMemory()
+	x := openWith(t, files, small)
+	for _, first := range []uint64{0, 9000, 100} {
+		x.Seek(first)
+		must.Succeed(t, errors.Join(appendAll(x, entries(1, first, first+2000)), x.Sync(), x.Close()))
+		x = openWith(t, files, small)
+		expect(t, x, entries(1, first, first+2000), entries(1, 3000, 4000))
 	}
 }
 
@@ -271,12 +323,7 @@ func BenchmarkHistory(b *testing.B) {
 	}
 }
 
-type history interface {
-	Append([]Entry) error
-	LookupAll([]Key, func(int, Entry)) error
-}
-
-func playHistory(b *testing.B, x history, count uint64, settle func()) {
+func playHistory(b *testing.B, x *Index, count uint64, settle func()) {
 	const blockSize, retries = 6000, 60
 	keyOf := func(number uint64) (key Key) {
 		random := rand.NewPCG(number, 1)
@@ -299,7 +346,7 @@ func playHistory(b *testing.B, x history, count uint64, settle func()) {
 			keys[blockSize+i] = keyOf(rand.Uint64N(max(first, 1)))
 		}
 		found, began := 0, time.Now()
-		must.Succeed(b, errors.Join(x.LookupAll(keys, func(int, Entry) { found++ }), x.Append(block)))
+		must.Succeed(b, errors.Join(x.LookupAll(keys, 0, first, func(int, uint64, Entry) { found++ }), x.Append(block)))
 		slowest = max(slowest, time.Since(began))
 		if first > 0 && found != retries {
 			b.Fatalf("found %d of %d retries", found, retries)

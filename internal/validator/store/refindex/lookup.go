@@ -1,89 +1,118 @@
 package refindex
 
-import "sync"
+import (
+	"slices"
+	"sync"
+)
 
 // keysPerGroup are taken through each run together, which overlaps their cache misses.
 const keysPerGroup = 256
 
-// Lookup returns the oldest entry with a key.
-func (x *Index) Lookup(key Key) (entry Entry, found bool, err error) {
-	err = x.LookupAll([]Key{key}, func(_ int, e Entry) { entry, found = e, true })
-	return entry, found, err
+// Lookup returns the entries with a key among those from first up to end, newest first.
+func (x *Index) Lookup(key Key, first, end uint64) (entries []Entry, err error) {
+	err = x.search([]Key{key}, span{first, end}, func(_ int, _ uint64, entry Entry) bool {
+		entries = append(entries, entry)
+		return false
+	})
+	return entries, err
 }
 
-// LookupAll calls found, in no particular order, with the oldest entry of each
-// of the keys that has one. found must not call the index.
-func (x *Index) LookupAll(keys []Key, found func(i int, entry Entry)) error {
+// LookupAll calls found, in no particular order, with the newest entry of each of the keys
+// that has one among those from first up to end. found must not call the index.
+func (x *Index) LookupAll(keys []Key, first, end uint64, found func(i int, number uint64, entry Entry)) error {
+	return x.search(keys, span{first, end}, func(i int, number uint64, entry Entry) bool {
+		found(i, number, entry)
+		return true
+	})
+}
+
+// search visits each key's entries, newest first, until visit has had enough of that key.
+func (x *Index) search(keys []Key, among span, visit func(i int, number uint64, entry Entry) (enough bool)) error {
 	x.access.RLock()
 	defer x.access.RUnlock()
 	x.layout.RLock()
 	defer x.layout.RUnlock()
-	if err := x.Err(); err != nil {
+	if err := x.Err(); err != nil || among.first == among.end {
 		return err
 	}
-	s := searches.Get().(*search)
-	defer searches.Put(s)
+	if err := x.checkHeld(among.first, among.end); err != nil {
+		return err
+	}
+	memory := searchMemories.Get().(*searchMemory)
+	defer searchMemories.Put(memory)
 	for start := 0; start < len(keys); start += keysPerGroup {
-		group := keys[start:min(start+keysPerGroup, len(keys))]
-		if err := s.run(x, group); err != nil {
+		s := search{memory, x, among, keys[start:min(start+keysPerGroup, len(keys))], start, visit}
+		if err := s.run(); err != nil {
 			return err
-		}
-		for i := range group {
-			if s.found[i] {
-				found(start+i, s.entries[i])
-			}
 		}
 	}
 	// Another lookup may have cut a corrupt log short meanwhile.
 	return x.Err()
 }
 
-// search is the working memory for a group of keys.
+// A search is for one group of keys.
 type search struct {
+	*searchMemory
+	index *Index
+	among span
+	keys  []Key
+	start int // the group's place among all the keys
+	visit func(i int, number uint64, entry Entry) (enough bool)
+}
+
+type searchMemory struct {
 	prints  [keysPerGroup]uint64
-	found   [keysPerGroup]bool
-	entries [keysPerGroup]Entry
+	done    [keysPerGroup]bool
+	entry   [1]Entry
 	numbers []uint64
 	page    [pageSize]byte
 }
 
-var searches = sync.Pool{New: func() any { return new(search) }}
+var searchMemories = sync.Pool{New: func() any { return new(searchMemory) }}
 
-func (s *search) run(x *Index, keys []Key) error {
-	for i := range keys {
-		s.prints[i], s.found[i] = x.salt.fingerprint(&keys[i]), false
+func (s *search) run() error {
+	for i := range s.keys {
+		s.prints[i], s.done[i] = s.index.salt.fingerprint(&s.keys[i]), false
 	}
-	for _, r := range x.runs {
-		if r.first >= x.visible {
-			return nil // A replay looks up just the entries that are hidden, so each would cost a read.
-		}
-		if err := s.inRun(x, r, keys); err != nil {
+	for _, t := range slices.Backward(s.index.tables) {
+		if err := s.inTable(t); err != nil {
 			return err
 		}
 	}
-	for _, t := range x.tables {
-		for i := range keys {
-			s.numbers = t.find(s.numbers[:0], s.prints[i])
-			if len(s.numbers) == 0 {
-				continue
-			}
-			if err := s.confirm(x, i, keys[i]); err != nil {
-				return err
-			}
+	for _, r := range slices.Backward(s.index.runs) {
+		// A replay looks up just the entries that are hidden, so in their runs each would cost a read.
+		if r.first >= s.among.end || r.end <= s.among.first {
+			continue
+		}
+		if err := s.inRun(r); err != nil {
+			return err
 		}
 	}
 	return nil
 }
 
-func (s *search) inRun(x *Index, r *run, keys []Key) (err error) {
-	for i := range keys {
-		if s.found[i] || r.filter != nil && !r.filter.mayHold(s.prints[i]) {
+func (s *search) inTable(t *table) error {
+	for i := range s.keys {
+		s.numbers = t.find(s.numbers[:0], s.prints[i])
+		if len(s.numbers) == 0 {
+			continue
+		}
+		if err := s.confirm(i); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s *search) inRun(r *run) (err error) {
+	for i := range s.keys {
+		if s.done[i] || r.filter != nil && !r.filter.mayHold(s.prints[i]) {
 			continue
 		}
 		if s.numbers, err = r.find(s.numbers[:0], s.prints[i], &s.page); err != nil {
-			return x.checkRun(r, err)
+			return s.index.checkRun(r, err)
 		}
-		if err := s.confirm(x, i, keys[i]); err != nil {
+		if err := s.confirm(i); err != nil {
 			return err
 		}
 	}
@@ -91,16 +120,16 @@ func (s *search) inRun(x *Index, r *run, keys []Key) (err error) {
 }
 
 // confirm reads the entries that s.numbers point to: different keys can share a fingerprint.
-func (s *search) confirm(x *Index, i int, key Key) error {
-	for _, number := range s.numbers {
-		if s.found[i] || number >= x.visible {
-			break
+func (s *search) confirm(i int) error {
+	for _, number := range slices.Backward(s.numbers) {
+		if s.done[i] || number < s.among.first || number >= s.among.end {
+			continue
 		}
-		entries, err := x.read(s.entries[i:i], number, 1)
+		entries, err := s.index.read(s.entry[:0], number, 1)
 		if err != nil {
 			return err
 		}
-		s.found[i] = entries[0].Key == key
+		s.done[i] = entries[0].Key == s.keys[i] && s.visit(s.start+i, number, entries[0])
 	}
 	return nil
 }

@@ -282,3 +282,19 @@ func merged(older, newer source) source {
 		return items, nil
 	}
 }
+
+// numberedFrom leaves out a source's items of entries below a number.
+func numberedFrom(first uint64, all source) source {
+	return func(empty []item) ([]item, error) {
+		for {
+			items, err := all(empty)
+			if err != nil || len(items) == 0 {
+				return items, err
+			}
+			items = slices.DeleteFunc(items, func(it item) bool { return it.number < first })
+			if len(items) > 0 {
+				return items, nil
+			}
+		}
+	}
+}

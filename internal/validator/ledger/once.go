@@ -1,0 +1,147 @@
+package ledger
+
+import "github.com/tidewater-clearing/tidewater/instruction"
+
+// execute gives an instruction its outcome, unless it already has one, may have had one
+// that is forgotten, or is not its sender's to answer for.
+func (x *execution) execute(p *prepared, index int) error {
+	if p.malformed || x.authorise(&p.Instruction) != nil {
+		return nil
+	}
+	if x.memory.TooOld(p.Stamp) || x.memory.checkPostdating(&p.Instruction) != nil {
+		return nil
+	}
+	leaf := Leaf{Body: x.block.Bodies[index], Source: int32(index)}
+	switch user, used := x.userOf(p); {
+	case used && user.Terms == p.terms:
+		return nil
+	case used:
+		return x.refuseReuse(leaf, p, user)
+	case x.block.Time > p.Expiry:
+		return x.refuseLate(leaf, p)
+	}
+	leaf.Outcome = x.decide(p, leaf.Body)
+	x.emit(leaf, p.key, p.terms)
+	if x.memory.isPostdated(p.Stamp) {
+		used, _ := x.ledger.pending.find(p.key)
+		x.keep(used, p.Sender(), p.Stamp)
+	}
+	return nil
+}
+
+// userOf returns the latest leaf of the instruction that has used p's ref.
+func (x *execution) userOf(p *prepared) (Ref, bool) {
+	if open, found := x.openRef(p.Sender(), p.key); found {
+		return open, true
+	}
+	if logged, found := x.logged(p); found {
+		return logged, true
+	}
+	return x.keptRef(p.Sender(), p.key)
+}
+
+// logged returns the newest entry of the log under p's ref, unless it is forgotten.
+func (x *execution) logged(p *prepared) (Ref, bool) {
+	ref, found := x.ledger.pending.find(p.key)
+	if !found {
+		ref, found = p.committed, p.inHistory
+	}
+	return ref, found && ref.Number >= x.memory.Forgotten.Refs
+}
+
+func (r *registry) keptRef(sender uint64, key RefKey) (Ref, bool) {
+	if kept, found := r.memory.postdated.find(sender, key); found {
+		return kept.Ref, true
+	}
+	return Ref{}, false
+}
+
+// FinalRefs is what the state knew of refs after a committed block. It never changes.
+type FinalRefs struct {
+	Remembered
+	state *registry
+}
+
+// FinalRefs describes the last committed block.
+func (l *Ledger) FinalRefs() FinalRefs {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	state := l.layers[l.final].registry
+	return FinalRefs{state.memory.Remembered, &state}
+}
+
+// Held returns the latest leaf under a ref that the state itself holds, because its instruction is open or was postdated.
+func (f FinalRefs) Held(sender uint64, key RefKey) []Ref {
+	if open, found := f.state.openRef(sender, key); found {
+		return []Ref{open}
+	}
+	if kept, found := f.state.keptRef(sender, key); found {
+		return []Ref{kept}
+	}
+	return nil
+}
+
+// refuseLate answers, once, a copy that has expired. It must leave the ref unused: the sender may have
+// signed the same terms with a later expiry, and whoever holds the old copy could otherwise get in first.
+func (x *execution) refuseLate(leaf Leaf, p *prepared) error {
+	key := ExpiredKey(p.key, p.terms, p.Expiry)
+	if answered, err := x.anyLogged(key); err != nil || answered {
+		return err
+	}
+	leaf.Outcome = instruction.Expired
+	x.emit(leaf, key, p.terms)
+	return nil
+}
+
+// refuseReuse answers, once, an instruction whose ref has other terms. The refusal promises that
+// it never settles, so the ref must stay in use for as long as its stamp is not too old.
+func (x *execution) refuseReuse(leaf Leaf, p *prepared, user Ref) error {
+	key := ReuseKey(p.key, p.terms)
+	if answered, err := x.anyLogged(key, ExpiredKey(p.key, p.terms, p.Expiry)); err != nil || answered {
+		return err
+	}
+	leaf.Outcome = instruction.RefUsed
+	x.emit(leaf, key, p.terms)
+	// Entries since the last mark are forgotten together, so one of them is enough.
+	if logged, found := x.logged(p); !found || logged.Number < x.memory.lastMark().Refs {
+		x.log(user)
+	}
+	if x.memory.isPostdated(p.Stamp) {
+		x.keep(user, p.Sender(), p.Stamp)
+	}
+	return nil
+}
+
+func (x *execution) anyLogged(keys ...RefKey) (found bool, err error) {
+	consider := func(_ int, ref Ref) { found = found || ref.Number >= x.memory.Forgotten.Refs }
+	for i, key := range keys {
+		if ref, pending := x.ledger.pending.find(key); pending {
+			consider(i, ref)
+		}
+	}
+	err = x.history.LookupAll(keys, consider)
+	return found, err
+}
+
+// emit adds a leaf to the block.
+func (x *execution) emit(leaf Leaf, key RefKey, terms TermsHash) {
+	ref := Ref{Key: key, Terms: terms, Height: x.height, Leaf: uint32(len(x.leaves))}
+	x.leaves = append(x.leaves, leaf)
+	if leaf.IsLogged() {
+		x.log(ref)
+	}
+	if leaf.Source == Earlier && leaf.Outcome.Ended() {
+		x.followKept(ref)
+	}
+}
+
+// IsLogged reports whether the ref log has an entry for a leaf. It has an instruction's first and last.
+// The steps between have no bound, and only the latest is of use, which the open instruction itself holds.
+func (leaf *Leaf) IsLogged() bool { return leaf.Source != Earlier || leaf.Outcome.Ended() }
+
+func (x *execution) log(ref Ref) {
+	ref.Number = x.memory.Newest.Refs
+	x.ledger.pending.add(ref)
+	x.memory.Newest.Refs++
+	x.refs++
+}

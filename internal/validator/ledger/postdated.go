@@ -1,0 +1,155 @@
+package ledger
+
+import (
+	"bytes"
+	"fmt"
+	"maps"
+
+	"github.com/google/btree"
+
+	"github.com/tidewater-clearing/tidewater/instruction"
+)
+
+// An instruction that takes a day to collect its signatures would be too old when it arrived, so its
+// stamp is put in the future. The ref log would then forget it while it could still be carried out. So
+// its ref is kept in the state until the stamp's time has come, and is then logged again.
+// Each member has a quota of those.
+
+const (
+	// MaxPostdated bounds the refs that are kept for one member.
+	MaxPostdated = 4096
+	// maxPostdatingDays keeps a mistaken stamp from taking up room for ever.
+	maxPostdatingDays = 32
+)
+
+// A keptRef never changes.
+type keptRef struct {
+	Ref
+	sender uint64
+	stamp  int64
+}
+
+// postdated is the kept refs. The trees copy on write.
+type postdated struct {
+	byKey, byStamp *btree.BTreeG[*keptRef]
+	counts         map[uint64]int // by sender
+}
+
+func newPostdated() *postdated {
+	const degree = 16
+	byKey := func(a, b *keptRef) bool { return bytes.Compare(a.Key[:], b.Key[:]) < 0 }
+	byStamp := func(a, b *keptRef) bool { return a.stamp < b.stamp || a.stamp == b.stamp && byKey(a, b) }
+	return &postdated{btree.NewG(degree, byKey), btree.NewG(degree, byStamp), map[uint64]int{}}
+}
+
+func (p *postdated) find(sender uint64, key RefKey) (*keptRef, bool) {
+	if p.counts[sender] == 0 {
+		return nil, false
+	}
+	return p.byKey.Get(&keptRef{Ref: Ref{Key: key}})
+}
+
+func (p *postdated) add(kept *keptRef) {
+	p.byKey.ReplaceOrInsert(kept)
+	p.byStamp.ReplaceOrInsert(kept)
+	p.counts[kept.sender]++
+}
+
+func (p *postdated) remove(kept *keptRef) {
+	p.byKey.Delete(kept)
+	p.byStamp.Delete(kept)
+	p.counts[kept.sender]--
+	if p.counts[kept.sender] == 0 {
+		delete(p.counts, kept.sender)
+	}
+}
+
+// ownPostdated returns this block's own copy of the kept refs.
+func (x *execution) ownPostdated() *postdated {
+	if p := x.memory.postdated; p == x.parent.memory.postdated {
+		x.memory.postdated = &postdated{p.byKey.Clone(), p.byStamp.Clone(), maps.Clone(p.counts)}
+	}
+	return x.memory.postdated
+}
+
+func (m *memory) isPostdated(stamp int64) bool { return stamp >= m.Newest.Edge }
+
+// checkPostdating fails for an instruction that could not be remembered for long enough. Such a one
+// gets no leaf: a refusal would promise that it never settles, and that too would be forgotten.
+func (m *memory) checkPostdating(in *instruction.Instruction) error {
+	const day = 86_400_000
+	if !m.isPostdated(in.Stamp) {
+		return nil
+	}
+	if in.Stamp-m.Newest.Edge > maxPostdatingDays*day {
+		return &instruction.FieldError{Field: "stamp", Problem: fmt.Sprintf("is more than %d days ahead of the chain", maxPostdatingDays)}
+	}
+	if _, kept := m.postdated.find(in.Sender(), FirstKey(in.Sender(), in.Ref)); !kept && m.postdated.counts[in.Sender()] >= MaxPostdated {
+		return &instruction.FieldError{Field: "stamp", Problem: fmt.Sprintf("is ahead of the chain, like %d others of this sender's: check the clock", MaxPostdated)}
+	}
+	return nil
+}
+
+// CheckPostdating tells the admission check whether there is room for an instruction.
+func (f FinalRefs) CheckPostdating(in *instruction.Instruction) error {
+	if f.Newest.Height == 0 { // The ledger doesn't know the time yet.
+		return nil
+	}
+	return f.state.memory.checkPostdating(in)
+}
+
+// keep holds a ref in the state for as long as a stamp is postdated.
+func (x *execution) keep(ref Ref, sender uint64, stamp int64) {
+	own := x.ownPostdated()
+	if earlier, kept := own.find(sender, ref.Key); kept {
+		own.remove(earlier)
+		stamp = max(stamp, earlier.stamp)
+	}
+	own.add(&keptRef{ref, sender, stamp})
+}
+
+// followKept moves a kept ref on to its instruction's ending.
+func (x *execution) followKept(ending Ref) {
+	if x.memory.postdated.byKey.Len() == 0 {
+		return
+	}
+	if earlier, kept := x.memory.postdated.byKey.Get(&keptRef{Ref: ending}); kept {
+		x.keep(ending, earlier.sender, earlier.stamp)
+	}
+}
+
+func (x *execution) releasePostdated() {
+	for {
+		soonest, found := x.memory.postdated.byStamp.Min()
+		if !found || x.memory.isPostdated(soonest.stamp) {
+			return
+		}
+		x.ownPostdated().remove(soonest)
+		x.log(soonest.Ref)
+	}
+}
+
+func (e encoder) postdated(p *postdated) {
+	e.number(p.byKey.Len())
+	p.byKey.Ascend(func(kept *keptRef) bool {
+		e.Write(kept.Key[:])
+		e.Write(kept.Terms[:])
+		e.numbers(kept.Height, uint64(kept.Leaf), kept.sender, uint64(kept.stamp))
+		return true
+	})
+}
+
+func (d *decoder) postdated() *postdated {
+	p := newPostdated()
+	for count := d.count(unlimited); count > 0 && d.err == nil; count-- {
+		ref := Ref{Key: RefKey(d.take(len(RefKey{})))}
+		ref.Terms = TermsHash(d.take(len(TermsHash{})))
+		ref.Height, ref.Leaf = d.number(), uint32(d.number())
+		kept := &keptRef{ref, d.number(), int64(d.number())}
+		if p.byKey.Has(kept) {
+			d.fail("a postdated ref is repeated")
+		}
+		p.add(kept)
+	}
+	return p
+}
