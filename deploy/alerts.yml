@@ -33,7 +33,7 @@ groups:
 
       # Only relays take a roll call, so only they have tidewater_stake_present.
       - alert: TidewaterStakeLow
-        expr: tidewater_stake_present / tidewater_stake_total < 0.8 and tidewater_voting == 1
+        expr: tidewater_stake_present / tidewater_stake < 0.8 and tidewater_voting == 1
         for: 2m
         labels: {severity: warning}
         annotations: {summary: "Only {{ $value | humanizePercentage }} of stake is present. The chain stalls at two-thirds."}

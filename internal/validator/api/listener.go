@@ -37,9 +37,10 @@ func newHTTPServer(ctx context.Context, handler http.Handler) *http.Server {
 	}
 }
 
-// ServePages serves routes that take no body, over plain HTTP, until ctx ends.
-func ServePages(ctx context.Context, listener net.Listener, pages http.Handler) error {
-	server := newHTTPServer(ctx, limitPages(pages))
+// ServePlain answers the same calls as Serve, which must be running too, but over plain HTTP. It is for
+// a loopback address, where a browser can open the console without a warning about the certificate.
+func (s *Server) ServePlain(ctx context.Context, listener net.Listener, pages http.Handler) error {
+	server := newHTTPServer(ctx, s.handler(pages))
 	defer context.AfterFunc(ctx, func() { server.Close() })()
 	if err := server.Serve(limitedListener{listener, newLimiter(maxConnections)}); !errors.Is(err, http.ErrServerClosed) {
 		return err

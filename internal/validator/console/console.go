@@ -1,5 +1,5 @@
-// Package console serves the page that shows a network in a browser, and the
-// overview that the page polls. docs/console.md says what each figure means.
+// Package console serves the page that shows a network in a browser, and what
+// the page asks for. A desk's view uses the API instead. docs/console.md says what each figure means.
 //
 // A validator that nobody watches pays one small record for each block. All
 // else is gathered on request, and many watchers cause no more gathering than one.
@@ -15,9 +15,12 @@ import (
 	"net/http"
 	"strconv"
 	"sync"
+	"sync/atomic"
 	"time"
 
+	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
 )
 
@@ -56,6 +59,11 @@ type Node struct {
 	// ObserverOf is set on an observer, to its member.
 	ObserverOf *uint64
 	Status     func(context.Context) (Status, error)
+	// KeepsLedger is false on a leaf. Block reads a final block from the disk, if the node has it.
+	KeepsLedger func() bool
+	Block       func(height uint64) (chain.FinalBlock, bool)
+	// VersionOf returns the newest protocol version that a validator says it supports, or 0.
+	VersionOf func(stake.Index) uint32
 }
 
 // A Console shows one node. The node tells it of blocks through Attested and Finalized.
@@ -63,6 +71,10 @@ type Console struct {
 	history
 	node    Node
 	genesis func() ([]byte, error)
+	epochs  *epoch.History
+	table   atomic.Pointer[encodedTable]
+	// reading keeps strangers' lookups to one read of the disk at a time.
+	reading sync.Mutex
 
 	looking  sync.Mutex
 	status   Status
@@ -71,7 +83,10 @@ type Console struct {
 
 // New returns a console that has seen no block.
 func New(node Node) *Console {
-	return &Console{node: node, genesis: sync.OnceValues(func() ([]byte, error) { return json.Marshal(node.Network.Genesis) })}
+	return &Console{
+		node: node, epochs: epoch.HistoryOf(node.Network),
+		genesis: sync.OnceValues(func() ([]byte, error) { return json.Marshal(node.Network.Genesis) }),
+	}
 }
 
 // Handler returns the routes. The server must bound their number and time, as package api's does.
@@ -81,6 +96,12 @@ func (c *Console) Handler() http.Handler {
 	routes.Handle("GET /", http.FileServerFS(page))
 	routes.HandleFunc("GET /genesis.json", c.serveGenesis)
 	routes.HandleFunc("GET /overview.json", c.serveOverview)
+	routes.HandleFunc("GET /table.json", c.serveTable)
+	routes.HandleFunc("GET /block.json", c.serveBlock)
+	routes.HandleFunc("GET /validator.json", c.serveValidator)
+	routes.HandleFunc("GET /decimals.json", func(response http.ResponseWriter, request *http.Request) {
+		answerWith(response, instruction.Decimals(request.URL.Query().Get("currency")))
+	})
 	return http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
 		// Names and refs on the page were written by others.
 		response.Header().Set("Content-Security-Policy", "default-src 'self'; frame-ancestors 'none'")
@@ -99,6 +120,7 @@ type overview struct {
 	ChainID    chain.Hash  `json:"chain_id"`
 	Validator  stake.Index `json:"validator"`
 	Relay      bool        `json:"relay"`
+	Epoch      uint32      `json:"epoch"`
 	ObserverOf *uint64     `json:"observer_of,omitempty,string"`
 	// Now is the node's clock, by which all of the overview's times are taken.
 	Now int64 `json:"now_ms"`
@@ -115,15 +137,14 @@ func (c *Console) serveOverview(response http.ResponseWriter, request *http.Requ
 		return
 	}
 	view := overview{
-		ChainID: c.node.Network.ID, Validator: c.node.Self, Relay: c.node.Network.IsRelay(c.node.Self), ObserverOf: c.node.ObserverOf,
-		Now: time.Now().UnixMilli(), Status: status,
+		ChainID: c.node.Network.ID, Validator: c.node.Self, Relay: c.node.KeepsLedger() && c.node.ObserverOf == nil, ObserverOf: c.node.ObserverOf,
+		Epoch: c.epochs.Latest().Number, Now: time.Now().UnixMilli(), Status: status,
 	}
 	if status.Current {
 		after, _ := strconv.ParseUint(request.URL.Query().Get("after"), 10, 64)
 		view.Attested, view.Final = c.blocks(after)
 	}
-	encoded, err := json.Marshal(view)
-	answer(response, encoded, err)
+	answerWith(response, view)
 }
 
 func (c *Console) look(ctx context.Context) (Status, error) {
@@ -137,6 +158,11 @@ func (c *Console) look(ctx context.Context) (Status, error) {
 		c.status, c.lookedAt = status, time.Now()
 	}
 	return c.status, nil
+}
+
+func answerWith(response http.ResponseWriter, value any) {
+	encoded, err := json.Marshal(value)
+	answer(response, encoded, err)
 }
 
 func answer(response http.ResponseWriter, encoded []byte, err error) {

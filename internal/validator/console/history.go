@@ -1,22 +1,30 @@
 package console
 
 import (
+	"encoding/binary"
 	"slices"
 	"sync"
 	"time"
 
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
 )
 
 const (
 	// maxFinal is ten minutes of heights, at two in each 2 s interval, so that whoever comes to look after an incident still sees it.
 	maxFinal    = 600
 	maxAttested = 32
+	// maxProven is how many blocks are kept with their certificates. A leaf has no others to show.
+	maxProven = 64
+	// maxIndexed is a day of heights, which is as long as a relay keeps blocks by default.
+	maxIndexed = 86_400
 )
 
-// Measures are what a node sees of a block as it becomes final.
+// Measures are what a node sees of a block as it becomes final. A leaf has none.
 type Measures struct {
-	Outcomes     int
+	Settled, Refused int
+	// Present is who answered the last roll call, and StakePresent their stake.
+	Present      stake.Set
 	StakePresent uint64
 	// The waits run from a batch reaching this node until now. They are zero for a block without instructions.
 	LongestWait, MeanWait time.Duration
@@ -31,12 +39,22 @@ type attestedBlock struct {
 type finalBlock struct {
 	attestedBlock
 	// Replaced lists the other iterations of this height that the node had reported as attested.
-	Replaced     []uint32 `json:"replaced,omitempty"`
-	FinalAt      int64    `json:"final_at_ms"`
-	Outcomes     int      `json:"outcomes"`
-	StakePresent uint64   `json:"stake_present,string"`
-	LongestWait  int64    `json:"longest_wait_ms"`
-	MeanWait     int64    `json:"mean_wait_ms"`
+	Replaced []uint32 `json:"replaced,omitempty"`
+	// Proposer is nil for a closing or emergency block.
+	Proposer     *stake.Index `json:"proposer,omitempty"`
+	FinalAt      int64        `json:"final_at_ms"`
+	Settled      int          `json:"settled"`
+	Refused      int          `json:"refused"`
+	StakePresent uint64       `json:"stake_present,string"`
+	LongestWait  int64        `json:"longest_wait_ms"`
+	MeanWait     int64        `json:"mean_wait_ms"`
+	present      stake.Set
+}
+
+// An indexEntry leads from the start of a hash to a height.
+type indexEntry struct {
+	prefix uint32
+	height uint64
 }
 
 // history holds the newest blocks, oldest first. Those that the node fetched in bulk are not among them.
@@ -44,6 +62,8 @@ type history struct {
 	mutex    sync.Mutex
 	attested []attestedBlock
 	final    []finalBlock
+	proven   []chain.FinalBlock
+	index    []indexEntry
 }
 
 // Attested records that this very block has an attestation.
@@ -57,12 +77,21 @@ func (h *history) Attested(statement chain.Statement) {
 }
 
 // Finalized records that a block has just become final on disk.
-func (h *history) Finalized(header chain.Header, measures Measures) {
+func (c *Console) Finalized(final chain.FinalBlock, measures Measures) {
 	block := finalBlock{
-		attestedBlock: attestedBlock{header.Height, header.Iteration, header.Hash()},
-		FinalAt:       time.Now().UnixMilli(), Outcomes: measures.Outcomes, StakePresent: measures.StakePresent,
+		attestedBlock: attestedBlock{final.Height, final.Iteration, final.Hash()}, Proposer: proposerOf(c.node.Network, final.Block),
+		FinalAt: time.Now().UnixMilli(), Settled: measures.Settled, Refused: measures.Refused,
+		StakePresent: measures.StakePresent, present: measures.Present,
 		LongestWait: measures.LongestWait.Milliseconds(), MeanWait: measures.MeanWait.Milliseconds(),
 	}
+	findable := maxProven
+	if c.node.KeepsLedger() {
+		findable = maxIndexed
+	}
+	c.add(block, final, findable)
+}
+
+func (h *history) add(block finalBlock, proven chain.FinalBlock, findable int) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	for _, rival := range h.attested {
@@ -72,6 +101,8 @@ func (h *history) Finalized(header chain.Header, measures Measures) {
 	}
 	h.attested = slices.DeleteFunc(h.attested, func(old attestedBlock) bool { return old.Height <= block.Height })
 	h.final = append(newest(h.final, maxFinal-1), block)
+	h.proven = append(newest(h.proven, maxProven-1), proven)
+	h.index = append(newest(h.index, findable-1), indexEntry{binary.BigEndian.Uint32(block.Hash[:]), block.Height})
 }
 
 func newest[Block any](blocks []Block, count int) []Block { return blocks[max(0, len(blocks)-count):] }
@@ -80,4 +111,28 @@ func (h *history) blocks(after uint64) ([]attestedBlock, []finalBlock) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	return slices.Clone(h.attested), slices.DeleteFunc(slices.Clone(h.final), func(old finalBlock) bool { return old.Height <= after })
+}
+
+func (h *history) provenAt(height uint64) (chain.FinalBlock, bool) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	at := slices.IndexFunc(h.proven, func(block chain.FinalBlock) bool { return block.Height == height })
+	if at < 0 {
+		return chain.FinalBlock{}, false
+	}
+	return h.proven[at], true
+}
+
+// heightsWith returns the heights whose hashes start with four given bytes. The search holds no lock,
+// since entries are only ever appended.
+func (h *history) heightsWith(prefix uint32) (heights []uint64) {
+	h.mutex.Lock()
+	index := h.index
+	h.mutex.Unlock()
+	for _, entry := range index {
+		if entry.prefix == prefix {
+			heights = append(heights, entry.height)
+		}
+	}
+	return heights
 }

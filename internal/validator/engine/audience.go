@@ -4,6 +4,8 @@ import (
 	"time"
 
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
+	"github.com/tidewater-clearing/tidewater/internal/validator/replica"
 )
 
 // An Audience hears what a validator has to tell its desks and its operator.
@@ -22,9 +24,10 @@ type Audience interface {
 type Final struct {
 	chain.FinalBlock
 	// Fetched is set if it came by catching up. Such a block has no measures, nor has a leaf's.
-	Fetched bool
-	// Outcomes counts its outcomes.
-	Outcomes int
+	Fetched  bool
+	Outcomes replica.Tally
+	// Present is who answered a relay's last roll call.
+	Present stake.Set
 	// The waits run from its batches' reaching this validator until now.
 	LongestWait, MeanWait time.Duration
 }

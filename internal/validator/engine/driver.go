@@ -99,6 +99,9 @@ func (e *Engine) announce(final Final) {
 	e.final = final.FinalBlock
 	e.publish()
 	e.config.Log.Debug("final", "height", final.Height, "iteration", final.Iteration, "fetched", final.Fetched)
+	if e.relay != nil {
+		final.Present, _ = e.router.Presence()
+	}
 	e.config.Audience.Finalized(final)
 }
 

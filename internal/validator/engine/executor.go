@@ -164,8 +164,8 @@ func finalize(ledger *replica.Replica, finals []finalization) ([]finalization, e
 		return nil, err
 	}
 	for index, final := range finals {
-		if outcomes, err := ledger.Outcomes(final.Height); err == nil { // Only the console shows it.
-			finals[index].Outcomes = outcomes.Len()
+		if outcomes, err := ledger.Outcomes(final.Height); err == nil { // Only the console and the metrics show it.
+			finals[index].Outcomes = outcomes.Tally()
 		}
 	}
 	return finals, nil

@@ -19,6 +19,7 @@ import (
 
 	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
 	"github.com/tidewater-clearing/tidewater/internal/validator/api"
 	"github.com/tidewater-clearing/tidewater/internal/validator/config"
 	"github.com/tidewater-clearing/tidewater/internal/validator/console"
@@ -49,9 +50,11 @@ func (f *front) prepare() error {
 	if err != nil {
 		return err
 	}
-	if f.network, err = chain.NewNetwork(file); err != nil {
+	history, err := epoch.NewHistory(file, chain.BLS())
+	if err != nil {
 		return fmt.Errorf("%s: %w", f.Home.Paths.Genesis, err)
 	}
+	f.network = history.First()
 	return nil
 }
 
@@ -132,10 +135,11 @@ func (f *front) soundAlarm(ctx context.Context) error {
 // finalized passes a final block on to the API, the console and the metrics.
 func (f *front) finalized(final engine.Final) {
 	f.api.Finalized(final.FinalBlock)
-	f.metrics.countFinal(final.FinalBlock)
+	f.metrics.countFinal(final)
 	if !final.Fetched {
-		f.console.Finalized(final.Header, console.Measures{
-			Outcomes: final.Outcomes, StakePresent: f.status().StakePresent, LongestWait: final.LongestWait, MeanWait: final.MeanWait,
+		f.console.Finalized(final.FinalBlock, console.Measures{
+			Settled: final.Outcomes.Settled, Refused: final.Outcomes.Refused, Present: final.Present,
+			StakePresent: f.status().StakePresent, LongestWait: final.LongestWait, MeanWait: final.MeanWait,
 		})
 	}
 }
@@ -172,7 +176,7 @@ func (f *front) serveAPI(ctx context.Context) error {
 	return f.api.Serve(ctx, f.apiListener, certificate, f.monitoring())
 }
 
-// serveAdmin adds profiling, on an address that the configuration holds to loopback.
+// serveAdmin serves the same without TLS and adds profiling, on an address that the configuration holds to loopback.
 func (f *front) serveAdmin(ctx context.Context) error {
 	if f.adminListener == nil {
 		return nil
@@ -181,5 +185,5 @@ func (f *front) serveAdmin(ctx context.Context) error {
 	routes.HandleFunc("/debug/pprof/", pprof.Index)
 	routes.HandleFunc("/debug/pprof/profile", pprof.Profile)
 	routes.HandleFunc("/debug/pprof/trace", pprof.Trace)
-	return api.ServePages(ctx, f.adminListener, routes)
+	return f.api.ServePlain(ctx, f.adminListener, routes)
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
 	"github.com/tidewater-clearing/tidewater/internal/validator/api"
 	"github.com/tidewater-clearing/tidewater/internal/validator/engine"
 	"github.com/tidewater-clearing/tidewater/internal/validator/mempool"
@@ -21,6 +22,7 @@ type metrics struct {
 	network  *chain.Network
 	steps    [engine.Steps]prometheus.Histogram
 	blocks   *prometheus.CounterVec
+	outcomes *prometheus.CounterVec
 }
 
 // newMetrics has those that every node has.
@@ -29,8 +31,11 @@ func newMetrics(network *chain.Network, status func() api.Status) *metrics {
 	m.registry.MustRegister(collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}), collectors.NewGoCollector())
 	m.factory = promauto.With(prometheus.WrapRegistererWithPrefix("tidewater_", m.registry))
 	m.blocks = m.factory.NewCounterVec(prometheus.CounterOpts{Name: "final_blocks_total", Help: "Final blocks of transfers, by how their height was decided."}, []string{"by"})
+	m.outcomes = m.factory.NewCounterVec(prometheus.CounterOpts{
+		Name: "instruction_outcomes_total", Help: "Final outcomes: settled, refused, or a step of a trade that is still open. Blocks fetched in bulk are not counted.",
+	}, []string{"outcome"})
 	m.gauge("final_height", "The highest final block on disk.", nil, func() uint64 { return status().CatchUp.Height })
-	m.gauge("stake_total", "All stake.", nil, network.Table.Total)
+	m.gauge("stake", "All stake in the table in force.", nil, func() uint64 { return epoch.HistoryOf(network).Current().Table.Total() })
 	m.gauge("alarm", "1 if this node has found a ratified block false, and halted.", nil, func() uint64 { return oneIf(status().Halted) })
 	for condition, name := range conditions {
 		m.gauge("condition", "1 for the node's present condition.", prometheus.Labels{"condition": name},
@@ -96,10 +101,13 @@ func oneIf(condition bool) uint64 {
 	return 0
 }
 
-func (m *metrics) countFinal(final chain.FinalBlock) {
+func (m *metrics) countFinal(final engine.Final) {
 	if chain.IsClosing(final.Height) {
-		return // It has its parent's iteration.
+		return // It has its parent's iteration, and no outcomes.
 	}
+	m.outcomes.WithLabelValues("settled").Add(float64(final.Outcomes.Settled))
+	m.outcomes.WithLabelValues("refused").Add(float64(final.Outcomes.Refused))
+	m.outcomes.WithLabelValues("step").Add(float64(final.Outcomes.Steps))
 	by := "sequential_iteration"
 	if m.network.IsEmergency(final.Iteration) {
 		by = "emergency_block"

@@ -141,7 +141,10 @@ func (n *node) assemble() (err error) {
 		Network: n.network, Self: n.self, Ledger: n.engine.Replica(), Pool: wiring.Pool, ServesObservers: n.Home.Observers.Serve,
 		Status: n.describe, Evidence: n.engine.Evidence, Interceptors: wiring.Interceptors,
 	})
-	n.console = console.New(console.Node{Network: n.network, Self: n.self, Status: n.consoleStatus})
+	n.console = console.New(console.Node{
+		Network: n.network, Self: n.self, Status: n.consoleStatus, KeepsLedger: n.api.KeepsLedger, Block: n.api.StoredBlock,
+		VersionOf: func(stake.Index) uint32 { return 0 },
+	})
 	n.metrics = newMetrics(n.network, n.status)
 	n.metrics.watchValidator(n)
 	return nil

@@ -6,6 +6,7 @@ import (
 
 	"github.com/tidewater-clearing/tidewater/internal/protocol/access"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
 	"github.com/tidewater-clearing/tidewater/internal/validator/api"
 	"github.com/tidewater-clearing/tidewater/internal/validator/config"
 	"github.com/tidewater-clearing/tidewater/internal/validator/console"
@@ -75,7 +76,10 @@ func (n *observerNode) assemble() {
 		Network: n.network, Self: self, ObserverOf: &n.permit.Member, Ledger: n.observer.Replica(), Pool: n.observer,
 		Status: n.status, Evidence: func() []chain.Evidence { return nil }, // It sees no votes.
 	})
-	n.console = console.New(console.Node{Network: n.network, Self: self, ObserverOf: &n.permit.Member, Status: n.consoleStatus})
+	n.console = console.New(console.Node{
+		Network: n.network, Self: self, ObserverOf: &n.permit.Member, Status: n.consoleStatus, KeepsLedger: n.api.KeepsLedger, Block: n.api.StoredBlock,
+		VersionOf: func(stake.Index) uint32 { return 0 }, // It has no links to validators, only to their APIs.
+	})
 	n.metrics = newMetrics(n.network, n.status)
 	n.metrics.gauge("permit_expiry_seconds", "When the observer's permit expires, in Unix time.", nil, func() uint64 {
 		permit, _ := n.currentPermit() // One that can't be read has expired.

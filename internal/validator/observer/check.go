@@ -70,8 +70,8 @@ func (o *Observer) announce(block *wholeBlock) {
 	if !final.Fetched {
 		o.relays.forgive()
 	}
-	if outcomes, err := o.replica.Outcomes(block.Height); err == nil && outcomes.Len() > 0 { // Only the console shows it.
-		final.Outcomes, final.LongestWait = outcomes.Len(), time.Since(block.arrivedAt)
+	if outcomes, err := o.replica.Outcomes(block.Height); err == nil && outcomes.Len() > 0 { // Only the console and the metrics show it.
+		final.Outcomes, final.LongestWait = outcomes.Tally(), time.Since(block.arrivedAt)
 		final.MeanWait = final.LongestWait
 	}
 	o.config.Finalized(final)

@@ -86,6 +86,27 @@ func (e *Excerpt) Path(index int) []merkle.Hash {
 	return append(e.groups[index/groupSize].tree.Path(index%groupSize), e.crown.Path(index/groupSize)...)
 }
 
+// A Tally counts outcomes: the two kinds of ending, and the steps before one.
+type Tally struct{ Settled, Refused, Steps int }
+
+// Endings returns how many instructions ended.
+func (t Tally) Endings() int { return t.Settled + t.Refused }
+
+// Tally counts the block's outcomes.
+func (o *Outcomes) Tally() (tally Tally) {
+	for index := range o.count {
+		switch _, outcome := o.Leaf(index); {
+		case outcome == instruction.Settled:
+			tally.Settled++
+		case outcome.Ended():
+			tally.Refused++
+		default:
+			tally.Steps++
+		}
+	}
+	return tally
+}
+
 // Concerning returns the indexes of the leaves that a member is a party to.
 func (o *Outcomes) Concerning(member uint64) []int {
 	o.indexing.Do(func() {

@@ -1,6 +1,6 @@
 // The newest blocks, each either attested or final.
 
-import { byId, count, html, keepsLedger } from "./elements.js";
+import { blockLink, byId, count, html, keepsLedger, validatorLink } from "./elements.js";
 
 const maxRows = 100;
 const waveLength = 1024;
@@ -14,19 +14,26 @@ export function decidedBy({ parameters }, iteration) {
   return iteration >= parameters.sequential_iterations ? "emergency" : "";
 }
 
+export const stageBadge = (stage) => html("span", { class: `stage ${stage}` }, stage);
+
 function row({ network, overview }, block, stage) {
   const notes = [closes(block) ? "closing block" : decidedBy(network, block.iteration), block.replaced && `replaced ${block.replaced.join(", ")}`];
+  const final = stage === "final";
+  // Until a block is final it has no outcomes to count, a closing block never has any, and a leaf sees none.
+  const outcomes = (number) => html("td", { class: "number" }, final && !closes(block) && keepsLedger(overview) ? count(number) : "–");
   return html("tr", { "data-stage": stage },
-    html("td", {}, count(block.height)),
-    html("td", {}, html("span", { class: `stage ${stage}` }, stage)),
+    html("td", {}, final ? blockLink(block.height) : count(block.height)),
+    html("td", {}, stageBadge(stage)),
     html("td", {}, `${block.iteration} `, html("small", { class: closes(block) && !block.replaced ? "routine" : "" }, notes.filter(Boolean).join("; "))),
-    // Until a block is final it has no outcomes to count, a closing block never has any, and a leaf sees none.
-    html("td", { class: "number" }, stage === "final" && !closes(block) && keepsLedger(overview) ? count(block.outcomes) : "–"),
+    html("td", {}, block.proposer === undefined ? "–" : validatorLink(network, block.proposer)),
+    outcomes(block.settled), outcomes(block.refused),
     html("td", { class: "number" }, html("code", { title: block.hash }, block.hash.slice(0, 8))));
 }
 
 export function drawBlocks(view) {
   const { overview, final } = view;
+  // Rows that moved under the pointer would lead to the wrong block.
+  if (byId("block-rows").querySelector("a:hover, a:focus")) return;
   const attested = (overview.attested ?? []).toSorted((a, b) => b.height - a.height || a.iteration - b.iteration);
   byId("block-rows").replaceChildren(
     ...attested.map((block) => row(view, block, "attested")),

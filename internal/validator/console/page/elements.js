@@ -24,3 +24,35 @@ export const count = (number) => number.toLocaleString("en-US");
 export const percent = (share, digits = 1) => `${(100 * share).toFixed(digits)}%`;
 export const shareOf = (part, total) => Number(part) / Number(total);
 export const sentence = (text) => text && `${text[0].toUpperCase()}${text.slice(1)}.`;
+
+/** stakeShare keeps a small validator's share from reading as zero. */
+export function stakeShare(stake, total) {
+  const share = shareOf(stake, total);
+  return percent(share, share > 0 && share < 0.001 ? 4 : 1);
+}
+
+/** membersOf turns a bitmap of validators, in base64, into a test. */
+export function membersOf(encoded) {
+  const bitmap = atob(encoded ?? "");
+  return (index) => Boolean((bitmap.charCodeAt(index >> 3) >> index % 8) & 1);
+}
+
+export const utc = (milliseconds) => new Date(Number(milliseconds)).toISOString().replace("T", " ").replace(/\.\d+Z/, " UTC");
+export const blockLink = (height) => html("a", { href: `#/block/${height}` }, count(height));
+export const validatorLink = ({ validators }, index) => html("a", { href: `#/validator/${index}` }, validators[index]?.name ?? `#${index}`);
+
+export const card = (title, ...children) => html("section", { class: "card whole" }, html("div", { class: "heading" }, html("h3", {}, title)), ...children);
+export const note = (...text) => html("p", { class: "note" }, ...text);
+
+/** facts lists the pairs of a term and its value that have one. */
+export const facts = (pairs) => html("dl", { class: "facts" },
+  ...pairs.filter(([, value]) => value).flatMap(([term, value]) => [html("dt", {}, term), html("dd", {}, ...[value].flat())]));
+
+/** table labels every cell, so that a narrow screen can stack a row instead of cutting it off. A column of numbers starts with "#". */
+export function table(columns, rows) {
+  const cell = (tag, column, content) =>
+    html(tag, { class: column.startsWith("#") ? "number" : "", "data-label": column.replace("#", "") }, html("span", {}, ...[content].flat()));
+  return html("table", { class: "listing" },
+    html("thead", {}, html("tr", {}, ...columns.map((column) => cell("th", column, column.replace("#", ""))))),
+    html("tbody", {}, ...rows.map((row) => html("tr", {}, ...row.map((content, i) => cell("td", columns[i], content))))));
+}

@@ -43,7 +43,7 @@ function showAnswer({ name, receipt, chainId, problem }) {
     say("receipt-note", `Checked against your ${name}, of chain ${chainId.slice(0, 16)}.`);
     show(banner("", "Using your genesis file", "Now drop a receipt."));
   } else {
-    show(headline(receipt), html("dl", {}, ...facts(receipt).flatMap(([term, value]) => [html("dt", {}, term), html("dd", {}, value)])));
+    show(headline(receipt), html("dl", { class: "facts" }, ...facts(receipt).flatMap(([term, value]) => [html("dt", {}, term), html("dd", {}, value)])));
   }
 }
 

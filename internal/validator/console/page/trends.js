@@ -19,7 +19,8 @@ export function drawTrends({ overview, network, final, samples }) {
   // Blocks reach back to before the page was opened, and samples go on through a stall.
   const counts = [...final.map((block) => ({ at: block.final_at_ms, stake: block.stake_present })), ...samples].sort((a, b) => a.at - b.at);
   const presence = shown(counts.map(({ at, stake }) => [at, shareOf(stake, network.total)]).filter(([, share]) => share > 0));
-  say("presence-figure", presence.length ? percent(Math.min(...values(presence))) : "–");
+  say("presence-figure", presence.length ? percent(presence.at(-1)[1]) : "–");
+  say("presence-extreme", presence.length ? `now; ${percent(Math.min(...values(presence)))} at its lowest below` : "");
   drawChart("presence-chart", period, { top: 1, label: (share) => percent(share, 0), limit: 2 / 3, area: true, main: presence });
 
   if (!keepsLedger(overview)) {
@@ -29,7 +30,8 @@ export function drawTrends({ overview, network, final, samples }) {
   const waits = (field) => shown(final.filter((block) => block.longest_wait_ms > 0).map((block) => [block.final_at_ms, block[field] / 1000]));
   const longest = waits("longest_wait_ms");
   const worst = Math.max(0, ...values(longest));
-  say("wait-figure", worst ? `${worst.toFixed(1)} s` : "–");
+  say("wait-figure", worst ? `${longest.at(-1)[1].toFixed(1)} s` : "–");
+  say("wait-extreme", worst ? `in the last block with transfers; ${worst.toFixed(1)} s at worst below` : "");
   drawChart("wait-chart", period, { top: roundUp(Math.max(10, worst)), label: (seconds) => `${seconds} s`, main: longest, second: waits("mean_wait_ms") });
 
   const rates = keepsLedger(overview) ? throughput(final, period) : [];
@@ -38,6 +40,7 @@ export function drawTrends({ overview, network, final, samples }) {
 }
 
 const values = (points) => points.map(([, value]) => value);
+const endings = (block) => block.settled + block.refused;
 const formatRate = (rate) => (rate > 0 && rate < 10 ? rate.toFixed(1) : count(Math.round(rate)));
 
 function roundUp(value) {
@@ -53,10 +56,10 @@ function throughput(final, { start, end }) {
   const points = [];
   let [oldest, next, outcomes] = [0, 1, 0];
   for (let at = end - Math.floor((end - start) / 1000) * 1000; at <= end; at += 1000) {
-    for (; next < final.length && final[next].final_at_ms <= at; next++) outcomes += final[next].outcomes;
+    for (; next < final.length && final[next].final_at_ms <= at; next++) outcomes += endings(final[next]);
     if (next < 2) continue;
     const last = final[next - 1].final_at_ms;
-    while (oldest + 2 < next && final[oldest + 1].final_at_ms <= last - averagingMs) outcomes -= final[++oldest].outcomes;
+    while (oldest + 2 < next && final[oldest + 1].final_at_ms <= last - averagingMs) outcomes -= endings(final[++oldest]);
     const whole = final[next - 1].height - final[oldest].height === next - 1 - oldest;
     if (at - last > averagingMs) points.push([at, 0]);
     else if (whole) points.push([at, (1000 * outcomes) / Math.max(1000, last - final[oldest].final_at_ms)]);

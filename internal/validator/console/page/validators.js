@@ -1,11 +1,11 @@
 // Every validator as a tile whose area is its stake.
 
 import { isCounted } from "./condition.js";
-import { byId, count, html, percent, say, shareOf, svg } from "./elements.js";
+import { byId, count, html, membersOf, say, shareOf, stakeShare, svg } from "./elements.js";
 
 const maxNamed = 4;
 
-/** The tiles are laid out again only when the map's size changes. */
+/** The tiles are laid out again only when the map's size or the table changes. */
 let map = { size: "", tiles: [] };
 
 /** squarify fills a box with strips of tiles, largest first, keeping them as near to square as it can. */
@@ -31,27 +31,26 @@ function squarify(validators, width, height, total) {
 }
 
 function layOut({ validators, total }, width, height) {
-  const largest = validators.toSorted((a, b) => Number(b.stake - a.stake));
+  const largest = validators.filter((each) => each.stake > 0n).toSorted((a, b) => Number(b.stake - a.stake));
   return squarify(largest, width, height, total).map(({ x, y, width, height }, i) => {
     const validator = largest[i];
     const gap = Math.min(1.5, Math.min(width, height) / 6);
-    const share = shareOf(validator.stake, total);
     const title = svg("title");
-    const element = svg("g", {}, title, svg("rect", { x, y, width: width - gap, height: height - gap, rx: gap }));
+    const element = svg("a", { href: `#/validator/${validator.index}`, tabindex: -1 }, title, svg("rect", { x, y, width: width - gap, height: height - gap, rx: gap }));
     const label = [validator.name, `#${validator.index}`].find((text) => height > 20 && width > 9 + 6 * text.length);
     if (label) element.append(svg("text", { x: x + 5, y: y + 14 }, label));
-    return { validator, element, title, share: percent(share, share < 0.001 ? 4 : 1) };
+    return { validator, element, title, share: stakeShare(validator.stake, total) };
   });
 }
 
 /** stateOf says "absent" only on the word of a roll call: a certificate leaves out whoever voted late. */
-function stateOf(view) {
+export function stateOf(view) {
   const { presence, condition } = view.overview;
-  const bitmap = atob(presence.validators ?? "");
+  const present = membersOf(presence.validators);
   const outdated = !isCounted(view) || (condition === "stalled" && !presence.roll_call);
   return (index) => {
     if (outdated) return "unknown";
-    if ((bitmap.charCodeAt(index >> 3) >> index % 8) & 1) return "present";
+    if (present(index)) return "present";
     return presence.roll_call ? "absent" : "unknown";
   };
 }
@@ -59,8 +58,8 @@ function stateOf(view) {
 export function drawValidators(view) {
   const { network, overview } = view;
   const { width, height } = byId("validator-map").getBoundingClientRect();
-  if (map.size !== `${width} ${height}`) {
-    map = { size: `${width} ${height}`, tiles: layOut(network, width, height) };
+  if (map.size !== `${width} ${height} ${network.epoch}`) {
+    map = { size: `${width} ${height} ${network.epoch}`, tiles: layOut(network, width, height) };
     byId("validator-map").replaceChildren(...map.tiles.map((tile) => tile.element));
   }
   const state = stateOf(view);

@@ -1,0 +1,93 @@
+// A member's own view: its positions, and its trades that have not ended.
+
+import { blockLink, card, count, html, keepsLedger, note, sentence, table } from "./elements.js";
+import { ask, call } from "./node.js";
+
+const maxRows = 500;
+
+/** The token stays in this page's memory, and goes only to the node that it was made for. */
+let token = "";
+
+/** memberOf reads the first of a token's claims. */
+function memberOf(token) {
+  const claims = Uint8Array.from(atob(token.replaceAll("-", "+").replaceAll("_", "/")), (letter) => letter.charCodeAt(0));
+  return String(new DataView(claims.buffer).getBigUint64(0));
+}
+
+const decimals = new Map();
+
+/** amount shows minor units of a currency in its decimals. A bond has none. */
+async function amount(units, asset) {
+  if (asset.length === 3 && !decimals.has(asset)) decimals.set(asset, ask(`decimals.json?currency=${asset}`));
+  const places = (await decimals.get(asset)) ?? 0;
+  const unit = 10n ** BigInt(places);
+  return count(BigInt(units) / unit) + (places ? `.${String(BigInt(units) % unit).padStart(places, "0")}` : "");
+}
+
+/** list reads pages until it has enough rows to show. */
+async function list(method, field, request) {
+  const listing = { rows: [] };
+  for (let pageToken = ""; pageToken !== undefined && listing.rows.length <= maxRows; ) {
+    const page = await call(method, token, { ...request, pageToken });
+    Object.assign(listing, { height: Number(page.height ?? 0), rows: listing.rows.concat(page[field] ?? []) });
+    pageToken = page.nextPageToken || undefined;
+  }
+  return listing;
+}
+
+async function listingCard(title, { rows, height }, columns, toRow, command) {
+  const more = rows.length > maxRows ? [` These are the first ${maxRows}: `, html("code", {}, command), " lists them all."] : [];
+  return card(title,
+    rows.length ? table(columns, await Promise.all(rows.slice(0, maxRows).map(toRow))) : html("p", {}, "None."),
+    note("As of final height ", blockLink(height), ".", ...more));
+}
+
+async function positions(account) {
+  const toRow = async ({ account, asset, quantity }) => [account, asset, await amount(quantity, asset)];
+  return listingCard("Positions", await list("ListPositions", "positions", { account }), ["Account", "Asset", "#Quantity"], toRow, "tidewater positions");
+}
+
+function form(field, label, action) {
+  const input = html("input", { name: "value", autocomplete: "off", spellcheck: "false", "aria-label": field.placeholder, ...field });
+  const element = html("form", {}, input, html("button", {}, label));
+  element.onsubmit = (event) => {
+    event.preventDefault();
+    action(input.value.trim());
+  };
+  return element;
+}
+
+/** showAgain draws the page afresh, although its address may be the same. */
+function showAgain(account = "") {
+  history.replaceState(null, "", `#/desk/${encodeURIComponent(account)}`);
+  dispatchEvent(new Event("hashchange"));
+}
+
+function openWith(newToken) {
+  token = newToken;
+  showAgain();
+}
+
+function signIn(problem) {
+  return [html("h2", {}, "Desk"), card("Open it with your token",
+    html("p", {}, "A token is good at one node, for a limited time, and can only read. Make one with this node’s API address:"),
+    html("code", {}, "tidewater token --key YOUR.key --node HOST:PORT"),
+    form({ id: "token", type: "password", placeholder: "Token" }, "Open", openWith),
+    html("p", { class: "problem", role: "alert" }, sentence(problem)),
+    note("The page forgets the token when you close or reload it. Never paste a key here."))];
+}
+
+export async function deskPage({ overview }, account) {
+  if (!keepsLedger(overview)) throw new Error("this node is a leaf, and keeps no ledger. Open the console of a relay, or of your own observer");
+  if (!token) return signIn("");
+  try {
+    const cards = [await positions(account)];
+    const close = Object.assign(html("button", {}, "Close"), { onclick: () => openWith("") });
+    return [
+      html("h2", {}, `Member ${memberOf(token)}`, html("nav", {}, form({ id: "account", placeholder: "Every account", value: account }, "Refresh", showAgain), close)),
+      ...cards,
+    ];
+  } catch (error) {
+    return signIn(error.message);
+  }
+}

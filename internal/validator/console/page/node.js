@@ -1,0 +1,19 @@
+// Asks the node that served the page.
+
+const patienceMs = 4000;
+
+async function request(path, options) {
+  const response = await fetch(path, { signal: AbortSignal.timeout(patienceMs), ...options });
+  const text = await response.text();
+  if (response.ok) return text;
+  throw new Error(text.startsWith("{") ? JSON.parse(text).message : text.trim());
+}
+
+export const askForText = (path) => request(path);
+export const ask = async (path) => JSON.parse(await request(path));
+
+/** call makes one of the API's private calls. */
+export async function call(method, token, message) {
+  const headers = { "Content-Type": "application/json", Authorization: `Bearer ${token}` };
+  return JSON.parse(await request(`tidewater.v1.DeskService/${method}`, { method: "POST", headers, body: JSON.stringify(message) }));
+}

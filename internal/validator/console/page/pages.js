@@ -1,0 +1,57 @@
+// Shows the page that the address names, and searches.
+
+import { blockPage } from "./block-page.js";
+import { deskPage } from "./desk-page.js";
+import { byId, card, html, sentence } from "./elements.js";
+import { validatorPage, validatorsPage } from "./validator-pages.js";
+
+/** Each page takes the view and the rest of its address, and returns its elements. */
+const pages = {
+  block: (view, height) => blockPage(view, { height }),
+  hash: (view, hash) => blockPage(view, { hash }),
+  search: (_, query) => Promise.reject(new Error(`no validator is called “${query}”, and it is neither a height nor 8 or more digits of a hash`)),
+  validator: validatorPage,
+  validators: validatorsPage,
+  desk: deskPage,
+};
+
+function route() {
+  const [, name, argument = ""] = location.hash.split("/");
+  return Object.hasOwn(pages, name) ? { name, argument } : undefined;
+}
+
+export const isOverview = () => !route();
+
+/** find takes a query that could be either a height or a hash for a height only if the chain is that long. */
+function find({ network, final }, query) {
+  const named = network.validators.find((each) => each.name === query || `#${each.index}` === query);
+  const digits = query.replaceAll(",", "");
+  const isHash = /^[0-9a-f]{8,64}$/i.test(query);
+  if (named) return `#/validator/${named.index}`;
+  if (/^\d+$/.test(digits) && (!isHash || Number(digits) <= final.at(-1)?.height)) return `#/block/${digits}`;
+  return `#/${isHash ? "hash" : "search"}/${encodeURIComponent(query)}`;
+}
+
+async function show(view, drawOverview) {
+  const [address, wanted] = [location.hash, route()];
+  const section = { validator: "#/validators", validators: "#/validators", desk: "#/desk" }[wanted?.name] ?? "#/";
+  for (const link of document.querySelectorAll("header nav a")) link.ariaCurrent = link.hash === section ? "page" : null;
+  const draw = async () => pages[wanted.name](view, decodeURIComponent(wanted.argument));
+  const elements = wanted ? await draw().catch((error) => [card("Nothing to show", html("p", {}, sentence(error.message)))]) : [];
+  if (location.hash !== address) return;
+  byId("page").replaceChildren(...elements);
+  byId("page").hidden = !wanted;
+  byId("overview").hidden = Boolean(wanted);
+  drawOverview();
+  scrollTo(0, 0);
+}
+
+export function startPages(view, drawOverview) {
+  addEventListener("hashchange", () => show(view, drawOverview));
+  byId("search").onsubmit = (event) => {
+    event.preventDefault();
+    const query = event.target.query.value.trim();
+    if (query) location.hash = find(view, query);
+  };
+  show(view, drawOverview);
+}

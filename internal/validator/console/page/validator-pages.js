@@ -1,0 +1,57 @@
+// The table of validators, and one validator's presence, version and proposals.
+
+import { blockLink, card, count, facts, html, note, percent, stakeShare, table, utc, validatorLink } from "./elements.js";
+import { ask } from "./node.js";
+import { stateOf } from "./validators.js";
+
+const roleOf = ({ stake, relay, convicted }) => (convicted ? "convicted" : stake === 0n ? "no stake" : relay ? "relay" : "leaf");
+
+function presenceOf(view) {
+  const state = stateOf(view);
+  return ({ index, stake }) => (stake === 0n ? "–" : html("span", { class: state(index) }, state(index)));
+}
+
+export async function validatorsPage(view) {
+  const { network } = view;
+  const presence = presenceOf(view);
+  const rows = network.validators.toSorted((a, b) => Number(b.stake - a.stake)).map((each) =>
+    [validatorLink(network, each.index), roleOf(each), presence(each), count(each.stake), stakeShare(each.stake, network.total)]);
+  return [
+    html("h2", {}, "Validators"),
+    card(`Epoch ${network.epoch}, protocol version ${network.version}`, table(["Validator", "Role", "Presence", "#Stake", "#Share"], rows),
+      note(`Presence is as of height ${count(view.overview.presence.height)}.`)),
+  ];
+}
+
+function rollCalls(calls) {
+  if (calls.length === 0) return card("Presence", note("This node has no roll calls to show. A relay has."));
+  const answered = calls.filter((call) => call.present).length;
+  const mark = ({ height, at_ms, present }) =>
+    html("a", { href: `#/block/${height}`, tabindex: -1, class: present ? "present" : "absent", title: `${utc(at_ms)}: ${present ? "present" : "absent"}` });
+  return card("Presence",
+    html("p", { class: "figure small" }, html("strong", {}, percent(answered / calls.length, 0)), `of the last ${count(calls.length)} roll calls`),
+    html("div", { class: "strip", "aria-hidden": "true" }, ...calls.map(mark)),
+    note(`From ${utc(calls[0].at_ms)} until now. Brown marks a roll call that it didn’t answer in time.`));
+}
+
+export async function validatorPage(view, index) {
+  const { network, final } = view;
+  const seen = await ask(`validator.json?${new URLSearchParams({ index })}`);
+  const validator = network.validators[Number(index)];
+  const proposed = final.filter((block) => block.proposer === validator.index).reverse();
+  return [
+    html("h2", {}, validator.name),
+    card("Validator", facts([
+      ["Index", String(validator.index)], ["Role", roleOf(validator)],
+      ["Stake", `${count(validator.stake)}, which is ${stakeShare(validator.stake, network.total)}`],
+      ["Presence", presenceOf(view)(validator)],
+      ["Version", seen.version
+        ? `It says that it supports protocol version ${seen.version}. The chain runs version ${network.version}.`
+        : "Unknown: this node has had no link to it."],
+    ])),
+    rollCalls(seen.roll_calls ?? []),
+    card("Recent blocks that it proposed", proposed.length
+      ? html("div", { class: "names" }, ...proposed.map((block) => blockLink(block.height)))
+      : note(validator.relay ? `None of the last ${count(final.length)}.` : "Only relays propose.")),
+  ];
+}

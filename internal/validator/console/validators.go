@@ -1,0 +1,86 @@
+package console
+
+import (
+	"encoding/json"
+	"net/http"
+	"strconv"
+
+	"github.com/tidewater-clearing/tidewater/genesis"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
+)
+
+// table is the epoch in force. The page asks for it again when the overview names another.
+type table struct {
+	Name       string             `json:"name"`
+	Epoch      uint32             `json:"epoch"`
+	Version    uint32             `json:"version"`
+	Parameters genesis.Parameters `json:"parameters"`
+	Validators []validator        `json:"validators"`
+}
+
+type validator struct {
+	Name      string `json:"name"`
+	Stake     uint64 `json:"stake,string"`
+	Relay     bool   `json:"relay,omitempty"`
+	Convicted bool   `json:"convicted,omitempty"`
+}
+
+// An encodedTable spares encoding thousands of validators for every watcher.
+type encodedTable struct {
+	of      *epoch.Epoch
+	encoded []byte
+}
+
+func (c *Console) serveTable(response http.ResponseWriter, _ *http.Request) {
+	latest, cached := c.epochs.Latest(), c.table.Load()
+	if cached != nil && cached.of == latest {
+		answer(response, cached.encoded, nil)
+		return
+	}
+	network, err := c.node.Network.For(chain.Alone(latest.Number))
+	if err != nil {
+		answer(response, nil, err)
+		return
+	}
+	shown := table{Name: network.Genesis.Name, Epoch: latest.Number, Version: latest.Version, Parameters: latest.Parameters}
+	for index, each := range latest.Validators {
+		shown.Validators = append(shown.Validators, validator{each.Name, each.Stake, network.IsRelay(stake.Index(index)), each.Convicted})
+	}
+	encoded, err := json.Marshal(shown)
+	if err == nil {
+		c.table.Store(&encodedTable{latest, encoded})
+	}
+	answer(response, encoded, err)
+}
+
+type validatorPage struct {
+	// Version is the newest protocol version that its build supports, or 0 if this node hasn't heard.
+	Version uint32 `json:"version"`
+	// RollCalls are those of the recent blocks of transfers, oldest first.
+	RollCalls []rollCall `json:"roll_calls"`
+}
+
+type rollCall struct {
+	Height  uint64 `json:"height"`
+	At      int64  `json:"at_ms"`
+	Present bool   `json:"present"`
+}
+
+// serveValidator says what the node has seen of the validator with an ?index=.
+func (c *Console) serveValidator(response http.ResponseWriter, request *http.Request) {
+	index, err := strconv.ParseUint(request.URL.Query().Get("index"), 10, 32)
+	if err != nil || index >= uint64(len(c.epochs.Latest().Validators)) {
+		http.Error(response, "there is no such validator", http.StatusNotFound)
+		return
+	}
+	page := validatorPage{Version: c.node.VersionOf(stake.Index(index))}
+	_, recent := c.blocks(0)
+	for _, block := range recent {
+		if len(block.present) > 0 && !chain.IsClosing(block.Height) {
+			page.RollCalls = append(page.RollCalls, rollCall{block.Height, block.FinalAt, block.present.Has(stake.Index(index))})
+		}
+	}
+	answerWith(response, page)
+}

@@ -1,0 +1,50 @@
+package node_test
+
+import (
+	"bytes"
+	"errors"
+	"io"
+	"net/http"
+	"os"
+	"regexp"
+	"strings"
+	"testing"
+
+	"github.com/prometheus/client_golang/prometheus/testutil/promlint"
+)
+
+// A rule or a panel on a metric that has been renamed would show nothing, and nobody would notice.
+func TestTheAlertsAndTheDashboardUseMetricsThatExist(t *testing.T) {
+	n := startNetwork(t, 1)
+	n.transfer("so that a block is counted")
+	observer, _ := n.startObserver()
+	metrics := n.scrape(n.validators[0]) + n.scrape(observer)
+	for _, name := range []string{"alerts.yml", "dashboard.json"} {
+		file, err := os.ReadFile("../../../deploy/" + name)
+		n.check(err)
+		queries := strings.NewReplacer(`\"`, `"`, `{instance=`, " ").Replace(string(file))
+		used := regexp.MustCompile(`tidewater_\w+(\{\w+="\w+"\}|\{\w+=)?`).FindAllString(queries, -1)
+		if len(used) == 0 {
+			t.Fatalf("%s uses no metric", name)
+		}
+		for _, series := range used {
+			if !regexp.MustCompile(`\n` + regexp.QuoteMeta(series) + `\W`).MatchString(metrics) {
+				t.Errorf("%s: there is no %s", name, series)
+			}
+		}
+	}
+}
+
+// scrape also holds the metrics to the rules of `promtool check metrics`.
+func (n *network) scrape(node *validator) string {
+	response, err := http.Get("http://" + node.home.Listen.Admin + "/metrics")
+	n.check(err)
+	page, err := io.ReadAll(response.Body)
+	n.check(errors.Join(err, response.Body.Close()))
+	problems, err := promlint.New(bytes.NewReader(page)).Lint()
+	n.check(err)
+	for _, problem := range problems {
+		n.Errorf("%s: %s", problem.Metric, problem.Text)
+	}
+	return string(page)
+}
