@@ -28,9 +28,9 @@ func (n *Connection) Authorisation(ctx context.Context, signer instruction.Signe
 	if err != nil {
 		return nil, err
 	}
-	a, err := n.client.receipts.VerifyAuthorisation(response.Authorisation)
+	a, err := proven(ctx, n, n.client.receipts.VerifyAuthorisation, response.Authorisation)
 	if err != nil {
-		return nil, fmt.Errorf("%w: %w", ErrForged, err)
+		return nil, err
 	}
 	// A copy that was refused for its ref or its expiry has a true receipt too, but it did not use the ref.
 	if outcome := a.Receipt.Outcome; a.Signed.Sender() != sender || a.Signed.Ref != ref || outcome == instruction.RefUsed || outcome == instruction.Expired {

@@ -7,8 +7,9 @@
 // everything to one and soon after to a second, and takes each receipt from
 // whichever has it first. pool.go decides which relays to use; link.go whether one
 // works; submission.go keeps every outstanding instruction with one that does;
-// frontier.go finds out the relays that only say that they do; and
-// objections.go decides when to believe a rejection.
+// frontier.go finds out the relays that only say that they do;
+// objections.go decides when to believe a rejection; and handovers.go and
+// table.go follow the stake table as it changes.
 package client
 
 import (
@@ -17,6 +18,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -56,7 +58,7 @@ type Node struct {
 	// Address is https://host:port, or just host:port. An observer is not in the genesis
 	// file, so its address has its public key too: https://key@host:port, or key@host:port.
 	Address string
-	// Name is the validator's name in the genesis file. It is optional, and lets
+	// Name is the validator's name in the stake table. It is optional, and lets
 	// the client pass over leaves, which serve no desks, without calling them.
 	Name string
 }
@@ -65,7 +67,16 @@ type Node struct {
 type Options struct {
 	Genesis *genesis.File
 	// Nodes may list every validator: the client connects to a few of the relays.
-	Nodes []Node
+	// If they have names, it also follows relays to the addresses that they publish on
+	// the chain, and adds newcomers. OnlyNodes keeps it from adding any.
+	Nodes     []Node
+	OnlyNodes bool
+	// Handovers is the path of the file that proves the changes of the stake table, usually
+	// receipt.HandoversBeside the genesis file. The client extends it. Without one, each run starts
+	// from the genesis, and could be fooled by a table that has retired: see docs/security.md.
+	Handovers string
+	// Warn, if set, is told when that file can't be saved. The client carries on.
+	Warn func(error)
 	// Copies is how many relays get each instruction when all is well; 0 means 2.
 	Copies int
 	// Dial, if set, opens the TCP connections.
@@ -75,7 +86,7 @@ type Options struct {
 // A Client is safe for concurrent use, and one can serve any number of members.
 type Client struct {
 	options    Options
-	network    *chain.Network
+	network    *chain.Network // that of the genesis
 	receipts   *receipt.Verifier
 	signatures *instruction.Verifier // knows the genesis keys only
 	room       chan struct{}         // holds one token for each outstanding instruction
@@ -95,26 +106,32 @@ func New(options Options) (*Client, error) {
 		return nil, errors.New("genesis: missing")
 	}
 	receipts, err := receipt.NewVerifier(options.Genesis)
+	if err == nil && options.Handovers != "" {
+		err = receipts.LoadHandovers(options.Handovers)
+	}
 	if err != nil {
 		return nil, err
 	}
-	// The verifier holds the vote keys; the client needs only stakes and relays.
-	network, err := chain.NewNetworkWithKeys(options.Genesis, nil)
-	if err != nil {
+	if err := checkNodes(options.Nodes); err != nil {
 		return nil, err
 	}
-	options.Copies = cmp.Or(max(options.Copies, 0), defaultCopies)
+	options.Copies, options.Nodes = cmp.Or(max(options.Copies, 0), defaultCopies), slices.Clone(options.Nodes)
 	c := &Client{
-		options: options, network: network, receipts: receipts,
-		signatures: instruction.NewVerifier(network.ID, genesisKeys(options.Genesis)),
+		options: options, network: receipts.History().First(), receipts: receipts,
+		signatures: instruction.NewVerifier(options.Genesis.ChainID(), genesisKeys(options.Genesis)),
 		room:       make(chan struct{}, maxOutstanding),
+		nodePool:   nodePool{table: latestTable(receipts)},
 		outbox:     outbox{forming: map[route]*submission{}, submissions: map[uint64]*submission{}},
 	}
-	if c.candidates, err = rank(network, options.Nodes); err != nil {
-		return nil, err
+	c.candidates = c.table.rank(&options)
+	if len(c.candidates) == 0 {
+		return nil, c.table.allLeaves()
 	}
 	c.ctx, c.cancel = context.WithCancel(context.Background())
+	saved := c.table.Number
 	c.workers.Go(c.run)
+	c.workers.Go(c.search)
+	c.workers.Go(func() { c.pin(saved) })
 	return c, nil
 }
 

@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"net"
@@ -26,12 +27,12 @@ const (
 	// 1,024 receipts, which a caller of Service can ask for.
 	maxAnswerBytes = 128 << 20
 	// maxSettleBytes is the bound on the stream that every link has. It holds
-	// the longest proof with a message's worth of receipts.
+	// the longest proof with a message's worth of receipts, or a page of handovers.
 	maxSettleBytes = 4 << 20
 )
 
 // A Connection talks to one node, with no failover. It connects when first
-// used, and only to a validator of the genesis file or to the observer that its address names.
+// used, and only to a validator of the latest table or to the observer that its address names.
 type Connection struct {
 	client  *Client
 	service tidewaterv1connect.DeskServiceClient
@@ -42,6 +43,7 @@ type Connection struct {
 	mutex      sync.Mutex
 	identified bool
 	identity   stake.Index
+	key        genesis.Key
 }
 
 // Connect returns a Connection to any node, listed in the client's options or not.
@@ -49,10 +51,15 @@ func (c *Client) Connect(node Node) *Connection {
 	n := &Connection{client: c}
 	n.ctx, n.close = context.WithCancel(c.ctx)
 	base, observer, _ := parseAddress(node.Address) // Every call reports a bad address.
-	handshake := access.DeskTLS(c.network.Genesis, func(validator stake.Index) error { return n.identify(node, validator) })
+	handshake := access.KeyTLS(func(key genesis.Key) error { return n.identify(node, key) })
 	if observer != nil {
 		handshake, n.identified, n.identity = access.ObserverTLS(*observer), true, access.ObserverNumber(*observer)
 	}
+	n.open(base, handshake)
+	return n
+}
+
+func (n *Connection) open(base string, handshake *tls.Config) {
 	transport := &http.Transport{
 		DialContext:         n.dial,
 		TLSClientConfig:     handshake,
@@ -66,7 +73,6 @@ func (c *Client) Connect(node Node) *Connection {
 			connect.WithReadMaxBytes(limit), connect.WithAcceptCompression("gzip", nil, nil))
 	}
 	n.service, n.settler = within(maxAnswerBytes), within(maxSettleBytes)
-	return n
 }
 
 // parseAddress returns a node's URL, and its key if it is an observer.
@@ -98,15 +104,40 @@ func (n *Connection) dial(ctx context.Context, network, address string) (net.Con
 
 // identify pins the connection to the first validator that answers, so that a
 // token meant for one is never shown to another.
-func (n *Connection) identify(node Node, validator stake.Index) error {
+func (n *Connection) identify(node Node, key genesis.Key) error {
+	validator, name, err := n.client.holderOf(key)
+	if err != nil { // It may have joined, or replaced its key, since the client's latest handover.
+		n.client.fetchFromStranger(n.ctx, node.Address)
+		validator, name, err = n.client.holderOf(key)
+	}
+	if err != nil {
+		return err
+	}
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	name := n.client.network.Genesis.Validators[validator].Name
 	if node.Name != "" && node.Name != name || n.identified && n.identity != validator {
 		return fmt.Errorf("the wrong validator, %q, answers at %s", name, node.Address)
 	}
-	n.identified, n.identity = true, validator
+	n.identified, n.identity, n.key = true, validator, key
 	return nil
+}
+
+// holderOf goes by the latest table alone. A key that has been replaced may have been stolen.
+func (c *Client) holderOf(key genesis.Key) (_ stake.Index, name string, _ error) {
+	validators := c.receipts.History().Latest().Validators
+	for i := range validators {
+		if validators[i].NetworkKey == key {
+			return stake.Index(i), validators[i].Name, nil
+		}
+	}
+	return 0, "", errors.New("the node is not a validator of this genesis file, or shows a key that has been replaced; give an observer as KEY@HOST:PORT")
+}
+
+// hasOldKey reports whether the validator has replaced the key that it showed.
+func (n *Connection) hasOldKey() bool {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	return n.identified && !access.IsObserver(n.identity) && n.client.receipts.History().Latest().Validators[n.identity].NetworkKey != n.key
 }
 
 func (n *Connection) validator() (_ stake.Index, known bool) {
@@ -118,7 +149,7 @@ func (n *Connection) validator() (_ stake.Index, known bool) {
 // isLeaf is false until the node has shown who it is.
 func (n *Connection) isLeaf() bool {
 	number, known := n.validator()
-	return known && !access.IsObserver(number) && !n.client.network.IsRelay(number)
+	return known && !access.IsObserver(number) && !n.client.receipts.History().Current().IsRelay(number)
 }
 
 // name is for a node that has answered.
@@ -127,7 +158,7 @@ func (n *Connection) name() string {
 	if access.IsObserver(number) {
 		return "an observer"
 	}
-	return n.client.network.Genesis.Validators[number].Name
+	return n.client.receipts.History().Latest().Validators[number].Name
 }
 
 // Close ends the connection and every call on it.

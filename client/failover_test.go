@@ -173,7 +173,7 @@ func TestARelayThatSendsABacklogsReceiptsIsNotBehind(t *testing.T) {
 	must.Do(c.Submit(t.Context(), chain.Transfer("old", 1), func(*receipt.Receipt, error) {}))
 	chain.Run(testInterval)
 	final, slow, began := <-withheld, &link{serving: true}, time.Now()
-	if answers, err := c.onFinal(slow, final); err != nil || len(answers) != 1 || !slow.works(slow.height+1, minSpreadTime, began) {
+	if answers, err := c.onFinal(t.Context(), slow, final); err != nil || len(answers) != 1 || !slow.works(slow.height+1, minSpreadTime, began) {
 		t.Errorf("%d answers and %v, or the relay counts as behind", len(answers), err)
 	}
 }

@@ -194,7 +194,7 @@ func TestOneLiarCannotCallARefFinalWhileTheOthersFail(t *testing.T) {
 // An outage may leave a desk with only liars in reach for a while.
 func TestAFewSmallNodesAreNotBelievedThoughNoOtherIsInReach(t *testing.T) {
 	c := offlineClient()
-	c.network.Table, c.candidates = must.Get(stake.NewTable(slices.Repeat([]uint64{1}, 30))), make([]*candidate, 30)
+	c.table.network.Table, c.candidates = must.Get(stake.NewTable(slices.Repeat([]uint64{1}, 30))), make([]*candidate, 30)
 	c.links = nil
 	s := c.enqueue(t)
 	for liar := range stake.Index(6) {

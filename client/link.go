@@ -1,10 +1,10 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"connectrpc.com/connect"
@@ -34,10 +34,11 @@ type link struct {
 	// validator is the node's place in sets of nodes. Observers come after all validators.
 	validator stake.Index
 
-	dialled time.Time
-	serving bool // it has acknowledged something
-	dropped bool
-	working bool // what works said at the last review
+	// outdatedAt is when a handover made it a leaf, or gave it another key or address.
+	dialled, outdatedAt time.Time
+	serving             bool // it has acknowledged something
+	dropped             bool
+	working             bool // what works said at the last review
 
 	unacknowledged []request
 	lastSent       time.Time
@@ -89,23 +90,33 @@ func (c *Client) dial(node *candidate, now time.Time) {
 	// Closing the socket also frees a writer that a paused node has blocked.
 	context.AfterFunc(ctx, l.connection.Close)
 	c.workers.Go(func() {
+		defer hangUp()
 		err := c.converse(ctx, l)
-		if l.connection.isLeaf() {
-			err = errLeaf
+		// A node that is no relay, or one that the client took for a leaf, may know of a later table.
+		if errors.Is(err, errLeaf) {
+			err = cmp.Or(l.connection.FetchHandovers(ctx), errOutdated)
+		} else if connect.CodeOf(err) == connect.CodeFailedPrecondition {
+			err = errors.Join(err, l.connection.FetchHandovers(ctx))
 		}
 		c.mutex.Lock()
 		defer c.mutex.Unlock()
+		c.followTable(time.Now())
+		if l.connection.isLeaf() {
+			err = errLeaf
+		}
 		c.drop(l, err, time.Now())
 	})
 }
 
 func (c *Client) converse(ctx context.Context, l *link) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
 	stream, err := l.connection.settler.Settle(ctx)
 	if err != nil {
 		return err
 	}
 	defer stream.CloseResponse()
-	defer l.hangUp()
+	defer cancel() // before that, which would otherwise wait for the node
 	c.workers.Go(func() { l.write(ctx, stream) })
 	for {
 		response, err := stream.Receive()
@@ -119,7 +130,7 @@ func (c *Client) converse(ctx context.Context, l *link) error {
 		case *v1.SettleResponse_Spread:
 			c.onSpread(l, event.Spread)
 		case *v1.SettleResponse_Final:
-			answers, err = c.onFinal(l, event.Final)
+			answers, err = c.onFinal(ctx, l, event.Final)
 		}
 		if err != nil {
 			return err
@@ -205,7 +216,7 @@ func (c *Client) acknowledge(l *link, acknowledgement *v1.Acknowledgement, now t
 		}
 		l.validator, _ = l.connection.validator()
 		if access.IsObserver(l.validator) {
-			l.validator = stake.Index(c.network.Table.Len() + slices.Index(c.candidates, l.node))
+			l.validator = stake.Index(stake.MaxValidators + l.node.place)
 		}
 		// The first exchange also took the round trips of TCP and TLS.
 		l.serving, l.working, l.behindSince, l.shortestTrip = true, true, now, trip/3

@@ -64,9 +64,9 @@ func (n *Connection) admission(ctx context.Context, signer instruction.Signer, r
 	if len(response.Receipt) == 0 {
 		return nil, ErrNotAdmitted
 	}
-	r, err := n.client.receipts.Verify(response.Receipt)
+	r, err := proven(ctx, n, n.client.receipts.Verify, response.Receipt)
 	if err != nil {
-		return nil, fmt.Errorf("%w: %w", ErrForged, err)
+		return nil, err
 	}
 	in := &r.Instruction
 	asked := request.Bic == "" && in.Subject == request.Member || request.Bic != "" && in.BIC == request.Bic

@@ -94,12 +94,8 @@ func (c *Client) credible(nodes stake.Set) bool {
 
 // includesHonest reports whether the validators hold a third of stake or more.
 func (c *Client) includesHonest(nodes stake.Set) bool {
-	table, held := c.network.Table, uint64(0)
-	for node := range nodes.All() {
-		if int(node) < table.Len() { // An observer has no stake.
-			held += table.Of(node)
-		}
-	}
+	table := c.table.network.Table
+	held := table.Sum(nodes) // An observer has no stake.
 	return held > table.Total()-stake.Quorum(table.Total())
 }
 

@@ -86,17 +86,20 @@ func (c *Client) follow(ctx context.Context, l *link, signer instruction.Signer,
 	}
 	defer stream.Close()
 	for stream.Receive() {
-		if err := c.passOn(ctx, stream.Msg(), signer.Member, cursor, each); err != nil || cursor.Height > last {
+		if err := c.passOn(ctx, l.connection, stream.Msg(), signer.Member, cursor, each); err != nil || cursor.Height > last {
 			return err
 		}
 	}
 	return ended(stream.Err())
 }
 
-func (c *Client) passOn(ctx context.Context, page *v1.WatchOutcomesResponse, member uint64, cursor *Cursor, each func(*receipt.Receipt)) error {
-	block, err := c.receipts.VerifyBlock(page.Finality)
-	if err != nil || block.Height != cursor.Height {
-		return errors.Join(ErrForged, err)
+func (c *Client) passOn(ctx context.Context, n *Connection, page *v1.WatchOutcomesResponse, member uint64, cursor *Cursor, each func(*receipt.Receipt)) error {
+	block, err := proven(ctx, n, c.receipts.VerifyBlock, page.Finality)
+	if err != nil {
+		return err
+	}
+	if block.Height != cursor.Height {
+		return ErrForged
 	}
 	for _, inclusion := range page.Inclusions {
 		r, err := block.Open(inclusion)

@@ -8,8 +8,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
-	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
 	"github.com/tidewater-clearing/tidewater/receipt"
 )
 
@@ -31,12 +29,18 @@ var (
 
 // A candidate is a node and its record, which outlives any one connection.
 type candidate struct {
+	// Node is how it is dialled next. After a failure its address changes places with otherAddress, if there is one.
 	Node
+	otherAddress string
+	// listed is how the options give it, and place is where. published is its address on the chain, if that differs.
+	listed    Node
+	place     int
+	published string
 	// weight is its stake, if that is known. Of the nodes that may be dialled, the one whose turn is least goes first.
-	weight, turn   float64
-	linked         bool
-	redialAt       time.Time
-	suspectedUntil time.Time
+	weight, turn    float64
+	linked, wasLeaf bool
+	redialAt        time.Time
+	suspectedUntil  time.Time
 }
 
 // drawTurn puts a node in line after the given turn. Waits that are exponential
@@ -47,50 +51,20 @@ func (n *candidate) suspect(now time.Time) { n.suspectedUntil = now.Add(suspicio
 
 // nodePool is the client's view of the relays.
 type nodePool struct {
+	table        table
 	candidates   []*candidate // the best first
 	links        []*link      // the oldest first
 	turn         float64      // that of the node dialled last
 	lastFailure  error
 	lastReplaced time.Time
-	// final is the highest height that any node has proved.
-	final uint64
-}
-
-// rank leaves out the nodes that are known to be leaves, and draws the order of the
-// others by stake. Faults are bounded in stake, not in number, so that keeps most
-// of the pool sound.
-func rank(network *chain.Network, nodes []Node) (candidates []*candidate, _ error) {
-	if len(nodes) == 0 {
-		return nil, errors.New("nodes: give at least one")
-	}
-	named := map[string]stake.Index{}
-	for index, validator := range network.Genesis.Validators {
-		named[validator.Name] = stake.Index(index)
-	}
-	for _, node := range nodes {
-		if _, _, err := parseAddress(node.Address); err != nil {
-			return nil, err
-		}
-		weight := uint64(1)
-		if validator, known := named[node.Name]; known && !network.IsRelay(validator) {
-			continue
-		} else if known {
-			weight = network.Table.Of(validator)
-		}
-		next := &candidate{Node: node, weight: float64(weight)}
-		next.drawTurn(0)
-		candidates = append(candidates, next)
-	}
-	if len(candidates) == 0 {
-		largest := network.Genesis.Validators[network.Table.Largest()[0]].Name
-		return nil, fmt.Errorf("nodes: all are leaves; only relays serve desks, such as %s", largest)
-	}
-	slices.SortFunc(candidates, func(a, b *candidate) int { return cmp.Compare(a.turn, b.turn) })
-	return candidates, nil
+	// final is the highest height that any node has proved, and finalEpoch the newest that voted on it.
+	final      uint64
+	finalEpoch uint32
 }
 
 // reviewLinks finds out which links work, and keeps the pool full.
 func (c *Client) reviewLinks(now time.Time) {
+	c.followTable(now)
 	for _, l := range slices.Clone(c.links) {
 		l.working = l.works(c.final, c.spreadTime(), now)
 		switch {
@@ -100,8 +74,9 @@ func (c *Client) reviewLinks(now time.Time) {
 			l.ping(now)
 		}
 	}
+	c.retireLinks(now)
 	c.replaceOne(now)
-	for len(c.links) < poolSize {
+	for c.currentLinks() < poolSize {
 		next := c.nextCandidate(now)
 		if next == nil {
 			return
@@ -167,9 +142,13 @@ func (c *Client) drop(l *link, cause error, now time.Time) {
 			s.withdraw(l)
 		}
 	}
+	if !l.serving && l.node.otherAddress != "" {
+		l.node.Address, l.node.otherAddress = l.node.otherAddress, l.node.Address
+	}
 	l.node.drawTurn(c.turn)
+	l.node.wasLeaf = errors.Is(cause, errLeaf)
 	l.node.linked, l.node.redialAt = false, now.Add(redialTime/2+rand.N(redialTime/2))
-	if errors.Is(cause, ErrForged) || errors.Is(cause, errLeaf) {
+	if errors.Is(cause, ErrForged) || l.node.wasLeaf {
 		l.node.redialAt = now.Add(banTime)
 	}
 }
@@ -184,6 +163,7 @@ func (p *nodePool) ready(now time.Time) bool {
 
 // advance notes a verified block, which every relay is now expected to have.
 func (c *Client) advance(block *receipt.Block, now time.Time) {
+	c.followTable(now)
 	if block.Height <= c.final {
 		return
 	}
@@ -192,7 +172,7 @@ func (c *Client) advance(block *receipt.Block, now time.Time) {
 			l.behindSince = now
 		}
 	}
-	c.final = block.Height
+	c.final, c.finalEpoch = block.Height, block.Electorate.Epoch()
 	c.noteBlock(block, now)
 }
 

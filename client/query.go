@@ -120,9 +120,9 @@ func (n *Connection) provenHeight(ctx context.Context) (uint64, error) {
 	if err != nil || len(response.Blocks) == 0 {
 		return 0, err
 	}
-	block, err := n.client.receipts.VerifyBlock(response.Blocks[0].GetFinality())
+	block, err := proven(ctx, n, n.client.receipts.VerifyBlock, response.Blocks[0].GetFinality())
 	if err != nil {
-		return 0, fmt.Errorf("%w: %w", ErrForged, err)
+		return 0, err
 	}
 	return block.Height, nil
 }
@@ -303,9 +303,9 @@ func (n *Connection) lookUp(ctx context.Context, signer instruction.Signer, ref 
 	if len(response.Statuses[0].Receipt) == 0 {
 		return Status{}, ErrPruned
 	}
-	r, err := n.client.receipts.Verify(response.Statuses[0].Receipt)
+	r, err := proven(ctx, n, n.client.receipts.Verify, response.Statuses[0].Receipt)
 	if err != nil {
-		return Status{}, fmt.Errorf("%w: %w", ErrForged, err)
+		return Status{}, err
 	}
 	// A later instruction that was refused for reusing the ref has a true
 	// receipt too, but it is not the answer.

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"time"
@@ -21,19 +22,20 @@ type claim struct {
 
 // onFinal verifies, outside the mutex, only what tells the client something
 // new: a higher block, or a receipt that no other node has been quicker with.
-func (c *Client) onFinal(l *link, final *v1.FinalReceipts) (answers []answer, err error) {
-	height, err := claimedHeight(final.Finality)
+func (c *Client) onFinal(ctx context.Context, l *link, final *v1.FinalReceipts) (answers []answer, err error) {
+	header, err := claimedHeader(final.Finality)
 	if err != nil {
 		return nil, err
 	}
 	c.mutex.Lock()
 	claims := c.claims(final.Receipts)
-	news := height > c.final
+	// A later table is news at any height, since the height that the client believes may be a retired table's forgery.
+	news := header.Height > c.final || header.Electorate.Epoch() > c.table.Number
 	c.mutex.Unlock()
 	var block *receipt.Block
 	if news || len(claims) > 0 {
-		if block, err = c.receipts.VerifyBlock(final.Finality); err != nil {
-			return nil, fmt.Errorf("%w: %w", ErrForged, err)
+		if block, err = proven(ctx, l.connection, c.receipts.VerifyBlock, final.Finality); err != nil {
+			return nil, err
 		}
 	}
 	for i := range claims {
@@ -56,7 +58,7 @@ func (c *Client) onFinal(l *link, final *v1.FinalReceipts) (answers []answer, er
 		c.advance(block, now)
 	}
 	if final.Complete {
-		l.height = max(l.height, height)
+		l.height = max(l.height, header.Height)
 	}
 	return answers, nil
 }
@@ -99,13 +101,13 @@ func (c *Client) accept(answers []answer, claim claim, now time.Time) []answer {
 	return c.conclude(answers, claim.submission, claim.item, claim.receipt, nil)
 }
 
-// claimedHeight reads which block a proof is for, without checking it.
-func claimedHeight(finality []byte) (uint64, error) {
+// claimedHeader reads which block a proof is for, without checking it.
+func claimedHeader(finality []byte) (chain.Header, error) {
 	r := wire.NewReader(finality)
 	r.Uvarint()
-	height := chain.ReadHeader(r).Height
+	header := chain.ReadHeader(r)
 	if r.Err() != nil {
-		return 0, fmt.Errorf("%w: %w", ErrForged, r.Err())
+		return header, fmt.Errorf("%w: %w", ErrForged, r.Err())
 	}
-	return height, nil
+	return header, nil
 }

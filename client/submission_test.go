@@ -6,18 +6,19 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/tidewater-clearing/tidewater/genesis"
-	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
+	"github.com/tidewater-clearing/tidewater/internal/must"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
 	v1 "github.com/tidewater-clearing/tidewater/proto/tidewater/v1"
+	"github.com/tidewater-clearing/tidewater/receipt"
 )
 
 // offlineClient has two working links that lead nowhere, and no goroutines.
 func offlineClient() *Client {
 	c := &Client{
-		options: Options{Copies: 2}, network: &chain.Network{Parameters: genesis.DefaultParameters()},
+		options: Options{Copies: 2}, receipts: must.Get(receipt.LoadVerifier("../receipt/testdata/genesis.json")),
 		outbox: outbox{forming: map[route]*submission{}, submissions: map[uint64]*submission{}},
 	}
+	c.table = latestTable(c.receipts)
 	for validator := range stake.Index(2) {
 		c.links = append(c.links, &link{
 			node: new(candidate), validator: validator, serving: true, working: true, outgoing: make(chan *v1.SettleRequest, maxUnacknowledged),

@@ -42,6 +42,11 @@ const (
 	// replaceInterval is the least time between replacing links that are open but no good.
 	// In a stall they all are, and the client should not keep redialling.
 	replaceInterval = time.Second
+	// handoverPause is how long to wait before asking a node again for a handover that is about to be made.
+	handoverPause = 100 * time.Millisecond
+	// searchDelay is how long no relay may serve before the client asks other nodes whether the table has changed.
+	// It is also how long a node has to add to another's answer.
+	searchDelay = 2 * time.Second
 	// banTime keeps a node away that sent something provably false, or is no relay.
 	banTime = 10 * time.Minute
 

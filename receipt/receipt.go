@@ -1,6 +1,6 @@
-// Package receipt verifies, from the genesis file alone, that an instruction
-// has an outcome which can never be undone. docs/receipts.md specifies the same
-// checks for other languages.
+// Package receipt verifies, from the genesis file and the handovers of the stake table
+// since, that an instruction has an outcome which can never be undone.
+// docs/receipts.md specifies the same checks for other languages.
 //
 // A receipt has two parts. The finality proof shows that a block is final and
 // which Merkle root its outcomes have; it is shared by all of the block's
@@ -39,6 +39,8 @@ type Block struct {
 	BlockHash genesis.Hash
 	// Time is the block's own, in Unix milliseconds.
 	Time uint64
+	// Electorate names the stake table, or the two, that voted on it.
+	Electorate chain.Electorate
 
 	outcomes merkle.Hash
 	finality []byte

@@ -2,13 +2,15 @@ package receipt
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/sha256"
 	"errors"
 	"fmt"
-	"sync"
+	"slices"
 
 	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/wire"
 )
 
@@ -17,22 +19,41 @@ const maxCachedProofs = 256
 
 // A Verifier checks the receipts of one chain. It is safe for concurrent use.
 type Verifier struct {
-	network *chain.Network
-
-	mutex sync.Mutex
-	// verdicts is keyed by the hash of a whole proof, never by its block: a
-	// forged proof of a block that is known to be final must still fail.
-	verdicts map[[sha256.Size]byte]func() (*Block, error)
+	network  *chain.Network
+	history  *epoch.History
+	scheme   *preparingScheme
+	verdicts memo[proofName, *Block]
 }
 
-// NewVerifier trusts the genesis file, and nothing else. Whoever accepts a file
-// for the first time should call its VerifyProofs.
+// A proofName has the hash of a whole proof, never that of its block: a forged proof of a block that is
+// known to be final must still fail. It has the verifier's epoch, since a handover can change a verdict.
+type proofName struct {
+	hash  [sha256.Size]byte
+	epoch uint32
+}
+
+// NewVerifier trusts the genesis file, and nothing else. Whoever accepts a file for the first
+// time should call its VerifyProofs. If the stake table has changed, give it the handovers too.
 func NewVerifier(file *genesis.File) (*Verifier, error) {
-	network, err := chain.NewNetwork(file)
+	scheme := &preparingScheme{Scheme: chain.BLS()}
+	history, err := epoch.NewHistory(file, scheme)
 	if err != nil {
 		return nil, fmt.Errorf("genesis: %w", err)
 	}
-	return &Verifier{network: network, verdicts: map[[sha256.Size]byte]func() (*Block, error){}}, nil
+	return &Verifier{network: history.First(), history: history, scheme: scheme}, nil
+}
+
+// LoadVerifier is NewVerifier for the genesis file at a path, with the handovers that are beside it.
+func LoadVerifier(genesisPath string) (*Verifier, error) {
+	file, err := genesis.Load(genesisPath)
+	if err != nil {
+		return nil, err
+	}
+	verifier, err := NewVerifier(file)
+	if err != nil {
+		return nil, err
+	}
+	return verifier, verifier.LoadHandovers(HandoversBeside(genesisPath))
 }
 
 // Verify checks a receipt, given as a JSON file or in its compact form.
@@ -70,27 +91,20 @@ func (v *Verifier) verifyParts(finality, inclusion []byte) (*Receipt, error) {
 // VerifyBlock checks a finality proof. However many callers present the same
 // proof, at once or soon after each other, the work is done once.
 func (v *Verifier) VerifyBlock(finality []byte) (*Block, error) {
-	key := sha256.Sum256(finality)
-	v.mutex.Lock()
-	verdict := v.verdicts[key]
-	if verdict == nil {
-		if len(v.verdicts) >= maxCachedProofs {
-			clear(v.verdicts)
-		}
-		finality := bytes.Clone(finality)
-		verdict = sync.OnceValues(func() (*Block, error) { return v.check(finality) })
-		v.verdicts[key] = verdict
-	}
-	v.mutex.Unlock()
-	return verdict()
+	name := proofName{sha256.Sum256(finality), v.Epoch()}
+	return v.verdicts.get(name, maxCachedProofs, func() (*Block, error) { return v.check(bytes.Clone(finality), name.epoch) })
 }
 
-func (v *Verifier) check(encoded []byte) (*Block, error) {
+func (v *Verifier) check(encoded []byte, known uint32) (*Block, error) {
 	r := wire.NewReader(encoded)
 	finality := chain.ReadFinality(r)
 	err := r.Finish()
 	if err == nil {
 		err = finality.Verify(v.network)
+	}
+	if errors.Is(err, chain.ErrUnknownElectorate) {
+		latest := slices.MaxFunc(finality.Headers, func(a, b chain.Header) int { return cmp.Compare(a.Electorate, b.Electorate) })
+		err = &MissingHandoverError{Have: known, Need: latest.Electorate.Epoch()}
 	}
 	if err != nil {
 		return nil, fmt.Errorf("finality: %w", err)
@@ -98,6 +112,6 @@ func (v *Verifier) check(encoded []byte) (*Block, error) {
 	header := finality.Header()
 	return &Block{
 		ChainID: v.network.ID, Height: header.Height, Iteration: header.Iteration, BlockHash: header.Hash(), Time: header.Time,
-		outcomes: finality.Results().Outcomes, finality: encoded,
+		Electorate: header.Electorate, outcomes: finality.Results().Outcomes, finality: encoded,
 	}, nil
 }

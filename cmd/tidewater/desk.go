@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"path/filepath"
@@ -13,11 +14,13 @@ import (
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/cli"
 	"github.com/tidewater-clearing/tidewater/internal/validator/config"
+	"github.com/tidewater-clearing/tidewater/receipt"
 )
 
 // desk is the flags of every command that talks to nodes.
 type desk struct {
 	genesis   string
+	handovers string
 	nodes     []string
 	addresses string
 	timeout   time.Duration
@@ -28,6 +31,7 @@ func (d *desk) addFlags(command *cobra.Command) {
 	flags := command.Flags()
 	flags.SortFlags = false
 	flags.StringVar(&d.genesis, "genesis", "genesis.json", "the network's genesis `FILE`, which is all that is trusted")
+	flags.StringVar(&d.handovers, "handovers", "", handoversUsage)
 	flags.StringSliceVar(&d.nodes, "node", nil, "a node's `HOST:PORT`, or an observer's KEY@HOST:PORT; give several for failover")
 	flags.StringVar(&d.addresses, "addresses", "", "`FILE` that lists every node (default: addresses.csv beside the genesis file)")
 	flags.DurationVar(&d.timeout, "timeout", time.Minute, "how long to wait for an answer")
@@ -45,7 +49,8 @@ func (d *desk) run(command *cobra.Command, act func(context.Context, *client.Cli
 	if err != nil {
 		return err
 	}
-	c, err := client.New(client.Options{Genesis: file, Nodes: nodes})
+	warn := func(err error) { fmt.Fprintln(command.ErrOrStderr(), "warning:", err) }
+	c, err := client.New(client.Options{Genesis: file, Nodes: nodes, Handovers: d.handoversPath(), Warn: warn})
 	if err != nil {
 		return err
 	}
@@ -54,6 +59,10 @@ func (d *desk) run(command *cobra.Command, act func(context.Context, *client.Cli
 	defer cancel()
 	return act(ctx, c)
 }
+
+const handoversUsage = "`FILE` that proves the changes of the validators' table (default: handovers.json beside the genesis file)"
+
+func (d *desk) handoversPath() string { return cmp.Or(d.handovers, receipt.HandoversBeside(d.genesis)) }
 
 func (d *desk) loadGenesis() (*genesis.File, error) {
 	file, err := genesis.Load(d.genesis)

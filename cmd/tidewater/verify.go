@@ -1,6 +1,8 @@
 package main
 
 import (
+	"cmp"
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -12,56 +14,99 @@ import (
 	"github.com/tidewater-clearing/tidewater/receipt"
 )
 
+// verification is the flags of the verify command, and its count of what it has checked.
+type verification struct {
+	genesis, handovers string
+	json, checkKeys    bool
+
+	verifier        *receipt.Verifier
+	checked, failed int
+}
+
 func newVerifyCommand() *cobra.Command {
-	var genesisPath string
-	var asJSON, checkKeys bool
+	var v verification
 	command := &cobra.Command{
 		Use:   "verify --genesis FILE RECEIPT...",
 		Short: "Verify receipts and authorisations offline",
-		Long: `Verify receipts against the genesis file alone, and print what each proves. No node is asked.
+		Long: `Verify receipts against the genesis file, and print what each proves. No node is asked. If the validators'
+table has changed, that also takes handovers.json, which is looked for beside the genesis file.
 
 A receipt is a JSON file or the compact form that the API gives; - reads standard input.
 What "tidewater authorisation" saves is verified likewise, with its signatures.
 The exit status is 0 only if every receipt is genuine. A genuine receipt may be of a refusal: read its outcome.`,
 		Example: "  tidewater verify --genesis genesis.json T-1001.json",
 		Args:    cobra.MinimumNArgs(1),
-		RunE: func(command *cobra.Command, paths []string) error {
-			verifier, err := loadVerifier(genesisPath, checkKeys)
-			if err != nil {
-				return fmt.Errorf("--genesis: %w", err)
-			}
-			failed := 0
-			for _, path := range paths {
-				fields, err := verifyFile(verifier, path, command.InOrStdin())
-				if err != nil {
-					failed++
-				}
-				if err := printVerdict(command.OutOrStdout(), path, fields, err, asJSON); err != nil {
-					return err
-				}
-			}
-			if failed > 0 {
-				return fmt.Errorf("%d of %d did not verify", failed, len(paths))
-			}
-			return nil
-		},
+		RunE:    v.run,
 	}
 	flags := command.Flags()
-	flags.StringVar(&genesisPath, "genesis", "genesis.json", "the network's genesis `FILE`")
-	flags.BoolVar(&checkKeys, "check-keys", false, "also check the validators' proofs of possession; do so once for a genesis file that is new to you")
-	flags.BoolVar(&asJSON, "json", false, "print a JSON object for each receipt")
+	flags.StringVar(&v.genesis, "genesis", "genesis.json", "the network's genesis `FILE`")
+	flags.StringVar(&v.handovers, "handovers", "", handoversUsage)
+	flags.BoolVar(&v.checkKeys, "check-keys", false, "also check the validators' proofs of possession; do so once for a genesis file that is new to you")
+	flags.BoolVar(&v.json, "json", false, "print a JSON object for each receipt")
 	return command
 }
 
-func loadVerifier(path string, checkKeys bool) (*receipt.Verifier, error) {
-	file, err := genesis.Load(path)
-	if err == nil && checkKeys {
+func (v *verification) run(command *cobra.Command, paths []string) error {
+	if err := v.load(); err != nil {
+		return err
+	}
+	for _, path := range paths {
+		fields, err := verifyFile(v.verifier, path, command.InOrStdin())
+		if err := v.report(command.OutOrStdout(), path, fields, err); err != nil {
+			return err
+		}
+	}
+	if v.failed > 0 {
+		return fmt.Errorf("%d of %d did not verify", v.failed, v.checked)
+	}
+	return nil
+}
+
+func (v *verification) load() error {
+	file, err := genesis.Load(v.genesis)
+	if err == nil && v.checkKeys {
 		err = file.VerifyProofs()
 	}
-	if err != nil {
-		return nil, err
+	if err == nil {
+		v.verifier, err = receipt.NewVerifier(file)
 	}
-	return receipt.NewVerifier(file)
+	if err != nil {
+		return fmt.Errorf("--genesis: %w", err)
+	}
+	if _, err := os.Stat(v.handovers); v.handovers != "" && err != nil {
+		return fmt.Errorf("--handovers: %w", err)
+	}
+	return v.verifier.LoadHandovers(v.handoversPath())
+}
+
+func (v *verification) handoversPath() string {
+	return cmp.Or(v.handovers, receipt.HandoversBeside(v.genesis))
+}
+
+func (v *verification) report(output io.Writer, name string, fields []receipt.Field, fault error) error {
+	v.checked++
+	if fault != nil {
+		v.failed++
+	}
+	if missing, short := errors.AsType[*receipt.MissingHandoverError](fault); short {
+		fault = v.explain(missing)
+	}
+	return printVerdict(output, name, fields, fault, v.json)
+}
+
+// explain says what to do about a proof that may well be genuine.
+func (v *verification) explain(missing *receipt.MissingHandoverError) error {
+	state := fmt.Sprintf("%s is too short: it reaches only epoch %d", v.handoversPath(), missing.Have)
+	if missing.Have == 0 {
+		state = fmt.Sprintf("%s is missing or empty", v.handoversPath())
+	}
+	extend := "tidewater handovers --genesis " + v.genesis
+	if v.handovers != "" {
+		extend += " --handovers " + v.handovers
+	}
+	return fmt.Errorf("it can't be checked yet, since it names the validators' table of epoch %d, and %s. "+
+		"To extend it, run `%s --node HOST:PORT` where a node can be reached, or copy the file from anyone who has a longer one",
+		missing.Need, state, extend)
 }
 
 // verifyFile returns what a file proves.

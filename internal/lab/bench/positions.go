@@ -43,7 +43,7 @@ func (d *desk) warmUp(ctx context.Context) ([]record.AccountStatement, error) {
 
 // readPositions asks only honest nodes, since a statement comes with no proof.
 func (d *desk) readPositions(ctx context.Context, before bool) (statements []record.AccountStatement, err error) {
-	reader, err := client.New(client.Options{Genesis: d.network.Genesis, Nodes: d.network.Nodes(d.neverByzantine())})
+	reader, err := client.New(client.Options{Genesis: d.network.Genesis, Nodes: d.network.Nodes(d.neverByzantine()), OnlyNodes: true})
 	if err != nil {
 		return nil, err
 	}

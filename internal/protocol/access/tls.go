@@ -93,6 +93,16 @@ func DeskTLS(file *genesis.File, accept func(stake.Index) error) *tls.Config {
 	})
 }
 
+// KeyTLS completes a handshake only with a node that proves a network key to which accept has no objection.
+func KeyTLS(accept func(genesis.Key) error) *tls.Config {
+	return pinned(func(key ed25519.PublicKey) error {
+		if len(key) != ed25519.PublicKeySize {
+			return errors.New("the node shows no network key")
+		}
+		return accept(genesis.Key(key))
+	})
+}
+
 func pinned(accept func(ed25519.PublicKey) error) *tls.Config {
 	return &tls.Config{
 		MinVersion:         tls.VersionTLS13,

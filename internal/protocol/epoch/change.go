@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/tidewater-clearing/tidewater/internal/protocol/bls"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/wire"
 )
@@ -56,6 +57,32 @@ func ReadChange(r *wire.Reader) *Change {
 		r.Fail("the change is too large")
 	}
 	return change
+}
+
+// A Possession is a new vote key, with the proof that its owner holds the secret.
+type Possession struct {
+	Key   bls.PublicKey
+	Proof bls.Sum
+}
+
+// Possessions lists the vote keys that the change brings in.
+func (c *Change) Possessions() (all []Possession) {
+	for _, amendment := range c.Amendments {
+		all = append(all, amendment.possessions()...)
+	}
+	return all
+}
+
+func (a *Amendment) possessions() (all []Possession) {
+	switch terms := a.Terms.(type) {
+	case *SetStakes:
+		for _, newcomer := range terms.Newcomers {
+			all = append(all, Possession{newcomer.VoteKey, newcomer.Proof})
+		}
+	case *RotateKeys:
+		all = append(all, Possession{terms.VoteKey, terms.Proof})
+	}
+	return all
 }
 
 // Apply makes every check of a change, and returns the epoch that it makes. A new vote key
@@ -149,16 +176,9 @@ func (d *Draft) checkSigner(amendment *Amendment) error {
 // prove is Add without the authority, for which a handover's seal vouches. Nothing can vouch for a
 // proof of possession, since a key without one could forge that very seal.
 func (d *Draft) prove(amendment *Amendment) error {
-	switch terms := amendment.Terms.(type) {
-	case *SetStakes:
-		for i, newcomer := range terms.Newcomers {
-			if err := d.scheme.VerifyProof(newcomer.VoteKey, newcomer.Proof); err != nil {
-				return fmt.Errorf("%w for newcomer %d, %q: %w", ErrNoProof, i+1, newcomer.Name, err)
-			}
-		}
-	case *RotateKeys:
-		if err := d.scheme.VerifyProof(terms.VoteKey, terms.Proof); err != nil {
-			return fmt.Errorf("%w for validator %d: %w", ErrNoProof, terms.Validator, err)
+	for _, each := range amendment.possessions() {
+		if err := d.scheme.VerifyProof(each.Key, each.Proof); err != nil {
+			return fmt.Errorf("%w for the vote key that begins %x", ErrNoProof, each.Key[:8])
 		}
 	}
 	return d.Redo(amendment)

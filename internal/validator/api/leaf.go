@@ -20,6 +20,7 @@ var forLeaves = []string{
 	tidewaterv1connect.DeskServiceGetNetworkProcedure,
 	tidewaterv1connect.DeskServiceWatchBlocksProcedure,
 	tidewaterv1connect.DeskServiceListEvidenceProcedure,
+	tidewaterv1connect.DeskServiceListHandoversProcedure,
 }
 
 // referToRelays has a leaf refuse every other call, and say where to make it.

@@ -96,7 +96,8 @@ const (
 	unmatchedPerPage = 2048
 	evidencePerPage  = 256
 	blocksPerPage    = 256
-	// maxPageBytes ends a page of blocks early, since one proof can have megabytes.
+	handoversPerPage = 256
+	// maxPageBytes ends a page of blocks or handovers early, since one proof can have megabytes.
 	maxPageBytes = 512 << 10
 	// receiptsPerMessage lets a desk verify a block's first receipts while the
 	// rest are on their way, and acknowledgements get in between.

@@ -1790,6 +1790,177 @@ func (x *ProvenBlock) GetFinality() []byte {
 	return nil
 }
 
+type ListHandoversRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The latest epoch that the caller has a handover to; 0 is the genesis.
+	AfterEpoch    uint32 `protobuf:"varint,1,opt,name=after_epoch,json=afterEpoch,proto3" json:"after_epoch,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListHandoversRequest) Reset() {
+	*x = ListHandoversRequest{}
+	mi := &file_tidewater_v1_desk_proto_msgTypes[27]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListHandoversRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListHandoversRequest) ProtoMessage() {}
+
+func (x *ListHandoversRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_tidewater_v1_desk_proto_msgTypes[27]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListHandoversRequest.ProtoReflect.Descriptor instead.
+func (*ListHandoversRequest) Descriptor() ([]byte, []int) {
+	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{27}
+}
+
+func (x *ListHandoversRequest) GetAfterEpoch() uint32 {
+	if x != nil {
+		return x.AfterEpoch
+	}
+	return 0
+}
+
+type ListHandoversResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Oldest first, at most 256, and fewer if they are large.
+	Handovers []*Handover `protobuf:"bytes,1,rep,name=handovers,proto3" json:"handovers,omitempty"`
+	// There is another page: ask again, after the last of these.
+	More          bool `protobuf:"varint,2,opt,name=more,proto3" json:"more,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListHandoversResponse) Reset() {
+	*x = ListHandoversResponse{}
+	mi := &file_tidewater_v1_desk_proto_msgTypes[28]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListHandoversResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListHandoversResponse) ProtoMessage() {}
+
+func (x *ListHandoversResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_tidewater_v1_desk_proto_msgTypes[28]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListHandoversResponse.ProtoReflect.Descriptor instead.
+func (*ListHandoversResponse) Descriptor() ([]byte, []int) {
+	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{28}
+}
+
+func (x *ListHandoversResponse) GetHandovers() []*Handover {
+	if x != nil {
+		return x.Handovers
+	}
+	return nil
+}
+
+func (x *ListHandoversResponse) GetMore() bool {
+	if x != nil {
+		return x.More
+	}
+	return false
+}
+
+// Handover proves an epoch to whoever knows the one before.
+type Handover struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The new epoch. Numbers rise, and skip those of changes that were withdrawn.
+	Epoch uint32 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// The height and time of the block that both tables sealed.
+	Height uint64 `protobuf:"varint,2,opt,name=height,proto3" json:"height,omitempty"`
+	TimeMs int64  `protobuf:"varint,3,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
+	// The change, that block's header and its seal (docs/receipts.md). Believe this, not the others.
+	Proof         []byte `protobuf:"bytes,4,opt,name=proof,proto3" json:"proof,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Handover) Reset() {
+	*x = Handover{}
+	mi := &file_tidewater_v1_desk_proto_msgTypes[29]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Handover) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Handover) ProtoMessage() {}
+
+func (x *Handover) ProtoReflect() protoreflect.Message {
+	mi := &file_tidewater_v1_desk_proto_msgTypes[29]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Handover.ProtoReflect.Descriptor instead.
+func (*Handover) Descriptor() ([]byte, []int) {
+	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{29}
+}
+
+func (x *Handover) GetEpoch() uint32 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *Handover) GetHeight() uint64 {
+	if x != nil {
+		return x.Height
+	}
+	return 0
+}
+
+func (x *Handover) GetTimeMs() int64 {
+	if x != nil {
+		return x.TimeMs
+	}
+	return 0
+}
+
+func (x *Handover) GetProof() []byte {
+	if x != nil {
+		return x.Proof
+	}
+	return nil
+}
+
 type WatchBlocksRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -1798,7 +1969,7 @@ type WatchBlocksRequest struct {
 
 func (x *WatchBlocksRequest) Reset() {
 	*x = WatchBlocksRequest{}
-	mi := &file_tidewater_v1_desk_proto_msgTypes[27]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1810,7 +1981,7 @@ func (x *WatchBlocksRequest) String() string {
 func (*WatchBlocksRequest) ProtoMessage() {}
 
 func (x *WatchBlocksRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_desk_proto_msgTypes[27]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1823,7 +1994,7 @@ func (x *WatchBlocksRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchBlocksRequest.ProtoReflect.Descriptor instead.
 func (*WatchBlocksRequest) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{27}
+	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{30}
 }
 
 // WatchBlocksResponse holds reports in the order that the node made them. The
@@ -1838,7 +2009,7 @@ type WatchBlocksResponse struct {
 
 func (x *WatchBlocksResponse) Reset() {
 	*x = WatchBlocksResponse{}
-	mi := &file_tidewater_v1_desk_proto_msgTypes[28]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1850,7 +2021,7 @@ func (x *WatchBlocksResponse) String() string {
 func (*WatchBlocksResponse) ProtoMessage() {}
 
 func (x *WatchBlocksResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_desk_proto_msgTypes[28]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1863,7 +2034,7 @@ func (x *WatchBlocksResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchBlocksResponse.ProtoReflect.Descriptor instead.
 func (*WatchBlocksResponse) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{28}
+	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *WatchBlocksResponse) GetBlocks() []*Block {
@@ -1881,7 +2052,7 @@ type GetNetworkRequest struct {
 
 func (x *GetNetworkRequest) Reset() {
 	*x = GetNetworkRequest{}
-	mi := &file_tidewater_v1_desk_proto_msgTypes[29]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1893,7 +2064,7 @@ func (x *GetNetworkRequest) String() string {
 func (*GetNetworkRequest) ProtoMessage() {}
 
 func (x *GetNetworkRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_desk_proto_msgTypes[29]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1906,7 +2077,7 @@ func (x *GetNetworkRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetNetworkRequest.ProtoReflect.Descriptor instead.
 func (*GetNetworkRequest) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{29}
+	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{32}
 }
 
 type GetNetworkResponse struct {
@@ -1936,7 +2107,7 @@ type GetNetworkResponse struct {
 
 func (x *GetNetworkResponse) Reset() {
 	*x = GetNetworkResponse{}
-	mi := &file_tidewater_v1_desk_proto_msgTypes[30]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1948,7 +2119,7 @@ func (x *GetNetworkResponse) String() string {
 func (*GetNetworkResponse) ProtoMessage() {}
 
 func (x *GetNetworkResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_desk_proto_msgTypes[30]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1961,7 +2132,7 @@ func (x *GetNetworkResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetNetworkResponse.ProtoReflect.Descriptor instead.
 func (*GetNetworkResponse) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{30}
+	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *GetNetworkResponse) GetChainId() string {
@@ -2053,7 +2224,7 @@ type CatchUp struct {
 
 func (x *CatchUp) Reset() {
 	*x = CatchUp{}
-	mi := &file_tidewater_v1_desk_proto_msgTypes[31]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2065,7 +2236,7 @@ func (x *CatchUp) String() string {
 func (*CatchUp) ProtoMessage() {}
 
 func (x *CatchUp) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_desk_proto_msgTypes[31]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2078,7 +2249,7 @@ func (x *CatchUp) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CatchUp.ProtoReflect.Descriptor instead.
 func (*CatchUp) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{31}
+	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *CatchUp) GetFetchedHeight() uint64 {
@@ -2105,7 +2276,7 @@ type ListEvidenceRequest struct {
 
 func (x *ListEvidenceRequest) Reset() {
 	*x = ListEvidenceRequest{}
-	mi := &file_tidewater_v1_desk_proto_msgTypes[32]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2117,7 +2288,7 @@ func (x *ListEvidenceRequest) String() string {
 func (*ListEvidenceRequest) ProtoMessage() {}
 
 func (x *ListEvidenceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_desk_proto_msgTypes[32]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2130,7 +2301,7 @@ func (x *ListEvidenceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListEvidenceRequest.ProtoReflect.Descriptor instead.
 func (*ListEvidenceRequest) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{32}
+	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *ListEvidenceRequest) GetSkip() uint32 {
@@ -2152,7 +2323,7 @@ type ListEvidenceResponse struct {
 
 func (x *ListEvidenceResponse) Reset() {
 	*x = ListEvidenceResponse{}
-	mi := &file_tidewater_v1_desk_proto_msgTypes[33]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2164,7 +2335,7 @@ func (x *ListEvidenceResponse) String() string {
 func (*ListEvidenceResponse) ProtoMessage() {}
 
 func (x *ListEvidenceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_desk_proto_msgTypes[33]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2177,7 +2348,7 @@ func (x *ListEvidenceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListEvidenceResponse.ProtoReflect.Descriptor instead.
 func (*ListEvidenceResponse) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{33}
+	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *ListEvidenceResponse) GetEvidence() []*Evidence {
@@ -2209,7 +2380,7 @@ type Evidence struct {
 
 func (x *Evidence) Reset() {
 	*x = Evidence{}
-	mi := &file_tidewater_v1_desk_proto_msgTypes[34]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2221,7 +2392,7 @@ func (x *Evidence) String() string {
 func (*Evidence) ProtoMessage() {}
 
 func (x *Evidence) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_desk_proto_msgTypes[34]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2234,7 +2405,7 @@ func (x *Evidence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Evidence.ProtoReflect.Descriptor instead.
 func (*Evidence) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{34}
+	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Evidence) GetValidator() uint32 {
@@ -2388,7 +2559,18 @@ const file_tidewater_v1_desk_proto_rawDesc = "" +
 	"\x06blocks\x18\x01 \x03(\v2\x19.tidewater.v1.ProvenBlockR\x06blocks\"T\n" +
 	"\vProvenBlock\x12)\n" +
 	"\x05block\x18\x01 \x01(\v2\x13.tidewater.v1.BlockR\x05block\x12\x1a\n" +
-	"\bfinality\x18\x02 \x01(\fR\bfinality\"\x14\n" +
+	"\bfinality\x18\x02 \x01(\fR\bfinality\"7\n" +
+	"\x14ListHandoversRequest\x12\x1f\n" +
+	"\vafter_epoch\x18\x01 \x01(\rR\n" +
+	"afterEpoch\"a\n" +
+	"\x15ListHandoversResponse\x124\n" +
+	"\thandovers\x18\x01 \x03(\v2\x16.tidewater.v1.HandoverR\thandovers\x12\x12\n" +
+	"\x04more\x18\x02 \x01(\bR\x04more\"g\n" +
+	"\bHandover\x12\x14\n" +
+	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x12\x16\n" +
+	"\x06height\x18\x02 \x01(\x04R\x06height\x12\x17\n" +
+	"\atime_ms\x18\x03 \x01(\x03R\x06timeMs\x12\x14\n" +
+	"\x05proof\x18\x04 \x01(\fR\x05proof\"\x14\n" +
 	"\x12WatchBlocksRequest\"B\n" +
 	"\x13WatchBlocksResponse\x12+\n" +
 	"\x06blocks\x18\x01 \x03(\v2\x13.tidewater.v1.BlockR\x06blocks\"\x13\n" +
@@ -2436,7 +2618,7 @@ const file_tidewater_v1_desk_proto_rawDesc = "" +
 	"\x13CONDITION_EMERGENCY\x10\x02\x12\x15\n" +
 	"\x11CONDITION_STALLED\x10\x03\x12\x19\n" +
 	"\x15CONDITION_CATCHING_UP\x10\x04\x12\x17\n" +
-	"\x13CONDITION_REPAIRING\x10\x052\x82\b\n" +
+	"\x13CONDITION_REPAIRING\x10\x052\xdc\b\n" +
 	"\vDeskService\x12C\n" +
 	"\x06Submit\x12\x1b.tidewater.v1.SubmitRequest\x1a\x1c.tidewater.v1.SubmitResponse\x12G\n" +
 	"\x06Settle\x12\x1b.tidewater.v1.SettleRequest\x1a\x1c.tidewater.v1.SettleResponse(\x010\x01\x12L\n" +
@@ -2447,7 +2629,8 @@ const file_tidewater_v1_desk_proto_rawDesc = "" +
 	"\rListPositions\x12\".tidewater.v1.ListPositionsRequest\x1a#.tidewater.v1.ListPositionsResponse\x12X\n" +
 	"\rListUnmatched\x12\".tidewater.v1.ListUnmatchedRequest\x1a#.tidewater.v1.ListUnmatchedResponse\x12O\n" +
 	"\n" +
-	"ListBlocks\x12\x1f.tidewater.v1.ListBlocksRequest\x1a .tidewater.v1.ListBlocksResponse\x12T\n" +
+	"ListBlocks\x12\x1f.tidewater.v1.ListBlocksRequest\x1a .tidewater.v1.ListBlocksResponse\x12X\n" +
+	"\rListHandovers\x12\".tidewater.v1.ListHandoversRequest\x1a#.tidewater.v1.ListHandoversResponse\x12T\n" +
 	"\vWatchBlocks\x12 .tidewater.v1.WatchBlocksRequest\x1a!.tidewater.v1.WatchBlocksResponse0\x01\x12O\n" +
 	"\n" +
 	"GetNetwork\x12\x1f.tidewater.v1.GetNetworkRequest\x1a .tidewater.v1.GetNetworkResponse\x12U\n" +
@@ -2466,7 +2649,7 @@ func file_tidewater_v1_desk_proto_rawDescGZIP() []byte {
 }
 
 var file_tidewater_v1_desk_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_tidewater_v1_desk_proto_msgTypes = make([]protoimpl.MessageInfo, 36)
+var file_tidewater_v1_desk_proto_msgTypes = make([]protoimpl.MessageInfo, 39)
 var file_tidewater_v1_desk_proto_goTypes = []any{
 	(Stage)(0),                       // 0: tidewater.v1.Stage
 	(Condition)(0),                   // 1: tidewater.v1.Condition
@@ -2497,15 +2680,18 @@ var file_tidewater_v1_desk_proto_goTypes = []any{
 	(*ListBlocksRequest)(nil),        // 26: tidewater.v1.ListBlocksRequest
 	(*ListBlocksResponse)(nil),       // 27: tidewater.v1.ListBlocksResponse
 	(*ProvenBlock)(nil),              // 28: tidewater.v1.ProvenBlock
-	(*WatchBlocksRequest)(nil),       // 29: tidewater.v1.WatchBlocksRequest
-	(*WatchBlocksResponse)(nil),      // 30: tidewater.v1.WatchBlocksResponse
-	(*GetNetworkRequest)(nil),        // 31: tidewater.v1.GetNetworkRequest
-	(*GetNetworkResponse)(nil),       // 32: tidewater.v1.GetNetworkResponse
-	(*CatchUp)(nil),                  // 33: tidewater.v1.CatchUp
-	(*ListEvidenceRequest)(nil),      // 34: tidewater.v1.ListEvidenceRequest
-	(*ListEvidenceResponse)(nil),     // 35: tidewater.v1.ListEvidenceResponse
-	(*Evidence)(nil),                 // 36: tidewater.v1.Evidence
-	nil,                              // 37: tidewater.v1.Acknowledgement.RejectionsEntry
+	(*ListHandoversRequest)(nil),     // 29: tidewater.v1.ListHandoversRequest
+	(*ListHandoversResponse)(nil),    // 30: tidewater.v1.ListHandoversResponse
+	(*Handover)(nil),                 // 31: tidewater.v1.Handover
+	(*WatchBlocksRequest)(nil),       // 32: tidewater.v1.WatchBlocksRequest
+	(*WatchBlocksResponse)(nil),      // 33: tidewater.v1.WatchBlocksResponse
+	(*GetNetworkRequest)(nil),        // 34: tidewater.v1.GetNetworkRequest
+	(*GetNetworkResponse)(nil),       // 35: tidewater.v1.GetNetworkResponse
+	(*CatchUp)(nil),                  // 36: tidewater.v1.CatchUp
+	(*ListEvidenceRequest)(nil),      // 37: tidewater.v1.ListEvidenceRequest
+	(*ListEvidenceResponse)(nil),     // 38: tidewater.v1.ListEvidenceResponse
+	(*Evidence)(nil),                 // 39: tidewater.v1.Evidence
+	nil,                              // 40: tidewater.v1.Acknowledgement.RejectionsEntry
 }
 var file_tidewater_v1_desk_proto_depIdxs = []int32{
 	0,  // 0: tidewater.v1.Block.stage:type_name -> tidewater.v1.Stage
@@ -2515,7 +2701,7 @@ var file_tidewater_v1_desk_proto_depIdxs = []int32{
 	10, // 4: tidewater.v1.SettleResponse.acknowledgement:type_name -> tidewater.v1.Acknowledgement
 	11, // 5: tidewater.v1.SettleResponse.final:type_name -> tidewater.v1.FinalReceipts
 	5,  // 6: tidewater.v1.Acknowledgement.retry:type_name -> tidewater.v1.RetryLater
-	37, // 7: tidewater.v1.Acknowledgement.rejections:type_name -> tidewater.v1.Acknowledgement.RejectionsEntry
+	40, // 7: tidewater.v1.Acknowledgement.rejections:type_name -> tidewater.v1.Acknowledgement.RejectionsEntry
 	12, // 8: tidewater.v1.FinalReceipts.receipts:type_name -> tidewater.v1.SubmissionReceipt
 	3,  // 9: tidewater.v1.GetStatusResponse.statuses:type_name -> tidewater.v1.InstructionStatus
 	2,  // 10: tidewater.v1.WatchOutcomesResponse.block:type_name -> tidewater.v1.Block
@@ -2524,42 +2710,45 @@ var file_tidewater_v1_desk_proto_depIdxs = []int32{
 	0,  // 13: tidewater.v1.ListUnmatchedResponse.stage:type_name -> tidewater.v1.Stage
 	28, // 14: tidewater.v1.ListBlocksResponse.blocks:type_name -> tidewater.v1.ProvenBlock
 	2,  // 15: tidewater.v1.ProvenBlock.block:type_name -> tidewater.v1.Block
-	2,  // 16: tidewater.v1.WatchBlocksResponse.blocks:type_name -> tidewater.v1.Block
-	1,  // 17: tidewater.v1.GetNetworkResponse.condition:type_name -> tidewater.v1.Condition
-	2,  // 18: tidewater.v1.GetNetworkResponse.attested:type_name -> tidewater.v1.Block
-	2,  // 19: tidewater.v1.GetNetworkResponse.final:type_name -> tidewater.v1.Block
-	33, // 20: tidewater.v1.GetNetworkResponse.catch_up:type_name -> tidewater.v1.CatchUp
-	36, // 21: tidewater.v1.ListEvidenceResponse.evidence:type_name -> tidewater.v1.Evidence
-	4,  // 22: tidewater.v1.Acknowledgement.RejectionsEntry.value:type_name -> tidewater.v1.FieldError
-	6,  // 23: tidewater.v1.DeskService.Submit:input_type -> tidewater.v1.SubmitRequest
-	8,  // 24: tidewater.v1.DeskService.Settle:input_type -> tidewater.v1.SettleRequest
-	13, // 25: tidewater.v1.DeskService.GetStatus:input_type -> tidewater.v1.GetStatusRequest
-	15, // 26: tidewater.v1.DeskService.GetAuthorisation:input_type -> tidewater.v1.GetAuthorisationRequest
-	17, // 27: tidewater.v1.DeskService.GetAdmission:input_type -> tidewater.v1.GetAdmissionRequest
-	19, // 28: tidewater.v1.DeskService.WatchOutcomes:input_type -> tidewater.v1.WatchOutcomesRequest
-	21, // 29: tidewater.v1.DeskService.ListPositions:input_type -> tidewater.v1.ListPositionsRequest
-	24, // 30: tidewater.v1.DeskService.ListUnmatched:input_type -> tidewater.v1.ListUnmatchedRequest
-	26, // 31: tidewater.v1.DeskService.ListBlocks:input_type -> tidewater.v1.ListBlocksRequest
-	29, // 32: tidewater.v1.DeskService.WatchBlocks:input_type -> tidewater.v1.WatchBlocksRequest
-	31, // 33: tidewater.v1.DeskService.GetNetwork:input_type -> tidewater.v1.GetNetworkRequest
-	34, // 34: tidewater.v1.DeskService.ListEvidence:input_type -> tidewater.v1.ListEvidenceRequest
-	7,  // 35: tidewater.v1.DeskService.Submit:output_type -> tidewater.v1.SubmitResponse
-	9,  // 36: tidewater.v1.DeskService.Settle:output_type -> tidewater.v1.SettleResponse
-	14, // 37: tidewater.v1.DeskService.GetStatus:output_type -> tidewater.v1.GetStatusResponse
-	16, // 38: tidewater.v1.DeskService.GetAuthorisation:output_type -> tidewater.v1.GetAuthorisationResponse
-	18, // 39: tidewater.v1.DeskService.GetAdmission:output_type -> tidewater.v1.GetAdmissionResponse
-	20, // 40: tidewater.v1.DeskService.WatchOutcomes:output_type -> tidewater.v1.WatchOutcomesResponse
-	22, // 41: tidewater.v1.DeskService.ListPositions:output_type -> tidewater.v1.ListPositionsResponse
-	25, // 42: tidewater.v1.DeskService.ListUnmatched:output_type -> tidewater.v1.ListUnmatchedResponse
-	27, // 43: tidewater.v1.DeskService.ListBlocks:output_type -> tidewater.v1.ListBlocksResponse
-	30, // 44: tidewater.v1.DeskService.WatchBlocks:output_type -> tidewater.v1.WatchBlocksResponse
-	32, // 45: tidewater.v1.DeskService.GetNetwork:output_type -> tidewater.v1.GetNetworkResponse
-	35, // 46: tidewater.v1.DeskService.ListEvidence:output_type -> tidewater.v1.ListEvidenceResponse
-	35, // [35:47] is the sub-list for method output_type
-	23, // [23:35] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	31, // 16: tidewater.v1.ListHandoversResponse.handovers:type_name -> tidewater.v1.Handover
+	2,  // 17: tidewater.v1.WatchBlocksResponse.blocks:type_name -> tidewater.v1.Block
+	1,  // 18: tidewater.v1.GetNetworkResponse.condition:type_name -> tidewater.v1.Condition
+	2,  // 19: tidewater.v1.GetNetworkResponse.attested:type_name -> tidewater.v1.Block
+	2,  // 20: tidewater.v1.GetNetworkResponse.final:type_name -> tidewater.v1.Block
+	36, // 21: tidewater.v1.GetNetworkResponse.catch_up:type_name -> tidewater.v1.CatchUp
+	39, // 22: tidewater.v1.ListEvidenceResponse.evidence:type_name -> tidewater.v1.Evidence
+	4,  // 23: tidewater.v1.Acknowledgement.RejectionsEntry.value:type_name -> tidewater.v1.FieldError
+	6,  // 24: tidewater.v1.DeskService.Submit:input_type -> tidewater.v1.SubmitRequest
+	8,  // 25: tidewater.v1.DeskService.Settle:input_type -> tidewater.v1.SettleRequest
+	13, // 26: tidewater.v1.DeskService.GetStatus:input_type -> tidewater.v1.GetStatusRequest
+	15, // 27: tidewater.v1.DeskService.GetAuthorisation:input_type -> tidewater.v1.GetAuthorisationRequest
+	17, // 28: tidewater.v1.DeskService.GetAdmission:input_type -> tidewater.v1.GetAdmissionRequest
+	19, // 29: tidewater.v1.DeskService.WatchOutcomes:input_type -> tidewater.v1.WatchOutcomesRequest
+	21, // 30: tidewater.v1.DeskService.ListPositions:input_type -> tidewater.v1.ListPositionsRequest
+	24, // 31: tidewater.v1.DeskService.ListUnmatched:input_type -> tidewater.v1.ListUnmatchedRequest
+	26, // 32: tidewater.v1.DeskService.ListBlocks:input_type -> tidewater.v1.ListBlocksRequest
+	29, // 33: tidewater.v1.DeskService.ListHandovers:input_type -> tidewater.v1.ListHandoversRequest
+	32, // 34: tidewater.v1.DeskService.WatchBlocks:input_type -> tidewater.v1.WatchBlocksRequest
+	34, // 35: tidewater.v1.DeskService.GetNetwork:input_type -> tidewater.v1.GetNetworkRequest
+	37, // 36: tidewater.v1.DeskService.ListEvidence:input_type -> tidewater.v1.ListEvidenceRequest
+	7,  // 37: tidewater.v1.DeskService.Submit:output_type -> tidewater.v1.SubmitResponse
+	9,  // 38: tidewater.v1.DeskService.Settle:output_type -> tidewater.v1.SettleResponse
+	14, // 39: tidewater.v1.DeskService.GetStatus:output_type -> tidewater.v1.GetStatusResponse
+	16, // 40: tidewater.v1.DeskService.GetAuthorisation:output_type -> tidewater.v1.GetAuthorisationResponse
+	18, // 41: tidewater.v1.DeskService.GetAdmission:output_type -> tidewater.v1.GetAdmissionResponse
+	20, // 42: tidewater.v1.DeskService.WatchOutcomes:output_type -> tidewater.v1.WatchOutcomesResponse
+	22, // 43: tidewater.v1.DeskService.ListPositions:output_type -> tidewater.v1.ListPositionsResponse
+	25, // 44: tidewater.v1.DeskService.ListUnmatched:output_type -> tidewater.v1.ListUnmatchedResponse
+	27, // 45: tidewater.v1.DeskService.ListBlocks:output_type -> tidewater.v1.ListBlocksResponse
+	30, // 46: tidewater.v1.DeskService.ListHandovers:output_type -> tidewater.v1.ListHandoversResponse
+	33, // 47: tidewater.v1.DeskService.WatchBlocks:output_type -> tidewater.v1.WatchBlocksResponse
+	35, // 48: tidewater.v1.DeskService.GetNetwork:output_type -> tidewater.v1.GetNetworkResponse
+	38, // 49: tidewater.v1.DeskService.ListEvidence:output_type -> tidewater.v1.ListEvidenceResponse
+	37, // [37:50] is the sub-list for method output_type
+	24, // [24:37] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_tidewater_v1_desk_proto_init() }
@@ -2573,14 +2762,14 @@ func file_tidewater_v1_desk_proto_init() {
 		(*SettleResponse_Final)(nil),
 	}
 	file_tidewater_v1_desk_proto_msgTypes[22].OneofWrappers = []any{}
-	file_tidewater_v1_desk_proto_msgTypes[30].OneofWrappers = []any{}
+	file_tidewater_v1_desk_proto_msgTypes[33].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tidewater_v1_desk_proto_rawDesc), len(file_tidewater_v1_desk_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   36,
+			NumMessages:   39,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

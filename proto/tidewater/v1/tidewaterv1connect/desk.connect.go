@@ -59,6 +59,9 @@ const (
 	DeskServiceListUnmatchedProcedure = "/tidewater.v1.DeskService/ListUnmatched"
 	// DeskServiceListBlocksProcedure is the fully-qualified name of the DeskService's ListBlocks RPC.
 	DeskServiceListBlocksProcedure = "/tidewater.v1.DeskService/ListBlocks"
+	// DeskServiceListHandoversProcedure is the fully-qualified name of the DeskService's ListHandovers
+	// RPC.
+	DeskServiceListHandoversProcedure = "/tidewater.v1.DeskService/ListHandovers"
 	// DeskServiceWatchBlocksProcedure is the fully-qualified name of the DeskService's WatchBlocks RPC.
 	DeskServiceWatchBlocksProcedure = "/tidewater.v1.DeskService/WatchBlocks"
 	// DeskServiceGetNetworkProcedure is the fully-qualified name of the DeskService's GetNetwork RPC.
@@ -93,6 +96,9 @@ type DeskServiceClient interface {
 	ListUnmatched(context.Context, *v1.ListUnmatchedRequest) (*v1.ListUnmatchedResponse, error)
 	// ListBlocks lists final blocks with their proofs.
 	ListBlocks(context.Context, *v1.ListBlocksRequest) (*v1.ListBlocksResponse, error)
+	// ListHandovers lists the proofs of the changes of the stake table, which a verifier
+	// needs beside the genesis file. Every node answers, even a leaf or one that is catching up.
+	ListHandovers(context.Context, *v1.ListHandoversRequest) (*v1.ListHandoversResponse, error)
 	// WatchBlocks streams each block as this node finds it attested, then final.
 	WatchBlocks(context.Context, *v1.WatchBlocksRequest) (*connect.ServerStreamForClient[v1.WatchBlocksResponse], error)
 	// GetNetwork says how this node and the network are doing.
@@ -166,6 +172,12 @@ func NewDeskServiceClient(httpClient connect.HTTPClient, baseURL string, opts ..
 			connect.WithSchema(deskServiceMethods.ByName("ListBlocks")),
 			connect.WithClientOptions(opts...),
 		),
+		listHandovers: connect.NewClient[v1.ListHandoversRequest, v1.ListHandoversResponse](
+			httpClient,
+			baseURL+DeskServiceListHandoversProcedure,
+			connect.WithSchema(deskServiceMethods.ByName("ListHandovers")),
+			connect.WithClientOptions(opts...),
+		),
 		watchBlocks: connect.NewClient[v1.WatchBlocksRequest, v1.WatchBlocksResponse](
 			httpClient,
 			baseURL+DeskServiceWatchBlocksProcedure,
@@ -198,6 +210,7 @@ type deskServiceClient struct {
 	listPositions    *connect.Client[v1.ListPositionsRequest, v1.ListPositionsResponse]
 	listUnmatched    *connect.Client[v1.ListUnmatchedRequest, v1.ListUnmatchedResponse]
 	listBlocks       *connect.Client[v1.ListBlocksRequest, v1.ListBlocksResponse]
+	listHandovers    *connect.Client[v1.ListHandoversRequest, v1.ListHandoversResponse]
 	watchBlocks      *connect.Client[v1.WatchBlocksRequest, v1.WatchBlocksResponse]
 	getNetwork       *connect.Client[v1.GetNetworkRequest, v1.GetNetworkResponse]
 	listEvidence     *connect.Client[v1.ListEvidenceRequest, v1.ListEvidenceResponse]
@@ -276,6 +289,15 @@ func (c *deskServiceClient) ListBlocks(ctx context.Context, req *v1.ListBlocksRe
 	return nil, err
 }
 
+// ListHandovers calls tidewater.v1.DeskService.ListHandovers.
+func (c *deskServiceClient) ListHandovers(ctx context.Context, req *v1.ListHandoversRequest) (*v1.ListHandoversResponse, error) {
+	response, err := c.listHandovers.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // WatchBlocks calls tidewater.v1.DeskService.WatchBlocks.
 func (c *deskServiceClient) WatchBlocks(ctx context.Context, req *v1.WatchBlocksRequest) (*connect.ServerStreamForClient[v1.WatchBlocksResponse], error) {
 	return c.watchBlocks.CallServerStream(ctx, connect.NewRequest(req))
@@ -324,6 +346,9 @@ type DeskServiceHandler interface {
 	ListUnmatched(context.Context, *v1.ListUnmatchedRequest) (*v1.ListUnmatchedResponse, error)
 	// ListBlocks lists final blocks with their proofs.
 	ListBlocks(context.Context, *v1.ListBlocksRequest) (*v1.ListBlocksResponse, error)
+	// ListHandovers lists the proofs of the changes of the stake table, which a verifier
+	// needs beside the genesis file. Every node answers, even a leaf or one that is catching up.
+	ListHandovers(context.Context, *v1.ListHandoversRequest) (*v1.ListHandoversResponse, error)
 	// WatchBlocks streams each block as this node finds it attested, then final.
 	WatchBlocks(context.Context, *v1.WatchBlocksRequest, *connect.ServerStream[v1.WatchBlocksResponse]) error
 	// GetNetwork says how this node and the network are doing.
@@ -393,6 +418,12 @@ func NewDeskServiceHandler(svc DeskServiceHandler, opts ...connect.HandlerOption
 		connect.WithSchema(deskServiceMethods.ByName("ListBlocks")),
 		connect.WithHandlerOptions(opts...),
 	)
+	deskServiceListHandoversHandler := connect.NewUnaryHandlerSimple(
+		DeskServiceListHandoversProcedure,
+		svc.ListHandovers,
+		connect.WithSchema(deskServiceMethods.ByName("ListHandovers")),
+		connect.WithHandlerOptions(opts...),
+	)
 	deskServiceWatchBlocksHandler := connect.NewServerStreamHandlerSimple(
 		DeskServiceWatchBlocksProcedure,
 		svc.WatchBlocks,
@@ -431,6 +462,8 @@ func NewDeskServiceHandler(svc DeskServiceHandler, opts ...connect.HandlerOption
 			deskServiceListUnmatchedHandler.ServeHTTP(w, r)
 		case DeskServiceListBlocksProcedure:
 			deskServiceListBlocksHandler.ServeHTTP(w, r)
+		case DeskServiceListHandoversProcedure:
+			deskServiceListHandoversHandler.ServeHTTP(w, r)
 		case DeskServiceWatchBlocksProcedure:
 			deskServiceWatchBlocksHandler.ServeHTTP(w, r)
 		case DeskServiceGetNetworkProcedure:
@@ -480,6 +513,10 @@ func (UnimplementedDeskServiceHandler) ListUnmatched(context.Context, *v1.ListUn
 
 func (UnimplementedDeskServiceHandler) ListBlocks(context.Context, *v1.ListBlocksRequest) (*v1.ListBlocksResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tidewater.v1.DeskService.ListBlocks is not implemented"))
+}
+
+func (UnimplementedDeskServiceHandler) ListHandovers(context.Context, *v1.ListHandoversRequest) (*v1.ListHandoversResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tidewater.v1.DeskService.ListHandovers is not implemented"))
 }
 
 func (UnimplementedDeskServiceHandler) WatchBlocks(context.Context, *v1.WatchBlocksRequest, *connect.ServerStream[v1.WatchBlocksResponse]) error {

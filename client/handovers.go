@@ -1,0 +1,189 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/tidewater-clearing/tidewater/genesis"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/access"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
+	v1 "github.com/tidewater-clearing/tidewater/proto/tidewater/v1"
+	"github.com/tidewater-clearing/tidewater/receipt"
+)
+
+// The stake table changes, and each change has a handover that proves it to whoever knows the table
+// before. So handovers can be taken from anyone, and the client asks whichever node has puzzled it: by a
+// proof that names a later table, by a key that it doesn't know, or by saying that it is no relay.
+
+// Verifier returns what checks the client's receipts. It has every handover that the client has learned of.
+func (c *Client) Verifier() *receipt.Verifier { return c.receipts }
+
+// FetchHandovers asks some nodes, relays first, for handovers that the client lacks. The client does
+// so by itself whenever it needs one. This is for keeping a file up to date that is used offline.
+func (c *Client) FetchHandovers(ctx context.Context) (err error) {
+	var addresses []string
+	c.mutex.Lock()
+	for _, relay := range c.candidates {
+		addresses = append(addresses, relay.Address)
+	}
+	c.mutex.Unlock()
+	for _, node := range c.options.Nodes {
+		if !slices.Contains(addresses, node.Address) {
+			addresses = append(addresses, node.Address)
+		}
+	}
+	for some := range slices.Chunk(addresses, poolSize) {
+		if err = c.fetchFromAll(ctx, some); err == nil || ctx.Err() != nil {
+			break
+		}
+	}
+	return err
+}
+
+// fetchFromAll succeeds if any node answers. It then waits for the others as long as they bring news,
+// so that one which hides the latest handovers gains nothing by being quick.
+func (c *Client) fetchFromAll(ctx context.Context, addresses []string) (err error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	failures, answered := make(chan error, len(addresses)), false
+	for _, address := range addresses {
+		go func() { failures <- c.fetchFromStranger(ctx, address) }()
+	}
+	for waiting := len(addresses); waiting > 0; {
+		had := c.receipts.Epoch()
+		select {
+		case err = <-failures:
+			waiting, answered = waiting-1, answered || err == nil
+		case <-time.After(searchDelay):
+			if answered && c.receipts.Epoch() == had {
+				return nil
+			}
+		}
+	}
+	if answered {
+		return nil
+	}
+	return err
+}
+
+// FetchHandovers is Client.FetchHandovers at this node, which may be a leaf.
+func (n *Connection) FetchHandovers(ctx context.Context) error {
+	c := n.client
+	for {
+		had := c.receipts.Epoch()
+		page, err := n.listHandovers(ctx, had)
+		if err != nil {
+			return err
+		}
+		for _, handover := range page.Handovers {
+			if err := c.receipts.Extend(handover.GetProof()); errors.Is(err, epoch.ErrUnknownKind) {
+				return fmt.Errorf("this client is too old for the chain: %w", err)
+			} else if err != nil {
+				return fmt.Errorf("%w: %w", ErrForged, err)
+			}
+		}
+		if !page.More || c.receipts.Epoch() == had {
+			return nil
+		}
+	}
+}
+
+func (n *Connection) listHandovers(ctx context.Context, after uint32) (*v1.ListHandoversResponse, error) {
+	ctx, cancel := context.WithTimeout(ctx, queryTimeout)
+	defer cancel()
+	return n.settler.ListHandovers(ctx, &v1.ListHandoversRequest{AfterEpoch: after})
+}
+
+// fetchFromStranger fetches handovers without knowing who answers. Nothing else is sent on such a connection.
+func (c *Client) fetchFromStranger(ctx context.Context, address string) error {
+	n := &Connection{client: c}
+	n.ctx, n.close = context.WithCancel(c.ctx)
+	defer n.Close()
+	base, _, _ := parseAddress(address)
+	n.open(base, access.KeyTLS(func(genesis.Key) error { return nil }))
+	return n.FetchHandovers(ctx)
+}
+
+// awaitHandovers fetches them up to an epoch. A block that both tables have attested can prove an
+// earlier one final a moment before they have sealed any, so it is patient.
+func (n *Connection) awaitHandovers(ctx context.Context, missing *receipt.MissingHandoverError) error {
+	ctx, cancel := context.WithTimeout(ctx, answerTimeout)
+	defer cancel()
+	for n.client.receipts.Epoch() < missing.Need {
+		err := n.FetchHandovers(ctx)
+		if n.client.receipts.Epoch() >= missing.Need {
+			break
+		}
+		if err != nil {
+			return fmt.Errorf("a proof can't be checked: %w: %w", missing, err)
+		}
+		select {
+		case <-time.After(handoverPause):
+		case <-ctx.Done():
+		}
+	}
+	return nil
+}
+
+// proven verifies something that a node has sent, with whatever handovers that takes.
+func proven[Proof any](ctx context.Context, n *Connection, verify func([]byte) (Proof, error), data []byte) (Proof, error) {
+	for {
+		proof, err := verify(data)
+		missing, isMissing := errors.AsType[*receipt.MissingHandoverError](err)
+		switch {
+		case err == nil:
+			return proof, nil
+		case !isMissing:
+			return proof, fmt.Errorf("%w: %w", ErrForged, err)
+		}
+		if err := n.awaitHandovers(ctx, missing); err != nil {
+			return proof, err
+		}
+	}
+}
+
+// pin saves each new handover, so that no later run believes the table that it retired.
+// saved is the latest epoch that the file has. It looks once more as the client closes.
+func (c *Client) pin(saved uint32) {
+	for open := c.options.Handovers != ""; open; {
+		open = c.wait(sweepInterval)
+		if latest := c.receipts.Epoch(); latest > saved {
+			saved = latest
+			if err := c.receipts.SaveHandovers(c.options.Handovers); err != nil && c.options.Warn != nil {
+				c.options.Warn(fmt.Errorf("the handover to epoch %d was not saved: %w", latest, err))
+			}
+		}
+	}
+}
+
+// search finds the way back when every relay that the client knows of has gone. Some
+// that it takes for leaves may be relays by now, and any of them can prove so.
+func (c *Client) search() {
+	lastServed := time.Now()
+	for c.wait(redialTime) {
+		c.mutex.Lock()
+		if slices.ContainsFunc(c.links, func(l *link) bool { return l.serving }) {
+			lastServed = time.Now()
+		}
+		c.mutex.Unlock()
+		if time.Since(lastServed) > searchDelay {
+			ctx, cancel := context.WithTimeout(c.ctx, answerTimeout)
+			c.fetchFromStranger(ctx, c.options.Nodes[rand.IntN(len(c.options.Nodes))].Address) // If it fails, another is next.
+			cancel()
+		}
+	}
+}
+
+// wait reports whether the client is still open after a while.
+func (c *Client) wait(duration time.Duration) bool {
+	select {
+	case <-time.After(duration):
+		return true
+	case <-c.ctx.Done():
+		return false
+	}
+}

@@ -1,0 +1,166 @@
+package client
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
+	"github.com/tidewater-clearing/tidewater/receipt"
+)
+
+var errOutdated = errors.New("it is no longer a relay with that key and address")
+
+// A table is an epoch as the client uses it: who is a relay, with what stake, and where.
+type table struct {
+	*epoch.Epoch
+	network *chain.Network
+	// since is the height of its handover.
+	since uint64
+}
+
+func latestTable(verifier *receipt.Verifier) table {
+	history := verifier.History()
+	t := table{Epoch: history.Latest()}
+	t.network, _ = history.Network(chain.Alone(t.Number)) // Can't fail: it was made to check its handover.
+	if t.Number > 0 {
+		t.since = history.Handovers(t.Number-1, 1)[0].Header.Height
+	}
+	return t
+}
+
+// rank lists the relays that have an address, and the nodes that are not known by name, in an order
+// drawn by stake. Faults are bounded in stake, not in number, so that keeps most of the pool sound.
+func (t table) rank(options *Options) (candidates []*candidate) {
+	named, known := map[string]bool{}, map[string]stake.Index{}
+	for index, validator := range slices.Backward(t.Validators) {
+		known[validator.Name] = stake.Index(index)
+	}
+	for place, node := range options.Nodes {
+		validator, found := known[node.Name]
+		if !found || node.Name == "" {
+			candidates = append(candidates, &candidate{Node: node, listed: node, place: place, weight: 1})
+			continue
+		}
+		named[node.Name] = true
+		if t.network.IsRelay(validator) {
+			candidates = append(candidates, t.relay(validator, node))
+		}
+	}
+	for _, relay := range t.network.Relays() {
+		row := &t.Validators[relay]
+		if _, usable := t.published(relay); usable && len(named) > 0 && !options.OnlyNodes && (!named[row.Name] || known[row.Name] != relay) {
+			candidates = append(candidates, t.relay(relay, Node{Address: row.Addresses.API, Name: row.Name}))
+		}
+	}
+	for _, next := range candidates {
+		next.drawTurn(0)
+	}
+	slices.SortFunc(candidates, func(a, b *candidate) int { return cmp.Compare(a.turn, b.turn) })
+	return candidates
+}
+
+// relay prefers the address on the chain, which is the newer. But the listed one may be the only way through a desk's firewall.
+func (t table) relay(validator stake.Index, listed Node) *candidate {
+	relay := &candidate{Node: listed, listed: listed, weight: float64(t.network.Table.Of(validator))}
+	if address, usable := t.published(validator); usable && address != listed.Address {
+		relay.Address, relay.published, relay.otherAddress = address, address, listed.Address
+	}
+	return relay
+}
+
+func (t table) published(validator stake.Index) (address string, usable bool) {
+	address = t.Validators[validator].Addresses.API
+	_, observer, err := parseAddress(address)
+	return address, err == nil && observer == nil
+}
+
+func checkNodes(nodes []Node) error {
+	if len(nodes) == 0 {
+		return errors.New("nodes: give at least one")
+	}
+	for _, node := range nodes {
+		if _, _, err := parseAddress(node.Address); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (t table) allLeaves() error {
+	return fmt.Errorf("nodes: all are leaves in epoch %d; only relays serve desks, such as %s", t.Number, t.Validators[t.network.Table.Largest()[0]].Name)
+}
+
+// followTable brings the pool into line with the latest handover. What is known of a node that
+// stays as it was is kept. A link to any other is outdated: see retireLinks.
+func (c *Client) followTable(now time.Time) {
+	if c.receipts.Epoch() == c.table.Number {
+		return
+	}
+	c.table = latestTable(c.receipts)
+	if c.finalEpoch < c.table.Number && c.final > c.table.since {
+		c.final = c.table.since // Only a retired table can have signed for such a height.
+	}
+	kept := slices.Clone(c.candidates)
+	for _, l := range c.links {
+		if l.connection.isLeaf() || l.connection.hasOldKey() {
+			kept = slices.DeleteFunc(kept, func(n *candidate) bool { return n == l.node })
+		}
+	}
+	c.candidates = c.table.rank(&c.options)
+	for i, fresh := range c.candidates {
+		if at := slices.IndexFunc(kept, fresh.isSameNode); at >= 0 {
+			c.candidates[i], kept = kept[at].reweigh(fresh.weight), slices.Delete(kept, at, at+1)
+		}
+		c.candidates[i].drawTurn(c.turn)
+	}
+	for _, l := range c.links {
+		if !slices.Contains(c.candidates, l.node) && l.outdatedAt.IsZero() {
+			l.outdatedAt = now
+		}
+	}
+}
+
+func (n *candidate) isSameNode(other *candidate) bool {
+	return n.listed == other.listed && n.published == other.published
+}
+
+// reweigh also gives a node that was found to be a leaf another chance.
+func (n *candidate) reweigh(weight float64) *candidate {
+	n.weight = weight
+	if n.wasLeaf {
+		n.wasLeaf, n.redialAt = false, time.Time{}
+	}
+	return n
+}
+
+// retireLinks drops outdated links once enough others work. They serve until then, since a
+// change may replace every relay's key at once, and no instruction should wait for new connections.
+func (c *Client) retireLinks(now time.Time) {
+	fresh := 0
+	for _, l := range c.links {
+		if l.working && l.outdatedAt.IsZero() {
+			fresh++
+		}
+	}
+	enough := 2*fresh > min(len(c.candidates), poolSize)
+	for _, l := range slices.Clone(c.links) {
+		if !l.outdatedAt.IsZero() && (enough || now.Sub(l.outdatedAt) > answerTimeout) {
+			c.drop(l, errOutdated, now)
+		}
+	}
+}
+
+// currentLinks counts those that are not outdated.
+func (p *nodePool) currentLinks() (count int) {
+	for _, l := range p.links {
+		if l.outdatedAt.IsZero() {
+			count++
+		}
+	}
+	return count
+}

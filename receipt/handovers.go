@@ -1,0 +1,133 @@
+package receipt
+
+import (
+	"bytes"
+	"encoding/hex"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"math"
+	"os"
+	"path/filepath"
+
+	"github.com/tidewater-clearing/tidewater/genesis"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
+)
+
+const handoversFormat = "tidewater handovers 1"
+
+// HandoversBeside returns where the file of handovers is kept, given where the genesis file is.
+func HandoversBeside(genesisPath string) string {
+	return filepath.Join(filepath.Dir(genesisPath), "handovers.json")
+}
+
+// A MissingHandoverError means that a proof names a later stake table than the verifier's handovers
+// reach. It may be genuine or forged: extend the verifier, and try again.
+type MissingHandoverError struct {
+	// Have is the verifier's latest epoch, and Need the one that the proof names.
+	Have, Need uint32
+}
+
+func (e *MissingHandoverError) Error() string {
+	return fmt.Sprintf("it names the stake table of epoch %d, and the handovers known here reach only epoch %d", e.Need, e.Have)
+}
+
+// Epoch returns the number of the latest stake table that the verifier has a handover to, or 0.
+func (v *Verifier) Epoch() uint32 { return v.history.Latest().Number }
+
+// History gives the stake tables that the verifier knows.
+func (v *Verifier) History() *epoch.History { return v.history }
+
+// Extend checks the handover that follows the verifier's last, and adds it. From then on, the table
+// that it retires proves nothing about later blocks. A handover that is known already is ignored.
+func (v *Verifier) Extend(encoded []byte) error {
+	handover, err := epoch.DecodeHandover(encoded)
+	if err != nil {
+		return err
+	}
+	if handover.Change.Base == v.history.Latest().ID {
+		v.scheme.prepare(handover.Change.Possessions())
+	}
+	return v.history.Extend(handover)
+}
+
+// handoversFile is the JSON of a file of handovers.
+type handoversFile struct {
+	Format    string       `json:"format"`
+	ChainID   genesis.Hash `json:"chain_id"`
+	Handovers []string     `json:"handovers"`
+}
+
+// ReadHandovers extends the verifier with a file's text. The file needs no trust, since all of it is checked.
+func (v *Verifier) ReadHandovers(text []byte) error {
+	var file handoversFile
+	if err := json.Unmarshal(text, &file); err != nil || file.Format != handoversFormat {
+		return errors.New("not a file of handovers")
+	}
+	if file.ChainID != v.network.ID {
+		return fmt.Errorf("the handovers are of another chain than %v", v.network.ID)
+	}
+	for i, text := range file.Handovers {
+		encoded, err := hex.DecodeString(text)
+		if err == nil {
+			err = v.Extend(encoded)
+		}
+		if err != nil {
+			return fmt.Errorf("handovers[%d]: %w", i, err)
+		}
+	}
+	return nil
+}
+
+// MarshalHandovers returns the text of a file of all the verifier's handovers.
+func (v *Verifier) MarshalHandovers() []byte {
+	file := handoversFile{handoversFormat, v.network.ID, []string{}}
+	for _, handover := range v.history.Handovers(0, math.MaxInt) {
+		file.Handovers = append(file.Handovers, hex.EncodeToString(handover.Append(nil)))
+	}
+	text, _ := json.MarshalIndent(file, "", "  ") // Can't fail: it is all text.
+	return append(text, '\n')
+}
+
+// LoadHandovers is ReadHandovers for a file, which need not exist: there is none until the table first changes.
+func (v *Verifier) LoadHandovers(path string) error {
+	text, err := os.ReadFile(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	if err == nil {
+		err = v.ReadHandovers(text)
+	}
+	if err != nil {
+		return fmt.Errorf("%s: %w", path, err)
+	}
+	return nil
+}
+
+// SaveHandovers writes the verifier's handovers to a file, if it has any. Other programs may share the
+// file, so it first takes in whatever they have added, and leaves alone a file that contradicts it.
+func (v *Verifier) SaveHandovers(path string) error {
+	if err := v.LoadHandovers(path); err != nil || v.Epoch() == 0 {
+		return err
+	}
+	text := v.MarshalHandovers()
+	if saved, _ := os.ReadFile(path); bytes.Equal(saved, text) {
+		return nil
+	}
+	return replaceFile(path, text)
+}
+
+// replaceFile leaves the old file or the new one, whenever the power fails.
+func replaceFile(path string, data []byte) error {
+	file, err := os.CreateTemp(filepath.Dir(path), "."+filepath.Base(path)+"-*")
+	if err != nil {
+		return err
+	}
+	defer os.Remove(file.Name())
+	_, err = file.Write(data)
+	if err := errors.Join(err, file.Chmod(0o644), file.Sync(), file.Close()); err != nil {
+		return err
+	}
+	return os.Rename(file.Name(), path)
+}
