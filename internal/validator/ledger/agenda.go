@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
@@ -218,6 +219,18 @@ func (a *agenda) draft(scheme chain.Scheme) *epoch.Draft {
 // Succession returns the epoch and the change as of the last committed block.
 func (l *Ledger) Succession() *Succession { return l.finalAgenda.Load().Succession }
 
-// Waiting returns the amendments that have been accepted and have not started, as of the last
-// committed block, in the order in which they wait. The caller must not change them.
-func (l *Ledger) Waiting() []*epoch.Amendment { return l.finalAgenda.Load().waiting }
+// Governance is who governs as of a final block, and what is under way. Nothing in it may be changed.
+type Governance struct {
+	Height uint64
+	*Succession
+	// Waiting are the amendments that have been accepted and have not started, in the order in which they wait.
+	Waiting []*epoch.Amendment
+	Roles   genesis.Roles
+	Notices []Notice
+}
+
+// Governance is as of the last committed block.
+func (l *Ledger) Governance() Governance {
+	final := l.finalAgenda.Load()
+	return Governance{final.height, final.Succession, final.waiting, final.members.roles, final.members.notices()}
+}

@@ -148,7 +148,7 @@ func (c *council) body(in instruction.Instruction) []byte {
 // run commits a block, after undoing it once. The ledger then goes on from its own snapshot.
 func (c *council) run(block Block, instructions ...instruction.Instruction) (outcomes []instruction.Outcome) {
 	c.Helper()
-	block.Time = c.now
+	block.Time, c.serial = c.now, max(c.serial, uint64(c.now))
 	for _, in := range instructions {
 		block.Bodies = append(block.Bodies, c.body(in))
 	}
@@ -179,8 +179,8 @@ func (c *council) restart() {
 func (c *council) compare() {
 	got, want := c.Succession(), c.naive.Agenda
 	same := func(a, b *epoch.Amendment) bool { return bytes.Equal(a.Append(nil), b.Append(nil)) }
-	if got.Epoch.ID != want.Epoch.ID || got.ChangeHash() != (&Succession{Next: want.Next}).ChangeHash() || !slices.EqualFunc(c.Waiting(), want.Waiting, same) {
-		c.Fatalf("got %+v with %d waiting, want %+v", got, len(c.Waiting()), want)
+	if got.Epoch.ID != want.Epoch.ID || got.ChangeHash() != (&Succession{Next: want.Next}).ChangeHash() || !slices.EqualFunc(c.Governance().Waiting, want.Waiting, same) {
+		c.Fatalf("got %+v with %d waiting, want %+v", got, len(c.Governance().Waiting), want)
 	}
 	if got.Change == nil {
 		return
@@ -221,6 +221,7 @@ func TestABadAmendmentGetsAClearErrorAndChangesNothing(t *testing.T) {
 	everyone := []epoch.Stake{{Validator: 0}, {Validator: 1}, {Validator: 2}, {Validator: 3}}
 	byAnother := c.rotate(1)
 	byAnother.Kind, byAnother.By, byAnother.Key = instruction.Amend, 2, instruction.Key{}
+	tooLate := c.carry(&epoch.Amendment{Terms: &epoch.SetStakes{}, Serial: math.MaxUint64}, 0)
 	for reason, in := range map[string]instruction.Instruction{
 		"proof of possession":  c.approved(&epoch.SetStakes{Newcomers: []epoch.Newcomer{unproven}}, 0, 1),
 		"used twice":           c.rotateTo(2, stolen),
@@ -229,13 +230,14 @@ func TestABadAmendmentGetsAClearErrorAndChangesNothing(t *testing.T) {
 		"too few signatures":   c.approved(&epoch.SetStakes{Stakes: everyone[:1]}, 0),
 		"2 is not an operator": c.approved(&epoch.SetStakes{Stakes: everyone[:1]}, 0, 2),
 		"9 is not an operator": c.approved(&epoch.SetOperators{Operators: []epoch.Operator{{Member: 9, Key: unproven.NetworkKey}}, Threshold: 1}, 0, 1),
+		"within a week":        tooLate,
 		"only validator 1":     byAnother,
 		"is not signed":        c.accuse(1, c.signerOf(2), instruction.Anyone),
 	} {
 		if got := c.objection(in); !strings.Contains(got, reason) {
 			t.Errorf("the admission check says %q, and not %q", got, reason)
 		}
-		if c.expect(instruction.AmendmentRefused, in); len(c.Waiting()) > 0 || c.Succession().Change != nil {
+		if c.expect(instruction.AmendmentRefused, in); len(c.Governance().Waiting) > 0 || c.Succession().Change != nil {
 			t.Fatalf("%s: it is on the agenda", reason)
 		}
 	}
@@ -293,8 +295,8 @@ func TestManyValidatorsRotateAtOnceInBoundedSteps(t *testing.T) {
 	for range 3 {
 		c.complete()
 	}
-	if len(c.Waiting()) > 0 || slices.ContainsFunc(c.Succession().Epoch.Validators, func(v epoch.Validator) bool { return v.KeySince == 0 }) {
-		t.Errorf("%d still wait", len(c.Waiting()))
+	if len(c.Governance().Waiting) > 0 || slices.ContainsFunc(c.Succession().Epoch.Validators, func(v epoch.Validator) bool { return v.KeySince == 0 }) {
+		t.Errorf("%d still wait", len(c.Governance().Waiting))
 	}
 }
 

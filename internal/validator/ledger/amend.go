@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -29,6 +30,9 @@ const (
 	// formerKeyLife is how long a key that has been replaced still convicts. With none, a culprit would
 	// escape by replacing it at once. With no end, a key that had leaked could never be left behind.
 	formerKeyLife = 24 * time.Hour
+	// serialReach is how far a serial, which is a time, may be from the block's. So signatures
+	// that were never used lapse, and a clock that is far ahead can't use up all the serials.
+	serialReach = 7 * 24 * time.Hour
 )
 
 var (
@@ -111,9 +115,13 @@ func (h *hearing) screen(encoded string) (err error) {
 	if h.amendment, err = epoch.DecodeAmendment([]byte(encoded)); err != nil {
 		return err
 	}
-	switch terms := h.amendment.Terms.(type) {
-	case *epoch.Convict:
+	if terms, convicts := h.amendment.Terms.(*epoch.Convict); convicts {
 		return h.screenEvidence(terms)
+	}
+	if serial, reach := h.amendment.Serial, serialReach.Milliseconds(); serial > uint64(h.now+reach) || int64(serial) < h.now-reach {
+		return fmt.Errorf("its serial, %d, must be a time in milliseconds within a week of now", serial)
+	}
+	switch terms := h.amendment.Terms.(type) {
 	case *epoch.RotateKeys:
 		return h.screenRotation(terms)
 	case *epoch.ReplaceOperatorKey:
@@ -230,7 +238,9 @@ func (h *hearing) checkAge(terms *epoch.Convict) error {
 // finalAgenda is the agenda as of a final block, and what the admission check has made of amendments since.
 type finalAgenda struct {
 	*agenda
-	time int64
+	members *members
+	height  uint64
+	time    int64
 
 	mutex    sync.Mutex
 	verdicts map[TermsHash]func() error
@@ -245,7 +255,8 @@ func (l *Ledger) checkAmendment(in *instruction.Instruction) error {
 			return err
 		}
 	}
-	h := &hearing{members: l.finalMembers.Load(), agenda: final.agenda, scheme: l.Scheme, now: final.time, sender: in.By}
+	h := &hearing{members: final.members, agenda: final.agenda, scheme: l.Scheme, sender: in.By}
+	h.now = cmp.Or(final.time, in.Stamp) // The ledger has no time before its first block.
 	err := h.screen(in.Amendment)
 	if err == nil {
 		err = final.ration(in, h.check)()
@@ -272,5 +283,8 @@ func (f *finalAgenda) ration(in *instruction.Instruction, check func() error) fu
 }
 
 func (l *Ledger) publishAgenda(final *layer) {
-	l.finalAgenda.Store(&finalAgenda{agenda: final.agenda, time: final.time, verdicts: map[TermsHash]func() error{}, asked: map[uint64]int{}})
+	l.finalAgenda.Store(&finalAgenda{
+		agenda: final.agenda, members: final.members, height: final.height, time: final.time,
+		verdicts: map[TermsHash]func() error{}, asked: map[uint64]int{},
+	})
 }

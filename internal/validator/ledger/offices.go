@@ -65,9 +65,6 @@ func (x *execution) assign(asset string, subject uint64) instruction.Outcome {
 	return instruction.Settled
 }
 
-// Roles returns who holds each role as of the last committed block.
-func (l *Ledger) Roles() genesis.Roles { return l.finalMembers.Load().roles }
-
 func (e encoder) roles(roles genesis.Roles) {
 	for _, holders := range [][]uint64{roles.Issuers, roles.CashAgents, roles.Operators} {
 		e.number(len(holders))

@@ -56,11 +56,10 @@ func (x *execution) revokeKey(p *prepared) instruction.Outcome {
 	return outcome
 }
 
-// Notices lists those that stand as of the last committed block.
-func (l *Ledger) Notices() (notices []Notice) {
-	for _, m := range l.finalMembers.Load().list {
-		if m.notice != nil {
-			notices = append(notices, *m.notice)
+func (m *members) notices() (notices []Notice) {
+	for _, each := range m.list {
+		if each.notice != nil {
+			notices = append(notices, *each.notice)
 		}
 	}
 	return notices

@@ -78,6 +78,9 @@ func (r *Replica) MemberWithBIC(bic string) (ledger.Member, bool) {
 // Succession returns the final ledger's epoch, and the change to it that is proposed or running.
 func (r *Replica) Succession() *ledger.Succession { return r.view.Load().ledger.Succession() }
 
+// Governance returns who governs the final ledger, and what is under way.
+func (r *Replica) Governance() ledger.Governance { return r.view.Load().ledger.Governance() }
+
 // Positions returns a member's final positions, by account and then asset, and their height.
 func (r *Replica) Positions(member uint64) (uint64, []ledger.Holding) {
 	return r.view.Load().ledger.Positions(member)

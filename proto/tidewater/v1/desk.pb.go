@@ -2440,7 +2440,7 @@ var File_tidewater_v1_desk_proto protoreflect.FileDescriptor
 
 const file_tidewater_v1_desk_proto_rawDesc = "" +
 	"\n" +
-	"\x17tidewater/v1/desk.proto\x12\ftidewater.v1\"\x95\x01\n" +
+	"\x17tidewater/v1/desk.proto\x12\ftidewater.v1\x1a\x1dtidewater/v1/governance.proto\"\x95\x01\n" +
 	"\x05Block\x12)\n" +
 	"\x05stage\x18\x01 \x01(\x0e2\x13.tidewater.v1.StageR\x05stage\x12\x16\n" +
 	"\x06height\x18\x02 \x01(\x04R\x06height\x12\x1c\n" +
@@ -2618,7 +2618,7 @@ const file_tidewater_v1_desk_proto_rawDesc = "" +
 	"\x13CONDITION_EMERGENCY\x10\x02\x12\x15\n" +
 	"\x11CONDITION_STALLED\x10\x03\x12\x19\n" +
 	"\x15CONDITION_CATCHING_UP\x10\x04\x12\x17\n" +
-	"\x13CONDITION_REPAIRING\x10\x052\xdc\b\n" +
+	"\x13CONDITION_REPAIRING\x10\x052\xb6\t\n" +
 	"\vDeskService\x12C\n" +
 	"\x06Submit\x12\x1b.tidewater.v1.SubmitRequest\x1a\x1c.tidewater.v1.SubmitResponse\x12G\n" +
 	"\x06Settle\x12\x1b.tidewater.v1.SettleRequest\x1a\x1c.tidewater.v1.SettleResponse(\x010\x01\x12L\n" +
@@ -2634,7 +2634,8 @@ const file_tidewater_v1_desk_proto_rawDesc = "" +
 	"\vWatchBlocks\x12 .tidewater.v1.WatchBlocksRequest\x1a!.tidewater.v1.WatchBlocksResponse0\x01\x12O\n" +
 	"\n" +
 	"GetNetwork\x12\x1f.tidewater.v1.GetNetworkRequest\x1a .tidewater.v1.GetNetworkResponse\x12U\n" +
-	"\fListEvidence\x12!.tidewater.v1.ListEvidenceRequest\x1a\".tidewater.v1.ListEvidenceResponseBHZFgithub.com/tidewater-clearing/tidewater/proto/tidewater/v1;tidewaterv1b\x06proto3"
+	"\fListEvidence\x12!.tidewater.v1.ListEvidenceRequest\x1a\".tidewater.v1.ListEvidenceResponse\x12X\n" +
+	"\rGetGovernance\x12\".tidewater.v1.GetGovernanceRequest\x1a#.tidewater.v1.GetGovernanceResponseBHZFgithub.com/tidewater-clearing/tidewater/proto/tidewater/v1;tidewaterv1b\x06proto3"
 
 var (
 	file_tidewater_v1_desk_proto_rawDescOnce sync.Once
@@ -2692,6 +2693,8 @@ var file_tidewater_v1_desk_proto_goTypes = []any{
 	(*ListEvidenceResponse)(nil),     // 38: tidewater.v1.ListEvidenceResponse
 	(*Evidence)(nil),                 // 39: tidewater.v1.Evidence
 	nil,                              // 40: tidewater.v1.Acknowledgement.RejectionsEntry
+	(*GetGovernanceRequest)(nil),     // 41: tidewater.v1.GetGovernanceRequest
+	(*GetGovernanceResponse)(nil),    // 42: tidewater.v1.GetGovernanceResponse
 }
 var file_tidewater_v1_desk_proto_depIdxs = []int32{
 	0,  // 0: tidewater.v1.Block.stage:type_name -> tidewater.v1.Stage
@@ -2731,21 +2734,23 @@ var file_tidewater_v1_desk_proto_depIdxs = []int32{
 	32, // 34: tidewater.v1.DeskService.WatchBlocks:input_type -> tidewater.v1.WatchBlocksRequest
 	34, // 35: tidewater.v1.DeskService.GetNetwork:input_type -> tidewater.v1.GetNetworkRequest
 	37, // 36: tidewater.v1.DeskService.ListEvidence:input_type -> tidewater.v1.ListEvidenceRequest
-	7,  // 37: tidewater.v1.DeskService.Submit:output_type -> tidewater.v1.SubmitResponse
-	9,  // 38: tidewater.v1.DeskService.Settle:output_type -> tidewater.v1.SettleResponse
-	14, // 39: tidewater.v1.DeskService.GetStatus:output_type -> tidewater.v1.GetStatusResponse
-	16, // 40: tidewater.v1.DeskService.GetAuthorisation:output_type -> tidewater.v1.GetAuthorisationResponse
-	18, // 41: tidewater.v1.DeskService.GetAdmission:output_type -> tidewater.v1.GetAdmissionResponse
-	20, // 42: tidewater.v1.DeskService.WatchOutcomes:output_type -> tidewater.v1.WatchOutcomesResponse
-	22, // 43: tidewater.v1.DeskService.ListPositions:output_type -> tidewater.v1.ListPositionsResponse
-	25, // 44: tidewater.v1.DeskService.ListUnmatched:output_type -> tidewater.v1.ListUnmatchedResponse
-	27, // 45: tidewater.v1.DeskService.ListBlocks:output_type -> tidewater.v1.ListBlocksResponse
-	30, // 46: tidewater.v1.DeskService.ListHandovers:output_type -> tidewater.v1.ListHandoversResponse
-	33, // 47: tidewater.v1.DeskService.WatchBlocks:output_type -> tidewater.v1.WatchBlocksResponse
-	35, // 48: tidewater.v1.DeskService.GetNetwork:output_type -> tidewater.v1.GetNetworkResponse
-	38, // 49: tidewater.v1.DeskService.ListEvidence:output_type -> tidewater.v1.ListEvidenceResponse
-	37, // [37:50] is the sub-list for method output_type
-	24, // [24:37] is the sub-list for method input_type
+	41, // 37: tidewater.v1.DeskService.GetGovernance:input_type -> tidewater.v1.GetGovernanceRequest
+	7,  // 38: tidewater.v1.DeskService.Submit:output_type -> tidewater.v1.SubmitResponse
+	9,  // 39: tidewater.v1.DeskService.Settle:output_type -> tidewater.v1.SettleResponse
+	14, // 40: tidewater.v1.DeskService.GetStatus:output_type -> tidewater.v1.GetStatusResponse
+	16, // 41: tidewater.v1.DeskService.GetAuthorisation:output_type -> tidewater.v1.GetAuthorisationResponse
+	18, // 42: tidewater.v1.DeskService.GetAdmission:output_type -> tidewater.v1.GetAdmissionResponse
+	20, // 43: tidewater.v1.DeskService.WatchOutcomes:output_type -> tidewater.v1.WatchOutcomesResponse
+	22, // 44: tidewater.v1.DeskService.ListPositions:output_type -> tidewater.v1.ListPositionsResponse
+	25, // 45: tidewater.v1.DeskService.ListUnmatched:output_type -> tidewater.v1.ListUnmatchedResponse
+	27, // 46: tidewater.v1.DeskService.ListBlocks:output_type -> tidewater.v1.ListBlocksResponse
+	30, // 47: tidewater.v1.DeskService.ListHandovers:output_type -> tidewater.v1.ListHandoversResponse
+	33, // 48: tidewater.v1.DeskService.WatchBlocks:output_type -> tidewater.v1.WatchBlocksResponse
+	35, // 49: tidewater.v1.DeskService.GetNetwork:output_type -> tidewater.v1.GetNetworkResponse
+	38, // 50: tidewater.v1.DeskService.ListEvidence:output_type -> tidewater.v1.ListEvidenceResponse
+	42, // 51: tidewater.v1.DeskService.GetGovernance:output_type -> tidewater.v1.GetGovernanceResponse
+	38, // [38:52] is the sub-list for method output_type
+	24, // [24:38] is the sub-list for method input_type
 	24, // [24:24] is the sub-list for extension type_name
 	24, // [24:24] is the sub-list for extension extendee
 	0,  // [0:24] is the sub-list for field type_name
@@ -2756,6 +2761,7 @@ func file_tidewater_v1_desk_proto_init() {
 	if File_tidewater_v1_desk_proto != nil {
 		return
 	}
+	file_tidewater_v1_governance_proto_init()
 	file_tidewater_v1_desk_proto_msgTypes[7].OneofWrappers = []any{
 		(*SettleResponse_Acknowledgement)(nil),
 		(*SettleResponse_Spread)(nil),

@@ -2,6 +2,7 @@ package naive
 
 import (
 	"maps"
+	"math"
 	"slices"
 
 	"github.com/tidewater-clearing/tidewater/genesis"
@@ -114,7 +115,7 @@ func (n *Ledger) amend(in instruction.Instruction, now int64) instruction.Outcom
 	if a.fullAt[in.By]-now > 7*day {
 		return instruction.LimitReached
 	}
-	if err != nil {
+	if err != nil || !convicts(amendment) && math.Abs(float64(amendment.Serial)-float64(now)) > 7*day {
 		return instruction.AmendmentRefused
 	}
 	if refusal := n.screen(in.By, amendment); refusal != 0 {

@@ -69,6 +69,9 @@ const (
 	// DeskServiceListEvidenceProcedure is the fully-qualified name of the DeskService's ListEvidence
 	// RPC.
 	DeskServiceListEvidenceProcedure = "/tidewater.v1.DeskService/ListEvidence"
+	// DeskServiceGetGovernanceProcedure is the fully-qualified name of the DeskService's GetGovernance
+	// RPC.
+	DeskServiceGetGovernanceProcedure = "/tidewater.v1.DeskService/GetGovernance"
 )
 
 // DeskServiceClient is a client for the tidewater.v1.DeskService service.
@@ -105,6 +108,9 @@ type DeskServiceClient interface {
 	GetNetwork(context.Context, *v1.GetNetworkRequest) (*v1.GetNetworkResponse, error)
 	// ListEvidence lists the pairs of votes that break a signing rule.
 	ListEvidence(context.Context, *v1.ListEvidenceRequest) (*v1.ListEvidenceResponse, error)
+	// GetGovernance says which change is under way, who holds which role, and
+	// which members the operators mean to give a new key.
+	GetGovernance(context.Context, *v1.GetGovernanceRequest) (*v1.GetGovernanceResponse, error)
 }
 
 // NewDeskServiceClient constructs a client for the tidewater.v1.DeskService service. By default, it
@@ -196,6 +202,12 @@ func NewDeskServiceClient(httpClient connect.HTTPClient, baseURL string, opts ..
 			connect.WithSchema(deskServiceMethods.ByName("ListEvidence")),
 			connect.WithClientOptions(opts...),
 		),
+		getGovernance: connect.NewClient[v1.GetGovernanceRequest, v1.GetGovernanceResponse](
+			httpClient,
+			baseURL+DeskServiceGetGovernanceProcedure,
+			connect.WithSchema(deskServiceMethods.ByName("GetGovernance")),
+			connect.WithClientOptions(opts...),
+		),
 	}
 }
 
@@ -214,6 +226,7 @@ type deskServiceClient struct {
 	watchBlocks      *connect.Client[v1.WatchBlocksRequest, v1.WatchBlocksResponse]
 	getNetwork       *connect.Client[v1.GetNetworkRequest, v1.GetNetworkResponse]
 	listEvidence     *connect.Client[v1.ListEvidenceRequest, v1.ListEvidenceResponse]
+	getGovernance    *connect.Client[v1.GetGovernanceRequest, v1.GetGovernanceResponse]
 }
 
 // Submit calls tidewater.v1.DeskService.Submit.
@@ -321,6 +334,15 @@ func (c *deskServiceClient) ListEvidence(ctx context.Context, req *v1.ListEviden
 	return nil, err
 }
 
+// GetGovernance calls tidewater.v1.DeskService.GetGovernance.
+func (c *deskServiceClient) GetGovernance(ctx context.Context, req *v1.GetGovernanceRequest) (*v1.GetGovernanceResponse, error) {
+	response, err := c.getGovernance.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // DeskServiceHandler is an implementation of the tidewater.v1.DeskService service.
 type DeskServiceHandler interface {
 	// Submit hands in signed instructions, and can wait for their receipts.
@@ -355,6 +377,9 @@ type DeskServiceHandler interface {
 	GetNetwork(context.Context, *v1.GetNetworkRequest) (*v1.GetNetworkResponse, error)
 	// ListEvidence lists the pairs of votes that break a signing rule.
 	ListEvidence(context.Context, *v1.ListEvidenceRequest) (*v1.ListEvidenceResponse, error)
+	// GetGovernance says which change is under way, who holds which role, and
+	// which members the operators mean to give a new key.
+	GetGovernance(context.Context, *v1.GetGovernanceRequest) (*v1.GetGovernanceResponse, error)
 }
 
 // NewDeskServiceHandler builds an HTTP handler from the service implementation. It returns the path
@@ -442,6 +467,12 @@ func NewDeskServiceHandler(svc DeskServiceHandler, opts ...connect.HandlerOption
 		connect.WithSchema(deskServiceMethods.ByName("ListEvidence")),
 		connect.WithHandlerOptions(opts...),
 	)
+	deskServiceGetGovernanceHandler := connect.NewUnaryHandlerSimple(
+		DeskServiceGetGovernanceProcedure,
+		svc.GetGovernance,
+		connect.WithSchema(deskServiceMethods.ByName("GetGovernance")),
+		connect.WithHandlerOptions(opts...),
+	)
 	return "/tidewater.v1.DeskService/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case DeskServiceSubmitProcedure:
@@ -470,6 +501,8 @@ func NewDeskServiceHandler(svc DeskServiceHandler, opts ...connect.HandlerOption
 			deskServiceGetNetworkHandler.ServeHTTP(w, r)
 		case DeskServiceListEvidenceProcedure:
 			deskServiceListEvidenceHandler.ServeHTTP(w, r)
+		case DeskServiceGetGovernanceProcedure:
+			deskServiceGetGovernanceHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -529,4 +562,8 @@ func (UnimplementedDeskServiceHandler) GetNetwork(context.Context, *v1.GetNetwor
 
 func (UnimplementedDeskServiceHandler) ListEvidence(context.Context, *v1.ListEvidenceRequest) (*v1.ListEvidenceResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tidewater.v1.DeskService.ListEvidence is not implemented"))
+}
+
+func (UnimplementedDeskServiceHandler) GetGovernance(context.Context, *v1.GetGovernanceRequest) (*v1.GetGovernanceResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tidewater.v1.DeskService.GetGovernance is not implemented"))
 }

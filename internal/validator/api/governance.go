@@ -1,0 +1,38 @@
+package api
+
+import (
+	"context"
+	"encoding/hex"
+
+	"google.golang.org/protobuf/proto"
+
+	v1 "github.com/tidewater-clearing/tidewater/proto/tidewater/v1"
+)
+
+// GetGovernance implements the schema. It is public, as a notice of a new key has to be.
+func (s *Server) GetGovernance(ctx context.Context, _ *v1.GetGovernanceRequest) (*v1.GetGovernanceResponse, error) {
+	if err := s.serving(); err != nil {
+		return nil, err
+	}
+	// The answer may have a megabyte, so it takes its turn with the listings.
+	if err := s.listing.Acquire(ctx, 1); err != nil {
+		return nil, err
+	}
+	defer s.listing.Release(1)
+	now := s.backend.Ledger.Governance()
+	response := &v1.GetGovernanceResponse{
+		FinalHeight: now.Height, Epoch: now.Epoch.Number, Started: now.Started, Issuers: now.Roles.Issuers, CashAgents: now.Roles.CashAgents,
+	}
+	if now.Change != nil {
+		response.Change = now.Change.Append(nil)
+	}
+	for _, amendment := range now.Waiting {
+		response.Waiting = append(response.Waiting, amendment.Append(nil))
+	}
+	for _, notice := range now.Notices {
+		response.Notices = append(response.Notices, &v1.KeyNotice{
+			Member: notice.Member, Key: hex.EncodeToString(notice.Key[:]), Version: notice.Version, UntilMs: notice.Until,
+		})
+	}
+	return response, hold(ctx, proto.Size(response))
+}
