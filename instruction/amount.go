@@ -30,8 +30,11 @@ func Decimals(asset string) int {
 }
 
 // FormatAmount writes minor units of a currency or a bond as people do: 49750 of USD is 497.50.
-func FormatAmount(asset string, units uint64) string {
-	digits, decimals := strconv.FormatUint(units, 10), Decimals(asset)
+func FormatAmount(asset string, units uint64) string { return FormatDecimal(units, Decimals(asset)) }
+
+// FormatDecimal writes a number of units, each of which stands for so many decimal places.
+func FormatDecimal(units uint64, decimals int) string {
+	digits := strconv.FormatUint(units, 10)
 	if decimals == 0 {
 		return digits
 	}
@@ -41,20 +44,26 @@ func FormatAmount(asset string, units uint64) string {
 
 var decimalPattern = regexp.MustCompile(`^\+?([0-9]*)(?:\.([0-9]*))?$`)
 
-// ParseAmount is the inverse of FormatAmount. It takes any number of leading and
-// trailing zeros, and never rounds.
+// ParseAmount is the inverse of FormatAmount. It never rounds.
 func ParseAmount(asset, text string) (uint64, error) {
-	parts, decimals := decimalPattern.FindStringSubmatch(text), Decimals(asset)
+	units, valid := ParseDecimal(text, Decimals(asset))
+	if !valid {
+		return 0, invalid("amount", "%.40q is not a number from 0 to %s, or has more decimals than the %d of %s",
+			text, FormatAmount(asset, MaxQuantity), Decimals(asset), asset)
+	}
+	return units, nil
+}
+
+// ParseDecimal is the inverse of FormatDecimal, up to MaxQuantity. It takes any number of zeros at either end.
+func ParseDecimal(text string, decimals int) (units uint64, valid bool) {
+	parts := decimalPattern.FindStringSubmatch(text)
 	if parts == nil || parts[1]+parts[2] == "" {
-		return 0, invalid("amount", "%.40q is not a number such as 497.50", text)
+		return 0, false
 	}
 	fraction := strings.TrimRight(parts[2], "0")
 	if len(fraction) > decimals {
-		return 0, invalid("amount", "%.40q has more decimals than the %d of %s", text, decimals, asset)
+		return 0, false
 	}
 	units, err := strconv.ParseUint("0"+parts[1]+fraction+strings.Repeat("0", decimals-len(fraction)), 10, 64)
-	if err != nil || units > MaxQuantity {
-		return 0, invalid("amount", "%.40q is over the limit of %s", text, FormatAmount(asset, MaxQuantity))
-	}
-	return units, nil
+	return units, err == nil && units <= MaxQuantity
 }

@@ -191,32 +191,3 @@ func TestAFileCanBeSentAgain(t *testing.T) {
 		"new,ISSUE,,,1,8,GB0002634946,3\nsell,FOP,1,8,2,0,GB0002634946,3\n")
 	expect("submit chain.csv --key 1.key --in-order", "2 settled", "")
 }
-
-func TestISO20022(t *testing.T) {
-	example, err := os.ReadFile("../../docs/examples/deliver.sese.023.xml")
-	if err != nil {
-		t.Fatal(err)
-	}
-	if time.Until(time.Now().Truncate(24*time.Hour).Add(24*time.Hour)) < time.Minute {
-		time.Sleep(time.Minute) // The instruction expires at midnight.
-	}
-	_, expect := openDesk(t)
-	message := strings.NewReplacer("XS0000000017", apitest.Bond, "<SfkpgAcct><Id>1<", "<SfkpgAcct><Id>0<", ">500<", ">5<", "497.50", "0.70",
-		"2027-01-04", time.Now().UTC().Format(time.DateOnly)).Replace(string(example))
-	replied := func(name, words string) {
-		t.Helper()
-		if text, err := os.ReadFile("out/" + name); !bytes.Contains(text, []byte(words)) {
-			t.Errorf("%s lacks %s: %v\n%s", name, words, err, text)
-		}
-	}
-	clitest.WriteText(t, ".", "partial.xml", strings.Replace(message, "NPAR", "PART", 1))
-	expect("iso20022 partial.xml --key 1.key --replies out", "", "PrtlSttlmInd")
-	replied("partial.sese.024.xml", "<Rjctd>")
-	clitest.WriteText(t, ".", "sale.xml", message)
-	expect("iso20022 sale.xml --key 1.key --replies out --no-wait", "outcome unmatched", "")
-	replied("sale.sese.024.xml", "<Umtchd>")
-	expect("fund --key 2.key --ref F --to 2/0 --currency USD --amount 1", "outcome settled", "")
-	expect("receive --key 2.key --ref B"+trade, "outcome settled", "")
-	expect("iso20022 sale.xml --key 1.key --replies out", "outcome settled", "")
-	replied("sale.sese.025.xml", `<Amt Ccy="USD">0.70</Amt>`)
-}

@@ -1,80 +1,159 @@
 package main
 
 import (
-	"errors"
 	"fmt"
+	"io"
 	"os"
-	"path/filepath"
+	"strconv"
 	"strings"
-	"time"
 
 	"github.com/spf13/cobra"
 
-	"github.com/tidewater-clearing/tidewater/client"
+	"github.com/tidewater-clearing/tidewater/genesis"
+	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/cli"
 	"github.com/tidewater-clearing/tidewater/internal/desk/iso20022"
 	"github.com/tidewater-clearing/tidewater/receipt"
 )
 
 func newISO20022Command() *cobra.Command {
-	var m messageSubmission
 	command := &cobra.Command{
-		Use:   "iso20022 MESSAGE.xml --key FILE --replies DIR",
-		Short: "Submit a sese.023 instruction, and write sese.024 and sese.025 replies",
-		Long: `Submit an ISO 20022 settlement instruction (sese.023.002.11) as a deliver, a receive or a free
-transfer. A field that the ledger can't honour is an error. docs/desk.md lists those it can.
-
-For MESSAGE.xml it writes MESSAGE.sese.024.xml, a status advice, if the instruction is unmatched,
-cancelled or rejected, and MESSAGE.sese.025.xml, a confirmation, once it has settled. The replies
-prove nothing: keep the --receipt too. Running it again is always safe.`,
-		Example: "  tidewater iso20022 T-7.xml --key desk.key --replies outbox --receipt T-7.json",
-		Args:    cobra.ExactArgs(1),
-		RunE:    func(command *cobra.Command, paths []string) error { return m.submit(command, paths[0]) },
+		Use:   "iso20022",
+		Short: "Connect a back office through ISO 20022 messages",
+		Long:  "Connect a back office through ISO 20022 messages. docs/iso20022.md lists the messages and their fields.",
 	}
-	flags := command.Flags()
-	flags.StringVar(&m.key, "key", "", "the account owner's key `FILE`")
-	flags.StringVar(&m.replies, "replies", "", "write the replies in this `DIR`")
-	flags.Uint8Var(&m.faceDecimals, "face-decimals", 0, "for FaceAmt: 2 if the bond's minor unit is a hundredth of face value, 0 if it is one")
-	m.addNoWait(command)
-	m.addFlags(command)
-	cli.Require(command, "key", "replies")
+	command.AddCommand(newCheckMessagesCommand())
 	return command
 }
 
-type messageSubmission struct {
-	delivery
-	key, replies string
-	faceDecimals uint8
+// addStandingData declares the flags for what a back office's messages take for granted.
+func addStandingData(command *cobra.Command, settings *iso20022.Settings) {
+	settings.TheirAccounts, settings.CashAccounts, settings.FaceDecimals = map[string]string{}, map[string]string{}, map[string]int{}
+	add := func(name, usage string, set func(key, value string) error) {
+		command.Flags().Func(name, usage+"; repeatable", func(setting string) error {
+			key, value, _ := strings.Cut(setting, "=")
+			return set(key, value)
+		})
+	}
+	add("their-account", "a counterparty's account, as `BIC=ACCOUNT`, for messages that name none", func(party, account string) error {
+		settings.TheirAccounts[instruction.FullBIC(party)] = account
+		return instruction.CheckAccountID(account)
+	})
+	add("cash-account", "your own name for an account's cash, such as an IBAN, as `NAME=ACCOUNT`", func(name, account string) error {
+		settings.CashAccounts[name] = account
+		return instruction.CheckAccountID(account)
+	})
+	add("face-decimals", "`ISIN=2` for a bond that was issued in hundredths of face amount", func(isin, text string) error {
+		const mostInAMessage = 5
+		decimals, err := strconv.Atoi(text)
+		if err != nil || decimals < 0 || decimals > mostInAMessage {
+			return fmt.Errorf("the decimals must be from 0 to %d", mostInAMessage)
+		}
+		settings.FaceDecimals[isin] = decimals
+		return instruction.CheckISIN(isin)
+	})
 }
 
-func (m *messageSubmission) submit(command *cobra.Command, path string) error {
-	signer, keyErr := readSigner(m.key)
-	file, genesisErr := m.loadGenesis()
-	text, textErr := os.ReadFile(path)
-	if err := errors.Join(keyErr, genesisErr, textErr, os.MkdirAll(m.replies, 0o755)); err != nil {
-		return err
+func newCheckMessagesCommand() *cobra.Command {
+	var c messageCheck
+	command := &cobra.Command{
+		Use:   "check MESSAGE.xml... --member BIC",
+		Short: "Say what the gateway would make of messages, without a key or a network",
+		Long: `Print the terms that each message stands for, or each reason for which it would be rejected.
+
+It knows only the genesis file. So it takes members who were admitted later for strangers, and
+can't tell whether an account has been opened or a TxId used. The exit status is 0 only if every
+message is accepted.`,
+		Example: "  tidewater iso20022 check outgoing/*.xml --member ALDRGB2L --genesis genesis.json",
+		Args:    cobra.MinimumNArgs(1),
+		RunE:    func(command *cobra.Command, paths []string) error { return c.run(command.OutOrStdout(), paths) },
 	}
-	write := func(reply iso20022.Reply) error {
-		name := filepath.Join(m.replies, strings.TrimSuffix(filepath.Base(path), ".xml")+"."+reply.Name+".xml")
-		command.PrintErrln("Writing", name)
-		return os.WriteFile(name, reply.XML, 0o644)
+	command.Flags().StringVar(&c.member, "member", "", "the `BIC` or the number of the member that sends them")
+	command.Flags().StringVar(&c.genesis, "genesis", "genesis.json", "the network's genesis `FILE`")
+	addStandingData(command, &c.Settings)
+	command.Flags().BoolVar(&c.json, "json", false, "print a JSON object for each message")
+	cli.Require(command, "member")
+	return command
+}
+
+type messageCheck struct {
+	iso20022.Desk
+	member, genesis string
+	json            bool
+}
+
+func (c *messageCheck) run(output io.Writer, paths []string) (err error) {
+	if c.Network, err = genesis.Load(c.genesis); err != nil {
+		return fmt.Errorf("--genesis: %w", err)
 	}
-	reader := iso20022.Desk{Member: signer.Member, Now: time.Now(), FaceDecimals: -1}
-	if command.Flags().Changed("face-decimals") {
-		reader.FaceDecimals = int(m.faceDecimals)
+	c.Find, c.Owner = iso20022.Founders(c.Network), iso20022.Party{BIC: instruction.FullBIC(c.member)}
+	if number, err := strconv.ParseUint(c.member, 10, 64); err == nil {
+		c.Owner = iso20022.Party{Member: number}
 	}
-	message, err := iso20022.Read(text, reader)
-	if err != nil {
-		if message != nil {
-			err = errors.Join(err, write(message.Reject(err)))
+	if c.Owner, err = c.Find(c.Owner); err != nil {
+		return fmt.Errorf("--member: %s is not in the genesis file", c.member)
+	}
+	rejected := 0
+	for _, path := range paths {
+		data, err := readAtMost(path, iso20022.MaxSize+1)
+		if err != nil {
+			return err
 		}
-		return fmt.Errorf("nothing was sent, since %s has faults:\n%w", path, err)
+		terms, faults := c.check(data)
+		if faults != nil {
+			rejected++
+		}
+		if err := c.print(output, path, terms, faults); err != nil {
+			return err
+		}
 	}
-	message.Instruction.Sign(file.ChainID(), signer)
-	m.onReceipt = func(r *receipt.Receipt) error { return write(message.Answer(r)) }
-	err = m.send(command, &message.Instruction, &signer)
-	if _, rejected := errors.AsType[*client.RejectedError](err); rejected {
-		return errors.Join(err, write(message.Reject(err)))
+	if rejected > 0 {
+		return fmt.Errorf("%d of %d would be rejected", rejected, len(paths))
 	}
-	return err
+	return nil
+}
+
+func readAtMost(path string, size int64) ([]byte, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	return io.ReadAll(io.LimitReader(file, size))
+}
+
+// check can ignore the errors of reading, since the founders' Directory has none.
+func (c *messageCheck) check(data []byte) (terms []receipt.Field, _ iso20022.Faults) {
+	message, faults := iso20022.Parse(data)
+	switch {
+	case faults != nil:
+		return nil, faults
+	case message.Kind == iso20022.SettlementInstruction:
+		in, faults, _ := c.ReadInstruction(message)
+		return receipt.Describe(&in), faults
+	case message.Kind == iso20022.StatementQuery:
+		query, faults := message.ReadQuery()
+		return []receipt.Field{{Name: "statement", Value: string(query.Report)}, {Name: "account", Value: query.Account}}, faults
+	}
+	requests, _ := c.ReadRequests(message)
+	for i, request := range requests {
+		terms = append(terms, receipt.Field{Name: fmt.Sprint("request_", i+1), Value: fmt.Sprint(request.Instruction.Kind, " ", request.Instruction.Target)})
+		faults = append(faults, request.Faults...)
+	}
+	return terms, faults
+}
+
+func (c *messageCheck) print(output io.Writer, path string, fields []receipt.Field, faults iso20022.Faults) error {
+	verdict, object := "accepted", map[string]any{"file": path, "accepted": true, "terms": asObject(fields)}
+	if faults != nil {
+		verdict, object, fields = "REJECTED", map[string]any{"file": path, "accepted": false, "reasons": faults}, nil
+	}
+	if c.json {
+		return cli.PrintJSON(output, object)
+	}
+	for _, fault := range faults {
+		fields = append(fields, receipt.Field{Name: fault.Code, Value: fault.Sentence})
+	}
+	fmt.Fprintf(output, "%s: %s\n", path, verdict)
+	return printFields(output, fields)
 }

@@ -12,7 +12,6 @@ import (
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/cli"
 	"github.com/tidewater-clearing/tidewater/internal/desk/drafts"
-	"github.com/tidewater-clearing/tidewater/receipt"
 )
 
 // How long an instruction lives, unless --expires-in says otherwise.
@@ -26,8 +25,6 @@ type delivery struct {
 	desk
 	receipt string
 	noWait  bool
-	// onReceipt, if set, sees each of the instruction's receipts.
-	onReceipt func(*receipt.Receipt) error
 }
 
 func (d *delivery) addFlags(command *cobra.Command) {
@@ -51,7 +48,7 @@ func (d *delivery) send(command *cobra.Command, in *instruction.Instruction, sen
 			if !command.Flags().Changed("timeout") {
 				ctx = command.Context()
 			}
-			if err := d.keep(r); err != nil {
+			if err := saveJSON(d.receipt, r); err != nil {
 				return err
 			}
 			command.PrintErrf("Unmatched at height %d. Waiting for the other side until %s; interrupting does not cancel it.\n", r.Height, formatTime(r.Instruction.Expiry))
@@ -63,7 +60,7 @@ func (d *delivery) send(command *cobra.Command, in *instruction.Instruction, sen
 		if err != nil {
 			return err
 		}
-		if err := errors.Join(printReceipt(command.OutOrStdout(), r, d.json), d.keep(r)); err != nil {
+		if err := errors.Join(printReceipt(command.OutOrStdout(), r, d.json), saveJSON(d.receipt, r)); err != nil {
 			return err
 		}
 		if r.Outcome.Refused() {
@@ -71,13 +68,6 @@ func (d *delivery) send(command *cobra.Command, in *instruction.Instruction, sen
 		}
 		return nil
 	})
-}
-
-func (d *delivery) keep(r *receipt.Receipt) error {
-	if err := saveJSON(d.receipt, r); err != nil || d.onReceipt == nil {
-		return err
-	}
-	return d.onReceipt(r)
 }
 
 // submission is the flags of every command that builds an instruction from its command line.

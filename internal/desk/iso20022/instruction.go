@@ -1,233 +1,214 @@
 package iso20022
 
 import (
+	"cmp"
 	"errors"
-	"fmt"
-	"maps"
-	"regexp"
 	"slices"
-	"strconv"
 	"strings"
 	"time"
 
 	"github.com/tidewater-clearing/tidewater/instruction"
 )
 
-// memberScheme is the issuer of a proprietary id that is a member's number.
-const memberScheme = "TDWR"
-
-// transactionTypes are those that ask for nothing beyond one transfer. A repo,
-// for one, implies a closing leg.
-var transactionTypes = []string{"TRAD", "PORT", "OWNE", "OWNI", "PLAC"}
-
-// idPattern, with maxID, is the schemas' RestrictedFINXMax16Text.
-var idPattern = regexp.MustCompile(`^[0-9a-zA-Z\-?:().,'+ ]+(/[0-9a-zA-Z\-?:().,'+ ]+)*$`)
-
-const maxID = 16
-
-// Desk holds the settings, from outside the message, that are needed to read one.
-type Desk struct {
-	// Member is the account owner.
-	Member uint64
-	Now    time.Time
-	// FaceDecimals says how many of a face amount's decimals the bond's minor
-	// unit stands for. The ledger doesn't know; if negative, nor does the desk.
-	FaceDecimals int
+// ReadInstruction returns the terms of a sese.023, which still need a stamp and an expiry, or
+// else every reason to reject it. An error is the Directory's: try again later.
+func (d *Desk) ReadInstruction(m *Message) (instruction.Instruction, Faults, error) {
+	r := &reader{Desk: d, body: m.body}
+	r.in.Ref = m.body.textAt("TxId")
+	if !isText(r.in.Ref, instruction.MaxRefLength) {
+		r.fail("REFE", "TxId must have 1 to %d characters.", instruction.MaxRefLength)
+	}
+	r.readKind()
+	r.readDates()
+	r.readSecurities()
+	r.readPayment()
+	r.readParties()
+	r.readHandling()
+	r.refuseWhatCannotBeHonoured()
+	r.omitNeedlessMatching()
+	return r.in, r.faults, r.err
 }
 
-// A Message is a sese.023 instruction.
-type Message struct {
-	// Instruction is unsigned. It expires at the end of the settlement date, in UTC.
-	Instruction instruction.Instruction
-
-	// These are repeated in the confirmation as they were written.
-	tradeDate, settlementDate, transactionType, amount string
-	quantity                                           field
-}
-
-// Read returns the message's instruction, or every reason why it can't be
-// honoured. Even then there is a Message to reject, if its TxId could be read.
-func Read(data []byte, desk Desk) (*Message, error) {
-	fields, err := flatten(data, "sese.023.002.11", "SctiesSttlmTxInstr")
-	if err != nil {
-		return nil, err
-	}
-	r := &reader{Desk: desk, fields: fields}
-	m := &Message{Instruction: instruction.Instruction{Ref: r.take("TxId")}}
-	in := &m.Instruction
-	if !idPattern.MatchString(in.Ref) || len(in.Ref) > maxID {
-		return nil, fmt.Errorf("TxId: must be 1 to %d characters of the SWIFT X set", maxID)
-	}
-	in.Kind, in.ISIN = r.kind(), r.take("FinInstrmId/ISIN")
-	r.dates(m)
-	r.quantity(m)
-	r.parties(in)
-	r.conditions(m)
-	if in.Kind != instruction.FOP {
-		r.payment(m)
-	}
-	for _, path := range slices.Sorted(maps.Keys(r.fields)) {
-		r.fail(path, "the ledger can't honour this field")
-	}
-	if len(r.faults) == 0 {
-		return m, in.ValidateUnsigned()
-	}
-	return m, errors.Join(r.faults...)
-}
-
+// A reader goes on after a fault, so that one reply can name them all.
 type reader struct {
-	Desk
-	fields map[string]string
-	faults []error
+	*Desk
+	body   *element
+	in     instruction.Instruction
+	faults Faults
+	err    error
+
+	receives, free bool
 }
 
-// fail keeps only a field's first fault.
-func (r *reader) fail(path, format string, arguments ...any) {
-	if !slices.ContainsFunc(r.faults, func(err error) bool { return strings.HasPrefix(err.Error(), path+": ") }) {
-		r.faults = append(r.faults, &instruction.FieldError{Field: path, Problem: fmt.Sprintf(format, arguments...)})
+func (r *reader) fail(code, format string, arguments ...any) {
+	r.faults = append(r.faults, fault(code, format, arguments...)...)
+}
+
+func (r *reader) readKind() {
+	movement, payment := r.body.textAt("SttlmTpAndAddtlParams/SctiesMvmntTp"), r.body.textAt("SttlmTpAndAddtlParams/Pmt")
+	if movement != "DELI" && movement != "RECE" || payment != "APMT" && payment != "FREE" {
+		r.fail("OTHR", "SctiesMvmntTp must be DELI or RECE, and Pmt must be APMT or FREE.")
 	}
-}
-
-func (r *reader) has(path string) bool {
-	_, present := r.fields[path]
-	return present
-}
-
-func (r *reader) take(path string) string {
-	text := r.fields[path]
-	delete(r.fields, path)
-	if text == "" {
-		r.fail(path, "missing")
-	}
-	return text
-}
-
-func (r *reader) oneOf(path string, allowed ...string) string {
-	text := r.take(path)
-	if !slices.Contains(allowed, text) {
-		r.fail(path, "is %q, and must be %s", text, strings.Join(allowed, " or "))
-	}
-	return text
-}
-
-func (r *reader) number(path string) uint64 {
-	number, err := strconv.ParseUint(r.take(path), 10, 64)
-	if err != nil {
-		r.fail(path, "must be a whole number that fits in 64 bits")
-	}
-	return number
-}
-
-func (r *reader) member(path string) uint64 {
-	r.oneOf(path+"/Id/PrtryId/Issr", memberScheme)
-	return r.number(path + "/Id/PrtryId/Id")
-}
-
-func (r *reader) date(path string) (string, time.Time) {
-	text := r.take(path)
-	day, err := time.Parse(time.DateOnly, text)
-	if err != nil || day.Year() < 1970 {
-		r.fail(path, "must be a date such as 2027-01-04")
-	}
-	return text, day
-}
-
-func (r *reader) scaled(path string, decimals int) (string, uint64) {
-	text := r.take(path)
-	units, whole := minorUnits(text, decimals)
-	if !whole {
-		r.fail(path, "must be a number of at most %d digits, with at most %d decimals", maxDigits, decimals)
-	}
-	return text, units
-}
-
-func (r *reader) kind() instruction.Kind {
-	const payment = "SttlmTpAndAddtlParams/Pmt"
-	receives := r.oneOf("SttlmTpAndAddtlParams/SctiesMvmntTp", "DELI", "RECE") == "RECE"
-	free := r.oneOf(payment, "APMT", "FREE") == "FREE"
+	r.receives, r.free = movement == "RECE", payment == "FREE"
 	switch {
-	case receives:
-		if free {
-			r.fail(payment, "a free delivery settles on the deliverer's instruction alone, so there is none to receive it")
-		}
-		return instruction.Receive
-	case free:
-		return instruction.FOP
-	}
-	return instruction.Deliver
-}
-
-func (r *reader) dates(m *Message) {
-	const trade, settlement = "TradDtls/TradDt/Dt/Dt", "TradDtls/SttlmDt/Dt/Dt"
-	var day time.Time
-	m.settlementDate, day = r.date(settlement)
-	if day.After(r.Now) {
-		r.fail(settlement, "the ledger settles at once, so send this on that day (UTC)")
-	}
-	m.Instruction.Expiry = day.AddDate(0, 0, 1).UnixMilli() - 1
-	if r.has(trade) {
-		m.tradeDate, _ = r.date(trade)
+	case r.receives && r.free:
+		r.in.Kind = instruction.ReceiveFree
+	case r.receives:
+		r.in.Kind = instruction.Receive
+	case r.free:
+		r.in.Kind = instruction.DeliverFree
+	default:
+		r.in.Kind = instruction.Deliver
 	}
 }
 
-func (r *reader) quantity(m *Message) {
-	const choice = "QtyAndAcctDtls/SttlmQty/Qty/"
-	name, decimals := "Unit", 0
-	if r.has(choice + "FaceAmt") {
-		name, decimals = "FaceAmt", max(r.FaceDecimals, 0)
-		if r.FaceDecimals < 0 {
-			r.fail(choice+name, "the ledger counts minor units, so give Unit, or say with --face-decimals what they are")
-		}
-	}
-	m.quantity.path = name
-	m.quantity.text, m.Instruction.Quantity = r.scaled(choice+name, decimals)
+// dateOf reads a choice of a date, or a date and time. The date is taken as written, whatever its zone.
+func dateOf(choice *element) (instruction.Date, bool) {
+	text := choice.textAt("Dt", "DtTm")
+	date, err := instruction.ParseDate(text[:min(len(text), len(time.DateOnly))])
+	return date, err == nil && choice.chosen() != nil
 }
 
-// parties reads both accounts. The owner's own side needn't be named again, but must agree if it is.
-func (r *reader) parties(in *instruction.Instruction) {
-	const owner = "QtyAndAcctDtls/AcctOwnr"
-	own, ownSide, other, otherSide := &in.From, "DlvrgSttlmPties/Pty1", &in.To, "RcvgSttlmPties/Pty1"
-	if in.Kind == instruction.Receive {
-		own, ownSide, other, otherSide = other, otherSide, own, ownSide
+func (r *reader) readDates() {
+	calendar := r.Network.Calendar()
+	due, valid := dateOf(r.body.at("TradDtls/SttlmDt/Dt"))
+	r.in.Schedule.Due = calendar.Start(due)
+	switch {
+	case !valid || r.in.Schedule.Due <= 0 || r.in.Schedule.Due > instruction.MaxTime:
+		r.fail("DDAT", "SttlmDt must be a date such as 2027-01-05.")
+	case !calendar.IsBusinessDay(due):
+		r.fail("DDAT", "The settlement date %v is not a business day. The next is %v.", due, calendar.AddBusinessDays(due, 0))
 	}
-	*own = instruction.Account{Member: r.Member, ID: r.take("QtyAndAcctDtls/SfkpgAcct/Id")}
-	*other = instruction.Account{Member: r.member(otherSide), ID: r.take(otherSide + "/SfkpgAcct/Id")}
-	for _, party := range []string{owner, ownSide} {
-		if r.has(party+"/Id/PrtryId/Id") && r.member(party) != r.Member {
-			r.fail(party, "is not member %d, whose key signs", r.Member)
+	if value := r.body.at("SttlmAmt/ValDt"); value != nil && !r.free {
+		if paid, _ := dateOf(value); paid != due {
+			r.fail("DDAT", "ValDt differs from SttlmDt, but the cash moves together with the securities.")
 		}
 	}
-	if account := ownSide + "/SfkpgAcct/Id"; r.has(account) && r.take(account) != own.ID {
-		r.fail(account, "differs from QtyAndAcctDtls/SfkpgAcct/Id")
+	if traded := r.body.at("TradDtls/TradDt/Dt"); traded != nil {
+		date, readable := dateOf(traded)
+		if !readable || valid && date > due {
+			r.fail("DTRD", "TradDt must be a date that is no later than SttlmDt.")
+		}
+		r.in.Schedule.Traded = date
 	}
 }
 
-// conditions accepts only the settlement conditions that ask for what the ledger does anyway.
-func (r *reader) conditions(m *Message) {
-	m.transactionType = r.oneOf("SttlmParams/SctiesTxTp/Cd", transactionTypes...)
-	if hold := "SttlmParams/HldInd/Ind"; r.has(hold) {
-		r.oneOf(hold, "false", "0")
+// quantityOf returns the element that holds an instruction's quantity. Of an original
+// and a current face amount it is the original, in which positions are kept.
+func quantityOf(body *element) *element {
+	choice := body.at("QtyAndAcctDtls/SttlmQty").chosen()
+	if choice != nil && choice.name == "OrgnlAndCurFace" {
+		return choice.at("FaceAmt")
 	}
-	if partial := "SttlmParams/PrtlSttlmInd"; r.has(partial) {
-		r.oneOf(partial, "NPAR")
+	return choice.chosen()
+}
+
+func (r *reader) readSecurities() {
+	r.in.ISIN = r.body.textAt("FinInstrmId/ISIN")
+	if r.in.ISIN == "" {
+		r.fail("DSEC", "FinInstrmId has no ISIN, and bonds are known here by nothing else.")
+	} else if instruction.CheckISIN(r.in.ISIN) != nil {
+		r.fail("DSEC", "The ISIN %.16s is malformed, or has the wrong check digit.", r.in.ISIN)
+	}
+	quantity := quantityOf(r.body)
+	if quantity == nil || !slices.Contains([]string{"FaceAmt", "Unit", "DgtlTknUnit"}, quantity.name) {
+		r.fail("DQUA", "SttlmQty must be one FaceAmt or Unit. An amortised value alone does not say how much is to move.")
+		return
+	}
+	decimals := 0
+	if quantity.name == "FaceAmt" {
+		decimals = r.FaceDecimals[r.in.ISIN]
+	}
+	units, valid := instruction.ParseDecimal(quantity.text, decimals)
+	if !valid || units == 0 {
+		r.fail("DQUA", "The quantity %.24s must be above zero, of at most 18 digits, and a multiple of %s.", quantity.text, instruction.FormatDecimal(1, decimals))
+	}
+	r.in.Quantity = units
+}
+
+// readPayment takes the amount of a free delivery as information, such as its value for a tax.
+func (r *reader) readPayment() {
+	amount := r.body.at("SttlmAmt/Amt")
+	switch {
+	case r.free:
+		return
+	case amount == nil:
+		r.fail("DMON", "An instruction against payment needs a SttlmAmt.")
+		return
+	case instruction.CheckCurrency(amount.currency) != nil:
+		r.fail("NCRR", "The settlement currency must be three capital letters.")
+		return
+	}
+	units, err := instruction.ParseAmount(amount.currency, amount.text)
+	if err != nil || units == 0 {
+		r.fail("DMON", "The amount %.24s must be above zero, of at most 18 digits, and a multiple of %s %s.",
+			amount.text, amount.currency, instruction.FormatAmount(amount.currency, 1))
+	}
+	if r.body.textAt("SttlmAmt/CdtDbtInd") != cashDirection(r.receives) {
+		r.fail("DMON", "CdtDbtInd must be %s, since the cash always moves against the securities.", cashDirection(r.receives))
+	}
+	r.in.Currency, r.in.Amount = amount.currency, units
+}
+
+func cashDirection(receives bool) string { return pick(receives, "DBIT", "CRDT") }
+
+// indicator reads an xs:boolean.
+func indicator(text string) (value, valid bool) {
+	value = text == "true" || text == "1"
+	return value, value || text == "false" || text == "0"
+}
+
+// readHandling reads the hold, the priority and the partial indicator.
+func (r *reader) readHandling() {
+	parameters, schedule := r.body.at("SttlmParams"), &r.in.Schedule
+	schedule.Wait = true
+	if hold := parameters.at("HldInd"); hold != nil {
+		held, valid := indicator(cmp.Or(hold.textAt("Ind"), hold.text))
+		if !valid {
+			r.fail("OTHR", "HldInd/Ind must be true or false.")
+		}
+		schedule.Hold = held
+	}
+	switch parameters.textAt("Prty/Nmrc") {
+	case "0001", "0002":
+		schedule.Priority = instruction.Top
+	case "0003":
+		schedule.Priority = instruction.High
+	}
+	// PARQ and PARC allow parts above the depository's thresholds, and this one has none.
+	partial := parameters.textAt("PrtlSttlmInd")
+	schedule.Partial = slices.Contains([]string{"PART", "PARQ", "PARC"}, partial)
+	if !schedule.Partial && partial != "NPAR" && partial != "" {
+		r.fail("SETS", "PrtlSttlmInd must be PART, PARQ, PARC or NPAR.")
 	}
 }
 
-func (r *reader) payment(m *Message) {
-	const currency = "SttlmAmt/Amt/@Ccy"
-	in := &m.Instruction
-	in.Currency = r.take(currency)
-	decimals, known := currencyDecimals(in.Currency)
-	if !known {
-		r.fail(currency, "%q has no minor unit", in.Currency)
+// omitNeedlessMatching makes one instruction of a delivery that says that no other side will follow.
+func (r *reader) omitNeedlessMatching() {
+	internal := r.in.From.Member == r.in.To.Member
+	alreadyMatched := internal && r.body.textAt("TradDtls/MtchgSts/Cd") == "MACH"
+	switch withoutMatching := slices.Contains(conditionsOf(r.body), "DLWM"); {
+	case len(r.faults) > 0 || !alreadyMatched && !withoutMatching:
+	case r.free && (internal || !r.receives):
+		r.in.Kind = instruction.FOP
+	case internal:
+		r.in.Kind = instruction.DVP
+	default:
+		r.fail("SETS", "Only a free delivery can settle without matching (DLWM). Anything else needs the other side's instruction.")
 	}
-	m.amount, in.Amount = r.scaled("SttlmAmt/Amt", decimals)
-	r.oneOf("SttlmAmt/CdtDbtInd", m.cashDirection())
 }
 
-func (m *Message) cashDirection() string {
-	if m.Instruction.Kind == instruction.Receive {
-		return "DBIT"
+// find is identify for a reader, which keeps a failure of the Directory for the end.
+func (r *reader) find(party *element) (_ Party, isMember bool) {
+	found, err := r.identify(party)
+	if err != nil && !errors.Is(err, ErrNoSuchParty) {
+		r.err = err
 	}
-	return "CRDT"
+	return found, err == nil
+}
+
+// describe names a party's element in a sentence.
+func describe(party *element) string {
+	proprietary := strings.TrimSpace(party.textAt("Id/PrtryId/Issr") + " " + party.textAt("Id/PrtryId/Id"))
+	return cmp.Or(bicOf(party), proprietary, party.textAt("Id/NmAndAdr/Nm"), "a party without a name")
 }

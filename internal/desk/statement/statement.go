@@ -64,9 +64,9 @@ func Draw(ctx context.Context, c *client.Client, signer instruction.Signer, from
 	var later []Movement
 	err = c.History(ctx, signer, client.Cursor{Height: s.FromHeight}, newest.Height, func(r *receipt.Receipt, _ client.Cursor) error {
 		if r.Height <= s.ToHeight {
-			s.Movements = append(s.Movements, movements(r, signer.Member)...)
+			s.Movements = append(s.Movements, MovementsOf(r, signer.Member)...)
 		} else {
-			later = append(later, movements(r, signer.Member)...)
+			later = append(later, MovementsOf(r, signer.Member)...)
 		}
 		return nil
 	})
@@ -79,12 +79,9 @@ func Draw(ctx context.Context, c *client.Client, signer instruction.Signer, from
 	return s, err
 }
 
-// movements returns what a receipt did to the member's accounts. A matched
+// MovementsOf returns what a receipt did to the member's accounts. A matched
 // trade has two receipts, and each stands for its sender's side.
-func movements(r *receipt.Receipt, member uint64) (moved []Movement) {
-	if r.Outcome != instruction.Settled {
-		return nil
-	}
+func MovementsOf(r *receipt.Receipt, member uint64) (moved []Movement) {
 	in := &r.Instruction
 	add := func(account instruction.Account, counterparty uint64, securities, cash int64) {
 		m := Movement{Account: account.ID, Height: r.Height, Time: time.UnixMilli(int64(r.Time)).UTC(),
@@ -98,14 +95,14 @@ func movements(r *receipt.Receipt, member uint64) (moved []Movement) {
 			moved = append(moved, m)
 		}
 	}
-	quantity, amount := int64(in.Quantity), int64(in.Amount)
+	quantity, amount := int64(r.Moved().Quantity), int64(r.Moved().Amount)
 	switch in.Kind {
 	case instruction.FOP, instruction.DVP:
 		add(in.From, in.To.Member, -quantity, amount)
 		add(in.To, in.From.Member, quantity, -amount)
-	case instruction.Deliver:
+	case instruction.Deliver, instruction.DeliverFree:
 		add(in.From, in.To.Member, -quantity, amount)
-	case instruction.Receive:
+	case instruction.Receive, instruction.ReceiveFree:
 		add(in.To, in.From.Member, quantity, -amount)
 	case instruction.Issue, instruction.Fund:
 		add(in.To, in.By, quantity, amount)

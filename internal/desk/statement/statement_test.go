@@ -17,7 +17,7 @@ func TestAMatchedTradeCountsOnce(t *testing.T) {
 			for _, kind := range []instruction.Kind{instruction.Deliver, instruction.Receive} {
 				in := instruction.Instruction{Kind: kind, From: instruction.Account{Member: 1, ID: "10"}, To: instruction.Account{Member: buyer, ID: "20"},
 					ISIN: bond, Quantity: 5, Currency: "USD", Amount: 70}
-				moved = append(moved, movements(&receipt.Receipt{Block: new(receipt.Block), Instruction: in, Outcome: outcome}, 1)...)
+				moved = append(moved, MovementsOf(&receipt.Receipt{Block: new(receipt.Block), Instruction: in, Outcome: outcome}, 1)...)
 			}
 		}
 		after := []client.Position{{Account: "10", Asset: "USD", Quantity: 70}}

@@ -1,0 +1,58 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<RequestPayload>
+  <AppHdr xmlns="urn:iso:std:iso:20022:tech:xsd:head.001.001.04">
+    <Fr>
+      <FIId>
+        <FinInstnId>
+          <BICFI>TDWRZZ22XXX</BICFI>
+        </FinInstnId>
+      </FIId>
+    </Fr>
+    <To>
+      <FIId>
+        <FinInstnId>
+          <BICFI>M001ZZ22XXX</BICFI>
+        </FinInstnId>
+      </FIId>
+    </To>
+    <BizMsgIdr>K7Q2ZD000001</BizMsgIdr>
+    <MsgDefIdr>sese.024.001.14</MsgDefIdr>
+    <CreDt>2026-12-31T09:00:00.000Z</CreDt>
+    <Rltd>
+      <Fr>
+        <FIId>
+          <FinInstnId>
+            <BICFI>M001ZZ22XXX</BICFI>
+          </FinInstnId>
+        </FIId>
+      </Fr>
+      <To>
+        <FIId>
+          <FinInstnId>
+            <BICFI>TDWRZZ22XXX</BICFI>
+          </FinInstnId>
+        </FIId>
+      </To>
+      <BizMsgIdr>MSG-1001</BizMsgIdr>
+      <MsgDefIdr>sese.023.001.11</MsgDefIdr>
+      <CreDt>2026-12-30T16:20:00.000Z</CreDt>
+    </Rltd>
+  </AppHdr>
+  <Document xmlns="urn:iso:std:iso:20022:tech:xsd:sese.024.001.14">
+    <SctiesSttlmTxStsAdvc>
+      <TxId>
+        <AcctOwnrTxId>SALE-1</AcctOwnrTxId>
+      </TxId>
+      <PrcgSts>
+        <Rjctd>
+          <Rsn>
+            <Cd>
+              <Cd>ICAG</Cd>
+            </Cd>
+            <AddtlRsnInf>RcvgSttlmPties/Pty1 is STRGZZ22XXX, which is not a member. Give a member's BIC, or its number with the issuer TDWR.</AddtlRsnInf>
+          </Rsn>
+        </Rjctd>
+      </PrcgSts>
+    </SctiesSttlmTxStsAdvc>
+  </Document>
+</RequestPayload>

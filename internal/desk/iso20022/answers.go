@@ -1,0 +1,77 @@
+package iso20022
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/tidewater-clearing/tidewater/instruction"
+)
+
+// Reject returns the reply to a message, or to one request in it, that did not reach the ledger.
+// What has no reply of its own, such as a file that is not XML, gets a status advice for NONREF.
+func (m *Message) Reject(request int, faults Faults) Reply {
+	if m.Kind == CancellationRequest || m.Kind == ModificationRequest {
+		faults = slices.Clone(faults)
+		for i := range faults {
+			// These advices have fewer codes than an instruction's.
+			if !slices.Contains([]string{"SAFE", "LATE", "NRGN", "REFE", "INVM"}, faults[i].Code) {
+				faults[i].Code = "OTHR"
+			}
+		}
+		return m.adviseRequest(request, reasons("Rjctd", faults...))
+	}
+	ref := referenceOrNone(m.body.textAt("TxId"))
+	return Reply{Kind: StatusAdvice, restricted: m.restricted && isRestrictedReference(ref), cause: m,
+		body: list(leaf("TxId/AcctOwnrTxId", ref), reasons("PrcgSts/Rjctd", faults...))}
+}
+
+func referenceOrNone(text string) string {
+	if !isText(text, instruction.MaxRefLength) {
+		return noReference
+	}
+	return text
+}
+
+// Answer returns the reply to a request that has an outcome. The target's is the
+// latest of the instruction that the request is about, or 0 if none is known.
+func (m *Message) Answer(request int, outcome, target instruction.Outcome) Reply {
+	return m.adviseRequest(request, m.statusOfRequest(outcome, target))
+}
+
+func (m *Message) statusOfRequest(outcome, target instruction.Outcome) *element {
+	tooLate := outcome == instruction.NothingToCancel || outcome == instruction.NotOpen
+	switch {
+	case outcome == instruction.Settled && m.Kind == CancellationRequest:
+		return reasons("Canc", cancellations[instruction.Cancelled])
+	case outcome == instruction.Settled:
+		return &element{name: "Cmpltd"}
+	case outcome == instruction.CancellationRequested:
+		return reasons("PdgCxl", awaitingConsent)
+	case outcome == instruction.AlreadyRequested:
+		return reasons("Dnd", Fault{"OTHR", "You have already asked to cancel the trade, and that request stands."})
+	case tooLate && target == instruction.Settled:
+		return reasons("Dnd", Fault{"DSET", "The instruction has already settled."})
+	case tooLate && target.Refused():
+		return reasons("Dnd", Fault{"DCAN", "The instruction has already ended without settling."})
+	case tooLate:
+		return reasons("Rjctd", Fault{"NRGN", "You have no open instruction with that reference."})
+	}
+	return reasons("Rjctd", refusedAs(outcome))
+}
+
+// adviseRequest names a request by its header, since neither kind has a reference of its own.
+func (m *Message) adviseRequest(request int, status *element) Reply {
+	details := m.requestDetails()[request]
+	id, target := referenceOrNone(m.ID()), referenceOrNone(targetOf(details))
+	reply := Reply{Kind: ModificationAdvice, cause: m, restricted: m.restricted && isRestrictedReference(id) && isRestrictedReference(target)}
+	if m.Kind == ModificationRequest {
+		hold := may("HldInd", sequence(need("Ind", codes("true false 1 0")))).first(details, reply.restricted)
+		account := may("SfkpgAcct", sequence(need("Id", accountID))).first(m.body, reply.restricted)
+		reply.body = list(leaf("ReqRef", id), account, group("ReqDtls", leaf("Ref/AcctOwnrTxId", target), hold), group("PrcgSts", status))
+		return reply
+	}
+	settlement := may("SctiesSttlmTxId", sequence(need("TxId", reference), need("SctiesMvmntTp", codes("DELI RECE")), need("Pmt", codes("FREE APMT"))))
+	named := cmp.Or(settlement.first(details.at("AcctOwnrTxId"), reply.restricted), leaf("OthrTxId/Id", target))
+	reply.Kind, reply.body = CancellationAdvice, list(leaf("CxlReqRef", id), group("TxId/AcctOwnrTxId", named), group("PrcgSts", status))
+	return reply
+}

@@ -1,0 +1,119 @@
+package iso20022
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/tidewater-clearing/tidewater/genesis"
+	"github.com/tidewater-clearing/tidewater/instruction"
+)
+
+// memberScheme is the issuer of a proprietary id that is a member's number.
+const memberScheme = "TDWR"
+
+// A Party is a member. It may have no BIC.
+type Party struct {
+	Member uint64
+	BIC    string
+}
+
+// ErrNoSuchParty is a Directory's answer for a stranger.
+var ErrNoSuchParty = errors.New("not a member")
+
+// A Directory completes a Party that has only its BIC, or if that is empty, only its number.
+type Directory func(Party) (Party, error)
+
+// Founders is the Directory of the members in a genesis file.
+func Founders(file *genesis.File) Directory {
+	return func(sought Party) (Party, error) {
+		index := slices.IndexFunc(file.Members, func(m genesis.Member) bool { return Party{m.ID, m.BIC}.Is(sought) })
+		if index < 0 {
+			return sought, ErrNoSuchParty
+		}
+		return Party{file.Members[index].ID, file.Members[index].BIC}, nil
+	}
+}
+
+// Settings are a desk's standing data: what its messages take for granted.
+type Settings struct {
+	// TheirAccounts gives a counterparty's account, by its BIC or its number, for messages that name none.
+	TheirAccounts map[string]string
+	// CashAccounts gives the account that each of the back office's names for cash stands for, such as an IBAN.
+	CashAccounts map[string]string
+	// FaceDecimals says, by ISIN, how many decimals of face amount the ledger's unit of a bond stands for.
+	// It is 0 for a bond that is not listed.
+	FaceDecimals map[string]int
+	// Headers puts a header on the messages that answer none, such as allegements.
+	Headers bool
+}
+
+// A Desk reads and writes one member's messages.
+type Desk struct {
+	Network *genesis.File
+	Owner   Party
+	Find    Directory
+	Settings
+}
+
+// Is reports whether this is the party that a Directory is asked for.
+func (p Party) Is(sought Party) bool {
+	return sought.BIC != "" && p.BIC == sought.BIC || sought.BIC == "" && p.Member == sought.Member
+}
+
+func (p Party) number() string { return strconv.FormatUint(p.Member, 10) }
+
+// String is the party's BIC if it has one.
+func (p Party) String() string { return cmp.Or(p.BIC, "member "+p.number()) }
+
+// id is the party as a settlement message names it.
+func (p Party) id() *element {
+	return group("Id", cmp.Or(leaf("AnyBIC", p.BIC), group("PrtryId", leaf("Id", p.number()), leaf("Issr", memberScheme))))
+}
+
+func (p Party) inHeader() *element {
+	return group("FIId/FinInstnId", cmp.Or(leaf("BICFI", p.BIC), leaf("Othr/Id", p.number())))
+}
+
+// partyNumbered names a member by number if its BIC can't be found just now, which is as true.
+func (d *Desk) partyNumbered(member uint64) Party {
+	if party, err := d.Find(Party{Member: member}); err == nil {
+		return party
+	}
+	return Party{Member: member}
+}
+
+// bicOf returns the BIC of a party's element, in any version's layout.
+func bicOf(party *element) string {
+	return instruction.FullBIC(party.textAt("Id/AnyBIC", "Id/BICFI", "Id/BICOrBEI", "AnyBIC"))
+}
+
+// identify returns the member that a party's element names: by BIC, or by a proprietary
+// id that is a BIC, or by one that is its number and that this depository has issued.
+func (d *Desk) identify(party *element) (Party, error) {
+	proprietary := cmp.Or(party.at("Id/PrtryId"), party.at("PrtryId"))
+	id, issuer := proprietary.textAt("Id"), proprietary.textAt("Issr")
+	number, err := strconv.ParseUint(id, 10, 64)
+	switch bic := cmp.Or(bicOf(party), instruction.FullBIC(id)); {
+	case len(party.at("Id").parts()) > 1:
+		return Party{}, ErrNoSuchParty
+	case bic != "" && instruction.CheckBIC(bic) == nil:
+		return d.Find(Party{BIC: bic})
+	case err == nil && (issuer == memberScheme || len(issuer) >= 4 && strings.HasPrefix(d.Network.BIC, issuer)):
+		return d.Find(Party{Member: number})
+	}
+	return Party{}, ErrNoSuchParty
+}
+
+// isDepository reports whether a BIC is this network's. Any branch will do.
+func (d *Desk) isDepository(bic string) bool {
+	const withoutBranch = 8
+	return d.Network.BIC != "" && strings.HasPrefix(bic, d.Network.BIC[:withoutBranch])
+}
+
+// faceAmount writes a quantity of a bond as its face amount.
+func (d *Desk) faceAmount(isin string, quantity uint64) string {
+	return instruction.FormatDecimal(quantity, d.FaceDecimals[isin])
+}

@@ -1,0 +1,207 @@
+// Package iso20022 translates between ISO 20022's settlement messages and the ledger's
+// instructions and receipts. docs/iso20022.md is the same for a back office. The package
+// keeps no state, and has no clock, disk or network: package gateway supplies those.
+//
+// Each field of an instruction is one of three things. It is honoured, and becomes a term.
+// It is information, which is accepted, and returned where a reply has a place for it. Or
+// it would change the settlement in a way that the ledger can't honour, and is a Fault.
+package iso20022
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/xml"
+	"fmt"
+	"regexp"
+	"slices"
+	"strings"
+	"time"
+)
+
+// A Kind is a kind of message, whatever its variant and version.
+type Kind string
+
+// The kinds that are read.
+const (
+	SettlementInstruction Kind = "sese.023"
+	CancellationRequest   Kind = "sese.020"
+	ModificationRequest   Kind = "sese.030"
+	StatementQuery        Kind = "semt.021"
+)
+
+// The kinds that are written.
+const (
+	StatusAdvice       Kind = "sese.024"
+	Confirmation       Kind = "sese.025"
+	CancellationAdvice Kind = "sese.027"
+	Allegement         Kind = "sese.028"
+	ModificationAdvice Kind = "sese.031"
+	HoldingsReport     Kind = "semt.002"
+	PostingReport      Kind = "semt.017"
+)
+
+// definitions gives the element inside each kind's Document and, if it is written, the
+// version of each variant. Variant 002 restricts 001 to what an ISO 15022 message can hold.
+var definitions = map[Kind]struct{ root, full, restricted string }{
+	SettlementInstruction: {root: "SctiesSttlmTxInstr"},
+	CancellationRequest:   {root: "SctiesTxCxlReq"},
+	ModificationRequest:   {root: "SctiesSttlmCondsModReq"},
+	StatementQuery:        {root: "SctiesStmtQry"},
+	StatusAdvice:          {"SctiesSttlmTxStsAdvc", "001.14", "002.12"},
+	Confirmation:          {"SctiesSttlmTxConf", "001.13", "002.11"},
+	CancellationAdvice:    {"SctiesTxCxlReqStsAdvc", "001.09", "002.07"},
+	Allegement:            {"SctiesSttlmTxAllgmtNtfctn", "001.12", ""},
+	ModificationAdvice:    {"SctiesSttlmCondModStsAdvc", "001.11", "002.09"},
+	HoldingsReport:        {"SctiesBalCtdyRpt", "001.12", ""},
+	PostingReport:         {"SctiesTxPstngRpt", "001.14", ""},
+}
+
+const (
+	namespacePrefix = "urn:iso:std:iso:20022:tech:xsd:"
+	headerVersion   = "head.001.001.04"
+	// noReference is ISO's word for a reference that is mandatory and unknown.
+	noReference = "NONREF"
+)
+
+// definitionPattern ends a Document's namespace. Networks put prefixes of their own before it.
+var definitionPattern = regexp.MustCompile(`([a-z]{4}\.[0-9]{3})\.(00[12])\.[0-9]{2}$`)
+
+// repeatable are the elements that may appear more than once. Any other that does is ambiguous.
+var repeatable = strings.Fields(`Lnkgs TradId CollTxId Rptg TradTxCond OthrId UndrlygFinInstrmId QtyBrkdwn Rsn SttlmTxCond
+	AdrLine Invstr CertNb DgtlPmtSttlm SplmtryData ReqDtls RstrctnRef OthrPrcg AddtlInf AddtlQryParams`)
+
+// A Message is one that a back office has sent. The zero Message stands for none at all.
+type Message struct {
+	// Kind is empty if the file is no message that is read.
+	Kind Kind
+
+	definition string
+	restricted bool
+	// header is the AppHdr, and wrapper the file's outermost element if that holds it.
+	header, wrapper *element
+	body            *element
+}
+
+// Parse finds the message in a file, inside whatever envelope. Even if there is a fault,
+// there is a Message with which to answer.
+func Parse(data []byte) (*Message, Faults) {
+	m := new(Message)
+	file, err := parse(data)
+	if err != nil {
+		return m, fault("OTHR", "The file can't be read as XML: %.150v.", err)
+	}
+	documents, headers := file.find("Document"), file.find("AppHdr")
+	if len(documents) != 1 || len(headers) > 1 {
+		return m, fault("OTHR", "A file must hold one Document and at most one AppHdr, and this has %d and %d.", len(documents), len(headers))
+	}
+	if len(headers) == 1 {
+		m.header, m.wrapper = headers[0], when(file.chosen().has("AppHdr"), file.chosen())
+	}
+	parts, body := definitionPattern.FindStringSubmatch(documents[0].namespace), documents[0].chosen()
+	if parts == nil || body == nil || definitions[Kind(parts[1])].root != body.name || definitions[Kind(parts[1])].full != "" {
+		return m, fault("OTHR", "The Document's namespace is '%.70s', and only sese.020, sese.023, sese.030 and semt.021 are read.", documents[0].namespace)
+	}
+	m.Kind, m.definition, m.restricted, m.body = Kind(parts[1]), parts[0], parts[2] == "002", body
+	if mark := m.header.textAt("CpyDplct"); mark == "COPY" || mark == "CODU" {
+		return m, fault("OTHR", "The header marks this as a copy (CpyDplct %s), and a copy is not acted on.", mark)
+	}
+	return m, body.findAmbiguity()
+}
+
+// find returns the outermost elements of a name.
+func (e *element) find(name string) (found []*element) {
+	for _, child := range e.children {
+		if child.name == name {
+			found = append(found, child)
+		} else {
+			found = append(found, child.find(name)...)
+		}
+	}
+	return found
+}
+
+func (e *element) findAmbiguity() Faults {
+	seen := map[string]bool{}
+	for _, child := range e.children {
+		if seen[child.name] && !slices.Contains(repeatable, child.name) {
+			return fault("OTHR", "%.35s appears twice in %.35s, so the message is ambiguous.", child.name, e.name)
+		}
+		seen[child.name] = true
+		if faults := child.findAmbiguity(); faults != nil && child.name != "SplmtryData" {
+			return faults
+		}
+	}
+	return nil
+}
+
+// ID is the header's name for the message, if it has one.
+func (m *Message) ID() string { return m.header.textAt("BizMsgIdr") }
+
+// A Fault is a reason to reject a message: one of ISO's codes, and a sentence.
+type Fault struct {
+	Code     string `json:"code"`
+	Sentence string `json:"sentence"`
+}
+
+// Faults are all that is wrong with one message.
+type Faults []Fault
+
+func fault(code, format string, arguments ...any) Faults {
+	return Faults{{code, fmt.Sprintf(format, arguments...)}}
+}
+
+// A Reply is a message for the back office.
+type Reply struct {
+	Kind Kind
+
+	restricted bool
+	body       []*element
+	// cause is the message that is answered.
+	cause *Message
+}
+
+// Encode returns a reply's file. It has a header, with this id and time, if what it answers had one.
+func (d *Desk) Encode(r Reply, id string, now time.Time) []byte {
+	definition := string(r.Kind) + "." + definitions[r.Kind].full
+	if r.restricted {
+		definition = string(r.Kind) + "." + definitions[r.Kind].restricted
+	}
+	root := group("Document/"+definitions[r.Kind].root, r.body...)
+	root.namespace = namespacePrefix + definition
+	if r.cause.header != nil || r.cause.Kind == "" && d.Headers {
+		header := group("AppHdr", group("Fr", d.depositoryInHeader()), group("To", d.Owner.inHeader()),
+			leaf("BizMsgIdr", id), leaf("MsgDefIdr", definition), leaf("CreDt", dateTime(now)), d.related(r.cause))
+		header.namespace = namespacePrefix + headerVersion
+		root = r.cause.wrap(header, root)
+	}
+	out := bytes.NewBufferString(xml.Header)
+	root.write(out, 0)
+	return out.Bytes()
+}
+
+// related repeats the header of the message that is answered.
+func (d *Desk) related(cause *Message) *element {
+	created, err := time.Parse(time.RFC3339, cause.header.textAt("CreDt"))
+	if err != nil || created.UTC().Year() < 1 || cause.Kind == "" || !isText(cause.ID(), 35) {
+		return nil
+	}
+	return group("Rltd", group("Fr", d.Owner.inHeader()), group("To", d.depositoryInHeader()),
+		leaf("BizMsgIdr", cause.ID()), leaf("MsgDefIdr", cause.definition), leaf("CreDt", dateTime(created)))
+}
+
+var plainName = regexp.MustCompile(`^[A-Za-z][A-Za-z0-9]{0,34}$`)
+
+// wrap puts a header and a document in the same element as the message had, since ISO defines none.
+func (m *Message) wrap(header, document *element) *element {
+	wrapper := group("Envelope", header, document)
+	if m.wrapper != nil && plainName.MatchString(m.wrapper.name) && m.wrapper.name != "Document" {
+		wrapper.name, wrapper.namespace = m.wrapper.name, m.wrapper.namespace
+	}
+	return wrapper
+}
+
+func (d *Desk) depositoryInHeader() *element {
+	return group("FIId/FinInstnId", cmp.Or(leaf("BICFI", d.Network.BIC), leaf("Othr/Id", memberScheme)))
+}
+
+func dateTime(t time.Time) string { return t.UTC().Format("2006-01-02T15:04:05.000Z") }

@@ -1,0 +1,110 @@
+package iso20022
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/tidewater-clearing/tidewater/instruction"
+)
+
+// A side names the parts of a message that belong to the deliverer, or to the receiver.
+type side struct{ chain, cashParty string }
+
+var (
+	deliverers = side{"DlvrgSttlmPties", "Cdtr"}
+	receivers  = side{"RcvgSttlmPties", "Dbtr"}
+)
+
+// readParties reads both accounts. In a chain of parties the first is the depository's
+// own participant, and so a member. The rest are its clients, which are information.
+func (r *reader) readParties() {
+	own, other, ownAccount, otherAccount := deliverers, receivers, &r.in.From, &r.in.To
+	if r.receives {
+		own, other, ownAccount, otherAccount = other, own, otherAccount, ownAccount
+	}
+	for _, each := range []side{own, other} {
+		if bic := bicOf(r.body.at(each.chain + "/Dpstry")); bic != "" && !r.isDepository(bic) {
+			r.fail("DEPT", "The place of settlement in %s is %.11s, but this depository is %s and has no links to others.",
+				each.chain, bic, cmp.Or(r.Network.BIC, "one without a BIC"))
+		}
+	}
+	*ownAccount, *otherAccount = r.readOwnAccount(r.body.at(own.chain+"/Pty1")), r.readOtherAccount(other)
+	if !r.free {
+		r.checkCashAccounts(own, ownAccount.ID)
+		r.checkCashParties(own, r.Owner.Member)
+		r.checkCashParties(other, otherAccount.Member)
+	}
+}
+
+func accountOf(holder *element) string { return holder.textAt("SfkpgAcct/Id", "BlckChainAdrOrWllt/Id") }
+
+// readOwnAccount lets the owner's side start with a client, but not with another member.
+func (r *reader) readOwnAccount(first *element) instruction.Account {
+	details := r.body.at("QtyAndAcctDtls")
+	r.checkOwner(details.at("AcctOwnr"), "SAFE")
+	id := accountOf(details)
+	if r.checkOwner(first, "ICAG") {
+		named := cmp.Or(accountOf(first), id)
+		id = cmp.Or(id, named)
+		if named != id {
+			r.fail("SAFE", "Your account is %.35s in QtyAndAcctDtls, but %.35s in your own chain of parties.", id, named)
+		}
+	}
+	if instruction.CheckAccountID(id) != nil {
+		r.fail("SAFE", "QtyAndAcctDtls/SfkpgAcct/Id must name your account, in 1 to 35 printable ASCII characters.")
+	}
+	return instruction.Account{Member: r.Owner.Member, ID: id}
+}
+
+// checkOwner refuses another member in a place that is the owner's.
+func (r *reader) checkOwner(party *element, code string) (isOwner bool) {
+	found, isMember := r.find(party)
+	if isMember && found.Member != r.Owner.Member {
+		r.fail(code, "%s on your own side is %v, but this gateway acts for %v.", party.name, found, r.Owner)
+	}
+	return isMember && found.Member == r.Owner.Member
+}
+
+func (r *reader) readOtherAccount(other side) instruction.Account {
+	first := r.body.at(other.chain + "/Pty1")
+	party, isMember := r.find(first)
+	id := cmp.Or(accountOf(first), r.TheirAccounts[party.BIC], r.TheirAccounts[party.number()])
+	switch {
+	case first == nil:
+		r.fail("ICAG", "%s/Pty1 must name the member on the other side.", other.chain)
+	case !isMember:
+		r.fail("ICAG", "%s/Pty1 is %.40s, which is not a member. Give a member's BIC, or its number with the issuer %s.", other.chain, describe(first), memberScheme)
+	case id == "":
+		r.fail("SAFE", "%s/Pty1 has no SfkpgAcct, and the gateway has been given no standing account for %v.", other.chain, party)
+	case instruction.CheckAccountID(id) != nil:
+		r.fail("SAFE", "%s/Pty1/SfkpgAcct/Id must have 1 to 35 printable ASCII characters.", other.chain)
+	}
+	return instruction.Account{Member: party.Member, ID: id}
+}
+
+// checkCashAccounts refuses to take or pay the cash anywhere but where the owner expects it.
+func (r *reader) checkCashAccounts(own side, account string) {
+	for _, holder := range []*element{r.body.at("QtyAndAcctDtls"), r.body.at("CshPties/" + own.cashParty)} {
+		name := holder.textAt("CshAcct/IBAN", "CshAcct/Prtry", "CshAcct/BlckChainCshWllt/Id")
+		if name != "" && name != account && r.CashAccounts[name] != account {
+			r.fail("CASH", "The cash moves in the safekeeping account %.35s, and the gateway has not been told that %.35s is a name for it.", account, name)
+			return
+		}
+	}
+}
+
+// checkCashParties refuses a payer, a payee or a bank from outside a side's chain, since the cash
+// moves between the two members. A party that has only a name can't be told from a client.
+func (r *reader) checkCashParties(of side, member uint64) {
+	for _, role := range []string{of.cashParty, of.cashParty + "Agt"} {
+		party := r.body.at("CshPties/" + role)
+		bic := bicOf(party)
+		inChain := slices.ContainsFunc(r.body.at(of.chain).parts(), func(link *element) bool { return bicOf(link) == bic })
+		if bic == "" || inChain || r.isDepository(bic) {
+			continue
+		}
+		if found, isMember := r.find(party); !isMember || found.Member != member {
+			r.fail("CASH", "CshPties/%s is %.11s, which is not in %s. Cash moves only between the two members' accounts.", role, bic, of.chain)
+		}
+	}
+}

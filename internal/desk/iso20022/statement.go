@@ -1,0 +1,186 @@
+package iso20022
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/tidewater-clearing/tidewater/client"
+	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/internal/desk/statement"
+	"github.com/tidewater-clearing/tidewater/receipt"
+)
+
+// pageSize is how many holdings or postings one message of a statement has.
+const pageSize = 500
+
+// A Posting is one movement of a bond in one of the owner's accounts. It holds all that
+// a statement says of it, so that it can be kept until the end of the day.
+type Posting struct {
+	Account, ISIN string
+	// Quantity is negative for a delivery.
+	Quantity int64
+	Amount   uint64
+	Height   uint64
+	Time     int64
+	// Body is that of the instruction.
+	Body []byte
+	// TransactionType and CommonReference are the source's, if it gave them.
+	TransactionType, CommonReference string
+}
+
+// Postings returns what a receipt did to the owner's bonds.
+func (d *Desk) Postings(r *receipt.Receipt, source *Message) (postings []Posting) {
+	for _, moved := range statement.MovementsOf(r, d.Owner.Member) {
+		if instruction.CheckISIN(moved.Asset) == nil {
+			postings = append(postings, Posting{
+				Account: moved.Account, ISIN: moved.Asset, Quantity: moved.Quantity, Amount: r.Moved().Amount,
+				Height: r.Height, Time: int64(r.Time), Body: r.Instruction.AppendBody(nil),
+				TransactionType: transactionType.first(source.body.at("SttlmParams"), false).textAt("Cd"),
+				CommonReference: group("", commonReference.first(source.body.at("SttlmTpAndAddtlParams"), false)).textAt("CmonId"),
+			})
+		}
+	}
+	return postings
+}
+
+// A Period is what a statement is drawn from.
+type Period struct {
+	// From and To are times in Unix milliseconds. To is that of the block at Height.
+	From, To int64
+	Height   uint64
+	// Closing are the owner's positions after that block, and Postings all that led there since From.
+	Closing  []client.Position
+	Postings []Posting
+}
+
+// A report is a statement of one account.
+type report struct {
+	*Desk
+	*Period
+	// query is the zero Message at the end of a day.
+	query    *Message
+	account  string
+	closing  map[string]int64 // by ISIN
+	postings []Posting
+}
+
+// Statements answers a query with one statement for each account that it asks about. If it asks
+// about all, those are the ones with bonds or postings. The source is the zero Message at the end of a day.
+func (d *Desk) Statements(query Query, source *Message, period *Period) (replies []Reply) {
+	reports := map[string]*report{}
+	of := func(account string) *report {
+		if reports[account] == nil {
+			reports[account] = &report{Desk: d, Period: period, query: source, account: account, closing: map[string]int64{}}
+		}
+		return reports[account]
+	}
+	for _, position := range period.Closing {
+		if instruction.CheckISIN(position.Asset) == nil {
+			of(position.Account).closing[position.Asset] = int64(position.Quantity)
+		}
+	}
+	for _, posting := range period.Postings {
+		of(posting.Account).postings = append(of(posting.Account).postings, posting)
+	}
+	accounts := slices.Sorted(maps.Keys(reports))
+	if query.Account != "" || len(accounts) == 0 && source.Kind != "" {
+		accounts = []string{query.Account}
+	}
+	for _, account := range accounts {
+		if query.Report == HoldingsReport {
+			replies = append(replies, of(account).holdings()...)
+		} else {
+			replies = append(replies, of(account).movements()...)
+		}
+	}
+	return replies
+}
+
+// pages cuts a list into pages. An empty list has one.
+func pages[T any](all []T) [][]T {
+	if len(all) == 0 {
+		return [][]T{nil}
+	}
+	return slices.Collect(slices.Chunk(all, pageSize))
+}
+
+// page gives a statement its height as its id.
+func (r *report) page(kind Kind, index, count int, period *element, entries []*element) Reply {
+	asked := r.query.Kind != ""
+	return Reply{Kind: kind, cause: r.query, body: join(list(
+		group("Pgntn", leaf("PgNb", strconv.Itoa(index+1)), leaf("LastPgInd", strconv.FormatBool(index+1 == count))),
+		group("StmtGnlDtls", when(asked, leaf("QryRef", referenceOrNone(r.query.ID()))), leaf("StmtId", strconv.FormatUint(r.Height, 10)), period,
+			leaf("Frqcy/Cd", pick(asked, "ADHO", "DAIL")), leaf("UpdTp/Cd", "COMP"), leaf("StmtBsis/Cd", "SETT"),
+			leaf("ActvtyInd", strconv.FormatBool(len(entries) > 0)), leaf("SubAcctInd", "false")),
+		group("AcctOwnr", r.Owner.id()), when(kind == HoldingsReport, leaf("AcctSvcr/Id/AnyBIC", r.Network.BIC)),
+		leaf("SfkpgAcct/Id", r.account)), entries)}
+}
+
+func (r *report) holdings() (replies []Reply) {
+	all := pages(slices.Sorted(maps.Keys(r.closing)))
+	for index, bonds := range all {
+		var entries []*element
+		for _, isin := range bonds {
+			entries = append(entries, group("BalForAcct", leaf("FinInstrmId/ISIN", isin), r.balance("AggtBal", "Qty/Qty/Qty", isin, r.closing[isin])))
+		}
+		replies = append(replies, r.page(HoldingsReport, index, len(all), group("StmtDtTm", r.moment(time.UnixMilli(r.To))), entries))
+	}
+	return replies
+}
+
+// balance is short only between pages, in the middle of trades that settled together.
+func (r *report) balance(name, path, isin string, quantity int64) *element {
+	return group(name, leaf("ShrtLngInd", pick(quantity < 0, "SHOR", "LONG")),
+		leaf(path+"/FaceAmt", r.faceAmount(isin, uint64(max(quantity, -quantity)))))
+}
+
+// movements works each opening balance back from the closing one. A bond whose postings
+// run over a page has an intermediary balance where they break off.
+func (r *report) movements() (replies []Reply) {
+	slices.SortStableFunc(r.postings, func(a, b Posting) int { return cmp.Compare(a.ISIN, b.ISIN) })
+	running, unlisted, opened := maps.Clone(r.closing), map[string]int{}, map[string]bool{}
+	for _, posting := range r.postings {
+		running[posting.ISIN] -= posting.Quantity
+		unlisted[posting.ISIN]++
+	}
+	all := pages(r.postings)
+	for index, rest := range all {
+		var entries []*element
+		for len(rest) > 0 {
+			isin, transactions := rest[0].ISIN, list()
+			opening := r.balance("OpngBal", pick(opened[isin], "OpngBal/Intrmy/Qty", "OpngBal/Frst/Qty"), isin, running[isin])
+			for ; len(rest) > 0 && rest[0].ISIN == isin; rest = rest[1:] {
+				transactions = append(transactions, r.transaction(rest[0]))
+				running[isin], unlisted[isin], opened[isin] = running[isin]+rest[0].Quantity, unlisted[isin]-1, true
+			}
+			closing := r.balance("ClsgBal", pick(unlisted[isin] > 0, "ClsgBal/Intrmy/Qty", "ClsgBal/Fnl/Qty"), isin, running[isin])
+			entries = append(entries, group("FinInstrmDtls", join(list(leaf("FinInstrmId/ISIN", isin), opening, closing), transactions)...))
+		}
+		replies = append(replies, r.page(PostingReport, index, len(all), r.span(), entries))
+	}
+	return replies
+}
+
+func (r *report) span() *element {
+	if r.Network.Settlement.DayLength != 0 {
+		return group("StmtPrd/FrDtToDt", leaf("FrDt", r.dateAt(r.From).String()), leaf("ToDt", r.dateAt(r.To).String()))
+	}
+	return group("StmtPrd/FrDtTmToDtTm", leaf("FrDtTm", dateTime(time.UnixMilli(r.From))), leaf("ToDtTm", dateTime(time.UnixMilli(r.To))))
+}
+
+// transaction shows an issue or a redemption as a corporate action, which has no chains of parties.
+func (r *report) transaction(p Posting) *element {
+	in, _ := instruction.DecodeBody(p.Body) // Postings made it.
+	t := &trade{Desk: r.Desk, in: &in, source: new(Message), receives: p.Quantity > 0}
+	isTrade := in.Kind.IsTrade()
+	return group("Tx", t.ownRef(), leaf("CmonId", p.CommonReference), group("TxDtls", join(
+		list(leaf("TxActvty/Cd", pick(isTrade, "SETT", "CORP")), leaf("SttlmTxOrCorpActnEvtTp/SctiesTxTp/Cd", p.TransactionType)),
+		t.direction(),
+		list(leaf("PstngQty/Qty/FaceAmt", r.faceAmount(p.ISIN, uint64(max(p.Quantity, -p.Quantity)))),
+			when(in.Amount > 0, group("PstngAmt", t.cash(p.Amount), leaf("CdtDbt", cashDirection(t.receives)))),
+			t.tradeDate(), group("FctvSttlmDt", r.moment(time.UnixMilli(p.Time))), t.settlementDate(p.Time),
+			when(isTrade, t.chain(deliverers)), when(isTrade, t.chain(receivers))))...))
+}

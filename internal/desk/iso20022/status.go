@@ -1,0 +1,187 @@
+package iso20022
+
+import (
+	"cmp"
+	"fmt"
+	"regexp"
+	"strconv"
+	"time"
+
+	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/receipt"
+)
+
+// Report returns the replies for a receipt of a trade in securities. The source is the message that gave
+// rise to it, or the zero Message. The previous outcome is 0 if this is the first.
+func (d *Desk) Report(r *receipt.Receipt, source *Message, previous instruction.Outcome) []Reply {
+	t := d.trade(&r.Instruction, source)
+	accepted := when(previous == 0, leaf("PrcgSts/AckdAccptd/NoSpcfdRsn", "NORE"))
+	switch {
+	case r.Outcome.Refused():
+		return []Reply{t.advise(r, ending(r.Outcome))}
+	case r.Outcome == instruction.PartlySettled:
+		return []Reply{t.confirm(r), t.advise(r, accepted, matched(), t.pending(r))}
+	case r.Outcome == instruction.Unmatched:
+		unmatched := reasons("MtchgSts/Umtchd", Fault{"CMIS", "The other side has no instruction with the same terms."})
+		return []Reply{t.advise(r, accepted, unmatched, t.pending(r))}
+	case r.Outcome != instruction.Settled:
+		return []Reply{t.advise(r, cmp.Or(t.cancelling(r), accepted), matched(), t.pending(r))}
+	case r.Instruction.Sender() == d.Owner.Member && (previous == 0 || previous == instruction.Unmatched):
+		return []Reply{t.advise(r, accepted, matched()), t.confirm(r)}
+	}
+	return []Reply{t.confirm(r)}
+}
+
+func matched() *element { return group("MtchgSts", &element{name: "Mtchd"}) }
+
+// maxSentence is the length of the schemas' AddtlRsnInf.
+const maxSentence = 210
+
+var outsideCharacterSet = regexp.MustCompile(`[^/` + characterSet + `]`)
+
+// reasons returns a status with its reasons, in the characters that both variants allow.
+func reasons(status string, faults ...Fault) *element {
+	var listed []*element
+	for _, f := range faults {
+		sentence := outsideCharacterSet.ReplaceAllString(f.Sentence, "?")
+		listed = append(listed, group("Rsn", leaf("Cd/Cd", f.Code), leaf("AddtlRsnInf", sentence[:min(len(sentence), maxSentence)])))
+	}
+	return group(status, listed...)
+}
+
+// A trade that has entered the ledger ends as cancelled, and one that could not as rejected.
+var (
+	cancellations = map[instruction.Outcome]Fault{
+		instruction.Cancelled:         {"CANI", "The instruction has been cancelled as you asked."},
+		instruction.Lapsed:            {"CANS", "The instruction has waited for as long as it could, and has lapsed."},
+		instruction.ShortOfSecurities: {"CANS", "The deliverer was short of securities, and one side had not asked to wait."},
+		instruction.ShortOfCash:       {"CANS", "The receiver was short of cash, and one side had not asked to wait."},
+		instruction.Overflow:          {"CANS", "A position would have grown beyond what the ledger can hold."},
+	}
+	rejections = map[instruction.Outcome]Fault{
+		instruction.Expired:         {"LATE", "The instruction reached the ledger after it had expired."},
+		instruction.RefUsed:         {"REFE", "The TxId has been used for another instruction, which is unaffected."},
+		instruction.UnknownMember:   {"ICAG", "The other side is not a member."},
+		instruction.UnknownAccount:  {"SAFE", "One of the two safekeeping accounts has not been opened."},
+		instruction.MemberSuspended: {"ICAG", "One of the two members is suspended."},
+	}
+)
+
+func ending(outcome instruction.Outcome) *element {
+	if reason, cancelled := cancellations[outcome]; cancelled {
+		return reasons("PrcgSts/Canc", reason)
+	}
+	return reasons("PrcgSts/Rjctd", cmp.Or(rejections[outcome], refusedAs(outcome)))
+}
+
+func refusedAs(outcome instruction.Outcome) Fault {
+	return Fault{"OTHR", fmt.Sprintf("The ledger has refused it, with the outcome '%v'.", outcome)}
+}
+
+func (t *trade) cancelling(r *receipt.Receipt) *element {
+	switch r.Progress.Cancelling {
+	case 0:
+		return nil
+	case t.ownSide():
+		return reasons("PrcgSts/PdgCxl", awaitingConsent)
+	}
+	return leaf("PrcgSts/CxlReqd/AddtlRsnInf", "The other side asks to cancel. The trade may settle until you cancel it too.")
+}
+
+var awaitingConsent = Fault{"CONF", "The trade is matched, so it may settle until the other side cancels it too."}
+
+// pending gives the reasons why a trade has not settled. After its settlement date it is failing.
+func (t *trade) pending(r *receipt.Receipt) *element {
+	var why []Fault
+	add := func(applies bool, code, sentence string) {
+		if applies {
+			why = append(why, Fault{code, sentence})
+		}
+	}
+	now, due := int64(r.Time), t.in.Schedule.Due
+	shortOfSecurities := r.Outcome == instruction.AwaitingSecurities || r.Outcome == instruction.PartlySettled
+	add(now < due, "FUTU", "The settlement date has not come.")
+	add(r.Progress.Held&t.ownSide() != 0, "PREA", "You have put it on hold.")
+	add(r.Progress.Held&^t.ownSide() != 0, "PRCY", "The other side has put it on hold.")
+	add(r.Progress.Total.Quantity > 0, "PART", "A part has settled.")
+	add(shortOfSecurities && !t.receives, "LACK", "Your account is short of the securities.")
+	add(shortOfSecurities && t.receives, "CLAC", "The other side is short of the securities.")
+	add(r.Outcome == instruction.AwaitingCash && t.receives, "MONY", "Your account is short of the cash.")
+	add(r.Outcome == instruction.AwaitingCash && !t.receives, "CMON", "The other side is short of the cash.")
+	return reasons(pick(due != 0 && t.dateAt(now) > t.dateAt(due), "SttlmSts/Flng", "SttlmSts/Pdg"), why...)
+}
+
+func (t *trade) advise(r *receipt.Receipt, statuses ...*element) Reply {
+	left := stillToSettle(r)
+	parameters := group("SttlmParams", join(
+		list(when(!r.Outcome.Ended(), leaf("HldInd/Ind", strconv.FormatBool(r.Progress.Held&t.ownSide() != 0)))),
+		t.returned("SttlmParams", condition), list(t.transactionType()), t.returned("SttlmParams", partial))...)
+	details := group("TxDtls", join(
+		t.returned("TradDtls", tradeID, uniqueID), t.returned("SttlmTpAndAddtlParams", corporateAction),
+		t.account(), t.returned("TradDtls", placeOfTrade, placeOfClearing),
+		list(t.instrument(), t.quantity("SttlmQty/Qty", left.Quantity), t.amount("SttlmAmt", left.Amount), t.settlementDate(int64(r.Time)), t.tradeDate()),
+		t.direction(), list(parameters, t.chain(receivers), t.chain(deliverers)), t.returned("TradDtls", narrative))...)
+	id := group("TxId", join(list(t.ownRef()), t.returned("SttlmTpAndAddtlParams", commonReference))...)
+	return t.reply(StatusAdvice, join(list(id), statuses, list(details))...)
+}
+
+// stillToSettle is what an advice gives. The one that goes ahead of a last confirmation speaks of the moment before it.
+func stillToSettle(r *receipt.Receipt) instruction.Movement {
+	if r.Outcome == instruction.Settled {
+		return r.Moved()
+	}
+	in, total := &r.Instruction, r.Progress.Total
+	return instruction.Movement{Quantity: in.Quantity - total.Quantity, Amount: in.Amount - min(in.Amount, total.Amount)}
+}
+
+func (t *trade) confirm(r *receipt.Receipt) Reply {
+	moved, total := r.Moved(), r.Progress.Total
+	unfinished, inParts := r.Outcome != instruction.Settled, total.Quantity > moved.Quantity
+	partialCode := cmp.Or(when(unfinished, leaf("PrtlSttlm", "PAIN")), when(inParts, leaf("PrtlSttlm", "PARC")))
+	quantities := list(t.quantity("SttldQty/Qty", moved.Quantity),
+		when(inParts, t.quantity("PrevslySttldQty", total.Quantity-moved.Quantity)),
+		when(unfinished, t.quantity("RmngToBeSttldQty", t.in.Quantity-total.Quantity)),
+		when(inParts, t.amount("PrevslySttldAmt", total.Amount-moved.Amount)))
+	return t.reply(Confirmation,
+		group("TxIdDtls", join(list(t.ownRef()), t.direction(), t.returned("SttlmTpAndAddtlParams", commonReference, corporateAction))...),
+		group("AddtlParams", partialCode),
+		group("TradDtls", join(t.returned("TradDtls", tradeID, uniqueID, collateralID, placeOfTrade, placeOfClearing),
+			list(t.tradeDate(), t.settlementDate(int64(r.Time)), t.effectiveDate("FctvSttlmDt/Dt", r)),
+			t.returned("TradDtls", dealPrice, daysAccrued, tradeCondition, narrative))...),
+		t.instrument(),
+		group("QtyAndAcctDtls", join(quantities, t.account(), t.returned("QtyAndAcctDtls", cashAccount))...),
+		group("SttlmParams", join(t.returned("SttlmParams", priority), list(t.transactionType()), t.returned("SttlmParams", condition, partial))...),
+		t.chain(deliverers), t.chain(receivers), t.amount("SttldAmt", moved.Amount),
+		// The other amounts are those of the whole trade, and would mislead beside a part.
+		when(partialCode == nil, otherAmounts.first(t.source.body, t.restricted)),
+		businessParties.first(t.source.body, t.restricted))
+}
+
+func (t *trade) effectiveDate(path string, r *receipt.Receipt) *element {
+	return group(path, t.moment(time.UnixMilli(int64(r.Time))))
+}
+
+// moment is a date and time. A test network's short days have their own dates, and no time of day.
+func (d *Desk) moment(at time.Time) *element {
+	if d.Network.Settlement.DayLength != 0 {
+		return leaf("Dt", d.dateAt(at.UnixMilli()).String())
+	}
+	return leaf("DtTm", dateTime(at))
+}
+
+// Allege returns the notice of another member's unmatched instruction against the owner. As
+// in the market's practice, its direction is that of the other member's instruction.
+func (d *Desk) Allege(r *receipt.Receipt) Reply {
+	ours := d.trade(&r.Instruction, new(Message))
+	theirs := *ours
+	theirs.receives = !ours.receives
+	return ours.reply(Allegement,
+		leaf("TxId", fmt.Sprintf("%d-%d", r.Height, r.Order)),
+		group("SttlmTpAndAddtlParams", theirs.direction()...),
+		group("TradDtls", ours.tradeDate(), ours.settlementDate(int64(r.Time))),
+		ours.instrument(),
+		group("QtyAndAcctDtls", join(list(ours.quantity("SttlmQty", ours.in.Quantity)), ours.account())...),
+		group("SttlmParams", leaf("HldInd", strconv.FormatBool(r.Progress.Held != 0)), ours.transactionType(),
+			leaf("PrtlSttlmInd", pick(ours.in.Schedule.Partial, "PART", "NPAR"))),
+		ours.chain(deliverers), ours.chain(receivers), theirs.amount("SttlmAmt", ours.in.Amount))
+}

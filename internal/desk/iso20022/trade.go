@@ -1,0 +1,132 @@
+package iso20022
+
+import (
+	"cmp"
+	"slices"
+	"strconv"
+
+	"github.com/tidewater-clearing/tidewater/instruction"
+)
+
+// A trade is an instruction as the owner's messages show it: the ledger's terms, with the
+// information from the message that gave rise to it, if there was one.
+type trade struct {
+	*Desk
+	in         *instruction.Instruction
+	source     *Message
+	receives   bool
+	restricted bool
+}
+
+func (d *Desk) trade(in *instruction.Instruction, source *Message) *trade {
+	t := &trade{Desk: d, in: in, source: source}
+	t.receives = in.From.Member != d.Owner.Member || in.Kind.Receives() && in.Sender() == d.Owner.Member ||
+		source.body.textAt("SttlmTpAndAddtlParams/SctiesMvmntTp") == "RECE"
+	t.restricted = source.restricted && t.fitsRestricted()
+	return t
+}
+
+// fitsRestricted leaves a digit spare, since the seller's amount may be a little more than the buyer's.
+func (t *trade) fitsRestricted() bool {
+	return isRestrictedReference(t.in.Ref) && restrictedLine.MatchString(t.in.From.ID+t.in.To.ID) &&
+		len(strconv.FormatUint(max(t.in.Quantity, t.in.Amount), 10)) < restrictedDigits
+}
+
+func isRestrictedReference(text string) bool { return reference(&element{text: text}, true) != nil }
+
+func (t *trade) reply(kind Kind, body ...*element) Reply {
+	return Reply{Kind: kind, restricted: t.restricted, body: body, cause: t.source}
+}
+
+// returned copies pieces of information from a group of the source.
+func (t *trade) returned(path string, parts ...part) (copies []*element) {
+	for _, p := range parts {
+		copies = append(copies, p.from(t.source.body.at(path), t.restricted)...)
+	}
+	return copies
+}
+
+// join lets single elements and lists of them stand side by side in a group.
+func join(lists ...[]*element) []*element  { return slices.Concat(lists...) }
+func list(elements ...*element) []*element { return elements }
+
+// ownRef is NONREF for what another member has sent.
+func (t *trade) ownRef() *element {
+	return leaf("AcctOwnrTxId", pick(t.in.Sender() == t.Owner.Member, t.in.Ref, noReference))
+}
+
+func (t *trade) ownSide() instruction.Sides {
+	if t.receives {
+		return instruction.ToSide
+	}
+	return instruction.FromSide
+}
+
+// direction says which way the securities move, and whether they are paid for.
+func (t *trade) direction() []*element {
+	return list(leaf("SctiesMvmntTp", pick(t.receives, "RECE", "DELI")), leaf("Pmt", pick(t.in.Amount > 0, "APMT", "FREE")))
+}
+
+// account names the owner and its account.
+func (t *trade) account() []*element {
+	own := t.in.From
+	if t.receives {
+		own = t.in.To
+	}
+	return list(group("AcctOwnr", t.Owner.id()), leaf("SfkpgAcct/Id", own.ID))
+}
+
+func (t *trade) instrument() *element {
+	return group("FinInstrmId", join(list(leaf("ISIN", t.in.ISIN)), t.returned("FinInstrmId", otherID, description))...)
+}
+
+// quantity is a face amount, unless the source counted units.
+func (t *trade) quantity(path string, units uint64) *element {
+	if given := quantityOf(t.source.body); given != nil && given.name != "FaceAmt" {
+		return leaf(path+"/"+given.name, strconv.FormatUint(units, 10))
+	}
+	return leaf(path+"/FaceAmt", t.faceAmount(t.in.ISIN, units))
+}
+
+// amount is nil for a free delivery.
+func (t *trade) amount(name string, units uint64) *element {
+	return when(t.in.Amount > 0, group(name, t.cash(units), leaf("CdtDbtInd", cashDirection(t.receives))))
+}
+
+func (t *trade) cash(units uint64) *element {
+	return &element{name: "Amt", currency: t.in.Currency, text: instruction.FormatAmount(t.in.Currency, units)}
+}
+
+func (t *trade) tradeDate() *element {
+	return when(t.in.Schedule.Traded != 0, leaf("TradDt/Dt/Dt", t.in.Schedule.Traded.String()))
+}
+
+// settlementDate is the present one for an instruction that has none.
+func (t *trade) settlementDate(now int64) *element {
+	return leaf("SttlmDt/Dt/Dt", t.dateAt(cmp.Or(t.in.Schedule.Due, now)).String())
+}
+
+// dateAt stays within the years that a message can hold, whatever time another member has chosen.
+func (d *Desk) dateAt(time int64) instruction.Date {
+	return min(max(d.Network.Calendar().DateAt(time), 0), instruction.MaxDate)
+}
+
+// transactionType is mandatory, but the ledger does not know the other side's.
+func (t *trade) transactionType() *element {
+	unknown := group("SctiesTxTp/Prtry", leaf("Id", "UKWN"), leaf("Issr", memberScheme))
+	return cmp.Or(transactionType.first(t.source.body.at("SttlmParams"), t.restricted), unknown)
+}
+
+// chain names the depository, the member and its account, and then the clients that the source named.
+func (t *trade) chain(of side) *element {
+	account := t.in.From
+	if of == receivers {
+		account = t.in.To
+	}
+	processing := processingID.first(t.source.body.at(of.chain+"/Pty1"), t.restricted)
+	if sender := t.in.Sender(); sender == account.Member && sender != t.Owner.Member {
+		processing = leaf("PrcgId", t.in.Ref)
+	}
+	first := group("Pty1", t.partyNumbered(account.Member).id(), leaf("SfkpgAcct/Id", account.ID), processing)
+	return group(of.chain, join(list(leaf("Dpstry/Id/AnyBIC", t.Network.BIC), first), t.returned(of.chain, clients...))...)
+}
