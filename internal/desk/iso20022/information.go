@@ -72,9 +72,8 @@ var (
 
 // Of OthrAmts.
 var (
-	directedAmount  = sequence(need("Amt", money(5)), may("CdtDbtInd", codes("CRDT DBIT")))
-	accruedInterest = may("AcrdIntrstAmt", directedAmount)
-	otherAmounts    = may("OthrAmts", sequence(each(directedAmount, `AcrdIntrstAmt ChrgsFees CtryNtlFdrlTax TradAmt ExctgBrkrAmt IsseDscntAllwnc
+	directedAmount = sequence(need("Amt", money(5)), may("CdtDbtInd", codes("CRDT DBIT")))
+	otherAmounts   = may("OthrAmts", sequence(each(directedAmount, `AcrdIntrstAmt ChrgsFees CtryNtlFdrlTax TradAmt ExctgBrkrAmt IsseDscntAllwnc
 		PmtLevyTax LclTax LclTaxCtrySpcfc LclBrkrComssn Mrgn Othr RgltryAmt ShppgAmt SpclCncssn StmpDty StockXchgTax TrfTax TxTax ValAddedTax
 		WhldgTax NetGnLoss CsmptnTax AcrdCptlstnAmt RsrchFee`)...))
 )
