@@ -41,13 +41,14 @@ type finalBlock struct {
 	// Replaced lists the other iterations of this height that the node had reported as attested.
 	Replaced []uint32 `json:"replaced,omitempty"`
 	// Proposer is nil for a closing or emergency block.
-	Proposer     *stake.Index `json:"proposer,omitempty"`
-	FinalAt      int64        `json:"final_at_ms"`
-	Settled      int          `json:"settled"`
-	Refused      int          `json:"refused"`
-	StakePresent uint64       `json:"stake_present,string"`
-	LongestWait  int64        `json:"longest_wait_ms"`
-	MeanWait     int64        `json:"mean_wait_ms"`
+	Proposer *stake.Index `json:"proposer,omitempty"`
+	FinalAt  int64        `json:"final_at_ms"`
+	Settled  int          `json:"settled"`
+	Refused  int          `json:"refused"`
+	// SharePresent is of the table that was in force then.
+	SharePresent float64 `json:"share_present"`
+	LongestWait  int64   `json:"longest_wait_ms"`
+	MeanWait     int64   `json:"mean_wait_ms"`
 	present      stake.Set
 }
 
@@ -81,7 +82,7 @@ func (c *Console) Finalized(final chain.FinalBlock, measures Measures) {
 	block := finalBlock{
 		attestedBlock: attestedBlock{final.Height, final.Iteration, final.Hash()}, Proposer: proposerOf(c.node.Network, final.Block),
 		FinalAt: time.Now().UnixMilli(), Settled: measures.Settled, Refused: measures.Refused,
-		StakePresent: measures.StakePresent, present: measures.Present,
+		SharePresent: float64(measures.StakePresent) / float64(c.epochs.Current().Table.Total()), present: measures.Present,
 		LongestWait: measures.LongestWait.Milliseconds(), MeanWait: measures.MeanWait.Milliseconds(),
 	}
 	findable := maxProven

@@ -1,5 +1,5 @@
 // Drives the console in a real browser against a real network: `make test-console`.
-// With SCREENSHOTS set to a directory, it saves a picture of each step there.
+// With SCREENSHOTS set to a directory, it saves pictures of each step there, at the widths of a desktop and a phone.
 
 import assert from "node:assert/strict";
 import { execSync } from "node:child_process";
@@ -32,6 +32,25 @@ async function drop(page: Page, content: string | Buffer) {
   return page.innerText("#receipt-result");
 }
 
+/** fitsBothWidths fails if anything is cut off, or scrolls sideways. */
+async function fitsBothWidths(page: Page, name: string) {
+  for (const width of [390, 1440]) {
+    await page.setViewportSize({ width, height: 1000 });
+    if (process.env.SCREENSHOTS) {
+      await page.waitForTimeout(1200); // The charts are drawn again at the next poll.
+      await page.screenshot({ path: `${process.env.SCREENSHOTS}/${name} ${width}.png`, fullPage: true });
+    }
+    const tooWide = await page.$$eval(".scroller, .card:not(:has(svg)), header", (boxes) =>
+      boxes.filter((box) => box.scrollWidth > box.clientWidth).map((box) => box.textContent!.trim().slice(0, 30)));
+    assert.deepEqual(tooWide, [], `at ${width} px`);
+  }
+}
+
+async function search(page: Page, query: string) {
+  await page.fill("#search input", query);
+  await page.press("#search input", "Enter");
+}
+
 test("the console", { timeout: 600_000 }, async (t) => {
   // Seven of the ten are relays.
   const devnet = await Devnet.start(t, "--validators", "10", "--block-interval", "1s", "--parameter", "minimum_relays=4");
@@ -46,7 +65,7 @@ test("the console", { timeout: 600_000 }, async (t) => {
     try {
       await run();
     } finally {
-      if (process.env.SCREENSHOTS) await page.screenshot({ path: `${process.env.SCREENSHOTS}/${name}.png`, fullPage: true });
+      await fitsBothWidths(page, name);
     }
     assert.deepEqual(errors.splice(0), []);
   });
@@ -60,6 +79,7 @@ test("the console", { timeout: 600_000 }, async (t) => {
     await advances(page);
   });
 
+  let settledIn: Record<string, string>;
   await step("verifies a receipt, and refuses a doctored one", async () => {
     const client = devnet.client();
     const { file } = await client.submit(await devnet.sign(trade("<img src=x>", 500n), 1, 2));
@@ -67,11 +87,43 @@ test("the console", { timeout: 600_000 }, async (t) => {
     assert.match(await drop(page, JSON.stringify({ ...file, quantity: "5000" })), /^Not verified\s+The file's quantity/);
     assert.match(await drop(page, JSON.stringify(refusal.file)), /^Verified: short of securities\s+It did not settle/);
     assert.match(await drop(page, JSON.stringify(file)), /^Verified: settled[^]*“<img src=x>”[^]*500 minor units of XS0000000017/);
-    await shows(page, "tr[data-stage=final]", new RegExp(`^${file.height}final.*1${file.block_hash.slice(0, 8)}$`));
+    await shows(page, "tr[data-stage=final]", new RegExp(`^${file.height}final.*10${file.block_hash.slice(0, 8)}$`));
     await shows(page, "#wait-figure", /\d s/);
+    settledIn = file;
+  });
+
+  await step("finds a block by its hash, and by its height", async () => {
+    await search(page, settledIn.block_hash.slice(0, 12));
+    await shows(page, "#page h2", `Height ${settledIn.height}final`);
+    await page.click("text=Next →");
+    await shows(page, "#page .facts", "Closing block");
+    await search(page, "999999");
+    await shows(page, "#page", "This node has no such final block.");
+    await search(page, settledIn.height);
+    await shows(page, "#page .facts", "1 settled, 0 refused");
+    await shows(page, "#page summary", /^Sealed by (7|8|9|10) validators/);
+  });
+
+  await step("goes on to its proposer", async () => {
+    await page.click("#page .facts a");
+    await shows(page, "#page .facts", /Rolerelay.*present.*supports protocol version 1/);
+    await shows(page, "#page .names a", new RegExp(`^${settledIn.height}$`));
+  });
+
+  await step("opens a desk's view only with its token", async () => {
+    const open = (token: string) => page.fill("#token", token).then(() => page.press("#token", "Enter"));
+    const tokenFor = (node: string) => devnet.run("token", "--key", "members/1.key", "--node", node).trim();
+    await page.click("header >> text=Desk");
+    await open(tokenFor(devnet.nodes()[(Number(watched) + 1) % 7]));
+    await shows(page, ".problem", /token/i);
+    await open(tokenFor(devnet.nodes()[Number(watched)]));
+    await shows(page, "#page h2", "Member 1");
+    await shows(page, ".listing tr", /^1XS0000000017999,500$/);
+    await shows(page, ".listing tr", /^1USD[\d,]+\.\d\d$/);
   });
 
   await step("judges every shared case by a dropped genesis file", async () => {
+    await page.click("header >> text=Network");
     assert.match(await drop(page, cases[0].file!), /another network/);
     assert.match(await drop(page, genesisText), /Using your genesis file/);
     for (const { name, genuine, file, compact } of cases) {
@@ -93,7 +145,18 @@ test("the console", { timeout: 600_000 }, async (t) => {
     await shows(page, "#stake-share", "70.0%");
     await shows(page, "#validator-counts", /^7 present3 absent$/);
     await shows(page, "#validator-detail", /: validator0\s\(10.0%\), validator1\s\(10.0%\), validator2\s\(10.0%\)$/);
+    await shows(page, "[data-condition=at_risk] #reason", "stalls if another 3.3% of stake goes");
     await advances(page);
+  });
+
+  await step("lists the validators", async () => {
+    await page.click("header >> text=Validators");
+    await shows(page, ".listing tr", /^validator0relayabsent/);
+  });
+
+  await step("shows when one went", async () => {
+    await page.click("text=validator0");
+    await page.locator(".strip .present + .absent").first().waitFor();
   });
 
   await step("calls nobody absent on a leaf", async () => {
@@ -103,6 +166,7 @@ test("the console", { timeout: 600_000 }, async (t) => {
   });
 
   await step("explains a stall", async () => {
+    await page.click("header >> text=Network");
     devnet.obey("kill 3");
     await shows(page, "[data-condition=emergency] #reason", "the rest run in parallel");
     await shows(page, "#verdict", "Stalled");
@@ -133,10 +197,7 @@ test("the console", { timeout: 600_000 }, async (t) => {
     const validators = Array.from({ length: 2000 }, (_, i) => ({ name: `v${i}`, stake: String(10n ** 17n / BigInt(i + 5)) }));
     const present = validators.filter((_, i) => i % 8 < 6).reduce((sum, each) => sum + BigInt(each.stake), 0n);
     const presence = { height: 1, validators: Buffer.alloc(250, 0x3f).toString("base64"), roll_call: true };
-    const genesis = JSON.parse(devnet.read("genesis.json"));
-    await page.route("**/genesis.json", (route) => route.fulfill({
-      json: { ...genesis, validators: validators.map((each) => ({ ...genesis.validators[0], ...each })) },
-    }));
+    await page.route("**/table.json", async (route) => route.fulfill({ json: { ...(await (await route.fetch()).json()), validators } }));
     await page.route("**/overview.json*", async (route) => route.fulfill({
       json: { ...(await (await route.fetch()).json()), presence, stake_present: String(present) },
     }));

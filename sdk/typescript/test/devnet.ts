@@ -1,4 +1,4 @@
-import { type ChildProcessWithoutNullStreams, spawn } from "node:child_process";
+import { type ChildProcessWithoutNullStreams, execFileSync, spawn } from "node:child_process";
 import { once } from "node:events";
 import { mkdtempSync, readFileSync, rmSync } from "node:fs";
 import { tmpdir } from "node:os";
@@ -37,6 +37,7 @@ export class Devnet {
     this.child.stdin.write(`${command}\n`);
   }
 
+  run = (...command: string[]): string => execFileSync(program, command, { cwd: this.directory, encoding: "utf8" });
   read = (path: string): string => readFileSync(join(this.directory, path), "utf8");
   genesis = () => parseGenesis(this.read("genesis.json"));
   nodes = (): string[] => this.read("addresses.csv").match(/https:[^,\s]+/g)!;

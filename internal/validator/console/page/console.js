@@ -2,7 +2,7 @@
 
 import { drawBlocks } from "./blocks.js";
 import { drawCondition, drawStake, drawUnreachable, isCounted } from "./condition.js";
-import { byId, say } from "./elements.js";
+import { byId, say, shareOf } from "./elements.js";
 import { ask, askForText } from "./node.js";
 import { isOverview, startPages } from "./pages.js";
 import { acceptReceipts } from "./receipt.js";
@@ -32,7 +32,7 @@ async function poll() {
   view.overview = overview;
   view.final = [...view.final, ...(overview.final ?? [])].slice(-maxBlocks);
   if (isCounted(view)) {
-    view.samples = [...view.samples, { at: overview.now_ms, stake: overview.stake_present }].slice(-maxSamples);
+    view.samples = [...view.samples, { at: overview.now_ms, share: shareOf(overview.stake_present, view.network.total) }].slice(-maxSamples);
   }
 }
 

@@ -1,6 +1,6 @@
 // Presence, the wait and throughput over the last minutes, by the node's clock.
 
-import { byId, count, keepsLedger, percent, say, shareOf, svg } from "./elements.js";
+import { byId, count, keepsLedger, percent, say, svg } from "./elements.js";
 
 const minute = 60_000;
 const spans = [2 * minute, 4 * minute, 10 * minute];
@@ -17,10 +17,10 @@ export function drawTrends({ overview, network, final, samples }) {
   const shown = (points) => points.filter(([at]) => at >= period.start);
 
   // Blocks reach back to before the page was opened, and samples go on through a stall.
-  const counts = [...final.map((block) => ({ at: block.final_at_ms, stake: block.stake_present })), ...samples].sort((a, b) => a.at - b.at);
-  const presence = shown(counts.map(({ at, stake }) => [at, shareOf(stake, network.total)]).filter(([, share]) => share > 0));
+  const counts = [...final.map((block) => ({ at: block.final_at_ms, share: block.share_present })), ...samples].sort((a, b) => a.at - b.at);
+  const presence = shown(counts.map(({ at, share }) => [at, share]).filter(([, share]) => share > 0));
   say("presence-figure", presence.length ? percent(presence.at(-1)[1]) : "–");
-  say("presence-extreme", presence.length ? `now; ${percent(Math.min(...values(presence)))} at its lowest below` : "");
+  say("presence-extreme", presence.length ? `at the last count; the chart’s lowest is ${percent(Math.min(...values(presence)))}` : "");
   drawChart("presence-chart", period, { top: 1, label: (share) => percent(share, 0), limit: 2 / 3, area: true, main: presence });
 
   if (!keepsLedger(overview)) {
@@ -31,7 +31,7 @@ export function drawTrends({ overview, network, final, samples }) {
   const longest = waits("longest_wait_ms");
   const worst = Math.max(0, ...values(longest));
   say("wait-figure", worst ? `${longest.at(-1)[1].toFixed(1)} s` : "–");
-  say("wait-extreme", worst ? `in the last block with transfers; ${worst.toFixed(1)} s at worst below` : "");
+  say("wait-extreme", worst ? `for the latest transfers; the chart’s longest is ${worst.toFixed(1)} s` : "");
   drawChart("wait-chart", period, { top: roundUp(Math.max(10, worst)), label: (seconds) => `${seconds} s`, main: longest, second: waits("mean_wait_ms") });
 
   const rates = keepsLedger(overview) ? throughput(final, period) : [];
