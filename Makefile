@@ -1,6 +1,6 @@
 # Needs Go and a C compiler; Go fetches everything else.
 
-.PHONY: build faults fuzz mutants demo test test-typescript test-console lint generate model cometbft
+.PHONY: build faults fuzz mutants demo test test-typescript test-console lint generate model release cometbft
 
 build:
 	go build -o bin/ ./cmd/...
@@ -50,6 +50,10 @@ FUZZTIME ?= 30s
 FUZZJOBS ?= 4
 fuzz:
 	scripts/fuzz.sh $(FUZZTIME) $(FUZZJOBS)
+
+# Archives of the last commit, and their checksums.
+release:
+	scripts/release.sh out/release
 
 model:
 	spec/check

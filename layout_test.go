@@ -43,7 +43,7 @@ var layers = [][]string{
 	{"internal/validator/job", "internal/validator/timer"},
 	{"internal/validator/ledger", "internal/validator/overlay/health"},
 	{"internal/lab/workload", "internal/csvfile"},
-	{"internal/protocol", "internal/must"},
+	{"internal/protocol", "internal/must", "internal/release"},
 }
 
 // imports maps each package to what it imports under any build tag, tests aside.

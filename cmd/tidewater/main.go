@@ -22,6 +22,6 @@ To try it, run "tidewater devnet", or follow docs/tutorial.md.`,
 	cli.AddGroup(root, "Issue bonds and fund cash:", newIssueCommand(), newRedeemCommand(), newFundCommand(), newWithdrawCommand())
 	cli.AddGroup(root, "Keys and membership:", newKeygenCommand(), newReplaceKeyCommand(), newPermitCommand(), newCosignCommand(), newAdmitCommand(), newSuspendCommand(), newReinstateCommand())
 	cli.AddGroup(root, "Found a network and run a node:", newGenesisCommand(), newInitCommand(), newNodeCommand(), newOverrideRecordCommand())
-	cli.AddGroup(root, "Try it:", newDevnetCommand())
+	cli.AddGroup(root, "Try it:", newDevnetCommand(), newVersionCommand())
 	return root
 }

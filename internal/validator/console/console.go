@@ -22,6 +22,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
+	"github.com/tidewater-clearing/tidewater/internal/release"
 )
 
 // statusLife is how long one look at the node serves every watcher. It is too short for
@@ -117,6 +118,7 @@ func (c *Console) serveGenesis(response http.ResponseWriter, _ *http.Request) {
 }
 
 type overview struct {
+	Release    string      `json:"release"`
 	ChainID    chain.Hash  `json:"chain_id"`
 	Validator  stake.Index `json:"validator"`
 	Relay      bool        `json:"relay"`
@@ -138,7 +140,7 @@ func (c *Console) serveOverview(response http.ResponseWriter, request *http.Requ
 	}
 	view := overview{
 		ChainID: c.node.Network.ID, Validator: c.node.Self, Relay: c.node.KeepsLedger() && c.node.ObserverOf == nil, ObserverOf: c.node.ObserverOf,
-		Epoch: c.epochs.Latest().Number, Now: time.Now().UnixMilli(), Status: status,
+		Release: release.Version(), Epoch: c.epochs.Latest().Number, Now: time.Now().UnixMilli(), Status: status,
 	}
 	if status.Current {
 		after, _ := strconv.ParseUint(request.URL.Query().Get("after"), 10, 64)

@@ -9,6 +9,7 @@ import (
 
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
+	"github.com/tidewater-clearing/tidewater/internal/release"
 	"github.com/tidewater-clearing/tidewater/internal/validator/api"
 	"github.com/tidewater-clearing/tidewater/internal/validator/engine"
 	"github.com/tidewater-clearing/tidewater/internal/validator/mempool"
@@ -34,6 +35,7 @@ func newMetrics(network *chain.Network, status func() api.Status) *metrics {
 	m.outcomes = m.factory.NewCounterVec(prometheus.CounterOpts{
 		Name: "instruction_outcomes_total", Help: "Final outcomes: settled, refused, or a step of a trade that is still open. Blocks fetched in bulk are not counted.",
 	}, []string{"outcome"})
+	m.gauge("build_info", "Always 1. Its label is the version of the software.", prometheus.Labels{"version": release.Version()}, func() uint64 { return 1 })
 	m.gauge("final_height", "The highest final block on disk.", nil, func() uint64 { return status().CatchUp.Height })
 	m.gauge("stake", "All stake in the table in force.", nil, func() uint64 { return epoch.HistoryOf(network).Current().Table.Total() })
 	m.gauge("alarm", "1 if this node has found a ratified block false, and halted.", nil, func() uint64 { return oneIf(status().Halted) })

@@ -15,6 +15,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/bls"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
+	"github.com/tidewater-clearing/tidewater/internal/release"
 	"github.com/tidewater-clearing/tidewater/internal/validator/api"
 	"github.com/tidewater-clearing/tidewater/internal/validator/config"
 	"github.com/tidewater-clearing/tidewater/internal/validator/console"
@@ -65,7 +66,7 @@ func Run(ctx context.Context, options Options) error {
 			return err
 		}
 	}
-	n.log.Info("started", "validator", n.self, "relay", n.network.IsRelay(n.self), "chain", n.network.ID,
+	n.log.Info("started", "version", release.Version(), "validator", n.self, "relay", n.network.IsRelay(n.self), "chain", n.network.ID,
 		"final", n.engine.Status().Final, "api", n.apiListener.Addr().String())
 	n.loop.start(n.engine)
 	if err := n.serve(ctx, n.transport.Run, n.watchEngine); err != nil {

@@ -7,6 +7,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/protocol/access"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
+	"github.com/tidewater-clearing/tidewater/internal/release"
 	"github.com/tidewater-clearing/tidewater/internal/validator/api"
 	"github.com/tidewater-clearing/tidewater/internal/validator/config"
 	"github.com/tidewater-clearing/tidewater/internal/validator/console"
@@ -31,7 +32,7 @@ func runObserver(ctx context.Context, options Options) error {
 		}
 	}
 	n.assemble()
-	n.log.Info("started", "observer_of", n.permit.Member, "key", n.permit.Observer, "permit_expires", n.permit.Expiry,
+	n.log.Info("started", "version", release.Version(), "observer_of", n.permit.Member, "key", n.permit.Observer, "permit_expires", n.permit.Expiry,
 		"chain", n.network.ID, "final", n.status().Final.Height, "api", n.apiListener.Addr().String())
 	if err := n.serve(ctx, n.follow); err != nil {
 		return err

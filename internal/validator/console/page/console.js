@@ -43,6 +43,7 @@ function draw() {
     ? `as checked by member ${overview.observer_of}'s observer`
     : `as seen by ${network.validators[overview.validator]?.name ?? "a newcomer"} (${role})`);
   say("chain", overview.chain_id.slice(0, 16));
+  say("release", overview.release);
   byId("chain").title = overview.chain_id;
   drawCondition(view);
   if (isOverview()) for (const part of [drawStake, drawTrends, drawBlocks, drawValidators]) part(view);
