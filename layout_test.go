@@ -42,7 +42,7 @@ var layers = [][]string{
 	{"internal/validator/consensus"},
 	{"internal/validator/job", "internal/validator/timer"},
 	{"internal/validator/ledger", "internal/validator/overlay/health"},
-	{"internal/lab/workload", "internal/csvfile"},
+	{"internal/lab/workload", "internal/csvfile", "internal/stamps"},
 	{"internal/protocol", "internal/must", "internal/release"},
 }
 
@@ -128,7 +128,7 @@ func TestWhatStandsApartFromTheNodePullsInNoneOfIt(t *testing.T) {
 	for name, allowed := range map[string][]string{
 		"receipt":                      formats,
 		"client":                       append([]string{"internal/protocol/access"}, formats...),
-		"internal/lab/audit":           append([]string{"internal/lab/bench/record", "internal/csvfile", "internal/lab/workload"}, formats...),
+		"internal/lab/audit":           append([]string{"internal/lab/bench/record", "internal/csvfile", "internal/stamps", "internal/lab/workload"}, formats...),
 		"internal/validator/consensus": append([]string{"internal/validator/timer"}, formats...),
 		"internal/validator/ledger":    formats,
 	} {

@@ -67,6 +67,7 @@ func addRecipeFlags(flags *pflag.FlagSet, recipe *workload.Recipe) {
 	flags.DurationVar(&recipe.FaultAt, "fault-at", recipe.FaultAt, "when trouble starts")
 	flags.DurationVar(&recipe.FaultFor, "fault-for", recipe.FaultFor, "how long it lasts")
 	flags.IntVar(&recipe.BurstRate, "burst-rate", recipe.BurstRate, "transfers a second in the burst scenario")
+	flags.BoolVar(&recipe.FixedPositions, "fixed-positions", recipe.FixedPositions, "sell each bond only to accounts that hold it, so that the ledger doesn't grow")
 }
 
 func listScenarios() string {

@@ -25,6 +25,8 @@ type delivery struct {
 	desk
 	receipt string
 	noWait  bool
+	// signing is nil if the instruction is stamped and signed already.
+	signing *signing
 }
 
 func (d *delivery) addFlags(command *cobra.Command) {
@@ -40,10 +42,10 @@ func (d *delivery) addNoWait(command *cobra.Command) {
 // key, it can wait for the match.
 func (d *delivery) send(command *cobra.Command, in *instruction.Instruction, sender *instruction.Signer) error {
 	return d.run(command, func(ctx context.Context, c *client.Client) error {
-		if err := c.Ready(ctx); err != nil {
+		if err := d.getReady(ctx, c); err != nil {
 			return fmt.Errorf("nothing was sent: %w", err)
 		}
-		r, err := c.Transfer(ctx, in)
+		r, err := d.transfer(ctx, c, in)
 		if err == nil && !r.Outcome.Ended() && !d.noWait && sender != nil {
 			if !command.Flags().Changed("timeout") {
 				ctx = command.Context()
@@ -58,7 +60,7 @@ func (d *delivery) send(command *cobra.Command, in *instruction.Instruction, sen
 			return fmt.Errorf("no outcome yet, and it may still settle: run the same command again to find out (%w)", ctx.Err())
 		}
 		if err != nil {
-			return err
+			return adviseOnStamp(err, in)
 		}
 		if err := errors.Join(printReceipt(command.OutOrStdout(), r, d.json), saveJSON(d.receipt, r)); err != nil {
 			return err
@@ -70,9 +72,18 @@ func (d *delivery) send(command *cobra.Command, in *instruction.Instruction, sen
 	})
 }
 
+func (d *delivery) getReady(ctx context.Context, c *client.Client) error {
+	if err := c.Ready(ctx); err != nil || d.signing == nil {
+		return err
+	}
+	return d.signing.finish(ctx, c, time.Now())
+}
+
 // submission is the flags of every command that builds an instruction from its command line.
 type submission struct {
 	delivery
+	stampBook
+	stamp    time.Time
 	keys     []string
 	ref      string
 	life     time.Duration
@@ -94,6 +105,8 @@ func (s *submission) addFlags(command *cobra.Command, life time.Duration) {
 	flags.DurationVar(&s.life, "expires-in", life, "if it has not settled by then, it never will; a draft has a day")
 	flags.StringVar(&s.draft, "draft", "", "send nothing, but write this `FILE` for the others to cosign")
 	flags.BoolVar(&s.signOnly, "sign-only", false, "send nothing, but print the body of a Submit request for curl")
+	flags.TimeVar(&s.stamp, "stamp", time.Time{}, []string{time.RFC3339}, "the `TIME` at which it was first signed (default: as noted for this ref, or else now)")
+	s.addBookFlag(command)
 	s.delivery.addFlags(command)
 	cli.Require(command, "key", "ref")
 	command.MarkFlagsMutuallyExclusive("draft", "sign-only", "receipt")
@@ -108,17 +121,28 @@ func (s *submission) run(command *cobra.Command, in instruction.Instruction) err
 		return err
 	}
 	draft, err := s.sign(in, signers)
-	switch {
-	case err != nil:
+	if err != nil {
 		return err
-	case s.draft != "":
-		return errors.Join(saveJSON(s.draft, draft), printDraft(command.OutOrStdout(), draft, s.json))
-	case draft.Lacks() != "":
+	}
+	s.signing = &signing{draft, s.stamper(s.keys[0], draft.Genesis.ChainID(), nil, signers...)}
+	switch {
+	case s.draft == "" && draft.Lacks() != "":
 		return fmt.Errorf("%s must sign too: write a --draft for them to cosign, or give another --key", draft.Lacks())
-	case s.signOnly:
-		return cli.PrintJSON(command.OutOrStdout(), map[string]any{"instructions": [][]byte{draft.Encode()}, "waitMs": min(s.timeout, time.Minute).Milliseconds()})
+	case s.draft != "" || s.signOnly:
+		return s.write(command, draft)
 	}
 	return s.send(command, &draft.Instruction, &signers[0])
+}
+
+// write postdates the instruction, so that it is not too old at any time before its expiry.
+func (s *submission) write(command *cobra.Command, draft *drafts.Draft) error {
+	if err := s.signing.finish(command.Context(), nil, latestStamp(draft.Expiry)); err != nil {
+		return err
+	}
+	if s.signOnly {
+		return cli.PrintJSON(command.OutOrStdout(), map[string]any{"instructions": [][]byte{draft.Encode()}, "waitMs": min(s.timeout, time.Minute).Milliseconds()})
+	}
+	return errors.Join(saveJSON(s.draft, draft), printDraft(command.OutOrStdout(), draft, s.json))
 }
 
 func (s *submission) sign(in instruction.Instruction, signers []instruction.Signer) (*drafts.Draft, error) {
@@ -127,6 +151,9 @@ func (s *submission) sign(in instruction.Instruction, signers []instruction.Sign
 		return nil, err
 	}
 	in.Ref, in.Expiry = s.ref, time.Now().Add(s.life).UnixMilli()
+	if !s.stamp.IsZero() {
+		in.Stamp = s.stamp.UnixMilli()
+	}
 	if in.Kind.HasBy() {
 		in.By = signers[0].Member
 	}

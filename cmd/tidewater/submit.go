@@ -23,7 +23,7 @@ func newSubmitCommand() *cobra.Command {
 		Long: `Check every line of a CSV file and, if all are good, sign and submit them and verify each receipt.
 
 The first line names the columns, in any order; leave out or leave empty those that a kind lacks:
-  ref,kind,from_member,from_account,to_member,to_account,isin,quantity,currency,amount,target
+  ref,kind,from_member,from_account,to_member,to_account,isin,quantity,currency,amount,target,stamp
 The kinds are FOP, DVP, DELIVER, RECEIVE, CANCEL, ISSUE, REDEEM, FUND and WITHDRAW.
 An amount is in its currency's decimals, such as 497.50.
 
@@ -41,6 +41,7 @@ is 0 only if every line settled or is unmatched.`,
 	flags.BoolVar(&f.options.InOrder, "in-order", false, "wait for each line's receipt before sending the next, which takes seconds a line")
 	flags.DurationVar(&f.options.Life, "expires-in", waitsForOthers, "a line that has not settled by then never will")
 	flags.StringVar(&f.receipts, "receipts", "", "save the receipts in this `DIR`, as line-N.json")
+	f.addBookFlag(command)
 	f.addFlags(command)
 	cli.Require(command, "key")
 	return command
@@ -48,7 +49,9 @@ is 0 only if every line settled or is unmatched.`,
 
 type fileSubmission struct {
 	desk
+	stampBook
 	keys     []string
+	signers  []instruction.Signer
 	receipts string
 	options  bulk.Options
 
@@ -86,6 +89,7 @@ func (f *fileSubmission) submit(command *cobra.Command, path string) error {
 		if err := c.Ready(ctx); err != nil {
 			return fmt.Errorf("nothing was sent: %w", err)
 		}
+		f.options.Stamper = f.stamper(f.keys[0], c.ChainID(), c, f.signers...)
 		err := bulk.Send(command.Context(), c, lines, f.options, f.note)
 		if errors.Is(err, context.Canceled) {
 			err = errors.New("interrupted")
@@ -109,6 +113,7 @@ func (f *fileSubmission) read(path string) ([]bulk.Line, error) {
 		return nil, err
 	}
 	defer file.Close()
+	f.signers = signers
 	lines, err := bulk.Read(file, signers)
 	if err != nil {
 		return nil, fmt.Errorf("nothing was sent, since %s has faults:\n%w", path, err)

@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/tidewater-clearing/tidewater/client"
+	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/internal/stamps"
 	"github.com/tidewater-clearing/tidewater/receipt"
 )
 
@@ -20,7 +22,8 @@ type Options struct {
 	// InOrder holds each line back until the one before it has been answered.
 	InOrder bool
 	// Life is the time from a line's signing to its expiry.
-	Life time.Duration
+	Life    time.Duration
+	Stamper stamps.Stamper
 	// Patience is how long to go on without any answer.
 	Patience time.Duration
 	// Progress is told now and then how many lines have been answered.
@@ -38,16 +41,59 @@ type Answer struct {
 // Send signs and submits the lines, and passes on each answer as it comes, on
 // the caller's goroutine. If it fails, the lines without one may still settle.
 func Send(ctx context.Context, c *client.Client, lines []Line, options Options, each func(Answer) error) error {
+	var held []Answer // Their refs are used, perhaps by these very lines from another machine.
+	var refused []*instruction.Instruction
+	stamp := func(next int) error { return stampAhead(ctx, lines, next, options) }
+	err := send(ctx, c, lines, options, stamp, func(answer Answer) error {
+		if answer.Err != nil || answer.Receipt.Outcome != instruction.RefUsed {
+			return each(answer)
+		}
+		held, refused = append(held, answer), append(refused, &lines[answer.Index].Instruction)
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	asking, cancel := context.WithTimeout(ctx, options.Patience)
+	defer cancel()
+	changed, err := options.Stamper.Reconcile(asking, refused...)
+	if err != nil {
+		return err
+	}
+	var again []Line
+	for _, at := range changed {
+		again = append(again, lines[held[at].Index])
+	}
+	err = send(ctx, c, again, options, func(int) error { return nil }, func(answer Answer) error {
+		first := &held[changed[answer.Index]]
+		first.Receipt, first.Err = answer.Receipt, answer.Err
+		return nil
+	})
+	for i := 0; i < len(held) && err == nil; i++ {
+		err = each(held[i])
+	}
+	return err
+}
+
+func (o Options) window() int {
+	if o.InOrder {
+		return 1
+	}
+	return maxWindow
+}
+
+// send calls prepare before it signs each line.
+func send(ctx context.Context, c *client.Client, lines []Line, options Options, prepare func(next int) error, each func(Answer) error) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	window := maxWindow
-	if options.InOrder {
-		window = 1
-	}
+	window := options.window()
 	answers := make(chan Answer, window)
 	silence, ticks := time.NewTimer(options.Patience), time.Tick(progressInterval)
 	for sent, answered := 0, 0; answered < len(lines); {
 		for ; sent < min(answered+window, len(lines)); sent++ {
+			if err := prepare(sent); err != nil {
+				return err
+			}
 			index, in := sent, lines[sent].Instruction
 			in.Expiry = time.Now().Add(options.Life).UnixMilli()
 			for _, signer := range lines[index].signers {
@@ -76,4 +122,20 @@ func Send(ctx context.Context, c *client.Client, lines []Line, options Options, 
 		}
 	}
 	return nil
+}
+
+// stampAhead stamps the next few windows of lines when the first of them is due. Stamping
+// the whole file at once would leave the last lines of a slow one too old to be carried out.
+func stampAhead(ctx context.Context, lines []Line, next int, options Options) error {
+	atOnce := 8 * options.window()
+	if next%atOnce != 0 {
+		return nil
+	}
+	var all []*instruction.Instruction
+	for i := next; i < min(next+atOnce, len(lines)); i++ {
+		all = append(all, &lines[i].Instruction)
+	}
+	ctx, cancel := context.WithTimeout(ctx, options.Patience)
+	defer cancel()
+	return options.Stamper.Stamp(ctx, time.Now(), all...)
 }

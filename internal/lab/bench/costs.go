@@ -19,6 +19,8 @@ const (
 	// about maxSamples in all. More would make the serving of metrics a cost of its own.
 	minRounds, maxRounds = 5, 30
 	maxSamples           = 15_000
+	// A long run has more rounds, so that its memory's rise and fall can be told from a trend.
+	longestRound workload.Millis = 10_000
 )
 
 // sampleCosts samples every validator in each round, from the first row to the last. They
@@ -28,7 +30,7 @@ func (r *run) sampleCosts(ctx context.Context) {
 	var sampling sync.WaitGroup
 	defer sampling.Wait()
 	length, count := max(r.lastRow, 1000), workload.Millis(len(r.cluster.Validators))
-	rounds := min(maxRounds, max(minRounds, maxSamples/max(count, 1)), length/1000)
+	rounds := min(max(maxRounds, length/longestRound), max(minRounds, maxSamples/max(count, 1)), length/1000)
 	stagger := min(count*turnTime, length/rounds/2)
 	for turn, validator := range r.cluster.Validators {
 		meter := &meter{Validator: validator, earlier: newTraffic(), current: newTraffic()}

@@ -16,6 +16,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/lab/bench/record"
 	"github.com/tidewater-clearing/tidewater/internal/lab/bench/report"
 	"github.com/tidewater-clearing/tidewater/internal/lab/workload"
+	"github.com/tidewater-clearing/tidewater/internal/stamps"
 	"github.com/tidewater-clearing/tidewater/internal/validator/config"
 	"github.com/tidewater-clearing/tidewater/receipt"
 )
@@ -51,17 +52,18 @@ type order struct {
 	row int
 	// via is the node to start at, if the row shares its ref. Otherwise it is -1.
 	via        int
+	stamp      int64
 	signed     int
 	signatures [2]instruction.Signature
 }
 
-func (d *desk) instruction(row int) instruction.Instruction {
-	transfer, kind := &d.workload.Transfers[row], instruction.FOP
+func (d *desk) instruction(order *order) instruction.Instruction {
+	transfer, kind := &d.workload.Transfers[order.row], instruction.FOP
 	if transfer.Kind == workload.DVP {
 		kind = instruction.DVP
 	}
 	return instruction.Instruction{
-		Kind: kind, Ref: transfer.Ref, Expiry: d.expiry,
+		Kind: kind, Ref: transfer.Ref, Stamp: order.stamp, Expiry: d.expiry,
 		From: transfer.From.OnLedger(), To: transfer.To.OnLedger(),
 		ISIN: transfer.ISIN, Quantity: transfer.Quantity, Currency: transfer.Currency, Amount: transfer.Amount,
 	}
@@ -78,6 +80,9 @@ func (d *desk) sign(ctx context.Context) error {
 	}
 	d.expiry = time.Now().Add(d.lastRow.Duration() + validity).UnixMilli()
 	d.arrange()
+	if err := d.stamp(); err != nil {
+		return err
+	}
 	d.display.say("signing %d transfers", len(d.orders))
 	var signing sync.WaitGroup
 	for part := range slices.Chunk(d.orders, len(d.orders)/runtime.GOMAXPROCS(0)+1) {
@@ -121,9 +126,25 @@ func (d *desk) arrange() {
 	}
 }
 
+// stamp gives each row about the time at which it is due. A row that repeats a ref, of this run
+// or of an earlier one on the same network, gets that ref's stamp instead.
+func (d *desk) stamp() error {
+	start := cmp.Or(d.StartAt, time.Now()).UnixMilli()
+	entries := make([]stamps.Entry, len(d.orders))
+	for index, order := range d.orders {
+		transfer := &d.workload.Transfers[order.row]
+		entries[index] = stamps.Entry{Name: stamps.Name{Sender: transfer.From.Member, Ref: transfer.Ref}, Stamp: start + int64(transfer.At)}
+	}
+	err := stamps.In(d.network.Dir, d.chain.ID).Assign(entries)
+	for index := range d.orders {
+		d.orders[index].stamp = entries[index].Stamp
+	}
+	return err
+}
+
 // signOne leaves a malformed row unsigned, for the client to turn away.
 func (d *desk) signOne(order *order) {
-	in := d.instruction(order.row)
+	in := d.instruction(order)
 	if in.ValidateUnsigned() != nil {
 		return
 	}
@@ -156,7 +177,7 @@ func (d *desk) play(ctx context.Context) {
 }
 
 func (d *desk) send(ctx context.Context, order *order) {
-	in := d.instruction(order.row)
+	in := d.instruction(order)
 	in.Signatures = order.signatures[:order.signed]
 	var options []client.SubmitOption
 	if order.via >= 0 {

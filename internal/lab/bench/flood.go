@@ -82,7 +82,7 @@ func (f *flooder) floodRelay(ctx context.Context, relay *client.Connection, faul
 // overdraft makes an instruction that must be checked, ordered and executed, and then moves nothing.
 func (f *flooder) overdraft(fault workload.Fault) []byte {
 	in := instruction.Instruction{
-		Kind: instruction.FOP, Ref: fmt.Sprintf("flood-%d-%d", fault.At, f.made.Add(1)), Expiry: f.expiry,
+		Kind: instruction.FOP, Ref: fmt.Sprintf("flood-%d-%d", fault.At, f.made.Add(1)), Stamp: time.Now().UnixMilli(), Expiry: f.expiry,
 		From: instruction.Account{Member: f.signer.Member, ID: "flood"}, To: instruction.Account{Member: f.signer.Member, ID: "0"},
 		ISIN: "US0378331005", Quantity: 1,
 	}

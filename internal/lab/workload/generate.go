@@ -34,6 +34,8 @@ type Recipe struct {
 	FaultAt, FaultFor time.Duration
 	// BurstRate is the number of transfers a second in the burst scenario.
 	BurstRate int
+	// FixedPositions has every row move only what both its accounts held at the start, so that the ledger doesn't grow.
+	FixedPositions bool
 }
 
 // DefaultRecipe lacks only a stake table.

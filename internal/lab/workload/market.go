@@ -39,6 +39,8 @@ type market struct {
 	holdings    []Holding
 	// firstHolding[rank] is where an account's holdings start: its cash, then its bonds.
 	firstHolding []int
+	// holders has the ranks of each bond's accounts, if positions are fixed.
+	holders map[string][]int
 }
 
 func openMarket(recipe Recipe, random *rand.Rand) *market {
@@ -61,7 +63,21 @@ func openMarket(recipe Recipe, random *rand.Rand) *market {
 		}
 	}
 	m.firstHolding = append(m.firstHolding, len(m.holdings))
+	if m.FixedPositions {
+		m.fixPositions()
+	}
 	return m
+}
+
+// fixPositions gives everyone the same currency, and finds who may buy each bond.
+func (m *market) fixPositions() {
+	m.holders = map[string][]int{}
+	for rank := range m.Accounts {
+		m.holdings[m.firstHolding[rank]].Asset = currencies[0]
+		for _, bond := range m.holdings[m.firstHolding[rank]+1 : m.firstHolding[rank+1]] {
+			m.holders[bond.Asset] = append(m.holders[bond.Asset], rank)
+		}
+	}
 }
 
 // arrivals returns the time of each row: Rate a second on average, with short
@@ -116,7 +132,11 @@ func (m *market) plainTerms() Terms {
 		buyer = (buyer + 1) % uint64(m.Accounts)
 	}
 	bonds := m.holdings[m.firstHolding[seller]+1 : m.firstHolding[seller+1]]
-	sold, cash := bonds[m.random.IntN(len(bonds))], m.holdings[m.firstHolding[buyer]]
+	sold := bonds[m.random.IntN(len(bonds))]
+	if holders := m.holders[sold.Asset]; m.FixedPositions {
+		buyer = uint64(holders[m.random.IntN(len(holders))])
+	}
+	cash := m.holdings[m.firstHolding[buyer]]
 	terms := Terms{Kind: FOP, From: sold.Account, To: cash.Account, ISIN: sold.Asset, Quantity: 1000 * (1 + m.random.Uint64N(1000))}
 	if m.random.IntN(2) == 0 {
 		pricePerThousand := 900 + m.random.Uint64N(200)
@@ -148,5 +168,8 @@ func (m *market) vary(row *Transfer, earlier Transfer) {
 		row.To = row.From
 	case drawn(onwardSaleShare):
 		row.From, row.ISIN, row.Quantity = earlier.To, earlier.ISIN, earlier.Quantity
+		if m.FixedPositions {
+			row.To = earlier.From
+		}
 	}
 }

@@ -1,5 +1,7 @@
 package workload
 
+import "slices"
+
 // randomFaults strings episodes together, with a short quiet after each. Every
 // episode stays within what the promises assume: under a third of stake
 // misbehaves or loses its disk, and everything is repaired before the end.
@@ -15,6 +17,26 @@ func (g *generator) randomFaults() error {
 		}
 		from = until + g.between(shortestQuiet, shortestQuiet*3/2)
 	}
+	return nil
+}
+
+// soak is for finding what grows. A restart would hide a leak, so one relay is only ever paused or cut off.
+func (g *generator) soak() error {
+	g.FixedPositions = true
+	if err := g.randomFaults(); err != nil {
+		return err
+	}
+	spared := g.LargestFirst()[min(2, len(g.Validators)-1)]
+	var faults []Fault
+	for _, fault := range g.Faults {
+		if slices.Contains([]Action{Kill, Restart, RestartEmptyDisk, RestartOldDisk, Byzantine}, fault.Action) {
+			fault.Validators = Without(fault.Validators, []int{spared})
+		}
+		if len(fault.Validators) > 0 || fault.Action == Partition || fault.Action == Heal {
+			faults = append(faults, fault)
+		}
+	}
+	g.Faults = faults
 	return nil
 }
 

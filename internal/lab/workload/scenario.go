@@ -48,6 +48,7 @@ var Scenarios = []Scenario{
 	{"clocks", "the victims' clocks are wrong by minutes, half ahead and half behind", (*generator).clocks},
 	{"burst", "no faults, but 15 s at the burst rate", (*generator).burst},
 	{"random", "a schedule drawn from the seed", (*generator).randomFaults},
+	{"soak", "random, with a fixed set of positions, and the third largest validator never restarted", (*generator).soak},
 }
 
 const (
