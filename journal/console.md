@@ -34,3 +34,15 @@ It accepted a real receipt at the first try, and agreed with Go on every shared 
 genesis file's JSON, in which member ids are bare 64-bit numbers that `JSON.parse` rounds; the key file, where a guessed field name would have
 signed with the wrong key version; whether a leaf's instruction must be valid; which height and iteration seed the committee; and how stages
 are spelt in JSON.
+
+## Looking things up
+
+Tried as a new user would, the page could say how the network was doing and nothing else. It also said "Healthy" in green at 70% of stake, where the alert warns,
+and two of its headlines were the chart's extremes with a small label beside them. The blocks table was cut off at 1440 px, since it had a third of the width.
+
+- **Search by hash** needs an index that the store doesn't have. Reading back through the chain would let any stranger cause a day's worth of reads. An index on disk
+  would be one more file to repair. We keep four bytes of each hash in memory beside its height: 1.4 MB for a day, only on nodes with a ledger. The price is that a restart forgets it.
+- **A desk's view** could have had a route of its own in package `console`. That would be a second way to private data, with its own checks and limits. It calls the API instead, so the loopback
+  address now serves the API too.
+- **Pages for looking things up don't refresh themselves,** and the blocks table stands still while the pointer is on a link. Rows that moved every second led to the wrong block.
+- We had looked at the page in screenshots and still missed the cut-off table, because a sideways scroller hides its own bar. The browser test now compares each box's width with its content's.
