@@ -87,7 +87,7 @@ var mutants = []mutant{
 	{"a peer's certificate is not verified", consensus + "/forest.go",
 		`c.network.VerifyCertificate(certificate); err != nil`, `c.network.VerifyCertificate(certificate); false`, []string{overlay, sim}},
 	{"a collector doesn't verify its sum", overlay + "/collect.go",
-		`valid && r.network.Keys.VerifySum(`, `valid || r.network.Keys.VerifySum(`, []string{overlay, sim}},
+		`valid && t.network.Keys.VerifySum(`, `valid || t.network.Keys.VerifySum(`, []string{overlay, sim}},
 	{"a ticket is good for any iteration", chain + "/ticket.go",
 		`iteration == block.Iteration`, `iteration <= block.Iteration`, []string{chain, overlay, sim}},
 	{"emergency mode needs no ticket", chain + "/ticket.go",
@@ -103,11 +103,11 @@ var mutants = []mutant{
 
 	// Routing.
 	{"a relay passes on its leaves' votes unchecked", overlay + "/forward.go",
-		`case r.network.Keys.VerifyEach(`, `case true || r.network.Keys.VerifyEach(`, []string{overlay, sim}},
+		`case t.network.Keys.VerifyEach(`, `case true || t.network.Keys.VerifyEach(`, []string{overlay, sim}},
 	{"a relay may pass on other relays' votes", overlay + "/tally.go",
-		`(fromLeaf || r.network.IsRelay(ballot.Signer))`, `fromLeaf`, []string{overlay, sim}},
+		`(fromLeaf || network.IsRelay(ballot.Signer))`, `fromLeaf`, []string{overlay, sim}},
 	{"a roll can make a validator up", overlay + "/rollcall.go",
-		`!r.network.VerifySigners(votes)`, `false`, []string{overlay, sim}},
+		`!network.VerifySigners(votes)`, `false`, []string{overlay, sim}},
 	{"a validator answers in another's place", peer + "/identity.go",
 		`!known.allows(want, theirs)`, `false`, []string{peer}},
 

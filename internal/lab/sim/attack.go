@@ -108,7 +108,17 @@ func (p *process) voteFor(statement chain.Statement) {
 }
 
 func (p *process) sign(statement chain.Statement) bls.Signature {
-	return p.signer.Sign(p.world.network.Message(statement))
+	return p.world.signAs(p.index, statement)
+}
+
+// signAs signs nonsense if the validator has no key in the statement's electorate.
+func (w *world) signAs(validator stake.Index, statement chain.Statement) (signature bls.Signature) {
+	if network, err := w.network.For(statement.Electorate); err == nil {
+		if signer, has := network.Signer(validator, w.keys); has {
+			return signer.Sign(network.Message(statement))
+		}
+	}
+	return signature
 }
 
 func (p *process) sendToSome(message overlay.Message) {
@@ -147,7 +157,7 @@ func (w *world) pool(votes *overlay.Votes) *chain.Certificate {
 		return nil
 	}
 	for member := range c.members.All() {
-		held.signatures = append(held.signatures, w.machines[member].signer.Sign(w.network.Message(statement)))
+		held.signatures = append(held.signatures, w.signAs(member, statement))
 	}
 	sum, _ := w.network.Keys.Add(held.signatures)
 	held.signatures, held.certified = nil, true

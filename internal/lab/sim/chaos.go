@@ -132,7 +132,7 @@ func (s *storm) cast() {
 
 func (s *storm) enlist(m *machine) {
 	if s.chance(0.3) {
-		m.twin = s.addMachine(m.index, m.signer)
+		m.twin = s.addMachine(m.index)
 		s.corrupt(m, conduct{})
 		s.corrupt(m.twin, conduct{})
 		s.note("%v has a twin", m)

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
 )
 
@@ -62,6 +63,8 @@ func (p *process) Results(block chain.Hash) (chain.Results, bool) {
 	}
 	return resultsOf(block), true
 }
+
+func (p *process) Change(chain.Hash) (*epoch.Change, bool) { return nil, false }
 
 func (p *process) Holds(block *chain.Block) chain.Holding {
 	var last time.Duration
@@ -132,7 +135,7 @@ func (p *process) Full(block *chain.Block) bool {
 // Censors is the pool's rule. A batch is evidence against a proposer only once a block has passed
 // it over, unless the candidate is empty. A full block is an excuse only if it is full of the desks' batches.
 func (p *process) Censors(candidate *chain.Block, branch []*chain.Block, heldBefore time.Time) bool {
-	before := heldBefore.Sub(epoch) - p.skew
+	before := heldBefore.Sub(dawn) - p.skew
 	if len(candidate.Batches) > 0 && p.world.network.IsSequential(candidate.Iteration) {
 		before = min(before, p.overdueBefore(before))
 	} else if len(candidate.Batches) > 0 {
@@ -152,7 +155,7 @@ func (p *process) countPasses(branch []*chain.Block) {
 			continue
 		}
 		if !chain.IsClosing(block.Height) {
-			proposed := max(time.UnixMilli(int64(block.Time)).Sub(epoch)-p.skew, p.countedAt)
+			proposed := max(time.UnixMilli(int64(block.Time)).Sub(dawn)-p.skew, p.countedAt)
 			p.passes = append(p.passes, pass{p.world.now, min(proposed, p.world.now) - spreadTime})
 		}
 		p.counted, p.countedAt = block.Height, p.world.now

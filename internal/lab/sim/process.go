@@ -77,7 +77,7 @@ func (w *world) start(m *machine) {
 	p.host, p.votedFor = newHost(m.disk.final), map[chain.Statement]bool{}
 	m.process = p
 	config := consensus.Config{
-		Network: w.network, Self: m.index, Signer: m.signer, Final: w.network.Origin, Records: slices.Clone(m.disk.records), Breach: p.breach,
+		History: w.founding.Fork(), Self: m.index, Keyring: w.keys, Final: w.network.Origin, Records: slices.Clone(m.disk.records), Breach: p.breach,
 	}
 	binary.BigEndian.PutUint64(config.Seed[:], w.random.Uint64())
 	if p.relay {
@@ -115,7 +115,7 @@ func (w *world) crash(m *machine, reset bool) {
 	}
 }
 
-func (p *process) clock() time.Time { return epoch.Add(p.world.now + p.skew) }
+func (p *process) clock() time.Time { return dawn.Add(p.world.now + p.skew) }
 
 func (p *process) after(wait time.Duration, do func()) {
 	p.world.add(event{at: p.world.now + wait, process: p, do: do})
@@ -172,7 +172,7 @@ func (p *process) tickIfDue() {
 }
 
 func (p *process) awaitDeadline() {
-	at := max(p.router.Deadline().Sub(epoch)-p.skew+step-1, p.world.now+step) / step * step
+	at := max(p.router.Deadline().Sub(dawn)-p.skew+step-1, p.world.now+step) / step * step
 	if p.tickAt == 0 || at < p.tickAt {
 		p.tickAt = at
 		p.world.add(event{at: at, process: p})

@@ -32,7 +32,7 @@ func proposeEmpty(a *adversary) {
 func omitNewest(a *adversary) {
 	a.changeBlocks(func(p *process, block *chain.Block) {
 		status, all := p.router.Status(), block.Batches
-		excusedFrom := p.overdueBefore(status.Opening.Sub(epoch)-status.Timeout+longestTrip) + 2*longestTrip
+		excusedFrom := p.overdueBefore(status.Opening.Sub(dawn)-status.Timeout+longestTrip) + 2*longestTrip
 		block.Batches = slices.DeleteFunc(slices.Clone(all), func(digest chain.Hash) bool {
 			return a.network.IsEmergency(block.ParentIteration) || digest != all[0] && a.desks.find(digest).arrival(p.machine) > excusedFrom
 		})

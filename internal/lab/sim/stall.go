@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
 )
 
@@ -119,7 +120,7 @@ func (w *world) footprint() (bytes int) {
 func reachable(value reflect.Value, seen map[uintptr]bool) (bytes int) {
 	switch value.Kind() {
 	case reflect.Pointer:
-		if !value.IsNil() && !seen[value.Pointer()] && value.Type() != reflect.TypeFor[*chain.Network]() {
+		if !value.IsNil() && !seen[value.Pointer()] && value.Type() != reflect.TypeFor[*chain.Network]() && value.Type() != reflect.TypeFor[*epoch.History]() {
 			seen[value.Pointer()] = true
 			bytes = int(value.Type().Elem().Size()) + reachable(value.Elem(), seen)
 		}

@@ -21,12 +21,13 @@ import (
 	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/internal/lab/sim/standin"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
 	"github.com/tidewater-clearing/tidewater/internal/validator/consensus"
 )
 
-// epoch is when every simulated chain starts.
-var epoch = time.UnixMilli(1_800_000_000_000)
+// dawn is when every simulated chain starts.
+var dawn = time.UnixMilli(1_800_000_000_000)
 
 // A setup is what a world is made from.
 type setup struct {
@@ -47,9 +48,13 @@ type setup struct {
 type world struct {
 	setup
 	agenda
-	random  *rand.Rand
-	network *chain.Network
-	meter   standin.Meter
+	random *rand.Rand
+	// history has every handover and change that anyone has, and founding none. network is the latest table of the former.
+	history, founding *epoch.History
+	network           *chain.Network
+	// keys has everyone's. A validator uses only those that the table gives it.
+	keys  chain.Signers
+	meter standin.Meter
 	// machines has one for each validator, at its index, and then any twins.
 	machines  []*machine
 	weather   weather
@@ -67,7 +72,6 @@ type world struct {
 type machine struct {
 	id     int
 	index  stake.Index
-	signer chain.Signer
 	region int
 	// skew is how wrong its clock is.
 	skew time.Duration
@@ -92,21 +96,21 @@ type machine struct {
 
 func newWorld(setup setup) (*world, error) {
 	w := &world{setup: setup, random: rand.New(rand.NewPCG(setup.seed, 1)), weather: fairWeather}
-	network, signers, err := found(setup, &w.meter)
+	history, keys, err := found(setup, &w.meter)
 	if err != nil {
 		return nil, err
 	}
-	w.network = network
+	w.history, w.founding, w.network, w.keys = history, history.Fork(), history.First(), keys
 	w.judge = newJudge(w)
-	for index, signer := range signers {
-		w.addMachine(stake.Index(index), signer)
+	for index := range setup.stakes {
+		w.addMachine(stake.Index(index))
 	}
 	return w, nil
 }
 
-func (w *world) addMachine(index stake.Index, signer chain.Signer) *machine {
+func (w *world) addMachine(index stake.Index) *machine {
 	m := &machine{
-		id: len(w.machines), index: index, signer: signer, region: w.random.IntN(regions),
+		id: len(w.machines), index: index, region: w.random.IntN(regions),
 		disk: disk{final: w.network.Origin, records: []consensus.Record{consensus.FirstRecord()}},
 	}
 	w.machines = append(w.machines, m)

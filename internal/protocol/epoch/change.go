@@ -15,8 +15,8 @@ import (
 const (
 	// MaxAmendments bounds a change, and with it the signatures that every leaf checks for one.
 	MaxAmendments = 1024
-	// MaxChangeSize bounds a change's encoding.
-	MaxChangeSize = 1 << 20
+	// MaxChangeSize bounds a change's encoding, so that its handover fits in one message of the consensus channel.
+	MaxChangeSize = 248 << 10
 )
 
 // ErrOtherBase means that a change is to an epoch other than the one at hand.

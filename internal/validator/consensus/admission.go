@@ -120,7 +120,7 @@ func (c *Core) Connect() (news bool) {
 // itself needs no answer.
 func (c *Core) Connected() bool {
 	table := c.network.Table
-	return !c.admission.connectedAt.IsZero() || table.Of(c.self) >= stake.Quorum(table.Total())
+	return !c.admission.connectedAt.IsZero() || table.WeightOf(c.self).Reaches(table.Threshold(stake.Quorum))
 }
 
 // decideAdmission falls back on the record once the chain has stalled.
@@ -164,6 +164,9 @@ func (c *Core) contradicts(statement chain.Statement) bool {
 func (c *Core) AddOwnVote(vote chain.Vote) (news bool, err error) {
 	if vote.Signer != c.self || !c.contradicts(vote.Statement) {
 		return false, nil
+	}
+	if _, err := c.network.For(vote.Electorate); err != nil {
+		return false, err
 	}
 	if !c.network.VerifyVote(vote) {
 		return false, errors.New("a reminder with a wrong signature")

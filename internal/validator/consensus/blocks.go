@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"time"
 
@@ -76,10 +77,16 @@ func (c *Core) kept(block *chain.Block) *chain.Block {
 	if !c.relay {
 		return block.Outline()
 	}
-	if len(block.Batches) > int(c.network.Parameters.MaxBlockBatches) || len(block.Nonces) > len(c.network.Relays()) || !block.HasItsContents() {
+	network, err := c.network.For(block.Electorate)
+	if err != nil || len(block.Batches) > int(network.Parameters.MaxBlockBatches) || len(block.Nonces) > len(network.Relays()) || !block.HasItsContents() {
 		return nil
 	}
 	return block
+}
+
+// lacksContents reports whether a relay has been sent an outline, as it is by a peer that takes it for a leaf.
+func (c *Core) lacksContents(block *chain.Block) bool {
+	return c.relay && len(block.Batches)+len(block.Nonces) == 0 && !block.HasItsContents()
 }
 
 // AddCandidate takes a candidate from a peer. Like the other Add methods, it reports
@@ -87,7 +94,8 @@ func (c *Core) kept(block *chain.Block) *chain.Block {
 func (c *Core) AddCandidate(from stake.Index, candidate Candidate) (news bool, err error) {
 	h, statement := c.height, candidate.Block.Statement(chain.Propose)
 	if statement.Height != h.number || chain.IsClosing(h.number) || c.network.Wave(statement.Iteration) != h.wave ||
-		!h.candidates.hasRoomFor(statement.Iteration, statement.Block) {
+		statement.Electorate != h.electorate || !c.electorates.names.seated ||
+		!h.candidates.hasRoomFor(statement.Iteration, statement.Block) || c.lacksContents(candidate.Block) {
 		return false, nil
 	}
 	block := c.kept(candidate.Block)
@@ -97,6 +105,9 @@ func (c *Core) AddCandidate(from stake.Index, candidate Candidate) (news bool, e
 	proposal := chain.Vote{Statement: statement, Signer: c.network.ProposerOf(block), Signature: candidate.Signature}
 	if !c.network.VerifyVote(proposal) {
 		return false, errors.New("a forged candidate")
+	}
+	if err := c.checkTransition(block); err != nil {
+		return false, err
 	}
 	if proposal.Signer == c.self {
 		c.noticeOwn(statement)
@@ -132,18 +143,21 @@ func (c *Core) fetchCandidates() {
 func (c *Core) AddBlock(from stake.Index, received *chain.Block) (news bool, err error) {
 	hash := received.Hash()
 	wanted := slices.Contains(c.forest.missing, hash)
-	if c.forest.blocks[hash] != nil || !wanted && !c.expects(received, hash) {
+	if c.forest.blocks[hash] != nil || !wanted && !c.expects(received, hash) || c.lacksContents(received) {
 		return false, nil
 	}
-	block := c.kept(received)
-	if block == nil || c.network.VerifyValidation(&block.Header, block.Validation) != nil {
-		return false, errors.New("a malformed block or a forged certificate")
+	if err := c.network.VerifyValidation(&received.Header, received.Validation); err != nil {
+		return false, fmt.Errorf("a block without its certificate: %w", err)
 	}
-	// In emergency mode a committee's certificate counts only with the proposer's ticket. Otherwise an
-	// attacker could search a whole wave for a committee that it controls. A block that we asked for is
-	// ratified, so honest relays have checked its ticket already.
-	if !wanted && block.Validation.Kind == chain.Validate && !c.network.VerifyTicket(block) {
-		return false, errors.New("a block without the right ticket")
+	block := c.kept(received)
+	if block == nil {
+		return false, errors.New("a malformed block")
+	}
+	// A block that we asked for is ratified, so honest relays have checked its proposer's rights already.
+	if !wanted && block.Validation.Kind == chain.Validate {
+		if err := c.checkRights(block); err != nil {
+			return false, err
+		}
 	}
 	if block.Validation.Kind != chain.Validate && c.Needs(block.Validation.Statement) {
 		c.AdoptCertificate(from, block.Validation)
@@ -155,11 +169,20 @@ func (c *Core) AddBlock(from stake.Index, received *chain.Block) (news bool, err
 	return true, nil
 }
 
+// checkRights checks what a committee's certificate doesn't cover. In emergency mode that counts only with
+// the proposer's ticket. Otherwise an attacker could search a whole wave for a committee that it controls.
+func (c *Core) checkRights(block *chain.Block) error {
+	if !c.network.VerifyTicket(block) {
+		return errors.New("a block without the right ticket")
+	}
+	return c.checkTransition(block)
+}
+
 // expects reports whether a validated block that nobody asked for is worth checking and keeping.
 func (c *Core) expects(block *chain.Block, hash chain.Hash) bool {
 	h, validation := c.height, c.network.ValidationFor(&block.Header)
 	switch {
-	case block.Height != h.number || chain.IsClosing(h.number) != (validation.Kind == chain.Execute):
+	case block.Height != h.number || block.Electorate != h.electorate || chain.IsClosing(h.number) != (validation.Kind == chain.Execute):
 		return false
 	case c.relay || validation.Kind == chain.Validate:
 		return c.Needs(validation)
@@ -183,12 +206,13 @@ func (c *Core) adoptBlock(from stake.Index, block *chain.Block) {
 	hash := block.Hash()
 	if c.forest.blocks[hash] == nil {
 		c.forest.blocks[hash] = block
+		c.followElectorate() // It may be the tip's.
 	}
 	if block.Height != c.height.number || c.height.validated.find(hash) != nil {
 		return
 	}
 	c.height.validated.insert(&offer{Block: c.forest.blocks[hash], hash: hash, from: from})
-	if len(block.Batches) > 0 {
+	if c.relay && len(block.Batches) > 0 {
 		c.effects.Fetch = append(c.effects.Fetch, Fetch{block, from})
 	}
 }

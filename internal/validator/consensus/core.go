@@ -19,8 +19,8 @@
 // Relays hold a block's contents and execute it. Leaves see only headers and
 // certificates, and keep the same signing rules.
 //
-// Safety rests on signing.go, admission.go and the verifying of certificates. The
-// other files only choose when to sign, so a mistake there costs time and no more.
+// Safety rests on signing.go, admission.go and the verifying of certificates and transitions.
+// The other files only choose when to sign, so a mistake there costs time and no more.
 //
 // Start at Core.Advance, which lists every step. The steps are in:
 //
@@ -28,12 +28,14 @@
 //	propose, blocks, voting      making blocks, taking them in, and voting on them
 //	forest, finality             certificates, the tip, and what is final
 //	signing, record, admission   the signing rules, across restarts too
+//	electorate, change           who votes, and handing over to a new stake table
 package consensus
 
 import (
 	"time"
 
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
 	"github.com/tidewater-clearing/tidewater/internal/validator/timer"
 )
@@ -51,6 +53,8 @@ type Host interface {
 	// Censors reports whether a child of the branch leaves out what it owes
 	// a place, and what its proposer must have had before the given time.
 	Censors(candidate *chain.Block, branch []*chain.Block, heldBefore time.Time) bool
+	// Change returns the change of the table that an executed block's results name.
+	Change(hash chain.Hash) (*epoch.Change, bool)
 }
 
 // Hints are what a relay has heard from its peers. They are unsigned, so nothing
@@ -66,10 +70,16 @@ type Hints interface {
 
 // A Config starts a Core.
 type Config struct {
-	Network *chain.Network
+	// History has the handovers that earlier runs saved. The core adds to it, and so may others.
+	History *epoch.History
+	// Self may have no stake, or no place in the table yet. It then follows the chain without voting.
 	Self    stake.Index
-	Signer  chain.Signer
-	// Host is nil on a leaf.
+	Keyring chain.Keyring
+	// Supports reports whether this build can follow a version of the protocol. If nil, it can follow any.
+	Supports func(version uint32) bool
+	// Background does slow work off the core's thread, and then has Advance called. If nil, the work is done at once.
+	Background func(work func())
+	// Host is nil on a leaf, which signs nothing for an electorate that has it as a relay.
 	Host Host
 	// Final is the newest final block on a relay's disk, or the network's origin.
 	Final chain.FinalBlock
@@ -84,13 +94,21 @@ type Config struct {
 
 // A Core is one validator's part in consensus. It is not safe for concurrent use.
 type Core struct {
-	network *chain.Network
-	self    stake.Index
-	relay   bool
-	signer  chain.Signer
-	host    Host
-	hints   Hints
-	clock   *timer.Clock
+	history *epoch.History
+	// network is the electorate of the height above the tip: see followElectorate.
+	network    *chain.Network
+	self       stake.Index
+	relay      bool
+	keyring    chain.Keyring
+	supports   func(version uint32) bool
+	background func(work func())
+	host       Host
+	hints      Hints
+	clock      *timer.Clock
+
+	electorates electorates // who votes, and who is a relay
+	proposal    proposal    // the change of the table that is under way
+	savedEpoch  uint32      // the last whose handover has been saved
 
 	forest    forest    // blocks and certificates
 	height    *height   // the attempt at the height above the tip
@@ -143,9 +161,15 @@ type Fetch struct {
 // clock, and leaves its deadlines there.
 func New(config Config, hints Hints, clock *timer.Clock) *Core {
 	c := &Core{
-		network: config.Network, self: config.Self, relay: config.Network.IsRelay(config.Self),
-		signer: config.Signer, host: config.Host, hints: hints, clock: clock,
-		timers: newTimers(config.Network.Parameters),
+		history: config.History, self: config.Self, relay: config.Host != nil, keyring: config.Keyring,
+		supports: config.Supports, background: config.Background, host: config.Host, hints: hints, clock: clock,
+		savedEpoch: config.History.Latest().Number,
+	}
+	if c.supports == nil {
+		c.supports = func(uint32) bool { return true }
+	}
+	if c.background == nil {
+		c.background = func(work func()) { work() }
 	}
 	c.restore(config)
 	return c
@@ -157,8 +181,12 @@ func (c *Core) Advance() Effects {
 	c.followTip()
 	c.noteExecution()
 	c.finalize()
+	c.followProposal()
+	c.keepHandovers()
+	c.followElectorate()
 	c.decideAdmission()
 	c.attest()
+	c.declareReady()
 	c.openIterations()
 	if c.relay {
 		c.checkClosingBlock()

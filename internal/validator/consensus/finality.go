@@ -45,12 +45,15 @@ func (c *Core) hasExecuted(block chain.Hash) bool {
 
 // nextFinality proves the child of the final block final, if it can. A leaf that lacks
 // that block skips to the lowest one that it can prove final.
+//
+// A proof must stay good for anyone who has the handovers. So an attestation serves only if it is of the sealed
+// block's own child, and of a table that is proven. Any other may be of a fork whose table never takes over.
 func (c *Core) nextFinality() *chain.Finality {
 	f := &c.forest
 	next := f.final.Height + 1
 	proof := chain.Finality{Seal: f.seal}
 	switch sealed := f.sealedHeight(); {
-	case sealed == next && f.attested.Height > next:
+	case sealed == next && f.attested.Height == next+1 && f.attested.Electorate.Epoch() <= c.history.Latest().Number:
 		proof.Attestation = f.attested
 	case sealed <= next:
 		return nil

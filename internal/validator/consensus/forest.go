@@ -62,7 +62,7 @@ type forest struct {
 	closed, closing *chain.Certificate
 	// executed is the height of the highest block of the branch that the host has executed.
 	executed uint64
-	// missing are the ratified blocks that the last Advance found it needed.
+	// missing are the ratified blocks that the last Advance found it needed, and the change if it needs that.
 	missing []chain.Hash
 }
 
@@ -107,7 +107,7 @@ func (c *Core) behind() bool {
 // Needs reports whether a certificate of the statement would be news.
 func (c *Core) Needs(statement chain.Statement) bool {
 	h, place := c.height, Place{statement.Height, statement.Iteration}
-	ofTransfers := statement.Height == h.number && !chain.IsClosing(h.number)
+	ofTransfers := statement.Height == h.number && statement.Electorate == h.electorate && !chain.IsClosing(h.number)
 	switch statement.Kind {
 	case chain.Ratify:
 		return place.Beats(placeOf(c.forest.tip))
@@ -172,6 +172,7 @@ func (c *Core) adoptRatified(from stake.Index, certificate *chain.Certificate) {
 		}
 		f.tip, f.whole = certificate, false
 		c.moveToTip()
+		c.followElectorate()
 	}
 }
 

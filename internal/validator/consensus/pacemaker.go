@@ -18,9 +18,10 @@ import (
 //
 // A closing height has only one possible block, and so no iterations and no timeouts.
 type height struct {
-	number    uint64
-	enteredAt time.Time
-	opening   time.Time
+	number     uint64
+	electorate chain.Electorate
+	enteredAt  time.Time
+	opening    time.Time
 	// lastSlot is when the last block of transfers with a proposer was due, or zero if that is unknown.
 	lastSlot time.Time
 
@@ -52,7 +53,15 @@ type height struct {
 }
 
 func (c *Core) newHeight(number uint64) *height {
-	return &height{number: number, enteredAt: c.clock.Now, opening: c.clock.Now}
+	return &height{number: number, electorate: c.forest.childElectorate(), enteredAt: c.clock.Now, opening: c.clock.Now}
+}
+
+// restart forgets the height's blocks and waves, which were another electorate's or were seen only in outline.
+func (h *height) restart(electorate chain.Electorate) {
+	*h = height{
+		number: h.number, electorate: electorate, enteredAt: h.enteredAt, opening: h.opening,
+		lastSlot: h.lastSlot, afterFailure: h.afterFailure, attested: h.attested,
+	}
 }
 
 // moveToTip follows a new tip, which is higher or a lower iteration of the same height.
@@ -137,7 +146,7 @@ func (c *Core) openIterations() {
 
 func (c *Core) request() {
 	if h := c.height; !h.requested {
-		h.requested = c.vote(chain.RequestFor(c.network.Electorate, h.number, c.network.EmergencyIteration(h.wave)))
+		h.requested = c.vote(chain.RequestFor(h.electorate, h.number, c.network.EmergencyIteration(h.wave)))
 	}
 }
 

@@ -6,8 +6,8 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 )
 
-// childHeader starts the header of an empty block on the tip, at the tip's time. It
-// fails until the tip has arrived and been executed, so only a relay can call it.
+// childHeader starts the header of an empty block on the tip, at the tip's time. A closing block ignores
+// the iteration. It fails until the tip has arrived and been executed, so only a relay can call it.
 func (c *Core) childHeader(iteration uint32) (chain.Header, bool) {
 	f := &c.forest
 	if !f.whole {
@@ -15,29 +15,29 @@ func (c *Core) childHeader(iteration uint32) (chain.Header, bool) {
 	}
 	parent := f.tipBlock()
 	results, executed := c.host.Results(f.tipHash())
+	if !chain.IsClosing(parent.Height) {
+		return parent.Closing(results), executed
+	}
 	return chain.Header{
 		Height: parent.Height + 1, Iteration: iteration, Parent: f.tipHash(), ParentIteration: parent.Iteration,
 		Time: parent.Time, Contents: chain.ContentsHash(nil), Results: results,
-		Electorate: parent.ChildElectorate(), Next: parent.ChildElectorate(),
+		Electorate: parent.Next, Next: parent.Next,
 	}, executed
 }
 
 // CanPropose reports whether this relay may sign, and has executed the tip.
 func (c *Core) CanPropose() bool {
 	_, ready := c.childHeader(0)
-	return ready && c.admitted(c.height.number)
+	return ready && c.admitted(c.height.number) && c.signerFor(c.height.electorate) != nil
 }
 
 // propose makes a candidate for each of this relay's iterations that has just opened.
 func (c *Core) propose() {
 	h := c.height
-	if h.proposedBelow == h.open || !c.admitted(h.number) {
+	if h.proposedBelow == h.open || !c.CanPropose() {
 		return
 	}
-	header, ready := c.childHeader(0)
-	if !ready {
-		return
-	}
+	header, _ := c.childHeader(0)
 	for iteration := h.proposedBelow; h.wave == 0 && iteration < h.open && c.network.IsSequential(iteration); iteration++ {
 		if c.network.Proposer(h.number, iteration) == c.self {
 			c.proposeAt(iteration, header, nil)
@@ -55,6 +55,7 @@ func (c *Core) propose() {
 func (c *Core) proposeAt(iteration uint32, header chain.Header, ticket *chain.Ticket) {
 	block := &chain.Block{Header: header, Batches: c.host.Select(c.forest.branch), Nonces: c.hints.Nonces(), Ticket: ticket}
 	block.Iteration, block.Time, block.Contents = iteration, c.blockTime(iteration, c.host.Full(block)), chain.ContentsHash(block.Batches, block.Nonces...)
+	c.addTransition(block)
 	if proposal, signed := c.sign(block.Statement(chain.Propose)); signed {
 		c.adoptCandidate(c.self, block, proposal)
 		c.effects.Proposed = append(c.effects.Proposed, &Candidate{block, proposal.Signature})

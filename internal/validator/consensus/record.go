@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/wire"
 )
 
@@ -19,6 +20,8 @@ type Record struct {
 	Block *chain.Block
 	// Final is the newest block that a leaf has reported final.
 	Final *chain.FinalBlock
+	// Handover proves a new stake table. All must be kept for ever, and be in the next run's History.
+	Handover *epoch.Handover
 	// Floor is the height from which the record is complete. The newest counts,
 	// and must be kept for ever.
 	Floor *uint64
@@ -33,7 +36,7 @@ func FirstRecord() Record { return Record{Floor: new(uint64)} }
 // gaps, once. Its stake then counts within the faulty third.
 func OverrideRecord() Record { return Record{Floor: new(uint64), Override: true} }
 
-// Height lets the driver forget a record, other than a Floor, once it has saved
+// Height lets the driver forget a record, other than a Floor or a Handover, once it has saved
 // a higher Tip and a higher block is final on its disk.
 func (r Record) Height() uint64 {
 	switch {
@@ -56,6 +59,7 @@ const (
 	floorTag
 	overrideTag
 	finalTag
+	handoverTag
 )
 
 // Append appends the record's encoding.
@@ -69,6 +73,8 @@ func (r Record) Append(out []byte) []byte {
 		return r.Block.Append(append(out, blockTag))
 	case r.Final != nil:
 		return r.Final.Append(append(out, finalTag))
+	case r.Handover != nil:
+		return r.Handover.Append(append(out, handoverTag))
 	case r.Override:
 		return append(out, overrideTag)
 	}
@@ -87,6 +93,8 @@ func DecodeRecord(data []byte) (record Record, err error) {
 		record.Block = chain.ReadBlock(r)
 	case finalTag:
 		record.Final = new(chain.ReadFinalBlock(r))
+	case handoverTag:
+		record.Handover = epoch.ReadHandover(r)
 	case floorTag:
 		record.Floor = new(r.Uint64())
 	case overrideTag:
@@ -101,13 +109,18 @@ func (c *Core) save(record Record) { c.effects.Save = append(c.effects.Save, rec
 
 // restore rebuilds the state that the records describe.
 func (c *Core) restore(config Config) {
-	final := config.Final
+	final, reported := config.Final, config.Final
 	for _, record := range config.Records {
-		if record.Final != nil && !c.relay && record.Final.Height > final.Height {
-			final = *record.Final
+		if record.Final != nil && record.Final.Height > reported.Height {
+			reported = *record.Final
 		}
 	}
-	c.forest, c.height, c.admission = newForest(final), c.newHeight(final.Height+1), newAdmission(final.Height, config.Seed)
+	if !c.relay { // A relay goes by its ledger, which may be lower if it has lately been a leaf.
+		final = reported
+	}
+	c.forest, c.admission = newForest(final), newAdmission(reported.Height, config.Seed)
+	c.height = c.newHeight(final.Height + 1)
+	c.followElectorate()
 	c.restoreMemory(config)
 	if final.Finality != nil {
 		c.adoptFinality(final.Finality)
@@ -123,6 +136,7 @@ func (c *Core) restore(config Config) {
 		}
 	}
 	c.forest.unreported = nil // That is old news.
+	c.followElectorate()
 }
 
 func (c *Core) restoreMemory(config Config) {

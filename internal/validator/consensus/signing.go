@@ -19,7 +19,7 @@ type memory struct {
 	breach   func(a, b chain.Statement) (chain.Rule, bool)
 }
 
-// IsRecorded reports whether a rule constrains the kind. Validate, Request and Execute
+// IsRecorded reports whether a rule constrains the kind. Validate, Request, Execute and Ready
 // promise nothing about the future, so they needn't wait for the disk.
 func IsRecorded(kind chain.Kind) bool { return kind == chain.Propose || kind.ShowsRatified() }
 
@@ -36,7 +36,18 @@ func (m *memory) forgetBelow(height uint64) {
 
 // maySign reports whether sign would succeed.
 func (c *Core) maySign(statement chain.Statement) bool {
-	return c.admitted(statement.Height) && c.memory.permits(statement)
+	return c.admitted(statement.Height) && c.memory.permits(statement) && c.signerFor(statement.Electorate) != nil
+}
+
+// signerFor returns nil unless this validator can do all that the electorate expects of it.
+// Above all, a relay's vote says that it has checked the block, which takes a ledger.
+func (c *Core) signerFor(electorate chain.Electorate) chain.Signer {
+	network, active := c.Active(electorate)
+	if !active || !network.Table.Votes(c.self) || network.IsRelay(c.self) && !c.relay || !c.supports(network.Version) {
+		return nil
+	}
+	signer, _ := network.Signer(c.self, c.keyring)
+	return signer
 }
 
 // sign is the only use of the vote key, but for tickets.
@@ -52,7 +63,8 @@ func (c *Core) sign(statement chain.Statement) (vote chain.Vote, signed bool) {
 		c.memory.signed = append(c.memory.signed, statement)
 		c.save(Record{Signed: &statement})
 	}
-	return chain.Vote{Statement: statement, Signer: c.self, Signature: c.signer.Sign(c.network.Message(statement))}, true
+	signature := c.signerFor(statement.Electorate).Sign(c.network.Message(statement))
+	return chain.Vote{Statement: statement, Signer: c.self, Signature: signature}, true
 }
 
 // vote signs a statement, if the rules allow.
@@ -65,5 +77,6 @@ func (c *Core) vote(statement chain.Statement) bool {
 }
 
 func (c *Core) drawTicket() *chain.Ticket {
-	return &chain.Ticket{Proposer: c.self, Signature: c.signer.Sign(c.network.TicketMessage(c.height.number, c.height.wave))}
+	h := c.height
+	return &chain.Ticket{Proposer: c.self, Signature: c.signerFor(h.electorate).Sign(c.network.TicketMessage(h.number, h.wave))}
 }

@@ -25,6 +25,16 @@ type Status struct {
 	Timeout            time.Duration
 	Emergency, Stalled bool
 	Standing           Standing
+
+	// Electorate votes on the height above the tip.
+	Electorate chain.Electorate
+	// Peers is the newest electorate that is known, which is a joint one from when a change is proposed.
+	Peers *chain.Network
+	// Relays are to be connected to each other: those of Peers, and of a table that has yet to finish its work.
+	Relays []stake.Index
+	// NeedsLedger says whether the validator should be a relay: see Promote and Demote.
+	NeedsLedger bool
+	Readiness   Readiness
 }
 
 // Status describes the core as of its last call.
@@ -38,6 +48,11 @@ func (c *Core) Status() Status {
 		Emergency: h.open > c.network.Parameters.SequentialIterations,
 		Stalled:   c.clock.Now.Sub(h.opening) > c.timers.stallTime(),
 		Standing:  c.standing(),
+
+		Electorate: h.electorate, Peers: c.network, Relays: c.Relays(), NeedsLedger: c.needsLedger(), Readiness: c.readiness(),
+	}
+	if c.isProposed() {
+		status.Peers = c.proposal.joint
 	}
 	if chain.IsClosing(h.number) {
 		status.Opening = c.nextSlot()
@@ -66,8 +81,9 @@ func (c *Core) Timeout() time.Duration { return c.timers.timeout }
 // Tip returns the certificate of the best ratified block, or nil at the origin.
 func (c *Core) Tip() *chain.Certificate { return c.forest.tip }
 
-// Missing returns the ratified blocks that the core needs, and the peer that showed it the way to them.
-func (c *Core) Missing() (blocks []chain.Hash, source stake.Index) {
+// Missing returns the hashes of the ratified blocks and the change that the core needs,
+// and the peer that showed it the way to them.
+func (c *Core) Missing() (hashes []chain.Hash, source stake.Index) {
 	return c.forest.missing, c.forest.source
 }
 
@@ -92,9 +108,11 @@ func (c *Core) Knows(statement chain.Statement) bool {
 		candidate := h.candidates.find(statement.Block)
 		return candidate != nil && statement == candidate.proposal.As(chain.Validate)
 	case chain.Request:
-		return statement == chain.RequestFor(c.network.Electorate, h.number, c.network.EmergencyIteration(h.wave))
+		return statement == chain.RequestFor(h.electorate, h.number, c.network.EmergencyIteration(h.wave))
 	case chain.Execute:
 		return slices.Contains(h.vouched, statement)
+	case chain.Ready:
+		return c.knowsReady(statement)
 	}
 	if tip != nil && statement == tip.As(statement.Kind) {
 		return true
@@ -109,12 +127,14 @@ type Progress struct {
 	Sealed        uint64
 	// Wave and Lowest are the wave and the lowest validated iteration above the tip.
 	Wave, Lowest uint32
+	// Epoch is the latest whose handover it has.
+	Epoch uint32
 }
 
 // Progress returns this validator's own.
 func (c *Core) Progress() Progress {
 	f := &c.forest
-	progress := Progress{placeOf(f.tip), placeOf(f.attested), f.sealedHeight(), c.height.wave, math.MaxUint32}
+	progress := Progress{placeOf(f.tip), placeOf(f.attested), f.sealedHeight(), c.height.wave, math.MaxUint32, c.Latest().Electorate.Epoch()}
 	if lowest := c.lowestValidated(); lowest != nil {
 		progress.Lowest = lowest.Iteration
 	}

@@ -7,8 +7,15 @@ import (
 	"github.com/tidewater-clearing/tidewater/genesis"
 )
 
-// maxDoublings bounds how far emergency blocks stretch the emergency wait.
-const maxDoublings = 4
+const (
+	// maxDoublings bounds how far emergency blocks stretch the emergency wait.
+	maxDoublings = 4
+	// freshReadyHeights is the age, in heights, at which a proposer stops trusting Ready votes. It allows
+	// for those that are added up just after the next block of transfers has opened.
+	freshReadyHeights = 3
+	// stragglerHeights (ten intervals) is how long a change that has a quorum waits for nearly all stake.
+	stragglerHeights = 20
+)
 
 // timers holds every wait of the core. They stretch on a network that is slower than
 // the genesis expects, which would otherwise make nothing but emergency blocks. The

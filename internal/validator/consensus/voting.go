@@ -18,6 +18,10 @@ func (c *Core) inspect(block *chain.Block) chain.Holding {
 		return chain.Missing
 	case block.ParentIteration != placeOf(f.tip).Iteration: // The Lock rule goes by what the block claims.
 		return chain.Invalid
+	case f.tipBlock() == nil && !chain.IsClosing(block.Height): // Only that header says who votes on this pair.
+		return chain.Missing
+	case block.Electorate != c.height.electorate:
+		return chain.Invalid
 	case !c.relay && c.network.ValidationFor(&block.Header).Kind == chain.Request && f.execution(block.Statement(chain.Execute)) == nil:
 		return chain.Missing
 	case !c.relay:
@@ -169,7 +173,7 @@ func (c *Core) announce() {
 // because whoever could seal it can seal its closing block.
 func (c *Core) attest() {
 	tip := c.forest.tip
-	if tip == nil || c.height.attested == tip.Block || !c.admitted(tip.Height) {
+	if tip == nil || c.height.attested == tip.Block || !c.admitted(tip.Height) || c.signerFor(tip.Electorate) == nil {
 		return
 	}
 	c.height.attested = tip.Block

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
 	"github.com/tidewater-clearing/tidewater/internal/validator/consensus"
 	"github.com/tidewater-clearing/tidewater/internal/validator/overlay"
@@ -23,7 +24,8 @@ func (e *Engine) openConsensus(now time.Time) error {
 		c.Log.Warn("no usable signing record: not voting until the chain has moved on", "record", condition.String())
 	}
 	config := consensus.Config{
-		Network: c.Network, Self: c.Self, Signer: c.Signer, Final: c.Network.Origin, Records: records, Seed: e.seedFor("consensus"),
+		History: epoch.HistoryOf(c.Network), Self: c.Self, Keyring: chain.Signers{c.Network.Genesis.Validators[c.Self].VoteKey: c.Signer},
+		Final: c.Network.Origin, Records: records, Seed: e.seedFor("consensus"),
 	}
 	if e.relay != nil {
 		config.Final, config.Host = e.relay.replica.Final(), host{e.relay.pool, &e.relay.executor}

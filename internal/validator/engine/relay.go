@@ -9,6 +9,7 @@ import (
 
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
 	"github.com/tidewater-clearing/tidewater/internal/validator/catchup"
 	"github.com/tidewater-clearing/tidewater/internal/validator/mempool"
@@ -164,6 +165,8 @@ func (h host) Results(block chain.Hash) (chain.Results, bool) {
 	}
 	return chain.Results{}, false
 }
+
+func (host) Change(chain.Hash) (*epoch.Change, bool) { return nil, false }
 
 // Replica returns a relay's ledger, or nil on a leaf. It may be read concurrently.
 func (e *Engine) Replica() *replica.Replica {

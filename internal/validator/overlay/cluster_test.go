@@ -3,6 +3,7 @@ package overlay
 import (
 	"bytes"
 	"cmp"
+	"crypto/ed25519"
 	"crypto/sha256"
 	"fmt"
 	"slices"
@@ -13,6 +14,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/protocol/bls"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain/chaintest"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/wire"
 	"github.com/tidewater-clearing/tidewater/internal/validator/consensus"
@@ -26,6 +28,8 @@ import (
 type cluster struct {
 	testing.TB
 	*chaintest.Network
+	// founding knows only the genesis, while History learns each handover that anyone saves.
+	founding   *epoch.History
 	validators []*validator
 	faulty     stake.Set
 
@@ -41,6 +45,10 @@ type cluster struct {
 	// busy validators finish executing nothing.
 	busy stake.Set
 
+	// upgraded validators can follow the next version.
+	upgraded stake.Set
+
+	changes map[chain.Hash]*epoch.Change
 	batches []chain.Hash
 	blocks  map[string]*chain.Block // by name
 	// final is the relays' chain, and finalHeaders what anyone has reported.
@@ -60,6 +68,7 @@ type validator struct {
 	*cluster
 	self    stake.Index
 	router  *Router // nil while it is stopped
+	relay   bool
 	results map[chain.Hash]chain.Results
 	// branch is the last that it was told to execute.
 	branch        []*chain.Block
@@ -84,18 +93,20 @@ func newCluster(t testing.TB, adjustments ...func(*genesis.File)) *cluster {
 		p.BlockInterval, p.IterationTimeout, p.MaxIterationTimeout, p.EmergencyWait = 2000, 600, 10_000, 1000
 		p.SequentialIterations, p.ParallelIterations, p.CommitteeSeats = 2, 14, 100
 		p.RelayStakePercent = 75
+		file.Members = []genesis.Member{{ID: operator.Member, Key: genesis.Key(operator.Secret.Public().(ed25519.PublicKey))}}
+		file.Roles.Operators, file.Roles.OperatorThreshold = []uint64{operator.Member}, 1
 		p.MinimumRelays, p.Uplinks, p.Collectors, p.RollCall = 4, 2, 2, true
 	}
 	network := chaintest.New(t, []uint64{20, 20, 20, 20, 10, 10}, append([]func(*genesis.File){pinned}, adjustments...)...)
 	// The stories name proposers, so the schedule must not move when the genesis gains a field.
-	network.ID = chain.Hash{}
+	network.ID, network.History.Latest().Chain = chain.Hash{}, chain.Hash{}
 	slices.Sort(network.Relays())
 
 	start := time.UnixMilli(int64(network.Genesis.Time))
 	c := &cluster{
 		TB: t, Network: network, start: start, now: start, delay: 10 * time.Millisecond,
 		blocks: map[string]*chain.Block{}, final: []chain.FinalBlock{network.Origin}, proposedAt: map[chain.Hash]time.Time{},
-		finalHeaders: map[uint64]chain.Header{},
+		finalHeaders: map[uint64]chain.Header{}, changes: map[chain.Hash]*epoch.Change{}, founding: network.History.Fork(),
 	}
 	for self := range stake.Index(network.Table.Len()) {
 		c.validators = append(c.validators, &validator{cluster: c, self: self, disk: disk{network.Origin, []consensus.Record{consensus.FirstRecord()}}})
@@ -163,12 +174,28 @@ func resultsOf(block chain.Hash) chain.Results { return chain.Results{Outcomes: 
 
 func (v *validator) boot() {
 	v.starts, v.status, v.branch = v.starts+1, Status{}, nil
-	v.results = map[chain.Hash]chain.Results{v.disk.final.Hash(): resultsOf(v.disk.final.Hash())}
-	config := consensus.Config{Network: v.Network.Network, Self: v.self, Signer: v, Final: v.Origin, Records: v.disk.records, Seed: stake.Seed{byte(v.self), v.starts}}
-	if v.IsRelay(v.self) {
+	config := consensus.Config{
+		History: v.founding.Fork(), Self: v.self, Keyring: v, Supports: v.supports,
+		Final: v.Origin, Records: v.disk.records, Seed: stake.Seed{byte(v.self), v.starts},
+	}
+	for _, record := range v.disk.records {
+		v.learnHandover(config.History, record)
+	}
+	v.relay = config.History.Current().IsRelay(v.self)
+	if v.relay {
+		v.openLedger()
 		config.Host, config.Final = v, v.disk.final
 	}
 	v.router = New(Config{Config: config, Health: new(health.View)}, v.now)
+}
+
+func (v *validator) learnHandover(history *epoch.History, record consensus.Record) {
+	if record.Handover == nil {
+		return
+	}
+	if err := history.Extend(record.Handover); err != nil {
+		v.Fatalf("%s saved a wrong handover: %v", nameOf(v.self), err)
+	}
 }
 
 func (v *validator) carryOut(effects Effects) {
@@ -178,6 +205,7 @@ func (v *validator) carryOut(effects Effects) {
 			v.Fatal(err)
 		}
 		v.disk.records = append(v.disk.records, saved)
+		v.learnHandover(v.History, saved)
 	}
 	for _, envelope := range slices.Concat(effects.Send, effects.SendAfterSave) {
 		v.send(envelope)
@@ -192,9 +220,10 @@ func (v *validator) carryOut(effects Effects) {
 	}
 	if newest := v.final[len(v.final)-1]; v.router.Status().Behind && !v.cannotCatchUp && newest.Height > v.disk.final.Height {
 		v.note(v.self, "catches up")
-		v.disk.final, v.results[newest.Hash()] = newest, resultsOf(newest.Hash())
+		v.disk.final, v.results[newest.Hash()] = newest, newest.Finality.Results()
 		v.carryOut(v.router.CaughtUp(v.now, newest))
 	}
+	v.followRole()
 }
 
 func (v *validator) send(envelope Envelope) {
@@ -217,7 +246,7 @@ func (v *validator) execute() {
 		return
 	}
 	for _, block := range v.branch {
-		v.results[block.Hash()] = resultsOf(block.Hash())
+		v.results[block.Hash()] = v.resultsOfBlock(block)
 	}
 	v.carryOut(v.router.Tick(v.now))
 }
@@ -234,26 +263,34 @@ func (v *validator) finalize(final chain.FinalBlock) {
 	if err := final.Finality.Verify(v.Network.Network); err != nil {
 		v.Fatalf("%s reported height %d final: %v", nameOf(v.self), final.Height, err)
 	}
-	if final.Header != *final.Finality.Header() || v.IsRelay(v.self) && !final.HasItsContents() {
+	if final.Header != *final.Finality.Header() || v.relay && !final.HasItsContents() {
 		v.Fatalf("%s reported height %d final with the proof of another block", nameOf(v.self), final.Height)
 	}
 	if other, reported := v.finalHeaders[final.Height]; reported && other != final.Header || final.Height <= v.disk.final.Height {
 		v.Fatalf("%s forked or went back at height %d", nameOf(v.self), final.Height)
 	}
-	if v.IsRelay(v.self) && final.Parent != v.disk.final.Hash() {
+	if v.relay && final.Parent != v.disk.final.Hash() {
 		v.Fatalf("%s skipped to height %d", nameOf(v.self), final.Height)
 	}
-	if v.IsRelay(v.self) && final.Height == uint64(len(v.final)) {
+	if v.relay && final.Height == uint64(len(v.final)) {
 		v.final = append(v.final, final)
 	}
 	v.finalHeaders[final.Height], v.disk.final = final.Header, final
 }
 
-func (v *validator) Sign(message []byte) bls.Signature {
-	if !bytes.HasPrefix(message, []byte("tidewater/vote")) {
-		return v.VoteKeys[v.self].Sign(message)
+type watchedKey struct {
+	owner *validator
+	key   chain.Signer
+}
+
+func (w watchedKey) Sign(message []byte) bls.Signature {
+	if bytes.HasPrefix(message, []byte("tidewater/vote")) {
+		w.owner.signs(chain.ReadStatement(wire.NewReader(message[len(message)-len(chain.Statement{}.Append(nil)):])))
 	}
-	statement := chain.ReadStatement(wire.NewReader(message[len(message)-len(chain.Statement{}.Append(nil)):]))
+	return w.key.Sign(message)
+}
+
+func (v *validator) signs(statement chain.Statement) {
 	for _, earlier := range v.signed {
 		if rule, broken := chain.Breach(earlier, statement); broken {
 			v.Fatalf("%s broke the %s rule: %v and %v", nameOf(v.self), rule, earlier, statement)
@@ -261,7 +298,6 @@ func (v *validator) Sign(message []byte) bls.Signature {
 	}
 	v.signed = append(v.signed, statement)
 	v.note(v.self, "signs "+statementName(statement))
-	return v.VoteKeys[v.self].Sign(message)
 }
 
 func (v *validator) Results(block chain.Hash) (chain.Results, bool) {

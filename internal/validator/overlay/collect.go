@@ -10,7 +10,7 @@ import (
 // collect makes one certificate if it can, and reports whether anything changed.
 func (r *Router) collect() bool {
 	for _, t := range r.relay.tallies {
-		if t.electorate == nil {
+		if t.scale == nil {
 			r.weigh(t)
 		}
 		if !t.hasQuorum() {
@@ -38,9 +38,9 @@ func (r *Router) collect() bool {
 // addUp returns the sum of a tally's votes. If that is wrong, it expels the liars instead.
 func (r *Router) addUp(t *tally) (certificate *chain.Certificate, expelled bool) {
 	parts := t.distinct()
-	sum, valid := r.sumOf(t.statement, parts)
+	sum, valid := t.sumOf(parts)
 	if !valid {
-		return nil, r.expelLiars(t.statement, parts)
+		return nil, r.expelLiars(t, parts)
 	}
 	return &chain.Certificate{Statement: t.statement, Signers: slices.Clone(t.signers), Sum: sum}, false
 }
@@ -50,8 +50,8 @@ func (r *Router) addUp(t *tally) (certificate *chain.Certificate, expelled bool)
 // A sum also fails when its signers have picked keys that cancel out, which is no fault of
 // the relay that carried their votes. Without any one of them the rest no longer cancel, so
 // two more checks tell the cases apart, however many votes the suspect has sent.
-func (r *Router) expelLiars(statement chain.Statement, parts []*part) (found bool) {
-	valid := func(parts ...*part) bool { _, valid := r.sumOf(statement, parts); return valid }
+func (r *Router) expelLiars(t *tally, parts []*part) (found bool) {
+	valid := func(parts ...*part) bool { _, valid := t.sumOf(parts); return valid }
 	for _, suspect := range bisect(parts, func(parts []*part) bool { return valid(parts...) }) {
 		first, rest := &part{ballots: suspect.ballots[:1]}, &part{ballots: suspect.ballots[1:]}
 		if !valid(first) || len(rest.ballots) > 0 && !valid(rest) {
@@ -62,14 +62,14 @@ func (r *Router) expelLiars(statement chain.Statement, parts []*part) (found boo
 	return found
 }
 
-func (r *Router) sumOf(statement chain.Statement, parts []*part) (sum bls.Sum, valid bool) {
+func (t *tally) sumOf(parts []*part) (sum bls.Sum, valid bool) {
 	var ballots []Ballot
 	for _, part := range parts {
 		ballots = append(ballots, part.ballots...)
 	}
 	signers, signatures := split(ballots)
-	sum, valid = r.network.Keys.Add(signatures)
-	return sum, valid && r.network.Keys.VerifySum(signers, r.network.Message(statement), sum)
+	sum, valid = t.network.Keys.Add(signatures)
+	return sum, valid && t.network.Keys.VerifySum(signers, t.network.Message(t.statement), sum)
 }
 
 func split(ballots []Ballot) (signers []uint32, signatures []bls.Signature) {

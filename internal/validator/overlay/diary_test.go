@@ -67,6 +67,11 @@ func (v *validator) report(effects Effects) {
 			v.note(v.self, "settles the transfer in "+blockName(final.Statement(chain.Seal)))
 		}
 	}
+	for _, record := range effects.Save {
+		if handover := record.Handover; handover != nil {
+			v.note(v.self, fmt.Sprint("proves epoch ", handover.Change.Number, " at ", handover.Header.Height))
+		}
+	}
 	for _, evidence := range effects.Evidence {
 		rule, err := evidence.Verify(v.Network.Network)
 		if err != nil {
@@ -99,6 +104,14 @@ func (v *validator) reportStatus(status Status) {
 	}
 	if status.Stalled && !v.status.Stalled {
 		v.note(v.self, fmt.Sprint("stalled at ", status.Ratified+1))
+	}
+	if ready := status.Readiness; ready.Stake > 0 && !slices.Equal(ready.Signers, v.status.Readiness.Signers) {
+		v.note(v.self, fmt.Sprintf("sees %s ready with %d of %d", namesOf(ready.Signers), ready.Stake, ready.Total))
+	}
+	if status.Electorate != v.status.Electorate && status.Electorate.IsJoint() {
+		v.note(v.self, fmt.Sprint("joint with epoch ", status.Electorate.Epoch(), " from ", status.Ratified+1))
+	} else if status.Electorate != v.status.Electorate {
+		v.note(v.self, fmt.Sprint("in epoch ", status.Electorate.Epoch(), " from ", status.Ratified+1))
 	}
 	if status.Standing != v.status.Standing {
 		v.note(v.self, standings[status.Standing])

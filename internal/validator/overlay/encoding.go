@@ -5,6 +5,7 @@ import (
 
 	"github.com/tidewater-clearing/tidewater/internal/protocol/bls"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/wire"
 	"github.com/tidewater-clearing/tidewater/internal/validator/consensus"
@@ -22,6 +23,8 @@ const (
 	reminderTag
 	noncesTag
 	readmissionTag
+	proposedTag
+	handoversTag
 )
 
 func (m *Candidate) Append(out []byte) []byte {
@@ -66,7 +69,8 @@ func (m *Sync) Append(out []byte) []byte {
 	out = binary.BigEndian.AppendUint64(out, m.Sealed)
 	out = binary.BigEndian.AppendUint32(out, m.Wave)
 	out = binary.BigEndian.AppendUint32(out, m.Lowest)
-	out = wire.AppendBool(wire.AppendBool(out, m.Returning), m.Reply)
+	out = binary.BigEndian.AppendUint32(out, m.Epoch)
+	out = wire.AppendBool(wire.AppendBool(wire.AppendBool(out, m.Returning), m.Reply), m.Leaf)
 	return append(out, m.Nonce[:]...)
 }
 
@@ -80,6 +84,18 @@ func (m *Nonces) Append(out []byte) []byte {
 
 func (m *Readmission) Append(out []byte) []byte {
 	return m.Proof.Append(append(out, readmissionTag))
+}
+
+func (m *Proposed) Append(out []byte) []byte {
+	return m.Change.Append(append(out, proposedTag))
+}
+
+func (m *Handovers) Append(out []byte) []byte {
+	out = binary.AppendUvarint(append(out, handoversTag), uint64(len(m.List)))
+	for _, handover := range m.List {
+		out = handover.Append(out)
+	}
+	return out
 }
 
 func appendPlace(out []byte, place consensus.Place) []byte {
@@ -120,14 +136,18 @@ func readMessage(r *wire.Reader) Message {
 		return &Nonces{Height: r.Uint64(), Digest: chain.ReadHash(r)}
 	case readmissionTag:
 		return &Readmission{Proof: chain.ReadNonceProof(r)}
+	case proposedTag:
+		return &Proposed{Change: epoch.ReadChange(r)}
+	case handoversTag:
+		return readHandovers(r)
 	}
 	r.Fail("unknown kind of message")
 	return nil
 }
 
 func readSync(r *wire.Reader) *Sync {
-	progress := consensus.Progress{Tip: readPlace(r), Attested: readPlace(r), Sealed: r.Uint64(), Wave: r.Uint32(), Lowest: r.Uint32()}
-	sync := &Sync{Progress: progress, Returning: r.Bool(), Reply: r.Bool()}
+	progress := consensus.Progress{Tip: readPlace(r), Attested: readPlace(r), Sealed: r.Uint64(), Wave: r.Uint32(), Lowest: r.Uint32(), Epoch: r.Uint32()}
+	sync := &Sync{Progress: progress, Returning: r.Bool(), Reply: r.Bool(), Leaf: r.Bool()}
 	r.Fill(sync.Nonce[:])
 	return sync
 }
@@ -142,6 +162,14 @@ func readVotes(r *wire.Reader) *Votes {
 		votes.Ballots = append(votes.Ballots, Ballot{stake.Index(r.Uint32()), readSignature(r)})
 	}
 	return votes
+}
+
+func readHandovers(r *wire.Reader) *Handovers {
+	handovers := new(Handovers)
+	for count := r.Count(maxHandovers); count > 0 && r.Err() == nil; count-- {
+		handovers.List = append(handovers.List, epoch.ReadHandover(r))
+	}
+	return handovers
 }
 
 func readSignature(r *wire.Reader) (signature bls.Signature) {

@@ -32,7 +32,7 @@ func (r *Router) accuse(evidence chain.Evidence) {
 		return
 	}
 	s.accusations++
-	if _, err := evidence.Verify(r.network); err == nil {
+	if _, err := evidence.Verify(r.network()); err == nil {
 		s.accused.Add(evidence.First.Signer)
 		r.effects.Evidence = append(r.effects.Evidence, evidence)
 	}

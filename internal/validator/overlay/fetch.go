@@ -11,7 +11,7 @@ import (
 // askAtOnce is the number of peers that a relay asks for one block.
 const askAtOnce = 8
 
-// A want is a block that a certificate or a ratified child has named.
+// A want is a block that a certificate or a ratified child has named, or the change that a header has.
 type want struct {
 	block    chain.Hash
 	attempts int
@@ -32,7 +32,7 @@ func (r *Router) requestBlocks() {
 		if !r.clock.Due(w.askAt) {
 			continue
 		}
-		if w.attempts == 0 && source != r.self && r.network.IsRelay(source) {
+		if w.attempts == 0 && source != r.self && r.core.IsRelay(source) {
 			r.send(&BlockRequest{w.block}, source)
 		} else {
 			r.send(&BlockRequest{w.block}, r.holders(max(0, w.attempts-1))...)
@@ -47,7 +47,7 @@ func (r *Router) holders(attempt int) []stake.Index {
 	if r.leaf != nil {
 		return r.leaf.uplinks
 	}
-	relays := r.network.Collectors(r.core.Attempt().Height)
+	relays := r.network().Collectors(r.core.Attempt().Height)
 	first := attempt % ((len(relays) + askAtOnce - 1) / askAtOnce) * askAtOnce
 	return relays[first:min(first+askAtOnce, len(relays))]
 }
@@ -55,5 +55,7 @@ func (r *Router) holders(attempt int) []stake.Index {
 func (r *Router) serveBlock(to stake.Index, hash chain.Hash) {
 	if block := r.core.Block(hash); block != nil && r.mayAnswer(to) {
 		r.sendBlock(block, to)
+	} else if change := r.core.Change(hash); change != nil && r.mayAnswer(to) {
+		r.send(&Proposed{change}, to)
 	}
 }

@@ -37,7 +37,9 @@ func (r *Router) enqueue(t *tally, ballot Ballot) {
 		return
 	}
 	wait := r.bundleWait()
-	if !r.holdsUpDesks(t.statement) {
+	if t.statement.Kind == chain.Ready {
+		wait = r.readyBundleWait()
+	} else if !r.holdsUpDesks(t.statement) {
 		wait = r.lazyBundleWait()
 	}
 	if len(t.unchecked) == 0 || r.clock.Now.Add(wait).Before(t.flushAt) {
@@ -49,7 +51,7 @@ func (r *Router) enqueue(t *tally, ballot Ballot) {
 // worthForwarding keeps made-up statements from costing a signature check or
 // being sent to the collectors. It can change as blocks and certificates arrive.
 func (r *Router) worthForwarding(statement chain.Statement) bool {
-	return (r.core.Needs(statement) || isRollCall(statement)) && r.core.Knows(statement)
+	return (r.core.Needs(statement) || isRollCall(statement) || statement.Kind == chain.Ready) && r.core.Knows(statement)
 }
 
 func (r *Router) forwardVotes() {
@@ -62,7 +64,7 @@ func (r *Router) forwardVotes() {
 		if overdue && r.clock.Due(t.widenAt) {
 			t.widened = true
 			r.relay.wideThrough = max(r.relay.wideThrough, t.statement.Height+t.statement.Height%2)
-			r.send(&Votes{t.statement, slices.Clip(t.checked)}, r.collectors(t.statement.Height)...)
+			r.send(&Votes{t.statement, slices.Clip(t.checked)}, r.collectors(t.statement)...)
 		}
 		if waiting && r.clock.Due(t.flushAt) && r.mayCheckLeaves() {
 			liars = append(liars, r.flush(t)...)
@@ -95,7 +97,7 @@ func (r *Router) flush(t *tally) (wrong []Ballot) {
 	lot := slices.Clone(t.unchecked[:min(len(t.unchecked), maxLot>>t.doubt)])
 	signers, signatures := split(lot)
 	switch {
-	case r.network.Keys.VerifyEach(signers, r.network.Message(t.statement), signatures):
+	case t.network.Keys.VerifyEach(signers, t.network.Message(t.statement), signatures):
 		t.unchecked, t.doubt = t.unchecked[len(lot):], max(0, t.doubt-1)
 		r.forward(t, lot)
 	case len(lot) == 1:
@@ -119,7 +121,7 @@ func (r *Router) forward(t *tally, ballots []Ballot) {
 		t.widenAt = r.clock.After(r.collectorWait())
 	}
 	t.checked = append(t.checked, ballots...)
-	r.send(&Votes{t.statement, ballots}, r.collectors(t.statement.Height)...)
+	r.send(&Votes{t.statement, ballots}, r.collectors(t.statement)...)
 }
 
 func (r *Router) mayCheckLeaves() bool { return r.clock.Due(r.relay.restUntil) }

@@ -138,7 +138,7 @@ func (a attacker) message(from stake.Index) Message {
 	case 8:
 		place := func() consensus.Place { return consensus.Place{Height: a.height(), Iteration: a.iteration()} }
 		progress := consensus.Progress{Tip: place(), Attested: place(), Sealed: a.height(), Wave: a.iteration(), Lowest: a.iteration()}
-		return &Sync{progress, pick(a, true, false), pick(a, true, false), chain.Nonce{byte(a.random.Uint32())}}
+		return &Sync{progress, pick(a, true, false), pick(a, true, false), pick(a, true, false), chain.Nonce{byte(a.random.Uint32())}}
 	case 10:
 		nonce, _ := a.validators[leafE].router.core.Nonce()
 		return &Readmission{&chain.NonceProof{Nonces: []chain.Nonce{nonce}, Block: block, Certificate: a.certificate(statement)}}
@@ -349,7 +349,7 @@ func TestACrowdOfLeavesOpensFewTallies(t *testing.T) {
 	const relays, leaves = 8, 40
 	network := chaintest.New(t, append(slices.Repeat([]uint64{100}, relays), slices.Repeat([]uint64{1}, leaves)...))
 	now := time.UnixMilli(int64(network.Genesis.Time))
-	relay := New(Config{Config: consensus.Config{Network: network.Network, Final: network.Origin}, Health: new(health.View)}, now)
+	relay := New(Config{Config: consensus.Config{History: network.History, Keyring: network.Keyring, Host: new(validator), Final: network.Origin}, Health: new(health.View)}, now)
 	for leaf := stake.Index(relays); leaf < relays+leaves; leaf++ {
 		for n := range maxTalliesPerPeer {
 			madeUp := chain.Statement{Kind: chain.Ratify, Height: 1, Block: chain.Hash{byte(leaf), byte(n)}}
@@ -394,7 +394,8 @@ func TestKeysThatCancelAcrossTwoRelaysFrameNeither(t *testing.T) {
 	collector.Receive(c.now, relayC, &Votes{statement, []Ballot{opposite}})
 	collector.count(relayA, &Votes{statement, []Ballot{{relayA, c.Vote(statement, relayA).Signature}}})
 	collector.Receive(c.now, relayD, &Votes{statement, []Ballot{{relayD, first.Signature}}})
-	collector.expelLiars(statement, collector.relay.byStatement[statement].distinct())
+	tally := collector.relay.byStatement[statement]
+	collector.expelLiars(tally, tally.distinct())
 	if offences := collector.takeEffects().Offences; len(offences) != 1 || offences[0].Peer != relayD {
 		t.Errorf("blamed %v", offences)
 	}

@@ -33,9 +33,9 @@ const (
 // each closing block, and one that stays silent then is replaced. That puts the handshakes
 // in the quiet time between blocks, rather than in the height that an outage has just slowed.
 type leaf struct {
-	seed  stake.Seed
-	draws uint64
-	near  stake.Set
+	// relays are those that its uplinks were last held against.
+	relays []stake.Index
+	latest *chain.Network
 	// uplinks is oldest first. It is replaced, never modified, since envelopes share it.
 	uplinks []stake.Index
 	// reviewAt is when they will all have answered, or zero if they owe nothing.
@@ -47,9 +47,33 @@ type leaf struct {
 	sentAt time.Time
 }
 
+// uplinkDraws is the secret from which a leaf draws its uplinks.
+type uplinkDraws struct {
+	seed  stake.Seed
+	count uint64
+	near  stake.Set
+}
+
 type ownVote struct {
 	*Votes
 	at time.Time
+}
+
+func (r *Router) becomeLeaf() {
+	r.relay, r.leaf = nil, &leaf{sentAt: r.clock.Now}
+	r.followRelays()
+}
+
+// followRelays takes uplinks in a new table as soon as it is proven, which is a pair of heights before it votes
+// alone. It keeps those of the old one until they stop being relays, so no vote waits for a handshake.
+func (r *Router) followRelays() {
+	l := r.leaf
+	if l.latest == r.core.Latest() && slices.Equal(l.relays, r.core.Relays()) {
+		return
+	}
+	l.latest, l.relays = r.core.Latest(), r.core.Relays()
+	l.uplinks = slices.DeleteFunc(slices.Clone(l.uplinks), func(uplink stake.Index) bool { return !r.core.IsRelay(uplink) })
+	r.fillUplinks()
 }
 
 func (r *Router) sendUp(message Message) {
@@ -69,7 +93,7 @@ func (r *Router) voteThroughUplinks(votes *Votes) {
 func (r *Router) resendOwnVotes(to ...stake.Index) {
 	wave := r.core.Attempt().Wave
 	for _, vote := range r.leaf.votes {
-		if statement := vote.Statement; r.awaitsCertificate(statement) && (statement.Kind != chain.Validate || r.network.Wave(statement.Iteration) == wave) {
+		if statement := vote.Statement; r.awaitsCertificate(statement) && (statement.Kind != chain.Validate || r.network().Wave(statement.Iteration) == wave) {
 			r.send(vote.Votes, to...)
 		}
 	}
@@ -115,6 +139,7 @@ func (r *Router) expectAnswers(within time.Duration, from ...stake.Index) {
 }
 
 func (r *Router) tendUplinks() {
+	r.followRelays()
 	l := r.leaf
 	if pair := r.core.Progress().Sealed / 2; pair > l.pair {
 		l.pair = pair
@@ -135,7 +160,7 @@ func (r *Router) followSeal() {
 	r.expectAnswers(r.answerWait(), slices.DeleteFunc(slices.Clone(l.uplinks), func(uplink stake.Index) bool {
 		return r.clock.Now.Sub(r.health.HeardAt(uplink)) < r.bundleWait()
 	})...)
-	if (l.pair+uint64(r.self))%rotateEvery == 0 && len(l.uplinks) < len(r.network.Relays()) && len(l.uplinks) > 1 {
+	if (l.pair+uint64(r.self))%rotateEvery == 0 && len(l.uplinks) < len(r.core.Latest().Relays()) && len(l.uplinks) > 1 {
 		l.uplinks = l.uplinks[1:]
 	}
 }
@@ -155,11 +180,13 @@ func (r *Router) replaceLostUplinks() {
 	r.fillUplinks(before...)
 }
 
-func (r *Router) mostUplinks() int { return int(r.network.Parameters.Uplinks) + spareUplinks }
+func (r *Router) mostUplinks() int { return int(r.network().Parameters.Uplinks) + spareUplinks }
 
 // fillUplinks draws relays until there are enough, avoiding some if it can.
 func (r *Router) fillUplinks(avoided ...stake.Index) {
-	for len(r.leaf.uplinks) < int(r.network.Parameters.Uplinks) {
+	latest := r.core.Latest()
+	retiring := len(slices.DeleteFunc(slices.Clone(r.leaf.uplinks), latest.IsRelay))
+	for len(r.leaf.uplinks)-retiring < int(latest.Parameters.Uplinks) {
 		if !r.addUplink(avoided) && !r.addUplink(nil) {
 			return
 		}
@@ -177,18 +204,18 @@ func (r *Router) addSpareUplink() {
 // When much stake is away a quorum waits for the leaves, and a relay next door saves each
 // vote and certificate a trip. So every other draw is within the leaf's own region.
 func (r *Router) addUplink(avoided []stake.Index) bool {
-	l := r.leaf
-	choices := slices.DeleteFunc(slices.Clone(r.network.Relays()), func(relay stake.Index) bool {
-		return slices.Contains(l.uplinks, relay) || slices.Contains(avoided, relay) || r.state(relay) == health.Banned
+	l, draws, latest := r.leaf, &r.uplinkDraws, r.core.Latest()
+	choices := slices.DeleteFunc(slices.Clone(latest.Relays()), func(relay stake.Index) bool {
+		return relay == r.self || slices.Contains(l.uplinks, relay) || slices.Contains(avoided, relay) || r.state(relay) == health.Banned
 	})
 	if len(choices) == 0 {
 		return false
 	}
-	l.draws++
-	if l.draws%2 == 0 && slices.ContainsFunc(choices, l.near.Has) {
-		choices = slices.DeleteFunc(choices, func(relay stake.Index) bool { return !l.near.Has(relay) })
+	draws.count++
+	if draws.count%2 == 0 && slices.ContainsFunc(choices, draws.near.Has) {
+		choices = slices.DeleteFunc(choices, func(relay stake.Index) bool { return !draws.near.Has(relay) })
 	}
-	drawn := r.network.Table.Draw(sha256.Sum256(binary.BigEndian.AppendUint64(l.seed[:], l.draws)), choices)
+	drawn := latest.Table.Draw(sha256.Sum256(binary.BigEndian.AppendUint64(draws.seed[:], draws.count)), choices)
 	l.uplinks = append(slices.Clip(l.uplinks), drawn)
 	r.send(r.sync(false), drawn)
 	r.resendOwnVotes(drawn)

@@ -3,6 +3,7 @@ package overlay
 import (
 	"github.com/tidewater-clearing/tidewater/internal/protocol/bls"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
 	"github.com/tidewater-clearing/tidewater/internal/validator/consensus"
 )
@@ -43,7 +44,7 @@ type Ballot struct {
 	Signature bls.Signature
 }
 
-// A BlockRequest asks a relay for a validated block.
+// A BlockRequest asks a relay for a validated block, or for the change that a header names.
 type BlockRequest struct{ Block chain.Hash }
 
 // A CheckIn says that its sender, a proposer of a height that is about to open, is ready.
@@ -59,6 +60,8 @@ type Sync struct {
 	Returning bool
 	// Reply is set on an answer, which gets none.
 	Reply bool
+	// Leaf is set if the sender is acting as one, whatever the table says.
+	Leaf bool
 	// Nonce, unless it is zero, is the sender's, for the receiver to get into a block.
 	Nonce chain.Nonce
 }
@@ -74,3 +77,9 @@ type Nonces struct {
 
 // A Readmission shows a returning validator its nonce in a ratified block.
 type Readmission struct{ Proof *chain.NonceProof }
+
+// Proposed carries the change of the stake table that a header names.
+type Proposed struct{ Change *epoch.Change }
+
+// Handovers prove later stake tables, oldest first, to a peer whose Sync showed that it lacks them.
+type Handovers struct{ List []*epoch.Handover }

@@ -76,7 +76,7 @@ func (r *Router) announceNonces() {
 // Nonces returns the digests for a proposer's block.
 func (h hints) Nonces() (digests []chain.Hash) {
 	height := h.core.Attempt().Height
-	for _, relay := range h.network.Relays() {
+	for _, relay := range h.network().Relays() {
 		if sent, has := h.relay.digests[relay]; has && sent.Height <= height && sent.Height+nonceLifetime >= height {
 			digests = append(digests, sent.Digest)
 		}
@@ -87,7 +87,7 @@ func (h hints) Nonces() (digests []chain.Hash) {
 // OmitsNonces goes by this relay's own digests only. It knows that it sent those to the proposer.
 func (h hints) OmitsNonces(candidate *chain.Block) bool {
 	s := h.relay
-	return len(s.bundles) > 1 && s.digests[h.self].Height == candidate.Height &&
+	return h.network().IsRelay(h.self) && len(s.bundles) > 1 && s.digests[h.self].Height == candidate.Height &&
 		!slices.ContainsFunc(s.bundles, func(b bundle) bool { return slices.Contains(candidate.Nonces, b.digest) })
 }
 

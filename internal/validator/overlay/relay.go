@@ -45,8 +45,6 @@ type relay struct {
 
 	// restUntil is when leaves' signatures may next be checked.
 	restUntil time.Time
-	// answeredTo is how far each peer has drawn on its allowance of answers.
-	answeredTo map[stake.Index]time.Time
 
 	accused     stake.Set
 	accusations int // at this height
@@ -57,9 +55,8 @@ type relay struct {
 func newRelay() *relay {
 	return &relay{
 		byStatement: map[chain.Statement]*tally{}, touched: map[stake.Index][]*tally{}, latest: map[stake.Index]chain.Vote{},
-		answeredTo: map[stake.Index]time.Time{},
-		rollCall:   rollCall{checkIns: map[stake.Index]uint64{}, rolledAt: map[stake.Index]time.Time{}},
-		nonces:     nonces{waiting: map[stake.Index]chain.Nonce{}, readmittedAt: map[stake.Index]uint64{}, digests: map[stake.Index]Nonces{}},
+		rollCall: rollCall{checkIns: map[stake.Index]uint64{}, rolledAt: map[stake.Index]time.Time{}},
+		nonces:   nonces{waiting: map[stake.Index]chain.Nonce{}, readmittedAt: map[stake.Index]uint64{}, digests: map[stake.Index]Nonces{}},
 	}
 }
 
@@ -73,6 +70,20 @@ func (r *Router) forgetOldHeights() {
 	s.shown = slices.DeleteFunc(s.shown, func(candidate *Candidate) bool { return candidate.Block.Height < height })
 	s.dropTallies(func(t *tally) bool { return t.statement.Height+keptHeights < height })
 	r.expireSubscribers()
+}
+
+// noteRole reports whether a peer is a leaf that is new here. One that a change makes
+// a relay stays a leaf until it has the ledger, and its Sync says which it is.
+func (r *Router) noteRole(peer stake.Index, message Message) (newcomer bool) {
+	sync, isSync := message.(*Sync)
+	switch {
+	case !r.core.IsValidator(peer):
+	case !r.core.IsRelay(peer) || isSync && sync.Leaf:
+		return r.relay.subscribe(peer)
+	case isSync:
+		r.relay.unsubscribe(peer)
+	}
+	return false
 }
 
 // subscribe reports whether the leaf is new here.
@@ -103,7 +114,7 @@ func (r *Router) expireSubscribers() {
 
 // largestFirst orders validators by falling stake, which is how much a quorum needs them.
 func (r *Router) largestFirst(a, b stake.Index) int {
-	return cmp.Or(cmp.Compare(r.network.Table.Of(b), r.network.Table.Of(a)), cmp.Compare(a, b))
+	return cmp.Or(cmp.Compare(r.network().Table.Of(b), r.network().Table.Of(a)), cmp.Compare(a, b))
 }
 
 // mayAnswer limits how often each peer is answered, so that many of them together can't take all of a
@@ -111,14 +122,14 @@ func (r *Router) largestFirst(a, b stake.Index) int {
 // fetch.
 func (r *Router) mayAnswer(peer stake.Index) bool {
 	gap := r.answerGap()
-	if r.network.IsRelay(peer) {
+	if r.core.IsRelay(peer) {
 		gap /= 4
 	}
-	drawnTo := timer.Later(r.relay.answeredTo[peer], r.clock.Now.Add(-answerBurst*r.answerGap())).Add(gap)
+	drawnTo := timer.Later(r.answeredTo[peer], r.clock.Now.Add(-answerBurst*r.answerGap())).Add(gap)
 	if drawnTo.After(r.clock.Now) {
 		return false
 	}
-	r.relay.answeredTo[peer] = drawnTo
+	r.answeredTo[peer] = drawnTo
 	return true
 }
 
@@ -126,8 +137,8 @@ func (r *Router) mayAnswer(peer stake.Index) bool {
 func (r *Router) showCommittee(candidate *consensus.Candidate) {
 	block := candidate.Block
 	outline := &Candidate{Candidate: consensus.Candidate{Block: block.Outline(), Signature: candidate.Signature}}
-	r.relay.shown = appendBounded(r.relay.shown, int(2*r.network.Parameters.ParallelIterations), outline)
-	committee := r.network.Committee(block.Height, block.Iteration)
+	r.relay.shown = appendBounded(r.relay.shown, int(2*r.network().Parameters.ParallelIterations), outline)
+	committee := r.network().Committee(block.Height, block.Iteration)
 	r.send(outline, slices.DeleteFunc(slices.Clone(r.relay.subscribers), func(leaf stake.Index) bool { return committee.Of(leaf) == 0 })...)
 }
 
@@ -136,33 +147,47 @@ func (r *Router) showCommittee(candidate *consensus.Candidate) {
 func (r *Router) welcome(leaf stake.Index) {
 	for _, candidate := range r.relay.shown {
 		block := candidate.Block
-		if r.awaitsCertificate(block.Statement(chain.Validate)) && r.network.Committee(block.Height, block.Iteration).Of(leaf) > 0 {
+		if r.awaitsCertificate(block.Statement(chain.Validate)) && r.network().Committee(block.Height, block.Iteration).Of(leaf) > 0 {
 			r.send(candidate, leaf)
 		}
 	}
 }
 
-// collectors returns whom to send a height's votes to. It takes relays from the start of the height's
+// collectors returns whom to send a statement's votes to. It takes relays from the start of its height's
 // order until enough of them are thought present, and keeps the absent ones too. So even relays that
 // disagree about who is present all send to the first one that is alive.
-func (r *Router) collectors(height uint64) []stake.Index {
-	order, count := r.network.Collectors(height), 0
-	for present := uint32(0); count < len(order) && present < r.network.Parameters.Collectors; count++ {
+func (r *Router) collectors(statement chain.Statement) []stake.Index {
+	network := r.electorateOf(statement)
+	order, count := network.Collectors(statement.Height), 0
+	for present := uint32(0); count < len(order) && present < network.Parameters.Collectors; count++ {
 		if !r.isAbsent(order[count]) {
 			present++
 		}
 	}
-	if height > r.relay.wideThrough {
+	if statement.Height > r.relay.wideThrough {
 		return order[:count]
 	}
-	return r.withFallback(order[:count])
+	return withFallback(network, order[:count])
+}
+
+// electorateOf is only for choosing peers, so any table will do for a statement of one that is not active.
+func (r *Router) electorateOf(statement chain.Statement) *chain.Network {
+	if network, active := r.core.Active(statement.Electorate); active {
+		return network
+	}
+	return r.network()
+}
+
+// allCollectors is for a stall.
+func (r *Router) allCollectors(statement chain.Statement) []stake.Index {
+	return withFallback(r.electorateOf(statement), r.collectors(statement))
 }
 
 // withFallback adds the fallback collectors, which no fault short of a third of stake
 // can silence. One step always suffices, so a stall's traffic stays flat.
-func (r *Router) withFallback(collectors []stake.Index) []stake.Index {
+func withFallback(network *chain.Network, collectors []stake.Index) []stake.Index {
 	wide := slices.Clone(collectors)
-	for _, relay := range r.network.FallbackCollectors() {
+	for _, relay := range network.FallbackCollectors() {
 		if !slices.Contains(collectors, relay) {
 			wide = append(wide, relay)
 		}
@@ -177,7 +202,7 @@ func (r *Router) passOn(certificate *chain.Certificate, spread bool) {
 	if certificate.Kind == chain.Validate {
 		return
 	}
-	if spread || slices.Contains(r.collectors(certificate.Height), r.self) {
+	if spread || slices.Contains(r.collectors(certificate.Statement), r.self) {
 		r.broadcast(&Certified{Certificate: certificate})
 	}
 	if certificate.Kind != chain.Execute || !chain.IsClosing(certificate.Height) { // A closing block carries its own.
@@ -190,7 +215,7 @@ func (r *Router) passOn(certificate *chain.Certificate, spread bool) {
 // then be the only ones to ratify the block.
 func (r *Router) announce(block *chain.Block) {
 	if certificate := block.Validation; certificate.Kind == chain.Validate {
-		collectors, t := r.collectors(block.Height), r.relay.byStatement[certificate.Statement]
+		collectors, t := r.collectors(certificate.Statement), r.relay.byStatement[certificate.Statement]
 		if slices.Contains(collectors, r.self) || t != nil && t.certified {
 			r.broadcast(&Certified{Certificate: certificate})
 		} else {
@@ -202,7 +227,7 @@ func (r *Router) announce(block *chain.Block) {
 
 // sendBlock sends a relay the whole of a block, and a leaf its outline.
 func (r *Router) sendBlock(block *chain.Block, to stake.Index) {
-	if !r.network.IsRelay(to) {
+	if !r.core.IsRelay(to) {
 		block = block.Outline()
 	}
 	r.send(&Validated{block}, to)

@@ -38,7 +38,7 @@ type hints struct{ *Router }
 
 // SkipProposer goes by the check-in, unless the height opened too soon for one.
 func (h hints) SkipProposer(height uint64, iteration uint32) bool {
-	proposer := h.network.Proposer(height, iteration)
+	proposer := h.network().Proposer(height, iteration)
 	switch {
 	case proposer == h.self:
 		return !h.core.CanPropose()
@@ -66,8 +66,8 @@ func (r *Router) checkIn() {
 }
 
 func (r *Router) isProposer(height uint64) bool {
-	for iteration := range r.network.Parameters.SequentialIterations {
-		if r.network.Proposer(height, iteration) == r.self {
+	for iteration := range r.network().Parameters.SequentialIterations {
+		if r.network().Proposer(height, iteration) == r.self {
 			return true
 		}
 	}
@@ -77,18 +77,18 @@ func (r *Router) isProposer(height uint64) bool {
 // likelyProposer returns the first proposer of the next block of transfers that isn't known to be absent.
 func (r *Router) likelyProposer() stake.Index {
 	height := r.core.Attempt().Height | 1
-	for iteration := range r.network.Parameters.SequentialIterations {
-		if proposer := r.network.Proposer(height, iteration); !r.isAbsent(proposer) {
+	for iteration := range r.network().Parameters.SequentialIterations {
+		if proposer := r.network().Proposer(height, iteration); !r.isAbsent(proposer) {
 			return proposer
 		}
 	}
-	return r.network.Proposer(height, 0)
+	return r.network().Proposer(height, 0)
 }
 
 // isAbsent goes by the last roll, unless the relay has been heard from since.
 func (r *Router) isAbsent(relay stake.Index) bool {
 	s := r.relay
-	hasRoll := r.network.Parameters.RollCall && s.present != nil && s.rollHeight+rollLifetime >= r.core.Attempt().Height
+	hasRoll := r.network().Parameters.RollCall && s.present != nil && s.rollHeight+rollLifetime >= r.core.Attempt().Height
 	missed := hasRoll && !s.present.Has(relay) && r.health.HeardAt(relay).Before(s.rollAt)
 	return relay != r.self && (missed || r.state(relay) >= health.Broken)
 }
@@ -100,17 +100,20 @@ func isRollCall(statement chain.Statement) bool {
 
 // callRoll has a collector report who attested a closing block, once the late votes are in.
 func (r *Router) callRoll() {
-	for _, t := range r.relay.tallies {
+	for i := 0; i < len(r.relay.tallies); i++ { // Adding up may expel a liar, and shorten the list.
+		t := r.relay.tallies[i]
 		if !t.rolled && isRollCall(t.statement) && t.hasQuorum() && r.clock.Due(t.quorumAt.Add(r.rollWait())) {
 			t.rolled = true
 			r.reportRoll(t)
-			return // It may have changed the list.
+		}
+		if t.statement.Kind == chain.Ready {
+			r.reportReady(t)
 		}
 	}
 }
 
 func (r *Router) reportRoll(t *tally) {
-	if !slices.Contains(r.collectors(t.statement.Height), r.self) {
+	if !slices.Contains(r.collectors(t.statement), r.self) {
 		return
 	}
 	if votes, _ := r.addUp(t); votes != nil {
@@ -121,18 +124,22 @@ func (r *Router) reportRoll(t *tally) {
 
 // receiveRoll verifies a roll only if it adds someone, and seldom for any one sender.
 func (r *Router) receiveRoll(from stake.Index, votes *chain.Certificate) error {
+	if votes.Kind == chain.Ready {
+		return r.receiveReady(from, votes)
+	}
 	s, height := r.relay, votes.Height
-	if height > r.core.Attempt().Height || height < s.rollHeight || !slices.Contains(r.collectors(height), from) ||
+	network, active := r.core.Active(votes.Electorate)
+	if s == nil || !active || height > r.core.Attempt().Height || height < s.rollHeight || !slices.Contains(r.collectors(votes.Statement), from) ||
 		height == s.rollHeight && (s.present.HasAll(votes.Signers) || r.clock.Now.Sub(s.rolledAt[from]) < r.answerWait()) {
 		return nil
 	}
 	// In a stall, which is when it matters most, the roll is that of the votes that fall short.
 	stalled := r.resends.count > 0 && r.core.Knows(votes.Statement)
-	if !stalled && !(isRollCall(votes.Statement) && r.network.Table.IsQuorum(votes.Signers)) {
+	if !stalled && !(isRollCall(votes.Statement) && network.Table.IsQuorum(votes.Signers)) {
 		return nil
 	}
 	s.rolledAt[from] = r.clock.Now
-	if !r.network.VerifySigners(votes) {
+	if !network.VerifySigners(votes) {
 		return errors.New("a roll with a wrong signature")
 	}
 	r.joinRoll(votes)
@@ -146,7 +153,7 @@ func (r *Router) joinRoll(votes *chain.Certificate) {
 	}
 	if votes.Height == s.rollHeight {
 		s.present.AddAll(votes.Signers)
-		s.presentStake = r.network.Table.Sum(s.present)
+		s.presentStake = r.network().Table.Sum(s.present)
 	}
 }
 

@@ -20,11 +20,13 @@
 //	rollcall                           who is present
 //	nonces                             getting a returning validator's nonce into a block
 //	sync, fetch                        repairing losses, and ending a stall
+//	change                             Ready votes, handovers, and changing roles
 //	timers                             every wait, with its reason
 package overlay
 
 import (
 	"cmp"
+	"errors"
 	"time"
 
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
@@ -44,16 +46,19 @@ type Config struct {
 
 // A Router connects a consensus core to its peers. It is not safe for concurrent use.
 type Router struct {
-	network *chain.Network
-	self    stake.Index
-	core    *consensus.Core
-	health  *health.View
-	clock   timer.Clock
+	self   stake.Index
+	core   *consensus.Core
+	health *health.View
+	clock  timer.Clock
 
 	relay              *relay // nil on a leaf
 	leaf               *leaf  // nil on a relay
 	resends, greetings repeats
 	wants              []want
+	changes            changes
+	// answeredTo is how far each peer has drawn on its allowance of answers.
+	answeredTo  map[stake.Index]time.Time
+	uplinkDraws uplinkDraws
 
 	effects Effects
 }
@@ -100,13 +105,16 @@ type Status struct {
 
 // New restores a validator's part in consensus from what its driver kept. Call Tick next.
 func New(config Config, now time.Time) *Router {
-	r := &Router{network: config.Network, self: config.Self, health: config.Health, clock: timer.Clock{Now: now, Deadline: now}}
+	r := &Router{
+		self: config.Self, health: config.Health, clock: timer.Clock{Now: now, Deadline: now},
+		changes: changes{readyAt: map[stake.Index]time.Time{}}, answeredTo: map[stake.Index]time.Time{},
+		uplinkDraws: uplinkDraws{seed: config.Seed, near: config.Near},
+	}
 	r.core = consensus.New(config.Config, hints{r}, &r.clock)
-	if r.network.IsRelay(r.self) {
+	if config.Host != nil {
 		r.relay = newRelay()
 	} else {
-		r.leaf = &leaf{seed: config.Seed, near: config.Near, sentAt: now}
-		r.fillUplinks()
+		r.becomeLeaf()
 	}
 	return r
 }
@@ -125,13 +133,14 @@ func (r *Router) Deadline() time.Time { return r.clock.Deadline }
 // Receive takes a message from an authenticated peer, and may keep it.
 func (r *Router) Receive(now time.Time, from stake.Index, message Message) Effects {
 	r.clock.Now = now
-	if !r.listensTo(from) {
+	if !r.listensTo(from, message) {
 		return Effects{}
 	}
 	r.health.Heard(from, now)
-	newcomer := !r.network.IsRelay(from) && r.relay.subscribe(from)
+	newcomer := r.relay != nil && r.noteRole(from, message)
 	news, err := r.dispatch(from, message)
-	if err != nil {
+	// An honest peer may know a later table than this validator does, or be on a fork that a handover has ended.
+	if err != nil && !errors.Is(err, chain.ErrUnknownElectorate) && !errors.Is(err, chain.ErrOutOfTerm) {
 		r.ban(from, err.Error())
 	}
 	if news {
@@ -181,14 +190,29 @@ func (r *Router) Tip() *chain.Certificate { return r.core.Tip() }
 
 func (r *Router) state(peer stake.Index) health.State { return r.health.State(peer, r.clock.Now) }
 
-func (r *Router) listensTo(from stake.Index) bool {
-	return r.network.Table.Has(from) && from != r.self && r.state(from) != health.Banned && (r.relay != nil || r.network.IsRelay(from))
+// network is the electorate of the height above the tip.
+func (r *Router) network() *chain.Network { return r.core.Network() }
+
+// listensTo makes two exceptions, for a peer that disagrees about who is a relay because one of the two has missed a handover.
+func (r *Router) listensTo(from stake.Index, message Message) bool {
+	if from == r.self || r.state(from) == health.Banned {
+		return false
+	}
+	switch message := message.(type) {
+	case *Handovers:
+		return true
+	case *Sync:
+		if r.core.IsValidator(from) && message.Epoch != r.core.Latest().Electorate.Epoch() {
+			return true
+		}
+	}
+	return r.core.IsRelay(from) || r.relay != nil && r.core.IsValidator(from)
 }
 
 // dispatch reports whether the message taught us anything. Most don't, since everything
 // arrives several times over. It fails only on what no honest peer would send.
 func (r *Router) dispatch(from stake.Index, message Message) (news bool, err error) {
-	if !r.network.IsRelay(from) && !isLeafsToSend(message) {
+	if !r.core.IsRelay(from) && !isLeafsToSend(message) {
 		return false, nil
 	}
 	switch message := message.(type) {
@@ -204,6 +228,12 @@ func (r *Router) dispatch(from stake.Index, message Message) (news bool, err err
 		return r.core.AddOwnVote(message.Vote)
 	case *Readmission:
 		return r.core.AddNonceProof(message.Proof)
+	case *Roll:
+		return false, r.receiveRoll(from, message.Votes)
+	case *Proposed:
+		return r.core.AddChange(message.Change), nil
+	case *Handovers:
+		return r.receiveHandovers(from, message.List)
 	}
 	if r.relay == nil {
 		return false, nil
@@ -215,8 +245,6 @@ func (r *Router) dispatch(from stake.Index, message Message) (news bool, err err
 		r.serveBlock(from, message.Block)
 	case *CheckIn:
 		r.relay.checkIns[from] = message.Height
-	case *Roll:
-		return false, r.receiveRoll(from, message.Votes)
 	case *Nonces:
 		r.relay.digests[from] = *message
 	}
@@ -225,7 +253,7 @@ func (r *Router) dispatch(from stake.Index, message Message) (news bool, err err
 
 func isLeafsToSend(message Message) bool {
 	switch message.(type) {
-	case *Votes, *Certified, *Sync, *BlockRequest:
+	case *Votes, *Certified, *Sync, *BlockRequest, *Handovers:
 		return true
 	}
 	return false
@@ -246,6 +274,7 @@ func (r *Router) advance() {
 		r.forwardVotes()
 		r.checkIn()
 		r.callRoll()
+		r.showReady()
 		r.announceNonces()
 	} else {
 		r.tendUplinks()
@@ -289,7 +318,7 @@ func (r *Router) receiveCandidate(from stake.Index, message *Candidate) (news bo
 }
 
 func (r *Router) receiveCertificate(from stake.Index, certificate *chain.Certificate, spread bool) (news bool, err error) {
-	if r.relay != nil && !r.network.IsRelay(from) && !r.mayCheckLeaves() {
+	if r.relay != nil && !r.core.IsRelay(from) && !r.mayCheckLeaves() {
 		return false, nil
 	}
 	before := r.core.Tip()
@@ -300,10 +329,10 @@ func (r *Router) receiveCertificate(from stake.Index, certificate *chain.Certifi
 	case r.leaf != nil:
 		r.correctUplinks(certificate, from)
 	case news:
-		r.passOn(certificate, spread || !r.network.IsRelay(from))
-	case err != nil && !r.network.IsRelay(from):
+		r.passOn(certificate, spread || !r.core.IsRelay(from))
+	case err != nil && !r.core.IsRelay(from):
 		r.restFromLeaves()
-	case err == nil && certificate.Kind == chain.Validate && r.core.Needs(certificate.Statement) && r.network.IsRelay(from):
+	case err == nil && certificate.Kind == chain.Validate && r.core.Needs(certificate.Statement) && r.core.IsRelay(from):
 		r.send(&BlockRequest{certificate.Block}, from) // Its candidate never came.
 	}
 	return news, err
@@ -342,7 +371,7 @@ func (r *Router) send(message Message, to ...stake.Index) {
 }
 
 // broadcast sends a relay's message to all the others.
-func (r *Router) broadcast(message Message) { r.send(message, r.network.Relays()...) }
+func (r *Router) broadcast(message Message) { r.send(message, r.core.Relays()...) }
 
 // appendBounded adds an item to a list, after dropping all but its newest keep.
 func appendBounded[Item any](list []Item, keep int, item Item) []Item {

@@ -275,7 +275,7 @@ func TestANonceCountsOnlyUnderAQuorumsSignature(t *testing.T) {
 func TestARollCannotMakeAValidatorUp(t *testing.T) {
 	c := newCluster(t)
 	c.mustPlay("begin", "stop f\nawait abcde attested 4.0 within=20s\nrun 1s")
-	collector := c.validators[relayA].router.collectors(4)[0]
+	collector := c.validators[relayA].router.collectors(chain.Statement{Height: 4})[0]
 	receiver := c.validators[(collector+1)%4].router
 	roll := c.Certify(c.blockNamed("4.0").Statement(chain.Seal), relayA, relayB, relayC, relayD, leafE)
 	roll.Signers.Add(leafF)

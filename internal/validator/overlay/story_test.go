@@ -38,6 +38,8 @@ func hiddenFacts(scene *datadriven.TestData) [][]string {
 	switch {
 	case scene.HasArg("quietly"):
 		return [][]string{{}}
+	case scene.HasArg("changes"):
+		return [][]string{{"signs"}, {"attested"}, {"final"}}
 	case scene.HasArg("votes"):
 		return [][]string{{"signs", "validate"}, {"signs", "execute"}}
 	}
@@ -90,6 +92,10 @@ func (c *cluster) play(s step) (problem string) {
 		c.heal(s.words, c.group(s.options["to"]))
 	case "transfer":
 		c.transfer = c.newBatch()
+	case "change":
+		c.proposeChange(s)
+	case "withdraw":
+		c.batches = append(c.batches, withdrawal)
 	case "forge":
 		c.forge(s)
 	default:
@@ -137,6 +143,10 @@ func (v *validator) operate(s step) {
 	case "quick":
 		v.cannotCatchUp = false
 		v.execute()
+	case "upgrade":
+		v.upgraded.Add(v.self)
+	case "downgrade":
+		v.upgraded = stake.SetOf(slices.DeleteFunc(slices.Collect(v.upgraded.All()), func(other stake.Index) bool { return other == v.self })...)
 	case "override":
 		v.disk.records = append(v.disk.records, consensus.OverrideRecord())
 	default:

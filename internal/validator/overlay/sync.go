@@ -42,14 +42,22 @@ func (r *Router) resend() {
 func (r *Router) resendAsRelay(height uint64) {
 	r.expireSubscribers()
 	r.forgetDeparted()
-	r.send(r.sync(false), r.withFallback(r.collectors(height))...)
+	// The others may have gone on to the latest table, or to one that is not known here. Then only some
+	// of this table's relays may still be running, so each that has long been quiet has its turn to be asked.
+	asked := withFallback(r.core.Latest(), r.allCollectors(chain.Statement{Electorate: r.network().Electorate, Height: height}))
+	relays := r.core.Relays()
+	next := relays[r.resends.count%len(relays)]
+	if r.clock.Now.Sub(r.health.HeardAt(next)) > r.subscriptionTime() && !slices.Contains(asked, next) {
+		asked = append(asked, next)
+	}
+	r.send(r.sync(false), asked...)
 	var fullest *tally
 	for _, t := range r.relay.tallies {
 		if t.statement.Kind == chain.Validate || !r.core.Needs(t.statement) || !r.core.Knows(t.statement) {
 			continue
 		}
 		if len(t.checked) > 0 {
-			r.send(&Votes{t.statement, slices.Clip(t.checked)}, r.withFallback(r.collectors(t.statement.Height))...)
+			r.send(&Votes{t.statement, slices.Clip(t.checked)}, r.allCollectors(t.statement)...)
 		}
 		if fullest == nil || t.statement.Height > fullest.statement.Height || t.statement.Height == fullest.statement.Height && t.weight.Old > fullest.weight.Old {
 			fullest = t
@@ -64,7 +72,7 @@ func (r *Router) resendAsRelay(height uint64) {
 // votes. Otherwise, in a long stall, every relay would end up repeating every leaf's.
 func (r *Router) forgetDeparted() {
 	s := r.relay
-	departed := func(peer stake.Index) bool { return !s.served.Has(peer) && !r.network.IsRelay(peer) }
+	departed := func(peer stake.Index) bool { return peer != r.self && !s.served.Has(peer) && !r.core.IsRelay(peer) }
 	for source, touched := range s.touched {
 		if departed(source) {
 			s.withdraw(source, len(touched))
@@ -104,7 +112,7 @@ func (r *Router) greet() {
 }
 
 func (r *Router) sync(reply bool) *Sync {
-	message := &Sync{Progress: r.core.Progress(), Returning: r.core.Status().Standing != consensus.Voting, Reply: reply}
+	message := &Sync{Progress: r.core.Progress(), Returning: r.core.Status().Standing != consensus.Voting, Reply: reply, Leaf: r.leaf != nil}
 	if nonce, waits := r.core.Nonce(); waits && r.leaf != nil {
 		message.Nonce = nonce
 	}
@@ -112,8 +120,17 @@ func (r *Router) sync(reply bool) *Sync {
 }
 
 func (r *Router) receiveSync(from stake.Index, theirs *Sync) (news bool) {
-	if r.relay != nil && !r.mayAnswer(from) {
-		return theirs.Reply && r.core.Connect()
+	own := r.core.Latest().Electorate.Epoch()
+	// An answer comes after any reminder, so only an answer counts, and only if the reminder could be checked.
+	answered := theirs.Reply && theirs.Epoch <= own && (r.relay != nil || r.core.IsRelay(from))
+	if (r.relay != nil || theirs.Epoch != own) && !r.mayAnswer(from) {
+		return answered && r.core.Connect()
+	}
+	if theirs.Epoch < own {
+		r.sendHandovers(from, theirs.Epoch)
+	}
+	if r.leaf != nil && !r.core.IsRelay(from) && theirs.Epoch < own {
+		return false
 	}
 	certificates, block := r.core.Beyond(theirs.Progress)
 	for _, certificate := range certificates {
@@ -126,7 +143,7 @@ func (r *Router) receiveSync(from stake.Index, theirs *Sync) (news bool) {
 		r.send(r.sync(true), from)
 		return news
 	}
-	return r.core.Connect() || news // An answer comes after any reminder, so only an answer counts.
+	return answered && r.core.Connect() || news
 }
 
 // answerAsRelay reports whether a nonce is the first to wait here.

@@ -24,17 +24,21 @@ const (
 // signature can be traced to its sender and undone without losing anyone else's.
 type tally struct {
 	statement chain.Statement
-	// electorate is nil until a validation's candidate is here. Otherwise each made-up
+	network   *chain.Network
+	// scale is nil until a validation's candidate is here. Otherwise each made-up
 	// iteration would cost a committee to draw.
-	electorate stake.Scale
-	threshold  stake.Weight
-	parts      []*part
-	bySource   map[stake.Index]*part
-	signers    stake.Set
-	weight     stake.Weight
-	quorumAt   time.Time
+	scale     stake.Scale
+	threshold stake.Weight
+	parts     []*part
+	bySource  map[stake.Index]*part
+	signers   stake.Set
+	weight    stake.Weight
+	quorumAt  time.Time
 	// certified and rolled keep a certificate and a roll from being made twice.
 	certified, rolled bool
+	// reported is the number of Ready votes that were last added up, and reportAt is when to do so again.
+	reported int
+	reportAt time.Time
 	// rivals are the statements that nobody may sign along with this one.
 	rivals []chain.Statement
 	forwarding
@@ -56,20 +60,20 @@ func (b Ballot) vote(statement chain.Statement) chain.Vote {
 	return chain.Vote{Statement: statement, Signer: b.Signer, Signature: b.Signature}
 }
 
-func (t *tally) hasQuorum() bool { return t.electorate != nil && t.weight.Reaches(t.threshold) }
+func (t *tally) hasQuorum() bool { return t.scale != nil && t.weight.Reaches(t.threshold) }
 
 func (t *tally) count(signer stake.Index) {
-	if t.electorate != nil && !t.signers.Has(signer) {
-		t.weight = t.weight.Plus(t.electorate.WeightOf(signer))
+	if t.scale != nil && !t.signers.Has(signer) {
+		t.weight = t.weight.Plus(t.scale.WeightOf(signer))
 	}
 	t.signers.Add(signer)
 }
 
-// weigh gives a tally its electorate, if it can.
+// weigh gives a tally its scale, if it can.
 func (r *Router) weigh(t *tally) {
 	if t.statement.Kind != chain.Validate || r.core.Knows(t.statement) {
-		t.electorate, t.threshold = r.network.Scale(t.statement), r.network.Threshold(t.statement)
-		t.weight = stake.Weigh(t.electorate, t.signers)
+		t.scale, t.threshold = t.network.Scale(t.statement), t.network.Threshold(t.statement)
+		t.weight = stake.Weigh(t.scale, t.signers)
 	}
 }
 
@@ -105,15 +109,17 @@ func (t *tally) distinct() (parts []*part) {
 // receiveVotes reports whether the votes have completed a quorum.
 func (r *Router) receiveVotes(from stake.Index, votes *Votes) (quorum bool, err error) {
 	statement := votes.Statement
-	if len(votes.Ballots) == 0 || !r.isTimely(statement) {
+	network, active := r.core.Active(statement.Electorate)
+	if len(votes.Ballots) == 0 || !active || !r.isTimely(statement) {
 		return false, nil
 	}
 	// A leaf sends only its own vote. A relay sends its own and its leaves', and answers for them.
-	fromLeaf := !r.network.IsRelay(from)
+	// Both go by the statement's electorate, so that no difference of views can make an honest peer look wrong.
+	fromLeaf := !network.IsRelay(from)
 	foreign := func(ballot Ballot) bool {
-		return ballot.Signer != from && (fromLeaf || r.network.IsRelay(ballot.Signer))
+		return ballot.Signer != from && (fromLeaf || network.IsRelay(ballot.Signer))
 	}
-	if !r.network.Votable(statement) || fromLeaf && len(votes.Ballots) > 1 || slices.ContainsFunc(votes.Ballots, foreign) {
+	if !r.network().Votable(statement) || fromLeaf && len(votes.Ballots) > 1 || slices.ContainsFunc(votes.Ballots, foreign) {
 		return false, errors.New("malformed votes")
 	}
 	return (!fromLeaf || r.leafMayTally(statement)) && r.count(from, votes), nil
@@ -124,8 +130,9 @@ func (r *Router) receiveVotes(from stake.Index, votes *Votes) (quorum bool, err 
 func (r *Router) count(from stake.Index, votes *Votes) (quorum bool) {
 	t := r.tallyOf(votes.Statement)
 	part, hadQuorum := r.relay.partOf(t, from), t.hasQuorum()
+	answersFor := from == r.self || r.relay.served.Has(from) && !t.network.IsRelay(from) && t.network.IsRelay(r.self)
 	for _, ballot := range votes.Ballots {
-		if r.addBallot(t, part, ballot) && (from == r.self || !r.network.IsRelay(from)) {
+		if r.addBallot(t, part, ballot) && answersFor {
 			r.enqueue(t, ballot)
 		}
 	}
@@ -138,7 +145,7 @@ func (r *Router) isTimely(statement chain.Statement) bool {
 	if statement.Height > attempt.Height+2 || statement.Height+keptHeights < attempt.Height {
 		return false
 	}
-	return statement.Kind != chain.Validate || statement.Height >= attempt.Height && r.network.Wave(statement.Iteration) <= attempt.Wave+1
+	return statement.Kind != chain.Validate || statement.Height >= attempt.Height && r.network().Wave(statement.Iteration) <= attempt.Wave+1
 }
 
 func (r *Router) leafMayTally(statement chain.Statement) bool {
@@ -148,7 +155,7 @@ func (r *Router) leafMayTally(statement chain.Statement) bool {
 // addBallot reports whether the part has taken the ballot.
 func (r *Router) addBallot(t *tally, part *part, ballot Ballot) bool {
 	signer := ballot.Signer
-	if part.signers.Has(signer) || !r.network.Table.Has(signer) || len(part.ballots) >= r.maxRepeats() && t.signers.Has(signer) {
+	if part.signers.Has(signer) || !t.network.Table.Has(signer) || len(part.ballots) >= r.maxRepeats() && t.signers.Has(signer) {
 		return false
 	}
 	part.signers.Add(signer)
@@ -165,7 +172,7 @@ func (r *Router) addBallot(t *tally, part *part, ballot Ballot) bool {
 // is twice the number of leaves that a relay usually serves. In a long stall leaves move from relay to
 // relay, so without this bound every part would come to hold every vote.
 func (r *Router) maxRepeats() int {
-	return 2 * int(r.network.Parameters.Uplinks) * r.network.Table.Len() / len(r.network.Relays())
+	return 2 * int(r.network().Parameters.Uplinks) * r.network().Table.Len() / len(r.network().Relays())
 }
 
 func (r *Router) tallyOf(statement chain.Statement) *tally {
@@ -173,7 +180,7 @@ func (r *Router) tallyOf(statement chain.Statement) *tally {
 	if t := s.byStatement[statement]; t != nil {
 		return t
 	}
-	t := &tally{statement: statement, bySource: map[stake.Index]*part{}}
+	t := &tally{statement: statement, network: r.electorateOf(statement), bySource: map[stake.Index]*part{}}
 	r.weigh(t)
 	for _, other := range s.tallies {
 		if _, broken := chain.Breach(statement, other.statement); broken && len(t.rivals) < maxRivals {

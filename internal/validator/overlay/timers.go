@@ -9,7 +9,7 @@ import "time"
 // check. It is two pairings' time, which leaves half of the relay for its own votes.
 const forgeryRest = 4 * time.Millisecond
 
-func (r *Router) interval() time.Duration { return r.network.Parameters.BlockInterval.Duration() }
+func (r *Router) interval() time.Duration { return r.network().Parameters.BlockInterval.Duration() }
 
 // bundleWait (10 ms) is how long a relay gathers its leaves' votes, so that one packet
 // and one pairing check serve many.
@@ -18,6 +18,9 @@ func (r *Router) bundleWait() time.Duration { return r.core.Timeout() / 60 }
 // lazyBundleWait (150 ms) is for votes that no desk is waiting for.
 func (r *Router) lazyBundleWait() time.Duration { return r.core.Timeout() / 4 }
 
+// readyBundleWait (150 ms) is the same for Ready votes, which count for little more than an interval.
+func (r *Router) readyBundleWait() time.Duration { return min(r.lazyBundleWait(), r.interval()/4) }
+
 // answerWait (400 ms) is how long those upstream have to answer a vote: two round trips and some slack.
 func (r *Router) answerWait() time.Duration { return r.core.Timeout() * 2 / 3 }
 
@@ -25,7 +28,7 @@ func (r *Router) answerWait() time.Duration { return r.core.Timeout() * 2 / 3 }
 // too. It alone never stretches. Otherwise faulty collectors could answer just in time, have
 // that taken for a slow network, and so earn a longer wait at every height.
 func (r *Router) collectorWait() time.Duration {
-	return r.network.Parameters.IterationTimeout.Duration() * 2 / 3
+	return r.network().Parameters.IterationTimeout.Duration() * 2 / 3
 }
 
 // firstAnswerWait (900 ms) is for an uplink that may have to be connected first.
@@ -50,6 +53,12 @@ func (r *Router) resendInterval() time.Duration { return r.core.Timeout() * 5 / 
 
 // answerGap (900 ms) is the least time between a relay's full answers to one peer. No honest one asks more often for long.
 func (r *Router) answerGap() time.Duration { return r.resendInterval() * 9 / 10 }
+
+// doubtWait is how long no handover is checked after a false one with so many amendments. Each
+// of those may have cost a pairing, so this leaves a validator most of its time whatever it is sent.
+func (r *Router) doubtWait(amendments int) time.Duration {
+	return 2 * forgeryRest * time.Duration(amendments+1)
+}
 
 // keepAliveWait (4 s) is the longest that a leaf stays quiet. One that isn't voting must still be served.
 func (r *Router) keepAliveWait() time.Duration { return 2 * r.interval() }

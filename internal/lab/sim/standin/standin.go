@@ -132,9 +132,24 @@ func (s standIns) VerifyEach(signers []uint32, message []byte, signatures []bls.
 }
 
 // A Meter adds up the time that checking signatures would take.
-type Meter struct {
+type Meter struct{ Spent time.Duration }
+
+// Scheme returns a scheme whose keys charge the meter.
+func (m *Meter) Scheme(scheme chain.Scheme) chain.Scheme { return meteredScheme{scheme, m} }
+
+type meteredScheme struct {
+	chain.Scheme
+	meter *Meter
+}
+
+func (s meteredScheme) Keys(public []bls.PublicKey, second map[uint32]bls.PublicKey) (chain.Keys, error) {
+	keys, err := s.Scheme.Keys(public, second)
+	return meteredKeys{keys, s.meter}, err
+}
+
+type meteredKeys struct {
 	chain.Keys
-	Spent time.Duration
+	*Meter
 }
 
 // charge panics in a core that is going round in circles, since nothing else can stop it.
@@ -145,41 +160,44 @@ func (m *Meter) charge(cost time.Duration) {
 	}
 }
 
-// VerifySum implements chain.Keys.
-func (m *Meter) VerifySum(signers []uint32, message []byte, sum bls.Sum) bool {
+func (m meteredKeys) VerifySum(signers []uint32, message []byte, sum bls.Sum) bool {
 	m.charge(pairingTime)
 	return m.Keys.VerifySum(signers, message, sum)
 }
 
-// VerifyEach implements chain.Keys.
-func (m *Meter) VerifyEach(signers []uint32, message []byte, signatures []bls.Signature) bool {
+func (m meteredKeys) VerifyEach(signers []uint32, message []byte, signatures []bls.Signature) bool {
 	m.charge(pairingTime + perSigner*time.Duration(len(signers)))
 	return m.Keys.VerifyEach(signers, message, signatures)
 }
 
+// A Key is a vote key, with what a table says of it.
+type Key struct {
+	chain.Signer
+	Public bls.PublicKey
+	Proof  bls.Sum
+}
+
+// MakeKey returns the key that a secret makes: a stand-in, or a real one if asked.
+func MakeKey(secret [32]byte, real bool) (key Key) {
+	if real {
+		signer := bls.NewSecretKey(secret)
+		return Key{signer, signer.Public(), signer.Prove()}
+	}
+	key.Signer, key.Public, key.Proof = NewKey(secret)
+	return key
+}
+
 // Enrol adds validators with these stakes to a genesis file, and returns their
-// signers and the keys that check them: stand-ins, or real ones if asked.
-func Enrol(file *genesis.File, stakes []uint64, seed uint64, real bool) ([]chain.Signer, chain.Keys, error) {
-	var signers []chain.Signer
-	var cheap standIns
-	var public []bls.PublicKey
+// signers and the scheme that checks them: stand-ins, or real ones if asked.
+func Enrol(file *genesis.File, stakes []uint64, seed uint64, real bool) (signers []chain.Signer, scheme chain.Scheme) {
 	for i, amount := range stakes {
 		secret := sha256.Sum256(fmt.Append(nil, seed, i))
-		validator := genesis.Validator{Stake: amount, NetworkKey: secret}
-		if real {
-			key := bls.NewSecretKey(secret)
-			validator.VoteKey = key.Public()
-			signers, public = append(signers, key), append(public, validator.VoteKey)
-		} else {
-			key, voteKey, _ := NewKey(secret)
-			validator.VoteKey = voteKey
-			signers, cheap = append(signers, key), append(cheap, summed{first: keyOf(voteKey)})
-		}
-		file.Validators = append(file.Validators, validator)
+		key := MakeKey(secret, real)
+		signers = append(signers, key.Signer)
+		file.Validators = append(file.Validators, genesis.Validator{Stake: amount, VoteKey: key.Public, NetworkKey: secret})
 	}
-	if !real {
-		return signers, cheap, nil
+	if real {
+		return signers, chain.BLS()
 	}
-	keys, err := bls.NewKeys(public)
-	return signers, keys, err
+	return signers, Scheme{}
 }

@@ -5,8 +5,10 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/bls"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
+	epochs "github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/wire"
 	"github.com/tidewater-clearing/tidewater/internal/validator/consensus"
 )
@@ -51,6 +53,24 @@ func (w *world) statementOf(message []byte) (chain.Statement, bool) {
 type watchedKeys struct {
 	chain.Keys
 	world *world
+}
+
+type watchedScheme struct {
+	chain.Scheme
+	world *world
+}
+
+func (s watchedScheme) Keys(public []bls.PublicKey, second map[uint32]bls.PublicKey) (chain.Keys, error) {
+	keys, err := s.Scheme.Keys(public, second)
+	return watchedKeys{keys, s.world}, err
+}
+
+func watchedNetwork(file *genesis.File, scheme chain.Scheme, w *world) (*chain.Network, error) {
+	history, err := epochs.NewHistory(file, watchedScheme{scheme, w})
+	if err != nil {
+		return nil, err
+	}
+	return history.First(), nil
 }
 
 func (k watchedKeys) Add(signatures []bls.Signature) (bls.Sum, bool) {

@@ -110,12 +110,9 @@ func newWorld(options Options, seed uint64) (*world, error) {
 	holdings := w.found(file)
 	// Each founder starts with 15 positions.
 	w.limits = ledger.Limits{Members: ledgertest.Founders + 1, Assets: pick(w.random, 4, 8), Positions: pick(w.random, 15, 16, 17, 100), Accounts: 6, Unsolicited: 16, KeyVersions: 3, Unmatched: 2}
-	signers, keys, err := standin.Enrol(file, w.drawStakes(), seed, seed%realVoteSignaturesEvery == realVoteSignaturesEvery-1)
-	if err != nil {
-		return nil, err
-	}
-	w.meter.Keys = watchedKeys{keys, w}
-	if w.network, err = chain.NewNetworkWithKeys(file, &w.meter); err != nil {
+	signers, scheme := standin.Enrol(file, w.drawStakes(), seed, seed%realVoteSignaturesEvery == realVoteSignaturesEvery-1)
+	var err error
+	if w.network, err = watchedNetwork(file, w.meter.Scheme(scheme), w); err != nil {
 		return nil, err
 	}
 	for index, signer := range signers {

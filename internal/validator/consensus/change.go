@@ -1,0 +1,261 @@
+package consensus
+
+import (
+	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
+)
+
+// A proposal is the change of the table that the ledger has proposed, or that is running.
+//
+//	proposed  a sealed header names it. Validators fetch it, check its authority, and sign Ready
+//	started   a proposer puts a Ready certificate into its block, and from the next pair both tables vote
+//	proven    both tables seal a block, which makes the handover
+//	done      a proposer puts that seal into its block, and from the next pair the new table votes alone
+//
+// Only the third step bears on safety. Ready votes are there so that a table that can't
+// vote is never given a say, since from then on the chain would wait for it.
+type proposal struct {
+	hash chain.Hash
+	// change is nil until it has arrived, and joint until it has passed every check.
+	change *epoch.Change
+	joint  *chain.Network
+	// signedAt is the height of this validator's last Ready vote.
+	signedAt uint64
+
+	// ready is the newest sum of Ready votes, however few they are, and weight is their stake.
+	ready  *chain.Certificate
+	weight stake.Weight
+	// certifiedAt is the height of the first sum that was enough, or zero.
+	certifiedAt uint64
+}
+
+// Readiness says how much stake is ready for the change that is proposed. It is zero if there is none.
+type Readiness struct {
+	Change chain.Hash
+	// Height is that of the newest Ready votes seen, and Signers are those who signed them.
+	Height  uint64
+	Signers stake.Set
+	// Stake is what they hold of the new table's Total.
+	Stake, Total uint64
+}
+
+// followProposal goes by irrevocable headers only, since rival blocks may propose different changes
+// under one number. A tip that has started a change counts too, as that took Ready votes.
+func (c *Core) followProposal() {
+	f, p := &c.forest, &c.proposal
+	naming := f.sealedHeader()
+	if tip := f.tipBlock(); tip != nil && tip.Next.IsJoint() {
+		naming = &tip.Header
+	}
+	if naming != nil && naming.Results.Change != p.hash {
+		*p = proposal{hash: naming.Results.Change}
+	}
+	if p.hash == (chain.Hash{}) || p.joint != nil {
+		return
+	}
+	if p.change == nil && c.relay {
+		if change, found := c.host.Change(p.hash); found {
+			c.checkChange(change)
+		}
+	}
+	if change, checked := c.history.Change(p.hash); checked {
+		p.change = change
+		p.joint, _ = c.history.Network(chain.Jointly(change.Number)) // If it fails, this is tried again.
+	} else if p.change == nil {
+		f.miss(p.hash)
+	}
+}
+
+// sealedHeader returns the header of the newest seal, or nil if it has to be fetched.
+func (f *forest) sealedHeader() *chain.Header {
+	if f.seal == nil {
+		return nil
+	}
+	if block := f.blocks[f.seal.Block]; block != nil {
+		return &block.Header
+	}
+	if proof := f.final.Finality; proof != nil && proof.Seal.Statement == f.seal.Statement {
+		return &proof.Headers[f.seal.Height-f.final.Height]
+	}
+	f.miss(f.seal.Block)
+	return nil
+}
+
+// AddChange takes a change from a peer, if it is the one that Missing names.
+func (c *Core) AddChange(change *epoch.Change) (news bool) {
+	p := &c.proposal
+	return p.hash != (chain.Hash{}) && p.change == nil && change.Hash() == p.hash && c.checkChange(change)
+}
+
+// checkChange has the history check every signature in a change, which may take seconds. So a leaf doesn't
+// take the relays' word for who may join. If the check fails, this validator never signs for the change.
+func (c *Core) checkChange(change *epoch.Change) (begun bool) {
+	history := c.history
+	if change.Base != history.Latest().ID {
+		return false // A handover has to come first.
+	}
+	c.proposal.change = change
+	c.background(func() {
+		if history.Propose(change) == nil {
+			_, _ = history.Network(chain.Jointly(change.Number)) // This prepares its keys.
+		}
+	})
+	return true
+}
+
+// Change returns the change that is proposed, if it has that hash, or else nil.
+func (c *Core) Change(hash chain.Hash) *epoch.Change {
+	if hash != c.proposal.hash {
+		return nil
+	}
+	return c.proposal.change
+}
+
+// isProposed reports whether there is a change that has been checked, and has yet to start.
+func (c *Core) isProposed() bool {
+	joint := c.proposal.joint
+	return joint != nil && joint.Electorate > max(c.height.electorate, c.Latest().Electorate)
+}
+
+// declareReady signs afresh after each closing block's seal, when no desk is waiting for a vote.
+func (c *Core) declareReady() {
+	p, sealed := &c.proposal, c.forest.sealedHeight()
+	if !c.isProposed() || sealed <= p.signedAt || sealed+1 != c.height.number || !chain.IsClosing(sealed) {
+		return
+	}
+	next, known := c.history.Epoch(p.change.Number)
+	if !known || !c.supports(next.Version) || !c.vote(p.joint.Ready(sealed)) {
+		return
+	}
+	// Only this seal can tell a validator that was away which change the joint certificates
+	// are of. It has to outlast a power cut that strikes before it is in anyone's ledger.
+	if p.signedAt == 0 {
+		c.save(Record{Tip: c.forest.seal})
+	}
+	p.signedAt = sealed
+}
+
+func (c *Core) knowsReady(statement chain.Statement) bool {
+	return c.isProposed() && statement == c.proposal.joint.Ready(statement.Height) &&
+		chain.IsClosing(statement.Height) && statement.Height <= c.height.number
+}
+
+// NeedsReady reports whether a sum of Ready votes is newer than the one held, or as new and better.
+func (c *Core) NeedsReady(votes *chain.Certificate) bool {
+	p := &c.proposal
+	switch {
+	case votes.Kind != chain.Ready || !c.knowsReady(votes.Statement):
+		return false
+	case p.ready == nil || votes.Height != p.ready.Height:
+		return votes.Height > placeOf(p.ready).Height
+	}
+	weight, threshold := stake.Weigh(p.joint.Table, votes.Signers), p.joint.Threshold(votes.Statement)
+	if enough := weight.Reaches(threshold); enough != p.weight.Reaches(threshold) {
+		return enough
+	}
+	return weight.New > p.weight.New
+}
+
+// AdoptReady takes a sum of Ready votes that is needed, and whose signature has been verified.
+func (c *Core) AdoptReady(votes *chain.Certificate) {
+	p := &c.proposal
+	p.ready, p.weight = votes, stake.Weigh(p.joint.Table, votes.Signers)
+	if p.certifiedAt == 0 && p.weight.Reaches(p.joint.Threshold(votes.Statement)) {
+		p.certifiedAt = votes.Height
+	}
+}
+
+// Ready returns the newest sum of Ready votes for the change that is proposed, or nil.
+func (c *Core) Ready() *chain.Certificate {
+	if !c.isProposed() {
+		return nil
+	}
+	return c.proposal.ready
+}
+
+func (c *Core) readiness() Readiness {
+	p := &c.proposal
+	if !c.isProposed() {
+		return Readiness{}
+	}
+	_, next := p.joint.Table.Columns()
+	readiness := Readiness{Change: p.hash, Stake: p.weight.New, Total: next.Total()}
+	if p.ready != nil {
+		readiness.Height, readiness.Signers = p.ready.Height, p.ready.Signers
+	}
+	return readiness
+}
+
+// addTransition has a candidate start a change, or end one, if it may.
+func (c *Core) addTransition(block *chain.Block) {
+	changed, number := *block, block.Electorate.Epoch()
+	switch {
+	case block.Electorate.IsJoint() && c.Latest().Electorate.Epoch() == number:
+		handover := c.history.Handovers(number-1, 1)[0]
+		changed.Next, changed.Transition = chain.Alone(number), &chain.Transition{Certificate: handover.Seal, Sealed: &handover.Header}
+	case c.shouldStart():
+		changed.Next, changed.Transition = c.proposal.joint.Electorate, &chain.Transition{Certificate: c.proposal.ready}
+	default:
+		return
+	}
+	if c.network.VerifyTransition(&changed) == nil {
+		*block = changed
+	}
+}
+
+// shouldStart doesn't settle for a bare quorum at once. Those who are left behind count as
+// offline, and new relays may need only a little longer to fetch the ledger.
+func (c *Core) shouldStart() bool {
+	p, height := &c.proposal, c.height.number
+	if !c.isProposed() || p.certifiedAt == 0 || p.ready.Height+freshReadyHeights < height {
+		return false
+	}
+	return p.weight.New >= stake.Percent(c.readiness().Total, chain.UpgradePercent) || height > p.certifiedAt+stragglerHeights
+}
+
+// checkTransition verifies a proposed block's right to name another electorate. One that
+// ends a change also brings the handover, to a validator that missed the joint seal.
+func (c *Core) checkTransition(block *chain.Block) error {
+	if err := c.network.VerifyTransition(block); err != nil {
+		return err
+	}
+	if block.Retires() {
+		c.completeHandover(block.Transition.Sealed, block.Transition.Certificate)
+	}
+	return nil
+}
+
+func (c *Core) completeHandover(sealed *chain.Header, seal *chain.Certificate) {
+	if sealed != nil && seal.Electorate.IsJoint() && seal.Electorate.Epoch() > c.history.Latest().Number {
+		_, _ = c.history.Complete(*sealed, seal) // It fails only while the change is unknown, and is tried again.
+	}
+}
+
+// keepHandovers makes a handover of the first joint seal, and saves all that are new, whoever added
+// them. Nothing could replace one that every validator lost, so it is on disk before any later vote leaves.
+func (c *Core) keepHandovers() {
+	if seal := c.forest.seal; seal != nil {
+		c.completeHandover(c.forest.sealedHeader(), seal)
+	}
+	for c.savedEpoch < c.history.Latest().Number {
+		handover := c.history.Handovers(c.savedEpoch, 1)[0]
+		c.save(Record{Handover: handover})
+		c.savedEpoch = handover.Change.Number
+	}
+}
+
+// NeedsHandover reports whether a handover is from the latest table that is known here.
+func (c *Core) NeedsHandover(handover *epoch.Handover) bool {
+	return handover.Change.Base == c.history.Latest().ID
+}
+
+// AddHandover takes a handover that is needed from a peer.
+func (c *Core) AddHandover(handover *epoch.Handover) error {
+	return c.history.Extend(handover)
+}
+
+// Handovers returns the first few of those to epochs after the given one.
+func (c *Core) Handovers(after uint32, limit int) []*epoch.Handover {
+	return c.history.Handovers(after, limit)
+}

@@ -1,0 +1,126 @@
+package overlay
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
+	"github.com/tidewater-clearing/tidewater/internal/validator/consensus"
+)
+
+// maxHandovers bounds the handovers in one message. Together they also fit in epoch.MaxHandoverSize.
+const maxHandovers = 64
+
+// changes is what a validator keeps for following changes of the stake table.
+//
+// Ready votes travel as any others do. But how many there are matters even when they are too few,
+// so collectors report their sum as a Roll. Relays pass that on to their leaves once in an interval.
+type changes struct {
+	// readyAt is when each peer's last sum of Ready votes was verified.
+	readyAt map[stake.Index]time.Time
+	// readyShown is the last that went to the leaves.
+	readyShown *chain.Certificate
+	// doubtUntil is when handovers are next checked, after a false one.
+	doubtUntil time.Time
+}
+
+// Promote makes a leaf a relay, once its host has executed the chain up to a recent final block.
+// Reports of final blocks continue from that one.
+func (r *Router) Promote(now time.Time, host consensus.Host, final chain.FinalBlock) Effects {
+	r.clock.Now = now
+	uplinks := r.leaf.uplinks
+	r.core.Promote(host, final)
+	r.relay, r.leaf = newRelay(), nil
+	r.send(r.sync(false), uplinks...)
+	return r.Tick(now)
+}
+
+// Demote makes a relay a leaf. Its host is not called again.
+func (r *Router) Demote(now time.Time) Effects {
+	r.clock.Now = now
+	r.core.Demote()
+	r.becomeLeaf()
+	return r.Tick(now)
+}
+
+// reportReady has a collector report the sum of some Ready votes, and again if more have come since.
+// On a fast chain it can't wait, since the tally would be dropped first.
+func (r *Router) reportReady(t *tally) {
+	if t.signers.Len() <= t.reported || !r.core.Knows(t.statement) {
+		return
+	}
+	if t.reportAt.IsZero() {
+		t.reportAt = r.clock.Now.Add(r.rollWait())
+	}
+	lastChance := t.reported == 0 && t.statement.Height+keptHeights <= r.core.Attempt().Height
+	if !lastChance && !r.clock.Due(t.reportAt) {
+		return
+	}
+	t.reported, t.reportAt = t.signers.Len(), time.Time{}
+	if !slices.Contains(r.collectors(t.statement), r.self) || !r.core.NeedsReady(&chain.Certificate{Statement: t.statement, Signers: t.signers}) {
+		return
+	}
+	if votes, _ := r.addUp(t); votes != nil {
+		r.broadcast(&Roll{votes})
+		r.core.AdoptReady(votes)
+	}
+}
+
+// receiveReady verifies a sum only if it is news, and seldom for any one sender.
+func (r *Router) receiveReady(from stake.Index, votes *chain.Certificate) error {
+	if r.clock.Now.Sub(r.changes.readyAt[from]) < r.readyBundleWait() || !r.core.NeedsReady(votes) {
+		return nil
+	}
+	r.changes.readyAt[from] = r.clock.Now
+	if !r.network().VerifySigners(votes) {
+		return errors.New("a roll with a wrong signature")
+	}
+	r.core.AdoptReady(votes)
+	return nil
+}
+
+// showReady tells the leaves of the last round of Ready votes as the next begins, when they have nothing else to check.
+func (r *Router) showReady() {
+	votes, attempt := r.core.Ready(), r.core.Attempt()
+	if votes != nil && votes != r.changes.readyShown && votes.Height+1 < attempt.Height && r.core.Progress().Sealed+1 == attempt.Height &&
+		!chain.IsClosing(attempt.Height) {
+		r.changes.readyShown = votes
+		r.send(&Roll{votes}, r.relay.subscribers...)
+	}
+}
+
+// sendHandovers answers a peer that knows only an earlier table. A leaf does so too,
+// since it may have been a relay when that peer last looked.
+func (r *Router) sendHandovers(to stake.Index, after uint32) {
+	message, size := new(Handovers), 0
+	for _, handover := range r.core.Handovers(after, maxHandovers) {
+		size += len(handover.Append(nil))
+		if size > epoch.MaxHandoverSize {
+			break
+		}
+		message.List = append(message.List, handover)
+	}
+	r.send(message, to)
+}
+
+// receiveHandovers takes them only while this validator has reason to think itself behind, since a false
+// one can take a second to refute. A validator that keeps up makes its own, from the joint seal.
+func (r *Router) receiveHandovers(from stake.Index, handovers []*epoch.Handover) (news bool, err error) {
+	if _, returning := r.core.Nonce(); !returning && r.resends.count == 0 || r.clock.Now.Before(r.changes.doubtUntil) {
+		return false, nil
+	}
+	for _, handover := range handovers {
+		if !r.core.NeedsHandover(handover) {
+			continue
+		}
+		if err := r.core.AddHandover(handover); err != nil {
+			r.changes.doubtUntil = r.clock.Now.Add(r.doubtWait(len(handover.Change.Amendments)))
+			return news, errors.New("a false handover")
+		}
+		news = true
+	}
+	return news, nil
+}

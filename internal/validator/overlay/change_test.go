@@ -1,0 +1,92 @@
+package overlay
+
+import (
+	"crypto/ed25519"
+	"slices"
+	"strconv"
+
+	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/bls"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
+)
+
+// operator alone approves changes.
+var operator = instruction.Signer{Member: 1, Secret: ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))}
+
+// withdrawal is the batch that withdraws whatever change is proposed. A batch that proposes one has its hash.
+var withdrawal = chain.Hash{0xee}
+
+// resultsOfBlock stands in for the ledger's rules about changes.
+func (c *cluster) resultsOfBlock(block *chain.Block) chain.Results {
+	results := resultsOf(block.Hash())
+	if !block.Retires() {
+		results.Change = block.Results.Change
+	}
+	for _, batch := range block.Batches {
+		if c.changes[batch] != nil {
+			results.Change = batch
+		} else if batch == withdrawal && !block.Next.IsJoint() {
+			results.Change = chain.Hash{}
+		}
+	}
+	return results
+}
+
+func (v *validator) Change(hash chain.Hash) (*epoch.Change, bool) {
+	return v.changes[hash], v.changes[hash] != nil
+}
+
+// proposeChange has the ledger take the change that a step describes, with its next block.
+func (c *cluster) proposeChange(s step) {
+	var amendments []*epoch.Amendment
+	stakes := new(epoch.SetStakes)
+	for validator := range c.group("all").All() {
+		if amount, err := strconv.ParseUint(s.options[nameOf(validator)], 10, 64); err == nil {
+			stakes.Stakes = append(stakes.Stakes, epoch.Stake{Validator: validator, Amount: amount})
+		}
+	}
+	if len(stakes.Stakes) > 0 {
+		amendments = append(amendments, c.Approve(stakes, operator))
+	}
+	if names, rotates := s.options["rotate"]; rotates {
+		for validator := range c.group(names).All() {
+			amendments = append(amendments, c.Rotate(validator, nameOf(validator)+strconv.Itoa(len(c.changes))))
+		}
+	}
+	if slices.Contains(s.words, "upgrade") {
+		amendments = append(amendments, c.Approve(&epoch.Upgrade{Version: chain.FirstVersion + 1, Parameters: c.Parameters}, operator))
+	}
+	change := &epoch.Change{Number: uint32(len(c.changes) + 1), Base: c.History.Latest().ID, Amendments: amendments}
+	if slices.Contains(s.words, "unsigned") {
+		amendments[0].Approvals = nil
+	}
+	c.changes[change.Hash()], c.batches = change, append(c.batches, change.Hash())
+}
+
+// followRole does what the engine does, except that a leaf gets its ledger at once.
+func (v *validator) followRole() {
+	switch needsLedger := v.router.Status().NeedsLedger; {
+	case needsLedger && !v.relay && !v.cannotCatchUp:
+		v.note(v.self, "becomes a relay")
+		v.relay, v.disk.final = true, v.final[len(v.final)-1]
+		v.openLedger()
+		v.carryOut(v.router.Promote(v.now, v, v.disk.final))
+	case !needsLedger && v.relay:
+		v.note(v.self, "becomes a leaf")
+		v.relay, v.branch = false, nil
+		v.carryOut(v.router.Demote(v.now))
+	}
+}
+
+func (v *validator) openLedger() {
+	final := v.disk.final
+	v.results = map[chain.Hash]chain.Results{final.Hash(): v.resultsOfBlock(final.Block)}
+}
+
+// Signer implements chain.Keyring, so that all that a validator signs is seen.
+func (v *validator) Signer(key bls.PublicKey) chain.Signer { return watchedKey{v, v.Keyring[key]} }
+
+func (v *validator) supports(version uint32) bool {
+	return version == chain.FirstVersion || v.upgraded.Has(v.self)
+}
