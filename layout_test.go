@@ -27,7 +27,7 @@ var layers = [][]string{
 	{"internal/cli"},
 	{"internal/desk"},
 	{"internal/lab/bench", "internal/lab/misbehaviour"},
-	{"internal/devnet"},
+	{"internal/devnet", "internal/governance"},
 	{"internal/lab/audit"},
 	{"internal/lab/bench/record"},
 	{"internal/lab/sim"},

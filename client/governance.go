@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	v1 "github.com/tidewater-clearing/tidewater/proto/tidewater/v1"
+	"github.com/tidewater-clearing/tidewater/receipt"
 )
 
 // Governance returns a relay's word on the change that is under way, on who holds which role, and on the
@@ -22,3 +23,53 @@ func (c *Client) Governance(ctx context.Context) (*v1.GetGovernanceResponse, err
 		return response, err
 	})
 }
+
+// Evidence returns the pairs of votes that the connected relays hold against a validator, unverified.
+func (c *Client) Evidence(ctx context.Context, validator uint32) (pairs [][]byte, err error) {
+	links, err := c.working(ctx)
+	ctx, cancel := context.WithTimeout(ctx, queryTimeout)
+	defer cancel()
+	replies := askAll(links, func(n *Connection) ([]byte, error) { return n.evidence(ctx, validator) })
+	for range links {
+		if next := <-replies; next.answer != nil {
+			pairs = append(pairs, next.answer)
+		}
+	}
+	return pairs, err
+}
+
+func (n *Connection) evidence(ctx context.Context, validator uint32) ([]byte, error) {
+	for request := new(v1.ListEvidenceRequest); ; {
+		page, err := n.service.ListEvidence(ctx, request)
+		for _, evidence := range page.GetEvidence() {
+			if evidence.Validator == validator {
+				return evidence.Votes, nil
+			}
+		}
+		if !page.GetMore() {
+			return nil, err
+		}
+		request.Skip += uint32(len(page.Evidence))
+	}
+}
+
+// Blocks returns some verified final blocks in order, starting at a height. It returns none if that is not final yet.
+func (c *Client) Blocks(ctx context.Context, from uint64) ([]*receipt.Block, error) {
+	return firstAnswer(ctx, c, listingTimeout, func(ctx context.Context, n *Connection) (blocks []*receipt.Block, _ error) {
+		page, err := n.service.ListBlocks(ctx, &v1.ListBlocksRequest{FromHeight: from, Limit: blocksAtOnce})
+		for i, listed := range page.GetBlocks() {
+			block, err := proven(ctx, n, c.receipts.VerifyBlock, listed.GetFinality())
+			if err != nil {
+				return nil, err
+			}
+			if block.Height != from+uint64(i) {
+				return nil, fmt.Errorf("%s does not give the block of height %d", n.name(), from+uint64(i))
+			}
+			blocks = append(blocks, block)
+		}
+		return blocks, err
+	})
+}
+
+// blocksAtOnce are verified in well under a second.
+const blocksAtOnce = 64

@@ -50,7 +50,7 @@ The file holds no secret. But anyone can submit it once it is fully signed, unti
 
 // cosign reads a draft and, given a key, signs and saves it.
 func (d *desk) cosign(path, key string) (*drafts.Draft, error) {
-	file, err := d.loadGenesis()
+	latest, err := d.loadEpoch()
 	if err != nil {
 		return nil, err
 	}
@@ -58,7 +58,7 @@ func (d *desk) cosign(path, key string) (*drafts.Draft, error) {
 	if err != nil {
 		return nil, err
 	}
-	draft, err := drafts.ParseDraft(text, file)
+	draft, err := drafts.ParseDraft(text, latest)
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
@@ -77,8 +77,8 @@ func (d *desk) cosign(path, key string) (*drafts.Draft, error) {
 
 func printDraft(output io.Writer, draft *drafts.Draft, asJSON bool) error {
 	var signers []string
-	for _, signature := range draft.Signatures {
-		signers = append(signers, strconv.FormatUint(signature.Member, 10))
+	for _, member := range draft.Signers() {
+		signers = append(signers, strconv.FormatUint(member, 10))
 	}
 	fields := append([]receipt.Field{{Name: "status", Value: "draft"}}, describeUnsettled(&draft.Instruction)...)
 	fields = append(fields,
@@ -87,5 +87,5 @@ func printDraft(output io.Writer, draft *drafts.Draft, asJSON bool) error {
 	if asJSON {
 		return cli.PrintJSON(output, asObject(fields))
 	}
-	return printFields(output, fields)
+	return printFields(output, inPlainWords(fields, &draft.Instruction, draft.Epoch))
 }

@@ -53,6 +53,7 @@ Every validator needs both files. A desk needs only genesis.json.`,
 	flags.StringVar(&charter.Accounts, "accounts", "", "CSV file of further accounts to open (default: none)")
 	flags.StringVar(&out, "out", "", "directory to write")
 	flags.Uint32Var(&charter.OperatorThreshold, "operator-threshold", 0, "how many operators must sign together (default: a majority)")
+	flags.DurationVar(&charter.RecoveryDelay, "key-recovery-delay", 0, "how long a member has to object before the operators can give it a new key (default: 168h)")
 	flags.TimeVar(&charter.Start, "start", time.Time{}, []string{time.RFC3339}, "when the chain starts, in RFC 3339 (default: now)")
 	cli.AddWeightFlag(flags, &charter.Weights)
 	parameters.Add(flags)

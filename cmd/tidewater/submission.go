@@ -12,6 +12,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/cli"
 	"github.com/tidewater-clearing/tidewater/internal/desk/drafts"
+	"github.com/tidewater-clearing/tidewater/receipt"
 )
 
 // How long an instruction lives, unless --expires-in says otherwise.
@@ -62,13 +63,7 @@ func (d *delivery) send(command *cobra.Command, in *instruction.Instruction, sen
 		if err != nil {
 			return adviseOnStamp(err, in)
 		}
-		if err := errors.Join(printReceipt(command.OutOrStdout(), r, d.json), saveJSON(d.receipt, r)); err != nil {
-			return err
-		}
-		if r.Outcome.Refused() {
-			return fmt.Errorf("refused: %v", r.Outcome)
-		}
-		return nil
+		return d.conclude(command, c, r)
 	})
 }
 
@@ -77,6 +72,20 @@ func (d *delivery) getReady(ctx context.Context, c *client.Client) error {
 		return err
 	}
 	return d.signing.finish(ctx, c, time.Now())
+}
+
+// conclude prints and saves a receipt, and fails if it is of a refusal.
+func (d *delivery) conclude(command *cobra.Command, c *client.Client, r *receipt.Receipt) error {
+	var unprinted error
+	if d.json {
+		unprinted = cli.PrintJSON(command.OutOrStdout(), r)
+	} else {
+		unprinted = printFields(command.OutOrStdout(), inPlainWords(r.Fields(), &r.Instruction, c.Verifier().History().Latest()))
+	}
+	if err := errors.Join(unprinted, saveJSON(d.receipt, r)); err != nil || !r.Outcome.Refused() {
+		return err
+	}
+	return fmt.Errorf("refused: %v", r.Outcome)
 }
 
 // submission is the flags of every command that builds an instruction from its command line.
@@ -146,10 +155,6 @@ func (s *submission) write(command *cobra.Command, draft *drafts.Draft) error {
 }
 
 func (s *submission) sign(in instruction.Instruction, signers []instruction.Signer) (*drafts.Draft, error) {
-	file, err := s.loadGenesis()
-	if err != nil {
-		return nil, err
-	}
 	in.Ref, in.Expiry = s.ref, time.Now().Add(s.life).UnixMilli()
 	if !s.stamp.IsZero() {
 		in.Stamp = s.stamp.UnixMilli()
@@ -157,11 +162,5 @@ func (s *submission) sign(in instruction.Instruction, signers []instruction.Sign
 	if in.Kind.HasBy() {
 		in.By = signers[0].Member
 	}
-	draft := &drafts.Draft{Instruction: in, Genesis: file}
-	for _, signer := range signers {
-		if err := draft.Sign(signer); err != nil {
-			return nil, fmt.Errorf("--key: %w", err)
-		}
-	}
-	return draft, draft.ValidateUnsigned()
+	return s.signDraft(in, signers)
 }

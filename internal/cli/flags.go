@@ -38,13 +38,19 @@ func (p *ParameterFlags) Parameters() (genesis.Parameters, error) {
 	if p.forceEmergency {
 		settings = append(settings, "sequential_iterations=0")
 	}
-	for _, setting := range append(settings, p.others...) {
+	err := SetParameters(&parameters, append(settings, p.others...))
+	return parameters, err
+}
+
+// SetParameters applies settings of the form NAME=VALUE, and validates the result.
+func SetParameters(parameters *genesis.Parameters, settings []string) error {
+	for _, setting := range settings {
 		name, value, _ := strings.Cut(setting, "=")
-		if err := ChangeParameters(&parameters, fmt.Sprintf("{%q: %s}", name, value)); err != nil {
-			return parameters, fmt.Errorf("--parameter %s: %w", setting, err)
+		if err := ChangeParameters(parameters, fmt.Sprintf("{%q: %s}", name, value)); err != nil {
+			return fmt.Errorf("--parameter %s: %w", setting, err)
 		}
 	}
-	return parameters, parameters.Validate()
+	return parameters.Validate()
 }
 
 // ChangeParameters sets those that a JSON object names, as in a genesis file.

@@ -10,6 +10,7 @@ import (
 
 	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/wire"
 	"github.com/tidewater-clearing/tidewater/receipt"
 )
@@ -18,7 +19,8 @@ import (
 // secret, and nothing in it can be changed without making its signatures invalid.
 type Draft struct {
 	instruction.Instruction
-	Genesis *genesis.File
+	// Epoch says which chain it is for, and who the operators are.
+	Epoch *epoch.Epoch
 }
 
 type draftFile struct {
@@ -35,15 +37,15 @@ type draftSignature struct {
 }
 
 // ParseDraft reads a draft's file, which must be for this network.
-func ParseDraft(data []byte, network *genesis.File) (*Draft, error) {
+func ParseDraft(data []byte, latest *epoch.Epoch) (*Draft, error) {
 	var file draftFile
 	decoder := json.NewDecoder(bytes.NewReader(data))
 	decoder.DisallowUnknownFields()
 	if err := decoder.Decode(&file); err != nil {
 		return nil, fmt.Errorf("not a draft: %w", err)
 	}
-	if file.ChainID != network.ChainID() {
-		return nil, fmt.Errorf("chain_id: the draft is for another network than %q", network.Name)
+	if file.ChainID != latest.Chain {
+		return nil, fmt.Errorf("chain_id: the draft is for another network than %v", latest.Chain)
 	}
 	in, err := Parse(file.Terms, 0, file.Expiry.UnixMilli())
 	if err != nil {
@@ -56,12 +58,12 @@ func ParseDraft(data []byte, network *genesis.File) (*Draft, error) {
 		}
 		in.Signatures = append(in.Signatures, signature)
 	}
-	return &Draft{in, network}, nil
+	return &Draft{in, latest}, nil
 }
 
 // MarshalJSON returns the draft's file.
 func (d *Draft) MarshalJSON() ([]byte, error) {
-	file := draftFile{ChainID: d.Genesis.ChainID(), Terms: map[string]string{}, Expiry: time.UnixMilli(d.Expiry).UTC()}
+	file := draftFile{ChainID: d.Epoch.Chain, Terms: map[string]string{}, Expiry: time.UnixMilli(d.Expiry).UTC()}
 	for _, field := range receipt.Describe(&d.Instruction) {
 		file.Terms[field.Name] = field.Value
 	}
@@ -74,13 +76,16 @@ func (d *Draft) MarshalJSON() ([]byte, error) {
 // Sign adds a signature, unless it is one that would make the instruction invalid.
 func (d *Draft) Sign(signer instruction.Signer) error {
 	cosigner, needed := d.Cosigner()
+	_, isOperator := d.Epoch.Operator(signer.Member)
 	switch {
-	case d.Kind.ByOperators() && !slices.Contains(d.Genesis.Roles.Operators, signer.Member):
-		return fmt.Errorf("member %d is not an operator", signer.Member)
-	case !d.Kind.ByOperators() && signer.Member != d.Sender() && (!needed || signer.Member != cosigner):
+	case d.isOperators() && !isOperator:
+		return fmt.Errorf("member %d is not an operator in epoch %d; if that is out of date, run `tidewater handovers`", signer.Member, d.Epoch.Number)
+	case d.Amendment() != nil:
+		d.approve(d.Amendment(), signer)
+	case !d.isOperators() && signer.Member != d.Sender() && (!needed || signer.Member != cosigner):
 		return fmt.Errorf("the key is member %d's, and this %v is for member %d to send", signer.Member, d.Kind, d.Sender())
 	}
-	d.Instruction.Sign(d.Genesis.ChainID(), signer)
+	d.Instruction.Sign(d.Epoch.Chain, signer)
 	return nil
 }
 
@@ -95,7 +100,7 @@ func (d *Draft) Lacks() string {
 	if cosigner, needed := d.Cosigner(); needed && !signedBy(cosigner) {
 		return fmt.Sprint("member ", cosigner)
 	}
-	if short := int(d.Genesis.Roles.OperatorThreshold) - len(d.Signatures); d.Kind.ByOperators() && short > 0 {
+	if short := int(d.Epoch.Threshold) - len(d.Signers()); d.isOperators() && short > 0 {
 		return fmt.Sprint(short, " more of the operators")
 	}
 	return ""

@@ -5,12 +5,12 @@ import (
 	"encoding/json"
 	"testing"
 
-	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
 	"github.com/tidewater-clearing/tidewater/internal/validator/ledger/ledgertest"
 )
 
-var network = &genesis.File{Name: "test"}
+var network = &epoch.Epoch{Chain: epoch.Hash{1}}
 
 // drafts returns some of every kind.
 func drafts() (all []*Draft) {
@@ -29,7 +29,7 @@ func survives(t *testing.T, draft *Draft) {
 	if again, err := ParseDraft(text, network); err != nil || !bytes.Equal(again.Encode(), draft.Encode()) {
 		t.Fatalf("%s comes back as %+v, %v", text, again, err)
 	}
-	if _, err := ParseDraft(text, &genesis.File{Name: "other"}); err == nil {
+	if _, err := ParseDraft(text, &epoch.Epoch{Chain: epoch.Hash{2}}); err == nil {
 		t.Fatal("a draft is good on another network")
 	}
 }

@@ -5,6 +5,7 @@ package drafts
 
 import (
 	"cmp"
+	"encoding/hex"
 	"fmt"
 	"maps"
 	"slices"
@@ -18,7 +19,7 @@ import (
 
 // Names lists the fields that an instruction's terms can have.
 var Names = []string{"ref", "stamp", "kind", "sender", "from_member", "from_account", "to_member", "to_account",
-	"isin", "quantity", "currency", "amount", "target", "subject", "key", "bic", "version", "serial", "role", "asset", "unsolicited", "record"}
+	"isin", "quantity", "currency", "amount", "target", "subject", "key", "bic", "version", "serial", "role", "asset", "amendment", "unsolicited", "record"}
 
 // Parse returns a valid, unsigned instruction. An empty field is an absent one.
 // A transfer's sender follows from its accounts. Any other kind's is the sender
@@ -35,7 +36,7 @@ func Parse(fields map[string]string, sender uint64, expiry int64) (instruction.I
 		To:   instruction.Account{Member: r.number("to_member"), ID: fields["to_account"]},
 		ISIN: fields["isin"], Quantity: r.number("quantity"), Currency: fields["currency"], Amount: r.number("amount"),
 		Subject: r.number("subject"), Key: r.key(), BIC: fields["bic"], Unsolicited: r.flag("unsolicited"), Record: r.time("record"),
-		Governance: instruction.Governance{Version: r.number("version"), Serial: r.number("serial"), Role: r.role(), Asset: fields["asset"]},
+		Governance: instruction.Governance{Version: r.number("version"), Serial: r.number("serial"), Role: r.role(), Asset: fields["asset"], Amendment: r.amendment()},
 	}
 	if fields["sender"] != "" {
 		sender = r.number("sender")
@@ -103,6 +104,14 @@ func (r *reader) key() instruction.Key {
 		r.fail("key", "must be 64 hexadecimal digits")
 	}
 	return key
+}
+
+func (r *reader) amendment() string {
+	encoded, err := hex.DecodeString(r.fields["amendment"])
+	if err != nil {
+		r.fail("amendment", "must be hexadecimal")
+	}
+	return string(encoded)
 }
 
 func (r *reader) role() instruction.Role {

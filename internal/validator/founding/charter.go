@@ -3,6 +3,7 @@ package founding
 import (
 	"cmp"
 	"encoding/hex"
+	"errors"
 	"fmt"
 	"maps"
 	"os"
@@ -99,6 +100,8 @@ type Charter struct {
 	Validators, Members, Accounts, Holdings string
 	// OperatorThreshold is a majority if it is zero.
 	OperatorThreshold uint32
+	// RecoveryDelay is zero for the default.
+	RecoveryDelay time.Duration
 	// Weights take the place of those in the members' file.
 	Weights map[uint64]uint32
 }
@@ -117,6 +120,10 @@ func (c Charter) Found(genesisPath, openingPath string) (_ *genesis.File, err er
 	}
 	if err := SetWeights(file, c.Weights); err != nil {
 		return nil, err
+	}
+	file.Roles.RecoveryDelay = genesis.Milliseconds(c.RecoveryDelay.Milliseconds())
+	if file.Roles.RecoveryDelay.Duration() != c.RecoveryDelay {
+		return nil, errors.New("key recovery delay: must be whole milliseconds, and under 49 days")
 	}
 	operators := uint32(len(file.Roles.Operators))
 	file.Roles.OperatorThreshold = cmp.Or(c.OperatorThreshold, min(operators, operators/2+1))

@@ -1,0 +1,82 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"strings"
+	"text/tabwriter"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tidewater-clearing/tidewater/client"
+	"github.com/tidewater-clearing/tidewater/internal/cli"
+	"github.com/tidewater-clearing/tidewater/internal/governance"
+)
+
+func newGovernanceCommand() *cobra.Command {
+	var d desk
+	var wait bool
+	command := &cobra.Command{
+		Use:   "governance",
+		Short: "Show the table in force, the change under way, the roles, and notices of new keys",
+		Long: `Show the validators and operators in force, which the handovers prove. Then, on a relay's word: the change
+that is under way and how much stake is ready for it, the amendments that wait, the issuers and cash
+agents, and the members that the operators mean to give a new key.
+
+Every member should look at those notices more often than the delay for objecting to one.`,
+		Example: "  tidewater governance\n  tidewater governance --wait --timeout 10m",
+		Args:    cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			return d.run(command, func(ctx context.Context, c *client.Client) error {
+				now, err := governance.ReadUntil(ctx, c, func(s *governance.State) bool { return !wait || len(s.UnderWay()) == 0 })
+				if err != nil {
+					return err
+				}
+				summary := governance.Summarize(ctx, c, now)
+				if d.json {
+					return cli.PrintJSON(command.OutOrStdout(), summary)
+				}
+				return printGovernance(command.OutOrStdout(), summary)
+			})
+		},
+	}
+	command.Flags().BoolVar(&wait, "wait", false, "first wait until no amendment is under way")
+	d.addFlags(command)
+	return command
+}
+
+func printGovernance(output io.Writer, s governance.Summary) error {
+	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
+	fmt.Fprintln(table, "VALIDATOR\tNAME\tSTAKE\tSHARE\tROLE\tKEYS SINCE EPOCH")
+	for _, v := range s.Validators {
+		fmt.Fprintf(table, "%d\t%s\t%d\t%.2f%%\t%s\t%d\n", v.Validator, printable(v.Name), v.Stake, v.Percent, v.Role, v.KeysSince)
+	}
+	fmt.Fprintf(table, "\nepoch\t%d, at height %d\nversion\t%d\n", s.Epoch, s.Height, s.Version)
+	fmt.Fprintf(table, "operators\t%s; %d must sign\n", listMembers(s.Operators), s.Threshold)
+	fmt.Fprintf(table, "issuers\t%s\ncash agents\t%s\n", listMembers(s.Issuers), listMembers(s.CashAgents))
+	switch change := s.Change; {
+	case change == nil:
+		fmt.Fprintln(table, "change\tnone")
+	case change.Started:
+		fmt.Fprintf(table, "change\t%d has started: both tables vote\n", change.Number)
+	default:
+		fmt.Fprintf(table, "change\t%d is proposed: %.1f%% of stake is ready, and it needs %s\n", change.Number, change.ReadyPercent, change.Needs)
+	}
+	for _, amendment := range s.Amendments {
+		for _, line := range amendment.Does {
+			fmt.Fprintf(table, "%s\tserial %d: %s\n", amendment.Stage, amendment.Serial, printable(line))
+		}
+	}
+	for _, n := range s.Notices {
+		fmt.Fprintf(table, "notice\tmember %d can be given the key %s as version %d after %s, unless it objects\n", n.Member, printable(n.Key), n.Version, formatTime(n.Until))
+	}
+	return table.Flush()
+}
+
+func listMembers(members []string) string {
+	if len(members) == 0 {
+		return "none"
+	}
+	return strings.Join(members, " ")
+}

@@ -1,0 +1,93 @@
+package main
+
+import (
+	"context"
+	"crypto/ed25519"
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tidewater-clearing/tidewater/client"
+	"github.com/tidewater-clearing/tidewater/genesis"
+	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/internal/cli"
+	"github.com/tidewater-clearing/tidewater/internal/governance"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
+)
+
+type replacement struct {
+	submission
+	newKey                      string
+	cancelWaiting, operatorOnly bool
+}
+
+func newReplaceKeyCommand() *cobra.Command {
+	var r replacement
+	command := &cobra.Command{
+		Use:   "replace-key --key FILE --new-key FILE --ref REF [--cancel-waiting]",
+		Short: "Replace your key with a new one",
+		Long: `Replace your key with one that keygen made for the next version. Getting a lost key back takes the
+operators and a long delay, so this takes the new secret, to be sure that you hold it; back it up first.
+If the old key may have been stolen, add --cancel-waiting: the thief may have left trades waiting.
+
+Once it has settled the old key can neither sign nor read, not even to repeat this command. If you
+were interrupted, ask with the new one: tidewater status REF --key NEW.
+
+An operator's key is also in the table, and this goes on to replace it there. Keep the old key until
+that is in force. If you were interrupted, or did not send from here, run it again with --operator-only.`,
+		Example: `  tidewater keygen member --member 7 --version 1 --out desk-1.key
+  tidewater replace-key --key desk.key --new-key desk-1.key --ref K-1`,
+		Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error { return r.replace(command) },
+	}
+	command.Flags().StringVar(&r.newKey, "new-key", "", "the new key's `FILE`")
+	command.Flags().BoolVar(&r.cancelWaiting, "cancel-waiting", false, "also cancel every instruction of yours that is waiting")
+	command.Flags().BoolVar(&r.operatorOnly, "operator-only", false, "the member's key has been replaced already")
+	cli.Require(command, "new-key")
+	r.addFlags(command, settlesAtOnce)
+	return command
+}
+
+func (r *replacement) replace(command *cobra.Command) error {
+	signers, err := readSigners([]string{r.keys[0], r.newKey})
+	if err != nil {
+		return err
+	}
+	old, next := signers[0], signers[1]
+	if next.Member != old.Member || next.KeyVersion != old.KeyVersion+1 {
+		return fmt.Errorf("--new-key: make it with `tidewater keygen member --member %d --version %d`", old.Member, old.KeyVersion+1)
+	}
+	in := instruction.Instruction{Kind: instruction.ReplaceKey, Key: instruction.Key(next.Secret.Public().(ed25519.PublicKey))}
+	if r.cancelWaiting {
+		in.Kind = instruction.RevokeKey
+	}
+	if !r.operatorOnly {
+		if err := r.run(command, in); err != nil || r.draft != "" || r.signOnly {
+			return err
+		}
+	}
+	return r.desk.run(command, func(ctx context.Context, c *client.Client) error {
+		if err := c.FetchHandovers(ctx); err != nil {
+			return err
+		}
+		if operator, is := c.Verifier().History().Latest().Operator(old.Member); !is || operator.Key == genesis.Key(in.Key) {
+			return nil
+		}
+		amendment := governance.New(&epoch.ReplaceOperatorKey{Member: old.Member, Key: genesis.Key(in.Key)})
+		amendment.Approve(c.ChainID(), old.Member, old.Secret)
+		return followUp(ctx, command, c, amendment, next)
+	})
+}
+
+// followUp prints no receipt, since the command has printed the one that was asked for.
+func followUp(ctx context.Context, command *cobra.Command, c *client.Client, amendment *epoch.Amendment, sender instruction.Signer) error {
+	command.PrintErrf("Member %d is an operator, so its key in the table is being replaced too.\n", sender.Member)
+	r, err := governance.Submit(ctx, c, amendment, sender)
+	if err != nil {
+		return err
+	}
+	if r.Outcome.Refused() {
+		return fmt.Errorf("refused: %v", r.Outcome)
+	}
+	return awaitInForce(ctx, command, c, amendment)
+}

@@ -1,0 +1,115 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"path/filepath"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tidewater-clearing/tidewater/client"
+	"github.com/tidewater-clearing/tidewater/internal/cli"
+	"github.com/tidewater-clearing/tidewater/internal/governance"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
+	"github.com/tidewater-clearing/tidewater/internal/validator/config"
+)
+
+func newRotateKeysCommand() *cobra.Command {
+	var d delivery
+	var dir string
+	var keepKeys bool
+	var addresses epoch.Addresses
+	command := &cobra.Command{
+		Use:   "rotate-keys --home DIR",
+		Short: "Replace a validator's keys or its addresses, while it runs",
+		Long: `Make new keys beside the validator's present ones, ask the network to use them, and wait until it does.
+Run it on the validator's machine, as its user. The node finds the new file by itself, and keeps voting.
+
+Back up the new file at once. Destroy the old one only when this has said that the new keys are in force.
+A validator can do this eight times in a row, and then once a day.`,
+		Example: "  tidewater rotate-keys --home /var/lib/tidewater\n  tidewater rotate-keys --home /var/lib/tidewater --keep-keys --peer north2.example:7400",
+		Args:    cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			home, err := config.Load(dir)
+			if err != nil {
+				return err
+			}
+			if keepKeys && addresses == (epoch.Addresses{}) {
+				return errors.New("--keep-keys: give an address to change")
+			}
+			d.findFrom(command, dir, home)
+			return d.run(command, func(ctx context.Context, c *client.Client) error {
+				return d.rotate(ctx, command, c, home.Paths.Key, !keepKeys, addresses)
+			})
+		},
+	}
+	command.Flags().StringVar(&dir, "home", "", "the validator's home `DIR`")
+	command.Flags().BoolVar(&keepKeys, "keep-keys", false, "change only the addresses")
+	addAddressFlags(command, &addresses)
+	cli.Require(command, "home")
+	d.addFlags(command)
+	return command
+}
+
+// findFrom takes from a validator's home whatever the flags have not said about the network.
+func (d *desk) findFrom(command *cobra.Command, dir string, home config.Home) {
+	if !command.Flags().Changed("genesis") {
+		d.genesis, d.handovers = home.Paths.Genesis, cmp.Or(d.handovers, filepath.Join(dir, "handovers.json"))
+	}
+	if len(d.nodes) == 0 && d.addresses == "" {
+		d.addresses = home.Paths.Addresses
+	}
+}
+
+func (d *delivery) rotate(ctx context.Context, command *cobra.Command, c *client.Client, keyring string, newKeys bool, to epoch.Addresses) error {
+	now, err := governance.Read(ctx, c)
+	if err != nil {
+		return err
+	}
+	rotation, err := governance.Rotate(now, keyring, newKeys, to)
+	if err != nil {
+		return err
+	}
+	if newKeys {
+		command.PrintErrf("The new keys of validator %d are in %s.\n", rotation.Validator, rotation.KeyFile)
+	}
+	return d.amendAndWait(ctx, command, c, rotation.Amendment, rotation.Sender)
+}
+
+func newConvictCommand() *cobra.Command {
+	var d delivery
+	var validator uint32
+	var key, votes string
+	command := &cobra.Command{
+		Use:   "convict --validator NUMBER [--votes HEX] [--key FILE]",
+		Short: "Submit the evidence that a validator broke a signing rule, so that it loses its stake",
+		Long: `Submit two votes of one validator that no honest validator signs both of, and wait until it has lost its
+stake. Without --votes, they are fetched from the nodes. Anyone may do this, with no key at all. But those
+without one share a few places in each block, so a member does better to give its own.`,
+		Example: "  tidewater convict --validator 17 --key desk.key",
+		Args:    cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) (err error) {
+			sender := governance.Anyone()
+			if key != "" {
+				if sender, err = readSigner(key); err != nil {
+					return err
+				}
+			}
+			return d.run(command, func(ctx context.Context, c *client.Client) error {
+				amendment, err := governance.Accuse(ctx, c, validator, votes)
+				if err != nil {
+					return fmt.Errorf("validator %d: %w", validator, err)
+				}
+				return d.amendAndWait(ctx, command, c, amendment, sender)
+			})
+		},
+	}
+	command.Flags().Uint32Var(&validator, "validator", 0, "the validator's `NUMBER`")
+	command.Flags().StringVar(&votes, "votes", "", "the two votes as the API's ListEvidence gives them, in `HEX`adecimal")
+	command.Flags().StringVar(&key, "key", "", "send it as the member with this key `FILE`")
+	cli.Require(command, "validator")
+	d.addFlags(command)
+	return command
+}

@@ -1,0 +1,47 @@
+package governance
+
+import (
+	"context"
+	"encoding/hex"
+	"errors"
+
+	"github.com/tidewater-clearing/tidewater/client"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/wire"
+)
+
+// Accuse returns the amendment that takes a validator's stake. The two votes are
+// given in hexadecimal, or else it is the first pair from any relay that holds up.
+func Accuse(ctx context.Context, c *client.Client, validator uint32, votes string) (*epoch.Amendment, error) {
+	given, err := hex.DecodeString(votes)
+	if err := errors.Join(err, c.FetchHandovers(ctx)); err != nil {
+		return nil, err
+	}
+	candidates := [][]byte{given}
+	if votes == "" {
+		if candidates, err = c.Evidence(ctx, validator); err != nil {
+			return nil, err
+		}
+	}
+	err = errors.New("the nodes that were asked hold no evidence against it")
+	for _, encoded := range candidates {
+		var amendment *epoch.Amendment
+		if amendment, err = convict(c.Verifier().History().Current(), validator, encoded); err == nil {
+			return amendment, nil
+		}
+	}
+	return nil, err
+}
+
+func convict(network *chain.Network, validator uint32, encoded []byte) (*epoch.Amendment, error) {
+	r := wire.NewReader(encoded)
+	evidence := chain.ReadEvidence(r)
+	if r.Finish() != nil || uint32(evidence.First.Signer) != validator {
+		return nil, errors.New("these are not two of its votes")
+	}
+	if _, err := evidence.Verify(network); err != nil {
+		return nil, err
+	}
+	return epoch.NewConvict(network, evidence)
+}

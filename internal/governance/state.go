@@ -1,0 +1,137 @@
+// Package governance is how operators and validators amend a running network: it reads what is under
+// way, signs and submits amendments, and waits for them. The commands and the bench share it.
+// docs/governance.md has the rules that the ledger then applies.
+package governance
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/tidewater-clearing/tidewater/client"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/wire"
+	v1 "github.com/tidewater-clearing/tidewater/proto/tidewater/v1"
+)
+
+// pollInterval is the time between looks at a change, and between tries of an amendment that
+// found no room. A change takes several blocks, so looking more often would show nothing sooner.
+const pollInterval = time.Second
+
+// State is who governs, and what is under way. Handovers prove Epoch. The rest is a relay's word.
+type State struct {
+	Height uint64
+	Epoch  *epoch.Epoch
+	// Change, and the epoch that it makes, are nil unless one is proposed or has started.
+	Change  *epoch.Change
+	Next    *epoch.Epoch
+	Started bool
+	// Waiting includes the amendments of a change until it starts.
+	Waiting             []*epoch.Amendment
+	Issuers, CashAgents []uint64
+	Notices             []*v1.KeyNotice
+}
+
+// Read asks a relay.
+func Read(ctx context.Context, c *client.Client) (*State, error) {
+	said, err := c.Governance(ctx)
+	if err == nil && c.Verifier().Epoch() < said.Epoch {
+		err = c.FetchHandovers(ctx)
+	}
+	if err != nil {
+		return nil, err
+	}
+	inForce, proven := c.Verifier().History().Epoch(said.Epoch)
+	if !proven {
+		return nil, fmt.Errorf("a relay says that epoch %d is in force, and none has its handover", said.Epoch)
+	}
+	s := &State{Height: said.FinalHeight, Epoch: inForce, Issuers: said.Issuers, CashAgents: said.CashAgents, Notices: said.Notices}
+	if err := s.decode(said); err != nil {
+		return nil, fmt.Errorf("what a relay says is under way: %w", err)
+	}
+	return s, nil
+}
+
+func (s *State) decode(said *v1.GetGovernanceResponse) (err error) {
+	s.Waiting = make([]*epoch.Amendment, len(said.Waiting))
+	for i, encoded := range said.Waiting {
+		if s.Waiting[i], err = epoch.DecodeAmendment(encoded); err != nil {
+			return err
+		}
+	}
+	if len(said.Change) == 0 {
+		return nil
+	}
+	r := wire.NewReader(said.Change)
+	s.Change, s.Started = epoch.ReadChange(r), said.Started
+	if err := r.Finish(); err != nil {
+		return err
+	}
+	s.Next, err = s.Epoch.Redo(s.Change)
+	return err
+}
+
+// UnderWay returns every amendment that has been accepted and is not yet in force.
+func (s *State) UnderWay() []*epoch.Amendment {
+	if s.Started {
+		return slices.Concat(s.Change.Amendments, s.Waiting)
+	}
+	return s.Waiting
+}
+
+// Base is the epoch that a new amendment would amend.
+func (s *State) Base() *epoch.Epoch {
+	if s.Started {
+		return s.Next
+	}
+	return s.Epoch
+}
+
+// Contains reports whether an amendment is among some.
+func Contains(amendments []*epoch.Amendment, wanted *epoch.Amendment) bool {
+	return slices.ContainsFunc(amendments, func(amendment *epoch.Amendment) bool {
+		return amendment.Serial == wanted.Serial && bytes.Equal(amendment.Append(nil), wanted.Append(nil))
+	})
+}
+
+// ReadUntil reads the state again and again until it is as wanted. It outlasts nodes that fail.
+func ReadUntil(ctx context.Context, c *client.Client, wanted func(*State) bool) (*State, error) {
+	for {
+		s, err := Read(ctx, c)
+		if err == nil && wanted(s) {
+			return s, nil
+		}
+		if ended := pause(ctx); ended != nil || errors.Is(err, client.ErrClosed) {
+			return s, errors.Join(ended, err)
+		}
+	}
+}
+
+// ErrDropped means that an amendment was accepted, but will never take effect.
+var ErrDropped = errors.New("the amendment was retracted, or another change has made it impossible")
+
+// Await waits until an amendment that has been accepted is in force, and returns the epoch that a handover proves it made.
+func Await(ctx context.Context, c *client.Client, amendment *epoch.Amendment) (uint32, error) {
+	s, err := ReadUntil(ctx, c, func(s *State) bool { return !Contains(s.UnderWay(), amendment) })
+	if err != nil {
+		return 0, err
+	}
+	for _, handover := range slices.Backward(c.Verifier().History().Handovers(0, int(s.Epoch.Number))) {
+		if Contains(handover.Change.Amendments, amendment) {
+			return handover.Change.Number, nil
+		}
+	}
+	return 0, ErrDropped
+}
+
+func pause(ctx context.Context) error {
+	select {
+	case <-time.After(pollInterval):
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}

@@ -1,0 +1,61 @@
+package governance
+
+import (
+	"context"
+	"crypto/ed25519"
+	"crypto/rand"
+	"time"
+
+	"github.com/tidewater-clearing/tidewater/client"
+	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
+	"github.com/tidewater-clearing/tidewater/internal/validator/config"
+	"github.com/tidewater-clearing/tidewater/receipt"
+)
+
+// New returns an amendment that has yet to be signed. Its serial is the time.
+func New(terms epoch.Terms) *epoch.Amendment {
+	return &epoch.Amendment{Terms: terms, Serial: uint64(time.Now().UnixMilli())}
+}
+
+// IsOperators reports whether an amendment needs a threshold of operators.
+func IsOperators(amendment *epoch.Amendment) bool {
+	switch amendment.Terms.(type) {
+	case *epoch.SetStakes, *epoch.SetOperators, *epoch.Upgrade:
+		return true
+	}
+	return false
+}
+
+// Anyone returns a sender for evidence that is neither a member nor a validator.
+func Anyone() instruction.Signer {
+	return instruction.Signer{Member: instruction.Anyone, Secret: config.NewSeed().Ed25519()}
+}
+
+// Carry returns the unsigned instruction by which a sender hands in an amendment. Its ref is random:
+// the serial is what keeps an amendment from being made twice, and a ref that could be guessed could be taken.
+func Carry(amendment *epoch.Amendment, sender instruction.Signer, expiry time.Time) instruction.Instruction {
+	in := instruction.Instruction{Kind: instruction.Amend, By: sender.Member, Ref: rand.Text(), Stamp: time.Now().UnixMilli(), Expiry: expiry.UnixMilli()}
+	in.Amendment = string(amendment.Append(nil))
+	if instruction.IsPetitioner(sender.Member) {
+		in.Kind, in.Key = instruction.Petition, instruction.Key(sender.Secret.Public().(ed25519.PublicKey))
+	}
+	return in
+}
+
+// tryLife is how long one try may take to reach a block. After a longer stall it is made again.
+const tryLife = 10 * time.Minute
+
+// Submit hands in an amendment, as often as it takes to find room. Its receipt says whether it was accepted, not that it is in force.
+func Submit(ctx context.Context, c *client.Client, amendment *epoch.Amendment, sender instruction.Signer) (*receipt.Receipt, error) {
+	for {
+		in := Carry(amendment, sender, time.Now().Add(tryLife))
+		r, err := c.Transfer(ctx, &in, sender)
+		if err != nil || r.Outcome != instruction.TooManyChanges && r.Outcome != instruction.Expired {
+			return r, err
+		}
+		if err := pause(ctx); err != nil {
+			return r, nil
+		}
+	}
+}

@@ -1,0 +1,126 @@
+package governance
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/tidewater-clearing/tidewater/client"
+	"github.com/tidewater-clearing/tidewater/genesis"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
+)
+
+// A Summary is a State for people and for scripts. Members are text, since many JSON readers would round them.
+type Summary struct {
+	Height     uint64             `json:"final_height"`
+	Epoch      uint32             `json:"epoch"`
+	Version    uint32             `json:"version"`
+	Parameters genesis.Parameters `json:"parameters"`
+	Validators []Row              `json:"validators"`
+	Operators  []string           `json:"operators"`
+	Threshold  uint32             `json:"operator_threshold"`
+	Issuers    []string           `json:"issuers"`
+	CashAgents []string           `json:"cash_agents"`
+	Change     *Progress          `json:"change"`
+	Amendments []Pending          `json:"amendments"`
+	Notices    []Notice           `json:"notices"`
+}
+
+// A Row is one validator of the table in force.
+type Row struct {
+	Validator int     `json:"validator"`
+	Name      string  `json:"name"`
+	Stake     uint64  `json:"stake,string"`
+	Percent   float64 `json:"percent"`
+	// Role is relay, leaf, retired or convicted.
+	Role       string      `json:"role"`
+	NetworkKey genesis.Key `json:"network_key"`
+	KeysSince  uint32      `json:"keys_since_epoch"`
+}
+
+// Progress is how far the change has come.
+type Progress struct {
+	Number  uint32 `json:"number"`
+	Started bool   `json:"started"`
+	// ReadyPercent is the smaller share of the two tables.
+	ReadyPercent float64 `json:"ready_percent"`
+	Needs        string  `json:"needs"`
+}
+
+// Pending is an amendment that is not yet in force.
+type Pending struct {
+	// Stage is waiting, proposed or started.
+	Stage  string   `json:"stage"`
+	Serial uint64   `json:"serial"`
+	Does   []string `json:"does"`
+}
+
+// A Notice says that the operators mean to give a member a new key.
+type Notice struct {
+	Member  uint64 `json:"member,string"`
+	Key     string `json:"key"`
+	Version uint64 `json:"version"`
+	Until   int64  `json:"until_ms"`
+}
+
+// Summarize also asks a node how much stake is ready, if a change is proposed.
+func Summarize(ctx context.Context, c *client.Client, s *State) Summary {
+	summary := Summary{
+		Height: s.Height, Epoch: s.Epoch.Number, Version: s.Epoch.Version, Parameters: s.Epoch.Parameters, Threshold: s.Epoch.Threshold,
+		Issuers: inWords(s.Issuers), CashAgents: inWords(s.CashAgents), Change: s.progress(ctx, c), Amendments: s.pending(), Notices: []Notice{},
+	}
+	network, _ := c.Verifier().History().Network(chain.Alone(s.Epoch.Number)) // Can't fail: Read has found the epoch.
+	for index, v := range s.Epoch.Validators {
+		row := Row{index, v.Name, v.Stake, 100 * float64(v.Stake) / float64(network.Table.Total()), "leaf", v.NetworkKey, v.KeySince}
+		switch {
+		case v.Convicted:
+			row.Role = "convicted"
+		case v.Stake == 0:
+			row.Role = "retired"
+		case network.IsRelay(stake.Index(index)):
+			row.Role = "relay"
+		}
+		summary.Validators = append(summary.Validators, row)
+	}
+	for _, operator := range s.Epoch.Operators {
+		summary.Operators = append(summary.Operators, fmt.Sprint(operator.Member))
+	}
+	for _, n := range s.Notices {
+		summary.Notices = append(summary.Notices, Notice{n.Member, n.Key, n.Version, n.UntilMs})
+	}
+	return summary
+}
+
+func inWords(members []uint64) []string {
+	words := make([]string, len(members))
+	for i, member := range members {
+		words[i] = fmt.Sprint(member)
+	}
+	return words
+}
+
+func (s *State) progress(ctx context.Context, c *client.Client) *Progress {
+	if s.Change == nil {
+		return nil
+	}
+	progress := &Progress{Number: s.Change.Number, Started: s.Started, Needs: "over two-thirds of both tables"}
+	if s.Next.Upgrade {
+		progress.Needs = fmt.Sprintf("%d%%, and height %d", chain.UpgradePercent, s.Next.EarliestHeight)
+	}
+	return progress
+}
+
+func (s *State) pending() []Pending {
+	list := []Pending{}
+	for _, amendment := range s.UnderWay() {
+		stage := "waiting"
+		switch inChange := s.Change != nil && Contains(s.Change.Amendments, amendment); {
+		case inChange && s.Started:
+			stage = "started"
+		case inChange:
+			stage = "proposed"
+		}
+		list = append(list, Pending{stage, amendment.Serial, Describe(amendment, s.Epoch)})
+	}
+	return list
+}
