@@ -10,10 +10,14 @@ import (
 	"sync"
 
 	"github.com/tidewater-clearing/tidewater/internal/lab/workload"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/validator/config"
 	"github.com/tidewater-clearing/tidewater/internal/validator/node"
 	"github.com/tidewater-clearing/tidewater/internal/validator/store/disk"
 )
+
+// NextVersion is the protocol version that a validator supports after an upgrade.
+const NextVersion = chain.FirstVersion + 1
 
 // A Plot is what a misbehaving validator is to do, and what it knows of the network.
 type Plot struct {

@@ -23,6 +23,8 @@ type conditions struct {
 	// Accomplices and the partition's Sides are what a misbehaving validator knows.
 	Accomplices []int   `json:"accomplices,omitempty"`
 	Sides       [][]int `json:"sides,omitempty"`
+	// Upgraded makes the child a build that supports NextVersion too.
+	Upgraded bool `json:"upgraded,omitempty"`
 	// MayLosePower makes the child keep track of what it has synced.
 	MayLosePower bool `json:"may_lose_power,omitempty"`
 	// MayMisbehave makes the child hand its node to the Corrupter.

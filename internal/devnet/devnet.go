@@ -12,6 +12,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"time"
 
@@ -70,7 +71,9 @@ type Cluster struct {
 	// Resumed says that the directory already held the network.
 	Resumed bool
 
-	held []io.Closer // the directory's lock and the reserved ports
+	// everRelays are the relays of any table that the workload asks for.
+	everRelays stake.Set
+	held       []io.Closer // the directory's lock and the reserved ports
 }
 
 // Found prepares the network's files and this machine's validators, without
@@ -106,6 +109,9 @@ func (c *Cluster) found(options Options) error {
 	if c.Resumed, err = c.writeNetwork(options, secrets, sites); err != nil {
 		return err
 	}
+	if err := c.foreseeRelays(options.Workload); err != nil {
+		return err
+	}
 	for number, site := range sites {
 		if site.local {
 			c.Validators = append(c.Validators, newValidator(number, c.homeOf(number), options, program))
@@ -120,17 +126,32 @@ func (c *Cluster) found(options Options) error {
 	return c.markFounded(options)
 }
 
+// foreseeRelays lets a leaf that is to be promoted start with a relay's threads.
+func (c *Cluster) foreseeRelays(w *workload.Workload) error {
+	file := *c.Genesis
+	file.Validators = slices.Clone(file.Validators)
+	for _, stakes := range w.Tables() {
+		for number, amount := range stakes {
+			file.Validators[number].Stake = amount
+		}
+		network, err := chain.NewNetworkWithKeys(&file, nil)
+		if err != nil {
+			return err
+		}
+		for _, relay := range network.Relays() {
+			c.everRelays.Add(relay)
+		}
+	}
+	return nil
+}
+
 func (c *Cluster) homeOf(validator int) string {
 	return filepath.Join(c.Dir, "validators", strconv.Itoa(validator))
 }
 
 // Start starts every validator and observer of this machine.
 func (c *Cluster) Start() error {
-	network, err := chain.NewNetworkWithKeys(c.Genesis, nil)
-	if err != nil {
-		return err
-	}
-	isRelay := func(v *Validator) bool { return network.IsRelay(stake.Index(v.Number)) }
+	isRelay := func(v *Validator) bool { return c.everRelays.Has(stake.Index(v.Number)) }
 	relays := 0
 	for _, v := range c.Validators {
 		if isRelay(v) {

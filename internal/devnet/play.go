@@ -61,7 +61,7 @@ func (v *Validator) suffer(fault workload.Fault) error {
 			return v.cutPower()
 		}
 		v.kill()
-	case workload.Restart, workload.RestartEmptyDisk, workload.RestartOldDisk:
+	case workload.Restart, workload.RestartEmptyDisk, workload.RestartOldDisk, workload.Upgrade, workload.Downgrade:
 		return v.restart(fault)
 	case workload.Pause, workload.Resume:
 		v.pause(fault.Action == workload.Pause)
@@ -83,6 +83,8 @@ func (v *Validator) suffer(fault workload.Fault) error {
 func (v *Validator) restart(fault workload.Fault) (err error) {
 	v.kill()
 	switch fault.Action {
+	case workload.Upgrade, workload.Downgrade:
+		v.steer(func(c *conditions) { c.Upgraded = fault.Action == workload.Upgrade })
 	case workload.RestartEmptyDisk:
 		err = v.replaceDisk("")
 	case workload.RestartOldDisk:

@@ -102,6 +102,9 @@ func (v *Validator) blame(err error) error {
 
 func (v *Validator) dataDir() string { return filepath.Join(v.home, config.Default().Paths.Data) }
 
+// Keyring is where its keys are.
+func (v *Validator) Keyring() string { return filepath.Join(v.home, config.Default().Paths.Key) }
+
 func (v *Validator) start() error {
 	v.mutex.Lock()
 	defer v.mutex.Unlock()

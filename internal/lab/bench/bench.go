@@ -110,6 +110,8 @@ func (r *run) check() error {
 		return errors.New("a network that is already running is loaded from one machine, without hosts")
 	case r.Attach != "" && r.Devnet.Observers > 0:
 		return errors.New("observers cannot be added to a network that is already running")
+	case r.workload.Amends() && len(r.workload.Members()) == 0:
+		return errors.New("a workload that changes the table needs a member, to be the operator")
 	case r.Devnet.Hosts != nil && r.StartAt.IsZero():
 		return errors.New("many machines need a common time to start at")
 	}
@@ -130,10 +132,15 @@ func (r *run) play(ctx context.Context) {
 	recorders.Go(func() { r.showProgress(recording) })
 	if r.desk != nil {
 		recorders.Go(func() { r.desk.playHostileObservers(recording) })
+		recorders.Go(func() { r.followTables(ctx, recording.Done()) })
 		players.Go(func() { r.desk.play(ctx) })
 		players.Go(func() { r.desk.playFloods(ctx) })
 	}
+	if r.desk != nil && r.desk.isOperator() {
+		players.Go(func() { r.playAmendments(ctx, r.desk.operate, workload.SetStake, workload.RequestVersion) })
+	}
 	if len(r.cluster.Validators) > 0 {
+		players.Go(func() { r.playAmendments(ctx, r.rotate, workload.RotateKeys) })
 		players.Go(func() { r.playFaults(ctx) })
 	}
 	players.Wait()

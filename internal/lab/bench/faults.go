@@ -40,8 +40,7 @@ func (r *run) playFaults(ctx context.Context) {
 	var chosenByRole []int
 	for _, step := range timeline(r.workload.Faults) {
 		fault := r.workload.Faults[step.fault]
-		if r.cluster.Resumed && r.Devnet.Hosts != nil && step.at < joined {
-			r.display.say("fault %d fell due before this machine came back, and is not played again", step.fault)
+		if fault.Action.Amends() || r.missed(step.fault, step.at, joined) {
 			continue
 		}
 		if r.sleepUntil(ctx, step.at) != nil {
@@ -62,12 +61,24 @@ func (r *run) playFaults(ctx context.Context) {
 		wait := player.Play(fault)
 		playing.Go(func() {
 			if !r.failIf(step, wait()) {
-				event.At = r.now()
-				r.record.Events.Add(event)
-				r.display.say("%6.1f s  %s", fault.At.Duration().Seconds(), r.workload.Describe(fault))
+				r.notePlayed(event, fault)
 			}
 		})
 	}
+}
+
+func (r *run) missed(fault int, due, joined workload.Millis) bool {
+	missed := r.cluster.Resumed && r.Devnet.Hosts != nil && due < joined
+	if missed {
+		r.display.say("fault %d fell due before this machine came back, and is not played again", fault)
+	}
+	return missed
+}
+
+func (r *run) notePlayed(event record.Event, fault workload.Fault) {
+	event.At = r.now()
+	r.record.Events.Add(event)
+	r.display.say("%6.1f s  %s", fault.At.Duration().Seconds(), r.workload.Describe(fault))
 }
 
 func (r *run) failIf(step step, err error) bool {

@@ -65,9 +65,9 @@ func (r *run) connect() (err error) {
 		return err
 	}
 	nodes := r.network.Nodes(r.workload.Everyone())
-	if share == nil && len(r.cluster.Validators) > 0 {
+	if share == nil && len(r.cluster.Validators) > 0 && !r.workload.Amends() {
 		// The client is only for watching, so the one relay that it must have is enough.
-		nodes = r.network.Nodes(r.relays()[:1])
+		nodes = r.network.Nodes(r.relays(r.chain)[:1])
 	}
 	if len(r.cluster.Observers) > 0 {
 		nodes = r.cluster.ObserverNodes()
@@ -86,14 +86,14 @@ func (r *run) connect() (err error) {
 }
 
 // relays lists them all, this machine's first.
-func (r *run) relays() []int {
+func (r *run) relays(of *chain.Network) []int {
 	var here, everywhere []int
 	for _, validator := range r.cluster.Validators {
-		if r.chain.IsRelay(stake.Index(validator.Number)) {
+		if of.IsRelay(stake.Index(validator.Number)) {
 			here = append(here, validator.Number)
 		}
 	}
-	for _, relay := range r.chain.Relays() {
+	for _, relay := range of.Relays() {
 		everywhere = append(everywhere, int(relay))
 	}
 	return append(here, workload.Without(everywhere, here)...)

@@ -18,17 +18,19 @@ const heightsPerInterval = 2
 func (r *run) chooseByRole(ctx context.Context, fault workload.Fault) []int {
 	const minRanked = 32 // reaches past the open block, however few the relays
 	var ranked []int
-	parameters := r.chain.Parameters
-	for height := r.heightAt(ctx, fault.At); len(ranked) < max(minRanked, len(r.chain.Relays())); height += heightsPerInterval {
+	network := r.inForce()
+	parameters := network.Parameters
+	for height := r.heightAt(ctx, fault.At); len(ranked) < max(minRanked, len(network.Relays())); height += heightsPerInterval {
 		for iteration := range parameters.SequentialIterations {
-			ranked = append(ranked, int(r.chain.Proposer(height+heightsPerInterval, iteration)))
+			ranked = append(ranked, int(network.Proposer(height+heightsPerInterval, iteration)))
 		}
-		collectors := r.chain.Collectors(height)
+		collectors := network.Collectors(height)
 		for _, collector := range collectors[:min(len(collectors), int(parameters.Collectors))] {
 			ranked = append(ranked, int(collector))
 		}
 	}
-	return r.workload.Take(append(ranked, r.workload.LargestFirst()...), r.workload.Held(fault.Validators))
+	now := r.workload.AsScheduled(fault.At)
+	return now.Take(append(ranked, now.LargestFirst()...), now.Held(fault.Validators))
 }
 
 // heightAt works out which block of transfers was the last to open by a time. Every machine
@@ -44,7 +46,7 @@ func (r *run) heightAt(ctx context.Context, at workload.Millis) uint64 {
 			down = append(down, watcher.number)
 		}
 	}
-	relays := workload.Without(r.relays(), down)
+	relays := workload.Without(r.relays(r.inForce()), down)
 	for _, relay := range relays[:min(len(relays), relaysToTry)] {
 		if height, err := r.askHeightAt(ctx, relay, final, at); err == nil {
 			return height

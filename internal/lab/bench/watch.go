@@ -116,7 +116,7 @@ func (w *watcher) askIfVoting(ctx context.Context) bool {
 	life := w.state().Life
 	status, err := w.connection.Status(asking)
 	// A new chain's first height waits for the validators to find each other.
-	voting := status.GetVoting() && status.GetFinal().GetHeight() > 0
+	voting := (status.GetVoting() || !w.hasStake()) && status.GetFinal().GetHeight() > 0
 	switch {
 	case voting:
 		w.votingLife.Store(int64(life))
@@ -131,13 +131,13 @@ func (w *watcher) askIfVoting(ctx context.Context) bool {
 // returning reports whether the validator runs, but has not yet voted in this life.
 func (w *watcher) returning() bool {
 	state := w.state()
-	return state.Running && w.votingLife.Load() < int64(state.Life)
+	return state.Running && w.votingLife.Load() < int64(state.Life) && w.hasStake()
 }
 
 func (r *run) anyReturning() bool {
 	return slices.ContainsFunc(r.watched, func(w *watcher) bool {
 		state := w.state()
-		return w.returning() || state.Running && state.Life > 1 && !state.Voted
+		return w.returning() || state.Running && state.Life > 1 && !state.Voted && w.hasStake()
 	})
 }
 

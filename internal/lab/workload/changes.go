@@ -19,17 +19,23 @@ func (w *Workload) AsScheduled(at Millis) *Workload {
 			stakes, _ = fault.ApplyTo(stakes)
 		}
 	}
-	return w.WithStakes(stakes)
-}
-
-// WithStakes returns the workload with other stakes. It shares all else.
-func (w *Workload) WithStakes(stakes []uint64) *Workload {
 	changed := *w
 	changed.Validators = slices.Clone(w.Validators)
-	for validator := range min(len(stakes), len(w.Validators)) {
+	for validator := range stakes {
 		changed.Validators[validator].Stake = stakes[validator]
 	}
 	return &changed
+}
+
+// Tables returns the stakes at the start, and after each change.
+func (w *Workload) Tables() [][]uint64 {
+	tables := [][]uint64{w.Stakes()}
+	for _, fault := range w.Faults {
+		if fault.Action == SetStake {
+			tables = append(tables, w.AsScheduled(fault.At).Stakes())
+		}
+	}
+	return tables
 }
 
 // ApplyTo returns the stakes after a SetStake. One that leaves no stake, or more

@@ -76,8 +76,9 @@ func addTraffic(total, before, after map[string]int64) {
 	}
 }
 
+// isRelay reports whether it was one at any time.
 func (r *Report) isRelay(validator int) bool {
-	return slices.Contains(r.record.Runs[0].Relays, validator)
+	return slices.ContainsFunc(r.terms, func(t term) bool { return slices.Contains(t.relays, validator) })
 }
 
 func (r *Report) measureCosts() {
