@@ -133,7 +133,7 @@ func (s *submission) run(command *cobra.Command, in instruction.Instruction) err
 	if err != nil {
 		return err
 	}
-	s.signing = &signing{draft, s.stamper(s.keys[0], draft.Genesis.ChainID(), nil, signers...)}
+	s.signing = &signing{draft, s.stamper(s.keys[0], draft.Epoch.Chain, nil, signers...)}
 	switch {
 	case s.draft == "" && draft.Lacks() != "":
 		return fmt.Errorf("%s must sign too: write a --draft for them to cosign, or give another --key", draft.Lacks())

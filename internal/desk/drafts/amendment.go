@@ -24,6 +24,7 @@ func (d *Draft) Amendment() *epoch.Amendment {
 func (d *Draft) approve(amendment *epoch.Amendment, signer instruction.Signer) {
 	amendment.Approve(d.Epoch.Chain, signer.Member, signer.Secret)
 	d.Instruction = governance.Carry(amendment, signer, time.UnixMilli(d.Expiry))
+	d.Stamp = d.Expiry // As any draft is postdated, so that it is not too old before then.
 }
 
 // Signers lists the members who have signed.

@@ -18,7 +18,7 @@ func TestDuringAChangeTheSmallerShareCounts(t *testing.T) {
 		run := soundRun()
 		run.Validators = fiveValidators
 		run.Observations = []record.Observation{seen(20_000, 2, record.Attested, 10), seen(40_000, 2, record.Attested, 20)}
-		run.Tables = []record.Table{{Height: 11, Epoch: 1, Joint: true, Stakes: next}, {Height: 21, Epoch: 1, Stakes: next}}
+		run.Record.Tables = []record.Table{{Height: 11, Epoch: 1, Joint: true, Stakes: next}, {Height: 21, Epoch: 1, Stakes: next}}
 		run.play(fault(10, workload.Kill, killed, 3))
 		report := run.report(t)
 		if got := report.spans(func(p presence) bool { return p.connected.isEnough() }); !slices.Equal(got, want) {
