@@ -1,17 +1,30 @@
 // The list of nodes that is published beside the genesis file.
 
-import type { Genesis } from "./genesis.js";
+import type { Table } from "./table.js";
 import { check } from "./wire.js";
 
-/** relayNodes gives the relays' URLs from the text of addresses.csv. The order is random, so that desks spread over them. */
-export function relayNodes(genesis: Genesis, addresses: string): string[] {
+/** listedNodes gives each validator's URL by its number, from the text of addresses.csv. */
+export function listedNodes(addresses: string): Map<number, string> {
   const [columns, ...rows] = addresses.trim().split(/\r?\n/).map((line) => line.split(","));
   const [validator, api] = [columns.indexOf("validator"), columns.indexOf("api")];
   check(validator >= 0 && api >= 0, "the list of addresses needs the columns validator and api");
-  const relays = new Set(genesis.relays);
-  return rows
-    .filter((row) => relays.has(Number(row[validator])) && row[api])
-    .map((row) => ({ url: row[api], place: Math.random() }))
+  return new Map(rows.filter((row) => row[api]).map((row) => [Number(row[validator]), row[api]]));
+}
+
+/**
+ * relayNodes gives the URLs of a table's relays, such as the genesis's. An address that one has published on
+ * the chain takes the place of that in the text of addresses.csv. The order is random, so that desks spread over them.
+ */
+export function relayNodes(table: Table, addresses: string): string[] {
+  const listed = listedNodes(addresses);
+  return table.relays
+    .flatMap((relay) => asURL(table.validators[relay].api) ?? listed.get(relay) ?? [])
+    .map((url) => ({ url, place: Math.random() }))
     .sort((a, b) => a.place - b.place)
     .map(({ url }) => url);
+}
+
+function asURL(address: string | undefined): string | undefined {
+  const url = `https://${address?.replace(/^https:\/\//, "")}`;
+  return address && URL.canParse(url) ? new URL(url).origin : undefined;
 }

@@ -1,7 +1,9 @@
 // Submitting with failover, over the JSON form of docs/api.md.
 
+import { listedNodes, relayNodes } from "./addresses.js";
 import { type Authorisation, verifyAuthorisation } from "./authorisation.js";
 import type { Genesis } from "./genesis.js";
+import { MissingHandover } from "./history.js";
 import { type Instruction, type Signer, encodeInstruction, sameTerms, sender, validate } from "./instruction.js";
 import { type Ending, type Receipt, type Step, Verifier } from "./receipt.js";
 import { check, fromBase64, join, toBase64, u32, u64 } from "./wire.js";
@@ -17,10 +19,15 @@ export interface Archive {
   validator: number;
 }
 
-export interface ClientOptions {
-  genesis: Genesis;
-  /** The relays, as https://host:port: see relayNodes. A leaf among them only wastes a try. Or your own observers. */
-  nodes: string[];
+/** Give a verifier that has your handovers, such as loadVerifier's. With only a genesis, each run starts from there. */
+export type ClientOptions = ({ verifier: Verifier } | { genesis: Genesis }) & Connections;
+
+interface Connections {
+  /**
+   * The text of addresses.csv: the client then uses whichever are the relays, as the table changes.
+   * Or a fixed list of https://host:port, such as your own observers. A leaf among them only wastes a try.
+   */
+  nodes: { addresses: string } | string[];
   /** By default fetch, which needs nodes with ordinary certificates. See pinnedPost for the others. */
   post?: Post;
   /** How long an instruction may go unanswered before two more nodes get it. By default, long enough for a block to have passed it over. */
@@ -59,6 +66,9 @@ const tickMs = 100;
 /** Enough for a clock that is a little off. */
 const tokenLifeMs = 300_000;
 
+/** Why calls are aborted once another has brought the answer. */
+const answered = new Error("the search has ended");
+
 const fetchPost: Post = async (url, body, signal, headers) => {
   const response = await fetch(url, { method: "POST", headers: { "Content-Type": "application/json", ...headers }, body, signal });
   if (!response.ok) throw new Error(`${response.status} ${await response.text()}`);
@@ -69,17 +79,58 @@ const fetchPost: Post = async (url, body, signal, headers) => {
 export class Client {
   readonly verifier: Verifier;
   /** The nodes, in the order to try them. */
-  private readonly line: string[];
+  private readonly line: string[] = [];
+  /** The text of addresses.csv, if the line follows the table, and the epoch that it was made for. */
+  private readonly addresses?: string;
+  private linedUpFor = -1;
+  private searchedAt = -Infinity;
   private readonly post: Post;
   private readonly patienceMs: number;
 
-  constructor({ genesis, nodes, post = fetchPost, patienceMs = genesis.blockIntervalMs + decisionMs }: ClientOptions) {
-    check(nodes.length > 0, "a client needs at least one node");
-    for (const node of nodes) check(URL.canParse(node), `${node} is not a URL`);
-    this.verifier = new Verifier(genesis);
-    this.line = [...new Set(nodes)];
+  constructor(options: ClientOptions) {
+    const { nodes, post = fetchPost } = options;
+    this.verifier = "verifier" in options ? options.verifier : new Verifier(options.genesis);
+    if (Array.isArray(nodes)) this.line.push(...new Set(nodes));
+    else this.addresses = nodes.addresses;
+    this.followTable();
+    check(this.line.length > 0, "a client needs at least one node");
+    for (const node of this.line) check(URL.canParse(node), `${node} is not a URL`);
     this.post = post;
-    this.patienceMs = patienceMs;
+    this.patienceMs = options.patienceMs ?? this.verifier.history.latest.parameters.block_interval_ms + decisionMs;
+  }
+
+  /** followTable keeps the order of the relays that stay, which says which of them have been slow. */
+  private followTable(): void {
+    const table = this.verifier.history.latest;
+    if (this.addresses === undefined || table.epoch === this.linedUpFor) return;
+    const relays = relayNodes(table, this.addresses);
+    if (relays.length > 0) this.line.splice(0, Infinity, ...new Set([...this.line.filter((node) => relays.includes(node)), ...relays]));
+    this.linedUpFor = table.epoch;
+  }
+
+  /** fetchHandovers takes in all that a node has. The client does so by itself whenever it needs one. */
+  async fetchHandovers(node: string, signal = AbortSignal.timeout(waitMs)): Promise<void> {
+    await this.verifier.history.fetch((request) => this.post(`${node}/tidewater.v1.DeskService/ListHandovers`, request, signal));
+    this.followTable();
+  }
+
+  /** search asks any validator whether the table has changed, since a relay that fails may have retired, and so may all the others. */
+  private search(): void {
+    if (this.addresses === undefined || performance.now() - this.searchedAt < restMs) return;
+    this.searchedAt = performance.now();
+    const nodes = [...listedNodes(this.addresses).values(), ...this.line];
+    this.fetchHandovers(nodes[Math.floor(Math.random() * nodes.length)], AbortSignal.timeout(graceMs)).catch(() => {}); // Another is next.
+  }
+
+  /** proven verifies something that a node has sent, with whatever handovers that takes. */
+  private async proven<T>(node: string, signal: AbortSignal, verify: () => T): Promise<T> {
+    try {
+      return verify();
+    } catch (error) {
+      if (!(error instanceof MissingHandover)) throw error;
+    }
+    await this.fetchHandovers(node, signal);
+    return verify();
   }
 
   /**
@@ -89,7 +140,11 @@ export class Client {
    */
   async submit(instruction: Instruction, signal = AbortSignal.timeout(60_000), onStep?: (step: Step) => void): Promise<Ending> {
     validate(instruction);
-    const ask = (node: string, afterHeight: bigint, abort: AbortSignal) => this.ask(node, instruction, afterHeight, abort);
+    this.followTable();
+    const ask = (node: string, afterHeight: bigint, abort: AbortSignal) => this.ask(node, instruction, afterHeight, abort).catch((error) => {
+      if (!(error instanceof Rejected) && abort.reason !== answered) this.search();
+      throw error;
+    });
     return new Search(this.line, this.patienceMs, ask, onStep).run(signal);
   }
 
@@ -98,7 +153,7 @@ export class Client {
     const request = JSON.stringify({ sender: String(of.sender), ref: of.ref });
     const headers = { Authorization: `Bearer ${await this.token(signer, archive.validator)}` };
     const answer = JSON.parse(await this.post(`${archive.node}/tidewater.v1.DeskService/GetAuthorisation`, request, signal, headers));
-    const proof = verifyAuthorisation(this.verifier, fromBase64(answer.authorisation));
+    const proof = await this.proven(archive.node, signal, () => verifyAuthorisation(this.verifier, fromBase64(answer.authorisation)));
     const { receipt } = proof;
     const { terms } = receipt.instruction;
     const usedTheRef = receipt.status === "open" || (receipt.outcome !== "ref already used" && receipt.outcome !== "expired");
@@ -120,7 +175,7 @@ export class Client {
     check(status.stage !== "STAGE_TOO_OLD", "the stamp is too old for this node to say what became of it: ask an archive");
     if (status.stage !== "STAGE_FINAL" && !status.stepReceipt) return undefined;
     check(status.receipt || status.stepReceipt, "the node has pruned the receipt's block");
-    const receipt = this.verifier.verify(fromBase64(status.receipt || status.stepReceipt));
+    const receipt = await this.proven(node, signal, () => this.verifier.verify(fromBase64(status.receipt || status.stepReceipt)));
     check(sameTerms(receipt.instruction.terms, instruction.terms), "the receipt is for other terms");
     const expired = receipt.status === "final" && receipt.outcome === "expired";
     check(!expired || receipt.instruction.expiry === instruction.expiry, "the receipt is for a copy with another expiry");
@@ -163,7 +218,7 @@ class Search {
     const result = await ending;
     this.ended = true;
     clearInterval(ticker);
-    for (const call of this.calls.values()) call.abort();
+    for (const call of this.calls.values()) call.abort(answered);
     if (result instanceof Error) throw result;
     return result;
   }
@@ -178,7 +233,7 @@ class Search {
   }
 
   private putLast(node: string): void {
-    this.line.push(...this.line.splice(this.line.indexOf(node), 1));
+    if (this.line.includes(node)) this.line.push(...this.line.splice(this.line.indexOf(node), 1));
   }
 
   private widen(copies: number): void {

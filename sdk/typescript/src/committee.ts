@@ -1,6 +1,6 @@
 // The draw of an iteration's committee: docs/receipts.md.
 
-import type { Genesis } from "./genesis.js";
+import { type Table, holders } from "./table.js";
 import { Reader, hash, u32, u64 } from "./wire.js";
 
 function* words(seed: Uint8Array): Generator<bigint, never> {
@@ -11,19 +11,19 @@ function* words(seed: Uint8Array): Generator<bigint, never> {
 }
 
 /** drawCommittee gives the number of seats that each validator holds. */
-export function drawCommittee(genesis: Genesis, height: bigint, iteration: number): bigint[] {
-  const { validators, totalStake } = genesis;
-  const stream = words(hash("tidewater/committee", genesis.chainId, u64(height), u32(iteration)));
+export function drawCommittee(chainId: Uint8Array, table: Table, height: bigint, iteration: number): bigint[] {
+  const { validators, totalStake } = table;
+  const stream = words(hash("tidewater/committee", chainId, u64(height), u32(iteration)));
   const below = (n: bigint) => (stream.next().value * n) >> 64n;
 
-  const line = validators.map((_, index) => index);
+  const line = holders(validators);
   for (let i = line.length - 1; i >= 1; i--) {
     const j = Number(below(BigInt(i + 1)));
     [line[i], line[j]] = [line[j], line[i]];
   }
 
   const offset = below(totalStake);
-  const size = BigInt(genesis.committeeSeats);
+  const size = BigInt(table.parameters.committee_seats);
   const seats = validators.map(() => 0n);
   let place = -1;
   let passed = 0n;

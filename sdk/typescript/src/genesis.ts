@@ -2,74 +2,36 @@
 
 import { parseObject } from "./json.js";
 import { Calendar } from "./schedule.js";
+import { type Parameters, type Table, type Validator, makeTable, parameterNames } from "./table.js";
 import { check, fromHex, hash, join, list, sized, u32, u64, u8 } from "./wire.js";
 
-export interface Validator {
-  name: string;
-  stake: bigint;
-  voteKey: Uint8Array;
-  proofOfPossession: Uint8Array;
-  networkKey: Uint8Array;
-}
-
-export interface Genesis {
+/** A Genesis is also the table of epoch 0. */
+export interface Genesis extends Table {
   name: string;
   chainId: Uint8Array;
-  validators: Validator[];
-  totalStake: bigint;
   /** Each founding member's first key. */
   founders: Map<bigint, Uint8Array>;
-  committeeSeats: number;
-  blockIntervalMs: number;
   calendar: Calendar;
-  /** The numbers of the validators that keep a ledger, largest first. Only they serve desks. */
-  relays: number[];
 }
-
-const parameterNames = [
-  "block_interval_ms", "committee_seats", "sequential_iterations", "parallel_iterations", "iteration_timeout_ms",
-  "max_iteration_timeout_ms", "emergency_wait_ms", "clock_tolerance_ms", "roll_call", "relay_stake_percent",
-  "minimum_relays", "uplinks",
-  "collectors", "max_block_batches", "max_block_bytes", "checkpoint_interval", "ref_window_ms", "refs_kept",
-];
 
 /** parseGenesis takes the file's text, since JSON.parse would round its member ids. */
 export function parseGenesis(text: string): Genesis {
   const file = parseObject(text, "the genesis file");
   check(typeof file.name === "string" && file.parameters && file.roles && file.validators?.length > 0, "this is not a genesis file");
   const validators: Validator[] = file.validators.map(parseValidator);
+  const id = chainId(file, validators);
+  const parameters = Object.fromEntries(parameterNames.map((name) => [name, Number(file.parameters[name])])) as Parameters;
   return {
+    ...makeTable(0, id, validators, parameters),
     name: file.name,
-    chainId: chainId(file, validators),
-    validators,
-    totalStake: validators.reduce((total, each) => total + each.stake, 0n),
+    chainId: id,
     founders: new Map((file.members ?? []).map((each: Record<string, any>) => [BigInt(each.id), fromHex(each.key, "a member's key", 32)])),
-    committeeSeats: Number(file.parameters.committee_seats),
-    blockIntervalMs: Number(file.parameters.block_interval_ms),
     calendar: new Calendar(file.time_ms, file.settlement),
-    relays: chooseRelays(validators, file.parameters),
   };
 }
 
-const validatorsPerRelay = 16;
-
-/** chooseRelays takes the largest validators until they hold their share of stake, and are enough in number. */
-function chooseRelays(validators: Validator[], parameters: Record<string, any>): number[] {
-  const atLeast = Math.max(Number(parameters.minimum_relays), Math.floor(validators.length / validatorsPerRelay));
-  const needed = validators.reduce((total, each) => total + each.stake, 0n) * BigInt(parameters.relay_stake_percent);
-  const largestFirst = [...validators.keys()].sort((a, b) => Number(validators[b].stake - validators[a].stake));
-  const relays: number[] = [];
-  let held = 0n;
-  for (const validator of largestFirst) {
-    if (relays.length >= atLeast && held * 100n >= needed) break;
-    relays.push(validator);
-    held += validators[validator].stake;
-  }
-  return relays;
-}
-
 function parseValidator(entry: Record<string, any>): Validator {
-  check(/^[1-9]\d*$/.test(entry.stake), "a validator's stake is not a positive integer");
+  check(/^(0|[1-9]\d*)$/.test(entry.stake), "a validator's stake is not a whole number");
   return {
     name: entry.name,
     stake: BigInt(entry.stake),

@@ -2,7 +2,7 @@
 
 import { bls12_381 } from "@noble/curves/bls12-381.js";
 import { bytesToNumberBE } from "@noble/curves/utils.js";
-import type { Validator } from "./genesis.js";
+import type { Validator } from "./table.js";
 import { check } from "./wire.js";
 
 const { G1, G2, shortSignatures, fields: { Fp, Fp2 } } = bls12_381;
@@ -33,25 +33,20 @@ function unpack(key: Uint8Array): Key {
   return G2.Point.fromAffine({ x, y: isLarger === wantsLarger ? y : Fp2.neg(y) });
 }
 
-/** VoteKeys unpacks each key when it is first needed, which is most of what a first receipt costs. */
-export class VoteKeys {
-  private readonly points: Key[] = [];
+/** Each key is unpacked when it is first needed, which is most of what a first receipt costs. Tables share the keys that they have in common. */
+const points = new WeakMap<Uint8Array, Key>();
 
-  constructor(private readonly validators: Validator[]) {}
+function point(key: Uint8Array): Key {
+  if (!points.has(key)) points.set(key, unpack(key));
+  return points.get(key)!;
+}
 
-  private point(index: number): Key {
-    return (this.points[index] ??= unpack(this.validators[index].voteKey));
-  }
+/** signed reports whether a signature is the sum of all the keys' signatures. */
+export function signed(keys: Uint8Array[], message: Uint8Array, signature: Uint8Array): boolean {
+  return verifies(signature, message, () => keys.reduce((sum, key) => sum.add(point(key)), G2.Point.ZERO), voteTag);
+}
 
-  signed(signers: number[], message: Uint8Array, signature: Uint8Array): boolean {
-    const sum = () => signers.reduce((sum, signer) => sum.add(this.point(signer)), G2.Point.ZERO);
-    return verifies(signature, message, sum, voteTag);
-  }
-
-  checkPossession(): void {
-    this.validators.forEach(({ name, voteKey, proofOfPossession }) => {
-      const proven = verifies(proofOfPossession, voteKey, () => G2.Point.fromBytes(voteKey), possessionTag);
-      check(proven, `validator ${name} has not proved that it holds its vote key`);
-    });
-  }
+export function checkPossession({ name, voteKey, proofOfPossession }: Pick<Validator, "name" | "voteKey" | "proofOfPossession">): void {
+  const proven = verifies(proofOfPossession, voteKey, () => G2.Point.fromBytes(voteKey), possessionTag);
+  check(proven, `validator ${name} has not proved that it holds its vote key`);
 }

@@ -5,19 +5,42 @@ import { request } from "node:https";
 import { type TLSSocket, connect } from "node:tls";
 import type { Post } from "./client.js";
 import type { Genesis } from "./genesis.js";
+import { Verifier } from "./receipt.js";
+import type { Table } from "./table.js";
 import { toHex } from "./wire.js";
 
 const serverName = "validator.tidewater.invalid";
-/** Room for a receipt with the longest finality proof. */
+/** Room for a receipt with the longest finality proof, or a page of handovers. */
 const maxAnswerBytes = 4 << 20;
 
+export { loadVerifier } from "./files.js";
+
 /**
- * pinnedPost needs no certificate authority. It talks only to a node that proves
- * it holds one of the genesis file's network keys, or the key of one of your observers
- * (in hexadecimal, as keygen prints it), and sends nothing before then.
+ * pinnedPost needs no certificate authority. It talks only to a node that proves it holds a network key of the
+ * latest table, or the key of one of your observers (in hexadecimal, as keygen prints it). Any other node
+ * is asked only for handovers, which may show that its key is a new one. Give it the client's verifier, so that they learn together.
  */
-export function pinnedPost(genesis: Genesis, observers: string[] = []): Post {
-  const keys = new Set([...genesis.validators.map((validator) => toHex(validator.networkKey)), ...observers]);
+export function pinnedPost(trusted: Verifier | Genesis, observers: string[] = []): Post {
+  const { history } = trusted instanceof Verifier ? trusted : new Verifier(trusted);
+  const isKnown = (key: string) => observers.includes(key) || networkKeys(history.latest).has(key);
+  const toAnyone = postIf(async () => {});
+  return postIf(async (key, url, signal) => {
+    if (isKnown(key)) return;
+    const listing = new URL("/tidewater.v1.DeskService/ListHandovers", url).href;
+    await history.fetch((request) => toAnyone(listing, request, signal)).catch(() => {}); // Then it stays a stranger.
+    if (!isKnown(key)) throw new Error("it is not a validator of this network, nor one of your observers");
+  });
+}
+
+const keysOfTables = new WeakMap<Table, Set<string>>();
+
+function networkKeys(table: Table): Set<string> {
+  if (!keysOfTables.has(table)) keysOfTables.set(table, new Set(table.validators.map((validator) => toHex(validator.networkKey))));
+  return keysOfTables.get(table)!;
+}
+
+/** postIf sends nothing until accept has passed the key that the node proves it holds. */
+function postIf(accept: (key: string, url: string, signal: AbortSignal) => Promise<void>): Post {
   return async (url, body, signal, headers) => {
     const { hostname, port } = new URL(url);
     const host = hostname.replace(/^\[|\]$/g, "");
@@ -26,7 +49,8 @@ export function pinnedPost(genesis: Genesis, observers: string[] = []): Post {
     signal.addEventListener("abort", abort);
     try {
       await new Promise((resolve, reject) => socket.once("secureConnect", resolve).on("error", reject));
-      if (!keys.has(networkKey(socket))) throw new Error("it is not a validator of this network, nor one of your observers");
+      await accept(networkKey(socket), url, signal);
+      if (socket.destroyed) throw new Error("the connection has ended");
       return await exchange(socket, url, body, headers);
     } finally {
       signal.removeEventListener("abort", abort);

@@ -2,9 +2,10 @@
 
 import { type FinalBlock, verifyFinality } from "./finality.js";
 import type { Genesis } from "./genesis.js";
+import { History } from "./history.js";
 import { type Body, fieldsOf, readBody, sender, validate } from "./instruction.js";
 import { parseObject } from "./json.js";
-import { VoteKeys } from "./keys.js";
+import { checkPossession } from "./keys.js";
 import { type Progress, describeLifecycle, readProgress } from "./schedule.js";
 import { Reader, check, equal, fromHex, hash, join, toHex, u8 } from "./wire.js";
 
@@ -59,18 +60,18 @@ const saltSize = 16;
 const maxPathSteps = 30;
 const maxRememberedProofs = 256;
 
-/** Verifier checks receipts against one genesis file, offline. Keep it: its first check is much the slowest. */
+/** Verifier checks receipts against a genesis file and the handovers since, offline. Keep it: its first check is much the slowest. */
 export class Verifier {
-  private readonly keys: VoteKeys;
+  readonly history: History;
   private readonly proven = new Map<string, FinalBlock>();
 
   constructor(readonly genesis: Genesis) {
-    this.keys = new VoteKeys(genesis.validators);
+    this.history = new History(genesis);
   }
 
   /** checkKeys checks each validator's proof of possession. Do it once, on accepting a genesis file. */
   checkKeys(): void {
-    this.keys.checkPossession();
+    this.genesis.validators.forEach(checkPossession);
   }
 
   /** verify takes a receipt in either form, and throws Invalid unless all that it says is proven. */
@@ -102,8 +103,8 @@ export class Verifier {
 
   /** verifyBlock checks a finality proof alone, such as those that ListBlocks gives. */
   verifyBlock(finality: Uint8Array): FinalBlock {
-    const key = toHex(hash(finality));
-    if (!this.proven.has(key)) this.proven.set(key, verifyFinality(this.genesis, this.keys, finality));
+    const key = `${this.history.latest.epoch} ${toHex(hash(finality))}`; // A handover can change a verdict.
+    if (!this.proven.has(key)) this.proven.set(key, verifyFinality(this.genesis.chainId, this.history, finality));
     if (this.proven.size > maxRememberedProofs) this.proven.delete(this.proven.keys().next().value!);
     return this.proven.get(key)!;
   }

@@ -12,20 +12,32 @@ function isGenesis(text) {
   }
 }
 
-function examine(bytes) {
+/** The node's handovers need no trust: each is checked against the genesis. They come first, since a table that has retired may have signed it. */
+async function verify(bytes) {
+  await verifier.history.fetch(listHandovers).catch(() => {}); // Then a receipt that needs one says so.
+  return verifier.verify(bytes);
+}
+
+async function listHandovers(body) {
+  const signal = AbortSignal.timeout(10_000);
+  const response = await fetch("tidewater.v1.DeskService/ListHandovers", { method: "POST", headers: { "Content-Type": "application/json" }, body, signal });
+  return response.text();
+}
+
+async function examine(bytes) {
   const text = new TextDecoder().decode(bytes);
-  if (!isGenesis(text)) return { receipt: verifier.verify(bytes) };
+  if (!isGenesis(text)) return { receipt: await verify(bytes) };
   verifier = new Verifier(parseGenesis(text));
   return { chainId: Array.from(verifier.genesis.chainId, (byte) => byte.toString(16).padStart(2, "0")).join("") };
 }
 
-onmessage = ({ data: { nodeGenesis, name, bytes } }) => {
+onmessage = async ({ data: { nodeGenesis, name, bytes } }) => {
   if (nodeGenesis) {
     verifier = new Verifier(parseGenesis(nodeGenesis));
     return;
   }
   try {
-    postMessage({ name, ...examine(bytes) });
+    postMessage({ name, ...(await examine(bytes)) });
   } catch (error) {
     postMessage({ name, problem: error.message });
   }

@@ -1,0 +1,101 @@
+// The stake tables that a chain has had, as its handovers prove them: docs/receipts.md.
+
+import { type Electorate, type Header, readCertificate, readHeader, verifyCertificate } from "./certificate.js";
+import type { Genesis } from "./genesis.js";
+import { parseObject } from "./json.js";
+import { type Table, applyChange, readChange } from "./table.js";
+import { Invalid, Reader, check, equal, fromBase64, fromHex, toHex } from "./wire.js";
+
+/** MissingHandover means that a proof names a later table than is known. It may be genuine or forged: extend the history, and try again. */
+export class MissingHandover extends Invalid {
+  override name = "MissingHandover";
+
+  constructor(readonly have: number, readonly need: number) {
+    super(`it names the stake table of epoch ${need}, and the handovers known here reach only epoch ${have}`);
+  }
+}
+
+/** An Entry is a table, with the height and time of the block that handed over to it. */
+interface Entry { table: Table; height: bigint; timeMs: bigint; handover?: Uint8Array }
+
+const format = "tidewater handovers 1";
+
+/** An electorate is 2n for epoch n alone, and 2n - 1 for it jointly with the one before. */
+export const epochOf = (electorate: number): number => Math.ceil(electorate / 2);
+
+/** History only grows. A table that it has seen retire proves nothing about later blocks. */
+export class History {
+  private readonly entries: Entry[];
+
+  /** onExtend is called after each new handover, or each file or page of them. */
+  onExtend?: () => void;
+
+  constructor(private readonly genesis: Genesis) {
+    this.entries = [{ table: genesis, height: 0n, timeMs: 0n }];
+  }
+
+  /** The table in force. */
+  get latest(): Table {
+    return this.entries.at(-1)!.table;
+  }
+
+  /** extend checks handovers, oldest first, and adds those that are new. If one is false, those before it stay. */
+  extend(handovers: Uint8Array[]): void {
+    const before = this.latest;
+    try {
+      for (const handover of handovers) this.add(handover);
+    } finally {
+      if (this.latest !== before) this.onExtend?.();
+    }
+  }
+
+  private add(handover: Uint8Array): void {
+    const { change, header, seal } = Reader.whole(handover, "a handover", (reader) => (
+      { change: readChange(reader), header: readHeader(reader), seal: readCertificate(reader) }
+    ));
+    if (this.entries.some(({ table }) => equal(table.id, change.id))) return;
+    const last = this.entries.at(-1)!;
+    const table = applyChange(last.table, change);
+    check(header.electorate === 2 * table.epoch - 1, "the handover's block is not voted on by both tables");
+    check(header.height > last.height && header.timeMs >= last.timeMs, "the handover's block does not come after the last one's");
+    verifyCertificate(this.genesis.chainId, [last.table, table], seal, "seal", header);
+    this.entries.push({ table, height: header.height, timeMs: header.timeMs, handover });
+  }
+
+  /** read extends the history with the text of handovers.json. The file needs no trust, since all of it is checked. */
+  read(text: string): void {
+    const file = parseObject(text, "the file of handovers");
+    check(file.format === format && Array.isArray(file.handovers), "this is not a file of handovers");
+    check(file.chain_id === toHex(this.genesis.chainId), "the handovers are of another network");
+    this.extend(file.handovers.map((each: unknown) => fromHex(each, "a handover")));
+  }
+
+  /** write gives the text of handovers.json. */
+  write(): string {
+    const handovers = this.entries.slice(1).map((each) => toHex(each.handover!));
+    return `${JSON.stringify({ format, chain_id: toHex(this.genesis.chainId), handovers }, undefined, 2)}\n`;
+  }
+
+  /** fetch extends the history with all that a node has. ask makes one ListHandovers call, in JSON. */
+  async fetch(ask: (request: string) => Promise<string>): Promise<void> {
+    for (let had; had !== this.latest;) {
+      had = this.latest;
+      const page = JSON.parse(await ask(JSON.stringify({ afterEpoch: had.epoch })));
+      this.extend((page.handovers ?? []).map(({ proof }: { proof: string }) => fromBase64(proof)));
+      if (!page.more) return;
+    }
+  }
+
+  /** electorateOf gives the table that votes on a header, or the two. It throws unless the header is within their term. */
+  electorateOf({ electorate, height, timeMs }: Header): Electorate {
+    const epoch = epochOf(electorate);
+    if (epoch > this.latest.epoch) throw new MissingHandover(this.latest.epoch, epoch);
+    const place = this.entries.findIndex(({ table }) => table.epoch === epoch);
+    check(place >= 0, `the table of epoch ${epoch} was never in force`);
+    const voting = this.entries.slice(place - (electorate % 2), place + 1);
+    const successor = this.entries.at(place + 1);
+    check(voting[0].height === 0n || height > voting[0].height, `the table of epoch ${epoch} was not yet in force at height ${height}`);
+    check(!successor || (height < successor.height && timeMs <= successor.timeMs), `the table of epoch ${epoch} had retired before this block`);
+    return voting.map(({ table }) => table);
+  }
+}

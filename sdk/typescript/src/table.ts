@@ -1,0 +1,126 @@
+// The stake table of one epoch, and the change that makes the next from it: docs/receipts.md.
+
+import { checkPossession } from "./keys.js";
+import { Reader, check, equal, hash, list, sized, toHex, u32 } from "./wire.js";
+
+export interface Validator {
+  name: string;
+  /** Zero if it has retired, or has yet to join. */
+  stake: bigint;
+  voteKey: Uint8Array;
+  proofOfPossession: Uint8Array;
+  networkKey: Uint8Array;
+  /** Where it serves desks, if it has said so on the chain. */
+  api?: string;
+}
+
+export const parameterNames = [
+  "block_interval_ms", "committee_seats", "sequential_iterations", "parallel_iterations", "iteration_timeout_ms",
+  "max_iteration_timeout_ms", "emergency_wait_ms", "clock_tolerance_ms", "roll_call", "relay_stake_percent",
+  "minimum_relays", "uplinks",
+  "collectors", "max_block_batches", "max_block_bytes", "checkpoint_interval", "ref_window_ms", "refs_kept",
+] as const;
+
+export type Parameters = Record<(typeof parameterNames)[number], number>;
+
+export interface Table {
+  /** Its number and its id. Those of the genesis are 0 and the chain's id. */
+  epoch: number;
+  id: Uint8Array;
+  validators: Validator[];
+  totalStake: bigint;
+  parameters: Parameters;
+  /** The numbers of the validators that keep a ledger, largest first. Only they serve desks. */
+  relays: number[];
+}
+
+export function makeTable(epoch: number, id: Uint8Array, validators: Validator[], parameters: Parameters): Table {
+  const totalStake = validators.reduce((total, each) => total + each.stake, 0n);
+  check(totalStake > 0n, "no validator has any stake");
+  return { epoch, id, validators, totalStake, parameters, relays: chooseRelays(validators, totalStake, parameters) };
+}
+
+const validatorsPerRelay = 16;
+
+/** chooseRelays takes the largest validators until they hold their share of stake, and are enough in number. */
+function chooseRelays(validators: Validator[], totalStake: bigint, parameters: Parameters): number[] {
+  const largestFirst = holders(validators).sort((a, b) => Number(validators[b].stake - validators[a].stake));
+  const atLeast = Math.max(parameters.minimum_relays, Math.floor(largestFirst.length / validatorsPerRelay));
+  const needed = totalStake * BigInt(parameters.relay_stake_percent);
+  const relays: number[] = [];
+  let held = 0n;
+  for (const validator of largestFirst) {
+    if (relays.length >= atLeast && held * 100n >= needed) break;
+    relays.push(validator);
+    held += validators[validator].stake;
+  }
+  return relays;
+}
+
+/** holders gives the numbers of the validators that have stake. */
+export const holders = (validators: Validator[]): number[] => [...validators.keys()].filter((index) => validators[index].stake > 0n);
+
+export interface Change { epoch: number; base: Uint8Array; amendments: Uint8Array[]; id: Uint8Array }
+
+const maxAmendments = 1024;
+const maxValidators = 16_384;
+
+export function readChange(reader: Reader): Change {
+  const [epoch, base, amendments] = [reader.u32(), reader.hash(), reader.list(maxAmendments, reader.sized)];
+  return { epoch, base, amendments, id: hash("tidewater/change", u32(epoch), base, list(amendments, (each) => [sized(each)])) };
+}
+
+/** A Draft is a table while a change is being made to it. Its rows are replaced, never modified. */
+interface Draft { validators: Validator[]; parameters: Parameters }
+
+/**
+ * applyChange gives the table that a change would make. It leaves the amendments' authority to the seal that
+ * follows. But it checks every proof of possession, since a key without one could forge that very seal.
+ */
+export function applyChange(base: Table, change: Change): Table {
+  check(equal(change.base, base.id) && change.epoch > base.epoch, `the handover to epoch ${change.epoch} does not follow epoch ${base.epoch}`);
+  const draft = { validators: [...base.validators], parameters: base.parameters };
+  for (const amendment of change.amendments) {
+    const reader = new Reader(amendment, "an amendment");
+    const [kind, , terms] = [reader.u8(), reader.u64(), reader.sized()];
+    check(kind in amend, `an amendment is of kind ${kind}, which is perhaps of a later protocol version than this client's`);
+    amend[kind](draft, new Reader(terms, "an amendment"));
+  }
+  return makeTable(change.epoch, change.id, draft.validators, draft.parameters);
+}
+
+const concernsOnlyOperators = () => {};
+
+const amend: Record<number, (draft: Draft, terms: Reader) => void> = {
+  1: function setStakes(draft, terms) {
+    terms.list(maxValidators, () => draft.validators.push({ name: terms.text(), stake: terms.varint(), ...readKeys(terms) }));
+    terms.list(maxValidators, () => update(draft, Number(terms.varint()), { stake: terms.varint() }));
+  },
+  2: concernsOnlyOperators,
+  3: function upgrade(draft, terms) {
+    terms.take(12); // the version and the earliest height
+    draft.parameters = Object.fromEntries(parameterNames.map((name) => [name, name === "roll_call" ? terms.u8() : terms.u32()])) as Parameters;
+  },
+  4: function rotateKeys(draft, terms) {
+    update(draft, Number(terms.varint()), readKeys(terms));
+  },
+  5: concernsOnlyOperators,
+  6: function convict(draft, terms) {
+    terms.take(statementSize);
+    update(draft, terms.u32(), { stake: 0n });
+  },
+};
+
+export const statementSize = 53;
+
+function readKeys(terms: Reader): Omit<Validator, "name" | "stake"> {
+  const [voteKey, proofOfPossession, networkKey] = [terms.take(96), terms.take(48), terms.take(32)];
+  const [, api] = [terms.text(), terms.text(), terms.text()]; // for peers, for desks, and the region
+  checkPossession({ name: `with the new key ${toHex(voteKey).slice(0, 16)}`, voteKey, proofOfPossession });
+  return { voteKey, proofOfPossession, networkKey, api: api || undefined };
+}
+
+function update({ validators }: Draft, index: number, values: Partial<Validator>): void {
+  check(index < validators.length, `there is no validator ${index}`);
+  validators[index] = { ...validators[index], ...values };
+}

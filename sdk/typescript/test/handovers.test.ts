@@ -1,0 +1,66 @@
+import assert from "node:assert/strict";
+import { copyFileSync, mkdtempSync, readFileSync, rmSync } from "node:fs";
+import { tmpdir } from "node:os";
+import { join } from "node:path";
+import { test } from "node:test";
+import { Client, Invalid, MissingHandover, Verifier, relayNodes } from "../src/index.js";
+import { loadVerifier } from "../src/pinned.js";
+import { genesis, inRepository } from "./files.js";
+
+/** The Go verifier takes the same steps. */
+const steps: { name: string; verdict: string; handover?: string; compact?: string }[] =
+  JSON.parse(readFileSync(inRepository("receipt/testdata/cases/changes.json"), "utf8"));
+const savedByGo = readFileSync(inRepository("receipt/testdata/cases/handovers.json"), "utf8");
+const verifier = new Verifier(genesis);
+
+function judge(check: () => void): string {
+  try {
+    check();
+    return "accepted";
+  } catch (error) {
+    if (!(error instanceof Invalid)) throw error;
+    return error instanceof MissingHandover ? "too short" : "refused";
+  }
+}
+
+for (const { name, verdict, handover, compact } of steps) {
+  const bytes = Buffer.from(handover ?? compact!, "base64");
+  test(`${verdict}: ${name}`, () => {
+    assert.equal(judge(() => (handover ? verifier.history.extend([bytes]) : verifier.verify(bytes))), verdict);
+  });
+}
+
+test("a client whose relays have all gone finds the new ones, and pins their table", async (t) => {
+  const directory = mkdtempSync(join(tmpdir(), "tidewater-"));
+  t.after(() => rmSync(directory, { recursive: true }));
+  copyFileSync(inRepository("receipt/testdata/cases/genesis.json"), join(directory, "genesis.json"));
+  const { compact } = steps.find((step) => step.name === "a block of the new table")!;
+  const { instruction } = verifier.verify(Buffer.from(compact!, "base64"));
+  const proofs: string[] = JSON.parse(savedByGo).handovers.map((each: string) => Buffer.from(each, "hex").toString("base64"));
+  const addresses = ["validator,api", ...genesis.validators.map((_, index) => `${index},https://founder-${index}`)].join("\n");
+
+  // The founders only give the first handover. The newcomer gives the others, a page at a time.
+  const post = async (url: string, body: string) => {
+    const isNewcomer = url.startsWith("https://newcomer.example/");
+    if (url.endsWith("/Submit")) return isNewcomer ? JSON.stringify({ statuses: [{ stage: "STAGE_FINAL", receipt: compact }] }) : Promise.reject(new Error("no relay"));
+    const page = isNewcomer ? [0, 1, 3].indexOf(JSON.parse(body).afterEpoch) : 0;
+    return JSON.stringify({ handovers: [{ proof: proofs[page] }], more: isNewcomer && page < 2 });
+  };
+  const client = new Client({ verifier: loadVerifier(join(directory, "genesis.json")), nodes: { addresses }, post });
+  const signatures = instruction.signatures.map((signer) => ({ ...signer, signature: new Uint8Array(64) }));
+  assert.equal((await client.submit({ ...instruction, signatures })).block.height, 13n);
+
+  await client.fetchHandovers("https://newcomer.example");
+  assert.equal(readFileSync(join(directory, "handovers.json"), "utf8"), savedByGo);
+  const { latest } = loadVerifier(join(directory, "genesis.json")).history;
+  assert.deepEqual(relayNodes(latest, addresses).sort(), [1, 2, 3, 4, 5, 6].map((index) => `https://founder-${index}`));
+});
+
+test("a client asks the node whose receipt names a later table", async () => {
+  const { compact } = steps.find((step) => step.name === "a block of the table in force")!;
+  const { instruction } = verifier.verify(Buffer.from(compact!, "base64"));
+  const handovers = JSON.parse(savedByGo).handovers.map((each: string) => ({ proof: Buffer.from(each, "hex").toString("base64") }));
+  const post = async (url: string) => JSON.stringify(url.endsWith("/Submit") ? { statuses: [{ stage: "STAGE_FINAL", receipt: compact }] } : { handovers });
+  const signatures = instruction.signatures.map((signer) => ({ ...signer, signature: new Uint8Array(64) }));
+  assert.equal((await new Client({ genesis, nodes: ["https://node"], post }).submit({ ...instruction, signatures })).block.height, 99n);
+});
