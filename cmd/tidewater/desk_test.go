@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/tidewater-clearing/tidewater/internal/cli/clitest"
+	"github.com/tidewater-clearing/tidewater/internal/must"
 	"github.com/tidewater-clearing/tidewater/internal/validator/api/apitest"
 	"github.com/tidewater-clearing/tidewater/internal/validator/config"
 	"github.com/tidewater-clearing/tidewater/internal/validator/ledger/ledgertest"
@@ -186,6 +187,12 @@ func TestAFileCanBeSentAgain(t *testing.T) {
 	expect("submit good.csv --key 1.key --json", `"settled": 300, "unmatched": 0, "refused": 1, "rejected": 1, "unknown": 0`, "2 of 302")
 	expect("positions --key 2.key --account 7", apitest.Bond+" 300", "")
 	expect("verify kept/line-3.json", "ref r1 ", "")
+	for range 2 {
+		expect("submit good.csv --key 1.key --receipts all.jsonl", "300 settled", "2 of 302")
+		expect("verify --quiet all.jsonl", "301 verified", "")
+	}
+	clitest.WriteText(t, ".", "edited.jsonl", strings.Replace(string(must.Get(os.ReadFile("all.jsonl"))), `"ref":"r7"`, `"ref":"r8"`, 1))
+	expect("verify --quiet edited.jsonl", `NOT VERIFIED error ref: the file says "r8"`, "1 of 301")
 
 	clitest.WriteText(t, ".", "chain.csv", "ref,kind,from_member,from_account,to_member,to_account,isin,quantity\n"+
 		"new,ISSUE,,,1,8,GB0002634946,3\nsell,FOP,1,8,2,0,GB0002634946,3\n")

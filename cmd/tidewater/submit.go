@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -13,6 +14,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/cli"
 	"github.com/tidewater-clearing/tidewater/internal/desk/bulk"
+	"github.com/tidewater-clearing/tidewater/internal/desk/receiptfile"
 )
 
 func newSubmitCommand() *cobra.Command {
@@ -32,7 +34,7 @@ Lines settle independently and in any order, unless --in-order is given.
 After an interruption, run the same command again: no line can settle twice, and each gets its
 first receipt. That is also how to learn what became of those that were unmatched. The exit status
 is 0 only if every line settled or is unmatched.`,
-		Example: "  tidewater submit monday.csv --key desk.key --receipts monday",
+		Example: "  tidewater submit monday.csv --key desk.key --receipts monday.jsonl",
 		Args:    cobra.ExactArgs(1),
 		RunE:    func(command *cobra.Command, paths []string) error { return f.submit(command, paths[0]) },
 	}
@@ -40,8 +42,8 @@ is 0 only if every line settled or is unmatched.`,
 	flags.StringArrayVar(&f.keys, "key", nil, "your key `FILE`; repeat it for each other member that signs")
 	flags.BoolVar(&f.options.InOrder, "in-order", false, "wait for each line's receipt before sending the next, which takes seconds a line")
 	flags.DurationVar(&f.options.Life, "expires-in", waitsForOthers, "a line that has not settled by then never will")
-	flags.StringVar(&f.receipts, "receipts", "", "save the receipts in this `DIR`, as line-N.json")
 	f.addBookFlag(command)
+	flags.StringVar(&f.receipts, "receipts", "", "add the receipts to this `PATH`: one file if it ends in .jsonl, or else a directory of line-N.json")
 	f.addFlags(command)
 	cli.Require(command, "key")
 	return command
@@ -56,6 +58,8 @@ type fileSubmission struct {
 	options  bulk.Options
 
 	tally tally
+	// allReceipts is set if they go into one file.
+	allReceipts *receiptfile.Writer
 }
 
 type tally struct {
@@ -75,10 +79,13 @@ type lineOutcome struct {
 	Error   string `json:"error,omitempty"`
 }
 
-func (f *fileSubmission) submit(command *cobra.Command, path string) error {
+func (f *fileSubmission) submit(command *cobra.Command, path string) (err error) {
 	lines, err := f.read(path)
 	if err != nil {
 		return err
+	}
+	if f.allReceipts != nil {
+		defer func() { err = errors.Join(err, f.allReceipts.Close()) }()
 	}
 	f.tally, f.options.Patience = tally{Unknown: len(lines), Lines: make([]lineOutcome, len(lines))}, f.timeout
 	f.options.Progress = func(answered int) { command.PrintErrf("%d of %d answered\n", answered, len(lines)) }
@@ -118,7 +125,9 @@ func (f *fileSubmission) read(path string) ([]bulk.Line, error) {
 	if err != nil {
 		return nil, fmt.Errorf("nothing was sent, since %s has faults:\n%w", path, err)
 	}
-	if f.receipts != "" {
+	if strings.HasSuffix(f.receipts, receiptfile.Extension) {
+		f.allReceipts, err = receiptfile.Append(f.receipts)
+	} else if f.receipts != "" {
 		err = os.MkdirAll(f.receipts, 0o755)
 	}
 	return lines, err
@@ -143,6 +152,9 @@ func (f *fileSubmission) note(answer bulk.Answer) error {
 		t.Unmatched++
 	default:
 		t.Refused++
+	}
+	if f.allReceipts != nil {
+		return f.allReceipts.Add(r)
 	}
 	if f.receipts == "" {
 		return nil

@@ -11,13 +11,14 @@ import (
 
 	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/internal/cli"
+	"github.com/tidewater-clearing/tidewater/internal/desk/receiptfile"
 	"github.com/tidewater-clearing/tidewater/receipt"
 )
 
 // verification is the flags of the verify command, and its count of what it has checked.
 type verification struct {
-	genesis, handovers string
-	json, checkKeys    bool
+	genesis, handovers     string
+	json, checkKeys, quiet bool
 
 	verifier        *receipt.Verifier
 	checked, failed int
@@ -32,6 +33,7 @@ func newVerifyCommand() *cobra.Command {
 table has changed, that also takes handovers.json, which is looked for beside the genesis file.
 
 A receipt is a JSON file or the compact form that the API gives; - reads standard input.
+A file may hold many, one to a line, as "tidewater submit --receipts FILE.jsonl" writes them.
 What "tidewater authorisation" saves is verified likewise, with its signatures.
 The exit status is 0 only if every receipt is genuine. A genuine receipt may be of a refusal: read its outcome.`,
 		Example: "  tidewater verify --genesis genesis.json T-1001.json",
@@ -42,6 +44,7 @@ The exit status is 0 only if every receipt is genuine. A genuine receipt may be 
 	flags.StringVar(&v.genesis, "genesis", "genesis.json", "the network's genesis `FILE`")
 	flags.StringVar(&v.handovers, "handovers", "", handoversUsage)
 	flags.BoolVar(&v.checkKeys, "check-keys", false, "also check the validators' proofs of possession; do so once for a genesis file that is new to you")
+	flags.BoolVar(&v.quiet, "quiet", false, "print only those that fail, and then the count")
 	flags.BoolVar(&v.json, "json", false, "print a JSON object for each receipt")
 	return command
 }
@@ -51,13 +54,15 @@ func (v *verification) run(command *cobra.Command, paths []string) error {
 		return err
 	}
 	for _, path := range paths {
-		fields, err := verifyFile(v.verifier, path, command.InOrStdin())
-		if err := v.report(command.OutOrStdout(), path, fields, err); err != nil {
+		if err := v.verifyFile(command, path); err != nil {
 			return err
 		}
 	}
 	if v.failed > 0 {
 		return fmt.Errorf("%d of %d did not verify", v.failed, v.checked)
+	}
+	if v.quiet && !v.json {
+		fmt.Fprintf(command.OutOrStdout(), "%d verified\n", v.checked)
 	}
 	return nil
 }
@@ -87,6 +92,8 @@ func (v *verification) report(output io.Writer, name string, fields []receipt.Fi
 	v.checked++
 	if fault != nil {
 		v.failed++
+	} else if v.quiet {
+		return nil
 	}
 	if missing, short := errors.AsType[*receipt.MissingHandoverError](fault); short {
 		fault = v.explain(missing)
@@ -109,25 +116,37 @@ func (v *verification) explain(missing *receipt.MissingHandoverError) error {
 		missing.Need, state, extend)
 }
 
-// verifyFile returns what a file proves.
-func verifyFile(verifier *receipt.Verifier, path string, input io.Reader) ([]receipt.Field, error) {
+// verifyFile reports on each proof in a file. It fails only if it can't print.
+func (v *verification) verifyFile(command *cobra.Command, path string) error {
+	input, output := command.InOrStdin(), command.OutOrStdout()
 	if path != "-" {
 		file, err := os.Open(path)
 		if err != nil {
-			return nil, err
+			return v.report(output, path, nil, err)
 		}
 		defer file.Close()
 		input = file
 	}
-	data, err := io.ReadAll(io.LimitReader(input, receipt.MaxSize+1))
+	err := receiptfile.Read(input, func(line int, data []byte) error {
+		fields, err := v.verify(data)
+		if line > 0 {
+			return v.report(output, fmt.Sprint(path, ":", line), fields, err)
+		}
+		return v.report(output, path, fields, err)
+	})
 	if err != nil {
-		return nil, err
+		return v.report(output, path, nil, err)
 	}
+	return nil
+}
+
+// verify returns what a proof proves.
+func (v *verification) verify(data []byte) (_ []receipt.Field, err error) {
 	var proof interface{ Fields() []receipt.Field }
 	if receipt.IsAuthorisation(data) {
-		proof, err = verifier.VerifyAuthorisation(data)
+		proof, err = v.verifier.VerifyAuthorisation(data)
 	} else {
-		proof, err = verifier.Verify(data)
+		proof, err = v.verifier.Verify(data)
 	}
 	if err != nil {
 		return nil, err

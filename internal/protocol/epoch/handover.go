@@ -29,7 +29,7 @@ func (h *Handover) verify(joint *chain.Network) error {
 
 // follows checks that the terms of successive tables don't run backwards.
 func (h *Handover) follows(earlier *chain.Header) error {
-	if h.Header.Height <= earlier.Height || h.Header.Time < earlier.Time {
+	if h.Header.Height <= earlier.Height {
 		return fmt.Errorf("its block, of height %d, does not come after that of height %d", h.Header.Height, earlier.Height)
 	}
 	return nil

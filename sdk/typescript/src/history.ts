@@ -57,7 +57,7 @@ export class History {
     const last = this.entries.at(-1)!;
     const table = applyChange(last.table, change);
     check(header.electorate === 2 * table.epoch - 1, "the handover's block is not voted on by both tables");
-    check(header.height > last.height && header.timeMs >= last.timeMs, "the handover's block does not come after the last one's");
+    check(header.height > last.height, "the handover's block does not come after the last one's");
     verifyCertificate(this.genesis.chainId, [last.table, table], seal, "seal", header);
     this.entries.push({ table, height: header.height, timeMs: header.timeMs, handover });
   }

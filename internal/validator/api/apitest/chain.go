@@ -43,6 +43,8 @@ type Chain struct {
 	stepping sync.Mutex
 	tip      *chain.Block
 	batches  []*mempool.Batch
+	// changingTo is the epoch of the last change that was started.
+	changingTo uint32
 
 	mutex   sync.Mutex
 	pending [][]byte
@@ -67,7 +69,7 @@ func Start(t testing.TB, nodes int, adjustments ...func(*genesis.File)) *Chain {
 	c.Network = chaintest.New(t, slices.Repeat([]uint64{1}, nodes), adjustments...)
 	c.tip = c.Origin.Block
 	for i := range nodes {
-		c.Nodes = append(c.Nodes, c.startNode(stake.Index(i)))
+		c.Nodes = append(c.Nodes, c.startNode(stake.Index(i), c.NetworkKeys[i]))
 	}
 	return c
 }
@@ -108,6 +110,7 @@ func (c *Chain) Step() {
 	final := chain.FinalBlock{}
 	if c.tip.Height > 0 {
 		final = c.Finalize(c.tip, block)
+		c.handOver(block, final.Finality)
 	}
 	var nodes sync.WaitGroup
 	for _, node := range c.Nodes {
@@ -146,6 +149,7 @@ func (c *Chain) propose(results chain.Results) (*chain.Block, []*mempool.Batch) 
 	}
 	block := c.Child(c.tip, results, digests...)
 	block.Time = uint64(time.Now().UnixMilli())
+	c.nameNext(&block.Header)
 	block.Validation = c.Certify(c.ValidationFor(&block.Header))
 	return block, batches
 }

@@ -2,6 +2,7 @@ package apitest
 
 import (
 	"context"
+	"crypto/ed25519"
 	"net"
 	"sync"
 	"sync/atomic"
@@ -61,7 +62,7 @@ type Node struct {
 	kill   context.CancelFunc
 }
 
-func (c *Chain) startNode(self stake.Index) *Node {
+func (c *Chain) startNode(self stake.Index, networkKey ed25519.PrivateKey) *Node {
 	listener := must.Get(net.Listen("tcp", "127.0.0.1:0"))
 	storage := must.Get(store.Open(disk.NewMemory(), "data", store.Options{}))
 	n := &Node{Address: listener.Addr().String(), chain: c, ledger: must.Get(replica.Open(replica.Config{Store: storage, Network: c.Network.Network, Opening: c.opening}))}
@@ -76,7 +77,7 @@ func (c *Chain) startNode(self stake.Index) *Node {
 	}})
 	var serving sync.WaitGroup
 	serving.Go(func() {
-		must.Do(n.server.Serve(n.ctx, pausingListener{listener, n}, api.TLS{NetworkKey: c.NetworkKeys[self]}, pages.Handler()))
+		must.Do(n.server.Serve(n.ctx, pausingListener{listener, n}, api.TLS{NetworkKey: networkKey}, pages.Handler()))
 	})
 	c.t.Cleanup(func() {
 		n.kill()

@@ -1,0 +1,117 @@
+package client
+
+import (
+	"fmt"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/internal/must"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
+	"github.com/tidewater-clearing/tidewater/internal/validator/api/apitest"
+	"github.com/tidewater-clearing/tidewater/receipt"
+)
+
+// settleUntil makes one transfer after another, until one is in a block of an epoch's own table.
+func settleUntil(t *testing.T, c *Client, network *apitest.Chain, number uint32) (receipts []*receipt.Receipt) {
+	t.Helper()
+	for len(receipts) == 0 || receipts[len(receipts)-1].Electorate != chain.Alone(number) {
+		r, err := c.Transfer(testContext(t), network.Transfer(fmt.Sprintf("%p %d %d", c, number, len(receipts)), 1))
+		if err != nil || r.Outcome != instruction.Settled {
+			t.Fatalf("got %+v, %v", r, err)
+		}
+		receipts = append(receipts, r)
+	}
+	return receipts
+}
+
+// moveEveryone retires validator 0, has 1 move and replace its keys, and adds 2. Nodes 2 and 3 are the new ones.
+func moveEveryone(network *apitest.Chain) []*epoch.Amendment {
+	moved, newcomer := network.AddNode(1, "moved"), network.Newcomer("newcomer", 1)
+	newcomer.Addresses.API = network.AddNode(2, "newcomer").Address
+	return []*epoch.Amendment{
+		network.Ordered(&epoch.SetStakes{Newcomers: []epoch.Newcomer{newcomer}, Stakes: []epoch.Stake{{Validator: 0}}}),
+		network.Rotate(1, "moved", func(k *epoch.RotateKeys) { k.Addresses.API = moved.Address }),
+	}
+}
+
+func TestItFollowsTheRelaysThroughAChangeAndPinsTheHandover(t *testing.T) {
+	t.Parallel()
+	network := apitest.Start(t, 2)
+	founders := nodesOf(network)
+	amendments := moveEveryone(network)
+	network.Run(testInterval)
+	options := Options{Genesis: network.Genesis, Nodes: founders, Handovers: filepath.Join(t.TempDir(), "handovers.json")}
+	c := startClient(t, options)
+	receipts := settleUntil(t, c, network, 0)
+	network.StartChange(amendments...)
+	receipts = append(receipts, settleUntil(t, c, network, 1)...)
+	eventually(t, "it has only the new relays", func() bool {
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		return len(c.links) == 2 && !slices.ContainsFunc(c.links, func(l *link) bool {
+			return !l.working || l.node.Address == founders[0].Address || l.node.Address == founders[1].Address
+		})
+	})
+	c.Close()
+
+	offline := must.Get(receipt.NewVerifier(network.Genesis))
+	must.Succeed(t, offline.LoadHandovers(options.Handovers))
+	for _, r := range receipts {
+		must.Get(offline.Verify(r.Compact()))
+	}
+	// The founders still answer with their old keys, as a thief of those would.
+	_, err := startClient(t, options).Connect(founders[1]).Status(testContext(t))
+	if err == nil || !strings.Contains(err.Error(), "has been replaced") {
+		t.Errorf("a replaced key: %v", err)
+	}
+	// A desk that has only the genesis, and is told of the newcomer.
+	settleUntil(t, startClient(t, Options{Genesis: network.Genesis, Nodes: []Node{{Address: network.Nodes[3].Address}}}), network, 1)
+}
+
+func TestItFindsThatALeafHasBecomeARelayWhenItsRelaysHaveGone(t *testing.T) {
+	t.Parallel()
+	network := apitest.Start(t, 12)
+	network.Run(testInterval)
+	nodes := nodesOf(network)
+	network.Nodes[1].Fail(apitest.Killed)
+	byName := startClient(t, Options{Genesis: network.Genesis, Nodes: []Node{nodes[1], nodes[11]}})
+	network.StartChange(network.Ordered(&epoch.SetStakes{Stakes: []epoch.Stake{{Validator: 11, Amount: 5}}}))
+	settleUntil(t, byName, network, 1)
+	settleUntil(t, startClient(t, Options{Genesis: network.Genesis, Nodes: []Node{{Address: nodes[11].Address}}}), network, 1)
+	byName.mutex.Lock()
+	defer byName.mutex.Unlock()
+	if !byName.includesHonest(stake.SetOf(10, 11)) || byName.includesHonest(stake.SetOf(0, 1, 2, 3)) {
+		t.Error("it still weighs objections by the old stakes")
+	}
+}
+
+func TestAHeightThatARetiredTableMadeUpIsForgotten(t *testing.T) {
+	t.Parallel()
+	network := apitest.Start(t, 1)
+	network.Run(testInterval)
+	c := warmClient(t, network, nodesOf(network))
+	c.mutex.Lock()
+	c.final = 1 << 40
+	c.mutex.Unlock()
+	network.StartChange(network.Ordered(&epoch.SetStakes{Stakes: []epoch.Stake{{Validator: 0, Amount: 2}}}))
+	settleUntil(t, c, network, 1)
+}
+
+func TestItFetchesEveryPageOfHandoversEvenFromANodeThatIsCatchingUp(t *testing.T) {
+	t.Parallel()
+	const changes = 260
+	network := apitest.Start(t, 1)
+	for i := range uint64(changes) {
+		network.Change(2*i+2, network.Ordered(&epoch.SetStakes{Stakes: []epoch.Stake{{Validator: 0, Amount: i + 1}}}))
+	}
+	network.Nodes[0].Fail(apitest.CatchingUp)
+	c := startClient(t, Options{Genesis: network.Genesis, Nodes: nodesOf(network)})
+	if err := c.FetchHandovers(testContext(t)); err != nil || c.Verifier().Epoch() != changes {
+		t.Errorf("it reached epoch %d: %v", c.Verifier().Epoch(), err)
+	}
+}

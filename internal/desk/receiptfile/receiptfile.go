@@ -1,0 +1,116 @@
+// Package receiptfile keeps many receipts in one file, as JSON Lines. Each line
+// is a whole receipt, so one can be cut out and shown without the others.
+package receiptfile
+
+import (
+	"bufio"
+	"bytes"
+	"crypto/sha256"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+
+	"github.com/tidewater-clearing/tidewater/receipt"
+)
+
+// Extension ends the name of such a file.
+const Extension = ".jsonl"
+
+// lineStart opens every line that a Writer writes.
+const lineStart = `{"format":"tidewater receipt 1",`
+
+// A Writer adds receipts to a file. It never removes one, since a node may have pruned it since.
+type Writer struct {
+	file *os.File
+	// held names the receipts in the file, so that a command that is run again adds only what is new.
+	held map[[sha256.Size]byte]bool
+}
+
+// Append opens a file, or makes it. It drops a last line that an interrupted run left unfinished.
+func Append(path string) (*Writer, error) {
+	file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE|os.O_APPEND, 0o644)
+	if err != nil {
+		return nil, err
+	}
+	w := &Writer{file: file, held: map[[sha256.Size]byte]bool{}}
+	if err := w.readBack(); err != nil {
+		file.Close()
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return w, nil
+}
+
+func (w *Writer) readBack() error {
+	lines, whole := bufio.NewReader(w.file), int64(0)
+	for number := 1; ; number++ {
+		line, err := lines.ReadBytes('\n')
+		name, isReceipt := nameOf(line)
+		switch {
+		case err != nil && err != io.EOF:
+			return err
+		case isReceipt && err == nil:
+			w.held[name], whole = true, whole+int64(len(line))
+		case isReceipt: // All that it lacks is its newline.
+			w.held[name] = true
+			_, err = w.file.WriteString("\n")
+			return err
+		case err == io.EOF && (bytes.HasPrefix(line, []byte(lineStart)) || bytes.HasPrefix([]byte(lineStart), line)):
+			return w.file.Truncate(whole)
+		default:
+			return fmt.Errorf("line %d is not a receipt", number)
+		}
+	}
+}
+
+// nameOf leaves out the finality proof, since two nodes may prove one block with different signers.
+func nameOf(line []byte) (name [sha256.Size]byte, isReceipt bool) {
+	var fields struct {
+		Block     string `json:"block_hash"`
+		Inclusion string `json:"inclusion"`
+	}
+	if json.Unmarshal(line, &fields) != nil || fields.Inclusion == "" {
+		return name, false
+	}
+	return sha256.Sum256([]byte(fields.Block + fields.Inclusion)), true
+}
+
+// Add writes a receipt, unless the file has it.
+func (w *Writer) Add(r *receipt.Receipt) error {
+	line, err := r.MarshalJSON()
+	name, _ := nameOf(line)
+	if err != nil || w.held[name] {
+		return err
+	}
+	w.held[name] = true
+	_, err = w.file.Write(append(line, '\n'))
+	return err
+}
+
+// Close returns once all is on the disk.
+func (w *Writer) Close() error { return errors.Join(w.file.Sync(), w.file.Close()) }
+
+// Read passes on each receipt of a file, unverified, with the number of its line. A file of any other kind,
+// such as one receipt in either form, is passed on whole as line 0. The bytes are good only during the call.
+func Read(file io.Reader, each func(line int, data []byte) error) error {
+	var head bytes.Buffer
+	if _, err := io.CopyN(&head, file, receipt.MaxSize+1); err != nil && err != io.EOF {
+		return err
+	}
+	first, rest, _ := bytes.Cut(head.Bytes(), []byte("\n"))
+	if _, isReceipt := nameOf(first); !isReceipt || len(bytes.TrimSpace(rest)) == 0 && head.Len() <= receipt.MaxSize {
+		return each(0, head.Bytes())
+	}
+	lines := bufio.NewScanner(io.MultiReader(&head, file))
+	lines.Buffer(nil, receipt.MaxSize+1)
+	for number := 1; lines.Scan(); number++ {
+		if len(bytes.TrimSpace(lines.Bytes())) == 0 {
+			continue
+		}
+		if err := each(number, lines.Bytes()); err != nil {
+			return err
+		}
+	}
+	return lines.Err()
+}
