@@ -15,7 +15,7 @@ import clock
 from record import Verdict, is_quorum, share
 
 VALIDATE, ATTEST, SEAL = 2, 4, 5
-Header = namedtuple("Header", "height iteration parent parent_iteration time_ms contents outcomes state hash")
+Header = namedtuple("Header", "height iteration parent parent_iteration time_ms contents outcomes state electorate next hash")
 Certificate = namedtuple("Certificate", "statement signers")
 
 
@@ -33,17 +33,18 @@ class Reader(io.BytesIO):
         return byte if byte < 128 else byte - 128 + 128 * self.varint()
 
     def header(self):
-        raw = self.read(152)
-        return Header(*struct.unpack(">QI32sIQ32s32s32s", raw), digest(b"tidewater/header", raw))
+        raw = self.read(161)
+        change = self.read(32 * raw[-1])
+        return Header(*struct.unpack(">QI32sIQ32s32s32sIIx", raw), digest(b"tidewater/header", raw, change))
 
     def certificate(self):
-        statement, bitmap = struct.unpack(">BQI32sI", self.read(49)), int.from_bytes(self.read(self.varint()), "little")
+        statement, bitmap = struct.unpack(">BQI32sII", self.read(53)), int.from_bytes(self.read(self.varint()), "little")
         self.read(48)
         return Certificate(statement, {index for index in range(bitmap.bit_length()) if bitmap >> index & 1})
 
 
 def statement_of(kind, header):
-    return kind, header.height, header.iteration, header.hash, header.parent_iteration
+    return kind, header.height, header.iteration, header.hash, header.parent_iteration, header.electorate
 
 
 def committee(record, header):
