@@ -130,7 +130,7 @@ func TestWhatStandsApartFromTheNodePullsInNoneOfIt(t *testing.T) {
 		"client":                       append([]string{"internal/protocol/access"}, formats...),
 		"internal/lab/audit":           append([]string{"internal/lab/bench/record", "internal/csvfile", "internal/stamps", "internal/lab/workload"}, formats...),
 		"internal/validator/consensus": append([]string{"internal/validator/timer"}, formats...),
-		"internal/validator/ledger":    formats,
+		"internal/validator/ledger":    append([]string{"internal/validator/ledger/netting"}, formats...),
 	} {
 		for _, reached := range graph.reach(t, name) {
 			if strings.HasPrefix(reached, "internal/") && !slices.Contains(allowed, reached) {

@@ -8,7 +8,8 @@
 // whichever has it first. pool.go decides which relays to use; link.go whether one
 // works; submission.go keeps every outstanding instruction with one that does;
 // frontier.go finds out the relays that only say that they do;
-// objections.go decides when to believe a rejection; and handovers.go and
+// objections.go decides when to believe a rejection; parked.go waits for the endings of open trades;
+// and handovers.go and
 // table.go follow the stake table as it changes.
 package client
 
@@ -31,7 +32,7 @@ import (
 
 const (
 	defaultCopies = 2
-	// maxOutstanding bounds the instructions without an answer. It is over ten
+	// maxOutstanding bounds the instructions that have had no step or answer. It is over ten
 	// seconds' worth at 50,000 a second.
 	maxOutstanding = 1 << 20
 )
@@ -153,7 +154,7 @@ func (c *Client) run() {
 		c.mutex.Lock()
 		now := time.Now()
 		c.reviewLinks(now)
-		answers := c.reviewSubmissions(now)
+		answers := c.reviewParked(c.reviewSubmissions(now), now)
 		c.mutex.Unlock()
 		c.deliver(answers)
 		select {
@@ -220,31 +221,39 @@ func rejected(fault error) error {
 }
 
 // A SubmitOption changes how one instruction is submitted.
-type SubmitOption func(*route)
+type SubmitOption func(*submitOptions)
+
+type submitOptions struct {
+	route
+	onStep func(receipt.Step)
+}
 
 // Via sends the first try to the n-th of the connected relays, counting round, so
 // that tries with different n start at different nodes.
 func Via(n int) SubmitOption {
-	return func(r *route) { *r = route{fixed: true, slot: uint(n) % poolSize} }
+	return func(o *submitOptions) { o.route = route{fixed: true, slot: uint(n) % poolSize} }
 }
 
 // Submit sends a signed instruction on its way. It blocks only while about a
 // million are outstanding. Unless it returns an error, it calls done exactly
 // once, on one of the client's goroutines, which done must not hold up.
 //
-// done gets a verified receipt for the same sender, ref and terms (and, if it says
-// Expired, the same expiry); or a
+// done gets the verified receipt of an ending, and never of a step: see OnStep. It is for the same
+// sender, ref and terms (and, if it says Expired, the same expiry). Or it gets a
 // *RejectedError, ErrPruned, ErrTooOld or ErrDisputed; or, if ctx or the client ends first, an error
 // that leaves the outcome open. The client never gives up by itself.
 func (c *Client) Submit(ctx context.Context, in *instruction.Instruction, done func(*receipt.Receipt, error), options ...SubmitOption) error {
 	if fault := in.Validate(); fault != nil {
 		return rejected(fault)
 	}
-	var via route
+	var chosen submitOptions
 	for _, option := range options {
-		option(&via)
+		option(&chosen)
 	}
 	entry := &item{ctx: ctx, encoded: in.Encode(), done: done}
+	if chosen.onStep != nil {
+		entry.teller = &teller{onStep: chosen.onStep}
+	}
 	select {
 	case c.room <- struct{}{}:
 	case <-ctx.Done():
@@ -256,40 +265,85 @@ func (c *Client) Submit(ctx context.Context, in *instruction.Instruction, done f
 		<-c.room
 		return ErrClosed
 	}
-	c.add(entry, via)
+	c.add(entry, chosen.route)
 	return nil
 }
 
-// Transfer signs a copy of the instruction with each of the signers, submits
-// it, and waits for its receipt. A refusal is a receipt too: see its Outcome.
+// SubmitForFirst is Submit for those who won't wait for a trade that stays open. done gets the
+// first receipt that comes, which may be a step.
+func (c *Client) SubmitForFirst(ctx context.Context, in *instruction.Instruction, done func(*receipt.Receipt, error), options ...SubmitOption) error {
+	ctx, abandon := context.WithCancel(ctx)
+	var once sync.Once
+	first := func(r *receipt.Receipt, err error) {
+		once.Do(func() { done(r, err) })
+		abandon()
+	}
+	err := c.Submit(ctx, in, first, append(slices.Clip(options), OnStep(func(step receipt.Step) { first(step.Receipt, nil) }))...)
+	if err != nil {
+		abandon()
+	}
+	return err
+}
+
+// Transfer signs a copy of the instruction with each of the signers, submits it, and waits
+// for its ending, however long it stays open. A refusal is a receipt too: see its Outcome.
 func (c *Client) Transfer(ctx context.Context, in *instruction.Instruction, signers ...instruction.Signer) (*receipt.Receipt, error) {
+	return wait(ctx, c.signed(in, signers), c.Submit)
+}
+
+// Instruct is Transfer for those who won't wait for a trade that stays open. It returns the
+// first receipt that comes, which may be a step.
+func (c *Client) Instruct(ctx context.Context, in *instruction.Instruction, signers ...instruction.Signer) (*receipt.Receipt, error) {
+	return wait(ctx, c.signed(in, signers), c.SubmitForFirst)
+}
+
+func (c *Client) signed(in *instruction.Instruction, signers []instruction.Signer) *instruction.Instruction {
 	signed := *in
 	for _, signer := range signers {
-		signed.Sign(c.network.ID, signer)
+		signed.Sign(c.ChainID(), signer)
 	}
-	answered := make(chan answer, 1)
-	err := c.Submit(ctx, &signed, func(r *receipt.Receipt, err error) { answered <- answer{receipt: r, err: err} })
-	if err != nil {
+	return &signed
+}
+
+// wait submits an instruction, and returns its one answer.
+func wait[Receipt any](ctx context.Context, in *instruction.Instruction,
+	submit func(context.Context, *instruction.Instruction, func(*Receipt, error), ...SubmitOption) error) (*Receipt, error) {
+	var answer *Receipt
+	failure := make(chan error, 1)
+	if err := submit(ctx, in, func(r *Receipt, err error) { answer = r; failure <- err }); err != nil {
 		return nil, err
 	}
 	select {
-	case a := <-answered:
-		return a.receipt, a.err
+	case err := <-failure:
+		return answer, err
 	case <-ctx.Done():
 		return nil, ctx.Err()
 	}
 }
 
-// An answer is decided under the mutex and delivered outside it.
+// An answer is decided under the mutex and delivered outside it. It does any of three things.
 type answer struct {
+	freesRoom bool
+	// done gets an ending or an error. Without done, teller gets a step.
 	done    func(*receipt.Receipt, error)
+	teller  *teller
 	receipt *receipt.Receipt
 	err     error
 }
 
 func (c *Client) deliver(answers []answer) {
 	for _, a := range answers {
-		<-c.room
-		a.done(a.receipt, a.err)
+		if a.freesRoom {
+			<-c.room
+		}
+		switch {
+		case a.done != nil && a.teller != nil:
+			a.teller.end()
+			fallthrough
+		case a.done != nil:
+			a.done(a.receipt, a.err)
+		case a.teller != nil:
+			a.teller.tell(a.receipt)
+		}
 	}
 }

@@ -298,9 +298,9 @@ func TestViaChoosesTheFirstNode(t *testing.T) {
 	defer c.mutex.Unlock()
 	first := map[*link]bool{}
 	for n := range 3 {
-		s := new(submission)
-		Via(n)(&s.route)
-		first[c.choose(s, time.Now())] = true
+		var options submitOptions
+		Via(n)(&options)
+		first[c.choose(&submission{route: options.route}, time.Now())] = true
 	}
 	if len(first) != 3 {
 		t.Errorf("three tries started at %d nodes", len(first))

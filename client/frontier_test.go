@@ -7,6 +7,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/receipt"
 )
 
@@ -102,7 +103,7 @@ func (m *model) hasSpread(s *submission) bool {
 func (m *model) finalize(now time.Time) {
 	block := &receipt.Block{Height: m.final + 1, Time: uint64(now.Add(m.skew - modelDecision).UnixMilli())}
 	for _, s := range m.block {
-		m.accept(nil, claim{submission: s, item: s.items[0], receipt: &receipt.Receipt{Block: block}}, now)
+		m.accept(nil, claim{submission: s, item: s.items[0], receipt: &receipt.Receipt{Outcome: instruction.Settled, Block: block}}, now)
 		m.worst = max(m.worst, now.Sub(m.submitted[s]))
 	}
 	m.advance(block, now)
@@ -326,7 +327,7 @@ func TestFirstCopiesGoToTheRelayThatLastDeliveredAlone(t *testing.T) {
 		s.route.fixed, s.route.slot = true, uint(index)
 		m.sendCopy(s, now)
 		m.onSpread(m.links[index], s.number)
-		m.accept(nil, claim{submission: s, item: s.items[0], receipt: &receipt.Receipt{Block: &receipt.Block{Height: 1}}}, now)
+		m.accept(nil, claim{submission: s, item: s.items[0], receipt: &receipt.Receipt{Outcome: instruction.Settled, Block: &receipt.Block{Height: 1}}}, now)
 		if m.choose(new(submission), now) != m.links[index] {
 			t.Errorf("they don't go to relay %d", index)
 		}

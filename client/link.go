@@ -200,6 +200,9 @@ func (c *Client) onAcknowledgement(l *link, acknowledgement *v1.Acknowledgement)
 	for _, index := range acknowledgement.Pruned {
 		objections[index] = ErrPruned
 	}
+	for _, index := range acknowledgement.Open {
+		objections[index] = errStepPruned
+	}
 	return c.onObjections(l, s, objections)
 }
 

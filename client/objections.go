@@ -13,6 +13,9 @@ import (
 // A node objects to an instruction by rejecting it, or by saying that its receipt
 // has been pruned or that it is too old, which are treated alike. None comes with a proof, so one node's word is not enough.
 
+// errStepPruned is ErrPruned for an instruction that is still open. It is no answer, but only a reason to wait.
+var errStepPruned = errors.New("the newest step has been pruned")
+
 // onObjections believes at once only what the client can check for itself.
 func (c *Client) onObjections(l *link, s *submission, objections map[uint32]error) (answers []answer, _ error) {
 	certain := map[uint32]error{}
@@ -27,9 +30,16 @@ func (c *Client) onObjections(l *link, s *submission, objections map[uint32]erro
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	for index, objection := range objections {
-		if it := s.items[index]; certain[index] != nil {
+		switch it := s.items[index]; {
+		case certain[index] != nil:
 			answers = c.conclude(answers, s, it, nil, certain[index])
-		} else if !it.answered.Load() {
+		case it.answered.Load(), it.parked && objection == errStepPruned:
+		case it.parked:
+			c.unpark(s, it)
+		case objection == errStepPruned:
+			it.saidOpen = true
+			s.object(l, it, ErrPruned)
+		default:
 			s.object(l, it, objection)
 		}
 	}

@@ -190,7 +190,8 @@ func (n *Connection) Positions(ctx context.Context, signer instruction.Signer) (
 
 // A Status says how far the first instruction with some ref has come.
 type Status struct {
-	// Stage is final exactly if there is a Receipt. Any other is a node's word.
+	// Stage is final exactly if Receipt is an ending. If it is a step, the stage is open: that the
+	// step is the newest is a node's word, as is any stage without a receipt.
 	Stage   v1.Stage
 	Height  uint64
 	Receipt *receipt.Receipt
@@ -198,14 +199,21 @@ type Status struct {
 
 func (s Status) ended() bool { return s.Receipt != nil && s.Receipt.Outcome.Ended() }
 
+// isAhead ranks two statuses that are not endings. A step's receipt outranks anybody's word.
+func (s Status) isAhead(other Status) bool {
+	if s.Receipt != nil || other.Receipt != nil {
+		return other.Receipt == nil || s.Receipt != nil && s.Height > other.Height
+	}
+	return s.Stage > other.Stage
+}
+
 // Status looks up one of the signer's refs. It asks every connected relay, since only
 // those that were sent an instruction know that it is pending.
 func (c *Client) Status(ctx context.Context, signer instruction.Signer, ref string) (Status, error) {
 	return c.poll(ctx, signer, ref, 0)
 }
 
-// Await waits for the last receipt of one of the signer's refs: for an
-// unmatched instruction, the one that says how it ended.
+// Await waits for the ending of one of the signer's refs.
 func (c *Client) Await(ctx context.Context, signer instruction.Signer, ref string) (*receipt.Receipt, error) {
 	for {
 		status, err := c.poll(ctx, signer, ref, pollTime)
@@ -251,7 +259,7 @@ func (c *Client) poll(ctx context.Context, signer instruction.Signer, ref string
 			failures = append(failures, next.err)
 		case next.answer.ended():
 			return next.answer, nil
-		case next.answer.Stage > best.Stage:
+		case next.answer.isAhead(best):
 			best = next.answer
 			defer time.AfterFunc(wait+queryStagger, cancel).Stop()
 		}
@@ -296,14 +304,20 @@ func (n *Connection) lookUp(ctx context.Context, signer instruction.Signer, ref 
 	if len(response.Statuses) != 1 {
 		return Status{}, fmt.Errorf("%w: %d statuses for one ref", ErrForged, len(response.Statuses))
 	}
-	switch status := response.Statuses[0]; status.Stage {
-	case v1.Stage_STAGE_UNKNOWN, v1.Stage_STAGE_PENDING, v1.Stage_STAGE_ATTESTED:
-		return Status{Stage: status.Stage, Height: status.Height}, nil
+	status, proof := response.Statuses[0], response.Statuses[0].Receipt
+	if status.Stage == v1.Stage_STAGE_OPEN {
+		proof = status.StepReceipt
 	}
-	if len(response.Statuses[0].Receipt) == 0 {
+	switch status.Stage {
+	case v1.Stage_STAGE_UNKNOWN, v1.Stage_STAGE_PENDING, v1.Stage_STAGE_ATTESTED, v1.Stage_STAGE_OPEN:
+		if len(proof) == 0 {
+			return Status{Stage: status.Stage, Height: status.Height}, nil
+		}
+	}
+	if len(proof) == 0 {
 		return Status{}, ErrPruned
 	}
-	r, err := proven(ctx, n, n.client.receipts.Verify, response.Statuses[0].Receipt)
+	r, err := proven(ctx, n, n.client.receipts.Verify, proof)
 	if err != nil {
 		return Status{}, err
 	}
@@ -311,6 +325,9 @@ func (n *Connection) lookUp(ctx context.Context, signer instruction.Signer, ref 
 	// receipt too, but it is not the answer.
 	if r.Instruction.Sender() != signer.Member || r.Instruction.Ref != ref || r.Outcome == instruction.RefUsed {
 		return Status{}, fmt.Errorf("%w: the receipt is of another instruction", ErrForged)
+	}
+	if !r.Outcome.Ended() {
+		return Status{v1.Stage_STAGE_OPEN, r.Height, r}, nil
 	}
 	return Status{v1.Stage_STAGE_FINAL, r.Height, r}, nil
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
@@ -50,7 +51,7 @@ func (c *Client) onFinal(ctx context.Context, l *link, final *v1.FinalReceipts) 
 	for _, claim := range claims {
 		answers = c.accept(answers, claim, now)
 	}
-	if len(answers) > 0 {
+	if slices.ContainsFunc(answers, func(a answer) bool { return a.freesRoom }) {
 		l.behindSince = now
 		c.frontier.answeredAt = now
 	}
@@ -95,8 +96,11 @@ func (c *Client) accept(answers []answer, claim claim, now time.Time) []answer {
 			l.node.suspect(now)
 		}
 	}
-	if l := claim.submission.soleHolder(); l != nil {
+	if l := claim.submission.soleHolder(); l != nil && !claim.item.parked {
 		l.delivered = max(l.delivered, claim.receipt.Height)
+	}
+	if !claim.receipt.Outcome.Ended() {
+		return append(c.noteOpen(answers, claim.submission, claim.item), answer{teller: claim.item.teller, receipt: claim.receipt})
 	}
 	return c.conclude(answers, claim.submission, claim.item, claim.receipt, nil)
 }

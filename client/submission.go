@@ -36,6 +36,11 @@ type item struct {
 	done    func(*receipt.Receipt, error)
 	// answered is set under the mutex. Reading it without saves verifying a receipt twice.
 	answered atomic.Bool
+	teller   *teller // nil if nobody wants its steps
+	// parked says that it is open in the ledger. A roomless item has given back its place among the outstanding.
+	parked, roomless bool
+	// saidOpen says that a node which has pruned its newest step has said that it is open.
+	saidOpen bool
 
 	objectors stake.Set
 	objection error // a *RejectedError, or else forgotten
@@ -54,7 +59,8 @@ type submission struct {
 	number uint64
 	route  route
 	items  []*item
-	open   int // items not yet answered
+	// open counts the items that have had no step or answer, and waiting those that are parked.
+	open, waiting int
 	// forming lasts until it is first sent, or full. Until then it takes more items.
 	forming  bool
 	disputed bool // some node objects to an item
@@ -86,6 +92,7 @@ type outbox struct {
 	// usualSpread is the smoothed time from sending a first copy to hearing that it has spread.
 	usualSpread time.Duration
 	frontier    frontier
+	parking
 }
 
 func (o *outbox) spreadTime() time.Duration {
@@ -259,7 +266,9 @@ func (o *outbox) abandon(answers []answer, s *submission, reason func(*item) err
 		if it.answered.Load() {
 			continue
 		}
-		if err := reason(it); err != nil {
+		if err := reason(it); err == ErrPruned && it.saidOpen {
+			answers = o.noteOpen(answers, s, it)
+		} else if err != nil {
 			answers = o.conclude(answers, s, it, nil, err)
 		}
 	}
@@ -271,17 +280,46 @@ func (o *outbox) conclude(answers []answer, s *submission, it *item, r *receipt.
 	if it.answered.Swap(true) {
 		return answers
 	}
+	var a answer
+	if it.parked {
+		s.waiting--
+		o.forgetIfDone(s)
+	} else {
+		a = o.leaveQueue(s, it)
+	}
+	a.done, a.teller, a.receipt, a.err = it.done, it.teller, r, err
+	return append(answers, a)
+}
+
+// leaveQueue takes an item that has had its first step or its answer.
+func (o *outbox) leaveQueue(s *submission, it *item) answer {
 	s.open--
+	if it.objection != nil {
+		it.objection = nil
+		s.recount()
+	}
 	if s.open == 0 {
 		o.finishForming(s)
-		delete(o.submissions, s.number)
 		for i := range s.copies {
 			s.copies[i].release(s)
 		}
-		s.copies = nil
+		if s.waiting > 0 {
+			o.park(s, time.Now())
+		} else {
+			s.copies = nil
+		}
+		o.forgetIfDone(s)
 	}
-	if it.objection != nil {
-		s.recount()
+	return answer{freesRoom: !it.roomless}
+}
+
+func (o *outbox) forgetIfDone(s *submission) {
+	if s.open+s.waiting > 0 {
+		return
 	}
-	return append(answers, answer{it.done, r, err})
+	delete(o.submissions, s.number)
+	for i := range s.copies {
+		s.copies[i].release(s)
+	}
+	s.copies = nil
 }

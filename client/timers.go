@@ -50,6 +50,10 @@ const (
 	// banTime keeps a node away that sent something provably false, or is no relay.
 	banTime = 10 * time.Minute
 
+	// renewTime is the least time after which another relay is asked for an open instruction's ending. It is
+	// what a desk loses if all that hold it withhold the ending, and only then.
+	renewTime = 30 * time.Second
+
 	// queryStagger is how long one node has to answer a query before another is asked too.
 	queryStagger = 500 * time.Millisecond
 	// queryTimeout is how long any node has, beyond what it was asked to wait.

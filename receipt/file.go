@@ -28,7 +28,7 @@ func (r *Receipt) Fields() []Field {
 	return slices.Concat(
 		describeOutcome(r.Outcome),
 		Describe(&r.Instruction),
-		describeProgress(r.Progress),
+		DescribeProgress(r.Progress),
 		[]Field{
 			{"height", decimal(r.Height)},
 			{"iteration", decimal(uint64(r.Iteration))},

@@ -2,6 +2,17 @@ package receipt
 
 import "github.com/tidewater-clearing/tidewater/instruction"
 
+// A Step is the receipt of an instruction that stays open. Its Outcome is never an ending.
+type Step struct{ *Receipt }
+
+// Step returns the receipt as a step, if it is one.
+func (r *Receipt) Step() (Step, bool) {
+	if r.Outcome.Ended() {
+		return Step{}, false
+	}
+	return Step{r}, true
+}
+
 // describeOutcome gives a step no field called outcome, so that a program which
 // reads only that field can't take a step for an ending.
 func describeOutcome(outcome instruction.Outcome) []Field {
@@ -27,20 +38,22 @@ func describeSchedule(s instruction.Schedule) (fields fieldList) {
 	fields.add(s.Traded != 0, "trade_date", s.Traded.String())
 	fields.add(s.Due != 0, "due", formatTime(s.Due))
 	fields.add(s.GiveUp != 0, "give_up", formatTime(s.GiveUp))
-	fields.add(s.Wait, "wait", "yes")
-	fields.add(s.Hold, "hold", "yes")
-	fields.add(s.Partial, "partial", "yes")
+	fields.add(s.Wait, "wait", "true")
+	fields.add(s.Hold, "hold", "true")
+	fields.add(s.Partial, "partial", "true")
 	fields.add(s.Priority != instruction.Normal, "priority", s.Priority.String())
 	return fields
 }
 
-func describeProgress(p instruction.Progress) (fields fieldList) {
+// DescribeProgress lists what there is to say of a trade beyond its outcome or step.
+func DescribeProgress(p instruction.Progress) []Field {
+	var fields fieldList
 	fields.add(p.Moved.Quantity != 0, "moved_quantity", decimal(p.Moved.Quantity))
 	fields.add(p.Moved.Amount != 0, "moved_amount", decimal(p.Moved.Amount))
 	fields.add(p.Total.Quantity != p.Moved.Quantity, "total_quantity", decimal(p.Total.Quantity))
 	fields.add(p.Total.Amount != p.Moved.Amount, "total_amount", decimal(p.Total.Amount))
 	fields.add(p.Held != 0, "held_by", p.Held.String())
 	fields.add(p.Cancelling != 0, "cancellation_requested_by", p.Cancelling.String())
-	fields.add(p.Netted, "netted", "yes")
+	fields.add(p.Netted, "netted", "true")
 	return fields
 }

@@ -63,7 +63,7 @@ func (p *proposal) propose(command *cobra.Command, amendment *epoch.Amendment) e
 	case draft.Lacks() != "":
 		return fmt.Errorf("%s must sign too: write a --draft for them to cosign, or give another --key", draft.Lacks())
 	}
-	return p.send(command, &draft.Instruction, nil)
+	return p.send(command, &draft.Instruction)
 }
 
 // loadEpoch returns the latest that the file of handovers proves.

@@ -39,11 +39,12 @@ The file holds no secret. But anyone can submit it once it is fully signed, unti
 			case draft.Lacks() != "":
 				return fmt.Errorf("nothing was sent: %s must still sign", draft.Lacks())
 			}
-			return d.send(command, &draft.Instruction, nil)
+			return d.send(command, &draft.Instruction)
 		},
 	}
 	command.Flags().StringVar(&key, "key", "", "sign with this key `FILE`")
 	command.Flags().BoolVar(&submit, "submit", false, "submit it, and wait for a verified receipt")
+	d.addNoWait(command)
 	d.addFlags(command)
 	return command
 }

@@ -94,18 +94,18 @@ func TestMatching(t *testing.T) {
 	_, expect := openDesk(t)
 	expect("fund --key 2.key --ref F --to 2/0 --currency USD --amount 1", "outcome settled", "")
 	expect("deliver --key 2.key --ref A"+trade, "", "for member 1 to send")
-	expect("deliver --key 1.key --ref A --no-wait"+trade, "outcome unmatched", "")
+	expect("deliver --key 1.key --ref A --no-wait"+trade, "status open step unmatched", "")
 	expect("deliver --key 1.key --ref A --timeout 2s"+trade, "", "may still settle")
-	expect("unmatched --key 1.key", "member 2 to receive A 1/0 2/0", "")
-	expect("unmatched --key 2.key --json", `"ref": "A"`, "")
-	expect("unmatched --key 2.key --counterparty 3", "0 unmatched", "")
+	expect("trades --key 1.key", "member 2 to receive A 1/0 2/0", "")
+	expect("trades --key 2.key --json", `"ref": "A"`, "")
+	expect("trades --key 2.key --counterparty 3", "0 open", "")
 	var seller sync.WaitGroup
 	seller.Go(func() { expect("deliver --key 1.key --ref A"+trade, "outcome settled kind DELIVER", "") })
 	expect("receive --key 2.key --ref B"+trade, "outcome settled kind RECEIVE", "")
 	seller.Wait()
 
 	expect("cancel --key 1.key --ref late --target A", "nothing to cancel", "refused")
-	expect("receive --key 2.key --ref C --no-wait"+trade, "outcome unmatched", "")
+	expect("receive --key 2.key --ref C --no-wait"+trade, "step unmatched", "")
 	expect("cancel --key 2.key --ref D --target C", "outcome settled", "")
 	expect("receive --key 2.key --ref C"+trade, "outcome cancelled", "refused")
 	expect("receive --key 2.key --ref E --expires-in 1s"+trade, "outcome lapsed", "refused")
@@ -184,7 +184,7 @@ func TestAFileCanBeSentAgain(t *testing.T) {
 	}
 	clitest.WriteText(t, ".", "good.csv", file+"short,FOP,1,5,2,7,"+apitest.Bond+",1\nstranger,FOP,1,0,44,7,"+apitest.Bond+",1\n")
 	expect("submit good.csv --key 1.key --receipts kept", "line 302 (short): short of securities line 303 (stranger): rejected: to_member", "2 of 302")
-	expect("submit good.csv --key 1.key --json", `"settled": 300, "unmatched": 0, "refused": 1, "rejected": 1, "unknown": 0`, "2 of 302")
+	expect("submit good.csv --key 1.key --json", `"settled": 300, "open": 0, "refused": 1, "rejected": 1, "unknown": 0`, "2 of 302")
 	expect("positions --key 2.key --account 7", apitest.Bond+" 300", "")
 	expect("verify kept/line-3.json", "ref r1 ", "")
 	for range 2 {

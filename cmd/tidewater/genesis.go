@@ -57,6 +57,7 @@ Every validator needs both files. A desk needs only genesis.json.`,
 	flags.TimeVar(&charter.Start, "start", time.Time{}, []string{time.RFC3339}, "when the chain starts, in RFC 3339 (default: now)")
 	cli.AddWeightFlag(flags, &charter.Weights)
 	parameters.Add(flags)
+	cli.AddSettlementFlags(flags, &charter.Settlement, true)
 	flags.BoolVar(&asJSON, "json", false, "print JSON")
 	cli.Require(command, "name", "validators", "members", "out")
 	return command

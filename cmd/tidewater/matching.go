@@ -1,6 +1,8 @@
 package main
 
 import (
+	"strconv"
+
 	"github.com/spf13/cobra"
 
 	"github.com/tidewater-clearing/tidewater/instruction"
@@ -8,50 +10,96 @@ import (
 )
 
 func newDeliverCommand() *cobra.Command {
-	return newOneSidedCommand(instruction.Deliver, "deliver", "receive", "Instruct the seller's side of a delivery versus payment")
+	return newOneSidedCommand(instruction.Deliver, instruction.DeliverFree, "deliver", "receive", "Instruct the seller's side of a trade")
 }
 
 func newReceiveCommand() *cobra.Command {
-	return newOneSidedCommand(instruction.Receive, "receive", "deliver", "Instruct the buyer's side of a delivery versus payment")
+	return newOneSidedCommand(instruction.Receive, instruction.ReceiveFree, "receive", "deliver", "Instruct the buyer's side of a trade")
 }
 
-func newOneSidedCommand(kind instruction.Kind, name, other, short string) *cobra.Command {
+func newOneSidedCommand(againstPayment, free instruction.Kind, name, other, short string) *cobra.Command {
 	var s submission
-	in := instruction.Instruction{Kind: kind}
-	command := s.command(&in, cobra.Command{
-		Use:   name + " --key FILE --ref REF --from MEMBER/ACCOUNT --to MEMBER/ACCOUNT --isin ISIN --quantity N --currency CODE --amount N",
+	in := instruction.Instruction{Kind: againstPayment}
+	command := &cobra.Command{
+		Use:   name + " --key FILE --ref REF --from MEMBER/ACCOUNT --to MEMBER/ACCOUNT --isin ISIN --quantity N (--currency CODE --amount N | --free)",
 		Short: short,
-		Long: short + `. It settles when the other firm runs
-` + other + ` with the same accounts, bond, quantity, currency and amount; the refs may differ.
-Both legs move or neither does, and nothing is reserved meanwhile.
+		Long: short + `. It is matched when the other firm runs ` + other + `
+with the same accounts, bond, quantity, cash and dates; the refs may differ. If there are dates, the
+amounts may differ by the network's tolerance, and the seller's settles. Both legs move or neither
+does, and nothing is reserved meanwhile. It waits if it is short only if both sides ask for that.
 
-The command waits until the instruction is matched, cancelled or lapsed, or for --timeout if that
-is given. Running it again is always safe. The exit status is 0 only if the trade settled, or with
---no-wait if it is unmatched.`,
-		Example: "  tidewater " + name + " --key desk.key --ref T-7 --from 1/10 --to 2/20 --isin US0378331005 --quantity 500 --currency USD --amount 497.50",
-	})
+Running the command again is always safe. The exit status is 0 only if the trade settled, or with
+--no-wait if it is still open.`,
+		Example: "  tidewater " + name + ` --key desk.key --ref T-7 --from 1/10 --to 2/20 --isin US0378331005 --quantity 500 \
+    --currency USD --amount 497.50 --trade-date 2027-01-04 --settlement-date T+1`,
+		Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			if isFree, _ := command.Flags().GetBool("free"); isFree {
+				in.Kind = free
+			}
+			return s.run(command, in)
+		},
+	}
 	requireFrom(command, &in, "the seller's account, which delivers and is paid")
 	requireTo(command, &in, "the buyer's account, which receives and pays")
 	requireSecurities(command, &in)
-	requireCash(command, &in)
-	s.addNoWait(command)
+	addCash(command, &in)
+	command.Flags().Bool("free", false, "no cash is paid for the bonds")
+	s.addSchedule(command)
 	s.addFlags(command, waitsForOthers)
+	command.MarkFlagsRequiredTogether("currency", "amount")
+	command.MarkFlagsOneRequired("amount", "free")
+	command.MarkFlagsMutuallyExclusive("amount", "free")
 	return command
 }
 
 func newCancelCommand() *cobra.Command {
-	var s submission
-	in := instruction.Instruction{Kind: instruction.Cancel}
-	command := s.command(&in, cobra.Command{
+	return newRequestCommand(instruction.Cancel, cobra.Command{
 		Use:   "cancel --key FILE --ref REF --target REF",
-		Short: "Cancel an instruction of yours that is still unmatched",
-		Long: `Cancel a deliver or receive of yours that is still unmatched. The cancellation has a ref and a
-receipt of its own: "settled" means that the target is cancelled. If the match came first, there
-is "nothing to cancel". Either way, status gives the target's receipt.`,
+		Short: "Cancel an open instruction of yours",
+		Long: `Cancel an open instruction of yours. A trade that both sides have agreed to is cancelled only once
+both have asked, and can settle until then: hold it too if it must not.
+
+The cancellation has a ref and a receipt of its own. "settled" means that the target is cancelled.
+If the target ended in another way first, there is "nothing to cancel". While the other side has
+yet to ask, the command waits, unless --no-wait is given.`,
 		Example: "  tidewater cancel --key desk.key --ref T-7-cancel --target T-7",
 	})
-	command.Flags().StringVar(&in.Target, "target", "", "the `REF` of the instruction to cancel")
+}
+
+func newHoldCommand() *cobra.Command {
+	return newRequestCommand(instruction.Hold, cobra.Command{
+		Use:   "hold --key FILE --ref REF --target REF",
+		Short: "Keep an open instruction of yours from settling",
+		Long: `Keep an open instruction of yours from settling, until you release it. It can still be matched,
+be cancelled, and lapse. "settled" means that the hold is in place; if it came too late, the target is "not open".`,
+		Example: "  tidewater hold --key desk.key --ref T-7-hold --target T-7",
+	})
+}
+
+func newReleaseCommand() *cobra.Command {
+	return newRequestCommand(instruction.Release, cobra.Command{
+		Use:     "release --key FILE --ref REF --target REF",
+		Short:   "Release your hold on an instruction",
+		Long:    `Release your hold on an instruction. If it is due, and the other side has no hold on it, it is tried at once.`,
+		Example: "  tidewater release --key desk.key --ref T-7-release --target T-7",
+	})
+}
+
+func newRequestCommand(kind instruction.Kind, help cobra.Command) *cobra.Command {
+	var s submission
+	in := instruction.Instruction{Kind: kind}
+	command := s.command(&in, help)
+	command.Flags().StringVar(&in.Target, "target", "", "the `REF` of the instruction")
+	command.Flags().Func("target-sender", "the `MEMBER` whose ref that is, if you signed another's transfer", func(text string) error {
+		member, err := strconv.ParseUint(text, 10, 64)
+		in.TargetSender = &member
+		return err
+	})
 	cli.Require(command, "target")
+	if kind == instruction.Cancel {
+		s.addNoWait(command)
+	}
 	s.addFlags(command, settlesAtOnce)
 	return command
 }

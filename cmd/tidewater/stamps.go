@@ -55,7 +55,7 @@ func (s *signing) signAfter(err error) error {
 
 // transfer never says that a ref is used by other terms when only the stamp differs: the desk would send them again under a new ref.
 func (d *delivery) transfer(ctx context.Context, c *client.Client, in *instruction.Instruction) (*receipt.Receipt, error) {
-	r, err := c.Transfer(ctx, in)
+	r, err := c.Instruct(ctx, in)
 	if err != nil || r.Outcome != instruction.RefUsed || d.signing == nil {
 		return r, err
 	}
@@ -63,7 +63,7 @@ func (d *delivery) transfer(ctx context.Context, c *client.Client, in *instructi
 	if err := d.signing.signAfter(err); err != nil || len(changed) == 0 {
 		return r, err
 	}
-	return c.Transfer(ctx, in)
+	return c.Instruct(ctx, in)
 }
 
 // latestStamp is the expiry, unless that is further ahead than the ledger allows.

@@ -29,7 +29,8 @@ With a ref, show the status of your instruction:
   unknown   no node that was asked has seen it
   pending   a node has taken it in; nothing is promised
   attested  it is in a block that may yet be replaced
-  final     it has an outcome that can never be undone, and its receipt has been verified`,
+  open      it has had a step, which is shown, and waits for its ending
+  final     it has an ending that can never be undone, and its receipt has been verified`,
 		Example: "  tidewater status --node 127.0.0.1:7401\n  tidewater status T-1001 --key alice.key --wait --receipt T-1001.json",
 		Args:    cobra.MaximumNArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
@@ -46,8 +47,8 @@ With a ref, show the status of your instruction:
 	}
 	flags := command.Flags()
 	flags.StringVar(&q.key, "key", "", "the key `FILE` of the member that sent the instruction")
-	flags.BoolVar(&q.wait, "wait", false, "wait until the instruction has its last outcome")
-	flags.StringVar(&q.receipt, "receipt", "", "if it is final, save the receipt in this `FILE`")
+	flags.BoolVar(&q.wait, "wait", false, "wait until the instruction has its ending")
+	flags.StringVar(&q.receipt, "receipt", "", "if it is open or final, save the receipt in this `FILE`")
 	q.addFlags(command)
 	return command
 }

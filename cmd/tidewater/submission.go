@@ -36,29 +36,24 @@ func (d *delivery) addFlags(command *cobra.Command) {
 }
 
 func (d *delivery) addNoWait(command *cobra.Command) {
-	command.Flags().BoolVar(&d.noWait, "no-wait", false, "if it is unmatched, print the receipt that says so and stop")
+	command.Flags().BoolVar(&d.noWait, "no-wait", false, "if it stays open, print the receipt that says so and stop")
 }
 
-// send submits a signed instruction and prints its receipt. Given the sender's
-// key, it can wait for the match.
-func (d *delivery) send(command *cobra.Command, in *instruction.Instruction, sender *instruction.Signer) error {
+// send submits a signed instruction and prints its receipt.
+func (d *delivery) send(command *cobra.Command, in *instruction.Instruction) error {
 	return d.run(command, func(ctx context.Context, c *client.Client) error {
 		if err := d.getReady(ctx, c); err != nil {
 			return fmt.Errorf("nothing was sent: %w", err)
 		}
 		r, err := d.transfer(ctx, c, in)
-		if err == nil && !r.Outcome.Ended() && !d.noWait && sender != nil {
+		if err == nil && !r.Outcome.Ended() && !d.noWait {
 			if !command.Flags().Changed("timeout") {
 				ctx = command.Context()
 			}
-			if err := saveJSON(d.receipt, r); err != nil {
-				return err
-			}
-			command.PrintErrf("Unmatched at height %d. Waiting for the other side until %s; interrupting does not cancel it.\n", r.Height, formatTime(r.Instruction.Expiry))
-			r, err = c.Await(ctx, *sender, in.Ref)
+			r, err = d.follow(ctx, command, c, in, r)
 		}
 		if err != nil && ctx.Err() != nil {
-			return fmt.Errorf("no outcome yet, and it may still settle: run the same command again to find out (%w)", ctx.Err())
+			return fmt.Errorf("no ending yet, and it may still settle: run the same command again to find out (%w)", ctx.Err())
 		}
 		if err != nil {
 			return adviseOnStamp(err, in)
@@ -88,6 +83,25 @@ func (d *delivery) conclude(command *cobra.Command, c *client.Client, r *receipt
 	return fmt.Errorf("refused: %v", r.Outcome)
 }
 
+// follow shows the steps of an open instruction, from a first one, and returns its ending.
+func (d *delivery) follow(ctx context.Context, command *cobra.Command, c *client.Client, in *instruction.Instruction, first *receipt.Receipt) (*receipt.Receipt, error) {
+	if err := saveJSON(d.receipt, first); err != nil {
+		return nil, err
+	}
+	command.PrintErrf("Waiting for its ending; interrupting does not cancel it.\nheight %d: %v\n", first.Height, first.Outcome)
+	var ending *receipt.Receipt
+	failure := make(chan error, 1)
+	err := c.Submit(ctx, in, func(r *receipt.Receipt, err error) { ending = r; failure <- err }, client.OnStep(func(step receipt.Step) {
+		if step.Height > first.Height || step.Height == first.Height && step.Order > first.Order {
+			command.PrintErrf("height %d: %v\n", step.Height, step.Outcome)
+		}
+	}))
+	if err == nil {
+		err = <-failure
+	}
+	return ending, err
+}
+
 // submission is the flags of every command that builds an instruction from its command line.
 type submission struct {
 	delivery
@@ -98,6 +112,8 @@ type submission struct {
 	life     time.Duration
 	draft    string
 	signOnly bool
+	// schedule has the flags of addSchedule, by the names of their fields.
+	schedule map[string]string
 }
 
 // command returns a command that submits the given instruction, once its flags have filled it in.
@@ -111,7 +127,7 @@ func (s *submission) addFlags(command *cobra.Command, life time.Duration) {
 	flags := command.Flags()
 	flags.StringArrayVar(&s.keys, "key", nil, "your key `FILE`; repeat it for each other member that signs here")
 	flags.StringVar(&s.ref, "ref", "", "your own name for the instruction, of up to 35 characters")
-	flags.DurationVar(&s.life, "expires-in", life, "if it has not settled by then, it never will; a draft has a day")
+	flags.DurationVar(&s.life, "expires-in", life, "if it is not in the ledger by then, it never will be, and without dates or waiting it lapses then; a draft has a day")
 	flags.StringVar(&s.draft, "draft", "", "send nothing, but write this `FILE` for the others to cosign")
 	flags.BoolVar(&s.signOnly, "sign-only", false, "send nothing, but print the body of a Submit request for curl")
 	flags.TimeVar(&s.stamp, "stamp", time.Time{}, []string{time.RFC3339}, "the `TIME` at which it was first signed (default: as noted for this ref, or else now)")
@@ -140,7 +156,7 @@ func (s *submission) run(command *cobra.Command, in instruction.Instruction) err
 	case s.draft != "" || s.signOnly:
 		return s.write(command, draft)
 	}
-	return s.send(command, &draft.Instruction, &signers[0])
+	return s.send(command, &draft.Instruction)
 }
 
 // write postdates the instruction, so that it is not too old at any time before its expiry.
@@ -154,10 +170,13 @@ func (s *submission) write(command *cobra.Command, draft *drafts.Draft) error {
 	return errors.Join(saveJSON(s.draft, draft), printDraft(command.OutOrStdout(), draft, s.json))
 }
 
-func (s *submission) sign(in instruction.Instruction, signers []instruction.Signer) (*drafts.Draft, error) {
+func (s *submission) sign(in instruction.Instruction, signers []instruction.Signer) (_ *drafts.Draft, err error) {
 	in.Ref, in.Expiry = s.ref, time.Now().Add(s.life).UnixMilli()
 	if !s.stamp.IsZero() {
 		in.Stamp = s.stamp.UnixMilli()
+	}
+	if in.Schedule, err = s.readSchedule(); err != nil {
+		return nil, err
 	}
 	if in.Kind.HasBy() {
 		in.By = signers[0].Member

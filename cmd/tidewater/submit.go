@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -26,14 +27,17 @@ func newSubmitCommand() *cobra.Command {
 
 The first line names the columns, in any order; leave out or leave empty those that a kind lacks:
   ref,kind,from_member,from_account,to_member,to_account,isin,quantity,currency,amount,target,stamp
-The kinds are FOP, DVP, DELIVER, RECEIVE, CANCEL, ISSUE, REDEEM, FUND and WITHDRAW.
+The kinds are FOP, DVP, DELIVER, RECEIVE, DELIVER_FREE, RECEIVE_FREE, HOLD, RELEASE, CANCEL,
+PAY, ISSUE, REDEEM, FUND and WITHDRAW.
+A trade may also have these, which mean what deliver's flags do:
+  trade_date,settlement_date,due,give_up,wait,hold,partial,priority
 An amount is in its currency's decimals, such as 497.50.
 
 Lines settle independently and in any order, unless --in-order is given.
 
 After an interruption, run the same command again: no line can settle twice, and each gets its
-first receipt. That is also how to learn what became of those that were unmatched. The exit status
-is 0 only if every line settled or is unmatched.`,
+first receipt. That is also how to learn what became of those that stayed open. The exit status
+is 0 only if every line settled or is open.`,
 		Example: "  tidewater submit monday.csv --key desk.key --receipts monday.jsonl",
 		Args:    cobra.ExactArgs(1),
 		RunE:    func(command *cobra.Command, paths []string) error { return f.submit(command, paths[0]) },
@@ -63,18 +67,19 @@ type fileSubmission struct {
 }
 
 type tally struct {
-	Settled   int           `json:"settled"`
-	Unmatched int           `json:"unmatched"`
-	Refused   int           `json:"refused"`
-	Rejected  int           `json:"rejected"`
-	Unknown   int           `json:"unknown"`
-	Lines     []lineOutcome `json:"lines"`
+	Settled  int           `json:"settled"`
+	Open     int           `json:"open"`
+	Refused  int           `json:"refused"`
+	Rejected int           `json:"rejected"`
+	Unknown  int           `json:"unknown"`
+	Lines    []lineOutcome `json:"lines"`
 }
 
 type lineOutcome struct {
 	Line    int    `json:"line"`
 	Ref     string `json:"ref"`
 	Outcome string `json:"outcome"`
+	Step    string `json:"step,omitempty"`
 	Height  uint64 `json:"height,omitempty"`
 	Error   string `json:"error,omitempty"`
 }
@@ -103,7 +108,7 @@ func (f *fileSubmission) submit(command *cobra.Command, path string) (err error)
 		}
 		if err != nil {
 			err = fmt.Errorf("%w: run the same command again to finish", err)
-		} else if failed := len(lines) - f.tally.Settled - f.tally.Unmatched; failed > 0 {
+		} else if failed := len(lines) - f.tally.Settled - f.tally.Open; failed > 0 {
 			err = fmt.Errorf("%d of %d lines did not settle", failed, len(lines))
 		}
 		return errors.Join(f.print(command), err)
@@ -115,13 +120,17 @@ func (f *fileSubmission) read(path string) ([]bulk.Line, error) {
 	if err != nil {
 		return nil, err
 	}
+	network, err := f.loadGenesis()
+	if err != nil {
+		return nil, err
+	}
 	file, err := os.Open(path)
 	if err != nil {
 		return nil, err
 	}
 	defer file.Close()
 	f.signers = signers
-	lines, err := bulk.Read(file, signers)
+	lines, err := bulk.Read(file, signers, network.Calendar())
 	if err != nil {
 		return nil, fmt.Errorf("nothing was sent, since %s has faults:\n%w", path, err)
 	}
@@ -145,11 +154,12 @@ func (f *fileSubmission) note(answer bulk.Answer) error {
 	}
 	line.Outcome, line.Height = r.Outcome.String(), r.Height
 	t.Unknown--
-	switch r.Outcome {
-	case instruction.Settled:
+	switch {
+	case r.Outcome == instruction.Settled:
 		t.Settled++
-	case instruction.Unmatched:
-		t.Unmatched++
+	case !r.Outcome.Ended():
+		line.Outcome, line.Step = "open", line.Outcome
+		t.Open++
 	default:
 		t.Refused++
 	}
@@ -172,9 +182,9 @@ func (f *fileSubmission) print(command *cobra.Command) error {
 		if line.Error != "" {
 			fmt.Fprintf(output, "line %d (%s): %s: %s\n", line.Line, printable(line.Ref), line.Outcome, printable(line.Error))
 		} else if line.Height > 0 && line.Outcome != instruction.Settled.String() {
-			fmt.Fprintf(output, "line %d (%s): %s\n", line.Line, printable(line.Ref), line.Outcome)
+			fmt.Fprintf(output, "line %d (%s): %s\n", line.Line, printable(line.Ref), cmp.Or(line.Step, line.Outcome))
 		}
 	}
-	_, err := fmt.Fprintf(output, "%d settled, %d unmatched, %d refused, %d rejected, %d unknown\n", t.Settled, t.Unmatched, t.Refused, t.Rejected, t.Unknown)
+	_, err := fmt.Fprintf(output, "%d settled, %d open, %d refused, %d rejected, %d unknown\n", t.Settled, t.Open, t.Refused, t.Rejected, t.Unknown)
 	return err
 }

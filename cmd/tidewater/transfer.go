@@ -34,6 +34,7 @@ the first outcome and moves nothing. The exit status is 0 only if the transfer s
 	requireTo(command, &in, "the account that receives")
 	requireSecurities(command, &in)
 	addCash(command, &in)
+	s.addSchedule(command)
 	s.addFlags(command, settlesAtOnce)
 	command.MarkFlagsRequiredTogether("currency", "amount")
 	return command

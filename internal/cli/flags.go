@@ -115,12 +115,14 @@ type NetworkFlags struct {
 	seed, keepBlocks uint64
 	roundTrips       []time.Duration
 	weights          map[uint64]uint32
+	settlement       genesis.Settlement
 }
 
 // Add declares the flags.
 func (n *NetworkFlags) Add(flags *pflag.FlagSet) {
 	n.parameters.Add(flags)
 	AddWeightFlag(flags, &n.weights)
+	AddSettlementFlags(flags, &n.settlement, false)
 	flags.DurationSliceVar(&n.roundTrips, "round-trips", devnet.DefaultRoundTrips, "added between the pairs of regions on one machine; 0s for none")
 	flags.Uint64Var(&n.keepBlocks, "keep-blocks", 0, "prune all but this many final blocks (default: keep all)")
 	flags.IntVar(&n.observers, "observers", 0, "run this many observers, for the members in turn; a bench's desks then use only them")
@@ -132,7 +134,7 @@ func (n *NetworkFlags) Add(flags *pflag.FlagSet) {
 // Options describes a devnet for a workload.
 func (n *NetworkFlags) Options(founded *workload.Workload) (options devnet.Options, err error) {
 	options = devnet.Options{Dir: n.Dir, Workload: founded, Seed: n.seed, KeepBlocks: n.keepBlocks, Host: n.host, RoundTrips: n.roundTrips, Weights: n.weights}
-	options.Observers = n.observers
+	options.Observers, options.Settlement = n.observers, n.settlement
 	if options.Parameters, err = n.parameters.Parameters(); err != nil || n.hosts == "" {
 		return options, err
 	}

@@ -36,6 +36,7 @@ type Options struct {
 	// faults say what each validator must be ready for; Play plays them.
 	Workload   *workload.Workload
 	Parameters genesis.Parameters
+	Settlement genesis.Settlement
 	// Weights are some members' shares of a block.
 	Weights map[uint64]uint32
 	// Seed derives all keys. Zero means the one that Dir has, or else a new one.

@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"strconv"
 	"syscall"
+	"time"
 
 	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/internal/lab/workload"
@@ -60,6 +61,9 @@ func (s secrets) member(id uint64) config.MemberKey {
 // writeNetwork writes what all validators share, unless it is already there.
 func (c *Cluster) writeNetwork(options Options, secrets secrets, sites []site) (resumed bool, err error) {
 	c.Genesis = newGenesis(options, secrets)
+	if options.Settlement.DayLength != 0 {
+		c.Genesis.Time = c.firstDayBegins(options)
+	}
 	if err := founding.SetWeights(c.Genesis, options.Weights); err != nil {
 		return false, err
 	}
@@ -78,6 +82,17 @@ func (c *Cluster) writeNetwork(options Options, secrets secrets, sites []site) (
 		c.Addresses = append(c.Addresses, site.address(options.Workload.Validators[number].Region))
 	}
 	return resumed, config.WriteAddresses(c.AddressesPath(), c.Addresses)
+}
+
+// firstDayBegins returns the start time of a network with short days, which are counted from it.
+func (c *Cluster) firstDayBegins(options Options) uint64 {
+	if earlier, err := genesis.Load(c.GenesisPath()); err == nil {
+		return earlier.Time
+	}
+	if len(options.Hosts) > 0 { // The machines must agree on it.
+		return uint64(time.Now().Truncate(24 * time.Hour).UnixMilli())
+	}
+	return uint64(time.Now().UnixMilli())
 }
 
 func (c *Cluster) checkSame(options Options, chainID string) (err error) {
@@ -126,7 +141,7 @@ func replaceKey(key interface{ Write(path string) error }, path string) error {
 // newGenesis leaves the start time at zero, so that machines need not agree on
 // one. The first member has every role. BICs are in ZZ, which is no country's code.
 func newGenesis(options Options, secrets secrets) *genesis.File {
-	file := &genesis.File{Name: "devnet", BIC: "TDWRZZ22XXX", Parameters: options.Parameters}
+	file := &genesis.File{Name: "devnet", BIC: "TDWRZZ22XXX", Parameters: options.Parameters, Settlement: options.Settlement}
 	file.Validators = make([]genesis.Validator, len(options.Workload.Validators))
 	inParallel(len(file.Validators), func(number int) error {
 		stake := options.Workload.Validators[number].Stake

@@ -5,6 +5,7 @@
 package bulk
 
 import (
+	"cmp"
 	"encoding/csv"
 	"errors"
 	"fmt"
@@ -13,6 +14,7 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/desk/drafts"
 )
@@ -29,13 +31,13 @@ type Line struct {
 
 // Read checks a whole file, and reports each bad line. There must be at least one
 // signer. The first is the sender of every line that names no other.
-func Read(source io.Reader, signers []instruction.Signer) ([]Line, error) {
+func Read(source io.Reader, signers []instruction.Signer, calendar genesis.Calendar) ([]Line, error) {
 	records := csv.NewReader(source)
 	columns, err := readHeader(records)
 	if err != nil {
 		return nil, fmt.Errorf("line 1: %w", err)
 	}
-	file := reading{columns: columns, signers: signers, refs: map[name]int{}}
+	file := reading{columns: columns, signers: signers, calendar: calendar, refs: map[name]int{}}
 	var faults []error
 	for len(faults) < maxFaults {
 		record, err := records.Read()
@@ -62,10 +64,11 @@ func readHeader(records *csv.Reader) ([]string, error) {
 	if err != nil {
 		return nil, fmt.Errorf("expected the names of the columns: %w", err)
 	}
+	names := append(slices.Clip(drafts.Names), drafts.SettlementDate)
 	for i := range columns {
 		columns[i] = strings.Trim(columns[i], " "+byteOrderMark)
-		if !slices.Contains(drafts.Names, columns[i]) || slices.Contains(columns[:i], columns[i]) {
-			return nil, fmt.Errorf("the column %q is repeated, or is none of %s", columns[i], strings.Join(drafts.Names, ","))
+		if !slices.Contains(names, columns[i]) || slices.Contains(columns[:i], columns[i]) {
+			return nil, fmt.Errorf("the column %q is repeated, or is none of %s", columns[i], strings.Join(names, ","))
 		}
 	}
 	return columns, nil
@@ -77,10 +80,11 @@ type name struct {
 }
 
 type reading struct {
-	columns []string
-	signers []instruction.Signer
-	lines   []Line
-	refs    map[name]int // the line of each
+	columns  []string
+	signers  []instruction.Signer
+	calendar genesis.Calendar
+	lines    []Line
+	refs     map[name]int // the line of each
 }
 
 func (r *reading) add(number int, record []string) error {
@@ -88,7 +92,7 @@ func (r *reading) add(number int, record []string) error {
 	for i, column := range r.columns {
 		fields[column] = strings.TrimSpace(record[i])
 	}
-	if err := toMinorUnits(fields); err != nil {
+	if err := cmp.Or(toMinorUnits(fields), drafts.ResolveDates(fields, r.calendar)); err != nil {
 		return err
 	}
 	const anyExpiry = 1 // The real one is set on signing.

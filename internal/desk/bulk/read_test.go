@@ -4,12 +4,15 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/instruction"
 )
 
 const header = "\ufeffkind,ref,from_member,from_account,to_member,to_account,isin,quantity,currency,amount\n"
 
 var signers = []instruction.Signer{{Member: 1}}
+
+var calendar = new(genesis.File).Calendar()
 
 func TestEveryBadLineIsNamed(t *testing.T) {
 	file, want := header+"FOP,good,1,0,2,0,US0378331005,5,,\n", ""
@@ -24,10 +27,10 @@ func TestEveryBadLineIsNamed(t *testing.T) {
 	} {
 		file, want = file+bad[0]+"\n", want+bad[1]+"\n"
 	}
-	if _, err := Read(strings.NewReader(file), signers); err == nil || err.Error()+"\n" != want {
+	if _, err := Read(strings.NewReader(file), signers, calendar); err == nil || err.Error()+"\n" != want {
 		t.Errorf("got\n%v\nwant\n%s", err, want)
 	}
-	if _, err := Read(strings.NewReader("ref,kind,price\n"), signers); err == nil || !strings.Contains(err.Error(), `line 1: the column "price"`) {
+	if _, err := Read(strings.NewReader("ref,kind,price\n"), signers, calendar); err == nil || !strings.Contains(err.Error(), `line 1: the column "price"`) {
 		t.Errorf("an unknown column gives %v", err)
 	}
 }
@@ -35,7 +38,7 @@ func TestEveryBadLineIsNamed(t *testing.T) {
 func FuzzRead(f *testing.F) {
 	f.Add(header + "FOP,a,1,0,2,0,US0378331005,5,,\nFUND,b,,,2,0,,,USD,1\n")
 	f.Fuzz(func(t *testing.T, file string) {
-		lines, err := Read(strings.NewReader(file), signers)
+		lines, err := Read(strings.NewReader(file), signers, calendar)
 		for _, line := range lines {
 			if err == nil && (line.Instruction.ValidateUnsigned() != nil || line.Instruction.Sender() != 1) {
 				t.Fatalf("%+v passed", line)

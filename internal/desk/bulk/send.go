@@ -30,7 +30,7 @@ type Options struct {
 	Progress func(answered int)
 }
 
-// An Answer is a line's verified receipt, or why it has none.
+// An Answer is the first receipt that a line gets, which is a step if it stays open, or why it has none.
 type Answer struct {
 	// Index is the line's place among those given to Send.
 	Index   int
@@ -99,7 +99,7 @@ func send(ctx context.Context, c *client.Client, lines []Line, options Options, 
 			for _, signer := range lines[index].signers {
 				in.Sign(c.ChainID(), signer)
 			}
-			if err := c.Submit(ctx, &in, func(r *receipt.Receipt, err error) { answers <- Answer{index, r, err} }); err != nil {
+			if err := c.SubmitForFirst(ctx, &in, func(r *receipt.Receipt, err error) { answers <- Answer{index, r, err} }); err != nil {
 				return err
 			}
 		}

@@ -18,8 +18,8 @@ import (
 )
 
 // Names lists the fields that an instruction's terms can have.
-var Names = []string{"ref", "stamp", "kind", "sender", "from_member", "from_account", "to_member", "to_account",
-	"isin", "quantity", "currency", "amount", "target", "subject", "key", "bic", "version", "serial", "role", "asset", "amendment", "unsolicited", "record"}
+var Names = append([]string{"ref", "stamp", "kind", "sender", "from_member", "from_account", "to_member", "to_account",
+	"isin", "quantity", "currency", "amount", "target", "subject", "key", "bic", "version", "serial", "role", "asset", "amendment", "unsolicited", "record", "target_sender"}, scheduleNames...)
 
 // Parse returns a valid, unsigned instruction. An empty field is an absent one.
 // A transfer's sender follows from its accounts. Any other kind's is the sender
@@ -31,7 +31,7 @@ func Parse(fields map[string]string, sender uint64, expiry int64) (instruction.I
 	}
 	r := reader{fields: fields}
 	in := instruction.Instruction{
-		Kind: kind, Ref: fields["ref"], Stamp: r.time("stamp"), Expiry: expiry, Target: fields["target"],
+		Kind: kind, Ref: fields["ref"], Stamp: r.time("stamp"), Expiry: expiry, Target: fields["target"], TargetSender: r.targetSender(), Schedule: r.schedule(),
 		From: instruction.Account{Member: r.number("from_member"), ID: fields["from_account"]},
 		To:   instruction.Account{Member: r.number("to_member"), ID: fields["to_account"]},
 		ISIN: fields["isin"], Quantity: r.number("quantity"), Currency: fields["currency"], Amount: r.number("amount"),
@@ -133,7 +133,7 @@ func (r *reader) compare(in *instruction.Instruction) {
 		delete(unused, field.Name)
 	}
 	for _, name := range slices.Sorted(maps.Keys(unused)) {
-		if unused[name] != "" {
+		if unused[name] != "" && !(in.Kind.IsTrade() && slices.Contains(scheduleNames, name)) {
 			r.fail(name, "has no place in this %v", in.Kind)
 		}
 	}

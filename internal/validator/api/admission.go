@@ -54,7 +54,7 @@ func (s *Server) admit(ctx context.Context, sent submission) ([]arrival, error) 
 	var answered []*watch
 	for _, w := range watches {
 		if a := &arrivals[w.slot.index]; s.recall(a) || a.tooOld {
-			answered = append(answered, w)
+			w.open, answered = a.final && a.place.Open, append(answered, w)
 		} else {
 			fresh = append(fresh, w.encoded)
 		}
@@ -132,18 +132,17 @@ func (s *Server) Submit(ctx context.Context, request *v1.SubmitRequest) (*v1.Sub
 	if err != nil {
 		return nil, overloaded(err.Error())
 	}
-	statuses, err := s.await(ctx, request.WaitMs, len(arrivals), func(i int) (*v1.InstructionStatus, bool, error) {
+	statuses, err := s.await(ctx, request.WaitMs, request.StepsAfterHeight, len(arrivals), func(i int, last *v1.InstructionStatus) (*v1.InstructionStatus, error) {
 		a := &arrivals[i]
 		switch {
 		case a.rejection != nil:
-			return &v1.InstructionStatus{Ref: a.instruction.Ref, Stage: v1.Stage_STAGE_REJECTED, Rejection: a.rejection}, true, nil
-		case a.final || s.recall(a):
-			status, _ := s.finalStatus(a.instruction.Ref, a.place)
-			return status, true, nil
+			return &v1.InstructionStatus{Ref: a.instruction.Ref, Stage: v1.Stage_STAGE_REJECTED, Rejection: a.rejection}, nil
+		case a.final && !a.place.Open || s.recall(a):
+			return s.finalStatus(a.instruction.Ref, a.place, last), nil
 		case a.tooOld:
-			return &v1.InstructionStatus{Ref: a.instruction.Ref, Stage: v1.Stage_STAGE_TOO_OLD}, true, nil
+			return &v1.InstructionStatus{Ref: a.instruction.Ref, Stage: v1.Stage_STAGE_TOO_OLD}, nil
 		}
-		return &v1.InstructionStatus{Ref: a.instruction.Ref, Stage: v1.Stage_STAGE_PENDING}, false, nil
+		return &v1.InstructionStatus{Ref: a.instruction.Ref, Stage: v1.Stage_STAGE_PENDING}, nil
 	})
 	return &v1.SubmitResponse{Statuses: statuses}, err
 }

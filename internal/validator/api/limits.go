@@ -69,6 +69,11 @@ const (
 	maxWatches = 1 << 18
 	// maxWatchesOfOne keeps one member, or copies of one instruction, from taking them all.
 	maxWatchesOfOne = maxWatches / 8
+	// maxFollowers bounds the open instructions whose endings sessions wait for, at about 150 bytes each. One
+	// sender gets room for two desks to follow all that it may have open, and one instruction for a few more.
+	maxFollowers, maxFollowersOfOne, maxFollowersOfName = 1 << 21, 1 << 18, 8
+	// followersSweptPerBlock takes about a millisecond.
+	followersSweptPerBlock = 8192
 	// A watch is forgotten after watchLife heights, since an instruction can fail
 	// to get any outcome, say if its key is replaced. Clients resend far sooner.
 	watchLife = 128
@@ -93,7 +98,7 @@ const (
 // One answer, or one message of a stream.
 const (
 	positionsPerPage = 8192
-	unmatchedPerPage = 2048
+	tradesPerPage    = 2048
 	evidencePerPage  = 256
 	blocksPerPage    = 256
 	handoversPerPage = 256

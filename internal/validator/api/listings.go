@@ -48,11 +48,18 @@ func (s *Server) ListPositions(ctx context.Context, request *v1.ListPositionsReq
 	})
 }
 
-// ListUnmatched implements the schema.
-func (s *Server) ListUnmatched(ctx context.Context, request *v1.ListUnmatchedRequest) (*v1.ListUnmatchedResponse, error) {
-	return listFor(ctx, s, func(member uint64) (*v1.ListUnmatchedResponse, error) {
-		page, err := s.backend.Ledger.ListUnmatched(ledger.Listing{Member: member, Only: request.Counterparty, Token: request.PageToken, Limit: unmatchedPerPage})
-		return &v1.ListUnmatchedResponse{Stage: v1.Stage_STAGE_FINAL, Height: page.Height, Instructions: page.Items, NextPageToken: page.Next}, err
+// ListOpenTrades implements the schema.
+func (s *Server) ListOpenTrades(ctx context.Context, request *v1.ListOpenTradesRequest) (*v1.ListOpenTradesResponse, error) {
+	return listFor(ctx, s, func(member uint64) (*v1.ListOpenTradesResponse, error) {
+		page, err := s.backend.Ledger.ListOpenTrades(ledger.Listing{Member: member, Only: request.Counterparty, Token: request.PageToken, Limit: tradesPerPage})
+		response := &v1.ListOpenTradesResponse{Stage: v1.Stage_STAGE_FINAL, Height: page.Height, NextPageToken: page.Next}
+		for _, open := range page.Items {
+			response.Trades = append(response.Trades, &v1.OpenTrade{
+				Body: open.Body, Step: open.Step.String(), SettledQuantity: open.Progress.Total.Quantity, SettledAmount: open.Progress.Total.Amount,
+				HeldBy: v1.Sides(open.Progress.Held), CancellationRequestedBy: v1.Sides(open.Progress.Cancelling), LapseMs: open.Lapse,
+			})
+		}
+		return response, err
 	})
 }
 

@@ -28,8 +28,8 @@ func (s *Server) GetStatus(ctx context.Context, request *v1.GetStatusRequest) (*
 		return nil, err
 	}
 	defer release()
-	statuses, err := s.await(ctx, request.WaitMs, len(request.Refs), func(i int) (*v1.InstructionStatus, bool, error) {
-		return s.lookUp(name{token.Member, request.Refs[i]})
+	statuses, err := s.await(ctx, request.WaitMs, request.StepsAfterHeight, len(request.Refs), func(i int, last *v1.InstructionStatus) (*v1.InstructionStatus, error) {
+		return s.lookUp(name{token.Member, request.Refs[i]}, last)
 	})
 	if err := cmp.Or(err, s.authorise(token)); err != nil { // The key may have been replaced during the wait.
 		return nil, err
@@ -37,10 +37,10 @@ func (s *Server) GetStatus(ctx context.Context, request *v1.GetStatusRequest) (*
 	return &v1.GetStatusResponse{Statuses: statuses}, nil
 }
 
-// lookUp returns the status of a ref, and whether it is the last. It asks about
+// lookUp returns the status of a ref. It asks about
 // the stages in the order that instructions pass through them, so that one that
 // moves on meanwhile is still found.
-func (s *Server) lookUp(of name) (*v1.InstructionStatus, bool, error) {
+func (s *Server) lookUp(of name, last *v1.InstructionStatus) (*v1.InstructionStatus, error) {
 	status := &v1.InstructionStatus{Ref: of.ref, Stage: v1.Stage_STAGE_UNKNOWN}
 	if s.waiting.has(of) {
 		status.Stage = v1.Stage_STAGE_PENDING
@@ -57,27 +57,39 @@ func (s *Server) lookUp(of name) (*v1.InstructionStatus, bool, error) {
 	}
 	place, final, err := find(of.member, of.ref)
 	if err != nil {
-		return nil, false, connect.NewError(connect.CodeInternal, err)
+		return nil, connect.NewError(connect.CodeInternal, err)
 	}
 	if !final {
-		return status, false, nil
+		return status, nil
 	}
-	status, ended := s.finalStatus(of.ref, place)
-	return status, ended, nil
+	return s.finalStatus(of.ref, place, last), nil
 }
 
-// finalStatus returns the status of a final leaf, and whether it is the last: an
-// unmatched instruction has one more outcome to come.
-func (s *Server) finalStatus(ref string, place replica.Place) (*v1.InstructionStatus, bool) {
+// finalStatus returns the status of a final leaf. A step that is still the one in last is not read again.
+func (s *Server) finalStatus(ref string, place replica.Place, last *v1.InstructionStatus) *v1.InstructionStatus {
 	status := &v1.InstructionStatus{Ref: ref, Stage: v1.Stage_STAGE_FINAL, Height: place.Height}
+	if place.Open {
+		status.Stage = v1.Stage_STAGE_OPEN
+	}
+	if place.Open && last.GetStage() == status.Stage && last.Height == status.Height {
+		return last
+	}
 	outcomes, err := s.backend.Ledger.Excerpt(place.Height, place.Index)
 	if err != nil {
-		return status, true
+		return status
 	}
 	_, outcome := outcomes.Leaf(place.Index)
-	status.Outcome = outcome.String()
-	status.Receipt = receipt.Join(outcomes.Final.Finality.Append(nil), inclusion(outcomes, place.Index))
-	return status, outcome.Ended()
+	proof := receipt.Join(outcomes.Final.Finality.Append(nil), inclusion(outcomes, place.Index))
+	if place.Open {
+		status.Step, status.StepReceipt = outcome.String(), proof
+	} else {
+		status.Outcome, status.Receipt = outcome.String(), proof
+	}
+	return status
+}
+
+func receiptSize(status *v1.InstructionStatus) int {
+	return len(status.GetReceipt()) + len(status.GetStepReceipt())
 }
 
 func inclusion(outcomes *replica.Excerpt, index int) []byte {
@@ -106,8 +118,9 @@ func (s *Server) reserve(ctx context.Context, waitMs uint32, count int) (release
 }
 
 // await looks each instruction up now, after each final block, and when the
-// wait is over, until look says that its status is the last.
-func (s *Server) await(ctx context.Context, waitMs uint32, count int, look func(i int) (*v1.InstructionStatus, bool, error)) (_ []*v1.InstructionStatus, err error) {
+// wait is over, until it has ended, or has had a step above stepsAfter if that is not nil.
+func (s *Server) await(ctx context.Context, waitMs uint32, stepsAfter *uint64, count int,
+	look func(i int, last *v1.InstructionStatus) (*v1.InstructionStatus, error)) (_ []*v1.InstructionStatus, err error) {
 	statuses, last := make([]*v1.InstructionStatus, count), make([]bool, count)
 	deadline := time.Now().Add(time.Duration(waitMs) * time.Millisecond)
 	for {
@@ -116,11 +129,14 @@ func (s *Server) await(ctx context.Context, waitMs uint32, count int, look func(
 			if last[i] {
 				continue
 			}
-			held := len(statuses[i].GetReceipt())
-			statuses[i], last[i], err = look(i)
-			if err := cmp.Or(err, ctx.Err(), hold(ctx, len(statuses[i].GetReceipt())-held)); err != nil {
+			held := receiptSize(statuses[i])
+			statuses[i], err = look(i, statuses[i])
+			if err := cmp.Or(err, ctx.Err(), hold(ctx, receiptSize(statuses[i])-held)); err != nil {
 				return nil, err
 			}
+			stage := statuses[i].Stage
+			last[i] = stage == v1.Stage_STAGE_FINAL || stage == v1.Stage_STAGE_REJECTED || stage == v1.Stage_STAGE_TOO_OLD ||
+				stage == v1.Stage_STAGE_OPEN && stepsAfter != nil && statuses[i].Height > *stepsAfter
 		}
 		if !slices.Contains(last, false) || !time.Now().Before(deadline) {
 			return statuses, s.serving()

@@ -116,7 +116,7 @@ type Server struct {
 func New(backend Backend) *Server {
 	return &Server{
 		backend: backend,
-		waiting: waitingList{watches: map[name]*watch{}, bySender: map[uint64]int{}, sessions: map[*session]bool{}},
+		waiting: waitingList{watches: map[name]*watch{}, bySender: map[uint64]int{}, sessions: map[*session]bool{}, followers: newFollowers()},
 		streams: newLimiter(maxStreams), calls: newLimiter(maxCalls), bytes: newLimiter(maxHeldBytes),
 		awaited: semaphore.NewWeighted(maxAwaited), listing: semaphore.NewWeighted(1),
 		checking: newCheckers(),

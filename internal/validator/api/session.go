@@ -125,6 +125,9 @@ func (s *Server) receive(desk *session, request *v1.SettleRequest, acknowledgeme
 		if err != nil {
 			for _, retry := range retries[height] {
 				acknowledgement.Pruned = append(acknowledgement.Pruned, retry.index)
+				if arrivals[retry.index].place.Open {
+					acknowledgement.Open = append(acknowledgement.Open, retry.index)
+				}
 			}
 		} else if err := desk.sendReceipts(outcomes, retries[height], false); err != nil {
 			return err

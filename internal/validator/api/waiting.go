@@ -25,6 +25,7 @@ type watch struct {
 	session *session // nil if nobody is to be told
 	slot    slot
 	since   uint64 // the final height when it came
+	open    bool   // the ledger had a step for it when it came
 	next    *watch // another of the same name
 }
 
@@ -56,11 +57,12 @@ type match struct {
 // watch is added first, and only then is it looked up in the ledger. If the block is
 // final by then the lookup finds it, and otherwise the watch is there in time.
 type waitingList struct {
-	mutex    sync.Mutex
-	watches  map[name]*watch
-	count    int
-	bySender map[uint64]int // only members pass the admission check
-	sessions map[*session]bool
+	mutex     sync.Mutex
+	watches   map[name]*watch
+	count     int
+	bySender  map[uint64]int // only members pass the admission check
+	sessions  map[*session]bool
+	followers followers
 }
 
 func (l *waitingList) add(watches []*watch) bool {
@@ -78,7 +80,8 @@ func (l *waitingList) add(watches []*watch) bool {
 	return true
 }
 
-// remove goes through each name once, however many of the watches share it.
+// remove goes through each name once, however many of the watches share it. The session of a watch that is
+// for an open instruction follows it from now on, unless a block has ended it since it was looked up.
 func (l *waitingList) remove(watches []*watch) {
 	unwanted := make(map[*watch]bool, len(watches))
 	names := map[name]bool{}
@@ -88,7 +91,12 @@ func (l *waitingList) remove(watches []*watch) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	for of := range names {
-		l.take(of, func(w *watch) bool { return unwanted[w] })
+		l.take(of, func(w *watch) bool {
+			if unwanted[w] && w.open && w.session != nil {
+				l.followers.add(of, follower{w.session, w.slot})
+			}
+			return unwanted[w]
+		})
 	}
 }
 
@@ -133,7 +141,7 @@ func (l *waitingList) leave(s *session) {
 func (l *waitingList) idle() bool {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	return l.count == 0 && len(l.sessions) == 0
+	return l.count+l.followers.count == 0 && len(l.sessions) == 0
 }
 
 // resolve tells every session of a final block, and of its receipts in it.
@@ -142,15 +150,22 @@ func (l *waitingList) resolve(outcomes *replica.Outcomes) {
 	defer l.mutex.Unlock()
 	matches := map[*session][]match{}
 	var in instruction.Instruction
-	for leaf := 0; leaf < outcomes.Len() && l.count > 0; leaf++ {
+	for leaf := 0; leaf < outcomes.Len() && l.count+l.followers.count > 0; leaf++ {
 		body, outcome := outcomes.Leaf(leaf)
-		if in.ParseBody(body) != nil || l.watches[nameOf(&in)] == nil {
+		if in.ParseBody(body) != nil {
+			continue
+		}
+		l.followers.tell(nameOf(&in), outcome, leaf, matches)
+		if l.watches[nameOf(&in)] == nil {
 			continue
 		}
 		l.take(nameOf(&in), func(w *watch) bool {
 			answered := w.isAnsweredBy(&in, body, outcome)
 			if answered && l.sessions[w.session] {
 				matches[w.session] = append(matches[w.session], match{w.slot, leaf})
+				if !outcome.Ended() {
+					l.followers.add(w.name, follower{w.session, w.slot})
+				}
 			}
 			return answered
 		})
@@ -158,6 +173,7 @@ func (l *waitingList) resolve(outcomes *replica.Outcomes) {
 	for s := range l.sessions {
 		s.notify(notice{outcomes: outcomes, matches: matches[s]})
 	}
+	l.followers.dropEnded()
 	if height := outcomes.Final.Height; height%watchLife == 0 {
 		for of := range l.watches {
 			l.take(of, func(w *watch) bool { return w.since+watchLife < height })
@@ -171,6 +187,7 @@ func (l *waitingList) reset(cause error) {
 	defer l.mutex.Unlock()
 	l.watches, l.count = map[name]*watch{}, 0
 	clear(l.bySender)
+	l.followers = newFollowers()
 	for s := range l.sessions {
 		s.end(cause)
 	}

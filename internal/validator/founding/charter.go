@@ -96,6 +96,7 @@ type Charter struct {
 	// Start is now if it is zero.
 	Start      time.Time
 	Parameters genesis.Parameters
+	Settlement genesis.Settlement
 	// Validators, Members and Holdings are the paths of CSV files. Holdings is optional.
 	Validators, Members, Accounts, Holdings string
 	// OperatorThreshold is a majority if it is zero.
@@ -111,7 +112,7 @@ func (c Charter) Found(genesisPath, openingPath string) (_ *genesis.File, err er
 	if _, err := os.Stat(genesisPath); err == nil {
 		return nil, fmt.Errorf("%s already founds a network, and is never replaced", genesisPath)
 	}
-	file := &genesis.File{Name: c.Name, BIC: instruction.FullBIC(c.BIC), Time: uint64(cmp.Or(c.Start, time.Now()).UnixMilli()), Parameters: c.Parameters}
+	file := &genesis.File{Name: c.Name, BIC: instruction.FullBIC(c.BIC), Time: uint64(cmp.Or(c.Start, time.Now()).UnixMilli()), Parameters: c.Parameters, Settlement: c.Settlement}
 	if file.Validators, err = readValidators(c.Validators); err != nil {
 		return nil, err
 	}

@@ -172,7 +172,7 @@ func (c *council) run(block Block, instructions ...instruction.Instruction) (out
 
 func (c *council) restart() {
 	snapshot := encode(c.Snapshot())
-	c.Ledger = must.Get(Restore(c.tip().height, bytes.NewReader(snapshot), int64(len(snapshot))))
+	c.Ledger = must.Get(Restore(founding(), c.tip().height, bytes.NewReader(snapshot), int64(len(snapshot))))
 	c.Scheme = standin.Scheme{}
 }
 

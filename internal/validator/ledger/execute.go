@@ -18,6 +18,7 @@ type scratch struct {
 	window   [stride]prepared
 	keys     [stride]RefKey
 	searches [2 * stride]search
+	tried    prepared
 	written  []byte
 	changes  []change
 	// fetched keeps the compiler from dropping the loads that warm the cache.
@@ -40,11 +41,13 @@ type prepared struct {
 // execution is one block being applied to the top layer.
 type execution struct {
 	*layer
-	ledger    *Ledger
-	parent    registry
-	block     Block
-	history   History
-	leaves    []Leaf
+	ledger  *Ledger
+	parent  registry
+	block   Block
+	history History
+	leaves  []Leaf
+	// source is the index of the instruction that is being executed.
+	source    int32
 	positions hash.Hash
 	// checks and anyonesChecks count the amendments that have been checked.
 	checks, anyonesChecks int
@@ -66,7 +69,6 @@ func (l *Ledger) begin(block Block, history History) *execution {
 func (x *execution) run() error {
 	x.moveWindow()
 	x.followHeader()
-	x.lapseUnmatched()
 	scratch := &x.ledger.scratch
 	for first := 0; first < len(x.block.Bodies); first += stride {
 		window := scratch.window[:min(stride, len(x.block.Bodies)-first)]
@@ -79,11 +81,17 @@ func (x *execution) run() error {
 				return err
 			}
 		}
-		x.positions.Write(scratch.written)
-		scratch.written = scratch.written[:0]
+		x.hashWritten()
 	}
+	x.attendToTrades()
+	x.hashWritten()
 	x.proposeChange()
 	return nil
+}
+
+func (x *execution) hashWritten() {
+	x.positions.Write(x.ledger.scratch.written)
+	x.ledger.scratch.written = x.ledger.scratch.written[:0]
 }
 
 func (x *execution) digest() [32]byte { return [32]byte(x.positions.Sum(nil)) }
@@ -104,15 +112,18 @@ func (x *execution) prepare(window []prepared, bodies [][]byte) error {
 
 // decide carries out an instruction that is in time, and whose ref is fresh.
 func (x *execution) decide(p *prepared, body []byte) instruction.Outcome {
+	if p.Scheduled() || p.Kind.OneSided() {
+		return x.enter(p, body)
+	}
 	switch p.Kind {
 	case instruction.FOP, instruction.DVP, instruction.Pay:
 		return x.transfer(p)
-	case instruction.Deliver, instruction.Receive:
-		return x.match(p, body)
 	case instruction.Open:
 		return x.open(p)
 	case instruction.Cancel:
-		return x.cancel(p)
+		return x.cancel(p, body)
+	case instruction.Hold, instruction.Release:
+		return x.setHeld(p)
 	case instruction.Issue, instruction.Fund:
 		return x.create(p)
 	case instruction.Redeem, instruction.Withdraw:
@@ -129,6 +140,10 @@ func (x *execution) decide(p *prepared, body []byte) instruction.Outcome {
 
 // write is the only way in which a block changes a position.
 func (x *execution) write(at place, quantity uint64) {
-	x.undo.record(at.member, at.position, x.ledger.books[at.member].set(at.position, at.hint, quantity))
+	before := x.ledger.books[at.member].set(at.position, at.hint, quantity)
+	x.undo.record(at.member, at.position, before)
+	if quantity > before {
+		x.noteCredit(at)
+	}
 	x.ledger.scratch.written = binary.BigEndian.AppendUint64(x.ledger.scratch.written, quantity)
 }

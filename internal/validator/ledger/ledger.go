@@ -11,20 +11,22 @@
 // the current ones less the later layers, which serves both queries (as of the
 // final block) and snapshots (as of any block, while execution goes on).
 //
-// Everything else (members, assets, unmatched instructions) changes seldom or
+// Everything else (members, assets, open trades) changes seldom or
 // lives in copy-on-write trees, so each layer simply holds its own version.
 package ledger
 
 import (
+	"cmp"
 	"slices"
 	"sync"
 	"sync/atomic"
 
+	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 )
 
-// Ledger is the positions, members and unmatched instructions after some
+// Ledger is the positions, members and open trades after some
 // blocks, the newest of which may still be undone. It is safe for concurrent use.
 type Ledger struct {
 	// Limits start as the standard ones. A test may shrink them before the first block.
@@ -32,6 +34,8 @@ type Ledger struct {
 	// Scheme checks the signatures in amendments. A simulator may replace it before the first block.
 	Scheme chain.Scheme
 
+	settlement genesis.Settlement
+	calendar   genesis.Calendar
 	// finalMembers lets signatures be checked while a block is being executed.
 	finalMembers atomic.Pointer[members]
 	finalAgenda  atomic.Pointer[finalAgenda]
@@ -61,11 +65,11 @@ type layer struct {
 // registry is all the state but the positions. Its parts are never changed once
 // their block has been executed.
 type registry struct {
-	members   *members
-	assets    *assets
-	unmatched *unmatched
-	agenda    *agenda
-	memory    memory
+	members  *members
+	assets   *assets
+	register *register
+	agenda   *agenda
+	memory   memory
 }
 
 // Block is what the ledger needs to know of a block.
@@ -85,9 +89,19 @@ type Leaf struct {
 	// Source is the instruction's index in the block, or Earlier.
 	Source  int32
 	Outcome instruction.Outcome
+	// Progress is nil if it is zero.
+	Progress *instruction.Progress
 }
 
-// Earlier is the Source of an instruction that was waiting to be matched.
+// Said returns the leaf's progress, which may be zero.
+func (l *Leaf) Said() instruction.Progress {
+	if l.Progress == nil {
+		return instruction.Progress{}
+	}
+	return *l.Progress
+}
+
+// Earlier is the Source of an instruction that has had a leaf before.
 const Earlier = -1
 
 // Effects is what a block did.
@@ -105,8 +119,9 @@ type Effects struct {
 	Succession *Succession
 }
 
-func newLedger(first *layer, books []*book) *Ledger {
-	l := &Ledger{Limits: standardLimits, Scheme: chain.BLS(), books: books}
+func newLedger(file *genesis.File, first *layer, books []*book) *Ledger {
+	l := &Ledger{Limits: standardLimits, Scheme: chain.BLS(), settlement: file.Settlement, calendar: file.Calendar(), books: books}
+	l.Limits.Open = cmp.Or(int(file.Settlement.MaxOpen), l.Limits.Open)
 	l.layers = []*layer{first}
 	l.finalMembers.Store(first.members)
 	l.publishAgenda(first)

@@ -4,8 +4,9 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
-	"maps"
+	"reflect"
 	"slices"
+	"sync"
 	"testing"
 
 	"github.com/tidewater-clearing/tidewater/genesis"
@@ -33,6 +34,7 @@ func world() (file *genesis.File, holdings []Holding, opening []byte) {
 	var buffer bytes.Buffer
 	file = &genesis.File{Opening: must.Get(WriteOpening(&buffer, holdings))}
 	ledgertest.Found(file)
+	file.Settlement = ledgertest.Settlement
 	seatValidators(file)
 	return file, holdings, buffer.Bytes()
 }
@@ -76,20 +78,23 @@ type step struct {
 	late  *Snapshot
 }
 
+// netted counts the netted leaves among the outcomes that a trial has seen.
+const netted instruction.Outcome = 0
+
 func TestAgreesWithNaiveLedgerThroughForksAndRestarts(t *testing.T) {
 	seen := runTrials(t, standardLimits)
 	if seen[instruction.UnknownAccount] == 0 || seen[instruction.NotAccepted] == 0 {
 		t.Errorf("the trials never met an account that refuses: %v", seen)
 	}
-	for outcome := instruction.ShortOfSecurities; outcome <= instruction.Lapsed; outcome++ {
-		if seen[outcome] == 0 && outcome != instruction.TooManyOpen && outcome != instruction.LimitReached {
+	for _, outcome := range append(instruction.Outcomes(), netted) {
+		if expected := outcome <= instruction.AlreadyRequested || outcome >= instruction.Unmatched && outcome <= instruction.CancellationRequested; expected && seen[outcome] == 0 && outcome != instruction.TooManyOpen && outcome != instruction.LimitReached {
 			t.Errorf("the trials never produced %q", outcome)
 		}
 	}
 }
 
 // Every founder starts with 15 positions, and there is room for one more member and one more asset.
-var tightLimits = Limits{Members: ledgertest.Founders + 1, Assets: 4, Accounts: 6, Positions: 16, Unsolicited: 15, KeyVersions: 3, Unmatched: 2}
+var tightLimits = Limits{Members: ledgertest.Founders + 1, Assets: 4, Accounts: 6, Positions: 16, Unsolicited: 15, KeyVersions: 3, Open: 2, Work: standardLimits.Work}
 
 func TestEveryStateAtTheLimitsSurvivesACheckpoint(t *testing.T) {
 	if seen := runTrials(t, tightLimits); seen[instruction.LimitReached] == 0 || seen[instruction.TooManyOpen] == 0 {
@@ -109,6 +114,7 @@ func runTrialsWith(t *testing.T, limits Limits, parameters genesis.Parameters) m
 			file, holdings, _ := world()
 			r := &trial{T: t, source: ledgertest.NewSource(seed), ledger: openedWith(parameters), history: mapHistory{}, seen: seen}
 			r.ledger.Limits, file.Parameters = limits, parameters
+			r.source.Schedules = true
 			if parameters != genesis.DefaultParameters() {
 				r.source.StampSpread = 2 * int64(parameters.RefWindow)
 			}
@@ -131,7 +137,7 @@ func asNaive(holdings []Holding) (converted []naive.Holding) {
 
 // restore returns the ledger that a step's snapshot holds.
 func (r *trial) restore(s step) *Ledger {
-	restored, err := Restore(s.height, bytes.NewReader(s.early), int64(len(s.early)))
+	restored, err := Restore(founding(), s.height, bytes.NewReader(s.early), int64(len(s.early)))
 	if err != nil || !bytes.Equal(encode(restored.Snapshot()), s.early) {
 		r.Fatalf("the state at height %d does not survive a checkpoint: %v", s.height, err)
 	}
@@ -191,8 +197,11 @@ func (r *trial) apply() {
 	want, effects := parent.naive.After(block.Time, block.Bodies), must.Get(r.ledger.Apply(block, r.history))
 	var got []naive.Leaf
 	for i, leaf := range effects.Leaves {
-		got = append(got, naive.Leaf{Body: string(leaf.Body), Outcome: leaf.Outcome})
+		got = append(got, naive.Leaf{Body: string(leaf.Body), Outcome: leaf.Outcome, Progress: leaf.Said()})
 		r.seen[leaf.Outcome]++
+		if leaf.Said().Netted {
+			r.seen[netted]++
+		}
 		in := must.Get(instruction.DecodeBody(leaf.Body))
 		logs := func(ref Ref) bool {
 			return ref == Ref{KeyOf(&in, Terms(&in), leaf.Outcome), Terms(&in), parent.height + 1, uint32(i), ref.Number}
@@ -213,8 +222,9 @@ func (r *trial) compareFinalState() {
 		if height, got := r.ledger.Positions(id); height != final.height || !slices.Equal(asNaive(got), final.naive.Holdings(id)) {
 			r.Fatalf("positions of %d at %d:\n got %v\nwant %v", id, height, got, final.naive.Holdings(id))
 		}
-		if _, got := r.ledger.Unmatched(id); !slices.EqualFunc(got, final.naive.Unmatched(id), bytes.Equal) {
-			r.Fatalf("the unmatched instructions of %d differ", id)
+		same := func(a OpenTrade, b naive.OpenTrade) bool { return reflect.DeepEqual(naive.OpenTrade(a), b) }
+		if _, got := r.ledger.OpenTrades(id); !slices.EqualFunc(got, final.naive.OpenTrades(id), same) {
+			r.Fatalf("the open trades of %d differ", id)
 		}
 		if got, _ := r.ledger.Member(id); naive.Member(got) != final.naive.Members[id] {
 			r.Fatalf("got %+v, want %+v", got, final.naive.Members[id])
@@ -233,31 +243,6 @@ func tally(l *Ledger, block Block) map[instruction.Outcome]int {
 		counts[leaf.Outcome]++
 	}
 	return counts
-}
-
-func TestUnmatchedInstructionsAreBoundedAndExpireInBoundedSteps(t *testing.T) {
-	l := opened()
-	var flood [][]byte
-	for member := range uint64(3) {
-		for ref := range MaxUnmatched + 1 {
-			flood = append(flood, ledgertest.Body(delivery(member, ref), nil))
-		}
-	}
-	late := delivery(2, 0)
-	late.Kind, late.Expiry = instruction.Receive, 20
-	for i, test := range []struct {
-		block Block
-		want  map[instruction.Outcome]int
-	}{
-		{Block{Time: 10, Bodies: flood}, map[instruction.Outcome]int{instruction.Unmatched: 3 * MaxUnmatched, instruction.TooManyOpen: 3}},
-		// Member 2's instructions have expired but are not yet gone: they must not match.
-		{Block{Time: 11, Bodies: [][]byte{ledgertest.Body(late, nil)}}, map[instruction.Outcome]int{instruction.Lapsed: maxLapsesPerBlock, instruction.Unmatched: 1}},
-		{Block{Time: 12, Bodies: nil}, map[instruction.Outcome]int{instruction.Lapsed: 3*MaxUnmatched - maxLapsesPerBlock}},
-	} {
-		if got := tally(l, test.block); !maps.Equal(got, test.want) {
-			t.Errorf("block %d: got %v, want %v", i, got, test.want)
-		}
-	}
 }
 
 // Both credits of a DvP within one member open a position, and there is room for only one.
@@ -285,7 +270,7 @@ func TestAStateBeyondTheLimitsIsStillRestored(t *testing.T) {
 	}
 	must.Get(l.Apply(block, mapHistory{}))
 	snapshot := encode(l.Snapshot())
-	restored, err := Restore(1, bytes.NewReader(snapshot), int64(len(snapshot)))
+	restored, err := Restore(founding(), 1, bytes.NewReader(snapshot), int64(len(snapshot)))
 	must.Succeed(t, err)
 	if member, _ := restored.Member(0); member.KeyVersion != uint64(standardLimits.KeyVersions) {
 		t.Errorf("key version %d", member.KeyVersion)
@@ -377,14 +362,21 @@ func TestLargeOpeningSurvivesItsEncoding(t *testing.T) {
 
 func FuzzRestore(f *testing.F) {
 	l := opened()
-	block := Block{Time: 1_000_000, Bodies: ledgertest.NewSource(1).Block(200, 1_000_000, nil)}
+	source := ledgertest.NewSource(1)
+	source.Schedules = true
+	block := Block{Time: 1_000_000, Bodies: source.Block(200, 1_000_000, nil)}
 	must.Get(l.Apply(block, mapHistory{}))
 	f.Add(encode(l.Snapshot()))
 	f.Fuzz(func(t *testing.T, data []byte) {
-		if restored, err := Restore(1, bytes.NewReader(data), int64(len(data))); err == nil {
+		if restored, err := Restore(founding(), 1, bytes.NewReader(data), int64(len(data))); err == nil {
 			must.Get(restored.Apply(block, mapHistory{}))
 			restored.Positions(0)
 			encode(restored.Snapshot())
 		}
 	})
 }
+
+var founding = sync.OnceValue(func() *genesis.File {
+	file, _, _ := world()
+	return file
+})

@@ -1,13 +1,13 @@
 package ledger
 
-import "math"
+import (
+	"math"
 
-const (
-	// MaxPosition is the most of one asset that one account can hold.
-	MaxPosition = math.MaxInt64
-	// MaxUnmatched bounds the instructions that one member may have waiting.
-	MaxUnmatched = 4096
+	"github.com/tidewater-clearing/tidewater/genesis"
 )
+
+// MaxPosition is the most of one asset that one account can hold.
+const MaxPosition = math.MaxInt64
 
 // Limits bound the size of the state. Execution refuses whatever would exceed
 // them, and nothing else checks them. In particular Restore does not: if
@@ -18,13 +18,16 @@ type Limits struct {
 	// Assets counts the bonds and currencies that have ever existed.
 	Assets int
 	// The rest apply to each member. Positions counts those that are not zero.
-	Accounts, Positions, KeyVersions, Unmatched int
+	Accounts, Positions, KeyVersions, Open int
 	// Unsolicited is how many positions a member may have before others can start no more for it.
 	Unsolicited int
+	// Work scales all that a block does for open trades, beyond its instructions. It must be positive.
+	Work int
 }
 
 // standardLimits are part of the ledger's rules, as docs/ledger.md states them.
 var standardLimits = Limits{
 	Members: 1 << 16, Assets: unknownAsset,
-	Accounts: 1 << 22, Positions: 1 << 24, Unsolicited: 1 << 23, KeyVersions: 1 << 10, Unmatched: MaxUnmatched,
+	Accounts: 1 << 22, Positions: 1 << 24, Unsolicited: 1 << 23, KeyVersions: 1 << 10, Open: genesis.DefaultMaxOpen,
+	Work: 4096,
 }

@@ -30,7 +30,7 @@ var (
 	errBadToken = errors.New("is not one that this node gave out")
 )
 
-// A Listing asks for one page of a member's positions or unmatched instructions.
+// A Listing asks for one page of a member's positions or open trades.
 type Listing struct {
 	Member uint64
 	// Account, if not empty, is the one account whose positions to list.
@@ -51,10 +51,10 @@ type Page[Item any] struct {
 }
 
 // A bookmark is what a token holds: where the next page starts. Positions use from,
-// and unmatched instructions use arrival.
+// and open trades use number.
 type bookmark struct {
-	from    position
-	arrival uint64
+	from   position
+	number uint64
 }
 
 // resume finds the layer of a listing, and keeps it until finish.
@@ -86,7 +86,7 @@ func (l *Ledger) finish(at *layer, next *bookmark) (token []byte) {
 	if next != nil {
 		at.listed = true
 		token = binary.AppendUvarint(binary.AppendUvarint(nil, at.height), next.from.account)
-		token = binary.AppendUvarint(binary.BigEndian.AppendUint32(token, next.from.asset), next.arrival)
+		token = binary.AppendUvarint(binary.BigEndian.AppendUint32(token, next.from.asset), next.number)
 	}
 	at.snapshots--
 	l.trim()
@@ -207,36 +207,8 @@ func holdings(member uint64, entries []entry, accounts *directory, known *assets
 	return holdings
 }
 
-// ListUnmatched lists, oldest first, the bodies of the waiting instructions that the
-// member sent or is asked to match.
-func (l *Ledger) ListUnmatched(listing Listing) (Page[[]byte], error) {
-	at, start, err := l.resume(listing.Token)
-	if err != nil {
-		return Page[[]byte]{}, err
-	}
-	found := slices.DeleteFunc(at.unmatched.concerning(listing.Member), func(w *waiting) bool {
-		other := w.counterparty
-		if other == listing.Member {
-			other = w.sender
-		}
-		return w.arrival < start.arrival || listing.Only != nil && other != *listing.Only
-	})
-	bodies := inOrderOfArrival(found)
-	var next *bookmark
-	if len(found) > listing.Limit {
-		bodies, next = slices.Clone(bodies[:listing.Limit]), &bookmark{arrival: found[listing.Limit].arrival}
-	}
-	return Page[[]byte]{at.height, bodies, l.finish(at, next)}, nil
-}
-
 // Positions returns all of a member's final positions at once, and their height.
 func (l *Ledger) Positions(member uint64) (uint64, []Holding) {
 	page, _ := l.ListPositions(Listing{Member: member, Limit: math.MaxInt}) // Only a token can be wrong.
-	return page.Height, page.Items
-}
-
-// Unmatched returns all that ListUnmatched would, at once, and its height.
-func (l *Ledger) Unmatched(member uint64) (uint64, [][]byte) {
-	page, _ := l.ListUnmatched(Listing{Member: member, Limit: math.MaxInt}) // Only a token can be wrong.
 	return page.Height, page.Items
 }

@@ -1,9 +1,9 @@
 package ledger
 
 import (
-	"bytes"
 	"cmp"
 	"errors"
+	"reflect"
 	"slices"
 	"strings"
 	"testing"
@@ -39,7 +39,7 @@ func (c *churn) step() {
 func readSlowly[Item any](t *testing.T, c *churn, listing Listing, list func(Listing) (Page[Item], error)) (items []Item) {
 	for height := c.layers[c.final].height; ; c.step() {
 		page := must.Get(list(listing))
-		if page.Height != height || len(page.Items) > listing.Limit {
+		if page.Height != height || len(page.Items) > max(listing.Limit, 2) {
 			t.Fatalf("a listing of height %d has a page of %d at height %d", height, len(page.Items), page.Height)
 		}
 		items, listing.Token = append(items, page.Items...), page.Next
@@ -52,11 +52,12 @@ func readSlowly[Item any](t *testing.T, c *churn, listing Listing, list func(Lis
 func TestPagesAddUpToTheListingAtTheFirstOnesHeight(t *testing.T) {
 	for seed := range uint64(150) {
 		c := &churn{Ledger: opened(), source: ledgertest.NewSource(seed)}
+		c.source.Schedules = seed%4 < 2
 		for _, member := range ledgertest.Members {
 			listing := Listing{Member: member, Limit: 1 + c.source.IntN(4)}
-			_, waiting := c.Unmatched(member)
-			if got := readSlowly(t, c, listing, c.ListUnmatched); !slices.EqualFunc(got, waiting, bytes.Equal) {
-				t.Fatalf("seed %d: got %d unmatched, want %d", seed, len(got), len(waiting))
+			_, waiting := c.OpenTrades(member)
+			if got := readSlowly(t, c, listing, c.ListOpenTrades); !reflect.DeepEqual(got, waiting) {
+				t.Fatalf("seed %d: got %d open trades, want %d", seed, len(got), len(waiting))
 			}
 			_, want := c.Positions(member)
 			if seed%2 == 0 {

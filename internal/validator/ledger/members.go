@@ -34,7 +34,6 @@ type member struct {
 	keys      []memberKey // by version; the last is current
 	suspended bool
 	notice    *Notice
-	unmatched int
 }
 
 // A memberKey is one version of a member's key.

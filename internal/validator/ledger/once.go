@@ -20,8 +20,11 @@ func (x *execution) execute(p *prepared, index int) error {
 	case x.block.Time > p.Expiry:
 		return x.refuseLate(leaf, p)
 	}
+	x.source = leaf.Source
 	leaf.Outcome = x.decide(p, leaf.Body)
-	x.emit(leaf, p.key, p.terms)
+	if leaf.Outcome != reported {
+		x.emit(leaf, p.key, p.terms)
+	}
 	if x.memory.isPostdated(p.Stamp) {
 		used, _ := x.ledger.pending.find(p.key)
 		x.keep(used, p.Sender(), p.Stamp)
@@ -31,7 +34,7 @@ func (x *execution) execute(p *prepared, index int) error {
 
 // userOf returns the latest leaf of the instruction that has used p's ref.
 func (x *execution) userOf(p *prepared) (Ref, bool) {
-	if open, found := x.openRef(p.Sender(), p.key); found {
+	if open, found := x.openRef(p.key); found {
 		return open, true
 	}
 	if logged, found := x.logged(p); found {
@@ -70,9 +73,15 @@ func (l *Ledger) FinalRefs() FinalRefs {
 	return FinalRefs{state.memory.Remembered, &state}
 }
 
+// IsNewestStep reports whether a leaf is that of an instruction that is still open, and its newest.
+func (f FinalRefs) IsNewestStep(leaf Ref) bool {
+	newest, open := f.state.openRef(leaf.Key)
+	return open && newest.Height == leaf.Height && newest.Leaf == leaf.Leaf
+}
+
 // Held returns the latest leaf under a ref that the state itself holds, because its instruction is open or was postdated.
 func (f FinalRefs) Held(sender uint64, key RefKey) []Ref {
-	if open, found := f.state.openRef(sender, key); found {
+	if open, found := f.state.openRef(key); found {
 		return []Ref{open}
 	}
 	if kept, found := f.state.keptRef(sender, key); found {

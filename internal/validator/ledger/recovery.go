@@ -51,7 +51,7 @@ func (x *execution) restoreKey(p *prepared) instruction.Outcome {
 func (x *execution) revokeKey(p *prepared) instruction.Outcome {
 	outcome := x.addKey(p.By, p)
 	if outcome == instruction.Settled {
-		x.cancelAllOf(p.By)
+		x.disownAllOf(p.By)
 	}
 	return outcome
 }

@@ -26,7 +26,7 @@ func Open(file *genesis.File, opening io.Reader, size int64) (*Ledger, error) {
 	}
 	sum := sha256.New()
 	d := newDecoder(io.TeeReader(opening, sum), size)
-	state := registry{members: founders, unmatched: newUnmatched(), assets: d.assets(), memory: memory{postdated: newPostdated()}}
+	state := registry{members: founders, register: newRegister(), assets: d.assets(), memory: memory{postdated: newPostdated()}}
 	state.agenda = &agenda{Succession: &Succession{Epoch: epoch.First(file)}}
 	state.assets.assignOpeningOwners(file.Roles)
 	books := d.books(state)
@@ -36,24 +36,24 @@ func Open(file *genesis.File, opening io.Reader, size int64) (*Ledger, error) {
 	if genesis.Hash(sum.Sum(nil)) != file.Opening {
 		return nil, errors.New("opening positions: they are not the ones that the genesis file names")
 	}
-	return newLedger(&layer{registry: state}, books), nil
+	return newLedger(file, &layer{registry: state}, books), nil
 }
 
 // Restore returns the ledger that wrote a snapshot of size bytes at that height.
-func Restore(height uint64, snapshot io.Reader, size int64) (*Ledger, error) {
+func Restore(file *genesis.File, height uint64, snapshot io.Reader, size int64) (*Ledger, error) {
 	d := newDecoder(snapshot, size)
 	time := int64(d.number())
-	state := registry{agenda: d.agenda(), members: d.members(), memory: d.memory()}
-	state.unmatched, state.assets = d.unmatched(state.members), d.assets()
+	state := registry{agenda: d.agenda(), members: d.members(), memory: d.memory(), assets: d.assets()}
 	state.assets.owners = make([]uint64, len(state.assets.codes))
 	for i := range state.assets.owners {
 		state.assets.owners[i] = d.number()
 	}
 	books := d.books(state)
+	state.register = (&registerDecoder{decoder: d, members: state.members, books: books, calendar: file.Calendar()}).register()
 	if err := d.finish(); err != nil {
 		return nil, fmt.Errorf("snapshot: %w", err)
 	}
-	return newLedger(&layer{height: height, time: time, registry: state}, books), nil
+	return newLedger(file, &layer{height: height, time: time, registry: state}, books), nil
 }
 
 // decoder reads a stream that is too large to hold in memory beside the ledger
@@ -149,22 +149,6 @@ func (d *decoder) members() *members {
 	}
 	m.roles = d.roles()
 	return m
-}
-
-func (d *decoder) unmatched(m *members) *unmatched {
-	u := newUnmatched()
-	var in instruction.Instruction
-	for count := d.count(unlimited); count > 0; count-- {
-		height, leaf := d.number(), uint32(d.number())
-		body := d.take(d.count(instruction.MaxSize))
-		if in.ParseBody(body) != nil || m.find(in.Sender()) == nil {
-			d.fail("bad unmatched instruction")
-			break
-		}
-		m.find(in.Sender()).unmatched++
-		u.add(&in, body, height, leaf)
-	}
-	return u
 }
 
 func (d *decoder) assets() *assets {

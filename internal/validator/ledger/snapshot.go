@@ -8,8 +8,8 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/protocol/wire"
 )
 
-// A snapshot is its block's time, the agenda, the members, the window, the unmatched instructions, the assets, their
-// owners and the books, in that order. An opening is the assets and the books
+// A snapshot is its block's time, the agenda, the members, the window, the assets, their owners, the books and the open
+// trades, in that order. An opening is the assets and the books
 // alone. A book is a member's accounts, and then its positions.
 // Equal states have equal bytes, since validators agree on their hash.
 
@@ -46,12 +46,6 @@ func (s *Snapshot) Write(w io.Writer) error {
 	e.agenda(s.at.agenda)
 	e.members(s.at.members)
 	e.memory(s.at.memory)
-	waiting := s.at.unmatched.all()
-	e.number(len(waiting))
-	for _, w := range waiting {
-		e.numbers(w.height, uint64(w.leaf))
-		e.Write(wire.AppendBytes(e.AvailableBuffer(), w.body))
-	}
 	e.assets(s.at.assets)
 	e.numbers(s.at.assets.owners...)
 	e.number(len(s.at.members.list))
@@ -64,6 +58,7 @@ func (s *Snapshot) Write(w io.Writer) error {
 			return err
 		}
 	}
+	e.register(s.at.register)
 	return e.Flush()
 }
 

@@ -83,7 +83,7 @@ func (r *Replica) archiveSomeRefs() error {
 func appendLogged(entries []refindex.Entry, outcomes *Outcomes, after Place) []refindex.Entry {
 	var in instruction.Instruction
 	for index := range outcomes.Len() {
-		leaf, at := outcomes.leaf(index), Place{outcomes.Final.Height, index}
+		leaf, at := outcomes.leaf(index), Place{Height: outcomes.Final.Height, Index: index}
 		if leaf.IsLogged() && at.compare(after) > 0 && in.ParseBody(leaf.Body) == nil {
 			terms := ledger.Terms(&in)
 			entries = append(entries, refindex.Entry{Key: ledger.KeyOf(&in, terms, leaf.Outcome), Terms: terms, Height: at.Height, Leaf: uint32(index)})

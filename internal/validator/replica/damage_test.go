@@ -55,7 +55,7 @@ func TestReadersSeeWholeBlocks(t *testing.T) {
 					t.Errorf("wrong positions at height %d, after height %d was final", height, final)
 					return
 				}
-				v.Unmatched(member)
+				v.OpenTrades(member)
 				v.Offer()
 			}
 		})

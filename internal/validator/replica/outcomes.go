@@ -56,7 +56,7 @@ func (e *Excerpt) newGroup(at int, leaves []ledger.Leaf) group {
 	hashes := make([]merkle.Hash, len(leaves))
 	contents := make([]byte, 0, 256)
 	for i, leaf := range leaves {
-		contents = instruction.AppendLeaf(contents[:0], leaf.Body, leaf.Outcome, e.seed.salt(at*groupSize+i))
+		contents = appendLeaf(contents[:0], &leaf, e.seed.salt(at*groupSize+i))
 		hashes[i] = merkle.Leaf(contents)
 	}
 	return group{leaves, merkle.NewTree(hashes)}
@@ -77,8 +77,20 @@ func (e *Excerpt) leaf(index int) *ledger.Leaf {
 
 // AppendLeaf appends a leaf as it was hashed. Only its parties may be shown it.
 func (e *Excerpt) AppendLeaf(out []byte, index int) []byte {
-	body, outcome := e.Leaf(index)
-	return instruction.AppendLeaf(out, body, outcome, e.seed.salt(index))
+	return appendLeaf(out, &e.groups[index/groupSize].leaves[index%groupSize], e.seed.salt(index))
+}
+
+func appendLeaf(out []byte, leaf *ledger.Leaf, salt instruction.Salt) []byte {
+	out = instruction.AppendLeaf(out, leaf.Body, leaf.Outcome, salt)
+	if leaf.Progress != nil {
+		out = leaf.Progress.Append(out)
+	}
+	return out
+}
+
+// Progress returns what a leaf says of its trade beyond the outcome.
+func (e *Excerpt) Progress(index int) instruction.Progress {
+	return e.groups[index/groupSize].leaves[index%groupSize].Said()
 }
 
 // Path returns a leaf's Merkle path.

@@ -22,7 +22,10 @@ import (
 //
 // Most leaves take two bytes, since the store has the batches: the outcome, and
 // how far on in the block the instruction is. For an instruction from an earlier
-// block that is 0, and its body follows.
+// block that is 0, and its body follows. A leaf with progress starts with that,
+// after a byte that no outcome has.
+
+const withProgress = 0
 
 func encodeRecord(summary Summary, o *Outcomes, batches []*mempool.Batch) []byte {
 	out := summary.Append(make([]byte, 0, 128+2*len(batches)+3*o.count))
@@ -45,6 +48,10 @@ func encodeRecord(summary Summary, o *Outcomes, batches []*mempool.Batch) []byte
 func appendLeaves(out []byte, leaves []ledger.Leaf) []byte {
 	previous := int32(-1)
 	for _, leaf := range leaves {
+		if leaf.Progress != nil {
+			var buffer [instruction.MaxProgressSize]byte
+			out = wire.AppendBytes(append(out, withProgress), leaf.Progress.Append(buffer[:0]))
+		}
 		out = append(out, byte(leaf.Outcome))
 		if leaf.Source == ledger.Earlier {
 			out = wire.AppendBytes(append(out, 0), leaf.Body)
@@ -121,6 +128,10 @@ func (d *recordReader) readLeaves(encoded []byte, count int) (leaves []ledger.Le
 	var passed uint64
 	for i := range leaves {
 		leaves[i].Outcome = instruction.Outcome(r.Byte())
+		if leaves[i].Outcome == withProgress { // The group's root will show any damage to it.
+			leaves[i].Progress = new(instruction.ReadProgress(wire.NewReader(r.Bytes(instruction.MaxProgressSize))))
+			leaves[i].Outcome = instruction.Outcome(r.Byte())
+		}
 		step := r.Uvarint()
 		passed += step
 		leaves[i].Source = int32(passed - 1)

@@ -15,9 +15,11 @@ import (
 type Place struct {
 	Height uint64
 	Index  int
+	// Open says that the leaf is a step, and that its instruction's ending is yet to come.
+	Open bool
 }
 
-func placeOf(ref ledger.Ref) Place { return Place{ref.Height, int(ref.Leaf)} }
+func placeOf(ref ledger.Ref) Place { return Place{Height: ref.Height, Index: int(ref.Leaf)} }
 
 // Find returns the latest final leaf of the instruction that has used a ref, if the ledger remembers
 // it. It covers every block up to what Final returned before the call. It never returns
@@ -71,7 +73,7 @@ func (f finder) answer(in *instruction.Instruction) (Place, bool, error) {
 	key, terms := ledger.FirstKey(in.Sender(), in.Ref), ledger.Terms(in)
 	uses, err := f.uses(in.Sender(), key)
 	if at := slices.IndexFunc(uses, func(use ledger.Ref) bool { return use.Terms == terms }); at >= 0 {
-		return placeOf(uses[at]), true, nil
+		return f.placeOfUse(uses[at]), true, nil
 	}
 	// Nearly every instruction is new, and is spared these two searches.
 	var refusals []ledger.RefKey
@@ -95,7 +97,11 @@ func (f finder) latest(member uint64, key ledger.RefKey) (Place, bool, error) {
 	if len(uses) == 0 {
 		return Place{}, false, err
 	}
-	return placeOf(uses[0]), true, nil
+	return f.placeOfUse(uses[0]), true, nil
+}
+
+func (f finder) placeOfUse(use ledger.Ref) Place {
+	return Place{use.Height, int(use.Leaf), f.refs.IsNewestStep(use)}
 }
 
 // uses returns the known leaves of the instructions that have used a ref, newest first. A leaf may be there twice.

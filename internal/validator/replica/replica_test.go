@@ -94,7 +94,7 @@ func TestEveryLeafProvesItselfAndCanBeFound(t *testing.T) {
 				t.Fatalf("leaf %d of height %d has a wrong path", i, l.Height)
 			}
 			in := must.Get(instruction.DecodeBody(body))
-			here, answer := Place{l.Height, i}, v.placeOf(&in)
+			here, answer := Place{Height: l.Height, Index: i}, v.placeOf(&in)
 			first, _, _ := v.Find(in.Sender(), in.Ref)
 			// An expired copy is answered by a later one with its terms, if that has used the ref.
 			superseded := outcome == instruction.Expired && answer == first && v.executedSince(here, answer, &in)
@@ -138,7 +138,7 @@ func TestNothingIsVisibleBeforeItIsFinal(t *testing.T) {
 	}
 	must.Do(v.Finalize(w.proof(l)))
 	<-advanced
-	if _, after := v.Positions(1); v.placeOf(&in) != (Place{1, 0}) || slices.Equal(before, after) {
+	if _, after := v.Positions(1); v.placeOf(&in) != (Place{Height: 1}) || slices.Equal(before, after) {
 		t.Error("a final block does not show")
 	}
 }

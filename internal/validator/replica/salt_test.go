@@ -27,7 +27,7 @@ func TestNoPublishedHashConfirmsAGuess(t *testing.T) {
 		first.results = must.Get(v.Execute(first.Block, []*mempool.Batch{batch}))
 		must.Do(v.Finalize(w.proof(first)))
 		second := link{Block: w.Child(first.Block, first.results)} // no batches, but the offer expires in it
-		second.Time = w.Origin.Time + 2
+		second.Time = w.Origin.Time + 2000
 		second.results = must.Get(v.Execute(second.Block, nil))
 		return map[string]chain.Hash{
 			"contents": first.Contents, "outcomes": first.results.Outcomes, "state": first.results.State,

@@ -82,7 +82,7 @@ func (r *Replica) FindKey(member, version uint64) (Place, bool, error) {
 	for index := 0; err == nil && index < outcomes.Len(); index++ {
 		leaf := outcomes.leaf(index)
 		if leaf.Outcome == instruction.Settled && in.ParseBody(leaf.Body) == nil && ledger.FirstKey(in.Sender(), in.Ref) == origin {
-			return Place{height, index}, true, nil
+			return Place{Height: height, Index: index}, true, nil
 		}
 	}
 	return Place{}, false, cmp.Or(err, store.ErrNotFound)

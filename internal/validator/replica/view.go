@@ -86,10 +86,9 @@ func (r *Replica) Positions(member uint64) (uint64, []ledger.Holding) {
 	return r.view.Load().ledger.Positions(member)
 }
 
-// Unmatched returns the bodies of the instructions that a member has waiting or is
-// asked to match, oldest first, and the final height as of which that is so.
-func (r *Replica) Unmatched(member uint64) (uint64, [][]byte) {
-	return r.view.Load().ledger.Unmatched(member)
+// OpenTrades returns a member's open trades, oldest first, and the final height as of which that is so.
+func (r *Replica) OpenTrades(member uint64) (uint64, []ledger.OpenTrade) {
+	return r.view.Load().ledger.OpenTrades(member)
 }
 
 // ListPositions returns one page of a member's final positions.
@@ -97,7 +96,7 @@ func (r *Replica) ListPositions(listing ledger.Listing) (ledger.Page[ledger.Hold
 	return r.view.Load().ledger.ListPositions(listing)
 }
 
-// ListUnmatched returns one page of what Unmatched does.
-func (r *Replica) ListUnmatched(listing ledger.Listing) (ledger.Page[[]byte], error) {
-	return r.view.Load().ledger.ListUnmatched(listing)
+// ListOpenTrades returns one page of what OpenTrades does.
+func (r *Replica) ListOpenTrades(listing ledger.Listing) (ledger.Page[ledger.OpenTrade], error) {
+	return r.view.Load().ledger.ListOpenTrades(listing)
 }

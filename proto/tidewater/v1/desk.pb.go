@@ -38,11 +38,13 @@ const (
 	Stage_STAGE_PENDING Stage = 3
 	// Its block is attested, and may still be replaced unless its iteration is 0.
 	Stage_STAGE_ATTESTED Stage = 4
-	// Its block can never be undone. Only this stage has an outcome.
+	// Its block can never be undone. An instruction has ended: only this stage has an outcome.
 	Stage_STAGE_FINAL Stage = 5
 	// Its stamp is older than the refs that the ledger remembers. It can't be carried
 	// out any more, but it may have been: ask an archive. Only Submit says this.
 	Stage_STAGE_TOO_OLD Stage = 6
+	// An instruction has had a step in a final block, and has yet to end.
+	Stage_STAGE_OPEN Stage = 7
 )
 
 // Enum value maps for Stage.
@@ -55,6 +57,7 @@ var (
 		4: "STAGE_ATTESTED",
 		5: "STAGE_FINAL",
 		6: "STAGE_TOO_OLD",
+		7: "STAGE_OPEN",
 	}
 	Stage_value = map[string]int32{
 		"STAGE_UNSPECIFIED": 0,
@@ -64,6 +67,7 @@ var (
 		"STAGE_ATTESTED":    4,
 		"STAGE_FINAL":       5,
 		"STAGE_TOO_OLD":     6,
+		"STAGE_OPEN":        7,
 	}
 )
 
@@ -92,6 +96,60 @@ func (x Stage) Number() protoreflect.EnumNumber {
 // Deprecated: Use Stage.Descriptor instead.
 func (Stage) EnumDescriptor() ([]byte, []int) {
 	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{0}
+}
+
+// Sides are the members of a trade's two accounts.
+type Sides int32
+
+const (
+	// Neither.
+	Sides_SIDES_UNSPECIFIED Sides = 0
+	Sides_SIDES_FROM        Sides = 1
+	Sides_SIDES_TO          Sides = 2
+	Sides_SIDES_BOTH        Sides = 3
+)
+
+// Enum value maps for Sides.
+var (
+	Sides_name = map[int32]string{
+		0: "SIDES_UNSPECIFIED",
+		1: "SIDES_FROM",
+		2: "SIDES_TO",
+		3: "SIDES_BOTH",
+	}
+	Sides_value = map[string]int32{
+		"SIDES_UNSPECIFIED": 0,
+		"SIDES_FROM":        1,
+		"SIDES_TO":          2,
+		"SIDES_BOTH":        3,
+	}
+)
+
+func (x Sides) Enum() *Sides {
+	p := new(Sides)
+	*p = x
+	return p
+}
+
+func (x Sides) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Sides) Descriptor() protoreflect.EnumDescriptor {
+	return file_tidewater_v1_desk_proto_enumTypes[1].Descriptor()
+}
+
+func (Sides) Type() protoreflect.EnumType {
+	return &file_tidewater_v1_desk_proto_enumTypes[1]
+}
+
+func (x Sides) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Sides.Descriptor instead.
+func (Sides) EnumDescriptor() ([]byte, []int) {
+	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{1}
 }
 
 type Condition int32
@@ -141,11 +199,11 @@ func (x Condition) String() string {
 }
 
 func (Condition) Descriptor() protoreflect.EnumDescriptor {
-	return file_tidewater_v1_desk_proto_enumTypes[1].Descriptor()
+	return file_tidewater_v1_desk_proto_enumTypes[2].Descriptor()
 }
 
 func (Condition) Type() protoreflect.EnumType {
-	return &file_tidewater_v1_desk_proto_enumTypes[1]
+	return &file_tidewater_v1_desk_proto_enumTypes[2]
 }
 
 func (x Condition) Number() protoreflect.EnumNumber {
@@ -154,7 +212,7 @@ func (x Condition) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Condition.Descriptor instead.
 func (Condition) EnumDescriptor() ([]byte, []int) {
-	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{1}
+	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{2}
 }
 
 // Block names a block and says whether it is attested or final.
@@ -243,13 +301,16 @@ type InstructionStatus struct {
 	Stage Stage                  `protobuf:"varint,2,opt,name=stage,proto3,enum=tidewater.v1.Stage" json:"stage,omitempty"`
 	// If rejected: why.
 	Rejection *FieldError `protobuf:"bytes,3,opt,name=rejection,proto3" json:"rejection,omitempty"`
-	// If attested or final: the height of its block.
+	// If attested, open or final: the height of its newest block.
 	Height uint64 `protobuf:"varint,4,opt,name=height,proto3" json:"height,omitempty"`
-	// If final: "settled", "unmatched", or the reason for a refusal. Believe the receipt, not this.
+	// If final: "settled", or the reason for a refusal. Believe the receipt, not this.
 	Outcome string `protobuf:"bytes,5,opt,name=outcome,proto3" json:"outcome,omitempty"`
 	// If final: the receipt in its compact form (docs/receipts.md). A node that
 	// has pruned the block gives neither outcome nor receipt: ask an archive.
-	Receipt       []byte `protobuf:"bytes,6,opt,name=receipt,proto3" json:"receipt,omitempty"`
+	Receipt []byte `protobuf:"bytes,6,opt,name=receipt,proto3" json:"receipt,omitempty"`
+	// If open: its newest step, and that step's receipt, unless the node has pruned the block.
+	Step          string `protobuf:"bytes,7,opt,name=step,proto3" json:"step,omitempty"`
+	StepReceipt   []byte `protobuf:"bytes,8,opt,name=step_receipt,json=stepReceipt,proto3" json:"step_receipt,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -322,6 +383,20 @@ func (x *InstructionStatus) GetOutcome() string {
 func (x *InstructionStatus) GetReceipt() []byte {
 	if x != nil {
 		return x.Receipt
+	}
+	return nil
+}
+
+func (x *InstructionStatus) GetStep() string {
+	if x != nil {
+		return x.Step
+	}
+	return ""
+}
+
+func (x *InstructionStatus) GetStepReceipt() []byte {
+	if x != nil {
+		return x.StepReceipt
 	}
 	return nil
 }
@@ -438,10 +513,12 @@ type SubmitRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Signed instructions, at most 1,024.
 	Instructions [][]byte `protobuf:"bytes,1,rep,name=instructions,proto3" json:"instructions,omitempty"`
-	// How long to wait for all to be final, at most 60,000.
-	WaitMs        uint32 `protobuf:"varint,2,opt,name=wait_ms,json=waitMs,proto3" json:"wait_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// How long to wait for all to end, at most 60,000.
+	WaitMs uint32 `protobuf:"varint,2,opt,name=wait_ms,json=waitMs,proto3" json:"wait_ms,omitempty"`
+	// If set, a step above this height ends the wait for an instruction, as its ending does.
+	StepsAfterHeight *uint64 `protobuf:"varint,3,opt,name=steps_after_height,json=stepsAfterHeight,proto3,oneof" json:"steps_after_height,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *SubmitRequest) Reset() {
@@ -484,6 +561,13 @@ func (x *SubmitRequest) GetInstructions() [][]byte {
 func (x *SubmitRequest) GetWaitMs() uint32 {
 	if x != nil {
 		return x.WaitMs
+	}
+	return 0
+}
+
+func (x *SubmitRequest) GetStepsAfterHeight() uint64 {
+	if x != nil && x.StepsAfterHeight != nil {
+		return *x.StepsAfterHeight
 	}
 	return 0
 }
@@ -700,7 +784,9 @@ type Acknowledgement struct {
 	// The indexes of retries whose outcome is final in a block that this node no longer has.
 	Pruned []uint32 `protobuf:"varint,4,rep,packed,name=pruned,proto3" json:"pruned,omitempty"`
 	// The indexes of those that are at STAGE_TOO_OLD.
-	TooOld        []uint32 `protobuf:"varint,5,rep,packed,name=too_old,json=tooOld,proto3" json:"too_old,omitempty"`
+	TooOld []uint32 `protobuf:"varint,5,rep,packed,name=too_old,json=tooOld,proto3" json:"too_old,omitempty"`
+	// Those of the pruned that are still open. The stream will bring their later steps and their endings.
+	Open          []uint32 `protobuf:"varint,6,rep,packed,name=open,proto3" json:"open,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -766,6 +852,13 @@ func (x *Acknowledgement) GetPruned() []uint32 {
 func (x *Acknowledgement) GetTooOld() []uint32 {
 	if x != nil {
 		return x.TooOld
+	}
+	return nil
+}
+
+func (x *Acknowledgement) GetOpen() []uint32 {
+	if x != nil {
+		return x.Open
 	}
 	return nil
 }
@@ -898,10 +991,12 @@ type GetStatusRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The member's own refs, at most 1,024.
 	Refs []string `protobuf:"bytes,1,rep,name=refs,proto3" json:"refs,omitempty"`
-	// How long to wait for all to have their last outcome, at most 60,000.
-	WaitMs        uint32 `protobuf:"varint,2,opt,name=wait_ms,json=waitMs,proto3" json:"wait_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// How long to wait for all to end, at most 60,000.
+	WaitMs uint32 `protobuf:"varint,2,opt,name=wait_ms,json=waitMs,proto3" json:"wait_ms,omitempty"`
+	// As in SubmitRequest.
+	StepsAfterHeight *uint64 `protobuf:"varint,3,opt,name=steps_after_height,json=stepsAfterHeight,proto3,oneof" json:"steps_after_height,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *GetStatusRequest) Reset() {
@@ -944,6 +1039,13 @@ func (x *GetStatusRequest) GetRefs() []string {
 func (x *GetStatusRequest) GetWaitMs() uint32 {
 	if x != nil {
 		return x.WaitMs
+	}
+	return 0
+}
+
+func (x *GetStatusRequest) GetStepsAfterHeight() uint64 {
+	if x != nil && x.StepsAfterHeight != nil {
+		return *x.StepsAfterHeight
 	}
 	return 0
 }
@@ -1511,7 +1613,7 @@ func (x *Position) GetQuantity() uint64 {
 	return 0
 }
 
-type ListUnmatchedRequest struct {
+type ListOpenTradesRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// If set, only trades with this member.
 	Counterparty *uint64 `protobuf:"varint,1,opt,name=counterparty,proto3,oneof" json:"counterparty,omitempty"`
@@ -1521,20 +1623,20 @@ type ListUnmatchedRequest struct {
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *ListUnmatchedRequest) Reset() {
-	*x = ListUnmatchedRequest{}
+func (x *ListOpenTradesRequest) Reset() {
+	*x = ListOpenTradesRequest{}
 	mi := &file_tidewater_v1_desk_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *ListUnmatchedRequest) String() string {
+func (x *ListOpenTradesRequest) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*ListUnmatchedRequest) ProtoMessage() {}
+func (*ListOpenTradesRequest) ProtoMessage() {}
 
-func (x *ListUnmatchedRequest) ProtoReflect() protoreflect.Message {
+func (x *ListOpenTradesRequest) ProtoReflect() protoreflect.Message {
 	mi := &file_tidewater_v1_desk_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -1546,53 +1648,53 @@ func (x *ListUnmatchedRequest) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use ListUnmatchedRequest.ProtoReflect.Descriptor instead.
-func (*ListUnmatchedRequest) Descriptor() ([]byte, []int) {
+// Deprecated: Use ListOpenTradesRequest.ProtoReflect.Descriptor instead.
+func (*ListOpenTradesRequest) Descriptor() ([]byte, []int) {
 	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{22}
 }
 
-func (x *ListUnmatchedRequest) GetCounterparty() uint64 {
+func (x *ListOpenTradesRequest) GetCounterparty() uint64 {
 	if x != nil && x.Counterparty != nil {
 		return *x.Counterparty
 	}
 	return 0
 }
 
-func (x *ListUnmatchedRequest) GetPageToken() []byte {
+func (x *ListOpenTradesRequest) GetPageToken() []byte {
 	if x != nil {
 		return x.PageToken
 	}
 	return nil
 }
 
-type ListUnmatchedResponse struct {
+type ListOpenTradesResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Always final.
 	Stage Stage `protobuf:"varint,1,opt,name=stage,proto3,enum=tidewater.v1.Stage" json:"stage,omitempty"`
-	// They were waiting after this block. It is the same on every page.
+	// They were open after this block. It is the same on every page.
 	Height uint64 `protobuf:"varint,2,opt,name=height,proto3" json:"height,omitempty"`
-	// Instructions' bodies, oldest first, at most 2,048.
-	Instructions [][]byte `protobuf:"bytes,3,rep,name=instructions,proto3" json:"instructions,omitempty"`
-	// Empty on the last page.
+	// Oldest first, at most 2,048. Of a matched trade, the member's own side.
+	Trades []*OpenTrade `protobuf:"bytes,3,rep,name=trades,proto3" json:"trades,omitempty"`
+	// Empty on the last page. Any page may be short, even empty.
 	NextPageToken []byte `protobuf:"bytes,4,opt,name=next_page_token,json=nextPageToken,proto3" json:"next_page_token,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *ListUnmatchedResponse) Reset() {
-	*x = ListUnmatchedResponse{}
+func (x *ListOpenTradesResponse) Reset() {
+	*x = ListOpenTradesResponse{}
 	mi := &file_tidewater_v1_desk_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *ListUnmatchedResponse) String() string {
+func (x *ListOpenTradesResponse) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*ListUnmatchedResponse) ProtoMessage() {}
+func (*ListOpenTradesResponse) ProtoMessage() {}
 
-func (x *ListUnmatchedResponse) ProtoReflect() protoreflect.Message {
+func (x *ListOpenTradesResponse) ProtoReflect() protoreflect.Message {
 	mi := &file_tidewater_v1_desk_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -1604,37 +1706,134 @@ func (x *ListUnmatchedResponse) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use ListUnmatchedResponse.ProtoReflect.Descriptor instead.
-func (*ListUnmatchedResponse) Descriptor() ([]byte, []int) {
+// Deprecated: Use ListOpenTradesResponse.ProtoReflect.Descriptor instead.
+func (*ListOpenTradesResponse) Descriptor() ([]byte, []int) {
 	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{23}
 }
 
-func (x *ListUnmatchedResponse) GetStage() Stage {
+func (x *ListOpenTradesResponse) GetStage() Stage {
 	if x != nil {
 		return x.Stage
 	}
 	return Stage_STAGE_UNSPECIFIED
 }
 
-func (x *ListUnmatchedResponse) GetHeight() uint64 {
+func (x *ListOpenTradesResponse) GetHeight() uint64 {
 	if x != nil {
 		return x.Height
 	}
 	return 0
 }
 
-func (x *ListUnmatchedResponse) GetInstructions() [][]byte {
+func (x *ListOpenTradesResponse) GetTrades() []*OpenTrade {
 	if x != nil {
-		return x.Instructions
+		return x.Trades
 	}
 	return nil
 }
 
-func (x *ListUnmatchedResponse) GetNextPageToken() []byte {
+func (x *ListOpenTradesResponse) GetNextPageToken() []byte {
 	if x != nil {
 		return x.NextPageToken
 	}
 	return nil
+}
+
+// OpenTrade is an instruction that has had a step and no ending.
+type OpenTrade struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The instruction's body.
+	Body []byte `protobuf:"bytes,1,opt,name=body,proto3" json:"body,omitempty"`
+	// Why it is open: "unmatched", "awaiting date", "on hold", "awaiting securities" or "awaiting cash".
+	Step string `protobuf:"bytes,2,opt,name=step,proto3" json:"step,omitempty"`
+	// What has settled of it so far, in minor units.
+	SettledQuantity         uint64 `protobuf:"varint,3,opt,name=settled_quantity,json=settledQuantity,proto3" json:"settled_quantity,omitempty"`
+	SettledAmount           uint64 `protobuf:"varint,4,opt,name=settled_amount,json=settledAmount,proto3" json:"settled_amount,omitempty"`
+	HeldBy                  Sides  `protobuf:"varint,5,opt,name=held_by,json=heldBy,proto3,enum=tidewater.v1.Sides" json:"held_by,omitempty"`
+	CancellationRequestedBy Sides  `protobuf:"varint,6,opt,name=cancellation_requested_by,json=cancellationRequestedBy,proto3,enum=tidewater.v1.Sides" json:"cancellation_requested_by,omitempty"`
+	// It lapses after this time, in Unix milliseconds. A match may put that off.
+	LapseMs       int64 `protobuf:"varint,7,opt,name=lapse_ms,json=lapseMs,proto3" json:"lapse_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *OpenTrade) Reset() {
+	*x = OpenTrade{}
+	mi := &file_tidewater_v1_desk_proto_msgTypes[24]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *OpenTrade) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*OpenTrade) ProtoMessage() {}
+
+func (x *OpenTrade) ProtoReflect() protoreflect.Message {
+	mi := &file_tidewater_v1_desk_proto_msgTypes[24]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use OpenTrade.ProtoReflect.Descriptor instead.
+func (*OpenTrade) Descriptor() ([]byte, []int) {
+	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{24}
+}
+
+func (x *OpenTrade) GetBody() []byte {
+	if x != nil {
+		return x.Body
+	}
+	return nil
+}
+
+func (x *OpenTrade) GetStep() string {
+	if x != nil {
+		return x.Step
+	}
+	return ""
+}
+
+func (x *OpenTrade) GetSettledQuantity() uint64 {
+	if x != nil {
+		return x.SettledQuantity
+	}
+	return 0
+}
+
+func (x *OpenTrade) GetSettledAmount() uint64 {
+	if x != nil {
+		return x.SettledAmount
+	}
+	return 0
+}
+
+func (x *OpenTrade) GetHeldBy() Sides {
+	if x != nil {
+		return x.HeldBy
+	}
+	return Sides_SIDES_UNSPECIFIED
+}
+
+func (x *OpenTrade) GetCancellationRequestedBy() Sides {
+	if x != nil {
+		return x.CancellationRequestedBy
+	}
+	return Sides_SIDES_UNSPECIFIED
+}
+
+func (x *OpenTrade) GetLapseMs() int64 {
+	if x != nil {
+		return x.LapseMs
+	}
+	return 0
 }
 
 type ListBlocksRequest struct {
@@ -1649,7 +1848,7 @@ type ListBlocksRequest struct {
 
 func (x *ListBlocksRequest) Reset() {
 	*x = ListBlocksRequest{}
-	mi := &file_tidewater_v1_desk_proto_msgTypes[24]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1661,7 +1860,7 @@ func (x *ListBlocksRequest) String() string {
 func (*ListBlocksRequest) ProtoMessage() {}
 
 func (x *ListBlocksRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_desk_proto_msgTypes[24]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1674,7 +1873,7 @@ func (x *ListBlocksRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListBlocksRequest.ProtoReflect.Descriptor instead.
 func (*ListBlocksRequest) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{24}
+	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ListBlocksRequest) GetFromHeight() uint64 {
@@ -1702,7 +1901,7 @@ type ListBlocksResponse struct {
 
 func (x *ListBlocksResponse) Reset() {
 	*x = ListBlocksResponse{}
-	mi := &file_tidewater_v1_desk_proto_msgTypes[25]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1714,7 +1913,7 @@ func (x *ListBlocksResponse) String() string {
 func (*ListBlocksResponse) ProtoMessage() {}
 
 func (x *ListBlocksResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_desk_proto_msgTypes[25]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1727,7 +1926,7 @@ func (x *ListBlocksResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListBlocksResponse.ProtoReflect.Descriptor instead.
 func (*ListBlocksResponse) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{25}
+	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ListBlocksResponse) GetBlocks() []*ProvenBlock {
@@ -1748,7 +1947,7 @@ type ProvenBlock struct {
 
 func (x *ProvenBlock) Reset() {
 	*x = ProvenBlock{}
-	mi := &file_tidewater_v1_desk_proto_msgTypes[26]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1760,7 +1959,7 @@ func (x *ProvenBlock) String() string {
 func (*ProvenBlock) ProtoMessage() {}
 
 func (x *ProvenBlock) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_desk_proto_msgTypes[26]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1773,7 +1972,7 @@ func (x *ProvenBlock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProvenBlock.ProtoReflect.Descriptor instead.
 func (*ProvenBlock) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{26}
+	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ProvenBlock) GetBlock() *Block {
@@ -1800,7 +1999,7 @@ type ListHandoversRequest struct {
 
 func (x *ListHandoversRequest) Reset() {
 	*x = ListHandoversRequest{}
-	mi := &file_tidewater_v1_desk_proto_msgTypes[27]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1812,7 +2011,7 @@ func (x *ListHandoversRequest) String() string {
 func (*ListHandoversRequest) ProtoMessage() {}
 
 func (x *ListHandoversRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_desk_proto_msgTypes[27]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1825,7 +2024,7 @@ func (x *ListHandoversRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListHandoversRequest.ProtoReflect.Descriptor instead.
 func (*ListHandoversRequest) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{27}
+	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ListHandoversRequest) GetAfterEpoch() uint32 {
@@ -1847,7 +2046,7 @@ type ListHandoversResponse struct {
 
 func (x *ListHandoversResponse) Reset() {
 	*x = ListHandoversResponse{}
-	mi := &file_tidewater_v1_desk_proto_msgTypes[28]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1859,7 +2058,7 @@ func (x *ListHandoversResponse) String() string {
 func (*ListHandoversResponse) ProtoMessage() {}
 
 func (x *ListHandoversResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_desk_proto_msgTypes[28]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1872,7 +2071,7 @@ func (x *ListHandoversResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListHandoversResponse.ProtoReflect.Descriptor instead.
 func (*ListHandoversResponse) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{28}
+	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ListHandoversResponse) GetHandovers() []*Handover {
@@ -1905,7 +2104,7 @@ type Handover struct {
 
 func (x *Handover) Reset() {
 	*x = Handover{}
-	mi := &file_tidewater_v1_desk_proto_msgTypes[29]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1917,7 +2116,7 @@ func (x *Handover) String() string {
 func (*Handover) ProtoMessage() {}
 
 func (x *Handover) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_desk_proto_msgTypes[29]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1930,7 +2129,7 @@ func (x *Handover) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Handover.ProtoReflect.Descriptor instead.
 func (*Handover) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{29}
+	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Handover) GetEpoch() uint32 {
@@ -1969,7 +2168,7 @@ type WatchBlocksRequest struct {
 
 func (x *WatchBlocksRequest) Reset() {
 	*x = WatchBlocksRequest{}
-	mi := &file_tidewater_v1_desk_proto_msgTypes[30]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1981,7 +2180,7 @@ func (x *WatchBlocksRequest) String() string {
 func (*WatchBlocksRequest) ProtoMessage() {}
 
 func (x *WatchBlocksRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_desk_proto_msgTypes[30]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1994,7 +2193,7 @@ func (x *WatchBlocksRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchBlocksRequest.ProtoReflect.Descriptor instead.
 func (*WatchBlocksRequest) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{30}
+	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{31}
 }
 
 // WatchBlocksResponse holds reports in the order that the node made them. The
@@ -2009,7 +2208,7 @@ type WatchBlocksResponse struct {
 
 func (x *WatchBlocksResponse) Reset() {
 	*x = WatchBlocksResponse{}
-	mi := &file_tidewater_v1_desk_proto_msgTypes[31]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2021,7 +2220,7 @@ func (x *WatchBlocksResponse) String() string {
 func (*WatchBlocksResponse) ProtoMessage() {}
 
 func (x *WatchBlocksResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_desk_proto_msgTypes[31]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2034,7 +2233,7 @@ func (x *WatchBlocksResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchBlocksResponse.ProtoReflect.Descriptor instead.
 func (*WatchBlocksResponse) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{31}
+	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *WatchBlocksResponse) GetBlocks() []*Block {
@@ -2052,7 +2251,7 @@ type GetNetworkRequest struct {
 
 func (x *GetNetworkRequest) Reset() {
 	*x = GetNetworkRequest{}
-	mi := &file_tidewater_v1_desk_proto_msgTypes[32]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2064,7 +2263,7 @@ func (x *GetNetworkRequest) String() string {
 func (*GetNetworkRequest) ProtoMessage() {}
 
 func (x *GetNetworkRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_desk_proto_msgTypes[32]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2077,7 +2276,7 @@ func (x *GetNetworkRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetNetworkRequest.ProtoReflect.Descriptor instead.
 func (*GetNetworkRequest) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{32}
+	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{33}
 }
 
 type GetNetworkResponse struct {
@@ -2107,7 +2306,7 @@ type GetNetworkResponse struct {
 
 func (x *GetNetworkResponse) Reset() {
 	*x = GetNetworkResponse{}
-	mi := &file_tidewater_v1_desk_proto_msgTypes[33]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2119,7 +2318,7 @@ func (x *GetNetworkResponse) String() string {
 func (*GetNetworkResponse) ProtoMessage() {}
 
 func (x *GetNetworkResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_desk_proto_msgTypes[33]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2132,7 +2331,7 @@ func (x *GetNetworkResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetNetworkResponse.ProtoReflect.Descriptor instead.
 func (*GetNetworkResponse) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{33}
+	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *GetNetworkResponse) GetChainId() string {
@@ -2224,7 +2423,7 @@ type CatchUp struct {
 
 func (x *CatchUp) Reset() {
 	*x = CatchUp{}
-	mi := &file_tidewater_v1_desk_proto_msgTypes[34]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2236,7 +2435,7 @@ func (x *CatchUp) String() string {
 func (*CatchUp) ProtoMessage() {}
 
 func (x *CatchUp) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_desk_proto_msgTypes[34]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2249,7 +2448,7 @@ func (x *CatchUp) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CatchUp.ProtoReflect.Descriptor instead.
 func (*CatchUp) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{34}
+	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *CatchUp) GetFetchedHeight() uint64 {
@@ -2276,7 +2475,7 @@ type ListEvidenceRequest struct {
 
 func (x *ListEvidenceRequest) Reset() {
 	*x = ListEvidenceRequest{}
-	mi := &file_tidewater_v1_desk_proto_msgTypes[35]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2288,7 +2487,7 @@ func (x *ListEvidenceRequest) String() string {
 func (*ListEvidenceRequest) ProtoMessage() {}
 
 func (x *ListEvidenceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_desk_proto_msgTypes[35]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2301,7 +2500,7 @@ func (x *ListEvidenceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListEvidenceRequest.ProtoReflect.Descriptor instead.
 func (*ListEvidenceRequest) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{35}
+	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *ListEvidenceRequest) GetSkip() uint32 {
@@ -2323,7 +2522,7 @@ type ListEvidenceResponse struct {
 
 func (x *ListEvidenceResponse) Reset() {
 	*x = ListEvidenceResponse{}
-	mi := &file_tidewater_v1_desk_proto_msgTypes[36]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2335,7 +2534,7 @@ func (x *ListEvidenceResponse) String() string {
 func (*ListEvidenceResponse) ProtoMessage() {}
 
 func (x *ListEvidenceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_desk_proto_msgTypes[36]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2348,7 +2547,7 @@ func (x *ListEvidenceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListEvidenceResponse.ProtoReflect.Descriptor instead.
 func (*ListEvidenceResponse) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{36}
+	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *ListEvidenceResponse) GetEvidence() []*Evidence {
@@ -2380,7 +2579,7 @@ type Evidence struct {
 
 func (x *Evidence) Reset() {
 	*x = Evidence{}
-	mi := &file_tidewater_v1_desk_proto_msgTypes[37]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2392,7 +2591,7 @@ func (x *Evidence) String() string {
 func (*Evidence) ProtoMessage() {}
 
 func (x *Evidence) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_desk_proto_msgTypes[37]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2405,7 +2604,7 @@ func (x *Evidence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Evidence.ProtoReflect.Descriptor instead.
 func (*Evidence) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{37}
+	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Evidence) GetValidator() uint32 {
@@ -2446,14 +2645,16 @@ const file_tidewater_v1_desk_proto_rawDesc = "" +
 	"\x06height\x18\x02 \x01(\x04R\x06height\x12\x1c\n" +
 	"\titeration\x18\x03 \x01(\rR\titeration\x12\x12\n" +
 	"\x04hash\x18\x04 \x01(\tR\x04hash\x12\x17\n" +
-	"\atime_ms\x18\x05 \x01(\x03R\x06timeMs\"\xd4\x01\n" +
+	"\atime_ms\x18\x05 \x01(\x03R\x06timeMs\"\x8b\x02\n" +
 	"\x11InstructionStatus\x12\x10\n" +
 	"\x03ref\x18\x01 \x01(\tR\x03ref\x12)\n" +
 	"\x05stage\x18\x02 \x01(\x0e2\x13.tidewater.v1.StageR\x05stage\x126\n" +
 	"\trejection\x18\x03 \x01(\v2\x18.tidewater.v1.FieldErrorR\trejection\x12\x16\n" +
 	"\x06height\x18\x04 \x01(\x04R\x06height\x12\x18\n" +
 	"\aoutcome\x18\x05 \x01(\tR\aoutcome\x12\x18\n" +
-	"\areceipt\x18\x06 \x01(\fR\areceipt\"<\n" +
+	"\areceipt\x18\x06 \x01(\fR\areceipt\x12\x12\n" +
+	"\x04step\x18\a \x01(\tR\x04step\x12!\n" +
+	"\fstep_receipt\x18\b \x01(\fR\vstepReceipt\"<\n" +
 	"\n" +
 	"FieldError\x12\x14\n" +
 	"\x05field\x18\x01 \x01(\tR\x05field\x12\x18\n" +
@@ -2461,10 +2662,12 @@ const file_tidewater_v1_desk_proto_rawDesc = "" +
 	"\n" +
 	"RetryLater\x12\x16\n" +
 	"\x06reason\x18\x01 \x01(\tR\x06reason\x12\x19\n" +
-	"\bafter_ms\x18\x02 \x01(\rR\aafterMs\"L\n" +
+	"\bafter_ms\x18\x02 \x01(\rR\aafterMs\"\x96\x01\n" +
 	"\rSubmitRequest\x12\"\n" +
 	"\finstructions\x18\x01 \x03(\fR\finstructions\x12\x17\n" +
-	"\await_ms\x18\x02 \x01(\rR\x06waitMs\"M\n" +
+	"\await_ms\x18\x02 \x01(\rR\x06waitMs\x121\n" +
+	"\x12steps_after_height\x18\x03 \x01(\x04H\x00R\x10stepsAfterHeight\x88\x01\x01B\x15\n" +
+	"\x13_steps_after_height\"M\n" +
 	"\x0eSubmitResponse\x12;\n" +
 	"\bstatuses\x18\x01 \x03(\v2\x1f.tidewater.v1.InstructionStatusR\bstatuses\"S\n" +
 	"\rSettleRequest\x12\x1e\n" +
@@ -2476,7 +2679,7 @@ const file_tidewater_v1_desk_proto_rawDesc = "" +
 	"\x0facknowledgement\x18\x01 \x01(\v2\x1d.tidewater.v1.AcknowledgementH\x00R\x0facknowledgement\x12\x18\n" +
 	"\x06spread\x18\x02 \x01(\x04H\x00R\x06spread\x123\n" +
 	"\x05final\x18\x03 \x01(\v2\x1b.tidewater.v1.FinalReceiptsH\x00R\x05finalB\a\n" +
-	"\x05event\"\xba\x02\n" +
+	"\x05event\"\xce\x02\n" +
 	"\x0fAcknowledgement\x12\x1e\n" +
 	"\n" +
 	"submission\x18\x01 \x01(\x04R\n" +
@@ -2486,7 +2689,8 @@ const file_tidewater_v1_desk_proto_rawDesc = "" +
 	"rejections\x18\x03 \x03(\v2-.tidewater.v1.Acknowledgement.RejectionsEntryR\n" +
 	"rejections\x12\x16\n" +
 	"\x06pruned\x18\x04 \x03(\rR\x06pruned\x12\x17\n" +
-	"\atoo_old\x18\x05 \x03(\rR\x06tooOld\x1aW\n" +
+	"\atoo_old\x18\x05 \x03(\rR\x06tooOld\x12\x12\n" +
+	"\x04open\x18\x06 \x03(\rR\x04open\x1aW\n" +
 	"\x0fRejectionsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12.\n" +
 	"\x05value\x18\x02 \x01(\v2\x18.tidewater.v1.FieldErrorR\x05value:\x028\x01\"\x84\x01\n" +
@@ -2499,10 +2703,12 @@ const file_tidewater_v1_desk_proto_rawDesc = "" +
 	"submission\x18\x01 \x01(\x04R\n" +
 	"submission\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\rR\x05index\x12\x1c\n" +
-	"\tinclusion\x18\x03 \x01(\fR\tinclusion\"?\n" +
+	"\tinclusion\x18\x03 \x01(\fR\tinclusion\"\x89\x01\n" +
 	"\x10GetStatusRequest\x12\x12\n" +
 	"\x04refs\x18\x01 \x03(\tR\x04refs\x12\x17\n" +
-	"\await_ms\x18\x02 \x01(\rR\x06waitMs\"P\n" +
+	"\await_ms\x18\x02 \x01(\rR\x06waitMs\x121\n" +
+	"\x12steps_after_height\x18\x03 \x01(\x04H\x00R\x10stepsAfterHeight\x88\x01\x01B\x15\n" +
+	"\x13_steps_after_height\"P\n" +
 	"\x11GetStatusResponse\x12;\n" +
 	"\bstatuses\x18\x01 \x03(\v2\x1f.tidewater.v1.InstructionStatusR\bstatuses\"C\n" +
 	"\x17GetAuthorisationRequest\x12\x16\n" +
@@ -2540,17 +2746,25 @@ const file_tidewater_v1_desk_proto_rawDesc = "" +
 	"\bPosition\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\tR\aaccount\x12\x14\n" +
 	"\x05asset\x18\x02 \x01(\tR\x05asset\x12\x1a\n" +
-	"\bquantity\x18\x03 \x01(\x04R\bquantity\"o\n" +
-	"\x14ListUnmatchedRequest\x12'\n" +
+	"\bquantity\x18\x03 \x01(\x04R\bquantity\"p\n" +
+	"\x15ListOpenTradesRequest\x12'\n" +
 	"\fcounterparty\x18\x01 \x01(\x04H\x00R\fcounterparty\x88\x01\x01\x12\x1d\n" +
 	"\n" +
 	"page_token\x18\x02 \x01(\fR\tpageTokenB\x0f\n" +
-	"\r_counterparty\"\xa6\x01\n" +
-	"\x15ListUnmatchedResponse\x12)\n" +
+	"\r_counterparty\"\xb4\x01\n" +
+	"\x16ListOpenTradesResponse\x12)\n" +
 	"\x05stage\x18\x01 \x01(\x0e2\x13.tidewater.v1.StageR\x05stage\x12\x16\n" +
-	"\x06height\x18\x02 \x01(\x04R\x06height\x12\"\n" +
-	"\finstructions\x18\x03 \x03(\fR\finstructions\x12&\n" +
-	"\x0fnext_page_token\x18\x04 \x01(\fR\rnextPageToken\"J\n" +
+	"\x06height\x18\x02 \x01(\x04R\x06height\x12/\n" +
+	"\x06trades\x18\x03 \x03(\v2\x17.tidewater.v1.OpenTradeR\x06trades\x12&\n" +
+	"\x0fnext_page_token\x18\x04 \x01(\fR\rnextPageToken\"\x9f\x02\n" +
+	"\tOpenTrade\x12\x12\n" +
+	"\x04body\x18\x01 \x01(\fR\x04body\x12\x12\n" +
+	"\x04step\x18\x02 \x01(\tR\x04step\x12)\n" +
+	"\x10settled_quantity\x18\x03 \x01(\x04R\x0fsettledQuantity\x12%\n" +
+	"\x0esettled_amount\x18\x04 \x01(\x04R\rsettledAmount\x12,\n" +
+	"\aheld_by\x18\x05 \x01(\x0e2\x13.tidewater.v1.SidesR\x06heldBy\x12O\n" +
+	"\x19cancellation_requested_by\x18\x06 \x01(\x0e2\x13.tidewater.v1.SidesR\x17cancellationRequestedBy\x12\x19\n" +
+	"\blapse_ms\x18\a \x01(\x03R\alapseMs\"J\n" +
 	"\x11ListBlocksRequest\x12\x1f\n" +
 	"\vfrom_height\x18\x01 \x01(\x04R\n" +
 	"fromHeight\x12\x14\n" +
@@ -2603,7 +2817,7 @@ const file_tidewater_v1_desk_proto_rawDesc = "" +
 	"\tvalidator\x18\x01 \x01(\rR\tvalidator\x12\x12\n" +
 	"\x04rule\x18\x02 \x01(\tR\x04rule\x12\x16\n" +
 	"\x06height\x18\x03 \x01(\x04R\x06height\x12\x14\n" +
-	"\x05votes\x18\x04 \x01(\fR\x05votes*\x90\x01\n" +
+	"\x05votes\x18\x04 \x01(\fR\x05votes*\xa0\x01\n" +
 	"\x05Stage\x12\x15\n" +
 	"\x11STAGE_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rSTAGE_UNKNOWN\x10\x01\x12\x12\n" +
@@ -2611,14 +2825,23 @@ const file_tidewater_v1_desk_proto_rawDesc = "" +
 	"\rSTAGE_PENDING\x10\x03\x12\x12\n" +
 	"\x0eSTAGE_ATTESTED\x10\x04\x12\x0f\n" +
 	"\vSTAGE_FINAL\x10\x05\x12\x11\n" +
-	"\rSTAGE_TOO_OLD\x10\x06*\xa1\x01\n" +
+	"\rSTAGE_TOO_OLD\x10\x06\x12\x0e\n" +
+	"\n" +
+	"STAGE_OPEN\x10\a*L\n" +
+	"\x05Sides\x12\x15\n" +
+	"\x11SIDES_UNSPECIFIED\x10\x00\x12\x0e\n" +
+	"\n" +
+	"SIDES_FROM\x10\x01\x12\f\n" +
+	"\bSIDES_TO\x10\x02\x12\x0e\n" +
+	"\n" +
+	"SIDES_BOTH\x10\x03*\xa1\x01\n" +
 	"\tCondition\x12\x19\n" +
 	"\x15CONDITION_UNSPECIFIED\x10\x00\x12\x15\n" +
 	"\x11CONDITION_HEALTHY\x10\x01\x12\x17\n" +
 	"\x13CONDITION_EMERGENCY\x10\x02\x12\x15\n" +
 	"\x11CONDITION_STALLED\x10\x03\x12\x19\n" +
 	"\x15CONDITION_CATCHING_UP\x10\x04\x12\x17\n" +
-	"\x13CONDITION_REPAIRING\x10\x052\xb6\t\n" +
+	"\x13CONDITION_REPAIRING\x10\x052\xb9\t\n" +
 	"\vDeskService\x12C\n" +
 	"\x06Submit\x12\x1b.tidewater.v1.SubmitRequest\x1a\x1c.tidewater.v1.SubmitResponse\x12G\n" +
 	"\x06Settle\x12\x1b.tidewater.v1.SettleRequest\x1a\x1c.tidewater.v1.SettleResponse(\x010\x01\x12L\n" +
@@ -2626,8 +2849,8 @@ const file_tidewater_v1_desk_proto_rawDesc = "" +
 	"\x10GetAuthorisation\x12%.tidewater.v1.GetAuthorisationRequest\x1a&.tidewater.v1.GetAuthorisationResponse\x12U\n" +
 	"\fGetAdmission\x12!.tidewater.v1.GetAdmissionRequest\x1a\".tidewater.v1.GetAdmissionResponse\x12Z\n" +
 	"\rWatchOutcomes\x12\".tidewater.v1.WatchOutcomesRequest\x1a#.tidewater.v1.WatchOutcomesResponse0\x01\x12X\n" +
-	"\rListPositions\x12\".tidewater.v1.ListPositionsRequest\x1a#.tidewater.v1.ListPositionsResponse\x12X\n" +
-	"\rListUnmatched\x12\".tidewater.v1.ListUnmatchedRequest\x1a#.tidewater.v1.ListUnmatchedResponse\x12O\n" +
+	"\rListPositions\x12\".tidewater.v1.ListPositionsRequest\x1a#.tidewater.v1.ListPositionsResponse\x12[\n" +
+	"\x0eListOpenTrades\x12#.tidewater.v1.ListOpenTradesRequest\x1a$.tidewater.v1.ListOpenTradesResponse\x12O\n" +
 	"\n" +
 	"ListBlocks\x12\x1f.tidewater.v1.ListBlocksRequest\x1a .tidewater.v1.ListBlocksResponse\x12X\n" +
 	"\rListHandovers\x12\".tidewater.v1.ListHandoversRequest\x1a#.tidewater.v1.ListHandoversResponse\x12T\n" +
@@ -2649,111 +2872,116 @@ func file_tidewater_v1_desk_proto_rawDescGZIP() []byte {
 	return file_tidewater_v1_desk_proto_rawDescData
 }
 
-var file_tidewater_v1_desk_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_tidewater_v1_desk_proto_msgTypes = make([]protoimpl.MessageInfo, 39)
+var file_tidewater_v1_desk_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
+var file_tidewater_v1_desk_proto_msgTypes = make([]protoimpl.MessageInfo, 40)
 var file_tidewater_v1_desk_proto_goTypes = []any{
 	(Stage)(0),                       // 0: tidewater.v1.Stage
-	(Condition)(0),                   // 1: tidewater.v1.Condition
-	(*Block)(nil),                    // 2: tidewater.v1.Block
-	(*InstructionStatus)(nil),        // 3: tidewater.v1.InstructionStatus
-	(*FieldError)(nil),               // 4: tidewater.v1.FieldError
-	(*RetryLater)(nil),               // 5: tidewater.v1.RetryLater
-	(*SubmitRequest)(nil),            // 6: tidewater.v1.SubmitRequest
-	(*SubmitResponse)(nil),           // 7: tidewater.v1.SubmitResponse
-	(*SettleRequest)(nil),            // 8: tidewater.v1.SettleRequest
-	(*SettleResponse)(nil),           // 9: tidewater.v1.SettleResponse
-	(*Acknowledgement)(nil),          // 10: tidewater.v1.Acknowledgement
-	(*FinalReceipts)(nil),            // 11: tidewater.v1.FinalReceipts
-	(*SubmissionReceipt)(nil),        // 12: tidewater.v1.SubmissionReceipt
-	(*GetStatusRequest)(nil),         // 13: tidewater.v1.GetStatusRequest
-	(*GetStatusResponse)(nil),        // 14: tidewater.v1.GetStatusResponse
-	(*GetAuthorisationRequest)(nil),  // 15: tidewater.v1.GetAuthorisationRequest
-	(*GetAuthorisationResponse)(nil), // 16: tidewater.v1.GetAuthorisationResponse
-	(*GetAdmissionRequest)(nil),      // 17: tidewater.v1.GetAdmissionRequest
-	(*GetAdmissionResponse)(nil),     // 18: tidewater.v1.GetAdmissionResponse
-	(*WatchOutcomesRequest)(nil),     // 19: tidewater.v1.WatchOutcomesRequest
-	(*WatchOutcomesResponse)(nil),    // 20: tidewater.v1.WatchOutcomesResponse
-	(*ListPositionsRequest)(nil),     // 21: tidewater.v1.ListPositionsRequest
-	(*ListPositionsResponse)(nil),    // 22: tidewater.v1.ListPositionsResponse
-	(*Position)(nil),                 // 23: tidewater.v1.Position
-	(*ListUnmatchedRequest)(nil),     // 24: tidewater.v1.ListUnmatchedRequest
-	(*ListUnmatchedResponse)(nil),    // 25: tidewater.v1.ListUnmatchedResponse
-	(*ListBlocksRequest)(nil),        // 26: tidewater.v1.ListBlocksRequest
-	(*ListBlocksResponse)(nil),       // 27: tidewater.v1.ListBlocksResponse
-	(*ProvenBlock)(nil),              // 28: tidewater.v1.ProvenBlock
-	(*ListHandoversRequest)(nil),     // 29: tidewater.v1.ListHandoversRequest
-	(*ListHandoversResponse)(nil),    // 30: tidewater.v1.ListHandoversResponse
-	(*Handover)(nil),                 // 31: tidewater.v1.Handover
-	(*WatchBlocksRequest)(nil),       // 32: tidewater.v1.WatchBlocksRequest
-	(*WatchBlocksResponse)(nil),      // 33: tidewater.v1.WatchBlocksResponse
-	(*GetNetworkRequest)(nil),        // 34: tidewater.v1.GetNetworkRequest
-	(*GetNetworkResponse)(nil),       // 35: tidewater.v1.GetNetworkResponse
-	(*CatchUp)(nil),                  // 36: tidewater.v1.CatchUp
-	(*ListEvidenceRequest)(nil),      // 37: tidewater.v1.ListEvidenceRequest
-	(*ListEvidenceResponse)(nil),     // 38: tidewater.v1.ListEvidenceResponse
-	(*Evidence)(nil),                 // 39: tidewater.v1.Evidence
-	nil,                              // 40: tidewater.v1.Acknowledgement.RejectionsEntry
-	(*GetGovernanceRequest)(nil),     // 41: tidewater.v1.GetGovernanceRequest
-	(*GetGovernanceResponse)(nil),    // 42: tidewater.v1.GetGovernanceResponse
+	(Sides)(0),                       // 1: tidewater.v1.Sides
+	(Condition)(0),                   // 2: tidewater.v1.Condition
+	(*Block)(nil),                    // 3: tidewater.v1.Block
+	(*InstructionStatus)(nil),        // 4: tidewater.v1.InstructionStatus
+	(*FieldError)(nil),               // 5: tidewater.v1.FieldError
+	(*RetryLater)(nil),               // 6: tidewater.v1.RetryLater
+	(*SubmitRequest)(nil),            // 7: tidewater.v1.SubmitRequest
+	(*SubmitResponse)(nil),           // 8: tidewater.v1.SubmitResponse
+	(*SettleRequest)(nil),            // 9: tidewater.v1.SettleRequest
+	(*SettleResponse)(nil),           // 10: tidewater.v1.SettleResponse
+	(*Acknowledgement)(nil),          // 11: tidewater.v1.Acknowledgement
+	(*FinalReceipts)(nil),            // 12: tidewater.v1.FinalReceipts
+	(*SubmissionReceipt)(nil),        // 13: tidewater.v1.SubmissionReceipt
+	(*GetStatusRequest)(nil),         // 14: tidewater.v1.GetStatusRequest
+	(*GetStatusResponse)(nil),        // 15: tidewater.v1.GetStatusResponse
+	(*GetAuthorisationRequest)(nil),  // 16: tidewater.v1.GetAuthorisationRequest
+	(*GetAuthorisationResponse)(nil), // 17: tidewater.v1.GetAuthorisationResponse
+	(*GetAdmissionRequest)(nil),      // 18: tidewater.v1.GetAdmissionRequest
+	(*GetAdmissionResponse)(nil),     // 19: tidewater.v1.GetAdmissionResponse
+	(*WatchOutcomesRequest)(nil),     // 20: tidewater.v1.WatchOutcomesRequest
+	(*WatchOutcomesResponse)(nil),    // 21: tidewater.v1.WatchOutcomesResponse
+	(*ListPositionsRequest)(nil),     // 22: tidewater.v1.ListPositionsRequest
+	(*ListPositionsResponse)(nil),    // 23: tidewater.v1.ListPositionsResponse
+	(*Position)(nil),                 // 24: tidewater.v1.Position
+	(*ListOpenTradesRequest)(nil),    // 25: tidewater.v1.ListOpenTradesRequest
+	(*ListOpenTradesResponse)(nil),   // 26: tidewater.v1.ListOpenTradesResponse
+	(*OpenTrade)(nil),                // 27: tidewater.v1.OpenTrade
+	(*ListBlocksRequest)(nil),        // 28: tidewater.v1.ListBlocksRequest
+	(*ListBlocksResponse)(nil),       // 29: tidewater.v1.ListBlocksResponse
+	(*ProvenBlock)(nil),              // 30: tidewater.v1.ProvenBlock
+	(*ListHandoversRequest)(nil),     // 31: tidewater.v1.ListHandoversRequest
+	(*ListHandoversResponse)(nil),    // 32: tidewater.v1.ListHandoversResponse
+	(*Handover)(nil),                 // 33: tidewater.v1.Handover
+	(*WatchBlocksRequest)(nil),       // 34: tidewater.v1.WatchBlocksRequest
+	(*WatchBlocksResponse)(nil),      // 35: tidewater.v1.WatchBlocksResponse
+	(*GetNetworkRequest)(nil),        // 36: tidewater.v1.GetNetworkRequest
+	(*GetNetworkResponse)(nil),       // 37: tidewater.v1.GetNetworkResponse
+	(*CatchUp)(nil),                  // 38: tidewater.v1.CatchUp
+	(*ListEvidenceRequest)(nil),      // 39: tidewater.v1.ListEvidenceRequest
+	(*ListEvidenceResponse)(nil),     // 40: tidewater.v1.ListEvidenceResponse
+	(*Evidence)(nil),                 // 41: tidewater.v1.Evidence
+	nil,                              // 42: tidewater.v1.Acknowledgement.RejectionsEntry
+	(*GetGovernanceRequest)(nil),     // 43: tidewater.v1.GetGovernanceRequest
+	(*GetGovernanceResponse)(nil),    // 44: tidewater.v1.GetGovernanceResponse
 }
 var file_tidewater_v1_desk_proto_depIdxs = []int32{
 	0,  // 0: tidewater.v1.Block.stage:type_name -> tidewater.v1.Stage
 	0,  // 1: tidewater.v1.InstructionStatus.stage:type_name -> tidewater.v1.Stage
-	4,  // 2: tidewater.v1.InstructionStatus.rejection:type_name -> tidewater.v1.FieldError
-	3,  // 3: tidewater.v1.SubmitResponse.statuses:type_name -> tidewater.v1.InstructionStatus
-	10, // 4: tidewater.v1.SettleResponse.acknowledgement:type_name -> tidewater.v1.Acknowledgement
-	11, // 5: tidewater.v1.SettleResponse.final:type_name -> tidewater.v1.FinalReceipts
-	5,  // 6: tidewater.v1.Acknowledgement.retry:type_name -> tidewater.v1.RetryLater
-	40, // 7: tidewater.v1.Acknowledgement.rejections:type_name -> tidewater.v1.Acknowledgement.RejectionsEntry
-	12, // 8: tidewater.v1.FinalReceipts.receipts:type_name -> tidewater.v1.SubmissionReceipt
-	3,  // 9: tidewater.v1.GetStatusResponse.statuses:type_name -> tidewater.v1.InstructionStatus
-	2,  // 10: tidewater.v1.WatchOutcomesResponse.block:type_name -> tidewater.v1.Block
+	5,  // 2: tidewater.v1.InstructionStatus.rejection:type_name -> tidewater.v1.FieldError
+	4,  // 3: tidewater.v1.SubmitResponse.statuses:type_name -> tidewater.v1.InstructionStatus
+	11, // 4: tidewater.v1.SettleResponse.acknowledgement:type_name -> tidewater.v1.Acknowledgement
+	12, // 5: tidewater.v1.SettleResponse.final:type_name -> tidewater.v1.FinalReceipts
+	6,  // 6: tidewater.v1.Acknowledgement.retry:type_name -> tidewater.v1.RetryLater
+	42, // 7: tidewater.v1.Acknowledgement.rejections:type_name -> tidewater.v1.Acknowledgement.RejectionsEntry
+	13, // 8: tidewater.v1.FinalReceipts.receipts:type_name -> tidewater.v1.SubmissionReceipt
+	4,  // 9: tidewater.v1.GetStatusResponse.statuses:type_name -> tidewater.v1.InstructionStatus
+	3,  // 10: tidewater.v1.WatchOutcomesResponse.block:type_name -> tidewater.v1.Block
 	0,  // 11: tidewater.v1.ListPositionsResponse.stage:type_name -> tidewater.v1.Stage
-	23, // 12: tidewater.v1.ListPositionsResponse.positions:type_name -> tidewater.v1.Position
-	0,  // 13: tidewater.v1.ListUnmatchedResponse.stage:type_name -> tidewater.v1.Stage
-	28, // 14: tidewater.v1.ListBlocksResponse.blocks:type_name -> tidewater.v1.ProvenBlock
-	2,  // 15: tidewater.v1.ProvenBlock.block:type_name -> tidewater.v1.Block
-	31, // 16: tidewater.v1.ListHandoversResponse.handovers:type_name -> tidewater.v1.Handover
-	2,  // 17: tidewater.v1.WatchBlocksResponse.blocks:type_name -> tidewater.v1.Block
-	1,  // 18: tidewater.v1.GetNetworkResponse.condition:type_name -> tidewater.v1.Condition
-	2,  // 19: tidewater.v1.GetNetworkResponse.attested:type_name -> tidewater.v1.Block
-	2,  // 20: tidewater.v1.GetNetworkResponse.final:type_name -> tidewater.v1.Block
-	36, // 21: tidewater.v1.GetNetworkResponse.catch_up:type_name -> tidewater.v1.CatchUp
-	39, // 22: tidewater.v1.ListEvidenceResponse.evidence:type_name -> tidewater.v1.Evidence
-	4,  // 23: tidewater.v1.Acknowledgement.RejectionsEntry.value:type_name -> tidewater.v1.FieldError
-	6,  // 24: tidewater.v1.DeskService.Submit:input_type -> tidewater.v1.SubmitRequest
-	8,  // 25: tidewater.v1.DeskService.Settle:input_type -> tidewater.v1.SettleRequest
-	13, // 26: tidewater.v1.DeskService.GetStatus:input_type -> tidewater.v1.GetStatusRequest
-	15, // 27: tidewater.v1.DeskService.GetAuthorisation:input_type -> tidewater.v1.GetAuthorisationRequest
-	17, // 28: tidewater.v1.DeskService.GetAdmission:input_type -> tidewater.v1.GetAdmissionRequest
-	19, // 29: tidewater.v1.DeskService.WatchOutcomes:input_type -> tidewater.v1.WatchOutcomesRequest
-	21, // 30: tidewater.v1.DeskService.ListPositions:input_type -> tidewater.v1.ListPositionsRequest
-	24, // 31: tidewater.v1.DeskService.ListUnmatched:input_type -> tidewater.v1.ListUnmatchedRequest
-	26, // 32: tidewater.v1.DeskService.ListBlocks:input_type -> tidewater.v1.ListBlocksRequest
-	29, // 33: tidewater.v1.DeskService.ListHandovers:input_type -> tidewater.v1.ListHandoversRequest
-	32, // 34: tidewater.v1.DeskService.WatchBlocks:input_type -> tidewater.v1.WatchBlocksRequest
-	34, // 35: tidewater.v1.DeskService.GetNetwork:input_type -> tidewater.v1.GetNetworkRequest
-	37, // 36: tidewater.v1.DeskService.ListEvidence:input_type -> tidewater.v1.ListEvidenceRequest
-	41, // 37: tidewater.v1.DeskService.GetGovernance:input_type -> tidewater.v1.GetGovernanceRequest
-	7,  // 38: tidewater.v1.DeskService.Submit:output_type -> tidewater.v1.SubmitResponse
-	9,  // 39: tidewater.v1.DeskService.Settle:output_type -> tidewater.v1.SettleResponse
-	14, // 40: tidewater.v1.DeskService.GetStatus:output_type -> tidewater.v1.GetStatusResponse
-	16, // 41: tidewater.v1.DeskService.GetAuthorisation:output_type -> tidewater.v1.GetAuthorisationResponse
-	18, // 42: tidewater.v1.DeskService.GetAdmission:output_type -> tidewater.v1.GetAdmissionResponse
-	20, // 43: tidewater.v1.DeskService.WatchOutcomes:output_type -> tidewater.v1.WatchOutcomesResponse
-	22, // 44: tidewater.v1.DeskService.ListPositions:output_type -> tidewater.v1.ListPositionsResponse
-	25, // 45: tidewater.v1.DeskService.ListUnmatched:output_type -> tidewater.v1.ListUnmatchedResponse
-	27, // 46: tidewater.v1.DeskService.ListBlocks:output_type -> tidewater.v1.ListBlocksResponse
-	30, // 47: tidewater.v1.DeskService.ListHandovers:output_type -> tidewater.v1.ListHandoversResponse
-	33, // 48: tidewater.v1.DeskService.WatchBlocks:output_type -> tidewater.v1.WatchBlocksResponse
-	35, // 49: tidewater.v1.DeskService.GetNetwork:output_type -> tidewater.v1.GetNetworkResponse
-	38, // 50: tidewater.v1.DeskService.ListEvidence:output_type -> tidewater.v1.ListEvidenceResponse
-	42, // 51: tidewater.v1.DeskService.GetGovernance:output_type -> tidewater.v1.GetGovernanceResponse
-	38, // [38:52] is the sub-list for method output_type
-	24, // [24:38] is the sub-list for method input_type
-	24, // [24:24] is the sub-list for extension type_name
-	24, // [24:24] is the sub-list for extension extendee
-	0,  // [0:24] is the sub-list for field type_name
+	24, // 12: tidewater.v1.ListPositionsResponse.positions:type_name -> tidewater.v1.Position
+	0,  // 13: tidewater.v1.ListOpenTradesResponse.stage:type_name -> tidewater.v1.Stage
+	27, // 14: tidewater.v1.ListOpenTradesResponse.trades:type_name -> tidewater.v1.OpenTrade
+	1,  // 15: tidewater.v1.OpenTrade.held_by:type_name -> tidewater.v1.Sides
+	1,  // 16: tidewater.v1.OpenTrade.cancellation_requested_by:type_name -> tidewater.v1.Sides
+	30, // 17: tidewater.v1.ListBlocksResponse.blocks:type_name -> tidewater.v1.ProvenBlock
+	3,  // 18: tidewater.v1.ProvenBlock.block:type_name -> tidewater.v1.Block
+	33, // 19: tidewater.v1.ListHandoversResponse.handovers:type_name -> tidewater.v1.Handover
+	3,  // 20: tidewater.v1.WatchBlocksResponse.blocks:type_name -> tidewater.v1.Block
+	2,  // 21: tidewater.v1.GetNetworkResponse.condition:type_name -> tidewater.v1.Condition
+	3,  // 22: tidewater.v1.GetNetworkResponse.attested:type_name -> tidewater.v1.Block
+	3,  // 23: tidewater.v1.GetNetworkResponse.final:type_name -> tidewater.v1.Block
+	38, // 24: tidewater.v1.GetNetworkResponse.catch_up:type_name -> tidewater.v1.CatchUp
+	41, // 25: tidewater.v1.ListEvidenceResponse.evidence:type_name -> tidewater.v1.Evidence
+	5,  // 26: tidewater.v1.Acknowledgement.RejectionsEntry.value:type_name -> tidewater.v1.FieldError
+	7,  // 27: tidewater.v1.DeskService.Submit:input_type -> tidewater.v1.SubmitRequest
+	9,  // 28: tidewater.v1.DeskService.Settle:input_type -> tidewater.v1.SettleRequest
+	14, // 29: tidewater.v1.DeskService.GetStatus:input_type -> tidewater.v1.GetStatusRequest
+	16, // 30: tidewater.v1.DeskService.GetAuthorisation:input_type -> tidewater.v1.GetAuthorisationRequest
+	18, // 31: tidewater.v1.DeskService.GetAdmission:input_type -> tidewater.v1.GetAdmissionRequest
+	20, // 32: tidewater.v1.DeskService.WatchOutcomes:input_type -> tidewater.v1.WatchOutcomesRequest
+	22, // 33: tidewater.v1.DeskService.ListPositions:input_type -> tidewater.v1.ListPositionsRequest
+	25, // 34: tidewater.v1.DeskService.ListOpenTrades:input_type -> tidewater.v1.ListOpenTradesRequest
+	28, // 35: tidewater.v1.DeskService.ListBlocks:input_type -> tidewater.v1.ListBlocksRequest
+	31, // 36: tidewater.v1.DeskService.ListHandovers:input_type -> tidewater.v1.ListHandoversRequest
+	34, // 37: tidewater.v1.DeskService.WatchBlocks:input_type -> tidewater.v1.WatchBlocksRequest
+	36, // 38: tidewater.v1.DeskService.GetNetwork:input_type -> tidewater.v1.GetNetworkRequest
+	39, // 39: tidewater.v1.DeskService.ListEvidence:input_type -> tidewater.v1.ListEvidenceRequest
+	43, // 40: tidewater.v1.DeskService.GetGovernance:input_type -> tidewater.v1.GetGovernanceRequest
+	8,  // 41: tidewater.v1.DeskService.Submit:output_type -> tidewater.v1.SubmitResponse
+	10, // 42: tidewater.v1.DeskService.Settle:output_type -> tidewater.v1.SettleResponse
+	15, // 43: tidewater.v1.DeskService.GetStatus:output_type -> tidewater.v1.GetStatusResponse
+	17, // 44: tidewater.v1.DeskService.GetAuthorisation:output_type -> tidewater.v1.GetAuthorisationResponse
+	19, // 45: tidewater.v1.DeskService.GetAdmission:output_type -> tidewater.v1.GetAdmissionResponse
+	21, // 46: tidewater.v1.DeskService.WatchOutcomes:output_type -> tidewater.v1.WatchOutcomesResponse
+	23, // 47: tidewater.v1.DeskService.ListPositions:output_type -> tidewater.v1.ListPositionsResponse
+	26, // 48: tidewater.v1.DeskService.ListOpenTrades:output_type -> tidewater.v1.ListOpenTradesResponse
+	29, // 49: tidewater.v1.DeskService.ListBlocks:output_type -> tidewater.v1.ListBlocksResponse
+	32, // 50: tidewater.v1.DeskService.ListHandovers:output_type -> tidewater.v1.ListHandoversResponse
+	35, // 51: tidewater.v1.DeskService.WatchBlocks:output_type -> tidewater.v1.WatchBlocksResponse
+	37, // 52: tidewater.v1.DeskService.GetNetwork:output_type -> tidewater.v1.GetNetworkResponse
+	40, // 53: tidewater.v1.DeskService.ListEvidence:output_type -> tidewater.v1.ListEvidenceResponse
+	44, // 54: tidewater.v1.DeskService.GetGovernance:output_type -> tidewater.v1.GetGovernanceResponse
+	41, // [41:55] is the sub-list for method output_type
+	27, // [27:41] is the sub-list for method input_type
+	27, // [27:27] is the sub-list for extension type_name
+	27, // [27:27] is the sub-list for extension extendee
+	0,  // [0:27] is the sub-list for field type_name
 }
 
 func init() { file_tidewater_v1_desk_proto_init() }
@@ -2762,20 +2990,22 @@ func file_tidewater_v1_desk_proto_init() {
 		return
 	}
 	file_tidewater_v1_governance_proto_init()
+	file_tidewater_v1_desk_proto_msgTypes[4].OneofWrappers = []any{}
 	file_tidewater_v1_desk_proto_msgTypes[7].OneofWrappers = []any{
 		(*SettleResponse_Acknowledgement)(nil),
 		(*SettleResponse_Spread)(nil),
 		(*SettleResponse_Final)(nil),
 	}
+	file_tidewater_v1_desk_proto_msgTypes[11].OneofWrappers = []any{}
 	file_tidewater_v1_desk_proto_msgTypes[22].OneofWrappers = []any{}
-	file_tidewater_v1_desk_proto_msgTypes[33].OneofWrappers = []any{}
+	file_tidewater_v1_desk_proto_msgTypes[34].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tidewater_v1_desk_proto_rawDesc), len(file_tidewater_v1_desk_proto_rawDesc)),
-			NumEnums:      2,
-			NumMessages:   39,
+			NumEnums:      3,
+			NumMessages:   40,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

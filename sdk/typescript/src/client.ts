@@ -169,7 +169,7 @@ export class Client {
 
   /** ask gives undefined if the node holds the instruction and has no receipt yet. */
   private async ask(node: string, instruction: Instruction, afterHeight: bigint, signal: AbortSignal): Promise<Receipt | undefined> {
-    const request = JSON.stringify({ instructions: [toBase64(encodeInstruction(instruction))], waitMs, stepsAfterHeight: afterHeight > 0n ? String(afterHeight) : undefined });
+    const request = JSON.stringify({ instructions: [toBase64(encodeInstruction(instruction))], waitMs, stepsAfterHeight: String(afterHeight) });
     const [status] = JSON.parse(await this.post(`${node}/tidewater.v1.DeskService/Submit`, request, signal)).statuses;
     if (status.stage === "STAGE_REJECTED") throw new Rejected(status.rejection.field, status.rejection.problem);
     check(status.stage !== "STAGE_TOO_OLD", "the stamp is too old for this node to say what became of it: ask an archive");

@@ -94,12 +94,12 @@ export function describeLifecycle({ tradeDate, due, giveUp, wait, hold, partial,
   const time = (ms?: bigint) => ms && new Date(Number(ms)).toJSON();
   const unless = <T>(value: T, usual: T) => value !== usual && value;
   return withoutBlanks({
-    trade_date: tradeDate, due: time(due), give_up: time(giveUp), wait: wait && "yes", hold: hold && "yes", partial: partial && "yes", priority,
+    trade_date: tradeDate, due: time(due), give_up: time(giveUp), wait: wait && "true", hold: hold && "true", partial: partial && "true", priority,
     ...(progress && {
       moved_quantity: progress.moved.quantity, moved_amount: progress.moved.amount,
       total_quantity: unless(progress.total.quantity, progress.moved.quantity), total_amount: unless(progress.total.amount, progress.moved.amount),
       held_by: unless(progress.heldBy, "neither"), cancellation_requested_by: unless(progress.cancellationRequestedBy, "neither"),
-      netted: progress.netted && "yes",
+      netted: progress.netted && "true",
     }),
   });
 }

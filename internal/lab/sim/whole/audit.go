@@ -94,27 +94,28 @@ func (w *world) askFor(p *process, o *order) error {
 	return err
 }
 
-// stageOf tells apart the outcomes that another may follow. An unmatched instruction has yet to end,
-// and one that has expired is answered by any later copy of its terms.
+// stageOf tells apart the endings that another may follow: an instruction that has expired is
+// answered by any later copy of its terms.
 func stageOf(outcome instruction.Outcome) instruction.Outcome {
-	if outcome == instruction.Unmatched || outcome == instruction.Expired {
+	if outcome == instruction.Expired {
 		return outcome
 	}
 	return instruction.Settled
 }
 
-// checkAnswers allows an instruction one answer of each stage.
+// checkAnswers allows an instruction one ending of each stage, and the steps that the naive ledger gives it.
 func (w *world) checkAnswers(o *order) {
 	for _, given := range o.answers {
 		if given.Height >= uint64(len(w.judge.leaves)) {
-			continue // It expired unmatched during the audit.
+			continue // It lapsed during the audit.
 		}
 		leaves := w.judge.leaves[given.Height]
 		if given.Index >= len(leaves) || leaves[given.Index] != given.leaf {
 			w.fail("%v got a receipt of height %d that the naive ledger would not give", o, given.Height)
 		}
 		if slices.ContainsFunc(o.answers, func(other answer) bool {
-			return other.Place != given.Place && stageOf(other.leaf.Outcome) == stageOf(given.leaf.Outcome)
+			return other.Place != given.Place && other.leaf.Outcome.Ended() && given.leaf.Outcome.Ended() &&
+				stageOf(other.leaf.Outcome) == stageOf(given.leaf.Outcome)
 		}) {
 			w.fail("%v was answered twice", o)
 		}

@@ -201,7 +201,7 @@ func (d *desks) verify(p *process, o *order, place replica.Place) error {
 	if err != nil || !executed.Answers(o.encoded, outcome) || !merkle.Verify(root, hash, place.Index, excerpt.Len(), excerpt.Path(place.Index)) {
 		d.fail("%v gives a false receipt for %v", p, o)
 	}
-	given := answer{place, leafOf(body, outcome)}
+	given := answer{place, leafOf(excerpt, place.Index)}
 	o.answers = append(o.answers, given)
 	d.receipts++
 	return nil

@@ -6,13 +6,13 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
 	"github.com/tidewater-clearing/tidewater/internal/validator/consensus"
 	"github.com/tidewater-clearing/tidewater/internal/validator/engine"
 	"github.com/tidewater-clearing/tidewater/internal/validator/ledger/naive"
 	"github.com/tidewater-clearing/tidewater/internal/validator/mempool"
+	"github.com/tidewater-clearing/tidewater/internal/validator/replica"
 )
 
 // judge holds the validators to their promises, from what they sign and report.
@@ -199,7 +199,7 @@ func (j *judge) execute(p *process) {
 		}
 		same := len(leaves) == outcomes.Len()
 		for index := 0; same && index < len(leaves); index++ {
-			same = leaves[index] == leafOf(outcomes.Leaf(index))
+			same = leaves[index] == leafOf(&outcomes.Excerpt, index)
 		}
 		if !same {
 			j.fail("%v and the naive ledger differ in the outcomes of height %d", p, height)
@@ -207,8 +207,9 @@ func (j *judge) execute(p *process) {
 	}
 }
 
-func leafOf(body []byte, outcome instruction.Outcome) naive.Leaf {
-	return naive.Leaf{Body: string(body), Outcome: outcome}
+func leafOf(excerpt *replica.Excerpt, index int) naive.Leaf {
+	body, outcome := excerpt.Leaf(index)
+	return naive.Leaf{Body: string(body), Outcome: outcome, Progress: excerpt.Progress(index)}
 }
 
 func (j *judge) bodiesOf(p *process, block *chain.Block) (bodies [][]byte) {

@@ -109,7 +109,7 @@ func newWorld(options Options, seed uint64) (*world, error) {
 	file := &genesis.File{Name: fmt.Sprint("seed ", seed), Time: uint64(epoch.UnixMilli()), Parameters: w.drawParameters()}
 	holdings := w.found(file)
 	// Each founder starts with 15 positions.
-	w.limits = ledger.Limits{Members: ledgertest.Founders + 1, Assets: pick(w.random, 4, 8), Positions: pick(w.random, 15, 16, 17, 100), Accounts: 6, Unsolicited: 16, KeyVersions: 3, Unmatched: 2}
+	w.limits = ledger.Limits{Members: ledgertest.Founders + 1, Assets: pick(w.random, 4, 8), Positions: pick(w.random, 15, 16, 17, 100), Accounts: 6, Unsolicited: 16, KeyVersions: 3, Open: 2, Work: 4096}
 	signers, scheme := standin.Enrol(file, w.drawStakes(), seed, seed%realVoteSignaturesEvery == realVoteSignaturesEvery-1)
 	var err error
 	if w.network, err = watchedNetwork(file, w.meter.Scheme(scheme), w); err != nil {

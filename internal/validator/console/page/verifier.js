@@ -216,8 +216,8 @@ length===0,`a schedule has no ${Object.keys(f)[0]}`),v(Qt.includes(a),"priority 
 iveUp must not be before due"),v(!c||s&&e,"partial is only for securities, in a trade that may wait for the rest")}var go=["neither","from","to","both"];function vo(n){let e=()=>({quantity:n.varint(),
 amount:n.varint()}),[t,r,o]=[n.u8(),e(),e()];return v(t<32&&(t||r.quantity||r.amount||o.quantity||o.amount),"the progress is malformed"),{moved:r,total:o,heldBy:go[t&3],cancellationRequestedBy:go[t>>2&
 3],netted:t>=16}}function Oo({tradeDate:n,due:e,giveUp:t,wait:r,hold:o,partial:s,priority:i}={},c){let a=d=>d&&new Date(Number(d)).toJSON(),f=(d,u)=>d!==u&&d;return Eo({trade_date:n,due:a(e),give_up:a(
-t),wait:r&&"yes",hold:o&&"yes",partial:s&&"yes",priority:i,...c&&{moved_quantity:c.moved.quantity,moved_amount:c.moved.amount,total_quantity:f(c.total.quantity,c.moved.quantity),total_amount:f(c.total.
-amount,c.moved.amount),held_by:f(c.heldBy,"neither"),cancellation_requested_by:f(c.cancellationRequestedBy,"neither"),netted:c.netted&&"yes"}})}var en=class{constructor(e,t={}){this.rules=t;this.dayMs=
+t),wait:r&&"true",hold:o&&"true",partial:s&&"true",priority:i,...c&&{moved_quantity:c.moved.quantity,moved_amount:c.moved.amount,total_quantity:f(c.total.quantity,c.moved.quantity),total_amount:f(c.total.
+amount,c.moved.amount),held_by:f(c.heldBy,"neither"),cancellation_requested_by:f(c.cancellationRequestedBy,"neither"),netted:c.netted&&"true"}})}var en=class{constructor(e,t={}){this.rules=t;this.dayMs=
 Number(t.day_ms||_t),this.origin=t.day_ms?e-e/BigInt(_t)*t.day_ms:0n}rules;dayMs;origin;dateAt=e=>Jt(Number((e-this.origin)/BigInt(this.dayMs)));start=e=>this.origin+BigInt(rr(e))*BigInt(this.dayMs);isBusinessDay(e){
 let t=new Date(e).getUTCDay()%6===0;return!this.rules.holidays?.includes(e)&&!(t&&this.rules.closed_at_weekends)}addBusinessDays(e,t){for(;t>0||!this.isBusinessDay(e);)e=Jt(rr(e)+1),this.isBusinessDay(
 e)&&t--;return e}};var pt={FOP:{byte:1,fields:["from","to","securities"],signers:["from"]},DVP:{byte:2,fields:["from","to","securities","cash"],signers:["from","to"]},DELIVER:{byte:3,fields:["from","to","securities","ca\
@@ -508,10 +508,10 @@ n[e-1],n[e]];v(Se(r.parent,t.hash)&&r.height===t.height+1n,"the headers do not f
  names")}}var It=class extends Ze{constructor(t,r){super(`it names the stake table of epoch ${r}, and the handovers known here reach only epoch ${t}`);this.have=t;this.need=r}have;need;name="MissingHandover"},gs="\
 tidewater handovers 1",Ic=n=>Math.ceil(n/2),Ft=class{constructor(e){this.genesis=e;this.entries=[{table:e,height:0n,timeMs:0n}]}genesis;entries;onExtend;get latest(){return this.entries.at(-1).table}extend(e){
 let t=this.latest;try{for(let r of e)this.add(r)}finally{this.latest!==t&&this.onExtend?.()}}add(e){let{change:t,header:r,seal:o}=Ee.whole(e,"a handover",c=>({change:ps(c),header:hn(c),seal:Et(c)}));if(this.
-entries.some(({table:c})=>Se(c.id,t.id)))return;let s=this.entries.at(-1),i=hs(s.table,t);v(r.electorate===2*i.epoch-1,"the handover's block is not voted on by both tables"),v(r.height>s.height&&r.timeMs>=
-s.timeMs,"the handover's block does not come after the last one's"),mn(this.genesis.chainId,[s.table,i],o,"seal",r),this.entries.push({table:i,height:r.height,timeMs:r.timeMs,handover:e})}read(e){let t=rt(
-e,"the file of handovers");v(t.format===gs&&Array.isArray(t.handovers),"this is not a file of handovers"),v(t.chain_id===ge(this.genesis.chainId),"the handovers are of another network"),this.extend(t.
-handovers.map(r=>Ie(r,"a handover")))}write(){let e=this.entries.slice(1).map(t=>ge(t.handover));return`${JSON.stringify({format:gs,chain_id:ge(this.genesis.chainId),handovers:e},void 0,2)}
+entries.some(({table:c})=>Se(c.id,t.id)))return;let s=this.entries.at(-1),i=hs(s.table,t);v(r.electorate===2*i.epoch-1,"the handover's block is not voted on by both tables"),v(r.height>s.height,"the h\
+andover's block does not come after the last one's"),mn(this.genesis.chainId,[s.table,i],o,"seal",r),this.entries.push({table:i,height:r.height,timeMs:r.timeMs,handover:e})}read(e){let t=rt(e,"the fil\
+e of handovers");v(t.format===gs&&Array.isArray(t.handovers),"this is not a file of handovers"),v(t.chain_id===ge(this.genesis.chainId),"the handovers are of another network"),this.extend(t.handovers.
+map(r=>Ie(r,"a handover")))}write(){let e=this.entries.slice(1).map(t=>ge(t.handover));return`${JSON.stringify({format:gs,chain_id:ge(this.genesis.chainId),handovers:e},void 0,2)}
 `}async fetch(e){for(let t;t!==this.latest;){t=this.latest;let r=JSON.parse(await e(JSON.stringify({afterEpoch:t.epoch})));if(this.extend((r.handovers??[]).map(({proof:o})=>Mn(o))),!r.more)return}}electorateOf({
 electorate:e,height:t,timeMs:r}){let o=Ic(e);if(o>this.latest.epoch)throw new It(this.latest.epoch,o);let s=this.entries.findIndex(({table:a})=>a.epoch===o);v(s>=0,`the table of epoch ${o} was never i\
 n force`);let i=this.entries.slice(s-e%2,s+1),c=this.entries.at(s+1);return v(i[0].height===0n||t>i[0].height,`the table of epoch ${o} was not yet in force at height ${t}`),v(!c||t<c.height&&r<=c.timeMs,

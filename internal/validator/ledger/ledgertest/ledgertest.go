@@ -75,6 +75,8 @@ func Body(in instruction.Instruction, versions map[uint64]uint64, others ...uint
 // Source draws instructions.
 type Source struct {
 	*rand.Rand
+	// Schedules adds trades that have dates or wait, and all that can be asked of them.
+	Schedules bool
 	// StampSpread, if not 0, is how far a stamp may be from the block's time, either way. Otherwise stamps are 0.
 	StampSpread int64
 	earlier     []instruction.Instruction
@@ -92,6 +94,9 @@ func NewSource(seed uint64) *Source {
 // given key versions.
 func (s *Source) Block(size int, now int64, versions map[uint64]uint64) (bodies [][]byte) {
 	s.versions = versions
+	if s.Schedules && s.IntN(4) == 0 {
+		return nil // as a closing block has none
+	}
 	for range s.IntN(size + 1) {
 		in := s.draw(now)
 		s.earlier = append(s.earlier, in)
@@ -113,7 +118,7 @@ func (s *Source) Block(size int, now int64, versions map[uint64]uint64) (bodies 
 
 // draw returns a fresh instruction, or one that echoes an earlier one.
 func (s *Source) draw(now int64) instruction.Instruction {
-	fresh := s.fresh(now)
+	fresh := s.scheduled(s.fresh(now), now)
 	fresh.Stamp = s.stamp(now)
 	if len(s.earlier) == 0 || s.IntN(2) == 0 {
 		return fresh
@@ -124,6 +129,8 @@ func (s *Source) draw(now int64) instruction.Instruction {
 		echo.Stamp = fresh.Stamp
 	}
 	switch oneSided := echo.Kind == instruction.Deliver || echo.Kind == instruction.Receive; {
+	case s.Schedules && (echo.Kind.OneSided() || echo.Scheduled() || echo.Target != "") && s.IntN(5) > 0:
+		return s.followUp(echo, fresh.Ref)
 	case oneSided && s.IntN(4) == 0:
 		return instruction.Instruction{Kind: instruction.Cancel, Ref: fresh.Ref, Stamp: fresh.Stamp, Expiry: fresh.Expiry, By: echo.Sender(), Target: echo.Ref}
 	case oneSided && s.IntN(4) > 0:

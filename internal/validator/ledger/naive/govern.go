@@ -48,7 +48,7 @@ func (n *Ledger) govern(in instruction.Instruction, now int64) instruction.Outco
 	case instruction.ReplaceKey, instruction.RevokeKey:
 		outcome := n.giveKey(in.By, in.Key)
 		if outcome == instruction.Settled && in.Kind == instruction.RevokeKey {
-			n.cancelAllOf(in.By)
+			n.disownAllOf(in.By)
 		}
 		return outcome
 	}

@@ -26,14 +26,14 @@ type Ledger struct {
 	positions map[position]uint64
 	owners    map[string]uint64
 	refs      refs
-	waiting   []instruction.Instruction
-	notices   map[uint64]notice
-	Agenda    Agenda
+	lifecycle
+	notices map[uint64]notice
+	Agenda  Agenda
 }
 
 // Limits, Member and Holding can be converted to and from the real ledger's.
 type (
-	Limits struct{ Members, Assets, Accounts, Positions, KeyVersions, Unmatched, Unsolicited int }
+	Limits struct{ Members, Assets, Accounts, Positions, KeyVersions, Open, Unsolicited, Work int }
 	Member struct {
 		ID         uint64
 		Key        instruction.Key
@@ -50,8 +50,9 @@ type (
 
 // Leaf is an instruction's body and its outcome.
 type Leaf struct {
-	Body    string
-	Outcome instruction.Outcome
+	Body     string
+	Outcome  instruction.Outcome
+	Progress instruction.Progress
 }
 
 type position struct {
@@ -75,27 +76,22 @@ func New(file *genesis.File, holdings []Holding, limits Limits) *Ledger {
 			n.owners[holding.Asset] = file.Roles.CashAgents[0]
 		}
 	}
+	n.lifecycle = newLifecycle(file, slices.Collect(maps.Keys(n.accounts)))
 	return n
 }
 
 // After returns the state that follows a block with this time and these bodies.
 func (n *Ledger) After(now int64, bodies [][]byte) *Ledger {
 	n = &Ledger{maps.Clone(n.Members), nil, n.roles, n.limits, maps.Clone(n.accounts), maps.Clone(n.positions), maps.Clone(n.owners),
-		n.refs.after(now, n.Agenda.Epoch.Parameters), slices.Clone(n.waiting), n.notices, n.Agenda}
+		n.refs.after(now, n.Agenda.Epoch.Parameters), n.lifecycle.clone(now), n.notices, n.Agenda}
 	n.followHeader(now)
-	byExpiry := slices.Clone(n.waiting)
-	slices.SortStableFunc(byExpiry, func(a, b instruction.Instruction) int { return cmp.Compare(a.Expiry, b.Expiry) })
-	for _, in := range byExpiry {
-		if in.Expiry < now {
-			n.end(func(w instruction.Instruction) bool { return w.SameTerms(&in) }, func() instruction.Outcome { return instruction.Lapsed })
-		}
-	}
 	for _, body := range bodies {
 		in, err := instruction.DecodeBody(body)
 		if err == nil && n.authorised(in) {
 			n.take(in, now)
 		}
 	}
+	n.attendToTrades(len(bodies) == 0)
 	n.Agenda.propose(now)
 	return n
 }
@@ -130,10 +126,8 @@ func (n *Ledger) decide(in instruction.Instruction, now int64) instruction.Outco
 		(in.Kind == instruction.Fund || in.Kind == instruction.Withdraw) && !slices.Contains(n.roles.CashAgents, in.By),
 		in.Kind.HasFrom() != in.Kind.HasTo() && owned && owner != in.By:
 		return instruction.NotPermitted
-	case in.Kind == instruction.Cancel:
-		if n.end(func(w instruction.Instruction) bool { return w.Sender() == in.By && w.Ref == in.Target }, func() instruction.Outcome { return instruction.Cancelled }) == 0 {
-			return instruction.NothingToCancel
-		}
+	case in.Target != "":
+		return n.request(in)
 	case in.Kind == instruction.Admit && (subjectKnown || n.hasBIC(in.BIC)):
 		return instruction.AlreadyMember
 	case in.Kind == instruction.Admit && len(n.Members) == n.limits.Members:
@@ -175,40 +169,10 @@ func (n *Ledger) trade(in instruction.Instruction) instruction.Outcome {
 	if in.Kind.HasFrom() && !n.isOpen(in.From) || in.Kind.HasTo() && !n.isOpen(in.To) {
 		return instruction.UnknownAccount
 	}
-	if in.Kind != instruction.Deliver && in.Kind != instruction.Receive {
-		return n.settle(in)
+	if in.Scheduled() || in.Kind.OneSided() {
+		return n.enter(in)
 	}
-	matches := func(w instruction.Instruction) bool {
-		return w.Kind != in.Kind && w.From == in.From && w.To == in.To && w.ISIN == in.ISIN &&
-			w.Quantity == in.Quantity && w.Currency == in.Currency && w.Amount == in.Amount
-	}
-	if outcome := n.end(matches, func() instruction.Outcome { return n.settle(in) }); outcome != 0 {
-		return outcome
-	}
-	others := func(w instruction.Instruction) bool { return w.Sender() != in.Sender() }
-	if len(slices.DeleteFunc(slices.Clone(n.waiting), others)) == n.limits.Unmatched {
-		return instruction.TooManyOpen
-	}
-	n.waiting = append(n.waiting, in)
-	return instruction.Unmatched
-}
-
-func (n *Ledger) cancelAllOf(member uint64) {
-	for n.end(func(w instruction.Instruction) bool { return w.Sender() == member }, func() instruction.Outcome { return instruction.Cancelled }) != 0 {
-	}
-}
-
-// end ends the oldest waiting instruction that fits, if there is one.
-func (n *Ledger) end(fits func(instruction.Instruction) bool, how func() instruction.Outcome) instruction.Outcome {
-	i := slices.IndexFunc(n.waiting, fits)
-	if i < 0 {
-		return 0
-	}
-	outcome := how()
-	n.Leaves = append(n.Leaves, Leaf{string(n.waiting[i].AppendBody(nil)), outcome})
-	n.refs.noteUse(n.waiting[i])
-	n.waiting = slices.Delete(n.waiting, i, i+1)
-	return outcome
+	return n.settle(in)
 }
 
 // settle debits and credits a copy of the positions that it names, and keeps it if all went well.
@@ -277,14 +241,4 @@ func (n *Ledger) Holdings(member uint64) []Holding {
 		return cmp.Or(instruction.CompareAccountIDs(a.Account.ID, b.Account.ID), cmp.Compare(a.Asset, b.Asset))
 	})
 	return holdings
-}
-
-// Unmatched returns the waiting instructions that concern a member, oldest first.
-func (n *Ledger) Unmatched(member uint64) (bodies [][]byte) {
-	for _, in := range n.waiting {
-		if in.Concerns(member) {
-			bodies = append(bodies, in.AppendBody(nil))
-		}
-	}
-	return bodies
 }

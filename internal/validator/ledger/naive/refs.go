@@ -97,7 +97,7 @@ func (n *Ledger) take(in instruction.Instruction, now int64) {
 		n.addLeaf(in, instruction.Expired)
 		r.log = append(r.log, expiry)
 	default:
-		n.addLeaf(in, n.decide(in, now))
+		n.carryOut(in, now)
 		r.noteUse(in)
 		r.keep(ref, terms, in.Stamp)
 	}
@@ -113,7 +113,7 @@ func (r *refs) noteUse(in instruction.Instruction) {
 }
 
 func (n *Ledger) userOf(ref name) (terms string, used bool) {
-	for _, open := range n.waiting {
+	for _, open := range n.openInstructions() {
 		if nameOf(open) == ref {
 			return termsOf(open), true
 		}

@@ -54,9 +54,9 @@ const (
 	// DeskServiceListPositionsProcedure is the fully-qualified name of the DeskService's ListPositions
 	// RPC.
 	DeskServiceListPositionsProcedure = "/tidewater.v1.DeskService/ListPositions"
-	// DeskServiceListUnmatchedProcedure is the fully-qualified name of the DeskService's ListUnmatched
-	// RPC.
-	DeskServiceListUnmatchedProcedure = "/tidewater.v1.DeskService/ListUnmatched"
+	// DeskServiceListOpenTradesProcedure is the fully-qualified name of the DeskService's
+	// ListOpenTrades RPC.
+	DeskServiceListOpenTradesProcedure = "/tidewater.v1.DeskService/ListOpenTrades"
 	// DeskServiceListBlocksProcedure is the fully-qualified name of the DeskService's ListBlocks RPC.
 	DeskServiceListBlocksProcedure = "/tidewater.v1.DeskService/ListBlocks"
 	// DeskServiceListHandoversProcedure is the fully-qualified name of the DeskService's ListHandovers
@@ -80,7 +80,7 @@ type DeskServiceClient interface {
 	// Sending an instruction again, to any node, is always safe.
 	Submit(context.Context, *v1.SubmitRequest) (*v1.SubmitResponse, error)
 	// Settle is Submit for a steady flow: instructions go up, and receipts come
-	// down as blocks become final. It needs HTTP/2.
+	// down as blocks become final: the newest step, each later one, and the ending. It needs HTTP/2.
 	Settle(context.Context) (*connect.BidiStreamForClientSimple[v1.SettleRequest, v1.SettleResponse], error)
 	// GetStatus looks instructions up by ref, and can wait for their receipts. Private.
 	GetStatus(context.Context, *v1.GetStatusRequest) (*v1.GetStatusResponse, error)
@@ -94,9 +94,9 @@ type DeskServiceClient interface {
 	WatchOutcomes(context.Context, *v1.WatchOutcomesRequest) (*connect.ServerStreamForClient[v1.WatchOutcomesResponse], error)
 	// ListPositions lists the member's final positions. Private.
 	ListPositions(context.Context, *v1.ListPositionsRequest) (*v1.ListPositionsResponse, error)
-	// ListUnmatched lists the one-sided instructions that the member has waiting
-	// or is asked to match. Private.
-	ListUnmatched(context.Context, *v1.ListUnmatchedRequest) (*v1.ListUnmatchedResponse, error)
+	// ListOpenTrades lists the trades that the member is a party to and that have had no
+	// ending, each with the reason. Among them are those that it is asked to match. Private.
+	ListOpenTrades(context.Context, *v1.ListOpenTradesRequest) (*v1.ListOpenTradesResponse, error)
 	// ListBlocks lists final blocks with their proofs.
 	ListBlocks(context.Context, *v1.ListBlocksRequest) (*v1.ListBlocksResponse, error)
 	// ListHandovers lists the proofs of the changes of the stake table, which a verifier
@@ -166,10 +166,10 @@ func NewDeskServiceClient(httpClient connect.HTTPClient, baseURL string, opts ..
 			connect.WithSchema(deskServiceMethods.ByName("ListPositions")),
 			connect.WithClientOptions(opts...),
 		),
-		listUnmatched: connect.NewClient[v1.ListUnmatchedRequest, v1.ListUnmatchedResponse](
+		listOpenTrades: connect.NewClient[v1.ListOpenTradesRequest, v1.ListOpenTradesResponse](
 			httpClient,
-			baseURL+DeskServiceListUnmatchedProcedure,
-			connect.WithSchema(deskServiceMethods.ByName("ListUnmatched")),
+			baseURL+DeskServiceListOpenTradesProcedure,
+			connect.WithSchema(deskServiceMethods.ByName("ListOpenTrades")),
 			connect.WithClientOptions(opts...),
 		),
 		listBlocks: connect.NewClient[v1.ListBlocksRequest, v1.ListBlocksResponse](
@@ -220,7 +220,7 @@ type deskServiceClient struct {
 	getAdmission     *connect.Client[v1.GetAdmissionRequest, v1.GetAdmissionResponse]
 	watchOutcomes    *connect.Client[v1.WatchOutcomesRequest, v1.WatchOutcomesResponse]
 	listPositions    *connect.Client[v1.ListPositionsRequest, v1.ListPositionsResponse]
-	listUnmatched    *connect.Client[v1.ListUnmatchedRequest, v1.ListUnmatchedResponse]
+	listOpenTrades   *connect.Client[v1.ListOpenTradesRequest, v1.ListOpenTradesResponse]
 	listBlocks       *connect.Client[v1.ListBlocksRequest, v1.ListBlocksResponse]
 	listHandovers    *connect.Client[v1.ListHandoversRequest, v1.ListHandoversResponse]
 	watchBlocks      *connect.Client[v1.WatchBlocksRequest, v1.WatchBlocksResponse]
@@ -284,9 +284,9 @@ func (c *deskServiceClient) ListPositions(ctx context.Context, req *v1.ListPosit
 	return nil, err
 }
 
-// ListUnmatched calls tidewater.v1.DeskService.ListUnmatched.
-func (c *deskServiceClient) ListUnmatched(ctx context.Context, req *v1.ListUnmatchedRequest) (*v1.ListUnmatchedResponse, error) {
-	response, err := c.listUnmatched.CallUnary(ctx, connect.NewRequest(req))
+// ListOpenTrades calls tidewater.v1.DeskService.ListOpenTrades.
+func (c *deskServiceClient) ListOpenTrades(ctx context.Context, req *v1.ListOpenTradesRequest) (*v1.ListOpenTradesResponse, error) {
+	response, err := c.listOpenTrades.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -349,7 +349,7 @@ type DeskServiceHandler interface {
 	// Sending an instruction again, to any node, is always safe.
 	Submit(context.Context, *v1.SubmitRequest) (*v1.SubmitResponse, error)
 	// Settle is Submit for a steady flow: instructions go up, and receipts come
-	// down as blocks become final. It needs HTTP/2.
+	// down as blocks become final: the newest step, each later one, and the ending. It needs HTTP/2.
 	Settle(context.Context, *connect.BidiStream[v1.SettleRequest, v1.SettleResponse]) error
 	// GetStatus looks instructions up by ref, and can wait for their receipts. Private.
 	GetStatus(context.Context, *v1.GetStatusRequest) (*v1.GetStatusResponse, error)
@@ -363,9 +363,9 @@ type DeskServiceHandler interface {
 	WatchOutcomes(context.Context, *v1.WatchOutcomesRequest, *connect.ServerStream[v1.WatchOutcomesResponse]) error
 	// ListPositions lists the member's final positions. Private.
 	ListPositions(context.Context, *v1.ListPositionsRequest) (*v1.ListPositionsResponse, error)
-	// ListUnmatched lists the one-sided instructions that the member has waiting
-	// or is asked to match. Private.
-	ListUnmatched(context.Context, *v1.ListUnmatchedRequest) (*v1.ListUnmatchedResponse, error)
+	// ListOpenTrades lists the trades that the member is a party to and that have had no
+	// ending, each with the reason. Among them are those that it is asked to match. Private.
+	ListOpenTrades(context.Context, *v1.ListOpenTradesRequest) (*v1.ListOpenTradesResponse, error)
 	// ListBlocks lists final blocks with their proofs.
 	ListBlocks(context.Context, *v1.ListBlocksRequest) (*v1.ListBlocksResponse, error)
 	// ListHandovers lists the proofs of the changes of the stake table, which a verifier
@@ -431,10 +431,10 @@ func NewDeskServiceHandler(svc DeskServiceHandler, opts ...connect.HandlerOption
 		connect.WithSchema(deskServiceMethods.ByName("ListPositions")),
 		connect.WithHandlerOptions(opts...),
 	)
-	deskServiceListUnmatchedHandler := connect.NewUnaryHandlerSimple(
-		DeskServiceListUnmatchedProcedure,
-		svc.ListUnmatched,
-		connect.WithSchema(deskServiceMethods.ByName("ListUnmatched")),
+	deskServiceListOpenTradesHandler := connect.NewUnaryHandlerSimple(
+		DeskServiceListOpenTradesProcedure,
+		svc.ListOpenTrades,
+		connect.WithSchema(deskServiceMethods.ByName("ListOpenTrades")),
 		connect.WithHandlerOptions(opts...),
 	)
 	deskServiceListBlocksHandler := connect.NewUnaryHandlerSimple(
@@ -489,8 +489,8 @@ func NewDeskServiceHandler(svc DeskServiceHandler, opts ...connect.HandlerOption
 			deskServiceWatchOutcomesHandler.ServeHTTP(w, r)
 		case DeskServiceListPositionsProcedure:
 			deskServiceListPositionsHandler.ServeHTTP(w, r)
-		case DeskServiceListUnmatchedProcedure:
-			deskServiceListUnmatchedHandler.ServeHTTP(w, r)
+		case DeskServiceListOpenTradesProcedure:
+			deskServiceListOpenTradesHandler.ServeHTTP(w, r)
 		case DeskServiceListBlocksProcedure:
 			deskServiceListBlocksHandler.ServeHTTP(w, r)
 		case DeskServiceListHandoversProcedure:
@@ -540,8 +540,8 @@ func (UnimplementedDeskServiceHandler) ListPositions(context.Context, *v1.ListPo
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tidewater.v1.DeskService.ListPositions is not implemented"))
 }
 
-func (UnimplementedDeskServiceHandler) ListUnmatched(context.Context, *v1.ListUnmatchedRequest) (*v1.ListUnmatchedResponse, error) {
-	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tidewater.v1.DeskService.ListUnmatched is not implemented"))
+func (UnimplementedDeskServiceHandler) ListOpenTrades(context.Context, *v1.ListOpenTradesRequest) (*v1.ListOpenTradesResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tidewater.v1.DeskService.ListOpenTrades is not implemented"))
 }
 
 func (UnimplementedDeskServiceHandler) ListBlocks(context.Context, *v1.ListBlocksRequest) (*v1.ListBlocksResponse, error) {

@@ -26,7 +26,7 @@ func openDesks(t *testing.T) desks {
 func (d desks) expect(want instruction.Outcome, ref string, in instruction.Instruction, signers ...instruction.Signer) {
 	d.Helper()
 	in.Ref, in.Expiry = ref, 1<<50
-	r, err := d.Transfer(testContext(d.T), &in, signers...)
+	r, err := d.Instruct(testContext(d.T), &in, signers...)
 	if err != nil || r.Outcome != want {
 		d.Fatalf("%s: got %+v, %v, want %v", ref, r, err, want)
 	}
@@ -45,7 +45,7 @@ func (d desks) expectEnding(want instruction.Outcome, ref string, signer instruc
 
 func (d desks) expectWaiting(want int, signer instruction.Signer, counterparty *uint64) {
 	d.Helper()
-	if waiting, err := d.Unmatched(testContext(d.T), signer, counterparty); err != nil || len(waiting.Instructions) != want {
+	if waiting, err := d.OpenTrades(testContext(d.T), signer, counterparty); err != nil || len(waiting.Trades) != want {
 		d.Fatalf("member %d sees %+v, %v, want %d waiting", signer.Member, waiting, err, want)
 	}
 }

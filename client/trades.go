@@ -1,0 +1,75 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/tidewater-clearing/tidewater/instruction"
+	v1 "github.com/tidewater-clearing/tidewater/proto/tidewater/v1"
+)
+
+// OpenTrades lists the trades that a final block left open. It is one node's word: check
+// the terms against your own record of a trade before you instruct the other side.
+type OpenTrades struct {
+	Height uint64
+	// Trades are oldest first.
+	Trades []OpenTrade
+}
+
+// An OpenTrade is an instruction that has had a step and no ending.
+type OpenTrade struct {
+	// Instruction is the member's own, if it has sent one for this trade.
+	Instruction instruction.Instruction
+	// Step is why it is open: Unmatched, AwaitingDate, OnHold, AwaitingSecurities or AwaitingCash.
+	Step     instruction.Outcome
+	Progress instruction.Progress
+	// Lapse is the last time at which it is open, in Unix milliseconds. A match may put that off.
+	Lapse int64
+}
+
+// OpenTrades returns the open trades that the signer is a party to, including those that it is
+// asked to match: all of them, or if counterparty is not nil, those with that member.
+// They are never older than a block that this client has already seen final.
+func (c *Client) OpenTrades(ctx context.Context, signer instruction.Signer, counterparty *uint64) (OpenTrades, error) {
+	seen, err := c.knownFinal(ctx)
+	if err != nil {
+		return OpenTrades{}, err
+	}
+	return firstAnswer(ctx, c, listingTimeout, func(ctx context.Context, n *Connection) (OpenTrades, error) {
+		open, err := n.openTrades(ctx, signer, counterparty)
+		if err == nil && open.Height < seen {
+			return OpenTrades{}, fmt.Errorf("the node is at height %d, behind %d", open.Height, seen)
+		}
+		return open, err
+	})
+}
+
+func (n *Connection) openTrades(ctx context.Context, signer instruction.Signer, counterparty *uint64) (OpenTrades, error) {
+	ctx, err := n.as(ctx, signer)
+	if err != nil {
+		return OpenTrades{}, err
+	}
+	var listed []*v1.OpenTrade
+	height, err := readPages(func(token []byte) (page, int, error) {
+		response, err := n.service.ListOpenTrades(ctx, &v1.ListOpenTradesRequest{Counterparty: counterparty, PageToken: token})
+		listed = append(listed, response.GetTrades()...)
+		return response, len(listed), err
+	})
+	if err != nil {
+		return OpenTrades{}, err
+	}
+	open, steps := OpenTrades{Height: height}, slices.DeleteFunc(instruction.Outcomes(), instruction.Outcome.Ended)
+	for _, t := range listed {
+		in, err := instruction.DecodeBody(t.GetBody())
+		step := slices.IndexFunc(steps, func(step instruction.Outcome) bool { return step.String() == t.GetStep() })
+		if err != nil || !in.Concerns(signer.Member) || step < 0 {
+			return OpenTrades{}, errors.Join(ErrForged, err)
+		}
+		progress := instruction.Progress{Total: instruction.Movement{Quantity: t.SettledQuantity, Amount: t.SettledAmount},
+			Held: instruction.Sides(t.HeldBy), Cancelling: instruction.Sides(t.CancellationRequestedBy)}
+		open.Trades = append(open.Trades, OpenTrade{in, steps[step], progress, t.LapseMs})
+	}
+	return open, nil
+}

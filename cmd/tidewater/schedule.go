@@ -1,0 +1,94 @@
+package main
+
+import (
+	"fmt"
+	"strconv"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tidewater-clearing/tidewater/genesis"
+	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/internal/cli"
+	"github.com/tidewater-clearing/tidewater/internal/desk/drafts"
+	"github.com/tidewater-clearing/tidewater/receipt"
+)
+
+// scheduleHelp ends the help of every command that can instruct a trade.
+const scheduleHelp = `
+
+With none of the flags for dates and waiting, it is tried once, as soon as it can be. With a settlement
+date it settles on that day, and if it is short it waits until it can. The command then shows each
+step and waits for the ending, unless --no-wait or --timeout is given. Interrupting it cancels nothing.`
+
+// addSchedule declares the flags of a trade that may stay open. They are all absolute, so
+// that the same command has the same terms whenever it is run.
+func (s *submission) addSchedule(command *cobra.Command) {
+	s.schedule = map[string]string{}
+	command.Long += scheduleHelp
+	flags := command.Flags()
+	text := func(flag, field, usage string) {
+		flags.Func(flag, usage, func(value string) error { s.schedule[field] = value; return nil })
+	}
+	switched := func(flag, field, usage string) {
+		flags.BoolFunc(flag, usage, func(value string) error { s.schedule[field] = value; return nil })
+	}
+	text("trade-date", "trade_date", "the `DATE` on which it was agreed, such as 2027-01-04")
+	text("settlement-date", "settlement_date", "the `DATE` on which it is to settle, or T+1 and the like")
+	text("due", "due", "in place of a settlement date, the `TIME` before which it is not to settle")
+	text("give-up", "give_up", "let it lapse after this `DATE` or time, and not after 60 business days, or 20 if unmatched")
+	switched("wait-if-short", "wait", "wait for securities or cash that are lacking; a settlement date, --give-up and --partial imply it")
+	switched("hold", "hold", "keep it from settling until you release it")
+	switched("partial", "partial", "let it settle in parts while securities are lacking, if the other side does too")
+	text("priority", "priority", "its `RANK` among trades that wait for the same position: normal, high or top")
+	s.addNoWait(command)
+}
+
+func (s *submission) readSchedule() (instruction.Schedule, error) {
+	if len(s.schedule) == 0 {
+		return instruction.Schedule{}, nil
+	}
+	file, err := s.loadGenesis()
+	if err != nil {
+		return instruction.Schedule{}, err
+	}
+	if err := drafts.ResolveDates(s.schedule, file.Calendar()); err != nil {
+		return instruction.Schedule{}, err
+	}
+	return drafts.ParseSchedule(s.schedule)
+}
+
+func newCalendarCommand() *cobra.Command {
+	var d desk
+	command := &cobra.Command{
+		Use:   "calendar",
+		Short: "Show the network's date, and its next business days",
+		Long: `Show today's date by the genesis file's calendar and this machine's clock, and when the next
+business days begin. A test network's days may be only seconds long.`,
+		Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			file, err := d.loadGenesis()
+			if err != nil {
+				return err
+			}
+			fields := describeCalendar(file.Calendar(), time.Now())
+			if d.json {
+				return cli.PrintJSON(command.OutOrStdout(), asObject(fields))
+			}
+			return printFields(command.OutOrStdout(), fields)
+		},
+	}
+	command.Flags().StringVar(&d.genesis, "genesis", "genesis.json", "the network's genesis `FILE`")
+	command.Flags().BoolVar(&d.json, "json", false, "print JSON")
+	return command
+}
+
+func describeCalendar(calendar genesis.Calendar, now time.Time) []receipt.Field {
+	today := calendar.DateAt(now.UnixMilli())
+	fields := []receipt.Field{{Name: "today", Value: today.String()}, {Name: "business_day", Value: strconv.FormatBool(calendar.IsBusinessDay(today))}}
+	for days := 1; days <= 2; days++ {
+		date, name := calendar.AddBusinessDays(today, days), fmt.Sprint("T+", days)
+		fields = append(fields, receipt.Field{Name: name, Value: date.String()}, receipt.Field{Name: name + "_begins", Value: formatTime(calendar.Start(date))})
+	}
+	return fields
+}

@@ -1,0 +1,117 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"slices"
+	"text/tabwriter"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tidewater-clearing/tidewater/client"
+	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/internal/cli"
+	"github.com/tidewater-clearing/tidewater/receipt"
+)
+
+func newTradesCommand() *cobra.Command {
+	var d memberDesk
+	var counterparty uint64
+	command := &cobra.Command{
+		Use:   "trades --key FILE",
+		Short: "List your open trades, each with what it waits for",
+		Long: `List the trades that you are a party to and that have had no ending, oldest first. Among them
+are others' instructions that wait for you to match them.
+
+The list is one node's word. Check the terms against your own record before you match them.`,
+		Example: "  tidewater trades --key desk.key --counterparty 2",
+		Args:    cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			only := &counterparty
+			if !command.Flags().Changed("counterparty") {
+				only = nil
+			}
+			return d.run(command, func(ctx context.Context, c *client.Client, signer instruction.Signer) error {
+				open, err := c.OpenTrades(ctx, signer, only)
+				if err != nil {
+					return err
+				}
+				if d.json {
+					return cli.PrintJSON(command.OutOrStdout(), describeTrades(open))
+				}
+				return printTrades(command.OutOrStdout(), signer.Member, open)
+			})
+		},
+	}
+	command.Flags().Uint64Var(&counterparty, "counterparty", 0, "list only those with this `MEMBER`")
+	d.addFlags(command)
+	return command
+}
+
+func describeTrades(open client.OpenTrades) map[string]any {
+	trades := []map[string]string{}
+	for _, t := range open.Trades {
+		standing := []receipt.Field{{Name: "step", Value: t.Step.String()}, {Name: "lapses", Value: formatTime(t.Lapse)}}
+		trades = append(trades, asObject(slices.Concat(standing, receipt.Describe(&t.Instruction), receipt.DescribeProgress(t.Progress))))
+	}
+	return map[string]any{"final_height": open.Height, "trades": trades}
+}
+
+func printTrades(output io.Writer, member uint64, open client.OpenTrades) error {
+	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
+	fmt.Fprintf(table, "%d open at final height %d\n", len(open.Trades), open.Height)
+	for i, t := range open.Trades {
+		if i == 0 {
+			fmt.Fprintln(table, "waits for\tref\tfrom\tto\tisin\tquantity\tcurrency\tamount\tlapses")
+		}
+		in, quantity, amount := t.Instruction, "", ""
+		if in.Quantity > 0 {
+			quantity = fmt.Sprint(in.Quantity)
+		}
+		if in.Amount > 0 {
+			amount = instruction.FormatAmount(in.Currency, in.Amount)
+		}
+		fmt.Fprintf(table, "%s\t%s\t%v\t%v\t%s\t%s\t%s\t%s\t%s\n", awaited(member, t), printable(in.Ref),
+			in.From, in.To, in.ISIN, quantity, in.Currency, amount, formatTime(t.Lapse))
+	}
+	return table.Flush()
+}
+
+// awaited says what a trade waits for, and from whom.
+func awaited(member uint64, t client.OpenTrade) (text string) {
+	in := &t.Instruction
+	who := func(sides instruction.Sides) string {
+		named := in.To.Member
+		if sides == instruction.FromSide {
+			named = in.From.Member
+		}
+		switch {
+		case sides == instruction.BothSides:
+			return "both"
+		case named == member:
+			return "you"
+		}
+		return fmt.Sprint("member ", named)
+	}
+	switch {
+	case t.Step == instruction.Unmatched && in.Kind.Receives():
+		text = who(instruction.FromSide) + " to deliver"
+	case t.Step == instruction.Unmatched:
+		text = who(instruction.ToSide) + " to receive"
+	case t.Step == instruction.AwaitingDate:
+		text = formatTime(in.Schedule.Due)
+	case t.Step == instruction.OnHold:
+		text = who(t.Progress.Held) + " to release"
+	case t.Step == instruction.AwaitingSecurities:
+		text = fmt.Sprintf("%d securities from %s", in.Quantity-t.Progress.Total.Quantity, who(instruction.FromSide))
+	case in.Kind == instruction.Pay:
+		text = "cash from " + who(instruction.FromSide)
+	default:
+		text = "cash from " + who(instruction.ToSide)
+	}
+	if t.Progress.Cancelling != 0 {
+		text += ", or " + who(instruction.BothSides&^t.Progress.Cancelling) + " to cancel too"
+	}
+	return text
+}

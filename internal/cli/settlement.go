@@ -1,0 +1,59 @@
+package cli
+
+import (
+	"errors"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/spf13/pflag"
+
+	"github.com/tidewater-clearing/tidewater/genesis"
+	"github.com/tidewater-clearing/tidewater/instruction"
+)
+
+// AddSettlementFlags declares the flags for a network's calendar, tolerances and quota of open instructions.
+func AddSettlementFlags(flags *pflag.FlagSet, s *genesis.Settlement, closedAtWeekends bool) {
+	flags.Func("day", "for a test network, the `LENGTH` of a day, such as 20s (default: real days, from midnight UTC)", func(text string) error {
+		length, err := time.ParseDuration(text)
+		if err == nil && (length < time.Millisecond || length > 24*time.Hour) {
+			err = errors.New("must be positive, and at most 24h")
+		}
+		s.DayLength = genesis.Milliseconds(length.Milliseconds())
+		return err
+	})
+	flags.BoolVar(&s.ClosedAtWeekends, "closed-at-weekends", closedAtWeekends, "Saturdays and Sundays are not business days")
+	flags.Func("holidays", "other `DATES` that are not business days, between commas", func(list string) error {
+		for text := range strings.SplitSeq(list, ",") {
+			date, err := instruction.ParseDate(text)
+			if err != nil {
+				return err
+			}
+			s.Holidays = append(s.Holidays, date)
+		}
+		slices.Sort(s.Holidays)
+		return nil
+	})
+	s.Tolerances = []genesis.Tolerance{genesis.EuroTolerance}
+	flags.Func("tolerance", "how far two sides' amounts may differ, up to a threshold and above it, as `CODE=SMALL,THRESHOLD,LARGE`; repeatable (default EUR=2,100000,25)", func(text string) error {
+		tolerance, err := parseTolerance(text)
+		s.Tolerances = append(slices.DeleteFunc(s.Tolerances, func(t genesis.Tolerance) bool { return t.Currency == tolerance.Currency }), tolerance)
+		return err
+	})
+	flags.Uint32Var(&s.MaxOpen, "max-open", 0, "how many open instructions one member may have (default 131072)")
+}
+
+func parseTolerance(text string) (t genesis.Tolerance, err error) {
+	currency, list, _ := strings.Cut(text, "=")
+	amounts, into := strings.Split(list, ","), []*uint64{&t.Small, &t.Threshold, &t.Large}
+	if len(amounts) != len(into) {
+		return t, errors.New("must be a currency and three amounts, such as USD=2,100000,25")
+	}
+	t.Currency = currency
+	for i, amount := range amounts {
+		if *into[i], err = instruction.ParseAmount(currency, amount); err != nil {
+			return t, err
+		}
+	}
+	return t, nil
+}

@@ -1,0 +1,89 @@
+package drafts
+
+import (
+	"cmp"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/tidewater-clearing/tidewater/genesis"
+	"github.com/tidewater-clearing/tidewater/instruction"
+)
+
+// scheduleNames lists the fields of a schedule. Any trade may have any of them.
+var scheduleNames = []string{"trade_date", "due", "give_up", "wait", "hold", "partial", "priority"}
+
+// SettlementDate is a field that people write, and that ResolveDates turns into due.
+const SettlementDate = "settlement_date"
+
+// ParseSchedule reads the fields of a schedule alone.
+func ParseSchedule(fields map[string]string) (instruction.Schedule, error) {
+	r := reader{fields: fields}
+	return r.schedule(), r.err
+}
+
+func (r *reader) schedule() instruction.Schedule {
+	priority, err := instruction.ParsePriority(cmp.Or(r.fields["priority"], instruction.Normal.String()))
+	r.err = cmp.Or(r.err, err)
+	return instruction.Schedule{Traded: r.date("trade_date"), Due: r.time("due"), GiveUp: r.time("give_up"),
+		Wait: r.flag("wait"), Hold: r.flag("hold"), Partial: r.flag("partial"), Priority: priority}
+}
+
+func (r *reader) date(name string) instruction.Date {
+	date, err := instruction.ParseDate(r.fields[name])
+	if err != nil && r.fields[name] != "" {
+		r.fail(name, "%v", err)
+	}
+	return date
+}
+
+func (r *reader) targetSender() *uint64 {
+	if r.fields["target_sender"] == "" {
+		return nil
+	}
+	return new(r.number("target_sender"))
+}
+
+// ResolveDates rewrites a schedule from the way that people give it to the way that terms have it. A settlement
+// date, which may be T+1 or the like, becomes the time at which that day begins. A give_up that is a date becomes
+// that day's end. And unless wait says otherwise, those two and partial ask for a short trade to wait.
+func ResolveDates(fields map[string]string, calendar genesis.Calendar) error {
+	r := reader{fields: fields}
+	if fields["wait"] == "" && (fields[SettlementDate] != "" || fields["give_up"] != "" || fields["partial"] == "true") {
+		fields["wait"] = "true"
+	}
+	if date, err := instruction.ParseDate(fields["give_up"]); err == nil {
+		fields["give_up"] = formatTime(calendar.Start(date+1) - 1)
+	}
+	if fields[SettlementDate] == "" {
+		return nil
+	}
+	date := r.settlementDate(calendar)
+	switch {
+	case fields["due"] != "":
+		r.fail("due", "has no place beside a settlement date")
+	case !calendar.IsBusinessDay(date):
+		r.fail(SettlementDate, "%v is not a business day; the next is %v", date, calendar.AddBusinessDays(date, 0))
+	case date < r.date("trade_date"):
+		r.fail(SettlementDate, "is before the trade date")
+	}
+	fields["due"] = formatTime(calendar.Start(date))
+	delete(fields, SettlementDate)
+	return r.err
+}
+
+func (r *reader) settlementDate(calendar genesis.Calendar) instruction.Date {
+	count, relative := strings.CutPrefix(r.fields[SettlementDate], "T+")
+	if !relative {
+		return r.date(SettlementDate)
+	}
+	days, err := strconv.ParseUint(count, 10, 8)
+	if err != nil || r.fields["trade_date"] == "" {
+		r.fail(SettlementDate, "T+N needs a trade date, and a number of business days up to 255")
+	}
+	return calendar.AddBusinessDays(r.date("trade_date"), int(days))
+}
+
+func formatTime(unixMilli int64) string {
+	return time.UnixMilli(unixMilli).UTC().Format(time.RFC3339Nano)
+}

@@ -1,0 +1,76 @@
+package api
+
+import (
+	"slices"
+	"strings"
+
+	"github.com/tidewater-clearing/tidewater/instruction"
+)
+
+// A follower is a session that is owed the later steps and the ending of an open instruction.
+// That may take weeks, so it keeps nothing of the instruction but its name, and lasts as long as its session.
+type follower struct {
+	session *session
+	slot    slot
+}
+
+// followers are bounded apart from the watches, so that open instructions can't keep new ones out.
+// A session that finds no room gets the newest step alone, and has to ask again.
+type followers struct {
+	byName   map[name][]follower
+	bySender map[uint64]int
+	count    int
+}
+
+func newFollowers() followers {
+	return followers{byName: map[name][]follower{}, bySender: map[uint64]int{}}
+}
+
+func (f *followers) add(of name, next follower) {
+	others := f.byName[of]
+	if f.count >= maxFollowers || f.bySender[of.member] >= maxFollowersOfOne || len(others) >= maxFollowersOfName || slices.Contains(others, next) {
+		return
+	}
+	of.ref = strings.Clone(of.ref) // It points into a request or a block.
+	f.byName[of] = append(others, next)
+	f.bySender[of.member]++
+	f.count++
+}
+
+// tell adds a leaf to the matches of those who follow its instruction.
+func (f *followers) tell(of name, outcome instruction.Outcome, leaf int, matches map[*session][]match) {
+	if outcome == instruction.RefUsed || outcome == instruction.Expired { // These are of other copies under the ref.
+		return
+	}
+	for _, told := range f.byName[of] {
+		matches[told.session] = append(matches[told.session], match{told.slot, leaf})
+	}
+	if outcome.Ended() {
+		f.drop(of, func(follower) bool { return true })
+	}
+}
+
+func (f *followers) drop(of name, unwanted func(follower) bool) {
+	all := f.byName[of]
+	kept := slices.DeleteFunc(all, unwanted)
+	f.bySender[of.member] -= len(all) - len(kept)
+	f.count -= len(all) - len(kept)
+	if len(kept) == 0 {
+		delete(f.byName, of)
+	} else {
+		f.byName[of] = kept
+	}
+}
+
+// dropEnded looks at a few names, and drops the followers whose sessions have ended. A map's
+// iteration starts at random, so in time it gets to all.
+func (f *followers) dropEnded() {
+	looked := 0
+	for of := range f.byName {
+		f.drop(of, func(old follower) bool { return old.session.ctx.Err() != nil })
+		looked++
+		if looked == followersSweptPerBlock {
+			return
+		}
+	}
+}

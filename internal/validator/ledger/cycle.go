@@ -1,0 +1,200 @@
+package ledger
+
+import (
+	"math"
+	"slices"
+
+	"github.com/tidewater-clearing/tidewater/instruction"
+)
+
+// A cycle lapses the trades that are overdue, and nets those that have fallen due together with some that
+// are short. It can take some tenths of a second, so it prefers a block without instructions: every block
+// of transfers is followed by one, and no desk's receipt needs its results.
+//
+// Trades that fall due are netted before they are tried one by one. Settling the easy ones first would
+// spend cash and securities that a larger set could have made better use of.
+//
+// While few trades are short, all of them are candidates. Among a million, the ledger follows the
+// securities and the cash instead: from one trade to those that it would cover, and so on. That leads
+// round a circle, and ends at once at a trade that nobody is waiting for. It starts from the trades that are
+// new, since one of them may have closed a circle, and from a sweep that in time passes every trade.
+
+// In milliseconds of the blocks' time.
+const (
+	// minCycleGap keeps cycles to a fraction of a processor, however short the block interval is.
+	minCycleGap = 1000
+	// maxCycleGap has cycles run even if every block has instructions.
+	maxCycleGap = 5000
+	// Sweeps are spaced so that for each millisecond they do at most sweepRate of work, or have nettingRate
+	// trades netted. That is about a twentieth of a processor.
+	sweepRate, nettingRate = 16, 5
+)
+
+// In multiples of Limits.Work.
+const (
+	timetableWork = 6
+	// candidateWork bounds a cycle's candidates. Following new trades takes up to one, and the sweep all that is left.
+	candidateWork = timetableWork + 2
+)
+
+// maxFollowWork bounds the search from one trade, and with it the circles that are found among very many trades.
+const maxFollowWork = 256
+
+// attendToTrades follows a block's instructions.
+func (x *execution) attendToTrades() {
+	x.passOnRevocations()
+	since := x.block.Time - x.register.lastCycle
+	if x.register.byNumber.Len() > 0 && (since >= maxCycleGap || since >= minCycleGap && len(x.block.Bodies) == 0) {
+		x.cycle()
+	}
+	x.retry()
+}
+
+func (x *execution) cycle() {
+	r := x.ownRegister()
+	r.lastCycle = x.block.Time
+	due := x.takeTimetable()
+	slices.SortFunc(due, byPrecedence)
+	// Netting goes by value. A trade with priority must not lose to it what it could have had alone.
+	for len(due) > 0 && due[0].priority > instruction.Normal {
+		x.proceed(due[0])
+		due = due[1:]
+	}
+	x.net(x.gather(due))
+	for _, t := range due {
+		if r.trade(t.number) != nil {
+			x.proceed(t)
+		}
+	}
+	r.examined = r.numbered
+}
+
+// takeTimetable ends the trades that are overdue, and returns those that have fallen due.
+func (x *execution) takeTimetable() (due []*trade) {
+	r, taken := x.register, map[uint32]timetableEntry{}
+	r.timetableTurn = r.inTurn(r.timetableTurn, timetableWork*x.ledger.Limits.Work, func(s *share) bool { return s.open > 0 }, func(member uint32) (work int, more bool) {
+		pivot, started := taken[member]
+		if !started {
+			pivot = timetableEntry{member: member, time: math.MinInt64}
+		}
+		next, found := seek(r.timetable, pivot)
+		if !found || next.member != member || next.time > x.block.Time {
+			return 0, false
+		}
+		taken[member] = timetableEntry{member, next.time, next.number + 1}
+		if t := r.trade(next.number); !x.catchUp(t) {
+			due = append(due, t)
+		}
+		return 1, true
+	})
+	return due
+}
+
+// candidates are the trades that one cycle nets.
+type candidates struct {
+	trades []*trade
+	has    map[uint64]bool
+}
+
+func (c *candidates) add(t *trade) bool {
+	if c.has[t.number] {
+		return false
+	}
+	c.trades, c.has[t.number] = append(c.trades, t), true
+	return true
+}
+
+func (x *execution) gather(due []*trade) []*trade {
+	r, limit := x.register, x.ledger.Limits.Work
+	c := &candidates{has: make(map[uint64]bool, len(due))}
+	for _, t := range due {
+		c.add(t)
+	}
+	sweeping := x.block.Time >= r.nextSweep
+	if len(due)+r.short.Len() <= candidateWork*limit && (len(due) >= r.short.Len() || sweeping && (r.stirred || len(due) > 0)) {
+		x.gatherAll(c)
+		return c.trades
+	}
+	work := 0
+	for i := 0; i < len(due) && work < limit; i++ {
+		work += x.follow(c, due[i])
+	}
+	r.byNumber.Descend(func(newest numberEntry) bool {
+		if newest.number <= r.examined || work >= limit {
+			return false
+		}
+		work++
+		if newest.trade.isShort() && !c.has[newest.number] {
+			work += x.follow(c, newest.trade)
+		}
+		return true
+	})
+	if sweeping {
+		x.sweep(c)
+	}
+	return c.trades
+}
+
+// gatherAll is a sweep of every short trade at once.
+func (x *execution) gatherAll(c *candidates) {
+	r := x.register
+	r.short.Ascend(func(entry shortEntry) bool {
+		c.add(r.trade(entry.number))
+		return true
+	})
+	for member := range r.shares {
+		r.shares[member].unswept = 0
+	}
+	r.stirred, r.nextSweep = false, x.block.Time+int64(r.short.Len()/nettingRate)
+}
+
+// sweep goes on round each member's short trades, until it has been all the way since anything last changed.
+func (x *execution) sweep(c *candidates) {
+	r, before, spent := x.register, len(c.trades), 0
+	allowance := max(candidateWork*x.ledger.Limits.Work-before, 1)
+	for member := range r.shares {
+		if s := &r.shares[member]; r.stirred || s.unswept > s.short {
+			s.unswept = s.short
+		}
+	}
+	r.sweepTurn = r.inTurn(r.sweepTurn, allowance, func(s *share) bool { return s.unswept > 0 }, func(member uint32) (work int, more bool) {
+		s := &r.shares[member]
+		after := s.swept
+		after.lacks.member, after.number = member, after.number+1
+		next, found := seek(r.short, after)
+		if !found || next.lacks.member != member {
+			next, _ = seek(r.short, queueHead(positionKey{party: party{member: member}}))
+		}
+		s.swept = next
+		s.unswept--
+		work = 1 + x.follow(c, r.trade(next.number))
+		spent += work
+		return work, s.unswept > 0
+	})
+	r.stirred, r.nextSweep = false, x.block.Time+int64(spent/sweepRate+(len(c.trades)-before)/nettingRate)
+}
+
+// follow adds the short trades that a trade would cover, then those that they would, and so on. If
+// there are any, it adds that trade too. It returns its work.
+func (x *execution) follow(c *candidates, from *trade) (work int) {
+	brought := map[positionKey]uint64{}
+	for reached := []*trade{from}; len(reached) > 0 && work < maxFollowWork; reached = reached[1:] {
+		for _, leg := range reached[0].legs() {
+			if leg.quantity == 0 {
+				continue
+			}
+			brought[leg.to] = min(brought[leg.to]+leg.quantity, MaxPosition)
+			for t := range x.register.covered(leg.to, x.balance(leg.to)+brought[leg.to], &work) {
+				c.add(from)
+				if c.add(t) {
+					reached = append(reached, t)
+				}
+				work++
+				if work >= maxFollowWork {
+					return work
+				}
+			}
+		}
+	}
+	return work
+}

@@ -1,0 +1,260 @@
+package naive
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/internal/validator/ledger/netting"
+)
+
+func (t *trade) isShort() bool {
+	return t.step == instruction.AwaitingSecurities || t.step == instruction.AwaitingCash
+}
+
+type leg struct {
+	from, to position
+	quantity uint64
+}
+
+// legs returns what is left of the securities and of the cash.
+func (t *trade) legs() [2]leg {
+	in := t.terms()
+	payer, payee := in.To, in.From
+	if in.ISIN == "" {
+		payer, payee = payee, payer
+	}
+	return [2]leg{
+		{position{in.From, in.ISIN}, position{in.To, in.ISIN}, in.Quantity - t.progress.Total.Quantity},
+		{position{payer, in.Currency}, position{payee, in.Currency}, in.Amount - t.progress.Total.Amount},
+	}
+}
+
+func (t *trade) lacks() position {
+	if t.step == instruction.AwaitingCash {
+		return t.legs()[1].from
+	}
+	return t.legs()[0].from
+}
+
+func (n *Ledger) where(is func(*trade) bool) []*trade {
+	return slices.DeleteFunc(slices.Clone(n.trades), func(t *trade) bool { return !is(t) })
+}
+
+// noting notes which positions a change credits, of those that trades lacked before it.
+func (n *Ledger) noting(change func()) {
+	var lacked []position
+	for _, t := range n.where((*trade).isShort) {
+		lacked = append(lacked, t.lacks())
+	}
+	if len(lacked) == 0 {
+		change()
+		return
+	}
+	before := maps.Clone(n.positions)
+	change()
+	for at, quantity := range n.positions {
+		if quantity > before[at] {
+			n.stirred = true
+			if slices.Contains(lacked, at) {
+				n.credited[at] = true
+			}
+		}
+	}
+}
+
+// inTurn merges the members' queues: the first of each, then the second of each, and so on.
+func (n *Ledger) inTurn(queueOf func(member uint64) []*trade) (merged []*trade) {
+	var queues [][]*trade
+	for _, member := range n.admitted {
+		queues = append(queues, queueOf(member))
+	}
+	for round := range n.trades {
+		for _, queue := range queues {
+			if round < len(queue) {
+				merged = append(merged, queue[round])
+			}
+		}
+	}
+	return merged
+}
+
+func (n *Ledger) attendToTrades(emptyBlock bool) {
+	n.passOnRevocations()
+	if since := n.now - n.lastCycle; len(n.trades) > 0 && (since >= 5000 || since >= 1000 && emptyBlock) {
+		n.lastCycle = n.now
+		n.cycle()
+	}
+	n.retry()
+}
+
+// passOnRevocations has each revoking member go through its trades, of which the others may end some.
+func (n *Ledger) passOnRevocations() {
+	queues := map[uint64][]*trade{}
+	for member := range n.revokers {
+		queues[member] = n.where(func(t *trade) bool { return t.sides[0].Concerns(member) })
+	}
+	for range len(n.trades) {
+		for _, member := range n.admitted {
+			queue := slices.DeleteFunc(queues[member], func(t *trade) bool { return !slices.Contains(n.trades, t) })
+			if len(queue) > 0 {
+				n.catchUp(queue[0])
+				queue = queue[1:]
+			}
+			queues[member] = queue
+		}
+	}
+}
+
+func (n *Ledger) timetableTime(t *trade) int64 {
+	if t.step == instruction.AwaitingDate {
+		return n.due(t)
+	}
+	return n.lapse(t) + 1
+}
+
+func (n *Ledger) byPrecedence(a, b *trade) int {
+	return cmp.Or(cmp.Compare(b.priority(), a.priority()), cmp.Compare(a.day, b.day), cmp.Compare(b.terms().Amount, a.terms().Amount),
+		cmp.Compare(b.terms().Quantity, a.terms().Quantity), slices.Index(n.trades, a)-slices.Index(n.trades, b))
+}
+
+func (n *Ledger) cycle() {
+	due := slices.DeleteFunc(n.inTurn(func(member uint64) []*trade {
+		timetable := n.where(func(t *trade) bool { return t.sides[0].Sender() == member && n.timetableTime(t) <= n.now })
+		slices.SortStableFunc(timetable, func(a, b *trade) int { return cmp.Compare(n.timetableTime(a), n.timetableTime(b)) })
+		return timetable
+	}), n.catchUp)
+	slices.SortFunc(due, n.byPrecedence)
+	for ; len(due) > 0 && due[0].priority() != instruction.Normal; due = due[1:] {
+		n.proceed(due[0])
+	}
+	if len(due) > 0 || n.stirred {
+		n.stirred = false
+		n.net(append(n.where((*trade).isShort), due...))
+	}
+	for _, t := range due {
+		if slices.Contains(n.trades, t) {
+			n.proceed(t)
+		}
+	}
+}
+
+func (n *Ledger) proceed(t *trade) {
+	before := t.step
+	if outcome, moved := n.advance(t, true); outcome != before {
+		n.report(t, outcome, moved, false)
+	}
+}
+
+func (n *Ledger) byPosition(a, b position) int {
+	return cmp.Or(slices.Index(n.opened, a.account)-slices.Index(n.opened, b.account), len(a.asset)-len(b.asset), cmp.Compare(a.asset, b.asset))
+}
+
+func (n *Ledger) isCovered(t *trade) bool { return t.isShort() && t.need <= n.positions[t.lacks()] }
+
+func (n *Ledger) retry() {
+	for turn := 0; len(n.credited) > 0; turn++ {
+		own := slices.DeleteFunc(slices.Collect(maps.Keys(n.credited)), func(at position) bool { return at.account.Member != n.admitted[turn%len(n.admitted)] })
+		if len(own) == 0 {
+			continue
+		}
+		at := slices.MinFunc(own, n.byPosition)
+		covered := n.where(func(t *trade) bool { return n.isCovered(t) && t.lacks() == at })
+		if len(covered) == 0 {
+			delete(n.credited, at)
+			continue
+		}
+		first := slices.MinFunc(covered, func(a, b *trade) int {
+			return cmp.Or(cmp.Compare(b.priority(), a.priority()), cmp.Compare(a.day, b.day), cmp.Compare(b.need, a.need))
+		})
+		if !n.catchUp(first) {
+			n.proceed(first)
+		}
+	}
+	if slices.ContainsFunc(n.trades, n.isCovered) {
+		panic("naive: a trade waits for a position that covers it")
+	}
+}
+
+// net shares package netting with the real ledger. It takes nothing on trust but the choice of trades.
+func (n *Ledger) net(candidates []*trade) {
+	slices.SortFunc(candidates, n.byPrecedence)
+	candidates, trades, balances := n.nettingProblem(candidates)
+	var taken []*trade
+	for i, take := range netting.Select(trades, balances, netting.Budget/20_000*len(trades)) {
+		if take {
+			taken = append(taken, candidates[i])
+		}
+	}
+	var overdrawn bool
+	n.noting(func() {
+		for _, t := range taken {
+			for _, leg := range t.legs() {
+				n.positions[leg.from] -= leg.quantity
+				n.positions[leg.to] += leg.quantity
+				overdrawn = overdrawn || int64(n.positions[leg.from]) < 0
+			}
+		}
+	})
+	if slices.ContainsFunc(slices.Collect(maps.Values(n.positions)), func(quantity uint64) bool { return int64(quantity) < 0 }) {
+		panic("naive: netting leaves a position negative")
+	}
+	for _, t := range taken {
+		moved := instruction.Movement{Quantity: t.legs()[0].quantity, Amount: t.legs()[1].quantity}
+		t.progress.Total = instruction.Movement{Quantity: t.terms().Quantity, Amount: t.terms().Amount}
+		request := t.request
+		t.request = nil
+		n.report(t, instruction.Settled, moved, overdrawn)
+		t.request = request
+	}
+	for _, t := range taken {
+		n.answerRequest(t, instruction.Settled)
+	}
+}
+
+func (n *Ledger) nettingProblem(candidates []*trade) (admitted []*trade, trades []netting.Trade, balances []int64) {
+	var positions, started []position
+	number := func(at position) int32 {
+		if !slices.Contains(positions, at) {
+			positions, balances = append(positions, at), append(balances, int64(n.positions[at]))
+		}
+		return int32(slices.Index(positions, at))
+	}
+	for _, t := range candidates {
+		var legs [2]netting.Leg
+		fits := n.mayNet(t)
+		for i, leg := range t.legs() {
+			if fits && leg.quantity > 0 {
+				legs[i] = netting.Leg{From: number(leg.from), To: number(leg.to), Quantity: int64(leg.quantity)}
+				fits = n.positions[leg.to] > 0 || n.refuseDust(t.terms()) == 0 && n.reserve(&started, leg.to)
+			}
+		}
+		if fits {
+			admitted, trades = append(admitted, t), append(trades, netting.Trade{Securities: legs[0], Cash: legs[1]})
+		}
+	}
+	return admitted, trades, balances
+}
+
+func (n *Ledger) mayNet(t *trade) bool {
+	for _, leg := range t.legs() {
+		if _, exists := n.owners[leg.from.asset]; leg.quantity > 1<<47 || leg.quantity > 0 && !exists {
+			return false
+		}
+	}
+	return t.terms().From != t.terms().To && !n.suspended(t) && !n.overdue(t) && t.revoked == 0
+}
+
+// reserve keeps room for a position that netting may start.
+func (n *Ledger) reserve(started *[]position, at position) bool {
+	if slices.Contains(*started, at) {
+		return true
+	}
+	others := slices.DeleteFunc(slices.Clone(*started), func(other position) bool { return other.account.Member != at.account.Member })
+	if len(n.Holdings(at.account.Member))+len(others) >= n.limits.Positions {
+		return false
+	}
+	*started = append(*started, at)
+	return true
+}

@@ -1,0 +1,58 @@
+package ledger
+
+import (
+	"math"
+
+	"github.com/tidewater-clearing/tidewater/instruction"
+)
+
+// An OpenTrade is an open instruction, and how its trade stands.
+type OpenTrade struct {
+	Body []byte
+	// Step is why it is open: Unmatched, AwaitingDate, OnHold, AwaitingSecurities or AwaitingCash.
+	Step     instruction.Outcome
+	Progress instruction.Progress
+	// Lapse is the last block time at which it is open, unless it is matched before.
+	Lapse int64
+}
+
+// ListOpenTrades lists the open trades that a member is a party to, oldest first. Of a matched
+// trade it gives the member's own instruction. A page covers at most Limit instructions, or one trade.
+func (l *Ledger) ListOpenTrades(listing Listing) (Page[OpenTrade], error) {
+	at, start, err := l.resume(listing.Token)
+	if err != nil {
+		return Page[OpenTrade]{}, err
+	}
+	var items []OpenTrade
+	var next *bookmark
+	member, _ := at.members.index(listing.Member)
+	left := listing.Limit
+	at.register.byMember.AscendRange(memberEntry{member, start.number}, memberEntry{member, math.MaxUint64}, func(entry memberEntry) bool {
+		t := at.register.trade(entry.number)
+		if left < len(t.instructions) && left < listing.Limit {
+			next = &bookmark{number: entry.number}
+			return false
+		}
+		left -= len(t.instructions)
+		if other := t.members[0] ^ t.members[1] ^ member; listing.Only == nil || *listing.Only == at.members.list[other].id {
+			items = t.appendListed(items, member)
+		}
+		return true
+	})
+	return Page[OpenTrade]{at.height, items, l.finish(at, next)}, nil
+}
+
+func (t *trade) appendListed(items []OpenTrade, member uint32) []OpenTrade {
+	for _, open := range t.instructions {
+		if open.sender == member || len(t.instructions) == 1 {
+			items = append(items, OpenTrade{open.body, t.step, t.progress(), t.lapse})
+		}
+	}
+	return items
+}
+
+// OpenTrades returns all that ListOpenTrades would, at once, and its height.
+func (l *Ledger) OpenTrades(member uint64) (uint64, []OpenTrade) {
+	page, _ := l.ListOpenTrades(Listing{Member: member, Limit: math.MaxInt}) // Only a token can be wrong.
+	return page.Height, page.Items
+}

@@ -1,0 +1,147 @@
+package ledger
+
+import (
+	"github.com/tidewater-clearing/tidewater/genesis"
+	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/wire"
+)
+
+// A snapshot has the register's trades and cursors, and none of its indexes. It has
+// nothing of a trade that can be read from the instructions' bodies.
+
+func (e encoder) register(r *register) {
+	e.numbers(r.numbered, r.examined, uint64(r.lastCycle), uint64(r.nextSweep),
+		uint64(r.retryTurn), uint64(r.timetableTurn), uint64(r.sweepTurn), uint64(r.revocationTurn))
+	e.Write(wire.AppendBool(e.AvailableBuffer(), r.stirred))
+	e.number(len(r.shares))
+	for _, s := range r.shares {
+		e.numbers(uint64(s.unswept), uint64(s.revocations), s.revoking, uint64(s.swept.priority), uint64(s.swept.day), s.swept.need, s.swept.number)
+		e.positionKey(s.swept.lacks)
+	}
+	e.number(r.credited.Len())
+	r.credited.Ascend(func(key positionKey) bool {
+		e.positionKey(key)
+		return true
+	})
+	e.number(r.byNumber.Len())
+	r.byNumber.Ascend(func(entry numberEntry) bool {
+		e.trade(entry.trade)
+		return true
+	})
+}
+
+func (e encoder) positionKey(key positionKey) { e.numbers(uint64(key.member), key.account, key.asset) }
+
+func (e encoder) trade(t *trade) {
+	e.number(len(t.instructions))
+	for i := range t.instructions {
+		e.openInstruction(&t.instructions[i])
+	}
+	e.numbers(t.number, uint64(t.step), uint64(t.day), t.need, t.total.Quantity, t.total.Amount,
+		uint64(t.revocations[0]), uint64(t.revocations[1]), uint64(t.held), uint64(t.cancelling))
+	if t.request != nil {
+		e.openInstruction(t.request)
+	}
+}
+
+func (e encoder) openInstruction(open *openInstruction) {
+	e.Write(wire.AppendBytes(e.AvailableBuffer(), open.body))
+	e.numbers(open.newest.Height, uint64(open.newest.Leaf))
+}
+
+// A registerDecoder reads the register, once it has the members and their accounts.
+type registerDecoder struct {
+	*decoder
+	members  *members
+	books    []*book
+	calendar genesis.Calendar
+	in       instruction.Instruction
+}
+
+func (d *registerDecoder) register() *register {
+	r := newRegister()
+	r.numbered, r.examined, r.lastCycle, r.nextSweep = d.number(), d.number(), int64(d.number()), int64(d.number())
+	r.retryTurn, r.timetableTurn, r.sweepTurn, r.revocationTurn = uint32(d.number()), uint32(d.number()), uint32(d.number()), uint32(d.number())
+	r.stirred = d.take(1)[0] != 0
+	r.shares = make([]share, d.count(len(d.books)))
+	for i := range r.shares {
+		r.shares[i] = share{unswept: int(d.number()), revocations: uint32(d.number()), revoking: d.number(),
+			swept: shortEntry{priority: instruction.Priority(d.number()), day: instruction.Date(d.number()), need: d.number(), number: d.number(), lacks: d.positionKey()}}
+	}
+	for count := d.count(unlimited); count > 0 && d.err == nil; count-- {
+		r.credited.ReplaceOrInsert(d.positionKey())
+	}
+	var last uint64
+	for count := d.count(unlimited); count > 0; count-- {
+		t := d.trade()
+		if d.err != nil || t.number <= last || t.number > r.numbered {
+			d.fail("bad open trade")
+			break
+		}
+		r.replace(nil, t)
+		last = t.number
+	}
+	return r
+}
+
+func (d *registerDecoder) positionKey() positionKey {
+	member := d.number()
+	if member >= uint64(len(d.books)) {
+		d.fail("a position of no member")
+	}
+	return positionKey{party{uint32(member), d.number()}, d.number()}
+}
+
+func (d *registerDecoder) trade() *trade {
+	sides := d.count(2)
+	t := d.side()
+	if sides == 2 {
+		t = joined(t, d.side())
+	}
+	t.number, t.step = d.number(), instruction.Outcome(d.number())
+	day := instruction.Date(d.number())
+	t.need, t.total = d.number(), instruction.Movement{Quantity: d.number(), Amount: d.number()}
+	t.revocations = [2]uint32{uint32(d.number()), uint32(d.number())}
+	t.held, t.cancelling = instruction.Sides(d.number()), instruction.Sides(d.number())
+	if t.cancelling != 0 {
+		body := d.body()
+		sender, _ := d.members.index(d.in.By)
+		t.request = new(newOpenInstruction(&d.in, body, sender))
+		d.place(t.request)
+	}
+	if t.total.Quantity > t.whole.Quantity || t.total.Amount > t.whole.Amount {
+		d.fail("more of a trade has settled than there is")
+	}
+	t.setDay(day, d.calendar)
+	return t
+}
+
+// body reads one, and parses it into in.
+func (d *registerDecoder) body() []byte {
+	body := d.take(d.count(bufferSize))
+	if d.in.ParseBody(body) != nil {
+		d.fail("bad open instruction")
+	}
+	return body
+}
+
+func (d *registerDecoder) side() *trade {
+	body := d.body()
+	t := tradeOf(&d.in, body, d.party(d.in.From), d.party(d.in.To), d.calendar)
+	d.place(&t.instructions[0])
+	return t
+}
+
+func (d *registerDecoder) place(open *openInstruction) {
+	open.newest.Height, open.newest.Leaf = d.number(), uint32(d.number())
+}
+
+func (d *registerDecoder) party(account instruction.Account) party {
+	if member, known := d.members.index(account.Member); known {
+		if number, open := d.books[member].accounts.find(account.ID); open {
+			return party{member, number}
+		}
+	}
+	d.fail("an open trade names an account that is not open")
+	return party{}
+}

@@ -1,0 +1,113 @@
+package ledger
+
+import (
+	"slices"
+
+	"github.com/tidewater-clearing/tidewater/instruction"
+)
+
+// target returns the trade that a Hold, a Release or a Cancel is about, and the sides on which its
+// sender has agreed to it. It returns no sides if there is no such trade.
+func (x *execution) target(p *prepared) (*trade, instruction.Sides) {
+	key := FirstKey(p.TargetName())
+	sender, _ := x.members.index(p.By) // It has signed.
+	t := x.register.find(key)
+	if t == nil || t.sidesOf(sender) == 0 || t.request != nil && t.request.newest.Key == key {
+		return nil, 0
+	}
+	if x.catchUp(t) {
+		return x.target(p)
+	}
+	return t, t.sidesOf(sender)
+}
+
+// setHeld is Hold and Release. A trade that is released is tried at once, if it is due.
+func (x *execution) setHeld(p *prepared) instruction.Outcome {
+	old, sides := x.target(p)
+	if sides == 0 {
+		return instruction.NotOpen
+	}
+	t := old.changed()
+	t.held &^= sides
+	if p.Kind == instruction.Hold {
+		t.held |= sides
+	}
+	if t.held != old.held {
+		outcome, progress := x.advance(t)
+		x.report(old, t, outcome, progress)
+	}
+	return instruction.Settled
+}
+
+// cancel ends a trade once all who agreed to it have asked. A Cancel that is the first of two
+// stays open, so that its own ending says whether the trade was cancelled.
+func (x *execution) cancel(p *prepared, body []byte) instruction.Outcome {
+	old, sides := x.target(p)
+	switch {
+	case sides == 0:
+		return instruction.NothingToCancel
+	case old.cancelling|sides == old.agreed:
+		x.end(old, instruction.Cancelled)
+		return instruction.Settled
+	case old.cancelling != 0:
+		return instruction.AlreadyRequested
+	}
+	sender, _ := x.members.index(p.By)
+	t := old.changed()
+	t.cancelling, t.request = sides, new(newOpenInstruction(&p.Instruction, body, sender))
+	x.emitFor(t.request, instruction.CancellationRequested, nil)
+	x.report(old, t, instruction.CancellationRequested, t.progress())
+	return reported
+}
+
+// disownAllOf stops every trade that a member has agreed to so far, because its key was stolen.
+// They can't settle from now on, and get their leaves as blocks have time.
+func (x *execution) disownAllOf(id uint64) {
+	member, _ := x.members.index(id)
+	share := x.ownRegister().ownShare(member)
+	share.revocations++
+	share.revoking = 1
+}
+
+// revokedSides returns those whose member has revoked a key since it agreed to the trade.
+func (x *execution) revokedSides(t *trade) (sides instruction.Sides) {
+	for i, member := range t.members {
+		if t.revocations[i] != x.register.shareOf(member).revocations {
+			sides |= t.sidesOf(member)
+		}
+	}
+	return sides
+}
+
+// disown cancels a trade that is the revoking side's alone, and otherwise puts it on hold.
+// Cancelling that too would let a member out of any trade that it had come to regret.
+func (x *execution) disown(old *trade, revoked instruction.Sides) {
+	if revoked == old.agreed {
+		x.end(old, instruction.Cancelled)
+		return
+	}
+	t := old.changed()
+	for i, member := range t.members {
+		t.revocations[i] = x.register.shareOf(member).revocations
+	}
+	t.held, t.step = t.held|revoked, instruction.OnHold
+	x.report(old, t, instruction.OnHold, t.progress())
+}
+
+// passOnRevocations goes on through the trades of the members that have revoked a key.
+func (x *execution) passOnRevocations() {
+	if !slices.ContainsFunc(x.register.shares, func(s share) bool { return s.revoking != 0 }) {
+		return
+	}
+	r := x.ownRegister()
+	r.revocationTurn = r.inTurn(r.revocationTurn, x.ledger.Limits.Work, func(s *share) bool { return s.revoking != 0 }, func(member uint32) (work int, more bool) {
+		next, found := seek(r.byMember, memberEntry{member, r.shares[member].revoking})
+		if !found || next.member != member {
+			r.shares[member].revoking = 0
+			return 0, false
+		}
+		r.shares[member].revoking = next.number + 1
+		x.catchUp(r.trade(next.number))
+		return 1, true
+	})
+}

@@ -1,0 +1,115 @@
+package ledger
+
+import (
+	"iter"
+	"math"
+
+	"github.com/tidewater-clearing/tidewater/instruction"
+)
+
+// A short trade queues for the one position that it lacks, and costs nothing until that position is
+// credited. Even then only the trades that the new balance covers are touched: a queue is sorted by
+// priority, day and size, so one seek passes over all of a day's trades that are too large. So a
+// credit of one unit to a position that 100,000 trades lack costs a seek or two.
+//
+// Members take turns, one try each, until the block's allowance is spent. What is left waits for the
+// next block. A member that keeps the ledger busy thus delays only itself.
+
+// tryWork is what trying a trade counts for. A seek counts for one.
+const tryWork = 16
+
+// noteCredit is told of every position that rises.
+func (x *execution) noteCredit(at place) {
+	r := x.register
+	if r.short.Len() == 0 {
+		return
+	}
+	if !r.stirred {
+		r = x.ownRegister()
+		r.stirred = true
+	}
+	if r.shareOf(at.member).short == 0 {
+		return
+	}
+	key := positionKey{party{at.member, at.account}, x.assets.codes[at.asset]}
+	if first, found := seek(r.short, queueHead(key)); found && first.lacks == key {
+		x.ownRegister().credited.ReplaceOrInsert(key)
+	}
+}
+
+func queueHead(of positionKey) shortEntry {
+	return shortEntry{lacks: of, priority: instruction.Top, day: math.MinInt64}
+}
+
+// covered yields, in order, the trades in a position's queue that need no more than is available.
+// It adds one to work for the position, and one for each priority and day in which it passes some over.
+func (r *register) covered(key positionKey, available uint64, work *int) iter.Seq[*trade] {
+	return func(yield func(*trade) bool) {
+		*work++
+		for pivot := queueHead(key); ; {
+			entry, found := seek(r.short, pivot)
+			if !found || entry.lacks != key {
+				return
+			}
+			pivot = entry
+			if entry.need > available {
+				*work++
+				pivot.need, pivot.number = available, 0
+				continue
+			}
+			if !yield(r.trade(entry.number)) {
+				return
+			}
+			pivot.number++
+		}
+	}
+}
+
+// retry tries the trades whose positions have been credited, and then those that they supply in turn.
+func (x *execution) retry() {
+	for work := 0; x.register.credited.Len() > 0 && work < tryWork*x.ledger.Limits.Work; {
+		r := x.ownRegister()
+		key, found := seek(r.credited, positionKey{party: party{member: r.retryTurn}})
+		if !found {
+			key, _ = r.credited.Min()
+		}
+		r.retryTurn = key.member + 1
+		var first *trade
+		for first = range r.covered(key, x.balance(key), &work) {
+			break
+		}
+		if first == nil {
+			r.credited.Delete(key)
+			continue
+		}
+		work += tryWork
+		if !x.catchUp(first) {
+			x.proceed(first)
+		}
+	}
+	if x.register.credited.Len() == 0 && x.register.retryTurn != 0 {
+		x.ownRegister().retryTurn = 0
+	}
+}
+
+// inTurn gives the members that want one a turn each, round after round from the first, until
+// none has more to do or the allowance is spent. It returns who is to be first next time.
+func (r *register) inTurn(first uint32, allowance int, wants func(*share) bool, turn func(member uint32) (work int, more bool)) uint32 {
+	var round []uint32
+	for i := range r.shares {
+		if member := (int(first) + i) % len(r.shares); wants(&r.shares[member]) {
+			round = append(round, uint32(member))
+		}
+	}
+	for ; len(round) > 0; round = round[1:] {
+		if allowance <= 0 {
+			return round[0]
+		}
+		work, more := turn(round[0])
+		allowance -= work
+		if more {
+			round = append(round, round[0])
+		}
+	}
+	return 0
+}

@@ -1,0 +1,145 @@
+package ledger
+
+import "github.com/tidewater-clearing/tidewater/instruction"
+
+// reported is what an instruction's handler returns when it has written the instruction's leaf itself.
+const reported instruction.Outcome = 0
+
+// advance takes a changed copy of a trade as far as it can go now, and returns its outcome.
+func (x *execution) advance(t *trade) (instruction.Outcome, instruction.Progress) {
+	switch {
+	case t.step == instruction.Unmatched:
+	case t.held != 0:
+		t.step = instruction.OnHold
+	case t.due > x.block.Time:
+		t.step = instruction.AwaitingDate
+	default:
+		return x.try(t)
+	}
+	return t.step, t.progress()
+}
+
+// try settles what is left of a trade that is due, or a part of that, or notes what it lacks.
+func (x *execution) try(t *trade) (instruction.Outcome, instruction.Progress) {
+	part := t.remaining()
+	if t.partial {
+		if held := x.balance(positionKey{t.seller, t.bond}); held < part.Quantity && held >= t.leastPart() {
+			part = t.part(held)
+		}
+	}
+	p := &x.ledger.scratch.tried
+	_ = p.ParseBody(t.instructions[0].body) // It has been parsed before.
+	p.Quantity, p.Amount, p.bond, p.cash = part.Quantity, part.Amount, t.bond, t.cash
+	switch outcome := x.transfer(p); {
+	case outcome == instruction.Settled:
+		return t.book(part)
+	case outcome == instruction.ShortOfSecurities && t.wait:
+		t.step, t.need = instruction.AwaitingSecurities, t.leastPart()
+	case outcome == instruction.ShortOfCash && t.wait:
+		t.step, t.need = instruction.AwaitingCash, part.Amount
+	default:
+		return outcome, t.progress()
+	}
+	return t.step, t.progress()
+}
+
+// book notes that a part has moved.
+func (t *trade) book(part instruction.Movement) (instruction.Outcome, instruction.Progress) {
+	t.total = instruction.Movement{Quantity: t.total.Quantity + part.Quantity, Amount: t.total.Amount + part.Amount}
+	progress := t.progress()
+	progress.Moved = part
+	if t.total == t.whole {
+		return instruction.Settled, progress
+	}
+	t.step, t.need = instruction.AwaitingSecurities, t.leastPart()
+	return instruction.PartlySettled, progress
+}
+
+func (x *execution) placeOf(key positionKey) place {
+	return place{member: key.member, position: position{key.account, x.assets.index(key.asset)}}
+}
+
+func (x *execution) balance(key positionKey) uint64 {
+	at := x.placeOf(key)
+	return x.read(&at)
+}
+
+// proceed advances a trade that is in the register. It writes no leaf if it waits for the same reason as before.
+func (x *execution) proceed(old *trade) {
+	t := old.changed()
+	if outcome, progress := x.advance(t); outcome != old.step {
+		x.report(old, t, outcome, progress)
+	} else {
+		x.ownRegister().replace(old, t)
+	}
+}
+
+func (x *execution) end(old *trade, outcome instruction.Outcome) {
+	x.report(old, old.changed(), outcome, old.progress())
+}
+
+// report writes a leaf for each of a changed trade's instructions, and puts it in the place of the old one, which may be nil.
+func (x *execution) report(old, t *trade, outcome instruction.Outcome, progress instruction.Progress) {
+	var shared *instruction.Progress
+	if progress != (instruction.Progress{}) {
+		shared = new(progress)
+	}
+	for i := range t.instructions {
+		x.emitFor(&t.instructions[i], outcome, shared)
+	}
+	if !outcome.Ended() {
+		r := x.ownRegister()
+		r.replace(old, t)
+		r.stirred = r.stirred || t.isShort()
+		return
+	}
+	if old != nil {
+		x.ownRegister().replace(old, nil)
+	}
+	if t.request != nil {
+		x.answerRequest(*t.request, outcome)
+	}
+}
+
+// answerRequest ends a Cancel with its trade.
+func (x *execution) answerRequest(request openInstruction, ending instruction.Outcome) {
+	if ending == instruction.Cancelled {
+		x.emitFor(&request, instruction.Settled, nil)
+	} else {
+		x.emitFor(&request, instruction.NothingToCancel, nil)
+	}
+}
+
+// emitFor writes an open instruction's next leaf. Its first is written while it is being executed.
+func (x *execution) emitFor(open *openInstruction, outcome instruction.Outcome, progress *instruction.Progress) {
+	leaf := Leaf{Body: open.body, Source: Earlier, Outcome: outcome, Progress: progress}
+	if open.newest.Height == 0 {
+		leaf.Source = x.source
+	}
+	open.newest.Height, open.newest.Leaf = x.height, uint32(len(x.leaves))
+	x.emit(leaf, open.newest.Key, open.newest.Terms)
+}
+
+// A block has time to end only so many trades. One that is overdue, or whose key has been revoked, may
+// therefore stay in the register for a while. Nothing else happens to it meanwhile: whatever meets it
+// either passes it over, as it is not live, or catches it up first.
+
+func (x *execution) isLive(t *trade) bool { return !x.isOverdue(t) && x.revokedSides(t) == 0 }
+
+// isOverdue gives every trade its first try, however late the block in which it falls due.
+func (x *execution) isOverdue(t *trade) bool {
+	return x.block.Time > t.lapse && t.step != instruction.AwaitingDate
+}
+
+// catchUp does to a trade what is owed to it, and reports whether there was anything.
+func (x *execution) catchUp(t *trade) bool {
+	switch revoked := x.revokedSides(t); {
+	case x.isOverdue(t):
+		x.end(t, instruction.Lapsed)
+	case revoked != 0:
+		x.disown(t, revoked)
+	default:
+		return false
+	}
+	return true
+}
