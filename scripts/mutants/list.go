@@ -97,7 +97,7 @@ var mutants = []mutant{
 	{"signatures whose errors cancel pass as each signer's", bls + "/bls.go",
 		`rand.Read(weights)`, `rand.Read(weights[:1]); for i := range points { weights[8*i] = 1 }`, []string{bls}},
 	{"a signature outside the subgroup passes in a lot", bls + "/bls.go",
-		`!points[i].SigValidate(true)`, `i < 0`, []string{bls}},
+		`!isSoundSignature(&points[i])`, `i < 0`, []string{bls}},
 	{"a vote names no chain", chain + "/network.go",
 		`append(append(out, chain[:]...), epoch[:]...)`, `out`, []string{chain, receipt}},
 

@@ -1,6 +1,10 @@
 // Package bls signs and adds up votes with BLS12-381: signatures in G1, keys in
 // G2, and proofs of possession against rogue keys, as in the IETF draft
 // "BLS Signatures".
+//
+// The curve's arithmetic comes from one of two libraries. Validators use blst, which is C and
+// assembly. Without cgo, or with the build tag "portable", it is gnark-crypto, which needs only the Go
+// toolchain. That is for desks, who only verify: it doesn't run in constant time, so a SecretKey always takes blst.
 package bls
 
 import (
@@ -10,8 +14,6 @@ import (
 	"fmt"
 	"slices"
 	"sync"
-
-	blst "github.com/supranational/blst/bindings/go"
 
 	"github.com/tidewater-clearing/tidewater/internal/protocol/wire"
 )
@@ -31,54 +33,29 @@ type Signature [96]byte
 // A Sum is any number of signatures added up and compressed.
 type Sum [48]byte
 
-// A SecretKey signs. It prints as a placeholder, so that no log can leak it.
-type SecretKey struct{ scalar *blst.SecretKey }
-
-// NewSecretKey derives a key from a secret seed.
-func NewSecretKey(seed [32]byte) *SecretKey { return &SecretKey{blst.KeyGen(seed[:])} }
-
-func (SecretKey) String() string { return "[secret key]" }
-
-// Public returns the key that checks this one's signatures.
-func (k *SecretKey) Public() PublicKey {
-	return PublicKey(new(blst.P2Affine).From(k.scalar).Compress())
-}
-
-// Sign signs a message.
-func (k *SecretKey) Sign(message []byte) Signature {
-	return Signature(new(blst.P1Affine).Sign(k.scalar, message, signatureDomain).Serialize())
-}
-
-// Prove returns the proof that the owner of the public key holds its secret.
-func (k *SecretKey) Prove() Sum {
-	public := k.Public()
-	return Sum(new(blst.P1Affine).Sign(k.scalar, public[:], proofDomain).Compress())
-}
-
 // VerifyProof checks that the key is in its subgroup, isn't the identity, and
 // is known to its owner. Without that, one key could cancel out the others.
 func (p PublicKey) VerifyProof(proof Sum) error {
-	key := new(blst.P2Affine).Uncompress(p[:])
-	if key == nil || !key.KeyValidate() {
+	var key keyPoint
+	if !decodeKey(&key, p) || !isSoundKey(&key) {
 		return errors.New("not a BLS12-381 public key")
 	}
-	signature := new(blst.P1Affine).Uncompress(proof[:])
-	if signature == nil || !verify(key, signature, p[:], proofDomain) {
+	var signature signaturePoint
+	if !decodeSum(&signature, proof) || !verify(&key, &signature, p[:], proofDomain) {
 		return errors.New("wrong proof of possession")
 	}
 	return nil
 }
 
 // verify includes the signature's subgroup check.
-func verify(key *blst.P2Affine, signature *blst.P1Affine, message, domain []byte) bool {
-	const success = 0
-	return signature.SigValidate(true) && blst.CoreVerifyPkInG2(key, signature, true, message, domain) == success
+func verify(key *keyPoint, signature *signaturePoint, message, domain []byte) bool {
+	return isSoundSignature(signature) && pairingsMatch(key, signature, message, domain)
 }
 
 // Keys are the validators' public keys, ready for use.
 type Keys struct {
-	points []blst.P2Affine
-	total  blst.P2
+	points []keyPoint
+	total  keyPoint
 }
 
 // NewKeys decodes keys whose proofs of possession the caller answers for.
@@ -89,7 +66,7 @@ func NewKeys(keys []PublicKey) (*Keys, error) { return new(Decoder).Keys(keys, n
 type Decoder struct {
 	mutex  sync.Mutex
 	keys   []PublicKey
-	points []blst.P2Affine
+	points []keyPoint
 }
 
 // Keys is NewKeys. A validator that has a second key as well gets the sum of the two.
@@ -103,23 +80,23 @@ func (d *Decoder) Keys(keys []PublicKey, second map[uint32]PublicKey) (*Keys, er
 		points = slices.Clone(points)
 	}
 	for i, key := range second {
-		pair := blst.P2Affines{points[i], {}}
-		if pair[1].Uncompress(key[:]) == nil {
+		pair := []keyPoint{points[i], {}}
+		if !decodeKey(&pair[1], key) {
 			return nil, fmt.Errorf("the second key of %d is not a BLS12-381 public key", i)
 		}
-		points[i] = *pair.Add().ToAffine()
+		points[i] = addKeys(pair)
 	}
-	return &Keys{points, sumOf(points)}, nil
+	return &Keys{points, addKeys(points)}, nil
 }
 
-func (d *Decoder) decode(keys []PublicKey) ([]blst.P2Affine, error) {
+func (d *Decoder) decode(keys []PublicKey) ([]keyPoint, error) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	points := make([]blst.P2Affine, len(keys))
+	points := make([]keyPoint, len(keys))
 	for i, key := range keys {
 		if i < len(d.keys) && d.keys[i] == key {
 			points[i] = d.points[i]
-		} else if points[i].Uncompress(key[:]) == nil {
+		} else if !decodeKey(&points[i], key) {
 			return nil, fmt.Errorf("key %d is not a BLS12-381 public key", i)
 		}
 	}
@@ -132,7 +109,7 @@ func (d *Decoder) decode(keys []PublicKey) ([]blst.P2Affine, error) {
 // Join adds up two signatures that the caller has made itself, giving one by the sum of their keys.
 func Join(a, b Signature) Signature {
 	points, _ := decode([]Signature{a, b})
-	return Signature(points.Add().Serialize())
+	return encodeSignature(addSignatures(points))
 }
 
 // Add adds up signatures without checking them. It fails if one isn't a point.
@@ -141,27 +118,25 @@ func (*Keys) Add(signatures []Signature) (Sum, bool) {
 	if !ok {
 		return Sum{}, false
 	}
-	return Sum(points.Add().Compress()), true
+	return encodeSum(addSignatures(points)), true
 }
 
 // VerifySum reports whether sum adds up the signers' signatures of message.
 func (k *Keys) VerifySum(signers []uint32, message []byte, sum Sum) bool {
 	key, ok := k.sum(signers)
-	signature := new(blst.P1Affine).Uncompress(sum[:])
-	return ok && signature != nil && verify(key.ToAffine(), signature, message, signatureDomain)
+	var signature signaturePoint
+	return ok && decodeSum(&signature, sum) && verify(&key, &signature, message, signatureDomain)
 }
 
 // sum adds up the signers' keys. If most validators signed, it is quicker to take
 // the others from the total.
-func (k *Keys) sum(signers []uint32) (*blst.P2, bool) {
+func (k *Keys) sum(signers []uint32) (keyPoint, bool) {
 	if others, distinct := k.others(signers); distinct && len(others) < len(signers) {
 		absent, _ := k.of(others)
-		sum := sumOf(absent)
-		return k.total.Sub(&sum), true
+		return subtractKey(k.total, addKeys(absent)), true
 	}
 	keys, ok := k.of(signers)
-	sum := sumOf(keys)
-	return &sum, ok
+	return addKeys(keys), ok
 }
 
 // others returns the validators that are not among signers, if those are known and in rising order.
@@ -176,12 +151,8 @@ func (k *Keys) others(signers []uint32) (others []uint32, distinct bool) {
 	return others, len(signers) == 0
 }
 
-func sumOf(keys blst.P2Affines) blst.P2 {
-	if len(keys) == 0 {
-		return blst.P2{}
-	}
-	return *keys.Add()
-}
+// weightBits is the size of each random weight, and so the odds against wrong signatures that cancel.
+const weightBits = 64
 
 // VerifyEach reports whether every signature is its signer's, for the price of
 // one pairing check. A plain sum would pass two wrong signatures whose errors
@@ -196,18 +167,18 @@ func (k *Keys) VerifyEach(signers []uint32, message []byte, signatures []Signatu
 		return verify(&keys[0], &points[0], message, signatureDomain)
 	}
 	for i := range points {
-		if !points[i].SigValidate(true) {
+		if !isSoundSignature(&points[i]) {
 			return false
 		}
 	}
-	const weightBits = 64
 	weights := make([]byte, len(points)*weightBits/8)
 	rand.Read(weights)
-	return verify(keys.Mult(weights, weightBits).ToAffine(), points.Mult(weights, weightBits).ToAffine(), message, signatureDomain)
+	key, signature := addWeighted(keys, points, weights)
+	return verify(key, signature, message, signatureDomain)
 }
 
-func (k *Keys) of(signers []uint32) (blst.P2Affines, bool) {
-	keys := make(blst.P2Affines, len(signers))
+func (k *Keys) of(signers []uint32) ([]keyPoint, bool) {
+	keys := make([]keyPoint, len(signers))
 	for i, signer := range signers {
 		if uint64(signer) >= uint64(len(k.points)) {
 			return nil, false
@@ -217,11 +188,11 @@ func (k *Keys) of(signers []uint32) (blst.P2Affines, bool) {
 	return keys, len(keys) > 0
 }
 
-func decode(signatures []Signature) (blst.P1Affines, bool) {
+func decode(signatures []Signature) ([]signaturePoint, bool) {
 	const compressedFlag = 0x80
-	points := make(blst.P1Affines, len(signatures))
+	points := make([]signaturePoint, len(signatures))
 	for i := range signatures {
-		if signatures[i][0]&compressedFlag != 0 || points[i].Deserialize(signatures[i][:]) == nil {
+		if signatures[i][0]&compressedFlag != 0 || !decodeSignature(&points[i], &signatures[i]) {
 			return nil, false
 		}
 	}

@@ -205,3 +205,21 @@ func BenchmarkVerifySum(b *testing.B) {
 		})
 	}
 }
+
+// A validator may replace its key with the negative of the old one. That must not upset anyone else's count.
+func TestKeysThatAddUpToNothingSignNothingAlone(t *testing.T) {
+	secrets, _, signatures := signedByThree(t)
+	const signFlag = 0x20
+	negative := secrets[0].Public()
+	negative[0] ^= signFlag
+	keys, err := new(Decoder).Keys([]PublicKey{secrets[0].Public(), secrets[1].Public(), secrets[2].Public()}, map[uint32]PublicKey{0: negative})
+	if err != nil {
+		t.Fatal(err)
+	}
+	if keys.VerifySum(everyone[:1], message, Sum{0xc0}) || keys.VerifyEach(everyone[:1], message, []Signature{{0x40}}) {
+		t.Error("the identity verifies")
+	}
+	if !verifiesAsSum(keys, everyone[1:], message, signatures[1:]) {
+		t.Error("the others' sum does not verify")
+	}
+}

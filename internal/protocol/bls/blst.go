@@ -1,0 +1,54 @@
+//go:build cgo && !portable
+
+package bls
+
+import blst "github.com/supranational/blst/bindings/go"
+
+// The arithmetic, by blst. gnark.go has the same functions, and says what each does.
+
+type (
+	keyPoint       = blst.P2Affine
+	signaturePoint = blst.P1Affine
+)
+
+func decodeKey(into *keyPoint, key PublicKey) bool { return into.Uncompress(key[:]) != nil }
+
+func decodeSum(into *signaturePoint, sum Sum) bool { return into.Uncompress(sum[:]) != nil }
+
+func decodeSignature(into *signaturePoint, signature *Signature) bool {
+	return into.Deserialize(signature[:]) != nil
+}
+
+func encodeSum(point *signaturePoint) Sum { return Sum(point.Compress()) }
+
+func encodeSignature(point *signaturePoint) Signature { return Signature(point.Serialize()) }
+
+func isSoundKey(key *keyPoint) bool { return key.KeyValidate() }
+
+func isSoundSignature(signature *signaturePoint) bool { return signature.SigValidate(true) }
+
+func addKeys(keys []keyPoint) keyPoint {
+	if len(keys) == 0 {
+		return keyPoint{}
+	}
+	return *blst.P2Affines(keys).Add().ToAffine()
+}
+
+func subtractKey(from, key keyPoint) keyPoint {
+	var difference blst.P2
+	difference.FromAffine(&from)
+	return *difference.Sub(&key).ToAffine()
+}
+
+func addSignatures(signatures []signaturePoint) *signaturePoint {
+	return blst.P1Affines(signatures).Add().ToAffine()
+}
+
+func addWeighted(keys []keyPoint, signatures []signaturePoint, weights []byte) (*keyPoint, *signaturePoint) {
+	return blst.P2Affines(keys).Mult(weights, weightBits).ToAffine(), blst.P1Affines(signatures).Mult(weights, weightBits).ToAffine()
+}
+
+func pairingsMatch(key *keyPoint, signature *signaturePoint, message, domain []byte) bool {
+	const success = 0
+	return blst.CoreVerifyPkInG2(key, signature, true, message, domain) == success
+}

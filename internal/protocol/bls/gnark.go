@@ -1,0 +1,86 @@
+//go:build !cgo || portable
+
+package bls
+
+import (
+	"bytes"
+	"math/big"
+
+	curve "github.com/consensys/gnark-crypto/ecc/bls12-381"
+)
+
+// The arithmetic, by gnark-crypto. blst.go has the same functions.
+
+type (
+	keyPoint       = curve.G2Affine
+	signaturePoint = curve.G1Affine
+)
+
+// The decoders check that a point is on the curve, but not that it is in its subgroup.
+
+func decodeKey(into *keyPoint, key PublicKey) bool { return decodePoint(into, key[:]) }
+
+func decodeSum(into *signaturePoint, sum Sum) bool { return decodePoint(into, sum[:]) }
+
+func decodeSignature(into *signaturePoint, signature *Signature) bool {
+	// The library reads all zeros as the identity, which has a flag of its own.
+	return *signature != Signature{} && decodePoint(into, signature[:])
+}
+
+func decodePoint(into interface{ IsOnCurve() bool }, encoded []byte) bool {
+	decoder := curve.NewDecoder(bytes.NewReader(encoded), curve.NoSubgroupChecks())
+	return decoder.Decode(into) == nil && decoder.BytesRead() == int64(len(encoded)) && into.IsOnCurve()
+}
+
+func encodeSum(point *signaturePoint) Sum { return point.Bytes() }
+
+func encodeSignature(point *signaturePoint) Signature { return point.RawBytes() }
+
+// A point is sound if it is in its subgroup, and is not the identity.
+
+func isSoundKey(key *keyPoint) bool { return !key.IsInfinity() && key.IsInSubGroup() }
+
+func isSoundSignature(signature *signaturePoint) bool {
+	return !signature.IsInfinity() && signature.IsInSubGroup()
+}
+
+func addKeys(keys []keyPoint) keyPoint {
+	var sum curve.G2Jac
+	for i := range keys {
+		sum.AddMixed(&keys[i])
+	}
+	return *new(keyPoint).FromJacobian(&sum)
+}
+
+func subtractKey(from, key keyPoint) keyPoint { return *from.Sub(&from, &key) }
+
+func addSignatures(signatures []signaturePoint) *signaturePoint {
+	var sum curve.G1Jac
+	for i := range signatures {
+		sum.AddMixed(&signatures[i])
+	}
+	return new(signaturePoint).FromJacobian(&sum)
+}
+
+// addWeighted multiplies each key and its signature by the same weight, and adds up each side.
+func addWeighted(keys []keyPoint, signatures []signaturePoint, weights []byte) (*keyPoint, *signaturePoint) {
+	weightedKeys, weightedSignatures := make([]keyPoint, len(keys)), make([]signaturePoint, len(keys))
+	for i := range keys {
+		weight := new(big.Int).SetBytes(weights[i*weightBits/8:][:weightBits/8])
+		weightedKeys[i].ScalarMultiplication(&keys[i], weight)
+		weightedSignatures[i].ScalarMultiplication(&signatures[i], weight)
+	}
+	key := addKeys(weightedKeys)
+	return &key, addSignatures(weightedSignatures)
+}
+
+// pairingsMatch checks that the key is sound, and that e(signature, g2) = e(hash of the message, key).
+func pairingsMatch(key *keyPoint, signature *signaturePoint, message, domain []byte) bool {
+	hash, err := curve.HashToG1(message, domain)
+	if err != nil || !isSoundKey(key) {
+		return false
+	}
+	_, _, _, generator := curve.Generators()
+	match, err := curve.PairingCheck([]signaturePoint{*signature, *hash.Neg(&hash)}, []keyPoint{generator, *key})
+	return err == nil && match
+}
