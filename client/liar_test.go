@@ -3,6 +3,7 @@ package client
 import (
 	"bytes"
 	"context"
+	"crypto/ed25519"
 	"crypto/sha256"
 	"crypto/tls"
 	"errors"
@@ -44,7 +45,7 @@ type liar struct {
 }
 
 func startLiar(t *testing.T, chain *apitest.Chain, validator int, l lie) Node {
-	config, err := access.NodeTLS(chain.NetworkKeys[validator], "", "")
+	config, err := access.NodeTLS(func() ed25519.PrivateKey { return chain.NetworkKeys[validator] }, "", "")
 	if err != nil {
 		t.Fatal(err)
 	}

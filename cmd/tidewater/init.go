@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"fmt"
 
 	"github.com/spf13/cobra"
@@ -14,13 +15,16 @@ import (
 func newInitCommand() *cobra.Command {
 	var dir string
 	home := config.Default()
+	home.Paths.Opening, home.Paths.Addresses = "", ""
 	command := &cobra.Command{
-		Use:   "init --home DIR --key FILE --genesis FILE --opening FILE --addresses FILE",
+		Use:   "init --home DIR --key FILE --genesis FILE (--opening FILE --addresses FILE | --join HOST:PORT)",
 		Short: "Make a home directory for a validator that has never voted, or for an observer",
 		Long: `Check the files, then write a commented config.toml and an empty signing record.
 
 The empty record asserts that this key has never signed a vote on this network. So run init once
 for each key, and never to replace a lost disk: for that, keep config.toml and just start the node.
+
+With --join, the key need not be in the genesis: the validator waits until the operators add it.
 
 With --permit, make the home of a member's observer instead. That signs nothing, and has no record.`,
 		Args: cobra.NoArgs,
@@ -46,12 +50,15 @@ With --permit, make the home of a member's observer instead. That signs nothing,
 	flags.StringVar(&home.Paths.Genesis, "genesis", "", "the network's genesis.json")
 	flags.StringVar(&home.Paths.Opening, "opening", "", "the network's opening.state")
 	flags.StringVar(&home.Paths.Addresses, "addresses", "", "CSV file with the columns validator,peer,api[,region], in the order of genesis")
+	flags.StringSliceVar(&home.Peers.Join, "join", nil, "for a newcomer: the peer address of any validator, in place of --opening and --addresses")
 	flags.StringVar(&home.Listen.Peer, "listen-peer", home.Listen.Peer, "where other validators connect")
 	flags.StringVar(&home.Listen.API, "listen-api", home.Listen.API, "where desks connect")
 	flags.StringVar(&home.Listen.Admin, "listen-admin", home.Listen.Admin, "loopback address for metrics and profiling")
 	flags.BoolVar(&home.History.Archive, "archive", false, "keep every block; this has no effect on a leaf")
 	flags.BoolVar(&home.Observers.Serve, "serve-observers", false, "as a relay, send the chain to members' observers, which then see every instruction")
-	cli.Require(command, "home", "key", "genesis", "opening", "addresses")
+	cli.Require(command, "home", "key", "genesis")
+	command.MarkFlagsOneRequired("opening", "join")
+	command.MarkFlagsOneRequired("addresses", "join")
 	return command
 }
 
@@ -62,5 +69,5 @@ func initHome(dir string, home config.Home) (string, error) {
 		return fmt.Sprintf("an observer of member %d", permit.Member), err
 	}
 	validator, err := founding.Init(dir, home)
-	return validator.Name, err
+	return cmp.Or(validator.Name, "a newcomer"), err
 }

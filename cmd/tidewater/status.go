@@ -122,10 +122,17 @@ func describeNetwork(network *v1.GetNetworkResponse) (fields []receipt.Field) {
 			add(inWords(block.Stage, "STAGE_"), "height %d, iteration %d, %s", block.Height, block.Iteration, block.Hash)
 		}
 	}
+	add("epoch", "%d", network.Epoch)
+	add("version", "%d; this node supports %v", network.Version, network.SupportedVersions)
+	if change := network.Proposal; change != nil {
+		share := func(amount uint64) float64 { return 100 * float64(amount) / float64(change.StakeTotal) }
+		add("proposed", "epoch %d, version %d: %.1f%% of its stake is ready, and it needs %.1f%%", change.Epoch, change.Version, share(change.StakeReady), share(change.StakeNeeded))
+	}
 	if network.ObserverOf != nil {
 		add("observer of", "member %d", *network.ObserverOf)
 	} else {
 		add("validator", "%d", network.Validator)
+		add("relay", "%t", network.Relay)
 		add("voting", "%t", network.Voting)
 	}
 	add("chain", "%s", network.ChainId)

@@ -12,6 +12,7 @@ import (
 	"errors"
 	"net"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/tidewater-clearing/tidewater/genesis"
@@ -23,13 +24,10 @@ import (
 // browsers refuse Ed25519.
 const genesisName = "validator.tidewater.invalid"
 
-// NodeTLS shows the network key to callers who ask for it, and the operator's
+// NodeTLS shows the present network key to callers who ask for it, and the operator's
 // certificate to the rest. Without files, it signs a certificate itself.
-func NodeTLS(networkKey ed25519.PrivateKey, certificateFile, keyFile string) (*tls.Config, error) {
-	identity, err := selfSigned(networkKey)
-	if err != nil {
-		return nil, err
-	}
+func NodeTLS(networkKey func() ed25519.PrivateKey, certificateFile, keyFile string) (*tls.Config, error) {
+	var shown atomic.Pointer[tls.Certificate]
 	public, err := publicCertificate(certificateFile, keyFile)
 	if err != nil {
 		return nil, err
@@ -37,10 +35,16 @@ func NodeTLS(networkKey ed25519.PrivateKey, certificateFile, keyFile string) (*t
 	return &tls.Config{
 		MinVersion: tls.VersionTLS13,
 		GetCertificate: func(hello *tls.ClientHelloInfo) (*tls.Certificate, error) {
-			if hello.ServerName == genesisName {
-				return &identity, nil
+			if hello.ServerName != genesisName {
+				return &public, nil
 			}
-			return &public, nil
+			key := networkKey()
+			if identity := shown.Load(); identity != nil && key.Equal(identity.PrivateKey) {
+				return identity, nil
+			}
+			identity, err := selfSigned(key)
+			shown.Store(&identity)
+			return &identity, err
 		},
 	}, nil
 }

@@ -219,11 +219,14 @@ func (s *Server) StoredBlock(height uint64) (chain.FinalBlock, bool) {
 
 // GetNetwork implements the schema.
 func (s *Server) GetNetwork(context.Context, *v1.GetNetworkRequest) (*v1.GetNetworkResponse, error) {
-	status, network := s.backend.Status(), s.backend.Network
+	status := s.backend.Status()
+	network := cmp.Or(status.Electorate, s.backend.Network)
 	response := &v1.GetNetworkResponse{
 		ChainId: network.ID.String(), Validator: uint32(s.backend.Self), ObserverOf: s.backend.ObserverOf,
 		Condition: status.Condition, Reason: status.Reason, Voting: status.Voting,
 		StakePresent: status.StakePresent, StakeTotal: network.Table.Total(),
+		Epoch: network.Electorate.Epoch(), Joint: network.Electorate.IsJoint(), Version: network.Version, SupportedVersions: status.Versions,
+		Relay: s.backend.Ledger != nil && s.backend.ObserverOf == nil, Proposal: status.Proposal,
 	}
 	if status.Condition == CatchingUp {
 		response.CatchUp = &v1.CatchUp{FetchedHeight: status.CatchUp.Height, TargetHeight: status.CatchUp.Target}

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"fmt"
 	"net/http"
 	"slices"
@@ -28,20 +29,23 @@ func (s *Server) referToRelays(service http.Handler) http.Handler {
 	if s.backend.Ledger != nil {
 		return service
 	}
-	network := s.backend.Network
-	var names []string
-	for _, relay := range network.Relays()[:min(namedRelays, len(network.Relays()))] {
-		names = append(names, fmt.Sprint(relay))
-	}
-	refusal := fmt.Errorf("validator %d is a leaf, and keeps no ledger; ask a relay, such as validator %s", s.backend.Self, strings.Join(names, " or "))
 	errorWriter := connect.NewErrorWriter()
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if slices.Contains(forLeaves, r.URL.Path) {
 			service.ServeHTTP(w, r)
 		} else {
-			errorWriter.Write(w, r, connect.NewError(connect.CodeFailedPrecondition, refusal))
+			errorWriter.Write(w, r, connect.NewError(connect.CodeFailedPrecondition, s.referral()))
 		}
 	})
+}
+
+func (s *Server) referral() error {
+	relays := cmp.Or(s.backend.Status().Electorate, s.backend.Network).Relays()
+	var names []string
+	for _, relay := range relays[:min(namedRelays, len(relays))] {
+		names = append(names, fmt.Sprint(relay))
+	}
+	return fmt.Errorf("validator %d is a leaf, and keeps no ledger; ask a relay, such as validator %s", s.backend.Self, strings.Join(names, " or "))
 }
 
 // final returns the newest final block, which a leaf has too.

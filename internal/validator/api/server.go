@@ -35,6 +35,7 @@ const (
 	Repairing  = v1.Condition_CONDITION_REPAIRING
 	Emergency  = v1.Condition_CONDITION_EMERGENCY
 	Stalled    = v1.Condition_CONDITION_STALLED
+	Retired    = v1.Condition_CONDITION_RETIRED
 	CatchingUp = v1.Condition_CONDITION_CATCHING_UP
 )
 
@@ -50,8 +51,14 @@ type Status struct {
 	// Fetched means that it has every final block that its peers have told it of. It may
 	// still be catching up, while it makes sure that there are no newer ones.
 	Fetched bool
-	// Halted means that it has raised an alarm, and answers nothing about the chain.
-	Halted bool
+	// Halted means that it answers nothing about the chain.
+	// Stopped is set too if that is because it can't follow the chain, and no alarm.
+	Halted, Stopped bool
+	// Electorate is the one that votes now. If it is nil, that is the genesis's.
+	Electorate *chain.Network
+	// Proposal is the change that is proposed, if any, and Versions are those that this build supports.
+	Proposal *v1.Proposal
+	Versions []uint32
 	// Final is a leaf's newest final block. A relay's ledger speaks for itself.
 	Final chain.FinalBlock
 }
@@ -91,7 +98,7 @@ type Backend struct {
 
 // TLS holds the node's keys for the API. The files are optional.
 type TLS struct {
-	NetworkKey               ed25519.PrivateKey
+	NetworkKey               func() ed25519.PrivateKey
 	CertificateFile, KeyFile string
 }
 

@@ -2,10 +2,12 @@ package catchup
 
 import (
 	"cmp"
+	"errors"
 	"math/rand/v2"
 	"slices"
 	"time"
 
+	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
 	"github.com/tidewater-clearing/tidewater/internal/validator/job"
 	"github.com/tidewater-clearing/tidewater/internal/validator/timer"
@@ -196,7 +198,9 @@ func (f *fetcher) check(r *request, from *source, body []byte) {
 		return nil
 	}, Done: func(now time.Time) {
 		r.checking--
-		if lie != nil {
+		if errors.Is(lie, chain.ErrUnknownElectorate) { // Consensus is still fetching the handovers.
+			from.refused(now, unavailableRest)
+		} else if lie != nil {
 			f.Peers.Ban(from.peer, "catch-up: "+lie.Error())
 			f.link(from.peer, false)
 		} else if !r.ended {

@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"reflect"
 	"slices"
 	"strings"
 	"testing"
@@ -28,7 +29,7 @@ func TestHomeRoundTrip(t *testing.T) {
 	if got.Paths.Genesis != want.Paths.Genesis || got.Paths.Data != filepath.Join(dir, "data") {
 		t.Errorf("paths = %+v", got.Paths)
 	}
-	if got.Paths = want.Paths; got != want {
+	if got.Paths = want.Paths; !reflect.DeepEqual(got, want) {
 		t.Errorf("loaded %+v, want %+v", got, want)
 	}
 }

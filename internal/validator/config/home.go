@@ -34,6 +34,7 @@ const MinKeepBlocks = 64
 type Home struct {
 	Paths     Paths     `toml:"paths"`
 	Listen    Listen    `toml:"listen"`
+	Peers     Peers     `toml:"peers"`
 	TLS       TLS       `toml:"tls"`
 	History   History   `toml:"history"`
 	Observers Observers `toml:"observers"`
@@ -65,6 +66,12 @@ type Listen struct {
 	Peer  string `toml:"peer"`
 	API   string `toml:"api"`
 	Admin string `toml:"admin"`
+}
+
+// Peers says how a validator finds the others if it has no list of addresses.
+type Peers struct {
+	// Join has the peer addresses of one or more validators, which it asks for the rest.
+	Join []string `toml:"join"`
 }
 
 // TLS names the API's certificate and key. With neither, the node signs a certificate itself.
@@ -145,8 +152,9 @@ func (h Home) validate() error {
 	return errors.Join(
 		required("paths.key", h.Paths.Key),
 		required("paths.genesis", h.Paths.Genesis),
-		required("paths.opening", h.Paths.Opening),
-		required("paths.addresses", h.Paths.Addresses),
+		demand(h.Paths.Opening != "" || h.joins(), "paths.opening: must not be empty, unless a validator has peers.join"),
+		demand(h.Paths.Addresses != "" || h.joins(), "paths.addresses: must not be empty, unless a validator has peers.join"),
+		checkAddresses("peers.join", h.Peers.Join),
 		required("paths.data", h.Paths.Data),
 		checkAddress("listen.peer", h.Listen.Peer),
 		checkAddress("listen.api", h.Listen.API),
@@ -155,6 +163,15 @@ func (h Home) validate() error {
 		demand(h.History.Archive || h.History.KeepBlocks >= MinKeepBlocks, "history.keep_blocks: must be at least %d", MinKeepBlocks),
 		demand(h.Log.Format == "text" || h.Log.Format == "json", `log.format: must be "text" or "json"`),
 	)
+}
+
+func (h Home) joins() bool { return len(h.Peers.Join) > 0 && !h.IsObserver() }
+
+func checkAddresses(field string, addresses []string) (err error) {
+	for _, address := range addresses {
+		err = errors.Join(err, checkAddress(field, address))
+	}
+	return err
 }
 
 func demand(holds bool, format string, arguments ...any) error {

@@ -39,7 +39,14 @@ func WriteAlarm(files disk.FS, data, reason string) error {
 	return nil
 }
 
-func (e *Engine) halted() bool { return e.alarm != "" }
+func (e *Engine) halted() bool { return e.alarm != "" || e.stopped != nil }
+
+// stop halts a validator that can't go on, although nothing is wrong with the chain. Unlike an alarm, it leaves no trace.
+func (e *Engine) stop(cause error) {
+	if !e.halted() {
+		e.stopped = cause
+	}
+}
 
 // raiseAlarm halts the validator at once: not even a vote that is being saved will leave.
 func (e *Engine) raiseAlarm(cause error) {
@@ -68,7 +75,7 @@ func (r *relay) checkBranch() {
 	for ; r.checked < r.ratified; r.checked++ {
 		block := r.branch[r.checked]
 		switch parent := r.executions[block.Parent]; {
-		case block.Height <= r.engine.final.Height:
+		case block.Height <= r.final.Height:
 		case parent == nil:
 			return
 		case parent.results != block.Results:

@@ -8,6 +8,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
 	"github.com/tidewater-clearing/tidewater/internal/validator/consensus"
+	"github.com/tidewater-clearing/tidewater/internal/validator/job"
 	"github.com/tidewater-clearing/tidewater/internal/validator/overlay"
 	"github.com/tidewater-clearing/tidewater/internal/validator/peer"
 	"github.com/tidewater-clearing/tidewater/internal/validator/store/signing"
@@ -24,23 +25,45 @@ func (e *Engine) openConsensus(now time.Time) error {
 		c.Log.Warn("no usable signing record: not voting until the chain has moved on", "record", condition.String())
 	}
 	config := consensus.Config{
-		History: epoch.HistoryOf(c.Network), Self: c.Self, Keyring: chain.Signers{c.Network.Genesis.Validators[c.Self].VoteKey: c.Signer},
-		Final: c.Network.Origin, Records: records, Seed: e.seedFor("consensus"),
+		History: c.History, Self: e.self, Keyring: e.signers, Supports: c.Versions.Supports, Background: e.inBackground,
+		Final: e.network.Origin, Records: records, Seed: e.seedFor("consensus"),
 	}
-	if e.relay != nil {
-		config.Final, config.Host = e.relay.replica.Final(), host{e.relay.pool, &e.relay.executor}
-		if c.WrapHost != nil {
-			config.Host = c.WrapHost(config.Host)
+	e.final = newestFinal(e.network.Origin, records)
+	if r := e.relay; r != nil {
+		r.start(now)
+		if r.canHost(e.final.Height) {
+			config.Final, config.Host = r.final, r.becomeHost()
+		}
+		if r.final.Height >= e.final.Height {
+			e.final = r.final
 		}
 	}
-	e.router = overlay.New(overlay.Config{Config: config, Health: &e.health, Near: c.Near}, now)
-	e.final = config.Final
-	for _, saved := range records {
-		if e.relay == nil && saved.Final != nil && saved.Final.Height > e.final.Height {
-			e.final = *saved.Final
-		}
-	}
+	e.router = overlay.New(overlay.Config{Config: config, Health: &e.health, Near: e.roster.Near(e.self)}, now)
+	e.noteStatus(now, e.router.Status())
+	e.roster = e.nextRoster()
+	e.applyRoster(now)
 	return nil
+}
+
+// changeCost is what checking a small change takes of a processor, for the simulator.
+const changeCost = 10 * time.Millisecond
+
+// inBackground checks a change for consensus.
+func (e *Engine) inBackground(work func()) {
+	jobs{e}.Start(job.Job{Lane: job.Check, Cost: changeCost, Work: func() error {
+		work()
+		return nil
+	}, Done: func(time.Time) { e.stale = true }})
+}
+
+// newestFinal finds the proof that a leaf keeps in its signing record.
+func newestFinal(final chain.FinalBlock, records []consensus.Record) chain.FinalBlock {
+	for _, saved := range records {
+		if saved.Final != nil && saved.Final.Height > final.Height {
+			final = *saved.Final
+		}
+	}
+	return final
 }
 
 func (e *Engine) receiveConsensus(now time.Time, from stake.Index, payload []byte) {
@@ -67,7 +90,7 @@ func (e *Engine) carryOut(now time.Time, effects overlay.Effects) {
 	for _, header := range effects.Attested {
 		e.afterSaves(now, func(time.Time) { e.config.Audience.Attested(header) })
 	}
-	if e.relay != nil {
+	if e.isRelay() {
 		e.relay.follow(now, &effects)
 	} else {
 		for _, final := range effects.Final {
@@ -96,8 +119,12 @@ func (e *Engine) send(now time.Time, envelopes []overlay.Envelope) {
 	})
 }
 
-// announce takes a block that is final on disk.
+// announce takes a block that is final on disk. Around a change of role it may be given one twice.
 func (e *Engine) announce(final Final) {
+	if final.Height <= e.final.Height {
+		return
+	}
+	e.lookForKeys()
 	e.final = final.FinalBlock
 	e.publish()
 	e.config.Log.Debug("final", "height", final.Height, "iteration", final.Iteration, "fetched", final.Fetched)
@@ -114,9 +141,12 @@ func (e *Engine) noteStatus(now time.Time, status overlay.Status) {
 	e.core.Uplinks = before.Uplinks
 	if !slices.Equal(status.Uplinks, before.Uplinks) {
 		e.core.Uplinks = slices.Clone(status.Uplinks)
-		c.Transport.Keep(e.core.Uplinks)
+		e.keepLinks()
 	}
-	if e.relay != nil && (status.Proposer != before.Proposer || !status.Opening.Equal(before.Opening)) {
+	if e.relay != nil && status.Electorate != before.Electorate {
+		e.relay.followRoster(now)
+	}
+	if e.isRelay() && (status.Proposer != before.Proposer || !status.Opening.Equal(before.Opening)) {
 		e.relay.pool.NextOpening(now, status.Opening, status.Proposer)
 	}
 	if status.Ratified == before.Ratified+1 && before.Connected && !chain.IsClosing(status.Ratified) {
@@ -136,7 +166,7 @@ func (e *Engine) noteStatus(now time.Time, status overlay.Status) {
 // takes a roll call. A leaf has only the signers of its newest certificates to go by.
 func (e *Engine) Presence() (present stake.Set, height uint64) {
 	proof := e.final.Finality
-	if e.relay != nil || proof == nil {
+	if e.isRelay() || proof == nil {
 		return e.router.Presence()
 	}
 	present = slices.Clone(proof.Seal.Signers)

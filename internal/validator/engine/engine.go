@@ -9,18 +9,24 @@
 // an outbox (outbox.go), which holds a vote back until it is on disk. A leaf is no more than
 // that. A relay (relay.go) also has a mempool, and an executor (executor.go) that moves its
 // ledger along behind consensus. All that is slow happens in jobs: see package job.
+//
+// When the stake table changes, a validator follows who is who (membership.go), and may gain or
+// lose its ledger (role.go). One that has lost track of the others asks for an introduction (introductions.go).
 package engine
 
 import (
+	"crypto/ed25519"
 	"errors"
 	"io"
 	"log/slog"
+	"math/rand/v2"
 	"slices"
 	"sync/atomic"
 	"time"
 
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
 	"github.com/tidewater-clearing/tidewater/internal/validator/consensus"
 	"github.com/tidewater-clearing/tidewater/internal/validator/job"
@@ -29,6 +35,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/validator/overlay/health"
 	"github.com/tidewater-clearing/tidewater/internal/validator/peer"
 	"github.com/tidewater-clearing/tidewater/internal/validator/replica"
+	"github.com/tidewater-clearing/tidewater/internal/validator/roster"
 	"github.com/tidewater-clearing/tidewater/internal/validator/store"
 	"github.com/tidewater-clearing/tidewater/internal/validator/store/disk"
 	"github.com/tidewater-clearing/tidewater/internal/validator/timer"
@@ -40,22 +47,32 @@ type Transport interface {
 	Send(to stake.Index, channel peer.Channel, payload []byte) bool
 	Keep(peers []stake.Index)
 	Ban(peer stake.Index, reason string)
+	Update(peer.Directory)
+	Ask(address string, key ed25519.PrivateKey, question []byte)
 }
 
 // Config is a validator's identity and surroundings.
 type Config struct {
-	Network *chain.Network
-	Self    stake.Index
-	Signer  chain.Signer
+	// History need know only the genesis. The engine extends it.
+	History *epoch.History
+	// ReadKeys returns the validator's keys, oldest first, and at least one. It is called
+	// again, off the loop, when the chain names a key that the validator lacks.
+	ReadKeys func() ([]roster.Key, error)
+	// Self counts only if none of the keys is in the table. It is roster.Nobody, or from a MovedError.
+	Self     stake.Index
+	Versions replica.Versions
 	// Seed must be secret, and new at every start.
 	Seed [32]byte
-	// Near lists the validators of this one's region, if known.
-	Near stake.Set
+	// Founders are the addresses of the validators in the genesis. If they are nil, it asks for them
+	// at the addresses in Join.
+	Founders []epoch.Addresses
+	Join     []string
 
 	Files disk.FS
 	// Data is the directory for all that the validator writes.
 	Data string
-	// Opening is the file of opening positions, and Store says how much history to keep. A leaf uses neither.
+	// Opening is the file of opening positions, without which a relay must start from a checkpoint.
+	// Store says how much history to keep. A leaf uses neither.
 	Opening string
 	Store   store.Options
 
@@ -75,11 +92,17 @@ type Config struct {
 // except for those that say that they are safe for concurrent use.
 type Engine struct {
 	config Config
-	health health.View
-	router *overlay.Router
-	outbox outbox
-	// relay is nil on a leaf.
+	// network is the genesis's, and checks the proofs of every epoch.
+	network *chain.Network
+	membership
+	introductions introductions
+	health        health.View
+	router        *overlay.Router
+	outbox        outbox
+	// relay is nil without a ledger. Turning is set while one is being opened or closed, and opened has it then too.
 	relay    *relay
+	turning  bool
+	opened   *relay
 	evidence *evidence
 	closers  []io.Closer
 
@@ -94,6 +117,8 @@ type Engine struct {
 	// level is set once it has caught up with the peers in reach, until it falls behind again.
 	level bool
 	alarm string
+	// stopped says why it can't go on, when that is no alarm.
+	stopped error
 	// gap is the first in an archive's history, or zero.
 	gap    store.Gap
 	status atomic.Pointer[Status]
@@ -102,45 +127,48 @@ type Engine struct {
 // Open locks the data directory and recovers what is in it, which on a relay may take seconds.
 // So it takes a clock, and reads it when that is done. Call Tick next.
 func Open(config Config, clock func() time.Time) (*Engine, error) {
-	e := &Engine{config: config, stale: true}
+	e := &Engine{config: config, network: config.History.First(), stale: true}
+	e.introductions.random = rand.New(rand.NewChaCha8(e.seedFor("introductions")))
 	if err := e.open(clock); err != nil {
 		return nil, errors.Join(err, e.Close())
 	}
-	e.gap = e.firstGap()
 	e.publish()
 	return e, nil
 }
 
-func (e *Engine) open(clock func() time.Time) (err error) {
-	if e.config.Network.IsRelay(e.config.Self) {
-		e.relay, err = openRelay(e, clock)
-	} else {
-		err = e.lockData()
-	}
+func (e *Engine) open(clock func() time.Time) error {
+	c := &e.config
+	lock, err := store.Lock(c.Files, c.Data)
 	if err != nil {
 		return err
 	}
-	if e.evidence, err = openEvidence(e.config.Files, e.config.Data, e.config.Log); err != nil {
+	e.closers = append(e.closers, lock)
+	if err := e.openMembership(); err != nil {
 		return err
 	}
-	if e.alarm, err = ReadAlarm(e.config.Files, e.config.Data); err != nil {
+	if e.evidence, err = openEvidence(c.Files, c.Data, c.Log); err != nil {
 		return err
+	}
+	if e.alarm, err = ReadAlarm(c.Files, c.Data); err != nil {
+		return err
+	}
+	if e.hadLedger() || c.History.Current().IsRelay(e.self) {
+		e.relay = &relay{engine: e}
+		e.opened = e.relay
+		if err := e.relay.openLedger(); err != nil {
+			return err
+		}
+		e.gap = e.relay.firstGap()
 	}
 	return e.openConsensus(clock())
-}
-
-// lockData is for a leaf. A relay's store takes the same lock.
-func (e *Engine) lockData() error {
-	lock, err := store.Lock(e.config.Files, e.config.Data)
-	if err == nil {
-		e.closers = append(e.closers, lock)
-	}
-	return err
 }
 
 // Close releases the data directory, once no job is running. It needn't sync:
 // whatever matters was synced before anything relied on it.
 func (e *Engine) Close() (err error) {
+	if e.opened != nil {
+		err = e.opened.close()
+	}
 	for _, closer := range slices.Backward(e.closers) {
 		err = errors.Join(err, closer.Close())
 	}
@@ -149,7 +177,7 @@ func (e *Engine) Close() (err error) {
 
 // Receive takes a message from an authenticated peer, and owns its payload.
 func (e *Engine) Receive(now time.Time, from stake.Index, channel peer.Channel, payload []byte) {
-	if e.halted() {
+	if e.halted() || e.idle {
 		return
 	}
 	e.now = now
@@ -164,7 +192,7 @@ func (e *Engine) Receive(now time.Time, from stake.Index, channel peer.Channel, 
 
 // Link says that a connection to a peer was made, or that it broke or could not be made.
 func (e *Engine) Link(now time.Time, other stake.Index, up bool) {
-	if e.halted() {
+	if e.halted() || e.idle {
 		return
 	}
 	if up {
@@ -196,22 +224,30 @@ func (e *Engine) Deadline() time.Time {
 	switch {
 	case e.halted():
 		return time.Time{}
+	case e.idle:
+		return e.introductions.askAt
 	case e.relay == nil:
-		return e.router.Deadline()
+		return timer.FirstDeadline(e.router.Deadline(), e.introductions.askAt)
 	}
-	return timer.FirstDeadline(e.router.Deadline(), e.relay.deadline())
+	return timer.FirstDeadline(e.router.Deadline(), e.introductions.askAt, e.relay.deadline())
 }
 
 // settle ends every call. It lets each part act on what the others have done, until none has news.
 func (e *Engine) settle(now time.Time) {
 	for again := true; again && !e.halted(); again = e.stale {
-		if e.stale {
-			e.stale = false
+		stale := e.stale
+		e.stale = false
+		if stale && !e.idle {
 			e.carryOut(now, e.router.Tick(now))
 		}
+		e.followRoster(now)
+		e.followRole(now)
 		if e.relay != nil {
 			e.relay.advance(now)
 		}
+	}
+	if !e.halted() {
+		e.askIfLost(now)
 	}
 	e.publish()
 }
@@ -222,16 +258,12 @@ type jobs struct{ *Engine }
 
 func (j jobs) Start(slow job.Job) {
 	var diverged error
-	var gap store.Gap
 	j.config.Jobs.Start(job.Job{
 		Lane: slow.Lane, Cost: slow.Cost,
 		Work: func() error {
 			err := slow.Work()
 			if errors.Is(err, replica.ErrDiverged) {
 				diverged, err = err, nil
-			}
-			if slow.Lane == job.Upkeep { // That lane looks for gaps every second, and repairs them.
-				gap = j.firstGap()
 			}
 			return err
 		},
@@ -242,9 +274,6 @@ func (j jobs) Start(slow job.Job) {
 			}
 			if slow.Done != nil && !j.halted() {
 				slow.Done(now)
-			}
-			if slow.Lane == job.Upkeep {
-				j.gap = gap
 			}
 			j.settle(now)
 		},

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
 	"github.com/tidewater-clearing/tidewater/internal/validator/job"
 	"github.com/tidewater-clearing/tidewater/internal/validator/mempool"
 	"github.com/tidewater-clearing/tidewater/internal/validator/overlay"
@@ -47,6 +48,8 @@ type execution struct {
 	block   *chain.Block
 	batches []*mempool.Batch
 	results chain.Results
+	// change is the one that the results name, unless the block is final.
+	change *epoch.Change
 }
 
 type finalization struct {
@@ -123,6 +126,7 @@ func (r *relay) startExecuting(since time.Time, block link) {
 		if done.results, err = r.replica.Execute(done.block, done.batches); errors.Is(err, replica.ErrUnknownParent) {
 			return nil
 		}
+		done.change = r.replica.ChangeAfter(block.hash)
 		return err
 	}, func(now time.Time) {
 		if err != nil {
@@ -173,21 +177,21 @@ func finalize(ledger *replica.Replica, finals []finalization) ([]finalization, e
 
 func (r *relay) startJob(cost time.Duration, work func() error, done func(now time.Time)) {
 	r.busy = true
-	jobs{r.engine}.Start(job.Job{Lane: job.Ledger, Cost: cost, Work: work, Done: func(now time.Time) {
+	r.Start(job.Job{Lane: job.Ledger, Cost: cost, Work: work, Done: func(now time.Time) {
 		r.busy = false
 		done(now)
-		r.replica.StartUpkeep(jobs{r.engine})
+		r.replica.StartUpkeep(r)
 	}})
 }
 
 // applied takes a block that is final on disk, whether consensus or catching up brought it.
 func (r *relay) applied(now time.Time, final Final) {
-	if final.Height > r.engine.final.Height+1 {
+	if final.Height > r.final.Height+1 {
 		clear(r.executions) // The replica has started afresh from a checkpoint.
 	}
 	maps.DeleteFunc(r.executions, func(_ chain.Hash, old *execution) bool { return old.block.Height <= final.Height })
 	r.executions[final.Hash()] = &execution{block: final.Block, results: final.Finality.Results()}
-	r.movedAt, r.starved = now, false
+	r.final, r.movedAt, r.starved = final.FinalBlock, now, false
 	r.pool.Final(now, final.Block)
 	r.engine.announce(final)
 }

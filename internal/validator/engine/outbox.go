@@ -55,7 +55,7 @@ func (e *Engine) save(now time.Time, records []consensus.Record) {
 	e.startNextSave()
 }
 
-// startNextSave syncs the signing record and, at the same time, the contents that a Ratify promises.
+// startNextSave syncs any new handovers and the signing record and, at the same time, the contents that a Ratify promises.
 func (e *Engine) startNextSave() {
 	o := &e.outbox
 	if o.saving != nil || o.next == nil {
@@ -63,9 +63,19 @@ func (e *Engine) startNextSave() {
 	}
 	o.saving, o.next = o.next, nil
 	records, final := o.saving.records, e.final.Height
-	e.startSync(job.Record, func() error { return o.record.save(records, final) })
+	e.startSync(job.Record, func() error {
+		if err := e.handovers.Save(); err != nil {
+			return err
+		}
+		return o.record.save(records, final)
+	}, e.synced)
 	if promised := e.promisedBatches(records); len(promised) > 0 {
-		e.startSync(job.Contents, func() error { return secure(e.relay.store, promised) })
+		r := e.relay
+		r.uses++
+		e.startSync(job.Contents, func() error { return secure(r.store, promised) }, func(now time.Time) {
+			r.release()
+			e.synced(now)
+		})
 	}
 }
 
@@ -95,9 +105,9 @@ func secure(into *store.Store, batches []*mempool.Batch) error {
 	return into.Sync()
 }
 
-func (e *Engine) startSync(lane job.Lane, sync func() error) {
+func (e *Engine) startSync(lane job.Lane, sync func() error, done func(now time.Time)) {
 	e.outbox.saving.syncs++
-	jobs{e}.Start(job.Job{Lane: lane, Cost: syncCost, Work: sync, Done: e.synced})
+	jobs{e}.Start(job.Job{Lane: lane, Cost: syncCost, Work: sync, Done: done})
 }
 
 func (e *Engine) synced(now time.Time) {

@@ -39,6 +39,9 @@ func openSigningRecord(files disk.FS, data string) (*signingRecord, []consensus.
 func (s *signingRecord) save(records []consensus.Record, final uint64) error {
 	s.log.Forget(min(s.tip, final))
 	for _, record := range records {
+		if record.Handover != nil {
+			continue // Those are kept apart, for ever.
+		}
 		s.log.Append(signing.Record{Height: record.Height(), Pinned: record.Floor != nil, Data: record.Append(nil)})
 		if record.Tip != nil {
 			s.tip = record.Height()

@@ -4,7 +4,9 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"io"
+	"io/fs"
 	"time"
 
 	"github.com/tidewater-clearing/tidewater/instruction"
@@ -19,8 +21,12 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/validator/timer"
 )
 
-// ErrHalted means that the validator has raised an alarm, and takes no more work.
-var ErrHalted = errors.New("this validator has halted")
+var (
+	// ErrHalted means that the validator has halted, and takes no more work.
+	ErrHalted = errors.New("this validator has halted")
+	// ErrLeaf means that it has no mempool, although it may have had one a moment ago.
+	ErrLeaf = errors.New("this validator is no longer a relay")
+)
 
 // relay is what a relay has and a leaf lacks: the ledger, and all that feeds it.
 type relay struct {
@@ -30,54 +36,96 @@ type relay struct {
 	pool    *mempool.Pool
 	catchUp *catchup.Service
 	executor
+	// final is the newest block that is final in the ledger.
+	final chain.FinalBlock
+	// promoted is set while the ledger is the host of consensus, and serving from the first time that it is.
+	promoted, serving bool
+	// uses counts all that must end before the ledger can be closed: see release.
+	uses   int
+	closed bool
 	// movedAt is when the ledger last advanced, or had no need to.
 	movedAt time.Time
 	// goal is the highest height that catching up has been asked to reach.
 	goal uint64
 }
 
-func openRelay(e *Engine, clock func() time.Time) (r *relay, err error) {
-	c := &e.config
-	r = &relay{engine: e}
-	if err := r.openLedger(); err != nil {
-		return nil, err
+// isRelay reports whether consensus has the ledger for its host.
+func (e *Engine) isRelay() bool { return e.relay != nil && e.relay.promoted }
+
+// openLedger waits for the disk, and uses nothing that the loop may change.
+func (r *relay) openLedger() (err error) {
+	e, c := r.engine, &r.engine.config
+	if err := e.wakeLedger(); err != nil {
+		return err
 	}
-	final := r.replica.Final()
-	r.movedAt = clock()
-	r.executions = map[chain.Hash]*execution{final.Hash(): {block: final.Block, results: r.replica.Results()}}
-	poolSeed := e.seedFor("mempool")
-	r.pool = mempool.New(mempool.Config{
-		Network: c.Network, Self: c.Self, Final: final.Height, Seed: binary.LittleEndian.Uint64(poolSeed[:]), Health: &e.health,
-		Jobs: jobs{e}, Peers: channel{e, peer.Batch}, Verifier: r.replica.Verifier(), Store: r.store,
-		Answered: r.isAnswered, Forged: e.foundFalse,
-		Changed: func(time.Time) { r.starved, e.stale = false, true },
-	}, r.movedAt)
-	r.catchUp = catchup.New(catchup.Config{
-		Network: c.Network, Self: c.Self, Seed: e.seedFor("catch-up"), Health: &e.health,
-		Jobs: jobs{e}, Peers: channel{e, peer.CatchUp}, Store: r.store, Replica: r.replica, Logger: c.Log,
-		Archive: c.Store.Archive, Applied: r.fetched,
-	})
-	c.Transport.Keep(c.Network.Relays())
-	return r, nil
+	options := c.Store
+	options.Seed, options.Locked = e.seedFor("store"), true
+	if r.store, err = store.Open(c.Files, c.Data, options); err != nil {
+		return err
+	}
+	settings := replica.Config{
+		Store: r.store, Network: e.network, Versions: c.Versions, Seed: e.seedFor("replica"), Limits: c.Limits, NewVerifier: c.NewVerifier,
+	}
+	switch opening, err := c.Files.Open(c.Opening); {
+	case err == nil:
+		defer opening.Close()
+		settings.Opening = io.NewSectionReader(opening, 0, opening.Size())
+	case !errors.Is(err, fs.ErrNotExist):
+		return err
+	}
+	r.replica, err = replica.Open(settings)
+	return err
 }
 
-func (r *relay) openLedger() (err error) {
-	e, c := r.engine, r.engine.config
-	c.Store.Seed = e.seedFor("store")
-	if r.store, err = store.Open(c.Files, c.Data, c.Store); err != nil {
-		return err
+// start sets the mempool and catch-up to work on a ledger that is open.
+func (r *relay) start(now time.Time) {
+	e, c := r.engine, &r.engine.config
+	r.final, r.movedAt, r.uses = r.replica.Final(), now, 1
+	r.executions = map[chain.Hash]*execution{r.final.Hash(): {block: r.final.Block, results: r.replica.Results()}}
+	if r.replica.IsBlank() {
+		c.Log.Warn("without the opening positions, the ledger must start from a checkpoint", "file", c.Opening)
 	}
-	e.closers = append(e.closers, r.store)
-	opening, err := c.Files.Open(c.Opening)
-	if err != nil {
-		return err
+	if change := r.replica.Succession().Change; change != nil {
+		_ = c.History.Propose(change) // It fails if the change is done, or handovers are lost. Peers will tell.
 	}
-	defer opening.Close()
-	r.replica, err = replica.Open(replica.Config{
-		Store: r.store, Network: c.Network, Opening: io.NewSectionReader(opening, 0, opening.Size()), Seed: e.seedFor("replica"),
-		Limits: c.Limits, NewVerifier: c.NewVerifier,
+	e.hearOf(r.final.Finality)
+	poolSeed := e.seedFor(fmt.Sprint("mempool ", now.UnixNano()))
+	r.pool = mempool.New(mempool.Config{
+		Network: c.History.Current(), Self: e.self, Final: r.final.Height, Seed: binary.LittleEndian.Uint64(poolSeed[:]), Health: &e.health,
+		Jobs: r, Peers: channel{e, peer.Batch}, Verifier: r.replica.Verifier(), Store: r.store,
+		Answered: r.isAnswered, Forged: e.foundFalse,
+		Changed: func(time.Time) { r.starved, e.stale = false, true },
+	}, now)
+	r.catchUp = catchup.New(catchup.Config{
+		Network: c.History.Current(), Self: e.self, Seed: e.seedFor(fmt.Sprint("catch-up ", now.UnixNano())), Health: &e.health,
+		Jobs: r, Peers: channel{e, peer.CatchUp}, Store: r.store, Replica: r.replica, Logger: c.Log,
+		Archive: c.Store.Archive, Applied: r.fetched,
 	})
-	return err
+	r.followRoster(now)
+	e.keepLinks()
+}
+
+func (r *relay) followRoster(now time.Time) {
+	network := r.engine.electorate()
+	r.pool.Follow(now, network, r.engine.roster.Relays)
+	r.catchUp.Follow(now, network, r.engine.roster.Relays)
+}
+
+// electorate returns the one that votes now, as far as this validator knows.
+func (e *Engine) electorate() *chain.Network {
+	if network, err := e.network.For(e.core.Electorate); err == nil && e.core.Electorate >= chain.Jointly(max(e.roster.Latest.Number, 1)) {
+		return network
+	}
+	return e.config.History.Current()
+}
+
+// close may be called again, and on a ledger that has failed to open.
+func (r *relay) close() error {
+	if r.store == nil || r.closed {
+		return nil
+	}
+	r.closed = true
+	return r.store.Close()
 }
 
 // seedFor gives each part a seed that says nothing of the others'.
@@ -118,21 +166,26 @@ func (r *relay) advance(now time.Time) {
 	r.checkBranch()
 	r.checkWithheldTip()
 	r.startNextJob(now)
-	r.catchUpIfStuck(now)
+	if r.promoted {
+		r.catchUpIfStuck(now)
+	} else if final := r.engine.core.Final; final > r.goal {
+		r.goal = final
+		r.catchUp.Reach(now, final)
+	}
 }
 
 // knownFinal is the highest height that a seal shows to be final.
 func (r *relay) knownFinal() uint64 { return max(r.engine.core.Sealed, 1) - 1 }
 
 // lags reports whether there are final blocks that neither consensus nor catching up has in hand.
-func (r *relay) lags() bool { return r.knownFinal() > max(r.engine.core.Final, r.goal) }
+func (r *relay) lags() bool { return r.promoted && r.knownFinal() > max(r.engine.core.Final, r.goal) }
 
 // patienceEnds is when to stop waiting for consensus to get those blocks by itself, or zero if there are none.
 func (r *relay) patienceEnds() time.Time {
 	if !r.lags() {
 		return time.Time{}
 	}
-	return r.movedAt.Add(r.engine.config.Network.Parameters.BlockInterval.Duration())
+	return r.movedAt.Add(r.engine.electorate().Parameters.BlockInterval.Duration())
 }
 
 // catchUpIfStuck fetches the chain in bulk if consensus is far behind, or has for a while made no headway.
@@ -150,35 +203,46 @@ func (r *relay) fetched(now time.Time, finals []chain.FinalBlock) {
 	for _, final := range finals {
 		r.applied(now, Final{FinalBlock: final, Fetched: true})
 	}
-	r.engine.carryOut(now, r.engine.router.CaughtUp(now, finals[len(finals)-1]))
+	if r.promoted {
+		r.engine.carryOut(now, r.engine.router.CaughtUp(now, finals[len(finals)-1]))
+	}
 }
 
 // host answers the questions that consensus has about blocks' contents.
 type host struct {
 	*mempool.Pool
-	executor *executor
+	relay *relay
 }
 
 func (h host) Results(block chain.Hash) (chain.Results, bool) {
-	if done := h.executor.executions[block]; done != nil {
+	if done := h.relay.executions[block]; done != nil {
 		return done.results, true
 	}
 	return chain.Results{}, false
 }
 
-func (host) Change(chain.Hash) (*epoch.Change, bool) { return nil, false }
+// Change finds a change that the final ledger proposes, or one that a block above it does.
+func (h host) Change(hash chain.Hash) (*epoch.Change, bool) {
+	for _, done := range h.relay.executions {
+		if done.results.Change == hash && done.change != nil {
+			return done.change, true
+		}
+	}
+	final := h.relay.replica.Succession()
+	return final.Change, final.Change != nil && final.ChangeHash() == hash
+}
 
-// Replica returns a relay's ledger, or nil on a leaf. It may be read concurrently.
+// Replica returns the ledger that desks are served from, or nil. Use Borrow to keep it beyond the next call.
 func (e *Engine) Replica() *replica.Replica {
-	if e.relay == nil {
+	if e.relay == nil || !e.relay.serving {
 		return nil
 	}
 	return e.relay.replica
 }
 
-// Store returns a relay's store, or nil on a leaf. It may be read concurrently.
+// Store returns the store of that ledger.
 func (e *Engine) Store() *store.Store {
-	if e.relay == nil {
+	if e.Replica() == nil {
 		return nil
 	}
 	return e.relay.store
@@ -192,20 +256,35 @@ func (e *Engine) Err() error {
 	return e.relay.store.Err()
 }
 
-// Submit is mempool.Pool.Submit. It and the three below are only for relays.
+// Submit is mempool.Pool.Submit.
 func (e *Engine) Submit(now time.Time, encoded [][]byte, spread func()) error {
-	if e.halted() {
+	switch {
+	case e.halted():
 		return ErrHalted
+	case e.relay == nil:
+		return ErrLeaf
 	}
 	defer e.settle(now)
 	return e.relay.pool.Submit(now, encoded, spread)
 }
 
 // Flooding is mempool.Pool.Flooding.
-func (e *Engine) Flooding(encoded [][]byte) bool { return e.relay.pool.Flooding(encoded) }
+func (e *Engine) Flooding(encoded [][]byte) bool {
+	return e.relay != nil && e.relay.pool.Flooding(encoded)
+}
 
 // Vouches is mempool.Pool.Vouches.
-func (e *Engine) Vouches(encoded [][]byte) []bool { return e.relay.pool.Vouches(encoded) }
+func (e *Engine) Vouches(encoded [][]byte) []bool {
+	if e.relay == nil {
+		return make([]bool, len(encoded))
+	}
+	return e.relay.pool.Vouches(encoded)
+}
 
 // PoolStats is mempool.Pool.Stats.
-func (e *Engine) PoolStats() mempool.Stats { return e.relay.pool.Stats() }
+func (e *Engine) PoolStats() mempool.Stats {
+	if e.relay == nil {
+		return mempool.Stats{}
+	}
+	return e.relay.pool.Stats()
+}

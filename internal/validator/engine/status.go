@@ -5,7 +5,9 @@ import (
 	"strings"
 
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
 	"github.com/tidewater-clearing/tidewater/internal/validator/consensus"
+	"github.com/tidewater-clearing/tidewater/internal/validator/roster"
 	"github.com/tidewater-clearing/tidewater/internal/validator/store"
 )
 
@@ -22,8 +24,10 @@ const (
 	Repairing
 	// Stalled means that the open height has had no quorum for some time.
 	Stalled
-	// Halted means that the validator has raised an alarm.
+	// Halted means that the validator has raised an alarm, or can't follow the chain.
 	Halted
+	// Retired means that it has lost its stake, and no longer follows the chain.
+	Retired
 )
 
 // Status is what a validator knows about itself.
@@ -40,14 +44,26 @@ type Status struct {
 	Newest chain.FinalBlock
 	// Present is the stake that answered the last roll call. Only a relay knows it.
 	Present uint64
-	// Alarm says why it has halted.
-	Alarm string
+	// Alarm or Stopped says why it has halted.
+	Alarm   string
+	Stopped error
+
+	Self stake.Index
+	// Roster says who is who, and Electorate who votes now.
+	Roster     *roster.Roster
+	Electorate *chain.Network
+	// Serving means that it has a ledger to serve desks from.
+	Serving bool
+	// ReadyStake is that of the proposed table which is ready for it, at the last count.
+	ReadyStake uint64
 
 	// These are for Reason.
-	connected bool
-	open      uint64
-	standing  consensus.Standing
-	gap       store.Gap
+	connected           bool
+	open                uint64
+	standing            consensus.Standing
+	gap                 store.Gap
+	idle                string
+	lacksKey, promoting bool
 }
 
 var standings = map[consensus.Standing]string{
@@ -82,10 +98,21 @@ func (e *Engine) judge() Status {
 		Condition: Healthy, Unsure: !sure || e.halted(), Voting: e.level && !e.halted() && core.Standing == consensus.Voting,
 		Final: e.final.Height, Target: max(e.final.Height+1, core.Sealed) - 1, Present: core.Present, Alarm: e.alarm, Newest: e.final,
 		Fetched: fetched && !core.Behind, connected: core.Connected, open: core.Ratified + 1, standing: core.Standing, gap: e.gap,
+		Stopped: e.stopped, Self: e.self, Roster: e.roster, Electorate: e.electorate(), Serving: e.Replica() != nil,
+		lacksKey: e.lacksKey, promoting: core.NeedsLedger && !e.isRelay(),
+	}
+	status.Voting = status.Voting && status.Electorate.Table.Votes(e.self)
+	if proposed := e.roster.Proposed; proposed != nil && core.Readiness.Change == proposed.ID {
+		status.ReadyStake = core.Readiness.Stake
 	}
 	switch {
 	case e.halted():
 		status.Condition = Halted
+	case e.idle:
+		status.Condition, status.Voting, status.Unsure, status.idle = Retired, false, true, e.whyIdle()
+		if int(e.self) >= e.roster.Len() {
+			status.Condition = CatchingUp
+		}
 	case !e.level:
 		status.Condition = CatchingUp
 	case core.Stalled:
@@ -99,9 +126,9 @@ func (e *Engine) judge() Status {
 }
 
 // firstGap is zero unless this is an archive with a gap. It may wait for the disk, so it is not for the loop.
-func (e *Engine) firstGap() store.Gap {
-	if e.relay != nil && e.config.Store.Archive {
-		if gaps := e.relay.store.Gaps(); len(gaps) > 0 {
+func (r *relay) firstGap() store.Gap {
+	if r.engine.config.Store.Archive {
+		if gaps := r.store.Gaps(); len(gaps) > 0 {
 			return gaps[0]
 		}
 	}
@@ -110,6 +137,12 @@ func (e *Engine) firstGap() store.Gap {
 
 // Reason says in words why all is not well, or is empty.
 func (s Status) Reason() (reason string) {
+	switch {
+	case s.Stopped != nil:
+		return "this validator has stopped: " + s.Stopped.Error()
+	case s.Alarm == "" && s.idle != "":
+		return s.idle
+	}
 	switch s.Condition {
 	case Halted:
 		return "ALARM: this validator has halted, because the chain and its own ledger disagree: " + s.Alarm
@@ -122,10 +155,24 @@ func (s Status) Reason() (reason string) {
 	case Emergency:
 		reason = fmt.Sprintf("the first iterations of height %d have failed, and the rest run in parallel", s.open)
 	}
-	if !s.Voting {
-		reason = strings.TrimPrefix(reason+"; this validator is "+standings[s.standing], "; ")
+	if own := s.ownTrouble(); own != "" {
+		reason = strings.TrimPrefix(reason+"; this validator is "+own, "; ")
 	}
 	return reason
+}
+
+func (s Status) ownTrouble() string {
+	switch {
+	case s.lacksKey:
+		return "missing a key that the table has for it, or is about to have: put its file beside the others"
+	case s.promoting:
+		return "fetching the ledger, to become a relay"
+	case s.Voting:
+		return ""
+	case !s.Electorate.Table.Votes(s.Self):
+		return "not voting: it has no stake yet"
+	}
+	return standings[s.standing]
 }
 
 func (s Status) whyCatchingUp() string {

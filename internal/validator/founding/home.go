@@ -15,7 +15,7 @@ import (
 )
 
 // Init makes a home for a validator that has never voted, and returns its entry
-// in genesis. The files that home names are relative to the working directory.
+// in genesis, or a nameless one for a newcomer. The files that home names are relative to the working directory.
 func Init(dir string, home config.Home) (validator genesis.Validator, err error) {
 	if _, err := os.Stat(filepath.Join(dir, config.FileName)); err == nil {
 		return validator, fmt.Errorf("%s is a home already; a second empty signing record could let its validator sign twice", dir)
@@ -23,7 +23,7 @@ func Init(dir string, home config.Home) (validator genesis.Validator, err error)
 	if err := makeAbsolute(&home.Paths); err != nil {
 		return validator, err
 	}
-	if validator, err = identify(home.Paths); err != nil {
+	if validator, err = identify(home.Paths, len(home.Peers.Join) > 0); err != nil {
 		return validator, err
 	}
 	if err := home.Write(dir); err != nil {
@@ -69,12 +69,18 @@ func makeAbsolute(paths *config.Paths) (err error) {
 // readNetwork checks that the files which all nodes share fit together.
 func readNetwork(paths config.Paths) (*genesis.File, error) {
 	file, genesisErr := genesis.Load(paths.Genesis)
-	addresses, addressesErr := config.ReadAddresses(paths.Addresses)
-	_, openingErr := os.Stat(paths.Opening)
+	var addresses []config.Address
+	var addressesErr, openingErr error
+	if paths.Addresses != "" {
+		addresses, addressesErr = config.ReadAddresses(paths.Addresses)
+	}
+	if paths.Opening != "" {
+		_, openingErr = os.Stat(paths.Opening)
+	}
 	if err := errors.Join(genesisErr, addressesErr, openingErr); err != nil {
 		return nil, err
 	}
-	if len(addresses) != len(file.Validators) {
+	if paths.Addresses != "" && len(addresses) != len(file.Validators) {
 		return nil, fmt.Errorf("%s: lists %d validators, but genesis has %d", paths.Addresses, len(addresses), len(file.Validators))
 	}
 	return file, nil
@@ -82,7 +88,7 @@ func readNetwork(paths config.Paths) (*genesis.File, error) {
 
 // identify finds a validator by its key. Proofs of possession take too
 // long to check at every start, so this is where a validator checks them.
-func identify(paths config.Paths) (none genesis.Validator, err error) {
+func identify(paths config.Paths, mayJoin bool) (none genesis.Validator, err error) {
 	key, keyErr := config.ReadValidatorKey(paths.Key)
 	file, networkErr := readNetwork(paths)
 	if err := errors.Join(keyErr, networkErr); err != nil {
@@ -90,8 +96,11 @@ func identify(paths config.Paths) (none genesis.Validator, err error) {
 	}
 	own := Validator("", 0, key)
 	index := slices.IndexFunc(file.Validators, func(listed genesis.Validator) bool { return PublicKey(listed) == PublicKey(own) })
-	if index < 0 {
-		return none, fmt.Errorf("%s: is not the key of any validator in %s", paths.Key, paths.Genesis)
+	switch {
+	case index >= 0:
+		return file.Validators[index], file.VerifyProofs()
+	case mayJoin:
+		return own, file.VerifyProofs()
 	}
-	return file.Validators[index], file.VerifyProofs()
+	return none, fmt.Errorf("%s: is not the key of any validator in %s; a newcomer needs --join", paths.Key, paths.Genesis)
 }

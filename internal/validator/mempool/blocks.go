@@ -57,7 +57,8 @@ func (p *Pool) Holds(block *chain.Block) chain.Holding {
 
 // inspect also says why contents are invalid.
 func (p *Pool) inspect(block *chain.Block) (chain.Holding, error) {
-	if len(block.Batches) > p.limits.blockBatches {
+	limits := p.limitsIn(block.Electorate)
+	if len(block.Batches) > limits.blockBatches {
 		return chain.Invalid, errTooLarge
 	}
 	holding, seen := chain.Held, make(map[chain.Hash]bool, len(block.Batches))
@@ -76,7 +77,7 @@ func (p *Pool) inspect(block *chain.Block) (chain.Holding, error) {
 			holding = chain.Missing
 		}
 	}
-	if p.knownSize(block) > p.limits.block {
+	if p.knownSize(block) > limits.block {
 		return chain.Invalid, errTooLarge
 	}
 	return holding, nil
@@ -94,12 +95,16 @@ func (p *Pool) knownSize(block *chain.Block) (size int) {
 
 // Full reports whether a block that is held may have had no room for one more batch.
 func (p *Pool) Full(block *chain.Block) bool {
-	return len(block.Batches) >= p.limits.blockBatches || p.knownSize(block)+MaxSize > p.limits.block
+	limits := p.limitsIn(block.Electorate)
+	return len(block.Batches) >= limits.blockBatches || p.knownSize(block)+MaxSize > limits.block
 }
 
 // Select returns the batches for a block on top of a ratified branch, oldest first.
 func (p *Pool) Select(branch []*chain.Block) (digests []chain.Hash) {
 	p.follow(branch)
+	if len(branch) > 0 {
+		p.limits = p.limitsIn(branch[len(branch)-1].ChildElectorate())
+	}
 	waiting, size := p.held.pending(), 0
 	for _, h := range waiting {
 		size += h.Size

@@ -62,5 +62,13 @@ func newLimits(network *chain.Network) limits {
 	return l
 }
 
+// limitsIn returns those of an electorate. Every relay must judge a block alike, even just as the parameters change.
+func (p *Pool) limitsIn(electorate chain.Electorate) limits {
+	if network, err := p.config.Network.For(electorate); err == nil {
+		return newLimits(network)
+	}
+	return p.limits
+}
+
 // cost is the part of a block that a batch uses up, by its size or by its place in the list.
 func (l limits) cost(b *Batch) int { return max(b.Size, l.block/l.blockBatches) }

@@ -12,6 +12,7 @@ import (
 	"net/http"
 	"net/http/pprof"
 	"path/filepath"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus/promhttp"
@@ -31,13 +32,13 @@ import (
 type front struct {
 	Options
 	log        *slog.Logger
+	versions   []uint32
+	history    *epoch.History
 	network    *chain.Network
-	networkKey ed25519.PrivateKey
-	// keepsLedger is false on a leaf.
-	keepsLedger bool
+	networkKey func() ed25519.PrivateKey
 
 	status  func() api.Status
-	api     *api.Server
+	api     atomic.Pointer[api.Server]
 	console *console.Console
 	metrics *metrics
 
@@ -45,7 +46,7 @@ type front struct {
 }
 
 func (f *front) prepare() error {
-	f.log = newLogger(f.Home.Log, f.Log)
+	f.log, f.versions = newLogger(f.Home.Log, f.Log), f.Versions.List()
 	file, err := genesis.Load(f.Home.Paths.Genesis)
 	if err != nil {
 		return err
@@ -54,7 +55,7 @@ func (f *front) prepare() error {
 	if err != nil {
 		return fmt.Errorf("%s: %w", f.Home.Paths.Genesis, err)
 	}
-	f.network = history.First()
+	f.history, f.network = history, history.First()
 	return nil
 }
 
@@ -66,12 +67,27 @@ func newLogger(settings config.Log, out io.Writer) *slog.Logger {
 	return slog.New(slog.NewTextHandler(out, options))
 }
 
-func (f *front) readAddresses() ([]config.Address, error) {
-	addresses, err := config.ReadAddresses(f.Home.Paths.Addresses)
-	if validators := f.network.Table.Len(); err == nil && len(addresses) != validators {
-		return nil, fmt.Errorf("%s: %d addresses for %d validators", f.Home.Paths.Addresses, len(addresses), validators)
+// readFounders returns nil for a validator that has no list of addresses, and asks for them.
+func (f *front) readFounders() (founders []epoch.Addresses, err error) {
+	path := f.Home.Paths.Addresses
+	if path == "" {
+		return nil, nil
 	}
-	return addresses, err
+	addresses, err := config.ReadAddresses(path)
+	if validators := f.network.Table.Len(); err == nil && len(addresses) != validators {
+		return nil, fmt.Errorf("%s: %d addresses for %d validators", path, len(addresses), validators)
+	}
+	for _, address := range addresses {
+		founders = append(founders, epoch.Addresses(address))
+	}
+	return founders, err
+}
+
+// keepsLedger is false on a leaf.
+func (f *front) keepsLedger() bool { return f.api.Load().KeepsLedger() }
+
+func (f *front) storedBlock(height uint64) (chain.FinalBlock, bool) {
+	return f.api.Load().StoredBlock(height)
 }
 
 // checkUnused tells a second process on one home what is wrong, before it finds its ports taken.
@@ -114,7 +130,7 @@ func (f *front) closeListeners(others ...net.Listener) {
 // serve runs the front and the node's other parts, until ctx ends or one of them fails.
 func (f *front) serve(ctx context.Context, parts ...func(context.Context) error) error {
 	group, running := errgroup.WithContext(ctx)
-	for _, part := range append(parts, f.serveAPI, f.serveAdmin, f.tuneGarbageCollection) {
+	for _, part := range append(parts, f.tuneGarbageCollection) {
 		group.Go(func() error { return part(running) })
 	}
 	if err := group.Wait(); !errors.Is(err, context.Canceled) {
@@ -123,18 +139,23 @@ func (f *front) serve(ctx context.Context, parts ...func(context.Context) error)
 	return nil
 }
 
-// soundAlarm returns the error with which a node that has halted ends, some time later.
-func (f *front) soundAlarm(ctx context.Context) error {
+// linger keeps the status and metrics of a node that has halted on show for a while.
+func linger(ctx context.Context) {
 	select {
 	case <-time.After(alarmTime):
 	case <-ctx.Done():
 	}
+}
+
+// soundAlarm returns the error with which a node that has raised an alarm ends, some time later.
+func (f *front) soundAlarm(ctx context.Context) error {
+	linger(ctx)
 	return fmt.Errorf("%s; once that is explained, remove %s", f.status().Reason, filepath.Join(f.Home.Paths.Data, engine.AlarmFile))
 }
 
 // finalized passes a final block on to the API, the console and the metrics.
 func (f *front) finalized(final engine.Final) {
-	f.api.Finalized(final.FinalBlock)
+	f.api.Load().Finalized(final.FinalBlock)
 	f.metrics.countFinal(final)
 	if !final.Fetched {
 		f.console.Finalized(final.FinalBlock, console.Measures{
@@ -169,11 +190,12 @@ func (f *front) serveHealth(response http.ResponseWriter, _ *http.Request) {
 
 var conditions = map[api.Condition]string{
 	api.Healthy: "healthy", api.Emergency: "emergency", api.Stalled: "stalled", api.CatchingUp: "catching_up", api.Repairing: "repairing",
+	api.Retired: "retired",
 }
 
 func (f *front) serveAPI(ctx context.Context) error {
 	certificate := api.TLS{NetworkKey: f.networkKey, CertificateFile: f.Home.TLS.Certificate, KeyFile: f.Home.TLS.Key}
-	return f.api.Serve(ctx, f.apiListener, certificate, f.monitoring())
+	return f.api.Load().Serve(ctx, takeTurn(f.apiListener), certificate, f.monitoring())
 }
 
 // serveAdmin serves the same without TLS and adds profiling, on an address that the configuration holds to loopback.
@@ -185,5 +207,5 @@ func (f *front) serveAdmin(ctx context.Context) error {
 	routes.HandleFunc("/debug/pprof/", pprof.Index)
 	routes.HandleFunc("/debug/pprof/profile", pprof.Profile)
 	routes.HandleFunc("/debug/pprof/trace", pprof.Trace)
-	return f.api.ServePlain(ctx, f.adminListener, routes)
+	return f.api.Load().ServePlain(ctx, takeTurn(f.adminListener), routes)
 }

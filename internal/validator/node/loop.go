@@ -1,7 +1,9 @@
 package node
 
 import (
+	"context"
 	"errors"
+	"fmt"
 	"sync"
 	"time"
 
@@ -11,7 +13,10 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/validator/peer"
 )
 
-var errStopped = errors.New("the validator has stopped")
+var (
+	errStopped     = errors.New("the validator has stopped")
+	errRoleChanged = errors.New("the validator has gained or lost its ledger")
+)
 
 // loop lets one goroutine at a time call the engine. It has no goroutine of its own: whoever has an event
 // takes a lock and makes the call, which saves waking another thread for every message.
@@ -25,19 +30,21 @@ type loop struct {
 	// begun is closed by start or stop. Jobs that the engine starts while it opens wait for that to end.
 	begun chan struct{}
 	begin func()
+	// turned has a value when the engine may have gained or lost a ledger to serve.
+	turned chan struct{}
 
 	// Bulk events queue for their own lock first, so a vote never has more than one of them ahead of it.
 	bulk  sync.Mutex
 	mutex sync.Mutex
 	// running is false before start, and after stop or a failure.
-	running, halted bool
-	timer           *time.Timer
-	deadline        time.Time
+	running, halted, serving bool
+	timer                    *time.Timer
+	deadline                 time.Time
 }
 
 func newLoop(now func() time.Time) *loop {
 	l := &loop{now: now, alarm: make(chan struct{}), failed: make(chan struct{})}
-	l.begun = make(chan struct{})
+	l.begun, l.turned = make(chan struct{}), make(chan struct{}, 1)
 	l.begin, l.lanes.finish = sync.OnceFunc(func() { close(l.begun) }), l.finish
 	return l
 }
@@ -71,11 +78,44 @@ func (l *loop) urgently(call func(now time.Time)) bool {
 		l.deadline = deadline
 		l.timer.Reset(deadline.Sub(l.now()))
 	}
-	if !l.halted && l.engine.Status().Condition == engine.Halted {
+	l.review()
+	return true
+}
+
+// review tells whoever waits for the engine to change. The mutex is held.
+func (l *loop) review() {
+	status := l.engine.Status()
+	if err := l.engine.Err(); err != nil && l.running {
+		l.fail(fmt.Errorf("the disk has failed: %w", err))
+	}
+	if !l.halted && status.Condition == engine.Halted {
 		l.halted = true
 		close(l.alarm)
 	}
-	return true
+	if status.Serving != l.serving {
+		l.serving = status.Serving
+		select {
+		case l.turned <- struct{}{}:
+		default:
+		}
+	}
+}
+
+func (l *loop) fail(err error) {
+	l.running, l.failure = false, err
+	close(l.failed)
+}
+
+// awaitServing returns errRoleChanged once the engine's Serving is as given, or nil when ctx ends.
+func (l *loop) awaitServing(ctx context.Context, serving bool) error {
+	for l.engine.Status().Serving != serving {
+		select {
+		case <-l.turned:
+		case <-ctx.Done():
+			return nil
+		}
+	}
+	return errRoleChanged
 }
 
 // inTurn is urgently for whatever no vote waits for.
@@ -96,10 +136,7 @@ func (l *loop) finish(ended job.Job, err error) {
 	<-l.begun
 	switch {
 	case err != nil:
-		l.urgently(func(time.Time) {
-			l.running, l.failure = false, err
-			close(l.failed)
-		})
+		l.urgently(func(time.Time) { l.fail(err) })
 	case ended.Done == nil:
 	case ended.Lane.Urgent():
 		l.urgently(ended.Done)
@@ -118,6 +155,15 @@ func (l *loop) connect(transport *peer.Transport) {
 	transport.OnLink(func(other stake.Index, up bool) {
 		l.urgently(func(now time.Time) { l.engine.Link(now, other, up) })
 	})
+	transport.HandleIntroductions(l)
+}
+
+// Introduce and Introduced implement peer.Introducer.
+
+func (l *loop) Introduce(question []byte) []byte { return l.engine.Introduce(question) }
+
+func (l *loop) Introduced(address string, answer []byte) {
+	l.inTurn(func(now time.Time) { l.engine.Introduced(now, address, answer) })
 }
 
 // Submit, Flooding and Vouches implement api.Pool.

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"slices"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -14,6 +15,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/validator/engine"
 	"github.com/tidewater-clearing/tidewater/internal/validator/mempool"
 	"github.com/tidewater-clearing/tidewater/internal/validator/peer"
+	v1 "github.com/tidewater-clearing/tidewater/proto/tidewater/v1"
 )
 
 // metrics are mostly read from the node's parts when they are scraped.
@@ -38,7 +40,11 @@ func newMetrics(network *chain.Network, status func() api.Status) *metrics {
 	m.gauge("build_info", "Always 1. Its label is the version of the software.", prometheus.Labels{"version": release.Version()}, func() uint64 { return 1 })
 	m.gauge("final_height", "The highest final block on disk.", nil, func() uint64 { return status().CatchUp.Height })
 	m.gauge("stake", "All stake in the table in force.", nil, func() uint64 { return epoch.HistoryOf(network).Current().Table.Total() })
-	m.gauge("alarm", "1 if this node has found a ratified block false, and halted.", nil, func() uint64 { return oneIf(status().Halted) })
+	m.gauge("alarm", "1 if this node has found a ratified block false, and halted.", nil, func() uint64 { return oneIf(status().Halted && !status().Stopped) })
+	latest := epoch.HistoryOf(network).Latest
+	m.gauge("epoch", "The latest epoch that a handover proves.", nil, func() uint64 { return uint64(latest().Number) })
+	m.gauge("protocol_version", "The protocol version of that epoch.", nil, func() uint64 { return uint64(latest().Version) })
+	m.gauge("supported_version", "The newest protocol version that this build supports.", nil, func() uint64 { return uint64(slices.Max(status().Versions)) })
 	for condition, name := range conditions {
 		m.gauge("condition", "1 for the node's present condition.", prometheus.Labels{"condition": name},
 			func() uint64 { return oneIf(status().Condition == condition) })
@@ -64,9 +70,13 @@ func (m *metrics) watchValidator(n *node) {
 	m.gauge("voting", "1 if this validator votes.", nil, func() uint64 { return oneIf(n.describe().Voting) })
 	m.gauge("evidence", "Validators caught breaking a signing rule.", nil, func() uint64 { return uint64(len(n.engine.Evidence())) })
 	m.watchPeers(n)
-	if n.keepsLedger {
-		m.watchRelay(n)
-	}
+	m.gauge("relay", "1 if this validator serves desks.", nil, func() uint64 { return oneIf(n.engine.Status().Serving) })
+	m.gauge("own_stake", "This validator's stake in the latest table.", nil, func() uint64 { return n.history.Current().Table.Of(n.self) })
+	proposal := func() *v1.Proposal { return n.describe().Proposal }
+	m.gauge("proposed_epoch", "The epoch that the proposed change would make, or 0.", nil, func() uint64 { return uint64(proposal().GetEpoch()) })
+	m.gauge("proposed_version", "The protocol version of that epoch, or 0.", nil, func() uint64 { return uint64(proposal().GetVersion()) })
+	m.gauge("stake_ready", "The stake of the proposed table that is ready for it.", nil, func() uint64 { return proposal().GetStakeReady() })
+	m.gauge("stake_needed", "The stake that must be ready for the proposed change to start.", nil, func() uint64 { return proposal().GetStakeNeeded() })
 }
 
 func (m *metrics) watchPeers(n *node) {
@@ -88,8 +98,8 @@ func (m *metrics) watchRelay(n *node) {
 		return stats
 	}
 	m.gauge("stake_present", "The stake that answered the last roll call.", nil, func() uint64 { return n.engine.Status().Present })
-	m.gauge("observer_streams", "Streams to observers that are open now.", nil, func() uint64 { return uint64(n.api.FeedStats().Streams) })
-	m.counter("observer_sent_bytes_total", "Bytes sent to observers.", nil, func() uint64 { return n.api.FeedStats().SentBytes })
+	m.gauge("observer_streams", "Streams to observers that are open now.", nil, func() uint64 { return uint64(n.api.Load().FeedStats().Streams) })
+	m.counter("observer_sent_bytes_total", "Bytes sent to observers.", nil, func() uint64 { return n.api.Load().FeedStats().SentBytes })
 	m.gauge("pending_batches", "Batches held that are not yet final.", nil, func() uint64 { return uint64(pool().PendingBatches) })
 	m.gauge("outstanding_instructions", "Instructions taken here that are not yet final.", nil, func() uint64 { return uint64(pool().Outstanding) })
 	m.counter("batch_bytes_total", "Bytes of batches received.", nil, func() uint64 { return pool().ReceivedBytes })
@@ -113,7 +123,7 @@ func (m *metrics) countFinal(final engine.Final) {
 	by := "sequential_iteration"
 	if m.network.IsEmergency(final.Iteration) {
 		by = "emergency_block"
-	} else if final.Iteration >= m.network.Parameters.SequentialIterations {
+	} else if voters, err := m.network.For(final.Electorate); err == nil && !voters.IsSequential(final.Iteration) {
 		by = "emergency_mode"
 	}
 	m.blocks.WithLabelValues(by).Inc()

@@ -6,13 +6,13 @@ package node
 import (
 	"context"
 	"crypto/rand"
-	"fmt"
+	"errors"
 	"io"
 	"net"
 	"slices"
+	"sync"
 	"time"
 
-	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/bls"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
 	"github.com/tidewater-clearing/tidewater/internal/release"
@@ -21,6 +21,8 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/validator/console"
 	"github.com/tidewater-clearing/tidewater/internal/validator/engine"
 	"github.com/tidewater-clearing/tidewater/internal/validator/peer"
+	"github.com/tidewater-clearing/tidewater/internal/validator/replica"
+	"github.com/tidewater-clearing/tidewater/internal/validator/roster"
 	"github.com/tidewater-clearing/tidewater/internal/validator/store"
 	"github.com/tidewater-clearing/tidewater/internal/validator/store/disk"
 )
@@ -31,6 +33,8 @@ type Options struct {
 	FS   disk.FS
 	Now  func() time.Time
 	Log  io.Writer
+	// Versions are those of the protocol that the node supports. If there are none, it supports the released ones.
+	Versions replica.Versions
 	// OwnsProcess lets the node tune the Go runtime.
 	OwnsProcess bool
 	// Shaper, if not nil, imitates a wide-area network.
@@ -45,88 +49,96 @@ type Options struct {
 type node struct {
 	front
 	self stake.Index
-	key  config.ValidatorKey
-	near stake.Set // the validators of its region
+	keys []roster.Key
 
 	transport    *peer.Transport
 	peerListener net.Listener
 	loop         *loop
 	engine       *engine.Engine
+
+	// backend is what each API server is made from, and giveBack returns the present one's ledger.
+	backend       api.Backend
+	giveBack      func()
+	watchingRelay sync.Once
 }
 
 // Run runs a validator or an observer until ctx ends, or until it can't go on safely.
 func Run(ctx context.Context, options Options) error {
+	if options.Versions == nil {
+		options.Versions = replica.Released()
+	}
 	if options.Home.IsObserver() {
 		return runObserver(ctx, options)
 	}
-	n := &node{front: front{Options: options}, loop: newLoop(options.Now)}
+	for self := roster.Nobody; ; {
+		err := runValidator(ctx, options, self)
+		moved, isMoved := errors.AsType[*engine.MovedError](err)
+		if !isMoved {
+			return err
+		}
+		self = moved.Self // A newcomer has learnt its index, which every part is made with.
+	}
+}
+
+func runValidator(ctx context.Context, options Options, self stake.Index) error {
+	n := &node{front: front{Options: options}, self: self, loop: newLoop(options.Now)}
 	defer n.close()
-	for _, step := range []func() error{n.prepare, n.identify, n.checkUnused, n.listen, n.listenForPeers, n.assemble} {
+	for _, step := range []func() error{n.prepare, n.identify, n.checkUnused, n.listen, n.listenForPeers, n.openEngine} {
 		if err := step(); err != nil {
 			return err
 		}
 	}
-	n.log.Info("started", "version", release.Version(), "validator", n.self, "relay", n.network.IsRelay(n.self), "chain", n.network.ID,
+	n.assemble()
+	n.log.Info("started", "validator", n.self, "relay", n.keepsLedger(), "chain", n.network.ID, "epoch", n.history.Latest().Number,
 		"final", n.engine.Status().Final, "api", n.apiListener.Addr().String())
 	n.loop.start(n.engine)
-	if err := n.serve(ctx, n.transport.Run, n.watchEngine); err != nil {
+	if err := n.serve(ctx, n.transport.Run, n.watchEngine, n.serveDesks); err != nil {
 		return err
 	}
 	n.log.Info("stopped", "final", n.engine.Status().Final)
 	return nil
 }
 
-// identify finds this validator in the genesis by its keys.
+// identify finds a founder by its keys. The engine finds any other validator, once it has read the handovers.
 func (n *node) identify() (err error) {
-	paths, file := n.Home.Paths, n.network.Genesis
-	if n.key, err = config.ReadValidatorKey(paths.Key); err != nil {
+	if n.keys, err = n.readKeys(); err != nil {
 		return err
 	}
-	voteKey, networkKey := bls.NewSecretKey(n.key.Vote).Public(), genesis.Key(n.key.Network.Ed25519()[32:])
-	index := slices.IndexFunc(file.Validators, func(v genesis.Validator) bool { return v.VoteKey == voteKey && v.NetworkKey == networkKey })
-	if index < 0 {
-		return fmt.Errorf("%s: these are not the keys of a validator in %s", paths.Key, paths.Genesis)
+	if founder, found := (roster.Outlook{Latest: n.history.Latest()}).Identify(n.keys); found {
+		n.self = founder
 	}
-	n.self, n.networkKey = stake.Index(index), n.key.Network.Ed25519()
-	n.keepsLedger = n.network.IsRelay(n.self)
 	return nil
 }
 
-func (n *node) listenForPeers() error {
-	peers, err := n.peers()
-	if err != nil {
-		return err
+func (n *node) readKeys() (keys []roster.Key, err error) {
+	keyring, err := config.ReadKeyring(n.Home.Paths.Key)
+	for _, key := range keyring {
+		vote := bls.NewSecretKey(key.Vote)
+		keys = append(keys, roster.Key{Vote: vote.Public(), Signer: vote, Network: key.Network.Ed25519()})
 	}
+	return keys, err
+}
+
+func (n *node) listenForPeers() (err error) {
 	if n.peerListener, err = n.listenOn("listen.peer", n.Home.Listen.Peer); err != nil {
 		return err
 	}
-	n.transport, err = peer.New(peer.Config{
-		Self: n.self, ChainID: n.network.ID, Directory: peer.Directory{Key: n.key.Network.Ed25519(), Peers: peers},
+	n.transport = peer.New(peer.Config{
+		ChainID: n.network.ID, Directory: peer.Directory{Key: n.keys[0].Network}, Version: slices.Max(n.versions),
 		Listener: n.peerListener, Shaper: n.Shaper, Logger: n.log,
 	})
-	return err
+	n.networkKey = n.transport.Key
+	return nil
 }
 
-func (n *node) peers() ([]peer.Peer, error) {
-	addresses, err := n.readAddresses()
+func (n *node) openEngine() error {
+	founders, err := n.readFounders()
 	if err != nil {
-		return nil, err
+		return err
 	}
-	validators := n.network.Genesis.Validators
-	peers := make([]peer.Peer, len(addresses))
-	for i, address := range addresses {
-		if address.Region != "" && address.Region == addresses[n.self].Region {
-			n.near.Add(stake.Index(i))
-		}
-		peers[i] = peer.Peer{Keys: []genesis.Key{validators[i].NetworkKey}, Addresses: []string{address.Peer}, Relay: n.network.IsRelay(stake.Index(i))}
-	}
-	return peers, nil
-}
-
-func (n *node) assemble() (err error) {
 	wiring, history := n.wire(), n.Home.History
 	settings := engine.Config{
-		Network: n.network, Self: n.self, Signer: wiring.Signer, Near: n.near,
+		History: n.history, ReadKeys: n.readKeys, Self: n.self, Versions: n.Versions, Founders: founders, Join: n.Home.Peers.Join,
 		Files: n.FS, Data: n.Home.Paths.Data, Opening: n.Home.Paths.Opening,
 		Store:     store.Options{Archive: history.Archive, KeepHeights: history.KeepBlocks},
 		Transport: n.transport, Jobs: &n.loop.lanes, Audience: audience{n}, Log: n.log,
@@ -136,37 +148,43 @@ func (n *node) assemble() (err error) {
 	if n.engine, err = engine.Open(settings, n.Now); err != nil {
 		return err
 	}
-	n.loop.connect(n.transport)
-	n.status = n.describe
-	n.api = api.New(api.Backend{
-		Network: n.network, Self: n.self, Ledger: n.engine.Replica(), Pool: wiring.Pool, ServesObservers: n.Home.Observers.Serve,
+	n.self = n.engine.Status().Self
+	n.backend = api.Backend{
+		Network: n.network, Self: n.self, Pool: wiring.Pool, ServesObservers: n.Home.Observers.Serve,
 		Status: n.describe, Evidence: n.engine.Evidence, Interceptors: wiring.Interceptors,
-	})
-	n.console = console.New(console.Node{
-		Network: n.network, Self: n.self, Status: n.consoleStatus, KeepsLedger: n.api.KeepsLedger, Block: n.api.StoredBlock,
-		VersionOf: func(stake.Index) uint32 { return 0 },
-	})
-	n.metrics = newMetrics(n.network, n.status)
-	n.metrics.watchValidator(n)
+	}
 	return nil
 }
 
-// watchEngine ends the node when a job or the disk fails, or some time after an alarm.
+func (n *node) assemble() {
+	n.loop.connect(n.transport)
+	n.status = n.describe
+	n.console = console.New(console.Node{
+		Network: n.network, Self: n.self, Status: n.consoleStatus, KeepsLedger: n.keepsLedger, Block: n.storedBlock, VersionOf: n.transport.Version,
+	})
+	n.metrics = newMetrics(n.network, n.status)
+	n.metrics.watchValidator(n)
+	n.newServer()
+}
+
+// watchEngine ends the node when a job or the disk fails, or some time after the engine has halted.
 func (n *node) watchEngine(ctx context.Context) error {
-	var diskFailed <-chan struct{}
-	if chainData := n.engine.Store(); chainData != nil {
-		diskFailed = chainData.Failed()
-	}
 	select {
-	case <-diskFailed:
-		return fmt.Errorf("the disk has failed: %w", n.engine.Err())
 	case <-n.loop.failed:
 		return n.loop.failure
 	case <-n.loop.alarm:
 	case <-ctx.Done():
 		return nil
 	}
-	return n.soundAlarm(ctx)
+	stopped := n.engine.Status().Stopped
+	if stopped == nil {
+		return n.soundAlarm(ctx)
+	}
+	if _, moved := errors.AsType[*engine.MovedError](stopped); !moved {
+		n.log.Error("this validator can't follow the chain, and has stopped", "reason", stopped)
+		linger(ctx)
+	}
+	return stopped
 }
 
 // close ignores errors: whatever matters was synced before anything relied on it.

@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"crypto/ed25519"
 	"slices"
 
 	"github.com/tidewater-clearing/tidewater/internal/protocol/access"
@@ -24,7 +25,7 @@ type observerNode struct {
 }
 
 func runObserver(ctx context.Context, options Options) error {
-	n := &observerNode{front: front{Options: options, keepsLedger: true}}
+	n := &observerNode{front: front{Options: options}}
 	defer n.close()
 	for _, step := range []func() error{n.prepare, n.identify, n.checkUnused, n.listen, n.open} {
 		if err := step(); err != nil {
@@ -34,7 +35,7 @@ func runObserver(ctx context.Context, options Options) error {
 	n.assemble()
 	n.log.Info("started", "version", release.Version(), "observer_of", n.permit.Member, "key", n.permit.Observer, "permit_expires", n.permit.Expiry,
 		"chain", n.network.ID, "final", n.status().Final.Height, "api", n.apiListener.Addr().String())
-	if err := n.serve(ctx, n.follow); err != nil {
+	if err := n.serve(ctx, n.follow, n.serveAPI, n.serveAdmin); err != nil {
 		return err
 	}
 	n.log.Info("stopped", "final", n.status().Final.Height)
@@ -43,7 +44,8 @@ func runObserver(ctx context.Context, options Options) error {
 
 func (n *observerNode) identify() error {
 	key, permit, err := config.ReadObserver(n.Home.Paths, n.network.ID)
-	n.networkKey, n.permit = key.Network.Ed25519(), permit
+	secret := key.Network.Ed25519()
+	n.networkKey, n.permit = func() ed25519.PrivateKey { return secret }, permit
 	return err
 }
 
@@ -53,18 +55,15 @@ func (n *observerNode) currentPermit() (access.Permit, error) {
 }
 
 func (n *observerNode) open() error {
-	addresses, err := n.readAddresses()
+	founders, err := n.readFounders()
 	if err != nil {
 		return err
 	}
 	settings := observer.Config{
-		Network: n.network, Key: n.networkKey, Permit: n.currentPermit,
+		History: n.history, Versions: n.Versions, Founders: founders, Key: n.networkKey(), Permit: n.currentPermit,
 		Files: n.FS, Data: n.Home.Paths.Data, Opening: n.Home.Paths.Opening,
 		Store:     store.Options{Archive: n.Home.History.Archive, KeepHeights: n.Home.History.KeepBlocks},
 		Finalized: n.checked, Log: n.log,
-	}
-	for _, address := range addresses {
-		settings.APIs = append(settings.APIs, address.API)
 	}
 	n.observer, err = observer.Open(settings)
 	return err
@@ -73,12 +72,12 @@ func (n *observerNode) open() error {
 func (n *observerNode) assemble() {
 	self := access.ObserverNumber(n.permit.Observer)
 	n.status = n.observer.Status
-	n.api = api.New(api.Backend{
+	n.api.Store(api.New(api.Backend{
 		Network: n.network, Self: self, ObserverOf: &n.permit.Member, Ledger: n.observer.Replica(), Pool: n.observer,
 		Status: n.status, Evidence: func() []chain.Evidence { return nil }, // It sees no votes.
-	})
+	}))
 	n.console = console.New(console.Node{
-		Network: n.network, Self: self, ObserverOf: &n.permit.Member, Status: n.consoleStatus, KeepsLedger: n.api.KeepsLedger, Block: n.api.StoredBlock,
+		Network: n.network, Self: self, ObserverOf: &n.permit.Member, Status: n.consoleStatus, KeepsLedger: n.keepsLedger, Block: n.storedBlock,
 		VersionOf: func(stake.Index) uint32 { return 0 }, // It has no links to validators, only to their APIs.
 	})
 	n.metrics = newMetrics(n.network, n.status)
@@ -104,7 +103,7 @@ func (n *observerNode) consoleStatus(context.Context) (console.Status, error) {
 	if proof := status.Final.Finality; proof != nil {
 		shown.Presence = console.Presence{Height: status.Final.Height, Validators: slices.Clone(proof.Seal.Signers)}
 		shown.Presence.Validators.AddAll(proof.Validation.Signers)
-		shown.StakePresent = n.network.Table.Sum(shown.Presence.Validators)
+		shown.StakePresent = status.Electorate.Table.Sum(shown.Presence.Validators)
 	}
 	return shown, nil
 }

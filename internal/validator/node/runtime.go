@@ -25,12 +25,12 @@ func (f *front) tuneGarbageCollection(ctx context.Context) error {
 	if !f.OwnsProcess || os.Getenv("GOGC") != "" {
 		return nil
 	}
-	slack := uint64(leafSlack)
-	if f.keepsLedger {
-		slack = relaySlack
-	}
 	heap := []runtimemetrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/heap:bytes"}}
 	for percent, ticks := 0, time.Tick(tuningInterval); ; {
+		slack := uint64(leafSlack)
+		if f.keepsLedger() {
+			slack = relaySlack
+		}
 		runtimemetrics.Read(heap)
 		live, scanned := max(heap[0].Value.Uint64(), slack), heap[1].Value.Uint64()
 		if wanted := int(min(max(100*(slack+2*scanned)/live, leastSlackPercent), 100)); wanted != percent {

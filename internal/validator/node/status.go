@@ -8,12 +8,13 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/validator/api"
 	"github.com/tidewater-clearing/tidewater/internal/validator/console"
 	"github.com/tidewater-clearing/tidewater/internal/validator/engine"
+	v1 "github.com/tidewater-clearing/tidewater/proto/tidewater/v1"
 )
 
 // To a desk, a validator that has halted is one whose chain doesn't move. Its reason says why.
 var apiConditions = [...]api.Condition{
 	engine.CatchingUp: api.CatchingUp, engine.Healthy: api.Healthy, engine.Emergency: api.Emergency,
-	engine.Repairing: api.Repairing, engine.Stalled: api.Stalled, engine.Halted: api.Stalled,
+	engine.Repairing: api.Repairing, engine.Stalled: api.Stalled, engine.Halted: api.Stalled, engine.Retired: api.Retired,
 }
 
 // describe is the engine's status in the API's terms.
@@ -23,19 +24,36 @@ func (n *node) describe() api.Status {
 		Condition: apiConditions[status.Condition], Reason: status.Reason(), Voting: status.Voting, StakePresent: status.Present,
 		CatchUp: api.Progress{Height: status.Final, Target: status.Target},
 		Unsure:  status.Unsure, Fetched: status.Fetched, Halted: status.Condition == engine.Halted, Final: status.Newest,
+		Stopped: status.Stopped != nil, Electorate: status.Electorate, Proposal: n.describeProposal(&status), Versions: n.versions,
+	}
+}
+
+func (n *node) describeProposal(status *engine.Status) *v1.Proposal {
+	proposed := status.Roster.Proposed
+	if proposed == nil {
+		return nil
+	}
+	joint, err := n.network.For(chain.Jointly(proposed.Number))
+	if err != nil {
+		return nil
+	}
+	_, table := joint.Table.Columns()
+	return &v1.Proposal{
+		Epoch: proposed.Number, Version: proposed.Version, EarliestHeight: proposed.EarliestHeight,
+		StakeReady: status.ReadyStake, StakeNeeded: joint.Threshold(joint.Ready(status.Final)).New, StakeTotal: table.Total(),
 	}
 }
 
 // consoleStatus is the engine's status in the console's terms.
 func (n *node) consoleStatus(context.Context) (console.Status, error) {
-	status, presence := n.describe(), console.Presence{RollCall: n.network.IsRelay(n.self)}
+	status, presence := n.describe(), console.Presence{RollCall: n.keepsLedger()}
 	if !n.loop.inTurn(func(time.Time) { presence.Validators, presence.Height = n.engine.Presence() }) {
 		return console.Status{}, errStopped
 	}
 	return console.Status{
 		Condition: conditions[status.Condition], Reason: status.Reason, Voting: status.Voting,
 		Current:      status.Condition != api.CatchingUp && !status.Unsure,
-		StakePresent: n.network.Table.Sum(presence.Validators), Presence: presence,
+		StakePresent: status.Electorate.Table.Sum(presence.Validators), Presence: presence,
 	}, nil
 }
 
@@ -43,7 +61,7 @@ func (n *node) consoleStatus(context.Context) (console.Status, error) {
 type audience struct{ node *node }
 
 func (a audience) Attested(header chain.Header) {
-	a.node.api.Attested(header)
+	a.node.api.Load().Attested(header)
 	a.node.console.Attested(header.Statement(chain.Attest))
 }
 

@@ -6,7 +6,6 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/tidewater-clearing/tidewater/instruction"
-	"github.com/tidewater-clearing/tidewater/internal/protocol/bls"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
 	"github.com/tidewater-clearing/tidewater/internal/validator/api"
@@ -32,7 +31,7 @@ type Wiring struct {
 
 func (n *node) wire() Wiring {
 	wiring := Wiring{
-		Network: n.network, Self: n.self, Signer: bls.NewSecretKey(n.key.Vote), Transport: n.transport, Log: n.log,
+		Network: n.network, Self: n.self, Signer: n.keys[0].Signer, Transport: n.transport, Log: n.log,
 		Pool: n.loop,
 	}
 	if n.Rewire != nil {

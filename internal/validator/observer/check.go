@@ -33,6 +33,9 @@ func (o *Observer) apply(block *wholeBlock) error {
 	if fault := o.check(block); fault != nil {
 		return o.raiseAlarm(block, fault)
 	}
+	if err := o.handovers.Save(); err != nil { // Its receipts may need one.
+		return err
+	}
 	_, err := o.replica.Execute(block.Block, block.batches)
 	if err == nil {
 		err = o.replica.Finalize(block.FinalBlock) // It compares the results before it shows them.
@@ -40,11 +43,12 @@ func (o *Observer) apply(block *wholeBlock) error {
 	if errors.Is(err, replica.ErrDiverged) {
 		return o.raiseAlarm(block, err)
 	}
-	if err == nil {
-		o.checks.forget(block.Height)
-		o.announce(block)
+	if err != nil {
+		return err
 	}
-	return err
+	o.checks.forget(block.Height)
+	o.announce(block)
+	return o.followRoster()
 }
 
 // check looks at all but the results of executing the block.
@@ -62,7 +66,7 @@ func (o *Observer) check(block *wholeBlock) error {
 			return fmt.Errorf("batch %v: %w", batch.Digest, fault)
 		}
 	}
-	return nil
+	return o.checkElectorate(block)
 }
 
 func (o *Observer) announce(block *wholeBlock) {

@@ -7,7 +7,9 @@ import (
 	"github.com/tidewater-clearing/tidewater/client"
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
 	"github.com/tidewater-clearing/tidewater/internal/validator/mempool"
+	"github.com/tidewater-clearing/tidewater/internal/validator/roster"
 	"github.com/tidewater-clearing/tidewater/receipt"
 )
 
@@ -23,10 +25,12 @@ type forwarder struct {
 	outstanding map[string]bool
 }
 
-func newForwarder(network *chain.Network, relays []*relay) (*forwarder, error) {
+func newForwarder(network *chain.Network, known *roster.Roster) (*forwarder, error) {
 	options := client.Options{Genesis: network.Genesis}
-	for _, each := range relays {
-		options.Nodes = append(options.Nodes, client.Node{Address: each.api, Name: network.Genesis.Validators[each.number].Name})
+	for index, validator := range known.Latest.Validators {
+		if api := known.Addresses(stake.Index(index))[0].API; api != "" {
+			options.Nodes = append(options.Nodes, client.Node{Address: api, Name: validator.Name})
+		}
 	}
 	c, err := client.New(options)
 	return &forwarder{client: c, outstanding: map[string]bool{}}, err

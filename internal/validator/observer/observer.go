@@ -7,6 +7,7 @@
 //	sources  which relays to follow, and when to give up on one
 //	stream   turning one relay's messages into whole, proven blocks
 //	check    checking a block, and the alarm if it is false
+//	handovers following the stake table as it changes
 //	status   whether it has caught up
 //	forward  passing desks' submissions on to relays
 //	upkeep   checkpoints, and repairing the history
@@ -28,20 +29,24 @@ import (
 
 	"github.com/tidewater-clearing/tidewater/internal/protocol/access"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
 	"github.com/tidewater-clearing/tidewater/internal/validator/engine"
 	"github.com/tidewater-clearing/tidewater/internal/validator/replica"
+	"github.com/tidewater-clearing/tidewater/internal/validator/roster"
 	"github.com/tidewater-clearing/tidewater/internal/validator/store"
 	"github.com/tidewater-clearing/tidewater/internal/validator/store/disk"
 )
 
 // Config is an observer's identity and surroundings.
 type Config struct {
-	Network *chain.Network
-	Key     ed25519.PrivateKey
+	// History need know only the genesis. The observer extends it.
+	History  *epoch.History
+	Versions replica.Versions
+	Key      ed25519.PrivateKey
 	// Permit is called for each new stream, so that a renewed permit needs no restart.
 	Permit func() (access.Permit, error)
-	// APIs has each validator's URL, or nothing for one that offers none.
-	APIs []string
+	// Founders are the addresses of the validators in the genesis.
+	Founders []epoch.Addresses
 
 	Files         disk.FS
 	Data, Opening string
@@ -55,11 +60,14 @@ type Config struct {
 // An Observer is safe for concurrent use. It is the pool of its own API.
 type Observer struct {
 	*forwarder
-	config  Config
-	store   *store.Store
-	replica *replica.Replica
-	relays  *relays
-	checks  signatureChecks
+	config    Config
+	network   *chain.Network
+	versions  []uint32
+	handovers *roster.Handovers
+	store     *store.Store
+	replica   *replica.Replica
+	relays    *relays
+	checks    signatureChecks
 	// applying is held while a block is checked and made final.
 	applying sync.Mutex
 	state
@@ -69,11 +77,8 @@ type Observer struct {
 
 // Open locks the data directory and recovers what is in it.
 func Open(config Config) (_ *Observer, err error) {
-	o := &Observer{config: config, halted: make(chan struct{}), relays: newRelays(config.Network, config.APIs)}
+	o := &Observer{config: config, halted: make(chan struct{}), network: config.History.First(), versions: config.Versions.List()}
 	o.startedAt, o.movedAt = time.Now(), time.Now()
-	if len(o.relays.all) == 0 {
-		return nil, errors.New("the list of addresses gives the API of no relay")
-	}
 	rand.Read(config.Store.Seed[:])
 	if o.store, err = store.Open(config.Files, config.Data, config.Store); err != nil {
 		return nil, err
@@ -92,24 +97,34 @@ func (o *Observer) open() (err error) {
 	if o.alarm != "" {
 		close(o.halted)
 	}
+	if o.handovers, err = roster.OpenHandovers(c.Files, c.Data, c.History, c.Log); err != nil {
+		return err
+	}
+	o.relays = newRelays(roster.New(c.History, c.Founders))
+	if len(o.relays.all) == 0 {
+		return errors.New("the list of addresses gives the API of no relay")
+	}
 	opening, err := c.Files.Open(c.Opening)
 	if err != nil {
 		return err
 	}
 	defer opening.Close()
-	if o.replica, err = replica.Open(replica.Config{Store: o.store, Network: c.Network, Opening: io.NewSectionReader(opening, 0, opening.Size())}); err != nil {
+	settings := replica.Config{Store: o.store, Network: o.network, Versions: c.Versions, Opening: io.NewSectionReader(opening, 0, opening.Size())}
+	if o.replica, err = replica.Open(settings); err != nil {
 		return err
 	}
 	o.checks.verifier, o.checks.byDigest = o.replica.Verifier(), map[chain.Hash]*signatureCheck{}
-	o.forwarder, err = newForwarder(c.Network, o.relays.all)
-	return err
+	if o.forwarder, err = newForwarder(o.network, o.relays.roster()); err != nil {
+		return err
+	}
+	return o.followRoster()
 }
 
 // Run follows the chain until ctx ends, the disk fails, or there is an alarm. Only a failure is an error.
 func (o *Observer) Run(ctx context.Context) error {
 	defer o.client.Close()
 	group, running := errgroup.WithContext(ctx)
-	for range min(sources, len(o.relays.all)) {
+	for range sources {
 		group.Go(func() error { return o.followRelays(running) })
 	}
 	group.Go(func() error { return o.keepUp(running) })

@@ -134,7 +134,7 @@ func (w *world) start(feeds ...feed) (_ *observer.Observer, shown *atomic.Uint64
 		Finalized: func(final engine.Final) { shown.Store(final.Height) }, Log: slog.New(slog.NewTextHandler(w.t.Output(), nil)),
 	}
 	for number, each := range feeds {
-		listener := must.Get(tls.Listen("tcp", "127.0.0.1:0", must.Get(access.NodeTLS(w.NetworkKeys[number], "", ""))))
+		listener := must.Get(tls.Listen("tcp", "127.0.0.1:0", must.Get(access.NodeTLS(func() ed25519.PrivateKey { return w.NetworkKeys[number] }, "", ""))))
 		_, handler := tidewaterv1connect.NewFeedServiceHandler(each)
 		server := &http.Server{Handler: handler, ErrorLog: slog.NewLogLogger(slog.DiscardHandler, slog.LevelError)}
 		go server.Serve(listener)

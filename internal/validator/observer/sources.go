@@ -6,11 +6,13 @@ import (
 	"errors"
 	"log/slog"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
 
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
+	"github.com/tidewater-clearing/tidewater/internal/validator/roster"
 )
 
 // sources is how many relays send the chain at once. Each block is taken from whichever is first,
@@ -31,17 +33,55 @@ type relay struct {
 
 type relays struct {
 	mutex sync.Mutex
+	known *roster.Roster
 	all   []*relay
 }
 
-func newRelays(network *chain.Network, apis []string) *relays {
-	r := new(relays)
-	for _, number := range network.Relays() {
-		if apis[number] != "" {
-			r.all = append(r.all, &relay{number: number, api: apis[number], stake: network.Table.Of(number)})
+func newRelays(known *roster.Roster) *relays {
+	r := &relays{known: known}
+	r.list()
+	return r
+}
+
+// follow looks at the history again, for an observer whose final block has that electorate.
+func (r *relays) follow(final chain.Electorate) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if next := r.known.Next(final, 0); next != r.known {
+		r.known = next
+		r.list()
+	}
+}
+
+// list keeps what is known of the relays that stay as they were.
+func (r *relays) list() {
+	before, table := r.all, r.known.Latest.Table()
+	r.all = nil
+	for _, number := range r.known.Relays {
+		each := &relay{number: number, api: r.known.Addresses(number)[0].API}
+		if at := slices.IndexFunc(before, func(old *relay) bool { return old.number == number && old.api == each.api }); at >= 0 {
+			each = before[at]
+		}
+		if each.api != "" {
+			each.stake, r.all = max(table.Of(number), 1), append(r.all, each)
 		}
 	}
-	return r
+}
+
+func (r *relays) roster() *roster.Roster {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.known
+}
+
+// any returns a relay at random, or nil if none offers an API.
+func (r *relays) any() *relay {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if len(r.all) == 0 {
+		return nil
+	}
+	return r.all[rand.IntN(len(r.all))]
 }
 
 // take picks a relay for the caller alone, or returns nil. It draws by stake, since faults are bounded in
@@ -100,6 +140,9 @@ func (o *Observer) followRelays(ctx context.Context) error {
 			failure = o.apply(block)
 			return failure
 		})
+		if failure == nil && s.next == before+1 && (failedBefore || errors.Is(ended, errOtherKey)) {
+			failure = o.lookForRelays(ctx, source)
+		}
 		if failure != nil {
 			return failure
 		}
@@ -125,7 +168,7 @@ func (o *Observer) streamEnded(source *relay, delivered bool, why error) {
 }
 
 func (o *Observer) patience() time.Duration {
-	return o.config.Network.Parameters.BlockInterval.Duration() + lagMargin
+	return o.parameters().BlockInterval.Duration() + lagMargin
 }
 
 // pause reports false if ctx has ended.

@@ -43,7 +43,7 @@ func (o *Observer) noteWord(message *v1.FollowResponse, final chain.FinalBlock) 
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
 	o.heard, o.target = true, message.FinalHeight
-	o.present = min(message.StakePresent, o.config.Network.Table.Total())
+	o.present = min(message.StakePresent, o.config.History.Current().Table.Total())
 	// A stalled chain brings no block to be level with.
 	o.level = o.level || len(message.Block) == 0 && message.FinalHeight == final.Height
 }
@@ -60,7 +60,7 @@ func (o *Observer) noteBlock(block *wholeBlock) bool {
 	} else if time.Since(dated) > staleAge {
 		o.level = false
 	}
-	o.sure = o.sure || o.level && dated.After(o.startedAt.Add(o.config.Network.Parameters.ClockTolerance.Duration()))
+	o.sure = o.sure || o.level && dated.After(o.startedAt.Add(o.parameters().ClockTolerance.Duration()))
 	if o.level && !wasLevel {
 		o.config.Log.Info("caught up", "height", block.Height)
 	}
@@ -90,7 +90,8 @@ func (o *Observer) Status() api.Status {
 	defer o.mutex.Unlock()
 	final := o.replica.Final()
 	status := api.Status{Condition: api.Healthy, StakePresent: o.present, Unsure: !o.sure, Final: final, CatchUp: api.Progress{Height: final.Height, Target: o.target}}
-	switch interval := o.config.Network.Parameters.BlockInterval.Duration(); {
+	status.Versions, status.Electorate = o.versions, o.config.History.Current()
+	switch interval := o.parameters().BlockInterval.Duration(); {
 	case o.alarm != "":
 		status.Condition, status.Halted, status.Unsure = api.Stalled, true, true
 		status.Reason = "ALARM: this observer has halted, because the chain and its own ledger disagree: " + o.alarm
@@ -102,7 +103,7 @@ func (o *Observer) Status() api.Status {
 		status.Condition, status.Reason = api.Stalled, fmt.Sprintf("no relay has sent block %d: the chain has stalled, or this observer is cut off%s", final.Height+1, o.trouble)
 	case o.gap != store.Gap{}:
 		status.Condition, status.Reason = api.Repairing, fmt.Sprintf("blocks %d to %d of the archive are damaged or missing, and it is asking relays for them", o.gap.First, o.gap.Last)
-	case o.config.Network.Parameters.SequentialIterations <= final.Iteration:
+	case o.parameters().SequentialIterations <= final.Iteration:
 		status.Condition, status.Reason = api.Emergency, fmt.Sprintf("the first iterations of height %d failed", final.Height)
 	}
 	return status

@@ -6,14 +6,12 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
-	"net/http"
 	"time"
 
 	"connectrpc.com/connect"
 
-	"github.com/tidewater-clearing/tidewater/internal/protocol/access"
+	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
-	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/wire"
 	"github.com/tidewater-clearing/tidewater/internal/validator/mempool"
 	v1 "github.com/tidewater-clearing/tidewater/proto/tidewater/v1"
@@ -31,6 +29,7 @@ const (
 var (
 	errLie      = errors.New("it sent what no honest relay would")
 	errLate     = errors.New("it has not sent the next block in time")
+	errOtherKey = errors.New("a key that is not its own answers at its address")
 	errRotation = errors.New("it is another relay's turn")
 )
 
@@ -84,7 +83,7 @@ func (s *stream) run(ctx context.Context, take func(*wholeBlock) error) error {
 	for waitingSince := time.Now(); messages.Receive(); waitingSince = time.Now() {
 		overdue.Stop()
 		patience -= time.Since(waitingSince)
-		block, err := s.receive(messages.Msg())
+		block, err := s.receive(ctx, messages.Msg())
 		if block != nil {
 			err = take(block)
 			moved := time.Duration(max(block.Time, chainTime)-chainTime) * time.Millisecond
@@ -104,27 +103,30 @@ func (s *stream) open(ctx context.Context) (*connect.ServerStreamForClient[v1.Fo
 	if err != nil {
 		return nil, err
 	}
-	transport := &http.Transport{
-		TLSClientConfig: access.DeskTLS(s.config.Network.Genesis, func(answering stake.Index) error {
-			if answering != s.relay.number {
-				return fmt.Errorf("validator %d answers at its address", answering)
-			}
-			return nil
-		}),
-		TLSHandshakeTimeout: greetingTime, DisableKeepAlives: true, DisableCompression: true,
-	}
-	feed := tidewaterv1connect.NewFeedServiceClient(&http.Client{Transport: transport}, s.relay.api,
+	caller := newCaller(func(key genesis.Key) error {
+		if !s.relays.roster().HasKey(s.relay.number, key) {
+			return errOtherKey
+		}
+		return nil
+	})
+	feed := tidewaterv1connect.NewFeedServiceClient(caller, s.relay.api,
 		connect.WithReadMaxBytes(maxMessageBytes), connect.WithAcceptCompression("gzip", nil, nil))
 	return feed.Follow(ctx, &v1.FollowRequest{Credential: permit.Credential(s.config.Key, s.relay.number), FromHeight: s.next, WithOutcomes: s.repairs})
 }
 
 // receive returns the block that a message completes, if any.
-func (s *stream) receive(message *v1.FollowResponse) (block *wholeBlock, err error) {
+func (s *stream) receive(ctx context.Context, message *v1.FollowResponse) (block *wholeBlock, err error) {
 	if err := s.hold(message.Batches); err != nil {
 		return nil, err
 	}
 	if len(message.Block) > 0 {
-		if block, err = s.assemble(message); err != nil {
+		block, err = s.assemble(message)
+		if errors.Is(err, chain.ErrUnknownElectorate) && s.fetchHandovers(ctx, s.relay.api) == nil {
+			block, err = s.assemble(message)
+		}
+		if errors.Is(err, chain.ErrUnknownElectorate) {
+			return nil, err
+		} else if err != nil {
 			return nil, fmt.Errorf("%w: %w", errLie, err)
 		}
 		s.next++
@@ -143,7 +145,7 @@ func (s *stream) hold(encoded [][]byte) error {
 			continue
 		}
 		s.held[batch.Digest], s.heldBytes = heldBatch{batch, time.Now()}, s.heldBytes+uint64(batch.Size)
-		if s.heldBytes > maxHeldBlocks*uint64(s.config.Network.Parameters.MaxBlockBytes) {
+		if s.heldBytes > maxHeldBlocks*uint64(max(s.parameters().MaxBlockBytes, s.config.History.Latest().Parameters.MaxBlockBytes)) {
 			return errors.New("it has sent too many batches that are in no final block")
 		}
 		if s.next > s.replica.Final().Height {
@@ -159,7 +161,7 @@ func (s *stream) assemble(message *v1.FollowResponse) (*wholeBlock, error) {
 	if r.Finish() != nil || block.Height != s.next {
 		return nil, fmt.Errorf("this is not block %d", s.next)
 	}
-	if err := block.Verify(s.config.Network); err != nil {
+	if err := block.Verify(s.network); err != nil {
 		return nil, err
 	}
 	for _, digest := range block.Batches {

@@ -6,6 +6,8 @@ import "time"
 const (
 	// greetingTime is how long a relay has to connect and send its first message: four round trips of 160 ms, and slack.
 	greetingTime = 1500 * time.Millisecond
+	// handoverTime is how long a validator has to send the handovers that are lacking. What has come by then is kept.
+	handoverTime = 5 * time.Second
 	// lagMargin is how much longer than a block interval a relay may take over the next block.
 	// Heights that need emergency mode take about that much longer.
 	lagMargin = 2 * time.Second

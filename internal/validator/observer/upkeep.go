@@ -3,7 +3,6 @@ package observer
 import (
 	"context"
 	"errors"
-	"math/rand/v2"
 	"time"
 
 	"github.com/tidewater-clearing/tidewater/internal/validator/job"
@@ -69,8 +68,8 @@ var errRepaired = errors.New("the block is repaired")
 // The observer has checked these heights once, and must get back the very same blocks, not others that a quorum
 // has signed since. So it works from the top of the gap down, and takes a block only if its own child names it.
 func (o *Observer) repair(ctx context.Context, gap store.Gap) {
-	source := o.relays.all[rand.IntN(len(o.relays.all))]
-	for height := gap.Last; height >= gap.First; height-- {
+	source := o.relays.any()
+	for height := gap.Last; height >= gap.First && source != nil; height-- {
 		child, err := o.replica.Block(height + 1)
 		if err != nil {
 			return // The ledger has yet to come by here again, and will store the block as it does.

@@ -5,7 +5,6 @@ import (
 	"crypto/rand"
 	"crypto/tls"
 	"crypto/x509"
-	"fmt"
 	"math/big"
 	"slices"
 
@@ -25,8 +24,9 @@ type Peer struct {
 
 // A Directory says who is who. It changes with the stake table, and nothing in it may be modified.
 type Directory struct {
-	// Key is the one that this validator shows.
-	Key ed25519.PrivateKey
+	// Self is this validator, and Key is the one that it shows.
+	Self stake.Index
+	Key  ed25519.PrivateKey
 	// Peers lists every validator, this one included, by index.
 	Peers []Peer
 	// Former are keys that validators once had. They get an introduction, and no link.
@@ -40,28 +40,22 @@ type directory struct {
 	indexes     map[genesis.Key]stake.Index
 }
 
-func newDirectory(given Directory) (*directory, error) {
-	certificate, err := certify(given.Key)
-	if err != nil {
-		return nil, err
-	}
-	d := &directory{Directory: given, certificate: certificate, indexes: make(map[genesis.Key]stake.Index, len(given.Peers))}
+func newDirectory(given Directory, version uint32) *directory {
+	d := &directory{Directory: given, certificate: certify(given.Key, version), indexes: make(map[genesis.Key]stake.Index, len(given.Peers))}
 	for index, peer := range given.Peers {
 		for _, key := range peer.Keys {
 			d.indexes[key] = stake.Index(index)
 		}
 	}
-	return d, nil
+	return d
 }
 
 // certify puts a key in an envelope. The handshake proves possession of the key, so no issuer, name or date matters.
-func certify(key ed25519.PrivateKey) (tls.Certificate, error) {
-	template := &x509.Certificate{SerialNumber: big.NewInt(1)}
-	certificate, err := x509.CreateCertificate(rand.Reader, template, template, key.Public(), key)
-	if err != nil {
-		return tls.Certificate{}, fmt.Errorf("making the network certificate: %w", err)
-	}
-	return tls.Certificate{Certificate: [][]byte{certificate}, PrivateKey: key}, nil
+// The serial number is the newest protocol version that the validator supports.
+func certify(key ed25519.PrivateKey, version uint32) tls.Certificate {
+	template := &x509.Certificate{SerialNumber: big.NewInt(int64(max(version, 1)))}
+	certificate, _ := x509.CreateCertificate(rand.Reader, template, template, key.Public(), key) // Can't fail for Ed25519.
+	return tls.Certificate{Certificate: [][]byte{certificate}, PrivateKey: key}
 }
 
 // peer returns the zero Peer for a validator that doesn't exist.
@@ -78,16 +72,27 @@ func (d *directory) allows(index stake.Index, key genesis.Key) bool {
 
 // Update replaces the directory. A connection is closed if the peer showed a key that is no longer its own.
 // If this validator's key is new, every connection is made afresh, and nothing that is queued is lost.
-func (t *Transport) Update(given Directory) error {
-	next, err := newDirectory(given)
-	if err != nil {
-		return err
-	}
-	t.directory.Store(next)
+func (t *Transport) Update(given Directory) {
+	t.directory.Store(newDirectory(given, t.config.Version))
 	for _, l := range t.allLinks() {
 		l.review()
 	}
-	return nil
+}
+
+// Key returns the key that this validator shows now.
+func (t *Transport) Key() ed25519.PrivateKey { return t.directory.Load().Key }
+
+// Version returns the newest protocol version that a validator said it supports when it last connected, or 0.
+func (t *Transport) Version(validator stake.Index) uint32 {
+	if validator == t.directory.Load().Self {
+		return t.config.Version
+	}
+	t.linking.RLock()
+	defer t.linking.RUnlock()
+	if l := t.links[validator]; l != nil {
+		return l.version.Load()
+	}
+	return 0
 }
 
 // review holds a link to the present directory.

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/tidewater-clearing/tidewater/genesis"
-	"github.com/tidewater-clearing/tidewater/internal/must"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
 	"github.com/tidewater-clearing/tidewater/internal/validator/peer"
 	"github.com/tidewater-clearing/tidewater/internal/validator/peer/peertest"
@@ -19,11 +18,11 @@ func newKey() (genesis.Key, ed25519.PrivateKey) {
 }
 
 // update gives a validator its first directory with a change.
-func (r *recorded) update(t *testing.T, validator stake.Index, change func(*peer.Directory)) {
+func (r *recorded) update(validator stake.Index, change func(*peer.Directory)) {
 	directory := r.Configs[validator].Directory
 	directory.Peers = slices.Clone(directory.Peers)
 	change(&directory)
-	must.Succeed(t, r.Transports[validator].Update(directory))
+	r.Transports[validator].Update(directory)
 }
 
 // insist sends until a message arrives, since one may be lost with a connection.
@@ -45,12 +44,12 @@ func TestAReplacedKeyLosesItsLinkAndTheNewOneGetsIt(t *testing.T) {
 	r := record(t, 2)
 	r.exchange(t, 1, 0, "with the old key")
 	public, secret := newKey()
-	r.update(t, 0, func(d *peer.Directory) { d.Peers[1].Keys = []genesis.Key{public} })
+	r.update(0, func(d *peer.Directory) { d.Peers[1].Keys = []genesis.Key{public} })
 	for next(t, r.events[0]).up {
 	}
 	r.Transports[1].Send(0, peer.Batch, []byte("from a thief"))
 	nothing(t, r.inboxes[0])
-	r.update(t, 1, func(d *peer.Directory) { d.Key = secret })
+	r.update(1, func(d *peer.Directory) { d.Key = secret })
 	insist(t, r.Transports[1], 0, r.inboxes[0])
 }
 
@@ -58,42 +57,46 @@ func TestAValidatorWithANewKeyReconnectsWithoutLosingAMessage(t *testing.T) {
 	r := record(t, 2)
 	r.exchange(t, 1, 0, "with the old key")
 	public, secret := newKey()
-	r.update(t, 0, func(d *peer.Directory) { d.Peers[1].Keys = append([]genesis.Key{public}, d.Peers[1].Keys...) })
-	r.update(t, 1, func(d *peer.Directory) { d.Key = secret })
+	r.update(0, func(d *peer.Directory) { d.Peers[1].Keys = append([]genesis.Key{public}, d.Peers[1].Keys...) })
+	r.update(1, func(d *peer.Directory) { d.Key = secret })
 	r.exchange(t, 1, 0, "with the new key")
-	r.update(t, 0, func(d *peer.Directory) { d.Peers[1].Keys = []genesis.Key{public} })
+	r.update(0, func(d *peer.Directory) { d.Peers[1].Keys = []genesis.Key{public} })
 	r.exchange(t, 0, 1, "and the old one is not missed")
 }
 
 func TestANewcomerIsHeardOnceItIsListedAndIsFoundAtItsSecondAddress(t *testing.T) {
 	r := record(t, 3)
-	r.update(t, 0, func(d *peer.Directory) { d.Peers = d.Peers[:2] })
+	r.update(0, func(d *peer.Directory) { d.Peers = d.Peers[:2] })
 	r.Transports[2].Send(0, peer.Batch, []byte("too early"))
 	nothing(t, r.inboxes[0])
-	r.update(t, 2, func(d *peer.Directory) { d.Peers[0].Addresses = nil })
-	r.update(t, 0, func(d *peer.Directory) { d.Peers[2].Addresses = []string{"127.0.0.1:1", d.Peers[2].Addresses[0]} })
+	r.update(2, func(d *peer.Directory) { d.Peers[0].Addresses = nil })
+	r.update(0, func(d *peer.Directory) { d.Peers[2].Addresses = []string{"127.0.0.1:1", d.Peers[2].Addresses[0]} })
 	insist(t, r.Transports[0], 2, r.inboxes[2])
 	insist(t, r.Transports[2], 0, r.inboxes[0])
 }
 
+type echo chan string
+
+func (echo) Introduce(question []byte) []byte     { return append([]byte("re: "), question...) }
+func (e echo) Introduced(_ string, answer []byte) { e <- string(answer) }
+
 func TestOnlyKeysThatTheChainHasNamedGetAnIntroduction(t *testing.T) {
-	network := peertest.Start(t, 3, func(_ stake.Index, transport *peer.Transport) {
-		transport.Introduce(func(question []byte) []byte { return append([]byte("re: "), question...) })
-	})
+	answers := make(echo, 3)
+	network := peertest.Start(t, 3, func(_ stake.Index, transport *peer.Transport) { transport.HandleIntroductions(answers) })
 	former, formerSecret := newKey()
 	_, stranger := newKey()
 	config := network.Configs[0]
 	config.Former = map[genesis.Key]stake.Index{former: 2}
-	must.Succeed(t, network.Transports[0].Update(config.Directory))
-	ask := func(key ed25519.PrivateKey) ([]byte, error) {
-		return peer.AskIntroduction(t.Context(), config.Peers[0].Addresses[0], config.ChainID, key, []byte("who"))
+	network.Transports[0].Update(config.Directory)
+	ask := func(key ed25519.PrivateKey) {
+		network.Transports[1].Ask(config.Peers[0].Addresses[0], key, []byte("who"))
 	}
-	if answer, err := ask(stranger); err == nil {
-		t.Errorf("a stranger was told %q", answer)
-	}
+	ask(stranger)
+	nothing(t, answers)
 	for _, key := range []ed25519.PrivateKey{network.Configs[1].Key, formerSecret} {
-		if answer, err := ask(key); string(answer) != "re: who" {
-			t.Errorf("got %q, %v", answer, err)
+		ask(key)
+		if answer := next(t, answers); answer != "re: who" {
+			t.Errorf("got %q", answer)
 		}
 	}
 }

@@ -88,7 +88,7 @@ func (t *Transport) answer(ctx context.Context, socket net.Conn) (s *stream, cal
 			index, found = known.Former[theirs]
 		}
 		s.theirs, caller = theirs, index
-		if !found || index == t.config.Self {
+		if !found || index == known.Self {
 			return errStranger
 		}
 		return nil

@@ -21,20 +21,34 @@ import (
 
 const (
 	maxQuestion = 64
-	// MaxIntroduction is the size of the largest answer.
-	MaxIntroduction = 8 << 20
+	// maxAnswer is the size of the largest answer.
+	maxAnswer = 8 << 20
 )
 
-// Introduce sets what answers callers' questions, concurrently, and must be called before Run.
-func (t *Transport) Introduce(answer func(question []byte) []byte) { t.introduce = answer }
+// An Introducer is called concurrently.
+type Introducer interface {
+	// Introduce answers a caller's question.
+	Introduce(question []byte) (answer []byte)
+	// Introduced takes the answer to one of ours.
+	Introduced(address string, answer []byte)
+}
 
-// AskIntroduction puts a question to whichever validator of the chain listens at an address.
-func AskIntroduction(ctx context.Context, address string, chainID [32]byte, key ed25519.PrivateKey, question []byte) ([]byte, error) {
-	certificate, err := certify(key)
-	if err != nil {
-		return nil, err
-	}
-	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
+// HandleIntroductions must be called before Run.
+func (t *Transport) HandleIntroductions(introducer Introducer) { t.introducer = introducer }
+
+// Ask puts a question to whichever validator of the chain listens at an address. It doesn't wait, and there may be no answer.
+func (t *Transport) Ask(address string, key ed25519.PrivateKey, question []byte) {
+	t.spawn(func() {
+		if answer, err := t.ask(address, key, question); err != nil {
+			t.config.Logger.Debug("no introduction", "from", address, "error", err)
+		} else {
+			t.introducer.Introduced(address, answer)
+		}
+	})
+}
+
+func (t *Transport) ask(address string, key ed25519.PrivateKey, question []byte) ([]byte, error) {
+	ctx, cancel := context.WithTimeout(t.lifetime, handshakeTimeout)
 	defer cancel()
 	socket, err := dial(ctx, address)
 	if err != nil {
@@ -42,11 +56,11 @@ func AskIntroduction(ctx context.Context, address string, chainID [32]byte, key 
 	}
 	context.AfterFunc(ctx, func() { socket.Close() })
 	anyone := func(string, genesis.Key) error { return nil }
-	secured := tls.Client(socket, newTLS(certificate, anyone, protocolsOf(chainID).introduction))
+	secured := tls.Client(socket, newTLS(certify(key, t.config.Version), anyone, t.protocols.introduction))
 	if err := writeSized(secured, question); err != nil {
 		return nil, err
 	}
-	return readSized(secured, MaxIntroduction)
+	return readSized(secured, maxAnswer)
 }
 
 // giveIntroduction answers each validator once in a while, and then hangs up.
@@ -54,14 +68,14 @@ func (t *Transport) giveIntroduction(ctx context.Context, s *stream, caller stak
 	defer s.close()
 	defer context.AfterFunc(ctx, s.close)()
 	l := t.link(caller)
-	if _, cut := t.shape(caller); cut || t.introduce == nil || l == nil || !l.mayIntroduce() {
+	if _, cut := t.shape(caller); cut || t.introducer == nil || l == nil || !l.mayIntroduce() {
 		return nil
 	}
 	question, err := readSized(s.tls, maxQuestion)
 	if err != nil {
 		return err
 	}
-	answer := t.introduce(question)
+	answer := t.introducer.Introduce(question)
 	if err := t.introductions.WaitN(ctx, len(answer)); err != nil {
 		return err
 	}

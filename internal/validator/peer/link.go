@@ -43,6 +43,7 @@ type link struct {
 	transport *Transport
 	peer      stake.Index
 	relay     atomic.Bool
+	version   atomic.Uint32
 	inbound   *rate.Limiter
 	// reporting is held, outside mutex, from a change of state until the
 	// watchers have heard of it, so that they hear in order.
@@ -216,6 +217,7 @@ func (l *link) backOff(began time.Time, limit time.Duration) {
 // attach puts a new stream to use.
 func (l *link) attach(s *stream, from origin) {
 	c := newConnection(l, s, from)
+	l.version.Store(uint32(s.tls.ConnectionState().PeerCertificates[0].SerialNumber.Uint64()))
 	admitted := false
 	l.change(func() bool {
 		admitted = !time.Now().Before(l.bannedUntil)
@@ -241,7 +243,7 @@ func (l *link) install(c *connection) {
 	other := l.connections[1-c.origin]
 	switch {
 	case other == nil || other.retired:
-	case l.transport.config.Self > l.peer:
+	case l.transport.directory.Load().Self > l.peer:
 		l.retireLocked(l.connections[dialled])
 	default:
 		time.AfterFunc(settleTime, func() {

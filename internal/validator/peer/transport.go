@@ -46,8 +46,9 @@ type Tap interface {
 
 // Config describes a validator's place in the network.
 type Config struct {
-	Self    stake.Index
 	ChainID [32]byte
+	// Version is the newest of the protocol that this validator supports. Its peers only show it to their operators.
+	Version uint32
 	// Directory applies until the first Update.
 	Directory
 	// Listener is closed when Run returns.
@@ -71,7 +72,7 @@ type Transport struct {
 	links   map[stake.Index]*link
 	linking sync.RWMutex
 
-	introduce func(question []byte) []byte
+	introducer Introducer
 	// introductions limits the bytes of all answers together.
 	introductions *rate.Limiter
 	// versionWarnings keeps callers from filling the log.
@@ -86,7 +87,7 @@ type Transport struct {
 }
 
 // New returns a transport that queues what it is given until Run is called.
-func New(config Config) (*Transport, error) {
+func New(config Config) *Transport {
 	if config.Logger == nil {
 		config.Logger = slog.New(slog.DiscardHandler)
 	}
@@ -94,12 +95,13 @@ func New(config Config) (*Transport, error) {
 		config:          config,
 		protocols:       protocolsOf(config.ChainID),
 		links:           map[stake.Index]*link{},
-		introductions:   rate.NewLimiter(MaxIntroduction, MaxIntroduction),
+		introductions:   rate.NewLimiter(maxAnswer, maxAnswer),
 		versionWarnings: rate.Sometimes{Interval: warningGap},
 		started:         make(chan struct{}),
 	}
 	t.lifetime, t.stop = context.WithCancel(context.Background())
-	return t, t.Update(config.Directory)
+	t.Update(config.Directory)
+	return t
 }
 
 // Handle sets the receiver of a channel's messages, and must be called before
@@ -178,7 +180,7 @@ func (t *Transport) Ban(peer stake.Index, reason string) {
 
 // link returns nil for this validator itself and for one that doesn't exist.
 func (t *Transport) link(peer stake.Index) *link {
-	if peer == t.config.Self || uint(peer) >= uint(len(t.directory.Load().Peers)) {
+	if known := t.directory.Load(); peer == known.Self || uint(peer) >= uint(len(known.Peers)) {
 		return nil
 	}
 	t.linking.RLock()

@@ -187,10 +187,7 @@ func startAnother(t *testing.T, config peer.Config) (*peer.Transport, chan []byt
 		t.Fatal(err)
 	}
 	config.Listener = listener
-	transport, err := peer.New(config)
-	if err != nil {
-		t.Fatal(err)
-	}
+	transport := peer.New(config)
 	inbox := make(chan []byte, 10)
 	transport.Handle(peer.Consensus, func(_ stake.Index, payload []byte) { inbox <- payload })
 	ctx, cancel := context.WithCancel(context.Background())

@@ -42,11 +42,13 @@ type checkpoint struct {
 // catching up. A shorter spell saves no checkpoint, so as to end sooner.
 const maxUnsavedIntervals = 16
 
-func (r *Replica) checkpointInterval() uint64 { return uint64(r.network.Parameters.CheckpointInterval) }
+func (e *execution) checkpointInterval() uint64 {
+	return uint64(e.succession.Epoch.Parameters.CheckpointInterval)
+}
 
 // followCheckpoints does what falls due at the height of the block just applied.
 func (r *Replica) followCheckpoints(e *execution, effects *ledger.Effects) error {
-	interval, c := r.checkpointInterval(), &e.commitment
+	interval, c := e.checkpointInterval(), &e.commitment
 	switch age := e.block.Height % interval; {
 	case age == 0:
 		c.refs.closePiece(int(effects.Succession.Epoch.Parameters.RefsKept / piecesOfRefsKept))
@@ -70,8 +72,8 @@ func (r *Replica) scheduleCheckpoint(e *execution, final chain.FinalBlock, repla
 	}
 	switch c := r.unsaved; {
 	case c == nil:
-	case replayed && c.height < r.scheduled+maxUnsavedIntervals*r.checkpointInterval():
-	case !replayed && final.Height < c.height+r.saveDelay:
+	case replayed && c.height < r.scheduled+maxUnsavedIntervals*e.checkpointInterval():
+	case !replayed && final.Height < c.height+uint64(r.saveDelay*float64(e.checkpointInterval())):
 	default:
 		r.unsaved, r.scheduled = nil, c.height
 		if overtaken := r.due.Swap(c); overtaken != nil {

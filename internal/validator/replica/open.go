@@ -34,6 +34,8 @@ type Config struct {
 	// until it has imported a checkpoint.
 	Opening *io.SectionReader
 	Seed    [32]byte
+	// Versions are Released, if none are given.
+	Versions Versions
 	// Limits, if not zero, replace the ledger's, which no test could reach.
 	Limits ledger.Limits
 	// NewVerifier, if not nil, stands in for instruction.NewVerifier.
@@ -52,7 +54,10 @@ type Verifier interface {
 // up before it answers. If sound data can't be used, Open fails and deletes nothing.
 func Open(config Config) (*Replica, error) {
 	r := &Replica{store: config.Store, network: config.Network, limits: config.Limits, withoutOpening: config.Opening == nil}
-	r.saveDelay = rand.New(rand.NewChaCha8(config.Seed)).Uint64N(r.checkpointInterval() / 4)
+	r.saveDelay, r.versions = rand.New(rand.NewChaCha8(config.Seed)).Float64()/4, config.Versions
+	if r.versions == nil {
+		r.versions = Released()
+	}
 	r.preview.Store(&Preview{Replaced: make(chan struct{})})
 	r.offers.byHeight = map[uint64]*offer{}
 	r.verifier = instruction.NewVerifier(r.network.ID, r.Key)
@@ -166,14 +171,20 @@ func (r *Replica) loadCheckpoint(height uint64) (*base, error) {
 	}
 	defer file.Close()
 	// The checksums can't tell a data directory of another chain.
-	if err := file.final.Verify(r.network); err != nil {
+	// If handovers have been lost, the state's own word for its chain has to do.
+	if err := file.final.Verify(r.network); err != nil && !errors.Is(err, chain.ErrUnknownElectorate) {
 		return nil, fmt.Errorf("checkpoint %d is not of this chain: %w", height, err)
 	}
 	start, err := r.readState(file.final, file.state, file.state.Size())
-	if err == nil {
-		start.imported = file.imported
+	if err != nil {
+		return nil, err
 	}
-	return start, err
+	within := start.ledger.Succession().Epoch
+	if within.Chain != r.network.ID {
+		return nil, fmt.Errorf("checkpoint %d is not of this chain", height)
+	}
+	start.imported = file.imported
+	return start, r.versions.Check(within.Version)
 }
 
 // readState reads a checkpoint's state, of at most size bytes.

@@ -12,6 +12,7 @@ package replica
 
 import (
 	"cmp"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"maps"
@@ -20,6 +21,7 @@ import (
 	"sync/atomic"
 
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
 	"github.com/tidewater-clearing/tidewater/internal/validator/ledger"
 	"github.com/tidewater-clearing/tidewater/internal/validator/mempool"
 	"github.com/tidewater-clearing/tidewater/internal/validator/store"
@@ -43,6 +45,7 @@ type Replica struct {
 	store          *store.Store
 	network        *chain.Network
 	limits         ledger.Limits
+	versions       Versions
 	verifier       Verifier
 	view           atomic.Pointer[view]
 	preview        atomic.Pointer[Preview]
@@ -62,9 +65,9 @@ type Replica struct {
 	unsaved *checkpoint
 	// scheduled is the height of the last checkpoint that was loaded or fell due.
 	scheduled uint64
-	// saveDelay is how many heights after its own a checkpoint falls due. Each validator
+	// saveDelay is the part of an interval after its own height at which a checkpoint falls due. Each validator
 	// draws its own, so that few are busy with it at any moment.
-	saveDelay uint64
+	saveDelay float64
 
 	// due waits for its job. Whoever takes it from here must release it.
 	due atomic.Pointer[checkpoint]
@@ -83,6 +86,8 @@ type execution struct {
 	results chain.Results
 	// summary is known beforehand only for a block that is replayed.
 	summary *Summary
+	// succession is the ledger's after the block.
+	succession *ledger.Succession
 
 	outcomes   *Outcomes
 	refs       []refindex.Entry
@@ -125,6 +130,16 @@ func (r *Replica) execute(block *chain.Block, batches []*mempool.Batch, summary 
 	return e, nil
 }
 
+// ChangeAfter returns the change that is proposed or running after a block that has been executed, if there is one.
+func (r *Replica) ChangeAfter(block chain.Hash) *epoch.Change {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if e := r.executed[block]; e != nil && e.succession != nil {
+		return e.succession.Change
+	}
+	return nil
+}
+
 // reach puts the ledger on a fork that includes e.
 func (r *Replica) reach(e *execution) error {
 	depth := int(e.block.Height - r.applied[0].block.Height)
@@ -157,7 +172,11 @@ func (r *Replica) apply(e *execution) error {
 	if err != nil {
 		return err
 	}
-	e.commitment = r.applied[len(r.applied)-1].commitment
+	version := effects.Succession.Epoch.Version
+	if err := r.versions.Check(version); err != nil {
+		return err
+	}
+	e.commitment, e.succession = r.applied[len(r.applied)-1].commitment, effects.Succession
 	seed := e.commitment.saltSeed(e.block.Batches)
 	e.outcomes = newOutcomes(effects.Leaves, seed)
 	e.refs = make([]refindex.Entry, len(effects.Refs))
@@ -166,6 +185,9 @@ func (r *Replica) apply(e *execution) error {
 	}
 	e.results.Outcomes, e.results.Change = e.outcomes.crown.Root(), effects.Succession.ChangeHash()
 	e.commitment.extend(seed, e.results.Outcomes, effects.Positions, e.refs)
+	if covers := r.versions[version].AlsoCovers; covers != nil {
+		e.commitment.running = sha256.Sum256(append(covers(&e.block.Header), e.commitment.running[:]...))
+	}
 	r.applied = append(r.applied, e)
 	err = r.followCheckpoints(e, &effects)
 	e.results.State = e.commitment.state()

@@ -166,6 +166,8 @@ const (
 	// This node keeps the archive, but some old blocks are damaged or missing. It is
 	// fetching them again, and does everything else as usual.
 	Condition_CONDITION_REPAIRING Condition = 5
+	// This validator has lost its stake, and no longer follows the chain.
+	Condition_CONDITION_RETIRED Condition = 6
 )
 
 // Enum value maps for Condition.
@@ -177,6 +179,7 @@ var (
 		3: "CONDITION_STALLED",
 		4: "CONDITION_CATCHING_UP",
 		5: "CONDITION_REPAIRING",
+		6: "CONDITION_RETIRED",
 	}
 	Condition_value = map[string]int32{
 		"CONDITION_UNSPECIFIED": 0,
@@ -185,6 +188,7 @@ var (
 		"CONDITION_STALLED":     3,
 		"CONDITION_CATCHING_UP": 4,
 		"CONDITION_REPAIRING":   5,
+		"CONDITION_RETIRED":     6,
 	}
 )
 
@@ -2299,7 +2303,18 @@ type GetNetworkResponse struct {
 	// Only while catching up.
 	CatchUp *CatchUp `protobuf:"bytes,10,opt,name=catch_up,json=catchUp,proto3" json:"catch_up,omitempty"`
 	// Only from an observer: the member that it belongs to.
-	ObserverOf    *uint64 `protobuf:"varint,11,opt,name=observer_of,json=observerOf,proto3,oneof" json:"observer_of,omitempty"`
+	ObserverOf *uint64 `protobuf:"varint,11,opt,name=observer_of,json=observerOf,proto3,oneof" json:"observer_of,omitempty"`
+	// The epoch whose table votes now. While a change runs it is the newer of two that vote jointly,
+	// and stake_total is the older's.
+	Epoch uint32 `protobuf:"varint,20,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Joint bool   `protobuf:"varint,21,opt,name=joint,proto3" json:"joint,omitempty"`
+	// Whether this validator serves desks.
+	Relay bool `protobuf:"varint,22,opt,name=relay,proto3" json:"relay,omitempty"`
+	// The protocol version in force, and those that this node's build supports.
+	Version           uint32   `protobuf:"varint,23,opt,name=version,proto3" json:"version,omitempty"`
+	SupportedVersions []uint32 `protobuf:"varint,24,rep,packed,name=supported_versions,json=supportedVersions,proto3" json:"supported_versions,omitempty"`
+	// Only from a validator, while a change is proposed.
+	Proposal      *Proposal `protobuf:"bytes,25,opt,name=proposal,proto3" json:"proposal,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2411,6 +2426,136 @@ func (x *GetNetworkResponse) GetObserverOf() uint64 {
 	return 0
 }
 
+func (x *GetNetworkResponse) GetEpoch() uint32 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *GetNetworkResponse) GetJoint() bool {
+	if x != nil {
+		return x.Joint
+	}
+	return false
+}
+
+func (x *GetNetworkResponse) GetRelay() bool {
+	if x != nil {
+		return x.Relay
+	}
+	return false
+}
+
+func (x *GetNetworkResponse) GetVersion() uint32 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *GetNetworkResponse) GetSupportedVersions() []uint32 {
+	if x != nil {
+		return x.SupportedVersions
+	}
+	return nil
+}
+
+func (x *GetNetworkResponse) GetProposal() *Proposal {
+	if x != nil {
+		return x.Proposal
+	}
+	return nil
+}
+
+// Proposal is a change of the stake table, the parameters or the version. It starts once enough stake is ready.
+type Proposal struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The epoch that it would make, and that epoch's protocol version.
+	Epoch   uint32 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Version uint32 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
+	// The stake of the new table that was ready at the last count, what it takes, and all of it.
+	StakeReady  uint64 `protobuf:"varint,3,opt,name=stake_ready,json=stakeReady,proto3" json:"stake_ready,omitempty"`
+	StakeNeeded uint64 `protobuf:"varint,4,opt,name=stake_needed,json=stakeNeeded,proto3" json:"stake_needed,omitempty"`
+	StakeTotal  uint64 `protobuf:"varint,5,opt,name=stake_total,json=stakeTotal,proto3" json:"stake_total,omitempty"`
+	// It starts no sooner than this.
+	EarliestHeight uint64 `protobuf:"varint,6,opt,name=earliest_height,json=earliestHeight,proto3" json:"earliest_height,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *Proposal) Reset() {
+	*x = Proposal{}
+	mi := &file_tidewater_v1_desk_proto_msgTypes[35]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Proposal) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Proposal) ProtoMessage() {}
+
+func (x *Proposal) ProtoReflect() protoreflect.Message {
+	mi := &file_tidewater_v1_desk_proto_msgTypes[35]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Proposal.ProtoReflect.Descriptor instead.
+func (*Proposal) Descriptor() ([]byte, []int) {
+	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{35}
+}
+
+func (x *Proposal) GetEpoch() uint32 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *Proposal) GetVersion() uint32 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *Proposal) GetStakeReady() uint64 {
+	if x != nil {
+		return x.StakeReady
+	}
+	return 0
+}
+
+func (x *Proposal) GetStakeNeeded() uint64 {
+	if x != nil {
+		return x.StakeNeeded
+	}
+	return 0
+}
+
+func (x *Proposal) GetStakeTotal() uint64 {
+	if x != nil {
+		return x.StakeTotal
+	}
+	return 0
+}
+
+func (x *Proposal) GetEarliestHeight() uint64 {
+	if x != nil {
+		return x.EarliestHeight
+	}
+	return 0
+}
+
 // CatchUp is progress, not a claim about the chain.
 type CatchUp struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -2423,7 +2568,7 @@ type CatchUp struct {
 
 func (x *CatchUp) Reset() {
 	*x = CatchUp{}
-	mi := &file_tidewater_v1_desk_proto_msgTypes[35]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2435,7 +2580,7 @@ func (x *CatchUp) String() string {
 func (*CatchUp) ProtoMessage() {}
 
 func (x *CatchUp) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_desk_proto_msgTypes[35]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2448,7 +2593,7 @@ func (x *CatchUp) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CatchUp.ProtoReflect.Descriptor instead.
 func (*CatchUp) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{35}
+	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *CatchUp) GetFetchedHeight() uint64 {
@@ -2475,7 +2620,7 @@ type ListEvidenceRequest struct {
 
 func (x *ListEvidenceRequest) Reset() {
 	*x = ListEvidenceRequest{}
-	mi := &file_tidewater_v1_desk_proto_msgTypes[36]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2487,7 +2632,7 @@ func (x *ListEvidenceRequest) String() string {
 func (*ListEvidenceRequest) ProtoMessage() {}
 
 func (x *ListEvidenceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_desk_proto_msgTypes[36]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2500,7 +2645,7 @@ func (x *ListEvidenceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListEvidenceRequest.ProtoReflect.Descriptor instead.
 func (*ListEvidenceRequest) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{36}
+	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *ListEvidenceRequest) GetSkip() uint32 {
@@ -2522,7 +2667,7 @@ type ListEvidenceResponse struct {
 
 func (x *ListEvidenceResponse) Reset() {
 	*x = ListEvidenceResponse{}
-	mi := &file_tidewater_v1_desk_proto_msgTypes[37]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2534,7 +2679,7 @@ func (x *ListEvidenceResponse) String() string {
 func (*ListEvidenceResponse) ProtoMessage() {}
 
 func (x *ListEvidenceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_desk_proto_msgTypes[37]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2547,7 +2692,7 @@ func (x *ListEvidenceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListEvidenceResponse.ProtoReflect.Descriptor instead.
 func (*ListEvidenceResponse) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{37}
+	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *ListEvidenceResponse) GetEvidence() []*Evidence {
@@ -2579,7 +2724,7 @@ type Evidence struct {
 
 func (x *Evidence) Reset() {
 	*x = Evidence{}
-	mi := &file_tidewater_v1_desk_proto_msgTypes[38]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2591,7 +2736,7 @@ func (x *Evidence) String() string {
 func (*Evidence) ProtoMessage() {}
 
 func (x *Evidence) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_desk_proto_msgTypes[38]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2604,7 +2749,7 @@ func (x *Evidence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Evidence.ProtoReflect.Descriptor instead.
 func (*Evidence) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{38}
+	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Evidence) GetValidator() uint32 {
@@ -2788,7 +2933,7 @@ const file_tidewater_v1_desk_proto_rawDesc = "" +
 	"\x12WatchBlocksRequest\"B\n" +
 	"\x13WatchBlocksResponse\x12+\n" +
 	"\x06blocks\x18\x01 \x03(\v2\x13.tidewater.v1.BlockR\x06blocks\"\x13\n" +
-	"\x11GetNetworkRequest\"\xbe\x03\n" +
+	"\x11GetNetworkRequest\"\xfd\x04\n" +
 	"\x12GetNetworkResponse\x12\x19\n" +
 	"\bchain_id\x18\x01 \x01(\tR\achainId\x12\x1c\n" +
 	"\tvalidator\x18\x02 \x01(\rR\tvalidator\x125\n" +
@@ -2803,8 +2948,23 @@ const file_tidewater_v1_desk_proto_rawDesc = "" +
 	"\bcatch_up\x18\n" +
 	" \x01(\v2\x15.tidewater.v1.CatchUpR\acatchUp\x12$\n" +
 	"\vobserver_of\x18\v \x01(\x04H\x00R\n" +
-	"observerOf\x88\x01\x01B\x0e\n" +
-	"\f_observer_of\"U\n" +
+	"observerOf\x88\x01\x01\x12\x14\n" +
+	"\x05epoch\x18\x14 \x01(\rR\x05epoch\x12\x14\n" +
+	"\x05joint\x18\x15 \x01(\bR\x05joint\x12\x14\n" +
+	"\x05relay\x18\x16 \x01(\bR\x05relay\x12\x18\n" +
+	"\aversion\x18\x17 \x01(\rR\aversion\x12-\n" +
+	"\x12supported_versions\x18\x18 \x03(\rR\x11supportedVersions\x122\n" +
+	"\bproposal\x18\x19 \x01(\v2\x16.tidewater.v1.ProposalR\bproposalB\x0e\n" +
+	"\f_observer_of\"\xc8\x01\n" +
+	"\bProposal\x12\x14\n" +
+	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x12\x18\n" +
+	"\aversion\x18\x02 \x01(\rR\aversion\x12\x1f\n" +
+	"\vstake_ready\x18\x03 \x01(\x04R\n" +
+	"stakeReady\x12!\n" +
+	"\fstake_needed\x18\x04 \x01(\x04R\vstakeNeeded\x12\x1f\n" +
+	"\vstake_total\x18\x05 \x01(\x04R\n" +
+	"stakeTotal\x12'\n" +
+	"\x0fearliest_height\x18\x06 \x01(\x04R\x0eearliestHeight\"U\n" +
 	"\aCatchUp\x12%\n" +
 	"\x0efetched_height\x18\x01 \x01(\x04R\rfetchedHeight\x12#\n" +
 	"\rtarget_height\x18\x02 \x01(\x04R\ftargetHeight\")\n" +
@@ -2834,14 +2994,15 @@ const file_tidewater_v1_desk_proto_rawDesc = "" +
 	"SIDES_FROM\x10\x01\x12\f\n" +
 	"\bSIDES_TO\x10\x02\x12\x0e\n" +
 	"\n" +
-	"SIDES_BOTH\x10\x03*\xa1\x01\n" +
+	"SIDES_BOTH\x10\x03*\xb8\x01\n" +
 	"\tCondition\x12\x19\n" +
 	"\x15CONDITION_UNSPECIFIED\x10\x00\x12\x15\n" +
 	"\x11CONDITION_HEALTHY\x10\x01\x12\x17\n" +
 	"\x13CONDITION_EMERGENCY\x10\x02\x12\x15\n" +
 	"\x11CONDITION_STALLED\x10\x03\x12\x19\n" +
 	"\x15CONDITION_CATCHING_UP\x10\x04\x12\x17\n" +
-	"\x13CONDITION_REPAIRING\x10\x052\xb9\t\n" +
+	"\x13CONDITION_REPAIRING\x10\x05\x12\x15\n" +
+	"\x11CONDITION_RETIRED\x10\x062\xb9\t\n" +
 	"\vDeskService\x12C\n" +
 	"\x06Submit\x12\x1b.tidewater.v1.SubmitRequest\x1a\x1c.tidewater.v1.SubmitResponse\x12G\n" +
 	"\x06Settle\x12\x1b.tidewater.v1.SettleRequest\x1a\x1c.tidewater.v1.SettleResponse(\x010\x01\x12L\n" +
@@ -2873,7 +3034,7 @@ func file_tidewater_v1_desk_proto_rawDescGZIP() []byte {
 }
 
 var file_tidewater_v1_desk_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_tidewater_v1_desk_proto_msgTypes = make([]protoimpl.MessageInfo, 40)
+var file_tidewater_v1_desk_proto_msgTypes = make([]protoimpl.MessageInfo, 41)
 var file_tidewater_v1_desk_proto_goTypes = []any{
 	(Stage)(0),                       // 0: tidewater.v1.Stage
 	(Sides)(0),                       // 1: tidewater.v1.Sides
@@ -2913,13 +3074,14 @@ var file_tidewater_v1_desk_proto_goTypes = []any{
 	(*WatchBlocksResponse)(nil),      // 35: tidewater.v1.WatchBlocksResponse
 	(*GetNetworkRequest)(nil),        // 36: tidewater.v1.GetNetworkRequest
 	(*GetNetworkResponse)(nil),       // 37: tidewater.v1.GetNetworkResponse
-	(*CatchUp)(nil),                  // 38: tidewater.v1.CatchUp
-	(*ListEvidenceRequest)(nil),      // 39: tidewater.v1.ListEvidenceRequest
-	(*ListEvidenceResponse)(nil),     // 40: tidewater.v1.ListEvidenceResponse
-	(*Evidence)(nil),                 // 41: tidewater.v1.Evidence
-	nil,                              // 42: tidewater.v1.Acknowledgement.RejectionsEntry
-	(*GetGovernanceRequest)(nil),     // 43: tidewater.v1.GetGovernanceRequest
-	(*GetGovernanceResponse)(nil),    // 44: tidewater.v1.GetGovernanceResponse
+	(*Proposal)(nil),                 // 38: tidewater.v1.Proposal
+	(*CatchUp)(nil),                  // 39: tidewater.v1.CatchUp
+	(*ListEvidenceRequest)(nil),      // 40: tidewater.v1.ListEvidenceRequest
+	(*ListEvidenceResponse)(nil),     // 41: tidewater.v1.ListEvidenceResponse
+	(*Evidence)(nil),                 // 42: tidewater.v1.Evidence
+	nil,                              // 43: tidewater.v1.Acknowledgement.RejectionsEntry
+	(*GetGovernanceRequest)(nil),     // 44: tidewater.v1.GetGovernanceRequest
+	(*GetGovernanceResponse)(nil),    // 45: tidewater.v1.GetGovernanceResponse
 }
 var file_tidewater_v1_desk_proto_depIdxs = []int32{
 	0,  // 0: tidewater.v1.Block.stage:type_name -> tidewater.v1.Stage
@@ -2929,7 +3091,7 @@ var file_tidewater_v1_desk_proto_depIdxs = []int32{
 	11, // 4: tidewater.v1.SettleResponse.acknowledgement:type_name -> tidewater.v1.Acknowledgement
 	12, // 5: tidewater.v1.SettleResponse.final:type_name -> tidewater.v1.FinalReceipts
 	6,  // 6: tidewater.v1.Acknowledgement.retry:type_name -> tidewater.v1.RetryLater
-	42, // 7: tidewater.v1.Acknowledgement.rejections:type_name -> tidewater.v1.Acknowledgement.RejectionsEntry
+	43, // 7: tidewater.v1.Acknowledgement.rejections:type_name -> tidewater.v1.Acknowledgement.RejectionsEntry
 	13, // 8: tidewater.v1.FinalReceipts.receipts:type_name -> tidewater.v1.SubmissionReceipt
 	4,  // 9: tidewater.v1.GetStatusResponse.statuses:type_name -> tidewater.v1.InstructionStatus
 	3,  // 10: tidewater.v1.WatchOutcomesResponse.block:type_name -> tidewater.v1.Block
@@ -2946,42 +3108,43 @@ var file_tidewater_v1_desk_proto_depIdxs = []int32{
 	2,  // 21: tidewater.v1.GetNetworkResponse.condition:type_name -> tidewater.v1.Condition
 	3,  // 22: tidewater.v1.GetNetworkResponse.attested:type_name -> tidewater.v1.Block
 	3,  // 23: tidewater.v1.GetNetworkResponse.final:type_name -> tidewater.v1.Block
-	38, // 24: tidewater.v1.GetNetworkResponse.catch_up:type_name -> tidewater.v1.CatchUp
-	41, // 25: tidewater.v1.ListEvidenceResponse.evidence:type_name -> tidewater.v1.Evidence
-	5,  // 26: tidewater.v1.Acknowledgement.RejectionsEntry.value:type_name -> tidewater.v1.FieldError
-	7,  // 27: tidewater.v1.DeskService.Submit:input_type -> tidewater.v1.SubmitRequest
-	9,  // 28: tidewater.v1.DeskService.Settle:input_type -> tidewater.v1.SettleRequest
-	14, // 29: tidewater.v1.DeskService.GetStatus:input_type -> tidewater.v1.GetStatusRequest
-	16, // 30: tidewater.v1.DeskService.GetAuthorisation:input_type -> tidewater.v1.GetAuthorisationRequest
-	18, // 31: tidewater.v1.DeskService.GetAdmission:input_type -> tidewater.v1.GetAdmissionRequest
-	20, // 32: tidewater.v1.DeskService.WatchOutcomes:input_type -> tidewater.v1.WatchOutcomesRequest
-	22, // 33: tidewater.v1.DeskService.ListPositions:input_type -> tidewater.v1.ListPositionsRequest
-	25, // 34: tidewater.v1.DeskService.ListOpenTrades:input_type -> tidewater.v1.ListOpenTradesRequest
-	28, // 35: tidewater.v1.DeskService.ListBlocks:input_type -> tidewater.v1.ListBlocksRequest
-	31, // 36: tidewater.v1.DeskService.ListHandovers:input_type -> tidewater.v1.ListHandoversRequest
-	34, // 37: tidewater.v1.DeskService.WatchBlocks:input_type -> tidewater.v1.WatchBlocksRequest
-	36, // 38: tidewater.v1.DeskService.GetNetwork:input_type -> tidewater.v1.GetNetworkRequest
-	39, // 39: tidewater.v1.DeskService.ListEvidence:input_type -> tidewater.v1.ListEvidenceRequest
-	43, // 40: tidewater.v1.DeskService.GetGovernance:input_type -> tidewater.v1.GetGovernanceRequest
-	8,  // 41: tidewater.v1.DeskService.Submit:output_type -> tidewater.v1.SubmitResponse
-	10, // 42: tidewater.v1.DeskService.Settle:output_type -> tidewater.v1.SettleResponse
-	15, // 43: tidewater.v1.DeskService.GetStatus:output_type -> tidewater.v1.GetStatusResponse
-	17, // 44: tidewater.v1.DeskService.GetAuthorisation:output_type -> tidewater.v1.GetAuthorisationResponse
-	19, // 45: tidewater.v1.DeskService.GetAdmission:output_type -> tidewater.v1.GetAdmissionResponse
-	21, // 46: tidewater.v1.DeskService.WatchOutcomes:output_type -> tidewater.v1.WatchOutcomesResponse
-	23, // 47: tidewater.v1.DeskService.ListPositions:output_type -> tidewater.v1.ListPositionsResponse
-	26, // 48: tidewater.v1.DeskService.ListOpenTrades:output_type -> tidewater.v1.ListOpenTradesResponse
-	29, // 49: tidewater.v1.DeskService.ListBlocks:output_type -> tidewater.v1.ListBlocksResponse
-	32, // 50: tidewater.v1.DeskService.ListHandovers:output_type -> tidewater.v1.ListHandoversResponse
-	35, // 51: tidewater.v1.DeskService.WatchBlocks:output_type -> tidewater.v1.WatchBlocksResponse
-	37, // 52: tidewater.v1.DeskService.GetNetwork:output_type -> tidewater.v1.GetNetworkResponse
-	40, // 53: tidewater.v1.DeskService.ListEvidence:output_type -> tidewater.v1.ListEvidenceResponse
-	44, // 54: tidewater.v1.DeskService.GetGovernance:output_type -> tidewater.v1.GetGovernanceResponse
-	41, // [41:55] is the sub-list for method output_type
-	27, // [27:41] is the sub-list for method input_type
-	27, // [27:27] is the sub-list for extension type_name
-	27, // [27:27] is the sub-list for extension extendee
-	0,  // [0:27] is the sub-list for field type_name
+	39, // 24: tidewater.v1.GetNetworkResponse.catch_up:type_name -> tidewater.v1.CatchUp
+	38, // 25: tidewater.v1.GetNetworkResponse.proposal:type_name -> tidewater.v1.Proposal
+	42, // 26: tidewater.v1.ListEvidenceResponse.evidence:type_name -> tidewater.v1.Evidence
+	5,  // 27: tidewater.v1.Acknowledgement.RejectionsEntry.value:type_name -> tidewater.v1.FieldError
+	7,  // 28: tidewater.v1.DeskService.Submit:input_type -> tidewater.v1.SubmitRequest
+	9,  // 29: tidewater.v1.DeskService.Settle:input_type -> tidewater.v1.SettleRequest
+	14, // 30: tidewater.v1.DeskService.GetStatus:input_type -> tidewater.v1.GetStatusRequest
+	16, // 31: tidewater.v1.DeskService.GetAuthorisation:input_type -> tidewater.v1.GetAuthorisationRequest
+	18, // 32: tidewater.v1.DeskService.GetAdmission:input_type -> tidewater.v1.GetAdmissionRequest
+	20, // 33: tidewater.v1.DeskService.WatchOutcomes:input_type -> tidewater.v1.WatchOutcomesRequest
+	22, // 34: tidewater.v1.DeskService.ListPositions:input_type -> tidewater.v1.ListPositionsRequest
+	25, // 35: tidewater.v1.DeskService.ListOpenTrades:input_type -> tidewater.v1.ListOpenTradesRequest
+	28, // 36: tidewater.v1.DeskService.ListBlocks:input_type -> tidewater.v1.ListBlocksRequest
+	31, // 37: tidewater.v1.DeskService.ListHandovers:input_type -> tidewater.v1.ListHandoversRequest
+	34, // 38: tidewater.v1.DeskService.WatchBlocks:input_type -> tidewater.v1.WatchBlocksRequest
+	36, // 39: tidewater.v1.DeskService.GetNetwork:input_type -> tidewater.v1.GetNetworkRequest
+	40, // 40: tidewater.v1.DeskService.ListEvidence:input_type -> tidewater.v1.ListEvidenceRequest
+	44, // 41: tidewater.v1.DeskService.GetGovernance:input_type -> tidewater.v1.GetGovernanceRequest
+	8,  // 42: tidewater.v1.DeskService.Submit:output_type -> tidewater.v1.SubmitResponse
+	10, // 43: tidewater.v1.DeskService.Settle:output_type -> tidewater.v1.SettleResponse
+	15, // 44: tidewater.v1.DeskService.GetStatus:output_type -> tidewater.v1.GetStatusResponse
+	17, // 45: tidewater.v1.DeskService.GetAuthorisation:output_type -> tidewater.v1.GetAuthorisationResponse
+	19, // 46: tidewater.v1.DeskService.GetAdmission:output_type -> tidewater.v1.GetAdmissionResponse
+	21, // 47: tidewater.v1.DeskService.WatchOutcomes:output_type -> tidewater.v1.WatchOutcomesResponse
+	23, // 48: tidewater.v1.DeskService.ListPositions:output_type -> tidewater.v1.ListPositionsResponse
+	26, // 49: tidewater.v1.DeskService.ListOpenTrades:output_type -> tidewater.v1.ListOpenTradesResponse
+	29, // 50: tidewater.v1.DeskService.ListBlocks:output_type -> tidewater.v1.ListBlocksResponse
+	32, // 51: tidewater.v1.DeskService.ListHandovers:output_type -> tidewater.v1.ListHandoversResponse
+	35, // 52: tidewater.v1.DeskService.WatchBlocks:output_type -> tidewater.v1.WatchBlocksResponse
+	37, // 53: tidewater.v1.DeskService.GetNetwork:output_type -> tidewater.v1.GetNetworkResponse
+	41, // 54: tidewater.v1.DeskService.ListEvidence:output_type -> tidewater.v1.ListEvidenceResponse
+	45, // 55: tidewater.v1.DeskService.GetGovernance:output_type -> tidewater.v1.GetGovernanceResponse
+	42, // [42:56] is the sub-list for method output_type
+	28, // [28:42] is the sub-list for method input_type
+	28, // [28:28] is the sub-list for extension type_name
+	28, // [28:28] is the sub-list for extension extendee
+	0,  // [0:28] is the sub-list for field type_name
 }
 
 func init() { file_tidewater_v1_desk_proto_init() }
@@ -3005,7 +3168,7 @@ func file_tidewater_v1_desk_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tidewater_v1_desk_proto_rawDesc), len(file_tidewater_v1_desk_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   40,
+			NumMessages:   41,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -92,7 +92,7 @@ func (d *desks) issue(most int) {
 		return
 	}
 	var lot []*order
-	for _, body := range d.source.Block(most, epoch.Add(d.now+promisedWait).UnixMilli(), d.keyVersions()) {
+	for _, body := range d.source.Block(most, dawn.Add(d.now+promisedWait).UnixMilli(), d.keyVersions()) {
 		if in, err := instruction.DecodeBody(body); err == nil {
 			lot = append(lot, &order{Instruction: in, issuedAfter: d.judge.highest})
 		}

@@ -1,6 +1,7 @@
 package whole
 
 import (
+	"crypto/ed25519"
 	"slices"
 	"time"
 
@@ -121,6 +122,12 @@ func (p *process) Keep(peers []stake.Index) {
 		p.dial(to)
 	}
 }
+
+// Update implements engine.Transport.
+func (p *process) Update(peer.Directory) {}
+
+// Ask implements engine.Transport.
+func (p *process) Ask(string, ed25519.PrivateKey, []byte) {}
 
 // Ban implements engine.Transport. Nobody here lies, so nobody deserves it.
 func (p *process) Ban(other stake.Index, reason string) {

@@ -4,10 +4,14 @@ import (
 	"encoding/binary"
 	"fmt"
 	"log/slog"
+	"slices"
 	"time"
 
+	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
 	"github.com/tidewater-clearing/tidewater/internal/validator/engine"
 	"github.com/tidewater-clearing/tidewater/internal/validator/job"
+	"github.com/tidewater-clearing/tidewater/internal/validator/replica"
+	"github.com/tidewater-clearing/tidewater/internal/validator/roster"
 )
 
 const (
@@ -71,7 +75,7 @@ func (m *machine) start() {
 func (p *process) config() engine.Config {
 	w := p.world
 	config := engine.Config{
-		Network: w.network, Self: p.index, Signer: &p.votes,
+		History: w.founded.Fork(), ReadKeys: p.readKeys, Self: roster.Nobody, Versions: replica.Released(), Founders: w.founders(),
 		Files: p.disk, Data: dataDirectory, Opening: openingPath, Store: p.storeOptions, Limits: w.limits,
 		Transport: p, Jobs: p, Audience: p, WrapHost: w.judge.watch, Log: slog.New(slog.DiscardHandler),
 	}
@@ -83,6 +87,21 @@ func (p *process) config() engine.Config {
 		config.Log = slog.New(logHandler{p})
 	}
 	return config
+}
+
+func (p *process) readKeys() ([]roster.Key, error) {
+	keys := slices.Clone(p.keys)
+	for index, key := range keys {
+		keys[index].Signer = watchedSigner{key.Signer, &p.votes}
+	}
+	return keys, nil
+}
+
+func (w *world) founders() (addresses []epoch.Addresses) {
+	for _, m := range w.machines[:len(w.network.Genesis.Validators)] {
+		addresses = append(addresses, epoch.Addresses{Peer: m.address})
+	}
+	return addresses
 }
 
 // end stops a process dead, wherever it is.

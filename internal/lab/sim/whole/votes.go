@@ -16,7 +16,7 @@ import (
 // markSize is how much of a signature tells it from all others.
 const markSize = 8
 
-// A voteWatch holds a process's vote key, and sees to it that no vote leaves before all that it
+// A voteWatch watches a process's vote keys, and sees to it that no vote leaves before all that it
 // promises is on disk. It knows no message's format: it looks for the signature's own bytes,
 // and for those of any sum that it has gone into, in everything that the process sends or reports.
 type voteWatch struct {
@@ -31,9 +31,13 @@ type signedVote struct {
 	marks     [][]byte
 }
 
-// Sign implements chain.Signer.
-func (v *voteWatch) Sign(message []byte) bls.Signature {
-	signature := v.signer.Sign(message)
+type watchedSigner struct {
+	chain.Signer
+	watch *voteWatch
+}
+
+func (s watchedSigner) Sign(message []byte) bls.Signature {
+	v, signature := s.watch, s.Signer.Sign(message)
 	statement, isVote := v.world.statementOf(message)
 	if isVote && consensus.IsRecorded(statement.Kind) {
 		mark := slices.Clone(signature[:markSize])
@@ -46,10 +50,26 @@ func (v *voteWatch) Sign(message []byte) bls.Signature {
 func (w *world) statementOf(message []byte) (chain.Statement, bool) {
 	size := len(chain.Statement{}.Append(nil))
 	statement := chain.ReadStatement(wire.NewReader(message[max(0, len(message)-size):]))
-	return statement, bytes.Equal(w.network.Message(statement), message)
+	return statement, len(message) == len(w.network.Message(statement)) && bytes.HasPrefix(message, []byte("tidewater/vote"))
 }
 
-// watchedKeys tell the running process's watch of every sum that it makes.
+// watchedScheme tells the running process's watch of every sum that it makes.
+type watchedScheme struct {
+	chain.Scheme
+	world *world
+}
+
+func (s watchedScheme) Keys(public []bls.PublicKey, second map[uint32]bls.PublicKey) (chain.Keys, error) {
+	keys, err := s.Scheme.Keys(public, second)
+	return watchedKeys{keys, s.world}, err
+}
+
+func (s watchedScheme) Join(a, b bls.Signature) bls.Signature {
+	sum := s.Scheme.Join(a, b)
+	s.world.current.votes.added([]bls.Signature{a, b}, sum[:])
+	return sum
+}
+
 type watchedKeys struct {
 	chain.Keys
 	world *world
@@ -75,12 +95,18 @@ func watchedNetwork(file *genesis.File, scheme chain.Scheme, w *world) (*chain.N
 
 func (k watchedKeys) Add(signatures []bls.Signature) (bls.Sum, bool) {
 	sum, ok := k.Keys.Add(signatures)
-	for _, vote := range k.world.current.votes.unsaved {
-		if slices.ContainsFunc(signatures, func(added bls.Signature) bool { return bytes.HasPrefix(added[:], vote.marks[0]) }) {
+	k.world.current.votes.added(signatures, sum[:])
+	return sum, ok
+}
+
+func (v *voteWatch) added(signatures []bls.Signature, sum []byte) {
+	for _, vote := range v.unsaved {
+		if slices.ContainsFunc(signatures, func(added bls.Signature) bool {
+			return slices.ContainsFunc(vote.marks, func(mark []byte) bool { return bytes.HasPrefix(added[:], mark) })
+		}) {
 			vote.marks = append(vote.marks, slices.Clone(sum[:markSize]))
 		}
 	}
-	return sum, ok
 }
 
 // checkLeaving is given everything that leaves the process.

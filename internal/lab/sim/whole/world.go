@@ -23,10 +23,12 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/lab/sim/standin"
 	"github.com/tidewater-clearing/tidewater/internal/must"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
 	"github.com/tidewater-clearing/tidewater/internal/validator/ledger"
 	"github.com/tidewater-clearing/tidewater/internal/validator/ledger/ledgertest"
 	"github.com/tidewater-clearing/tidewater/internal/validator/ledger/naive"
+	"github.com/tidewater-clearing/tidewater/internal/validator/roster"
 	"github.com/tidewater-clearing/tidewater/internal/validator/store"
 	"github.com/tidewater-clearing/tidewater/internal/validator/store/disk"
 )
@@ -37,14 +39,16 @@ const (
 	realVoteSignaturesEvery = 1000
 )
 
-// epoch is when every simulated chain starts.
-var epoch = time.UnixMilli(1_800_000_000_000)
+// dawn is when every simulated chain starts.
+var dawn = time.UnixMilli(1_800_000_000_000)
 
 type world struct {
 	Options
 	agenda
-	random  *rand.Rand
-	network *chain.Network
+	random *rand.Rand
+	// history has every change that anyone has found final, and network is its first. Validators start from forks of founded.
+	history, founded *epoch.History
+	network          *chain.Network
 	// opening is the file of opening positions.
 	opening []byte
 	limits  ledger.Limits
@@ -65,11 +69,13 @@ type world struct {
 
 // A machine outlives the processes that run on it.
 type machine struct {
-	world  *world
-	index  stake.Index
-	signer chain.Signer
-	relay  bool
-	region int
+	world *world
+	index stake.Index
+	// keys are in its home directory, which no fault touches.
+	keys    []roster.Key
+	address string
+	relay   bool
+	region  int
 	// skew is how wrong its clock is.
 	skew time.Duration
 	// side is its side of a partition. Side 0 reaches everyone.
@@ -106,17 +112,20 @@ const (
 
 func newWorld(options Options, seed uint64) (*world, error) {
 	w := &world{Options: options, random: rand.New(rand.NewPCG(seed, 2)), realSignatures: seed%realDeskSignaturesEvery == 0}
-	file := &genesis.File{Name: fmt.Sprint("seed ", seed), Time: uint64(epoch.UnixMilli()), Parameters: w.drawParameters()}
+	file := &genesis.File{Name: fmt.Sprint("seed ", seed), Time: uint64(dawn.UnixMilli()), Parameters: w.drawParameters()}
 	holdings := w.found(file)
 	// Each founder starts with 15 positions.
 	w.limits = ledger.Limits{Members: ledgertest.Founders + 1, Assets: pick(w.random, 4, 8), Positions: pick(w.random, 15, 16, 17, 100), Accounts: 6, Unsolicited: 16, KeyVersions: 3, Open: 2, Work: 4096}
 	signers, scheme := standin.Enrol(file, w.drawStakes(), seed, seed%realVoteSignaturesEvery == realVoteSignaturesEvery-1)
 	var err error
-	if w.network, err = watchedNetwork(file, w.meter.Scheme(scheme), w); err != nil {
+	if w.founded, err = epoch.NewHistory(file, watchedScheme{w.meter.Scheme(scheme), w}); err != nil {
 		return nil, err
 	}
-	for index, signer := range signers {
-		w.addMachine(stake.Index(index), signer)
+	w.history = w.founded.Fork()
+	w.network = w.history.First()
+	for index, validator := range file.Validators {
+		// The simulated network compares only the public halves of network keys.
+		w.addMachine(stake.Index(index), roster.Key{Vote: validator.VoteKey, Signer: signers[index], Network: bytes.Repeat(validator.NetworkKey[:], 2)})
 	}
 	w.drawExposures()
 	w.judge, w.desks = newJudge(w, holdings), newDesks(w)
@@ -158,9 +167,9 @@ func (w *world) drawStakes() []uint64 {
 	return stakes
 }
 
-func (w *world) addMachine(index stake.Index, signer chain.Signer) {
+func (w *world) addMachine(index stake.Index, key roster.Key) {
 	m := &machine{
-		world: w, index: index, signer: signer, relay: w.network.IsRelay(index), region: w.random.IntN(regions),
+		world: w, index: index, keys: []roster.Key{key}, address: fmt.Sprint("v", len(w.machines)), relay: w.network.IsRelay(index), region: w.random.IntN(regions),
 		skew: w.upTo(200 * time.Millisecond), processors: 1 + w.random.IntN(4), usualSlowness: pick(w.random, 1.0, 3, 10),
 		disk:         w.newDrive(),
 		storeOptions: store.Options{Archive: true, SegmentSize: pick[int64](w.random, 4<<10, 16<<10, 64<<10), RefTableEntries: pick(w.random, 16, 64, 256)},
@@ -192,9 +201,9 @@ func (w *world) drawExposures() {
 	}
 }
 
-func (m *machine) String() string { return fmt.Sprint("v", m.index) }
+func (m *machine) String() string { return m.address }
 
-func (m *machine) clock() time.Time { return epoch.Add(m.world.now + m.skew) }
+func (m *machine) clock() time.Time { return dawn.Add(m.world.now + m.skew) }
 
 // runUntil runs until a condition holds, the limit has passed or a promise is
 // broken, and reports whether the condition holds.

@@ -51,7 +51,7 @@ func Start(test testing.TB, count int, setup func(self stake.Index, transport *p
 		must.Succeed(n.test, err)
 		self := stake.Index(i)
 		peers[i] = peer.Peer{Keys: []genesis.Key{genesis.Key(public)}, Addresses: []string{listener.Addr().String()}, Relay: true}
-		n.Configs = append(n.Configs, peer.Config{Self: self, Directory: peer.Directory{Key: private, Peers: peers}, Listener: listener, Shaper: shaper{n, self}})
+		n.Configs = append(n.Configs, peer.Config{Directory: peer.Directory{Self: self, Key: private, Peers: peers}, Listener: listener, Shaper: shaper{n, self}})
 	}
 	for i := range peers {
 		n.run(stake.Index(i))
@@ -98,8 +98,7 @@ func (n *Network) SetDelay(delay time.Duration) {
 }
 
 func (n *Network) run(validator stake.Index) {
-	transport, err := peer.New(n.Configs[validator])
-	must.Succeed(n.test, err)
+	transport := peer.New(n.Configs[validator])
 	n.setup(validator, transport)
 	ctx, cancel := context.WithCancel(context.Background())
 	result := make(chan error, 1)

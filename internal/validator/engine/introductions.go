@@ -1,0 +1,118 @@
+package engine
+
+import (
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
+	"github.com/tidewater-clearing/tidewater/internal/validator/job"
+	"github.com/tidewater-clearing/tidewater/internal/validator/roster"
+	"github.com/tidewater-clearing/tidewater/internal/validator/timer"
+)
+
+// Consensus learns of changes from its peers. But a newcomer has no peers yet, and those of a validator that
+// was away may all have retired, or replaced their keys. It can't tell that from a stall or a broken network.
+// So for as long as it sees no progress it also asks around for an introduction, which needs no link.
+
+// The timers.
+const (
+	// askPause is the wait between questions while no peer has answered. Nearly always one has before the first.
+	askPause = 1500 * time.Millisecond
+	// stalledAskPause is longer, because in a true stall every validator asks, and each question takes a handshake.
+	stalledAskPause = 6 * time.Second
+)
+
+type introductions struct {
+	random *rand.Rand
+	// askAt is zero while there is no need to ask.
+	askAt time.Time
+	asked int
+}
+
+// askIfLost asks one of the relays that it knows of, which are the likeliest to be running,
+// and one of all the validators, which are the likeliest to include one that is still there.
+func (e *Engine) askIfLost(now time.Time) {
+	in, pause := &e.introductions, askPause
+	switch {
+	case e.idle || !e.core.Connected || e.config.Founders == nil:
+	case e.core.Stalled:
+		pause = stalledAskPause
+	default:
+		in.askAt = time.Time{}
+		return
+	}
+	if in.askAt.IsZero() {
+		in.askAt = now.Add(askPause)
+	}
+	if !timer.HasPassed(in.askAt, now) {
+		return
+	}
+	in.askAt, in.asked = now.Add(pause), in.asked+1
+	if join := e.config.Join; len(join) > 0 {
+		e.ask(join[in.asked%len(join)])
+	}
+	for _, other := range []stake.Index{e.roster.Relays[in.random.IntN(len(e.roster.Relays))], stake.Index(in.random.IntN(e.roster.Len()))} {
+		if addresses := e.roster.Addresses(other); other != e.self {
+			e.ask(addresses[in.asked%len(addresses)].Peer)
+		}
+	}
+}
+
+func (e *Engine) ask(address string) {
+	question := roster.Question{Latest: e.roster.Latest.Number, WantsAddresses: e.takesAddressesFrom(address)}
+	if e.roster.Proposed != nil {
+		question.Pending = e.roster.Proposed.ID
+	}
+	key := e.roster.Shown(e.self, e.keys)
+	if int(e.self) >= e.roster.Len() { // It doesn't know which of its keys the chain has named.
+		key = e.keys[e.introductions.random.IntN(len(e.keys))].Network
+	}
+	if address != "" {
+		e.config.Transport.Ask(address, key, question.Append(nil))
+	}
+}
+
+// takesAddressesFrom trusts only those that the operator named. Addresses prove nothing, and false ones would cut it off.
+func (e *Engine) takesAddressesFrom(address string) bool {
+	return e.config.Founders == nil && slices.Contains(e.config.Join, address)
+}
+
+// Introduced takes the answer to a question of Transport.Ask. Checking it may be slow,
+// but a validator that has to ask has no votes to keep waiting.
+func (e *Engine) Introduced(now time.Time, address string, answer []byte) {
+	if e.halted() {
+		return
+	}
+	e.now = now
+	defer e.settle(now)
+	introduction, err := roster.DecodeIntroduction(answer)
+	if err == nil && introduction.Newest != nil && introduction.Newest.Header().Height < max(e.core.Final, e.told.height) {
+		introduction.Newest = nil
+	}
+	if err == nil {
+		err = introduction.Check(e.config.History)
+	}
+	if err != nil {
+		e.config.Log.Warn("an introduction is of no use", "from", address, "error", err)
+		return
+	}
+	e.hearOf(introduction.Newest)
+	e.stale = true
+	if founders := introduction.Addresses; e.takesAddressesFrom(address) && len(founders) == len(e.network.Genesis.Validators) {
+		e.config.Founders, e.roster = founders, e.roster.WithFounders(founders)
+		e.applyRoster(now)
+		files, data := e.config.Files, e.config.Data
+		jobs{e}.Start(job.Job{Lane: job.Record, Cost: syncCost, Work: func() error { return roster.WriteFounders(files, data, founders) }})
+	}
+}
+
+// Introduce answers another validator's question. It is safe for concurrent use.
+func (e *Engine) Introduce(question []byte) []byte {
+	asked, err := roster.DecodeQuestion(question)
+	if err != nil {
+		return nil
+	}
+	status := e.Status()
+	return status.Roster.Introduce(asked, status.Newest.Finality).Append(nil)
+}

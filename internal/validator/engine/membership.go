@@ -1,0 +1,189 @@
+package engine
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
+	"github.com/tidewater-clearing/tidewater/internal/validator/job"
+	"github.com/tidewater-clearing/tidewater/internal/validator/roster"
+)
+
+// membership is what a validator knows of its place among the others.
+type membership struct {
+	self      stake.Index
+	roster    *roster.Roster
+	handovers *roster.Handovers
+	// told is the newest final block that it has heard of from elsewhere than consensus.
+	told told
+	// idle is set while nobody would talk to it: before it has been added, and after it has retired.
+	idle bool
+
+	keys    []roster.Key
+	signers chain.Signers
+	// lacksKey is set while the table has a key for it that it doesn't hold.
+	lacksKey, readingKeys bool
+}
+
+type told struct {
+	height     uint64
+	electorate chain.Electorate
+	// change is the number of the one that was pending then, or 0.
+	change uint32
+}
+
+// A MovedError ends an engine whose validator turns out to have another index than it was opened with. That
+// happens only to one that is not in the table as far as it knew. Open another engine, with this as Config.Self.
+type MovedError struct{ Self stake.Index }
+
+func (m *MovedError) Error() string { return fmt.Sprintf("these are the keys of validator %d", m.Self) }
+
+func (e *Engine) openMembership() (err error) {
+	c := &e.config
+	if e.handovers, err = roster.OpenHandovers(c.Files, c.Data, c.History, c.Log); err != nil {
+		return err
+	}
+	if err := c.Versions.Check(c.History.Latest().Version); err != nil {
+		return err
+	}
+	keys, err := c.ReadKeys()
+	if err != nil {
+		return err
+	}
+	e.signers = chain.Signers{}
+	e.takeKeys(keys)
+	if c.Founders == nil {
+		c.Founders = roster.ReadFounders(c.Files, c.Data)
+	}
+	e.roster, e.self = roster.New(c.History, c.Founders), c.Self
+	if listed, found := e.roster.Identify(keys); found {
+		e.self = listed
+	}
+	return nil
+}
+
+// takeKeys never forgets one, so that an operator may destroy an old key's file a little too soon.
+func (e *Engine) takeKeys(keys []roster.Key) (news bool) {
+	for _, key := range keys {
+		if !slices.ContainsFunc(e.keys, func(held roster.Key) bool { return held.Network.Equal(key.Network) && held.Vote == key.Vote }) {
+			e.keys, e.signers[key.Vote], news = append(e.keys, key), key.Signer, true
+		}
+	}
+	return news
+}
+
+// hearOf takes a block that is final, and whose pending change the history knows if there is one.
+func (e *Engine) hearOf(proof *chain.Finality) {
+	if proof == nil || proof.Header().Height < e.told.height {
+		return
+	}
+	e.told = told{height: proof.Header().Height, electorate: proof.Header().Electorate}
+	if change, known := e.config.History.Change(proof.Results().Change); known {
+		e.told.change = change.Number
+	}
+}
+
+// nextRoster goes by whichever is newer, consensus or what the validator has been told.
+func (e *Engine) nextRoster() *roster.Roster {
+	proposed := e.told.change
+	if e.core.Final > e.told.height {
+		proposed = 0
+	}
+	if peers := e.core.Peers; peers != nil && peers.Electorate.IsJoint() && e.core.Sealed >= e.told.height {
+		proposed = max(proposed, peers.Electorate.Epoch())
+	}
+	return e.roster.Next(max(e.final.Electorate, e.told.electorate), proposed)
+}
+
+// followRoster passes on to every part whatever has changed about who is who.
+func (e *Engine) followRoster(now time.Time) {
+	next := e.nextRoster()
+	if next == e.roster {
+		return
+	}
+	if next.Latest != e.roster.Latest {
+		e.handedOver(now, next)
+	}
+	if next.Proposed != nil && next.Proposed != e.roster.Proposed {
+		e.config.Log.Info("a change is proposed", "change", next.Proposed.Number, "version", next.Proposed.Version, "supported", e.config.Versions.Supports(next.Proposed.Version))
+	}
+	e.roster = next
+	e.applyRoster(now)
+}
+
+func (e *Engine) handedOver(now time.Time, next *roster.Roster) {
+	e.config.Log.Info("handed over", "epoch", next.Latest.Number, "version", next.Latest.Version, "stake", next.Latest.Table().Of(e.self))
+	if err := e.handovers.Resume(); err != nil {
+		e.stop(err)
+	}
+	e.stale = true
+	e.save(now, nil) // Consensus asks for that too, but not while it is idle.
+	if err := e.config.Versions.Check(next.Latest.Version); err != nil {
+		e.afterSaves(now, func(time.Time) { e.stop(err) })
+	}
+}
+
+func (e *Engine) applyRoster(now time.Time) {
+	if listed, found := e.roster.Identify(e.keys); found && listed != e.self {
+		e.afterSaves(now, func(time.Time) { e.stop(&MovedError{listed}) })
+	}
+	wasIdle := e.idle
+	e.idle, e.lacksKey = !e.roster.Admits(e.self), e.roster.Lacks(e.self, e.keys)
+	if e.idle && !wasIdle {
+		e.config.Log.Warn(e.whyIdle())
+	}
+	e.stale = e.stale || wasIdle
+	e.config.Transport.Update(e.roster.Directory(e.self, e.keys))
+	e.keepLinks()
+	e.lookForKeys()
+	if e.relay != nil {
+		e.relay.followRoster(now)
+	}
+}
+
+func (e *Engine) whyIdle() string {
+	if int(e.self) >= len(e.roster.Latest.Validators) {
+		return "this validator is not in the table, as far as it knows; it is waiting for the operators to add it"
+	}
+	if e.roster.Latest.Validators[e.self].Convicted {
+		return "this validator has lost its stake for breaking a signing rule, and does not vote"
+	}
+	return "this validator has retired: it has no stake, and does not vote"
+}
+
+func (e *Engine) keepLinks() {
+	switch {
+	case e.idle:
+		e.config.Transport.Keep(nil)
+	case e.relay != nil:
+		e.config.Transport.Keep(slices.Concat(e.roster.Relays, e.core.Uplinks))
+	default:
+		e.config.Transport.Keep(e.core.Uplinks)
+	}
+}
+
+// lookForKeys reads the keyring again if a key is lacking. Its operator adds a key before telling the
+// chain of it, so the first look usually finds it. If not, each final block brings another.
+func (e *Engine) lookForKeys() {
+	if !e.lacksKey || e.readingKeys {
+		return
+	}
+	e.readingKeys = true
+	var keys []roster.Key
+	var err error
+	jobs{e}.Start(job.Job{Lane: job.Serve, Cost: syncCost, Work: func() error {
+		keys, err = e.config.ReadKeys()
+		return nil // It can go on with those that it has.
+	}, Done: func(now time.Time) {
+		e.readingKeys = false
+		if err != nil {
+			e.config.Log.Warn("can't read the keyring", "error", err)
+		} else if e.takeKeys(keys) {
+			e.config.Log.Info("found a new key")
+			e.stale = true
+			e.applyRoster(now)
+		}
+	}})
+}

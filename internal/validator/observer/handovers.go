@@ -1,0 +1,103 @@
+package observer
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net/http"
+
+	"connectrpc.com/connect"
+
+	"github.com/tidewater-clearing/tidewater/genesis"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/access"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
+	"github.com/tidewater-clearing/tidewater/internal/validator/ledger"
+	v1 "github.com/tidewater-clearing/tidewater/proto/tidewater/v1"
+	"github.com/tidewater-clearing/tidewater/proto/tidewater/v1/tidewaterv1connect"
+)
+
+// fetchHandovers takes those that the observer lacks from whoever answers at an address. They prove
+// themselves, and the validator there may have a key that only they can vouch for.
+func (o *Observer) fetchHandovers(ctx context.Context, address string) error {
+	ctx, cancel := context.WithTimeout(ctx, handoverTime)
+	defer cancel()
+	history := o.config.History
+	desk := tidewaterv1connect.NewDeskServiceClient(newCaller(func(genesis.Key) error { return nil }), address,
+		connect.WithReadMaxBytes(maxMessageBytes), connect.WithAcceptCompression("gzip", nil, nil))
+	for {
+		had := history.Latest()
+		page, err := desk.ListHandovers(ctx, &v1.ListHandoversRequest{AfterEpoch: had.Number})
+		if err != nil {
+			return err
+		}
+		for _, listed := range page.Handovers {
+			handover, err := epoch.DecodeHandover(listed.GetProof())
+			if err == nil {
+				err = history.Extend(handover)
+			}
+			if err != nil {
+				return err
+			}
+		}
+		if !page.More || history.Latest() == had {
+			return nil
+		}
+	}
+}
+
+func newCaller(accept func(genesis.Key) error) *http.Client {
+	return &http.Client{Transport: &http.Transport{
+		TLSClientConfig: access.KeyTLS(accept), TLSHandshakeTimeout: greetingTime, DisableKeepAlives: true, DisableCompression: true,
+	}}
+}
+
+// lookForRelays is for when a relay has failed twice. It may have become a leaf or replaced its key, and
+// then says so itself. If it is gone for good, any other validator can say who has taken its place.
+func (o *Observer) lookForRelays(ctx context.Context, failed *relay) error {
+	known := o.relays.roster()
+	if o.fetchHandovers(ctx, failed.api) != nil {
+		if other := known.Addresses(stake.Index(rand.IntN(known.Len())))[0].API; other != "" {
+			_ = o.fetchHandovers(ctx, other) // Another is tried next time.
+		}
+	}
+	o.applying.Lock()
+	defer o.applying.Unlock()
+	return o.followRoster()
+}
+
+// followRoster saves any new handovers, and follows the relays that they name. The caller holds applying.
+func (o *Observer) followRoster() error {
+	if change := o.replica.Succession().Change; change != nil {
+		_ = o.config.History.Propose(change) // It fails if the change is done already.
+	}
+	o.relays.follow(o.replica.Final().Electorate)
+	return errors.Join(o.handovers.Resume(), o.handovers.Save())
+}
+
+// checkElectorate holds the handovers to the ledger. They show what a quorum signed, and
+// only the ledger shows that the operators' amendments were executed, and not withdrawn.
+func (o *Observer) checkElectorate(block *wholeBlock) error {
+	parent, succession := o.replica.Final(), o.replica.Succession()
+	if block.Electorate != parent.ChildElectorate() {
+		return fmt.Errorf("it was voted on by %v, and its parent names %v", block.Electorate, parent.ChildElectorate())
+	}
+	voters, err := o.network.For(block.Electorate)
+	if err == nil && !chain.IsClosing(block.Height) && voters.Epoch != inForce(succession).ID {
+		return fmt.Errorf("it was voted on by %v, which is not the ledger's", block.Electorate)
+	}
+	return err
+}
+
+// inForce returns the newest epoch that votes on the next block of transfers.
+func inForce(succession *ledger.Succession) *epoch.Epoch {
+	if succession.Started {
+		return succession.Next
+	}
+	return succession.Epoch
+}
+
+// parameters are those of the observer's final block.
+func (o *Observer) parameters() *genesis.Parameters { return &o.replica.Succession().Epoch.Parameters }

@@ -1,0 +1,49 @@
+package replica
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
+)
+
+// Rules are what one version of the protocol does its own way.
+type Rules struct {
+	// AlsoCovers, if not nil, returns more of a block for the running hash of the state to cover.
+	AlsoCovers func(*chain.Header) []byte
+}
+
+// Versions are the protocol versions that a build supports. A block is executed under the
+// version of its epoch, so a build must keep the rules of every version whose blocks it may replay.
+type Versions map[uint32]Rules
+
+// Released returns those that this source supports.
+func Released() Versions { return Versions{1: {}} }
+
+// Supports reports whether a version is among them.
+func (v Versions) Supports(version uint32) bool {
+	_, found := v[version]
+	return found
+}
+
+// List returns them in order.
+func (v Versions) List() []uint32 { return slices.Sorted(maps.Keys(v)) }
+
+// Check returns an UnsupportedError unless a version is among them.
+func (v Versions) Check(version uint32) error {
+	if v.Supports(version) {
+		return nil
+	}
+	return &UnsupportedError{version, v.List()}
+}
+
+// An UnsupportedError means that the chain has moved to a version that this build can't follow. Nothing is wrong with its data.
+type UnsupportedError struct {
+	Version   uint32
+	Supported []uint32
+}
+
+func (e *UnsupportedError) Error() string {
+	return fmt.Sprintf("the chain has moved to protocol version %d, and this build supports only %v: run a newer build on the same data", e.Version, e.Supported)
+}

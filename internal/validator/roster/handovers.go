@@ -1,0 +1,103 @@
+package roster
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"math"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
+	"github.com/tidewater-clearing/tidewater/internal/validator/store/disk"
+	"github.com/tidewater-clearing/tidewater/internal/validator/store/record"
+)
+
+// HandoverDirectory is inside the data directory.
+const HandoverDirectory = "handovers"
+
+// Handovers keeps a history's handovers on disk for ever. Nothing can be verified without them, and they
+// can't be made again once everybody has lost one. So every node keeps them all, each in a file of its own.
+type Handovers struct {
+	files     disk.FS
+	directory string
+	history   *epoch.History
+
+	// saved is the epoch up to which they are all on disk.
+	saved uint32
+	// stranded are sound, and wait for an earlier one that is damaged to be fetched again.
+	stranded []*epoch.Handover
+}
+
+// OpenHandovers extends a history with those that are on disk.
+func OpenHandovers(files disk.FS, data string, history *epoch.History, log *slog.Logger) (*Handovers, error) {
+	h := &Handovers{files: files, directory: filepath.Join(data, HandoverDirectory), history: history}
+	if err := files.MakeDirectory(h.directory); err != nil {
+		return nil, err
+	}
+	names, err := files.List(h.directory)
+	if err != nil {
+		return nil, err
+	}
+	for _, name := range slices.DeleteFunc(names, func(name string) bool { return strings.HasSuffix(name, disk.UnfinishedSuffix) }) {
+		path := filepath.Join(h.directory, name)
+		switch handover, err := readHandover(files, path); {
+		case errors.Is(err, record.ErrCorrupt):
+			log.Warn("a handover is damaged, and will be fetched again", "file", path)
+		case err != nil:
+			return nil, fmt.Errorf("%s has been left as it is: %w", path, err)
+		default:
+			h.stranded = append(h.stranded, handover)
+		}
+	}
+	if err := h.Resume(); err != nil {
+		return nil, err
+	}
+	h.saved = history.Latest().Number
+	// A killed process may have left a rename unsynced, and we are about to rely on it.
+	return h, files.SyncDirectory(h.directory)
+}
+
+func readHandover(files disk.FS, path string) (*epoch.Handover, error) {
+	contents, err := disk.ReadFile(files, path)
+	if err == nil {
+		contents, err = record.CheckPage(contents, 0)
+	}
+	if err != nil {
+		return nil, err
+	}
+	handover, err := epoch.DecodeHandover(contents)
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", record.ErrUnusable, err)
+	}
+	return handover, nil
+}
+
+// Save writes those that the history has gained, and returns once they are on disk. Calls may not overlap.
+func (h *Handovers) Save() error {
+	for _, next := range h.history.Handovers(h.saved, math.MaxInt) {
+		if err := disk.WriteFile(h.files, h.path(next), record.AppendChecksum(next.Append(nil), 0, 0)); err != nil {
+			return err
+		}
+		h.saved = next.Change.Number
+	}
+	return nil
+}
+
+// Resume extends the history with the stranded ones that it now has the base of. It may overlap with Save.
+func (h *Handovers) Resume() error {
+	for ; len(h.stranded) > 0; h.stranded = h.stranded[1:] {
+		err := h.history.Extend(h.stranded[0])
+		if errors.Is(err, epoch.ErrOtherBase) {
+			return nil
+		} else if err != nil {
+			return fmt.Errorf("%s has been left as it is: %w: %w", h.path(h.stranded[0]), record.ErrUnusable, err)
+		}
+	}
+	return nil
+}
+
+func (h *Handovers) path(handover *epoch.Handover) string {
+	return filepath.Join(h.directory, fmt.Sprintf("%010d", handover.Change.Number))
+}

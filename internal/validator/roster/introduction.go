@@ -1,0 +1,122 @@
+package roster
+
+import (
+	"encoding/binary"
+	"errors"
+
+	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/wire"
+)
+
+const (
+	// fullIntroduction is the size at which an introduction takes no more handovers. The rest of it fits
+	// in what is left of the 8 MiB that package peer carries.
+	fullIntroduction = 1 << 20
+	maxHandovers     = 256
+)
+
+// A Question says what the asker of an introduction has.
+type Question struct {
+	// Latest is the number of its latest epoch, and Pending the change that it knows to be proposed, if any.
+	Latest  uint32
+	Pending chain.Hash
+	// WantsAddresses is set if it lacks the founders' addresses.
+	WantsAddresses bool
+}
+
+// Append appends the question's encoding.
+func (q Question) Append(out []byte) []byte {
+	return wire.AppendBool(append(binary.BigEndian.AppendUint32(out, q.Latest), q.Pending[:]...), q.WantsAddresses)
+}
+
+// DecodeQuestion reads what Append wrote.
+func DecodeQuestion(data []byte) (Question, error) {
+	r := wire.NewReader(data)
+	q := Question{r.Uint32(), chain.ReadHash(r), r.Bool()}
+	return q, r.Finish()
+}
+
+// An Introduction brings a node up to date about who the validators are. All of it but the addresses proves itself.
+type Introduction struct {
+	Handovers []*epoch.Handover
+	// Newest proves its giver's newest block final. It is nil if there is none, or if there are more handovers to come.
+	Newest *chain.Finality
+	// Change is the one that Newest names as pending, unless the asker has it.
+	Change    *epoch.Change
+	Addresses []epoch.Addresses
+}
+
+// Introduce answers a question. The proof of the newest final block may be nil.
+func (r *Roster) Introduce(q Question, newest *chain.Finality) (i Introduction) {
+	if q.WantsAddresses {
+		i.Addresses = r.founders
+	}
+	size := 0
+	for _, handover := range r.history.Handovers(q.Latest, maxHandovers) {
+		i.Handovers, size = append(i.Handovers, handover), size+len(handover.Append(nil))
+		if size >= fullIntroduction || len(i.Handovers) == maxHandovers {
+			return i
+		}
+	}
+	i.Newest = newest
+	if newest != nil && newest.Results().Change != q.Pending {
+		i.Change, _ = r.history.Change(newest.Results().Change)
+	}
+	return i
+}
+
+// Check verifies an introduction, and extends a history with as much of it as is sound. It may take seconds.
+func (i Introduction) Check(history *epoch.History) error {
+	for _, handover := range i.Handovers {
+		if err := history.Extend(handover); err != nil {
+			return err
+		}
+	}
+	if i.Newest == nil {
+		return nil
+	}
+	if err := i.Newest.Verify(history.Current()); err != nil {
+		return err
+	}
+	switch {
+	case i.Change == nil || i.Change.Number <= history.Latest().Number:
+		return nil
+	case i.Change.Hash() != i.Newest.Results().Change:
+		return errors.New("the change is not the one that is proposed")
+	}
+	return history.Propose(i.Change)
+}
+
+// Append appends the introduction's encoding.
+func (i Introduction) Append(out []byte) []byte {
+	out = binary.AppendUvarint(out, uint64(len(i.Handovers)))
+	for _, handover := range i.Handovers {
+		out = handover.Append(out)
+	}
+	out = wire.AppendBool(out, i.Newest != nil)
+	if i.Newest != nil {
+		out = i.Newest.Append(out)
+	}
+	out = wire.AppendBool(out, i.Change != nil)
+	if i.Change != nil {
+		out = i.Change.Append(out)
+	}
+	return appendAddresses(out, i.Addresses)
+}
+
+// DecodeIntroduction reads what Append wrote.
+func DecodeIntroduction(data []byte) (i Introduction, err error) {
+	r := wire.NewReader(data)
+	for count := r.Count(maxHandovers); count > 0 && r.Err() == nil; count-- {
+		i.Handovers = append(i.Handovers, epoch.ReadHandover(r))
+	}
+	if r.Bool() {
+		i.Newest = chain.ReadFinality(r)
+	}
+	if r.Bool() {
+		i.Change = epoch.ReadChange(r)
+	}
+	i.Addresses = readAddresses(r)
+	return i, r.Finish()
+}

@@ -1,0 +1,290 @@
+// Package roster works out who is who while the stake table changes, and keeps what that is worked out from.
+//
+//	roster        which validators a node talks to, with which keys, and which of them keep a ledger
+//	handovers     the proofs of all past changes, on disk
+//	introduction  how a node that nobody will talk to yet learns of them
+//	founders      the addresses that the genesis lacks
+//
+// Nothing here decides a vote. A roster that is out of date costs time and no more.
+package roster
+
+import (
+	"cmp"
+	"crypto/ed25519"
+	"math"
+	"slices"
+	"strings"
+
+	"github.com/tidewater-clearing/tidewater/genesis"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/bls"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
+	"github.com/tidewater-clearing/tidewater/internal/validator/peer"
+)
+
+// Nobody is the index of a newcomer that no change has named yet.
+const Nobody = stake.Index(stake.MaxValidators)
+
+// A Key is one of a validator's secrets.
+type Key struct {
+	Vote    bls.PublicKey
+	Signer  chain.Signer
+	Network ed25519.PrivateKey
+}
+
+// An Outlook is the epochs that matter to a node at one moment.
+//
+// Validators don't all hear of a change at once. So whoever is to join is let in as soon as the change is
+// proposed, and whoever is to leave is kept until the new table has made a block final by itself. Any two
+// validators that are within a few heights of each other then agree that they should talk.
+type Outlook struct {
+	// Latest is the last that was handed over to. The others may be nil.
+	Outgoing, Latest, Proposed *epoch.Epoch
+}
+
+// epochs has the most authoritative first.
+func (o Outlook) epochs() []*epoch.Epoch {
+	return slices.DeleteFunc([]*epoch.Epoch{o.Latest, o.Proposed, o.Outgoing}, func(e *epoch.Epoch) bool { return e == nil })
+}
+
+// Identify finds the validator that one of the keys belongs to.
+func (o Outlook) Identify(keys []Key) (stake.Index, bool) {
+	for _, each := range o.epochs() {
+		for index := range each.Validators {
+			if find(keys, &each.Validators[index]) != nil {
+				return stake.Index(index), true
+			}
+		}
+	}
+	return Nobody, false
+}
+
+// find returns the secret of a row's network key, or nil.
+func find(keys []Key, entry *epoch.Validator) ed25519.PrivateKey {
+	for _, key := range keys {
+		if genesis.Key(key.Network[ed25519.SeedSize:]) == entry.NetworkKey {
+			return key.Network
+		}
+	}
+	return nil
+}
+
+// Shown returns the network key that a validator should show, which is the new one from the handover on.
+func (o Outlook) Shown(self stake.Index, keys []Key) ed25519.PrivateKey {
+	for _, entry := range o.entries(self) {
+		if key := find(keys, entry); key != nil {
+			return key
+		}
+	}
+	return keys[len(keys)-1].Network
+}
+
+// Lacks reports whether the latest or the proposed table has a key for a validator that is not among these.
+func (o Outlook) Lacks(self stake.Index, keys []Key) bool {
+	o.Outgoing = nil
+	return slices.ContainsFunc(o.entries(self), func(entry *epoch.Validator) bool {
+		return find(keys, entry) == nil || !slices.ContainsFunc(keys, func(key Key) bool { return key.Vote == entry.VoteKey })
+	})
+}
+
+func (o Outlook) entries(validator stake.Index) (entries []*epoch.Validator) {
+	for _, each := range o.epochs() {
+		if int(validator) < len(each.Validators) {
+			entries = append(entries, &each.Validators[validator])
+		}
+	}
+	return entries
+}
+
+// HasKey reports whether a network key is a validator's in any of the epochs.
+func (o Outlook) HasKey(validator stake.Index, key genesis.Key) bool {
+	return slices.ContainsFunc(o.entries(validator), func(entry *epoch.Validator) bool { return entry.NetworkKey == key })
+}
+
+// HasStake reports whether a validator has stake in any of the epochs.
+func (o Outlook) HasStake(validator stake.Index) bool {
+	return slices.ContainsFunc(o.entries(validator), func(entry *epoch.Validator) bool { return entry.Stake > 0 })
+}
+
+// A Roster is what follows from an outlook. It never changes.
+type Roster struct {
+	Outlook
+	// Relays are those of any of its epochs. They keep a ledger, and get each other's batches.
+	Relays []stake.Index
+
+	history  *epoch.History
+	relays   stake.Set
+	founders []epoch.Addresses
+	past
+}
+
+// past is what the handovers say, up to the latest epoch.
+type past struct {
+	// before is the number of the epoch before the latest.
+	before uint32
+	// veterans have had stake.
+	veterans stake.Set
+	// named are all the network keys that there have been, and length is that of the table.
+	named  []namedKey
+	length stake.Index
+}
+
+type namedKey struct {
+	key       genesis.Key
+	validator stake.Index
+}
+
+// New returns the roster of a node that knows of no final block. The genesis has
+// no addresses, so the founders' are given apart. They may be missing.
+func New(history *epoch.History, founders []epoch.Addresses) *Roster {
+	r := &Roster{history: history, founders: founders}
+	for _, validator := range history.First().Genesis.Validators {
+		r.add(validator.NetworkKey, validator.Stake)
+	}
+	return r.Next(0, 0)
+}
+
+// Next returns the roster of a node that has seen a block of that electorate become final, and knows the change of
+// that number to be proposed, if it is above the latest epoch's. If nothing has changed, that is this very roster.
+func (r *Roster) Next(final chain.Electorate, proposed uint32) *Roster {
+	outlook, passed := Outlook{Latest: r.history.Latest()}, r.past
+	if outlook.Latest != r.Latest {
+		passed = r.follow()
+	}
+	if final < chain.Alone(outlook.Latest.Number) {
+		outlook.Outgoing, _ = r.history.Epoch(passed.before)
+	}
+	if proposed > outlook.Latest.Number {
+		outlook.Proposed, _ = r.history.Epoch(proposed)
+	}
+	if outlook == r.Outlook {
+		return r
+	}
+	next := &Roster{Outlook: outlook, history: r.history, founders: r.founders, past: passed}
+	next.addRelays(chain.Alone(outlook.Latest.Number))
+	if outlook.Outgoing != nil {
+		next.addRelays(chain.Jointly(outlook.Latest.Number))
+	}
+	if outlook.Proposed != nil {
+		next.addRelays(chain.Jointly(proposed))
+	}
+	return next
+}
+
+// follow reads the handovers that the history has gained.
+func (r *Roster) follow() past {
+	p, last := r.past, uint32(0)
+	p.veterans, p.named = slices.Clone(p.veterans), slices.Clip(p.named)
+	if r.Latest != nil {
+		last = r.Latest.Number
+	}
+	for _, handover := range r.history.Handovers(last, math.MaxInt) {
+		p.before, last = last, handover.Change.Number
+		for _, amendment := range handover.Change.Amendments {
+			p.amend(amendment.Terms)
+		}
+	}
+	return p
+}
+
+func (p *past) amend(terms epoch.Terms) {
+	switch terms := terms.(type) {
+	case *epoch.RotateKeys:
+		p.named = append(p.named, namedKey{terms.NetworkKey, terms.Validator})
+	case *epoch.SetStakes:
+		for _, newcomer := range terms.Newcomers {
+			p.add(newcomer.NetworkKey, newcomer.Stake)
+		}
+		for _, set := range terms.Stakes {
+			if set.Amount > 0 {
+				p.veterans.Add(set.Validator)
+			}
+		}
+	}
+}
+
+func (p *past) add(key genesis.Key, amount uint64) {
+	if amount > 0 {
+		p.veterans.Add(p.length)
+	}
+	p.named, p.length = append(p.named, namedKey{key, p.length}), p.length+1
+}
+
+func (r *Roster) addRelays(electorate chain.Electorate) {
+	network, _ := r.history.Network(electorate) // Can't fail: the history has its epochs.
+	for _, relay := range network.Relays() {
+		if !r.relays.Has(relay) {
+			r.relays.Add(relay)
+			r.Relays = append(r.Relays, relay)
+		}
+	}
+}
+
+// IsRelay reports whether a validator is among Relays.
+func (r *Roster) IsRelay(validator stake.Index) bool { return r.relays.Has(validator) }
+
+// Admits reports whether a validator gets links. One that has yet to be given stake does, so that it can be
+// running by then. One that has lost its stake does not, since that is how operators shut a validator out.
+func (r *Roster) Admits(validator stake.Index) bool {
+	return r.HasStake(validator) || len(r.entries(validator)) > 0 && !r.veterans.Has(validator)
+}
+
+// Addresses returns where a validator may be found, the likeliest first. What the chain says overrides
+// the founders' list. As in that list, the API's is a URL.
+func (r *Roster) Addresses(validator stake.Index) (all []epoch.Addresses) {
+	var founded epoch.Addresses
+	if int(validator) < len(r.founders) {
+		founded = r.founders[validator]
+	}
+	for _, entry := range r.entries(validator) {
+		given := entry.Addresses
+		if given.API != "" {
+			given.API = "https://" + strings.TrimPrefix(given.API, "https://")
+		}
+		given = epoch.Addresses{Peer: cmp.Or(given.Peer, founded.Peer), API: cmp.Or(given.API, founded.API), Region: cmp.Or(given.Region, founded.Region)}
+		if !slices.Contains(all, given) {
+			all = append(all, given)
+		}
+	}
+	return all
+}
+
+// Len returns the number of validators in any of its epochs.
+func (r *Roster) Len() int { return len(cmp.Or(r.Proposed, r.Latest).Validators) }
+
+// Near returns the validators of one's own region.
+func (r *Roster) Near(self stake.Index) (near stake.Set) {
+	own := r.Addresses(self)
+	for other := range stake.Index(r.Len()) {
+		if len(own) > 0 && own[0].Region != "" && r.Addresses(other)[0].Region == own[0].Region {
+			near.Add(other)
+		}
+	}
+	return near
+}
+
+// Directory returns the roster as a validator's transport needs it.
+func (r *Roster) Directory(self stake.Index, keys []Key) peer.Directory {
+	d := peer.Directory{Self: self, Key: r.Shown(self, keys), Peers: make([]peer.Peer, r.Len()), Former: map[genesis.Key]stake.Index{}}
+	for index := range d.Peers {
+		validator, listed := stake.Index(index), &d.Peers[index]
+		for _, entry := range r.entries(validator) {
+			if r.Admits(validator) && !slices.Contains(listed.Keys, entry.NetworkKey) {
+				listed.Keys = append(listed.Keys, entry.NetworkKey)
+			}
+		}
+		for _, address := range r.Addresses(validator) {
+			if address.Peer != "" {
+				listed.Addresses = append(listed.Addresses, address.Peer)
+			}
+		}
+		listed.Relay = r.IsRelay(validator)
+	}
+	for _, named := range r.named {
+		if !slices.Contains(d.Peers[named.validator].Keys, named.key) {
+			d.Former[named.key] = named.validator
+		}
+	}
+	return d
+}
