@@ -31,6 +31,7 @@ var layers = [][]string{
 	{"internal/lab/audit"},
 	{"internal/lab/bench/record"},
 	{"internal/lab/sim"},
+	{"internal/lab/next"},
 	{"internal/validator/node", "internal/validator/config", "internal/validator/founding"},
 	{"internal/validator/observer"},
 	{"internal/validator/engine"},

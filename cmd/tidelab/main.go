@@ -6,7 +6,9 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/tidewater-clearing/tidewater/internal/cli"
+	"github.com/tidewater-clearing/tidewater/internal/devnet"
 	"github.com/tidewater-clearing/tidewater/internal/lab/misbehaviour"
+	"github.com/tidewater-clearing/tidewater/internal/lab/next"
 )
 
 func main() {
@@ -19,8 +21,8 @@ docs/bench.md describes workloads and their results.`,
 	}
 	cli.AddGroup(root, "On real processes:", newWorkloadCommand(), newBenchCommand(), newReportCommand(), newAuditCommand())
 	cli.AddGroup(root, "In the simulator:", newSimCommand())
-	devnet := &cobra.Command{Use: "devnet", Hidden: true}
-	devnet.AddCommand(cli.NewValidatorCommand(misbehaviour.Corrupt))
-	root.AddCommand(devnet)
+	children := &cobra.Command{Use: "devnet", Hidden: true}
+	children.AddCommand(cli.NewValidatorCommand(devnet.Rig{Corrupt: misbehaviour.Corrupt, Upgraded: next.Versions()}))
+	root.AddCommand(children)
 	cli.Run(root)
 }

@@ -10,10 +10,12 @@ import (
 
 	"github.com/tidewater-clearing/tidewater/internal/lab/sim"
 	"github.com/tidewater-clearing/tidewater/internal/lab/sim/whole"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 )
 
 func newWholeCommand() *cobra.Command {
 	var seeds seedRange
+	var changes bool
 	command := &cobra.Command{
 		Use:   "whole",
 		Short: "Run whole validators, ledger and disk included, through random faults",
@@ -23,7 +25,7 @@ func newWholeCommand() *cobra.Command {
 		Example: "  tidelab sim whole --seeds 20000\n  tidelab sim whole --seed 42 --messages",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) (err error) {
-			options := whole.Options{Messages: seeds.messages}
+			options := whole.Options{Changes: changes, Messages: seeds.messages}
 			if options.Trace, err = seeds.trace(command); err != nil {
 				return err
 			}
@@ -35,6 +37,7 @@ func newWholeCommand() *cobra.Command {
 		},
 	}
 	seeds.addFlags(command, 1000)
+	command.Flags().BoolVar(&changes, "changes", true, "change stakes, validators, keys, parameters and the version during the faults")
 	return command
 }
 
@@ -47,8 +50,23 @@ func reportWhole(out io.Writer, first uint64, results []whole.Result) {
 	}
 	fmt.Fprintf(out, "%d seeds, no promise broken: %d final heights, %d receipts verified, and up to %d heights in a row without a seal.\n",
 		len(results), heights, receipts, unsealed)
+	reportChanges(out, results)
 	reportSpread(out, "Every validator voted again after", first, recoveries)
 	reportSpread(out, "With up to 30% of stake away, a run's longest wait was", first, outageWaits)
+}
+
+func reportChanges(out io.Writer, results []whole.Result) {
+	var handovers, roleChanges, upgrades, slept int
+	for _, result := range results {
+		handovers, roleChanges, slept = handovers+result.Handovers, roleChanges+result.RoleChanges, max(slept, result.SleptThrough)
+		if result.Version > chain.FirstVersion {
+			upgrades++
+		}
+	}
+	if handovers > 0 {
+		fmt.Fprintf(out, "%d handovers, %d changes between leaf and relay, and %d new versions. A validator slept through up to %d handovers.\n",
+			handovers, roleChanges, upgrades, slept)
+	}
 }
 
 // reportSpread takes a time for each seed, which is zero for one that didn't measure it.

@@ -49,7 +49,7 @@ While it runs, it reads commands from standard input:
 	table.Add(flags)
 	flags.StringVar(&workloadDir, "workload", "", "take the validators, members and opening positions from this workload instead")
 	network.Add(flags)
-	command.AddCommand(cli.NewValidatorCommand(nil))
+	command.AddCommand(cli.NewValidatorCommand(devnet.Rig{}))
 	return command
 }
 

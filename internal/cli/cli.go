@@ -55,11 +55,11 @@ func PrintJSON(output io.Writer, value any) error {
 
 // NewValidatorCommand makes the hidden command "devnet validator". A devnet starts
 // each of its validators by running its own program with it.
-func NewValidatorCommand(corrupt devnet.Corrupter) *cobra.Command {
+func NewValidatorCommand(rig devnet.Rig) *cobra.Command {
 	return &cobra.Command{
 		Use: "validator HOME", Hidden: true, Args: cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
-			return devnet.RunValidator(command.Context(), arguments[0], command.InOrStdin(), command.OutOrStdout(), corrupt)
+			return devnet.RunValidator(command.Context(), arguments[0], command.InOrStdin(), command.OutOrStdout(), rig)
 		},
 	}
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/validator/config"
 	"github.com/tidewater-clearing/tidewater/internal/validator/node"
+	"github.com/tidewater-clearing/tidewater/internal/validator/replica"
 	"github.com/tidewater-clearing/tidewater/internal/validator/store/disk"
 )
 
@@ -31,10 +32,17 @@ type Plot struct {
 // A Corrupter makes a node follow a plot, which can change at any time, until ctx ends.
 type Corrupter func(ctx context.Context, wiring *node.Wiring, plot func() Plot)
 
+// A Rig is what a test program adds to the ordinary node.
+type Rig struct {
+	Corrupt Corrupter
+	// Upgraded are the versions that a validator supports after an upgrade.
+	Upgraded replica.Versions
+}
+
 // RunValidator is the child's side of a Validator. It runs the ordinary node,
 // in the conditions that arrive on control, until control is closed. It writes one
 // byte to news when it first votes.
-func RunValidator(ctx context.Context, dir string, control io.Reader, news io.Writer, corrupt Corrupter) error {
+func RunValidator(ctx context.Context, dir string, control io.Reader, news io.Writer, rig Rig) error {
 	home, err := config.Load(dir)
 	if err != nil {
 		return err
@@ -48,6 +56,9 @@ func RunValidator(ctx context.Context, dir string, control io.Reader, news io.Wr
 	world.apply(first)
 	options := node.Options{Home: home, FS: disk.OS{}, Shaper: &world, Now: world.now, Log: os.Stderr, OwnsProcess: true}
 	options.Voted = sync.OnceFunc(func() { news.Write([]byte{'\n'}) })
+	if first.Upgraded {
+		options.Versions = rig.Upgraded
+	}
 	if first.MayLosePower {
 		if options.FS, err = disk.Track(filepath.Join(dir, notesFile)); err != nil {
 			return err
@@ -55,8 +66,8 @@ func RunValidator(ctx context.Context, dir string, control io.Reader, news io.Wr
 	}
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
-	if first.MayMisbehave && corrupt != nil {
-		options.Rewire = func(wiring *node.Wiring) { corrupt(ctx, wiring, world.plot) }
+	if first.MayMisbehave && rig.Corrupt != nil {
+		options.Rewire = func(wiring *node.Wiring) { rig.Corrupt(ctx, wiring, world.plot) }
 	}
 	go func() {
 		defer stop()

@@ -267,7 +267,7 @@ var mutants = []mutant{
 	{"a restart clears the alarm", engine + "/alarm.go",
 		`return string(reason), err`, `return "", err`, []string{node}},
 	{"an observer takes a block's proof on trust", observer + "/stream.go",
-		`block.Verify(s.config.Network); err != nil`, `block.Verify(s.config.Network); false`, []string{observer}},
+		`block.Verify(s.network); err != nil`, `block.Verify(s.network); false`, []string{observer}},
 
 	// The API.
 	{"a token is good at any node", access + "/token.go",

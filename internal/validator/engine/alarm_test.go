@@ -24,7 +24,7 @@ func TestARatifiedBlockThatBeliesItsParentRaisesTheAlarm(t *testing.T) {
 		"other results": {chain.Header{Time: 1000, Results: chain.Results{State: chain.Hash{1}}}, true},
 	} {
 		c.Height, c.Parent = 3, parent.Hash()
-		r := &relay{engine: &Engine{config: Config{Log: slog.New(slog.DiscardHandler), Jobs: idle{}}, final: chain.FinalBlock{Block: parent}}}
+		r := &relay{engine: &Engine{config: Config{Log: slog.New(slog.DiscardHandler), Jobs: idle{}}}, final: chain.FinalBlock{Block: parent}}
 		r.executions = map[chain.Hash]*execution{c.Parent: {block: parent}}
 		r.branch, r.ratified = []link{{&chain.Block{Header: c.Header}, c.Hash()}}, 1
 		if r.checkBranch(); r.engine.halted() != c.halts {

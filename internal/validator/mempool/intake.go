@@ -206,7 +206,8 @@ func (p *Pool) finishLot(lot []*arrival, finalBefore uint64) {
 		}
 		p.hold(a.heldBatch)
 		p.save(a.heldBatch)
-		awaited = awaited || a.namedAt > p.chain.final
+		// A ratified block's batch that was dropped for an unknown key may have come again unasked.
+		awaited = awaited || a.namedAt > p.chain.final || a.stage == ordered
 	}
 	p.startChecks()
 	if awaited {

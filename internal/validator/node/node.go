@@ -89,7 +89,7 @@ func runValidator(ctx context.Context, options Options, self stake.Index) error 
 		}
 	}
 	n.assemble()
-	n.log.Info("started", "validator", n.self, "relay", n.keepsLedger(), "chain", n.network.ID, "epoch", n.history.Latest().Number,
+	n.log.Info("started", "version", release.Version(), "validator", n.self, "relay", n.keepsLedger(), "chain", n.network.ID, "epoch", n.history.Latest().Number,
 		"final", n.engine.Status().Final, "api", n.apiListener.Addr().String())
 	n.loop.start(n.engine)
 	if err := n.serve(ctx, n.transport.Run, n.watchEngine, n.serveDesks); err != nil {

@@ -24,6 +24,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/protocol/access"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain/chaintest"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
 	"github.com/tidewater-clearing/tidewater/internal/validator/api"
 	"github.com/tidewater-clearing/tidewater/internal/validator/engine"
 	"github.com/tidewater-clearing/tidewater/internal/validator/ledger"
@@ -129,7 +130,7 @@ func sending(messages ...*v1.FollowResponse) feed {
 func (w *world) start(feeds ...feed) (_ *observer.Observer, shown *atomic.Uint64, stop func()) {
 	shown = new(atomic.Uint64)
 	config := observer.Config{
-		Network: w.Network.Network, Key: ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)), Files: w.files, Data: "data", Opening: "opening",
+		History: w.History.Fork(), Versions: replica.Released(), Key: ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)), Files: w.files, Data: "data", Opening: "opening",
 		Permit:    func() (access.Permit, error) { return access.Permit{}, nil },
 		Finalized: func(final engine.Final) { shown.Store(final.Height) }, Log: slog.New(slog.NewTextHandler(w.t.Output(), nil)),
 	}
@@ -139,7 +140,7 @@ func (w *world) start(feeds ...feed) (_ *observer.Observer, shown *atomic.Uint64
 		server := &http.Server{Handler: handler, ErrorLog: slog.NewLogLogger(slog.DiscardHandler, slog.LevelError)}
 		go server.Serve(listener)
 		w.t.Cleanup(func() { server.Close() })
-		config.APIs = append(config.APIs, "https://"+listener.Addr().String())
+		config.Founders = append(config.Founders, epoch.Addresses{API: "https://" + listener.Addr().String()})
 	}
 	o := must.Get(observer.Open(config))
 	ctx, cancel := context.WithCancel(context.Background())

@@ -47,7 +47,7 @@ func (w *world) audit() {
 
 // checkPositions compares a relay's with the naive ledger's. It may be a few empty heights behind.
 func (w *world) checkPositions(m *machine) {
-	if m.process == nil {
+	if m.process == nil || m.process.engine.Replica() == nil {
 		return // It has just found damage, and is starting again.
 	}
 	for _, member := range ledgertest.Members {
@@ -65,7 +65,7 @@ func (w *world) askAgain(m *machine, needed uint64, owed map[*machine][]*order) 
 	if len(owed[m]) == 0 {
 		return nil
 	}
-	if p == nil || p.engine.Status().Final < needed {
+	if p == nil || p.engine.Status().Final < needed || p.engine.Replica() == nil {
 		return fmt.Errorf("%v is not at height %d", m, needed)
 	}
 	owed[m] = slices.DeleteFunc(owed[m], func(o *order) bool {

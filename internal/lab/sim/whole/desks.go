@@ -1,6 +1,7 @@
 package whole
 
 import (
+	"crypto/ed25519"
 	"errors"
 	"fmt"
 	"slices"
@@ -47,6 +48,8 @@ type order struct {
 	instruction.Instruction
 	encoded  []byte
 	signedAt time.Duration
+	// ownKey signs a petition.
+	ownKey ed25519.PrivateKey
 	// issuedAfter was the highest final height when it was issued.
 	issuedAfter uint64
 	// askedOf are the processes that will send its receipt.
@@ -64,7 +67,7 @@ type answer struct {
 func (o *order) String() string { return fmt.Sprintf("%v %q of member %d", o.Kind, o.Ref, o.Sender()) }
 
 // isTransfer tells the instructions whose wait is promised. Operators' may lose their authority on the way, and get no outcome.
-func (o *order) isTransfer() bool { return !o.Kind.ByOperators() }
+func (o *order) isTransfer() bool { return !o.Kind.ByOperators() && o.Amendment == "" }
 
 func newDesks(w *world) desks {
 	return desks{world: w, source: ledgertest.NewSource(w.random.Uint64()), signed: map[string]bool{}}
@@ -97,6 +100,10 @@ func (d *desks) issue(most int) {
 			lot = append(lot, &order{Instruction: in, issuedAfter: d.judge.highest})
 		}
 	}
+	d.take(lot)
+}
+
+func (d *desks) take(lot []*order) {
 	d.pending = append(d.pending, lot...)
 	d.send(lot, d.random.IntN(len(d.relays)))
 }
@@ -129,7 +136,7 @@ func (d *desks) send(lot []*order, turn int) {
 
 // submit does what the API does with a submission.
 func (d *desks) submit(p *process, now time.Time, lot []*order) {
-	if status := p.engine.Status(); status.Condition == engine.CatchingUp {
+	if status := p.engine.Status(); status.Condition == engine.CatchingUp || !status.Serving {
 		return
 	}
 	var encoded, fresh [][]byte
@@ -157,7 +164,7 @@ func (d *desks) rejected(p *process, o *order, objection error) {
 	switch {
 	case errors.Is(objection, instruction.ErrBadSignature):
 		d.fail("%v rejects %v: %v", p, o, objection)
-	case o.Kind.ByOperators() || isStranger(o.Sender()) || isStranger(o.From.Member) || isStranger(o.To.Member):
+	case !o.isTransfer() || isStranger(o.Sender()) || isStranger(o.From.Member) || isStranger(o.To.Member):
 		d.finish(o)
 	}
 }

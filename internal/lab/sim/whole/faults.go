@@ -243,8 +243,7 @@ type withheld struct {
 }
 
 type withheldPacket struct {
-	from *machine
-	to   stake.Index
+	from, to stake.Index
 	packet
 }
 
@@ -262,7 +261,7 @@ func (h *withheld) takes(from *process, to stake.Index, sent packet) bool {
 		!slices.ContainsFunc(h.marks, func(mark []byte) bool { return bytes.Contains(sent.payload, mark) }) {
 		return false
 	}
-	h.packets = append(h.packets[max(0, len(h.packets)-maxWithheld):], withheldPacket{from.machine, to, sent})
+	h.packets = append(h.packets[max(0, len(h.packets)-maxWithheld):], withheldPacket{from.directory.Self, to, sent})
 	return true
 }
 
@@ -273,8 +272,8 @@ func withholdSeals(w *world) func() {
 	return func() {
 		w.withheld.active--
 		for _, late := range w.withheld.packets {
-			if p := w.machines[late.to].process; p != nil {
-				p.receive(late.from.index, late.packet)
+			if m := w.machineOf(late.to); m != nil && m.process != nil {
+				m.process.receive(late.from, late.packet)
 			}
 		}
 		w.withheld.packets = nil

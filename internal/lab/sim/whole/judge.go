@@ -23,12 +23,14 @@ type judge struct {
 	// polls has every statement that was signed and free to leave, by height.
 	polls map[uint64][]*poll
 	// attested and final are what anyone has reported so, by height. Highest is the highest final height.
-	attested map[uint64][]chain.Header
-	final    map[uint64]chain.Header
-	highest  uint64
-	// reports has an entry for each machine.
-	reports         []reports
-	longestUnsealed int
+	attested                             map[uint64][]chain.Header
+	final                                map[uint64]chain.Header
+	highest                              uint64
+	longestUnsealed                      int
+	handovers, roleChanges, longestSleep int
+	// newest is the highest electorate that anyone has signed for, and alarms are told of each new statement.
+	newest chain.Electorate
+	alarms []func(chain.Statement)
 
 	// ledger has executed the final chain up to the last height of leaves, which starts with the origin's.
 	ledger *naive.Ledger
@@ -49,10 +51,12 @@ type reports struct {
 }
 
 func newJudge(w *world, holdings []naive.Holding) judge {
+	ledger := naive.New(w.network.Genesis, holdings, naive.Limits(w.limits))
+	ledger.Agenda.Scheme = w.history.Scheme()
 	return judge{
 		world: w, blocks: map[chain.Hash]*chain.Block{}, polls: map[uint64][]*poll{},
 		attested: map[uint64][]chain.Header{}, final: map[uint64]chain.Header{0: w.network.Origin.Header},
-		reports: make([]reports, len(w.machines)), ledger: naive.New(w.network.Genesis, holdings, naive.Limits(w.limits)), leaves: make([][]naive.Leaf, 1),
+		ledger: ledger, leaves: make([][]naive.Leaf, 1),
 	}
 }
 
@@ -73,13 +77,14 @@ func (h watchedHost) Holds(block *chain.Block) chain.Holding {
 // excuse one whose signing record was restored from a backup: it counts as faulty.
 func (j *judge) signed(p *process, statement chain.Statement) {
 	var own *poll
+	self := p.directory.Self
 	for height := statement.Height - 1; height <= statement.Height+1; height++ {
 		for _, earlier := range j.polls[height] {
 			if earlier.statement == statement {
 				own = earlier
 			}
 			rule, broken := chain.Breach(earlier.statement, statement)
-			if broken && earlier.signers.Has(p.index) && !p.rolledBack {
+			if broken && earlier.signers.Has(self) && !p.rolledBack {
 				j.fail("%v broke the %s rule: %v and %v", p, rule, earlier.statement, statement)
 			}
 		}
@@ -88,31 +93,39 @@ func (j *judge) signed(p *process, statement chain.Statement) {
 		own = &poll{statement: statement}
 		j.polls[statement.Height] = append(j.polls[statement.Height], own)
 		j.note("%v is the first to sign %v", p, statement)
+		j.newest = max(j.newest, statement.Electorate)
+		for _, alarm := range j.alarms {
+			alarm(statement)
+		}
 	}
-	own.signers.Add(p.index)
+	own.signers.Add(self)
 	j.longestUnsealed = max(j.longestUnsealed, int(statement.Height)-int(j.highest)-2)
 }
 
 // isAttested reports whether a quorum has attested or sealed this very block.
-func (j *judge) isAttested(header chain.Header) bool {
+func (j *judge) isAttested(p *process, header chain.Header) bool {
 	var signers stake.Set
 	for _, poll := range j.polls[header.Height] {
 		if poll.statement.Kind.Attests() && poll.statement.Block == header.Hash() {
 			signers.AddAll(poll.signers)
 		}
 	}
-	var weight uint64
-	for signer := range signers.All() {
-		weight += j.network.Table.Of(signer)
+	isQuorum := func(table *stake.Table) bool {
+		var weight uint64
+		for signer := range signers.All() {
+			weight += table.Of(signer)
+		}
+		return weight >= stake.Quorum(table.Total())
 	}
-	return weight >= stake.Quorum(j.network.Table.Total())
+	old, next := j.electorate(p, header.Electorate).Table.Columns()
+	return isQuorum(old) && isQuorum(next)
 }
 
 // Attested implements engine.Audience.
 func (p *process) Attested(header chain.Header) {
 	j := &p.world.judge
 	p.votes.releaseSaved()
-	if !j.isAttested(header) {
+	if !j.isAttested(p, header) {
 		j.fail("%v reports %d.%d attested without a quorum of saved votes", p, header.Height, header.Iteration)
 	}
 	if !slices.Contains(j.attested[header.Height], header) {
@@ -139,10 +152,10 @@ func (p *process) Finalized(final engine.Final) {
 		j.fail("%v announces height %d after %d", p, final.Height, p.told)
 	}
 	p.told = final.Height
-	j.reports[p.index].announced = max(j.reports[p.index].announced, final.Height)
+	p.reports.announced = max(p.reports.announced, final.Height)
 	j.checkProof(p, final.Finality)
 	j.recordFinal(p, final.Header)
-	if p.relay {
+	if p.engine.Replica() != nil {
 		j.execute(p)
 		j.desks.collect(p)
 	}
@@ -157,7 +170,7 @@ func (p *process) Timed(engine.Step, time.Duration) {}
 // checkProof is the judge's own work, which the process isn't charged for.
 func (j *judge) checkProof(p *process, proof *chain.Finality) {
 	spent := j.meter.Spent
-	if err := proof.Verify(j.network); err != nil {
+	if err := proof.Verify(j.electorate(p, proof.Latest().Electorate)); err != nil {
 		j.fail("%v calls height %d final with a wrong proof: %v", p, proof.Header().Height, err)
 	}
 	j.meter.Spent = spent
@@ -191,7 +204,7 @@ func (j *judge) execute(p *process) {
 			return // It has pruned or skipped that height. An archive will come by.
 		}
 		j.recordFinal(p, outcomes.Final.Header)
-		j.ledger = j.ledger.After(int64(outcomes.Final.Time), j.bodiesOf(p, outcomes.Final.Block))
+		j.ledger = j.ledger.Before(outcomes.Final.Starts(), outcomes.Final.Retires()).After(int64(outcomes.Final.Time), j.bodiesOf(p, outcomes.Final.Block))
 		leaves := j.ledger.Leaves
 		j.leaves = append(j.leaves, leaves)
 		if len(leaves) > 0 {
@@ -200,6 +213,9 @@ func (j *judge) execute(p *process) {
 		same := len(leaves) == outcomes.Len()
 		for index := 0; same && index < len(leaves); index++ {
 			same = leaves[index] == leafOf(&outcomes.Excerpt, index)
+		}
+		if next := j.ledger.Agenda.Next; next != nil {
+			same = same && next.ID == outcomes.Final.Finality.Results().Change
 		}
 		if !same {
 			j.fail("%v and the naive ledger differ in the outcomes of height %d", p, height)
@@ -234,7 +250,8 @@ func (j *judge) bodiesOf(p *process, block *chain.Block) (bodies [][]byte) {
 
 // observe checks a validator's status after each of its events.
 func (j *judge) observe(p *process) {
-	status, reported := p.engine.Status(), &j.reports[p.index].inStatus
+	j.learn(p)
+	status, reported := p.engine.Status(), &p.reports.inStatus
 	switch {
 	case status.Alarm != "":
 		j.fail("%v raises an alarm: %s", p, status.Alarm)
@@ -248,23 +265,23 @@ func (j *judge) observe(p *process) {
 
 // opened checks that a sound disk has kept all that was announced from it.
 func (j *judge) opened(p *process) {
-	if final, announced := p.engine.Status().Final, j.reports[p.index].announced; final < announced && !p.harmed {
+	if final, announced := p.engine.Status().Final, p.reports.announced; final < announced && !p.harmed {
 		j.fail("%v starts at height %d on a sound disk, and had announced height %d", p, final, announced)
 	}
 }
 
 // forgive is for a validator whose disk or signing record has been taken from it.
-func (j *judge) forgive(m *machine) { j.reports[m.index].announced = 0 }
+func (j *judge) forgive(m *machine) { m.reports.announced = 0 }
 
 // exited allows a validator to stop only for a disk that is full, or was damaged. It must then start again.
 func (j *judge) exited(p *process, err error) {
-	if !errors.Is(err, syscall.ENOSPC) && !p.harmed {
+	if !errors.Is(err, syscall.ENOSPC) && !p.harmed && !j.isOutdated(p, err) {
 		j.fail("%v stops: %v", p, err)
 	}
 }
 
 func (j *judge) banned(p *process, other *machine, reason string) {
-	if !other.rolledBack {
+	if other == nil || !other.rolledBack {
 		j.fail("%v bans honest %v: %s", p, other, reason)
 	}
 }

@@ -1,10 +1,11 @@
 package whole
 
 import (
-	"crypto/ed25519"
+	"cmp"
 	"slices"
 	"time"
 
+	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
 	"github.com/tidewater-clearing/tidewater/internal/validator/overlay/health"
 	"github.com/tidewater-clearing/tidewater/internal/validator/peer"
@@ -44,7 +45,11 @@ type weather struct {
 // A link is one process's end of its connection to a peer.
 type link struct {
 	// remote is the process at the other end, which may have died. It is nil without a connection.
-	remote         *process
+	remote *process
+	// key is the one that it showed, and as is the index that it has for this process.
+	key            genesis.Key
+	as             stake.Index
+	failedDials    int
 	kept, dialling bool
 	// down is what the engine was last told.
 	down        bool
@@ -74,7 +79,7 @@ func (p *process) Send(to stake.Index, channel peer.Channel, payload []byte) boo
 	if len(payload) > channel.MaxPayload() {
 		w.fail("%v sends %d bytes on the %v channel", p, len(payload), channel)
 	}
-	if to == p.index || w.now < p.links[to].bannedUntil {
+	if to == p.directory.Self || w.now < p.links[to].bannedUntil {
 		return false
 	}
 	p.votes.checkLeaving(payload)
@@ -94,15 +99,15 @@ func (p *process) Send(to stake.Index, channel peer.Channel, payload []byte) boo
 
 func (p *process) transmit(to stake.Index, sent packet) {
 	w, l := p.world, &p.links[to]
-	remote := l.remote
+	remote, as := l.remote, l.as
 	if !w.reaches(p.machine, remote.machine) || w.chance(w.weather.loss) {
 		return
 	}
 	arrival := max(sent.sentAt, w.now) + w.trip(p.machine, remote.machine) + w.upTo(w.weather.jitter)
 	l.lastArrival[sent.channel] = max(arrival, l.lastArrival[sent.channel]) + perByte*time.Duration(len(sent.payload))
 	w.at(l.lastArrival[sent.channel], func() {
-		if remote.links[p.index].remote == p {
-			remote.receive(p.index, sent)
+		if remote.links[as].remote == p {
+			remote.receive(as, sent)
 		}
 	})
 }
@@ -118,25 +123,18 @@ func (p *process) receive(from stake.Index, arrived packet) {
 func (p *process) Keep(peers []stake.Index) {
 	for index := range p.links {
 		to := stake.Index(index)
-		p.links[to].kept = to != p.index && slices.Contains(peers, to)
+		p.links[to].kept = to != p.directory.Self && slices.Contains(peers, to)
 		p.dial(to)
 	}
 }
 
-// Update implements engine.Transport.
-func (p *process) Update(peer.Directory) {}
-
-// Ask implements engine.Transport.
-func (p *process) Ask(string, ed25519.PrivateKey, []byte) {}
-
 // Ban implements engine.Transport. Nobody here lies, so nobody deserves it.
 func (p *process) Ban(other stake.Index, reason string) {
-	p.world.judge.banned(p, p.world.machines[other], reason)
+	p.world.judge.banned(p, p.world.machineOf(other), reason)
 	l := &p.links[other]
 	l.bannedUntil = p.world.now + health.BanTime
 	if remote := l.remote; remote != nil {
-		p.hangUp(remote)
-		remote.hangUp(p)
+		p.disconnect(remote)
 	}
 }
 
@@ -148,17 +146,16 @@ func (p *process) dial(to stake.Index) {
 		return
 	}
 	l.dialling = true
-	p.after(handshakeTrips*w.trip(p.machine, w.machines[to]), func() {
-		if remote := w.machines[to].process; l.remote == nil && remote != nil && p.accepts(remote) && remote.accepts(p) {
-			p.attach(remote)
-			remote.attach(p)
-			p.flush(to)
-			remote.flush(p.index)
+	m := p.locate(to)
+	p.after(handshakeTrips*w.trip(p.machine, cmp.Or(m, p.machine)), func() {
+		if l.remote == nil && m != nil && m.process != nil {
+			p.connect(m.process, to)
 		}
 		if l.remote != nil {
 			l.dialling = false
 			return
 		}
+		l.failedDials++
 		p.reportLink(to, false)
 		p.after(redialPause/2+w.upTo(redialPause/2), func() {
 			l.dialling = false
@@ -167,14 +164,15 @@ func (p *process) dial(to stake.Index) {
 	})
 }
 
-func (p *process) accepts(remote *process) bool {
+func (p *process) accepts(remote *process, index stake.Index) bool {
 	w := p.world
-	return !p.paused && w.now >= p.links[remote.index].bannedUntil && w.reaches(p.machine, remote.machine)
+	return !p.paused && w.now >= p.links[index].bannedUntil && w.reaches(p.machine, remote.machine)
 }
 
-func (p *process) attach(remote *process) {
-	p.links[remote.index].remote = remote
-	p.reportLink(remote.index, true)
+func (p *process) attach(remote *process, theirs, ours stake.Index) {
+	l := &p.links[theirs]
+	l.remote, l.key, l.as = remote, publicOf(remote.directory.Key), ours
+	p.reportLink(theirs, true)
 }
 
 func (p *process) flush(to stake.Index) {
@@ -187,10 +185,10 @@ func (p *process) flush(to stake.Index) {
 
 // hangUp ends the connection to a process, unless another has replaced it.
 func (p *process) hangUp(remote *process) {
-	if l := &p.links[remote.index]; l.remote == remote {
-		l.remote = nil
-		p.reportLink(remote.index, false)
-		p.dial(remote.index)
+	if at := slices.IndexFunc(p.links, func(l link) bool { return l.remote == remote }); at >= 0 {
+		p.links[at].remote = nil
+		p.reportLink(stake.Index(at), false)
+		p.dial(stake.Index(at))
 	}
 }
 

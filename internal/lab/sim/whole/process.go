@@ -7,9 +7,12 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tidewater-clearing/tidewater/internal/lab/next"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
 	"github.com/tidewater-clearing/tidewater/internal/validator/engine"
 	"github.com/tidewater-clearing/tidewater/internal/validator/job"
+	"github.com/tidewater-clearing/tidewater/internal/validator/peer"
 	"github.com/tidewater-clearing/tidewater/internal/validator/replica"
 	"github.com/tidewater-clearing/tidewater/internal/validator/roster"
 )
@@ -26,11 +29,15 @@ const (
 // A process is one life of a validator: an engine, and the threads that a node would give it.
 type process struct {
 	*machine
-	engine *engine.Engine
-	links  []link
-	votes  voteWatch
-	dead   bool
-	paused bool
+	engine  *engine.Engine
+	history *epoch.History
+	// checkedEpoch is the latest of its history that the judge has seen.
+	checkedEpoch *epoch.Epoch
+	directory    peer.Directory
+	links        []link
+	votes        voteWatch
+	dead         bool
+	paused       bool
 	// frozen is what came due while it was paused.
 	frozen []func()
 
@@ -55,16 +62,18 @@ type lane struct {
 }
 
 // start runs a validator on a machine that has none.
-func (m *machine) start() {
+func (m *machine) start() { m.startAs(roster.Nobody) }
+
+func (m *machine) startAs(self stake.Index) {
 	if m.process != nil {
 		return
 	}
 	w := m.world
-	p := &process{machine: m, links: make([]link, len(w.machines))}
+	p := &process{machine: m, history: w.founded.Fork(), links: make([]link, maxMachines+1)}
 	p.votes.process, m.process, w.current = p, p, p
 	w.note("%v starts", m)
 	var err error
-	if p.engine, err = engine.Open(p.config(), p.clock); err != nil {
+	if p.engine, err = engine.Open(p.config(self), p.clock); err != nil {
 		p.exit(err)
 		return
 	}
@@ -72,14 +81,23 @@ func (m *machine) start() {
 	p.post(true, p.engine.Tick)
 }
 
-func (p *process) config() engine.Config {
+func (p *process) config(self stake.Index) engine.Config {
 	w := p.world
 	config := engine.Config{
-		History: w.founded.Fork(), ReadKeys: p.readKeys, Self: roster.Nobody, Versions: replica.Released(), Founders: w.founders(),
+		History: p.history, ReadKeys: p.readKeys, Self: self, Versions: replica.Released(), Founders: w.founders(),
 		Files: p.disk, Data: dataDirectory, Opening: openingPath, Store: p.storeOptions, Limits: w.limits,
 		Transport: p, Jobs: p, Audience: p, WrapHost: w.judge.watch, Log: slog.New(slog.DiscardHandler),
 	}
 	binary.LittleEndian.PutUint64(config.Seed[:], w.random.Uint64())
+	if p.upgraded {
+		config.Versions = next.Versions()
+	}
+	if p.join != "" {
+		config.Founders, config.Join = nil, []string{p.join}
+	}
+	if p.withoutOpening {
+		config.Opening = ""
+	}
 	if !w.realSignatures {
 		config.NewVerifier = newStandInVerifier
 	}
@@ -99,7 +117,7 @@ func (p *process) readKeys() ([]roster.Key, error) {
 
 func (w *world) founders() (addresses []epoch.Addresses) {
 	for _, m := range w.machines[:len(w.network.Genesis.Validators)] {
-		addresses = append(addresses, epoch.Addresses{Peer: m.address})
+		addresses = append(addresses, epoch.Addresses{Peer: m.String() + ":1"})
 	}
 	return addresses
 }
@@ -190,6 +208,10 @@ func (p *process) run(event func(now time.Time)) {
 		return
 	}
 	w.judge.observe(p)
+	if cause := p.engine.Status().Stopped; cause != nil {
+		p.stopped(cause)
+		return
+	}
 	p.setTimer()
 }
 

@@ -18,6 +18,8 @@ const (
 	maxTrouble = 60 * time.Second
 	// recoverWithin is generous, because after long trouble every timeout has been stretched to its limit.
 	recoverWithin = 90 * time.Second
+	// agendaWithin lets each of the ledger's three lanes have a turn that comes to nothing, and then one that does.
+	agendaWithin = 3 * time.Minute
 	// settleTime lets those timeouts shrink again before an outage is measured.
 	settleTime = 12 * time.Second
 	// outageTime is how long desks go on sending once the stake has dropped out.
@@ -29,8 +31,10 @@ const (
 // outageChance is the share of runs that end by measuring an outage.
 const outageChance = 0.2
 
-// Options say how much a run tells.
+// Options say what kind of run it is, and how much it tells.
 type Options struct {
+	// Changes has operators change the table, the parameters and the version during the faults.
+	Changes bool
 	// Trace, if not nil, is told what happens, and with Messages every message.
 	Trace    io.Writer
 	Messages bool
@@ -44,6 +48,10 @@ type Result struct {
 	OutageWait time.Duration
 	// Heights were made final, and Receipts verified. At most Unsealed heights in a row went without a seal.
 	Heights, Receipts, Unsealed int
+	// Handovers were made, which made RoleChanges between leaf and relay. One validator slept through SleptThrough of them.
+	Handovers, RoleChanges, SleptThrough int
+	// Version is the protocol version at the end.
+	Version uint32
 }
 
 // Run plays one seed, and returns an error if a promise is broken.
@@ -69,6 +77,8 @@ func (o Options) Run(seed uint64) (result Result, err error) {
 	}
 	w.audit()
 	result.Heights, result.Receipts, result.Unsealed = len(w.judge.leaves)-1, w.desks.receipts, w.judge.longestUnsealed
+	result.Handovers, result.RoleChanges, result.SleptThrough = w.judge.handovers, w.judge.roleChanges, w.judge.longestSleep
+	result.Version = w.history.Latest().Version
 	return result, w.failure
 }
 
@@ -81,6 +91,9 @@ func (w *world) begin() {
 		w.after(w.upTo(time.Second), m.startUnlessHeld)
 	}
 	w.desks.open()
+	if w.Changes {
+		w.operators.begin()
+	}
 }
 
 // trouble strikes with a few kinds of fault, and then ends them all. With every kind
@@ -91,6 +104,11 @@ func (w *world) trouble() {
 		kinds = append(kinds, pick(w.random, faults...))
 	}
 	var ends []func()
+	if w.Changes {
+		wake := w.sleep()
+		w.after(w.upTo(maxTrouble/4), wake)
+		kinds, ends = append(kinds, strikeAtTheBoundary), append(ends, wake)
+	}
 	w.run(w.upTo(15 * time.Second))
 	meanGap := pick(w.random, 2*time.Second, 5*time.Second, 10*time.Second)
 	for end := w.now + maxTrouble/4 + w.upTo(maxTrouble*3/4); w.now < end && w.failure == nil; {
@@ -102,6 +120,7 @@ func (w *world) trouble() {
 		w.after(w.upTo(pick(w.random, time.Second, 4*time.Second, 15*time.Second, maxTrouble)), undo)
 		w.run(w.upTo(2 * meanGap))
 	}
+	w.operators.open = false
 	for _, undo := range ends {
 		undo()
 	}
@@ -112,19 +131,27 @@ func (w *world) recover() time.Duration {
 	w.note("HEALED")
 	w.desks.close()
 	healedAt, reached := w.now, w.judge.highest
-	isAway := func(m *machine) bool {
-		if m.process == nil {
-			return true
-		}
-		status := m.process.engine.Status()
-		return !status.Voting || status.Unsure || status.Condition == engine.CatchingUp || status.Final <= reached
-	}
+	isAway := func(m *machine) bool { return m.isAway(reached) }
+	w.operators.settle()
 	if !w.runUntil(recoverWithin, func() bool { return !slices.ContainsFunc(w.machines, isAway) }) && w.failure == nil {
 		w.failToRecover(w.machines[max(0, slices.IndexFunc(w.machines, isAway))])
 	}
 	took := w.now - healedAt
 	w.awaitAnswers(recoverWithin - took)
+	if w.Changes {
+		w.finishChanges(isAway)
+	}
 	return took
+}
+
+// finishChanges waits for whatever is on the agenda, and then again for every validator.
+func (w *world) finishChanges(isAway func(*machine) bool) {
+	if !w.runUntil(agendaWithin, w.operators.settle) {
+		w.fail("%d amendments are still waiting %v after everyone was back", len(w.judge.ledger.Agenda.Waiting), agendaWithin)
+	}
+	if !w.runUntil(recoverWithin, func() bool { return !slices.ContainsFunc(w.machines, isAway) }) && w.failure == nil {
+		w.failToRecover(w.machines[slices.IndexFunc(w.machines, isAway)])
+	}
 }
 
 func (w *world) awaitAnswers(limit time.Duration) {
@@ -157,7 +184,7 @@ func (w *world) outage() time.Duration {
 	var releases []func()
 	for _, index := range w.random.Perm(len(w.machines)) {
 		m := w.machines[index]
-		if weight := w.network.Table.Of(m.index); 10*(away+weight) <= 3*w.network.Table.Total() {
+		if weight := w.weightOf(m); 10*(away+weight) <= 3*w.history.Current().Table.Total() {
 			w.note("OUTAGE of %v", m)
 			away += weight
 			releases = append(releases, pick(w.random, m.holdDown, m.holdWithoutPower)())

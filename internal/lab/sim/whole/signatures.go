@@ -38,6 +38,9 @@ func (d *desks) sign(o *order) {
 		if secret == nil || signature.KeyVersion > 0 {
 			secret = spareSecret
 		}
+		if o.ownKey != nil {
+			secret = o.ownKey
+		}
 		if d.realSignatures {
 			o.Sign(d.network.ID, instruction.Signer{Member: signature.Member, KeyVersion: signature.KeyVersion, Secret: secret})
 		} else {
@@ -65,6 +68,9 @@ func (v standInVerifier) VerifyAll(encoded [][]byte) error {
 		body, _ := instruction.Split(data)
 		for _, signature := range in.Signatures {
 			key, known := v.keys(signature.Member, signature.KeyVersion)
+			if in.Kind == instruction.Petition {
+				key, known = in.Key, true
+			}
 			if !known {
 				return instruction.ErrUnknownKey
 			}

@@ -5,10 +5,8 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/bls"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
-	epochs "github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/wire"
 	"github.com/tidewater-clearing/tidewater/internal/validator/consensus"
 )
@@ -29,6 +27,8 @@ type voteWatch struct {
 type signedVote struct {
 	statement chain.Statement
 	marks     [][]byte
+	// asRelay is set if the statement's electorate has its signer as a relay.
+	asRelay bool
 }
 
 type watchedSigner struct {
@@ -41,7 +41,11 @@ func (s watchedSigner) Sign(message []byte) bls.Signature {
 	statement, isVote := v.world.statementOf(message)
 	if isVote && consensus.IsRecorded(statement.Kind) {
 		mark := slices.Clone(signature[:markSize])
-		v.unsaved, v.lookedAt = append(v.unsaved, &signedVote{statement, [][]byte{mark}}), -1
+		asRelay := v.world.judge.electorate(v.process, statement.Electorate).IsRelay(v.directory.Self)
+		if asRelay && v.engine.Replica() == nil {
+			v.world.fail("%v signs %v as a relay, and has no ledger", v.process, statement)
+		}
+		v.unsaved, v.lookedAt = append(v.unsaved, &signedVote{statement, [][]byte{mark}, asRelay}), -1
 		v.world.withheld.learn(statement, mark)
 	}
 	return signature
@@ -75,24 +79,6 @@ type watchedKeys struct {
 	world *world
 }
 
-type watchedScheme struct {
-	chain.Scheme
-	world *world
-}
-
-func (s watchedScheme) Keys(public []bls.PublicKey, second map[uint32]bls.PublicKey) (chain.Keys, error) {
-	keys, err := s.Scheme.Keys(public, second)
-	return watchedKeys{keys, s.world}, err
-}
-
-func watchedNetwork(file *genesis.File, scheme chain.Scheme, w *world) (*chain.Network, error) {
-	history, err := epochs.NewHistory(file, watchedScheme{scheme, w})
-	if err != nil {
-		return nil, err
-	}
-	return history.First(), nil
-}
-
 func (k watchedKeys) Add(signatures []bls.Signature) (bls.Sum, bool) {
 	sum, ok := k.Keys.Add(signatures)
 	k.world.current.votes.added(signatures, sum[:])
@@ -114,7 +100,7 @@ func (v *voteWatch) checkLeaving(payload []byte) {
 	v.releaseSaved()
 	for _, vote := range v.unsaved {
 		if slices.ContainsFunc(vote.marks, func(mark []byte) bool { return bytes.Contains(payload, mark) }) {
-			v.world.fail("%v lets %v out before %s is on disk", v.process, vote.statement, v.lacks(vote.statement))
+			v.world.fail("%v lets %v out before %s is on disk", v.process, vote.statement, v.lacks(vote))
 		}
 	}
 }
@@ -126,7 +112,7 @@ func (v *voteWatch) releaseSaved() {
 	}
 	v.lookedAt = v.disk.syncs
 	v.unsaved = slices.DeleteFunc(v.unsaved, func(vote *signedVote) bool {
-		if v.lacks(vote.statement) != "" {
+		if v.lacks(vote) != "" {
 			return false
 		}
 		v.world.judge.signed(v.process, vote.statement)
@@ -136,11 +122,12 @@ func (v *voteWatch) releaseSaved() {
 
 // lacks names what a vote promises and a power cut would lose, if there is anything.
 // Damage to its chain data excuses a relay, since it can't know.
-func (v *voteWatch) lacks(statement chain.Statement) string {
+func (v *voteWatch) lacks(vote *signedVote) string {
+	statement := vote.statement
 	if !v.disk.keeps(consensus.Record{Signed: &statement}.Append(nil), true) {
 		return "its record"
 	}
-	if statement.Kind != chain.Ratify || !v.relay || v.harmed {
+	if statement.Kind != chain.Ratify || !vote.asRelay || v.harmed || v.engine.Store() == nil {
 		return ""
 	}
 	block := v.world.judge.blocks[statement.Block]

@@ -6,6 +6,7 @@
 // what a node would: a loop and lanes that charge for time (process.go), links to its peers
 // (network.go) and a disk (disk.go). Desks send signed instructions and collect their
 // receipts (desks.go). Faults strike at random (faults.go), and are then healed (run.go).
+// Operators may change the table meanwhile (changes.go, boundary.go, directory.go).
 // All the while a judge holds the validators to their promises (judge.go, votes.go),
 // and at the end it asks for every receipt again (audit.go).
 //
@@ -14,6 +15,7 @@ package whole
 
 import (
 	"bytes"
+	"crypto/ed25519"
 	"fmt"
 	"math/rand/v2"
 	"time"
@@ -52,17 +54,19 @@ type world struct {
 	// opening is the file of opening positions.
 	opening []byte
 	limits  ledger.Limits
-	// realSignatures is set if desks sign with Ed25519.
-	realSignatures bool
-	meter          standin.Meter
+	// realSignatures is set if desks sign with Ed25519, and realVotes if validators do with BLS.
+	realSignatures, realVotes bool
+	meter                     standin.Meter
 
+	// relays are those of the latest table.
 	machines, relays []*machine
 	// current is the process whose code is running.
-	current  *process
-	weather  weather
-	withheld withheld
-	desks    desks
-	judge    judge
+	current   *process
+	weather   weather
+	withheld  withheld
+	desks     desks
+	operators operators
+	judge     judge
 	// failure is the first broken promise.
 	failure error
 }
@@ -72,10 +76,15 @@ type machine struct {
 	world *world
 	index stake.Index
 	// keys are in its home directory, which no fault touches.
-	keys    []roster.Key
-	address string
-	relay   bool
-	region  int
+	keys []roster.Key
+	name string
+	// addresses are where it listens. It gives up the old one when it has moved.
+	addresses []string
+	// join is set for a newcomer, which has no list of addresses, and may lack the opening positions too.
+	join                     string
+	withoutOpening, upgraded bool
+	relay                    bool
+	region                   int
 	// skew is how wrong its clock is.
 	skew time.Duration
 	// side is its side of a partition. Side 0 reaches everyone.
@@ -93,6 +102,7 @@ type machine struct {
 	// harmed is set once its chain data has been damaged, and rolledBack once an old signing record has been restored.
 	harmed, rolledBack bool
 
+	reports reports
 	process *process // nil while it is down
 	// held counts the faults that keep it down.
 	held int
@@ -116,7 +126,9 @@ func newWorld(options Options, seed uint64) (*world, error) {
 	holdings := w.found(file)
 	// Each founder starts with 15 positions.
 	w.limits = ledger.Limits{Members: ledgertest.Founders + 1, Assets: pick(w.random, 4, 8), Positions: pick(w.random, 15, 16, 17, 100), Accounts: 6, Unsolicited: 16, KeyVersions: 3, Open: 2, Work: 4096}
-	signers, scheme := standin.Enrol(file, w.drawStakes(), seed, seed%realVoteSignaturesEvery == realVoteSignaturesEvery-1)
+	w.realVotes, w.operators.world = seed%realVoteSignaturesEvery == realVoteSignaturesEvery-1, w
+	signers, scheme := standin.Enrol(file, w.drawStakes(), seed, w.realVotes)
+	networkKeys := w.makeNetworkKeys(file)
 	var err error
 	if w.founded, err = epoch.NewHistory(file, watchedScheme{w.meter.Scheme(scheme), w}); err != nil {
 		return nil, err
@@ -124,12 +136,23 @@ func newWorld(options Options, seed uint64) (*world, error) {
 	w.history = w.founded.Fork()
 	w.network = w.history.First()
 	for index, validator := range file.Validators {
-		// The simulated network compares only the public halves of network keys.
-		w.addMachine(stake.Index(index), roster.Key{Vote: validator.VoteKey, Signer: signers[index], Network: bytes.Repeat(validator.NetworkKey[:], 2)})
+		w.addMachine(stake.Index(index), roster.Key{Vote: validator.VoteKey, Signer: signers[index], Network: networkKeys[index]})
 	}
 	w.drawExposures()
 	w.judge, w.desks = newJudge(w, holdings), newDesks(w)
 	return w, nil
+}
+
+// makeNetworkKeys gives real ones only if validators will sign with them. The simulated network just compares their public halves.
+func (w *world) makeNetworkKeys(file *genesis.File) (keys []ed25519.PrivateKey) {
+	if w.Changes {
+		w.limits.Members += len(operatorMembers)
+		return w.operators.appoint(file)
+	}
+	for _, validator := range file.Validators {
+		keys = append(keys, bytes.Repeat(validator.NetworkKey[:], 2))
+	}
+	return keys
 }
 
 // found gives the genesis its members and opening positions.
@@ -167,18 +190,19 @@ func (w *world) drawStakes() []uint64 {
 	return stakes
 }
 
-func (w *world) addMachine(index stake.Index, key roster.Key) {
+func (w *world) addMachine(index stake.Index, key roster.Key) *machine {
 	m := &machine{
-		world: w, index: index, keys: []roster.Key{key}, address: fmt.Sprint("v", len(w.machines)), relay: w.network.IsRelay(index), region: w.random.IntN(regions),
+		world: w, index: index, keys: []roster.Key{key}, name: fmt.Sprint("v", len(w.machines)), relay: w.network.IsRelay(index), region: w.random.IntN(regions),
 		skew: w.upTo(200 * time.Millisecond), processors: 1 + w.random.IntN(4), usualSlowness: pick(w.random, 1.0, 3, 10),
 		disk:         w.newDrive(),
 		storeOptions: store.Options{Archive: true, SegmentSize: pick[int64](w.random, 4<<10, 16<<10, 64<<10), RefTableEntries: pick(w.random, 16, 64, 256)},
 	}
-	m.slowness = m.usualSlowness
+	m.slowness, m.addresses = m.usualSlowness, []string{m.name + ":1"}
 	w.machines = append(w.machines, m)
 	if m.relay {
 		w.relays = append(w.relays, m)
 	}
+	return m
 }
 
 // drawExposures makes archives of relays with a third of stake, and lets most of the others prune.
@@ -196,12 +220,16 @@ func (w *world) drawExposures() {
 		default:
 			m.exposure = losesChain
 		}
-		m.storeOptions.KeepHeights = pick[uint64](w.random, 0, 1, 8)
-		m.storeOptions.Archive = m.storeOptions.KeepHeights == 0
+		m.drawHistory()
 	}
 }
 
-func (m *machine) String() string { return m.address }
+func (m *machine) drawHistory() {
+	m.storeOptions.KeepHeights = pick[uint64](m.world.random, 0, 1, 8)
+	m.storeOptions.Archive = m.storeOptions.KeepHeights == 0
+}
+
+func (m *machine) String() string { return m.name }
 
 func (m *machine) clock() time.Time { return dawn.Add(m.world.now + m.skew) }
 
