@@ -142,6 +142,8 @@ func (s Status) Reason() (reason string) {
 		return "this validator has stopped: " + s.Stopped.Error()
 	case s.Alarm == "" && s.idle != "":
 		return s.idle
+	case s.Alarm == "" && int(s.Self) >= len(s.Roster.Latest.Validators) && (s.Condition == Stalled || !s.connected):
+		return "this validator is not in the table yet, and sees no progress: the change that adds it may have been withdrawn"
 	}
 	switch s.Condition {
 	case Halted:

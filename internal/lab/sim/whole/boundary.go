@@ -138,8 +138,11 @@ func (m *machine) isAway(reached uint64) bool {
 		return true
 	}
 	status := m.process.engine.Status()
-	if m.world.weightOf(m) == 0 {
-		return status.Voting || status.Serving || m.index != roster.Nobody && status.Condition != engine.Retired
+	switch {
+	case m.index == roster.Nobody: // If its change was withdrawn it is a stranger again, and nobody tells it so.
+		return status.Voting
+	case m.world.weightOf(m) == 0:
+		return status.Voting || status.Serving || status.Condition != engine.Retired
 	}
 	return !status.Voting || status.Unsure || status.Condition == engine.CatchingUp || status.Final <= reached || status.Serving != m.relay
 }

@@ -13,6 +13,7 @@ import (
 
 	"github.com/tidewater-clearing/tidewater/internal/lab/sim"
 	"github.com/tidewater-clearing/tidewater/internal/must"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 )
 
 func TestManySeedsOfWholeValidatorsBreakNoPromise(t *testing.T) {
@@ -24,6 +25,21 @@ func TestManySeedsOfWholeValidatorsBreakNoPromise(t *testing.T) {
 		"gave a thousand receipts":       func(r Result) bool { return r.Receipts > 1000 },
 		"went 20 heights without a seal": func(r Result) bool { return r.Unsealed > 20 },
 		"measured an outage":             func(r Result) bool { return r.OutageWait > 0 },
+	} {
+		if !slices.ContainsFunc(results, happened) {
+			t.Errorf("no run %s", what)
+		}
+	}
+}
+
+func TestChangesOfTheTableAmongTheFaultsBreakNoPromise(t *testing.T) {
+	const seeds = 50
+	results, err := sim.Each(0, seeds, Options{Changes: true}.Run)
+	must.Succeed(t, err)
+	for what, happened := range map[string]func(Result) bool{
+		"changed roles five times":            func(r Result) bool { return r.RoleChanges >= 5 },
+		"had one sleep through three changes": func(r Result) bool { return r.SleptThrough >= 3 },
+		"moved to the next version":           func(r Result) bool { return r.Version > chain.FirstVersion },
 	} {
 		if !slices.ContainsFunc(results, happened) {
 			t.Errorf("no run %s", what)
