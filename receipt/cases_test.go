@@ -116,6 +116,16 @@ func (f *forge) everyKind() (leaves [][]byte) {
 		{Kind: instruction.Release, Ref: "L", By: 3, Target: "T-1"},
 		{Kind: instruction.DeliverFree, Ref: "D", From: b, To: a, ISIN: bond, Quantity: 1, Schedule: instruction.Schedule{Hold: true}},
 		{Kind: instruction.ReceiveFree, Ref: "G", From: b, To: a, ISIN: bond, Quantity: 9, Schedule: dated},
+		{Kind: instruction.Amend, Ref: "M", By: 1, Governance: instruction.Governance{Amendment: "\xff\x00"}},
+		{Kind: instruction.Petition, Ref: "N", By: instruction.Anyone, Key: ledgertest.Key(instruction.Anyone, 0), Governance: instruction.Governance{Amendment: "\x06"}},
+		{Kind: instruction.Retract, Ref: "X", By: 1},
+		{Kind: instruction.Appoint, Ref: "Y", By: 1, Subject: 2, Governance: instruction.Governance{Role: instruction.Issuer}},
+		{Kind: instruction.Dismiss, Ref: "Z", By: 1, Subject: 2, Governance: instruction.Governance{Role: instruction.CashAgent}},
+		{Kind: instruction.Assign, Ref: "U", By: 1, Subject: 2, Governance: instruction.Governance{Asset: bond}},
+		{Kind: instruction.AnnounceKey, Ref: "V", By: 1, Subject: 2, Key: ledgertest.Key(2, 1), Governance: instruction.Governance{Version: 1}},
+		{Kind: instruction.Object, Ref: "B", By: 2},
+		{Kind: instruction.RestoreKey, Ref: "J", By: 1, Subject: 2, Key: ledgertest.Key(2, 1), Governance: instruction.Governance{Version: 1}},
+		{Kind: instruction.RevokeKey, Ref: "Q", By: 2, Key: ledgertest.Key(2, 2)},
 		{Kind: instruction.FOP, Ref: "the odd leaf", From: b, To: a, ISIN: bond, Quantity: 1},
 	} {
 		in.Expiry = 1_900_000_000_000

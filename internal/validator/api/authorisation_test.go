@@ -3,6 +3,7 @@ package api_test
 import (
 	"bytes"
 	"encoding/json"
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -50,6 +51,29 @@ func TestAPartyLearnsWhoSignedWhateverHasBecomeOfTheKeys(t *testing.T) {
 		if !bytes.Equal(proof.Signed.Encode(), in.Encode()) || !slices.Equal(proof.Keys, []instruction.Key{key}) || !proof.Receipt.Outcome.Ended() {
 			t.Errorf("%s: got %v", in.Ref, proof.Fields())
 		}
+	}
+}
+
+func TestAKeyThatWasRestoredIsProvenOnlyByItsRestoration(t *testing.T) {
+	d := newDesk(t)
+	byOperators := func(kind instruction.Kind, ref string) (*receipt.Receipt, []byte) {
+		in := &instruction.Instruction{Kind: kind, Ref: ref, Expiry: 1 << 50, By: 3, Subject: 1, Key: ledgertest.Key(1, 1)}
+		in.Version = 1
+		d.signedWith(0, in).Sign(d.ID, ledgertest.Signer(0, 0))
+		d.finalize(in)
+		compact := d.submit(0, in)[0].Receipt
+		return must.Get(d.verifier().Verify(compact)), compact
+	}
+	_, notice := byOperators(instruction.AnnounceKey, "notice")
+	for try, outcome := 0, instruction.TooSoon; outcome == instruction.TooSoon; try++ {
+		restoration, _ := byOperators(instruction.RestoreKey, fmt.Sprint(try))
+		outcome = restoration.Outcome
+	}
+	in := d.signedWith(1, d.Transfer("trade", 1))
+	d.finalize(in)
+	proof := must.Get(d.verifier().VerifyAuthorisation(must.Get(d.authorisation(2, 1, "trade"))))
+	if _, err := d.verifier().VerifyAuthorisation(receipt.JoinAuthorisation(proof.Receipt.Compact(), in.Signatures[0].Bytes[:], [][]byte{notice})); err == nil {
+		t.Error("a mere notice passed for the key's proof")
 	}
 }
 

@@ -18,6 +18,8 @@ import (
 const (
 	// MaxPostdated bounds the refs that are kept for one member.
 	MaxPostdated = 4096
+	// maxPostdatedPetitions is for each validator, of which there are many more. One that petitions during a stall is ahead of the chain.
+	maxPostdatedPetitions = maxTries
 	// maxPostdatingDays keeps a mistaken stamp from taking up room for ever.
 	maxPostdatingDays = 32
 )
@@ -84,8 +86,12 @@ func (m *memory) checkPostdating(in *instruction.Instruction) error {
 	if in.Stamp-m.Newest.Edge > maxPostdatingDays*day {
 		return &instruction.FieldError{Field: "stamp", Problem: fmt.Sprintf("is more than %d days ahead of the chain", maxPostdatingDays)}
 	}
-	if _, kept := m.postdated.find(in.Sender(), FirstKey(in.Sender(), in.Ref)); !kept && m.postdated.counts[in.Sender()] >= MaxPostdated {
-		return &instruction.FieldError{Field: "stamp", Problem: fmt.Sprintf("is ahead of the chain, like %d others of this sender's: check the clock", MaxPostdated)}
+	quota := MaxPostdated
+	if in.Kind == instruction.Petition {
+		quota = maxPostdatedPetitions
+	}
+	if _, kept := m.postdated.find(in.Sender(), FirstKey(in.Sender(), in.Ref)); !kept && m.postdated.counts[in.Sender()] >= quota {
+		return &instruction.FieldError{Field: "stamp", Problem: fmt.Sprintf("is ahead of the chain, like %d others of this sender's: check the clock", quota)}
 	}
 	return nil
 }

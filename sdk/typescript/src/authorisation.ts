@@ -69,6 +69,7 @@ function proveKey(verifier: Verifier, { member, keyVersion }: Signature, keyRece
   const { terms, signatures } = receipt.instruction;
   check(receipt.status === "final" && receipt.outcome === "settled", unproven);
   if (terms.kind === "ADMIT" && terms.subject === member && keyVersion === 0n) return terms.key;
-  check(terms.kind === "REPLACE_KEY" && terms.by === member && signatures[0].keyVersion + 1n === keyVersion, unproven);
+  if (terms.kind === "RESTORE_KEY" && terms.subject === member && terms.version === keyVersion) return terms.key;
+  check((terms.kind === "REPLACE_KEY" || terms.kind === "REVOKE_KEY") && terms.by === member && signatures[0].keyVersion + 1n === keyVersion, unproven);
   return terms.key;
 }

@@ -25,7 +25,18 @@ interface Fields {
   unsolicited: boolean;
   /** When a payout counts the holders, in milliseconds since 1970; 0 for at once. */
   record: bigint;
+  /** Of a member's key. */
+  version: bigint;
+  /** Of the operators' amendment. */
+  serial: bigint;
+  role: (typeof roles)[number];
+  /** An ISIN or a currency. */
+  asset: string;
+  /** Its canonical bytes: docs/receipts.md. */
+  amendment: Uint8Array;
 }
+
+const roles = ["issuer", "cash-agent"] as const;
 
 // `signers` names the fields whose members must sign, the sender first.
 const kinds = {
@@ -54,11 +65,22 @@ const kinds = {
   // The ledger writes these, one for each holder, and nobody signs them.
   INTEREST: { byte: 28, fields: ["by", "to", "securities", "cash"], signers: [] },
   PRINCIPAL: { byte: 29, fields: ["by", "to", "securities", "cash"], signers: [] },
+  // Those by which the network is governed: docs/governance.md.
+  AMEND: { byte: 32, fields: ["by", "amendment"], signers: ["by"] },
+  PETITION: { byte: 33, fields: ["by", "key", "amendment"], signers: ["by"] },
+  RETRACT: { byte: 34, fields: ["by", "serial"], signers: ["by"] },
+  APPOINT: { byte: 35, fields: ["by", "subject", "role"], signers: ["by"] },
+  DISMISS: { byte: 36, fields: ["by", "subject", "role"], signers: ["by"] },
+  ASSIGN: { byte: 37, fields: ["by", "subject", "asset"], signers: ["by"] },
+  ANNOUNCE_KEY: { byte: 38, fields: ["by", "subject", "key", "version"], signers: ["by"] },
+  OBJECT: { byte: 39, fields: ["by"], signers: ["by"] },
+  RESTORE_KEY: { byte: 40, fields: ["by", "subject", "key", "version"], signers: ["by"] },
+  REVOKE_KEY: { byte: 41, fields: ["by", "key"], signers: ["by"] },
 } as const;
 
 export type Kind = keyof typeof kinds;
 const kindNames = Object.keys(kinds) as Kind[];
-const operatorKinds: Kind[] = ["ADMIT", "SUSPEND", "REINSTATE"];
+const operatorKinds: Kind[] = ["ADMIT", "SUSPEND", "REINSTATE", "RETRACT", "APPOINT", "DISMISS", "ASSIGN", "ANNOUNCE_KEY", "RESTORE_KEY"];
 
 /**
  * Terms are what a member asks for. The same terms never take effect twice. The stamp is when they
@@ -100,6 +122,7 @@ export function signerFromFile(text: string): Signer {
 /** Set in the kind's byte when a schedule ends the terms. */
 const scheduled = 0x80;
 const maxSigners = 16;
+const maxAmendmentSize = 60 << 10;
 const maxStamp = 253_402_300_799_999n;
 const signatureSize = 64;
 
@@ -168,6 +191,19 @@ const codecs: { [F in keyof Fields]: Codec<Fields[F]> } = {
     check: (target) => checkRef(typeof target === "string" ? target : target.ref, "target"),
   },
   subject: member,
+  version: { ...member, check: (version) => check(version > 0n, "version must be one more than that of the key that was lost") },
+  serial: member,
+  role: {
+    write: (role) => u8(roles.indexOf(role) + 1),
+    read: (reader) => roles[reader.u8() - 1],
+    check: (role) => check(roles.includes(role), "role must be issuer or cash-agent"),
+  },
+  asset: { write: sized, read: (reader) => reader.text(), check: (asset) => (/^[A-Z]{3}$/.test(asset) ? undefined : checkISIN(asset)) },
+  amendment: {
+    write: sized,
+    read: (reader) => reader.sized(),
+    check: ({ length }) => check(length >= 1 && length <= maxAmendmentSize, `amendment must have 1 to ${maxAmendmentSize} bytes`),
+  },
   record: { ...member, check: (record) => check(record <= maxStamp, "record must be a time from 1970 to 9999, in milliseconds") },
   unsolicited: {
     write: (value) => u8(value ? 1 : 0),

@@ -15,6 +15,7 @@ const outcomes = {
   12: "too many open instructions", 13: "nothing to cancel", 14: "already a member", 15: "limit reached", 16: "lapsed",
   17: "not open", 18: "cancellation already requested",
   32: "unknown account", 33: "not accepted by the account", 34: "the record time has passed", 35: "the bond is being repaid",
+  48: "amendment refused", 49: "too many changes at once", 50: "nothing to retract", 51: "no such notice", 52: "the notice has not run out",
 } as const;
 
 const steps = {
@@ -141,13 +142,13 @@ function climb(inclusion: Uint8Array): { leaf: Uint8Array; root: Uint8Array } {
 }
 
 function describe({ terms }: Body, standing: Standing, progress: Progress | undefined, block: FinalBlock): Record<string, string> {
-  const { from, to, securities, cash, target, subject, key, bic, unsolicited, record } = fieldsOf(terms);
+  const { from, to, securities, cash, target, subject, key, bic, unsolicited, record, version, serial, role, asset, amendment } = fieldsOf(terms);
   const values = {
     format, ...standing, kind: terms.kind, sender: sender(terms), ref: terms.ref,
     stamp: terms.stamp ? new Date(Number(terms.stamp)).toJSON() : undefined,
     from_member: from?.member, from_account: from?.account, to_member: to?.member, to_account: to?.account,
     ...securities, ...cash, ...(typeof target === "object" ? { target: target.ref, target_sender: target.sender } : { target }),
-    subject, key: key && toHex(key), bic: bic || undefined,
+    subject, key: key && toHex(key), bic: bic || undefined, version, serial, role, asset, amendment: amendment && toHex(amendment),
     ...describeLifecycle(terms.schedule, progress),
     unsolicited, record: record ? new Date(Number(record)).toJSON() : undefined,
     height: block.height, iteration: block.iteration, block_hash: toHex(block.hash),

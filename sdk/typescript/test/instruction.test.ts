@@ -30,7 +30,7 @@ test("every kind's body is encoded as in Go", async () => {
     assert.ok(Buffer.from(inclusion, "hex").includes(Buffer.from(ours.subarray(0, -64 * signers.length))), terms.kind);
     kinds.add(terms.kind);
   }
-  assert.equal(kinds.size, 23);
+  assert.equal(kinds.size, 33);
 });
 
 test("nothing wrong is signed", async () => {

@@ -137,7 +137,7 @@ func (r *refs) hasRoomFor(in instruction.Instruction) bool {
 			others++
 		}
 	}
-	return in.Stamp-r.now.edge <= 32*24*60*60*1000 && others < 4096
+	return in.Stamp-r.now.edge <= 32*24*60*60*1000 && others < 4096 && (others < 8 || in.Kind != instruction.Petition)
 }
 
 func (r *refs) keep(ref name, terms string, stamp int64) {

@@ -1,0 +1,80 @@
+package main
+
+import (
+	"encoding/json"
+	"fmt"
+	"os"
+	"strings"
+	"testing"
+
+	"github.com/tidewater-clearing/tidewater/internal/governance"
+	"github.com/tidewater-clearing/tidewater/internal/must"
+	"github.com/tidewater-clearing/tidewater/internal/validator/api/apitest"
+)
+
+// Two of the operators 0, 1 and 3 must sign. This chain has no consensus, so no change starts.
+func TestOperatorsProposeAndRetract(t *testing.T) {
+	_, expect := openDesk(t)
+	const both = " --key 0.key --key 1.key"
+	newcomer := expect("keygen validator --out newcomer.key", "", "")
+	add := "add-validator --name west --stake 5 --peer west:7400 --public-key "
+	expect(add+newcomer+" --key 0.key", "", "1 more of the operators")
+	expect(add+newcomer+" --key 2.key", "", "member 2 is not an operator")
+	expect(add+newcomer[:192]+strings.Repeat("0", 96)+newcomer[288:]+both, "", "proof of possession")
+	expect("set-stake 0=0 1=0"+both, "", "no validator would have any stake")
+	expect(add+newcomer+" --key 0.key --draft west", `amendment add "west" with a stake of 5, peers at west:7400`, "")
+	expect("cosign west --submit", "", "must still sign")
+	expect("cosign west --key 3.key", "signed_by 0 3 yet_to_sign nobody", "")
+	expect("cosign west --submit --receipt west.json", "outcome settled kind AMEND", "")
+	expect("verify west.json", "verified", "")
+	expect("cosign west --key 1.key --submit", "", "made or overtaken already")
+	expect(add+newcomer+both, "", "a key is used twice")
+	expect("upgrade --parameter uplinks=3 --height 900"+both, "change uplinks from 4 to 3", "")
+	expect("governance", "change 1 is proposed", "")
+
+	var summary governance.Summary
+	must.Succeed(t, json.Unmarshal([]byte(expect("governance --json", "", "")), &summary))
+	for i, amendment := range summary.Amendments {
+		expect(fmt.Sprintf("retract --ref R%d --serial %d%s", i, amendment.Serial, both), "outcome settled", "")
+	}
+	expect("retract --ref R --serial 7"+both, "nothing to retract", "refused")
+	expect("governance --wait", "change none", "")
+	expect("convict --validator 1", "", "hold no evidence")
+}
+
+func TestAChangeMayNameThousandsOfValidators(t *testing.T) {
+	_, expect := openDesk(t)
+	stakes := "validator,stake\n"
+	for validator := range 5000 {
+		stakes += fmt.Sprintf("%d,%d\n", validator, 1<<49)
+	}
+	must.Succeed(t, os.WriteFile("stakes.csv", []byte(stakes), 0o600))
+	expect("set-stake --stakes stakes.csv --key 0.key --key 1.key", "", "there is no validator 2")
+}
+
+func TestRolesChangeHands(t *testing.T) {
+	_, expect := openDesk(t)
+	const both, issue = " --key 0.key --key 1.key", " --to 2/0 --quantity 9 --isin " + apitest.Bond
+	expect("assign --ref A --member 2 --asset "+apitest.Bond+both, "not permitted", "refused")
+	expect("appoint --ref B --member 2 --role issuer"+both, "outcome settled", "")
+	expect("assign --ref C --member 2 --asset "+apitest.Bond+both, "outcome settled", "")
+	expect("issue --key 1.key --ref A"+issue, "not permitted", "refused")
+	expect("issue --key 2.key --ref A"+issue, "outcome settled", "")
+	expect("dismiss --ref D --member 2 --role issuer"+both, "outcome settled", "")
+	expect("issue --key 2.key --ref B"+issue, "not permitted", "refused")
+	expect("governance", "issuers 1 3 cash agents 2 3", "")
+}
+
+func TestAMemberCanObjectToANewKeyAndCancelWhatAThiefLeft(t *testing.T) {
+	_, expect := openDesk(t)
+	key := " --member 2 --version 1 --key 0.key --key 1.key --public-key " + expect("keygen member --member 2 --version 1 --out new.key", "", "")
+	expect("restore-key --ref A"+key, "no such notice", "refused")
+	expect("announce-key --ref B"+key, "outcome settled", "")
+	expect("governance", "notice member 2 can be given the key", "")
+	expect("object --key 2.key --ref O", "outcome settled", "")
+	expect("restore-key --ref C"+key, "no such notice", "refused")
+
+	expect("receive --key 2.key --ref T --no-wait"+trade, "unmatched", "")
+	expect("replace-key --key 2.key --new-key new.key --ref K --cancel-waiting", "outcome settled kind REVOKE_KEY", "")
+	expect("status T --key new.key --wait", "outcome cancelled", "")
+}
