@@ -2,26 +2,40 @@ package main
 
 import (
 	"context"
+	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
 	"time"
 
 	"github.com/tidewater-clearing/tidewater/internal/cli/clitest"
+	"github.com/tidewater-clearing/tidewater/internal/devnet"
 )
 
 var fencedBlock = regexp.MustCompile("(?s)```(\\w*)\n(.*?)```")
 
-// TestTutorial runs the tutorial's sh blocks in one shell. The lines of a text
+func TestTutorial(t *testing.T) { followGuide(t, "tutorial.md", 10) }
+
+func TestOperatorsGuide(t *testing.T) {
+	port, claim, err := devnet.ReservePorts()
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer claim.Close()
+	followGuide(t, "operating.md", 6, fmt.Sprint("PORT=", port))
+}
+
+// followGuide runs a document's sh blocks in one shell. The lines of a text
 // block must appear, in order, in what the sh block before it printed. Spacing
 // is free, and an ellipsis stands for anything.
-func TestTutorial(t *testing.T) {
+func followGuide(t *testing.T, document string, blocks int, environment ...string) {
 	t.Parallel()
-	text, err := os.ReadFile("../../docs/tutorial.md")
+	text, err := os.ReadFile(filepath.Join("../../docs", document))
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -37,8 +51,8 @@ func TestTutorial(t *testing.T) {
 			t.Fatalf("a block is neither sh nor text:\n%s", block[2])
 		}
 	}
-	printed := strings.Split(runScript(t, strings.Join(commands, "echo '"+separator+"'\n")), separator)
-	if len(printed) != len(commands) || len(commands) < 10 {
+	printed := strings.Split(runScript(t, strings.Join(commands, "echo '"+separator+"'\n"), environment), separator)
+	if len(printed) != len(commands) || len(commands) < blocks {
 		t.Fatalf("%d of %d blocks ran", len(printed), len(commands))
 	}
 	for i, output := range printed {
@@ -53,7 +67,7 @@ func TestTutorial(t *testing.T) {
 }
 
 // runScript runs bash in an empty directory, with tidewater on its path.
-func runScript(t *testing.T, script string) string {
+func runScript(t *testing.T, script string, environment []string) string {
 	bin := t.TempDir()
 	if err := os.Symlink(string(clitest.Self), filepath.Join(bin, "tidewater")); err != nil {
 		t.Fatal(err)
@@ -62,7 +76,7 @@ func runScript(t *testing.T, script string) string {
 	defer cancel()
 	const stopJobsOnExit = "trap 'kill $(jobs -p) 2> /dev/null || true; wait' EXIT\n"
 	shell := exec.CommandContext(ctx, "bash", "-e", "-c", stopJobsOnExit+script)
-	shell.Dir, shell.Env = t.TempDir(), append(os.Environ(), "PATH="+bin+":"+os.Getenv("PATH"))
+	shell.Dir, shell.Env = t.TempDir(), slices.Concat(os.Environ(), environment, []string{"PATH=" + bin + ":" + os.Getenv("PATH")})
 	shell.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
 	shell.Cancel = func() error { return syscall.Kill(-shell.Process.Pid, syscall.SIGKILL) }
 	output, err := shell.CombinedOutput()

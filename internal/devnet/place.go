@@ -136,6 +136,16 @@ func (c *Cluster) placeHere(validators int, reserve func(block int) (claim io.Cl
 	return sites, nil
 }
 
+// ReservePorts claims the ports of one more validator, which is no devnet's own, and returns the first.
+func ReservePorts() (first int, claim io.Closer, err error) {
+	var c Cluster
+	sites, err := c.placeHere(1, reserve)
+	if err != nil {
+		return 0, nil, err
+	}
+	return sites[0].firstPort, c.held[0], nil
+}
+
 // reserve claims a block of ports by listening on its last one. Other devnets
 // then keep off the whole block, even while its validators are down.
 func reserve(block int) (claim io.Closer, free bool) {

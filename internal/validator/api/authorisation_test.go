@@ -59,7 +59,8 @@ func TestAKeyThatWasRestoredIsProvenOnlyByItsRestoration(t *testing.T) {
 	byOperators := func(kind instruction.Kind, ref string) (*receipt.Receipt, []byte) {
 		in := &instruction.Instruction{Kind: kind, Ref: ref, Expiry: 1 << 50, By: 3, Subject: 1, Key: ledgertest.Key(1, 1)}
 		in.Version = 1
-		d.signedWith(0, in).Sign(d.ID, ledgertest.Signer(0, 0))
+		in = d.signedWith(0, in)
+		in.Sign(d.ID, ledgertest.Signer(0, 0))
 		d.finalize(in)
 		compact := d.submit(0, in)[0].Receipt
 		return must.Get(d.verifier().Verify(compact)), compact
