@@ -11,6 +11,8 @@ import (
 
 	"github.com/tidewater-clearing/tidewater/internal/cli/clitest"
 	"github.com/tidewater-clearing/tidewater/internal/lab/workload"
+	"github.com/tidewater-clearing/tidewater/internal/must"
+	"github.com/tidewater-clearing/tidewater/receipt"
 )
 
 func TestMain(m *testing.M) { clitest.Main(m, main) }
@@ -64,6 +66,29 @@ func TestBenchSettlesThroughFaults(t *testing.T) {
 	checkAudit(t, dir)
 	if left, _ := filepath.Glob(filepath.Join(dir, "out/data-*")); len(left) > 0 {
 		t.Errorf("left behind %v", left)
+	}
+}
+
+// Validator 5 joins as the largest, 0 retires, two others replace their keys, and then all go on to the next version.
+func TestBenchChangesTheTable(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	clitest.Self.Succeed(t, dir, smallWorkload+"--validators 6 --duration 12s")
+	clitest.WriteText(t, dir, "load/"+workload.StakeFile, "validator,stake,region\n0,9,a\n1,9,a\n2,9,a\n3,9,a\n4,1,a\n5,0,a\n")
+	clitest.WriteText(t, dir, "load/"+workload.FaultsFile, `[
+		{"at_ms": 500, "action": "set_stake", "validators": [0, 1, 2, 3, 4], "stakes": [0, 0, 0, 0, 0]},
+		{"at_ms": 500, "action": "set_stake", "validators": [5, 0], "stakes": [10, 0]},
+		{"at_ms": 1000, "action": "rotate_keys", "validators": [1, 4]},
+		{"at_ms": 4000, "action": "upgrade", "validators": [0, 1, 4]},
+		{"at_ms": 7000, "action": "upgrade", "validators": [2, 3, 5]},
+		{"at_ms": 7000, "action": "request_version"}]`)
+	clitest.Self.Succeed(t, dir, "bench --workload load --out out --block-interval 500ms --parameter minimum_relays=1")
+	checkResults(t, dir, 6)
+	checkAudit(t, dir)
+	history := must.Get(receipt.LoadVerifier(filepath.Join(dir, "out/receipts/genesis.json"))).History()
+	now := history.Latest()
+	if v := now.Validators; now.Version != 2 || v[0].Stake != 0 || v[5].Stake != 10 || v[1].KeySince == 0 || v[4].KeySince == 0 {
+		t.Errorf("the handovers lead to %+v", now)
 	}
 }
 

@@ -53,10 +53,11 @@ func matrix(seeds int) []trial {
 	// The least history that a validator may keep is 64 heights, about a minute, so only this outage outlasts it.
 	add("stampede-pruned", "--scenario stampede --fault-for 170s --duration 205s", everyoneInTime)
 	trials[len(trials)-1].bench = "--parameter checkpoint_interval=8 --keep-blocks 64"
-	// These three have times of their own, and lengthen the run to fit.
+	// These four have times of their own, and lengthen the run to fit.
 	add("handover", "--scenario handover")
 	add("dark", "--scenario dark")
 	add("mass-return", "--scenario mass-return", everyoneInTime)
+	add("rolling-upgrade", "--scenario rolling-upgrade", everyoneInTime, upgradesLast)
 	add("long-stall", "--scenario outage --share 0.45 --fault-at 5s --fault-for 45s --duration 75s", stallsAndResumes)
 	add("power-cut", "--scenario power-cut --fault-for 5s", stallsAndResumes)
 	addAttacks(add)
@@ -122,6 +123,13 @@ func stallsAndResumes(r *result) {
 	for _, stall := range r.Stalls {
 		r.require(stall.ResumedAfter < resumeWithin, "it resumed after %v", stall.ResumedAfter)
 	}
+}
+
+// upgradesLast demands the new version, but not before the last quarter of the stake has begun to install it.
+func upgradesLast(r *result) {
+	last := r.Faults[len(r.Faults)-1]
+	took := len(r.Changes) == 1 && r.Changes[0].Version == 2 && r.Changes[0].Done != report.Forever
+	r.require(took && r.Changes[0].Started > last.At, "the changes were %+v", r.Changes)
 }
 
 // The rest show that an attack was real.

@@ -63,11 +63,24 @@ func (r *result) read(in folders) error {
 			attackers = append(attackers, fault.Validators...)
 		}
 	}
-	r.findStragglers(recorded.Observations, attackers)
+	r.findStragglers(recorded.Observations, append(retired(recorded), attackers...))
 	return r.readLogs(in.data, attackers)
 }
 
-func (r *result) findStragglers(observations []record.Observation, attackers []int) {
+// retired lists the validators that have no stake in the last table.
+func retired(recorded *record.Record) (validators []int) {
+	tables := recorded.DistinctTables()
+	for _, table := range tables[max(0, len(tables)-1):] {
+		for validator, stake := range table.Stakes {
+			if stake == 0 {
+				validators = append(validators, validator)
+			}
+		}
+	}
+	return validators
+}
+
+func (r *result) findStragglers(observations []record.Observation, excused []int) {
 	reached := make([]uint64, r.Validators)
 	var end workload.Millis
 	var due uint64
@@ -84,7 +97,7 @@ func (r *result) findStragglers(observations []record.Observation, attackers []i
 		}
 	}
 	for validator, height := range reached {
-		if height < due && !slices.Contains(attackers, validator) {
+		if height < due && !slices.Contains(excused, validator) {
 			r.stragglers = append(r.stragglers, validator)
 		}
 	}

@@ -31,6 +31,20 @@ const (
 // mutants each break something that the documents promise. If a change to the code leaves one of them
 // without its text, make the same fault in the new code. Remove one only with the mechanism that it breaks.
 var mutants = []mutant{
+	// Governance.
+	{"a change that is not ready keeps its turn for ever", ledger + "/agenda.go",
+		`len(a.waiting) > len(a.Change.Amendments) &&`, `len(a.waiting) < len(a.Change.Amendments) &&`, []string{ledger}},
+	{"a retracted amendment can be brought back", ledger + "/amend.go",
+		`h.amendment.Serial <= last`, `h.amendment.Serial < last`, []string{ledger}},
+	{"an operator's replaced key still approves amendments", ledger + "/amend.go",
+		`!h.isPresentKey(operator.Member, operator.Key) ||`, `h.members.find(operator.Member) == nil ||`, []string{ledger}},
+	{"anyone can petition as a validator", ledger + "/amend.go",
+		` && table[validator].NetworkKey == genesis.Key(petition.Key)`, ``, []string{ledger}},
+	{"a lost key is restored before the notice has run out", ledger + "/recovery.go",
+		`x.block.Time <= notice.Until`, `x.block.Time < notice.Until`, []string{ledger}},
+	{"the audit weighs stake by the old table alone", audit + "/tables.go",
+		`range w.tables {`, `range w.tables[:1] {`, []string{audit}},
+
 	// Signing rules.
 	{"two blocks of one iteration may be ratified", chain + "/evidence.go",
 		`a.Iteration == b.Iteration && a != b`, `a.Iteration == b.Iteration && a != b && a.Kind == Propose`, []string{chain, sim}},

@@ -31,6 +31,7 @@ var Scenarios = []Scenario{
 	{"long-absence", "the smallest fifth of the validators return after 10 minutes (lasts 11 minutes)", (*generator).longAbsence},
 	{"handover", "the smallest 30% of stake returns, some with empty disks, and then the largest 30% is killed (lasts 150 s)", (*generator).handover},
 	{"dark", "everything loses power, and for a minute only 70% of stake is back (lasts 150 s)", (*generator).dark},
+	{"rolling-upgrade", "a new build crashes on 30% of stake and is rolled back, and then a good one takes effect (lasts 110 s)", (*generator).rollingUpgrade},
 	{"power-cut", "every validator loses power", (*generator).powerCut},
 	{"equivocate", "33% of stake equivocates across an even partition of the rest", (*generator).equivocate},
 	{"censor", "the victims leave all that they can out of their blocks, and drop submissions", misbehave(Censor)},
