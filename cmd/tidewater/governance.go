@@ -60,8 +60,10 @@ func printGovernance(output io.Writer, s governance.Summary) error {
 		fmt.Fprintln(table, "change\tnone")
 	case change.Started:
 		fmt.Fprintf(table, "change\t%d has started: both tables vote\n", change.Number)
+	case change.ReadyPercent == nil:
+		fmt.Fprintf(table, "change\t%d is proposed, and needs %s; the node has yet to count who is ready\n", change.Number, change.Needs)
 	default:
-		fmt.Fprintf(table, "change\t%d is proposed: %.1f%% of stake is ready, and it needs %s\n", change.Number, change.ReadyPercent, change.Needs)
+		fmt.Fprintf(table, "change\t%d is proposed: %.1f%% of stake is ready, and it needs %s\n", change.Number, *change.ReadyPercent, change.Needs)
 	}
 	for _, amendment := range s.Amendments {
 		for _, line := range amendment.Does {

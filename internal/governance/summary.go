@@ -42,9 +42,9 @@ type Row struct {
 type Progress struct {
 	Number  uint32 `json:"number"`
 	Started bool   `json:"started"`
-	// ReadyPercent is the smaller share of the two tables.
-	ReadyPercent float64 `json:"ready_percent"`
-	Needs        string  `json:"needs"`
+	// ReadyPercent is of the new table, at one node's last count. It is nil if that node had none.
+	ReadyPercent *float64 `json:"ready_percent"`
+	Needs        string   `json:"needs"`
 }
 
 // Pending is an amendment that is not yet in force.
@@ -106,6 +106,10 @@ func (s *State) progress(ctx context.Context, c *client.Client) *Progress {
 	progress := &Progress{Number: s.Change.Number, Started: s.Started, Needs: "over two-thirds of both tables"}
 	if s.Next.Upgrade {
 		progress.Needs = fmt.Sprintf("%d%%, and height %d", chain.UpgradePercent, s.Next.EarliestHeight)
+	}
+	network, _ := c.Network(ctx) // The rest is worth showing without it.
+	if counted := network.GetProposal(); counted.GetEpoch() == s.Change.Number && counted.StakeTotal > 0 {
+		progress.ReadyPercent = new(100 * float64(counted.StakeReady) / float64(counted.StakeTotal))
 	}
 	return progress
 }

@@ -50,7 +50,11 @@ func (r *run) newVerifier() (*receipt.Verifier, error) {
 	if err := file.VerifyProofs(); err != nil {
 		return nil, err
 	}
-	return receipt.NewVerifier(file)
+	verifier, err := receipt.NewVerifier(file)
+	if err == nil && r.record.Handovers != nil {
+		err = verifier.ReadHandovers(r.record.Handovers)
+	}
+	return verifier, err
 }
 
 func (r *run) checkReceipts(t *Tally) {
