@@ -109,3 +109,4 @@ What tests and reviews have found, and the test that keeps each one away.
 - **A transfer could miss the last block of a backlog by 280 ms and wait a whole interval more,** since no cut was aimed at a block that follows a full one. `TestBatchesShownToOneRelayEachGetNoHonestProposerRefused` showed it once instructions were two bytes longer.
 - **An honest proposer could fill a block with replays, and be refused for it.** When another relay's copy of some instructions was ordered, the batch that had them first kept its rank. `TestTenMembersThatFloodDelayOnlyThemselves` met it once cuts moved.
 - **A returning relay could wait for ever for a batch that it held,** and so keep a stalled chain stalled. The batch had been dropped for a key that its ledger didn't know yet, and when it came again unasked, nothing woke the executor. Seed 133 of the whole simulator showed it.
+- **A leaf crashed when it was promoted,** since it timed its first block with a histogram that only relays had. `TestBenchChangesTheTable`.

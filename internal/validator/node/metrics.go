@@ -67,6 +67,8 @@ func (m *metrics) counter(name, help string, labels prometheus.Labels, read func
 func (m *metrics) watchValidator(n *node) {
 	m.steps[engine.Deciding] = m.histogram("height_seconds", "Time from the opening of a block of transfers until it is ratified.", 0.025)
 	m.steps[engine.Saving] = m.histogram("vote_sync_seconds", "Time that a vote waits for the disk.", 0.001)
+	// A leaf that is to be promoted executes blocks before it serves as a relay.
+	m.steps[engine.Executing] = m.histogram("execution_seconds", "Time to execute a block.", 0.004)
 	m.gauge("voting", "1 if this validator votes.", nil, func() uint64 { return oneIf(n.describe().Voting) })
 	m.gauge("evidence", "Validators caught breaking a signing rule.", nil, func() uint64 { return uint64(len(n.engine.Evidence())) })
 	m.watchPeers(n)
@@ -92,7 +94,6 @@ func (m *metrics) watchPeers(n *node) {
 }
 
 func (m *metrics) watchRelay(n *node) {
-	m.steps[engine.Executing] = m.histogram("execution_seconds", "Time to execute a block.", 0.004)
 	pool := func() (stats mempool.Stats) {
 		n.loop.inTurn(func(time.Time) { stats = n.engine.PoolStats() })
 		return stats
