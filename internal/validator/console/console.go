@@ -23,6 +23,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
 	"github.com/tidewater-clearing/tidewater/internal/release"
+	v1 "github.com/tidewater-clearing/tidewater/proto/tidewater/v1"
 )
 
 // statusLife is how long one look at the node serves every watcher. It is too short for
@@ -42,6 +43,9 @@ type Status struct {
 	Current      bool     `json:"current"`
 	StakePresent uint64   `json:"stake_present,string"`
 	Presence     Presence `json:"presence"`
+	LowOnStake   bool     `json:"low_on_stake"`
+	// Proposal is nil unless a change is waiting for stake to be ready.
+	Proposal *v1.Proposal `json:"proposal,omitempty"`
 }
 
 // Presence is the validators that the node knows to have voted at a height.

@@ -119,6 +119,8 @@ type Engine struct {
 	alarm string
 	// stopped says why it can't go on, when that is no alarm.
 	stopped error
+	// missed are the peers whose going has been logged.
+	missed map[stake.Index]bool
 	// gap is the first in an archive's history, or zero.
 	gap    store.Gap
 	status atomic.Pointer[Status]
@@ -127,7 +129,7 @@ type Engine struct {
 // Open locks the data directory and recovers what is in it, which on a relay may take seconds.
 // So it takes a clock, and reads it when that is done. Call Tick next.
 func Open(config Config, clock func() time.Time) (*Engine, error) {
-	e := &Engine{config: config, network: config.History.First(), stale: true}
+	e := &Engine{config: config, network: config.History.First(), stale: true, missed: map[stake.Index]bool{}}
 	e.introductions.random = rand.New(rand.NewChaCha8(e.seedFor("introductions")))
 	if err := e.open(clock); err != nil {
 		return nil, errors.Join(err, e.Close())
@@ -195,6 +197,7 @@ func (e *Engine) Link(now time.Time, other stake.Index, up bool) {
 	if e.halted() || e.idle {
 		return
 	}
+	e.logLink(other, up)
 	if up {
 		e.health.LinkChanged(other, true, now)
 	} else {

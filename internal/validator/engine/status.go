@@ -156,11 +156,25 @@ func (s Status) Reason() (reason string) {
 		reason = fmt.Sprintf("blocks %d to %d of the archive are damaged or missing, and it is asking its peers for them", s.gap.First, s.gap.Last)
 	case Emergency:
 		reason = fmt.Sprintf("the first iterations of height %d have failed, and the rest run in parallel", s.open)
+	case Healthy:
+		if s.LowOnStake() {
+			reason = fmt.Sprintf("only %.1f%% of stake is present, and the chain stalls at two-thirds", 100*s.sharePresent())
+		}
 	}
 	if own := s.ownTrouble(); own != "" {
 		reason = strings.TrimPrefix(reason+"; this validator is "+own, "; ")
 	}
 	return reason
+}
+
+// lowStake is where deploy/alerts.yml warns too.
+const lowStake = 0.8
+
+// LowOnStake reports whether the last roll call left little to spare.
+func (s Status) LowOnStake() bool { return s.Present > 0 && s.sharePresent() < lowStake }
+
+func (s Status) sharePresent() float64 {
+	return float64(s.Present) / float64(s.Electorate.Table.Total())
 }
 
 func (s Status) ownTrouble() string {

@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"path/filepath"
 	"strconv"
+	"strings"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -50,6 +52,8 @@ type validator struct {
 	rewire func(*node.Wiring)
 	cancel context.CancelFunc
 	ended  chan error
+	// lastOfPeers has, by name, its newest line of log about each peer.
+	lastOfPeers sync.Map
 }
 
 // startNetwork returns when that many validators of equal stake vote.
@@ -173,6 +177,9 @@ func (v *validator) awaitStalled() *v1.GetNetworkResponse {
 type prefixed struct{ *validator }
 
 func (p prefixed) Write(line []byte) (int, error) {
+	if message, name, found := strings.Cut(string(line), " name="); found {
+		p.lastOfPeers.Store(strings.TrimSpace(name), message)
+	}
 	fmt.Fprintf(p.Output(), "%d: %s", p.number, line)
 	return len(line), nil
 }

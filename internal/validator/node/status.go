@@ -53,7 +53,8 @@ func (n *node) consoleStatus(context.Context) (console.Status, error) {
 	return console.Status{
 		Condition: conditions[status.Condition], Reason: status.Reason, Voting: status.Voting,
 		Current:      status.Condition != api.CatchingUp && !status.Unsure,
-		StakePresent: status.Electorate.Table.Sum(presence.Validators), Presence: presence,
+		StakePresent: status.Electorate.Table.Sum(presence.Validators), Presence: presence, LowOnStake: n.engine.Status().LowOnStake(),
+		Proposal: status.Proposal,
 	}, nil
 }
 

@@ -145,7 +145,7 @@ test("the console", { timeout: 600_000 }, async (t) => {
     await shows(page, "#stake-share", "70.0%");
     await shows(page, "#validator-counts", /^7 present3 absent$/);
     await shows(page, "#validator-detail", /: validator0\s\(10.0%\), validator1\s\(10.0%\), validator2\s\(10.0%\)$/);
-    await shows(page, "[data-condition=at_risk] #reason", "stalls if another 3.3% of stake goes");
+    await shows(page, "[data-condition=at_risk] #reason", "Only 70.0% of stake is present");
     await advances(page);
   });
 

@@ -3,13 +3,8 @@
 import { closes, decidedBy } from "./blocks.js";
 import { byId, count, percent, say, sentence, shareOf } from "./elements.js";
 
-const verdicts = { healthy: "Healthy", at_risk: "Confirming, with little to spare", emergency: "Emergency mode", stalled: "Stalled", catching_up: "Catching up", repairing: "Repairing the archive", unreachable: "Node unreachable" };
+const verdicts = { healthy: "Healthy", at_risk: "Confirming, with little to spare", emergency: "Emergency mode", stalled: "Stalled", catching_up: "Catching up", repairing: "Repairing the archive", retired: "Retired", unreachable: "Node unreachable" };
 const recentBlocks = 30;
-/** lowStake is where deploy/alerts.yml warns too. */
-const lowStake = 0.8;
-
-/** isLow goes only by a roll call, since a certificate may leave out anyone beyond its quorum. */
-const isLow = (view) => view.overview.presence.roll_call && isCounted(view) && shareOf(view.overview.stake_present, view.network.total) < lowStake;
 
 function announce(condition, reason) {
   document.body.dataset.condition = condition;
@@ -37,14 +32,19 @@ function ago(milliseconds) {
   return seconds < 120 ? `${seconds} s ago` : `${count(Math.floor(seconds / 60))} min ago`;
 }
 
+function drawProposal({ overview: { proposal }, network }) {
+  byId("proposal").hidden = !proposal;
+  if (!proposal) return;
+  const share = (stake) => percent(shareOf(stake ?? 0, proposal.stake_total));
+  const what = proposal.version === network.version ? "A change" : `Protocol version ${proposal.version}`;
+  const when = proposal.earliest_height ? `, and no sooner than height ${count(proposal.earliest_height)}` : "";
+  say("proposal", `${what} is proposed as epoch ${proposal.epoch}. ${share(proposal.stake_ready)} of its stake is ready. It starts at ${share(proposal.stake_needed)}${when}.`);
+}
+
 export function drawCondition(view) {
   const { overview } = view;
-  if (overview.condition === "healthy" && isLow(view)) {
-    const spare = Math.max(0, shareOf(overview.stake_present, view.network.total) - 2 / 3);
-    announce("at_risk", `${explain(view)} The chain stalls if another ${percent(spare)} of stake goes.`);
-  } else {
-    announce(overview.condition, explain(view));
-  }
+  announce(overview.condition === "healthy" && overview.low_on_stake ? "at_risk" : overview.condition, explain(view));
+  drawProposal(view);
   const final = overview.current && view.final.at(-1);
   const attested = Math.max(0, ...(overview.attested ?? []).map((block) => block.height));
   say("final-height", final ? count(final.height) : "–");
@@ -70,7 +70,7 @@ export function drawStake(view) {
   const { overview, network } = view;
   const share = shareOf(overview.stake_present, network.total);
   const { quorum, margin } = quorumMargin(view);
-  byId("stake").dataset.quorum = quorum === "yes" && isLow(view) ? "barely" : quorum;
+  byId("stake").dataset.quorum = quorum === "yes" && overview.low_on_stake ? "barely" : quorum;
   byId("stake-fill").style.width = percent(share, 2);
   // A leaf gets no roll call, and a certificate may leave out anyone beyond its quorum.
   say("stake-share", share ? `${overview.relay ? "" : "≥ "}${percent(share)}` : "–");

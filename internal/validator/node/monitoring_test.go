@@ -11,6 +11,8 @@ import (
 	"testing"
 
 	"github.com/prometheus/client_golang/prometheus/testutil/promlint"
+
+	v1 "github.com/tidewater-clearing/tidewater/proto/tidewater/v1"
 )
 
 // A rule or a panel on a metric that has been renamed would show nothing, and nobody would notice.
@@ -47,4 +49,23 @@ func (n *network) scrape(node *validator) string {
 		n.Errorf("%s: %s", problem.Metric, problem.Text)
 	}
 	return string(page)
+}
+
+func TestAnOperatorIsToldWhenAPeerGoesAndReturns(t *testing.T) {
+	n := startNetwork(t, 4)
+	watcher, other := n.validators[0], n.validators[3]
+	awaitLine := func(message string) {
+		watcher.await("logging "+message, func(*v1.GetNetworkResponse) bool {
+			line, _ := watcher.lastOfPeers.Load("validator3")
+			return line != nil && strings.Contains(line.(string), message)
+		})
+	}
+	watcher.await("hearing everyone", func(status *v1.GetNetworkResponse) bool { return status.StakePresent == 4 && status.Reason == "" })
+	other.stop()
+	awaitLine("a needed peer can't be reached")
+	watcher.await("low on stake", func(status *v1.GetNetworkResponse) bool {
+		return strings.HasPrefix(status.Reason, "only 75.0% of stake")
+	})
+	other.start()
+	awaitLine("a needed peer is back")
 }
