@@ -122,14 +122,14 @@ func TestImportsPointDown(t *testing.T) {
 }
 
 // formats are what anyone needs to check a receipt. They hold no part of a node.
-var formats = []string{"internal/protocol/bls", "internal/protocol/chain", "internal/protocol/epoch", "internal/protocol/merkle", "internal/protocol/stake", "internal/protocol/wire"}
+var formats = []string{"internal/protocol/bls", "internal/protocol/chain", "internal/protocol/epoch", "internal/protocol/merkle", "internal/protocol/portfolio", "internal/protocol/stake", "internal/protocol/wire"}
 
 func TestWhatStandsApartFromTheNodePullsInNoneOfIt(t *testing.T) {
 	graph := readImports(t)
 	for name, allowed := range map[string][]string{
 		"receipt":                      formats,
 		"client":                       append([]string{"internal/protocol/access"}, formats...),
-		"internal/lab/audit":           append([]string{"internal/lab/bench/record", "internal/csvfile", "internal/stamps", "internal/lab/workload"}, formats...),
+		"internal/lab/audit":           append([]string{"internal/lab/bench/record", "internal/csvfile", "internal/lab/workload"}, formats...),
 		"internal/validator/consensus": append([]string{"internal/validator/timer"}, formats...),
 		"internal/validator/ledger":    append([]string{"internal/validator/ledger/netting"}, formats...),
 	} {

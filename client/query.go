@@ -135,14 +135,10 @@ func (c *Client) Network(ctx context.Context) (*v1.GetNetworkResponse, error) {
 }
 
 // A Position is how much of an asset, in minor units, one account holds.
-type Position struct {
-	Account  string `json:"account"`
-	Asset    string `json:"asset"`
-	Quantity uint64 `json:"quantity,string"`
-}
+type Position = receipt.Position
 
 // An AccountStatement lists a member's positions as a final block left them. Unlike a
-// receipt it comes with no proof: it is the word of the node that it names.
+// receipt.Statement it comes with no proof: it is the word of the node that it names.
 type AccountStatement struct {
 	Height    uint64     `json:"final_height"`
 	Validator string     `json:"validator"`
@@ -175,7 +171,7 @@ func (n *Connection) Positions(ctx context.Context, signer instruction.Signer) (
 	height, err := readPages(func(token []byte) (page, int, error) {
 		response, err := n.service.ListPositions(ctx, &v1.ListPositionsRequest{PageToken: token})
 		for _, position := range response.GetPositions() {
-			positions = append(positions, Position{position.Account, position.Asset, position.Quantity})
+			positions = append(positions, Position{Account: position.Account, Asset: position.Asset, Quantity: position.Quantity})
 		}
 		return response, len(positions), err
 	})

@@ -42,7 +42,7 @@ func TestRetriesAndQueries(t *testing.T) {
 	}
 	for range 5 {
 		statement, err := c.Positions(ctx, sender)
-		if want := []Position{{"0", apitest.Bond, apitest.Holding - 7}}; err != nil || !slices.Equal(statement.Positions, want) {
+		if want := []Position{{Account: "0", Asset: apitest.Bond, Quantity: apitest.Holding - 7}}; err != nil || !slices.Equal(statement.Positions, want) {
 			t.Errorf("positions are %+v, %v", statement, err)
 		}
 	}

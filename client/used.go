@@ -80,6 +80,9 @@ func (n *Connection) users(ctx context.Context, signer instruction.Signer, refs 
 	for _, status := range response.Statuses {
 		proof := status.Receipt
 		if len(proof) == 0 {
+			proof = status.StepReceipt
+		}
+		if len(proof) == 0 {
 			continue
 		}
 		r, err := proven(ctx, n, n.client.receipts.Verify, proof)

@@ -11,7 +11,6 @@
 package receipt
 
 import (
-	"encoding/binary"
 	"errors"
 	"fmt"
 
@@ -25,8 +24,6 @@ import (
 const (
 	// MaxSize bounds a receipt in either form. A usual one has 1 to 5 KB.
 	MaxSize = 8 << 20
-	// maxPathLength allows for a billion outcomes in a block.
-	maxPathLength = 30
 	// magic opens the compact form, and tells it from JSON.
 	magic = "tidewater receipt 1\x00"
 )
@@ -42,8 +39,8 @@ type Block struct {
 	// Electorate names the stake table, or the two, that voted on it.
 	Electorate chain.Electorate
 
-	outcomes merkle.Hash
-	finality []byte
+	outcomes, state merkle.Hash
+	finality        []byte
 }
 
 // A Receipt is the verified, final outcome of an instruction.
@@ -66,42 +63,27 @@ type Receipt struct {
 func (b *Block) Open(inclusion []byte) (*Receipt, error) {
 	r := wire.NewReader(inclusion)
 	leaf := r.Bytes(instruction.MaxLeafSize)
-	sides := r.Uvarint()
-	path := make([]merkle.Hash, r.Count(maxPathLength))
-	for i := range path {
-		r.Fill(path[i][:])
-	}
+	way := readPath(r)
 	if err := r.Finish(); err != nil {
 		return nil, fmt.Errorf("inclusion: %w", err)
 	}
-	// The sides are the leaf's index in a full tree as deep as the path.
-	width := 1 << len(path)
-	if sides >= uint64(width) || !merkle.Verify(b.outcomes, merkle.Leaf(leaf), int(sides), width, path) {
+	if root, ok := way.climb(merkle.Leaf(leaf)); !ok || root != b.outcomes {
 		return nil, errors.New("inclusion: the block does not hold this instruction with this outcome")
 	}
 	in, outcome, progress, err := instruction.DecodeLeaf(leaf)
 	if err != nil {
 		return nil, fmt.Errorf("inclusion: %w", err)
 	}
-	order := uint32(sides) << (maxPathLength - len(path))
+	order := uint32(way.sides) << (maxPathLength - len(way.siblings))
 	return &Receipt{Block: b, Instruction: in, Outcome: outcome, Progress: progress, Order: order, inclusion: inclusion}, nil
 }
 
 // Moved returns what this very outcome moved. Of a trade, that may be a part, and the cash is the seller's amount.
 func (r *Receipt) Moved() instruction.Movement { return r.Instruction.Moved(r.Outcome, r.Progress) }
 
-// AppendInclusion appends the inclusion of the leaf at index among count. It
-// records on which side each sibling lies rather than index and count, which
-// a path does not prove: so no byte of a receipt is left unchecked.
-func AppendInclusion(out, leaf []byte, index, count int, path []genesis.Hash) []byte {
-	var sides uint64
-	for step := 0; count > 1; index, count = index/2, (count+1)/2 {
-		if index^1 < count {
-			sides |= uint64(index%2) << step
-			step++
-		}
-	}
-	return chain.AppendHashes(binary.AppendUvarint(wire.AppendBytes(out, leaf), sides), path)
+// AppendInclusion appends the inclusion of the leaf at index among count.
+func AppendInclusion(out, leaf []byte, index, count int, siblings []genesis.Hash) []byte {
+	return appendPath(wire.AppendBytes(out, leaf), index, count, siblings)
 }
 
 // Join makes the compact form of a receipt from its two parts.

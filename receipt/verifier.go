@@ -112,6 +112,6 @@ func (v *Verifier) check(encoded []byte, known uint32) (*Block, error) {
 	header := finality.Header()
 	return &Block{
 		ChainID: v.network.ID, Height: header.Height, Iteration: header.Iteration, BlockHash: header.Hash(), Time: header.Time,
-		Electorate: header.Electorate, outcomes: finality.Results().Outcomes, finality: encoded,
+		Electorate: header.Electorate, outcomes: finality.Results().Outcomes, state: finality.Results().State, finality: encoded,
 	}, nil
 }

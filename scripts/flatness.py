@@ -10,6 +10,7 @@ each stretch gives its mean. A series is flat if those six lie within 5% of thei
 A restart would hide a leak, so each relay that was never restarted is judged alone. The others
 are judged by their median, since one that has lost its disk is smaller for a while.
 """
+import contextlib
 import gzip
 import json
 import pathlib
@@ -22,10 +23,9 @@ COLOURS = ["#0b6e99", "#c4500a", "#2f7d32", "#7b3fa0"]
 
 
 def lines(path):
-    if not path.exists():
-        return []
-    with gzip.open(path, "rt") as file:
-        return [json.loads(line) for line in file]
+    """A record that is missing or unfinished is good as far as it goes."""
+    with contextlib.suppress(FileNotFoundError, EOFError), gzip.open(path, "rt") as file:
+        yield from (json.loads(line) for line in file)
 
 
 def read(results):

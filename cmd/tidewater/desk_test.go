@@ -12,6 +12,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/internal/cli/clitest"
 	"github.com/tidewater-clearing/tidewater/internal/must"
 	"github.com/tidewater-clearing/tidewater/internal/validator/api/apitest"
@@ -22,8 +23,8 @@ import (
 // openDesk starts a chain, and moves to a directory with its files and the keys
 // 0.key to 3.key. There, expect runs a command that must print some words, and
 // must fail with some others unless those are empty.
-func openDesk(t *testing.T) (chain *apitest.Chain, expect func(line, printed, failure string) string) {
-	chain = apitest.Start(t, 2)
+func openDesk(t *testing.T, adjustments ...func(*genesis.File)) (chain *apitest.Chain, expect func(line, printed, failure string) string) {
+	chain = apitest.Start(t, 2, adjustments...)
 	chain.Run(50 * time.Millisecond)
 	t.Chdir(t.TempDir())
 	addresses := []config.Address{{Peer: "host:1", API: "https://" + chain.Nodes[0].Address}, {Peer: "host:2", API: "https://" + chain.Nodes[1].Address}}
@@ -129,8 +130,8 @@ func TestSupplyAndStatements(t *testing.T) {
 
 	at := issued.Height
 	expect("statement --key 2.key", ",0,GB0002634946,-4,REDEEM,C,3,", "")
-	expect("statement --key 2.key", ",0,USD,0.70,,,,", "")
-	expect("statement --key 2.key --from-height "+at+" --to-height "+at, "1000000009,,,, movement,"+at+`,0,GB0002634946,9,ISSUE,"""=B""",3,`, "")
+	expect("statement --key 2.key", ",0,USD,0.70,,,,,,", "")
+	expect("statement --key 2.key --from-height "+at+" --to-height "+at, "1000000009,,,,,, movement,"+at+`,0,GB0002634946,9,ISSUE,"""=B""",3,`, "")
 	expect("statement --key 2.key --json --to-height "+at, `"closing": [ { "account": "0", "asset": "GB0002634946", "quantity": "9" }`, "")
 	expect("statement --key 2.key --to-height 999999", "", "not final yet")
 }

@@ -16,17 +16,23 @@ import (
 
 func newPositionsCommand() *cobra.Command {
 	var d memberDesk
-	var account string
+	var account, proof string
+	var latest bool
 	command := &cobra.Command{
 		Use:   "positions --key FILE",
 		Short: "List a member's final positions",
 		Long: `List what the key's member holds, as of the newest final block. With --json, cash is in minor units.
 
-Unlike a receipt, the list comes with no proof: it is the word of the validator that it names.`,
-		Example: "  tidewater positions --key alice.key --account 10",
+That list is the word of the validator that it names. With --proof it is instead a statement that is proven true and
+complete, which anyone can check offline with "tidewater verify". Only checkpoints have proofs, so the command waits
+for the next: up to 96 s with the default parameters. With --latest it takes the newest that there is.`,
+		Example: "  tidewater positions --key alice.key --account 10\n  tidewater positions --key alice.key --proof monday.json",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			return d.run(command, func(ctx context.Context, c *client.Client, signer instruction.Signer) error {
+				if proof != "" {
+					return d.prove(command, c, signer, proof, latest)
+				}
 				statement, err := c.Positions(ctx, signer)
 				if err != nil {
 					return err
@@ -37,20 +43,52 @@ Unlike a receipt, the list comes with no proof: it is the word of the validator 
 				if d.json {
 					return cli.PrintJSON(command.OutOrStdout(), statement)
 				}
-				return printPositions(command.OutOrStdout(), signer.Member, statement)
+				fmt.Fprintf(command.OutOrStdout(), "Member %d at final height %d, according to %s\n", signer.Member, statement.Height, statement.Validator)
+				return printPositions(command.OutOrStdout(), statement.Positions)
 			})
 		},
 	}
 	command.Flags().StringVar(&account, "account", "", "list only this account")
+	command.Flags().StringVar(&proof, "proof", "", "save a statement with its proof in this `FILE`")
+	command.Flags().BoolVar(&latest, "latest", false, "with --proof, don't wait for the statement to cover the newest block")
 	d.addFlags(command)
+	command.MarkFlagsMutuallyExclusive("account", "proof")
 	return command
 }
 
-func printPositions(output io.Writer, member uint64, statement client.AccountStatement) error {
-	fmt.Fprintf(output, "Member %d at final height %d, according to %s\n", member, statement.Height, statement.Validator)
+// prove has no time limit unless one is given, since the wait depends on the network's parameters.
+func (d *memberDesk) prove(command *cobra.Command, c *client.Client, signer instruction.Signer, path string, latest bool) error {
+	ctx, cancel := context.WithTimeout(command.Context(), d.timeout)
+	defer cancel()
+	if err := c.Ready(ctx); err != nil {
+		return err
+	}
+	if !command.Flags().Changed("timeout") {
+		ctx = command.Context()
+	}
+	atLeast := uint64(1)
+	if !latest {
+		atLeast = 0
+		command.PrintErrln("Waiting for the next checkpoint.")
+	}
+	statement, err := c.Statement(ctx, signer, atLeast)
+	if err != nil {
+		return err
+	}
+	if err := saveJSON(path, statement); err != nil {
+		return err
+	}
+	if d.json {
+		return cli.PrintJSON(command.OutOrStdout(), statement)
+	}
+	fmt.Fprintf(command.OutOrStdout(), "Member %d at final height %d, proven true and complete\n", statement.Member, statement.Height)
+	return printPositions(command.OutOrStdout(), statement.Positions)
+}
+
+func printPositions(output io.Writer, positions []client.Position) error {
 	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', tabwriter.AlignRight)
 	fmt.Fprintln(table, "account\tasset\tquantity\t")
-	for _, position := range statement.Positions {
+	for _, position := range positions {
 		fmt.Fprintf(table, "%s\t%s\t%s\t\n", position.Account, position.Asset, instruction.FormatAmount(position.Asset, position.Quantity))
 	}
 	return table.Flush()

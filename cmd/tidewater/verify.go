@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/tidewater-clearing/tidewater/genesis"
+	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/cli"
 	"github.com/tidewater-clearing/tidewater/internal/desk/receiptfile"
 	"github.com/tidewater-clearing/tidewater/receipt"
@@ -28,13 +29,14 @@ func newVerifyCommand() *cobra.Command {
 	var v verification
 	command := &cobra.Command{
 		Use:   "verify --genesis FILE RECEIPT...",
-		Short: "Verify receipts and authorisations offline",
+		Short: "Verify receipts, statements and authorisations offline",
 		Long: `Verify receipts against the genesis file, and print what each proves. No node is asked. If the validators'
 table has changed, that also takes handovers.json, which is looked for beside the genesis file.
 
 A receipt is a JSON file or the compact form that the API gives; - reads standard input.
 A file may hold many, one to a line, as "tidewater submit --receipts FILE.jsonl" writes them.
-What "tidewater authorisation" saves is verified likewise, with its signatures.
+What "tidewater authorisation" saves is verified likewise, with its signatures, and so is the
+statement that "tidewater positions --proof" saves: that each position is true, and that none is missing.
 The exit status is 0 only if every receipt is genuine. A genuine receipt may be of a refusal: read its outcome.`,
 		Example: "  tidewater verify --genesis genesis.json T-1001.json",
 		Args:    cobra.MinimumNArgs(1),
@@ -142,6 +144,9 @@ func (v *verification) verifyFile(command *cobra.Command, path string) error {
 
 // verify returns what a proof proves.
 func (v *verification) verify(data []byte) (_ []receipt.Field, err error) {
+	if receipt.IsStatement(data) {
+		return v.verifyStatement(data)
+	}
 	var proof interface{ Fields() []receipt.Field }
 	if receipt.IsAuthorisation(data) {
 		proof, err = v.verifier.VerifyAuthorisation(data)
@@ -152,6 +157,20 @@ func (v *verification) verify(data []byte) (_ []receipt.Field, err error) {
 		return nil, err
 	}
 	return proof.Fields(), nil
+}
+
+func (v *verification) verifyStatement(data []byte) ([]receipt.Field, error) {
+	statement, err := v.verifier.VerifyStatement(data)
+	if err != nil {
+		return nil, err
+	}
+	fields := append(statement.Fields(), receipt.Field{Name: "positions", Value: fmt.Sprint(len(statement.Positions), ", and no others")})
+	for i, p := range statement.Positions {
+		if !v.json { // The file has them in JSON already.
+			fields = append(fields, receipt.Field{Name: fmt.Sprint("position_", i+1), Value: fmt.Sprint(instruction.FormatAmount(p.Asset, p.Quantity), " ", p.Asset, " in account ", p.Account)})
+		}
+	}
+	return fields, nil
 }
 
 func printVerdict(output io.Writer, path string, fields []receipt.Field, fault error, asJSON bool) error {

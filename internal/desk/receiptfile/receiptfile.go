@@ -100,6 +100,10 @@ func Read(file io.Reader, each func(line int, data []byte) error) error {
 	}
 	first, rest, _ := bytes.Cut(head.Bytes(), []byte("\n"))
 	if _, isReceipt := nameOf(first); !isReceipt || len(bytes.TrimSpace(rest)) == 0 && head.Len() <= receipt.MaxSize {
+		// A statement may be far larger than a receipt.
+		if _, err := io.CopyN(&head, file, int64(receipt.MaxStatementSize-head.Len())); err != nil && err != io.EOF {
+			return err
+		}
 		return each(0, head.Bytes())
 	}
 	lines := bufio.NewScanner(io.MultiReader(&head, file))

@@ -1,5 +1,5 @@
-// Package statement draws up a member's positions and movements between two
-// final heights.
+// Package statement draws up a member's movements between two final heights, with
+// the positions before and after, what failed meanwhile, and what still waits.
 //
 // Nodes serve only the newest positions. Earlier ones are worked back from
 // those by taking away the movements since, each of which has a verified receipt.
@@ -8,12 +8,9 @@ package statement
 import (
 	"cmp"
 	"context"
-	"encoding/csv"
 	"fmt"
-	"io"
 	"maps"
 	"slices"
-	"strconv"
 	"time"
 
 	"github.com/tidewater-clearing/tidewater/client"
@@ -32,6 +29,11 @@ type AccountStatement struct {
 	Opening   []client.Position `json:"opening"`
 	Movements []Movement        `json:"movements"`
 	Closing   []client.Position `json:"closing"`
+	// Failed are the instructions that ended in those blocks without settling in full.
+	Failed []Unsettled `json:"failed"`
+	// Waiting are the trades that were open when the statement was drawn, at WaitingHeight.
+	Waiting       []Unsettled `json:"waiting"`
+	WaitingHeight uint64      `json:"waiting_height"`
 }
 
 // A Movement is one change to one position.
@@ -60,11 +62,11 @@ func Draw(ctx context.Context, c *client.Client, signer instruction.Signer, from
 	if s.FromHeight > s.ToHeight+1 {
 		return nil, fmt.Errorf("it would start at height %d and end at %d", s.FromHeight, s.ToHeight)
 	}
-	s.Movements = []Movement{}
+	s.Movements, s.Failed = []Movement{}, []Unsettled{}
 	var later []Movement
 	err = c.History(ctx, signer, client.Cursor{Height: s.FromHeight}, newest.Height, func(r *receipt.Receipt, _ client.Cursor) error {
 		if r.Height <= s.ToHeight {
-			s.Movements = append(s.Movements, MovementsOf(r, signer.Member)...)
+			s.note(r)
 		} else {
 			later = append(later, MovementsOf(r, signer.Member)...)
 		}
@@ -76,7 +78,36 @@ func Draw(ctx context.Context, c *client.Client, signer instruction.Signer, from
 	if err == nil {
 		s.Opening, err = before(s.Closing, s.Movements)
 	}
+	if err == nil {
+		err = s.listWaiting(ctx, c, signer)
+	}
 	return s, err
+}
+
+// DrawBetween is Draw for the blocks whose times are from one moment up to, and not including, another.
+// If the chain has not reached that, it runs to the newest final height.
+func DrawBetween(ctx context.Context, c *client.Client, signer instruction.Signer, from, until time.Time) (*AccountStatement, error) {
+	before, err := c.LastHeightBefore(ctx, from)
+	if err != nil {
+		return nil, err
+	}
+	last, err := c.LastHeightBefore(ctx, until)
+	if err != nil {
+		return nil, err
+	}
+	if last == 0 {
+		return nil, fmt.Errorf("the chain has no block before %s", until.UTC().Format(time.RFC3339))
+	}
+	return Draw(ctx, c, signer, before+1, last)
+}
+
+func (s *AccountStatement) note(r *receipt.Receipt) {
+	s.Movements = append(s.Movements, MovementsOf(r, s.Member)...)
+	if r.Outcome.Refused() {
+		failed := unsettled(&r.Instruction, s.Member, r.Outcome, r.Progress)
+		failed.Height, failed.Time = r.Height, time.UnixMilli(int64(r.Time)).UTC()
+		s.Failed = append(s.Failed, failed)
+	}
 }
 
 // MovementsOf returns what a receipt did to the member's accounts. A matched
@@ -104,6 +135,18 @@ func MovementsOf(r *receipt.Receipt, member uint64) (moved []Movement) {
 		add(in.From, in.To.Member, -quantity, amount)
 	case instruction.Receive, instruction.ReceiveFree:
 		add(in.To, in.From.Member, quantity, -amount)
+	case instruction.Pay:
+		add(in.From, in.To.Member, 0, -amount)
+		add(in.To, in.From.Member, 0, amount)
+	case instruction.Coupon, instruction.Repay:
+		if r.Outcome == instruction.Paying { // Otherwise it is the ending, which gives back what rounding left.
+			amount = -amount
+		}
+		add(in.From, in.From.Member, 0, amount)
+	case instruction.Interest:
+		add(in.To, in.By, 0, amount)
+	case instruction.Principal:
+		add(in.To, in.By, -quantity, amount)
 	case instruction.Issue, instruction.Fund:
 		add(in.To, in.By, quantity, amount)
 	case instruction.Redeem, instruction.Withdraw:
@@ -135,41 +178,4 @@ func before(after []client.Position, moved []Movement) ([]client.Position, error
 		}
 	}
 	return positions, nil
-}
-
-// WriteCSV writes the opening positions, the movements and the closing positions.
-func (s *AccountStatement) WriteCSV(output io.Writer) error {
-	lines := csv.NewWriter(output)
-	write := func(fields ...string) { _ = lines.Write(fields) } // Error tells of any failure.
-	decimal := func(number uint64) string { return strconv.FormatUint(number, 10) }
-	writePositions := func(entry string, height uint64, positions []client.Position) {
-		for _, p := range positions {
-			write(entry, decimal(height), p.Account, p.Asset, instruction.FormatAmount(p.Asset, p.Quantity), "", "", "", "")
-		}
-	}
-	write("entry", "height", "account", "asset", "quantity", "kind", "ref", "counterparty", "time")
-	writePositions("opening", s.FromHeight-1, s.Opening)
-	for _, m := range s.Movements {
-		write("movement", decimal(m.Height), m.Account, m.Asset, m.signedAmount(),
-			m.Kind, harmless(m.Ref), decimal(m.Counterparty), m.Time.Format(time.RFC3339))
-	}
-	writePositions("closing", s.ToHeight, s.Closing)
-	lines.Flush()
-	return lines.Error()
-}
-
-func (m *Movement) signedAmount() string {
-	if m.Quantity < 0 {
-		return "-" + instruction.FormatAmount(m.Asset, uint64(-m.Quantity))
-	}
-	return instruction.FormatAmount(m.Asset, uint64(m.Quantity))
-}
-
-// harmless quotes a ref, which may be another member's text, if a spreadsheet
-// would run it as a formula or a terminal would obey it.
-func harmless(ref string) string {
-	if quoted := strconv.Quote(ref); quoted[1:len(quoted)-1] != ref || slices.Contains([]byte("=+-@"), ref[0]) {
-		return quoted
-	}
-	return ref
 }

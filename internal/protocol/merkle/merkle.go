@@ -111,3 +111,15 @@ func Verify(root, leaf Hash, index, count int, path []Hash) bool {
 	}
 	return len(path) == 0 && leaf == root
 }
+
+// Climb returns the root above a leaf. Each bit of sides, from the lowest, is set if that step's sibling is on the left.
+func Climb(leaf Hash, sides uint64, path []Hash) Hash {
+	for step := range path {
+		if sides>>step&1 == 1 {
+			leaf = node(&path[step], &leaf)
+		} else {
+			leaf = node(&leaf, &path[step])
+		}
+	}
+	return leaf
+}

@@ -2,10 +2,9 @@ package ledger
 
 import (
 	"slices"
-	"strconv"
-	"strings"
 
 	"github.com/tidewater-clearing/tidewater/genesis"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/portfolio"
 )
 
 // unknownAsset is an index that no asset has, so nobody holds any of it.
@@ -19,16 +18,9 @@ type assets struct {
 	owners []uint64
 }
 
-// assetCode reads a valid ISIN or currency as a number in base 36.
-func assetCode(name string) uint64 {
-	var code uint64
-	for i := range len(name) {
-		code = code*36 + uint64(name[i]-'0'-7*(name[i]>>6)) // 'A' is 7 past the digits
-	}
-	return code
-}
+func assetCode(name string) uint64 { return portfolio.AssetCode(name) }
 
-func assetName(code uint64) string { return strings.ToUpper(strconv.FormatUint(code, 36)) }
+func assetName(code uint64) string { return portfolio.AssetName(code) }
 
 func (a *assets) index(code uint64) uint32 {
 	if found := a.indexes.get(code); found != 0 {

@@ -41,6 +41,12 @@ func Open(file *genesis.File, opening io.Reader, size int64) (*Ledger, error) {
 
 // Restore returns the ledger that wrote a snapshot of size bytes at that height.
 func Restore(file *genesis.File, height uint64, snapshot io.Reader, size int64) (*Ledger, error) {
+	restored, _, err := RestoreWithContents(file, height, snapshot, size)
+	return restored, err
+}
+
+// RestoreWithContents also returns the snapshot's table of contents.
+func RestoreWithContents(file *genesis.File, height uint64, snapshot io.Reader, size int64) (*Ledger, Contents, error) {
 	d := newDecoder(snapshot, size)
 	time := int64(d.number())
 	state := registry{agenda: d.agenda(), members: d.members(), memory: d.memory(), assets: d.assets()}
@@ -50,10 +56,11 @@ func Restore(file *genesis.File, height uint64, snapshot io.Reader, size int64) 
 	}
 	books := d.books(state)
 	state.register = (&registerDecoder{decoder: d, members: state.members, books: books, calendar: file.Calendar()}).register()
+	contents := d.contents()
 	if err := d.finish(); err != nil {
-		return nil, fmt.Errorf("snapshot: %w", err)
+		return nil, contents, fmt.Errorf("snapshot: %w", err)
 	}
-	return newLedger(file, &layer{height: height, time: time, registry: state}, books), nil
+	return newLedger(file, &layer{height: height, time: time, registry: state}, books), contents, nil
 }
 
 // decoder reads a stream that is too large to hold in memory beside the ledger

@@ -8,8 +8,8 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/protocol/wire"
 )
 
-// A snapshot is its block's time, the agenda, the members, the window, the assets, their owners, the books and the open
-// trades, in that order. An opening is the assets and the books
+// A snapshot is its block's time, the agenda, the members, the window, the assets, their owners, the books, the open
+// trades and its table of contents, in that order. An opening is the assets and the books
 // alone. A book is a member's accounts, and then its positions.
 // Equal states have equal bytes, since validators agree on their hash.
 
@@ -19,6 +19,8 @@ const bufferSize = 64 << 10
 type Snapshot struct {
 	ledger *Ledger
 	at     *layer
+	// Contents is set by Write.
+	Contents Contents
 }
 
 // Snapshot holds the state after the newest block. Until Release, the ledger
@@ -27,7 +29,7 @@ func (l *Ledger) Snapshot() *Snapshot {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.tip().snapshots++
-	return &Snapshot{l, l.tip()}
+	return &Snapshot{ledger: l, at: l.tip()}
 }
 
 // Release ends the snapshot.
@@ -41,11 +43,14 @@ func (s *Snapshot) Release() {
 // Write encodes the snapshot. It holds up execution only to copy one member's
 // book at a time, so w may be as slow as it likes.
 func (s *Snapshot) Write(w io.Writer) error {
-	e := encoder{bufio.NewWriterSize(w, bufferSize)}
+	out := &countingWriter{Writer: w}
+	e := encoder{bufio.NewWriterSize(out, bufferSize)}
+	offset := func() uint64 { return out.count + uint64(e.Buffered()) }
 	e.numbers(uint64(s.at.time))
 	e.agenda(s.at.agenda)
 	e.members(s.at.members)
 	e.memory(s.at.memory)
+	s.Contents = Contents{assets: offset()}
 	e.assets(s.at.assets)
 	e.numbers(s.at.assets.owners...)
 	e.number(len(s.at.members.list))
@@ -54,11 +59,13 @@ func (s *Snapshot) Write(w io.Writer) error {
 		s.ledger.mutex.Lock()
 		s.ledger.copyBook(book, s.at, uint32(index))
 		s.ledger.mutex.Unlock()
+		s.Contents.Books = append(s.Contents.Books, BookSummary{holder.id, hashList(book, s.at.assets), offset()})
 		if err := e.book(holder.id, book); err != nil {
 			return err
 		}
 	}
 	e.register(s.at.register)
+	e.contents(s.Contents, offset())
 	return e.Flush()
 }
 

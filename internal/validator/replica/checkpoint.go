@@ -28,6 +28,7 @@ import (
 // other block, execution stops to hash it: waiting for finality would let a run of
 // unsealed heights stop the chain for good.
 type checkpoint struct {
+	header     *chain.Header
 	height     uint64
 	commitment commitment
 	// final is set before the checkpoint falls due to be saved.
@@ -35,7 +36,7 @@ type checkpoint struct {
 
 	mutex    sync.Mutex
 	snapshot *ledger.Snapshot // nil once it is saved or given up
-	root     *chain.Hash      // nil until it is known
+	name     *checkpointName  // nil until it is known
 }
 
 // maxUnsavedIntervals bounds what is replayed after a crash in a long spell of
@@ -53,13 +54,13 @@ func (r *Replica) followCheckpoints(e *execution, effects *ledger.Effects) error
 	case age == 0:
 		c.refs.closePiece(int(effects.Succession.Epoch.Parameters.RefsKept / piecesOfRefsKept))
 		c.refs.forget(effects.Remembered.Forgotten.Refs)
-		c.next = &checkpoint{height: e.block.Height, commitment: *c, snapshot: r.ledger.Snapshot()}
+		c.next = &checkpoint{header: &e.block.Header, height: e.block.Height, commitment: *c, snapshot: r.ledger.Snapshot()}
 	case age == interval/2 && c.next != nil:
-		root, err := c.next.findRoot(e.summary)
+		name, err := c.next.findName(e.summary)
 		if err != nil {
 			return fmt.Errorf("checkpoint %d: %w", c.next.height, err)
 		}
-		c.vouched, c.next = checkpointName{c.next.height, root}, nil
+		c.vouched, c.next = name, nil
 	}
 	return nil
 }
@@ -119,18 +120,18 @@ func (r *Replica) StartUpkeep(jobs job.Runner) {
 // What upkeep costs with three million positions.
 const checkpointCost, compactionCost = 250 * time.Millisecond, 4 * time.Millisecond
 
-// findRoot takes the root from the summary of a final block, if there is one.
-func (c *checkpoint) findRoot(final *Summary) (chain.Hash, error) {
+// findName takes the roots from the summary of a final block, if there is one.
+func (c *checkpoint) findName(final *Summary) (checkpointName, error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if c.root == nil && final != nil {
-		c.root = &final.vouched.root
-	} else if c.root == nil {
+	if c.name == nil && final != nil {
+		c.name = &checkpointName{c.height, final.vouched.root, final.vouched.holdings}
+	} else if c.name == nil {
 		if err := c.writeState(io.Discard); err != nil {
-			return chain.Hash{}, err
+			return checkpointName{}, err
 		}
 	}
-	return *c.root, nil
+	return *c.name, nil
 }
 
 // saveCheckpoint also forgets the refs that neither this checkpoint nor the one before it needs.
@@ -159,7 +160,7 @@ func (c *checkpoint) release() {
 	}
 }
 
-// writeState also works out the root. The mutex is held.
+// writeState also works out the roots. The mutex is held.
 func (c *checkpoint) writeState(out io.Writer) error {
 	if c.snapshot == nil {
 		return errors.New("saving it has failed")
@@ -172,12 +173,17 @@ func (c *checkpoint) writeState(out io.Writer) error {
 	if err := c.snapshot.Write(out); err != nil {
 		return err
 	}
-	root := checkpointRoot(hasher.pieces(), c.commitment.refs.end())
-	if c.root != nil && *c.root != root {
-		return fmt.Errorf("%w: checkpoint %d has the root %v here, but %v is final", ErrDiverged, c.height, root, *c.root)
+	name := c.commitment.nameOf(c.header, hasher.pieces(), c.snapshot.Contents)
+	if c.name != nil && *c.name != name {
+		return fmt.Errorf("%w: checkpoint %d has the roots %+v here, but %+v are final", ErrDiverged, c.height, name, *c.name)
 	}
-	c.root = &root
+	c.name = &name
 	return nil
+}
+
+// nameOf returns the roots of the checkpoint that was taken with this commitment.
+func (c *commitment) nameOf(at *chain.Header, statePieces []chain.Hash, contents ledger.Contents) checkpointName {
+	return checkpointName{at.Height, checkpointRoot(statePieces, c.refs.end()), newHoldingsTree(at, c.running, contents.Books).Root()}
 }
 
 // checkpointHeader is the first section of a checkpoint's file.

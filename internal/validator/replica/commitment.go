@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/portfolio"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/wire"
 	"github.com/tidewater-clearing/tidewater/internal/validator/store/refindex"
 )
@@ -47,6 +48,8 @@ type commitment struct {
 type checkpointName struct {
 	height uint64
 	root   chain.Hash
+	// holdings is the root of the tree that proves each member's positions.
+	holdings chain.Hash
 }
 
 // extend moves on by one block. The seed stands for the last running hash, which it covers.
@@ -55,7 +58,10 @@ func (c *commitment) extend(seed saltSeed, outcomes, positions chain.Hash, refs 
 	c.refs.extend(refs)
 }
 
-func (s Summary) state() chain.Hash { return sha256.Sum256(s.Append([]byte("tidewater/state"))) }
+// state is in two steps, so that a member's statement can show the holdings' root without the running hash, which is secret.
+func (s Summary) state() chain.Hash { return portfolio.State(s.rest(), s.vouched.holdings) }
+
+func (s Summary) rest() chain.Hash { return sha256.Sum256(s.Append([]byte("tidewater/summary"))) }
 
 // Describes reports whether this is a final block's summary.
 func (s Summary) Describes(final chain.FinalBlock) bool {
@@ -65,12 +71,12 @@ func (s Summary) Describes(final chain.FinalBlock) bool {
 // Append appends the summary's encoding.
 func (s Summary) Append(out []byte) []byte {
 	out = binary.BigEndian.AppendUint64(append(out, s.running[:]...), s.vouched.height)
-	return append(out, s.vouched.root[:]...)
+	return append(append(out, s.vouched.root[:]...), s.vouched.holdings[:]...)
 }
 
 // ReadSummary reads what Summary.Append wrote.
 func ReadSummary(r *wire.Reader) Summary {
-	return Summary{chain.ReadHash(r), checkpointName{r.Uint64(), chain.ReadHash(r)}}
+	return Summary{chain.ReadHash(r), checkpointName{r.Uint64(), chain.ReadHash(r), chain.ReadHash(r)}}
 }
 
 // takenAt returns the checkpoint that was taken at that height, if one was.

@@ -42,6 +42,10 @@ func foundWorld(t testing.TB, holdings []ledger.Holding, adjust func(*genesis.Fi
 }
 
 func newWorld(t testing.TB, holdings ...ledger.Holding) *world {
+	return newWorldWith(t, func(*genesis.Parameters) {}, holdings...)
+}
+
+func newWorldWith(t testing.TB, adjust func(*genesis.Parameters), holdings ...ledger.Holding) *world {
 	ledgertest.Holdings(func(account instruction.Account, asset string, quantity uint64) {
 		holdings = append(holdings, ledger.Holding{Account: account, Asset: asset, Quantity: quantity})
 	})
@@ -49,6 +53,7 @@ func newWorld(t testing.TB, holdings ...ledger.Holding) *world {
 		ledgertest.Found(file)
 		file.Parameters.CheckpointInterval = testInterval
 		file.Parameters.RefsKept = 0 // so that each checkpoint ends a piece of the ref log
+		adjust(&file.Parameters)
 	})
 }
 

@@ -198,11 +198,11 @@ func (r *Replica) readState(final chain.FinalBlock, state io.Reader, size int64)
 	if c.state() != final.Finality.Results().State {
 		return nil, fmt.Errorf("checkpoint %d is not of its block", final.Height)
 	}
-	restored, err := ledger.Restore(r.network.Genesis, final.Height, state, size)
+	restored, contents, err := ledger.RestoreWithContents(r.network.Genesis, final.Height, state, size)
 	if err != nil {
 		return nil, err
 	}
-	c.next = &checkpoint{height: final.Height, root: new(checkpointRoot(hasher.pieces(), c.refs.end()))}
+	c.next = &checkpoint{height: final.Height, name: new(c.nameOf(&final.Header, hasher.pieces(), contents))}
 	return &base{final, final.Finality.Results(), restored, c, false}, nil
 }
 

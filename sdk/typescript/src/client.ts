@@ -6,6 +6,7 @@ import type { Genesis } from "./genesis.js";
 import { MissingHandover } from "./history.js";
 import { type Instruction, type Signer, encodeInstruction, sameTerms, sender, validate } from "./instruction.js";
 import { type Ending, type Receipt, type Step, Verifier } from "./receipt.js";
+import { type Statement, openStatement } from "./statement.js";
 import { check, fromBase64, join, toBase64, u32, u64 } from "./wire.js";
 
 /** Post sends a JSON body and gives the answer's. It throws unless the status is 200. */
@@ -63,6 +64,8 @@ const graceMs = 2_000;
 /** A node that failed is left alone for this long. */
 const restMs = 1_000;
 const tickMs = 100;
+/** Enough for two checkpoints, with the default parameters. */
+const statementWaitMs = 150_000;
 /** Enough for a clock that is a little off. */
 const tokenLifeMs = 300_000;
 
@@ -159,6 +162,27 @@ export class Client {
     const usedTheRef = receipt.status === "open" || (receipt.outcome !== "ref already used" && receipt.outcome !== "expired");
     check(sender(terms) === of.sender && terms.ref === of.ref && usedTheRef, "the authorisation is of another instruction");
     return proof;
+  }
+
+  /**
+   * statement fetches the signer's positions from a relay or an observer, and verifies that they are true and complete. It waits until they
+   * are of at least the given height. Only checkpoints have proofs, so that takes up to one and a half of their intervals.
+   */
+  async statement(from: Archive, signer: Signer, atLeastHeight = 1n, signal = AbortSignal.timeout(statementWaitMs)): Promise<Statement> {
+    const ask = async (height: bigint | string, skip: number) => {
+      const headers = { Authorization: `Bearer ${await this.token(signer, from.validator)}` };
+      return JSON.parse(await this.post(`${from.node}/tidewater.v1.DeskService/GetStatement`, JSON.stringify({ height: String(height), skip }), signal, headers));
+    };
+    const pages = [await ask(atLeastHeight, 0)];
+    while (!pages[0].height) {
+      await new Promise((resolve) => setTimeout(resolve, restMs));
+      pages[0] = await ask(atLeastHeight, 0);
+    }
+    while (pages.at(-1).nextSkip) pages.push(await ask(pages[0].height, pages.at(-1).nextSkip));
+    const list = join(pages.map((page) => fromBase64(page.positions ?? "")));
+    const statement = await this.proven(from.node, signal, () => openStatement(this.verifier, fromBase64(pages[0].proof), list));
+    check(statement.member === signer.member && statement.height >= atLeastHeight, "the statement is another member's, or older than was asked for");
+    return statement;
   }
 
   private async token(signer: Signer, validator: number): Promise<string> {

@@ -17,6 +17,8 @@ export interface FinalBlock {
   timeMs: bigint;
   /** The Merkle root of this block's own outcomes. */
   outcomes: Uint8Array;
+  /** The hash of the state after this block. */
+  state: Uint8Array;
   quorums: Quorum[];
 }
 
@@ -35,7 +37,7 @@ export function verifyFinality(chainId: Uint8Array, history: History, proof: Uin
     verifyCertificate(chainId, history.electorateOf(header), certificate, kind, header);
   const quorums = [verify(validation, validationKind(first), first), verify(seal, "seal", attestation ? first : last)];
   if (attestation) quorums.push(verify(attestation, "attest", last));
-  return { height: first.height, iteration: first.iteration, hash: first.hash, timeMs: first.timeMs, outcomes: headers[1].outcomes, quorums };
+  return { height: first.height, iteration: first.iteration, hash: first.hash, timeMs: first.timeMs, outcomes: headers[1].outcomes, state: headers[1].state, quorums };
 }
 
 /** validationKind says which certificate validates a block: its committee's, or one that stands in for that. */

@@ -14,4 +14,5 @@ export {
 export { type Ending, type Outcome, type Receipt, type Step, type StepName, Verifier } from "./receipt.js";
 export type { Calendar, Movement, Priority, Progress, Schedule, Sides } from "./schedule.js";
 export type { Parameters, Table, Validator } from "./table.js";
+export { type Position, type Statement, verifyStatement } from "./statement.js";
 export { Invalid } from "./wire.js";

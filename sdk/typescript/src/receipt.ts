@@ -90,7 +90,8 @@ export class Verifier {
 
   /** verifyParts takes the two parts as the API's streams give them. */
   verifyParts(finality: Uint8Array, inclusion: Uint8Array): Receipt {
-    const { leaf, root } = climb(inclusion);
+    const { leaf, path } = Reader.whole(inclusion, "the inclusion", (reader) => ({ leaf: reader.sized(), path: readPath(reader) }));
+    const root = climb(hash(u8(0), leaf), path);
     const block = this.verifyBlock(finality);
     check(equal(root, block.outcomes), "this instruction and outcome are not in the block");
     const standing = standingOf(leaf[0]);
@@ -128,17 +129,14 @@ export function checkClaims(file: Record<string, unknown>, proven: Record<string
   for (const [name, value] of Object.entries(proven)) check(file[name] === value, `the file's ${name} is not the proven one, ${value}`);
 }
 
-/** climb follows an inclusion's Merkle path from its leaf to the root that it claims. */
-function climb(inclusion: Uint8Array): { leaf: Uint8Array; root: Uint8Array } {
-  const { leaf, sides, path } = Reader.whole(inclusion, "the inclusion", (reader) => (
-    { leaf: reader.sized(), sides: reader.varint(), path: reader.list(maxPathSteps, reader.hash) }
-  ));
-  check(sides >> BigInt(path.length) === 0n, "the inclusion has more sides than steps");
-  const root = path.reduce(
-    (below, sibling, step) => ((sides >> BigInt(step)) & 1n ? hash(u8(1), sibling, below) : hash(u8(1), below, sibling)),
-    hash(u8(0), leaf),
-  );
-  return { leaf, root };
+interface Path { sides: bigint; siblings: Uint8Array[] }
+
+export const readPath = (reader: Reader): Path => ({ sides: reader.varint(), siblings: reader.list(maxPathSteps, reader.hash) });
+
+/** climb follows a Merkle path from a leaf's hash to the root that it claims. */
+export function climb(leafHash: Uint8Array, { sides, siblings }: Path): Uint8Array {
+  check(sides >> BigInt(siblings.length) === 0n, "the path has more sides than steps");
+  return siblings.reduce((below, sibling, step) => ((sides >> BigInt(step)) & 1n ? hash(u8(1), sibling, below) : hash(u8(1), below, sibling)), leafHash);
 }
 
 function describe({ terms }: Body, standing: Standing, progress: Progress | undefined, block: FinalBlock): Record<string, string> {

@@ -2,13 +2,13 @@ import assert from "node:assert/strict";
 import { ed25519 } from "@noble/curves/ed25519.js";
 import { execFileSync } from "node:child_process";
 import { test } from "node:test";
-import { Client, Invalid, Rejected, Verifier, relayNodes, sign, signerFromFile, signerFromSeed, verifyAuthorisation } from "../src/index.js";
+import { Client, Invalid, Rejected, Verifier, relayNodes, sign, signerFromFile, signerFromSeed, verifyAuthorisation, verifyStatement } from "../src/index.js";
 import { observerNumber, pinnedPost } from "../src/pinned.js";
 import { Devnet, program, trade } from "./devnet.js";
 import { genesis as otherGenesis } from "./files.js";
 
 test("on a real network", { timeout: 180_000 }, async (t) => {
-  const devnet = await Devnet.start(t, "--validators", "12", "--block-interval", "500ms", "--round-trips", "0s", "--observers", "1");
+  const devnet = await Devnet.start(t, "--validators", "12", "--block-interval", "500ms", "--round-trips", "0s", "--observers", "1", "--parameter", "checkpoint_interval=8");
   const client = devnet.client();
   const first = await client.submit(await devnet.sign(trade("T-1", 500n), 1, 2));
 
@@ -85,6 +85,18 @@ test("on a real network", { timeout: 180_000 }, async (t) => {
       assert.throws(() => verifyAuthorisation(client.verifier, JSON.stringify({ ...proof.file, ...change })), Invalid);
     }
     await assert.rejects(client.authorisation(archive, outsider, { sender: 3n, ref: "T-5" }), /404/);
+  });
+
+  await t.test("a statement is proven, Go agrees, and no position can be changed or left out", async () => {
+    const buyer = signerFromFile(devnet.read("members/2.key"));
+    const { positions, file } = await client.statement({ node: devnet.nodes()[0], validator: 0 }, buyer, first.block.height);
+    assert.ok(positions.some(({ asset, quantity }) => asset === "XS0000000017" && quantity >= 1_000_500n));
+    execFileSync(program, ["verify", "--genesis", `${devnet.directory}/genesis.json`, "-"], { input: JSON.stringify(file) });
+    assert.deepEqual(verifyStatement(client.verifier, JSON.stringify(file)).positions, positions);
+    const [head, ...others] = file.positions as Record<string, string>[];
+    for (const change of [{ member: "1" }, { positions: others }, { positions: [{ ...head, quantity: "1" }, ...others] }, { positions: [{ ...head, note: "pledged" }, ...others] }]) {
+      assert.throws(() => verifyStatement(client.verifier, JSON.stringify({ ...file, ...change })), Invalid);
+    }
   });
 
   await t.test("a trade settles while the first two nodes are frozen and dead", async () => {

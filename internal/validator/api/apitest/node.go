@@ -13,6 +13,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
 	"github.com/tidewater-clearing/tidewater/internal/validator/api"
 	"github.com/tidewater-clearing/tidewater/internal/validator/console"
+	"github.com/tidewater-clearing/tidewater/internal/validator/job"
 	"github.com/tidewater-clearing/tidewater/internal/validator/mempool"
 	"github.com/tidewater-clearing/tidewater/internal/validator/replica"
 	"github.com/tidewater-clearing/tidewater/internal/validator/store"
@@ -138,7 +139,10 @@ func (n *Node) step(block *chain.Block, batches []*mempool.Batch, final chain.Fi
 		n.server.Attested(block.Header)
 	}
 	if final.Block != nil {
+		var jobs job.Manual
 		must.Do(n.ledger.Finalize(final))
+		n.ledger.StartUpkeep(&jobs)
+		must.Do(jobs.Drain(time.Time{}))
 		n.server.Finalized(final)
 	}
 	if n.fault.Load() == Unsigned {
@@ -188,3 +192,6 @@ func (s pausingSocket) wait() {
 		time.Sleep(10 * time.Millisecond)
 	}
 }
+
+// Ledger returns the node's replica.
+func (n *Node) Ledger() *replica.Replica { return n.ledger }

@@ -8,14 +8,12 @@
 package tidewaterv1connect
 
 import (
+	connect "connectrpc.com/connect"
 	context "context"
 	errors "errors"
+	v1 "github.com/tidewater-clearing/tidewater/proto/tidewater/v1"
 	http "net/http"
 	strings "strings"
-
-	connect "connectrpc.com/connect"
-
-	v1 "github.com/tidewater-clearing/tidewater/proto/tidewater/v1"
 )
 
 // This is a compile-time assertion to ensure that this generated file and the connect package are
@@ -56,6 +54,9 @@ const (
 	// DeskServiceListPositionsProcedure is the fully-qualified name of the DeskService's ListPositions
 	// RPC.
 	DeskServiceListPositionsProcedure = "/tidewater.v1.DeskService/ListPositions"
+	// DeskServiceGetStatementProcedure is the fully-qualified name of the DeskService's GetStatement
+	// RPC.
+	DeskServiceGetStatementProcedure = "/tidewater.v1.DeskService/GetStatement"
 	// DeskServiceListOpenTradesProcedure is the fully-qualified name of the DeskService's
 	// ListOpenTrades RPC.
 	DeskServiceListOpenTradesProcedure = "/tidewater.v1.DeskService/ListOpenTrades"
@@ -96,6 +97,9 @@ type DeskServiceClient interface {
 	WatchOutcomes(context.Context, *v1.WatchOutcomesRequest) (*connect.ServerStreamForClient[v1.WatchOutcomesResponse], error)
 	// ListPositions lists the member's final positions. Private.
 	ListPositions(context.Context, *v1.ListPositionsRequest) (*v1.ListPositionsResponse, error)
+	// GetStatement gives the member's positions at a checkpoint, with the proof that they
+	// are true and complete. Private.
+	GetStatement(context.Context, *v1.GetStatementRequest) (*v1.GetStatementResponse, error)
 	// ListOpenTrades lists the trades that the member is a party to and that have had no
 	// ending, each with the reason. Among them are those that it is asked to match. Private.
 	ListOpenTrades(context.Context, *v1.ListOpenTradesRequest) (*v1.ListOpenTradesResponse, error)
@@ -168,6 +172,12 @@ func NewDeskServiceClient(httpClient connect.HTTPClient, baseURL string, opts ..
 			connect.WithSchema(deskServiceMethods.ByName("ListPositions")),
 			connect.WithClientOptions(opts...),
 		),
+		getStatement: connect.NewClient[v1.GetStatementRequest, v1.GetStatementResponse](
+			httpClient,
+			baseURL+DeskServiceGetStatementProcedure,
+			connect.WithSchema(deskServiceMethods.ByName("GetStatement")),
+			connect.WithClientOptions(opts...),
+		),
 		listOpenTrades: connect.NewClient[v1.ListOpenTradesRequest, v1.ListOpenTradesResponse](
 			httpClient,
 			baseURL+DeskServiceListOpenTradesProcedure,
@@ -222,6 +232,7 @@ type deskServiceClient struct {
 	getAdmission     *connect.Client[v1.GetAdmissionRequest, v1.GetAdmissionResponse]
 	watchOutcomes    *connect.Client[v1.WatchOutcomesRequest, v1.WatchOutcomesResponse]
 	listPositions    *connect.Client[v1.ListPositionsRequest, v1.ListPositionsResponse]
+	getStatement     *connect.Client[v1.GetStatementRequest, v1.GetStatementResponse]
 	listOpenTrades   *connect.Client[v1.ListOpenTradesRequest, v1.ListOpenTradesResponse]
 	listBlocks       *connect.Client[v1.ListBlocksRequest, v1.ListBlocksResponse]
 	listHandovers    *connect.Client[v1.ListHandoversRequest, v1.ListHandoversResponse]
@@ -280,6 +291,15 @@ func (c *deskServiceClient) WatchOutcomes(ctx context.Context, req *v1.WatchOutc
 // ListPositions calls tidewater.v1.DeskService.ListPositions.
 func (c *deskServiceClient) ListPositions(ctx context.Context, req *v1.ListPositionsRequest) (*v1.ListPositionsResponse, error) {
 	response, err := c.listPositions.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// GetStatement calls tidewater.v1.DeskService.GetStatement.
+func (c *deskServiceClient) GetStatement(ctx context.Context, req *v1.GetStatementRequest) (*v1.GetStatementResponse, error) {
+	response, err := c.getStatement.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -365,6 +385,9 @@ type DeskServiceHandler interface {
 	WatchOutcomes(context.Context, *v1.WatchOutcomesRequest, *connect.ServerStream[v1.WatchOutcomesResponse]) error
 	// ListPositions lists the member's final positions. Private.
 	ListPositions(context.Context, *v1.ListPositionsRequest) (*v1.ListPositionsResponse, error)
+	// GetStatement gives the member's positions at a checkpoint, with the proof that they
+	// are true and complete. Private.
+	GetStatement(context.Context, *v1.GetStatementRequest) (*v1.GetStatementResponse, error)
 	// ListOpenTrades lists the trades that the member is a party to and that have had no
 	// ending, each with the reason. Among them are those that it is asked to match. Private.
 	ListOpenTrades(context.Context, *v1.ListOpenTradesRequest) (*v1.ListOpenTradesResponse, error)
@@ -433,6 +456,12 @@ func NewDeskServiceHandler(svc DeskServiceHandler, opts ...connect.HandlerOption
 		connect.WithSchema(deskServiceMethods.ByName("ListPositions")),
 		connect.WithHandlerOptions(opts...),
 	)
+	deskServiceGetStatementHandler := connect.NewUnaryHandlerSimple(
+		DeskServiceGetStatementProcedure,
+		svc.GetStatement,
+		connect.WithSchema(deskServiceMethods.ByName("GetStatement")),
+		connect.WithHandlerOptions(opts...),
+	)
 	deskServiceListOpenTradesHandler := connect.NewUnaryHandlerSimple(
 		DeskServiceListOpenTradesProcedure,
 		svc.ListOpenTrades,
@@ -491,6 +520,8 @@ func NewDeskServiceHandler(svc DeskServiceHandler, opts ...connect.HandlerOption
 			deskServiceWatchOutcomesHandler.ServeHTTP(w, r)
 		case DeskServiceListPositionsProcedure:
 			deskServiceListPositionsHandler.ServeHTTP(w, r)
+		case DeskServiceGetStatementProcedure:
+			deskServiceGetStatementHandler.ServeHTTP(w, r)
 		case DeskServiceListOpenTradesProcedure:
 			deskServiceListOpenTradesHandler.ServeHTTP(w, r)
 		case DeskServiceListBlocksProcedure:
@@ -540,6 +571,10 @@ func (UnimplementedDeskServiceHandler) WatchOutcomes(context.Context, *v1.WatchO
 
 func (UnimplementedDeskServiceHandler) ListPositions(context.Context, *v1.ListPositionsRequest) (*v1.ListPositionsResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tidewater.v1.DeskService.ListPositions is not implemented"))
+}
+
+func (UnimplementedDeskServiceHandler) GetStatement(context.Context, *v1.GetStatementRequest) (*v1.GetStatementResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tidewater.v1.DeskService.GetStatement is not implemented"))
 }
 
 func (UnimplementedDeskServiceHandler) ListOpenTrades(context.Context, *v1.ListOpenTradesRequest) (*v1.ListOpenTradesResponse, error) {

@@ -1,0 +1,76 @@
+package client
+
+import (
+	"bytes"
+	"encoding/json"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/tidewater-clearing/tidewater/genesis"
+	"github.com/tidewater-clearing/tidewater/internal/must"
+	"github.com/tidewater-clearing/tidewater/internal/validator/api/apitest"
+	"github.com/tidewater-clearing/tidewater/internal/validator/ledger/ledgertest"
+	"github.com/tidewater-clearing/tidewater/receipt"
+)
+
+func shortCheckpoints(file *genesis.File) { file.Parameters.CheckpointInterval = 4 }
+
+// provenFile returns member 2's statement once member 1 has sent it 5 of the bond.
+func provenFile(t testing.TB) (*Client, *receipt.Statement, []byte) {
+	chain := apitest.Start(t, 2, shortCheckpoints)
+	defer chain.Run(20 * time.Millisecond)()
+	c, ctx := startClient(t, Options{Genesis: chain.Genesis, Nodes: nodesOf(chain)}), testContext(t)
+	settled := must.Get(c.Transfer(ctx, chain.Transfer("T", 5)))
+	statement := must.Get(c.Statement(ctx, ledgertest.Signer(2, 0), 0))
+	if statement.Height < settled.Height {
+		t.Fatalf("the statement is of height %d, and the receipt of %d", statement.Height, settled.Height)
+	}
+	return c, statement, must.Get(json.Marshal(statement))
+}
+
+func TestAStatementIsProvenTrueAndComplete(t *testing.T) {
+	c, statement, file := provenFile(t)
+	want := []Position{{Account: "0", Asset: apitest.Bond, Quantity: apitest.Holding}, {Account: "7", Asset: apitest.Bond, Quantity: 5}}
+	if read := must.Get(c.receipts.VerifyStatement(file)); !slices.Equal(read.Positions, want) || read.Member != 2 {
+		t.Fatalf("member %d has %v", read.Member, read.Positions)
+	}
+	last := fmt.Sprintf(`,{"account":"7","asset":%q,"quantity":"5"}`, apitest.Bond)
+	for name, change := range map[string][2]string{
+		"a quantity":           {`"quantity":"5"`, `"quantity":"6"`},
+		"an account":           {`"account":"7"`, `"account":"8"`},
+		"a position left out":  {last, ""},
+		"a position added":     {last, last + last},
+		"another member":       {`"member":"2"`, `"member":"1"`},
+		"another height":       {fmt.Sprintf(`"height":"%d"`, statement.Height), `"height":"1"`},
+		"another time":         {`"block_time":"2`, `"block_time":"3`},
+		"a repeated name":      {`"quantity":"5"`, `"quantity":"6","quantity":"5"`},
+		"a name in other case": {`"quantity":"5"`, `"Quantity":"5"`},
+		"an unproven remark":   {`"member":"2"`, `"member":"2","rating":"AAA"`},
+	} {
+		forged := bytes.Replace(file, []byte(change[0]), []byte(change[1]), 1)
+		if _, err := c.receipts.VerifyStatement(forged); err == nil {
+			t.Errorf("%s passed", name)
+		}
+	}
+	// After the finality proof, which has tests of its own.
+	const rest = 2 * (32 + 16 + 3*8 + 2 + 2*32)
+	for at := len(file) - len(`"}`) - rest; at < len(file)-len(`"}`); at++ {
+		forged := bytes.Clone(file)
+		forged[at] = "01"[bytes.Count(file[at:at+1], []byte("0"))]
+		if _, err := c.receipts.VerifyStatement(forged); err == nil {
+			t.Fatalf("byte %d of %d can be changed", at, len(file))
+		}
+	}
+}
+
+func FuzzVerifyStatement(f *testing.F) {
+	c, genuine, file := provenFile(f)
+	f.Add(file)
+	f.Fuzz(func(t *testing.T, data []byte) {
+		if s, err := c.receipts.VerifyStatement(data); err == nil && s.Member == genuine.Member && !slices.Equal(s.Positions, genuine.Positions) {
+			t.Fatalf("%v passed", s.Positions)
+		}
+	})
+}

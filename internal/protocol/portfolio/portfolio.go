@@ -1,0 +1,54 @@
+// Package portfolio is how the chain commits to each member's positions, so that a
+// statement of them can be proven. docs/receipts.md specifies the same bytes.
+//
+// At each checkpoint a member's positions are encoded as one list. A tree has a leaf for each
+// member, with the list's hash and a secret salt, and later blocks' state hashes cover its root.
+package portfolio
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/tidewater-clearing/tidewater/internal/protocol/merkle"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/wire"
+)
+
+// AssetCode reads a valid ISIN or currency as a number in base 36.
+func AssetCode(name string) uint64 {
+	var code uint64
+	for i := range len(name) {
+		code = code*36 + uint64(name[i]-'0'-7*(name[i]>>6)) // 'A' is 7 past the digits
+	}
+	return code
+}
+
+// AssetName is the inverse of AssetCode.
+func AssetName(code uint64) string { return strings.ToUpper(strconv.FormatUint(code, 36)) }
+
+// AppendPosition appends the next position of a list. The account is empty if it is that of the position before.
+func AppendPosition[Text string | []byte](list []byte, account Text, asset, quantity uint64) []byte {
+	return binary.AppendUvarint(binary.BigEndian.AppendUint64(wire.AppendBytes(list, account), asset), quantity)
+}
+
+// A Leaf says what one member held after one block.
+type Leaf struct {
+	// Salt keeps those who see the leaf's hash from testing guesses at the positions.
+	Salt                 [16]byte
+	Height, Time, Member uint64
+	// List is the SHA-256 of the encoded positions.
+	List merkle.Hash
+}
+
+// Hash returns the leaf's hash in the tree.
+func (l Leaf) Hash() merkle.Hash {
+	contents, _ := binary.Append(nil, binary.BigEndian, l) // Can't fail: every field has a fixed size.
+	return merkle.Leaf(contents)
+}
+
+// State returns a block's state hash. The rest stands for all that only relays need, and shows nothing of it.
+func State(rest, root merkle.Hash) merkle.Hash {
+	return sha256.Sum256(slices.Concat([]byte("tidewater/state"), rest[:], root[:]))
+}

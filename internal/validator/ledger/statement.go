@@ -1,0 +1,143 @@
+package ledger
+
+import (
+	"cmp"
+	"crypto/sha256"
+	"encoding/binary"
+	"fmt"
+	"io"
+
+	"github.com/tidewater-clearing/tidewater/internal/protocol/portfolio"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/wire"
+)
+
+// A snapshot ends with its table of contents, and then with where that begins. So a member's
+// statement can be read from a checkpoint's file without the rest of it, and takes no memory meanwhile.
+
+// Contents says where a snapshot has its assets and books.
+type Contents struct {
+	assets uint64
+	// Books are in the order of the members' admission.
+	Books []BookSummary
+}
+
+// A BookSummary is the place of a member's book, and the hash of its positions as package portfolio lists them.
+type BookSummary struct {
+	Member uint64
+	List   [32]byte
+	offset uint64
+}
+
+const contentsOffsetSize = 8
+
+func (e encoder) contents(c Contents, offset uint64) {
+	e.numbers(c.assets, uint64(len(c.Books)))
+	for _, book := range c.Books {
+		e.numbers(book.Member, book.offset)
+		e.Write(book.List[:])
+	}
+	e.Write(binary.BigEndian.AppendUint64(e.AvailableBuffer(), offset))
+}
+
+func (d *decoder) contents() Contents {
+	c := Contents{assets: d.number()}
+	for count := d.count(unlimited); count > 0 && d.err == nil; count-- {
+		book := BookSummary{Member: d.number(), offset: d.number()}
+		book.List = [32]byte(d.take(len(book.List)))
+		c.Books = append(c.Books, book)
+	}
+	d.take(contentsOffsetSize)
+	return c
+}
+
+// A lister encodes a book's positions for a statement.
+type lister struct {
+	accounts *directory
+	codes    []uint64
+	// account is that of the position before, plus one.
+	account uint64
+}
+
+func (l *lister) append(list []byte, held entry) []byte {
+	var id []byte
+	if l.account != held.account+1 {
+		id, l.account = l.accounts.bytes(held.account), held.account+1
+	}
+	return portfolio.AppendPosition(list, id, l.codes[held.asset], held.quantity)
+}
+
+func hashList(b *book, known *assets) [32]byte {
+	const hashedAtOnce = 8 << 10
+	sum, l := sha256.New(), lister{accounts: &b.accounts, codes: known.codes}
+	list := make([]byte, 0, 2*hashedAtOnce)
+	for entries := range b.all() {
+		for _, held := range entries {
+			list = l.append(list, held)
+		}
+		if len(list) >= hashedAtOnce {
+			sum.Write(list)
+			list = list[:0]
+		}
+	}
+	sum.Write(list)
+	return [32]byte(sum.Sum(nil))
+}
+
+// A StoredSnapshot is one that is read a part at a time.
+type StoredSnapshot struct {
+	Contents
+	file *io.SectionReader
+}
+
+// OpenSnapshot reads a snapshot's table of contents.
+func OpenSnapshot(file *io.SectionReader) (*StoredSnapshot, error) {
+	s := &StoredSnapshot{file: file}
+	var offset [contentsOffsetSize]byte
+	if _, err := file.ReadAt(offset[:], file.Size()-contentsOffsetSize); err != nil {
+		return nil, err
+	}
+	d := s.decoderAt(binary.BigEndian.Uint64(offset[:]))
+	s.Contents = d.contents()
+	return s, d.finish()
+}
+
+func (s *StoredSnapshot) decoderAt(offset uint64) *decoder {
+	start := int64(min(offset, uint64(s.file.Size())))
+	return newDecoder(io.NewSectionReader(s.file, start, s.file.Size()-start), s.file.Size()-start)
+}
+
+// List returns part of a book's list of positions: at most limit of them, after the first skip. It says whether more follow.
+func (s *StoredSnapshot) List(book BookSummary, skip, limit int) (list []byte, more bool, _ error) {
+	assets, d := s.decoderAt(s.assets), s.decoderAt(book.offset)
+	l := lister{accounts: new(directory), codes: assets.assets().codes}
+	if d.number() != book.Member {
+		d.fail("the book is another member's")
+	}
+	d.accounts(l.accounts)
+	count := d.count(unlimited)
+	var held entry
+	for i := 0; i < count && i-skip < limit && assets.err == nil && d.err == nil; i++ {
+		account, asset, quantity := held.account+d.number(), d.number(), d.number()
+		if account >= uint64(l.accounts.size()) || asset >= uint64(len(l.codes)) {
+			return nil, false, cmp.Or(d.err, fmt.Errorf("%w: bad position", wire.ErrMalformed))
+		}
+		held = entry{position{account, uint32(asset)}, quantity}
+		if i < skip {
+			l.account = account + 1
+		} else {
+			list = l.append(list, held)
+		}
+	}
+	return list, count-skip > limit, cmp.Or(assets.err, d.err)
+}
+
+// countingWriter knows how much has been written through it.
+type countingWriter struct {
+	io.Writer
+	count uint64
+}
+
+func (w *countingWriter) Write(data []byte) (int, error) {
+	w.count += uint64(len(data))
+	return w.Writer.Write(data)
+}

@@ -1,0 +1,164 @@
+package receipt
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"encoding/binary"
+	"encoding/hex"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"reflect"
+
+	"github.com/tidewater-clearing/tidewater/genesis"
+	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/portfolio"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/wire"
+)
+
+const (
+	statementFormat = "tidewater statement 1"
+	// MaxStatementSize bounds a statement's file. It allows for the most positions that a member can have.
+	MaxStatementSize = 1<<31 - 1
+)
+
+// A Position is how much of an asset, in minor units, one account holds.
+type Position struct {
+	Account  string `json:"account"`
+	Asset    string `json:"asset"`
+	Quantity uint64 `json:"quantity,string"`
+}
+
+// A Statement is the verified list of all that a member held after a final block. Every position in it is
+// true, and none is missing. Only a Verifier makes one.
+type Statement struct {
+	ChainID        genesis.Hash
+	Member, Height uint64
+	// Time is the block's own, in Unix milliseconds.
+	Time uint64
+	// Positions are in the order in which their accounts were opened, and then their assets created. None is zero.
+	Positions []Position
+
+	proof []byte
+}
+
+// AppendStatementProof appends all that proves a list of positions: the finality of a block whose state
+// hash covers them, the rest of that hash, the member's leaf but for the list's hash, and the leaf's path.
+func AppendStatementProof(out, finality []byte, rest genesis.Hash, leaf portfolio.Leaf, index, count int, path []genesis.Hash) []byte {
+	out = append(append(wire.AppendBytes(out, finality), rest[:]...), leaf.Salt[:]...)
+	out, _ = binary.Append(out, binary.BigEndian, []uint64{leaf.Height, leaf.Time, leaf.Member}) // Can't fail.
+	return appendPath(out, index, count, path)
+}
+
+// OpenStatement verifies a statement's two parts, as the API gives them.
+func (v *Verifier) OpenStatement(proof, list []byte) (*Statement, error) {
+	r := wire.NewReader(proof)
+	finality, rest, leaf := r.Bytes(MaxSize), chain.ReadHash(r), portfolio.Leaf{List: sha256.Sum256(list)}
+	r.Fill(leaf.Salt[:])
+	leaf.Height, leaf.Time, leaf.Member = r.Uint64(), r.Uint64(), r.Uint64()
+	way := readPath(r)
+	if err := r.Finish(); err != nil {
+		return nil, fmt.Errorf("proof: %w", err)
+	}
+	witness, err := v.VerifyBlock(finality)
+	if err != nil {
+		return nil, err
+	}
+	if root, ok := way.climb(leaf.Hash()); !ok || portfolio.State(rest, root) != witness.state {
+		return nil, errors.New("positions: they are not exactly those that the chain has for this member")
+	}
+	positions, err := decodeList(list)
+	if err != nil {
+		return nil, fmt.Errorf("positions: %w", err)
+	}
+	return &Statement{witness.ChainID, leaf.Member, leaf.Height, leaf.Time, positions, bytes.Clone(proof)}, nil
+}
+
+func decodeList(list []byte) ([]Position, error) {
+	positions, account := []Position{}, ""
+	r := wire.NewReader(list)
+	for r.Remaining() > 0 && r.Err() == nil {
+		if next := r.Bytes(instruction.MaxAccountIDLength); len(next) > 0 {
+			account = string(next)
+		}
+		positions = append(positions, Position{account, portfolio.AssetName(r.Uint64()), r.Uvarint()})
+	}
+	return positions, r.Finish()
+}
+
+func encodeList(positions []Position) (list []byte) {
+	for i, p := range positions {
+		account := p.Account
+		if i > 0 && account == positions[i-1].Account {
+			account = ""
+		}
+		list = portfolio.AppendPosition(list, account, portfolio.AssetCode(p.Asset), p.Quantity)
+	}
+	return list
+}
+
+// Fields says in words what the statement proves, but for the positions themselves.
+func (s *Statement) Fields() []Field {
+	return []Field{{"member", decimal(s.Member)}, {"height", decimal(s.Height)}, {"block_time", formatTime(int64(s.Time))}, {"chain_id", s.ChainID.String()}}
+}
+
+type statementFile struct {
+	Format    string     `json:"format"`
+	Member    string     `json:"member"`
+	Height    string     `json:"height"`
+	Time      string     `json:"block_time"`
+	ChainID   string     `json:"chain_id"`
+	Positions []Position `json:"positions"`
+	Proof     string     `json:"proof"`
+}
+
+// MarshalJSON returns the statement's file. Verifier.VerifyStatement reads it back.
+func (s *Statement) MarshalJSON() ([]byte, error) {
+	return json.Marshal(statementFile{statementFormat, decimal(s.Member), decimal(s.Height), formatTime(int64(s.Time)),
+		s.ChainID.String(), s.Positions, hex.EncodeToString(s.proof)})
+}
+
+// IsStatement tells a statement's file from other proofs. It verifies nothing.
+func IsStatement(data []byte) bool {
+	var file struct{ Format string }
+	return json.Unmarshal(data, &file) == nil && file.Format == statementFormat
+}
+
+// VerifyStatement checks a statement's file, and that it says exactly what its proof does.
+func (v *Verifier) VerifyStatement(data []byte) (*Statement, error) {
+	var file statementFile
+	if err := json.Unmarshal(data, &file); err != nil {
+		return nil, fmt.Errorf("not a statement: %w", err)
+	}
+	if file.ChainID != v.network.ID.String() {
+		return nil, fmt.Errorf("chain_id: the statement is from another chain than %v", v.network.ID)
+	}
+	proof, err := hex.DecodeString(file.Proof)
+	if err != nil {
+		return nil, fmt.Errorf("proof: %w", err)
+	}
+	s, err := v.OpenStatement(proof, encodeList(file.Positions))
+	if err != nil {
+		return nil, err
+	}
+	if proven, err := s.MarshalJSON(); err != nil || !sameJSON(data, proven) {
+		return nil, fmt.Errorf("the file says other things than its proof, which is of member %d at height %d", s.Member, s.Height)
+	}
+	return s, nil
+}
+
+// sameJSON allows another layout and order of names. It also counts the tokens, since a
+// repeated name could show one value to a person and another to the verifier.
+func sameJSON(a, b []byte) bool {
+	var first, second any
+	return json.Unmarshal(a, &first) == nil && json.Unmarshal(b, &second) == nil && reflect.DeepEqual(first, second) && countTokens(a) == countTokens(b)
+}
+
+func countTokens(data []byte) (count int) {
+	decoder := json.NewDecoder(bytes.NewReader(data))
+	for _, err := decoder.Token(); err == nil; _, err = decoder.Token() {
+		count++
+	}
+	return count
+}

@@ -1,0 +1,67 @@
+// The proof that a list of a member's positions is true and complete: docs/receipts.md.
+
+import { parseObject } from "./json.js";
+import { type Verifier, checkClaims, climb, readPath } from "./receipt.js";
+import { Reader, check, equal, fromHex, hash, join, sized, toHex, u64, u8, varint } from "./wire.js";
+
+/** The quantity is in minor units. */
+export interface Position { account: string; asset: string; quantity: bigint }
+
+/** A Statement is the verified list of all that a member held after a final block. */
+export interface Statement {
+  member: bigint;
+  height: bigint;
+  timeMs: bigint;
+  positions: Position[];
+  /** Save this as JSON: `tidewater verify` and verifyStatement check it offline. */
+  file: Record<string, unknown>;
+}
+
+const format = "tidewater statement 1";
+const saltSize = 16;
+
+/** openStatement takes the two parts as the API gives them. */
+export function openStatement(verifier: Verifier, proof: Uint8Array, list: Uint8Array): Statement {
+  const { finality, rest, salt, height, timeMs, member, path } = Reader.whole(proof, "the proof", (reader) => ({
+    finality: reader.sized(), rest: reader.hash(), salt: reader.take(saltSize),
+    height: reader.u64(), timeMs: reader.u64(), member: reader.u64(), path: readPath(reader),
+  }));
+  const root = climb(hash(u8(0), salt, u64(height), u64(timeMs), u64(member), hash(list)), path);
+  check(equal(hash("tidewater/state", rest, root), verifier.verifyBlock(finality).state), "the positions are not exactly those that the chain has for this member");
+  const positions = decodeList(list);
+  const file = {
+    format, member: String(member), height: String(height), block_time: new Date(Number(timeMs)).toJSON(), chain_id: toHex(verifier.genesis.chainId),
+    positions: positions.map((each) => ({ ...each, quantity: String(each.quantity) })), proof: toHex(proof),
+  };
+  return { member, height, timeMs, positions, file };
+}
+
+/** verifyStatement checks the text of a statement's file, and that it says exactly what its proof does. */
+export function verifyStatement(verifier: Verifier, text: string): Statement {
+  const { positions, ...claims } = parseObject(text, "the statement");
+  check(Array.isArray(positions), "the statement has no positions");
+  const statement = openStatement(verifier, fromHex(claims.proof, "proof"), encodeList(positions));
+  const { positions: proven, ...others } = statement.file;
+  checkClaims(claims, others as Record<string, string>);
+  (proven as Record<string, string>[]).forEach((position, i) => checkClaims(positions[i], position));
+  return statement;
+}
+
+function decodeList(list: Uint8Array): Position[] {
+  const positions: Position[] = [];
+  for (const reader = new Reader(list, "the positions"); !reader.atEnd();) {
+    const account = reader.text() || positions.at(-1)!.account;
+    positions.push({ account, asset: reader.u64().toString(36).toUpperCase(), quantity: reader.varint() });
+  }
+  return positions;
+}
+
+function encodeList(positions: Record<string, unknown>[]): Uint8Array {
+  return join(positions.map((position, i) => {
+    const { account, asset, quantity } = position ?? {};
+    check(typeof account === "string" && typeof asset === "string" && typeof quantity === "string", "a position is malformed");
+    check(/^[0-9A-Z]{1,12}$/.test(asset) && /^[0-9]{1,19}$/.test(quantity), "a position is malformed");
+    const code = [...asset].reduce((sum, digit) => sum * 36n + BigInt(parseInt(digit, 36)), 0n);
+    return join([sized(account === positions[i - 1]?.account ? "" : account), u64(code), varint(BigInt(quantity))]);
+  }));
+}
