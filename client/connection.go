@@ -37,6 +37,7 @@ type Connection struct {
 	client  *Client
 	service tidewaterv1connect.DeskServiceClient
 	settler tidewaterv1connect.DeskServiceClient // the same, within maxSettleBytes
+	whole   tidewaterv1connect.DeskServiceClient // the same, with the fields beside the bytes
 	ctx     context.Context
 	close   context.CancelFunc
 
@@ -68,11 +69,21 @@ func (n *Connection) open(base string, handshake *tls.Config) {
 		Protocols:           new(http.Protocols),
 	}
 	transport.Protocols.SetHTTP2(true)
-	within := func(limit int) tidewaterv1connect.DeskServiceClient {
+	over := func(transport http.RoundTripper, limit int) tidewaterv1connect.DeskServiceClient {
 		return tidewaterv1connect.NewDeskServiceClient(&http.Client{Transport: transport}, base,
 			connect.WithReadMaxBytes(limit), connect.WithAcceptCompression("gzip", nil, nil))
 	}
-	n.service, n.settler = within(maxAnswerBytes), within(maxSettleBytes)
+	n.whole = over(transport, maxAnswerBytes)
+	n.service, n.settler = over(bytesOnly{transport}, maxAnswerBytes), over(bytesOnly{transport}, maxSettleBytes)
+}
+
+// bytesOnly spares a node the fields that it would spell out. The client reads only what it can verify.
+type bytesOnly struct{ http.RoundTripper }
+
+func (b bytesOnly) RoundTrip(request *http.Request) (*http.Response, error) {
+	request = request.Clone(request.Context())
+	request.Header.Set(access.BytesOnlyHeader, "1")
+	return b.RoundTripper.RoundTrip(request)
 }
 
 // parseAddress returns a node's URL, and its key if it is an observer.
@@ -165,7 +176,7 @@ func (n *Connection) name() string {
 func (n *Connection) Close() { n.close() }
 
 // Service gives the whole API. Nothing that comes through it is verified.
-func (n *Connection) Service() tidewaterv1connect.DeskServiceClient { return n.service }
+func (n *Connection) Service() tidewaterv1connect.DeskServiceClient { return n.whole }
 
 // Status returns the node's own account of itself and the network.
 func (n *Connection) Status(ctx context.Context) (*v1.GetNetworkResponse, error) {

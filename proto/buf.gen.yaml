@@ -7,3 +7,6 @@ plugins:
   - local: [go, tool, protoc-gen-connect-go]
     out: ../proto
     opt: [paths=source_relative, simple]
+  - local: [go, run, ./protoc-gen-openapi]
+    out: ../proto
+    strategy: all

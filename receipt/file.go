@@ -26,9 +26,7 @@ type Field struct{ Name, Value string }
 // JSON readers would round them.
 func (r *Receipt) Fields() []Field {
 	return slices.Concat(
-		describeOutcome(r.Outcome),
-		Describe(&r.Instruction),
-		DescribeProgress(r.Progress),
+		describeLeaf(&r.Instruction, r.Outcome, r.Progress),
 		[]Field{
 			{"height", decimal(r.Height)},
 			{"iteration", decimal(uint64(r.Iteration))},

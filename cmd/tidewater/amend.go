@@ -103,7 +103,7 @@ func inPlainWords(fields []receipt.Field, in *instruction.Instruction, base *epo
 			continue
 		}
 		plain = append(plain, receipt.Field{Name: "serial", Value: fmt.Sprint(amendment.Serial)})
-		for _, line := range governance.Describe(amendment, base) {
+		for _, line := range amendment.Describe(base) {
 			plain = append(plain, receipt.Field{Name: "amendment", Value: line})
 		}
 	}

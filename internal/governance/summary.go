@@ -124,7 +124,7 @@ func (s *State) pending() []Pending {
 		case inChange:
 			stage = "proposed"
 		}
-		list = append(list, Pending{stage, amendment.Serial, Describe(amendment, s.Epoch)})
+		list = append(list, Pending{stage, amendment.Serial, amendment.Describe(s.Epoch)})
 	}
 	return list
 }

@@ -75,3 +75,6 @@ func (t Token) appendClaims(out []byte) []byte {
 	out = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(out, t.Member), t.KeyVersion)
 	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint32(out, uint32(t.Validator)), t.Expiry)
 }
+
+// BytesOnlyHeader, with any value, asks a node to leave out the fields that it spells out beside canonical bytes.
+const BytesOnlyHeader = "Tidewater-Bytes-Only"

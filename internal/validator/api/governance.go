@@ -6,6 +6,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
 	v1 "github.com/tidewater-clearing/tidewater/proto/tidewater/v1"
 )
 
@@ -29,10 +30,23 @@ func (s *Server) GetGovernance(ctx context.Context, _ *v1.GetGovernanceRequest) 
 	for _, amendment := range now.Waiting {
 		response.Waiting = append(response.Waiting, amendment.Append(nil))
 	}
+	if !callOf(ctx).bytesOnly {
+		response.WaitingInWords = inWords(now.Waiting, now.Epoch)
+		if now.Change != nil {
+			response.ChangeInWords = inWords(now.Change.Amendments, now.Epoch)
+		}
+	}
 	for _, notice := range now.Notices {
 		response.Notices = append(response.Notices, &v1.KeyNotice{
 			Member: notice.Member, Key: hex.EncodeToString(notice.Key[:]), Version: notice.Version, UntilMs: notice.Until,
 		})
 	}
 	return response, hold(ctx, proto.Size(response))
+}
+
+func inWords(amendments []*epoch.Amendment, base *epoch.Epoch) (lines []string) {
+	for _, amendment := range amendments {
+		lines = append(lines, amendment.Describe(base)...)
+	}
+	return lines
 }

@@ -13,6 +13,7 @@ import (
 	"connectrpc.com/connect"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/tidewater-clearing/tidewater/internal/protocol/access"
 	"github.com/tidewater-clearing/tidewater/proto/tidewater/v1/tidewaterv1connect"
 )
 
@@ -78,7 +79,7 @@ func (s *Server) limitCalls(service http.Handler) http.Handler {
 		}
 		defer s.open.RUnlock()
 		from, inProgress := connectionOf(r.Context()), s.streams
-		c := &call{ResponseController: http.NewResponseController(w), ReadCloser: r.Body, held: s.bytes.claim(from)}
+		c := &call{ResponseController: http.NewResponseController(w), ReadCloser: r.Body, held: s.bytes.claim(from), bytesOnly: r.Header.Get(access.BytesOnlyHeader) != ""}
 		defer c.held.release()
 		defer func() { from.account.chargeCall(c.served.Load()) }()
 		switch r.URL.Path {
@@ -115,6 +116,8 @@ type call struct {
 	held *claim
 	// manyRequests says that the caller may be silent between one request and the next.
 	manyRequests bool
+	// bytesOnly says that the caller wants no fields beside the bytes.
+	bytesOnly bool
 	// received is the size so far of the request that is being read.
 	received int
 	served   atomic.Bool
@@ -183,6 +186,9 @@ func hold(ctx context.Context, bytes int) error {
 
 // holdAndSend counts a stream's message against maxHeldBytes while it is being sent.
 func holdAndSend[Message proto.Message](ctx context.Context, send func(Message) error, message Message) error {
+	if !callOf(ctx).bytesOnly {
+		addFields(message)
+	}
 	sending := callOf(ctx).held.limiter.claim(connectionOf(ctx))
 	if !sending.grow(proto.Size(message)) {
 		return noMemory()

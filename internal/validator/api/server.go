@@ -15,6 +15,7 @@ import (
 	"sync"
 
 	"connectrpc.com/connect"
+	"connectrpc.com/grpcreflect"
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 
@@ -159,13 +160,19 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener, keys TLS, pag
 func (s *Server) handler(pages http.Handler) http.Handler {
 	options := connect.WithHandlerOptions(
 		connect.WithReadMaxBytes(maxRequestBytes),
-		connect.WithInterceptors(connect.UnaryInterceptorFunc(markServed)), connect.WithInterceptors(s.backend.Interceptors...),
+		connect.WithInterceptors(connect.UnaryInterceptorFunc(markServed), connect.UnaryInterceptorFunc(addFieldsToAnswer)),
+		connect.WithInterceptors(s.backend.Interceptors...),
 		connect.WithCompression("gzip", nil, nil), // hashes and signatures don't compress
 		connect.WithCodec(protoCodec{}), connect.WithCodec(jsonCodec("json")), connect.WithCodec(jsonCodec("json; charset=utf-8")))
 	mux := http.NewServeMux()
 	serve := func(path string, service http.Handler) { mux.Handle(path, s.limitCalls(s.referToRelays(service))) }
 	serve(tidewaterv1connect.NewDeskServiceHandler(s, options))
 	serve(tidewaterv1connect.NewFeedServiceHandler(s, options))
+	// Reflection lets tools such as grpcurl work without the schema's files. Many know only its older version.
+	describe := func(path string, reflection http.Handler) { mux.Handle(path, s.limitCalls(reflection)) }
+	reflector := grpcreflect.NewStaticReflector(tidewaterv1connect.DeskServiceName, tidewaterv1connect.FeedServiceName)
+	describe(grpcreflect.NewHandlerV1(reflector, options))
+	describe(grpcreflect.NewHandlerV1Alpha(reflector, options))
 	mux.Handle("/", limitPages(pages))
 	return mux
 }

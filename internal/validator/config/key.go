@@ -11,6 +11,7 @@ import (
 	"os"
 
 	"github.com/tidewater-clearing/tidewater/genesis"
+	"github.com/tidewater-clearing/tidewater/instruction"
 )
 
 // maxKeyFileBytes bounds what is read from a file that should hold a key.
@@ -171,17 +172,12 @@ func parseObserverKey(text []byte) (key ObserverKey, err error) {
 	return key, err
 }
 
-func parseMemberKey(text []byte) (key MemberKey, err error) {
-	file, err := parseKeyFile(text, memberKind)
+func parseMemberKey(text []byte) (MemberKey, error) {
+	signer, err := instruction.ParseSigner(text)
 	if err != nil {
-		return key, err
+		return MemberKey{}, err
 	}
-	if file.Member == nil {
-		return key, errors.New("member: missing")
-	}
-	key.Member, key.Version = *file.Member, file.Version
-	err = key.Signing.parse("signing_secret", file.Signing)
-	return key, err
+	return MemberKey{Member: signer.Member, Version: signer.KeyVersion, Signing: Seed(signer.Secret.Seed())}, nil
 }
 
 func (s *Seed) parse(field, text string) error {

@@ -6,7 +6,9 @@
 
 // The API that every node offers to desks, as gRPC and as JSON over HTTP.
 // docs/api.md explains it. Instructions, receipts and proofs travel as their
-// canonical bytes, since those are what is signed and hashed.
+// canonical bytes, since those are what is signed and hashed. Beside them, `fields` spells
+// out what they say, with the names and values of a receipt's file (docs/receipts.md). A
+// caller that reads the bytes itself can spare the node that work: `Tidewater-Bytes-Only: 1`.
 
 package tidewaterv1
 
@@ -313,8 +315,11 @@ type InstructionStatus struct {
 	// has pruned the block gives neither outcome nor receipt: ask an archive.
 	Receipt []byte `protobuf:"bytes,6,opt,name=receipt,proto3" json:"receipt,omitempty"`
 	// If open: its newest step, and that step's receipt, unless the node has pruned the block.
-	Step          string `protobuf:"bytes,7,opt,name=step,proto3" json:"step,omitempty"`
-	StepReceipt   []byte `protobuf:"bytes,8,opt,name=step_receipt,json=stepReceipt,proto3" json:"step_receipt,omitempty"`
+	Step        string `protobuf:"bytes,7,opt,name=step,proto3" json:"step,omitempty"`
+	StepReceipt []byte `protobuf:"bytes,8,opt,name=step_receipt,json=stepReceipt,proto3" json:"step_receipt,omitempty"`
+	// With either receipt: what it says of the instruction and its outcome, such as "kind", "isin" and
+	// "quantity". The names and values are those of a receipt's file. They are unproven until it is verified.
+	Fields        map[string]string `protobuf:"bytes,15,rep,name=fields,proto3" json:"fields,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -401,6 +406,13 @@ func (x *InstructionStatus) GetStep() string {
 func (x *InstructionStatus) GetStepReceipt() []byte {
 	if x != nil {
 		return x.StepReceipt
+	}
+	return nil
+}
+
+func (x *InstructionStatus) GetFields() map[string]string {
+	if x != nil {
+		return x.Fields
 	}
 	return nil
 }
@@ -935,7 +947,9 @@ type SubmissionReceipt struct {
 	Submission uint64                 `protobuf:"varint,1,opt,name=submission,proto3" json:"submission,omitempty"`
 	Index      uint32                 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
 	// The instruction, its outcome and their Merkle path (docs/receipts.md).
-	Inclusion     []byte `protobuf:"bytes,3,opt,name=inclusion,proto3" json:"inclusion,omitempty"`
+	Inclusion []byte `protobuf:"bytes,3,opt,name=inclusion,proto3" json:"inclusion,omitempty"`
+	// As in InstructionStatus.
+	Fields        map[string]string `protobuf:"bytes,15,rep,name=fields,proto3" json:"fields,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -987,6 +1001,13 @@ func (x *SubmissionReceipt) GetIndex() uint32 {
 func (x *SubmissionReceipt) GetInclusion() []byte {
 	if x != nil {
 		return x.Inclusion
+	}
+	return nil
+}
+
+func (x *SubmissionReceipt) GetFields() map[string]string {
+	if x != nil {
+		return x.Fields
 	}
 	return nil
 }
@@ -1157,6 +1178,8 @@ type GetAuthorisationResponse struct {
 	// In its compact form (docs/receipts.md): the latest receipt of the instruction
 	// that used the ref, its signatures, and the proof of each signer's key.
 	Authorisation []byte `protobuf:"bytes,1,opt,name=authorisation,proto3" json:"authorisation,omitempty"`
+	// As in InstructionStatus.
+	Fields        map[string]string `protobuf:"bytes,15,rep,name=fields,proto3" json:"fields,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1194,6 +1217,13 @@ func (*GetAuthorisationResponse) Descriptor() ([]byte, []int) {
 func (x *GetAuthorisationResponse) GetAuthorisation() []byte {
 	if x != nil {
 		return x.Authorisation
+	}
+	return nil
+}
+
+func (x *GetAuthorisationResponse) GetFields() map[string]string {
+	if x != nil {
+		return x.Fields
 	}
 	return nil
 }
@@ -1254,7 +1284,9 @@ func (x *GetAdmissionRequest) GetMember() uint64 {
 type GetAdmissionResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// In its compact form. Empty if no such member has been admitted since the genesis.
-	Receipt       []byte `protobuf:"bytes,1,opt,name=receipt,proto3" json:"receipt,omitempty"`
+	Receipt []byte `protobuf:"bytes,1,opt,name=receipt,proto3" json:"receipt,omitempty"`
+	// As in InstructionStatus.
+	Fields        map[string]string `protobuf:"bytes,15,rep,name=fields,proto3" json:"fields,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1292,6 +1324,13 @@ func (*GetAdmissionResponse) Descriptor() ([]byte, []int) {
 func (x *GetAdmissionResponse) GetReceipt() []byte {
 	if x != nil {
 		return x.Receipt
+	}
+	return nil
+}
+
+func (x *GetAdmissionResponse) GetFields() map[string]string {
+	if x != nil {
+		return x.Fields
 	}
 	return nil
 }
@@ -1356,10 +1395,12 @@ type WatchOutcomesResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Block *Block                 `protobuf:"bytes,1,opt,name=block,proto3" json:"block,omitempty"`
 	// The block's finality proof. With each inclusion it makes a receipt.
-	Finality      []byte   `protobuf:"bytes,2,opt,name=finality,proto3" json:"finality,omitempty"`
-	Inclusions    [][]byte `protobuf:"bytes,3,rep,name=inclusions,proto3" json:"inclusions,omitempty"`
-	NextHeight    uint64   `protobuf:"varint,4,opt,name=next_height,json=nextHeight,proto3" json:"next_height,omitempty"`
-	NextSkip      uint32   `protobuf:"varint,5,opt,name=next_skip,json=nextSkip,proto3" json:"next_skip,omitempty"`
+	Finality   []byte   `protobuf:"bytes,2,opt,name=finality,proto3" json:"finality,omitempty"`
+	Inclusions [][]byte `protobuf:"bytes,3,rep,name=inclusions,proto3" json:"inclusions,omitempty"`
+	NextHeight uint64   `protobuf:"varint,4,opt,name=next_height,json=nextHeight,proto3" json:"next_height,omitempty"`
+	NextSkip   uint32   `protobuf:"varint,5,opt,name=next_skip,json=nextSkip,proto3" json:"next_skip,omitempty"`
+	// What each of the inclusions says, in the same order.
+	Outcomes      []*Outcome `protobuf:"bytes,15,rep,name=outcomes,proto3" json:"outcomes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1429,6 +1470,59 @@ func (x *WatchOutcomesResponse) GetNextSkip() uint32 {
 	return 0
 }
 
+func (x *WatchOutcomesResponse) GetOutcomes() []*Outcome {
+	if x != nil {
+		return x.Outcomes
+	}
+	return nil
+}
+
+// Outcome is an instruction and what became of it.
+type Outcome struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// As in InstructionStatus.
+	Fields        map[string]string `protobuf:"bytes,1,rep,name=fields,proto3" json:"fields,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Outcome) Reset() {
+	*x = Outcome{}
+	mi := &file_tidewater_v1_desk_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Outcome) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Outcome) ProtoMessage() {}
+
+func (x *Outcome) ProtoReflect() protoreflect.Message {
+	mi := &file_tidewater_v1_desk_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Outcome.ProtoReflect.Descriptor instead.
+func (*Outcome) Descriptor() ([]byte, []int) {
+	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *Outcome) GetFields() map[string]string {
+	if x != nil {
+		return x.Fields
+	}
+	return nil
+}
+
 type ListPositionsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// If not empty, only this account.
@@ -1441,7 +1535,7 @@ type ListPositionsRequest struct {
 
 func (x *ListPositionsRequest) Reset() {
 	*x = ListPositionsRequest{}
-	mi := &file_tidewater_v1_desk_proto_msgTypes[19]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1453,7 +1547,7 @@ func (x *ListPositionsRequest) String() string {
 func (*ListPositionsRequest) ProtoMessage() {}
 
 func (x *ListPositionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_desk_proto_msgTypes[19]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1466,7 +1560,7 @@ func (x *ListPositionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPositionsRequest.ProtoReflect.Descriptor instead.
 func (*ListPositionsRequest) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{19}
+	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ListPositionsRequest) GetAccount() string {
@@ -1499,7 +1593,7 @@ type ListPositionsResponse struct {
 
 func (x *ListPositionsResponse) Reset() {
 	*x = ListPositionsResponse{}
-	mi := &file_tidewater_v1_desk_proto_msgTypes[20]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1511,7 +1605,7 @@ func (x *ListPositionsResponse) String() string {
 func (*ListPositionsResponse) ProtoMessage() {}
 
 func (x *ListPositionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_desk_proto_msgTypes[20]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1524,7 +1618,7 @@ func (x *ListPositionsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPositionsResponse.ProtoReflect.Descriptor instead.
 func (*ListPositionsResponse) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{20}
+	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ListPositionsResponse) GetStage() Stage {
@@ -1567,7 +1661,7 @@ type GetStatementRequest struct {
 
 func (x *GetStatementRequest) Reset() {
 	*x = GetStatementRequest{}
-	mi := &file_tidewater_v1_desk_proto_msgTypes[21]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1579,7 +1673,7 @@ func (x *GetStatementRequest) String() string {
 func (*GetStatementRequest) ProtoMessage() {}
 
 func (x *GetStatementRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_desk_proto_msgTypes[21]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1592,7 +1686,7 @@ func (x *GetStatementRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatementRequest.ProtoReflect.Descriptor instead.
 func (*GetStatementRequest) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{21}
+	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *GetStatementRequest) GetHeight() uint64 {
@@ -1626,7 +1720,7 @@ type GetStatementResponse struct {
 
 func (x *GetStatementResponse) Reset() {
 	*x = GetStatementResponse{}
-	mi := &file_tidewater_v1_desk_proto_msgTypes[22]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1638,7 +1732,7 @@ func (x *GetStatementResponse) String() string {
 func (*GetStatementResponse) ProtoMessage() {}
 
 func (x *GetStatementResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_desk_proto_msgTypes[22]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1651,7 +1745,7 @@ func (x *GetStatementResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatementResponse.ProtoReflect.Descriptor instead.
 func (*GetStatementResponse) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{22}
+	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *GetStatementResponse) GetHeight() uint64 {
@@ -1695,7 +1789,7 @@ type Position struct {
 
 func (x *Position) Reset() {
 	*x = Position{}
-	mi := &file_tidewater_v1_desk_proto_msgTypes[23]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1707,7 +1801,7 @@ func (x *Position) String() string {
 func (*Position) ProtoMessage() {}
 
 func (x *Position) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_desk_proto_msgTypes[23]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1720,7 +1814,7 @@ func (x *Position) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Position.ProtoReflect.Descriptor instead.
 func (*Position) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{23}
+	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Position) GetAccount() string {
@@ -1756,7 +1850,7 @@ type ListOpenTradesRequest struct {
 
 func (x *ListOpenTradesRequest) Reset() {
 	*x = ListOpenTradesRequest{}
-	mi := &file_tidewater_v1_desk_proto_msgTypes[24]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1768,7 +1862,7 @@ func (x *ListOpenTradesRequest) String() string {
 func (*ListOpenTradesRequest) ProtoMessage() {}
 
 func (x *ListOpenTradesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_desk_proto_msgTypes[24]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1781,7 +1875,7 @@ func (x *ListOpenTradesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListOpenTradesRequest.ProtoReflect.Descriptor instead.
 func (*ListOpenTradesRequest) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{24}
+	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ListOpenTradesRequest) GetCounterparty() uint64 {
@@ -1814,7 +1908,7 @@ type ListOpenTradesResponse struct {
 
 func (x *ListOpenTradesResponse) Reset() {
 	*x = ListOpenTradesResponse{}
-	mi := &file_tidewater_v1_desk_proto_msgTypes[25]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1826,7 +1920,7 @@ func (x *ListOpenTradesResponse) String() string {
 func (*ListOpenTradesResponse) ProtoMessage() {}
 
 func (x *ListOpenTradesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_desk_proto_msgTypes[25]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1839,7 +1933,7 @@ func (x *ListOpenTradesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListOpenTradesResponse.ProtoReflect.Descriptor instead.
 func (*ListOpenTradesResponse) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{25}
+	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ListOpenTradesResponse) GetStage() Stage {
@@ -1883,14 +1977,16 @@ type OpenTrade struct {
 	HeldBy                  Sides  `protobuf:"varint,5,opt,name=held_by,json=heldBy,proto3,enum=tidewater.v1.Sides" json:"held_by,omitempty"`
 	CancellationRequestedBy Sides  `protobuf:"varint,6,opt,name=cancellation_requested_by,json=cancellationRequestedBy,proto3,enum=tidewater.v1.Sides" json:"cancellation_requested_by,omitempty"`
 	// It lapses after this time, in Unix milliseconds. A match may put that off.
-	LapseMs       int64 `protobuf:"varint,7,opt,name=lapse_ms,json=lapseMs,proto3" json:"lapse_ms,omitempty"`
+	LapseMs int64 `protobuf:"varint,7,opt,name=lapse_ms,json=lapseMs,proto3" json:"lapse_ms,omitempty"`
+	// The terms that the body holds, named as in InstructionStatus.
+	Fields        map[string]string `protobuf:"bytes,15,rep,name=fields,proto3" json:"fields,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *OpenTrade) Reset() {
 	*x = OpenTrade{}
-	mi := &file_tidewater_v1_desk_proto_msgTypes[26]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1902,7 +1998,7 @@ func (x *OpenTrade) String() string {
 func (*OpenTrade) ProtoMessage() {}
 
 func (x *OpenTrade) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_desk_proto_msgTypes[26]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1915,7 +2011,7 @@ func (x *OpenTrade) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenTrade.ProtoReflect.Descriptor instead.
 func (*OpenTrade) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{26}
+	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *OpenTrade) GetBody() []byte {
@@ -1967,6 +2063,13 @@ func (x *OpenTrade) GetLapseMs() int64 {
 	return 0
 }
 
+func (x *OpenTrade) GetFields() map[string]string {
+	if x != nil {
+		return x.Fields
+	}
+	return nil
+}
+
 type ListBlocksRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Where to start; 0 asks for the newest.
@@ -1979,7 +2082,7 @@ type ListBlocksRequest struct {
 
 func (x *ListBlocksRequest) Reset() {
 	*x = ListBlocksRequest{}
-	mi := &file_tidewater_v1_desk_proto_msgTypes[27]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1991,7 +2094,7 @@ func (x *ListBlocksRequest) String() string {
 func (*ListBlocksRequest) ProtoMessage() {}
 
 func (x *ListBlocksRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_desk_proto_msgTypes[27]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2004,7 +2107,7 @@ func (x *ListBlocksRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListBlocksRequest.ProtoReflect.Descriptor instead.
 func (*ListBlocksRequest) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{27}
+	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ListBlocksRequest) GetFromHeight() uint64 {
@@ -2032,7 +2135,7 @@ type ListBlocksResponse struct {
 
 func (x *ListBlocksResponse) Reset() {
 	*x = ListBlocksResponse{}
-	mi := &file_tidewater_v1_desk_proto_msgTypes[28]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2044,7 +2147,7 @@ func (x *ListBlocksResponse) String() string {
 func (*ListBlocksResponse) ProtoMessage() {}
 
 func (x *ListBlocksResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_desk_proto_msgTypes[28]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2057,7 +2160,7 @@ func (x *ListBlocksResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListBlocksResponse.ProtoReflect.Descriptor instead.
 func (*ListBlocksResponse) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{28}
+	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ListBlocksResponse) GetBlocks() []*ProvenBlock {
@@ -2078,7 +2181,7 @@ type ProvenBlock struct {
 
 func (x *ProvenBlock) Reset() {
 	*x = ProvenBlock{}
-	mi := &file_tidewater_v1_desk_proto_msgTypes[29]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2090,7 +2193,7 @@ func (x *ProvenBlock) String() string {
 func (*ProvenBlock) ProtoMessage() {}
 
 func (x *ProvenBlock) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_desk_proto_msgTypes[29]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2103,7 +2206,7 @@ func (x *ProvenBlock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProvenBlock.ProtoReflect.Descriptor instead.
 func (*ProvenBlock) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{29}
+	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ProvenBlock) GetBlock() *Block {
@@ -2130,7 +2233,7 @@ type ListHandoversRequest struct {
 
 func (x *ListHandoversRequest) Reset() {
 	*x = ListHandoversRequest{}
-	mi := &file_tidewater_v1_desk_proto_msgTypes[30]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2142,7 +2245,7 @@ func (x *ListHandoversRequest) String() string {
 func (*ListHandoversRequest) ProtoMessage() {}
 
 func (x *ListHandoversRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_desk_proto_msgTypes[30]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2155,7 +2258,7 @@ func (x *ListHandoversRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListHandoversRequest.ProtoReflect.Descriptor instead.
 func (*ListHandoversRequest) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{30}
+	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ListHandoversRequest) GetAfterEpoch() uint32 {
@@ -2177,7 +2280,7 @@ type ListHandoversResponse struct {
 
 func (x *ListHandoversResponse) Reset() {
 	*x = ListHandoversResponse{}
-	mi := &file_tidewater_v1_desk_proto_msgTypes[31]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2189,7 +2292,7 @@ func (x *ListHandoversResponse) String() string {
 func (*ListHandoversResponse) ProtoMessage() {}
 
 func (x *ListHandoversResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_desk_proto_msgTypes[31]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2202,7 +2305,7 @@ func (x *ListHandoversResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListHandoversResponse.ProtoReflect.Descriptor instead.
 func (*ListHandoversResponse) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{31}
+	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *ListHandoversResponse) GetHandovers() []*Handover {
@@ -2235,7 +2338,7 @@ type Handover struct {
 
 func (x *Handover) Reset() {
 	*x = Handover{}
-	mi := &file_tidewater_v1_desk_proto_msgTypes[32]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2247,7 +2350,7 @@ func (x *Handover) String() string {
 func (*Handover) ProtoMessage() {}
 
 func (x *Handover) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_desk_proto_msgTypes[32]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2260,7 +2363,7 @@ func (x *Handover) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Handover.ProtoReflect.Descriptor instead.
 func (*Handover) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{32}
+	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Handover) GetEpoch() uint32 {
@@ -2299,7 +2402,7 @@ type WatchBlocksRequest struct {
 
 func (x *WatchBlocksRequest) Reset() {
 	*x = WatchBlocksRequest{}
-	mi := &file_tidewater_v1_desk_proto_msgTypes[33]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2311,7 +2414,7 @@ func (x *WatchBlocksRequest) String() string {
 func (*WatchBlocksRequest) ProtoMessage() {}
 
 func (x *WatchBlocksRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_desk_proto_msgTypes[33]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2324,7 +2427,7 @@ func (x *WatchBlocksRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchBlocksRequest.ProtoReflect.Descriptor instead.
 func (*WatchBlocksRequest) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{33}
+	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{34}
 }
 
 // WatchBlocksResponse holds reports in the order that the node made them. The
@@ -2339,7 +2442,7 @@ type WatchBlocksResponse struct {
 
 func (x *WatchBlocksResponse) Reset() {
 	*x = WatchBlocksResponse{}
-	mi := &file_tidewater_v1_desk_proto_msgTypes[34]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2351,7 +2454,7 @@ func (x *WatchBlocksResponse) String() string {
 func (*WatchBlocksResponse) ProtoMessage() {}
 
 func (x *WatchBlocksResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_desk_proto_msgTypes[34]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2364,7 +2467,7 @@ func (x *WatchBlocksResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchBlocksResponse.ProtoReflect.Descriptor instead.
 func (*WatchBlocksResponse) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{34}
+	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *WatchBlocksResponse) GetBlocks() []*Block {
@@ -2382,7 +2485,7 @@ type GetNetworkRequest struct {
 
 func (x *GetNetworkRequest) Reset() {
 	*x = GetNetworkRequest{}
-	mi := &file_tidewater_v1_desk_proto_msgTypes[35]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2394,7 +2497,7 @@ func (x *GetNetworkRequest) String() string {
 func (*GetNetworkRequest) ProtoMessage() {}
 
 func (x *GetNetworkRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_desk_proto_msgTypes[35]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2407,7 +2510,7 @@ func (x *GetNetworkRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetNetworkRequest.ProtoReflect.Descriptor instead.
 func (*GetNetworkRequest) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{35}
+	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{36}
 }
 
 type GetNetworkResponse struct {
@@ -2448,7 +2551,7 @@ type GetNetworkResponse struct {
 
 func (x *GetNetworkResponse) Reset() {
 	*x = GetNetworkResponse{}
-	mi := &file_tidewater_v1_desk_proto_msgTypes[36]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2460,7 +2563,7 @@ func (x *GetNetworkResponse) String() string {
 func (*GetNetworkResponse) ProtoMessage() {}
 
 func (x *GetNetworkResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_desk_proto_msgTypes[36]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2473,7 +2576,7 @@ func (x *GetNetworkResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetNetworkResponse.ProtoReflect.Descriptor instead.
 func (*GetNetworkResponse) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{36}
+	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *GetNetworkResponse) GetChainId() string {
@@ -2613,7 +2716,7 @@ type Proposal struct {
 
 func (x *Proposal) Reset() {
 	*x = Proposal{}
-	mi := &file_tidewater_v1_desk_proto_msgTypes[37]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2625,7 +2728,7 @@ func (x *Proposal) String() string {
 func (*Proposal) ProtoMessage() {}
 
 func (x *Proposal) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_desk_proto_msgTypes[37]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2638,7 +2741,7 @@ func (x *Proposal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Proposal.ProtoReflect.Descriptor instead.
 func (*Proposal) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{37}
+	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Proposal) GetEpoch() uint32 {
@@ -2695,7 +2798,7 @@ type CatchUp struct {
 
 func (x *CatchUp) Reset() {
 	*x = CatchUp{}
-	mi := &file_tidewater_v1_desk_proto_msgTypes[38]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2707,7 +2810,7 @@ func (x *CatchUp) String() string {
 func (*CatchUp) ProtoMessage() {}
 
 func (x *CatchUp) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_desk_proto_msgTypes[38]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2720,7 +2823,7 @@ func (x *CatchUp) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CatchUp.ProtoReflect.Descriptor instead.
 func (*CatchUp) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{38}
+	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *CatchUp) GetFetchedHeight() uint64 {
@@ -2747,7 +2850,7 @@ type ListEvidenceRequest struct {
 
 func (x *ListEvidenceRequest) Reset() {
 	*x = ListEvidenceRequest{}
-	mi := &file_tidewater_v1_desk_proto_msgTypes[39]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2759,7 +2862,7 @@ func (x *ListEvidenceRequest) String() string {
 func (*ListEvidenceRequest) ProtoMessage() {}
 
 func (x *ListEvidenceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_desk_proto_msgTypes[39]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2772,7 +2875,7 @@ func (x *ListEvidenceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListEvidenceRequest.ProtoReflect.Descriptor instead.
 func (*ListEvidenceRequest) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{39}
+	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *ListEvidenceRequest) GetSkip() uint32 {
@@ -2794,7 +2897,7 @@ type ListEvidenceResponse struct {
 
 func (x *ListEvidenceResponse) Reset() {
 	*x = ListEvidenceResponse{}
-	mi := &file_tidewater_v1_desk_proto_msgTypes[40]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2806,7 +2909,7 @@ func (x *ListEvidenceResponse) String() string {
 func (*ListEvidenceResponse) ProtoMessage() {}
 
 func (x *ListEvidenceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_desk_proto_msgTypes[40]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2819,7 +2922,7 @@ func (x *ListEvidenceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListEvidenceResponse.ProtoReflect.Descriptor instead.
 func (*ListEvidenceResponse) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{40}
+	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *ListEvidenceResponse) GetEvidence() []*Evidence {
@@ -2851,7 +2954,7 @@ type Evidence struct {
 
 func (x *Evidence) Reset() {
 	*x = Evidence{}
-	mi := &file_tidewater_v1_desk_proto_msgTypes[41]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2863,7 +2966,7 @@ func (x *Evidence) String() string {
 func (*Evidence) ProtoMessage() {}
 
 func (x *Evidence) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_desk_proto_msgTypes[41]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2876,7 +2979,7 @@ func (x *Evidence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Evidence.ProtoReflect.Descriptor instead.
 func (*Evidence) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{41}
+	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Evidence) GetValidator() uint32 {
@@ -2917,7 +3020,7 @@ const file_tidewater_v1_desk_proto_rawDesc = "" +
 	"\x06height\x18\x02 \x01(\x04R\x06height\x12\x1c\n" +
 	"\titeration\x18\x03 \x01(\rR\titeration\x12\x12\n" +
 	"\x04hash\x18\x04 \x01(\tR\x04hash\x12\x17\n" +
-	"\atime_ms\x18\x05 \x01(\x03R\x06timeMs\"\x8b\x02\n" +
+	"\atime_ms\x18\x05 \x01(\x03R\x06timeMs\"\x8b\x03\n" +
 	"\x11InstructionStatus\x12\x10\n" +
 	"\x03ref\x18\x01 \x01(\tR\x03ref\x12)\n" +
 	"\x05stage\x18\x02 \x01(\x0e2\x13.tidewater.v1.StageR\x05stage\x126\n" +
@@ -2926,7 +3029,11 @@ const file_tidewater_v1_desk_proto_rawDesc = "" +
 	"\aoutcome\x18\x05 \x01(\tR\aoutcome\x12\x18\n" +
 	"\areceipt\x18\x06 \x01(\fR\areceipt\x12\x12\n" +
 	"\x04step\x18\a \x01(\tR\x04step\x12!\n" +
-	"\fstep_receipt\x18\b \x01(\fR\vstepReceipt\"<\n" +
+	"\fstep_receipt\x18\b \x01(\fR\vstepReceipt\x12C\n" +
+	"\x06fields\x18\x0f \x03(\v2+.tidewater.v1.InstructionStatus.FieldsEntryR\x06fields\x1a9\n" +
+	"\vFieldsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"<\n" +
 	"\n" +
 	"FieldError\x12\x14\n" +
 	"\x05field\x18\x01 \x01(\tR\x05field\x12\x18\n" +
@@ -2969,13 +3076,17 @@ const file_tidewater_v1_desk_proto_rawDesc = "" +
 	"\rFinalReceipts\x12\x1a\n" +
 	"\bfinality\x18\x01 \x01(\fR\bfinality\x12;\n" +
 	"\breceipts\x18\x02 \x03(\v2\x1f.tidewater.v1.SubmissionReceiptR\breceipts\x12\x1a\n" +
-	"\bcomplete\x18\x03 \x01(\bR\bcomplete\"g\n" +
+	"\bcomplete\x18\x03 \x01(\bR\bcomplete\"\xe7\x01\n" +
 	"\x11SubmissionReceipt\x12\x1e\n" +
 	"\n" +
 	"submission\x18\x01 \x01(\x04R\n" +
 	"submission\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\rR\x05index\x12\x1c\n" +
-	"\tinclusion\x18\x03 \x01(\fR\tinclusion\"\x89\x01\n" +
+	"\tinclusion\x18\x03 \x01(\fR\tinclusion\x12C\n" +
+	"\x06fields\x18\x0f \x03(\v2+.tidewater.v1.SubmissionReceipt.FieldsEntryR\x06fields\x1a9\n" +
+	"\vFieldsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x89\x01\n" +
 	"\x10GetStatusRequest\x12\x12\n" +
 	"\x04refs\x18\x01 \x03(\tR\x04refs\x12\x17\n" +
 	"\await_ms\x18\x02 \x01(\rR\x06waitMs\x121\n" +
@@ -2985,18 +3096,26 @@ const file_tidewater_v1_desk_proto_rawDesc = "" +
 	"\bstatuses\x18\x01 \x03(\v2\x1f.tidewater.v1.InstructionStatusR\bstatuses\"C\n" +
 	"\x17GetAuthorisationRequest\x12\x16\n" +
 	"\x06sender\x18\x01 \x01(\x04R\x06sender\x12\x10\n" +
-	"\x03ref\x18\x02 \x01(\tR\x03ref\"@\n" +
+	"\x03ref\x18\x02 \x01(\tR\x03ref\"\xc7\x01\n" +
 	"\x18GetAuthorisationResponse\x12$\n" +
-	"\rauthorisation\x18\x01 \x01(\fR\rauthorisation\"?\n" +
+	"\rauthorisation\x18\x01 \x01(\fR\rauthorisation\x12J\n" +
+	"\x06fields\x18\x0f \x03(\v22.tidewater.v1.GetAuthorisationResponse.FieldsEntryR\x06fields\x1a9\n" +
+	"\vFieldsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"?\n" +
 	"\x13GetAdmissionRequest\x12\x10\n" +
 	"\x03bic\x18\x01 \x01(\tR\x03bic\x12\x16\n" +
-	"\x06member\x18\x02 \x01(\x04R\x06member\"0\n" +
+	"\x06member\x18\x02 \x01(\x04R\x06member\"\xb3\x01\n" +
 	"\x14GetAdmissionResponse\x12\x18\n" +
-	"\areceipt\x18\x01 \x01(\fR\areceipt\"K\n" +
+	"\areceipt\x18\x01 \x01(\fR\areceipt\x12F\n" +
+	"\x06fields\x18\x0f \x03(\v2..tidewater.v1.GetAdmissionResponse.FieldsEntryR\x06fields\x1a9\n" +
+	"\vFieldsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"K\n" +
 	"\x14WatchOutcomesRequest\x12\x1f\n" +
 	"\vfrom_height\x18\x01 \x01(\x04R\n" +
 	"fromHeight\x12\x12\n" +
-	"\x04skip\x18\x02 \x01(\rR\x04skip\"\xbc\x01\n" +
+	"\x04skip\x18\x02 \x01(\rR\x04skip\"\xef\x01\n" +
 	"\x15WatchOutcomesResponse\x12)\n" +
 	"\x05block\x18\x01 \x01(\v2\x13.tidewater.v1.BlockR\x05block\x12\x1a\n" +
 	"\bfinality\x18\x02 \x01(\fR\bfinality\x12\x1e\n" +
@@ -3005,7 +3124,13 @@ const file_tidewater_v1_desk_proto_rawDesc = "" +
 	"inclusions\x12\x1f\n" +
 	"\vnext_height\x18\x04 \x01(\x04R\n" +
 	"nextHeight\x12\x1b\n" +
-	"\tnext_skip\x18\x05 \x01(\rR\bnextSkip\"O\n" +
+	"\tnext_skip\x18\x05 \x01(\rR\bnextSkip\x121\n" +
+	"\boutcomes\x18\x0f \x03(\v2\x15.tidewater.v1.OutcomeR\boutcomes\"\x7f\n" +
+	"\aOutcome\x129\n" +
+	"\x06fields\x18\x01 \x03(\v2!.tidewater.v1.Outcome.FieldsEntryR\x06fields\x1a9\n" +
+	"\vFieldsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"O\n" +
 	"\x14ListPositionsRequest\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\tR\aaccount\x12\x1d\n" +
 	"\n" +
@@ -3036,7 +3161,7 @@ const file_tidewater_v1_desk_proto_rawDesc = "" +
 	"\x05stage\x18\x01 \x01(\x0e2\x13.tidewater.v1.StageR\x05stage\x12\x16\n" +
 	"\x06height\x18\x02 \x01(\x04R\x06height\x12/\n" +
 	"\x06trades\x18\x03 \x03(\v2\x17.tidewater.v1.OpenTradeR\x06trades\x12&\n" +
-	"\x0fnext_page_token\x18\x04 \x01(\fR\rnextPageToken\"\x9f\x02\n" +
+	"\x0fnext_page_token\x18\x04 \x01(\fR\rnextPageToken\"\x97\x03\n" +
 	"\tOpenTrade\x12\x12\n" +
 	"\x04body\x18\x01 \x01(\fR\x04body\x12\x12\n" +
 	"\x04step\x18\x02 \x01(\tR\x04step\x12)\n" +
@@ -3044,7 +3169,11 @@ const file_tidewater_v1_desk_proto_rawDesc = "" +
 	"\x0esettled_amount\x18\x04 \x01(\x04R\rsettledAmount\x12,\n" +
 	"\aheld_by\x18\x05 \x01(\x0e2\x13.tidewater.v1.SidesR\x06heldBy\x12O\n" +
 	"\x19cancellation_requested_by\x18\x06 \x01(\x0e2\x13.tidewater.v1.SidesR\x17cancellationRequestedBy\x12\x19\n" +
-	"\blapse_ms\x18\a \x01(\x03R\alapseMs\"J\n" +
+	"\blapse_ms\x18\a \x01(\x03R\alapseMs\x12;\n" +
+	"\x06fields\x18\x0f \x03(\v2#.tidewater.v1.OpenTrade.FieldsEntryR\x06fields\x1a9\n" +
+	"\vFieldsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"J\n" +
 	"\x11ListBlocksRequest\x12\x1f\n" +
 	"\vfrom_height\x18\x01 \x01(\x04R\n" +
 	"fromHeight\x12\x14\n" +
@@ -3171,7 +3300,7 @@ func file_tidewater_v1_desk_proto_rawDescGZIP() []byte {
 }
 
 var file_tidewater_v1_desk_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_tidewater_v1_desk_proto_msgTypes = make([]protoimpl.MessageInfo, 43)
+var file_tidewater_v1_desk_proto_msgTypes = make([]protoimpl.MessageInfo, 50)
 var file_tidewater_v1_desk_proto_goTypes = []any{
 	(Stage)(0),                       // 0: tidewater.v1.Stage
 	(Sides)(0),                       // 1: tidewater.v1.Sides
@@ -3195,97 +3324,111 @@ var file_tidewater_v1_desk_proto_goTypes = []any{
 	(*GetAdmissionResponse)(nil),     // 19: tidewater.v1.GetAdmissionResponse
 	(*WatchOutcomesRequest)(nil),     // 20: tidewater.v1.WatchOutcomesRequest
 	(*WatchOutcomesResponse)(nil),    // 21: tidewater.v1.WatchOutcomesResponse
-	(*ListPositionsRequest)(nil),     // 22: tidewater.v1.ListPositionsRequest
-	(*ListPositionsResponse)(nil),    // 23: tidewater.v1.ListPositionsResponse
-	(*GetStatementRequest)(nil),      // 24: tidewater.v1.GetStatementRequest
-	(*GetStatementResponse)(nil),     // 25: tidewater.v1.GetStatementResponse
-	(*Position)(nil),                 // 26: tidewater.v1.Position
-	(*ListOpenTradesRequest)(nil),    // 27: tidewater.v1.ListOpenTradesRequest
-	(*ListOpenTradesResponse)(nil),   // 28: tidewater.v1.ListOpenTradesResponse
-	(*OpenTrade)(nil),                // 29: tidewater.v1.OpenTrade
-	(*ListBlocksRequest)(nil),        // 30: tidewater.v1.ListBlocksRequest
-	(*ListBlocksResponse)(nil),       // 31: tidewater.v1.ListBlocksResponse
-	(*ProvenBlock)(nil),              // 32: tidewater.v1.ProvenBlock
-	(*ListHandoversRequest)(nil),     // 33: tidewater.v1.ListHandoversRequest
-	(*ListHandoversResponse)(nil),    // 34: tidewater.v1.ListHandoversResponse
-	(*Handover)(nil),                 // 35: tidewater.v1.Handover
-	(*WatchBlocksRequest)(nil),       // 36: tidewater.v1.WatchBlocksRequest
-	(*WatchBlocksResponse)(nil),      // 37: tidewater.v1.WatchBlocksResponse
-	(*GetNetworkRequest)(nil),        // 38: tidewater.v1.GetNetworkRequest
-	(*GetNetworkResponse)(nil),       // 39: tidewater.v1.GetNetworkResponse
-	(*Proposal)(nil),                 // 40: tidewater.v1.Proposal
-	(*CatchUp)(nil),                  // 41: tidewater.v1.CatchUp
-	(*ListEvidenceRequest)(nil),      // 42: tidewater.v1.ListEvidenceRequest
-	(*ListEvidenceResponse)(nil),     // 43: tidewater.v1.ListEvidenceResponse
-	(*Evidence)(nil),                 // 44: tidewater.v1.Evidence
-	nil,                              // 45: tidewater.v1.Acknowledgement.RejectionsEntry
-	(*GetGovernanceRequest)(nil),     // 46: tidewater.v1.GetGovernanceRequest
-	(*GetGovernanceResponse)(nil),    // 47: tidewater.v1.GetGovernanceResponse
+	(*Outcome)(nil),                  // 22: tidewater.v1.Outcome
+	(*ListPositionsRequest)(nil),     // 23: tidewater.v1.ListPositionsRequest
+	(*ListPositionsResponse)(nil),    // 24: tidewater.v1.ListPositionsResponse
+	(*GetStatementRequest)(nil),      // 25: tidewater.v1.GetStatementRequest
+	(*GetStatementResponse)(nil),     // 26: tidewater.v1.GetStatementResponse
+	(*Position)(nil),                 // 27: tidewater.v1.Position
+	(*ListOpenTradesRequest)(nil),    // 28: tidewater.v1.ListOpenTradesRequest
+	(*ListOpenTradesResponse)(nil),   // 29: tidewater.v1.ListOpenTradesResponse
+	(*OpenTrade)(nil),                // 30: tidewater.v1.OpenTrade
+	(*ListBlocksRequest)(nil),        // 31: tidewater.v1.ListBlocksRequest
+	(*ListBlocksResponse)(nil),       // 32: tidewater.v1.ListBlocksResponse
+	(*ProvenBlock)(nil),              // 33: tidewater.v1.ProvenBlock
+	(*ListHandoversRequest)(nil),     // 34: tidewater.v1.ListHandoversRequest
+	(*ListHandoversResponse)(nil),    // 35: tidewater.v1.ListHandoversResponse
+	(*Handover)(nil),                 // 36: tidewater.v1.Handover
+	(*WatchBlocksRequest)(nil),       // 37: tidewater.v1.WatchBlocksRequest
+	(*WatchBlocksResponse)(nil),      // 38: tidewater.v1.WatchBlocksResponse
+	(*GetNetworkRequest)(nil),        // 39: tidewater.v1.GetNetworkRequest
+	(*GetNetworkResponse)(nil),       // 40: tidewater.v1.GetNetworkResponse
+	(*Proposal)(nil),                 // 41: tidewater.v1.Proposal
+	(*CatchUp)(nil),                  // 42: tidewater.v1.CatchUp
+	(*ListEvidenceRequest)(nil),      // 43: tidewater.v1.ListEvidenceRequest
+	(*ListEvidenceResponse)(nil),     // 44: tidewater.v1.ListEvidenceResponse
+	(*Evidence)(nil),                 // 45: tidewater.v1.Evidence
+	nil,                              // 46: tidewater.v1.InstructionStatus.FieldsEntry
+	nil,                              // 47: tidewater.v1.Acknowledgement.RejectionsEntry
+	nil,                              // 48: tidewater.v1.SubmissionReceipt.FieldsEntry
+	nil,                              // 49: tidewater.v1.GetAuthorisationResponse.FieldsEntry
+	nil,                              // 50: tidewater.v1.GetAdmissionResponse.FieldsEntry
+	nil,                              // 51: tidewater.v1.Outcome.FieldsEntry
+	nil,                              // 52: tidewater.v1.OpenTrade.FieldsEntry
+	(*GetGovernanceRequest)(nil),     // 53: tidewater.v1.GetGovernanceRequest
+	(*GetGovernanceResponse)(nil),    // 54: tidewater.v1.GetGovernanceResponse
 }
 var file_tidewater_v1_desk_proto_depIdxs = []int32{
 	0,  // 0: tidewater.v1.Block.stage:type_name -> tidewater.v1.Stage
 	0,  // 1: tidewater.v1.InstructionStatus.stage:type_name -> tidewater.v1.Stage
 	5,  // 2: tidewater.v1.InstructionStatus.rejection:type_name -> tidewater.v1.FieldError
-	4,  // 3: tidewater.v1.SubmitResponse.statuses:type_name -> tidewater.v1.InstructionStatus
-	11, // 4: tidewater.v1.SettleResponse.acknowledgement:type_name -> tidewater.v1.Acknowledgement
-	12, // 5: tidewater.v1.SettleResponse.final:type_name -> tidewater.v1.FinalReceipts
-	6,  // 6: tidewater.v1.Acknowledgement.retry:type_name -> tidewater.v1.RetryLater
-	45, // 7: tidewater.v1.Acknowledgement.rejections:type_name -> tidewater.v1.Acknowledgement.RejectionsEntry
-	13, // 8: tidewater.v1.FinalReceipts.receipts:type_name -> tidewater.v1.SubmissionReceipt
-	4,  // 9: tidewater.v1.GetStatusResponse.statuses:type_name -> tidewater.v1.InstructionStatus
-	3,  // 10: tidewater.v1.WatchOutcomesResponse.block:type_name -> tidewater.v1.Block
-	0,  // 11: tidewater.v1.ListPositionsResponse.stage:type_name -> tidewater.v1.Stage
-	26, // 12: tidewater.v1.ListPositionsResponse.positions:type_name -> tidewater.v1.Position
-	0,  // 13: tidewater.v1.ListOpenTradesResponse.stage:type_name -> tidewater.v1.Stage
-	29, // 14: tidewater.v1.ListOpenTradesResponse.trades:type_name -> tidewater.v1.OpenTrade
-	1,  // 15: tidewater.v1.OpenTrade.held_by:type_name -> tidewater.v1.Sides
-	1,  // 16: tidewater.v1.OpenTrade.cancellation_requested_by:type_name -> tidewater.v1.Sides
-	32, // 17: tidewater.v1.ListBlocksResponse.blocks:type_name -> tidewater.v1.ProvenBlock
-	3,  // 18: tidewater.v1.ProvenBlock.block:type_name -> tidewater.v1.Block
-	35, // 19: tidewater.v1.ListHandoversResponse.handovers:type_name -> tidewater.v1.Handover
-	3,  // 20: tidewater.v1.WatchBlocksResponse.blocks:type_name -> tidewater.v1.Block
-	2,  // 21: tidewater.v1.GetNetworkResponse.condition:type_name -> tidewater.v1.Condition
-	3,  // 22: tidewater.v1.GetNetworkResponse.attested:type_name -> tidewater.v1.Block
-	3,  // 23: tidewater.v1.GetNetworkResponse.final:type_name -> tidewater.v1.Block
-	41, // 24: tidewater.v1.GetNetworkResponse.catch_up:type_name -> tidewater.v1.CatchUp
-	40, // 25: tidewater.v1.GetNetworkResponse.proposal:type_name -> tidewater.v1.Proposal
-	44, // 26: tidewater.v1.ListEvidenceResponse.evidence:type_name -> tidewater.v1.Evidence
-	5,  // 27: tidewater.v1.Acknowledgement.RejectionsEntry.value:type_name -> tidewater.v1.FieldError
-	7,  // 28: tidewater.v1.DeskService.Submit:input_type -> tidewater.v1.SubmitRequest
-	9,  // 29: tidewater.v1.DeskService.Settle:input_type -> tidewater.v1.SettleRequest
-	14, // 30: tidewater.v1.DeskService.GetStatus:input_type -> tidewater.v1.GetStatusRequest
-	16, // 31: tidewater.v1.DeskService.GetAuthorisation:input_type -> tidewater.v1.GetAuthorisationRequest
-	18, // 32: tidewater.v1.DeskService.GetAdmission:input_type -> tidewater.v1.GetAdmissionRequest
-	20, // 33: tidewater.v1.DeskService.WatchOutcomes:input_type -> tidewater.v1.WatchOutcomesRequest
-	22, // 34: tidewater.v1.DeskService.ListPositions:input_type -> tidewater.v1.ListPositionsRequest
-	24, // 35: tidewater.v1.DeskService.GetStatement:input_type -> tidewater.v1.GetStatementRequest
-	27, // 36: tidewater.v1.DeskService.ListOpenTrades:input_type -> tidewater.v1.ListOpenTradesRequest
-	30, // 37: tidewater.v1.DeskService.ListBlocks:input_type -> tidewater.v1.ListBlocksRequest
-	33, // 38: tidewater.v1.DeskService.ListHandovers:input_type -> tidewater.v1.ListHandoversRequest
-	36, // 39: tidewater.v1.DeskService.WatchBlocks:input_type -> tidewater.v1.WatchBlocksRequest
-	38, // 40: tidewater.v1.DeskService.GetNetwork:input_type -> tidewater.v1.GetNetworkRequest
-	42, // 41: tidewater.v1.DeskService.ListEvidence:input_type -> tidewater.v1.ListEvidenceRequest
-	46, // 42: tidewater.v1.DeskService.GetGovernance:input_type -> tidewater.v1.GetGovernanceRequest
-	8,  // 43: tidewater.v1.DeskService.Submit:output_type -> tidewater.v1.SubmitResponse
-	10, // 44: tidewater.v1.DeskService.Settle:output_type -> tidewater.v1.SettleResponse
-	15, // 45: tidewater.v1.DeskService.GetStatus:output_type -> tidewater.v1.GetStatusResponse
-	17, // 46: tidewater.v1.DeskService.GetAuthorisation:output_type -> tidewater.v1.GetAuthorisationResponse
-	19, // 47: tidewater.v1.DeskService.GetAdmission:output_type -> tidewater.v1.GetAdmissionResponse
-	21, // 48: tidewater.v1.DeskService.WatchOutcomes:output_type -> tidewater.v1.WatchOutcomesResponse
-	23, // 49: tidewater.v1.DeskService.ListPositions:output_type -> tidewater.v1.ListPositionsResponse
-	25, // 50: tidewater.v1.DeskService.GetStatement:output_type -> tidewater.v1.GetStatementResponse
-	28, // 51: tidewater.v1.DeskService.ListOpenTrades:output_type -> tidewater.v1.ListOpenTradesResponse
-	31, // 52: tidewater.v1.DeskService.ListBlocks:output_type -> tidewater.v1.ListBlocksResponse
-	34, // 53: tidewater.v1.DeskService.ListHandovers:output_type -> tidewater.v1.ListHandoversResponse
-	37, // 54: tidewater.v1.DeskService.WatchBlocks:output_type -> tidewater.v1.WatchBlocksResponse
-	39, // 55: tidewater.v1.DeskService.GetNetwork:output_type -> tidewater.v1.GetNetworkResponse
-	43, // 56: tidewater.v1.DeskService.ListEvidence:output_type -> tidewater.v1.ListEvidenceResponse
-	47, // 57: tidewater.v1.DeskService.GetGovernance:output_type -> tidewater.v1.GetGovernanceResponse
-	43, // [43:58] is the sub-list for method output_type
-	28, // [28:43] is the sub-list for method input_type
-	28, // [28:28] is the sub-list for extension type_name
-	28, // [28:28] is the sub-list for extension extendee
-	0,  // [0:28] is the sub-list for field type_name
+	46, // 3: tidewater.v1.InstructionStatus.fields:type_name -> tidewater.v1.InstructionStatus.FieldsEntry
+	4,  // 4: tidewater.v1.SubmitResponse.statuses:type_name -> tidewater.v1.InstructionStatus
+	11, // 5: tidewater.v1.SettleResponse.acknowledgement:type_name -> tidewater.v1.Acknowledgement
+	12, // 6: tidewater.v1.SettleResponse.final:type_name -> tidewater.v1.FinalReceipts
+	6,  // 7: tidewater.v1.Acknowledgement.retry:type_name -> tidewater.v1.RetryLater
+	47, // 8: tidewater.v1.Acknowledgement.rejections:type_name -> tidewater.v1.Acknowledgement.RejectionsEntry
+	13, // 9: tidewater.v1.FinalReceipts.receipts:type_name -> tidewater.v1.SubmissionReceipt
+	48, // 10: tidewater.v1.SubmissionReceipt.fields:type_name -> tidewater.v1.SubmissionReceipt.FieldsEntry
+	4,  // 11: tidewater.v1.GetStatusResponse.statuses:type_name -> tidewater.v1.InstructionStatus
+	49, // 12: tidewater.v1.GetAuthorisationResponse.fields:type_name -> tidewater.v1.GetAuthorisationResponse.FieldsEntry
+	50, // 13: tidewater.v1.GetAdmissionResponse.fields:type_name -> tidewater.v1.GetAdmissionResponse.FieldsEntry
+	3,  // 14: tidewater.v1.WatchOutcomesResponse.block:type_name -> tidewater.v1.Block
+	22, // 15: tidewater.v1.WatchOutcomesResponse.outcomes:type_name -> tidewater.v1.Outcome
+	51, // 16: tidewater.v1.Outcome.fields:type_name -> tidewater.v1.Outcome.FieldsEntry
+	0,  // 17: tidewater.v1.ListPositionsResponse.stage:type_name -> tidewater.v1.Stage
+	27, // 18: tidewater.v1.ListPositionsResponse.positions:type_name -> tidewater.v1.Position
+	0,  // 19: tidewater.v1.ListOpenTradesResponse.stage:type_name -> tidewater.v1.Stage
+	30, // 20: tidewater.v1.ListOpenTradesResponse.trades:type_name -> tidewater.v1.OpenTrade
+	1,  // 21: tidewater.v1.OpenTrade.held_by:type_name -> tidewater.v1.Sides
+	1,  // 22: tidewater.v1.OpenTrade.cancellation_requested_by:type_name -> tidewater.v1.Sides
+	52, // 23: tidewater.v1.OpenTrade.fields:type_name -> tidewater.v1.OpenTrade.FieldsEntry
+	33, // 24: tidewater.v1.ListBlocksResponse.blocks:type_name -> tidewater.v1.ProvenBlock
+	3,  // 25: tidewater.v1.ProvenBlock.block:type_name -> tidewater.v1.Block
+	36, // 26: tidewater.v1.ListHandoversResponse.handovers:type_name -> tidewater.v1.Handover
+	3,  // 27: tidewater.v1.WatchBlocksResponse.blocks:type_name -> tidewater.v1.Block
+	2,  // 28: tidewater.v1.GetNetworkResponse.condition:type_name -> tidewater.v1.Condition
+	3,  // 29: tidewater.v1.GetNetworkResponse.attested:type_name -> tidewater.v1.Block
+	3,  // 30: tidewater.v1.GetNetworkResponse.final:type_name -> tidewater.v1.Block
+	42, // 31: tidewater.v1.GetNetworkResponse.catch_up:type_name -> tidewater.v1.CatchUp
+	41, // 32: tidewater.v1.GetNetworkResponse.proposal:type_name -> tidewater.v1.Proposal
+	45, // 33: tidewater.v1.ListEvidenceResponse.evidence:type_name -> tidewater.v1.Evidence
+	5,  // 34: tidewater.v1.Acknowledgement.RejectionsEntry.value:type_name -> tidewater.v1.FieldError
+	7,  // 35: tidewater.v1.DeskService.Submit:input_type -> tidewater.v1.SubmitRequest
+	9,  // 36: tidewater.v1.DeskService.Settle:input_type -> tidewater.v1.SettleRequest
+	14, // 37: tidewater.v1.DeskService.GetStatus:input_type -> tidewater.v1.GetStatusRequest
+	16, // 38: tidewater.v1.DeskService.GetAuthorisation:input_type -> tidewater.v1.GetAuthorisationRequest
+	18, // 39: tidewater.v1.DeskService.GetAdmission:input_type -> tidewater.v1.GetAdmissionRequest
+	20, // 40: tidewater.v1.DeskService.WatchOutcomes:input_type -> tidewater.v1.WatchOutcomesRequest
+	23, // 41: tidewater.v1.DeskService.ListPositions:input_type -> tidewater.v1.ListPositionsRequest
+	25, // 42: tidewater.v1.DeskService.GetStatement:input_type -> tidewater.v1.GetStatementRequest
+	28, // 43: tidewater.v1.DeskService.ListOpenTrades:input_type -> tidewater.v1.ListOpenTradesRequest
+	31, // 44: tidewater.v1.DeskService.ListBlocks:input_type -> tidewater.v1.ListBlocksRequest
+	34, // 45: tidewater.v1.DeskService.ListHandovers:input_type -> tidewater.v1.ListHandoversRequest
+	37, // 46: tidewater.v1.DeskService.WatchBlocks:input_type -> tidewater.v1.WatchBlocksRequest
+	39, // 47: tidewater.v1.DeskService.GetNetwork:input_type -> tidewater.v1.GetNetworkRequest
+	43, // 48: tidewater.v1.DeskService.ListEvidence:input_type -> tidewater.v1.ListEvidenceRequest
+	53, // 49: tidewater.v1.DeskService.GetGovernance:input_type -> tidewater.v1.GetGovernanceRequest
+	8,  // 50: tidewater.v1.DeskService.Submit:output_type -> tidewater.v1.SubmitResponse
+	10, // 51: tidewater.v1.DeskService.Settle:output_type -> tidewater.v1.SettleResponse
+	15, // 52: tidewater.v1.DeskService.GetStatus:output_type -> tidewater.v1.GetStatusResponse
+	17, // 53: tidewater.v1.DeskService.GetAuthorisation:output_type -> tidewater.v1.GetAuthorisationResponse
+	19, // 54: tidewater.v1.DeskService.GetAdmission:output_type -> tidewater.v1.GetAdmissionResponse
+	21, // 55: tidewater.v1.DeskService.WatchOutcomes:output_type -> tidewater.v1.WatchOutcomesResponse
+	24, // 56: tidewater.v1.DeskService.ListPositions:output_type -> tidewater.v1.ListPositionsResponse
+	26, // 57: tidewater.v1.DeskService.GetStatement:output_type -> tidewater.v1.GetStatementResponse
+	29, // 58: tidewater.v1.DeskService.ListOpenTrades:output_type -> tidewater.v1.ListOpenTradesResponse
+	32, // 59: tidewater.v1.DeskService.ListBlocks:output_type -> tidewater.v1.ListBlocksResponse
+	35, // 60: tidewater.v1.DeskService.ListHandovers:output_type -> tidewater.v1.ListHandoversResponse
+	38, // 61: tidewater.v1.DeskService.WatchBlocks:output_type -> tidewater.v1.WatchBlocksResponse
+	40, // 62: tidewater.v1.DeskService.GetNetwork:output_type -> tidewater.v1.GetNetworkResponse
+	44, // 63: tidewater.v1.DeskService.ListEvidence:output_type -> tidewater.v1.ListEvidenceResponse
+	54, // 64: tidewater.v1.DeskService.GetGovernance:output_type -> tidewater.v1.GetGovernanceResponse
+	50, // [50:65] is the sub-list for method output_type
+	35, // [35:50] is the sub-list for method input_type
+	35, // [35:35] is the sub-list for extension type_name
+	35, // [35:35] is the sub-list for extension extendee
+	0,  // [0:35] is the sub-list for field type_name
 }
 
 func init() { file_tidewater_v1_desk_proto_init() }
@@ -3301,15 +3444,15 @@ func file_tidewater_v1_desk_proto_init() {
 		(*SettleResponse_Final)(nil),
 	}
 	file_tidewater_v1_desk_proto_msgTypes[11].OneofWrappers = []any{}
-	file_tidewater_v1_desk_proto_msgTypes[24].OneofWrappers = []any{}
-	file_tidewater_v1_desk_proto_msgTypes[36].OneofWrappers = []any{}
+	file_tidewater_v1_desk_proto_msgTypes[25].OneofWrappers = []any{}
+	file_tidewater_v1_desk_proto_msgTypes[37].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tidewater_v1_desk_proto_rawDesc), len(file_tidewater_v1_desk_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   43,
+			NumMessages:   50,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -70,12 +70,15 @@ type GetGovernanceResponse struct {
 	// Its two tables vote together, and it can no longer be retracted.
 	Started bool `protobuf:"varint,4,opt,name=started,proto3" json:"started,omitempty"`
 	// The amendments that have been accepted and have not started, in their canonical bytes.
-	Waiting       [][]byte     `protobuf:"bytes,5,rep,name=waiting,proto3" json:"waiting,omitempty"`
-	Issuers       []uint64     `protobuf:"varint,6,rep,packed,name=issuers,proto3" json:"issuers,omitempty"`
-	CashAgents    []uint64     `protobuf:"varint,7,rep,packed,name=cash_agents,json=cashAgents,proto3" json:"cash_agents,omitempty"`
-	Notices       []*KeyNotice `protobuf:"bytes,8,rep,name=notices,proto3" json:"notices,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Waiting    [][]byte     `protobuf:"bytes,5,rep,name=waiting,proto3" json:"waiting,omitempty"`
+	Issuers    []uint64     `protobuf:"varint,6,rep,packed,name=issuers,proto3" json:"issuers,omitempty"`
+	CashAgents []uint64     `protobuf:"varint,7,rep,packed,name=cash_agents,json=cashAgents,proto3" json:"cash_agents,omitempty"`
+	Notices    []*KeyNotice `protobuf:"bytes,8,rep,name=notices,proto3" json:"notices,omitempty"`
+	// What the change and the waiting amendments would do, in a sentence for each thing.
+	ChangeInWords  []string `protobuf:"bytes,16,rep,name=change_in_words,json=changeInWords,proto3" json:"change_in_words,omitempty"`
+	WaitingInWords []string `protobuf:"bytes,17,rep,name=waiting_in_words,json=waitingInWords,proto3" json:"waiting_in_words,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *GetGovernanceResponse) Reset() {
@@ -164,6 +167,20 @@ func (x *GetGovernanceResponse) GetNotices() []*KeyNotice {
 	return nil
 }
 
+func (x *GetGovernanceResponse) GetChangeInWords() []string {
+	if x != nil {
+		return x.ChangeInWords
+	}
+	return nil
+}
+
+func (x *GetGovernanceResponse) GetWaitingInWords() []string {
+	if x != nil {
+		return x.WaitingInWords
+	}
+	return nil
+}
+
 // KeyNotice says that the operators mean to give a member a new key.
 type KeyNotice struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -240,7 +257,7 @@ var File_tidewater_v1_governance_proto protoreflect.FileDescriptor
 const file_tidewater_v1_governance_proto_rawDesc = "" +
 	"\n" +
 	"\x1dtidewater/v1/governance.proto\x12\ftidewater.v1\"\x16\n" +
-	"\x14GetGovernanceRequest\"\x8a\x02\n" +
+	"\x14GetGovernanceRequest\"\xdc\x02\n" +
 	"\x15GetGovernanceResponse\x12!\n" +
 	"\ffinal_height\x18\x01 \x01(\x04R\vfinalHeight\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\rR\x05epoch\x12\x16\n" +
@@ -250,7 +267,9 @@ const file_tidewater_v1_governance_proto_rawDesc = "" +
 	"\aissuers\x18\x06 \x03(\x04R\aissuers\x12\x1f\n" +
 	"\vcash_agents\x18\a \x03(\x04R\n" +
 	"cashAgents\x121\n" +
-	"\anotices\x18\b \x03(\v2\x17.tidewater.v1.KeyNoticeR\anotices\"j\n" +
+	"\anotices\x18\b \x03(\v2\x17.tidewater.v1.KeyNoticeR\anotices\x12&\n" +
+	"\x0fchange_in_words\x18\x10 \x03(\tR\rchangeInWords\x12(\n" +
+	"\x10waiting_in_words\x18\x11 \x03(\tR\x0ewaitingInWords\"j\n" +
 	"\tKeyNotice\x12\x16\n" +
 	"\x06member\x18\x01 \x01(\x04R\x06member\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12\x18\n" +

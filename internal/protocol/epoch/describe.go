@@ -1,4 +1,4 @@
-package governance
+package epoch
 
 import (
 	"encoding/json"
@@ -8,47 +8,46 @@ import (
 
 	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
-	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
 )
 
 // Describe says all that an amendment would do to an epoch, a line for each thing. It is what operators read before they sign.
-func Describe(amendment *epoch.Amendment, base *epoch.Epoch) (lines []string) {
+func (a *Amendment) Describe(base *Epoch) (lines []string) {
 	say := func(format string, arguments ...any) { lines = append(lines, fmt.Sprintf(format, arguments...)) }
-	switch terms := amendment.Terms.(type) {
-	case *epoch.SetStakes:
+	switch terms := a.Terms.(type) {
+	case *SetStakes:
 		for _, n := range terms.Newcomers {
 			say("add %q with a stake of %d%s, and the public key %x%x%x", n.Name, n.Stake, located(n.Addresses), n.VoteKey[:], n.Proof[:], n.NetworkKey[:])
 		}
 		for _, set := range terms.Stakes {
 			say("set the stake of %s to %d", named(base, int(set.Validator)), set.Amount)
 		}
-	case *epoch.SetOperators:
+	case *SetOperators:
 		say("replace the operators with these, of whom %d must sign", terms.Threshold)
 		for _, operator := range terms.Operators {
 			say("make member %d an operator, with the key %x", operator.Member, operator.Key[:])
 		}
-	case *epoch.Upgrade:
+	case *Upgrade:
 		say("run protocol version %d, from height %d or once %d%% of stake is ready, whichever is later", terms.Version, terms.Height, chain.UpgradePercent)
 		lines = append(lines, differences(base.Parameters, terms.Parameters)...)
-	case *epoch.RotateKeys:
+	case *RotateKeys:
 		say("give %s the network key %x%s, and the vote key %x…", named(base, int(terms.Validator)), terms.NetworkKey[:], located(terms.Addresses), terms.VoteKey[:8])
-	case *epoch.ReplaceOperatorKey:
+	case *ReplaceOperatorKey:
 		say("give operator %d the key %x", terms.Member, terms.Key[:])
-	case *epoch.Convict:
+	case *Convict:
 		rule, _ := chain.Breach(terms.Evidence.First.Statement, terms.Evidence.Second.Statement)
 		say("take the stake of %s, which broke the rule %q at height %d", named(base, int(terms.Evidence.First.Signer)), rule, terms.Evidence.First.Height)
 	}
 	return lines
 }
 
-func named(table *epoch.Epoch, validator int) string {
+func named(table *Epoch, validator int) string {
 	if validator >= len(table.Validators) {
 		return fmt.Sprint("validator ", validator)
 	}
 	return fmt.Sprintf("validator %d (%s)", validator, table.Validators[validator].Name)
 }
 
-func located(at epoch.Addresses) (text string) {
+func located(at Addresses) (text string) {
 	for _, part := range [][2]string{{"peers at", at.Peer}, {"desks at", at.API}, {"region", at.Region}} {
 		if part[1] != "" {
 			text += fmt.Sprintf(", %s %s", part[0], part[1])

@@ -1,0 +1,38 @@
+package receipt
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/wire"
+)
+
+// Unverified lists what the compact form of a receipt or an authorisation says of its instruction and
+// outcome, as Receipt.Fields would. It checks nothing: it is for a node to show what it is sending.
+// It returns nil if it can't read the bytes.
+func Unverified(compact []byte) []Field {
+	if parts, found := bytes.CutPrefix(compact, []byte(authorisationMagic)); found {
+		compact = wire.NewReader(parts).Bytes(MaxSize)
+	}
+	parts, found := bytes.CutPrefix(compact, []byte(magic))
+	if !found {
+		return nil
+	}
+	r := wire.NewReader(parts)
+	r.Bytes(MaxSize)
+	return UnverifiedInclusion(r.Bytes(MaxSize))
+}
+
+// UnverifiedInclusion is Unverified for an inclusion.
+func UnverifiedInclusion(inclusion []byte) []Field {
+	in, outcome, progress, err := instruction.DecodeLeaf(wire.NewReader(inclusion).Bytes(instruction.MaxLeafSize))
+	if err != nil {
+		return nil
+	}
+	return describeLeaf(&in, outcome, progress)
+}
+
+func describeLeaf(in *instruction.Instruction, outcome instruction.Outcome, progress instruction.Progress) []Field {
+	return slices.Concat(describeOutcome(outcome), Describe(in), DescribeProgress(progress))
+}
