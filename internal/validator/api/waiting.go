@@ -3,6 +3,7 @@ package api
 import (
 	"bytes"
 	"context"
+	"maps"
 	"slices"
 	"sync"
 
@@ -178,6 +179,7 @@ func (l *waitingList) resolve(outcomes *replica.Outcomes) {
 		for of := range l.watches {
 			l.take(of, func(w *watch) bool { return w.since+watchLife < height })
 		}
+		l.watches = maps.Collect(maps.All(l.watches)) // A map keeps the room that a backlog once took.
 	}
 }
 

@@ -57,7 +57,7 @@ func (l *Ledger) begin(block Block, history History) *execution {
 	parent, count := l.tip(), len(block.Bodies)
 	top := &layer{height: parent.height + 1, time: block.Time, registry: parent.registry}
 	top.undo = undoLog{changes: l.scratch.changes, newest: make([]uint32, len(l.books))}
-	if cap(top.undo.changes) < 3*count {
+	if room := cap(top.undo.changes); room < 3*count || count > 0 && room > 16*max(count, stride) { // A backlog's room is given back.
 		top.undo.changes = make([]change, 0, 4*count)
 	}
 	l.scratch.changes, l.scratch.written = nil, l.scratch.written[:0]

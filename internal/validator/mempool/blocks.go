@@ -225,6 +225,7 @@ func (p *Pool) Final(now time.Time, block *chain.Block) {
 	// Nobody can say which batches the skipped blocks named.
 	p.forget(func(h *heldBatch) bool { return skipped || p.hasExpired(h) })
 	p.fetches = slices.DeleteFunc(p.fetches, func(f *fetch) bool { return f.block.Height <= c.final })
+	p.held.giveBackRoom(block.Height)
 }
 
 func (c *chainView) retire(digest chain.Hash) {

@@ -2,6 +2,7 @@ package mempool
 
 import (
 	"hash/maphash"
+	"maps"
 	"slices"
 	"time"
 
@@ -182,6 +183,14 @@ func (p *Pool) count(h *heldBatch, sign int) {
 	all.owned[h.owner] += sign
 	if all.owned[h.owner] == 0 {
 		delete(all.owned, h.owner)
+	}
+}
+
+// giveBackRoom now and then copies the index, since a map keeps the room that a backlog once took.
+func (all *heldBatches) giveBackRoom(height uint64) {
+	const interval, quickToCopy = 128, 1 << 16
+	if height%interval == 0 && len(all.index) <= quickToCopy {
+		all.index = maps.Collect(maps.All(all.index))
 	}
 }
 
