@@ -206,7 +206,7 @@ def succession(table):
 
 
 def succession_drop(table):
-    """The victims hold 30% of each table that they are away for, or as near as can be. They fail as the two tables start to vote together."""
+    """The victims hold 30% of each table that they are away for, or as near as can be. They fail about when the two tables start to vote together."""
     steps = handing_over(table)
     stakes, victims = [stake for _, stake in steps], []
     rooms = [table.total * 3 // 10] * len(stakes)

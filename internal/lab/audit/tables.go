@@ -99,9 +99,23 @@ func (r *run) checkTables(t *Tally) {
 	}
 }
 
-// changeTime is how long a change may take with 70% of both tables connected. It covers a
-// turn that another change has had before it, and a new relay's fetching the ledger.
-const changeTime millis = 45_000
+const (
+	// changeTime is how long a change may take with 70% of both tables connected. It covers
+	// a new relay's fetching the ledger, and the wait for the other 30%.
+	changeTime millis = 45_000
+	// turnsTime is for changes of the other two lanes, or an earlier one of its own, to have their turns first.
+	turnsTime millis = 150_000
+)
+
+// timeFor allows for turns only if something else may have been under way.
+func (r *run) timeFor(asked, happened []handover) millis {
+	last, before := asked[len(asked)-1], asked[max(0, len(asked)-2)]
+	isClear := len(asked) <= 2 || slices.ContainsFunc(happened, func(h handover) bool { return h.at <= last.at && slices.Equal(h.Stakes, before.Stakes) })
+	if isClear && !slices.ContainsFunc(r.faults, func(f workload.Fault) bool { return f.Action.Amends() && f.Action != workload.SetStake }) {
+		return changeTime
+	}
+	return changeTime + turnsTime
+}
 
 // checkChangesHappen follows up only the last request, since a later one may have been joined to any other.
 func (r *run) checkChangesHappen(t *Tally) {
@@ -115,8 +129,9 @@ func (r *run) checkChangesHappen(t *Tally) {
 	able := r.timeline.spans(func(p period) bool {
 		return p.from < r.workload.LastRow() && isSeventyPercent(p.connected) && !p.partitioned && isSeventyPercent(shareIn(last.Stakes, p.counted))
 	})
-	begun := firstRoom(able, last.at, changeTime)
-	owed, done := begun != never && begun+changeTime <= r.workload.LastRow(), slices.Equal(inForce, last.Stakes)
+	allowed := r.timeFor(asked, happened)
+	begun := firstRoom(able, last.at, allowed)
+	owed, done := begun != never && begun+allowed <= r.workload.LastRow(), slices.Equal(inForce, last.Stakes)
 	if len(asked) > 1 && (owed || done) && t.fails(!done) {
 		t.example("the stakes asked for at %s never took effect, though 70%% of both tables was connected from %s", seconds(last.at), seconds(begun))
 	}

@@ -239,8 +239,6 @@ func (w *Workload) Describe(fault Fault) string {
 	switch {
 	case fault.Action == Heal || fault.Action == RequestVersion:
 		return string(fault.Action)
-	case fault.Action == SetStake:
-		return fmt.Sprintf("set_stake: %s, to hold %.1f%%", who(fault.Validators), 100*w.AsScheduled(fault.At).Share(fault.Validators))
 	case fault.Action == Flood:
 		return fmt.Sprintf("flood: %d members offer %d/s for %v", len(fault.Members), fault.Rate, (fault.Until - fault.At).Duration())
 	case fault.Action == Partition && fault.OneWay:

@@ -3,7 +3,6 @@ package ledger
 import (
 	"maps"
 	"slices"
-	"time"
 
 	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/instruction"
@@ -31,15 +30,16 @@ const (
 )
 
 var lanes = [laneCount]struct {
-	// turn is how long a change may wait to be ready while others wait behind it.
-	turn time.Duration
+	// turn is for how many heights a change may wait to start while others wait behind it. Consensus
+	// counts in heights too: it gives stragglers 20, and before that a new relay has the ledger to fetch.
+	turn uint64
 	// perChange bounds the signatures that every leaf checks for one change.
 	perChange int
 }{
-	tableLane: {30 * time.Second, maxTableAmendments}, // a new relay has the ledger to fetch
-	ownLane:   {30 * time.Second, 128},
-	// A validator that has the build is ready at once.
-	upgradeLane: {10 * time.Second, 1},
+	tableLane: {60, maxTableAmendments},
+	ownLane:   {60, 128},
+	// A validator that has the build is ready at once, and 90% leaves no stragglers to wait for.
+	upgradeLane: {12, 1},
 }
 
 // maxTableAmendments of the largest size fit in one change.
@@ -86,10 +86,10 @@ type agenda struct {
 	*Succession
 	// waiting includes the amendments of a change until it starts.
 	waiting []*epoch.Amendment
-	// number, lane and since are those of the last change that was proposed.
+	// number, lane and since, which is a height, are those of the last change that was proposed.
 	number uint32
 	lane   lane
-	since  int64
+	since  uint64
 	// serials are the highest that each lane has accepted, so that nobody can bring back what was retracted.
 	serials [laneCount]uint64
 	// spent says until when each sender has used up its tries: see spendTry.
@@ -169,7 +169,7 @@ func isEvidence(amendment *epoch.Amendment) bool {
 
 // proposeChange comes after the block's instructions.
 func (x *execution) proposeChange() {
-	if a := x.agenda; a.Started || len(a.waiting) == 0 || a.Change != nil && !a.hasHadItsTurn(x.block.Time) {
+	if a := x.agenda; a.Started || len(a.waiting) == 0 || a.Change != nil && !a.hasHadItsTurn(x.height) {
 		return
 	}
 	own := x.ownAgenda()
@@ -181,14 +181,14 @@ func (x *execution) proposeChange() {
 		own.lane = (own.lane + 1) % laneCount
 		if draft := own.draft(x.ledger.Scheme); draft.Len() > 0 {
 			own.Change, own.Next = draft.Finish()
-			own.number, own.since = own.Change.Number, x.block.Time
+			own.number, own.since = own.Change.Number, x.height
 			return
 		}
 	}
 }
 
-func (a *agenda) hasHadItsTurn(now int64) bool {
-	return len(a.waiting) > len(a.Change.Amendments) && now >= a.since+lanes[a.lane].turn.Milliseconds()
+func (a *agenda) hasHadItsTurn(height uint64) bool {
+	return len(a.waiting) > len(a.Change.Amendments) && height >= a.since+lanes[a.lane].turn
 }
 
 func (a *agenda) inLane(wanted lane) []*epoch.Amendment {

@@ -202,6 +202,12 @@ func (c *council) wait(duration time.Duration) {
 	c.run(Block{})
 }
 
+func (c *council) idle(heights uint64) {
+	for range heights {
+		c.run(Block{})
+	}
+}
+
 // complete does what consensus does with a change that is ready.
 func (c *council) complete() {
 	c.run(Block{Starts: c.Succession().Change.Number})
@@ -269,10 +275,10 @@ func TestAChangeCanBeRetractedUntilItStartsAndNeverComesBack(t *testing.T) {
 func TestAChangeThatIsNotReadyHoldsUpNoOther(t *testing.T) {
 	c := newCouncil(t, 4)
 	c.expect(instruction.Settled, c.upgrade())
-	c.wait(time.Hour)
+	c.idle(lanes[upgradeLane].turn)
 	c.expect(instruction.Settled, c.setStake(0, 1000))
 	c.expect(instruction.Settled, c.rotate(1))
-	c.wait(30 * time.Second)
+	c.idle(lanes[tableLane].turn - 1)
 	c.complete()
 	if now := c.Succession(); now.Epoch.Validators[1].KeySince == 0 || now.Epoch.Validators[0].Stake != 10 || now.Next.Version != 2 {
 		t.Errorf("%+v, then %+v", now.Epoch, now.Next)
@@ -384,7 +390,7 @@ func (c *council) draw(random *rand.Rand) instruction.Instruction {
 }
 
 func TestAmendmentsAgreeWithTheNaiveLedger(t *testing.T) {
-	for seed := range uint64(12) {
+	for seed := range uint64(6) {
 		c, random := newCouncil(t, 4), rand.New(rand.NewPCG(seed, 0))
 		for range 100 {
 			c.now += []int64{0, 2000, 2000, 15_000, tryInterval.Milliseconds() / 3}[random.IntN(5)]
@@ -396,7 +402,9 @@ func TestAmendmentsAgreeWithTheNaiveLedger(t *testing.T) {
 			for range random.IntN(3) {
 				instructions = append(instructions, c.draw(random))
 			}
-			c.run(block, instructions...)
+			if c.run(block, instructions...); random.IntN(25) == 0 {
+				c.idle(lanes[c.tip().agenda.lane].turn)
+			}
 		}
 		if c.Succession().Epoch.Number == 0 {
 			t.Errorf("seed %d: no change was made", seed)

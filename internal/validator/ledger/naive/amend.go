@@ -26,7 +26,8 @@ type Agenda struct {
 	started bool
 	number  uint32
 	lane    int
-	since   int64
+	// age is the number of blocks since the last change was proposed.
+	age     int
 	serials [3]uint64
 	// fullAt is when each sender will have all its tries again, and replacedAt when each validator's vote key changed.
 	fullAt, replacedAt map[uint64]int64
@@ -219,9 +220,10 @@ func (a *Agenda) retract(serial uint64) instruction.Outcome {
 	return instruction.Settled
 }
 
-func (a *Agenda) propose(now int64) {
-	turn := map[int]int64{table: 30_000, own: 30_000, upgrade: 10_000}[a.lane]
-	if a.started || len(a.Waiting) == len(a.change) || a.Next != nil && now < a.since+turn {
+func (a *Agenda) propose() {
+	a.age++
+	turn := map[int]int{table: 60, own: 60, upgrade: 12}[a.lane]
+	if a.started || len(a.Waiting) == len(a.change) || a.Next != nil && a.age < turn {
 		return
 	}
 	if a.lane == own {
@@ -237,7 +239,7 @@ func (a *Agenda) propose(now int64) {
 			}
 		}
 		if change, next := draft.Finish(); draft.Len() > 0 {
-			a.change, a.Next, a.number, a.since = change.Amendments, next, change.Number, now
+			a.change, a.Next, a.number, a.age = change.Amendments, next, change.Number, 0
 		}
 	}
 }

@@ -92,7 +92,7 @@ func (n *Ledger) After(now int64, bodies [][]byte) *Ledger {
 		}
 	}
 	n.attendToTrades(len(bodies) == 0)
-	n.Agenda.propose(now)
+	n.Agenda.propose()
 	return n
 }
 
