@@ -49,6 +49,7 @@ func (s *seedRange) trace(command *cobra.Command) (io.Writer, error) {
 func newSimCommand() *cobra.Command {
 	var seeds seedRange
 	var without string
+	var changes bool
 	command := &cobra.Command{
 		Use:   "sim",
 		Short: "Run validators on a simulated clock, network and disk",
@@ -56,14 +57,14 @@ func newSimCommand() *cobra.Command {
 			"crashes, lost disks, wrong clocks and attackers. No promise may break, and once a bare quorum is\n" +
 			"healed, transfers must become final. `sim whole` runs whole validators, and the other\n" +
 			"subcommands measure large networks.",
-		Example: "  tidelab sim --seeds 100000\n  tidelab sim --seed 42 --messages\n  tidelab sim --without lock",
+		Example: "  tidelab sim --seeds 100000\n  tidelab sim --seed 42 --messages\n  tidelab sim --changes\n  tidelab sim --without lock",
 		Args:    cobra.NoArgs,
 		PersistentPreRun: func(*cobra.Command, []string) {
 			signal.Reset()          // An interrupt has nothing to wait for.
 			debug.SetGCPercent(200) // Nearly all that a run allocates is soon garbage.
 		},
 		RunE: func(command *cobra.Command, _ []string) (err error) {
-			chaos := sim.Chaos{Without: chain.Rule(without), Messages: seeds.messages}
+			chaos := sim.Chaos{Without: chain.Rule(without), Changes: changes, Coverage: new(sim.Coverage), Messages: seeds.messages}
 			if !slices.Contains([]chain.Rule{"", chain.Once, chain.Lock, chain.SealRule}, chaos.Without) {
 				return fmt.Errorf("--without: there is no signing rule %q", without)
 			}
@@ -74,22 +75,31 @@ func newSimCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			slowest := seeds.first + uint64(slices.Index(resumedIn, slices.Max(resumedIn)))
-			waits := sim.Waits(slices.Sorted(slices.Values(resumedIn)))
-			fmt.Fprintf(command.OutOrStdout(), "%d seeds, no promise broken. Resumed in %.1f s at the median, %.1f s at p99, %.1f s at worst (seed %d).\n",
-				seeds.count, waits.Quantile(0.5).Seconds(), waits.Quantile(0.99).Seconds(), waits.Quantile(1).Seconds(), slowest)
+			reportChaos(command.OutOrStdout(), chaos, seeds.first, resumedIn)
 			return nil
 		},
 	}
 	seeds.addFlags(command, 1000)
 	command.Flags().StringVar(&without, "without", "", "leave out a signing rule (once, lock, seal), to see a promise break")
+	command.Flags().BoolVar(&changes, "changes", false, "have the operators change the stake table, keys and parameters throughout")
 	command.AddCommand(
 		newWaitsCommand("outages", "Measure the wait for transfers when stake drops out at once", sim.Study.Outage),
 		newAttacksCommand(),
+		newWaitsCommand("handovers", "Measure the wait for transfers while half of all stake changes hands, and some drops out", sim.Study.Handover),
 		newWaitsCommand("brink", "Measure the wait for transfers with a third of stake less one unit away", sim.Study.Brink),
 		newWholeCommand(), newStallCommand(), newTrafficCommand(), newSweepCommand(),
 	)
 	return command
+}
+
+func reportChaos(out io.Writer, chaos sim.Chaos, first uint64, resumedIn []time.Duration) {
+	slowest := first + uint64(slices.Index(resumedIn, slices.Max(resumedIn)))
+	waits := sim.Waits(slices.Sorted(slices.Values(resumedIn)))
+	fmt.Fprintf(out, "%d seeds, no promise broken. Resumed in %.1f s at the median, %.1f s at p99, %.1f s at worst (seed %d).\n",
+		len(waits), waits.Quantile(0.5).Seconds(), waits.Quantile(0.99).Seconds(), waits.Quantile(1).Seconds(), slowest)
+	if chaos.Changes {
+		fmt.Fprint(out, chaos.Coverage)
+	}
 }
 
 // studyCommand completes a command that measures a network which flags describe.

@@ -85,9 +85,9 @@ func (p *process) voteForEverything(message overlay.Message) {
 func (p *process) falsifyResults(block *chain.Block) {
 	wrong := *block
 	if block.Validation == nil || block.Validation.Kind != chain.Request {
-		wrong = chain.Block{Header: block.Closing(resultsOf(block.Hash()))}
+		wrong = chain.Block{Header: block.Closing(p.world.resultsOf(block.Hash()))}
 	}
-	if wrong.Results != resultsOf(wrong.Parent) {
+	if wrong.Results != p.world.resultsOf(wrong.Parent) {
 		return
 	}
 	wrong.Results.State[0]++
@@ -130,7 +130,7 @@ func (p *process) sendToSome(message overlay.Message) {
 type pool struct {
 	signers    stake.Set
 	signatures []bls.Signature
-	weight     uint64
+	weight     stake.Weight
 	certified  bool
 }
 
@@ -142,18 +142,18 @@ func (w *world) pool(votes *overlay.Votes) *chain.Certificate {
 	if held != nil && held.certified || !w.network.Votable(statement) {
 		return nil
 	}
-	electorate := w.network.Scale(statement)
+	scale := w.network.Scale(statement)
 	if held == nil {
-		held = &pool{signers: slices.Clone(c.members), weight: stake.Weigh(electorate, c.members).Old}
+		held = &pool{signers: slices.Clone(c.members), weight: stake.Weigh(scale, c.members)}
 		c.pools[statement] = held
 	}
 	for _, ballot := range votes.Ballots {
-		if !held.signers.Has(ballot.Signer) && electorate.Of(ballot.Signer) > 0 {
+		if !held.signers.Has(ballot.Signer) && scale.WeightOf(ballot.Signer) != (stake.Weight{}) {
 			held.signers.Add(ballot.Signer)
-			held.signatures, held.weight = append(held.signatures, ballot.Signature), held.weight+electorate.Of(ballot.Signer)
+			held.signatures, held.weight = append(held.signatures, ballot.Signature), held.weight.Plus(scale.WeightOf(ballot.Signer))
 		}
 	}
-	if held.weight < w.network.Threshold(statement).Old {
+	if !held.weight.Reaches(w.network.Threshold(statement)) {
 		return nil
 	}
 	for member := range c.members.All() {
@@ -197,6 +197,10 @@ func (p *process) misbehave(envelope overlay.Envelope) {
 func (p *process) rival(candidate *overlay.Candidate) *overlay.Candidate {
 	w := p.world
 	return p.revise(candidate, func(block *chain.Block) {
+		if w.changing && w.chance(0.5) {
+			p.falsifyTransition(block)
+			return
+		}
 		switch w.random.IntN(8) {
 		case 0:
 			block.Results.State[0]++
@@ -243,9 +247,13 @@ func (p *process) lie() overlay.Message {
 	w := p.world
 	height := p.router.Status().Ratified + w.random.Uint64N(3)
 	iteration := pick(w.random, 0, 1, w.random.Uint32N(2*chain.WaveLength))
+	electorate := p.router.Status().Electorate
+	if w.changing && w.chance(0.3) {
+		return p.lieAboutChange(height)
+	}
 	switch overheard := w.coalition.overheard; w.random.IntN(6) {
 	case 0:
-		statement := chain.RequestFor(0, height, w.network.EmergencyIteration(0))
+		statement := chain.RequestFor(electorate, height, w.network.EmergencyIteration(0))
 		sum, _ := w.network.Keys.Add([]bls.Signature{p.sign(statement)})
 		return &overlay.Roll{Votes: &chain.Certificate{Statement: statement, Signers: stake.SetOf(p.index), Sum: sum}}
 	case 1:
@@ -253,7 +261,7 @@ func (p *process) lie() overlay.Message {
 	case 2:
 		return &overlay.CheckIn{Height: height}
 	case 3:
-		statement := chain.Statement{Kind: pick(w.random, chain.Ratify, chain.Attest, chain.Seal), Height: height, Iteration: iteration}
+		statement := chain.Statement{Kind: pick(w.random, chain.Ratify, chain.Attest, chain.Seal), Electorate: electorate, Height: height, Iteration: iteration}
 		return &overlay.Votes{Statement: statement, Ballots: []overlay.Ballot{{Signer: p.index, Signature: p.sign(statement)}}}
 	case 4:
 		if len(overheard) > 0 {

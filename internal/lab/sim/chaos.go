@@ -30,6 +30,9 @@ const (
 type Chaos struct {
 	// Without is a signing rule to leave out, to show that the test can fail.
 	Without chain.Rule
+	// Changes has the operators change the table throughout. Coverage, if not nil, counts what came of that.
+	Changes  bool
+	Coverage *Coverage
 	// Trace, if not nil, is told what happens, and with Messages every message.
 	Trace    io.Writer
 	Messages bool
@@ -38,10 +41,8 @@ type Chaos struct {
 // storm is a world in trouble.
 type storm struct {
 	*world
-	// spare is the most stake that can go and still leave a quorum. The attackers
-	// are among it, and only it loses signing records: the documents count stake
-	// without its record as offline, and stake with an old one as faulty.
-	spare stake.Set
+	// boundaryRisk is the chance of a fault at each step of a change.
+	boundaryRisk float64
 	// backups are earlier states of each machine's disk.
 	backups map[*machine][]disk
 	over    bool
@@ -53,6 +54,9 @@ type storm struct {
 func (c Chaos) Run(seed uint64) (resumedIn time.Duration, err error) {
 	setup := drawSetup(seed)
 	setup.without, setup.trace, setup.messages = c.Without, c.Trace, c.Messages
+	if c.Changes {
+		setup.changing, setup.newcomers, setup.coverage = true, mostNewcomers, c.Coverage
+	}
 	w, err := newWorld(setup)
 	if err != nil {
 		return 0, err
@@ -69,6 +73,9 @@ func (c Chaos) Run(seed uint64) (resumedIn time.Duration, err error) {
 	s.cast()
 	s.begin()
 	s.strike()
+	if c.Changes {
+		return s.runWithChanges(), nil
+	}
 	s.run(shortestTrouble + s.upTo(2*shortestTrouble))
 	return s.heal(), nil
 }
@@ -155,13 +162,13 @@ func (s *storm) heal() (resumedIn time.Duration) {
 	s.note("HEAL: attackers stay %t, everyone returns %t", attackersStay, everyoneReturns)
 	var healed []*process
 	for _, m := range s.machines {
-		m.side = 0
-		if s.spare.Has(m.index) && !everyoneReturns && (m.honest() || !attackersStay) {
+		m.side, m.asleep = 0, false
+		if m.switchedOff || s.spare.Has(m.index) && !everyoneReturns && (m.honest() || !attackersStay) {
 			s.crash(m, s.chance(0.5))
 			continue
 		}
 		s.revive(m)
-		if m.honest() {
+		if m.honest() && (!s.changing || s.network.Table.Has(m.index)) { // Nobody answers a newcomer until it is proposed.
 			healed = append(healed, m.process)
 		}
 	}

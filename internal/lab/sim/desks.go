@@ -31,6 +31,8 @@ type batch struct {
 	submittedAt, confirmedAt time.Duration
 	// planted says that it is the attackers', and invalid that it holds a wrong signature.
 	planted, invalid bool
+	// petition is nil unless the batch is the operators'.
+	petition *petition
 	// arrivals has the step at which each machine gets it, or zero.
 	arrivals []int32
 	// height is that of the first final block that names it.
@@ -126,7 +128,7 @@ func (w *world) spread(b *batch) {
 	if *entry == nil {
 		*entry = w.anyRelay()
 	}
-	if !(*entry).running() {
+	if !(*entry).servesDesks() {
 		w.after(failover, func() {
 			w.replaceEntries()
 			w.spread(b)
@@ -146,11 +148,13 @@ func (w *world) spread(b *batch) {
 
 func (m *machine) running() bool { return m.process != nil && !m.process.paused && !m.cutOff }
 
+func (m *machine) servesDesks() bool { return m.running() && m.process.relay }
+
 // replaceEntries has the desks leave the relays that are gone for others that answer.
 func (w *world) replaceEntries() {
-	answering := slices.DeleteFunc(slices.Clone(w.network.Relays()), func(relay stake.Index) bool { return !w.machines[relay].running() })
+	answering := slices.DeleteFunc(slices.Clone(w.network.Relays()), func(relay stake.Index) bool { return !w.machines[relay].servesDesks() })
 	for i, entry := range w.desks.entries {
-		if len(answering) > 0 && (entry == nil || !entry.running()) {
+		if len(answering) > 0 && (entry == nil || !entry.servesDesks()) {
 			w.desks.entries[i] = w.machines[pick(w.random, answering...)]
 		}
 	}
@@ -170,7 +174,7 @@ func (w *world) confirm() {
 func (w *world) isFinalOnHalf(height uint64) bool {
 	running, final := 0, 0
 	for _, relay := range w.network.Relays() {
-		if p := w.machines[relay].process; p != nil && p.honest() && !p.cutOff {
+		if p := w.machines[relay].process; p != nil && p.relay && p.honest() && !p.cutOff {
 			running++
 			if p.final.Height >= height {
 				final++

@@ -15,6 +15,9 @@ func (s *storm) strike() {
 	faults := []func(){s.changeWeather, s.holdGrudge, s.partition, s.kill, s.pause}
 	// Each run leaves some kinds out, so that the others go deeper.
 	faults = append(slices.DeleteFunc(faults, func(func()) bool { return s.chance(0.3) }), s.backUp)
+	if s.changing { // A change needs some blocks in a row.
+		longestGap, faults = 3*longestGap, append(faults, s.sendToSleep)
+	}
 	var next func()
 	next = func() {
 		pick(s.random, faults...)()
@@ -137,6 +140,9 @@ func (s *storm) kill() {
 }
 
 func (s *storm) revive(m *machine) {
+	if m.asleep {
+		return
+	}
 	if m.process == nil {
 		s.note("%v starts at height %d with %d records", m, m.disk.final.Height, len(m.disk.records))
 		s.start(m)
@@ -147,7 +153,7 @@ func (s *storm) revive(m *machine) {
 
 func (s *storm) backUp() {
 	for _, m := range s.machines {
-		s.backups[m] = append(s.backups[m], disk{m.disk.final, slices.Clone(m.disk.records)})
+		s.backups[m] = append(s.backups[m], disk{m.disk.final, slices.Clone(m.disk.records), m.disk.outlines})
 	}
 }
 
@@ -164,5 +170,5 @@ func (s *storm) spoil(m *machine) {
 	}
 	backup := pick(s.random, s.backups[m]...)
 	s.note("%v goes back to an old disk", m)
-	m.disk, m.rolledBack = disk{backup.final, slices.Clone(backup.records)}, true
+	m.disk, m.rolledBack = disk{backup.final, slices.Clone(backup.records), backup.outlines}, true
 }

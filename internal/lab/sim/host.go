@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
-	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
 )
 
@@ -54,17 +53,12 @@ func newHost(final chain.FinalBlock) host {
 	return host{final: final, finalHash: final.Hash(), executed: map[chain.Hash]uint64{}, fetching: map[*batch]uint64{}}
 }
 
-// resultsOf stands in for executing a block.
-func resultsOf(block chain.Hash) chain.Results { return chain.Results{Outcomes: block, State: block} }
-
 func (p *process) Results(block chain.Hash) (chain.Results, bool) {
 	if _, executed := p.executed[block]; !executed && block != p.finalHash {
 		return chain.Results{}, false
 	}
-	return resultsOf(block), true
+	return p.world.resultsOf(block), true
 }
-
-func (p *process) Change(chain.Hash) (*epoch.Change, bool) { return nil, false }
 
 func (p *process) Holds(block *chain.Block) chain.Holding {
 	var last time.Duration
@@ -210,6 +204,9 @@ func (w *world) likelyHolder(p *process, b *batch) (holder *machine) {
 		var seed stake.Seed
 		binary.BigEndian.PutUint64(seed[:], w.random.Uint64())
 		holder = w.machines[w.network.Table.Draw(seed, w.network.Relays())]
+		if w.changing && w.chance(0.5) {
+			holder = p.anyRelay() // It may be only an earlier table's relays that have the batch.
+		}
 		if w.answers(p.machine, holder) && b.servedBy(holder, w.now) {
 			break
 		}
@@ -249,6 +246,7 @@ func (p *process) execute() {
 		}
 		p.executing = true
 		p.after(p.world.executionTime(block), func() {
+			p.world.apply(block, hash)
 			p.executing, p.executed[hash] = false, block.Height
 			p.execute()
 			p.tick()
@@ -258,6 +256,7 @@ func (p *process) execute() {
 
 func (p *process) finalize(final chain.FinalBlock) {
 	p.final, p.finalHash, p.disk.final = final, final.Hash(), final
+	p.disk.outlines = !p.relay
 	p.disk.forget()
 	for hash, height := range p.executed {
 		if height <= final.Height {
@@ -269,14 +268,20 @@ func (p *process) finalize(final chain.FinalBlock) {
 	}
 }
 
-// watch does a relay's chores: catching up, and asking for batches that it has missed.
+// watch does a node's chores. A relay's are catching up, and asking for batches that it has missed.
 func (p *process) watch() {
 	w := p.world
 	p.after(watchEvery, p.watch)
+	if w.changing {
+		p.after(0, p.consult)
+	}
+	if !p.relay {
+		return
+	}
 	status := p.router.Status()
 	lagging := status.Sealed > status.Final+1
 	if status.Behind || lagging && p.stuckAt == status.Final+1 {
-		p.catchUp(w.anyRelay())
+		p.catchUp(p.anyRelay())
 		return
 	}
 	p.stuckAt = 0
@@ -285,18 +290,18 @@ func (p *process) watch() {
 	}
 	for _, b := range p.unsettled() {
 		if b.submittedAt+resubmitAfter < w.now && !b.planted && !b.finalBy(p.final.Height) {
-			p.fetchBatch(b, w.anyRelay(), p.final.Height+1)
+			p.fetchBatch(b, p.anyRelay(), p.final.Height+1)
 		}
 	}
 }
 
 func (p *process) catchUp(from *machine) {
 	w, final := p.world, from.disk.final
-	if final.Height <= p.final.Height || !w.answers(p.machine, from) {
+	if final.Height <= p.final.Height || !p.mayFetchFrom(from) {
 		return
 	}
 	p.after(w.upTo(catchUpTime), func() {
-		if final.Height > p.final.Height {
+		if p.relay && final.Height > p.final.Height {
 			w.note("%v catches up from height %d to %d", p, p.final.Height, final.Height)
 			p.finalize(final)
 			p.execute()

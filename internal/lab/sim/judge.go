@@ -31,12 +31,15 @@ type judge struct {
 	verified chain.Finality
 	// highestAttested is the highest height at which a block could be attested.
 	highestAttested uint64
+	// proofs are those of the final chain, and proposed is the number of the last change that anyone has checked.
+	proofs   []*chain.Finality
+	proposed uint32
 }
 
 type poll struct {
 	statement chain.Statement
 	signers   stake.Set
-	weight    uint64
+	weight    stake.Weight
 	quorum    bool
 }
 
@@ -97,7 +100,7 @@ func (j *judge) pollOf(statement chain.Statement) *poll {
 
 func (j *judge) signed(m *machine, statement chain.Statement) {
 	poll := j.pollOf(statement)
-	if poll.signers.Has(m.index) {
+	if poll.signers.Has(m.index) || statement.Kind == chain.Ready {
 		return
 	}
 	if m.rolledBack && !m.process.readmittedBy(statement.Height) {
@@ -106,14 +109,15 @@ func (j *judge) signed(m *machine, statement chain.Statement) {
 	j.checkRules(m, statement)
 	m.signedThrough = max(m.signedThrough, statement.Height)
 	poll.signers.Add(m.index)
-	electorate := j.network.Scale(statement)
-	poll.weight += electorate.Of(m.index)
+	poll.weight = poll.weight.Plus(j.network.Scale(statement).WeightOf(m.index))
 	if statement.Kind == chain.Propose {
 		j.note("%v signs %v", m, statement)
-	} else if !poll.quorum && poll.weight+j.faultyShare(electorate, poll) >= j.network.Threshold(statement).Old {
+		j.noteBoundary(statement)
+	} else if !poll.quorum && j.couldCertify(poll) {
 		poll.quorum = true
 		j.note("quorum for %v", statement)
 		j.certified(statement)
+		j.noteBoundary(statement)
 	}
 }
 
@@ -132,14 +136,21 @@ func (j *judge) excuse(m *machine) {
 	}
 }
 
-// faultyShare returns what the faulty could add to a poll.
-func (j *judge) faultyShare(electorate stake.Scale, poll *poll) (weight uint64) {
+// couldCertify reports whether a poll makes a certificate once the faulty sign too. The judge
+// does its own arithmetic for a quorum, so that it notices if the code forgets one of two tables.
+func (j *judge) couldCertify(poll *poll) bool {
+	scale, weight := j.network.Scale(poll.statement), poll.weight
 	for validator := range j.faulty.All() {
 		if !poll.signers.Has(validator) {
-			weight += electorate.Of(validator)
+			weight = weight.Plus(scale.WeightOf(validator))
 		}
 	}
-	return weight
+	table, isTable := scale.(*stake.Table)
+	if !isTable || poll.statement.Kind == chain.Execute {
+		return weight.Reaches(j.network.Threshold(poll.statement))
+	}
+	old, next := table.Columns()
+	return weight.Old >= stake.Quorum(old.Total()) && weight.New >= stake.Quorum(next.Total())
 }
 
 func (j *judge) checkRules(m *machine, statement chain.Statement) {
@@ -159,11 +170,16 @@ func (j *judge) checkRules(m *machine, statement chain.Statement) {
 	if statement.Kind.Attests() && !j.hasQuorum(statement.As(chain.Ratify)) {
 		j.fail("%v signed %v of a block that isn't ratified", m, statement)
 	}
+	if block := j.blocks[statement.Block]; statement.Kind == chain.Ratify && block != nil {
+		if parent := j.blocks[block.Parent]; parent != nil && parent.ChildElectorate() != statement.Electorate {
+			j.fail("%v signed %v as one of %v, which the parent doesn't name", m, statement, statement.Electorate)
+		}
+	}
 }
 
 func (j *judge) hasQuorum(statement chain.Statement) bool {
-	poll, table := j.pollOf(statement), j.network.Table
-	return poll.quorum || poll.weight+j.faultyShare(table, poll) >= stake.Quorum(table.Total())
+	poll := j.pollOf(statement)
+	return poll.quorum || j.couldCertify(poll)
 }
 
 // certified takes a statement that a quorum could have signed.
@@ -270,10 +286,13 @@ func (j *judge) verify(p *process, final chain.FinalBlock) error {
 // extend takes a block that is reported final for the first time.
 func (j *judge) extend(final chain.FinalBlock) {
 	j.note("FINAL %s", describeBlock(final.Block))
-	if final.Parent != j.final[len(j.final)-1].Hash() || final.Finality.Results() != resultsOf(final.Hash()) {
+	if final.Parent != j.final[len(j.final)-1].Hash() || final.Finality.Results() != j.resultsOf(final.Hash()) {
 		j.fail("%s is final with a wrong parent or wrong results", describeBlock(final.Block))
 	}
-	j.final = append(j.final, final.Block)
+	j.final, j.proofs = append(j.final, final.Block), append(j.proofs, final.Finality)
+	if before := final.Results.Change; before != (chain.Hash{}) && before != final.Finality.Results().Change && !final.Retires() {
+		j.coverage.add(withdrawals)
+	}
 	for _, digest := range final.Batches {
 		switch b := j.desks.find(digest); {
 		case b == nil || b.invalid:

@@ -165,6 +165,10 @@ func describe(message overlay.Message) string {
 		return fmt.Sprintf("roll of height %d: %d present", message.Votes.Height, message.Votes.Signers.Len())
 	case *overlay.Readmission:
 		return fmt.Sprintf("%d nonces in %s", len(message.Proof.Nonces), describeBlock(message.Proof.Block))
+	case *overlay.Proposed:
+		return fmt.Sprintf("change %d", message.Change.Number)
+	case *overlay.Handovers:
+		return fmt.Sprintf("%d handovers", len(message.List))
 	case *overlay.Reminder:
 		return fmt.Sprintf("reminder of %v", message.Vote.Statement)
 	}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
 	"github.com/tidewater-clearing/tidewater/internal/validator/consensus"
 	"github.com/tidewater-clearing/tidewater/internal/validator/overlay"
@@ -24,6 +25,8 @@ const (
 type disk struct {
 	final   chain.FinalBlock
 	records []consensus.Record
+	// outlines is set if final is a leaf's, so that there is no ledger.
+	outlines bool
 }
 
 // forget drops the records that consensus.Record.Height says may go.
@@ -35,7 +38,7 @@ func (d *disk) forget() {
 		}
 	}
 	d.records = slices.DeleteFunc(d.records, func(record consensus.Record) bool {
-		return record.Floor == nil && record.Height() < min(tip, d.final.Height)
+		return record.Floor == nil && record.Handover == nil && record.Height() < min(tip, d.final.Height)
 	})
 }
 
@@ -43,7 +46,7 @@ func (d *disk) forget() {
 func (d *disk) keepLeafsFinal() {
 	for _, record := range d.records {
 		if record.Final != nil && record.Final.Height > d.final.Height {
-			d.final = *record.Final
+			d.final, d.outlines = *record.Final, true
 		}
 	}
 }
@@ -51,9 +54,12 @@ func (d *disk) keepLeafsFinal() {
 // A process drives one router from its start to its crash, as a node does.
 type process struct {
 	*machine
-	world  *world
-	router *overlay.Router
-	relay  bool
+	world   *world
+	router  *overlay.Router
+	history *epoch.History
+	relay   bool
+	// changingRole is set from when its core asks for that until it is done.
+	changingRole bool
 	host
 
 	// links says when each connection that a leaf has dialled is ready.
@@ -73,15 +79,22 @@ type process struct {
 }
 
 func (w *world) start(m *machine) {
-	p := &process{machine: m, world: w, relay: w.network.IsRelay(m.index), links: map[stake.Index]time.Duration{}}
+	p := &process{machine: m, world: w, history: w.recall(m), links: map[stake.Index]time.Duration{}}
+	p.relay = !m.disk.outlines && (m.disk.final.Height > 0 || p.history.Current().IsRelay(m.index))
+	if len(w.history.Handovers(p.history.Latest().Number, 2)) == 2 {
+		w.coverage.add(sleepers)
+	}
 	p.host, p.votedFor = newHost(m.disk.final), map[chain.Statement]bool{}
 	m.process = p
 	config := consensus.Config{
-		History: w.founding.Fork(), Self: m.index, Keyring: w.keys, Final: w.network.Origin, Records: slices.Clone(m.disk.records), Breach: p.breach,
+		History: p.history, Self: m.index, Keyring: w.keys, Supports: p.supports, Background: p.background,
+		Final: w.network.Origin, Records: slices.Clone(m.disk.records), Breach: p.breach,
 	}
 	binary.BigEndian.PutUint64(config.Seed[:], w.random.Uint64())
 	if p.relay {
 		config.Host, config.Final = p, m.disk.final
+	}
+	if p.relay || w.changing {
 		p.after(w.upTo(watchEvery), p.watch)
 	}
 	p.router = overlay.New(overlay.Config{Config: config, Health: new(health.View)}, p.clock())
@@ -109,7 +122,9 @@ func (w *world) crash(m *machine, reset bool) {
 	}
 	m.process = nil
 	w.desks.lose(m)
-	m.disk.keepLeafsFinal()
+	if !p.relay {
+		m.disk.keepLeafsFinal()
+	}
 	if reset {
 		w.reset(p)
 	}
@@ -189,11 +204,7 @@ func (p *process) carryOut(effects overlay.Effects) {
 	for _, fetch := range effects.Fetch {
 		p.fetch(fetch.Block, w.machines[fetch.From])
 	}
-	for _, record := range effects.Save {
-		if record.Block != nil {
-			w.judge.blocks[record.Block.Hash()] = record.Block
-		}
-	}
+	p.noteSaved(effects.Save)
 	if len(effects.Save) > 0 {
 		p.save(effects)
 	} else {
@@ -245,6 +256,9 @@ func (p *process) finish(effects *overlay.Effects) {
 			return
 		}
 		p.finalize(final)
+	}
+	if p.world.changing {
+		p.followRole()
 	}
 }
 

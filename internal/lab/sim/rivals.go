@@ -110,7 +110,7 @@ func spoilSeal(a *adversary) {
 		if r.ratified == nil || r.executed == nil || len(r.ripe) == 0 {
 			return
 		}
-		closing := &chain.Block{Header: r.block.Closing(resultsOf(r.block.Hash())), Validation: r.executed}
+		closing := &chain.Block{Header: r.block.Closing(a.resultsOf(r.block.Hash())), Validation: r.executed}
 		for _, leaf := range r.ripe {
 			a.uplinkOf[leaf].tell(&overlay.Certified{Certificate: r.ratified}, leaf)
 			a.uplinkOf[leaf].tell(&overlay.Validated{Block: closing}, leaf)

@@ -7,8 +7,10 @@
 // that is signed and reported, and ends the run at the first broken promise
 // (judge.go).
 //
-// Chaos (chaos.go) throws every kind of fault at a small network, and then heals
-// just a quorum and demands progress. The studies (outage.go, stall.go, sweep.go)
+// The operators may change the table (operators.go, ledger.go), and processes then change roles (roles.go).
+//
+// Chaos (chaos.go, upheaval.go) throws every kind of fault at a small network, and then heals
+// just a quorum and demands progress. The studies (outage.go, handover.go, stall.go, sweep.go)
 // measure how long transfers wait in a large one.
 package sim
 
@@ -38,6 +40,10 @@ type setup struct {
 	batchEvery time.Duration
 	// realKeys signs with BLS, and encoded passes every message and record through its encoding.
 	realKeys, encoded bool
+	// changing is set if the table may change, and newcomers is the number of machines beyond the genesis.
+	changing  bool
+	newcomers int
+	coverage  *Coverage
 	// without is a signing rule that honest validators ignore.
 	without chain.Rule
 	// trace, if not nil, is told what happens, and with messages every message.
@@ -56,12 +62,21 @@ type world struct {
 	keys  chain.Signers
 	meter standin.Meter
 	// machines has one for each validator, at its index, and then any twins.
-	machines  []*machine
-	weather   weather
-	desks     desks
-	judge     judge
-	coalition *coalition
-	scratch   []byte
+	machines []*machine
+	weather  weather
+	desks    desks
+	judge    judge
+	ledgers  ledgers
+	// serial is the last that the operators have used.
+	serial uint64
+	// spare is the most stake that can go and still leave a quorum, in every table. In a storm the attackers
+	// are among it, and only it loses signing records: the documents count stake
+	// without its record as offline, and stake with an old one as faulty.
+	spare stake.Set
+	// atBoundary, if not nil, is told of each step that starts or ends a change.
+	atBoundary func(changed chain.Electorate)
+	coalition  *coalition
+	scratch    []byte
 	// extraExecution is how much longer than usual blocks take just now, as a backlog's do.
 	extraExecution time.Duration
 	// failure is the first broken promise.
@@ -79,6 +94,10 @@ type machine struct {
 	side int
 	// cutOff loses everything that it sends or is sent.
 	cutOff bool
+	// asleep keeps it down until a storm is over, and switchedOff for good.
+	asleep, switchedOff bool
+	// oldBuild follows only the first version.
+	oldBuild bool
 	// twin is another machine with the same key.
 	twin *machine
 	// conduct is nil on an honest machine.
@@ -101,8 +120,8 @@ func newWorld(setup setup) (*world, error) {
 		return nil, err
 	}
 	w.history, w.founding, w.network, w.keys = history, history.Fork(), history.First(), keys
-	w.judge = newJudge(w)
-	for index := range setup.stakes {
+	w.judge, w.ledgers = newJudge(w), newLedgers(history)
+	for index := range len(setup.stakes) + setup.newcomers {
 		w.addMachine(stake.Index(index))
 	}
 	return w, nil

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
@@ -31,8 +32,9 @@ var ErrConflict = errors.New("it contradicts a handover that is already known")
 type History struct {
 	scheme chain.Scheme
 	first  *chain.Network
-	// built is shared with the history's forks.
-	built *networks
+	// built is shared with the history's forks, and so is checked, the epoch of the last change that passed every check.
+	built   *networks
+	checked *atomic.Pointer[Epoch]
 
 	mutex sync.Mutex
 	// entries begin with the genesis. Their numbers rise.
@@ -68,7 +70,7 @@ func NewHistory(file *genesis.File, scheme chain.Scheme) (*History, error) {
 	if err != nil {
 		return nil, err
 	}
-	h := &History{scheme: scheme, built: new(networks), entries: []entry{{id: epoch.ID, header: first.Origin.Header, epoch: epoch}}}
+	h := &History{scheme: scheme, built: new(networks), checked: new(atomic.Pointer[Epoch]), entries: []entry{{id: epoch.ID, header: first.Origin.Header, epoch: epoch}}}
 	h.first = first.Within(h)
 	return h, nil
 }
@@ -84,7 +86,7 @@ func HistoryOf(network *chain.Network) *History {
 func (h *History) Fork() *History {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	fork := &History{scheme: h.scheme, built: h.built, entries: slices.Clone(h.entries), proposals: slices.Clone(h.proposals)}
+	fork := &History{scheme: h.scheme, built: h.built, checked: h.checked, entries: slices.Clone(h.entries), proposals: slices.Clone(h.proposals)}
 	fork.first = h.first.Within(fork)
 	return fork
 }
@@ -188,7 +190,7 @@ func (h *History) Propose(change *Change) error {
 		return nil
 	}
 	base := h.Latest()
-	next, err := base.Apply(h.scheme, change)
+	next, err := h.apply(base, change)
 	if err != nil {
 		return err
 	}
@@ -200,6 +202,17 @@ func (h *History) Propose(change *Change) error {
 	h.proposals = slices.DeleteFunc(h.proposals, func(p proposal) bool { return p.change.Number == change.Number })
 	h.proposals = append(h.proposals[max(0, len(h.proposals)+1-keptProposals):], proposal{change, next})
 	return nil
+}
+
+func (h *History) apply(base *Epoch, change *Change) (*Epoch, error) {
+	if next := h.checked.Load(); next != nil && change.Base == base.ID && next.ID == change.Hash() {
+		return next, nil
+	}
+	next, err := base.Apply(h.scheme, change)
+	if err == nil {
+		h.checked.Store(next)
+	}
+	return next, err
 }
 
 // Complete extends the history with the handover that a joint seal makes of a proposed change.
