@@ -180,7 +180,8 @@ func (s *storm) heal() (resumedIn time.Duration) {
 	}
 	s.runUntil(resumeWithin, func() bool { healed = slices.DeleteFunc(healed, resumed); return len(healed) == 0 })
 	for _, p := range healed {
-		s.fail("%v has not resumed: %+v", p, p.router.Status())
+		s.note("%s", p.describe())
+		s.fail("%v has not resumed: %s", p, p.describe())
 	}
 	return s.now - healedAt
 }

@@ -285,6 +285,12 @@ func (p *process) doomed() bool {
 	return true
 }
 
+func (p *process) describe() string {
+	s := p.router.Status()
+	return fmt.Sprintf("%v (relay %t, needs a ledger %t, standing %d) has height %d final, %d sealed and %d ratified, and goes by %v, knowing epoch %d",
+		p, p.relay, s.NeedsLedger, s.Standing, s.Final, s.Sealed, s.Ratified, s.Electorate, p.history.Latest().Number)
+}
+
 func describeBlock(block *chain.Block) string {
 	hash := block.Hash()
 	return fmt.Sprintf("%d.%d %x on %x, %d batches", block.Height, block.Iteration, hash[:3], block.Parent[:3], len(block.Batches))

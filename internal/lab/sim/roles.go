@@ -68,7 +68,7 @@ func (p *process) demote() {
 	if !p.router.Status().NeedsLedger {
 		w.note("%v becomes a leaf", p)
 		w.coverage.add(demotions)
-		p.relay, p.host, p.disk.outlines = false, newHost(p.final), true
+		p.relay, p.host = false, newHost(p.final)
 		p.carryOut(p.router.Demote(p.clock()))
 	}
 }

@@ -45,7 +45,8 @@ func (f *Finality) Verify(network *Network) error {
 		return err
 	}
 	for i := range f.Headers {
-		if err := network.verifyTerm(f.Headers[i].Electorate, f.Headers[i].Height, f.Headers[i].Time); err != nil {
+		// Only the final block's time counts. An attested child may be replaced by one that is dated earlier.
+		if err := network.verifyTerm(f.Headers[i].Electorate, f.Headers[i].Height, f.Header().Time); err != nil {
 			return err
 		}
 	}

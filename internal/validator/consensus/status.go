@@ -84,7 +84,15 @@ func (c *Core) Tip() *chain.Certificate { return c.forest.tip }
 // Missing returns the hashes of the ratified blocks and the change that the core needs,
 // and the peer that showed it the way to them.
 func (c *Core) Missing() (hashes []chain.Hash, source stake.Index) {
-	return c.forest.missing, c.forest.source
+	f := &c.forest
+	if len(f.missing) == 0 || f.tip == nil {
+		return f.missing, f.source
+	}
+	if _, active := c.Active(f.tip.Electorate); active {
+		return f.missing, f.source
+	}
+	// After a restart the tip's electorate may have to be learnt again, and until then its block can't be checked.
+	return slices.DeleteFunc(slices.Clone(f.missing), func(hash chain.Hash) bool { return hash == f.tip.Block }), f.source
 }
 
 // Block returns a validated block that is not final or only lately so, or else nil.

@@ -103,7 +103,7 @@ func (r *Router) sendHandovers(to stake.Index, after uint32) {
 		}
 		message.List = append(message.List, handover)
 	}
-	r.send(message, to)
+	r.sendBulk(message, to)
 }
 
 // receiveHandovers takes them only while this validator has reason to think itself behind, since a false

@@ -53,9 +53,9 @@ func (r *Router) holders(attempt int) []stake.Index {
 }
 
 func (r *Router) serveBlock(to stake.Index, hash chain.Hash) {
-	if block := r.core.Block(hash); block != nil && r.mayAnswer(to) {
+	if block := r.core.Block(hash); block != nil && r.mayAnswer(r.allowances.blocks, to) {
 		r.sendBlock(block, to)
-	} else if change := r.core.Change(hash); change != nil && r.mayAnswer(to) {
-		r.send(&Proposed{change}, to)
+	} else if change := r.core.Change(hash); change != nil && r.maySendBulk(to) && r.mayAnswer(r.allowances.blocks, to) {
+		r.sendBulk(&Proposed{change}, to)
 	}
 }

@@ -8,15 +8,10 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
 	"github.com/tidewater-clearing/tidewater/internal/validator/consensus"
-	"github.com/tidewater-clearing/tidewater/internal/validator/timer"
 )
 
-const (
-	// keptHeights is how far below the open height votes still count, if only in the roll call.
-	keptHeights = 3
-	// answerBurst is how many questions a peer may ask at once, after a quiet while.
-	answerBurst = 3
-)
+// keptHeights is how far below the open height votes still count, if only in the roll call.
+const keptHeights = 3
 
 // relay is the state of a validator that carries others' messages.
 //
@@ -115,22 +110,6 @@ func (r *Router) expireSubscribers() {
 // largestFirst orders validators by falling stake, which is how much a quorum needs them.
 func (r *Router) largestFirst(a, b stake.Index) int {
 	return cmp.Or(cmp.Compare(r.network().Table.Of(b), r.network().Table.Of(a)), cmp.Compare(a, b))
-}
-
-// mayAnswer limits how often each peer is answered, so that many of them together can't take all of a
-// relay's time. Another relay may ask more often than a leaf, since it may have a run of blocks to
-// fetch.
-func (r *Router) mayAnswer(peer stake.Index) bool {
-	gap := r.answerGap()
-	if r.core.IsRelay(peer) {
-		gap /= 4
-	}
-	drawnTo := timer.Later(r.answeredTo[peer], r.clock.Now.Add(-answerBurst*r.answerGap())).Add(gap)
-	if drawnTo.After(r.clock.Now) {
-		return false
-	}
-	r.answeredTo[peer] = drawnTo
-	return true
 }
 
 // showCommittee sends a candidate's outline to the leaves that have seats.

@@ -19,7 +19,7 @@
 //	forward, tally, collect, evidence  adding votes up, and catching liars
 //	rollcall                           who is present
 //	nonces                             getting a returning validator's nonce into a block
-//	sync, fetch                        repairing losses, and ending a stall
+//	sync, fetch, allowance             repairing losses, and ending a stall
 //	change                             Ready votes, handovers, and changing roles
 //	timers                             every wait, with its reason
 package overlay
@@ -56,9 +56,8 @@ type Router struct {
 	resends, greetings repeats
 	wants              []want
 	changes            changes
-	// answeredTo is how far each peer has drawn on its allowance of answers.
-	answeredTo  map[stake.Index]time.Time
-	uplinkDraws uplinkDraws
+	allowances         allowances
+	uplinkDraws        uplinkDraws
 
 	effects Effects
 }
@@ -107,7 +106,7 @@ type Status struct {
 func New(config Config, now time.Time) *Router {
 	r := &Router{
 		self: config.Self, health: config.Health, clock: timer.Clock{Now: now, Deadline: now},
-		changes: changes{readyAt: map[stake.Index]time.Time{}}, answeredTo: map[stake.Index]time.Time{},
+		changes: changes{readyAt: map[stake.Index]time.Time{}}, allowances: newAllowances(),
 		uplinkDraws: uplinkDraws{seed: config.Seed, near: config.Near},
 	}
 	r.core = consensus.New(config.Config, hints{r}, &r.clock)

@@ -123,10 +123,10 @@ func (r *Router) receiveSync(from stake.Index, theirs *Sync) (news bool) {
 	own := r.core.Latest().Electorate.Epoch()
 	// An answer comes after any reminder, so only an answer counts, and only if the reminder could be checked.
 	answered := theirs.Reply && theirs.Epoch <= own && (r.relay != nil || r.core.IsRelay(from))
-	if (r.relay != nil || theirs.Epoch != own) && !r.mayAnswer(from) {
+	if (r.relay != nil || theirs.Epoch != own) && !r.mayAnswer(r.allowances.syncs, from) {
 		return answered && r.core.Connect()
 	}
-	if theirs.Epoch < own {
+	if theirs.Epoch < own && r.maySendBulk(from) {
 		r.sendHandovers(from, theirs.Epoch)
 	}
 	if r.leaf != nil && !r.core.IsRelay(from) && theirs.Epoch < own {
