@@ -144,12 +144,14 @@ func newWaitsCommand(name, short string, measure func(sim.Study, uint64) (sim.Re
 
 func newAttacksCommand() *cobra.Command {
 	var only string
+	var changes bool
 	command := newWaitsCommand("attacks", "Measure the wait for transfers while stake attacks", func(study sim.Study, seed uint64) (sim.Result, error) {
-		study.Strategy = only
+		study.Strategy, study.Changes = only, changes
 		return study.Attack(seed)
 	})
 	command.Long = "Successive seeds take these strategies in turn:\n\n  " + strings.Join(sim.Strategies(), "\n  ")
 	command.Flags().StringVar(&only, "strategy", "", "try only this strategy")
+	command.Flags().BoolVar(&changes, "changes", false, "have the operators change the stake table throughout")
 	return command
 }
 

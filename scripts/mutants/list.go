@@ -45,6 +45,20 @@ var mutants = []mutant{
 	{"the audit weighs stake by the old table alone", audit + "/tables.go",
 		`range w.tables {`, `range w.tables[:1] {`, []string{audit}},
 
+	// Handing over to a new table.
+	{"a joint certificate needs no quorum of the old table", stake + "/joint.go",
+		`w.Old >= threshold.Old && `, ``, []string{sim}},
+	{"a joint certificate needs no quorum of the new table", stake + "/joint.go",
+		` && w.New >= threshold.New`, ``, []string{sim}},
+	{"a proposer may change the electorate as it likes", consensus + "/change.go",
+		`c.network.VerifyTransition(block); err != nil`, `c.network.VerifyTransition(block); false`, []string{overlay, sim}},
+	{"a block may name its own electorate", consensus + "/voting.go",
+		`case f.tipBlock() == nil && !chain.IsClosing(block.Height):`, `case false:`, []string{overlay, sim}},
+	{"a new relay votes before it has the ledger", consensus + "/signing.go",
+		` || network.IsRelay(c.self) && !c.relay`, ``, []string{overlay}},
+	{"a validator is ready for a version that it can't follow", consensus + "/change.go",
+		`!c.supports(next.Version)`, `next == nil`, []string{overlay}},
+
 	// Signing rules.
 	{"two blocks of one iteration may be ratified", chain + "/evidence.go",
 		`a.Iteration == b.Iteration && a != b`, `a.Iteration == b.Iteration && a != b && a.Kind == Propose`, []string{chain, sim}},

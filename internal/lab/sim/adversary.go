@@ -107,6 +107,9 @@ func (w *world) launch(strategy strategy, budget uint64) {
 	for _, install := range strategy.tactics {
 		install(a)
 	}
+	if w.changing {
+		a.every(w.parameters.BlockInterval.Duration(), a.changeTable)
+	}
 }
 
 func (a *adversary) active() bool { return a != nil && a.now < a.endsAt }

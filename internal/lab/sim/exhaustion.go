@@ -41,7 +41,7 @@ func forgeQuorums(a *adversary) {
 		ballots = append(ballots, overlay.Ballot{Signer: leaf})
 	}
 	a.inTurns(func(victims []stake.Index) {
-		madeUp := chain.Statement{Kind: chain.Execute, Height: (a.status().Ratified + 2) &^ 1}
+		madeUp := chain.Statement{Kind: chain.Execute, Electorate: a.status().Electorate, Height: (a.status().Ratified + 2) &^ 1}
 		for _, liar := range a.relays {
 			liar.tell(&overlay.Votes{Statement: madeUp, Ballots: append(slices.Clip(ballots), overlay.Ballot{Signer: liar.index})}, victims...)
 		}
@@ -52,7 +52,7 @@ func forgeQuorums(a *adversary) {
 func forgeCertificates(a *adversary) {
 	everyone := stake.SetOf(largest(a.world)...)
 	a.inTurns(func(victims []stake.Index) {
-		madeUp := chain.Statement{Kind: chain.Ratify, Height: a.status().Ratified + 2}
+		madeUp := chain.Statement{Kind: chain.Ratify, Electorate: a.status().Electorate, Height: a.status().Ratified + 2}
 		for _, liar := range a.leaves {
 			liar.tell(&overlay.Certified{Certificate: &chain.Certificate{Statement: madeUp, Signers: everyone}}, victims...)
 		}

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
 )
 
@@ -21,7 +22,8 @@ const (
 // The victims hold at most that share of every table. Successive seeds take each step in turn, and each
 // choice of victims. With a share of zero it measures the changes alone.
 func (s Study) Handover(seed uint64) (Result, error) {
-	w, err := s.changingWorld(seed)
+	s.Changes = true
+	w, err := s.world(seed)
 	if err != nil {
 		return Result{}, err
 	}
@@ -44,14 +46,6 @@ func (s Study) Handover(seed uint64) (Result, error) {
 		err = fmt.Errorf("seed %d (%s): only %d of the changes took effect", seed, kind, done.Number)
 	}
 	return result, err
-}
-
-func (s Study) changingWorld(seed uint64) (*world, error) {
-	w, err := s.world(seed)
-	if err == nil {
-		w.changing = true
-	}
-	return w, err
 }
 
 // planHandover returns the first table and one for each step. In each, validators drawn at random give
@@ -97,4 +91,26 @@ func (w *world) chooseWithin(order []stake.Index, share float64, tables [][]uint
 		}
 	}
 	return chosen
+}
+
+// changeTable asks for a change unless one is under way. Honest validators swap their stakes, so the adversary has
+// the same share of every table. If it may also keep some of them away, they only replace their keys, for the same reason.
+func (a *adversary) changeTable() {
+	state := a.finalState()
+	if state.next != nil {
+		return
+	}
+	stakes := stakesOf(state.current)
+	honest := slices.DeleteFunc(a.shuffled(), func(validator stake.Index) bool { return !a.machines[validator].honest() })
+	var amendments []*epoch.Amendment
+	for _, validator := range honest[:min(len(honest), 8)] {
+		amendments = append(amendments, a.rotate(validator, false))
+	}
+	if a.budget < sum(stakes)/100 {
+		for i := 1; i < len(honest)/2; i += 2 {
+			stakes[honest[i-1]], stakes[honest[i]] = stakes[honest[i]], stakes[honest[i-1]]
+		}
+		amendments = append(amendments, a.setStakes(stakes, false))
+	}
+	a.petition(amendments...)
 }

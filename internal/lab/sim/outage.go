@@ -31,6 +31,8 @@ type Study struct {
 	Share float64
 	// Strategy, if not empty, is the only attack to try.
 	Strategy string
+	// Changes has the operators change the table throughout an attack.
+	Changes bool
 	// Trace, if not nil, is told what happens, and with Messages every message.
 	Trace    io.Writer
 	Messages bool
@@ -38,7 +40,7 @@ type Study struct {
 
 func (s Study) world(seed uint64) (*world, error) {
 	return newWorld(setup{
-		seed: seed, stakes: s.Stakes, parameters: s.Parameters, trace: s.Trace, messages: s.Messages,
+		seed: seed, stakes: s.Stakes, parameters: s.Parameters, trace: s.Trace, messages: s.Messages, changing: s.Changes,
 		batchEvery: s.Parameters.BlockInterval.Duration() / batchesPerBlock,
 	})
 }

@@ -20,6 +20,29 @@ func TestManySeedsBreakNoPromise(t *testing.T) {
 	}
 }
 
+// The counts show that these seeds still test what they are meant to.
+func TestSeedsWithChangesBreakNoPromise(t *testing.T) {
+	coverage := new(Coverage)
+	if _, err := Each(0, 60, Chaos{Changes: true, Coverage: coverage}.Run); err != nil {
+		t.Fatal(err)
+	}
+	for _, what := range []occasion{handovers, withdrawals, powerCuts, partedTables, sleepers, promotions, demotions, twinsInChanges} {
+		if coverage.counts[what].Load() == 0 {
+			t.Errorf("there were no %s", occasionNames[what])
+		}
+	}
+}
+
+func TestAnOutageDuringAHandoverKeepsThePromisedWait(t *testing.T) {
+	results, err := Each(0, handoverSteps, smallStudy(t, 32).Handover)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if summary := Summarize(results); summary.Worst >= promised {
+		t.Fatalf("%+v", summary)
+	}
+}
+
 func TestEachSigningRuleIsMissedWhenLeftOut(t *testing.T) {
 	const enoughSeeds = 5000
 	for rule, symptom := range map[chain.Rule]string{

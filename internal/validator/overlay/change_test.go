@@ -4,11 +4,14 @@ import (
 	"crypto/ed25519"
 	"slices"
 	"strconv"
+	"testing"
 
 	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/internal/must"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/bls"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
 )
 
 // operator alone approves changes.
@@ -89,4 +92,39 @@ func (v *validator) Signer(key bls.PublicKey) chain.Signer { return watchedKey{v
 
 func (v *validator) supports(version uint32) bool {
 	return version == chain.FirstVersion || v.upgraded.Has(v.self)
+}
+
+// Only the closing block's header says who votes on the next pair. A leaf that lacks it could be
+// made to ratify for the old table alone, on a parent that has started a change.
+func TestALeafRatifiesNothingWithoutItsTipsHeader(t *testing.T) {
+	c := newCluster(t)
+	c.mustPlay("the change starts", "await all attested 4.* within=20s\nchange a=30\nawait all signs ratify 7.0\ndrop to=e\nawait abcd joint")
+	closing := c.blockNamed("8.0")
+	usurper := c.Child(closing, c.resultsOfBlock(closing))
+	usurper.Electorate, usurper.Next = 0, 0
+	usurper.Validation = c.Certify(usurper.Statement(chain.Validate))
+	leaf := c.validators[leafE]
+	leaf.carryOut(leaf.router.Receive(c.now, relayD, &Certified{Certificate: c.Certify(closing.Statement(chain.Ratify))}))
+	leaf.carryOut(leaf.router.Receive(c.now, relayD, &Validated{usurper}))
+	c.mustPlay("without the header", "refute e signs ratify 9.0")
+	leaf.carryOut(leaf.router.Receive(c.now, relayD, &Validated{closing}))
+	leaf.carryOut(leaf.router.Receive(c.now, relayD, &Validated{usurper}))
+	c.mustPlay("with the header", "expect e joint\nrefute e signs ratify 9.0")
+}
+
+func TestAChangeDoesNotStartWithoutReadyVotes(t *testing.T) {
+	c := newCluster(t)
+	c.faulty = stake.SetOf(relayD)
+	c.mustPlay("nobody has seen Ready votes", "await all attested 4.* within=20s\ndrop ready\nchange a=30\nawait all signs ready 6.0")
+	closing := c.blockNamed("6.0")
+	block := c.Child(closing, c.resultsOfBlock(closing))
+	change := c.changes[block.Results.Change]
+	must.Do(c.History.Propose(change))
+	block.Next = chain.Jointly(change.Number)
+	block.Transition = &chain.Transition{Certificate: c.Certify(chain.ReadyFor(change.Number, change.Hash(), 6), relayD)}
+	block.Validation = c.Certify(block.Statement(chain.Validate))
+	for _, to := range []stake.Index{relayA, leafE} {
+		c.post(packet{from: relayD, to: to, message: &Validated{block}})
+	}
+	c.mustPlay("a corrupt committee has validated it", "await ae bans d within=100ms\nrefute ae signs ratify 7.0")
 }

@@ -15,6 +15,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/protocol/bls"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain/chaintest"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
 	"github.com/tidewater-clearing/tidewater/internal/validator/consensus"
 	"github.com/tidewater-clearing/tidewater/internal/validator/overlay/health"
@@ -301,6 +302,9 @@ func FuzzDecode(f *testing.F) {
 	for range 100 {
 		f.Add(a.message(relayD).Append(nil))
 	}
+	handover := a.Handover(a.Propose(a.Rotate(leafF, "f2")), 9, relayD)
+	f.Add((&Proposed{handover.Change}).Append(nil))
+	f.Add((&Handovers{[]*epoch.Handover{handover}}).Append(nil))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		if message, err := Decode(data); err == nil && !bytes.Equal(message.Append(nil), data) {
 			t.Fatalf("%+v has two encodings", message)
@@ -313,7 +317,9 @@ func FuzzDecode(f *testing.F) {
 }
 
 func FuzzDecodeRecord(f *testing.F) {
-	for _, record := range slices.Concat(newAttacker(f, 6).validators[relayA].disk.records, []consensus.Record{consensus.OverrideRecord()}) {
+	a := newAttacker(f, 6)
+	rare := []consensus.Record{consensus.OverrideRecord(), {Handover: a.Change(9, a.Rotate(leafF, "f2"))}}
+	for _, record := range slices.Concat(a.validators[relayA].disk.records, rare) {
 		f.Add(record.Append(nil))
 	}
 	f.Fuzz(func(t *testing.T, data []byte) {

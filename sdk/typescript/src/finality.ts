@@ -30,11 +30,13 @@ export function verifyFinality(chainId: Uint8Array, history: History, proof: Uin
     attestation: reader.flag() ? readCertificate(reader) : undefined,
   }));
   checkChain(headers);
-  // The last first, so that a history that is too short is told all that it lacks.
-  for (const header of headers.toReversed()) history.electorateOf(header);
   const [first, last] = [headers[0], headers.at(-1)!];
+  // Only the final block's time counts. An attested child may be replaced by one that is dated earlier.
+  const electorateOf = (header: Header) => history.electorateOf({ ...header, timeMs: first.timeMs });
+  // The last first, so that a history that is too short is told all that it lacks.
+  for (const header of headers.toReversed()) electorateOf(header);
   const verify = (certificate: Certificate, kind: Quorum["kind"], header: Header) =>
-    verifyCertificate(chainId, history.electorateOf(header), certificate, kind, header);
+    verifyCertificate(chainId, electorateOf(header), certificate, kind, header);
   const quorums = [verify(validation, validationKind(first), first), verify(seal, "seal", attestation ? first : last)];
   if (attestation) quorums.push(verify(attestation, "attest", last));
   return { height: first.height, iteration: first.iteration, hash: first.hash, timeMs: first.timeMs, outcomes: headers[1].outcomes, state: headers[1].state, quorums };
