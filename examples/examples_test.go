@@ -36,7 +36,7 @@ func TestADesksProgramsBuildAndRunWithoutCgo(t *testing.T) {
 	}
 	chain.Run(50 * time.Millisecond)
 
-	r := must.Get(must.Get(receipt.LoadVerifier(genesisPath)).Verify(run("transfer", 1, "-isin", apitest.Bond)))
+	r := must.Get(must.Get(receipt.LoadVerifier(genesisPath)).Verify(run("transfer", 1, "-isin", apitest.Bond, "-account", "0")))
 	if r.Outcome != instruction.Settled {
 		t.Errorf("the transfer is %v", r.Outcome)
 	}

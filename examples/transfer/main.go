@@ -24,6 +24,7 @@ var (
 	keyPath     = flag.String("key", "", "the deliverer's key file")
 	node        = flag.String("node", "", "a relay's HOST:PORT; a real desk gives the client many")
 	isin        = flag.String("isin", "XS0000000017", "the bond")
+	account     = flag.String("account", "1", "the deliverer's account, and member 2's")
 )
 
 func main() {
@@ -56,7 +57,7 @@ func run() error {
 	now := time.Now()
 	transfer := &instruction.Instruction{
 		Kind: instruction.FOP, Ref: fmt.Sprint("example-", now.UnixNano()), Stamp: now.UnixMilli(), Expiry: now.Add(10 * time.Minute).UnixMilli(),
-		From: instruction.Account{Member: signer.Member, ID: "0"}, To: instruction.Account{Member: 2, ID: "0"},
+		From: instruction.Account{Member: signer.Member, ID: *account}, To: instruction.Account{Member: 2, ID: *account},
 		ISIN: *isin, Quantity: 500,
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), time.Minute)
