@@ -13,6 +13,8 @@ const (
 	MaxRefLength = 35
 	// MaxQuantity bounds quantities and amounts to ISO 20022's 18 digits.
 	MaxQuantity = 999_999_999_999_999_999
+	// MaxPostdatingDays bounds how far a stamp may be ahead of the chain, so that a mistaken one doesn't take up room for ever.
+	MaxPostdatingDays = 32
 	// MaxSignatures bounds how many operators can sign one instruction.
 	MaxSignatures = 16
 )

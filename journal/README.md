@@ -57,5 +57,7 @@ In three runs of 64 validators on one 32-core machine, at 3,000 transfers a seco
 | [desk-commands](desk-commands.md) | Files, ISO 20022, and who owns a bond |
 | [api-limits](api-limits.md) | One bound on the memory of all calls, and pages of one height |
 | [authorisations](authorisations.md) | Proving who signed, after the keys have been replaced |
+| [handovers](handovers.md) | Receipts that outlive the table that signed them |
+| [integrators](integrators.md) | Fields beside the bytes, BLS without cgo, and OpenAPI |
 | [salts](salts.md) | Keeping a published hash from confirming a guess at a trade |
 | [console](console.md) | The console and the TypeScript client |

@@ -24,6 +24,9 @@ import (
 const (
 	// MaxSize bounds a receipt in either form. A usual one has 1 to 5 KB.
 	MaxSize = 8 << 20
+	// maxStampAhead is a day more than the ledger allows, in milliseconds. A table that has retired can sign
+	// only old blocks, so this keeps it from forging the outcome of a new instruction.
+	maxStampAhead = (instruction.MaxPostdatingDays + 1) * 24 * 60 * 60 * 1000
 	// magic opens the compact form, and tells it from JSON.
 	magic = "tidewater receipt 1\x00"
 )
@@ -73,6 +76,9 @@ func (b *Block) Open(inclusion []byte) (*Receipt, error) {
 	in, outcome, progress, err := instruction.DecodeLeaf(leaf)
 	if err != nil {
 		return nil, fmt.Errorf("inclusion: %w", err)
+	}
+	if stamp := uint64(in.Stamp); stamp > b.Time && stamp-b.Time > maxStampAhead {
+		return nil, errors.New("inclusion: the instruction was first signed long after the block's time")
 	}
 	order := uint32(way.sides) << (maxPathLength - len(way.siblings))
 	return &Receipt{Block: b, Instruction: in, Outcome: outcome, Progress: progress, Order: order, inclusion: inclusion}, nil

@@ -12,6 +12,7 @@ const (
 	consensus   = "internal/validator/consensus"
 	disk        = "internal/validator/store/disk"
 	engine      = "internal/validator/engine"
+	epoch       = "internal/protocol/epoch"
 	instruction = "instruction"
 	ledger      = "internal/validator/ledger"
 	mempool     = "internal/validator/mempool"
@@ -58,6 +59,16 @@ var mutants = []mutant{
 		` || network.IsRelay(c.self) && !c.relay`, ``, []string{overlay}},
 	{"a validator is ready for a version that it can't follow", consensus + "/change.go",
 		`!c.supports(next.Version)`, `next == nil`, []string{overlay}},
+	{"a retired table signs for later heights", chain + "/electorate.go",
+		`height >= term.Before ||`, ``, []string{epoch, receipt}},
+	{"a retired table signs for later times", chain + "/electorate.go",
+		`|| time > term.Until`, ``, []string{receipt}},
+	{"a handover's new keys need no proof of possession", epoch + "/history.go",
+		`(*Draft).prove`, `(*Draft).Redo`, []string{receipt}},
+	{"an amendment can be made twice", epoch + "/amendment.go",
+		`serial <= last`, `serial < last`, []string{epoch}},
+	{"a verdict outlives the handover that overturns it", receipt + "/verifier.go",
+		`proofName{sha256.Sum256(finality), v.Epoch()}`, `proofName{sha256.Sum256(finality), 0}`, []string{receipt}},
 
 	// Signing rules.
 	{"two blocks of one iteration may be ratified", chain + "/evidence.go",

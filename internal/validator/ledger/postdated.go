@@ -20,8 +20,6 @@ const (
 	MaxPostdated = 4096
 	// maxPostdatedPetitions is for each validator, of which there are many more. One that petitions during a stall is ahead of the chain.
 	maxPostdatedPetitions = maxTries
-	// maxPostdatingDays keeps a mistaken stamp from taking up room for ever.
-	maxPostdatingDays = 32
 )
 
 // A keptRef never changes.
@@ -83,8 +81,8 @@ func (m *memory) checkPostdating(in *instruction.Instruction) error {
 	if !m.isPostdated(in.Stamp) {
 		return nil
 	}
-	if in.Stamp-m.Newest.Edge > maxPostdatingDays*day {
-		return &instruction.FieldError{Field: "stamp", Problem: fmt.Sprintf("is more than %d days ahead of the chain", maxPostdatingDays)}
+	if in.Stamp-m.Newest.Edge > instruction.MaxPostdatingDays*day {
+		return &instruction.FieldError{Field: "stamp", Problem: fmt.Sprintf("is more than %d days ahead of the chain", instruction.MaxPostdatingDays)}
 	}
 	quota := MaxPostdated
 	if in.Kind == instruction.Petition {

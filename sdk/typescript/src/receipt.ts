@@ -59,6 +59,8 @@ const format = "tidewater receipt 1";
 const compactPrefix = join([format, u8(0)]);
 const saltSize = 16;
 const maxPathSteps = 30;
+/** No ledger takes such a stamp. A table that has retired can sign only old blocks, so this keeps it from forging the outcome of a new instruction. */
+const maxStampAheadMs = 33n * 86_400_000n;
 const maxRememberedProofs = 256;
 
 /** Verifier checks receipts against a genesis file and the handovers since, offline. Keep it: its first check is much the slowest. */
@@ -99,6 +101,7 @@ export class Verifier {
       { instruction: readBody(reader), progress: reader.atEnd() ? undefined : readProgress(reader) }
     ));
     validate(instruction);
+    check((instruction.terms.stamp ?? 0n) <= block.timeMs + maxStampAheadMs, "the instruction was first signed long after the block's time");
     const proof = { chain_id: toHex(this.genesis.chainId), inclusion: toHex(inclusion), finality: toHex(finality) };
     return { ...standing, instruction, progress, block, file: { ...describe(instruction, standing, progress, block), ...proof } };
   }

@@ -3,7 +3,7 @@ import { ed25519 } from "@noble/curves/ed25519.js";
 import { execFileSync } from "node:child_process";
 import { test } from "node:test";
 import { Client, Invalid, Rejected, Verifier, relayNodes, sign, signerFromFile, signerFromSeed, verifyAuthorisation, verifyStatement } from "../src/index.js";
-import { observerNumber, pinnedPost } from "../src/pinned.js";
+import { loadVerifier, observerNumber, pinnedPost } from "../src/pinned.js";
 import { Devnet, program, trade } from "./devnet.js";
 import { genesis as otherGenesis } from "./files.js";
 
@@ -97,6 +97,15 @@ test("on a real network", { timeout: 180_000 }, async (t) => {
     for (const change of [{ member: "1" }, { positions: others }, { positions: [{ ...head, quantity: "1" }, ...others] }, { positions: [{ ...head, note: "pledged" }, ...others] }]) {
       assert.throws(() => verifyStatement(client.verifier, JSON.stringify({ ...file, ...change })), Invalid);
     }
+  });
+
+  await t.test("a relay that has replaced its keys is known again, and Go verifies old and new receipts with the file that is saved", async () => {
+    const [genesis, handovers] = [`${devnet.directory}/genesis.json`, `${devnet.directory}/ours.json`];
+    execFileSync(program, ["rotate-keys", "--home", `${devnet.directory}/validators/1`, "--genesis", genesis], { stdio: "pipe" });
+    const verifier = loadVerifier(genesis, handovers);
+    const receipt = await new Client({ verifier, nodes: [devnet.nodes()[1]], post: pinnedPost(verifier) }).submit(await devnet.sign(trade("T-6", 1n), 1, 2));
+    const input = [first, receipt].map(({ file }) => JSON.stringify(file)).join("\n");
+    assert.equal(execFileSync(program, ["verify", "--quiet", "--genesis", genesis, "--handovers", handovers, "-"], { input }).toString(), "2 verified\n");
   });
 
   await t.test("a trade settles while the first two nodes are frozen and dead", async () => {
