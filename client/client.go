@@ -242,7 +242,7 @@ func Via(n int) SubmitOption {
 // sender, ref and terms (and, if it says Expired, the same expiry). Or it gets a
 // *RejectedError, ErrPruned, ErrTooOld or ErrDisputed; or, if ctx or the client ends first, an error
 // that leaves the outcome open. The client never gives up by itself.
-func (c *Client) Submit(ctx context.Context, in *instruction.Instruction, done func(*receipt.Receipt, error), options ...SubmitOption) error {
+func (c *Client) Submit(ctx context.Context, in *instruction.Instruction, done func(*receipt.Ending, error), options ...SubmitOption) error {
 	if fault := in.Validate(); fault != nil {
 		return rejected(fault)
 	}
@@ -278,7 +278,14 @@ func (c *Client) SubmitForFirst(ctx context.Context, in *instruction.Instruction
 		once.Do(func() { done(r, err) })
 		abandon()
 	}
-	err := c.Submit(ctx, in, first, append(slices.Clip(options), OnStep(func(step receipt.Step) { first(step.Receipt, nil) }))...)
+	ended := func(ending *receipt.Ending, err error) {
+		if err != nil {
+			first(nil, err)
+		} else {
+			first(ending.Receipt, nil)
+		}
+	}
+	err := c.Submit(ctx, in, ended, append(slices.Clip(options), OnStep(func(step receipt.Step) { first(step.Receipt, nil) }))...)
 	if err != nil {
 		abandon()
 	}
@@ -287,7 +294,7 @@ func (c *Client) SubmitForFirst(ctx context.Context, in *instruction.Instruction
 
 // Transfer signs a copy of the instruction with each of the signers, submits it, and waits
 // for its ending, however long it stays open. A refusal is a receipt too: see its Outcome.
-func (c *Client) Transfer(ctx context.Context, in *instruction.Instruction, signers ...instruction.Signer) (*receipt.Receipt, error) {
+func (c *Client) Transfer(ctx context.Context, in *instruction.Instruction, signers ...instruction.Signer) (*receipt.Ending, error) {
 	return wait(ctx, c.signed(in, signers), c.Submit)
 }
 
@@ -325,7 +332,7 @@ func wait[Receipt any](ctx context.Context, in *instruction.Instruction,
 type answer struct {
 	freesRoom bool
 	// done gets an ending or an error. Without done, teller gets a step.
-	done    func(*receipt.Receipt, error)
+	done    func(*receipt.Ending, error)
 	teller  *teller
 	receipt *receipt.Receipt
 	err     error
@@ -341,7 +348,7 @@ func (c *Client) deliver(answers []answer) {
 			a.teller.end()
 			fallthrough
 		case a.done != nil:
-			a.done(a.receipt, a.err)
+			a.done(a.receipt.Ending(), a.err)
 		case a.teller != nil:
 			a.teller.tell(a.receipt)
 		}

@@ -79,7 +79,7 @@ func submitMany(t *testing.T, c *Client, chain *apitest.Chain, prefix string, co
 	for i := range count {
 		in := chain.Transfer(prefix+string(rune('A'+i)), uint64(i+1))
 		answers.Add(1)
-		err := c.Submit(ctx, in, func(r *receipt.Receipt, err error) {
+		err := c.Submit(ctx, in, func(r *receipt.Ending, err error) {
 			defer answers.Done()
 			if err != nil || r.Outcome != instruction.Settled || !r.Instruction.SameTerms(in) {
 				t.Errorf("%s: got %+v, %v", in.Ref, r, err)
@@ -170,7 +170,7 @@ func TestARelayThatSendsABacklogsReceiptsIsNotBehind(t *testing.T) {
 			}
 		}
 	}})})
-	must.Do(c.Submit(t.Context(), chain.Transfer("old", 1), func(*receipt.Receipt, error) {}))
+	must.Do(c.Submit(t.Context(), chain.Transfer("old", 1), func(*receipt.Ending, error) {}))
 	chain.Run(testInterval)
 	final, slow, began := <-withheld, &link{serving: true}, time.Now()
 	if answers, err := c.onFinal(t.Context(), slow, final); err != nil || len(answers) != 1 || !slow.works(slow.height+1, minSpreadTime, began) {
@@ -231,7 +231,7 @@ func TestABacklogGoesToRelaysThatComeBackAtTheirOwnPace(t *testing.T) {
 	var answers sync.WaitGroup
 	for i := range backlog {
 		answers.Add(1)
-		must.Do(c.Submit(testContext(t), chain.Transfer(i, 1), func(_ *receipt.Receipt, err error) {
+		must.Do(c.Submit(testContext(t), chain.Transfer(i, 1), func(_ *receipt.Ending, err error) {
 			defer answers.Done()
 			if err != nil {
 				t.Error(err)
@@ -312,7 +312,7 @@ func TestEverySubmissionIsAnsweredOnce(t *testing.T) {
 	chain := apitest.Start(t, 1)
 	c := warmClient(t, chain, nodesOf(chain))
 	answers := make(chan error, 3)
-	done := func(_ *receipt.Receipt, err error) { answers <- err }
+	done := func(_ *receipt.Ending, err error) { answers <- err }
 	ctx, cancel := context.WithCancel(t.Context())
 	if err := errors.Join(c.Submit(ctx, chain.Transfer("cancelled", 1), done), c.Submit(t.Context(), chain.Transfer("left", 1), done)); err != nil {
 		t.Fatal(err)

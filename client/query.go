@@ -210,11 +210,11 @@ func (c *Client) Status(ctx context.Context, signer instruction.Signer, ref stri
 }
 
 // Await waits for the ending of one of the signer's refs.
-func (c *Client) Await(ctx context.Context, signer instruction.Signer, ref string) (*receipt.Receipt, error) {
+func (c *Client) Await(ctx context.Context, signer instruction.Signer, ref string) (*receipt.Ending, error) {
 	for {
 		status, err := c.poll(ctx, signer, ref, pollTime)
 		if status.ended() {
-			return status.Receipt, nil
+			return status.Receipt.Ending(), nil
 		}
 		if err = pause(ctx, err); err != nil {
 			return nil, err

@@ -33,7 +33,7 @@ const copiesPerPass = 4
 type item struct {
 	ctx     context.Context
 	encoded []byte
-	done    func(*receipt.Receipt, error)
+	done    func(*receipt.Ending, error)
 	// answered is set under the mutex. Reading it without saves verifying a receipt twice.
 	answered atomic.Bool
 	teller   *teller // nil if nobody wants its steps

@@ -46,7 +46,7 @@ func measureWait(b *testing.B, copies int, fault apitest.Fault) {
 		due := start.Add(time.Duration(i) * time.Second / rate)
 		time.Sleep(time.Until(due))
 		answers.Add(1)
-		c.Submit(b.Context(), chain.Transfer(i, 1), func(_ *receipt.Receipt, err error) {
+		c.Submit(b.Context(), chain.Transfer(i, 1), func(_ *receipt.Ending, err error) {
 			if waits[i] = time.Since(due); err != nil {
 				b.Error(err)
 			}

@@ -13,6 +13,17 @@ func (r *Receipt) Step() (Step, bool) {
 	return Step{r}, true
 }
 
+// An Ending is an instruction's last receipt. Its Outcome is never a step.
+type Ending struct{ *Receipt }
+
+// Ending returns the receipt as an ending, or nil if it is a step or is nil itself.
+func (r *Receipt) Ending() *Ending {
+	if r == nil || !r.Outcome.Ended() {
+		return nil
+	}
+	return &Ending{r}
+}
+
 // describeOutcome gives a step no field called outcome, so that a program which
 // reads only that field can't take a step for an ending.
 func describeOutcome(outcome instruction.Outcome) []Field {

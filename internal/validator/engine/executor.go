@@ -36,6 +36,8 @@ type executor struct {
 	busy   bool
 	// starved is set while the next block's contents are missing.
 	starved bool
+	// heldUntil is when to execute a closing block that is being held back, or zero if none is.
+	heldUntil time.Time
 }
 
 // A link is a block of the branch, with its hash worked out once.
@@ -48,6 +50,9 @@ type execution struct {
 	block   *chain.Block
 	batches []*mempool.Batch
 	results chain.Results
+	// longCycleNext says that its closing block may take a while. That is held back until holdEnds, once that is set.
+	longCycleNext bool
+	holdEnds      time.Time
 	// change is the one that the results name, unless the block is final.
 	change *epoch.Change
 }
@@ -95,15 +100,33 @@ func (r *relay) takeFinals(now time.Time, finals []chain.FinalBlock) {
 
 // startNextJob finalizes before it executes, because desks are waiting for that.
 func (r *relay) startNextJob(now time.Time) {
+	r.heldUntil = time.Time{}
 	switch {
 	case r.busy:
 	case len(r.finals) > 0:
 		r.startFinalizing()
 	case !r.starved:
-		if next := slices.IndexFunc(r.branch, r.isExecutable); next >= 0 {
+		if next := slices.IndexFunc(r.branch, r.isExecutable); next >= 0 && !r.holdsBack(now, r.branch[next]) {
 			r.startExecuting(now, r.branch[next])
 		}
 	}
+}
+
+// holdsBack keeps a long cycle of open trades from delaying receipts. A closing block's seal makes its parent final
+// and needs none of its own results, but finalizing would have to wait for the ledger. So the block waits for that
+// instead. If no seal has come after an iteration's timeout, the next height will soon need the results.
+func (r *relay) holdsBack(now time.Time, block link) bool {
+	parent := r.executions[block.Parent]
+	if !parent.longCycleNext || !chain.IsClosing(block.Height) || parent.block.Height <= r.engine.final.Height {
+		return false
+	}
+	if parent.holdEnds.IsZero() {
+		parent.holdEnds = now.Add(r.engine.electorate().Parameters.IterationTimeout.Duration())
+	}
+	if now.Before(parent.holdEnds) {
+		r.heldUntil = parent.holdEnds
+	}
+	return !r.heldUntil.IsZero()
 }
 
 func (r *relay) isExecutable(block link) bool {
@@ -126,7 +149,7 @@ func (r *relay) startExecuting(since time.Time, block link) {
 		if done.results, err = r.replica.Execute(done.block, done.batches); errors.Is(err, replica.ErrUnknownParent) {
 			return nil
 		}
-		done.change = r.replica.ChangeAfter(block.hash)
+		done.change, done.longCycleNext = r.replica.ChangeAfter(block.hash), r.replica.IsLongCycleDue()
 		return err
 	}, func(now time.Time) {
 		if err != nil {

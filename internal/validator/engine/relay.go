@@ -157,7 +157,7 @@ func (r *relay) tick(now time.Time) {
 }
 
 func (r *relay) deadline() time.Time {
-	return timer.FirstDeadline(r.pool.Deadline(), r.catchUp.Deadline(), r.patienceEnds())
+	return timer.FirstDeadline(r.pool.Deadline(), r.catchUp.Deadline(), r.patienceEnds(), r.heldUntil)
 }
 
 // advance does whatever has become possible. It looks at the state rather

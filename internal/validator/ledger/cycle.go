@@ -8,8 +8,8 @@ import (
 )
 
 // A cycle lapses the trades that are overdue, and nets those that have fallen due together with some that
-// are short. It can take some tenths of a second, so it prefers a block without instructions: every block
-// of transfers is followed by one, and no desk's receipt needs its results.
+// are short. It can take some tenths of a second, so it runs only in a block without instructions. Every block
+// of transfers is followed by one, its closing block, whose results the transfers' receipts don't need.
 //
 // Trades that fall due are netted before they are tried one by one. Settling the easy ones first would
 // spend cash and securities that a larger set could have made better use of.
@@ -23,8 +23,6 @@ import (
 const (
 	// minCycleGap keeps cycles to a fraction of a processor, however short the block interval is.
 	minCycleGap = 1000
-	// maxCycleGap has cycles run even if every block has instructions.
-	maxCycleGap = 5000
 	// Sweeps are spaced so that for each millisecond they do at most sweepRate of work, or have nettingRate
 	// trades netted. That is about a twentieth of a processor.
 	sweepRate, nettingRate = 16, 5
@@ -33,8 +31,11 @@ const (
 // In multiples of Limits.Work.
 const (
 	timetableWork = 6
-	// candidateWork bounds a cycle's candidates. Following new trades takes up to one, and the sweep all that is left.
+	// candidateWork bounds a cycle's candidates. Following new trades takes up to one.
 	candidateWork = timetableWork + 2
+	sweepWork     = 4
+	// A block with instructions has less time for retries, since desks are waiting for it.
+	retryWork, hurriedRetryWork = 16, 4
 )
 
 // maxFollowWork bounds the search from one trade, and with it the circles that are found among very many trades.
@@ -43,11 +44,26 @@ const maxFollowWork = 256
 // attendToTrades follows a block's instructions.
 func (x *execution) attendToTrades() {
 	x.passOnRevocations()
-	since := x.block.Time - x.register.lastCycle
-	if x.register.byNumber.Len() > 0 && (since >= maxCycleGap || since >= minCycleGap && len(x.block.Bodies) == 0) {
+	if len(x.block.Bodies) > 0 {
+		x.retry(hurriedRetryWork * x.ledger.Limits.Work)
+		return
+	}
+	if x.register.isCycleDue(x.block.Time) {
 		x.cycle()
 	}
-	x.retry()
+	x.retry(retryWork * x.ledger.Limits.Work)
+}
+
+func (r *register) isCycleDue(now int64) bool {
+	return r.byNumber.Len() > 0 && now-r.lastCycle >= minCycleGap
+}
+
+// IsLongCycleDue reports whether an empty block on the newest one, with the same time, may take a while to execute.
+func (l *Ledger) IsLongCycleDue() bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	tip := l.tip()
+	return tip.register.isCycleDue(tip.time) && tip.register.byNumber.Len() >= l.Limits.Work/16
 }
 
 func (x *execution) cycle() {
@@ -151,7 +167,7 @@ func (x *execution) gatherAll(c *candidates) {
 // sweep goes on round each member's short trades, until it has been all the way since anything last changed.
 func (x *execution) sweep(c *candidates) {
 	r, before, spent := x.register, len(c.trades), 0
-	allowance := max(candidateWork*x.ledger.Limits.Work-before, 1)
+	allowance := max(min(candidateWork*x.ledger.Limits.Work-before, sweepWork*x.ledger.Limits.Work), 1)
 	for member := range r.shares {
 		if s := &r.shares[member]; r.stirred || s.unswept > s.short {
 			s.unswept = s.short

@@ -131,7 +131,8 @@ func TestNothingSettlesAfterItsGiveUpButItsFirstTry(t *testing.T) {
 	brief.Due = 0
 	d.expect("short awaiting securities", sale(instruction.FOP, "short", 0, 1, 101, 0, brief))
 	d.now += 4000
-	d.expect("more settled, short lapsed, dated settled 1 for 0", gift("more", 3, 0, 1))
+	d.expect("more settled, short lapsed", gift("more", 3, 0, 1))
+	d.expect("dated settled 1 for 0")
 }
 
 func TestEachSideHoldsAndCancelsOnlyForItself(t *testing.T) {
@@ -230,9 +231,9 @@ func TestOneMembersBacklogIsBoundedAndDelaysNobodyElse(t *testing.T) {
 		}
 		d.block(append(flood, sale(instruction.FOP, "honest", 1, 2, 1, 0, schedule(d)))...)
 		d.now += 5000
-		first := d.block(gift("2", 3, 0, 100), gift("3", 3, 1, 1))
+		first := append(d.block(gift("2", 3, 0, 100), gift("3", 3, 1, 1)), d.block()...)
 		if !slices.ContainsFunc(first, func(leaf string) bool { return strings.HasPrefix(leaf, "honest") }) || len(first) > 2+timetableWork*d.Limits.Work {
-			t.Errorf("%s: the first block has %v", name, first)
+			t.Errorf("%s: the first two blocks have %v", name, first)
 		}
 		for range 100 {
 			d.block()

@@ -66,8 +66,8 @@ func (r *register) covered(key positionKey, available uint64, work *int) iter.Se
 }
 
 // retry tries the trades whose positions have been credited, and then those that they supply in turn.
-func (x *execution) retry() {
-	for work := 0; x.register.credited.Len() > 0 && work < tryWork*x.ledger.Limits.Work; {
+func (x *execution) retry(allowance int) {
+	for work := 0; x.register.credited.Len() > 0 && work < allowance; {
 		r := x.ownRegister()
 		key, found := seek(r.credited, positionKey{party: party{member: r.retryTurn}})
 		if !found {

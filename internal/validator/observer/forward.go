@@ -46,7 +46,7 @@ func (f *forwarder) Submit(encoded [][]byte, spread func()) error {
 	for _, one := range fresh {
 		done := func(*receipt.Receipt, error) { f.leave(one) }
 		var in instruction.Instruction
-		if in.Parse([]byte(one)) != nil || f.client.Submit(context.Background(), &in, done) != nil {
+		if in.Parse([]byte(one)) != nil || f.client.SubmitForFirst(context.Background(), &in, done) != nil {
 			f.leave(one) // It has passed the admission check, so the observer is stopping.
 		}
 	}

@@ -140,6 +140,9 @@ func (r *Replica) ChangeAfter(block chain.Hash) *epoch.Change {
 	return nil
 }
 
+// IsLongCycleDue reports whether the closing block of the block that was executed last may take a while.
+func (r *Replica) IsLongCycleDue() bool { return r.view.Load().ledger.IsLongCycleDue() }
+
 // reach puts the ledger on a fork that includes e.
 func (r *Replica) reach(e *execution) error {
 	depth := int(e.block.Height - r.applied[0].block.Height)

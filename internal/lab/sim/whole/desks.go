@@ -70,7 +70,9 @@ func (o *order) String() string { return fmt.Sprintf("%v %q of member %d", o.Kin
 func (o *order) isTransfer() bool { return !o.Kind.ByOperators() && o.Amendment == "" }
 
 func newDesks(w *world) desks {
-	return desks{world: w, source: ledgertest.NewSource(w.random.Uint64()), signed: map[string]bool{}}
+	source := ledgertest.NewSource(w.random.Uint64())
+	source.Schedules = w.Schedules
+	return desks{world: w, source: source, signed: map[string]bool{}}
 }
 
 func (d *desks) open() {

@@ -35,6 +35,8 @@ const outageChance = 0.2
 type Options struct {
 	// Changes has operators change the table, the parameters and the version during the faults.
 	Changes bool
+	// Schedules has desks send trades that have dates or wait, on a calendar whose days are a second long.
+	Schedules bool
 	// Trace, if not nil, is told what happens, and with Messages every message.
 	Trace    io.Writer
 	Messages bool

@@ -47,6 +47,11 @@ func TestChangesOfTheTableAmongTheFaultsBreakNoPromise(t *testing.T) {
 	}
 }
 
+func TestTradesThatWaitThroughTheFaultsBreakNoPromise(t *testing.T) {
+	_, err := sim.Each(0, 20, Options{Schedules: true}.Run)
+	must.Succeed(t, err)
+}
+
 func TestTheSameSeedGivesTheSameTrace(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(20) {

@@ -126,6 +126,9 @@ func newWorld(options Options, seed uint64) (*world, error) {
 	holdings := w.found(file)
 	// Each founder starts with 15 positions.
 	w.limits = ledger.Limits{Members: ledgertest.Founders + 1, Assets: pick(w.random, 4, 8), Positions: pick(w.random, 15, 16, 17, 100), Accounts: 6, Unsolicited: 16, KeyVersions: 3, Open: 2, Work: 4096}
+	if options.Schedules { // The allowances are small enough for cycles to count as long, and too large to run out.
+		file.Settlement, w.limits.Open, w.limits.Work = ledgertest.Settlement, 8, 256
+	}
 	w.realVotes, w.operators.world = seed%realVoteSignaturesEvery == realVoteSignaturesEvery-1, w
 	signers, scheme := standin.Enrol(file, w.drawStakes(), seed, w.realVotes)
 	networkKeys := w.makeNetworkKeys(file)

@@ -82,7 +82,7 @@ func (n *Ledger) inTurn(queueOf func(member uint64) []*trade) (merged []*trade) 
 
 func (n *Ledger) attendToTrades(emptyBlock bool) {
 	n.passOnRevocations()
-	if since := n.now - n.lastCycle; len(n.trades) > 0 && (since >= 5000 || since >= 1000 && emptyBlock) {
+	if emptyBlock && len(n.trades) > 0 && n.now-n.lastCycle >= 1000 {
 		n.lastCycle = n.now
 		n.cycle()
 	}
