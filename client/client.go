@@ -278,13 +278,7 @@ func (c *Client) SubmitForFirst(ctx context.Context, in *instruction.Instruction
 		once.Do(func() { done(r, err) })
 		abandon()
 	}
-	ended := func(ending *receipt.Ending, err error) {
-		if err != nil {
-			first(nil, err)
-		} else {
-			first(ending.Receipt, nil)
-		}
-	}
+	ended := func(ending *receipt.Ending, err error) { first(ending.AsReceipt(), err) }
 	err := c.Submit(ctx, in, ended, append(slices.Clip(options), OnStep(func(step receipt.Step) { first(step.Receipt, nil) }))...)
 	if err != nil {
 		abandon()

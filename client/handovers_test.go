@@ -24,7 +24,7 @@ func settleUntil(t *testing.T, c *Client, network *apitest.Chain, number uint32)
 		if err != nil || r.Outcome != instruction.Settled {
 			t.Fatalf("got %+v, %v", r, err)
 		}
-		receipts = append(receipts, r)
+		receipts = append(receipts, r.Receipt)
 	}
 	return receipts
 }

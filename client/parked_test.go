@@ -42,6 +42,12 @@ var holder = ledgertest.Signer(1, 0)
 
 // submitHeld submits a transfer that stays open until it is released.
 func submitHeld(t *testing.T, c *Client, chain *apitest.Chain) *story {
+	s := follow(t, c, chain)
+	s.await(t, "step: on hold")
+	return s
+}
+
+func follow(t *testing.T, c *Client, chain *apitest.Chain) *story {
 	in, s := chain.Transfer("held", 1), new(story)
 	in.Schedule.Hold = true
 	in.Sign(chain.ID, holder)
@@ -52,7 +58,6 @@ func submitHeld(t *testing.T, c *Client, chain *apitest.Chain) *story {
 			s.add("ending: " + r.Outcome.String())
 		}
 	}, OnStep(func(step receipt.Step) { s.add("step: " + step.Outcome.String()) })))
-	s.await(t, "step: on hold")
 	return s
 }
 
@@ -128,3 +133,31 @@ func TestAnEndingThatIsWithheldIsAskedForElsewhere(t *testing.T) {
 	release(chain)
 	s.await(t, "step: on hold", "ending: settled")
 }
+
+func TestAPrunedStepIsAReasonToWait(t *testing.T) {
+	t.Parallel()
+	chain := apitest.Start(t, 2)
+	chain.Run(testInterval)
+	submitHeld(t, warmClient(t, chain, nodesOf(chain)), chain)
+	c := warmClient(t, chain, []Node{startLiar(t, chain, 0, prunedSteps), startLiar(t, chain, 1, prunedSteps)})
+	s := follow(t, c, chain)
+	eventually(t, "it is parked", func() bool {
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		return len(c.parked) > 0
+	})
+	release(chain)
+	s.await(t, "ending: settled")
+}
+
+// prunedSteps answers a retry as a node does that no longer has its step.
+var prunedSteps = lie{response: func(response *v1.SettleResponse) {
+	if final := response.GetFinal(); final != nil {
+		final.Receipts = slices.DeleteFunc(final.Receipts, func(r *v1.SubmissionReceipt) bool {
+			return !instruction.Outcome(r.Inclusion[1]).Ended()
+		})
+	}
+	if acknowledgement := response.GetAcknowledgement(); acknowledgement.GetSubmission() > 0 {
+		acknowledgement.Pruned, acknowledgement.Open = []uint32{0}, []uint32{0}
+	}
+}}

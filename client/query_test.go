@@ -22,7 +22,7 @@ func TestRetriesAndQueries(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		return r
+		return r.AsReceipt()
 	}
 	first, retry, reuse := transfer(5), transfer(5), transfer(6)
 	if first.Outcome != instruction.Settled || retry.BlockHash != first.BlockHash || reuse.Outcome != instruction.RefUsed {

@@ -24,6 +24,14 @@ func (r *Receipt) Ending() *Ending {
 	return &Ending{r}
 }
 
+// AsReceipt is for code that takes steps and endings alike. It returns nil for nil.
+func (e *Ending) AsReceipt() *Receipt {
+	if e == nil {
+		return nil
+	}
+	return e.Receipt
+}
+
 // describeOutcome gives a step no field called outcome, so that a program which
 // reads only that field can't take a step for an ending.
 func describeOutcome(outcome instruction.Outcome) []Field {

@@ -114,7 +114,7 @@ func inPlainWords(fields []receipt.Field, in *instruction.Instruction, base *epo
 func (d *delivery) amendAndWait(ctx context.Context, command *cobra.Command, c *client.Client, amendment *epoch.Amendment, sender instruction.Signer) error {
 	r, err := governance.Submit(ctx, c, amendment, sender)
 	if err == nil {
-		err = d.conclude(command, c, r)
+		err = d.conclude(command, c, r.Receipt)
 	}
 	if err != nil {
 		return err

@@ -66,7 +66,9 @@ func (q *statusQuery) showInstruction(ctx context.Context, c *client.Client, ref
 	}
 	var status client.Status
 	if q.wait {
-		status.Receipt, err = c.Await(ctx, signer, ref)
+		var ending *receipt.Ending
+		ending, err = c.Await(ctx, signer, ref)
+		status.Receipt = ending.AsReceipt()
 	} else {
 		status, err = c.Status(ctx, signer, ref)
 	}

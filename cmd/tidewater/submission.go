@@ -91,7 +91,7 @@ func (d *delivery) follow(ctx context.Context, command *cobra.Command, c *client
 	command.PrintErrf("Waiting for its ending; interrupting does not cancel it.\nheight %d: %v\n", first.Height, first.Outcome)
 	var ending *receipt.Receipt
 	failure := make(chan error, 1)
-	err := c.Submit(ctx, in, func(r *receipt.Ending, err error) { ending = r; failure <- err }, client.OnStep(func(step receipt.Step) {
+	err := c.Submit(ctx, in, func(r *receipt.Ending, err error) { ending = r.AsReceipt(); failure <- err }, client.OnStep(func(step receipt.Step) {
 		if step.Height > first.Height || step.Height == first.Height && step.Order > first.Order {
 			command.PrintErrf("height %d: %v\n", step.Height, step.Outcome)
 		}

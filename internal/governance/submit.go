@@ -47,7 +47,7 @@ func Carry(amendment *epoch.Amendment, sender instruction.Signer, expiry time.Ti
 const tryLife = 10 * time.Minute
 
 // Submit hands in an amendment, as often as it takes to find room. Its receipt says whether it was accepted, not that it is in force.
-func Submit(ctx context.Context, c *client.Client, amendment *epoch.Amendment, sender instruction.Signer) (*receipt.Receipt, error) {
+func Submit(ctx context.Context, c *client.Client, amendment *epoch.Amendment, sender instruction.Signer) (*receipt.Ending, error) {
 	for {
 		in := Carry(amendment, sender, time.Now().Add(tryLife))
 		r, err := c.Transfer(ctx, &in, sender)

@@ -184,7 +184,9 @@ func (d *desk) send(ctx context.Context, order *order) {
 		options = append(options, client.Via(order.via))
 	}
 	row, sent := order.row, d.now()
-	done := func(verified *receipt.Receipt, err error) { d.note(record.Answer{Row: row, Sent: sent}, verified, err) }
+	done := func(ending *receipt.Ending, err error) {
+		d.note(record.Answer{Row: row, Sent: sent}, ending.AsReceipt(), err)
+	}
 	d.sent.Add(1)
 	if err := d.client.Submit(ctx, &in, done, options...); err != nil {
 		done(nil, err)

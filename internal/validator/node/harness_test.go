@@ -106,7 +106,7 @@ func (n *network) transfer(ref string) *receipt.Receipt {
 	defer stop()
 	settled, err := n.client.Transfer(ctx, n.instruction(ref))
 	n.check(err)
-	return settled
+	return settled.Receipt
 }
 
 func (n *network) instruction(ref string) *instruction.Instruction {

@@ -48,7 +48,7 @@ func (n *network) settleAt(desk *client.Client, in *instruction.Instruction, sig
 	if n.check(err); answer.Outcome != instruction.Settled {
 		n.Fatalf("%s: %v", in.Ref, answer.Outcome)
 	}
-	return answer
+	return answer.Receipt
 }
 
 func TestADeskNeedsOnlyItsObserver(t *testing.T) {

@@ -7,6 +7,7 @@ import { MissingHandover } from "./history.js";
 import { type Instruction, type Signer, encodeInstruction, sameTerms, sender, validate } from "./instruction.js";
 import { type Ending, type Receipt, type Step, Verifier } from "./receipt.js";
 import { type Statement, openStatement } from "./statement.js";
+import { type OpenTrade, parseOpenTrade } from "./trades.js";
 import { check, fromBase64, join, toBase64, u32, u64 } from "./wire.js";
 
 /** Post sends a JSON body and gives the answer's. It throws unless the status is 200. */
@@ -183,6 +184,20 @@ export class Client {
     const statement = await this.proven(from.node, signal, () => openStatement(this.verifier, fromBase64(pages[0].proof), list));
     check(statement.member === signer.member && statement.height >= atLeastHeight, "the statement is another member's, or older than was asked for");
     return statement;
+  }
+
+  /** openTrades lists the signer's open trades, oldest first, and those that it is asked to match. It is the one node's word. */
+  async openTrades(at: Archive, signer: Signer, counterparty?: bigint, signal = AbortSignal.timeout(3 * waitMs)): Promise<OpenTrade[]> {
+    const headers = { Authorization: `Bearer ${await this.token(signer, at.validator)}` };
+    const trades: OpenTrade[] = [];
+    let pageToken: string | undefined;
+    do {
+      const request = JSON.stringify({ counterparty: counterparty?.toString(), pageToken });
+      const page = JSON.parse(await this.post(`${at.node}/tidewater.v1.DeskService/ListOpenTrades`, request, signal, headers));
+      trades.push(...(page.trades ?? []).map(parseOpenTrade));
+      pageToken = page.nextPageToken;
+    } while (pageToken);
+    return trades;
   }
 
   private async token(signer: Signer, validator: number): Promise<string> {

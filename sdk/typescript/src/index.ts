@@ -15,4 +15,5 @@ export { type Ending, type Outcome, type Receipt, type Step, type StepName, Veri
 export type { Calendar, Movement, Priority, Progress, Schedule, Sides } from "./schedule.js";
 export type { Parameters, Table, Validator } from "./table.js";
 export { type Position, type Statement, verifyStatement } from "./statement.js";
+export type { OpenTrade } from "./trades.js";
 export { Invalid } from "./wire.js";

@@ -2,13 +2,13 @@ import assert from "node:assert/strict";
 import { ed25519 } from "@noble/curves/ed25519.js";
 import { execFileSync } from "node:child_process";
 import { test } from "node:test";
-import { Client, Invalid, Rejected, Verifier, relayNodes, sign, signerFromFile, signerFromSeed, verifyAuthorisation, verifyStatement } from "../src/index.js";
+import { Client, type Ending, Invalid, type OpenTrade, Rejected, type Step, Verifier, relayNodes, sign, signerFromFile, signerFromSeed, verifyAuthorisation, verifyStatement } from "../src/index.js";
 import { loadVerifier, observerNumber, pinnedPost } from "../src/pinned.js";
 import { Devnet, program, trade } from "./devnet.js";
 import { genesis as otherGenesis } from "./files.js";
 
 test("on a real network", { timeout: 180_000 }, async (t) => {
-  const devnet = await Devnet.start(t, "--validators", "12", "--block-interval", "500ms", "--round-trips", "0s", "--observers", "1", "--parameter", "checkpoint_interval=8");
+  const devnet = await Devnet.start(t, "--validators", "12", "--block-interval", "500ms", "--round-trips", "0s", "--observers", "1", "--day", "3s", "--parameter", "checkpoint_interval=8");
   const client = devnet.client();
   const first = await client.submit(await devnet.sign(trade("T-1", 500n), 1, 2));
 
@@ -22,6 +22,25 @@ test("on a real network", { timeout: 180_000 }, async (t) => {
     const [retry, ...refused] = await Promise.all(terms.map(async (each) => client.submit(await devnet.sign(each, 1, 2))));
     assert.deepEqual(retry.instruction, first.instruction);
     assert.deepEqual(refused.map((receipt) => receipt.outcome), ["ref already used", "short of securities"]);
+  });
+
+  await t.test("a T+1 trade is held, released, and settles on its date", async () => {
+    const { calendar } = devnet.genesis();
+    const tradeDate = calendar.dateAt(BigInt(Date.now()));
+    const schedule = { tradeDate, due: calendar.start(calendar.addBusinessDays(tradeDate, 1)), wait: true, hold: true };
+    const dated = await devnet.sign({ ...trade("D-1", 5n), schedule }, 1, 2);
+    let ending!: Promise<Ending>;
+    const step = await new Promise<Step>((resolve) => (ending = client.submit(dated, t.signal, resolve)));
+    assert.deepEqual([step.step, step.progress?.heldBy, step.file.status, step.file.outcome], ["on hold", "from", "open", undefined]);
+    execFileSync(program, ["verify", "--genesis", `${devnet.directory}/genesis.json`, "-"], { input: JSON.stringify(step.file) });
+    const [validator] = devnet.genesis().relays;
+    const buyer = signerFromFile(devnet.read("members/2.key"));
+    let open: OpenTrade[] = [];
+    while (open.length === 0) open = await client.openTrades({ node: devnet.nodes()[validator], validator }, buyer); // This relay may be a block behind.
+    assert.deepEqual(open.map((each) => [each.instruction.terms.ref, each.step, each.heldBy]), [["D-1", "on hold", "from"]]);
+    assert.equal((await client.submit(await devnet.sign({ kind: "RELEASE", ref: "D-2", by: 1n, target: "D-1" }, 1))).outcome, "settled");
+    const { outcome, block, progress } = await ending;
+    assert.deepEqual([outcome, block.timeMs >= schedule.due, progress?.moved.quantity], ["settled", true, 5n]);
   });
 
   await t.test("a listing's closing blocks verify too", async () => {

@@ -1,0 +1,35 @@
+package api_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/internal/must"
+	"github.com/tidewater-clearing/tidewater/internal/validator/ledger/ledgertest"
+	v1 "github.com/tidewater-clearing/tidewater/proto/tidewater/v1"
+)
+
+func TestAStepIsNeverGivenAsAnOutcomeAndEndsNoWait(t *testing.T) {
+	d := newDesk(t)
+	d.Run(10 * time.Millisecond)
+	held := d.Transfer("held", 1)
+	held.Schedule.Hold = true
+	held.Sign(d.ID, ledgertest.Signer(1, 0))
+	request := &v1.SubmitRequest{Instructions: [][]byte{held.Encode()}, WaitMs: 60_000, StepsAfterHeight: new(uint64(0))}
+	step := must.Get(d.Submit(d.ctx, request)).Statuses[0]
+	if step.Stage != v1.Stage_STAGE_OPEN || step.Outcome != "" || step.Receipt != nil || step.Step != "on hold" || d.verify(step.StepReceipt).Outcome != instruction.OnHold {
+		t.Fatalf("its first step is %v", step)
+	}
+	const wait = 100 * time.Millisecond
+	if start := time.Now(); d.submit(uint32(wait.Milliseconds()), held)[0].Step != step.Step || time.Since(start) < wait {
+		t.Error("a retry did not wait for the ending, or lost the step")
+	}
+	release := &instruction.Instruction{Kind: instruction.Release, Ref: "release", By: 1, Target: "held", Expiry: 1 << 50}
+	release.Sign(d.ID, ledgertest.Signer(1, 0))
+	d.submit(0, release)
+	awaiting := &v1.GetStatusRequest{Refs: []string{"held"}, WaitMs: 60_000, StepsAfterHeight: &step.Height}
+	if ending := must.Get(d.GetStatus(d.as(1), awaiting)).Statuses[0]; ending.Stage != v1.Stage_STAGE_FINAL || ending.Outcome != "settled" || ending.StepReceipt != nil {
+		t.Errorf("its ending is %v", ending)
+	}
+}

@@ -1,0 +1,29 @@
+// The listing of open trades: docs/api.md.
+
+import { type Body, decodeBody } from "./instruction.js";
+import type { StepName } from "./receipt.js";
+import type { Movement, Sides } from "./schedule.js";
+import { fromBase64 } from "./wire.js";
+
+/** An OpenTrade is an instruction that has had a step and no ending. Of a matched trade, it is the member's own side. */
+export interface OpenTrade {
+  instruction: Body;
+  /** Why it is open. */
+  step: StepName;
+  settled: Movement;
+  heldBy: Sides;
+  cancellationRequestedBy: Sides;
+  /** It lapses after this time. A match may put that off. */
+  lapseMs: bigint;
+}
+
+const sidesOf = (name?: string): Sides => (({ SIDES_FROM: "from", SIDES_TO: "to", SIDES_BOTH: "both" }) as Record<string, Sides>)[name ?? ""] ?? "neither";
+
+export const parseOpenTrade = (listed: Record<string, any>): OpenTrade => ({
+  instruction: decodeBody(fromBase64(listed.body)),
+  step: listed.step,
+  settled: { quantity: BigInt(listed.settledQuantity ?? 0), amount: BigInt(listed.settledAmount ?? 0) },
+  heldBy: sidesOf(listed.heldBy),
+  cancellationRequestedBy: sidesOf(listed.cancellationRequestedBy),
+  lapseMs: BigInt(listed.lapseMs),
+});
