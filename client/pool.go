@@ -59,6 +59,7 @@ type nodePool struct {
 	lastReplaced time.Time
 	// final is the highest height that any node has proved, and finalEpoch the newest that voted on it.
 	final      uint64
+	newest     *receipt.Block // the last that set final
 	finalEpoch uint32
 }
 
@@ -172,7 +173,7 @@ func (c *Client) advance(block *receipt.Block, now time.Time) {
 			l.behindSince = now
 		}
 	}
-	c.final, c.finalEpoch = block.Height, block.Electorate.Epoch()
+	c.final, c.finalEpoch, c.newest = block.Height, block.Electorate.Epoch(), block
 	c.noteBlock(block, now)
 }
 

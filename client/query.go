@@ -79,6 +79,22 @@ func firstAnswer[Answer any](ctx context.Context, c *Client, timeout time.Durati
 	return last.answer, last.err
 }
 
+// Final returns the newest block that the client has verified, once a node is serving.
+func (c *Client) Final(ctx context.Context) (*receipt.Block, error) {
+	for {
+		err := c.Ready(ctx)
+		c.mutex.Lock()
+		newest := c.newest
+		c.mutex.Unlock()
+		if err != nil || newest != nil {
+			return newest, err
+		}
+		if err := pause(ctx, nil); err != nil {
+			return nil, err
+		}
+	}
+}
+
 // knownFinal returns the height of the newest block that the client has seen
 // final. A new client has seen none, and yet its user may hold a receipt from a
 // moment ago: so it asks its nodes.

@@ -54,7 +54,8 @@ In three runs of 64 validators on one 32-core machine, at 3,000 transfers a seco
 | For users | |
 |---|---|
 | [observers](observers.md) | Following final blocks over the API, and what that can cost a relay |
-| [desk-commands](desk-commands.md) | Files, ISO 20022, and who owns a bond |
+| [desk-commands](desk-commands.md) | Files, and who owns a bond |
+| [iso20022](iso20022.md) | Which fields to honour, accept or refuse; BICs; and a gateway that can be killed at any point |
 | [api-limits](api-limits.md) | One bound on the memory of all calls, and pages of one height |
 | [authorisations](authorisations.md) | Proving who signed, after the keys have been replaced |
 | [handovers](handovers.md) | Receipts that outlive the table that signed them |

@@ -110,3 +110,4 @@ What tests and reviews have found, and the test that keeps each one away.
 - **An honest proposer could fill a block with replays, and be refused for it.** When another relay's copy of some instructions was ordered, the batch that had them first kept its rank. `TestTenMembersThatFloodDelayOnlyThemselves` met it once cuts moved.
 - **A returning relay could wait for ever for a batch that it held,** and so keep a stalled chain stalled. The batch had been dropped for a key that its ledger didn't know yet, and when it came again unasked, nothing woke the executor. Seed 133 of the whole simulator showed it.
 - **A leaf crashed when it was promoted,** since it timed its first block with a histogram that only relays had. `TestBenchChangesTheTable`.
+- **A power cut could make the ISO 20022 gateway read a message twice,** since it claimed one by moving it between two directories. The test that stops it at every write found that before it was released: see [iso20022](iso20022.md).

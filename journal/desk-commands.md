@@ -16,10 +16,6 @@ block from the statement's first to the newest.
 **Reading one's own writes.** Each command is a new client, which had seen no final block and so accepted positions from a node
 however far behind. It now first asks its nodes for their newest proof of finality, which a liar can't inflate.
 
-**ISO 20022** is read by flattening a message and taking fields out, so whatever is left over is an error without anyone having
-listed it. The ledger doesn't know a bond's minor unit; guessing would make a free delivery wrong by a hundred times, so a face
-amount needs `--face-decimals`.
-
 **The runbook** was tried on four `tidewater node` processes with separately made keys, each on its own loopback address. They
 voted again 5 s after a restart, 3 s after losing the disk, 5 s after a restore without the signing record, and 5 s after moving to
 an address that no peer knew. With a disk lost during a stall the validator waited and said why; the chain resumed 3 s after its override.

@@ -22,7 +22,7 @@ func newISO20022Command() *cobra.Command {
 		Short: "Connect a back office through ISO 20022 messages",
 		Long:  "Connect a back office through ISO 20022 messages. docs/iso20022.md lists the messages and their fields.",
 	}
-	command.AddCommand(newCheckMessagesCommand())
+	command.AddCommand(newGatewayCommand(), newCheckMessagesCommand())
 	return command
 }
 

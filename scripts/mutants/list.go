@@ -2,18 +2,21 @@ package main
 
 // Packages.
 const (
-	access      = "internal/protocol/access"
-	api         = "internal/validator/api"
-	audit       = "internal/lab/audit"
-	bls         = "internal/protocol/bls"
-	catchup     = "internal/validator/catchup"
-	chain       = "internal/protocol/chain"
-	client      = "client"
-	consensus   = "internal/validator/consensus"
-	disk        = "internal/validator/store/disk"
-	engine      = "internal/validator/engine"
-	epoch       = "internal/protocol/epoch"
+	access    = "internal/protocol/access"
+	api       = "internal/validator/api"
+	audit     = "internal/lab/audit"
+	bls       = "internal/protocol/bls"
+	catchup   = "internal/validator/catchup"
+	chain     = "internal/protocol/chain"
+	client    = "client"
+	consensus = "internal/validator/consensus"
+	disk      = "internal/validator/store/disk"
+	engine    = "internal/validator/engine"
+	epoch     = "internal/protocol/epoch"
+
+	gateway     = "internal/desk/gateway"
 	instruction = "instruction"
+	iso20022    = "internal/desk/iso20022"
 	ledger      = "internal/validator/ledger"
 	mempool     = "internal/validator/mempool"
 	node        = "internal/validator/node"
@@ -69,6 +72,26 @@ var mutants = []mutant{
 		`serial <= last`, `serial < last`, []string{epoch}},
 	{"a verdict outlives the handover that overturns it", receipt + "/verifier.go",
 		`proofName{sha256.Sum256(finality), v.Epoch()}`, `proofName{sha256.Sum256(finality), 0}`, []string{receipt}},
+
+	// ISO 20022.
+	{"the gateway delivers the replies of a turn that it did not commit", gateway + "/folders.go",
+		`f.list(stagedFolder, "", written)`, `f.list(stagedFolder, "", written+turnSize)`, []string{gateway}},
+	{"the gateway does not sync a reply before it commits it", gateway + "/folders.go",
+		`errors.Join(err, created.Sync(), created.Close())`, `errors.Join(err, created.Close())`, []string{gateway}},
+	{"the gateway acts on a commit that is not synced", gateway + "/journal.go",
+		`err = j.file.Sync()`, `j.file.StartSync()`, []string{gateway}},
+	{"the gateway sends an instruction before it has saved it", gateway + "/gateway.go",
+		`err = g.commit()`, `g.send(ctx); err = g.commit()`, []string{gateway}},
+	{"a request overtakes the instruction that it is about", gateway + "/sending.go",
+		`busy[trade] = true`, `busy[trade] = false`, []string{gateway}},
+	{"the gateway believes a rejection before it has read the history", gateway + "/sending.go",
+		`g.final.Height + leadOfNodes`, `g.final.Height`, []string{gateway}},
+	{"a repeated TxId is a new instruction", gateway + "/messages.go",
+		`earlier != nil && !earlier.Rejected`, `earlier != nil && earlier.Ended == 0`, []string{gateway}},
+	{"an instruction for another depository settles here", iso20022 + "/parties.go",
+		`bic != "" && !r.isDepository(bic)`, `bic != "" && false`, []string{iso20022}},
+	{"two members may have one BIC", ledger + "/members.go",
+		`if bic == "" || index < 0 {`, `if bic != "" || index < 0 {`, []string{client}},
 
 	// Signing rules.
 	{"two blocks of one iteration may be ratified", chain + "/evidence.go",

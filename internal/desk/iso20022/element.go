@@ -11,8 +11,8 @@ import (
 )
 
 const (
-	// MaxSize bounds a message, header included. An instruction has about 3 KB, and a signed header 5 KB.
-	MaxSize = 256 << 10
+	// MaxSize bounds a message, header included. An instruction has about 3 KB, and T2S allows 32 KB.
+	MaxSize = 64 << 10
 	// maxDepth and maxElements bound the tree that a message can make us build.
 	maxDepth, maxElements = 32, 8192
 )

@@ -61,6 +61,8 @@ const (
 	headerVersion   = "head.001.001.04"
 	// noReference is ISO's word for a reference that is mandatory and unknown.
 	noReference = "NONREF"
+	// maxRequests bounds the instructions and replies that one message can cause.
+	maxRequests = 32
 )
 
 // definitionPattern ends a Document's namespace. Networks put prefixes of their own before it.
@@ -105,6 +107,9 @@ func Parse(data []byte) (*Message, Faults) {
 	if mark := m.header.textAt("CpyDplct"); mark == "COPY" || mark == "CODU" {
 		return m, fault("OTHR", "The header marks this as a copy (CpyDplct %s), and a copy is not acted on.", mark)
 	}
+	if len(body.all("ReqDtls")) > maxRequests {
+		return m, fault("OTHR", "A message may hold at most %d requests, so none of these has been acted on.", maxRequests)
+	}
 	return m, body.findAmbiguity()
 }
 
@@ -134,8 +139,11 @@ func (e *element) findAmbiguity() Faults {
 	return nil
 }
 
-// ID is the header's name for the message, if it has one.
-func (m *Message) ID() string { return m.header.textAt("BizMsgIdr") }
+// ID is the header's name for the message, if it has a valid one.
+func (m *Message) ID() string {
+	id := m.header.textAt("BizMsgIdr")
+	return pick(isText(id, 35), id, "")
+}
 
 // A Fault is a reason to reject a message: one of ISO's codes, and a sentence.
 type Fault struct {
@@ -182,7 +190,7 @@ func (d *Desk) Encode(r Reply, id string, now time.Time) []byte {
 // related repeats the header of the message that is answered.
 func (d *Desk) related(cause *Message) *element {
 	created, err := time.Parse(time.RFC3339, cause.header.textAt("CreDt"))
-	if err != nil || created.UTC().Year() < 1 || cause.Kind == "" || !isText(cause.ID(), 35) {
+	if err != nil || created.UTC().Year() < 1 || cause.Kind == "" || cause.ID() == "" {
 		return nil
 	}
 	return group("Rltd", group("Fr", d.Owner.inHeader()), group("To", d.depositoryInHeader()),

@@ -155,6 +155,7 @@ var refused = [][4]string{
 	{"UTF-8", "UTF-16", "OTHR", "only UTF-8"},
 	{"</RequestPayload>", "", "OTHR", "as XML"},
 	{"<RequestPayload>", `<!DOCTYPE a [<!ENTITY b SYSTEM "file:///etc/passwd">]>$0`, "OTHR", "DOCTYPE"},
+	{"</TxId>", "$0" + strings.Repeat("<ReqDtls/>", maxRequests+1), "OTHR", "at most 32 requests"},
 	{"SALE-1", "&b;", "OTHR", "as XML"},
 	{"SALE-1", strings.Repeat("<a>", 1000), "OTHR", "too deeply"},
 	{"SALE-1", strings.Repeat("<a/>", 10_000), "OTHR", "too many"},

@@ -11,7 +11,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tidewater-clearing/tidewater/client"
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/desk/iso20022/messagetest"
 	"github.com/tidewater-clearing/tidewater/internal/must"
@@ -58,7 +57,7 @@ func TestTheDocumentedRepliesAreThoseThatAreWritten(t *testing.T) {
 	m, in, _ := read(seller, messagetest.Example(t, sale))
 	unmatched, settled := receiptOf(in, instruction.Unmatched, instruction.Progress{}), receiptOf(in, instruction.Settled, instruction.Progress{})
 	period := &Period{From: settlementDay.Add(-9 * time.Hour).UnixMilli(), To: settlementDay.Add(15 * time.Hour).UnixMilli(), Height: 58240,
-		Closing: []client.Position{{Account: "1", Asset: bond, Quantity: 9500}, {Account: "1", Asset: "USD", Quantity: 50125}}, Postings: seller.Postings(settled, m)}
+		Closing: []receipt.Position{{Account: "1", Asset: bond, Quantity: 9500}, {Account: "1", Asset: "USD", Quantity: 50125}}, Postings: seller.Postings(settled, m)}
 	mistake, _, faults := read(seller, messagetest.Example(t, sale, "M002ZZ22XXX", "STRGZZ22XXX"))
 	var all [][]byte
 	for name, got := range map[string][]byte{
@@ -177,7 +176,7 @@ func TestEveryOutcomeHasAReplyThatFitsTheSchemas(t *testing.T) {
 }
 
 func TestALongStatementHasPagesWhoseBalancesJoin(t *testing.T) {
-	period := &Period{Closing: []client.Position{{Account: "1", Asset: bond, Quantity: 7}}}
+	period := &Period{Closing: []receipt.Position{{Account: "1", Asset: bond, Quantity: 7}}}
 	for i := range pageSize + 1 {
 		in := termsOfSale()
 		in.Ref, in.Quantity = fmt.Sprint(i), 1

@@ -7,7 +7,6 @@ import (
 	"strconv"
 	"time"
 
-	"github.com/tidewater-clearing/tidewater/client"
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/desk/statement"
 	"github.com/tidewater-clearing/tidewater/receipt"
@@ -52,7 +51,7 @@ type Period struct {
 	From, To int64
 	Height   uint64
 	// Closing are the owner's positions after that block, and Postings all that led there since From.
-	Closing  []client.Position
+	Closing  []receipt.Position
 	Postings []Posting
 }
 

@@ -1,0 +1,232 @@
+package gateway
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+	"syscall"
+
+	"github.com/tidewater-clearing/tidewater/internal/desk/iso20022"
+	"github.com/tidewater-clearing/tidewater/internal/validator/store/disk"
+)
+
+// A message is claimed by giving it a number, and once it has been acted on goes to read. A reply goes
+// from staged to the outbox, or if it is a receipt, to receipts. Each step is a rename. A power cut can
+// leave a file that was moving between two directories in both, so a message gets its number, which
+// tells that it is the same one, before it leaves the inbox.
+const (
+	inboxFolder    = "inbox"
+	outboxFolder   = "outbox"
+	readFolder     = "read"
+	receiptsFolder = "receipts"
+	stateFolder    = "state"
+	stagedFolder   = "state/staged"
+
+	claimedPrefix = ".claimed-"
+	messageSuffix = ".xml"
+	receiptSuffix = ".json"
+)
+
+type folders struct {
+	fs   disk.FS
+	root string
+}
+
+type file struct {
+	name string
+	data []byte
+}
+
+func namesOf(files []file) (names []string) {
+	for _, f := range files {
+		names = append(names, f.name)
+	}
+	return names
+}
+
+var unusualCharacters = regexp.MustCompile(`[^A-Za-z0-9_.-]`)
+
+// numbered makes a name that sorts by its number, and is harmless whatever the back office called a file.
+func numbered(number uint64, labels ...string) string {
+	const longest = 100
+	name := strings.TrimSuffix(fmt.Sprintf("%012d.%s", number, strings.Join(labels, ".")), ".")
+	name = unusualCharacters.ReplaceAllString(name, "_")
+	return name[:min(len(name), longest)]
+}
+
+// splitName is the inverse of numbered. The number is 0 for a name that it did not make.
+func splitName(name string) (number uint64, label string) {
+	digits, label, _ := strings.Cut(strings.TrimSuffix(name, filepath.Ext(name)), ".")
+	number, _ = strconv.ParseUint(digits, 10, 64)
+	return number, label
+}
+
+func (f folders) path(parts ...string) string { return filepath.Join(f.root, filepath.Join(parts...)) }
+
+func (f folders) prepare() (io.Closer, error) {
+	for _, folder := range []string{inboxFolder, outboxFolder, readFolder, receiptsFolder, stagedFolder} {
+		if err := f.fs.MakeDirectory(f.path(folder)); err != nil {
+			return nil, err
+		}
+	}
+	return f.fs.Lock(f.path(stateFolder, "lock"))
+}
+
+// recover finishes the last commit and the last claim, and drops the replies of a turn that had no commit.
+func (f folders) recover(written, read uint64) error {
+	committed, abandoned, err := f.list(stagedFolder, "", written)
+	for _, name := range abandoned {
+		err = errors.Join(err, f.fs.Remove(f.path(stagedFolder, name)))
+	}
+	done, unread, listErr := f.list(inboxFolder, claimedPrefix, read)
+	if err := errors.Join(err, listErr); err != nil {
+		return err
+	}
+	if err := errors.Join(f.deliver(committed), f.retire(done), f.sync(inboxFolder)); err != nil || len(unread) == 0 {
+		return err
+	}
+	return f.claim(read) // The crash may have parted messages that arrived together.
+}
+
+// list returns the names that follow a prefix in a folder, in order: those with numbers up to the last, and the rest.
+func (f folders) list(folder, prefix string, last uint64) (upTo, rest []string, _ error) {
+	names, err := f.fs.List(f.path(folder))
+	for _, name := range names {
+		name, prefixed := strings.CutPrefix(name, prefix)
+		switch number, _ := splitName(name); {
+		case !prefixed:
+		case number <= last:
+			upTo = append(upTo, name)
+		default:
+			rest = append(rest, name)
+		}
+	}
+	return upTo, rest, err
+}
+
+func (f folders) sync(names ...string) error {
+	for _, folder := range names {
+		if err := f.fs.SyncDirectory(f.path(folder)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// claim numbers the next messages, up to a turn's worth. Taking a file before reading
+// it means that the back office can use its name again at any moment.
+func (f folders) claim(read uint64) error {
+	_, unread, claimedErr := f.list(inboxFolder, claimedPrefix, read)
+	names, err := f.fs.List(f.path(inboxFolder))
+	names = slices.DeleteFunc(names, func(name string) bool {
+		return !strings.EqualFold(filepath.Ext(name), messageSuffix) || strings.HasPrefix(name, ".")
+	})
+	names = names[:min(len(names), max(0, turnSize-len(unread)))]
+	if err := errors.Join(claimedErr, err); err != nil || len(names) == 0 {
+		return err
+	}
+	last := read
+	if len(unread) > 0 {
+		last, _ = splitName(unread[len(unread)-1])
+	}
+	for i, name := range names {
+		claimed := numbered(last+1+uint64(i), strings.TrimSuffix(name, filepath.Ext(name))) + messageSuffix
+		if err := f.fs.Rename(f.path(inboxFolder, name), f.path(inboxFolder, claimedPrefix+claimed)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+	}
+	return f.sync(inboxFolder)
+}
+
+// readClaimed reads just enough of a huge file for it to be refused.
+func (f folders) readClaimed(name string) ([]byte, error) {
+	opened, err := f.fs.Open(f.path(inboxFolder, claimedPrefix+name))
+	if err != nil {
+		return nil, err
+	}
+	defer opened.Close()
+	return io.ReadAll(io.NewSectionReader(opened, 0, iso20022.MaxSize+1))
+}
+
+func (f folders) stage(files []file) error {
+	for _, staged := range files {
+		created, err := f.fs.Create(f.path(stagedFolder, staged.name))
+		if err != nil {
+			return err
+		}
+		_, err = created.Write(staged.data)
+		if err := errors.Join(err, created.Sync(), created.Close()); err != nil {
+			return err
+		}
+	}
+	if len(files) == 0 {
+		return nil
+	}
+	return f.sync(stagedFolder)
+}
+
+func (f folders) deliver(names []string) error {
+	isReceipt := func(name string) bool { return strings.HasSuffix(name, receiptSuffix) }
+	receipts := slices.DeleteFunc(slices.Clone(names), func(name string) bool { return !isReceipt(name) })
+	if err := f.move(receipts, "", stagedFolder, receiptsFolder); err != nil {
+		return err
+	}
+	return f.move(slices.DeleteFunc(names, isReceipt), "", stagedFolder, outboxFolder)
+}
+
+func (f folders) retire(names []string) error {
+	return f.move(names, claimedPrefix, inboxFolder, readFolder)
+}
+
+func (f folders) move(names []string, prefix, from, to string) error {
+	for _, name := range names {
+		if err := f.fs.Rename(f.path(from, prefix+name), f.path(to, name)); err != nil {
+			return err
+		}
+	}
+	if len(names) == 0 {
+		return nil
+	}
+	return f.sync(to, from)
+}
+
+// sharedDisk is the real disk, for files that another user writes or reads.
+type sharedDisk struct{ disk.OS }
+
+// Create leaves it to the directories' permissions to say who may read a file.
+func (d sharedDisk) Create(path string) (disk.File, error) {
+	created, err := d.OS.Create(path)
+	if err != nil {
+		return nil, err
+	}
+	return created, os.Chmod(path, 0o644)
+}
+
+// Open opens a message only for reading. It follows no link, which might lead to the
+// member's key, and waits on no pipe.
+func (d sharedDisk) Open(path string) (disk.File, error) {
+	if !strings.HasSuffix(path, messageSuffix) {
+		return d.OS.Open(path)
+	}
+	opened, err := os.OpenFile(path, os.O_RDONLY|syscall.O_NOFOLLOW|syscall.O_NONBLOCK, 0)
+	if err != nil {
+		return nil, err
+	}
+	return messageFile{opened}, nil
+}
+
+type messageFile struct{ *os.File }
+
+func (messageFile) StartSync() {}
+
+func (m messageFile) Size() int64 {
+	size, _ := m.Seek(0, io.SeekEnd)
+	return size
+}

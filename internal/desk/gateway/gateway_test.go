@@ -1,0 +1,198 @@
+package gateway
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/tidewater-clearing/tidewater/client"
+	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/internal/desk/iso20022/messagetest"
+	"github.com/tidewater-clearing/tidewater/internal/must"
+	"github.com/tidewater-clearing/tidewater/internal/validator/ledger/ledgertest"
+	"github.com/tidewater-clearing/tidewater/internal/validator/store/disk"
+)
+
+func inMemory(t *testing.T) *office { return newOffice(t, disk.NewMemory(), "gateway") }
+
+func TestATxIdIsRefusedForThreeMonthsAfterItsEnding(t *testing.T) {
+	o := inMemory(t)
+	o.offer(o.purchase("P", 500))
+	o.send("a", o.sale("S"))
+	o.send("b", o.sale("S"))
+	o.settle()
+	for i, days := range []time.Duration{91, 2} {
+		o.now = o.now.Add(days * 24 * time.Hour)
+		o.settle()
+		o.restart()
+		o.send(fmt.Sprint("after", int(days)), o.sale("S", "2026-12-31", "2027-06-01"))
+		o.settle()
+		if sent := len(o.terms["S"]); sent != 1+i {
+			t.Errorf("%d more days on, the ledger has been sent %d instructions", days, sent)
+		}
+	}
+	if got := o.summary(); !strings.Contains(got, "sese.024.b REFE") || !strings.Contains(got, "after91 REFE") {
+		t.Error(got)
+	}
+}
+
+func TestRequestsKeepTheirOrderAndAreNotRepeated(t *testing.T) {
+	o := inMemory(t)
+	withID := func(id string) []string {
+		return []string{"<Document", "<AppHdr><BizMsgIdr>" + id + "</BizMsgIdr></AppHdr>$0"}
+	}
+	release := o.request(hold, "S", append(withID("R"), "true<", "false<")...)
+	o.send("a", o.sale("S", "<Ind>false", "<Ind>true"))
+	o.send("b", release)
+	o.send("c", o.request(hold, "S", withID("H")...))
+	o.send("d", release)
+	o.send("e", o.request(hold, "UNKNOWN"))
+	o.settle()
+	o.offer(o.purchase("P", 500))
+	o.send("f", o.sale("FIXED", "</SttlmParams>", "<ModCxlAllwd><Ind>false</Ind></ModCxlAllwd>$0", "500.00", "1"))
+	o.send("g", o.request(cancel, "FIXED"))
+	o.settle()
+	o.expect(`
+		sese.031.d REFE
+		sese.031.e NRGN
+		sese.024.a CMIS PREA
+		sese.024.a CMIS
+		sese.031.b Cmpltd
+		sese.024.a CMIS PREA
+		sese.031.c Cmpltd
+		sese.024.a Mtchd PREA
+		sese.027.g OTHR
+		sese.024.f CMIS`)
+}
+
+func TestACancellationThatComesTooLateSaysSo(t *testing.T) {
+	o := inMemory(t)
+	o.offer(o.purchase("P", 1100))
+	o.send("a", o.sale("S", "500.00", "1100"))
+	o.send("b", o.request(cancel, "S"))
+	o.settle()
+	o.offer(o.gift("G", 100))
+	o.settle()
+	o.expect(`
+		sese.028
+		sese.024.a Mtchd LACK
+		sese.027.b CONF
+		sese.024.a CONF Mtchd
+		sese.025 100
+		sese.025.a 1100
+		sese.027.b Dnd DSET`)
+}
+
+func TestMessagesWaitInTheInboxWhileTheNetworkIsDown(t *testing.T) {
+	o := inMemory(t)
+	o.down = true
+	o.send("a", o.sale("S"))
+	for range 3 {
+		o.turn()
+	}
+	if waiting := must.Get(o.fs.List("gateway/inbox")); len(waiting) != 1 || waiting[0] != "a.xml" {
+		t.Fatalf("the inbox holds %v", waiting)
+	}
+	o.down = false
+	o.settle()
+	o.expect(`sese.024.a CMIS`)
+}
+
+func TestWhatIsTurnedAwayIsRejectedAndNeverStampedAfresh(t *testing.T) {
+	o := inMemory(t)
+	for name, failure := range []error{client.ErrTooOld, &client.RejectedError{Field: "to_account"}, nil} {
+		o.turnAway = failure
+		o.send(fmt.Sprint(name), o.sale("S"))
+		o.settle()
+	}
+	o.expect(`
+		sese.024.0 LATE
+		sese.024.1 SAFE
+		sese.024.2 CMIS`)
+}
+
+func TestAnInstructionThatGotInBeforeALongCrashIsNotCalledLate(t *testing.T) {
+	o := inMemory(t)
+	o.send("a", o.sale("S"))
+	o.turn()
+	o.turn()
+	o.restart()
+	o.turnAway = client.ErrTooOld // The nodes are a block ahead of the gateway, and that block has the first try.
+	for range 5 {
+		o.turn()
+	}
+	o.settle()
+	o.expect(`sese.024.a CMIS`)
+}
+
+func TestAFirstReceiptThatTheHistoryLeavesOutIsStillReported(t *testing.T) {
+	o := inMemory(t)
+	o.forgetful = true
+	o.send("a", o.sale("S"))
+	o.settle()
+	o.expect(`sese.024.a CMIS`)
+}
+
+func TestANewcomerIsFoundByItsBICOnceItIsAdmitted(t *testing.T) {
+	o := inMemory(t)
+	o.send("a", o.sale("S", "M002", "NEWC"))
+	o.settle()
+	o.offer(instruction.Instruction{Kind: instruction.Admit, Ref: "A", By: 0, Subject: 9, Key: ledgertest.Key(9, 0), BIC: "NEWCZZ22XXX"}, 3)
+	o.step()
+	o.offer(instruction.Instruction{Kind: instruction.Open, Ref: "O", To: instruction.Account{Member: 9, ID: "1"}})
+	o.send("b", o.sale("S", "M002", "NEWC"))
+	o.settle()
+	o.expect(`
+		sese.024.a ICAG
+		sese.024.b CMIS`)
+}
+
+func TestABurstIsTakenInBoundedTurnsAndTheJournalStaysSmall(t *testing.T) {
+	o := inMemory(t)
+	const count = turnSize + 10
+	for i := range count {
+		o.send(fmt.Sprintf("%03d", i), o.sale(fmt.Sprint(i), "500.00", "1", "APMT", "FREE", "</SctiesTxTp>", "$0<SttlmTxCond><Cd>DLWM</Cd></SttlmTxCond>"))
+	}
+	o.settle()
+	o.send("query", messagetest.Example(t, "query.semt.021.xml"))
+	o.settle()
+	o.restart()
+	if got := o.summary(); strings.Count(got, "sese.025") != count || !strings.HasSuffix(got, fmt.Sprint("semt.002.query ", 1000-count)) {
+		t.Error(got)
+	}
+	if size := o.gateway.journal.file.Size(); size > 500*count {
+		t.Errorf("the journal has %d bytes", size)
+	}
+}
+
+func TestHostileFilesAreRejectedAndHarmNothing(t *testing.T) {
+	o := newOffice(t, sharedDisk{}, t.TempDir())
+	inbox, secret := o.root+"/inbox/", o.root+"/secret"
+	o.send("a huge", nil)
+	o.send("b laughs", []byte(`<!DOCTYPE a [<!ENTITY b "lol"><!ENTITY c "&b;&b;&b;">]><Document>&c;</Document>`))
+	o.send("c\n..\\"+strings.Repeat("é", 100), nil)
+	must.Do(errors.Join(os.Truncate(inbox+"a huge.xml", 64<<30), os.WriteFile(secret, o.sale("SECRET"), 0o600),
+		os.Symlink(secret, inbox+"d link.xml"), syscall.Mkfifo(inbox+"e pipe.xml", 0o600), os.Mkdir(inbox+"folder.xml", 0o700)))
+	o.send("f", o.sale("S"))
+	o.settle()
+	if got := o.summary(); strings.Count(got, " OTHR\n") != 5 || !strings.HasSuffix(got, "sese.024.f CMIS") {
+		t.Error(got)
+	}
+}
+
+func TestADirectoryServesOneGatewayOfOneMember(t *testing.T) {
+	o := inMemory(t)
+	options := o.gateway.Options
+	if _, err := open(options, o.fs); !errors.Is(err, disk.ErrLocked) {
+		t.Errorf("a second gateway: %v", err)
+	}
+	must.Do(o.gateway.Close())
+	options.Signer = ledgertest.Signer(2, 0)
+	if _, err := open(options, o.fs); err == nil || !strings.Contains(err.Error(), "not of member 2") {
+		t.Errorf("another member's: %v", err)
+	}
+}

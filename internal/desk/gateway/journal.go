@@ -1,0 +1,132 @@
+package gateway
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io/fs"
+	"slices"
+
+	"github.com/tidewater-clearing/tidewater/internal/validator/store/disk"
+)
+
+// The journal has one line for each commit: a checksum, and what changed as JSON. Once a line
+// is synced, a seal of empty lines is synced after it, and only then is it acted on. So a bad line
+// at the very end was torn by a crash and can be dropped, and one anywhere else is damage.
+const seal = "\n\n"
+
+const (
+	// slack is how far the journal may outgrow twice the state before it is written afresh.
+	slack = 1 << 20
+	// idleHeights is how many blocks with nothing for the member pass before the cursor alone is saved.
+	idleHeights = 64
+)
+
+type journal struct {
+	fs   disk.FS
+	path string
+	file disk.File
+	// whole is the size of the state when it was last written afresh, and saved its progress at the last line.
+	whole int64
+	saved progress
+}
+
+// openJournal writes the journal afresh, which drops a torn line and makes sure of the rest.
+func openJournal(fileSystem disk.FS, path string) (*journal, *state, error) {
+	data, err := disk.ReadFile(fileSystem, path)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, nil, err
+	}
+	s, err := replay(data)
+	if err != nil {
+		return nil, nil, fmt.Errorf("%s is damaged, and without it an instruction might be sent twice: %w", path, err)
+	}
+	j := &journal{fs: fileSystem, path: path}
+	return j, s, j.rewrite(s)
+}
+
+func replay(data []byte) (*state, error) {
+	s := new(state)
+	for number := 1; len(data) > 0; number++ {
+		var line []byte
+		line, data, _ = bytes.Cut(data, []byte("\n"))
+		_, record, _ := bytes.Cut(line, []byte(" "))
+		switch {
+		case len(line) > 1 && bytes.Equal(line, checked(record)):
+			if err := json.Unmarshal(record, s); err != nil {
+				return nil, fmt.Errorf("line %d: %w", number, err)
+			}
+		case len(line) > len(seal) && len(data) > 0:
+			return nil, fmt.Errorf("line %d has the wrong checksum", number)
+		}
+	}
+	return s, nil
+}
+
+func checked(record []byte) []byte {
+	return append(fmt.Appendf(nil, "%08x ", crc32.ChecksumIEEE(record)), record...)
+}
+
+func (j *journal) nextLine(s *state) ([]byte, error) {
+	record, err := json.Marshal(s)
+	for _, table := range s.tables() {
+		table.markSaved()
+	}
+	j.saved = s.Progress
+	return append(checked(record), '\n'), err
+}
+
+func (j *journal) rewrite(s *state) error {
+	for _, table := range s.tables() {
+		table.markAllChanged()
+	}
+	line, err := j.nextLine(s)
+	if err := errors.Join(err, j.close()); err != nil {
+		return err
+	}
+	if err := disk.WriteFile(j.fs, j.path, append(line, seal...)); err != nil {
+		return err
+	}
+	j.whole = int64(len(line))
+	j.file, err = j.fs.Open(j.path)
+	return err
+}
+
+// save makes the state's changes durable.
+func (j *journal) save(s *state) error {
+	switch {
+	case j.canSkip(s):
+		return nil
+	case j.file.Size() > 2*j.whole+slack:
+		return j.rewrite(s)
+	}
+	line, err := j.nextLine(s)
+	for _, part := range [][]byte{line, []byte(seal)} {
+		if err == nil {
+			_, err = j.file.Write(part)
+		}
+		if err == nil {
+			err = j.file.Sync()
+		}
+	}
+	return err
+}
+
+// canSkip spares the disk a line for every empty block.
+func (j *journal) canSkip(s *state) bool {
+	idle := s.Progress
+	idle.Cursor = j.saved.Cursor
+	changed := slices.ContainsFunc(s.tables(), func(table changeLog) bool { return !table.IsZero() })
+	return !changed && idle == j.saved && s.Progress.Cursor.Height < j.saved.Cursor.Height+idleHeights
+}
+
+func (j *journal) close() error {
+	if j == nil || j.file == nil {
+		return nil
+	}
+	file := j.file
+	j.file = nil
+	return file.Close()
+}

@@ -1,0 +1,160 @@
+package gateway
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/tidewater-clearing/tidewater/client"
+	"github.com/tidewater-clearing/tidewater/genesis"
+	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/internal/must"
+	"github.com/tidewater-clearing/tidewater/internal/validator/ledger/ledgertest"
+	"github.com/tidewater-clearing/tidewater/internal/validator/ledger/naive"
+	"github.com/tidewater-clearing/tidewater/receipt"
+)
+
+const bond = "XS0000000017"
+
+var (
+	morning = time.Date(2026, 12, 31, 9, 0, 0, 0, time.UTC)
+	roomy   = naive.Limits{Members: 99, Assets: 99, Accounts: 99, Positions: 99, KeyVersions: 99, Open: 999, Unsolicited: 99, Work: 999}
+	errDown = errors.New("no node is serving")
+)
+
+// A network is the naive ledger, which makes a block when told to. What it has been sent stays
+// sent, whatever becomes of the gateway, and a block takes it in reverse, since nothing promises an order.
+type network struct {
+	file   *genesis.File
+	ledger *naive.Ledger
+	now    time.Time
+	blocks []block
+	pool   []submission
+	// terms are all that have ever been submitted, by ref.
+	terms map[string][]string
+
+	// down fails every question, turnAway every submission, and forgetful leaves everything out of the history.
+	down, forgetful bool
+	turnAway        error
+}
+
+type block struct {
+	*receipt.Block
+	receipts []*receipt.Receipt
+}
+
+type submission struct {
+	in   instruction.Instruction
+	done func(*receipt.Receipt, error)
+}
+
+// newNetwork gives members 1 and 2 each 1,000 of the bond and USD 10,000 in their account 1. Member 1 takes unmatched deliveries.
+func newNetwork() *network {
+	file := &genesis.File{BIC: "TDWRZZ22XXX", Parameters: genesis.DefaultParameters()}
+	ledgertest.Found(file)
+	file.Members[1].BIC, file.Members[2].BIC = "M001ZZ22XXX", "M002ZZ22XXX"
+	var holdings []naive.Holding
+	for _, member := range []uint64{1, 2} {
+		account := instruction.Account{Member: member, ID: "1"}
+		holdings = append(holdings, naive.Holding{Account: account, Asset: bond, Quantity: 1000}, naive.Holding{Account: account, Asset: "USD", Quantity: 10_000_00})
+	}
+	n := &network{file: file, ledger: naive.New(file, holdings, roomy), now: morning, terms: map[string][]string{}}
+	n.offer(instruction.Instruction{Kind: instruction.Open, Ref: "open", To: instruction.Account{Member: 1, ID: "1"}, Unsolicited: true})
+	n.step()
+	return n
+}
+
+// offer sends another member's instruction.
+func (n *network) offer(in instruction.Instruction, cosigners ...uint64) {
+	in.Stamp, in.Expiry = n.now.UnixMilli(), n.now.Add(time.Hour).UnixMilli()
+	signed := must.Get(instruction.DecodeBody(ledgertest.Body(in, nil, cosigners...)))
+	n.pool = append(n.pool, submission{signed, func(*receipt.Receipt, error) {}})
+}
+
+func (n *network) step() {
+	n.now = n.now.Add(time.Second)
+	var bodies [][]byte
+	for _, s := range slices.Backward(n.pool) {
+		bodies = append(bodies, s.in.AppendBody(nil))
+	}
+	n.ledger = n.ledger.After(n.now.UnixMilli(), bodies)
+	b := block{Block: &receipt.Block{Height: uint64(len(n.blocks) + 1), Time: uint64(n.now.UnixMilli())}}
+	for order, leaf := range n.ledger.Leaves {
+		in := must.Get(instruction.DecodeBody([]byte(leaf.Body)))
+		b.receipts = append(b.receipts, &receipt.Receipt{Block: b.Block, Instruction: in, Outcome: leaf.Outcome, Progress: leaf.Progress, Order: uint32(order)})
+	}
+	n.blocks = append(n.blocks, b)
+	for _, s := range n.pool {
+		if r := n.newest(s.in.SameTerms); r != nil {
+			s.done(r, nil)
+		}
+	}
+	n.pool = nil
+}
+
+func (n *network) newest(fits func(*instruction.Instruction) bool) (newest *receipt.Receipt) {
+	for _, b := range n.blocks {
+		for _, r := range b.receipts {
+			if fits(&r.Instruction) {
+				newest = r
+			}
+		}
+	}
+	return newest
+}
+
+func (n *network) Final(context.Context) (*receipt.Block, error) {
+	if n.down {
+		return nil, errDown
+	}
+	return n.blocks[len(n.blocks)-1].Block, nil
+}
+
+func (n *network) History(_ context.Context, signer instruction.Signer, from client.Cursor, last uint64, each func(*receipt.Receipt, client.Cursor) error) error {
+	for _, b := range n.blocks[from.Height-1 : last] {
+		for _, r := range b.receipts {
+			if n.forgetful || !r.Instruction.Concerns(signer.Member) || r.Height == from.Height && r.Order < from.Order {
+				continue
+			}
+			if err := each(r, client.Cursor{Height: r.Height, Order: r.Order + 1}); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (n *network) SubmitForFirst(_ context.Context, in *instruction.Instruction, done func(*receipt.Receipt, error), _ ...client.SubmitOption) error {
+	if n.turnAway != nil {
+		return n.turnAway
+	}
+	if terms := string(in.AppendTerms(nil)); !slices.Contains(n.terms[in.Ref], terms) {
+		n.terms[in.Ref] = append(n.terms[in.Ref], terms)
+	}
+	n.pool = append(n.pool, submission{*in, done})
+	return nil
+}
+
+func (n *network) Statement(_ context.Context, signer instruction.Signer, _ uint64) (*receipt.Statement, error) {
+	statement := &receipt.Statement{Member: signer.Member, Height: uint64(len(n.blocks)), Time: uint64(n.now.UnixMilli())}
+	for _, holding := range n.ledger.Holdings(signer.Member) {
+		statement.Positions = append(statement.Positions, receipt.Position{Account: holding.Account.ID, Asset: holding.Asset, Quantity: holding.Quantity})
+	}
+	return statement, nil
+}
+
+func (n *network) Admission(_ context.Context, _ instruction.Signer, member uint64) (*receipt.Receipt, error) {
+	return n.admission(func(in *instruction.Instruction) bool { return in.Kind == instruction.Admit && in.Subject == member })
+}
+
+func (n *network) AdmissionOfBIC(_ context.Context, _ instruction.Signer, bic string) (*receipt.Receipt, error) {
+	return n.admission(func(in *instruction.Instruction) bool { return in.BIC == bic })
+}
+
+func (n *network) admission(fits func(*instruction.Instruction) bool) (*receipt.Receipt, error) {
+	if r := n.newest(fits); r != nil {
+		return r, nil
+	}
+	return nil, client.ErrNotAdmitted
+}

@@ -1,0 +1,134 @@
+package gateway
+
+import (
+	"bytes"
+	"log/slog"
+	"regexp"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/internal/desk/iso20022/messagetest"
+	"github.com/tidewater-clearing/tidewater/internal/must"
+	"github.com/tidewater-clearing/tidewater/internal/validator/ledger/ledgertest"
+	"github.com/tidewater-clearing/tidewater/internal/validator/store/disk"
+)
+
+// An office is member 1's back office, with its gateway. Nothing in it happens by itself.
+type office struct {
+	*testing.T
+	*network
+	fs      disk.FS
+	root    string
+	gateway *Gateway
+	// received are the files taken from the outbox, and repeats counts those that came again.
+	received []file
+	repeats  int
+	// turn is how the office has the gateway take one.
+	turn func()
+}
+
+func newOffice(t *testing.T, fs disk.FS, root string) *office {
+	o := &office{T: t, network: newNetwork(), fs: fs, root: root}
+	o.turn = func() { must.Get(o.gateway.turn(t.Context())) }
+	must.Do(o.start())
+	o.turn()
+	return o
+}
+
+func (o *office) start() (err error) {
+	options := Options{Directory: o.root, Genesis: o.network.file, Signer: ledgertest.Signer(1, 0), Network: o.network, Log: slog.New(slog.DiscardHandler)}
+	if o.gateway, err = open(options, o.fs); err == nil {
+		o.gateway.now, o.gateway.start = func() time.Time { return o.now }, func(work func()) { work() }
+	}
+	return err
+}
+
+func (o *office) restart() {
+	must.Do(o.gateway.Close())
+	must.Do(o.start())
+}
+
+func (o *office) send(name string, message []byte) {
+	must.Do(disk.WriteFile(o.fs, o.root+"/inbox/"+name+".xml", message))
+}
+
+// collect empties the outbox. A file that comes again must be the very same.
+func (o *office) collect() {
+	for _, name := range must.Get(o.fs.List(o.root + "/outbox")) {
+		got := file{name, must.Get(disk.ReadFile(o.fs, o.root+"/outbox/"+name))}
+		must.Do(o.fs.Remove(o.root + "/outbox/" + name))
+		must.Do(o.fs.SyncDirectory(o.root + "/outbox"))
+		number, _ := splitName(name)
+		switch {
+		case number == uint64(len(o.received)+1):
+			o.received = append(o.received, got)
+		case number <= uint64(len(o.received)) && name == o.received[number-1].name && bytes.Equal(got.data, o.received[number-1].data):
+			o.repeats++
+		default:
+			o.Fatalf("%s follows %v", name, namesOf(o.received))
+		}
+	}
+}
+
+// settle runs until the gateway and the network have nothing more to do.
+func (o *office) settle() {
+	for turns := 0; turns < 2 || !o.idle(); turns++ {
+		if turns == 100 {
+			o.Fatal("the gateway never finishes")
+		}
+		o.step()
+		o.turn()
+		o.collect()
+	}
+}
+
+func (o *office) idle() bool {
+	waiting := must.Get(o.fs.List(o.root + "/inbox"))
+	return len(o.pool)+len(waiting)+len(o.gateway.unanswered)+len(o.gateway.Queries.rows) == 0 && o.gateway.Progress.Cursor.Height > uint64(len(o.blocks))
+}
+
+var essentials = regexp.MustCompile(`<(Cmpltd|Dnd|Mtchd|CxlReqd)>|<Cd>\s*<Cd>(\w+)<|<(?:SttldQty|AggtBal|Frst|PstngQty|Fnl)>[^0-9]*([0-9]+)`)
+
+// summary has a line for each reply: its kind, its label, its statuses and its quantities.
+func (o *office) summary() string {
+	var lines []string
+	for _, reply := range o.received {
+		_, line := splitName(reply.name)
+		for _, match := range essentials.FindAllSubmatch(reply.data, -1) {
+			line += " " + string(bytes.Join(match[1:], nil))
+		}
+		lines = append(lines, line)
+	}
+	return strings.Join(lines, "\n")
+}
+
+func (o *office) expect(want string) {
+	o.Helper()
+	if got, want := o.summary(), strings.ReplaceAll(strings.TrimSpace(want), "\t", ""); got != want {
+		o.Fatalf("got\n%s\nwant\n%s", got, want)
+	}
+}
+
+// sale is the documented one, of 500 to member 2.
+func (o *office) sale(ref string, changes ...string) []byte {
+	return messagetest.Example(o, "deliver.sese.023.xml", append([]string{"SALE-1", ref}, changes...)...)
+}
+
+func (o *office) request(example, ref string, changes ...string) []byte {
+	return messagetest.Example(o, example, append([]string{"SALE-1", ref}, changes...)...)
+}
+
+// purchase is member 2's side of a sale.
+func (o *office) purchase(ref string, quantity uint64) instruction.Instruction {
+	traded := must.Get(instruction.ParseDate("2026-12-30"))
+	return instruction.Instruction{Kind: instruction.Receive, Ref: ref, ISIN: bond, Quantity: quantity, Currency: "USD", Amount: 50125,
+		From: instruction.Account{Member: 1, ID: "1"}, To: instruction.Account{Member: 2, ID: "1"},
+		Schedule: instruction.Schedule{Traded: traded, Due: o.network.file.Calendar().Start(traded + 1), Wait: true, Partial: true}}
+}
+
+func (o *office) gift(ref string, quantity uint64) instruction.Instruction {
+	return instruction.Instruction{Kind: instruction.FOP, Ref: ref, ISIN: bond, Quantity: quantity,
+		From: instruction.Account{Member: 2, ID: "1"}, To: instruction.Account{Member: 1, ID: "1"}}
+}

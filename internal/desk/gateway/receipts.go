@@ -1,0 +1,124 @@
+package gateway
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+
+	"github.com/tidewater-clearing/tidewater/client"
+	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/internal/desk/iso20022"
+	"github.com/tidewater-clearing/tidewater/internal/must"
+	"github.com/tidewater-clearing/tidewater/receipt"
+)
+
+var errTurnFull = errors.New("the turn has enough replies")
+
+// follow reads the member's receipts up to the newest final block. A new gateway starts there.
+func (g *Gateway) follow(ctx context.Context) (trouble error) {
+	final, err := g.Network.Final(ctx)
+	if err != nil {
+		return err
+	}
+	if g.Progress.Cursor.Height == 0 {
+		g.Progress.Cursor.Height, g.Progress.PeriodStart = final.Height+1, int64(final.Time)
+	}
+	g.final = final
+	if final.Height < g.Progress.Cursor.Height {
+		return nil
+	}
+	err = g.Network.History(ctx, g.Signer, g.Progress.Cursor, final.Height, func(r *receipt.Receipt, after client.Cursor) error {
+		g.note(r)
+		g.Progress.Cursor = after
+		if len(g.replies) >= turnSize {
+			return errTurnFull
+		}
+		return nil
+	})
+	if err == nil {
+		g.Progress.Cursor = client.Cursor{Height: final.Height + 1}
+	} else if !errors.Is(err, errTurnFull) {
+		return fmt.Errorf("reading the receipts of block %d: %w", g.Progress.Cursor.Height, err)
+	}
+	return nil
+}
+
+// note reports whatever moves the member's bonds, whether or not it came through the gateway.
+func (g *Gateway) note(r *receipt.Receipt) {
+	in, e := &r.Instruction, new(entry)
+	own, isTrade := in.Sender() == g.Signer.Member, in.Kind.IsTrade() && in.ISIN != ""
+	if own {
+		e = g.entryOf(r, isTrade)
+	}
+	source := e.source()
+	switch {
+	case source.Kind != "" && !isTrade:
+		g.reply(e.Label, source.Answer(e.Request, r.Outcome, g.outcomeOf(in.Target)))
+	case !isTrade, source.Kind == "" && (r.Outcome == instruction.RefUsed || r.Outcome == instruction.Expired):
+	case !own && in.Kind.OneSided():
+		g.noteAllegement(r)
+	case own || r.Moved().Quantity > 0:
+		g.report(r, e, source)
+	}
+	for _, posting := range g.desk.Postings(r, source) {
+		g.Postings.set(g.nextSerial(), &posting)
+	}
+	e.Outcome, e.Rejected = r.Outcome, false
+	if r.Outcome.Ended() {
+		e.Message, e.Signed, e.Ended = nil, nil, int64(r.Time)
+	}
+}
+
+// entryOf returns the entry of one of the member's own receipts, marked as changed. For a trade that
+// came some other way it makes one. That is kept unless the ref is taken, as by a message on its way.
+func (g *Gateway) entryOf(r *receipt.Receipt, isTrade bool) *entry {
+	in := &r.Instruction
+	e := g.Entries.rows[in.Ref]
+	usedRef := r.Outcome != instruction.RefUsed && r.Outcome != instruction.Expired
+	switch {
+	case e != nil && e.Signed != nil && e.instruction().SameTerms(in):
+	case isTrade && usedRef && (e == nil || e.Ended != 0):
+		e = &entry{Serial: g.nextSerial(), Signed: in.Encode()}
+	default:
+		return new(entry)
+	}
+	g.Entries.set(in.Ref, e)
+	return e
+}
+
+func (g *Gateway) outcomeOf(ref string) instruction.Outcome {
+	if e := g.Entries.rows[ref]; e != nil {
+		return e.Outcome
+	}
+	return 0
+}
+
+// report keeps the receipt of a settlement beside its confirmation, which by itself proves nothing.
+func (g *Gateway) report(r *receipt.Receipt, e *entry, source *iso20022.Message) {
+	g.Log.Info(r.Outcome.String(), "ref", r.Instruction.Ref, "height", r.Height)
+	for _, reply := range g.desk.Report(r, source, e.Outcome) {
+		g.reply(e.Label, reply)
+		if reply.Kind == iso20022.Confirmation {
+			g.keepProof(e.Label, reply.Kind, r)
+		}
+	}
+}
+
+// keepProof files a proof under the name of the last reply.
+func (g *Gateway) keepProof(label string, kind iso20022.Kind, proof json.Marshaler) {
+	name := numbered(g.Progress.Written, string(kind), label) + receiptSuffix
+	g.replies = append(g.replies, file{name, append(must.Get(json.MarshalIndent(proof, "", "  ")), '\n')})
+}
+
+// noteAllegement gives notice of another member's instruction once, when it is first left unmatched.
+func (g *Gateway) noteAllegement(r *receipt.Receipt) {
+	name := fmt.Sprint(r.Instruction.Sender(), " ", r.Instruction.Ref)
+	switch {
+	case r.Outcome != instruction.Unmatched:
+		g.Alleged.set(name, nil)
+	case g.Alleged.rows[name] == nil:
+		g.Alleged.set(name, &struct{}{})
+		g.reply("", g.desk.Allege(r))
+	}
+}

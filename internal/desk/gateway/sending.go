@@ -1,0 +1,117 @@
+package gateway
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"sync/atomic"
+
+	"github.com/tidewater-clearing/tidewater/client"
+	"github.com/tidewater-clearing/tidewater/internal/desk/iso20022"
+	"github.com/tidewater-clearing/tidewater/receipt"
+)
+
+// A sending is an instruction that the client has been given.
+type sending struct {
+	cancel context.CancelFunc
+	answer atomic.Pointer[answer]
+	// judgedAt is the height up to which the history must be read before a failure is believed.
+	judgedAt uint64
+}
+
+// leadOfNodes is how many heights the nodes that turned an instruction away may have been ahead of us.
+// An earlier try, from before a crash, may be in one of those blocks.
+const leadOfNodes = 2
+
+type answer struct {
+	receipt *receipt.Receipt
+	err     error
+}
+
+// send hands the client what has been committed. Nothing orders two instructions on their
+// way, so each waits for the receipt of any earlier one that is about the same trade.
+func (g *Gateway) send(ctx context.Context) {
+	busy := map[string]bool{}
+	for _, e := range g.unanswered {
+		trade := cmp.Or(e.instruction().Target, e.instruction().Ref)
+		if !busy[trade] && e.sending == nil {
+			e.sending = g.submit(ctx, e)
+		}
+		busy[trade] = true
+	}
+}
+
+// submit signs afresh, since the member may have replaced its key. The terms stay the same.
+func (g *Gateway) submit(ctx context.Context, e *entry) *sending {
+	in := *e.instruction()
+	in.Signatures = nil
+	in.Sign(g.chainID, g.Signer)
+	ctx, cancel := context.WithCancel(ctx)
+	s := &sending{cancel: cancel}
+	done := func(r *receipt.Receipt, err error) { s.answer.Store(&answer{r, err}) }
+	if err := g.Network.SubmitForFirst(ctx, &in, done); err != nil {
+		done(nil, err)
+	}
+	return s
+}
+
+// collectAnswers deals with what the member's history did not. That is the one source of
+// receipts, so that replies keep the ledger's order; but a rejection is in no block, and
+// a node can leave a receipt out of the history.
+func (g *Gateway) collectAnswers() {
+	for _, e := range g.unanswered {
+		if e.sending == nil || e.answered() {
+			continue
+		}
+		switch a := e.sending.answer.Load(); {
+		case a == nil:
+		case a.err != nil && e.sending.judgedAt == 0:
+			e.sending.judgedAt = g.final.Height + leadOfNodes
+		case a.err != nil && e.sending.judgedAt < g.Progress.Cursor.Height:
+			g.turnedAway(e, a.err)
+		case a.err != nil:
+		case a.receipt.Height < g.Progress.Cursor.Height:
+			g.Log.Warn("a node left a receipt out of the member's history", "ref", a.receipt.Instruction.Ref, "height", a.receipt.Height)
+			g.note(a.receipt)
+		}
+	}
+	g.unanswered = slices.DeleteFunc(g.unanswered, func(e *entry) bool {
+		if e.answered() && e.sending != nil {
+			e.sending.cancel()
+		}
+		return e.answered()
+	})
+}
+
+// turnedAway keeps the entry, since a node that holds the signed instruction may yet pass it on.
+func (g *Gateway) turnedAway(e *entry, err error) {
+	faults := explain(err)
+	if faults == nil {
+		e.sending.cancel()
+		e.sending = nil
+		return
+	}
+	e.Rejected, e.Ended = true, g.now().UnixMilli()
+	g.Entries.set(e.instruction().Ref, e)
+	g.reject(arrival{Message: e.source(), label: e.Label}, e.Request, faults)
+}
+
+// explain is nil for a failure after which the instruction is to be sent again.
+func explain(err error) iso20022.Faults {
+	rejection, rejected := errors.AsType[*client.RejectedError](err)
+	code := "OTHR"
+	switch {
+	case errors.Is(err, client.ErrTooOld), rejected && rejection.Field == "stamp":
+		return faultOf("LATE", "It was not seen to reach the ledger within the network's window, and now it never can. Check your statement, and send it again.")
+	case !rejected:
+		return nil
+	case strings.HasSuffix(rejection.Field, "_account"):
+		code = "SAFE"
+	case strings.HasSuffix(rejection.Field, "_member"):
+		code = "ICAG"
+	}
+	return faultOf(code, fmt.Sprintf("The ledger's admission check turned it away (%s: %s).", rejection.Field, rejection.Problem))
+}

@@ -1,0 +1,144 @@
+package gateway
+
+import (
+	"cmp"
+	"encoding/json"
+	"maps"
+	"slices"
+
+	"github.com/tidewater-clearing/tidewater/client"
+	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/internal/desk/iso20022"
+)
+
+// state is all that a gateway must not forget. Its JSON is what has changed since it was
+// last saved, so reading each of the journal's records into it in turn builds it up again.
+type state struct {
+	Progress progress
+	// Entries are the member's instructions by ref: the open ones, and for a while those that have ended.
+	Entries table[string, entry] `json:",omitzero"`
+	// Alleged are the other members' unmatched instructions of which notice has been given, by sender and ref.
+	Alleged table[string, struct{}] `json:",omitzero"`
+	// Postings are those since the last day's statement, and Queries the statements that are owed.
+	Postings table[uint64, iso20022.Posting] `json:",omitzero"`
+	Queries  table[uint64, query]            `json:",omitzero"`
+	// Admitted are the BICs of members who are not founders. Nodes may prune the receipts that proved them.
+	Admitted table[uint64, string] `json:",omitzero"`
+}
+
+type progress struct {
+	// Owner keeps a directory from being used for another member or chain.
+	Owner string
+	// ID is random, and keeps this gateway's own refs and ids apart from any other's.
+	ID string
+	// Cursor is the next receipt to read.
+	Cursor client.Cursor
+	// Read and Written count the files taken from the inbox and made for the outbox.
+	Read, Written uint64
+	// Serial counts the entries, postings and queries, to order them.
+	Serial uint64
+	// PeriodStart is the time of the last day's statement, or of the first start.
+	PeriodStart int64
+}
+
+// An entry is one of the member's instructions.
+type entry struct {
+	Serial uint64
+	// Label is the name of the message's file, and Request says which of its requests this is.
+	// Message is nil if it came some other way, and like Signed is dropped once it has ended.
+	Label   string `json:",omitzero"`
+	Message []byte `json:",omitzero"`
+	Request int    `json:",omitzero"`
+	Signed  []byte `json:",omitzero"`
+	// Outcome is the latest. It stays 0 if the admission check Rejected the instruction.
+	Outcome  instruction.Outcome
+	Rejected bool `json:",omitzero"`
+	// Ended is when, in Unix milliseconds.
+	Ended int64 `json:",omitzero"`
+	// Requests are the ids of the messages that have asked to hold, release or cancel it.
+	Requests []string `json:",omitzero"`
+
+	// decoded is Signed, and sending is its way to the ledger in this process.
+	decoded *instruction.Instruction
+	sending *sending
+}
+
+func (e *entry) answered() bool { return e.Outcome != 0 || e.Rejected }
+
+// instruction is the zero one if the gateway did not send it, or it has ended.
+func (e *entry) instruction() *instruction.Instruction {
+	if e.decoded == nil {
+		in, _ := instruction.Decode(e.Signed)
+		e.decoded = &in
+	}
+	return e.decoded
+}
+
+// source is the zero Message if there is none.
+func (e *entry) source() *iso20022.Message {
+	message, _ := iso20022.Parse(e.Message)
+	return message
+}
+
+func (s *state) nextSerial() uint64 {
+	s.Progress.Serial++
+	return s.Progress.Serial
+}
+
+func (s *state) unanswered() []*entry {
+	entries := slices.DeleteFunc(slices.Collect(maps.Values(s.Entries.rows)), (*entry).answered)
+	slices.SortFunc(entries, func(a, b *entry) int { return cmp.Compare(a.Serial, b.Serial) })
+	return entries
+}
+
+// changeLog is what the journal needs of a table.
+type changeLog interface {
+	IsZero() bool
+	markSaved()
+	markAllChanged()
+}
+
+func (s *state) tables() []changeLog {
+	return []changeLog{&s.Entries, &s.Alleged, &s.Postings, &s.Queries, &s.Admitted}
+}
+
+// A table is a map that knows which of its rows have changed.
+type table[Key cmp.Ordered, Row any] struct {
+	rows map[Key]*Row
+	// changed has nil for a row that was deleted.
+	changed map[Key]*Row
+}
+
+// set deletes the row if it is nil. It must be called again for a row that is changed in place.
+func (t *table[Key, Row]) set(key Key, row *Row) {
+	if t.rows == nil {
+		t.rows, t.changed = map[Key]*Row{}, map[Key]*Row{}
+	}
+	if row == nil && t.rows[key] == nil {
+		return
+	}
+	t.rows[key], t.changed[key] = row, row
+	if row == nil {
+		delete(t.rows, key)
+	}
+}
+
+func (t *table[Key, Row]) keys() []Key     { return slices.Sorted(maps.Keys(t.rows)) }
+func (t *table[Key, Row]) markSaved()      { clear(t.changed) }
+func (t *table[Key, Row]) markAllChanged() { maps.Copy(t.changed, t.rows) }
+
+// IsZero leaves a table that has not changed out of a record.
+func (t *table[Key, Row]) IsZero() bool { return len(t.changed) == 0 }
+
+// MarshalJSON writes the changes.
+func (t *table[Key, Row]) MarshalJSON() ([]byte, error) { return json.Marshal(t.changed) }
+
+// UnmarshalJSON applies them.
+func (t *table[Key, Row]) UnmarshalJSON(data []byte) error {
+	var changes map[Key]*Row
+	err := json.Unmarshal(data, &changes)
+	for key, row := range changes {
+		t.set(key, row)
+	}
+	return err
+}

@@ -1,0 +1,53 @@
+# ISO 20022: what to accept, and a gateway that can be killed
+
+**The problem.** The first reader took one version of one message, and refused every field that it had no use for. That was safe, and useless: of eight
+valid instructions with a depository's mandatory fields it accepted none. It also ran once for each message, so nobody heard of a later change of status.
+
+## Three kinds of field
+
+The rule "nothing is ignored" was too strong. What matters is that nothing *that would change the settlement* is ignored. So a field is honoured, is
+information, or is refused with ISO's code.
+
+- **Unknown elements** are refused in the six groups that can bear on a settlement, and accepted elsewhere. Accepting them everywhere would settle a trade
+  whose `HldInd` was misspelt. Refusing them everywhere would break with each of ISO's yearly versions.
+- **No schema is used at run time.** We can't ship ISO's files, and a back office sends whichever version it has. The price is that information can't be
+  trusted to be valid when it is returned, so each piece is copied through a small *shape* and left out if it does not fit. A test gives each field of five messages
+  four bad texts in turn, and validates every reply.
+- **A cash account** is the one case where accepting more would have been dishonest. Cash moves in the safekeeping account, so a message that names an IBAN
+  asks for something else, unless the desk has said once that this is its name for that account. Depositories call that standing data, and it also
+  supplies a counterparty's account. T2S lets that account be left out. Here it is a matching term and a part of every receipt, so we did not follow.
+- **A face amount of 500 is 500 of the ledger's units.** Scaling it by the settlement currency's decimals was the other choice. But the ledger doesn't know
+  a bond's currency, and a free delivery names none, so two desks could have differed by a hundred times.
+
+## BICs
+
+A BIC decides who gets the bonds, so a node's word for it won't do. A founder's is in the chain id. A later member's is a term of its admission, and the gateway
+verifies that receipt and keeps the result. The ledger refuses a second member with the same BIC. A BIC can't be changed, which is what lets one receipt prove it for ever.
+
+## The gateway
+
+| Option | Why not |
+|---|---|
+| No state, as for CSV files: send everything again | It can't tell which replies were already taken, nor catch a `TxId` that the ledger has forgotten. |
+| A goroutine and a file for each instruction | A crash can fall between any two files, and the replies lose the ledger's order. |
+| An embedded database | The outbox would still be outside its transaction, and we could not cut its power at each write. |
+| **One loop, and one journal record for each turn** | Chosen. |
+
+Replies are staged under their numbers before the record and renamed after it, so the record alone decides whether a staged file is delivered or dropped.
+Statuses come from the member's history, in the ledger's order. An instruction's terms, stamp included, are in the record before they are sent.
+
+An instruction that has fallen out of the window on refs is rejected, and not stamped afresh. That it never got in is only the word of nodes, and
+a wrong guess would settle it twice.
+
+## What the tests found
+
+`TestAGatewayStoppedAtAnyWriteLosesNothingAndSettlesNothingTwice` plays a day on the naive ledger, and stops the gateway at each of its 191 writes, renames and syncs,
+once by a kill and once by a power cut, and then at each step of its recovery. It failed twice on the first design:
+
+- A kill between two renames parted messages that had arrived together. Recovery now finishes the claim.
+- A message was claimed by moving it to another directory. A power cut between the two directories' syncs left it in both, and it was read twice: harmless for an
+  instruction, but not for a release. It now gets its number by a rename inside the inbox.
+
+On a local network of four validators, with the machine busy, two gateways took 3,000 trades from inbox to confirmation in 15 s, in 118 MB at most. With 28 kills at random moments it
+took 20 s. Each trade had one confirmation on each side, the replies' numbers had no gap, and the positions agreed. Each file is synced by itself, so the gateway is for hundreds of
+messages a second, and the API for more. It holds each open instruction's message in memory.
