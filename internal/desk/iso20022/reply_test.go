@@ -25,7 +25,10 @@ var (
 func encode(reply Reply) []byte { return deskOf(1).Encode(reply, "K7Q2ZD000001", settlementDay) }
 
 func receiptOf(in instruction.Instruction, outcome instruction.Outcome, progress instruction.Progress) *receipt.Receipt {
-	in.Expiry, in.Signatures = 1, []instruction.Signature{{Member: in.Sender()}}
+	in.Expiry = 1
+	if !in.Kind.IsProceeds() {
+		in.Signatures = []instruction.Signature{{Member: in.Sender()}}
+	}
 	return &receipt.Receipt{Block: &receipt.Block{Height: 4200, Time: uint64(settlementDay.UnixMilli())}, Instruction: in, Outcome: outcome, Progress: progress}
 }
 
@@ -189,4 +192,19 @@ func TestALongStatementHasPagesWhoseBalancesJoin(t *testing.T) {
 		t.Errorf("there is no %s, and the last page is\n%s", lacks, last)
 	}
 	messagetest.Validate(t, first, last)
+}
+
+func TestAnIssueAndARepaymentArePostedAsCorporateActions(t *testing.T) {
+	own, period := instruction.Account{Member: 1, ID: "1"}, new(Period)
+	for _, in := range []instruction.Instruction{
+		{Kind: instruction.Issue, Ref: "issue", By: 3, To: own, ISIN: bond, Quantity: 9},
+		{Kind: instruction.Principal, Ref: "repay", By: 3, To: own, ISIN: bond, Quantity: 9, Currency: "USD", Amount: 900},
+	} {
+		period.Postings = append(period.Postings, deskOf(1).Postings(receiptOf(in, instruction.Settled, instruction.Progress{}), new(Message))...)
+	}
+	report := encode(deskOf(1).Statements(Query{Report: PostingReport}, new(Message), period)[0])
+	if lacks := messagetest.Lacks(report, "<Frst><Qty><FaceAmt>0<.*NONREF.*CORP.*RECE.*FREE.*CORP.*DELI.*APMT.*>9.00</Amt><CdtDbt>CRDT"); lacks != "" {
+		t.Errorf("there is no %s in\n%s", lacks, report)
+	}
+	messagetest.Validate(t, report)
 }
