@@ -19,6 +19,8 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/must"
 )
 
+const holdRequest, cancelRequest = "hold.sese.030.xml", "cancel.sese.020.xml"
+
 // patience only keeps a broken test from hanging.
 const patience = 3 * time.Minute
 
@@ -157,7 +159,6 @@ func (c *custodian) reconcile(confirmations, want int) {
 
 func TestADayBetweenTwoCustodiansInISO20022Alone(t *testing.T) {
 	t.Parallel()
-	const hold, cancel = "hold.sese.030.xml", "cancel.sese.020.xml"
 	alder, birch := openCustodians(t)
 	alder.askForHoldings()
 	birch.askForHoldings()
@@ -168,14 +169,14 @@ func TestADayBetweenTwoCustodiansInISO20022Alone(t *testing.T) {
 	alder.instruct("DELI", "SALE-1", sold)
 	alder.expect("sese.024", "SALE-1", "AckdAccptd", "CMIS")
 	birch.expect("sese.028", "DELI", "M001ZZ22XXX", "<PrcgId>SALE-1", fmt.Sprint(">", sold, "<"))
-	alder.send(hold)
+	alder.send(holdRequest)
 	alder.expect("sese.031", "SALE-1", "Cmpltd")
 	birch.instruct("RECE", "PURCHASE-1", sold)
 	alder.expect("sese.024", "SALE-1", "Mtchd", "PREA")
 	birch.expect("sese.024", "PURCHASE-1", "Mtchd", "PRCY")
 
 	// Released, it waits for the bonds, until Alder borrows them free of payment.
-	alder.send(hold, "true<", "false<")
+	alder.send(holdRequest, "true<", "false<")
 	alder.killAndRestart()
 	alder.expect("sese.024", "SALE-1", "LACK")
 	birch.expect("sese.024", "PURCHASE-1", "CLAC")
@@ -189,10 +190,10 @@ func TestADayBetweenTwoCustodiansInISO20022Alone(t *testing.T) {
 	alder.instruct("DELI", "SALE-2", 900)
 	birch.instruct("RECE", "PURCHASE-2", 900)
 	alder.expect("sese.024", "SALE-2", "LACK")
-	alder.send(cancel, "SALE-1", "SALE-2")
+	alder.send(cancelRequest, "SALE-1", "SALE-2")
 	alder.expect("sese.027", "SALE-2", "PdgCxl")
 	birch.expect("sese.024", "PURCHASE-2", "CxlReqd")
-	birch.send(cancel, "SALE-1", "PURCHASE-2", "DELI", "RECE")
+	birch.send(cancelRequest, "SALE-1", "PURCHASE-2", "DELI", "RECE")
 	for c, ref := range map[*custodian]string{alder: "SALE-2", birch: "PURCHASE-2"} {
 		c.expect("sese.027", ref, "<Canc>")
 		c.expect("sese.024", ref, "CANI")
