@@ -4,7 +4,7 @@ from bisect import bisect_left
 from fractions import Fraction
 from itertools import groupby
 
-from record import is_quorum, share
+from record import is_quorum, share, waits_until
 
 PROMISE_MS = 10_000
 RETURN_MS = 10_000
@@ -131,8 +131,9 @@ class Deadlines:
         self.stretches = [(since, until, self.backlog_allowance(since)) for since, until in stretches]
 
     def backlog_allowance(self, since):
-        due = sum(row.at_ms <= since for row in self.record.rows)
-        answered = sum(answer.answered_ms <= since for answer in self.record.first_answers.values())
+        rows = self.record.rows
+        due = sum(waits_until(row) <= since for row in rows)
+        answered = sum(max(answer.answered_ms, waits_until(rows[index])) <= since for index, answer in self.record.first_answers.items())
         return 1000 * (max(0, due - answered - FREE_BACKLOG) // BACKLOG_PER_SECOND)
 
     def of(self, due_ms):

@@ -3,18 +3,29 @@ import math
 from bisect import bisect_left
 
 import clock
-from record import Verdict, is_quorum
+from record import Verdict, is_quorum, waits_until
+
+
+def debts(record):
+    """Yield each row with a time from which it is owed a receipt, and when that came.
+
+    One that is told to wait is owed a first receipt at once, and its ending when the wait is over."""
+    for index, row in enumerate(record.rows):
+        answer, until = record.first_answers.get(index), waits_until(row)
+        ended = answer.answered_ms if answer else math.inf
+        if until > row.at_ms:
+            yield index, row.at_ms, min(ended, record.entered.get(index, math.inf))
+        if until == row.at_ms or until <= min(ended, record.last_ending):
+            yield index, until, ended
 
 
 def ten_seconds(record):
     verdict, deadlines, waits = Verdict("ten-seconds"), clock.Deadlines(record), []
-    for index, row in enumerate(record.rows):
-        owed = deadlines.of(row.at_ms)
+    for index, due, answered in debts(record):
+        owed = deadlines.of(due)
         if owed:
-            answer = record.first_answers.get(index)
-            answered = answer.answered_ms if answer else math.inf
-            verdict.expect(answered < owed[1], "row", index, "due", row.at_ms, "owed by", owed[1], "answered", answered)
-            waits.append((answered - owed[0], row.at_ms))
+            verdict.expect(answered < owed[1], "row", index, "due", due, "owed by", owed[1], "answered", answered)
+            waits.append((answered - owed[0], due))
     if waits:
         waits.sort()
         p99, (worst, due) = waits[math.ceil(len(waits) * 0.99) - 1][0], waits[-1]
@@ -25,14 +36,14 @@ def ten_seconds(record):
 def answered(record):
     verdict = Verdict("answered")
     for index, row in enumerate(record.rows):
-        verdict.expect(index in record.first_answers, "row", index, "due", row.at_ms)
+        verdict.expect(index in record.first_answers or record.is_still_open(index), "row", index, "due", row.at_ms)
     return verdict
 
 
 def keeps_confirming(record):
     """With any quorum, even one under 70%, no 10 s pass without a receipt."""
     verdict = Verdict("keeps-confirming")
-    times = sorted(answer.answered_ms for answer in record.receipted()) + [math.inf]
+    times = sorted(receipt.answered_ms for receipt in [*record.receipted(), *record.steps]) + [math.inf]
     for since, until in clock.connected_stretches(record, is_quorum):
         for start in range(int(max(since, 0)), int(min(until, record.rows[-1].at_ms)) - clock.PROMISE_MS, 1000):
             verdict.expect(times[bisect_left(times, start)] <= start + clock.PROMISE_MS, "no receipt for 10 s from", start)

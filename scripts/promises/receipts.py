@@ -12,19 +12,16 @@ from functools import cache
 from pathlib import Path
 
 import clock
-from record import Verdict, is_quorum, share
+from record import Verdict, is_quorum, share, waits
 
 VALIDATE, ATTEST, SEAL = 2, 4, 5
+KINDS, SCHEDULED = {"FOP": 1, "DVP": 2, "MATCHED": 3, "PAY": 25}, 0x80
 Header = namedtuple("Header", "height iteration parent parent_iteration time_ms contents outcomes state electorate next hash")
 Certificate = namedtuple("Certificate", "statement signers")
 
 
 def digest(*parts):
     return hashlib.sha256(b"".join(parts)).digest()
-
-
-def varint(number):
-    return bytes([number]) if number < 128 else bytes([number % 128 + 128]) + varint(number // 128)
 
 
 class Reader(io.BytesIO):
@@ -94,13 +91,26 @@ def read_inclusion(text):
     return leaf, root
 
 
-def encode_terms(row):
-    def text(value):
-        return varint(len(value.encode())) + value.encode()
+def is_leaf_of(leaf, row, start_ms):
+    """Whether a leaf has the row's terms. The stamp and the trade date are the desk's to choose."""
+    reader = Reader(leaf[17:])
 
-    accounts = varint(int(row.from_member)) + text(row.from_account) + varint(int(row.to_member)) + text(row.to_account)
-    terms = text(row.ref) + accounts + text(row.isin) + varint(int(row.quantity))
-    return b"\1" + terms if row.kind == "FOP" else b"\2" + terms + text(row.currency) + varint(int(row.amount))
+    def text():
+        return reader.read(reader.varint()).decode()
+
+    def time():
+        unix_ms = reader.varint()
+        return unix_ms and unix_ms - start_ms
+
+    first, ref, _ = reader.read(1)[0], text(), reader.varint()
+    named = [str(reader.varint()), text(), str(reader.varint()), text()]
+    asked = [row.from_member, row.from_account, row.to_member, row.to_account]
+    for asset, quantity in [(row.isin, row.quantity)] * (row.kind != "PAY") + [(row.currency, row.amount)] * (row.kind != "FOP"):
+        named += text(), reader.varint()
+        asked += asset, int(quantity)
+    flags, _, due, give_up = (reader.read(1)[0], reader.varint(), time(), time()) if first & SCHEDULED else (0, 0, 0, 0)
+    schedule = (1, row.due_ms, row.give_up_ms) if waits(row) else (0, row.due_ms, 0)
+    return (first & ~SCHEDULED, ref, named, (flags, due, give_up)) == (KINDS[row.kind], row.ref, asked, schedule)
 
 
 def signatures(samples, program, genesis):
@@ -137,7 +147,7 @@ def check(record, program, genesis):
         answer = record.first_answers[sample.get("row", 0)]
         headers, signers, is_final = read_finality(record, sample["receipt"]["finality"])
         leaf, root = read_inclusion(sample["receipt"]["inclusion"])
-        proves_row = root == headers[1].outcomes and leaf[17:].startswith(encode_terms(record.rows[answer.row]))
+        proves_row = root == headers[1].outcomes and is_leaf_of(leaf, record.rows[answer.row], record.run["start_unix_ms"])
         proven = (headers[0].height, headers[0].hash.hex(), leaf[0] == 1)
         proofs.expect(is_final and proves_row and proven == (answer.height, answer.block_hash, answer.outcome == "settled"), answer)
         sealers.expect(signers <= able[answer.height], answer, "was sealed by", sorted(signers - able[answer.height])[:5])

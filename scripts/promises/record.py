@@ -7,20 +7,39 @@ from collections import namedtuple
 from fractions import Fraction
 from pathlib import Path
 
-Row = namedtuple("Row", "at_ms ref kind from_member from_account to_member to_account isin quantity currency amount")
-Answer = namedtuple("Answer", "row sent_ms answered_ms outcome reason height order block_hash")
+Row = namedtuple("Row", "at_ms ref kind from_member from_account to_member to_account isin quantity currency amount due_ms give_up_ms")
+Answer = namedtuple("Answer", "row sent_ms answered_ms outcome reason height order block_hash block_ms netted")
+Step = namedtuple("Step", "row answered_ms step height order block_hash block_ms")
 Report = namedtuple("Report", "at_ms validator status height iteration block_hash")
 # From when, and from which height, these tables vote: one, or during a change the old one and the new.
 Term = namedtuple("Term", "at_ms height tables relays")
 
+# For how long after its last row a run stays for those that were told to wait.
+LONGEST_PATIENCE_MS = 600_000
+
 # The record leaves out zero fields, so each of its shapes has a blank to fill them from.
-BLANK_ANSWER = Answer(0, 0, 0, "unknown", "", 0, 0, "")
+BLANK_ANSWER = Answer(0, 0, 0, "unknown", "", 0, 0, "", 0, False)
+BLANK_STEP = Step(0, 0, "", 0, 0, "", 0)
 BLANK_REPORT = Report(0, 0, "", 0, 0, "")
 
 
 def read_csv(path):
     with open(path, newline="") as file:
         yield from csv.DictReader(file)
+
+
+def read_row(row):
+    """An absent time is 0."""
+    return Row(int(row["at_ms"]), *map(row.get, Row._fields[1:-2]), *(int(row.get(time) or 0) for time in Row._fields[-2:]))
+
+
+def waits(row):
+    return row.give_up_ms > row.due_ms
+
+
+def waits_until(row):
+    """Up to this time the row may have no ending, because it was told to wait."""
+    return max(row.at_ms, row.due_ms, row.give_up_ms)
 
 
 def read_lines(path):
@@ -53,9 +72,15 @@ class Record:
             raise SystemExit("there is no record in those directories")
         self.run = json.loads((self.hosts[0] / "run.json").read_text())
         self.stake = {int(row["validator"]): int(row["stake"]) for row in read_csv(self.workload / "stake.csv")}
-        self.rows = [Row(int(row["at_ms"]), *map(row.get, Row._fields[1:])) for row in read_csv(self.workload / "transfers.csv")]
+        self.rows = [read_row(row) for row in read_csv(self.workload / "transfers.csv")]
         self.answers = [fill(BLANK_ANSWER, line) for line in self.lines("answers") if line["outcome"] != "unknown"]
         self.first_answers = {answer.row: answer for answer in reversed(self.answers)}
+        self.steps = [fill(BLANK_STEP, line) for line in self.lines("steps")]
+        self.entered = {}
+        for step in self.steps:
+            self.entered[step.row] = min(step.answered_ms, self.entered.get(step.row, math.inf))
+        horizon = max((row.at_ms for row in self.rows), default=0) + LONGEST_PATIENCE_MS
+        self.last_ending = max((time for row in self.rows for time in (row.at_ms, row.due_ms, row.give_up_ms) if time <= horizon), default=0)
         self.reports = [fill(BLANK_REPORT, line) for line in self.lines("observations")]
         self.reports.sort(key=lambda report: report.at_ms)
         self.events = list(self.lines("events"))
@@ -93,6 +118,10 @@ class Record:
 
     def term_at(self, time_ms):
         return [term for term in self.terms if term.at_ms <= time_ms][-1]
+
+    def is_still_open(self, index):
+        """Whether a row is in the ledger, and was told to wait beyond the run."""
+        return index not in self.first_answers and index in self.entered and waits_until(self.rows[index]) > self.last_ending
 
     def receipted(self):
         return (answer for answer in self.answers if answer.outcome in ("settled", "refused"))

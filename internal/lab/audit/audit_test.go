@@ -131,6 +131,33 @@ var doctorings = []struct {
 		s.Statements = append(s.Statements, record.AccountStatement{Member: 1, Before: true, Changed: []record.Position{{Account: 10, Asset: bond, Quantity: 1000}}})
 	}},
 
+	{"settled before it was due", "due", func(s *story) { s.Answers[rowDated].BlockTime -= 501 }},
+	{"lapsed too soon", "due", func(s *story) { s.Answers[rowLapsed].BlockTime -= 500 }},
+	{"a step after the ending", "steps", func(s *story) { s.Steps[1].Height, s.Steps[1].BlockHash = 50, s.hashes[50] }},
+	{"a step that the terms don't allow", "steps", func(s *story) { s.Steps[1].Step = "awaiting cash" }},
+	{"refused, though it was to wait", "outcomes waiting", func(s *story) { s.Answers[rowLapsed].Reason = "short of securities" }},
+	{"lapsed, though long covered", "waiting", func(s *story) { s.workload.Transfers[rowLapsed].Quantity = 1 }},
+	{"lapsed, though it was to be tried once", "outcomes due", func(s *story) {
+		s.workload.Transfers[rowLapsed].Due, s.Steps = 90_000, s.Steps[:4]
+		s.workload.Transfers[rowLapsed].GiveUp = 90_000
+	}},
+	{"a circle that only netting settles", "", func(s *story) { s.makeCircle() }},
+	{"a circle that is not said to be netted", "outcomes no-overdraft", func(s *story) {
+		s.makeCircle()
+		s.Answers[rowNetted].Netted, s.Answers[rowNetted+1].Netted = false, false
+	}},
+	{"a netted set that is not covered", "no-overdraft netting", func(s *story) {
+		there, _ := s.makeCircle()
+		there.Quantity += 1000
+		s.workload.Transfers[rowNetted+2].Terms = workload.Terms{Kind: workload.FOP, From: buyer, To: seller, ISIN: bond, Quantity: 999}
+		s.Statements = nil
+	}},
+	{"a row that waits for a day, as it was told", "", func(s *story) { s.workload.Transfers[rowLapsed].GiveUp = 86_400_000; s.forget(rowLapsed) }},
+	{"a row that was told to wait, and never entered", "ten-seconds", func(s *story) {
+		s.workload.Transfers[rowLapsed].GiveUp, s.Steps = 86_400_000, s.Steps[:4]
+		s.forget(rowLapsed)
+	}},
+
 	{"10 s with exactly 70%", "ten-seconds", func(s *story) { s.Answers[15].Answered = 25_000 }},
 	{"just under 10 s", "", func(s *story) { s.Answers[15].Answered = 24_999 }},
 	{"10 s with 67%", "", func(s *story) { s.Answers[35].Answered = 47_000 }},

@@ -26,6 +26,8 @@ type position struct {
 	least, most big.Int
 	// listed is its quantity in holdings.csv, which statements leave out.
 	listed uint64
+	// credited is the last height at which it grew.
+	credited uint64
 }
 
 // leg is one of a transfer's movements.
@@ -81,8 +83,11 @@ func (b books) read(statement record.AccountStatement, visit func(slot slot, p *
 
 // legs are in the order in which the ledger checks them.
 func (b books) legs(terms workload.Terms) []leg {
+	if terms.Kind == workload.Pay {
+		return []leg{{b.position(terms.From, terms.Currency), b.position(terms.To, terms.Currency), whole(terms.Amount), shortOfCash}}
+	}
 	legs := []leg{{b.position(terms.From, terms.ISIN), b.position(terms.To, terms.ISIN), whole(terms.Quantity), shortOfSecurities}}
-	if terms.Kind == workload.DVP {
+	if terms.Kind != workload.FOP {
 		legs = append(legs, leg{b.position(terms.To, terms.Currency), b.position(terms.From, terms.Currency), whole(terms.Amount), shortOfCash})
 	}
 	return legs
@@ -104,7 +109,8 @@ func (p *position) String() string {
 	return p.least.String() + " to " + p.most.String()
 }
 
-func (l leg) move() {
+func (l leg) move(height uint64) {
+	l.to.credited = height
 	l.mayMove()
 	l.from.most.Sub(&l.from.most, l.units)
 	l.to.least.Add(&l.to.least, l.units)

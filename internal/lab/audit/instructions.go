@@ -17,6 +17,7 @@ const (
 	wouldOverflow     = "position would overflow"
 	refUsed           = "ref already used"
 	expired           = "expired"
+	lapsed            = "lapsed"
 )
 
 func (r *run) checkRetries(t *Tally) {
@@ -47,8 +48,12 @@ func (r *run) checkRefs(t *Tally) {
 		for rival := o.rival; rival != o; rival = rival.rival {
 			if rival.answer == nil {
 				doubt = doubt || wellFormed(rival.Transfer)
-			} else if inChainOrder(rival, o) < 0 && rival.answer.Reason != expired {
+			} else if rival.answer.Reason == expired || rival.answer.Reason == refUsed {
+				continue // Neither uses the ref.
+			} else if inChainOrder(rival, o) < 0 {
 				earlier = rival
+			} else {
+				doubt = doubt || rival.MayStayOpen() // It took the ref when it entered.
 			}
 		}
 		switch {
@@ -80,7 +85,7 @@ func wellFormed(transfer *workload.Transfer) bool {
 	inRange := func(units uint64) bool { return units >= 1 && units < 1e18 }
 	length := utf8.RuneCountInString(transfer.Ref)
 	return length >= 1 && length <= 35 && utf8.ValidString(transfer.Ref) &&
-		inRange(transfer.Quantity) && isinShape.MatchString(transfer.ISIN) && checkDigitFits(transfer.ISIN) &&
+		(transfer.Kind == workload.Pay || inRange(transfer.Quantity) && isinShape.MatchString(transfer.ISIN) && checkDigitFits(transfer.ISIN)) &&
 		(transfer.Kind == workload.FOP || inRange(transfer.Amount) && currencyShape.MatchString(transfer.Currency))
 }
 

@@ -81,6 +81,13 @@ func (r *run) faultOf(kept keptReceipt) error {
 	terms := workload.Terms{
 		Kind: workload.Kind(in.Kind.String()), From: from, To: to,
 		ISIN: in.ISIN, Quantity: in.Quantity, Currency: in.Currency, Amount: in.Amount,
+		Due: r.onWorkloadsClock(in.Schedule.Due), GiveUp: r.onWorkloadsClock(in.Schedule.GiveUp),
+	}
+	if in.Kind == instruction.Deliver {
+		terms.Kind = workload.Matched
+	}
+	if !row.Waits() && !in.Schedule.Wait {
+		terms.GiveUp = row.GiveUp
 	}
 	if in.Ref != row.Ref || terms != row.Terms {
 		return fmt.Errorf("is for %q %v, not %q %v", in.Ref, terms, row.Ref, row.Terms)
@@ -88,6 +95,9 @@ func (r *run) faultOf(kept keptReceipt) error {
 	proven := &record.Answer{
 		Row: kept.row, Outcome: record.Settled,
 		Place: record.Place{Height: kept.Height, Order: kept.Order, BlockHash: kept.BlockHash},
+	}
+	if row.MayStayOpen() {
+		proven.BlockTime, proven.Netted = r.onWorkloadsClock(int64(kept.Time)), kept.Progress.Netted
 	}
 	if kept.Outcome != instruction.Settled {
 		proven.Outcome, proven.Reason = record.Refused, kept.Outcome.String()

@@ -22,7 +22,10 @@ type replay struct {
 	// statements are yet to be compared, by height.
 	statements []record.AccountStatement
 
-	outcomes, overdrafts, positions Tally
+	// set is the netted rows that have been booked since the last row that was not.
+	set []*order
+
+	outcomes, overdrafts, positions, waiting, netted Tally
 }
 
 func (r *run) replay() *replay {
@@ -34,6 +37,9 @@ func (r *run) replay() *replay {
 		if o.answer.Height <= r.past {
 			continue
 		}
+		if len(p.set) > 0 && (!o.answer.Netted || o.answer.Height != p.set[0].answer.Height) {
+			p.closeSet()
+		}
 		p.admitDoubts(o.answer.Answered + reportSkew)
 		p.compareStatements(o.answer.Height - 1)
 		if index > 0 && inChainOrder(r.executed[index-1], o) == 0 && p.outcomes.fails(true) {
@@ -41,6 +47,7 @@ func (r *run) replay() *replay {
 		}
 		p.execute(o, r.mayHaveExpired(o.answer))
 	}
+	p.closeSet()
 	p.admitDoubts(never)
 	p.compareStatements(math.MaxUint64)
 	return p
@@ -48,7 +55,7 @@ func (r *run) replay() *replay {
 
 func (r *run) doubts() (doubts []*order) {
 	for row, o := range r.orders {
-		if o.row == row && o.answer == nil && wellFormed(o.Transfer) {
+		if o.row == row && o.answer == nil && wellFormed(o.Transfer) && !r.isStillOpen(o) {
 			doubts = append(doubts, o)
 		}
 	}
@@ -81,7 +88,15 @@ func (p *replay) execute(o *order, expired bool) {
 		return // Neither depends on positions.
 	}
 	legs := p.books.legs(o.Terms)
+	if o.answer.Netted {
+		p.bookInSet(o, legs)
+		return
+	}
 	given, allowed := cmp.Or(o.answer.Reason, string(o.answer.Outcome)), possibleOutcomes(legs)
+	if o.Waits() {
+		p.checkWaited(o, legs)
+		allowed = append(slices.DeleteFunc(allowed, isShortage), lapsed)
+	}
 	if p.outcomes.fails(!slices.Contains(allowed, given)) {
 		p.outcomes.example("%s, but the rules give %s", describeAnswer(o.answer), strings.Join(allowed, " or "))
 	}
@@ -92,7 +107,7 @@ func (p *replay) execute(o *order, expired bool) {
 		if p.overdrafts.fails(leg.mustBeShort()) {
 			p.overdrafts.example("%s, taking %v from a position of %v", describeAnswer(o.answer), leg.units, leg.from)
 		}
-		leg.move()
+		leg.move(o.answer.Height)
 	}
 }
 

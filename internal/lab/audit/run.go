@@ -25,6 +25,8 @@ type run struct {
 	faults []workload.Fault
 	// past is the height that the chain had before the load, if it had a past.
 	past uint64
+	// lastEnding is the last time that the run waits for a row to be tried at.
+	lastEnding millis
 
 	// answers holds each row's, earliest first. A row has several if its desk
 	// lost power and sent it again.
@@ -51,12 +53,14 @@ type order struct {
 	// answer is the earliest that came with a receipt, if any did. An expired
 	// copy leaves the ref unused, so any other outcome comes before that.
 	answer *record.Answer
+	// steps are the receipts that came before that, from any of its rows.
+	steps []*record.Step
 	// rival is the next order with the same sender and ref. They form a ring.
 	rival *order
 }
 
 func newRun(played *workload.Workload, recorded *record.Record, outside []workload.Fault) (r *run, err error) {
-	r = &run{workload: played, record: recorded, faults: slices.Concat(played.Faults, outside)}
+	r = &run{workload: played, record: recorded, faults: slices.Concat(played.Faults, outside), lastEnding: played.LastEnding()}
 	if err := r.validate(); err != nil {
 		return nil, err
 	}
@@ -70,6 +74,10 @@ func newRun(played *workload.Workload, recorded *record.Record, outside []worklo
 	}
 	r.arrangeAnswers()
 	r.arrangeOrders()
+	for index := range recorded.Steps {
+		o := r.orders[recorded.Steps[index].Row]
+		o.steps = append(o.steps, &recorded.Steps[index])
+	}
 	r.arrangeReports()
 	r.timeline = newTimeline(played, r.faults, recorded.Events, r.finals, r.handovers())
 	r.replayed = sync.OnceValue(r.replay)
@@ -94,6 +102,9 @@ func (r *run) validate() (err error) {
 	}
 	for _, answer := range r.record.Answers {
 		exist("row", rows, answer.Row)
+	}
+	for _, step := range r.record.Steps {
+		exist("row", rows, step.Row)
 	}
 	for _, kept := range r.record.Receipts {
 		exist("row", rows, kept.Row)

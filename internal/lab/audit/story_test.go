@@ -26,8 +26,11 @@ const (
 	rowOverdrawn   = 8
 	rowUnpaid      = 9
 	rowMalformed   = 11
+	rowDated       = 72
+	rowNetted      = 74 // with the next
+	rowLapsed      = 78
 	rowCount       = 120
-	tradeCount     = rowCount - 5
+	tradeCount     = rowCount - 6
 )
 
 // story is a sound run that exercises every promise, for tests to doctor.
@@ -50,7 +53,37 @@ func newStory(t *testing.T) *story {
 	s.writeFaults()
 	s.writeReceipt(t)
 	s.writeBlocks()
+	s.writeSchedules()
 	return s
+}
+
+// writeSchedules has one matched row wait for its time, two settle together, and one lapse.
+func (s *story) writeSchedules() {
+	rows := s.workload.Transfers
+	step := func(row int, name string, heightsEarlier uint64) {
+		height := s.Answers[row].Height - heightsEarlier
+		place := record.Place{Height: height, BlockHash: s.hashes[height], BlockTime: rows[row].At}
+		s.Steps = append(s.Steps, record.Step{Row: row, Answered: rows[row].At + 100, Step: name, Place: place})
+		s.Answers[row].BlockTime = rows[row].At + 1000
+	}
+	rows[rowDated].Kind, rows[rowDated].Due = workload.Matched, rows[rowDated].At+500
+	step(rowDated, "unmatched", 2)
+	step(rowDated, "awaiting date", 1)
+	for _, row := range []int{rowNetted, rowNetted + 1} {
+		rows[row].GiveUp, s.Answers[row].Netted = 100_000, true
+		step(row, "awaiting cash", 1)
+	}
+	rows[rowLapsed].Quantity, rows[rowLapsed].GiveUp = 1000, rows[rowLapsed].At+500
+	s.Answers[rowLapsed].Outcome, s.Answers[rowLapsed].Reason = record.Refused, "lapsed"
+	step(rowLapsed, "awaiting securities", 20)
+}
+
+// makeCircle has the netted rows pass a million bonds there and back, which neither could alone.
+func (s *story) makeCircle() (there, back *workload.Transfer) {
+	there, back = &s.workload.Transfers[rowNetted], &s.workload.Transfers[rowNetted+1]
+	there.Quantity, there.Amount = 1_000_002, 1_000_004
+	back.From, back.To, back.Quantity, back.Amount = buyer, seller, 1_000_000, 1_000_000
+	return there, back
 }
 
 var seller, buyer = workload.Account{Member: 1, Number: 10}, workload.Account{Member: 2, Number: 20}

@@ -64,7 +64,7 @@ type change struct {
 
 func newTimeline(played *workload.Workload, faults []workload.Fault, events []record.Event, finals map[uint64]*record.Observation, handovers []handover) *timeline {
 	w := newWorld(played.Stakes())
-	end, now := played.LastRow()+patience, millis(0)
+	end, now := played.LastEnding()+patience, millis(0)
 	for _, change := range changesOf(faults, events, finals, handovers) {
 		if until := min(change.at, end); until > now {
 			w.pass(span{now, until})

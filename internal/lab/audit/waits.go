@@ -29,16 +29,23 @@ type wait struct {
 	allowed millis
 }
 
-// waits run from when a row was due, however late it was sent.
+// waits run from when a row was due, however late it was sent. A row that is told to wait has two:
+// for its first receipt, and for its ending from when it was to wait no longer.
 func (r *run) waits() (waits []wait) {
 	for row := range r.workload.Transfers {
-		w := wait{row: row, span: span{r.workload.Transfers[row].At, never}}
+		transfer := &r.workload.Transfers[row]
+		w := wait{row: row, span: span{transfer.WaitsUntil(), never}}
 		if answer := r.confirmation(row); answer != nil {
 			w.until = answer.Answered
 		} else if !wellFormed(&r.workload.Transfers[row]) {
 			continue
 		}
-		waits = append(waits, w)
+		if w.from > transfer.At {
+			waits = append(waits, wait{row: row, span: span{transfer.At, max(transfer.At, min(w.until, r.orders[row].entered()))}})
+		}
+		if w.from <= min(w.until, r.lastEnding) || !transfer.Scheduled() {
+			waits = append(waits, w)
+		}
 	}
 	return waits
 }
@@ -143,6 +150,11 @@ func (r *run) newConfirmations() []millis {
 	for index, o := range r.executed {
 		times[index] = o.answer.Answered
 	}
+	for row, o := range r.orders {
+		if o.row == row && len(o.steps) > 0 {
+			times = append(times, o.entered())
+		}
+	}
 	slices.Sort(times)
 	return times
 }
@@ -170,6 +182,9 @@ func (r *run) checkStallsSafely(t *Tally) {
 				t.example("with no quorum from %s to %s, %s: sent at %s, confirmed at %s",
 					seconds(stall.from), seconds(stall.until), describeAnswer(o.answer), seconds(o.first), seconds(o.answer.Answered))
 			}
+			if len(o.steps) > 0 && t.fails(stall.holds(o.entered())) {
+				t.example("with no quorum from %s to %s, row %d was sent and had a step confirmed", seconds(stall.from), seconds(stall.until), row)
+			}
 		}
 		before, after := r.highestBefore(stall.from+reportSkew), r.highestBefore(stall.until)
 		if before != nil && after != nil && t.fails(after.Height > before.Height+heightsInFlight) {
@@ -195,7 +210,7 @@ func (r *run) checkResumes(t *Tally) {
 	for _, stall := range line.stalls() {
 		back := firstRoom(quorate, stall.until, promisedResume)
 		waiting := func(o *order) bool {
-			return o.first < stall.until && (o.answer != nil && o.answer.Answered >= stall.until || o.answer == nil && wellFormed(o.Transfer))
+			return max(o.first, o.Due, o.GiveUp) < stall.until && (o.answer != nil && o.answer.Answered >= stall.until || o.answer == nil && wellFormed(o.Transfer))
 		}
 		if back == never || !slices.ContainsFunc(r.orders, waiting) {
 			continue
@@ -215,7 +230,10 @@ func (r *run) checkAnswered(t *Tally) {
 	line, excused := r.timeline, 0
 	quorate := line.spans(func(p period) bool { return isQuorum(p.able) })
 	for row, answers := range r.answers {
-		due := r.workload.Transfers[row].At
+		due := r.workload.Transfers[row].WaitsUntil()
+		if due > r.lastEnding {
+			continue // The run didn't stay for its ending. Its first receipt is owed like any other.
+		}
 		if len(answers) == 0 && firstRoom(quorate, due, answerTime) == never {
 			excused++
 		} else if t.fails(len(answers) == 0) {

@@ -48,7 +48,9 @@ type run struct {
 	workload *workload.Workload
 	rows     int
 	lastRow  workload.Millis
-	display  *display
+	// lastEnding is later than lastRow if rows are told to wait.
+	lastEnding workload.Millis
+	display    *display
 
 	network devnet.Network
 	chain   *chain.Network
@@ -69,7 +71,7 @@ type run struct {
 // On a machine that sends nothing, it frees the workload's rows.
 func Run(ctx context.Context, options Options) (err error) {
 	w := options.Devnet.Workload
-	r := &run{Options: options, workload: w, rows: len(w.Transfers), lastRow: w.LastRow(), display: newDisplay(options.Progress)}
+	r := &run{Options: options, workload: w, rows: len(w.Transfers), lastRow: w.LastRow(), lastEnding: w.LastEnding(), display: newDisplay(options.Progress)}
 	ctx, r.fail = context.WithCancelCause(ctx)
 	defer r.fail(nil)
 	if err := errors.Join(r.check(), os.MkdirAll(r.Out, 0o755)); err != nil {
@@ -153,7 +155,7 @@ func (r *run) play(ctx context.Context) {
 // linger gives restarted validators until the end of the grace to vote again. A
 // machine that cannot see the desks stays for as long as any of them may need it.
 func (r *run) linger(ctx context.Context) {
-	end := r.lastRow + report.Grace
+	end := r.lastEnding + report.Grace
 	if r.desk == nil {
 		r.sleepUntil(ctx, end+workload.MillisOf(statementTime))
 	}

@@ -150,6 +150,9 @@ func (r *run) prepare(ctx context.Context) (err error) {
 		if before, err = r.desk.warmUp(ctx); err != nil {
 			return err
 		}
+		if err := r.desk.signScheduled(ctx); err != nil {
+			return err
+		}
 	}
 	if err := r.begin(); err != nil {
 		return err
@@ -160,13 +163,17 @@ func (r *run) prepare(ctx context.Context) (err error) {
 	return nil
 }
 
+// headStart is the time from being ready until zero on the workload's clock.
+const headStart = 100 * time.Millisecond
+
 func (r *run) begin() (err error) {
-	const headStart = 100 * time.Millisecond
 	// Through Add, the start keeps a monotonic reading that no clock change moves.
 	r.start = time.Now().Add(headStart)
 	if !r.StartAt.IsZero() {
 		r.start = r.start.Add(r.StartAt.Sub(r.start))
 		r.display.say("ready, with %v to spare", time.Until(r.start).Round(100*time.Millisecond))
+	} else if r.desk != nil && !r.desk.zero.IsZero() {
+		r.start = r.desk.zero
 	}
 	var genesisFile []byte
 	if r.desk != nil {

@@ -50,7 +50,7 @@ func (d *display) print(text string) {
 func (r *run) showProgress(ctx context.Context) {
 	defer r.display.print("")
 	for sleep(ctx, r.display.interval) == nil {
-		line := fmt.Sprintf("%6.1f s  of %.0f", r.now().Duration().Seconds(), r.lastRow.Duration().Seconds())
+		line := fmt.Sprintf("%6.1f s  of %.0f", r.now().Duration().Seconds(), r.lastEnding.Duration().Seconds())
 		if len(r.watched) > 0 {
 			var height uint64
 			var running, voting int

@@ -23,6 +23,10 @@ type Recipe struct {
 	// Rate is the mean number of transfers a second.
 	Rate     int
 	Duration time.Duration
+	// Lifecycle is the share of the transfers that may be dated, wait, be matched or be of cash alone.
+	Lifecycle float64
+	// Waiting is how many trades are entered first, WaitingRate a second, to wait for the whole run.
+	Waiting, WaitingRate int
 
 	// Scenario names one of Scenarios. The fields below adjust it.
 	Scenario string
@@ -43,7 +47,7 @@ func DefaultRecipe() Recipe {
 	return Recipe{
 		Seed: 1, Regions: 3, Members: 180, Accounts: 100_000, Bonds: 5_000, Rate: 3_000, Duration: 2 * time.Minute,
 		Scenario: "healthy", Share: 0.3, Victims: "largest", Means: "kill",
-		FaultAt: 20 * time.Second, FaultFor: 40 * time.Second, BurstRate: 10_000,
+		FaultAt: 20 * time.Second, FaultFor: 40 * time.Second, BurstRate: 10_000, WaitingRate: 10_000,
 	}
 }
 
@@ -77,8 +81,37 @@ func Generate(recipe Recipe) (*Workload, error) {
 	// The market has a stream of its own, so that scenarios share their traffic.
 	market := openMarket(g.Recipe, rand.New(rand.NewPCG(recipe.Seed, 1)))
 	g.Holdings = market.holdings
-	g.Transfers = market.trade(market.arrivals(g.surgeFrom, g.surgeUntil))
+	times := market.arrivals(g.surgeFrom, g.surgeUntil)
+	g.Transfers = append(market.trade(times), market.circles(times)...)
+	slices.SortStableFunc(g.Transfers, func(a, b Transfer) int { return cmp.Compare(a.At, b.At) })
+	if g.Waiting > 0 {
+		g.precede(market.waiting())
+	}
 	return &g.Workload, nil
+}
+
+// precede puts some rows first, and moves all the rest to a few seconds after them.
+func (g *generator) precede(first []Transfer) {
+	delay := first[len(first)-1].At + 5_000
+	postpone := func(times ...*Millis) {
+		for _, at := range times {
+			if *at != 0 {
+				*at += delay
+			}
+		}
+	}
+	for row := range g.Transfers {
+		g.Transfers[row].At += delay
+		postpone(&g.Transfers[row].Due, &g.Transfers[row].GiveUp)
+	}
+	for index := range g.Faults {
+		g.Faults[index].At += delay
+		postpone(&g.Faults[index].Until)
+		if from := g.Faults[index].DiskFrom; from != nil {
+			g.Faults[index].DiskFrom = new(*from + delay)
+		}
+	}
+	g.Transfers = append(first, g.Transfers...)
 }
 
 func (r Recipe) check() error {
@@ -93,6 +126,10 @@ func (r Recipe) check() error {
 		return errors.New("accounts: there must be at least two, and one for each member")
 	case r.Rate < 0 || r.BurstRate < 0:
 		return errors.New("rate: must not be negative")
+	case !(r.Lifecycle >= 0 && r.Lifecycle <= 1):
+		return errors.New("lifecycle: must be from 0 to 1")
+	case r.Waiting < 0 || r.Waiting > 0 && r.WaitingRate < 1:
+		return errors.New("waiting: must not be negative, and needs a rate")
 	case r.Duration < time.Second || r.FaultAt < 0 || r.FaultFor < 0:
 		return errors.New("duration: must be at least a second, and no time may be negative")
 	case !(r.Share > 0 && r.Share <= 1):

@@ -119,6 +119,7 @@ func (m *market) trade(times []Millis) []Transfer {
 			oldest++
 		}
 		rows[row] = Transfer{At: at, Ref: "T" + strconv.Itoa(row), Terms: m.plainTerms()}
+		m.schedule(&rows[row])
 		if row > oldest {
 			m.vary(&rows[row], rows[oldest+m.random.IntN(row-oldest)])
 		}
@@ -157,16 +158,20 @@ func (m *market) vary(row *Transfer, earlier Transfer) {
 		row.Ref, row.Terms = earlier.Ref, earlier.Terms
 	case drawn(reusedRefShare):
 		row.Ref, row.Terms = earlier.Ref, earlier.Terms
-		row.Quantity++
+		if row.Kind == Pay {
+			row.Amount++
+		} else {
+			row.Quantity++
+		}
 	case drawn(overdraftShare):
-		if row.Kind == DVP {
+		if row.Kind != FOP {
 			row.Amount = overdraft
 		} else {
 			row.Quantity = overdraft
 		}
 	case drawn(sameAccountShare):
 		row.To = row.From
-	case drawn(onwardSaleShare):
+	case drawn(onwardSaleShare) && row.Kind != Pay && earlier.Kind != Pay:
 		row.From, row.ISIN, row.Quantity = earlier.To, earlier.ISIN, earlier.Quantity
 		if m.FixedPositions {
 			row.To = earlier.From

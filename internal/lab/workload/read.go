@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"math"
 	"os"
+	"slices"
 	"strconv"
 
 	"github.com/tidewater-clearing/tidewater/internal/csvfile"
@@ -133,23 +134,31 @@ func readHolding(row *csvfile.Row) Holding {
 }
 
 func readTransfers(source io.Reader) ([]Transfer, error) {
-	return csvfile.Collect(source, transferColumns, func(row *csvfile.Row) Transfer {
+	return csvfile.Collect(source, append(slices.Clip(transferColumns), "due_ms?", "give_up_ms?"), func(row *csvfile.Row) Transfer {
 		transfer := Transfer{At: readMillis(row, "at_ms"), Ref: row.Text("ref"), Terms: Terms{
-			Kind:     Kind(row.Word("kind")),
-			From:     Account{Member: row.Uint("from_member"), Number: row.Uint("from_account")},
-			To:       Account{Member: row.Uint("to_member"), Number: row.Uint("to_account")},
-			ISIN:     row.Word("isin"),
-			Quantity: readUnits(row, "quantity"),
+			Kind: Kind(row.Word("kind")),
+			From: Account{Member: row.Uint("from_member"), Number: row.Uint("from_account")},
+			To:   Account{Member: row.Uint("to_member"), Number: row.Uint("to_account")},
+			Due:  readOptionalMillis(row, "due_ms"), GiveUp: readOptionalMillis(row, "give_up_ms"),
 		}}
-		switch transfer.Kind {
-		case FOP:
-		case DVP:
+		if !slices.Contains([]Kind{FOP, DVP, Pay, Matched}, transfer.Kind) {
+			row.Fail("kind", "is not FOP, DVP, PAY or MATCHED")
+		}
+		if transfer.Kind != Pay {
+			transfer.ISIN, transfer.Quantity = row.Word("isin"), readUnits(row, "quantity")
+		}
+		if transfer.Kind != FOP {
 			transfer.Currency, transfer.Amount = row.Word("currency"), readUnits(row, "amount")
-		default:
-			row.Fail("kind", "is neither FOP nor DVP")
 		}
 		return transfer
 	})
+}
+
+func readOptionalMillis(row *csvfile.Row, column string) Millis {
+	if row.Trimmed(column) == "" {
+		return 0
+	}
+	return readMillis(row, column)
 }
 
 func readMillis(row *csvfile.Row, column string) Millis {

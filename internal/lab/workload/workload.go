@@ -55,13 +55,17 @@ type Holding struct {
 	Quantity uint64
 }
 
-// Kind says whether a transfer has a cash leg.
+// Kind says what a transfer moves, and who instructs it.
 type Kind string
 
-// The kinds of transfer: free of payment, and delivery versus payment.
 const (
+	// FOP is free of payment, and DVP a delivery versus payment that both members sign.
 	FOP Kind = "FOP"
 	DVP Kind = "DVP"
+	// Pay moves cash alone, from From to To.
+	Pay Kind = "PAY"
+	// Matched is a delivery versus payment that each side instructs by itself.
+	Matched Kind = "MATCHED"
 )
 
 // OutOfRange stands for a quantity or amount that is negative or does not fit
@@ -84,7 +88,21 @@ type Terms struct {
 	Quantity uint64
 	Currency string
 	Amount   uint64
+	// Due is the time before which it is not to settle. If it is short, it waits until GiveUp. Zero is none.
+	Due, GiveUp Millis
 }
+
+// Scheduled reports whether the row is told to wait, for its time or for what it lacks.
+func (t *Terms) Scheduled() bool { return t.Due != 0 || t.GiveUp != 0 }
+
+// Waits reports whether the row has any time to wait in, should it be short once it is due.
+func (t *Terms) Waits() bool { return t.GiveUp > t.Due }
+
+// MayStayOpen reports whether the row's instruction can have steps before its ending.
+func (t *Terms) MayStayOpen() bool { return t.Scheduled() || t.Kind == Matched }
+
+// WaitsUntil returns the time up to which the row may go without an ending because it was told to.
+func (t *Transfer) WaitsUntil() Millis { return max(t.At, t.Due, t.GiveUp) }
 
 // Millis is a time on the workload's clock, or a span of it, in milliseconds.
 type Millis int64
@@ -158,6 +176,24 @@ func (w *Workload) LastRow() Millis {
 	var last Millis
 	for _, transfer := range w.Transfers {
 		last = max(last, transfer.At)
+	}
+	return last
+}
+
+// longestPatience is for how long after its last row a run waits for the rows that are told to wait.
+const longestPatience Millis = 10 * 60_000
+
+// LastEnding returns the time by which every row should have been tried for the last time.
+// It leaves out those that are told to wait for so long that no run stays for them.
+func (w *Workload) LastEnding() Millis {
+	last := w.LastRow()
+	horizon := last + longestPatience
+	for row := range w.Transfers {
+		for _, at := range [...]Millis{w.Transfers[row].Due, w.Transfers[row].GiveUp} {
+			if at <= horizon {
+				last = max(last, at)
+			}
+		}
 	}
 	return last
 }

@@ -6,6 +6,8 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"slices"
+	"strconv"
 
 	"github.com/tidewater-clearing/tidewater/internal/csvfile"
 )
@@ -15,10 +17,14 @@ func (w *Workload) Write(dir string) error {
 	if err := os.MkdirAll(dir, 0o755); err != nil {
 		return err
 	}
+	columns := transferColumns
+	if w.hasSchedules() {
+		columns = append(slices.Clip(columns), "due_ms", "give_up_ms")
+	}
 	return errors.Join(
 		csvfile.WriteFile(filepath.Join(dir, StakeFile), stakeColumns, w.writeValidators),
 		csvfile.WriteFile(filepath.Join(dir, HoldingsFile), holdingColumns, w.writeHoldings),
-		csvfile.WriteFile(filepath.Join(dir, TransfersFile), transferColumns, w.writeTransfers),
+		csvfile.WriteFile(filepath.Join(dir, TransfersFile), columns, w.writeTransfers),
 		w.writeFaults(filepath.Join(dir, FaultsFile)),
 	)
 }
@@ -35,11 +41,27 @@ func (w *Workload) writeHoldings(out *csvfile.Writer) {
 	}
 }
 
+func (w *Workload) hasSchedules() bool {
+	return slices.ContainsFunc(w.Transfers, func(transfer Transfer) bool { return transfer.Scheduled() })
+}
+
+func optional(at Millis) string {
+	if at == 0 {
+		return ""
+	}
+	return strconv.FormatInt(int64(at), 10)
+}
+
 func (w *Workload) writeTransfers(out *csvfile.Writer) {
+	scheduled := w.hasSchedules()
 	for _, transfer := range w.Transfers {
 		out.Int(int64(transfer.At)).Text(transfer.Ref).Text(string(transfer.Kind))
 		out.Uint(transfer.From.Member).Uint(transfer.From.Number).Uint(transfer.To.Member).Uint(transfer.To.Number)
-		out.Text(transfer.ISIN).Uint(transfer.Quantity).Text(transfer.Currency).Uint(transfer.Amount).End()
+		out.Text(transfer.ISIN).Uint(transfer.Quantity).Text(transfer.Currency).Uint(transfer.Amount)
+		if scheduled {
+			out.Text(optional(transfer.Due)).Text(optional(transfer.GiveUp))
+		}
+		out.End()
 	}
 }
 

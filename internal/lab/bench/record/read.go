@@ -19,6 +19,7 @@ type Record struct {
 	Handovers    []byte
 	Tables       []Table
 	Answers      []Answer
+	Steps        []Step
 	Receipts     []Receipt
 	Statements   []AccountStatement
 	Observations []Observation
@@ -82,6 +83,7 @@ func (r *Record) add(dir string) error {
 	return errors.Join(
 		readStream(dir, tablesFile, &r.Tables),
 		readStream(dir, answersFile, &r.Answers),
+		readStream(dir, stepsFile, &r.Steps),
 		readStream(dir, receiptsFile, &r.Receipts),
 		readStream(dir, statementsFile, &r.Statements),
 		readStream(dir, observationsFile, &r.Observations),

@@ -23,6 +23,7 @@ const GenesisFile = "genesis.json"
 const (
 	runFile          = "run.json"
 	answersFile      = "answers.jsonl.gz"
+	stepsFile        = "steps.jsonl.gz"
 	receiptsFile     = "receipts.jsonl.gz"
 	statementsFile   = "statements.jsonl.gz"
 	observationsFile = "observations.jsonl.gz"
@@ -80,6 +81,18 @@ type Place struct {
 	// Order sorts the block's outcomes as they were executed. It has gaps.
 	Order     uint32       `json:"order,omitempty"`
 	BlockHash genesis.Hash `json:"block_hash,omitzero"`
+	// Only a row that may stay open has the rest. BlockTime is on the workload's clock.
+	BlockTime workload.Millis `json:"block_ms,omitempty"`
+	// Netted says that the row settled in a set, of which only the net changes were covered.
+	Netted bool `json:"netted,omitempty"`
+}
+
+// Step is a verified receipt that was not a row's ending.
+type Step struct {
+	Row      int             `json:"row"`
+	Answered workload.Millis `json:"answered_ms"`
+	Step     string          `json:"step"`
+	Place
 }
 
 // Proven reports whether the answer came with a receipt.

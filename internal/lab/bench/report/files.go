@@ -1,6 +1,7 @@
 package report
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -78,6 +79,11 @@ func (s *Summary) Print(terminal io.Writer) {
 	defer out.Flush()
 	fmt.Fprintf(out, "rows\t%d settled, %d refused, %d rejected, %d unknown; %.0f settled a second\n", s.Settled, s.Refused, s.Rejected, s.Unknown, s.SettledPerSecond)
 	fmt.Fprintf(out, "wait\tp50 %v, p99 %v, worst %v; sent at most %d ms late\n", s.P50, s.P99, s.Max, s.SendLag)
+	if s.Scheduled != nil || s.StillOpen > 0 {
+		fmt.Fprintf(out, "  ordinary\tp50 %v, p99 %v, worst %v\n", s.Ordinary.P50, s.Ordinary.P99, s.Ordinary.Max)
+		waits := cmp.Or(s.Scheduled, &Waits{})
+		fmt.Fprintf(out, "  scheduled\tp50 %v, p99 %v, worst %v after they were due; %d netted, %d still open\n", waits.P50, waits.P99, waits.Max, s.Netted, s.StillOpen)
+	}
 	fmt.Fprintf(out, "chain\t%d heights: %d retried, %d in emergency mode, %d emergency blocks; longest gap %v\n",
 		s.Chain.Heights, s.Chain.Retried, s.Chain.EmergencyMode, s.Chain.EmergencyBlocks, s.Chain.LongestGap)
 	for _, group := range groups {

@@ -57,7 +57,9 @@ func (r *Report) waitChart() *chart {
 	buckets := make([][]Wait, r.end/bucket+1)
 	for row := range r.answers {
 		due := r.workload.Transfers[row].At / bucket
-		buckets[due] = append(buckets[due], r.wait(row))
+		if !r.workload.Transfers[row].Scheduled() {
+			buckets[due] = append(buckets[due], r.wait(row))
+		}
 	}
 	var median, high, worst []point
 	for index, waits := range buckets {

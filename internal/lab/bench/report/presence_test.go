@@ -74,7 +74,7 @@ func TestWhoIsConnectedGoesByTheClock(t *testing.T) {
 
 func TestOnlyAVeryLargeBacklogGetsMoreTime(t *testing.T) {
 	for rows, late := range map[int]int{194_999: 194_999, 195_000: 0} {
-		r := &Report{workload: &workload.Workload{Validators: fiveValidators, Transfers: make([]workload.Transfer, rows)}, lastRow: 60_000}
+		r := &Report{workload: &workload.Workload{Validators: fiveValidators, Transfers: make([]workload.Transfer, rows)}, deadline: 1 << 40, lastRow: 60_000}
 		r.presence = []presence{{from: 0, connected: share{69, 100}}, {from: 50_000, connected: seventyPercent}}
 		for range rows {
 			r.answers = append(r.answers, record.Answer{Outcome: record.Settled, Answered: 60_500})

@@ -95,19 +95,19 @@ func (r *Report) checkStalls() {
 
 // checkLateness counts the rows that took 10 s from when they were due, or from when
 // 70% of stake was connected if that came later. A row is owed nothing by a stretch
-// of 70% that ends before its time is up.
+// of 70% that ends before its time is up. One that is told to wait is due when that is over.
 func (r *Report) checkLateness() {
 	const limit workload.Millis = 10_000
 	late := make([]bool, len(r.answers))
 	for _, stretch := range r.spans(func(p presence) bool { return p.connected.isEnough() }) {
 		backlogTime := r.backlogTime(stretch.from)
 		for row := range r.answers {
-			due := r.workload.Transfers[row].At
+			due := r.workload.Transfers[row].WaitsUntil()
 			deadline := due + limit
 			if due < stretch.from {
 				deadline = stretch.from + limit + backlogTime
 			}
-			if !late[row] && deadline <= min(stretch.until, r.lastRow+Grace) && r.openAt(row, deadline) {
+			if !late[row] && deadline <= min(stretch.until, r.deadline) && r.openAt(row, deadline) {
 				late[row] = true
 				r.Summary.Late++
 			}
@@ -117,8 +117,8 @@ func (r *Report) checkLateness() {
 
 // openAt reports whether a row was due before a time, and had no answer before it.
 func (r *Report) openAt(row int, at workload.Millis) bool {
-	due := r.workload.Transfers[row].At
-	return due < at && r.wait(row) >= Wait(at-due)
+	transfer := &r.workload.Transfers[row]
+	return transfer.WaitsUntil() < at && r.wait(row) >= Wait(at-transfer.At)
 }
 
 // backlogTime is the one allowance for rows: the extra time that a very large backlog gets.

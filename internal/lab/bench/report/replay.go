@@ -35,6 +35,8 @@ type naiveLedger struct {
 	used           map[name]bool
 	doubtful       map[position]bool
 	doubtfulRefs   map[name]bool
+	// openRefs are those of the rows that may have used their ref before their ending.
+	openRefs map[name]bool
 	// since is the height before the load. If above zero, any ref may be used.
 	since uint64
 }
@@ -60,13 +62,35 @@ func (r *Report) replay() {
 			r.compare(ledger, statements[0])
 		}
 	}
-	for _, answer := range inChainOrder(r.record.Answers) {
-		compareBelow(answer.Height)
-		if answer.Height > ledger.since {
-			r.apply(ledger, answer)
+	for answers := inChainOrder(r.record.Answers); len(answers) > 0; {
+		first, count := answers[0], 1
+		for first.Netted && count < len(answers) && answers[count].Netted && answers[count].Height == first.Height {
+			count++
 		}
+		compareBelow(first.Height)
+		if first.Height > ledger.since {
+			r.applyTogether(ledger, answers[:count])
+		}
+		answers = answers[count:]
 	}
 	compareBelow(math.MaxUint64)
+}
+
+// applyTogether applies one answer, or a netted set. Within a set a position may wrap round below zero.
+func (r *Report) applyTogether(ledger *naiveLedger, answers []record.Answer) {
+	for _, answer := range answers {
+		r.apply(ledger, answer)
+	}
+	if !answers[0].Netted {
+		return
+	}
+	for _, answer := range answers {
+		for _, leg := range legsOf(&r.workload.Transfers[answer.Row]) {
+			if ledger.get(leg.from) > math.MaxInt64 && !ledger.doubtful[leg.from] {
+				r.violation("row %d: the netted set in block %d leaves its %s negative", answer.Row, answer.Height, leg.from.asset)
+			}
+		}
+	}
 }
 
 // checkRetries demands one answer for each instruction, and one instruction for
@@ -107,7 +131,7 @@ func (r *Report) checkRetries() {
 func (r *Report) openLedger() *naiveLedger {
 	ledger := &naiveLedger{
 		opening: map[uint64]map[position]uint64{}, moved: map[uint64]map[position]uint64{},
-		used: make(map[name]bool, len(r.answers)), doubtful: map[position]bool{}, doubtfulRefs: map[name]bool{},
+		used: make(map[name]bool, len(r.answers)), doubtful: map[position]bool{}, doubtfulRefs: map[name]bool{}, openRefs: map[name]bool{},
 	}
 	for _, member := range r.workload.Members() {
 		ledger.opening[member], ledger.moved[member] = map[position]uint64{}, map[position]uint64{}
@@ -121,7 +145,11 @@ func (r *Report) openLedger() *naiveLedger {
 		}
 	}
 	for row, answer := range r.answers {
-		if transfer := &r.workload.Transfers[row]; answer.Outcome == record.Unknown {
+		transfer := &r.workload.Transfers[row]
+		if transfer.MayStayOpen() && answer.Reason != instruction.RefUsed.String() {
+			ledger.openRefs[nameOf(transfer)] = true
+		}
+		if answer.Outcome == record.Unknown && !r.isStillOpen(row) {
 			ledger.doubtfulRefs[nameOf(transfer)] = true
 			for _, leg := range legsOf(transfer) {
 				ledger.doubtful[leg.from], ledger.doubtful[leg.to] = true, true
@@ -146,8 +174,11 @@ type leg struct {
 }
 
 func legsOf(t *workload.Transfer) []leg {
+	if t.Kind == workload.Pay {
+		return []leg{{position{t.From, t.Currency}, position{t.To, t.Currency}, t.Amount, instruction.ShortOfCash}}
+	}
 	legs := []leg{{position{t.From, t.ISIN}, position{t.To, t.ISIN}, t.Quantity, instruction.ShortOfSecurities}}
-	if t.Kind == workload.DVP {
+	if t.Kind != workload.FOP {
 		legs = append(legs, leg{position{t.To, t.Currency}, position{t.From, t.Currency}, t.Amount, instruction.ShortOfCash})
 	}
 	return legs
@@ -182,14 +213,35 @@ func (l *naiveLedger) judge(transfer *workload.Transfer) (outcome instruction.Ou
 	return instruction.Settled, certain
 }
 
+// endedEarly reports whether a row settled before it was due, or lapsed before it was to give up.
+func endedEarly(transfer *workload.Transfer, answer record.Answer) bool {
+	return answer.Outcome == record.Settled && transfer.Due != 0 && answer.BlockTime < transfer.Due ||
+		answer.Reason == instruction.Lapsed.String() && answer.BlockTime <= transfer.GiveUp
+}
+
 func (r *Report) apply(ledger *naiveLedger, answer record.Answer) {
 	transfer, got := &r.workload.Transfers[answer.Row], cmp.Or(answer.Reason, instruction.Settled.String())
 	want, certain := ledger.judge(transfer)
-	usedBefore := ledger.since > 0 && got == instruction.RefUsed.String()
-	if certain && got != want.String() && !usedBefore {
+	switch short := want == instruction.ShortOfSecurities || want == instruction.ShortOfCash; {
+	case got == instruction.RefUsed.String():
+		certain = certain && ledger.since == 0 && !ledger.openRefs[nameOf(transfer)]
+	case want == instruction.RefUsed:
+	case got == instruction.Lapsed.String() && transfer.Waits():
+		want = instruction.Lapsed
+	case answer.Netted:
+		want = instruction.Settled
+	case short && transfer.Waits():
+		want = instruction.Lapsed
+	}
+	if certain && got != want.String() {
 		r.violation("row %d: its receipt says %q, but replaying the chain gives %q", answer.Row, got, want)
 	}
-	ledger.used[nameOf(transfer)] = true
+	if endedEarly(transfer, answer) {
+		r.violation("row %d: its receipt says %q at %d ms, while it was still to wait", answer.Row, got, answer.BlockTime)
+	}
+	if got != instruction.RefUsed.String() {
+		ledger.used[nameOf(transfer)] = true
+	}
 	if answer.Outcome == record.Settled {
 		for _, leg := range legsOf(transfer) {
 			ledger.moved[leg.from.account.Member][leg.from] = ledger.get(leg.from) - leg.quantity

@@ -12,7 +12,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/lab/workload"
 )
 
-// Grace is how long a run goes on after its last row. Later answers don't count.
+// Grace is how long a run goes on after its last row, or the last time that one is told to wait for. Later answers don't count.
 const Grace workload.Millis = 30_000
 
 // Summary is report.json.
@@ -29,6 +29,13 @@ type Summary struct {
 	// SettledPerSecond counts no retry, and is over the time that rows were sent.
 	SettledPerSecond float64 `json:"settled_per_s"`
 	Waits
+	// Ordinary has the waits of the rows that are tried once, at once. Scheduled has those of the
+	// others, from when each was due, but for the StillOpen, which were told to wait beyond the run.
+	Ordinary  Waits  `json:"ordinary"`
+	Scheduled *Waits `json:"scheduled,omitempty"`
+	StillOpen int    `json:"still_open"`
+	// Netted counts the rows that settled in a set which could not have settled one by one.
+	Netted int `json:"netted"`
 	// SendLag is how late the load generator was with any row. Waits include it.
 	SendLag workload.Millis `json:"max_send_lag_ms"`
 
@@ -81,6 +88,10 @@ type Report struct {
 	finals []record.Observation
 	// end is the time of the last thing recorded, and lastRow that of the last row.
 	end, lastRow workload.Millis
+	// deadline is the last time at which an answer counts.
+	deadline workload.Millis
+	// entered has, for each row, when its first step was verified, or Forever.
+	entered []Wait
 }
 
 // New works out the results of a run.
@@ -110,6 +121,7 @@ func checkFits(w *workload.Workload, recorded *record.Record) error {
 	noRow := func(row int) bool { return row < 0 || row >= len(w.Transfers) }
 	if recorded.Runs[0].Rows != len(w.Transfers) ||
 		slices.ContainsFunc(recorded.Answers, func(answer record.Answer) bool { return noRow(answer.Row) }) ||
+		slices.ContainsFunc(recorded.Steps, func(step record.Step) bool { return noRow(step.Row) }) ||
 		slices.ContainsFunc(recorded.Tables, func(table record.Table) bool { return len(table.Stakes) != len(w.Validators) }) ||
 		slices.ContainsFunc(recorded.Events, func(event record.Event) bool { return slices.ContainsFunc(event.Validators, stranger) }) {
 		return errors.New("the records are not of this workload")
@@ -127,10 +139,13 @@ func (r *Report) sort() {
 		r.answers[row] = record.Answer{Row: row, Outcome: record.Unknown}
 	}
 	r.end = r.lastRow
-	deadline := r.end + Grace
+	r.deadline, r.entered = r.workload.LastEnding()+Grace, slices.Repeat([]Wait{Forever}, len(r.answers))
+	for _, step := range r.record.Steps {
+		r.entered[step.Row] = min(r.entered[step.Row], Wait(step.Answered))
+	}
 	for _, answer := range r.record.Answers {
 		first := &r.answers[answer.Row]
-		if answer.Answered <= deadline && answer.Outcome != record.Unknown && (first.Outcome == record.Unknown || answer.Answered < first.Answered) {
+		if answer.Answered <= r.deadline && answer.Outcome != record.Unknown && (first.Outcome == record.Unknown || answer.Answered < first.Answered) {
 			*first, r.end = answer, max(r.end, answer.Answered)
 		}
 	}

@@ -66,11 +66,11 @@ func (r *Report) wait(row int) Wait {
 	return Wait(r.answers[row].Answered - r.workload.Transfers[row].At)
 }
 
-// waitsBetween sums up the rows that were due from one time to another.
+// waitsBetween sums up the ordinary rows that were due from one time to another.
 func (r *Report) waitsBetween(from, until workload.Millis) Waits {
 	var waits []Wait
 	for row := range r.workload.Transfers {
-		if at := r.workload.Transfers[row].At; at >= from && at <= until {
+		if at := r.workload.Transfers[row].At; at >= from && at <= until && !r.workload.Transfers[row].Scheduled() {
 			waits = append(waits, r.wait(row))
 		}
 	}
@@ -99,7 +99,36 @@ func (r *Report) countAnswers() {
 		}
 	}
 	summary.SettledPerSecond = round(float64(distinct)/max(1, (last-first).Duration().Seconds()), 1)
-	summary.Waits = r.waitsBetween(0, last)
+	summary.Ordinary = r.waitsBetween(0, last)
+	r.summarizeSchedules()
+}
+
+func (r *Report) summarizeSchedules() {
+	all, scheduled := make([]Wait, len(r.answers)), []Wait(nil)
+	for row, answer := range r.answers {
+		transfer := &r.workload.Transfers[row]
+		all[row] = r.wait(row)
+		switch {
+		case r.isStillOpen(row):
+			r.Summary.StillOpen++
+		case transfer.Scheduled() && all[row] == Forever:
+			scheduled = append(scheduled, Forever)
+		case transfer.Scheduled():
+			scheduled = append(scheduled, max(0, Wait(answer.Answered-max(transfer.At, transfer.Due))))
+		}
+		if answer.Netted {
+			r.Summary.Netted++
+		}
+	}
+	r.Summary.Waits = Summarize(all)
+	if scheduled != nil {
+		r.Summary.Scheduled = new(Summarize(scheduled))
+	}
+}
+
+// isStillOpen reports whether a row is known to be in the ledger, waiting as it was told, when the run ends.
+func (r *Report) isStillOpen(row int) bool {
+	return r.answers[row].Outcome == record.Unknown && r.entered[row] != Forever && r.workload.Transfers[row].WaitsUntil()+Grace > r.deadline
 }
 
 func round(value float64, decimals int) float64 {
