@@ -63,7 +63,12 @@ func Read(source io.Reader, columns []string, visit func(*Row)) error {
 // Collect returns what convert makes of each line.
 func Collect[Value any](source io.Reader, columns []string, convert func(*Row) Value) ([]Value, error) {
 	var values []Value
-	err := Read(source, columns, func(row *Row) { values = append(values, convert(row)) })
+	err := Read(source, columns, func(row *Row) {
+		if len(values) == cap(values) {
+			values = slices.Grow(values, len(values)) // Append's own steps are smaller, and would copy millions of rows five times.
+		}
+		values = append(values, convert(row))
+	})
 	return values, err
 }
 

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/tidewater-clearing/tidewater/genesis"
+	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/lab/workload"
 	"github.com/tidewater-clearing/tidewater/internal/validator/config"
 	"github.com/tidewater-clearing/tidewater/internal/validator/founding"
@@ -124,8 +125,12 @@ func openingOf(w *workload.Workload) founding.Opening {
 	for i, account := range accounts {
 		opening.Accounts[i] = ledger.Account{Account: account.OnLedger(), Unsolicited: true}
 	}
+	var account instruction.Account
 	for i, holding := range w.Holdings {
-		opening.Holdings[i] = ledger.Holding{Account: holding.Account.OnLedger(), Asset: holding.Asset, Quantity: holding.Quantity}
+		if i == 0 || holding.Account != w.Holdings[i-1].Account {
+			account = holding.Account.OnLedger()
+		}
+		opening.Holdings[i] = ledger.Holding{Account: account, Asset: holding.Asset, Quantity: holding.Quantity}
 	}
 	return opening
 }

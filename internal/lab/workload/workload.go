@@ -134,8 +134,10 @@ func (w *Workload) Members() []uint64 {
 func (w *Workload) Accounts() []Account {
 	numbers := map[uint64][]uint64{}
 	name := func(account Account) { numbers[account.Member] = append(numbers[account.Member], account.Number) }
-	for _, holding := range w.Holdings {
-		name(holding.Account)
+	for i, holding := range w.Holdings {
+		if i == 0 || holding.Account != w.Holdings[i-1].Account {
+			name(holding.Account)
+		}
 	}
 	for _, transfer := range w.Transfers {
 		name(transfer.From)

@@ -20,20 +20,32 @@ func WriteOpening(w io.Writer, holdings []Holding, accounts ...Account) ([32]byt
 	if err != nil {
 		return [32]byte{}, err
 	}
-	books, err := emptyBooks(holdings, accounts)
-	if err != nil {
-		return [32]byte{}, err
+	founders := map[uint64]*founder{}
+	of := func(member uint64) *founder {
+		if founders[member] == nil {
+			founders[member] = new(founder)
+		}
+		return founders[member]
 	}
-	if err := credit(books, holdings, known); err != nil {
-		return [32]byte{}, err
+	for i := range accounts {
+		f := of(accounts[i].Member)
+		f.accounts = append(f.accounts, &accounts[i])
+	}
+	for i := range holdings {
+		f := of(holdings[i].Account.Member)
+		f.holdings = append(f.holdings, &holdings[i])
 	}
 	sum := sha256.New()
 	e := encoder{bufio.NewWriterSize(io.MultiWriter(w, sum), bufferSize)}
 	e.assets(known)
-	e.number(len(books))
-	for _, member := range slices.Sorted(maps.Keys(books)) {
-		if err := e.book(member, books[member]); err != nil {
-			return [32]byte{}, err
+	e.number(len(founders))
+	for _, member := range slices.Sorted(maps.Keys(founders)) {
+		b, err := founders[member].book(known)
+		if err == nil {
+			err = e.book(member, b)
+		}
+		if err != nil {
+			return [32]byte{}, fmt.Errorf("member %d: %w", member, err)
 		}
 	}
 	err = e.Flush()
@@ -58,50 +70,68 @@ func assetsOf(holdings []Holding) (*assets, error) {
 	return known, nil
 }
 
-// emptyBooks opens each member's accounts, in the order of their identifiers.
-func emptyBooks(holdings []Holding, accounts []Account) (map[uint64]*book, error) {
-	named := map[uint64][]Account{}
-	for _, account := range accounts {
-		named[account.Member] = append(named[account.Member], account)
-	}
-	for i, holding := range holdings {
-		if member := holding.Account.Member; i == 0 || holding.Account != holdings[i-1].Account {
-			named[member] = append(named[member], Account{Account: holding.Account})
-		}
-	}
-	books := map[uint64]*book{}
-	for member, own := range named {
-		slices.SortFunc(own, func(a, b Account) int { return instruction.CompareAccountIDs(a.ID, b.ID) })
-		b := newBook()
-		for _, account := range own {
-			if err := instruction.CheckAccountID(account.ID); err != nil {
-				return nil, fmt.Errorf("member %d: %w", member, err)
-			}
-			number, _ := b.accounts.add(account.ID)
-			b.accounts.unsolicited[number] = b.accounts.unsolicited[number] || account.Unsolicited
-			if b.accounts.size() > standardLimits.Accounts {
-				return nil, fmt.Errorf("member %d has more than %d accounts", member, standardLimits.Accounts)
-			}
-		}
-		books[member] = b
-	}
-	return books, nil
+// A founder is one member's part of an opening. Taking them one at a time keeps the work in the cache.
+type founder struct {
+	accounts []*Account
+	holdings []*Holding
 }
 
-func credit(books map[uint64]*book, holdings []Holding, known *assets) error {
-	for i, holding := range holdings {
-		b := books[holding.Account.Member]
+func (f *founder) book(known *assets) (*book, error) {
+	b := newBook()
+	if err := f.openAccounts(&b.accounts); err != nil {
+		return nil, err
+	}
+	entries := make([]entry, len(f.holdings))
+	for i, holding := range f.holdings {
 		account, _ := b.accounts.find(holding.Account.ID)
-		at := position{account, known.index(assetCode(holding.Asset))}
-		var near hint
-		held := b.get(at, &near)
-		if holding.Quantity > MaxPosition-held {
-			return fmt.Errorf("holding %d: quantity: the position is over %d", i, uint64(MaxPosition))
+		entries[i] = entry{position{account, known.index(assetCode(holding.Asset))}, holding.Quantity}
+	}
+	slices.SortFunc(entries, func(a, b entry) int { return a.precedes(b.position) - b.precedes(a.position) })
+	summed := entries[:0]
+	for _, e := range slices.DeleteFunc(entries, func(e entry) bool { return e.quantity == 0 }) {
+		if last := len(summed) - 1; last >= 0 && summed[last].position == e.position && e.quantity <= MaxPosition {
+			e.quantity, summed = e.quantity+summed[last].quantity, summed[:last]
 		}
-		b.set(at, near, held+holding.Quantity)
-		if b.size > standardLimits.Positions {
-			return fmt.Errorf("holding %d: member %d has more than %d positions", i, holding.Account.Member, standardLimits.Positions)
+		if e.quantity > MaxPosition {
+			return nil, fmt.Errorf("account %s: quantity: the position is over %d", b.accounts.id(e.account), uint64(MaxPosition))
 		}
+		summed = append(summed, e)
+	}
+	if len(summed) > standardLimits.Positions {
+		return nil, fmt.Errorf("has more than %d positions", standardLimits.Positions)
+	}
+	for some := range slices.Chunk(summed, entriesAtOnce) {
+		b.extend(some)
+	}
+	return b, nil
+}
+
+// openAccounts numbers them in the order of their identifiers.
+func (f *founder) openAccounts(into *directory) error {
+	ids := make([]string, 0, len(f.accounts)+len(f.holdings))
+	for _, account := range f.accounts {
+		ids = append(ids, account.ID)
+	}
+	for _, holding := range f.holdings {
+		if len(ids) == 0 || ids[len(ids)-1] != holding.Account.ID {
+			ids = append(ids, holding.Account.ID)
+		}
+	}
+	slices.SortFunc(ids, instruction.CompareAccountIDs)
+	ids = slices.Compact(ids)
+	if len(ids) > standardLimits.Accounts {
+		return fmt.Errorf("has more than %d accounts", standardLimits.Accounts)
+	}
+	into.reserve(len(ids))
+	for _, id := range ids {
+		if err := instruction.CheckAccountID(id); err != nil {
+			return err
+		}
+		into.add(id)
+	}
+	for _, account := range f.accounts {
+		number, _ := into.find(account.ID)
+		into.unsolicited[number] = into.unsolicited[number] || account.Unsolicited
 	}
 	return nil
 }

@@ -198,9 +198,10 @@ func (d *decoder) accounts(into *directory) {
 	}
 }
 
+// entriesAtOnce is enough for several pages, so that rounding up to whole ones wastes little.
+const entriesAtOnce = 256
+
 func (d *decoder) book(assets int) *book {
-	// Enough for several pages, so that rounding up to whole ones wastes little.
-	const entriesAtOnce = 256
 	b, entries := newBook(), make([]entry, 0, entriesAtOnce)
 	d.accounts(&b.accounts)
 	var last position
