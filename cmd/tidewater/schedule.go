@@ -26,36 +26,39 @@ step and waits for the ending, unless --no-wait or --timeout is given. Interrupt
 func (s *submission) addSchedule(command *cobra.Command) {
 	s.schedule = map[string]string{}
 	command.Long += scheduleHelp
-	flags := command.Flags()
-	text := func(flag, field, usage string) {
-		flags.Func(flag, usage, func(value string) error { s.schedule[field] = value; return nil })
-	}
-	switched := func(flag, field, usage string) {
-		flags.BoolFunc(flag, usage, func(value string) error { s.schedule[field] = value; return nil })
-	}
-	text("trade-date", "trade_date", "the `DATE` on which it was agreed, such as 2027-01-04")
-	text("settlement-date", "settlement_date", "the `DATE` on which it is to settle, or T+1 and the like")
-	text("due", "due", "in place of a settlement date, the `TIME` before which it is not to settle")
-	text("give-up", "give_up", "let it lapse after this `DATE` or time, and not after 60 business days, or 20 if unmatched")
-	switched("wait-if-short", "wait", "wait for securities or cash that are lacking; a settlement date, --give-up and --partial imply it")
-	switched("hold", "hold", "keep it from settling until you release it")
-	switched("partial", "partial", "let it settle in parts while securities are lacking, if the other side does too")
-	text("priority", "priority", "its `RANK` among trades that wait for the same position: normal, high or top")
+	s.addText(command, "trade-date", "trade_date", "the `DATE` on which it was agreed, such as 2027-01-04")
+	s.addText(command, "settlement-date", "settlement_date", "the `DATE` on which it is to settle, or T+1 and the like")
+	s.addText(command, "due", "due", "in place of a settlement date, the `TIME` before which it is not to settle")
+	s.addText(command, "give-up", "give_up", "let it lapse after this `DATE` or time, and not after 60 business days, or 20 if unmatched")
+	s.addSwitch(command, "wait-if-short", "wait", "wait for securities or cash that are lacking; a settlement date, --give-up and --partial imply it")
+	s.addSwitch(command, "hold", "hold", "keep it from settling until you release it")
+	s.addSwitch(command, "partial", "partial", "let it settle in parts while securities are lacking, if the other side does too")
+	s.addText(command, "priority", "priority", "its `RANK` among trades that wait for the same position: normal, high or top")
 	s.addNoWait(command)
 }
 
-func (s *submission) readSchedule() (instruction.Schedule, error) {
+func (s *submission) addText(command *cobra.Command, flag, field, usage string) {
+	command.Flags().Func(flag, usage, func(value string) error { s.schedule[field] = value; return nil })
+}
+
+func (s *submission) addSwitch(command *cobra.Command, flag, field, usage string) {
+	command.Flags().BoolFunc(flag, usage, func(value string) error { s.schedule[field] = value; return nil })
+}
+
+// readTimes fills in an instruction's schedule, and a payout's record time.
+func (s *submission) readTimes(in *instruction.Instruction) error {
 	if len(s.schedule) == 0 {
-		return instruction.Schedule{}, nil
+		return nil
 	}
 	file, err := s.loadGenesis()
 	if err != nil {
-		return instruction.Schedule{}, err
+		return err
 	}
 	if err := drafts.ResolveDates(s.schedule, file.Calendar()); err != nil {
-		return instruction.Schedule{}, err
+		return err
 	}
-	return drafts.ParseSchedule(s.schedule)
+	in.Schedule, in.Record, err = drafts.ParseTimes(s.schedule)
+	return err
 }
 
 func newCalendarCommand() *cobra.Command {

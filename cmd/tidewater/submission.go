@@ -175,7 +175,7 @@ func (s *submission) sign(in instruction.Instruction, signers []instruction.Sign
 	if !s.stamp.IsZero() {
 		in.Stamp = s.stamp.UnixMilli()
 	}
-	if in.Schedule, err = s.readSchedule(); err != nil {
+	if err := s.readTimes(&in); err != nil {
 		return nil, err
 	}
 	if in.Kind.HasBy() {

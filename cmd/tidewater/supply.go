@@ -31,7 +31,7 @@ func newRedeemCommand() *cobra.Command {
 		Long: `Destroy bonds in an account. The first key must be that of the bond's issuer. Another member's
 bonds need its signature too, so write a --draft for it to cosign.
 
-No cash moves. To repay a holder, buy the bonds back with receive, and redeem them from your own account.`,
+No cash moves. To pay off all of a bond's holders at maturity, use repay.`,
 		Example: "  tidewater redeem --key issuer.key --ref R-1 --from 2/20 --isin US0378331005 --quantity 500 --draft R-1.draft",
 	})
 	requireFrom(command, &in, "the account that holds them")

@@ -64,7 +64,7 @@ func readHeader(records *csv.Reader) ([]string, error) {
 	if err != nil {
 		return nil, fmt.Errorf("expected the names of the columns: %w", err)
 	}
-	names := append(slices.Clip(drafts.Names), drafts.SettlementDate)
+	names := append(slices.Clip(drafts.Names), drafts.SettlementDate, drafts.RecordDate)
 	for i := range columns {
 		columns[i] = strings.Trim(columns[i], " "+byteOrderMark)
 		if !slices.Contains(names, columns[i]) || slices.Contains(columns[:i], columns[i]) {

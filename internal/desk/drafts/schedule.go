@@ -13,13 +13,17 @@ import (
 // scheduleNames lists the fields of a schedule. Any trade may have any of them.
 var scheduleNames = []string{"trade_date", "due", "give_up", "wait", "hold", "partial", "priority"}
 
+// RecordDate is a field that people write, and that ResolveDates turns into record: the time at which that date has ended.
+const RecordDate = "record_date"
+
 // SettlementDate is a field that people write, and that ResolveDates turns into due.
 const SettlementDate = "settlement_date"
 
-// ParseSchedule reads the fields of a schedule alone.
-func ParseSchedule(fields map[string]string) (instruction.Schedule, error) {
+// ParseTimes reads only the fields of a schedule, and a payout's record time.
+func ParseTimes(fields map[string]string) (schedule instruction.Schedule, record int64, err error) {
 	r := reader{fields: fields}
-	return r.schedule(), r.err
+	schedule, record = r.schedule(), r.time("record")
+	return schedule, record, r.err
 }
 
 func (r *reader) schedule() instruction.Schedule {
@@ -49,6 +53,13 @@ func (r *reader) targetSender() *uint64 {
 // that day's end. And unless wait says otherwise, those two and partial ask for a short trade to wait.
 func ResolveDates(fields map[string]string, calendar genesis.Calendar) error {
 	r := reader{fields: fields}
+	if fields[RecordDate] != "" {
+		if fields["record"] != "" {
+			r.fail("record", "has no place beside a record date")
+		}
+		fields["record"] = formatTime(calendar.Start(r.date(RecordDate) + 1))
+		delete(fields, RecordDate)
+	}
 	if fields["wait"] == "" && (fields[SettlementDate] != "" || fields["give_up"] != "" || fields["partial"] == "true") {
 		fields["wait"] = "true"
 	}
@@ -56,7 +67,7 @@ func ResolveDates(fields map[string]string, calendar genesis.Calendar) error {
 		fields["give_up"] = formatTime(calendar.Start(date+1) - 1)
 	}
 	if fields[SettlementDate] == "" {
-		return nil
+		return r.err
 	}
 	date := r.settlementDate(calendar)
 	switch {

@@ -223,11 +223,16 @@ func (b *book) copyTo(other *book) {
 }
 
 // all yields the positions in order, a page at a time.
-func (b *book) all() iter.Seq[[]entry] {
+func (b *book) all() iter.Seq[[]entry] { return b.from(position{}) }
+
+// from is all, without the positions before the first.
+func (b *book) from(first position) iter.Seq[[]entry] {
 	return func(yield func([]entry) bool) {
+		var start hint
+		b.seek(first, &start)
 		buffer := make([]entry, 0, maxPageEntries)
-		for i := range b.index {
-			if !yield(b.page(&b.index[i]).appendTo(buffer, b.index[i].account)) {
+		for i := start.page; i < len(b.index); i, start.entry = i+1, 0 {
+			if !yield(b.page(&b.index[i]).appendTo(buffer, b.index[i].account)[start.entry:]) {
 				return
 			}
 		}
@@ -236,14 +241,12 @@ func (b *book) all() iter.Seq[[]entry] {
 
 // read returns a span's entries in order. It stops once it has more than limit.
 func (b *book) read(within span, limit int) (entries []entry) {
-	var start hint
-	b.seek(within.from, &start)
-	buffer := make([]entry, 0, maxPageEntries)
-	for i := start.page; i < len(b.index) && b.index[i].floor().precedes(within.end) != 0 && len(entries) <= limit; i++ {
-		for _, e := range b.page(&b.index[i]).appendTo(buffer, b.index[i].account) {
-			if within.contains(e.position) {
-				entries = append(entries, e)
+	for some := range b.from(within.from) {
+		for _, e := range some {
+			if !within.contains(e.position) || len(entries) > limit {
+				return entries
 			}
+			entries = append(entries, e)
 		}
 	}
 	return entries

@@ -47,8 +47,9 @@ type execution struct {
 	history History
 	leaves  []Leaf
 	// source is the index of the instruction that is being executed.
-	source    int32
-	positions hash.Hash
+	source       int32
+	positions    hash.Hash
+	ownsSupplies bool
 	// checks and anyonesChecks count the amendments that have been checked.
 	checks, anyonesChecks int
 }
@@ -83,6 +84,7 @@ func (x *execution) run() error {
 		}
 		x.hashWritten()
 	}
+	x.attendToPayouts()
 	x.attendToTrades()
 	x.hashWritten()
 	x.proposeChange()
@@ -112,6 +114,9 @@ func (x *execution) prepare(window []prepared, bodies [][]byte) error {
 
 // decide carries out an instruction that is in time, and whose ref is fresh.
 func (x *execution) decide(p *prepared, body []byte) instruction.Outcome {
+	if p.Kind.IsPayout() {
+		return x.announce(p, body)
+	}
 	if p.Scheduled() || p.Kind.OneSided() {
 		return x.enter(p, body)
 	}
@@ -142,6 +147,7 @@ func (x *execution) decide(p *prepared, body []byte) instruction.Outcome {
 func (x *execution) write(at place, quantity uint64) {
 	before := x.ledger.books[at.member].set(at.position, at.hint, quantity)
 	x.undo.record(at.member, at.position, before)
+	x.saveForPayouts(at, before)
 	if quantity > before {
 		x.noteCredit(at)
 	}

@@ -67,7 +67,9 @@ type layer struct {
 type registry struct {
 	members  *members
 	assets   *assets
+	supplies []supply // by asset
 	register *register
+	payouts  *payouts
 	agenda   *agenda
 	memory   memory
 }

@@ -78,23 +78,20 @@ type step struct {
 	late  *Snapshot
 }
 
-// netted counts the netted leaves among the outcomes that a trial has seen.
-const netted instruction.Outcome = 0
+// These count the netted leaves, and the holders' proceeds, among the outcomes that a trial has seen.
+const netted, proceeds instruction.Outcome = 0, 2
 
 func TestAgreesWithNaiveLedgerThroughForksAndRestarts(t *testing.T) {
 	seen := runTrials(t, standardLimits)
-	if seen[instruction.UnknownAccount] == 0 || seen[instruction.NotAccepted] == 0 {
-		t.Errorf("the trials never met an account that refuses: %v", seen)
-	}
-	for _, outcome := range append(instruction.Outcomes(), netted) {
-		if expected := outcome <= instruction.AlreadyRequested || outcome >= instruction.Unmatched && outcome <= instruction.CancellationRequested; expected && seen[outcome] == 0 && outcome != instruction.TooManyOpen && outcome != instruction.LimitReached {
+	for _, outcome := range append(instruction.Outcomes(), netted, proceeds) {
+		if expected := outcome <= instruction.BeingRepaid || !outcome.Ended(); expected && seen[outcome] == 0 && outcome != instruction.TooManyOpen && outcome != instruction.LimitReached {
 			t.Errorf("the trials never produced %q", outcome)
 		}
 	}
 }
 
 // Every founder starts with 15 positions, and there is room for one more member and one more asset.
-var tightLimits = Limits{Members: ledgertest.Founders + 1, Assets: 4, Accounts: 6, Positions: 16, Unsolicited: 15, KeyVersions: 3, Open: 2, Work: standardLimits.Work}
+var tightLimits = Limits{Members: ledgertest.Founders + 1, Assets: 4, Accounts: 6, Positions: 16, Unsolicited: 15, KeyVersions: 3, Open: 2, Payouts: 3, Work: standardLimits.Work}
 
 func TestEveryStateAtTheLimitsSurvivesACheckpoint(t *testing.T) {
 	if seen := runTrials(t, tightLimits); seen[instruction.LimitReached] == 0 || seen[instruction.TooManyOpen] == 0 {
@@ -114,7 +111,7 @@ func runTrialsWith(t *testing.T, limits Limits, parameters genesis.Parameters) m
 			file, holdings, _ := world()
 			r := &trial{T: t, source: ledgertest.NewSource(seed), ledger: openedWith(parameters), history: mapHistory{}, seen: seen}
 			r.ledger.Limits, file.Parameters = limits, parameters
-			r.source.Schedules = true
+			r.source.Schedules, r.source.Payouts = true, seed%2 == 0
 			if parameters != genesis.DefaultParameters() {
 				r.source.StampSpread = 2 * int64(parameters.RefWindow)
 			}
@@ -203,6 +200,9 @@ func (r *trial) apply() {
 			r.seen[netted]++
 		}
 		in := must.Get(instruction.DecodeBody(leaf.Body))
+		if in.Kind.IsProceeds() {
+			r.seen[proceeds]++
+		}
 		logs := func(ref Ref) bool {
 			return ref == Ref{KeyOf(&in, Terms(&in), leaf.Outcome), Terms(&in), parent.height + 1, uint32(i), ref.Number}
 		}

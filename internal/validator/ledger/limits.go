@@ -18,10 +18,10 @@ type Limits struct {
 	// Assets counts the bonds and currencies that have ever existed.
 	Assets int
 	// The rest apply to each member. Positions counts those that are not zero.
-	Accounts, Positions, KeyVersions, Open int
+	Accounts, Positions, KeyVersions, Open, Payouts int
 	// Unsolicited is how many positions a member may have before others can start no more for it.
 	Unsolicited int
-	// Work scales all that a block does for open trades, beyond its instructions. It must be positive.
+	// Work scales all that a block does for open trades and payouts, beyond its instructions. It must be positive.
 	Work int
 }
 
@@ -29,5 +29,5 @@ type Limits struct {
 var standardLimits = Limits{
 	Members: 1 << 16, Assets: unknownAsset,
 	Accounts: 1 << 22, Positions: 1 << 24, Unsolicited: 1 << 23, KeyVersions: 1 << 10, Open: genesis.DefaultMaxOpen,
-	Work: 4096,
+	Payouts: 4096, Work: 4096,
 }

@@ -69,7 +69,8 @@ func (x *execution) mayNet(t *trade) bool {
 	left := t.remaining()
 	return t.seller != t.buyer && max(left.Quantity, left.Amount) <= maxNetted && x.isLive(t) &&
 		!x.members.list[t.seller.member].suspended && !x.members.list[t.buyer.member].suspended &&
-		(left.Quantity == 0 || x.assets.index(t.bond) != unknownAsset) && (left.Amount == 0 || x.assets.index(t.cash) != unknownAsset)
+		(left.Quantity == 0 || x.assets.index(t.bond) != unknownAsset && !x.isFrozen(x.assets.index(t.bond))) &&
+		(left.Amount == 0 || x.assets.index(t.cash) != unknownAsset)
 }
 
 // addTo leaves out a trade that would start a position for which there might be no room, whichever others are taken.

@@ -146,7 +146,10 @@ func (x *execution) emit(leaf Leaf, key RefKey, terms TermsHash) {
 
 // IsLogged reports whether the ref log has an entry for a leaf. It has an instruction's first and last.
 // The steps between have no bound, and only the latest is of use, which the open instruction itself holds.
-func (leaf *Leaf) IsLogged() bool { return leaf.Source != Earlier || leaf.Outcome.Ended() }
+// A holder's proceeds are no instruction's leaf.
+func (leaf *Leaf) IsLogged() bool {
+	return leaf.Source != Earlier || leaf.Outcome.Ended() && !instruction.Kind(leaf.Body[0]).IsProceeds()
+}
 
 func (x *execution) log(ref Ref) {
 	ref.Number = x.memory.Newest.Refs

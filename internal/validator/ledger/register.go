@@ -150,6 +150,9 @@ func (r *register) find(key RefKey) *trade {
 
 // openRef returns the newest leaf of an open instruction.
 func (r *registry) openRef(key RefKey) (Ref, bool) {
+	if p := r.payouts.byKey[key]; p != nil {
+		return p.newest, true
+	}
 	t := r.register.find(key)
 	if t == nil {
 		return Ref{}, false

@@ -42,6 +42,9 @@ func (x *execution) setHeld(p *prepared) instruction.Outcome {
 // cancel ends a trade once all who agreed to it have asked. A Cancel that is the first of two
 // stays open, so that its own ending says whether the trade was cancelled.
 func (x *execution) cancel(p *prepared, body []byte) instruction.Outcome {
+	if p.TargetSender == nil && x.cancelPayout(FirstKey(p.By, p.Target)) {
+		return instruction.Settled
+	}
 	old, sides := x.target(p)
 	switch {
 	case sides == 0:
@@ -64,6 +67,7 @@ func (x *execution) cancel(p *prepared, body []byte) instruction.Outcome {
 // They can't settle from now on, and get their leaves as blocks have time.
 func (x *execution) disownAllOf(id uint64) {
 	member, _ := x.members.index(id)
+	x.cancelPayoutsOf(member)
 	share := x.ownRegister().ownShare(member)
 	share.revocations++
 	share.revoking = 1

@@ -26,10 +26,10 @@ func Open(file *genesis.File, opening io.Reader, size int64) (*Ledger, error) {
 	}
 	sum := sha256.New()
 	d := newDecoder(io.TeeReader(opening, sum), size)
-	state := registry{members: founders, register: newRegister(), assets: d.assets(), memory: memory{postdated: newPostdated()}}
+	state := registry{members: founders, register: newRegister(), payouts: newPayouts(), assets: d.assets(), memory: memory{postdated: newPostdated()}}
 	state.agenda = &agenda{Succession: &Succession{Epoch: epoch.First(file)}}
 	state.assets.assignOpeningOwners(file.Roles)
-	books := d.books(state)
+	books := d.books(&state)
 	if err := d.finish(); err != nil {
 		return nil, fmt.Errorf("opening positions: %w", err)
 	}
@@ -54,8 +54,9 @@ func RestoreWithContents(file *genesis.File, height uint64, snapshot io.Reader, 
 	for i := range state.assets.owners {
 		state.assets.owners[i] = d.number()
 	}
-	books := d.books(state)
+	books := d.books(&state)
 	state.register = (&registerDecoder{decoder: d, members: state.members, books: books, calendar: file.Calendar()}).register()
+	state.payouts = d.payouts(&state, books)
 	contents := d.contents()
 	if err := d.finish(); err != nil {
 		return nil, contents, fmt.Errorf("snapshot: %w", err)
@@ -167,7 +168,8 @@ func (d *decoder) assets() *assets {
 	return a
 }
 
-func (d *decoder) books(state registry) []*book {
+func (d *decoder) books(state *registry) []*book {
+	state.supplies = make([]supply, len(state.assets.codes))
 	books := make([]*book, len(state.members.list))
 	for i := range books {
 		books[i] = newBook()
@@ -175,7 +177,7 @@ func (d *decoder) books(state registry) []*book {
 	for count := d.count(unlimited); count > 0 && d.err == nil; count-- {
 		id := d.number()
 		if index, known := state.members.index(id); known {
-			books[index] = d.book(len(state.assets.codes))
+			books[index] = d.book(state.supplies)
 		} else {
 			d.fail("%d has positions but is not a member", id)
 		}
@@ -201,18 +203,20 @@ func (d *decoder) accounts(into *directory) {
 // entriesAtOnce is enough for several pages, so that rounding up to whole ones wastes little.
 const entriesAtOnce = 256
 
-func (d *decoder) book(assets int) *book {
+// book adds what it holds to the supplies.
+func (d *decoder) book(supplies []supply) *book {
 	b, entries := newBook(), make([]entry, 0, entriesAtOnce)
 	d.accounts(&b.accounts)
 	var last position
 	for count := d.count(unlimited); count > 0; count-- {
 		account, asset, quantity := last.account+d.number(), d.number(), d.number()
 		next := position{account, uint32(asset)}
-		known := account < uint64(b.accounts.size()) && asset < uint64(assets)
+		known := account < uint64(b.accounts.size()) && asset < uint64(len(supplies))
 		if !known || quantity == 0 || quantity > MaxPosition || b.size+len(entries) > 0 && last.precedes(next) == 0 {
 			d.fail("bad position")
 			break
 		}
+		supplies[asset] = supplies[asset].plus(quantity)
 		entries, last = append(entries, entry{next, quantity}), next
 		if len(entries) == entriesAtOnce || count == 1 {
 			b.extend(entries)

@@ -56,6 +56,9 @@ func (x *execution) transfer(p *prepared) instruction.Outcome {
 		x.plan(&securities, p.Quantity)
 		seller.hint, buyer.hint = securities.from.hint, securities.to.hint
 	}
+	if p.Quantity > 0 && x.isFrozen(securities.from.asset) {
+		return instruction.BeingRepaid
+	}
 	if securities.source < p.Quantity {
 		return instruction.ShortOfSecurities
 	}

@@ -1,28 +1,67 @@
 package ledger
 
 import (
+	"math/bits"
 	"slices"
 
 	"github.com/tidewater-clearing/tidewater/instruction"
 )
 
-// supply is how much of a bond or a currency an instruction creates or destroys.
-type supply struct {
+// A supply is all that exists of an asset. It has two words, since an opening may hold more than one position could.
+type supply struct{ high, low uint64 }
+
+func (s supply) plus(quantity uint64) supply {
+	low, carry := bits.Add64(s.low, quantity, 0)
+	return supply{s.high + carry, low}
+}
+
+func (s supply) minus(quantity uint64) supply {
+	low, borrow := bits.Sub64(s.low, quantity, 0)
+	return supply{s.high - borrow, low}
+}
+
+func (s supply) exceeds(limit uint64) bool { return s.high > 0 || s.low > limit }
+
+// supplyOf is zero for an asset that is yet to be made.
+func (r *registry) supplyOf(asset uint32) supply {
+	if int(asset) >= len(r.supplies) {
+		return supply{}
+	}
+	return r.supplies[asset]
+}
+
+func (x *execution) setSupply(asset uint32, changed supply) {
+	if !x.ownsSupplies {
+		x.supplies, x.ownsSupplies = slices.Clone(x.supplies), true
+	}
+	if int(asset) == len(x.supplies) {
+		x.supplies = append(x.supplies, supply{})
+	}
+	x.supplies[asset] = changed
+	for _, key := range x.payouts.byBond[asset] {
+		if !x.isRecorded(x.payouts.byKey[key]) {
+			x.ownPayout(key).supply = changed
+		}
+	}
+}
+
+// An issuance is how much of a bond or a currency an instruction creates or destroys.
+type issuance struct {
 	code, quantity uint64
 	// entitled are the issuers or the cash agents.
 	entitled []uint64
 	shortage instruction.Outcome
 }
 
-func (x *execution) supplyOf(p *prepared) supply {
+func (x *execution) issuanceOf(p *prepared) issuance {
 	if p.Kind == instruction.Issue || p.Kind == instruction.Redeem {
-		return supply{p.bond, p.Quantity, x.members.roles.Issuers, instruction.ShortOfSecurities}
+		return issuance{p.bond, p.Quantity, x.members.roles.Issuers, instruction.ShortOfSecurities}
 	}
-	return supply{p.cash, p.Amount, x.members.roles.CashAgents, instruction.ShortOfCash}
+	return issuance{p.cash, p.Amount, x.members.roles.CashAgents, instruction.ShortOfCash}
 }
 
 // permit returns an account's position in the asset, if sender may change its supply there.
-func (x *execution) permit(sender uint64, s supply, account instruction.Account) (place, instruction.Outcome) {
+func (x *execution) permit(sender uint64, s issuance, account instruction.Account) (place, instruction.Outcome) {
 	if !slices.Contains(s.entitled, sender) || !x.assets.mayChange(sender, s.code) {
 		return place{}, instruction.NotPermitted
 	}
@@ -31,25 +70,31 @@ func (x *execution) permit(sender uint64, s supply, account instruction.Account)
 	}
 	at, refusal := x.locate(account)
 	at.asset = x.assets.index(s.code)
+	if refusal == unrefused && x.isFrozen(at.asset) {
+		refusal = instruction.BeingRepaid
+	}
 	return at, refusal
 }
 
 // create issues a bond or funds cash.
 func (x *execution) create(p *prepared) instruction.Outcome {
-	s := x.supplyOf(p)
+	s := x.issuanceOf(p)
 	to, refusal := x.permit(p.By, s, p.To)
 	if refusal != unrefused {
 		return refusal
 	}
-	held := x.read(&to)
+	held, before := x.read(&to), x.supplyOf(to.asset)
+	grown := before.plus(s.quantity)
+	// While all of a currency fits in one position, no holder's share of a payout can overflow.
+	if held > MaxPosition-s.quantity || p.Kind == instruction.Fund && grown.exceeds(MaxPosition) && !before.exceeds(MaxPosition) {
+		return instruction.Overflow
+	}
 	if held == 0 && p.By != p.To.Member {
 		refusal = x.admitUnsolicited(to, p.Kind == instruction.Issue)
 	}
 	switch {
 	case refusal != unrefused:
 		return refusal
-	case held > MaxPosition-s.quantity:
-		return instruction.Overflow
 	case held == 0 && !x.hasRoom(to.member, 1):
 		return instruction.LimitReached
 	}
@@ -61,12 +106,13 @@ func (x *execution) create(p *prepared) instruction.Outcome {
 		to.asset, own.owners = own.add(s.code), append(own.owners, p.By)
 	}
 	x.write(to, held+s.quantity)
+	x.setSupply(to.asset, grown)
 	return instruction.Settled
 }
 
 // destroy redeems a bond or withdraws cash.
 func (x *execution) destroy(p *prepared) instruction.Outcome {
-	s := x.supplyOf(p)
+	s := x.issuanceOf(p)
 	from, refusal := x.permit(p.By, s, p.From)
 	if refusal != unrefused {
 		return refusal
@@ -76,6 +122,7 @@ func (x *execution) destroy(p *prepared) instruction.Outcome {
 		return s.shortage
 	}
 	x.write(from, held-s.quantity)
+	x.setSupply(from.asset, x.supplies[from.asset].minus(s.quantity))
 	return instruction.Settled
 }
 

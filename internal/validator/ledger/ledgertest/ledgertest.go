@@ -50,7 +50,7 @@ func Holdings(hold func(account instruction.Account, asset string, quantity uint
 		for _, id := range Accounts {
 			for _, asset := range []string{Bonds[0], Bonds[1], Currencies[0]} {
 				quantity := uint64(3)
-				if member == 3 && id == "1" {
+				if member == 3 && id == "1" && asset != Bonds[1] {
 					quantity = math.MaxInt64 - 1
 				}
 				hold(instruction.Account{Member: member, ID: id}, asset, quantity)
@@ -77,6 +77,8 @@ type Source struct {
 	*rand.Rand
 	// Schedules adds trades that have dates or wait, and all that can be asked of them.
 	Schedules bool
+	// Payouts adds coupons and repayments.
+	Payouts bool
 	// StampSpread, if not 0, is how far a stamp may be from the block's time, either way. Otherwise stamps are 0.
 	StampSpread int64
 	earlier     []instruction.Instruction
@@ -119,6 +121,9 @@ func (s *Source) Block(size int, now int64, versions map[uint64]uint64) (bodies 
 // draw returns a fresh instruction, or one that echoes an earlier one.
 func (s *Source) draw(now int64) instruction.Instruction {
 	fresh := s.scheduled(s.fresh(now), now)
+	if s.Payouts && s.IntN(6) == 0 {
+		fresh = s.payingOut(instruction.Instruction{Ref: fresh.Ref, Expiry: fresh.Expiry}, now)
+	}
 	fresh.Stamp = s.stamp(now)
 	if len(s.earlier) == 0 || s.IntN(2) == 0 {
 		return fresh
@@ -129,7 +134,9 @@ func (s *Source) draw(now int64) instruction.Instruction {
 		echo.Stamp = fresh.Stamp
 	}
 	switch oneSided := echo.Kind == instruction.Deliver || echo.Kind == instruction.Receive; {
-	case s.Schedules && (echo.Kind.OneSided() || echo.Scheduled() || echo.Target != "") && s.IntN(5) > 0:
+	case echo.Kind.IsPayout() && s.IntN(2) == 0:
+		return s.requestAbout(echo, fresh.Ref)
+	case s.Schedules && !echo.Kind.IsPayout() && (echo.Kind.OneSided() || echo.Scheduled() || echo.Target != "") && s.IntN(5) > 0:
 		return s.followUp(echo, fresh.Ref)
 	case oneSided && s.IntN(4) == 0:
 		return instruction.Instruction{Kind: instruction.Cancel, Ref: fresh.Ref, Stamp: fresh.Stamp, Expiry: fresh.Expiry, By: echo.Sender(), Target: echo.Ref}

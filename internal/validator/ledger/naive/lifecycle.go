@@ -171,6 +171,9 @@ func (n *Ledger) openInstructions() (open []instruction.Instruction) {
 			open = append(open, *t.request)
 		}
 	}
+	for _, p := range n.payouts {
+		open = append(open, p.Instruction)
+	}
 	return open
 }
 
@@ -299,6 +302,8 @@ func (n *Ledger) request(in instruction.Instruction) instruction.Outcome {
 	isTarget := func(side instruction.Instruction) bool { return side.Sender() == sender && side.Ref == ref }
 	i := slices.IndexFunc(n.trades, func(t *trade) bool { return slices.ContainsFunc(t.sides, isTarget) && t.sidesOf(in.By) != 0 })
 	switch {
+	case in.Kind == instruction.Cancel && sender == in.By && n.cancelPayouts(func(p *payout) bool { return isTarget(p.Instruction) }):
+		return instruction.Settled
 	case i < 0 && in.Kind == instruction.Cancel:
 		return instruction.NothingToCancel
 	case i < 0:
@@ -336,6 +341,7 @@ func (n *Ledger) cancel(t *trade, in instruction.Instruction) instruction.Outcom
 }
 
 func (n *Ledger) disownAllOf(member uint64) {
+	n.cancelPayouts(func(p *payout) bool { return p.Sender() == member })
 	n.revokers[member] = true
 	for _, t := range n.trades {
 		t.revoked |= t.sidesOf(member)

@@ -27,13 +27,14 @@ type Ledger struct {
 	owners    map[string]uint64
 	refs      refs
 	lifecycle
+	payouts []*payout // oldest first
 	notices map[uint64]notice
 	Agenda  Agenda
 }
 
 // Limits, Member and Holding can be converted to and from the real ledger's.
 type (
-	Limits struct{ Members, Assets, Accounts, Positions, KeyVersions, Open, Unsolicited, Work int }
+	Limits struct{ Members, Assets, Accounts, Positions, KeyVersions, Open, Payouts, Unsolicited, Work int }
 	Member struct {
 		ID         uint64
 		Key        instruction.Key
@@ -83,20 +84,25 @@ func New(file *genesis.File, holdings []Holding, limits Limits) *Ledger {
 // After returns the state that follows a block with this time and these bodies.
 func (n *Ledger) After(now int64, bodies [][]byte) *Ledger {
 	n = &Ledger{maps.Clone(n.Members), nil, n.roles, n.limits, maps.Clone(n.accounts), maps.Clone(n.positions), maps.Clone(n.owners),
-		n.refs.after(now, n.Agenda.Epoch.Parameters), n.lifecycle.clone(now), n.notices, n.Agenda}
+		n.refs.after(now, n.Agenda.Epoch.Parameters), n.lifecycle.clone(now), n.payouts, n.notices, n.Agenda}
 	n.followHeader(now)
+	n.record()
 	for _, body := range bodies {
 		in, err := instruction.DecodeBody(body)
 		if err == nil && n.authorised(in) {
 			n.take(in, now)
 		}
 	}
+	n.attendToPayouts(len(bodies) == 0)
 	n.attendToTrades(len(bodies) == 0)
 	n.Agenda.propose()
 	return n
 }
 
 func (n *Ledger) authorised(in instruction.Instruction) bool {
+	if in.Kind.IsProceeds() {
+		return false
+	}
 	if in.Kind == instruction.Petition {
 		return n.Agenda.mayPetition(in)
 	}
@@ -120,6 +126,8 @@ func (n *Ledger) decide(in instruction.Instruction, now int64) instruction.Outco
 	subject, subjectKnown := n.Members[in.Subject]
 	owner, owned := n.owners[in.ISIN+in.Currency]
 	switch {
+	case in.Kind.IsPayout():
+		return n.announce(in)
 	case in.Kind >= instruction.Amend || in.Kind == instruction.ReplaceKey:
 		return n.govern(in, now)
 	case (in.Kind == instruction.Issue || in.Kind == instruction.Redeem) && !slices.Contains(n.roles.Issuers, in.By),
@@ -177,6 +185,9 @@ func (n *Ledger) trade(in instruction.Instruction) instruction.Outcome {
 
 // settle debits and credits a copy of the positions that it names, and keeps it if all went well.
 func (n *Ledger) settle(in instruction.Instruction) instruction.Outcome {
+	if n.isFrozen(in.ISIN) {
+		return instruction.BeingRepaid
+	}
 	positions := map[position]uint64{}
 	for _, at := range []position{{in.From, in.ISIN}, {in.To, in.ISIN}, {in.From, in.Currency}, {in.To, in.Currency}} {
 		positions[at] = n.positions[at]
@@ -203,7 +214,7 @@ func (n *Ledger) settle(in instruction.Instruction) instruction.Outcome {
 	if !move(payer, payee, debits, credits, in.Currency, in.Amount) {
 		return instruction.ShortOfCash
 	}
-	if slices.Max(slices.Collect(maps.Values(positions))) > math.MaxInt64 {
+	if slices.Max(slices.Collect(maps.Values(positions))) > math.MaxInt64 || in.Kind == instruction.Fund && n.supplyOver(in.Currency, in.Amount) && !n.supplyOver(in.Currency, 0) {
 		return instruction.Overflow
 	}
 	if refusal := n.refuseDust(in); refusal != 0 {
@@ -222,8 +233,10 @@ func (n *Ledger) keepWithinLimits(in instruction.Instruction, changed map[positi
 	for at, quantity := range positions {
 		counts[at.account.Member] += int(min(quantity, 1))
 	}
-	if slices.Max(slices.Collect(maps.Values(counts))) > n.limits.Positions || len(owners) > n.limits.Assets {
-		return instruction.LimitReached
+	for member, count := range counts {
+		if count > n.limits.Positions && count > len(n.Holdings(member)) || len(owners) > n.limits.Assets {
+			return instruction.LimitReached
+		}
 	}
 	n.positions, n.owners = positions, owners
 	return instruction.Settled

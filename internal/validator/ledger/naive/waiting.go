@@ -243,7 +243,7 @@ func (n *Ledger) mayNet(t *trade) bool {
 			return false
 		}
 	}
-	return t.terms().From != t.terms().To && !n.suspended(t) && !n.overdue(t) && t.revoked == 0
+	return t.terms().From != t.terms().To && !n.suspended(t) && !n.overdue(t) && t.revoked == 0 && !n.isFrozen(t.terms().ISIN)
 }
 
 // reserve keeps room for a position that netting may start.

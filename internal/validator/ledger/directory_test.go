@@ -1,0 +1,91 @@
+package ledger
+
+import (
+	"bytes"
+	"fmt"
+	"math/rand/v2"
+	"runtime"
+	"slices"
+	"testing"
+
+	"github.com/tidewater-clearing/tidewater/genesis"
+	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/internal/must"
+	"github.com/tidewater-clearing/tidewater/internal/validator/ledger/ledgertest"
+)
+
+// The directory grows and shrinks by turns, so accounts are removed from tables that have been rebuilt.
+func TestDirectoryAgreesWithList(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 1))
+	var subject directory
+	var reference []string
+	for step := range 40_000 {
+		id := fmt.Sprint(random.IntN(1000))
+		want := slices.Index(reference, id)
+		if got, open := subject.find(id); open != (want >= 0) || open && (got != uint64(want) || subject.id(got) != id) {
+			t.Fatalf("step %d: %s is account %d, %v, not %d", step, id, got, open, want)
+		}
+		if len(reference) > 0 && random.IntN(10) < []int{1, 8}[step/2000%2] {
+			subject.removeNewest()
+			reference = reference[:len(reference)-1]
+		} else if _, added := subject.add(id); added {
+			reference = append(reference, id)
+		}
+	}
+}
+
+// Member 2 has 15 positions, room for 17, and lets others start one only while it has fewer than 16.
+func TestOthersCannotUseUpAMembersRoom(t *testing.T) {
+	l := opened()
+	l.Limits.Positions, l.Limits.Unsolicited = 17, 16
+	giver, inbox := instruction.Account{Member: 1, ID: "0"}, instruction.Account{Member: 2, ID: "inbox"}
+	gift := instruction.Instruction{Kind: instruction.FOP, From: giver, To: inbox, ISIN: ledgertest.Bonds[0], Quantity: 1}
+	payment := instruction.Instruction{Kind: instruction.Pay, From: giver, To: inbox, Currency: "USD", Amount: 1}
+	own := payment
+	own.From.Member = 2
+	for i, test := range []struct {
+		in   instruction.Instruction
+		want instruction.Outcome
+	}{
+		{gift, instruction.UnknownAccount},
+		{instruction.Instruction{Kind: instruction.Open, To: inbox}, instruction.Settled},
+		{gift, instruction.NotAccepted},
+		{instruction.Instruction{Kind: instruction.Open, To: inbox, Unsolicited: true}, instruction.Settled},
+		{gift, instruction.Settled},
+		{payment, instruction.LimitReached},
+		{gift, instruction.Settled}, // It starts no position.
+		{own, instruction.Settled},
+	} {
+		test.in.Ref, test.in.Expiry = fmt.Sprint(i), 10
+		if got := tally(l, Block{Bodies: [][]byte{ledgertest.Body(test.in, nil)}}); got[test.want] != 1 {
+			t.Errorf("step %d: got %v, want %v", i, got, test.want)
+		}
+	}
+}
+
+// BenchmarkMemory weighs a million accounts with three positions each.
+func BenchmarkMemory(b *testing.B) {
+	const accounts = 1_000_000
+	var holdings []Holding
+	market, file := ledgertest.NewMarket(accounts), new(genesis.File)
+	market.Found(file)
+	seatValidators(file)
+	market.Holdings(func(account instruction.Account, asset string, quantity uint64) {
+		holdings = append(holdings, Holding{account, asset, quantity})
+	})
+	var opening bytes.Buffer
+	file.Opening = must.Get(WriteOpening(&opening, holdings))
+	live := func() float64 {
+		var stats runtime.MemStats
+		runtime.GC()
+		runtime.ReadMemStats(&stats)
+		return float64(stats.HeapAlloc)
+	}
+	var l *Ledger
+	before := live()
+	for b.Loop() {
+		l = must.Get(Open(file, bytes.NewReader(opening.Bytes()), int64(opening.Len())))
+	}
+	b.ReportMetric((live()-before)/(3*accounts), "bytes/position")
+	runtime.KeepAlive([]any{l, &opening, market})
+}

@@ -1,0 +1,194 @@
+package naive
+
+import (
+	"cmp"
+	"maps"
+	"math"
+	"math/big"
+	"slices"
+
+	"github.com/tidewater-clearing/tidewater/instruction"
+)
+
+// This file is docs/payouts.md, for ledgers so small that one block pays every holder.
+
+type payout struct {
+	instruction.Instruction
+	step       instruction.Outcome
+	due, lapse int64
+	// holders is a copy of the bond's positions at the record time, or nil until then.
+	holders  map[instruction.Account]uint64
+	reserved uint64
+}
+
+// record begins a block.
+func (n *Ledger) record() {
+	n.payouts = slices.Clone(n.payouts)
+	for i, old := range n.payouts {
+		n.payouts[i] = new(*old)
+		n.recordIfTime(n.payouts[i])
+	}
+}
+
+func (n *Ledger) recordIfTime(p *payout) {
+	if p.holders != nil || p.Record > n.now {
+		return
+	}
+	p.holders = map[instruction.Account]uint64{}
+	for at, quantity := range n.positions {
+		if at.asset == p.ISIN && quantity > 0 {
+			p.holders[at.account] = quantity
+		}
+	}
+}
+
+func (n *Ledger) isFrozen(isin string) bool {
+	return slices.ContainsFunc(n.payouts, func(p *payout) bool { return p.Kind == instruction.Repay && p.ISIN == isin && p.holders != nil })
+}
+
+// supplyOver reports whether all that exists of an asset, with some more, is over what a position can hold.
+func (n *Ledger) supplyOver(asset string, more uint64) bool {
+	sum := new(big.Int).SetUint64(more)
+	for at, quantity := range n.positions {
+		if at.asset == asset {
+			sum.Add(sum, new(big.Int).SetUint64(quantity))
+		}
+	}
+	for _, p := range n.payouts {
+		if p.Currency == asset {
+			sum.Add(sum, new(big.Int).SetUint64(p.reserved))
+		}
+	}
+	return !sum.IsInt64()
+}
+
+func (n *Ledger) refusePayout(in instruction.Instruction) instruction.Outcome {
+	owner, exists := n.owners[in.ISIN]
+	approved := in.Kind == instruction.Coupon || slices.Contains(n.roles.Operators, in.Subject) && !n.Members[in.Subject].Suspended
+	switch {
+	case !exists || owner != in.Sender() || !slices.Contains(n.roles.Issuers, owner) || !approved:
+		return instruction.NotPermitted
+	case n.Members[owner].Suspended:
+		return instruction.MemberSuspended
+	case !n.isOpen(in.From):
+		return instruction.UnknownAccount
+	}
+	return 0
+}
+
+func (n *Ledger) announce(in instruction.Instruction) instruction.Outcome {
+	count := func(is func(*payout) bool) int {
+		return len(n.payouts) - len(slices.DeleteFunc(slices.Clone(n.payouts), is))
+	}
+	switch refusal := n.refusePayout(in); {
+	case refusal != 0:
+		return refusal
+	case in.Record != 0 && in.Record <= n.now:
+		return instruction.RecordPassed
+	case in.Kind == instruction.Repay && count(func(p *payout) bool { return p.ISIN == in.ISIN && p.Kind == instruction.Repay }) > 0:
+		return instruction.BeingRepaid
+	case count(func(p *payout) bool { return p.ISIN == in.ISIN }) >= 4, count(func(p *payout) bool { return p.Sender() == in.Sender() }) >= n.limits.Payouts:
+		return instruction.TooManyOpen
+	}
+	calendar, p := n.file.Calendar(), &payout{Instruction: in, due: max(in.Record, in.Schedule.Due)}
+	for p.due != 0 && !calendar.IsBusinessDay(calendar.DateAt(p.due)) {
+		p.due = calendar.Start(calendar.DateAt(p.due) + 1)
+	}
+	p.lapse = min(cmp.Or(in.Schedule.GiveUp, math.MaxInt64), calendar.Start(calendar.AddBusinessDays(calendar.DateAt(max(p.due, n.now)), 60)+1)-1)
+	n.payouts = append(n.payouts, p)
+	n.recordIfTime(p)
+	n.fund(p)
+	return reported
+}
+
+// priceOf rounds down.
+func (p *payout) priceOf(held *big.Int) *big.Int {
+	price := new(big.Int).Mul(held, new(big.Int).SetUint64(p.Amount))
+	return price.Div(price, new(big.Int).SetUint64(p.Quantity))
+}
+
+func (n *Ledger) fund(p *payout) {
+	supply, cash := new(big.Int), position{p.From, p.Currency}
+	for _, held := range p.holders {
+		supply.Add(supply, new(big.Int).SetUint64(held))
+	}
+	total, most := p.priceOf(supply), big.NewInt(1e18-1)
+	outcome := n.refusePayout(p.Instruction)
+	switch {
+	case n.now < p.due:
+		outcome = instruction.AwaitingDate
+	case n.now > p.lapse && p.step == instruction.AwaitingCash:
+		outcome = instruction.Lapsed
+	case outcome != 0:
+	case supply.Cmp(most) > 0 || total.Cmp(most) > 0 || n.supplyOver(p.Currency, 0):
+		outcome = instruction.Overflow
+	case n.positions[cash] >= total.Uint64():
+		outcome, p.reserved = instruction.Paying, total.Uint64()
+		n.positions[cash] -= p.reserved
+	case p.Schedule.Wait:
+		outcome = instruction.AwaitingCash
+	default:
+		outcome = instruction.ShortOfCash
+	}
+	if outcome != p.step {
+		n.reportPayout(p, outcome, instruction.Progress{Moved: instruction.Movement{Amount: p.reserved}})
+	}
+}
+
+func (n *Ledger) reportPayout(p *payout, outcome instruction.Outcome, progress instruction.Progress) {
+	p.step, n.Leaves = outcome, append(n.Leaves, Leaf{string(p.AppendBody(nil)), outcome, progress})
+	if !outcome.Ended() {
+		return
+	}
+	n.payouts = slices.DeleteFunc(slices.Clone(n.payouts), func(other *payout) bool { return other == p })
+	if nameOf(p.Instruction) != n.arriving {
+		n.refs.noteUse(p.Instruction)
+	}
+}
+
+// cancelPayouts cancels some of those that are not paying yet, and reports whether there were any.
+func (n *Ledger) cancelPayouts(wanted func(*payout) bool) (found bool) {
+	for _, p := range n.payouts {
+		if wanted(p) && p.step != instruction.Paying {
+			n.reportPayout(p, instruction.Cancelled, instruction.Progress{})
+			found = true
+		}
+	}
+	return found
+}
+
+func (n *Ledger) attendToPayouts(idle bool) {
+	for _, p := range n.payouts {
+		if p.step != instruction.Paying {
+			n.fund(p)
+		}
+	}
+	paying := slices.DeleteFunc(slices.Clone(n.payouts), func(p *payout) bool { return p.step != instruction.Paying || !idle })
+	paid := make([]instruction.Movement, len(paying))
+	for i, p := range paying {
+		n.noting(func() { paid[i] = n.payHolders(p) })
+	}
+	for i, p := range paying {
+		left := p.reserved - paid[i].Amount
+		n.noting(func() { n.positions[position{p.From, p.Currency}] += left })
+		n.reportPayout(p, instruction.Settled, instruction.Progress{Moved: instruction.Movement{Amount: left}, Total: paid[i]})
+	}
+}
+
+func (n *Ledger) payHolders(p *payout) (paid instruction.Movement) {
+	inOrder := func(a, b instruction.Account) int {
+		return cmp.Or(slices.Index(n.admitted, a.Member)-slices.Index(n.admitted, b.Member), slices.Index(n.opened, a)-slices.Index(n.opened, b))
+	}
+	for _, holder := range slices.SortedFunc(maps.Keys(p.holders), inOrder) {
+		part := instruction.Instruction{Kind: instruction.Interest, Ref: p.Ref, Stamp: p.Stamp, Expiry: p.Expiry, By: p.Sender(), To: holder,
+			ISIN: p.ISIN, Quantity: p.holders[holder], Currency: p.Currency, Amount: p.priceOf(new(big.Int).SetUint64(p.holders[holder])).Uint64()}
+		if p.Kind == instruction.Repay {
+			part.Kind = instruction.Principal
+			n.positions[position{holder, p.ISIN}] -= part.Quantity
+		}
+		n.positions[position{holder, p.Currency}] += part.Amount
+		paid.Quantity, paid.Amount = paid.Quantity+part.Quantity, paid.Amount+part.Amount
+		n.addLeaf(part, instruction.Settled)
+	}
+	return paid
+}

@@ -1,0 +1,284 @@
+package ledger
+
+import (
+	"cmp"
+	"maps"
+	"math"
+	"slices"
+
+	"github.com/google/btree"
+
+	"github.com/tidewater-clearing/tidewater/instruction"
+)
+
+// A payout is a coupon or a repayment. It must pay every holder or none, and a bond may have more
+// holders than one block has time for. So the decision and the work are kept apart.
+//
+// The decision takes one step. The ledger knows each bond's supply, so it can take the whole sum out
+// of the issuer's account without looking at any holder. After that nothing can fail: a holder's credit
+// ignores its quota and its suspension, and can't overflow while the currency's supply fits in a position.
+//
+// The work is spread over blocks, while the bond goes on trading: see payout_sweep.go. Nothing is
+// copied at the record time. Instead, the first change to a position after that time saves what it held.
+// So a holder's entitlement follows from its saved quantity if it has one, and otherwise from its position.
+
+// maxPayoutsOfBond bounds the quantities that one transfer may have to save.
+const maxPayoutsOfBond = 4
+
+// A payout belongs to the block that last changed it. Later ones change a copy.
+type payout struct {
+	openInstruction
+	terms  instruction.Instruction
+	number uint64
+	height uint64 // of the block that it belongs to
+	payer  party
+	bond   uint32
+
+	// step is AwaitingDate, AwaitingCash or Paying.
+	step       instruction.Outcome
+	due, lapse int64
+	// supply follows the bond's until the record time.
+	supply supply
+	saved  *btree.BTreeG[savedQuantity]
+	// reserved is the cash that has been taken from the payer, and paid is what has been given out, and for what.
+	reserved uint64
+	paid     instruction.Movement
+	// swept says that it is part of the sweep that is under way.
+	swept bool
+}
+
+// A savedQuantity is what an account held at a payout's record time.
+type savedQuantity struct {
+	party
+	quantity uint64
+}
+
+func (a party) compare(b party) int {
+	return cmp.Or(cmp.Compare(a.member, b.member), cmp.Compare(a.account, b.account))
+}
+
+func newSavedQuantities() *btree.BTreeG[savedQuantity] {
+	return btree.NewG(32, func(a, b savedQuantity) bool { return a.compare(b.party) < 0 })
+}
+
+// payouts are those that have not ended.
+type payouts struct {
+	byKey  map[RefKey]*payout
+	byBond map[uint32][]RefKey
+	counts map[uint32]int // by the payer's member
+	// numbered is how many there have ever been.
+	numbered uint64
+	// cursor is the first position that the sweep has not passed. It is zero between sweeps.
+	cursor cursor
+}
+
+func newPayouts() *payouts {
+	return &payouts{byKey: map[RefKey]*payout{}, byBond: map[uint32][]RefKey{}, counts: map[uint32]int{}}
+}
+
+func (all *payouts) add(p *payout) {
+	all.byKey[p.newest.Key], all.byBond[p.bond] = p, append(slices.Clip(all.byBond[p.bond]), p.newest.Key)
+	all.counts[p.payer.member]++
+}
+
+func (all *payouts) remove(p *payout) {
+	delete(all.byKey, p.newest.Key)
+	all.byBond[p.bond] = slices.DeleteFunc(slices.Clone(all.byBond[p.bond]), func(key RefKey) bool { return key == p.newest.Key })
+	if len(all.byBond[p.bond]) == 0 {
+		delete(all.byBond, p.bond)
+	}
+	all.counts[p.payer.member]--
+}
+
+// where returns some of them, oldest first.
+func (all *payouts) where(wanted func(*payout) bool) (found []*payout) {
+	for _, p := range all.byKey {
+		if wanted(p) {
+			found = append(found, p)
+		}
+	}
+	slices.SortFunc(found, func(a, b *payout) int { return cmp.Compare(a.number, b.number) })
+	return found
+}
+
+// ownPayouts returns this block's own copy of the payouts, to be changed.
+func (x *execution) ownPayouts() *payouts {
+	if all := x.payouts; all == x.parent.payouts {
+		x.payouts = &payouts{maps.Clone(all.byKey), maps.Clone(all.byBond), maps.Clone(all.counts), all.numbered, all.cursor}
+	}
+	return x.payouts
+}
+
+// ownPayout returns this block's own copy of one.
+func (x *execution) ownPayout(key RefKey) *payout {
+	p := x.payouts.byKey[key]
+	if p.height != x.height {
+		p = new(*p)
+		p.height, p.saved = x.height, p.saved.Clone()
+		x.ownPayouts().byKey[key] = p
+	}
+	return p
+}
+
+// announce takes in a Coupon or a Repay. Unless it is refused outright, it writes its own leaf.
+func (x *execution) announce(in *prepared, body []byte) instruction.Outcome {
+	from, refusal := x.permitPayout(&in.Instruction)
+	if refusal != unrefused {
+		return refusal
+	}
+	bond := x.assets.index(in.bond)
+	others := x.payouts.byBond[bond]
+	isRepayment := func(key RefKey) bool { return x.payouts.byKey[key].terms.Kind == instruction.Repay }
+	switch {
+	case in.Record != 0 && in.Record <= x.block.Time:
+		return instruction.RecordPassed
+	case in.Kind == instruction.Repay && slices.ContainsFunc(others, isRepayment):
+		return instruction.BeingRepaid
+	case len(others) >= maxPayoutsOfBond || x.payouts.counts[from.member] >= x.ledger.Limits.Payouts:
+		return instruction.TooManyOpen
+	}
+	all := x.ownPayouts()
+	all.numbered++
+	p := &payout{openInstruction: newOpenInstruction(&in.Instruction, body, from.member), number: all.numbered, height: x.height,
+		payer: party{from.member, from.account}, bond: bond, supply: x.supplies[bond], saved: newSavedQuantities()}
+	_ = p.terms.ParseBody(p.body) // It has been parsed before. Now its strings are its own.
+	x.setTimes(p)
+	all.add(p)
+	x.advancePayout(p)
+	return reported
+}
+
+// permitPayout returns the paying account, if it is the bond's issuer's and all who signed are in good standing.
+func (x *execution) permitPayout(in *instruction.Instruction) (place, instruction.Outcome) {
+	issuer, roles, bond := in.From.Member, &x.members.roles, x.assets.index(assetCode(in.ISIN))
+	if !slices.Contains(roles.Issuers, issuer) || bond == unknownAsset || x.assets.owners[bond] != issuer {
+		return place{}, instruction.NotPermitted
+	}
+	if in.Kind == instruction.Repay && (!slices.Contains(roles.Operators, in.Subject) || x.members.find(in.Subject).suspended) {
+		return place{}, instruction.NotPermitted
+	}
+	return x.locate(in.From)
+}
+
+// setTimes has a payout fall due and lapse as a matched trade would.
+func (x *execution) setTimes(p *payout) {
+	calendar := x.ledger.calendar
+	p.due = max(p.terms.Schedule.Due, p.terms.Record)
+	if date := calendar.DateAt(p.due); p.due != 0 && !calendar.IsBusinessDay(date) {
+		p.due = calendar.Start(calendar.AddBusinessDays(date, 0))
+	}
+	lastDay := calendar.AddBusinessDays(calendar.DateAt(max(p.due, x.block.Time)), matchedDays)
+	p.lapse = min(cmp.Or(p.terms.Schedule.GiveUp, math.MaxInt64), calendar.Start(lastDay+1)-1)
+}
+
+// advancePayout takes one that is not paying yet as far as it can go now.
+func (x *execution) advancePayout(p *payout) {
+	outcome := x.judgePayout(p)
+	if outcome == p.step {
+		return
+	}
+	p = x.ownPayout(p.newest.Key)
+	var progress instruction.Progress
+	if outcome == instruction.Paying {
+		p.reserved, _ = p.terms.Entitlement(p.supply.low)
+		progress.Moved.Amount = p.reserved
+		if from := x.cashOf(p, p.payer); p.reserved > 0 {
+			x.write(from, x.read(&from)-p.reserved)
+		}
+	}
+	x.reportPayout(p, outcome, progress)
+}
+
+// judgePayout depends on no holder, so that none can keep the others from being paid.
+func (x *execution) judgePayout(p *payout) instruction.Outcome {
+	switch {
+	case x.block.Time < p.due:
+		return instruction.AwaitingDate
+	case x.block.Time > p.lapse && p.step == instruction.AwaitingCash:
+		return instruction.Lapsed
+	}
+	if _, refusal := x.permitPayout(&p.terms); refusal != unrefused {
+		return refusal
+	}
+	from := x.cashOf(p, p.payer)
+	total, fits := p.terms.Entitlement(p.supply.low)
+	switch {
+	case !fits || p.supply.exceeds(instruction.MaxQuantity) || x.supplyOf(from.asset).exceeds(MaxPosition):
+		return instruction.Overflow
+	case x.read(&from) >= total:
+		return instruction.Paying
+	case p.terms.Schedule.Wait:
+		return instruction.AwaitingCash
+	}
+	return instruction.ShortOfCash
+}
+
+func (x *execution) cashOf(p *payout, account party) place {
+	return x.placeOf(positionKey{account, assetCode(p.terms.Currency)})
+}
+
+// reportPayout writes the next leaf of one of this block's own payouts.
+func (x *execution) reportPayout(p *payout, outcome instruction.Outcome, progress instruction.Progress) {
+	var said *instruction.Progress
+	if progress != (instruction.Progress{}) {
+		said = &progress
+	}
+	p.step = outcome
+	x.emitFor(&p.openInstruction, outcome, said)
+	if outcome.Ended() {
+		x.ownPayouts().remove(p)
+	}
+}
+
+// attendToPayouts follows a block's instructions. The holders are paid in the blocks without any:
+// every block of transfers is followed by one, and no desk's receipt waits for its results.
+func (x *execution) attendToPayouts() {
+	for _, p := range x.payouts.where(func(p *payout) bool { return p.step != instruction.Paying && p.due <= x.block.Time }) {
+		x.advancePayout(p)
+	}
+	if len(x.block.Bodies) == 0 {
+		x.sweepHolders()
+	}
+}
+
+// cancelPayout reports whether a member's ref named a payout that had not begun to pay.
+func (x *execution) cancelPayout(key RefKey) bool {
+	p := x.payouts.byKey[key]
+	if p == nil || p.step == instruction.Paying {
+		return false
+	}
+	x.reportPayout(x.ownPayout(key), instruction.Cancelled, instruction.Progress{})
+	return true
+}
+
+func (x *execution) cancelPayoutsOf(member uint32) {
+	if x.payouts.counts[member] == 0 {
+		return
+	}
+	for _, p := range x.payouts.where(func(p *payout) bool { return p.payer.member == member }) {
+		x.cancelPayout(p.newest.Key)
+	}
+}
+
+func (x *execution) isRecorded(p *payout) bool { return p.terms.Record <= x.block.Time }
+
+// isFrozen reports whether a bond is past the record time of its repayment. Whoever
+// bought it then would lose it and get nothing.
+func (x *execution) isFrozen(bond uint32) bool {
+	for _, key := range x.payouts.byBond[bond] {
+		if p := x.payouts.byKey[key]; p.terms.Kind == instruction.Repay && x.isRecorded(p) {
+			return true
+		}
+	}
+	return false
+}
+
+// saveForPayouts is told what each position held before it was changed.
+func (x *execution) saveForPayouts(at place, before uint64) {
+	for _, key := range x.payouts.byBond[at.asset] {
+		p, held := x.payouts.byKey[key], savedQuantity{party{at.member, at.account}, before}
+		if x.isRecorded(p) && !(p.swept && x.payouts.cursor.hasPassed(at)) && !p.saved.Has(held) {
+			x.ownPayout(key).saved.ReplaceOrInsert(held)
+		}
+	}
+}

@@ -1,0 +1,247 @@
+package ledger
+
+import (
+	"bytes"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"runtime"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/tidewater-clearing/tidewater/genesis"
+	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/internal/must"
+	"github.com/tidewater-clearing/tidewater/internal/validator/ledger/ledgertest"
+)
+
+var (
+	payingBond = ledgertest.Bonds[0]
+	treasury   = instruction.Account{Member: 1, ID: "treasury"}
+)
+
+func holder(number int) instruction.Account {
+	return instruction.Account{Member: ledgertest.Members[number%ledgertest.Founders], ID: fmt.Sprint(number)}
+}
+
+// An issue is a ledger with one bond, and an issuer who has cash.
+type issue struct {
+	*Ledger
+	file *genesis.File
+	now  int64
+	refs int
+	// paid is what each ref's proceeds have said, and outcomes its own leaves.
+	paid     map[string]map[instruction.Account]instruction.Movement
+	outcomes map[string][]instruction.Outcome
+}
+
+// newIssue gives holder n a quantity of n%7, and the issuer that much cash.
+func newIssue(holders int, cash uint64, more ...Holding) *issue {
+	holdings, accounts := append(more, Holding{treasury, "USD", cash}), []Account{}
+	for number := range holders {
+		holdings, accounts = append(holdings, Holding{holder(number), payingBond, uint64(number % 7)}), append(accounts, Account{holder(number), true})
+	}
+	var opening bytes.Buffer
+	file := &genesis.File{Opening: must.Get(WriteOpening(&opening, holdings, accounts...)), Parameters: genesis.DefaultParameters()}
+	ledgertest.Found(file)
+	seatValidators(file)
+	return &issue{Ledger: must.Get(Open(file, &opening, int64(opening.Len()))), file: file, now: 1_000_000,
+		paid: map[string]map[instruction.Account]instruction.Movement{}, outcomes: map[string][]instruction.Outcome{}}
+}
+
+// coupon pays 5 for every 3.
+func coupon(ref string, record int64) instruction.Instruction {
+	return instruction.Instruction{Kind: instruction.Coupon, Ref: ref, From: treasury, ISIN: payingBond, Quantity: 3, Currency: "USD", Amount: 5, Record: record}
+}
+
+func (s *issue) bodies(all ...instruction.Instruction) (bodies [][]byte) {
+	for _, in := range all {
+		s.refs++
+		if in.Expiry = 1 << 50; in.Ref == "" {
+			in.Ref = fmt.Sprint(s.refs)
+		}
+		var others []uint64
+		if in.Kind.ByOperators() {
+			others = []uint64{3}
+		}
+		bodies = append(bodies, ledgertest.Body(in, nil, others...))
+	}
+	return bodies
+}
+
+// block commits one, a second after the last, and returns its leaves.
+func (s *issue) block(t testing.TB, all ...instruction.Instruction) []Leaf {
+	s.now += 1000
+	leaves := must.Get(s.Apply(Block{Time: s.now, Bodies: s.bodies(all...)}, mapHistory{})).Leaves
+	s.Commit()
+	for _, leaf := range leaves {
+		in := must.Get(instruction.DecodeBody(leaf.Body))
+		if !in.Kind.IsProceeds() {
+			s.outcomes[in.Ref] = append(s.outcomes[in.Ref], leaf.Outcome)
+			continue
+		}
+		if s.paid[in.Ref] == nil {
+			s.paid[in.Ref] = map[instruction.Account]instruction.Movement{}
+		}
+		if _, twice := s.paid[in.Ref][in.To]; twice {
+			t.Fatalf("%s paid %v twice", in.Ref, in.To)
+		}
+		s.paid[in.Ref][in.To] = instruction.Movement{Quantity: in.Quantity, Amount: in.Amount}
+	}
+	return leaves
+}
+
+func (s *issue) holdersOf(asset string) map[instruction.Account]uint64 {
+	held := map[instruction.Account]uint64{}
+	for _, member := range ledgertest.Members {
+		_, positions := s.Positions(member)
+		for _, position := range positions {
+			if position.Asset == asset {
+				held[position.Account] = position.Quantity
+			}
+		}
+	}
+	return held
+}
+
+func (s *issue) expect(t *testing.T, ref string, want ...instruction.Outcome) {
+	t.Helper()
+	if !slices.Equal(s.outcomes[ref], want) {
+		t.Fatalf("%s: got %v, want %v", ref, s.outcomes[ref], want)
+	}
+}
+
+// disturb executes and undoes a block, and sometimes restarts from a checkpoint.
+func (s *issue) disturb(random *rand.Rand, trades []instruction.Instruction) {
+	must.Get(s.Apply(Block{Time: s.now + 1000, Bodies: s.bodies(trades[:random.IntN(2)*len(trades)]...)}, mapHistory{}))
+	s.Undo()
+	if random.IntN(4) == 0 {
+		snapshot, limits := encode(s.Snapshot()), s.Limits
+		s.Ledger = must.Get(Restore(s.file, s.tip().height, bytes.NewReader(snapshot), int64(len(snapshot))))
+		s.Limits = limits
+	}
+}
+
+// Blocks here have time for four payments, so the bond changes hands ahead of the sweep and behind it.
+func TestHoldersOfRecordArePaidOnceWhileTheBondTrades(t *testing.T) {
+	const holders, cash = 60, 1000
+	for seed := range uint64(20) {
+		s, random := newIssue(holders, cash), rand.New(rand.NewPCG(seed, 0))
+		s.Limits.Work = 1
+		records := map[string]int64{"first": s.now + 4500, "second": s.now + 8500}
+		s.block(t, coupon("first", records["first"]), coupon("second", records["second"]))
+		owed := map[string]map[instruction.Account]uint64{}
+		for len(s.payouts().byKey) > 0 {
+			trades := make([]instruction.Instruction, 8)
+			for i := range trades {
+				trades[i] = instruction.Instruction{Kind: instruction.FOP, From: holder(random.IntN(holders)), To: holder(random.IntN(holders)), ISIN: payingBond, Quantity: 1 + random.Uint64N(4)}
+			}
+			for _, instructions := range [][]instruction.Instruction{trades, nil} {
+				for ref, record := range records {
+					if s.now < record {
+						owed[ref] = s.holdersOf(payingBond)
+					}
+				}
+				s.disturb(random, trades)
+				if leaves := s.block(t, instructions...); len(leaves) > len(instructions)+payWork+3 {
+					t.Fatalf("one block has %d leaves", len(leaves))
+				}
+			}
+		}
+		want := map[instruction.Account]uint64{treasury: cash}
+		for ref := range records {
+			s.expect(t, ref, instruction.AwaitingDate, instruction.Paying, instruction.Settled)
+			for account, held := range owed[ref] {
+				want[account], want[treasury] = want[account]+held*5/3, want[treasury]-held*5/3
+			}
+			if !maps.EqualFunc(s.paid[ref], owed[ref], func(said instruction.Movement, held uint64) bool {
+				return said.Quantity == held && said.Amount == held*5/3
+			}) {
+				t.Fatalf("seed %d: %s paid\n%v\nfor\n%v", seed, ref, s.paid[ref], owed[ref])
+			}
+		}
+		if got := s.holdersOf("USD"); !maps.Equal(got, want) {
+			t.Fatalf("seed %d: the cash is\n%v, not\n%v", seed, got, want)
+		}
+	}
+}
+
+func (s *issue) payouts() *payouts { return s.tip().payouts }
+
+// Holder 2 is suspended, holder 3 has all the cash that there can be, and no member has room for a position.
+func TestNoHolderCanBlockAPayout(t *testing.T) {
+	s := newIssue(7, 35, Holding{holder(3), "USD", MaxPosition - 35})
+	s.Limits.Positions, s.Limits.Unsolicited = 1, 1
+	more := instruction.Instruction{Kind: instruction.Fund, Ref: "more", By: 2, To: holder(3), Currency: "USD", Amount: 35}
+	s.block(t, more, instruction.Instruction{Kind: instruction.Suspend, Subject: 2}, coupon("coupon", 0))
+	s.block(t)
+	s.expect(t, "more", instruction.Overflow)
+	s.expect(t, "coupon", instruction.Paying, instruction.Settled)
+	want := map[instruction.Account]uint64{holder(1): 1, holder(2): 3, holder(3): MaxPosition - 30, holder(4): 6, holder(5): 8, holder(6): 10, treasury: 2}
+	if got := s.holdersOf("USD"); !maps.Equal(got, want) {
+		t.Errorf("the cash is %v", got)
+	}
+}
+
+func TestARepaymentPaysAllOrNoneAndEndsTheBond(t *testing.T) {
+	s := newIssue(7, 34)
+	repayment := func(ref string, operator uint64, wait bool) instruction.Instruction {
+		in := coupon(ref, 0)
+		in.Kind, in.Subject, in.Schedule.Wait = instruction.Repay, operator, wait
+		return in
+	}
+	sale := instruction.Instruction{Kind: instruction.FOP, Ref: "sale", From: holder(1), To: holder(2), ISIN: payingBond, Quantity: 1}
+	s.block(t, repayment("unapproved", 2, true), repayment("short", 3, false), repayment("waits", 3, true), sale)
+	s.block(t)
+	s.expect(t, "unapproved", instruction.NotPermitted)
+	s.expect(t, "short", instruction.ShortOfCash)
+	s.expect(t, "sale", instruction.BeingRepaid)
+	if len(s.paid) > 0 {
+		t.Fatalf("an issuer who was one cent short paid %v", s.paid)
+	}
+	s.block(t, instruction.Instruction{Kind: instruction.Fund, By: 2, To: treasury, Currency: "USD", Amount: 1})
+	s.block(t, instruction.Instruction{Kind: instruction.Cancel, Ref: "too late", By: 1, Target: "waits"})
+	s.block(t)
+	s.expect(t, "too late", instruction.NothingToCancel)
+	s.expect(t, "waits", instruction.AwaitingCash, instruction.Paying, instruction.Settled)
+	if left := s.holdersOf(payingBond); len(left) > 0 || len(s.paid["waits"]) != 6 || s.tip().supplyOf(s.tip().assets.index(assetCode(payingBond))) != (supply{}) {
+		t.Errorf("%v are left, and %v were paid", left, s.paid)
+	}
+}
+
+func TestNobodyCanSubmitProceeds(t *testing.T) {
+	forged := coupon("forged", 0)
+	forged.Expiry = 1 << 50
+	proceeds := forged.Proceeds(holder(1), 3)
+	if _, err := instruction.Decode(proceeds.Encode()); err == nil {
+		t.Error("the admission check would take them")
+	}
+	if got := tally(newIssue(7, 35).Ledger, Block{Bodies: [][]byte{proceeds.AppendBody(nil)}}); len(got) > 0 {
+		t.Errorf("a block with them gave %v", got)
+	}
+}
+
+// BenchmarkCoupon pays 100,000 holders among three million positions.
+func BenchmarkCoupon(b *testing.B) {
+	var others []Holding
+	for number := range 1_450_000 {
+		others = append(others, Holding{holder(number), "EUR", 1e9}, Holding{holder(number), ledgertest.Bonds[1], 1e9})
+	}
+	s := newIssue(100_000*7/6, 1e15, others...)
+	others = nil
+	runtime.GC()
+	var worst time.Duration
+	blocks := 0
+	for b.Loop() {
+		s.block(b, coupon("", 0))
+		for ; len(s.payouts().byKey) > 0; blocks++ {
+			began := time.Now()
+			must.Get(s.Apply(Block{Time: s.now}, mapHistory{}))
+			worst = max(worst, time.Since(began))
+			s.Commit()
+		}
+	}
+	b.ReportMetric(float64(blocks)/float64(b.N), "blocks")
+	b.ReportMetric(worst.Seconds()*1000, "worst-block-ms")
+}
