@@ -100,12 +100,14 @@ func awaited(member uint64, t client.OpenTrade) (text string) {
 	case t.Step == instruction.Unmatched:
 		text = who(instruction.ToSide) + " to receive"
 	case t.Step == instruction.AwaitingDate:
-		text = formatTime(in.Schedule.Due)
+		text = formatTime(max(in.Schedule.Due, in.Record))
 	case t.Step == instruction.OnHold:
 		text = who(t.Progress.Held) + " to release"
 	case t.Step == instruction.AwaitingSecurities:
 		text = fmt.Sprintf("%d securities from %s", in.Quantity-t.Progress.Total.Quantity, who(instruction.FromSide))
-	case in.Kind == instruction.Pay:
+	case t.Step == instruction.Paying:
+		text = "the last holder to be paid"
+	case in.Kind == instruction.Pay || in.Kind.IsPayout():
 		text = "cash from " + who(instruction.FromSide)
 	default:
 		text = "cash from " + who(instruction.ToSide)

@@ -151,18 +151,6 @@ func MovementsOf(r *receipt.Receipt, member uint64) (moved []Movement) {
 		add(in.To, in.By, quantity, amount)
 	case instruction.Redeem, instruction.Withdraw:
 		add(in.From, in.By, -quantity, -amount)
-	case instruction.Pay:
-		add(in.From, in.To.Member, 0, -amount)
-		add(in.To, in.From.Member, 0, amount)
-	case instruction.Coupon, instruction.Repay:
-		if r.Outcome == instruction.Paying {
-			amount = -amount // The ending gives back what rounding left over.
-		}
-		add(in.From, in.From.Member, 0, amount)
-	case instruction.Interest:
-		add(in.To, in.By, 0, amount)
-	case instruction.Principal:
-		add(in.To, in.By, -quantity, amount)
 	}
 	return moved
 }

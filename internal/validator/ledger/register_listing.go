@@ -9,14 +9,14 @@ import (
 // An OpenTrade is an open instruction, and how its trade stands.
 type OpenTrade struct {
 	Body []byte
-	// Step is why it is open: Unmatched, AwaitingDate, OnHold, AwaitingSecurities or AwaitingCash.
+	// Step is why it is open: Unmatched, AwaitingDate, OnHold, AwaitingSecurities or AwaitingCash. A payout may be Paying.
 	Step     instruction.Outcome
 	Progress instruction.Progress
 	// Lapse is the last block time at which it is open, unless it is matched before.
 	Lapse int64
 }
 
-// ListOpenTrades lists the open trades that a member is a party to, oldest first. Of a matched
+// ListOpenTrades lists the open trades that a member is a party to, oldest first, and then its payouts. Of a matched
 // trade it gives the member's own instruction. A page covers at most Limit instructions, or one trade.
 func (l *Ledger) ListOpenTrades(listing Listing) (Page[OpenTrade], error) {
 	at, start, err := l.resume(listing.Token)
@@ -39,7 +39,23 @@ func (l *Ledger) ListOpenTrades(listing Listing) (Page[OpenTrade], error) {
 		}
 		return true
 	})
+	if next == nil && listing.Only == nil {
+		items, next = at.payouts.appendListed(items, member, start, left)
+	}
 	return Page[OpenTrade]{at.height, items, l.finish(at, next)}, nil
+}
+
+// afterTrades is added to a payout's number in a bookmark, since a member's payouts follow its trades.
+const afterTrades = 1 << 63
+
+func (all *payouts) appendListed(items []OpenTrade, member uint32, start bookmark, room int) ([]OpenTrade, *bookmark) {
+	for i, p := range all.where(func(p *payout) bool { return p.payer.member == member && afterTrades+p.number >= start.number }) {
+		if i >= room {
+			return items, &bookmark{number: afterTrades + p.number}
+		}
+		items = append(items, OpenTrade{Body: p.body, Step: p.step, Lapse: p.lapse})
+	}
+	return items, nil
 }
 
 func (t *trade) appendListed(items []OpenTrade, member uint32) []OpenTrade {

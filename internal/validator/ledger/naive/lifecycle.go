@@ -380,5 +380,10 @@ func (n *Ledger) OpenTrades(member uint64) (listed []OpenTrade) {
 			}
 		}
 	}
+	for _, p := range n.payouts {
+		if p.Sender() == member {
+			listed = append(listed, OpenTrade{Body: p.AppendBody(nil), Step: p.step, Lapse: p.lapse})
+		}
+	}
 	return listed
 }
