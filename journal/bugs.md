@@ -111,3 +111,7 @@ What tests and reviews have found, and the test that keeps each one away.
 - **A returning relay could wait for ever for a batch that it held,** and so keep a stalled chain stalled. The batch had been dropped for a key that its ledger didn't know yet, and when it came again unasked, nothing woke the executor. Seed 133 of the whole simulator showed it.
 - **A leaf crashed when it was promoted,** since it timed its first block with a histogram that only relays had. `TestBenchChangesTheTable`.
 - **A power cut could make the ISO 20022 gateway read a message twice,** since it claimed one by moving it between two directories. The test that stops it at every write found that before it was released: see [iso20022](iso20022.md).
+- **A relay whose own vote completed a quorum could save the certificate before the block's batches,** since the two syncs run side by side. After a crash it showed a ratified block that nobody held, and the chain stopped for good. Such a save now syncs the batches first. Seed 2471 of the whole simulator with changes showed it, once a table had a single relay; the check that it now makes fails 9 runs in 100 without the repair.
+- **A damaged last vote passed for one that was never synced if the last mark was damaged too,** and the validator proposed twice. No crash tears both files, so that is now corruption. Seed 2498 showed it.
+- **A relay that had lost its handovers raised a false alarm,** because it held a block from its signing record to the genesis's limits, which an upgrade had raised. Seeds 1134 and 1999 showed it.
+- **A new archive on a slow machine fetched only one old block a second,** because each repair queued twice behind checkpoints. Repairs now have a lane of their own. Seed 909 showed it.

@@ -3,11 +3,12 @@ package main
 import (
 	"fmt"
 	"runtime"
+	"slices"
 
 	"github.com/spf13/cobra"
 
-	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/release"
+	"github.com/tidewater-clearing/tidewater/internal/validator/replica"
 )
 
 func newVersionCommand() *cobra.Command {
@@ -17,7 +18,7 @@ func newVersionCommand() *cobra.Command {
 		Args:  cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			_, err := fmt.Fprintf(command.OutOrStdout(), "tidewater %s\nprotocol version %d\n%s %s/%s\n",
-				release.Version(), chain.FirstVersion, runtime.Version(), runtime.GOOS, runtime.GOARCH)
+				release.Version(), slices.Max(replica.Released().List()), runtime.Version(), runtime.GOOS, runtime.GOARCH)
 			return err
 		},
 	}

@@ -83,7 +83,7 @@ func (r *repairs) look(now time.Time) {
 	var scrubbed bool
 	var gaps, unsigned []store.Gap
 	r.looking = true
-	r.start(job.Upkeep, 0, func() (err error) {
+	r.start(job.Repair, 0, func() (err error) {
 		if scrub {
 			scrubbed, err = r.Store.Scrub()
 		}
@@ -122,7 +122,7 @@ func (r *repairs) beginNext(s *stretch) {
 	s.Last = next.height - 1
 	r.underWay = append(r.underWay, next)
 	var needed bool
-	r.start(job.Upkeep, answerCost, func() error {
+	r.start(job.Repair, answerCost, func() error {
 		needed = r.inspect(next)
 		return r.Store.Err()
 	}, func(now time.Time) {
@@ -168,7 +168,7 @@ func (r *repairs) proceed(now time.Time, each *repair) {
 		})
 	default:
 		each.request, each.stretch.skip = nil, 0
-		r.start(job.Upkeep, answerCost, func() error { return r.keep(each) }, func(time.Time) { r.finish(each) })
+		r.start(job.Repair, answerCost, func() error { return r.keep(each) }, func(time.Time) { r.finish(each) })
 	}
 }
 

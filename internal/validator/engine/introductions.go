@@ -8,7 +8,6 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
 	"github.com/tidewater-clearing/tidewater/internal/validator/job"
 	"github.com/tidewater-clearing/tidewater/internal/validator/roster"
-	"github.com/tidewater-clearing/tidewater/internal/validator/timer"
 )
 
 // Consensus learns of changes from its peers. But a newcomer has no peers yet, and those of a validator that
@@ -42,10 +41,10 @@ func (e *Engine) askIfLost(now time.Time) {
 		in.askAt = time.Time{}
 		return
 	}
-	if in.askAt.IsZero() {
+	if in.askAt.IsZero() && !e.idle { // One that is idle has nothing else to wait for.
 		in.askAt = now.Add(askPause)
 	}
-	if !timer.HasPassed(in.askAt, now) {
+	if now.Before(in.askAt) {
 		return
 	}
 	in.askAt, in.asked = now.Add(pause), in.asked+1

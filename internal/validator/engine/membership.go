@@ -132,7 +132,7 @@ func (e *Engine) applyRoster(now time.Time) {
 	wasIdle := e.idle
 	e.idle, e.lacksKey = !e.roster.Admits(e.self), e.roster.Lacks(e.self, e.keys)
 	if e.idle && !wasIdle {
-		e.config.Log.Warn(e.whyIdle())
+		e.config.Log.Info(e.whyIdle())
 	}
 	e.stale = e.stale || wasIdle
 	e.config.Transport.Update(e.roster.Directory(e.self, e.keys))
@@ -144,7 +144,10 @@ func (e *Engine) applyRoster(now time.Time) {
 }
 
 func (e *Engine) whyIdle() string {
-	if int(e.self) >= len(e.roster.Latest.Validators) {
+	if e.self != roster.Nobody && int(e.self) >= len(e.roster.Latest.Validators) {
+		return "a change has named this validator, and it is asking its peers about that"
+	}
+	if e.self == roster.Nobody {
 		return "this validator is not in the table, as far as it knows; it is waiting for the operators to add it"
 	}
 	if e.roster.Latest.Validators[e.self].Convicted {

@@ -63,20 +63,39 @@ func (e *Engine) startNextSave() {
 	}
 	o.saving, o.next = o.next, nil
 	records, final := o.saving.records, e.final.Height
-	e.startSync(job.Record, func() error {
-		if err := e.handovers.Save(); err != nil {
-			return err
-		}
-		return o.record.save(records, final)
-	}, e.synced)
-	if promised := e.promisedBatches(records); len(promised) > 0 {
-		r := e.relay
-		r.uses++
-		e.startSync(job.Contents, func() error { return secure(r.store, promised) }, func(now time.Time) {
-			r.release()
-			e.synced(now)
-		})
+	saveRecords := func() {
+		e.startSync(job.Record, func() error {
+			if err := e.handovers.Save(); err != nil {
+				return err
+			}
+			return o.record.save(records, final)
+		}, e.synced)
 	}
+	r, promised := e.relay, e.promisedBatches(records)
+	contentsFirst := len(promised) > 0 && certifiesOwnBlock(records)
+	if !contentsFirst {
+		saveRecords()
+	}
+	if len(promised) == 0 {
+		return
+	}
+	r.uses++
+	e.startSync(job.Contents, func() error { return secure(r.store, promised) }, func(now time.Time) {
+		r.release()
+		if contentsFirst {
+			saveRecords()
+		}
+		e.synced(now)
+	})
+}
+
+// certifiesOwnBlock reports whether the records have both a block and a certificate that may hold the Ratify for it. That
+// happens when this relay's vote completes a quorum. After a crash it would show the certificate, with or without the contents.
+func certifiesOwnBlock(records []consensus.Record) bool {
+	first := slices.IndexFunc(records, func(record consensus.Record) bool { return record.Block != nil && len(record.Block.Batches) > 0 })
+	return slices.ContainsFunc(records, func(record consensus.Record) bool {
+		return record.Tip != nil && record.Tip.Height >= records[first].Block.Height
+	})
 }
 
 // promisedBatches leaves out those that the mempool has let go of, which it does only once their height is final.

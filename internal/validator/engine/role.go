@@ -140,7 +140,7 @@ func (r *relay) Start(slow job.Job) {
 	r.uses++
 	jobs{r.engine}.Start(job.Job{Lane: slow.Lane, Cost: slow.Cost, Work: func() error {
 		err := slow.Work()
-		if slow.Lane == job.Upkeep { // That lane looks for gaps every second, and repairs them.
+		if slow.Lane == job.Repair { // That lane looks for gaps every second, and repairs them.
 			gap = r.firstGap()
 		}
 		return err
@@ -152,7 +152,7 @@ func (r *relay) Start(slow job.Job) {
 		if slow.Done != nil {
 			slow.Done(now)
 		}
-		if slow.Lane == job.Upkeep {
+		if slow.Lane == job.Repair {
 			r.engine.gap = gap
 		}
 	}})

@@ -26,8 +26,10 @@ const (
 	Check
 	// Serve reads the disk for peers.
 	Serve
-	// Upkeep is for what nobody waits for: checkpoints, compaction and repair.
+	// Upkeep is for what nobody waits for: checkpoints and compaction.
 	Upkeep
+	// Repair makes the history whole. A new archive has all of it to fetch, so it must not queue behind checkpoints.
+	Repair
 
 	// Lanes is the number of lanes.
 	Lanes

@@ -103,7 +103,9 @@ func (p *Pool) Full(block *chain.Block) bool {
 func (p *Pool) Select(branch []*chain.Block) (digests []chain.Hash) {
 	p.follow(branch)
 	if len(branch) > 0 {
-		p.limits = p.limitsIn(branch[len(branch)-1].ChildElectorate())
+		if network, err := p.config.Network.For(branch[len(branch)-1].ChildElectorate()); err == nil {
+			p.limits = newLimits(network) // Follow may be yet to come.
+		}
 	}
 	waiting, size := p.held.pending(), 0
 	for _, h := range waiting {

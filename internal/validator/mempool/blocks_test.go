@@ -385,3 +385,17 @@ func TestAgesAreOfInstructionsNotOfBatches(t *testing.T) {
 		t.Errorf("the oldest is %v, and the mean %v", oldest, mean)
 	}
 }
+
+func TestABlockOfAnUnknownEpochIsNotJudgedByAnothersLimits(t *testing.T) {
+	w := newStalledWorld(t, 2, func(file *genesis.File) { file.Parameters.MaxBlockBatches = 1 })
+	n := w.relays[0]
+	block := w.blockOf(1, w.plantMany(2, 1, w.relays[1], n)...)
+	w.run(second)
+	if n.pool.Holds(block) != chain.Invalid {
+		t.Error("a block that is too large for its own epoch is not refused")
+	}
+	block.Electorate = chain.Alone(1)
+	if n.pool.Holds(block) != chain.Held {
+		t.Error("the block is refused")
+	}
+}

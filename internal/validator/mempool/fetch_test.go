@@ -219,3 +219,13 @@ func TestAskingWithoutPauseGetsOnlyTheServingRate(t *testing.T) {
 		t.Errorf("it sent %d bytes", victim.sentBytes)
 	}
 }
+
+func TestConsensusIsToldOfARatifiedBatchThatWasDroppedAndCameAgainUnasked(t *testing.T) {
+	w := newStalledWorld(t, 2)
+	n := w.relays[0]
+	payload, digest := w.batchOf(w.relays[1], w.makeUp(1, sound))
+	n.pool.Ratified(w.now, []*chain.Block{w.blockOf(1, digest)})
+	clear(n.pool.fetches[0].wanted) // as if it was being checked at the last try
+	n.do(func() { n.pool.Receive(w.now, 1, payload) })
+	w.until(second, "consensus is told", func() bool { return n.changes > 0 })
+}

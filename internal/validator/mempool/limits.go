@@ -1,8 +1,10 @@
 package mempool
 
 import (
+	"math"
 	"time"
 
+	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 )
 
@@ -63,11 +65,12 @@ func newLimits(network *chain.Network) limits {
 }
 
 // limitsIn returns those of an electorate. Every relay must judge a block alike, even just as the parameters change.
+// One that lacks the handovers can't vote yet, and must not take a block that it once ratified for too large.
 func (p *Pool) limitsIn(electorate chain.Electorate) limits {
 	if network, err := p.config.Network.For(electorate); err == nil {
 		return newLimits(network)
 	}
-	return p.limits
+	return limits{blockBatches: genesis.MaxBlockBatchesLimit, block: math.MaxInt32}
 }
 
 // cost is the part of a block that a batch uses up, by its size or by its place in the list.

@@ -21,6 +21,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
 	"github.com/tidewater-clearing/tidewater/internal/validator/config"
 	"github.com/tidewater-clearing/tidewater/internal/validator/node"
+	"github.com/tidewater-clearing/tidewater/internal/validator/replica"
 	"github.com/tidewater-clearing/tidewater/internal/validator/store/disk"
 	v1 "github.com/tidewater-clearing/tidewater/proto/tidewater/v1"
 	"github.com/tidewater-clearing/tidewater/receipt"
@@ -45,13 +46,14 @@ type network struct {
 
 type validator struct {
 	*network
-	number int
-	home   config.Home
-	disk   *fallibleDisk
-	api    *client.Connection
-	rewire func(*node.Wiring)
-	cancel context.CancelFunc
-	ended  chan error
+	number   int
+	home     config.Home
+	disk     *fallibleDisk
+	api      *client.Connection
+	rewire   func(*node.Wiring)
+	versions replica.Versions
+	cancel   context.CancelFunc
+	ended    chan error
 	// lastOfPeers has, by name, its newest line of log about each peer.
 	lastOfPeers sync.Map
 }
@@ -125,7 +127,7 @@ func (v *validator) Outbound(to stake.Index) (delay time.Duration, cut bool) {
 }
 
 func (v *validator) run(ctx context.Context, files disk.FS) error {
-	return node.Run(ctx, node.Options{Home: v.home, FS: files, Now: time.Now, Log: prefixed{v}, Shaper: v, Rewire: v.rewire})
+	return node.Run(ctx, node.Options{Home: v.home, FS: files, Now: time.Now, Log: prefixed{v}, Shaper: v, Rewire: v.rewire, Versions: v.versions})
 }
 
 func (v *validator) start() {

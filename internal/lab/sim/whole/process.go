@@ -288,6 +288,9 @@ func (p *process) work(begun job.Job) {
 		p.exit(fmt.Errorf("in a job: %w", err))
 		return
 	}
+	if begun.Lane == job.Record {
+		p.votes.checkRecord()
+	}
 	p.after(w.upTo(p.disk.latency*time.Duration(p.disk.syncs-syncs)), func() {
 		p.post(begun.Lane.Urgent(), func(now time.Time) {
 			if begun.Done != nil {

@@ -105,6 +105,16 @@ func (v *voteWatch) checkLeaving(payload []byte) {
 	}
 }
 
+// checkRecord counts a certificate in the signing record as having left, since after a crash it would.
+func (v *voteWatch) checkRecord() {
+	for _, vote := range v.unsaved {
+		isSaved := func(mark []byte) bool { return v.disk.keeps(mark, true) }
+		if vote.statement.Kind == chain.Ratify && slices.ContainsFunc(vote.marks[1:], isSaved) && v.lacks(vote) != "" {
+			v.world.fail("%v saves a certificate with %v before %s is on disk", v.process, vote.statement, v.lacks(vote))
+		}
+	}
+}
+
 // releaseSaved passes the votes that are free to leave on to the judge.
 func (v *voteWatch) releaseSaved() {
 	if v.lookedAt == v.disk.syncs {

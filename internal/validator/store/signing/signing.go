@@ -119,11 +119,12 @@ func (l *Log) load() error {
 	if err != nil {
 		return err
 	}
-	mark, err := lastMark(l.marks)
+	mark, torn, err := lastMark(l.marks)
 	if err != nil {
 		return err
 	}
-	if end == 0 || l.written < mark {
+	// A mark is begun only once the log is synced, so no crash tears both.
+	if end == 0 || l.written < mark || torn && end < l.log.Size() {
 		return record.ErrCorrupt
 	}
 	// The caller will act on these records, so those that a killed process
@@ -150,7 +151,7 @@ func (l *Log) loadRecord(offset int64, kind byte, payload []byte) error {
 
 // lastMark returns the newest count of synced records. Marks are synced one at
 // a time, so only the very last can be torn.
-func lastMark(marks disk.File) (mark uint64, err error) {
+func lastMark(marks disk.File) (mark uint64, torn bool, err error) {
 	end, err := record.Scan(marks, 0, func(_ int64, kind byte, payload []byte) error {
 		if kind != kindMark || len(payload) != 8 {
 			return record.ErrCorrupt
@@ -161,7 +162,7 @@ func lastMark(marks disk.File) (mark uint64, err error) {
 	if err == nil && (end == 0 || marks.Size()-end > record.HeaderSize+8) {
 		err = record.ErrCorrupt
 	}
-	return mark, err
+	return mark, end < marks.Size(), err
 }
 
 func appendNumbered(buffer []byte, kind byte, number uint64, data []byte) []byte {

@@ -85,6 +85,16 @@ func TestDamagedMarksNeverHideARecord(t *testing.T) {
 	}
 }
 
+func TestATornMarkDoesNotExcuseADamagedLastRecord(t *testing.T) {
+	files, _ := threeVotes(t)
+	marks, log := must.Get(disk.ReadFile(files, "signing/marks")), must.Get(disk.ReadFile(files, "signing/log"))
+	must.Succeed(t, disk.WriteFile(files, "signing/marks", marks[:len(marks)-2]))
+	files.Damage("signing/log", int64(len(log)-1))
+	if _, found := open(t, files); found.Condition != Corrupt {
+		t.Error(found.Condition)
+	}
+}
+
 func TestReplacingACorruptLogNeverRevivesIt(t *testing.T) {
 	for steps, failed := 0, true; failed; steps++ {
 		files, _ := threeVotes(t)

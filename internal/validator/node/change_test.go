@@ -1,0 +1,170 @@
+package node_test
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/tidewater-clearing/tidewater/client"
+	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/internal/lab/next"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/bls"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
+	"github.com/tidewater-clearing/tidewater/internal/validator/config"
+	"github.com/tidewater-clearing/tidewater/internal/validator/engine"
+	"github.com/tidewater-clearing/tidewater/internal/validator/founding"
+	"github.com/tidewater-clearing/tidewater/internal/validator/replica"
+	v1 "github.com/tidewater-clearing/tidewater/proto/tidewater/v1"
+)
+
+// amend has the only operator's amendment accepted.
+func (n *network) amend(terms epoch.Terms) {
+	n.Helper()
+	// The genesis is dated 1970, and a serial must be near the chain's time.
+	for dated := (time.Time{}); time.Since(dated) > time.Hour; {
+		dated = time.UnixMilli(int64(n.transfer(fmt.Sprint("at ", time.Now().UnixNano())).Time))
+	}
+	amendment := &epoch.Amendment{Terms: terms, Serial: uint64(time.Now().UnixMilli())}
+	amendment.Approve(n.client.ChainID(), n.member.Member, n.member.Secret)
+	n.settleAt(n.client, carrying(instruction.Amend, n.member.Member, amendment), n.member)
+}
+
+func carrying(kind instruction.Kind, by uint64, amendment *epoch.Amendment) *instruction.Instruction {
+	in := &instruction.Instruction{Kind: kind, By: by, Ref: fmt.Sprint(amendment.Serial), Expiry: time.Now().Add(time.Hour).UnixMilli()}
+	in.Amendment = string(amendment.Append(nil))
+	return in
+}
+
+// rotate replaces validator 0's keys.
+func (n *network) rotate() {
+	n.Helper()
+	path := n.validators[0].home.Paths.Key
+	old, err := config.ReadValidatorKey(path)
+	key, _, addErr := config.AddValidatorKey(path)
+	n.check(errors.Join(err, addErr))
+	public := founding.Validator("", 0, key)
+	amendment := &epoch.Amendment{
+		Terms: &epoch.RotateKeys{VoteKey: public.VoteKey, Proof: public.Proof, NetworkKey: public.NetworkKey}, Serial: uint64(time.Now().UnixMilli()),
+	}
+	amendment.SignAsValidator(n.client.ChainID(), bls.NewSecretKey(old.Vote))
+	petition := carrying(instruction.Petition, instruction.ValidatorSender(0), amendment)
+	petition.Key = instruction.Key(n.cluster.Genesis.Validators[0].NetworkKey)
+	n.settleAt(n.client, petition, instruction.Signer{Member: petition.By, Secret: old.Network.Ed25519()})
+}
+
+func (v *validator) awaitEpoch(number uint32) {
+	v.Helper()
+	v.await(fmt.Sprint("in epoch ", number), func(status *v1.GetNetworkResponse) bool {
+		return status.Epoch == number && !status.Joint && status.Final != nil
+	})
+}
+
+// join starts a newcomer that has only the genesis, its key and one address. It borrows the observer's ports.
+func (n *network) join() (*validator, epoch.Newcomer) {
+	spare, err := config.Load(n.cluster.ObserverHome(0))
+	n.check(err)
+	dir, home, key := n.TempDir(), config.Default(), config.ValidatorKey{Vote: config.NewSeed(), Network: config.NewSeed()}
+	home.Paths = config.Paths{Key: filepath.Join(dir, "validator.key"), Genesis: spare.Paths.Genesis, Data: "data"}
+	home.Listen, home.Peers.Join = config.Listen{Peer: spare.Listen.Admin, API: spare.Listen.API}, []string{n.validators[0].home.Listen.Peer}
+	n.check(key.Write(home.Paths.Key))
+	public, err := founding.Init(dir, home)
+	n.check(err)
+	v := &validator{network: n, number: len(n.validators), api: n.client.Connect(client.Node{Address: home.Listen.API})}
+	v.home, err = config.Load(dir)
+	n.check(err)
+	v.start()
+	n.Cleanup(v.stop)
+	return v, epoch.Newcomer{
+		Name: "new", Stake: 1, VoteKey: public.VoteKey, Proof: public.Proof, NetworkKey: public.NetworkKey,
+		Addresses: epoch.Addresses{Peer: home.Listen.Peer, API: home.Listen.API},
+	}
+}
+
+func TestANewcomerTakesOverTheWholeChain(t *testing.T) {
+	n := startNetwork(t, 1)
+	early := n.transfer("early")
+	founder := n.validators[0]
+	newcomer, row := n.join()
+	n.amend(&epoch.SetStakes{Newcomers: []epoch.Newcomer{row}, Stakes: []epoch.Stake{{Validator: 0, Amount: 0}}})
+	founder.await("retired", func(status *v1.GetNetworkResponse) bool {
+		return status.Condition == v1.Condition_CONDITION_RETIRED && !status.Voting && !status.Relay
+	})
+	if late := n.transfer("late"); late.Height <= early.Height {
+		t.Errorf("the later transfer is at height %d", late.Height)
+	}
+	if _, err := os.Stat(filepath.Join(founder.home.Paths.Data, "chain", "0000000000000001")); err != nil {
+		t.Errorf("the retired relay's history: %v", err)
+	}
+	n.amend(&epoch.SetStakes{Stakes: []epoch.Stake{{Validator: 0, Amount: 3}}})
+	founder.awaitEpoch(2)
+	newcomer.stop()
+	n.transfer("with the founder back")
+}
+
+func TestAnObserverFollowsChangesAndChecksThemAgainFromAnEmptyDisk(t *testing.T) {
+	n := startNetwork(t, 2)
+	observer, desk := n.startObserver()
+	n.amend(&epoch.SetStakes{Stakes: []epoch.Stake{{Validator: 1, Amount: 0}}})
+	observer.awaitEpoch(1)
+	n.rotate()
+	observer.awaitEpoch(2)
+	n.settleAt(desk, n.instruction("after both"))
+	observer.stop()
+	n.validators[1].stop()
+	n.check(os.RemoveAll(observer.home.Paths.Data))
+	observer.start()
+	observer.awaitEpoch(2)
+	n.settleAt(desk, n.instruction("from an empty disk"))
+}
+
+func (v *validator) restartWith(versions replica.Versions) {
+	v.stop()
+	v.versions = versions
+	v.start()
+}
+
+func (v *validator) expectUnsupported() {
+	v.Helper()
+	if err := <-v.ended; !errors.As(err, new(*replica.UnsupportedError)) || !strings.Contains(err.Error(), "protocol version 2") {
+		v.Errorf("validator %d ended with %v", v.number, err)
+	}
+	if _, err := os.Stat(filepath.Join(v.home.Paths.Data, engine.AlarmFile)); err == nil {
+		v.Errorf("validator %d has raised an alarm", v.number)
+	}
+}
+
+func TestAVersionWaitsForItsStakeAndStopsThoseThatCannotFollow(t *testing.T) {
+	n := startNetwork(t, 3)
+	first, second, last := n.validators[0], n.validators[1], n.validators[2]
+	n.amend(&epoch.SetStakes{Stakes: []epoch.Stake{{Validator: 0, Amount: 75}, {Validator: 1, Amount: 20}, {Validator: 2, Amount: 5}}})
+	last.awaitEpoch(1)
+	n.amend(&epoch.Upgrade{Version: next.Version(), Parameters: n.cluster.Genesis.Parameters})
+	awaitReady := func(stake uint64) {
+		last.await(fmt.Sprint("told that ", stake, " is ready"), func(status *v1.GetNetworkResponse) bool {
+			return status.Proposal.GetStakeReady() == stake && status.Proposal.GetStakeNeeded() == 90 && status.Version == 1
+		})
+	}
+	second.restartWith(next.Versions())
+	awaitReady(20)
+	second.restartWith(nil)
+	first.restartWith(next.Versions())
+	awaitReady(75)
+	n.transfer("after a rollback")
+
+	second.restartWith(next.Versions())
+	second.awaitEpoch(2)
+	last.await("stopped", func(status *v1.GetNetworkResponse) bool { return strings.Contains(status.Reason, "protocol version 2") })
+	last.cancel()
+	last.expectUnsupported()
+	second.restartWith(nil)
+	second.expectUnsupported()
+	upgraded := n.transfer("under the new version")
+	for _, v := range n.validators {
+		v.restartWith(next.Versions())
+		v.awaitVoting(upgraded.Height)
+	}
+}
