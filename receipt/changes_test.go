@@ -155,7 +155,6 @@ func (s *story) sealedBy(change *epoch.Change, header chain.Header, validators s
 
 // firstChange hands the largest stake to validator 11, a newcomer, and gives validator 1 a new key.
 func (s *story) firstChange() {
-	everyone := []stake.Index(nil)
 	admit := func(newcomer epoch.Newcomer) *epoch.Amendment {
 		return s.ordered(&epoch.SetStakes{Newcomers: []epoch.Newcomer{newcomer}, Stakes: []epoch.Stake{{Validator: 0}}})
 	}
@@ -169,7 +168,6 @@ func (s *story) firstChange() {
 	s.receipt("a block of both tables, before their handover", tooShort, chain.Jointly(1), 9, everyone)
 	s.receipt("a block of the new table, before its handover", tooShort, chain.Alone(1), 13, everyone)
 
-	oldAlone, newAlone := []stake.Index{0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10}, []stake.Index{1, 2, 3, 11}
 	s.handover("a handover without the new table's quorum", refused, s.Handover(change, 10, oldAlone...))
 	s.handover("a handover without the old table's quorum", refused, s.Handover(change, 10, newAlone...))
 	s.handover("a handover that a validator signed with only its old key", refused, s.sealedBy(change, joint, 12, "newcomer"))
@@ -186,7 +184,13 @@ func (s *story) firstChange() {
 	s.handover("the same handover again", accepted, genuine)
 	s.handover(rivalName, refused, s.sealedBy(changeOf(admit(newcomer)), joint, 12, "newcomer"))
 	must.Do(s.History.Extend(genuine))
+	s.afterFirstChange(change, joint)
+}
 
+// Of the first change's tables, these have a quorum of the one and not of the other. Naming nobody means everyone.
+var oldAlone, newAlone, everyone = []stake.Index{0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10}, []stake.Index{1, 2, 3, 11}, []stake.Index(nil)
+
+func (s *story) afterFirstChange(change *epoch.Change, joint chain.Header) {
 	s.receipt("a block of the retired table after its retirement", refused, 0, 11, everyone)
 	s.receipt("a block of the retired table that ends at the handover's height", refused, 0, 9, everyone)
 	s.receipt("a block of the retired table at an old height and a later time", refused, 0, 7, everyone, func(h *chain.Header) { h.Time = joint.Time + 1 })

@@ -78,7 +78,7 @@ func (c *Chain) startNode(self stake.Index, networkKey ed25519.PrivateKey) *Node
 	}})
 	var serving sync.WaitGroup
 	serving.Go(func() {
-		must.Do(n.server.Serve(n.ctx, pausingListener{listener, n}, api.TLS{NetworkKey: func() ed25519.PrivateKey { return c.NetworkKeys[self] }}, pages.Handler()))
+		must.Do(n.server.Serve(n.ctx, pausingListener{listener, n}, api.TLS{NetworkKey: func() ed25519.PrivateKey { return networkKey }}, pages.Handler()))
 	})
 	c.t.Cleanup(func() {
 		n.kill()
