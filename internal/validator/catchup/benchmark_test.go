@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/must"
 	"github.com/tidewater-clearing/tidewater/internal/validator/ledger"
@@ -50,12 +51,16 @@ func BenchmarkReturn(b *testing.B) {
 	}
 }
 
-// BenchmarkAbsence is BenchmarkReturn for a relay that kept its disk, but was away for longer.
+// BenchmarkAbsence is BenchmarkReturn after a longer absence, and so on an older chain.
 func BenchmarkAbsence(b *testing.B) {
-	for _, absence := range []time.Duration{10 * time.Minute, time.Hour} {
+	for _, absence := range []time.Duration{10 * time.Minute, time.Hour, 2 * time.Hour} {
 		b.Run(absence.String(), func(b *testing.B) {
 			c, disks := foundMarket(b, 1_000_000, absence)
-			b.Run("alone", func(b *testing.B) { c.playReturn(b, disks, 1, "kept") })
+			for _, kind := range []string{"kept", "empty"} {
+				b.Run(kind, func(b *testing.B) { c.playReturn(b, disks, 1, kind) })
+			}
+			crowd := slices.Repeat([]string{"kept", "kept", "old", "empty"}, (relayCount-stayingCount)/4)
+			b.Run("crowd", func(b *testing.B) { c.playReturn(b, disks, 1, crowd...) })
 		})
 	}
 }
@@ -72,11 +77,16 @@ func foundMarket(b *testing.B, accounts int, absence time.Duration) (c *cluster,
 		holdings = append(holdings, ledger.Holding{Account: account, Asset: asset, Quantity: quantity})
 		open = append(open, ledger.Account{Account: account, Unsolicited: true})
 	})
-	c, disks = foundNetwork(b, relayCount, holdings, market.Found, open...), map[string]string{"empty": b.TempDir()}
+	found := func(file *genesis.File) {
+		market.Found(file)
+		file.Parameters.BlockInterval = 1000 // Here it is the time between any two heights.
+	}
+	c, disks = foundNetwork(b, relayCount, holdings, found, open...), map[string]string{"empty": b.TempDir()}
 	c.author = c.newNode(meter{waited: new(time.Duration)}, b.TempDir(), shortHistory)
 	c.author.open()
 	for height := 1; height <= leavingHeight+int(absence.Seconds()); height++ {
 		var block [][]byte
+		market.Stamp = int64(c.author.Replica.Final().Time)
 		for _, body := range market.Block(height % 2 * blockTransfers) {
 			block = append(block, append(body, make([]byte, 96)...)) // half have two signatures
 		}
