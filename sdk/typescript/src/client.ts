@@ -48,6 +48,11 @@ export class Rejected extends Error {
   }
 }
 
+/** TooOld means that the stamp is older than the refs that the ledger remembers. An archive has the receipt, if there is one. */
+export class TooOld extends Error {
+  override name = "TooOld";
+}
+
 /** Undecided means that the caller stopped waiting. It may still settle: send it again to find out. */
 export class Undecided extends Error {
   override name = "Undecided";
@@ -211,7 +216,7 @@ export class Client {
     const request = JSON.stringify({ instructions: [toBase64(encodeInstruction(instruction))], waitMs, stepsAfterHeight: String(afterHeight) });
     const [status] = JSON.parse(await this.post(`${node}/tidewater.v1.DeskService/Submit`, request, signal)).statuses;
     if (status.stage === "STAGE_REJECTED") throw new Rejected(status.rejection.field, status.rejection.problem);
-    check(status.stage !== "STAGE_TOO_OLD", "the stamp is too old for this node to say what became of it: ask an archive");
+    if (status.stage === "STAGE_TOO_OLD") throw new TooOld("too old to say: it can't settle any more, but it may have; ask an archive");
     if (status.stage !== "STAGE_FINAL" && !status.stepReceipt) return undefined;
     check(status.receipt || status.stepReceipt, "the node has pruned the receipt's block");
     const receipt = await this.proven(node, signal, () => this.verifier.verify(fromBase64(status.receipt || status.stepReceipt)));
@@ -229,6 +234,8 @@ class Search {
   private readonly rejecting = new Set<string>();
   /** Nodes whose last word was that they took it in. */
   private readonly holding = new Set<string>();
+  /** If any node has said so, that is the safer answer: a rejection would suggest that it never settled. */
+  private tooOld?: TooOld;
   private waits = 0;
   private trouble = "no node has answered";
   private end!: (result: Ending | Error) => void;
@@ -295,7 +302,7 @@ class Search {
     } catch (error) {
       if (this.ended) return;
       this.holding.delete(node);
-      if (error instanceof Rejected) this.countRejection(node, error);
+      if (error instanceof Rejected || error instanceof TooOld) this.countRejection(node, error);
       this.setAside(node, String(error));
     } finally {
       clearTimeout(deadline);
@@ -317,10 +324,11 @@ class Search {
   }
 
   /** One node's rejection may be a lie, and one that has yet to answer may be about to settle it. */
-  private countRejection(node: string, rejected: Rejected): void {
+  private countRejection(node: string, rejected: Rejected | TooOld): void {
+    if (rejected instanceof TooOld) this.tooOld = rejected;
     this.rejecting.add(node);
     const awaited = [...this.calls.keys()].some((each) => !this.rejecting.has(each));
     const enough = this.rejecting.size >= Math.min(rejectionsToBelieve, this.line.length);
-    if (enough && !awaited && this.holding.size === 0 && this.steppedAt === 0n) this.end(rejected);
+    if (enough && !awaited && this.holding.size === 0 && this.steppedAt === 0n) this.end(this.tooOld ?? rejected);
   }
 }

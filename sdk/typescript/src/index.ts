@@ -3,7 +3,7 @@
 export { relayNodes } from "./addresses.js";
 export { type Authorisation, verifyAuthorisation } from "./authorisation.js";
 export type { Quorum } from "./certificate.js";
-export { type Archive, Client, type ClientOptions, type Post, Rejected, Undecided } from "./client.js";
+export { type Archive, Client, type ClientOptions, type Post, Rejected, TooOld, Undecided } from "./client.js";
 export type { FinalBlock } from "./finality.js";
 export { type Genesis, parseGenesis } from "./genesis.js";
 export { History, MissingHandover } from "./history.js";

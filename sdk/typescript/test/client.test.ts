@@ -2,7 +2,7 @@ import assert from "node:assert/strict";
 import { once } from "node:events";
 import { test } from "node:test";
 import { setTimeout } from "node:timers/promises";
-import { Client, Rejected, Undecided, Verifier } from "../src/index.js";
+import { Client, Rejected, TooOld, Undecided, Verifier } from "../src/index.js";
 import { join, sized, toBase64 } from "../src/wire.js";
 import { cases, genesis } from "./files.js";
 
@@ -22,6 +22,7 @@ const behaviours: Record<string, (signal: AbortSignal) => Promise<string>> = {
   boasting: async () => answer({ stage: "STAGE_FINAL", outcome: "settled" }),
   forging: async () => answer({ stage: "STAGE_FINAL", receipt: cases.find((each) => each.name === "exactly two-thirds of stake")!.compact }),
   swapping: async () => answer({ stage: "STAGE_FINAL", receipt: compact(theirs) }),
+  forgetting: async () => answer({ stage: "STAGE_TOO_OLD" }),
   rejecting: async () => answer({ stage: "STAGE_REJECTED", rejection: { field: "signatures", problem: "is wrong" } }),
 };
 
@@ -40,6 +41,10 @@ for (const bad of ["dead", "silent", "babbling", "pending", "boasting", "forging
     assert.deepEqual((await submit([bad, bad, bad, "honest"])).file, ours.file);
   });
 }
+
+test("says that it is too old, even if another node rejects it", async () => {
+  await assert.rejects(submit(["forgetting", "rejecting"]), TooOld);
+});
 
 test("takes an expired receipt only for the copy with its expiry", async () => {
   const expired = verifier.verify(cases.find((each) => each.name === "DVP, expired")!.file!);
