@@ -20,7 +20,7 @@ func (s *server) reply(request message) message {
 }
 
 func (s *server) holdings() holdings {
-	h := holdings{oldest: s.Store.Oldest(), newest: s.Replica.Final().Height, checkpoint: s.Replica.Offered()}
+	h := holdings{oldest: s.Store.Oldest(), newest: s.Replica.Final().Height, checkpoint: s.Replica.Offered(), staged: s.staging()}
 	for _, gap := range s.Store.Gaps() {
 		if gap.Last-gap.First >= h.gap.Last-h.gap.First {
 			h.gap = gap
@@ -30,6 +30,11 @@ func (s *server) holdings() holdings {
 }
 
 func (s *server) answer(request message) ([]byte, error) {
+	if request.kind.wantsPiece() && s.staging().height > 0 {
+		if piece, err := s.Store.StagedPiece(request.piece); err == nil {
+			return piece, nil
+		}
+	}
 	switch request.kind {
 	case askBlocks:
 		return s.blocks(request.height, min(request.count, maxBlocksPerAnswer))

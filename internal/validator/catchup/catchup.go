@@ -16,6 +16,7 @@
 //	fetcher, sources  putting requests to peers until one answers truly
 //	blocks            listing, fetching and replaying final blocks
 //	checkpoint        deciding on a jump, and making it
+//	staging           passing a checkpoint's pieces on to others who are jumping
 //	repair            filling the gaps in the history, once level
 //	server, answers   serving others fairly, within a budget
 package catchup
@@ -195,6 +196,7 @@ func (s *spell) end(now time.Time) {
 	s.abandonJump()
 	s.dropBlocks()
 	s.Service.spell = nil
+	s.server.staged.Store(nil)
 	s.Logger.Info("caught up", "from", s.from, "to", s.height(), "took", now.Sub(s.began))
 	s.Jobs.Start(job.Job{Lane: job.Ledger, Work: func() error {
 		s.Store.MarkSigned(store.Gap{First: s.height() + 1, Last: store.EndOfTime})

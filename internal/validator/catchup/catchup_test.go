@@ -292,13 +292,14 @@ func TestPiecesAlreadyHeldAreNotFetchedAgain(t *testing.T) {
 	c.follow(17, returning)
 	c.follow(70, server)
 	var given []uint32
-	var restarted bool
+	// A process numbers its requests from a random start. One of the first's may still be on its way when it has ended.
+	firstID := returning.fetcher.nextID
 	refuse(busy, func(request message) bool {
 		if request.kind != askRefs {
 			return false
 		}
 		piece := uint32(must.Get(server.Store.Refs().Read(request.height, 1))[0].Height-1) / 8
-		withheld := piece == 7 && !restarted
+		withheld := piece == 7 && request.id-firstID < 1<<20
 		if !withheld {
 			given = append(given, piece)
 		}
@@ -307,12 +308,30 @@ func TestPiecesAlreadyHeldAreNotFetchedAgain(t *testing.T) {
 	c.reach(returning)
 	c.run(3 * stuckAfter)
 	returning.restart()
-	restarted = true
 	must.Succeed(t, c.catchUp(returning))
 	// Pieces 0 and 1 are the refs up to heights 8 and 16.
 	if slices.Sort(given); !slices.Equal(given, []uint32{2, 3, 4, 5, 6, 7}) || server.asked[askState] != 1 {
 		t.Fatalf("pieces %v of the refs were sent, and the state %d times", given, server.asked[askState])
 	}
+}
+
+// The only relay that stayed sends the first to return every piece but one, and the second no refs at all.
+func TestRelaysThatJumpTogetherPassPiecesOn(t *testing.T) {
+	c := newCluster(t, 4, pruning)
+	server, first, second := c.nodes[0], c.nodes[2], c.nodes[3]
+	c.follow(70, server)
+	isOldest := func(request message) bool { return request.kind == askRefs && request.height == 0 }
+	refuse(busy, isOldest, server)
+	c.reach(first)
+	c.run(stuckAfter / 2)
+	refuse(busy, func(request message) bool { return request.kind == askRefs }, server)
+	c.reach(second)
+	c.run(stuckAfter / 3)
+	if staged := must.Get(second.files.List("data/pieces")); len(staged) != 8 || first.height() > 0 {
+		t.Fatalf("it has %d of the 9 pieces, with the first at height %d", len(staged), first.height())
+	}
+	refuse(busy, func(message) bool { return false }, server)
+	must.Succeed(t, c.catchUp(first, second))
 }
 
 func TestAStagedPieceThatIsDamagedIsFetchedAgain(t *testing.T) {

@@ -146,6 +146,7 @@ func (s *spell) findWantedPieces(j *jump) {
 		return s.Store.DiscardPieces(j.manifest.Pieces)
 	}, func(now time.Time) {
 		j.underWay--
+		s.fetcher.random.Shuffle(len(wanted), func(a, b int) { wanted[a], wanted[b] = wanted[b], wanted[a] })
 		j.wanted, j.complete, s.progressAt = wanted, complete, now
 	})
 }
@@ -164,24 +165,28 @@ func (s *spell) requestPieces(j *jump) {
 
 func (s *spell) pieceRequest(j *jump, index int) *request {
 	height, hash := j.manifest.Height, j.manifest.Pieces[index]
-	r := &request{query: message{kind: askState, height: height, index: uint32(index)}, rank: height, servedBy: offersCheckpoint(height), cost: answerCost}
+	query, keeps := message{kind: askState, height: height, index: uint32(index), piece: hash}, offersCheckpoint(height)
 	if index >= j.manifest.StatePieces() {
 		first, count := j.manifest.RefsIn(index)
-		r.query, r.servedBy = message{kind: askRefs, height: first, count: uint32(count)}, func(h holdings) bool { return h.newest >= height }
+		query, keeps = message{kind: askRefs, height: first, count: uint32(count), piece: hash}, func(h holdings) bool { return h.newest >= height }
 	}
+	r := &request{query: query, rank: height, cost: answerCost, servedBy: func(h holdings) bool { return keeps(h) || h.staged.has(height, index) }}
 	r.check = func(piece []byte) (func(time.Time), error) {
 		if sha256.Sum256(piece) != hash {
 			return nil, errors.New("it sent a piece that is not the checkpoint's")
 		}
-		return func(time.Time) { s.stage(j, hash, piece) }, nil
+		return func(time.Time) { s.stage(j, index, hash, piece) }, nil
 	}
 	return r
 }
 
-func (s *spell) stage(j *jump, hash chain.Hash, piece []byte) {
+func (s *spell) stage(j *jump, index int, hash chain.Hash, piece []byte) {
 	s.start(job.Ledger, answerCost, func() error { return s.Store.StagePiece(hash, piece) }, func(now time.Time) {
 		j.underWay--
 		s.progressAt = now
+		if s.jump == j {
+			s.server.staged.Store(new(s.server.staging().with(j.manifest.Height, index)))
+		}
 	})
 }
 

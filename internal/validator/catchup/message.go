@@ -39,6 +39,8 @@ const (
 
 func (k kind) isRequest() bool { return k < answered }
 
+func (k kind) wantsPiece() bool { return k == askState || k == askRefs }
+
 const (
 	// maxBlocksPerAnswer take about 50 ms to verify.
 	maxBlocksPerAnswer = 16
@@ -54,6 +56,8 @@ type message struct {
 	height       uint64
 	index, count uint32
 	patient      bool
+	// piece is the hash of the one that askState or askRefs wants, by which a peer finds it among those that it has staged.
+	piece chain.Hash
 
 	// These are an answer's.
 	holdings holdings
@@ -65,6 +69,7 @@ type holdings struct {
 	oldest, newest uint64    // final blocks
 	gap            store.Gap // the largest among them, or zero
 	checkpoint     uint64    // the one that it offers, or 0
+	staged         staging
 }
 
 func (m message) encode() []byte {
@@ -73,11 +78,14 @@ func (m message) encode() []byte {
 	case m.kind.isRequest():
 		out = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(out, m.height), m.index)
 		out = wire.AppendBool(binary.BigEndian.AppendUint32(out, m.count), m.patient)
+		if m.kind.wantsPiece() {
+			out = append(out, m.piece[:]...)
+		}
 	case m.kind == answered:
 		for _, height := range []uint64{m.holdings.oldest, m.holdings.newest, m.holdings.gap.First, m.holdings.gap.Last, m.holdings.checkpoint} {
 			out = binary.AppendUvarint(out, height)
 		}
-		out = append(out, m.body...)
+		out = append(m.holdings.staged.append(out), m.body...)
 	}
 	return out
 }
@@ -90,8 +98,11 @@ func decodeMessage(data []byte) (message, error) {
 		r.Fail("unknown kind of message")
 	case m.kind.isRequest():
 		m.height, m.index, m.count, m.patient = r.Uint64(), r.Uint32(), r.Uint32(), r.Bool()
+		if m.kind.wantsPiece() {
+			m.piece = chain.ReadHash(r)
+		}
 	case m.kind == answered:
-		m.holdings = holdings{r.Uvarint(), r.Uvarint(), store.Gap{First: r.Uvarint(), Last: r.Uvarint()}, r.Uvarint()}
+		m.holdings = holdings{r.Uvarint(), r.Uvarint(), store.Gap{First: r.Uvarint(), Last: r.Uvarint()}, r.Uvarint(), readStaging(r)}
 		m.body = r.Take(r.Remaining())
 	}
 	return m, r.Finish()

@@ -3,6 +3,7 @@ package catchup
 import (
 	"cmp"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
@@ -42,6 +43,8 @@ type server struct {
 	// inquirers have asked for our holdings. That is cheap, and outside the budget so that a busy server is still found.
 	inquirers stake.Set
 	reporting bool
+	// staged is written on the loop, and read by the jobs that make answers.
+	staged atomic.Pointer[staging]
 }
 
 type queued struct {
@@ -52,6 +55,8 @@ type queued struct {
 func newServer(config *Config) *server {
 	return &server{Config: config, relays: stake.SetOf(config.Network.Relays()...), usedUntil: map[stake.Index]time.Time{}}
 }
+
+func (s *server) staging() staging { return *cmp.Or(s.staged.Load(), new(staging)) }
 
 func (s *server) receive(now time.Time, from stake.Index, request message) {
 	if request.kind == askHoldings {
@@ -105,7 +110,7 @@ func (s *server) serveNext(now time.Time) {
 func (s *server) charge(now time.Time, served queued, bytes int) {
 	price := time.Duration(bytes+requestCost) * time.Second / servingRate
 	s.paidAt = now.Add(max(s.paidAt.Sub(now), 0) + price)
-	if served.kind == askState || served.kind == askRefs {
+	if served.kind.wantsPiece() {
 		price *= jumpWeight
 	}
 	s.usedUntil[served.by] = now.Add(min(max(s.usedUntil[served.by].Sub(now), 0)+fairShares*price, usageMemory))

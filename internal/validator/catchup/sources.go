@@ -88,7 +88,7 @@ func (s *sources) inquireIfDue(now time.Time) {
 // be all there is, and if it has failed at this work, it looks slow.
 func (s *sources) free(now time.Time) (free []*source) {
 	for _, each := range s.all {
-		if each.holdings.newest > 0 && !now.Before(each.restUntil) && s.config.Health.State(each.peer, now).Reachable() {
+		if each.holdings != (holdings{}) && !now.Before(each.restUntil) && s.config.Health.State(each.peer, now).Reachable() {
 			free = append(free, each)
 		}
 	}
