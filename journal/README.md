@@ -29,13 +29,15 @@ In three runs of 64 validators on one 32-core machine, at 3,000 transfers a seco
 | [bare-batches](bare-batches.md) | Batches without desks' signatures, from when leaves were sent them |
 | [execution](execution.md) | Positions in memory, a few microseconds a transfer |
 | [refusals](refusals.md) | Slowing a flood of refused calls, but not a desk at the same address |
-| [cost](cost.md) | What grows with age, packed positions, and why the ref log has no bound |
+| [cost](cost.md) | What grows with age, packed positions, and why the ref log had no bound |
 | [desk-signatures](desk-signatures.md) | Checking Ed25519 in the library's batches, and why we dropped our own |
 | [ref-index](ref-index.md) | Sorted runs of our own, against Pebble |
 | [storage](storage.md) | Writing each batch once; a signing record that knows when it is short |
 | [damage](damage.md) | Why recovery deletes nothing that is sound; gaps and scrubbing |
 | [expiry](expiry.md) | Why an expired instruction leaves its ref unused |
 | [checkpoints](checkpoints.md) | Committing to the state cheaply |
+| [ref-window](ref-window.md) | A bound on refs that also bounds a relay's return |
+| [statements](statements.md) | Proving a member's positions for about 1% of a relay |
 
 | Faults | |
 |---|---|

@@ -115,3 +115,5 @@ What tests and reviews have found, and the test that keeps each one away.
 - **A damaged last vote passed for one that was never synced if the last mark was damaged too,** and the validator proposed twice. No crash tears both files, so that is now corruption. Seed 2498 showed it.
 - **A relay that had lost its handovers raised a false alarm,** because it held a block from its signing record to the genesis's limits, which an upgrade had raised. Seeds 1134 and 1999 showed it.
 - **A new archive on a slow machine fetched only one old block a second,** because each repair queued twice behind checkpoints. Repairs now have a lane of their own. Seed 909 showed it.
+- **Sixteen of twenty relays that returned after ten minutes took 36 s,** since only the four that had stayed could serve the checkpoint. `BenchmarkAbsence` showed it once it had a crowd.
+- **A postdated instruction could be refused twice,** since its refusal was forgotten before its stamp was too old. Seed 9 of the whole simulator, with `--forgetful`.

@@ -1,5 +1,7 @@
 # The ref index: sorted runs of our own, not Pebble
 
+*Since [ref-window](ref-window.md), only an archive remembers refs for ever. The same index serves both it and the window.*
+
 **The problem.** A ref must never settle twice, so every ref is remembered for ever, in bounded memory.
 Each block looks up about 6,000, nearly all new, and adds as many. The validator has 7 µs of CPU per
 transfer in all, so we wanted 1 to 1.5 µs here.

@@ -15,7 +15,7 @@ import (
 
 func newWholeCommand() *cobra.Command {
 	var seeds seedRange
-	var changes, schedules bool
+	var changes, schedules, forgetful bool
 	command := &cobra.Command{
 		Use:   "whole",
 		Short: "Run whole validators, ledger and disk included, through random faults",
@@ -25,7 +25,7 @@ func newWholeCommand() *cobra.Command {
 		Example: "  tidelab sim whole --seeds 20000\n  tidelab sim whole --seed 42 --messages",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) (err error) {
-			options := whole.Options{Changes: changes, Schedules: schedules, Messages: seeds.messages}
+			options := whole.Options{Changes: changes, Schedules: schedules, Forgetful: forgetful, Messages: seeds.messages}
 			if options.Trace, err = seeds.trace(command); err != nil {
 				return err
 			}
@@ -39,6 +39,7 @@ func newWholeCommand() *cobra.Command {
 	seeds.addFlags(command, 1000)
 	command.Flags().BoolVar(&changes, "changes", true, "change stakes, validators, keys, parameters and the version during the faults")
 	command.Flags().BoolVar(&schedules, "schedules", true, "send trades that have dates, wait, are held and are netted")
+	command.Flags().BoolVar(&forgetful, "forgetful", false, "give the ledger a window of seconds, and send instructions that are too old or postdated")
 	return command
 }
 

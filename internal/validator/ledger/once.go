@@ -25,11 +25,16 @@ func (x *execution) execute(p *prepared, index int) error {
 	if leaf.Outcome != reported {
 		x.emit(leaf, p.key, p.terms)
 	}
-	if x.memory.isPostdated(p.Stamp) {
-		used, _ := x.ledger.pending.find(p.key)
-		x.keep(used, p.Sender(), p.Stamp)
-	}
+	x.keepIfPostdated(p, p.key)
 	return nil
+}
+
+// keepIfPostdated keeps the entry that p has just made under a key.
+func (x *execution) keepIfPostdated(p *prepared, key RefKey) {
+	if x.memory.isPostdated(p.Stamp) {
+		made, _ := x.ledger.pending.find(key)
+		x.keep(made, p.Sender(), p.Stamp)
+	}
 }
 
 // userOf returns the latest leaf of the instruction that has used p's ref.
@@ -94,11 +99,12 @@ func (f FinalRefs) Held(sender uint64, key RefKey) []Ref {
 // signed the same terms with a later expiry, and whoever holds the old copy could otherwise get in first.
 func (x *execution) refuseLate(leaf Leaf, p *prepared) error {
 	key := ExpiredKey(p.key, p.terms, p.Expiry)
-	if answered, err := x.anyLogged(key); err != nil || answered {
+	if answered, err := x.remembersAny(p.Sender(), key); err != nil || answered {
 		return err
 	}
 	leaf.Outcome = instruction.Expired
 	x.emit(leaf, key, p.terms)
+	x.keepIfPostdated(p, key)
 	return nil
 }
 
@@ -106,11 +112,12 @@ func (x *execution) refuseLate(leaf Leaf, p *prepared) error {
 // it never settles, so the ref must stay in use for as long as its stamp is not too old.
 func (x *execution) refuseReuse(leaf Leaf, p *prepared, user Ref) error {
 	key := ReuseKey(p.key, p.terms)
-	if answered, err := x.anyLogged(key, ExpiredKey(p.key, p.terms, p.Expiry)); err != nil || answered {
+	if answered, err := x.remembersAny(p.Sender(), key, ExpiredKey(p.key, p.terms, p.Expiry)); err != nil || answered {
 		return err
 	}
 	leaf.Outcome = instruction.RefUsed
 	x.emit(leaf, key, p.terms)
+	x.keepIfPostdated(p, key)
 	// Entries since the last mark are forgotten together, so one of them is enough.
 	if logged, found := x.logged(p); !found || logged.Number < x.memory.lastMark().Refs {
 		x.log(user)
@@ -121,9 +128,12 @@ func (x *execution) refuseReuse(leaf Leaf, p *prepared, user Ref) error {
 	return nil
 }
 
-func (x *execution) anyLogged(keys ...RefKey) (found bool, err error) {
+func (x *execution) remembersAny(sender uint64, keys ...RefKey) (found bool, err error) {
 	consider := func(_ int, ref Ref) { found = found || ref.Number >= x.memory.Forgotten.Refs }
 	for i, key := range keys {
+		if _, kept := x.keptRef(sender, key); kept {
+			return true, nil
+		}
 		if ref, pending := x.ledger.pending.find(key); pending {
 			consider(i, ref)
 		}

@@ -88,7 +88,7 @@ func (m *memory) checkPostdating(in *instruction.Instruction) error {
 	if in.Kind == instruction.Petition {
 		quota = maxPostdatedPetitions
 	}
-	if _, kept := m.postdated.find(in.Sender(), FirstKey(in.Sender(), in.Ref)); !kept && m.postdated.counts[in.Sender()] >= quota {
+	if m.postdated.counts[in.Sender()] >= quota {
 		return &instruction.FieldError{Field: "stamp", Problem: fmt.Sprintf("is ahead of the chain, like %d others of this sender's: check the clock", quota)}
 	}
 	return nil

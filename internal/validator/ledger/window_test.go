@@ -74,10 +74,8 @@ func TestNoCopySettlesAfterAnyAnswer(t *testing.T) {
 			}
 			late := settled
 			late.Expiry = 1
-			for _, outcome := range c.after(0, refused, late, settled) {
-				if outcome != instruction.RefUsed {
-					t.Fatalf("stamped %d ms ahead and sent again after %d s: %v", ahead, wait, outcome)
-				}
+			if got := c.after(0, refused, late, settled); len(got) > 0 {
+				t.Fatalf("stamped %d ms ahead and sent again after %d s: %v", ahead, wait, got)
 			}
 			if wait == 69 && c.after(0, funding("R", c.now, 3))[0] != instruction.Settled {
 				t.Fatal("the ref was never forgotten")

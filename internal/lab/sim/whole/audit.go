@@ -40,6 +40,7 @@ func (w *world) audit() {
 	for _, o := range w.desks.confirmed {
 		w.checkAnswers(o)
 	}
+	w.checkOnce()
 	for _, m := range w.relays {
 		w.checkPositions(m)
 	}
@@ -82,6 +83,12 @@ func (w *world) askFor(p *process, o *order) error {
 	place, found, err := p.engine.Replica().FindTerms(&o.Instruction)
 	if err != nil {
 		return err
+	}
+	if !found && p.engine.Replica().TooOld(&o.Instruction) {
+		if p.storeOptions.Archive {
+			return errors.New("it is too old") // until the archive has filled its gaps and indexed them
+		}
+		return nil
 	}
 	if !found {
 		w.fail("%v knows nothing of %v, which was confirmed at height %d", p, o, o.answers[0].Height)

@@ -38,9 +38,12 @@ type desks struct {
 	signed map[string]bool
 
 	pending, confirmed []*order
-	receipts           int
-	longestWait        time.Duration
-	slowest            *order
+	// denied are those that an archive has said were never carried out.
+	denied      []*order
+	tooOld      int
+	receipts    int
+	longestWait time.Duration
+	slowest     *order
 }
 
 // An order is an instruction, and what has come of it.
@@ -72,6 +75,9 @@ func (o *order) isTransfer() bool { return !o.Kind.ByOperators() && o.Amendment 
 func newDesks(w *world) desks {
 	source := ledgertest.NewSource(w.random.Uint64())
 	source.Schedules = w.Schedules
+	if w.Forgetful {
+		source.StampSpread = 30_000
+	}
 	return desks{world: w, source: source, signed: map[string]bool{}}
 }
 
@@ -149,7 +155,10 @@ func (d *desks) submit(p *process, now time.Time, lot []*order) {
 		switch o := lot[index]; {
 		case objection != nil:
 			d.rejected(p, o, objection)
-		case !d.fetch(p, o):
+		case d.fetch(p, o):
+		case p.engine.Replica().TooOld(&o.Instruction):
+			d.giveUpOn(o)
+		default:
 			o.askedOf, fresh = append(o.askedOf, p), append(fresh, o.encoded)
 		}
 	}
@@ -166,6 +175,9 @@ func (d *desks) rejected(p *process, o *order, objection error) {
 	switch {
 	case errors.Is(objection, instruction.ErrBadSignature):
 		d.fail("%v rejects %v: %v", p, o, objection)
+	case isAbout(objection, "stamp") && p.engine.Replica().TooOld(&o.Instruction):
+		d.denied = append(d.denied, o)
+		d.giveUpOn(o)
 	case !o.isTransfer() || isStranger(o.Sender()) || isStranger(o.From.Member) || isStranger(o.To.Member):
 		d.finish(o)
 	}

@@ -37,6 +37,8 @@ type Options struct {
 	Changes bool
 	// Schedules has desks send trades that have dates or wait, on a calendar whose days are a second long.
 	Schedules bool
+	// Forgetful gives the ledger a window of seconds, and has desks send stamps from both sides of it.
+	Forgetful bool
 	// Trace, if not nil, is told what happens, and with Messages every message.
 	Trace    io.Writer
 	Messages bool
@@ -52,6 +54,8 @@ type Result struct {
 	Heights, Receipts, Unsealed int
 	// Handovers were made, which made RoleChanges between leaf and relay. One validator slept through SleptThrough of them.
 	Handovers, RoleChanges, SleptThrough int
+	// TooOld counts the instructions that a relay called too old, and Denied those that an archive said were never carried out.
+	TooOld, Denied int
 	// Version is the protocol version at the end.
 	Version uint32
 }
@@ -79,6 +83,7 @@ func (o Options) Run(seed uint64) (result Result, err error) {
 	}
 	w.audit()
 	result.Heights, result.Receipts, result.Unsealed = len(w.judge.leaves)-1, w.desks.receipts, w.judge.longestUnsealed
+	result.TooOld, result.Denied = w.desks.tooOld, len(w.desks.denied)
 	result.Handovers, result.RoleChanges, result.SleptThrough = w.judge.handovers, w.judge.roleChanges, w.judge.longestSleep
 	result.Version = w.history.Latest().Version
 	return result, w.failure

@@ -52,6 +52,14 @@ func TestTradesThatWaitThroughTheFaultsBreakNoPromise(t *testing.T) {
 	must.Succeed(t, err)
 }
 
+func TestForgettingRefsAmongTheFaultsBreaksNoPromise(t *testing.T) {
+	results, err := sim.Each(0, 30, Options{Forgetful: true, Schedules: true}.Run)
+	must.Succeed(t, err)
+	if !slices.ContainsFunc(results, func(r Result) bool { return r.TooOld > 20 && r.Denied > 0 }) {
+		t.Error("no run had many instructions that were too old, and an archive that denied one")
+	}
+}
+
 func TestTheSameSeedGivesTheSameTrace(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(20) {

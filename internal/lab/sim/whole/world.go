@@ -178,6 +178,9 @@ func (w *world) drawParameters() genesis.Parameters {
 	p.MinimumRelays = pick[uint32](w.random, 1, 3, 4, 4)
 	p.MaxBlockBatches = pick(w.random, 16, p.MaxBlockBatches)
 	p.CheckpointInterval = pick[uint32](w.random, 4, 8, 8, 16, 32)
+	if w.Forgetful {
+		p.RefWindow, p.RefsKept = pick[genesis.Milliseconds](w.random, 4000, 15_000), pick[uint32](w.random, 0, 128)
+	}
 	return p
 }
 

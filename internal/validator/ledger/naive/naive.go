@@ -64,7 +64,7 @@ type position struct {
 // New returns the state at height 0.
 func New(file *genesis.File, holdings []Holding, limits Limits) *Ledger {
 	n := &Ledger{roles: file.Roles, limits: limits, accounts: map[instruction.Account]bool{}, positions: map[position]uint64{}, Members: map[uint64]Member{},
-		owners: map[string]uint64{}, refs: refs{postdated: map[name]use{}}, notices: map[uint64]notice{}}
+		owners: map[string]uint64{}, refs: refs{postdated: map[entry]int64{}}, notices: map[uint64]notice{}}
 	n.Agenda = Agenda{Scheme: chain.BLS(), Epoch: epoch.First(file), fullAt: map[uint64]int64{}, replacedAt: map[uint64]int64{}}
 	for _, m := range file.Members {
 		n.Members[m.ID] = Member{ID: m.ID, Key: instruction.Key(m.Key), BIC: m.BIC}

@@ -14,7 +14,8 @@ type refs struct {
 	log            []entry
 	forgotten, now mark
 	marks          []mark
-	postdated      map[name]use
+	// postdated has the stamp until which each entry is kept.
+	postdated map[entry]int64
 }
 
 type mark struct {
@@ -29,12 +30,6 @@ type entry struct {
 	terms   string
 	refusal instruction.Outcome // RefUsed, Expired or neither
 	expiry  int64               // only if Expired
-}
-
-// A use is the terms that have a ref, and the stamp until which that is kept.
-type use struct {
-	terms string
-	stamp int64
 }
 
 type name struct {
@@ -62,10 +57,10 @@ func (r refs) after(now int64, parameters genesis.Parameters) refs {
 		r.now.height-r.marks[0].height >= uint64(parameters.RefWindow/parameters.BlockInterval) {
 		r.forgotten, r.marks = r.marks[0], r.marks[1:]
 	}
-	for ref, kept := range r.postdated {
-		if kept.stamp < r.now.edge {
-			r.log = append(r.log, entry{name: ref, terms: kept.terms})
-			delete(r.postdated, ref)
+	for kept, stamp := range r.postdated {
+		if stamp < r.now.edge {
+			r.log = append(r.log, kept)
+			delete(r.postdated, kept)
 		}
 	}
 	return r
@@ -78,7 +73,7 @@ func (n *Ledger) TooOld(stamp int64) bool { return stamp < n.refs.forgotten.edge
 func (n *Ledger) take(in instruction.Instruction, now int64) {
 	r, ref, terms := &n.refs, nameOf(in), termsOf(in)
 	user, used := n.userOf(ref)
-	remembers := func(e entry) bool { return slices.Contains(r.log[r.forgotten.entries:], e) }
+	remembers := func(e entry) bool { return slices.Contains(r.log[r.forgotten.entries:], e) || r.postdated[e] > 0 }
 	reuse, expiry := entry{ref, terms, instruction.RefUsed, 0}, entry{ref, terms, instruction.Expired, in.Expiry}
 	switch {
 	case n.TooOld(in.Stamp) || !r.hasRoomFor(in) || user == terms || remembers(expiry) || used && remembers(reuse):
@@ -92,14 +87,15 @@ func (n *Ledger) take(in instruction.Instruction, now int64) {
 		if renewal := (entry{name: ref, terms: user}); !slices.Contains(r.log[since.entries:], renewal) {
 			r.log = append(r.log, renewal)
 		}
-		r.keep(ref, user, in.Stamp)
+		r.keep(in.Stamp, reuse, entry{name: ref, terms: user})
 	case now > in.Expiry:
 		n.addLeaf(in, instruction.Expired)
 		r.log = append(r.log, expiry)
+		r.keep(in.Stamp, expiry)
 	default:
 		n.carryOut(in, now)
 		r.noteUse(in)
-		r.keep(ref, terms, in.Stamp)
+		r.keep(in.Stamp, entry{name: ref, terms: terms})
 	}
 }
 
@@ -118,13 +114,12 @@ func (n *Ledger) userOf(ref name) (terms string, used bool) {
 			return termsOf(open), true
 		}
 	}
-	for _, e := range n.refs.log[n.refs.forgotten.entries:] {
+	for _, e := range slices.AppendSeq(slices.Clip(n.refs.log[n.refs.forgotten.entries:]), maps.Keys(n.refs.postdated)) {
 		if e.name == ref && e.refusal == 0 {
 			return e.terms, true
 		}
 	}
-	kept, used := n.refs.postdated[ref]
-	return kept.terms, used
+	return "", false
 }
 
 func (r *refs) hasRoomFor(in instruction.Instruction) bool {
@@ -132,16 +127,18 @@ func (r *refs) hasRoomFor(in instruction.Instruction) bool {
 		return true
 	}
 	others := 0
-	for ref := range r.postdated {
-		if ref.member == in.Sender() && ref != nameOf(in) {
+	for kept := range r.postdated {
+		if kept.member == in.Sender() {
 			others++
 		}
 	}
 	return in.Stamp-r.now.edge <= 32*24*60*60*1000 && others < 4096 && (others < 8 || in.Kind != instruction.Petition)
 }
 
-func (r *refs) keep(ref name, terms string, stamp int64) {
-	if stamp >= r.now.edge {
-		r.postdated[ref] = use{terms, max(stamp, r.postdated[ref].stamp)}
+func (r *refs) keep(stamp int64, entries ...entry) {
+	for _, e := range entries {
+		if stamp >= r.now.edge {
+			r.postdated[e] = max(stamp, r.postdated[e])
+		}
 	}
 }
