@@ -113,11 +113,19 @@ test("the console", { timeout: 600_000 }, async (t) => {
   await step("opens a desk's view only with its token", async () => {
     const open = (token: string) => page.fill("#token", token).then(() => page.press("#token", "Enter"));
     const tokenFor = (node: string) => devnet.run("token", "--key", "members/1.key", "--node", node).trim();
+    const terms = "--from 1/1 --to 2/1 --isin XS0000000017 --currency USD --amount 497.50 --wait-if-short --no-wait".split(" ");
+    const instruct = (command: string, member: number, ref: string, quantity: number) =>
+      devnet.run(command, "--key", `members/${member}.key`, "--ref", ref, "--quantity", String(quantity), ...terms);
+    instruct("receive", 2, "alleged", 7);
+    instruct("deliver", 1, "short", 2_000_000);
+    instruct("receive", 2, "short", 2_000_000);
     await page.click("header >> text=Desk");
     await open(tokenFor(devnet.nodes()[(Number(watched) + 1) % 7]));
     await shows(page, ".problem", /token/i);
     await open(tokenFor(devnet.nodes()[Number(watched)]));
     await shows(page, "#page h2", "Member 1");
+    await shows(page, ".listing tr", /^allegedRECEIVE by member 2.*497.50 USD.*not yet instructed by you$/);
+    await shows(page, ".listing tr", /^short.*Awaiting securities from you$/);
     await shows(page, ".listing tr", /^1XS0000000017999,500$/);
     await shows(page, ".listing tr", /^1USD[\d,]+\.\d\d$/);
   });

@@ -4,7 +4,7 @@ import { closes, decidedBy, stageBadge } from "./blocks.js";
 import { blockLink, card, count, facts, html, keepsLedger, membersOf, note, percent, shareOf, table, utc, validatorLink } from "./elements.js";
 import { ask } from "./node.js";
 
-const certificateNames = { validate: "Committee", request: "Requested by", execute: "Executed by", seal: "Sealed by", attest: "Attested by" };
+export const certificateNames = { validate: "Committee", request: "Requested by", execute: "Executed by", seal: "Sealed by", attest: "Attested by" };
 
 function summary({ network, overview }, block) {
   const { seen } = block;

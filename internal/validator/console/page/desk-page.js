@@ -1,6 +1,6 @@
 // A member's own view: its positions, and its trades that have not ended.
 
-import { blockLink, card, count, html, keepsLedger, note, sentence, table } from "./elements.js";
+import { blockLink, card, count, html, keepsLedger, note, sentence, table, utc } from "./elements.js";
 import { ask, call } from "./node.js";
 
 const maxRows = 500;
@@ -47,6 +47,41 @@ async function positions(account) {
   return listingCard("Positions", await list("ListPositions", "positions", { account }), ["Account", "Asset", "#Quantity"], toRow, "tidewater positions");
 }
 
+/** whyOpen says in words what a trade waits for, and from whom. */
+function whyOpen({ step, fields, heldBy, cancellationRequestedBy }, me) {
+  const who = (member) => (member === me ? "you" : `member ${member}`);
+  const sides = (which) => ({ SIDES_FROM: who(fields.from_member), SIDES_TO: who(fields.to_member), SIDES_BOTH: "both sides" })[which];
+  const payer = fields.isin ? fields.to_member : fields.from_member;
+  const other = fields.sender === fields.from_member ? fields.to_member : fields.from_member;
+  const reasons = {
+    unmatched: `Unmatched: not yet instructed by ${who(other)}`,
+    "awaiting date": "Not yet due",
+    "on hold": "On hold",
+    "awaiting securities": `Awaiting securities from ${who(fields.from_member)}`,
+    "awaiting cash": `Awaiting cash from ${who(payer)}`,
+  };
+  return [reasons[step] ?? step, sides(heldBy) && `held by ${sides(heldBy)}`,
+    sides(cancellationRequestedBy) && `cancellation requested by ${sides(cancellationRequestedBy)}`].filter(Boolean).join("; ");
+}
+
+async function tradeRow(trade, me) {
+  const { ref, sender, kind, isin, quantity, currency, due, ...rest } = trade.fields;
+  const lines = (...texts) => texts.filter(Boolean).map((text) => html("div", {}, text));
+  return [
+    lines(ref, `${kind}${sender === me ? "" : ` by member ${sender}`}`),
+    lines(`${rest.from_member}/${rest.from_account} → ${rest.to_member}/${rest.to_account}`),
+    lines(isin && `${await amount(quantity, isin)} ${isin}`, currency && `${await amount(rest.amount, currency)} ${currency}`,
+      trade.settledQuantity && `${count(BigInt(trade.settledQuantity))} settled so far`),
+    lines(due && `due ${utc(Date.parse(due))}`, `lapses ${utc(trade.lapseMs)}`),
+    whyOpen(trade, me),
+  ];
+}
+
+async function openTrades(me) {
+  const columns = ["Ref", "Accounts", "Terms", "Dates", "Why it is open"];
+  return listingCard("Open trades, in all accounts", await list("ListOpenTrades", "trades"), columns, (trade) => tradeRow(trade, me), "tidewater trades");
+}
+
 function form(field, label, action) {
   const input = html("input", { name: "value", autocomplete: "off", spellcheck: "false", "aria-label": field.placeholder, ...field });
   const element = html("form", {}, input, html("button", {}, label));
@@ -81,10 +116,12 @@ export async function deskPage({ overview }, account) {
   if (!keepsLedger(overview)) throw new Error("this node is a leaf, and keeps no ledger. Open the console of a relay, or of your own observer");
   if (!token) return signIn("");
   try {
+    // The node has checked the token by the time that it is read here.
     const cards = [await positions(account)];
+    cards.unshift(await openTrades(memberOf(token)));
     const close = Object.assign(html("button", {}, "Close"), { onclick: () => openWith("") });
     return [
-      html("h2", {}, `Member ${memberOf(token)}`, html("nav", {}, form({ id: "account", placeholder: "Every account", value: account }, "Refresh", showAgain), close)),
+      html("h2", {}, `Member ${memberOf(token)}`, html("nav", {}, form({ id: "account", placeholder: "One account’s positions", value: account }, "Refresh", showAgain), close)),
       ...cards,
     ];
   } catch (error) {

@@ -1,16 +1,15 @@
 // Takes dropped files to the worker that verifies them, and shows what it proved.
 
-import { byId, count, html, percent, say, sentence, shareOf } from "./elements.js";
+import { certificateNames } from "./block-page.js";
+import { byId, count, facts, html, percent, say, sentence, shareOf, utc } from "./elements.js";
 
 const maxFileBytes = 32 << 20;
 
 const banner = (kind, title, detail) => html("p", { class: `banner ${kind}` }, html("strong", {}, title), detail);
 const show = (...elements) => byId("receipt-result").replaceChildren(...elements);
 
-const quorumNames = { validate: "Committee", request: "Requested by", execute: "Executed by", seal: "Sealed by", attest: "Attested by" };
-
-/** facts come from the proof, never from the file's own words. */
-function facts({ file, block }) {
+/** proven comes from the proof, never from the file's own words. */
+function proven({ file, block }) {
   const units = (quantity, asset) => quantity && `${count(BigInt(quantity))} minor units of ${asset}`;
   const account = (member, number) => member && `member ${member}, account ${number}`;
   return [
@@ -21,12 +20,12 @@ function facts({ file, block }) {
     ["Cash", units(file.amount, file.currency)],
     ["Cancels", file.target], ["Subject", file.subject && `member ${file.subject}`], ["Key", file.key],
     ["Block", `height ${count(block.height)}, iteration ${block.iteration}`],
-    ["Time", file.block_time.replace("T", " ").replace(/\.\d+Z/, " UTC")],
+    ["Time", utc(Date.parse(file.block_time))],
     ...block.quorums.map(({ kind, signers, held, total }) => [
-      quorumNames[kind],
+      certificateNames[kind],
       kind === "validate" ? `${held} of ${total} seats` : `${percent(shareOf(held, total))} of stake, ${count(signers)} validators`,
     ]),
-  ].filter(([, value]) => value);
+  ];
 }
 
 function headline({ outcome, step, progress }) {
@@ -43,7 +42,7 @@ function showAnswer({ name, receipt, chainId, problem }) {
     say("receipt-note", `Checked against your ${name}, of chain ${chainId.slice(0, 16)}.`);
     show(banner("", "Using your genesis file", "Now drop a receipt."));
   } else {
-    show(headline(receipt), html("dl", { class: "facts" }, ...facts(receipt).flatMap(([term, value]) => [html("dt", {}, term), html("dd", {}, value)])));
+    show(headline(receipt), facts(proven(receipt)));
   }
 }
 
