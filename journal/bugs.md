@@ -117,3 +117,4 @@ What tests and reviews have found, and the test that keeps each one away.
 - **A new archive on a slow machine fetched only one old block a second,** because each repair queued twice behind checkpoints. Repairs now have a lane of their own. Seed 909 showed it.
 - **Sixteen of twenty relays that returned after ten minutes took 36 s,** since only the four that had stayed could serve the checkpoint. `BenchmarkAbsence` showed it once it had a crowd.
 - **A postdated instruction could be refused twice,** since its refusal was forgotten before its stamp was too old. Seed 9 of the whole simulator, with `--forgetful`.
+- **A counterparty that was named only by its account's number was taken for a stranger,** though the standing data said whose it was. Two of sixty ISO 20022 messages that were written blind showed it.

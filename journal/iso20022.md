@@ -51,3 +51,24 @@ once by a kill and once by a power cut, and then at each step of its recovery. I
 On a local network of four validators, with the machine busy, two gateways took 3,000 trades from inbox to confirmation in 15 s, in 118 MB at most. With 28 kills at random moments it
 took 20 s. Each trade had one confirmation on each side, the replies' numbers had no gap, and the positions agreed. Each file is synced by itself, so the gateway is for hundreds of
 messages a second, and the API for more. It holds each open instruction's message in memory.
+
+## Messages written blind
+
+Seventy messages were written from market practice and ISO's schemas, with only a member's onboarding data, and frozen before their writer saw our documents or code.
+Sixty were meant to be accepted: 46 instructions, 6 cancellations and 8 modifications. They have one author and come from no real back office, and ISO's schema was not at hand
+for variant `.001` of `sese.023` and `sese.020`. They are in `internal/desk/iso20022/testdata/custodian`, each with its verdict.
+
+**At the first try 51 of the 60 were accepted (85%)**, each with the terms that were meant. **After one fix it is 53 (88%)**, which is no longer a blind figure.
+
+| Refused | Judgement |
+|---|---|
+| 2 name the counterparty by its account's number, as at the international depositories | Wrong, and fixed: a standing account now names its holder. An id that is also another member's number is refused, since either guess could be wrong. |
+| 2 are linked, 2 change the priority or the partial indicator, 1 is a delivery with payment | T2S takes all five. The ledger can't honour them, so refusing is right, and the features are missing. |
+| 1 has cents of face amount | Right without `--face-decimals`, which the onboarding data did not mention. |
+| 1 is in ISO-8859-1 | Right: ISO 20022 asks for UTF-8. It still counts as a miss. |
+
+Of the ten that should be refused, `check` refused seven, and the ledger two more, for accounts that were not open. The last, in a currency that nobody funds, was accepted.
+So were instructions in bonds that nobody had issued. A depository would refuse both from its reference data, and the ledger has none.
+
+All seventy then went through a gateway on four validators, before the fix, and one trade was matched and settled. All 86 replies were valid against ISO's schemas. A custodian would
+miss two things in them: a reference of the depository's own, and which of the two accounts a `SAFE` from the ledger is about.

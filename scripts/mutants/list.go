@@ -90,6 +90,8 @@ var mutants = []mutant{
 		`earlier != nil && !earlier.Rejected`, `earlier != nil && earlier.Ended == 0`, []string{gateway}},
 	{"an instruction for another depository settles here", iso20022 + "/parties.go",
 		`bic != "" && !r.isDepository(bic)`, `bic != "" && false`, []string{iso20022}},
+	{"an id that fits two members names the first", iso20022 + "/parties.go",
+		`case len(meant) > 1:`, `case len(meant) > 2:`, []string{iso20022}},
 	{"two members may have one BIC", ledger + "/members.go",
 		`if bic == "" || index < 0 {`, `if bic != "" || index < 0 {`, []string{client}},
 

@@ -101,10 +101,15 @@ func (d *Desk) identify(party *element) (Party, error) {
 		return Party{}, ErrNoSuchParty
 	case bic != "" && instruction.CheckBIC(bic) == nil:
 		return d.Find(Party{BIC: bic})
-	case err == nil && (issuer == memberScheme || len(issuer) >= 4 && strings.HasPrefix(d.Network.BIC, issuer)):
+	case err == nil && d.isOwnScheme(issuer):
 		return d.Find(Party{Member: number})
 	}
 	return Party{}, ErrNoSuchParty
+}
+
+// isOwnScheme reports whether the issuer of a proprietary id is this depository.
+func (d *Desk) isOwnScheme(issuer string) bool {
+	return issuer == memberScheme || len(issuer) >= 4 && strings.HasPrefix(d.Network.BIC, issuer)
 }
 
 // isDepository reports whether a BIC is this network's. Any branch will do.

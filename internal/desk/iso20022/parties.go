@@ -65,14 +65,36 @@ func (r *reader) checkOwner(party *element, code string) (isOwner bool) {
 	return isMember && found.Member == r.Owner.Member
 }
 
+// membersMeant returns each member that the other side's first party may stand for. At the international
+// depositories a participant goes by its account's number, so a standing account names its holder too.
+func (r *reader) membersMeant(first *element) (meant []Party) {
+	names := list(first)
+	if given := first.at("Id").chosen(); r.isOwnScheme(given.textAt("Issr")) {
+		for holder, account := range r.TheirAccounts {
+			if account == given.textAt("Id") {
+				names = append(names, group("Pty1/PrtryId", leaf("Id", holder), leaf("Issr", memberScheme)))
+			}
+		}
+	}
+	for _, name := range names {
+		if party, isMember := r.find(name); isMember && !slices.Contains(meant, party) {
+			meant = append(meant, party)
+		}
+	}
+	return meant
+}
+
 func (r *reader) readOtherAccount(other side) instruction.Account {
 	first := r.body.at(other.chain + "/Pty1")
-	party, isMember := r.find(first)
+	meant := r.membersMeant(first)
+	party := cmp.Or(meant...)
 	id := cmp.Or(accountOf(first), r.TheirAccounts[party.BIC], r.TheirAccounts[party.number()])
 	switch {
 	case first == nil:
 		r.fail("ICAG", "%s/Pty1 must name the member on the other side.", other.chain)
-	case !isMember:
+	case len(meant) > 1:
+		r.fail("ICAG", "%s/Pty1 is %.40s, which is the number or the standing account of several members. Give a BIC.", other.chain, describe(first))
+	case len(meant) == 0:
 		r.fail("ICAG", "%s/Pty1 is %.40s, which is not a member. Give a member's BIC, or its number with the issuer %s.", other.chain, describe(first), memberScheme)
 	case id == "":
 		r.fail("SAFE", "%s/Pty1 has no SfkpgAcct, and the gateway has been given no standing account for %v.", other.chain, party)

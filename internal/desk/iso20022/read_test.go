@@ -69,20 +69,22 @@ var accepted = map[string]struct {
 	"short BICs":             {[]string{"22XXX", "22"}, unchanged},
 	"a member by number":     {[]string{secondMember, "<PrtryId><Id>4</Id><Issr>TDWRZZ22</Issr></PrtryId>"}, func(in terms) { in.To.Member = 4 }},
 	"a standing account":     {[]string{theirAccount, "M003ZZ22</AnyBIC></Id>"}, func(in terms) { in.To = instruction.Account{Member: 3, ID: "MAIN"} }},
-	"named accounts":         {[]string{"<Id>1<", "<Id>SAFE_01/a<"}, func(in terms) { in.From.ID, in.To.ID = "SAFE_01/a", "SAFE_01/a" }},
-	"a client first":         {[]string{"M001ZZ22XXX</Any", "CLNTZZ22</Any"}, unchanged},
-	"units":                  {[]string{"FaceAmt", "Unit"}, unchanged},
-	"hundredths of face":     {[]string{bond, "US0378331005", "500.00", "12.5"}, func(in terms) { in.ISIN, in.Quantity = "US0378331005", 1250 }},
-	"yen":                    {[]string{`"USD">501.25`, `"JPY">501.`}, func(in terms) { in.Currency, in.Amount = "JPY", 501 }},
-	"dinars":                 {[]string{`"USD">501.25`, `"KWD">.5`}, func(in terms) { in.Currency, in.Amount = "KWD", 500 }},
-	"free, with a value":     {[]string{"APMT", "FREE"}, free},
-	"on hold":                {[]string{"<Ind>false</Ind>", "<Ind>1</Ind><Rsn><Cd><Cd>PTYH</Cd></Cd></Rsn>"}, func(in terms) { in.Schedule.Hold = true }},
-	"in parts":               {[]string{"NPAR", "PARQ"}, func(in terms) { in.Schedule.Partial = true }},
-	"top priority":           {[]string{"0003", "0002"}, func(in terms) { in.Schedule.Priority = instruction.Top }},
-	"normal priority":        {[]string{"0003", "0004"}, func(in terms) { in.Schedule.Priority = instruction.Normal }},
-	"no trade date":          {[]string{"<TradDt>.*</TradDt>", ""}, func(in terms) { in.Schedule.Traded = 0 }},
-	"a repo":                 {[]string{"TRAD<", "REPU<"}, unchanged},
-	"said to be matched":     {[]string{"</DealPric>", "$0<MtchgSts><Cd>MACH</Cd></MtchgSts>"}, unchanged},
+	"a member by its standing account": {[]string{"<AnyBIC>" + theirAccount, "<PrtryId><Id>MAIN</Id><Issr>TDWR</Issr></PrtryId></Id>"},
+		func(in terms) { in.To = instruction.Account{Member: 3, ID: "MAIN"} }},
+	"named accounts":     {[]string{"<Id>1<", "<Id>SAFE_01/a<"}, func(in terms) { in.From.ID, in.To.ID = "SAFE_01/a", "SAFE_01/a" }},
+	"a client first":     {[]string{"M001ZZ22XXX</Any", "CLNTZZ22</Any"}, unchanged},
+	"units":              {[]string{"FaceAmt", "Unit"}, unchanged},
+	"hundredths of face": {[]string{bond, "US0378331005", "500.00", "12.5"}, func(in terms) { in.ISIN, in.Quantity = "US0378331005", 1250 }},
+	"yen":                {[]string{`"USD">501.25`, `"JPY">501.`}, func(in terms) { in.Currency, in.Amount = "JPY", 501 }},
+	"dinars":             {[]string{`"USD">501.25`, `"KWD">.5`}, func(in terms) { in.Currency, in.Amount = "KWD", 500 }},
+	"free, with a value": {[]string{"APMT", "FREE"}, free},
+	"on hold":            {[]string{"<Ind>false</Ind>", "<Ind>1</Ind><Rsn><Cd><Cd>PTYH</Cd></Cd></Rsn>"}, func(in terms) { in.Schedule.Hold = true }},
+	"in parts":           {[]string{"NPAR", "PARQ"}, func(in terms) { in.Schedule.Partial = true }},
+	"top priority":       {[]string{"0003", "0002"}, func(in terms) { in.Schedule.Priority = instruction.Top }},
+	"normal priority":    {[]string{"0003", "0004"}, func(in terms) { in.Schedule.Priority = instruction.Normal }},
+	"no trade date":      {[]string{"<TradDt>.*</TradDt>", ""}, func(in terms) { in.Schedule.Traded = 0 }},
+	"a repo":             {[]string{"TRAD<", "REPU<"}, unchanged},
+	"said to be matched": {[]string{"</DealPric>", "$0<MtchgSts><Cd>MACH</Cd></MtchgSts>"}, unchanged},
 	"a receipt free of payment": {[]string{"DELI", "RECE", "APMT", "FREE", "RcvgSttlm", "X", "DlvrgSttlm", "RcvgSttlm", "XPties", "DlvrgSttlmPties"},
 		func(in terms) { free(in); in.Kind, in.From, in.To = instruction.ReceiveFree, in.To, in.From }},
 	"without matching": {[]string{"APMT", "FREE", "</SctiesTxTp>", "$0<SttlmTxCond><Cd>DLWM</Cd></SttlmTxCond>"},
@@ -128,6 +130,7 @@ var refused = [][4]string{
 	{`(<RcvgSttlmPties>.*?)TDWRZZ22XXX`, "${1}OTHRZZ22XXX", "DEPT", "no links"},
 	{"M002ZZ22XXX", "STRGZZ22XXX", "ICAG", "STRGZZ22XXX, which is not a member"},
 	{secondMember, "<PrtryId><Id>2</Id><Issr>ECLR</Issr></PrtryId>", "ICAG", "ECLR 2"},
+	{secondMember, "<PrtryId><Id>MAIN</Id><Issr>ECLR</Issr></PrtryId>", "ICAG", "ECLR MAIN"},
 	{secondMember, "$0<PrtryId><Id>3</Id><Issr>TDWR</Issr></PrtryId>", "ICAG", "not a member"},
 	{"<RcvgSttlmPties>.*</RcvgSttlmPties>", "", "ICAG", "must name the member"},
 	{"M001ZZ22XXX</Any", "M003ZZ22XXX</Any", "ICAG", "acts for M001ZZ22XXX"},
@@ -176,6 +179,17 @@ func TestWhatWouldChangeTheSettlementIsRefusedWithItsCodeAndASentence(t *testing
 		}
 	}
 	messagetest.Validate(t, replies...)
+}
+
+func TestAnIDThatFitsTwoMembersNamesNeither(t *testing.T) {
+	for id, standing := range map[string]map[string]string{"2": {"M003ZZ22XXX": "2"}, "MAIN": {"M003ZZ22XXX": "MAIN", "4": "MAIN"}} {
+		d := deskOf(1)
+		d.TheirAccounts = standing
+		_, _, faults := read(d, messagetest.Example(t, sale, secondMember, "<PrtryId><Id>"+id+"</Id><Issr>TDWR</Issr></PrtryId>"))
+		if len(faults) != 1 || !strings.Contains(faults[0].Sentence, "several members") {
+			t.Errorf("%s: got %v", id, faults)
+		}
+	}
 }
 
 func TestAFailingDirectoryIsNoReasonToReject(t *testing.T) {

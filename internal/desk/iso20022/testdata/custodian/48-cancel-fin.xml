@@ -1,0 +1,3 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<AppHdr xmlns="urn:iso:std:iso:20022:tech:xsd:head.001.001.04"><Fr><FIId><FinInstnId><BICFI>M001ZZ22XXX</BICFI></FinInstnId></FIId></Fr><To><FIId><FinInstnId><BICFI>TDWRZZ22XXX</BICFI></FinInstnId></FIId></To><BizMsgIdr>CX27010400048</BizMsgIdr><MsgDefIdr>sese.020.002.07</MsgDefIdr><CreDt>2027-01-04T08:15:00Z</CreDt></AppHdr>
+<Document xmlns="urn:iso:std:iso:20022:tech:xsd:sese.020.002.07"><SctiesTxCxlReq><AcctOwnrTxId><SctiesSttlmTxId><TxId>CU27010400002</TxId><SctiesMvmntTp>RECE</SctiesMvmntTp><Pmt>APMT</Pmt></SctiesSttlmTxId></AcctOwnrTxId><AcctOwnr><Id><AnyBIC>M001ZZ22XXX</AnyBIC></Id></AcctOwnr><SfkpgAcct><Id>CUST-0001-OMNI</Id></SfkpgAcct></SctiesTxCxlReq></Document>

@@ -1,0 +1,3 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<AppHdr xmlns="urn:iso:std:iso:20022:tech:xsd:head.001.001.04"><Fr><FIId><FinInstnId><BICFI>M001ZZ22XXX</BICFI></FinInstnId></FIId></Fr><To><FIId><FinInstnId><BICFI>TDWRZZ22XXX</BICFI></FinInstnId></FIId></To><BizMsgIdr>MD27010400056</BizMsgIdr><MsgDefIdr>sese.030.002.09</MsgDefIdr><CreDt>2027-01-04T08:15:00Z</CreDt></AppHdr>
+<Document xmlns="urn:iso:std:iso:20022:tech:xsd:sese.030.002.09"><SctiesSttlmCondsModReq><AcctOwnr><Id><AnyBIC>M001ZZ22XXX</AnyBIC></Id></AcctOwnr><SfkpgAcct><Id>CUST-0001-OMNI</Id></SfkpgAcct><ReqDtls><Ref><AcctOwnrTxId>CU27010400013</AcctOwnrTxId></Ref><HldInd><Ind>false</Ind></HldInd></ReqDtls></SctiesSttlmCondsModReq></Document>
