@@ -71,7 +71,7 @@ async function tradeRow(trade, me) {
     lines(ref, `${kind}${sender === me ? "" : ` by member ${sender}`}`),
     lines(`${rest.from_member}/${rest.from_account} → ${rest.to_member}/${rest.to_account}`),
     lines(isin && `${await amount(quantity, isin)} ${isin}`, currency && `${await amount(rest.amount, currency)} ${currency}`,
-      trade.settledQuantity && `${count(BigInt(trade.settledQuantity))} settled so far`),
+      trade.settledQuantity > 0 && `${count(BigInt(trade.settledQuantity))} settled so far`),
     lines(due && `due ${utc(Date.parse(due))}`, `lapses ${utc(trade.lapseMs)}`),
     whyOpen(trade, me),
   ];
