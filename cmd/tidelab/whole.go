@@ -20,7 +20,8 @@ func newWholeCommand() *cobra.Command {
 		Use:   "whole",
 		Short: "Run whole validators, ledger and disk included, through random faults",
 		Long: "Each seed draws a network of 4 to 7 validators, and desks that send it instructions of every kind. Processes\n" +
-			"are killed and paused, power is cut, and disks fill up, rot and are lost. No promise may break. Once the faults\n" +
+			"are killed and paused, power is cut, and disks fill up, rot and are lost. Meanwhile operators change stakes,\n" +
+			"validators, keys, parameters and the version. No promise may break. Once the faults\n" +
 			"end, every validator must vote again, and every instruction must have the answer that a naive ledger gives it.",
 		Example: "  tidelab sim whole --seeds 20000\n  tidelab sim whole --seed 42 --messages",
 		Args:    cobra.NoArgs,

@@ -25,6 +25,7 @@ const (
 	peer        = "internal/validator/peer"
 	receipt     = "receipt"
 	replica     = "internal/validator/replica"
+	roster      = "internal/validator/roster"
 	signing     = "internal/validator/store/signing"
 	sim         = "internal/lab/sim"
 	stake       = "internal/protocol/stake"
@@ -174,6 +175,22 @@ var mutants = []mutant{
 		`!network.VerifySigners(votes)`, `false`, []string{overlay, sim}},
 	{"a validator answers in another's place", peer + "/identity.go",
 		`!known.allows(want, theirs)`, `false`, []string{peer}},
+
+	// Following changes of the table.
+	{"a replaced network key keeps its link", peer + "/directory.go",
+		`case !known.allows(l.peer, c.stream.theirs):`, `case false:`, []string{peer}},
+	{"a stranger gets an introduction", peer + "/identity.go",
+		`index, found = known.Former[theirs]`, `index, found = 1, true`, []string{peer}},
+	{"a retired validator keeps its links", roster + "/roster.go",
+		` && !r.veterans.Has(validator)`, ``, []string{roster}},
+	{"an introduction may bring a change that was never proposed", roster + "/introduction.go",
+		`case i.Change.Hash() != i.Newest.Results().Change:`, `case false:`, []string{roster}},
+	{"handovers are not saved", engine + "/outbox.go",
+		`err := e.handovers.Save()`, `err := error(nil)`, []string{whole}},
+	{"a certificate is saved before its own block's batches", engine + "/outbox.go",
+		`len(promised) > 0 && certifiesOwnBlock(records)`, `false`, []string{whole}},
+	{"a newer build's data is opened", store + "/version.go",
+		`isFormat && version != formatVersion`, `isFormat && version == ""`, []string{store}},
 
 	// Coming back.
 	{"signing resumes one height after the nonce", consensus + "/admission.go",

@@ -235,7 +235,16 @@ func (h *History) Complete(header chain.Header, seal *chain.Certificate) (*Hando
 
 // Extend checks a handover and adds it. One of a change that is done already is ignored.
 // One that needs an earlier handover first fails with ErrOtherBase.
-func (h *History) Extend(handover *Handover) error {
+func (h *History) Extend(handover *Handover) error { return h.extend(handover, h.verify) }
+
+// Recall is Extend without the signatures, for a handover that has passed it before and was kept safe since.
+func (h *History) Recall(handover *Handover) error {
+	return h.extend(handover, func(handover *Handover, last *entry, _ *proposal) (*Epoch, error) {
+		return last.epoch.Redo(handover.Change)
+	})
+}
+
+func (h *History) extend(handover *Handover, check func(*Handover, *entry, *proposal) (*Epoch, error)) error {
 	change, id := handover.Change, handover.Change.Hash()
 	h.mutex.Lock()
 	last, proposed := h.entries[len(h.entries)-1], h.proposal(change.Number)
@@ -244,7 +253,7 @@ func (h *History) Extend(handover *Handover) error {
 	if done {
 		return nil
 	}
-	next, err := h.verify(handover, &last, proposed)
+	next, err := check(handover, &last, proposed)
 	if conflict {
 		err = ErrConflict
 	}
@@ -252,7 +261,7 @@ func (h *History) Extend(handover *Handover) error {
 		return fmt.Errorf("the handover to epoch %d: %w", change.Number, err)
 	}
 	if !h.add(last.epoch, entry{next.Number, id, handover.Header, handover, next}) {
-		return h.Extend(handover) // Another came meanwhile, and is most likely of the same change.
+		return h.extend(handover, check) // Another came meanwhile, and is most likely of the same change.
 	}
 	return nil
 }

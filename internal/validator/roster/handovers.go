@@ -88,7 +88,7 @@ func (h *Handovers) Save() error {
 // Resume extends the history with the stranded ones that it now has the base of. It may overlap with Save.
 func (h *Handovers) Resume() error {
 	for ; len(h.stranded) > 0; h.stranded = h.stranded[1:] {
-		err := h.history.Extend(h.stranded[0])
+		err := h.history.Recall(h.stranded[0])
 		if errors.Is(err, epoch.ErrOtherBase) {
 			return nil
 		} else if err != nil {
