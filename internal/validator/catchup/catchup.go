@@ -106,6 +106,7 @@ func (s *Service) Follow(now time.Time, network *chain.Network, relays []stake.I
 	for _, each := range s.fetcher.all {
 		if !s.server.relays.Has(each.peer) {
 			s.fetcher.link(each.peer, false)
+			s.fetcher.inquire(each) // Only an archive will go on answering.
 		}
 	}
 	for _, added := range s.fetcher.follow(relays) {
@@ -139,6 +140,7 @@ func (s *Service) Receive(now time.Time, from stake.Index, payload []byte) {
 	case err != nil:
 		s.Peers.Ban(from, "catch-up: "+err.Error())
 	case m.kind.isRequest():
+		s.fetcher.welcome(from)
 		s.server.receive(now, from, m)
 	default:
 		s.fetcher.receive(now, from, m)

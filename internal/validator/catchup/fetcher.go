@@ -97,12 +97,12 @@ func (f *fetcher) dispatch(now time.Time) {
 		return
 	}
 	f.inquireIfDue(now)
-	free, room := f.free(now), f.room(now)
+	free, guests, room := f.free(now, f.all), f.free(now, f.guests), f.room(now)
 	for _, r := range f.requests {
 		if room <= 0 {
 			break
 		}
-		if r.checking == 0 && !now.Before(r.overdueAt) && f.attempt(now, r, free) {
+		if r.checking == 0 && !now.Before(r.overdueAt) && (f.attempt(now, r, free) || r.query.patient && f.attempt(now, r, guests)) {
 			room--
 		}
 	}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/tidewater-clearing/tidewater/internal/must"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
 	"github.com/tidewater-clearing/tidewater/internal/validator/replica"
 	"github.com/tidewater-clearing/tidewater/internal/validator/store"
 	"github.com/tidewater-clearing/tidewater/internal/validator/store/disk"
@@ -133,4 +134,21 @@ func TestAPeerThatLeavesOutSignaturesIsBanned(t *testing.T) {
 	if !returning.banned.Has(liar.index) || len(returning.Store.Unsigned()) == 0 {
 		t.Fatal("it was believed")
 	}
+}
+
+func TestAnArchiveThatHasBecomeALeafStillGivesTheBlocksThatOnlyItHas(t *testing.T) {
+	c := newCluster(t, 4, store.Options{KeepHeights: 1000})
+	relay, leaf := c.nodes[3], c.nodes[0]
+	c.follow(5, relay)
+	c.follow(70, leaf)
+	refuse(busy, func(request message) bool { return request.patient }, leaf)
+	must.Succeed(t, c.catchUp(relay))
+	relay.restart()
+	relay.fetcher.byPeer, relay.fetcher.all = nil, nil // It starts after the change, and has never known the leaf as a relay.
+	relay.Follow(c.now, c.network.Network, []stake.Index{1, 2, 3})
+	leaf.conduct = nil
+	if len(relay.Store.Gaps()) == 0 {
+		t.Fatal("it has no gap to fill")
+	}
+	relay.awaitWholeHistory()
 }

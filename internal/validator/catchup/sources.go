@@ -35,17 +35,20 @@ func (s *source) refused(now time.Time, rest time.Duration) {
 
 // sources are all the other relays, in an order of this validator's own.
 type sources struct {
-	config      *Config
-	random      *rand.Rand
-	all         []*source
-	byPeer      map[stake.Index]*source
+	config *Config
+	random *rand.Rand
+	all    []*source
+	byPeer map[stake.Index]*source
+	// guests are no relays, but have shown that they keep a history: archives that have become leaves.
+	// Anyone can claim that, so they are asked only for repairs that no relay is free for.
+	guests      []*source
 	nextInquiry int
 	inquiredAt  time.Time
 }
 
 // follow replaces the relays, and keeps what it has learnt of those that stay.
 func (s *sources) follow(relays []stake.Index) (added []*source) {
-	before := s.byPeer
+	before, known := s.byPeer, slices.Concat(s.all, s.guests)
 	s.all, s.byPeer, s.nextInquiry = nil, map[stake.Index]*source{}, 0
 	for _, i := range s.random.Perm(len(relays)) {
 		peer := relays[i]
@@ -59,7 +62,20 @@ func (s *sources) follow(relays []stake.Index) (added []*source) {
 		}
 		s.all, s.byPeer[peer] = append(s.all, each), each
 	}
+	s.guests = slices.DeleteFunc(known, func(each *source) bool { return s.byPeer[each.peer] != nil })
+	for _, guest := range s.guests {
+		s.byPeer[guest.peer] = guest
+	}
 	return added
+}
+
+// welcome takes a validator that has asked what this one holds, and so keeps a ledger too.
+func (s *sources) welcome(peer stake.Index) {
+	if s.byPeer[peer] == nil {
+		s.byPeer[peer] = &source{peer: peer, delivery: presumedDelivery}
+		s.guests = append(s.guests, s.byPeer[peer])
+		s.inquire(s.byPeer[peer])
+	}
 }
 
 func (s *sources) inquire(of *source) {
@@ -86,8 +102,8 @@ func (s *sources) inquireIfDue(now time.Time) {
 
 // free returns the sources that can be asked now. A shunned one is among them: it may
 // be all there is, and if it has failed at this work, it looks slow.
-func (s *sources) free(now time.Time) (free []*source) {
-	for _, each := range s.all {
+func (s *sources) free(now time.Time, among []*source) (free []*source) {
+	for _, each := range among {
 		if each.holdings != (holdings{}) && !now.Before(each.restUntil) && s.config.Health.State(each.peer, now).Reachable() {
 			free = append(free, each)
 		}

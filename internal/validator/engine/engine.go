@@ -204,7 +204,7 @@ func (e *Engine) Link(now time.Time, other stake.Index, up bool) {
 		e.carryOut(now, e.router.Disconnected(now, other))
 	}
 	if e.relay != nil {
-		e.relay.pool.Link(now, other, up)
+		e.relay.pool.Link(now, other, up && e.relay.isListed())
 		e.relay.catchUp.Link(now, other, up)
 	}
 	e.settle(now)

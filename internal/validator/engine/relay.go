@@ -107,7 +107,9 @@ func (r *relay) start(now time.Time) {
 
 func (r *relay) followRoster(now time.Time) {
 	network := r.engine.electorate()
-	r.pool.Follow(now, network, r.engine.roster.Relays)
+	if r.isListed() {
+		r.pool.Follow(now, network, r.engine.roster.Relays)
+	}
 	r.catchUp.Follow(now, network, r.engine.roster.Relays)
 }
 
@@ -148,7 +150,7 @@ func (r *relay) receive(now time.Time, from stake.Index, on peer.Channel, payloa
 }
 
 func (r *relay) tick(now time.Time) {
-	if timer.HasPassed(r.pool.Deadline(), now) {
+	if timer.HasPassed(r.poolDeadline(), now) {
 		r.pool.Tick(now)
 	}
 	if timer.HasPassed(r.catchUp.Deadline(), now) {
@@ -156,8 +158,18 @@ func (r *relay) tick(now time.Time) {
 	}
 }
 
+// isListed is false for an archive that has become a leaf. It has no part in the mempool, and doesn't follow the chain.
+func (r *relay) isListed() bool { return r.engine.roster.IsRelay(r.engine.self) }
+
+func (r *relay) poolDeadline() time.Time {
+	if !r.isListed() {
+		return time.Time{}
+	}
+	return r.pool.Deadline()
+}
+
 func (r *relay) deadline() time.Time {
-	return timer.FirstDeadline(r.pool.Deadline(), r.catchUp.Deadline(), r.patienceEnds(), r.heldUntil)
+	return timer.FirstDeadline(r.poolDeadline(), r.catchUp.Deadline(), r.patienceEnds(), r.heldUntil)
 }
 
 // advance does whatever has become possible. It looks at the state rather
@@ -168,7 +180,7 @@ func (r *relay) advance(now time.Time) {
 	r.startNextJob(now)
 	if r.promoted {
 		r.catchUpIfStuck(now)
-	} else if final := r.engine.core.Final; final > r.goal {
+	} else if final := r.engine.core.Final; final > r.goal && r.isListed() {
 		r.goal = final
 		r.catchUp.Reach(now, final)
 	}

@@ -23,6 +23,7 @@ import (
 // any relay's does, and catch-up has the ledger follow the blocks that consensus finds final. On the way
 // up that lasts until the ledger is level, so the validator says that it is ready only once it is. On the
 // way down it lasts until the new table has made a block final, so the desks' last batches still get out.
+// An archive goes no further down than that. Its ledger stands still, and it gives the relays the history that they lack.
 
 // dormantFile marks a ledger that was left when the validator became a leaf. Nothing of it is deleted: it may
 // hold history that nobody else has, and it saves most of the fetching if the validator is ever a relay again.
@@ -41,6 +42,8 @@ func (e *Engine) followRole(now time.Time) {
 	case r == nil:
 	case r.promoted && !needed:
 		e.demote(now)
+	case !listed && e.config.Store.Archive && !e.idle:
+		r.serving = false
 	case !listed:
 		e.dropLedger(now)
 	case !r.promoted && needed && r.canHost(max(e.core.Final, e.final.Height)):

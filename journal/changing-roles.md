@@ -1,0 +1,49 @@
+# Newcomers, new keys and new roles in a node that keeps running
+
+Consensus can [hand over](../docs/protocol.md) to a new table. But a node was built around things that could never change: its index, its keys, its peers' keys, and whether it has a ledger.
+Only the ways that we chose were built and measured. The others were set aside by argument.
+
+## Changing roles
+
+**Restarting the engine inside the process** would have been the least code. But every start draws a new nonce and sits out a few heights, and the validators that change roles
+are those whose stake is changing. So consensus keeps running, and there is one state in the middle, a leaf with a ledger, which catch-up keeps level. Promotion and demotion pass through it in opposite directions.
+It needed no new way to fetch anything.
+
+The API is the exception. Its server is replaced, since the ledger is in dozens of its calls. Desks' connections end, but by then they have seen the handover in a receipt, and moved.
+A newcomer does restart inside the process, once, when it learns its index. It has no stake then.
+
+## Finding each other
+
+Consensus fetches handovers over links, and a link needs both sides to know each other's key. A validator that slept while all relays replaced theirs has no links.
+
+- **Letting anyone connect** gives strangers a way to the loop that carries votes.
+- **Fetching from the desks' API** needs a second address, and relays' API ports need not be open to validators.
+- **An introduction** on the peer port is one question and one answer, for keys that the chain has named. We chose that. Newcomers, sleepers, wiped disks and retired validators all use it, under one rule: ask for as long as you see no progress.
+
+Its price is that a newcomer whose change is withdrawn is a stranger again, and can't be told so. Its status says that this may have happened.
+
+## Keys
+
+Writing the new key under a temporary name, and renaming it once it is in force, leaves a moment at which the disk and the chain disagree. So nothing is renamed: keys are numbered files,
+and the node picks by what the table says.
+
+## Measured
+
+Forty validators on one busy machine took 3,000 transfers a second for a minute. All of them replaced their keys, then the order of the stakes was reversed, so that every relay became a leaf, and then it was put back.
+This is one run of each.
+
+| | p99 | Worst | Late |
+|---|---|---|---|
+| No change | 2.39 s | 2.65 s | 0 |
+| Those three changes | 2.44 s | 2.66 s | 0 |
+
+With 2,000 validators, a start took 8.5 ms for each handover on disk while it checked their signatures again. At 20 changes a day that would have been a minute after a year.
+It now trusts its own checksummed files, and takes 0.9 ms. That still grows, to 6 s after such a year, and saving the latest epoch whole would end it.
+
+## What the simulator found
+
+`tidelab sim whole` now has operators who change everything among the faults. About 5,000 seeds found five faults, which are in [bugs](bugs.md), and one more in the proofs of finality.
+We had expected faults at the boundary. But two were old ones in saving votes, and showed only because tables became stranger than any that a genesis is drawn with, such as one with a single relay.
+
+Seed 1431 showed a limit. The only archive with the first blocks was convicted while another was still fetching them. The blocks stayed on its disk, where nobody could reach them.
+An archive that merely becomes a leaf now goes on serving history. One that retires can't, since losing its links is the point. The documents ask operators to have another whole archive first, and the simulated ones now do.
