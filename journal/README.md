@@ -57,6 +57,7 @@ In three runs of 64 validators on one 32-core machine, at 3,000 transfers a seco
 | For users | |
 |---|---|
 | [observers](observers.md) | Following final blocks over the API, and what that can cost a relay |
+| [governance](governance.md) | How amendments get into blocks, take turns, and are rationed |
 | [desk-commands](desk-commands.md) | Files, and who owns a bond |
 | [iso20022](iso20022.md) | Which fields to honour, accept or refuse; BICs; and a gateway that can be killed at any point |
 | [api-limits](api-limits.md) | One bound on the memory of all calls, and pages of one height |

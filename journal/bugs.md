@@ -118,3 +118,5 @@ What tests and reviews have found, and the test that keeps each one away.
 - **Sixteen of twenty relays that returned after ten minutes took 36 s,** since only the four that had stayed could serve the checkpoint. `BenchmarkAbsence` showed it once it had a crowd.
 - **A postdated instruction could be refused twice,** since its refusal was forgotten before its stamp was too old. Seed 9 of the whole simulator, with `--forgetful`.
 - **A counterparty that was named only by its account's number was taken for a stranger,** though the standing data said whose it was. Two of sixty ISO 20022 messages that were written blind showed it.
+- **Two changes could have displaced each other for ever** with a long block interval, since a turn was 30 s and the wait for stragglers 20 heights ([governance](governance.md#waiting)). `TestAChangeThatIsNotReadyHoldsUpNoOther` counts the turn in heights.
+- **The second checker drew the wrong committee once a validator had retired,** and called 7 sound receipts of 374 broken. It shuffled those without stake too. The schedule `succession` shows it.

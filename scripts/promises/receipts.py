@@ -48,7 +48,7 @@ def committee(record, header):
     seed = digest(b"tidewater/committee", bytes.fromhex(record.run["chain_id"]), struct.pack(">QI", header.height, header.iteration))
     words = (word for block in itertools.count() for word in struct.unpack(">4Q", digest(seed, struct.pack(">Q", block))))
     stake = record.term_of(header.height).tables[0]
-    line, total = sorted(stake), sum(stake.values())
+    line, total = sorted(validator for validator in stake if stake[validator]), sum(stake.values())
     for index in range(len(line) - 1, 0, -1):
         other = next(words) * (index + 1) >> 64
         line[index], line[other] = line[other], line[index]

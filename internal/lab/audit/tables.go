@@ -103,7 +103,7 @@ const (
 	// changeTime is how long a change may take with 70% of both tables connected. It covers
 	// a new relay's fetching the ledger, and the wait for the other 30%.
 	changeTime millis = 45_000
-	// turnsTime is for changes of the other two lanes, or an earlier one of its own, to have their turns first.
+	// turnsTime is for changes of the other two tracks, or an earlier one of its own, to have their turns first.
 	turnsTime millis = 150_000
 )
 

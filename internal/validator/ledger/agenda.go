@@ -16,43 +16,43 @@ import (
 //
 // A change may never be ready. The stake that it names may be absent, or an upgrade may be
 // days ahead of the builds. That must not keep a validator from replacing a leaked key. So
-// amendments wait in three lanes, a change takes from one lane only, and one that has had its
+// amendments wait in three tracks, a change takes from one track only, and one that has had its
 // turn gives way to whatever else is waiting. It comes back later under a new number.
 
-// A lane is the amendments that may share a change.
-type lane uint8
+// A track is the amendments that may share a change.
+type track uint8
 
 const (
-	tableLane   lane = iota // the operators' stakes, newcomers and own list
-	ownLane                 // keys that their holders replace, and evidence
-	upgradeLane             // versions and parameters
-	laneCount
+	tableTrack   track = iota // the operators' stakes, newcomers and own list
+	ownTrack                  // keys that their holders replace, and evidence
+	upgradeTrack              // versions and parameters
+	trackCount
 )
 
-var lanes = [laneCount]struct {
+var tracks = [trackCount]struct {
 	// turn is for how many heights a change may wait to start while others wait behind it. Consensus
 	// counts in heights too: it gives stragglers 20, and before that a new relay has the ledger to fetch.
 	turn uint64
 	// perChange bounds the signatures that every leaf checks for one change.
 	perChange int
 }{
-	tableLane: {60, maxTableAmendments},
-	ownLane:   {60, 128},
+	tableTrack: {60, maxTableAmendments},
+	ownTrack:   {60, 128},
 	// A validator that has the build is ready at once, and 90% leaves no stragglers to wait for.
-	upgradeLane: {12, 1},
+	upgradeTrack: {12, 1},
 }
 
 // maxTableAmendments of the largest size fit in one change.
 const maxTableAmendments = 16
 
-func laneOf(amendment *epoch.Amendment) lane {
+func trackOf(amendment *epoch.Amendment) track {
 	switch amendment.Terms.(type) {
 	case *epoch.SetStakes, *epoch.SetOperators:
-		return tableLane
+		return tableTrack
 	case *epoch.Upgrade:
-		return upgradeLane
+		return upgradeTrack
 	}
-	return ownLane
+	return ownTrack
 }
 
 // A Succession is the epoch in force, and the change to it that is proposed or running. It is never modified.
@@ -86,12 +86,12 @@ type agenda struct {
 	*Succession
 	// waiting includes the amendments of a change until it starts.
 	waiting []*epoch.Amendment
-	// number, lane and since, which is a height, are those of the last change that was proposed.
+	// number, track and since, which is a height, are those of the last change that was proposed.
 	number uint32
-	lane   lane
+	track  track
 	since  uint64
-	// serials are the highest that each lane has accepted, so that nobody can bring back what was retracted.
-	serials [laneCount]uint64
+	// serials are the highest that each track has accepted, so that nobody can bring back what was retracted.
+	serials [trackCount]uint64
 	// spent says until when each sender has used up its tries: see spendTry.
 	spent map[uint64]int64
 	// answerable says until when each validator answers for the key that it last replaced.
@@ -146,7 +146,7 @@ func (a *agenda) isProposed(amendment *epoch.Amendment) bool {
 // retract takes the operators' amendment with a serial off the agenda, or with serial 0 every replacement of a key.
 func (x *execution) retract(serial uint64) instruction.Outcome {
 	named := func(amendment *epoch.Amendment) bool {
-		if laneOf(amendment) == ownLane {
+		if trackOf(amendment) == ownTrack {
 			return serial == 0 && !isEvidence(amendment)
 		}
 		return amendment.Serial == serial
@@ -173,12 +173,12 @@ func (x *execution) proposeChange() {
 		return
 	}
 	own := x.ownAgenda()
-	if own.Change != nil && own.lane == ownLane { // It may hold more than one change does.
+	if own.Change != nil && own.track == ownTrack { // It may hold more than one change does.
 		own.waiting = append(slices.DeleteFunc(own.waiting, own.isProposed), own.Change.Amendments...)
 	}
 	own.Succession = &Succession{Epoch: own.Epoch}
-	for range laneCount {
-		own.lane = (own.lane + 1) % laneCount
+	for range trackCount {
+		own.track = (own.track + 1) % trackCount
 		if draft := own.draft(x.ledger.Scheme); draft.Len() > 0 {
 			own.Change, own.Next = draft.Finish()
 			own.number, own.since = own.Change.Number, x.height
@@ -188,21 +188,21 @@ func (x *execution) proposeChange() {
 }
 
 func (a *agenda) hasHadItsTurn(height uint64) bool {
-	return len(a.waiting) > len(a.Change.Amendments) && height >= a.since+lanes[a.lane].turn
+	return len(a.waiting) > len(a.Change.Amendments) && height >= a.since+tracks[a.track].turn
 }
 
-func (a *agenda) inLane(wanted lane) []*epoch.Amendment {
-	return slices.DeleteFunc(slices.Clone(a.waiting), func(amendment *epoch.Amendment) bool { return laneOf(amendment) != wanted })
+func (a *agenda) inTrack(wanted track) []*epoch.Amendment {
+	return slices.DeleteFunc(slices.Clone(a.waiting), func(amendment *epoch.Amendment) bool { return trackOf(amendment) != wanted })
 }
 
-// draft makes a change of the present lane, and drops the amendments that others have since
+// draft makes a change of the present track, and drops the amendments that others have since
 // made impossible. Every leaf will check the change, so it must pass the very same checks here.
 func (a *agenda) draft(scheme chain.Scheme) *epoch.Draft {
-	draft, candidates := a.Epoch.Draft(scheme, a.number+1), a.inLane(a.lane)
+	draft, candidates := a.Epoch.Draft(scheme, a.number+1), a.inTrack(a.track)
 	// Evidence goes first, while the keys that signed it are still the culprit's.
 	evidence := slices.DeleteFunc(slices.Clone(candidates), func(amendment *epoch.Amendment) bool { return !isEvidence(amendment) })
 	for _, amendment := range append(evidence, slices.DeleteFunc(candidates, isEvidence)...) {
-		if draft.Len() == lanes[a.lane].perChange {
+		if draft.Len() == tracks[a.track].perChange {
 			break
 		}
 		add := draft.Add

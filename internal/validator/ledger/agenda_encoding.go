@@ -21,7 +21,7 @@ func (e encoder) agenda(a *agenda) {
 	for _, amendment := range a.waiting {
 		e.sized(amendment.Append(nil))
 	}
-	e.numbers(uint64(a.number), uint64(a.lane), a.since)
+	e.numbers(uint64(a.number), uint64(a.track), a.since)
 	e.numbers(a.serials[:]...)
 	e.times(a.spent)
 	e.times(a.answerable)
@@ -60,7 +60,7 @@ func (d *decoder) agenda() *agenda {
 		}
 		a.waiting = append(a.waiting, amendment)
 	}
-	a.number, a.lane, a.since = uint32(d.number()), lane(d.number()%uint64(laneCount)), d.number()
+	a.number, a.track, a.since = uint32(d.number()), track(d.number()%uint64(trackCount)), d.number()
 	for i := range a.serials {
 		a.serials[i] = d.number()
 	}

@@ -275,10 +275,10 @@ func TestAChangeCanBeRetractedUntilItStartsAndNeverComesBack(t *testing.T) {
 func TestAChangeThatIsNotReadyHoldsUpNoOther(t *testing.T) {
 	c := newCouncil(t, 4)
 	c.expect(instruction.Settled, c.upgrade())
-	c.idle(lanes[upgradeLane].turn)
+	c.idle(tracks[upgradeTrack].turn)
 	c.expect(instruction.Settled, c.setStake(0, 1000))
 	c.expect(instruction.Settled, c.rotate(1))
-	c.idle(lanes[tableLane].turn - 1)
+	c.idle(tracks[tableTrack].turn - 1)
 	c.complete()
 	if now := c.Succession(); now.Epoch.Validators[1].KeySince == 0 || now.Epoch.Validators[0].Stake != 10 || now.Next.Version != 2 {
 		t.Errorf("%+v, then %+v", now.Epoch, now.Next)
@@ -403,7 +403,7 @@ func TestAmendmentsAgreeWithTheNaiveLedger(t *testing.T) {
 				instructions = append(instructions, c.draw(random))
 			}
 			if c.run(block, instructions...); random.IntN(25) == 0 {
-				c.idle(lanes[c.tip().agenda.lane].turn)
+				c.idle(tracks[c.tip().agenda.track].turn)
 			}
 		}
 		if c.Succession().Epoch.Number == 0 {

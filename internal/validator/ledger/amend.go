@@ -76,16 +76,16 @@ func (x *execution) amend(p *prepared) instruction.Outcome {
 	case err != nil:
 		return instruction.AmendmentRefused
 	}
-	failed, own, lane := h.check() != nil, x.ownAgenda(), laneOf(h.amendment)
-	if p.By != instruction.Anyone && (failed || lane == ownLane && !isEvidence(h.amendment)) {
+	failed, own, track := h.check() != nil, x.ownAgenda(), trackOf(h.amendment)
+	if p.By != instruction.Anyone && (failed || track == ownTrack && !isEvidence(h.amendment)) {
 		own.spendTry(p.By, x.block.Time)
 	}
 	if failed {
 		return instruction.AmendmentRefused
 	}
 	own.waiting = append(own.waiting, h.amendment)
-	if lane != ownLane {
-		own.serials[lane] = h.amendment.Serial
+	if track != ownTrack {
+		own.serials[track] = h.amendment.Serial
 	}
 	return instruction.Settled
 }
@@ -180,13 +180,13 @@ func (h *hearing) isPresentKey(id uint64, key genesis.Key) bool {
 
 // screenOperators adds what only the ledger knows of operators: who is suspended, and whose key has been replaced.
 func (h *hearing) screenOperators() error {
-	lane := laneOf(h.amendment)
-	switch last := h.agenda.serials[lane]; {
+	track := trackOf(h.amendment)
+	switch last := h.agenda.serials[track]; {
 	case instruction.IsPetitioner(h.sender):
 		return errors.New("only a member can send the operators' amendment")
 	case h.amendment.Serial <= last:
 		return fmt.Errorf("%w: its serial is %d, and must be above %d", epoch.ErrReplay, h.amendment.Serial, last)
-	case len(h.agenda.inLane(lane)) >= lanes[lane].perChange:
+	case len(h.agenda.inTrack(track)) >= tracks[track].perChange:
 		return fmt.Errorf("%w: wait for the operators' earlier amendment to start, or retract it", errNoRoom)
 	}
 	var named []epoch.Operator
@@ -209,8 +209,8 @@ func (h *hearing) screenOperators() error {
 func (h *hearing) check() error {
 	base := h.agenda.base()
 	draft := base.Draft(h.scheme, h.agenda.number+1)
-	if laneOf(h.amendment) == tableLane {
-		for _, earlier := range h.agenda.inLane(tableLane) {
+	if trackOf(h.amendment) == tableTrack {
+		for _, earlier := range h.agenda.inTrack(tableTrack) {
 			_ = draft.Redo(earlier) // One that no longer fits will be left out of the change too.
 		}
 	}

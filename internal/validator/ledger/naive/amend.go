@@ -25,7 +25,7 @@ type Agenda struct {
 	change  []*epoch.Amendment
 	started bool
 	number  uint32
-	lane    int
+	track   int
 	// age is the number of blocks since the last change was proposed.
 	age     int
 	serials [3]uint64
@@ -39,7 +39,7 @@ type Agenda struct {
 
 const table, own, upgrade = 0, 1, 2
 
-func lane(amendment *epoch.Amendment) int {
+func track(amendment *epoch.Amendment) int {
 	switch amendment.Terms.(type) {
 	case *epoch.SetStakes, *epoch.SetOperators:
 		return table
@@ -62,8 +62,8 @@ func without(amendments, unwanted []*epoch.Amendment) []*epoch.Amendment {
 	return only(amendments, func(amendment *epoch.Amendment) bool { return !slices.Contains(unwanted, amendment) })
 }
 
-func (a *Agenda) inLane(wanted int) []*epoch.Amendment {
-	return only(a.Waiting, func(amendment *epoch.Amendment) bool { return lane(amendment) == wanted })
+func (a *Agenda) inTrack(wanted int) []*epoch.Amendment {
+	return only(a.Waiting, func(amendment *epoch.Amendment) bool { return track(amendment) == wanted })
 }
 
 func (a *Agenda) base() *epoch.Epoch {
@@ -128,13 +128,13 @@ func (n *Ledger) amend(in instruction.Instruction, now int64) instruction.Outcom
 		}
 	}
 	passes := a.passes(amendment, now)
-	if !anyone && (!passes || lane(amendment) == own && !convicts(amendment)) {
+	if !anyone && (!passes || track(amendment) == own && !convicts(amendment)) {
 		a.fullAt[in.By] = max(a.fullAt[in.By], now) + day
 	}
 	if !passes {
 		return instruction.AmendmentRefused
 	}
-	a.Waiting, a.serials[lane(amendment)] = append(slices.Clone(a.Waiting), amendment), amendment.Serial
+	a.Waiting, a.serials[track(amendment)] = append(slices.Clone(a.Waiting), amendment), amendment.Serial
 	return instruction.Settled
 }
 
@@ -161,8 +161,8 @@ func (n *Ledger) screen(sender uint64, amendment *epoch.Amendment) instruction.O
 			noRoom = noRoom || replaces && other.Member == sender
 		}
 	default:
-		refused = instruction.IsPetitioner(sender) || amendment.Serial <= n.Agenda.serials[lane(amendment)]
-		noRoom = len(n.Agenda.inLane(lane(amendment))) == map[int]int{table: 16, upgrade: 1}[lane(amendment)]
+		refused = instruction.IsPetitioner(sender) || amendment.Serial <= n.Agenda.serials[track(amendment)]
+		noRoom = len(n.Agenda.inTrack(track(amendment))) == map[int]int{table: 16, upgrade: 1}[track(amendment)]
 		keyTaken = !n.inGoodStanding(amendment)
 	}
 	switch {
@@ -190,8 +190,8 @@ func (n *Ledger) inGoodStanding(amendment *epoch.Amendment) bool {
 
 func (a *Agenda) passes(amendment *epoch.Amendment, now int64) bool {
 	draft := a.base().Draft(a.Scheme, a.number+1)
-	for _, earlier := range a.inLane(table) {
-		if lane(amendment) == table {
+	for _, earlier := range a.inTrack(table) {
+		if track(amendment) == table {
 			_ = draft.Redo(earlier)
 		}
 	}
@@ -209,7 +209,7 @@ func (a *Agenda) passes(amendment *epoch.Amendment, now int64) bool {
 
 func (a *Agenda) retract(serial uint64) instruction.Outcome {
 	named := only(a.Waiting, func(amendment *epoch.Amendment) bool {
-		return lane(amendment) != own && amendment.Serial == serial || lane(amendment) == own && !convicts(amendment) && serial == 0
+		return track(amendment) != own && amendment.Serial == serial || track(amendment) == own && !convicts(amendment) && serial == 0
 	})
 	if len(named) == 0 {
 		return instruction.NothingToRetract
@@ -222,18 +222,18 @@ func (a *Agenda) retract(serial uint64) instruction.Outcome {
 
 func (a *Agenda) propose() {
 	a.age++
-	turn := map[int]int{table: 60, own: 60, upgrade: 12}[a.lane]
+	turn := map[int]int{table: 60, own: 60, upgrade: 12}[a.track]
 	if a.started || len(a.Waiting) == len(a.change) || a.Next != nil && a.age < turn {
 		return
 	}
-	if a.lane == own {
+	if a.track == own {
 		a.Waiting = append(without(a.Waiting, a.change), a.change...)
 	}
 	a.Next, a.change = nil, nil
 	for tried := 0; tried < 3 && a.Next == nil; tried++ {
-		a.lane = (a.lane + 1) % 3
-		draft, evidence := a.Epoch.Draft(a.Scheme, a.number+1), only(a.inLane(a.lane), convicts)
-		for _, amendment := range append(evidence, without(a.inLane(a.lane), evidence)...) {
+		a.track = (a.track + 1) % 3
+		draft, evidence := a.Epoch.Draft(a.Scheme, a.number+1), only(a.inTrack(a.track), convicts)
+		for _, amendment := range append(evidence, without(a.inTrack(a.track), evidence)...) {
 			if draft.Len() < 128 && draft.Add(amendment) != nil {
 				a.Waiting = without(a.Waiting, []*epoch.Amendment{amendment})
 			}
