@@ -176,3 +176,12 @@ func (k Key) Check() error {
 	}
 	return nil
 }
+
+// CheckPostdating fails if the stamp is too far after a time, which is in Unix milliseconds.
+func (in *Instruction) CheckPostdating(now int64) error {
+	const day = 86_400_000
+	if in.Stamp-now > MaxPostdatingDays*day {
+		return invalid("stamp", "is more than %d days ahead", MaxPostdatingDays)
+	}
+	return nil
+}

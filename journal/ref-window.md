@@ -54,7 +54,7 @@ three million positions and gains one with most transfers, and that is all that 
 So relays that jump now fetch pieces in a random order and serve those that they have staged, and two-thirds of the bytes come from the crowd itself.
 
 An empty disk now keeps its 30 s on a chain of any age, as long as the positions are of this size. **A relay with its disk keeps its 10 s alone, but misses them by some seconds in such a crowd.** Each still takes in a whole window,
-and the serving rate is the limit. We left that rate alone, since it is what protects the votes of those who serve.
+at the rate that peers serve. Letting those who are still jumping serve four times as fast gave 10.7 and 11.4 s after ten minutes. That is a miss too, so we kept the one rate.
 
 ## The cost
 

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"path/filepath"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -77,7 +78,8 @@ func adviseOnStamp(err error, in *instruction.Instruction) error {
 	if errors.Is(err, client.ErrTooOld) {
 		return fmt.Errorf("%w. It was first signed at %s; run this again with --node ARCHIVE", err, formatTime(in.Stamp))
 	}
-	if rejection, rejected := errors.AsType[*client.RejectedError](err); rejected && rejection.Field == "stamp" {
+	// If other terms have used the ref, the message goes on to say so, and sending these as well may not be meant.
+	if rejection, rejected := errors.AsType[*client.RejectedError](err); rejected && rejection.Field == "stamp" && strings.HasSuffix(rejection.Problem, "never was") {
 		return fmt.Errorf("%w. If you trust that, and want it carried out now, add --stamp %s", err, time.Now().UTC().Format(time.RFC3339))
 	}
 	return err

@@ -35,5 +35,6 @@ func TestACommandThatIsRunAgainBeyondTheWindowMovesNothing(t *testing.T) {
 	expect("transfer --ref A "+fiveOfTheBond, "outcome settled", "")
 	expect("transfer --ref B --stamp "+old.UTC().Format(time.RFC3339)+" "+fiveOfTheBond, "", "too old to say")
 	expect("transfer --ref B "+fiveOfTheBond, "", "--node ARCHIVE")
+	expect("transfer --ref C --stamp 9000-01-01T00:00:00Z "+fiveOfTheBond, "", "days ahead")
 	expect("positions --key 2.key --account 7", "7 "+apitest.Bond+" 5", "")
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"time"
 
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/validator/replica"
@@ -80,7 +81,7 @@ func (s *Server) check(sent submission) ([]arrival, []*watch) {
 	absent := func(encoded []byte) bool { return len(encoded) == 0 && sent.session != nil }
 	present := slices.DeleteFunc(slices.Clone(sent.encoded), absent)
 	faults := s.backend.Ledger.Check(present, s.backend.Pool.Vouches(present))
-	height := s.backend.Ledger.Final().Height
+	height, now := s.backend.Ledger.Final().Height, time.Now().UnixMilli()
 	arrivals, watches := make([]arrival, len(sent.encoded)), make([]*watch, 0, len(faults))
 	for i, encoded := range sent.encoded {
 		if absent(encoded) {
@@ -90,6 +91,9 @@ func (s *Server) check(sent submission) ([]arrival, []*watch) {
 		faults = faults[1:]
 		if a.instruction.Parse(encoded) != nil {
 			a.instruction = instruction.Instruction{} // not even its ref is fit to repeat
+		}
+		if fault == nil {
+			fault = a.instruction.CheckPostdating(now)
 		}
 		if fault != nil {
 			a.rejection = rejection(fault)

@@ -8,7 +8,7 @@ func (x *execution) execute(p *prepared, index int) error {
 	if p.malformed || x.authorise(&p.Instruction) != nil {
 		return nil
 	}
-	if x.memory.TooOld(p.Stamp) || x.memory.checkPostdating(&p.Instruction) != nil {
+	if x.memory.TooOld(p.Stamp) || !x.memory.hasRoomFor(&p.Instruction) {
 		return nil
 	}
 	leaf := Leaf{Body: x.block.Bodies[index], Source: int32(index)}

@@ -74,15 +74,15 @@ func (x *execution) ownPostdated() *postdated {
 
 func (m *memory) isPostdated(stamp int64) bool { return stamp >= m.Newest.Edge }
 
-// checkPostdating fails for an instruction that could not be remembered for long enough. Such a one
+// hasRoomFor is false for an instruction that could not be remembered for long enough. Such a one
 // gets no leaf: a refusal would promise that it never settles, and that too would be forgotten.
-func (m *memory) checkPostdating(in *instruction.Instruction) error {
-	const day = 86_400_000
+func (m *memory) hasRoomFor(in *instruction.Instruction) bool {
+	return !m.isPostdated(in.Stamp) || in.CheckPostdating(m.Newest.Edge) == nil && m.checkQuota(in) == nil
+}
+
+func (m *memory) checkQuota(in *instruction.Instruction) error {
 	if !m.isPostdated(in.Stamp) {
 		return nil
-	}
-	if in.Stamp-m.Newest.Edge > instruction.MaxPostdatingDays*day {
-		return &instruction.FieldError{Field: "stamp", Problem: fmt.Sprintf("is more than %d days ahead of the chain", instruction.MaxPostdatingDays)}
 	}
 	quota := MaxPostdated
 	if in.Kind == instruction.Petition {
@@ -94,12 +94,10 @@ func (m *memory) checkPostdating(in *instruction.Instruction) error {
 	return nil
 }
 
-// CheckPostdating tells the admission check whether there is room for an instruction.
-func (f FinalRefs) CheckPostdating(in *instruction.Instruction) error {
-	if f.Newest.Height == 0 { // The ledger doesn't know the time yet.
-		return nil
-	}
-	return f.state.memory.checkPostdating(in)
+// CheckQuota tells the admission check whether the sender may postdate one more instruction. How far ahead
+// the stamp is takes a clock to judge: the final block's time may be years old, as at the start of a chain.
+func (f FinalRefs) CheckQuota(in *instruction.Instruction) error {
+	return f.state.memory.checkQuota(in)
 }
 
 // keep holds a ref in the state for as long as a stamp is postdated.

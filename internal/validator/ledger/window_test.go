@@ -115,7 +115,7 @@ func TestPostdatingHasAQuotaThatTimeGivesBack(t *testing.T) {
 		all = append(all, funding(fmt.Sprint(i), c.now+2*testWindow, 1))
 	}
 	extra := all[MaxPostdated]
-	if got := c.after(0, all...); len(got) != MaxPostdated || c.FinalRefs().CheckPostdating(&extra) == nil {
+	if got := c.after(0, all...); len(got) != MaxPostdated || c.FinalRefs().CheckQuota(&extra) == nil {
 		t.Fatalf("%d were taken", len(got))
 	}
 	far := funding("far", c.now+40*86_400_000, 1)

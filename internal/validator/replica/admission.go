@@ -47,7 +47,7 @@ func (r *Replica) Check(encoded [][]byte, vouched []bool) []error {
 // replaced their keys: a rejection would suggest that the first one never settled.
 func (r *Replica) checkAgainstLedger(in *instruction.Instruction) error {
 	view := r.view.Load()
-	objection := cmp.Or(view.ledger.CheckParties(in), view.refs.CheckPostdating(in))
+	objection := cmp.Or(view.ledger.CheckParties(in), view.refs.CheckQuota(in))
 	switch tooOld := view.refs.TooOld(in.Stamp); {
 	case objection == nil && tooOld:
 		return r.checkTooOld(in)

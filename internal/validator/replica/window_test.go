@@ -128,3 +128,14 @@ func TestAJumpOverTheWholeWindowSurvivesAFailureAtAnyWrite(t *testing.T) {
 		v.stop()
 	}
 }
+
+// An empty block keeps its parent's time, which at the start of a test network is 1970.
+func TestAStaleFinalBlockMakesNoInstructionTooFarAhead(t *testing.T) {
+	v := newWorld(t).validator()
+	v.settle()
+	in := transfer("R")
+	in.Stamp = int64(v.Final().Time) + 100*86_400_000
+	if err := v.checkAgainstLedger(new(must.Get(instruction.DecodeBody(ledgertest.Body(in, nil))))); err != nil {
+		t.Error(err)
+	}
+}
