@@ -50,3 +50,17 @@ those that it allows, even if something else then has to go. The usual day takes
 ## What it doesn't do
 
 It maximises cash value, with all currencies' minor units counted alike. Priority only decides between equals. A free delivery is worth the least, unless a paid one needs it.
+
+## On a running network
+
+The usual day's five seeds, played by `tidelab bench` on 16 validators on one eight-core VM, at `056eab7`. The trades are submitted over 10 s, and all fall due 10 s later.
+
+| Seed | 1 | 2 | 3 | 4 | 5 |
+|---|---|---|---|---|---|
+| Share of the relaxation's value with a verified receipt | 99.0% | 98.8% | 98.6% | 98.8% | 98.9% |
+| The last of those receipts, after they were due | 2.1 s | 2.1 s | 2.0 s | 1.9 s | 3.9 s |
+
+The target was 95% within 20 s. The audit found no position negative.
+
+    tidelab workload --out W --validators 16 && go run ./scripts/netting -seed 1 -workload W
+    tidelab bench --workload W --out R && go run ./scripts/netting -seed 1 -results R
