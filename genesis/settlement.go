@@ -23,10 +23,16 @@ type Settlement struct {
 	Tolerances       []Tolerance        `json:"tolerances,omitempty"`
 	// MaxOpen is how many open instructions one member may have; 0 means DefaultMaxOpen.
 	MaxOpen uint32 `json:"max_open,omitempty"`
+	// MaxAccounts and MaxPositions are each member's quotas; 0 means the most that the ledger allows.
+	MaxAccounts  uint32 `json:"max_accounts,omitempty"`
+	MaxPositions uint32 `json:"max_positions,omitempty"`
 }
 
 // DefaultMaxOpen lets eight members have a million instructions open between them.
 const DefaultMaxOpen = 1 << 17
+
+// MostAccounts and MostPositions bound a member's quotas.
+const MostAccounts, MostPositions = 1 << 22, 1 << 24
 
 const (
 	realDay     = 24 * 60 * 60 * 1000
@@ -69,6 +75,9 @@ func (s *Settlement) validate() error {
 	if len(s.Holidays) > maxHolidays || !slices.IsSorted(s.Holidays) {
 		return fmt.Errorf("settlement.holidays: must be at most %d dates, in order", maxHolidays)
 	}
+	if s.MaxAccounts > MostAccounts || s.MaxPositions > MostPositions {
+		return fmt.Errorf("settlement: max_accounts must be at most %d, and max_positions %d", MostAccounts, MostPositions)
+	}
 	for i, tolerance := range s.Tolerances {
 		if instruction.CheckCurrency(tolerance.Currency) != nil || s.Tolerance(tolerance.Currency) != tolerance {
 			return fmt.Errorf("settlement.tolerances[%d].currency: is not a currency, or is named twice", i)
@@ -82,7 +91,7 @@ func (s *Settlement) validate() error {
 
 // append appends nothing for the zero value.
 func (s *Settlement) append(out []byte) []byte {
-	if s.DayLength == 0 && !s.ClosedAtWeekends && len(s.Holidays) == 0 && len(s.Tolerances) == 0 && s.MaxOpen == 0 {
+	if s.DayLength == 0 && !s.ClosedAtWeekends && len(s.Holidays) == 0 && len(s.Tolerances) == 0 && s.MaxOpen|s.MaxAccounts|s.MaxPositions == 0 {
 		return out
 	}
 	out = binary.BigEndian.AppendUint32(append(out, "tidewater/settlement"...), uint32(s.DayLength))
@@ -94,7 +103,8 @@ func (s *Settlement) append(out []byte) []byte {
 	for _, t := range s.Tolerances {
 		out, _ = binary.Append(wire.AppendBytes(out, t.Currency), binary.BigEndian, []uint64{t.Threshold, t.Small, t.Large}) // Can't fail.
 	}
-	return binary.BigEndian.AppendUint32(out, s.MaxOpen)
+	out, _ = binary.Append(out, binary.BigEndian, []uint32{s.MaxOpen, s.MaxAccounts, s.MaxPositions})
+	return out
 }
 
 // A Calendar relates a network's dates to its blocks' times, which are in Unix milliseconds.

@@ -121,3 +121,4 @@ What tests and reviews have found, and the test that keeps each one away.
 - **Two changes could have displaced each other for ever** with a long block interval, since a turn was 30 s and the wait for stragglers 20 heights ([governance](governance.md#waiting)). `TestAChangeThatIsNotReadyHoldsUpNoOther` counts the turn in heights.
 - **The second checker drew the wrong committee once a validator had retired,** and called 7 sound receipts of 374 broken. It shuffled those without stake too. The schedule `succession` shows it.
 - **Valid instructions were rejected as stamped too far ahead, in a chain's first moments.** The admission check went by the final block's time, which was still the genesis file's 1970. The audit of a bench showed it.
+- **An issuer who waited for a coupon's ending was sent the first holder's receipt instead,** and then nothing, since a holder's leaf has the coupon's sender and ref. The tutorial passed, because its issuer is also its first holder. The run with 100,000 holders showed it. `TestABondsLife`.

@@ -31,7 +31,7 @@ Finalizing (the store, the ref index) adds 0.3–0.4 µs, so a transfer costs ab
 guess: the gain is within the noise, so it was left out. In a profile, SHA-256 is now about a quarter of execution.
 
 A slot's key packs the account's number with the asset's index, which works up to 2^44. Larger numbers go to a Go map, and cost
-what the first row says. Accounts are not registered: that would add a million entries and two more cache misses to each transfer,
+what the first row says. Accounts were not registered then ([they are now](accounts.md)): that would add a million entries and two more cache misses to each transfer,
 and a mistyped number still lands with the member that was meant.
 
 ## Speculation

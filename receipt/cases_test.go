@@ -75,7 +75,7 @@ func newForge(t *testing.T, name string) *forge {
 	stakes := []uint64{9 * unit, 5 * unit, 4 * unit, 2 * unit, 3 * unit, 2 * unit, 2 * unit, unit, unit, unit - 1, 1}
 	network := chaintest.New(t, stakes, ledgertest.Found, func(file *genesis.File) {
 		file.Name, file.Parameters.CommitteeSeats = name, genesis.MinCommitteeSeats
-		file.Settlement = genesis.Settlement{DayLength: 5000, ClosedAtWeekends: true, Holidays: []instruction.Date{20_822}, Tolerances: []genesis.Tolerance{genesis.EuroTolerance}, MaxOpen: 9}
+		file.Settlement = genesis.Settlement{DayLength: 5000, ClosedAtWeekends: true, Holidays: []instruction.Date{20_822}, Tolerances: []genesis.Tolerance{genesis.EuroTolerance}, MaxOpen: 9, MaxAccounts: 8, MaxPositions: 7}
 		file.Members = append(file.Members, genesis.Member{ID: math.MaxUint64, Name: `Société "18"`, Key: genesis.Key(ledgertest.Key(math.MaxUint64, 0)), Weight: 3})
 	})
 	verifier, _ := NewVerifier(network.Genesis)

@@ -41,6 +41,8 @@ func AddSettlementFlags(flags *pflag.FlagSet, s *genesis.Settlement, closedAtWee
 		return err
 	})
 	flags.Uint32Var(&s.MaxOpen, "max-open", 0, "how many open instructions one member may have (default 131072)")
+	flags.Uint32Var(&s.MaxAccounts, "max-accounts", 0, "how many accounts one member may open (default 4194304)")
+	flags.Uint32Var(&s.MaxPositions, "max-positions", 0, "how many positions one member may have (default 16777216)")
 }
 
 func parseTolerance(text string) (t genesis.Tolerance, err error) {

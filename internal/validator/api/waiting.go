@@ -153,7 +153,7 @@ func (l *waitingList) resolve(outcomes *replica.Outcomes) {
 	var in instruction.Instruction
 	for leaf := 0; leaf < outcomes.Len() && l.count+l.followers.count > 0; leaf++ {
 		body, outcome := outcomes.Leaf(leaf)
-		if in.ParseBody(body) != nil {
+		if in.ParseBody(body) != nil || in.Kind.IsProceeds() { // Proceeds have their payout's name, but are for the holder alone.
 			continue
 		}
 		l.followers.tell(nameOf(&in), outcome, leaf, matches)

@@ -34,10 +34,10 @@ func TestDirectoryAgreesWithList(t *testing.T) {
 	}
 }
 
-// Member 2 has 15 positions, room for 17, and lets others start one only while it has fewer than 16.
+// Member 2 has 15 positions and a quota of 32, so others can start only one more.
 func TestOthersCannotUseUpAMembersRoom(t *testing.T) {
 	l := opened()
-	l.Limits.Positions, l.Limits.Unsolicited = 17, 16
+	l.Limits = limitsOf(&genesis.Settlement{MaxPositions: 32})
 	giver, inbox := instruction.Account{Member: 1, ID: "0"}, instruction.Account{Member: 2, ID: "inbox"}
 	gift := instruction.Instruction{Kind: instruction.FOP, From: giver, To: inbox, ISIN: ledgertest.Bonds[0], Quantity: 1}
 	payment := instruction.Instruction{Kind: instruction.Pay, From: giver, To: inbox, Currency: "USD", Amount: 1}

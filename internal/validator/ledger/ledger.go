@@ -16,7 +16,6 @@
 package ledger
 
 import (
-	"cmp"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -122,8 +121,7 @@ type Effects struct {
 }
 
 func newLedger(file *genesis.File, first *layer, books []*book) *Ledger {
-	l := &Ledger{Limits: standardLimits, Scheme: chain.BLS(), settlement: file.Settlement, calendar: file.Calendar(), books: books}
-	l.Limits.Open = cmp.Or(int(file.Settlement.MaxOpen), l.Limits.Open)
+	l := &Ledger{Limits: limitsOf(&file.Settlement), Scheme: chain.BLS(), settlement: file.Settlement, calendar: file.Calendar(), books: books}
 	l.layers = []*layer{first}
 	l.finalMembers.Store(first.members)
 	l.publishAgenda(first)

@@ -363,7 +363,7 @@ func TestLargeOpeningSurvivesItsEncoding(t *testing.T) {
 func FuzzRestore(f *testing.F) {
 	l := opened()
 	source := ledgertest.NewSource(1)
-	source.Schedules = true
+	source.Schedules, source.Payouts = true, true
 	block := Block{Time: 1_000_000, Bodies: source.Block(200, 1_000_000, nil)}
 	must.Get(l.Apply(block, mapHistory{}))
 	f.Add(encode(l.Snapshot()))

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"math"
 
 	"github.com/tidewater-clearing/tidewater/genesis"
@@ -28,6 +29,17 @@ type Limits struct {
 // standardLimits are part of the ledger's rules, as docs/ledger.md states them.
 var standardLimits = Limits{
 	Members: 1 << 16, Assets: unknownAsset,
-	Accounts: 1 << 22, Positions: 1 << 24, Unsolicited: 1 << 23, KeyVersions: 1 << 10, Open: genesis.DefaultMaxOpen,
+	Accounts: genesis.MostAccounts, Positions: genesis.MostPositions, Unsolicited: genesis.MostPositions / 2,
+	KeyVersions: 1 << 10, Open: genesis.DefaultMaxOpen,
 	Payouts: 4096, Work: 4096,
+}
+
+// limitsOf returns the standard limits, with a network's own quotas.
+func limitsOf(settlement *genesis.Settlement) Limits {
+	limits := standardLimits
+	limits.Open = cmp.Or(int(settlement.MaxOpen), limits.Open)
+	limits.Accounts = cmp.Or(int(settlement.MaxAccounts), limits.Accounts)
+	limits.Positions = cmp.Or(int(settlement.MaxPositions), limits.Positions)
+	limits.Unsolicited = limits.Positions / 2
+	return limits
 }

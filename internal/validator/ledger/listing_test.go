@@ -52,7 +52,7 @@ func readSlowly[Item any](t *testing.T, c *churn, listing Listing, list func(Lis
 func TestPagesAddUpToTheListingAtTheFirstOnesHeight(t *testing.T) {
 	for seed := range uint64(150) {
 		c := &churn{Ledger: opened(), source: ledgertest.NewSource(seed)}
-		c.source.Schedules = seed%4 < 2
+		c.source.Schedules, c.source.Payouts = seed%4 < 2, seed%3 == 0
 		for _, member := range ledgertest.Members {
 			listing := Listing{Member: member, Limit: 1 + c.source.IntN(4)}
 			_, waiting := c.OpenTrades(member)

@@ -41,11 +41,11 @@ function parseValidator(entry: Record<string, any>): Validator {
   };
 }
 
-function encodeSettlement({ day_ms, closed_at_weekends, holidays, tolerances, max_open }: Record<string, any>): Uint8Array {
+function encodeSettlement({ day_ms, closed_at_weekends, holidays, tolerances, max_open, max_accounts, max_positions }: Record<string, any>): Uint8Array {
   const rules = join([
     u32(day_ms ?? 0), u8(closed_at_weekends ? 1 : 0), list<string>(holidays ?? [], (date) => [sized(date)]),
     list<Record<string, any>>(tolerances ?? [], (each) => [sized(each.currency), ...[each.threshold, each.small, each.large].map((amount) => u64(BigInt(amount ?? 0)))]),
-    u32(max_open ?? 0),
+    u32(max_open ?? 0), u32(max_accounts ?? 0), u32(max_positions ?? 0),
   ]);
   return rules.some((byte) => byte !== 0) ? join(["tidewater/settlement", rules]) : new Uint8Array();
 }

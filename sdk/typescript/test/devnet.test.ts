@@ -2,7 +2,7 @@ import assert from "node:assert/strict";
 import { ed25519 } from "@noble/curves/ed25519.js";
 import { execFileSync } from "node:child_process";
 import { test } from "node:test";
-import { Client, type Ending, Invalid, type OpenTrade, Rejected, type Step, Verifier, relayNodes, sign, signerFromFile, signerFromSeed, verifyAuthorisation, verifyStatement } from "../src/index.js";
+import { Client, type Ending, Invalid, type OpenTrade, Rejected, type Step, type Terms, Verifier, relayNodes, sign, signerFromFile, signerFromSeed, verifyAuthorisation, verifyStatement } from "../src/index.js";
 import { loadVerifier, observerNumber, pinnedPost } from "../src/pinned.js";
 import { Devnet, program, trade } from "./devnet.js";
 import { genesis as otherGenesis } from "./files.js";
@@ -41,6 +41,19 @@ test("on a real network", { timeout: 180_000 }, async (t) => {
     assert.equal((await client.submit(await devnet.sign({ kind: "RELEASE", ref: "D-2", by: 1n, target: "D-1" }, 1))).outcome, "settled");
     const { outcome, block, progress } = await ending;
     assert.deepEqual([outcome, block.timeMs >= schedule.due, progress?.moved.quantity], ["settled", true, 5n]);
+  });
+
+  await t.test("an account is opened and paid, and pays a coupon", async () => {
+    const from = { member: 1n, account: "Paying agent/USD" };
+    const cash = (amount: bigint) => ({ currency: "USD", amount });
+    const endingOf = async (terms: Terms, member: number) => client.submit(await devnet.sign(terms, member));
+    const payment = { kind: "PAY", from: { member: 2n, account: "1" }, to: from, cash: cash(5000n) } as const;
+    assert.equal((await endingOf({ ...payment, ref: "P-1" }, 2)).outcome, "unknown account");
+    assert.equal((await endingOf({ kind: "OPEN", ref: "O-1", to: from, unsolicited: false }, 1)).outcome, "settled");
+    assert.equal((await endingOf({ ...payment, ref: "P-2" }, 2)).outcome, "settled");
+    const securities = { isin: "XS0000000017", quantity: 1000n };
+    const { outcome, progress } = await endingOf({ kind: "COUPON", ref: "C-1", from, securities, cash: cash(1n), record: 0n }, 1);
+    assert.deepEqual([outcome, progress!.total.quantity, progress!.total.amount + progress!.moved.amount], ["settled", 4_000_000n, 4000n]);
   });
 
   await t.test("a listing's closing blocks verify too", async () => {

@@ -74,7 +74,7 @@ func (o *order) isTransfer() bool { return !o.Kind.ByOperators() && o.Amendment 
 
 func newDesks(w *world) desks {
 	source := ledgertest.NewSource(w.random.Uint64())
-	source.Schedules = w.Schedules
+	source.Schedules, source.Payouts = w.Schedules, w.Schedules
 	if w.Forgetful {
 		source.StampSpread = 30_000
 	}

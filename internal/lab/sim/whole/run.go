@@ -35,7 +35,7 @@ const outageChance = 0.2
 type Options struct {
 	// Changes has operators change the table, the parameters and the version during the faults.
 	Changes bool
-	// Schedules has desks send trades that have dates or wait, on a calendar whose days are a second long.
+	// Schedules has desks send payouts, and trades that have dates or wait, on a calendar whose days are a second long.
 	Schedules bool
 	// Forgetful gives the ledger a window of seconds, and has desks send stamps from both sides of it.
 	Forgetful bool

@@ -1,0 +1,36 @@
+# Paying 100,000 holders
+
+A coupon must pay all holders of record or none, without making a block late. No holder may block it, and no issuer use it to slow the chain.
+
+## In one block, or in many
+
+Paying in one block is the obvious way to be atomic, and 100,000 holders take only 75 ms in the ledger. But the issuer and the holders choose that number.
+With no limit, a bond in four million accounts stops the chain for seconds. With a limit, one holder blocks the coupon by spreading its bonds over accounts. Hundreds of bonds also pay on one date.
+
+So the atomic step has to be one that looks at no holder. If each part is rounded down, the parts add up to at most the coupon on the whole supply. The ledger now keeps
+each asset's supply, takes that sum from the issuer, and pays it out at 16,384 holders a block. The price is that the issuer needs, for some seconds, up to a cent for each holder more than it ends up paying.
+Rounding to nearest would have needed a pass to count first, and would pay a holder for splitting its position.
+
+## Who held it
+
+| Option | Verdict |
+|---|---|
+| An index of holders for each bond | Every transfer that starts or ends a position would pay for it, and it would about double the books. |
+| Copy the holders at the record time | That is the unbounded step again. |
+| Freeze the bond until all are paid | Refuses good transfers, for days if the payment date is later or the issuer is short. |
+| **Save a position's quantity at its first change, and sweep the books for the rest** | A transfer pays one lookup in a small map for each write. One sweep serves every payout that is ready. |
+
+A repayment does freeze its bond, as a depository does at maturity, since a buyer after the record time would lose it for nothing.
+
+## What could fail half way
+
+A holder's quota and suspension are simply ignored. Overflow was harder, since a holder could park 2^63 − 1 in the account. Skipping that holder breaks "all or none", and checking first needs
+the counting pass. Instead `FUND` keeps a currency's whole supply within one position's range, so the case can't arise.
+
+A repayment without the holders' signatures lets an issuer take the bonds at any price. We added an operator's signature, since in a depository it is the operator who checks a corporate action against the bond's terms.
+
+## Figures
+
+`go test ./internal/validator/ledger -bench Coupon`: 100,000 holders among three million positions are paid in 7 blocks, of which the longest takes 19 ms. They are closing blocks, which no transfer's receipt waits for.
+
+CLUSTER
