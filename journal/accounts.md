@@ -23,7 +23,7 @@ Accounts are never closed, so the directory only grows, and undoing a block only
 | Numbers | 2.9–3.1 | 0.28–0.31 | 163 | 20.7 |
 | Identifiers | 3.4–3.8 | 0.36–0.42 | 301 | 26.5 |
 
-At 3,000 transfers a second that is 0.002 core more, and 4 ms more of a desk's wait. `BenchmarkMemory` gives 15.6 bytes a position, against BEFORE: 17 MB more for a million accounts.
+At 3,000 transfers a second that is 0.002 core more, and 4 ms more of a desk's wait. `BenchmarkMemory` gives 15.6 bytes a position, against 10.9 before: 14 MB more for a million accounts.
 
 Founding a devnet with a million accounts first went from 2.6 s to 4.1 s, because holdings were inserted in the file's order, across 180 books at once. Taking one member at a time
 and sorting its holdings brought it to 3.1 s, against 2.7 to 3.1 s for the old code in the same minute. The bench opens accounts in the genesis, so no instruction is sent for them.

@@ -33,4 +33,3 @@ A repayment without the holders' signatures lets an issuer take the bonds at any
 
 `go test ./internal/validator/ledger -bench Coupon`: 100,000 holders among three million positions are paid in 7 blocks, of which the longest takes 19 ms. They are closing blocks, which no transfer's receipt waits for.
 
-CLUSTER

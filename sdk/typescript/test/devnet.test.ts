@@ -49,7 +49,7 @@ test("on a real network", { timeout: 180_000 }, async (t) => {
     const endingOf = async (terms: Terms, member: number) => client.submit(await devnet.sign(terms, member));
     const payment = { kind: "PAY", from: { member: 2n, account: "1" }, to: from, cash: cash(5000n) } as const;
     assert.equal((await endingOf({ ...payment, ref: "P-1" }, 2)).outcome, "unknown account");
-    assert.equal((await endingOf({ kind: "OPEN", ref: "O-1", to: from, unsolicited: false }, 1)).outcome, "settled");
+    assert.equal((await endingOf({ kind: "OPEN", ref: "A-1", to: from, unsolicited: false }, 1)).outcome, "settled");
     assert.equal((await endingOf({ ...payment, ref: "P-2" }, 2)).outcome, "settled");
     const securities = { isin: "XS0000000017", quantity: 1000n };
     const { outcome, progress } = await endingOf({ kind: "COUPON", ref: "C-1", from, securities, cash: cash(1n), record: 0n }, 1);

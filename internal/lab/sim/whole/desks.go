@@ -178,7 +178,8 @@ func (d *desks) rejected(p *process, o *order, objection error) {
 	case isAbout(objection, "stamp") && p.engine.Replica().TooOld(&o.Instruction):
 		d.denied = append(d.denied, o)
 		d.giveUpOn(o)
-	case !o.isTransfer() || isStranger(o.Sender()) || isStranger(o.From.Member) || isStranger(o.To.Member):
+	case !o.isTransfer() || isStranger(o.Sender()) || isStranger(o.From.Member) || isStranger(o.To.Member),
+		o.Kind == instruction.Repay && isStranger(o.Subject): // It has a signer who is not a member.
 		d.finish(o)
 	}
 }
