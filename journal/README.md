@@ -22,6 +22,7 @@ In three runs of 64 validators on one 32-core machine, at 3,000 transfers a seco
 | [leaves](leaves.md) | What a leaf was sent while it still had a ledger |
 | [throughput](throughput.md) | What limited the rate, before every relay batched |
 | [cometbft](cometbft.md) | Making the comparison fair |
+| [lifecycle](lifecycle.md) | A million trades that wait, at a bounded cost to each block |
 | [netting](netting.md) | Which waiting trades settle together, against the linear relaxation |
 | [accounts](accounts.md) | Members' own identifiers at little cost, and keeping dust out |
 | [payouts](payouts.md) | Paying all holders of a bond or none, without a long block |

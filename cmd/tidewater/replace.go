@@ -41,7 +41,7 @@ that is in force. If you were interrupted, or did not send from here, run it aga
 		RunE: func(command *cobra.Command, _ []string) error { return r.replace(command) },
 	}
 	command.Flags().StringVar(&r.newKey, "new-key", "", "the new key's `FILE`")
-	command.Flags().BoolVar(&r.cancelWaiting, "cancel-waiting", false, "also cancel every instruction of yours that is waiting")
+	command.Flags().BoolVar(&r.cancelWaiting, "cancel-waiting", false, "also cancel your open trades, or hold those that the other side has agreed to")
 	command.Flags().BoolVar(&r.operatorOnly, "operator-only", false, "the member's key has been replaced already")
 	cli.Require(command, "new-key")
 	r.addFlags(command, settlesAtOnce)

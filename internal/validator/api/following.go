@@ -38,8 +38,10 @@ func (f *followers) add(of name, next follower) {
 }
 
 // tell adds a leaf to the matches of those who follow its instruction.
-func (f *followers) tell(of name, outcome instruction.Outcome, leaf int, matches map[*session][]match) {
-	if outcome == instruction.RefUsed || outcome == instruction.Expired { // These are of other copies under the ref.
+func (f *followers) tell(in *instruction.Instruction, outcome instruction.Outcome, leaf int, matches map[*session][]match) {
+	of := nameOf(in)
+	// Other copies under the ref have leaves of the same name, and so does each holder that a payout pays.
+	if len(f.byName[of]) == 0 || outcome == instruction.RefUsed || outcome == instruction.Expired || in.Kind.IsProceeds() {
 		return
 	}
 	for _, told := range f.byName[of] {

@@ -156,7 +156,7 @@ func (l *waitingList) resolve(outcomes *replica.Outcomes) {
 		if in.ParseBody(body) != nil || in.Kind.IsProceeds() { // Proceeds have their payout's name, but are for the holder alone.
 			continue
 		}
-		l.followers.tell(nameOf(&in), outcome, leaf, matches)
+		l.followers.tell(&in, outcome, leaf, matches)
 		if l.watches[nameOf(&in)] == nil {
 			continue
 		}
