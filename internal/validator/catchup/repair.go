@@ -48,7 +48,7 @@ type repair struct {
 
 	final    chain.FinalBlock
 	batches  [][]byte
-	outcomes []byte
+	outcomes replica.Assembly
 }
 
 func (r *repair) span() store.Gap { return store.Gap{First: r.height, Last: r.height} }
@@ -146,7 +146,7 @@ func (r *repairs) inspect(each *repair) (needed bool) {
 	final, blockErr := r.Store.Block(each.height)
 	outcomes, outcomesErr := r.Store.Outcomes(each.height)
 	if blockErr == nil && outcomesErr == nil {
-		each.final, each.outcomes = final, outcomes
+		each.final, each.outcomes.Record = final, outcomes
 	}
 	return true
 }
@@ -161,10 +161,11 @@ func (r *repairs) proceed(now time.Time, each *repair) {
 		})
 	case len(each.batches) < len(each.final.Batches):
 		r.askForBatches(now, each)
-	case each.outcomes == nil:
-		final, batches := each.final, each.batches
-		r.ask(now, each, message{kind: askOutcomes}, func(body []byte) (func(), error) {
-			return func() { each.outcomes = body }, replica.CheckOutcomes(final, batches, body)
+	case each.outcomes.Record == nil:
+		final, batches, held := each.final, each.batches, each.outcomes
+		r.ask(now, each, message{kind: askOutcomes, index: uint32(held.Next())}, func(body []byte) (func(), error) {
+			more, err := held.With(final, batches, body)
+			return func() { each.outcomes = more }, err
 		})
 	default:
 		each.request, each.stretch.skip = nil, 0
@@ -208,7 +209,7 @@ func (r *repairs) keep(each *repair) error {
 			return err
 		}
 	}
-	if err := r.Store.Repair(each.final, each.batches, each.outcomes); err != nil {
+	if err := r.Store.Repair(each.final, each.batches, each.outcomes.Record); err != nil {
 		return err
 	}
 	if each.stretch.signed {

@@ -19,8 +19,8 @@ import (
 )
 
 const (
-	// maxMessageBytes holds the longest proof, with a block's outcomes.
-	maxMessageBytes = 16 << 20
+	// maxMessageBytes holds the longest proof, with the outcomes of a block in which each instruction gives a matched trade a step.
+	maxMessageBytes = 64 << 20
 	// maxHeldBlocks bounds the batches that a relay has sent and no final block has named.
 	// An honest one sends the next block's, and at worst those of a rival that lost.
 	maxHeldBlocks = 3

@@ -66,6 +66,7 @@ func appendLeaves(out []byte, leaves []ledger.Leaf) []byte {
 // block's final results.
 type recordReader struct {
 	Excerpt
+	head    []byte // all that is before the groups
 	roots   []merkle.Hash
 	encoded [][]byte // by group
 	// starts has the number of instructions before each batch, then in all.
@@ -87,6 +88,7 @@ func readRecord(final chain.FinalBlock, record []byte, readFrom func(int) ([][]b
 	if count > 0 {
 		r.Fill(seed[:])
 	}
+	d.head = record[:len(record)-r.Remaining()]
 	for first := 0; first < count && r.Err() == nil; first += groupSize {
 		d.roots, d.encoded = append(d.roots, chain.ReadHash(r)), append(d.encoded, r.Bytes(len(record)))
 	}
@@ -188,10 +190,7 @@ func CheckOutcomes(final chain.FinalBlock, encodedBatches [][]byte, record []byt
 }
 
 func decodeOutcomes(final chain.FinalBlock, encodedBatches [][]byte, record []byte) (*Outcomes, error) {
-	if len(encodedBatches) != len(final.Batches) {
-		return nil, fmt.Errorf("height %d: these are not the block's batches", final.Height)
-	}
-	reader, err := readRecord(final, record, func(index int) ([][]byte, error) { return encodedBatches[index:], nil })
+	reader, err := readWithBatches(final, encodedBatches, record)
 	for leaf := 0; err == nil && leaf < reader.count; leaf += groupSize {
 		err = reader.include(leaf)
 	}
