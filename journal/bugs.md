@@ -122,3 +122,5 @@ What tests and reviews have found, and the test that keeps each one away.
 - **The second checker drew the wrong committee once a validator had retired,** and called 7 sound receipts of 374 broken. It shuffled those without stake too. The schedule `succession` shows it.
 - **Valid instructions were rejected as stamped too far ahead, in a chain's first moments.** The admission check went by the final block's time, which was still the genesis file's 1970. The audit of a bench showed it.
 - **An issuer who waited for a coupon's ending was sent the first holder's receipt instead,** and then nothing, since a holder's leaf has the coupon's sender and ref. The tutorial passed, because its issuer is also its first holder. The run with 100,000 holders showed it. `TestABondsLife`.
+- **A stream that waited for a payout's ending was sent the first holder's leaf,** which has the payout's sender and ref. Found by reading. `TestAPayoutsStreamGetsNoHoldersLeaf`.
+- **An archive could not repair a block whose outcomes were over 8 MB,** which a cycle of matched trades with long refs can write. Found by reading. `TestARecordWithProgressTravelsInPartsThatAreCheckedAlone`.

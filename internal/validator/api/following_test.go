@@ -6,8 +6,10 @@ import (
 
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/must"
+	"github.com/tidewater-clearing/tidewater/internal/validator/api/apitest"
 	"github.com/tidewater-clearing/tidewater/internal/validator/ledger/ledgertest"
 	v1 "github.com/tidewater-clearing/tidewater/proto/tidewater/v1"
+	"github.com/tidewater-clearing/tidewater/receipt"
 )
 
 func TestAStepIsNeverGivenAsAnOutcomeAndEndsNoWait(t *testing.T) {
@@ -31,5 +33,30 @@ func TestAStepIsNeverGivenAsAnOutcomeAndEndsNoWait(t *testing.T) {
 	awaiting := &v1.GetStatusRequest{Refs: []string{"held"}, WaitMs: 60_000, StepsAfterHeight: &step.Height}
 	if ending := must.Get(d.GetStatus(d.as(1), awaiting)).Statuses[0]; ending.Stage != v1.Stage_STAGE_FINAL || ending.Outcome != "settled" || ending.StepReceipt != nil {
 		t.Errorf("its ending is %v", ending)
+	}
+}
+
+func TestAPayoutsStreamGetsNoHoldersLeaf(t *testing.T) {
+	d := newDesk(t)
+	d.Run(10 * time.Millisecond)
+	from := instruction.Account{Member: 1, ID: "0"}
+	fund := &instruction.Instruction{Kind: instruction.Fund, Ref: "fund", By: 2, To: from, Currency: "EUR", Amount: 1 << 40, Expiry: 1 << 50}
+	coupon := &instruction.Instruction{Kind: instruction.Coupon, Ref: "coupon", From: from, ISIN: apitest.Bond, Quantity: 100, Currency: "EUR", Amount: 1, Expiry: 1 << 50}
+	fund.Sign(d.ID, ledgertest.Signer(2, 0))
+	coupon.Sign(d.ID, ledgertest.Signer(1, 0))
+	d.submit(60_000, fund)
+	stream := must.Get(d.Settle(d.ctx))
+	must.Succeed(t, stream.Send(&v1.SettleRequest{Submission: 1, Instructions: [][]byte{coupon.Encode()}}))
+	for {
+		final := must.Get(stream.Receive()).GetFinal()
+		for _, sent := range final.GetReceipts() {
+			r := d.verify(receipt.Join(final.Finality, sent.Inclusion))
+			if r.Instruction.Kind != instruction.Coupon || r.Outcome.Refused() {
+				t.Fatalf("got a %v that is %v", r.Instruction.Kind, r.Outcome)
+			}
+			if r.Outcome.Ended() {
+				return
+			}
+		}
 	}
 }

@@ -135,7 +135,10 @@ func (t *trade) setDay(day instruction.Date, calendar genesis.Calendar) {
 	if t.step == instruction.Unmatched {
 		days = unmatchedDays
 	}
-	t.day, t.lapse = day, min(t.giveUp, calendar.Start(calendar.AddBusinessDays(day, days)+1)-1)
+	t.day, t.lapse = day, t.giveUp
+	if t.giveUp >= calendar.Start(day+instruction.Date(days)) { // Most give up sooner, and are spared counting the days.
+		t.lapse = min(t.giveUp, calendar.Start(calendar.AddBusinessDays(day, days)+1)-1)
+	}
 }
 
 // changed returns a copy that may be changed.
