@@ -244,18 +244,3 @@ func (c *Core) keepHandovers() {
 		c.savedEpoch = handover.Change.Number
 	}
 }
-
-// NeedsHandover reports whether a handover is from the latest table that is known here.
-func (c *Core) NeedsHandover(handover *epoch.Handover) bool {
-	return handover.Change.Base == c.history.Latest().ID
-}
-
-// AddHandover takes a handover that is needed from a peer.
-func (c *Core) AddHandover(handover *epoch.Handover) error {
-	return c.history.Extend(handover)
-}
-
-// Handovers returns the first few of those to epochs after the given one.
-func (c *Core) Handovers(after uint32, limit int) []*epoch.Handover {
-	return c.history.Handovers(after, limit)
-}

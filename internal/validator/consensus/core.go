@@ -77,7 +77,7 @@ type Config struct {
 	Keyring chain.Keyring
 	// Supports reports whether this build can follow a version of the protocol. If nil, it can follow any.
 	Supports func(version uint32) bool
-	// Background does slow work off the core's thread, and then has Advance called. If nil, the work is done at once.
+	// Background does slow work off the core's thread, and then has Advance called. A router does the work at once if this is nil.
 	Background func(work func())
 	// Host is nil on a leaf, which signs nothing for an electorate that has it as a relay.
 	Host Host
@@ -167,9 +167,6 @@ func New(config Config, hints Hints, clock *timer.Clock) *Core {
 	}
 	if c.supports == nil {
 		c.supports = func(uint32) bool { return true }
-	}
-	if c.background == nil {
-		c.background = func(work func()) { work() }
 	}
 	c.restore(config)
 	return c

@@ -6,13 +6,9 @@ import (
 	"time"
 
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
-	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
 	"github.com/tidewater-clearing/tidewater/internal/validator/consensus"
 )
-
-// maxHandovers bounds the handovers in one message. Together they also fit in epoch.MaxHandoverSize.
-const maxHandovers = 64
 
 // changes is what a validator keeps for following changes of the stake table.
 //
@@ -23,8 +19,6 @@ type changes struct {
 	readyAt map[stake.Index]time.Time
 	// readyShown is the last that went to the leaves.
 	readyShown *chain.Certificate
-	// doubtUntil is when handovers are next checked, after a false one.
-	doubtUntil time.Time
 }
 
 // Promote makes a leaf a relay, once its host has executed the chain up to a recent final block.
@@ -90,37 +84,4 @@ func (r *Router) showReady() {
 		r.changes.readyShown = votes
 		r.send(&Roll{votes}, r.relay.subscribers...)
 	}
-}
-
-// sendHandovers answers a peer that knows only an earlier table. A leaf does so too,
-// since it may have been a relay when that peer last looked.
-func (r *Router) sendHandovers(to stake.Index, after uint32) {
-	message, size := new(Handovers), 0
-	for _, handover := range r.core.Handovers(after, maxHandovers) {
-		size += len(handover.Append(nil))
-		if size > epoch.MaxHandoverSize {
-			break
-		}
-		message.List = append(message.List, handover)
-	}
-	r.sendBulk(message, to)
-}
-
-// receiveHandovers takes them only while this validator has reason to think itself behind, since a false
-// one can take a second to refute. A validator that keeps up makes its own, from the joint seal.
-func (r *Router) receiveHandovers(from stake.Index, handovers []*epoch.Handover) (news bool, err error) {
-	if _, returning := r.core.Nonce(); !returning && r.resends.count == 0 || r.clock.Now.Before(r.changes.doubtUntil) {
-		return false, nil
-	}
-	for _, handover := range handovers {
-		if !r.core.NeedsHandover(handover) {
-			continue
-		}
-		if err := r.core.AddHandover(handover); err != nil {
-			r.changes.doubtUntil = r.clock.Now.Add(r.doubtWait(len(handover.Change.Amendments)))
-			return news, errors.New("a false handover")
-		}
-		news = true
-	}
-	return news, nil
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
+	"github.com/tidewater-clearing/tidewater/internal/validator/overlay/health"
 )
 
 // operator alone approves changes.
@@ -127,4 +128,25 @@ func TestAChangeDoesNotStartWithoutReadyVotes(t *testing.T) {
 		c.post(packet{from: relayD, to: to, message: &Validated{block}})
 	}
 	c.mustPlay("a corrupt committee has validated it", "await ae bans d within=100ms\nrefute ae signs ratify 7.0")
+}
+
+// A false handover with many amendments is slow to refute, and a sleeper must not wait for every liar's.
+func TestLiarsDoNotKeepASleeperFromTheHandovers(t *testing.T) {
+	c := newCluster(t)
+	c.faulty = stake.SetOf(relayA)
+	c.mustPlay("f sleeps", "await all attested 4.* within=20s\nstop f\nchange b=30\nawait abcde in epoch 1 within=15s\nstart f")
+	genuine := c.History.Handovers(0, 1)[0]
+	forged := &epoch.Handover{Change: genuine.Change, Header: genuine.Header, Seal: c.Certify(genuine.Seal.Statement, relayA)}
+	sleeper := c.validators[leafF]
+	var checks []func()
+	sleeper.router.handovers.background = func(work func()) { checks = append(checks, work) }
+	for range 2 {
+		sleeper.router.health = new(health.View) // Its ban is over.
+		sleeper.carryOut(sleeper.router.Receive(c.now, relayA, &Handovers{[]*epoch.Handover{forged}}))
+		sleeper.carryOut(sleeper.router.Receive(c.now, relayB, &Handovers{[]*epoch.Handover{genuine}}))
+		sleeper.carryOut(sleeper.router.Receive(c.now, relayA, &Handovers{[]*epoch.Handover{forged}}))
+		checks[len(checks)-1]()
+		sleeper.carryOut(sleeper.router.Tick(c.now))
+	}
+	c.mustPlay("the second check is of the genuine one", "expect f bans a\nexpect f proves epoch 1")
 }

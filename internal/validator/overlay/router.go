@@ -20,7 +20,7 @@
 //	rollcall                           who is present
 //	nonces                             getting a returning validator's nonce into a block
 //	sync, fetch, allowance             repairing losses, and ending a stall
-//	change                             Ready votes, handovers, and changing roles
+//	change, handovers                  Ready votes, changing roles, and learning of later tables
 //	timers                             every wait, with its reason
 package overlay
 
@@ -56,6 +56,7 @@ type Router struct {
 	resends, greetings repeats
 	wants              []want
 	changes            changes
+	handovers          handovers
 	allowances         allowances
 	uplinkDraws        uplinkDraws
 
@@ -104,10 +105,13 @@ type Status struct {
 
 // New restores a validator's part in consensus from what its driver kept. Call Tick next.
 func New(config Config, now time.Time) *Router {
+	if config.Background == nil {
+		config.Background = func(work func()) { work() }
+	}
 	r := &Router{
 		self: config.Self, health: config.Health, clock: timer.Clock{Now: now, Deadline: now},
 		changes: changes{readyAt: map[stake.Index]time.Time{}}, allowances: newAllowances(),
-		uplinkDraws: uplinkDraws{seed: config.Seed, near: config.Near},
+		uplinkDraws: uplinkDraws{seed: config.Seed, near: config.Near}, handovers: handovers{history: config.History, background: config.Background},
 	}
 	r.core = consensus.New(config.Config, hints{r}, &r.clock)
 	if config.Host != nil {
@@ -232,7 +236,7 @@ func (r *Router) dispatch(from stake.Index, message Message) (news bool, err err
 	case *Proposed:
 		return r.core.AddChange(message.Change), nil
 	case *Handovers:
-		return r.receiveHandovers(from, message.List)
+		return r.receiveHandovers(from, message.List), nil
 	}
 	if r.relay == nil {
 		return false, nil
@@ -260,6 +264,7 @@ func isLeafsToSend(message Message) bool {
 
 // advance runs the core until no certificate can be made, and then sees to the routing.
 func (r *Router) advance() {
+	r.checkHandovers()
 	for again := true; again; {
 		r.clock.Deadline = r.clock.Now.Add(r.interval())
 		r.route(r.core.Advance())

@@ -54,12 +54,6 @@ func (r *Router) resendInterval() time.Duration { return r.core.Timeout() * 5 / 
 // answerGap (900 ms) is the least time between a relay's full answers to one peer. No honest one asks more often for long.
 func (r *Router) answerGap() time.Duration { return r.resendInterval() * 9 / 10 }
 
-// doubtWait is how long no handover is checked after a false one with so many amendments. Each
-// of those may have cost a pairing, so this leaves a validator most of its time whatever it is sent.
-func (r *Router) doubtWait(amendments int) time.Duration {
-	return 2 * forgeryRest * time.Duration(amendments+1)
-}
-
 // keepAliveWait (4 s) is the longest that a leaf stays quiet. One that isn't voting must still be served.
 func (r *Router) keepAliveWait() time.Duration { return 2 * r.interval() }
 

@@ -1,0 +1,90 @@
+package overlay
+
+import (
+	"slices"
+	"sync/atomic"
+
+	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
+)
+
+// maxHandovers bounds the handovers in one message. Together they also fit in epoch.MaxHandoverSize.
+const maxHandovers = 64
+
+// handovers is how a validator that has slept through changes of the table catches up with them.
+//
+// Anyone may send it a handover, and a false one can take a second to refute. So it checks one peer's at a
+// time, off the thread that votes. Of those that come meanwhile it keeps the largest sender's, and a peer that
+// has sent a false one gets no second try. Liars can then delay it only once each, and only if they are large.
+type handovers struct {
+	history    *epoch.History
+	background func(work func())
+	// checking is with the background, and waiting is next. Either may be nil.
+	checking, waiting *offer
+	liars             stake.Set
+}
+
+// An offer is the handovers of one message.
+type offer struct {
+	from stake.Index
+	list []*epoch.Handover
+	// err may be read once checked is set.
+	err     error
+	checked atomic.Bool
+}
+
+// sendHandovers answers a peer that knows only an earlier table. A leaf does so too,
+// since it may have been a relay when that peer last looked.
+func (r *Router) sendHandovers(to stake.Index, after uint32) {
+	message, size := new(Handovers), 0
+	for _, handover := range r.handovers.history.Handovers(after, maxHandovers) {
+		size += len(handover.Append(nil))
+		if size > epoch.MaxHandoverSize {
+			break
+		}
+		message.List = append(message.List, handover)
+	}
+	r.sendBulk(message, to)
+}
+
+// receiveHandovers takes them only while this validator has reason to think itself behind.
+// One that keeps up makes its own, from the joint seal.
+func (r *Router) receiveHandovers(from stake.Index, list []*epoch.Handover) (news bool) {
+	h := &r.handovers
+	if _, returning := r.core.Nonce(); !returning && r.resends.count == 0 || h.liars.Has(from) || h.checking != nil && h.checking.from == from {
+		return false
+	}
+	latest := h.history.Latest().ID
+	next := slices.IndexFunc(list, func(handover *epoch.Handover) bool { return handover.Change.Base == latest })
+	if next < 0 || h.waiting != nil && r.largestFirst(h.waiting.from, from) < 0 {
+		return false
+	}
+	h.waiting = &offer{from: from, list: list[next:]}
+	return true
+}
+
+// checkHandovers takes the verdict on one offer, and starts on the next.
+func (r *Router) checkHandovers() {
+	h := &r.handovers
+	for h.checking == nil && h.waiting != nil || h.checking != nil && h.checking.checked.Load() {
+		if done := h.checking; done != nil && done.err != nil {
+			h.liars.Add(done.from)
+			r.ban(done.from, "a false handover")
+		}
+		next, history := h.waiting, h.history
+		h.checking, h.waiting = next, nil
+		if next != nil {
+			h.background(func() { next.check(history) })
+		}
+	}
+}
+
+func (o *offer) check(history *epoch.History) {
+	for _, handover := range o.list {
+		o.err = history.Extend(handover)
+		if o.err != nil {
+			break
+		}
+	}
+	o.checked.Store(true)
+}
