@@ -164,8 +164,9 @@ func (c *Core) AddBlock(from stake.Index, received *chain.Block) (news bool, err
 	if block.Validation.Kind != chain.Validate && c.Needs(block.Validation.Statement) {
 		c.AdoptCertificate(from, block.Validation)
 	}
-	// A relay builds the blocks that have no proposer by itself.
-	if wanted || !c.relay || block.Validation.Kind == chain.Validate {
+	// A relay builds the blocks that have no proposer by itself. One that is too far behind for that takes
+	// a closing block all the same, whose header may tell it that it is no longer to be a relay.
+	if wanted || !c.relay || block.Validation.Kind == chain.Validate || block.Validation.Kind == chain.Execute && c.behind() {
 		c.adoptBlock(from, block)
 	}
 	return true, nil

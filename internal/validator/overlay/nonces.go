@@ -55,8 +55,11 @@ type bundle struct {
 func (r *Router) announceNonces() {
 	s, attempt := r.relay, r.core.Attempt()
 	own, ownWaits := r.core.Nonce()
-	if len(s.waiting) == 0 && !ownWaits || chain.IsClosing(attempt.Height) || s.digests[r.self].Height == attempt.Height ||
-		!r.core.Connected() || !r.clock.Due(attempt.Opening.Add(-r.checkInLead())) {
+	if len(s.waiting) == 0 && !ownWaits || chain.IsClosing(attempt.Height) || s.digests[r.self].Height == attempt.Height || !r.core.Connected() {
+		return
+	}
+	// With a slow clock, every height may be over before its opening comes. The digest then goes into the next block.
+	if !attempt.Validated && !r.clock.Due(attempt.Opening.Add(-r.checkInLead())) {
 		return
 	}
 	// Those that were served last go last, or faulty leaves could ask again and again, and crowd the others out.
