@@ -253,3 +253,18 @@ func TestALeafThatHearsOfNoProgressTakesAnotherUplink(t *testing.T) {
 	height := w.nextHeight() + 2
 	expect(t, w, promised, "the leaf follows the chain", func() bool { return leaf.final.Height >= height })
 }
+
+// While a backlog drains the others open each height at once, and are done before a slow clock says that it is due.
+func TestARelayWithASlowClockGetsItsNonceIn(t *testing.T) {
+	t.Parallel()
+	parameters := genesis.DefaultParameters()
+	parameters.MaxBlockBatches = 1
+	w := unstarted(t, parameters, 1, 100, 100, 100, 100)
+	w.begin()
+	w.run(warmUp + time.Second)
+	slow := w.machines[0]
+	w.crash(slow, true)
+	slow.skew, slow.disk.records = -5*time.Minute, nil
+	w.start(slow)
+	expect(t, w, 10*time.Second, "it votes", func() bool { return slow.process.router.Status().Standing == consensus.Voting })
+}

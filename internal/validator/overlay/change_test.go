@@ -150,3 +150,39 @@ func TestLiarsDoNotKeepASleeperFromTheHandovers(t *testing.T) {
 	}
 	c.mustPlay("the second check is of the genuine one", "expect f bans a\nexpect f proves epoch 1")
 }
+
+// The others take it for a leaf again. So they won't let it catch up, and may answer none of its requests in time.
+func TestARelayThatMissedAWithdrawalLearnsOfItUnasked(t *testing.T) {
+	c := newCluster(t)
+	c.mustPlay("e is left behind", "await all attested 4.* within=20s\nstop f\nchange e=30 f=90\nawait e becomes a relay\n"+
+		"slow e\ndrop to=e\nwithdraw\nawait abcd attested 30.* within=40s")
+	stale := c.validators[leafE]
+	closing := c.validators[relayA].router.core.Block(c.validators[relayA].router.Tip().Block)
+	parent := c.validators[relayA].router.core.Block(closing.Parent)
+	for _, message := range []Message{
+		&Certified{Certificate: c.Certify(parent.Statement(chain.Seal))},
+		&Validated{closing},
+		&Certified{Certificate: c.Certify(closing.Statement(chain.Seal))},
+	} {
+		stale.carryOut(stale.router.Receive(c.now, relayA, message))
+	}
+	c.mustPlay("it has what any leaf is sent", "expect e becomes a leaf")
+}
+
+// It has seen the closing block as a leaf, and must take it up again as a relay.
+func TestALeafThatBecomesARelayAtAClosingHeightRatifiesIt(t *testing.T) {
+	c := newCluster(t)
+	c.mustPlay("the chain waits for e at a closing height", `await all attested 4.* within=20s
+		slow e
+		change e=30
+		await abcdf signs ready
+		drop ratify 8.0 from=ef
+		stop a
+		await e signs ratify 8.0
+		run 1s
+		quick e
+		expect e becomes a relay
+		heal
+		stop f
+		await bcde final 7.*`)
+}
