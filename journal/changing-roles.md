@@ -20,6 +20,9 @@ Consensus fetches handovers over links, and a link needs both sides to know each
 - **Fetching from the desks' API** needs a second address, and relays' API ports need not be open to validators.
 - **An introduction** on the peer port is one question and one answer, for keys that the chain has named. We chose that. Newcomers, sleepers, wiped disks and retired validators all use it, under one rule: ask for as long as you see no progress.
 
+Seed 418 showed that asking is not enough: a sleeper woke when all the others had new keys and new addresses. They were calling it, and it refused them as strangers. A validator that sees no
+progress now also asks whoever called last. At first we allowed that only with no peer at all, but in seed 1922 two sleepers found each other.
+
 Its price is that a newcomer whose change is withdrawn is a stranger again, and can't be told so. Its status says that this may have happened.
 
 ## Keys

@@ -173,8 +173,8 @@ var mutants = []mutant{
 		`(fromLeaf || network.IsRelay(ballot.Signer))`, `fromLeaf`, []string{overlay, sim}},
 	{"a roll can make a validator up", overlay + "/rollcall.go",
 		`!network.VerifySigners(votes)`, `false`, []string{overlay, sim}},
-	{"a validator answers in another's place", peer + "/identity.go",
-		`!known.allows(want, theirs)`, `false`, []string{peer}},
+	{"a validator answers in another's place", peer + "/directory.go",
+		`return slices.Contains(d.peer(index).Keys, key)`, `return slices.Contains(d.peer(index).Keys, key) || true`, []string{peer}},
 
 	// Following changes of the table.
 	{"a replaced network key keeps its link", peer + "/directory.go",

@@ -49,6 +49,7 @@ type Transport interface {
 	Ban(peer stake.Index, reason string)
 	Update(peer.Directory)
 	Ask(address string, key ed25519.PrivateKey, question []byte)
+	Caller() string
 }
 
 // Config is a validator's identity and surroundings.

@@ -48,6 +48,8 @@ func (e *Engine) askIfLost(now time.Time) {
 		return
 	}
 	in.askAt, in.asked = now.Add(pause), in.asked+1
+	// That may be a stranger, who can waste the checking of one false handover: about a second at worst.
+	e.ask(e.config.Transport.Caller())
 	if join := e.config.Join; len(join) > 0 {
 		e.ask(join[in.asked%len(join)])
 	}

@@ -5,7 +5,9 @@ import (
 	"crypto/rand"
 	"crypto/tls"
 	"crypto/x509"
+	"crypto/x509/pkix"
 	"math/big"
+	"net"
 	"slices"
 
 	"github.com/tidewater-clearing/tidewater/genesis"
@@ -41,7 +43,12 @@ type directory struct {
 }
 
 func newDirectory(given Directory, version uint32) *directory {
-	d := &directory{Directory: given, certificate: certify(given.Key, version), indexes: make(map[genesis.Key]stake.Index, len(given.Peers))}
+	d := &directory{Directory: given, indexes: make(map[genesis.Key]stake.Index, len(given.Peers))}
+	var port string
+	if own := d.peer(given.Self).Addresses; len(own) > 0 {
+		_, port, _ = net.SplitHostPort(own[0]) // Without one it leaves no card.
+	}
+	d.certificate = certify(given.Key, version, port)
 	for index, peer := range given.Peers {
 		for _, key := range peer.Keys {
 			d.indexes[key] = stake.Index(index)
@@ -51,9 +58,9 @@ func newDirectory(given Directory, version uint32) *directory {
 }
 
 // certify puts a key in an envelope. The handshake proves possession of the key, so no issuer, name or date matters.
-// The serial number is the newest protocol version that the validator supports.
-func certify(key ed25519.PrivateKey, version uint32) tls.Certificate {
-	template := &x509.Certificate{SerialNumber: big.NewInt(int64(max(version, 1)))}
+// The serial number is the newest protocol version that the validator supports, and the name is the port at which it listens.
+func certify(key ed25519.PrivateKey, version uint32, port string) tls.Certificate {
+	template := &x509.Certificate{SerialNumber: big.NewInt(int64(max(version, 1))), Subject: pkix.Name{CommonName: port}}
 	certificate, _ := x509.CreateCertificate(rand.Reader, template, template, key.Public(), key) // Can't fail for Ed25519.
 	return tls.Certificate{Certificate: [][]byte{certificate}, PrivateKey: key}
 }

@@ -2,7 +2,9 @@ package peer_test
 
 import (
 	"crypto/ed25519"
+	"net"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -97,6 +99,23 @@ func TestOnlyKeysThatTheChainHasNamedGetAnIntroduction(t *testing.T) {
 		ask(key)
 		if answer := next(t, answers); answer != "re: who" {
 			t.Errorf("got %q", answer)
+		}
+	}
+}
+
+func TestACallerWithAnUnknownKeyLeavesItsPortWithASleeper(t *testing.T) {
+	r := record(t, 2)
+	r.update(1, func(d *peer.Directory) {
+		d.Former, d.Peers[0].Keys = map[genesis.Key]stake.Index{d.Peers[0].Keys[0]: 0}, nil
+	})
+	r.update(0, func(d *peer.Directory) { d.Peers[1].Keys = nil })
+	r.Transports[1].Keep([]stake.Index{0})
+	for next(t, r.events[1]).up {
+	}
+	_, port, _ := net.SplitHostPort(r.Configs[1].Peers[1].Addresses[0])
+	for deadline := time.Now().Add(patience); !strings.HasSuffix(r.Transports[0].Caller(), ":"+port); time.Sleep(10 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatal("it left nothing")
 		}
 	}
 }

@@ -70,12 +70,18 @@ func (t *Transport) call(ctx context.Context, socket net.Conn, want stake.Index)
 	s := &stream{socket: corkedSocket{Conn: socket}, ours: known.Key}
 	s.tls = tls.Client(&s.socket, newTLS(known.certificate, func(_ string, theirs genesis.Key) error {
 		s.theirs = theirs
-		if !known.allows(want, theirs) {
+		// With a key that it has replaced, the peer has slept. The handshake goes on, so that it learns who called.
+		if owner, former := known.Former[theirs]; !known.allows(want, theirs) && (!former || owner != want) {
 			return fmt.Errorf("a key that is not validator %d's answered", want)
 		}
 		return nil
 	}, t.protocols.link))
-	return s, s.handshake(ctx)
+	err := s.handshake(ctx)
+	if err == nil && !known.allows(want, s.theirs) {
+		s.close()
+		err = fmt.Errorf("validator %d shows a key that it has replaced", want)
+	}
+	return s, err
 }
 
 // answer opens a stream on an accepted socket.
@@ -93,6 +99,14 @@ func (t *Transport) answer(ctx context.Context, socket net.Conn) (s *stream, cal
 		}
 		return nil
 	}, t.protocols.link, t.protocols.introduction)
+	verify := config.VerifyConnection
+	config.VerifyConnection = func(state tls.ConnectionState) error {
+		err := verify(state)
+		if errors.Is(err, errStranger) {
+			t.noteCaller(socket.RemoteAddr(), state.PeerCertificates[0])
+		}
+		return err
+	}
 	config.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 		return nil, t.protocols.checkOffer(hello.SupportedProtos)
 	}

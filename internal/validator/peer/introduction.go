@@ -4,10 +4,12 @@ import (
 	"context"
 	"crypto/ed25519"
 	"crypto/tls"
+	"crypto/x509"
 	"encoding/binary"
 	"fmt"
 	"io"
 	"net"
+	"strconv"
 	"time"
 
 	"github.com/tidewater-clearing/tidewater/genesis"
@@ -56,11 +58,25 @@ func (t *Transport) ask(address string, key ed25519.PrivateKey, question []byte)
 	}
 	context.AfterFunc(ctx, func() { socket.Close() })
 	anyone := func(string, genesis.Key) error { return nil }
-	secured := tls.Client(socket, newTLS(certify(key, t.config.Version), anyone, t.protocols.introduction))
+	secured := tls.Client(socket, newTLS(certify(key, t.config.Version, ""), anyone, t.protocols.introduction))
 	if err := writeSized(secured, question); err != nil {
 		return nil, err
 	}
 	return readSized(secured, maxAnswer)
+}
+
+// Caller returns where the last caller with an unknown key says that it listens, or nothing. If all the others have
+// moved and replaced their keys, their calls are the only trace of them. The host is the one that the call came from.
+func (t *Transport) Caller() string {
+	address, _ := t.caller.Swap("").(string)
+	return address
+}
+
+func (t *Transport) noteCaller(from net.Addr, shown *x509.Certificate) {
+	host, _, _ := net.SplitHostPort(from.String())
+	if _, err := strconv.ParseUint(shown.Subject.CommonName, 10, 16); err == nil {
+		t.caller.Store(net.JoinHostPort(host, shown.Subject.CommonName))
+	}
 }
 
 // giveIntroduction answers each validator once in a while, and then hangs up.

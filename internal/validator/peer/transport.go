@@ -73,6 +73,7 @@ type Transport struct {
 	linking sync.RWMutex
 
 	introducer Introducer
+	caller     atomic.Value
 	// introductions limits the bytes of all answers together.
 	introductions *rate.Limiter
 	// versionWarnings keeps callers from filling the log.

@@ -55,6 +55,10 @@ func (w *world) machineAt(address string) *machine {
 func (p *process) connect(remote *process, wanted stake.Index) {
 	theirs, knowsThem := p.recognise(publicOf(remote.directory.Key))
 	ours, knowsUs := remote.recognise(publicOf(p.directory.Key))
+	owner, replaced := p.directory.Former[publicOf(remote.directory.Key)]
+	if (knowsThem && theirs == wanted || replaced && owner == wanted) && !knowsUs && p.accepts(remote, wanted) && p.world.reaches(remote.machine, p.machine) {
+		remote.caller = p.addresses[0]
+	}
 	if !knowsThem || !knowsUs || theirs != wanted || !p.accepts(remote, theirs) || !remote.accepts(p, ours) {
 		return
 	}
@@ -63,6 +67,9 @@ func (p *process) connect(remote *process, wanted stake.Index) {
 	p.flush(theirs)
 	remote.flush(ours)
 }
+
+// Caller implements engine.Transport.
+func (p *process) Caller() string { return p.caller }
 
 // Ask implements engine.Transport.
 func (p *process) Ask(address string, key ed25519.PrivateKey, question []byte) {

@@ -33,11 +33,13 @@ type process struct {
 	history *epoch.History
 	// checkedEpoch is the latest of its history that the judge has seen.
 	checkedEpoch *epoch.Epoch
-	directory    peer.Directory
-	links        []link
-	votes        voteWatch
-	dead         bool
-	paused       bool
+	// caller is the address of the last process that it refused for an unknown key.
+	caller    string
+	directory peer.Directory
+	links     []link
+	votes     voteWatch
+	dead      bool
+	paused    bool
 	// frozen is what came due while it was paused.
 	frozen []func()
 
