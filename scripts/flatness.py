@@ -6,6 +6,7 @@
 It reads only run.json, events.jsonl.gz and samples.jsonl.gz of each record under RESULTS. Both figures
 rise and fall with each checkpoint and collection, so the last half is cut into six stretches and
 each stretch gives its mean. A series is flat if those six lie within 5% of their own mean, highest to lowest.
+The spread of their medians is printed too, but decides nothing. It leaves out the peaks that a stall's backlog makes.
 
 A restart would hide a leak, so each relay that was never restarted is judged alone. The others
 are judged by their median, since one that has lost its disk is smaller for a while.
@@ -52,10 +53,14 @@ def series(samples, relays, measure):
     return sorted((at, statistics.median(values)) for at, values in by_time.items())
 
 
-def stretch_means(points, end):
+def stretches(points, end, average):
     length = end / 2 / STRETCHES
     starts = [end / 2 + length * i for i in range(STRETCHES)]
-    return [statistics.mean(value for at, value in points if start < at <= start + length) for start in starts]
+    return [average(value for at, value in points if start < at <= start + length) for start in starts]
+
+
+def spread_of(values):
+    return (max(values) - min(values)) / statistics.mean(values)
 
 
 def panel(top, title, named, end):
@@ -85,10 +90,10 @@ def main(results, plot=None):
         named = {name: series(samples, relays, measure) for name, relays in groups.items()}
         drawing.extend(panel(30 + 260 * row, title, dict(list(named.items())[:len(COLOURS)]), end))
         for name, points in named.items():
-            means = stretch_means(points, end)
-            spread = (max(means) - min(means)) / statistics.mean(means)
+            means = stretches(points, end, statistics.mean)
+            spread, by_medians = spread_of(means), spread_of(stretches(points, end, statistics.median))
             flat = flat and spread <= LIMIT
-            print(f"{title:6} of {name:28} {' '.join(f'{mean:6.1f}' for mean in means)} MB: {spread:5.1%}, {'flat' if spread <= LIMIT else 'NOT FLAT'}")
+            print(f"{title:6} of {name:28} {' '.join(f'{mean:6.1f}' for mean in means)} MB: {spread:5.1%}, {'flat' if spread <= LIMIT else 'NOT FLAT'} (medians: {by_medians:.1%})")
     if plot:
         opening = '<svg xmlns="http://www.w3.org/2000/svg" viewBox="0 0 920 520" font-family="sans-serif" font-size="12"><rect width="920" height="520" fill="white"/>'
         pathlib.Path(plot).write_text("\n".join([opening, *drawing, "</svg>\n"]))
