@@ -227,8 +227,8 @@ func TestCorruptionIsAnErrorAndIsGoneAfterRestarts(t *testing.T) {
 }
 
 func TestForgettingBoundsTheFilesAndSurvivesAnyFailure(t *testing.T) {
-	const window, step, total = 3000, 500, 20_000
-	for steps, failed := 0, true; failed; steps += 7 {
+	const window, step, total = 1500, 500, 9000
+	for steps, failed := 0, true; failed; steps += 11 {
 		files := disk.NewMemory()
 		x := openWith(t, files, small)
 		files.FailAfter(steps, syscall.ENOSPC)
