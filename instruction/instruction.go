@@ -94,7 +94,7 @@ type Instruction struct {
 	BIC          string
 	Governance
 
-	// Unsolicited lets other members deliver to the opened account a bond that it doesn't hold yet.
+	// Unsolicited lets other members deliver to the opened account bonds that its member has not signed for.
 	Unsolicited bool
 	// Record is the time, in Unix milliseconds, at which a payout counts the holders: those that the
 	// blocks before it have left. For a record date, take the start of the next. Zero means at once.

@@ -25,7 +25,7 @@ const (
 const (
 	// UnknownAccount means that an account has not been opened.
 	UnknownAccount Outcome = iota + 32
-	// NotAccepted means that the receiving account holds none of the bond, and accepts nothing unsolicited.
+	// NotAccepted means that the receiving account accepts only the bonds that its member has signed for.
 	NotAccepted
 	// RecordPassed means that a Coupon or Repay reached the ledger after its record time.
 	RecordPassed

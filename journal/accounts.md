@@ -37,7 +37,8 @@ Depositories match free deliveries too, so that nobody receives what it didn't a
 - *Every delivery matched* would end the main job.
 - *Charging a position to whoever started it* needs a payer stored with each position, and still leaves the dust in the victim's statements.
 - *Consent for each asset* (a trust line) needs an instruction for every account and bond, which is billions for a workload.
-- **Consent for each account,** which is off by default: a bond that the account doesn't hold can enter it only if its member has signed. Adding to a position is always allowed, since it takes no room.
+- **Consent for each account,** which is off by default: a bond can enter the account only if its member has signed.
+  At first, adding to a position was always allowed, since it takes no room. But then a gift of one unit, or an issuer's of nothing that it would miss, showed whether the account held that bond.
 
 Cash is exempt, or a new account could not be funded, nor an empty one paid. There are few currencies, and only cash agents make them.
 What is unsolicited, cash included, can start no position in the second half of a member's quota. So even a member whose accounts all accept anything can't be kept from trading.

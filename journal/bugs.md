@@ -130,3 +130,4 @@ What tests and reviews have found, and the test that keeps each one away.
 - **A relay that missed the withdrawal of the change that promoted it never voted again.** The others took it for a leaf, and it ignored the closing blocks that would have told it. `TestARelayThatMissedAWithdrawalLearnsOfItUnasked`.
 - **A returning relay with a slow clock never announced its nonce** while the chain was making up time, since each height was over before its own opening. `TestARelayWithASlowClockGetsItsNonceIn`.
 - **A validator that slept while all the others replaced their keys and moved never came back,** though they kept calling it. It now asks its last unknown caller for an introduction. Seed 418 showed it.
+- **Any member could learn which bonds another's account held.** An account that accepted nothing unsolicited still took more of what it held, so the outcome of a one-unit gift gave it away, and an issuer could find its holders for nothing. `TestARefusalDoesNotSayWhatAnAccountHolds`.

@@ -15,8 +15,8 @@ func newOpenCommand() *cobra.Command {
 		Short: "Open an account",
 		Long: `Open one of your accounts. Its identifier is yours to choose: 1 to 35 printable ASCII characters.
 
-A bond that the account doesn't hold yet can enter it only by an instruction that you have signed, so
-nobody can fill it with dust. With --unsolicited, anyone may transfer or issue any bond to it. To change
+A bond can enter the account only by an instruction that you have signed, so nobody can
+fill it with dust. With --unsolicited, anyone may transfer or issue any bond to it. To change
 your mind, open the account again under a new ref: it keeps what it holds.`,
 		Example: "  tidewater open --key alice.key --ref O-1 --account 1/CLIENT-12",
 	})

@@ -31,7 +31,8 @@ member runs ` + "`tidewater keygen`" + ` and sends the public key that it prints
                 and bic                        its name in ISO 20022 messages
   --holdings    member,account,asset,quantity  asset: an ISIN or a currency, in minor units
   --accounts    member,account,unsolicited     accounts to open beside those of the holdings;
-                                               unsolicited: true or false, as in ` + "`tidewater open`" + `
+                                               unsolicited: true or false, as in ` + "`tidewater open`" + `; without it,
+                                               an account takes no other member's plain transfer
 
 Every validator needs both files. A desk needs only genesis.json.`,
 		Args: cobra.NoArgs,

@@ -49,7 +49,7 @@ type submission struct {
 	done func(*receipt.Receipt, error)
 }
 
-// newNetwork gives members 1 and 2 each 1,000 of the bond and USD 10,000 in their account 1. Member 1 takes unmatched deliveries.
+// newNetwork gives members 1 and 2 each 1,000 of the bond and USD 10,000 in their account 1. Both take unmatched deliveries.
 func newNetwork() *network {
 	file := &genesis.File{BIC: "TDWRZZ22XXX", Parameters: genesis.DefaultParameters()}
 	ledgertest.Found(file)
@@ -60,7 +60,6 @@ func newNetwork() *network {
 		holdings = append(holdings, naive.Holding{Account: account, Asset: bond, Quantity: 1000}, naive.Holding{Account: account, Asset: "USD", Quantity: 10_000_00})
 	}
 	n := &network{file: file, ledger: naive.New(file, holdings, roomy), now: morning, terms: map[string][]string{}}
-	n.offer(instruction.Instruction{Kind: instruction.Open, Ref: "open", To: instruction.Account{Member: 1, ID: "1"}, Unsolicited: true})
 	n.step()
 	return n
 }

@@ -63,7 +63,7 @@ var (
 		instruction.RefUsed:         {"REFE", "The TxId has been used for another instruction, which is unaffected."},
 		instruction.UnknownMember:   {"ICAG", "The other side is not a member."},
 		instruction.UnknownAccount:  {"SAFE", "One of the two safekeeping accounts has not been opened."},
-		instruction.NotAccepted:     {"SAFE", "The receiving account takes a bond that it does not hold only with its own instruction. Deliver with matching."},
+		instruction.NotAccepted:     {"SAFE", "The receiving account takes a bond only with its own instruction. Deliver with matching."},
 		instruction.MemberSuspended: {"ICAG", "One of the two members is suspended."},
 	}
 )

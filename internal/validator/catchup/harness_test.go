@@ -62,14 +62,16 @@ func newCluster(t testing.TB, count int, options store.Options) *cluster {
 
 func foundCluster(t testing.TB, count int, options store.Options, checkpointInterval uint32) *cluster {
 	var holdings []ledger.Holding
+	var accounts []ledger.Account
 	ledgertest.Holdings(func(account instruction.Account, asset string, quantity uint64) {
 		holdings = append(holdings, ledger.Holding{Account: account, Asset: asset, Quantity: quantity})
+		accounts = append(accounts, ledger.Account{Account: account, Unsolicited: true})
 	})
 	c := foundNetwork(t, count, holdings, func(file *genesis.File) {
 		ledgertest.Found(file)
 		file.Parameters.CheckpointInterval = checkpointInterval
 		file.Parameters.RefsKept = 0 // so that each checkpoint ends a piece of the ref log
-	})
+	}, accounts...)
 	c.author = c.newNode(disk.NewMemory(), "data", store.Options{})
 	c.author.open()
 	for range count {

@@ -5,7 +5,7 @@ import "github.com/tidewater-clearing/tidewater/instruction"
 // Account is an open account.
 type Account struct {
 	instruction.Account
-	// Unsolicited says that other members may deliver it a bond that it doesn't hold yet.
+	// Unsolicited says that other members may deliver it bonds that its own member has not signed for.
 	Unsolicited bool
 }
 
@@ -70,22 +70,22 @@ func (x *execution) admitGift(kind instruction.Kind, securities, cash *leg) inst
 	if kind == instruction.Pay {
 		gift = cash
 	}
-	if kind != instruction.FOP && kind != instruction.Pay || gift.target > 0 || gift.from.member == gift.to.member {
+	if kind != instruction.FOP && kind != instruction.Pay || gift.from.member == gift.to.member {
 		return unrefused
 	}
-	return x.admitUnsolicited(gift.to, kind == instruction.FOP)
+	return x.admitUnsolicited(gift.to, gift.target, kind == instruction.FOP)
 }
 
-// admitUnsolicited judges a credit that would start a position, when the account's member
-// has not signed for it. Such credits are how dust arrives. A bond needs the account's standing
-// consent. Cash does not, as there are few currencies and an empty account must be payable. Neither
-// may use the second half of the member's quota, so others can never keep it from trading.
-func (x *execution) admitUnsolicited(to place, isBond bool) instruction.Outcome {
+// admitUnsolicited judges a credit that the account's member has not signed for. Such credits are how
+// dust arrives. A bond needs the account's standing consent, even if it is held there already: otherwise
+// the answer would tell the sender whether it is. Cash does not, as there are few currencies and an empty account must be
+// payable. Neither may start a position in the second half of the member's quota, so others can never keep it from trading.
+func (x *execution) admitUnsolicited(to place, held uint64, isBond bool) instruction.Outcome {
 	book := x.ledger.books[to.member]
 	switch {
 	case isBond && !book.accounts.unsolicited[to.account]:
 		return instruction.NotAccepted
-	case book.size >= x.ledger.Limits.Unsolicited:
+	case held == 0 && book.size >= x.ledger.Limits.Unsolicited:
 		return instruction.LimitReached
 	}
 	return unrefused

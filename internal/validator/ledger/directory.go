@@ -15,7 +15,7 @@ import (
 type directory struct {
 	text []byte   // the identifiers, one after another
 	ends []uint32 // where each one ends
-	// unsolicited says of each account whether others may start a position in it.
+	// unsolicited says of each account whether it takes bonds that its member has not signed for.
 	unsolicited []bool
 	// slots is a hash table with linear probing. A slot is zero, or an account's
 	// number plus one, under eight bits of its identifier's hash.

@@ -32,11 +32,18 @@ func world() (file *genesis.File, holdings []Holding, opening []byte) {
 		holdings = append(holdings, Holding{account, asset, quantity})
 	})
 	var buffer bytes.Buffer
-	file = &genesis.File{Opening: must.Get(WriteOpening(&buffer, holdings))}
+	file = &genesis.File{Opening: must.Get(WriteOpening(&buffer, holdings, accepting(holdings)...))}
 	ledgertest.Found(file)
 	file.Settlement = ledgertest.Settlement
 	seatValidators(file)
 	return file, holdings, buffer.Bytes()
+}
+
+func accepting(holdings []Holding) (accounts []Account) {
+	for _, holding := range holdings {
+		accounts = append(accounts, Account{holding.Account, true})
+	}
+	return accounts
 }
 
 func opened() *Ledger { return openedWith(genesis.DefaultParameters()) }
@@ -327,7 +334,7 @@ func TestFailedBlockChangesNothing(t *testing.T) {
 func TestOpening(t *testing.T) {
 	file, holdings, opening := world()
 	slices.Reverse(holdings)
-	if must.Get(WriteOpening(new(bytes.Buffer), holdings)) != file.Opening {
+	if must.Get(WriteOpening(new(bytes.Buffer), holdings, accepting(holdings)...)) != file.Opening {
 		t.Error("the order of the holdings changes the opening")
 	}
 	for name, extra := range map[string]Holding{

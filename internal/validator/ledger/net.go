@@ -73,7 +73,7 @@ func (x *execution) mayNet(t *trade) bool {
 		(left.Amount == 0 || x.assets.index(t.cash) != unknownAsset)
 }
 
-// addTo leaves out a trade that would start a position for which there might be no room, whichever others are taken.
+// addTo leaves out a trade that its receiver doesn't accept, or that would start a position for which there might be no room, whichever others are taken.
 func (x *execution) addTo(set *netSet, t *trade) {
 	var legs [2]netting.Leg
 	for i, leg := range t.legs() {
@@ -81,15 +81,12 @@ func (x *execution) addTo(set *netSet, t *trade) {
 			continue
 		}
 		legs[i] = netting.Leg{From: x.numberIn(set, leg.from), To: x.numberIn(set, leg.to), Quantity: int64(leg.quantity)}
-		if set.balances[legs[i].To] > 0 {
-			continue
-		}
-		member := leg.to.member
+		member, held := leg.to.member, uint64(set.balances[legs[i].To])
 		unsolicited := t.agreed != instruction.BothSides && t.members[0] != t.members[1]
-		if unsolicited && x.admitUnsolicited(x.placeOf(leg.to), i == 0) != unrefused {
+		if unsolicited && x.admitUnsolicited(x.placeOf(leg.to), held, i == 0) != unrefused {
 			return
 		}
-		if !set.started[legs[i].To] {
+		if held == 0 && !set.started[legs[i].To] {
 			if !x.hasRoom(member, set.starting[member]+1) {
 				return
 			}

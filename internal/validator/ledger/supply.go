@@ -89,8 +89,8 @@ func (x *execution) create(p *prepared) instruction.Outcome {
 	if held > MaxPosition-s.quantity || p.Kind == instruction.Fund && grown.exceeds(MaxPosition) && !before.exceeds(MaxPosition) {
 		return instruction.Overflow
 	}
-	if held == 0 && p.By != p.To.Member {
-		refusal = x.admitUnsolicited(to, p.Kind == instruction.Issue)
+	if p.By != p.To.Member {
+		refusal = x.admitUnsolicited(to, held, p.Kind == instruction.Issue)
 	}
 	switch {
 	case refusal != unrefused:

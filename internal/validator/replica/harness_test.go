@@ -46,15 +46,17 @@ func newWorld(t testing.TB, holdings ...ledger.Holding) *world {
 }
 
 func newWorldWith(t testing.TB, adjust func(*genesis.Parameters), holdings ...ledger.Holding) *world {
+	var accounts []ledger.Account
 	ledgertest.Holdings(func(account instruction.Account, asset string, quantity uint64) {
 		holdings = append(holdings, ledger.Holding{Account: account, Asset: asset, Quantity: quantity})
+		accounts = append(accounts, ledger.Account{Account: account, Unsolicited: true})
 	})
 	return foundWorld(t, holdings, func(file *genesis.File) {
 		ledgertest.Found(file)
 		file.Parameters.CheckpointInterval = testInterval
 		file.Parameters.RefsKept = 0 // so that each checkpoint ends a piece of the ref log
 		adjust(&file.Parameters)
-	})
+	}, accounts...)
 }
 
 func (w *world) open(files *store.Store) (*Replica, error) {

@@ -21,7 +21,7 @@ interface Fields {
   key: Uint8Array;
   /** Eleven characters, or empty for none. */
   bic: string;
-  /** Whether other members may deliver to the account a bond that it doesn't hold yet. */
+  /** Whether other members may deliver to the account bonds that its member has not signed for. */
   unsolicited: boolean;
   /** When a payout counts the holders, in milliseconds since 1970; 0 for at once. */
   record: bigint;

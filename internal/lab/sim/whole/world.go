@@ -161,13 +161,15 @@ func (w *world) makeNetworkKeys(file *genesis.File) (keys []ed25519.PrivateKey) 
 // found gives the genesis its members and opening positions.
 func (w *world) found(file *genesis.File) (holdings []naive.Holding) {
 	var positions []ledger.Holding
+	var accounts []ledger.Account
 	ledgertest.Found(file)
 	ledgertest.Holdings(func(account instruction.Account, asset string, quantity uint64) {
 		holding := ledger.Holding{Account: account, Asset: asset, Quantity: quantity}
 		positions, holdings = append(positions, holding), append(holdings, naive.Holding(holding))
+		accounts = append(accounts, ledger.Account{Account: account, Unsolicited: true})
 	})
 	var opening bytes.Buffer
-	file.Opening = must.Get(ledger.WriteOpening(&opening, positions))
+	file.Opening = must.Get(ledger.WriteOpening(&opening, positions, accounts...))
 	w.opening = opening.Bytes()
 	return holdings
 }

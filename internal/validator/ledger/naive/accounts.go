@@ -21,15 +21,15 @@ func (n *Ledger) open(in instruction.Instruction) instruction.Outcome {
 	return instruction.Settled
 }
 
-// refuseDust judges a credit that starts a position for a member who has not signed for it.
+// refuseDust judges a credit to a member who has not signed for it.
 func (n *Ledger) refuseDust(in instruction.Instruction) instruction.Outcome {
 	oneSided := in.Kind == instruction.FOP || in.Kind == instruction.Pay || in.Kind == instruction.Issue || in.Kind == instruction.Fund
 	switch {
-	case !oneSided || in.Sender() == in.To.Member || n.positions[position{in.To, in.ISIN + in.Currency}] > 0:
+	case !oneSided || in.Sender() == in.To.Member:
 		return 0
 	case in.ISIN != "" && !n.accounts[in.To]:
 		return instruction.NotAccepted
-	case len(n.Holdings(in.To.Member)) >= n.limits.Unsolicited:
+	case n.positions[position{in.To, in.ISIN + in.Currency}] == 0 && len(n.Holdings(in.To.Member)) >= n.limits.Unsolicited:
 		return instruction.LimitReached
 	}
 	return 0

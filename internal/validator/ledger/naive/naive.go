@@ -61,7 +61,7 @@ type position struct {
 	asset   string
 }
 
-// New returns the state at height 0.
+// New returns the state at height 0. The holdings' accounts accept what is unsolicited.
 func New(file *genesis.File, holdings []Holding, limits Limits) *Ledger {
 	n := &Ledger{roles: file.Roles, limits: limits, accounts: map[instruction.Account]bool{}, positions: map[position]uint64{}, Members: map[uint64]Member{},
 		owners: map[string]uint64{}, refs: refs{postdated: map[entry]int64{}}, notices: map[uint64]notice{}}
@@ -70,7 +70,7 @@ func New(file *genesis.File, holdings []Holding, limits Limits) *Ledger {
 		n.Members[m.ID] = Member{ID: m.ID, Key: instruction.Key(m.Key), BIC: m.BIC}
 	}
 	for _, holding := range holdings {
-		n.accounts[holding.Account] = false
+		n.accounts[holding.Account] = true
 		n.positions[position{holding.Account, holding.Asset}] += holding.Quantity
 		n.owners[holding.Asset] = file.Roles.Issuers[0]
 		if len(holding.Asset) == 3 {

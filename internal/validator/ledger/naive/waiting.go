@@ -227,7 +227,7 @@ func (n *Ledger) nettingProblem(candidates []*trade) (admitted []*trade, trades 
 		for i, leg := range t.legs() {
 			if fits && leg.quantity > 0 {
 				legs[i] = netting.Leg{From: number(leg.from), To: number(leg.to), Quantity: int64(leg.quantity)}
-				fits = n.positions[leg.to] > 0 || n.refuseDust(t.terms()) == 0 && n.reserve(&started, leg.to)
+				fits = n.refuseDust(t.terms()) == 0 && (n.positions[leg.to] > 0 || n.reserve(&started, leg.to))
 			}
 		}
 		if fits {
