@@ -33,3 +33,11 @@ A repayment without the holders' signatures lets an issuer take the bonds at any
 
 `go test ./internal/validator/ledger -bench Coupon`: 100,000 holders among three million positions are paid in 7 blocks, of which the longest takes 19 ms. They are closing blocks, which no transfer's receipt waits for.
 
+`scripts/coupon.sh DIR 7` runs seven real validators with a million other accounts and 3,000 transfers a second, while the issuer sends one coupon after another. The machine was shared and overloaded.
+
+| | Ordinary p99 | Worst | Longest gap between blocks | From sending a coupon to its ending |
+|---|---|---|---|---|
+| No coupons | 2.24 s | 2.62 s | 2.08 s | |
+| Five coupons in a row | 2.25 s | 2.40 s | 2.09 s | 10 to 18 s |
+
+The rows are from two runs of the script. The first run's coupon never returned, because of [a bug](bugs.md), and the second's quiet half met a load average of 250 and had a p99 of 4.8 s.
