@@ -11,10 +11,15 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/validator/mempool"
 	"github.com/tidewater-clearing/tidewater/internal/validator/replica"
 	"github.com/tidewater-clearing/tidewater/internal/validator/store"
+	"github.com/tidewater-clearing/tidewater/internal/validator/timer"
 )
 
 // maxRepairs is how many heights are repaired at once. Each ends in a sync, which votes must not queue behind.
 const maxRepairs = 4
+
+// signatureRate, in bytes a second, is how fast an archive fetches the signatures of blocks that it has. Nothing waits for
+// them, and dozens of relays may need them just when the chain has no time to spare. It is twice what the chain grows by.
+const signatureRate = 1 << 20
 
 // repairs make the history whole, while the validator is level and nothing waits for them. They
 // fetch the blocks that were damaged or jumped over and, for an archive, desks' signatures.
@@ -24,6 +29,8 @@ type repairs struct {
 	// The next pass over what is missing, and the next over the whole history, begin at these times.
 	passAt, scrubAt time.Time
 	looking         bool
+	// paidAt is when signatureRate will have paid for what has been fetched.
+	paidAt time.Time
 
 	// stretches are what is left of this pass. The last is worked on, from the top down.
 	stretches []*stretch
@@ -46,6 +53,9 @@ type repair struct {
 	request *request
 	askedAt time.Time
 
+	// onlySignatures is set if the block is here without them.
+	onlySignatures bool
+
 	final    chain.FinalBlock
 	batches  [][]byte
 	outcomes replica.Assembly
@@ -59,7 +69,7 @@ func (r *repairs) advance(now time.Time) {
 			r.giveUp(now, each)
 		}
 	}
-	for r.spell == nil && len(r.underWay) < maxRepairs && len(r.stretches) > 0 {
+	for r.spell == nil && len(r.underWay) < maxRepairs && len(r.stretches) > 0 && r.paidAt.Before(now.Add(scrubInterval)) {
 		if s := r.stretches[len(r.stretches)-1]; s.First+s.skip <= s.Last {
 			r.beginNext(s)
 		} else if len(r.underWay) == 0 {
@@ -146,7 +156,7 @@ func (r *repairs) inspect(each *repair) (needed bool) {
 	final, blockErr := r.Store.Block(each.height)
 	outcomes, outcomesErr := r.Store.Outcomes(each.height)
 	if blockErr == nil && outcomesErr == nil {
-		each.final, each.outcomes.Record = final, outcomes
+		each.final, each.outcomes.Record, each.onlySignatures = final, outcomes, true
 	}
 	return true
 }
@@ -169,7 +179,18 @@ func (r *repairs) proceed(now time.Time, each *repair) {
 		})
 	default:
 		each.request, each.stretch.skip = nil, 0
+		r.charge(now, each)
 		r.start(job.Repair, answerCost, func() error { return r.keep(each) }, func(time.Time) { r.finish(each) })
+	}
+}
+
+func (r *repairs) charge(now time.Time, each *repair) {
+	if !each.onlySignatures {
+		return
+	}
+	r.paidAt = timer.Later(r.paidAt, now)
+	for _, batch := range each.batches {
+		r.paidAt = r.paidAt.Add(time.Duration(len(batch)) * time.Second / signatureRate)
 	}
 }
 

@@ -36,16 +36,24 @@ func (r *Router) enqueue(t *tally, ballot Ballot) {
 		r.forward(t, []Ballot{ballot})
 		return
 	}
-	wait := r.bundleWait()
-	if t.statement.Kind == chain.Ready {
-		wait = r.readyBundleWait()
-	} else if !r.holdsUpDesks(t.statement) {
-		wait = r.lazyBundleWait()
-	}
+	wait := r.gatherWait(t.statement)
 	if len(t.unchecked) == 0 || r.clock.Now.Add(wait).Before(t.flushAt) {
 		t.flushAt = r.clock.After(wait)
 	}
 	t.unchecked = append(t.unchecked, ballot)
+}
+
+// gatherWait is how long a leaf's vote for a statement waits for others to go with it.
+func (r *Router) gatherWait(statement chain.Statement) time.Duration {
+	switch {
+	case statement.Kind == chain.Ready:
+		return r.readyBundleWait()
+	case !r.holdsUpDesks(statement):
+		return r.lazyBundleWait()
+	case statement.Height <= r.relay.wideThrough:
+		return r.wideBundleWait()
+	}
+	return r.bundleWait()
 }
 
 // worthForwarding keeps made-up statements from costing a signature check or

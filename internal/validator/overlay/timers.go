@@ -15,6 +15,10 @@ func (r *Router) interval() time.Duration { return r.network().Parameters.BlockI
 // and one pairing check serve many.
 func (r *Router) bundleWait() time.Duration { return r.core.Timeout() / 60 }
 
+// wideBundleWait (50 ms) is for votes that also go to the fallback collectors, so that each bundle is dozens of packets.
+// A late quorum is more often due to busy machines than to faulty collectors, and a flood would keep them busy.
+func (r *Router) wideBundleWait() time.Duration { return r.core.Timeout() / 12 }
+
 // lazyBundleWait (150 ms) is for votes that no desk is waiting for.
 func (r *Router) lazyBundleWait() time.Duration { return r.core.Timeout() / 4 }
 
