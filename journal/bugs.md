@@ -131,3 +131,5 @@ What tests and reviews have found, and the test that keeps each one away.
 - **A returning relay with a slow clock never announced its nonce** while the chain was making up time, since each height was over before its own opening. `TestARelayWithASlowClockGetsItsNonceIn`.
 - **A validator that slept while all the others replaced their keys and moved never came back,** though they kept calling it. It now asks its last unknown caller for an introduction. Seed 418 showed it.
 - **Any member could learn which bonds another's account held.** An account that accepted nothing unsolicited still took more of what it held, so the outcome of a one-unit gift gave it away, and an issuer could find its holders for nothing. `TestARefusalDoesNotSayWhatAnAccountHolds`.
+- **A validator could claim another's keys,** since a proof of possession can be copied and a network key had none. By taking the network key that a large validator had just replaced, it would have that node take itself for the claimant and stop voting. By taking a newcomer's, it could void the operators' amendment. The new keys now sign the rotation. `TestABadAmendmentGetsItsErrorAndChangesNothing`.
+- **Replacing a key twice escaped a conviction,** in about twenty seconds, since the table kept only one former key. `TestReplacingAKeyAgainAndAgainIsNoEscapeEither`.

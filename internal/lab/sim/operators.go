@@ -63,7 +63,7 @@ func (w *world) rotate(validator stake.Index, lost bool) *epoch.Amendment {
 	}
 	key, _ := w.newKey(lost)
 	amendment := w.amendment(&epoch.RotateKeys{Validator: validator, VoteKey: key.Public, Proof: key.Proof, NetworkKey: row.NetworkKey})
-	amendment.SignAsValidator(w.network.ID, w.keys[row.VoteKey])
+	amendment.SignAsValidator(w.network.ID, epoch.HistoryOf(w.network).Scheme(), w.keys[row.VoteKey], key, nil)
 	return amendment
 }
 

@@ -48,9 +48,9 @@ type Amendment struct {
 	// upgrades count apart), one validator, or one operator. So nothing is replayed, and yet an amendment
 	// stays good while others pass it. The time in milliseconds serves well. Evidence has none.
 	Serial uint64
-	// Approvals are operators' signatures, by rising member.
+	// Approvals are operators' signatures, by rising member. A RotateKeys has one by the new network key, under the validator's index.
 	Approvals []Approval
-	// Consent is a validator's signature of its own RotateKeys, and zero in any other amendment.
+	// Consent is a validator's signature of its own RotateKeys, by the sum of its old and new vote keys. It is zero in any other amendment.
 	Consent bls.Signature
 }
 
@@ -94,9 +94,13 @@ func (a *Amendment) Approve(chainID Hash, member uint64, secret ed25519.PrivateK
 	slices.SortFunc(a.Approvals, func(a, b Approval) int { return cmp.Compare(a.Member, b.Member) })
 }
 
-// SignAsValidator adds a validator's consent to a RotateKeys. It signs with the vote key that is being replaced.
-func (a *Amendment) SignAsValidator(chainID Hash, voteKey chain.Signer) {
-	a.Consent = voteKey.Sign(a.message(chainID))
+// SignAsValidator adds a validator's consent to a RotateKeys. The network key is the new one, or nil if it stays.
+func (a *Amendment) SignAsValidator(chainID Hash, scheme chain.Scheme, present, next chain.Signer, network ed25519.PrivateKey) {
+	message := a.message(chainID)
+	a.Consent = scheme.Join(present.Sign(message), next.Sign(message))
+	if network != nil {
+		a.Approve(chainID, uint64(a.Terms.(*RotateKeys).Validator), network)
+	}
 }
 
 func (a *Amendment) message(chainID Hash) []byte {

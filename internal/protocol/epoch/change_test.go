@@ -93,7 +93,7 @@ func TestEachKindOfAmendmentDoesWhatItSays(t *testing.T) {
 		"stakes":    reflect.DeepEqual(amounts, []uint64{11, 10, 10, 0, 7}),
 		"address":   next.Validators[4].Addresses.API == "a:2",
 		"upgrade":   next.Version == 2 && next.Parameters.Uplinks == 5 && next.Upgrade && next.EarliestHeight == 40,
-		"rotation":  rotated.VoteKey == w.Newcomer("second", 0).VoteKey && rotated.FormerVoteKey == first.Validators[1].VoteKey,
+		"rotation":  rotated.VoteKey == w.Newcomer("second", 0).VoteKey && rotated.FormerKeys[0].Key == first.Validators[1].VoteKey,
 		"operators": len(next.Operators) == 1 && next.Operators[0].Member == 3 && next.Threshold == 1,
 		"the base":  bytes.Equal(before, first.Append(nil)),
 		"encoding":  reflect.DeepEqual(next, epoch.Read(wire.NewReader(next.Append(nil)))),
@@ -141,6 +141,7 @@ func (w world) badAuthority(t *testing.T) []badAmendment {
 		return amendment
 	}
 	elsewhere := newWorld(t, func(file *genesis.File) { file.Name = "elsewhere" })
+	next, left := w.Newcomer("next", 0), w.Newcomer("validator-0", 0)
 	return []badAmendment{
 		{"one operator", w.Approve(stakes(1), member(0, 0)), epoch.ErrTooFewSignatures},
 		{"one operator and a member", w.Approve(stakes(1), member(0, 0), member(3, 0)), epoch.ErrTooFewSignatures},
@@ -150,8 +151,10 @@ func (w world) badAuthority(t *testing.T) []badAmendment {
 		{"another serial", edited(w.ordered(stakes(1)), func(a *epoch.Amendment) { a.Serial++ }), epoch.ErrTooFewSignatures},
 		{"another chain", edited(w.ordered(stakes(1)), func(a *epoch.Amendment) { a.Approve(elsewhere.ID, 0, member(0, 0).Secret) }), epoch.ErrTooFewSignatures},
 		{"another operator's key replaced", w.Approve(&epoch.ReplaceOperatorKey{Member: 0, Key: keyOf(member(0, 1))}, member(2, 0)), epoch.ErrTooFewSignatures},
-		{"another validator's keys", edited(w.Rotate(1, "x"), func(a *epoch.Amendment) { a.SignAsValidator(w.ID, w.VoteKeys[2]) }), epoch.ErrTooFewSignatures},
-		{"a rotation by a former key", edited(w.Rotate(0, "x"), func(a *epoch.Amendment) { a.SignAsValidator(w.ID, w.VoteKeys[0]) }), epoch.ErrTooFewSignatures},
+		{"another validator's keys", edited(w.Rotate(1, "x"), func(a *epoch.Amendment) { w.Consent(a, w.VoteKeys[2], "x") }), epoch.ErrTooFewSignatures},
+		{"a rotation by a former key", edited(w.Rotate(0, "x"), func(a *epoch.Amendment) { w.Consent(a, w.VoteKeys[0], "x") }), epoch.ErrTooFewSignatures},
+		{"a copy of another's next vote key", w.Rotate(1, "x", func(k *epoch.RotateKeys) { k.VoteKey, k.Proof = next.VoteKey, next.Proof }), epoch.ErrTooFewSignatures},
+		{"a network key that another has left", w.Rotate(1, "x", func(k *epoch.RotateKeys) { k.NetworkKey = left.NetworkKey }), epoch.ErrNoProof},
 		{"a convict's rotation", w.Rotate(3, "x"), epoch.ErrInvalid},
 		{"one vote twice", edited(w.convict(2, 0, 0), func(a *epoch.Amendment) {
 			evidence := &a.Terms.(*epoch.Convict).Evidence
@@ -199,13 +202,14 @@ func TestAnUpgradeStaysGoodWhileStakesChange(t *testing.T) {
 func TestReplacingAKeyIsNoEscapeFromEvidence(t *testing.T) {
 	w := newWorld(t)
 	w.Change(2, w.Rotate(1, "second"))
+	w.Change(6, w.Rotate(1, "third"))
 	for _, c := range []struct {
 		first, second chain.Electorate
-		byFormerKey   bool
-	}{{0, 0, true}, {0, 1, true}, {1, 1, false}, {1, 2, false}, {2, 2, false}} {
+		staleSince    uint32
+	}{{0, 0, 1}, {0, 1, 1}, {1, 0, 1}, {1, 1, 2}, {1, 2, 2}, {2, 2, 2}, {2, 3, 2}, {3, 2, 2}, {3, 3, 0}, {3, 4, 0}, {4, 4, 0}} {
 		terms := w.convict(1, c.first, c.second).Terms.(*epoch.Convict)
-		if byFormerKey, err := w.History.Latest().Convicts(w.History.Scheme(), terms); err != nil || byFormerKey != c.byFormerKey {
-			t.Errorf("votes in %v and %v: %v, %v", c.first, c.second, byFormerKey, err)
+		if staleSince, err := w.History.Latest().Convicts(w.History.Scheme(), terms); err != nil || staleSince != c.staleSince {
+			t.Errorf("votes in %v and %v: %v, %v", c.first, c.second, staleSince, err)
 		}
 		if rule, err := terms.Evidence.Verify(w.Network.Network); rule != chain.Once {
 			t.Errorf("votes in %v and %v: %v", c.first, c.second, err)

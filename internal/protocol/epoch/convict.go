@@ -31,27 +31,41 @@ func NewConvict(network *chain.Network, evidence chain.Evidence) (*Amendment, er
 
 func (c *Convict) votes() [2]chain.Vote { return [2]chain.Vote{c.Evidence.First, c.Evidence.Second} }
 
-// Convicts checks the evidence's signatures. Each vote may be by the validator's present key, by its
-// former key, or by both at once, so that replacing a key is no escape. But a key is often replaced
-// because it has leaked, so the caller may want to refuse old news that rests on the former key alone.
-func (e *Epoch) Convicts(scheme chain.Scheme, c *Convict) (byFormerKey bool, err error) {
+// Convicts checks the evidence's signatures. Each vote may be by the validator's present key, or by what it had in the
+// vote's electorate, so that replacing keys is no escape. But a key is often replaced because it has leaked, so the
+// caller may want to refuse old news. staleSince is the first epoch that lacks all the keys of one of the votes, or zero.
+func (e *Epoch) Convicts(scheme chain.Scheme, c *Convict) (staleSince uint32, err error) {
 	row, err := e.row(c.Evidence.First.Signer)
 	if err != nil {
-		return false, err
+		return 0, err
 	}
-	hasFormer := row.FormerVoteKey != bls.PublicKey{}
 	for i, vote := range c.votes() {
 		message := chain.VoteMessage(e.Chain, c.Epochs[i], vote.Statement)
-		switch {
-		case signedBy(scheme, message, vote.Signature, row.VoteKey):
-		case hasFormer && signedBy(scheme, message, vote.Signature, row.VoteKey, row.FormerVoteKey):
-		case hasFormer && signedBy(scheme, message, vote.Signature, row.FormerVoteKey):
-			byFormerKey = true
-		default:
-			return false, fmt.Errorf("%w: a vote is not signed with the present or the former key of validator %d", ErrInvalid, vote.Signer)
+		if signedBy(scheme, message, vote.Signature, row.VoteKey) {
+			continue
+		}
+		key, second := row.keysIn(vote.Electorate)
+		if !signedBy(scheme, message, vote.Signature, key.Key, second...) {
+			return 0, fmt.Errorf("%w: a vote is not signed with the present or a former key of validator %d", ErrInvalid, vote.Signer)
+		}
+		if staleSince == 0 || key.ReplacedIn != 0 && key.ReplacedIn < staleSince {
+			staleSince = key.ReplacedIn
 		}
 	}
-	return byFormerKey, nil
+	return staleSince, nil
+}
+
+// keysIn returns the validator's key in an electorate, and the one before it if that electorate replaces it.
+func (v *Validator) keysIn(electorate chain.Electorate) (key FormerKey, second []bls.PublicKey) {
+	for _, former := range v.FormerKeys {
+		if former.ReplacedIn > electorate.Epoch() {
+			return former, second
+		}
+		if electorate == chain.Jointly(former.ReplacedIn) {
+			second = []bls.PublicKey{former.Key}
+		}
+	}
+	return FormerKey{Key: v.VoteKey}, second
 }
 
 // signedBy checks a signature by one key, or by the sum of two.

@@ -53,13 +53,23 @@ type Validator struct {
 	VoteKey    bls.PublicKey
 	NetworkKey genesis.Key
 	Addresses  Addresses
-	// FormerVoteKey is the key that VoteKey replaced, or zero. KeySince is the first epoch that has VoteKey.
-	FormerVoteKey bls.PublicKey
-	KeySince      uint32
+	// FormerKeys are its last few vote keys, oldest first. KeySince is the first epoch that has VoteKey.
+	FormerKeys []FormerKey
+	KeySince   uint32
 	// Serial is that of its last amendment.
 	Serial uint64
 	// Convicted is set once evidence has cost it its stake. It never gets any again.
 	Convicted bool
+}
+
+// MaxFormerKeys is more than the ledger lets a validator replace in the time for which one still convicts.
+const MaxFormerKeys = 12
+
+// A FormerKey is a vote key that has been replaced.
+type FormerKey struct {
+	Key bls.PublicKey
+	// ReplacedIn is the first epoch that lacks it.
+	ReplacedIn uint32
 }
 
 // Addresses say where a validator is. The genesis has none: those come from a file beside it.
@@ -163,7 +173,10 @@ func Read(r *wire.Reader) *Epoch {
 func (v *Validator) append(out []byte) []byte {
 	out = binary.BigEndian.AppendUint64(wire.AppendBytes(out, v.Name), v.Stake)
 	out = v.Addresses.append(append(append(out, v.VoteKey[:]...), v.NetworkKey[:]...))
-	out = binary.BigEndian.AppendUint32(append(out, v.FormerVoteKey[:]...), v.KeySince)
+	out = appendList(out, v.FormerKeys, func(former *FormerKey, out []byte) []byte {
+		return binary.BigEndian.AppendUint32(append(out, former.Key[:]...), former.ReplacedIn)
+	})
+	out = binary.BigEndian.AppendUint32(out, v.KeySince)
 	return wire.AppendBool(binary.BigEndian.AppendUint64(out, v.Serial), v.Convicted)
 }
 
@@ -172,7 +185,11 @@ func readValidator(r *wire.Reader) Validator {
 	r.Fill(v.VoteKey[:])
 	r.Fill(v.NetworkKey[:])
 	v.Addresses = readAddresses(r)
-	r.Fill(v.FormerVoteKey[:])
+	v.FormerKeys = readList(r, MaxFormerKeys, func(r *wire.Reader) (former FormerKey) {
+		r.Fill(former.Key[:])
+		former.ReplacedIn = r.Uint32()
+		return former
+	})
 	v.KeySince, v.Serial, v.Convicted = r.Uint32(), r.Uint64(), r.Bool()
 	return v
 }

@@ -104,7 +104,7 @@ func (e *Epoch) checkRow(row *Validator, index int) error {
 	}
 	for i := range e.Validators {
 		other := &e.Validators[i]
-		if row.VoteKey == other.FormerVoteKey || i != index && (row.VoteKey == other.VoteKey || row.NetworkKey == other.NetworkKey) {
+		if other.had(row.VoteKey) || i != index && (row.VoteKey == other.VoteKey || row.NetworkKey == other.NetworkKey) {
 			return fmt.Errorf("%w: validator %d is given one that validator %d has or had", ErrKeyUsed, index, i)
 		}
 	}
@@ -116,6 +116,10 @@ func (e *Epoch) checkRow(row *Validator, index int) error {
 		return nil
 	}
 	return checkEd25519(row.NetworkKey, fmt.Sprintf("the network key of validator %d", index))
+}
+
+func (v *Validator) had(key bls.PublicKey) bool {
+	return slices.ContainsFunc(v.FormerKeys, func(former FormerKey) bool { return former.Key == key })
 }
 
 // isPrintable keeps what goes into logs and onto terminals free of control characters.
@@ -172,12 +176,19 @@ func (*RotateKeys) kind() byte { return kindRotateKeys }
 
 // authorise asks for the vote key, which the stake depends on. The network key is used on
 // every connection, and whoever steals only that must not be able to take the other.
+//
+// The new keys sign too. A proof of possession can be copied, so a validator could otherwise claim another's
+// next keys, or its last. That would void the other's amendment, and its node would take itself for the claimant.
 func (k *RotateKeys) authorise(d *Draft, amendment *Amendment) error {
-	if len(amendment.Approvals) > 0 {
-		return fmt.Errorf("%w: only the validator signs for its own keys", ErrInvalid)
+	present := &d.next.Validators[k.Validator]
+	if !signedBy(d.scheme, amendment.message(d.next.Chain), amendment.Consent, present.VoteKey, k.VoteKey) {
+		return fmt.Errorf("%w: validator %d has not signed with both its present vote key and the new one", ErrTooFewSignatures, k.Validator)
 	}
-	if !signedBy(d.scheme, amendment.message(d.next.Chain), amendment.Consent, d.next.Validators[k.Validator].VoteKey) {
-		return fmt.Errorf("%w: validator %d has not signed with its present vote key", ErrTooFewSignatures, k.Validator)
+	if len(amendment.Approvals) == 0 && k.NetworkKey == present.NetworkKey {
+		return nil
+	}
+	if amendment.verifyApprovals(d.next.Chain, []Operator{{Member: uint64(k.Validator), Key: k.NetworkKey}}, 1) != nil {
+		return fmt.Errorf("%w for the network key of validator %d", ErrNoProof, k.Validator)
 	}
 	return nil
 }
@@ -190,7 +201,8 @@ func (k *RotateKeys) apply(next *Epoch, serial uint64) error {
 	row := *present
 	// A key that is replaced within the change that brought it has signed no vote.
 	if k.VoteKey != row.VoteKey && row.KeySince != next.Number {
-		row.FormerVoteKey, row.KeySince = row.VoteKey, next.Number
+		kept := row.FormerKeys[max(0, len(row.FormerKeys)+1-MaxFormerKeys):]
+		row.FormerKeys, row.KeySince = append(slices.Clip(kept), FormerKey{row.VoteKey, next.Number}), next.Number
 	}
 	row.VoteKey, row.NetworkKey, row.Addresses, row.Serial = k.VoteKey, k.NetworkKey, k.Addresses, serial
 	if err := next.checkRow(&row, int(k.Validator)); err != nil {

@@ -94,7 +94,7 @@ type agenda struct {
 	serials [trackCount]uint64
 	// spent says until when each sender has used up its tries: see spendTry.
 	spent map[uint64]int64
-	// answerable says until when each validator answers for the key that it last replaced.
+	// answerable says until when validators answer for the keys that each epoch replaced.
 	answerable map[uint64]int64
 }
 
@@ -126,11 +126,7 @@ func (x *execution) followHeader() {
 	case x.block.Retires && now.Started:
 		own := x.ownAgenda()
 		own.Succession = &Succession{Epoch: now.Next}
-		for _, amendment := range now.Change.Amendments {
-			if keys, rotates := amendment.Terms.(*epoch.RotateKeys); rotates && now.Next.Validators[keys.Validator].KeySince == now.Next.Number {
-				own.answerable[uint64(keys.Validator)] = x.block.Time + formerKeyLife.Milliseconds()
-			}
-		}
+		own.answerable[uint64(now.Next.Number)] = x.block.Time + formerKeyLife.Milliseconds()
 		roles := &x.ownMembers().roles
 		roles.Operators, roles.OperatorThreshold = nil, now.Next.Threshold
 		for _, operator := range now.Next.Operators {

@@ -114,7 +114,9 @@ func (c *council) rotateTo(validator int, key epoch.Newcomer) instruction.Instru
 	c.serial++
 	terms := &epoch.RotateKeys{Validator: stake.Index(validator), VoteKey: key.VoteKey, Proof: key.Proof, NetworkKey: key.NetworkKey}
 	amendment := &epoch.Amendment{Terms: terms, Serial: c.serial}
-	amendment.SignAsValidator(c.Succession().Epoch.Chain, c.signerOf(validator))
+	vote, _, _ := standin.NewKey([32]byte(key.VoteKey[:32]))
+	network := ledgertest.Signer(uint64(c.made[key.NetworkKey]), 9).Secret
+	amendment.SignAsValidator(c.Succession().Epoch.Chain, c.Scheme, c.signerOf(validator), vote, network)
 	return c.carry(amendment, instruction.ValidatorSender(uint32(validator)))
 }
 
@@ -410,4 +412,18 @@ func TestAmendmentsAgreeWithTheNaiveLedger(t *testing.T) {
 			t.Errorf("seed %d: no change was made", seed)
 		}
 	}
+}
+
+func TestReplacingAKeyAgainAndAgainIsNoEscapeEither(t *testing.T) {
+	c := newCouncil(t, 4)
+	old := []chain.Signer{c.signerOf(0), c.signerOf(1)}
+	c.expect(instruction.Settled, c.rotate(1))
+	c.complete()
+	c.wait(formerKeyLife)
+	for range maxTries {
+		c.run(Block{}, c.rotate(0), c.rotate(1))
+		c.complete()
+	}
+	c.expect(instruction.Settled, c.accuse(0, old[0], instruction.Anyone))
+	c.expect(instruction.AmendmentRefused, c.accuse(1, old[1], instruction.Anyone)) // Its day is over, whatever came after it.
 }

@@ -225,14 +225,14 @@ func (h *hearing) check() error {
 
 func (h *hearing) checkAge(terms *epoch.Convict) error {
 	base, culprit := h.agenda.base(), terms.Evidence.First.Signer
-	stillInForce := h.agenda.Started && base.Validators[culprit].KeySince == base.Number
-	if stillInForce || h.agenda.answerable[uint64(culprit)] > h.now || base.Validators[culprit].KeySince == 0 {
+	if len(base.Validators[culprit].FormerKeys) == 0 {
 		return nil
 	}
-	if byFormerKey, _ := base.Convicts(h.scheme, terms); byFormerKey {
-		return fmt.Errorf("the votes are by a key that validator %d replaced more than a day ago", culprit)
+	staleSince, _ := base.Convicts(h.scheme, terms)
+	if staleSince == 0 || staleSince > h.agenda.Epoch.Number || h.agenda.answerable[uint64(staleSince)] > h.now {
+		return nil
 	}
-	return nil
+	return fmt.Errorf("the votes are by a key that validator %d replaced more than a day ago", culprit)
 }
 
 // finalAgenda is the agenda as of a final block, and what the admission check has made of amendments since.

@@ -13,6 +13,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/lab/next"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/bls"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
 	"github.com/tidewater-clearing/tidewater/internal/validator/config"
 	"github.com/tidewater-clearing/tidewater/internal/validator/engine"
@@ -50,7 +51,7 @@ func (n *network) rotate() {
 	amendment := &epoch.Amendment{
 		Terms: &epoch.RotateKeys{VoteKey: public.VoteKey, Proof: public.Proof, NetworkKey: public.NetworkKey}, Serial: uint64(time.Now().UnixMilli()),
 	}
-	amendment.SignAsValidator(n.client.ChainID(), bls.NewSecretKey(old.Vote))
+	amendment.SignAsValidator(n.client.ChainID(), chain.BLS(), bls.NewSecretKey(old.Vote), bls.NewSecretKey(key.Vote), key.Network.Ed25519())
 	petition := carrying(instruction.Petition, instruction.ValidatorSender(0), amendment)
 	petition.Key = instruction.Key(n.cluster.Genesis.Validators[0].NetworkKey)
 	n.settleAt(n.client, petition, instruction.Signer{Member: petition.By, Secret: old.Network.Ed25519()})

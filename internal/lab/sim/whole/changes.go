@@ -250,7 +250,7 @@ func (o *operators) rotate(validator stake.Index) {
 	}
 	o.note("CHANGE %v is to have new keys, and the address %q", m, terms.Addresses.Peer)
 	amendment := &epoch.Amendment{Terms: terms, Serial: o.nextSerial()}
-	amendment.SignAsValidator(o.network.ID, present.Signer)
+	amendment.SignAsValidator(o.network.ID, epoch.HistoryOf(o.network).Scheme(), present.Signer, key.Signer, key.Network)
 	o.petition(instruction.ValidatorSender(uint32(validator)), present.Network, amendment)
 }
 

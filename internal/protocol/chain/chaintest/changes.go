@@ -38,8 +38,14 @@ func (n *Network) Rotate(validator stake.Index, name string, edits ...func(*epoc
 		edit(terms)
 	}
 	amendment := n.Approve(terms)
-	amendment.SignAsValidator(n.ID, n.Keyring[n.History.Latest().Validators[validator].VoteKey])
+	n.Consent(amendment, n.Keyring[n.History.Latest().Validators[validator].VoteKey], name)
 	return amendment
+}
+
+// Consent signs a rotation with a present vote key, and the Secrets of a name as the new ones.
+func (n *Network) Consent(rotation *epoch.Amendment, present chain.Signer, name string) {
+	vote, network := n.Secrets(name)
+	rotation.SignAsValidator(n.ID, n.History.Scheme(), present, vote, network)
 }
 
 // Propose makes the next change to the latest epoch, and tells the history of it.

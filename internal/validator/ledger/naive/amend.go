@@ -29,7 +29,7 @@ type Agenda struct {
 	// age is the number of blocks since the last change was proposed.
 	age     int
 	serials [3]uint64
-	// fullAt is when each sender will have all its tries again, and replacedAt when each validator's vote key changed.
+	// fullAt is when each sender will have all its tries again, and replacedAt when each epoch came into force.
 	fullAt, replacedAt map[uint64]int64
 	// starts and retires are the next block's, and checks are this one's: Anyone's, and the others'.
 	starts  uint32
@@ -84,11 +84,7 @@ func (n *Ledger) followHeader(now int64) {
 	a := &n.Agenda
 	a.fullAt, a.replacedAt, a.checks = maps.Clone(a.fullAt), maps.Clone(a.replacedAt), map[bool]int{}
 	if a.retires && a.started {
-		for index, validator := range a.Epoch.Validators {
-			if a.Next.Validators[index].VoteKey != validator.VoteKey {
-				a.replacedAt[uint64(index)] = now
-			}
-		}
+		a.replacedAt[uint64(a.Next.Number)] = now
 		a.Epoch, a.Next, a.change, a.started = a.Next, nil, nil, false
 		n.roles.Operators, n.roles.OperatorThreshold = nil, a.Epoch.Threshold
 		for _, operator := range a.Epoch.Operators {
@@ -202,9 +198,9 @@ func (a *Agenda) passes(amendment *epoch.Amendment, now int64) bool {
 	if !is {
 		return true
 	}
-	culprit := evidence.Evidence.First.Signer
-	byFormerKey, _ := a.base().Convicts(a.Scheme, evidence)
-	return !byFormerKey || a.base().Validators[culprit].VoteKey != a.Epoch.Validators[culprit].VoteKey || now < a.replacedAt[uint64(culprit)]+day
+	staleSince, _ := a.base().Convicts(a.Scheme, evidence)
+	replacedAt, replaced := a.replacedAt[uint64(staleSince)]
+	return staleSince == 0 || staleSince > a.Epoch.Number || replaced && now < replacedAt+day
 }
 
 func (a *Agenda) retract(serial uint64) instruction.Outcome {
