@@ -133,3 +133,6 @@ What tests and reviews have found, and the test that keeps each one away.
 - **Any member could learn which bonds another's account held.** An account that accepted nothing unsolicited still took more of what it held, so the outcome of a one-unit gift gave it away, and an issuer could find its holders for nothing. `TestARefusalDoesNotSayWhatAnAccountHolds`.
 - **A validator could claim another's keys,** since a proof of possession can be copied and a network key had none. By taking the network key that a large validator had just replaced, it would have that node take itself for the claimant and stop voting. By taking a newcomer's, it could void the operators' amendment. The new keys now sign the rotation. `TestABadAmendmentGetsItsErrorAndChangesNothing`.
 - **Replacing a key twice escaped a conviction,** in about twenty seconds, since the table kept only one former key. `TestReplacingAKeyAgainAndAgainIsNoEscapeEither`.
+- **One wrong Ready vote spoilt its whole round,** since a collector that had expelled the liar didn't add up again. Four relays taking turns could have kept any change from starting, their own conviction too. `TestAWrongReadyVoteDoesNotSpoilItsRound`.
+- **Any validator's lone Ready vote displaced the last round's certificate,** because it was newer. While blocks followed each other at once, no change could then start. `TestANewerSumOfTooFewReadyVotesDoesNotHoldUpAChange`.
+- **Some dozens of leaves that kept asking for handovers could keep honest ones from a change,** by using up a relay's common allowance. Their owner could then start the change without those, and stop voting. `TestPeersThatKeepAskingForHandoversDoNotKeepALeafFromTheChange`.

@@ -1,6 +1,8 @@
 package consensus
 
 import (
+	"cmp"
+
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
@@ -23,11 +25,28 @@ type proposal struct {
 	// signedAt is the height of this validator's last Ready vote.
 	signedAt uint64
 
-	// ready is the newest sum of Ready votes, however few they are, and weight is their stake.
-	ready  *chain.Certificate
-	weight stake.Weight
+	// ready is the newest sum of Ready votes, however few they are. Enough is the newest that could
+	// start the change. It is kept apart, since any one validator can make a newer sum of too few.
+	ready, enough readySum
 	// certifiedAt is the height of the first sum that was enough, or zero.
 	certifiedAt uint64
+}
+
+// A readySum is Ready votes added up, or nil, and their stake.
+type readySum struct {
+	votes  *chain.Certificate
+	weight stake.Weight
+}
+
+func (p *proposal) weigh(votes *chain.Certificate) (sum readySum, enough bool) {
+	sum = readySum{votes, stake.Weigh(p.joint.Table, votes.Signers)}
+	return sum, sum.weight.Reaches(p.joint.Threshold(votes.Statement))
+}
+
+// beats reports whether a sum is newer than another, or as new and larger.
+func (s readySum) beats(other readySum) bool {
+	height := placeOf(other.votes).Height
+	return s.votes.Height > height || s.votes.Height == height && s.weight.New > other.weight.New
 }
 
 // Readiness says how much stake is ready for the change that is proposed. It is zero if there is none.
@@ -104,6 +123,9 @@ func (c *Core) checkChange(change *epoch.Change) (begun bool) {
 	return true
 }
 
+// Proposed returns the hash of the change that is proposed or running, or zero.
+func (c *Core) Proposed() chain.Hash { return c.proposal.hash }
+
 // Change returns the change that is proposed, if it has that hash, or else nil.
 func (c *Core) Change(hash chain.Hash) *epoch.Change {
 	if hash != c.proposal.hash {
@@ -141,28 +163,25 @@ func (c *Core) knowsReady(statement chain.Statement) bool {
 		chain.IsClosing(statement.Height) && statement.Height <= c.height.number
 }
 
-// NeedsReady reports whether a sum of Ready votes is newer than the one held, or as new and better.
+// NeedsReady reports whether a sum of Ready votes is better than those held.
 func (c *Core) NeedsReady(votes *chain.Certificate) bool {
 	p := &c.proposal
-	switch {
-	case votes.Kind != chain.Ready || !c.knowsReady(votes.Statement):
+	if votes.Kind != chain.Ready || !c.knowsReady(votes.Statement) {
 		return false
-	case p.ready == nil || votes.Height != p.ready.Height:
-		return votes.Height > placeOf(p.ready).Height
 	}
-	weight, threshold := stake.Weigh(p.joint.Table, votes.Signers), p.joint.Threshold(votes.Statement)
-	if enough := weight.Reaches(threshold); enough != p.weight.Reaches(threshold) {
-		return enough
-	}
-	return weight.New > p.weight.New
+	sum, enough := p.weigh(votes)
+	return sum.beats(p.ready) || enough && sum.beats(p.enough)
 }
 
 // AdoptReady takes a sum of Ready votes that is needed, and whose signature has been verified.
 func (c *Core) AdoptReady(votes *chain.Certificate) {
 	p := &c.proposal
-	p.ready, p.weight = votes, stake.Weigh(p.joint.Table, votes.Signers)
-	if p.certifiedAt == 0 && p.weight.Reaches(p.joint.Threshold(votes.Statement)) {
-		p.certifiedAt = votes.Height
+	sum, enough := p.weigh(votes)
+	if sum.beats(p.ready) {
+		p.ready = sum
+	}
+	if enough && sum.beats(p.enough) {
+		p.enough, p.certifiedAt = sum, cmp.Or(p.certifiedAt, votes.Height)
 	}
 }
 
@@ -171,7 +190,7 @@ func (c *Core) Ready() *chain.Certificate {
 	if !c.isProposed() {
 		return nil
 	}
-	return c.proposal.ready
+	return c.proposal.ready.votes
 }
 
 func (c *Core) readiness() Readiness {
@@ -180,9 +199,9 @@ func (c *Core) readiness() Readiness {
 		return Readiness{}
 	}
 	_, next := p.joint.Table.Columns()
-	readiness := Readiness{Change: p.hash, Stake: p.weight.New, Total: next.Total()}
-	if p.ready != nil {
-		readiness.Height, readiness.Signers = p.ready.Height, p.ready.Signers
+	readiness := Readiness{Change: p.hash, Stake: p.ready.weight.New, Total: next.Total()}
+	if votes := p.ready.votes; votes != nil {
+		readiness.Height, readiness.Signers = votes.Height, votes.Signers
 	}
 	return readiness
 }
@@ -195,7 +214,7 @@ func (c *Core) addTransition(block *chain.Block) {
 		handover := c.history.Handovers(number-1, 1)[0]
 		changed.Next, changed.Transition = chain.Alone(number), &chain.Transition{Certificate: handover.Seal, Sealed: &handover.Header}
 	case c.shouldStart():
-		changed.Next, changed.Transition = c.proposal.joint.Electorate, &chain.Transition{Certificate: c.proposal.ready}
+		changed.Next, changed.Transition = c.proposal.joint.Electorate, &chain.Transition{Certificate: c.proposal.enough.votes}
 	default:
 		return
 	}
@@ -208,10 +227,10 @@ func (c *Core) addTransition(block *chain.Block) {
 // offline, and new relays may need only a little longer to fetch the ledger.
 func (c *Core) shouldStart() bool {
 	p, height := &c.proposal, c.height.number
-	if !c.isProposed() || p.certifiedAt == 0 || p.ready.Height+freshReadyHeights < height {
+	if !c.isProposed() || p.certifiedAt == 0 || p.enough.votes.Height+freshReadyHeights < height {
 		return false
 	}
-	return p.weight.New >= stake.Percent(c.readiness().Total, chain.UpgradePercent) || height > p.certifiedAt+stragglerHeights
+	return p.enough.weight.New >= stake.Percent(c.readiness().Total, chain.UpgradePercent) || height > p.certifiedAt+stragglerHeights
 }
 
 // checkTransition verifies a proposed block's right to name another electorate. One that

@@ -66,7 +66,7 @@ func (f *forest) childElectorate() chain.Electorate {
 
 func (c *Core) seat(names electorateNames) {
 	e := electorates{latest: c.history.Current()}
-	e.add(c.history, names.latest, names.attempt, names.proposed)
+	e.add(c.history, e.latest.Electorate, names.attempt, names.proposed)
 	e.needsLedger = e.relaySet.Has(c.self)
 	e.add(c.history, names.tip, names.final)
 	c.electorates = e

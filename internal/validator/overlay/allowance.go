@@ -21,6 +21,9 @@ const (
 type allowances struct {
 	syncs, blocks, bulk map[stake.Index]time.Time
 	allBulk             time.Time
+	// served have had bulk since the last change was proposed or done. The others don't wait for allBulk,
+	// or a crowd that kept asking could keep honest leaves from a change, and then start it without them.
+	served stake.Set
 }
 
 func newAllowances() allowances {
@@ -46,12 +49,14 @@ func (r *Router) draw(drawnTo time.Time, cost time.Duration) time.Time {
 }
 
 func (r *Router) maySendBulk(to stake.Index) bool {
-	return !r.allowances.bulk[to].After(r.clock.Now) && !r.allowances.allBulk.After(r.clock.Now)
+	a := &r.allowances
+	return !a.bulk[to].After(r.clock.Now) && (!a.served.Has(to) || !a.allBulk.After(r.clock.Now))
 }
 
 // sendBulk may overdraw, so that even the largest message gets through.
 func (r *Router) sendBulk(message Message, to stake.Index) {
 	a, size := &r.allowances, time.Duration(len(message.Append(nil)))
 	a.bulk[to], a.allBulk = r.draw(a.bulk[to], size*time.Second/bulkPerPeer), r.draw(a.allBulk, size*time.Second/bulkInAll)
+	a.served.Add(to)
 	r.send(message, to)
 }

@@ -19,6 +19,26 @@ type changes struct {
 	readyAt map[stake.Index]time.Time
 	// readyShown is the last that went to the leaves.
 	readyShown *chain.Certificate
+	// stage is the latest epoch and the proposed change, as they last were.
+	stage stage
+}
+
+type stage struct {
+	latest   chain.Electorate
+	proposed chain.Hash
+}
+
+// followStage renews what each peer gets once: a change or handovers that don't have to wait, and an accusation,
+// since the last may rest on a key that has been replaced or withdrawn.
+func (r *Router) followStage() {
+	now := stage{r.core.Latest().Electorate, r.core.Proposed()}
+	if now == r.changes.stage {
+		return
+	}
+	r.changes.stage, r.allowances.served = now, nil
+	if r.relay != nil {
+		r.relay.accused = nil
+	}
 }
 
 // Promote makes a leaf a relay, once its host has executed the chain up to a recent final block.
@@ -57,7 +77,12 @@ func (r *Router) reportReady(t *tally) {
 	if !slices.Contains(r.collectors(t.statement), r.self) || !r.core.NeedsReady(&chain.Certificate{Statement: t.statement, Signers: t.signers}) {
 		return
 	}
-	if votes, _ := r.addUp(t); votes != nil {
+	votes, expelled := r.addUp(t)
+	if expelled { // Otherwise one wrong vote would spoil the round.
+		votes, _ = r.addUp(t)
+		t.reported = t.signers.Len()
+	}
+	if votes != nil && r.core.NeedsReady(votes) {
 		r.broadcast(&Roll{votes})
 		r.core.AdoptReady(votes)
 	}

@@ -25,7 +25,7 @@ func (r *Router) seekEvidence(t *tally, ballot Ballot) {
 	}
 }
 
-// accuse reports evidence if it is sound, once for each validator.
+// accuse reports evidence if it is sound, once for each validator until the table changes.
 func (r *Router) accuse(evidence chain.Evidence) {
 	s := r.relay
 	if s.accused.Has(evidence.First.Signer) || s.accusations >= maxAccusations {

@@ -270,6 +270,7 @@ func (r *Router) advance() {
 		r.route(r.core.Advance())
 		again = r.relay != nil && (r.collect() || r.proveNonces())
 	}
+	r.followStage()
 	r.greet()
 	r.requestBlocks()
 	r.resend()

@@ -1,0 +1,58 @@
+package overlay
+
+import (
+	"testing"
+	"time"
+
+	"github.com/tidewater-clearing/tidewater/internal/must"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
+)
+
+// readyFor returns the statement that a validator is ready for the change that a closing block names.
+func (c *cluster) readyFor(closing string, height uint64) chain.Statement {
+	change := c.changes[c.blockNamed(closing).Results.Change]
+	must.Do(c.History.Propose(change))
+	return chain.ReadyFor(change.Number, change.Hash(), height)
+}
+
+func (c *cluster) tellRelays(from stake.Index, message Message) {
+	for _, to := range c.Relays() {
+		c.post(packet{from: from, to: to, message: message})
+	}
+}
+
+// Otherwise a few relays, each spoiling a round in turn, could keep their own conviction from ever starting.
+func TestAWrongReadyVoteDoesNotSpoilItsRound(t *testing.T) {
+	c := newCluster(t)
+	c.faulty = stake.SetOf(relayD)
+	c.mustPlay("all are ready", "await all attested 4.* within=20s\nchange a=30\nawait abcdef signs ratify 6.0\nstop d\nawait abcef signs ready 6.0")
+	wrong := c.Vote(c.readyFor("6.0", 4), relayD).Signature
+	c.tellRelays(relayD, &Votes{c.readyFor("6.0", 6), []Ballot{{relayD, wrong}}})
+	c.mustPlay("the collectors add them up", "run 1s")
+	if got := c.validators[relayA].router.Status().Readiness; got.Height != 6 || got.Stake != 90 {
+		t.Errorf("%+v", got)
+	}
+}
+
+// When blocks are full, each opens before the last round's sum is in. A liar's own vote is then always the newest.
+func TestANewerSumOfTooFewReadyVotesDoesNotHoldUpAChange(t *testing.T) {
+	c := newCluster(t)
+	c.mustPlay("no sum has been made", "await all attested 4.* within=20s\ndrop ready\nchange a=30\nawait all signs ready 8.0")
+	few, enough := &Roll{c.Certify(c.readyFor("6.0", 8), relayD)}, &Roll{c.Certify(c.readyFor("6.0", 6))}
+	for _, relay := range c.validators[:leafE] {
+		relay.carryOut(relay.router.Receive(c.now, (relay.self+1)%leafE, few))
+		relay.carryOut(relay.router.Receive(c.now, (relay.self+2)%leafE, enough))
+	}
+	c.mustPlay("it starts", "await all joint within=4s")
+}
+
+// Leaves that lack a change can't vote once it has started, and the liars can start it without them.
+func TestPeersThatKeepAskingForHandoversDoNotKeepALeafFromTheChange(t *testing.T) {
+	c := newCluster(t)
+	c.mustPlay("the chain runs", "await all attested 4.* within=20s")
+	for _, relay := range c.validators[:leafE] {
+		relay.router.allowances.allBulk = c.now.Add(time.Hour)
+	}
+	c.mustPlay("the common allowance is always drawn", "change a=30\nawait ef signs ready within=6s")
+}
