@@ -95,7 +95,8 @@ func (c *Core) adoptFinality(finality *chain.Finality) {
 }
 
 // checkClosingBlock catches false results from their certificate alone, since whoever has
-// enough stake to forge them can also keep the block itself from honest relays.
+// enough stake to forge them can also keep the block itself from honest relays. At most one block is
+// ratified in an iteration, and its closing block follows from it, so a relay can tell what the hash must be.
 func (c *Core) checkClosingBlock() {
 	f := &c.forest
 	if f.closed == nil || f.blocks[f.closed.Block] == nil {

@@ -62,15 +62,12 @@ func (e *Engine) raiseAlarm(cause error) {
 }
 
 func (e *Engine) foundFalse(ratified *chain.Block, fault error) {
-	e.foundFalseStatement(ratified.Statement(chain.Ratify), fault)
-}
-
-func (e *Engine) foundFalseStatement(ratified chain.Statement, fault error) {
-	e.raiseAlarm(fmt.Errorf("ratified block %d.%d (%v): %w", ratified.Height, ratified.Iteration, ratified.Block, fault))
+	e.raiseAlarm(fmt.Errorf("ratified block %d.%d (%v): %w", ratified.Height, ratified.Iteration, ratified.Hash(), fault))
 }
 
 // checkBranch compares each ratified block with what executing its parent gave here.
-// The mempool does the same for desks' signatures, and the replica for blocks that were fetched.
+// The mempool does the same for desks' signatures, the replica for blocks that were fetched,
+// and consensus for a closing block of which only the certificate has been shown.
 func (r *relay) checkBranch() {
 	for ; r.checked < r.ratified; r.checked++ {
 		block := r.branch[r.checked]
@@ -83,22 +80,5 @@ func (r *relay) checkBranch() {
 		case parent.block.Time > block.Time:
 			r.engine.foundFalse(block.Block, errors.New("its time is before its parent's"))
 		}
-	}
-}
-
-// checkWithheldTip catches a false closing block whose forgers show only its certificate. At most one block is
-// ratified in an iteration, and its closing block follows from it, so a relay can tell what the hash must be.
-func (r *relay) checkWithheldTip() {
-	tip := r.engine.router.Tip()
-	if r.ratified == 0 || !chain.IsClosing(tip.Height) {
-		return
-	}
-	parent := r.branch[r.ratified-1]
-	executed := r.executions[parent.hash]
-	if executed == nil || parent.Height+1 != tip.Height || parent.Iteration != tip.Iteration {
-		return
-	}
-	if closing := parent.Closing(executed.results); closing.Hash() != tip.Block {
-		r.engine.foundFalseStatement(tip.Statement, fmt.Errorf("with the results that its parent has here, its hash would be %v", closing.Hash()))
 	}
 }

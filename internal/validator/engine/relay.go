@@ -176,7 +176,6 @@ func (r *relay) deadline() time.Time {
 // than at what has changed, so no order of events can skip a step.
 func (r *relay) advance(now time.Time) {
 	r.checkBranch()
-	r.checkWithheldTip()
 	r.startNextJob(now)
 	if r.promoted {
 		r.catchUpIfStuck(now)

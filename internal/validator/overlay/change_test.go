@@ -157,7 +157,7 @@ func TestARelayThatMissedAWithdrawalLearnsOfItUnasked(t *testing.T) {
 	c.mustPlay("e is left behind", "await all attested 4.* within=20s\nstop f\nchange e=30 f=90\nawait e becomes a relay\n"+
 		"slow e\ndrop to=e\nwithdraw\nawait abcd attested 30.* within=40s")
 	stale := c.validators[leafE]
-	closing := c.validators[relayA].router.core.Block(c.validators[relayA].router.Tip().Block)
+	closing := c.validators[relayA].router.core.Block(c.validators[relayA].router.core.Tip().Block)
 	parent := c.validators[relayA].router.core.Block(closing.Parent)
 	for _, message := range []Message{
 		&Certified{Certificate: c.Certify(parent.Statement(chain.Seal))},

@@ -188,9 +188,6 @@ func (r *Router) Status() Status {
 	return status
 }
 
-// Tip returns the certificate of the best ratified block, or nil at the origin.
-func (r *Router) Tip() *chain.Certificate { return r.core.Tip() }
-
 func (r *Router) state(peer stake.Index) health.State { return r.health.State(peer, r.clock.Now) }
 
 // network is the electorate of the height above the tip.
