@@ -171,7 +171,8 @@ func TestALoneSubmissionGetsPastThreeLiarsInOneBlock(t *testing.T) {
 				for time.Since(m.start) < modelInterval+phase {
 					m.step()
 				}
-				if m.run(1, reviewInterval); m.worst > limit {
+				m.run(1, reviewInterval)
+				if m.worst > limit {
 					t.Errorf("sent %v after a block, with the chain's clock %v ahead, it waited %v", phase, skew, m.worst)
 				}
 			})
@@ -190,10 +191,12 @@ func TestFirstCopiesEndUpAtTheOnlyRelayThatIsHeard(t *testing.T) {
 				for time.Since(m.start) < phase {
 					m.step()
 				}
-				if m.run(1, 30*reviewInterval); m.choose(new(submission), time.Now()) == m.links[0] {
+				m.run(1, 30*reviewInterval)
+				if m.choose(new(submission), time.Now()) == m.links[0] {
 					t.Errorf("%s, %v after a block: first copies still go to the relay that failed them", failing, phase)
 				}
-				if m.run(1, 3*modelInterval); !m.links[3].trusted(time.Now()) || m.choose(new(submission), time.Now()) != m.links[3] {
+				m.run(1, 3*modelInterval)
+				if !m.links[3].trusted(time.Now()) || m.choose(new(submission), time.Now()) != m.links[3] {
 					t.Errorf("%s, %v after a block: first copies don't go to it", failing, phase)
 				}
 			})
@@ -251,10 +254,12 @@ func TestAStallPassesNoRelayOver(t *testing.T) {
 		c.sendCopy(s, start.Add(modelInterval))
 		holder := s.copies[0].link
 		c.onSpread(holder, s.number)
-		if c.findPassedOver(end); holder.passedOver {
+		c.findPassedOver(end)
+		if holder.passedOver {
 			t.Error("the relay is blamed during the stall")
 		}
-		if c.showBlock(start.Add(sinceLast), end); len(s.copies) != 1 || !holder.trusted(end) {
+		c.showBlock(start.Add(sinceLast), end)
+		if len(s.copies) != 1 || !holder.trusted(end) {
 			t.Errorf("the relay is blamed by a block made %v after the last", sinceLast)
 		}
 	}
@@ -292,7 +297,8 @@ func TestARelayThatSpreadsOnlySparesBecomesALastResort(t *testing.T) {
 		c.sendCopy(shared, time.Now())
 		time.Sleep(c.spreadTime() + reviewInterval)
 		c.onSpread(mute, shared.number)
-		if c.findPassedOver(time.Now()); mute.trusted(time.Now()) {
+		c.findPassedOver(time.Now())
+		if mute.trusted(time.Now()) {
 			t.Error("it would get more first copies")
 		}
 	})
@@ -303,7 +309,8 @@ func TestAnOldBlockChangesNoJudgement(t *testing.T) {
 	c, now := offlineClient(), time.Now()
 	c.advance(&receipt.Block{Height: 5, Time: uint64(now.UnixMilli())}, now)
 	before := c.frontier
-	if c.advance(&receipt.Block{Height: 3, Time: 1}, now.Add(time.Second)); c.final != 5 || c.frontier != before {
+	c.advance(&receipt.Block{Height: 3, Time: 1}, now.Add(time.Second))
+	if c.final != 5 || c.frontier != before {
 		t.Errorf("the client is at height %d, with %+v", c.final, c.frontier)
 	}
 }
@@ -314,7 +321,8 @@ func TestARelayIsJudgedOnlyOnceItHasSentItsReceipts(t *testing.T) {
 	c.advance(&receipt.Block{Height: 1, Time: uint64(now.UnixMilli())}, now.Add(modelDecision))
 	for height, want := range []bool{false, true} {
 		c.links[0].height = uint64(height)
-		if c.findPassedOver(now); c.links[0].passedOver != want {
+		c.findPassedOver(now)
+		if c.links[0].passedOver != want {
 			t.Errorf("at height %d it is passed over: %t", height, !want)
 		}
 	}

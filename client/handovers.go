@@ -37,7 +37,8 @@ func (c *Client) FetchHandovers(ctx context.Context) (err error) {
 		}
 	}
 	for some := range slices.Chunk(addresses, poolSize) {
-		if err = c.fetchFromAll(ctx, some); err == nil || ctx.Err() != nil {
+		err = c.fetchFromAll(ctx, some)
+		if err == nil || ctx.Err() != nil {
 			break
 		}
 	}

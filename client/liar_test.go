@@ -198,7 +198,8 @@ func TestAForgeryIsNeverAnAnswer(t *testing.T) {
 				defer c.mutex.Unlock()
 				return errors.Is(c.lastFailure, ErrForged) && len(c.links) == 0 && c.final < 1000
 			})
-			if cancel(); !errors.Is(<-answered, context.Canceled) {
+			cancel()
+			if !errors.Is(<-answered, context.Canceled) {
 				t.Error("the transfer was answered")
 			}
 		})

@@ -60,7 +60,8 @@ func TestOutcomesResumeAtAnotherNodeWithoutGapOrRepeat(t *testing.T) {
 	seen, cursor := uint64(0), Cursor{Height: 1}
 	for _, stop := range []uint64{100, transfers, transfers + 1} {
 		err := c.Outcomes(testContext(t), ledgertest.Signer(2, 0), cursor, func(r *receipt.Receipt, next Cursor) error {
-			if seen, cursor = seen+1, next; r.Instruction.Quantity != seen {
+			seen, cursor = seen+1, next
+			if r.Instruction.Quantity != seen {
 				t.Errorf("outcome %d is of transfer %d", seen, r.Instruction.Quantity)
 			}
 			if seen == stop {

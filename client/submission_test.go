@@ -153,7 +153,8 @@ func TestASubmissionFillsUpWhileRoomIsShort(t *testing.T) {
 		if len(c.queue) != 1 || len(c.queue[0].items) != 2 {
 			t.Fatal("it was closed with nowhere to go")
 		}
-		if step(0); len(c.queue[0].copies) != 1 {
+		step(0)
+		if len(c.queue[0].copies) != 1 {
 			t.Error("it was not sent once there was room")
 		}
 	})

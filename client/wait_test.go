@@ -47,7 +47,8 @@ func measureWait(b *testing.B, copies int, fault apitest.Fault) {
 		time.Sleep(time.Until(due))
 		answers.Add(1)
 		c.Submit(b.Context(), chain.Transfer(i, 1), func(_ *receipt.Ending, err error) {
-			if waits[i] = time.Since(due); err != nil {
+			waits[i] = time.Since(due)
+			if err != nil {
 				b.Error(err)
 			}
 			answers.Done()

@@ -63,7 +63,8 @@ func TestTheChainIDCoversEveryField(t *testing.T) {
 			t.Errorf("the chain's id leaves out %s", path)
 		}
 	})
-	if file.Roles.Issuers, file.Roles.CashAgents = []uint64{7, 9}, nil; file.ChainID() == chainID {
+	file.Roles.Issuers, file.Roles.CashAgents = []uint64{7, 9}, nil
+	if file.ChainID() == chainID {
 		t.Error("the chain's id doesn't say where one role ends and the next begins")
 	}
 }

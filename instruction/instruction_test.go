@@ -76,7 +76,8 @@ func oneOfEachKind() []Instruction {
 	}
 	for i, in := range all {
 		in.Ref, in.Expiry = "ref "+in.Kind.String(), 1
-		if all[i] = signed(in); in.Kind.ByOperators() {
+		all[i] = signed(in)
+		if in.Kind.ByOperators() {
 			all[i] = signed(in, 8, 1)
 		}
 	}

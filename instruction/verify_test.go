@@ -112,10 +112,12 @@ func TestAFaultIsFoundAnywhereInABatch(t *testing.T) {
 		for _, at := range []int{64, 65, 127, 128, size - 1} {
 			batch := slices.Clone(encoded[:size])
 			over, under := addToS(all[at], big.NewInt(1)), addToS(all[at-64], big.NewInt(-1))
-			if batch[at] = over.Encode(); verifier.VerifyAll(batch) == nil {
+			batch[at] = over.Encode()
+			if verifier.VerifyAll(batch) == nil {
 				t.Errorf("a fault at %d of %d passes", at, size)
 			}
-			if batch[at-64] = under.Encode(); verifier.VerifyAll(batch) == nil {
+			batch[at-64] = under.Encode()
+			if verifier.VerifyAll(batch) == nil {
 				t.Errorf("faults at %d and %d of %d cancel out", at-64, at, size)
 			}
 		}

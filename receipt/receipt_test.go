@@ -191,7 +191,8 @@ func TestCertificatesAreCheckedOncePerBlock(t *testing.T) {
 			}
 		})
 	}
-	if all.Wait(); keys.checks.Load() != 2 {
+	all.Wait()
+	if keys.checks.Load() != 2 {
 		t.Errorf("%d checks for a validation and a seal", keys.checks.Load())
 	}
 }

@@ -39,7 +39,8 @@ func alter(value reflect.Value, path string, keep bool, check func(path string))
 	default:
 		value.SetUint(value.Uint() + 1)
 	}
-	if check(path); !keep {
+	check(path)
+	if !keep {
 		value.Set(before)
 	}
 }

@@ -54,7 +54,8 @@ func (*accountFlag) String() string { return "" }
 
 func (a *accountFlag) Set(text string) (err error) {
 	member, id, found := strings.Cut(text, "/")
-	if a.Member, err = strconv.ParseUint(member, 10, 64); err != nil || !found {
+	a.Member, err = strconv.ParseUint(member, 10, 64)
+	if err != nil || !found {
 		return errors.New("must be a member's number and its account's identifier, such as 7/CLIENT-12")
 	}
 	a.ID = id

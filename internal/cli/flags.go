@@ -135,7 +135,8 @@ func (n *NetworkFlags) Add(flags *pflag.FlagSet) {
 func (n *NetworkFlags) Options(founded *workload.Workload) (options devnet.Options, err error) {
 	options = devnet.Options{Dir: n.Dir, Workload: founded, Seed: n.seed, KeepBlocks: n.keepBlocks, Host: n.host, RoundTrips: n.roundTrips, Weights: n.weights}
 	options.Observers, options.Settlement = n.observers, n.settlement
-	if options.Parameters, err = n.parameters.Parameters(); err != nil || n.hosts == "" {
+	options.Parameters, err = n.parameters.Parameters()
+	if err != nil || n.hosts == "" {
 		return options, err
 	}
 	options.Seed = max(options.Seed, 1)

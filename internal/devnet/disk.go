@@ -107,7 +107,8 @@ func (v *Validator) eachFile(visit func(name string, length int64) error) error 
 	return fs.WalkDir(os.DirFS(v.dataDir()), ".", func(name string, entry fs.DirEntry, err error) error {
 		if err == nil && entry.Type().IsRegular() {
 			var info fs.FileInfo
-			if info, err = entry.Info(); err == nil {
+			info, err = entry.Info()
+			if err == nil {
 				err = visit(name, info.Size())
 			}
 		}

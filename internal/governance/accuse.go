@@ -27,7 +27,8 @@ func Accuse(ctx context.Context, c *client.Client, validator uint32, votes strin
 	err = errors.New("the nodes that were asked hold no evidence against it")
 	for _, encoded := range candidates {
 		var amendment *epoch.Amendment
-		if amendment, err = convict(c.Verifier().History().Current(), validator, encoded); err == nil {
+		amendment, err = convict(c.Verifier().History().Current(), validator, encoded)
+		if err == nil {
 			return amendment, nil
 		}
 	}

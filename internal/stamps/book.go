@@ -86,7 +86,8 @@ func (b Book) consult(entries []Entry, use func(file *os.File, known map[Name]in
 	for i := range entries {
 		known[entries[i].Name] = unknown
 	}
-	if err = syscall.Flock(int(file.Fd()), syscall.LOCK_EX); err == nil {
+	err = syscall.Flock(int(file.Fd()), syscall.LOCK_EX)
+	if err == nil {
 		err = read(file, known)
 	}
 	if err == nil {

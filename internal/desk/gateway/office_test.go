@@ -39,7 +39,8 @@ func newOffice(t *testing.T, fs disk.FS, root string) *office {
 
 func (o *office) start() (err error) {
 	options := Options{Directory: o.root, Genesis: o.network.file, Signer: ledgertest.Signer(1, 0), Network: o.network, Log: slog.New(slog.DiscardHandler)}
-	if o.gateway, err = open(options, o.fs); err == nil {
+	o.gateway, err = open(options, o.fs)
+	if err == nil {
 		o.gateway.now, o.gateway.start = func() time.Time { return o.now }, func(work func()) { work() }
 	}
 	return err

@@ -243,7 +243,8 @@ func FuzzRead(f *testing.F) {
 			}
 		}
 		m, in, faults := read(deskOf(1), data)
-		if in.Expiry = 1; m.Kind == SettlementInstruction && faults == nil && (in.ValidateUnsigned() != nil || in.Sender() != 1) {
+		in.Expiry = 1
+		if m.Kind == SettlementInstruction && faults == nil && (in.ValidateUnsigned() != nil || in.Sender() != 1) {
 			t.Fatalf("%+v passed: %v", in, in.ValidateUnsigned())
 		}
 	})

@@ -74,7 +74,8 @@ func TestTheDocumentedRepliesAreThoseThatAreWritten(t *testing.T) {
 		if *update {
 			must.Do(os.WriteFile(messagetest.InRepository("docs/examples/"+name), got, 0o644))
 		}
-		if all = append(all, got); !bytes.Equal(got, messagetest.Example(t, name)) {
+		all = append(all, got)
+		if !bytes.Equal(got, messagetest.Example(t, name)) {
 			t.Errorf("%s is out of date: run this test with -update, and read the change\n%s", name, got)
 		}
 	}

@@ -163,7 +163,8 @@ func (s *story) writeBlocks() {
 		if now >= 50_000 && now <= 60_000 {
 			continue
 		}
-		if height++; height > 2 {
+		height++
+		if height > 2 {
 			s.hashes[height] = genesis.Hash{byte(height)}
 		}
 		if height == 10 {

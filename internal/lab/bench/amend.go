@@ -156,7 +156,8 @@ func (f *tableFollower) catchUp(ctx context.Context) {
 }
 
 func (f *tableFollower) note(block *receipt.Block) {
-	if f.next = block.Height + 1; block.Electorate == f.electorate {
+	f.next = block.Height + 1
+	if block.Electorate == f.electorate {
 		return
 	}
 	f.electorate = block.Electorate

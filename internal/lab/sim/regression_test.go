@@ -148,7 +148,8 @@ func TestASlowClockCostsNoIterationAfterAnEmergencyBlock(t *testing.T) {
 	for _, block := range w.judge.final[1:] {
 		if !chain.IsClosing(block.Height) && w.network.IsEmergency(block.ParentIteration) &&
 			present.Has(w.network.Proposer(block.Height, 0)) && w.network.Committee(block.Height, 0).IsQuorum(present) {
-			if chances++; w.network.IsEmergency(block.Iteration) {
+			chances++
+			if w.network.IsEmergency(block.Iteration) {
 				t.Errorf("height %d is empty, though its first proposer and committee were there", block.Height)
 			}
 		}

@@ -35,7 +35,8 @@ func TestALeafIsSentNoListOfBatches(t *testing.T) {
 		if !slices.Contains(strings.Fields(to), "8") || !strings.HasPrefix(message, "candidate") && !strings.HasPrefix(message, "validated") {
 			continue
 		}
-		if blocks++; !strings.HasSuffix(message, " 0 batches\n") {
+		blocks++
+		if !strings.HasSuffix(message, " 0 batches\n") {
 			t.Fatal(line)
 		}
 	}

@@ -145,7 +145,8 @@ func times(point *blst.P1Affine, hexadecimal string) *blst.P1Affine {
 	factor, _ := new(big.Int).SetString(hexadecimal, 16)
 	product := new(blst.P1)
 	for bit := factor.BitLen() - 1; bit >= 0; bit-- {
-		if product = product.Add(product); factor.Bit(bit) == 1 {
+		product = product.Add(product)
+		if factor.Bit(bit) == 1 {
 			product = product.Add(point)
 		}
 	}

@@ -96,7 +96,8 @@ func TestForgedFinality(t *testing.T) {
 		},
 	} {
 		proof := l.Finalize(l.block, l.child).Finality
-		if forge(proof); proof.Verify(l.Network.Network) == nil {
+		forge(proof)
+		if proof.Verify(l.Network.Network) == nil {
 			t.Errorf("accepted: %s", name)
 		}
 	}

@@ -107,7 +107,8 @@ func TestTicketsAreWonInProportionToStake(t *testing.T) {
 			if !won {
 				continue
 			}
-			if winners++; network.Wave(iteration) != 1 || network.IsEmergency(iteration) {
+			winners++
+			if network.Wave(iteration) != 1 || network.IsEmergency(iteration) {
 				t.Fatalf("a ticket of wave 1 wins iteration %d", iteration)
 			}
 			if iteration < lowest {

@@ -194,7 +194,8 @@ func TestAnUpgradeStaysGoodWhileStakesChange(t *testing.T) {
 	upgrade := w.ordered(&epoch.Upgrade{Version: 2, Parameters: w.Parameters})
 	w.Change(2, w.ordered(stakes(1)))
 	w.Change(6, upgrade)
-	if w.Change(10, w.ordered(stakes(2))); w.History.Latest().Upgrade || w.History.Current().Version != 2 {
+	w.Change(10, w.ordered(stakes(2)))
+	if w.History.Latest().Upgrade || w.History.Current().Version != 2 {
 		t.Errorf("the epoch after an upgrade is %+v", w.History.Latest())
 	}
 }

@@ -215,7 +215,8 @@ func (w world) checkTransitions(t *testing.T, good *chain.Block, faults map[stri
 	faults["it changes nothing"] = func(b *chain.Block) { b.Next = b.Electorate }
 	for name, spoil := range faults {
 		block := read()
-		if spoil(block); w.VerifyTransition(block) == nil {
+		spoil(block)
+		if w.VerifyTransition(block) == nil {
 			t.Errorf("accepted, though %s", name)
 		}
 	}

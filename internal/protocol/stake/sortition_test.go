@@ -76,7 +76,8 @@ func TestEveryoneGetsAFairNumberOfSeatsToWithinOne(t *testing.T) {
 				t.Fatalf("validator %d has %d seats for a share of %d", validator, got, fair)
 			}
 			set.Add(validator)
-			if held += committee.Of(validator); committee.IsQuorum(set) != naiveQuorum(held, uint64(seats)) {
+			held += committee.Of(validator)
+			if committee.IsQuorum(set) != naiveQuorum(held, uint64(seats)) {
 				t.Fatalf("%d of %d seats: quorum %t", held, seats, committee.IsQuorum(set))
 			}
 		}

@@ -61,7 +61,8 @@ func TestMalformed(t *testing.T) {
 		"negative size to take": {[]byte{1}, func(r *Reader) { r.Take(-1) }},
 	} {
 		r := NewReader(test.data)
-		if test.read(r); !errors.Is(r.Err(), ErrMalformed) {
+		test.read(r)
+		if !errors.Is(r.Err(), ErrMalformed) {
 			t.Errorf("%s: %v", name, r.Err())
 		}
 	}

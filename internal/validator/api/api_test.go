@@ -273,7 +273,8 @@ func TestBlocksAreReportedInOrder(t *testing.T) {
 			d.Step()
 		}
 		for _, block := range stream.Msg().Blocks {
-			if got = append(got, fmt.Sprint(block.Stage, block.Height)); block.Stage == v1.Stage_STAGE_FINAL {
+			got = append(got, fmt.Sprint(block.Stage, block.Height))
+			if block.Stage == v1.Stage_STAGE_FINAL {
 				hashes = append(hashes, block.Hash)
 			}
 		}

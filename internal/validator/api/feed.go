@@ -72,7 +72,8 @@ func (s *Server) Follow(ctx context.Context, request *v1.FollowRequest, stream *
 	defer s.feeds.leave(f.share)
 	err = cmp.Or(f.pay(openingCost), f.send(new(v1.FollowResponse)))
 	for height := max(request.FromHeight, 1); err == nil; height++ {
-		if err = f.await(height); err == nil {
+		err = f.await(height)
+		if err == nil {
 			err = f.sendBlock(height)
 		}
 	}
@@ -186,7 +187,8 @@ func (f *feed) sendBlock(height uint64) error {
 	ledger, last := f.backend.Ledger, new(v1.FollowResponse)
 	var block chain.FinalBlock
 	err := f.read(height, func() (err error) {
-		if block, err = ledger.Block(height); err == nil && f.request.WithOutcomes {
+		block, err = ledger.Block(height)
+		if err == nil && f.request.WithOutcomes {
 			last.Outcomes, err = ledger.StoredOutcomes(height)
 		}
 		return err

@@ -90,7 +90,8 @@ func TestAFloodOfRefusedCallsIsSlowedAndADeskAtItsAddressIsNot(t *testing.T) {
 				break
 			}
 		}
-		if wait(); o.refused.Load() > 3000 {
+		wait()
+		if o.refused.Load() > 3000 {
 			t.Errorf("%d calls were refused in 10 s", o.refused.Load())
 		}
 	})
@@ -101,7 +102,8 @@ func TestHangingUpClearsNoDebt(t *testing.T) {
 		o := newOffice(t, 16)
 		ctx, stop := context.WithTimeout(t.Context(), time.Second)
 		defer stop()
-		if o.flood(ctx, true)(); o.refused.Load() > 300 {
+		o.flood(ctx, true)()
+		if o.refused.Load() > 300 {
 			t.Errorf("%d calls were refused in a second", o.refused.Load())
 		}
 	})

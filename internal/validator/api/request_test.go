@@ -14,7 +14,8 @@ func FuzzRequest(f *testing.F) {
 	f.Fuzz(func(t *testing.T, data []byte) {
 		for _, codec := range []connect.Codec{protoCodec{}, jsonCodec("json")} {
 			var request v1.SubmitRequest
-			if codec.Unmarshal(data, &request); len(request.Instructions) > maxCommas+1 {
+			codec.Unmarshal(data, &request)
+			if len(request.Instructions) > maxCommas+1 {
 				t.Errorf("%s decoded %d elements", codec.Name(), len(request.Instructions))
 			}
 		}

@@ -30,7 +30,8 @@ func TestAStrangersQueueOfForgeriesIsNotADesksQueue(t *testing.T) {
 			flood.Go(func() { check(stranger) })
 		}
 		synctest.Wait()
-		if check(newAddress()); checked.Load() > int64(2*runtime.GOMAXPROCS(0)) {
+		check(newAddress())
+		if checked.Load() > int64(2*runtime.GOMAXPROCS(0)) {
 			t.Errorf("the desk waited for %d submissions", checked.Load())
 		}
 	})

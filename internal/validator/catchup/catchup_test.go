@@ -70,7 +70,8 @@ func TestFollowsAChainThatMovesMeanwhile(t *testing.T) {
 	c.follow(2*maxHeightsAhead, c.nodes[:3]...)
 	for c.reach(returning); returning.height() < uint64(len(c.finals)); c.run(time.Second) {
 		c.follow(len(c.finals)+1, c.nodes[:3]...)
-		if c.reach(returning); len(c.finals) > 2*maxHeightsAhead+8 {
+		c.reach(returning)
+		if len(c.finals) > 2*maxHeightsAhead+8 {
 			t.Fatalf("still at height %d", returning.height())
 		}
 	}
@@ -86,7 +87,8 @@ func TestEndsWhenConsensusGetsThereFirst(t *testing.T) {
 	c.reach(c.nodes...)
 	c.run(3 * stuckAfter)
 	c.follow(30, c.nodes[0])
-	if c.run(inquiryInterval); c.nodes[0].Active() || len(c.nodes[0].applied) > 0 || len(c.nodes[0].fetcher.requests) > 0 {
+	c.run(inquiryInterval)
+	if c.nodes[0].Active() || len(c.nodes[0].applied) > 0 || len(c.nodes[0].fetcher.requests) > 0 {
 		t.Fatal("it is still catching up")
 	}
 	must.Succeed(t, c.catchUp(c.nodes...))
@@ -127,7 +129,8 @@ func TestWithoutTheOpeningPositionsItWaitsForACheckpoint(t *testing.T) {
 func TestJumpsOverALongRefLog(t *testing.T) {
 	c := foundCluster(t, 4, pruning, 4)
 	c.follow(4*70+2, c.nodes[0])
-	if must.Succeed(t, c.catchUp(c.nodes[3])); asked(askRefs, c.nodes) < 70 {
+	must.Succeed(t, c.catchUp(c.nodes[3]))
+	if asked(askRefs, c.nodes) < 70 {
 		t.Fatalf("it took only %d pieces", asked(askRefs, c.nodes))
 	}
 }
@@ -271,12 +274,14 @@ func TestResumesWhereverTheDiskFails(t *testing.T) {
 	for steps := 0; returning.height() < 70; steps += 3 {
 		returning.memory().FailAfter(steps, syscall.ENOSPC)
 		if err := c.catchUp(returning); err != nil {
-			if crashes++; !errors.Is(err, syscall.ENOSPC) {
+			crashes++
+			if !errors.Is(err, syscall.ENOSPC) {
 				t.Fatal(err)
 			}
 		}
 		before := returning.height()
-		if returning.losePower(); returning.height() < before {
+		returning.losePower()
+		if returning.height() < before {
 			t.Fatalf("height %d after the crash, %d before", returning.height(), before)
 		}
 	}
@@ -310,7 +315,8 @@ func TestPiecesAlreadyHeldAreNotFetchedAgain(t *testing.T) {
 	returning.restart()
 	must.Succeed(t, c.catchUp(returning))
 	// Pieces 0 and 1 are the refs up to heights 8 and 16.
-	if slices.Sort(given); !slices.Equal(given, []uint32{2, 3, 4, 5, 6, 7}) || server.asked[askState] != 1 {
+	slices.Sort(given)
+	if !slices.Equal(given, []uint32{2, 3, 4, 5, 6, 7}) || server.asked[askState] != 1 {
 		t.Fatalf("pieces %v of the refs were sent, and the state %d times", given, server.asked[askState])
 	}
 }

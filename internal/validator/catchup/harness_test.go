@@ -124,7 +124,8 @@ func (n *node) serve(saved *store.Store, ledger *replica.Replica) {
 }
 
 func (n *node) stop() {
-	if n.disconnect(); n.Service != nil {
+	n.disconnect()
+	if n.Service != nil {
 		n.Store.Close()
 	}
 }

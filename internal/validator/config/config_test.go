@@ -29,7 +29,8 @@ func TestHomeRoundTrip(t *testing.T) {
 	if got.Paths.Genesis != want.Paths.Genesis || got.Paths.Data != filepath.Join(dir, "data") {
 		t.Errorf("paths = %+v", got.Paths)
 	}
-	if got.Paths = want.Paths; !reflect.DeepEqual(got, want) {
+	got.Paths = want.Paths
+	if !reflect.DeepEqual(got, want) {
 		t.Errorf("loaded %+v, want %+v", got, want)
 	}
 }

@@ -30,7 +30,8 @@ func TestOnlyFiveSlowRoundsInARowStretchTheTimeout(t *testing.T) {
 	if timers.timeout != 2*slow {
 		t.Errorf("on a slow network the timeout is %v", timers.timeout)
 	}
-	if timers.observeRound(quick); timers.timeout != usual.timeout {
+	timers.observeRound(quick)
+	if timers.timeout != usual.timeout {
 		t.Errorf("after a quick round the timeout is still %v", timers.timeout)
 	}
 }

@@ -126,7 +126,8 @@ func TestOnlyWatchersDisturbTheNodeAndManyNoMoreThanOne(t *testing.T) {
 	synctest.Test(t, func(*testing.T) {
 		f.Finalized(finalAt(1, 0), Measures{})
 		for want := range 3 {
-			if time.Sleep(statusLife); f.looks != want {
+			time.Sleep(statusLife)
+			if f.looks != want {
 				t.Errorf("%d looks, want %d", f.looks, want)
 			}
 			for range 100 {

@@ -146,7 +146,8 @@ func (r *relay) startExecuting(since time.Time, block link) {
 	}
 	var err error
 	r.startJob(cost, func() error {
-		if done.results, err = r.replica.Execute(done.block, done.batches); errors.Is(err, replica.ErrUnknownParent) {
+		done.results, err = r.replica.Execute(done.block, done.batches)
+		if errors.Is(err, replica.ErrUnknownParent) {
 			return nil
 		}
 		done.change, done.longCycleNext = r.replica.ChangeAfter(block.hash), r.replica.IsLongCycleDue()

@@ -25,7 +25,8 @@ func TestTheFloorOutlivesTheVotesThatAreForgotten(t *testing.T) {
 	}
 	files.CutPower()
 	_, records, _, err := openSigningRecord(files, "data")
-	if must.Succeed(t, err); len(records) >= 2*heights {
+	must.Succeed(t, err)
+	if len(records) >= 2*heights {
 		t.Fatal("nothing was forgotten, so this shows nothing")
 	}
 	if !slices.ContainsFunc(records, func(record consensus.Record) bool { return record.Floor != nil }) {

@@ -29,7 +29,8 @@ func Init(dir string, home config.Home) (validator genesis.Validator, err error)
 	if err := home.Write(dir); err != nil {
 		return validator, err
 	}
-	if home, err = config.Load(dir); err == nil {
+	home, err = config.Load(dir)
+	if err == nil {
 		err = node.Found(home)
 	}
 	if err != nil {

@@ -156,13 +156,15 @@ func (c *council) run(block Block, instructions ...instruction.Instruction) (out
 	}
 	before := encode(c.Snapshot())
 	must.Get(c.Apply(block, c.history))
-	if c.Undo(); !bytes.Equal(encode(c.Snapshot()), before) {
+	c.Undo()
+	if !bytes.Equal(encode(c.Snapshot()), before) {
 		c.Fatal("undoing a block left something behind")
 	}
 	effects := must.Get(c.Apply(block, c.history))
 	c.naive = c.naive.Before(block.Starts, block.Retires).After(block.Time, block.Bodies)
 	for i, leaf := range effects.Leaves {
-		if outcomes = append(outcomes, leaf.Outcome); len(c.naive.Leaves) != len(effects.Leaves) || leaf.Outcome != c.naive.Leaves[i].Outcome {
+		outcomes = append(outcomes, leaf.Outcome)
+		if len(c.naive.Leaves) != len(effects.Leaves) || leaf.Outcome != c.naive.Leaves[i].Outcome {
 			c.Fatalf("leaf %d is %q, and the naive ledger differs", i, leaf.Outcome)
 		}
 	}
@@ -245,12 +247,14 @@ func TestABadAmendmentGetsAClearErrorAndChangesNothing(t *testing.T) {
 		if got := c.objection(in); !strings.Contains(got, reason) {
 			t.Errorf("the admission check says %q, and not %q", got, reason)
 		}
-		if c.expect(instruction.AmendmentRefused, in); len(c.Governance().Waiting) > 0 || c.Succession().Change != nil {
+		c.expect(instruction.AmendmentRefused, in)
+		if len(c.Governance().Waiting) > 0 || c.Succession().Change != nil {
 			t.Fatalf("%s: it is on the agenda", reason)
 		}
 	}
 	forged := c.rotate(1)
-	if forged.Key = ledgertest.Key(0, 0); len(c.run(Block{}, forged)) > 0 {
+	forged.Key = ledgertest.Key(0, 0)
+	if len(c.run(Block{}, forged)) > 0 {
 		t.Error("a stranger used up a validator's ref")
 	}
 }
@@ -404,7 +408,8 @@ func TestAmendmentsAgreeWithTheNaiveLedger(t *testing.T) {
 			for range random.IntN(3) {
 				instructions = append(instructions, c.draw(random))
 			}
-			if c.run(block, instructions...); random.IntN(25) == 0 {
+			c.run(block, instructions...)
+			if random.IntN(25) == 0 {
 				c.idle(tracks[c.tip().agenda.track].turn)
 			}
 		}

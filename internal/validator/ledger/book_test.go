@@ -37,7 +37,8 @@ func TestBookAgreesWithMap(t *testing.T) {
 		if got := subject.set(p, near, quantity); got != reference[p] || subject.get(p, &near) != quantity {
 			t.Fatalf("step %d: %v held %d, want %d", step, p, got, reference[p])
 		}
-		if reference[p] = quantity; quantity == 0 {
+		reference[p] = quantity
+		if quantity == 0 {
 			delete(reference, p)
 		}
 		if step%5000 == 0 {

@@ -308,7 +308,8 @@ func TestOperatorsCannotSuspendThemselvesBelowTheirThreshold(t *testing.T) {
 type failingHistory struct{ calls int }
 
 func (h *failingHistory) LookupAll([]RefKey, func(int, Ref)) error {
-	if h.calls++; h.calls > 1 {
+	h.calls++
+	if h.calls > 1 {
 		return errors.New("the disk has failed")
 	}
 	return nil

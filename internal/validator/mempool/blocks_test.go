@@ -329,7 +329,8 @@ func TestStuffingABlockExcusesOnlyLeavingOutAFlood(t *testing.T) {
 	first := w.plantMany(filling, 1000, liar, judge)
 	for height := range uint64(10) {
 		block := w.blockOf(height + 1)
-		if block.Time = 0; height%2 == 0 {
+		block.Time = 0
+		if height%2 == 0 {
 			block.Batches = first
 		}
 		w.run(300 * ms)

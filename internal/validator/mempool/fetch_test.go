@@ -183,7 +183,8 @@ func TestAFinalBatchThatALaggardListsIsNotProposedAgainAfterARestart(t *testing.
 			n.finalize(w.blockOf(2))
 			n.boot()
 		}
-		if w.run(5 * second); len(late) != 1 || len(n.pool.Select(nil)) > 0 {
+		w.run(5 * second)
+		if len(late) != 1 || len(n.pool.Select(nil)) > 0 {
 			t.Fatalf("it would be proposed again; restarted: %t", restart)
 		}
 	}
@@ -197,7 +198,8 @@ func TestABatchThatALaggardListsIsNotProposedIfACheckpointMayHaveCoveredIt(t *te
 	w.run(second)
 	n.finalize(w.blockOf(3))
 	w.lose = nil
-	if w.run(5 * second); len(laggard.pool.Select(nil)) != 1 || len(n.pool.Select(nil)) > 0 {
+	w.run(5 * second)
+	if len(laggard.pool.Select(nil)) != 1 || len(n.pool.Select(nil)) > 0 {
 		t.Error("it would be proposed again")
 	}
 	laggard.finalize(w.blockOf(1))

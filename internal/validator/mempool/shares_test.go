@@ -224,7 +224,8 @@ func TestARelayThatHasUsedUpItsRoomMayStillSendWhatABlockNames(t *testing.T) {
 	w.run(5 * second)
 	payload, digest := w.batchOf(flooder, w.makeUp(1, sound))
 	flooder.sendTo(payload, victim)
-	if w.run(second); victim.has(digest) {
+	w.run(second)
+	if victim.has(digest) {
 		t.Fatal("the flood is too weak to show anything")
 	}
 	victim.fetch(w.blockOf(1, digest), flooder)

@@ -60,7 +60,8 @@ func TestOnlyRemovingTheAlarmsFileLetsAValidatorGoOn(t *testing.T) {
 	status := v.await("halted or voting", func(status *v1.GetNetworkResponse) bool {
 		return status.Voting || strings.Contains(status.Reason, "an earlier finding")
 	})
-	if v.cancel(); <-v.ended == nil || status.Voting {
+	v.cancel()
+	if <-v.ended == nil || status.Voting {
 		t.Fatal("it went on")
 	}
 	n.check(os.Remove(alarm))

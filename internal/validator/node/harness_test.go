@@ -155,7 +155,8 @@ func (v *validator) await(what string, wanted func(*v1.GetNetworkResponse) bool)
 	var last *v1.GetNetworkResponse
 	for ; ctx.Err() == nil; time.Sleep(50 * time.Millisecond) {
 		if status, err := v.api.Status(ctx); err == nil {
-			if last = status; wanted(status) {
+			last = status
+			if wanted(status) {
 				return status
 			}
 		}

@@ -45,7 +45,8 @@ func (n *network) settleAt(desk *client.Client, in *instruction.Instruction, sig
 	ctx, stop := context.WithTimeout(n.Context(), patience)
 	defer stop()
 	answer, err := desk.Transfer(ctx, in, signers...)
-	if n.check(err); answer.Outcome != instruction.Settled {
+	n.check(err)
+	if answer.Outcome != instruction.Settled {
 		n.Fatalf("%s: %v", in.Ref, answer.Outcome)
 	}
 	return answer.Receipt

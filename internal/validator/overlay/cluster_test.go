@@ -129,7 +129,8 @@ func (c *cluster) runUntil(limit time.Time, done func() bool) bool {
 		if len(c.inFlight) > 0 && !c.inFlight[0].arrival.After(at) {
 			at, event = c.inFlight[0].arrival, c.deliver
 		}
-		if c.now = timer.Later(c.now, at); at == limit {
+		c.now = timer.Later(c.now, at)
+		if at == limit {
 			return false
 		}
 		event()

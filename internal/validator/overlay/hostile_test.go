@@ -366,7 +366,8 @@ func TestACrowdOfLeavesOpensFewTallies(t *testing.T) {
 		t.Errorf("%d tallies", count)
 	}
 	request := chain.RequestFor(0, 1, network.EmergencyIteration(0))
-	if relay.Receive(now, relays, &Votes{request, []Ballot{{Signer: relays}}}); relay.relay.byStatement[request] == nil {
+	relay.Receive(now, relays, &Votes{request, []Ballot{{Signer: relays}}})
+	if relay.relay.byStatement[request] == nil {
 		t.Error("a vote that matters found no room")
 	}
 }

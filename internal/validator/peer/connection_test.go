@@ -72,7 +72,8 @@ func TestOnlyIdleConnectionsThatNobodyKeepsAreClosed(t *testing.T) {
 	} {
 		c := unplugged(t)
 		spare(c)
-		if c.retireIfIdle(); c.retired != (name == "idle") {
+		c.retireIfIdle()
+		if c.retired != (name == "idle") {
 			t.Errorf("%s: retired is %v", name, c.retired)
 		}
 	}

@@ -99,7 +99,8 @@ func (m *market) run(b *testing.B, v *validator, paid instruction.Kind, backlog 
 		next = nil
 		for range blockTransfers {
 			in := m.Transfer(paid)
-			if instructions = append(instructions, ledgertest.Body(in, nil)); in.Kind == instruction.Deliver {
+			instructions = append(instructions, ledgertest.Body(in, nil))
+			if in.Kind == instruction.Deliver {
 				in.Kind = instruction.Receive
 				next = append(next, ledgertest.Body(in, nil))
 			}

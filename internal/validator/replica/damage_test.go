@@ -26,7 +26,8 @@ func TestDamageAnywhereCostsOnlyHeight(t *testing.T) {
 			file := must.Get(v.disk.Open(path))
 			v.disk.Damage(path, file.Size()*(2*tenth+1)/20)
 			must.Do(file.Close())
-			if v.start(); v.Results() != links[v.Final().Height].results {
+			v.start()
+			if v.Results() != links[v.Final().Height].results {
 				t.Fatalf("%s, tenth %d: wrong results at height %d", path, tenth, v.Final().Height)
 			}
 			v.follow(links)

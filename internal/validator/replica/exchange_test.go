@@ -162,7 +162,8 @@ func TestImportSurvivesAFailureAtAnyWrite(t *testing.T) {
 		v.disk.FailAfter(writes, errors.New("the disk is full"))
 		done = v.importFrom(leader) == nil
 		v.disk.FailAfter(0, nil)
-		if v.losePower(); v.Final().Height != 2 && v.Final().Height != testInterval || done && v.Final().Height == 2 {
+		v.losePower()
+		if v.Final().Height != 2 && v.Final().Height != testInterval || done && v.Final().Height == 2 {
 			t.Fatalf("after %d writes it came up at height %d", writes, v.Final().Height)
 		}
 		v.follow(links)

@@ -226,7 +226,8 @@ func (v *validator) agreeWith(leader *validator, links []link) {
 // placeOf is zero for an instruction that has no answer.
 func (v *validator) placeOf(in *instruction.Instruction) Place {
 	place, found, err := v.FindTerms(in)
-	if must.Do(err); !found {
+	must.Do(err)
+	if !found {
 		return Place{}
 	}
 	return place

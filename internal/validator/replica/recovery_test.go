@@ -65,7 +65,8 @@ func (v *validator) recoverFrom(leader *validator, links []link) {
 			err = v.lookUpEveryRef()
 		}
 		for ; err != nil; err = v.tryToStart() {
-			if restarts++; restarts > 8 || !errors.Is(err, store.ErrCorrupt) {
+			restarts++
+			if restarts > 8 || !errors.Is(err, store.ErrCorrupt) {
 				v.world.Fatalf("after %d restarts: %v", restarts, err)
 			}
 			v.stop()
@@ -190,7 +191,8 @@ func TestASoundCheckpointThatCannotBeLoadedStopsTheNodeAndIsKept(t *testing.T) {
 		}
 		// An operator may move it away, and start from the one before.
 		must.Do(v.disk.Remove("data/checkpoints/0000000000000032"))
-		if v.start(); v.Final().Height != 4*testInterval {
+		v.start()
+		if v.Final().Height != 4*testInterval {
 			t.Fatalf("at height %d", v.Final().Height)
 		}
 		v.saveCheckpoints()
@@ -209,13 +211,15 @@ func TestAPruningNodeNeedsOnlyTheOneRefThatIsDamaged(t *testing.T) {
 		t.Fatal(err)
 	}
 	v.stop()
-	if v.start(); v.Final().Height != 0 {
+	v.start()
+	if v.Final().Height != 0 {
 		t.Fatal("the chain was not pruned, so this shows nothing")
 	}
 	v.stop()
 	aside := must.Get(disk.ReadFile(v.disk, fmt.Sprintf("data/refs/entries-3-%d.aside", length)))
 	must.Get(must.Get(v.disk.Open(path)).Write(slices.Concat(sound[3*entrySize:4*entrySize], aside[entrySize:])))
-	if v.start(); v.Final().Height != 8*testInterval || v.lookUpEveryRef() != nil {
+	v.start()
+	if v.Final().Height != 8*testInterval || v.lookUpEveryRef() != nil {
 		t.Errorf("at height %d", v.Final().Height)
 	}
 }

@@ -85,7 +85,8 @@ func (f finder) answer(in *instruction.Instruction) (Place, bool, error) {
 	}
 	for i := 0; i < len(refusals) && err == nil; i++ {
 		var logged []ledger.Ref
-		if logged, err = f.logged(f.refs.Held(in.Sender(), refusals[i]), refusals[i]); len(logged) > 0 {
+		logged, err = f.logged(f.refs.Held(in.Sender(), refusals[i]), refusals[i])
+		if len(logged) > 0 {
 			return placeOf(logged[0]), true, nil
 		}
 	}

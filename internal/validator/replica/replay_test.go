@@ -23,7 +23,8 @@ func TestAReplaySavesNoCheckpointUntilItIsLongOrOver(t *testing.T) {
 	links := leader.lead(long + 2*testInterval - 1)
 	replay := func(first, last uint64, saved ...uint64) {
 		t.Helper()
-		if must.Do(errors.Join(v.Replay(leader.past(first, last)...), v.upkeep())); !slices.Equal(v.store.Checkpoints(), saved) {
+		must.Do(errors.Join(v.Replay(leader.past(first, last)...), v.upkeep()))
+		if !slices.Equal(v.store.Checkpoints(), saved) {
 			t.Fatalf("at height %d the checkpoints are %v", last, v.store.Checkpoints())
 		}
 	}
@@ -31,7 +32,8 @@ func TestAReplaySavesNoCheckpointUntilItIsLongOrOver(t *testing.T) {
 	replay(long-5, long+1, long)
 	v.losePower()
 	replay(long+2, long+2*testInterval-2, long)
-	if v.follow(links); !slices.Equal(v.store.Checkpoints(), []uint64{long, long + testInterval}) {
+	v.follow(links)
+	if !slices.Equal(v.store.Checkpoints(), []uint64{long, long + testInterval}) {
 		t.Fatalf("the checkpoints are %v", v.store.Checkpoints())
 	}
 	v.agreeWith(leader, links)
@@ -70,7 +72,8 @@ func TestBlocksBecomeFinalTogetherOrNotAtAll(t *testing.T) {
 		done = v.Finalize(finals...) == nil
 		v.disk.FailAfter(0, nil)
 		told := v.Final().Height
-		if v.losePower(); v.Final().Height < told || v.Final().Height%5 != 0 {
+		v.losePower()
+		if v.Final().Height < told || v.Final().Height%5 != 0 {
 			t.Fatalf("after %d writes it told of height %d, and came up at %d", writes, told, v.Final().Height)
 		}
 		v.follow(links)

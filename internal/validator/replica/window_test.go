@@ -118,7 +118,8 @@ func TestAJumpOverTheWholeWindowSurvivesAFailureAtAnyWrite(t *testing.T) {
 		done = v.Import(m, func(i int) ([]byte, error) { return v.store.StagedPiece(m.Pieces[i]) }) == nil
 		v.disk.FailAfter(0, nil)
 		v.stop()
-		if v.start(); v.Final().Height != m.Height && (done || v.Final().Height != testInterval+2) {
+		v.start()
+		if v.Final().Height != m.Height && (done || v.Final().Height != testInterval+2) {
 			t.Fatalf("after %d writes it came up at height %d", writes, v.Final().Height)
 		}
 		v.follow(links)

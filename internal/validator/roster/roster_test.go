@@ -53,7 +53,8 @@ func TestWhoJoinsIsLetInEarlyAndWhoLeavesIsKeptLate(t *testing.T) {
 	change := n.Propose(setStakes(n, &epoch.SetStakes{Newcomers: []epoch.Newcomer{n.Newcomer("new", 50)}, Stakes: []epoch.Stake{{Validator: 1}}}))
 	r = r.Next(0, change.Number)
 	expect("proposed", []stake.Index{0, 1, 4}, 0, 1, 2, 3, 4)
-	if r = r.Next(0, 0); r.Admits(4) {
+	r = r.Next(0, 0)
+	if r.Admits(4) {
 		t.Error("a newcomer is still admitted once its change is withdrawn")
 	}
 	must.Succeed(t, n.History.Extend(n.Handover(change, 10)))

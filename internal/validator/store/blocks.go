@@ -138,7 +138,8 @@ func (s *Store) readBlock(height uint64, first, enough int) (storedBlock, [][]by
 		err = ErrPruned // while we were reading
 	} else if errors.Is(err, ErrCorrupt) {
 		var all [][]byte
-		if block, all, err = s.readRepaired(height); err == nil {
+		block, all, err = s.readRepaired(height)
+		if err == nil {
 			batches, err = takeBatches(block, first, enough, func(i int) ([]byte, error) { return all[i], nil })
 		}
 	}

@@ -61,7 +61,8 @@ func TestDamageToASegmentsHeadCostsNoBlock(t *testing.T) {
 	for _, segment := range []uint64{1, s.tail.segment / 2, s.tail.segment} {
 		files.Damage(s.path(segmentFolder, segment), 0)
 	}
-	if s = restart(t, files); s.Height() != 200 {
+	s = restart(t, files)
+	if s.Height() != 200 {
 		t.Fatalf("height %d", s.Height())
 	}
 	checkAll(t, s)

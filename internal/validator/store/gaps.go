@@ -215,7 +215,8 @@ func (s *Store) Scrub() (finished bool, err error) {
 	last := min(s.Height(), height+scrubHeights)
 	for budget := scrubBytes; height < last && budget > 0 && err == nil; height++ {
 		var size int
-		if size, err = s.check(height + 1); errors.Is(err, ErrCorrupt) {
+		size, err = s.check(height + 1)
+		if errors.Is(err, ErrCorrupt) {
 			err = nil // The read has added it to the gaps.
 		}
 		budget -= size

@@ -67,7 +67,8 @@ func (r *segmentReader) findTable(height uint64) (blockTable, error) {
 		return blockTable{end: next.first}, err
 	}
 	table := blockTable{segment: above - 1, end: next.first}
-	if table.first, table.offsets, err = r.readTable(table.segment); !errors.Is(err, ErrCorrupt) {
+	table.first, table.offsets, err = r.readTable(table.segment)
+	if !errors.Is(err, ErrCorrupt) {
 		return table, err
 	}
 	// The table is only a summary of the segment's own records.

@@ -199,15 +199,18 @@ func TestNothingConfirmedIsLostWhereverTheDiskFails(t *testing.T) {
 		var err error
 		var checkpointed uint64
 		for height := uint64(12); height <= 72 && err == nil; height += 12 {
-			if err = grow(s, height); err == nil {
-				if err = checkpoint(s, height, []byte("positions")); err == nil {
+			err = grow(s, height)
+			if err == nil {
+				err = checkpoint(s, height, []byte("positions"))
+				if err == nil {
 					checkpointed = height
 				}
 			}
 		}
 		confirmed := s.Height()
 		files.FailAfter(0, nil)
-		if failed = err != nil; failed {
+		failed = err != nil
+		if failed {
 			<-s.Failed()
 			if !errors.Is(err, syscall.ENOSPC) || s.Sync() == nil || s.Append(whole(sample(confirmed+1))) == nil {
 				t.Fatalf("step %d: %v did not stop the store", steps, err)
@@ -245,7 +248,8 @@ func TestPruningBoundsTheDiskAndSparesWhatCheckpointsNeed(t *testing.T) {
 		t.Fatalf("oldest %d, checkpoints %v, sizes %v", oldest, s.Checkpoints(), sizes)
 	}
 	files.CutPower()
-	if s = open(t, files, options); s.Oldest() != oldest {
+	s = open(t, files, options)
+	if s.Oldest() != oldest {
 		t.Fatalf("oldest %d, was %d", s.Oldest(), oldest)
 	}
 	checkAll(t, s)

@@ -58,8 +58,11 @@ func (r *Report) followTables() {
 		if table.Joint {
 			next.tables = append(next.tables, inForce)
 			r.Summary.Changes = append(r.Summary.Changes, Change{Epoch: table.Epoch, Version: table.Version, Started: next.from, Done: Forever})
-		} else if inForce = table.Stakes; len(r.Summary.Changes) > 0 {
-			r.Summary.Changes[len(r.Summary.Changes)-1].Done = Wait(next.from)
+		} else {
+			inForce = table.Stakes
+			if len(r.Summary.Changes) > 0 {
+				r.Summary.Changes[len(r.Summary.Changes)-1].Done = Wait(next.from)
+			}
 		}
 		r.terms = append(r.terms, next)
 	}

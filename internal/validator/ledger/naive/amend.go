@@ -119,7 +119,8 @@ func (n *Ledger) amend(in instruction.Instruction, now int64) instruction.Outcom
 		return refusal
 	}
 	if !slices.Contains(n.roles.Operators, in.By) {
-		if a.checks[anyone]++; a.checks[anyone] > map[bool]int{true: 4, false: 64}[anyone] {
+		a.checks[anyone]++
+		if a.checks[anyone] > map[bool]int{true: 4, false: 64}[anyone] {
 			return instruction.TooManyChanges
 		}
 	}
@@ -210,7 +211,8 @@ func (a *Agenda) retract(serial uint64) instruction.Outcome {
 	if len(named) == 0 {
 		return instruction.NothingToRetract
 	}
-	if a.Waiting = without(a.Waiting, named); len(without(a.change, named)) < len(a.change) {
+	a.Waiting = without(a.Waiting, named)
+	if len(without(a.change, named)) < len(a.change) {
 		a.Next, a.change = nil, nil
 	}
 	return instruction.Settled

@@ -72,7 +72,8 @@ func Scan(source Source, offset int64, visit func(offset int64, kind byte, paylo
 	var buffer []byte
 	for {
 		var kind byte
-		if kind, buffer, err = Read(source, offset, buffer); err == nil {
+		kind, buffer, err = Read(source, offset, buffer)
+		if err == nil {
 			err = visit(offset, kind, buffer)
 		}
 		if errors.Is(err, ErrCorrupt) {

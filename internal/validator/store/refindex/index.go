@@ -332,7 +332,8 @@ func (x *Index) uncover(entries []Entry) (fresh []Entry, err error) {
 	if err := x.log.cut(x.visible + uint64(same)); err != nil {
 		return nil, err
 	}
-	if err = x.load(); err == nil && x.log.end() != x.visible+uint64(same) {
+	err = x.load()
+	if err == nil && x.log.end() != x.visible+uint64(same) {
 		err = record.ErrCorrupt
 	}
 	return entries[same:], err

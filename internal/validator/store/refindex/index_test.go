@@ -180,7 +180,8 @@ func TestSyncedEntriesSurviveWhereverTheDiskFails(t *testing.T) {
 		for synced < 2000 && appendAll(x, entries(1, synced, synced+500)) == nil && x.Sync() == nil {
 			synced += 500
 		}
-		if failed = synced < 2000; failed && !errors.Is(x.Err(), syscall.ENOSPC) {
+		failed = synced < 2000
+		if failed && !errors.Is(x.Err(), syscall.ENOSPC) {
 			t.Fatal(x.Err())
 		}
 		x.Close()

@@ -105,7 +105,8 @@ func (l *Log) openFiles() (err error) {
 	if l.log, err = l.fs.Open(l.logPath()); err != nil {
 		return err
 	}
-	if l.marks, err = l.fs.Open(l.marksPath()); errors.Is(err, fs.ErrNotExist) {
+	l.marks, err = l.fs.Open(l.marksPath())
+	if errors.Is(err, fs.ErrNotExist) {
 		return record.ErrCorrupt
 	}
 	return err
@@ -216,7 +217,8 @@ func (l *Log) Sync() error {
 	case l.forgotten > maxForgottenBytes:
 		err = l.rewrite()
 	default:
-		if err = appendDurably(l.log, l.unsynced); err == nil {
+		err = appendDurably(l.log, l.unsynced)
+		if err == nil {
 			err = appendDurably(l.marks, l.mark())
 		}
 	}

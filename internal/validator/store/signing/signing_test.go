@@ -130,11 +130,13 @@ func TestTornTailsAreRepairedAndSyncedRecordsKept(t *testing.T) {
 		for height := uint64(3); height < 30 && !failed; height++ {
 			log.Forget(height - 1)
 			log.Append(large(height))
-			if failed = log.Sync() != nil; !failed {
+			failed = log.Sync() != nil
+			if !failed {
 				synced = large(height)
 			}
 		}
-		if files.FailAfter(0, nil); failed && log.Sync() == nil {
+		files.FailAfter(0, nil)
+		if failed && log.Sync() == nil {
 			t.Fatal("a failure was forgotten")
 		}
 		files.CutPowerUntidily(rand.New(rand.NewPCG(uint64(steps), 0)))
