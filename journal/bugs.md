@@ -136,3 +136,6 @@ What tests and reviews have found, and the test that keeps each one away.
 - **One wrong Ready vote spoilt its whole round,** since a collector that had expelled the liar didn't add up again. Four relays taking turns could have kept any change from starting, their own conviction too. `TestAWrongReadyVoteDoesNotSpoilItsRound`.
 - **Any validator's lone Ready vote displaced the last round's certificate,** because it was newer. While blocks followed each other at once, no change could then start. `TestANewerSumOfTooFewReadyVotesDoesNotHoldUpAChange`.
 - **Some dozens of leaves that kept asking for handovers could keep honest ones from a change,** by using up a relay's common allowance. Their owner could then start the change without those, and stop voting. `TestPeersThatKeepAskingForHandoversDoNotKeepALeafFromTheChange`.
+- **One issuer could hold up all others' coupons for as long as it liked,** with their cash taken and their repaid bonds frozen. All payouts shared one sweep, and it could give its own bond millions of holders. Each issuer now has its own. `TestOneIssuersHoldersDoNotDelayAnothers`.
+- **An issuer who was also one of several operators could repay its bond alone, at any price.** `TestARepaymentPaysAllOrNoneAndEndsTheBond`.
+- **Members could make netting's work grow with the square of their trades,** since each position could overdraw its steps by one look through another's deliveries: 0.9 s for a cycle of 32,768. `TestAPositionDoesNotLookFurtherThanItsSteps`, `BenchmarkHub`.

@@ -18,7 +18,7 @@ Rounding to nearest would have needed a pass to count first, and would pay a hol
 | An index of holders for each bond | Every transfer that starts or ends a position would pay for it, and it would about double the books. |
 | Copy the holders at the record time | That is the unbounded step again. |
 | Freeze the bond until all are paid | Refuses good transfers, for days if the payment date is later or the issuer is short. |
-| **Save a position's quantity at its first change, and sweep the books for the rest** | A transfer pays one lookup in a small map for each write. One sweep serves every payout that is ready. |
+| **Save a position's quantity at its first change, and sweep the books for the rest** | A transfer pays one lookup in a small map for each write. One sweep serves all of an issuer's payouts that are ready. At first it served all issuers, and so one with millions of holders held up the rest. |
 
 A repayment does freeze its bond, as a depository does at maturity, since a buyer after the record time would lose it for nothing.
 

@@ -43,8 +43,9 @@ type payout struct {
 	// reserved is the cash that has been taken from the payer, and paid is what has been given out, and for what.
 	reserved uint64
 	paid     instruction.Movement
-	// swept says that it is part of the sweep that is under way.
-	swept bool
+	// swept says that it is part of its issuer's sweep, and cursor is the first position that this has not passed.
+	swept  bool
+	cursor cursor
 }
 
 // A savedQuantity is what an account held at a payout's record time.
@@ -68,8 +69,6 @@ type payouts struct {
 	counts map[uint32]int // by the payer's member
 	// numbered is how many there have ever been.
 	numbered uint64
-	// cursor is the first position that the sweep has not passed. It is zero between sweeps.
-	cursor cursor
 }
 
 func newPayouts() *payouts {
@@ -97,14 +96,16 @@ func (all *payouts) where(wanted func(*payout) bool) (found []*payout) {
 			found = append(found, p)
 		}
 	}
-	slices.SortFunc(found, func(a, b *payout) int { return cmp.Compare(a.number, b.number) })
+	slices.SortFunc(found, byAge)
 	return found
 }
+
+func byAge(a, b *payout) int { return cmp.Compare(a.number, b.number) }
 
 // ownPayouts returns this block's own copy of the payouts, to be changed.
 func (x *execution) ownPayouts() *payouts {
 	if all := x.payouts; all == x.parent.payouts {
-		x.payouts = &payouts{maps.Clone(all.byKey), maps.Clone(all.byBond), maps.Clone(all.counts), all.numbered, all.cursor}
+		x.payouts = &payouts{maps.Clone(all.byKey), maps.Clone(all.byBond), maps.Clone(all.counts), all.numbered}
 	}
 	return x.payouts
 }
@@ -154,10 +155,17 @@ func (x *execution) permitPayout(in *instruction.Instruction) (place, instructio
 	if !slices.Contains(roles.Issuers, issuer) || bond == unknownAsset || x.assets.owners[bond] != issuer {
 		return place{}, instruction.NotPermitted
 	}
-	if in.Kind == instruction.Repay && (!slices.Contains(roles.Operators, in.Subject) || x.members.find(in.Subject).suspended) {
+	if in.Kind == instruction.Repay && !x.mayApprove(in.Subject, issuer) {
 		return place{}, instruction.NotPermitted
 	}
 	return x.locate(in.From)
+}
+
+// mayApprove reports whether a member may vouch for the price of an issuer's repayment. The issuer
+// may itself only if it is the sole operator, who could as well give itself every holder's key.
+func (x *execution) mayApprove(member, issuer uint64) bool {
+	operators := x.members.roles.Operators
+	return slices.Contains(operators, member) && !x.members.find(member).suspended && (member != issuer || len(operators) == 1)
 }
 
 // setTimes has a payout fall due and lapse as a matched trade would.
@@ -277,7 +285,7 @@ func (x *execution) isFrozen(bond uint32) bool {
 func (x *execution) saveForPayouts(at place, before uint64) {
 	for _, key := range x.payouts.byBond[at.asset] {
 		p, held := x.payouts.byKey[key], savedQuantity{party{at.member, at.account}, before}
-		if x.isRecorded(p) && !(p.swept && x.payouts.cursor.hasPassed(at)) && !p.saved.Has(held) {
+		if x.isRecorded(p) && !p.cursor.hasPassed(at) && !p.saved.Has(held) {
 			x.ownPayout(key).saved.ReplaceOrInsert(held)
 		}
 	}

@@ -8,10 +8,11 @@ import (
 )
 
 func (e encoder) payouts(all *payouts) {
-	e.numbers(all.numbered, uint64(all.cursor.member), all.cursor.account, uint64(all.cursor.asset), uint64(len(all.byKey)))
+	e.numbers(all.numbered, uint64(len(all.byKey)))
 	for _, p := range all.where(func(*payout) bool { return true }) {
 		e.Write(wire.AppendBool(wire.AppendBytes(e.AvailableBuffer(), p.body), p.swept))
 		e.numbers(p.number, p.newest.Height, uint64(p.newest.Leaf), uint64(p.step), uint64(p.due), uint64(p.lapse))
+		e.numbers(uint64(p.cursor.member), p.cursor.account, uint64(p.cursor.asset))
 		e.numbers(p.supply.high, p.supply.low, p.reserved, p.paid.Quantity, p.paid.Amount, uint64(p.saved.Len()))
 		p.saved.Ascend(func(held savedQuantity) bool {
 			e.numbers(uint64(held.member), held.account, held.quantity)
@@ -23,7 +24,7 @@ func (e encoder) payouts(all *payouts) {
 // payouts also adds the cash that they hold to the supplies, which so far count only positions.
 func (d *decoder) payouts(state *registry, books []*book) *payouts {
 	all := newPayouts()
-	all.numbered, all.cursor = d.number(), cursor{uint32(d.number()), position{d.number(), uint32(d.number())}}
+	all.numbered = d.number()
 	for count := d.count(unlimited); count > 0 && d.err == nil; count-- {
 		p := d.payout(state, books)
 		cash := state.assets.index(assetCode(p.terms.Currency))
@@ -53,6 +54,7 @@ func (d *decoder) payout(state *registry, books []*book) *payout {
 	p.payer, p.bond = party{member, account}, state.assets.index(assetCode(p.terms.ISIN))
 	p.number, p.newest.Height, p.newest.Leaf = d.number(), d.number(), uint32(d.number())
 	p.step, p.due, p.lapse = instruction.Outcome(d.number()), int64(d.number()), int64(d.number())
+	p.cursor = cursor{uint32(d.number()), position{d.number(), uint32(d.number())}}
 	p.supply, p.reserved, p.paid = supply{d.number(), d.number()}, d.number(), instruction.Movement{Quantity: d.number(), Amount: d.number()}
 	sound := open && p.bond != unknownAsset
 	for count := d.count(unlimited); count > 0 && sound; count-- {

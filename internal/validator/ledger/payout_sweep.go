@@ -9,8 +9,9 @@ import (
 )
 
 // The ledger keeps no index of a bond's holders, since every transfer would pay for that. To find
-// them it sweeps through all the books, a part in each block. One sweep serves every payout that was
-// paying when it began, so a day on which hundreds of bonds pay costs little more than one coupon.
+// them it sweeps through all the books, a part in each block. One sweep serves every payout of an issuer's that was
+// paying when it began, so a day on which hundreds of its bonds pay costs little more than one coupon.
+// Issuers share each block equally, since any of them can give its own bond millions of holders.
 //
 // The sweep pays the positions that have not changed since the record time, and then the saved quantities.
 // A position that changes behind the cursor is not saved, since it has been paid.
@@ -37,47 +38,74 @@ type entitlement struct {
 	savedQuantity
 }
 
-// A sweepPart is one block's part of a sweep.
+// A sweepPart is one block's part of the sweeps, which it takes one after another.
 type sweepPart struct {
-	// byBond has the sweep's payouts. It is a slice, so that a position in another asset costs one load.
+	// byBond has the payouts of the sweep in hand. It is a slice, so that a position in another asset costs one load.
 	byBond [][]*payout
 	found  []entitlement
-	// scans and payments are what is left of the block's allowances.
+	// scans and payments are what is left of that sweep's share of the block.
 	scans, payments int
 }
 
 func (x *execution) sweepHolders() {
-	swept := x.payouts.where(func(p *payout) bool { return p.swept })
-	if len(swept) == 0 {
-		swept = x.payouts.where(func(p *payout) bool { return p.step == instruction.Paying })
+	sweeps, part := x.sweeps(), new(sweepPart)
+	scans, payments := scanWork*x.ledger.Limits.Work, payWork*x.ledger.Limits.Work
+	var finished []*payout
+	for i, swept := range sweeps {
+		// What one leaves of its share goes to those after it.
+		part.scans, part.payments = max(scans/(len(sweeps)-i), 1), max(payments/(len(sweeps)-i), 1)
+		scans, payments = scans-part.scans, payments-part.payments
+		if x.goOn(part, swept) {
+			finished = append(finished, swept...)
+		}
+		scans, payments = scans+part.scans, payments+part.payments
 	}
-	if len(swept) == 0 {
-		return
-	}
-	part := &sweepPart{scans: scanWork * x.ledger.Limits.Work, payments: payWork * x.ledger.Limits.Work}
-	for i := range swept {
-		p := x.ownPayout(swept[i].newest.Key)
-		part.byBond = append(part.byBond, make([][]*payout, max(0, int(p.bond)+1-len(part.byBond)))...)
-		swept[i], p.swept, part.byBond[p.bond] = p, true, append(part.byBond[p.bond], p)
-	}
-	finished := x.scanBooks(part) && part.takeSaved(swept)
 	slices.SortFunc(part.found, func(a, b entitlement) int {
-		return cmp.Or(cmp.Compare(a.payout.number, b.payout.number), a.compare(b.party))
+		return cmp.Or(byAge(a.payout, b.payout), a.compare(b.party))
 	})
 	for _, due := range part.found {
 		x.payHolder(due)
 	}
-	if finished {
-		x.payouts.cursor = cursor{}
-		for _, p := range swept {
-			x.finishPayout(p)
-		}
+	slices.SortFunc(finished, byAge)
+	for _, p := range finished {
+		x.finishPayout(p)
 	}
 }
 
-// scanBooks moves the cursor on, and reports whether it has passed every book.
-func (x *execution) scanBooks(part *sweepPart) bool {
-	at := &x.payouts.cursor
+// sweeps returns this block's own copies of the payouts in each issuer's sweep, which it starts if
+// there is none. The newest sweep comes first, so that a long one gets what the short ones leave.
+func (x *execution) sweeps() (sweeps [][]*payout) {
+	underWay, indexes := map[uint32]bool{}, map[uint32]int{}
+	for _, p := range x.payouts.byKey {
+		underWay[p.payer.member] = underWay[p.payer.member] || p.swept
+	}
+	for _, p := range x.payouts.where(func(p *payout) bool { return p.swept || p.step == instruction.Paying && !underWay[p.payer.member] }) {
+		if _, listed := indexes[p.payer.member]; !listed {
+			indexes[p.payer.member], sweeps = len(sweeps), append(sweeps, nil)
+		}
+		own, at := x.ownPayout(p.newest.Key), indexes[p.payer.member]
+		own.swept, sweeps[at] = true, append(sweeps[at], own)
+	}
+	slices.Reverse(sweeps)
+	return sweeps
+}
+
+// goOn takes one sweep as far as its share allows, and reports whether it has found every holder.
+func (x *execution) goOn(part *sweepPart, swept []*payout) bool {
+	for _, p := range swept {
+		part.byBond = append(part.byBond, make([][]*payout, max(0, int(p.bond)+1-len(part.byBond)))...)
+		part.byBond[p.bond] = append(part.byBond[p.bond], p)
+	}
+	at := swept[0].cursor
+	finished := x.scanBooks(part, &at) && part.takeSaved(swept)
+	for _, p := range swept {
+		p.cursor, part.byBond[p.bond] = at, nil
+	}
+	return finished
+}
+
+// scanBooks moves a cursor on, and reports whether it has passed every book.
+func (x *execution) scanBooks(part *sweepPart, at *cursor) bool {
 	for ; int(at.member) < len(x.members.list); *at = (cursor{member: at.member + 1}) {
 		for entries := range x.ledger.books[at.member].from(at.position) {
 			for i := range entries {

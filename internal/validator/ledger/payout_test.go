@@ -167,6 +167,24 @@ func TestHoldersOfRecordArePaidOnceWhileTheBondTrades(t *testing.T) {
 	}
 }
 
+// An issuer can give its own bond as many holders as it likes. Blocks here have time for four payments.
+func TestOneIssuersHoldersDoNotDelayAnothers(t *testing.T) {
+	payer, small := instruction.Account{Member: 3, ID: "payer"}, ledgertest.Bonds[2]
+	s := newIssue(400, 1e6, Holding{payer, "USD", 5})
+	s.Limits.Work = 1
+	modest := coupon("modest", 0)
+	modest.From, modest.ISIN = payer, small
+	s.block(t, coupon("vast", 0), instruction.Instruction{Kind: instruction.Issue, By: 3, To: holder(4), ISIN: small, Quantity: 3})
+	s.block(t)
+	s.block(t, modest)
+	for range 3 {
+		s.disturb(rand.New(rand.NewPCG(1, 0)), nil)
+		s.block(t)
+	}
+	s.expect(t, "modest", instruction.Paying, instruction.Settled)
+	s.expect(t, "vast", instruction.Paying)
+}
+
 func (s *issue) payouts() *payouts { return s.tip().payouts }
 
 // Holder 2 is suspended, holder 3 has all the cash that there can be, and no member has room for a position.
@@ -192,9 +210,10 @@ func TestARepaymentPaysAllOrNoneAndEndsTheBond(t *testing.T) {
 		return in
 	}
 	sale := instruction.Instruction{Kind: instruction.FOP, Ref: "sale", From: holder(1), To: holder(2), ISIN: payingBond, Quantity: 1}
-	s.block(t, repayment("unapproved", 2, true), repayment("short", 3, false), repayment("waits", 3, true), sale)
+	s.block(t, repayment("unapproved", 2, true), repayment("self-approved", 1, true), repayment("short", 3, false), repayment("waits", 3, true), sale)
 	s.block(t)
 	s.expect(t, "unapproved", instruction.NotPermitted)
+	s.expect(t, "self-approved", instruction.NotPermitted)
 	s.expect(t, "short", instruction.ShortOfCash)
 	s.expect(t, "sale", instruction.BeingRepaid)
 	if len(s.paid) > 0 {

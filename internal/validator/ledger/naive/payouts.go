@@ -65,8 +65,9 @@ func (n *Ledger) supplyOver(asset string, more uint64) bool {
 func (n *Ledger) refusePayout(in instruction.Instruction) instruction.Outcome {
 	owner, exists := n.owners[in.ISIN]
 	approved := in.Kind == instruction.Coupon || slices.Contains(n.roles.Operators, in.Subject) && !n.Members[in.Subject].Suspended
+	ownApproval := in.Kind == instruction.Repay && in.Subject == in.Sender() && len(n.roles.Operators) > 1
 	switch {
-	case !exists || owner != in.Sender() || !slices.Contains(n.roles.Issuers, owner) || !approved:
+	case ownApproval || !exists || owner != in.Sender() || !slices.Contains(n.roles.Issuers, owner) || !approved:
 		return instruction.NotPermitted
 	case n.Members[owner].Suspended:
 		return instruction.MemberSuspended

@@ -131,7 +131,8 @@ func (s *search) dropWithDependants(number int32) bool {
 
 // bestFit returns the smallest delivery that covers a quantity, or else the largest, among those that are taken or those that are not.
 func (s *search) bestFit(among []int32, taken bool, needed int64) int32 {
-	if s.exhausted() {
+	if s.exhausted() || len(among) > s.steps {
+		s.steps = min(s.steps, 0)
 		return none
 	}
 	s.steps -= len(among)

@@ -111,6 +111,31 @@ func TestSmallDaysComeCloseToTheBestOfAllSubsets(t *testing.T) {
 	}
 }
 
+// hub has many sellers deliver to member 0, and that deliver to as many buyers. Nobody has anything.
+func hub(spokes int32) (trades []Trade, balances []int64) {
+	for spoke := range spokes {
+		trades = append(trades, trade(1+spoke, 0, 1, 0), trade(0, 1+spokes+spoke, 1, 0))
+	}
+	return trades, make([]int64, 2*(1+2*spokes))
+}
+
+// Each seller has few steps. If each could still look through the hub's deliveries, the work would be their square.
+func TestAPositionDoesNotLookFurtherThanItsSteps(t *testing.T) {
+	s := newSearch(hub(2000))
+	s.steps = 250
+	s.cheapestDrop(2)
+	if s.steps < -10 {
+		t.Errorf("it took %d steps more than it had", -s.steps)
+	}
+}
+
+func BenchmarkHub(b *testing.B) {
+	trades, balances := hub(16384)
+	for b.Loop() {
+		Select(trades, balances, 1000*len(trades))
+	}
+}
+
 // Two members trade back and forth 20,000 times, so that every trial of theirs is a long one.
 func TestAPuzzleSpendsOnlyItsOwnSteps(t *testing.T) {
 	var trades []Trade
