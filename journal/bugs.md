@@ -139,3 +139,6 @@ What tests and reviews have found, and the test that keeps each one away.
 - **One issuer could hold up all others' coupons for as long as it liked,** with their cash taken and their repaid bonds frozen. All payouts shared one sweep, and it could give its own bond millions of holders. Each issuer now has its own. `TestOneIssuersHoldersDoNotDelayAnothers`.
 - **An issuer who was also one of several operators could repay its bond alone, at any price.** `TestARepaymentPaysAllOrNoneAndEndsTheBond`.
 - **Members could make netting's work grow with the square of their trades,** since each position could overdraw its steps by one look through another's deliveries: 0.9 s for a cycle of 32,768. `TestAPositionDoesNotLookFurtherThanItsSteps`, `BenchmarkHub`.
+- **A cosigner could be made to pay twice under one ref.** Once refs were forgotten, a sender could present a new stamp as a retry, and `cosign` kept no note of what it had signed. `TestACosignerIsNotTrickedIntoSigningARefTwice`.
+- **The gateway could settle a TxId twice after its clock had been fast.** It said that a try which was rejected as postdated never could settle, and stamped the next one earlier, so that was forgotten first. `TestASecondTryIsRememberedForAsLongAsTheFirstCouldSettle`.
+- **Nodes rejected a desk's good transfers, and blamed its clock, when the chain's time was behind.** A backlog in a block that kept a stalled chain's time filled the quota of postdated refs. `TestADeskIsNotRejectedBecauseTheChainsTimeIsBehind`.

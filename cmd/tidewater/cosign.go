@@ -12,12 +12,19 @@ import (
 
 	"github.com/tidewater-clearing/tidewater/internal/cli"
 	"github.com/tidewater-clearing/tidewater/internal/desk/drafts"
+	"github.com/tidewater-clearing/tidewater/internal/stamps"
 	"github.com/tidewater-clearing/tidewater/receipt"
 )
 
+type cosigning struct {
+	delivery
+	stampBook
+	key  string
+	anew bool
+}
+
 func newCosignCommand() *cobra.Command {
-	var d delivery
-	var key string
+	var d cosigning
 	var submit bool
 	command := &cobra.Command{
 		Use:   "cosign DRAFT [--key FILE] [--submit]",
@@ -30,7 +37,7 @@ The file holds no secret. But anyone can submit it once it is fully signed, unti
 		Example: "  tidewater cosign A-9.draft\n  tidewater cosign A-9.draft --key operator-b.key --submit --receipt A-9.json",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, paths []string) error {
-			draft, err := d.cosign(paths[0], key)
+			draft, err := d.cosign(paths[0])
 			switch {
 			case err != nil:
 				return err
@@ -42,15 +49,17 @@ The file holds no secret. But anyone can submit it once it is fully signed, unti
 			return d.send(command, &draft.Instruction)
 		},
 	}
-	command.Flags().StringVar(&key, "key", "", "sign with this key `FILE`")
+	command.Flags().StringVar(&d.key, "key", "", "sign with this key `FILE`")
 	command.Flags().BoolVar(&submit, "submit", false, "submit it, and wait for a verified receipt")
+	command.Flags().BoolVar(&d.anew, "anew", false, "sign although you have signed this ref before with another stamp")
+	d.addBookFlag(command)
 	d.addNoWait(command)
 	d.addFlags(command)
 	return command
 }
 
 // cosign reads a draft and, given a key, signs and saves it.
-func (d *desk) cosign(path, key string) (*drafts.Draft, error) {
+func (d *cosigning) cosign(path string) (*drafts.Draft, error) {
 	latest, err := d.loadEpoch()
 	if err != nil {
 		return nil, err
@@ -63,17 +72,29 @@ func (d *desk) cosign(path, key string) (*drafts.Draft, error) {
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
-	if key == "" {
+	if d.key == "" {
 		return draft, nil
 	}
-	signer, err := readSigner(key)
+	signer, err := readSigner(d.key)
 	if err != nil {
 		return nil, err
 	}
 	if err := draft.Sign(signer); err != nil {
 		return nil, fmt.Errorf("--key: %w", err)
 	}
+	if err := d.noteStamp(draft); err != nil {
+		return nil, err
+	}
 	return draft, saveJSON(path, draft)
+}
+
+// noteStamp refuses a second stamp for a ref. The sender could pass it off as a retry, and have both settle.
+func (d *cosigning) noteStamp(draft *drafts.Draft) error {
+	noted := []stamps.Entry{{Name: stamps.Name{Sender: draft.Sender(), Ref: draft.Ref}, Stamp: draft.Stamp, Chosen: d.anew}}
+	if err := d.stamper(d.key, draft.Epoch.Chain, nil).Book.Assign(noted); err != nil || noted[0].Stamp == draft.Stamp {
+		return err
+	}
+	return fmt.Errorf("stamp: you have signed this ref before with the stamp %s, so this is no retry, and both could settle; to sign it all the same, add --anew", formatTime(noted[0].Stamp))
 }
 
 func printDraft(output io.Writer, draft *drafts.Draft, asJSON bool) error {

@@ -20,6 +20,21 @@ func TestAnotherMachineGetsTheFirstReceipt(t *testing.T) {
 	}
 }
 
+// The ledger forgets refs, so a sender who holds both signatures could have both settle.
+func TestACosignerIsNotTrickedIntoSigningARefTwice(t *testing.T) {
+	_, expect := openDesk(t)
+	redeem := " --key 1.key --ref R --from 2/0 --quantity 4 --isin " + apitest.Bond
+	book := " --key 2.key --stamps " + t.TempDir()
+	expect("redeem --draft first"+redeem, "", "")
+	expect("cosign first"+book, "yet_to_sign nobody", "")
+	expect("redeem --draft longer --expires-in 48h"+redeem, "", "")
+	expect("cosign longer"+book, "yet_to_sign nobody", "")
+	expect("redeem --draft second --stamp "+time.Now().Add(72*time.Hour).UTC().Format(time.RFC3339)+redeem, "", "")
+	expect("cosign second"+book, "", "both could settle")
+	expect("cosign second", "yet_to_sign member 2", "")
+	expect("cosign second --anew"+book, "yet_to_sign nobody", "")
+}
+
 // Only the stamp tells the command that is run again from a new one.
 func TestACommandThatIsRunAgainBeyondTheWindowMovesNothing(t *testing.T) {
 	chain, expect := openDesk(t, func(file *genesis.File) {

@@ -115,6 +115,26 @@ func TestWhatIsTurnedAwayIsRejectedAndNeverStampedAfresh(t *testing.T) {
 		sese.024.2 CMIS`)
 }
 
+// A faulty node may keep what it has rejected, and have it settle once the ledger has forgotten the second try.
+func TestASecondTryIsRememberedForAsLongAsTheFirstCouldSettle(t *testing.T) {
+	o := inMemory(t)
+	o.gateway.now = func() time.Time { return o.now.Add(time.Hour) }
+	o.turnAway = &client.RejectedError{Field: "stamp", Problem: "is ahead of the chain"}
+	o.send("fast", o.sale("S"))
+	o.settle()
+	first := o.gateway.Entries.rows["S"].instruction().Stamp
+	o.restart() // with its clock put right
+	o.turnAway = nil
+	o.send("again", o.sale("S"))
+	o.settle()
+	if second := o.gateway.Entries.rows["S"].instruction().Stamp; second < first {
+		t.Errorf("the second try is stamped %d ms before the first", first-second)
+	}
+	o.expect(`
+		sese.024.fast OTHR
+		sese.024.again CMIS`)
+}
+
 func TestAnInstructionThatGotInBeforeALongCrashIsNotCalledLate(t *testing.T) {
 	o := inMemory(t)
 	o.send("a", o.sale("S"))

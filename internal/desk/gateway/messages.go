@@ -120,6 +120,10 @@ func (e *entry) allow(a arrival, request int) iso20022.Faults {
 // enter fixes an instruction's terms for good. Its stamp is among them, so every later try is the same instruction.
 func (g *Gateway) enter(a arrival, request int, in instruction.Instruction) {
 	in.Stamp, in.Expiry = g.now().UnixMilli(), g.now().Add(instructionLife).UnixMilli()
+	// A node may still hold a rejected try. The ref must be remembered until that is too old, even if the clock has been put back.
+	if rejected := g.Entries.rows[in.Ref]; rejected != nil {
+		in.Stamp = max(in.Stamp, rejected.instruction().Stamp)
+	}
 	in.Sign(g.chainID, g.Signer)
 	if err := in.Validate(); err != nil {
 		g.reject(a, request, faultOf("OTHR", fmt.Sprintf("The ledger would not take it (%v).", err)))

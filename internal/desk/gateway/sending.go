@@ -104,7 +104,7 @@ func explain(err error) iso20022.Faults {
 	rejection, rejected := errors.AsType[*client.RejectedError](err)
 	code := "OTHR"
 	switch {
-	case errors.Is(err, client.ErrTooOld), rejected && rejection.Field == "stamp":
+	case errors.Is(err, client.ErrTooOld), rejected && rejection.Field == "stamp" && strings.HasPrefix(rejection.Problem, "is too old"):
 		return faultOf("LATE", "It was not seen to reach the ledger within the network's window, and now it never can. Check your statement, and send it again.")
 	case !rejected:
 		return nil

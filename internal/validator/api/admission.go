@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/internal/validator/ledger"
 	"github.com/tidewater-clearing/tidewater/internal/validator/replica"
 	v1 "github.com/tidewater-clearing/tidewater/proto/tidewater/v1"
 )
@@ -92,16 +93,23 @@ func (s *Server) check(sent submission) ([]arrival, []*watch) {
 		if a.instruction.Parse(encoded) != nil {
 			a.instruction = instruction.Instruction{} // not even its ref is fit to repeat
 		}
-		if fault == nil {
-			fault = a.instruction.CheckPostdating(now)
-		}
-		if fault != nil {
+		if fault := byTheClock(&a.instruction, fault, now); fault != nil {
 			a.rejection = rejection(fault)
 			continue
 		}
 		watches = append(watches, &watch{name: nameOf(&a.instruction), encoded: encoded, session: sent.session, slot: slot{sent.number, uint32(i)}, since: height})
 	}
 	return arrivals, watches
+}
+
+// byTheClock completes the ledger's verdict on a stamp. After a stall the chain's time may be behind for a
+// block or two, and a member's backlog then fills its quota of postdated refs through no fault of its own.
+func byTheClock(in *instruction.Instruction, fault error, now int64) error {
+	chainIsBehind := errors.Is(fault, ledger.ErrTooManyPostdated) && in.Kind != instruction.Petition && in.Stamp <= now+ledger.MaxClockAllowance
+	if fault == nil || chainIsBehind {
+		return in.CheckPostdating(now)
+	}
+	return fault
 }
 
 func countRejected(arrivals []arrival) (count int) {

@@ -10,6 +10,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"connectrpc.com/connect"
 
@@ -18,6 +19,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/must"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/validator/api/apitest"
+	"github.com/tidewater-clearing/tidewater/internal/validator/ledger"
 	"github.com/tidewater-clearing/tidewater/internal/validator/ledger/ledgertest"
 	v1 "github.com/tidewater-clearing/tidewater/proto/tidewater/v1"
 	"github.com/tidewater-clearing/tidewater/proto/tidewater/v1/tidewaterv1connect"
@@ -61,6 +63,27 @@ func TestNoRouteTakesAnEndlessBody(t *testing.T) {
 				t.Errorf("%s, HTTP/2 %v: the node took %d MiB", route, http2, sent.Load()>>20)
 			}
 		}
+	}
+}
+
+// After a stall, a block may be dated long ago. What desks have stamped meanwhile then counts as postdated, and can fill a quota.
+func TestADeskIsNotRejectedBecauseTheChainsTimeIsBehind(t *testing.T) {
+	d := newDesk(t)
+	d.Lag = time.Hour
+	stamped := func(ref any, ahead time.Duration) *instruction.Instruction {
+		in := d.Transfer(ref, 1)
+		in.Stamp, in.Signatures = time.Now().Add(ahead).UnixMilli(), nil
+		in.Sign(d.ID, ledgertest.Signer(1, 0))
+		return in
+	}
+	var backlog []*instruction.Instruction
+	for ref := range ledger.MaxPostdated {
+		backlog = append(backlog, stamped(ref, 0))
+	}
+	d.finalize(backlog...)
+	statuses := d.submit(0, stamped("on time", 0), stamped("postdated", time.Hour))
+	if statuses[0].Stage != v1.Stage_STAGE_PENDING || statuses[1].Stage != v1.Stage_STAGE_REJECTED {
+		t.Errorf("got %v", statuses)
 	}
 }
 

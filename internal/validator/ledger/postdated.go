@@ -2,7 +2,6 @@ package ledger
 
 import (
 	"bytes"
-	"fmt"
 	"maps"
 
 	"github.com/google/btree"
@@ -21,6 +20,9 @@ const (
 	// maxPostdatedPetitions is for each validator, of which there are many more. One that petitions during a stall is ahead of the chain.
 	maxPostdatedPetitions = maxTries
 )
+
+// ErrTooManyPostdated means that the sender's quota is used up.
+var ErrTooManyPostdated error = &instruction.FieldError{Field: "stamp", Problem: "is ahead of the chain, like too many others of this sender's: check the clock"}
 
 // A keptRef never changes.
 type keptRef struct {
@@ -89,7 +91,7 @@ func (m *memory) checkQuota(in *instruction.Instruction) error {
 		quota = maxPostdatedPetitions
 	}
 	if m.postdated.counts[in.Sender()] >= quota {
-		return &instruction.FieldError{Field: "stamp", Problem: fmt.Sprintf("is ahead of the chain, like %d others of this sender's: check the clock", quota)}
+		return ErrTooManyPostdated
 	}
 	return nil
 }

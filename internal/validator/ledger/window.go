@@ -18,8 +18,8 @@ import (
 // The few instructions whose stamps are beyond the edge are remembered apart: see postdated.go.
 
 const (
-	// maxClockAllowance is how far a desk's clock may be ahead of a block's before its instructions count as postdated.
-	maxClockAllowance = 30_000
+	// MaxClockAllowance is how far, in milliseconds, a desk's clock may be ahead of a block's before its instructions count as postdated.
+	MaxClockAllowance = 30_000
 	// marksPerWindow sets the steps in which refs are forgotten.
 	marksPerWindow = 32
 )
@@ -70,7 +70,7 @@ func (x *execution) moveWindow() {
 	if window > 0 && m.Newest.Edge-last.Edge > window/marksPerWindow && m.Newest.Refs-last.Refs >= uint64(parameters.RefsKept)/marksPerWindow {
 		m.marks = append(slices.Clip(m.marks), m.Newest)
 	}
-	m.Newest.Height, m.Newest.Edge = x.height, max(m.Newest.Edge, now+min(window/4, maxClockAllowance))
+	m.Newest.Height, m.Newest.Edge = x.height, max(m.Newest.Edge, now+min(window/4, MaxClockAllowance))
 	for len(m.marks) > 0 && mayForget(parameters, m.marks[0], m.Newest, now) {
 		m.Forgotten, m.marks = m.marks[0], m.marks[1:]
 	}

@@ -36,6 +36,8 @@ type Chain struct {
 	Nodes []*Node
 	// SpreadDelay is how long an instruction takes to reach the proposer.
 	SpreadDelay time.Duration
+	// Lag is how far blocks are dated behind the clock.
+	Lag time.Duration
 
 	t       testing.TB
 	opening *io.SectionReader
@@ -148,7 +150,7 @@ func (c *Chain) propose(results chain.Results) (*chain.Block, []*mempool.Batch) 
 		batches, digests = append(batches, b), append(digests, b.Digest)
 	}
 	block := c.Child(c.tip, results, digests...)
-	block.Time = uint64(time.Now().UnixMilli())
+	block.Time = uint64(time.Now().Add(-c.Lag).UnixMilli())
 	c.nameNext(&block.Header)
 	block.Validation = c.Certify(c.ValidationFor(&block.Header))
 	return block, batches
