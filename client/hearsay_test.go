@@ -4,12 +4,14 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"connectrpc.com/connect"
 
+	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/must"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
 	"github.com/tidewater-clearing/tidewater/internal/validator/api/apitest"
@@ -205,5 +207,22 @@ func TestAFewSmallNodesAreNotBelievedThoughNoOtherIsInReach(t *testing.T) {
 	}
 	if c.verdict(s, s.items[0]) == nil {
 		t.Error("six are not believed either")
+	}
+}
+
+func TestAnInstructionWithoutAStampIsToldToSetOne(t *testing.T) {
+	for _, objection := range []error{ErrTooOld, &RejectedError{Field: "stamp"}} {
+		for stamp, advised := range map[int64]bool{0: true, 1: false} {
+			in := instruction.Instruction{Kind: instruction.Open, Ref: "open", Stamp: stamp, Expiry: 1, To: instruction.Account{Member: 1, ID: "1"}}
+			in.Sign([32]byte{}, ledgertest.Signer(1, 0))
+			c := offlineClient()
+			c.candidates, c.links = make([]*candidate, 1), nil
+			s := c.enqueue(t)
+			s.items[0].encoded = in.Encode()
+			s.object(new(link), s.items[0], objection)
+			if err := c.verdict(s, s.items[0]); !errors.Is(err, objection) || strings.Contains(err.Error(), "set the Stamp") != advised {
+				t.Errorf("with a stamp of %d: %v", stamp, err)
+			}
+		}
 	}
 }

@@ -78,7 +78,20 @@ func (c *Client) verdict(s *submission, it *item) error {
 			return nil
 		}
 	}
-	return c.weigh(it)
+	return adviseOnStamp(c.weigh(it), it.encoded)
+}
+
+// adviseOnStamp explains an objection to an instruction whose stamp was never set. Such instructions
+// work until the network first forgets refs, so the mistake may show only long after it was made.
+func adviseOnStamp(objection error, encoded []byte) error {
+	rejection, rejected := errors.AsType[*RejectedError](objection)
+	if objection != ErrTooOld && !(rejected && rejection.Field == "stamp") {
+		return objection
+	}
+	if in, err := instruction.Decode(encoded); err != nil || in.Stamp != 0 {
+		return objection
+	}
+	return fmt.Errorf("%w. Its Stamp is 0, which means 1970: set the Stamp of each new instruction to time.Now().UnixMilli(), and keep it for retries", objection)
 }
 
 // weigh says what credible objectors have agreed on. If they differ, only a side

@@ -71,7 +71,8 @@ type Instruction struct {
 	Ref string
 	// Stamp is when the instruction was first signed, in Unix milliseconds. It is one of
 	// the terms, so a retry must keep it. It lets the ledger forget old refs: an instruction
-	// whose stamp is older than what the ledger remembers is never carried out.
+	// whose stamp is older than what the ledger remembers is never carried out. Always set it:
+	// zero means 1970, which is too old as soon as the network has forgotten anything.
 	Stamp int64
 	// Expiry is the last block time, in Unix milliseconds, at which it may settle.
 	Expiry int64

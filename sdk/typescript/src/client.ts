@@ -53,6 +53,9 @@ export class TooOld extends Error {
   override name = "TooOld";
 }
 
+/** Terms without a stamp work until the network first forgets refs, so the mistake may show only long after it was made. */
+const adviceOnStamp = ". It has no stamp, which means 1970: give each new instruction `stamp: BigInt(Date.now())`, and keep it for retries";
+
 /** Undecided means that the caller stopped waiting. It may still settle: send it again to find out. */
 export class Undecided extends Error {
   override name = "Undecided";
@@ -215,8 +218,12 @@ export class Client {
   private async ask(node: string, instruction: Instruction, afterHeight: bigint, signal: AbortSignal): Promise<Receipt | undefined> {
     const request = JSON.stringify({ instructions: [toBase64(encodeInstruction(instruction))], waitMs, stepsAfterHeight: String(afterHeight) });
     const [status] = JSON.parse(await this.post(`${node}/tidewater.v1.DeskService/Submit`, request, signal)).statuses;
-    if (status.stage === "STAGE_REJECTED") throw new Rejected(status.rejection.field, status.rejection.problem);
-    if (status.stage === "STAGE_TOO_OLD") throw new TooOld("too old to say: it can't settle any more, but it may have; ask an archive");
+    const advice = instruction.terms.stamp ? "" : adviceOnStamp;
+    if (status.stage === "STAGE_REJECTED") {
+      const { field, problem } = status.rejection;
+      throw new Rejected(field, field === "stamp" ? problem + advice : problem);
+    }
+    if (status.stage === "STAGE_TOO_OLD") throw new TooOld("too old to say: it can't settle any more, but it may have; ask an archive" + advice);
     if (status.stage !== "STAGE_FINAL" && !status.stepReceipt) return undefined;
     check(status.receipt || status.stepReceipt, "the node has pruned the receipt's block");
     const receipt = await this.proven(node, signal, () => this.verifier.verify(fromBase64(status.receipt || status.stepReceipt)));

@@ -85,6 +85,7 @@ const operatorKinds: Kind[] = ["ADMIT", "SUSPEND", "REINSTATE", "RETRACT", "APPO
 /**
  * Terms are what a member asks for. The same terms never take effect twice. The stamp is when they
  * were first signed, in milliseconds since 1970: store it with the ref, since a retry must keep it.
+ * Always give one: none means 1970, which is too old as soon as the network has forgotten anything.
  */
 export type Terms = { [K in Kind]: { kind: K; ref: string; stamp?: bigint; schedule?: Schedule } & Pick<Fields, (typeof kinds)[K]["fields"][number]> }[Kind];
 

@@ -46,6 +46,13 @@ test("says that it is too old, even if another node rejects it", async () => {
   await assert.rejects(submit(["forgetting", "rejecting"]), TooOld);
 });
 
+test("says how to set a stamp that is missing", async () => {
+  const client = new Client({ genesis, nodes: ["https://forgetting/0"], post: (_url, _body, signal) => behaviours.forgetting(signal) });
+  const submitWith = (stamp?: bigint) => client.submit({ ...ours.instruction, terms: { ...ours.instruction.terms, stamp }, signatures });
+  await assert.rejects(submitWith(undefined), /It has no stamp/);
+  await assert.rejects(submitWith(1n), /ask an archive$/);
+});
+
 test("takes an expired receipt only for the copy with its expiry", async () => {
   const expired = verifier.verify(cases.find((each) => each.name === "DVP, expired")!.file!);
   const post = async () => answer({ stage: "STAGE_FINAL", receipt: compact(expired) });
