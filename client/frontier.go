@@ -42,7 +42,8 @@ func (c *Client) noteBlock(block *receipt.Block, now time.Time) {
 	if block.Time == f.blockTime {
 		return
 	}
-	f.madeAt = earliest(latest(time.UnixMilli(int64(block.Time)), f.learnedAt), now.Add(-decisionTime))
+	age := max(decisionTime, min(now.Sub(time.UnixMilli(int64(block.Time))), now.Sub(f.learnedAt)))
+	f.madeAt = now.Add(-age)
 	f.blockTime, f.learnedAt, f.blocks = block.Time, now, f.blocks+1
 	for _, s := range c.queue {
 		for len(s.copies) > 0 && f.blocks-s.copies[0].blocks > maxBlocks {
@@ -70,8 +71,8 @@ func (c *Client) findPassedOver(now time.Time) {
 	}
 	for _, s := range c.queue {
 		for _, h := range s.copies {
-			if !h.refused {
-				h.link.clearedTo = earliest(h.link.clearedTo, h.sent)
+			if !h.refused && h.sent.Before(h.link.clearedTo) {
+				h.link.clearedTo = h.sent
 			}
 		}
 	}
@@ -103,18 +104,4 @@ func (c *Client) countPasses(now time.Time) {
 			s.passes++
 		}
 	}
-}
-
-func earliest(a, b time.Time) time.Time {
-	if b.Before(a) {
-		return b
-	}
-	return a
-}
-
-func latest(a, b time.Time) time.Time {
-	if b.After(a) {
-		return b
-	}
-	return a
 }

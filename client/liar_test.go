@@ -157,31 +157,33 @@ func substitute(in *instruction.Instruction) lie {
 	}}
 }
 
+var forgeries = map[string]func(*apitest.Chain) lie{
+	"another outcome": func(*apitest.Chain) lie {
+		return lie{response: onReceipts(func(_ *v1.FinalReceipts, r *v1.SubmissionReceipt) { r.Inclusion[1] = byte(instruction.ShortOfCash) })}
+	},
+	"a wrong seal": func(*apitest.Chain) lie {
+		return lie{response: onReceipts(func(final *v1.FinalReceipts, _ *v1.SubmissionReceipt) { final.Finality[len(final.Finality)-2]++ })}
+	},
+	"a false height": func(*apitest.Chain) lie {
+		return lie{response: func(response *v1.SettleResponse) {
+			if final := response.GetFinal(); final != nil {
+				final.Finality[1], final.Receipts = 1, nil
+			}
+		}}
+	},
+	"a true receipt of another ref": func(chain *apitest.Chain) lie { return substitute(chain.Transfer("other", 1)) },
+	"a true receipt of an expired copy": func(chain *apitest.Chain) lie {
+		old := chain.Transfer("mine", 1)
+		old.Expiry, old.Signatures = 1, nil
+		old.Sign(chain.ID, ledgertest.Signer(old.Sender(), 0))
+		return substitute(old)
+	},
+	"a true receipt of other terms": func(chain *apitest.Chain) lie { return substitute(chain.Transfer("mine", 2)) },
+}
+
 func TestAForgeryIsNeverAnAnswer(t *testing.T) {
 	t.Parallel()
-	for name, tell := range map[string]func(*apitest.Chain) lie{
-		"another outcome": func(*apitest.Chain) lie {
-			return lie{response: onReceipts(func(_ *v1.FinalReceipts, r *v1.SubmissionReceipt) { r.Inclusion[1] = byte(instruction.ShortOfCash) })}
-		},
-		"a wrong seal": func(*apitest.Chain) lie {
-			return lie{response: onReceipts(func(final *v1.FinalReceipts, _ *v1.SubmissionReceipt) { final.Finality[len(final.Finality)-2]++ })}
-		},
-		"a false height": func(*apitest.Chain) lie {
-			return lie{response: func(response *v1.SettleResponse) {
-				if final := response.GetFinal(); final != nil {
-					final.Finality[1], final.Receipts = 1, nil
-				}
-			}}
-		},
-		"a true receipt of another ref": func(chain *apitest.Chain) lie { return substitute(chain.Transfer("other", 1)) },
-		"a true receipt of an expired copy": func(chain *apitest.Chain) lie {
-			old := chain.Transfer("mine", 1)
-			old.Expiry, old.Signatures = 1, nil
-			old.Sign(chain.ID, ledgertest.Signer(old.Sender(), 0))
-			return substitute(old)
-		},
-		"a true receipt of other terms": func(chain *apitest.Chain) lie { return substitute(chain.Transfer("mine", 2)) },
-	} {
+	for name, tell := range forgeries {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			chain := apitest.Start(t, 1)

@@ -180,13 +180,13 @@ func (c *Client) needsSpare(s *submission, now time.Time) bool {
 	if !slices.ContainsFunc(s.copies, holding.spread) {
 		return false
 	}
-	missing, since := c.options.Copies, now
+	missing, longest := c.options.Copies, time.Duration(0)
 	for _, h := range s.copies {
 		if !h.link.passedOver {
-			missing, since = missing-1, earliest(since, h.sent)
+			missing, longest = missing-1, max(longest, now.Sub(h.sent))
 		}
 	}
-	return missing > 0 && now.Sub(since) > c.spreadTime()
+	return missing > 0 && longest > c.spreadTime()
 }
 
 // lacksExtraCopies is the rule that needs no judgement of relays. Each block that passes a submission over

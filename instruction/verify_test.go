@@ -42,16 +42,20 @@ func addToS(in Instruction, amount *big.Int) Instruction {
 	return in
 }
 
-// Validators check the same signature alone and in batches of every size, so
-// one that got two answers could split them.
-func TestBatchAgreesWithSingleChecks(t *testing.T) {
-	var honest [][]byte
-	for member := range uint64(120) {
+func tradesOfMembers(count uint64) (encoded [][]byte) {
+	for member := range count {
 		in := trade()
 		in.From.Member = member
 		in = signed(in)
-		honest = append(honest, in.Encode())
+		encoded = append(encoded, in.Encode())
 	}
+	return encoded
+}
+
+// Validators check the same signature alone and in batches of every size, so
+// one that got two answers could split them.
+func TestBatchAgreesWithSingleChecks(t *testing.T) {
+	honest := tradesOfMembers(120)
 	order, _ := new(big.Int).SetString("1000000000000000000000000000000014def9dea2f79cd65812631a5cf5d3ed", 16)
 	longIdentity := [32]byte(must.Get(hex.DecodeString("eeffffffffffffffffffffffffffffffffffffffffffffffffffffffffffff7f")))
 	for torsion := range curve.EIGHT_TORSION {

@@ -85,49 +85,10 @@ func newForge(t *testing.T, name string) *forge {
 }
 
 func (f *forge) everyKind() (leaves [][]byte) {
-	const bond, most = "XS0000000017", math.MaxUint64
-	a, b := instruction.Account{Member: most, ID: `<Client "A"/35 characters in all..>`}, instruction.Account{Member: 0, ID: "300"}
-	dated := instruction.Schedule{Traded: 20_822, Due: 1_799_107_200_000, GiveUp: instruction.MaxTime, Wait: true, Partial: true, Priority: instruction.Top}
 	progress := instruction.Progress{Moved: instruction.Movement{Quantity: 2, Amount: 3}, Total: instruction.Movement{Quantity: 4, Amount: 5},
 		Held: instruction.ToSide, Cancelling: instruction.FromSide, Netted: true}
 	outcomes := slices.Insert(instruction.Outcomes()[:instruction.AlreadyRequested-1], 1, instruction.Unmatched)
-	for i, in := range []instruction.Instruction{
-		{Kind: instruction.DVP, Ref: "T-1", Stamp: 1_799_999_400_123, From: a, To: b, ISIN: bond, Quantity: 500, Currency: "EUR", Amount: instruction.MaxQuantity},
-		{Kind: instruction.Deliver, Ref: "\ufeffopens with a byte order mark", From: a, To: b, ISIN: bond, Quantity: 1, Currency: "EUR", Amount: 2},
-		{Kind: instruction.FOP, Ref: strings.Repeat("𝄞", 35), From: a, To: b, ISIN: "AU0000XVGZA3", Quantity: 1},
-		{Kind: instruction.Receive, Ref: `<b>"ref": {1}\`, From: a, To: b, ISIN: bond, Quantity: 1, Currency: "EUR", Amount: 2},
-		{Kind: instruction.DVP, Ref: "within one member", From: b, To: b, ISIN: bond, Quantity: 1, Currency: "EUR", Amount: 2},
-		{Kind: instruction.Issue, Ref: "I", By: 1, To: b, ISIN: bond, Quantity: 7},
-		{Kind: instruction.Fund, Ref: "F", By: 2, To: b, Currency: "USD", Amount: 7},
-		{Kind: instruction.Redeem, Ref: "R", By: 1, From: b, ISIN: bond, Quantity: 7},
-		{Kind: instruction.Withdraw, Ref: "W", By: 2, From: a, Currency: "USD", Amount: 7},
-		{Kind: instruction.Suspend, Ref: "S", By: 1, Subject: 0},
-		{Kind: instruction.Reinstate, Ref: "E", By: 1, Subject: most},
-		{Kind: instruction.ReplaceKey, Ref: "K", By: 0, Key: ledgertest.Key(0, 1)},
-		{Kind: instruction.Open, Ref: "O", To: a, Unsolicited: true},
-		{Kind: instruction.Pay, Ref: "P", From: a, To: b, Currency: "USD", Amount: 7},
-		{Kind: instruction.Coupon, Ref: "CPN", From: a, ISIN: bond, Quantity: 100, Currency: "USD", Amount: 7, Record: 1_799_107_200_000, Schedule: instruction.Schedule{Wait: true}},
-		{Kind: instruction.Repay, Ref: "RPY", From: a, ISIN: bond, Quantity: 1, Currency: "USD", Amount: 100, Subject: 3},
-		{Kind: instruction.Interest, Ref: "CPN", By: most, To: b, ISIN: bond, Quantity: 1, Currency: "USD"},
-		{Kind: instruction.Principal, Ref: "RPY", By: most, To: b, ISIN: bond, Quantity: 1, Currency: "USD", Amount: 100},
-		{Kind: instruction.Cancel, Ref: "C", By: 3, Target: "T-1"},
-		{Kind: instruction.Admit, Ref: "A", By: 1, Subject: 9, Key: ledgertest.Key(9, 0), BIC: "ALDRGB2LXXX"},
-		{Kind: instruction.Hold, Ref: "H", By: 3, Target: "T-1", TargetSender: new(uint64(0))},
-		{Kind: instruction.Release, Ref: "L", By: 3, Target: "T-1"},
-		{Kind: instruction.DeliverFree, Ref: "D", From: b, To: a, ISIN: bond, Quantity: 1, Schedule: instruction.Schedule{Hold: true}},
-		{Kind: instruction.ReceiveFree, Ref: "G", From: b, To: a, ISIN: bond, Quantity: 9, Schedule: dated},
-		{Kind: instruction.Amend, Ref: "M", By: 1, Governance: instruction.Governance{Amendment: "\xff\x00"}},
-		{Kind: instruction.Petition, Ref: "N", By: instruction.Anyone, Key: ledgertest.Key(instruction.Anyone, 0), Governance: instruction.Governance{Amendment: "\x06"}},
-		{Kind: instruction.Retract, Ref: "X", By: 1},
-		{Kind: instruction.Appoint, Ref: "Y", By: 1, Subject: 2, Governance: instruction.Governance{Role: instruction.Issuer}},
-		{Kind: instruction.Dismiss, Ref: "Z", By: 1, Subject: 2, Governance: instruction.Governance{Role: instruction.CashAgent}},
-		{Kind: instruction.Assign, Ref: "U", By: 1, Subject: 2, Governance: instruction.Governance{Asset: bond}},
-		{Kind: instruction.AnnounceKey, Ref: "V", By: 1, Subject: 2, Key: ledgertest.Key(2, 1), Governance: instruction.Governance{Version: 1}},
-		{Kind: instruction.Object, Ref: "B", By: 2},
-		{Kind: instruction.RestoreKey, Ref: "J", By: 1, Subject: 2, Key: ledgertest.Key(2, 1), Governance: instruction.Governance{Version: 1}},
-		{Kind: instruction.RevokeKey, Ref: "Q", By: 2, Key: ledgertest.Key(2, 2)},
-		{Kind: instruction.FOP, Ref: "the odd leaf", From: b, To: a, ISIN: bond, Quantity: 1},
-	} {
+	for i, in := range oneOfEachKind() {
 		in.Expiry = 1_900_000_000_000
 		signers := []uint64{in.Sender()}
 		if cosigner, needed := in.Cosigner(); needed {
@@ -337,5 +298,48 @@ func (f *forge) files() {
 		{"a file with more after it", forged, "\n}", "}{}"},
 	} {
 		f.cases = append(f.cases, sharedCase{Name: edit.name, Genuine: edit.genuine, File: strings.Replace(good, edit.old, edit.new, 1)})
+	}
+}
+
+func oneOfEachKind() []instruction.Instruction {
+	const bond, most = "XS0000000017", math.MaxUint64
+	a, b := instruction.Account{Member: most, ID: `<Client "A"/35 characters in all..>`}, instruction.Account{Member: 0, ID: "300"}
+	dated := instruction.Schedule{Traded: 20_822, Due: 1_799_107_200_000, GiveUp: instruction.MaxTime, Wait: true, Partial: true, Priority: instruction.Top}
+	return []instruction.Instruction{
+		{Kind: instruction.DVP, Ref: "T-1", Stamp: 1_799_999_400_123, From: a, To: b, ISIN: bond, Quantity: 500, Currency: "EUR", Amount: instruction.MaxQuantity},
+		{Kind: instruction.Deliver, Ref: "\ufeffopens with a byte order mark", From: a, To: b, ISIN: bond, Quantity: 1, Currency: "EUR", Amount: 2},
+		{Kind: instruction.FOP, Ref: strings.Repeat("𝄞", 35), From: a, To: b, ISIN: "AU0000XVGZA3", Quantity: 1},
+		{Kind: instruction.Receive, Ref: `<b>"ref": {1}\`, From: a, To: b, ISIN: bond, Quantity: 1, Currency: "EUR", Amount: 2},
+		{Kind: instruction.DVP, Ref: "within one member", From: b, To: b, ISIN: bond, Quantity: 1, Currency: "EUR", Amount: 2},
+		{Kind: instruction.Issue, Ref: "I", By: 1, To: b, ISIN: bond, Quantity: 7},
+		{Kind: instruction.Fund, Ref: "F", By: 2, To: b, Currency: "USD", Amount: 7},
+		{Kind: instruction.Redeem, Ref: "R", By: 1, From: b, ISIN: bond, Quantity: 7},
+		{Kind: instruction.Withdraw, Ref: "W", By: 2, From: a, Currency: "USD", Amount: 7},
+		{Kind: instruction.Suspend, Ref: "S", By: 1, Subject: 0},
+		{Kind: instruction.Reinstate, Ref: "E", By: 1, Subject: most},
+		{Kind: instruction.ReplaceKey, Ref: "K", By: 0, Key: ledgertest.Key(0, 1)},
+		{Kind: instruction.Open, Ref: "O", To: a, Unsolicited: true},
+		{Kind: instruction.Pay, Ref: "P", From: a, To: b, Currency: "USD", Amount: 7},
+		{Kind: instruction.Coupon, Ref: "CPN", From: a, ISIN: bond, Quantity: 100, Currency: "USD", Amount: 7, Record: 1_799_107_200_000, Schedule: instruction.Schedule{Wait: true}},
+		{Kind: instruction.Repay, Ref: "RPY", From: a, ISIN: bond, Quantity: 1, Currency: "USD", Amount: 100, Subject: 3},
+		{Kind: instruction.Interest, Ref: "CPN", By: most, To: b, ISIN: bond, Quantity: 1, Currency: "USD"},
+		{Kind: instruction.Principal, Ref: "RPY", By: most, To: b, ISIN: bond, Quantity: 1, Currency: "USD", Amount: 100},
+		{Kind: instruction.Cancel, Ref: "C", By: 3, Target: "T-1"},
+		{Kind: instruction.Admit, Ref: "A", By: 1, Subject: 9, Key: ledgertest.Key(9, 0), BIC: "ALDRGB2LXXX"},
+		{Kind: instruction.Hold, Ref: "H", By: 3, Target: "T-1", TargetSender: new(uint64(0))},
+		{Kind: instruction.Release, Ref: "L", By: 3, Target: "T-1"},
+		{Kind: instruction.DeliverFree, Ref: "D", From: b, To: a, ISIN: bond, Quantity: 1, Schedule: instruction.Schedule{Hold: true}},
+		{Kind: instruction.ReceiveFree, Ref: "G", From: b, To: a, ISIN: bond, Quantity: 9, Schedule: dated},
+		{Kind: instruction.Amend, Ref: "M", By: 1, Governance: instruction.Governance{Amendment: "\xff\x00"}},
+		{Kind: instruction.Petition, Ref: "N", By: instruction.Anyone, Key: ledgertest.Key(instruction.Anyone, 0), Governance: instruction.Governance{Amendment: "\x06"}},
+		{Kind: instruction.Retract, Ref: "X", By: 1},
+		{Kind: instruction.Appoint, Ref: "Y", By: 1, Subject: 2, Governance: instruction.Governance{Role: instruction.Issuer}},
+		{Kind: instruction.Dismiss, Ref: "Z", By: 1, Subject: 2, Governance: instruction.Governance{Role: instruction.CashAgent}},
+		{Kind: instruction.Assign, Ref: "U", By: 1, Subject: 2, Governance: instruction.Governance{Asset: bond}},
+		{Kind: instruction.AnnounceKey, Ref: "V", By: 1, Subject: 2, Key: ledgertest.Key(2, 1), Governance: instruction.Governance{Version: 1}},
+		{Kind: instruction.Object, Ref: "B", By: 2},
+		{Kind: instruction.RestoreKey, Ref: "J", By: 1, Subject: 2, Key: ledgertest.Key(2, 1), Governance: instruction.Governance{Version: 1}},
+		{Kind: instruction.RevokeKey, Ref: "Q", By: 2, Key: ledgertest.Key(2, 2)},
+		{Kind: instruction.FOP, Ref: "the odd leaf", From: b, To: a, ISIN: bond, Quantity: 1},
 	}
 }

@@ -52,7 +52,7 @@ head -1 devnet.log
 say "2. Member 1 sells bonds to member 2, against payment. Both sign, and both legs move or neither."
 transfer trade-1 --key members/2.key --currency USD --amount 987.50 --receipt trade-1.json
 
-say "3. Anyone can verify the receipt offline, from the genesis file alone. A doctored one fails."
+say "3. Anyone can verify the receipt offline, from the genesis file. A doctored one fails."
 run verify trade-1.json | sed -n 1,2p
 sed 's/"1000"/"9000"/' trade-1.json >doctored.json
 if run verify doctored.json; then exit 1; fi

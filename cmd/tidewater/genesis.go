@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 
 	"github.com/tidewater-clearing/tidewater/internal/cli"
 	"github.com/tidewater-clearing/tidewater/internal/validator/config"
@@ -46,22 +47,26 @@ Every validator needs both files. A desk needs only genesis.json.`,
 	}
 	flags := command.Flags()
 	flags.SortFlags = false
-	flags.StringVar(&charter.Name, "name", "", "the network's name")
-	flags.StringVar(&charter.BIC, "bic", "", "the depository's BIC, which is the place of settlement in ISO 20022 messages")
-	flags.StringVar(&charter.Validators, "validators", "", "CSV file of the validators")
-	flags.StringVar(&charter.Members, "members", "", "CSV file of the members")
-	flags.StringVar(&charter.Holdings, "holdings", "", "CSV file of the opening positions (default: none)")
-	flags.StringVar(&charter.Accounts, "accounts", "", "CSV file of further accounts to open (default: none)")
+	addCharterFlags(flags, &charter)
 	flags.StringVar(&out, "out", "", "directory to write")
-	flags.Uint32Var(&charter.OperatorThreshold, "operator-threshold", 0, "how many operators must sign together (default: a majority)")
-	flags.DurationVar(&charter.RecoveryDelay, "key-recovery-delay", 0, "how long a member has to object before the operators can give it a new key (default: 168h)")
-	flags.TimeVar(&charter.Start, "start", time.Time{}, []string{time.RFC3339}, "when the chain starts, in RFC 3339 (default: now)")
 	cli.AddWeightFlag(flags, &charter.Weights)
 	parameters.Add(flags)
 	cli.AddSettlementFlags(flags, &charter.Settlement, true)
 	flags.BoolVar(&asJSON, "json", false, "print JSON")
 	cli.Require(command, "name", "validators", "members", "out")
 	return command
+}
+
+func addCharterFlags(flags *pflag.FlagSet, charter *founding.Charter) {
+	flags.StringVar(&charter.Name, "name", "", "the network's name")
+	flags.StringVar(&charter.BIC, "bic", "", "the depository's BIC, which is the place of settlement in ISO 20022 messages")
+	flags.StringVar(&charter.Validators, "validators", "", "CSV file of the validators")
+	flags.StringVar(&charter.Members, "members", "", "CSV file of the members")
+	flags.StringVar(&charter.Holdings, "holdings", "", "CSV file of the opening positions (default: none)")
+	flags.StringVar(&charter.Accounts, "accounts", "", "CSV file of further accounts to open (default: none)")
+	flags.Uint32Var(&charter.OperatorThreshold, "operator-threshold", 0, "how many operators must sign together (default: a majority)")
+	flags.DurationVar(&charter.RecoveryDelay, "key-recovery-delay", 0, "how long a member has to object before the operators can give it a new key (default: 168h)")
+	flags.TimeVar(&charter.Start, "start", time.Time{}, []string{time.RFC3339}, "when the chain starts, in RFC 3339 (default: now)")
 }
 
 func found(output io.Writer, charter founding.Charter, directory string, asJSON bool) error {

@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 
 	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/internal/cli"
@@ -45,6 +46,14 @@ With --permit, make the home of a member's observer instead. That signs nothing,
 	flags := command.Flags()
 	flags.SortFlags = false
 	flags.StringVar(&dir, "home", "", "directory to make")
+	addHomeFlags(flags, &home)
+	cli.Require(command, "home", "key", "genesis")
+	command.MarkFlagsOneRequired("opening", "join")
+	command.MarkFlagsOneRequired("addresses", "join")
+	return command
+}
+
+func addHomeFlags(flags *pflag.FlagSet, home *config.Home) {
 	flags.StringVar(&home.Paths.Key, "key", "", "the node's secret key, from keygen")
 	flags.StringVar(&home.Paths.Permit, "permit", "", "for an observer: its member's permit, from the permit command")
 	flags.StringVar(&home.Paths.Genesis, "genesis", "", "the network's genesis.json")
@@ -56,10 +65,6 @@ With --permit, make the home of a member's observer instead. That signs nothing,
 	flags.StringVar(&home.Listen.Admin, "listen-admin", home.Listen.Admin, "loopback address for metrics and profiling")
 	flags.BoolVar(&home.History.Archive, "archive", false, "keep every block; this has no effect on a leaf")
 	flags.BoolVar(&home.Observers.Serve, "serve-observers", false, "as a relay, send the chain to members' observers, which then see every instruction")
-	cli.Require(command, "home", "key", "genesis")
-	command.MarkFlagsOneRequired("opening", "join")
-	command.MarkFlagsOneRequired("addresses", "join")
-	return command
 }
 
 // initHome returns whose home it has made.

@@ -83,7 +83,7 @@ func (c *Cluster) sparingConsole(candidates []int) []int {
 // Console returns the best of this machine's validators to watch, if it has any:
 // the smallest relay, since only a relay has a ledger and knows who is present.
 func (c *Cluster) Console() (best *Validator) {
-	network, err := chain.NewNetworkWithKeys(c.Genesis, nil)
+	network, err := chain.NewNetwork(c.Genesis, nil)
 	if err != nil || len(c.Validators) == 0 {
 		return nil
 	}

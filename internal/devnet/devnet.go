@@ -135,7 +135,7 @@ func (c *Cluster) foreseeRelays(w *workload.Workload) error {
 		for number, amount := range stakes {
 			file.Validators[number].Stake = amount
 		}
-		network, err := chain.NewNetworkWithKeys(&file, nil)
+		network, err := chain.NewNetwork(&file, nil)
 		if err != nil {
 			return err
 		}

@@ -57,7 +57,7 @@ func (r *run) firstVoted(validator *devnet.Validator, started time.Time) {
 }
 
 func (r *run) connect() (err error) {
-	if r.chain, err = chain.NewNetworkWithKeys(r.network.Genesis, nil); err != nil {
+	if r.chain, err = chain.NewNetwork(r.network.Genesis, nil); err != nil {
 		return err
 	}
 	share, err := r.shareOfRows()

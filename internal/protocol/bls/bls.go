@@ -58,9 +58,6 @@ type Keys struct {
 	total  keyPoint
 }
 
-// NewKeys decodes keys whose proofs of possession the caller answers for.
-func NewKeys(keys []PublicKey) (*Keys, error) { return new(Decoder).Keys(keys, nil) }
-
 // A Decoder decodes one table's keys after another's. They differ in few places, so it keeps
 // the last and decodes only those. It is safe for concurrent use.
 type Decoder struct {
@@ -69,8 +66,8 @@ type Decoder struct {
 	points []keyPoint
 }
 
-// Keys is NewKeys. A validator that has a second key as well gets the sum of the two.
-// The caller must not modify keys afterwards.
+// Keys decodes keys whose proofs of possession the caller answers for. A validator that has a
+// second key as well gets the sum of the two. The caller must not modify keys afterwards.
 func (d *Decoder) Keys(keys []PublicKey, second map[uint32]PublicKey) (*Keys, error) {
 	points, err := d.decode(keys)
 	if err != nil {

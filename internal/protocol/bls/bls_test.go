@@ -24,7 +24,7 @@ func signedByThree(t testing.TB) (secrets []*SecretKey, keys *Keys, signatures [
 }
 
 func mustKeys(t testing.TB, publics ...PublicKey) *Keys {
-	keys, err := NewKeys(publics)
+	keys, err := new(Decoder).Keys(publics, nil)
 	if err != nil {
 		t.Fatal(err)
 	}

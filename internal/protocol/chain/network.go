@@ -37,17 +37,8 @@ type Network struct {
 }
 
 // NewNetwork prepares a genesis file for use, and knows no later table: package epoch does.
-// It trusts the file's proofs of possession: see genesis.File.VerifyProofs.
-func NewNetwork(file *genesis.File) (*Network, error) {
-	keys, err := bls.NewKeys(voteKeysOf(file))
-	if err != nil {
-		return nil, fmt.Errorf("validators: %w", err)
-	}
-	return NewNetworkWithKeys(file, keys)
-}
-
-// NewNetworkWithKeys is NewNetwork with another signature scheme.
-func NewNetworkWithKeys(file *genesis.File, keys Keys) (*Network, error) {
+// It trusts the file's proofs of possession: see genesis.File.VerifyProofs. The keys may be nil if no vote is to be verified.
+func NewNetwork(file *genesis.File, keys Keys) (*Network, error) {
 	if err := file.Validate(); err != nil {
 		return nil, err
 	}

@@ -66,7 +66,7 @@ func NewHistory(file *genesis.File, scheme chain.Scheme) (*History, error) {
 	if err != nil {
 		return nil, fmt.Errorf("validators: %w", err)
 	}
-	first, err := chain.NewNetworkWithKeys(file, keys)
+	first, err := chain.NewNetwork(file, keys)
 	if err != nil {
 		return nil, err
 	}

@@ -41,9 +41,6 @@ func Both(amount uint64) Weight { return Weight{amount, amount} }
 // Plus adds column by column.
 func (w Weight) Plus(other Weight) Weight { return Weight{w.Old + other.Old, w.New + other.New} }
 
-// Minus subtracts column by column.
-func (w Weight) Minus(other Weight) Weight { return Weight{w.Old - other.Old, w.New - other.New} }
-
 // Reaches reports whether the weight is at least the threshold in both columns.
 func (w Weight) Reaches(threshold Weight) bool {
 	return w.Old >= threshold.Old && w.New >= threshold.New
@@ -52,7 +49,6 @@ func (w Weight) Reaches(threshold Weight) bool {
 // A Scale weighs votes: a Table by stake, or a Committee by seats.
 type Scale interface {
 	Total() uint64
-	Of(validator Index) uint64
 	WeightOf(validator Index) Weight
 }
 

@@ -181,36 +181,38 @@ func TestFindsTheOnlyLivingPeer(t *testing.T) {
 	must.Succeed(t, c.catchUp(c.nodes[59]))
 }
 
+func flipABit(_ *cluster, body []byte) []byte {
+	body[len(body)/2] ^= 1
+	return body
+}
+
+var lies = map[string]struct {
+	about kind
+	tell  func(c *cluster, body []byte) []byte
+}{
+	"proof short of a quorum": {askBlocks, func(c *cluster, body []byte) []byte {
+		block := must.Get(decodeBlocks(body))[0]
+		block.Final.Finality.Seal = c.network.Certify(block.Final.Finality.Seal.Statement, 0, 1)
+		return block.Summary.Append(block.Final.Append(nil))
+	}},
+	"altered summary": {askBlocks, func(_ *cluster, body []byte) []byte {
+		body[len(body)-1] ^= 1
+		return body
+	}},
+	"other height": {askBlocks, func(c *cluster, _ []byte) []byte {
+		return must.Get(c.author.Replica.Listing(70)).Summary.Append(c.finals[69].Append(nil))
+	}},
+	"altered block":    {askBlocks, flipABit},
+	"no blocks":        {askBlocks, func(*cluster, []byte) []byte { return nil }},
+	"altered batch":    {askBatches, flipABit},
+	"extra batches":    {askBatches, func(_ *cluster, body []byte) []byte { return slices.Repeat(body, 2) }},
+	"altered manifest": {askManifest, flipABit},
+	"altered state":    {askState, flipABit},
+	"altered refs":     {askRefs, flipABit},
+}
+
 // Each lie is told while the honest peer claims to be busy, so that it is sure to be heard.
 func TestLiarsAreBannedAndChangeNothing(t *testing.T) {
-	flip := func(_ *cluster, body []byte) []byte {
-		body[len(body)/2] ^= 1
-		return body
-	}
-	lies := map[string]struct {
-		about kind
-		tell  func(c *cluster, body []byte) []byte
-	}{
-		"proof short of a quorum": {askBlocks, func(c *cluster, body []byte) []byte {
-			block := must.Get(decodeBlocks(body))[0]
-			block.Final.Finality.Seal = c.network.Certify(block.Final.Finality.Seal.Statement, 0, 1)
-			return block.Summary.Append(block.Final.Append(nil))
-		}},
-		"altered summary": {askBlocks, func(_ *cluster, body []byte) []byte {
-			body[len(body)-1] ^= 1
-			return body
-		}},
-		"other height": {askBlocks, func(c *cluster, _ []byte) []byte {
-			return must.Get(c.author.Replica.Listing(70)).Summary.Append(c.finals[69].Append(nil))
-		}},
-		"altered block":    {askBlocks, flip},
-		"no blocks":        {askBlocks, func(*cluster, []byte) []byte { return nil }},
-		"altered batch":    {askBatches, flip},
-		"extra batches":    {askBatches, func(_ *cluster, body []byte) []byte { return slices.Repeat(body, 2) }},
-		"altered manifest": {askManifest, flip},
-		"altered state":    {askState, flip},
-		"altered refs":     {askRefs, flip},
-	}
 	for name, lie := range lies {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

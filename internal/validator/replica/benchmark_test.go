@@ -73,17 +73,21 @@ func BenchmarkBlocks(b *testing.B) {
 	b.Run("matched a block later", func(b *testing.B) { m.run(b, w.onDisk(b.TempDir()), instruction.Deliver, 0) })
 }
 
-func (m *market) run(b *testing.B, v *validator, paid instruction.Kind, backlog int) {
-	defer v.stop()
-	var next [][]byte
-	for len(next) < backlog {
+// deliveries returns instructions that nobody will match.
+func (m *market) deliveries(count int) (bodies [][]byte) {
+	for len(bodies) < count {
 		if in := m.Transfer(instruction.Deliver); in.Kind == instruction.Deliver {
-			in.From.Member = uint64(len(next) % ledgertest.MarketMembers)
-			next = append(next, ledgertest.Body(in, nil))
+			in.From.Member = uint64(len(bodies) % ledgertest.MarketMembers)
+			bodies = append(bodies, ledgertest.Body(in, nil))
 		}
 	}
-	v.settle(next...)
-	next = nil
+	return bodies
+}
+
+func (m *market) run(b *testing.B, v *validator, paid instruction.Kind, backlog int) {
+	defer v.stop()
+	v.settle(m.deliveries(backlog)...)
+	var next [][]byte
 	spoil := cacheSpoiler(b)
 	runtime.GC()
 	var executing, finalizing, saving time.Duration

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"math"
 	"path/filepath"
 	"slices"
 	"sync"
@@ -56,7 +57,7 @@ func TestReadersSeeWholeBlocks(t *testing.T) {
 					t.Errorf("wrong positions at height %d, after height %d was final", height, final)
 					return
 				}
-				v.OpenTrades(member)
+				v.ListOpenTrades(ledger.Listing{Member: member, Limit: math.MaxInt})
 				v.Offer()
 			}
 		})

@@ -101,9 +101,6 @@ func (e *Excerpt) Path(index int) []merkle.Hash {
 // A Tally counts outcomes: the two kinds of ending, and the steps before one.
 type Tally struct{ Settled, Refused, Steps int }
 
-// Endings returns how many instructions ended.
-func (t Tally) Endings() int { return t.Settled + t.Refused }
-
 // Tally counts the block's outcomes.
 func (o *Outcomes) Tally() (tally Tally) {
 	for index := range o.count {

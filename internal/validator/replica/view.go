@@ -86,17 +86,12 @@ func (r *Replica) Positions(member uint64) (uint64, []ledger.Holding) {
 	return r.view.Load().ledger.Positions(member)
 }
 
-// OpenTrades returns a member's open trades, oldest first, and the final height as of which that is so.
-func (r *Replica) OpenTrades(member uint64) (uint64, []ledger.OpenTrade) {
-	return r.view.Load().ledger.OpenTrades(member)
-}
-
 // ListPositions returns one page of a member's final positions.
 func (r *Replica) ListPositions(listing ledger.Listing) (ledger.Page[ledger.Holding], error) {
 	return r.view.Load().ledger.ListPositions(listing)
 }
 
-// ListOpenTrades returns one page of what OpenTrades does.
+// ListOpenTrades returns one page of a member's open trades, oldest first.
 func (r *Replica) ListOpenTrades(listing ledger.Listing) (ledger.Page[ledger.OpenTrade], error) {
 	return r.view.Load().ledger.ListOpenTrades(listing)
 }
