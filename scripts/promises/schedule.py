@@ -12,7 +12,10 @@ times the workload's rate, so 12,000 a second for the usual 3,000.
   stale      Validators restart among others that are far behind, and whose chain then seems to move.
   succession       Half the stake changes hands in three steps, with no other fault and no burst.
   succession-drop  The same, and 30% of both tables loses power during the second step.
+  sleepers   30% sleeps through changes of stakes and keys, returns on lost disks, and is needed during the next change.
+  blackouts  Everything loses power during each of three changes, and a cut parts the old table from the new.
   random-N   Hand-overs, stalls and attacks, drawn from the seed N.
+  churn-N    The same, with a change of stakes or keys under way as each outage starts.
 """
 import csv
 import itertools
@@ -253,6 +256,114 @@ def drawn(table, seed):
     return sorted(faults, key=lambda fault: fault["at_ms"]), bursts
 
 
+class Tables:
+    """The tables that a schedule's changes lead through. Stake only changes hands, so the total stays."""
+
+    def __init__(self, table):
+        self.table, self.stakes = table, [table.stake]
+
+    def by_size(self):
+        stake = self.stakes[-1]
+        return sorted((validator for validator in stake if stake[validator]), key=lambda validator: (-stake[validator], validator))
+
+    def pick(self, percent, candidates, among=slice(-1, None), but=()):
+        """Take candidates in order, passing over any that would exceed the share in one of those tables."""
+        stakes, chosen, excluded = self.stakes[among], [], set(but)
+        rooms = [self.table.total * percent // 100] * len(stakes)
+        for validator in candidates:
+            if validator not in excluded and all(stake[validator] <= room for stake, room in zip(stakes, rooms)):
+                rooms = [room - stake[validator] for stake, room in zip(stakes, rooms)]
+                excluded.add(validator)
+                chosen.append(validator)
+        return chosen
+
+    def swap(self, seconds, percent, candidates, retire=False):
+        """Relays with that share change places with the smallest validators, or retire in their favour."""
+        stake, order = self.stakes[-1], self.by_size()
+        large = set(order[: len(order) // 5])
+        givers = self.pick(percent, [validator for validator in candidates if validator in large])
+        heirs, changed = order[::-1][: len(givers)], {}
+        for giver, heir in zip(givers, heirs):
+            kept = 0 if retire else stake[heir]
+            changed |= {giver: kept, heir: stake[heir] + stake[giver] - kept}
+        self.stakes.append(stake | changed)
+        return at(seconds, "set_stake", list(changed), stakes=list(changed.values())), givers, heirs
+
+
+# One block checks 64 amendments from validators, so this many new keys make one change.
+ROTATIONS = 48
+# From an amendment to the joint vote, when everyone is present.
+UNTIL_JOINT = 6.5
+
+
+def three_disks(seconds, group, from_seconds):
+    return [at(seconds, "restart_empty_disk", group[0::3]), old_disk(seconds, group[1::3], from_seconds), at(seconds, "restart", group[2::3])]
+
+
+def sleepers(table):
+    """70% of every table counts at every moment. The old disks are from before the first change, when their owners had other roles."""
+    tables = Tables(table)
+    first, givers, heirs = tables.swap(3, 20, table.by_size)
+    second, demoted, promoted = tables.swap(16, 15, tables.by_size()[1::2])
+    changed = givers[1::2] + heirs[1::2] + promoted[0::2] + demoted[1::2]
+    asleep = tables.pick(30, changed + table.by_size[2::3] + table.by_size[::-1], among=slice(None))
+    rotating = tables.by_size()[:ROTATIONS]
+    third, retired, newest = tables.swap(94 - UNTIL_JOINT, 25, tables.by_size(), retire=True)
+    awake = tables.pick(30, retired + newest[0::2] + tables.by_size(), among=slice(-2, None), but=asleep)
+    muted = tables.pick(30, tables.by_size(), but=awake)
+    faults = [first, second, third, at(3 + UNTIL_JOINT, "kill", asleep, power_loss=True), at(13, "rotate_keys", rotating)]
+    faults += [*three_disks(64, asleep, 2), at(94, "kill", awake, power_loss=True), *three_disks(102, awake, 2)]
+    faults += [at(132 - UNTIL_JOINT, "rotate_keys", tables.by_size()[:ROTATIONS]), cut(132, muted, table.others(muted), one_way=True), at(146, "heal")]
+    return faults, [(8, 14), (62, 70), (90, 98), (130, 136)]
+
+
+def blackouts(table):
+    """After each power cut only 70% of both tables returns, and each time it includes those that were missing the time before."""
+    tables, everyone = Tables(table), sorted(table.stake)
+    first, givers, heirs = tables.swap(3, 30, table.by_size, retire=True)
+    missing = tables.pick(30, givers + heirs[0::2] + table.by_size, among=slice(None))
+    faults = [first, at(3 + UNTIL_JOINT, "kill", everyone, power_loss=True), at(15, "restart", table.others(missing)), *three_disks(36, missing, 2)]
+    rotating, next_missing = tables.by_size()[:ROTATIONS], tables.pick(30, tables.by_size(), but=missing)
+    faults += [at(66 - UNTIL_JOINT, "rotate_keys", rotating), at(66, "kill", everyone, power_loss=True)]
+    faults += [at(70, "restart", table.others(next_missing)), at(91, "restart", next_missing)]
+    # Those who take over 40% are cut off, so the rest has a quorum of the old table and none of the new.
+    second, _, promoted = tables.swap(101 - UNTIL_JOINT, 40, tables.by_size())
+    last_missing = tables.pick(30, tables.by_size(), among=slice(-2, None), but=next_missing + promoted)
+    faults += [second, cut(101, promoted, table.others(promoted)), at(112, "kill", everyone, power_loss=True), at(112, "heal")]
+    faults += [at(116, "restart", table.others(last_missing)), at(140, "restart", last_missing)]
+    return faults, [(12, 22), (64, 72), (114, 122)]
+
+
+def churn(table, seed):
+    """Each outage prefers those whom the change concerns, and starts at a drawn moment of it."""
+    draw, tables, faults, bursts, start = random.Random(seed), Tables(table), [], [], 10
+    while start < 130:
+        asked, order = start - draw.uniform(1, 9), draw.sample(tables.by_size(), len(tables.by_size()))
+        concerned = tables.by_size()[draw.randrange(2) : ROTATIONS : 2]
+        if draw.random() < 0.7:
+            change, givers, heirs = tables.swap(asked, draw.choice([10, 25, 45]), order, retire=draw.random() < 0.4)
+            faults.append(change)
+            concerned = draw.sample(givers + heirs, len(givers + heirs))
+        if draw.random() < 0.6:
+            faults.append(at(asked + draw.uniform(0, 4), "rotate_keys", [validator for validator in concerned if tables.stakes[-1][validator]][:ROTATIONS]))
+        group, end = tables.pick(30, concerned + order, among=slice(-3, None)), start + draw.uniform(11, 19)
+        episode, return_seconds = outage(table, draw, group, start, end)
+        if draw.random() < 0.3:
+            episode += [at(start + 3, "kill", table.others(group), power_loss=True), at(start + 6, "restart", table.others(group))]
+        faults += episode
+        bursts.append((start - 2, start + 4))
+        start = end + return_seconds
+    return faults, bursts
+
+
+def delayed(line, at_ms, ref, timed):
+    """A copy of a row that is sent at another time, and waits for as long as the row does."""
+    fields = line.rstrip("\n").split(",")
+    for place in (place for place in timed if fields[place] not in ("", "0")):
+        fields[place] = str(max(1, int(fields[place]) + at_ms - int(fields[0])))
+    return ",".join([str(at_ms), ref, *fields[2:]]) + "\n"
+
+
 def add_bursts(directory, bursts):
     """Fill each (from, until) in seconds with copies of the workload's own rows, under new refs."""
     with open(f"{directory}/transfers.csv") as file:
@@ -261,11 +372,12 @@ def add_bursts(directory, bursts):
     if not header.startswith("at_ms,ref,"):
         sys.exit("transfers.csv was not made by tidelab workload")
     originals, draw = len(lines), random.Random(1)
+    timed = [place for place, name in enumerate(header.strip().split(",")) if name in ("due_ms", "give_up_ms")]
     extra_per_ms = (BURST_FACTOR - 1) * originals / (due_ms(lines[-1]) + 1)
     for start, end in bursts:
         for index in range(round((end - start) * 1000 * extra_per_ms)):
-            terms = lines[int(draw.random() * originals)].split(",", 2)[2]
-            lines.append(f"{int(start * 1000 + index / extra_per_ms)},{BURST_REF}{len(lines)},{terms}")
+            line = lines[int(draw.random() * originals)]
+            lines.append(delayed(line, int(start * 1000 + index / extra_per_ms), f"{BURST_REF}{len(lines)}", timed))
     with open(f"{directory}/transfers.csv", "w") as file:
         file.write(header + "".join(sorted(lines, key=due_ms)))
 
@@ -276,12 +388,14 @@ def due_ms(line):
 
 def main():
     schedules = {"baton": baton, "stalls": stalls, "crossfire": crossfire, "mute": mute, "stale": stale}
-    schedules |= {"succession": succession, "succession-drop": succession_drop}
-    if len(sys.argv) != 3 or not (sys.argv[1] in schedules or sys.argv[1].startswith("random-")):
+    schedules |= {"succession": succession, "succession-drop": succession_drop, "sleepers": sleepers, "blackouts": blackouts}
+    seeded = {"random": drawn, "churn": churn}
+    if len(sys.argv) != 3 or not (sys.argv[1] in schedules or sys.argv[1].partition("-")[0] in seeded):
         sys.exit(__doc__)
     name, directory = sys.argv[1:]
     table = Table(directory)
-    faults, bursts = schedules[name](table) if name in schedules else drawn(table, name)
+    faults, bursts = schedules[name](table) if name in schedules else seeded[name.partition("-")[0]](table, name)
+    faults.sort(key=lambda fault: fault["at_ms"])
     with open(f"{directory}/faults.json", "w") as file:
         json.dump([fault for fault in faults if fault.get("validators") != []], file)
     add_bursts(directory, bursts)
