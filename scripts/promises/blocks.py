@@ -46,7 +46,7 @@ def polls(lines, final):
     """What probe.py was told. A node's answers to one call are in order, since it is asked one thing at a time."""
     heights, reversal = Verdict("polled-heights"), Verdict("polled-outcomes")
     highest, outcomes, confirmed = {}, {}, set()
-    for line in lines:
+    for line in (line for line in lines if "node" in line):
         node, ref = line["node"], line.get("ref")
         if ref is None:
             before = highest.get((node, line["call"]), 0)

@@ -2,14 +2,15 @@
 """Check a run of the bench against the promises, knowing only the documents and the record."""
 import argparse
 import gc
-import json
 from pathlib import Path
 
 import blocks
+import epochs
+import issuer
 import ledger
 import progress
 import receipts
-from record import Record
+from record import Record, read_polls
 
 
 def main():
@@ -22,11 +23,13 @@ def main():
     arguments = parser.parse_args()
     gc.disable()  # Millions of rows live to the end, and scanning them would double the time.
     record = Record(arguments.workload, arguments.records)
-    polls = map(json.loads, arguments.polls.read_text().splitlines()) if arguments.polls else []
+    polls = list(read_polls(arguments.polls)) if arguments.polls else []
     verdicts = [
         *receipts.check(record, arguments.tidewater, arguments.genesis),
         *blocks.check(record, polls),
-        *ledger.check(record),
+        *ledger.check(record, polls),
+        *epochs.check(record),
+        *issuer.check(polls),
         *progress.check(record),
     ]
     print(*verdicts, sep="\n")

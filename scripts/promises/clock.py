@@ -108,15 +108,16 @@ def excuse_the_recordless(network, now, moves):
         network.delay(waiting, moves[bisect_left(moves, now + 2_000)])
 
 
-def connected_stretches(record, is_enough):
-    """The [from, until] in which the stake that counts is enough."""
+def connected_stretches(record, is_enough, also=None):
+    """The [from, until] in which the stake that counts is enough, in the tables that vote and also in that one."""
     stretches, moves = [], chain_moves(record)
     for since, until, _, network in states(record):
         excuse_the_recordless(network, since, moves)
         working = network.working()
         moments = sorted({max(since, network.counts_from[validator]) for validator in working})
         counted = ((moment, [validator for validator in working if network.counts_from[validator] <= moment]) for moment in moments)
-        start = next((moment for moment, validators in counted if is_enough(network.share(validators))), math.inf)
+        term = network.term._replace(tables=network.term.tables + ([also] if also else []))
+        start = next((moment for moment, validators in counted if is_enough(share(term, validators))), math.inf)
         if stretches and stretches[-1][1] == start:
             stretches[-1][1] = until
         elif start < until:

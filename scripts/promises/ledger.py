@@ -1,18 +1,20 @@
 """Replays the answers in the chain's order under the rules of docs/ledger.md."""
 import math
 import re
-from collections import deque
+from bisect import bisect_left
+from collections import defaultdict, deque
 from functools import cache
-from itertools import chain, groupby
+from itertools import groupby
 
-from record import Verdict, waits
+from record import Verdict, may_stay_open, waits
 
 LARGEST_POSITION = 2**63 - 1
 # For how long a waiting trade may stay covered without settling: ten seconds of a healthy chain.
 RETRY_HEIGHTS = 10
 REF_USED = "ref already used"
-SHORT_STEPS = "awaiting securities", "awaiting cash"
-REPLAYED = "outcomes", "retries", "positions", "netting", "waiting"
+KINDS = "FOP", "DVP", "PAY", "MATCHED"
+SHORT_STEPS = {"awaiting securities": "short of securities", "awaiting cash": "short of cash"}
+REPLAYED = "outcomes", "retries", "positions", "netting", "reasons", "waiting", "proven-positions"
 
 
 @cache
@@ -20,7 +22,7 @@ def is_isin(text):
     if not re.fullmatch(r"[A-Z]{2}[A-Z0-9]{9}[0-9]", text):
         return False
     digits = "".join(str(int(character, 36)) for character in text)[::-1]
-    return sum(sum(divmod(int(digit) * (1 + place % 2), 10)) for place, digit in enumerate(digits)) % 10 == 0
+    return sum(sum(divmod(int(digit) * (1 + index % 2), 10)) for index, digit in enumerate(digits)) % 10 == 0
 
 
 def is_quantity(text):
@@ -30,7 +32,7 @@ def is_quantity(text):
 def is_valid(row):
     has_sound_cash = row.kind == "FOP" or re.fullmatch("[A-Z]{3}", row.currency) and is_quantity(row.amount)
     has_sound_bonds = row.kind == "PAY" or is_isin(row.isin) and is_quantity(row.quantity)
-    return bool(has_sound_cash) and has_sound_bonds and 1 <= len(row.ref) <= 35
+    return row.kind in KINDS and bool(has_sound_cash) and has_sound_bonds and 1 <= len(row.ref) <= 35
 
 
 def terms(row):
@@ -38,8 +40,15 @@ def terms(row):
     return row._replace(at_ms=0, **unused.get(row.kind, {}))
 
 
-def may_stay_open(row):
-    return row.kind == "MATCHED" or row.due_ms or row.give_up_ms
+def place(receipt):
+    return receipt.height, receipt.order
+
+
+def by_height(lines, height_of):
+    groups = defaultdict(list)
+    for line in lines:
+        groups[height_of(line)].append(line)
+    return groups
 
 
 def legs_of(row):
@@ -62,32 +71,63 @@ def try_once(positions, legs):
     return "settled"
 
 
+class Queue:
+    """The rows that are due and wait. None may stay covered for long without an ending."""
+
+    def __init__(self, record, verdict):
+        self.record, self.verdict, self.longest = record, verdict, 0
+        self.times = {receipt.height: receipt.block_ms for receipt in [*record.answers, *record.steps] if receipt.block_ms}
+        heights = sorted(self.times)
+        self.joining, self.lacking, self.covered_since = defaultdict(set), defaultdict(set), {}
+        for step in record.steps:
+            row = record.rows[step.row]
+            first_due = bisect_left(heights, row.due_ms, key=self.times.get)
+            if waits(row) and step.step != "unmatched" and first_due < len(heights):
+                self.joining[max(step.height, heights[first_due])].add(step.row)
+
+    def after_block(self, height, ledger, touched, ended):
+        candidates = set().union(*(self.lacking.get(position, ()) for position in touched), self.joining[height], self.covered_since)
+        for index in candidates:
+            row = self.record.rows[index]
+            legs, is_over = legs_of(row), terms(row) in ended or self.times.get(height, 0) > row.give_up_ms
+            for debit, *_ in legs:
+                (self.lacking[debit].discard if is_over else self.lacking[debit].add)(index)
+            since = self.covered_since.pop(index, height)
+            if not is_over and try_once(ledger, legs) == "settled":
+                self.covered_since[index], self.longest = since, max(self.longest, height + 1 - since)
+            self.verdict.expect(height - since <= RETRY_HEIGHTS, "row", index, "was covered from height", since, "to", height)
+        self.verdict.note = f"none stayed covered for over {self.longest} heights"
+
+
 class Replay:
     def __init__(self, record):
         self.record, self.opening = record, record.holdings()
-        self.ledger, self.first, self.used_refs = dict(self.opening), {}, set()
-        # An instruction that stays open takes its ref when it enters, which is before its ending.
-        self.open_refs = {
-            (row.from_member, row.ref)
-            for index, row in enumerate(record.rows)
-            if may_stay_open(row) and (index not in record.first_answers or record.first_answers[index].reason != REF_USED)
-        }
+        self.ledger, self.first, self.ended, self.touched = dict(self.opening), {}, set(), set()
+        # Whose terms hold each ref. An instruction that stays open takes its ref when it enters, which is before its ending.
+        self.refs = {}
+        self.steps = deque(sorted(record.steps, key=place))
         # The height at which each position last grew, and at which each row was first found short.
         self.credited, self.short_since = {}, {}
-        for step in record.steps:
-            if step.step in SHORT_STEPS:
-                self.short_since.setdefault(step.row, step.height)
-        self.outcomes, self.retries, self.positions, self.netting, self.waiting = map(Verdict, REPLAYED)
+        self.verdicts = list(map(Verdict, REPLAYED))
+        self.outcomes, self.retries, self.positions, self.netting, self.reasons, self.waiting, self.proven = self.verdicts
 
-    def run(self):
-        statements = sorted(self.record.lines("statements"), key=lambda statement: statement["height"])
-        answers = filter(self.is_first, sorted(self.record.receipted(), key=lambda answer: (answer.height, answer.order)))
-        runs = deque(list(run) for _, run in groupby(answers, key=lambda answer: (answer.height, answer.netted)))
-        for height, stated in chain(groupby(statements, key=lambda statement: statement["height"]), [(math.inf, [])]):
-            while runs and runs[0][0].height <= height:
-                self.execute(runs.popleft())
-            compare(self.positions, stated, self.opening, self.ledger)
-        return [self.outcomes, self.retries, self.positions, self.netting, self.waiting]
+    def run(self, polls):
+        statements = by_height(self.record.lines("statements"), lambda statement: statement["height"])
+        proven = by_height((line for line in polls if line["call"] == "GetStatement"), lambda line: line["height"])
+        blocks = by_height(filter(self.is_first, sorted(self.record.receipted(), key=place)), lambda answer: answer.height)
+        queue = Queue(self.record, self.waiting)
+        for height in sorted({*range(self.record.highest_final + 1), *blocks, *statements}):
+            for _, answers in groupby(blocks[height], key=lambda answer: answer.netted):
+                self.execute(list(answers))
+            self.take_steps((height, math.inf))
+            queue.after_block(height, self.ledger, self.touched, self.ended)
+            self.touched.clear()
+            if statements[height]:
+                compare(self.positions, statements[height], self.opening, self.ledger)
+            for line in proven[height]:
+                held = sorted([*position[1:], quantity] for position, quantity in self.ledger.items() if position[0] == line["member"] and quantity)
+                self.proven.expect(line["positions"] == held, "member", line["member"], "at height", height)
+        return self.verdicts
 
     def is_first(self, answer):
         first = self.first.setdefault(terms(self.record.rows[answer.row]), answer)
@@ -95,16 +135,27 @@ class Replay:
             self.retries.expect(answer[3:] == first[3:], answer, "after", first)
         return first is answer
 
+    def take_steps(self, until):
+        """A step that says what a row lacks must be true at its place in the block."""
+        while self.steps and place(self.steps[0]) < until:
+            step = self.steps.popleft()
+            row = self.record.rows[step.row]
+            holder = self.refs.setdefault((row.from_member, row.ref), terms(row))
+            self.outcomes.expect(holder == terms(row), step, "but its ref was used")
+            if step.step in SHORT_STEPS:
+                self.short_since.setdefault(step.row, step.height)
+                self.reasons.expect(try_once(self.ledger, legs_of(row)) == SHORT_STEPS[step.step], step, "of", row)
+
     def execute(self, answers):
         """Takes neighbours in one block, of which all are netted or none."""
         touched = set()
         for answer in answers:
+            self.take_steps(place(answer))
             row = self.record.rows[answer.row]
             legs, given = legs_of(row), answer.reason or answer.outcome
             expected = self.expected(answer, row, legs)
             self.outcomes.expect(given == expected, answer, "should be", expected)
-            if expected != REF_USED:
-                self.used_refs.add((row.from_member, row.ref))
+            self.ended.add(terms(row))
             for debit, credit, quantity, _ in legs if expected == "settled" else []:
                 self.ledger[debit] = self.ledger.get(debit, 0) - quantity
                 self.ledger[credit] = self.ledger.get(credit, 0) + quantity
@@ -112,10 +163,10 @@ class Replay:
                 touched.update((debit, credit))
         for position in touched if answers[0].netted else []:
             self.netting.expect(0 <= self.ledger[position] <= LARGEST_POSITION, position, "is", self.ledger[position], "after", answers[0])
+        self.touched |= touched
 
     def expected(self, answer, row, legs):
-        name = row.from_member, row.ref
-        if name in self.used_refs or answer.reason == REF_USED and name in self.open_refs:
+        if self.refs.setdefault((row.from_member, row.ref), terms(row)) != terms(row):
             return REF_USED
         if answer.netted and (row.due_ms or waits(row)):
             return "settled"
@@ -123,17 +174,21 @@ class Replay:
         if waits(row) and answer.reason == "lapsed":
             since = max(self.short_since.get(answer.row, math.inf), *(self.credited.get(debit, 0) for debit, *_ in legs))
             self.waiting.expect(outcome != "settled" or answer.height <= since + RETRY_HEIGHTS, answer, "was covered from height", since)
-            return "lapsed"
+            # A trade always gets its first try, unless it gave up before its other side came.
+            was_tried = answer.row in self.short_since or row.kind == "MATCHED"
+            return "lapsed" if was_tried or outcome != "settled" else outcome
         return "lapsed" if waits(row) and outcome.startswith("short") else outcome
 
 
 def due(record):
-    verdict = Verdict("due")
+    verdict, tried = Verdict("due"), {step.row for step in record.steps if step.step in SHORT_STEPS}
     for answer in record.receipted():
         row = record.rows[answer.row]
         earliest = row.give_up_ms + 1 if answer.reason == "lapsed" else row.due_ms
         if earliest and answer.reason != REF_USED:
             verdict.expect(answer.block_ms >= earliest, answer, "was to wait until", earliest)
+        if answer.row in tried and answer.outcome == "settled":
+            verdict.expect(answer.block_ms <= row.give_up_ms, answer, "had had its first try, and was to give up at", row.give_up_ms)
     return verdict
 
 
@@ -144,7 +199,7 @@ def steps(record):
         row, ending = record.rows[step.row], record.first_answers.get(step.row)
         is_due = not row.due_ms or step.block_ms >= row.due_ms
         fits = waits(row) and is_due if step.step in SHORT_STEPS else {"unmatched": row.kind == "MATCHED", "awaiting date": not is_due}.get(step.step)
-        verdict.expect(fits and (not ending or (step.height, step.order) < (ending.height, ending.order)), step, "of", row, "with", ending)
+        verdict.expect(fits and (not ending or place(step) < place(ending)), step, "of", row, "with", ending)
     return verdict
 
 
@@ -160,11 +215,11 @@ def compare(verdict, statements, opening, ledger):
         verdict.expect(not differences, "member", member, sorted(differences)[:4])
 
 
-def check(record):
+def check(record, polls):
     admission = Verdict("admission")
     for answer in record.answers:
         admission.expect((answer.outcome != "rejected") == is_valid(record.rows[answer.row]), answer)
     is_known = (index in record.first_answers or record.is_still_open(index) for index in range(len(record.rows)))
     # An unanswered row may have settled, and then no later outcome can be judged.
-    replayed = Replay(record).run() if not admission.failures and all(is_known) else map(Verdict, REPLAYED)
+    replayed = Replay(record).run(polls) if not admission.failures and all(is_known) else map(Verdict, REPLAYED)
     return [admission, *replayed, due(record), steps(record)]

@@ -2,7 +2,7 @@
 """Ask every node of a running network, over and over, for its final height and for the fate of a few transfers.
 
 Start it beside `tidelab bench --data DIR`, and give what it prints to `check.py --polls`.
-Its own transfers stay within one account, so they change no position.
+Its own transfers stay within one account, so they change no position. It also fetches proven statements, and plays an issuer.
 With --observer, which needs a bench with --observers, it also runs an observer, which it kills and rolls back in turn.
 """
 import argparse
@@ -21,6 +21,7 @@ import threading
 import time
 from pathlib import Path
 
+import issuer
 from record import read_csv
 
 POLL_SECONDS = 0.25  # Several polls fit in the few seconds for which a returning node is behind.
@@ -28,6 +29,7 @@ PATIENCE_SECONDS = 2  # A paused node never answers.
 TRANSFER_SECONDS = 5  # Often enough that any old disk lacks some of them.
 OBSERVER_LIFE_SECONDS = 17  # Long enough to check a bench's whole chain, and out of step with the schedules.
 OBSERVER = -1
+PROVEN_MEMBERS = 4  # The first of a workload's members are its busiest.
 
 
 class Node:
@@ -82,9 +84,29 @@ class Desk:
     def __init__(self, program, data):
         self.program, self.data, self.refs = program, data, []
 
-    def run(self, *arguments):
-        files = ["--genesis", self.data / "genesis.json", "--key", self.data / "members/0.key"]
+    def key(self, member):
+        return self.data / f"members/{member}.key"
+
+    def run(self, *arguments, member=0):
+        files = ["--genesis", self.data / "genesis.json", "--handovers", self.data / "probe-handovers.json", "--key", self.key(member)]
         return subprocess.run([self.program, *arguments, *files], capture_output=True, text=True).stdout
+
+    def latest_statement(self, member):
+        """One that `tidewater verify` accepts offline, or nothing."""
+        path = self.data / f"probe-statement-{member}.json"
+        path.unlink(missing_ok=True)
+        self.run("positions", "--proof", path, "--latest", "--timeout", "5s", member=member)
+        if path.exists():
+            files = ["--genesis", self.data / "genesis.json", "--handovers", self.data / "probe-handovers.json"]
+            status = subprocess.run([self.program, "verify", *files, path], capture_output=True).returncode
+            issuer.note("statements", what=f"verifying member {member}'s", expected=0, got=status)
+            return json.loads(path.read_text())
+        return None
+
+    def prove_positions(self, member):
+        statement = self.latest_statement(member)
+        if statement:
+            issuer.note("GetStatement", member=str(member), height=int(statement["height"]), positions=issuer.read_positions(statement))
 
     def transfer(self, ref):
         self.refs.append(ref)
@@ -146,8 +168,10 @@ def main():
         signal.signal(signal.SIGTERM, lambda *_: sys.exit())
     for index, address in addresses.items():
         threading.Thread(target=Node(index, address, desk).watch, daemon=True).start()
+    threading.Thread(target=issuer.Issuer(desk).work, daemon=True).start()
     for number in itertools.count():
         desk.transfer(f"PROBE{number}")
+        desk.prove_positions(number % PROVEN_MEMBERS)
         time.sleep(TRANSFER_SECONDS)
 
 

@@ -73,33 +73,18 @@ def first_votes(record):
     absences = [(since, until, set(record.stake) - network.working()) for since, until, _, network in clock.states(record)]
     for fault in (fault for fault in record.faults if fault["action"] in clock.RESTARTS):
         start, is_lost = fault["at_ms"], fault["action"] in clock.LOST_DISK
-        term = record.term_at(start)
-        for validator in (validator for validator in fault["validators"] if all(table[validator] for table in term.tables)):
-            kind = "leaf" if validator not in term.relays else "relay, lost disk" if is_lost else "relay"
+        for validator in fault["validators"]:
+            kind = "leaf" if validator not in record.term_at(start).relays else "relay, lost disk" if is_lost else "relay"
             end = start + (clock.LOST_DISK_RETURN_MS if kind == "relay, lost disk" else clock.RETURN_MS)
+            terms = [record.term_at(start), *(term for term in record.terms if start < term.at_ms <= end)]
+            has_stake = all(any(table[validator] for table in term.tables) for term in terms)
             has_quorum = any(since <= start and end <= until for since, until in stretches)
             is_disturbed = any(since < end and start < until and validator in away for since, until, away in absences)
-            if has_quorum and not is_disturbed and end <= record.reports[-1].at_ms:
+            if has_stake and has_quorum and not is_disturbed and end <= record.reports[-1].at_ms:
                 voted = min((time for time in votes.get(validator, []) if time >= start), default=math.inf)
                 verdict.expect(voted <= end, kind, validator, fault["action"], "at", start, "voted at", voted)
                 worst[kind] = max(worst.get(kind, 0), voted - start)
     verdict.note = "; ".join(f"{kind} {wait / 1000:.1f} s" for kind, wait in sorted(worst.items()))
-    return verdict
-
-
-def tables(record):
-    """Each table is one that the operators had asked for, in their order, and comes in by a joint vote."""
-    verdict, asked = Verdict("tables"), [(-math.inf, record.stake)]
-    for fault in (fault for fault in record.faults if fault["action"] == "set_stake"):
-        stake = asked[-1][1] | dict(zip(fault["validators"], fault["stakes"]))
-        if 0 < sum(stake.values()) < 2**63:
-            asked.append((fault["at_ms"], stake))
-    for before, term in zip(record.terms, record.terms[1:]):
-        places = [place for place, (at_ms, stake) in enumerate(asked) if at_ms <= term.at_ms and stake == term.tables[-1]]
-        verdict.expect(places and len(before.tables) != len(term.tables), "the table from height", term.height)
-        asked = asked[min(places, default=0) :]
-    if len(record.terms) > 1:
-        verdict.note = f"{len(record.terms) // 2} changes; {len(asked) - 1} requests have not taken effect"
     return verdict
 
 
@@ -116,5 +101,5 @@ def conduct(record):
 
 
 def check(record):
-    timely = [ten_seconds, answered, keeps_confirming, stalls_safely, first_votes, tables]
+    timely = [ten_seconds, answered, keeps_confirming, stalls_safely, first_votes]
     return [promise(record) for promise in timely] + list(conduct(record))

@@ -12,7 +12,7 @@ from functools import cache
 from pathlib import Path
 
 import clock
-from record import Verdict, is_quorum, share, waits
+from record import Verdict, is_quorum, may_stay_open, share, waits
 
 VALIDATE, ATTEST, SEAL, REQUEST, EXECUTE = 2, 4, 5, 6, 7
 KINDS, SCHEDULED = {"FOP": 1, "DVP": 2, "MATCHED": 3, "PAY": 25}, 0x80
@@ -22,6 +22,9 @@ Certificate = namedtuple("Certificate", "statement signers")
 
 def digest(*parts):
     return hashlib.sha256(b"".join(parts)).digest()
+
+
+EMPTY = digest(b"tidewater/contents", b"\0")
 
 
 class Reader(io.BytesIO):
@@ -64,7 +67,7 @@ def committee(record, header):
 
 def is_validated(record, header, validation):
     """A block without instructions can still settle what was waiting, and has no committee's certificate if it is a closing or an emergency block."""
-    is_empty, held = header.contents == digest(b"tidewater/contents", b"\0"), share(record.term_of(header.height), validation.signers)
+    is_empty, held = header.contents == EMPTY, share(record.term_of(header.height), validation.signers)
     if is_empty and header.height % 2 == 0:
         return validation.statement == statement_of(EXECUTE, header) and 3 * held > 1
     if header.iteration % 1024 == 1023:
@@ -85,6 +88,7 @@ def read_finality(record, text):
     is_final = (
         len(headers) >= 2
         and all((child.parent, child.height) == (parent.hash, parent.height + 1) for parent, child in itertools.pairwise(headers))
+        and all(header.electorate == record.term_of(header.height).electorate for header in headers if header.height <= record.highest_final)
         and all(given.statement == statement and is_quorum(share(record.term_of(statement[1]), given.signers)) for given, statement in needed)
         and is_validated(record, headers[0], validation)
     )
@@ -157,6 +161,8 @@ def check(record, program, genesis):
         headers, signers, is_final = read_finality(record, sample["receipt"]["finality"])
         leaf, root = read_inclusion(sample["receipt"]["inclusion"])
         proves_row = root == headers[1].outcomes and is_leaf_of(leaf, record.rows[answer.row], record.run["start_unix_ms"])
+        # Only what had been waiting can end in a block that no committee has validated.
+        proves_row &= headers[0].contents != EMPTY or may_stay_open(record.rows[answer.row])
         proven = (headers[0].height, headers[0].hash.hex(), leaf[0] == 1)
         proofs.expect(is_final and proves_row and proven == (answer.height, answer.block_hash, answer.outcome == "settled"), answer)
         sealers.expect(signers <= able[answer.height], answer, "was sealed by", sorted(signers - able[answer.height])[:5])

@@ -12,7 +12,7 @@ Answer = namedtuple("Answer", "row sent_ms answered_ms outcome reason height ord
 Step = namedtuple("Step", "row answered_ms step height order block_hash block_ms")
 Report = namedtuple("Report", "at_ms validator status height iteration block_hash")
 # From when, and from which height, these tables vote: one, or during a change the old one and the new.
-Term = namedtuple("Term", "at_ms height tables relays")
+Term = namedtuple("Term", "at_ms height tables relays electorate")
 
 # For how long after its last row a run stays for those that were told to wait.
 LONGEST_PATIENCE_MS = 600_000
@@ -37,6 +37,10 @@ def waits(row):
     return row.give_up_ms > row.due_ms
 
 
+def may_stay_open(row):
+    return bool(row.kind == "MATCHED" or row.due_ms or row.give_up_ms)
+
+
 def waits_until(row):
     """Up to this time the row may have no ending, because it was told to wait."""
     return max(row.at_ms, row.due_ms, row.give_up_ms)
@@ -49,6 +53,12 @@ def read_lines(path):
             yield from (json.loads(line) for line in file if line.endswith("\n"))
     except EOFError:
         return
+
+
+def read_polls(path):
+    """The prober may have been stopped in the middle of a line."""
+    with open(path) as file:
+        yield from (json.loads(line) for line in file if line.endswith("\n"))
 
 
 def share(term, validators):
@@ -83,6 +93,7 @@ class Record:
         self.last_ending = max((time for row in self.rows for time in (row.at_ms, row.due_ms, row.give_up_ms) if time <= horizon), default=0)
         self.reports = [fill(BLANK_REPORT, line) for line in self.lines("observations")]
         self.reports.sort(key=lambda report: report.at_ms)
+        self.highest_final = max((report.height for report in self.reports if report.status == "final"), default=0)
         self.events = list(self.lines("events"))
         self.faults = self.read_faults()
         self.terms = self.read_terms()
@@ -106,11 +117,11 @@ class Record:
 
     def read_terms(self):
         """A table's term starts with the first report of the block before its first."""
-        terms = [Term(-math.inf, 0, [self.stake], self.run["relays"])]
+        terms = [Term(-math.inf, 0, [self.stake], self.run["relays"], 0)]
         for height, line in sorted({line["height"]: line for line in self.lines("tables")}.items()):
             since = next((report.at_ms for report in self.reports if report.height + 1 >= height), math.inf)
             old = terms[-1].tables[:1] if line.get("joint") else []
-            terms.append(Term(since, height, old + [dict(enumerate(line["stakes"]))], line["relays"]))
+            terms.append(Term(since, height, old + [dict(enumerate(line["stakes"]))], line["relays"], 2 * line["epoch"] - len(old)))
         return terms
 
     def term_of(self, height):

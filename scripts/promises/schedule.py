@@ -26,6 +26,9 @@ from fractions import Fraction
 
 BURST_FACTOR = 4
 BURST_REF = "BURST"
+# A burst's rows wait this many times as long as the workload's, so that they are open through outages and checkpoints.
+PATIENCE_FACTOR = 5
+LAST_MS = 150_000
 
 
 class Table:
@@ -357,10 +360,10 @@ def churn(table, seed):
 
 
 def delayed(line, at_ms, ref, timed):
-    """A copy of a row that is sent at another time, and waits for as long as the row does."""
+    """A copy of a row that is sent at another time, and waits for longer."""
     fields = line.rstrip("\n").split(",")
     for place in (place for place in timed if fields[place] not in ("", "0")):
-        fields[place] = str(max(1, int(fields[place]) + at_ms - int(fields[0])))
+        fields[place] = str(max(1, min(LAST_MS, at_ms + PATIENCE_FACTOR * (int(fields[place]) - int(fields[0])))))
     return ",".join([str(at_ms), ref, *fields[2:]]) + "\n"
 
 
