@@ -14,21 +14,25 @@ import subprocess
 import sys
 import tempfile
 from bisect import bisect_left
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from pathlib import Path
 
 import clock
-from record import Record, Verdict, read_lines
+import issuer
+from ledger import SHORT_STEPS
+from record import Record, Verdict, may_stay_open, read_lines, read_polls
 
 MARGIN_MS = 5
 SAMPLE = 300
+JUDGES_AT_ONCE = 4
 
 
 def sample_deadlines(record):
     times, deadlines = [row.at_ms for row in record.rows], clock.Deadlines(record)
     edges = [fault["at_ms"] + shift for fault in record.faults for shift in (-clock.PROMISE_MS, 0, clock.RETURN_MS, clock.LOST_DISK_RETURN_MS)]
     rows = {*range(0, len(times), len(times) // SAMPLE + 1), *(bisect_left(times, edge + side) for edge in edges for side in (-20, 20))}
-    return {row: deadlines.of(times[row])[1] for row in rows if row < len(times) and deadlines.of(times[row])}
+    return {row: deadlines.of(times[row])[1] for row in rows if row < len(times) and deadlines.of(times[row]) and not may_stay_open(record.rows[row])}
 
 
 def answer_at(deadlines, shift):
@@ -63,18 +67,54 @@ def falsify(which, /, **fields):
     return change
 
 
-FALSEHOODS = {
-    "receipts": {"receipts": lambda lines: [line | {"row": lines[0].get("row", 0)} for line in lines]},
-    "one-chain": {"answers": falsify({"outcome": "settled"}, block_hash="00")},
-    "never-blurred": {"observations": falsify({"status": "final"}, height=10**6)},
-    "lower-iteration": {"observations": lambda lines: [lines[0] | {"block_hash": "00"}] + lines},
-    "admission": {"answers": falsify({"outcome": "settled"}, outcome="rejected")},
-    "outcomes": {"answers": falsify({"outcome": "settled"}, outcome="refused", reason="short of cash")},
-    "retries": {"answers": lambda lines: lines + [lines[0] | {"height": 10**6}]},
-    "positions": {"statements": falsify({}, changed=[])},
-    "answered": {"answers": falsify({"outcome": "settled"}, outcome="unknown")},
-    "no-crash": {"events": lambda lines: lines + [{"kind": "crashed", "validators": [-1]}]},
-}
+def twins(lines):
+    """Two validators report different attested blocks of one iteration, at a height that never becomes final."""
+    last = {"at_ms": lines[-1]["at_ms"], "status": "attested", "height": 10**6, "iteration": 3}
+    return lines + [last | {"validator": 0, "block_hash": "01"}, last | {"validator": 1, "block_hash": "02"}]
+
+
+def settle_late(record):
+    """The trade that waited longest settles at the end of the run, though it was covered and had time."""
+    waited = {step.row for step in record.steps if step.step in SHORT_STEPS}
+    settled = (answer for answer in record.receipted() if answer.row in waited and answer.outcome == "settled" and not answer.netted)
+    chosen = max(settled, key=lambda answer: record.rows[answer.row].give_up_ms - answer.block_ms, default=None)
+    return {"answers": falsify({"row": chosen and chosen.row}, height=record.highest_final, block_ms=10**9)}
+
+
+def shift_stake(lines):
+    """The nodes agree on a table that no handover proves."""
+    return [line | {"stakes": [line["stakes"][0] + 1, *line["stakes"][1:]]} for line in lines]
+
+
+def falsehoods(record):
+    """Each with the promise that it must break, and the changes to the record's files or to the polls."""
+    opposite = {"awaiting cash": "awaiting securities", "awaiting securities": "awaiting cash"}
+    first_change = record.terms[min(1, len(record.terms) - 1)].height
+    return [
+        ("receipts", {"receipts": lambda lines: [line | {"row": lines[0].get("row", 0)} for line in lines]}),
+        ("one-chain", {"answers": falsify({"outcome": "settled"}, block_hash="00")}),
+        ("never-blurred", {"observations": falsify({"status": "final"}, height=10**6)}),
+        ("lower-iteration", {"observations": lambda lines: [lines[0] | {"block_hash": "00"}] + lines}),
+        ("lower-iteration", {"observations": twins}),
+        ("admission", {"answers": falsify({"outcome": "settled"}, outcome="rejected")}),
+        ("outcomes", {"answers": falsify({"outcome": "settled"}, outcome="refused", reason="short of cash")}),
+        ("outcomes", {"answers": falsify({"outcome": "settled"}, outcome="refused", reason="ref already used")}),
+        ("retries", {"answers": lambda lines: lines + [lines[0] | {"height": 10**6}]}),
+        ("positions", {"statements": falsify({}, changed=[])}),
+        ("answered", {"answers": falsify({"outcome": "settled"}, outcome="unknown")}),
+        ("no-crash", {"events": lambda lines: lines + [{"kind": "crashed", "validators": [-1]}]}),
+        ("due", {"answers": falsify({"reason": "lapsed"}, block_ms=1)}),
+        ("due", settle_late(record)),
+        ("waiting", settle_late(record)),
+        ("steps", {"steps": falsify({}, height=10**6)}),
+        ("reasons", {"steps": lambda lines: [line | {"step": opposite.get(line["step"], line["step"])} for line in lines]}),
+        ("netting", {"answers": lambda lines: [line | {"netted": True} if line.get("reason") == "lapsed" else line for line in lines]}),
+        ("tables", {"tables": shift_stake}),
+        ("handovers", {"tables": shift_stake}),
+        ("changes", {"tables": lambda lines: [line for line in lines if line["height"] == first_change]}),
+        ("proven-positions", {"polls": falsify({"call": "GetStatement"}, positions=[])}),
+        *((topic, {"polls": falsify({"call": topic}, got="something else")}) for topic in issuer.TOPICS),
+    ]
 
 
 def output(*command):
@@ -82,7 +122,7 @@ def output(*command):
 
 
 @contextmanager
-def doctored(record, changes):
+def doctored(record, changes, polls=()):
     """A copy of the record, in which each named file's lines have been through its change."""
     with tempfile.TemporaryDirectory() as directory:
         for host in record.hosts:
@@ -92,12 +132,30 @@ def doctored(record, changes):
                 if path.exists():
                     text = "".join(json.dumps(line) + "\n" for line in change(list(read_lines(path))))
                     path.write_bytes(gzip.compress(text.encode(), compresslevel=1))
+        lines = changes.get("polls", list)([dict(line) for line in polls])
+        Path(directory, "polls").write_text("".join(json.dumps(line) + "\n" for line in lines))
         yield directory
 
 
 def failures(record, directory):
-    lines = output(sys.executable, Path(__file__).with_name("check.py"), record.workload, directory)
-    return {name: int(failed) for name, failed in re.findall(r"(\S+) +(\d+) of \d+ failed", lines)}
+    """How often each promise that was exercised failed."""
+    lines = output(sys.executable, Path(__file__).with_name("check.py"), record.workload, directory, "--polls", Path(directory, "polls"))
+    return {name: int(failed) for name, failed in re.findall(r"(\S+) +(\d+) of [1-9]\d* failed", lines)}
+
+
+def notices(record, polls):
+    """Each falsehood must add to the failures of its promise. Those of promises that the run didn't exercise are left out."""
+
+    def failures_with(changes):
+        with doctored(record, changes, polls) as directory:
+            return failures(record, directory)
+
+    verdict, before = Verdict("check.py notices"), failures_with({})
+    trials = [(promise, changes) for promise, changes in falsehoods(record) if promise in before]
+    with ThreadPoolExecutor(JUDGES_AT_ONCE) as pool:
+        for (promise, _), after in zip(trials, pool.map(failures_with, (changes for _, changes in trials))):
+            verdict.expect(after.get(promise, 0) > before[promise], promise)
+    return verdict
 
 
 def judge(record, tidelab, changes):
@@ -119,6 +177,7 @@ def main():
     parser.add_argument("workload")
     parser.add_argument("records", nargs="+", help="the bench's output directories")
     parser.add_argument("--tidelab", default="bin/tidelab")
+    parser.add_argument("--polls", help="what probe.py wrote during the run")
     arguments = parser.parse_args()
     record = Record(arguments.workload, arguments.records)
     deadlines = sample_deadlines(record)
@@ -135,10 +194,7 @@ def main():
         verdicts.append(Verdict("all agree"))
         verdicts[-1].expect(set(counts.values()) == {expected}, counts)
         verdicts[-1].note = f"{name}: expected {expected}"
-    verdicts.append(Verdict("check.py notices"))
-    for promise, changes in FALSEHOODS.items():
-        with doctored(record, changes) as directory:
-            verdicts[-1].expect(failures(record, directory).get(promise), promise)
+    verdicts.append(notices(record, list(read_polls(arguments.polls)) if arguments.polls else []))
     print(*verdicts, sep="\n")
     raise SystemExit(any(verdict.failures for verdict in verdicts))
 
