@@ -55,6 +55,7 @@ In three runs of 64 validators on one 32-core machine, at 3,000 transfers a seco
 | [mutants](mutants.md) | One-line faults that the tests missed, and tests that a rewrite had weakened |
 | [attacks](attacks.md) | What an adversary who reads the schedule can make desks wait |
 | [bench](bench.md), [audit](audit.md) | Measuring and checking, so as to be believed |
+| [promises](promises.md) | What the two checkers found under the hardest schedules that the promises allow |
 | [bugs](bugs.md) | Every bug found, with its test |
 
 | For users | |
