@@ -9,6 +9,7 @@ import (
 
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/must"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/merkle"
 	"github.com/tidewater-clearing/tidewater/internal/validator/ledger/ledgertest"
 	"github.com/tidewater-clearing/tidewater/internal/validator/store"
@@ -18,39 +19,61 @@ import (
 // lose, runs far ahead of finality, and loses power.
 func TestForksAndPowerLossesChangeNoResult(t *testing.T) {
 	for seed := range uint64(4) {
-		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
-			w := newWorld(t)
-			w.source = ledgertest.NewSource(seed)
-			leader, v := w.validator(), w.validator()
-			links := append([]link{w.origin()}, leader.lead(8*testInterval)...)
-			for executed, final := 0, 0; final < len(links)-1; {
-				switch choice := w.source.IntN(20); {
-				case choice == 0:
-					v.losePower()
-					executed = final
-				case choice < 5:
-					fork := links[final+w.source.IntN(executed-final+1)]
-					for range 1 + w.source.IntN(testInterval) {
-						fork = v.grow(fork, v.randomInstructions(fork))
-					}
-				case choice < 14 && executed < len(links)-1:
-					executed++
-					if l := links[executed]; must.Get(v.Execute(l.Block, l.batches)) != l.results {
-						t.Fatalf("height %d has other results", executed)
-					}
-				case final < executed:
-					final++
-					must.Do(errors.Join(v.Finalize(w.proof(links[final])), v.upkeep()))
-				}
-				if v.Final().Height != uint64(final) || v.Results() != links[final].results {
-					t.Fatalf("the final height is %d, want %d", v.Final().Height, final)
-				}
-			}
-			if v.agreeWith(leader, links); len(v.executed) > 1+testInterval {
-				t.Errorf("%d blocks are still held", len(v.executed))
-			}
-		})
+		for _, schedules := range []bool{false, true} {
+			t.Run(fmt.Sprint("seed ", seed, " schedules ", schedules), func(t *testing.T) {
+				w := newWorld(t)
+				w.source = ledgertest.NewSource(seed)
+				w.source.Schedules = schedules
+				forkAndLosePower(t, w)
+			})
+		}
 	}
+}
+
+func forkAndLosePower(t *testing.T, w *world) {
+	leader, v := w.validator(), w.validator()
+	links := append([]link{w.origin()}, leader.lead(8*testInterval)...)
+	var ran []link // since the last power loss
+	for executed, final := 0, 0; final < len(links)-1; {
+		switch choice := w.source.IntN(20); {
+		case choice == 0:
+			v.losePower()
+			executed, ran = final, nil
+		case choice < 5:
+			fork := links[final+w.source.IntN(executed-final+1)]
+			for range 1 + w.source.IntN(testInterval) {
+				fork = v.grow(fork, v.randomInstructions(fork))
+				ran = append(ran, fork)
+			}
+		case choice < 14 && executed < len(links)-1:
+			executed++
+			ran = append(ran, links[executed])
+			if l := links[executed]; must.Get(v.Execute(l.Block, l.batches)) != l.results {
+				t.Fatalf("height %d has other results", executed)
+			}
+		case final < executed:
+			final++
+			must.Do(errors.Join(v.Finalize(w.proof(links[final])), v.upkeep()))
+		}
+		if v.Final().Height != uint64(final) || v.Results() != links[final].results {
+			t.Fatalf("the final height is %d, want %d", v.Final().Height, final)
+		}
+		if want := countLineOf(links[final], ran); len(v.executed) != want {
+			t.Fatalf("%d blocks are held at height %d, want the final one and its descendants: %d", len(v.executed), final, want)
+		}
+	}
+	v.agreeWith(leader, links)
+}
+
+// countLineOf counts a block and its descendants among others, which must come after their parents.
+func countLineOf(root link, others []link) int {
+	line := map[chain.Hash]bool{root.Hash(): true}
+	for _, other := range others {
+		if line[other.Parent] {
+			line[other.Hash()] = true
+		}
+	}
+	return len(line)
 }
 
 func TestCheckpointsFallDueWhileNothingIsFinal(t *testing.T) {
