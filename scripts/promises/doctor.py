@@ -7,6 +7,7 @@ Then single lines are falsified, each of which must break one of check.py's prom
 """
 import argparse
 import gzip
+import heapq
 import json
 import re
 import shutil
@@ -20,8 +21,7 @@ from pathlib import Path
 
 import clock
 import issuer
-from ledger import SHORT_STEPS
-from record import Record, Verdict, may_stay_open, read_lines, read_polls
+from record import Record, Verdict, may_stay_open, read_lines, read_polls, waits
 
 MARGIN_MS = 5
 SAMPLE = 300
@@ -74,11 +74,11 @@ def twins(lines):
 
 
 def settle_late(record):
-    """The trade that waited longest settles at the end of the run, though it was covered and had time."""
-    waited = {step.row for step in record.steps if step.step in SHORT_STEPS}
-    settled = (answer for answer in record.receipted() if answer.row in waited and answer.outcome == "settled" and not answer.netted)
-    chosen = max(settled, key=lambda answer: record.rows[answer.row].give_up_ms - answer.block_ms, default=None)
-    return {"answers": falsify({"row": chosen and chosen.row}, height=record.highest_final, block_ms=10**9)}
+    """The waiting trades that had most time left settle only at the end of the run, though they were covered."""
+    settled = (answer for answer in record.receipted() if answer.outcome == "settled" and not answer.netted and waits(record.rows[answer.row]))
+    rows = {answer.row for answer in heapq.nlargest(SAMPLE, settled, key=lambda answer: record.rows[answer.row].give_up_ms - answer.block_ms)}
+    late = {"height": record.highest_final, "block_ms": 10**9}
+    return {"answers": lambda lines: [line | late if line.get("row", 0) in rows else line for line in lines]}
 
 
 def shift_stake(lines):

@@ -116,6 +116,8 @@ def is_leaf_of(leaf, row, start_ms):
         return unix_ms and unix_ms - start_ms
 
     first, ref, _ = reader.read(1)[0], text(), reader.varint()
+    if (first & ~SCHEDULED, ref) != (KINDS[row.kind], row.ref):
+        return False
     named = [str(reader.varint()), text(), str(reader.varint()), text()]
     asked = [row.from_member, row.from_account, row.to_member, row.to_account]
     for asset, quantity in [(row.isin, row.quantity)] * (row.kind != "PAY") + [(row.currency, row.amount)] * (row.kind != "FOP"):
@@ -123,7 +125,7 @@ def is_leaf_of(leaf, row, start_ms):
         asked += asset, int(quantity)
     flags, _, due, give_up = (reader.read(1)[0], reader.varint(), time(), time()) if first & SCHEDULED else (0, 0, 0, 0)
     schedule = (1, row.due_ms, row.give_up_ms) if waits(row) else (0, row.due_ms, 0)
-    return (first & ~SCHEDULED, ref, named, (flags, due, give_up)) == (KINDS[row.kind], row.ref, asked, schedule)
+    return (named, (flags, due, give_up)) == (asked, schedule)
 
 
 def signatures(samples, program, genesis):

@@ -16,11 +16,14 @@ import (
 
 // The timers.
 const (
-	// askPause is the wait between questions while no peer has answered. Nearly always one has before the first.
+	// askPause is the wait between questions while no peer has answered, or it has only just started and has not seen the chain move.
 	askPause = 1500 * time.Millisecond
 	// stalledAskPause is longer, because in a true stall every validator asks, and each question takes a handshake.
 	stalledAskPause = 6 * time.Second
 )
+
+// firstAsks fill the 10 s in which a validator is to be back after its start.
+const firstAsks = 6
 
 type introductions struct {
 	random *rand.Rand
@@ -35,6 +38,7 @@ func (e *Engine) askIfLost(now time.Time) {
 	in, pause := &e.introductions, askPause
 	switch {
 	case e.idle || !e.core.Connected || e.config.Founders == nil:
+	case e.core.NonceAt == 0 && in.asked < firstAsks: // The peers that have answered may have slept as long as it has.
 	case e.core.Stalled:
 		pause = stalledAskPause
 	default:
@@ -53,9 +57,11 @@ func (e *Engine) askIfLost(now time.Time) {
 	if join := e.config.Join; len(join) > 0 {
 		e.ask(join[in.asked%len(join)])
 	}
-	for _, other := range []stake.Index{e.roster.Relays[in.random.IntN(len(e.roster.Relays))], stake.Index(in.random.IntN(e.roster.Len()))} {
+	// The relays take turns, so that none is missed if most have moved. Each validator starts at another.
+	relay := e.roster.Relays[(int(e.self)+in.asked)%len(e.roster.Relays)]
+	for _, other := range []stake.Index{relay, stake.Index(in.random.IntN(e.roster.Len()))} {
 		if addresses := e.roster.Addresses(other); other != e.self {
-			e.ask(addresses[in.asked%len(addresses)].Peer)
+			e.ask(addresses[in.random.IntN(len(addresses))].Peer)
 		}
 	}
 }

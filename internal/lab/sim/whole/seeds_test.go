@@ -99,3 +99,40 @@ func TestASealThatFindsEveryoneExecutingALongBranchAgainMakesItFinal(t *testing.
 		}
 	}
 }
+
+// The leaf knows none of the others' new keys, so the only peer that answers it is a relay that knows no more than it does.
+func TestALeafThatWakesWithAStaleRelayVotesInTime(t *testing.T) {
+	tried := 0
+	for seed := uint64(0); tried < 40; seed++ {
+		w := must.Get(newWorld(Options{Changes: true}, seed))
+		leaf, relay := smallest(w, false), smallest(w, true)
+		if leaf == nil || 3*(w.weightOf(leaf)+w.weightOf(relay)) >= w.network.Table.Total() {
+			continue
+		}
+		tried++
+		w.begin()
+		w.operators.open = false
+		w.run(10 * time.Second)
+		wakeLeaf, wakeRelay := leaf.holdDown(), relay.holdDown()
+		w.operators.rotateAll()
+		w.run(sleepTime)
+		wakeLeaf()
+		wakeRelay()
+		w.runUntil(time.Second, func() bool { return leaf.process != nil })
+		reached := w.judge.highest
+		if !w.runUntil(10*time.Second, func() bool { return !leaf.isAway(reached) }) || w.judge.handovers == 0 {
+			t.Errorf("seed %d: it doesn't vote 10 s after its start, having slept through %d changes", seed, w.judge.handovers)
+		}
+		must.Succeed(t, w.failure)
+	}
+}
+
+// smallest returns the relay or the leaf with the least stake, if there is one.
+func smallest(w *world, relay bool) (least *machine) {
+	for _, m := range w.machines {
+		if m.relay == relay && (least == nil || w.weightOf(m) < w.weightOf(least)) {
+			least = m
+		}
+	}
+	return least
+}
