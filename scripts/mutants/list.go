@@ -313,6 +313,8 @@ var mutants = []mutant{
 		` || in.Kind.IsProceeds() {`, ` {`, []string{"cmd/tidewater"}},
 	{"an issuer repays without an operator", ledger + "/payout.go",
 		`slices.Contains(operators, member) && `, `x.members.find(member) != nil && `, []string{ledger}},
+	{"a refusal tells which bonds an account holds", ledger + "/accounts.go",
+		`case isBond && `, `case held == 0 && isBond && `, []string{ledger}},
 	{"an issuer who is an operator approves its own repayment", ledger + "/payout.go",
 		` && (member != issuer || len(operators) == 1)`, ``, []string{ledger}},
 	{"a currency can grow until a coupon overflows", ledger + "/supply.go",

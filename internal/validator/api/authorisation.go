@@ -24,10 +24,11 @@ func (s *Server) GetAuthorisation(ctx context.Context, request *v1.GetAuthorisat
 		return nil, err
 	}
 	// It reads a whole block, and so takes its turn with the listings.
-	if err := s.listing.Acquire(ctx, 1); err != nil {
+	release, err := s.listing.take(ctx, token.Member)
+	if err != nil {
 		return nil, err
 	}
-	defer s.listing.Release(1)
+	defer release()
 	proof, err := s.authorisationFor(token.Member, name{request.Sender, request.Ref})
 	if err != nil {
 		err = connect.NewError(connect.CodeNotFound, err)

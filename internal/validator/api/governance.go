@@ -6,6 +6,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
 	v1 "github.com/tidewater-clearing/tidewater/proto/tidewater/v1"
 )
@@ -15,11 +16,12 @@ func (s *Server) GetGovernance(ctx context.Context, _ *v1.GetGovernanceRequest) 
 	if err := s.serving(); err != nil {
 		return nil, err
 	}
-	// The answer may have a megabyte, so it takes its turn with the listings.
-	if err := s.listing.Acquire(ctx, 1); err != nil {
+	// The answer may have a megabyte, so it takes its turn with the listings. All who ask for it count as one member.
+	release, err := s.listing.take(ctx, instruction.Anyone)
+	if err != nil {
 		return nil, err
 	}
-	defer s.listing.Release(1)
+	defer release()
 	now := s.backend.Ledger.Governance()
 	response := &v1.GetGovernanceResponse{
 		FinalHeight: now.Height, Epoch: now.Epoch.Number, Started: now.Started, Issuers: now.Roles.Issuers, CashAgents: now.Roles.CashAgents,

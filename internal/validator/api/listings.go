@@ -19,10 +19,11 @@ func listFor[Page proto.Message](ctx context.Context, s *Server, list func(membe
 	if err != nil {
 		return page, err
 	}
-	if err := s.listing.Acquire(ctx, 1); err != nil {
+	release, err := s.listing.take(ctx, token.Member)
+	if err != nil {
 		return page, err
 	}
-	defer s.listing.Release(1)
+	defer release()
 	page, err = list(token.Member)
 	switch {
 	case errors.Is(err, ledger.ErrListingExpired):

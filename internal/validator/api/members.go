@@ -13,14 +13,16 @@ var errAdmissionPruned = errors.New("this node no longer has the block that admi
 
 // GetAdmission implements the schema.
 func (s *Server) GetAdmission(ctx context.Context, request *v1.GetAdmissionRequest) (*v1.GetAdmissionResponse, error) {
-	if _, err := s.caller(ctx); err != nil {
+	token, err := s.caller(ctx)
+	if err != nil {
 		return nil, err
 	}
 	// It may read a block, and so takes its turn with the listings.
-	if err := s.listing.Acquire(ctx, 1); err != nil {
+	release, err := s.listing.take(ctx, token.Member)
+	if err != nil {
 		return nil, err
 	}
-	defer s.listing.Release(1)
+	defer release()
 	response, id := new(v1.GetAdmissionResponse), request.Member
 	if request.Bic != "" {
 		member, known := s.backend.Ledger.MemberWithBIC(request.Bic)

@@ -117,7 +117,8 @@ type Server struct {
 	open sync.RWMutex
 	// However many desks call, voting keeps its share of the cores: one call at
 	// a time makes a page of a listing, and at most half of the cores check signatures.
-	listing, checking *semaphore.Weighted
+	listing  *memberQueue
+	checking *semaphore.Weighted
 }
 
 // New returns a server that is not yet listening.
@@ -126,7 +127,7 @@ func New(backend Backend) *Server {
 		backend: backend,
 		waiting: waitingList{watches: map[name]*watch{}, bySender: map[uint64]int{}, sessions: map[*session]bool{}, followers: newFollowers()},
 		streams: newLimiter(maxStreams), calls: newLimiter(maxCalls), bytes: newLimiter(maxHeldBytes),
-		awaited: semaphore.NewWeighted(maxAwaited), listing: semaphore.NewWeighted(1),
+		awaited: semaphore.NewWeighted(maxAwaited), listing: newMemberQueue(),
 		checking: newCheckers(),
 		feeds:    feeds{admitting: newLimiter(maxAdmitting), byMember: map[uint64]*feedShare{}, reading: semaphore.NewWeighted(1)},
 	}

@@ -23,10 +23,11 @@ func (s *Server) GetStatement(ctx context.Context, request *v1.GetStatementReque
 		return nil, err
 	}
 	// It reads a checkpoint's file, and so takes its turn with the listings.
-	if err := s.listing.Acquire(ctx, 1); err != nil {
+	release, err := s.listing.take(ctx, token.Member)
+	if err != nil {
 		return nil, err
 	}
-	defer s.listing.Release(1)
+	defer release()
 	response, err := s.statementPage(token.Member, request)
 	switch {
 	case errors.Is(err, store.ErrNotFound):

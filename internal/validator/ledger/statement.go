@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 
+	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/portfolio"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/wire"
 )
@@ -113,7 +114,7 @@ func (s *StoredSnapshot) List(book BookSummary, skip, limit int) (list []byte, m
 	if d.number() != book.Member {
 		d.fail("the book is another member's")
 	}
-	d.accounts(l.accounts)
+	d.identifiers(l.accounts)
 	count := d.count(unlimited)
 	var held entry
 	for i := 0; i < count && i-skip < limit && assets.err == nil && d.err == nil; i++ {
@@ -129,6 +130,17 @@ func (s *StoredSnapshot) List(book BookSummary, skip, limit int) (list []byte, m
 		}
 	}
 	return list, count-skip > limit, cmp.Or(assets.err, d.err)
+}
+
+// identifiers reads a directory that can name accounts but not find them, which takes a fraction of the time.
+func (d *decoder) identifiers(into *directory) {
+	count := d.count(maxAccounts)
+	into.text, into.ends = make([]byte, 0, d.count(count*instruction.MaxAccountIDLength)), make([]uint32, 0, count)
+	for range count {
+		into.text = append(into.text, d.take(d.count(instruction.MaxAccountIDLength))...)
+		into.ends = append(into.ends, uint32(len(into.text)))
+		d.take(1) // whether it accepts what is unsolicited
+	}
 }
 
 // countingWriter knows how much has been written through it.

@@ -1,0 +1,33 @@
+package api
+
+import (
+	"context"
+	"sync"
+
+	"golang.org/x/sync/semaphore"
+)
+
+// A memberQueue lets one call at a time do some slow work. Only one call of each member's is in
+// the queue, so another's waits for at most one from each, however many they make.
+type memberQueue struct {
+	queue    *semaphore.Weighted
+	byMember sync.Map // of *semaphore.Weighted
+}
+
+func newMemberQueue() *memberQueue { return &memberQueue{queue: semaphore.NewWeighted(1)} }
+
+func (q *memberQueue) take(ctx context.Context, member uint64) (release func(), _ error) {
+	stored, _ := q.byMember.LoadOrStore(member, semaphore.NewWeighted(1))
+	own := stored.(*semaphore.Weighted)
+	if err := own.Acquire(ctx, 1); err != nil {
+		return nil, err
+	}
+	if err := q.queue.Acquire(ctx, 1); err != nil {
+		own.Release(1)
+		return nil, err
+	}
+	return func() {
+		q.queue.Release(1)
+		own.Release(1)
+	}, nil
+}
