@@ -143,9 +143,12 @@ func (c *Core) fetchCandidates() {
 func (c *Core) AddBlock(from stake.Index, received *chain.Block) (news bool, err error) {
 	hash := received.Hash()
 	wanted := slices.Contains(c.forest.missing, hash)
+	if c.lacksContents(received) {
+		return wanted && c.forest.addSealedOutline(&received.Header), nil
+	}
 	// A height that has been restarted has forgotten its offers, though the forest still has their blocks.
 	held := c.forest.blocks[hash] != nil && (received.Height != c.height.number || c.height.validated.find(hash) != nil)
-	if held || !wanted && !c.expects(received, hash) || c.lacksContents(received) {
+	if held || !wanted && !c.expects(received, hash) {
 		return false, nil
 	}
 	if err := c.network.VerifyValidation(&received.Header, received.Validation); err != nil {

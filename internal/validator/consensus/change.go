@@ -97,8 +97,20 @@ func (f *forest) sealedHeader() *chain.Header {
 	if proof := f.final.Finality; proof != nil && proof.Seal.Statement == f.seal.Statement {
 		return &proof.Headers[f.seal.Height-f.final.Height]
 	}
+	if outline := f.sealedOutline; outline != nil && outline.Height == f.seal.Height {
+		return outline
+	}
 	f.miss(f.seal.Block)
 	return nil
+}
+
+// addSealedOutline is for a relay that its peers take for a leaf. The header may tell it that they are right.
+func (f *forest) addSealedOutline(header *chain.Header) (news bool) {
+	news = f.seal != nil && header.Hash() == f.seal.Block && f.sealedHeader() == nil
+	if news {
+		f.sealedOutline = header
+	}
+	return news
 }
 
 // AddChange takes a change from a peer, if it is the one that Missing names.

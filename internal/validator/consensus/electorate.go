@@ -42,7 +42,7 @@ func (c *Core) followElectorate() {
 	}
 	latest := chain.Alone(c.history.Latest().Number)
 	names := electorateNames{latest, c.height.electorate, latest, latest, latest, true}
-	if joint := c.proposal.joint; joint != nil {
+	if joint := c.proposal.joint; joint != nil && joint.Electorate > latest {
 		names.proposed = joint.Electorate
 	}
 	if f := &c.forest; f.tip != nil {

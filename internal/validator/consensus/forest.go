@@ -49,6 +49,8 @@ type forest struct {
 	// executions has an Execute certificate for each block of the tip's pair that honest
 	// relays voted to ratify. Any of those may yet turn out to be the tip.
 	executions []*chain.Certificate
+	// sealedOutline is the newest sealed header that a relay was sent without its block's contents.
+	sealedOutline *chain.Header
 	// unreported are the attested blocks whose headers have yet to arrive.
 	unreported []chain.Hash
 	// source last brought news, so it is the one to ask for the blocks behind it.

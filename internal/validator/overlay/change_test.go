@@ -186,3 +186,15 @@ func TestALeafThatBecomesARelayAtAClosingHeightRatifiesIt(t *testing.T) {
 		stop f
 		await bcde final 7.*`)
 }
+
+// If the chain has stalled on a sealed block of transfers, an outline of that is all that it will be sent.
+func TestARelayThatMissedAWithdrawalLearnsOfItFromAnOutline(t *testing.T) {
+	c := newCluster(t)
+	c.mustPlay("e is left behind", "await all attested 4.* within=20s\nstop f\nchange e=30 f=90\nawait e becomes a relay\n"+
+		"slow e\ndrop to=e\nwithdraw\nrun 6s\ntransfer\nawait abcd settles the transfer")
+	stale, sealed := c.validators[leafE], c.final[len(c.final)-1]
+	stale.carryOut(stale.router.Receive(c.now, relayA, &Certified{Certificate: c.Certify(sealed.Statement(chain.Seal))}))
+	c.mustPlay("it has only the seal", "refute e becomes a leaf")
+	stale.carryOut(stale.router.Receive(c.now, relayA, &Validated{sealed.Outline()}))
+	c.mustPlay("it has the header", "expect e becomes a leaf")
+}
