@@ -35,7 +35,7 @@ member runs ` + "`tidewater keygen`" + ` and sends the public key that it prints
                                                unsolicited: true or false, as in ` + "`tidewater open`" + `; without it,
                                                an account takes no other member's plain transfer
 
-Every validator needs both files. A desk needs only genesis.json.`,
+Every validator needs both files. Of the two, a desk needs only genesis.json.`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) (err error) {
 			charter.Parameters, err = parameters.Parameters()

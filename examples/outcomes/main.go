@@ -1,5 +1,5 @@
 // Command outcomes prints a member's outcomes as they become final, incoming ones too. Each has been verified.
-// With `tidewater devnet` running, try:
+// Start `tidewater devnet`, take HOST:PORT from the API's address that it prints, and try:
 //
 //	go run ./examples/outcomes -genesis devnet/genesis.json -key devnet/members/2.key -node HOST:PORT
 package main

@@ -1,5 +1,5 @@
 // Command transfer delivers bonds free of payment, and prints the receipt that it has verified.
-// With `tidewater devnet` running, try:
+// Start `tidewater devnet`, take HOST:PORT from the API's address that it prints, and try:
 //
 //	go run ./examples/transfer -genesis devnet/genesis.json -key devnet/members/1.key -node HOST:PORT
 package main
