@@ -145,3 +145,6 @@ What tests and reviews have found, and the test that keeps each one away.
 - **A leaf that slept through its relays' new keys took up to 14 s to vote,** if a relay that had slept too answered it first. It asked for an introduction only once it called itself stalled. It now asks from its start until it sees the chain move, and the relays in turn. The schedule `sleepers` showed it. `TestALeafThatWakesWithAStaleRelayVotesInTime`.
 - **One member could keep all others from their listings and statements at a node.** Pages were made one at a time in order of arrival, and one of a statement took 1.2 s for a member with four million accounts. Members now take turns, and that page takes 0.25 s at most. `TestAMembersManyCallsDoNotKeepAnothersWaiting`.
 - **A relay that woke after its role had ended could keep a stalled chain stalled.** It still went by a change that was done or withdrawn, and ignored the outline of the sealed block that said so. `TestARelayThatMissedAWithdrawalLearnsOfItFromAnOutline`.
+- **A false introduction held up a validator's votes for seconds,** since it was checked on the loop, and in a stall everyone asks validators that an attacker can be. `TestIntroductionsAreCheckedAwayFromTheVotesAndFewAtATime`.
+- **A validator that had been caught once could sign twice unrecorded for ever after,** if it replaced its key and nobody convicted it that day. Relays kept only the first proof. `TestAProofByAReplacedKeyShieldsNobodyFromTheNext`.
+- **A sleeper could count newcomers twice, and crash on the index of one that doesn't exist,** if a handover was added in the background while it made its roster. `TestARosterReadsNoHandoverBeyondItsOwnEpoch`.

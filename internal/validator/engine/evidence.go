@@ -16,9 +16,9 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/validator/store/record"
 )
 
-// evidence keeps, for ever, the first proof against each validator that this one
-// has caught breaking a signing rule. A proof can't be fetched again, so each has
-// a file of its own, and damage to one leaves the others alone.
+// evidence keeps, for ever, a proof against each validator that this one has caught breaking a
+// signing rule: the first, and another if the key of that one no longer stands. A proof can't be
+// fetched again, so each has a file of its own, and damage to one leaves the others alone.
 type evidence struct {
 	files     disk.FS
 	directory string
@@ -47,11 +47,16 @@ func openEvidence(files disk.FS, data string, log *slog.Logger) (*evidence, erro
 		case err != nil:
 			return nil, fmt.Errorf("%s: %w", path, err)
 		default:
-			proofs = append(proofs, proof)
+			proofs = withProof(proofs, proof)
 		}
 	}
 	e.proofs.Store(&proofs)
 	return e, nil
+}
+
+// withProof returns a new list, in which a proof has replaced any other against the same validator.
+func withProof(proofs []chain.Evidence, proof chain.Evidence) []chain.Evidence {
+	return append(slices.DeleteFunc(slices.Clone(proofs), func(other chain.Evidence) bool { return other.First.Signer == proof.First.Signer }), proof)
 }
 
 func readProof(files disk.FS, path string) (chain.Evidence, error) {
@@ -82,12 +87,25 @@ func (e *evidence) save(proof chain.Evidence) error {
 
 func (e *Engine) keepEvidence(proof chain.Evidence) {
 	kept := e.Evidence()
-	if slices.ContainsFunc(kept, func(earlier chain.Evidence) bool { return earlier.First.Signer == proof.First.Signer }) {
+	if slices.ContainsFunc(kept, func(earlier chain.Evidence) bool { return earlier.First.Signer == proof.First.Signer && e.stands(earlier) }) {
 		return
 	}
 	e.config.Log.Warn("a validator broke a signing rule", "validator", proof.First.Signer, "first", proof.First.String(), "second", proof.Second.String())
-	e.evidence.proofs.Store(new(append(slices.Clip(kept), proof)))
+	e.evidence.proofs.Store(new(withProof(kept, proof)))
 	jobs{e}.Start(job.Job{Lane: job.Upkeep, Cost: syncCost, Work: func() error { return e.evidence.save(proof) }})
+}
+
+// stands reports whether a proof will go on convicting. It won't if it needs a key that has been
+// replaced, or perhaps if its change was withdrawn. Such a one must not shield its signer from the next.
+func (e *Engine) stands(proof chain.Evidence) bool {
+	history, signer := e.config.History, proof.First.Signer
+	table := history.Latest().Validators
+	for _, electorate := range []chain.Electorate{proof.First.Electorate, proof.Second.Electorate} {
+		if _, err := history.Term(electorate); err != nil || int(signer) < len(table) && electorate.Epoch() < table[signer].KeySince {
+			return false
+		}
+	}
+	return true
 }
 
 // Evidence returns the proofs that this validator keeps. It is safe for concurrent use.

@@ -8,6 +8,7 @@ import (
 
 	"github.com/tidewater-clearing/tidewater/internal/must"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/chain/chaintest"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
 	"github.com/tidewater-clearing/tidewater/internal/validator/store/disk"
 	"github.com/tidewater-clearing/tidewater/internal/validator/store/record"
@@ -48,6 +49,24 @@ func TestAFlippedBitCostsOneProofAtMost(t *testing.T) {
 				t.Fatalf("byte %d of %s: %v were left, and %v after another was caught", offset, path, left, later)
 			}
 		}
+	}
+}
+
+func TestAProofByAReplacedKeyShieldsNobodyFromTheNext(t *testing.T) {
+	n, files, work := chaintest.New(t, []uint64{10, 10, 10, 10}), disk.NewMemory(), new(heldJobs)
+	e := &Engine{config: Config{History: n.History, Log: quiet, Jobs: work}, evidence: must.Get(openEvidence(files, "data", quiet))}
+	first, again, later := proofAgainst(1), proofAgainst(1), proofAgainst(1)
+	again.First.Height, later.First.Electorate, later.Second.Electorate = 2, chain.Alone(1), chain.Alone(1)
+	e.keepEvidence(first)
+	e.keepEvidence(again)
+	n.Change(2, n.Rotate(1, "second"))
+	e.keepEvidence(later)
+	for _, save := range *work {
+		must.Succeed(t, save.Work())
+	}
+	reopened := *must.Get(openEvidence(files, "data", quiet)).proofs.Load()
+	if want := []chain.Evidence{later}; len(*work) != 2 || !slices.Equal(e.Evidence(), want) || !slices.Equal(reopened, want) {
+		t.Errorf("after %d saves it has %v, and then %v", len(*work), e.Evidence(), reopened)
 	}
 }
 

@@ -25,11 +25,16 @@ const (
 // firstAsks fill the 10 s in which a validator is to be back after its start.
 const firstAsks = 6
 
+// maxUnchecked is the answers to one round of questions.
+const maxUnchecked = 3
+
 type introductions struct {
 	random *rand.Rand
 	// askAt is zero while there is no need to ask.
 	askAt time.Time
 	asked int
+	// unchecked counts the answers that are with a job.
+	unchecked int
 }
 
 // askIfLost asks one of the relays that it knows of, which are the likeliest to be running,
@@ -85,25 +90,38 @@ func (e *Engine) takesAddressesFrom(address string) bool {
 	return e.config.Founders == nil && slices.Contains(e.config.Join, address)
 }
 
-// Introduced takes the answer to a question of Transport.Ask. Checking it may be slow,
-// but a validator that has to ask has no votes to keep waiting.
-func (e *Engine) Introduced(now time.Time, address string, answer []byte) {
-	if e.halted() {
+// Introduced takes the answer to a question of Transport.Ask. Anyone may have sent it, and a false one can take
+// seconds to refute. A validator that asks in a stall has votes to repeat, so it checks answers off the loop.
+func (e *Engine) Introduced( address string, answer []byte) {
+	in := &e.introductions
+	if e.halted() || in.unchecked == maxUnchecked {
 		return
 	}
-	e.now = now
-	defer e.settle(now)
-	introduction, err := roster.DecodeIntroduction(answer)
-	if err == nil && introduction.Newest != nil && introduction.Newest.Header().Height < max(e.core.Final, e.told.height) {
-		introduction.Newest = nil
-	}
-	if err == nil {
-		err = introduction.Check(e.config.History)
-	}
-	if err != nil {
-		e.config.Log.Warn("an introduction is of no use", "from", address, "error", err)
-		return
-	}
+	in.unchecked++
+	var introduction roster.Introduction
+	var err error
+	history, known := e.config.History, max(e.core.Final, e.told.height)
+	jobs{e}.Start(job.Job{Lane: job.Repair, Cost: changeCost, Work: func() error {
+		introduction, err = roster.DecodeIntroduction(answer)
+		if err != nil {
+			return nil
+		}
+		if introduction.Newest != nil && introduction.Newest.Header().Height < known {
+			introduction.Newest = nil
+		}
+		err = introduction.Check(history)
+		return nil
+	}, Done: func(now time.Time) {
+		in.unchecked--
+		if err != nil {
+			e.config.Log.Warn("an introduction is of no use", "from", address, "error", err)
+			return
+		}
+		e.takeIntroduction(now, address, introduction)
+	}})
+}
+
+func (e *Engine) takeIntroduction(now time.Time, address string, introduction roster.Introduction) {
 	e.hearOf(introduction.Newest)
 	e.stale = true
 	if founders := introduction.Addresses; e.takesAddressesFrom(address) && len(founders) == len(e.network.Genesis.Validators) {

@@ -28,7 +28,7 @@ const (
 	Serve
 	// Upkeep is for what nobody waits for: checkpoints and compaction.
 	Upkeep
-	// Repair makes the history whole. A new archive has all of it to fetch, so it must not queue behind checkpoints.
+	// Repair makes the history whole, and checks introductions. A new archive has all of it to fetch, so it must not queue behind checkpoints.
 	Repair
 
 	// Lanes is the number of lanes.

@@ -163,7 +163,7 @@ func (l *loop) connect(transport *peer.Transport) {
 func (l *loop) Introduce(question []byte) []byte { return l.engine.Introduce(question) }
 
 func (l *loop) Introduced(address string, answer []byte) {
-	l.inTurn(func(now time.Time) { l.engine.Introduced(now, address, answer) })
+	l.inTurn(func(time.Time) { l.engine.Introduced(address, answer) })
 }
 
 // Submit, Flooding and Vouches implement api.Pool.

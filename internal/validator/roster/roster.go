@@ -150,7 +150,7 @@ func New(history *epoch.History, founders []epoch.Addresses) *Roster {
 func (r *Roster) Next(final chain.Electorate, proposed uint32) *Roster {
 	outlook, passed := Outlook{Latest: r.history.Latest()}, r.past
 	if outlook.Latest != r.Latest {
-		passed = r.follow()
+		passed = r.follow(outlook.Latest.Number)
 	}
 	if final < chain.Alone(outlook.Latest.Number) {
 		outlook.Outgoing, _ = r.history.Epoch(passed.before)
@@ -172,14 +172,17 @@ func (r *Roster) Next(final chain.Electorate, proposed uint32) *Roster {
 	return next
 }
 
-// follow reads the handovers that the history has gained.
-func (r *Roster) follow() past {
+// follow reads the handovers that the history has gained, up to an epoch. More may be coming in meanwhile.
+func (r *Roster) follow(latest uint32) past {
 	p, last := r.past, uint32(0)
 	p.veterans, p.named = slices.Clone(p.veterans), slices.Clip(p.named)
 	if r.Latest != nil {
 		last = r.Latest.Number
 	}
 	for _, handover := range r.history.Handovers(last, math.MaxInt) {
+		if last == latest {
+			break
+		}
 		p.before, last = last, handover.Change.Number
 		for _, amendment := range handover.Change.Amendments {
 			p.amend(amendment.Terms)
@@ -212,7 +215,10 @@ func (p *past) add(key genesis.Key, amount uint64) {
 }
 
 func (r *Roster) addRelays(electorate chain.Electorate) {
-	network, _ := r.history.Network(electorate) // Can't fail: the history has its epochs.
+	network, err := r.history.Network(electorate)
+	if err != nil {
+		return // A handover has just ended the proposal, so there will be another roster at once.
+	}
 	for _, relay := range network.Relays() {
 		if !r.relays.Has(relay) {
 			r.relays.Add(relay)

@@ -3,6 +3,7 @@ package roster
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"log/slog"
 	"slices"
 	"strings"
@@ -164,4 +165,28 @@ func FuzzIntroduction(f *testing.F) {
 			_ = introduction.Check(genesisOnly.Fork()) // It must not panic.
 		}
 	})
+}
+
+// Handovers are checked in the background, so one can come at any point while a roster is being made.
+func TestARosterReadsNoHandoverBeyondItsOwnEpoch(t *testing.T) {
+	n, history := found(t)
+	var handovers []*epoch.Handover
+	for height := range uint64(30) {
+		newcomer := n.Newcomer(fmt.Sprint(height), 1)
+		handovers = append(handovers, n.Change(2*height+2, setStakes(n, &epoch.SetStakes{Newcomers: []epoch.Newcomer{newcomer}})))
+	}
+	for range 200 {
+		history := history.Fork()
+		r := New(history, nil)
+		go func() {
+			for _, handover := range handovers {
+				must.Do(history.Recall(handover))
+			}
+		}()
+		for r.Latest.ID != n.History.Latest().ID {
+			if r = r.Next(0, 0); int(r.length) != r.Len() {
+				t.Fatalf("it knows the keys of %d validators in a table of %d", r.length, r.Len())
+			}
+		}
+	}
 }

@@ -85,7 +85,7 @@ func (p *process) Ask(address string, key ed25519.PrivateKey, question []byte) {
 		_, current := remote.recognise(publicOf(key))
 		if _, former := remote.directory.Former[publicOf(key)]; current || former {
 			answer := remote.engine.Introduce(question)
-			p.post(false, func(now time.Time) { p.engine.Introduced(now, address, answer) })
+			p.post(false, func(time.Time) { p.engine.Introduced(address, answer) })
 		}
 	})
 }
