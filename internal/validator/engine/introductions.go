@@ -26,7 +26,7 @@ const (
 const firstAsks = 6
 
 // maxUnchecked is the answers to one round of questions.
-const maxUnchecked = 3
+const maxUnchecked = 4
 
 type introductions struct {
 	random *rand.Rand
