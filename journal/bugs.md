@@ -148,3 +148,4 @@ What tests and reviews have found, and the test that keeps each one away.
 - **A false introduction held up a validator's votes for seconds,** since it was checked on the loop, and in a stall everyone asks validators that an attacker can be. `TestIntroductionsAreCheckedAwayFromTheVotesAndFewAtATime`.
 - **A validator that had been caught once could sign twice unrecorded for ever after,** if it replaced its key and nobody convicted it that day. Relays kept only the first proof. `TestAProofByAReplacedKeyShieldsNobodyFromTheNext`.
 - **A sleeper could count newcomers twice, and crash on the index of one that doesn't exist,** if a handover was added in the background while it made its roster. `TestARosterReadsNoHandoverBeyondItsOwnEpoch`.
+- **False handovers were checked in the lane that checks batches,** which has one thread on two processors. Any peer could hold a late height's votes up for seconds more. Found by reading. `TestHandoversAreCheckedApartFromBatches`.

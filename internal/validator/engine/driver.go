@@ -47,9 +47,9 @@ func (e *Engine) openConsensus(now time.Time) error {
 // changeCost is what checking a small change takes of a processor, for the simulator.
 const changeCost = 10 * time.Millisecond
 
-// inBackground checks a change for consensus.
+// inBackground checks a change or some handovers for consensus.
 func (e *Engine) inBackground(work func()) {
-	jobs{e}.Start(job.Job{Lane: job.Check, Cost: changeCost, Work: func() error {
+	jobs{e}.Start(job.Job{Lane: job.Table, Cost: changeCost, Work: func() error {
 		work()
 		return nil
 	}, Done: func(time.Time) { e.stale = true }})

@@ -87,7 +87,9 @@ func (e *evidence) save(proof chain.Evidence) error {
 
 func (e *Engine) keepEvidence(proof chain.Evidence) {
 	kept := e.Evidence()
-	if slices.ContainsFunc(kept, func(earlier chain.Evidence) bool { return earlier.First.Signer == proof.First.Signer && e.stands(earlier) }) {
+	if slices.ContainsFunc(kept, func(earlier chain.Evidence) bool {
+		return earlier.First.Signer == proof.First.Signer && e.stands(earlier)
+	}) {
 		return
 	}
 	e.config.Log.Warn("a validator broke a signing rule", "validator", proof.First.Signer, "first", proof.First.String(), "second", proof.Second.String())

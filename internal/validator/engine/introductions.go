@@ -92,7 +92,7 @@ func (e *Engine) takesAddressesFrom(address string) bool {
 
 // Introduced takes the answer to a question of Transport.Ask. Anyone may have sent it, and a false one can take
 // seconds to refute. A validator that asks in a stall has votes to repeat, so it checks answers off the loop.
-func (e *Engine) Introduced( address string, answer []byte) {
+func (e *Engine) Introduced(address string, answer []byte) {
 	in := &e.introductions
 	if e.halted() || in.unchecked == maxUnchecked {
 		return
@@ -101,7 +101,7 @@ func (e *Engine) Introduced( address string, answer []byte) {
 	var introduction roster.Introduction
 	var err error
 	history, known := e.config.History, max(e.core.Final, e.told.height)
-	jobs{e}.Start(job.Job{Lane: job.Repair, Cost: changeCost, Work: func() error {
+	jobs{e}.Start(job.Job{Lane: job.Table, Cost: changeCost, Work: func() error {
 		introduction, err = roster.DecodeIntroduction(answer)
 		if err != nil {
 			return nil

@@ -31,3 +31,12 @@ func TestIntroductionsAreCheckedAwayFromTheVotesAndFewAtATime(t *testing.T) {
 		t.Error("the job did not check it")
 	}
 }
+
+// Any peer can send handovers while a height is overdue. If batches waited behind them, the next height would be overdue too.
+func TestHandoversAreCheckedApartFromBatches(t *testing.T) {
+	work := new(heldJobs)
+	(&Engine{config: Config{Jobs: work}}).inBackground(func() {})
+	if lane := (*work)[0].Lane; lane <= job.Check {
+		t.Errorf("votes wait for lane %d", lane)
+	}
+}

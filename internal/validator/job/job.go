@@ -28,8 +28,11 @@ const (
 	Serve
 	// Upkeep is for what nobody waits for: checkpoints and compaction.
 	Upkeep
-	// Repair makes the history whole, and checks introductions. A new archive has all of it to fetch, so it must not queue behind checkpoints.
+	// Repair makes the history whole. A new archive has all of it to fetch, so it must not queue behind checkpoints.
 	Repair
+	// Table checks changes, handovers and introductions. A false one can take seconds to refute,
+	// and on a small machine Check has only one thread, which votes wait for.
+	Table
 
 	// Lanes is the number of lanes.
 	Lanes

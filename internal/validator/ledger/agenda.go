@@ -42,7 +42,7 @@ var tracks = [trackCount]struct {
 	upgradeTrack: {12, 1},
 }
 
-// maxTableAmendments of the largest size fit in one change.
+// maxTableAmendments may wait. One that would make their change too large is refused.
 const maxTableAmendments = 16
 
 func trackOf(amendment *epoch.Amendment) track {

@@ -7,6 +7,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/tidewater-clearing/tidewater/internal/validator/overlay/health"
 )
 
 // unplugged returns a link's current connection, with nothing running on it.
@@ -115,5 +117,14 @@ func TestACallerOfAnotherVersionIsRefusedByName(t *testing.T) {
 	}
 	if err := ours.checkOffer([]string{protocolsOf([32]byte{2}).link}); err == nil || errors.Is(err, errOtherVersion) {
 		t.Errorf("for another chain, got %v", err)
+	}
+}
+
+// An attacker that is restarted honest just after a ban counts as connected 10 s later, and a quorum may need it.
+func TestABanAndTheNextDialEndWithinTenSeconds(t *testing.T) {
+	l, bannedAt := unplugged(t).link, time.Now()
+	l.ban(bannedAt.Add(health.BanTime))
+	if back := l.nextDial.Sub(bannedAt) + maxBackoff + dialTimeout; back > 10*time.Second || !l.nextDial.After(bannedAt) {
+		t.Errorf("it may take %v to be back", back)
 	}
 }
