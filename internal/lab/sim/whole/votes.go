@@ -70,7 +70,9 @@ func (s watchedScheme) Keys(public []bls.PublicKey, second map[uint32]bls.Public
 
 func (s watchedScheme) Join(a, b bls.Signature) bls.Signature {
 	sum := s.Scheme.Join(a, b)
-	s.world.current.votes.added([]bls.Signature{a, b}, sum[:])
+	if signer := s.world.current; signer != nil { // Otherwise it is an operator signing a rotation.
+		signer.votes.added([]bls.Signature{a, b}, sum[:])
+	}
 	return sum
 }
 
