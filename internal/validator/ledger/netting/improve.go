@@ -29,14 +29,14 @@ const stepsPerRetry = 250_000
 func (s *search) retry(number int32) {
 	before := s.value
 	s.kept = number
-	if !s.takeWithSupplies(number) || !s.mendAbove(before) {
+	if !s.takeWithSupplies(number) || !s.repairAbove(before) {
 		s.undo(0)
 	}
 	s.trail, s.kept = s.trail[:0], none
 }
 
-// mendAbove drops trades until nothing is overdrawn, and gives up as soon as the set is worth no more than floor.
-func (s *search) mendAbove(floor int64) bool {
+// repairAbove drops trades until nothing is overdrawn, and gives up as soon as the set is worth no more than floor.
+func (s *search) repairAbove(floor int64) bool {
 	s.takeOnwardDeliveries(s.kept)
 	var overdrawn worklist
 	for _, number := range s.trail {

@@ -5,8 +5,8 @@
 // local search in whole numbers, which counts its own steps:
 //
 //  1. Take every trade.
-//  2. While a position is overdrawn, drop the trade that mends most for the value that it loses.
-//  3. Try each dropped trade again, mend what that overdraws, and keep the result if it is worth more.
+//  2. While a position is overdrawn, drop the trade that covers most of that for the value that it loses.
+//  3. Try each dropped trade again, repair what that overdraws, and keep the result if it is worth more.
 //
 // A buyer that doesn't get its securities can't deliver them onward. So the value that a drop loses
 // includes the rest of the chain, and taking a trade again brings the rest of its chain back.
@@ -46,7 +46,7 @@ func (t *Trade) value() int64 { return min(t.Cash.Quantity, maxValue) + 1 }
 // equally well. Beyond about budget steps, it only sorts the trades and goes through them a few times.
 func Select(trades []Trade, balances []int64, budget int) []bool {
 	s := newSearch(trades, balances)
-	s.mendAll(budget / 2)
+	s.repairAll(budget / 2)
 	s.improve(budget / 2)
 	return s.taken
 }

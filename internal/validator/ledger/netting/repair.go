@@ -5,9 +5,9 @@ import "math/bits"
 // candidates is how many of a position's trades are compared for each one that is dropped. More choose no better.
 const candidates = 24
 
-// mendAll drops trades until nothing is overdrawn. Each position gets steps in proportion to its trades, so members
+// repairAll drops trades until nothing is overdrawn. Each position gets steps in proportion to its trades, so members
 // who build a puzzle spend only their own. A position that has run out drops its least urgent trades without looking.
-func (s *search) mendAll(budget int) {
+func (s *search) repairAll(budget int) {
 	var overdrawn worklist
 	allowance := make([]int, len(s.net))
 	for position := range s.positions {
