@@ -20,8 +20,8 @@ func (x *execution) open(p *prepared) instruction.Outcome {
 		return instruction.LimitReached
 	}
 	account, added := accounts.add(p.To.ID)
-	x.undo.recordAccount(member, accountChange{uint32(account), added, accounts.unsolicited[account]})
-	accounts.unsolicited[account] = p.Unsolicited
+	x.undo.recordAccount(member, accountChange{uint32(account), added, accounts.takesUnsolicited(account)})
+	accounts.setUnsolicited(account, p.Unsolicited)
 	return instruction.Settled
 }
 
@@ -54,7 +54,7 @@ type guess struct {
 
 func (x *execution) find(member uint32, id string, g *guess) (place, instruction.Outcome) {
 	accounts := &x.ledger.books[member].accounts
-	if g.account < uint64(accounts.size()) && string(accounts.bytes(g.account)) == id {
+	if accounts.isNamed(g.account, id) {
 		return place{member, position{account: g.account}, g.hint}, unrefused
 	}
 	account, open := accounts.find(id)
@@ -83,7 +83,7 @@ func (x *execution) admitGift(kind instruction.Kind, securities, cash *leg) inst
 func (x *execution) admitUnsolicited(to place, held uint64, isBond bool) instruction.Outcome {
 	book := x.ledger.books[to.member]
 	switch {
-	case isBond && !book.accounts.unsolicited[to.account]:
+	case isBond && !book.accounts.takesUnsolicited(to.account):
 		return instruction.NotAccepted
 	case held == 0 && book.size >= x.ledger.Limits.Unsolicited:
 		return instruction.LimitReached

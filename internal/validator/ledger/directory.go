@@ -4,45 +4,84 @@ import (
 	"hash/maphash"
 	"math/bits"
 	"slices"
+
+	"github.com/tidewater-clearing/tidewater/instruction"
 )
 
 // directory numbers one member's accounts in the order in which they were opened. A
 // position names its account by that number, so an identifier is stored once however much
 // the account holds, and a page stays as small as if members had chosen dense numbers.
 //
-// It holds no pointers but its four slices, and an account takes about 12 bytes beside
-// its identifier. A Go map of strings would take five times that, and be scanned by the collector.
+// A member's identifiers mostly begin alike, so they are front-coded: each is stored as the count
+// of characters that it shares with the one before, and then the rest. An account takes those and about
+// 7 bytes, in slices without pointers. A Go map of strings would take 60, and be scanned by the collector.
 type directory struct {
-	text []byte   // the identifiers, one after another
-	ends []uint32 // where each one ends
-	// unsolicited says of each account whether it takes bonds that its member has not signed for.
-	unsolicited []bool
+	count int
+	text  []byte // the coded identifiers, one after another
+	// Accounts are in groups, whose first shares nothing. starts says where each group is in the text.
+	starts []uint32
+	// unsolicited has a byte for each group, and in it a bit for each account that takes bonds from others.
+	unsolicited []byte
 	// slots is a hash table with linear probing. A slot is zero, or an account's
 	// number plus one, under eight bits of its identifier's hash.
 	slots []uint32
 }
 
 const (
+	groupSize = 8
+	// lastCharacter marks the end of an identifier, which is ASCII.
+	lastCharacter = 0x80
+
 	slotNumberBits = 24
 	// maxAccounts is the most that a directory can number.
 	maxAccounts = 1<<slotNumberBits - 1
 )
+
+// A spelling is room for an identifier.
+type spelling [instruction.MaxAccountIDLength]byte
 
 // Members choose the identifiers, so they must not be able to predict which ones collide.
 var directorySeed = maphash.MakeSeed()
 
 func hashID(id string) uint64 { return maphash.String(directorySeed, id) }
 
-func (d *directory) size() int { return len(d.ends) }
+func groupsOf(accounts int) int { return (accounts + groupSize - 1) / groupSize }
 
-func (d *directory) bytes(account uint64) []byte {
-	if account == 0 {
-		return d.text[:d.ends[0]]
+func (d *directory) size() int { return d.count }
+
+// decode returns an account's identifier, and where its code ends. It reads no text beyond that.
+func (d *directory) decode(account uint64, room *spelling) (id []byte, end int) {
+	text, length := d.text, 0
+	end = int(d.starts[account/groupSize])
+	for range account%groupSize + 1 {
+		length, end = int(text[end]), end+1
+		for last := false; !last; length, end = length+1, end+1 {
+			room[length], last = text[end]&^lastCharacter, text[end] >= lastCharacter
+		}
 	}
-	return d.text[d.ends[account-1]:d.ends[account]]
+	return room[:length], end
 }
 
-func (d *directory) id(account uint64) string { return string(d.bytes(account)) }
+func (d *directory) spell(account uint64, room *spelling) []byte {
+	id, _ := d.decode(account, room)
+	return id
+}
+
+func (d *directory) id(account uint64) string { return string(d.spell(account, new(spelling))) }
+
+func (d *directory) isNamed(account uint64, id string) bool {
+	return account < uint64(d.count) && string(d.spell(account, new(spelling))) == id
+}
+
+func (d *directory) takesUnsolicited(account uint64) bool {
+	return d.unsolicited[account/groupSize]&(1<<(account%groupSize)) != 0
+}
+
+func (d *directory) setUnsolicited(account uint64, takes bool) {
+	if takes != d.takesUnsolicited(account) {
+		d.unsolicited[account/groupSize] ^= 1 << (account % groupSize)
+	}
+}
 
 func (d *directory) home(hash uint64) int {
 	home, _ := bits.Mul64(hash, uint64(len(d.slots)))
@@ -66,42 +105,58 @@ func (d *directory) accountIn(at int) uint64 { return uint64(d.slots[at]&maxAcco
 // slotOf returns where an identifier is in the table, or where it belongs.
 func (d *directory) slotOf(id string, hash uint64) int {
 	at := d.candidate(d.home(hash), hash)
-	for d.slots[at] != 0 && string(d.bytes(d.accountIn(at))) != id {
+	for d.slots[at] != 0 && !d.isNamed(d.accountIn(at), id) {
 		at = d.candidate(at+1, hash)
 	}
 	return at
 }
 
 func (d *directory) find(id string) (account uint64, open bool) {
-	if d.size() == 0 {
+	if d.count == 0 {
 		return 0, false
 	}
 	at := d.slotOf(id, hashID(id))
 	return d.accountIn(at), d.slots[at] != 0
 }
 
-// add opens an account, unless it is open already, and returns its number.
+// add opens an account, unless it is open already, and returns its number. The identifier must be valid.
 func (d *directory) add(id string) (account uint64, added bool) {
-	if 4*d.size() >= 3*len(d.slots) {
-		d.reserve(2 * d.size())
+	if 8*d.count >= 7*len(d.slots) {
+		d.reserve(d.count + d.count/2)
 	}
 	hash := hashID(id)
 	at := d.slotOf(id, hash)
 	if d.slots[at] != 0 {
 		return d.accountIn(at), false
 	}
-	d.text = append(d.text, id...)
-	d.ends, d.unsolicited = append(d.ends, uint32(len(d.text))), append(d.unsolicited, false)
-	d.slots[at] = uint32(hash)<<slotNumberBits | uint32(d.size())
-	return uint64(d.size() - 1), true
+	d.appendID(id)
+	d.slots[at] = uint32(hash)<<slotNumberBits | uint32(d.count)
+	return uint64(d.count - 1), true
+}
+
+func (d *directory) appendID(id string) {
+	shared := 0
+	if d.count%groupSize == 0 {
+		d.starts, d.unsolicited = append(d.starts, uint32(len(d.text))), append(d.unsolicited, 0)
+	} else {
+		before := d.spell(uint64(d.count-1), new(spelling))
+		for shared < min(len(before), len(id)-1) && before[shared] == id[shared] {
+			shared++
+		}
+	}
+	d.text = append(append(d.text, byte(shared)), id[shared:]...)
+	d.text[len(d.text)-1] |= lastCharacter
+	d.count++
 }
 
 // reserve makes room for that many accounts in all. It enters them oldest first, as removeNewest needs.
 func (d *directory) reserve(count int) {
-	d.ends, d.unsolicited = slices.Grow(d.ends, count-d.size()), slices.Grow(d.unsolicited, count-d.size())
-	d.slots = make([]uint32, count+count/2+8)
-	for account := range uint64(d.size()) {
-		hash := maphash.Bytes(directorySeed, d.bytes(account))
+	more := groupsOf(count) - len(d.starts)
+	d.starts, d.unsolicited = slices.Grow(d.starts, more), slices.Grow(d.unsolicited, more)
+	d.slots = make([]uint32, count+count/4+8)
+	var room spelling
+	for account := range uint64(d.count) {
+		hash := maphash.Bytes(directorySeed, d.spell(account, &room))
 		at := d.home(hash)
 		for d.slots[at] != 0 {
 			at = (at + 1) % len(d.slots)
@@ -112,16 +167,78 @@ func (d *directory) reserve(count int) {
 
 // removeNewest can simply empty the account's slot, since no other was entered after it.
 func (d *directory) removeNewest() {
-	newest := d.size() - 1
-	id := d.id(uint64(newest))
+	newest, end := uint64(d.count-1), 0
 	if d.slots != nil {
+		id := d.id(newest)
 		d.slots[d.slotOf(id, hashID(id))] = 0
 	}
-	d.text, d.ends, d.unsolicited = d.text[:len(d.text)-len(id)], d.ends[:newest], d.unsolicited[:newest]
+	if newest > 0 {
+		_, end = d.decode(newest-1, new(spelling))
+	}
+	d.setUnsolicited(newest, false)
+	d.count--
+	d.text, d.starts, d.unsolicited = d.text[:end], d.starts[:groupsOf(d.count)], d.unsolicited[:groupsOf(d.count)]
 }
 
-// copyTo makes a copy that can name accounts but not find them. It shares the identifiers,
+// names returns a directory that can name accounts and no more. It shares the identifiers,
 // which never change unless the block that opened them is undone.
+func (d *directory) names() directory {
+	return directory{count: d.count, text: d.text, starts: d.starts}
+}
+
+// copyTo makes a copy that can do all but find accounts.
 func (d *directory) copyTo(other *directory) {
-	*other = directory{text: d.text, ends: d.ends, unsolicited: append(other.unsolicited[:0], d.unsolicited...)}
+	unsolicited := append(other.unsolicited[:0], d.unsolicited...)
+	*other = d.names()
+	other.unsolicited = unsolicited
+}
+
+// In a snapshot a directory is its count, its text and its bits.
+
+func (e encoder) accounts(d *directory) {
+	e.numbers(uint64(d.count), uint64(len(d.text)))
+	e.Write(d.text)
+	e.Write(d.unsolicited)
+}
+
+func (d *decoder) accounts(into *directory) {
+	count := d.count(maxAccounts)
+	into.reserve(count)
+	into.text = make([]byte, 0, d.count(count*(1+instruction.MaxAccountIDLength)))
+	var id string
+	for range count {
+		id = d.accountAfter(id)
+		if instruction.CheckAccountID(id) != nil {
+			d.fail("bad account")
+			return
+		}
+		if _, added := into.add(id); !added {
+			d.fail("repeated account")
+			return
+		}
+	}
+	for group := range into.unsolicited {
+		into.unsolicited[group] = d.take(1)[0]
+	}
+	if used := count % groupSize; used > 0 && into.unsolicited[count/groupSize]>>used != 0 {
+		d.fail("an account that is not open takes bonds")
+	}
+}
+
+// accountAfter reads the identifier that follows another. It is empty if it is malformed.
+func (d *decoder) accountAfter(before string) string {
+	d.want(1 + instruction.MaxAccountIDLength)
+	if len(d.window) == 0 || int(d.window[0]) > len(before) {
+		return ""
+	}
+	var room spelling
+	id := append(room[:0], before[:d.window[0]]...)
+	for i, character := range d.window[1:min(len(d.window), 1+len(room)-len(id))] {
+		id = append(id, character&^lastCharacter)
+		if character >= lastCharacter {
+			d.take(i + 2)
+			return string(id)
+		}
+	}
+	return ""
 }

@@ -142,7 +142,7 @@ func (l *Ledger) accountsAt(at *layer, member uint64, id string) (names director
 	defer l.mutex.Unlock()
 	accounts := &l.books[index].accounts
 	account, open = accounts.find(id)
-	return directory{text: accounts.text, ends: accounts.ends}, account, open
+	return accounts.names(), account, open
 }
 
 // A span is the positions from one up to, but not including, another.

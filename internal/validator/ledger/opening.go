@@ -131,7 +131,7 @@ func (f *founder) openAccounts(into *directory) error {
 	}
 	for _, account := range f.accounts {
 		number, _ := into.find(account.ID)
-		into.unsolicited[number] = into.unsolicited[number] || account.Unsolicited
+		into.setUnsolicited(number, into.takesUnsolicited(number) || account.Unsolicited)
 	}
 	return nil
 }

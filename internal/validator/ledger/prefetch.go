@@ -70,11 +70,11 @@ func guessAccounts(searches []search) (fetched byte) {
 		s.result.account = s.wanted.account
 	}
 	for i := range searches {
-		fetched += byte(searches[i].book.accounts.ends[searches[i].wanted.account])
+		fetched += byte(searches[i].book.accounts.starts[searches[i].wanted.account/groupSize])
 	}
 	for i := range searches {
 		accounts := &searches[i].book.accounts
-		fetched += accounts.text[accounts.ends[searches[i].wanted.account]-1]
+		fetched += accounts.text[accounts.starts[searches[i].wanted.account/groupSize]]
 	}
 	return fetched
 }

@@ -185,21 +185,6 @@ func (d *decoder) books(state *registry) []*book {
 	return books
 }
 
-func (d *decoder) accounts(into *directory) {
-	count := d.count(maxAccounts)
-	into.reserve(count)
-	into.text = make([]byte, 0, d.count(count*instruction.MaxAccountIDLength))
-	for range count {
-		id := string(d.take(d.count(instruction.MaxAccountIDLength)))
-		account, added := into.add(id)
-		if !added || instruction.CheckAccountID(id) != nil {
-			d.fail("bad account")
-			break
-		}
-		into.unsolicited[account] = d.take(1)[0] != 0
-	}
-}
-
 // entriesAtOnce is enough for several pages, so that rounding up to whole ones wastes little.
 const entriesAtOnce = 256
 

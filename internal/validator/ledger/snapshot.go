@@ -104,13 +104,6 @@ func (e encoder) assets(a *assets) {
 	e.numbers(a.codes...)
 }
 
-func (e encoder) accounts(d *directory) {
-	e.numbers(uint64(d.size()), uint64(len(d.text)))
-	for account, unsolicited := range d.unsolicited {
-		e.Write(wire.AppendBool(wire.AppendBytes(e.AvailableBuffer(), d.bytes(uint64(account))), unsolicited))
-	}
-}
-
 func (e encoder) book(member uint64, b *book) error {
 	var account uint64
 	out := make([]byte, 0, maxPageEntries*3*binary.MaxVarintLen64)

@@ -57,12 +57,13 @@ type lister struct {
 	codes    []uint64
 	// account is that of the position before, plus one.
 	account uint64
+	room    spelling
 }
 
 func (l *lister) append(list []byte, held entry) []byte {
 	var id []byte
 	if l.account != held.account+1 {
-		id, l.account = l.accounts.bytes(held.account), held.account+1
+		id, l.account = l.accounts.spell(held.account, &l.room), held.account+1
 	}
 	return portfolio.AppendPosition(list, id, l.codes[held.asset], held.quantity)
 }

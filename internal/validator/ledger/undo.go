@@ -58,7 +58,7 @@ func (u *undoLog) revert(member uint32, b *book) {
 		b.set(p, hint{}, before)
 	}
 	for _, change := range slices.Backward(u.accounts[member]) {
-		b.accounts.unsolicited[change.account] = change.wasUnsolicited
+		b.accounts.setUnsolicited(uint64(change.account), change.wasUnsolicited)
 		if change.opened {
 			b.accounts.removeNewest()
 		}
