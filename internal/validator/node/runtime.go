@@ -3,9 +3,9 @@ package node
 import (
 	"context"
 	"os"
+	"runtime"
 	"runtime/debug"
 	runtimemetrics "runtime/metrics"
-	"time"
 )
 
 const (
@@ -21,12 +21,15 @@ const (
 // as much again as is live. But most of what is live here is positions, which hold no pointers and
 // cost little to collect around. So we allow a fixed amount, plus twice the memory that must be
 // scanned. That part grows with a backlog, when there is no time to spare.
+//
+// It looks just after each collection. Later on, the runtime counts garbage among what must be scanned,
+// and so garbage would raise its own allowance.
 func (f *front) tuneGarbageCollection(ctx context.Context) error {
 	if !f.OwnsProcess || os.Getenv("GOGC") != "" {
 		return nil
 	}
 	heap := []runtimemetrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/heap:bytes"}}
-	for percent, ticks := 0, time.Tick(tuningInterval); ; {
+	for percent := 0; ; {
 		slack := uint64(leafSlack)
 		if f.keepsLedger() {
 			slack = relaySlack
@@ -38,9 +41,16 @@ func (f *front) tuneGarbageCollection(ctx context.Context) error {
 			debug.SetGCPercent(percent)
 		}
 		select {
-		case <-ticks:
+		case <-nextCollection():
 		case <-ctx.Done():
 			return nil
 		}
 	}
+}
+
+// nextCollection returns a channel that is closed when the next collection has ended.
+func nextCollection() <-chan struct{} {
+	ended := make(chan struct{})
+	runtime.AddCleanup(new(*byte), func(ended chan struct{}) { close(ended) }, ended)
+	return ended
 }

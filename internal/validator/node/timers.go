@@ -7,6 +7,4 @@ const (
 	// alarmTime is how long a node that has halted goes on serving its status and metrics
 	// before it exits, so that monitoring which looks every 15 s is sure to see why.
 	alarmTime = 30 * time.Second
-	// tuningInterval is how often the garbage collector is tuned. The heap changes with each block of transfers.
-	tuningInterval = 2 * time.Second
 )
