@@ -15,6 +15,7 @@ import (
 	"io"
 	"os"
 	"runtime"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -122,6 +123,7 @@ func Parse(data []byte) (*File, error) {
 	if _, err := decoder.Token(); err != io.EOF {
 		return nil, errors.New("not a genesis file: text after the closing brace")
 	}
+	file.Validators = slices.Clone(file.Validators) // The decoder leaves up to half as much again unused.
 	return file, file.Validate()
 }
 
@@ -158,7 +160,8 @@ func (f *File) Validate() error {
 }
 
 func (f *File) validateKeys() error {
-	voteKeys, networkKeys := map[bls.PublicKey]bool{{}: true}, map[Key]bool{{}: true}
+	voteKeys, networkKeys := make(map[bls.PublicKey]bool, len(f.Validators)+1), make(map[Key]bool, len(f.Validators)+1)
+	voteKeys[bls.PublicKey{}], networkKeys[Key{}] = true, true
 	for i, validator := range f.Validators {
 		if voteKeys[validator.VoteKey] {
 			return fmt.Errorf("validators[%d].vote_key: missing or used twice", i)
@@ -248,7 +251,8 @@ func (f *File) ChainID() Hash {
 	out := wire.AppendBytes(wire.AppendBytes([]byte("tidewater/genesis"), f.Name), f.BIC)
 	out = binary.BigEndian.AppendUint64(out, f.Time)
 	out, _ = binary.Append(out, binary.BigEndian, f.Parameters) // Can't fail: every field has a fixed size.
-	out = binary.AppendUvarint(out, uint64(len(f.Validators)))
+	const usualValidatorSize = 200
+	out = binary.AppendUvarint(slices.Grow(out, usualValidatorSize*len(f.Validators)), uint64(len(f.Validators)))
 	for _, validator := range f.Validators {
 		out = binary.BigEndian.AppendUint64(wire.AppendBytes(out, validator.Name), validator.Stake)
 		out = append(append(append(out, validator.VoteKey[:]...), validator.Proof[:]...), validator.NetworkKey[:]...)

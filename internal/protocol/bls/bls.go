@@ -54,7 +54,7 @@ func verify(key *keyPoint, signature *signaturePoint, message, domain []byte) bo
 
 // Keys are the validators' public keys, ready for use.
 type Keys struct {
-	points []keyPoint
+	points []*keyPoint // shared with other tables that have the same keys
 	total  keyPoint
 }
 
@@ -63,7 +63,7 @@ type Keys struct {
 type Decoder struct {
 	mutex  sync.Mutex
 	keys   []PublicKey
-	points []keyPoint
+	points []*keyPoint
 }
 
 // Keys decodes keys whose proofs of possession the caller answers for. A validator that has a
@@ -77,23 +77,26 @@ func (d *Decoder) Keys(keys []PublicKey, second map[uint32]PublicKey) (*Keys, er
 		points = slices.Clone(points)
 	}
 	for i, key := range second {
-		pair := []keyPoint{points[i], {}}
-		if !decodeKey(&pair[1], key) {
+		pair := []*keyPoint{points[i], {}}
+		if !decodeKey(pair[1], key) {
 			return nil, fmt.Errorf("the second key of %d is not a BLS12-381 public key", i)
 		}
-		points[i] = addKeys(pair)
+		points[i] = new(addKeys(pair))
 	}
 	return &Keys{points, addKeys(points)}, nil
 }
 
-func (d *Decoder) decode(keys []PublicKey) ([]keyPoint, error) {
+func (d *Decoder) decode(keys []PublicKey) ([]*keyPoint, error) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	points := make([]keyPoint, len(keys))
+	points := make([]*keyPoint, len(keys))
 	for i, key := range keys {
 		if i < len(d.keys) && d.keys[i] == key {
 			points[i] = d.points[i]
-		} else if !decodeKey(&points[i], key) {
+			continue
+		}
+		points[i] = new(keyPoint)
+		if !decodeKey(points[i], key) {
 			return nil, fmt.Errorf("key %d is not a BLS12-381 public key", i)
 		}
 	}
@@ -128,21 +131,23 @@ func (k *Keys) VerifySum(signers []uint32, message []byte, sum Sum) bool {
 // sum adds up the signers' keys. If most validators signed, it is quicker to take
 // the others from the total.
 func (k *Keys) sum(signers []uint32) (keyPoint, bool) {
-	if others, distinct := k.others(signers); distinct && len(others) < len(signers) {
-		absent, _ := k.of(others)
-		return subtractKey(k.total, addKeys(absent)), true
+	if 2*len(signers) > len(k.points) {
+		if absent, distinct := k.others(signers); distinct {
+			return subtractKey(k.total, addKeys(absent)), true
+		}
 	}
 	keys, ok := k.of(signers)
 	return addKeys(keys), ok
 }
 
-// others returns the validators that are not among signers, if those are known and in rising order.
-func (k *Keys) others(signers []uint32) (others []uint32, distinct bool) {
+// others returns the keys of the validators that are not among signers, if those are known and in rising order.
+func (k *Keys) others(signers []uint32) (others []*keyPoint, distinct bool) {
+	others = make([]*keyPoint, 0, max(len(k.points)-len(signers), 0))
 	for validator := range uint32(len(k.points)) {
 		if len(signers) > 0 && signers[0] == validator {
 			signers = signers[1:]
 		} else {
-			others = append(others, validator)
+			others = append(others, k.points[validator])
 		}
 	}
 	return others, len(signers) == 0
@@ -161,7 +166,7 @@ func (k *Keys) VerifyEach(signers []uint32, message []byte, signatures []Signatu
 		return false
 	}
 	if len(keys) == 1 {
-		return verify(&keys[0], &points[0], message, signatureDomain)
+		return verify(keys[0], &points[0], message, signatureDomain)
 	}
 	for i := range points {
 		if !isSoundSignature(&points[i]) {
@@ -174,8 +179,8 @@ func (k *Keys) VerifyEach(signers []uint32, message []byte, signatures []Signatu
 	return verify(key, signature, message, signatureDomain)
 }
 
-func (k *Keys) of(signers []uint32) ([]keyPoint, bool) {
-	keys := make([]keyPoint, len(signers))
+func (k *Keys) of(signers []uint32) ([]*keyPoint, bool) {
+	keys := make([]*keyPoint, len(signers))
 	for i, signer := range signers {
 		if uint64(signer) >= uint64(len(k.points)) {
 			return nil, false

@@ -27,11 +27,11 @@ func isSoundKey(key *keyPoint) bool { return key.KeyValidate() }
 
 func isSoundSignature(signature *signaturePoint) bool { return signature.SigValidate(true) }
 
-func addKeys(keys []keyPoint) keyPoint {
+func addKeys(keys []*keyPoint) keyPoint {
 	if len(keys) == 0 {
 		return keyPoint{}
 	}
-	return *blst.P2Affines(keys).Add().ToAffine()
+	return *blst.P2AffinesAdd(keys).ToAffine()
 }
 
 func subtractKey(from, key keyPoint) keyPoint {
@@ -44,8 +44,8 @@ func addSignatures(signatures []signaturePoint) *signaturePoint {
 	return blst.P1Affines(signatures).Add().ToAffine()
 }
 
-func addWeighted(keys []keyPoint, signatures []signaturePoint, weights []byte) (*keyPoint, *signaturePoint) {
-	return blst.P2Affines(keys).Mult(weights, weightBits).ToAffine(), blst.P1Affines(signatures).Mult(weights, weightBits).ToAffine()
+func addWeighted(keys []*keyPoint, signatures []signaturePoint, weights []byte) (*keyPoint, *signaturePoint) {
+	return blst.P2AffinesMult(keys, weights, weightBits).ToAffine(), blst.P1Affines(signatures).Mult(weights, weightBits).ToAffine()
 }
 
 func pairingsMatch(key *keyPoint, signature *signaturePoint, message, domain []byte) bool {

@@ -44,10 +44,10 @@ func isSoundSignature(signature *signaturePoint) bool {
 	return !signature.IsInfinity() && signature.IsInSubGroup()
 }
 
-func addKeys(keys []keyPoint) keyPoint {
+func addKeys(keys []*keyPoint) keyPoint {
 	var sum curve.G2Jac
 	for i := range keys {
-		sum.AddMixed(&keys[i])
+		sum.AddMixed(keys[i])
 	}
 	return *new(keyPoint).FromJacobian(&sum)
 }
@@ -63,11 +63,11 @@ func addSignatures(signatures []signaturePoint) *signaturePoint {
 }
 
 // addWeighted multiplies each key and its signature by the same weight, and adds up each side.
-func addWeighted(keys []keyPoint, signatures []signaturePoint, weights []byte) (*keyPoint, *signaturePoint) {
-	weightedKeys, weightedSignatures := make([]keyPoint, len(keys)), make([]signaturePoint, len(keys))
+func addWeighted(keys []*keyPoint, signatures []signaturePoint, weights []byte) (*keyPoint, *signaturePoint) {
+	weightedKeys, weightedSignatures := make([]*keyPoint, len(keys)), make([]signaturePoint, len(keys))
 	for i := range keys {
 		weight := new(big.Int).SetBytes(weights[i*weightBits/8:][:weightBits/8])
-		weightedKeys[i].ScalarMultiplication(&keys[i], weight)
+		weightedKeys[i] = new(keyPoint).ScalarMultiplication(keys[i], weight)
 		weightedSignatures[i].ScalarMultiplication(&signatures[i], weight)
 	}
 	key := addKeys(weightedKeys)

@@ -99,7 +99,7 @@ type Membership struct {
 	Version    uint32
 	Parameters genesis.Parameters
 	Table      *stake.Table
-	VoteKeys   []bls.PublicKey
+	VoteKeys   []*bls.PublicKey // into the epoch's table
 	Scheme     Scheme
 	// Upgrade is set if the change that made the epoch asks for a version or for parameters,
 	// and EarliestHeight is then the lowest at which its table may vote.
@@ -107,9 +107,18 @@ type Membership struct {
 	EarliestHeight uint64
 }
 
+// Keys prepares the vote keys for use, as Scheme.Keys does.
+func (m *Membership) Keys(second map[uint32]bls.PublicKey) (Keys, error) {
+	keys := make([]bls.PublicKey, len(m.VoteKeys))
+	for i, key := range m.VoteKeys {
+		keys[i] = *key
+	}
+	return m.Scheme.Keys(keys, second)
+}
+
 // Alone returns the network of an epoch of the same chain.
 func (n *Network) Alone(epoch *Membership) (*Network, error) {
-	keys, err := epoch.Scheme.Keys(epoch.VoteKeys, nil)
+	keys, err := epoch.Keys(nil)
 	if err != nil {
 		return nil, err
 	}
@@ -123,11 +132,11 @@ func (n *Network) Alone(epoch *Membership) (*Network, error) {
 func (n *Network) Jointly(next *Network) (*Network, error) {
 	old, second := n.next, map[uint32]bls.PublicKey{}
 	for validator, key := range old.VoteKeys {
-		if key != next.next.VoteKeys[validator] {
-			second[uint32(validator)] = key
+		if *key != *next.next.VoteKeys[validator] {
+			second[uint32(validator)] = *key
 		}
 	}
-	keys, err := next.next.Scheme.Keys(next.next.VoteKeys, second)
+	keys, err := next.next.Keys(second)
 	if err != nil {
 		return nil, err
 	}

@@ -59,11 +59,11 @@ func (n *Network) Signer(validator stake.Index, keyring Keyring) (Signer, bool) 
 	if !n.Table.Has(validator) {
 		return nil, false
 	}
-	next := keyring.Signer(n.next.VoteKeys[validator])
-	if !n.old.Table.Has(validator) || n.old.VoteKeys[validator] == n.next.VoteKeys[validator] {
+	next := keyring.Signer(*n.next.VoteKeys[validator])
+	if !n.old.Table.Has(validator) || *n.old.VoteKeys[validator] == *n.next.VoteKeys[validator] {
 		return next, next != nil
 	}
-	old := keyring.Signer(n.old.VoteKeys[validator])
+	old := keyring.Signer(*n.old.VoteKeys[validator])
 	if old == nil || next == nil {
 		return nil, false
 	}

@@ -52,10 +52,10 @@ func NewNetwork(file *genesis.File, keys Keys) (*Network, error) {
 	return network.seat(Alone(0), first, first, table, keys), nil
 }
 
-func voteKeysOf(file *genesis.File) []bls.PublicKey {
-	keys := make([]bls.PublicKey, len(file.Validators))
-	for i, validator := range file.Validators {
-		keys[i] = validator.VoteKey
+func voteKeysOf(file *genesis.File) []*bls.PublicKey {
+	keys := make([]*bls.PublicKey, len(file.Validators))
+	for i := range file.Validators {
+		keys[i] = &file.Validators[i].VoteKey
 	}
 	return keys
 }

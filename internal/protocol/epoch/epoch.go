@@ -48,18 +48,23 @@ type Epoch struct {
 
 // A Validator is a row of an epoch's table.
 type Validator struct {
-	Name       string
-	Stake      uint64
-	VoteKey    bls.PublicKey
-	NetworkKey genesis.Key
-	Addresses  Addresses
-	// FormerKeys are its last few vote keys, oldest first. KeySince is the first epoch that has VoteKey.
-	FormerKeys []FormerKey
-	KeySince   uint32
+	*Identity
+	Stake uint64
 	// Serial is that of its last amendment.
 	Serial uint64
 	// Convicted is set once evidence has cost it its stake. It never gets any again.
 	Convicted bool
+}
+
+// An Identity is the large part of a row, which seldom changes. Epochs share it, so it is replaced and never modified.
+type Identity struct {
+	Name       string
+	Addresses  Addresses
+	VoteKey    bls.PublicKey
+	NetworkKey genesis.Key
+	// FormerKeys are its last few vote keys, oldest first. KeySince is the first epoch that has VoteKey.
+	FormerKeys []FormerKey
+	KeySince   uint32
 }
 
 // MaxFormerKeys is more than the ledger lets a validator replace in the time for which one still convicts.
@@ -92,8 +97,9 @@ type Operator struct {
 func First(file *genesis.File) *Epoch {
 	id := file.ChainID()
 	first := &Epoch{Chain: id, ID: id, Version: chain.FirstVersion, Parameters: file.Parameters, Threshold: file.Roles.OperatorThreshold}
-	for _, v := range file.Validators {
-		first.Validators = append(first.Validators, Validator{Name: v.Name, Stake: v.Stake, VoteKey: v.VoteKey, NetworkKey: v.NetworkKey})
+	first.Validators = make([]Validator, len(file.Validators))
+	for i, v := range file.Validators {
+		first.Validators[i] = Validator{Identity: &Identity{Name: v.Name, VoteKey: v.VoteKey, NetworkKey: v.NetworkKey}, Stake: v.Stake}
 	}
 	for _, operator := range file.Roles.Operators {
 		member := file.Members[slices.IndexFunc(file.Members, func(m genesis.Member) bool { return m.ID == operator })]
@@ -129,9 +135,9 @@ func (e *Epoch) operatorIndex(member uint64) int {
 }
 
 func (e *Epoch) membership(scheme chain.Scheme) *chain.Membership {
-	keys := make([]bls.PublicKey, len(e.Validators))
+	keys := make([]*bls.PublicKey, len(e.Validators))
 	for i := range e.Validators {
-		keys[i] = e.Validators[i].VoteKey
+		keys[i] = &e.Validators[i].VoteKey
 	}
 	return &chain.Membership{
 		Number: e.Number, ID: e.ID, Version: e.Version, Parameters: e.Parameters, Table: e.Table(),
@@ -181,7 +187,7 @@ func (v *Validator) append(out []byte) []byte {
 }
 
 func readValidator(r *wire.Reader) Validator {
-	v := Validator{Name: string(r.Bytes(math.MaxInt)), Stake: r.Uint64()}
+	v := Validator{Identity: &Identity{Name: string(r.Bytes(math.MaxInt))}, Stake: r.Uint64()}
 	r.Fill(v.VoteKey[:])
 	r.Fill(v.NetworkKey[:])
 	v.Addresses = readAddresses(r)

@@ -13,7 +13,7 @@ import (
 )
 
 const (
-	// A table of 2,000 validators takes most of a megabyte, and a year may have thousands. So a history keeps
+	// A table of 2,000 validators takes 64 KB beside its identities, and a year may have thousands. So a history keeps
 	// the last keptEpochs and one in every epochsPerLandmark, and makes any other again from its changes.
 	keptEpochs        = 3
 	epochsPerLandmark = 256
@@ -62,7 +62,7 @@ func NewHistory(file *genesis.File, scheme chain.Scheme) (*History, error) {
 		return nil, err
 	}
 	epoch := First(file)
-	keys, err := scheme.Keys(epoch.membership(scheme).VoteKeys, nil)
+	keys, err := epoch.membership(scheme).Keys(nil)
 	if err != nil {
 		return nil, fmt.Errorf("validators: %w", err)
 	}

@@ -50,7 +50,8 @@ func (s *SetStakes) apply(next *Epoch, serial uint64) error {
 		return err
 	}
 	for _, n := range s.Newcomers {
-		row := Validator{Name: n.Name, Stake: n.Stake, VoteKey: n.VoteKey, NetworkKey: n.NetworkKey, Addresses: n.Addresses, KeySince: next.Number}
+		identity := &Identity{Name: n.Name, VoteKey: n.VoteKey, NetworkKey: n.NetworkKey, Addresses: n.Addresses, KeySince: next.Number}
+		row := Validator{Identity: identity, Stake: n.Stake}
 		if err := amended.checkRow(&row, len(amended.Validators)); err != nil {
 			return err
 		}
@@ -199,6 +200,7 @@ func (k *RotateKeys) apply(next *Epoch, serial uint64) error {
 		return fmt.Errorf("%w: validator %d was convicted", ErrInvalid, k.Validator)
 	}
 	row := *present
+	row.Identity = new(*present.Identity)
 	// A key that is replaced within the change that brought it has signed no vote.
 	if k.VoteKey != row.VoteKey && row.KeySince != next.Number {
 		kept := row.FormerKeys[max(0, len(row.FormerKeys)+1-MaxFormerKeys):]

@@ -69,19 +69,19 @@ func (t *Table) Order(seed Seed, validators []Index) []Index {
 
 // A Committee is a sample of the stake, in which a member may hold many seats.
 type Committee struct {
-	seats map[Index]uint64
+	seats []uint16 // by validator; a map of the members would take five times as much
 	total uint64
 }
 
 // Committee lays the validators' stakes end to end in a random order and gives
 // a seat to each of so many evenly spaced points. Unlike independent draws,
 // this gives every validator its fair number of seats to within one, so the
-// committee's absent share stays close to the network's.
+// committee's absent share stays close to the network's. There must be fewer than 65,536 seats.
 func (t *Table) Committee(seed Seed, seats uint32) *Committee {
 	stream := draws{seed: seed}
 	line := stream.shuffle(t.indexes())
 	offset := stream.below(t.total)
-	committee := &Committee{seats: map[Index]uint64{}, total: uint64(seats)}
+	committee := &Committee{seats: make([]uint16, slices.Max(line)+1), total: uint64(seats)}
 	var passed uint64
 	for seat := range committee.total {
 		high, low := bits.Mul64(seat, t.total)
@@ -99,18 +99,17 @@ func (t *Table) Committee(seed Seed, seats uint32) *Committee {
 func (c *Committee) Total() uint64 { return c.total }
 
 // Of returns a validator's seats.
-func (c *Committee) Of(validator Index) uint64 { return c.seats[validator] }
+func (c *Committee) Of(validator Index) uint64 {
+	if uint64(validator) >= uint64(len(c.seats)) {
+		return 0
+	}
+	return uint64(c.seats[validator])
+}
 
 // WeightOf implements Scale.
-func (c *Committee) WeightOf(validator Index) Weight { return Both(c.seats[validator]) }
+func (c *Committee) WeightOf(validator Index) Weight { return Both(c.Of(validator)) }
 
 // IsQuorum reports whether validators hold more than two-thirds of the seats.
 func (c *Committee) IsQuorum(validators Set) bool {
-	var held uint64
-	for member, seats := range c.seats {
-		if validators.Has(member) {
-			held += seats
-		}
-	}
-	return held >= Quorum(c.total)
+	return Weigh(c, validators).Old >= Quorum(c.total)
 }

@@ -1,11 +1,13 @@
 package ledger
 
 import (
+	"bufio"
 	"bytes"
 	"fmt"
 	"math/rand/v2"
 	"runtime"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/tidewater-clearing/tidewater/genesis"
@@ -32,6 +34,43 @@ func TestDirectoryAgreesWithList(t *testing.T) {
 			reference = append(reference, id)
 		}
 	}
+}
+
+// The identifiers have few characters and every length, so that they share anything from nothing to all.
+func TestADirectoryComesBackFromItsEncoding(t *testing.T) {
+	random := rand.New(rand.NewPCG(2, 2))
+	var subject directory
+	var reference []Account
+	for step := range 600 {
+		id := strings.Repeat("~", random.IntN(instruction.MaxAccountIDLength)) + []string{"~", "!", "0"}[random.IntN(3)]
+		if len(reference) > 0 && random.IntN(4) == 0 {
+			subject.removeNewest()
+			reference = reference[:len(reference)-1]
+		} else if account, added := subject.add(id); added {
+			reference = append(reference, Account{instruction.Account{ID: id}, random.IntN(2) == 0})
+			subject.setUnsolicited(account, reference[account].Unsolicited)
+		}
+		encoded := encodeDirectory(&subject)
+		var restored directory
+		d := newDecoder(bytes.NewReader(encoded), int64(len(encoded)))
+		d.accounts(&restored)
+		if err := d.finish(); err != nil || restored.size() != len(reference) || !bytes.Equal(encodeDirectory(&restored), encoded) {
+			t.Fatalf("step %d: %d of %d accounts came back, or as other bytes: %v", step, restored.size(), len(reference), err)
+		}
+		for want, account := range reference {
+			if got, open := restored.find(account.ID); !open || got != uint64(want) || restored.takesUnsolicited(got) != account.Unsolicited {
+				t.Fatalf("step %d: account %d, %+v, came back wrong", step, want, account)
+			}
+		}
+	}
+}
+
+func encodeDirectory(d *directory) []byte {
+	var out bytes.Buffer
+	e := encoder{bufio.NewWriter(&out)}
+	e.accounts(d)
+	must.Do(e.Flush())
+	return out.Bytes()
 }
 
 // Member 2 has 15 positions and a quota of 32, so others can start only one more.
