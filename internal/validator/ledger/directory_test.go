@@ -144,3 +144,21 @@ func BenchmarkMemory(b *testing.B) {
 	b.ReportMetric((live()-before)/(3*accounts), "bytes/position")
 	runtime.KeepAlive([]any{l, &opening, market})
 }
+
+func FuzzDirectory(f *testing.F) {
+	var seed directory
+	for _, id := range []string{"1", "10", "11", "custody/a", "custody/b", "custody", "c", "7", "70"} {
+		seed.add(id)
+	}
+	f.Add(encodeDirectory(&seed))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		var read directory
+		d := newDecoder(bytes.NewReader(data), int64(len(data)))
+		d.accounts(&read)
+		for account := range uint64(read.size()) {
+			if found, open := read.find(read.id(account)); !open || found != account {
+				t.Fatalf("account %d is not found by its identifier", account)
+			}
+		}
+	})
+}
