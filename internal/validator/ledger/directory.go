@@ -83,6 +83,10 @@ func (d *directory) setUnsolicited(account uint64, takes bool) {
 	}
 }
 
+func slotsFor(accounts int) []uint32 { return make([]uint32, accounts+accounts/4+8) }
+
+func slotFor(account, hash uint64) uint32 { return uint32(hash)<<slotNumberBits | uint32(account+1) }
+
 func (d *directory) home(hash uint64) int {
 	home, _ := bits.Mul64(hash, uint64(len(d.slots)))
 	return int(home)
@@ -130,7 +134,7 @@ func (d *directory) add(id string) (account uint64, added bool) {
 		return d.accountIn(at), false
 	}
 	d.appendID(id)
-	d.slots[at] = uint32(hash)<<slotNumberBits | uint32(d.count)
+	d.slots[at] = slotFor(uint64(d.count-1), hash)
 	return uint64(d.count - 1), true
 }
 
@@ -153,7 +157,7 @@ func (d *directory) appendID(id string) {
 func (d *directory) reserve(count int) {
 	more := groupsOf(count) - len(d.starts)
 	d.starts, d.unsolicited = slices.Grow(d.starts, more), slices.Grow(d.unsolicited, more)
-	d.slots = make([]uint32, count+count/4+8)
+	d.slots = slotsFor(count)
 	var room spelling
 	for account := range uint64(d.count) {
 		hash := maphash.Bytes(directorySeed, d.spell(account, &room))
@@ -161,7 +165,7 @@ func (d *directory) reserve(count int) {
 		for d.slots[at] != 0 {
 			at = (at + 1) % len(d.slots)
 		}
-		d.slots[at] = uint32(hash)<<slotNumberBits | uint32(account+1)
+		d.slots[at] = slotFor(account, hash)
 	}
 }
 
@@ -202,43 +206,54 @@ func (e encoder) accounts(d *directory) {
 }
 
 func (d *decoder) accounts(into *directory) {
-	count := d.count(maxAccounts)
-	into.reserve(count)
-	into.text = make([]byte, 0, d.count(count*(1+instruction.MaxAccountIDLength)))
-	var id string
-	for range count {
-		id = d.accountAfter(id)
-		if instruction.CheckAccountID(id) != nil {
+	d.identifiers(into)
+	into.slots = slotsFor(into.count)
+	for account := range uint64(into.count) {
+		id := into.id(account)
+		hash := hashID(id)
+		at := into.slotOf(id, hash)
+		if into.slots[at] != 0 || instruction.CheckAccountID(id) != nil {
 			d.fail("bad account")
+			*into = directory{}
 			return
 		}
-		if _, added := into.add(id); !added {
-			d.fail("repeated account")
-			return
-		}
-	}
-	for group := range into.unsolicited {
-		into.unsolicited[group] = d.take(1)[0]
-	}
-	if used := count % groupSize; used > 0 && into.unsolicited[count/groupSize]>>used != 0 {
-		d.fail("an account that is not open takes bonds")
+		into.slots[at] = slotFor(account, hash)
 	}
 }
 
-// accountAfter reads the identifier that follows another. It is empty if it is malformed.
-func (d *decoder) accountAfter(before string) string {
-	d.want(1 + instruction.MaxAccountIDLength)
-	if len(d.window) == 0 || int(d.window[0]) > len(before) {
-		return ""
+// identifiers reads a directory that can do all but find accounts, which takes a fraction of the time.
+func (d *decoder) identifiers(into *directory) {
+	count := d.count(maxAccounts)
+	text, starts := make([]byte, 0, d.count(count*(1+instruction.MaxAccountIDLength))), make([]uint32, 0, groupsOf(count))
+	for account, length := 0, 0; account < count && d.err == nil; account++ {
+		if account%groupSize == 0 {
+			starts, length = append(starts, uint32(len(text))), 0
+		}
+		code := d.identifierAfter(length)
+		text, length = append(text, code...), int(code[0])+len(code)-1
 	}
-	var room spelling
-	id := append(room[:0], before[:d.window[0]]...)
-	for i, character := range d.window[1:min(len(d.window), 1+len(room)-len(id))] {
-		id = append(id, character&^lastCharacter)
-		if character >= lastCharacter {
-			d.take(i + 2)
-			return string(id)
+	unsolicited := make([]byte, len(starts))
+	for group := range unsolicited {
+		unsolicited[group] = d.take(1)[0]
+	}
+	if used := count % groupSize; d.err == nil && used > 0 && unsolicited[count/groupSize]>>used != 0 {
+		d.fail("an account that is not open takes bonds")
+	}
+	if d.err == nil {
+		*into = directory{count: count, text: text, starts: starts, unsolicited: unsolicited}
+	}
+}
+
+// identifierAfter returns the code of an identifier that may share so many characters.
+func (d *decoder) identifierAfter(length int) []byte {
+	d.want(1 + instruction.MaxAccountIDLength)
+	if len(d.window) > 0 && int(d.window[0]) <= length {
+		for own := 1; own < len(d.window) && int(d.window[0])+own <= instruction.MaxAccountIDLength; own++ {
+			if d.window[own] >= lastCharacter {
+				return d.take(1 + own)
+			}
 		}
 	}
-	return ""
+	d.fail("bad identifier")
+	return []byte{0}
 }

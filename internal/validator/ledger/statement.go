@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"io"
 
-	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/portfolio"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/wire"
 )
@@ -131,17 +130,6 @@ func (s *StoredSnapshot) List(book BookSummary, skip, limit int) (list []byte, m
 		}
 	}
 	return list, count-skip > limit, cmp.Or(assets.err, d.err)
-}
-
-// identifiers reads a directory that can name accounts but not find them, which takes a fraction of the time.
-func (d *decoder) identifiers(into *directory) {
-	count := d.count(maxAccounts)
-	into.text, into.ends = make([]byte, 0, d.count(count*instruction.MaxAccountIDLength)), make([]uint32, 0, count)
-	for range count {
-		into.text = append(into.text, d.take(d.count(instruction.MaxAccountIDLength))...)
-		into.ends = append(into.ends, uint32(len(into.text)))
-		d.take(1) // whether it accepts what is unsolicited
-	}
 }
 
 // countingWriter knows how much has been written through it.
