@@ -1,6 +1,8 @@
 package chain
 
 import (
+	"slices"
+
 	"github.com/tidewater-clearing/tidewater/internal/protocol/bls"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
 )
@@ -26,12 +28,28 @@ type Scheme interface {
 	Join(a, b bls.Signature) bls.Signature
 	// VerifyProof checks a proof of possession.
 	VerifyProof(key bls.PublicKey, proof bls.Sum) error
+	// Verify checks a signature in an amendment, which is by one key or by the sum of two.
+	Verify(message []byte, signature bls.Signature, key bls.PublicKey, second ...bls.PublicKey) bool
 }
 
-// BLS returns the real scheme. Use one for each chain, since it remembers the keys that it decoded last.
+// VerifyWithKeys does the work of Scheme.Verify by way of Scheme.Keys.
+func VerifyWithKeys(scheme Scheme, message []byte, signature bls.Signature, key bls.PublicKey, second ...bls.PublicKey) bool {
+	added := map[uint32]bls.PublicKey{}
+	for _, key := range second {
+		added[0] = key
+	}
+	keys, err := scheme.Keys([]bls.PublicKey{key}, added)
+	return err == nil && keys.VerifyEach([]uint32{0}, message, []bls.Signature{signature})
+}
+
+// BLS returns the real scheme. Use one for each chain, since it remembers
+// the keys that it decoded last, and the amendments' signatures and proofs that it found good.
 func BLS() Scheme { return new(blsScheme) }
 
-type blsScheme struct{ decoder bls.Decoder }
+type blsScheme struct {
+	decoder bls.Decoder
+	passed  passedChecks
+}
 
 func (s *blsScheme) Keys(keys []bls.PublicKey, second map[uint32]bls.PublicKey) (Keys, error) {
 	return s.decoder.Keys(keys, second)
@@ -39,7 +57,21 @@ func (s *blsScheme) Keys(keys []bls.PublicKey, second map[uint32]bls.PublicKey) 
 
 func (*blsScheme) Join(a, b bls.Signature) bls.Signature { return bls.Join(a, b) }
 
-func (*blsScheme) VerifyProof(key bls.PublicKey, proof bls.Sum) error { return key.VerifyProof(proof) }
+func (s *blsScheme) VerifyProof(key bls.PublicKey, proof bls.Sum) (err error) {
+	s.passed.once(slices.Concat([]byte{0}, key[:], proof[:]), func() bool {
+		err = key.VerifyProof(proof)
+		return err == nil
+	})
+	return err
+}
+
+func (s *blsScheme) Verify(message []byte, signature bls.Signature, key bls.PublicKey, second ...bls.PublicKey) bool {
+	inputs := slices.Concat([]byte{byte(1 + len(second))}, signature[:], key[:])
+	for _, key := range second {
+		inputs = append(inputs, key[:]...)
+	}
+	return s.passed.once(append(inputs, message...), func() bool { return VerifyWithKeys(s, message, signature, key, second...) })
+}
 
 // A Keyring holds a validator's vote keys: one at first, and more as it replaces them.
 type Keyring interface {

@@ -41,11 +41,11 @@ func (e *Epoch) Convicts(scheme chain.Scheme, c *Convict) (staleSince uint32, er
 	}
 	for i, vote := range c.votes() {
 		message := chain.VoteMessage(e.Chain, c.Epochs[i], vote.Statement)
-		if signedBy(scheme, message, vote.Signature, row.VoteKey) {
+		if scheme.Verify(message, vote.Signature, row.VoteKey) {
 			continue
 		}
 		key, second := row.keysIn(vote.Electorate)
-		if !signedBy(scheme, message, vote.Signature, key.Key, second...) {
+		if !scheme.Verify(message, vote.Signature, key.Key, second...) {
 			return 0, fmt.Errorf("%w: a vote is not signed with the present or a former key of validator %d", ErrInvalid, vote.Signer)
 		}
 		if staleSince == 0 || key.ReplacedIn != 0 && key.ReplacedIn < staleSince {
@@ -66,16 +66,6 @@ func (v *Validator) keysIn(electorate chain.Electorate) (key FormerKey, second [
 		}
 	}
 	return FormerKey{Key: v.VoteKey}, second
-}
-
-// signedBy checks a signature by one key, or by the sum of two.
-func signedBy(scheme chain.Scheme, message []byte, signature bls.Signature, key bls.PublicKey, second ...bls.PublicKey) bool {
-	added := map[uint32]bls.PublicKey{}
-	for _, key := range second {
-		added[0] = key
-	}
-	keys, err := scheme.Keys([]bls.PublicKey{key}, added)
-	return err == nil && keys.VerifyEach([]uint32{0}, message, []bls.Signature{signature})
 }
 
 func (*Convict) kind() byte { return kindConvict }

@@ -182,7 +182,7 @@ func (*RotateKeys) kind() byte { return kindRotateKeys }
 // next keys, or its last. That would void the other's amendment, and its node would take itself for the claimant.
 func (k *RotateKeys) authorise(d *Draft, amendment *Amendment) error {
 	present := &d.next.Validators[k.Validator]
-	if !signedBy(d.scheme, amendment.message(d.next.Chain), amendment.Consent, present.VoteKey, k.VoteKey) {
+	if !d.scheme.Verify(amendment.message(d.next.Chain), amendment.Consent, present.VoteKey, k.VoteKey) {
 		return fmt.Errorf("%w: validator %d has not signed with both its present vote key and the new one", ErrTooFewSignatures, k.Validator)
 	}
 	if len(amendment.Approvals) == 0 && k.NetworkKey == present.NetworkKey {

@@ -88,6 +88,11 @@ func (Scheme) VerifyProof(key bls.PublicKey, proof bls.Sum) error {
 	return nil
 }
 
+// Verify implements chain.Scheme.
+func (s Scheme) Verify(message []byte, signature bls.Signature, key bls.PublicKey, second ...bls.PublicKey) bool {
+	return chain.VerifyWithKeys(s, message, signature, key, second...)
+}
+
 // A summed key is a validator's only key, or the sum of two while one replaces the other.
 type summed struct{ first, second standIn }
 
@@ -145,6 +150,10 @@ type meteredScheme struct {
 func (s meteredScheme) Keys(public []bls.PublicKey, second map[uint32]bls.PublicKey) (chain.Keys, error) {
 	keys, err := s.Scheme.Keys(public, second)
 	return meteredKeys{keys, s.meter}, err
+}
+
+func (s meteredScheme) Verify(message []byte, signature bls.Signature, key bls.PublicKey, second ...bls.PublicKey) bool {
+	return chain.VerifyWithKeys(s, message, signature, key, second...)
 }
 
 type meteredKeys struct {
