@@ -17,9 +17,16 @@ import (
 	v1 "github.com/tidewater-clearing/tidewater/proto/tidewater/v1"
 )
 
-// pollInterval is the time between looks at a change, and between tries of an amendment that
-// found no room. A change takes several blocks, so looking more often would show nothing sooner.
-const pollInterval = time.Second
+const (
+	// pollInterval is the least time between looks at a change, and between tries of an amendment that
+	// found no room. A change takes several blocks, so looking more often would show nothing sooner.
+	pollInterval = time.Second
+	// A look fetches all that waits, and whoever waits is looking. So each waitingPerInterval amendments add
+	// an interval, and what one operator fetches in a second stays the same however long the queue is.
+	waitingPerInterval = 32
+	// longestRetry is where the time between tries stops doubling. Each try takes up room in a block.
+	longestRetry = 8 * time.Second
+)
 
 // State is who governs, and what is under way. Handovers prove Epoch. The rest is a relay's word.
 type State struct {
@@ -104,7 +111,11 @@ func ReadUntil(ctx context.Context, c *client.Client, wanted func(*State) bool) 
 		if err == nil && wanted(s) {
 			return s, nil
 		}
-		if ended := pause(ctx); ended != nil || errors.Is(err, client.ErrClosed) {
+		interval := pollInterval
+		if err == nil {
+			interval *= time.Duration(1 + len(s.Waiting)/waitingPerInterval)
+		}
+		if ended := pause(ctx, interval); ended != nil || errors.Is(err, client.ErrClosed) {
 			return s, errors.Join(ended, err)
 		}
 	}
@@ -127,9 +138,9 @@ func Await(ctx context.Context, c *client.Client, amendment *epoch.Amendment) (u
 	return 0, ErrDropped
 }
 
-func pause(ctx context.Context) error {
+func pause(ctx context.Context, interval time.Duration) error {
 	select {
-	case <-time.After(pollInterval):
+	case <-time.After(interval):
 		return nil
 	case <-ctx.Done():
 		return ctx.Err()

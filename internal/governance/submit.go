@@ -48,13 +48,13 @@ const tryLife = 10 * time.Minute
 
 // Submit hands in an amendment, as often as it takes to find room. Its receipt says whether it was accepted, not that it is in force.
 func Submit(ctx context.Context, c *client.Client, amendment *epoch.Amendment, sender instruction.Signer) (*receipt.Ending, error) {
-	for {
+	for interval := pollInterval; ; interval = min(2*interval, longestRetry) {
 		in := Carry(amendment, sender, time.Now().Add(tryLife))
 		r, err := c.Transfer(ctx, &in, sender)
 		if err != nil || r.Outcome != instruction.TooManyChanges && r.Outcome != instruction.Expired {
 			return r, err
 		}
-		if err := pause(ctx); err != nil {
+		if err := pause(ctx, interval); err != nil {
 			return r, nil
 		}
 	}

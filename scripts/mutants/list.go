@@ -39,6 +39,10 @@ var mutants = []mutant{
 	// Governance.
 	{"a change that is not ready keeps its turn for ever", ledger + "/agenda.go",
 		`len(a.waiting) > len(a.Change.Amendments) &&`, `len(a.waiting) < len(a.Change.Amendments) &&`, []string{ledger}},
+	{"a change holds every rotation that waits", ledger + "/agenda.go",
+		`draft.Len() == tracks[a.track].perChange`, `draft.Len() == epoch.MaxAmendments`, []string{ledger}},
+	{"a proof that passed vouches for any key", chain + "/keys.go",
+		`[]byte{0}, key[:], proof[:]`, `[]byte{0}, proof[:]`, []string{chain}},
 	{"a retracted amendment can be brought back", ledger + "/amend.go",
 		`h.amendment.Serial <= last`, `h.amendment.Serial < last`, []string{ledger}},
 	{"an operator's replaced key still approves amendments", ledger + "/amend.go",

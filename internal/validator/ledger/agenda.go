@@ -33,17 +33,26 @@ var tracks = [trackCount]struct {
 	// turn is for how many heights a change may wait to start while others wait behind it. Consensus
 	// counts in heights too: it gives stragglers 20, and before that a new relay has the ledger to fetch.
 	turn uint64
-	// perChange bounds the signatures that every leaf checks for one change.
+	// perChange bounds the amendments of one change.
 	perChange int
 }{
 	tableTrack: {60, maxTableAmendments},
-	ownTrack:   {60, 128},
+	ownTrack:   {60, maxOwnAmendments},
 	// A validator that has the build is ready at once, and 90% leaves no stragglers to wait for.
 	upgradeTrack: {12, 1},
 }
 
-// maxTableAmendments may wait. One that would make their change too large is refused.
-const maxTableAmendments = 16
+const (
+	// maxTableAmendments may wait. One that would make their change too large is refused.
+	maxTableAmendments = 16
+	// Every validator checks a change at the same moment, and a leaf may have only an eighth of a core.
+	// maxOwnAmendments of two pairing checks each, or maxNewcomers of one, take that leaf half a second.
+	maxOwnAmendments, maxNewcomers = 16, 32
+)
+
+func newcomersIn(amendments ...*epoch.Amendment) int {
+	return len((&epoch.Change{Amendments: amendments}).Possessions())
+}
 
 func trackOf(amendment *epoch.Amendment) track {
 	switch amendment.Terms.(type) {

@@ -304,12 +304,33 @@ func TestManyValidatorsRotateAtOnceInBoundedSteps(t *testing.T) {
 			t.Fatal(outcomes)
 		}
 	}
-	for range 3 {
+	for range 1 + validators/maxOwnAmendments { // The operators' amendments make one change too.
+		if size := len(c.Succession().Change.Amendments); size > 16 {
+			t.Errorf("every leaf must check %d amendments at once", size)
+		}
 		c.complete()
 	}
 	if len(c.Governance().Waiting) > 0 || slices.ContainsFunc(c.Succession().Epoch.Validators, func(v epoch.Validator) bool { return v.KeySince == 0 }) {
 		t.Errorf("%d still wait", len(c.Governance().Waiting))
 	}
+}
+
+func TestOperatorsAddValidatorsInBoundedSteps(t *testing.T) {
+	c := newCouncil(t, 4)
+	add := func(count int) instruction.Instruction {
+		terms := new(epoch.SetStakes)
+		for range count {
+			terms.Newcomers = append(terms.Newcomers, c.newKey())
+		}
+		return c.approved(terms, 0, 1)
+	}
+	c.expect(instruction.AmendmentRefused, add(33))
+	c.expect(instruction.Settled, add(30))
+	c.expect(instruction.TooManyChanges, add(3))
+	c.expect(instruction.Settled, add(2))
+	c.expect(instruction.Settled, c.setStake(0, 1000))
+	c.complete()
+	c.expect(instruction.Settled, add(30))
 }
 
 func TestNobodyCanFloodTheAgenda(t *testing.T) {

@@ -21,8 +21,9 @@ const (
 	// A sender has maxTries, and gets one back every tryInterval. It spends one on
 	// replacing its keys, and one on each amendment that fails its checks.
 	maxTries, tryInterval = 8, 24 * time.Hour
-	// checksPerBlock take about 0.2 s. Tries run out, so nobody can take them all for long. Operators need none.
-	checksPerBlock = 64
+	// checksPerBlock take about 50 ms, for which the block's receipts wait. They are more than changes
+	// can take in that time. Tries run out, so nobody can take them all for long. Operators need none.
+	checksPerBlock = 16
 	// anyonesChecksPerBlock are apart from those, since Anyone can't be made to run out.
 	anyonesChecksPerBlock = 4
 	// admissionsPerBlock is how many of one sender's a relay checks between two final blocks.
@@ -181,12 +182,15 @@ func (h *hearing) isPresentKey(id uint64, key genesis.Key) bool {
 // screenOperators adds what only the ledger knows of operators: who is suspended, and whose key has been replaced.
 func (h *hearing) screenOperators() error {
 	track := trackOf(h.amendment)
+	earlier := h.agenda.inTrack(track)
 	switch last := h.agenda.serials[track]; {
 	case instruction.IsPetitioner(h.sender):
 		return errors.New("only a member can send the operators' amendment")
 	case h.amendment.Serial <= last:
 		return fmt.Errorf("%w: its serial is %d, and must be above %d", epoch.ErrReplay, h.amendment.Serial, last)
-	case len(h.agenda.inTrack(track)) >= tracks[track].perChange:
+	case newcomersIn(h.amendment) > maxNewcomers:
+		return fmt.Errorf("one amendment can add %d validators at most", maxNewcomers)
+	case len(earlier) >= tracks[track].perChange || newcomersIn(earlier...)+newcomersIn(h.amendment) > maxNewcomers:
 		return fmt.Errorf("%w: wait for the operators' earlier amendment to start, or retract it", errNoRoom)
 	}
 	var named []epoch.Operator

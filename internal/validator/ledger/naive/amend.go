@@ -54,6 +54,15 @@ func convicts(amendment *epoch.Amendment) bool {
 	return is
 }
 
+func newcomers(amendments ...*epoch.Amendment) (count int) {
+	for _, amendment := range amendments {
+		if terms, is := amendment.Terms.(*epoch.SetStakes); is {
+			count += len(terms.Newcomers)
+		}
+	}
+	return count
+}
+
 func only(amendments []*epoch.Amendment, wanted func(*epoch.Amendment) bool) []*epoch.Amendment {
 	return slices.DeleteFunc(slices.Clone(amendments), func(amendment *epoch.Amendment) bool { return !wanted(amendment) })
 }
@@ -120,7 +129,7 @@ func (n *Ledger) amend(in instruction.Instruction, now int64) instruction.Outcom
 	}
 	if !slices.Contains(n.roles.Operators, in.By) {
 		a.checks[anyone]++
-		if a.checks[anyone] > map[bool]int{true: 4, false: 64}[anyone] {
+		if a.checks[anyone] > map[bool]int{true: 4, false: 16}[anyone] {
 			return instruction.TooManyChanges
 		}
 	}
@@ -158,8 +167,9 @@ func (n *Ledger) screen(sender uint64, amendment *epoch.Amendment) instruction.O
 			noRoom = noRoom || replaces && other.Member == sender
 		}
 	default:
-		refused = instruction.IsPetitioner(sender) || amendment.Serial <= n.Agenda.serials[track(amendment)]
-		noRoom = len(n.Agenda.inTrack(track(amendment))) == map[int]int{table: 16, upgrade: 1}[track(amendment)]
+		refused = instruction.IsPetitioner(sender) || amendment.Serial <= n.Agenda.serials[track(amendment)] || newcomers(amendment) > 32
+		noRoom = len(n.Agenda.inTrack(track(amendment))) == map[int]int{table: 16, upgrade: 1}[track(amendment)] ||
+			track(amendment) == table && newcomers(n.Agenda.Waiting...)+newcomers(amendment) > 32
 		keyTaken = !n.inGoodStanding(amendment)
 	}
 	switch {
@@ -232,7 +242,7 @@ func (a *Agenda) propose() {
 		a.track = (a.track + 1) % 3
 		draft, evidence := a.Epoch.Draft(a.Scheme, a.number+1), only(a.inTrack(a.track), convicts)
 		for _, amendment := range append(evidence, without(a.inTrack(a.track), evidence)...) {
-			if draft.Len() < 128 && draft.Add(amendment) != nil {
+			if draft.Len() < 16 && draft.Add(amendment) != nil {
 				a.Waiting = without(a.Waiting, []*epoch.Amendment{amendment})
 			}
 		}
