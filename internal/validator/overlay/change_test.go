@@ -198,3 +198,16 @@ func TestARelayThatMissedAWithdrawalLearnsOfItFromAnOutline(t *testing.T) {
 	stale.carryOut(stale.router.Receive(c.now, relayA, &Validated{sealed.Outline()}))
 	c.mustPlay("it has the header", "expect e becomes a leaf")
 }
+
+// Blocks take no digest of a relay that only a proposed table has, so it depends on the others to carry its nonce.
+func TestARelayThatRepeatsItsSyncKeepsItsNonceWithTheOthers(t *testing.T) {
+	c := newCluster(t)
+	c.mustPlay("the chain runs", "await all attested 4.* within=20s")
+	carrier, nonce := c.validators[relayA], chain.Nonce{1}
+	for _, sent := range []chain.Nonce{nonce, {}} {
+		carrier.carryOut(carrier.router.Receive(c.now, relayB, &Sync{Progress: carrier.router.core.Progress(), Returning: true, Nonce: sent}))
+	}
+	if carrier.router.relay.waiting[relayB] != nonce {
+		t.Error("the nonce is forgotten")
+	}
+}

@@ -156,7 +156,10 @@ func (r *Router) answerAsRelay(to stake.Index, theirs *Sync, block *chain.Block)
 		r.send(&Reminder{vote}, to)
 	}
 	if theirs.Nonce == (chain.Nonce{}) {
-		delete(s.waiting, to)
+		// A leaf repeats its nonce for as long as it waits, but a relay only when a block has left it out.
+		if theirs.Leaf || !theirs.Returning {
+			delete(s.waiting, to)
+		}
 		return false
 	}
 	news = len(s.waiting) == 0
