@@ -56,8 +56,8 @@ var ErrDisputed = errors.New("the nodes disagree on whether it has an outcome")
 
 // A Node is a validator's API, or an observer's.
 type Node struct {
-	// Address is https://host:port, or just host:port. An observer is not in the genesis
-	// file, so its address has its public key too: https://key@host:port, or key@host:port.
+	// Address is https://host:port, or just host:port. An observer is in no stake
+	// table, so its address has its public key too: https://key@host:port, or key@host:port.
 	Address string
 	// Name is the validator's name in the stake table. It is optional, and lets
 	// the client pass over leaves, which serve no desks, without calling them.

@@ -190,7 +190,7 @@ func (f *forge) shapes() {
 	f.add("a receipt with a byte left over", forged, append(f.compact(0), 0))
 }
 
-// A real closing block has no outcomes, but lists of blocks give its proof. A forge can give it some.
+// A closing block has outcomes only for what was waiting, but lists of blocks always give its proof.
 func (f *forge) closingBlocks() {
 	add := func(name string, genuine bool, iteration uint32, kind chain.Kind, signers ...stake.Index) {
 		f.addProof(name, genuine, func(p *chain.Finality) {

@@ -10,8 +10,8 @@ import (
 	"connectrpc.com/connect"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/access"
-	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
 	"github.com/tidewater-clearing/tidewater/internal/validator/config"
 	v1 "github.com/tidewater-clearing/tidewater/proto/tidewater/v1"
 	"github.com/tidewater-clearing/tidewater/proto/tidewater/v1/tidewaterv1connect"
@@ -37,7 +37,7 @@ func (d *desk) playHostileObservers(ctx context.Context) {
 		permit := access.NewPermit(d.chain.ID, d.signers[member], key.Public(), time.Now().Add(validity))
 		request := &v1.FollowRequest{Credential: permit.Credential(key.Network.Ed25519(), victim), WithOutcomes: true}
 		for number := range hostileStreams {
-			transport := &http.Transport{TLSClientConfig: access.DeskTLS(d.network.Genesis, func(stake.Index) error { return nil }), ForceAttemptHTTP2: true}
+			transport := &http.Transport{TLSClientConfig: access.KeyTLS(func(genesis.Key) error { return nil }), ForceAttemptHTTP2: true}
 			feed := tidewaterv1connect.NewFeedServiceClient(&http.Client{Transport: transport}, d.network.Addresses[victim].API, connect.WithAcceptCompression("gzip", nil, nil))
 			streams.Go(func() {
 				for sleep(ctx, hostilePause) == nil {

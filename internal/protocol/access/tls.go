@@ -11,12 +11,10 @@ import (
 	"crypto/x509/pkix"
 	"errors"
 	"net"
-	"slices"
 	"sync/atomic"
 	"time"
 
 	"github.com/tidewater-clearing/tidewater/genesis"
-	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
 )
 
 // genesisName is the TLS server name by which a caller asks a node to prove
@@ -80,20 +78,6 @@ func ObserverTLS(observer genesis.Key) *tls.Config {
 			return errors.New("the node is not the observer with that key")
 		}
 		return nil
-	})
-}
-
-// DeskTLS completes a handshake only with a validator of the genesis file, and
-// only if accept has no objection to which one it is.
-func DeskTLS(file *genesis.File, accept func(stake.Index) error) *tls.Config {
-	return pinned(func(key ed25519.PublicKey) error {
-		validator := slices.IndexFunc(file.Validators, func(v genesis.Validator) bool {
-			return key.Equal(ed25519.PublicKey(v.NetworkKey[:]))
-		})
-		if validator < 0 {
-			return errors.New("the node is not a validator of this genesis file; give an observer as KEY@HOST:PORT")
-		}
-		return accept(stake.Index(validator))
 	})
 }
 

@@ -3,6 +3,7 @@ package api_test
 import (
 	"context"
 	"crypto/ed25519"
+	"errors"
 	"net/http"
 	"testing"
 	"time"
@@ -12,7 +13,6 @@ import (
 	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/access"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
-	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
 	"github.com/tidewater-clearing/tidewater/internal/validator/api/apitest"
 	"github.com/tidewater-clearing/tidewater/internal/validator/ledger/ledgertest"
 	v1 "github.com/tidewater-clearing/tidewater/proto/tidewater/v1"
@@ -27,7 +27,12 @@ func permitOf(chainID chain.Hash, member, version uint64, life time.Duration) ac
 
 // follow opens a feed at node 0, and returns it once it has sent its first message.
 func follow(ctx context.Context, c *apitest.Chain, credential []byte) (*connect.ServerStreamForClient[v1.FollowResponse], error) {
-	transport := &http.Transport{TLSClientConfig: access.DeskTLS(c.Genesis, func(stake.Index) error { return nil })}
+	transport := &http.Transport{TLSClientConfig: access.KeyTLS(func(key genesis.Key) error {
+		if key != c.Genesis.Validators[0].NetworkKey {
+			return errors.New("this is not node 0")
+		}
+		return nil
+	})}
 	service := tidewaterv1connect.NewFeedServiceClient(&http.Client{Transport: transport}, "https://"+c.Nodes[0].Address)
 	stream, err := service.Follow(ctx, &v1.FollowRequest{Credential: credential})
 	if err == nil && !stream.Receive() {

@@ -2517,7 +2517,7 @@ type GetNetworkResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// In hexadecimal.
 	ChainId string `protobuf:"bytes,1,opt,name=chain_id,json=chainId,proto3" json:"chain_id,omitempty"`
-	// This node's index in the genesis file. An observer has a number that is made from its key.
+	// This node's index in the stake table. An observer has a number that is made from its key.
 	Validator uint32    `protobuf:"varint,2,opt,name=validator,proto3" json:"validator,omitempty"`
 	Condition Condition `protobuf:"varint,3,opt,name=condition,proto3,enum=tidewater.v1.Condition" json:"condition,omitempty"`
 	// Why, if it is not healthy or does not vote.

@@ -17,7 +17,7 @@ export type Post = (url: string, body: string, signal: AbortSignal, headers?: Re
 export interface Archive {
   /** As https://host:port. */
   node: string;
-  /** Its index in the genesis file, or its observerNumber. Don't take the node's word for it: a token for another's index would let it read there as you. */
+  /** Its index in the stake table, or its observerNumber. Don't take the node's word for it: a token for another's index would let it read there as you. */
   validator: number;
 }
 

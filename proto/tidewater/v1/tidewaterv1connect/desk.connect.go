@@ -10,14 +10,12 @@
 package tidewaterv1connect
 
 import (
+	connect "connectrpc.com/connect"
 	context "context"
 	errors "errors"
+	v1 "github.com/tidewater-clearing/tidewater/proto/tidewater/v1"
 	http "net/http"
 	strings "strings"
-
-	connect "connectrpc.com/connect"
-
-	v1 "github.com/tidewater-clearing/tidewater/proto/tidewater/v1"
 )
 
 // This is a compile-time assertion to ensure that this generated file and the connect package are
