@@ -18,13 +18,13 @@ import (
 )
 
 const (
-	// pollInterval is the least time between looks at a change, and between tries of an amendment that
+	// pollInterval is the least time between looks at a change, and the first between tries of an amendment that
 	// found no room. A change takes several blocks, so looking more often would show nothing sooner.
 	pollInterval = time.Second
 	// A look fetches all that waits, and whoever waits is looking. So each waitingPerInterval amendments add
 	// an interval, and what one operator fetches in a second stays the same however long the queue is.
 	waitingPerInterval = 32
-	// longestRetry is where the time between tries stops doubling. Each try takes up room in a block.
+	// longestRetry is where the mean time between tries stops doubling. Each try takes up room in a block.
 	longestRetry = 8 * time.Second
 )
 

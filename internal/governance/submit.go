@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/ed25519"
 	"crypto/rand"
+	mathrand "math/rand/v2"
 	"time"
 
 	"github.com/tidewater-clearing/tidewater/client"
@@ -54,7 +55,8 @@ func Submit(ctx context.Context, c *client.Client, amendment *epoch.Amendment, s
 		if err != nil || r.Outcome != instruction.TooManyChanges && r.Outcome != instruction.Expired {
 			return r, err
 		}
-		if err := pause(ctx, interval); err != nil {
+		// All who found no room learnt it from the same block, and must not come back in the same one.
+		if err := pause(ctx, interval/2+mathrand.N(interval)); err != nil {
 			return r, nil
 		}
 	}
