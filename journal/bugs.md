@@ -150,3 +150,4 @@ What tests and reviews have found, and the test that keeps each one away.
 - **A sleeper could count newcomers twice, and crash on the index of one that doesn't exist,** if a handover was added in the background while it made its roster. `TestARosterReadsNoHandoverBeyondItsOwnEpoch`.
 - **False handovers were checked in the lane that checks batches,** which has one thread on two processors. Any peer could hold a late height's votes up for seconds more. Found by reading. `TestHandoversAreCheckedApartFromBatches`.
 - **A returning relay with a fast clock never voted again,** if only a proposed table had it as a relay. It gave its nonce to the others after each block, and its next Sync, which had none, took it back. Seed 911 of the simulator with changes showed it. `TestARelayThatRepeatsItsSyncKeepsItsNonceWithTheOthers`.
+- **No change could start while blocks came quicker than the wait for late Ready votes,** since each sum was then too old for the next proposer. Seed 1995 of the simulator with changes showed it. `TestAChangeStartsWhenBlocksAreQuickerThanTheWaitForLateVotes`.

@@ -61,7 +61,7 @@ func (r *Router) Demote(now time.Time) Effects {
 }
 
 // reportReady has a collector report the sum of some Ready votes, and again if more have come since.
-// On a fast chain it can't wait, since the tally would be dropped first.
+// On a fast chain it can't wait, since a proposer needs the sum within three heights.
 func (r *Router) reportReady(t *tally) {
 	if t.signers.Len() <= t.reported || !r.core.Knows(t.statement) {
 		return
@@ -69,11 +69,12 @@ func (r *Router) reportReady(t *tally) {
 	if t.reportAt.IsZero() {
 		t.reportAt = r.clock.Now.Add(r.rollWait())
 	}
-	lastChance := t.reported == 0 && t.statement.Height+keptHeights <= r.core.Attempt().Height
-	if !lastChance && !r.clock.Due(t.reportAt) {
+	height := r.core.Attempt().Height
+	urgent := height >= t.statement.Height+2 && height > t.reportedIn
+	if !urgent && !r.clock.Due(t.reportAt) {
 		return
 	}
-	t.reported, t.reportAt = t.signers.Len(), time.Time{}
+	t.reported, t.reportedIn, t.reportAt = t.signers.Len(), height, time.Time{}
 	if !slices.Contains(r.collectors(t.statement), r.self) || !r.core.NeedsReady(&chain.Certificate{Statement: t.statement, Signers: t.signers}) {
 		return
 	}

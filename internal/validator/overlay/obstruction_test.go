@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/internal/must"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
@@ -55,4 +56,11 @@ func TestPeersThatKeepAskingForHandoversDoNotKeepALeafFromTheChange(t *testing.T
 		relay.router.allowances.allBulk = c.now.Add(time.Hour)
 	}
 	c.mustPlay("the common allowance is always drawn", "change a=30\nawait ef signs ready within=6s")
+}
+
+// A flood makes blocks as quick as these, and a sum that waited for late votes would be too old for any proposer.
+func TestAChangeStartsWhenBlocksAreQuickerThanTheWaitForLateVotes(t *testing.T) {
+	c := newCluster(t, func(file *genesis.File) { file.Parameters.BlockInterval, file.Parameters.IterationTimeout = 200, 1000 })
+	c.delay = 50 * time.Millisecond // So each block is late, and opens at once.
+	c.mustPlay("it starts", "await all attested 8.* within=20s\nchange a=30\nawait all joint within=4s")
 }

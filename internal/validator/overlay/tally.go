@@ -36,9 +36,10 @@ type tally struct {
 	quorumAt  time.Time
 	// certified and rolled keep a certificate and a roll from being made twice.
 	certified, rolled bool
-	// reported is the number of Ready votes that were last added up, and reportAt is when to do so again.
-	reported int
-	reportAt time.Time
+	// reported is the number of Ready votes that were last added up, in the height reportedIn, and reportAt is when to do so again.
+	reported   int
+	reportedIn uint64
+	reportAt   time.Time
 	// rivals are the statements that nobody may sign along with this one.
 	rivals []chain.Statement
 	forwarding
