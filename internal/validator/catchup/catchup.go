@@ -133,6 +133,13 @@ func (s *Service) Reach(now time.Time, height uint64) {
 // Active reports whether the replica has yet to reach a height that is known to be final.
 func (s *Service) Active() bool { return s.spell != nil }
 
+// Brings reports whether the final block of a height is on its way: it is wanted, and blocks are arriving.
+// It is false if no peer has the next one, as when all relays are equally far behind.
+func (s *Service) Brings(now time.Time, height uint64) bool {
+	return s.spell != nil && height <= s.spell.goal && s.fetcher.claim(holdsBlock(s.height()+1)) &&
+		(s.spell.working || now.Sub(s.spell.progressAt) < soleSourceTime)
+}
+
 // Receive takes a peer's message.
 func (s *Service) Receive(now time.Time, from stake.Index, payload []byte) {
 	m, err := decodeMessage(payload)

@@ -26,6 +26,8 @@ const (
 	// stuckAfter is how long blocks or pieces may fail to arrive before another way is tried.
 	// It outlasts a silent peer or two.
 	stuckAfter = 6 * time.Second
+	// soleSourceTime is how long blocks may fail to arrive before the mempool is let fetch their batches too.
+	soleSourceTime = stuckAfter / 2
 )
 
 // The timers of repair.

@@ -94,7 +94,8 @@ func (r *relay) start(now time.Time) {
 		Network: c.History.Current(), Self: e.self, Final: r.final.Height, Seed: binary.LittleEndian.Uint64(poolSeed[:]), Health: &e.health,
 		Jobs: r, Peers: channel{e, peer.Batch}, Verifier: r.replica.Verifier(), Store: r.store,
 		Answered: r.isAnswered, Forged: e.foundFalse,
-		Changed: func(time.Time) { r.starved, e.stale = false, true },
+		OnItsWay: func(now time.Time, height uint64) bool { return r.catchUp.Brings(now, height) },
+		Changed:  func(time.Time) { r.starved, e.stale = false, true },
 	}, now)
 	r.catchUp = catchup.New(catchup.Config{
 		Network: c.History.Current(), Self: e.self, Seed: e.seedFor(fmt.Sprint("catch-up ", now.UnixNano())), Health: &e.health,

@@ -100,7 +100,13 @@ func (p *Pool) askIfDue() {
 	}
 }
 
+// ask leaves a block to catching up, if that is bringing it. There it comes without signatures, and checking
+// those would take a relay that is short of time several times as long as replaying the block.
 func (p *Pool) ask(f *fetch) {
+	if p.config.OnItsWay(p.now, f.block.Height) {
+		f.askAt = p.now.Add(minFetchWait)
+		return
+	}
 	for _, silent := range f.wanted {
 		f.failed.Add(silent)
 	}

@@ -74,6 +74,8 @@ type Config struct {
 	Verifier Verifier
 	// Answered reports whether an instruction has a final outcome. Jobs call it concurrently.
 	Answered func(*instruction.Instruction) bool
+	// OnItsWay reports whether catching up is bringing the final block of a height.
+	OnItsWay func(now time.Time, height uint64) bool
 	Store    Store
 
 	// Changed is called when a batch that a block was waiting for has been held or found bad.
