@@ -56,7 +56,13 @@ func (r *Router) Promote(now time.Time, host consensus.Host, final chain.FinalBl
 func (r *Router) Demote(now time.Time) Effects {
 	r.clock.Now = now
 	r.core.Demote()
+	tallies := r.relay.tallies
 	r.becomeLeaf()
+	for _, t := range tallies { // The core won't sign these again, and a stall may yet need them.
+		if own := t.bySource[r.self]; own != nil && len(own.ballots) > 0 {
+			r.leaf.votes = appendBounded(r.leaf.votes, maxOwnVotes, ownVote{&Votes{t.statement, own.ballots}, now})
+		}
+	}
 	return r.Tick(now)
 }
 

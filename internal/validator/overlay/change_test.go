@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strconv"
 	"testing"
+	"time"
 
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/must"
@@ -209,5 +210,21 @@ func TestARelayThatRepeatsItsSyncKeepsItsNonceWithTheOthers(t *testing.T) {
 	}
 	if carrier.router.relay.waiting[relayB] != nonce {
 		t.Error("the nonce is forgotten")
+	}
+}
+
+// It signs nothing twice, so a vote that is lost with its tallies would be missing from a quorum for good.
+func TestARelayThatBecomesALeafStillRepeatsItsVotes(t *testing.T) {
+	c := newCluster(t)
+	c.mustPlay("e has voted as a relay", "await all attested 4.* within=20s\nstop f\nchange e=30 f=90\nawait e becomes a relay\n"+
+		"drop ratify 9.0\nawait e signs ratify 9.0 within=10s\nrun 100ms")
+	demoted := c.validators[leafE].router
+	demoted.Demote(c.now)
+	repeats := func(envelope Envelope) bool {
+		votes, are := envelope.Message.(*Votes)
+		return are && votes.Statement.Kind == chain.Ratify
+	}
+	if effects := demoted.Tick(c.now.Add(5 * time.Second)); !slices.ContainsFunc(slices.Concat(effects.Send, effects.SendAfterSave), repeats) {
+		t.Error("its Ratify is not sent again")
 	}
 }
