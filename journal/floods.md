@@ -43,3 +43,33 @@ must all fit. A judge can check that from the block alone. And it counts only a 
 
 At first the judge used its own record of which copy of an instruction had come first. Members that sent every relay the same instructions then had honest blocks refused,
 since each relay had seen its own copy first. `TestTenMembersThatFloodDelayOnlyThemselves` now counts refusals.
+
+## Instructions that are dear to execute
+
+Others' wait in a flood is a few times what a relay takes over one block, and with plain floods it is 9 s already. A review found that a block of open trades takes several times as long to execute.
+So everything but a plain transfer now counts for 300 bytes more than its size, and a `CANCEL` for 500: in a batch's limit, a block's limit, the ranks and the backlog.
+
+This is the processor time to execute one full block of short instructions, beside one to two million open trades. Each is the median of five, on a busy machine; another run's figures differed by up to 40%.
+It leaves out the signatures, of which a surcharged block has under a third as many.
+
+    go test ./internal/validator/ledger -run xx -bench FullBlock -benchtime 5x -cpu 1
+
+| A block of | By size alone | | With surcharges | |
+|---|---|---|---|---|
+| plain `FOP`s | 51,100 | 322 ms | 51,100 | 315 ms |
+| trades that wait | 48,300 | 688 ms | 14,600 | 212 ms |
+| dated trades | 47,600 | 442 ms | 14,600 | 152 ms |
+| unmatched sides | 51,100 | 700 ms | 14,900 | 233 ms |
+| sides that match, and then wait | 48,200 | 923 ms | 14,600 | 294 ms |
+| `HOLD`s | 55,100 | 836 ms | 15,200 | 231 ms |
+| `CANCEL`s | 55,100 | 1,558 ms | 10,200 | 295 ms |
+| `OPEN`s | 55,100 | 299 ms | 15,200 | 76 ms |
+
+We had guessed that entering a trade was dearest, and began with 400 bytes for everything. That left a block of cancellations at 421 ms, and gave honest trades less room than they could have.
+Payouts and governance have the usual surcharge, and were not measured.
+
+**The price.** A block holds about 12,000 waiting `DVP`s. So 10,000 a second need a full block and its closing block every 1.2 s, and some wait for a second block.
+
+**Not built.**
+- *A limit on dear instructions, beside the one on bytes.* A block could be full of both at once, and members would need a line for each.
+- *A cost that depends on the ledger,* such as whether a side matches. Relays vote before they execute.

@@ -145,6 +145,8 @@ var mutants = []mutant{
 		`vouched := p.vouches(body, signatures)`, `vouched := a.namedAt > 0 || p.vouches(body, signatures)`, []string{mempool, whole}},
 	{"a batch is held while it is still being checked", mempool + "/blocks.go",
 		`h == nil || h.stage == checking`, `h == nil`, []string{mempool, whole}},
+	{"a block is limited by its size alone", mempool + "/batch.go",
+		`b.Load += instruction.Surcharge(body)`, `_ = body`, []string{mempool}},
 	{"a block may name a batch twice", mempool + "/blocks.go",
 		`seen[digest] = true`, ``, []string{mempool, whole}},
 

@@ -66,6 +66,11 @@ func (f *flooder) flood(ctx context.Context, fault workload.Fault) {
 // floodRelay offers what was refused again, so that signing is never what limits it.
 func (f *flooder) floodRelay(ctx context.Context, relay *client.Connection, fault workload.Fault) {
 	var request v1.SubmitRequest
+	if fault.Waiting {
+		for _, account := range f.accounts() {
+			request.Instructions = append(request.Instructions, f.sign(fault, instruction.Instruction{Kind: instruction.Open, To: account, Unsolicited: true}))
+		}
+	}
 	for f.limiter.WaitN(ctx, floodCallSize) == nil {
 		for len(request.Instructions) < floodCallSize {
 			request.Instructions = append(request.Instructions, f.overdraft(fault))
@@ -81,11 +86,19 @@ func (f *flooder) floodRelay(ctx context.Context, relay *client.Connection, faul
 
 // overdraft makes an instruction that must be checked, ordered and executed, and then moves nothing.
 func (f *flooder) overdraft(fault workload.Fault) []byte {
-	in := instruction.Instruction{
-		Kind: instruction.FOP, Ref: fmt.Sprintf("flood-%d-%d", fault.At, f.made.Add(1)), Stamp: time.Now().UnixMilli(), Expiry: f.expiry,
-		From: instruction.Account{Member: f.signer.Member, ID: "flood"}, To: instruction.Account{Member: f.signer.Member, ID: "0"},
-		ISIN: "US0378331005", Quantity: 1,
-	}
+	accounts := f.accounts()
+	return f.sign(fault, instruction.Instruction{
+		Kind: instruction.FOP, From: accounts[0], To: accounts[1], ISIN: "US0378331005", Quantity: 1, Schedule: instruction.Schedule{Wait: fault.Waiting},
+	})
+}
+
+// accounts are those of its overdrafts. The first never holds anything, and is opened only for trades that wait.
+func (f *flooder) accounts() [2]instruction.Account {
+	return [2]instruction.Account{{Member: f.signer.Member, ID: "flood"}, {Member: f.signer.Member, ID: "0"}}
+}
+
+func (f *flooder) sign(fault workload.Fault, in instruction.Instruction) []byte {
+	in.Ref, in.Stamp, in.Expiry = fmt.Sprintf("flood-%d-%d", fault.At, f.made.Add(1)), time.Now().UnixMilli(), f.expiry
 	in.Sign(f.chain.ID, f.signer)
 	return in.Encode()
 }

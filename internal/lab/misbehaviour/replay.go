@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/lab/workload"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
 	"github.com/tidewater-clearing/tidewater/internal/validator/mempool"
@@ -56,7 +57,7 @@ func (h *hoard) draw() (drawn [][]byte) {
 	defer h.mutex.Unlock()
 	for size := 0; len(h.instructions) > 0 && size < mempool.MaxSize*15/16; {
 		one := h.instructions[rand.IntN(len(h.instructions))]
-		drawn, size = append(drawn, one), size+len(one)
+		drawn, size = append(drawn, one), size+len(one)+instruction.Surcharge(one)
 	}
 	return drawn
 }

@@ -93,6 +93,8 @@ type Fault struct {
 	Members []uint64 `json:"members,omitempty"`
 	Rate    int      `json:"rate,omitempty"`
 	Until   Millis   `json:"until_ms,omitempty"`
+	// Waiting makes a flood of trades that stay open, which are far dearer to execute.
+	Waiting bool `json:"waiting,omitempty"`
 	// RolesFirst swaps Validators for as much stake chosen during the run:
 	// whoever is about to collect, batch or propose. With a restart or resume
 	// it means those who were last chosen.

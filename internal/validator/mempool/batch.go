@@ -13,7 +13,7 @@ import (
 )
 
 const (
-	// MaxSize bounds a batch with its signatures, so that checking one takes about 20 ms.
+	// MaxSize bounds a batch's load, and with that its size, so that checking one takes about 20 ms.
 	MaxSize = 128 << 10
 	// headerRoom is the most that a batch takes beside its instructions.
 	headerRoom = 64
@@ -33,8 +33,10 @@ type Batch struct {
 	// Digest is the SHA-256 of Data, which is the unsigned batch.
 	Digest chain.Hash
 	Data   []byte
-	// Size counts the signatures, here or not, so that all agree on a block's size.
+	// Size counts the signatures, here or not, so that all agree on it.
 	Size int
+	// Load is Size and the instructions' surcharges. Blocks are limited and shared out by it.
+	Load int
 	// Batcher is the relay that made the batch. It is only a claim, unless that relay sent it.
 	Batcher stake.Index
 	// Bodies are its instructions without their signatures. Decode doesn't look inside them.
@@ -70,6 +72,9 @@ func appendBatch(out []byte, batcher stake.Index, serial uint64, instructions []
 // sizeInBatch is the most that an instruction takes, with a length before each of its parts.
 func sizeInBatch(encoded []byte) int { return len(encoded) + 4 }
 
+// loadOf is what an instruction counts for in its member's line.
+func loadOf(encoded []byte) int { return len(encoded) + instruction.Surcharge(encoded) }
+
 // Unsigned returns an encoded batch without its signatures.
 func Unsigned(data []byte) []byte {
 	size := wire.NewReader(data).Uint32()
@@ -89,6 +94,13 @@ func Decode(data []byte) (*Batch, error) {
 	b.Bodies = readBodies(r)
 	if err := r.Finish(); err != nil {
 		return nil, fmt.Errorf("batch: %w", err)
+	}
+	b.Load = b.Size
+	for _, body := range b.Bodies {
+		b.Load += instruction.Surcharge(body)
+	}
+	if b.Load > MaxSize {
+		return nil, fmt.Errorf("a batch counts for %d bytes with its surcharges, over the limit of %d", b.Load, MaxSize)
 	}
 	if len(b.signatures()) > 0 && (len(data) != b.Size || sha256.Sum256(b.signatures()) != hash || !b.signaturesFit()) {
 		return nil, errWrongSignatures

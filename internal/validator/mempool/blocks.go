@@ -77,26 +77,26 @@ func (p *Pool) inspect(block *chain.Block) (chain.Holding, error) {
 			holding = chain.Missing
 		}
 	}
-	if p.knownSize(block) > limits.block {
+	if p.knownLoad(block) > limits.block {
 		return chain.Invalid, errTooLarge
 	}
 	return holding, nil
 }
 
-// knownSize adds up those of a block's batches that have arrived.
-func (p *Pool) knownSize(block *chain.Block) (size int) {
+// knownLoad adds up those of a block's batches that have arrived.
+func (p *Pool) knownLoad(block *chain.Block) (load int) {
 	for _, digest := range block.Batches {
 		if h := p.held.byDigest[digest]; h != nil {
-			size += h.Size
+			load += h.Load
 		}
 	}
-	return size
+	return load
 }
 
 // Full reports whether a block that is held may have had no room for one more batch.
 func (p *Pool) Full(block *chain.Block) bool {
 	limits := p.limitsIn(block.Electorate)
-	return len(block.Batches) >= limits.blockBatches || p.knownSize(block)+MaxSize > limits.block
+	return len(block.Batches) >= limits.blockBatches || p.knownLoad(block)+MaxSize > limits.block
 }
 
 // Select returns the batches for a block on top of a ratified branch, oldest first.
@@ -107,11 +107,11 @@ func (p *Pool) Select(branch []*chain.Block) (digests []chain.Hash) {
 			p.limits = newLimits(network) // Follow may be yet to come.
 		}
 	}
-	waiting, size := p.held.pending(), 0
+	waiting, load := p.held.pending(), 0
 	for _, h := range waiting {
-		size += h.Size
+		load += h.Load
 	}
-	if size > p.limits.block || len(waiting) > p.limits.blockBatches {
+	if load > p.limits.block || len(waiting) > p.limits.blockBatches {
 		waiting = p.ration(waiting)
 	}
 	for _, h := range waiting {
@@ -123,12 +123,12 @@ func (p *Pool) Select(branch []*chain.Block) (digests []chain.Hash) {
 // ration chooses among more batches than fit, and keeps their order. First it takes all that are within
 // their members' fair shares, since other relays hold it to that. The rest of the room goes by rank.
 func (p *Pool) ration(waiting []*heldBatch) []*heldBatch {
-	chosen, lines, size := map[*heldBatch]bool{}, map[account]int{}, 0
+	chosen, lines, load := map[*heldBatch]bool{}, map[account]int{}, 0
 	take := func(h *heldBatch) (fits bool) {
-		fits = size+h.Size <= p.limits.block && len(chosen) < p.limits.blockBatches
+		fits = load+h.Load <= p.limits.block && len(chosen) < p.limits.blockBatches
 		if fits {
 			chosen[h] = true
-			size += h.Size
+			load += h.Load
 		}
 		return fits
 	}

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
 )
@@ -117,7 +118,7 @@ func (p *Pool) cut() {
 	made := false
 	for _, tier := range p.takeShares() {
 		for len(tier) > 0 {
-			count, size := fitting(tier)
+			count, size := Fitting(tier)
 			p.publish(tier[:count], size)
 			tier, made = tier[count:], true
 		}
@@ -131,11 +132,16 @@ func (p *Pool) cut() {
 	}
 }
 
-// fitting returns how many of the first instructions fit in one batch, and its size at most.
-func fitting(instructions [][]byte) (count, size int) {
+// Fitting returns how many of the first instructions fit in one batch, and its size at most.
+func Fitting(instructions [][]byte) (count, size int) {
 	size = headerRoom
-	for count < len(instructions) && size+sizeInBatch(instructions[count]) <= MaxSize {
-		size += sizeInBatch(instructions[count])
+	surcharges := 0
+	for _, one := range instructions {
+		surcharges += instruction.Surcharge(one)
+		if size+sizeInBatch(one)+surcharges > MaxSize {
+			break
+		}
+		size += sizeInBatch(one)
 		count++
 	}
 	return count, size

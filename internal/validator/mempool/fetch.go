@@ -111,7 +111,7 @@ func (p *Pool) ask(f *fetch) {
 		f.failed.Add(silent)
 	}
 	missing := slices.DeleteFunc(slices.Clone(f.block.Batches), func(digest chain.Hash) bool { return p.held.byDigest[digest] != nil })
-	f.wanted, f.room = make(map[chain.Hash]stake.Index, len(missing)), p.limitsIn(f.block.Electorate).block-p.knownSize(f.block)
+	f.wanted, f.room = make(map[chain.Hash]stake.Index, len(missing)), p.limitsIn(f.block.Electorate).block-p.knownLoad(f.block)
 	f.askedAt, f.askAt = p.now, p.now.Add(min(minFetchWait<<min(f.tries/triesPerDoubling, 8), maxFetchWait))
 	if len(missing) == 0 || len(p.others) == 0 {
 		return // They are being checked, but may yet be dropped for an unknown key.
@@ -193,7 +193,7 @@ func (p *Pool) noteFetched(from stake.Index, b *Batch) (height uint64, wanted bo
 			continue
 		}
 		delete(f.wanted, b.Digest)
-		f.room -= b.Size
+		f.room -= b.Load
 		f.answered.Add(from)
 		height, wanted = max(height, f.block.Height), true
 		if next := timer.FirstDeadline(p.now.Add(minFetchWait), f.askedAt.Add(maxFetchWait)); next.After(f.askAt) && !f.failed.Has(from) {

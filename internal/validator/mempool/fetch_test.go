@@ -76,7 +76,7 @@ func TestABlockShownToItsProposerAloneIsSpreadByMany(t *testing.T) {
 	w.until(1500*ms, "all the honest have it", func() bool {
 		return !slices.ContainsFunc(w.relays[:42], func(n *node) bool { return n.pool.Holds(block) != chain.Held })
 	})
-	copies := proposer.sentBytes / proposer.pool.knownSize(block)
+	copies := proposer.sentBytes / proposer.pool.knownLoad(block)
 	t.Logf("that took %v, and the proposer sent %d copies", w.now.Sub(began), copies)
 	if copies > 12 {
 		t.Error("that is too many")

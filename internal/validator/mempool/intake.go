@@ -78,7 +78,7 @@ func (p *Pool) receiveBatch(from stake.Index, payload []byte) {
 		h := p.track(batch, payload, from)
 		h.spread, h.namedAt = true, height
 		p.intake.waiting = append(p.intake.waiting, &arrival{heldBatch: h})
-		p.intake.uncheckedBytes += batch.Size
+		p.intake.uncheckedBytes += batch.Load
 		p.startChecks()
 	}
 }
@@ -199,7 +199,7 @@ func checkLot(lot []*arrival, verifier Verifier, answered func(*instruction.Inst
 func (p *Pool) finishLot(lot []*arrival, finalBefore uint64) {
 	awaited := false
 	for _, a := range lot {
-		p.intake.uncheckedBytes -= a.Size
+		p.intake.uncheckedBytes -= a.Load
 		if a.fault != nil {
 			p.reject(a, finalBefore)
 			continue

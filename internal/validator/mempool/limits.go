@@ -44,7 +44,7 @@ const (
 	stallTime = 30 * time.Second
 )
 
-// limits are the bounds that follow from the parameters. All but the first are in bytes.
+// limits are the bounds that follow from the parameters. All but the first are in bytes of load: see Batch.Load.
 type limits struct {
 	blockBatches, block int
 	// backlog is what honest relays together let wait in batches that no block has ordered.
@@ -73,5 +73,5 @@ func (p *Pool) limitsIn(electorate chain.Electorate) limits {
 	return limits{blockBatches: genesis.MaxBlockBatchesLimit, block: math.MaxInt32}
 }
 
-// cost is the part of a block that a batch uses up, by its size or by its place in the list.
-func (l limits) cost(b *Batch) int { return max(b.Size, l.block/l.blockBatches) }
+// cost is the part of a block that a batch uses up, by its load or by its place in the list.
+func (l limits) cost(b *Batch) int { return max(b.Load, l.block/l.blockBatches) }

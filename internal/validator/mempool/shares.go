@@ -43,7 +43,7 @@ type account struct {
 // A charge is the part of one batch that stands in one account's line.
 type charge struct {
 	account
-	// bytes is its size, and cost its part of the batch's cost, which for a tiny batch is far more.
+	// bytes is its load, and cost its part of the batch's cost, which for a tiny batch is far more.
 	bytes, cost int
 }
 
@@ -83,8 +83,8 @@ func (p *Pool) chargesOf(h *heldBatch, isReplay func(index int) bool) (charges [
 			places[payer] = len(charges)
 			charges = append(charges, charge{account: payer})
 		}
-		charges[places[payer]].bytes += len(body) + len(signatures)
-		bytes += len(body) + len(signatures)
+		charges[places[payer]].bytes += loadOf(body) + len(signatures)
+		bytes += loadOf(body) + len(signatures)
 		index++
 	}
 	for i := range charges {
@@ -93,7 +93,7 @@ func (p *Pool) chargesOf(h *heldBatch, isReplay func(index int) bool) (charges [
 	return charges
 }
 
-// freshBytes returns the size of the instructions that are not replays.
+// freshBytes returns the load of the instructions that are not replays.
 func freshBytes(charges []charge) (bytes int) {
 	for _, c := range charges {
 		if !c.replays {
@@ -136,7 +136,7 @@ func (s shares) byRank(batches []*heldBatch) []*heldBatch {
 	return slices.SortedStableFunc(slices.Values(batches), func(a, b *heldBatch) int { return cmp.Compare(ranks[a], ranks[b]) })
 }
 
-// A claim is what one member has waiting, as a relay works out its next batches. All is in bytes.
+// A claim is what one member has waiting, as a relay works out its next batches. All is in bytes of load.
 type claim struct {
 	member uint64
 	weight float64
@@ -162,7 +162,7 @@ func (p *Pool) takeShares() (taken [tiers][][]byte) {
 		claims = slices.DeleteFunc(claims, func(c *claim) bool {
 			for range int(c.weight) {
 				s := p.submissions.head(c.member)
-				if s == nil || !c.spend(len(s.encoded), &left) {
+				if s == nil || !c.spend(loadOf(s.encoded), &left) {
 					return true
 				}
 				p.submissions.dequeue(c.member)
@@ -236,7 +236,7 @@ func (c *claim) add(bytes int, here bool) {
 // exceeds its share. It supposes that each of the member's other relays has as much waiting as this
 // one. So a flood is kept apart from its first batch on, before other relays' batches show it.
 func (c *claim) chooseTier(queued *line, relays int) {
-	demand := max(c.everywhere, relays*(c.here+queued.bytes-len(queued.waiting)*submissionOverhead))
+	demand := max(c.everywhere, relays*(c.here+queued.load))
 	for limit := c.share; demand > limit && c.tier < tiers-1; limit *= tierRatio {
 		c.tier++
 	}

@@ -48,7 +48,8 @@ type waiter struct {
 // It may still list some that have turned up in another relay's.
 type line struct {
 	waiting []*submission
-	bytes   int
+	// bytes is the memory that it takes, and load what it will take of blocks.
+	bytes, load int
 }
 
 // submissions are the instructions that this relay has promised to see into a final block.
@@ -154,6 +155,7 @@ func (p *Pool) enqueue(s *submission) {
 		all.lines[member] = own
 	}
 	own.waiting = append(own.waiting, s)
+	own.load += loadOf(s.encoded)
 	own.bytes += len(s.encoded) + submissionOverhead
 	all.queuedBytes += len(s.encoded) + submissionOverhead
 	if p.cutter.cutAt.IsZero() {
@@ -176,6 +178,7 @@ func (all *submissions) head(member uint64) *submission {
 func (all *submissions) dequeue(member uint64) {
 	own := all.lines[member]
 	size := len(own.waiting[0].encoded) + submissionOverhead
+	own.load -= loadOf(own.waiting[0].encoded)
 	own.waiting[0] = nil
 	own.waiting = own.waiting[1:]
 	own.bytes -= size

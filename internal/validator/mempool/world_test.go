@@ -52,6 +52,8 @@ type world struct {
 	lose func(from, to stake.Index, payload []byte) bool
 	// trace, if set, takes in every message.
 	trace hash.Hash
+	// schedules has the members whose instructions have one.
+	schedules map[uint64]instruction.Schedule
 
 	standIn
 	// transfers has every instruction, by the number in its ref.
@@ -150,7 +152,7 @@ func (w *world) makeUp(member uint64, verdict byte) *transfer {
 	in := instruction.Instruction{
 		Kind: instruction.FOP, Ref: string(ref), Expiry: 1, ISIN: "US0378331005", Quantity: 1,
 		From: instruction.Account{Member: member, ID: "0"}, To: instruction.Account{Member: member, ID: "1"},
-		Signatures: []instruction.Signature{{Member: member}},
+		Schedule: w.schedules[member], Signatures: []instruction.Signature{{Member: member}},
 	}
 	t := &transfer{member: member, encoded: in.Encode(), submitted: w.now}
 	t.encoded[len(t.encoded)-1] = verdict

@@ -143,8 +143,10 @@ func (w *world) origin() link {
 func (w *world) child(parent link, instructions [][]byte) link {
 	var child link
 	var digests []chain.Hash
-	for part := range slices.Chunk(instructions, 500) {
-		b := must.Get(mempool.Decode(mempool.Encode(0, w.source.Uint64(), part)))
+	for len(instructions) > 0 {
+		count, _ := mempool.Fitting(instructions[:min(500, len(instructions))])
+		b := must.Get(mempool.Decode(mempool.Encode(0, w.source.Uint64(), instructions[:count])))
+		instructions = instructions[count:]
 		child.batches, digests = append(child.batches, b), append(digests, b.Digest)
 	}
 	child.Block = w.Child(parent.Block, parent.results, digests...)

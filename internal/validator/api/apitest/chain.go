@@ -145,8 +145,10 @@ func (c *Chain) propose(results chain.Results) (*chain.Block, []*mempool.Batch) 
 	c.mutex.Unlock()
 	var batches []*mempool.Batch
 	var digests []chain.Hash
-	for part := range slices.Chunk(pending, 500) {
-		b := must.Get(mempool.Decode(mempool.Encode(0, c.tip.Height, part)))
+	for len(pending) > 0 {
+		count, _ := mempool.Fitting(pending[:min(500, len(pending))])
+		b := must.Get(mempool.Decode(mempool.Encode(0, c.tip.Height, pending[:count])))
+		pending = pending[count:]
 		batches, digests = append(batches, b), append(digests, b.Digest)
 	}
 	block := c.Child(c.tip, results, digests...)

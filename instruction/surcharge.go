@@ -1,0 +1,27 @@
+package instruction
+
+// With these, a full block of any kind takes about as long to execute as one of plain transfers.
+// journal/floods.md has the measurements.
+const (
+	surcharge = 300
+	// A Cancel takes an old trade out of every index.
+	cancelSurcharge = 500
+)
+
+// Surcharge returns how many bytes an encoded instruction or body counts for in a block beyond its size,
+// because it takes longer to execute than a plain transfer. Only a FOP, DVP or PAY without a schedule has none,
+// so a new kind is taken to be dear until someone shows otherwise.
+//
+// It reads only the first byte, and never the ledger, so that all relays agree on whether a block is too large.
+func Surcharge(encoded []byte) int {
+	if len(encoded) == 0 {
+		return 0
+	}
+	switch Kind(encoded[0]) { // A schedule sets the top bit, and so matches none of these.
+	case FOP, DVP, Pay:
+		return 0
+	case Cancel:
+		return cancelSurcharge
+	}
+	return surcharge
+}

@@ -1,0 +1,112 @@
+package ledger
+
+import (
+	"fmt"
+	"slices"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/internal/must"
+	"github.com/tidewater-clearing/tidewater/internal/validator/ledger/ledgertest"
+)
+
+// A mix makes the next few instructions of a flood out of a free transfer, which is the shortest.
+type mix func(in instruction.Instruction) []instruction.Instruction
+
+func each(change func(*instruction.Instruction)) mix {
+	return func(in instruction.Instruction) []instruction.Instruction {
+		change(&in)
+		return []instruction.Instruction{in}
+	}
+}
+
+func makeShort(in *instruction.Instruction) { in.Schedule.Wait, in.Quantity = true, in.Quantity+2e9 }
+
+func bothSidesShort(in instruction.Instruction) []instruction.Instruction {
+	makeShort(&in)
+	other := in
+	in.Kind, other.Kind, other.Ref = instruction.DeliverFree, instruction.ReceiveFree, "R"+in.Ref
+	return []instruction.Instruction{in, other}
+}
+
+// askingOf has each request name another of the trades, which it uses up.
+func askingOf(trades *[]instruction.Instruction, kind instruction.Kind) mix {
+	return each(func(in *instruction.Instruction) {
+		target := (*trades)[0]
+		*trades = (*trades)[1:]
+		*in = instruction.Instruction{Kind: kind, Ref: in.Ref, Expiry: in.Expiry, By: target.Sender(), Target: target.Ref}
+	})
+}
+
+// BenchmarkFullBlock gives the processor time of a full block of each kind, beside a million waiting
+// trades: filled by size alone, and with surcharges. Run it with -benchtime 5x -cpu 1.
+func BenchmarkFullBlock(b *testing.B) {
+	c := newCrowdedLedger()
+	var waiting []instruction.Instruction
+	c.fill(func(in *instruction.Instruction) {
+		makeShort(in)
+		if in.Quantity%4 != 0 {
+			waiting = append(waiting, *in)
+		}
+	})
+	c.Shuffle(len(waiting), func(i, j int) { waiting[i], waiting[j] = waiting[j], waiting[i] })
+	for _, test := range []struct {
+		name string
+		mix  mix
+	}{
+		{"plain", each(func(*instruction.Instruction) {})},
+		{"waiting", each(makeShort)},
+		{"dated", each(func(in *instruction.Instruction) { in.Schedule.Due = 1<<41 + c.Int64N(1<<30) })},
+		{"unmatched", each(func(in *instruction.Instruction) { in.Kind = instruction.DeliverFree })},
+		{"matched and waiting", bothSidesShort},
+		{"hold", askingOf(&waiting, instruction.Hold)},
+		{"cancel", askingOf(&waiting, instruction.Cancel)},
+		{"open", each(func(in *instruction.Instruction) {
+			*in = instruction.Instruction{Kind: instruction.Open, Ref: in.Ref, Expiry: in.Expiry, To: instruction.Account{Member: in.To.Member, ID: in.Ref}}
+		})},
+	} {
+		for _, surcharged := range []bool{false, true} {
+			b.Run(fmt.Sprintf("%s/surcharged=%v", test.name, surcharged), func(b *testing.B) {
+				var times []time.Duration
+				for b.Loop() {
+					bodies := c.fullBlock(test.mix, surcharged)
+					times = append(times, c.processorTimeOf(bodies))
+					b.ReportMetric(float64(len(bodies)), "instructions")
+				}
+				slices.Sort(times)
+				b.ReportMetric(times[len(times)/2].Seconds()*1000, "median-cpu-ms")
+			})
+		}
+	}
+}
+
+func (c *crowdedLedger) fullBlock(next mix, surcharged bool) (bodies [][]byte) {
+	const signatureAndLengths = 66
+	for load := 0; load < int(c.file.Parameters.MaxBlockBytes); {
+		free := c.Transfer(instruction.FOP)
+		free.Currency, free.Amount = "", 0
+		for _, in := range next(free) {
+			body := ledgertest.Body(in, nil)
+			bodies, load = append(bodies, body), load+len(body)+signatureAndLengths
+			if surcharged {
+				load += instruction.Surcharge(body)
+			}
+		}
+	}
+	return bodies
+}
+
+func (c *crowdedLedger) processorTimeOf(bodies [][]byte) time.Duration {
+	used := func() time.Duration {
+		var usage syscall.Rusage
+		_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // Can't fail with these arguments.
+		return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+	}
+	c.now += 2000
+	start := used()
+	must.Get(c.Apply(Block{Time: c.now, Bodies: bodies}, mapHistory{}))
+	c.Commit()
+	return used() - start
+}
