@@ -73,3 +73,6 @@ Payouts and governance have the usual surcharge, and were not measured.
 **Not built.**
 - *A limit on dear instructions, beside the one on bytes.* A block could be full of both at once, and members would need a line for each.
 - *A cost that depends on the ledger,* such as whether a side matches. Relays vote before they execute.
+
+**On a network,** so far only of four relays on one machine. With 10,000 trades a second that may wait, those that settled had a p99 of 2.3 s. Of 20,000 sent at once, the last to settle took 2.5 s.
+With ten members offering 100,000 waiting trades a second (the bench's `flood` with `"waiting": true`, and the first surcharge of 400), the others waited 2.7 s at worst.
