@@ -73,9 +73,10 @@ def twins(lines):
     return lines + [last | {"validator": 0, "block_hash": "01"}, last | {"validator": 1, "block_hash": "02"}]
 
 
-def settle_late(record):
-    """The waiting trades that had most time left settle only at the end of the run, though they were covered."""
-    settled = (answer for answer in record.receipted() if answer.outcome == "settled" and not answer.netted and waits(record.rows[answer.row]))
+def settle_late(record, kinds):
+    """Of the trades that waited with such a step, those that had most time left settle only at the end of the run."""
+    waited = {step.row for step in record.steps if step.step in kinds and waits(record.rows[step.row])}
+    settled = (answer for answer in record.receipted() if answer.outcome == "settled" and not answer.netted and answer.row in waited)
     rows = {answer.row for answer in heapq.nlargest(SAMPLE, settled, key=lambda answer: record.rows[answer.row].give_up_ms - answer.block_ms)}
     late = {"height": record.highest_final, "block_ms": 10**9}
     return {"answers": lambda lines: [line | late if line.get("row", 0) in rows else line for line in lines]}
@@ -104,8 +105,8 @@ def falsehoods(record):
         ("answered", {"answers": falsify({"outcome": "settled"}, outcome="unknown")}),
         ("no-crash", {"events": lambda lines: lines + [{"kind": "crashed", "validators": [-1]}]}),
         ("due", {"answers": falsify({"reason": "lapsed"}, block_ms=1)}),
-        ("due", settle_late(record)),
-        ("waiting", settle_late(record)),
+        ("due", settle_late(record, opposite)),
+        ("waiting", settle_late(record, ["awaiting date"])),
         ("steps", {"steps": falsify({}, height=10**6)}),
         ("reasons", {"steps": lambda lines: [line | {"step": opposite.get(line["step"], line["step"])} for line in lines]}),
         ("netting", {"answers": lambda lines: [line | {"netted": True} if line.get("reason") == "lapsed" else line for line in lines]}),
