@@ -293,7 +293,7 @@ class Tables:
         return at(seconds, "set_stake", list(changed), stakes=list(changed.values())), givers, heirs
 
 
-# One block checks 64 amendments from validators, so this many new keys make one change.
+# This many new keys take a few changes, one after another.
 ROTATIONS = 48
 # From an amendment to the joint vote, when everyone is present.
 UNTIL_JOINT = 6.5

@@ -31,6 +31,14 @@ func (f *Finality) Header() *Header { return &f.Headers[0] }
 // Results returns what executing the final block did, as its child records it.
 func (f *Finality) Results() Results { return f.Headers[1].Results }
 
+// Sealed returns the header that Seal is of.
+func (f *Finality) Sealed() *Header {
+	if f.Attestation != nil {
+		return f.Header()
+	}
+	return &f.Headers[len(f.Headers)-1]
+}
+
 // Latest returns the certificate of the last header.
 func (f *Finality) Latest() *Certificate {
 	if f.Attestation != nil {
@@ -70,13 +78,9 @@ func (f *Finality) verifyShape() error {
 			return fmt.Errorf("the header of height %d does not follow the one before it", child.Height)
 		}
 	}
-	last := &f.Headers[len(f.Headers)-1]
-	sealed := last
-	if f.Attestation != nil {
-		if f.Attestation.Statement != last.Statement(Attest) {
-			return errors.New("not final: the later block is not attested")
-		}
-		sealed = f.Header()
+	last, sealed := &f.Headers[len(f.Headers)-1], f.Sealed()
+	if f.Attestation != nil && f.Attestation.Statement != last.Statement(Attest) {
+		return errors.New("not final: the later block is not attested")
 	}
 	if f.Seal == nil || f.Seal.Statement != sealed.Statement(Seal) {
 		return errors.New("not final: the block is not sealed")

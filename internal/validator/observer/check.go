@@ -33,7 +33,7 @@ func (o *Observer) apply(block *wholeBlock) error {
 	if fault := o.check(block); fault != nil {
 		return o.raiseAlarm(block, fault)
 	}
-	if err := o.handovers.Save(); err != nil { // Its receipts may need one.
+	if err := o.keepHandover(block.Finality); err != nil {
 		return err
 	}
 	_, err := o.replica.Execute(block.Block, block.batches)

@@ -68,6 +68,15 @@ func (o *Observer) lookForRelays(ctx context.Context, failed *relay) error {
 	return o.followRoster()
 }
 
+// keepHandover saves the handovers that a block's receipts need. The first joint seal is itself one. The observer
+// can check that seal by its own ledger, so nothing makes it fetch the handover, but its desks can't do without.
+func (o *Observer) keepHandover(proof *chain.Finality) error {
+	if history, sealed := o.config.History, proof.Sealed(); sealed.Electorate.IsJoint() && sealed.Electorate.Epoch() > history.Latest().Number {
+		_, _ = history.Complete(*sealed, proof.Seal) // If it fails, the handover is fetched once the new table votes alone.
+	}
+	return o.handovers.Save()
+}
+
 // followRoster saves any new handovers, and follows the relays that they name. The caller holds applying.
 func (o *Observer) followRoster() error {
 	if change := o.replica.Succession().Change; change != nil {

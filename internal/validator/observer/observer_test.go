@@ -32,6 +32,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/validator/mempool"
 	"github.com/tidewater-clearing/tidewater/internal/validator/observer"
 	"github.com/tidewater-clearing/tidewater/internal/validator/replica"
+	"github.com/tidewater-clearing/tidewater/internal/validator/roster"
 	"github.com/tidewater-clearing/tidewater/internal/validator/store"
 	"github.com/tidewater-clearing/tidewater/internal/validator/store/disk"
 	v1 "github.com/tidewater-clearing/tidewater/proto/tidewater/v1"
@@ -83,10 +84,14 @@ func (w *world) instructionAt(height uint64) *instruction.Instruction {
 	return in
 }
 
+func (w *world) openExecutor() *replica.Replica {
+	opening := io.NewSectionReader(bytes.NewReader(w.opening), 0, int64(len(w.opening)))
+	return must.Get(replica.Open(replica.Config{Store: must.Get(store.Open(disk.NewMemory(), "data", store.Options{})), Network: w.Network.Network, Opening: opening}))
+}
+
 // makeChain returns each block with its batch, as one message.
 func (w *world) makeChain(forged forgery) (messages []*v1.FollowResponse) {
-	opening := io.NewSectionReader(bytes.NewReader(w.opening), 0, int64(len(w.opening)))
-	executor := must.Get(replica.Open(replica.Config{Store: must.Get(store.Open(disk.NewMemory(), "data", store.Options{})), Network: w.Network.Network, Opening: opening}))
+	executor := w.openExecutor()
 	parent, results := w.Origin.Block, executor.Results()
 	for height := uint64(1); height <= length+1; height++ {
 		in := w.instructionAt(height)
@@ -240,5 +245,47 @@ func TestLyingRelaysNeitherFoolNorHaltAnObserver(t *testing.T) {
 	}
 	if !status.Unsure {
 		t.Error("it takes a chain that ended an hour ago for the newest")
+	}
+}
+
+// makeChange returns a chain that replaces a validator's keys, as far as the first block of the joint electorate.
+func (w *world) makeChange() (messages []*v1.FollowResponse) {
+	const startHeight, jointHeight = 3, 5
+	rotation := w.Rotate(1, "new")
+	rotation.Serial = w.Origin.Time
+	w.Consent(rotation, w.VoteKeys[1], "new")
+	petition := &instruction.Instruction{
+		Kind: instruction.Petition, By: instruction.ValidatorSender(1), Ref: "keys", Expiry: time.Now().UnixMilli(),
+		Key: instruction.Key(w.Genesis.Validators[1].NetworkKey),
+	}
+	petition.Amendment = string(rotation.Append(nil))
+	petition.Sign(w.ID, instruction.Signer{Member: petition.By, Secret: w.NetworkKeys[1]})
+	batch := must.Get(mempool.Decode(mempool.Encode(0, 1, [][]byte{petition.Encode()})))
+	executor := w.openExecutor()
+	block := w.Child(w.Origin.Block, executor.Results(), batch.Digest)
+	results := must.Get(executor.Execute(block, []*mempool.Batch{batch}))
+	change := executor.ChangeAfter(block.Hash())
+	must.Do(w.History.Propose(change))
+	for block.Height <= jointHeight {
+		child := w.Child(block, results)
+		if child.Height == startHeight || child.Height == startHeight+1 {
+			child.Next = chain.Jointly(change.Number)
+			child.Validation = w.Certify(w.ValidationFor(&child.Header))
+		}
+		messages = append(messages, &v1.FollowResponse{Block: w.Finalize(block, child).Append(nil), FinalHeight: jointHeight})
+		block, results = child, must.Get(executor.Execute(child, nil))
+	}
+	messages[0].Batches = [][]byte{batch.Signed()}
+	return messages
+}
+
+// Its desks can verify no receipt of that block without the handover.
+func TestAnObserverHasTheHandoverWhenItShowsTheFirstJointBlock(t *testing.T) {
+	w := newWorld(t, 2)
+	messages := w.makeChange()
+	o, _, _ := w.start(sending(messages...), sending(messages...))
+	status := w.await(o, func(status api.Status) bool { return status.Halted || status.Final.Height == uint64(len(messages)) })
+	if saved := must.Get(w.files.List("data/" + roster.HandoverDirectory)); status.Halted || len(saved) != 1 {
+		t.Errorf("it has the handovers %v, and its status is %+v", saved, status)
 	}
 }
