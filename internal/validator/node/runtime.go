@@ -9,9 +9,9 @@ import (
 )
 
 const (
-	// The garbage that may pile up between collections. A relay makes several
+	// The garbage that may pile up between collections. A relay makes a hundred
 	// times a leaf's, by checking signatures and serving desks.
-	leafSlack  = 8 << 20
+	leafSlack  = 2 << 20
 	relaySlack = 24 << 20
 	// leastSlackPercent keeps collections rare however large the positions grow.
 	leastSlackPercent = 10
@@ -19,8 +19,8 @@ const (
 
 // tuneGarbageCollection sets how much garbage may pile up, unless the operator has set GOGC. Go allows
 // as much again as is live. But most of what is live here is positions, which hold no pointers and
-// cost little to collect around. So we allow a fixed amount, plus twice the memory that must be
-// scanned. That part grows with a backlog, when there is no time to spare.
+// cost little to collect around. So we allow a fixed amount, and on a relay twice the memory that must be
+// scanned as well. That part grows with a backlog, when there is no time to spare.
 //
 // It looks just after each collection. Later on, the runtime counts garbage among what must be scanned,
 // and so garbage would raise its own allowance.
@@ -30,13 +30,12 @@ func (f *front) tuneGarbageCollection(ctx context.Context) error {
 	}
 	heap := []runtimemetrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/heap:bytes"}}
 	for percent := 0; ; {
-		slack := uint64(leafSlack)
-		if f.keepsLedger() {
-			slack = relaySlack
-		}
 		runtimemetrics.Read(heap)
-		live, scanned := max(heap[0].Value.Uint64(), slack), heap[1].Value.Uint64()
-		if wanted := int(min(max(100*(slack+2*scanned)/live, leastSlackPercent), 100)); wanted != percent {
+		live, scanned, slack := heap[0].Value.Uint64(), heap[1].Value.Uint64(), uint64(leafSlack)
+		if f.keepsLedger() {
+			slack = relaySlack + 2*scanned
+		}
+		if wanted := int(max(100*slack/max(live, slack), leastSlackPercent)); wanted != percent {
 			percent = wanted
 			debug.SetGCPercent(percent)
 		}
