@@ -158,6 +158,10 @@ func (c *Core) declareReady() {
 	if !c.isProposed() || sealed <= p.signedAt || sealed+1 != c.height.number || !chain.IsClosing(sealed) {
 		return
 	}
+	// A seal from before this start may have the votes of others that have gone back to an older build since.
+	if nonceAt := c.admission.nonceAt; nonceAt == 0 || sealed < nonceAt {
+		return
+	}
 	next, known := c.history.Epoch(p.change.Number)
 	if !known || !c.supports(next.Version) || !c.vote(p.joint.Ready(sealed)) {
 		return

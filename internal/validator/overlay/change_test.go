@@ -228,3 +228,11 @@ func TestARelayThatBecomesALeafStillRepeatsItsVotes(t *testing.T) {
 		t.Error("its Ratify is not sent again")
 	}
 }
+
+// The restart of abc holds the chain at the seal that d has signed for. Were they to sign for it too, the sum
+// would be 100, though no more than 80 ever ran the new build at once.
+func TestReadyVotesFromBeforeARollbackAreNotAddedToLaterOnes(t *testing.T) {
+	c := newCluster(t)
+	c.mustPlay("only def have the new build", "await all attested 4.* within=20s\nupgrade def\nchange upgrade\nawait all sees def ready\nstop abc")
+	c.mustPlay("d goes back as abc install it", "downgrade d\nupgrade abc\nstart abc\nawait all sees abcef ready within=30s\nrun 10s\nrefute all joint")
+}
