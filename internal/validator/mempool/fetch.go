@@ -108,7 +108,9 @@ func (p *Pool) ask(f *fetch) {
 		return
 	}
 	for _, silent := range f.wanted {
-		f.failed.Add(silent)
+		if silent != nobody {
+			f.failed.Add(silent)
+		}
 	}
 	missing := slices.DeleteFunc(slices.Clone(f.block.Batches), func(digest chain.Hash) bool { return p.held.byDigest[digest] != nil })
 	f.wanted, f.room = make(map[chain.Hash]stake.Index, len(missing)), p.limitsIn(f.block.Electorate).block-p.knownLoad(f.block)
@@ -116,8 +118,15 @@ func (p *Pool) ask(f *fetch) {
 	if len(missing) == 0 || len(p.others) == 0 {
 		return // They are being checked, but may yet be dropped for an unknown key.
 	}
+	for _, digest := range missing {
+		f.wanted[digest] = nobody
+	}
+	due := slices.DeleteFunc(slices.Clone(missing), p.isAwaited)
+	if len(due) == 0 {
+		return
+	}
 	requests, fallbacks := map[stake.Index][]chain.Hash{}, p.fallbacks(f)
-	for i, digest := range missing {
+	for i, digest := range due {
 		source := p.source(f, digest, len(missing))
 		if source == nobody {
 			source = fallbacks[i%len(fallbacks)]
@@ -127,7 +136,7 @@ func (p *Pool) ask(f *fetch) {
 	}
 	if len(missing) <= fewBatches && f.tries > 0 {
 		for _, relay := range fallbacks {
-			requests[relay] = missing // More copies of so few cost little.
+			requests[relay] = due // More copies of so few cost little.
 		}
 	}
 	for _, source := range slices.Sorted(maps.Keys(requests)) {
@@ -174,12 +183,6 @@ func (p *Pool) isWorthAsking(f *fetch, relay stake.Index) bool {
 func (p *Pool) hub(digest chain.Hash, try int) stake.Index {
 	relays := p.config.Network.Relays()
 	return relays[binary.BigEndian.Uint32(digest[4*try:])%uint32(len(relays))]
-}
-
-func (p *Pool) request(from stake.Index, digests []chain.Hash) {
-	for some := range slices.Chunk(digests, maxDigests) {
-		p.config.Peers.Send(from, message{kind: kindRequest, digests: some}.encode())
-	}
 }
 
 // noteFetched reports whether a block is waiting for a batch that has come, and the height of the highest such.

@@ -37,8 +37,6 @@ type inventory struct {
 	epoch time.Time
 	// sendAt is zero while there is nothing to list.
 	sendAt time.Time
-	// requested has when each batch was last requested, and is bounded by maxDigests.
-	requested map[chain.Hash]time.Time
 }
 
 func (p *Pool) shouldList(h *heldBatch) bool {
@@ -130,24 +128,12 @@ func (p *Pool) receiveInventory(from stake.Index, m message) {
 	for _, digest := range m.digests {
 		if p.held.byDigest[digest] != nil || p.chain.retired[digest] {
 			have = append(have, digest)
-		} else if wanted && len(lack) < maxRequests && p.mayRequest(digest) {
+		} else if wanted && len(lack) < maxRequests && p.mayRequestListed(from, digest) {
 			lack = append(lack, digest)
 		}
 	}
 	p.config.Peers.Send(from, message{kind: kindAcknowledgement, stamp: m.stamp, digests: have}.encode())
 	p.request(from, lack)
-}
-
-func (p *Pool) mayRequest(digest chain.Hash) bool {
-	requested := p.inventory.requested
-	if p.intake.bad[digest] != nil || p.now.Before(requested[digest].Add(requestGap)) {
-		return false
-	}
-	if len(requested) >= maxDigests {
-		clear(requested)
-	}
-	requested[digest] = p.now
-	return true
 }
 
 // receiveAcknowledgement believes its sender, since a lie does little harm. A false stamp only spoils

@@ -16,6 +16,7 @@
 //	intake     checking the batches of other relays
 //	held       the batches in memory, and when they are forgotten
 //	inventory  learning that a batch has arrived, and sending it again if not
+//	requests   asking for a batch, no more often than answers can come
 //	blocks     answering consensus about a block's contents
 //	censorship refusing a candidate that leaves desks waiting
 //	fetch      asking for the batches that a block names
@@ -115,6 +116,7 @@ type Pool struct {
 	held        heldBatches
 	chain       chainView
 	inventory   inventory
+	requests    requests
 	fetches     []*fetch
 	requesters  map[stake.Index]*requester
 }
@@ -130,7 +132,8 @@ func New(config Config, now time.Time) *Pool {
 		intake:      intake{bad: map[chain.Hash]error{}},
 		held:        newHeldBatches(),
 		chain:       chainView{final: config.Final, forgotten: config.Final, finalAt: now, retired: map[chain.Hash]bool{}},
-		inventory:   inventory{epoch: now, requested: map[chain.Hash]time.Time{}},
+		inventory:   inventory{epoch: now},
+		requests:    requests{madeAt: map[chain.Hash]time.Time{}},
 		requesters:  map[stake.Index]*requester{},
 	}
 	p.Follow(now, config.Network, config.Network.Relays())
