@@ -104,7 +104,7 @@ func (n *node) identify() (err error) {
 	if n.keys, err = n.readKeys(); err != nil {
 		return err
 	}
-	if founder, found := (roster.Outlook{Latest: n.history.Latest()}).Identify(n.keys); found {
+	if founder, found := (roster.Epochs{Latest: n.history.Latest()}).Identify(n.keys); found {
 		n.self = founder
 	}
 	return nil

@@ -33,24 +33,24 @@ type Key struct {
 	Network ed25519.PrivateKey
 }
 
-// An Outlook is the epochs that matter to a node at one moment.
+// Epochs are those that matter to a node at one moment.
 //
 // Validators don't all hear of a change at once. So whoever is to join is let in as soon as the change is
 // proposed, and whoever is to leave is kept until the new table has made a block final by itself. Any two
 // validators that are within a few heights of each other then agree that they should talk.
-type Outlook struct {
+type Epochs struct {
 	// Latest is the last that was handed over to. The others may be nil.
 	Outgoing, Latest, Proposed *epoch.Epoch
 }
 
-// epochs has the most authoritative first.
-func (o Outlook) epochs() []*epoch.Epoch {
-	return slices.DeleteFunc([]*epoch.Epoch{o.Latest, o.Proposed, o.Outgoing}, func(e *epoch.Epoch) bool { return e == nil })
+// all has the most authoritative first.
+func (e Epochs) all() []*epoch.Epoch {
+	return slices.DeleteFunc([]*epoch.Epoch{e.Latest, e.Proposed, e.Outgoing}, func(each *epoch.Epoch) bool { return each == nil })
 }
 
 // Identify finds the validator that one of the keys belongs to.
-func (o Outlook) Identify(keys []Key) (stake.Index, bool) {
-	for _, each := range o.epochs() {
+func (e Epochs) Identify(keys []Key) (stake.Index, bool) {
+	for _, each := range e.all() {
 		for index := range each.Validators {
 			if find(keys, &each.Validators[index]) != nil {
 				return stake.Index(index), true
@@ -71,8 +71,8 @@ func find(keys []Key, entry *epoch.Validator) ed25519.PrivateKey {
 }
 
 // Shown returns the network key that a validator should show, which is the new one from the handover on.
-func (o Outlook) Shown(self stake.Index, keys []Key) ed25519.PrivateKey {
-	for _, entry := range o.entries(self) {
+func (e Epochs) Shown(self stake.Index, keys []Key) ed25519.PrivateKey {
+	for _, entry := range e.entries(self) {
 		if key := find(keys, entry); key != nil {
 			return key
 		}
@@ -81,15 +81,15 @@ func (o Outlook) Shown(self stake.Index, keys []Key) ed25519.PrivateKey {
 }
 
 // Lacks reports whether the latest or the proposed table has a key for a validator that is not among these.
-func (o Outlook) Lacks(self stake.Index, keys []Key) bool {
-	o.Outgoing = nil
-	return slices.ContainsFunc(o.entries(self), func(entry *epoch.Validator) bool {
+func (e Epochs) Lacks(self stake.Index, keys []Key) bool {
+	e.Outgoing = nil
+	return slices.ContainsFunc(e.entries(self), func(entry *epoch.Validator) bool {
 		return find(keys, entry) == nil || !slices.ContainsFunc(keys, func(key Key) bool { return key.Vote == entry.VoteKey })
 	})
 }
 
-func (o Outlook) entries(validator stake.Index) (entries []*epoch.Validator) {
-	for _, each := range o.epochs() {
+func (e Epochs) entries(validator stake.Index) (entries []*epoch.Validator) {
+	for _, each := range e.all() {
 		if int(validator) < len(each.Validators) {
 			entries = append(entries, &each.Validators[validator])
 		}
@@ -98,18 +98,18 @@ func (o Outlook) entries(validator stake.Index) (entries []*epoch.Validator) {
 }
 
 // HasKey reports whether a network key is a validator's in any of the epochs.
-func (o Outlook) HasKey(validator stake.Index, key genesis.Key) bool {
-	return slices.ContainsFunc(o.entries(validator), func(entry *epoch.Validator) bool { return entry.NetworkKey == key })
+func (e Epochs) HasKey(validator stake.Index, key genesis.Key) bool {
+	return slices.ContainsFunc(e.entries(validator), func(entry *epoch.Validator) bool { return entry.NetworkKey == key })
 }
 
 // HasStake reports whether a validator has stake in any of the epochs.
-func (o Outlook) HasStake(validator stake.Index) bool {
-	return slices.ContainsFunc(o.entries(validator), func(entry *epoch.Validator) bool { return entry.Stake > 0 })
+func (e Epochs) HasStake(validator stake.Index) bool {
+	return slices.ContainsFunc(e.entries(validator), func(entry *epoch.Validator) bool { return entry.Stake > 0 })
 }
 
-// A Roster is what follows from an outlook. It never changes.
+// A Roster is what follows from the epochs. It never changes.
 type Roster struct {
-	Outlook
+	Epochs
 	// Relays are those of any of its epochs. They keep a ledger, and get each other's batches.
 	Relays []stake.Index
 
@@ -148,25 +148,25 @@ func New(history *epoch.History, founders []epoch.Addresses) *Roster {
 // Next returns the roster of a node that has seen a block of that electorate become final, and knows the change of
 // that number to be proposed, if it is above the latest epoch's. If nothing has changed, that is this very roster.
 func (r *Roster) Next(final chain.Electorate, proposed uint32) *Roster {
-	outlook, passed := Outlook{Latest: r.history.Latest()}, r.past
-	if outlook.Latest != r.Latest {
-		passed = r.follow(outlook.Latest.Number)
+	epochs, passed := Epochs{Latest: r.history.Latest()}, r.past
+	if epochs.Latest != r.Latest {
+		passed = r.follow(epochs.Latest.Number)
 	}
-	if final < chain.Alone(outlook.Latest.Number) {
-		outlook.Outgoing, _ = r.history.Epoch(passed.before)
+	if final < chain.Alone(epochs.Latest.Number) {
+		epochs.Outgoing, _ = r.history.Epoch(passed.before)
 	}
-	if proposed > outlook.Latest.Number {
-		outlook.Proposed, _ = r.history.Epoch(proposed)
+	if proposed > epochs.Latest.Number {
+		epochs.Proposed, _ = r.history.Epoch(proposed)
 	}
-	if outlook == r.Outlook {
+	if epochs == r.Epochs {
 		return r
 	}
-	next := &Roster{Outlook: outlook, history: r.history, founders: r.founders, past: passed}
-	next.addRelays(chain.Alone(outlook.Latest.Number))
-	if outlook.Outgoing != nil {
-		next.addRelays(chain.Jointly(outlook.Latest.Number))
+	next := &Roster{Epochs: epochs, history: r.history, founders: r.founders, past: passed}
+	next.addRelays(chain.Alone(epochs.Latest.Number))
+	if epochs.Outgoing != nil {
+		next.addRelays(chain.Jointly(epochs.Latest.Number))
 	}
-	if outlook.Proposed != nil {
+	if epochs.Proposed != nil {
 		next.addRelays(chain.Jointly(proposed))
 	}
 	return next

@@ -82,7 +82,7 @@ func (j *judge) handedOver(latest *epoch.Epoch) {
 	j.handovers++
 	j.relays = nil
 	for _, m := range j.machines {
-		if index, found := (roster.Outlook{Latest: latest}).Identify(m.keys); found {
+		if index, found := (roster.Epochs{Latest: latest}).Identify(m.keys); found {
 			m.index = index
 			m.addresses = m.addresses[max(0, slices.Index(m.addresses, latest.Validators[index].Addresses.Peer)):]
 		}

@@ -115,7 +115,7 @@ func (o *operators) mayChangeStakes() bool {
 func (o *operators) holders() []*machine {
 	holders := make([]*machine, len(o.epoch().Validators))
 	for _, m := range o.machines {
-		if index, found := (roster.Outlook{Latest: o.epoch()}).Identify(m.keys); found {
+		if index, found := (roster.Epochs{Latest: o.epoch()}).Identify(m.keys); found {
 			holders[index] = m
 		}
 	}
