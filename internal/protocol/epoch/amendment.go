@@ -19,7 +19,7 @@ import (
 )
 
 const (
-	// MaxAmendmentSize allows for a new stake for every validator, or some 300 newcomers.
+	// MaxAmendmentSize allows for a new stake for every validator.
 	MaxAmendmentSize = 96 << 10
 	// MaxOperators bounds the operators that an amendment can appoint, and its approvals.
 	MaxOperators = 64
