@@ -247,3 +247,33 @@ func TestConsensusIsToldOfARatifiedBatchThatWasDroppedAndCameAgainUnasked(t *tes
 	n.do(func() { n.pool.Receive(w.now, 1, payload) })
 	w.until(second, "consensus is told", func() bool { return n.changes > 0 })
 }
+
+// In emergency mode a dozen candidates name much the same batches. Left to themselves they fetch nine copies here.
+func TestManyCandidatesShareTheirRequestsWhileAnswersAreLate(t *testing.T) {
+	w := newStalledWorld(t, 8)
+	w.lose = withoutInventories
+	n := w.relays[0]
+	var heights [][]chain.Hash
+	for range 4 {
+		heights = append(heights, w.plantMany(40, 200, w.relays[1], w.relays[2:]...))
+	}
+	w.run(second)
+	for _, other := range w.relays[1:] {
+		other.egress = 1 << 20
+	}
+	var afterFirst Stats
+	for height, digests := range heights {
+		for candidate := range 12 {
+			n.fetch(w.blockOf(uint64(1+height), digests[candidate:]...), w.relays[1+candidate%7])
+		}
+		w.until(10*second, "they are fetched", func() bool { return n.has(digests...) })
+		w.run(3 * second)
+		if height == 0 {
+			afterFirst = n.pool.Stats()
+		}
+	}
+	stats := n.pool.Stats()
+	if wasted, all := stats.DuplicateBytes-afterFirst.DuplicateBytes, stats.ReceivedBytes-afterFirst.ReceivedBytes; wasted > 3*(all-wasted) {
+		t.Errorf("%d of %d bytes were copies", wasted, all)
+	}
+}
