@@ -12,7 +12,7 @@ Positions are most of a relay's memory, at about ten bytes each, and an identifi
 | The identifier in every position | Not built: it would double to quadruple the books, and pages could no longer be bisected. |
 | A 64-bit hash of it as the account's number | Not built: random numbers take eight bytes in a page where dense ones take one, the identifiers must still be kept, and two could collide. |
 | Identifiers that are numbers as they were, and a directory for the rest | Not built: the bench would then measure a path that no real custodian takes. |
-| **A directory for each member, which numbers its accounts in order of opening** | The books don't change. An account costs its identifier and about 12 bytes, in slices without pointers. |
+| **A directory for each member, which numbers its accounts in order of opening** | The books don't change. An account cost its identifier and about 12 bytes, in slices without pointers, and [now half of that](cost.md#paying-for-accounts-and-epochs). |
 
 Accounts are never closed, so the directory only grows, and undoing a block only shortens it. The quota bounds it. The lookup is three dependent cache misses, which join the prefetching of a stride.
 

@@ -99,3 +99,47 @@ a second, on a machine with more work than cores.
 
 We changed nothing. About seven-tenths of each is cryptography, and desks' signatures alone come to 16 cores on 200 relays. Syncs, wake-ups and garbage together are
 about a seventh of a leaf, so removing all of them would not bring the network near 32 cores. Only checking less would, and that changes who is trusted.
+
+## Paying for accounts and epochs
+
+**The problem.** Named accounts, the ref window, statements and changes of the table were allowed to make a relay a tenth dearer. On 2,000 validators its memory
+went from 144 to 193 MB (`e674636` against `056eab7`), and a leaf's from 33 to 39 MB, or 54 after three changes.
+
+**The result.** On one machine a relay is now 8% above `e674636`, and a leaf 15%. A change costs a leaf little. Executing is still a third dearer.
+We have not repeated the run on 2,000.
+
+To have a large table on one machine, we made a workload of 2,000 validators, a million accounts and 50,000 bonds, gave eight validators nearly all the stake, and used `--hosts`
+to start only those and eight leaves. So it lacks a real relay's 200 links, and its committees and certificates are small. The load is 3,000 transfers a second for 50 s.
+These are three alternating runs of each on a quiet machine. Memory is the median of the eight validators' peaks, with the worst of all in brackets.
+
+| | `e674636` | `f645af8` |
+|---|---|---|
+| A relay, MB | 128.4, 128.7, 128.6 (131.7) | 138.6, 138.8, 138.0 (141.7) |
+| A leaf, MB | 30.7, 30.4, 30.7 (31.4) | 35.4, 35.2, 35.3 (36.3) |
+| A relay's CPU, s | 11.4, 11.3, 11.0 | 11.4, 11.6, 11.5 |
+| A leaf's CPU, s | 1.02, 1.00, 0.99 | 1.01, 1.05, 1.03 |
+| Executing a transfer in `BenchmarkBlocks`, µs | 2.9, 2.7, 2.8 | 3.7, 3.9, 3.6 |
+| The opening, which is most of a checkpoint's state, MB | 21.4 | 24.0 |
+
+Before these repairs (`4563465`) the opening was 27.2 MB, and one run on a busy machine, read at 45 s, gave 170 MB for a relay and 38 for a leaf.
+With three changes of 500 stakes it gave 185 and 46 MB, and `f645af8` gave 144 and 37.
+
+| Where it went | What we did |
+|---|---|
+| The accounts' directory: 16 MB | Identifiers are front-coded, in memory and in checkpoints. Consent is a bit, and the hash table is fuller. It is 9 MB now. Identifiers that have no common beginning would gain less. |
+| The collector's slack: up to 55 MB | It was meant to be 24 MB and twice the live memory that holds pointers. But we read that at any moment, and the runtime's figure includes new garbage. The cap of 100% had hidden this, and so each new live megabyte cost two. It is now read after a collection, and comes to 38 MB. |
+| An epoch: 0.9 MB each | Epochs share their validators' names, keys and addresses. A copy is 64 KB. |
+| An electorate's keys: 0.6 MB each | They share decoded keys, and add them up through pointers. A certificate of 1,400 makes 11 KB of garbage instead of 137. |
+| Up to 128 committees for each electorate, as maps | Arrays, of 4 KB each. |
+| A leaf's slack: as much as was live | 2 MB. That is tuning, but a leaf now makes so little garbage that its CPU hardly shows it. |
+
+**What failed.** Reusing the batch verifiers of desks' signatures would save a sixth of a relay's garbage. But the pool kept 3.4 MB alive, all of it with pointers,
+and the relay was 11 MB larger with it. Front-coding did nothing for speed: 3.78 µs a transfer before and after.
+
+**What is left.**
+
+- Of a leaf's 35 MB, 26 are the program's own pages, 3.4 more than before. Processes on one machine share them. Templates keep the linker from dropping unused methods; we did not try doing without.
+- No part of execution stands out in a profile. Hashing takes a fifth, and so does prefetching. The extra microsecond is 0.003 core at this rate.
+- An archive's second index of refs takes 2 MB or more.
+- A relay receives 9 more bytes of batches for each transfer, of which the stamp is six. We left the encoding alone.
+- A return fetches the window of refs as well as the state, and that is no smaller.
