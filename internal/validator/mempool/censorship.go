@@ -70,12 +70,15 @@ func (p *Pool) toWarn() (proposers []stake.Index) {
 // holds: see ration. So a block always owes those a place. It owes the others one only if it is under
 // half full, since a busy proposer may not have finished checking them.
 func (p *Pool) owes(block *chain.Block) func(*heldBatch) bool {
-	lines, served, fresh := map[account]int{}, map[key]bool{}, 0
+	var taken []*heldBatch
+	count := 0
 	for _, digest := range block.Batches {
-		h := p.held.byDigest[digest]
-		if h == nil || h.stage == checking {
-			continue
+		if h := p.held.byDigest[digest]; h != nil && h.stage != checking {
+			taken, count = append(taken, h), count+len(h.keys)
 		}
+	}
+	lines, served, fresh := map[account]int{}, make(map[key]bool, count), 0
+	for _, h := range taken {
 		charges := p.chargesOf(h, func(index int) bool {
 			isReplay := p.isSpent(h, index) || served[h.keys[index]]
 			served[h.keys[index]] = true
@@ -95,8 +98,11 @@ func (p *Pool) owes(block *chain.Block) func(*heldBatch) bool {
 // isSpent reports whether one of a batch's instructions has an outcome, or is ordered in another batch.
 // Unlike the batch's charges, that doesn't depend on which copy came here first.
 func (p *Pool) isSpent(h *heldBatch, index int) bool {
-	holder := p.held.index[h.keys[index]].batch
-	return h.answered != nil && h.answered[index] || holder == nil || holder != h && holder.stage >= ordered || holder.stage == final
+	holder := h
+	if h.items[index].isCopy {
+		holder = p.held.index[h.keys[index]].batch
+	}
+	return h.isAnswered(index) || holder == nil || holder != h && holder.stage >= ordered || holder.stage == final
 }
 
 // countPasses notes the batches that a ratified block has left out, though they had had time to reach its proposer.

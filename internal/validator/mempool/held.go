@@ -44,6 +44,8 @@ type heldBatch struct {
 	owner   stake.Index
 	stage   stage
 	keys    []key
+	payers  []account
+	items   []item
 	charges []charge
 	// answered marks the instructions that had an outcome when it was checked. It is nil if it needed no check here.
 	answered []bool
@@ -132,6 +134,7 @@ func (p *Pool) track(batch *Batch, payload []byte, source stake.Index) *heldBatc
 	if batch.Batcher == source {
 		h.owner = source
 	}
+	h.itemize()
 	p.held.byDigest[h.Digest] = h
 	p.count(h, +1)
 	return h
@@ -165,14 +168,17 @@ func (p *Pool) setStage(h *heldBatch, to stage) {
 
 // recharge counts as replays a batch's instructions that have an outcome, or that the index finds in another batch.
 func (p *Pool) recharge(h *heldBatch) {
-	seen := map[key]bool{}
-	h.charges = p.chargesOf(h, func(index int) bool {
-		k := h.keys[index]
-		isCopy := p.held.index[k].batch != h || seen[k]
+	seen := make(map[key]bool, len(h.keys))
+	for index, k := range h.keys {
+		h.items[index].isCopy = p.held.index[k].batch != h || seen[k]
 		seen[k] = true
-		return isCopy || h.answered != nil && h.answered[index]
-	})
+	}
+	h.charges = p.chargesOf(h, h.isReplay)
 }
+
+func (h *heldBatch) isAnswered(index int) bool { return h.answered != nil && h.answered[index] }
+
+func (h *heldBatch) isReplay(index int) bool { return h.items[index].isCopy || h.isAnswered(index) }
 
 func (p *Pool) count(h *heldBatch, sign int) {
 	all := &p.held
@@ -198,16 +204,16 @@ func (all *heldBatches) giveBackRoom(height uint64) {
 func (p *Pool) hold(h *heldBatch) {
 	all := &p.held
 	h.since, h.round, h.keys = p.now, p.chain.round, make([]key, 0, len(h.Bodies))
-	copies := make([]bool, 0, len(h.Bodies))
 	for body, signatures := range h.parts {
 		k := all.key(body)
 		_, isCopy := all.index[k]
 		if !isCopy {
 			all.index[k] = indexed{h, all.key(signatures)}
 		}
-		h.keys, copies = append(h.keys, k), append(copies, isCopy)
+		h.items[len(h.keys)].isCopy = isCopy
+		h.keys = append(h.keys, k)
 	}
-	h.charges = p.chargesOf(h, func(index int) bool { return copies[index] || h.answered != nil && h.answered[index] })
+	h.charges = p.chargesOf(h, h.isReplay)
 	all.inOrder = append(all.inOrder, h)
 	p.setStage(h, p.chain.stageOf(h.Digest))
 	p.reviewSubmissions(h)

@@ -70,22 +70,49 @@ func (s shares) weight(a account) float64 {
 	return float64(max(s.weights[a.holder], 1))
 }
 
+// An item is what sharing out blocks needs to know of one instruction in a batch. Every candidate's
+// batches are charged afresh while a vote waits, so it is read from the instruction only once.
+type item struct {
+	// payer is the place of its account among the batch's payers, unless it is a replay. bytes is its load.
+	payer, bytes int32
+	// isCopy is false only if the index finds the instruction in this very batch.
+	isCopy bool
+}
+
+// replayPayer is the place of the relay's own account among a batch's payers.
+const replayPayer = 0
+
+// itemize fills in a batch's payers and items.
+func (h *heldBatch) itemize() {
+	h.payers, h.items = []account{replayPayer: {replays: true, holder: uint64(h.owner)}}, make([]item, 0, len(h.Bodies))
+	places := map[uint64]int32{}
+	for body, signatures := range h.parts {
+		sender := instruction.SenderOf(body)
+		payer, listed := places[sender]
+		if !listed && !instruction.IsPetitioner(sender) {
+			payer = int32(len(h.payers))
+			places[sender], h.payers = payer, append(h.payers, account{holder: sender})
+		}
+		h.items = append(h.items, item{payer: payer, bytes: int32(loadOf(body) + len(signatures))})
+	}
+}
+
 // chargesOf splits a batch's cost among the accounts that pay for it. isReplay says which of its
 // instructions are replays.
-func (p *Pool) chargesOf(h *heldBatch, isReplay func(index int) bool) (charges []charge) {
-	places, index, bytes := map[account]int{}, 0, 0
-	for body, signatures := range h.parts {
-		payer := account{replays: true, holder: uint64(h.owner)}
-		if sender := instruction.SenderOf(body); !isReplay(index) && !instruction.IsPetitioner(sender) {
-			payer = account{holder: sender}
+func (p *Pool) chargesOf(h *heldBatch, isReplay func(index int) bool) []charge {
+	charges, bytes := make([]charge, 0, len(h.payers)), 0
+	places := make([]int, len(h.payers)) // Of each payer's charge, counting from 1.
+	for index, item := range h.items {
+		payer := item.payer
+		if isReplay(index) {
+			payer = replayPayer
 		}
-		if _, listed := places[payer]; !listed {
+		if places[payer] == 0 {
+			charges = append(charges, charge{account: h.payers[payer]})
 			places[payer] = len(charges)
-			charges = append(charges, charge{account: payer})
 		}
-		charges[places[payer]].bytes += loadOf(body) + len(signatures)
-		bytes += loadOf(body) + len(signatures)
-		index++
+		charges[places[payer]-1].bytes += int(item.bytes)
+		bytes += int(item.bytes)
 	}
 	for i := range charges {
 		charges[i].cost = charges[i].bytes * p.limits.cost(h.Batch) / bytes

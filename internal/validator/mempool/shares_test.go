@@ -245,3 +245,23 @@ func TestAFullBlockHasAsManyBatchesAsItMay(t *testing.T) {
 		t.Errorf("it chose %d batches", len(selected))
 	}
 }
+
+// BenchmarkOwes judges a block of 20,000 transfers from many members, as the voting loop does for each candidate.
+func BenchmarkOwes(b *testing.B) {
+	w := newStalledWorld(b, 2)
+	var digests []chain.Hash
+	for range 400 {
+		var transfers []*transfer
+		for range 50 {
+			transfers = append(transfers, w.makeUp(uint64(len(w.transfers))%members, sound))
+		}
+		payload, digest := w.batchOf(w.relays[1], transfers...)
+		w.relays[1].sendTo(payload, w.relays[0])
+		digests = append(digests, digest)
+	}
+	pool, block := w.relays[0].pool, w.blockOf(1, digests...)
+	w.until(5*second, "the block is held", func() bool { return pool.Holds(block) == chain.Held })
+	for b.Loop() {
+		pool.owes(block)
+	}
+}
