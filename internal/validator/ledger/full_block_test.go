@@ -110,3 +110,35 @@ func (c *crowdedLedger) processorTimeOf(bodies [][]byte) time.Duration {
 	c.Commit()
 	return used() - start
 }
+
+// BenchmarkBacklog gives the processor time of 19,000 trades and of their closing block. Three in ten are
+// dated, short or instructed by each side, and some tens of thousands are open. Run it with -benchtime 40x -cpu 1.
+func BenchmarkBacklog(b *testing.B) {
+	c := newCrowdedLedger()
+	var otherSides [][]byte
+	var transfers, closing time.Duration
+	for b.Loop() {
+		bodies := slices.Clone(otherSides)
+		otherSides = nil
+		for len(bodies) < 19_000 {
+			in := c.Transfer(instruction.DVP)
+			switch draw := c.IntN(100); {
+			case draw < 12:
+				in.Schedule.Due = c.now + c.Int64N(120_000)
+			case draw < 16:
+				makeShort(&in)
+				in.Schedule.GiveUp = c.now + 60_000
+			case draw < 24:
+				in.Kind, in.Currency, in.Amount = instruction.ReceiveFree, "", 0
+				otherSides = append(otherSides, ledgertest.Body(in, nil))
+				in.Kind, in.Ref = instruction.DeliverFree, "D"+in.Ref
+			}
+			bodies = append(bodies, ledgertest.Body(in, nil))
+		}
+		transfers += c.processorTimeOf(bodies)
+		closing += c.processorTimeOf(nil)
+	}
+	b.ReportMetric(transfers.Seconds()*1000/float64(b.N), "transfers-cpu-ms")
+	b.ReportMetric(closing.Seconds()*1000/float64(b.N), "closing-cpu-ms")
+	b.ReportMetric(float64(c.tip().register.byNumber.Len()), "open")
+}

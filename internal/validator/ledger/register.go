@@ -3,6 +3,7 @@ package ledger
 import (
 	"bytes"
 	"cmp"
+	"encoding/binary"
 	"slices"
 
 	"github.com/google/btree"
@@ -25,6 +26,8 @@ type register struct {
 	short     *btree.BTreeG[shortEntry]
 	// credited has the positions that short trades lack, and that have risen since those were tried.
 	credited *btree.BTreeG[positionKey]
+	// refSieve has the keys in byRef, and lackSieve the positions in short.
+	refSieve, lackSieve *sieve
 
 	shares []share // by member index; it may be shorter than the members
 	// numbered is the highest number given out, and examined the highest at the last cycle.
@@ -84,6 +87,12 @@ type shortEntry struct {
 	need, number uint64
 }
 
+func (e refEntry) sieveKey() uint64 { return binary.LittleEndian.Uint64(e.key[:]) }
+
+func (e shortEntry) sieveKey() uint64 {
+	return scramble(uint64(e.lacks.member)<<32^e.lacks.account) ^ e.lacks.asset
+}
+
 func (a shortEntry) precedes(b shortEntry) bool {
 	if a.lacks != b.lacks {
 		return a.lacks.compare(b.lacks) < 0
@@ -111,6 +120,8 @@ func newRegister() *register {
 		timetable: btree.NewG(degree, timetableEntry.precedes),
 		short:     btree.NewG(degree, shortEntry.precedes),
 		credited:  btree.NewG(degree, func(a, b positionKey) bool { return a.compare(b) < 0 }),
+		refSieve:  newSieve(0),
+		lackSieve: newSieve(0),
 	}
 }
 
@@ -142,7 +153,11 @@ func (r *register) trade(number uint64) *trade {
 
 // find returns the trade of an open instruction, or nil.
 func (r *register) find(key RefKey) *trade {
-	if entry, found := r.byRef.Get(refEntry{key: key}); found {
+	wanted := refEntry{key: key}
+	if !r.refSieve.mayHold(wanted.sieveKey()) {
+		return nil
+	}
+	if entry, found := r.byRef.Get(wanted); found {
 		return r.trade(entry.number)
 	}
 	return nil
@@ -205,6 +220,30 @@ func include[Entry any](tree *btree.BTreeG[Entry], entry Entry, included bool) (
 	return -1
 }
 
+func (r *register) includeRef(entry refEntry, included bool) (change int) {
+	change = include(r.byRef, entry, included)
+	if included {
+		r.refSieve = sift(r.refSieve, r.byRef, entry)
+	}
+	return change
+}
+
+func (r *register) includeShort(entry shortEntry, included bool) (change int) {
+	change = include(r.short, entry, included)
+	if included {
+		r.lackSieve = sift(r.lackSieve, r.short, entry)
+	}
+	return change
+}
+
+// seekShort returns the first entry from the pivot on that lacks the same position.
+func (r *register) seekShort(pivot shortEntry) (first shortEntry, found bool) {
+	if r.lackSieve.mayHold(pivot.sieveKey()) {
+		first, found = seek(r.short, pivot)
+	}
+	return first, found && first.lacks == pivot.lacks
+}
+
 // enrol adds or removes the entries that don't depend on how far the trade has come.
 func (r *register) enrol(t *trade, open bool) {
 	include(r.byNumber, numberEntry{t.number, t}, open)
@@ -212,10 +251,10 @@ func (r *register) enrol(t *trade, open bool) {
 		include(r.byMember, memberEntry{member, t.number}, open)
 	}
 	for _, in := range t.instructions {
-		r.ownShare(in.sender).open += include(r.byRef, refEntry{in.newest.Key, t.number}, open)
+		r.ownShare(in.sender).open += r.includeRef(refEntry{in.newest.Key, t.number}, open)
 	}
 	if t.request != nil {
-		include(r.byRef, refEntry{t.request.newest.Key, t.number}, open)
+		r.includeRef(refEntry{t.request.newest.Key, t.number}, open)
 	}
 	if t.step == instruction.Unmatched {
 		in, _ := instruction.DecodeBody(t.instructions[0].body) // It has been parsed before.
@@ -236,7 +275,7 @@ func (r *register) requeue(old, next *trade) {
 	for i, t := range [...]*trade{old, next} {
 		if t != nil && t.isShort() {
 			entry := t.shortEntry()
-			r.ownShare(entry.lacks.member).short += include(r.short, entry, i == 1)
+			r.ownShare(entry.lacks.member).short += r.includeShort(entry, i == 1)
 		}
 	}
 }

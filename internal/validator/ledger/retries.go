@@ -32,7 +32,7 @@ func (x *execution) noteCredit(at place) {
 		return
 	}
 	key := positionKey{party{at.member, at.account}, x.assets.codes[at.asset]}
-	if first, found := seek(r.short, queueHead(key)); found && first.lacks == key {
+	if _, lacked := r.seekShort(queueHead(key)); lacked {
 		x.ownRegister().credited.ReplaceOrInsert(key)
 	}
 }
@@ -47,8 +47,8 @@ func (r *register) covered(key positionKey, available uint64, work *int) iter.Se
 	return func(yield func(*trade) bool) {
 		*work++
 		for pivot := queueHead(key); ; {
-			entry, found := seek(r.short, pivot)
-			if !found || entry.lacks != key {
+			entry, found := r.seekShort(pivot)
+			if !found {
 				return
 			}
 			pivot = entry
