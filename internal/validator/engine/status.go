@@ -101,7 +101,8 @@ func (e *Engine) judge() Status {
 		Stopped: e.stopped, Self: e.self, Roster: e.roster, Electorate: e.electorate(), Serving: e.Replica() != nil,
 		lacksKey: e.lacksKey, promoting: core.NeedsLedger && !e.isRelay(),
 	}
-	status.Voting = status.Voting && status.Electorate.Table.Votes(e.self)
+	lacksLedger := status.Electorate.IsRelay(e.self) && !e.isRelay()
+	status.Voting = status.Voting && status.Electorate.Table.Votes(e.self) && !lacksLedger
 	if proposed := e.roster.Proposed; proposed != nil && core.Readiness.Change == proposed.ID {
 		status.ReadyStake = core.Readiness.Stake
 	}

@@ -255,6 +255,8 @@ func (j *judge) observe(p *process) {
 	switch {
 	case status.Alarm != "":
 		j.fail("%v raises an alarm: %s", p, status.Alarm)
+	case status.Voting && status.Electorate.IsRelay(status.Self) && !status.Serving:
+		j.fail("%v says that it votes, but it is a relay and has no ledger yet", p)
 	case status.Condition == engine.CatchingUp || status.Unsure:
 	case status.Final < *reported:
 		j.fail("%v reports the final height %d after %d", p, status.Final, *reported)
