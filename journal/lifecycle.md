@@ -62,3 +62,24 @@ Executing a block in which half the transfers are instructed by each side and ma
 - We first gave every block the same allowance for retries. When credits kept waking trades, blocks of transfers took 162 ms at the median and 274 at worst. They now get a quarter, and the closing block does the rest.
 - We first had any block run a cycle if none had for 5 s, in case empty blocks were rare. They never are, and the rule would have put a cycle in front of the first receipts after every stall.
 - We thought of a block's outcomes as small, since most leaves take two bytes on disk. A leaf of an earlier instruction holds its whole body, so a cycle's can outgrow the largest message between peers. An archive could then never have repaired that block. They now travel in parts.
+
+## A backlog on starved relays
+
+On 2,000 validators whose relays had about half a core each, a backlog with 30% dated, waiting and matched trades drained at only about 4,200 rows a second, and broke the 10 s promise.
+In profiles of eight relays, executing took 31% of the processor, desks' signatures 17%, leaves' votes 8%, and charging batches to members 8%, most of that on the voting loop. We made two changes, and neither alters a result.
+
+**A batch's payers are read once.** To judge whether a candidate censors, a relay parsed each of its instructions again and looked it up in the index. A batch now keeps each instruction's payer and load, and whether it is a copy.
+That takes 12 bytes an instruction, and 16 for each of the batch's payers.
+
+**A Bloom filter stands in front of two of the register's trees.** Every transfer asked one whether its ref was open, and the other whether a trade lacked what it credited. That was 7% of the relays' time, though the answer is nearly always no.
+
+| Medians of alternate runs, on a busy machine | Before | After |
+|---|---|---|
+| Judging a candidate of 20,000 transfers (`BenchmarkOwes`, 3 runs) | 12.1 ms | 2.1 ms |
+| Executing 19,000 trades (`BenchmarkBacklog`, processor time, 9 runs) | 152 ms | 123 ms |
+| Their closing block | 77 ms | 80 ms |
+
+By those profiles the two should save a relay about a tenth of its time. **That alone won't keep the promise there,** and it has not been run on 2,000 validators.
+
+The closing block gained nothing. What is left of it and of execution is spread thinly, over cache misses in the books and changes to five trees for each trade. We had guessed that the cash leg often misses the page that was
+prefetched for the bonds, but it took only a third as long to find as they did. One lead is still open: all seven relays that were voting undid a block within those 15 s, so some of their execution was wasted. We don't know how much, or why.

@@ -147,6 +147,8 @@ var mutants = []mutant{
 		`h == nil || h.stage == checking`, `h == nil`, []string{mempool, whole}},
 	{"a block is limited by its size alone", mempool + "/batch.go",
 		`b.Load += instruction.Surcharge(body)`, `_ = body`, []string{mempool}},
+	{"a new sieve forgets the trades that are open", ledger + "/sieve.go",
+		`fresh.add(entry.sieveKey())`, `fresh.add(joined.sieveKey())`, []string{ledger}},
 	{"a block may name a batch twice", mempool + "/blocks.go",
 		`seen[digest] = true`, ``, []string{mempool, whole}},
 
