@@ -3,6 +3,86 @@
 [The promises](../docs/promises.md) are checked by the audit and by a second checker, on records of what clients sent and got back while validators failed.
 This page keeps the results, newest first, with every run that missed.
 
+## With changes of the table and waiting trades
+
+The promises were listed afresh from the brief and the documents, and three new schedules were written: `sleepers`, `blackouts` and `churn-N`. They ran with `--lifecycle 0.3`.
+**No run gave a wrong answer, and no node's final height fell. On 2,000 validators both `sleepers` and `blackouts` break the 10 s promise, and that is not repaired.**
+
+### On 2,000 validators
+
+These ran pinned, with 16 validators on each pair of cores, at 3,000 transfers a second. Some VMs lost up to 24% of their time to their host. The runs ended 25 s after the last row.
+Late rows are the report's count.
+
+| Schedule | Commit | Rows | Late | Unanswered | Worst, s | Restarts that took too long to vote |
+|---|---|---|---|---|---|---|
+| `sleepers` | `67b285b` | 734,106 | **382,478** | **48,506** | | **69 of 97** |
+| `sleepers`, with fewer duplicate fetches | `5c58178` | 734,106 | **453,738** | **66,053** | | **47 of 97** |
+| `blackouts` | `67b285b` | 714,626 | **619,044** | **378,553** | | **110 of 224** |
+| `succession-drop`, ordinary rows | `1ec414b` | 450,000 | 0 | 0 | 6.36 | **25 of 57**, up to 26.1 s |
+| 500 new keys and 400 restarts, ordinary rows | `a856d24` | 270,000 | 0 | 0 | 4.31 | **2 of 400**, up to 11.2 s |
+| `four-outages`, ordinary rows | `a856d24` | 666,000 | 0 | 0 | 4.87 | 0 of 628 |
+
+In the first three, a change that had been asked for also stood still for 49 to 88 s. The exact replay needs every row answered, so their outcomes were judged only by the audit, which
+allows for the unanswered ones, and no closing positions were compared. Earlier runs of the fourth and the fifth had 14,175 and 26,630 late rows, and led to repairs.
+
+The relays drained a backlog of such trades at about 4,200 rows a second, against 3,000 arriving. The returning relays that we traced were starved rather than stuck. Each had 0.2 to 0.9 core with one or two more threads waiting, and
+replayed blocks about as fast as the chain grew. That explains the miss, and doesn't excuse it. No real power cut was played, and `probe.py` did not run at this size.
+
+### On one machine
+
+Two or three networks ran at a time on 32 cores that had other work too. Load is the highest one-minute average.
+
+| Schedule | Validators, stake | Rate | Seed | Load | Worst, s | Late rows | Note |
+|---|---|---|---|---|---|---|---|
+| `sleepers` | 80, solana | 1,000 | 7101 | 358 | 24.44 | **38,787** | starved |
+| `blackouts` | 80, solana | 1,000 | 7102 | 358 | 28.53 | **40,578** | starved |
+| `churn-1` | 60, zipf | 600 | 7103 | 358 | 23.66 | **7,101** | starved |
+| those three again, on `a7fd79b` | | | | 43 | 5.99 | 0 | |
+| `sleepers` | 64, solana | 600 | 7104 | 100 | 5.52 | 0 | **seven leaves voted after 11 s**: the first bug below |
+| the same, repaired | | | | 143 | 6.25 | 0 | the slowest leaf took 5.1 s |
+| `churn-4`, through observers | 100, solana | 600 | 7108 | 198 | 13.10 | **1,782** | the second bug |
+| the same, repaired | | | | 48 | 5.50 | 0 | |
+| `blackouts`, through observers | 60, zipf | 400 | 7110 | 48 | 5.55 | 0 | |
+| `blackouts`, with a window of 30 s, twice | 64, solana | 600 | 7105 | 143 | | **29, 7** | see below |
+| `churn-2`, `-3`, `-5`, `-6` and `-7` | 60 to 80, four shapes | 400 to 600 | 7106 to 7113 | 75 to 198 | 7.56 | 0 | |
+| `rolling-upgrade` | 60, zipf | 400 | 7109 | 198 | 6.89 | 0 | |
+| `sleepers`, `blackouts` and `churn-8`, on `86c9875` | 80, 100 and 60 | 500 to 1,000 | 7301 to 7303 | 154 | 6.20 | 0 | |
+
+In the three starved runs, each network got about three cores while 60 to 100 of its threads waited for one, and the late rows came when the load passed 100.
+
+With the short window, 29 rows reused a ref from beyond it. Without an archive they got no answer. With archives, 26 were rejected as never carried out, and 3 got no answer just after
+30% of stake had restarted. [The rules](../docs/refs.md) allow all of that, but both checkers call it broken. In the run with archives, the replay of all other rows agreed.
+
+### What it found
+
+Each has its line and its test in [bugs.md](bugs.md).
+
+1. A leaf that slept through its relays' new keys was slow to return if a relay as stale as itself answered first.
+2. Through an observer, every change held receipts up for 4 s.
+3. Ready votes from before a rollback were added to later ones, so a version could start short of its 90%. A test of the node showed this, once.
+4. A validator said that it voted while it still lacked the ledger that the table expected of it.
+
+### The checker itself
+
+It had been extended along with the features, and four of its checks had come out weaker than the documents. `ref already used` was accepted if any waiting row had that ref, even a later one. An ordinary
+transfer could have its receipt in a block without a committee. A waiting trade was looked at only when it lapsed. Newcomers to a joint electorate were not held to voting in time. All four are closed,
+and it no longer takes the nodes' word for the tables. Two attested blocks of one iteration were thought to slip through if neither became final, but don't. `doctor.py` now has 26 falsehoods, and each is noticed.
+
+### Fault tests that changed
+
+| Change | Verdict |
+|---|---|
+| The forgers of results finish their attack | As strict. The assertions are the same, and still demand that the false block became final. |
+| The simulator allows steps, and *too old* from a relay that is no archive | As strict for endings. Each step is held to the naive ledger, and archives must still answer. |
+| Withholding a piece by process, `RefsKept = 0`, the ref index's damage tests, accounts that accept what is unsolicited | As strict. They keep the old cases reachable. |
+| The test of a member's backlog, for that of bounded lapses | As strict, together with the ledger's trials at tight limits, and a mutant for matching what has expired. |
+| A leaf's batch is ignored, and no longer banned | Weaker, since the rule itself changed. |
+| The simulator retires an archive only while another is whole | Weaker. It was narrowed after a seed failed, and the limit is [documented](../docs/storage.md#changing-roles). |
+| A newcomer whose change was withdrawn may go on serving | Weaker. Only its voting is checked. |
+| The test of forgetting refs has 9,000 entries for 20,000; that of 10,000 waiting trades a second allows a block more | Weaker than when first written. Neither replaced an older test. |
+| The audit gives a change up to 195 s | That can't fail in a run of 150 s. The second checker allows 40 s without movement. |
+| `TestForksAndPowerLossesChangeNoResult` ran without waiting trades, which broke its bound | The bound was wrong: 9 of 300 runs broke it, with such trades or without. It now demands the exact number of blocks after every step, and runs with both. |
+
 ## Before the table could change
 
 The second checker and the audit judged every run below. **No run gave a wrong answer, and no node's final height fell. The 10 s promise was missed
