@@ -22,7 +22,7 @@ Late rows are the report's count.
 | 500 new keys and 400 restarts, ordinary rows | `a856d24` | 270,000 | 0 | 0 | 4.31 | **2 of 400**, up to 11.2 s |
 | `four-outages`, ordinary rows | `a856d24` | 666,000 | 0 | 0 | 4.87 | 0 of 628 |
 
-In the first three, a change that had been asked for also stood still for 49 to 88 s. The exact replay needs every row answered, so their outcomes were judged only by the audit, which
+In the first three, a change that had been asked for also stood still for over 40 s. The exact replay needs every row answered, so their outcomes were judged only by the audit, which
 allows for the unanswered ones, and no closing positions were compared. Earlier runs of the fourth and the fifth had 14,175 and 26,630 late rows, and led to repairs.
 
 The relays drained a backlog of such trades at about 4,200 rows a second, against 3,000 arriving. The returning relays that we traced were starved rather than stuck. Each had 0.2 to 0.9 core with one or two more threads waiting, and
