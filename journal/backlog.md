@@ -149,3 +149,21 @@ So leaves can owe about 16 s of execution at no cost to desks. Beyond that a quo
 
 Played again on 2,000 validators at `8bb5f64`, that schedule's backlog waited 10.7 s instead of 14.6, and 11.7 s just after the partition healed. **That is still a miss.**
 The height after a block of 41,000 took 4 s on those machines, and the one before it ended empty. The power cut passed, at 9.66 s.
+
+## Copies that arrive for nothing
+
+Under the schedules `sleepers` and `blackouts`, relays on 2,000 validators received up to 1,800 MB/s of batches in all, where the blocks held 85 to 340. One slow relay's metrics showed 43 MB of duplicates in 71.
+Every answer was late, so each of emergency mode's candidates and each inventory asked for its own copy.
+
+A relay now asks for any one batch less often while duplicates keep arriving (`mempool/requests.go`). We first thought of timing the answers, as TCP does. But faulty relays can answer slowly on purpose, and
+the delay is often at one busy sender and not at the receiver. Duplicates measure the waste itself. A faulty relay can send those too, so the wait is at most 1 s. That is a price: it can slow
+each retry from 0.2 to 1 s, which we have not measured under attack.
+
+| `sleepers`, one run each | Batches received at the peak | Late rows |
+|---|---|---|
+| Before | 1,778 MB/s | 382,478 |
+| After | 904 MB/s | 453,738 |
+
+**It did not mend the promise, and that run went worse.** Between the two, open trades also began to count for more of a block, so they don't isolate this change. We kept it because the waste is real.
+What remains is capacity. With half a core, a relay finished a pair of heights of 19,000 mixed rows in 4 to 5 s, which is little more than arrives. Its profile was 31% execution, 17% desks' signatures
+and 29% the voting loop, with no single hot spot. Every relay that we profiled had also undone a block that it had executed, and we don't know how much that wastes. That is where to look next.

@@ -43,6 +43,22 @@ This is one run of each.
 With 2,000 validators, a start took 8.5 ms for each handover on disk while it checked their signatures again. At 20 changes a day that would have been a minute after a year.
 It now trusts its own checksummed files, and takes 0.9 ms. That still grows, to 6 s after such a year, and saving the latest epoch whole would end it.
 
+## On 2,000 validators
+
+With 100 validators, and in the simulator, half the stake changed hands through a 30% outage and no row was late. On 2,000, with 16 to each pair of cores, the same schedule made 14,175 late.
+The third step promoted 35 leaves while exactly 70% of stake was left, so every certificate needed the slowest machine.
+
+- **The new relays fetched 60 MB each at full speed,** most of it desks' signatures for old blocks, which nothing was waiting for. An archive now fetches those at 1 MiB a second.
+- **Late quorums set off a flood.** After 400 ms a relay also sends its votes to the fallback collectors, which is meant for collectors that are faulty. Here nobody was faulty, but
+  each leaf's vote became its own pairing check and dozens of packets. Relays' consensus traffic went from 60 to 900 KB/s, which kept them slow. They now gather for 50 ms, and not 10, while they use the fallback.
+
+We also thought of falling back in two steps, and of stretching the 400 ms when the fallback didn't help. Both give faulty collectors more time, and the second is a heuristic to tame a heuristic.
+With both repairs the worst wait was 6.36 s, and no row was late. We changed the two together, so we don't know each one's part. The simulated attacks' p99 stayed at 5.95 s.
+
+In that second run, relays that returned took up to 26 s to vote, where a return needs about 3 s of processor. A relay held to a third of a core showed why: it spent over half its time
+checking the signatures of blocks that were already final. The slower catching up went, the more of them consensus had time to ask the mempool for. With that stopped, the same relay fetched 8 MB of
+batches and not 21. We have not played that schedule on 2,000 validators since.
+
 ## What the simulator found
 
 `tidelab sim whole` now has operators who change everything among the faults. About 5,000 seeds found five faults, which are in [bugs](bugs.md), and one more in the proofs of finality.
