@@ -47,6 +47,7 @@ Two or three networks ran at a time on 32 cores that had other work too. Load is
 | `churn-2`, `-3`, `-5`, `-6` and `-7` | 60 to 80, four shapes | 400 to 600 | 7106 to 7113 | 75 to 198 | 7.56 | 0 | |
 | `rolling-upgrade` | 60, zipf | 400 | 7109 | 198 | 6.89 | 0 | |
 | `sleepers`, `blackouts` and `churn-8`, on `86c9875` | 80, 100 and 60 | 500 to 1,000 | 7301 to 7303 | 154 | 6.20 | 0 | |
+| `sleepers`, and `blackouts` through an observer, on the final code, `b3544f2` | 60, solana and zipf | 600 | 7401, 7402 | 79 | 5.97 | 0 | |
 
 In the three starved runs, each network got about three cores while 60 to 100 of its threads waited for one, and the late rows came when the load passed 100.
 
