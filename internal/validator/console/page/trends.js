@@ -1,5 +1,6 @@
 // Presence, the wait and throughput over the last minutes, by the node's clock.
 
+import { closes } from "./blocks.js";
 import { byId, count, keepsLedger, percent, say, svg } from "./elements.js";
 
 const minute = 60_000;
@@ -60,6 +61,8 @@ function throughput(final, { start, end }) {
     if (next < 2) continue;
     const last = final[next - 1].final_at_ms;
     while (oldest + 2 < next && final[oldest + 1].final_at_ms <= last - averagingMs) outcomes -= endings(final[++oldest]);
+    // A closing block becomes final just before the next block of transfers, whose outcomes would count for no time.
+    if (oldest + 2 < next && closes(final[oldest])) outcomes -= endings(final[++oldest]);
     const whole = final[next - 1].height - final[oldest].height === next - 1 - oldest;
     if (at - last > averagingMs) points.push([at, 0]);
     else if (whole) points.push([at, (1000 * outcomes) / Math.max(1000, last - final[oldest].final_at_ms)]);
