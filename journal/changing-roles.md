@@ -65,4 +65,5 @@ batches and not 21. We have not played that schedule on 2,000 validators since.
 We had expected faults at the boundary. But two were old ones in saving votes, and showed only because tables became stranger than any that a genesis is drawn with, such as one with a single relay.
 
 Seed 1431 showed a limit. The only archive with the first blocks was convicted while another was still fetching them. The blocks stayed on its disk, where nobody could reach them.
-An archive that merely becomes a leaf now goes on serving history. One that retires can't, since losing its links is the point. The documents ask operators to have another whole archive first, and the simulated ones now do.
+An archive that merely becomes a leaf now goes on serving history. One that retires can't, since losing its links is the point. The documents ask operators to have another whole archive first. For a while the simulated operators did that too, but
+it only hid the limit from the simulator, so they don't any more, and a rare seed can still fail on it.

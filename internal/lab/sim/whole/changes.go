@@ -136,20 +136,11 @@ func (o *operators) isSurvivable(holders []*machine, stakes []uint64) bool {
 		}
 	}
 	for index, m := range holders {
-		if m.exposure == losesPower && stakes[index] == 0 && o.weightOf(m) > 0 && !o.anchorIsWhole() {
-			return false
-		}
 		if m.exposure == losesRecord || m.withoutOpening {
 			fragile += stakes[index]
 		}
 	}
 	return anchored && 3*sturdy >= table.Total() && 3*fragile < table.Total()
-}
-
-// anchorIsWhole is what docs/storage.md has operators make sure of before an archive retires.
-func (o *operators) anchorIsWhole() bool {
-	p := o.anchor.process
-	return p != nil && p.engine.Status().Voting && p.engine.Store() != nil && len(p.engine.Store().Gaps()) == 0
 }
 
 func (o *operators) setStakes() {
