@@ -136,3 +136,9 @@ func smallest(w *world, relay bool) (least *machine) {
 	}
 	return least
 }
+
+// In this seed a validator sleeps through changes, so no answer to its greetings counts until its nonce is in a block.
+func TestALeafWhoseNonceGetsInFirstStillAsksForAnAnswer(t *testing.T) {
+	_, err := sim.Each(849, 1, Options{Changes: true, Schedules: true}.Run)
+	must.Succeed(t, err)
+}
