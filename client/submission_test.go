@@ -137,6 +137,23 @@ func TestCopiesAreBoundedHoweverLongAnAnswerTakes(t *testing.T) {
 	}
 }
 
+// It doesn't wait for a block to pass this one over too, nor for the relay to say that it has spread it.
+func TestACopyAtARelayThatBlocksPassOverDoesNotCount(t *testing.T) {
+	for passedOver, want := range map[bool]int{false: 1, true: 2} {
+		c, now := offlineClient(), time.Now()
+		c.crowdOfLinks(poolSize)
+		s := c.enqueue(t)
+		c.reviewSubmissions(now)
+		holder := s.copies[0].link
+		c.final = holder.height + 1 // The verdict on a relay stands until it shows the newest block.
+		holder.passedOver = passedOver
+		c.reviewSubmissions(now)
+		if len(s.copies) != want {
+			t.Errorf("passed over: %t; it has %d copies, want %d", passedOver, len(s.copies), want)
+		}
+	}
+}
+
 func TestASubmissionFillsUpWhileRoomIsShort(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := offlineClient()

@@ -161,3 +161,4 @@ What tests and reviews have found, and the test that keeps each one away.
 - **Garbage raised its own allowance.** The collector's slack counted the memory to be scanned, and between collections the runtime includes garbage in that figure. It is now read just after a collection. No test keeps it away; [cost.md](cost.md#paying-for-accounts-and-epochs) has the measurement.
 - **A validator that the table in force had as a relay said that it voted while it still fetched the ledger,** and signed nothing: for over a minute on a starved machine. The schedule `sleepers` showed it on 2,000 validators. `TestChangesOfTheTableAmongTheFaultsBreakNoPromise`.
 - **A leaf that had slept through changes could say for ever that no relay had answered,** though it followed the chain and voted. Answers from a later epoch don't count, and it stopped asking once its nonce was in a block. `TestALeafWhoseNonceGetsInFirstStillAsksForAnAnswer`.
+- **A checkpoint whose epoch had impossible parameters crashed the ledger that restored it,** by a division by zero. An epoch's parameters are now validated wherever one is read. `FuzzRestore` found it, and keeps the input.

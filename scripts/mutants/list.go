@@ -326,7 +326,7 @@ var mutants = []mutant{
 	{"a holder who trades behind the sweep is paid twice", ledger + "/payout.go",
 		`!p.cursor.hasPassed(at) && `, ``, []string{ledger}},
 	{"an issuer who waits is sent a holder's receipt", api + "/waiting.go",
-		` || in.Kind.IsProceeds() {`, ` {`, []string{"cmd/tidewater"}},
+		` || in.Kind.IsProceeds() {`, ` {`, []string{api}},
 	{"an issuer repays without an operator", ledger + "/payout.go",
 		`slices.Contains(operators, member) && `, `x.members.find(member) != nil && `, []string{ledger}},
 	{"a refusal tells which bonds an account holds", ledger + "/accounts.go",

@@ -10,6 +10,7 @@
 package epoch
 
 import (
+	"cmp"
 	"encoding/binary"
 	"math"
 	"slices"
@@ -170,7 +171,8 @@ func Read(r *wire.Reader) *Epoch {
 		}),
 		Threshold: r.Uint32(), Serial: r.Uint64(), UpgradeSerial: r.Uint64(),
 	}
-	if _, err := stake.NewTable(e.stakes()); err != nil {
+	_, err := stake.NewTable(e.stakes())
+	if err = cmp.Or(err, e.Parameters.Validate()); err != nil {
 		r.Fail(err.Error())
 	}
 	return e

@@ -40,8 +40,8 @@ func (f *followers) add(of name, next follower) {
 // tell adds a leaf to the matches of those who follow its instruction.
 func (f *followers) tell(in *instruction.Instruction, outcome instruction.Outcome, leaf int, matches map[*session][]match) {
 	of := nameOf(in)
-	// Other copies under the ref have leaves of the same name, and so does each holder that a payout pays.
-	if len(f.byName[of]) == 0 || outcome == instruction.RefUsed || outcome == instruction.Expired || in.Kind.IsProceeds() {
+	// Other copies under the ref have leaves of the same name.
+	if len(f.byName[of]) == 0 || outcome == instruction.RefUsed || outcome == instruction.Expired {
 		return
 	}
 	for _, told := range f.byName[of] {

@@ -157,9 +157,19 @@ func FuzzOpen(f *testing.F) {
 	marks, _ := disk.ReadFile(files, "signing/marks")
 	f.Add(log, marks)
 	f.Fuzz(func(t *testing.T, log, marks []byte) {
-		files := disk.NewMemory()
-		must.Succeed(t, disk.WriteFile(files, "signing/log", log))
-		must.Succeed(t, disk.WriteFile(files, "signing/marks", marks))
+		write := func() *disk.Memory {
+			files := disk.NewMemory()
+			must.Succeed(t, errors.Join(disk.WriteFile(files, "signing/log", log), disk.WriteFile(files, "signing/marks", marks)))
+			return files
+		}
+		files := write()
+		if _, _, err := Open(files, "signing"); errors.Is(err, record.ErrUnusable) {
+			if !bytes.Equal(must.Get(disk.ReadFile(files, "signing/log")), log) || !bytes.Equal(must.Get(disk.ReadFile(files, "signing/marks")), marks) {
+				t.Fatal("a record that it can't use has been changed")
+			}
+			return
+		}
+		files = write()
 		_, first := open(t, files)
 		if _, second := open(t, files); !reflect.DeepEqual(first, second) {
 			t.Fatalf("found %v and then %v", first, second)
