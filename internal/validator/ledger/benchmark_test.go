@@ -91,7 +91,7 @@ func BenchmarkBesideAMillion(b *testing.B) {
 }
 
 func (c *crowdedLedger) timeBlocks(b *testing.B) {
-	open := c.tip().register.byNumber.Len()
+	open := c.tip().register.byNumber.size
 	var transfers, closing []time.Duration
 	for b.Loop() {
 		took := c.pair(c.Block(blockTransfers))
@@ -103,7 +103,7 @@ func (c *crowdedLedger) timeBlocks(b *testing.B) {
 		b.ReportMetric(times[len(times)-1].Seconds()*1000, name+"-worst-ms")
 	}
 	b.ReportMetric(0, "ns/op")
-	b.ReportMetric(float64(open-c.tip().register.byNumber.Len()), "trades-ended")
+	b.ReportMetric(float64(open-c.tip().register.byNumber.size), "trades-ended")
 }
 
 func (c *crowdedLedger) logState(b *testing.B) {
@@ -114,6 +114,6 @@ func (c *crowdedLedger) logState(b *testing.B) {
 	snapshot := encode(c.Snapshot())
 	written := time.Since(start)
 	must.Get(Restore(c.file, c.tip().height, bytes.NewReader(snapshot), int64(len(snapshot))))
-	b.Logf("%d open; %d MB live; a snapshot of %d MB takes %v to write and %v to restore", c.tip().register.byNumber.Len(),
+	b.Logf("%d open; %d MB live; a snapshot of %d MB takes %v to write and %v to restore", c.tip().register.byNumber.size,
 		memory.HeapAlloc/1e6, len(snapshot)/1e6, written.Round(time.Millisecond), (time.Since(start) - written).Round(time.Millisecond))
 }

@@ -55,7 +55,7 @@ func (x *execution) attendToTrades() {
 }
 
 func (r *register) isCycleDue(now int64) bool {
-	return r.byNumber.Len() > 0 && now-r.lastCycle >= minCycleGap
+	return r.byNumber.size > 0 && now-r.lastCycle >= minCycleGap
 }
 
 // IsLongCycleDue reports whether an empty block on the newest one, with the same time, may take a while to execute.
@@ -63,7 +63,7 @@ func (l *Ledger) IsLongCycleDue() bool {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	tip := l.tip()
-	return tip.register.isCycleDue(tip.time) && tip.register.byNumber.Len() >= l.Limits.Work/16
+	return tip.register.isCycleDue(tip.time) && tip.register.byNumber.size >= l.Limits.Work/16
 }
 
 func (x *execution) cycle() {
@@ -87,18 +87,16 @@ func (x *execution) cycle() {
 
 // takeTimetable ends the trades that are overdue, and returns those that have fallen due.
 func (x *execution) takeTimetable() (due []*trade) {
-	r, taken := x.register, map[uint32]timetableEntry{}
+	r := x.register
+	pivots := make([]timetableKey, len(r.shares))
 	r.timetableTurn = r.inTurn(r.timetableTurn, timetableWork*x.ledger.Limits.Work, func(s *share) bool { return s.open > 0 }, func(member uint32) (work int, more bool) {
-		pivot, started := taken[member]
-		if !started {
-			pivot = timetableEntry{member: member, time: math.MinInt64}
-		}
-		next, found := seek(r.timetable, pivot)
-		if !found || next.member != member || next.time > x.block.Time {
+		pivots[member][0] = uint64(member)
+		next, found := x.queues.timetable.seek(pivots[member])
+		if !found || next.member() != member || next.time() > x.block.Time {
 			return 0, false
 		}
-		taken[member] = timetableEntry{member, next.time, next.number + 1}
-		if t := r.trade(next.number); !x.catchUp(t) {
+		pivots[member] = next.successor()
+		if t := r.trade(next.number()); !x.catchUp(t) {
 			due = append(due, t)
 		}
 		return 1, true
@@ -122,29 +120,27 @@ func (c *candidates) add(t *trade) bool {
 
 func (x *execution) gather(due []*trade) []*trade {
 	r, limit := x.register, x.ledger.Limits.Work
+	short, sweeping := x.queues.short.size, x.block.Time >= r.nextSweep
+	if len(due)+short <= candidateWork*limit && (len(due) >= short || sweeping && (r.stirred || len(due) > 0)) {
+		return x.gatherAll(due)
+	}
 	c := &candidates{has: make(map[uint64]bool, len(due))}
 	for _, t := range due {
 		c.add(t)
-	}
-	sweeping := x.block.Time >= r.nextSweep
-	if len(due)+r.short.Len() <= candidateWork*limit && (len(due) >= r.short.Len() || sweeping && (r.stirred || len(due) > 0)) {
-		x.gatherAll(c)
-		return c.trades
 	}
 	work := 0
 	for i := 0; i < len(due) && work < limit; i++ {
 		work += x.follow(c, due[i])
 	}
-	r.byNumber.Descend(func(newest numberEntry) bool {
+	for _, newest := range r.byNumber.downFrom([1]uint64{math.MaxUint64}) {
 		if newest.number <= r.examined || work >= limit {
-			return false
+			break
 		}
 		work++
-		if newest.trade.isShort() && !c.has[newest.number] {
-			work += x.follow(c, newest.trade)
+		if newest.isShort() && !c.has[newest.number] {
+			work += x.follow(c, newest)
 		}
-		return true
-	})
+	}
 	if sweeping {
 		x.sweep(c)
 	}
@@ -152,16 +148,16 @@ func (x *execution) gather(due []*trade) []*trade {
 }
 
 // gatherAll is a sweep of every short trade at once.
-func (x *execution) gatherAll(c *candidates) {
-	r := x.register
-	r.short.Ascend(func(entry shortEntry) bool {
-		c.add(r.trade(entry.number))
-		return true
-	})
+func (x *execution) gatherAll(due []*trade) []*trade {
+	r, all := x.register, append(make([]*trade, 0, len(due)+x.queues.short.size), due...)
+	for key := range x.queues.short.all() {
+		all = append(all, r.trade(key.number()))
+	}
 	for member := range r.shares {
 		r.shares[member].unswept = 0
 	}
-	r.stirred, r.nextSweep = false, x.block.Time+int64(r.short.Len()/nettingRate)
+	r.stirred, r.nextSweep = false, x.block.Time+int64(x.queues.short.size/nettingRate)
+	return all
 }
 
 // sweep goes on round each member's short trades, until it has been all the way since anything last changed.
@@ -177,13 +173,14 @@ func (x *execution) sweep(c *candidates) {
 		s := &r.shares[member]
 		after := s.swept
 		after.lacks.member, after.number = member, after.number+1
-		next, found := seek(r.short, after)
-		if !found || next.lacks.member != member {
-			next, _ = seek(r.short, queueHead(positionKey{party: party{member: member}}))
+		next, found := x.queues.short.seek(after.key())
+		if !found || next.lacks().key().member != member {
+			next, _ = x.queues.short.seek(queueHead(positionKey{party: party{member: member}}))
 		}
-		s.swept = next
+		t := r.trade(next.number())
+		s.swept = t.shortEntry()
 		s.unswept--
-		work = 1 + x.follow(c, r.trade(next.number))
+		work = 1 + x.follow(c, t)
 		spent += work
 		return work, s.unswept > 0
 	})
@@ -200,7 +197,7 @@ func (x *execution) follow(c *candidates, from *trade) (work int) {
 				continue
 			}
 			brought[leg.to] = min(brought[leg.to]+leg.quantity, MaxPosition)
-			for t := range x.register.covered(leg.to, x.balance(leg.to)+brought[leg.to], &work) {
+			for t := range x.covered(leg.to, x.balance(leg.to)+brought[leg.to], &work) {
 				c.add(from)
 				if c.add(t) {
 					reached = append(reached, t)

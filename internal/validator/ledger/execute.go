@@ -18,7 +18,6 @@ type scratch struct {
 	window   [stride]prepared
 	keys     [stride]RefKey
 	searches [2 * stride]search
-	tried    prepared
 	written  []byte
 	changes  []change
 	// fetched keeps the compiler from dropping the loads that warm the cache.
@@ -42,6 +41,7 @@ type prepared struct {
 type execution struct {
 	*layer
 	ledger  *Ledger
+	queues  *queues
 	parent  registry
 	block   Block
 	history History
@@ -63,7 +63,7 @@ func (l *Ledger) begin(block Block, history History) *execution {
 	}
 	l.scratch.changes, l.scratch.written = nil, l.scratch.written[:0]
 	l.layers = append(l.layers, top)
-	return &execution{layer: top, ledger: l, parent: parent.registry, block: block, history: history,
+	return &execution{layer: top, ledger: l, queues: &l.queues, parent: parent.registry, block: block, history: history,
 		leaves: make([]Leaf, 0, count), positions: sha256.New()}
 }
 

@@ -140,5 +140,5 @@ func BenchmarkBacklog(b *testing.B) {
 	}
 	b.ReportMetric(transfers.Seconds()*1000/float64(b.N), "transfers-cpu-ms")
 	b.ReportMetric(closing.Seconds()*1000/float64(b.N), "closing-cpu-ms")
-	b.ReportMetric(float64(c.tip().register.byNumber.Len()), "open")
+	b.ReportMetric(float64(c.tip().register.byNumber.size), "open")
 }

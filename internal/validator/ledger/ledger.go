@@ -11,8 +11,8 @@
 // the current ones less the later layers, which serves both queries (as of the
 // final block) and snapshots (as of any block, while execution goes on).
 //
-// Everything else (members, assets, open trades) changes seldom or
-// lives in copy-on-write trees, so each layer simply holds its own version.
+// The queues of open trades are changed in place too. Everything else (members, assets, the open trades
+// themselves) changes seldom or lives in copy-on-write trees, so each layer simply holds its own version.
 package ledger
 
 import (
@@ -39,8 +39,9 @@ type Ledger struct {
 	finalMembers atomic.Pointer[members]
 	finalAgenda  atomic.Pointer[finalAgenda]
 
-	mutex sync.Mutex
-	books []*book // by member index
+	mutex  sync.Mutex
+	books  []*book // by member index
+	queues queues
 	// layers[final] is the last committed block. Earlier ones stay only while a
 	// snapshot or a listing needs them.
 	layers  []*layer
@@ -123,6 +124,9 @@ type Effects struct {
 func newLedger(file *genesis.File, first *layer, books []*book) *Ledger {
 	l := &Ledger{Limits: limitsOf(&file.Settlement), Scheme: chain.BLS(), settlement: file.Settlement, calendar: file.Calendar(), books: books}
 	l.layers = []*layer{first}
+	for _, t := range first.register.byNumber.all() {
+		l.queues.replace(nil, t)
+	}
 	l.finalMembers.Store(first.members)
 	l.publishAgenda(first)
 	return l
@@ -160,6 +164,7 @@ func (l *Ledger) pop() {
 	for member, book := range l.books {
 		top.undo.revert(uint32(member), book)
 	}
+	l.queues.revert(top.undo.replacements)
 	l.pending.dropNewest(top.refs)
 	l.layers = slices.Delete(l.layers, len(l.layers)-1, len(l.layers))
 }
@@ -169,6 +174,7 @@ func (l *Ledger) Commit() {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.final++
+	l.layers[l.final].undo.replacements = nil
 	l.pending.dropOldest(l.layers[l.final].refs)
 	l.finalMembers.Store(l.layers[l.final].members)
 	l.publishAgenda(l.layers[l.final])

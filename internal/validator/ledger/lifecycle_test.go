@@ -268,8 +268,8 @@ func TestWorkThatIsLeftOverSurvivesACheckpointAndGetsDone(t *testing.T) {
 			}
 			l.Commit()
 		}
-		if r := l.tip().register; r.byNumber.Len()+r.byRef.Len()+r.byMember.Len()+r.unmatched.Len()+r.timetable.Len()+r.short.Len()+r.credited.Len() > 0 {
-			t.Errorf("seed %d: %d trades never ended, or an index has kept some", seed, r.byNumber.Len())
+		if r, q := l.tip().register, &l.queues; r.byNumber.size+r.refs+q.unmatched.size+q.timetable.size+q.short.size+r.credited.size > 0 {
+			t.Errorf("seed %d: %d trades never ended, or an index has kept some", seed, r.byNumber.size)
 		}
 	}
 }

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"iter"
 	"math"
 
 	"github.com/tidewater-clearing/tidewater/genesis"
@@ -17,16 +18,16 @@ func (x *execution) enter(p *prepared, body []byte) instruction.Outcome {
 	if refusal != unrefused {
 		return refusal
 	}
-	t := tradeOf(&p.Instruction, body, party{from.member, from.account}, party{to.member, to.account}, x.ledger.calendar)
-	sender := t.instructions[0].sender
+	t := tradeOf(&p.Instruction, body, Ref{Key: p.key, Terms: p.terms}, party{from.member, from.account}, party{to.member, to.account}, x.ledger.calendar)
+	sender := t.sides[0].sender
 	if p.Schedule.Hold {
 		t.held = t.sidesOf(sender)
 	}
-	other := x.matchFor(&p.Instruction)
+	other := x.matchFor(&p.Instruction, &t)
 	full := other == nil && x.register.shareOf(sender).open >= x.ledger.Limits.Open
 	switch {
 	case other != nil:
-		t = joined(t, other)
+		t = joined(&t, other)
 		t.step = 0
 	case p.Kind.OneSided():
 		t.step = instruction.Unmatched
@@ -34,20 +35,24 @@ func (x *execution) enter(p *prepared, body []byte) instruction.Outcome {
 	t.number, t.partial = x.register.numbered+1, t.partial && !full
 	t.revocations = [2]uint32{x.register.shareOf(from.member).revocations, x.register.shareOf(to.member).revocations}
 	t.setDay(x.ledger.calendar.DateAt(max(t.due, x.block.Time)), x.ledger.calendar)
-	outcome, moved := x.advance(t)
+	near := hints{from.hint, to.hint}
+	if p.Kind == instruction.Pay {
+		near = hints{to.hint, from.hint}
+	}
+	outcome, moved := x.advance(&t, near)
 	if !outcome.Ended() {
 		if full {
 			return instruction.TooManyOpen
 		}
 		x.ownRegister().numbered++
 	}
-	x.report(other, t, outcome, moved)
+	x.report(other, &t, outcome, moved)
 	return reported
 }
 
 // matchFor returns the other side of an instruction, or nil. Of several it takes the nearest
 // in amount, then the oldest.
-func (x *execution) matchFor(in *instruction.Instruction) *trade {
+func (x *execution) matchFor(in *instruction.Instruction, own *trade) *trade {
 	side, oneSided := in.Kind.OtherSide()
 	if !oneSided {
 		return nil
@@ -65,12 +70,12 @@ func (x *execution) matchFor(in *instruction.Instruction) *trade {
 		}
 		return tolerance.Allows(in.Amount, t.whole.Amount)
 	}
-	wanted := matchEntry{terms: matchingTerms(in, side), amount: in.Amount}
+	wanted := own.matchKey(side).with(in.Amount, 0)
 	above, below := x.firstLive(wanted), x.firstLiveBelow(wanted)
 	if !allowed(above) {
 		above = nil
 		if in.Kind.Receives() && tolerance.Threshold >= in.Amount { // A seller's amount beyond the threshold may differ by more.
-			above = x.firstLive(matchEntry{terms: wanted.terms, amount: tolerance.Threshold + 1})
+			above = x.firstLive(wanted.with(tolerance.Threshold+1, 0))
 		}
 	}
 	switch {
@@ -88,32 +93,32 @@ func (x *execution) matchFor(in *instruction.Instruction) *trade {
 }
 
 // firstLive returns the oldest of those with the lowest amount that is at least the wanted one.
-func (x *execution) firstLive(wanted matchEntry) (found *trade) {
-	x.register.unmatched.AscendGreaterOrEqual(wanted, x.untilLive(wanted, &found))
-	return found
+func (x *execution) firstLive(wanted matchKey) *trade {
+	return x.firstLiveAmong(x.queues.unmatched.from(wanted), wanted)
 }
 
 // firstLiveBelow returns the oldest of those with the highest amount that is below the wanted one.
-func (x *execution) firstLiveBelow(wanted matchEntry) (found *trade) {
-	if wanted.amount > 0 {
-		x.register.unmatched.DescendLessOrEqual(matchEntry{wanted.terms, wanted.amount - 1, math.MaxUint64}, x.untilLive(wanted, &found))
-	}
-	if found == nil {
+func (x *execution) firstLiveBelow(wanted matchKey) *trade {
+	if wanted.amount() == 0 {
 		return nil
 	}
-	return x.firstLive(matchEntry{terms: wanted.terms, amount: found.whole.Amount})
+	newest := x.firstLiveAmong(x.queues.unmatched.downFrom(wanted.with(wanted.amount()-1, math.MaxUint64)), wanted)
+	if newest == nil {
+		return nil
+	}
+	return x.firstLive(wanted.with(newest.whole.Amount, 0))
 }
 
-func (x *execution) untilLive(wanted matchEntry, found **trade) func(matchEntry) bool {
+func (x *execution) firstLiveAmong(keys iter.Seq2[matchKey, struct{}], wanted matchKey) *trade {
 	steps := 0
-	return func(entry matchEntry) bool {
+	for key := range keys {
 		steps++
-		if entry.terms != wanted.terms || steps > maxMatchSteps {
-			return false
+		if key.terms() != wanted.terms() || steps > maxMatchSteps {
+			break
 		}
-		if t := x.register.trade(entry.number); x.isLive(t) {
-			*found = t
+		if t := x.register.trade(key.number()); x.isLive(t) {
+			return t
 		}
-		return *found == nil
 	}
+	return nil
 }

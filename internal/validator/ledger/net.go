@@ -52,7 +52,7 @@ func (x *execution) net(candidates []*trade) {
 		if !taken[i] {
 			continue
 		}
-		t := old.changed()
+		t := new(*old)
 		if t.request != nil { // Its leaf follows the set's, which must not be interrupted.
 			requests, t.request = append(requests, *t.request), nil
 		}

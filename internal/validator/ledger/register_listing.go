@@ -27,18 +27,16 @@ func (l *Ledger) ListOpenTrades(listing Listing) (Page[OpenTrade], error) {
 	var next *bookmark
 	member, _ := at.members.index(listing.Member)
 	left := listing.Limit
-	at.register.byMember.AscendRange(memberEntry{member, start.number}, memberEntry{member, math.MaxUint64}, func(entry memberEntry) bool {
-		t := at.register.trade(entry.number)
-		if left < len(t.instructions) && left < listing.Limit {
-			next = &bookmark{number: entry.number}
-			return false
+	for t := range at.register.tradesOf(member, start.number) {
+		if left < len(t.instructions()) && left < listing.Limit {
+			next = &bookmark{number: t.number}
+			break
 		}
-		left -= len(t.instructions)
+		left -= len(t.instructions())
 		if other := t.members[0] ^ t.members[1] ^ member; listing.Only == nil || *listing.Only == at.members.list[other].id {
 			items = t.appendListed(items, member)
 		}
-		return true
-	})
+	}
 	if next == nil && listing.Only == nil {
 		items, next = at.payouts.appendListed(items, member, start, left)
 	}
@@ -59,8 +57,8 @@ func (all *payouts) appendListed(items []OpenTrade, member uint32, start bookmar
 }
 
 func (t *trade) appendListed(items []OpenTrade, member uint32) []OpenTrade {
-	for _, open := range t.instructions {
-		if open.sender == member || len(t.instructions) == 1 {
+	for _, open := range t.instructions() {
+		if open.sender == member || !t.matched {
 			items = append(items, OpenTrade{open.body, t.step, t.progress(), t.lapse})
 		}
 	}

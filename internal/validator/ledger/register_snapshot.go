@@ -1,6 +1,8 @@
 package ledger
 
 import (
+	"bytes"
+
 	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/wire"
@@ -18,24 +20,22 @@ func (e encoder) register(r *register) {
 		e.numbers(uint64(s.unswept), uint64(s.revocations), s.revoking, uint64(s.swept.priority), uint64(s.swept.day), s.swept.need, s.swept.number)
 		e.positionKey(s.swept.lacks)
 	}
-	e.number(r.credited.Len())
-	r.credited.Ascend(func(key positionKey) bool {
-		e.positionKey(key)
-		return true
-	})
-	e.number(r.byNumber.Len())
-	r.byNumber.Ascend(func(entry numberEntry) bool {
-		e.trade(entry.trade)
-		return true
-	})
+	e.number(r.credited.size)
+	for words := range r.credited.all() {
+		e.positionKey(words.key())
+	}
+	e.number(r.byNumber.size)
+	for _, t := range r.byNumber.all() {
+		e.trade(t)
+	}
 }
 
 func (e encoder) positionKey(key positionKey) { e.numbers(uint64(key.member), key.account, key.asset) }
 
 func (e encoder) trade(t *trade) {
-	e.number(len(t.instructions))
-	for i := range t.instructions {
-		e.openInstruction(&t.instructions[i])
+	e.number(len(t.instructions()))
+	for i := range t.instructions() {
+		e.openInstruction(&t.sides[i])
 	}
 	e.numbers(t.number, uint64(t.step), uint64(t.day), t.need, t.total.Quantity, t.total.Amount,
 		uint64(t.revocations[0]), uint64(t.revocations[1]), uint64(t.held), uint64(t.cancelling))
@@ -69,7 +69,7 @@ func (d *registerDecoder) register() *register {
 			swept: shortEntry{priority: instruction.Priority(d.number()), day: instruction.Date(d.number()), need: d.number(), number: d.number(), lacks: d.positionKey()}}
 	}
 	for count := d.count(unlimited); count > 0 && d.err == nil; count-- {
-		r.credited.ReplaceOrInsert(d.positionKey())
+		r.credited.add(d.positionKey().words())
 	}
 	var last uint64
 	for count := d.count(unlimited); count > 0; count-- {
@@ -85,18 +85,18 @@ func (d *registerDecoder) register() *register {
 }
 
 func (d *registerDecoder) positionKey() positionKey {
-	member := d.number()
-	if member >= uint64(len(d.books)) {
-		d.fail("a position of no member")
+	member, account := d.number(), d.number()
+	if member >= uint64(len(d.books)) || account > maxAccounts {
+		d.fail("a position of no account")
 	}
-	return positionKey{party{uint32(member), d.number()}, d.number()}
+	return positionKey{party{uint32(member), account}, d.number()}
 }
 
 func (d *registerDecoder) trade() *trade {
 	sides := d.count(2)
 	t := d.side()
 	if sides == 2 {
-		t = joined(t, d.side())
+		t = joined(&t, new(d.side()))
 	}
 	t.number, t.step = d.number(), instruction.Outcome(d.number())
 	day := instruction.Date(d.number())
@@ -113,7 +113,7 @@ func (d *registerDecoder) trade() *trade {
 		d.fail("more of a trade has settled than there is")
 	}
 	t.setDay(day, d.calendar)
-	return t
+	return &t
 }
 
 // body reads one, and parses it into in.
@@ -125,10 +125,10 @@ func (d *registerDecoder) body() []byte {
 	return body
 }
 
-func (d *registerDecoder) side() *trade {
+func (d *registerDecoder) side() trade {
 	body := d.body()
-	t := tradeOf(&d.in, body, d.party(d.in.From), d.party(d.in.To), d.calendar)
-	d.place(&t.instructions[0])
+	t := tradeOf(&d.in, bytes.Clone(body), nameOf(&d.in), d.party(d.in.From), d.party(d.in.To), d.calendar)
+	d.place(&t.sides[0])
 	return t
 }
 

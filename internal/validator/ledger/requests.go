@@ -11,8 +11,8 @@ import (
 func (x *execution) target(p *prepared) (*trade, instruction.Sides) {
 	key := FirstKey(p.TargetName())
 	sender, _ := x.members.index(p.By) // It has signed.
-	t := x.register.find(key)
-	if t == nil || t.sidesOf(sender) == 0 || t.request != nil && t.request.newest.Key == key {
+	t, open := x.register.find(key)
+	if t == nil || t.sidesOf(sender) == 0 || open == t.request {
 		return nil, 0
 	}
 	if x.catchUp(t) {
@@ -27,13 +27,13 @@ func (x *execution) setHeld(p *prepared) instruction.Outcome {
 	if sides == 0 {
 		return instruction.NotOpen
 	}
-	t := old.changed()
+	t := new(*old)
 	t.held &^= sides
 	if p.Kind == instruction.Hold {
 		t.held |= sides
 	}
 	if t.held != old.held {
-		outcome, progress := x.advance(t)
+		outcome, progress := x.advance(t, hints{})
 		x.report(old, t, outcome, progress)
 	}
 	return instruction.Settled
@@ -56,7 +56,7 @@ func (x *execution) cancel(p *prepared, body []byte) instruction.Outcome {
 		return instruction.AlreadyRequested
 	}
 	sender, _ := x.members.index(p.By)
-	t := old.changed()
+	t := new(*old)
 	t.cancelling, t.request = sides, new(newOpenInstruction(&p.Instruction, body, sender))
 	x.emitFor(t.request, instruction.CancellationRequested, nil)
 	x.report(old, t, instruction.CancellationRequested, t.progress())
@@ -90,7 +90,7 @@ func (x *execution) disown(old *trade, revoked instruction.Sides) {
 		x.end(old, instruction.Cancelled)
 		return
 	}
-	t := old.changed()
+	t := new(*old)
 	for i, member := range t.members {
 		t.revocations[i] = x.register.shareOf(member).revocations
 	}
@@ -105,13 +105,12 @@ func (x *execution) passOnRevocations() {
 	}
 	r := x.ownRegister()
 	r.revocationTurn = r.inTurn(r.revocationTurn, x.ledger.Limits.Work, func(s *share) bool { return s.revoking != 0 }, func(member uint32) (work int, more bool) {
-		next, found := seek(r.byMember, memberEntry{member, r.shares[member].revoking})
-		if !found || next.member != member {
-			r.shares[member].revoking = 0
-			return 0, false
+		for t := range r.tradesOf(member, r.shares[member].revoking) {
+			r.shares[member].revoking = t.number + 1
+			x.catchUp(t)
+			return 1, true
 		}
-		r.shares[member].revoking = next.number + 1
-		x.catchUp(r.trade(next.number))
-		return 1, true
+		r.shares[member].revoking = 0
+		return 0, false
 	})
 }

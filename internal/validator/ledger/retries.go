@@ -2,9 +2,6 @@ package ledger
 
 import (
 	"iter"
-	"math"
-
-	"github.com/tidewater-clearing/tidewater/instruction"
 )
 
 // A short trade queues for the one position that it lacks, and costs nothing until that position is
@@ -21,7 +18,7 @@ const tryWork = 16
 // noteCredit is told of every position that rises.
 func (x *execution) noteCredit(at place) {
 	r := x.register
-	if r.short.Len() == 0 {
+	if x.queues.short.size == 0 {
 		return
 	}
 	if !r.stirred {
@@ -32,54 +29,50 @@ func (x *execution) noteCredit(at place) {
 		return
 	}
 	key := positionKey{party{at.member, at.account}, x.assets.codes[at.asset]}
-	if _, lacked := r.seekShort(queueHead(key)); lacked {
-		x.ownRegister().credited.ReplaceOrInsert(key)
+	if _, lacked := x.queues.seekShort(queueHead(key)); lacked {
+		x.ownRegister().credited.add(key.words())
 	}
-}
-
-func queueHead(of positionKey) shortEntry {
-	return shortEntry{lacks: of, priority: instruction.Top, day: math.MinInt64}
 }
 
 // covered yields, in order, the trades in a position's queue that need no more than is available.
 // It adds one to work for the position, and one for each priority and day in which it passes some over.
-func (r *register) covered(key positionKey, available uint64, work *int) iter.Seq[*trade] {
+func (x *execution) covered(key positionKey, available uint64, work *int) iter.Seq[*trade] {
 	return func(yield func(*trade) bool) {
 		*work++
 		for pivot := queueHead(key); ; {
-			entry, found := r.seekShort(pivot)
+			next, found := x.queues.seekShort(pivot)
 			if !found {
 				return
 			}
-			pivot = entry
-			if entry.need > available {
+			if next.need() > available {
 				*work++
-				pivot.need, pivot.number = available, 0
+				pivot = next.needing(available)
 				continue
 			}
-			if !yield(r.trade(entry.number)) {
+			if !yield(x.register.trade(next.number())) {
 				return
 			}
-			pivot.number++
+			pivot = next.successor()
 		}
 	}
 }
 
 // retry tries the trades whose positions have been credited, and then those that they supply in turn.
 func (x *execution) retry(allowance int) {
-	for work := 0; x.register.credited.Len() > 0 && work < allowance; {
+	for work := 0; x.register.credited.size > 0 && work < allowance; {
 		r := x.ownRegister()
-		key, found := seek(r.credited, positionKey{party: party{member: r.retryTurn}})
+		words, found := r.credited.seek(positionKey{party: party{member: r.retryTurn}}.words())
 		if !found {
-			key, _ = r.credited.Min()
+			words, _ = r.credited.seek(positionWords{})
 		}
+		key := words.key()
 		r.retryTurn = key.member + 1
 		var first *trade
-		for first = range r.covered(key, x.balance(key), &work) {
+		for first = range x.covered(key, x.balance(key), &work) {
 			break
 		}
 		if first == nil {
-			r.credited.Delete(key)
+			r.credited.remove(words)
 			continue
 		}
 		work += tryWork
@@ -87,7 +80,7 @@ func (x *execution) retry(allowance int) {
 			x.proceed(first)
 		}
 	}
-	if x.register.credited.Len() == 0 && x.register.retryTurn != 0 {
+	if x.register.credited.size == 0 && x.register.retryTurn != 0 {
 		x.ownRegister().retryTurn = 0
 	}
 }

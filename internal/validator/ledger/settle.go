@@ -41,38 +41,52 @@ func (x *execution) parties(first, second uint64) (uint32, uint32, instruction.O
 	return a, b, unrefused
 }
 
-// transfer moves the securities and the cash, of which one may be absent: both or neither.
-// A bond is never a currency, so the two legs can't touch the same position.
+// An exchange is securities and cash that move in opposite directions. One of the two may be absent.
+type exchange struct {
+	kind          instruction.Kind
+	seller, buyer place
+	bond, cash    uint64 // asset codes
+	instruction.Movement
+}
+
 func (x *execution) transfer(p *prepared) instruction.Outcome {
 	seller, buyer, refusal := x.locateBoth(p)
 	if refusal != unrefused {
 		return refusal
 	}
-	var securities, cash leg
 	if p.Kind == instruction.Pay {
 		seller, buyer = buyer, seller
-	} else {
-		securities = legOf(x.assets.index(p.bond), seller, buyer)
-		x.plan(&securities, p.Quantity)
+	}
+	return x.settle(&exchange{p.Kind, seller, buyer, p.bond, p.cash, instruction.Movement{Quantity: p.Quantity, Amount: p.Amount}})
+}
+
+// settle moves both the securities and the cash, or neither.
+// A bond is never a currency, so the two legs can't touch the same position.
+func (x *execution) settle(e *exchange) instruction.Outcome {
+	var securities, cash leg
+	seller, buyer := e.seller, e.buyer
+	if e.kind != instruction.Pay {
+		securities = legOf(x.assets.index(e.bond), seller, buyer)
+		x.plan(&securities, e.Quantity)
 		seller.hint, buyer.hint = securities.from.hint, securities.to.hint
 	}
-	if p.Quantity > 0 && x.isFrozen(securities.from.asset) {
+	if e.Quantity > 0 && x.isFrozen(securities.from.asset) {
 		return instruction.BeingRepaid
 	}
-	if securities.source < p.Quantity {
+	if securities.source < e.Quantity {
 		return instruction.ShortOfSecurities
 	}
-	if p.Amount > 0 {
-		cash = legOf(x.assets.index(p.cash), buyer, seller)
-		x.plan(&cash, p.Amount)
-		if cash.source < p.Amount {
+	if e.Amount > 0 {
+		cash = legOf(x.assets.index(e.cash), buyer, seller)
+		x.plan(&cash, e.Amount)
+		if cash.source < e.Amount {
 			return instruction.ShortOfCash
 		}
 	}
 	if securities.overflows() || cash.overflows() {
 		return instruction.Overflow
 	}
-	if refusal := x.admitGift(p.Kind, &securities, &cash); refusal != unrefused {
+	if refusal := x.admitGift(e.kind, &securities, &cash); refusal != unrefused {
 		return refusal
 	}
 	// Both legs count together: within one member, each may open a position.

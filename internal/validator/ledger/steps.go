@@ -1,12 +1,19 @@
 package ledger
 
-import "github.com/tidewater-clearing/tidewater/instruction"
+import (
+	"bytes"
+
+	"github.com/tidewater-clearing/tidewater/instruction"
+)
 
 // reported is what an instruction's handler returns when it has written the instruction's leaf itself.
 const reported instruction.Outcome = 0
 
+// hints are where the positions of a trade's seller and buyer are likely to be.
+type hints struct{ seller, buyer hint }
+
 // advance takes a changed copy of a trade as far as it can go now, and returns its outcome.
-func (x *execution) advance(t *trade) (instruction.Outcome, instruction.Progress) {
+func (x *execution) advance(t *trade, near hints) (instruction.Outcome, instruction.Progress) {
 	switch {
 	case t.step == instruction.Unmatched:
 	case t.held != 0:
@@ -14,23 +21,23 @@ func (x *execution) advance(t *trade) (instruction.Outcome, instruction.Progress
 	case t.due > x.block.Time:
 		t.step = instruction.AwaitingDate
 	default:
-		return x.try(t)
+		return x.try(t, near)
 	}
 	return t.step, t.progress()
 }
 
 // try settles what is left of a trade that is due, or a part of that, or notes what it lacks.
-func (x *execution) try(t *trade) (instruction.Outcome, instruction.Progress) {
+func (x *execution) try(t *trade, near hints) (instruction.Outcome, instruction.Progress) {
+	if x.members.list[t.seller.member].suspended || x.members.list[t.buyer.member].suspended {
+		return instruction.MemberSuspended, t.progress()
+	}
 	part := t.remaining()
 	if t.partial {
 		if held := x.balance(positionKey{t.seller, t.bond}); held < part.Quantity && held >= t.leastPart() {
 			part = t.part(held)
 		}
 	}
-	p := &x.ledger.scratch.tried
-	_ = p.ParseBody(t.instructions[0].body) // It has been parsed before.
-	p.Quantity, p.Amount, p.bond, p.cash = part.Quantity, part.Amount, t.bond, t.cash
-	switch outcome := x.transfer(p); {
+	switch outcome := x.settle(&exchange{t.kind, t.seller.near(near.seller), t.buyer.near(near.buyer), t.bond, t.cash, part}); {
 	case outcome == instruction.Settled:
 		return t.book(part)
 	case outcome == instruction.ShortOfSecurities && t.wait:
@@ -55,6 +62,9 @@ func (t *trade) book(part instruction.Movement) (instruction.Outcome, instructio
 	return instruction.PartlySettled, progress
 }
 
+// near returns an account's place, with no asset yet.
+func (p party) near(h hint) place { return place{p.member, position{account: p.account}, h} }
+
 func (x *execution) placeOf(key positionKey) place {
 	return place{member: key.member, position: position{key.account, x.assets.index(key.asset)}}
 }
@@ -66,35 +76,39 @@ func (x *execution) balance(key positionKey) uint64 {
 
 // proceed advances a trade that is in the register. It writes no leaf if it waits for the same reason as before.
 func (x *execution) proceed(old *trade) {
-	t := old.changed()
-	if outcome, progress := x.advance(t); outcome != old.step {
-		x.report(old, t, outcome, progress)
+	t := *old
+	if outcome, progress := x.advance(&t, hints{}); outcome != old.step {
+		x.report(old, &t, outcome, progress)
 	} else {
-		x.ownRegister().replace(old, t)
+		x.replace(old, new(t))
 	}
 }
 
 func (x *execution) end(old *trade, outcome instruction.Outcome) {
-	x.report(old, old.changed(), outcome, old.progress())
+	x.report(old, new(*old), outcome, old.progress())
 }
 
-// report writes a leaf for each of a changed trade's instructions, and puts it in the place of the old one, which may be nil.
+// report writes a leaf for each of a changed trade's instructions. If it is still open, a copy
+// takes the place of the old one, which may be nil. So a trade that ends at once never reaches the heap.
 func (x *execution) report(old, t *trade, outcome instruction.Outcome, progress instruction.Progress) {
 	var shared *instruction.Progress
 	if progress != (instruction.Progress{}) {
 		shared = new(progress)
 	}
-	for i := range t.instructions {
-		x.emitFor(&t.instructions[i], outcome, shared)
+	for i := range t.instructions() {
+		open := &t.sides[i]
+		if open.newest.Height == 0 && !outcome.Ended() {
+			open.body = bytes.Clone(open.body) // It outlives its block.
+		}
+		x.emitFor(open, outcome, shared)
 	}
 	if !outcome.Ended() {
-		r := x.ownRegister()
-		r.replace(old, t)
-		r.stirred = r.stirred || t.isShort()
+		x.replace(old, new(*t))
+		x.register.stirred = x.register.stirred || t.isShort()
 		return
 	}
 	if old != nil {
-		x.ownRegister().replace(old, nil)
+		x.replace(old, nil)
 	}
 	if t.request != nil {
 		x.answerRequest(*t.request, outcome)

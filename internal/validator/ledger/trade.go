@@ -3,7 +3,6 @@ package ledger
 import (
 	"bytes"
 	"cmp"
-	"crypto/sha256"
 	"math"
 	"math/bits"
 
@@ -23,8 +22,8 @@ const maxParts = 100
 type trade struct {
 	// number orders trades by their arrival or, if they were matched, by their match.
 	number uint64
-	// instructions has the deliverer's first. Its terms are the ones that settle.
-	instructions []openInstruction
+	// sides has its one instruction or, if it is matched, the deliverer's and the receiver's. The terms of the first are the ones that settle.
+	sides [2]openInstruction
 	// request is the Cancel that waits for the other side's, if there is one.
 	request *openInstruction
 
@@ -33,7 +32,8 @@ type trade struct {
 	bond, cash    uint64 // asset codes
 	whole, total  instruction.Movement
 
-	due, giveUp int64
+	// askedDue is the time that the terms give, and due the first from then on that is in a business day.
+	askedDue, due, giveUp int64
 	// day is the date on which it was first due, and lapse the last time at which it is open.
 	day   instruction.Date
 	lapse int64
@@ -44,12 +44,14 @@ type trade struct {
 	// each had revoked its key when the trade was last checked for that.
 	members     [2]uint32
 	revocations [2]uint32
+	traded      uint32 // a date
+	kind        instruction.Kind
 
 	// step is why it is open: Unmatched, AwaitingDate, OnHold, AwaitingSecurities or AwaitingCash.
 	step                     instruction.Outcome
 	agreed, held, cancelling instruction.Sides
 	priority                 instruction.Priority
-	wait, partial            bool
+	matched, wait, partial   bool
 }
 
 // An openInstruction is one that has had a step and no ending.
@@ -66,21 +68,28 @@ type party struct {
 	account uint64
 }
 
+// accountBits is enough for an account's number.
+const accountBits = slotNumberBits
+
+// word sorts parties by member, and then by account.
+func (p party) word() uint64 { return uint64(p.member)<<accountBits | p.account }
+
 // A positionKey names a position in an asset that need not exist yet.
 type positionKey struct {
 	party
 	asset uint64 // its code
 }
 
-func (k positionKey) compare(other positionKey) int {
-	switch {
-	case k.member != other.member:
-		return cmp.Compare(k.member, other.member)
-	case k.account != other.account:
-		return cmp.Compare(k.account, other.account)
-	}
-	return cmp.Compare(k.asset, other.asset)
+// positionWords are a positionKey as a tree takes it.
+type positionWords [2]uint64
+
+func (k positionKey) words() positionWords { return positionWords{k.word(), k.asset} }
+
+func (w positionWords) key() positionKey {
+	return positionKey{party{uint32(w[0] >> accountBits), w[0] % (1 << accountBits)}, w[1]}
 }
+
+func (w positionWords) hash() uint64 { return scramble(scramble(w[0]) ^ w[1]) }
 
 // A movement is what is left of one leg of a trade.
 type movement struct {
@@ -88,10 +97,11 @@ type movement struct {
 	quantity uint64
 }
 
-// tradeOf returns the trade of a single instruction, whose accounts are known.
-func tradeOf(in *instruction.Instruction, body []byte, from, to party, calendar genesis.Calendar) *trade {
+// tradeOf returns the trade of a single instruction, whose accounts are known. It shares the body.
+func tradeOf(in *instruction.Instruction, body []byte, name Ref, from, to party, calendar genesis.Calendar) trade {
 	s := in.Schedule
-	t := &trade{seller: from, buyer: to, bond: assetCode(in.ISIN), cash: assetCode(in.Currency), members: [2]uint32{from.member, to.member},
+	t := trade{kind: in.Kind, traded: uint32(s.Traded), askedDue: s.Due,
+		seller: from, buyer: to, bond: assetCode(in.ISIN), cash: assetCode(in.Currency), members: [2]uint32{from.member, to.member},
 		whole: instruction.Movement{Quantity: in.Quantity, Amount: in.Amount}, due: s.Due, giveUp: cmp.Or(s.GiveUp, math.MaxInt64),
 		agreed: instruction.FromSide, priority: s.Priority, wait: s.Wait, partial: s.Partial && from != to}
 	sender := from.member
@@ -109,24 +119,51 @@ func tradeOf(in *instruction.Instruction, body []byte, from, to party, calendar 
 	if date := calendar.DateAt(s.Due); s.Due != 0 && !calendar.IsBusinessDay(date) {
 		t.due = calendar.Start(calendar.AddBusinessDays(date, 0))
 	}
-	t.instructions = []openInstruction{newOpenInstruction(in, body, sender)}
+	t.sides[0] = openInstruction{body, name, sender}
 	return t
 }
 
 func newOpenInstruction(in *instruction.Instruction, body []byte, sender uint32) openInstruction {
-	return openInstruction{bytes.Clone(body), Ref{Key: FirstKey(in.Sender(), in.Ref), Terms: Terms(in)}, sender}
+	return openInstruction{bytes.Clone(body), nameOf(in), sender}
+}
+
+// nameOf returns an instruction's entry of the ref log, without a place.
+func nameOf(in *instruction.Instruction) Ref {
+	return Ref{Key: FirstKey(in.Sender(), in.Ref), Terms: Terms(in)}
+}
+
+func (t *trade) instructions() []openInstruction {
+	if t.matched {
+		return t.sides[:]
+	}
+	return t.sides[:1]
+}
+
+// withRequest yields the trade's instructions, and then its request if it has one.
+func (t *trade) withRequest(yield func(*openInstruction) bool) {
+	_ = yield(&t.sides[0]) && (!t.matched || yield(&t.sides[1])) && (t.request == nil || yield(t.request))
+}
+
+// named returns the trade's instruction or request that has a ref, or nil.
+func (t *trade) named(key RefKey) *openInstruction {
+	for open := range t.withRequest {
+		if open.newest.Key == key {
+			return open
+		}
+	}
+	return nil
 }
 
 // joined returns the trade that two sides make. It may do only what both allow.
-func joined(a, b *trade) *trade {
+func joined(a, b *trade) trade {
 	if a.agreed == instruction.ToSide {
 		a, b = b, a
 	}
 	t := *a
-	t.instructions = []openInstruction{a.instructions[0], b.instructions[0]}
+	t.sides[1], t.matched = b.sides[0], true
 	t.agreed, t.held, t.priority = instruction.BothSides, a.held|b.held, max(a.priority, b.priority)
 	t.giveUp, t.wait, t.partial = min(a.giveUp, b.giveUp), a.wait && b.wait, a.partial && b.partial
-	return &t
+	return t
 }
 
 // setDay notes the date on which the trade was first due, and so when it lapses.
@@ -139,13 +176,6 @@ func (t *trade) setDay(day instruction.Date, calendar genesis.Calendar) {
 	if t.giveUp >= calendar.Start(day+instruction.Date(days)) { // Most give up sooner, and are spared counting the days.
 		t.lapse = min(t.giveUp, calendar.Start(calendar.AddBusinessDays(day, days)+1)-1)
 	}
-}
-
-// changed returns a copy that may be changed.
-func (t *trade) changed() *trade {
-	copied := *t
-	copied.instructions = append([]openInstruction(nil), t.instructions...)
-	return &copied
 }
 
 // sidesOf returns the sides on which a member has agreed to the trade.
@@ -191,21 +221,27 @@ func (t *trade) isShort() bool {
 	return t.step == instruction.AwaitingSecurities || t.step == instruction.AwaitingCash
 }
 
+// lacks returns the position that a short trade waits for.
+func (t *trade) lacks() positionKey {
+	if t.step == instruction.AwaitingCash {
+		return positionKey{t.buyer, t.cash}
+	}
+	return positionKey{t.seller, t.bond}
+}
+
 func (t *trade) progress() instruction.Progress {
 	return instruction.Progress{Total: t.total, Held: t.held, Cancelling: t.cancelling}
 }
 
 // byPrecedence orders trades that compete: by priority, then the oldest, then the largest.
 func byPrecedence(a, b *trade) int {
-	return cmp.Or(cmp.Compare(b.priority, a.priority), cmp.Compare(a.day, b.day),
-		cmp.Compare(b.whole.Amount, a.whole.Amount), cmp.Compare(b.whole.Quantity, a.whole.Quantity), cmp.Compare(a.number, b.number))
-}
-
-// matchingTerms names all that the given side of in's trade must say in order to match, but for the
-// amount. The hash is kept whole, because here a collision would settle other terms.
-func matchingTerms(in *instruction.Instruction, side instruction.Kind) [32]byte {
-	var buffer [192]byte
-	terms := instruction.Instruction{Kind: side, From: in.From, To: in.To, ISIN: in.ISIN, Quantity: in.Quantity, Currency: in.Currency,
-		Schedule: instruction.Schedule{Traded: in.Schedule.Traded, Due: in.Schedule.Due}}
-	return sha256.Sum256(terms.AppendTerms(buffer[:0]))
+	switch {
+	case a.priority != b.priority:
+		return cmp.Compare(b.priority, a.priority)
+	case a.day != b.day:
+		return cmp.Compare(a.day, b.day)
+	case a.whole.Amount != b.whole.Amount:
+		return cmp.Compare(b.whole.Amount, a.whole.Amount)
+	}
+	return cmp.Or(cmp.Compare(b.whole.Quantity, a.whole.Quantity), cmp.Compare(a.number, b.number))
 }

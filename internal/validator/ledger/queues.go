@@ -1,0 +1,148 @@
+package ledger
+
+import (
+	"slices"
+
+	"github.com/tidewater-clearing/tidewater/instruction"
+)
+
+// The queues are the open trades in the orders that only execution looks for them in. Nobody reads them as of an
+// earlier block, so there is one copy, like the positions, and undoing a block takes back its replacements.
+// Their keys end with the trade's number.
+type queues struct {
+	unmatched set[matchKey]
+	timetable set[timetableKey]
+	short     set[shortKey]
+	// lacked has the positions in short.
+	lacked sieve
+}
+
+// A replacement is one version of a trade taking the place of another. Either may be nil.
+type replacement struct{ old, next *trade }
+
+// replace is the only way in which a block changes an open trade.
+func (x *execution) replace(old, next *trade) {
+	x.ownRegister().replace(old, next)
+	x.queues.replace(old, next)
+	x.undo.replacements = append(x.undo.replacements, replacement{old, next})
+}
+
+func (q *queues) revert(replacements []replacement) {
+	for _, made := range slices.Backward(replacements) {
+		q.replace(made.next, made.old)
+	}
+}
+
+func (q *queues) replace(old, next *trade) {
+	if old == nil || next == nil || old.timetableKey() != next.timetableKey() {
+		if old != nil {
+			q.timetable.remove(old.timetableKey())
+		}
+		if next != nil {
+			q.timetable.add(next.timetableKey())
+		}
+	}
+	switch {
+	case old == nil:
+	case old.step == instruction.Unmatched:
+		q.unmatched.remove(old.matchKey(old.kind))
+	case old.isShort():
+		q.short.remove(old.shortEntry().key())
+	}
+	switch {
+	case next == nil:
+	case next.step == instruction.Unmatched:
+		q.unmatched.add(next.matchKey(next.kind))
+	case next.isShort():
+		q.addShort(next.shortEntry().key())
+	}
+}
+
+func (q *queues) addShort(key shortKey) {
+	q.short.add(key)
+	if q.lacked.room > 0 {
+		q.lacked.add(key.lacks().hash())
+		return
+	}
+	q.lacked = newSieve(q.short.size)
+	for key := range q.short.all() {
+		q.lacked.add(key.lacks().hash())
+	}
+}
+
+// seekShort returns the first key from the pivot on that lacks the same position.
+func (q *queues) seekShort(pivot shortKey) (first shortKey, found bool) {
+	if q.lacked.mayHold(pivot.lacks().hash()) {
+		first, found = q.short.seek(pivot)
+	}
+	return first, found && first.lacks() == pivot.lacks()
+}
+
+// A timetableKey is a member, and the next time at which a trade needs attention: when it falls due, or else when it lapses.
+type timetableKey [3]uint64
+
+func (k timetableKey) member() uint32 { return uint32(k[0]) }
+func (k timetableKey) time() int64    { return int64(k[1]) }
+func (k timetableKey) number() uint64 { return k[2] }
+
+func (k timetableKey) successor() timetableKey { return timetableKey{k[0], k[1], k[2] + 1} }
+
+// timetableKey charges the trade to a member that has agreed to it, so that nobody can lengthen another's timetable.
+func (t *trade) timetableKey() timetableKey {
+	time := t.lapse + 1
+	if t.step == instruction.AwaitingDate {
+		time = t.due
+	}
+	return timetableKey{uint64(t.sides[0].sender), uint64(max(time, 0)), t.number}
+}
+
+// A shortEntry is a trade's place in the queue for the position that it lacks.
+type shortEntry struct {
+	lacks        positionKey
+	priority     instruction.Priority
+	day          instruction.Date
+	need, number uint64
+}
+
+func (t *trade) shortEntry() shortEntry {
+	return shortEntry{t.lacks(), t.priority, t.day, t.need, t.number}
+}
+
+// A shortKey sorts entries by position, then the highest priority, the earliest day and the greatest need first.
+type shortKey [5]uint64
+
+func (e shortEntry) key() shortKey {
+	const dayBits = 56
+	rank := uint64(instruction.Top-e.priority)<<dayBits + uint64(e.day+1<<(dayBits-1))
+	return shortKey{e.lacks.word(), e.lacks.asset, rank, ^e.need, e.number}
+}
+
+func queueHead(of positionKey) shortKey { return shortKey{of.word(), of.asset} }
+
+func (k shortKey) lacks() positionWords { return positionWords(k[:2]) }
+func (k shortKey) need() uint64         { return ^k[3] }
+func (k shortKey) number() uint64       { return k[4] }
+
+// needing returns the first possible key of the same priority and day that needs no more than so much.
+func (k shortKey) needing(most uint64) shortKey { return shortKey{k[0], k[1], k[2], ^most, 0} }
+
+func (k shortKey) successor() shortKey { return shortKey{k[0], k[1], k[2], k[3], k[4] + 1} }
+
+// A matchKey is all that one side of a trade must say in order to match, and then its amount.
+type matchKey [7]uint64
+
+// matchKey returns the key of the trade's own side, or that of the side which would match it exactly.
+func (t *trade) matchKey(side instruction.Kind) matchKey {
+	// A party takes 40 bits, a currency 16 and a date 22.
+	return matchKey{t.seller.word()<<24 | t.cash<<8 | uint64(side), t.buyer.word()<<24 | uint64(t.traded),
+		t.bond, t.whole.Quantity, uint64(t.askedDue), t.whole.Amount, t.number}
+}
+
+func (k matchKey) terms() [5]uint64 { return [5]uint64(k[:5]) }
+func (k matchKey) amount() uint64   { return k[5] }
+func (k matchKey) number() uint64   { return k[6] }
+
+func (k matchKey) with(amount, number uint64) matchKey {
+	k[5], k[6] = amount, number
+	return k
+}

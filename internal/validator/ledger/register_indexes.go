@@ -1,0 +1,116 @@
+package ledger
+
+import (
+	"encoding/binary"
+	"iter"
+	"math/bits"
+	"slices"
+	"sync/atomic"
+)
+
+// Desks look for open trades by ref and by member, as of a final block, while later blocks are executed.
+// Trees that copy on write would serve, but these keys are scattered, so a block would copy a node for nearly
+// every trade that it enters or ends.
+//
+// So these two indexes only suggest numbers, and each version of the register checks them against its own trades.
+// A number is never taken out. All versions can thus share an index, ending a trade costs nothing, and
+// undoing a block leaves the index true. Once it is full, the newest version makes itself another.
+
+// A refIndex is a hash table with linear probing. A slot is zero, or a trade's number under some bits of its ref's hash.
+type refIndex struct {
+	// slots are read and written atomically once the index is shared.
+	slots []uint64
+	// room is how many more it takes.
+	room int
+}
+
+const numberBits = 48
+
+// newRefIndex has room for so many refs, and for as many again.
+func newRefIndex(refs int) *refIndex {
+	room := 2*refs + 16
+	return &refIndex{make([]uint64, room+room/2), room}
+}
+
+func (x *refIndex) home(key RefKey) (at int, tag uint64) {
+	hash := scramble(binary.LittleEndian.Uint64(key[:]))
+	home, _ := bits.Mul64(hash, uint64(len(x.slots)))
+	return int(home), hash >> 8 << numberBits
+}
+
+func (x *refIndex) next(at int) int {
+	if at+1 == len(x.slots) {
+		return 0
+	}
+	return at + 1
+}
+
+// claim returns a free slot for a ref, and what is to be put there.
+func (x *refIndex) claim(key RefKey, number uint64) (slot *uint64, contents uint64) {
+	at, tag := x.home(key)
+	for x.slots[at] != 0 {
+		at = x.next(at)
+	}
+	x.room--
+	return &x.slots[at], tag | number
+}
+
+// find returns the trade of an open instruction, and that instruction, or nil.
+func (r *register) find(key RefKey) (*trade, *openInstruction) {
+	for at, tag := r.byRef.home(key); ; at = r.byRef.next(at) {
+		slot := atomic.LoadUint64(&r.byRef.slots[at])
+		if slot == 0 {
+			return nil, nil
+		}
+		if number := slot ^ tag; number < 1<<numberBits {
+			if t := r.trade(number); t != nil && t.named(key) != nil {
+				return t, t.named(key)
+			}
+		}
+	}
+}
+
+// indexRef is told of an instruction once its trade is in the register.
+func (r *register) indexRef(open *openInstruction, number uint64) {
+	if r.byRef.room > 0 {
+		slot, contents := r.byRef.claim(open.newest.Key, number)
+		atomic.StoreUint64(slot, contents)
+		return
+	}
+	r.byRef = newRefIndex(r.refs)
+	for _, t := range r.byNumber.all() {
+		for open := range t.withRequest {
+			slot, contents := r.byRef.claim(open.newest.Key, t.number)
+			*slot = contents
+		}
+	}
+}
+
+// indexMember is told of each new number. Those rise, so a member's list stays in order. Its
+// earlier versions are shorter slices of the same array.
+func (r *register) indexMember(member uint32, number uint64) {
+	for len(r.byMember) <= int(member) {
+		r.byMember = append(r.byMember, nil)
+	}
+	numbers := r.byMember[member]
+	if len(numbers) == cap(numbers) {
+		open := slices.DeleteFunc(slices.Clone(numbers), func(number uint64) bool { return r.trade(number) == nil })
+		numbers = append(make([]uint64, 0, 2*len(open)+16), open...)
+	}
+	r.byMember[member] = append(numbers, number)
+}
+
+// tradesOf yields the trades that a member is a party to, in order from a number on.
+func (r *register) tradesOf(member uint32, first uint64) iter.Seq[*trade] {
+	return func(yield func(*trade) bool) {
+		if int(member) >= len(r.byMember) {
+			return
+		}
+		start, _ := slices.BinarySearch(r.byMember[member], first)
+		for _, number := range r.byMember[member][start:] {
+			if t := r.trade(number); t != nil && !yield(t) {
+				return
+			}
+		}
+	}
+}

@@ -1,0 +1,257 @@
+package ledger
+
+import (
+	"iter"
+)
+
+// A treeKey is a few words, the most significant first.
+type treeKey interface {
+	~[1]uint64 | ~[2]uint64 | ~[3]uint64 | ~[5]uint64 | ~[7]uint64
+}
+
+func precedes[Key treeKey](a, b *Key) bool {
+	for i := range len(*a) {
+		if (*a)[i] != (*b)[i] {
+			return (*a)[i] < (*b)[i]
+		}
+	}
+	return false
+}
+
+// A tree is a B+ tree. The zero value is empty. It is here instead of a library's because keys
+// of plain words can be compared without a call, which makes it about three times as fast.
+//
+// A copy that is made by fork shares its nodes with the original, and copies each before it first changes it.
+type tree[Key treeKey, Value any] struct {
+	root *node[Key, Value]
+	size int
+	// generation counts the forks that led to it. The nodes of the same generation are its own.
+	generation uint64
+}
+
+// A set is a tree of keys alone.
+type set[Key treeKey] = tree[Key, struct{}]
+
+const fanOut = 32
+
+// A node has either values or children. A child's keys are at least its own key in the node, and below the next child's.
+type node[Key treeKey, Value any] struct {
+	children   *[fanOut]*node[Key, Value]
+	generation uint64
+	count      int
+	values     [fanOut]Value
+	keys       [fanOut]Key
+}
+
+// fork returns a tree that may be changed. The original must never change again.
+func (t tree[Key, Value]) fork() tree[Key, Value] {
+	t.generation++
+	return t
+}
+
+// rank counts a node's keys that are not above a key. It reads them in order, which
+// is faster than bisecting them, since the processor then loads them ahead.
+func (n *node[Key, Value]) rank(key *Key) int {
+	keys := n.keys[:n.count]
+	for i := range keys {
+		if precedes(key, &keys[i]) {
+			return i
+		}
+	}
+	return len(keys)
+}
+
+func (n *node[Key, Value]) childFor(key *Key) int { return max(n.rank(key)-1, 0) }
+
+// get returns the zero value for a key that is absent.
+func (t *tree[Key, Value]) get(key Key) (value Value) {
+	n := t.root
+	if n == nil {
+		return value
+	}
+	for n.children != nil {
+		n = n.children[n.childFor(&key)]
+	}
+	if at := n.rank(&key) - 1; at >= 0 && n.keys[at] == key {
+		return n.values[at]
+	}
+	return value
+}
+
+// seek returns the first key that doesn't precede the pivot.
+func (t *tree[Key, Value]) seek(pivot Key) (first Key, found bool) {
+	for key := range t.from(pivot) {
+		return key, true
+	}
+	return first, false
+}
+
+// from yields the entries that don't precede the pivot, in order. The tree must not change meanwhile.
+func (t *tree[Key, Value]) from(pivot Key) iter.Seq2[Key, Value] {
+	return func(yield func(Key, Value) bool) { _ = t.root == nil || t.root.ascend(&pivot, yield) }
+}
+
+func (t *tree[Key, Value]) all() iter.Seq2[Key, Value] { return t.from(*new(Key)) }
+
+// downFrom yields the entries that don't follow the pivot, the last first.
+func (t *tree[Key, Value]) downFrom(pivot Key) iter.Seq2[Key, Value] {
+	return func(yield func(Key, Value) bool) { _ = t.root == nil || t.root.descend(&pivot, yield) }
+}
+
+func (n *node[Key, Value]) ascend(pivot *Key, yield func(Key, Value) bool) (more bool) {
+	for i := n.childFor(pivot); i < n.count; i++ {
+		if n.children != nil && !n.children[i].ascend(pivot, yield) ||
+			n.children == nil && !precedes(&n.keys[i], pivot) && !yield(n.keys[i], n.values[i]) {
+			return false
+		}
+	}
+	return true
+}
+
+func (n *node[Key, Value]) descend(pivot *Key, yield func(Key, Value) bool) (more bool) {
+	for i := n.rank(pivot) - 1; i >= 0; i-- {
+		if n.children != nil && !n.children[i].descend(pivot, yield) || n.children == nil && !yield(n.keys[i], n.values[i]) {
+			return false
+		}
+	}
+	return true
+}
+
+// own returns the node that a link leads to, once it is this tree's alone.
+func (t *tree[Key, Value]) own(link **node[Key, Value]) *node[Key, Value] {
+	if (*link).generation != t.generation {
+		copied := new(**link)
+		copied.generation = t.generation
+		if copied.children != nil {
+			copied.children = new(*copied.children)
+		}
+		*link = copied
+	}
+	return *link
+}
+
+func (t *tree[Key, Value]) newNode(withChildren bool) *node[Key, Value] {
+	n := &node[Key, Value]{generation: t.generation}
+	if withChildren {
+		n.children = new([fanOut]*node[Key, Value])
+	}
+	return n
+}
+
+func (t *tree[Key, Value]) add(key Key) { t.put(key, *new(Value)) }
+
+func (t *tree[Key, Value]) put(key Key, value Value) {
+	if t.root == nil {
+		t.root = t.newNode(false)
+	}
+	if split := t.putUnder(t.own(&t.root), &key, value, true); split != nil {
+		root := t.newNode(true)
+		root.count, root.keys[1], root.children[0], root.children[1] = 2, split.keys[0], t.root, split
+		t.root = root
+	}
+}
+
+// putUnder returns the node's new neighbour on the right, if it had to split. isLast says that it has none yet.
+func (t *tree[Key, Value]) putUnder(n *node[Key, Value], key *Key, value Value, isLast bool) (split *node[Key, Value]) {
+	at := n.rank(key)
+	switch {
+	case n.children != nil:
+		child := t.putUnder(t.own(&n.children[at-1]), key, value, isLast && at == n.count)
+		if child == nil {
+			return nil
+		}
+		n, at, split = t.makeRoom(n, at, isLast)
+		n.keys[at], n.children[at] = child.keys[0], child
+	case at > 0 && n.keys[at-1] == *key:
+		n.values[at-1] = value
+	default:
+		n, at, split = t.makeRoom(n, at, isLast)
+		n.keys[at], n.values[at] = *key, value
+		t.size++
+	}
+	return split
+}
+
+// makeRoom opens a gap in a node, and returns where that is once the node has split, if it was full.
+// At the very end of the tree it splits nothing off, so that keys which come in order fill their nodes.
+func (t *tree[Key, Value]) makeRoom(n *node[Key, Value], at int, isLast bool) (_ *node[Key, Value], gap int, split *node[Key, Value]) {
+	if n.count == fanOut {
+		kept := fanOut / 2
+		if isLast && at == fanOut {
+			kept = fanOut
+		}
+		split = t.newNode(n.children != nil)
+		split.extend(n, kept)
+		n.truncate(kept)
+		if at >= kept {
+			n, at = split, at-kept
+		}
+	}
+	n.move(at+1, n, at)
+	n.count++
+	return n, at, split
+}
+
+// move copies another node's entries, from one of them to its last, to a place in this one.
+func (n *node[Key, Value]) move(to int, other *node[Key, Value], from int) {
+	copy(n.keys[to:], other.keys[from:other.count])
+	if n.children != nil {
+		copy(n.children[to:], other.children[from:other.count])
+	} else {
+		copy(n.values[to:], other.values[from:other.count])
+	}
+}
+
+func (n *node[Key, Value]) extend(other *node[Key, Value], from int) {
+	n.move(n.count, other, from)
+	n.count += other.count - from
+}
+
+// truncate leaves no pointer behind that would keep something alive.
+func (n *node[Key, Value]) truncate(count int) {
+	if n.children != nil {
+		clear(n.children[count:n.count])
+	} else {
+		clear(n.values[count:n.count])
+	}
+	n.count = count
+}
+
+func (n *node[Key, Value]) cut(at int) {
+	n.move(at, n, at+1)
+	n.truncate(n.count - 1)
+}
+
+func (t *tree[Key, Value]) remove(key Key) {
+	if t.root == nil {
+		return
+	}
+	t.removeUnder(t.own(&t.root), &key)
+	for t.root.children != nil && t.root.count == 1 {
+		t.root = t.root.children[0]
+	}
+}
+
+// removeUnder joins a child with a neighbour once the two would leave a quarter of one node free, or it is empty.
+func (t *tree[Key, Value]) removeUnder(n *node[Key, Value], key *Key) {
+	at := n.rank(key) - 1
+	if n.children == nil {
+		if at >= 0 && n.keys[at] == *key {
+			n.cut(at)
+			t.size--
+		}
+		return
+	}
+	child := t.own(&n.children[at])
+	t.removeUnder(child, key)
+	if child.count > fanOut/4 {
+		return
+	}
+	for left := max(at-1, 0); left <= at && left+1 < n.count; left++ {
+		if right := n.children[left+1]; child.count == 0 || n.children[left].count+right.count <= fanOut*3/4 {
+			t.own(&n.children[left]).extend(right, 0)
+			n.cut(left + 1)
+			return
+		}
+	}
+}
