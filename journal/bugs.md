@@ -162,3 +162,4 @@ What tests and reviews have found, and the test that keeps each one away.
 - **A validator that the table in force had as a relay said that it voted while it still fetched the ledger,** and signed nothing: for over a minute on a starved machine. The schedule `sleepers` showed it on 2,000 validators. `TestChangesOfTheTableAmongTheFaultsBreakNoPromise`.
 - **A leaf that had slept through changes could say for ever that no relay had answered,** though it followed the chain and voted. Answers from a later epoch don't count, and it stopped asking once its nonce was in a block. `TestALeafWhoseNonceGetsInFirstStillAsksForAnAnswer`.
 - **A checkpoint whose epoch had impossible parameters crashed the ledger that restored it,** by a division by zero. An epoch's parameters are now validated wherever one is read. `FuzzRestore` found it, and keeps the input.
+- **A command whose file of stamps was lost could settle an old instruction again,** if the ledger had forgotten the ref and no archive was in reach. So could a gateway whose state was lost. Silence was taken to mean that the ref was new. `TestADeskThatHasLostItsStampsSendsOnlyWhatIsShownToBeNew`, `TestAGatewayThatHasLostItsStateSendsOnlyWhatIsShownToBeNew`.

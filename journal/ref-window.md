@@ -25,7 +25,7 @@ We gave that to the two places that can afford it. A desk's commands keep a book
 |---|---|
 | A draft is cosigned for a day, or signed now and sent later | Its stamp is its expiry. The ledger keeps such a ref in its state until then, under a quota. |
 | A stall outlasts the window, and all that waited is too old | The window must pass in heights as well as in time. |
-| Yesterday's file is sent again from a machine without the book | The newest 1.5 million refs are kept however old they are, which is days on any network but a busy one. And a command asks its nodes about a ref that its book lacks. If the network is busy and none of those nodes is an archive, it does settle twice. |
+| Yesterday's file is sent again from a machine without the book | The newest 1.5 million refs are kept however old they are, which is days on any network but a busy one. And a command asks its nodes about a ref that its book lacks. If the network is busy and none of those nodes is an archive, it sends nothing: see below. |
 | The same, while the first is still pending | The second is refused as `ref already used`, which would invite a new ref. So the command compares the two, and if only the stamp differs it gets the first's receipt. |
 | A desk is cut off for longer than the window | Its instructions are too old, and an archive says which of them never took effect. That is its word, with no proof. |
 | A trade waits for weeks | The open trade holds its own ref. Only its first outcome and its ending are logged, since steps have no bound. |
@@ -38,6 +38,21 @@ We gave that to the two places that can afford it. A desk's commands keep a book
 - **A refusal can outlive its reason.** Terms that were refused for reusing a ref would settle once the first use was forgotten. Looking for an old refusal would have doubled every transfer's lookups, so the refusal logs the first use again instead.
 - **The refusal of a postdated instruction was forgotten before its stamp was too old,** so a retry was refused a second time. The whole simulator showed it in its first 60 seeds with `--forgetful`. After the repair 600 passed.
 - **Each checkpoint ended a piece of the log.** On a quiet network 1.5 million refs would then be tens of thousands of tiny pieces to fetch. A piece now stays open, inside the checkpoint, until it is worth a request.
+
+## A ref that the book lacks
+
+At first a command took such a ref for new if no node knew it. So with a lost book, a busy network and no archive in reach, it settled twice, and said nothing.
+
+| Option | Why not, or why |
+|---|---|
+| Refuse only if the book is missing | An old backup or a second machine's book looks whole, and lacks the ref all the same. |
+| The ledger counts each member's refs, and the book must agree | It never would for a member that also uses a client, or that has noted a ref and not sent it. |
+| A flag that says "this is new" | It ends up in the script that is run again. |
+| **Each node says how far back it has searched, and a new stamp needs one that reaches the genesis, or a time that the desk names** | Chosen. A named time stays true when the command is run again. |
+
+The price is that on a busy network a desk's commands need an archive or that word for each new ref. Clients that keep their own stamps need neither. The gateway follows all of its member's receipts, so it asks only about the time before its first start.
+
+An archive that is cut off would call a ref new that was used since. So a node also says how far forward it has searched, and the new stamp is no later than that. It is then too old before the ledger forgets any such use.
 
 ## The return
 

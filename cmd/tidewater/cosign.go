@@ -2,6 +2,7 @@ package main
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"io"
 	"os"
@@ -10,6 +11,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/cli"
 	"github.com/tidewater-clearing/tidewater/internal/desk/drafts"
 	"github.com/tidewater-clearing/tidewater/internal/stamps"
@@ -31,13 +33,14 @@ func newCosignCommand() *cobra.Command {
 		Short: "Read, sign or submit an instruction that several members must sign",
 		Long: `A draft is an instruction on its way round those who must sign it; any command writes one with
 --draft. Alone, cosign shows what it says and who has yet to sign: read that first. With --key it
-adds your signature to the file. With --submit it sends it, and only that needs the network.
+adds your signature to the file. With --submit it sends it. Only that needs the network, unless the ref
+is your own: then nodes are asked whether it is new.
 
 The file holds no secret. But anyone can submit it once it is fully signed, until it expires.`,
 		Example: "  tidewater cosign A-9.draft\n  tidewater cosign A-9.draft --key operator-b.key --submit --receipt A-9.json",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, paths []string) error {
-			draft, err := d.cosign(paths[0])
+			draft, err := d.cosign(command, paths[0])
 			switch {
 			case err != nil:
 				return err
@@ -51,15 +54,15 @@ The file holds no secret. But anyone can submit it once it is fully signed, unti
 	}
 	command.Flags().StringVar(&d.key, "key", "", "sign with this key `FILE`")
 	command.Flags().BoolVar(&submit, "submit", false, "submit it, and wait for a verified receipt")
-	command.Flags().BoolVar(&d.anew, "anew", false, "sign although you have signed this ref before with another stamp")
-	d.addBookFlag(command)
+	command.Flags().BoolVar(&d.anew, "anew", false, "sign although you have signed this ref before, or may have, with another stamp")
+	d.addBookFlags(command)
 	d.addNoWait(command)
 	d.addFlags(command)
 	return command
 }
 
 // cosign reads a draft and, given a key, signs and saves it.
-func (d *cosigning) cosign(path string) (*drafts.Draft, error) {
+func (d *cosigning) cosign(command *cobra.Command, path string) (*drafts.Draft, error) {
 	latest, err := d.loadEpoch()
 	if err != nil {
 		return nil, err
@@ -82,19 +85,27 @@ func (d *cosigning) cosign(path string) (*drafts.Draft, error) {
 	if err := draft.Sign(signer); err != nil {
 		return nil, fmt.Errorf("--key: %w", err)
 	}
-	if err := d.noteStamp(draft); err != nil {
+	if err := d.noteStamp(command, draft, signer); err != nil {
 		return nil, err
 	}
 	return draft, saveJSON(path, draft)
 }
 
 // noteStamp refuses a second stamp for a ref. The sender could pass it off as a retry, and have both settle.
-func (d *cosigning) noteStamp(draft *drafts.Draft) error {
-	noted := []stamps.Entry{{Name: stamps.Name{Sender: draft.Sender(), Ref: draft.Ref}, Stamp: draft.Stamp, Chosen: d.anew}}
-	if err := d.stamper(d.key, draft.Epoch.Chain, nil).Book.Assign(noted); err != nil || noted[0].Stamp == draft.Stamp {
+func (d *cosigning) noteStamp(command *cobra.Command, draft *drafts.Draft, signer instruction.Signer) error {
+	stamper, in := d.stamper(d.key, draft.Epoch.Chain, nil, signer), &draft.Instruction
+	if d.anew {
+		return stamper.Book.Assign([]stamps.Entry{{Name: stamps.Name{Sender: in.Sender(), Ref: in.Ref}, Stamp: in.Stamp, Chosen: true}})
+	}
+	var earlier int64
+	err := d.consult(command, stamper, in, "add --anew, which needs no network", func(ctx context.Context, stamper stamps.Stamper) (err error) {
+		earlier, err = stamper.Earlier(ctx, *in)
+		return err
+	})
+	if err != nil || earlier == in.Stamp {
 		return err
 	}
-	return fmt.Errorf("stamp: you have signed this ref before with the stamp %s, so this is no retry, and both could settle; to sign it all the same, add --anew", formatTime(noted[0].Stamp))
+	return fmt.Errorf("stamp: you have signed this ref before with the stamp %s, so this is no retry, and both could settle; to sign it all the same, add --anew", formatTime(earlier))
 }
 
 func printDraft(output io.Writer, draft *drafts.Draft, asJSON bool) error {

@@ -25,6 +25,10 @@ import (
 // must fail with some others unless those are empty.
 func openDesk(t *testing.T, adjustments ...func(*genesis.File)) (chain *apitest.Chain, expect func(line, printed, failure string) string) {
 	chain = apitest.Start(t, 2, adjustments...)
+	return chain, openDeskOn(t, chain)
+}
+
+func openDeskOn(t *testing.T, chain *apitest.Chain) (expect func(line, printed, failure string) string) {
 	chain.Run(50 * time.Millisecond)
 	t.Chdir(t.TempDir())
 	addresses := []config.Address{{Peer: "host:1", API: "https://" + chain.Nodes[0].Address}, {Peer: "host:2", API: "https://" + chain.Nodes[1].Address}}
@@ -36,7 +40,7 @@ func openDesk(t *testing.T, adjustments ...func(*genesis.File)) (chain *apitest.
 	if err != nil {
 		t.Fatal(err)
 	}
-	return chain, func(line, printed, failure string) string {
+	return func(line, printed, failure string) string {
 		t.Helper()
 		var output bytes.Buffer
 		root := newRootCommand()

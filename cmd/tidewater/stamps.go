@@ -19,20 +19,23 @@ import (
 	"github.com/tidewater-clearing/tidewater/receipt"
 )
 
-// stampBook is the flag of every command that stamps instructions.
-type stampBook struct{ stampsDirectory string }
-
-func (b *stampBook) addBookFlag(command *cobra.Command) {
-	command.Flags().StringVar(&b.stampsDirectory, "stamps", "", "`DIR` of the file that notes each ref's stamp, so that a command can be run again (default: that of your key)")
+// stampBook is the flags of every command that stamps instructions.
+type stampBook struct {
+	stampsDirectory string
+	newSince        time.Time
 }
 
-// stamper asks nodes about unknown refs, unless the client is nil.
+func (b *stampBook) addBookFlags(command *cobra.Command) {
+	command.Flags().StringVar(&b.stampsDirectory, "stamps", "", "`DIR` of the file that notes each ref's stamp, so that a command can be run again (default: that of your key)")
+	command.Flags().TimeVar(&b.newSince, "new-since", time.Time{}, []string{time.RFC3339}, "your word that no ref which that file lacks was sent before this `TIME`, so that it takes no archive to show that one is new")
+}
+
 func (b *stampBook) stamper(keyPath string, chainID genesis.Hash, c *client.Client, signers ...instruction.Signer) stamps.Stamper {
 	directory := b.stampsDirectory
 	if directory == "" {
 		directory = filepath.Dir(keyPath)
 	}
-	return stamps.Stamper{Book: stamps.In(directory, chainID), Client: c, Signers: signers}
+	return stamps.Stamper{Book: stamps.In(directory, chainID), Client: c, Signers: signers, NewSince: b.newSince}
 }
 
 // A signing is a draft that has been signed once, to find its faults before anything is noted or sent.
@@ -41,10 +44,30 @@ type signing struct {
 	stamper stamps.Stamper
 }
 
-// finish stamps the draft, and signs it again. The client may be nil.
-func (s *signing) finish(ctx context.Context, c *client.Client, fresh time.Time) error {
+// finish stamps the draft, and signs it again.
+func (s *signing) finish(ctx context.Context, c *client.Client) error {
 	s.stamper.Client = c
-	return s.signAfter(s.stamper.Stamp(ctx, fresh, &s.draft.Instruction))
+	return s.signAfter(s.stamper.Stamp(ctx, &s.draft.Instruction))
+}
+
+// consult calls use with the stamper, which it connects only if the book is not enough. The
+// advice is for a machine that is off the network.
+func (d *desk) consult(command *cobra.Command, stamper stamps.Stamper, in *instruction.Instruction, advice string, use func(context.Context, stamps.Stamper) error) error {
+	mustAsk, err := stamper.MustAsk(in)
+	if err != nil {
+		return err
+	}
+	if !mustAsk {
+		return use(command.Context(), stamper)
+	}
+	err = d.run(command, func(ctx context.Context, c *client.Client) error {
+		stamper.Client = c
+		return use(ctx, stamper)
+	})
+	if err != nil && !errors.Is(err, stamps.ErrMayBeUsed) {
+		return fmt.Errorf("%w. If you are sure that the ref is new, %s", err, advice)
+	}
+	return adviseOnRef(err)
 }
 
 func (s *signing) signAfter(err error) error {
@@ -68,9 +91,17 @@ func (d *delivery) transfer(ctx context.Context, c *client.Client, in *instructi
 }
 
 // latestStamp is the expiry, unless that is further ahead than the ledger allows.
-func latestStamp(expiry int64) time.Time {
+func latestStamp(expiry int64) int64 {
 	const month = 31 * 24 * time.Hour
-	return time.UnixMilli(min(expiry, time.Now().Add(month).UnixMilli()))
+	return min(expiry, time.Now().Add(month).UnixMilli())
+}
+
+// adviseOnRef says what to do about a ref that can't be shown to be new. It passes other errors through.
+func adviseOnRef(err error) error {
+	if errors.Is(err, stamps.ErrMayBeUsed) {
+		return fmt.Errorf("%w. Run this again with --node ARCHIVE; or if you are sure that it was never sent, with --new-since %s", err, time.Now().UTC().Format(time.RFC3339))
+	}
+	return err
 }
 
 // adviseOnStamp says what to do about an instruction that is too old. It passes other errors through.

@@ -2,11 +2,13 @@ package main
 
 import (
 	"fmt"
+	"os"
 	"testing"
 	"time"
 
 	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/internal/must"
 	"github.com/tidewater-clearing/tidewater/internal/validator/api/apitest"
 )
 
@@ -35,21 +37,53 @@ func TestACosignerIsNotTrickedIntoSigningARefTwice(t *testing.T) {
 	expect("cosign second --anew"+book, "yet_to_sign nobody", "")
 }
 
+func forgetful(file *genesis.File) {
+	file.Parameters.BlockInterval, file.Parameters.RefWindow, file.Parameters.RefsKept = 100, 1000, 0
+}
+
+// awaitForgetting returns the present, once that is beyond every node's window.
+func awaitForgetting(chain *apitest.Chain) time.Time {
+	now := time.Now()
+	for _, node := range chain.Nodes {
+		for !node.Ledger().TooOld(&instruction.Instruction{Stamp: now.UnixMilli()}) {
+			time.Sleep(20 * time.Millisecond)
+		}
+	}
+	return now
+}
+
 // Only the stamp tells the command that is run again from a new one.
 func TestACommandThatIsRunAgainBeyondTheWindowMovesNothing(t *testing.T) {
-	chain, expect := openDesk(t, func(file *genesis.File) {
-		file.Parameters.BlockInterval, file.Parameters.RefWindow, file.Parameters.RefsKept = 100, 1000, 0
-	})
+	chain, expect := openDesk(t, forgetful)
 	// A draft is postdated, so it is not too old however slow this machine is.
 	expect("transfer --ref A --draft A.draft --expires-in 1h "+fiveOfTheBond, "", "")
 	expect("cosign A.draft --submit", "outcome settled", "")
-	old := time.Now()
-	for !chain.Nodes[0].Ledger().TooOld(&instruction.Instruction{Stamp: old.UnixMilli()}) || !chain.Nodes[1].Ledger().TooOld(&instruction.Instruction{Stamp: old.UnixMilli()}) {
-		time.Sleep(20 * time.Millisecond)
-	}
+	old := awaitForgetting(chain)
 	expect("transfer --ref A "+fiveOfTheBond, "outcome settled", "")
 	expect("transfer --ref B --stamp "+old.UTC().Format(time.RFC3339)+" "+fiveOfTheBond, "", "too old to say")
 	expect("transfer --ref B "+fiveOfTheBond, "", "--node ARCHIVE")
 	expect("transfer --ref C --stamp 9000-01-01T00:00:00Z "+fiveOfTheBond, "", "days ahead")
+	expect("positions --key 2.key --account 7", "7 "+apitest.Bond+" 5", "")
+}
+
+func TestADeskThatHasLostItsStampsSendsOnlyWhatIsShownToBeNew(t *testing.T) {
+	chain := apitest.StartWithArchives(t, 2, 1, forgetful)
+	expect := openDeskOn(t, chain)
+	archive, relay := " --node "+chain.Nodes[0].Address, " --node "+chain.Nodes[1].Address
+	// Drafts are postdated, so none is too old however slow this machine is.
+	stamp := " --stamp " + time.Now().Add(time.Hour).UTC().Format(time.RFC3339)
+	expect("transfer --ref A --draft A.draft --stamps "+t.TempDir()+stamp+" "+fiveOfTheBond, "", "")
+	expect("cosign A.draft --submit", "outcome settled", "")
+	awaitForgetting(chain)
+	must.Do(os.WriteFile("B.csv", []byte("ref,kind,from_member,from_account,to_member,to_account,isin,quantity\nB,FOP,1,0,2,7,"+apitest.Bond+",5\n"), 0o600))
+	expect("transfer --ref B --draft theirs --stamps "+t.TempDir()+stamp+" "+fiveOfTheBond, "", "")
+	for _, line := range []string{
+		"transfer --ref B " + fiveOfTheBond, "transfer --ref B --sign-only " + fiveOfTheBond, "submit B.csv --key 1.key", "cosign theirs --key 1.key",
+		"transfer --ref B --new-since 2001-01-01T00:00:00Z " + fiveOfTheBond,
+	} {
+		expect(line+relay, "", "could settle twice. Run this again with --node ARCHIVE")
+	}
+	expect("transfer --ref C --draft C.draft --new-since "+time.Now().Add(time.Hour).UTC().Format(time.RFC3339)+" "+fiveOfTheBond+relay, "", "")
+	expect("transfer --ref D --draft D.draft "+fiveOfTheBond+archive, "", "")
 	expect("positions --key 2.key --account 7", "7 "+apitest.Bond+" 5", "")
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/cli"
 	"github.com/tidewater-clearing/tidewater/internal/desk/drafts"
+	"github.com/tidewater-clearing/tidewater/internal/stamps"
 	"github.com/tidewater-clearing/tidewater/receipt"
 )
 
@@ -43,7 +44,7 @@ func (d *delivery) addNoWait(command *cobra.Command) {
 func (d *delivery) send(command *cobra.Command, in *instruction.Instruction) error {
 	return d.run(command, func(ctx context.Context, c *client.Client) error {
 		if err := d.getReady(ctx, c); err != nil {
-			return fmt.Errorf("nothing was sent: %w", err)
+			return fmt.Errorf("nothing was sent: %w", adviseOnRef(err))
 		}
 		r, err := d.transfer(ctx, c, in)
 		if err == nil && !r.Outcome.Ended() && !d.noWait {
@@ -66,7 +67,7 @@ func (d *delivery) getReady(ctx context.Context, c *client.Client) error {
 	if err := c.Ready(ctx); err != nil || d.signing == nil {
 		return err
 	}
-	return d.signing.finish(ctx, c, time.Now())
+	return d.signing.finish(ctx, c)
 }
 
 // conclude prints and saves a receipt, and fails if it is of a refusal.
@@ -131,7 +132,7 @@ func (s *submission) addFlags(command *cobra.Command, life time.Duration) {
 	flags.StringVar(&s.draft, "draft", "", "send nothing, but write this `FILE` for the others to cosign")
 	flags.BoolVar(&s.signOnly, "sign-only", false, "send nothing, but print the body of a Submit request for curl")
 	flags.TimeVar(&s.stamp, "stamp", time.Time{}, []string{time.RFC3339}, "the `TIME` at which it was first signed (default: as noted for this ref, or else now)")
-	s.addBookFlag(command)
+	s.addBookFlags(command)
 	s.delivery.addFlags(command)
 	cli.Require(command, "key", "ref")
 	command.MarkFlagsMutuallyExclusive("draft", "sign-only", "receipt")
@@ -161,13 +162,22 @@ func (s *submission) run(command *cobra.Command, in instruction.Instruction) err
 
 // write postdates the instruction, so that it is not too old at any time before its expiry.
 func (s *submission) write(command *cobra.Command, draft *drafts.Draft) error {
-	if err := s.signing.finish(command.Context(), nil, latestStamp(draft.Expiry)); err != nil {
+	if err := s.signing.signAfter(s.postdate(command, &draft.Instruction)); err != nil {
 		return err
 	}
 	if s.signOnly {
 		return cli.PrintJSON(command.OutOrStdout(), map[string]any{"instructions": [][]byte{draft.Encode()}, "waitMs": min(s.timeout, time.Minute).Milliseconds()})
 	}
 	return errors.Join(saveJSON(s.draft, draft), printDraft(command.OutOrStdout(), draft, s.json))
+}
+
+func (s *submission) postdate(command *cobra.Command, in *instruction.Instruction) error {
+	stamp := latestStamp(in.Expiry)
+	use := func(ctx context.Context, stamper stamps.Stamper) error { return stamper.Postdate(ctx, in, stamp) }
+	if in.Stamp != 0 {
+		return use(command.Context(), s.signing.stamper)
+	}
+	return s.consult(command, s.signing.stamper, in, "add --stamp "+time.UnixMilli(stamp).UTC().Format(time.RFC3339)+", which needs no network", use)
 }
 
 func (s *submission) sign(in instruction.Instruction, signers []instruction.Signer) (_ *drafts.Draft, err error) {

@@ -16,6 +16,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/cli"
 	"github.com/tidewater-clearing/tidewater/internal/desk/bulk"
 	"github.com/tidewater-clearing/tidewater/internal/desk/receiptfile"
+	"github.com/tidewater-clearing/tidewater/internal/stamps"
 )
 
 func newSubmitCommand() *cobra.Command {
@@ -46,7 +47,7 @@ is 0 only if every line settled or is open.`,
 	flags.StringArrayVar(&f.keys, "key", nil, "your key `FILE`; repeat it for each other member that signs")
 	flags.BoolVar(&f.options.InOrder, "in-order", false, "wait for each line's receipt before sending the next, which takes seconds a line")
 	flags.DurationVar(&f.options.Life, "expires-in", waitsForOthers, "a line that has not settled by then never will")
-	f.addBookFlag(command)
+	f.addBookFlags(command)
 	flags.StringVar(&f.receipts, "receipts", "", "add the receipts to this `PATH`: one file if it ends in .jsonl, or else a directory of line-N.json")
 	f.addFlags(command)
 	cli.Require(command, "key")
@@ -106,7 +107,9 @@ func (f *fileSubmission) submit(command *cobra.Command, path string) (err error)
 		if errors.Is(err, context.Canceled) {
 			err = errors.New("interrupted")
 		}
-		if err != nil {
+		if errors.Is(err, stamps.ErrMayBeUsed) {
+			err = adviseOnRef(err)
+		} else if err != nil {
 			err = fmt.Errorf("%w: run the same command again to finish", err)
 		} else if failed := len(lines) - f.tally.Settled - f.tally.Open; failed > 0 {
 			err = fmt.Errorf("%d of %d lines did not settle", failed, len(lines))

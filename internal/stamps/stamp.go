@@ -2,32 +2,50 @@ package stamps
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/tidewater-clearing/tidewater/client"
 	"github.com/tidewater-clearing/tidewater/instruction"
 )
 
+// ErrMayBeUsed means that a ref is not in the book, and that no node could show it to be new.
+var ErrMayBeUsed = errors.New("no node in reach remembers enough to show that it is new, and with a new stamp it could settle twice")
+
 // A Stamper gives unsigned instructions their stamps.
+//
+// That the book lacks a ref shows nothing: it may have been lost or set back, and another machine
+// has its own. So a ref gets a fresh stamp only once the network has shown that it is new.
 type Stamper struct {
 	Book Book
-	// Client, if not nil, is asked about the refs that the book lacks, with the key of their sender
-	// among Signers. Another machine of the desk's may have sent them.
+	// Client is asked about the refs that the book lacks, if their sender's key is among Signers.
+	// If it is not, the sender has yet to sign, and asks then.
 	Client  *client.Client
 	Signers []instruction.Signer
+	// NewSince is the desk's word that no such ref was sent before this time, so that nodes
+	// needn't remember further back. Unlike a bare "it is new", that stays true if the command is run again.
+	NewSince time.Time
 }
 
-// Stamp gives each instruction that has no stamp the one that its ref had before, or else fresh.
-func (s Stamper) Stamp(ctx context.Context, fresh time.Time, all ...*instruction.Instruction) error {
+// Stamp gives each instruction that has no stamp the one that its ref had before, or else the present.
+func (s Stamper) Stamp(ctx context.Context, all ...*instruction.Instruction) error {
+	now := time.Now().UnixMilli()
+	return s.assign(ctx, all, func(use client.Use) int64 { return min(now, use.NewUntil.UnixMilli()) })
+}
+
+// Postdate is Stamp for an instruction that is sent later. If its ref is new, it gets the given stamp.
+func (s Stamper) Postdate(ctx context.Context, in *instruction.Instruction, stamp int64) error {
+	return s.assign(ctx, []*instruction.Instruction{in}, func(client.Use) int64 { return stamp })
+}
+
+func (s Stamper) assign(ctx context.Context, all []*instruction.Instruction, fresh func(client.Use) int64) error {
 	entries := make([]Entry, len(all))
 	for i, in := range all {
 		entries[i] = Entry{Name{in.Sender(), in.Ref}, in.Stamp, in.Stamp != 0}
-		if in.Stamp == 0 {
-			entries[i].Stamp = fresh.UnixMilli()
-		}
 	}
-	if err := s.askNodes(ctx, entries); err != nil {
+	if err := s.askNodes(ctx, entries, fresh); err != nil {
 		return err
 	}
 	if err := s.Book.Assign(entries); err != nil {
@@ -39,10 +57,21 @@ func (s Stamper) Stamp(ctx context.Context, fresh time.Time, all ...*instruction
 	return nil
 }
 
-func (s Stamper) askNodes(ctx context.Context, entries []Entry) error {
-	if s.Client == nil {
-		return nil
-	}
+// Earlier returns the stamp that a signed instruction's ref has had before. If the ref is new, it notes the instruction's own and returns that.
+func (s Stamper) Earlier(ctx context.Context, in instruction.Instruction) (int64, error) {
+	own := in.Stamp
+	in.Stamp = 0
+	err := s.Postdate(ctx, &in, own)
+	return in.Stamp, err
+}
+
+// MustAsk reports whether the stamp of an instruction's ref takes a Client to find.
+func (s Stamper) MustAsk(in *instruction.Instruction) (bool, error) {
+	missing, err := s.Book.missing([]Entry{{Name: Name{in.Sender(), in.Ref}}})
+	return len(missing) > 0 && s.signsFor(in.Sender()), err
+}
+
+func (s Stamper) askNodes(ctx context.Context, entries []Entry, fresh func(client.Use) int64) error {
 	missing, err := s.Book.missing(entries)
 	if err != nil {
 		return err
@@ -51,13 +80,25 @@ func (s Stamper) askNodes(ctx context.Context, entries []Entry) error {
 	for i, entry := range missing {
 		names[i] = entry.Name
 	}
-	users, err := s.usersOf(ctx, names)
+	uses, err := s.usesOf(ctx, names)
+	if err != nil {
+		return err
+	}
 	for _, entry := range missing {
-		if user := users[entry.Name]; user != nil {
-			entry.Stamp = user.Stamp
+		switch use := uses[entry.Name]; {
+		case use.By != nil:
+			entry.Stamp = use.By.Stamp
+		case use.Known() || !s.signsFor(entry.Sender):
+			entry.Stamp = fresh(use)
+		default:
+			return fmt.Errorf("ref %q is not in %s, %w", entry.Ref, s.Book, ErrMayBeUsed)
 		}
 	}
-	return err
+	return nil
+}
+
+func (s Stamper) signsFor(member uint64) bool {
+	return slices.ContainsFunc(s.Signers, func(signer instruction.Signer) bool { return signer.Member == member })
 }
 
 // Reconcile is for instructions that were refused because their ref was used. If that was by the very same
@@ -67,13 +108,13 @@ func (s Stamper) Reconcile(ctx context.Context, refused ...*instruction.Instruct
 	for i, in := range refused {
 		names[i] = Name{in.Sender(), in.Ref}
 	}
-	users, err := s.usersOf(ctx, names)
+	uses, err := s.usesOf(ctx, names)
 	if err != nil {
 		return nil, err
 	}
 	var entries []Entry
 	for i, in := range refused {
-		if user := users[names[i]]; user != nil && sameButForStamp(*in, user) {
+		if user := uses[names[i]].By; user != nil && sameButForStamp(*in, user) {
 			in.Stamp = user.Stamp
 			changed, entries = append(changed, i), append(entries, Entry{names[i], user.Stamp, true})
 		}
@@ -86,8 +127,8 @@ func sameButForStamp(in instruction.Instruction, other *instruction.Instruction)
 	return in.SameTerms(other)
 }
 
-func (s Stamper) usersOf(ctx context.Context, names []Name) (map[Name]*instruction.Instruction, error) {
-	users := map[Name]*instruction.Instruction{}
+func (s Stamper) usesOf(ctx context.Context, names []Name) (map[Name]client.Use, error) {
+	uses := map[Name]client.Use{}
 	for _, signer := range s.Signers {
 		var refs []string
 		for _, name := range names {
@@ -95,13 +136,13 @@ func (s Stamper) usersOf(ctx context.Context, names []Name) (map[Name]*instructi
 				refs = append(refs, name.Ref)
 			}
 		}
-		found, err := s.Client.UsedBy(ctx, signer, refs)
+		found, err := s.Client.Uses(ctx, signer, refs, s.NewSince)
 		if err != nil {
 			return nil, fmt.Errorf("asking whether the ref has been used: %w", err)
 		}
-		for ref, user := range found {
-			users[Name{signer.Member, ref}] = user
+		for ref, use := range found {
+			uses[Name{signer.Member, ref}] = use
 		}
 	}
-	return users, nil
+	return uses, nil
 }

@@ -223,6 +223,8 @@ var mutants = []mutant{
 		`x.block.Time > p.Expiry`, `x.block.Time >= p.Expiry`, []string{ledger}},
 	{"an instruction whose ref is forgotten settles again", ledger + "/once.go",
 		`x.memory.TooOld(p.Stamp) || `, ``, []string{ledger}},
+	{"a gateway takes a TxId for new that no node remembers", gateway + "/messages.go",
+		`past != nil && !past[in.Ref].Known()`, `false`, []string{gateway}},
 	{"a refused reuse settles once the first use is forgotten", ledger + "/once.go",
 		`x.log(user)`, ``, []string{ledger}},
 	{"a postdated ref is forgotten as soon as its time has come", ledger + "/postdated.go",

@@ -137,5 +137,5 @@ func stampAhead(ctx context.Context, lines []Line, next int, options Options) er
 	}
 	ctx, cancel := context.WithTimeout(ctx, options.Patience)
 	defer cancel()
-	return options.Stamper.Stamp(ctx, time.Now(), all...)
+	return options.Stamper.Stamp(ctx, all...)
 }

@@ -54,6 +54,7 @@ type Network interface {
 	Final(context.Context) (*receipt.Block, error)
 	History(ctx context.Context, signer instruction.Signer, from client.Cursor, last uint64, each func(*receipt.Receipt, client.Cursor) error) error
 	SubmitForFirst(context.Context, *instruction.Instruction, func(*receipt.Receipt, error), ...client.SubmitOption) error
+	Uses(ctx context.Context, signer instruction.Signer, refs []string, since time.Time) (map[string]client.Use, error)
 	Statement(ctx context.Context, signer instruction.Signer, atLeast uint64) (*receipt.Statement, error)
 	Admission(ctx context.Context, signer instruction.Signer, member uint64) (*receipt.Receipt, error)
 	AdmissionOfBIC(ctx context.Context, signer instruction.Signer, bic string) (*receipt.Receipt, error)
@@ -68,6 +69,8 @@ type Options struct {
 	Settings  iso20022.Settings
 	Network   Network
 	Log       *slog.Logger
+	// NewSince is the member's word that no TxId in the inbox was sent before this time.
+	NewSince time.Time
 }
 
 // A Gateway serves one member.
@@ -138,7 +141,7 @@ func (g *Gateway) Run(ctx context.Context) error {
 		case err != nil:
 			return err
 		case trouble != nil && !troubled && ctx.Err() == nil:
-			g.Log.Warn("the network does not answer, so messages wait in the inbox", "error", trouble)
+			g.Log.Warn("messages wait in the inbox for an answer from the network", "error", trouble)
 		case trouble == nil && troubled:
 			g.Log.Info("the network answers again")
 		}
@@ -166,8 +169,9 @@ func (g *Gateway) turn(ctx context.Context) (trouble, err error) {
 	trouble = g.follow(asking)
 	g.collectAnswers()
 	g.writeStatements()
-	if trouble == nil {
-		trouble, err = g.readMessages()
+	// Receipts that are still unread may be of the very TxIds in the inbox, if the state was set back.
+	if trouble == nil && g.Progress.Cursor.Height > g.final.Height {
+		trouble, err = g.readMessages(asking)
 	}
 	if err == nil {
 		err = g.commit()

@@ -216,3 +216,30 @@ func TestADirectoryServesOneGatewayOfOneMember(t *testing.T) {
 		t.Errorf("another member's: %v", err)
 	}
 }
+
+func TestAGatewayThatHasLostItsStateSendsOnlyWhatIsShownToBeNew(t *testing.T) {
+	o := inMemory(t)
+	o.send("first", o.sale("S"))
+	o.settle()
+	o.root, o.received, o.horizon = "afresh", nil, o.now.Add(time.Second)
+	o.restart()
+	o.send("again", o.sale("S"))
+	o.send("new", o.sale("T"))
+	var trouble error
+	for range 3 {
+		o.step()
+		trouble = must.Get(o.gateway.turn(t.Context()))
+	}
+	if len(o.terms["S"]) != 1 || trouble == nil {
+		t.Fatalf("with no archive in reach it was stamped %d times, and the trouble is %v", len(o.terms["S"]), trouble)
+	}
+	o.horizon = time.Time{}
+	o.settle()
+	o.horizon, o.gateway.NewSince = o.now, time.UnixMilli(o.gateway.Progress.Began)
+	o.send("vouched", o.sale("U"))
+	o.settle()
+	o.expect(`
+		sese.024.again REFE
+		sese.024.new CMIS
+		sese.024.vouched CMIS`)
+}

@@ -37,6 +37,8 @@ type network struct {
 	// down fails every question, turnAway every submission, and forgetful leaves everything out of the history.
 	down, forgetful bool
 	turnAway        error
+	// horizon is how far back the nodes in reach remember refs.
+	horizon time.Time
 }
 
 type block struct {
@@ -133,6 +135,19 @@ func (n *network) SubmitForFirst(_ context.Context, in *instruction.Instruction,
 	}
 	n.pool = append(n.pool, submission{*in, done})
 	return nil
+}
+
+func (n *network) Uses(_ context.Context, signer instruction.Signer, refs []string, since time.Time) (map[string]client.Use, error) {
+	uses := map[string]client.Use{}
+	for _, ref := range refs {
+		r := n.newest(func(in *instruction.Instruction) bool { return in.Sender() == signer.Member && in.Ref == ref })
+		if r != nil && int64(r.Time) >= n.horizon.UnixMilli() {
+			uses[ref] = client.Use{By: &r.Instruction}
+		} else if !n.horizon.After(since) {
+			uses[ref] = client.Use{NewUntil: n.now}
+		}
+	}
+	return uses, nil
 }
 
 func (n *network) Statement(_ context.Context, signer instruction.Signer, _ uint64) (*receipt.Statement, error) {

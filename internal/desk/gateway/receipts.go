@@ -22,7 +22,7 @@ func (g *Gateway) follow(ctx context.Context) (trouble error) {
 		return err
 	}
 	if g.Progress.Cursor.Height == 0 {
-		g.Progress.Cursor.Height, g.Progress.PeriodStart = final.Height+1, int64(final.Time)
+		g.Progress.Cursor.Height, g.Progress.Began, g.Progress.PeriodStart = final.Height+1, int64(final.Time), int64(final.Time)
 	}
 	g.final = final
 	if final.Height < g.Progress.Cursor.Height {

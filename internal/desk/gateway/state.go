@@ -37,6 +37,8 @@ type progress struct {
 	Read, Written uint64
 	// Serial counts the entries, postings and queries, to order them.
 	Serial uint64
+	// Began is the time of the first start. The entries say nothing of TxIds from before it.
+	Began int64
 	// PeriodStart is the time of the last day's statement, or of the first start.
 	PeriodStart int64
 }

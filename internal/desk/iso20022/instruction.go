@@ -10,12 +10,21 @@ import (
 	"github.com/tidewater-clearing/tidewater/instruction"
 )
 
+// TransactionID returns the TxId of a sese.023, which becomes its ref. It is empty if it can't be one.
+func (m *Message) TransactionID() string {
+	id := m.body.textAt("TxId")
+	if !isText(id, instruction.MaxRefLength) {
+		return ""
+	}
+	return id
+}
+
 // ReadInstruction returns the terms of a sese.023, which still need a stamp and an expiry, or
 // else every reason to reject it. An error is the Directory's: try again later.
 func (d *Desk) ReadInstruction(m *Message) (instruction.Instruction, Faults, error) {
 	r := &reader{Desk: d, body: m.body}
-	r.in.Ref = m.body.textAt("TxId")
-	if !isText(r.in.Ref, instruction.MaxRefLength) {
+	r.in.Ref = m.TransactionID()
+	if r.in.Ref == "" {
 		r.fail("REFE", "TxId must have 1 to %d characters.", instruction.MaxRefLength)
 	}
 	r.readKind()

@@ -34,7 +34,7 @@ func (s *Server) authorise(token access.Token) error {
 	}
 	member, known := s.backend.Ledger.Member(token.Member)
 	if !known || member.KeyVersion != token.KeyVersion {
-		return unauthenticated(fmt.Errorf("member %d is unknown, or version %d is not its current key", token.Member, token.KeyVersion))
+		return unauthenticated(fmt.Errorf("member %d is unknown, or version %d is not its current key, perhaps because it has been replaced", token.Member, token.KeyVersion))
 	}
 	if err := token.Check(s.backend.Network.ID, member.Key, s.backend.Self, time.Now()); err != nil {
 		return unauthenticated(err)

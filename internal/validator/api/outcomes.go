@@ -51,15 +51,13 @@ func (s *Server) lookUp(of name, last *v1.InstructionStatus) (*v1.InstructionSta
 			status.Stage, status.Height = v1.Stage_STAGE_ATTESTED, header.Height
 		}
 	}
-	find := s.backend.Ledger.FindEver
-	if status.Stage != v1.Stage_STAGE_UNKNOWN { // A new use of a forgotten ref is on its way.
-		find = s.backend.Ledger.Find
-	}
-	place, final, err := find(of.member, of.ref)
+	// If it is known, a new use of a forgotten ref may be on its way, and the old one is not what is asked for.
+	place, final, searched, err := s.backend.Ledger.Search(of.member, of.ref, status.Stage == v1.Stage_STAGE_UNKNOWN)
 	if err != nil {
 		return nil, connect.NewError(connect.CodeInternal, err)
 	}
 	if !final {
+		status.Unused = &v1.Span{SinceMs: searched.Since, UntilMs: searched.Until}
 		return status, nil
 	}
 	return s.finalStatus(of.ref, place, last), nil

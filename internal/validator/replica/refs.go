@@ -21,16 +21,25 @@ type Place struct {
 
 func placeOf(ref ledger.Ref) Place { return Place{Height: ref.Height, Index: int(ref.Leaf)} }
 
-// Find returns the latest final leaf of the instruction that has used a ref, if the ledger remembers
-// it. It covers every block up to what Final returned before the call. It never returns
+// FindEver returns the latest final leaf of the instruction that has used a ref, if the ledger remembers it or this is
+// an archive. It covers every block up to what Final returned before the call. It never returns
 // an expired copy's leaf, which the caller could mistake for the end of a later copy.
-func (r *Replica) Find(member uint64, ref string) (Place, bool, error) {
-	return r.finder(false).latest(member, ledger.FirstKey(member, ref))
-}
-
-// FindEver is Find that also searches what an archive has of forgotten refs. It finds the ref's latest use.
 func (r *Replica) FindEver(member uint64, ref string) (Place, bool, error) {
 	return r.finder(true).latest(member, ledger.FirstKey(member, ref))
+}
+
+// A Span is the part of the chain that a search for a ref covers, as two edges. Since is 0 if it starts at the genesis.
+type Span struct{ Since, Until int64 }
+
+// Search is FindEver that can leave forgotten refs out, and also says how much it shows if the ref is not found.
+func (r *Replica) Search(member uint64, ref string, forgottenToo bool) (Place, bool, Span, error) {
+	f := r.finder(forgottenToo)
+	searched := Span{f.refs.Forgotten.Edge, f.refs.Newest.Edge}
+	if forgottenToo && r.hasArchived(f.view) {
+		searched.Since = 0
+	}
+	place, found, err := f.latest(member, ledger.FirstKey(member, ref))
+	return place, found, searched, err
 }
 
 // FindTerms returns the latest final leaf that answers an instruction: its own, or that of

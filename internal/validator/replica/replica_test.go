@@ -118,7 +118,7 @@ func TestEveryLeafProvesItselfAndCanBeFound(t *testing.T) {
 			}
 			in := must.Get(instruction.DecodeBody(body))
 			here, answer := Place{Height: l.Height, Index: i}, v.placeOf(&in)
-			first, _, _ := v.Find(in.Sender(), in.Ref)
+			first, _, _, _ := v.Search(in.Sender(), in.Ref, false)
 			// An expired copy is answered by a later one with its terms, if that has used the ref.
 			superseded := outcome == instruction.Expired && answer == first && v.executedSince(here, answer, &in)
 			if outcome.Ended() && answer != here && !superseded {

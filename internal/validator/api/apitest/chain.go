@@ -55,6 +55,11 @@ type Chain struct {
 
 // Start starts so many nodes. Everything stops when the test ends.
 func Start(t testing.TB, nodes int, adjustments ...func(*genesis.File)) *Chain {
+	return StartWithArchives(t, nodes, 0, adjustments...)
+}
+
+// StartWithArchives is Start, with so many of the first nodes keeping the archive.
+func StartWithArchives(t testing.TB, nodes, archives int, adjustments ...func(*genesis.File)) *Chain {
 	c := &Chain{t: t, seen: map[string]bool{}}
 	var holdings []ledger.Holding
 	var accounts []ledger.Account
@@ -71,7 +76,7 @@ func Start(t testing.TB, nodes int, adjustments ...func(*genesis.File)) *Chain {
 	c.Network = chaintest.New(t, slices.Repeat([]uint64{1}, nodes), adjustments...)
 	c.tip = c.Origin.Block
 	for i := range nodes {
-		c.Nodes = append(c.Nodes, c.startNode(stake.Index(i), c.NetworkKeys[i]))
+		c.Nodes = append(c.Nodes, c.startNode(stake.Index(i), c.NetworkKeys[i], i < archives))
 	}
 	return c
 }

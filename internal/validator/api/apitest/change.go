@@ -12,7 +12,7 @@ import (
 // a name: a newcomer, or one that moves and replaces its keys. Call it before the first block.
 func (c *Chain) AddNode(self stake.Index, name string) *Node {
 	_, networkKey := c.Secrets(name)
-	node := c.startNode(self, networkKey)
+	node := c.startNode(self, networkKey, false)
 	c.Nodes = append(c.Nodes, node)
 	return node
 }

@@ -63,9 +63,9 @@ type Node struct {
 	kill   context.CancelFunc
 }
 
-func (c *Chain) startNode(self stake.Index, networkKey ed25519.PrivateKey) *Node {
+func (c *Chain) startNode(self stake.Index, networkKey ed25519.PrivateKey, archive bool) *Node {
 	listener := must.Get(net.Listen("tcp", "127.0.0.1:0"))
-	storage := must.Get(store.Open(disk.NewMemory(), "data", store.Options{}))
+	storage := must.Get(store.Open(disk.NewMemory(), "data", store.Options{Archive: archive}))
 	n := &Node{Address: listener.Addr().String(), chain: c, ledger: must.Get(replica.Open(replica.Config{Store: storage, Network: c.Network.Network, Opening: c.opening}))}
 	n.fault.Store(None)
 	n.ctx, n.kill = context.WithCancel(context.Background())
