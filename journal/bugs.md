@@ -152,7 +152,7 @@ What tests and reviews have found, and the test that keeps each one away.
 - **A returning relay with a fast clock never voted again,** if only a proposed table had it as a relay. It gave its nonce to the others after each block, and its next Sync, which had none, took it back. Seed 911 of the simulator with changes showed it. `TestARelayThatRepeatsItsSyncKeepsItsNonceWithTheOthers`.
 - **No change could start while blocks came quicker than the wait for late Ready votes,** since each sum was then too old for the next proposer. Seed 1995 of the simulator with changes showed it. `TestAChangeStartsWhenBlocksAreQuickerThanTheWaitForLateVotes`.
 - **A late quorum made every relay flood the fallback collectors,** one packet for each leaf's vote, which kept busy machines busy. With 30% away, 35 new relays fetching history set that off, and 14,175 rows were late on 2,000 validators ([changing-roles](changing-roles.md#on-2000-validators)). The schedule `succession-drop` shows it.
-- **The slower a relay caught up, the more work it gave itself.** Consensus had time to walk back through the missing blocks, and the mempool then fetched and checked their signatures, beside catching up, which needs none. `TestWhatCatchingUpBringsIsFetchedOnlyIfThatFails`.
+- **The slower a relay caught up, the more work it gave itself.** Consensus had time to walk back through the missing blocks, and the mempool then fetched and checked their signatures, beside catching up, which needs none. `TestARelayAsksForNoBatchWhileItCatchesUp`.
 - **Many validators could slow every receipt to 17 s by replacing their keys at once.** Every validator checked 128 of them at the same moment, and relays checked each several times. A change now holds 16. `TestManyValidatorsRotateAtOnceInBoundedSteps`, `TestOperatorsAddValidatorsInBoundedSteps`, `TestACheckThatPassedIsNotMadeAgain`.
 - **A relay that became a leaf in the middle of a height never repeated the votes that it had cast there,** since they went with its tallies. If they were lost and needed, the chain stalled for good. Seed 4824 of the simulator with changes showed it. `TestARelayThatBecomesALeafStillRepeatsItsVotes`.
 - **A full block of open trades took up to five times as long to execute as one of plain transfers,** since blocks and shares counted only bytes. Dear instructions now have a surcharge. `TestAFloodOfWaitingTradesMakesShortBlocksAndDelaysNobody`.

@@ -1,6 +1,7 @@
 package catchup
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 	"time"
@@ -141,8 +142,8 @@ func checkBlocks(network *chain.Network, body []byte, first uint64, count int) (
 	return listed, nil
 }
 
-// heldBatches returns those of a block's batches that the mempool has stored. For the newest blocks
-// that is all of them.
+// heldBatches returns those of a block's batches that the mempool has stored. Those that have
+// arrived since catching up began are only in its memory, and acceptListing adds them.
 func (s *Service) heldBatches(digests []chain.Hash) []*mempool.Batch {
 	held := make([]*mempool.Batch, len(digests))
 	for i, digest := range digests {
@@ -157,6 +158,9 @@ func (s *spell) acceptListing(listed []replica.PastBlock) {
 	for _, block := range listed {
 		s.goal = max(s.goal, block.Final.Height)
 		if each := s.blocks.at(block.Final.Height); each != nil {
+			for i, digest := range block.Final.Batches {
+				block.Contents[i] = cmp.Or(block.Contents[i], s.Arrived(digest))
+			}
 			*each = slot{block: &block, bytes: sizeOf(block.Contents)}
 		}
 	}

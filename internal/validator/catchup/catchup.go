@@ -29,6 +29,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
 	"github.com/tidewater-clearing/tidewater/internal/validator/job"
+	"github.com/tidewater-clearing/tidewater/internal/validator/mempool"
 	"github.com/tidewater-clearing/tidewater/internal/validator/overlay/health"
 	"github.com/tidewater-clearing/tidewater/internal/validator/replica"
 	"github.com/tidewater-clearing/tidewater/internal/validator/store"
@@ -54,6 +55,8 @@ type Config struct {
 	Replica *replica.Replica
 	// Archive has desks' signatures fetched for the blocks that came without them.
 	Archive bool
+	// Arrived returns a batch that the mempool has in memory, checked or not, or else nil.
+	Arrived func(digest chain.Hash) *mempool.Batch
 	// Applied is called on the loop with the blocks that catching up has made final, in
 	// order. They are on disk. After a jump, the first is the checkpoint's.
 	Applied func(now time.Time, finals []chain.FinalBlock)
@@ -133,11 +136,14 @@ func (s *Service) Reach(now time.Time, height uint64) {
 // Active reports whether the replica has yet to reach a height that is known to be final.
 func (s *Service) Active() bool { return s.spell != nil }
 
-// Brings reports whether the final block of a height is on its way: it is wanted, and blocks are arriving.
-// It is false if no peer has the next one, as when all relays are equally far behind.
-func (s *Service) Brings(now time.Time, height uint64) bool {
-	return s.spell != nil && height <= s.spell.goal && s.fetcher.claim(holdsBlock(s.height()+1)) &&
-		(s.spell.working || now.Sub(s.spell.progressAt) < soleSourceTime)
+// Progressing reports whether it is active, and blocks or pieces are arriving. It is
+// false if no peer has what comes next, as when all relays are equally far behind.
+func (s *Service) Progressing(now time.Time) bool {
+	if s.spell == nil {
+		return false
+	}
+	next := s.height() + 1
+	return s.spell.working || now.Sub(s.spell.progressAt) < soleSourceTime && (s.fetcher.claim(holdsBlock(next)) || s.fetcher.claim(offersCheckpoint(next)))
 }
 
 // Receive takes a peer's message.

@@ -11,6 +11,7 @@ import (
 
 	"github.com/tidewater-clearing/tidewater/internal/must"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
+	"github.com/tidewater-clearing/tidewater/internal/validator/mempool"
 	"github.com/tidewater-clearing/tidewater/internal/validator/replica"
 	"github.com/tidewater-clearing/tidewater/internal/validator/store"
 	"github.com/tidewater-clearing/tidewater/internal/validator/store/disk"
@@ -61,6 +62,21 @@ func TestFetchesBlocksOfAnySizeInOrder(t *testing.T) {
 	fetched, err := returning.Store.Batches(4)
 	if size := len(slices.Concat(fetched...)); err != nil || size <= fullAnswer || size > len(slices.Concat(c.batches[3]...))/2 {
 		t.Fatalf("the large block came as %d bytes, which is too few to need two answers, or has the signatures: %v", size, err)
+	}
+}
+
+func TestFetchesNoBatchThatHasArrivedAnyway(t *testing.T) {
+	c := newCluster(t, 4, keeping)
+	returning := c.nodes[3]
+	c.follow(7, c.nodes[:3]...)
+	returning.arrived = map[chain.Hash]*mempool.Batch{}
+	for _, data := range slices.Concat(c.batches...) {
+		batch := must.Get(mempool.Decode(data))
+		returning.arrived[batch.Digest] = batch
+	}
+	must.Succeed(t, c.catchUp(returning))
+	if requests := asked(askBatches, c.nodes); requests > 0 || len(returning.arrived) == 0 {
+		t.Fatalf("it made %d requests for %d batches", requests, len(returning.arrived))
 	}
 }
 

@@ -49,6 +49,8 @@ type node struct {
 	directory string
 	options   store.Options
 
+	// arrived stands in for the mempool.
+	arrived map[chain.Hash]*mempool.Batch
 	applied []uint64
 	banned  stake.Set
 	// conduct, if set, replaces the node's replies. It gets the honest one, and may return none.
@@ -115,6 +117,7 @@ func (n *node) serve(saved *store.Store, ledger *replica.Replica) {
 	n.Service = New(Config{
 		Network: n.cluster.network.Network, Self: n.index, Seed: n.options.Seed, Jobs: n, Peers: n, Health: new(health.View),
 		Store: saved, Replica: ledger, Archive: n.options.Archive, Logger: slog.New(slog.DiscardHandler),
+		Arrived: func(digest chain.Hash) *mempool.Batch { return n.arrived[digest] },
 		Applied: func(_ time.Time, finals []chain.FinalBlock) {
 			for _, final := range finals {
 				n.applied = append(n.applied, final.Height)

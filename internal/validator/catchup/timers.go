@@ -26,7 +26,7 @@ const (
 	// stuckAfter is how long blocks or pieces may fail to arrive before another way is tried.
 	// It outlasts a silent peer or two.
 	stuckAfter = 6 * time.Second
-	// soleSourceTime is how long blocks may fail to arrive before the mempool is let fetch their batches too.
+	// soleSourceTime is how long blocks may fail to arrive before the mempool goes back to fetching and checking batches.
 	soleSourceTime = stuckAfter / 2
 )
 

@@ -94,13 +94,13 @@ func (r *relay) start(now time.Time) {
 		Network: c.History.Current(), Self: e.self, Final: r.final.Height, Seed: binary.LittleEndian.Uint64(poolSeed[:]), Health: &e.health,
 		Jobs: r, Peers: channel{e, peer.Batch}, Verifier: r.replica.Verifier(), Store: r.store,
 		Answered: r.isAnswered, Forged: e.foundFalse,
-		OnItsWay: func(now time.Time, height uint64) bool { return r.catchUp.Brings(now, height) },
-		Changed:  func(time.Time) { r.starved, e.stale = false, true },
+		CatchingUp: func(now time.Time) bool { return r.catchUp.Progressing(now) },
+		Changed:    func(time.Time) { r.starved, e.stale = false, true },
 	}, now)
 	r.catchUp = catchup.New(catchup.Config{
 		Network: c.History.Current(), Self: e.self, Seed: e.seedFor(fmt.Sprint("catch-up ", now.UnixNano())), Health: &e.health,
 		Jobs: r, Peers: channel{e, peer.CatchUp}, Store: r.store, Replica: r.replica, Logger: c.Log,
-		Archive: c.Store.Archive, Applied: r.fetched,
+		Archive: c.Store.Archive, Arrived: r.pool.Arrived, Applied: r.fetched,
 	})
 	r.followRoster(now)
 	e.keepLinks()

@@ -228,6 +228,7 @@ func (p *Pool) Final(now time.Time, block *chain.Block) {
 	p.forget(func(h *heldBatch) bool { return skipped || p.hasExpired(h) })
 	p.fetches = slices.DeleteFunc(p.fetches, func(f *fetch) bool { return f.block.Height <= c.final })
 	p.held.giveBackRoom(block.Height)
+	p.dropUnchecked(skipped)
 }
 
 func (c *chainView) retire(digest chain.Hash) {

@@ -100,11 +100,10 @@ func (p *Pool) askIfDue() {
 	}
 }
 
-// ask leaves a block to catching up, if that is bringing it. There it comes without signatures, and checking
-// those would take a relay that is short of time several times as long as replaying the block.
+// ask makes one try, unless the relay is catching up: see behind.go.
 func (p *Pool) ask(f *fetch) {
-	if p.config.OnItsWay(p.now, f.block.Height) {
-		f.askAt = p.now.Add(minFetchWait)
+	if p.config.CatchingUp(p.now) {
+		f.askAt = p.now.Add(catchUpPoll)
 		return
 	}
 	for _, silent := range f.wanted {

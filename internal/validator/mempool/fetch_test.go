@@ -35,22 +35,6 @@ func TestAFetchGetsPastSilentPeers(t *testing.T) {
 	}
 }
 
-func TestWhatCatchingUpBringsIsFetchedOnlyIfThatFails(t *testing.T) {
-	w := newStalledWorld(t, 4)
-	w.lose = withoutInventories
-	n := w.relays[0]
-	old, tip := w.blockOf(1, w.plantMany(8, 1, w.relays[1], w.relays[2:]...)...), w.blockOf(2, w.plantMany(8, 1, w.relays[1], w.relays[2:]...)...)
-	w.run(second)
-	n.onItsWay = 1
-	n.do(func() { n.pool.Ratified(w.now, []*chain.Block{old, tip}) })
-	w.run(5 * second)
-	if !n.has(tip.Batches...) || slices.ContainsFunc(old.Batches, func(digest chain.Hash) bool { return n.has(digest) }) {
-		t.Fatal("it should have fetched the tip's batches, and no others")
-	}
-	n.onItsWay = 0
-	w.until(second, "it fetches the rest", func() bool { return n.has(old.Batches...) })
-}
-
 func TestOneMissingBatchIsHadAtTheSecondTry(t *testing.T) {
 	w := newStalledWorld(t, 6)
 	w.lose = withoutInventories

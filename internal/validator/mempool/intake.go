@@ -33,6 +33,8 @@ var errEmptyBatch = errors.New("a batch has no instructions")
 type intake struct {
 	waiting []*arrival
 	lots    int
+	// resumeAt is when to see again whether the relay is catching up, or zero if no batch waits for that.
+	resumeAt time.Time
 	// uncheckedBytes counts those being checked too. While checks are what holds a network
 	// back, it is most of the backlog.
 	uncheckedBytes int
@@ -129,6 +131,9 @@ func (p *Pool) turns() map[chain.Hash]int {
 
 func (p *Pool) startChecks() {
 	in := &p.intake
+	if p.putsOffChecks() {
+		return
+	}
 	if in.uncheckedBytes > lotSize && in.lots < maxLots {
 		p.sortWaiting()
 	}

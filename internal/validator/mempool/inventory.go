@@ -122,9 +122,9 @@ func (p *Pool) sendInventory(digests []chain.Hash, to ...stake.Index) {
 func (p *Pool) receiveInventory(from stake.Index, m message) {
 	var have, lack []chain.Hash
 	// A sender that is far behind may list batches that became final long ago, which this relay has
-	// forgotten.
-	level := m.final+maxLag >= p.chain.final && m.final >= p.chain.forgotten
-	wanted := level && (p.hasRoomIn(quota{from, false}) || p.hasRoomIn(quota{from, true}))
+	// forgotten. One that is far ahead lists what will be final before this relay has caught up.
+	level := m.final+maxLag >= p.chain.final && m.final >= p.chain.forgotten && m.final <= p.chain.final+maxLag
+	wanted := level && !p.config.CatchingUp(p.now) && (p.hasRoomIn(quota{from, false}) || p.hasRoomIn(quota{from, true}))
 	for _, digest := range m.digests {
 		if p.held.byDigest[digest] != nil || p.chain.retired[digest] {
 			have = append(have, digest)

@@ -36,6 +36,8 @@ const (
 	// minFetchWait covers a round trip between regions. The wait before a block's batches
 	// are asked for again doubles from it up to maxFetchWait, or congestion would feed itself.
 	minFetchWait, maxFetchWait = 200 * time.Millisecond, 2 * time.Second
+	// catchUpPoll is how soon checks and fetches go on once catching up has ended, or is stuck.
+	catchUpPoll = 50 * time.Millisecond
 	// parkTime is how long a request waits for a batch to arrive here. The asker has gone elsewhere by then.
 	parkTime = maxFetchWait
 	// roundTime is the least that a round lasts. Batches age in rounds, and a round ends with a final

@@ -14,6 +14,7 @@
 //	cut        when to make a batch
 //	shares     whose instructions go into a batch, and which batches into a block
 //	intake     checking the batches of other relays
+//	behind     putting those checks off while the relay catches up
 //	held       the batches in memory, and when they are forgotten
 //	inventory  learning that a batch has arrived, and sending it again if not
 //	requests   asking for a batch, no more often than answers can come
@@ -75,9 +76,9 @@ type Config struct {
 	Verifier Verifier
 	// Answered reports whether an instruction has a final outcome. Jobs call it concurrently.
 	Answered func(*instruction.Instruction) bool
-	// OnItsWay reports whether catching up is bringing the final block of a height.
-	OnItsWay func(now time.Time, height uint64) bool
-	Store    Store
+	// CatchingUp reports whether the relay is fetching final blocks in bulk, and making progress.
+	CatchingUp func(now time.Time) bool
+	Store      Store
 
 	// Changed is called when a batch that a block was waiting for has been held or found bad.
 	// Holds, Select, Censors and Full never call it.
@@ -190,12 +191,15 @@ func (p *Pool) Tick(now time.Time) {
 	if timer.HasPassed(p.inventory.sendAt, p.now) {
 		p.advertise()
 	}
+	if timer.HasPassed(p.intake.resumeAt, p.now) {
+		p.startChecks()
+	}
 	p.askIfDue()
 }
 
 // Deadline returns when Tick must next be called, or zero if nothing is planned.
 func (p *Pool) Deadline() time.Time {
-	deadline := timer.FirstDeadline(p.cutter.cutAt, p.inventory.sendAt)
+	deadline := timer.FirstDeadline(p.cutter.cutAt, p.inventory.sendAt, p.intake.resumeAt)
 	for _, f := range p.fetches {
 		deadline = timer.FirstDeadline(deadline, f.askAt)
 	}

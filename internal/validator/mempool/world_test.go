@@ -254,8 +254,7 @@ func (w *world) plant(from *node, count int, verdict byte, to ...*node) chain.Ha
 
 // node is a pool with its network, processor, verifier and store.
 type node struct {
-	// onItsWay is the height up to which catching up is bringing blocks.
-	onItsWay uint64
+	catchingUp bool
 	*world
 	index  stake.Index
 	pool   *Pool
@@ -286,10 +285,10 @@ func (n *node) boot() {
 	n.health, n.armed, n.paused = new(health.View), time.Time{}, false
 	n.pool = New(Config{
 		Network: n.network, Self: n.index, Final: n.finalHeight, Seed: 1, Health: n.health, Jobs: n, Peers: n, Verifier: n, Store: n,
-		Answered: func(in *instruction.Instruction) bool { return len(in.Ref) == 8 && n.transferOf([]byte(in.Ref)).final },
-		Changed:  func(time.Time) { n.changes++ },
-		OnItsWay: func(_ time.Time, height uint64) bool { return height <= n.onItsWay },
-		Forged:   func(_ *chain.Block, fault error) { n.alarm = fault },
+		Answered:   func(in *instruction.Instruction) bool { return len(in.Ref) == 8 && n.transferOf([]byte(in.Ref)).final },
+		Changed:    func(time.Time) { n.changes++ },
+		CatchingUp: func(time.Time) bool { return n.catchingUp },
+		Forged:     func(_ *chain.Block, fault error) { n.alarm = fault },
 	}, n.now)
 	n.do(func() {})
 }

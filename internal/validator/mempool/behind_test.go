@@ -1,0 +1,60 @@
+package mempool
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
+)
+
+func TestARelayAsksForNoBatchWhileItCatchesUp(t *testing.T) {
+	w := newStalledWorld(t, 4)
+	n := w.relays[0]
+	n.catchingUp = true
+	block := w.blockOf(1, w.plantMany(8, 1, w.relays[1], w.relays[2:]...)...)
+	w.submit(w.relays[1])
+	w.lose = func(_, to stake.Index, payload []byte) bool { return to == n.index && kind(payload[0]) == kindBatch }
+	w.run(second) // That batch is lost, and its batcher goes on listing it.
+	w.lose = nil
+	n.do(func() { n.pool.Ratified(w.now, []*chain.Block{block}) })
+	w.run(5 * second)
+	if received := n.pool.Stats().ReceivedBytes; received > 0 {
+		t.Fatalf("it fetched %d bytes", received)
+	}
+	n.catchingUp = false
+	w.until(second, "it fetches them all", func() bool { return n.has(block.Batches...) && n.pool.Stats().PendingBatches == 9 })
+}
+
+func TestOnlyWhatIsNotFinalIsCheckedAfterCatchingUp(t *testing.T) {
+	w := newStalledWorld(t, 4)
+	n := w.relays[0]
+	n.catchingUp = true
+	old, tip := w.blockOf(1, w.plantMany(8, 10, w.relays[1], n)...), w.blockOf(2, w.plantMany(3, 10, w.relays[1], n)...)
+	w.run(second)
+	for _, digest := range old.Batches {
+		if n.pool.Arrived(digest) == nil || n.pool.Get(digest) != nil || n.pool.Holds(old) != chain.Missing {
+			t.Fatal("an unchecked batch is for catching up to borrow, and for nothing else")
+		}
+	}
+	n.do(func() { n.pool.Final(w.now, old) })
+	n.catchingUp = false
+	w.until(second, "it holds the tip", func() bool { return n.pool.Holds(tip) == chain.Held })
+	if n.checked != 30 || n.pool.intake.uncheckedBytes != 0 || slices.ContainsFunc(old.Batches, func(digest chain.Hash) bool { return n.pool.Arrived(digest) != nil }) {
+		t.Fatalf("it checked %d instructions, or kept final batches", n.checked)
+	}
+}
+
+func TestAJumpDropsTheUncheckedBatches(t *testing.T) {
+	w := newStalledWorld(t, 4)
+	n := w.relays[0]
+	n.catchingUp = true
+	w.plantMany(8, 1, w.relays[1], n)
+	w.run(second)
+	n.do(func() { n.pool.Final(w.now, w.blockOf(8)) })
+	n.catchingUp = false
+	w.run(second)
+	if offered := n.pool.Select(nil); len(offered) > 0 || n.pool.held.totalWaiting != 0 {
+		t.Fatalf("it would propose %d batches that may be final", len(offered))
+	}
+}
