@@ -3,6 +3,7 @@ package instruction
 import (
 	"bytes"
 	"encoding/binary"
+	"math/bits"
 	"unsafe"
 
 	"github.com/tidewater-clearing/tidewater/internal/protocol/wire"
@@ -61,6 +62,17 @@ func (in *Instruction) AppendTerms(b []byte) []byte {
 	}
 	return b
 }
+
+// TermsIn is AppendTerms for an instruction that was parsed from a body. It returns a part of that.
+func (in *Instruction) TermsIn(body []byte) []byte {
+	after := varintSize(uint64(in.Expiry)) + varintSize(uint64(len(in.Signatures)))
+	for i := range in.Signatures {
+		after += varintSize(in.Signatures[i].Member) + varintSize(in.Signatures[i].KeyVersion)
+	}
+	return body[:len(body)-after]
+}
+
+func varintSize(value uint64) int { return (bits.Len64(value|1) + 6) / 7 }
 
 // SameTerms reports whether other would be a retry of in.
 func (in *Instruction) SameTerms(other *Instruction) bool {
@@ -140,9 +152,13 @@ func (in *Instruction) ParseBody(body []byte) error {
 // Split cuts an encoded instruction into its body and its signatures' bytes. It
 // validates nothing, and what it can't read is all body.
 func Split(encoded []byte) (body, signatures []byte) {
-	var signers [2]Signature
-	in, r := Instruction{Signatures: signers[:0]}, wire.NewReader(encoded)
-	in.readBody(r)
+	var in Instruction
+	r := wire.NewReader(encoded)
+	in.readTerms(r)
+	r.Uvarint() // the expiry
+	for range 2 * r.Count(MaxSignatures) {
+		r.Uvarint() // a signer, or its key's version
+	}
 	if r.Err() != nil {
 		return encoded, nil
 	}
@@ -152,9 +168,15 @@ func Split(encoded []byte) (body, signatures []byte) {
 
 // SenderOf returns the sender of an encoded instruction or body. It validates nothing.
 func SenderOf(encoded []byte) uint64 {
+	sender, _ := NameOf(encoded)
+	return sender
+}
+
+// NameOf is SenderOf, and returns the ref too, which points into the encoding.
+func NameOf(encoded []byte) (sender uint64, ref string) {
 	var in Instruction
-	in.readTerms(wire.NewReader(encoded))
-	return in.Sender()
+	in.readParties(wire.NewReader(encoded))
+	return in.Sender(), in.Ref
 }
 
 func (in *Instruction) readBody(r *wire.Reader) {
@@ -179,8 +201,9 @@ func (in *Instruction) finish(r *wire.Reader) error {
 	return in.validateSigners()
 }
 
-func (in *Instruction) readTerms(r *wire.Reader) {
-	first := r.Byte()
+// readParties reads the terms as far as they name the sender, and returns their first byte.
+func (in *Instruction) readParties(r *wire.Reader) (first byte) {
+	first = r.Byte()
 	in.Kind = Kind(first &^ scheduled)
 	uses := in.Kind.fields()
 	in.Ref, in.Stamp = readText(r), int64(r.Uvarint())
@@ -193,6 +216,12 @@ func (in *Instruction) readTerms(r *wire.Reader) {
 	if uses&hasTo != 0 {
 		in.To = readAccount(r)
 	}
+	return first
+}
+
+func (in *Instruction) readTerms(r *wire.Reader) {
+	first := in.readParties(r)
+	uses := in.Kind.fields()
 	if uses&hasSecurities != 0 {
 		in.ISIN, in.Quantity = readText(r), r.Uvarint()
 	}

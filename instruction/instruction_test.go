@@ -207,6 +207,12 @@ func FuzzDecodeLeaf(f *testing.F) {
 		if sender := SenderOf(leaf[min(1+len(Salt{}), len(leaf)):]); err == nil && sender != in.Sender() {
 			t.Fatalf("%x is member %d's, not %d's", leaf, in.Sender(), sender)
 		}
+		if body := in.AppendBody(nil); err == nil {
+			split, _ := Split(in.Encode())
+			if _, ref := NameOf(body); ref != in.Ref || !bytes.Equal(in.TermsIn(body), in.AppendTerms(nil)) || !bytes.Equal(split, body) {
+				t.Fatalf("%x has another ref, terms or body when it is not parsed in full", leaf)
+			}
+		}
 	})
 }
 

@@ -26,6 +26,9 @@ const maxCachedKeys = 4096
 // validators can't be split by one that is crafted to sit on the edge.
 var zip215 = &voi.Options{Verify: voi.VerifyOptionsZIP_215}
 
+// batchVerifiers are used again, since one takes some 400 bytes for each signature.
+var batchVerifiers = sync.Pool{New: func() any { return voi.NewBatchVerifier() }}
+
 // Verifier checks signatures for one chain. It is safe for concurrent use.
 type Verifier struct {
 	chainID [32]byte
@@ -58,7 +61,8 @@ func (v *Verifier) Verify(in *Instruction) error {
 // VerifyAll parses and validates encoded instructions and checks their
 // signatures in one batch. It returns the first fault that it comes across.
 func (v *Verifier) VerifyAll(encoded [][]byte) error {
-	batch := voi.NewBatchVerifierWithCapacity(2 * len(encoded))
+	batch := batchVerifiers.Get().(*voi.BatchVerifier).Reset()
+	defer batchVerifiers.Put(batch)
 	var in Instruction
 	var message []byte
 	for _, data := range encoded {

@@ -5,6 +5,7 @@ package merkle
 import (
 	"crypto/sha256"
 	"encoding/hex"
+	"math/bits"
 
 	"github.com/tidewater-clearing/tidewater/internal/protocol/wire"
 )
@@ -65,7 +66,7 @@ type Tree struct{ levels [][]Hash }
 
 // NewTree builds the tree over hashed leaves, which it keeps.
 func NewTree(leaves []Hash) *Tree {
-	levels := [][]Hash{leaves}
+	levels := append(make([][]Hash, 0, 1+bits.Len(uint(len(leaves)))), leaves)
 	for level := leaves; len(level) > 1; {
 		level = appendParents(make([]Hash, 0, (len(level)+1)/2), level)
 		levels = append(levels, level)
@@ -77,8 +78,10 @@ func NewTree(leaves []Hash) *Tree {
 func (t *Tree) Root() Hash { return Root(t.levels[len(t.levels)-1]) }
 
 // Path returns the siblings of the leaf at index, from the bottom up.
-func (t *Tree) Path(index int) []Hash {
-	path := make([]Hash, 0, len(t.levels))
+func (t *Tree) Path(index int) []Hash { return t.AppendPath(make([]Hash, 0, len(t.levels)), index) }
+
+// AppendPath appends what Path returns.
+func (t *Tree) AppendPath(path []Hash, index int) []Hash {
 	for _, level := range t.levels {
 		if sibling := index ^ 1; sibling < len(level) {
 			path = append(path, level[sibling])

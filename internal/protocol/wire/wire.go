@@ -30,24 +30,26 @@ func AppendBool(out []byte, value bool) []byte {
 // A Reader decodes untrusted bytes. After the first error every read returns
 // zero, so a decoder reads all its fields and checks once, with Finish.
 type Reader struct {
-	rest []byte
-	err  error
+	data []byte
+	// at is how much of it has been read. Moving an index costs less than cutting the slice.
+	at  int
+	err error
 }
 
 // NewReader reads from data. Slices that the Reader returns alias it.
-func NewReader(data []byte) *Reader { return &Reader{rest: data} }
+func NewReader(data []byte) *Reader { return &Reader{data: data} }
 
 // Fail marks the input as malformed, unless it already is.
 func (r *Reader) Fail(reason string) {
 	if r.err == nil {
-		r.rest, r.err = nil, fmt.Errorf("%w: %s", ErrMalformed, reason)
+		r.at, r.err = len(r.data), fmt.Errorf("%w: %s", ErrMalformed, reason)
 	}
 }
 
 // FailWith is Fail for a reason that callers may need to tell from others.
 func (r *Reader) FailWith(reason error) {
 	if r.err == nil {
-		r.rest, r.err = nil, fmt.Errorf("%w: %w", ErrMalformed, reason)
+		r.at, r.err = len(r.data), fmt.Errorf("%w: %w", ErrMalformed, reason)
 	}
 }
 
@@ -55,11 +57,11 @@ func (r *Reader) FailWith(reason error) {
 func (r *Reader) Err() error { return r.err }
 
 // Remaining returns the number of unread bytes.
-func (r *Reader) Remaining() int { return len(r.rest) }
+func (r *Reader) Remaining() int { return len(r.data) - r.at }
 
 // Finish returns the first error, counting unread bytes as one.
 func (r *Reader) Finish() error {
-	if len(r.rest) > 0 {
+	if r.Remaining() > 0 {
 		r.Fail("trailing bytes")
 	}
 	return r.err
@@ -67,13 +69,12 @@ func (r *Reader) Finish() error {
 
 // Take returns the next size bytes, or nil if there are fewer.
 func (r *Reader) Take(size int) []byte {
-	if size < 0 || size > len(r.rest) {
+	if size < 0 || size > r.Remaining() {
 		r.Fail("too short")
 		return nil
 	}
-	taken := r.rest[:size:size]
-	r.rest = r.rest[size:]
-	return taken
+	r.at += size
+	return r.data[r.at-size : r.at : r.at]
 }
 
 // Fill copies the next len(into) bytes.
@@ -81,9 +82,10 @@ func (r *Reader) Fill(into []byte) { copy(into, r.Take(len(into))) }
 
 // Byte reads one byte.
 func (r *Reader) Byte() byte {
-	var value [1]byte
-	r.Fill(value[:])
-	return value[0]
+	if taken := r.Take(1); taken != nil {
+		return taken[0]
+	}
+	return 0
 }
 
 // Bool reads what AppendBool wrote.
@@ -111,12 +113,17 @@ func (r *Reader) Uint64() uint64 {
 
 // Uvarint reads a varint and refuses one that is longer than it need be.
 func (r *Reader) Uvarint() uint64 {
-	value, size := binary.Uvarint(r.rest)
-	if size <= 0 || size > 1 && r.rest[size-1] == 0 {
+	rest := r.data[r.at:]
+	if len(rest) > 0 && rest[0] < 0x80 {
+		r.at++
+		return uint64(rest[0])
+	}
+	value, size := binary.Uvarint(rest)
+	if size <= 0 || rest[size-1] == 0 {
 		r.Fail("bad varint")
 		return 0
 	}
-	r.rest = r.rest[size:]
+	r.at += size
 	return value
 }
 
@@ -124,7 +131,7 @@ func (r *Reader) Uvarint() uint64 {
 // takes a byte at least, so a short message can't cause a large allocation.
 func (r *Reader) Count(limit int) int {
 	count := r.Uvarint()
-	if count > uint64(min(limit, len(r.rest))) {
+	if count > uint64(min(limit, r.Remaining())) {
 		r.Fail("too many elements")
 		return 0
 	}

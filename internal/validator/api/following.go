@@ -68,8 +68,11 @@ func (f *followers) drop(of name, unwanted func(follower) bool) {
 // iteration starts at random, so in time it gets to all.
 func (f *followers) dropEnded() {
 	looked := 0
-	for of := range f.byName {
-		f.drop(of, func(old follower) bool { return old.session.ctx.Err() != nil })
+	hasEnded := func(old follower) bool { return old.session.ctx.Err() != nil }
+	for of, all := range f.byName {
+		if slices.ContainsFunc(all, hasEnded) {
+			f.drop(of, hasEnded)
+		}
 		looked++
 		if looked == followersSweptPerBlock {
 			return

@@ -92,7 +92,8 @@ func receiptSize(status *v1.InstructionStatus) int {
 
 func inclusion(outcomes *replica.Excerpt, index int) []byte {
 	var buffer [320]byte
-	leaf, path := outcomes.AppendLeaf(buffer[:0], index), outcomes.Path(index)
+	var siblings [20]chain.Hash
+	leaf, path := outcomes.AppendLeaf(buffer[:0], index), outcomes.AppendPath(siblings[:0], index)
 	out := make([]byte, 0, 16+len(leaf)+len(path)*len(chain.Hash{}))
 	return receipt.AppendInclusion(out, leaf, index, outcomes.Len(), path)
 }

@@ -153,7 +153,7 @@ func (l *waitingList) resolve(outcomes *replica.Outcomes) {
 	var in instruction.Instruction
 	for leaf := 0; leaf < outcomes.Len() && l.count+l.followers.count > 0; leaf++ {
 		body, outcome := outcomes.Leaf(leaf)
-		if in.ParseBody(body) != nil || in.Kind.IsProceeds() { // Proceeds have their payout's name, but are for the holder alone.
+		if !l.awaits(body) || in.ParseBody(body) != nil || in.Kind.IsProceeds() { // Proceeds have their payout's name, but are for the holder alone.
 			continue
 		}
 		l.followers.tell(&in, outcome, leaf, matches)
@@ -181,6 +181,13 @@ func (l *waitingList) resolve(outcomes *replica.Outcomes) {
 		}
 		l.watches = maps.Collect(maps.All(l.watches)) // A map keeps the room that a backlog once took.
 	}
+}
+
+// awaits spares most leaves their parsing: among many relays, each is asked about few. The mutex is held.
+func (l *waitingList) awaits(body []byte) bool {
+	var of name
+	of.member, of.ref = instruction.NameOf(body)
+	return l.watches[of] != nil || l.followers.byName[of] != nil
 }
 
 // reset forgets everything, and ends the sessions so that they resend.

@@ -48,8 +48,8 @@ func (x *execution) locateBoth(p *prepared) (from, to place, refusal instruction
 
 // A guess is where prefetch expects an account and its position to be. A wrong one only costs time.
 type guess struct {
-	account uint64
-	hint    hint
+	party
+	hint hint
 }
 
 func (x *execution) find(member uint32, id string, g *guess) (place, instruction.Outcome) {

@@ -7,8 +7,11 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/protocol/portfolio"
 )
 
+// assetBits is enough for an asset's index.
+const assetBits = 20
+
 // unknownAsset is an index that no asset has, so nobody holds any of it.
-const unknownAsset = 1<<20 - 1
+const unknownAsset = 1<<assetBits - 1
 
 // assets numbers the bonds and currencies in the order of their creation.
 type assets struct {

@@ -41,8 +41,9 @@ type book struct {
 	size  int
 
 	// Pages are allocated in slabs. They never move and hold no pointers, so the
-	// garbage collector has nothing to scan.
-	slabs []*[slabPages]page
+	// garbage collector has nothing to scan. A slab is a slice, because the check that a pointer
+	// to an array is not nil would read the slab's start, which is one more cache miss.
+	slabs [][]page
 	free  []uint32 // the numbers of the pages that are not in the index
 }
 
@@ -70,7 +71,7 @@ func (b *book) takePage() uint32 {
 		for i := range slabPages {
 			b.free = append(b.free, uint32(len(b.slabs)*slabPages+i))
 		}
-		b.slabs = append(b.slabs, new([slabPages]page))
+		b.slabs = append(b.slabs, make([]page, slabPages))
 	}
 	taken := b.free[len(b.free)-1]
 	b.free = b.free[:len(b.free)-1]
@@ -216,9 +217,9 @@ func (b *book) copyTo(other *book) {
 	other.slabs = slices.Grow(other.slabs[:0], len(b.slabs))[:len(b.slabs)]
 	for i, slab := range b.slabs {
 		if other.slabs[i] == nil {
-			other.slabs[i] = new([slabPages]page)
+			other.slabs[i] = make([]page, slabPages)
 		}
-		*other.slabs[i] = *slab
+		copy(other.slabs[i], slab)
 	}
 }
 

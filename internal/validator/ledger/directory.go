@@ -67,6 +67,15 @@ func (d *directory) spell(account uint64, room *spelling) []byte {
 	return id
 }
 
+// touch reads from where an account's group begins and from where it ends, and returns a number that means nothing.
+func (d *directory) touch(account uint64) byte {
+	group, end := account/groupSize, len(d.text)
+	if group+1 < uint64(len(d.starts)) {
+		end = int(d.starts[group+1])
+	}
+	return d.text[d.starts[group]] + d.text[end-1]
+}
+
 func (d *directory) id(account uint64) string { return string(d.spell(account, new(spelling))) }
 
 func (d *directory) isNamed(account uint64, id string) bool {

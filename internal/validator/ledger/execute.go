@@ -63,8 +63,9 @@ func (l *Ledger) begin(block Block, history History) *execution {
 	}
 	l.scratch.changes, l.scratch.written = nil, l.scratch.written[:0]
 	l.layers = append(l.layers, top)
+	// The spare leaves are for earlier instructions that these match or supply.
 	return &execution{layer: top, ledger: l, queues: &l.queues, parent: parent.registry, block: block, history: history,
-		leaves: make([]Leaf, 0, count), positions: sha256.New()}
+		leaves: make([]Leaf, 0, count+count/8), positions: sha256.New()}
 }
 
 func (x *execution) run() error {
@@ -103,7 +104,9 @@ func (x *execution) prepare(window []prepared, bodies [][]byte) error {
 	for i := range window {
 		p := &window[i]
 		p.malformed, p.inHistory = p.ParseBody(bodies[i]) != nil, false
-		p.key, p.terms = FirstKey(p.Sender(), p.Ref), Terms(&p.Instruction)
+		if !p.malformed {
+			p.key, p.terms = FirstKey(p.Sender(), p.Ref), shortHash(p.TermsIn(bodies[i]))
+		}
 		p.bond, p.cash = assetCode(p.ISIN), assetCode(p.Currency)
 		keys[i] = p.key
 	}

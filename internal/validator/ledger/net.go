@@ -20,12 +20,34 @@ type netSet struct {
 	trades []*trade
 	legs   []netting.Trade
 
-	numbers  map[positionKey]int32
-	keys     []positionKey
-	balances []int64
-	// started marks the empty positions that some candidate credits, and starting counts them for each member.
-	started  map[int32]bool
+	positions []netPosition
+	balances  []int64
+	// numbers has each position's index plus one, by its member, account and asset.
+	numbers table
+	// starting counts, for each member, the positions that are started.
 	starting map[uint32]int
+}
+
+type netPosition struct {
+	place
+	// started marks an empty position that some candidate credits.
+	started bool
+}
+
+func (x *execution) newNetSet(candidates []*trade) *netSet {
+	count := len(candidates)
+	set := &netSet{trades: make([]*trade, 0, count), legs: make([]netting.Trade, 0, count),
+		positions: make([]netPosition, 0, 3*count), balances: make([]int64, 0, 3*count), numbers: newTable(3 * count), starting: map[uint32]int{}}
+	near := make([]hints, min(count, stride))
+	for some := range slices.Chunk(candidates, stride) {
+		x.prefetchTrades(some, near)
+		for i, t := range some {
+			if x.mayNet(t) {
+				x.addTo(set, t, near[i])
+			}
+		}
+	}
+	return set
 }
 
 // net settles those of the candidates that package netting picks.
@@ -34,19 +56,15 @@ func (x *execution) net(candidates []*trade) {
 		return
 	}
 	slices.SortFunc(candidates, byPrecedence)
-	set := &netSet{numbers: make(map[positionKey]int32, 2*len(candidates)), started: map[int32]bool{}, starting: map[uint32]int{}}
-	for _, t := range candidates {
-		if x.mayNet(t) {
-			x.addTo(set, t)
-		}
-	}
+	set := x.newNetSet(candidates)
 	taken := netting.Select(set.legs, set.balances, stepsPerTrade*len(set.legs))
 	after, overdrawn := set.after(taken)
 	for number, balance := range after {
 		if balance != set.balances[number] {
-			x.write(x.placeOf(set.keys[number]), uint64(balance))
+			x.write(set.positions[number].place, uint64(balance))
 		}
 	}
+	x.leaves = slices.Grow(x.leaves, len(candidates))
 	var requests []openInstruction
 	for i, old := range set.trades {
 		if !taken[i] {
@@ -74,36 +92,41 @@ func (x *execution) mayNet(t *trade) bool {
 }
 
 // addTo leaves out a trade that its receiver doesn't accept, or that would start a position for which there might be no room, whichever others are taken.
-func (x *execution) addTo(set *netSet, t *trade) {
+func (x *execution) addTo(set *netSet, t *trade, near hints) {
 	var legs [2]netting.Leg
+	from, to := [2]hint{near.seller, near.buyer}, [2]hint{near.buyer, near.seller}
 	for i, leg := range t.legs() {
 		if leg.quantity == 0 {
 			continue
 		}
-		legs[i] = netting.Leg{From: x.numberIn(set, leg.from), To: x.numberIn(set, leg.to), Quantity: int64(leg.quantity)}
-		member, held := leg.to.member, uint64(set.balances[legs[i].To])
+		legs[i] = netting.Leg{From: x.numberIn(set, leg.from, from[i]), To: x.numberIn(set, leg.to, to[i]), Quantity: int64(leg.quantity)}
+		credited, held := &set.positions[legs[i].To], uint64(set.balances[legs[i].To])
 		unsolicited := t.agreed != instruction.BothSides && t.members[0] != t.members[1]
-		if unsolicited && x.admitUnsolicited(x.placeOf(leg.to), held, i == 0) != unrefused {
+		if unsolicited && x.admitUnsolicited(credited.place, held, i == 0) != unrefused {
 			return
 		}
-		if held == 0 && !set.started[legs[i].To] {
-			if !x.hasRoom(member, set.starting[member]+1) {
+		if held == 0 && !credited.started {
+			if !x.hasRoom(credited.member, set.starting[credited.member]+1) {
 				return
 			}
-			set.started[legs[i].To] = true
-			set.starting[member]++
+			credited.started = true
+			set.starting[credited.member]++
 		}
 	}
 	set.trades, set.legs = append(set.trades, t), append(set.legs, netting.Trade{Securities: legs[0], Cash: legs[1]})
 }
 
-func (x *execution) numberIn(set *netSet, key positionKey) int32 {
-	number, known := set.numbers[key]
-	if !known {
-		number = int32(len(set.keys))
-		set.numbers[key], set.keys, set.balances = number, append(set.keys, key), append(set.balances, int64(x.balance(key)))
+func (x *execution) numberIn(set *netSet, key positionKey, near hint) int32 {
+	at := x.placeOf(key)
+	at.hint = near
+	name := key.word()<<assetBits | uint64(at.asset)
+	if known := set.numbers.get(name); known != 0 {
+		return int32(known - 1)
 	}
-	return number
+	set.balances = append(set.balances, int64(x.read(&at)))
+	set.positions = append(set.positions, netPosition{place: at})
+	set.numbers.set(name, uint64(len(set.positions)))
+	return int32(len(set.positions) - 1)
 }
 
 // after returns the balances once the taken trades have settled, and whether booking them one by one would overdraw any.

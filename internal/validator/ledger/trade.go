@@ -22,8 +22,6 @@ const maxParts = 100
 type trade struct {
 	// number orders trades by their arrival or, if they were matched, by their match.
 	number uint64
-	// sides has its one instruction or, if it is matched, the deliverer's and the receiver's. The terms of the first are the ones that settle.
-	sides [2]openInstruction
 	// request is the Cancel that waits for the other side's, if there is one.
 	request *openInstruction
 
@@ -52,6 +50,10 @@ type trade struct {
 	agreed, held, cancelling instruction.Sides
 	priority                 instruction.Priority
 	matched, wait, partial   bool
+
+	// sides has its one instruction or, if it is matched, the deliverer's and the receiver's. The terms of
+	// the first are the ones that settle. They come last, since netting reads all the rest and not them.
+	sides [2]openInstruction
 }
 
 // An openInstruction is one that has had a step and no ending.

@@ -95,24 +95,22 @@ func (r *Replica) open(opening *io.SectionReader) error {
 }
 
 func (r *Replica) readPastBlock(height uint64) (PastBlock, error) {
-	block, err := r.Listing(height)
+	listing, encoded, err := r.readBlock(height)
 	if err != nil {
-		return block, err
+		return PastBlock{}, err
 	}
-	encoded, err := r.store.Batches(height)
-	if err == nil {
-		block.Contents, err = decodeBatches(encoded)
-	}
+	block := pastBlockOf(listing)
+	block.Contents, err = decodeBatches(encoded)
 	return block, err
 }
 
-func (r *Replica) readBlock(height uint64) (chain.FinalBlock, [][]byte, error) {
-	final, err := r.store.Block(height)
+func (r *Replica) readBlock(height uint64) (store.Listing, [][]byte, error) {
+	listing, err := r.store.Listing(height)
 	if err != nil {
-		return final, nil, err
+		return listing, nil, err
 	}
-	batches, err := r.store.Batches(height)
-	return final, batches, err
+	batches, err := listing.Batches(0, len(listing.Final.Batches))
+	return listing, batches, err
 }
 
 func (r *Replica) newestBase(opening *io.SectionReader) (*base, error) {

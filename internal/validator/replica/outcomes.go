@@ -95,7 +95,12 @@ func (e *Excerpt) Progress(index int) instruction.Progress {
 
 // Path returns a leaf's Merkle path.
 func (e *Excerpt) Path(index int) []merkle.Hash {
-	return append(e.groups[index/groupSize].tree.Path(index%groupSize), e.crown.Path(index/groupSize)...)
+	return e.AppendPath(nil, index)
+}
+
+// AppendPath is Path, for a caller that has room for it.
+func (e *Excerpt) AppendPath(path []merkle.Hash, index int) []merkle.Hash {
+	return e.crown.AppendPath(e.groups[index/groupSize].tree.AppendPath(path, index%groupSize), index/groupSize)
 }
 
 // A Tally counts outcomes: the two kinds of ending, and the steps before one.
@@ -175,15 +180,11 @@ func (r *Replica) Outcomes(height uint64) (*Outcomes, error) {
 }
 
 func (r *Replica) readOutcomes(height uint64) (*Outcomes, error) {
-	final, batches, err := r.readBlock(height)
+	listing, batches, err := r.readBlock(height)
 	if err != nil {
 		return nil, err
 	}
-	record, err := r.store.Outcomes(height)
-	if err != nil {
-		return nil, err
-	}
-	return decodeOutcomes(final, batches, record)
+	return decodeOutcomes(listing.Final, batches, listing.Outcomes)
 }
 
 // Excerpt is Outcomes for those who need only the leaves with these indexes,
@@ -211,15 +212,11 @@ func (r *Replica) openRecord(height uint64) (*recordReader, error) {
 	if last := r.archive.excerpted; last != nil && last.Final.Height == height {
 		return last, nil
 	}
-	final, err := r.store.Block(height)
+	listing, err := r.store.Listing(height)
 	if err != nil {
 		return nil, err
 	}
-	record, err := r.store.Outcomes(height)
-	if err != nil {
-		return nil, err
-	}
-	return readRecord(final, record, func(index int) ([][]byte, error) { return r.store.SomeBatches(height, index, 1) })
+	return readRecord(listing.Final, listing.Outcomes, func(index int) ([][]byte, error) { return listing.Batches(index, index+1) })
 }
 
 // recent returns nil for a block that must be read from the store.

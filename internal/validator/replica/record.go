@@ -28,7 +28,7 @@ import (
 const withProgress = 0
 
 func encodeRecord(summary Summary, o *Outcomes, batches []*mempool.Batch) []byte {
-	out := summary.Append(make([]byte, 0, 128+2*len(batches)+3*o.count))
+	out := summary.Append(make([]byte, 0, 256+3*len(batches)+o.roomInRecord()))
 	for _, b := range batches {
 		out = binary.AppendUvarint(out, uint64(len(b.Bodies)))
 	}
@@ -43,6 +43,22 @@ func encodeRecord(summary Summary, o *Outcomes, batches []*mempool.Batch) []byte
 		out = wire.AppendBytes(append(out, root[:]...), leaves)
 	}
 	return out
+}
+
+// roomInRecord is a little more than the groups usually take.
+func (o *Outcomes) roomInRecord() (size int) {
+	const usualProgressSize = 16
+	for index := range o.count {
+		leaf := o.leaf(index)
+		size += 3
+		if leaf.Progress != nil {
+			size += usualProgressSize
+		}
+		if leaf.Source == ledger.Earlier {
+			size += len(leaf.Body)
+		}
+	}
+	return size
 }
 
 func appendLeaves(out []byte, leaves []ledger.Leaf) []byte {
@@ -172,12 +188,12 @@ func (d *recordReader) body(index uint64) ([]byte, error) {
 
 // Listing returns a final block from the store, with its summary but without its contents.
 func (r *Replica) Listing(height uint64) (PastBlock, error) {
-	final, err := r.store.Block(height)
-	if err != nil {
-		return PastBlock{}, err
-	}
-	record, err := r.store.Outcomes(height)
-	return PastBlock{Final: final, Summary: ReadSummary(wire.NewReader(record))}, err
+	listing, err := r.store.Listing(height)
+	return pastBlockOf(listing), err
+}
+
+func pastBlockOf(listing store.Listing) PastBlock {
+	return PastBlock{Final: listing.Final, Summary: ReadSummary(wire.NewReader(listing.Outcomes))}
 }
 
 // StoredOutcomes returns a final block's outcomes as CheckOutcomes takes them.

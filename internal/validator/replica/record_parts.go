@@ -15,15 +15,11 @@ import (
 
 // OutcomesPart returns a final block's record with as many groups, from the first one on, as it takes to fill size.
 func (r *Replica) OutcomesPart(height uint64, first, size int) ([]byte, error) {
-	final, err := r.store.Block(height)
+	listing, err := r.store.Listing(height)
 	if err != nil {
 		return nil, err
 	}
-	record, err := r.store.Outcomes(height)
-	if err != nil {
-		return nil, err
-	}
-	reader, err := readRecord(final, record, nil)
+	reader, err := readRecord(listing.Final, listing.Outcomes, nil)
 	if err != nil {
 		return nil, err
 	}

@@ -42,7 +42,7 @@ func openRecording(b *testing.B) recording {
 // BenchmarkRecorded measures all that a replica does for the rows of a real run, and fails if any result differs
 // from that run's. Run it with GOGC=50 -cpu 1 -benchtime 1x.
 func BenchmarkRecorded(b *testing.B) {
-	from, rows := openRecording(b), 0
+	from, spoil, rows := openRecording(b), cacheSpoiler(b), 0
 	spent, allocated := map[string]time.Duration{}, uint64(0)
 	timed := func(name string, work func()) {
 		before, start := heap().TotalAlloc, processTime()
@@ -59,6 +59,7 @@ func BenchmarkRecorded(b *testing.B) {
 				must.Do(v.store.PutBatch(held.Digest, held.Signed()))
 				rows += len(held.Bodies)
 			}
+			spoil()
 			timed([]string{"closing", "transfers"}[height%2], func() { must.Get(v.Execute(block.Final.Block, block.Contents)) })
 			timed("finalize", func() { must.Do(v.Finalize(block.Final)) })
 			timed("upkeep", func() { must.Do(v.upkeep()) })

@@ -89,8 +89,8 @@ func (v *validator) repairFrom(leader *validator) (fetched int) {
 	for _, gap := range v.store.Gaps() {
 		for height := gap.First; height <= gap.Last; height++ {
 			if v.store.Check(height) != nil {
-				final, batches, err := leader.readBlock(height)
-				must.Do(errors.Join(err, v.store.Repair(final, batches, must.Get(leader.store.Outcomes(height)))))
+				listing, batches, err := leader.readBlock(height)
+				must.Do(errors.Join(err, v.store.Repair(listing.Final, batches, listing.Outcomes)))
 				fetched++
 			}
 		}

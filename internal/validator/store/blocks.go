@@ -113,6 +113,40 @@ func (s *Store) Outcomes(height uint64) ([]byte, error) {
 	return block.outcomes, err
 }
 
+// A Listing is a final block and its outcomes, which are one record of the log, and the way to its batches.
+type Listing struct {
+	Final    chain.FinalBlock
+	Outcomes []byte
+
+	store     *Store
+	locations []location
+}
+
+// Listing is for a reader that needs more than one part of a block. Each of the other calls reads that record again.
+func (s *Store) Listing(height uint64) (Listing, error) {
+	block, _, err := s.readBlock(height, 0, 0)
+	return Listing{block.FinalBlock, block.outcomes, s, block.locations}, err
+}
+
+// Batches returns the block's batches from one index up to another.
+func (l Listing) Batches(first, end int) (batches [][]byte, err error) {
+	reader := l.store.newReader()
+	defer reader.close()
+	for i := first; i < min(end, len(l.locations)) && err == nil; i++ {
+		batches = append(batches, nil)
+		batches[i-first], err = reader.batch(l.locations[i], l.Final.Batches[i])
+	}
+	if err == nil && len(batches) == end-first {
+		return batches, nil
+	}
+	// The block is damaged or pruned, or has been repaired, and so lies elsewhere.
+	batches, err = l.store.Batches(l.Final.Height)
+	if err != nil {
+		return nil, err
+	}
+	return batches[first:end], nil
+}
+
 // Batches returns a final block's batches, in its order.
 func (s *Store) Batches(height uint64) ([][]byte, error) {
 	return s.SomeBatches(height, 0, math.MaxInt)

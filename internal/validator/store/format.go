@@ -116,12 +116,13 @@ type storedBlock struct {
 	outcomes  []byte
 }
 
-func (b storedBlock) encode() []byte {
+// encodeHead returns all that precedes the outcomes, which may be too large to be worth copying.
+func (b storedBlock) encodeHead() []byte {
 	out := b.FinalBlock.Append(nil)
 	for _, location := range b.locations {
 		out = location.appendTo(out)
 	}
-	return append(out, b.outcomes...)
+	return out
 }
 
 func decodeBlock(data []byte) (storedBlock, error) {

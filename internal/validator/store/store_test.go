@@ -77,7 +77,14 @@ func check(s *Store, height uint64) error {
 	if !bytes.Equal(final.Append(nil), want.Append(nil)) || !slices.EqualFunc(batches, wantBatches, bytes.Equal) || !bytes.Equal(outcomes, wantOutcomes) {
 		return fmt.Errorf("height %d came back changed", height)
 	}
-	return nil
+	listing, err := s.Listing(height)
+	if err == nil {
+		batches, err = listing.Batches(len(wantBatches)/2, len(wantBatches))
+	}
+	if err == nil && (!slices.EqualFunc(batches, wantBatches[len(wantBatches)/2:], bytes.Equal) || !bytes.Equal(listing.Outcomes, wantOutcomes)) {
+		return fmt.Errorf("the listing of height %d came back changed", height)
+	}
+	return err
 }
 
 func checkAll(t *testing.T, s *Store) {
@@ -350,12 +357,12 @@ func BenchmarkHeight(b *testing.B) {
 
 func FuzzRecordsOfTheLog(f *testing.F) {
 	final, _, outcomes := sample(3)
-	f.Add(storedBlock{final, make([]location, 3), outcomes}.encode())
+	f.Add(append(storedBlock{final, make([]location, 3), nil}.encodeHead(), outcomes...))
 	f.Add(segmentHeader{5, 1, 2}.encode())
 	f.Add(encodeOffsets([]int64{1, 300}))
 	f.Add(encodeHeld(map[chain.Hash]heldBatch{{1}: {since: 4}}))
 	f.Fuzz(func(t *testing.T, data []byte) {
-		if block, err := decodeBlock(data); err == nil && !bytes.Equal(block.encode(), data) {
+		if block, err := decodeBlock(data); err == nil && !bytes.Equal(append(block.encodeHead(), block.outcomes...), data) {
 			t.Error("a block has two encodings")
 		}
 		if h, err := decodeHeader(data); err == nil && !bytes.Equal(h.encode(), data) {

@@ -73,7 +73,7 @@ func (t *tail) writeBlock(block WholeBlock) (stored storedBlock, offset int64, e
 		}
 		stored.locations = append(stored.locations, at)
 	}
-	at, err := t.write(kindBlock, stored.encode())
+	at, err := t.write(kindBlock, stored.encodeHead(), stored.outcomes)
 	return stored, at.offset, err
 }
 

@@ -37,6 +37,7 @@ func newSearch(trades []Trade, balances []int64) *search {
 		trades: trades, admitted: admissible(trades, balances), taken: make([]bool, len(trades)),
 		net: slices.Clone(balances), positions: make([]position, len(balances)), kept: none,
 	}
+	s.reserveLists()
 	for _, number := range s.admitted {
 		trade := &trades[number]
 		for _, leg := range trade.legs() {
@@ -51,6 +52,23 @@ func newSearch(trades []Trade, balances []int64) *search {
 		s.flip(number)
 	}
 	return s
+}
+
+// reserveLists gives each position room for its debits and credits, out of one allocation.
+func (s *search) reserveLists() {
+	counts, room := make([]struct{ debits, credits int32 }, len(s.positions)), make([]int32, 4*len(s.admitted))
+	for _, number := range s.admitted {
+		for _, leg := range s.trades[number].legs() {
+			if leg.moves() {
+				counts[leg.From].debits++
+				counts[leg.To].credits++
+			}
+		}
+	}
+	for i, count := range counts {
+		s.positions[i].debits, room = room[:0:count.debits], room[count.debits:]
+		s.positions[i].credits, room = room[:0:count.credits], room[count.credits:]
+	}
 }
 
 func (s *search) exhausted() bool { return s.steps <= 0 }
