@@ -163,3 +163,4 @@ What tests and reviews have found, and the test that keeps each one away.
 - **A leaf that had slept through changes could say for ever that no relay had answered,** though it followed the chain and voted. Answers from a later epoch don't count, and it stopped asking once its nonce was in a block. `TestALeafWhoseNonceGetsInFirstStillAsksForAnAnswer`.
 - **A checkpoint whose epoch had impossible parameters crashed the ledger that restored it,** by a division by zero. An epoch's parameters are now validated wherever one is read. `FuzzRestore` found it, and keeps the input.
 - **A command whose file of stamps was lost could settle an old instruction again,** if the ledger had forgotten the ref and no archive was in reach. So could a gateway whose state was lost. Silence was taken to mean that the ref was new. `TestADeskThatHasLostItsStampsSendsOnlyWhatIsShownToBeNew`, `TestAGatewayThatHasLostItsStateSendsOnlyWhatIsShownToBeNew`.
+- **Faulty stake could sign Ready, start a change at once and fall silent,** and desks then waited 31 s for new relays to fetch the ledger. Relays now refuse so early a start. The attack `false-ready`, in `TestEveryAttackKeepsThePromisedWait`.

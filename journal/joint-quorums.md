@@ -61,8 +61,33 @@ In `tidelab sim handovers`, half of the stake of 2,000 validators changes hands 
 
 With the table changing throughout, the 35 attacks on 100 validators made desks wait 6.66 s at worst, in 120 runs (`tidelab sim attacks --changes`).
 
+## A false Ready
+
+Faulty stake signs Ready, its proposer starts the change at a bare quorum, and it then stops voting. The chain waits for honest new relays that are still fetching the ledger, with 70% of both tables honest and connected.
+Waiting for stragglers was only a courtesy of honest proposers. The attack `false-ready` plays this, with a fifth of the stake going to leaves that take the full 30 s.
+
+| Option | Why not, or why |
+|---|---|
+| Ask for 97% | It is the only number that a lie can't reach. But no change would go through with 30% away. |
+| Let a started change be abandoned | The faulty would vote until the old table had retired, and stop then. |
+| Those who are not ready object | Faulty stake of 4% could then veto its own conviction. An objection with a time limit is just a wait. |
+| A validity rule in heights, or in blocks' time | A proposer can hurry the heights by backdating. Blocks' time runs on through a power cut, when nobody is fetching. |
+| **Each relay waits by its own clock before it backs such a start** | Chosen. It changes no signing rule or format: it is one more reason to refuse a candidate, like a time that runs ahead. |
+
+| 100 validators | Worst wait |
+|---|---|
+| Before, 12 seeds | 31.0 s |
+| 12 intervals, 24 seeds | 10.1 s: a leaf with faulty uplinks learnt of the change 3 s late |
+| **13 intervals,** 60 seeds | 6.4 s, and 5.4 s in 3 seeds of 2,000 validators |
+
+The wait runs from the proposal, and no longer from the first quorum, so that a change with 30% away still starts within about 32 s. Relays that restart wait again, and refuse what the others would back.
+That costs an iteration or two at each height. Half of emergency mode's candidates leave the start out, so it never costs the transfers. We first had them all leave it out, and a network with no sequential iterations never changed again.
+
+**No design closes the rest.** Take a validator that lacks the new build, or a key that it asked for. Only a person can mend that, so no wait is long enough. If such stake holds over 3.3%, a change that starts needs some votes that may be lies.
+And if it doesn't start, faulty stake of that size can play the same part, and block every change for good. So we count such a validator as offline, as the brief counts a bad upgrade. For upgrades the choice is one number: at 97% for 90%, none could
+ever stall the chain, and 3.3% of stake could hold each one up until it was retired.
+
 ## What remains
 
 - Ready votes are a second or two old when a change starts. If the new table loses its quorum in that moment or later, the chain waits for it, as it would for any table.
-- Faulty validators can sign Ready and then fall silent, and a faulty proposer need not wait for stragglers. If honest new relays that are still fetching the ledger make up the rest of a third, the chain stalls until they have it.
 - A validator that slept until every relay that it knew was switched off needs a peer's address.

@@ -37,6 +37,8 @@ const (
 // without its text, make the same fault in the new code. Remove one only with the mechanism that it breaks.
 var mutants = []mutant{
 	// Governance.
+	{"relays back a change that a faulty proposer starts without its stragglers", consensus + "/voting.go",
+		` || c.startsTooSoon(candidate.Block)`, ``, []string{sim}},
 	{"a change that is not ready keeps its turn for ever", ledger + "/agenda.go",
 		`len(a.waiting) > len(a.Change.Amendments) &&`, `len(a.waiting) < len(a.Change.Amendments) &&`, []string{ledger}},
 	{"a change holds every rotation that waits", ledger + "/agenda.go",

@@ -9,7 +9,7 @@ from receipts import SEAL, Reader, digest, statement_of
 from record import Term, Verdict, is_quorum, share
 
 STAKES, UPGRADE, NEW_KEYS = 1, 3, 4
-# Four block intervals, 20 heights for stragglers, and 10 s in which a fault may hold the chain up.
+# Two block intervals, 28 s for stragglers, and 8 s in which a fault may hold the chain up.
 CHANGE_MS = 40_000
 Handover = namedtuple("Handover", "epoch base id amendments header seal")
 

@@ -72,6 +72,10 @@ func (s Study) Attack(seed uint64) (Result, error) {
 	if chosen < 0 {
 		return Result{}, fmt.Errorf("there is no strategy %q", s.Strategy)
 	}
+	measured := after
+	if strategies[chosen].name == falseReady {
+		s.Changes, measured = true, attackLength
+	}
 	w, err := s.world(seed)
 	if err != nil {
 		return Result{}, err
@@ -80,7 +84,7 @@ func (s Study) Attack(seed uint64) (Result, error) {
 	w.begin()
 	w.run(s.warmUp() + interval + w.upTo(interval))
 	w.launch(strategies[chosen], s.amount(w))
-	return w.measure(strategies[chosen].name, w.now-interval, w.now+after)
+	return w.measure(strategies[chosen].name, w.now-interval, w.now+measured)
 }
 
 func (w *world) launch(strategy strategy, budget uint64) {
@@ -107,7 +111,7 @@ func (w *world) launch(strategy strategy, budget uint64) {
 	for _, install := range strategy.tactics {
 		install(a)
 	}
-	if w.changing {
+	if w.changing && strategy.name != falseReady {
 		a.every(w.parameters.BlockInterval.Duration(), a.changeTable)
 	}
 }

@@ -13,6 +13,8 @@ import (
 const (
 	// ledgerTime is the longest that a leaf takes to fetch the ledger, when a change makes it a relay.
 	ledgerTime = 5 * time.Second
+	// promisedLedgerTime is how long it takes if the world has a slowLedger. It is all that a relay with an empty disk is allowed.
+	promisedLedgerTime = 30 * time.Second
 	// checkChangeTime is the longest that checking a change's signatures takes.
 	checkChangeTime = 500 * time.Millisecond
 )
@@ -58,8 +60,15 @@ func (p *process) followRole() {
 	if p.relay {
 		p.after(0, p.demote)
 	} else {
-		p.after(p.world.upTo(ledgerTime), p.promote)
+		p.after(p.fetchTime(), p.promote)
 	}
+}
+
+func (p *process) fetchTime() time.Duration {
+	if p.world.slowLedger && p.honest() {
+		return promisedLedgerTime
+	}
+	return p.world.upTo(ledgerTime)
 }
 
 func (p *process) demote() {

@@ -52,6 +52,9 @@ var strategies = []strategy{
 	{"rolling-restarts", nil, []tactic{restartInTurn}},
 	{"keep-nonces-out", half(coming(firstProposer)), []tactic{withholdVotes, omitNonces, omitNewest, restartByTheClock}},
 	{"crowd-nonces", half(first(largestLeaves)), []tactic{withholdVotes, crowdNonces, handOver}},
+
+	// On a change of the table: usurp.go.
+	{falseReady, coming(firstProposer), []tactic{promoteSlowly, startAtOnce, desertTheChange}},
 }
 
 // first takes validators in the order of a ranking.

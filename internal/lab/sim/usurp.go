@@ -6,6 +6,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/protocol/bls"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
 	"github.com/tidewater-clearing/tidewater/internal/validator/consensus"
 	"github.com/tidewater-clearing/tidewater/internal/validator/overlay"
 )
@@ -58,4 +59,53 @@ func (p *process) lieAboutChange(height uint64) overlay.Message {
 		return &overlay.Handovers{List: []*epoch.Handover{{Change: change, Header: header, Seal: w.coalitionsOwn(header.Statement(chain.Seal))}}}
 	}
 	return &overlay.Roll{Votes: w.coalitionsOwn(chain.ReadyFor(change.Number, change.Hash(), height&^1))}
+}
+
+// falseReady is the one strategy that needs a change of its own, and all of the attack's length to play out.
+const falseReady = "false-ready"
+
+// promoteSlowly has the operators move a fifth of all stake from honest relays to honest leaves, which take as long
+// as they may to fetch the ledger. The adversary keeps its share, so 70% of both tables is honest and connected.
+func promoteSlowly(a *adversary) {
+	stakes := stakesOf(a.finalState().current)
+	takers := slices.DeleteFunc(smallest(a.world), func(validator stake.Index) bool {
+		return a.network.IsRelay(validator) || !a.machines[validator].honest()
+	})
+	for i, left := 0, sum(stakes)/5; i < len(a.honestRelays); i++ {
+		giver := a.honestRelays[i]
+		amount := min(stakes[giver]-1, left)
+		stakes[giver] -= amount
+		stakes[takers[i%len(takers)]] += amount
+		left -= amount
+	}
+	a.slowLedger = true
+	a.petition(a.setStakes(stakes, false))
+}
+
+// startAtOnce puts a Ready certificate into each of the adversary's blocks, however bare its quorum is.
+func startAtOnce(a *adversary) {
+	var ready *chain.Certificate
+	a.onHearing = append(a.onHearing, func(_ *process, _ stake.Index, message overlay.Message) {
+		if roll, is := message.(*overlay.Roll); is && roll.Votes.Kind == chain.Ready && a.network.Certifies(roll.Votes.Statement, roll.Votes.Signers) {
+			ready = roll.Votes
+		}
+	})
+	a.changeBlocks(func(_ *process, block *chain.Block) {
+		if ready == nil || block.Transition != nil {
+			return
+		}
+		started := *block
+		started.Next, started.Transition = ready.Electorate, &chain.Transition{Certificate: ready}
+		if a.network.VerifyTransition(&started) == nil {
+			*block = started
+		}
+	})
+}
+
+// desertTheChange signs Ready, and nothing else for the new table.
+func desertTheChange(a *adversary) {
+	old := a.network.Electorate
+	a.dropVotes(func(statement chain.Statement) bool {
+		return statement.Kind != chain.Ready && statement.Electorate != old
+	})
 }

@@ -79,6 +79,8 @@ type world struct {
 	scratch    []byte
 	// extraExecution is how much longer than usual blocks take just now, as a backlog's do.
 	extraExecution time.Duration
+	// slowLedger has honest leaves take as long as they may to become relays.
+	slowLedger bool
 	// failure is the first broken promise.
 	failure error
 }

@@ -1,12 +1,15 @@
 package consensus
 
 import (
-	"cmp"
+	"time"
 
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
 )
+
+// promisedPercent of stake is to keep the chain going, if it is honest and connected, whatever the rest does.
+const promisedPercent = 70
 
 // A proposal is the change of the table that the ledger has proposed, or that is running.
 //
@@ -22,14 +25,14 @@ type proposal struct {
 	// change is nil until it has arrived, and joint until it has passed every check.
 	change *epoch.Change
 	joint  *chain.Network
+	// checkedAt is when joint was set. New relays began to fetch the ledger at about that time.
+	checkedAt time.Time
 	// signedAt is the height of this validator's last Ready vote.
 	signedAt uint64
 
 	// ready is the newest sum of Ready votes, however few they are. Enough is the newest that could
 	// start the change. It is kept apart, since any one validator can make a newer sum of too few.
 	ready, enough readySum
-	// certifiedAt is the height of the first sum that was enough, or zero.
-	certifiedAt uint64
 }
 
 // A readySum is Ready votes added up, or nil, and their stake.
@@ -79,7 +82,7 @@ func (c *Core) followProposal() {
 		}
 	}
 	if change, checked := c.history.Change(p.hash); checked {
-		p.change = change
+		p.change, p.checkedAt = change, c.clock.Now
 		p.joint, _ = c.history.Network(chain.Jointly(change.Number)) // If it fails, this is tried again.
 	} else if p.change == nil {
 		f.miss(p.hash)
@@ -197,7 +200,7 @@ func (c *Core) AdoptReady(votes *chain.Certificate) {
 		p.ready = sum
 	}
 	if enough && sum.beats(p.enough) {
-		p.enough, p.certifiedAt = sum, cmp.Or(p.certifiedAt, votes.Height)
+		p.enough = sum
 	}
 }
 
@@ -229,7 +232,7 @@ func (c *Core) addTransition(block *chain.Block) {
 	case block.Electorate.IsJoint() && c.Latest().Electorate.Epoch() == number:
 		handover := c.history.Handovers(number-1, 1)[0]
 		changed.Next, changed.Transition = chain.Alone(number), &chain.Transition{Certificate: handover.Seal, Sealed: &handover.Header}
-	case c.shouldStart():
+	case c.shouldStart(block):
 		changed.Next, changed.Transition = c.proposal.joint.Electorate, &chain.Transition{Certificate: c.proposal.enough.votes}
 	default:
 		return
@@ -239,14 +242,52 @@ func (c *Core) addTransition(block *chain.Block) {
 	}
 }
 
-// shouldStart doesn't settle for a bare quorum at once. Those who are left behind count as
-// offline, and new relays may need only a little longer to fetch the ledger.
-func (c *Core) shouldStart() bool {
-	p, height := &c.proposal, c.height.number
-	if !c.isProposed() || p.certifiedAt == 0 || p.enough.votes.Height+freshReadyHeights < height {
+// shouldStart keeps a start that leaves stragglers behind out of half of emergency mode's candidates.
+// Relays that have restarted may refuse it, and there must be some that they can back.
+func (c *Core) shouldStart(block *chain.Block) bool {
+	p := &c.proposal
+	if !c.isProposed() || p.enough.votes == nil || p.enough.votes.Height+freshReadyHeights < c.height.number {
 		return false
 	}
-	return p.enough.weight.New >= stake.Percent(c.readiness().Total, chain.UpgradePercent) || height > p.certifiedAt+stragglerHeights
+	mayBeRefused := block.Ticket == nil || block.Iteration%2 == 0
+	return !c.leavesStragglers(p.enough.votes) || mayBeRefused && c.hasWaited(c.timers.stragglerWaitToPropose())
+}
+
+// startsTooSoon reports whether a relay must refuse a candidate for the sake of stragglers.
+//
+// A Ready vote may be a lie, and nothing tells it from a true one. Faulty stake could sign it, start the change
+// and fall silent, and the chain would then wait for honest validators that are still fetching the ledger. So it is
+// not left to proposers to wait for those. Each relay waits by its own clock, since a proposer can hurry the heights.
+func (c *Core) startsTooSoon(block *chain.Block) bool {
+	if block.Starts() == 0 {
+		return false
+	}
+	ready := block.Transition.Certificate
+	if !c.knowsReady(ready.Statement) {
+		return true
+	}
+	return c.leavesStragglers(ready) && !c.hasWaited(c.timers.stragglerWait())
+}
+
+func (c *Core) hasWaited(wait time.Duration) bool {
+	return c.clock.Now.Sub(c.proposal.checkedAt) >= wait
+}
+
+// leavesStragglers reports whether those who have not signed Ready are worth waiting for. They are if they hold over
+// a tenth of the new table, or if the stake that is promised to be enough would have no quorum without the new relays among them.
+func (c *Core) leavesStragglers(ready *chain.Certificate) bool {
+	joint, old := c.proposal.joint, c.history.Current()
+	var fetching stake.Set
+	for _, relay := range joint.Relays() {
+		if !old.IsRelay(relay) && !ready.Signers.Has(relay) {
+			fetching.Add(relay)
+		}
+	}
+	slack := joint.Table.Threshold(func(total uint64) uint64 {
+		return max(stake.Percent(total, promisedPercent), stake.Quorum(total)) - stake.Quorum(total)
+	})
+	return stake.Weigh(joint.Table, ready.Signers).New < stake.Percent(c.readiness().Total, chain.UpgradePercent) ||
+		!slack.Reaches(stake.Weigh(joint.Table, fetching))
 }
 
 // checkTransition verifies a proposed block's right to name another electorate. One that

@@ -13,8 +13,6 @@ const (
 	// freshReadyHeights is the age, in heights, at which a proposer stops trusting Ready votes. It allows
 	// for those that are added up just after the next block of transfers has opened.
 	freshReadyHeights = 3
-	// stragglerHeights (ten intervals) is how long a change that has a quorum waits for nearly all stake.
-	stragglerHeights = 20
 )
 
 // timers holds every wait of the core. They stretch on a network that is slower than
@@ -61,6 +59,13 @@ func (t *timers) requestWait() time.Duration {
 // readmissionWait is how long the chain must stand still before a validator that has just
 // started falls back on its signing record. A moving chain makes a height in less.
 func (t *timers) readmissionWait() time.Duration { return t.interval + t.timeout }
+
+// stragglerWait is how long after checking a change a relay refuses to start it without its stragglers. By default
+// that is 26 s. A relay may take 30 s to fetch the ledger, and a desk's 10 s cover the rest.
+func (t *timers) stragglerWait() time.Duration { return 13 * t.interval }
+
+// stragglerWaitToPropose allows for relays that checked the change later than the proposer did.
+func (t *timers) stragglerWaitToPropose() time.Duration { return t.stragglerWait() + t.interval/2 }
 
 // stallTime is how long a height takes when every one of its iterations fails.
 func (t *timers) stallTime() time.Duration {

@@ -96,7 +96,7 @@ func (c *Core) judge(candidate *offer) {
 		return
 	}
 	candidate.judged = true
-	candidate.refused = holding == chain.Invalid || c.relay && (c.runsAhead(candidate.Block) || c.censors(candidate))
+	candidate.refused = holding == chain.Invalid || c.relay && (c.runsAhead(candidate.Block) || c.censors(candidate) || c.startsTooSoon(candidate.Block))
 	if candidate.refused {
 		c.clock.WakeAt(c.clock.Now) // The next iteration may open at once.
 	}

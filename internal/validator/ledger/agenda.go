@@ -30,8 +30,8 @@ const (
 )
 
 var tracks = [trackCount]struct {
-	// turn is for how many heights a change may wait to start while others wait behind it. Consensus
-	// counts in heights too: it gives stragglers 20, and before that a new relay has the ledger to fetch.
+	// turn is for how many heights a change may wait to start while others wait behind it. That is well
+	// over the 28 or so for which consensus waits for stragglers, and the time that a new relay takes to fetch the ledger.
 	turn uint64
 	// perChange bounds the amendments of one change.
 	perChange int
