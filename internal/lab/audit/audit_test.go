@@ -209,6 +209,10 @@ var doctorings = []struct {
 	{"evidence against one that only censored", "evidence", func(s *story) { s.workload.Faults[5].Behaviour = workload.Censor }},
 	{"a table that nobody asked for", "tables", func(s *story) { s.workload.Faults[6].Stakes = []uint64{1, 1, 1, 1} }},
 	{"a change that never happens", "changes", func(s *story) { s.workload.Faults[6].At, s.Tables = 61_000, nil }},
+	{"a change that never moves, with new keys in its way", "changes", func(s *story) {
+		s.workload.Faults[6].At, s.Tables = 61_000, nil
+		s.workload.Faults = append(s.workload.Faults, workload.Fault{At: 92_000, Action: workload.RotateKeys, Validators: []int{3}})
+	}},
 	{"a table before it was asked for", "tables", func(s *story) { s.workload.Faults[6].At = 110_000 }},
 	{"a change without a joint vote", "tables", func(s *story) { s.Tables = s.Tables[1:] }},
 	{"confirmed without a quorum of the new table", "stalls-safely", func(s *story) {

@@ -105,6 +105,8 @@ const (
 	changeTime millis = 45_000
 	// turnsTime is for changes of the other two tracks, or an earlier one of its own, to have their turns first.
 	turnsTime millis = 150_000
+	// A change that can't be ready has its turn, in which nothing moves. One of stakes has the longer.
+	stakesTurn, upgradeTurn millis = 60_000, 12_000
 )
 
 // timeFor allows for turns only if something else may have been under way.
@@ -117,20 +119,89 @@ func (r *run) timeFor(asked, happened []handover) millis {
 	return changeTime + turnsTime
 }
 
-// checkChangesHappen follows up only the last request, since a later one may have been joined to any other.
+// ableFor returns when 70% of the tables that vote, and of one that is asked for, was connected under load.
+func (r *run) ableFor(request handover) []span {
+	return r.timeline.spans(func(p period) bool {
+		return p.from < r.workload.LastRow() && isSeventyPercent(p.connected) && !p.partitioned && isSeventyPercent(shareIn(request.Stakes, p.counted))
+	})
+}
+
 func (r *run) checkChangesHappen(t *Tally) {
 	asked, happened := r.askedFor(), r.handovers()
+	for place := 1; place < len(asked); place++ {
+		r.checkChangeMoves(t, asked, place, happened)
+	}
+	r.checkLastChangeEnds(t, asked, happened)
+}
+
+// checkChangeMoves follows a request until it is in force, or the next may have been joined to it. Other changes
+// may go first, but whichever it is, the electorate must move on.
+func (r *run) checkChangeMoves(t *Tally, asked []handover, place int, happened []handover) {
+	request, until := asked[place], r.workload.LastRow()
+	if place+1 < len(asked) {
+		until = min(until, asked[place+1].at)
+	}
+	for _, h := range happened {
+		if !h.Joint && h.at >= request.at && slices.Equal(h.Stakes, request.Stakes) {
+			until = min(until, h.at)
+		}
+	}
+	for _, able := range r.ableFor(request) {
+		waiting := span{max(able.from, request.at), min(able.until, until)}
+		if waiting.from >= waiting.until {
+			continue
+		}
+		still := longestStill(waiting, happened)
+		if t.fails(still.until-still.from > changeTime+r.idleTurns(asked[:place], happened, still)) {
+			t.example("the stakes asked for at %s waited, and nothing moved from %s to %s", seconds(request.at), seconds(still.from), seconds(still.until))
+		}
+	}
+}
+
+// longestStill returns the longest part of a span in which no table came.
+func longestStill(within span, happened []handover) (longest span) {
+	times := []millis{within.from}
+	for _, h := range happened {
+		if within.holds(h.at) {
+			times = append(times, h.at)
+		}
+	}
+	times = append(times, within.until)
+	for i, until := range times[1:] {
+		if until-times[i] > longest.until-longest.from {
+			longest = span{times[i], until}
+		}
+	}
+	return longest
+}
+
+// idleTurns is for the changes that may be proposed during a span and never be ready: an
+// upgrade, or earlier stakes that have not started, of which under 70% is connected.
+func (r *run) idleTurns(earlier, happened []handover, during span) (turns millis) {
+	if slices.ContainsFunc(r.faults, func(f workload.Fault) bool { return f.Action == workload.RequestVersion && f.At < during.until }) {
+		turns += upgradeTurn
+	}
+	for _, request := range slices.Backward(earlier[1:]) {
+		if slices.ContainsFunc(happened, func(h handover) bool { return h.at <= during.from && slices.Equal(h.Stakes, request.Stakes) }) {
+			break
+		}
+		if firstRoom(r.ableFor(request), during.from, during.until-during.from) != during.from {
+			return turns + stakesTurn
+		}
+	}
+	return turns
+}
+
+// checkLastChangeEnds follows up only the last request, since a later one may have been joined to any other.
+func (r *run) checkLastChangeEnds(t *Tally, asked, happened []handover) {
 	last, inForce := asked[len(asked)-1], asked[0].Stakes
 	for _, h := range happened {
 		if !h.Joint {
 			inForce = h.Stakes
 		}
 	}
-	able := r.timeline.spans(func(p period) bool {
-		return p.from < r.workload.LastRow() && isSeventyPercent(p.connected) && !p.partitioned && isSeventyPercent(shareIn(last.Stakes, p.counted))
-	})
 	allowed := r.timeFor(asked, happened)
-	begun := firstRoom(able, last.at, allowed)
+	begun := firstRoom(r.ableFor(last), last.at, allowed)
 	owed, done := begun != never && begun+allowed <= r.workload.LastRow(), slices.Equal(inForce, last.Stakes)
 	if len(asked) > 1 && (owed || done) && t.fails(!done) {
 		t.example("the stakes asked for at %s never took effect, though 70%% of both tables was connected from %s", seconds(last.at), seconds(begun))
