@@ -164,3 +164,5 @@ What tests and reviews have found, and the test that keeps each one away.
 - **A checkpoint whose epoch had impossible parameters crashed the ledger that restored it,** by a division by zero. An epoch's parameters are now validated wherever one is read. `FuzzRestore` found it, and keeps the input.
 - **A command whose file of stamps was lost could settle an old instruction again,** if the ledger had forgotten the ref and no archive was in reach. So could a gateway whose state was lost. Silence was taken to mean that the ref was new. `TestADeskThatHasLostItsStampsSendsOnlyWhatIsShownToBeNew`, `TestAGatewayThatHasLostItsStateSendsOnlyWhatIsShownToBeNew`.
 - **Faulty stake could sign Ready, start a change at once and fall silent,** and desks then waited 31 s for new relays to fetch the ledger. Relays now refuse so early a start. The attack `false-ready`, in `TestEveryAttackKeepsThePromisedWait`.
+- **Old receipts were out of reach once the only archive that had them retired,** since it closed its ledger and lost its links. Seed 828 of the whole simulator showed it. `TestAnArchiveGetsTheHistoryThatOnlyARetiredOneHas`, `TestAnOldReceiptCanBeHadAfterTheOnlyArchiveHasRetired`.
+- **A newcomer whose change was withdrawn went on serving desks** from a ledger that stood still. `TestChangesOfTheTableAmongTheFaultsBreakNoPromise`.

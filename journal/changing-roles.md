@@ -65,5 +65,13 @@ batches and not 21. We have not played that schedule on 2,000 validators since.
 We had expected faults at the boundary. But two were old ones in saving votes, and showed only because tables became stranger than any that a genesis is drawn with, such as one with a single relay.
 
 Seed 1431 showed a limit. The only archive with the first blocks was convicted while another was still fetching them. The blocks stayed on its disk, where nobody could reach them.
-An archive that merely becomes a leaf now goes on serving history. One that retires can't, since losing its links is the point. The documents ask operators to have another whole archive first. For a while the simulated operators did that too, but
-it only hid the limit from the simulator, so they don't any more, and a rare seed can still fail on it.
+An archive that merely becomes a leaf now goes on serving history. One that retires at first did not, since losing its links is the point, and a rare seed went on failing.
+
+| Option | Why not, or why |
+|---|---|
+| Have operators retire an archive only while another is whole | It hid the limit from the simulator. Anyone can bring a conviction, and it doesn't wait. |
+| The retired archive serves desks | It no longer follows the chain, so it would honour a member's key after that was revoked. |
+| It keeps its links, for history only | Every convicted validator could then hold a link to every relay, for ever. |
+| **An archive that has failed to get a block calls the retired, who may only answer** | Chosen. While no history is missing, they are shut out as before. |
+
+A newcomer whose change is withdrawn is a stranger again, and nobody tells it so. It used to go on serving desks from a ledger that stood still. A newcomer now serves none until its handover, before which no desk knows of it.

@@ -78,10 +78,10 @@ and it no longer takes the nodes' word for the tables. Two attested blocks of on
 | Withholding a piece by process, `RefsKept = 0`, the ref index's damage tests, accounts that accept what is unsolicited | As strict. They keep the old cases reachable. |
 | The test of a member's backlog, for that of bounded lapses | As strict, together with the ledger's trials at tight limits, and a mutant for matching what has expired. |
 | A leaf's batch is ignored, and no longer banned | Weaker, since the rule itself changed. |
-| The simulator retires an archive only while another is whole | Weaker, and so undone. It had been narrowed after a seed failed. The limit is [documented](../docs/storage.md#changing-roles). |
-| A newcomer whose change was withdrawn may go on serving | Weaker. Only its voting is checked. |
+| The simulator retires an archive only while another is whole | Weaker, and so undone. It had been narrowed after a seed failed. A retired archive now [goes on serving its history](changing-roles.md). |
+| A newcomer whose change was withdrawn may go on serving | Weaker, and so undone. A newcomer now serves only from its handover on. |
 | The test of forgetting refs has 9,000 entries for 20,000; that of 10,000 waiting trades a second allows a block more | Weaker than when first written. Neither replaced an older test. |
-| The audit gives a change up to 195 s | That can't fail in a run of 150 s. The second checker allows 40 s without movement. |
+| The audit gives a change up to 195 s | That can't fail in a run of 150 s. So it now also allows only 45 s without movement, and a turn more behind a change that can't be ready. The second checker allows 40 s. |
 | `TestForksAndPowerLossesChangeNoResult` ran without waiting trades, which broke its bound | The bound was wrong: 9 of 300 runs broke it, with such trades or without. It now demands the exact number of blocks after every step, and runs with both. |
 
 ## Before the table could change

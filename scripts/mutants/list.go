@@ -37,6 +37,8 @@ const (
 // without its text, make the same fault in the new code. Remove one only with the mechanism that it breaks.
 var mutants = []mutant{
 	// Governance.
+	{"a retired validator can read the history through an archive that asks it", catchup + "/catchup.go",
+		`err != nil || !m.kind.isRequest()`, `err != nil || m.kind > 0`, []string{catchup}},
 	{"relays back a change that a faulty proposer starts without its stragglers", consensus + "/voting.go",
 		` || c.startsTooSoon(candidate.Block)`, ``, []string{sim}},
 	{"a change that is not ready keeps its turn for ever", ledger + "/agenda.go",

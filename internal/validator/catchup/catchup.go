@@ -60,6 +60,9 @@ type Config struct {
 	// Applied is called on the loop with the blocks that catching up has made final, in
 	// order. They are on disk. After a jump, the first is the checkpoint's.
 	Applied func(now time.Time, finals []chain.FinalBlock)
+	// Lacking, if not nil, is told before each pass of repairs whether the last one failed to get
+	// something. It returns further peers that may have it.
+	Lacking func(lacking bool) []stake.Index
 	Logger  *slog.Logger
 }
 
@@ -158,6 +161,13 @@ func (s *Service) Receive(now time.Time, from stake.Index, payload []byte) {
 	default:
 		s.fetcher.receive(now, from, m)
 		s.Tick(now)
+	}
+}
+
+// ReceiveAnswer is Receive for a peer that may not ask for anything.
+func (s *Service) ReceiveAnswer(now time.Time, from stake.Index, payload []byte) {
+	if m, err := decodeMessage(payload); err != nil || !m.kind.isRequest() {
+		s.Receive(now, from, payload)
 	}
 }
 

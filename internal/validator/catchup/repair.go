@@ -29,6 +29,8 @@ type repairs struct {
 	// The next pass over what is missing, and the next over the whole history, begin at these times.
 	passAt, scrubAt time.Time
 	looking         bool
+	// failed is set if this pass has given up on a height.
+	failed bool
 	// paidAt is when signatureRate will have paid for what has been fetched.
 	paidAt time.Time
 
@@ -109,6 +111,7 @@ func (r *repairs) look(now time.Time) {
 		}
 		if idle && !now.Before(r.passAt) {
 			r.plan(gaps, unsigned)
+			r.widenSearch()
 		}
 	})
 }
@@ -125,6 +128,13 @@ func (r *repairs) plan(gaps, unsigned []store.Gap) {
 			r.stretches = append(r.stretches, &stretch{Gap: gap, signed: true})
 		}
 	}
+}
+
+func (r *repairs) widenSearch() {
+	if r.Lacking != nil {
+		r.fetcher.invite(r.Lacking(r.failed && len(r.stretches) > 0))
+	}
+	r.failed = false
 }
 
 func (r *repairs) beginNext(s *stretch) {
@@ -245,7 +255,7 @@ func (r *repairs) giveUp(now time.Time, each *repair) {
 		r.Logger.Warn("no peer delivers a block that the history lacks", "height", each.height, "with_signatures", each.stretch.signed)
 	}
 	r.fetcher.withdraw(each.request)
-	each.stretch.skip, r.passAt = 2*each.stretch.skip+1, now.Add(repairRest)
+	each.stretch.skip, r.passAt, r.failed = 2*each.stretch.skip+1, now.Add(repairRest), true
 	r.finish(each)
 }
 

@@ -37,6 +37,18 @@ func TestTheBudgetHoldsAndFloodersStarveNobody(t *testing.T) {
 	}
 }
 
+func TestAPeerThatMayOnlyAnswerIsServedNothing(t *testing.T) {
+	c := newCluster(t, 4, keeping)
+	c.extend(transfers(30_000))
+	c.follow(1, c.nodes[0])
+	c.run(time.Second)
+	c.nodes[0].ReceiveAnswer(c.now, 1, message{kind: askBatches, id: 1, height: 1, count: 100}.encode())
+	c.run(time.Second)
+	if c.nodes[1].received > fullAnswer/2 {
+		t.Errorf("it got %d bytes", c.nodes[1].received)
+	}
+}
+
 func TestRequestsAreRefusedRatherThanQueued(t *testing.T) {
 	c := newCluster(t, 4, keeping)
 	c.follow(1, c.nodes[0])

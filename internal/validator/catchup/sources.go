@@ -39,7 +39,7 @@ type sources struct {
 	random *rand.Rand
 	all    []*source
 	byPeer map[stake.Index]*source
-	// guests are no relays, but have shown that they keep a history: archives that have become leaves.
+	// guests are no relays, but have shown that they keep a history: archives that have become leaves, or retired.
 	// Anyone can claim that, so they are asked only for repairs that no relay is free for.
 	guests      []*source
 	nextInquiry int
@@ -75,6 +75,17 @@ func (s *sources) welcome(peer stake.Index) {
 		s.byPeer[peer] = &source{peer: peer, delivery: presumedDelivery}
 		s.guests = append(s.guests, s.byPeer[peer])
 		s.inquire(s.byPeer[peer])
+	}
+}
+
+// invite asks a few of some peers what they hold. Most are switched off for good, so it doesn't ask all at once.
+func (s *sources) invite(peers []stake.Index) {
+	for _, i := range s.random.Perm(len(peers))[:min(len(peers), peersPerInquiry)] {
+		if known := s.byPeer[peers[i]]; known != nil {
+			s.inquire(known)
+		} else {
+			s.welcome(peers[i])
+		}
 	}
 }
 

@@ -180,11 +180,13 @@ func (e *Engine) Close() (err error) {
 
 // Receive takes a message from an authenticated peer, and owns its payload.
 func (e *Engine) Receive(now time.Time, from stake.Index, channel peer.Channel, payload []byte) {
-	if e.halted() || e.idle {
+	if e.halted() {
 		return
 	}
 	e.now = now
 	switch {
+	case e.idle || e.roster.HasRetired(from):
+		e.receiveAcrossRetirement(now, from, channel, payload)
 	case channel == peer.Consensus:
 		e.receiveConsensus(now, from, payload)
 	case e.relay != nil:
@@ -228,6 +230,8 @@ func (e *Engine) Deadline() time.Time {
 	switch {
 	case e.halted():
 		return time.Time{}
+	case e.idle && e.relay != nil:
+		return timer.FirstDeadline(e.introductions.askAt, e.relay.catchUp.Deadline())
 	case e.idle:
 		return e.introductions.askAt
 	case e.relay == nil:

@@ -20,6 +20,8 @@ type membership struct {
 	told told
 	// idle is set while nobody would talk to it: before it has been added, and after it has retired.
 	idle bool
+	// seated is set once the latest table has a row for it. Until then no desk knows of it.
+	seated bool
 
 	keys    []roster.Key
 	signers chain.Signers
@@ -135,12 +137,17 @@ func (e *Engine) applyRoster(now time.Time) {
 		e.config.Log.Info(e.whyIdle())
 	}
 	e.stale = e.stale || wasIdle
-	e.config.Transport.Update(e.roster.Directory(e.self, e.keys))
+	_, e.seated = roster.Epochs{Latest: e.roster.Latest}.Identify(e.keys)
+	e.updateDirectory()
 	e.keepLinks()
 	e.lookForKeys()
 	if e.relay != nil {
 		e.relay.followRoster(now)
 	}
+}
+
+func (e *Engine) updateDirectory() {
+	e.config.Transport.Update(e.roster.Directory(e.self, e.keys, e.relay != nil && e.relay.asksRetired))
 }
 
 func (e *Engine) whyIdle() string {

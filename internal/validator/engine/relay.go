@@ -40,6 +40,8 @@ type relay struct {
 	final chain.FinalBlock
 	// promoted is set while the ledger is the host of consensus, and serving from the first time that it is.
 	promoted, serving bool
+	// asksRetired is set while it lacks history that only a retired archive may have.
+	asksRetired bool
 	// uses counts all that must end before the ledger can be closed: see release.
 	uses   int
 	closed bool
@@ -100,7 +102,7 @@ func (r *relay) start(now time.Time) {
 	r.catchUp = catchup.New(catchup.Config{
 		Network: c.History.Current(), Self: e.self, Seed: e.seedFor(fmt.Sprint("catch-up ", now.UnixNano())), Health: &e.health,
 		Jobs: r, Peers: channel{e, peer.CatchUp}, Store: r.store, Replica: r.replica, Logger: c.Log,
-		Archive: c.Store.Archive, Arrived: r.pool.Arrived, Applied: r.fetched,
+		Archive: c.Store.Archive, Arrived: r.pool.Arrived, Applied: r.fetched, Lacking: r.turnToRetired,
 	})
 	r.followRoster(now)
 	e.keepLinks()
@@ -111,7 +113,11 @@ func (r *relay) followRoster(now time.Time) {
 	if r.isListed() {
 		r.pool.Follow(now, network, r.engine.roster.Relays)
 	}
-	r.catchUp.Follow(now, network, r.engine.roster.Relays)
+	if r.engine.idle { // No relay would take its calls.
+		r.catchUp.Follow(now, network, nil)
+	} else {
+		r.catchUp.Follow(now, network, r.engine.roster.Relays)
+	}
 }
 
 // electorate returns the one that votes now, as far as this validator knows.

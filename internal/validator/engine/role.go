@@ -23,7 +23,7 @@ import (
 // any relay's does, and catch-up has the ledger follow the blocks that consensus finds final. On the way
 // up that lasts until the ledger is level, so the validator says that it is ready only once it is. On the
 // way down it lasts until the new table has made a block final, so the desks' last batches still get out.
-// An archive goes no further down than that. Its ledger stands still, and it gives the relays the history that they lack.
+// An archive goes no further down than that, even if it retires. Its ledger stands still, and it gives the relays the history that they lack.
 
 // dormantFile marks a ledger that was left when the validator became a leaf. Nothing of it is deleted: it may
 // hold history that nobody else has, and it saves most of the fetching if the validator is ever a relay again.
@@ -42,7 +42,7 @@ func (e *Engine) followRole(now time.Time) {
 	case r == nil:
 	case r.promoted && !needed:
 		e.demote(now)
-	case !listed && e.config.Store.Archive && !e.idle:
+	case !listed && e.config.Store.Archive:
 		r.serving = false
 	case !listed:
 		e.dropLedger(now)
@@ -161,11 +161,14 @@ func (r *relay) Start(slow job.Job) {
 	}})
 }
 
+// servesDesks keeps a newcomer from it until the handover. If its change is withdrawn nobody tells it so, and its ledger goes stale.
+func (e *Engine) servesDesks() bool { return e.Replica() != nil && e.seated }
+
 // Borrow returns the ledger that desks should be served from, or nil if there is none. It may be read concurrently
 // until giveBack is called, as one of the engine's methods. Call that soon after Status.Serving has turned false.
 func (e *Engine) Borrow() (ledger *replica.Replica, giveBack func()) {
 	r := e.relay
-	if r == nil || !r.serving {
+	if !e.servesDesks() {
 		return nil, func() {}
 	}
 	r.uses++

@@ -98,7 +98,7 @@ func (e *Engine) judge() Status {
 		Condition: Healthy, Unsure: !sure || e.halted(), Voting: e.level && !e.halted() && core.Standing == consensus.Voting,
 		Final: e.final.Height, Target: max(e.final.Height+1, core.Sealed) - 1, Present: core.Present, Alarm: e.alarm, Newest: e.final,
 		Fetched: fetched && !core.Behind, connected: core.Connected, open: core.Ratified + 1, standing: core.Standing, gap: e.gap,
-		Stopped: e.stopped, Self: e.self, Roster: e.roster, Electorate: e.electorate(), Serving: e.Replica() != nil,
+		Stopped: e.stopped, Self: e.self, Roster: e.roster, Electorate: e.electorate(), Serving: e.servesDesks(),
 		lacksKey: e.lacksKey, promoting: core.NeedsLedger && !e.isRelay(),
 	}
 	lacksLedger := status.Electorate.IsRelay(e.self) && !e.isRelay()

@@ -169,3 +169,27 @@ func TestAVersionWaitsForItsStakeAndStopsThoseThatCannotFollow(t *testing.T) {
 		v.awaitVoting(upgraded.Height)
 	}
 }
+
+// The newcomer has no opening positions, so it starts from a checkpoint and lacks the first blocks.
+func TestAnOldReceiptCanBeHadAfterTheOnlyArchiveHasRetired(t *testing.T) {
+	n := startNetwork(t, 1)
+	early := n.transfer("early")
+	founder := n.validators[0]
+	founder.awaitVoting(early.Height + 12)
+	newcomer, row := n.join()
+	n.amend(&epoch.SetStakes{Newcomers: []epoch.Newcomer{row}, Stakes: []epoch.Stake{{Validator: 0, Amount: 0}}})
+	is := func(condition v1.Condition) func(*v1.GetNetworkResponse) bool {
+		return func(status *v1.GetNetworkResponse) bool { return status.Condition == condition }
+	}
+	founder.await("retired", is(v1.Condition_CONDITION_RETIRED))
+	founder.stop()
+	newcomer.stop()
+	newcomer.home.History.Archive = true
+	newcomer.start()
+	newcomer.await("repairing", is(v1.Condition_CONDITION_REPAIRING))
+	founder.start()
+	newcomer.await("whole", is(v1.Condition_CONDITION_HEALTHY))
+	if again := n.transfer("early"); again.Height != early.Height {
+		t.Errorf("the receipt is of height %d, and was of %d", again.Height, early.Height)
+	}
+}

@@ -16,7 +16,7 @@ import (
 
 // Peer is what a validator must know about another to talk to it.
 type Peer struct {
-	// Keys are those that it may show: two while it replaces one, and none once it has retired.
+	// Keys are those that it may show: two while it replaces one, and usually none once it has retired.
 	Keys []genesis.Key
 	// Addresses are tried in turn. It has two while it moves.
 	Addresses []string

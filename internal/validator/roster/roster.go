@@ -113,9 +113,9 @@ type Roster struct {
 	// Relays are those of any of its epochs. They keep a ledger, and get each other's batches.
 	Relays []stake.Index
 
-	history  *epoch.History
-	relays   stake.Set
-	founders []epoch.Addresses
+	history         *epoch.History
+	relays, retired stake.Set
+	founders        []epoch.Addresses
 	past
 }
 
@@ -162,6 +162,11 @@ func (r *Roster) Next(final chain.Electorate, proposed uint32) *Roster {
 		return r
 	}
 	next := &Roster{Epochs: epochs, history: r.history, founders: r.founders, past: passed}
+	for veteran := range passed.veterans.All() {
+		if !epochs.HasStake(veteran) {
+			next.retired.Add(veteran)
+		}
+	}
 	next.addRelays(chain.Alone(epochs.Latest.Number))
 	if epochs.Outgoing != nil {
 		next.addRelays(chain.Jointly(epochs.Latest.Number))
@@ -233,8 +238,16 @@ func (r *Roster) IsRelay(validator stake.Index) bool { return r.relays.Has(valid
 // Admits reports whether a validator gets links. One that has yet to be given stake does, so that it can be
 // running by then. One that has lost its stake does not, since that is how operators shut a validator out.
 func (r *Roster) Admits(validator stake.Index) bool {
-	return r.HasStake(validator) || len(r.entries(validator)) > 0 && !r.veterans.Has(validator)
+	return len(r.entries(validator)) > 0 && !r.HasRetired(validator)
 }
+
+// HasRetired reports whether a validator has had stake, and has none now.
+func (r *Roster) HasRetired(validator stake.Index) bool {
+	return r.retired.Has(validator)
+}
+
+// Retired lists those that have.
+func (r *Roster) Retired() []stake.Index { return slices.Collect(r.retired.All()) }
 
 // Addresses returns where a validator may be found, the likeliest first. What the chain says overrides
 // the founders' list. As in that list, the API's is a URL.
@@ -270,13 +283,13 @@ func (r *Roster) Near(self stake.Index) (near stake.Set) {
 	return near
 }
 
-// Directory returns the roster as a validator's transport needs it.
-func (r *Roster) Directory(self stake.Index, keys []Key) peer.Directory {
+// Directory returns the roster as a validator's transport needs it. It allows links to those that have retired only if asked to.
+func (r *Roster) Directory(self stake.Index, keys []Key, withRetired bool) peer.Directory {
 	d := peer.Directory{Self: self, Key: r.Shown(self, keys), Peers: make([]peer.Peer, r.Len()), Former: map[genesis.Key]stake.Index{}}
 	for index := range d.Peers {
 		validator, listed := stake.Index(index), &d.Peers[index]
 		for _, entry := range r.entries(validator) {
-			if r.Admits(validator) && !slices.Contains(listed.Keys, entry.NetworkKey) {
+			if (withRetired || r.Admits(validator)) && !slices.Contains(listed.Keys, entry.NetworkKey) {
 				listed.Keys = append(listed.Keys, entry.NetworkKey)
 			}
 		}

@@ -140,7 +140,7 @@ func (m *machine) isAway(reached uint64) bool {
 	status := m.process.engine.Status()
 	switch {
 	case m.index == roster.Nobody: // If its change was withdrawn it is a stranger again, and nobody tells it so.
-		return status.Voting
+		return status.Voting || status.Serving
 	case m.world.weightOf(m) == 0:
 		return status.Voting || status.Serving || status.Condition != engine.Retired
 	}

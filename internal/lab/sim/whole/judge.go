@@ -255,7 +255,7 @@ func (j *judge) observe(p *process) {
 	switch {
 	case status.Alarm != "":
 		j.fail("%v raises an alarm: %s", p, status.Alarm)
-	case status.Voting && status.Electorate.IsRelay(status.Self) && !status.Serving:
+	case status.Voting && status.Electorate.IsRelay(status.Self) && p.engine.Replica() == nil:
 		j.fail("%v says that it votes, but it is a relay and has no ledger yet", p)
 	case status.Condition == engine.CatchingUp || status.Unsure:
 	case status.Final < *reported:

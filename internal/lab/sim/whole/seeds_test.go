@@ -14,6 +14,8 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/lab/sim"
 	"github.com/tidewater-clearing/tidewater/internal/must"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
+	"github.com/tidewater-clearing/tidewater/internal/validator/engine"
 )
 
 func TestManySeedsOfWholeValidatorsBreakNoPromise(t *testing.T) {
@@ -141,4 +143,36 @@ func smallest(w *world, relay bool) (least *machine) {
 func TestALeafWhoseNonceGetsInFirstStillAsksForAnAnswer(t *testing.T) {
 	_, err := sim.Each(849, 1, Options{Changes: true, Schedules: true}.Run)
 	must.Succeed(t, err)
+}
+
+// The others have pruned the early blocks, and one of them becomes an archive only once the keeper has gone.
+func TestAnArchiveGetsTheHistoryThatOnlyARetiredOneHas(t *testing.T) {
+	for seed, tried := uint64(0), 0; tried < 4; seed++ {
+		w := must.Get(newWorld(Options{Changes: true}, seed))
+		keeper := smallest(w, true)
+		if len(w.relays) < 4 || 4*w.weightOf(keeper) > w.network.Table.Total() {
+			continue
+		}
+		tried++
+		w.begin()
+		w.operators.open = false
+		heir := w.relays[slices.IndexFunc(w.relays, func(m *machine) bool { return m != keeper })]
+		for _, m := range w.machines {
+			m.storeOptions.Archive, m.storeOptions.KeepHeights, m.storeOptions.SegmentSize = false, 1, 4<<10
+		}
+		keeper.storeOptions.Archive, keeper.storeOptions.KeepHeights = true, 0
+		w.run(2 * time.Minute)
+		wake, restart := keeper.holdDown(), heir.holdDown()
+		heir.storeOptions = keeper.storeOptions
+		restart()
+		w.operators.amend(w.operators.approve(&epoch.SetStakes{Stakes: []epoch.Stake{{Validator: keeper.index}}}))
+		w.run(sleepTime + 20*time.Second)
+		if w.weightOf(keeper) > 0 || heir.process.engine.Status().Condition != engine.Repairing {
+			t.Fatalf("seed %d: the keeper has stake %d, and the heir says %q", seed, w.weightOf(keeper), heir.process.engine.Status().Reason())
+		}
+		wake()
+		w.recover()
+		w.audit()
+		must.Succeed(t, w.failure)
+	}
 }
