@@ -59,8 +59,8 @@ type Parameters struct {
 	// A full block has the next open at once, so it is no limit on the rate.
 	MaxBlockBatches uint32 `json:"max_block_batches"`
 	MaxBlockBytes   uint32 `json:"max_block_bytes"`
-	// CheckpointInterval is the number of heights between checkpoints, which is
-	// about the most that a relay with an empty disk replays.
+	// CheckpointInterval is the number of heights between checkpoints. A relay that returns replays about
+	// that many of its own blocks, and as many of its peers'. Each relay hashes its whole ledger within half of it.
 	CheckpointInterval uint32 `json:"checkpoint_interval"`
 	// The ledger forgets a ref once it is older than RefWindow and is not among the newest RefsKept. An instruction
 	// that is stamped before what is forgotten can't be carried out. A relay that returns must fetch all the
@@ -95,7 +95,7 @@ func DefaultParameters() Parameters {
 		Collectors:           4,
 		MaxBlockBatches:      1024,
 		MaxBlockBytes:        6 << 20,
-		CheckpointInterval:   64,
+		CheckpointInterval:   16,
 		RefWindow:            600_000,
 		RefsKept:             1_500_000,
 	}

@@ -26,7 +26,7 @@ const (
 // What the work costs, for the simulator and for weighing a jump.
 const (
 	proofCost       = 4 * time.Millisecond
-	instructionCost = 3 * time.Microsecond
+	instructionCost = 6 * time.Microsecond
 	// answerCost is that of reading or hashing a full answer.
 	answerCost = 2 * time.Millisecond
 )

@@ -94,6 +94,8 @@ type spell struct {
 	jump   *jump
 	// weighed is the newest checkpoint that has been considered for a jump.
 	weighed uint64
+	// jumpTook is how long the last jump took, whether or not it succeeded.
+	jumpTook time.Duration
 }
 
 // New returns a service that is level, as far as it knows.
@@ -213,8 +215,10 @@ func (s *spell) advance(now time.Time) {
 		}
 	}
 	s.advanceJump(now)
-	s.replayWhatIsWhole()
-	s.requestBlocks()
+	if !s.expectsManifest() {
+		s.replayWhatIsWhole()
+		s.requestBlocks()
+	}
 }
 
 func (s *spell) end(now time.Time) {

@@ -162,6 +162,34 @@ func TestJumpsOnlyWhenThatIsQuicker(t *testing.T) {
 	}
 }
 
+func TestFetchesNoBlockThatItJumpsOver(t *testing.T) {
+	c := newCluster(t, 4, keeping)
+	c.follow(76, c.nodes[:3]...)
+	c.run(time.Second)
+	refuse(busy, func(request message) bool {
+		if (request.kind == askBlocks || request.kind == askBatches) && request.height <= 72 {
+			t.Errorf("it asked for height %d", request.height)
+		}
+		return false
+	}, c.nodes[:3]...)
+	must.Succeed(t, c.catchUp(c.nodes[3]))
+}
+
+func TestASlowJumpIsFinishedAndNotRepeated(t *testing.T) {
+	c := newCluster(t, 4, store.Options{KeepHeights: 1, KeepCheckpoints: 8, SegmentSize: 8 << 10})
+	returning := c.nodes[3]
+	c.follow(70, c.nodes[0])
+	refuse(busy, func(request message) bool { return request.kind == askState }, c.nodes[0])
+	c.reach(returning)
+	c.run(stuckAfter / 2)
+	c.follow(126, c.nodes[0])
+	c.nodes[0].conduct = nil
+	must.Succeed(t, c.catchUp(returning))
+	if !slices.Equal(returning.applied, heights(64, 126)) {
+		t.Fatalf("applied %v", returning.applied)
+	}
+}
+
 func TestJumpsWhenBlocksAreClaimedButNeverSent(t *testing.T) {
 	c := newCluster(t, 4, pruning)
 	c.follow(62, c.nodes[3])

@@ -15,7 +15,9 @@ import (
 const (
 	// pieceCost is the time to take in one piece of a checkpoint, and pieceTransfer to fetch it while many
 	// others do.
-	pieceCost, pieceTransfer = 15 * time.Millisecond, 100 * time.Millisecond
+	pieceCost, pieceTransfer = 25 * time.Millisecond, 10 * time.Millisecond
+	// jumpOverhead is for the syncs and the extra round trip that any jump takes, however small.
+	jumpOverhead = 150 * time.Millisecond
 	// maxPiecesAhead bounds the pieces that are asked for or wait to be staged.
 	maxPiecesAhead = 2 * maxAttempts
 )
@@ -49,7 +51,7 @@ func (s *spell) advanceJump(now time.Time) {
 	case stuck || s.height() >= j.manifest.Height:
 		s.abandonJump()
 		s.dropBlocks()
-		s.progressAt, s.weighed = now, 0
+		s.progressAt, s.weighed, s.jumpTook = now, 0, now.Sub(j.askedAt)
 	case len(j.wanted) > 0 || j.underWay > 0:
 		s.requestPieces(j)
 	case !j.complete:
@@ -68,7 +70,7 @@ func (s *spell) abandonJump() {
 	}
 }
 
-// considerJump asks for a manifest, once for each checkpoint that is far enough ahead. Blocks go on meanwhile.
+// considerJump asks for a manifest, once for each checkpoint that is far enough ahead.
 func (s *spell) considerJump(now time.Time, stuck bool) {
 	interval := s.interval
 	newest := (max(s.goal, interval/2) - interval/2) / interval * interval
@@ -82,6 +84,12 @@ func (s *spell) considerJump(now time.Time, stuck bool) {
 // nextBlockIsGone goes by what the peers say. To a blank replica, it might as well be.
 func (s *spell) nextBlockIsGone() bool {
 	return s.Replica.IsBlank() || s.fetcher.claim(offersCheckpoint(s.height()+1)) && !s.fetcher.claim(holdsBlock(s.height()+1))
+}
+
+// expectsManifest reports whether a peer has the newest checkpoint, and has not had long to describe it.
+// Blocks wait for that answer, since a jump would make their fetching and replaying useless.
+func (s *spell) expectsManifest() bool {
+	return s.jump != nil && s.jump.manifest == nil && !s.jump.settling && s.fetcher.claim(offersCheckpoint(s.weighed))
 }
 
 func (s *spell) awaitManifest(now time.Time, stuck bool) {
@@ -112,13 +120,17 @@ func (s *spell) requestManifest(least uint64) {
 // weigh decides whether to jump to the checkpoint. It does if no peer delivers the next block, or if
 // jumping is quicker. A jump must still fetch the refs that were missed, which are nearly as large as
 // the instructions. So all that it saves is executing those, and verifying the blocks' proofs.
+//
+// A second jump is taken to be as slow as the first. Otherwise, on a slow link, each could
+// leave the relay so far behind that another looks worthwhile.
 func (s *spell) weigh(now time.Time, j *jump, manifest *replica.Manifest, heldRefs uint64) {
 	if manifest.Height <= s.height() {
 		s.jump = nil
 		return
 	}
 	saved := time.Duration(manifest.Height-s.height())*proofCost + time.Duration(max(manifest.Refs, heldRefs)-heldRefs)*instructionCost
-	if !j.forced && !s.nextBlockIsGone() && saved <= time.Duration(manifest.StatePieces())*(pieceCost+pieceTransfer) {
+	cost := max(jumpOverhead+time.Duration(manifest.StatePieces())*(pieceCost+pieceTransfer), s.jumpTook)
+	if !j.forced && !s.nextBlockIsGone() && saved <= cost {
 		s.jump = nil
 		return
 	}
@@ -203,7 +215,7 @@ func (s *spell) importCheckpoint(j *jump) {
 		return []chain.FinalBlock{manifest.Final()}, err
 	}, func() {
 		if s.height() >= manifest.Height {
-			s.jump = nil
+			s.jump, s.jumpTook = nil, s.progressAt.Sub(j.askedAt)
 		}
 		j.complete = false
 	})

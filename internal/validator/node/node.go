@@ -27,6 +27,9 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/validator/store/disk"
 )
 
+// relayCheckpoints are kept so that a peer which starts to fetch the newest has about two minutes before it is gone.
+const relayCheckpoints = 8
+
 // Options say which node to run, and in what surroundings.
 type Options struct {
 	Home config.Home
@@ -140,7 +143,7 @@ func (n *node) openEngine() error {
 	settings := engine.Config{
 		History: n.history, ReadKeys: n.readKeys, Self: n.self, Versions: n.Versions, Founders: founders, Join: n.Home.Peers.Join,
 		Files: n.FS, Data: n.Home.Paths.Data, Opening: n.Home.Paths.Opening,
-		Store:     store.Options{Archive: history.Archive, KeepHeights: history.KeepBlocks},
+		Store:     store.Options{Archive: history.Archive, KeepHeights: history.KeepBlocks, KeepCheckpoints: relayCheckpoints},
 		Transport: n.transport, Jobs: &n.loop.lanes, Audience: audience{n}, Log: n.log,
 		WrapHost: wiring.WrapHost, NewVerifier: wiring.NewVerifier,
 	}

@@ -152,7 +152,7 @@ func BenchmarkOpen(b *testing.B) {
 	}
 	v.saveCheckpoints()
 	v.stop()
-	b.Run("checkpoint and 63 heights", open)
+	b.Run("checkpoint and an interval", open)
 }
 
 // BenchmarkCriticalPath measures what desks wait for between a block's validation and their receipts.

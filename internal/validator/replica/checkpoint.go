@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"sync"
 	"time"
 
@@ -134,21 +135,38 @@ func (c *checkpoint) findName(final *Summary) (checkpointName, error) {
 	return *c.name, nil
 }
 
-// saveCheckpoint also forgets the refs that neither this checkpoint nor the one before it needs.
+// saveCheckpoint also forgets the refs that none of the store's checkpoints needs.
 func (r *Replica) saveCheckpoint(c *checkpoint) error {
 	if err := c.save(r.store); err != nil {
 		return err
 	}
-	needed := r.neededRefs.Load()
-	r.neededRefs.CompareAndSwap(needed, max(needed, c.commitment.refs.first)) // An import may have overtaken it.
-	return r.store.Refs().Forget(min(needed, c.commitment.refs.first))
+	return r.store.Refs().Forget(r.neededRefs.add(c.commitment.refs.first, r.store.CheckpointsKept()))
 }
 
+// neededRefs has where the ref log begins, for each of the last few checkpoints that were loaded or saved.
+type neededRefs struct {
+	mutex  sync.Mutex
+	firsts []uint64
+}
+
+// add returns the first ref that any of so many checkpoints needs. They may come out of order, since an import can overtake a save.
+func (n *neededRefs) add(first uint64, kept int) uint64 {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	n.firsts = append(n.firsts, first)
+	slices.Sort(n.firsts)
+	n.firsts = n.firsts[max(len(n.firsts)-kept, 0):]
+	return n.firsts[0]
+}
+
+// save holds the mutex only while it hashes, so that a block which needs the root never waits for a sync.
 func (c *checkpoint) save(into *store.Store) error {
 	defer c.release()
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	return writeCheckpoint(into, checkpointHeader{final: c.final}, c.writeState)
+	return writeCheckpoint(into, checkpointHeader{final: c.final}, func(out io.Writer) error {
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		return c.writeState(out)
+	})
 }
 
 func (c *checkpoint) release() {

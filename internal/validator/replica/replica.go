@@ -70,9 +70,8 @@ type Replica struct {
 	saveDelay float64
 
 	// due waits for its job. Whoever takes it from here must release it.
-	due atomic.Pointer[checkpoint]
-	// neededRefs is where the ref log of the newest checkpoint on disk begins.
-	neededRefs atomic.Uint64
+	due        atomic.Pointer[checkpoint]
+	neededRefs neededRefs
 	// upkeeping belongs to the loop.
 	upkeeping bool
 }

@@ -14,8 +14,8 @@ import (
 )
 
 const (
-	// maxCheckpoints leaves one to fall back on, and to serve while the newest is not yet vouched for.
-	maxCheckpoints = 2
+	// minCheckpoints leaves one to fall back on, and to serve while the newest is not yet vouched for.
+	minCheckpoints = 2
 
 	// A checkpoint's file is its contents in pages, then their length, each with a checksum.
 	checkpointPageSize = 64 << 10
@@ -29,6 +29,9 @@ func (s *Store) Checkpoints() []uint64 {
 	defer s.mutex.Unlock()
 	return slices.Clone(s.checkpoints)
 }
+
+// CheckpointsKept returns how many checkpoints there may be.
+func (s *Store) CheckpointsKept() int { return max(s.options.KeepCheckpoints, minCheckpoints) }
 
 // WriteCheckpoint writes a checkpoint, whole or not at all, after syncing the
 // ref index. It then removes old checkpoints and prunes. An error of write's
@@ -63,7 +66,7 @@ func (s *Store) WriteCheckpoint(height uint64, write func(io.Writer) error) erro
 
 func (s *Store) discardOld() error {
 	kept := s.Checkpoints()
-	for ; len(kept) > maxCheckpoints; kept = kept[1:] {
+	for ; len(kept) > s.CheckpointsKept(); kept = kept[1:] {
 		if err := s.removeCheckpoint(kept[0]); err != nil {
 			return err
 		}

@@ -49,6 +49,8 @@ type Options struct {
 	Archive bool
 	// KeepHeights is how many of the newest heights pruning leaves, at least. 0 keeps all.
 	KeepHeights uint64
+	// KeepCheckpoints is how many of the newest are kept. Any number below two means two.
+	KeepCheckpoints int
 	// SegmentSize is about how large a file of the log grows. 0 means 16 MiB.
 	SegmentSize int64
 	// RefTableEntries, if not 0, is how few refs the index takes to write a run.

@@ -234,6 +234,7 @@ func (w *world) drawExposures() {
 
 func (m *machine) drawHistory() {
 	m.storeOptions.KeepHeights = pick[uint64](m.world.random, 0, 1, 8)
+	m.storeOptions.KeepCheckpoints = []int{2, 8}[m.index%2]
 	m.storeOptions.Archive = m.storeOptions.KeepHeights == 0
 }
 
