@@ -79,14 +79,17 @@ func (r *Replica) finderFor(in *instruction.Instruction) finder {
 }
 
 func (f finder) answer(in *instruction.Instruction) (Place, bool, error) {
-	key, terms := ledger.FirstKey(in.Sender(), in.Ref), ledger.Terms(in)
+	key, expired := ledger.FirstKey(in.Sender(), in.Ref), in.Expiry < int64(f.final.Time)
 	uses, err := f.uses(in.Sender(), key)
+	if len(uses) == 0 && !expired { // Nearly every instruction is new, and is spared the rest.
+		return Place{}, false, err
+	}
+	terms := ledger.Terms(in)
 	if at := slices.IndexFunc(uses, func(use ledger.Ref) bool { return use.Terms == terms }); at >= 0 {
 		return f.placeOfUse(uses[at]), true, nil
 	}
-	// Nearly every instruction is new, and is spared these two searches.
 	var refusals []ledger.RefKey
-	if in.Expiry < int64(f.final.Time) {
+	if expired {
 		refusals = append(refusals, ledger.ExpiredKey(key, terms, in.Expiry))
 	}
 	if len(uses) > 0 {
