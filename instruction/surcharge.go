@@ -1,10 +1,10 @@
 package instruction
 
-// With these, a full block of any kind takes about as long to execute as one of plain transfers.
-// journal/floods.md has the measurements.
+// With these, a full block of any kind takes no longer to execute than one of plain transfers.
+// journal/floods.md and journal/execution.md have the measurements.
 const (
 	surcharge = 300
-	// A Cancel takes an old trade out of every index.
+	// A Cancel ends an old trade, which is in no cache, and writes its leaves too.
 	cancelSurcharge = 500
 )
 

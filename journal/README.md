@@ -30,7 +30,7 @@ In three runs of 64 validators on one 32-core machine, at 3,000 transfers a seco
 | A validator's cost | |
 |---|---|
 | [bare-batches](bare-batches.md) | Batches without desks' signatures, from when leaves were sent them |
-| [execution](execution.md) | Positions in memory, a few microseconds a transfer |
+| [execution](execution.md) | Positions and open trades in memory, a few microseconds a transfer |
 | [refusals](refusals.md) | Slowing a flood of refused calls, but not a desk at the same address |
 | [cost](cost.md) | What grows with age, packed positions, and why the ref log had no bound |
 | [desk-signatures](desk-signatures.md) | Checking Ed25519 in the library's batches, and why we dropped our own |

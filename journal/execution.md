@@ -1,6 +1,6 @@
 # Executing blocks cheaply
 
-*Partly superseded by [roles](roles.md): only relays and observers execute now. How they do it is unchanged.*
+*Partly superseded by [roles](roles.md): only relays and observers execute now. Open trades were made cheaper [later](#trades-that-stay-open).*
 
 Every validator executes every transfer and holds every position, so this sets the floor of its cost. The aim for a whole validator
 is 0.02 core and 150 MB at 3,000 transfers a second: under 7 µs a transfer, network included.
@@ -71,3 +71,60 @@ functions made no measurable difference.
 In a ten-validator run, a node that served desks spent 8.5% of its CPU rebuilding old blocks' trees, because a retry needs its
 first receipt. The guess had been that retries come at once, while their block is in memory. The store now keeps the root of each
 64 leaves, 3 KB a block, and a retry reads one group: 0.22 ms against 4.2–4.4 ms (`-bench OldReceipt`; the old way ends at `8bdc629`).
+
+## Trades that stay open
+
+On 2,000 validators, relays with half a core each could not drain a [backlog](backlog.md) in which three rows in ten were dated, waiting or matched. Executing was 31% of their time.
+Their profiles were mostly cache misses: hashing took a tenth of execution there, and the register's seven B-trees a third.
+
+**How it was measured.** We recorded 150 s of that traffic on four relays: `tidelab workload --accounts 1000000 --bonds 50000 --lifecycle 0.3`, with the bursts of the schedule `sleepers`, 733,000 rows in all.
+`BenchmarkRecorded` executes the chain in a bench's `--data` directory again, with the caches swept before each block, and fails if any result differs. So every change below leaves results and checkpoints the same bytes.
+
+    GOGC=50 go test ./internal/validator/replica -run - -bench Recorded -cpu 1 -benchtime 1x -recorded DIRECTORY
+
+| For each row; three runs, side by side on a busy machine | `c729de6` | After |
+|---|---|---|
+| Blocks of transfers | 4.7–5.6 µs | 3.7–4.1 µs |
+| Closing blocks | 2.5–2.9 µs | 1.3–1.4 µs |
+| Finalizing | 0.3–0.4 µs | 0.3–0.4 µs |
+| Allocated | 1,730 bytes | 950 bytes |
+| Live heap at the end | 57.1 MB | 57.5 MB |
+
+**That is two-thirds of what it was, and we had aimed at a third.** A third would be less than a plain transfer costs, and that is 3.6 µs as before. The more trades are open, the greater the gain. These are one run each:
+
+| | `c729de6` | After |
+|---|---|---|
+| `BenchmarkBacklog`, 43,000 open: 19,000 rows, and their closing block | 96 and 58 ms | 57 and 27 ms |
+| `BenchmarkBesideAMillion`, a little short of cash: median block of transfers, and closing block | 60 and 252 ms | 29 and 117 ms |
+| The same when all fall due: worst closing block | 1,119 ms | 494 ms |
+| A million open trades: live heap | 750–870 MB | 560–630 MB |
+| Restoring them | 8–12 s | 3.1–3.7 s |
+| `BenchmarkFullBlock`, with surcharges: plain transfers | 113 ms | 100 ms |
+| trades that stay open, and `HOLD`s | 147–273 ms | 48–81 ms |
+| `CANCEL`s | 288 ms | 61 ms |
+
+So no kind of full block now takes longer than one of plain transfers. The surcharges could fall by a fifth or so. We left them, since they also bound what the closing block has to do.
+
+**What we changed.** Every index was a copy-on-write tree, so that any block could be undone or read. But they are read in different ways.
+
+- *Only execution reads the timetable, the short trades and the unmatched ones.* They now change in place, and a block keeps a list of what it replaced.
+- *Desks look trades up by ref and by member.* Those two indexes now only suggest numbers, which each version checks against its own trades. They are shared, and are never told of an ending. The price is a
+  pass over all open trades whenever about as many have come or gone, which falls on one block.
+- *The trees are our own,* with keys of plain words. The library's calls a function for each comparison, and its nodes are three allocations apart. Matching compares the terms themselves, and no longer hashes them.
+- *A trade that settles at once stays on the stack,* and one that is tried again is not parsed again.
+
+Those took a row from 7.5 to 6.1 µs, with warm caches. The rest came from prefetching for netting and for the refs, from sizing lists beforehand, and from one surprise: Go checks a pointer to an array for nil by reading
+its first byte, so reaching a page of positions cost a second cache miss at the start of its slab.
+
+Outside execution, the API now parses only the leaves that someone waits for, and an old block's record is read once for a receipt, where it was read again for each batch. We did not measure those two apart.
+
+**Not done.**
+
+| Option | What we found | Why not |
+|---|---|---|
+| Huge pages for the whole heap (`madvise`) | 11% and 24% less, in two noisy pairs of runs | The heap then grows in steps of 2 MB and is given back less readily. It is the operator's choice, in the kernel's settings. |
+| Prefetching the cash leg's page too | 39% of cash legs are in another page than the bond, since busy accounts hold many | Those accounts' pages tend to be in the cache. We estimate 2%, for twice the searches. |
+| Salts from a stream cipher | Making them is 2% of the profile | It would change a format. |
+| [Our own batch equation](desk-signatures.md) for desks' signatures | They now cost several times what execution does, and it would save a quarter of that | The reason against it stands. |
+
+What is left is flat: hashing is a sixth, the positions a fifth, and parsing a thirteenth.

@@ -65,6 +65,8 @@ Executing a block in which half the transfers are instructed by each side and ma
 
 ## A backlog on starved relays
 
+*The register has since been [made cheaper](execution.md#trades-that-stay-open), so its figures on this page are too high.*
+
 On 2,000 validators whose relays had about half a core each, a backlog with 30% dated, waiting and matched trades drained at only about 4,200 rows a second, and broke the 10 s promise.
 In profiles of eight relays, executing took 31% of the processor, desks' signatures 17%, leaves' votes 8%, and charging batches to members 8%, most of that on the voting loop. We made two changes, and neither alters a result.
 

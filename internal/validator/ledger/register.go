@@ -82,31 +82,17 @@ func (r *register) ownShare(member uint32) *share {
 
 // replace puts one version of a trade in the place of another. Either may be nil.
 func (r *register) replace(old, next *trade) {
-	renumbered := old == nil || next == nil || old.number != next.number
 	if old != nil {
 		r.count(old, -1)
-		if renumbered {
+		if next == nil || next.number != old.number {
 			r.byNumber.remove([1]uint64{old.number})
 		}
 	}
-	if next == nil {
-		return
+	if next != nil {
+		r.count(next, 1)
+		r.byNumber.put([1]uint64{next.number}, next)
 	}
-	r.count(next, 1)
-	r.byNumber.put([1]uint64{next.number}, next)
-	if !renumbered {
-		if old.request == nil && next.request != nil {
-			r.indexRef(next.request, next.number)
-		}
-		return
-	}
-	for open := range next.withRequest {
-		r.indexRef(open, next.number)
-	}
-	r.indexMember(next.members[0], next.number)
-	if next.members[1] != next.members[0] {
-		r.indexMember(next.members[1], next.number)
-	}
+	r.index(old, next)
 }
 
 // count adds a trade to the totals, or takes it off.

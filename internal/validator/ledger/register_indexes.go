@@ -14,7 +14,9 @@ import (
 //
 // So these two indexes only suggest numbers, and each version of the register checks them against its own trades.
 // A number is never taken out. All versions can thus share an index, ending a trade costs nothing, and
-// undoing a block leaves the index true. Once it is full, the newest version makes itself another.
+// undoing a block leaves the index true. Once the one by ref is full, or far too large, the newest
+// version makes itself both afresh. That takes one pass over its trades, and is not needed
+// again until about as many have come or gone.
 
 // A refIndex is a hash table with linear probing. A slot is zero, or a trade's number under some bits of its ref's hash.
 type refIndex struct {
@@ -26,9 +28,12 @@ type refIndex struct {
 
 const numberBits = 48
 
+// spareRefs keeps a small index from being made afresh all the time.
+const spareRefs = 64
+
 // newRefIndex has room for so many refs, and for as many again.
 func newRefIndex(refs int) *refIndex {
-	room := 2*refs + 16
+	room := 2*refs + spareRefs
 	return &refIndex{make([]uint64, room+room/2), room}
 }
 
@@ -70,34 +75,43 @@ func (r *register) find(key RefKey) (*trade, *openInstruction) {
 	}
 }
 
-// indexRef is told of an instruction once its trade is in the register.
-func (r *register) indexRef(open *openInstruction, number uint64) {
-	if r.byRef.room > 0 {
-		slot, contents := r.byRef.claim(open.newest.Key, number)
-		atomic.StoreUint64(slot, contents)
-		return
-	}
-	r.byRef = newRefIndex(r.refs)
-	for _, t := range r.byNumber.all() {
-		for open := range t.withRequest {
-			slot, contents := r.byRef.claim(open.newest.Key, t.number)
-			*slot = contents
+// index is told of each replacement once it has been made.
+func (r *register) index(old, next *trade) {
+	const mostRefsOfTrade, mostSlotsPerRef = 3, 24
+	switch {
+	case r.byRef.room < mostRefsOfTrade || len(r.byRef.slots) > mostSlotsPerRef*(r.refs+spareRefs):
+		r.indexAfresh()
+	case next == nil:
+	case old == nil || old.number != next.number:
+		for open := range next.withRequest {
+			atomic.StoreUint64(r.byRef.claim(open.newest.Key, next.number))
 		}
+		r.indexMembers(next)
+	case old.request == nil && next.request != nil:
+		atomic.StoreUint64(r.byRef.claim(next.request.newest.Key, next.number))
 	}
 }
 
-// indexMember is told of each new number. Those rise, so a member's list stays in order. Its
-// earlier versions are shorter slices of the same array.
-func (r *register) indexMember(member uint32, number uint64) {
-	for len(r.byMember) <= int(member) {
-		r.byMember = append(r.byMember, nil)
+func (r *register) indexAfresh() {
+	r.byRef, r.byMember = newRefIndex(r.refs), make([][]uint64, len(r.byMember))
+	for _, t := range r.byNumber.all() {
+		for open := range t.withRequest {
+			slot, contents := r.byRef.claim(open.newest.Key, t.number)
+			*slot = contents // Nobody else has this index yet.
+		}
+		r.indexMembers(t)
 	}
-	numbers := r.byMember[member]
-	if len(numbers) == cap(numbers) {
-		open := slices.DeleteFunc(slices.Clone(numbers), func(number uint64) bool { return r.trade(number) == nil })
-		numbers = append(make([]uint64, 0, 2*len(open)+16), open...)
+}
+
+// indexMembers is told of trades in the order of their numbers, so each member's list is sorted.
+// An earlier version's list may be the start of the same array.
+func (r *register) indexMembers(t *trade) {
+	for _, member := range slices.Compact([]uint32{t.members[0], t.members[1]}) {
+		for len(r.byMember) <= int(member) {
+			r.byMember = append(r.byMember, nil)
+		}
+		r.byMember[member] = append(r.byMember[member], t.number)
 	}
-	r.byMember[member] = append(numbers, number)
 }
 
 // tradesOf yields the trades that a member is a party to, in order from a number on.

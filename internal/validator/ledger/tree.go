@@ -19,7 +19,7 @@ func precedes[Key treeKey](a, b *Key) bool {
 }
 
 // A tree is a B+ tree. The zero value is empty. It is here instead of a library's because keys
-// of plain words can be compared without a call, which makes it about three times as fast.
+// of plain words can be compared without a call, and a node's keys lie in the node itself.
 //
 // A copy that is made by fork shares its nodes with the original, and copies each before it first changes it.
 type tree[Key treeKey, Value any] struct {

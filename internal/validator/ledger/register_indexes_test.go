@@ -1,0 +1,40 @@
+package ledger
+
+import (
+	"fmt"
+	"testing"
+)
+
+func TestTheIndexesServeEveryVersionAndGiveBackTheirMemory(t *testing.T) {
+	const count, members = 10_000, 3
+	x := &execution{layer: &layer{registry: registry{register: newRegister()}}}
+	nextBlock := func() *register {
+		x.parent = x.registry
+		return x.ownRegister()
+	}
+	trades := make([]*trade, count)
+	full := nextBlock()
+	for i := range trades {
+		trades[i] = &trade{number: uint64(i + 1), members: [2]uint32{0, uint32(i % members)}}
+		trades[i].sides[0].newest.Key = FirstKey(0, fmt.Sprint(i))
+		full.replace(nil, trades[i])
+	}
+	emptied := nextBlock()
+	for _, ended := range trades[1:] {
+		emptied.replace(ended, nil)
+	}
+	for version, open := range map[*register]int{full: count, emptied: 1} {
+		listed := 0
+		for range version.tradesOf(0, 0) {
+			listed++
+		}
+		for i, each := range trades {
+			if found, _ := version.find(each.sides[0].newest.Key); listed != open || (found == each) != (i < open) {
+				t.Fatalf("with %d open, %d are listed, and trade %d is found as %v", open, listed, i, found)
+			}
+		}
+	}
+	if slots, numbers := len(emptied.byRef.slots), len(emptied.byMember[0]); slots > count/5 || numbers > count/10 {
+		t.Fatalf("one trade keeps %d slots and %d numbers", slots, numbers)
+	}
+}
