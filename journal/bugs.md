@@ -166,3 +166,5 @@ What tests and reviews have found, and the test that keeps each one away.
 - **Faulty stake could sign Ready, start a change at once and fall silent,** and desks then waited 31 s for new relays to fetch the ledger. Relays now refuse so early a start. The attack `false-ready`, in `TestEveryAttackKeepsThePromisedWait`.
 - **Old receipts were out of reach once the only archive that had them retired,** since it closed its ledger and lost its links. Seed 828 of the whole simulator showed it. `TestAnArchiveGetsTheHistoryThatOnlyARetiredOneHas`, `TestAnOldReceiptCanBeHadAfterTheOnlyArchiveHasRetired`.
 - **A newcomer whose change was withdrawn went on serving desks** from a ledger that stood still. `TestChangesOfTheTableAmongTheFaultsBreakNoPromise`.
+- **A backlog fed itself with copies.** Every relay that a desk had sent a copy to batched it again, if the first batch was still unchecked there or three blocks had left it out. On starved machines, up to three-quarters of the instructions in batches were copies. `TestCopiesOfABacklogAreRarelyBatchedAgainByBusyRelays`.
+- **A busy relay executed most blocks three times:** the first candidate, then the second as soon as its iteration opened, and the first again when it won. `TestARelayDoesNotUndoACandidateToExecuteALaterOne`.

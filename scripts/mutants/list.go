@@ -348,6 +348,18 @@ var mutants = []mutant{
 	{"admission lets a wrong signature through", replica + "/admission.go",
 		`verdicts[i], signatures = signatures[0], signatures[1:]`, `signatures = signatures[1:]`, []string{replica, api}},
 
+	// Busy relays.
+	{"a relay undoes a candidate to execute a later one", consensus + "/voting.go",
+		` && h.favourite == (chain.Hash{})`, ``, []string{overlay}},
+	{"a busy relay is as impatient as an idle one", consensus + "/timers.go",
+		`min(2*t.work, `, `min(0*t.work, `, []string{overlay}},
+	{"a backlog is batched again by every relay that has a copy", mempool + "/censorship.go",
+		`p.giveUpOn(h, heldBack)`, `p.giveUpOn(h, func(member uint64) bool { return heldBack(member) || true })`, []string{mempool}},
+	{"a copy is batched again while its batch waits to be checked", mempool + "/submit.go",
+		`cmp.Or(p.held.index[k].batch, p.intake.unchecked[k])`, `cmp.Or(p.held.index[k].batch)`, []string{mempool}},
+	{"a copy is lost with the forged batch that it relied on", mempool + "/intake.go",
+		`p.giveUpOn(a.heldBatch, anyMember)`, ``, []string{mempool}},
+
 	// The audit.
 	{"the audit misses a final height that falls", audit + "/blocks.go",
 		`report.Height < last.Height`, `report.Height+1 < last.Height`, []string{audit}},

@@ -60,6 +60,9 @@ func (p *process) Results(block chain.Hash) (chain.Results, bool) {
 	return p.world.resultsOf(block), true
 }
 
+// ExecutionTime is that of a relay with time to spare. The simulator of the whole validator has busy ones.
+func (p *process) ExecutionTime() time.Duration { return 0 }
+
 func (p *process) Holds(block *chain.Block) chain.Holding {
 	var last time.Duration
 	invalid := false

@@ -45,6 +45,8 @@ import (
 type Host interface {
 	// Results returns what executing a block did, if it has been executed.
 	Results(block chain.Hash) (chain.Results, bool)
+	// ExecutionTime returns how long the last block of transfers and the last closing block took to execute, together.
+	ExecutionTime() time.Duration
 	Holds(block *chain.Block) chain.Holding
 	// Select picks batches for a child of the branch, which isn't final yet.
 	Select(branch []*chain.Block) []chain.Hash
@@ -175,6 +177,9 @@ func New(config Config, hints Hints, clock *timer.Clock) *Core {
 // Advance does everything that has become possible. Each step looks at the
 // state rather than at what changed, so no order of events can skip one.
 func (c *Core) Advance() Effects {
+	if c.relay {
+		c.timers.observeWork(c.host.ExecutionTime())
+	}
 	c.followTip()
 	c.noteExecution()
 	c.finalize()

@@ -78,6 +78,9 @@ func (c *Core) Attempt() Attempt {
 // Timeout returns the iteration timeout, which stretches on a slow network.
 func (c *Core) Timeout() time.Duration { return c.timers.timeout }
 
+// BusyTimeout is the same, but stretched only by this validator's own work, and never by the network.
+func (c *Core) BusyTimeout() time.Duration { return c.timers.busyTimeout() }
+
 // Tip returns the certificate of the best ratified block, or nil at the origin.
 func (c *Core) Tip() *chain.Certificate { return c.forest.tip }
 

@@ -20,6 +20,9 @@ const (
 // measure is the time from ratifying a block to seeing it ratified, and only the shortest
 // of the last few counts. A slow network makes every round slow. Lost messages make only
 // some slow, and longer waits would just delay their repair.
+//
+// They also stretch while a relay is slow to execute blocks, since the others probably are too. Votes are then
+// late for want of processors. More candidates, collectors and repeats would only take more of those.
 type timers struct {
 	parameters genesis.Parameters
 	// interval is the time from one block of transfers to the next.
@@ -32,6 +35,8 @@ type timers struct {
 	rounds    [5]time.Duration
 	observed  int
 	doublings int
+	// work is the host's execution time.
+	work time.Duration
 }
 
 // proposerWait is how long a relay waits to hear from a proposer, which takes
@@ -82,11 +87,26 @@ func newTimers(parameters genesis.Parameters) timers {
 }
 
 func (t *timers) observeRound(round time.Duration) {
-	least, most := t.parameters.IterationTimeout.Duration(), t.parameters.MaxIterationTimeout.Duration()
-	t.rounds[t.observed%len(t.rounds)] = min(round, most)
+	t.rounds[t.observed%len(t.rounds)] = min(round, t.parameters.MaxIterationTimeout.Duration())
 	t.observed++
+	t.stretch()
+}
+
+func (t *timers) observeWork(work time.Duration) {
+	t.work = work
+	t.stretch()
+}
+
+// busyTimeout is the timeout that this relay's own work calls for, which no peer's delay can raise. A quorum may need relays
+// that are twice as slow. Beyond an interval, the cause is likelier to be that this one was paused while it executed.
+func (t *timers) busyTimeout() time.Duration {
+	return max(t.parameters.IterationTimeout.Duration(), min(2*t.work, t.interval, t.parameters.MaxIterationTimeout.Duration()))
+}
+
+func (t *timers) stretch() {
+	least, most := t.parameters.IterationTimeout.Duration(), t.parameters.MaxIterationTimeout.Duration()
 	// Proposing and validating take up to two rounds' worth of trips.
-	t.timeout = min(max(least, 2*slices.Min(t.rounds[:])), most)
+	t.timeout = min(max(t.busyTimeout(), 2*slices.Min(t.rounds[:])), most)
 	t.emergencyWait = time.Duration(float64(t.parameters.EmergencyWait.Duration()) * float64(t.timeout) / float64(least))
 }
 

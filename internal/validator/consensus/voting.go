@@ -79,7 +79,8 @@ func (c *Core) endorse(candidate *offer) {
 	}
 	if !candidate.announced && c.relay {
 		c.effects.Endorsed = append(c.effects.Endorsed, &Candidate{candidate.Block, candidate.proposal.Signature})
-		if candidate.Ticket == nil && len(h.validated) == 0 {
+		// A later candidate is no likelier to win than the one in hand, which would have to be undone for it.
+		if candidate.Ticket == nil && len(h.validated) == 0 && h.favourite == (chain.Hash{}) {
 			c.executeEarly(candidate)
 		}
 	}

@@ -38,6 +38,8 @@ type executor struct {
 	starved bool
 	// heldUntil is when to execute a closing block that is being held back, or zero if none is.
 	heldUntil time.Time
+	// took is how long the last closing block and the last block of transfers took to execute, by the height's parity.
+	took [2]time.Duration
 }
 
 // A link is a block of the branch, with its hash worked out once.
@@ -158,6 +160,7 @@ func (r *relay) startExecuting(since time.Time, block link) {
 			return
 		}
 		r.executions[block.hash], r.movedAt, r.engine.stale = done, now, true
+		r.took[block.Height%2] = now.Sub(since)
 		r.engine.config.Audience.Timed(Executing, now.Sub(since))
 	})
 }

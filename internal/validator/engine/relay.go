@@ -239,6 +239,8 @@ func (h host) Results(block chain.Hash) (chain.Results, bool) {
 	return chain.Results{}, false
 }
 
+func (h host) ExecutionTime() time.Duration { return h.relay.took[0] + h.relay.took[1] }
+
 // Change finds a change that the final ledger proposes, or one that a block above it does.
 func (h host) Change(hash chain.Hash) (*epoch.Change, bool) {
 	for _, done := range h.relay.executions {

@@ -41,7 +41,8 @@ func (p *Pool) dropUnchecked(jumped bool) {
 			return false
 		}
 		p.untrack(a.heldBatch)
-		p.intake.uncheckedBytes -= a.Load
+		p.endCheck(a.heldBatch)
+		p.giveUpOn(a.heldBatch, anyMember)
 		return true
 	})
 }

@@ -36,6 +36,8 @@ type chainView struct {
 	// or a jump.
 	forgotten uint64
 	alarmed   bool
+	// inspections numbers the calls of inspect, which are many while a dozen candidates wait for their checks.
+	inspections uint64
 }
 
 func (c *chainView) stageOf(digest chain.Hash) stage {
@@ -61,23 +63,25 @@ func (p *Pool) inspect(block *chain.Block) (chain.Holding, error) {
 	if len(block.Batches) > limits.blockBatches {
 		return chain.Invalid, errTooLarge
 	}
-	holding, seen := chain.Held, make(map[chain.Hash]bool, len(block.Batches))
+	p.chain.inspections++
+	holding, load, absent := chain.Held, 0, map[chain.Hash]bool{}
 	for _, digest := range block.Batches {
-		if seen[digest] {
-			return chain.Invalid, errRepeated
-		} else if fault := p.intake.bad[digest]; fault != nil {
-			return chain.Invalid, fmt.Errorf("batch %v: %w", digest, fault)
-		}
-		seen[digest] = true
 		h := p.held.byDigest[digest]
-		if h != nil {
-			h.namedAt = max(h.namedAt, block.Height)
+		switch {
+		case h != nil && h.inspection == p.chain.inspections, h == nil && absent[digest]:
+			return chain.Invalid, errRepeated
+		case h != nil:
+			h.inspection, h.namedAt, load = p.chain.inspections, max(h.namedAt, block.Height), load+h.Load
+		case p.intake.bad[digest] != nil:
+			return chain.Invalid, fmt.Errorf("batch %v: %w", digest, p.intake.bad[digest])
+		default:
+			absent[digest] = true
 		}
 		if h == nil || h.stage == checking {
 			holding = chain.Missing
 		}
 	}
-	if p.knownLoad(block) > limits.block {
+	if load > limits.block {
 		return chain.Invalid, errTooLarge
 	}
 	return holding, nil

@@ -19,8 +19,7 @@ const (
 	// about a batch's rank, since they learn at different times that an instruction has an outcome.
 	leniency = 0.75
 	// maxPasses is how many blocks may leave out another relay's batch before this relay stops relying on
-	// it, and puts its own desks' instructions in a batch of its own. An honest backlog is three blocks
-	// long at most.
+	// it, and puts its own desks' instructions in a batch of its own: see isHeldBack.
 	maxPasses = 3
 	// maxWarned bounds the proposers that every relay with an overdue batch lists it to.
 	maxWarned = 2
@@ -116,7 +115,7 @@ func (p *Pool) countPasses(block *chain.Block) {
 	if len(passed) == 0 || chain.IsClosing(block.Height) {
 		return
 	}
-	held, owed := p.Holds(block) == chain.Held, p.owes(block)
+	held, owed, heldBack := p.Holds(block) == chain.Held, p.owes(block), p.isHeldBack(block)
 	for _, h := range passed {
 		h.passes++
 		if held && h.overdueSince.IsZero() && owed(h) {
@@ -124,7 +123,33 @@ func (p *Pool) countPasses(block *chain.Block) {
 			p.planInventory(p.now)
 		}
 		if h.passes >= maxPasses && h.owner != p.config.Self {
-			p.giveUpOn(h)
+			p.giveUpOn(h, heldBack)
 		}
+	}
+}
+
+// isHeldBack returns a function that says whether a member's instructions would have been in a block, had they been in other batches.
+//
+// A faulty batcher can bury an instruction among a flood's, so the relays that a desk has copies at must be able to batch it again. But in a
+// backlog most instructions just wait for their own member's earlier ones. Every such relay would batch those again, the copies would lengthen the backlog,
+// and that would bring more copies. Fair queueing clears a line that is shorter than what it gave another member, so only such a line is held back.
+func (p *Pool) isHeldBack(block *chain.Block) func(member uint64) bool {
+	lines, mostServed := map[account]int{}, 0.0
+	for _, digest := range block.Batches {
+		if h := p.held.byDigest[digest]; h != nil {
+			join(lines, h.charges)
+		}
+	}
+	for served, cost := range lines {
+		if !served.replays {
+			mostServed = max(mostServed, float64(cost)/p.shares.weight(served))
+		}
+	}
+	for _, h := range p.held.pending() {
+		join(lines, h.charges)
+	}
+	return func(member uint64) bool {
+		own := account{holder: member}
+		return float64(lines[own])/p.shares.weight(own) < mostServed/2
 	}
 }

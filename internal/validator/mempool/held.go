@@ -62,6 +62,8 @@ type heldBatch struct {
 	round uint64
 	// namedAt is the height of the highest block that has named it, ratified or not.
 	namedAt uint64
+	// inspection is the last to come across it, which shows a block that names it twice.
+	inspection uint64
 	// passes counts the ratified blocks that could have taken it, and didn't.
 	passes int
 	// overdueSince is when the first of those that owed it a place was ratified, or zero.
@@ -134,7 +136,7 @@ func (p *Pool) track(batch *Batch, payload []byte, source stake.Index) *heldBatc
 	if batch.Batcher == source {
 		h.owner = source
 	}
-	h.itemize()
+	p.held.itemize(h)
 	p.held.byDigest[h.Digest] = h
 	p.count(h, +1)
 	return h
@@ -203,15 +205,16 @@ func (all *heldBatches) giveBackRoom(height uint64) {
 // hold takes a batch whose signatures are sound.
 func (p *Pool) hold(h *heldBatch) {
 	all := &p.held
-	h.since, h.round, h.keys = p.now, p.chain.round, make([]key, 0, len(h.Bodies))
-	for body, signatures := range h.parts {
-		k := all.key(body)
+	h.since, h.round = p.now, p.chain.round
+	place := 0
+	for _, signatures := range h.parts {
+		k := h.keys[place]
 		_, isCopy := all.index[k]
 		if !isCopy {
 			all.index[k] = indexed{h, all.key(signatures)}
 		}
-		h.items[len(h.keys)].isCopy = isCopy
-		h.keys = append(h.keys, k)
+		h.items[place].isCopy = isCopy
+		place++
 	}
 	h.charges = p.chargesOf(h, h.isReplay)
 	all.inOrder = append(all.inOrder, h)
@@ -278,7 +281,7 @@ func (p *Pool) forget(doomed func(*heldBatch) bool) {
 			}
 		}
 		if h.stage != final {
-			p.giveUpOn(h)
+			p.giveUpOn(h, anyMember)
 		}
 		return true
 	})

@@ -38,6 +38,9 @@ type intake struct {
 	// uncheckedBytes counts those being checked too. While checks are what holds a network
 	// back, it is most of the backlog.
 	uncheckedBytes int
+	// unchecked finds an instruction among those batches. On a busy relay they wait for seconds, and a
+	// desk's second copy would otherwise be batched again meanwhile, which makes every relay busier still.
+	unchecked map[key]*heldBatch
 	// bad has the batches that every honest relay would refuse, and why.
 	bad map[chain.Hash]error
 
@@ -78,10 +81,27 @@ func (p *Pool) receiveBatch(from stake.Index, payload []byte) {
 		p.noteDuplicate(len(payload))
 	} else if height, named := p.noteFetched(from, batch); named || !p.chain.retired[batch.Digest] && p.hasRoomIn(quota{from, batch.Batcher != from}) {
 		h := p.track(batch, payload, from)
-		h.spread, h.namedAt = true, height
-		p.intake.waiting = append(p.intake.waiting, &arrival{heldBatch: h})
-		p.intake.uncheckedBytes += batch.Load
+		h.namedAt = height
+		p.queueCheck(h)
 		p.startChecks()
+	}
+}
+
+func (p *Pool) queueCheck(h *heldBatch) {
+	in := &p.intake
+	in.waiting, in.uncheckedBytes = append(in.waiting, &arrival{heldBatch: h}), in.uncheckedBytes+h.Load
+	for _, k := range h.keys {
+		in.unchecked[k] = h
+	}
+	p.reviewSubmissions(h)
+}
+
+// endCheck is for a batch that has been checked, or never will be.
+func (p *Pool) endCheck(h *heldBatch) {
+	in := &p.intake
+	in.uncheckedBytes -= h.Load
+	for _, k := range h.keys {
+		delete(in.unchecked, k)
 	}
 }
 
@@ -91,7 +111,7 @@ func (p *Pool) allowance() int { return max(p.limits.intake-p.held.totalWaiting,
 
 func (p *Pool) hasRoomIn(q quota) bool { return p.held.waitingBytes[q] < p.allowance() }
 
-// sortWaiting orders the batches that wait to be checked. Those that a vote waits for go first. The
+// sortWaiting orders the batches that wait to be checked. Those that a vote waits for go first, and then those that a desk here does. The
 // rest go by the rank that each would have if nothing else were waiting, which puts a flood's last.
 // Other unchecked batches don't count towards that rank, since their senders may be forged. So all
 // relays check in about the same order.
@@ -99,6 +119,9 @@ func (p *Pool) sortWaiting() {
 	turns := p.turns()
 	for _, a := range p.intake.waiting {
 		a.turn = cmp.Or(turns[a.Digest], math.MaxInt)
+		if a.watched {
+			a.turn = min(a.turn, math.MaxInt-1)
+		}
 		if a.rank == 0 {
 			a.rank = p.shares.rank(p.chargesOf(a.heldBatch, func(int) bool { return false }), nil)
 		}
@@ -204,11 +227,12 @@ func checkLot(lot []*arrival, verifier Verifier, answered func(*instruction.Inst
 func (p *Pool) finishLot(lot []*arrival, finalBefore uint64) {
 	awaited := false
 	for _, a := range lot {
-		p.intake.uncheckedBytes -= a.Load
+		p.endCheck(a.heldBatch)
 		if a.fault != nil {
 			p.reject(a, finalBefore)
 			continue
 		}
+		a.spread = true
 		p.hold(a.heldBatch)
 		p.save(a.heldBatch)
 		// A ratified block's batch that was dropped for an unknown key may have come again unasked.
@@ -228,6 +252,7 @@ func (p *Pool) finishLot(lot []*arrival, finalBefore uint64) {
 // parent is final here, this relay knows every key that the voters did, and the batch is bad.
 func (p *Pool) reject(a *arrival, finalBefore uint64) {
 	p.untrack(a.heldBatch)
+	p.giveUpOn(a.heldBatch, anyMember)
 	knowsEveryKey := slices.ContainsFunc(p.chain.ratified, func(block *chain.Block) bool {
 		return block.Height <= finalBefore+1 && slices.Contains(block.Batches, a.Digest)
 	})

@@ -130,7 +130,7 @@ func New(config Config, now time.Time) *Pool {
 		submissions: submissions{outstanding: map[key]*submission{}, lines: map[uint64]*line{}},
 		cutter:      cutter{opening: now, proposer: config.Self},
 		shares:      newShares(config.Network.Genesis),
-		intake:      intake{bad: map[chain.Hash]error{}},
+		intake:      intake{unchecked: map[key]*heldBatch{}, bad: map[chain.Hash]error{}},
 		held:        newHeldBatches(),
 		chain:       chainView{final: config.Final, forgotten: config.Final, finalAt: now, retired: map[chain.Hash]bool{}},
 		inventory:   inventory{epoch: now},

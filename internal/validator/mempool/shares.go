@@ -82,8 +82,9 @@ type item struct {
 // replayPayer is the place of the relay's own account among a batch's payers.
 const replayPayer = 0
 
-// itemize fills in a batch's payers and items.
-func (h *heldBatch) itemize() {
+// itemize fills in a batch's keys, payers and items.
+func (all *heldBatches) itemize(h *heldBatch) {
+	h.keys = make([]key, 0, len(h.Bodies))
 	h.payers, h.items = []account{replayPayer: {replays: true, holder: uint64(h.owner)}}, make([]item, 0, len(h.Bodies))
 	places := map[uint64]int32{}
 	for body, signatures := range h.parts {
@@ -93,6 +94,7 @@ func (h *heldBatch) itemize() {
 			payer = int32(len(h.payers))
 			places[sender], h.payers = payer, append(h.payers, account{holder: sender})
 		}
+		h.keys = append(h.keys, all.key(body))
 		h.items = append(h.items, item{payer: payer, bytes: int32(loadOf(body) + len(signatures))})
 	}
 }

@@ -1,6 +1,8 @@
 package mempool
 
 import (
+	"math"
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
@@ -185,6 +187,34 @@ func TestABacklogDrainsInBlocksWithinTheLimitAndIsSentOnce(t *testing.T) {
 		t.Errorf("%d copies, %d refusals, and a block that took %v to be held", w.copies, w.refusals, w.slowest)
 	}
 	w.expectDrained()
+}
+
+// Desks that hear nothing send copies to more relays. If those batched them again, the backlog would feed itself.
+func TestCopiesOfABacklogAreRarelyBatchedAgainByBusyRelays(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 12, smallBlocks)
+	for _, n := range w.relays {
+		n.slowness = 8
+	}
+	random := rand.New(rand.NewPCG(1, 2))
+	w.every(10*ms, 8*second, func() {
+		first := random.IntN(len(w.relays))
+		for range 80 {
+			transfer := w.makeUp(uint64(math.Pow(members, random.Float64()))-1, sound)
+			for copy, wait := range []time.Duration{0, 2 * second, 4 * second, 4 * second} {
+				w.after(wait, func() {
+					if transfer.ordered.IsZero() {
+						w.relays[(first+copy)%len(w.relays)].submit(transfer)
+					}
+				})
+			}
+		}
+	})
+	w.run(60 * second)
+	t.Logf("%d copies of %d transfers, and a worst wait of %v", w.copies, len(w.transfers), slices.Max(w.waits(w.transfers, inBlock)))
+	if w.copies > len(w.transfers)/10 {
+		t.Error("that is over a tenth")
+	}
 }
 
 func TestOverloadIsRefusedMemberByMember(t *testing.T) {

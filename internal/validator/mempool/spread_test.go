@@ -85,6 +85,26 @@ func TestACopyThatWaitsForACutIsDroppedWhenAnotherRelaysBatchComes(t *testing.T)
 	}
 }
 
+func TestACopyWaitsForAnUncheckedBatchAndOutlivesAForgedOne(t *testing.T) {
+	for _, verdict := range []byte{sound, forged} {
+		w := newWorld(t, 4)
+		busy, transfer := w.relays[0], w.makeUp(1, sound)
+		busy.busyUntil = w.now.Add(second)
+		payload, digest := w.batchOf(w.relays[3], transfer, w.makeUp(2, verdict))
+		w.relays[3].sendTo(payload, w.relays...)
+		w.until(second, "it arrives", func() bool { return busy.pool.Arrived(digest) != nil })
+		busy.submit(transfer)
+		w.run(800 * ms)
+		if !transfer.spread.IsZero() || busy.pool.cutter.serial != 0 {
+			t.Error("before the check, it batched the copy or said that it had spread")
+		}
+		w.run(4 * second)
+		if transfer.spread.IsZero() || transfer.ordered.IsZero() || w.copies > 0 {
+			t.Errorf("spread at %v and ordered at %v, with %d copies", transfer.spread, transfer.ordered, w.copies)
+		}
+	}
+}
+
 func TestNoTransferAtALiveRelayNoticesAnOutage(t *testing.T) {
 	for at := 2 * second; at < 4*second; at += 230 * ms {
 		w := newWorld(t, 13)

@@ -2,6 +2,7 @@ package mempool
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"slices"
 	"time"
@@ -128,7 +129,7 @@ func (p *Pool) enter(encoded []byte) *submission {
 	if known := all.outstanding[k]; known != nil {
 		return known
 	}
-	s := &submission{encoded: encoded, key: k, cost: len(encoded) + submissionOverhead, batch: p.held.index[k].batch}
+	s := &submission{encoded: encoded, key: k, cost: len(encoded) + submissionOverhead, batch: cmp.Or(p.held.index[k].batch, p.intake.unchecked[k])}
 	if s.batch != nil && s.batch.stage == final {
 		return s
 	}
@@ -218,7 +219,7 @@ func (p *Pool) submissionsIn(h *heldBatch) func(yield func(*submission) bool) {
 	}
 }
 
-// reviewSubmissions takes note that a batch has been held, has spread or has become final.
+// reviewSubmissions takes note that a batch has arrived, has been held, has spread or has become final.
 func (p *Pool) reviewSubmissions(h *heldBatch) {
 	for s := range p.submissionsIn(h) {
 		if h.owner == p.config.Self || s.batch == nil && !s.letDown {
@@ -237,10 +238,12 @@ func (p *Pool) reviewSubmissions(h *heldBatch) {
 	}
 }
 
-// giveUpOn puts back in line the submissions that were relying on a batch.
-func (p *Pool) giveUpOn(h *heldBatch) {
+func anyMember(uint64) bool { return true }
+
+// giveUpOn puts back in line the submissions of some members that were relying on a batch.
+func (p *Pool) giveUpOn(h *heldBatch, isLetDown func(member uint64) bool) {
 	for s := range p.submissionsIn(h) {
-		if s.batch == h {
+		if s.batch == h && isLetDown(instruction.SenderOf(s.encoded)) {
 			s.batch, s.letDown = nil, true
 			p.enqueue(s)
 		}

@@ -222,7 +222,7 @@ func (w *world) expectDrained() {
 		p := n.pool
 		left := []int{
 			len(p.submissions.outstanding), len(p.submissions.lines), p.submissions.outstandingBytes, p.submissions.queuedBytes,
-			len(p.held.byDigest), len(p.held.index), len(p.held.owned), p.held.totalWaiting, p.intake.uncheckedBytes, len(p.fetches), len(n.banned),
+			len(p.held.byDigest), len(p.held.index), len(p.held.owned), p.held.totalWaiting, p.intake.uncheckedBytes, len(p.intake.unchecked), len(p.fetches), len(n.banned),
 		}
 		if !n.paused && (slices.Max(left) != 0 || slices.Min(left) != 0 || !p.Deadline().IsZero()) {
 			w.Errorf("relay %d is left with %v, and a deadline of %v", n.index, left, p.Deadline())

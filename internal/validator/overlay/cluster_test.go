@@ -40,8 +40,10 @@ type cluster struct {
 	held       []packet
 
 	// lag is how long after its proposal a block's contents are held.
-	lag        time.Duration
-	proposedAt map[chain.Hash]time.Time
+	lag time.Duration
+	// executionTime is only what it tells its core.
+	executionTime time.Duration
+	proposedAt    map[chain.Hash]time.Time
 	// busy validators finish executing nothing.
 	busy stake.Set
 
@@ -305,6 +307,8 @@ func (v *validator) Results(block chain.Hash) (chain.Results, bool) {
 	results, executed := v.results[block]
 	return results, executed
 }
+
+func (v *validator) ExecutionTime() time.Duration { return v.executionTime }
 
 func (v *validator) Holds(block *chain.Block) chain.Holding {
 	if len(block.Batches) > 0 && v.lag > 0 && v.now.Before(v.proposedAt[block.Hash()].Add(v.lag)) {

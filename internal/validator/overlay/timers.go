@@ -29,11 +29,9 @@ func (r *Router) readyBundleWait() time.Duration { return min(r.lazyBundleWait()
 func (r *Router) answerWait() time.Duration { return r.core.Timeout() * 2 / 3 }
 
 // collectorWait (400 ms) is how long the first collectors have, before the fallback ones are asked
-// too. It alone never stretches. Otherwise faulty collectors could answer just in time, have
-// that taken for a slow network, and so earn a longer wait at every height.
-func (r *Router) collectorWait() time.Duration {
-	return r.network().Parameters.IterationTimeout.Duration() * 2 / 3
-}
+// too. It alone doesn't stretch on a slow network. Otherwise faulty collectors could answer just in time, have
+// that taken for one, and so earn a longer wait at every height.
+func (r *Router) collectorWait() time.Duration { return r.core.BusyTimeout() * 2 / 3 }
 
 // firstAnswerWait (900 ms) is for an uplink that may have to be connected first.
 func (r *Router) firstAnswerWait() time.Duration { return r.core.Timeout() * 3 / 2 }
