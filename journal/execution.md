@@ -125,6 +125,8 @@ Outside execution, the API now parses only the leaves that someone waits for, an
 | Huge pages for the whole heap (`madvise`) | 11% and 24% less, in two noisy pairs of runs | The heap then grows in steps of 2 MB and is given back less readily. It is the operator's choice, in the kernel's settings. |
 | Prefetching the cash leg's page too | 39% of cash legs are in another page than the bond, since busy accounts hold many | Those accounts' pages tend to be in the cache. We estimate 2%, for twice the searches. |
 | Salts from a stream cipher | Making them is 2% of the profile | It would change a format. |
+| Writing a checkpoint in one pass over the pages, and spelling accounts in order | 47 to 39 ms for a million positions with warm caches, but only 3% in the recorded run | It took 40 more lines. |
+| Varints without a branch, on top of that | 44 ms, so slower | |
 | [Our own batch equation](desk-signatures.md) for desks' signatures | They now cost several times what execution does, and it would save a quarter of that | The reason against it stands. |
 
 What is left is flat: hashing is a sixth, the positions a fifth, and parsing a thirteenth.
