@@ -212,8 +212,8 @@ func TestCopiesOfABacklogAreRarelyBatchedAgainByBusyRelays(t *testing.T) {
 	})
 	w.run(60 * second)
 	t.Logf("%d copies of %d transfers, and a worst wait of %v", w.copies, len(w.transfers), slices.Max(w.waits(w.transfers, inBlock)))
-	if w.copies > len(w.transfers)/10 {
-		t.Error("that is over a tenth")
+	if w.copies > len(w.transfers)/100 {
+		t.Error("that is over one in a hundred")
 	}
 }
 
