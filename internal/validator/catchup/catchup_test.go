@@ -162,6 +162,16 @@ func TestJumpsOnlyWhenThatIsQuicker(t *testing.T) {
 	}
 }
 
+func TestACrowdWithFewToServeItPrefersBlocks(t *testing.T) {
+	c := newCluster(t, 12, keeping)
+	c.follow(1, c.nodes...)
+	c.follow(76, c.nodes[0])
+	must.Succeed(t, c.catchUp(c.nodes[1:]...))
+	if pieces := asked(askState, c.nodes); pieces > 0 {
+		t.Fatalf("they asked for %d pieces", pieces)
+	}
+}
+
 func TestFetchesNoBlockThatItJumpsOver(t *testing.T) {
 	c := newCluster(t, 4, keeping)
 	c.follow(76, c.nodes[:3]...)

@@ -13,9 +13,10 @@ import (
 )
 
 const (
-	// pieceCost is the time to take in one piece of a checkpoint, and pieceTransfer to fetch it while many
-	// others do.
-	pieceCost, pieceTransfer = 25 * time.Millisecond, 10 * time.Millisecond
+	// pieceCost is the time to take in one piece of a checkpoint.
+	pieceCost = 25 * time.Millisecond
+	// pieceTransfer is the time to fetch one, if as many relays want it as have it. It allows for their passing it on.
+	pieceTransfer = 30 * time.Millisecond
 	// jumpOverhead is for the syncs and the extra round trip that any jump takes, however small.
 	jumpOverhead = 150 * time.Millisecond
 	// maxPiecesAhead bounds the pieces that are asked for or wait to be staged.
@@ -120,17 +121,13 @@ func (s *spell) requestManifest(least uint64) {
 // weigh decides whether to jump to the checkpoint. It does if no peer delivers the next block, or if
 // jumping is quicker. A jump must still fetch the refs that were missed, which are nearly as large as
 // the instructions. So all that it saves is executing those, and verifying the blocks' proofs.
-//
-// A second jump is taken to be as slow as the first. Otherwise, on a slow link, each could
-// leave the relay so far behind that another looks worthwhile.
 func (s *spell) weigh(now time.Time, j *jump, manifest *replica.Manifest, heldRefs uint64) {
 	if manifest.Height <= s.height() {
 		s.jump = nil
 		return
 	}
 	saved := time.Duration(manifest.Height-s.height())*proofCost + time.Duration(max(manifest.Refs, heldRefs)-heldRefs)*instructionCost
-	cost := max(jumpOverhead+time.Duration(manifest.StatePieces())*(pieceCost+pieceTransfer), s.jumpTook)
-	if !j.forced && !s.nextBlockIsGone() && saved <= cost {
+	if !j.forced && !s.nextBlockIsGone() && saved <= s.costOfJump(manifest) {
 		s.jump = nil
 		return
 	}
@@ -138,6 +135,16 @@ func (s *spell) weigh(now time.Time, j *jump, manifest *replica.Manifest, heldRe
 	j.manifest, s.goal = manifest, max(s.goal, manifest.Height)
 	s.skipTo(now, manifest.Height+1)
 	s.findWantedPieces(j)
+}
+
+// costOfJump grows with the crowd: when most relays return together, the few that stayed have to serve them all.
+// A second jump is taken to be as slow as the first. Otherwise, on a slow link, each could
+// leave the relay so far behind that another looks worthwhile.
+func (s *spell) costOfJump(manifest *replica.Manifest) time.Duration {
+	serving := s.fetcher.count(offersCheckpoint(manifest.Height))
+	crowd := s.fetcher.count(func(h holdings) bool { return h != holdings{} && h.newest < manifest.Height })
+	transfer := pieceTransfer * time.Duration(crowd+1) / time.Duration(max(serving, 1))
+	return max(jumpOverhead+time.Duration(manifest.StatePieces())*(pieceCost+transfer), s.jumpTook)
 }
 
 // findWantedPieces lists the pieces that are not staged yet. The hashes of the ref log's pieces are

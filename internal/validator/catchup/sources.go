@@ -138,6 +138,16 @@ func (s *sources) claim(wanted func(holdings) bool) bool {
 	return slices.ContainsFunc(s.all, func(each *source) bool { return wanted(each.holdings) })
 }
 
+// count returns how many sources say so.
+func (s *sources) count(wanted func(holdings) bool) (count int) {
+	for _, each := range s.all {
+		if wanted(each.holdings) {
+			count++
+		}
+	}
+	return count
+}
+
 func holdsBlock(height uint64) func(holdings) bool {
 	return func(h holdings) bool {
 		return h.oldest <= height && height <= h.newest && (height < h.gap.First || height > h.gap.Last)
