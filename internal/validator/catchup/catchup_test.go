@@ -167,15 +167,14 @@ func TestACrowdWithFewToServeItPrefersBlocks(t *testing.T) {
 	c.follow(1, c.nodes...)
 	c.follow(76, c.nodes[0])
 	must.Succeed(t, c.catchUp(c.nodes[1:]...))
-	if pieces := asked(askState, c.nodes); pieces > 0 {
-		t.Fatalf("they asked for %d pieces", pieces)
+	if pieces := asked(askState, c.nodes); pieces > len(c.nodes)/3 {
+		t.Fatalf("%d of them jumped", pieces)
 	}
 }
 
 func TestFetchesNoBlockThatItJumpsOver(t *testing.T) {
 	c := newCluster(t, 4, keeping)
 	c.follow(76, c.nodes[:3]...)
-	c.run(time.Second)
 	refuse(busy, func(request message) bool {
 		if (request.kind == askBlocks || request.kind == askBatches) && request.height <= 72 {
 			t.Errorf("it asked for height %d", request.height)

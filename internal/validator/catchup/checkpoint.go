@@ -64,10 +64,14 @@ func (s *spell) advanceJump(now time.Time) {
 
 func (s *spell) abandonJump() {
 	if s.jump != nil {
-		for _, r := range s.jump.requests {
-			s.fetcher.withdraw(r)
-		}
+		s.withdrawRequests(s.jump)
 		s.jump = nil
+	}
+}
+
+func (s *spell) withdrawRequests(j *jump) {
+	for _, r := range j.requests {
+		s.fetcher.withdraw(r)
 	}
 }
 
@@ -87,10 +91,11 @@ func (s *spell) nextBlockIsGone() bool {
 	return s.Replica.IsBlank() || s.fetcher.claim(offersCheckpoint(s.height()+1)) && !s.fetcher.claim(holdsBlock(s.height()+1))
 }
 
-// expectsManifest reports whether a peer has the newest checkpoint, and has not had long to describe it.
-// Blocks wait for that answer, since a jump would make their fetching and replaying useless.
+// expectsManifest reports whether blocks should wait a moment, since a jump would make their fetching and replaying
+// useless. They need not if the peers that have the next block all lack the newest checkpoint.
 func (s *spell) expectsManifest() bool {
-	return s.jump != nil && s.jump.manifest == nil && !s.jump.settling && s.fetcher.claim(offersCheckpoint(s.weighed))
+	return s.jump != nil && s.jump.manifest == nil && !s.jump.settling &&
+		(s.fetcher.claim(offersCheckpoint(s.weighed)) || !s.fetcher.claim(holdsBlock(s.height()+1)))
 }
 
 func (s *spell) awaitManifest(now time.Time, stuck bool) {
@@ -98,14 +103,13 @@ func (s *spell) awaitManifest(now time.Time, stuck bool) {
 	j.forced = j.forced || stuck
 	if !j.settling && now.Sub(j.askedAt) >= newestPatience {
 		j.settling = true
-		s.fetcher.withdraw(j.requests[0])
-		s.requestManifest(s.height() + 1)
+		s.requestManifest(s.height() + 1) // The first request stands, since it may be this relay that is slow.
 	}
 }
 
 func (s *spell) requestManifest(least uint64) {
 	j := s.jump
-	j.requests = []*request{s.fetcher.add(&request{
+	j.requests = append(j.requests, s.fetcher.add(&request{
 		query: message{kind: askManifest, height: least}, servedBy: offersCheckpoint(least), cost: 2 * proofCost,
 		check: func(body []byte) (func(time.Time), error) {
 			manifest, err := replica.CheckManifest(s.Network, body)
@@ -115,13 +119,14 @@ func (s *spell) requestManifest(least uint64) {
 			refs := s.Store.Refs().Len()
 			return func(now time.Time) { s.weigh(now, j, manifest, refs) }, err
 		},
-	})}
+	}))
 }
 
 // weigh decides whether to jump to the checkpoint. It does if no peer delivers the next block, or if
 // jumping is quicker. A jump must still fetch the refs that were missed, which are nearly as large as
 // the instructions. So all that it saves is executing those, and verifying the blocks' proofs.
 func (s *spell) weigh(now time.Time, j *jump, manifest *replica.Manifest, heldRefs uint64) {
+	s.withdrawRequests(j)
 	if manifest.Height <= s.height() {
 		s.jump = nil
 		return

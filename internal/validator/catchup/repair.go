@@ -17,9 +17,14 @@ import (
 // maxRepairs is how many heights are repaired at once. Each ends in a sync, which votes must not queue behind.
 const maxRepairs = 4
 
-// signatureRate, in bytes a second, is how fast an archive fetches the signatures of blocks that it has. Nothing waits for
-// them, and dozens of relays may need them just when the chain has no time to spare. It is twice what the chain grows by.
-const signatureRate = 1 << 20
+// Dozens of relays may have a history to repair just when the chain has no time to spare, and no vote waits for it. So they
+// fetch batches at these rates, in bytes a second. The chain grows by half a megabyte a second at 3,000 transfers.
+const (
+	// gapRate is for blocks that are missing, whose receipts desks must meanwhile get from other relays.
+	gapRate = 2 << 20
+	// signatureRate is for blocks that lack only desks' signatures.
+	signatureRate = 1 << 20
+)
 
 // repairs make the history whole, while the validator is level and nothing waits for them. They
 // fetch the blocks that were damaged or jumped over and, for an archive, desks' signatures.
@@ -31,7 +36,7 @@ type repairs struct {
 	looking         bool
 	// failed is set if this pass has given up on a height.
 	failed bool
-	// paidAt is when signatureRate will have paid for what has been fetched.
+	// paidAt is when those rates will have paid for what has been fetched.
 	paidAt time.Time
 
 	// stretches are what is left of this pass. The last is worked on, from the top down.
@@ -195,12 +200,13 @@ func (r *repairs) proceed(now time.Time, each *repair) {
 }
 
 func (r *repairs) charge(now time.Time, each *repair) {
-	if !each.onlySignatures {
-		return
+	rate := time.Duration(gapRate)
+	if each.onlySignatures {
+		rate = signatureRate
 	}
 	r.paidAt = timer.Later(r.paidAt, now)
 	for _, batch := range each.batches {
-		r.paidAt = r.paidAt.Add(time.Duration(len(batch)) * time.Second / signatureRate)
+		r.paidAt = r.paidAt.Add(time.Duration(len(batch)) * time.Second / rate)
 	}
 }
 

@@ -77,6 +77,7 @@ func TestARelayThatJumpsKeepsItsHistoryAndFillsTheGap(t *testing.T) {
 func TestAnArchiveIsLevelFirstAndThenFetchesEverySignature(t *testing.T) {
 	c := newCluster(t, 4, archive)
 	empty, old := c.nodes[2], c.nodes[3]
+	c.nodes[1].stop() // A crowd would not jump.
 	c.follow(60, old)
 	c.follow(66)
 	c.extend(transfers(20_000))

@@ -14,6 +14,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
 	"github.com/tidewater-clearing/tidewater/internal/validator/catchup"
+	"github.com/tidewater-clearing/tidewater/internal/validator/consensus"
 	"github.com/tidewater-clearing/tidewater/internal/validator/mempool"
 	"github.com/tidewater-clearing/tidewater/internal/validator/peer"
 	"github.com/tidewater-clearing/tidewater/internal/validator/replica"
@@ -206,11 +207,13 @@ func (r *relay) patienceEnds() time.Time {
 	return r.movedAt.Add(r.engine.electorate().Parameters.BlockInterval.Duration())
 }
 
-// catchUpIfStuck fetches the chain in bulk if consensus is far behind, or has for a while made no headway.
+// catchUpIfStuck fetches the chain in bulk if consensus is far behind, or has for a while made no headway. A relay that
+// isn't voting doesn't wait for either. Consensus would have it check the signatures of blocks that are final, which keeps a slow one behind.
 func (r *relay) catchUpIfStuck(now time.Time) {
+	core := &r.engine.core
 	if !r.lags() {
 		r.movedAt = now
-	} else if r.engine.core.Behind || r.catchUp.Active() || timer.HasPassed(r.patienceEnds(), now) {
+	} else if core.Behind || core.Standing != consensus.Voting || r.catchUp.Active() || timer.HasPassed(r.patienceEnds(), now) {
 		r.goal = r.knownFinal()
 		r.catchUp.Reach(now, r.goal)
 	}
