@@ -159,6 +159,7 @@ func TestAnArchiveGetsTheHistoryThatOnlyARetiredOneHas(t *testing.T) {
 		heir := w.relays[slices.IndexFunc(w.relays, func(m *machine) bool { return m != keeper })]
 		for _, m := range w.machines {
 			m.storeOptions.Archive, m.storeOptions.KeepHeights, m.storeOptions.SegmentSize = false, 1, 4<<10
+			m.storeOptions.KeepCheckpoints = 2 // Blocks are kept since the oldest.
 		}
 		keeper.storeOptions.Archive, keeper.storeOptions.KeepHeights = true, 0
 		w.run(2 * time.Minute)
