@@ -35,6 +35,7 @@ In three runs of 64 validators on one 32-core machine, at 3,000 transfers a seco
 | [cost](cost.md) | What grows with age, packed positions, and why the ref log had no bound |
 | [desk-signatures](desk-signatures.md) | Checking Ed25519 in the library's batches, and why we dropped our own |
 | [ref-index](ref-index.md) | Sorted runs of our own, against Pebble |
+| [vote-signatures](vote-signatures.md) | What a BLS check costs, and which shortcuts are safe |
 | [storage](storage.md) | Writing each batch once; a signing record that knows when it is short |
 | [damage](damage.md) | Why recovery deletes nothing that is sound; gaps and scrubbing |
 | [expiry](expiry.md) | Why an expired instruction leaves its ref unused |

@@ -175,8 +175,8 @@ func (k *Keys) VerifyEach(signers []uint32, message []byte, signatures []Signatu
 	}
 	weights := make([]byte, len(points)*weightBits/8)
 	rand.Read(weights)
-	key, signature := addWeighted(keys, points, weights)
-	return verify(key, signature, message, signatureDomain)
+	key, signature := addWeighted(keys, points, weights) // A sum stays in the subgroup.
+	return pairingsMatch(key, signature, message, signatureDomain)
 }
 
 func (k *Keys) of(signers []uint32) ([]*keyPoint, bool) {

@@ -186,15 +186,47 @@ func FuzzPoints(f *testing.F) {
 	})
 }
 
-func BenchmarkVerifySum(b *testing.B) {
+func signedByMany(t testing.TB, count uint32) (keys *Keys, signers []uint32, signatures []Signature) {
 	var publics []PublicKey
-	var signers []uint32
-	var signatures []Signature
-	for i := range uint32(2000) {
+	for i := range count {
 		secret := NewSecretKey([32]byte{byte(i), byte(i >> 8)})
 		publics, signers, signatures = append(publics, secret.Public()), append(signers, i), append(signatures, secret.Sign(message))
 	}
-	keys := mustKeys(b, publics...)
+	return mustKeys(t, publics...), signers, signatures
+}
+
+// The library changes its way of multiplying at 32 points.
+func TestAWrongSignatureIsFoundAnywhereInALot(t *testing.T) {
+	keys, signers, signatures := signedByMany(t, 41)
+	for _, count := range []int{2, 31, 32, 40} {
+		if !keys.VerifyEach(signers[:count], message, signatures[:count]) {
+			t.Errorf("%d right signatures fail", count)
+		}
+		for _, at := range []int{0, count / 2, count - 1} {
+			lot := slices.Clone(signatures[:count])
+			lot[at] = signatures[40]
+			if keys.VerifyEach(signers[:count], message, lot) {
+				t.Errorf("a wrong signature at %d of %d passes", at, count)
+			}
+		}
+	}
+}
+
+func BenchmarkVerifyEach(b *testing.B) {
+	keys, signers, signatures := signedByMany(b, 128)
+	for _, count := range []int{1, 4, 16, 31, 128} {
+		b.Run(fmt.Sprint(count), func(b *testing.B) {
+			for b.Loop() {
+				if !keys.VerifyEach(signers[:count], message, signatures[:count]) {
+					b.Fatal("a wrong signature")
+				}
+			}
+		})
+	}
+}
+
+func BenchmarkVerifySum(b *testing.B) {
+	keys, signers, signatures := signedByMany(b, 2000)
 	for _, count := range []int{100, 1000, 1400, 1900} {
 		sum, _ := keys.Add(signatures[:count])
 		b.Run(fmt.Sprint(count, " of 2000"), func(b *testing.B) {
@@ -219,6 +251,11 @@ func TestKeysThatAddUpToNothingSignNothingAlone(t *testing.T) {
 	}
 	if keys.VerifySum(everyone[:1], message, Sum{0xc0}) || keys.VerifyEach(everyone[:1], message, []Signature{{0x40}}) {
 		t.Error("the identity verifies")
+	}
+	for _, signature := range []Signature{{0x40}, signatures[0]} {
+		if keys.VerifyEach(everyone, message, []Signature{signature, signatures[1], signatures[2]}) {
+			t.Error("the identity verifies among others")
+		}
 	}
 	if !verifiesAsSum(keys, everyone[1:], message, signatures[1:]) {
 		t.Error("the others' sum does not verify")

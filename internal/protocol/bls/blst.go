@@ -11,6 +11,12 @@ type (
 	signaturePoint = blst.P1Affine
 )
 
+var negativeGenerator = subtractKey(keyPoint{}, *blst.P2Generator().ToAffine())
+
+// Given more processors, blst spreads even a few points over them, and so gives up the work that the
+// points could share. Validators are short of processor time, and no check takes long enough to split.
+func init() { blst.SetMaxProcs(1) }
+
 func decodeKey(into *keyPoint, key PublicKey) bool { return into.Uncompress(key[:]) != nil }
 
 func decodeSum(into *signaturePoint, sum Sum) bool { return into.Uncompress(sum[:]) != nil }
@@ -48,7 +54,14 @@ func addWeighted(keys []*keyPoint, signatures []signaturePoint, weights []byte) 
 	return blst.P2AffinesMult(keys, weights, weightBits).ToAffine(), blst.P1Affines(signatures).Mult(weights, weightBits).ToAffine()
 }
 
+// pairingsMatch puts both pairings through one Miller loop, to see if their product is one. The library's
+// own check runs a loop for each, and checks the signature's subgroup, which callers have done.
 func pairingsMatch(key *keyPoint, signature *signaturePoint, message, domain []byte) bool {
-	const success = 0
-	return blst.CoreVerifyPkInG2(key, signature, true, message, domain) == success
+	if !isSoundKey(key) {
+		return false
+	}
+	hash := blst.HashToG1(message, domain).ToAffine()
+	product := blst.Fp12MillerLoopN([]keyPoint{negativeGenerator, *key}, []signaturePoint{*signature, *hash})
+	product.FinalExp()
+	return product.Equals(new(blst.Fp12One()))
 }
