@@ -20,6 +20,7 @@ In three runs of 64 validators on one 32-core machine, at 3,000 transfers a seco
 | [failover](failover.md) | How the client avoids waiting on a bad relay |
 | [roles](roles.md) | Leaves without a ledger, against every validator with one |
 | [leaves](leaves.md) | What a leaf was sent while it still had a ledger |
+| [measurements](measurements.md) | Earlier runs on 2,000 validators and on one machine, and each design against the last |
 | [throughput](throughput.md) | What limited the rate, before every relay batched |
 | [cometbft](cometbft.md) | Making the comparison fair |
 | [lifecycle](lifecycle.md) | A million trades that wait, at a bounded cost to each block |

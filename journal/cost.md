@@ -85,7 +85,7 @@ A bound needs one of two changes, which are the members' to make:
 ## Relays and leaves: where the CPU goes
 
 The sections above are from when leaves executed blocks. We profiled again at `5c9cd0b`, to see whether 2,000 validators could be made to fit one 32-core machine
-([they don't](../docs/performance/one-machine.md#all-2000-validators-dont-fit)). These are 40 s of `/debug/pprof/profile` from 8 relays and 60 leaves of 250, at 3,000 transfers
+([they don't](measurements.md#all-2000-validators-dont-fit)). These are 40 s of `/debug/pprof/profile` from 8 relays and 60 leaves of 250, at 3,000 transfers
 a second, on a machine with more work than cores.
 
 | A relay, 0.17 core | | A leaf, 0.008 core | |

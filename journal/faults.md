@@ -1,11 +1,17 @@
 # Faults on real processes
 
-*These runs predate [roles](roles.md) and [batchers](batchers.md). The offers, feeds and priorities that they tuned are gone.*
+*The runs under the headings below predate [roles](roles.md) and [batchers](batchers.md). The offers, feeds and priorities that they tuned are gone.*
 
 `make faults` runs each trial on 100 validator processes (8 of them relays) at 3,000 transfers a second, for about
 60 s, with round trips of 80 to 160 ms, and judges it by the bench's report and the audit. `make test` runs it in small.
 
-The newest full run is in [docs/performance/faults.md](../docs/performance/faults.md). At `e5fef66`, 53 of 56 had passed. This page keeps the earlier ones.
+The newest full run is in [docs/performance/faults.md](../docs/performance/faults.md). At `e5fef66`, 53 of 56 had passed. This page keeps the other runs.
+
+In that run, at `a05faf3`, `dark` missed the 10 s promise. Its backlog fills the eight cores, and they had stood idle for 3 s while restarted relays refused submissions. Relays now
+[take them sooner](backlog.md). `dark` then passed at `32272bd` and `a65c09f`, with worst waits of 51.7 and 51.2 s.
+
+Only a few other trials were repeated at `a65c09f`. There `power-cut` missed: it resumed after 5.18 s, against a limit of 5, though no row was late. The likely cause is that
+the first block after a restart had become a full one, which takes longer to check.
 
 ## Clearing a backlog
 

@@ -61,7 +61,7 @@ at a time and not an offer at a time, which owes nothing to coding.
 **Batches collapsed once.** In the first round at 200, with 400 validators on the machine, both networks fell behind, every
 validator received about twice the usual bytes, and 600 rows got no answer. Shreds never did, though they never ran first on a fresh
 machine. It looks like the overload of relays that d02499b has since addressed, but we have not shown that.
-[Run again](../docs/performance/one-machine.md#against-the-baseline-in-an-outage) at e980202, 200 validators with 30% paused answered every row in three runs
+[Run again](measurements.md#against-the-baseline-in-an-outage) at e980202, 200 validators with 30% paused answered every row in three runs
 (p99 4.60 to 4.63 s, worst 4.88 s); but they had the machine to themselves, and there the baseline didn't collapse either, so that proves no cure.
 
 **At 2,000 validators (arithmetic, not measured),** from the 417 and 842 KB/s that a leaf received in the fourth row, with 130 relays:

@@ -34,7 +34,7 @@ With 250 validators, a million accounts and 3,000 transfers a second on one 32-c
 Most of `dark`'s wait is the 45 s without power. The runs at low priority were on a machine that seemed slower.
 
 Without ledgers on the leaves, on 2,000 validators and 252 cores, the same three had no late row. In `handover` the last leaf voted after 5.2 s and the worst wait was 3.3 s. In `mass-return` those were 6.1 and 3.0 s.
-[One machine](../docs/performance/one-machine.md) has the runs with 250 validators.
+[One machine](measurements.md#250-validators-before-and-after) has the runs with 250 validators.
 
 Differences made catching up two to three times quicker, and still missed 10 s. What was left is not replay. Each returning validator must load 2.5 million positions, and write and index every ref that it
 missed, and that grows with the absence. The crowd's writes also delayed the votes of those on the same disk. On a machine with a disk four times as fast no row was late, and the last leaf of the mass return voted after
