@@ -359,6 +359,8 @@ var mutants = []mutant{
 		` && h.favourite == (chain.Hash{})`, ``, []string{overlay}},
 	{"a busy relay is as impatient as an idle one", consensus + "/timers.go",
 		`min(2*t.work, `, `min(0*t.work, `, []string{overlay}},
+	{"slow voters are taken for faulty collectors", overlay + "/forward.go",
+		`s.wideThrough, s.doubted = 0, nil`, `s.doubted = nil`, []string{overlay}},
 	{"a backlog is batched again by every relay that has a copy", mempool + "/censorship.go",
 		`p.giveUpOn(h, heldBack)`, `p.giveUpOn(h, func(member uint64) bool { return heldBack(member) || true })`, []string{mempool}},
 	{"a copy is batched again while its batch waits to be checked", mempool + "/submit.go",

@@ -3,43 +3,55 @@ package overlay
 import (
 	"testing"
 	"time"
+
+	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 )
 
-// newBusyCluster's relays take a second to check a block, which is longer than an iteration's timeout.
-func newBusyCluster(t *testing.T, executionTime time.Duration) *cluster {
-	c := newCluster(t)
-	c.mustPlay("the start", "run 9s")
-	c.lag, c.executionTime = time.Second, executionTime
-	c.newBatch()
-	return c
+// newBusyCluster returns at the first proposal of a height whose Validate votes are held up.
+func newBusyCluster(t *testing.T, executionTime time.Duration) (c *cluster, candidates func() int) {
+	c = newCluster(t)
+	c.executionTime = executionTime
+	c.mustPlay("the start", "run 9s\nhold validate\ntransfer")
+	before := len(c.proposedAt)
+	candidates = func() int { return len(c.proposedAt) - before }
+	c.runUntil(c.now.Add(2*time.Second), func() bool { return candidates() > 0 })
+	return c, candidates
 }
 
 func TestRelaysThatAreSlowToExecuteGiveAProposerLonger(t *testing.T) {
-	for executionTime, wantRivals := range map[time.Duration]bool{0: true, 250 * time.Millisecond: true, 700 * time.Millisecond: false} {
-		c := newBusyCluster(t, executionTime)
-		before, height := len(c.proposedAt), len(c.final)
-		c.runUntil(c.now.Add(5*time.Second), func() bool { return len(c.final) > height+1 })
-		if proposed := len(c.proposedAt) - before; proposed > 1 != wantRivals || len(c.final) <= height+1 {
-			t.Errorf("with %v to execute a block, there were %d candidates, and %d blocks became final", executionTime, proposed, len(c.final)-height)
+	for executionTime, want := range map[time.Duration]int{0: 2, 250 * time.Millisecond: 2, 700 * time.Millisecond: 1} {
+		c, candidates := newBusyCluster(t, executionTime)
+		c.mustPlay("the wait", "run 1s")
+		if candidates() != want {
+			t.Errorf("with %v to execute a block, there were %d candidates after a second", executionTime, candidates())
 		}
 	}
 }
 
 func TestAPauseWhileExecutingStretchesTheTimeoutToAnIntervalAtMost(t *testing.T) {
-	c := newBusyCluster(t, time.Minute)
-	c.mustPlay("the pause", "run 2s")
+	c, _ := newBusyCluster(t, time.Minute)
 	if timeout := c.validators[relayA].router.core.Timeout(); timeout != 2*time.Second {
 		t.Errorf("the timeout is %v", timeout)
 	}
 }
 
 func TestARelayDoesNotUndoACandidateToExecuteALaterOne(t *testing.T) {
-	c := newBusyCluster(t, 0)
-	c.lag = 0
-	c.mustPlay("slow votes", "hold validate")
-	before, relay := len(c.proposedAt), c.validators[relayA]
-	c.runUntil(c.now.Add(5*time.Second), func() bool { return len(c.proposedAt) > before+2 })
-	if executed := relay.branch[len(relay.branch)-1]; len(c.proposedAt) <= before+2 || executed.Iteration != 0 || len(executed.Batches) == 0 {
-		t.Errorf("of %d candidates, it has executed that of iteration %d", len(c.proposedAt)-before, executed.Iteration)
+	c, candidates := newBusyCluster(t, 0)
+	c.mustPlay("the wait", "run 1s")
+	branch := c.validators[relayA].branch
+	if executed := branch[len(branch)-1]; candidates() < 2 || executed.Iteration != 0 || len(executed.Batches) == 0 {
+		t.Errorf("of %d candidates, it has executed that of iteration %d", candidates(), executed.Iteration)
+	}
+}
+
+func TestTheRestOfAPairGoesToTheFallbackCollectorsOnlyIfTheyHelped(t *testing.T) {
+	for late, wantWide := range map[string]bool{"300ms": false, "500ms": true, "900ms": false} {
+		c, _ := newBusyCluster(t, 0)
+		router := c.validators[relayA].router
+		later := chain.Statement{Kind: chain.Ratify, Height: router.core.Attempt().Height + 1}
+		c.mustPlay("late votes", "run "+late+"\nheal\nrun 1s")
+		if router.core.Attempt().Height <= later.Height || router.relay.isWide(later) != wantWide {
+			t.Errorf("votes that were %s late: at height %d, wide is %t", late, router.core.Attempt().Height, !wantWide)
+		}
 	}
 }

@@ -60,7 +60,7 @@ func (r *Router) Demote(now time.Time) Effects {
 	r.becomeLeaf()
 	for _, t := range tallies { // The core won't sign these again, and a stall may yet need them.
 		if own := t.bySource[r.self]; own != nil && len(own.ballots) > 0 {
-			r.leaf.votes = appendBounded(r.leaf.votes, maxOwnVotes, ownVote{&Votes{t.statement, own.ballots}, now})
+			r.leaf.votes = appendBounded(r.leaf.votes, maxOwnVotes, &Votes{t.statement, own.ballots})
 		}
 	}
 	return r.Tick(now)

@@ -19,7 +19,8 @@ const (
 	// rotateEvery is the number of blocks of transfers after which a leaf gives up its oldest uplink.
 	// That sheds the spares, and spreads leaves over relays that have come back.
 	rotateEvery = 16
-	// roveEvery is the number of resends after which a leaf that has all its spares tries yet another.
+	// roveEvery is the number of resends after which a leaf takes a spare. Each one adds a quarter to what it costs the relays,
+	// and a vote is far more often late because they are busy than because all four have dropped it.
 	roveEvery = 3
 )
 
@@ -27,7 +28,7 @@ const (
 //
 // It draws them in secret and by stake. So an attacker can't arrange to be all of a leaf's uplinks,
 // and the leaves for which it is so by chance hold very little stake. A leaf can't tell which uplink
-// drops its votes, so when a vote gets no certificate it keeps them all and adds fresh ones.
+// drops its votes, so when a height is long overdue it keeps them all and adds fresh ones.
 //
 // There are no heartbeats: they would outnumber the votes. Every uplink owes the seal of
 // each closing block, and one that stays silent then is replaced. That puts the handshakes
@@ -43,7 +44,7 @@ type leaf struct {
 	// pair counts the closing blocks that it has seen sealed.
 	pair uint64
 
-	votes  []ownVote
+	votes  []*Votes
 	sentAt time.Time
 }
 
@@ -52,11 +53,6 @@ type uplinkDraws struct {
 	seed  stake.Seed
 	count uint64
 	near  stake.Set
-}
-
-type ownVote struct {
-	*Votes
-	at time.Time
 }
 
 func (r *Router) becomeLeaf() {
@@ -82,10 +78,10 @@ func (r *Router) sendUp(message Message) {
 }
 
 func (r *Router) voteThroughUplinks(votes *Votes) {
-	r.leaf.votes = appendBounded(r.leaf.votes, maxOwnVotes, ownVote{votes, r.clock.Now})
+	r.leaf.votes = appendBounded(r.leaf.votes, maxOwnVotes, votes)
 	r.sendUp(votes)
-	// Its uplinks may be carrying requests and keeping back everything else.
-	if votes.Statement.Kind == chain.Request {
+	// Its uplinks may be carrying what an empty block needs, and keeping back everything else.
+	if statement := votes.Statement; statement.Kind == chain.Ratify && !chain.IsClosing(statement.Height) && r.network().IsEmergency(statement.Iteration) {
 		r.addSpareUplink()
 	}
 }
@@ -94,7 +90,7 @@ func (r *Router) resendOwnVotes(to ...stake.Index) {
 	wave := r.core.Attempt().Wave
 	for _, vote := range r.leaf.votes {
 		if statement := vote.Statement; r.awaitsCertificate(statement) && (statement.Kind != chain.Validate || r.network().Wave(statement.Iteration) == wave) {
-			r.send(vote.Votes, to...)
+			r.send(vote, to...)
 		}
 	}
 }
@@ -105,10 +101,7 @@ func (r *Router) resendAsLeaf(count int) {
 	l := r.leaf
 	r.askUplinks()
 	r.resendOwnVotes(l.uplinks...)
-	unanswered := slices.ContainsFunc(l.votes, func(vote ownVote) bool {
-		return r.awaitsCertificate(vote.Statement) && r.clock.Now.Sub(vote.at) > r.answerWait()
-	})
-	if unanswered && len(l.uplinks) < r.mostUplinks() || count%roveEvery == 0 {
+	if count%roveEvery == 0 {
 		r.addSpareUplink()
 	}
 }
@@ -180,8 +173,6 @@ func (r *Router) replaceLostUplinks() {
 	r.fillUplinks(before...)
 }
 
-func (r *Router) mostUplinks() int { return int(r.network().Parameters.Uplinks) + spareUplinks }
-
 // fillUplinks draws relays until there are enough, avoiding some if it can.
 func (r *Router) fillUplinks(avoided ...stake.Index) {
 	latest := r.core.Latest()
@@ -194,7 +185,7 @@ func (r *Router) fillUplinks(avoided ...stake.Index) {
 }
 
 func (r *Router) addSpareUplink() {
-	if l := r.leaf; r.addUplink(nil) && len(l.uplinks) > r.mostUplinks() {
+	if l := r.leaf; r.addUplink(nil) && len(l.uplinks) > int(r.network().Parameters.Uplinks)+spareUplinks {
 		l.uplinks = l.uplinks[1:]
 	}
 }
