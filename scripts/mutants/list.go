@@ -359,6 +359,8 @@ var mutants = []mutant{
 		` && h.favourite == (chain.Hash{})`, ``, []string{overlay}},
 	{"a busy relay is as impatient as an idle one", consensus + "/timers.go",
 		`min(2*t.work, `, `min(0*t.work, `, []string{overlay}},
+	{"missed blocks are fetched one at a time", overlay + "/fetch.go",
+		`request.Ancestors > 0 &&`, `request.Ancestors > 255 &&`, []string{overlay}},
 	{"slow voters are taken for faulty collectors", overlay + "/forward.go",
 		`s.wideThrough, s.doubted = 0, nil`, `s.doubted = nil`, []string{overlay}},
 	{"a backlog is batched again by every relay that has a copy", mempool + "/censorship.go",

@@ -161,6 +161,8 @@ func describe(message overlay.Message) string {
 		return fmt.Sprintf("%v by %v", message.Statement, signers)
 	case *overlay.BlockRequest:
 		return fmt.Sprintf("request for block %x", message.Block[:3])
+	case *overlay.Ancestry:
+		return fmt.Sprintf("ancestry of %d blocks", len(message.Blocks))
 	case *overlay.Roll:
 		return fmt.Sprintf("roll of height %d: %d present", message.Votes.Height, message.Votes.Signers.Len())
 	case *overlay.Readmission:

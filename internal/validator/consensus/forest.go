@@ -66,6 +66,9 @@ type forest struct {
 	executed uint64
 	// missing are the ratified blocks that the last Advance found it needed, and the change if it needs that.
 	missing []chain.Hash
+	// gapTop is the highest missing block below a relay's tip, and gapHeight its height.
+	gapTop    chain.Hash
+	gapHeight uint64
 }
 
 func newForest(final chain.FinalBlock) forest {
@@ -194,6 +197,7 @@ func (f *forest) path(to chain.Hash, height uint64) (path []*chain.Block, whole 
 	slices.Reverse(path)
 	if height > f.final.Height {
 		f.miss(to)
+		f.gapTop, f.gapHeight = to, height
 		return path, false
 	}
 	if to != f.finalHash {

@@ -98,6 +98,16 @@ func (c *Core) Missing() (hashes []chain.Hash, source stake.Index) {
 	return slices.DeleteFunc(slices.Clone(f.missing), func(hash chain.Hash) bool { return hash == f.tip.Block }), f.source
 }
 
+// Gap returns how many heights lie between a missing block and those that a relay has executed.
+func (c *Core) Gap(missing chain.Hash) uint64 {
+	f := &c.forest
+	known := max(f.final.Height, f.executed)
+	if !c.relay || missing != f.gapTop || f.gapHeight <= known {
+		return 0
+	}
+	return f.gapHeight - known - 1
+}
+
 // Block returns a validated block that is not final or only lately so, or else nil.
 func (c *Core) Block(hash chain.Hash) *chain.Block {
 	if block := c.forest.blocks[hash]; block != nil {

@@ -25,6 +25,7 @@ const (
 	readmissionTag
 	proposedTag
 	handoversTag
+	ancestryTag
 )
 
 func (m *Candidate) Append(out []byte) []byte {
@@ -53,7 +54,15 @@ func (m *Votes) Append(out []byte) []byte {
 }
 
 func (m *BlockRequest) Append(out []byte) []byte {
-	return append(append(out, blockRequestTag), m.Block[:]...)
+	return append(append(append(out, blockRequestTag), m.Block[:]...), m.Ancestors)
+}
+
+func (m *Ancestry) Append(out []byte) []byte {
+	out = binary.AppendUvarint(append(out, ancestryTag), uint64(len(m.Blocks)))
+	for _, block := range m.Blocks {
+		out = block.Append(out)
+	}
+	return out
 }
 
 func (m *CheckIn) Append(out []byte) []byte {
@@ -123,7 +132,9 @@ func readMessage(r *wire.Reader) Message {
 	case votesTag:
 		return readVotes(r)
 	case blockRequestTag:
-		return &BlockRequest{Block: chain.ReadHash(r)}
+		return &BlockRequest{Block: chain.ReadHash(r), Ancestors: r.Byte()}
+	case ancestryTag:
+		return readAncestry(r)
 	case checkInTag:
 		return &CheckIn{Height: r.Uint64()}
 	case rollTag:
@@ -162,6 +173,14 @@ func readVotes(r *wire.Reader) *Votes {
 		votes.Ballots = append(votes.Ballots, Ballot{stake.Index(r.Uint32()), readSignature(r)})
 	}
 	return votes
+}
+
+func readAncestry(r *wire.Reader) *Ancestry {
+	ancestry := new(Ancestry)
+	for count := r.Count(1 + maxAncestors); count > 0 && r.Err() == nil; count-- {
+		ancestry.Blocks = append(ancestry.Blocks, chain.ReadBlock(r))
+	}
+	return ancestry
 }
 
 func readHandovers(r *wire.Reader) *Handovers {

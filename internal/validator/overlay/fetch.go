@@ -8,8 +8,14 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
 )
 
-// askAtOnce is the number of peers that a relay asks for one block.
-const askAtOnce = 8
+const (
+	// askAtOnce is the number of peers that a relay asks for one block.
+	askAtOnce = 8
+	// A block names only its parent, so a relay that was cut off would need a round trip for each that it missed. It is
+	// sent up to maxAncestors more with the one that it asks for, or as many as bring the answer to maxAncestryBytes.
+	maxAncestors     = 15
+	maxAncestryBytes = 64 << 10
+)
 
 // A want is a block that a certificate or a ratified child has named, or the change that a header has.
 type want struct {
@@ -32,10 +38,11 @@ func (r *Router) requestBlocks() {
 		if !r.clock.Due(w.askAt) {
 			continue
 		}
+		request := &BlockRequest{w.block, uint8(min(r.core.Gap(w.block), maxAncestors))}
 		if w.attempts == 0 && source != r.self && r.core.IsRelay(source) {
-			r.send(&BlockRequest{w.block}, source)
+			r.send(request, source)
 		} else {
-			r.send(&BlockRequest{w.block}, r.holders(max(0, w.attempts-1))...)
+			r.send(request, r.holders(max(0, w.attempts-1))...)
 		}
 		w.attempts++
 		w.askAt = r.clock.After(r.askAgainWait(w.attempts))
@@ -52,10 +59,40 @@ func (r *Router) holders(attempt int) []stake.Index {
 	return relays[first:min(first+askAtOnce, len(relays))]
 }
 
-func (r *Router) serveBlock(to stake.Index, hash chain.Hash) {
-	if block := r.core.Block(hash); block != nil && r.mayAnswer(r.allowances.blocks, to) {
-		r.sendBlock(block, to)
-	} else if change := r.core.Change(hash); change != nil && r.maySendBulk(to) && r.mayAnswer(r.allowances.blocks, to) {
-		r.sendBulk(&Proposed{change}, to)
+func (r *Router) serveBlock(to stake.Index, request *BlockRequest) {
+	block, change := r.core.Block(request.Block), r.core.Change(request.Block)
+	if block == nil && (change == nil || !r.maySendBulk(to)) || !r.mayAnswer(r.allowances.blocks, to) {
+		return
 	}
+	switch {
+	case block == nil:
+		r.sendBulk(&Proposed{change}, to)
+	case request.Ancestors > 0 && r.core.IsRelay(to) && r.maySendBulk(to):
+		r.sendBulk(r.ancestry(block, min(int(request.Ancestors), maxAncestors)), to)
+	default:
+		r.sendBlock(block, to)
+	}
+}
+
+func (r *Router) ancestry(block *chain.Block, ancestors int) *Ancestry {
+	var blocks []*chain.Block
+	for size := 0; block != nil && len(blocks) <= ancestors && size < maxAncestryBytes; block = r.core.Block(block.Parent) {
+		blocks, size = append(blocks, block), size+len(block.Append(nil))
+	}
+	return &Ancestry{blocks}
+}
+
+// receiveAncestry runs the core after each block, since only then does the core miss its parent.
+func (r *Router) receiveAncestry(from stake.Index, blocks []*chain.Block) (news bool, err error) {
+	for _, block := range blocks {
+		added, err := r.core.AddBlock(from, block)
+		if err != nil {
+			return news, err
+		}
+		if added {
+			news = true
+			r.route(r.core.Advance())
+		}
+	}
+	return news, nil
 }

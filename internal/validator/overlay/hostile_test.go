@@ -129,7 +129,7 @@ func (a attacker) message(from stake.Index) Message {
 	case 3:
 		return &Certified{a.certificate(statement), pick(a, true, false)}
 	case 4:
-		return &BlockRequest{pick(a, statement.Block, a.Origin.Hash())}
+		return pick[Message](a, &BlockRequest{pick(a, statement.Block, a.Origin.Hash()), pick[uint8](a, 0, 1, 255)}, &Ancestry{[]*chain.Block{block, a.block()}})
 	case 5:
 		return &CheckIn{a.height()}
 	case 6:

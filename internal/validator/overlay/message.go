@@ -45,7 +45,14 @@ type Ballot struct {
 }
 
 // A BlockRequest asks a relay for a validated block, or for the change that a header names.
-type BlockRequest struct{ Block chain.Hash }
+type BlockRequest struct {
+	Block chain.Hash
+	// Ancestors is how many of the blocks below it the sender, a relay, may lack too.
+	Ancestors uint8
+}
+
+// An Ancestry answers a BlockRequest with the block, its parent, and so on.
+type Ancestry struct{ Blocks []*chain.Block }
 
 // A CheckIn says that its sender, a proposer of a height that is about to open, is ready.
 type CheckIn struct{ Height uint64 }

@@ -220,6 +220,8 @@ func (r *Router) dispatch(from stake.Index, message Message) (news bool, err err
 		return r.receiveCandidate(from, message)
 	case *Validated:
 		return r.core.AddBlock(from, message.Block)
+	case *Ancestry:
+		return r.receiveAncestry(from, message.Blocks)
 	case *Certified:
 		return r.receiveCertificate(from, message.Certificate, message.Spread)
 	case *Sync:
@@ -242,7 +244,7 @@ func (r *Router) dispatch(from stake.Index, message Message) (news bool, err err
 	case *Votes:
 		return r.receiveVotes(from, message)
 	case *BlockRequest:
-		r.serveBlock(from, message.Block)
+		r.serveBlock(from, message)
 	case *CheckIn:
 		r.relay.checkIns[from] = message.Height
 	case *Nonces:
@@ -335,7 +337,7 @@ func (r *Router) receiveCertificate(from stake.Index, certificate *chain.Certifi
 	case err != nil && !r.core.IsRelay(from):
 		r.restFromLeaves()
 	case err == nil && certificate.Kind == chain.Validate && r.core.Needs(certificate.Statement) && r.core.IsRelay(from):
-		r.send(&BlockRequest{certificate.Block}, from) // Its candidate never came.
+		r.send(&BlockRequest{Block: certificate.Block}, from) // Its candidate never came.
 	}
 	return news, err
 }
