@@ -85,6 +85,17 @@ losses grew with the losses. These are 48 runs of `flicker` on 500 validators:
 
 The last adds no rule. A slow network makes every round slow, so the shortest round still measures it.
 
+**A relay that is let back.** On 24 validators, `follow-roles` went over 10 s in a few seeds. It kept a large relay away for half a minute, and let it back
+just as it cut off others. The quorum then waited while the relay fetched what it had missed, a block for each round trip, because a block names only its parent. Now it asks for the ancestors too.
+
+| `tidelab sim attacks --validators 24 --strategy follow-roles` | Seeds | p99 | Worst |
+|---|---|---|---|
+| A block at a time | 600 | 6.32 s | 24.29 s |
+| With its ancestors | 600 | 4.21 s | 13.92 s |
+| And the simulator's catch-up asking every relay | 2,000 | 4.18 s | 8.06 s |
+
+The last row changes the simulator and not the validator. Its stand-in for catch-up had asked one relay a second, drawn at random, and in three seeds drew itself or absent ones for up to ten seconds. The real one asks them all at once.
+
 **Now.** Over 1,000 runs on 2,000 validators at `f5fc935` the p99 is **5.97 s** and the worst wait **8.22 s**. No run broke a promise of safety. The margin on the p99 is next to nothing, and it depends on the mix of strategies.
 These are the ones whose own p99 is over 6 s, in 28 or 29 runs each:
 

@@ -284,7 +284,7 @@ func (p *process) watch() {
 	status := p.router.Status()
 	lagging := status.Sealed > status.Final+1
 	if status.Behind || lagging && p.stuckAt == status.Final+1 {
-		p.catchUp(p.anyRelay())
+		p.catchUp()
 		return
 	}
 	p.stuckAt = 0
@@ -298,11 +298,19 @@ func (p *process) watch() {
 	}
 }
 
-func (p *process) catchUp(from *machine) {
-	w, final := p.world, from.disk.final
-	if final.Height <= p.final.Height || !p.mayFetchFrom(from) {
+// catchUp asks every relay what it holds, as the real one does, and fetches from any that answers and is ahead.
+func (p *process) catchUp() {
+	w := p.world
+	var sources []*machine
+	for _, relay := range p.router.Status().Relays {
+		if m := w.machines[relay]; m.disk.final.Height > p.final.Height && p.mayFetchFrom(m) {
+			sources = append(sources, m)
+		}
+	}
+	if len(sources) == 0 {
 		return
 	}
+	final := pick(w.random, sources...).disk.final
 	p.after(w.upTo(catchUpTime), func() {
 		if p.relay && final.Height > p.final.Height {
 			w.note("%v catches up from height %d to %d", p, p.final.Height, final.Height)
