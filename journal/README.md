@@ -47,6 +47,7 @@ In three runs of 64 validators on one 32-core machine, at 3,000 transfers a seco
 | Faults | |
 |---|---|
 | [coming-back](coming-back.md) | A nonce in a block, instead of a poll of the stake |
+| [starved-return](starved-return.md) | A return on a third of a core: no signatures meanwhile, and fresher checkpoints |
 | [catching-up](catching-up.md), [stampede](stampede.md) | A relay's return in seconds, and how it grows; the first design, in which every validator caught up |
 | [changing-roles](changing-roles.md) | Newcomers, new keys and new roles in a node that keeps running |
 | [faults](faults.md) | Trials on real processes, and what they broke |

@@ -169,3 +169,4 @@ What tests and reviews have found, and the test that keeps each one away.
 - **A backlog fed itself with copies.** Every relay that a desk had sent a copy to batched it again, if the first batch was still unchecked there or three blocks had left it out. On starved machines, up to three-quarters of the instructions in batches were copies. `TestCopiesOfABacklogAreRarelyBatchedAgainByBusyRelays`.
 - **A busy relay executed most blocks three times:** the first candidate, then the second as soon as its iteration opened, and the first again when it won. `TestARelayDoesNotUndoACandidateToExecuteALaterOne`.
 - **A relay that had been cut off fetched what it had missed one round trip at a time,** 4 s for 31 blocks. An attacker who let it back just as it cut off others kept desks waiting over 10 s. `TestARelayThatWasCutOffFetchesTheBlocksThatItMissedTogether`.
+- **A returning relay spent more time on desks' signatures than on catching up,** though those batches were final before it could vote. On a starved machine it never caught up. `TestOnlyWhatIsNotFinalIsCheckedAfterCatchingUp`.

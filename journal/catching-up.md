@@ -1,6 +1,6 @@
 # A relay's return
 
-*Partly superseded by [ref-window](ref-window.md): a return no longer grows with the absence or the chain's age.*
+*Partly superseded by [ref-window](ref-window.md): a return no longer grows with the absence or the chain's age. And by [starved-return](starved-return.md): checkpoints are more frequent, and jumps more common.*
 
 **The problem.** A relay may not vote until its ledger is at the tip, and it counts as connected 10 s after it starts, or 30 s if it lost its disk.
 Four-fifths of the relays may come back at once, after two minutes, to a chain that waits for them. The first design took about a minute

@@ -45,6 +45,20 @@ func TestOnlyWhatIsNotFinalIsCheckedAfterCatchingUp(t *testing.T) {
 	}
 }
 
+func TestARelayAsksForNothingThatOneFarAheadLists(t *testing.T) {
+	for lead, wanted := range map[uint64]bool{maxLead: true, maxLead + 1: false} {
+		w := newStalledWorld(t, 4)
+		n, ahead := w.relays[0], w.relays[1]
+		digest := w.plant(w.relays[2], 1, sound, ahead)
+		w.run(second)
+		ahead.sendTo(message{kind: kindInventory, final: lead, digests: []chain.Hash{digest}}.encode(), n)
+		w.run(second)
+		if n.has(digest) != wanted {
+			t.Errorf("with a lead of %d heights, it should have fetched the batch: %t", lead, wanted)
+		}
+	}
+}
+
 func TestAJumpDropsTheUncheckedBatches(t *testing.T) {
 	w := newStalledWorld(t, 4)
 	n := w.relays[0]

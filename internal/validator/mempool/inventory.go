@@ -30,6 +30,8 @@ const (
 	// maxLag is how many heights behind an inventory's sender may be. If it is further,
 	// its pending batches are probably final ones that this relay no longer remembers.
 	maxLag = 16
+	// maxLead is how many heights ahead it may be. A relay that is further behind than that isn't voting.
+	maxLead = 4
 )
 
 type inventory struct {
@@ -123,7 +125,7 @@ func (p *Pool) receiveInventory(from stake.Index, m message) {
 	var have, lack []chain.Hash
 	// A sender that is far behind may list batches that became final long ago, which this relay has
 	// forgotten. One that is far ahead lists what will be final before this relay has caught up.
-	level := m.final+maxLag >= p.chain.final && m.final >= p.chain.forgotten && m.final <= p.chain.final+maxLag
+	level := m.final+maxLag >= p.chain.final && m.final >= p.chain.forgotten && m.final <= p.chain.final+maxLead
 	wanted := level && !p.config.CatchingUp(p.now) && (p.hasRoomIn(quota{from, false}) || p.hasRoomIn(quota{from, true}))
 	for _, digest := range m.digests {
 		if p.held.byDigest[digest] != nil || p.chain.retired[digest] {
