@@ -5,12 +5,15 @@
 // Whatever time is lost to a bad node adds to the desk's wait, and sending an
 // instruction twice is harmless. So the client stays connected to some relays, sends
 // everything to one and soon after to a second, and takes each receipt from
-// whichever has it first. pool.go decides which relays to use; link.go whether one
-// works; submission.go keeps every outstanding instruction with one that does;
-// frontier.go finds out the relays that only say that they do;
-// objections.go decides when to believe a rejection; parked.go waits for the endings of open trades;
-// and handovers.go and
-// table.go follow the stake table as it changes.
+// whichever has it first. The files are:
+//
+//	pool              which relays to use
+//	link              whether one of them works
+//	submission        keeping every outstanding instruction with a relay that works
+//	frontier          finding out a relay that accepts instructions but gets none into blocks
+//	objections        when to believe a rejection
+//	parked            waiting for the endings of open trades
+//	handovers, table  following the stake table as it changes
 package client
 
 import (

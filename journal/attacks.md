@@ -153,6 +153,15 @@ Equivocators later went toothless for a while: once relays could carry only leav
 With 40% of stake and `relay_stake_percent` at 67, `forge` and `forge_results` do make a false block final, and every honest relay halts with an alarm before it reports that block final
 (`TestEveryHonestRelayHaltsWhenFortyPercentForges`). At first, forgers who kept their block to themselves set off no alarm.
 
+## Reviews and fuzzing
+
+Two reviews were made against an attacker with just under a third of stake and one member's key, by reading the code and testing each suspicion. Their findings are in
+[bugs.md](bugs.md). A later one gave it ten members' keys, an issuer's among them, against open trades, payouts, accounts, stamps,
+statements and the ISO 20022 gateway. Another gave it a third of each table and the keys of retired validators, against changes of the table.
+
+At `0cf6756`, `make fuzz FUZZTIME=5m` ran each of the 50 fuzz targets for five minutes. One found a crash in restoring a forged checkpoint, and one target was
+itself out of date. Both were repaired, and then ran for five minutes more without a finding.
+
 ## What this doesn't show
 
 - The simulator charges for signatures and for sending, but not for reading a message or searching a list. A flood of made-up votes is free there, and is not on a real relay.

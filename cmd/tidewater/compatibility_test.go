@@ -21,7 +21,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/receipt"
 )
 
-// This holds the promises of docs/compatibility.md. If it fails, mend the code: never record a release again.
+// This holds the promises of docs/compatibility.md. If it fails, fix the code: never record a release again.
 func TestEveryReleasesChainStillReplaysAndVerifies(t *testing.T) {
 	if _, err := os.Stat("testdata/releases/" + release.Number + ".tar.gz"); err != nil {
 		t.Fatalf("record this release with scripts/record-chain.sh: %v", err)

@@ -2,8 +2,8 @@
 // includes it.
 //
 // The validator runs the ordinary node, and so always knows how far the chain
-// is. An attacker sits on its wires with its key: it drops, alters and adds
-// messages, and is bound by no signing rule.
+// is. An attacker with its key stands between it and its peers. The attacker
+// drops, alters and adds messages, and is bound by no signing rule.
 package misbehaviour
 
 import (

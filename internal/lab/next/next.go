@@ -1,4 +1,4 @@
-// Package next is a protocol version that doesn't exist, for rehearsing an upgrade. Only tidelab has it.
+// Package next is a made-up protocol version, for rehearsing an upgrade. Only tidelab has it.
 package next
 
 import (

@@ -1,12 +1,12 @@
-// Package catchup brings a relay that has been away level with the chain, and
-// serves others who have been.
+// Package catchup fetches what a relay has missed while it was away, until it is level
+// with the chain. It also serves other relays that are catching up.
 //
 // Only proofs of finality move a returning relay, so it never chooses among forks
 // and trusts no peer. Consensus tells it how far the chain has got. It then fetches
 // from many relays at once: final blocks and their batches, after a checkpoint if that
-// is quicker or the blocks are gone. Each answer is checked as it arrives, so a lie is
-// traced to its teller. Desks' signatures are left out, since a final block has a
-// quorum's word for them.
+// is quicker or the blocks are gone. Each answer is checked as it arrives, so a peer that
+// lies is known at once. Desks' signatures are left out, since the quorum that made a
+// block final has vouched for them.
 //
 // Whatever has been replayed or staged is on disk, so after a crash the same
 // procedure simply finds less to do.

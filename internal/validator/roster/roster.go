@@ -1,4 +1,5 @@
-// Package roster works out who is who while the stake table changes, and keeps what that is worked out from.
+// Package roster says which validators a node talks to, and with which keys, while the stake table
+// changes. It also keeps the proofs and the addresses from which that follows.
 //
 //	roster        which validators a node talks to, with which keys, and which of them keep a ledger
 //	handovers     the proofs of all past changes, on disk
