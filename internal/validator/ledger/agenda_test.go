@@ -176,7 +176,7 @@ func (c *council) run(block Block, instructions ...instruction.Instruction) (out
 
 func (c *council) restart() {
 	snapshot := encode(c.Snapshot())
-	c.Ledger = must.Get(Restore(founding(), c.tip().height, bytes.NewReader(snapshot), int64(len(snapshot))))
+	c.Ledger = must.Get(restore(founding(), c.tip().height, snapshot))
 	c.Scheme = standin.Scheme{}
 }
 

@@ -113,7 +113,7 @@ func (c *crowdedLedger) logState(b *testing.B) {
 	start := time.Now()
 	snapshot := encode(c.Snapshot())
 	written := time.Since(start)
-	must.Get(Restore(c.file, c.tip().height, bytes.NewReader(snapshot), int64(len(snapshot))))
+	must.Get(restore(c.file, c.tip().height, snapshot))
 	b.Logf("%d open; %d MB live; a snapshot of %d MB takes %v to write and %v to restore", c.tip().register.byNumber.size,
 		memory.HeapAlloc/1e6, len(snapshot)/1e6, written.Round(time.Millisecond), (time.Since(start) - written).Round(time.Millisecond))
 }

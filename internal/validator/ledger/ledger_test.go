@@ -16,6 +16,11 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/validator/ledger/naive"
 )
 
+func restore(file *genesis.File, height uint64, snapshot []byte) (*Ledger, error) {
+	restored, _, err := Restore(file, height, bytes.NewReader(snapshot), int64(len(snapshot)))
+	return restored, err
+}
+
 type mapHistory map[RefKey]Ref
 
 func (h mapHistory) LookupAll(keys []RefKey, found func(int, Ref)) error {
@@ -141,7 +146,7 @@ func asNaive(holdings []Holding) (converted []naive.Holding) {
 
 // restore returns the ledger that a step's snapshot holds.
 func (r *trial) restore(s step) *Ledger {
-	restored, err := Restore(founding(), s.height, bytes.NewReader(s.early), int64(len(s.early)))
+	restored, err := restore(founding(), s.height, s.early)
 	if err != nil || !bytes.Equal(encode(restored.Snapshot()), s.early) {
 		r.Fatalf("the state at height %d does not survive a checkpoint: %v", s.height, err)
 	}
@@ -277,7 +282,7 @@ func TestAStateBeyondTheLimitsIsStillRestored(t *testing.T) {
 	}
 	must.Get(l.Apply(block, mapHistory{}))
 	snapshot := encode(l.Snapshot())
-	restored, err := Restore(founding(), 1, bytes.NewReader(snapshot), int64(len(snapshot)))
+	restored, err := restore(founding(), 1, snapshot)
 	must.Succeed(t, err)
 	if member, _ := restored.Member(0); member.KeyVersion != uint64(standardLimits.KeyVersions) {
 		t.Errorf("key version %d", member.KeyVersion)
@@ -376,7 +381,7 @@ func FuzzRestore(f *testing.F) {
 	must.Get(l.Apply(block, mapHistory{}))
 	f.Add(encode(l.Snapshot()))
 	f.Fuzz(func(t *testing.T, data []byte) {
-		if restored, err := Restore(founding(), 1, bytes.NewReader(data), int64(len(data))); err == nil {
+		if restored, err := restore(founding(), 1, data); err == nil {
 			must.Get(restored.Apply(block, mapHistory{}))
 			restored.Positions(0)
 			encode(restored.Snapshot())

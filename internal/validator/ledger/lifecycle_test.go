@@ -253,7 +253,7 @@ func TestWorkThatIsLeftOverSurvivesACheckpointAndGetsDone(t *testing.T) {
 		history := mapHistory{}
 		for height := range uint64(260) {
 			snapshot := encode(l.Snapshot())
-			twin := must.Get(Restore(founding(), height, bytes.NewReader(snapshot), int64(len(snapshot))))
+			twin := must.Get(restore(founding(), height, snapshot))
 			twin.Limits = l.Limits
 			block := Block{Time: 1_000_000 + 1000*int64(height)}
 			if height < 60 {

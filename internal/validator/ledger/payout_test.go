@@ -118,7 +118,7 @@ func (s *issue) disturb(random *rand.Rand, trades []instruction.Instruction) {
 	s.Undo()
 	if random.IntN(4) == 0 {
 		snapshot, limits := encode(s.Snapshot()), s.Limits
-		s.Ledger = must.Get(Restore(s.file, s.tip().height, bytes.NewReader(snapshot), int64(len(snapshot))))
+		s.Ledger = must.Get(restore(s.file, s.tip().height, snapshot))
 		s.Limits = limits
 	}
 }

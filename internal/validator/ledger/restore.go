@@ -39,14 +39,8 @@ func Open(file *genesis.File, opening io.Reader, size int64) (*Ledger, error) {
 	return newLedger(file, &layer{registry: state}, books), nil
 }
 
-// Restore returns the ledger that wrote a snapshot of size bytes at that height.
-func Restore(file *genesis.File, height uint64, snapshot io.Reader, size int64) (*Ledger, error) {
-	restored, _, err := RestoreWithContents(file, height, snapshot, size)
-	return restored, err
-}
-
-// RestoreWithContents also returns the snapshot's table of contents.
-func RestoreWithContents(file *genesis.File, height uint64, snapshot io.Reader, size int64) (*Ledger, Contents, error) {
+// Restore returns the ledger that wrote a snapshot of size bytes at that height, and the snapshot's table of contents.
+func Restore(file *genesis.File, height uint64, snapshot io.Reader, size int64) (*Ledger, Contents, error) {
 	d := newDecoder(snapshot, size)
 	time := int64(d.number())
 	state := registry{agenda: d.agenda(), members: d.members(), memory: d.memory(), assets: d.assets()}

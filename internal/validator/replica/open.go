@@ -196,7 +196,7 @@ func (r *Replica) readState(final chain.FinalBlock, state io.Reader, size int64)
 	if c.state() != final.Finality.Results().State {
 		return nil, fmt.Errorf("checkpoint %d is not of its block", final.Height)
 	}
-	restored, contents, err := ledger.RestoreWithContents(r.network.Genesis, final.Height, state, size)
+	restored, contents, err := ledger.Restore(r.network.Genesis, final.Height, state, size)
 	if err != nil {
 		return nil, err
 	}
