@@ -217,7 +217,7 @@ func FuzzDecodeLeaf(f *testing.F) {
 }
 
 func BenchmarkVerifyAll(b *testing.B) {
-	for _, size := range []int{1, 8, 16, 64, 256, 600} {
+	for _, size := range []int{1, 8, 16, 64, 256, 600, 1200, 2400} {
 		b.Run(fmt.Sprint(size), func(b *testing.B) {
 			var encoded [][]byte
 			for i := range uint64(size) {

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"sync"
 
+	"github.com/oasisprotocol/curve25519-voi/curve"
 	voi "github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
 )
 
@@ -26,8 +27,24 @@ const maxCachedKeys = 4096
 // validators can't be split by one that is crafted to sit on the edge.
 var zip215 = &voi.Options{Verify: voi.VerifyOptionsZIP_215}
 
-// batchVerifiers are used again, since one takes some 400 bytes for each signature.
-var batchVerifiers = sync.Pool{New: func() any { return voi.NewBatchVerifier() }}
+// A verifyingKey is a key with the tables that speed up checks.
+type verifyingKey struct {
+	encoded  Key
+	expanded *voi.ExpandedPublicKey      // for single checks
+	point    *curve.ExpandedEdwardsPoint // for an equation
+}
+
+func newVerifyingKey(key Key) (*verifyingKey, error) {
+	expanded, err := voi.NewExpandedPublicKey(key[:])
+	if err != nil {
+		return nil, err
+	}
+	point, err := new(curve.EdwardsPoint).SetCompressedY((*curve.CompressedEdwardsY)(&key))
+	if err != nil {
+		return nil, err
+	}
+	return &verifyingKey{key, expanded, curve.NewExpandedEdwardsPoint(point)}, nil
+}
 
 // Verifier checks signatures for one chain. It is safe for concurrent use.
 type Verifier struct {
@@ -35,12 +52,12 @@ type Verifier struct {
 	source  KeySource
 
 	mutex sync.RWMutex
-	cache map[[2]uint64]*voi.ExpandedPublicKey
+	cache map[[2]uint64]*verifyingKey
 }
 
 // NewVerifier returns a Verifier that gets members' keys from source.
 func NewVerifier(chainID [32]byte, source KeySource) *Verifier {
-	return &Verifier{chainID: chainID, source: source, cache: map[[2]uint64]*voi.ExpandedPublicKey{}}
+	return &Verifier{chainID: chainID, source: source, cache: map[[2]uint64]*verifyingKey{}}
 }
 
 // Verify checks the signatures of one valid instruction.
@@ -51,7 +68,7 @@ func (v *Verifier) Verify(in *Instruction) error {
 		if err != nil {
 			return err
 		}
-		if !voi.VerifyExpandedWithOptions(key, in.appendMessage(nil, v.chainID, signature), signature.Bytes[:], zip215) {
+		if !voi.VerifyExpandedWithOptions(key.expanded, in.appendMessage(nil, v.chainID, signature), signature.Bytes[:], zip215) {
 			return fmt.Errorf("%w by member %d", ErrBadSignature, signature.Member)
 		}
 	}
@@ -61,8 +78,7 @@ func (v *Verifier) Verify(in *Instruction) error {
 // VerifyAll parses and validates encoded instructions and checks their
 // signatures in one batch. It returns the first fault that it comes across.
 func (v *Verifier) VerifyAll(encoded [][]byte) error {
-	batch := batchVerifiers.Get().(*voi.BatchVerifier).Reset()
-	defer batchVerifiers.Put(batch)
+	batch := newEquation(2 * len(encoded))
 	var in Instruction
 	var message []byte
 	for _, data := range encoded {
@@ -76,10 +92,12 @@ func (v *Verifier) VerifyAll(encoded [][]byte) error {
 				return err
 			}
 			message = in.appendMessage(message[:0], v.chainID, signature)
-			batch.AddExpandedWithOptions(key, message, signature.Bytes[:], zip215)
+			if !batch.add(key, message, &signature.Bytes) {
+				return ErrBadSignature
+			}
 		}
 	}
-	if len(encoded) > 0 && !batch.VerifyBatchOnly(nil) {
+	if len(encoded) > 0 && !batch.holds() {
 		return ErrBadSignature
 	}
 	return nil
@@ -101,9 +119,9 @@ func (v *Verifier) VerifyEach(encoded [][]byte) []error {
 	return verdicts
 }
 
-func (v *Verifier) key(in *Instruction, of *Signature) (*voi.ExpandedPublicKey, error) {
+func (v *Verifier) key(in *Instruction, of *Signature) (*verifyingKey, error) {
 	if in.Kind == Petition { // Whether the key is its sender's is for the ledger to say.
-		return voi.NewExpandedPublicKey(in.Key[:])
+		return newVerifyingKey(in.Key)
 	}
 	name := [2]uint64{of.Member, of.KeyVersion}
 	v.mutex.RLock()
@@ -116,7 +134,7 @@ func (v *Verifier) key(in *Instruction, of *Signature) (*voi.ExpandedPublicKey, 
 	if !known {
 		return nil, fmt.Errorf("%w: member %d, version %d", ErrUnknownKey, of.Member, of.KeyVersion)
 	}
-	expanded, err := voi.NewExpandedPublicKey(key[:])
+	expanded, err := newVerifyingKey(key)
 	if err != nil {
 		return nil, fmt.Errorf("%w: the key of member %d is not on the curve", ErrBadSignature, of.Member)
 	}

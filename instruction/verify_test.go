@@ -2,6 +2,7 @@ package instruction
 
 import (
 	"crypto/sha512"
+	"crypto/subtle"
 	"encoding/hex"
 	"math/big"
 	"slices"
@@ -23,14 +24,26 @@ func multiple(n uint64, torsion int) [32]byte {
 }
 
 // crafted signs with the secret 5 and the given nonce, whatever key and r claim to be.
-func crafted(key Key, r [32]byte, nonce uint64) Instruction {
+func crafted(key Key, r [32]byte, nonce uint64) Instruction { return craftedBy(5, key, r, nonce) }
+
+func craftedBy(secret uint64, key Key, r [32]byte, nonce uint64) Instruction {
 	in := Instruction{Kind: Cancel, Ref: "r", Expiry: 1, By: testMembers, Target: "t", Signatures: []Signature{{Member: testMembers}}}
 	challenge := sha512.Sum512(in.appendMessage(slices.Concat(r[:], key[:]), testChain, &in.Signatures[0]))
 	s := must.Get(scalar.NewFromBytesModOrderWide(challenge[:]))
-	s.Add(s.Mul(s, scalar.NewFromUint64(5)), scalar.NewFromUint64(nonce))
+	s.Add(s.Mul(s, scalar.NewFromUint64(secret)), scalar.NewFromUint64(nonce))
 	copy(in.Signatures[0].Bytes[:], r[:])
 	_ = s.ToBytes(in.Signatures[0].Bytes[32:])
 	return in
+}
+
+// verifierWith knows the test members' keys, and the one that crafted signatures claim.
+func verifierWith(key Key) *Verifier {
+	return NewVerifier(testChain, func(member, version uint64) (Key, bool) {
+		if member == testMembers {
+			return key, true
+		}
+		return testKeys(member, version)
+	})
 }
 
 func addToS(in Instruction, amount *big.Int) Instruction {
@@ -60,12 +73,7 @@ func TestBatchAgreesWithSingleChecks(t *testing.T) {
 	longIdentity := [32]byte(must.Get(hex.DecodeString("eeffffffffffffffffffffffffffffffffffffffffffffffffffffffffffff7f")))
 	for torsion := range curve.EIGHT_TORSION {
 		key := Key(multiple(5, torsion))
-		verifier := NewVerifier(testChain, func(member, version uint64) (Key, bool) {
-			if member == testMembers {
-				return key, true
-			}
-			return testKeys(member, version)
-		})
+		verifier := verifierWith(key)
 		good := crafted(key, multiple(9, 0), 9)
 		for name, test := range map[string]struct {
 			in    Instruction
@@ -98,8 +106,8 @@ func TestBatchAgreesWithSingleChecks(t *testing.T) {
 	}
 }
 
-// The weights are drawn 64 at a time, and the library changes its method at
-// about 190, 500 and 800 terms. So faults go all through batches of each size.
+// The library changes its way of multiplying at about 190, 500 and 800 terms.
+// So faults go all through batches of each size.
 func TestAFaultIsFoundAnywhereInABatch(t *testing.T) {
 	key := Key(multiple(5, 0))
 	verifier := NewVerifier(testChain, func(uint64, uint64) (Key, bool) { return key, true })
@@ -126,6 +134,43 @@ func TestAFaultIsFoundAnywhereInABatch(t *testing.T) {
 			}
 		}
 	}
+}
+
+// Random bytes are never a right signature. So the fuzzer picks how a key and a nonce are written, gets
+// the signature that would be right if they were multiples of the base point, and may then damage it.
+func FuzzBatchAgreesWithSingleCheck(f *testing.F) {
+	longIdentity := must.Get(hex.DecodeString("eeffffffffffffffffffffffffffffffffffffffffffffffffffffffffffff7f"))
+	writings := func(n uint64) [][]byte {
+		plain, mixed := multiple(n, 0), multiple(n, 3)
+		return [][]byte{plain[:], mixed[:]}
+	}
+	// In these the secret or the nonce is zero. The last is not a point at all.
+	small := append(writings(0), longIdentity, []byte{0: 1, 31: 0x80}, []byte{2})
+	for secret, keys := range map[uint64][][]byte{0: small, 5: writings(5)} {
+		for nonce, rs := range map[uint64][][]byte{0: small, 9: writings(9)} {
+			for _, key := range keys {
+				for _, r := range rs {
+					f.Add(key, secret, r, nonce, []byte{})
+					f.Add(key, secret, r, nonce, []byte{32: 1})
+				}
+			}
+		}
+	}
+	honest := tradesOfMembers(2)
+	f.Fuzz(func(t *testing.T, writtenKey []byte, secret uint64, writtenR []byte, nonce uint64, damage []byte) {
+		var key, r [32]byte
+		copy(key[:], writtenKey)
+		copy(r[:], writtenR)
+		in := craftedBy(secret, key, r, nonce)
+		subtle.XORBytes(in.Signatures[0].Bytes[:], in.Signatures[0].Bytes[:], damage)
+		verifier := verifierWith(key)
+		alone, encoded := verifier.Verify(&in), in.Encode()
+		for _, batch := range [][][]byte{{encoded}, {honest[0], encoded, honest[1], encoded}} {
+			if err := verifier.VerifyAll(batch); (err == nil) != (alone == nil) {
+				t.Errorf("alone: %v; in a batch of %d: %v", alone, len(batch), err)
+			}
+		}
+	})
 }
 
 func TestEmptyBatchPasses(t *testing.T) {

@@ -1,4 +1,4 @@
-# Checking desks' signatures: the library's batch, not our own
+# Checking desks' signatures: our own batch equation, taken out and put back
 
 A transfer has 1.5 signatures on average and relays check them all, so on a relay this costs several times what execution does: in
 a ten-validator run it was 44% of a relay's CPU.
@@ -31,7 +31,19 @@ for 12 s, with both builds side by side on a shared machine. With so few relays 
 equation would let a forged transfer through, or split the validators, and only we had ever read it. We did not run 30,000 a second, where the
 benchmark above implies 0.13 core. If relays are ever found short of that much at full load, this is where it is.
 
-**What stays.** A disagreement between single and batch checks could split validators, so `TestBatchAgreesWithSingleChecks` still gives both the
-awkward cases: keys and nonces of mixed and small order, non-canonical points, and scalars beyond the order.
+**Why we put it back.** Relays were then found short. On 2,000 validators, [working off a backlog](backlog.md), these checks were 48% of a relay's time. So we measured what a desk sees there:
+28 validators of equal stake on 4 cores, 21 of them relays, at 3,000 rows a second with `--lifecycle 0.3` and a burst of 12,000 a second for 8 s. Six runs went side by side, and the builds took turns on the cores.
+A lot is the batches that are checked together. In a backlog it may grow to four times its usual size.
 
-Small batches cost up to three times as much for each signature as full ones. The next gain is in checking more at once, not in the arithmetic.
+| Worst wait of an ordinary row | Runs | Best run | Median | Worst run |
+|---|---|---|---|---|
+| The library's | 10 | 25.7 s | 31.9 s | 38.0 s |
+| The library's, with larger lots | 6 | 29.9 s | 34.0 s | 36.6 s |
+| Our equation | 4 | 25.7 s | 27.1 s | 29.9 s |
+| **Our equation, with larger lots (kept)** | 10 | 19.7 s | 22.7 s | 32.7 s |
+
+Those machines are far too small, which is the point of the trial. Larger lots pay only with our equation, where a key costs one term however often it recurs. On machines that keep up, desks still notice nothing.
+The risk is as it was, so the equation is held to the library's verdict on single signatures by a fuzz target as well as by the test below, and has mutants of its own.
+
+**What guards it.** A disagreement between single and batch checks could split validators, so `TestBatchAgreesWithSingleChecks` still gives both the
+awkward cases: keys and nonces of mixed and small order, non-canonical points, and scalars beyond the order.

@@ -127,6 +127,6 @@ Outside execution, the API now parses only the leaves that someone waits for, an
 | Salts from a stream cipher | Making them is 2% of the profile | It would change a format. |
 | Writing a checkpoint in one pass over the pages, and spelling accounts in order | 47 to 39 ms for a million positions with warm caches, but only 3% in the recorded run | It took 40 more lines. |
 | Varints without a branch, on top of that | 44 ms, so slower | |
-| [Our own batch equation](desk-signatures.md) for desks' signatures | They now cost several times what execution does, and it would save a quarter of that | The reason against it stands. |
+| [Our own batch equation](desk-signatures.md) for desks' signatures | They now cost several times what execution does, and it would save a quarter of that | Not then. We put it back later, when desks were shown to notice. |
 
 What is left is flat: hashing is a sixth, the positions a fifth, and parsing a thirteenth.
