@@ -115,12 +115,12 @@ func oneIf(condition bool) uint64 {
 }
 
 func (m *metrics) countFinal(final engine.Final) {
-	if chain.IsClosing(final.Height) {
-		return // It has its parent's iteration, and no outcomes.
-	}
 	m.outcomes.WithLabelValues("settled").Add(float64(final.Outcomes.Settled))
 	m.outcomes.WithLabelValues("refused").Add(float64(final.Outcomes.Refused))
 	m.outcomes.WithLabelValues("step").Add(float64(final.Outcomes.Steps))
+	if chain.IsClosing(final.Height) {
+		return // It has its parent's iteration.
+	}
 	by := "sequential_iteration"
 	if m.network.IsEmergency(final.Iteration) {
 		by = "emergency_block"
