@@ -1,9 +1,9 @@
 #!/usr/bin/env python3
-"""schedule.py NAME WORKLOAD_DIR: give a workload overlapping outages, returns and bursts.
+"""schedule.py NAME WORKLOAD_DIR [--no-bursts]: give a workload overlapping outages, returns and bursts.
 
 Make the workload first, of any size:  tidelab workload --out DIR --duration 150s ...
 This rewrites faults.json and adds rows to transfers.csv, always in the same way. A burst has four
-times the workload's rate, so 12,000 a second for the usual 3,000.
+times the workload's rate, so 12,000 a second for the usual 3,000. Leaving the bursts out tells whether a miss is for want of capacity.
 
   baton      Five groups of 30% fail in turn, each in the millisecond that the one before counts again.
   stalls     Three stalls, each of which ends with no more than 70% of stake and a backlog.
@@ -393,15 +393,15 @@ def main():
     schedules = {"baton": baton, "stalls": stalls, "crossfire": crossfire, "mute": mute, "stale": stale}
     schedules |= {"succession": succession, "succession-drop": succession_drop, "sleepers": sleepers, "blackouts": blackouts}
     seeded = {"random": drawn, "churn": churn}
-    if len(sys.argv) != 3 or not (sys.argv[1] in schedules or sys.argv[1].partition("-")[0] in seeded):
+    if len(sys.argv) < 3 or sys.argv[3:] not in ([], ["--no-bursts"]) or not (sys.argv[1] in schedules or sys.argv[1].partition("-")[0] in seeded):
         sys.exit(__doc__)
-    name, directory = sys.argv[1:]
+    name, directory = sys.argv[1:3]
     table = Table(directory)
     faults, bursts = schedules[name](table) if name in schedules else seeded[name.partition("-")[0]](table, name)
     faults.sort(key=lambda fault: fault["at_ms"])
     with open(f"{directory}/faults.json", "w") as file:
         json.dump([fault for fault in faults if fault.get("validators") != []], file)
-    add_bursts(directory, bursts)
+    add_bursts(directory, [] if "--no-bursts" in sys.argv else bursts)
 
 
 if __name__ == "__main__":
