@@ -171,3 +171,4 @@ What tests and reviews have found, and the test that keeps each one away.
 - **A relay that had been cut off fetched what it had missed one round trip at a time,** 4 s for 31 blocks. An attacker who let it back just as it cut off others kept desks waiting over 10 s. `TestARelayThatWasCutOffFetchesTheBlocksThatItMissedTogether`.
 - **A returning relay spent more time on desks' signatures than on catching up,** though those batches were final before it could vote. On a starved machine it never caught up. `TestOnlyWhatIsNotFinalIsCheckedAfterCatchingUp`.
 - **The count of outcomes in the metrics left out closing blocks,** where trades that had been waiting also settle. `TestTradesThatSettleInAClosingBlockAreCounted`.
+- **After a power cut, the slowest relays fetched the backlog eight times over.** Requests were slowed only once copies had been read, and those relays were too busy to read. `TestARelayThatIsSlowToReadAsksForFewCopiesOfABacklog`.

@@ -369,6 +369,8 @@ var mutants = []mutant{
 		`min(2*t.work, `, `min(0*t.work, `, []string{overlay}},
 	{"missed blocks are fetched one at a time", overlay + "/fetch.go",
 		`request.Ancestors > 0 &&`, `request.Ancestors > 255 &&`, []string{overlay}},
+	{"repeated requests for a batch are not rationed", mempool + "/requests.go",
+		`p.requests.repeats.AllowN(p.now, 1)`, `true`, []string{mempool}},
 	{"slow voters are taken for faulty collectors", overlay + "/forward.go",
 		`s.wideThrough, s.doubted = 0, nil`, `s.doubted = nil`, []string{overlay}},
 	{"a backlog is batched again by every relay that has a copy", mempool + "/censorship.go",

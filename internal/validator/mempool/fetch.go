@@ -120,7 +120,7 @@ func (p *Pool) ask(f *fetch) {
 	for _, digest := range missing {
 		f.wanted[digest] = nobody
 	}
-	due := slices.DeleteFunc(slices.Clone(missing), p.isAwaited)
+	due := p.takeTurns(missing)
 	if len(due) == 0 {
 		return
 	}

@@ -261,3 +261,29 @@ func TestManyCandidatesShareTheirRequestsWhileAnswersAreLate(t *testing.T) {
 		t.Errorf("%d of %d bytes were copies", wasted, all)
 	}
 }
+
+// After a power cut, every relay lists the backlog and a dozen candidates name it, while the slowest relays can hardly read.
+func TestARelayThatIsSlowToReadAsksForFewCopiesOfABacklog(t *testing.T) {
+	w := newStalledWorld(t, 40)
+	n, asked := w.relays[0], 0
+	backlog := w.plantMany(600, 1, w.relays[1], w.relays[2:]...)
+	w.lose = func(from, to stake.Index, payload []byte) bool {
+		if m, _ := decodeMessage(payload); from == n.index && m.kind == kindRequest {
+			asked += len(m.digests)
+		}
+		return to == n.index && kind(payload[0]) == kindBatch
+	}
+	w.run(second)
+	for i, other := range w.relays[1:] {
+		w.after(time.Duration(i)*25*ms, func() {
+			other.sendTo(message{kind: kindInventory, digests: backlog[i*12:]}.encode(), n)
+			if i%3 == 0 {
+				n.fetch(w.blockOf(1, backlog[i:200+i]...), other)
+			}
+		})
+	}
+	w.run(second)
+	if asked > 2*len(backlog) {
+		t.Errorf("before it had read any answer, it asked for %d copies of %d batches", asked, len(backlog))
+	}
+}

@@ -80,7 +80,7 @@ func (p *Pool) receiveBatch(from stake.Index, payload []byte) {
 		return
 	}
 	if p.held.byDigest[batch.Digest] != nil {
-		p.noteDuplicate(len(payload))
+		p.intake.duplicateBytes += uint64(len(payload))
 	} else if height, named := p.noteFetched(from, batch); named || !p.chain.retired[batch.Digest] && p.hasRoomIn(quota{from, batch.Batcher != from}) {
 		h := p.track(batch, payload, from)
 		h.namedAt = height

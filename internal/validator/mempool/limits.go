@@ -28,8 +28,8 @@ const (
 	// minRequestGap spaces out the requests for a batch that many relays list at once.
 	// It is far below a round trip, so one that lists a batch and withholds it delays nobody.
 	minRequestGap = 20 * time.Millisecond
-	// maxRequestGap is what that grows to while copies keep arriving for nothing, and maxDebt is how long that is remembered.
-	maxRequestGap, maxDebt = time.Second, 8 * time.Second
+	// maxRequestGap is what that grows to once the ration of repeats is spent.
+	maxRequestGap = time.Second
 	// spreadTime is ample for a batch to reach the proposer. One that came later than
 	// this before a block's time was not passed over by that block.
 	spreadTime = 400 * time.Millisecond

@@ -17,7 +17,7 @@
 //	behind     putting those checks off while the relay catches up
 //	held       the batches in memory, and when they are forgotten
 //	inventory  learning that a batch has arrived, and sending it again if not
-//	requests   asking for a batch, no more often than answers can come
+//	requests   asking for a batch, and rationing the repeats
 //	blocks     answering consensus about a block's contents
 //	censorship refusing a candidate that leaves desks waiting
 //	fetch      asking for the batches that a block names
@@ -134,7 +134,7 @@ func New(config Config, now time.Time) *Pool {
 		held:        newHeldBatches(),
 		chain:       chainView{final: config.Final, forgotten: config.Final, finalAt: now, retired: map[chain.Hash]bool{}},
 		inventory:   inventory{epoch: now},
-		requests:    requests{madeAt: map[chain.Hash]time.Time{}},
+		requests:    newRequests(),
 		requesters:  map[stake.Index]*requester{},
 	}
 	p.Follow(now, config.Network, config.Network.Relays())

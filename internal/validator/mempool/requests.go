@@ -4,57 +4,67 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
-	"github.com/tidewater-clearing/tidewater/internal/validator/timer"
 )
 
-// A relay can't tell a lost answer from a late one, so it asks again. When machines are overloaded all answers
-// are late, and every candidate and every inventory that names a batch would fetch another copy of it. That adds to the
-// overload, which then outlasts its cause.
+// A relay can't tell a lost answer from one that it has yet to read, so it asks again. On an overloaded machine all
+// answers are read late, and every candidate and every inventory that names a batch would fetch another copy of it. That adds
+// to the overload, which then outlasts its cause.
 //
-// Copies that arrive for nothing show which case it is. So the relay runs up a debt for each, and pays it off at
-// wasteRate. It lets as much time as it owes pass before it asks for any one batch again. A relay that gets few copies
-// owes nothing, and asks again at once. A faulty peer can send copies too, which is why the wait has a low limit.
+// So repeats are rationed. The ration covers the batches of a block that faulty hubs withhold. Once it is spent, a batch is
+// requested only every maxRequestGap. A faulty peer can waste it, by listing what nobody has, which is why that gap is short.
 const (
-	// wasteRate is in bytes a second. It is about twice what batches bring at 3,000 transfers a second.
-	wasteRate = 1 << 20
+	// repeatRate is in batches a second, and repeatBurst is how many can be saved up.
+	repeatRate, repeatBurst = 64, 192
 	// maxRemembered requests are those of several full blocks.
 	maxRemembered = 16 * maxDigests
 )
 
 type requests struct {
-	// madeAt has when each batch was last requested.
-	madeAt map[chain.Hash]time.Time
-	// paidAt is when the debt will have been paid off.
-	paidAt time.Time
+	// madeAt has when each batch was last requested, and fetchedAt when that was last for a block. They are
+	// apart so that a liar who keeps listing a batch can't use up a fetch's turns.
+	madeAt, fetchedAt map[chain.Hash]time.Time
+	repeats           *rate.Limiter
 }
 
-func (p *Pool) noteDuplicate(size int) {
-	p.intake.duplicateBytes += uint64(size)
-	owed := timer.Later(p.requests.paidAt, p.now).Add(time.Duration(size) * time.Second / wasteRate)
-	p.requests.paidAt = timer.Earlier(owed, p.now.Add(maxDebt))
+func newRequests() requests {
+	return requests{map[chain.Hash]time.Time{}, map[chain.Hash]time.Time{}, rate.NewLimiter(repeatRate, repeatBurst)}
 }
 
-// isAwaited reports whether a batch was requested so lately that the answer is probably only late.
-func (p *Pool) isAwaited(digest chain.Hash) bool {
-	return p.now.Sub(p.requests.madeAt[digest]) < min(p.requests.paidAt.Sub(p.now), maxRequestGap)
+// mayRepeat draws on the ration, unless the last request was long ago or there was none.
+func (p *Pool) mayRepeat(last time.Time) bool {
+	return p.now.Sub(last) >= maxRequestGap || p.requests.repeats.AllowN(p.now, 1)
+}
+
+// takeTurns returns those of a block's missing batches that may be requested now. Candidates that name the same batch share its turns.
+func (p *Pool) takeTurns(missing []chain.Hash) (due []chain.Hash) {
+	for _, digest := range missing {
+		if last := p.requests.fetchedAt[digest]; p.now.Sub(last) >= minFetchWait && p.mayRepeat(last) {
+			p.requests.fetchedAt[digest] = p.now
+			due = append(due, digest)
+		}
+	}
+	return due
 }
 
 // mayRequestListed says whether to request a batch from a relay that lists it. Liars could list it first and withhold it, every
 // time. So a relay is also asked out of turn, with a chance that is its share of stake.
 func (p *Pool) mayRequestListed(from stake.Index, digest chain.Hash) bool {
-	if p.intake.bad[digest] != nil || p.now.Sub(p.requests.madeAt[digest]) < minRequestGap {
+	last, table := p.requests.madeAt[digest], p.config.Network.Table
+	if p.intake.bad[digest] != nil || p.now.Sub(last) < minRequestGap {
 		return false
 	}
-	table := p.config.Network.Table
-	return !p.isAwaited(digest) || p.random.Uint64N(table.Total()) < table.Of(from)
+	return p.mayRepeat(last) || p.random.Uint64N(table.Total()) < table.Of(from)
 }
 
 func (p *Pool) request(from stake.Index, digests []chain.Hash) {
 	madeAt := p.requests.madeAt
 	if len(madeAt) >= maxRemembered {
 		clear(madeAt)
+		clear(p.requests.fetchedAt)
 	}
 	for _, digest := range digests {
 		madeAt[digest] = p.now
