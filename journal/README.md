@@ -51,6 +51,7 @@ In three runs of 64 validators on one 32-core machine, at 3,000 transfers a seco
 | [catching-up](catching-up.md), [stampede](stampede.md) | A relay's return in seconds, and how it grows; the first design, in which every validator caught up |
 | [changing-roles](changing-roles.md) | Newcomers, new keys and new roles in a node that keeps running |
 | [faults](faults.md) | Trials on real processes, and what they broke |
+| [busy-relays](busy-relays.md) | Why slow relays made each other slower, and what still limits a backlog |
 | [backlog](backlog.md) | Small blocks one after another, and where the time goes after a stall |
 | [floods](floods.md) | Sharing blocks among members, and censors that stuff them |
 | [simulator](simulator.md) | What 100,000 seeds showed |

@@ -1,6 +1,6 @@
 # Clearing a backlog
 
-*Only the first two sections are current. The rest was superseded by it, by [batchers](batchers.md) and by [roles](roles.md).*
+*Only the first two sections are current. The rest was superseded by them, by [batchers](batchers.md), by [roles](roles.md) and by [busy-relays](busy-relays.md).*
 
 ## In small blocks, one straight after another
 

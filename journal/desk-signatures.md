@@ -31,7 +31,7 @@ for 12 s, with both builds side by side on a shared machine. With so few relays 
 equation would let a forged transfer through, or split the validators, and only we had ever read it. We did not run 30,000 a second, where the
 benchmark above implies 0.13 core. If relays are ever found short of that much at full load, this is where it is.
 
-**Why we put it back.** Relays were then found short. On 2,000 validators, [working off a backlog](backlog.md), these checks were 48% of a relay's time. So we measured what a desk sees there:
+**Why we put it back.** Relays were then found short. On 2,000 validators, [working off a backlog](busy-relays.md), these checks were 48% of a relay's time. So we measured what a desk sees there:
 28 validators of equal stake on 4 cores, 21 of them relays, at 3,000 rows a second with `--lifecycle 0.3` and a burst of 12,000 a second for 8 s. Six runs went side by side, and the builds took turns on the cores.
 A lot is the batches that are checked together. In a backlog it may grow to four times its usual size.
 
