@@ -35,7 +35,9 @@ type host struct {
 	// executed gives the height of each executed block above the final one.
 	executed  map[chain.Hash]uint64
 	executing bool
-	wakeAt    time.Duration
+	// took is how long the last closing block and the last block of transfers took to execute, by the height's parity.
+	took   [2]time.Duration
+	wakeAt time.Duration
 	// fetching gives the highest height for which each batch is being asked for.
 	fetching map[*batch]uint64
 	// oldest is the first batch that may not be final here.
@@ -60,8 +62,7 @@ func (p *process) Results(block chain.Hash) (chain.Results, bool) {
 	return p.world.resultsOf(block), true
 }
 
-// ExecutionTime is that of a relay with time to spare. The simulator of the whole validator has busy ones.
-func (p *process) ExecutionTime() time.Duration { return 0 }
+func (p *process) ExecutionTime() time.Duration { return p.took[0] + p.took[1] }
 
 func (p *process) Holds(block *chain.Block) chain.Holding {
 	var last time.Duration
@@ -248,9 +249,10 @@ func (p *process) execute() {
 			return
 		}
 		p.executing = true
-		p.after(p.world.executionTime(block), func() {
+		took := p.world.executionTime(block)
+		p.after(took, func() {
 			p.world.apply(block, hash)
-			p.executing, p.executed[hash] = false, block.Height
+			p.executing, p.executed[hash], p.took[block.Height%2] = false, block.Height, took
 			p.execute()
 			p.tick()
 		})
