@@ -172,3 +172,5 @@ What tests and reviews have found, and the test that keeps each one away.
 - **A returning relay spent more time on desks' signatures than on catching up,** though those batches were final before it could vote. On a starved machine it never caught up. `TestOnlyWhatIsNotFinalIsCheckedAfterCatchingUp`.
 - **The count of outcomes in the metrics left out closing blocks,** where trades that had been waiting also settle. `TestTradesThatSettleInAClosingBlockAreCounted`.
 - **After a power cut, the slowest relays fetched the backlog eight times over.** Requests were slowed only once copies had been read, and those relays were too busy to read. `TestARelayThatIsSlowToReadAsksForFewCopiesOfABacklog`.
+- **Faulty relays could bury a desk's instruction among their replays for 12 s.** The rule that keeps a backlog from being batched again compared the member's line with what a block gave other members, and a block full of replays gave them next to nothing. `TestAnInstructionBuriedInReplaysIsBatchedAgain`.
+- **New instructions shared a batch with those that a relay batched again,** which count as its replays. In a flood they then missed six blocks. `TestTenMembersThatFloodDelayOnlyThemselves`.

@@ -132,7 +132,8 @@ func (p *Pool) countPasses(block *chain.Block) {
 //
 // A faulty batcher can bury an instruction among a flood's, so the relays that a desk has copies at must be able to batch it again. But in a
 // backlog most instructions just wait for their own member's earlier ones. Every such relay would batch those again, the copies would lengthen the backlog,
-// and that would bring more copies. Fair queueing clears a line that is shorter than what it gave another member, so only such a line is held back.
+// and that would bring more copies. Fair queueing clears a line that is shorter than what it gave another account, so only such a line is held back.
+// Relays' accounts count too, since a block that is full of their replays gives no member much.
 func (p *Pool) isHeldBack(block *chain.Block) func(member uint64) bool {
 	lines, mostServed := map[account]int{}, 0.0
 	for _, digest := range block.Batches {
@@ -141,9 +142,7 @@ func (p *Pool) isHeldBack(block *chain.Block) func(member uint64) bool {
 		}
 	}
 	for served, cost := range lines {
-		if !served.replays {
-			mostServed = max(mostServed, float64(cost)/p.shares.weight(served))
-		}
+		mostServed = max(mostServed, float64(cost)/p.shares.weight(served))
 	}
 	for _, h := range p.held.pending() {
 		join(lines, h.charges)

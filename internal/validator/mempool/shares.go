@@ -184,8 +184,9 @@ type room struct {
 	batchers int
 }
 
-// takeShares takes from the members' lines here what may be batched now, in turns.
-func (p *Pool) takeShares() (taken [tiers][][]byte) {
+// takeShares takes from the members' lines here what may be batched now, in turns. What is batched again
+// goes apart from the rest: it may count as this relay's replays, and would drag down the rank of a batch that it shared.
+func (p *Pool) takeShares() (taken [2 * tiers][][]byte) {
 	claims, left := p.claims()
 	for len(claims) > 0 {
 		claims = slices.DeleteFunc(claims, func(c *claim) bool {
@@ -195,7 +196,11 @@ func (p *Pool) takeShares() (taken [tiers][][]byte) {
 					return true
 				}
 				p.submissions.dequeue(c.member)
-				taken[c.tier] = append(taken[c.tier], s.encoded)
+				kind := 2 * c.tier
+				if s.letDown {
+					kind++
+				}
+				taken[kind] = append(taken[kind], s.encoded)
 			}
 			return false
 		})

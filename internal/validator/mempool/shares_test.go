@@ -152,6 +152,36 @@ func TestAnInstructionBuriedInAFloodIsBatchedAgain(t *testing.T) {
 	}
 }
 
+// Blocks that are full of replays give no member much, so no member's line is short beside what another was given.
+func TestAnInstructionBuriedInReplaysIsBatchedAgain(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 13, smallBlocks)
+	for range 900 {
+		w.relays[0].submit(w.makeUp(7, sound))
+	}
+	old, liars := w.transfers, w.relays[9:]
+	replay := func(liar *node, beside ...*transfer) {
+		payload, _ := w.batchOf(liar, slices.Concat(old, beside)...)
+		liar.absent = true
+		liar.sendTo(payload, w.relays[:9]...)
+	}
+	w.run(8 * second) // They are final, and forgotten by the pools.
+	w.load(500, 14*second, w.relays[:3]...)
+	for range 55 {
+		replay(liars[0])
+	}
+	w.run(500 * ms)
+	victim := w.makeUp(1, sound)
+	replay(liars[0], victim)
+	w.run(300 * ms)
+	w.relays[0].submit(victim)
+	for _, liar := range liars[1:] {
+		w.every(100*ms, 14*second, func() { replay(liar) })
+	}
+	w.until(15*second, "it is in a block", func() bool { return !victim.ordered.IsZero() })
+	w.expectWithin(4*second, []*transfer{victim}, inBlock)
+}
+
 func TestWhatRelaysSendUnaskedIsBoundedAndLeavesRoomForOthers(t *testing.T) {
 	w := newStalledWorld(t, 7, smallBlocks)
 	victim := w.relays[0]
