@@ -114,6 +114,21 @@ Censorship sets the p99. A batch is evidence against a proposer only after one b
 
 Reviewing the repairs also found that two leaves with opposite keys could get an honest relay banned (`TestKeysThatCancelAcrossTwoRelaysFrameNeither`).
 
+## Attacks on busy relays
+
+A relay's timeouts stretch with the time that it takes to execute blocks, and members who flood can raise that. A full block takes 0.3 s on an idle core, and longer on a shared one.
+So we added to the simulator's execution time, and played every strategy for two seeds, with 24 validators and 30% of stake. These are the worst waits, in seconds.
+
+| A block takes | As it is | With no stretching | With the wait for collectors unstretched | With stretching up to half an interval |
+|---|---|---|---|---|
+| 0.06 s | under 8 | under 8 | | |
+| 0.26 s | 8.6 `follow-roles` | | | |
+| 0.46 s | 10.1 `flicker` | 9.8 `follow-roles` | 12.8 `follow-roles` | 10.1 `flicker` |
+| 0.96 s | 12.4 `slow-and-late` | 12.7 `follow-roles` | 14.6 `follow-roles` | 20.3 `follow-roles` |
+
+Stretching helps the attacks that use up each timeout: at 0.96 s, `slow-and-late` and `last-moment` stay under 8 s without it, and take 12.4 s and 11.3 s with it.
+But none of the alternatives keeps the promise either, so we changed nothing. A plain outage took 5 s at worst. **An attack on relays that are this busy can break the 10 s promise.**
+
 ## Guesses that failed
 
 - **The three old attacks are dead.** A roll is signed, so a false one can only leave validators out, which opens an iteration early. Uplinks are drawn in secret,
