@@ -174,3 +174,4 @@ What tests and reviews have found, and the test that keeps each one away.
 - **After a power cut, the slowest relays fetched the backlog eight times over.** Requests were slowed only once copies had been read, and those relays were too busy to read. `TestARelayThatIsSlowToReadAsksForFewCopiesOfABacklog`.
 - **Faulty relays could bury a desk's instruction among their replays for 12 s.** The rule that keeps a backlog from being batched again compared the member's line with what a block gave other members, and a block full of replays gave them next to nothing. `TestAnInstructionBuriedInReplaysIsBatchedAgain`.
 - **New instructions shared a batch with those that a relay batched again,** which count as its replays. In a flood they then missed six blocks. `TestTenMembersThatFloodDelayOnlyThemselves`.
+- **A flooder could have its batches checked before everyone else's,** by submitting one instruction of each to every relay. On busy relays others then waited 11 s instead of 4. `TestAFloodIsNotCheckedFirstForBeingSubmittedToo`.

@@ -447,6 +447,8 @@ var mutants = []mutant{
 		`for served, cost := range lines {`, `for served, cost := range lines { if served.replays { continue }`, []string{mempool}},
 	{"what is batched again shares a batch with what is new", mempool + "/shares.go",
 		`if s.letDown {`, `if false {`, []string{mempool}},
+	{"a flooder's batches are checked first if it submits from them too", mempool + "/intake.go",
+		`a.rank = min(a.rank, p.fairRank())`, `a.rank = -1`, []string{mempool}},
 	{"a copy is batched again while its batch waits to be checked", mempool + "/submit.go",
 		`cmp.Or(p.held.index[k].batch, p.intake.unchecked[k])`, `cmp.Or(p.held.index[k].batch)`, []string{mempool}},
 	{"a copy is lost with the forged batch that it relied on", mempool + "/intake.go",

@@ -113,19 +113,22 @@ func (p *Pool) allowance() int { return max(p.limits.intake-p.held.totalWaiting,
 
 func (p *Pool) hasRoomIn(q quota) bool { return p.held.waitingBytes[q] < p.allowance() }
 
-// sortWaiting orders the batches that wait to be checked. Those that a vote waits for go first, and then those that a desk here does. The
+// sortWaiting orders the batches that wait to be checked. Those that a vote waits for go first. The
 // rest go by the rank that each would have if nothing else were waiting, which puts a flood's last.
 // Other unchecked batches don't count towards that rank, since their senders may be forged. So all
 // relays check in about the same order.
+//
+// A batch that a desk here waits for comes next after those within their members' fair shares. It can't go
+// before them, since a flooder can be such a desk.
 func (p *Pool) sortWaiting() {
 	turns := p.turns()
 	for _, a := range p.intake.waiting {
 		a.turn = cmp.Or(turns[a.Digest], math.MaxInt)
-		if a.watched {
-			a.turn = min(a.turn, math.MaxInt-1)
-		}
 		if a.rank == 0 {
 			a.rank = p.shares.rank(p.chargesOf(a.heldBatch, func(int) bool { return false }), nil)
+		}
+		if a.watched {
+			a.rank = min(a.rank, p.fairRank())
 		}
 	}
 	slices.SortStableFunc(p.intake.waiting, func(a, b *arrival) int {

@@ -182,6 +182,37 @@ func TestAnInstructionBuriedInReplaysIsBatchedAgain(t *testing.T) {
 	w.expectWithin(4*second, []*transfer{victim}, inBlock)
 }
 
+// A relay hurries to check a batch that has one of its own desks' instructions, and a flooder can be such a desk.
+func TestAFloodIsNotCheckedFirstForBeingSubmittedToo(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 7, smallBlocks)
+	honest, liars := w.relays[:5], w.relays[5:]
+	for _, n := range w.relays {
+		n.slowness, n.absent = 3, slices.Contains(liars, n)
+	}
+	w.load(200, 12*second, honest...)
+	turn := 0
+	w.every(40*ms, 12*second, func() {
+		turn++
+		var junk []*transfer
+		for range 1000 {
+			junk = append(junk, w.makeUp(flooders[turn%len(flooders)], sound))
+		}
+		liar := liars[turn%len(liars)]
+		payload, digest := w.batchOf(liar, junk...)
+		liar.sendTo(payload, honest...)
+		for _, n := range honest {
+			w.after(90*ms, func() {
+				if n.pool.Arrived(digest) != nil {
+					n.submit(junk[0])
+				}
+			})
+		}
+	})
+	w.run(24 * second)
+	w.expectWithin(5*second, w.honest(), inBlock)
+}
+
 func TestWhatRelaysSendUnaskedIsBoundedAndLeavesRoomForOthers(t *testing.T) {
 	w := newStalledWorld(t, 7, smallBlocks)
 	victim := w.relays[0]
