@@ -25,6 +25,7 @@ func TestRelaysThatAreSlowToExecuteGiveAProposerLonger(t *testing.T) {
 		if candidates() != want {
 			t.Errorf("with %v to execute a block, there were %d candidates after a second", executionTime, candidates())
 		}
+		c.mustPlay("the late votes", "heal\nawait abcd settles the transfer within=4s")
 	}
 }
 
@@ -37,9 +38,9 @@ func TestAPauseWhileExecutingStretchesTheTimeoutToAnIntervalAtMost(t *testing.T)
 
 func TestARelayDoesNotUndoACandidateToExecuteALaterOne(t *testing.T) {
 	c, candidates := newBusyCluster(t, 0)
-	c.mustPlay("the wait", "run 1s")
+	c.runUntil(c.now.Add(5*time.Second), func() bool { return candidates() > 2 })
 	branch := c.validators[relayA].branch
-	if executed := branch[len(branch)-1]; candidates() < 2 || executed.Iteration != 0 || len(executed.Batches) == 0 {
+	if executed := branch[len(branch)-1]; candidates() <= 2 || executed.Iteration != 0 || len(executed.Batches) == 0 {
 		t.Errorf("of %d candidates, it has executed that of iteration %d", candidates(), executed.Iteration)
 	}
 }
