@@ -20,9 +20,10 @@ def main():
     parser.add_argument("--genesis", help="also have `tidewater verify` check the receipts against this file")
     parser.add_argument("--tidewater", default="bin/tidewater", help="the program to do so with")
     parser.add_argument("--polls", type=Path, help="what probe.py wrote during the run")
+    parser.add_argument("--outside-faults", type=Path, help="a file like faults.json, of faults that the bench did not play, such as a real power cut")
     arguments = parser.parse_args()
     gc.disable()  # Millions of rows live to the end, and scanning them would double the time.
-    record = Record(arguments.workload, arguments.records)
+    record = Record(arguments.workload, arguments.records, arguments.outside_faults)
     polls = list(read_polls(arguments.polls)) if arguments.polls else []
     verdicts = [
         *receipts.check(record, arguments.tidewater, arguments.genesis),

@@ -82,6 +82,14 @@ def settle_late(record, kinds):
     return {"answers": lambda lines: [line | late if line.get("row", 0) in rows else line for line in lines]}
 
 
+def lapse_untried(record):
+    """A dated trade that settled at its first try lapses without one."""
+    newest = {step.row: step.step for step in record.steps}
+    settled = (answer.row for answer in record.receipted() if answer.outcome == "settled" and not answer.netted)
+    row = max((row for row in settled if newest.get(row) == "awaiting date" and waits(record.rows[row]) and record.rows[row].kind != "MATCHED"), default=None)
+    return {"answers": falsify({"row": row}, outcome="refused", reason="lapsed")}
+
+
 def shift_stake(lines):
     """The nodes agree on a table that no handover proves."""
     return [line | {"stakes": [line["stakes"][0] + 1, *line["stakes"][1:]]} for line in lines]
@@ -100,6 +108,7 @@ def falsehoods(record):
         ("admission", {"answers": falsify({"outcome": "settled"}, outcome="rejected")}),
         ("outcomes", {"answers": falsify({"outcome": "settled"}, outcome="refused", reason="short of cash")}),
         ("outcomes", {"answers": falsify({"outcome": "settled"}, outcome="refused", reason="ref already used")}),
+        ("outcomes", lapse_untried(record)),
         ("retries", {"answers": lambda lines: lines + [lines[0] | {"height": 10**6}]}),
         ("positions", {"statements": falsify({}, changed=[])}),
         ("answered", {"answers": falsify({"outcome": "settled"}, outcome="unknown")}),

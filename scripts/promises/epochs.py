@@ -110,8 +110,8 @@ def waiting_requests(record):
     for handover in longest_handovers(record):
         for validator in (terms.varint() for kind, terms in handover.amendments if kind == NEW_KEYS):
             starts.setdefault(validator, []).append(record.term_of(handover.header.height).at_ms)
-    for index, fault in enumerate(record.faults):
-        is_refused = any(event["kind"] == "amended" and event.get("fault", 0) == index and event.get("reason") for event in record.events)
+    for fault in record.faults:
+        is_refused = any(event["kind"] == "amended" and event.get("fault", 0) == fault["index"] and event.get("reason") for event in record.events)
         if fault["action"] == "rotate_keys" and not is_refused:
             started = max(min((start for start in starts.get(validator, []) if start >= fault["at_ms"]), default=math.inf) for validator in fault["validators"])
             yield fault["at_ms"], record.term_at(fault["at_ms"]).tables[-1], started

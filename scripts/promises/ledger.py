@@ -79,13 +79,25 @@ class Queue:
         self.times = {receipt.height: receipt.block_ms for receipt in [*record.answers, *record.steps] if receipt.block_ms}
         heights = sorted(self.times)
         self.joining, self.lacking, self.covered_since = defaultdict(set), defaultdict(set), {}
+        # Rows that have fallen due since the last closing block, and those that the first one after that left short.
+        self.untried, self.found_short = set(), set()
         for step in record.steps:
             row = record.rows[step.row]
             first_due = bisect_left(heights, row.due_ms, key=self.times.get)
             if waits(row) and step.step != "unmatched" and first_due < len(heights):
                 self.joining[max(step.height, heights[first_due])].add(step.row)
 
+    def note_first_tries(self, height, ledger, ended):
+        """A desk that changes relays hears only a trade's newest step, so the record can lack the one that shows its first try."""
+        self.untried |= self.joining[height]
+        while self.untried and height % 2 == 0:
+            index = self.untried.pop()
+            row = self.record.rows[index]
+            if terms(row) not in ended and try_once(ledger, legs_of(row)) != "settled":
+                self.found_short.add(index)
+
     def after_block(self, height, ledger, touched, ended):
+        self.note_first_tries(height, ledger, ended)
         candidates = set().union(*(self.lacking.get(position, ()) for position in touched), self.joining[height], self.covered_since)
         for index in candidates:
             row = self.record.rows[index]
@@ -110,17 +122,17 @@ class Replay:
         self.credited, self.short_since = {}, {}
         self.verdicts = list(map(Verdict, REPLAYED))
         self.outcomes, self.retries, self.positions, self.netting, self.reasons, self.waiting, self.proven = self.verdicts
+        self.queue = Queue(record, self.waiting)
 
     def run(self, polls):
         statements = by_height(self.record.lines("statements"), lambda statement: statement["height"])
         proven = by_height((line for line in polls if line["call"] == "GetStatement"), lambda line: line["height"])
         blocks = by_height(filter(self.is_first, sorted(self.record.receipted(), key=place)), lambda answer: answer.height)
-        queue = Queue(self.record, self.waiting)
         for height in sorted({*range(self.record.highest_final + 1), *blocks, *statements}):
             for _, answers in groupby(blocks[height], key=lambda answer: answer.netted):
                 self.execute(list(answers))
             self.take_steps((height, math.inf))
-            queue.after_block(height, self.ledger, self.touched, self.ended)
+            self.queue.after_block(height, self.ledger, self.touched, self.ended)
             self.touched.clear()
             if statements[height]:
                 compare(self.positions, statements[height], self.opening, self.ledger)
@@ -175,7 +187,7 @@ class Replay:
             since = max(self.short_since.get(answer.row, math.inf), *(self.credited.get(debit, 0) for debit, *_ in legs))
             self.waiting.expect(outcome != "settled" or answer.height <= since + RETRY_HEIGHTS, answer, "was covered from height", since)
             # A trade always gets its first try, unless it gave up before its other side came.
-            was_tried = answer.row in self.short_since or row.kind == "MATCHED"
+            was_tried = answer.row in self.short_since or answer.row in self.queue.found_short or row.kind == "MATCHED"
             return "lapsed" if was_tried or outcome != "settled" else outcome
         return "lapsed" if waits(row) and outcome.startswith("short") else outcome
 

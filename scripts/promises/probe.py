@@ -154,12 +154,15 @@ def main():
     parser.add_argument("data", type=Path, help="the bench's --data directory")
     parser.add_argument("--tidewater", default="bin/tidewater", help="the program that signs")
     parser.add_argument("--observer", action="store_true", help="also run an observer, and ask it too")
+    parser.add_argument("--every", type=int, default=1, metavar="N", help="ask only every Nth validator: one prober keeps up with about 200")
+    parser.add_argument("--no-issuer", action="store_true", help="for a second start on one network, where the issuer's books would be wrong")
     arguments = parser.parse_args()
     sys.stdout.reconfigure(line_buffering=True)
     while not (arguments.data / "founded").exists():
         time.sleep(POLL_SECONDS)
     desk = Desk(arguments.tidewater, arguments.data)
     addresses = {int(row["validator"]): row["api"].removeprefix("https://") for row in read_csv(arguments.data / "addresses.csv")}
+    addresses = {index: address for index, address in addresses.items() if index % arguments.every == 0}
     if arguments.observer:
         observer = Observer(desk)
         addresses[OBSERVER] = observer.address
@@ -168,7 +171,8 @@ def main():
         signal.signal(signal.SIGTERM, lambda *_: sys.exit())
     for index, address in addresses.items():
         threading.Thread(target=Node(index, address, desk).watch, daemon=True).start()
-    threading.Thread(target=issuer.Issuer(desk).work, daemon=True).start()
+    if not arguments.no_issuer:
+        threading.Thread(target=issuer.Issuer(desk).work, daemon=True).start()
     for number in itertools.count():
         desk.transfer(f"PROBE{number}")
         desk.prove_positions(number % PROVEN_MEMBERS)

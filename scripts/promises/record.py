@@ -61,6 +61,11 @@ def read_polls(path):
         yield from (json.loads(line) for line in file if line.endswith("\n"))
 
 
+def read_outside_faults(path):
+    """Faults that the bench did not play, such as a real power cut, have happened by the times that they give."""
+    return [{**fault, "played_ms": fault["at_ms"], "index": None} for fault in json.loads(path.read_text())] if path else []
+
+
 def share(term, validators):
     """Of the table in force, and during a change the smaller share of the two."""
     return min(Fraction(sum(table[validator] for validator in validators), sum(table.values())) for table in term.tables)
@@ -75,7 +80,7 @@ def fill(blank, fields):
 
 
 class Record:
-    def __init__(self, workload, directories):
+    def __init__(self, workload, directories, outside_faults=None):
         self.workload = Path(workload)
         self.hosts = sorted(run.parent for directory in directories for run in Path(directory).glob("**/records/*/run.json"))
         if not self.hosts:
@@ -95,7 +100,7 @@ class Record:
         self.reports.sort(key=lambda report: report.at_ms)
         self.highest_final = max((report.height for report in self.reports if report.status == "final"), default=0)
         self.events = list(self.lines("events"))
-        self.faults = self.read_faults()
+        self.faults = sorted(self.read_faults() + read_outside_faults(outside_faults), key=lambda fault: fault["at_ms"])
         self.terms = self.read_terms()
 
     def lines(self, name):
@@ -105,11 +110,12 @@ class Record:
                 yield from read_lines(path)
 
     def read_faults(self):
-        """Add to each fault when the last machine had played it, and whom it hit if that was chosen by role."""
+        """Add to each fault its place in the file, when the last machine had played it, and whom it hit if that was chosen by role."""
         path = self.workload / "faults.json"
         faults = (json.loads(path.read_text()) if path.exists() else None) or []
         for index, fault in enumerate(faults):
             played = [event for event in self.events if event["kind"] == "played" and event.get("fault", 0) == index]
+            fault["index"] = index
             fault["played_ms"] = max([fault["at_ms"]] + [event.get("at_ms", 0) for event in played])
             if fault.get("roles_first"):
                 fault["validators"] = [validator for event in played for validator in event.get("validators", [])]

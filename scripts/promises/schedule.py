@@ -14,6 +14,10 @@ times the workload's rate, so 12,000 a second for the usual 3,000. Leaving the b
   succession-drop  The same, and 30% of both tables loses power during the second step.
   sleepers   30% sleeps through changes of stakes and keys, returns on lost disks, and is needed during the next change.
   blackouts  Everything loses power during each of three changes, and a cut parts the old table from the new.
+  boomerang  Stake changes hands, goes back and changes hands again, while each cut heals just as the next is made.
+  turncoats  30% of both tables attacks during each of four changes, at first from astride a partition of the rest.
+  skewed     The clocks of 30% are wrong by seconds and later by minutes, while another 30% is away during a change.
+  unrest     Changes follow each other from 40 s to about 70 s, with no fault and no burst: for a real power cut at 55 s.
   random-N   Hand-overs, stalls and attacks, drawn from the seed N.
   churn-N    The same, with a change of stakes or keys under way as each outage starts.
 """
@@ -292,6 +296,12 @@ class Tables:
         self.stakes.append(stake | changed)
         return at(seconds, "set_stake", list(changed), stakes=list(changed.values())), givers, heirs
 
+    def restore(self, seconds, stake):
+        """Go back to an earlier table."""
+        changed = [validator for validator in stake if stake[validator] != self.stakes[-1][validator]]
+        self.stakes.append(stake)
+        return at(seconds, "set_stake", changed, stakes=[stake[validator] for validator in changed])
+
 
 # This many new keys take a few changes, one after another.
 ROTATIONS = 48
@@ -335,6 +345,69 @@ def blackouts(table):
     faults += [second, cut(101, promoted, table.others(promoted)), at(112, "kill", everyone, power_loss=True), at(112, "heal")]
     faults += [at(116, "restart", table.others(last_missing)), at(140, "restart", last_missing)]
     return faults, [(12, 22), (64, 72), (114, 122)]
+
+
+def boomerang(table):
+    """Old disks come back to the same table and the same role as they knew, two epochs later."""
+    tables, everyone, of_all = Tables(table), sorted(table.stake), slice(None)
+    there, givers, heirs = tables.swap(3, 25, table.by_size)
+    back, again = tables.restore(50 - UNTIL_JOINT, table.stake), tables.restore(104 - UNTIL_JOINT, tables.stakes[1])
+    first = tables.pick(30, givers[0::2] + heirs[0::2] + table.by_size[::-1], among=of_all)
+    second = tables.pick(30, givers + heirs + table.by_size, among=of_all, but=first)
+    third = tables.pick(30, table.by_size, among=of_all, but=second)
+    rolled_back = tables.pick(30, givers + heirs + table.by_size[1::2], among=of_all)
+    others = tables.pick(30, table.by_size, among=of_all, but=rolled_back)
+    faults = [there, cut(3 + UNTIL_JOINT, first, table.others(first)), cut(22, second, table.others(second))]
+    faults += [back, cut(43, third, table.others(third), one_way=True), at(63.5, "heal"), at(73.5, "kill", rolled_back, power_loss=True)]
+    faults += [old_disk(74, rolled_back, 2), again, at(104, "byzantine", others, behaviour="drop_votes")]
+    faults += [at(118, "rotate_keys", tables.by_size()[:ROTATIONS]), at(125, "kill", everyone, power_loss=True)]
+    faults += [at(128, "restart", table.others(rolled_back)), *three_disks(149, rolled_back, 60)]
+    return faults, [(20, 26), (72, 78), (102, 108)]
+
+
+def turncoats(table):
+    """The same validators attack each time, so under a third of every table is ever malicious."""
+    tables, of_all = Tables(table), slice(None)
+    first, givers, heirs = tables.swap(3, 20, table.by_size)
+    second, demoted, promoted = tables.swap(50 - UNTIL_JOINT, 20, tables.by_size()[1::2])
+    rotation = at(80 - UNTIL_JOINT, "rotate_keys", tables.by_size()[:ROTATIONS])
+    third, retired, newest = tables.swap(125 - UNTIL_JOINT, 15, tables.by_size(), retire=True)
+    concerned = givers[0::2] + heirs[0::2] + demoted[0::2] + promoted[0::2] + retired + newest
+    liars = tables.pick(30, concerned + table.by_size, among=of_all)
+    # With the liars, the larger side has a quorum of each table, and the smaller side just lacks one.
+    smaller = tables.pick(32, table.by_size, among=of_all, but=liars)
+    larger = table.others(liars + smaller)
+    faults = [first, at(6, "byzantine", liars, behaviour="equivocate"), cut(8, larger, smaller), at(24, "heal"), at(24, "kill", liars, power_loss=True)]
+    faults += [at(36, "restart", liars), second, at(46, "byzantine", liars, behaviour="lie_and_flood")]
+    # Honest relays return on lost disks while the liars offer them a forged history.
+    lost = tables.pick(10, promoted + demoted + table.by_size, among=of_all, but=liars)
+    faults += [at(58, "kill", lost, power_loss=True), *three_disks(60, lost, 2), rotation, at(78, "byzantine", liars, behaviour="censor")]
+    faults += [at(104, "byzantine", liars, behaviour="swamp"), third, at(122, "byzantine", liars, behaviour="forge_results"), at(145, "restart", liars)]
+    return faults, [(22, 28), (88, 94), (120, 126)]
+
+
+def skewed(table):
+    """A wrong clock takes nobody out of the 70%, so those who have one are needed."""
+    tables, of_all = Tables(table), slice(None)
+    first, _, _ = tables.swap(14 - UNTIL_JOINT, 20, table.by_size)
+    second, _, _ = tables.swap(80 - UNTIL_JOINT, 20, tables.by_size()[1::2])
+    wrong = tables.pick(30, table.by_size[1::2] + table.by_size, among=of_all)
+    away = tables.pick(30, table.by_size, among=of_all, but=wrong)
+    faults = [first, second]
+    for start, offset_ms in (4, 3_000), (70, 120_000):
+        faults += [at(start, "clock", wrong[0::2], offset_ms=-offset_ms), at(start, "clock", wrong[1::2], offset_ms=offset_ms)]
+        faults += [at(start + 10, "kill", away, power_loss=True), at(start + 40, "restart", away), at(start + 55, "clock", wrong, offset_ms=0)]
+    return faults, []
+
+
+def unrest(table):
+    """The bench plays no fault that fell in a real power cut, so all but the last change are asked for well before it."""
+    tables = Tables(table)
+    first, _, _ = tables.swap(40, 20, table.by_size)
+    rotation = at(42, "rotate_keys", tables.by_size()[:ROTATIONS])
+    second, _, _ = tables.swap(47, 20, tables.by_size()[1::2])
+    last, _, _ = tables.swap(135, 15, tables.by_size(), retire=True)
+    return [first, rotation, second, last], []
 
 
 def churn(table, seed):
@@ -392,6 +465,7 @@ def due_ms(line):
 def main():
     schedules = {"baton": baton, "stalls": stalls, "crossfire": crossfire, "mute": mute, "stale": stale}
     schedules |= {"succession": succession, "succession-drop": succession_drop, "sleepers": sleepers, "blackouts": blackouts}
+    schedules |= {"boomerang": boomerang, "turncoats": turncoats, "skewed": skewed, "unrest": unrest}
     seeded = {"random": drawn, "churn": churn}
     if len(sys.argv) < 3 or sys.argv[3:] not in ([], ["--no-bursts"]) or not (sys.argv[1] in schedules or sys.argv[1].partition("-")[0] in seeded):
         sys.exit(__doc__)
