@@ -97,7 +97,9 @@ class Desk:
         path.unlink(missing_ok=True)
         self.run("positions", "--proof", path, "--latest", "--timeout", "5s", member=member)
         if path.exists():
-            files = ["--genesis", self.data / "genesis.json", "--handovers", self.data / "probe-handovers.json"]
+            # There is no such file until the table has changed, and `verify` refuses to be given one that is missing.
+            handovers = self.data / "probe-handovers.json"
+            files = ["--genesis", self.data / "genesis.json", *(["--handovers", handovers] if handovers.exists() else [])]
             status = subprocess.run([self.program, "verify", *files, path], capture_output=True).returncode
             issuer.note("statements", what=f"verifying member {member}'s", expected=0, got=status)
             return json.loads(path.read_text())
