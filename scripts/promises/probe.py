@@ -122,7 +122,7 @@ class Observer:
         self.program, self.process = desk.program, None
         self.home, key, permit = (desk.data / name for name in ("probe-observer", "probe-observer.key", "probe-permit.json"))
         public = subprocess.check_output([self.program, "keygen", "observer", "--out", key], text=True).split()[-1]
-        desk.run("permit", "--observer", public, "--out", permit)
+        subprocess.check_output([self.program, "permit", "--genesis", desk.data / "genesis.json", "--key", desk.key(0), "--observer", public, "--out", permit])
         files = {"--genesis": "genesis.json", "--opening": "opening.state", "--addresses": "addresses.csv"}
         options = [part for flag, name in files.items() for part in (flag, desk.data / name)]
         api = free_address()
