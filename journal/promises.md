@@ -3,6 +3,37 @@
 [The promises](../docs/promises.md) are checked by the audit and by a second checker, on records of what clients sent and got back while validators failed.
 This page keeps the results, newest first, with every run that missed.
 
+## After the work on backlogs
+
+Someone who had written none of the system played eleven runs with new seeds, and four new schedules: `boomerang`, `turncoats`, `skewed` and `unrest`. Each was played once, with `--lifecycle 0.3`, and judged by the audit and the second checker.
+**No run gave a wrong answer, and no node's final height fell. With wrong clocks and an outage together, dated and waiting trades got their endings up to 27.7 s after they were due.**
+
+One network ran at a time, on 27 cores. The runs of 250 validators had a million accounts, and all but the first kept their data in memory, where a sync costs nothing. The first six ran on `bd9a6c1`, and the others on `c5b8fc1`.
+
+| Schedule | Validators, stake | Rate | Seed | Worst, s | Late rows | Note |
+|---|---|---|---|---|---|---|
+| `churn-21` | 250, solana | 3,000 | 9101 | 6.47 | 0 | **the second checker failed `outcomes`**, by its own error |
+| `boomerang` | 250, solana | 3,000 | 9102 | 6.21 | 0 | |
+| `turncoats` | 250, solana | 3,000 | 9103 | 6.79 | 0 | |
+| `unrest`, with every process killed during a joint vote | 250, solana | 3,000 | 9104 | 6.00 | 0 | **it failed `statements`**, by the prober's error. This was SIGKILL, and no real power cut |
+| `sleepers` | 250, solana | 3,000 | 9105 | 6.18 | 0 | |
+| `blackouts` | 250, solana | 3,000 | 9106 | 6.57 | 0 | |
+| `churn-22`, through observers | 120, zipf | 1,500 | 9107 | 6.08 | 0 | the prober crashed, so nothing was polled |
+| `turncoats`, with the ambush | 60, equal | 500 | 9108 | 6.11 | 0 | |
+| `skewed` | 100, solana | 1,000 | 9109 | **27.69** | **2,714** | ordinary rows waited 4.46 s at worst |
+| `stalls` | 250, solana | 3,000 | 9110 | 6.22 | 0 | |
+| `boomerang`, through observers | 100, zipf | 1,000 | 9111 | 5.89 | 0 | |
+
+**The miss.** In `skewed`, 27% of stake was down, and 16% had clocks that were two minutes slow, so every quorum needed some of those. Blocks kept coming, but their time gained only 4 s in 28, and trades fall due and lapse by that time.
+It jumped to the present once the 27% was back. The likely cause is that relays with slow clocks [refuse a jump in time](../docs/protocol.md), so that only candidates without one win. Clocks that were wrong by 3 s made no row late.
+
+**The checker's errors.** All three are repaired.
+
+- It believed that a lapsed trade had had its first try only if the record held that step. But a desk that changes relays hears only the newest step, and 76 of that run's 13,553 lapsed trades lacked it. One of them was short when it fell due,
+  and covered only after it was to give up. The checker now also takes a first try from its own replay, and the same record then passes. `doctor.py` has a 27th falsehood, a trade that lapses without its first try, and each is noticed.
+- Before the first change, the prober gave `tidewater verify` a file of handovers that didn't exist yet. So nine statements were never verified offline, though they agreed with the books.
+- It gave `tidewater permit` a flag that this doesn't have.
+
 ## With changes of the table and waiting trades
 
 The promises were listed afresh from the brief and the documents, and three new schedules were written: `sleepers`, `blackouts` and `churn-N`. They ran with `--lifecycle 0.3`.
