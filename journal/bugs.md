@@ -175,3 +175,4 @@ What tests and reviews have found, and the test that keeps each one away.
 - **Faulty relays could bury a desk's instruction among their replays for 12 s.** The rule that keeps a backlog from being batched again compared the member's line with what a block gave other members, and a block full of replays gave them next to nothing. `TestAnInstructionBuriedInReplaysIsBatchedAgain`.
 - **New instructions shared a batch with those that a relay batched again,** which count as its replays. In a flood they then missed six blocks. `TestTenMembersThatFloodDelayOnlyThemselves`.
 - **A flooder could have its batches checked before everyone else's,** by submitting one instruction of each to every relay. On busy relays others then waited 11 s instead of 4. `TestAFloodIsNotCheckedFirstForBeingSubmittedToo`.
+- **A reported final height fell from 141 to 75.** The validator had restarted on a disk from when it was a relay. As a leaf it was soon sure of the chain, while its API still read the old ledger, and so could have given old positions too. The simulator watches the engine and not the API, so only a run on 2,000 validators found it. `TestALedgerThatConsensusHasOutrunGivesNoStaleAnswer`.

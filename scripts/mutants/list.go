@@ -439,6 +439,8 @@ var mutants = []mutant{
 		`request.Ancestors > 0 &&`, `request.Ancestors > 255 &&`, []string{overlay}},
 	{"repeated requests for a batch are not rationed", mempool + "/requests.go",
 		`p.requests.repeats.AllowN(p.now, 1)`, `true`, []string{mempool}},
+	{"a ledger that consensus has outrun still answers", api + "/errors.go",
+		`height < status.Final.Height {`, `height > status.Final.Height+1<<40 {`, []string{api}},
 	{"slow voters are taken for faulty collectors", overlay + "/forward.go",
 		`s.wideThrough, s.doubted = 0, nil`, `s.doubted = nil`, []string{overlay}},
 	{"a backlog is batched again by every relay that has a copy", mempool + "/censorship.go",

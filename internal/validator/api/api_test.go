@@ -159,13 +159,22 @@ func TestPrivateCallsNeedTheMembersCurrentKey(t *testing.T) {
 }
 
 func TestANodeThatIsCatchingUpGivesNoStaleAnswer(t *testing.T) {
+	expectNoStaleAnswer(t, apitest.CatchingUp)
+}
+
+// It may have started on a disk from when it was a relay, and then learnt that it no longer is one.
+func TestALedgerThatConsensusHasOutrunGivesNoStaleAnswer(t *testing.T) {
+	expectNoStaleAnswer(t, apitest.Outrun)
+}
+
+func expectNoStaleAnswer(t *testing.T, fault apitest.Fault) {
 	d := newDesk(t)
 	d.Step()
 	d.Step()
-	d.Nodes[0].Fail(apitest.CatchingUp)
+	d.Nodes[0].Fail(fault)
 	network := must.Get(d.GetNetwork(d.ctx, &v1.GetNetworkRequest{}))
 	if network.Condition != api.CatchingUp || network.Final != nil || network.Attested != nil || network.CatchUp.TargetHeight == 0 {
-		t.Errorf("the network is %v", network)
+		t.Fatalf("the network is %v", network)
 	}
 	_, submitErr := d.Submit(d.ctx, &v1.SubmitRequest{Instructions: [][]byte{d.Transfer("ref", 1).Encode()}})
 	_, statusErr := d.GetStatus(d.as(1), &v1.GetStatusRequest{Refs: []string{"ref"}})

@@ -219,7 +219,7 @@ func (s *Server) StoredBlock(height uint64) (chain.FinalBlock, bool) {
 
 // GetNetwork implements the schema.
 func (s *Server) GetNetwork(context.Context, *v1.GetNetworkRequest) (*v1.GetNetworkResponse, error) {
-	status := s.backend.Status()
+	status := s.status()
 	network := cmp.Or(status.Electorate, s.backend.Network)
 	response := &v1.GetNetworkResponse{
 		ChainId: network.ID.String(), Validator: uint32(s.backend.Self), ObserverOf: s.backend.ObserverOf,

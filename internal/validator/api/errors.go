@@ -49,9 +49,23 @@ func rejection(fault error) *v1.FieldError {
 	return &v1.FieldError{Field: "instruction", Problem: fault.Error()}
 }
 
+// status allows for a ledger that is behind the node. Once a relay has become a leaf, consensus no longer waits for its ledger,
+// which this server goes on reading for a while. It may be far behind, if the node has just started on an old disk.
+func (s *Server) status() Status {
+	status := s.backend.Status()
+	if s.backend.Ledger == nil || status.Final.Block == nil || status.Halted {
+		return status
+	}
+	if height := s.backend.Ledger.Final().Height; height < status.Final.Height {
+		status.Condition, status.Reason, status.Unsure = CatchingUp, "its ledger is behind the chain", true
+		status.CatchUp = Progress{Height: height, Target: status.Final.Height}
+	}
+	return status
+}
+
 // current fails unless the node is sure that what it says of the ledger is not stale.
 func (s *Server) current() error {
-	if status := s.backend.Status(); status.Unsure && !status.Halted && status.Condition != CatchingUp {
+	if status := s.status(); status.Unsure && !status.Halted && status.Condition != CatchingUp {
 		return retryError(connect.CodeUnavailable, "this node has not seen the chain move since it started", catchUpPause)
 	}
 	return s.serving()
@@ -60,7 +74,7 @@ func (s *Server) current() error {
 // serving fails while the node is catching up. It is the weaker check, and is enough for
 // taking instructions and giving receipts, since a receipt can't be stale.
 func (s *Server) serving() error {
-	switch status := s.backend.Status(); {
+	switch status := s.status(); {
 	case status.Halted:
 		return retryError(connect.CodeUnavailable, status.Reason, catchUpPause)
 	case status.Condition == CatchingUp:
@@ -72,7 +86,7 @@ func (s *Server) serving() error {
 // settling is the weakest check, and is for Settle alone. After a stall the desks' backlog takes seconds
 // to check, and a relay that has nothing left to fetch would otherwise be idle until it may vote.
 func (s *Server) settling() error {
-	if status := s.backend.Status(); status.Fetched && !status.Halted {
+	if status := s.status(); status.Fetched && !status.Halted {
 		return nil
 	}
 	return s.serving()

@@ -60,7 +60,7 @@ type Status struct {
 	// Proposal is the change that is proposed, if any, and Versions are those that this build supports.
 	Proposal *v1.Proposal
 	Versions []uint32
-	// Final is a leaf's newest final block. A relay's ledger speaks for itself.
+	// Final is the newest block that the node has announced as final. Its ledger, if it has one, is usually there or further.
 	Final chain.FinalBlock
 }
 
