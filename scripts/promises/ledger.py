@@ -11,6 +11,8 @@ from record import Verdict, may_stay_open, waits
 LARGEST_POSITION = 2**63 - 1
 # For how long a waiting trade may stay covered without settling: ten seconds of a healthy chain.
 RETRY_HEIGHTS = 10
+# Trades fall due only in a cycle, and a closing block runs none if the last was less than this ago by the blocks' time.
+CYCLE_GAP_MS = 1000
 REF_USED = "ref already used"
 KINDS = "FOP", "DVP", "PAY", "MATCHED"
 SHORT_STEPS = {"awaiting securities": "short of securities", "awaiting cash": "short of cash"}
@@ -79,8 +81,8 @@ class Queue:
         self.times = {receipt.height: receipt.block_ms for receipt in [*record.answers, *record.steps] if receipt.block_ms}
         heights = sorted(self.times)
         self.joining, self.lacking, self.covered_since = defaultdict(set), defaultdict(set), {}
-        # Rows that have fallen due since the last closing block, and those that the first one after that left short.
-        self.untried, self.found_short = set(), set()
+        # Rows that have fallen due since the last cycle, and the heights at which a first cycle left a row short.
+        self.untried, self.found_short, self.last_cycle_ms = set(), {}, -math.inf
         for step in record.steps:
             row = record.rows[step.row]
             first_due = bisect_left(heights, row.due_ms, key=self.times.get)
@@ -90,11 +92,15 @@ class Queue:
     def note_first_tries(self, height, ledger, ended):
         """A desk that changes relays hears only a trade's newest step, so the record can lack the one that shows its first try."""
         self.untried |= self.joining[height]
-        while self.untried and height % 2 == 0:
+        block_ms = self.times.get(height, self.times.get(height - 1))
+        if height % 2 or block_ms is None or block_ms < self.last_cycle_ms + CYCLE_GAP_MS:
+            return
+        self.last_cycle_ms = block_ms
+        while self.untried:
             index = self.untried.pop()
             row = self.record.rows[index]
             if terms(row) not in ended and try_once(ledger, legs_of(row)) != "settled":
-                self.found_short.add(index)
+                self.found_short.setdefault(index, height)
 
     def after_block(self, height, ledger, touched, ended):
         self.note_first_tries(height, ledger, ended)
@@ -184,10 +190,11 @@ class Replay:
             return "settled"
         outcome = try_once(self.ledger, legs)
         if waits(row) and answer.reason == "lapsed":
-            since = max(self.short_since.get(answer.row, math.inf), *(self.credited.get(debit, 0) for debit, *_ in legs))
+            first_try = self.short_since.get(answer.row, self.queue.found_short.get(answer.row, math.inf))
+            since = max(first_try, *(self.credited.get(debit, 0) for debit, *_ in legs))
             self.waiting.expect(outcome != "settled" or answer.height <= since + RETRY_HEIGHTS, answer, "was covered from height", since)
             # A trade always gets its first try, unless it gave up before its other side came.
-            was_tried = answer.row in self.short_since or answer.row in self.queue.found_short or row.kind == "MATCHED"
+            was_tried = first_try < math.inf or row.kind == "MATCHED"
             return "lapsed" if was_tried or outcome != "settled" else outcome
         return "lapsed" if waits(row) and outcome.startswith("short") else outcome
 
