@@ -25,12 +25,13 @@ One network ran at a time, on 27 cores. The runs of 250 validators had a million
 | `boomerang`, through observers | 100, zipf | 1,000 | 9111 | 5.89 | 0 | |
 
 **The miss.** In `skewed`, 27% of stake was down, and 16% had clocks that were two minutes slow, so every quorum needed some of those. Blocks kept coming, but their time gained only 4 s in 28, and trades fall due and lapse by that time.
-It jumped to the present once the 27% was back. The likely cause is that relays with slow clocks [refuse a jump in time](../docs/protocol.md), so that only candidates without one win. Clocks that were wrong by 3 s made no row late.
+It jumped to the present once the 27% was back. Proposers with slow clocks repeat their parent's time, and relays with slow clocks refuse the jump that would make it up. [This is not repaired](clocks.md). Clocks that were wrong by 3 s made no row late.
 
 **The checker's errors.** All three are repaired.
 
 - It believed that a lapsed trade had had its first try only if the record held that step. But a desk that changes relays hears only the newest step, and 76 of that run's 13,553 lapsed trades lacked it. One of them was short when it fell due,
   and covered only after it was to give up. The checker now also takes a first try from its own replay, and the same record then passes. `doctor.py` has a 27th falsehood, a trade that lapses without its first try, and each is noticed.
+  A review found two gaps in that repair, both now closed. It took any closing block for a first try, even one that runs no cycle. And it never asked how long such a trade had been covered when it lapsed.
 - Before the first change, the prober gave `tidewater verify` a file of handovers that didn't exist yet. So nine statements were never verified offline, though they agreed with the books.
 - It gave `tidewater permit` a flag that this doesn't have.
 

@@ -139,6 +139,8 @@ var mutants = []mutant{
 		`, block.Time < empty.Time`, ``, []string{overlay, sim}},
 	{"a block from the future is ratified", consensus + "/voting.go",
 		` || c.relay && c.runsAhead(offer.Block)`, ``, []string{overlay, sim}},
+	{"a proposer moves on a time that is already ahead of its clock", consensus + "/propose.go",
+		`min(int64(c.nextOnGrid()), latest)`, `int64(c.nextOnGrid())`, []string{sim}},
 	{"a block's results are not checked", consensus + "/voting.go",
 		`block.Results != empty.Results, `, ``, []string{overlay, sim}},
 	{"a leaf ratifies an emergency block without Execute", consensus + "/voting.go",
