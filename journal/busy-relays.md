@@ -39,8 +39,9 @@ These are one run each on 2,000 validators, pinned to pairs of cores. The speed 
 | `67b285b`, before | 240 | 382,478; some never answered | 619,044; half never answered |
 | `fa38ca9` | 180 | 138,148; 30.5 s | 282,291 |
 | `2bf3cbb`, all but the ration | 240 | 31,206; 17.8 s | 206,201; 43.2 s with the stall |
+| `c5b8fc1` | 240 | 37; 10.3 s | Not played with its bursts. Without them, 2,075 |
 
-The chain now always recovers, within about 20 s of a burst's end. **It still misses the promise there.**
+In the last two rows the chain recovered within half a minute of each burst's end. **It still misses the promise there.**
 
 ## What is left
 
@@ -56,7 +57,7 @@ In the 21 s after a power cut, we estimate that one slow pair of cores did this 
 | Execution | 3 |
 | Copies, before the ration | 2 to 6 |
 
-No item is most of it, and keeping the promise would take about half. These are the next things that we would try, with what each should save on such a machine:
+No item is most of it, and keeping the promise through such a burst would take about half. These are the next things that we would try, with what each should save on such a machine:
 
 - **Forward leaves' votes unchecked** until a collector's sum fails. Checking them is a tenth of a relay's time. A liar could then spoil one round at will, so this needs the simulator's attacker first.
 - **Keep the table's decoded keys on disk.** It saves 0.1 s at each start, which matters only where many validators share a core.

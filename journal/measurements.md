@@ -23,10 +23,15 @@ was 5.01 and 6.33 s.
 | The coming proposers and collectors are paused | 3.22, 3.70 | 3.34, 3.64 | 3.30, 3.65 | 4.34, 4.87 |
 
 In the first three runs the worst p99 is **3.34 s**, and the worst wait **5.04 s, which misses its target by 0.04 s**. That was in the first seconds of a silent cut, which a desk can notice only by waiting.
-The plot is of that run.
+The plot below is of that run.
 
 **The fourth run misses the target for p99, at 4.34 s.** We did not play the older code's outages on those VMs, so we can't say how much of that is the machines. On one machine with 250 validators, where the
 coming proposers were paused, the two ran in turn: `e674636` gave 2.78, 2.78 and 2.95 s, and `86c9875` gave 3.02, 2.94 and 2.69 s.
+
+At `c5b8fc1`, pinned, the four gave 2.94 and 3.13 s, 2.98 and 3.27 s, 3.00 and 3.35 s, and **5.21 and 5.84 s**. In the last, the first block after the pause won in emergency mode, and its closing block was attested
+1.5 s after the height had opened. But the receipts came 2 s later still, with an empty emergency block. That is what happens when a closing block gets no seal, because validators had also voted for a lower iteration's.
+With 70% present it takes only 3% of stake to do so, and paused collectors make it likelier, since certificates then arrive out of order. We infer this from the heights, and have no log of the votes.
+In 96 simulated outages of 2,000 validators the worst wait was 4.24 s, and 4.19 s at `c729de6`, so we don't think that the work on busy relays caused it.
 
 ![Four outages of 30% of stake](outages.png)
 
