@@ -74,3 +74,8 @@ Someone who had written none of the later replacements planted faults against th
 | After a checkpoint, a laggard's final batches are taken for new | Only a restart was tested | `TestABatchThatALaggardListsIsNotProposedIfACheckpointMayHaveCoveredIt` |
 
 A timeout that follows the median round was noticed only by a story's timestamps, and now has `TestOnlyFiveSlowRoundsInARowStretchTheTimeout`.
+
+## Before the first release
+
+Four of 199 mutants survived their packages' tests. One had become equivalent to the code, and now makes another fault. A test of slow jumps had stopped telling the difference, because a newer rule about crowds gave
+the same result there. A forged reminder and the syncing of refs before a checkpoint had no test of their own, and now have. A review also found that one commit had deleted thirty mutants by mistake. They are back.

@@ -102,7 +102,7 @@ var mutants = []mutant{
 	{"the gateway believes a rejection before it has read the history", gateway + "/sending.go",
 		`g.final.Height + leadOfNodes`, `g.final.Height`, []string{gateway}},
 	{"a repeated TxId is a new instruction", gateway + "/messages.go",
-		`earlier != nil && !earlier.Rejected`, `earlier != nil && earlier.Ended == 0`, []string{gateway}},
+		`switch earlier := g.Entries.rows[in.Ref]; {`, `switch earlier := g.Entries.rows[""]; {`, []string{gateway}},
 	{"an instruction for another depository settles here", iso20022 + "/parties.go",
 		`bic != "" && !r.isDepository(bic)`, `bic != "" && false`, []string{iso20022}},
 	{"an id that fits two members names the first", iso20022 + "/parties.go",

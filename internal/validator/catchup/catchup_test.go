@@ -187,6 +187,8 @@ func TestFetchesNoBlockThatItJumpsOver(t *testing.T) {
 func TestASlowJumpIsFinishedAndNotRepeated(t *testing.T) {
 	c := newCluster(t, 4, store.Options{KeepHeights: 1, KeepCheckpoints: 8, SegmentSize: 8 << 10})
 	returning := c.nodes[3]
+	c.nodes[1].stop() // A crowd would not jump again in any case.
+	c.nodes[2].stop()
 	c.follow(70, c.nodes[0])
 	refuse(busy, func(request message) bool { return request.kind == askState }, c.nodes[0])
 	c.reach(returning)

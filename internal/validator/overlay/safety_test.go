@@ -285,3 +285,15 @@ func TestARollCannotMakeAValidatorUp(t *testing.T) {
 		t.Errorf("%v are present, and the error is %v", present, err)
 	}
 }
+
+// Otherwise any relay could keep a validator that has restarted from voting until the chain moves.
+func TestAForgedReminderIsNotBelieved(t *testing.T) {
+	c := newCluster(t)
+	c.mustPlay("a restart", "await all attested 4.* within=20s\nstop c\nstart c")
+	unsigned := chain.Statement{Kind: chain.Ratify, Height: 5, Block: chain.Hash{1}}
+	forged := chain.Vote{Statement: unsigned, Signer: relayC, Signature: c.Vote(unsigned, relayD).Signature}
+	victim := c.validators[relayC].router
+	if effects := victim.Receive(c.now, relayD, &Reminder{forged}); len(effects.Offences) != 1 || victim.Status().Standing != consensus.SittingOut {
+		t.Errorf("the offences are %v, and its standing is %v", effects.Offences, victim.Status().Standing)
+	}
+}
