@@ -11,7 +11,8 @@ In that run, at `a05faf3`, `dark` missed the 10 s promise. Its backlog fills the
 [take them sooner](backlog.md). `dark` then passed at `32272bd` and `a65c09f`, with worst waits of 51.7 and 51.2 s.
 
 Only a few other trials were repeated at `a65c09f`. There `power-cut` missed: it resumed after 5.18 s, against a limit of 5, though no row was late. The likely cause is that
-the first block after a restart had become a full one, which takes longer to check.
+the first block after a restart had become a full one, which takes longer to check. It missed again at `b3544f2`, at 5.17 s. After [the work on busy relays](busy-relays.md) it
+resumed in 4.47 s, and `dark` passed with a worst wait of 51.8 s. That was one run of each, at `8a2c2db`, on eight cores of a larger machine.
 
 ## Clearing a backlog
 

@@ -32,6 +32,8 @@ It jumped to the present once the 27% was back. Proposers with slow clocks repea
 - It believed that a lapsed trade had had its first try only if the record held that step. But a desk that changes relays hears only the newest step, and 76 of that run's 13,553 lapsed trades lacked it. One of them was short when it fell due,
   and covered only after it was to give up. The checker now also takes a first try from its own replay, and the same record then passes. `doctor.py` has a 27th falsehood, a trade that lapses without its first try, and each is noticed.
   A review found two gaps in that repair, both now closed. It took any closing block for a first try, even one that runs no cycle. And it never asked how long such a trade had been covered when it lapsed.
+  A second review found that this was weaker where a pair of blocks has no receipts. Now a trade that any closing block finds covered has no excuse, as at first.
+  Two older gaps remain: a trade whose first try went unheard could settle after its give-up time unnoticed, and one that was covered at its first cycle could be skipped and then lapse short.
 - Before the first change, the prober gave `tidewater verify` a file of handovers that didn't exist yet. So nine statements were never verified offline, though they agreed with the books.
 - It gave `tidewater permit` a flag that this doesn't have.
 
@@ -53,6 +55,7 @@ In the first row each validator counts from when its process started, which was 
 
 **The heights that fell.** Each of the three had restarted on a disk from when it was a relay, and had since become a leaf. Its consensus was soon sure of the chain, while its API still read the old ledger.
 The API now answers nothing from a ledger that is behind the node (`094d6f2`). The same schedule had passed on one machine before that, so only the new test shows the repair; we did not play it on 2,000 again.
+After it, another person played `boomerang` and `sleepers` on 100 validators at 1,000 rows a second (`5b4c3a5`, seeds 9201 and 9202). Both kept every promise, with worst waits of 6.18 and 6.11 s.
 
 [Earlier runs of `sleepers` and `blackouts`](busy-relays.md#what-that-gained), with their bursts, show what the work gained.
 

@@ -92,15 +92,16 @@ class Queue:
     def note_first_tries(self, height, ledger, ended):
         """A desk that changes relays hears only a trade's newest step, so the record can lack the one that shows its first try."""
         self.untried |= self.joining[height]
-        block_ms = self.times.get(height, self.times.get(height - 1))
-        if height % 2 or block_ms is None or block_ms < self.last_cycle_ms + CYCLE_GAP_MS:
+        if height % 2:
             return
-        self.last_cycle_ms = block_ms
-        while self.untried:
-            index = self.untried.pop()
-            row = self.record.rows[index]
-            if terms(row) not in ended and try_once(ledger, legs_of(row)) != "settled":
+        # A pair of blocks without receipts hides its time, and so which blocks ran cycles. So a row that any closing block finds covered has no excuse.
+        rows = self.record.rows
+        self.untried = {index for index in self.untried if terms(rows[index]) not in ended and try_once(ledger, legs_of(rows[index])) != "settled"}
+        block_ms = self.times.get(height, self.times.get(height - 1))
+        if block_ms is not None and block_ms >= self.last_cycle_ms + CYCLE_GAP_MS:
+            for index in self.untried:
                 self.found_short.setdefault(index, height)
+            self.untried, self.last_cycle_ms = set(), block_ms
 
     def after_block(self, height, ledger, touched, ended):
         self.note_first_tries(height, ledger, ended)
