@@ -60,17 +60,21 @@ func (r *Router) holders(attempt int) []stake.Index {
 }
 
 func (r *Router) serveBlock(to stake.Index, request *BlockRequest) {
-	block, change := r.core.Block(request.Block), r.core.Change(request.Block)
-	if block == nil && (change == nil || !r.maySendBulk(to)) || !r.mayAnswer(r.allowances.blocks, to) {
-		return
-	}
+	block := r.core.Block(request.Block)
 	switch {
 	case block == nil:
-		r.sendBulk(&Proposed{change}, to)
+		r.serveChange(to, request.Block)
+	case !r.mayAnswer(r.allowances.blocks, to):
 	case request.Ancestors > 0 && r.core.IsRelay(to) && r.maySendBulk(to):
 		r.sendBulk(r.ancestry(block, min(int(request.Ancestors), maxAncestors)), to)
 	default:
 		r.sendBlock(block, to)
+	}
+}
+
+func (r *Router) serveChange(to stake.Index, hash chain.Hash) {
+	if change := r.core.Change(hash); change != nil && r.maySendBulk(to) && r.mayAnswer(r.allowances.blocks, to) {
+		r.sendBulk(&Proposed{change}, to)
 	}
 }
 
