@@ -114,6 +114,20 @@ Censorship sets the p99. A batch is evidence against a proposer only after one b
 
 Reviewing the repairs also found that two leaves with opposite keys could get an honest relay banned (`TestKeysThatCancelAcrossTwoRelaysFrameNeither`).
 
+## A repair that opened a hole
+
+To spare busy relays, `caa8089` sent a pair's later votes to the first collectors alone, once the fallback ones had made no certificate either. We had argued that an attacker gains nothing by that, and
+a few seeds of each strategy agreed. More seeds of `follow-tickets` did not, so we took it out. These are `tidelab sim attacks --strategy follow-tickets`, on 2,000 validators.
+
+| | Seeds | p99 | Worst |
+|---|---|---|---|
+| `c729de6` | 64 from 50100 | 5.85 s | 8.42 s |
+| `94c636a`, before that rule | the same | 9.90 s | 28.77 s |
+| `04a5ee2`, with it | the same | 42.34 s | 62.79 s |
+| Without it | 32 from 50110 | 7.09 s | **11.46 s** |
+
+**The attack still breaks the 10 s promise.** The second row shows that there is another cause, or that the first was lucky. We have not found out which.
+
 ## Attacks on busy relays
 
 A relay's timeouts stretch with the time that it takes to execute blocks, and members who flood can raise that. A full block takes 0.3 s on an idle core, and longer on a shared one.

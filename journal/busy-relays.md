@@ -16,7 +16,7 @@ Each of these began as a remedy for a lost message or a dead peer. On a machine 
 | A desk's second copy was batched again, because the first batch was still unchecked or full blocks had left it out | Up to 73% of the instructions in batches were copies | A relay looks among its unchecked batches too, and a full block's leaving a batch out isn't held against it. In a model of a backlog, 32,367 copies of 64,000 fell to 467 |
 | A relay executed the first candidate, undid it for the second, and executed the first again when it won | Three executions for most blocks | It keeps the one in hand |
 | A late quorum opened emergency mode | A dozen candidates, each with its committee | Timeouts stretch with a relay's own execution time, up to one interval |
-| A late quorum also sent every vote to the fallback collectors | Nine times the packets, at the largest relays | If the fallback collectors make no certificate either, the voters are slow, and the next votes go to the first collectors alone |
+| A late quorum also sent every vote to the fallback collectors | Nine times the packets, at the largest relays | None. We tried going back to the first collectors when the fallback ones made no certificate either (`caa8089`), and [took that out](attacks.md#a-repair-that-opened-a-hole). The last two runs below had it |
 | Every inventory and every candidate asked for its own copy of a missing batch | One relay read 114 MB for a backlog of 14 | Repeats are rationed when they are asked for |
 | A relay that was catching up checked signatures that would be final before it could vote | More than its replaying | [It rests](starved-return.md) |
 

@@ -443,8 +443,6 @@ var mutants = []mutant{
 		`p.requests.repeats.AllowN(p.now, 1)`, `true`, []string{mempool}},
 	{"a ledger that consensus has outrun still answers", api + "/errors.go",
 		`height < status.Final.Height {`, `height > status.Final.Height+1<<40 {`, []string{api}},
-	{"slow voters are taken for faulty collectors", overlay + "/forward.go",
-		`s.wideThrough, s.doubted = 0, nil`, `s.doubted = nil`, []string{overlay}},
 	{"a backlog is batched again by every relay that has a copy", mempool + "/censorship.go",
 		`p.giveUpOn(h, heldBack)`, `p.giveUpOn(h, func(member uint64) bool { return heldBack(member) || true })`, []string{mempool}},
 	{"an instruction can be buried among replays", mempool + "/censorship.go",

@@ -3,8 +3,6 @@ package overlay
 import (
 	"testing"
 	"time"
-
-	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 )
 
 // newBusyCluster returns at the first proposal of a height whose Validate votes are held up.
@@ -42,17 +40,5 @@ func TestARelayDoesNotUndoACandidateToExecuteALaterOne(t *testing.T) {
 	branch := c.validators[relayA].branch
 	if executed := branch[len(branch)-1]; candidates() <= 2 || executed.Iteration != 0 || len(executed.Batches) == 0 {
 		t.Errorf("of %d candidates, it has executed that of iteration %d", candidates(), executed.Iteration)
-	}
-}
-
-func TestTheRestOfAPairGoesToTheFallbackCollectorsOnlyIfTheyHelped(t *testing.T) {
-	for late, wantWide := range map[string]bool{"300ms": false, "500ms": true, "900ms": false} {
-		c, _ := newBusyCluster(t, 0)
-		router := c.validators[relayA].router
-		later := chain.Statement{Kind: chain.Ratify, Height: router.core.Attempt().Height + 1}
-		c.mustPlay("late votes", "run "+late+"\nheal\nrun 1s")
-		if router.core.Attempt().Height <= later.Height || router.relay.isWide(later) != wantWide {
-			t.Errorf("votes that were %s late: at height %d, wide is %t", late, router.core.Attempt().Height, !wantWide)
-		}
 	}
 }

@@ -22,7 +22,7 @@ type forwarding struct {
 	// flushAt is when to check and send what is waiting. A short delay gathers
 	// votes into one packet and one pairing check.
 	flushAt time.Time
-	// widenAt is when to stop relying on the first collectors, or when that was done.
+	// widenAt is when to stop relying on the first collectors.
 	widenAt time.Time
 	widened bool
 }
@@ -50,7 +50,7 @@ func (r *Router) gatherWait(statement chain.Statement) time.Duration {
 		return r.readyBundleWait()
 	case !r.holdsUpDesks(statement):
 		return r.lazyBundleWait()
-	case r.relay.isWide(statement):
+	case statement.Height <= r.relay.wideThrough:
 		return r.wideBundleWait()
 	}
 	return r.bundleWait()
@@ -63,7 +63,6 @@ func (r *Router) worthForwarding(statement chain.Statement) bool {
 }
 
 func (r *Router) forwardVotes() {
-	r.narrowIfVotersAreSlow()
 	var liars []Ballot
 	for _, t := range r.relay.tallies {
 		waiting, overdue := len(t.unchecked) > 0, len(t.checked) > 0 && !t.widened && r.holdsUpDesks(t.statement)
@@ -71,7 +70,9 @@ func (r *Router) forwardVotes() {
 			continue
 		}
 		if overdue && r.clock.Due(t.widenAt) {
-			r.widen(t)
+			t.widened = true
+			r.relay.wideThrough = max(r.relay.wideThrough, t.statement.Height+t.statement.Height%2)
+			r.send(&Votes{t.statement, slices.Clip(t.checked)}, r.collectors(t.statement)...)
 		}
 		if waiting && r.clock.Due(t.flushAt) && r.mayCheckLeaves() {
 			liars = append(liars, r.flush(t)...)
@@ -80,37 +81,6 @@ func (r *Router) forwardVotes() {
 	for _, liar := range liars {
 		r.expel(liar.Signer)
 	}
-}
-
-// widen sends a statement's votes to the fallback collectors. The first ones may have failed, so the rest
-// of the pair's votes go there too, without a wait.
-func (r *Router) widen(t *tally) {
-	s := r.relay
-	if t.statement.Height > s.wideThrough {
-		s.wideThrough, s.doubted = t.statement.Height+t.statement.Height%2, t
-	}
-	t.widened, t.widenAt = true, r.clock.Now
-	r.send(&Votes{t.statement, slices.Clip(t.checked)}, r.collectors(t.statement)...)
-}
-
-// narrowIfVotersAreSlow takes back the doubt about the first collectors. Had they been at fault, the fallback ones
-// would have made the certificate by now. So the voters are slow, and nine times the packets would slow them further.
-// Faulty collectors gain nothing by bringing this about: they could always have answered each vote just in time.
-func (r *Router) narrowIfVotersAreSlow() {
-	s := r.relay
-	switch {
-	case s.doubted == nil:
-	case !r.awaitsCertificate(s.doubted.statement):
-		s.doubted = nil
-	case r.clock.Due(s.doubted.widenAt.Add(r.fallbackWait())):
-		s.wideThrough, s.doubted = 0, nil
-	}
-}
-
-// isWide reports whether a statement's votes go to the fallback collectors too.
-func (s *relay) isWide(statement chain.Statement) bool {
-	t := s.byStatement[statement]
-	return statement.Height <= s.wideThrough || t != nil && t.widened
 }
 
 // awaitsCertificate reports whether a certificate of the statement is still of use. A committee's is

@@ -35,9 +35,8 @@ type relay struct {
 	// latest is the newest vote that each peer sent as its own, to remind it of after a restart.
 	latest map[stake.Index]chain.Vote
 	// wideThrough is the height up to which votes also go to the fallback collectors, since the first ones
-	// seem to have failed. doubted is the tally that they let wait, until it is clear whose fault that was.
+	// have failed.
 	wideThrough uint64
-	doubted     *tally
 
 	// restUntil is when leaves' signatures may next be checked.
 	restUntil time.Time
@@ -144,7 +143,7 @@ func (r *Router) collectors(statement chain.Statement) []stake.Index {
 			present++
 		}
 	}
-	if !r.relay.isWide(statement) {
+	if statement.Height > r.relay.wideThrough {
 		return order[:count]
 	}
 	return withFallback(network, order[:count])

@@ -33,12 +33,6 @@ func (r *Router) answerWait() time.Duration { return r.core.Timeout() * 2 / 3 }
 // that taken for one, and so earn a longer wait at every height.
 func (r *Router) collectorWait() time.Duration { return r.core.BusyTimeout() * 2 / 3 }
 
-// fallbackWait (300 ms) is how long the fallback collectors need if the votes have been cast: a round trip, and the
-// difference between relays' timers.
-func (r *Router) fallbackWait() time.Duration {
-	return r.network().Parameters.IterationTimeout.Duration() / 2
-}
-
 // firstAnswerWait (900 ms) is for an uplink that may have to be connected first.
 func (r *Router) firstAnswerWait() time.Duration { return r.core.Timeout() * 3 / 2 }
 
