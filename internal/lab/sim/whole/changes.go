@@ -28,7 +28,8 @@ const (
 )
 
 const (
-	maxMachines = 10
+	// maxNewcomers is how many validators the operators add in one run.
+	maxNewcomers = 6
 	// phantomName is that of a newcomer which is given half the stake, and never runs.
 	phantomName = "phantom"
 )
@@ -151,7 +152,7 @@ func (o *operators) setStakes() {
 
 // add starts a newcomer, some time before or after the operators name it.
 func (o *operators) add() {
-	if !o.mayChangeStakes() || len(o.machines) == maxMachines {
+	if !o.mayChangeStakes() || len(o.machines) == len(o.network.Genesis.Validators)+maxNewcomers {
 		return
 	}
 	key, public := o.newKey()

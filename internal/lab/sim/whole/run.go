@@ -33,6 +33,9 @@ const outageChance = 0.2
 
 // Options say what kind of run it is, and how much it tells.
 type Options struct {
+	// Stakes, if not nil, is the stake table, of any size. The network then has the default parameters. Otherwise each
+	// seed draws four to seven validators, and parameters with edges that a short run reaches.
+	Stakes []uint64
 	// Changes has operators change the table, the parameters and the version during the faults.
 	Changes bool
 	// Schedules has desks send payouts, and trades that have dates or wait, on a calendar whose days are a second long.

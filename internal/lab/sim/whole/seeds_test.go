@@ -177,3 +177,17 @@ func TestAnArchiveGetsTheHistoryThatOnlyARetiredOneHas(t *testing.T) {
 		must.Succeed(t, w.failure)
 	}
 }
+
+func TestAHundredValidatorsComeThroughAnOutage(t *testing.T) {
+	stakes := make([]uint64, 100)
+	for index := range stakes {
+		stakes[index] = 100_000 / uint64(index+4)
+	}
+	w := must.Get(newWorld(Options{Stakes: stakes}, 1))
+	w.begin()
+	wait := w.outage()
+	must.Succeed(t, w.failure)
+	if wait == 0 {
+		t.Error("no desk waited for anything")
+	}
+}
