@@ -29,7 +29,7 @@ const (
 	Object
 	// RestoreKey does what AnnounceKey gave notice of, once the delay is over. Enough operators sign, By first.
 	RestoreKey
-	// RevokeKey is ReplaceKey that also cancels all that By has waiting.
+	// RevokeKey is ReplaceKey that also stops all that waits on By's signature: trades, requests to cancel, payouts and amendments.
 	RevokeKey
 )
 

@@ -176,3 +176,5 @@ What tests and reviews have found, and the test that keeps each one away.
 - **New instructions shared a batch with those that a relay batched again,** which count as its replays. In a flood they then missed six blocks. `TestTenMembersThatFloodDelayOnlyThemselves`.
 - **A flooder could have its batches checked before everyone else's,** by submitting one instruction of each to every relay. On busy relays others then waited 11 s instead of 4. `TestAFloodIsNotCheckedFirstForBeingSubmittedToo`.
 - **A reported final height fell from 141 to 75.** The validator had restarted on a disk from when it was a relay. As a leaf it was soon sure of the chain, while its API still read the old ledger, and so could have given old positions too. The simulator watches the engine and not the API, so only a run on 2,000 validators found it. `TestALedgerThatConsensusHasOutrunGivesNoStaleAnswer`.
+- **A repayment took every bond though the key that approved it had been revoked.** Revoking cancelled only the payouts that the member had sent. The same key's amendments and requests to cancel also stayed in force. `TestRevokingAKeyCancelsThePayoutsThatItSigned`, `TestRevokingAKeyRetractsTheAmendmentsThatItApproved`, `TestRevokingAKeyWithdrawsItsRequestToCancel`.
+- **A dismissed issuer's distant payouts blocked its bond for ever,** since their authority was not looked at again until they were due. `TestAFormerIssuersPayoutsLeaveTheBondToTheNext`, `TestARepaymentEndsWhenItsApproverIsNoLongerAnOperator`.

@@ -28,7 +28,8 @@ func newReplaceKeyCommand() *cobra.Command {
 		Short: "Replace your key with a new one",
 		Long: `Replace your key with one that keygen made for the next version. Getting a lost key back takes the
 operators and a long delay, so this takes the new secret, to be sure that you hold it; back it up first.
-If the old key may have been stolen, add --cancel-waiting: the thief may have left trades waiting.
+If the old key may have been stolen, add --cancel-waiting: the thief may have left trades, payouts
+or amendments waiting.
 
 Once it has settled the old key can neither sign nor read, not even to repeat this command. If you
 were interrupted, ask with the new one: tidewater status REF --key NEW.
@@ -41,7 +42,7 @@ that is in force. If you were interrupted, or did not send from here, run it aga
 		RunE: func(command *cobra.Command, _ []string) error { return r.replace(command) },
 	}
 	command.Flags().StringVar(&r.newKey, "new-key", "", "the new key's `FILE`")
-	command.Flags().BoolVar(&r.cancelWaiting, "cancel-waiting", false, "also cancel your open trades, or hold those that the other side has agreed to")
+	command.Flags().BoolVar(&r.cancelWaiting, "cancel-waiting", false, "also cancel what waits on your signature, but only hold a trade that the other side has agreed to")
 	command.Flags().BoolVar(&r.operatorOnly, "operator-only", false, "the member's key has been replaced already")
 	cli.Require(command, "new-key")
 	r.addFlags(command, settlesAtOnce)

@@ -141,6 +141,7 @@ func (x *execution) followHeader() {
 		for _, operator := range now.Next.Operators {
 			roles.Operators = append(roles.Operators, operator.Member)
 		}
+		x.endPayoutsOutOfOffice()
 	}
 }
 
@@ -156,15 +157,31 @@ func (x *execution) retract(serial uint64) instruction.Outcome {
 		}
 		return amendment.Serial == serial
 	}
-	if !slices.ContainsFunc(x.agenda.waiting, named) {
+	if !x.withdraw(named) {
 		return instruction.NothingToRetract
+	}
+	return instruction.Settled
+}
+
+// retractApprovedBy takes the operators' amendments that a member has approved off the agenda.
+func (x *execution) retractApprovedBy(member uint64) {
+	x.withdraw(func(amendment *epoch.Amendment) bool {
+		return trackOf(amendment) != ownTrack &&
+			slices.ContainsFunc(amendment.Approvals, func(approval epoch.Approval) bool { return approval.Member == member })
+	})
+}
+
+// withdraw takes some amendments that wait off the agenda, with any proposed change that has one. It reports whether there were any.
+func (x *execution) withdraw(named func(*epoch.Amendment) bool) bool {
+	if !slices.ContainsFunc(x.agenda.waiting, named) {
+		return false
 	}
 	own := x.ownAgenda()
 	own.waiting = slices.DeleteFunc(own.waiting, named)
 	if own.Change != nil && !own.Started && slices.ContainsFunc(own.Change.Amendments, named) {
 		own.Succession = &Succession{Epoch: own.Epoch}
 	}
-	return instruction.Settled
+	return true
 }
 
 func isEvidence(amendment *epoch.Amendment) bool {

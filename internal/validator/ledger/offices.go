@@ -47,6 +47,7 @@ func (x *execution) setRole(subject uint64, role instruction.Role, held bool) in
 	if held {
 		*holders = append(*holders, subject)
 	}
+	x.endPayoutsOutOfOffice()
 	return instruction.Settled
 }
 
@@ -62,6 +63,7 @@ func (x *execution) assign(asset string, subject uint64) instruction.Outcome {
 	own := x.ownAssets()
 	own.owners = slices.Clone(own.owners)
 	own.owners[index] = subject
+	x.endPayoutsOutOfOffice()
 	return instruction.Settled
 }
 

@@ -149,23 +149,26 @@ func (x *execution) announce(in *prepared, body []byte) instruction.Outcome {
 	return reported
 }
 
-// permitPayout returns the paying account, if it is the bond's issuer's and all who signed are in good standing.
+// permitPayout returns the paying account, if all who signed hold their offices and none is suspended.
 func (x *execution) permitPayout(in *instruction.Instruction) (place, instruction.Outcome) {
-	issuer, roles, bond := in.From.Member, &x.members.roles, x.assets.index(assetCode(in.ISIN))
-	if !slices.Contains(roles.Issuers, issuer) || bond == unknownAsset || x.assets.owners[bond] != issuer {
-		return place{}, instruction.NotPermitted
-	}
-	if in.Kind == instruction.Repay && !x.mayApprove(in.Subject, issuer) {
+	if !x.signersHoldOffice(in) || in.Kind == instruction.Repay && x.members.find(in.Subject).suspended {
 		return place{}, instruction.NotPermitted
 	}
 	return x.locate(in.From)
+}
+
+// signersHoldOffice reports whether a payout is from its bond's issuer and, if it is a repayment, approved by an operator.
+func (x *execution) signersHoldOffice(in *instruction.Instruction) bool {
+	issuer, bond := in.From.Member, x.assets.index(assetCode(in.ISIN))
+	return slices.Contains(x.members.roles.Issuers, issuer) && bond != unknownAsset && x.assets.owners[bond] == issuer &&
+		(in.Kind != instruction.Repay || x.mayApprove(in.Subject, issuer))
 }
 
 // mayApprove reports whether a member may vouch for the price of an issuer's repayment. The issuer
 // may itself only if it is the sole operator, who could as well give itself every holder's key.
 func (x *execution) mayApprove(member, issuer uint64) bool {
 	operators := x.members.roles.Operators
-	return slices.Contains(operators, member) && !x.members.find(member).suspended && (member != issuer || len(operators) == 1)
+	return slices.Contains(operators, member) && (member != issuer || len(operators) == 1)
 }
 
 // setTimes has a payout fall due and lapse as a matched trade would.
@@ -259,12 +262,26 @@ func (x *execution) cancelPayout(key RefKey) bool {
 	return true
 }
 
-func (x *execution) cancelPayoutsOf(member uint32) {
-	if x.payouts.counts[member] == 0 {
+// cancelPayoutsSignedBy cancels those that a member has sent, or has approved as an operator.
+func (x *execution) cancelPayoutsSignedBy(id uint64) {
+	if member, _ := x.members.index(id); x.payouts.counts[member] == 0 && !slices.Contains(x.members.roles.Operators, id) {
 		return
 	}
-	for _, p := range x.payouts.where(func(p *payout) bool { return p.payer.member == member }) {
-		x.cancelPayout(p.newest.Key)
+	x.endPayouts(instruction.Cancelled, func(in *instruction.Instruction) bool {
+		return in.From.Member == id || in.Kind == instruction.Repay && in.Subject == id
+	})
+}
+
+// endPayoutsOutOfOffice ends those whose issuer or operator has just lost that office. It can't be left until
+// they are due, which may be centuries away: till then they would fill their bond's places, and a repayment would freeze it.
+func (x *execution) endPayoutsOutOfOffice() {
+	x.endPayouts(instruction.NotPermitted, func(in *instruction.Instruction) bool { return !x.signersHoldOffice(in) })
+}
+
+// endPayouts ends those with certain terms, oldest first. It spares one that is paying, which must pay all holders.
+func (x *execution) endPayouts(ending instruction.Outcome, wanted func(terms *instruction.Instruction) bool) {
+	for _, p := range x.payouts.where(func(p *payout) bool { return p.step != instruction.Paying && wanted(&p.terms) }) {
+		x.reportPayout(x.ownPayout(p.newest.Key), ending, instruction.Progress{})
 	}
 }
 

@@ -229,6 +229,21 @@ func TestARepaymentPaysAllOrNoneAndEndsTheBond(t *testing.T) {
 	}
 }
 
+// Netting writes positions by itself, so the check in a plain transfer doesn't cover it.
+func TestABondThatIsBeingRepaidIsNotNetted(t *testing.T) {
+	there := instruction.Instruction{Kind: instruction.FOP, From: accountZero(2), To: accountZero(77), ISIN: tradedBond, Quantity: 9, Schedule: waits}
+	back := there
+	back.From, back.To, back.Quantity = there.To, there.From, 7
+	c := newCouncil(t, 4)
+	c.run(Block{}, there, back, distantRepayment(0))
+	repayment := fmt.Sprint(c.serial)
+	c.now += 2000
+	c.expectLeaves(Block{}, nil)
+	c.run(Block{}, request(instruction.Cancel, "", 1, repayment), oneBond)
+	c.now += 2000
+	c.expectLeaves(Block{}, nil, instruction.Settled, instruction.Settled)
+}
+
 func TestNobodyCanSubmitProceeds(t *testing.T) {
 	forged := coupon("forged", 0)
 	forged.Expiry = 1 << 50

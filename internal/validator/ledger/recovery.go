@@ -47,11 +47,13 @@ func (x *execution) restoreKey(p *prepared) instruction.Outcome {
 	return x.addKey(p.Subject, p)
 }
 
-// revokeKey is for a key that was stolen: the thief may have left trades waiting.
+// revokeKey is for a key that was stolen. It stops all that the thief may have left waiting on that key's word.
 func (x *execution) revokeKey(p *prepared) instruction.Outcome {
 	outcome := x.addKey(p.By, p)
 	if outcome == instruction.Settled {
+		x.cancelPayoutsSignedBy(p.By)
 		x.disownAllOf(p.By)
+		x.retractApprovedBy(p.By)
 	}
 	return outcome
 }

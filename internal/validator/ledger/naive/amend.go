@@ -221,11 +221,23 @@ func (a *Agenda) retract(serial uint64) instruction.Outcome {
 	if len(named) == 0 {
 		return instruction.NothingToRetract
 	}
+	a.withdraw(named)
+	return instruction.Settled
+}
+
+func (a *Agenda) retractApprovedBy(member uint64) {
+	for _, amendment := range append(a.inTrack(table), a.inTrack(upgrade)...) {
+		if slices.ContainsFunc(amendment.Approvals, func(approval epoch.Approval) bool { return approval.Member == member }) {
+			a.withdraw([]*epoch.Amendment{amendment})
+		}
+	}
+}
+
+func (a *Agenda) withdraw(named []*epoch.Amendment) {
 	a.Waiting = without(a.Waiting, named)
 	if len(without(a.change, named)) < len(a.change) {
 		a.Next, a.change = nil, nil
 	}
-	return instruction.Settled
 }
 
 func (a *Agenda) propose() {

@@ -49,6 +49,7 @@ func (n *Ledger) govern(in instruction.Instruction, now int64) instruction.Outco
 		outcome := n.giveKey(in.By, in.Key)
 		if outcome == instruction.Settled && in.Kind == instruction.RevokeKey {
 			n.disownAllOf(in.By)
+			n.Agenda.retractApprovedBy(in.By)
 		}
 		return outcome
 	}
@@ -82,5 +83,6 @@ func (n *Ledger) changeOffices(in instruction.Instruction) instruction.Outcome {
 	default:
 		n.owners[in.Asset] = in.Subject
 	}
+	n.checkOffices()
 	return instruction.Settled
 }

@@ -302,7 +302,7 @@ func (n *Ledger) request(in instruction.Instruction) instruction.Outcome {
 	isTarget := func(side instruction.Instruction) bool { return side.Sender() == sender && side.Ref == ref }
 	i := slices.IndexFunc(n.trades, func(t *trade) bool { return slices.ContainsFunc(t.sides, isTarget) && t.sidesOf(in.By) != 0 })
 	switch {
-	case in.Kind == instruction.Cancel && sender == in.By && n.cancelPayouts(func(p *payout) bool { return isTarget(p.Instruction) }):
+	case in.Kind == instruction.Cancel && sender == in.By && n.endPayouts(instruction.Cancelled, func(p *payout) bool { return isTarget(p.Instruction) }):
 		return instruction.Settled
 	case i < 0 && in.Kind == instruction.Cancel:
 		return instruction.NothingToCancel
@@ -341,7 +341,9 @@ func (n *Ledger) cancel(t *trade, in instruction.Instruction) instruction.Outcom
 }
 
 func (n *Ledger) disownAllOf(member uint64) {
-	n.cancelPayouts(func(p *payout) bool { return p.Sender() == member })
+	n.endPayouts(instruction.Cancelled, func(p *payout) bool {
+		return p.Sender() == member || p.Kind == instruction.Repay && p.Subject == member
+	})
 	n.revokers[member] = true
 	for _, t := range n.trades {
 		t.revoked |= t.sidesOf(member)
@@ -355,6 +357,11 @@ func (n *Ledger) catchUp(t *trade) bool {
 	case t.revoked == t.agreed():
 		n.step(t, instruction.Cancelled)
 	case t.revoked != 0:
+		if t.revoked == t.progress.Cancelling {
+			n.addLeaf(*t.request, instruction.Cancelled)
+			n.refs.noteUse(*t.request)
+			t.request, t.progress.Cancelling = nil, 0
+		}
 		t.progress.Held, t.revoked, t.step = t.progress.Held|t.revoked, 0, instruction.OnHold
 		n.step(t, instruction.OnHold)
 	default:

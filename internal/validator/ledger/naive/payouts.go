@@ -62,14 +62,23 @@ func (n *Ledger) supplyOver(asset string, more uint64) bool {
 	return !sum.IsInt64()
 }
 
-func (n *Ledger) refusePayout(in instruction.Instruction) instruction.Outcome {
+func (n *Ledger) outOfOffice(in instruction.Instruction) bool {
 	owner, exists := n.owners[in.ISIN]
-	approved := in.Kind == instruction.Coupon || slices.Contains(n.roles.Operators, in.Subject) && !n.Members[in.Subject].Suspended
+	approved := in.Kind == instruction.Coupon || slices.Contains(n.roles.Operators, in.Subject)
 	ownApproval := in.Kind == instruction.Repay && in.Subject == in.Sender() && len(n.roles.Operators) > 1
+	return ownApproval || !exists || owner != in.Sender() || !slices.Contains(n.roles.Issuers, owner) || !approved
+}
+
+// checkOffices follows everything that could have changed one.
+func (n *Ledger) checkOffices() {
+	n.endPayouts(instruction.NotPermitted, func(p *payout) bool { return n.outOfOffice(p.Instruction) })
+}
+
+func (n *Ledger) refusePayout(in instruction.Instruction) instruction.Outcome {
 	switch {
-	case ownApproval || !exists || owner != in.Sender() || !slices.Contains(n.roles.Issuers, owner) || !approved:
+	case n.outOfOffice(in) || in.Kind == instruction.Repay && n.Members[in.Subject].Suspended:
 		return instruction.NotPermitted
-	case n.Members[owner].Suspended:
+	case n.Members[in.Sender()].Suspended:
 		return instruction.MemberSuspended
 	case !n.isOpen(in.From):
 		return instruction.UnknownAccount
@@ -147,11 +156,11 @@ func (n *Ledger) reportPayout(p *payout, outcome instruction.Outcome, progress i
 	}
 }
 
-// cancelPayouts cancels some of those that are not paying yet, and reports whether there were any.
-func (n *Ledger) cancelPayouts(wanted func(*payout) bool) (found bool) {
+// endPayouts ends some of those that are not paying yet, and reports whether there were any.
+func (n *Ledger) endPayouts(ending instruction.Outcome, wanted func(*payout) bool) (found bool) {
 	for _, p := range n.payouts {
 		if wanted(p) && p.step != instruction.Paying {
-			n.reportPayout(p, instruction.Cancelled, instruction.Progress{})
+			n.reportPayout(p, ending, instruction.Progress{})
 			found = true
 		}
 	}
