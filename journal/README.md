@@ -38,6 +38,7 @@ In three runs of 64 validators on one 32-core machine, at 3,000 transfers a seco
 | [ref-index](ref-index.md) | Sorted runs of our own, against Pebble |
 | [vote-signatures](vote-signatures.md) | What a BLS check costs, and which shortcuts are safe |
 | [storage](storage.md) | Writing each batch once; a signing record that knows when it is short |
+| [record-digest](record-digest.md) | Why a block's results cover every byte of its stored outcomes |
 | [damage](damage.md) | Why recovery deletes nothing that is sound; gaps and scrubbing |
 | [expiry](expiry.md) | Why an expired instruction leaves its ref unused |
 | [checkpoints](checkpoints.md) | Committing to the state cheaply |

@@ -123,7 +123,7 @@ What tests and reviews have found, and the test that keeps each one away.
 - **Valid instructions were rejected as stamped too far ahead, in a chain's first moments.** The admission check went by the final block's time, which was still the genesis file's 1970. The audit of a bench showed it.
 - **An issuer who waited for a coupon's ending was sent the first holder's receipt instead,** and then nothing, since a holder's leaf has the coupon's sender and ref. The tutorial passed, because its issuer is also its first holder. The run with 100,000 holders showed it. `TestABondsLife`.
 - **A stream that waited for a payout's ending was sent the first holder's leaf,** which has the payout's sender and ref. Found by reading. `TestAPayoutsStreamGetsNoHoldersLeaf`.
-- **An archive could not repair a block whose outcomes were over 8 MB,** which a cycle of matched trades with long refs can write. Found by reading. `TestARecordWithProgressTravelsInPartsThatAreCheckedAlone`.
+- **An archive could not repair a block whose outcomes were over 8 MB,** which a cycle of matched trades with long refs can write. Found by reading. `TestARecordOfAnySizeTravelsInPartsThatAreCheckedAlone`.
 - **A leaf that became a relay at a closing height could stall the chain there.** It still had the closing block from when it was a leaf, so it ignored the copies that brought the certificate. `TestALeafThatBecomesARelayAtAClosingHeightRatifiesIt`.
 - **A proof of finality could become invalid later,** in 3 seeds of 300: its attested child was dated after the next handover, and then replaced. A table's term now bounds only the final block's time. `TestSeedsWithChangesBreakNoPromise` verifies every proof again at the end.
 - **A stalled leaf never got the block that it asked for,** since its Syncs used up its allowance of answers, and the rest went on a block that it couldn't check yet. Requests now have an allowance of their own. Seed 1989 showed it.
@@ -178,3 +178,5 @@ What tests and reviews have found, and the test that keeps each one away.
 - **A reported final height fell from 141 to 75.** The validator had restarted on a disk from when it was a relay. As a leaf it was soon sure of the chain, while its API still read the old ledger, and so could have given old positions too. The simulator watches the engine and not the API, so only a run on 2,000 validators found it. `TestALedgerThatConsensusHasOutrunGivesNoStaleAnswer`.
 - **A repayment took every bond though the key that approved it had been revoked.** Revoking cancelled only the payouts that the member had sent. The same key's amendments and requests to cancel also stayed in force. `TestRevokingAKeyCancelsThePayoutsThatItSigned`, `TestRevokingAKeyRetractsTheAmendmentsThatItApproved`, `TestRevokingAKeyWithdrawsItsRequestToCancel`.
 - **A dismissed issuer's distant payouts blocked its bond for ever,** since their authority was not looked at again until they were due. `TestAFormerIssuersPayoutsLeaveTheBondToTheNext`, `TestARepaymentEndsWhenItsApproverIsNoLongerAnOperator`.
+- **One faulty relay could crash a relay that was filling a gap, or poison an archive for good.** Each part of a record was checked against the root of the outcomes, which fixes neither the number of leaves nor how they are stored. 46 of 70 blocks lost their receipts, and the scrub saw nothing. A block's results now [cover its record](record-digest.md). `TestOnlyOneRecordPassesForABlocks`, `TestTheScrubFindsAFalseRecordWhoseChecksumIsRight`.
+- **A record of just over 1 MiB got every honest peer banned.** Its last part had fewer bytes than the block had leaves, which the decoder took for a lie. `TestARecordJustOverOneAnswerGetsNobodyBanned`, `TestARecordOfAnySizeTravelsInPartsThatAreCheckedAlone`.

@@ -405,6 +405,10 @@ var mutants = []mutant{
 		`e.results != final.Finality.Results()`, `false`, []string{replica}},
 	{"a fetched block's summary is not checked", catchup + "/blocks.go",
 		`!block.Summary.Describes(block.Final)`, `false`, []string{catchup}},
+	{"the hashes of a record's parts are not checked", replica + "/record_parts.go",
+		` || summary.record != recordDigest(hashes)`, ``, []string{replica}},
+	{"the scrub takes a record's checksum for proof", replica + "/open.go",
+		`r.store.CheckOutcomesWith(CheckOutcomes)`, ``, []string{replica}},
 
 	// Spreading batches.
 	{"made-up candidates crowd out the fetch of a ratified block", mempool + "/fetch.go",

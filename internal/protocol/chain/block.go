@@ -105,7 +105,7 @@ func AppendHashes(out []byte, hashes []Hash) []byte {
 
 // ReadHashes reads what AppendHashes wrote, of at most limit hashes.
 func ReadHashes(r *wire.Reader, limit int) (hashes []Hash) {
-	for range r.Count(limit) {
+	for range r.Count(min(limit, r.Remaining()/len(Hash{}))) {
 		hashes = append(hashes, ReadHash(r))
 	}
 	return hashes

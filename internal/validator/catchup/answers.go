@@ -43,7 +43,7 @@ func (s *server) answer(request message) ([]byte, error) {
 	case askSignedBatches:
 		return s.signedBatches(request.height, int(request.index), int(request.count))
 	case askOutcomes:
-		return s.Replica.OutcomesPart(request.height, int(request.index), fullAnswer)
+		return s.Replica.OutcomesPart(request.height, int(request.index))
 	case askManifest:
 		return s.manifest(request.height)
 	case askState:

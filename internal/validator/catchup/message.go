@@ -23,7 +23,7 @@ const (
 	askBatches
 	// askSignedBatches is askBatches with desks' signatures.
 	askSignedBatches
-	// askOutcomes is answered with a part of height's outcomes, as they are stored, from group index on.
+	// askOutcomes is answered with part index of height's outcomes, as they are stored.
 	askOutcomes
 	// askManifest is answered with the manifest of a checkpoint at height or above.
 	askManifest

@@ -187,9 +187,9 @@ func (r *repairs) proceed(now time.Time, each *repair) {
 	case len(each.batches) < len(each.final.Batches):
 		r.askForBatches(now, each)
 	case each.outcomes.Record == nil:
-		final, batches, held := each.final, each.batches, each.outcomes
+		final, held := each.final, each.outcomes
 		r.ask(now, each, message{kind: askOutcomes, index: uint32(held.Next())}, func(body []byte) (func(), error) {
-			more, err := held.With(final, batches, body)
+			more, err := held.With(final, body)
 			return func() { each.outcomes = more }, err
 		})
 	default:

@@ -93,7 +93,7 @@ func (o *Observer) restore(block *wholeBlock) error {
 	for i, batch := range block.batches {
 		encoded[i] = batch.Signed()
 	}
-	if err := replica.CheckOutcomes(block.FinalBlock, encoded, block.outcomes); err != nil {
+	if err := replica.CheckOutcomes(block.FinalBlock, block.outcomes); err != nil {
 		return err
 	}
 	if err := o.store.Repair(block.FinalBlock, encoded, block.outcomes); err != nil {

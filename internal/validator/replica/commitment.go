@@ -17,7 +17,7 @@ import (
 // two parts. A running hash covers what each block did, and shows divergence at
 // once. And it vouches for the root of a checkpoint, which is taken every
 // CheckpointInterval heights and enters half an interval later, leaving time to
-// hash and write it in the background.
+// hash and write it in the background. It also covers the block's own record: see record_parts.go.
 
 const (
 	// pieceSize is the size of the parts that a checkpoint is fetched and checked in.
@@ -30,9 +30,11 @@ const (
 	maxPieces = 1 << 30
 )
 
-// A Summary is the two parts of a block's Results.State.
+// A Summary is what a block's Results.State is the hash of.
 type Summary struct {
 	running chain.Hash
+	// record is the recordDigest of the block's record.
+	record  chain.Hash
 	vouched checkpointName
 }
 
@@ -70,13 +72,14 @@ func (s Summary) Describes(final chain.FinalBlock) bool {
 
 // Append appends the summary's encoding.
 func (s Summary) Append(out []byte) []byte {
-	out = binary.BigEndian.AppendUint64(append(out, s.running[:]...), s.vouched.height)
+	out = append(append(out, s.running[:]...), s.record[:]...)
+	out = binary.BigEndian.AppendUint64(out, s.vouched.height)
 	return append(append(out, s.vouched.root[:]...), s.vouched.holdings[:]...)
 }
 
 // ReadSummary reads what Summary.Append wrote.
 func ReadSummary(r *wire.Reader) Summary {
-	return Summary{chain.ReadHash(r), checkpointName{r.Uint64(), chain.ReadHash(r), chain.ReadHash(r)}}
+	return Summary{chain.ReadHash(r), chain.ReadHash(r), checkpointName{r.Uint64(), chain.ReadHash(r), chain.ReadHash(r)}}
 }
 
 // takenAt returns the checkpoint that was taken at that height, if one was.

@@ -34,13 +34,13 @@ type Manifest struct {
 // nothing but the genesis.
 func CheckManifest(network *chain.Network, data []byte) (*Manifest, error) {
 	r := wire.NewReader(data)
-	final, witness, running, holdings := chain.ReadFinalBlock(r), chain.ReadFinality(r), chain.ReadHash(r), chain.ReadHash(r)
+	final, witness, summary := chain.ReadFinalBlock(r), chain.ReadFinality(r), ReadSummary(r)
 	statePieces, refs := chain.ReadHashes(r, maxPieces), r.Uint64()
 	if err := r.Finish(); err != nil {
 		return nil, fmt.Errorf("manifest: %w", err)
 	}
-	claimed := Summary{running, checkpointName{final.Height, checkpointRoot(statePieces, refs), holdings}}
-	if claimed.state() != witness.Results().State {
+	claimed := checkpointName{final.Height, checkpointRoot(statePieces, refs), summary.vouched.holdings}
+	if claimed != summary.vouched || summary.state() != witness.Results().State {
 		return nil, errors.New("manifest: its block does not vouch for these pieces")
 	}
 	if err := errors.Join(final.Verify(network), witness.Verify(network)); err != nil {
@@ -95,8 +95,7 @@ func (r *Replica) Offer() ([]byte, bool) {
 	if err != nil {
 		return nil, false
 	}
-	out := append(view.final.Finality.Append(o.final.Append(nil)), view.commitment.running[:]...)
-	out = append(out, view.commitment.vouched.holdings[:]...)
+	out := view.commitment.Summary.Append(view.final.Finality.Append(o.final.Append(nil)))
 	return binary.BigEndian.AppendUint64(chain.AppendHashes(out, o.statePieces), o.refs), true
 }
 

@@ -58,6 +58,7 @@ func Open(config Config) (*Replica, error) {
 	if r.versions == nil {
 		r.versions = Released()
 	}
+	r.store.CheckOutcomesWith(CheckOutcomes)
 	r.preview.Store(&Preview{Replaced: make(chan struct{})})
 	r.offers.byHeight = map[uint64]*offer{}
 	r.verifier = instruction.NewVerifier(r.network.ID, r.Key)

@@ -27,8 +27,9 @@ import (
 
 const withProgress = 0
 
-func encodeRecord(summary Summary, o *Outcomes, batches []*mempool.Batch) []byte {
-	out := summary.Append(make([]byte, 0, 256+3*len(batches)+o.roomInRecord()))
+// encodeRecord returns all that follows the summary. A block's results cover these bytes, so to change them takes a new protocol version.
+func encodeRecord(o *Outcomes, batches []*mempool.Batch) []byte {
+	out := make([]byte, 0, 256+3*len(batches)+o.roomInRecord())
 	for _, b := range batches {
 		out = binary.AppendUvarint(out, uint64(len(b.Bodies)))
 	}
@@ -82,7 +83,6 @@ func appendLeaves(out []byte, leaves []ledger.Leaf) []byte {
 // block's final results.
 type recordReader struct {
 	Excerpt
-	head    []byte // all that is before the groups
 	roots   []merkle.Hash
 	encoded [][]byte // by group
 	// starts has the number of instructions before each batch, then in all.
@@ -104,7 +104,6 @@ func readRecord(final chain.FinalBlock, record []byte, readFrom func(int) ([][]b
 	if count > 0 {
 		r.Fill(seed[:])
 	}
-	d.head = record[:len(record)-r.Remaining()]
 	for first := 0; first < count && r.Err() == nil; first += groupSize {
 		d.roots, d.encoded = append(d.roots, chain.ReadHash(r)), append(d.encoded, r.Bytes(len(record)))
 	}
@@ -199,14 +198,8 @@ func pastBlockOf(listing store.Listing) PastBlock {
 // StoredOutcomes returns a final block's outcomes as CheckOutcomes takes them.
 func (r *Replica) StoredOutcomes(height uint64) ([]byte, error) { return r.store.Outcomes(height) }
 
-// CheckOutcomes verifies a final block's outcomes as another validator stores them.
-func CheckOutcomes(final chain.FinalBlock, encodedBatches [][]byte, record []byte) error {
-	_, err := decodeOutcomes(final, encodedBatches, record)
-	return err
-}
-
 func decodeOutcomes(final chain.FinalBlock, encodedBatches [][]byte, record []byte) (*Outcomes, error) {
-	reader, err := readWithBatches(final, encodedBatches, record)
+	reader, err := readRecord(final, record, func(index int) ([][]byte, error) { return encodedBatches[index:], nil })
 	for leaf := 0; err == nil && leaf < reader.count; leaf += groupSize {
 		err = reader.include(leaf)
 	}

@@ -1,85 +1,95 @@
 package replica
 
 import (
+	"crypto/sha256"
+	"errors"
 	"fmt"
 	"slices"
 
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/wire"
-	"github.com/tidewater-clearing/tidewater/internal/validator/mempool"
+	"github.com/tidewater-clearing/tidewater/internal/validator/store"
 )
 
-// A record holds the body of each earlier instruction that has a leaf in its block, so one with many
-// open trades can be too large for a message. It then travels in parts. Each part is the record with
-// the leaves of only some of its groups, and can be checked alone, so a peer that sends a bad one is known.
+// A node that fills a gap can't execute the block, since its ledger has moved on. So it takes the record from a peer,
+// who may lie. The root of the outcomes is not enough to check a record by. It doesn't fix the number of leaves, because an inner
+// node can pose as the root of a group. Nor does it say whether a leaf's instruction came in this block, which decides whether
+// an archive indexes the ref. So a block's summary covers every byte of its record, and only one record passes.
+//
+// A record holds the body of each earlier instruction that has a leaf in its block, so one with many open trades can be too large
+// for a message. It is therefore hashed, and travels, in parts of pieceSize bytes. A part comes with the summary and the hashes
+// of all the parts. So it can be checked alone, and a peer that sends a bad one is known.
 
-// OutcomesPart returns a final block's record with as many groups, from the first one on, as it takes to fill size.
-func (r *Replica) OutcomesPart(height uint64, first, size int) ([]byte, error) {
-	listing, err := r.store.Listing(height)
-	if err != nil {
-		return nil, err
-	}
-	reader, err := readRecord(listing.Final, listing.Outcomes, nil)
-	if err != nil {
-		return nil, err
-	}
-	for group, leaves := range reader.encoded {
-		if group < first || size <= 0 {
-			reader.encoded[group] = nil
-		} else {
-			size -= len(leaves)
-		}
-	}
-	return reader.recordWith(reader.encoded), nil
+// hashParts returns the hash of each part of a record, which is given without its summary.
+func hashParts(contents []byte) []chain.Hash {
+	hasher := newPieceHasher()
+	hasher.Write(contents)
+	return hasher.pieces()
 }
 
-func (d *recordReader) recordWith(groups [][]byte) []byte {
-	record := slices.Clone(d.head)
-	for group, leaves := range groups {
-		record = wire.AppendBytes(append(record, d.roots[group][:]...), leaves)
+func recordDigest(parts []chain.Hash) chain.Hash {
+	return sha256.Sum256(chain.AppendHashes([]byte("tidewater/record"), parts))
+}
+
+// splitRecord returns a record's summary, and the rest of it.
+func splitRecord(record []byte) (Summary, []byte) {
+	r := wire.NewReader(record)
+	summary := ReadSummary(r)
+	return summary, r.Take(r.Remaining())
+}
+
+// CheckOutcomes returns store.ErrCorrupt unless this is a final block's record, byte for byte.
+func CheckOutcomes(final chain.FinalBlock, record []byte) error {
+	summary, contents := splitRecord(record)
+	if !summary.Describes(final) || summary.record != recordDigest(hashParts(contents)) {
+		return fmt.Errorf("the outcomes are not those of height %d: %w", final.Height, store.ErrCorrupt)
 	}
-	return record
+	return nil
+}
+
+// OutcomesPart returns one part of a final block's record, as Assembly.With takes it.
+func (r *Replica) OutcomesPart(height uint64, index int) ([]byte, error) {
+	record, err := r.store.Outcomes(height)
+	if err != nil {
+		return nil, err
+	}
+	return partOf(record, index)
+}
+
+func partOf(record []byte, index int) ([]byte, error) {
+	summary, contents := splitRecord(record)
+	hashes := hashParts(contents)
+	if index < 0 || index >= len(hashes) {
+		return nil, fmt.Errorf("part %d of a record: %w", index, store.ErrNotFound)
+	}
+	part := contents[index*pieceSize : min((index+1)*pieceSize, len(contents))]
+	return append(chain.AppendHashes(summary.Append(nil), hashes), part...), nil
 }
 
 // An Assembly is the parts of a record that have been checked so far. The zero value has none.
 type Assembly struct {
-	groups [][]byte
+	parts [][]byte
 	// Record is nil until it is whole.
 	Record []byte
 }
 
-// Next returns the first group that it lacks.
-func (a Assembly) Next() int { return len(a.groups) }
+// Next returns the index of the first part that it lacks.
+func (a Assembly) Next() int { return len(a.parts) }
 
-// With checks the part that starts at Next, and returns the assembly that has it too.
-func (a Assembly) With(final chain.FinalBlock, encodedBatches [][]byte, part []byte) (Assembly, error) {
-	reader, err := readWithBatches(final, encodedBatches, part)
-	if err != nil {
-		return a, err
+// With checks the part at Next, and returns the assembly that has it too.
+func (a Assembly) With(final chain.FinalBlock, encoded []byte) (Assembly, error) {
+	r := wire.NewReader(encoded)
+	summary, hashes := ReadSummary(r), chain.ReadHashes(r, maxPieces)
+	part := r.Take(r.Remaining())
+	if r.Err() != nil || !summary.Describes(final) || summary.record != recordDigest(hashes) {
+		return a, errors.New("it sent hashes that are not those of the block's record")
 	}
-	for index, encoded := range encodedBatches { // Every part must count instructions alike.
-		batch, err := mempool.Decode(encoded)
-		if err != nil || uint64(len(batch.Bodies)) != reader.starts[index+1]-reader.starts[index] {
-			return a, reader.corrupt()
-		}
-		reader.batches[index] = batch
+	if a.Next() >= len(hashes) || sha256.Sum256(part) != hashes[a.Next()] {
+		return a, errors.New("it sent a part that is not the record's next")
 	}
-	groups := slices.Clip(a.groups)
-	for group := a.Next(); group < len(reader.encoded) && (group == a.Next() || len(reader.encoded[group]) > 0); group++ {
-		if err := reader.include(group * groupSize); err != nil {
-			return a, err
-		}
-		groups = append(groups, reader.encoded[group])
+	more := Assembly{parts: append(slices.Clip(a.parts), part)}
+	if more.Next() == len(hashes) {
+		more.Record = append(summary.Append(nil), slices.Concat(more.parts...)...)
 	}
-	if len(groups) < len(reader.encoded) {
-		return Assembly{groups: groups}, nil
-	}
-	return Assembly{groups, reader.recordWith(groups)}, nil
-}
-
-func readWithBatches(final chain.FinalBlock, encodedBatches [][]byte, record []byte) (*recordReader, error) {
-	if len(encodedBatches) != len(final.Batches) {
-		return nil, fmt.Errorf("height %d: these are not the block's batches", final.Height)
-	}
-	return readRecord(final, record, func(index int) ([][]byte, error) { return encodedBatches[index:], nil })
+	return more, nil
 }

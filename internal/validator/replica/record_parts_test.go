@@ -2,46 +2,111 @@ package replica
 
 import (
 	"bytes"
+	"errors"
+	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"github.com/tidewater-clearing/tidewater/internal/must"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
+	"github.com/tidewater-clearing/tidewater/internal/validator/ledger"
+	"github.com/tidewater-clearing/tidewater/internal/validator/store"
 )
 
-func TestARecordWithProgressTravelsInPartsThatAreCheckedAlone(t *testing.T) {
+// recordOfSize makes up a record with so many bytes after its summary, and a final block that vouches for it.
+func (w *world) recordOfSize(size int) (chain.FinalBlock, []byte) {
+	contents := make([]byte, size)
+	rand.NewChaCha8([32]byte{}).Read(contents)
+	summary, l := Summary{record: recordDigest(hashParts(contents))}, w.child(w.origin(), nil)
+	l.results.State = summary.state()
+	return w.proof(l), append(summary.Append(nil), contents...)
+}
+
+func TestARecordOfAnySizeTravelsInPartsThatAreCheckedAlone(t *testing.T) {
 	w := newWorld(t)
-	w.source.Schedules = true
-	v := w.validator()
-	var parts int
-	for range 12 {
-		var instructions [][]byte
-		for range 12 {
-			instructions = append(instructions, v.randomInstructions(v.tip())...)
-		}
-		l := v.settle(instructions...)
-		final, whole, batches := must.Get(v.Block(l.Height)), must.Get(v.StoredOutcomes(l.Height)), dataOf(l.batches)
-		must.Succeed(t, CheckOutcomes(final, batches, whole))
-		var held Assembly
-		for ; held.Record == nil; parts++ {
-			part := must.Get(v.OutcomesPart(l.Height, held.Next(), 1))
-			if earlier := must.Get(v.OutcomesPart(l.Height, 0, 1)); held.Next() > 0 {
-				if _, err := held.With(final, batches, earlier); err == nil {
-					t.Fatal("a part that brings nothing new was taken")
+	for _, boundary := range []int{2, pieceSize, 2 * pieceSize, 9 * pieceSize} {
+		for size := boundary - 1; size <= boundary+1; size++ {
+			final, whole := w.recordOfSize(size)
+			var held Assembly
+			for held.Record == nil {
+				part := must.Get(partOf(whole, held.Next()))
+				previous, _ := partOf(whole, held.Next()-1)
+				following, _ := partOf(whole, held.Next()+1)
+				for i, wrong := range [][]byte{previous, following, part[:len(part)-1], append(slices.Clip(part), 0)} {
+					if _, err := held.With(final, wrong); err == nil {
+						t.Fatalf("%d bytes: wrong part %d was taken for part %d", size, i, held.Next())
+					}
 				}
+				held = must.Get(held.With(final, part))
 			}
-			for at := 0; at < len(part); at += 7 {
-				damaged := bytes.Clone(part)
-				damaged[at] ^= 1
-				if _, err := held.With(final, batches, damaged); err == nil {
-					t.Fatalf("height %d: a part with byte %d changed was taken", l.Height, at)
-				}
+			if !bytes.Equal(held.Record, whole) || held.Next() != (size+pieceSize-1)/pieceSize {
+				t.Fatalf("%d bytes: %d parts add up to another record", size, held.Next())
 			}
-			held = must.Get(held.With(final, batches, part))
-		}
-		if !bytes.Equal(held.Record, whole) {
-			t.Fatalf("the parts of height %d add up to another record", l.Height)
 		}
 	}
-	if parts < 20 {
-		t.Errorf("there were only %d parts", parts)
+}
+
+func TestEveryByteOfAPartIsChecked(t *testing.T) {
+	v := newWorld(t).validator()
+	l := v.manyLeaves(6)
+	part := must.Get(v.OutcomesPart(l.Height, 0))
+	must.Get(Assembly{}.With(v.Final(), part))
+	for at := range part {
+		part[at] ^= 1
+		if _, err := (Assembly{}).With(v.Final(), part); err == nil {
+			t.Fatalf("a part with byte %d changed was taken", at)
+		}
+		part[at] ^= 1
+	}
+}
+
+// forgeries returns records that are not the block's, though they have its summary and its root of outcomes.
+func (v *validator) forgeries(l link) map[string][]byte {
+	genuine := must.Get(v.Outcomes(l.Height))
+	collapsed := &Outcomes{Excerpt: Excerpt{count: 1, groups: []group{{[]ledger.Leaf{{}}, genuine.crown}}}}
+	leaves := slices.Clone(genuine.groups[0].leaves)
+	leaves[0].Source = ledger.Earlier
+	backdated := &Outcomes{Excerpt: genuine.Excerpt}
+	backdated.groups = append([]group{{leaves, genuine.groups[0].tree}}, genuine.groups[1:]...)
+	summary := must.Get(v.Listing(l.Height)).Summary
+	return map[string][]byte{
+		"the whole tree posing as one group":       append(summary.Append(nil), encodeRecord(collapsed, l.batches)...),
+		"a new instruction posing as an older one": append(summary.Append(nil), encodeRecord(backdated, l.batches)...),
+	}
+}
+
+func TestOnlyOneRecordPassesForABlocks(t *testing.T) {
+	v := newWorld(t).validator()
+	l := v.manyLeaves(6)
+	must.Succeed(t, CheckOutcomes(v.Final(), must.Get(v.StoredOutcomes(l.Height))))
+	for name, forged := range v.forgeries(l) {
+		must.Get(readRecord(v.Final(), forged, nil)) // The root alone doesn't give it away.
+		if CheckOutcomes(v.Final(), forged) == nil {
+			t.Errorf("%s passed", name)
+		}
+		if _, err := (Assembly{}).With(v.Final(), must.Get(partOf(forged, 0))); err == nil {
+			t.Errorf("%s passed as a part", name)
+		}
+	}
+}
+
+func TestTheScrubFindsAFalseRecordWhoseChecksumIsRight(t *testing.T) {
+	w := newWorld(t)
+	leader := w.validator()
+	l := leader.manyLeaves(6)
+	final, batches := leader.Final(), dataOf(l.batches)
+	for name, forged := range leader.forgeries(l) {
+		inLog, inRepair := w.validatorWith(archiveOptions), w.validatorWith(archiveOptions)
+		must.Do(errors.Join(inLog.store.LeaveGapTo(l.Height-1), inLog.store.Append(store.WholeBlock{Final: final, Batches: batches, Outcomes: forged})))
+		must.Do(errors.Join(inRepair.store.LeaveGapTo(l.Height), inRepair.store.Repair(final, batches, forged)))
+		for _, v := range []*validator{inLog, inRepair} {
+			for !must.Get(v.store.Scrub()) {
+			}
+			if gaps := v.store.Gaps(); len(gaps) == 0 || gaps[len(gaps)-1].Last != l.Height {
+				t.Fatalf("with %s, the gaps are %v", name, gaps)
+			}
+			v.repairFrom(leader)
+			v.expectWholeHistory(leader)
+		}
 	}
 }

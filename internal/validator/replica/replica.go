@@ -89,6 +89,7 @@ type execution struct {
 	succession *ledger.Succession
 
 	outcomes   *Outcomes
+	record     []byte // but for its summary
 	refs       []refindex.Entry
 	commitment commitment
 }
@@ -163,7 +164,7 @@ func (r *Replica) undoTo(length int) {
 			taken.release()
 		}
 		r.ledger.Undo()
-		top.outcomes, top.refs, top.commitment = nil, nil, commitment{}
+		top.outcomes, top.record, top.refs, top.commitment = nil, nil, nil, commitment{}
 		r.applied = slices.Delete(r.applied, len(r.applied)-1, len(r.applied))
 	}
 }
@@ -181,6 +182,8 @@ func (r *Replica) apply(e *execution) error {
 	e.commitment, e.succession = r.applied[len(r.applied)-1].commitment, effects.Succession
 	seed := e.commitment.saltSeed(e.block.Batches)
 	e.outcomes = newOutcomes(effects.Leaves, seed)
+	e.record = encodeRecord(e.outcomes, e.batches)
+	e.commitment.record = recordDigest(hashParts(e.record))
 	e.refs = make([]refindex.Entry, len(effects.Refs))
 	for i, ref := range effects.Refs {
 		e.refs[i] = entryOf(ref)
@@ -285,7 +288,7 @@ func (r *Replica) save(finals []chain.FinalBlock) error {
 	blocks := make([]store.WholeBlock, len(finals))
 	for i, final := range finals {
 		e := r.applied[1+i]
-		blocks[i] = store.WholeBlock{Final: final, Batches: dataOf(e.batches), Outcomes: encodeRecord(e.commitment.Summary, e.outcomes, e.batches)}
+		blocks[i] = store.WholeBlock{Final: final, Batches: dataOf(e.batches), Outcomes: append(e.commitment.Summary.Append(nil), e.record...)}
 	}
 	return r.store.Append(blocks...)
 }
@@ -298,7 +301,7 @@ func (r *Replica) commit(e *execution, final chain.FinalBlock, from provenance) 
 	e.outcomes.Final = final
 	r.publish(final, e)
 	r.scheduleCheckpoint(e, final, from != live)
-	e.batches, e.outcomes, e.refs = nil, nil, nil
+	e.batches, e.outcomes, e.record, e.refs = nil, nil, nil, nil
 	r.applied = slices.Delete(r.applied, 0, 1)
 	return nil
 }

@@ -182,7 +182,8 @@ func TestDivergenceIsFatal(t *testing.T) {
 	v.stop()
 	reopened := must.Get(store.Open(v.disk, "data", store.Options{}))
 	defer reopened.Close()
-	must.Do(reopened.Append(store.WholeBlock{Final: w.proof(wrong)}))
+	final, record := w.recordOfSize(1) // as a build with other rules might have stored it
+	must.Do(reopened.Append(store.WholeBlock{Final: final, Outcomes: record}))
 	if _, err := w.open(reopened); !errors.Is(err, ErrDiverged) {
 		t.Errorf("replaying it: %v", err)
 	}

@@ -207,5 +207,15 @@ func (r *segmentReader) block(height uint64) (storedBlock, error) {
 	if err == nil && block.Height != height {
 		err = ErrCorrupt
 	}
+	if err == nil {
+		err = r.store.checkOutcomes(block.FinalBlock, block.outcomes)
+	}
 	return block, err
+}
+
+// CheckOutcomesWith has every block that is read from now on put to a check, which returns ErrCorrupt if the
+// outcomes are not the block's. A checksum shows only that they are as they were written. A block that
+// fails is treated as one that fails its checksum: it becomes a gap. Call this before the store is shared.
+func (s *Store) CheckOutcomesWith(check func(final chain.FinalBlock, outcomes []byte) error) {
+	s.checkOutcomes = check
 }

@@ -44,16 +44,19 @@ func (s *Store) RepairedBatches(height uint64) ([][]byte, error) {
 }
 
 // readRepaired returns ErrCorrupt if there is no sound copy, and notes the gap.
-func (s *Store) readRepaired(height uint64) (storedBlock, [][]byte, error) {
+func (s *Store) readRepaired(height uint64) (block storedBlock, batches [][]byte, err error) {
 	contents, err := s.readSingleRecord(s.path(repairedFolder, height))
+	if err == nil {
+		block, batches, err = decodeRepaired(contents)
+	}
+	if err == nil {
+		err = s.checkOutcomes(block.FinalBlock, block.outcomes)
+	}
 	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, ErrCorrupt) {
 		s.gaps.add(Gap{height, height})
 		err = ErrCorrupt
 	}
-	if err != nil {
-		return storedBlock{}, nil, err
-	}
-	return decodeRepaired(contents)
+	return block, batches, err
 }
 
 func decodeRepaired(data []byte) (block storedBlock, batches [][]byte, err error) {

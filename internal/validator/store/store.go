@@ -25,6 +25,7 @@ import (
 	"strings"
 	"sync"
 
+	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/validator/store/disk"
 	"github.com/tidewater-clearing/tidewater/internal/validator/store/record"
 	"github.com/tidewater-clearing/tidewater/internal/validator/store/refindex"
@@ -73,6 +74,8 @@ type Store struct {
 	// unsigned are the heights that an archive may have stored without desks' signatures.
 	unsigned gapList
 	random   *rand.Rand // guarded by mutex
+	// checkOutcomes is explained at CheckOutcomesWith.
+	checkOutcomes func(final chain.FinalBlock, outcomes []byte) error
 
 	failOnce sync.Once
 	failure  error
@@ -99,6 +102,7 @@ type boundary struct{ segment, height uint64 }
 func Open(files disk.FS, directory string, options Options) (*Store, error) {
 	s := &Store{fs: files, directory: directory, options: options, failed: make(chan struct{})}
 	s.random, s.gaps.name, s.unsigned.name = rand.New(rand.NewChaCha8(options.Seed)), "gaps", "unsigned"
+	s.checkOutcomes = func(chain.FinalBlock, []byte) error { return nil }
 	if err := s.open(); err != nil {
 		return nil, errors.Join(fmt.Errorf("opening the store: %w", err), s.Close())
 	}
