@@ -3,7 +3,6 @@
 package genesis
 
 import (
-	"bytes"
 	"cmp"
 	"crypto/ed25519"
 	"crypto/sha256"
@@ -12,7 +11,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
 	"os"
 	"runtime"
 	"slices"
@@ -24,6 +22,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/protocol/bls"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/merkle"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/strictjson"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/wire"
 )
 
@@ -114,14 +113,9 @@ func Load(path string) (*File, error) {
 
 // Parse decodes and validates a genesis file.
 func Parse(data []byte) (*File, error) {
-	decoder := json.NewDecoder(bytes.NewReader(data))
-	decoder.DisallowUnknownFields()
 	file := new(File)
-	if err := decoder.Decode(file); err != nil {
+	if err := strictjson.Unmarshal(data, file); err != nil {
 		return nil, fmt.Errorf("not a genesis file: %w", err)
-	}
-	if _, err := decoder.Token(); err != io.EOF {
-		return nil, errors.New("not a genesis file: text after the closing brace")
 	}
 	file.Validators = slices.Clone(file.Validators) // The decoder leaves up to half as much again unused.
 	return file, file.Validate()

@@ -44,9 +44,9 @@ const (
 // minor units: by Small if the seller's is at most Threshold, and by Large above.
 type Tolerance struct {
 	Currency  string `json:"currency"`
-	Threshold uint64 `json:"threshold,string"`
-	Small     uint64 `json:"small,string"`
-	Large     uint64 `json:"large,string"`
+	Threshold uint64 `json:"threshold,string,omitempty"`
+	Small     uint64 `json:"small,string,omitempty"`
+	Large     uint64 `json:"large,string,omitempty"`
 }
 
 // EuroTolerance is that of Europe's depositories: EUR 2 up to EUR 100,000, and EUR 25 above.

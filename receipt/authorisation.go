@@ -99,7 +99,7 @@ func (v *Verifier) verifyAuthorisation(compact []byte) (*Authorisation, error) {
 	}
 	keys := map[uint64]instruction.Key{}
 	for i, signer := range a.Signed.Signatures {
-		if keys[signer.Member], err = v.proveKey(signer, keyReceipts[i]); err != nil {
+		if keys[signer.Member], err = v.proveKey(signer, keyReceipts[i], a.Receipt.Height); err != nil {
 			return nil, fmt.Errorf("version %d of member %d's key: %w", signer.KeyVersion, signer.Member, err)
 		}
 		a.Keys = append(a.Keys, keys[signer.Member])
@@ -111,31 +111,46 @@ func (v *Verifier) verifyAuthorisation(compact []byte) (*Authorisation, error) {
 	return a, nil
 }
 
-// proveKey returns the very version that a signer names. Any other would let whoever
-// stole an old key, or holds a later one, sign in its place. One receipt is enough for
-// any version, since a replacement settles only if it is signed with the current one,
-// and a restoration only if it names the next.
-func (v *Verifier) proveKey(signer instruction.Signature, keyReceipt []byte) (instruction.Key, error) {
-	if len(keyReceipt) == 0 {
-		founders := v.network.Genesis.Members
-		at := slices.IndexFunc(founders, func(founder genesis.Member) bool { return founder.ID == signer.Member })
-		if at < 0 || signer.KeyVersion != 0 {
-			return instruction.Key{}, errors.New("it is not in the genesis file")
-		}
+// proveKey returns the very version that a signer names, which must have come in by the given height. Any other
+// would let whoever stole an old key, or holds a later one, sign in its place. A founder's first key is the
+// one in the genesis file, whatever a receipt says: a table that has retired could sign an admission for it.
+func (v *Verifier) proveKey(signer instruction.Signature, keyReceipt []byte, height uint64) (instruction.Key, error) {
+	founders := v.network.Genesis.Members
+	at := slices.IndexFunc(founders, func(founder genesis.Member) bool { return founder.ID == signer.Member })
+	switch inGenesis := at >= 0 && signer.KeyVersion == 0; {
+	case inGenesis && len(keyReceipt) == 0:
 		return instruction.Key(founders[at].Key), nil
+	case inGenesis:
+		return instruction.Key{}, errors.New("it is the one in the genesis file, and no receipt may stand in for that")
+	case len(keyReceipt) == 0:
+		return instruction.Key{}, errors.New("it is not in the genesis file")
 	}
 	r, err := v.verifyCompact(keyReceipt)
 	if err != nil {
 		return instruction.Key{}, err
 	}
-	in := &r.Instruction
-	admitted := in.Kind == instruction.Admit && in.Subject == signer.Member && signer.KeyVersion == 0
-	replaced := (in.Kind == instruction.ReplaceKey || in.Kind == instruction.RevokeKey) && in.By == signer.Member && in.Signatures[0].KeyVersion+1 == signer.KeyVersion
-	restored := in.Kind == instruction.RestoreKey && in.Subject == signer.Member && in.Version == signer.KeyVersion
-	if r.Outcome != instruction.Settled || !admitted && !replaced && !restored {
+	if r.Outcome != instruction.Settled || !bringsIn(&r.Instruction, signer) {
 		return instruction.Key{}, errors.New("its receipt did not bring it in")
 	}
-	return in.Key, nil
+	if r.Height > height {
+		return instruction.Key{}, errors.New("it came in after the instruction had its outcome")
+	}
+	return r.Instruction.Key, nil
+}
+
+// bringsIn reports whether an instruction that settled gave the signer's member that version of its key. One is enough for
+// any version, since a replacement settles only if it is signed with the current one, and a restoration only if it names the next.
+func bringsIn(in *instruction.Instruction, signer instruction.Signature) bool {
+	if signer.KeyVersion == 0 {
+		return in.Kind == instruction.Admit && in.Subject == signer.Member
+	}
+	switch in.Kind {
+	case instruction.ReplaceKey, instruction.RevokeKey:
+		return in.By == signer.Member && in.Signatures[0].KeyVersion == signer.KeyVersion-1
+	case instruction.RestoreKey:
+		return in.Subject == signer.Member && in.Version == signer.KeyVersion
+	}
+	return false
 }
 
 // Fields says in words what the authorisation proves.

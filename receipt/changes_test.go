@@ -1,6 +1,8 @@
 package receipt
 
 import (
+	"crypto/sha256"
+	"encoding/binary"
 	"encoding/json"
 	"errors"
 	"os"
@@ -15,16 +17,34 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/wire"
 	"github.com/tidewater-clearing/tidewater/internal/validator/ledger/ledgertest"
 )
 
-// A sharedStep gives a verifier a handover or a receipt. One verifier takes all the steps
+// A sharedStep gives a verifier a handover, a receipt, an authorisation or a statement. One verifier takes all the steps
 // in order, so the same receipt can come twice, and be judged differently the second time.
 type sharedStep struct {
 	Name     string  `json:"name"`
 	Verdict  verdict `json:"verdict"`
 	Handover []byte  `json:"handover,omitempty"`
 	Compact  []byte  `json:"compact,omitempty"`
+
+	Authorisation []byte `json:"authorisation,omitempty"`
+	Statement     string `json:"statement,omitempty"`
+}
+
+func (s sharedStep) take(verifier *Verifier) (err error) {
+	switch {
+	case s.Handover != nil:
+		err = verifier.Extend(s.Handover)
+	case s.Authorisation != nil:
+		_, err = verifier.VerifyAuthorisation(s.Authorisation)
+	case s.Statement != "":
+		_, err = verifier.VerifyStatement([]byte(s.Statement))
+	default:
+		_, err = verifier.Verify(s.Compact)
+	}
+	return err
 }
 
 type verdict string
@@ -42,19 +62,14 @@ func readSteps(t *testing.T) (steps []sharedStep) {
 func TestSharedChanges(t *testing.T) {
 	if *update {
 		s := &story{forge: newForge(t, "cases")}
-		s.firstChange()
-		s.laterChanges()
+		for _, add := range []func(){s.malformedChanges, s.firstChange, s.laterChanges, s.statements, s.foundersKeys, s.laterKeys} {
+			add()
+		}
 		must.Succeed(t, os.WriteFile("testdata/cases/changes.json", append(must.Get(json.MarshalIndent(s.steps, "", " ")), '\n'), 0o644))
 	}
 	verifier := must.Get(NewVerifier(must.Get(genesis.Load(casesGenesis))))
 	for _, step := range readSteps(t) {
-		var err error
-		if step.Handover != nil {
-			err = verifier.Extend(step.Handover)
-		} else {
-			_, err = verifier.Verify(step.Compact)
-		}
-		got := accepted
+		err, got := step.take(verifier), accepted
 		if _, short := errors.AsType[*MissingHandoverError](err); short {
 			got = tooShort
 		} else if err != nil {
@@ -136,6 +151,10 @@ func (s *story) ordered(terms epoch.Terms) *epoch.Amendment {
 
 // sealedBy makes a handover that no history need have accepted. All validators below a number sign, with the named keys too.
 func (s *story) sealedBy(change *epoch.Change, header chain.Header, validators stake.Index, moreKeys ...string) *epoch.Handover {
+	return &epoch.Handover{Change: change, Header: header, Seal: s.jointSeal(change.Hash(), header, validators, moreKeys...)}
+}
+
+func (s *story) jointSeal(change chain.Hash, header chain.Header, validators stake.Index, moreKeys ...string) *chain.Certificate {
 	seal := &chain.Certificate{Statement: header.Statement(chain.Seal)}
 	keys := slices.Clone(s.VoteKeys)
 	for _, name := range moreKeys {
@@ -144,13 +163,39 @@ func (s *story) sealedBy(change *epoch.Change, header chain.Header, validators s
 	}
 	var signatures []bls.Signature
 	for _, key := range keys {
-		signatures = append(signatures, key.Sign(chain.VoteMessage(s.ID, change.Hash(), seal.Statement)))
+		signatures = append(signatures, key.Sign(chain.VoteMessage(s.ID, change, seal.Statement)))
 	}
 	for validator := range validators {
 		seal.Signers.Add(validator)
 	}
 	seal.Sum, _ = s.Keys.Add(signatures)
-	return &epoch.Handover{Change: change, Header: header, Seal: seal}
+	return seal
+}
+
+// malformedChanges have a true seal, so only their encoding can be the reason to refuse them.
+func (s *story) malformedChanges() {
+	add := func(name string, amendments ...[]byte) {
+		change := append(binary.BigEndian.AppendUint32(nil, 1), s.ID[:]...)
+		change = append(change, byte(len(amendments)))
+		for _, amendment := range amendments {
+			change = wire.AppendBytes(change, amendment)
+		}
+		header := s.Header(chain.Jointly(1), 10)
+		seal := s.jointSeal(sha256.Sum256(append([]byte("tidewater/change"), change...)), header, 11)
+		s.steps = append(s.steps, sharedStep{Name: name, Verdict: refused, Handover: seal.Append(header.Append(change))})
+	}
+	unsigned := func(kind byte, terms ...byte) []byte {
+		return append(wire.AppendBytes(binary.BigEndian.AppendUint64([]byte{kind}, 1), terms), 0)
+	}
+	setStake := unsigned(1, 0, 1, 10, 2)
+	add("a handover with no amendment")
+	add("an amendment of an unknown kind", unsigned(7))
+	add("an amendment with a byte left over", append(slices.Clone(setStake), 0))
+	add("an amendment that is cut short", setStake[:len(setStake)-1])
+	add("terms with a byte left over", unsigned(1, 0, 1, 10, 2, 0))
+	add("a list of operators that is cut short", unsigned(2, 1))
+	add("an operator's key that is cut short", unsigned(5, 0))
+	add("evidence that is cut short", unsigned(6, make([]byte, 57)...))
 }
 
 // firstChange hands the largest stake to validator 11, a newcomer, and gives validator 1 a new key.

@@ -13,6 +13,7 @@ import (
 
 	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/strictjson"
 )
 
 const handoversFormat = "tidewater handovers 1"
@@ -56,24 +57,33 @@ func (v *Verifier) Extend(encoded []byte) error {
 type handoversFile struct {
 	Format    string       `json:"format"`
 	ChainID   genesis.Hash `json:"chain_id"`
-	Handovers []string     `json:"handovers"`
+	Handovers []hexBytes   `json:"handovers"`
+}
+
+// hexBytes are hexadecimal in JSON.
+type hexBytes []byte
+
+func (h hexBytes) MarshalText() ([]byte, error) { return hex.AppendEncode(nil, h), nil }
+
+func (h *hexBytes) UnmarshalText(text []byte) (err error) {
+	*h, err = hex.AppendDecode(nil, text)
+	return err
 }
 
 // ReadHandovers extends the verifier with a file's text. The file needs no trust, since all of it is checked.
 func (v *Verifier) ReadHandovers(text []byte) error {
 	var file handoversFile
-	if err := json.Unmarshal(text, &file); err != nil || file.Format != handoversFormat {
+	if err := strictjson.Unmarshal(text, &file); err != nil {
+		return fmt.Errorf("not a file of handovers: %w", err)
+	}
+	if file.Format != handoversFormat || file.Handovers == nil {
 		return errors.New("not a file of handovers")
 	}
 	if file.ChainID != v.network.ID {
 		return fmt.Errorf("the handovers are of another chain than %v", v.network.ID)
 	}
-	for i, text := range file.Handovers {
-		encoded, err := hex.DecodeString(text)
-		if err == nil {
-			err = v.Extend(encoded)
-		}
-		if err != nil {
+	for i, encoded := range file.Handovers {
+		if err := v.Extend(encoded); err != nil {
 			return fmt.Errorf("handovers[%d]: %w", i, err)
 		}
 	}
@@ -82,9 +92,9 @@ func (v *Verifier) ReadHandovers(text []byte) error {
 
 // MarshalHandovers returns the text of a file of all the verifier's handovers.
 func (v *Verifier) MarshalHandovers() []byte {
-	file := handoversFile{handoversFormat, v.network.ID, []string{}}
+	file := handoversFile{handoversFormat, v.network.ID, []hexBytes{}}
 	for _, handover := range v.history.Handovers(0, math.MaxInt) {
-		file.Handovers = append(file.Handovers, hex.EncodeToString(handover.Append(nil)))
+		file.Handovers = append(file.Handovers, handover.Append(nil))
 	}
 	text, _ := json.MarshalIndent(file, "", "  ") // Can't fail: it is all text.
 	return append(text, '\n')

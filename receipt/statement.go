@@ -68,6 +68,10 @@ func (v *Verifier) OpenStatement(proof, list []byte) (*Statement, error) {
 	if root, ok := way.climb(leaf.Hash()); !ok || portfolio.State(rest, root) != witness.state {
 		return nil, errors.New("positions: they are not exactly those that the chain has for this member")
 	}
+	// The leaf's height and time are its signers' word, and only those of the block are held to their table's term.
+	if leaf.Height > witness.Height || leaf.Time > witness.Time {
+		return nil, errors.New("proof: the positions are dated after the block that proves them")
+	}
 	positions, err := decodeList(list)
 	if err != nil {
 		return nil, fmt.Errorf("positions: %w", err)
@@ -81,6 +85,8 @@ func decodeList(list []byte) ([]Position, error) {
 	for r.Remaining() > 0 && r.Err() == nil {
 		if next := r.Bytes(instruction.MaxAccountIDLength); len(next) > 0 {
 			account = string(next)
+		} else if account == "" {
+			r.Fail("the first has no account")
 		}
 		positions = append(positions, Position{account, portfolio.AssetName(r.Uint64()), r.Uvarint()})
 	}

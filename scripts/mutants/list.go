@@ -284,7 +284,11 @@ var mutants = []mutant{
 	{"a refused replacement proves a key", receipt + "/authorisation.go",
 		`r.Outcome != instruction.Settled || `, ``, []string{api}},
 	{"a founder's first key stands in for a later version", receipt + "/authorisation.go",
-		`at < 0 || signer.KeyVersion != 0`, `at < 0`, []string{api}},
+		`at >= 0 && signer.KeyVersion == 0`, `at >= 0`, []string{receipt}},
+	{"an admission replaces a founder's key", receipt + "/authorisation.go",
+		`case inGenesis:`, `case false:`, []string{receipt}},
+	{"a retired table can date a statement as it likes", receipt + "/statement.go",
+		` || leaf.Time > witness.Time`, ``, []string{receipt}},
 
 	// The client.
 	{"the client takes another instruction's receipt", client + "/receipts.go",

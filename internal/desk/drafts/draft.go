@@ -1,7 +1,6 @@
 package drafts
 
 import (
-	"bytes"
 	"encoding/hex"
 	"encoding/json"
 	"fmt"
@@ -11,6 +10,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/strictjson"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/wire"
 	"github.com/tidewater-clearing/tidewater/receipt"
 )
@@ -39,9 +39,7 @@ type draftSignature struct {
 // ParseDraft reads a draft's file, which must be for this network.
 func ParseDraft(data []byte, latest *epoch.Epoch) (*Draft, error) {
 	var file draftFile
-	decoder := json.NewDecoder(bytes.NewReader(data))
-	decoder.DisallowUnknownFields()
-	if err := decoder.Decode(&file); err != nil {
+	if err := strictjson.Unmarshal(data, &file); err != nil {
 		return nil, fmt.Errorf("not a draft: %w", err)
 	}
 	if file.ChainID != latest.Chain {

@@ -51,3 +51,12 @@ func FuzzParseDraft(f *testing.F) {
 		}
 	})
 }
+
+func TestADraftThatSaysTwoThingsIsRefused(t *testing.T) {
+	text, _ := json.Marshal(drafts()[0])
+	for old, shown := range map[string]string{`"ref":`: `"ref":"another",`, `"expiry":`: `"Expiry":"2020-01-01T00:00:00Z",`} {
+		if _, err := ParseDraft(bytes.Replace(text, []byte(old), []byte(shown+old), 1), network); err == nil {
+			t.Errorf("accepted a draft that also says %s", shown)
+		}
+	}
+}

@@ -44,7 +44,7 @@ function verifyCompact(verifier: Verifier, compact: Uint8Array): Authorisation {
   const signatures = Reader.whole(parts.signatures, "the signatures", (reader) => (
     signers.map((signer) => ({ ...signer, signature: reader.take(signatureSize) }))
   ));
-  const keys = signatures.map((signer, i) => proveKey(verifier, signer, parts.keyReceipts[i]));
+  const keys = signatures.map((signer, i) => proveKey(verifier, signer, parts.keyReceipts[i], receipt.block.height));
   const { inclusion: _inclusion, finality: _finality, ...described } = receipt.file;
   const file: Record<string, string> = { ...described, format };
   signatures.forEach((signer, i) => {
@@ -57,17 +57,21 @@ function verifyCompact(verifier: Verifier, compact: Uint8Array): Authorisation {
   return { receipt, signed: { terms, expiry, signatures }, keys, file: { ...file, proof: toHex(compact) } };
 }
 
-/** proveKey gives the very version that a signer names. Any other would let whoever stole an old key sign in its place. */
-function proveKey(verifier: Verifier, { member, keyVersion }: Signature, keyReceipt: Uint8Array): Uint8Array {
+/**
+ * proveKey gives the very version that a signer names, which must have come in by the given height. Any other would let whoever
+ * stole an old key sign in its place. A founder's first key is the one in the genesis file: a retired table could sign an admission for it.
+ */
+function proveKey(verifier: Verifier, { member, keyVersion }: Signature, keyReceipt: Uint8Array, height: bigint): Uint8Array {
   const unproven = `nothing proves version ${keyVersion} of member ${member}'s key`;
-  if (keyReceipt.length === 0) {
-    const key = verifier.genesis.founders.get(member);
-    check(key && keyVersion === 0n, unproven);
-    return key;
+  const foundersKey = verifier.genesis.founders.get(member);
+  if (foundersKey && keyVersion === 0n) {
+    check(keyReceipt.length === 0, `member ${member}'s first key is the one in the genesis file, and no receipt may stand in for that`);
+    return foundersKey;
   }
+  check(keyReceipt.length > 0, unproven);
   const receipt = verifier.verifyCompact(keyReceipt);
   const { terms, signatures } = receipt.instruction;
-  check(receipt.status === "final" && receipt.outcome === "settled", unproven);
+  check(receipt.status === "final" && receipt.outcome === "settled" && receipt.block.height <= height, unproven);
   if (terms.kind === "ADMIT" && terms.subject === member && keyVersion === 0n) return terms.key;
   if (terms.kind === "RESTORE_KEY" && terms.subject === member && terms.version === keyVersion) return terms.key;
   check((terms.kind === "REPLACE_KEY" || terms.kind === "REVOKE_KEY") && terms.by === member && signatures[0].keyVersion + 1n === keyVersion, unproven);

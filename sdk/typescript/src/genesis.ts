@@ -2,6 +2,7 @@
 
 import { parseObject } from "./json.js";
 import { Calendar } from "./schedule.js";
+import { decimal, flag, listOf, objectOf, optional, text, whole } from "./shape.js";
 import { type Parameters, type Table, type Validator, makeTable, parameterNames } from "./table.js";
 import { check, fromHex, hash, join, list, sized, u32, u64, u8 } from "./wire.js";
 
@@ -14,10 +15,26 @@ export interface Genesis extends Table {
   calendar: Calendar;
 }
 
+const fileShape = objectOf({
+  name: text, bic: optional(text), time_ms: whole, opening: text,
+  parameters: objectOf(Object.fromEntries(parameterNames.map((name) => [name, name === "roll_call" ? flag : whole]))),
+  validators: listOf(objectOf({ name: text, stake: decimal, vote_key: text, proof_of_possession: text, network_key: text })),
+  members: listOf(objectOf({ id: whole, name: text, key: text, bic: optional(text), weight: optional(whole) })),
+  roles: objectOf({
+    issuers: listOf(whole), cash_agents: listOf(whole), operators: listOf(whole), operator_threshold: whole, key_recovery_delay_ms: optional(whole),
+  }),
+  settlement: optional(objectOf({
+    day_ms: optional(whole), closed_at_weekends: optional(flag), holidays: optional(listOf(text)),
+    tolerances: optional(listOf(objectOf({ currency: text, threshold: optional(decimal), small: optional(decimal), large: optional(decimal) }))),
+    max_open: optional(whole), max_accounts: optional(whole), max_positions: optional(whole),
+  })),
+});
+
 /** parseGenesis takes the file's text, since JSON.parse would round its member ids. */
-export function parseGenesis(text: string): Genesis {
-  const file = parseObject(text, "the genesis file");
-  check(typeof file.name === "string" && file.parameters && file.roles && file.validators?.length > 0, "this is not a genesis file");
+export function parseGenesis(json: string): Genesis {
+  const file = parseObject(json, "the genesis file");
+  check(file.validators?.length > 0, "this is not a genesis file");
+  fileShape(file, "the genesis file");
   const validators: Validator[] = file.validators.map(parseValidator);
   const id = chainId(file, validators);
   const parameters = Object.fromEntries(parameterNames.map((name) => [name, Number(file.parameters[name])])) as Parameters;
@@ -25,13 +42,18 @@ export function parseGenesis(text: string): Genesis {
     ...makeTable(0, id, validators, parameters),
     name: file.name,
     chainId: id,
-    founders: new Map((file.members ?? []).map((each: Record<string, any>) => [BigInt(each.id), fromHex(each.key, "a member's key", 32)])),
-    calendar: new Calendar(file.time_ms, file.settlement),
+    founders: parseFounders(file.members ?? []),
+    calendar: new Calendar(file.time_ms, file.settlement ?? undefined),
   };
 }
 
+function parseFounders(members: Record<string, any>[]): Map<bigint, Uint8Array> {
+  const founders = new Map(members.map((each) => [each.id, fromHex(each.key, "a member's key", 32)]));
+  check(founders.size === members.length, "two members have one id");
+  return founders;
+}
+
 function parseValidator(entry: Record<string, any>): Validator {
-  check(/^(0|[1-9]\d*)$/.test(entry.stake), "a validator's stake is not a whole number");
   return {
     name: entry.name,
     stake: BigInt(entry.stake),

@@ -3,6 +3,7 @@
 import { type Electorate, type Header, readCertificate, readHeader, verifyCertificate } from "./certificate.js";
 import type { Genesis } from "./genesis.js";
 import { parseObject } from "./json.js";
+import { listOf, objectOf, text } from "./shape.js";
 import { type Table, applyChange, readChange } from "./table.js";
 import { Invalid, Reader, check, equal, fromBase64, fromHex, toHex } from "./wire.js";
 
@@ -19,6 +20,7 @@ export class MissingHandover extends Invalid {
 interface Entry { table: Table; height: bigint; timeMs: bigint; handover?: Uint8Array }
 
 const format = "tidewater handovers 1";
+const fileShape = objectOf({ format: text, chain_id: text, handovers: listOf(text) });
 
 /** An electorate is 2n for epoch n alone, and 2n - 1 for it jointly with the one before. */
 export const epochOf = (electorate: number): number => Math.ceil(electorate / 2);
@@ -63,8 +65,9 @@ export class History {
   }
 
   /** read extends the history with the text of handovers.json. The file needs no trust, since all of it is checked. */
-  read(text: string): void {
-    const file = parseObject(text, "the file of handovers");
+  read(json: string): void {
+    const file = parseObject(json, "the file of handovers");
+    fileShape(file, "the file of handovers");
     check(file.format === format && Array.isArray(file.handovers), "this is not a file of handovers");
     check(file.chain_id === toHex(this.genesis.chainId), "the handovers are of another network");
     this.extend(file.handovers.map((each: unknown) => fromHex(each, "a handover")));

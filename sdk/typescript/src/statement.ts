@@ -27,7 +27,10 @@ export function openStatement(verifier: Verifier, proof: Uint8Array, list: Uint8
     height: reader.u64(), timeMs: reader.u64(), member: reader.u64(), path: readPath(reader),
   }));
   const root = climb(hash(u8(0), salt, u64(height), u64(timeMs), u64(member), hash(list)), path);
-  check(equal(hash("tidewater/state", rest, root), verifier.verifyBlock(finality).state), "the positions are not exactly those that the chain has for this member");
+  const block = verifier.verifyBlock(finality);
+  check(equal(hash("tidewater/state", rest, root), block.state), "the positions are not exactly those that the chain has for this member");
+  // The leaf's height and time are its signers' word, and only those of the block are held to their table's term.
+  check(height <= block.height && timeMs <= block.timeMs, "the positions are dated after the block that proves them");
   const positions = decodeList(list);
   const file = {
     format, member: String(member), height: String(height), block_time: new Date(Number(timeMs)).toJSON(), chain_id: toHex(verifier.genesis.chainId),
@@ -50,7 +53,8 @@ export function verifyStatement(verifier: Verifier, text: string): Statement {
 function decodeList(list: Uint8Array): Position[] {
   const positions: Position[] = [];
   for (const reader = new Reader(list, "the positions"); !reader.atEnd();) {
-    const account = reader.text() || positions.at(-1)!.account;
+    const account = reader.text() || positions.at(-1)?.account;
+    check(account, "the first position has no account");
     positions.push({ account, asset: reader.u64().toString(36).toUpperCase(), quantity: reader.varint() });
   }
   return positions;

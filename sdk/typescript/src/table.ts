@@ -1,7 +1,7 @@
 // The stake table of one epoch, and the change that makes the next from it: docs/receipts.md.
 
 import { checkPossession } from "./keys.js";
-import { Reader, check, equal, hash, list, sized, toHex, u32 } from "./wire.js";
+import { Reader, check, equal, hash, hashSize, list, sized, toHex, u32 } from "./wire.js";
 
 export interface Validator {
   name: string;
@@ -64,9 +64,11 @@ export interface Change { epoch: number; base: Uint8Array; amendments: Uint8Arra
 
 const maxAmendments = 1024;
 const maxValidators = 16_384;
+const maxOperators = 64;
 
 export function readChange(reader: Reader): Change {
   const [epoch, base, amendments] = [reader.u32(), reader.hash(), reader.list(maxAmendments, reader.sized)];
+  check(amendments.length > 0, "a change has no amendment");
   return { epoch, base, amendments, id: hash("tidewater/change", u32(epoch), base, list(amendments, (each) => [sized(each)])) };
 }
 
@@ -81,37 +83,51 @@ export function applyChange(base: Table, change: Change): Table {
   check(equal(change.base, base.id) && change.epoch > base.epoch, `the handover to epoch ${change.epoch} does not follow epoch ${base.epoch}`);
   const draft = { validators: [...base.validators], parameters: base.parameters };
   for (const amendment of change.amendments) {
-    const reader = new Reader(amendment, "an amendment");
-    const [kind, , terms] = [reader.u8(), reader.u64(), reader.sized()];
-    check(kind in amend, `an amendment is of kind ${kind}, which is perhaps of a later protocol version than this client's`);
-    amend[kind](draft, new Reader(terms, "an amendment"));
+    const { kind, terms } = Reader.whole(amendment, "an amendment", readAmendment);
+    Reader.whole(terms, "an amendment", (reader) => amend[kind](draft, reader));
   }
   return makeTable(change.epoch, change.id, draft.validators, draft.parameters);
 }
 
-const concernsOnlyOperators = () => {};
+function readAmendment(reader: Reader): { kind: number; terms: Uint8Array } {
+  const [kind, , terms] = [reader.u8(), reader.u64(), reader.sized()];
+  check(kind in amend, `an amendment is of kind ${kind}, which is perhaps of a later protocol version than this client's`);
+  reader.list(maxOperators, () => reader.take(8 + 64)); // who approved it, and their signatures
+  if (kind === 4) reader.take(voteSignatureSize);
+  return { kind, terms };
+}
+
+/** An operator's id and key are of no concern to a verifier. */
+const skipOperator = (terms: Reader) => terms.take(8 + 32);
 
 const amend: Record<number, (draft: Draft, terms: Reader) => void> = {
   1: function setStakes(draft, terms) {
     terms.list(maxValidators, () => draft.validators.push({ name: terms.text(), stake: terms.varint(), ...readKeys(terms) }));
     terms.list(maxValidators, () => update(draft, Number(terms.varint()), { stake: terms.varint() }));
   },
-  2: concernsOnlyOperators,
+  2: function setOperators(_, terms) {
+    terms.list(maxOperators, () => skipOperator(terms));
+    terms.u32(); // the threshold
+  },
   3: function upgrade(draft, terms) {
     terms.take(12); // the version and the earliest height
-    draft.parameters = Object.fromEntries(parameterNames.map((name) => [name, name === "roll_call" ? terms.u8() : terms.u32()])) as Parameters;
+    draft.parameters = Object.fromEntries(parameterNames.map((name) => [name, name === "roll_call" ? Number(terms.flag()) : terms.u32()])) as Parameters;
   },
   4: function rotateKeys(draft, terms) {
     update(draft, Number(terms.varint()), readKeys(terms));
   },
-  5: concernsOnlyOperators,
+  5: function replaceOperatorKey(_, terms) {
+    skipOperator(terms);
+  },
   6: function convict(draft, terms) {
     terms.take(statementSize);
     update(draft, terms.u32(), { stake: 0n });
+    terms.take(voteSignatureSize + statementSize + 4 + voteSignatureSize + 2 * hashSize); // the rest of the evidence
   },
 };
 
 export const statementSize = 53;
+const voteSignatureSize = 96;
 
 function readKeys(terms: Reader): Omit<Validator, "name" | "stake"> {
   const [voteKey, proofOfPossession, networkKey] = [terms.take(96), terms.take(48), terms.take(32)];

@@ -3,12 +3,12 @@ import { copyFileSync, mkdtempSync, readFileSync, rmSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { test } from "node:test";
-import { Client, Invalid, MissingHandover, Verifier, relayNodes } from "../src/index.js";
+import { Client, Invalid, MissingHandover, Verifier, parseGenesis, relayNodes, verifyAuthorisation, verifyStatement } from "../src/index.js";
 import { loadVerifier } from "../src/pinned.js";
-import { genesis, inRepository } from "./files.js";
+import { genesis, genesisText, inRepository } from "./files.js";
 
 /** The Go verifier takes the same steps. */
-const steps: { name: string; verdict: string; handover?: string; compact?: string }[] =
+const steps: { name: string; verdict: string; handover?: string; compact?: string; authorisation?: string; statement?: string }[] =
   JSON.parse(readFileSync(inRepository("receipt/testdata/cases/changes.json"), "utf8"));
 const savedByGo = readFileSync(inRepository("receipt/testdata/cases/handovers.json"), "utf8");
 const verifier = new Verifier(genesis);
@@ -23,10 +23,25 @@ function judge(check: () => void): string {
   }
 }
 
-for (const { name, verdict, handover, compact } of steps) {
-  const bytes = Buffer.from(handover ?? compact!, "base64");
-  test(`${verdict}: ${name}`, () => {
-    assert.equal(judge(() => (handover ? verifier.history.extend([bytes]) : verifier.verify(bytes))), verdict);
+function take({ handover, compact, authorisation, statement }: (typeof steps)[number]): unknown {
+  if (handover) return verifier.history.extend([Buffer.from(handover, "base64")]);
+  if (authorisation) return verifyAuthorisation(verifier, Buffer.from(authorisation, "base64"));
+  if (statement) return verifyStatement(verifier, statement);
+  return verifier.verify(Buffer.from(compact!, "base64"));
+}
+
+for (const step of steps) {
+  test(`${step.verdict}: ${step.name}`, () => assert.equal(judge(() => take(step)), step.verdict));
+}
+
+/** Each edit replaces the first match of a pattern in the genesis file or the handovers. The Go verifier is given the same ones. */
+const edits: { name: string; file: string; verdict: string; pattern: string; replacement: string }[] =
+  JSON.parse(readFileSync(inRepository("receipt/testdata/cases/edits.json"), "utf8"));
+
+for (const { name, file, verdict, pattern, replacement } of edits) {
+  test(`${verdict}: ${file} with ${name}`, () => {
+    const text = (file === "genesis.json" ? genesisText : savedByGo).replace(new RegExp(pattern), replacement);
+    assert.equal(judge(() => (file === "genesis.json" ? parseGenesis(text) : verifier.history.read(text))), verdict);
   });
 }
 

@@ -1,0 +1,124 @@
+// Package strictjson reads files that a person and a program must understand alike.
+//
+// The standard decoder takes the last of a repeated name, matches names whatever their case, and makes zero of
+// what is missing or null. So {"stake": "1", "STAKE": "9"} would show a person one number, and give us another.
+package strictjson
+
+import (
+	"bytes"
+	"encoding/json"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+)
+
+// Unmarshal is json.Unmarshal for a text that says what json.Marshal would say of the result. It may have
+// another layout and order of names, null for an empty list, and optional names whose values are empty.
+// The type's names must be of lower-case letters, digits and underscores.
+func Unmarshal(text []byte, into any) error {
+	decoder := json.NewDecoder(bytes.NewReader(text))
+	decoder.DisallowUnknownFields()
+	if err := decoder.Decode(into); err != nil {
+		return err
+	}
+	if len(bytes.Trim(text[decoder.InputOffset():], " \t\r\n")) > 0 {
+		return fmt.Errorf("there is more text after byte %d", decoder.InputOffset())
+	}
+	understood, err := json.Marshal(into)
+	if err != nil {
+		return err
+	}
+	// What a program wrote differs only in its layout, and needs no closer look.
+	if compact := new(bytes.Buffer); json.Compact(compact, text) == nil && bytes.Equal(compact.Bytes(), understood) {
+		return nil
+	}
+	given, err := parse(text)
+	if err != nil {
+		return err
+	}
+	wanted, err := parse(understood)
+	if err != nil {
+		return err
+	}
+	return compare("", given, wanted)
+}
+
+// parse takes valid JSON, and keeps its numbers as text.
+func parse(text []byte) (any, error) {
+	decoder := json.NewDecoder(bytes.NewReader(text))
+	decoder.UseNumber()
+	return readValue(decoder)
+}
+
+func readValue(decoder *json.Decoder) (any, error) {
+	token, err := decoder.Token()
+	switch token {
+	case json.Delim('{'):
+		return readObject(decoder)
+	case json.Delim('['):
+		return readList(decoder)
+	}
+	return token, err
+}
+
+func readObject(decoder *json.Decoder) (_ map[string]any, err error) {
+	object := map[string]any{}
+	for decoder.More() {
+		token, _ := decoder.Token() // Can't fail: the JSON is valid.
+		name, _ := token.(string)
+		if _, repeated := object[name]; repeated || strings.Trim(name, "abcdefghijklmnopqrstuvwxyz0123456789_") != "" {
+			return nil, fmt.Errorf("%.80q must appear once, and in lower case", name)
+		}
+		if object[name], err = readValue(decoder); err != nil {
+			return nil, err
+		}
+	}
+	_, err = decoder.Token()
+	return object, err
+}
+
+func readList(decoder *json.Decoder) (list []any, err error) {
+	for decoder.More() {
+		item, err := readValue(decoder)
+		if err != nil {
+			return nil, err
+		}
+		list = append(list, item)
+	}
+	_, err = decoder.Token()
+	return list, err
+}
+
+// compare names the first wanted value that is not given, or is spelled otherwise.
+func compare(path string, given, wanted any) error {
+	switch wanted := wanted.(type) {
+	case map[string]any:
+		object, _ := given.(map[string]any)
+		for _, name := range slices.Sorted(maps.Keys(wanted)) {
+			value, present := object[name]
+			path := strings.TrimPrefix(path+"."+name, ".")
+			if !present {
+				return fmt.Errorf("%s: missing", path)
+			}
+			if err := compare(path, value, wanted[name]); err != nil {
+				return err
+			}
+		}
+	case []any:
+		list, _ := given.([]any)
+		if len(list) != len(wanted) {
+			return fmt.Errorf("%s: must have %d items", path, len(wanted))
+		}
+		for i := range wanted {
+			if err := compare(fmt.Sprintf("%s[%d]", path, i), list[i], wanted[i]); err != nil {
+				return err
+			}
+		}
+	default:
+		if given != wanted {
+			return fmt.Errorf("%s: is null, or is not in its plain form, such as lower-case hexadecimal", path)
+		}
+	}
+	return nil
+}
