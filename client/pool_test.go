@@ -14,7 +14,7 @@ func TestThePoolStaysDrawnByStakeHoweverManyRelaysItHasTried(t *testing.T) {
 	c.candidates = nil
 	for _, weight := range slices.Concat(slices.Repeat([]float64{3}, 50), slices.Repeat([]float64{1}, 150)) {
 		node := &candidate{weight: weight}
-		node.drawTurn(0)
+		node.drawTurn(c.random(), 0)
 		c.candidates = append(c.candidates, node)
 	}
 	const draws = 4000

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -35,7 +36,7 @@ func latestTable(verifier *receipt.Verifier) table {
 
 // rank lists the relays that have an address, and the nodes that are not known by name, in an order
 // drawn by stake. Faults are bounded in stake, not in number, so that keeps most of the pool sound.
-func (t table) rank(options *Options) (candidates []*candidate) {
+func (t table) rank(options *Options, random *rand.Rand) (candidates []*candidate) {
 	named, known := map[string]bool{}, map[string]stake.Index{}
 	for index, validator := range slices.Backward(t.Validators) {
 		known[validator.Name] = stake.Index(index)
@@ -58,7 +59,7 @@ func (t table) rank(options *Options) (candidates []*candidate) {
 		}
 	}
 	for _, next := range candidates {
-		next.drawTurn(0)
+		next.drawTurn(random, 0)
 	}
 	slices.SortFunc(candidates, func(a, b *candidate) int { return cmp.Compare(a.turn, b.turn) })
 	return candidates
@@ -111,12 +112,12 @@ func (c *Client) followTable(now time.Time) {
 			kept = slices.DeleteFunc(kept, func(n *candidate) bool { return n == l.node })
 		}
 	}
-	c.candidates = c.table.rank(&c.options)
+	c.candidates = c.table.rank(&c.options, c.random())
 	for i, fresh := range c.candidates {
 		if at := slices.IndexFunc(kept, fresh.isSameNode); at >= 0 {
 			c.candidates[i], kept = kept[at].reweigh(fresh.weight), slices.Delete(kept, at, at+1)
 		}
-		c.candidates[i].drawTurn(c.turn)
+		c.candidates[i].drawTurn(c.random(), c.turn)
 	}
 	for _, l := range c.links {
 		if !slices.Contains(c.candidates, l.node) && l.outdatedAt.IsZero() {

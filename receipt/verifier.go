@@ -34,8 +34,11 @@ type proofName struct {
 
 // NewVerifier trusts the genesis file, and nothing else. Whoever accepts a file for the first
 // time should call its VerifyProofs. If the stake table has changed, give it the handovers too.
-func NewVerifier(file *genesis.File) (*Verifier, error) {
-	scheme := &preparingScheme{Scheme: chain.BLS()}
+func NewVerifier(file *genesis.File) (*Verifier, error) { return NewVerifierOf(file, chain.BLS()) }
+
+// NewVerifierOf is NewVerifier for this module's simulator, whose validators sign with a stand-in for BLS.
+func NewVerifierOf(file *genesis.File, votes chain.Scheme) (*Verifier, error) {
+	scheme := &preparingScheme{Scheme: votes}
 	history, err := epoch.NewHistory(file, scheme)
 	if err != nil {
 		return nil, fmt.Errorf("genesis: %w", err)

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"slices"
-	"time"
 
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/validator/ledger"
@@ -82,7 +81,7 @@ func (s *Server) check(sent submission) ([]arrival, []*watch) {
 	absent := func(encoded []byte) bool { return len(encoded) == 0 && sent.session != nil }
 	present := slices.DeleteFunc(slices.Clone(sent.encoded), absent)
 	faults := s.backend.Ledger.Check(present, s.backend.Pool.Vouches(present))
-	height, now := s.backend.Ledger.Final().Height, time.Now().UnixMilli()
+	height, now := s.backend.Ledger.Final().Height, s.backend.Now().UnixMilli()
 	arrivals, watches := make([]arrival, len(sent.encoded)), make([]*watch, 0, len(faults))
 	for i, encoded := range sent.encoded {
 		if absent(encoded) {

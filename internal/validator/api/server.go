@@ -13,6 +13,7 @@ import (
 	"net"
 	"net/http"
 	"sync"
+	"time"
 
 	"connectrpc.com/connect"
 	"connectrpc.com/grpcreflect"
@@ -95,6 +96,8 @@ type Backend struct {
 	Evidence func() []chain.Evidence
 	// Interceptors, if any, wrap every call.
 	Interceptors []connect.Interceptor
+	// Now, if not nil, replaces the wall clock in the admission check.
+	Now func() time.Time
 }
 
 // TLS holds the node's keys for the API. The files are optional.
@@ -104,7 +107,7 @@ type TLS struct {
 }
 
 // A Server answers desks. Its exported methods are those of the schema, and
-// those for the node: Serve, Attested, Finalized and FeedStats.
+// those for the node: Serve, Attested, Finalized and FeedStats. OpenSession and Resolve are for the simulator.
 type Server struct {
 	backend Backend
 	waiting waitingList
@@ -123,6 +126,9 @@ type Server struct {
 
 // New returns a server that is not yet listening.
 func New(backend Backend) *Server {
+	if backend.Now == nil {
+		backend.Now = time.Now
+	}
 	return &Server{
 		backend: backend,
 		waiting: waitingList{watches: map[name]*watch{}, bySender: map[uint64]int{}, sessions: map[*session]bool{}, followers: newFollowers()},

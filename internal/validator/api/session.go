@@ -28,17 +28,18 @@ type notice struct {
 // A session is one Settle stream. Its handler reads and acknowledges submissions;
 // a second goroutine sends the notices.
 type session struct {
-	ctx  context.Context
-	end  context.CancelCauseFunc
-	wake chan struct{}
+	ctx context.Context
+	end context.CancelCauseFunc
+	// wake says that there are notices, and must not block.
+	wake func()
 
 	mutex   sync.Mutex
 	notices []notice
 	// unsentBlocks counts the notices of blocks, here or with the writer.
 	unsentBlocks atomic.Int32
 
-	sending sync.Mutex
-	stream  *connect.BidiStream[v1.SettleRequest, v1.SettleResponse]
+	sending  sync.Mutex
+	transmit func(*v1.SettleResponse) error
 }
 
 // Settle implements the schema.
@@ -46,17 +47,22 @@ func (s *Server) Settle(ctx context.Context, stream *connect.BidiStream[v1.Settl
 	if err := s.settling(); err != nil {
 		return err
 	}
-	desk := &session{stream: stream, wake: make(chan struct{}, 1)}
-	desk.ctx, desk.end = context.WithCancelCause(ctx)
-	s.waiting.join(desk)
+	woken := make(chan struct{}, 1)
+	wake := func() {
+		select {
+		case woken <- struct{}{}:
+		default:
+		}
+	}
+	desk := s.join(ctx, wake, func(response *v1.SettleResponse) error { return holdAndSend(ctx, stream.Send, response) })
 	defer s.waiting.leave(desk)
 
 	var writer sync.WaitGroup
 	writer.Go(func() {
-		desk.end(desk.write(s.backend.Ledger.Final()))
+		desk.end(desk.write(s.backend.Ledger.Final(), woken))
 		callOf(ctx).SetReadDeadline(time.Now()) // frees the reader
 	})
-	desk.end(s.read(desk))
+	desk.end(s.read(desk, stream))
 	writer.Wait()
 	desk.takeNotices() // Its watches outlive it, and must keep no block in memory.
 	if err := context.Cause(desk.ctx); !errors.Is(err, io.EOF) {
@@ -65,11 +71,18 @@ func (s *Server) Settle(ctx context.Context, stream *connect.BidiStream[v1.Settl
 	return nil
 }
 
-func (s *Server) read(desk *session) error {
+func (s *Server) join(ctx context.Context, wake func(), transmit func(*v1.SettleResponse) error) *session {
+	desk := &session{wake: wake, transmit: transmit}
+	desk.ctx, desk.end = context.WithCancelCause(ctx)
+	s.waiting.join(desk)
+	return desk
+}
+
+func (s *Server) read(desk *session, stream *connect.BidiStream[v1.SettleRequest, v1.SettleResponse]) error {
 	call := callOf(desk.ctx)
 	for desk.ctx.Err() == nil {
 		call.held.release()
-		request, err := desk.stream.Receive()
+		request, err := stream.Receive()
 		if err != nil {
 			return err
 		}
@@ -77,17 +90,22 @@ func (s *Server) read(desk *session) error {
 		if err := cmp.Or(s.settling(), hold(desk.ctx, itemBytes*len(request.Instructions))); err != nil {
 			return err
 		}
-		acknowledgement := &v1.Acknowledgement{Submission: request.Submission}
-		if len(request.Instructions) > 0 {
-			if err := s.receive(desk, request, acknowledgement); err != nil {
-				return err
-			}
-		}
-		if err := desk.send(&v1.SettleResponse{Event: &v1.SettleResponse_Acknowledgement{Acknowledgement: acknowledgement}}); err != nil {
+		if err := s.answer(desk, request); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// answer acknowledges a request, after taking in whatever it submits.
+func (s *Server) answer(desk *session, request *v1.SettleRequest) error {
+	acknowledgement := &v1.Acknowledgement{Submission: request.Submission}
+	if len(request.Instructions) > 0 {
+		if err := s.receive(desk, request, acknowledgement); err != nil {
+			return err
+		}
+	}
+	return desk.send(&v1.SettleResponse{Event: &v1.SettleResponse_Acknowledgement{Acknowledgement: acknowledgement}})
 }
 
 // receive takes a submission in, sends the receipts of any retries in it, and
@@ -147,10 +165,7 @@ func (d *session) notify(news notice) {
 		return
 	}
 	d.notices = append(d.notices, news)
-	select {
-	case d.wake <- struct{}{}:
-	default:
-	}
+	d.wake()
 }
 
 func (d *session) takeNotices() (notices []notice) {
@@ -160,23 +175,32 @@ func (d *session) takeNotices() (notices []notice) {
 	return notices
 }
 
-// write starts with the newest final block, by which a desk can tell at once
-// whether this node keeps up with the others.
-func (d *session) write(newest chain.FinalBlock) (err error) {
-	if newest.Finality != nil {
-		err = d.sendFinal(&v1.FinalReceipts{Finality: newest.Finality.Append(nil), Complete: true})
-	}
+func (d *session) write(newest chain.FinalBlock, woken <-chan struct{}) error {
+	err := d.greet(newest)
 	for err == nil {
 		select {
-		case <-d.wake:
+		case <-woken:
+			err = d.sendNotices()
 		case <-d.ctx.Done():
 			return nil
 		}
-		notices := d.takeNotices()
-		for i := 0; i < len(notices) && err == nil; i++ {
-			err = cmp.Or(d.ctx.Err(), d.sendNotice(notices[i]))
-			notices[i] = notice{} // lets go of its block
-		}
+	}
+	return err
+}
+
+// greet sends the newest final block, by which a desk can tell at once whether this node keeps up with the others.
+func (d *session) greet(newest chain.FinalBlock) error {
+	if newest.Finality == nil {
+		return nil
+	}
+	return d.sendFinal(&v1.FinalReceipts{Finality: newest.Finality.Append(nil), Complete: true})
+}
+
+func (d *session) sendNotices() (err error) {
+	notices := d.takeNotices()
+	for i := 0; i < len(notices) && err == nil; i++ {
+		err = cmp.Or(d.ctx.Err(), d.sendNotice(notices[i]))
+		notices[i] = notice{} // lets go of its block
 	}
 	return err
 }
@@ -211,5 +235,5 @@ func (d *session) sendFinal(final *v1.FinalReceipts) error {
 func (d *session) send(response *v1.SettleResponse) error {
 	d.sending.Lock()
 	defer d.sending.Unlock()
-	return holdAndSend(d.ctx, d.stream.Send, response)
+	return d.transmit(response)
 }

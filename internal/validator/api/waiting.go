@@ -206,20 +206,25 @@ func (l *waitingList) reset(cause error) {
 func (s *Server) follow(ctx context.Context, next uint64) {
 	for {
 		advanced := s.backend.Ledger.Advanced()
-		final := s.backend.Ledger.Final().Height
-		for ; next <= final && !s.waiting.idle(); next++ {
-			if err := s.resolve(next); err != nil {
-				s.waiting.reset(err)
-				break
-			}
-		}
-		next = final + 1
+		next = s.Resolve(next)
 		select {
 		case <-advanced:
 		case <-ctx.Done():
 			return
 		}
 	}
+}
+
+// Resolve tells the sessions of the final blocks from next on, and returns the height after them. Serve sees to that by itself.
+func (s *Server) Resolve(next uint64) uint64 {
+	final := s.backend.Ledger.Final().Height
+	for ; next <= final && !s.waiting.idle(); next++ {
+		if err := s.resolve(next); err != nil {
+			s.waiting.reset(err)
+			break
+		}
+	}
+	return final + 1
 }
 
 func (s *Server) resolve(height uint64) error {

@@ -1,0 +1,118 @@
+package client
+
+import (
+	"context"
+	"math/rand/v2"
+	"time"
+
+	"github.com/tidewater-clearing/tidewater/genesis"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
+	v1 "github.com/tidewater-clearing/tidewater/proto/tidewater/v1"
+)
+
+// A Simulation is what this module's simulator gives a client in place of the real clock, randomness and
+// network. A desk has no use for it. None of its functions may call the client back before it returns.
+type Simulation struct {
+	Now    func() time.Time
+	After  func(wait time.Duration, do func())
+	Random *rand.Rand
+	// Votes is what the validators sign with.
+	Votes chain.Scheme
+	// Dial starts a Settle stream to a node. The link is to be told what comes of it.
+	Dial func(node Node, link SimulatedLink) SimulatedStream
+}
+
+// A SimulatedStream carries a link's requests.
+type SimulatedStream interface {
+	Send(*v1.SettleRequest)
+	Close()
+}
+
+// A SimulatedLink is the client's end of a simulated stream.
+type SimulatedLink struct {
+	client *Client
+	ctx    context.Context
+	link   *link
+}
+
+// Simulate returns a client that has no goroutines, and so does the same again from the same seed. It
+// chooses relays, fails over and verifies receipts as any other does. But it can only Submit, and can't fetch handovers.
+func Simulate(options Options, simulation Simulation) (*Client, error) {
+	c, err := newClient(options, simulation.Votes, surroundings{&simulation})
+	if err == nil {
+		c.after(0, c.keepReviewing)
+	}
+	return c, err
+}
+
+func (c *Client) keepReviewing() {
+	c.review()
+	c.after(reviewInterval, c.keepReviewing)
+}
+
+func (c *Client) dialSimulated(ctx context.Context, l *link, now time.Time) {
+	l.simulated = c.simulation.Dial(l.node.Node, SimulatedLink{c, ctx, l})
+	cancel := l.hangUp
+	l.hangUp = func() {
+		cancel()
+		l.connection.Close()
+		l.simulated.Close()
+	}
+	l.ping(now)
+}
+
+// Connected gives the key that the node has shown in its handshake.
+func (s SimulatedLink) Connected(key genesis.Key) {
+	if err := s.link.connection.identify(s.link.node.Node, key); err != nil {
+		s.Fail(err)
+	}
+}
+
+// Receive gives the node's next response.
+func (s SimulatedLink) Receive(response *v1.SettleResponse) {
+	if s.link.dropped {
+		return
+	}
+	if err := s.client.onResponse(s.ctx, s.link, response); err != nil {
+		s.Fail(err)
+	}
+}
+
+// Fail says that the stream has ended, or could not be started.
+func (s SimulatedLink) Fail(cause error) {
+	s.client.mutex.Lock()
+	defer s.client.mutex.Unlock()
+	s.client.drop(s.link, cause, s.client.now())
+}
+
+// surroundings are where failover gets its time and randomness: from a simulation, if there is one.
+type surroundings struct{ simulation *Simulation }
+
+func (s surroundings) now() time.Time {
+	if s.simulation != nil {
+		return s.simulation.Now()
+	}
+	return time.Now()
+}
+
+func (s surroundings) after(wait time.Duration, do func()) {
+	if s.simulation != nil {
+		s.simulation.After(wait, do)
+	} else {
+		time.AfterFunc(wait, do)
+	}
+}
+
+func (s surroundings) random() *rand.Rand {
+	if s.simulation != nil {
+		return s.simulation.Random
+	}
+	return processRandom
+}
+
+// processRandom draws from the process's own source, and so is safe for concurrent use.
+var processRandom = rand.New(processSource{})
+
+type processSource struct{}
+
+func (processSource) Uint64() uint64 { return rand.Uint64() }

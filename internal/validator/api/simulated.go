@@ -1,0 +1,46 @@
+package api
+
+import (
+	"cmp"
+	"context"
+
+	v1 "github.com/tidewater-clearing/tidewater/proto/tidewater/v1"
+)
+
+// A Session is a Settle stream without a socket or goroutines, for the simulator. It has the same admission check, waiting
+// list and receipts as a real one, and none of the limits on connections and memory. An error from any method ends it.
+type Session struct {
+	server *Server
+	desk   *session
+}
+
+// OpenSession starts a session, which passes each response to send. The server must have a ledger.
+func (s *Server) OpenSession(send func(*v1.SettleResponse)) (*Session, error) {
+	if err := s.settling(); err != nil {
+		return nil, err
+	}
+	caller := &connection{checking: newCheckers(), account: account{debt: new(debt)}}
+	desk := s.join(context.WithValue(context.Background(), connectionKey{}, caller), func() {}, func(response *v1.SettleResponse) error {
+		send(response)
+		return nil
+	})
+	return &Session{s, desk}, desk.greet(s.backend.Ledger.Final())
+}
+
+// Receive takes a request, and acknowledges it.
+func (s *Session) Receive(request *v1.SettleRequest) error {
+	if err := cmp.Or(context.Cause(s.desk.ctx), s.server.settling()); err != nil {
+		return err
+	}
+	return s.server.answer(s.desk, request)
+}
+
+// Flush sends the news that has gathered: the submissions that have spread, and what Server.Resolve has found final.
+func (s *Session) Flush() error { return cmp.Or(s.desk.sendNotices(), context.Cause(s.desk.ctx)) }
+
+// Close ends the session. Its instructions stay pending.
+func (s *Session) Close() {
+	s.desk.end(nil)
+	s.server.waiting.leave(s.desk)
+	s.desk.takeNotices()
+}
