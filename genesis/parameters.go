@@ -35,7 +35,8 @@ type Parameters struct {
 	// the empty block. It is the longer wait since that block settles nothing.
 	EmergencyWait Milliseconds `json:"emergency_wait_ms"`
 	// ClockTolerance is how far ahead of a relay's clock a block's
-	// time may jump, and so how much too early an instruction can expire.
+	// time may jump, and so how much too early an instruction can expire. It is
+	// also how long after a day's end a validator still takes a new block of that day.
 	ClockTolerance Milliseconds `json:"clock_tolerance_ms"`
 	// RollCall lets a sequential iteration fail early when its proposer is absent.
 	RollCall bool `json:"roll_call"`

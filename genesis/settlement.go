@@ -139,6 +139,9 @@ func (c Calendar) Start(date instruction.Date) int64 {
 	return c.start + int64(date-c.first)*c.dayLength
 }
 
+// IsEndOfDay reports whether one day ends and the next begins at a time, as they must at a payout's record time.
+func (c Calendar) IsEndOfDay(time int64) bool { return c.Start(c.DateAt(time)) == time }
+
 // IsBusinessDay reports whether dated trades fall due on a date.
 func (c Calendar) IsBusinessDay(date instruction.Date) bool {
 	_, holiday := slices.BinarySearch(c.holidays, date)

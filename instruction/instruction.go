@@ -98,7 +98,7 @@ type Instruction struct {
 	// Unsolicited lets other members deliver to the opened account bonds that its member has not signed for.
 	Unsolicited bool
 	// Record is the time, in Unix milliseconds, at which a payout counts the holders: those that the
-	// blocks before it have left. For a record date, take the start of the next. Zero means at once.
+	// blocks before it have left. It is the start of the day after the record date, or zero for at once.
 	Record int64
 
 	// Signatures holds the sender's first, then the others' by ascending member.

@@ -90,11 +90,12 @@ var outcomeNames = [...]string{
 	NotAnnounced:     "no such notice",
 	TooSoon:          "the notice has not run out",
 
-	UnknownAccount: "unknown account",
-	NotAccepted:    "not accepted by the account",
-	RecordPassed:   "the record time has passed",
-	BeingRepaid:    "the bond is being repaid",
-	Paying:         "paying",
+	UnknownAccount:  "unknown account",
+	NotAccepted:     "not accepted by the account",
+	RecordPassed:    "the record time has passed",
+	BeingRepaid:     "the bond is being repaid",
+	RecordWithinDay: "the record time is not a day's end",
+	Paying:          "paying",
 
 	Unmatched:             "unmatched",
 	AwaitingDate:          "awaiting date",

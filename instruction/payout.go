@@ -31,6 +31,8 @@ const (
 	RecordPassed
 	// BeingRepaid means that the bond can't move, since a Repay's record time has come.
 	BeingRepaid
+	// RecordWithinDay means that the record time of a Coupon or Repay is not the end of a day in the network's calendar.
+	RecordWithinDay
 )
 
 // Paying is the step at which a Coupon or Repay has taken its cash out of From. From then on

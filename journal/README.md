@@ -55,6 +55,7 @@ In three runs of 64 validators on one 32-core machine, at 3,000 transfers a seco
 | [busy-relays](busy-relays.md) | Why slow relays made each other slower, and what still limits a backlog |
 | [backlog](backlog.md) | Small blocks one after another, and where the time goes after a stall |
 | [clocks](clocks.md) | Why slow clocks in an outage hold dated trades back, and why we let them |
+| [backdating](backdating.md) | Why a block may not be dated yesterday, and why that is its only lower bound |
 | [floods](floods.md) | Sharing blocks among members, and censors that stuff them |
 | [simulator](simulator.md) | What 100,000 seeds showed |
 | [engine](engine.md) | The validator as one state machine, and what simulating all of it found |

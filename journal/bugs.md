@@ -182,3 +182,4 @@ What tests and reviews have found, and the test that keeps each one away.
 - **A record of just over 1 MiB got every honest peer banned.** Its last part had fewer bytes than the block had leaves, which the decoder took for a lie. `TestARecordJustOverOneAnswerGetsNobodyBanned`, `TestARecordOfAnySizeTravelsInPartsThatAreCheckedAlone`.
 - **A retired table could sign a statement of any later date, or put its own key in a founder's authorisation.** Only a block's header was held to the table's term, and not the height and time in the statement's leaf. And a key receipt was believed even for a key in the genesis file, or from after the instruction. `TestSharedChanges`, which the TypeScript verifier runs too.
 - **A genesis file, a file of handovers or a draft could show a person one value and the program another,** through a name that was repeated, in capitals or unknown. The TypeScript verifier also took amendments that were cut short or had bytes left over. `TestSharedEdits`, `TestSharedChanges`, `TestADraftThatSaysTwoThingsIsRefused`.
+- **A stall backdated settlement, and paid a coupon to the wrong holder.** The first blocks after it kept the time from before it, and a faulty proposer could do the same at will. See [backdating](backdating.md). `TestAStallDoesNotBackdateWhatIsSentDuringIt`, `TestNoValidatorRatifiesANewBlockOfADayThatHasEnded`.

@@ -133,6 +133,8 @@ func (x *execution) announce(in *prepared, body []byte) instruction.Outcome {
 	switch {
 	case in.Record != 0 && in.Record <= x.block.Time:
 		return instruction.RecordPassed
+	case in.Record != 0 && !x.ledger.calendar.IsEndOfDay(in.Record): // Only there do validators refuse a backdated block.
+		return instruction.RecordWithinDay
 	case in.Kind == instruction.Repay && slices.ContainsFunc(others, isRepayment):
 		return instruction.BeingRepaid
 	case len(others) >= maxPayoutsOfBond || x.payouts.counts[from.member] >= x.ledger.Limits.Payouts:

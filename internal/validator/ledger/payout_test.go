@@ -44,6 +44,7 @@ func newIssue(holders int, cash uint64, more ...Holding) *issue {
 	}
 	var opening bytes.Buffer
 	file := &genesis.File{Opening: must.Get(WriteOpening(&opening, holdings, accounts...)), Parameters: genesis.DefaultParameters()}
+	file.Settlement.DayLength = 500
 	ledgertest.Found(file)
 	seatValidators(file)
 	return &issue{Ledger: must.Get(Open(file, &opening, int64(opening.Len()))), file: file, now: 1_000_000,
@@ -121,6 +122,15 @@ func (s *issue) disturb(random *rand.Rand, trades []instruction.Instruction) {
 		s.Ledger = must.Get(restore(s.file, s.tip().height, snapshot))
 		s.Limits = limits
 	}
+}
+
+func TestARecordTimeMustBeTheEndOfADayThatIsStillToCome(t *testing.T) {
+	s := newIssue(7, 1000)
+	s.block(t, coupon("passed", s.now+1000), coupon("early", s.now+1499), coupon("tonight", s.now+1500), coupon("late", s.now+1501))
+	s.expect(t, "passed", instruction.RecordPassed)
+	s.expect(t, "early", instruction.RecordWithinDay)
+	s.expect(t, "tonight", instruction.AwaitingDate)
+	s.expect(t, "late", instruction.RecordWithinDay)
 }
 
 // Blocks here have time for four payments, so the bond changes hands ahead of the sweep and behind it.

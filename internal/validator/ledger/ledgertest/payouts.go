@@ -18,7 +18,9 @@ func (s *Source) payingOut(in instruction.Instruction, now int64) instruction.In
 	if s.IntN(4) == 0 && (in.ISIN == Bonds[2] || s.IntN(8) == 0) {
 		in.Kind, in.Subject = instruction.Repay, s.member()
 	}
-	in.Record = pick(s, []int64{0, 0, now, now + 1, now + 4000})
+	day := int64(Settlement.DayLength)
+	tonight := now - now%day + day
+	in.Record = pick(s, []int64{0, 0, 0, now, now + 1, tonight - day, tonight, tonight + 3*day})
 	from := max(now, in.Record)
 	in.Schedule = instruction.Schedule{Due: pick(s, []int64{0, from + 3000}), GiveUp: from + 3000 + 1000*s.Int64N(8), Wait: s.IntN(3) > 0}
 	return in

@@ -95,6 +95,8 @@ func (n *Ledger) announce(in instruction.Instruction) instruction.Outcome {
 		return refusal
 	case in.Record != 0 && in.Record <= n.now:
 		return instruction.RecordPassed
+	case in.Record != 0 && n.file.Calendar().DateAt(in.Record-1) == n.file.Calendar().DateAt(in.Record):
+		return instruction.RecordWithinDay
 	case in.Kind == instruction.Repay && count(func(p *payout) bool { return p.ISIN == in.ISIN && p.Kind == instruction.Repay }) > 0:
 		return instruction.BeingRepaid
 	case count(func(p *payout) bool { return p.ISIN == in.ISIN }) >= 4, count(func(p *payout) bool { return p.Sender() == in.Sender() }) >= n.limits.Payouts:

@@ -1,0 +1,80 @@
+package consensus
+
+import (
+	"time"
+
+	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
+)
+
+// The ledger knows no time but that of its blocks, and a proposer chooses it. A time that is ahead would
+// make trades settle early and expire every instruction. One that is behind would let a sale that was
+// made after a record date count as made before it, and pay the coupon to the wrong holder.
+//
+// So a time has two bounds. It may not be ahead of a relay's clock, and it may not be of a day that had
+// ended when the validator first saw the block. Both allow for the clock tolerance. The ledger takes
+// record times only at a day's end, so the second bound covers those too.
+//
+// The lower bound is the day, and not the clock itself, because a block that is merely slow to arrive
+// looks just like one that is backdated. A network on which every block takes 3 s to reach the leaves
+// would refuse them all. As it is, it loses the last block of each day, and the next one gets through.
+
+// isMisdated reports whether this validator's clock forbids it to vote for a block.
+func (c *Core) isMisdated(offer *offer) bool {
+	return c.relay && c.runsAhead(offer.Block) || c.isBackdated(offer)
+}
+
+func (c *Core) runsAhead(block *chain.Block) bool {
+	tolerated := c.clock.Now.Add(c.network.Parameters.ClockTolerance.Duration())
+	return block.Time > max(c.nextOnGrid(), uint64(max(0, tolerated.UnixMilli())))
+}
+
+// isBackdated reports whether a block's day had ended before the block came, so that it may hold what was sent since.
+// A block without a proposer holds nothing, and is never refused: that is how a height ends whatever the clocks say.
+func (c *Core) isBackdated(offer *offer) bool {
+	tolerated := offer.arrivedAt.Add(-c.network.Parameters.ClockTolerance.Duration())
+	return c.network.ValidationFor(&offer.Header).Kind == chain.Validate && int64(offer.Time) < c.startOfDay(tolerated)
+}
+
+func (c *Core) startOfDay(at time.Time) int64 {
+	calendar := c.network.Genesis.Calendar()
+	return calendar.Start(calendar.DateAt(at.UnixMilli()))
+}
+
+// blockTime returns the time for a new block. That is usually one interval after its parent's, however
+// late the block is. The next height then opens on time, and no transfer is delayed twice.
+//
+// There are three exceptions. After a stall the time jumps to one interval before the clock. A full block
+// is dated an interval back, so that the next opens at once and a backlog drains. And no block is dated yesterday.
+func (c *Core) blockTime(iteration uint32, full bool) uint64 {
+	latest := c.clock.Now.UnixMilli()
+	overdue := latest - c.timers.interval.Milliseconds()
+	if full {
+		latest = overdue
+	}
+	dated := max(int64(c.forest.tipBlock().Time), min(int64(c.nextOnGrid()), latest), c.startOfDay(c.clock.Now))
+	if c.yieldsToSlowClocks(iteration) {
+		return uint64(dated)
+	}
+	return uint64(max(dated, overdue))
+}
+
+// nextOnGrid is the latest time that relays accept however slow their clocks are.
+func (c *Core) nextOnGrid() uint64 {
+	return c.forest.tipBlock().Time + uint64(c.network.Parameters.BlockInterval)
+}
+
+// yieldsToSlowClocks reports whether a candidate forgoes the jump. Relays with slow clocks refuse a jump, so while
+// the quorum needs one of them, only empty blocks could win. So there is no jump in the odd iterations of emergency
+// mode, nor just after an emergency block. But a stall brings both about whatever the clocks say, and what
+// was sent during it would be dated from before it. So in a stall, and at the height after one, every candidate jumps.
+func (c *Core) yieldsToSlowClocks(iteration uint32) bool {
+	if c.height.afterStall || c.mayHaveStalled(c.height) {
+		return false
+	}
+	return c.network.IsEmergency(c.forest.tipBlock().Iteration) || !c.network.IsSequential(iteration) && iteration%2 == 1
+}
+
+// mayHaveStalled reports whether a height has lasted longer than it can with a quorum, or began unseen and so may have.
+func (c *Core) mayHaveStalled(h *height) bool {
+	return h.beganUnseen || c.clock.Now.Sub(h.enteredAt) > c.timers.interval+c.timers.stallTime()
+}

@@ -1,0 +1,77 @@
+package overlay
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/tidewater-clearing/tidewater/genesis"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
+)
+
+func newClusterWithDays(t *testing.T, day time.Duration) *cluster {
+	return newCluster(t, func(file *genesis.File) { file.Settlement.DayLength = genesis.Milliseconds(day.Milliseconds()) })
+}
+
+// dateOfTransfer runs until the last transfer is final, and returns its block's time since the start.
+func (c *cluster) dateOfTransfer(within time.Duration) time.Duration {
+	c.Helper()
+	holds := func(block chain.FinalBlock) bool { return slices.Contains(block.Batches, c.transfer) }
+	if !c.runUntil(c.now.Add(within), func() bool { return slices.ContainsFunc(c.final, holds) }) {
+		c.Fatalf("the transfer is not final after %v\n%s", within, c.transcript(nil))
+	}
+	return time.UnixMilli(int64(c.final[slices.IndexFunc(c.final, holds)].Time)).Sub(c.start)
+}
+
+// The stall begins at each of several heights, and ends in two ways, so that different kinds of iteration come first after it.
+func TestAStallDoesNotBackdateWhatIsSentDuringIt(t *testing.T) {
+	for _, stall := range [][2]string{{"stop cd", "start cd"}, {"stop abcdef", "start abcdef"}, {"drop from=cd", "heal"}} {
+		for begins := 3 * time.Second; begins < 12*time.Second; begins += 2 * time.Second {
+			t.Run(fmt.Sprint(stall[0], " at ", begins), func(t *testing.T) {
+				t.Parallel()
+				c := newCluster(t)
+				c.mustPlay("stall", fmt.Sprintf("run %v\n%s\nrun 30s\ntransfer\n%s", begins, stall[0], stall[1]))
+				sent := c.now.Sub(c.start)
+				if dated := c.dateOfTransfer(10 * time.Second); dated < sent-c.Parameters.BlockInterval.Duration() {
+					t.Errorf("sent at %v, and dated %v", sent, dated)
+				}
+			})
+		}
+	}
+}
+
+// The forged block has its parent's time, and the certificate of a committee that is wholly corrupt.
+func TestNoValidatorRatifiesANewBlockOfADayThatHasEnded(t *testing.T) {
+	for stall, verdict := range map[string]string{"15s": "expect", "19s": "refute"} {
+		t.Run(stall, func(t *testing.T) {
+			t.Parallel()
+			c := newClusterWithDays(t, 20*time.Second)
+			c.mustPlay("backdate", fmt.Sprintf(`await all attested 4.*
+				drop propose
+				drop request
+				run %s
+				forge block 5.0 on 4.0 from=a
+				run 100ms
+				%s bcdef signs ratify 5.0`, stall, verdict))
+		})
+	}
+}
+
+func TestABlockThatWasSeenBeforeTheDayEndedIsRatifiedAfterIt(t *testing.T) {
+	c := newClusterWithDays(t, 20*time.Second)
+	c.mustPlay("stall", "await all attested 4.*\ntransfer\nhold validate\nhold request\nrun 30s\nheal validate")
+	if dated := c.dateOfTransfer(time.Second); dated >= 20*time.Second {
+		t.Errorf("the block that was ready gave way to one of %v", dated)
+	}
+}
+
+// Every block is older than the clock tolerance when it arrives. Only the last of a day is lost for that.
+func TestASlowNetworkCarriesTransfersIntoTheNextDay(t *testing.T) {
+	c := newClusterWithDays(t, 5*time.Minute)
+	c.mustPlay("slow", "await all attested 4.*\ndelay 3s")
+	for c.now.Sub(c.start) < 7*time.Minute {
+		c.mustPlay("slow", "transfer")
+		c.dateOfTransfer(3 * time.Minute)
+	}
+}

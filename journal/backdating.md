@@ -1,0 +1,36 @@
+# A lower bound on a block's time
+
+On four validators, two were killed 8 s before a record date ended. A transfer that was sent 20 s after its end got a block time from before it, so the buyer had the coupon.
+**Every validator now refuses a new block of a day that has ended, and a record time must be a day's end.**
+
+## The cause
+
+There were two. A block's time had no lower bound but its parent's, so a faulty proposer could backdate at will. And honest proposers did it too: to get past [relays with slow clocks](clocks.md), they kept
+the parent's time just after an emergency block and in half of emergency mode, and that is how nearly every stall ends. In 13 of 15 stalls of 30 s in the test's cluster, the transfer was dated 29 s before it was sent.
+
+## The options
+
+Only the last was built. The others were weighed by argument.
+
+| | For | Against |
+|---|---|---|
+| Only honest proposers change | No new rule | A faulty proposer still picks the holder of record. |
+| The ledger goes by an instruction's stamp, or a batch's time | Deterministic | The desk chooses the one, and a faulty proposer that is its own batcher chooses the other. |
+| The median of the voters' clocks, as in CometBFT's older rule | Needs no tolerance | Votes that differ can't be added up into one signature. |
+| Refuse any block that is older than the tolerance when it arrives | Covers expiry too | A block that is slow to arrive looks the same. Where that takes over 2 s, as on starved machines, every block would be empty. And one wrong clock in a bare quorum would stop transfers for good. |
+| The same, but only if a record time lies between, which the header names | Any record time will do | The header can't name the record time of a coupon that is in the same block, so that needs a second rule. |
+| **The same, but only if a day's end lies between** | Needs only the header, the calendar and a clock. A slow network loses one block a day. | Record times within a day must be refused. The commands' `--record-date` never made one. |
+
+A validator goes by when it first saw the block, and not by when it votes. The header fixes the contents, so they are at least that old, and a block that was ready before a stall can still win after it.
+A block without a proposer has no contents and is never refused, so a height can always end. An honest proposer never dates a block before the start of its own day, so a healthy chain loses nothing at midnight.
+
+## What it costs
+
+- If the quorum needs a wrong clock at a day's end, transfers wait for as long as that clock shows another day than the rest. The validator can't tell that from a backdated block, by [the same argument](clocks.md#no-protocol-can-do-without-an-assumption) as for a time that is ahead.
+- Within a day, a faulty proposer can still date its block back as far as its parent, and so get an instruction in after its expiry.
+- If the quorum needs a slow clock, the height after a stall ends empty, since all its candidates jump.
+
+## What we had wrong
+
+At first, honest proposers gave way to slow clocks only in emergency mode, and only after a candidate of the same height had failed. That broke both tests of slow clocks in a bare quorum, and seed 40 of the simulator never resumed.
+So they give way as before, except in a height that has lasted too long for a quorum to have been there, and in the next.
