@@ -29,6 +29,8 @@ type Schedule struct {
 	// Partial lets it settle in parts while securities are lacking. Both sides must allow that.
 	Partial  bool
 	Priority Priority
+	// Matching is only for one side of a trade: see Kind.OneSided.
+	Matching Matching
 }
 
 // Dated reports whether the schedule has a trade date or a time to settle.
@@ -102,12 +104,13 @@ func (d *Date) UnmarshalText(text []byte) (err error) {
 // instruction without one spends no byte on it.
 const scheduled = 0x80
 
-// The bits of a schedule's first byte. The priority takes those above them.
+// The bits of a schedule's first byte. The priority takes the two between partialBit and matchingBit.
 const (
 	waitBit = 1 << iota
 	holdBit
 	partialBit
 	priorityShift = iota
+	matchingBit   = 1 << (priorityShift + 2)
 )
 
 func bitIf(set bool, bit byte) byte {
@@ -123,14 +126,19 @@ func (in *Instruction) Scheduled() bool { return in.Schedule != Schedule{} }
 func (in *Instruction) kindByte() byte { return byte(in.Kind) | bitIf(in.Scheduled(), scheduled) }
 
 func (s *Schedule) append(b []byte) []byte {
-	b = append(b, bitIf(s.Wait, waitBit)|bitIf(s.Hold, holdBit)|bitIf(s.Partial, partialBit)|byte(s.Priority)<<priorityShift)
-	return binary.AppendUvarint(binary.AppendUvarint(binary.AppendUvarint(b, uint64(s.Traded)), uint64(s.Due)), uint64(s.GiveUp))
+	flags := bitIf(s.Wait, waitBit) | bitIf(s.Hold, holdBit) | bitIf(s.Partial, partialBit) | bitIf(s.Matching != Matching{}, matchingBit)
+	b = append(b, flags|byte(s.Priority)<<priorityShift)
+	b = binary.AppendUvarint(binary.AppendUvarint(binary.AppendUvarint(b, uint64(s.Traded)), uint64(s.Due)), uint64(s.GiveUp))
+	return s.Matching.append(b)
 }
 
 func readSchedule(r *wire.Reader) Schedule {
 	bits := r.Byte()
-	s := Schedule{Wait: bits&waitBit != 0, Hold: bits&holdBit != 0, Partial: bits&partialBit != 0, Priority: Priority(bits >> priorityShift)}
+	s := Schedule{Wait: bits&waitBit != 0, Hold: bits&holdBit != 0, Partial: bits&partialBit != 0, Priority: Priority(bits &^ matchingBit >> priorityShift)}
 	s.Traded, s.Due, s.GiveUp = Date(r.Uvarint()), int64(r.Uvarint()), int64(r.Uvarint())
+	if bits&matchingBit != 0 {
+		s.Matching = readMatching(r)
+	}
 	if s == (Schedule{}) {
 		r.Fail("an empty schedule")
 	}
@@ -154,7 +162,7 @@ func (in *Instruction) validateSchedule() error {
 	case s.Partial && (!s.Wait || in.Quantity == 0):
 		return invalid("partial", "is only for securities, in a trade that may wait for the rest")
 	}
-	return nil
+	return in.Schedule.Matching.validate(in.Kind)
 }
 
 // IsTrade reports whether the kind moves assets between two accounts, and so may have a schedule.

@@ -304,7 +304,8 @@ func (f *forge) files() {
 func oneOfEachKind() []instruction.Instruction {
 	const bond, most = "XS0000000017", math.MaxUint64
 	a, b := instruction.Account{Member: most, ID: `<Client "A"/35 characters in all..>`}, instruction.Account{Member: 0, ID: "300"}
-	dated := instruction.Schedule{Traded: 20_822, Due: 1_799_107_200_000, GiveUp: instruction.MaxTime, Wait: true, Partial: true, Priority: instruction.Top}
+	dated := instruction.Schedule{Traded: 20_822, Due: 1_799_107_200_000, GiveUp: instruction.MaxTime, Wait: true, Partial: true, Priority: instruction.Top,
+		Matching: instruction.Matching{CommonRef: "\ufeffDEAL-77", FromClient: strings.Repeat("é", 35) + "/", ToClient: "<b>"}}
 	return []instruction.Instruction{
 		{Kind: instruction.DVP, Ref: "T-1", Stamp: 1_799_999_400_123, From: a, To: b, ISIN: bond, Quantity: 500, Currency: "EUR", Amount: instruction.MaxQuantity},
 		{Kind: instruction.Deliver, Ref: "\ufeffopens with a byte order mark", From: a, To: b, ISIN: bond, Quantity: 1, Currency: "EUR", Amount: 2},
@@ -328,7 +329,7 @@ func oneOfEachKind() []instruction.Instruction {
 		{Kind: instruction.Admit, Ref: "A", By: 1, Subject: 9, Key: ledgertest.Key(9, 0), BIC: "ALDRGB2LXXX"},
 		{Kind: instruction.Hold, Ref: "H", By: 3, Target: "T-1", TargetSender: new(uint64(0))},
 		{Kind: instruction.Release, Ref: "L", By: 3, Target: "T-1"},
-		{Kind: instruction.DeliverFree, Ref: "D", From: b, To: a, ISIN: bond, Quantity: 1, Schedule: instruction.Schedule{Hold: true}},
+		{Kind: instruction.DeliverFree, Ref: "D", From: b, To: a, ISIN: bond, Quantity: 1, Schedule: instruction.Schedule{Hold: true, Matching: instruction.Matching{ToClient: "FUNDZZ22XXX"}}},
 		{Kind: instruction.ReceiveFree, Ref: "G", From: b, To: a, ISIN: bond, Quantity: 9, Schedule: dated},
 		{Kind: instruction.Amend, Ref: "M", By: 1, Governance: instruction.Governance{Amendment: "\xff\x00"}},
 		{Kind: instruction.Petition, Ref: "N", By: instruction.Anyone, Key: ledgertest.Key(instruction.Anyone, 0), Governance: instruction.Governance{Amendment: "\x06"}},

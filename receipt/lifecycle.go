@@ -61,6 +61,9 @@ func describeSchedule(s instruction.Schedule) (fields fieldList) {
 	fields.add(s.Hold, "hold", "true")
 	fields.add(s.Partial, "partial", "true")
 	fields.add(s.Priority != instruction.Normal, "priority", s.Priority.String())
+	fields.add(s.Matching.CommonRef != "", "common_ref", s.Matching.CommonRef)
+	fields.add(s.Matching.FromClient != "", "from_client", s.Matching.FromClient)
+	fields.add(s.Matching.ToClient != "", "to_client", s.Matching.ToClient)
 	return fields
 }
 

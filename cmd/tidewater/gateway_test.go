@@ -204,6 +204,34 @@ func TestADayBetweenTwoCustodiansInISO20022Alone(t *testing.T) {
 	deliverWhileBeingKilled(alder, birch, birch.opening-150+sold)
 }
 
+func TestACorrectedTradeSettlesUnderItsTxIdAndOnlyForItsOwnClient(t *testing.T) {
+	t.Parallel()
+	alder, birch := openCustodians(t)
+	alder.askForHoldings()
+	alder.opening = alder.holdings()
+	alder.instruct("DELI", "SALE-1", 5, "<Id>1</Id>", "<Id>NOPE</Id>")
+	alder.expect("sese.024", ">SALE-1<", "Rjctd", "SAFE")
+	alder.instruct("DELI", "SALE-1", 5)
+	alder.expect("sese.024", ">SALE-1<", "AckdAccptd", "CMIS")
+	birch.expect("sese.028", "<CmonId>DEAL-77<", "FUNDZZ22XXX")
+
+	forClient := func(bic string) []string {
+		return []string{"</DlvrgSttlmPties>", "$0<RcvgSttlmPties><Pty2><Id><AnyBIC>" + bic + "</AnyBIC></Id></Pty2></RcvgSttlmPties>"}
+	}
+	birch.instruct("RECE", "OTHER-CLIENT", 5, forClient("ELSEZZ22")...)
+	birch.expect("sese.024", "OTHER-CLIENT", "CMIS")
+	birch.instruct("RECE", "OTHER-DEAL", 5, "</Pmt>", "$0<CmonId>DEAL-78</CmonId>")
+	birch.expect("sese.024", "OTHER-DEAL", "CMIS")
+	alder.killAndRestart()
+	birch.instruct("RECE", "PURCHASE-1", 5, forClient("FUNDZZ22")...)
+	birch.expect("sese.025", "PURCHASE-1")
+	alder.expect("sese.025", ">SALE-1<")
+	alder.instruct("DELI", "SALE-1", 5)
+	alder.expect("sese.024", ">SALE-1<", "REFE")
+	alder.askForHoldings()
+	alder.reconcile(1, alder.opening-5)
+}
+
 // deliverWhileBeingKilled has Alder make deliveries that need no other side, so that a second instruction
 // for one message would show. Both gateways are killed again and again meanwhile.
 func deliverWhileBeingKilled(alder, birch *custodian, birchHas int) {

@@ -24,9 +24,10 @@ func newOneSidedCommand(againstPayment, free instruction.Kind, name, other, shor
 		Use:   name + " --key FILE --ref REF --from MEMBER/ACCOUNT --to MEMBER/ACCOUNT --isin ISIN --quantity N (--currency CODE --amount N | --free)",
 		Short: short,
 		Long: short + `. It is matched when the other firm runs ` + other + `
-with the same accounts, bond, quantity, cash and dates; the refs may differ. If there are dates, the
-amounts may differ by the network's tolerance, and the seller's settles. Both legs move or neither
-does, and nothing is reserved meanwhile. It waits if it is short only if both sides ask for that.
+with the same accounts, bond, quantity, cash and dates; the refs may differ. The common ref and each
+client must be the same if both give it. If there are dates, the amounts may differ by the network's
+tolerance, and the seller's settles. Both legs move or neither does, and nothing is reserved meanwhile.
+It waits if it is short only if both sides ask for that.
 
 Running the command again is always safe. The exit status is 0 only if the trade settled, or with
 --no-wait if it is still open.`,
@@ -46,6 +47,9 @@ Running the command again is always safe. The exit status is 0 only if the trade
 	addCash(command, &in)
 	command.Flags().Bool("free", false, "no cash is paid for the bonds")
 	s.addSchedule(command)
+	s.addText(command, "common-ref", "common_ref", "the `REF` for the trade that both firms have agreed on")
+	s.addText(command, "from-client", "from_client", "the seller's `CLIENT`, such as its BIC")
+	s.addText(command, "to-client", "to_client", "the buyer's `CLIENT`, such as its BIC")
 	s.addFlags(command, waitsForOthers)
 	command.MarkFlagsRequiredTogether("currency", "amount")
 	command.MarkFlagsOneRequired("amount", "free")

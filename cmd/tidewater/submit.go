@@ -31,7 +31,7 @@ The first line names the columns, in any order; leave out or leave empty those t
 The kinds are FOP, DVP, DELIVER, RECEIVE, DELIVER_FREE, RECEIVE_FREE, HOLD, RELEASE, CANCEL,
 PAY, ISSUE, REDEEM, FUND and WITHDRAW.
 A trade may also have these, which mean what deliver's flags do:
-  trade_date,settlement_date,due,give_up,wait,hold,partial,priority
+  trade_date,settlement_date,due,give_up,wait,hold,partial,priority,common_ref,from_client,to_client
 An amount is in its currency's decimals, such as 497.50.
 
 Lines settle independently and in any order, unless --in-order is given.

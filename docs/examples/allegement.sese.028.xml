@@ -5,6 +5,7 @@
     <SttlmTpAndAddtlParams>
       <SctiesMvmntTp>DELI</SctiesMvmntTp>
       <Pmt>APMT</Pmt>
+      <CmonId>DEAL-77</CmonId>
     </SttlmTpAndAddtlParams>
     <TradDtls>
       <TradDt>
@@ -74,6 +75,11 @@
           <Id>1</Id>
         </SfkpgAcct>
       </Pty1>
+      <Pty2>
+        <Id>
+          <AnyBIC>FUNDZZ22XXX</AnyBIC>
+        </Id>
+      </Pty2>
     </RcvgSttlmPties>
     <SttlmAmt>
       <Amt Ccy="USD">501.25</Amt>

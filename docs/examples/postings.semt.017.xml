@@ -122,6 +122,11 @@
                 <Id>1</Id>
               </SfkpgAcct>
             </Pty1>
+            <Pty2>
+              <Id>
+                <AnyBIC>FUNDZZ22XXX</AnyBIC>
+              </Id>
+            </Pty2>
           </RcvgSttlmPties>
         </TxDtls>
       </Tx>

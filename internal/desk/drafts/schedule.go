@@ -10,8 +10,8 @@ import (
 	"github.com/tidewater-clearing/tidewater/instruction"
 )
 
-// scheduleNames lists the fields of a schedule. Any trade may have any of them.
-var scheduleNames = []string{"trade_date", "due", "give_up", "wait", "hold", "partial", "priority"}
+// scheduleNames lists the fields of a schedule. The last three are only for one side of a trade.
+var scheduleNames = []string{"trade_date", "due", "give_up", "wait", "hold", "partial", "priority", "common_ref", "from_client", "to_client"}
 
 // RecordDate is a field that people write, and that ResolveDates turns into record: the time at which that date has ended.
 const RecordDate = "record_date"
@@ -30,7 +30,8 @@ func (r *reader) schedule() instruction.Schedule {
 	priority, err := instruction.ParsePriority(cmp.Or(r.fields["priority"], instruction.Normal.String()))
 	r.err = cmp.Or(r.err, err)
 	return instruction.Schedule{Traded: r.date("trade_date"), Due: r.time("due"), GiveUp: r.time("give_up"),
-		Wait: r.flag("wait"), Hold: r.flag("hold"), Partial: r.flag("partial"), Priority: priority}
+		Wait: r.flag("wait"), Hold: r.flag("hold"), Partial: r.flag("partial"), Priority: priority,
+		Matching: instruction.Matching{CommonRef: r.fields["common_ref"], FromClient: r.fields["from_client"], ToClient: r.fields["to_client"]}}
 }
 
 func (r *reader) date(name string) instruction.Date {

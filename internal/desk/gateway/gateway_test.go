@@ -42,9 +42,6 @@ func TestATxIdIsRefusedForThreeMonthsAfterItsEnding(t *testing.T) {
 
 func TestRequestsKeepTheirOrderAndAreNotRepeated(t *testing.T) {
 	o := inMemory(t)
-	withID := func(id string) []string {
-		return []string{"<Document", "<AppHdr><BizMsgIdr>" + id + "</BizMsgIdr></AppHdr>$0"}
-	}
 	release := o.request(hold, "S", append(withID("R"), "true<", "false<")...)
 	o.send("a", o.sale("S", "<Ind>false", "<Ind>true"))
 	o.send("b", release)
@@ -242,4 +239,30 @@ func TestAGatewayThatHasLostItsStateSendsOnlyWhatIsShownToBeNew(t *testing.T) {
 		sese.024.again REFE
 		sese.024.new CMIS
 		sese.024.vouched CMIS`)
+}
+
+func TestTradesForDifferentClientsDoNotMatchAndTheAllegementSaysWhose(t *testing.T) {
+	o := inMemory(t)
+	o.sendAndSettle("a", o.sale("S"))
+	for i, terms := range []instruction.Matching{
+		{CommonRef: "DEAL-78", ToClient: "FUNDZZ22XXX"},
+		{CommonRef: "DEAL-77", FromClient: "ECLR/7", ToClient: "Any text\x00"},
+		{FromClient: "CLNTZZ22XXX", ToClient: "FUNDZZ22XXX"},
+	} {
+		purchase := o.purchase(fmt.Sprint("P", i), 500)
+		purchase.Schedule.Matching = terms
+		o.offer(purchase)
+		o.settle()
+	}
+	o.expect(`
+		sese.024.a CMIS
+		sese.028
+		sese.028
+		sese.024.a Mtchd
+		sese.025.a 500`)
+	first, second := o.received[1].data, o.received[2].data
+	if lacks := messagetest.Lacks(first, "<CmonId>DEAL-78<", "<AnyBIC>FUNDZZ22XXX<") + messagetest.Lacks(second, "<Issr>ECLR<", "<Nm>Any text"); lacks != "" {
+		t.Errorf("the allegements lack %s:\n%s\n%s", lacks, first, second)
+	}
+	messagetest.Validate(t, first, second)
 }

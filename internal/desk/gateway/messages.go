@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -101,22 +102,25 @@ func (g *Gateway) takeInstruction(a arrival, past map[string]client.Use) (troubl
 		return trouble
 	}
 	const repeats = "This message repeats the TxId of an earlier instruction. That one is unaffected, and "
-	switch earlier := g.Entries.rows[in.Ref]; {
-	case earlier != nil && earlier.Outcome != 0:
+	earlier := g.Entries.rows[in.Ref]
+	// The nodes would name the rejected try itself as a use of the TxId.
+	isUnknown := earlier == nil || !earlier.Correctable && earlier.Ref == ""
+	switch {
+	case earlier != nil && earlier.Outcome != 0 && !earlier.Correctable:
 		g.reject(a, 0, faultOf("REFE", fmt.Sprintf(repeats+"its status is '%v'.", earlier.Outcome)))
-	case earlier != nil && !earlier.Rejected:
+	case earlier != nil && !earlier.answered():
 		g.reject(a, 0, faultOf("REFE", repeats+"its status is on its way to the ledger."))
-	case past[in.Ref].By != nil:
+	case isUnknown && past[in.Ref].By != nil:
 		g.reject(a, 0, faultOf("REFE", repeats+"it is in the ledger."))
 	case faults != nil:
 		g.reject(a, 0, faults)
-	case past != nil && !past[in.Ref].Known():
+	case isUnknown && past != nil && !past[in.Ref].Known():
 		// A rejection would invite the back office to send it under another TxId.
 		began := time.UnixMilli(g.Progress.Began).Add(time.Second).UTC().Format(time.RFC3339)
 		return fmt.Errorf("no node in reach remembers enough to show that the TxId %q is new: add an archive with --node, "+
 			"or if nothing from before the gateway's first start will be sent again, --new-since %s", in.Ref, began)
 	default:
-		g.enter(a, 0, in)
+		g.enterTrade(a, in, earlier)
 	}
 	return nil
 }
@@ -128,47 +132,60 @@ func (g *Gateway) takeRequests(a arrival) (trouble error) {
 	}
 	for index, request := range requests {
 		in, faults := request.Instruction, request.Faults
-		if target := g.Entries.rows[in.Target]; faults == nil && target != nil {
-			faults = target.allow(a, index)
-			g.Entries.set(in.Target, target)
+		e := &entry{Request: index, Target: in.Target}
+		if a.ID() != "" {
+			e.RequestID = fmt.Sprint(index, " ", a.ID())
+		}
+		if target := g.Entries.rows[e.Target]; faults == nil && target != nil {
+			in.Target, faults = cmp.Or(target.Ref, e.Target), target.objectTo(e)
 		}
 		if faults != nil {
 			g.reject(a, index, faults)
 			continue
 		}
-		in.Ref = fmt.Sprintf("iso-%s-%d", g.Progress.ID, g.Progress.Serial+1)
-		g.enter(a, index, in)
+		in.Ref = g.nextRef("iso")
+		g.enter(a, in.Ref, e, in)
 	}
 	return nil
 }
 
-// allow notes a request about this entry. A release that is sent again must not undo a later hold.
-func (e *entry) allow(a arrival, request int) iso20022.Faults {
-	id := fmt.Sprint(request, " ", a.ID())
+// objectTo returns why a request about this trade may not be sent, or nil if it may.
+func (e *entry) objectTo(request *entry) iso20022.Faults {
 	switch {
 	case e.source().ForbidsRequests():
 		return faultOf("OTHR", "The instruction said that it may be neither modified nor cancelled (ModCxlAllwd).")
-	case slices.Contains(e.Requests, id):
+	case slices.Contains(e.Requests, request.RequestID):
 		return faultOf("REFE", "This message repeats the BizMsgIdr of an earlier request, which is unaffected.")
-	case a.ID() != "":
-		e.Requests = append(e.Requests, id)
 	}
 	return nil
 }
 
-// enter fixes an instruction's terms for good. Its stamp is among them, so every later try is the same instruction.
-func (g *Gateway) enter(a arrival, request int, in instruction.Instruction) {
-	in.Stamp, in.Expiry = g.now().UnixMilli(), g.now().Add(instructionLife).UnixMilli()
-	// A node may still hold a rejected try. The ref must be remembered until that is too old, even if the clock has been put back.
-	if rejected := g.Entries.rows[in.Ref]; rejected != nil {
-		in.Stamp = max(in.Stamp, rejected.instruction().Stamp)
+// enterTrade enters a trade whose TxId is free. The earlier entry is that of a rejected try, or nil.
+func (g *Gateway) enterTrade(a arrival, in instruction.Instruction, earlier *entry) {
+	id, e := in.Ref, new(entry)
+	switch {
+	case earlier == nil:
+	case earlier.Correctable:
+		e.Ref = g.nextRef(id)
+	default:
+		// A node may still hold the try that it rejected, and only sharing its ref keeps both from settling. The
+		// ref must be remembered until that try is too old, even if the clock has been put back.
+		e.Ref, in.Stamp = earlier.Ref, earlier.instruction().Stamp
 	}
+	in.Ref = cmp.Or(e.Ref, id)
+	g.enter(a, id, e, in)
+}
+
+// enter fixes an instruction's terms for good. Its stamp is among them, so every later try is the same instruction.
+func (g *Gateway) enter(a arrival, name string, e *entry, in instruction.Instruction) {
+	in.Stamp, in.Expiry = max(in.Stamp, g.now().UnixMilli()), g.now().Add(instructionLife).UnixMilli()
 	in.Sign(g.chainID, g.Signer)
 	if err := in.Validate(); err != nil {
-		g.reject(a, request, faultOf("OTHR", fmt.Sprintf("The ledger would not take it (%v).", err)))
+		g.reject(a, e.Request, faultOf("OTHR", fmt.Sprintf("The ledger would not take it (%v).", err)))
 		return
 	}
-	e := &entry{Serial: g.nextSerial(), Label: a.label, Message: a.data, Request: request, Signed: in.Encode()}
-	g.Entries.set(in.Ref, e)
+	e.Serial, e.Label, e.Message, e.Signed = g.nextSerial(), a.label, a.data, in.Encode()
+	g.setEntry(name, e)
+	g.noteRequest(e, true)
 	g.unanswered = append(g.unanswered, e)
 }

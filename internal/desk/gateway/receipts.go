@@ -54,41 +54,56 @@ func (g *Gateway) note(r *receipt.Receipt) {
 	source := e.source()
 	switch {
 	case source.Kind != "" && !isTrade:
-		g.reply(e.Label, source.Answer(e.Request, r.Outcome, g.outcomeOf(in.Target)))
+		g.reply(e.Label, source.Answer(e.Request, r.Outcome, g.outcomeOf(e.Target)))
+		g.noteRequest(e, !r.Outcome.Refused())
 	case !isTrade, source.Kind == "" && (r.Outcome == instruction.RefUsed || r.Outcome == instruction.Expired):
 	case !own && in.Kind.OneSided():
 		g.noteAllegement(r)
 	case own || r.Moved().Quantity > 0:
 		g.report(r, e, source)
 	}
-	for _, posting := range g.desk.Postings(r, source) {
+	for _, posting := range g.desk.Postings(g.underTxID(r), source) {
 		g.Postings.set(g.nextSerial(), &posting)
 	}
-	e.Outcome, e.Rejected = r.Outcome, false
+	e.Correctable = isTrade && iso20022.IsRejection(r, e.Outcome) && r.Outcome != instruction.RefUsed
+	e.Outcome, e.Rejected, e.Ended = r.Outcome, false, 0
 	if r.Outcome.Ended() {
 		e.Message, e.Signed, e.Ended = nil, nil, int64(r.Time)
 	}
+}
+
+// underTxID returns a receipt as the back office is to hear of it, which knows a trade only by its TxId.
+func (g *Gateway) underTxID(r *receipt.Receipt) *receipt.Receipt {
+	shown := *r
+	if r.Instruction.Sender() == g.Signer.Member {
+		shown.Instruction.Ref = g.nameOf(r.Instruction.Ref)
+	}
+	return &shown
 }
 
 // entryOf returns the entry of one of the member's own receipts, marked as changed. For a trade that
 // came some other way it makes one. That is kept unless the ref is taken, as by a message on its way.
 func (g *Gateway) entryOf(r *receipt.Receipt, isTrade bool) *entry {
 	in := &r.Instruction
-	e := g.Entries.rows[in.Ref]
+	name := g.nameOf(in.Ref)
+	e := g.Entries.rows[name]
 	usedRef := r.Outcome != instruction.RefUsed && r.Outcome != instruction.Expired
 	switch {
 	case e != nil && e.Signed != nil && e.instruction().SameTerms(in):
 	case isTrade && usedRef && (e == nil || e.Ended != 0):
 		e = &entry{Serial: g.nextSerial(), Signed: in.Encode()}
+		if name != in.Ref {
+			e.Ref = in.Ref
+		}
 	default:
 		return new(entry)
 	}
-	g.Entries.set(in.Ref, e)
+	g.setEntry(name, e)
 	return e
 }
 
-func (g *Gateway) outcomeOf(ref string) instruction.Outcome {
-	if e := g.Entries.rows[ref]; e != nil {
+func (g *Gateway) outcomeOf(id string) instruction.Outcome {
+	if e := g.Entries.rows[id]; e != nil {
 		return e.Outcome
 	}
 	return 0
@@ -97,7 +112,7 @@ func (g *Gateway) outcomeOf(ref string) instruction.Outcome {
 // report keeps the receipt of a settlement beside its confirmation, which by itself proves nothing.
 func (g *Gateway) report(r *receipt.Receipt, e *entry, source *iso20022.Message) {
 	g.Log.Info(r.Outcome.String(), "ref", r.Instruction.Ref, "height", r.Height)
-	for _, reply := range g.desk.Report(r, source, e.Outcome) {
+	for _, reply := range g.desk.Report(g.underTxID(r), source, e.Outcome) {
 		g.reply(e.Label, reply)
 		if reply.Kind == iso20022.Confirmation {
 			g.keepProof(e.Label, reply.Kind, r)

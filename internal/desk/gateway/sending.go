@@ -36,7 +36,7 @@ type answer struct {
 func (g *Gateway) send(ctx context.Context) {
 	busy := map[string]bool{}
 	for _, e := range g.unanswered {
-		trade := cmp.Or(e.instruction().Target, e.instruction().Ref)
+		trade := cmp.Or(e.Target, g.nameOf(e.instruction().Ref))
 		if !busy[trade] && e.sending == nil {
 			e.sending = g.submit(ctx, e)
 		}
@@ -95,7 +95,8 @@ func (g *Gateway) turnedAway(e *entry, err error) {
 		return
 	}
 	e.Rejected, e.Ended = true, g.now().UnixMilli()
-	g.Entries.set(e.instruction().Ref, e)
+	g.setEntry(g.nameOf(e.instruction().Ref), e)
+	g.noteRequest(e, false)
 	g.reject(arrival{Message: e.source(), label: e.Label}, e.Request, faults)
 }
 

@@ -3,6 +3,7 @@ package gateway
 import (
 	"cmp"
 	"encoding/json"
+	"fmt"
 	"maps"
 	"slices"
 
@@ -15,8 +16,11 @@ import (
 // last saved, so reading each of the journal's records into it in turn builds it up again.
 type state struct {
 	Progress progress
-	// Entries are the member's instructions by ref: the open ones, and for a while those that have ended.
+	// Entries are the member's instructions by name: the open ones, and for a while the trades that have ended.
+	// A trade's name is its TxId, and a request's is its ref.
 	Entries table[string, entry] `json:",omitzero"`
+	// TxIDs has the TxId of each entry that has a Ref, under that ref.
+	TxIDs table[string, string] `json:",omitzero"`
 	// Alleged are the other members' unmatched instructions of which notice has been given, by sender and ref.
 	Alleged table[string, struct{}] `json:",omitzero"`
 	// Postings are those since the last day's statement, and Queries the statements that are owed.
@@ -52,13 +56,21 @@ type entry struct {
 	Message []byte `json:",omitzero"`
 	Request int    `json:",omitzero"`
 	Signed  []byte `json:",omitzero"`
+	// Ref is a trade's ref in the ledger, if that is not its TxId. The ledger's refusal uses up a
+	// ref, so the corrected message of a rejected trade needs another.
+	Ref string `json:",omitzero"`
 	// Outcome is the latest. It stays 0 if the admission check Rejected the instruction.
 	Outcome  instruction.Outcome
 	Rejected bool `json:",omitzero"`
+	// Correctable means that the ledger rejected the trade outright, which leaves its TxId free.
+	Correctable bool `json:",omitzero"`
 	// Ended is when, in Unix milliseconds.
 	Ended int64 `json:",omitzero"`
-	// Requests are the ids of the messages that have asked to hold, release or cancel it.
+	// Requests are the ids of the requests to hold, release or cancel a trade that are on their way or have taken effect.
 	Requests []string `json:",omitzero"`
+	// Target is the TxId that a request is about, and RequestID its id, if its message has one.
+	Target    string `json:",omitzero"`
+	RequestID string `json:",omitzero"`
 
 	// decoded is Signed, and sending is its way to the ledger in this process.
 	decoded *instruction.Instruction
@@ -82,6 +94,44 @@ func (e *entry) source() *iso20022.Message {
 	return message
 }
 
+// nameOf returns the name of the entry for one of the member's refs.
+func (s *state) nameOf(ref string) string {
+	if id := s.TxIDs.rows[ref]; id != nil {
+		return *id
+	}
+	return ref
+}
+
+// setEntry replaces or deletes an entry, and keeps TxIDs in step.
+func (s *state) setEntry(name string, e *entry) {
+	if old := s.Entries.rows[name]; old != nil && old.Ref != "" {
+		s.TxIDs.set(old.Ref, nil)
+	}
+	if e != nil && e.Ref != "" {
+		s.TxIDs.set(e.Ref, &name)
+	}
+	s.Entries.set(name, e)
+}
+
+// noteRequest records with a request's target whether the request stands. While it does, a repeat of its message
+// is refused, since a release that is sent again must not undo a later hold. One that has failed may be sent again.
+func (s *state) noteRequest(request *entry, stands bool) {
+	target := s.Entries.rows[request.Target]
+	if target == nil || request.RequestID == "" {
+		return
+	}
+	target.Requests = slices.DeleteFunc(target.Requests, func(id string) bool { return id == request.RequestID })
+	if stands {
+		target.Requests = append(target.Requests, request.RequestID)
+	}
+	s.setEntry(request.Target, target)
+}
+
+// nextRef makes a ref of the gateway's own for the next entry. The hint is for people who read it.
+func (s *state) nextRef(hint string) string {
+	return fmt.Sprintf("%.12s-%s-%d", hint, s.Progress.ID, s.Progress.Serial+1)
+}
+
 func (s *state) nextSerial() uint64 {
 	s.Progress.Serial++
 	return s.Progress.Serial
@@ -101,7 +151,7 @@ type changeLog interface {
 }
 
 func (s *state) tables() []changeLog {
-	return []changeLog{&s.Entries, &s.Alleged, &s.Postings, &s.Queries, &s.Admitted}
+	return []changeLog{&s.Entries, &s.TxIDs, &s.Alleged, &s.Postings, &s.Queries, &s.Admitted}
 }
 
 // A table is a map that knows which of its rows have changed.

@@ -113,9 +113,9 @@ func (g *Gateway) closeDay(period *iso20022.Period) {
 			g.Postings.set(serial, nil)
 		}
 	}
-	for ref, e := range g.Entries.rows {
+	for name, e := range g.Entries.rows {
 		if e.Ended != 0 && e.Ended < period.To-remembered.Milliseconds() {
-			g.Entries.set(ref, nil)
+			g.setEntry(name, nil)
 		}
 	}
 }

@@ -113,9 +113,12 @@ func (d *Desk) isOwnScheme(issuer string) bool {
 }
 
 // isDepository reports whether a BIC is this network's. Any branch will do.
-func (d *Desk) isDepository(bic string) bool {
+func (d *Desk) isDepository(bic string) bool { return sameInstitution(bic, d.Network.BIC) }
+
+// sameInstitution reports whether a BIC is of any branch of a known one, which may be empty.
+func sameInstitution(bic, known string) bool {
 	const withoutBranch = 8
-	return d.Network.BIC != "" && strings.HasPrefix(bic, d.Network.BIC[:withoutBranch])
+	return known != "" && strings.HasPrefix(bic, known[:withoutBranch])
 }
 
 // faceAmount writes a quantity of a bond as its face amount.

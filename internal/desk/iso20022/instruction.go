@@ -35,6 +35,7 @@ func (d *Desk) ReadInstruction(m *Message) (instruction.Instruction, Faults, err
 	r.readHandling()
 	r.refuseWhatCannotBeHonoured()
 	r.omitNeedlessMatching()
+	r.readMatching()
 	return r.in, r.faults, r.err
 }
 

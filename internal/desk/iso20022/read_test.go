@@ -38,7 +38,8 @@ func termsOfSale() instruction.Instruction {
 	traded := must.Get(instruction.ParseDate("2026-12-30"))
 	return instruction.Instruction{Kind: instruction.Deliver, Ref: "SALE-1", ISIN: bond, Quantity: 500, Currency: "USD", Amount: 50125,
 		From: instruction.Account{Member: 1, ID: "1"}, To: instruction.Account{Member: 2, ID: "1"},
-		Schedule: instruction.Schedule{Traded: traded, Due: network.Calendar().Start(traded + 1), Wait: true, Priority: instruction.High}}
+		Schedule: instruction.Schedule{Traded: traded, Due: network.Calendar().Start(traded + 1), Wait: true, Priority: instruction.High,
+			Matching: instruction.Matching{CommonRef: "DEAL-77", ToClient: "FUNDZZ22XXX"}}}
 }
 
 func informative() []byte { return must.Get(os.ReadFile("testdata/informative.xml")) }
@@ -71,26 +72,36 @@ var accepted = map[string]struct {
 	"a standing account":     {[]string{theirAccount, "M003ZZ22</AnyBIC></Id>"}, func(in terms) { in.To = instruction.Account{Member: 3, ID: "MAIN"} }},
 	"a member by its standing account": {[]string{"<AnyBIC>" + theirAccount, "<PrtryId><Id>MAIN</Id><Issr>TDWR</Issr></PrtryId></Id>"},
 		func(in terms) { in.To = instruction.Account{Member: 3, ID: "MAIN"} }},
-	"named accounts":     {[]string{"<Id>1<", "<Id>SAFE_01/a<"}, func(in terms) { in.From.ID, in.To.ID = "SAFE_01/a", "SAFE_01/a" }},
-	"a client first":     {[]string{"M001ZZ22XXX</Any", "CLNTZZ22</Any"}, unchanged},
-	"units":              {[]string{"FaceAmt", "Unit"}, unchanged},
-	"hundredths of face": {[]string{bond, "US0378331005", "500.00", "12.5"}, func(in terms) { in.ISIN, in.Quantity = "US0378331005", 1250 }},
-	"yen":                {[]string{`"USD">501.25`, `"JPY">501.`}, func(in terms) { in.Currency, in.Amount = "JPY", 501 }},
-	"dinars":             {[]string{`"USD">501.25`, `"KWD">.5`}, func(in terms) { in.Currency, in.Amount = "KWD", 500 }},
-	"free, with a value": {[]string{"APMT", "FREE"}, free},
-	"on hold":            {[]string{"<Ind>false</Ind>", "<Ind>1</Ind><Rsn><Cd><Cd>PTYH</Cd></Cd></Rsn>"}, func(in terms) { in.Schedule.Hold = true }},
-	"in parts":           {[]string{"NPAR", "PARQ"}, func(in terms) { in.Schedule.Partial = true }},
-	"top priority":       {[]string{"0003", "0002"}, func(in terms) { in.Schedule.Priority = instruction.Top }},
-	"normal priority":    {[]string{"0003", "0004"}, func(in terms) { in.Schedule.Priority = instruction.Normal }},
-	"no trade date":      {[]string{"<TradDt>.*</TradDt>", ""}, func(in terms) { in.Schedule.Traded = 0 }},
-	"a repo":             {[]string{"TRAD<", "REPU<"}, unchanged},
-	"said to be matched": {[]string{"</DealPric>", "$0<MtchgSts><Cd>MACH</Cd></MtchgSts>"}, unchanged},
+	"named accounts":       {[]string{"<Id>1<", "<Id>SAFE_01/a<"}, func(in terms) { in.From.ID, in.To.ID = "SAFE_01/a", "SAFE_01/a" }},
+	"a client first":       {[]string{"M001ZZ22XXX</Any", "CLNTZZ22</Any"}, func(in terms) { in.Schedule.Matching.FromClient = "CLNTZZ22XXX" }},
+	"a branch first":       {[]string{"M001ZZ22XXX</Any", "M001ZZ22LDN</Any"}, unchanged},
+	"a client by its code": {[]string{"<AnyBIC>FUNDZZ22XXX</AnyBIC>", "<PrtryId><Id>7</Id><Issr>ECLR</Issr></PrtryId>"}, func(in terms) { in.Schedule.Matching.ToClient = "ECLR/7" }},
+	"a client by its name": {[]string{"<AnyBIC>FUNDZZ22XXX</AnyBIC>", "<NmAndAdr><Nm>A Fund</Nm></NmAndAdr>"}, func(in terms) { in.Schedule.Matching.ToClient = "" }},
+	"no common reference":  {[]string{"DEAL-77", "NONREF"}, func(in terms) { in.Schedule.Matching.CommonRef = "" }},
+	"units":                {[]string{"FaceAmt", "Unit"}, unchanged},
+	"hundredths of face":   {[]string{bond, "US0378331005", "500.00", "12.5"}, func(in terms) { in.ISIN, in.Quantity = "US0378331005", 1250 }},
+	"yen":                  {[]string{`"USD">501.25`, `"JPY">501.`}, func(in terms) { in.Currency, in.Amount = "JPY", 501 }},
+	"dinars":               {[]string{`"USD">501.25`, `"KWD">.5`}, func(in terms) { in.Currency, in.Amount = "KWD", 500 }},
+	"free, with a value":   {[]string{"APMT", "FREE"}, free},
+	"on hold":              {[]string{"<Ind>false</Ind>", "<Ind>1</Ind><Rsn><Cd><Cd>PTYH</Cd></Cd></Rsn>"}, func(in terms) { in.Schedule.Hold = true }},
+	"in parts":             {[]string{"NPAR", "PARQ"}, func(in terms) { in.Schedule.Partial = true }},
+	"top priority":         {[]string{"0003", "0002"}, func(in terms) { in.Schedule.Priority = instruction.Top }},
+	"normal priority":      {[]string{"0003", "0004"}, func(in terms) { in.Schedule.Priority = instruction.Normal }},
+	"no trade date":        {[]string{"<TradDt>.*</TradDt>", ""}, func(in terms) { in.Schedule.Traded = 0 }},
+	"a repo":               {[]string{"TRAD<", "REPU<"}, unchanged},
+	"said to be matched":   {[]string{"</DealPric>", "$0<MtchgSts><Cd>MACH</Cd></MtchgSts>"}, unchanged},
 	"a receipt free of payment": {[]string{"DELI", "RECE", "APMT", "FREE", "RcvgSttlm", "X", "DlvrgSttlm", "RcvgSttlm", "XPties", "DlvrgSttlmPties"},
-		func(in terms) { free(in); in.Kind, in.From, in.To = instruction.ReceiveFree, in.To, in.From }},
+		func(in terms) {
+			free(in)
+			in.Kind, in.From, in.To = instruction.ReceiveFree, in.To, in.From
+			in.Schedule.Matching.FromClient, in.Schedule.Matching.ToClient = "FUNDZZ22XXX", ""
+		}},
 	"without matching": {[]string{"APMT", "FREE", "</SctiesTxTp>", "$0<SttlmTxCond><Cd>DLWM</Cd></SttlmTxCond>"},
-		func(in terms) { free(in); in.Kind = instruction.FOP }},
+		func(in terms) { free(in); in.Kind, in.Schedule.Matching = instruction.FOP, instruction.Matching{} }},
 	"between its own accounts": {[]string{"M002", "M001", "</DealPric>", "$0<MtchgSts><Cd>MACH</Cd></MtchgSts>"},
-		func(in terms) { in.Kind, in.To.Member = instruction.DVP, 1 }},
+		func(in terms) {
+			in.Kind, in.To.Member, in.Schedule.Matching = instruction.DVP, 1, instruction.Matching{}
+		}},
 }
 
 func TestInstructionsAreReadAsBackOfficesWriteThem(t *testing.T) {
@@ -101,7 +112,9 @@ func TestInstructionsAreReadAsBackOfficesWriteThem(t *testing.T) {
 			t.Errorf("%s: %v\n got %+v\nwant %+v", name, faults, got, want)
 		}
 	}
-	if _, got, faults := read(deskOf(1), informative()); faults != nil || !reflect.DeepEqual(got, termsOfSale()) {
+	want := termsOfSale()
+	want.Schedule.Matching.CommonRef = "DEAL/77"
+	if _, got, faults := read(deskOf(1), informative()); faults != nil || !reflect.DeepEqual(got, want) {
 		t.Errorf("information changed the terms to %+v: %v", got, faults)
 	}
 	messagetest.Validate(t, informative(), messagetest.Example(t, sale, "023.001", "023.002"), messagetest.Example(t, "receive.sese.023.xml"),
@@ -111,6 +124,8 @@ func TestInstructionsAreReadAsBackOfficesWriteThem(t *testing.T) {
 // refused are changes to the documented sale, with the code and some of the words of their one fault.
 var refused = [][4]string{
 	{"SALE-1", strings.Repeat("x", 36), "REFE", "1 to 35"},
+	{"DEAL-77", strings.Repeat("x", 36), "IIND", "at most 35"},
+	{"<AnyBIC>FUNDZZ22XXX</AnyBIC>", "<PrtryId><Id>" + strings.Repeat("é", 35) + "</Id><Issr>ECLR</Issr></PrtryId>", "ICUS", "at most 71"},
 	{"DELI", "GIVE", "OTHR", "DELI or RECE"},
 	{"<Dt><Dt>2026-12-31</Dt></Dt>", "<DtCd><Cd>WISS</Cd></DtCd>", "DDAT", "must be a date"},
 	{"2026-12-31", "2027-01-02", "DDAT", "The next is 2027-01-04"},

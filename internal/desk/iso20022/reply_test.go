@@ -105,13 +105,18 @@ func TestEachStatusHasISOsCodeFromEachSide(t *testing.T) {
 		{instruction.Cancelled, progress{}, 0, "<Canc>.*CANI", "CANI"},
 		{instruction.Lapsed, progress{}, 90, "<Canc>.*CANS", "CANS"},
 		{instruction.UnknownAccount, progress{}, 0, "<Rjctd>.*SAFE", "SAFE"},
+		{instruction.MemberSuspended, progress{Total: part.Total}, 0, "<Canc>.*CANS.*suspended.*<SttlmQty><Qty><FaceAmt>200<", "CANS"},
 	} {
 		for member, side := range map[uint64][3]string{1: {sale, test.seller, "<RequestPayload><AppHdr.*sese.02[45].001"}, 2: {"receive.sese.023.xml", test.buyer, `\?><Document [^>]*\.002\.`}} {
 			m, in, _ := read(deskOf(member), messagetest.Example(t, side[0]))
 			r := receiptOf(in, test.outcome, test.progress)
 			r.Time += uint64(test.days * 24 * time.Hour.Milliseconds())
+			previous := instruction.OnHold
+			if test.outcome == instruction.UnknownAccount || test.outcome == instruction.MemberSuspended {
+				previous = 0
+			}
 			var written []byte
-			for _, reply := range deskOf(member).Report(r, m, instruction.OnHold) {
+			for _, reply := range deskOf(member).Report(r, m, previous) {
 				written, all = append(written, encode(reply)...), append(all, encode(reply))
 			}
 			if lacks := messagetest.Lacks(written, side[1], side[2]); lacks != "" {

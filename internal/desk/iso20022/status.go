@@ -17,8 +17,11 @@ func (d *Desk) Report(r *receipt.Receipt, source *Message, previous instruction.
 	t := d.trade(&r.Instruction, source)
 	accepted := when(previous == 0, leaf("PrcgSts/AckdAccptd/NoSpcfdRsn", "NORE"))
 	switch {
+	case IsRejection(r, previous):
+		return []Reply{t.advise(r, reasons("PrcgSts/Rjctd", cmp.Or(rejections[r.Outcome], refusedAs(r.Outcome))))}
 	case r.Outcome.Refused():
-		return []Reply{t.advise(r, ending(r.Outcome))}
+		ended := Fault{"CANS", fmt.Sprintf("The ledger has cancelled what was still to settle, with the outcome '%v'.", r.Outcome)}
+		return []Reply{t.advise(r, reasons("PrcgSts/Canc", cmp.Or(cancellations[r.Outcome], ended)))}
 	case r.Outcome == instruction.PartlySettled:
 		return []Reply{t.confirm(r), t.advise(r, accepted, matched(), t.pending(r))}
 	case r.Outcome == instruction.Unmatched:
@@ -68,11 +71,11 @@ var (
 	}
 )
 
-func ending(outcome instruction.Outcome) *element {
-	if reason, cancelled := cancellations[outcome]; cancelled {
-		return reasons("PrcgSts/Canc", reason)
-	}
-	return reasons("PrcgSts/Rjctd", cmp.Or(rejections[outcome], refusedAs(outcome)))
+// IsRejection reports whether a trade's receipt says that it never entered the ledger. The outcome alone can't tell: a suspension
+// both keeps a trade out and ends one that is open. A back office takes a rejection to mean that nothing has moved.
+func IsRejection(r *receipt.Receipt, previous instruction.Outcome) bool {
+	_, cancelled := cancellations[r.Outcome]
+	return r.Outcome.Refused() && !cancelled && previous == 0 && r.Progress.Total.Quantity == 0
 }
 
 func refusedAs(outcome instruction.Outcome) Fault {
@@ -122,7 +125,7 @@ func (t *trade) advise(r *receipt.Receipt, statuses ...*element) Reply {
 		t.account(), t.returned("TradDtls", placeOfTrade, placeOfClearing),
 		list(t.instrument(), t.quantity("SttlmQty/Qty", left.Quantity), t.amount("SttlmAmt", left.Amount), t.settlementDate(int64(r.Time)), t.tradeDate()),
 		t.direction(), list(parameters, t.chain(receivers), t.chain(deliverers)), t.returned("TradDtls", narrative))...)
-	id := group("TxId", join(list(t.ownRef()), t.returned("SttlmTpAndAddtlParams", commonReference))...)
+	id := group("TxId", t.ownRef(), t.commonReference())
 	return t.reply(StatusAdvice, join(list(id), statuses, list(details))...)
 }
 
@@ -144,7 +147,7 @@ func (t *trade) confirm(r *receipt.Receipt) Reply {
 		when(unfinished, t.quantity("RmngToBeSttldQty", t.in.Quantity-total.Quantity)),
 		when(inParts, t.amount("PrevslySttldAmt", total.Amount-moved.Amount)))
 	return t.reply(Confirmation,
-		group("TxIdDtls", join(list(t.ownRef()), t.direction(), t.returned("SttlmTpAndAddtlParams", commonReference, corporateAction))...),
+		group("TxIdDtls", join(list(t.ownRef()), t.direction(), list(t.commonReference()), t.returned("SttlmTpAndAddtlParams", corporateAction))...),
 		group("AddtlParams", partialCode),
 		group("TradDtls", join(t.returned("TradDtls", tradeID, uniqueID, collateralID, placeOfTrade, placeOfClearing),
 			list(t.tradeDate(), t.settlementDate(int64(r.Time)), t.effectiveDate("FctvSttlmDt/Dt", r)),
@@ -178,7 +181,7 @@ func (d *Desk) Allege(r *receipt.Receipt) Reply {
 	theirs.receives = !ours.receives
 	return ours.reply(Allegement,
 		leaf("TxId", fmt.Sprintf("%d-%d", r.Height, r.Order)),
-		group("SttlmTpAndAddtlParams", theirs.direction()...),
+		group("SttlmTpAndAddtlParams", append(theirs.direction(), ours.commonReference())...),
 		group("TradDtls", ours.tradeDate(), ours.settlementDate(int64(r.Time))),
 		ours.instrument(),
 		group("QtyAndAcctDtls", join(list(ours.quantity("SttlmQty", ours.in.Quantity)), ours.account())...),

@@ -117,7 +117,7 @@ func (t *trade) transactionType() *element {
 	return cmp.Or(transactionType.first(t.source.body.at("SttlmParams"), t.restricted), unknown)
 }
 
-// chain names the depository, the member and its account, and then the clients that the source named.
+// chain names the depository, the member and its account, and then the clients.
 func (t *trade) chain(of side) *element {
 	account := t.in.From
 	if of == receivers {
@@ -128,5 +128,5 @@ func (t *trade) chain(of side) *element {
 		processing = leaf("PrcgId", t.in.Ref)
 	}
 	first := group("Pty1", t.partyNumbered(account.Member).id(), leaf("SfkpgAcct/Id", account.ID), processing)
-	return group(of.chain, join(list(leaf("Dpstry/Id/AnyBIC", t.Network.BIC), first), t.returned(of.chain, clients...))...)
+	return group(of.chain, join(list(leaf("Dpstry/Id/AnyBIC", t.Network.BIC), first), t.clients(of))...)
 }

@@ -60,6 +60,9 @@ func BenchmarkFullBlock(b *testing.B) {
 		{"waiting", each(makeShort)},
 		{"dated", each(func(in *instruction.Instruction) { in.Schedule.Due = 1<<41 + c.Int64N(1<<30) })},
 		{"unmatched", each(func(in *instruction.Instruction) { in.Kind = instruction.DeliverFree })},
+		{"unmatched, with all optional terms", each(func(in *instruction.Instruction) {
+			in.Kind, in.Schedule.Matching = instruction.DeliverFree, instruction.Matching{CommonRef: in.Ref, FromClient: "A", ToClient: "B"}
+		})},
 		{"matched and waiting", bothSidesShort},
 		{"hold", askingOf(&waiting, instruction.Hold)},
 		{"cancel", askingOf(&waiting, instruction.Cancel)},

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"iter"
 	"math"
 
@@ -52,44 +53,58 @@ func (x *execution) enter(p *prepared, body []byte) instruction.Outcome {
 
 // matchFor returns the other side of an instruction, or nil. Of several it takes the nearest
 // in amount, then the oldest.
-func (x *execution) matchFor(in *instruction.Instruction, own *trade) *trade {
+func (x *execution) matchFor(in *instruction.Instruction, own *trade) (best *trade) {
 	side, oneSided := in.Kind.OtherSide()
 	if !oneSided {
 		return nil
 	}
+	first := own.matchKey(side)
+	for group := termSet(0); group <= allTerms; group++ {
+		next, found := x.queues.unmatched.seek(first.in(group, 0))
+		if !found || next.mandatory() != first.mandatory() {
+			break
+		}
+		group = next.group() // Those before it are empty.
+		wanted := first.in(group, own.optional.digest(group)).with(in.Amount, 0)
+		best = nearer(best, x.matchUnder(wanted, in), in.Amount)
+	}
+	return best
+}
+
+// matchUnder returns the best match among the trades whose keys have the wanted terms, or nil.
+func (x *execution) matchUnder(wanted matchKey, in *instruction.Instruction) *trade {
 	var tolerance genesis.Tolerance
 	if in.Schedule.Dated() {
 		tolerance = x.ledger.settlement.Tolerance(in.Currency)
 	}
-	allowed := func(t *trade) bool {
-		if t == nil {
-			return false
+	ifAllowed := func(t *trade) *trade {
+		switch {
+		case t == nil:
+		case in.Kind.Receives() && tolerance.Allows(t.whole.Amount, in.Amount), !in.Kind.Receives() && tolerance.Allows(in.Amount, t.whole.Amount):
+			return t
 		}
-		if in.Kind.Receives() {
-			return tolerance.Allows(t.whole.Amount, in.Amount)
-		}
-		return tolerance.Allows(in.Amount, t.whole.Amount)
-	}
-	wanted := own.matchKey(side).with(in.Amount, 0)
-	above, below := x.firstLive(wanted), x.firstLiveBelow(wanted)
-	if !allowed(above) {
-		above = nil
-		if in.Kind.Receives() && tolerance.Threshold >= in.Amount { // A seller's amount beyond the threshold may differ by more.
-			above = x.firstLive(wanted.with(tolerance.Threshold+1, 0))
-		}
-	}
-	switch {
-	case !allowed(above) && !allowed(below):
 		return nil
-	case !allowed(above):
-		return below
-	case !allowed(below):
+	}
+	above := ifAllowed(x.firstLive(wanted))
+	if above != nil && above.whole.Amount == in.Amount {
 		return above
 	}
-	if up, down := above.whole.Amount-in.Amount, in.Amount-below.whole.Amount; up < down || up == down && above.number < below.number {
-		return above
+	if above == nil && in.Kind.Receives() && tolerance.Threshold >= in.Amount { // A seller's amount beyond the threshold may differ by more.
+		above = ifAllowed(x.firstLive(wanted.with(tolerance.Threshold+1, 0)))
 	}
-	return below
+	return nearer(above, ifAllowed(x.firstLiveBelow(wanted)), in.Amount)
+}
+
+// nearer returns the trade that is nearer to an amount, or if neither is, the older. Either may be nil.
+func nearer(a, b *trade, amount uint64) *trade {
+	if a == nil || b == nil {
+		return cmp.Or(a, b)
+	}
+	distance := func(t *trade) uint64 { return max(t.whole.Amount, amount) - min(t.whole.Amount, amount) }
+	if cmp.Or(cmp.Compare(distance(a), distance(b)), cmp.Compare(a.number, b.number)) < 0 {
+		return a
+	}
+	return b
 }
 
 // firstLive returns the oldest of those with the lowest amount that is at least the wanted one.

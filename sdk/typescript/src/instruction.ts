@@ -80,6 +80,7 @@ const kinds = {
 
 export type Kind = keyof typeof kinds;
 const kindNames = Object.keys(kinds) as Kind[];
+const oneSidedKinds: Kind[] = ["DELIVER", "RECEIVE", "DELIVER_FREE", "RECEIVE_FREE"];
 const operatorKinds: Kind[] = ["ADMIT", "SUSPEND", "REINSTATE", "RETRACT", "APPOINT", "DISMISS", "ASSIGN", "ANNOUNCE_KEY", "RESTORE_KEY"];
 
 /**
@@ -246,7 +247,8 @@ function checkTerms(terms: Terms): void {
   const unpaid = isProceeds(terms) && terms.cash.amount === 0n;
   eachField(unpaid ? { ...terms, cash: { ...terms.cash, amount: 1n } } : terms, (codec, value) => codec.check?.(value));
   if ("record" in terms) checkPayout(terms.record, terms.schedule ?? {});
-  checkSchedule(terms.schedule ?? {}, wanted.includes("securities"));
+  checkSchedule(terms.schedule ?? {}, wanted.includes("securities"), oneSidedKinds.includes(terms.kind));
+  if (terms.schedule?.commonRef) checkRef(terms.schedule.commonRef, "commonRef");
   const { by, target } = fieldsOf(terms);
   check(typeof target !== "object" || target.sender !== by, "the target's sender must be left out for one's own instruction");
 }

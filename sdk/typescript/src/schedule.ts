@@ -1,6 +1,6 @@
 // Dates, waiting, and how far a trade has come: docs/lifecycle.md.
 
-import { type Reader, check, join, u8, varint } from "./wire.js";
+import { type Reader, check, join, sized, u8, varint } from "./wire.js";
 
 const priorities = ["normal", "high", "top"] as const;
 export type Priority = (typeof priorities)[number];
@@ -20,7 +20,18 @@ export interface Schedule {
   /** It may settle in parts. Both sides must allow that. */
   partial?: boolean;
   priority?: Priority;
+  /**
+   * The optional matching terms, which only one side of a trade can have: the reference that both sides have agreed on, and the
+   * clients for whom the two members act. Two sides don't match if both give one of them, and it differs.
+   */
+  commonRef?: string;
+  fromClient?: string;
+  toClient?: string;
 }
+
+/** Set in a schedule's flags when the optional matching terms follow. */
+const matchingBit = 32;
+const maxClientSize = 71;
 
 const dayMs = 86_400_000;
 /** The end of the year 9999. */
@@ -37,18 +48,23 @@ export function dayOf(date: string): number {
 }
 
 /** encodeSchedule gives no bytes for a schedule that asks for nothing. */
-export function encodeSchedule({ tradeDate, due, giveUp, wait, hold, partial, priority }: Schedule = {}): Uint8Array {
-  const bits = (wait ? 1 : 0) | (hold ? 2 : 0) | (partial ? 4 : 0) | (priorities.indexOf(priority ?? "normal") << 3);
-  const bytes = join([u8(bits), varint(tradeDate === undefined ? 0 : dayOf(tradeDate)), varint(due ?? 0n), varint(giveUp ?? 0n)]);
+export function encodeSchedule({ tradeDate, due, giveUp, wait, hold, partial, priority, commonRef, fromClient, toClient }: Schedule = {}): Uint8Array {
+  const matching = commonRef || fromClient || toClient ? [commonRef, fromClient, toClient].map((term) => sized(term ?? "")) : [];
+  const bits = (wait ? 1 : 0) | (hold ? 2 : 0) | (partial ? 4 : 0) | (priorities.indexOf(priority ?? "normal") << 3) | (matching.length > 0 ? matchingBit : 0);
+  const bytes = join([u8(bits), varint(tradeDate === undefined ? 0 : dayOf(tradeDate)), varint(due ?? 0n), varint(giveUp ?? 0n), ...matching]);
   return bytes.some((byte) => byte !== 0) ? bytes : new Uint8Array();
 }
 
 export function readSchedule(reader: Reader): Schedule {
   const [bits, day, due, giveUp] = [reader.u8(), reader.varint(), reader.varint(), reader.varint()];
-  check(bits >> 3 < priorities.length && day <= maxDay, "the schedule is malformed");
+  const rank = (bits & ~matchingBit) >> 3;
+  check(rank < priorities.length && day <= maxDay, "the schedule is malformed");
+  const [commonRef, fromClient, toClient] = bits & matchingBit ? [reader.text(), reader.text(), reader.text()] : [];
+  check(!(bits & matchingBit) || commonRef || fromClient || toClient, "the matching terms are empty");
   const schedule = withoutBlanks<Schedule>({
     tradeDate: day > 0n ? dateOf(Number(day)) : undefined, due, giveUp,
-    wait: (bits & 1) > 0, hold: (bits & 2) > 0, partial: (bits & 4) > 0, priority: bits >> 3 > 0 ? priorities[bits >> 3] : undefined,
+    wait: (bits & 1) > 0, hold: (bits & 2) > 0, partial: (bits & 4) > 0, priority: rank > 0 ? priorities[rank] : undefined,
+    commonRef, fromClient, toClient,
   });
   check(Object.keys(schedule).length > 0, "the schedule is empty");
   return schedule;
@@ -56,13 +72,18 @@ export function readSchedule(reader: Reader): Schedule {
 
 const withoutBlanks = <T extends object>(values: T): T => Object.fromEntries(Object.entries(values).filter(([, value]) => value)) as T;
 
-export function checkSchedule(schedule: Schedule, ofSecurities: boolean): void {
-  const { tradeDate, due = 0n, giveUp = 0n, wait, hold, partial, priority = "normal", ...others } = schedule;
+export function checkSchedule(schedule: Schedule, ofSecurities: boolean, oneSided: boolean): void {
+  const { tradeDate, due = 0n, giveUp = 0n, wait, hold, partial, priority = "normal", commonRef, fromClient, toClient, ...others } = schedule;
   check(Object.keys(others).length === 0, `a schedule has no ${Object.keys(others)[0]}`);
   check(priorities.includes(priority), "priority must be normal, high or top");
   check(due <= maxTime && giveUp <= maxTime, "due and giveUp must be between the years 1970 and 9999");
   check(giveUp === 0n || giveUp >= due, "giveUp must not be before due");
   check(!partial || (wait && ofSecurities), "partial is only for securities, in a trade that may wait for the rest");
+  check(oneSided || !(commonRef || fromClient || toClient), "only one side of a trade has a common reference or clients");
+  for (const client of [fromClient ?? "", toClient ?? ""]) {
+    const valid = typeof client === "string" && new TextEncoder().encode(client).length <= maxClientSize && !/\p{Surrogate}/u.test(client);
+    check(valid, `a client must be text of at most ${maxClientSize} bytes`);
+  }
 }
 
 export interface Movement { quantity: bigint; amount: bigint }
@@ -90,11 +111,12 @@ export function readProgress(reader: Reader): Progress {
 }
 
 /** describeLifecycle gives the fields of a receipt's file that speak of a schedule or of progress. */
-export function describeLifecycle({ tradeDate, due, giveUp, wait, hold, partial, priority }: Schedule = {}, progress?: Progress): object {
+export function describeLifecycle({ tradeDate, due, giveUp, wait, hold, partial, priority, commonRef, fromClient, toClient }: Schedule = {}, progress?: Progress): object {
   const time = (ms?: bigint) => ms && new Date(Number(ms)).toJSON();
   const unless = <T>(value: T, usual: T) => value !== usual && value;
   return withoutBlanks({
     trade_date: tradeDate, due: time(due), give_up: time(giveUp), wait: wait && "true", hold: hold && "true", partial: partial && "true", priority,
+    common_ref: commonRef, from_client: fromClient, to_client: toClient,
     ...(progress && {
       moved_quantity: progress.moved.quantity, moved_amount: progress.moved.amount,
       total_quantity: unless(progress.total.quantity, progress.moved.quantity), total_amount: unless(progress.total.amount, progress.moved.amount),

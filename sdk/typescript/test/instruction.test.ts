@@ -36,6 +36,9 @@ test("every kind's body is encoded as in Go", async () => {
 test("nothing wrong is signed", async () => {
   for (const [change, complaint] of [
     [{ kind: "FOP" }, /FOP has no cash/],
+    [{ schedule: { commonRef: "deal" } }, /only one side/],
+    [{ kind: "DELIVER", schedule: { commonRef: "r".repeat(36) } }, /commonRef must/],
+    [{ kind: "DELIVER", schedule: { toClient: "é".repeat(36) } }, /a client must/],
     [{ ref: "" }, /ref must/],
     [{ ref: "\ud800" }, /ref must/],
     [{ securities: { isin: "US0378331006", quantity: 1n } }, /check digit/],

@@ -36,6 +36,10 @@ func (s *Source) withOptions(in instruction.Instruction, now int64) instruction.
 	schedule.Wait, schedule.Hold = s.IntN(6) > 0, s.IntN(10) == 0
 	schedule.Partial = schedule.Wait && in.Quantity > 0 && s.IntN(2) == 0
 	schedule.Priority = pick(s, []instruction.Priority{instruction.Normal, instruction.Normal, instruction.Normal, instruction.High, instruction.Top})
+	schedule.Matching = instruction.Matching{}
+	if names := []string{"", "", "X", "Y"}; in.Kind.OneSided() && s.IntN(2) == 0 {
+		schedule.Matching = instruction.Matching{CommonRef: pick(s, names), FromClient: pick(s, names), ToClient: pick(s, names)}
+	}
 	return in
 }
 

@@ -199,12 +199,17 @@ func (n *Ledger) matchFor(in instruction.Instruction) (best *trade) {
 		}
 		if t.step == instruction.Unmatched && side == in.Kind && !n.overdue(t) && t.revoked == 0 &&
 			w.From == in.From && w.To == in.To && w.ISIN == in.ISIN && w.Quantity == in.Quantity && w.Currency == in.Currency &&
-			w.Schedule.Traded == in.Schedule.Traded && w.Schedule.Due == in.Schedule.Due &&
+			w.Schedule.Traded == in.Schedule.Traded && w.Schedule.Due == in.Schedule.Due && compatible(w.Schedule.Matching, in.Schedule.Matching) &&
 			(distance(t) == 0 || in.Schedule.Dated() && distance(t) <= allowed) && (best == nil || distance(t) < distance(best)) {
 			best = t
 		}
 	}
 	return best
+}
+
+func compatible(a, b instruction.Matching) bool {
+	agree := func(a, b string) bool { return a == "" || b == "" || a == b }
+	return agree(a.CommonRef, b.CommonRef) && agree(a.FromClient, b.FromClient) && agree(a.ToClient, b.ToClient)
 }
 
 func (n *Ledger) advance(t *trade, mayPart bool) (instruction.Outcome, instruction.Movement) {

@@ -1,0 +1,58 @@
+package iso20022
+
+import (
+	"cmp"
+	"strings"
+
+	"github.com/tidewater-clearing/tidewater/instruction"
+)
+
+// readMatching reads the optional matching terms, which are the common reference and each member's client.
+func (r *reader) readMatching() {
+	if !r.in.Kind.OneSided() {
+		return
+	}
+	common := r.body.textAt("SttlmTpAndAddtlParams/CmonId")
+	if common == noReference {
+		common = ""
+	}
+	if common != "" && !isText(common, instruction.MaxRefLength) {
+		r.fail("IIND", "CmonId must have at most %d characters.", instruction.MaxRefLength)
+	}
+	r.in.Schedule.Matching = instruction.Matching{CommonRef: common, FromClient: r.readClient(deliverers, !r.receives), ToClient: r.readClient(receivers, r.receives)}
+}
+
+// readClient returns the client in a chain as the ledger has it: a BIC, or a proprietary id after its issuer and a slash.
+// A name is only information, since two firms would seldom spell it alike.
+func (r *reader) readClient(of side, isOwn bool) string {
+	client := r.body.at(of.chain + "/Pty2")
+	// The owner's own chain may leave the owner out, and start with its client.
+	if first := r.body.at(of.chain + "/Pty1"); isOwn && bicOf(first) != "" && !sameInstitution(bicOf(first), r.Owner.BIC) {
+		client = first
+	}
+	name := bicOf(client)
+	if id := client.textAt("Id/PrtryId/Id"); id != "" {
+		name = client.textAt("Id/PrtryId/Issr") + "/" + id
+	}
+	if len(name) > instruction.MaxClientSize {
+		r.fail("ICUS", "The client in %s must be named in at most %d bytes, with its issuer.", of.chain, instruction.MaxClientSize)
+	}
+	return name
+}
+
+// commonReference is the one in the source, or else in the terms.
+func (t *trade) commonReference() *element {
+	inTerms := reference(&element{name: "CmonId", text: t.in.Schedule.Matching.CommonRef}, t.restricted)
+	return cmp.Or(commonReference.first(t.source.body.at("SttlmTpAndAddtlParams"), t.restricted), inTerms)
+}
+
+// clients are those in the source's chain. Without a source, as in an allegement, it is the one in the terms.
+func (t *trade) clients(of side) []*element {
+	name := pick(of == receivers, t.in.Schedule.Matching.ToClient, t.in.Schedule.Matching.FromClient)
+	if t.source.body != nil || name == "" {
+		return t.returned(of.chain, clients...)
+	}
+	issuer, id, _ := strings.Cut(name, "/")
+	forms := group("Id", leaf("AnyBIC", name), group("PrtryId", leaf("Id", id), leaf("Issr", issuer)), leaf("NmAndAdr/Nm", name))
+	return list(group("Pty2", partyID(forms, t.restricted)))
+}
