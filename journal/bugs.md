@@ -187,3 +187,4 @@ What tests and reviews have found, and the test that keeps each one away.
 - **A partly settled trade could end as rejected,** because the status went by the outcome alone, and a suspension both keeps a trade out and ends an open one. `TestATradeThatWasOpenEndsAsCancelledAndKeepsItsTxId`.
 - **A rejection by the ledger used up its `TxId`,** though the documents said that it stays free. The corrected message now gets a ref of the gateway's own. `TestATxIdThatTheLedgerRejectedIsFreeForTheCorrectedMessage`.
 - **Trades for different clients matched each other.** The common reference and the clients were only information. They are now optional matching terms. `TestAnOptionalTermKeepsTwoSidesApartOnlyIfBothGiveIt`, `TestACorrectedTradeSettlesUnderItsTxIdAndOnlyForItsOwnClient`.
+- **One issuer could use up the network's million assets for good,** since none is ever removed and the only limit was the network's. `TestOneIssuerCannotUseUpTheNetworksAssets`.

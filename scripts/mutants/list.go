@@ -389,6 +389,8 @@ var mutants = []mutant{
 		`x.retractApprovedBy(p.By)`, ``, []string{ledger}},
 	{"a request to cancel outlives its key", ledger + "/requests.go",
 		`if t.cancelling&revoked != 0 {`, `if false {`, []string{ledger}},
+	{"one issuer can make every asset", ledger + "/supply.go",
+		`x.ownMembers().find(p.By).assetsMade++`, ``, []string{ledger}},
 	{"a currency can grow until a coupon overflows", ledger + "/supply.go",
 		`p.Kind == instruction.Fund && grown`, `false && grown`, []string{ledger}},
 	{"an operator's signature counts towards its own suspension", ledger + "/members.go",

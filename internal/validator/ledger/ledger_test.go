@@ -103,11 +103,20 @@ func TestAgreesWithNaiveLedgerThroughForksAndRestarts(t *testing.T) {
 }
 
 // Every founder starts with 15 positions, and there is room for one more member and one more asset.
-var tightLimits = Limits{Members: ledgertest.Founders + 1, Assets: 4, Accounts: 6, Positions: 16, Unsolicited: 15, KeyVersions: 3, Open: 2, Payouts: 3, Work: standardLimits.Work}
+var tightLimits = Limits{Members: ledgertest.Founders + 1, Assets: 4, AssetsMade: 1, Accounts: 6, Positions: 16, Unsolicited: 15, KeyVersions: 3, Open: 2, Payouts: 3, Work: standardLimits.Work}
 
 func TestEveryStateAtTheLimitsSurvivesACheckpoint(t *testing.T) {
 	if seen := runTrials(t, tightLimits); seen[instruction.LimitReached] == 0 || seen[instruction.TooManyOpen] == 0 {
 		t.Errorf("the trials never reached the limits: %v", seen)
+	}
+}
+
+// There is room for both of the assets that the opening lacks, but not for one member to make them both.
+func TestAgreesWithNaiveLedgerOnWhoMayMakeAssets(t *testing.T) {
+	limits := standardLimits
+	limits.AssetsMade = 1
+	if seen := runTrials(t, limits); seen[instruction.LimitReached] == 0 {
+		t.Errorf("the trials never reached the limit: %v", seen)
 	}
 }
 

@@ -34,6 +34,8 @@ type member struct {
 	keys      []memberKey // by version; the last is current
 	suspended bool
 	notice    *Notice
+	// assetsMade counts the assets that it was the first to issue or fund, whoever has them now.
+	assetsMade int
 }
 
 // A memberKey is one version of a member's key.

@@ -99,9 +99,10 @@ func (x *execution) create(p *prepared) instruction.Outcome {
 		return instruction.LimitReached
 	}
 	if to.asset == unknownAsset {
-		if len(x.assets.codes) >= x.ledger.Limits.Assets {
+		if len(x.assets.codes) >= x.ledger.Limits.Assets || x.members.find(p.By).assetsMade >= x.ledger.Limits.AssetsMade {
 			return instruction.LimitReached
 		}
+		x.ownMembers().find(p.By).assetsMade++
 		own := x.ownAssets()
 		to.asset, own.owners = own.add(s.code), append(own.owners, p.By)
 	}
