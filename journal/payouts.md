@@ -22,12 +22,43 @@ Rounding to nearest would have needed a pass to count first, and would pay a hol
 
 A repayment does freeze its bond, as a depository does at maturity, since a buyer after the record time would lose it for nothing.
 
+At first a saved quantity stayed until it was paid. One unit, passed through 500,000 empty accounts, then left 500,000 of them, outside any quota, and each used up a payment's place in a block.
+A saved quantity now goes as soon as its position holds that much again. Saving no zeros at all would not do, since the sweep would then pay whoever bought after the record time.
+
 ## What could fail half way
 
 A holder's quota and suspension are simply ignored. Overflow was harder, since a holder could park 2^63 − 1 in the account. Skipping that holder breaks "all or none", and checking first needs
 the counting pass. Instead `FUND` keeps a currency's whole supply within one position's range, so the case can't arise.
 
 A repayment without the holders' signatures lets an issuer take the bonds at any price. We added an operator's signature, since in a depository it is the operator who checks a corporate action against the bond's terms.
+
+## When the authority ends
+
+A payout's authority was checked when it came and when it was due, which its issuer may put centuries ahead. A review showed what that allows: a dismissed issuer's four coupons kept the bond's next issuer
+from paying anything, and a repayment took every bond long after its approver had revoked the key.
+
+| Option | Verdict |
+|---|---|
+| Bound how far ahead a payout may be due | A year of a frozen bond is little better than for ever, and it does nothing for a revoked key. |
+| Let the operators cancel any payout | It needs a new instruction, and someone must know the refs, which only the issuer can list. |
+| Check every payout in every block | Every block would pay for what happens once in years. |
+| **Check them all when a key is revoked or an office changes** | Only operators can change an office, and a member can revoke 1,023 keys in its life. |
+
+A suspension ends nothing, since it may be lifted within the hour. We then went through all else that waits in the ledger. Amendments and requests to cancel had the same fault. Notices and postdated refs do nothing by themselves.
+
+## What the total gives away
+
+A coupon of one cent for each `q` pays the sum of `h ÷ q` over all holdings `h`, each rounded down. Bisecting on `q` finds the largest holding.
+
+| Option | Verdict |
+|---|---|
+| Leave the total out of the ending | The issuer reads it from its own account. |
+| Don't give back what rounding leaves | It must go to someone, who then learns the same, or be destroyed, which takes cash from its agent's supply. |
+| Refuse a rate that doesn't divide exactly | Real coupons are such rates: 21.25 for each 1,000 is 2.125 cents a unit. |
+| Ration coupons, or set a least rate | Measuring gets slower or dearer, but what is left over still depends on the holdings. |
+| **Say so in the documents** | It shows sizes and no names, and every holder gets a receipt of every try. |
+
+This was reasoned, not measured. Only the attack was run.
 
 ## Figures
 

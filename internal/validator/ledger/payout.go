@@ -19,8 +19,8 @@ import (
 // ignores its quota and its suspension, and can't overflow while the currency's supply fits in a position.
 //
 // The work is spread over blocks, while the bond goes on trading: see payout_sweep.go. Nothing is
-// copied at the record time. Instead, the first change to a position after that time saves what it held.
-// So a holder's entitlement follows from its saved quantity if it has one, and otherwise from its position.
+// copied at the record time. Instead, the first change to a position after that time saves what it held, until it
+// holds that again. So a holder's entitlement follows from its saved quantity if it has one, and otherwise from its position.
 
 // maxPayoutsOfBond bounds the quantities that one transfer may have to save.
 const maxPayoutsOfBond = 4
@@ -300,12 +300,20 @@ func (x *execution) isFrozen(bond uint32) bool {
 	return false
 }
 
-// saveForPayouts is told what each position held before it was changed.
-func (x *execution) saveForPayouts(at place, before uint64) {
+// saveForPayouts is told of each change to a position. Where the sweep has yet to come, it keeps a saved quantity for just
+// those positions that differ from the record time's. So each is for a position that existed then or exists now, and the
+// members' quotas bound them. A unit that passes through a million empty accounts leaves two, and not a million.
+func (x *execution) saveForPayouts(at place, before, after uint64) {
 	for _, key := range x.payouts.byBond[at.asset] {
 		p, held := x.payouts.byKey[key], savedQuantity{party{at.member, at.account}, before}
-		if x.isRecorded(p) && !p.cursor.hasPassed(at) && !p.saved.Has(held) {
+		if before == after || !x.isRecorded(p) || p.cursor.hasPassed(at) {
+			continue
+		}
+		switch recorded, saved := p.saved.Get(held); {
+		case !saved:
 			x.ownPayout(key).saved.ReplaceOrInsert(held)
+		case recorded.quantity == after:
+			x.ownPayout(key).saved.Delete(held)
 		}
 	}
 }

@@ -13,7 +13,7 @@ import (
 // paying when it began, so a day on which hundreds of its bonds pay costs little more than one coupon.
 // Issuers share each block equally, since any of them can give its own bond millions of holders.
 //
-// The sweep pays the positions that have not changed since the record time, and then the saved quantities.
+// The sweep pays the positions that are as they were at the record time, and then the saved quantities.
 // A position that changes behind the cursor is not saved, since it has been paid.
 
 // What one block may do, in multiples of Limits.Work: about 10 ms of scanning and 20 ms of paying.

@@ -195,6 +195,30 @@ func TestOneIssuersHoldersDoNotDelayAnothers(t *testing.T) {
 	s.expect(t, "vast", instruction.Paying)
 }
 
+// The unit goes through 200 empty accounts between the record time and the payment. Blocks here have time for four payments.
+func TestAUnitThatPassesThroughManyAccountsLeavesNothingBehind(t *testing.T) {
+	s, later := newIssue(4, 1000), coupon("coupon", 0)
+	s.Limits.Work, later.Schedule.Due = 1, s.now+2500
+	route, from := []instruction.Instruction{}, holder(2)
+	for number := range 200 {
+		to := instruction.Account{Member: from.Member, ID: fmt.Sprint("stop ", number)}
+		route = append(route, instruction.Instruction{Kind: instruction.Open, To: to}, instruction.Instruction{Kind: instruction.FOP, From: from, To: to, ISIN: payingBond, Quantity: 1})
+		from = to
+	}
+	s.block(t, later)
+	s.block(t, route...)
+	if saved := s.payouts().byKey[FirstKey(1, "coupon")].saved.Len(); saved != 2 {
+		t.Errorf("%d quantities are saved, though only two positions differ from the record time's", saved)
+	}
+	s.block(t)
+	s.block(t)
+	s.expect(t, "coupon", instruction.AwaitingDate, instruction.Paying, instruction.Settled)
+	want := map[instruction.Account]instruction.Movement{holder(1): {Quantity: 1, Amount: 1}, holder(2): {Quantity: 2, Amount: 3}, holder(3): {Quantity: 3, Amount: 5}}
+	if !maps.Equal(s.paid["coupon"], want) {
+		t.Errorf("it paid %v", s.paid["coupon"])
+	}
+}
+
 func (s *issue) payouts() *payouts { return s.tip().payouts }
 
 // Holder 2 is suspended, holder 3 has all the cash that there can be, and no member has room for a position.
