@@ -66,6 +66,20 @@ So a matched trade costs about 10 µs more than one signed by both, and a waitin
 B-trees make forks and checkpoints trivial, but they are the place to look if most traffic comes to be matched. Cheaper comparison
 functions made no measurable difference.
 
+## One B-tree
+
+Open trades were in the ledger's own B+ tree, and payouts and postdated refs in google/btree. We measured both in both places, on one core of a busy machine, three runs each.
+
+| | google/btree | Our own |
+|---|---|---|
+| Moving one of a million keys of seven words, as in the queue of short trades | 3.4–5.5 µs | 2.0–3.4 µs |
+| A block of 6,000 transfers of a bond with 500,000 holders, after a coupon's record time | 30–34 ms | 17–25 ms |
+| Executing and undoing 20,000 postdated transfers | 68–94 ms | 45–61 ms |
+| `BenchmarkCoupon`, which hardly uses a tree | 82–100 ms | 72–82 ms |
+
+Our own stays. Its keys are plain words, so it compares them without a call. The last row shows the noise, which is about a sixth. The first three were throwaway benchmarks, and the first is the tree alone.
+The price is 270 lines to maintain, which a test compares with maps through forks.
+
 ## Old receipts
 
 In a ten-validator run, a node that served desks spent 8.5% of its CPU rebuilding old blocks' trees, because a retry needs its

@@ -6,8 +6,6 @@ import (
 	"math"
 	"slices"
 
-	"github.com/google/btree"
-
 	"github.com/tidewater-clearing/tidewater/instruction"
 )
 
@@ -39,27 +37,14 @@ type payout struct {
 	due, lapse int64
 	// supply follows the bond's until the record time.
 	supply supply
-	saved  *btree.BTreeG[savedQuantity]
+	// saved has what some accounts held at the record time, by their party's word.
+	saved tree[[1]uint64, uint64]
 	// reserved is the cash that has been taken from the payer, and paid is what has been given out, and for what.
 	reserved uint64
 	paid     instruction.Movement
 	// swept says that it is part of its issuer's sweep, and cursor is the first position that this has not passed.
 	swept  bool
 	cursor cursor
-}
-
-// A savedQuantity is what an account held at a payout's record time.
-type savedQuantity struct {
-	party
-	quantity uint64
-}
-
-func (a party) compare(b party) int {
-	return cmp.Or(cmp.Compare(a.member, b.member), cmp.Compare(a.account, b.account))
-}
-
-func newSavedQuantities() *btree.BTreeG[savedQuantity] {
-	return btree.NewG(32, func(a, b savedQuantity) bool { return a.compare(b.party) < 0 })
 }
 
 // payouts are those that have not ended.
@@ -115,7 +100,7 @@ func (x *execution) ownPayout(key RefKey) *payout {
 	p := x.payouts.byKey[key]
 	if p.height != x.height {
 		p = new(*p)
-		p.height, p.saved = x.height, p.saved.Clone()
+		p.height, p.saved = x.height, p.saved.fork()
 		x.ownPayouts().byKey[key] = p
 	}
 	return p
@@ -143,7 +128,7 @@ func (x *execution) announce(in *prepared, body []byte) instruction.Outcome {
 	all := x.ownPayouts()
 	all.numbered++
 	p := &payout{openInstruction: newOpenInstruction(&in.Instruction, body, from.member), number: all.numbered, height: x.height,
-		payer: party{from.member, from.account}, bond: bond, supply: x.supplies[bond], saved: newSavedQuantities()}
+		payer: party{from.member, from.account}, bond: bond, supply: x.supplies[bond]}
 	_ = p.terms.ParseBody(p.body) // It has been parsed before. Now its strings are its own.
 	x.setTimes(p)
 	all.add(p)
@@ -305,15 +290,15 @@ func (x *execution) isFrozen(bond uint32) bool {
 // members' quotas bound them. A unit that passes through a million empty accounts leaves two, and not a million.
 func (x *execution) saveForPayouts(at place, before, after uint64) {
 	for _, key := range x.payouts.byBond[at.asset] {
-		p, held := x.payouts.byKey[key], savedQuantity{party{at.member, at.account}, before}
+		p, holder := x.payouts.byKey[key], [1]uint64{party{at.member, at.account}.word()}
 		if before == after || !x.isRecorded(p) || p.cursor.hasPassed(at) {
 			continue
 		}
-		switch recorded, saved := p.saved.Get(held); {
+		switch recorded, saved := p.saved.find(holder); {
 		case !saved:
-			x.ownPayout(key).saved.ReplaceOrInsert(held)
-		case recorded.quantity == after:
-			x.ownPayout(key).saved.Delete(held)
+			x.ownPayout(key).saved.put(holder, before)
+		case recorded == after:
+			x.ownPayout(key).saved.remove(holder)
 		}
 	}
 }

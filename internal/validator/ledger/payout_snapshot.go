@@ -13,11 +13,11 @@ func (e encoder) payouts(all *payouts) {
 		e.Write(wire.AppendBool(wire.AppendBytes(e.AvailableBuffer(), p.body), p.swept))
 		e.numbers(p.number, p.newest.Height, uint64(p.newest.Leaf), uint64(p.step), uint64(p.due), uint64(p.lapse))
 		e.numbers(uint64(p.cursor.member), p.cursor.account, uint64(p.cursor.asset))
-		e.numbers(p.supply.high, p.supply.low, p.reserved, p.paid.Quantity, p.paid.Amount, uint64(p.saved.Len()))
-		p.saved.Ascend(func(held savedQuantity) bool {
-			e.numbers(uint64(held.member), held.account, held.quantity)
-			return true
-		})
+		e.numbers(p.supply.high, p.supply.low, p.reserved, p.paid.Quantity, p.paid.Amount, uint64(p.saved.size))
+		for word, quantity := range p.saved.all() {
+			holder := partyOf(word[0])
+			e.numbers(uint64(holder.member), holder.account, quantity)
+		}
 	}
 }
 
@@ -41,7 +41,7 @@ func (d *decoder) payouts(state *registry, books []*book) *payouts {
 }
 
 func (d *decoder) payout(state *registry, books []*book) *payout {
-	p := &payout{saved: newSavedQuantities()}
+	p := new(payout)
 	body := bytes.Clone(d.take(d.count(instruction.MaxSize)))
 	malformed := p.terms.ParseBody(body) != nil || !p.terms.Kind.IsPayout()
 	member, known := state.members.index(p.terms.From.Member)
@@ -58,9 +58,9 @@ func (d *decoder) payout(state *registry, books []*book) *payout {
 	p.supply, p.reserved, p.paid = supply{d.number(), d.number()}, d.number(), instruction.Movement{Quantity: d.number(), Amount: d.number()}
 	sound := open && p.bond != unknownAsset
 	for count := d.count(unlimited); count > 0 && sound; count-- {
-		held := savedQuantity{party{uint32(d.number()), d.number()}, d.number()}
-		sound = int(held.member) < len(books) && held.account < uint64(books[held.member].accounts.size())
-		p.saved.ReplaceOrInsert(held)
+		holder := party{uint32(d.number()), d.number()}
+		sound = int(holder.member) < len(books) && holder.account < uint64(books[holder.member].accounts.size())
+		p.saved.put([1]uint64{holder.word()}, d.number())
 	}
 	if !sound {
 		d.fail("a payout names what doesn't exist")

@@ -35,7 +35,8 @@ func (c cursor) hasPassed(at place) bool {
 // An entitlement is what one account held at one payout's record time.
 type entitlement struct {
 	payout *payout
-	savedQuantity
+	party
+	quantity uint64
 }
 
 // A sweepPart is one block's part of the sweeps, which it takes one after another.
@@ -61,7 +62,7 @@ func (x *execution) sweepHolders() {
 		scans, payments = scans+part.scans, payments+part.payments
 	}
 	slices.SortFunc(part.found, func(a, b entitlement) int {
-		return cmp.Or(byAge(a.payout, b.payout), a.compare(b.party))
+		return cmp.Or(byAge(a.payout, b.payout), cmp.Compare(a.word(), b.word()))
 	})
 	for _, due := range part.found {
 		x.payHolder(due)
@@ -125,10 +126,11 @@ func (x *execution) scanBooks(part *sweepPart, at *cursor) bool {
 }
 
 func (part *sweepPart) take(member uint32, e entry) {
+	holder := party{member, e.account}
 	for _, p := range part.byBond[e.asset] {
 		part.payments--
-		if held := (savedQuantity{party{member, e.account}, e.quantity}); !p.saved.Has(held) {
-			part.found = append(part.found, entitlement{p, held})
+		if _, saved := p.saved.find([1]uint64{holder.word()}); !saved {
+			part.found = append(part.found, entitlement{p, holder, e.quantity})
 		}
 	}
 }
@@ -136,12 +138,14 @@ func (part *sweepPart) take(member uint32, e entry) {
 // takeSaved reports whether it has taken the last of the saved quantities.
 func (part *sweepPart) takeSaved(swept []*payout) bool {
 	for _, p := range swept {
-		for ; p.saved.Len() > 0; part.payments-- {
+		for ; p.saved.size > 0; part.payments-- {
 			if part.payments <= 0 {
 				return false
 			}
-			if held, _ := p.saved.DeleteMin(); held.quantity > 0 {
-				part.found = append(part.found, entitlement{p, held})
+			holder, quantity, _ := p.saved.first()
+			p.saved.remove(holder)
+			if quantity > 0 {
+				part.found = append(part.found, entitlement{p, partyOf(holder[0]), quantity})
 			}
 		}
 	}

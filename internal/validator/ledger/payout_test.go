@@ -207,7 +207,7 @@ func TestAUnitThatPassesThroughManyAccountsLeavesNothingBehind(t *testing.T) {
 	}
 	s.block(t, later)
 	s.block(t, route...)
-	if saved := s.payouts().byKey[FirstKey(1, "coupon")].saved.Len(); saved != 2 {
+	if saved := s.payouts().byKey[FirstKey(1, "coupon")].saved.size; saved != 2 {
 		t.Errorf("%d quantities are saved, though only two positions differ from the record time's", saved)
 	}
 	s.block(t)

@@ -1,10 +1,8 @@
 package ledger
 
 import (
-	"bytes"
+	"encoding/binary"
 	"maps"
-
-	"github.com/google/btree"
 
 	"github.com/tidewater-clearing/tidewater/instruction"
 )
@@ -31,35 +29,42 @@ type keptRef struct {
 	stamp  int64
 }
 
-// postdated is the kept refs. The trees copy on write.
+// postdated is the kept refs.
 type postdated struct {
-	byKey, byStamp *btree.BTreeG[*keptRef]
-	counts         map[uint64]int // by sender
+	byKey   tree[[2]uint64, *keptRef]
+	byStamp tree[[3]uint64, *keptRef]
+	counts  map[uint64]int // by sender
 }
 
-func newPostdated() *postdated {
-	const degree = 16
-	byKey := func(a, b *keptRef) bool { return bytes.Compare(a.Key[:], b.Key[:]) < 0 }
-	byStamp := func(a, b *keptRef) bool { return a.stamp < b.stamp || a.stamp == b.stamp && byKey(a, b) }
-	return &postdated{btree.NewG(degree, byKey), btree.NewG(degree, byStamp), map[uint64]int{}}
+func newPostdated() *postdated { return &postdated{counts: map[uint64]int{}} }
+
+// wordsOf returns a ref's key as a tree takes it.
+func wordsOf(key RefKey) [2]uint64 {
+	return [2]uint64{binary.BigEndian.Uint64(key[:8]), binary.BigEndian.Uint64(key[8:])}
+}
+
+// stampWords sort the kept refs by stamp, and then by key.
+func (kept *keptRef) stampWords() [3]uint64 {
+	key := wordsOf(kept.Key)
+	return [3]uint64{uint64(kept.stamp), key[0], key[1]}
 }
 
 func (p *postdated) find(sender uint64, key RefKey) (*keptRef, bool) {
 	if p.counts[sender] == 0 {
 		return nil, false
 	}
-	return p.byKey.Get(&keptRef{Ref: Ref{Key: key}})
+	return p.byKey.find(wordsOf(key))
 }
 
 func (p *postdated) add(kept *keptRef) {
-	p.byKey.ReplaceOrInsert(kept)
-	p.byStamp.ReplaceOrInsert(kept)
+	p.byKey.put(wordsOf(kept.Key), kept)
+	p.byStamp.put(kept.stampWords(), kept)
 	p.counts[kept.sender]++
 }
 
 func (p *postdated) remove(kept *keptRef) {
-	p.byKey.Delete(kept)
-	p.byStamp.Delete(kept)
+	p.byKey.remove(wordsOf(kept.Key))
+	p.byStamp.remove(kept.stampWords())
 	p.counts[kept.sender]--
 	if p.counts[kept.sender] == 0 {
 		delete(p.counts, kept.sender)
@@ -69,7 +74,7 @@ func (p *postdated) remove(kept *keptRef) {
 // ownPostdated returns this block's own copy of the kept refs.
 func (x *execution) ownPostdated() *postdated {
 	if p := x.memory.postdated; p == x.parent.memory.postdated {
-		x.memory.postdated = &postdated{p.byKey.Clone(), p.byStamp.Clone(), maps.Clone(p.counts)}
+		x.memory.postdated = &postdated{p.byKey.fork(), p.byStamp.fork(), maps.Clone(p.counts)}
 	}
 	return x.memory.postdated
 }
@@ -114,17 +119,14 @@ func (x *execution) keep(ref Ref, sender uint64, stamp int64) {
 
 // followKept moves a kept ref on to its instruction's ending.
 func (x *execution) followKept(ending Ref) {
-	if x.memory.postdated.byKey.Len() == 0 {
-		return
-	}
-	if earlier, kept := x.memory.postdated.byKey.Get(&keptRef{Ref: ending}); kept {
+	if earlier, kept := x.memory.postdated.byKey.find(wordsOf(ending.Key)); kept {
 		x.keep(ending, earlier.sender, earlier.stamp)
 	}
 }
 
 func (x *execution) releasePostdated() {
 	for {
-		soonest, found := x.memory.postdated.byStamp.Min()
+		_, soonest, found := x.memory.postdated.byStamp.first()
 		if !found || x.memory.isPostdated(soonest.stamp) {
 			return
 		}
@@ -134,13 +136,12 @@ func (x *execution) releasePostdated() {
 }
 
 func (e encoder) postdated(p *postdated) {
-	e.number(p.byKey.Len())
-	p.byKey.Ascend(func(kept *keptRef) bool {
+	e.number(p.byKey.size)
+	for _, kept := range p.byKey.all() {
 		e.Write(kept.Key[:])
 		e.Write(kept.Terms[:])
 		e.numbers(kept.Height, uint64(kept.Leaf), kept.sender, uint64(kept.stamp))
-		return true
-	})
+	}
 }
 
 func (d *decoder) postdated() *postdated {
@@ -150,7 +151,7 @@ func (d *decoder) postdated() *postdated {
 		ref.Terms = TermsHash(d.take(len(TermsHash{})))
 		ref.Height, ref.Leaf = d.number(), uint32(d.number())
 		kept := &keptRef{ref, d.number(), int64(d.number())}
-		if p.byKey.Has(kept) {
+		if p.byKey.get(wordsOf(kept.Key)) != nil {
 			d.fail("a postdated ref is repeated")
 		}
 		p.add(kept)

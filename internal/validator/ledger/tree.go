@@ -64,18 +64,23 @@ func (n *node[Key, Value]) rank(key *Key) int {
 func (n *node[Key, Value]) childFor(key *Key) int { return max(n.rank(key)-1, 0) }
 
 // get returns the zero value for a key that is absent.
-func (t *tree[Key, Value]) get(key Key) (value Value) {
+func (t *tree[Key, Value]) get(key Key) Value {
+	value, _ := t.find(key)
+	return value
+}
+
+func (t *tree[Key, Value]) find(key Key) (value Value, found bool) {
 	n := t.root
 	if n == nil {
-		return value
+		return value, false
 	}
 	for n.children != nil {
 		n = n.children[n.childFor(&key)]
 	}
 	if at := n.rank(&key) - 1; at >= 0 && n.keys[at] == key {
-		return n.values[at]
+		return n.values[at], true
 	}
-	return value
+	return value, false
 }
 
 // seek returns the first key that doesn't precede the pivot.
@@ -84,6 +89,14 @@ func (t *tree[Key, Value]) seek(pivot Key) (first Key, found bool) {
 		return key, true
 	}
 	return first, false
+}
+
+// first returns the entry with the lowest key.
+func (t *tree[Key, Value]) first() (key Key, value Value, found bool) {
+	for key, value := range t.all() {
+		return key, value, true
+	}
+	return key, value, false
 }
 
 // from yields the entries that don't precede the pivot, in order. The tree must not change meanwhile.

@@ -29,6 +29,9 @@ func compareTree(t *testing.T, got *testTree, want map[uint64]uint64, random *ra
 	if got.size != len(want) || !slices.Equal(firstNumbers(got.all(), -1), sorted) {
 		t.Fatalf("it has %d keys instead of %d, or other ones", got.size, len(want))
 	}
+	if key, value, found := got.first(); found != (len(sorted) > 0) || found && (key != testKey(sorted[0]) || value != want[sorted[0]]) {
+		t.Fatalf("its first entry is %v: %d", key, value)
+	}
 	for range 100 {
 		number := random.Uint64N(among)
 		at, present := slices.BinarySearch(sorted, number)
