@@ -188,4 +188,4 @@ What tests and reviews have found, and the test that keeps each one away.
 - **A rejection by the ledger used up its `TxId`,** though the documents said that it stays free. The corrected message now gets a ref of the gateway's own. `TestATxIdThatTheLedgerRejectedIsFreeForTheCorrectedMessage`.
 - **Trades for different clients matched each other.** The common reference and the clients were only information. They are now optional matching terms. `TestAnOptionalTermKeepsTwoSidesApartOnlyIfBothGiveIt`, `TestACorrectedTradeSettlesUnderItsTxIdAndOnlyForItsOwnClient`.
 - **One issuer could use up the network's million assets for good,** since none is ever removed and the only limit was the network's. `TestOneIssuerCannotUseUpTheNetworksAssets`.
-- **One unit of a bond, passed through many empty accounts, delayed its coupon and took memory outside any quota.** Each account kept a saved quantity of zero. `TestAUnitThatPassesThroughManyAccountsLeavesNothingBehind`.
+- **One unit of a bond, passed through many empty accounts, delayed its coupon and took memory outside any quota.** Each account kept a saved quantity of zero. `TestAUnitThatPassesThroughManyAccountsLeavesNothingBehind`, `TestUnitsThatRunAheadOfTheSweepLeaveNothingBehind`.

@@ -23,7 +23,7 @@ Rounding to nearest would have needed a pass to count first, and would pay a hol
 A repayment does freeze its bond, as a depository does at maturity, since a buyer after the record time would lose it for nothing.
 
 At first a saved quantity stayed until it was paid. One unit, passed through 500,000 empty accounts, then left 500,000 of them, outside any quota, and each used up a payment's place in a block.
-A saved quantity now goes as soon as its position holds that much again. Saving no zeros at all would not do, since the sweep would then pay whoever bought after the record time.
+A saved quantity now goes as soon as its position holds that much again, and a saved zero also once the sweep has passed it. Saving no zeros at all would not do, since the sweep would then pay whoever bought after the record time.
 
 ## What could fail half way
 

@@ -125,12 +125,18 @@ func (x *execution) scanBooks(part *sweepPart, at *cursor) bool {
 	return true
 }
 
+// take notes what a position is owed, unless it has a saved quantity, which is paid later. A saved zero was
+// there only to keep the sweep from paying this position, so it goes now.
 func (part *sweepPart) take(member uint32, e entry) {
 	holder := party{member, e.account}
+	key := [1]uint64{holder.word()}
 	for _, p := range part.byBond[e.asset] {
 		part.payments--
-		if _, saved := p.saved.find([1]uint64{holder.word()}); !saved {
+		switch recorded, saved := p.saved.find(key); {
+		case !saved:
 			part.found = append(part.found, entitlement{p, holder, e.quantity})
+		case recorded == 0:
+			p.saved.remove(key)
 		}
 	}
 }
@@ -144,9 +150,7 @@ func (part *sweepPart) takeSaved(swept []*payout) bool {
 			}
 			holder, quantity, _ := p.saved.first()
 			p.saved.remove(holder)
-			if quantity > 0 {
-				part.found = append(part.found, entitlement{p, partyOf(holder[0]), quantity})
-			}
+			part.found = append(part.found, entitlement{p, partyOf(holder[0]), quantity})
 		}
 	}
 	return true

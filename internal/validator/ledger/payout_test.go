@@ -219,6 +219,34 @@ func TestAUnitThatPassesThroughManyAccountsLeavesNothingBehind(t *testing.T) {
 	}
 }
 
+// A block has time for four of the five units, and before each they all move on to empty accounts ahead of the sweep.
+func TestUnitsThatRunAheadOfTheSweepLeaveNothingBehind(t *testing.T) {
+	const units, rounds = payWork + 1, 10
+	stop := func(number int) instruction.Account {
+		return instruction.Account{Member: 0, ID: fmt.Sprintf("stop %02d", number)}
+	}
+	var start []Holding
+	for number := range units {
+		start = append(start, Holding{stop(number), payingBond, 1})
+	}
+	s := newIssue(0, 1000, start...)
+	s.Limits.Work = 1
+	s.block(t, coupon("coupon", 0))
+	for first := 0; first < rounds*units; first += units {
+		for number := first; number < first+units; number++ {
+			s.block(t, instruction.Instruction{Kind: instruction.Open, To: stop(number + units)},
+				instruction.Instruction{Kind: instruction.FOP, From: stop(number), To: stop(number + units), ISIN: payingBond, Quantity: 1})
+		}
+		s.block(t)
+	}
+	if saved := s.payouts().byKey[FirstKey(1, "coupon")].saved.size; saved != units+1 {
+		t.Errorf("%d quantities are saved, for %d holders of record and one position that the sweep has yet to pass", saved, units)
+	}
+	s.block(t)
+	s.block(t)
+	s.expect(t, "coupon", instruction.Paying, instruction.Settled)
+}
+
 func (s *issue) payouts() *payouts { return s.tip().payouts }
 
 // Holder 2 is suspended, holder 3 has all the cash that there can be, and no member has room for a position.
