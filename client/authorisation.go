@@ -32,8 +32,7 @@ func (n *Connection) Authorisation(ctx context.Context, signer instruction.Signe
 	if err != nil {
 		return nil, err
 	}
-	// A copy that was refused for its ref or its expiry has a true receipt too, but it did not use the ref.
-	if outcome := a.Receipt.Outcome; a.Signed.Sender() != sender || a.Signed.Ref != ref || outcome == instruction.RefUsed || outcome == instruction.Expired {
+	if !usedRef(a.Receipt, sender, ref) {
 		return nil, fmt.Errorf("%w: the authorisation is of another instruction", ErrForged)
 	}
 	return a, nil

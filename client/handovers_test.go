@@ -85,7 +85,7 @@ func TestItFindsThatALeafHasBecomeARelayWhenItsRelaysHaveGone(t *testing.T) {
 	settleUntil(t, startClient(t, Options{Genesis: network.Genesis, Nodes: []Node{{Address: nodes[11].Address}}}), network, 1)
 	byName.mutex.Lock()
 	defer byName.mutex.Unlock()
-	if !byName.includesHonest(stake.SetOf(10, 11)) || byName.includesHonest(stake.SetOf(0, 1, 2, 3)) {
+	if !byName.credible(stake.SetOf(10, 11)) || byName.credible(stake.SetOf(0, 1, 2, 3)) {
 		t.Error("it still weighs objections by the old stakes")
 	}
 }

@@ -164,7 +164,7 @@ func TestOneLiarCannotTurnARejectionIntoAFinalOutcome(t *testing.T) {
 	// Three honest nodes are over a third of stake among seven, but not among twenty-two.
 	for validators, want := range map[int]func(error) bool{
 		7:  func(err error) bool { return errors.As(err, new(*RejectedError)) },
-		22: func(err error) bool { return errors.Is(err, ErrDisputed) },
+		22: func(err error) bool { return errors.Is(err, ErrUnconfirmed) },
 	} {
 		chain := apitest.Start(t, validators)
 		chain.Run(testInterval)
@@ -194,19 +194,19 @@ func TestOneLiarCannotCallARefFinalWhileTheOthersFail(t *testing.T) {
 }
 
 // An outage may leave a desk with only liars in reach for a while.
-func TestAFewSmallNodesAreNotBelievedThoughNoOtherIsInReach(t *testing.T) {
+func TestNodesWithUnderAThirdOfStakeAreNotBelievedThoughNoOtherIsInReach(t *testing.T) {
 	c := offlineClient()
-	c.table.network.Table, c.candidates = must.Get(stake.NewTable(slices.Repeat([]uint64{1}, 30))), make([]*candidate, 30)
-	c.links = nil
+	c.table.network.Table, c.links = must.Get(stake.NewTable(slices.Repeat([]uint64{1}, 31))), nil
+	c.candidates = slices.Repeat([]*candidate{{redialAt: time.Now().Add(time.Hour)}}, 31)
 	s := c.enqueue(t)
-	for liar := range stake.Index(6) {
-		if verdict := c.verdict(s, s.items[0]); verdict != nil {
-			t.Fatalf("on the word of %d nodes: %v", liar, verdict)
+	for liars := range stake.Index(11) {
+		if verdict := c.verdict(s, s.items[0], time.Now()); (liars < jury) != (verdict == nil) || verdict != nil && !errors.Is(verdict, ErrUnconfirmed) {
+			t.Fatalf("on the word of %d nodes: %v", liars, verdict)
 		}
-		s.object(&link{validator: liar}, s.items[0], &RejectedError{})
+		s.object(&link{validator: liars}, s.items[0], &RejectedError{})
 	}
-	if c.verdict(s, s.items[0]) == nil {
-		t.Error("six are not believed either")
+	if !errors.As(c.verdict(s, s.items[0], time.Now()), new(*RejectedError)) {
+		t.Error("over a third are not believed either")
 	}
 }
 
@@ -216,11 +216,11 @@ func TestAnInstructionWithoutAStampIsToldToSetOne(t *testing.T) {
 			in := instruction.Instruction{Kind: instruction.Open, Ref: "open", Stamp: stamp, Expiry: 1, To: instruction.Account{Member: 1, ID: "1"}}
 			in.Sign([32]byte{}, ledgertest.Signer(1, 0))
 			c := offlineClient()
-			c.candidates, c.links = make([]*candidate, 1), nil
+			c.own, c.links = stake.SetOf(0), nil
 			s := c.enqueue(t)
 			s.items[0].encoded = in.Encode()
 			s.object(new(link), s.items[0], objection)
-			if err := c.verdict(s, s.items[0]); !errors.Is(err, objection) || strings.Contains(err.Error(), "set the Stamp") != advised {
+			if err := c.verdict(s, s.items[0], time.Now()); !errors.Is(err, objection) || strings.Contains(err.Error(), "set the Stamp") != advised {
 				t.Errorf("with a stamp of %d: %v", stamp, err)
 			}
 		}

@@ -134,7 +134,7 @@ func (l *liar) WatchOutcomes(ctx context.Context, request *v1.WatchOutcomesReque
 
 func (l *liar) GetStatus(ctx context.Context, request *v1.GetStatusRequest) (*v1.GetStatusResponse, error) {
 	response, err := l.honest.GetStatus(asCaller(ctx), request)
-	if err == nil {
+	if err == nil && l.status != nil {
 		l.status(response.Statuses[0])
 	}
 	return response, err
@@ -370,7 +370,10 @@ func TestAPrunedReceiptIsSoughtElsewhereAndNeverCalledRejected(t *testing.T) {
 	chain := apitest.Start(t, 7)
 	chain.Run(testInterval)
 	nodes := []Node{startLiar(t, chain, 1, falsePruning), startLiar(t, chain, 2, falsePruning)}
-	if _, err := warmClient(t, chain, nodes).Transfer(testContext(t), chain.Transfer("old", 1)); !errors.Is(err, ErrPruned) {
+	if _, err := warmClient(t, chain, nodes).Transfer(testContext(t), chain.Transfer("old", 1)); !errors.Is(err, ErrUnconfirmed) {
+		t.Errorf("from two of seven: %v", err)
+	}
+	if _, err := warmClient(t, chain, append(nodes, startLiar(t, chain, 3, falsePruning))).Transfer(testContext(t), chain.Transfer("old", 1)); !errors.Is(err, ErrPruned) {
 		t.Errorf("with no archive: %v", err)
 	}
 	submitMany(t, warmClient(t, chain, append(nodes, nodesOf(chain)[0])), chain, "", 10)()

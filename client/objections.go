@@ -1,17 +1,29 @@
 package client
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
+	"time"
+	"unicode"
 
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
 )
 
 // A node objects to an instruction by rejecting it, or by saying that its receipt
-// has been pruned or that it is too old, which are treated alike. None comes with a proof, so one node's word is not enough.
+// has been pruned or that it is too old. None comes with a proof, and a desk that is told "it was never
+// carried out" may send it afresh. So the client believes only what credible nodes agree on, reason and all.
+
+// jury is how many nodes must object before the client gives up on finding credible ones.
+const jury = 6
+
+// An objection is one reason, and the nodes that have given it.
+type objection struct {
+	reason error // a *RejectedError, ErrPruned or ErrTooOld
+	nodes  stake.Set
+}
 
 // errStepPruned is ErrPruned for an instruction that is still open. It is no answer, but only a reason to wait.
 var errStepPruned = errors.New("the newest step has been pruned")
@@ -46,15 +58,15 @@ func (c *Client) onObjections(l *link, s *submission, objections map[uint32]erro
 	return answers, nil
 }
 
-// object notes that a node will not answer an item. It keeps the latest rejection.
-func (s *submission) object(l *link, it *item, objection error) {
-	it.objectors.Add(l.validator)
-	if objection == ErrPruned || objection == ErrTooOld {
-		it.objection, it.forgotten = cmp.Or(it.objection, objection), objection
-		it.pruners.Add(l.validator)
-	} else {
-		it.objection = objection
-		it.rejecters.Add(l.validator)
+// object notes that a node will not answer an item. Only its first reason counts.
+func (s *submission) object(l *link, it *item, reason error) {
+	if !it.objectors.Has(l.validator) {
+		at := slices.IndexFunc(it.objections, func(o objection) bool { return gist(o.reason) == gist(reason) })
+		if at < 0 {
+			at, it.objections = len(it.objections), append(it.objections, objection{reason: reason})
+		}
+		it.objections[at].nodes.Add(l.validator)
+		it.objectors.Add(l.validator)
 	}
 	if h := s.copyAt(l); h != nil {
 		h.refused = true
@@ -62,23 +74,55 @@ func (s *submission) object(l *link, it *item, objection error) {
 	s.disputed = true
 }
 
-// verdict believes an objection once credible nodes agree on it and no working
-// node that might yet get the instruction through has said otherwise. Unless an
-// honest validator must be among them, every working node first gets its chance.
-func (c *Client) verdict(s *submission, it *item) error {
-	if it.objection == nil || !c.credible(it.objectors) {
+// gist is a reason without its figures, such as heights and times, on which honest nodes may differ.
+func gist(reason error) string {
+	return strings.Join(strings.FieldsFunc(reason.Error(), unicode.IsDigit), "#")
+}
+
+func (it *item) wasRejectedBy(node stake.Index) bool {
+	return slices.ContainsFunc(it.objections, func(o objection) bool { return o.nodes.Has(node) && errors.As(o.reason, new(*RejectedError)) })
+}
+
+// verdict gives an objection as the answer once it is credible, unless a working node that has the
+// instruction might yet get it through. If there are no more nodes to ask, the answer is ErrUnconfirmed.
+func (c *Client) verdict(s *submission, it *item, now time.Time) error {
+	if it.objections == nil || slices.ContainsFunc(s.copies, func(h holding) bool { return h.link.working && !it.objectors.Has(h.link.validator) }) {
 		return nil
 	}
 	untried := func(l *link) bool { return l.working && !s.tried.Has(l.validator) }
-	if !c.includesHonest(it.rejecters) && !c.includesHonest(it.pruners) && slices.ContainsFunc(c.links, untried) {
+	if slices.ContainsFunc(c.links, func(l *link) bool { return l.node.Own && untried(l) }) {
+		return nil // It may keep the archive, and so know more than any others.
+	}
+	if reason := c.credibleReason(it); reason != nil {
+		return adviseOnStamp(reason, it.encoded)
+	}
+	if slices.ContainsFunc(c.links, untried) {
 		return nil
 	}
-	for _, h := range s.copies {
-		if h.link.working && !it.objectors.Has(h.link.validator) {
-			return nil
-		}
+	c.callWitnesses(now)
+	switch {
+	case c.mayHearMore() || it.objectors.Len() < min(jury, len(c.candidates)):
+		return nil
+	case it.saidOpen:
+		return ErrPruned // That only has the client wait, which is safe on anybody's word.
 	}
-	return adviseOnStamp(c.weigh(it), it.encoded)
+	commonest := slices.MaxFunc(it.objections, func(a, b objection) int { return a.nodes.Len() - b.nodes.Len() })
+	return fmt.Errorf("%w; %d of %d say %q", ErrUnconfirmed, commonest.nodes.Len(), it.objectors.Len(), commonest.reason.Error())
+}
+
+// credibleReason prefers what the desk's own node says.
+func (c *Client) credibleReason(it *item) error {
+	at := slices.IndexFunc(it.objections, func(o objection) bool { return c.includesOwn(o.nodes) })
+	if at < 0 {
+		at = slices.IndexFunc(it.objections, func(o objection) bool { return c.credible(o.nodes) })
+	}
+	if at < 0 {
+		return nil
+	}
+	if rejection, rejected := errors.AsType[*RejectedError](it.objections[at].reason); rejected {
+		rejection.Nodes = it.objections[at].nodes.Len()
+	}
+	return it.objections[at].reason
 }
 
 // adviseOnStamp explains an objection to an instruction whose stamp was never set. Such instructions
@@ -94,37 +138,9 @@ func adviseOnStamp(objection error, encoded []byte) error {
 	return fmt.Errorf("%w. Its Stamp is 0, which means 1970: set the Stamp of each new instruction to time.Now().UnixMilli(), and keep it for retries", objection)
 }
 
-// weigh says what credible objectors have agreed on. If they differ, only a side
-// that must include an honest validator is believed: a liar could be on either.
-func (c *Client) weigh(it *item) error {
-	rejection, rejected := errors.AsType[*RejectedError](it.objection)
-	if !rejected || c.includesHonest(it.pruners) {
-		return it.forgotten
-	}
-	if it.pruners.Len() > 0 && !c.includesHonest(it.rejecters) {
-		return fmt.Errorf("%w: %d no longer know of it, and %d say %s: %s", ErrDisputed, it.pruners.Len(), it.rejecters.Len(), rejection.Field, rejection.Problem)
-	}
-	rejection.Nodes = it.rejecters.Len()
-	return rejection
-}
-
-// credible reports whether these nodes together can be taken at their word. They can if they hold so
-// much stake that one must be honest. Otherwise it takes several, or all that the client was given.
-func (c *Client) credible(nodes stake.Set) bool {
-	const jury = 6
-	return c.includesHonest(nodes) || nodes.Len() >= min(jury, len(c.candidates))
-}
-
-// includesHonest reports whether the validators hold a third of stake or more.
-func (c *Client) includesHonest(nodes stake.Set) bool {
-	table := c.table.network.Table
-	held := table.Sum(nodes) // An observer has no stake.
-	return held > table.Total()-stake.Quorum(table.Total())
-}
-
 // recount lets copies count again once all that their nodes rejected is gone.
 func (s *submission) recount() {
-	s.disputed = slices.ContainsFunc(s.items, func(it *item) bool { return it.objection != nil && !it.answered.Load() })
+	s.disputed = slices.ContainsFunc(s.items, func(it *item) bool { return it.objections != nil && !it.answered.Load() })
 	for i := range s.copies {
 		s.copies[i].refused = s.copies[i].refused && s.disputed
 	}

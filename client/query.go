@@ -11,7 +11,6 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/tidewater-clearing/tidewater/instruction"
-	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
 	v1 "github.com/tidewater-clearing/tidewater/proto/tidewater/v1"
 	"github.com/tidewater-clearing/tidewater/receipt"
 )
@@ -200,48 +199,10 @@ func (n *Connection) Positions(ctx context.Context, signer instruction.Signer) (
 	return AccountStatement{height, n.name(), positions}, nil
 }
 
-// A Status says how far the first instruction with some ref has come.
-type Status struct {
-	// Stage is final exactly if Receipt is an ending. If it is a step, the stage is open: that the
-	// step is the newest is a node's word, as is any stage without a receipt.
-	Stage   v1.Stage
-	Height  uint64
-	Receipt *receipt.Receipt
-}
-
-func (s Status) ended() bool { return s.Receipt != nil && s.Receipt.Outcome.Ended() }
-
-// isAhead ranks two statuses that are not endings. A step's receipt outranks anybody's word.
-func (s Status) isAhead(other Status) bool {
-	if s.Receipt != nil || other.Receipt != nil {
-		return other.Receipt == nil || s.Receipt != nil && s.Height > other.Height
-	}
-	return s.Stage > other.Stage
-}
-
-// Status looks up one of the signer's refs. It asks every connected relay, since only
-// those that were sent an instruction know that it is pending.
-func (c *Client) Status(ctx context.Context, signer instruction.Signer, ref string) (Status, error) {
-	return c.poll(ctx, signer, ref, 0)
-}
-
-// Await waits for the ending of one of the signer's refs.
-func (c *Client) Await(ctx context.Context, signer instruction.Signer, ref string) (*receipt.Ending, error) {
-	for {
-		status, err := c.poll(ctx, signer, ref, pollTime)
-		if status.ended() {
-			return status.Receipt.Ending(), nil
-		}
-		if err = pause(ctx, err); err != nil {
-			return nil, err
-		}
-	}
-}
-
-// isRefusal reports whether a node says that asking again is no use.
+// isRefusal reports whether a failure says that asking again is no use.
 func isRefusal(failure error) bool {
 	code := connect.CodeOf(failure)
-	return errors.Is(failure, ErrPruned) || code == connect.CodeUnauthenticated || code == connect.CodeInvalidArgument
+	return errors.Is(failure, ErrPruned) || errors.Is(failure, errTooFewNodes) || code == connect.CodeUnauthenticated || code == connect.CodeInvalidArgument
 }
 
 // pause waits before another try, unless no try could overcome the failure.
@@ -255,91 +216,4 @@ func pause(ctx context.Context, failure error) error {
 	case <-ctx.Done():
 		return errors.Join(ctx.Err(), failure)
 	}
-}
-
-// poll returns the furthest stage that any node knows of. It fails only if all do.
-func (c *Client) poll(ctx context.Context, signer instruction.Signer, ref string, wait time.Duration) (best Status, err error) {
-	links, err := c.working(ctx)
-	ctx, cancel := context.WithTimeout(ctx, wait+queryTimeout)
-	defer cancel()
-	replies := askAll(links, func(n *Connection) (Status, error) { return n.lookUp(ctx, signer, ref, wait) })
-	var failures []error
-	for range links {
-		next := <-replies
-		switch {
-		case next.err != nil:
-			failures = append(failures, next.err)
-		case next.answer.ended():
-			return next.answer, nil
-		case next.answer.isAhead(best):
-			best = next.answer
-			defer time.AfterFunc(wait+queryStagger, cancel).Stop()
-		}
-	}
-	if best.Stage == v1.Stage_STAGE_UNSPECIFIED {
-		return best, cmp.Or(err, c.sharedFailure(links, failures))
-	}
-	return best, nil
-}
-
-// sharedFailure picks the error to report when every node has failed. A refusal is
-// taken as the last word, so it takes all of them; and ErrPruned says that there is
-// an outcome, so they must be credible too.
-func (c *Client) sharedFailure(links []*link, failures []error) error {
-	if at := slices.IndexFunc(failures, func(err error) bool { return !isRefusal(err) }); at >= 0 {
-		return failures[at]
-	}
-	if at := slices.IndexFunc(failures, func(err error) bool { return !errors.Is(err, ErrPruned) }); at >= 0 {
-		return failures[at]
-	}
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	var asked stake.Set
-	for _, l := range links {
-		asked.Add(l.validator)
-	}
-	if !c.credible(asked) {
-		return errors.New("the few nodes that answer say that its receipt is pruned, which is too few to believe")
-	}
-	return ErrPruned
-}
-
-func (n *Connection) lookUp(ctx context.Context, signer instruction.Signer, ref string, wait time.Duration) (Status, error) {
-	ctx, err := n.as(ctx, signer)
-	if err != nil {
-		return Status{}, err
-	}
-	response, err := n.service.GetStatus(ctx, &v1.GetStatusRequest{Refs: []string{ref}, WaitMs: uint32(wait.Milliseconds())})
-	if err != nil {
-		return Status{}, err
-	}
-	if len(response.Statuses) != 1 {
-		return Status{}, fmt.Errorf("%w: %d statuses for one ref", ErrForged, len(response.Statuses))
-	}
-	status, proof := response.Statuses[0], response.Statuses[0].Receipt
-	if status.Stage == v1.Stage_STAGE_OPEN {
-		proof = status.StepReceipt
-	}
-	switch status.Stage {
-	case v1.Stage_STAGE_UNKNOWN, v1.Stage_STAGE_PENDING, v1.Stage_STAGE_ATTESTED, v1.Stage_STAGE_OPEN:
-		if len(proof) == 0 {
-			return Status{Stage: status.Stage, Height: status.Height}, nil
-		}
-	}
-	if len(proof) == 0 {
-		return Status{}, ErrPruned
-	}
-	r, err := proven(ctx, n, n.client.receipts.Verify, proof)
-	if err != nil {
-		return Status{}, err
-	}
-	// A later instruction that was refused for reusing the ref has a true
-	// receipt too, but it is not the answer.
-	if r.Instruction.Sender() != signer.Member || r.Instruction.Ref != ref || r.Outcome == instruction.RefUsed {
-		return Status{}, fmt.Errorf("%w: the receipt is of another instruction", ErrForged)
-	}
-	if !r.Outcome.Ended() {
-		return Status{v1.Stage_STAGE_OPEN, r.Height, r}, nil
-	}
-	return Status{v1.Stage_STAGE_FINAL, r.Height, r}, nil
 }

@@ -92,7 +92,7 @@ func (c *Client) accept(answers []answer, claim claim, now time.Time) []answer {
 		return answers
 	}
 	for _, l := range c.links {
-		if l.serving && claim.item.rejecters.Has(l.validator) {
+		if l.serving && claim.item.wasRejectedBy(l.validator) {
 			l.node.suspect(now)
 		}
 	}

@@ -85,8 +85,12 @@ func checkNodes(nodes []Node) error {
 		return errors.New("nodes: give at least one")
 	}
 	for _, node := range nodes {
-		if _, _, err := parseAddress(node.Address); err != nil {
+		_, observer, err := parseAddress(node.Address)
+		if err != nil {
 			return err
+		}
+		if node.Own && node.Name == "" && observer == nil {
+			return fmt.Errorf("node: %s can't count as your own without its name or its key, since any validator could answer there", node.Address)
 		}
 	}
 	return nil
@@ -156,10 +160,10 @@ func (c *Client) retireLinks(now time.Time) {
 	}
 }
 
-// currentLinks counts those that are not outdated.
+// currentLinks counts those of the pool that are not outdated.
 func (p *nodePool) currentLinks() (count int) {
 	for _, l := range p.links {
-		if l.outdatedAt.IsZero() {
+		if l.outdatedAt.IsZero() && !l.witness {
 			count++
 		}
 	}

@@ -58,6 +58,10 @@ const (
 	queryStagger = 500 * time.Millisecond
 	// queryTimeout is how long any node has, beyond what it was asked to wait.
 	queryTimeout = 10 * time.Second
+	// witnessPause is how long some witnesses have to connect and answer before more are called.
+	witnessPause = time.Second
+	// witnessTime is how long witnesses stay connected after they were last needed.
+	witnessTime = 30 * time.Second
 	// listingTimeout is for all the pages of a listing. A node keeps their height about this long.
 	listingTimeout = 30 * time.Second
 	// pollTime is how long each round of Await asks the nodes to wait.

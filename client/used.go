@@ -1,9 +1,7 @@
 package client
 
 import (
-	"cmp"
 	"context"
-	"fmt"
 	"maps"
 	"slices"
 	"sync"
@@ -12,33 +10,28 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
 	v1 "github.com/tidewater-clearing/tidewater/proto/tidewater/v1"
+	"github.com/tidewater-clearing/tidewater/receipt"
 )
 
 // A Use is what nodes know of a ref's past. If it is zero they can't say, and the ref must not be taken for new.
 type Use struct {
 	// By is the instruction that has used the ref, from a verified receipt.
 	By *instruction.Instruction
-	// NewUntil is set if a node has searched far enough back and found no use. That is only its word. A stamp up to
-	// this time is safe however stale the node is: the ledger can't forget a later use before such a stamp is too old.
+	// NewUntil is set if credible nodes have searched far enough back and found no use. A stamp up to
+	// this time is safe however stale they are: the ledger can't forget a later use before such a stamp is too old.
 	NewUntil time.Time
 }
 
 // Known reports whether the ref has been shown to be used, or to be new.
 func (u Use) Known() bool { return u.By != nil || !u.NewUntil.IsZero() }
 
-func (u Use) merge(other Use) Use {
-	u.By = cmp.Or(u.By, other.By)
-	if other.NewUntil.After(u.NewUntil) {
-		u.NewUntil = other.NewUntil
-	}
-	return u
-}
-
 // Uses looks up the signer's refs. It is for a desk that may have sent them before, but has no note of their stamps.
 //
 // The desk vouches that none was sent before since, which is the zero time if it can't say. A ref counts as new only if a
-// connected node remembers that far back. On a network that has ever forgotten a ref, only an archive remembers everything.
+// node of the desk's own, or nodes with a third of stake, remember that far back and know of no use.
+// On a network that has ever forgotten a ref, only an archive remembers everything.
 func (c *Client) Uses(ctx context.Context, signer instruction.Signer, refs []string, since time.Time) (map[string]Use, error) {
 	const refsPerCall, callsAtOnce = 1024, 4
 	var mutex sync.Mutex
@@ -47,12 +40,7 @@ func (c *Client) Uses(ctx context.Context, signer instruction.Signer, refs []str
 	calls.SetLimit(callsAtOnce)
 	for some := range slices.Chunk(refs, refsPerCall) {
 		calls.Go(func() error {
-			found, err := c.askForUses(ctx, signer, some, since)
-			for ; err != nil && !isRefusal(err); found, err = c.askForUses(ctx, signer, some, since) {
-				if err := pause(ctx, err); err != nil {
-					return err
-				}
-			}
+			found, err := untilAnswered(ctx, func() (map[string]Use, error) { return c.askForUses(ctx, signer, some, since) })
 			mutex.Lock()
 			defer mutex.Unlock()
 			maps.Copy(uses, found)
@@ -62,34 +50,64 @@ func (c *Client) Uses(ctx context.Context, signer instruction.Signer, refs []str
 	return uses, calls.Wait()
 }
 
-// askForUses asks every connected node, and fails only if all do. Once every ref is known, the others have a moment more.
 func (c *Client) askForUses(ctx context.Context, signer instruction.Signer, refs []string, since time.Time) (map[string]Use, error) {
-	links, err := c.working(ctx)
-	if err != nil {
+	search := &refSearch{client: c, refs: refs, said: map[stake.Index]map[string]Use{}, uses: map[string]Use{}}
+	ask := func(ctx context.Context, n *Connection) (map[string]Use, error) {
+		return n.uses(ctx, signer, refs, since)
+	}
+	if err := (&canvass[map[string]Use]{timeout: queryTimeout, ask: ask, hear: search.hear}).run(ctx, c); err != nil {
 		return nil, err
 	}
-	ctx, cancel := context.WithTimeout(ctx, queryTimeout)
-	defer cancel()
-	replies := askAll(links, func(n *Connection) (map[string]Use, error) { return n.uses(ctx, signer, refs, since) })
-	uses := map[string]Use{}
-	var failures []error
-	for range links {
-		next := <-replies
-		if next.err != nil {
-			failures = append(failures, next.err)
+	return search.uses, nil
+}
+
+// A refSearch works out what is known of some refs from what each node has said.
+type refSearch struct {
+	client *Client
+	refs   []string
+	said   map[stake.Index]map[string]Use
+	uses   map[string]Use
+}
+
+func (s *refSearch) hear(from stake.Index, said map[string]Use) need {
+	s.said[from] = said
+	s.client.mutex.Lock()
+	defer s.client.mutex.Unlock()
+	lacking := needNothing
+	for _, ref := range s.refs {
+		lacking = min(lacking, s.judge(ref))
+	}
+	return lacking
+}
+
+// judge takes a use from anyone, since it has a receipt. It takes a ref to be new up to the latest time
+// that credible nodes all vouch for. A liar among them could make that so early that the stamp would be too
+// old, so a time before the newest block has the other connected nodes asked too.
+func (s *refSearch) judge(ref string) need {
+	nodes := slices.SortedFunc(maps.Keys(s.said), func(a, b stake.Index) int { return s.said[b][ref].NewUntil.Compare(s.said[a][ref].NewUntil) })
+	if at := slices.IndexFunc(nodes, func(node stake.Index) bool { return s.said[node][ref].By != nil }); at >= 0 {
+		s.uses[ref] = s.said[nodes[at]][ref]
+		return needNothing
+	}
+	var vouching, unsure stake.Set
+	for _, node := range nodes {
+		use := s.said[node][ref]
+		if !use.Known() {
+			unsure.Add(node)
 			continue
 		}
-		for ref, use := range next.answer {
-			uses[ref] = uses[ref].merge(use)
-		}
-		if !slices.ContainsFunc(refs, func(ref string) bool { return !uses[ref].Known() }) {
-			defer time.AfterFunc(queryStagger, cancel).Stop()
+		if vouching.Add(node); s.client.credible(vouching) {
+			s.uses[ref] = use
+			if newest := s.client.newest; newest != nil && use.NewUntil.UnixMilli() < int64(newest.Time) {
+				return needConnected
+			}
+			return needNothing
 		}
 	}
-	if len(failures) == len(links) {
-		return nil, c.sharedFailure(links, failures)
+	if s.client.credible(unsure) { // Honest relays have forgotten too much, but an archive may be connected.
+		return needConnected
 	}
-	return uses, nil
+	return needWitnesses
 }
 
 func (n *Connection) uses(ctx context.Context, signer instruction.Signer, refs []string, since time.Time) (map[string]Use, error) {
@@ -103,25 +121,23 @@ func (n *Connection) uses(ctx context.Context, signer instruction.Signer, refs [
 	}
 	uses := map[string]Use{}
 	for _, status := range response.Statuses {
-		proof := status.Receipt
-		if len(proof) == 0 {
-			proof = status.StepReceipt
-		}
 		if searched := status.Unused; searched != nil && searched.SinceMs <= max(since.UnixMilli(), 0) {
 			uses[status.Ref] = Use{NewUntil: time.UnixMilli(max(searched.UntilMs-1, int64(n.client.options.Genesis.Time), 1))}
 		}
-		if len(proof) == 0 {
-			continue
+		if proof := proofIn(status); len(proof) > 0 {
+			r, err := n.receiptOfRef(ctx, proof, signer.Member, status.Ref)
+			if err != nil {
+				return nil, err
+			}
+			uses[status.Ref] = Use{By: &r.Instruction}
 		}
-		r, err := proven(ctx, n, n.client.receipts.Verify, proof)
-		if err != nil {
-			return nil, err
-		}
-		in := &r.Instruction
-		if in.Sender() != signer.Member || r.Outcome == instruction.RefUsed || r.Outcome == instruction.Expired {
-			return nil, fmt.Errorf("%w: the receipt is not of the instruction that used the ref", ErrForged)
-		}
-		uses[in.Ref] = Use{By: in}
 	}
 	return uses, nil
+}
+
+// usedRef reports whether a receipt is of the instruction that used a sender's ref. Others under that name
+// have true receipts too: a copy that expired, other terms that came second, and each holder's share of a payout.
+func usedRef(r *receipt.Receipt, sender uint64, ref string) bool {
+	in := &r.Instruction
+	return in.Sender() == sender && in.Ref == ref && !in.Kind.IsProceeds() && r.Outcome != instruction.RefUsed && r.Outcome != instruction.Expired
 }

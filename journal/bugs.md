@@ -189,3 +189,6 @@ What tests and reviews have found, and the test that keeps each one away.
 - **Trades for different clients matched each other.** The common reference and the clients were only information. They are now optional matching terms. `TestAnOptionalTermKeepsTwoSidesApartOnlyIfBothGiveIt`, `TestACorrectedTradeSettlesUnderItsTxIdAndOnlyForItsOwnClient`.
 - **One issuer could use up the network's million assets for good,** since none is ever removed and the only limit was the network's. `TestOneIssuerCannotUseUpTheNetworksAssets`.
 - **One unit of a bond, passed through many empty accounts, delayed its coupon and took memory outside any quota.** Each account kept a saved quantity of zero. `TestAUnitThatPassesThroughManyAccountsLeavesNothingBehind`, `TestUnitsThatRunAheadOfTheSweepLeaveNothingBehind`.
+- **One relay's word that a ref was new got a payment made twice.** So could its word that a payment that was too old "never was" carried out, if the desk had named only that relay; and a liar could choose the reason of a true rejection. Each now takes the desk's own node, or a third of stake. `TestOneRelayCannotPassOffASettledRefAsNew`, `TestOneRelayCannotSayThatASettledPaymentNeverWas`, `TestALiarCannotChooseTheReasonOfATrueRejection`.
+- **One relay could show a settled ref as a verified `expired`,** with the true receipt of an earlier copy. `TestACopyThatExpiredIsNotTheEndingOfItsRef`.
+- **`status` printed `unknown`, and succeeded, for a settled payment that the nodes had forgotten.** `TestAForgottenRefIsNeverCalledUnknown`.

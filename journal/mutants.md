@@ -24,7 +24,7 @@ client's bound on copies only by accident, and it now has a test of its own. The
 | A restart clears the alarm | The test's false block was on disk, so it raised the alarm afresh | `TestOnlyRemovingTheAlarmsFileLetsAValidatorGoOn` |
 | A ratified block that goes back in time raises no alarm | No forger did that | `TestARatifiedBlockThatBeliesItsParentRaisesTheAlarm` |
 | Lapses double the client's copies without end | The test's bound was one copy for each node, which the client can't exceed | `TestCopiesAreBoundedHoweverLongAnAnswerTakes` |
-| One node's rejection is believed | An honest node was always in reach, and was asked anyway | `TestAFewSmallNodesAreNotBelievedThoughNoOtherIsInReach` |
+| One node's rejection is believed | An honest node was always in reach, and was asked anyway | `TestNodesWithUnderAThirdOfStakeAreNotBelievedThoughNoOtherIsInReach` |
 | A flooding member's signatures are checked all the same | The API's pretend pool never saw a flood | `TestAFloodIsTurnedAwayBeforeItsSignaturesAreChecked` |
 | The audit misses a final height that falls by one | The doctored record fell by three | `TestDoctoredRecordsBreakExactlyTheirPromises` |
 | A nonce's certificate is not verified | The test varied everything but the signatures | `TestANonceCountsOnlyUnderAQuorumsSignature` |

@@ -34,8 +34,8 @@ Only a node that keeps the archive is sure to have the proof. With one --node, t
 			}
 			return d.run(command, func(ctx context.Context, c *client.Client) error {
 				ask := c.Authorisation
-				if len(d.nodes) == 1 {
-					ask = c.Connect(client.Node{Address: d.nodes[0]}).Authorisation
+				if nodes := d.givenNodes(); len(nodes) == 1 {
+					ask = c.Connect(nodes[0]).Authorisation
 				}
 				proof, err := ask(ctx, signer, sender, arguments[0])
 				switch {

@@ -3,8 +3,11 @@ package main
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"path/filepath"
+	"slices"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -22,6 +25,7 @@ type desk struct {
 	genesis   string
 	handovers string
 	nodes     []string
+	ownNodes  []string
 	addresses string
 	timeout   time.Duration
 	json      bool
@@ -33,6 +37,7 @@ func (d *desk) addFlags(command *cobra.Command) {
 	flags.StringVar(&d.genesis, "genesis", "genesis.json", "the network's genesis `FILE`, which is all that is trusted")
 	flags.StringVar(&d.handovers, "handovers", "", handoversUsage)
 	flags.StringSliceVar(&d.nodes, "node", nil, "a node's `HOST:PORT`, or an observer's KEY@HOST:PORT; give several for failover")
+	flags.StringSliceVar(&d.ownNodes, "own-node", nil, "a node that you run or fully trust, as `NAME@HOST:PORT` or an observer's KEY@HOST:PORT; its word needs no proof")
 	flags.StringVar(&d.addresses, "addresses", "", "`FILE` that lists every node (default: addresses.csv beside the genesis file)")
 	flags.DurationVar(&d.timeout, "timeout", time.Minute, "how long to wait for an answer")
 	flags.BoolVar(&d.json, "json", false, "print JSON")
@@ -50,14 +55,17 @@ func (d *desk) run(command *cobra.Command, act func(context.Context, *client.Cli
 		return err
 	}
 	warn := func(err error) { fmt.Fprintln(command.ErrOrStderr(), "warning:", err) }
-	c, err := client.New(client.Options{Genesis: file, Nodes: nodes, Handovers: d.handoversPath(), Warn: warn})
+	c, err := client.New(client.Options{Genesis: file, Nodes: nodes, OnlyNodes: !d.usesAddresses(), Handovers: d.handoversPath(), Warn: warn})
 	if err != nil {
 		return err
 	}
 	defer c.Close()
 	ctx, cancel := context.WithTimeout(command.Context(), d.timeout)
 	defer cancel()
-	return act(ctx, c)
+	if err = act(ctx, c); errors.Is(err, client.ErrUnconfirmed) && !d.usesAddresses() {
+		return fmt.Errorf("%w. Give more nodes, or if one is yours, give it with --own-node", err)
+	}
+	return err
 }
 
 const handoversUsage = "`FILE` that proves the changes of the validators' table (default: handovers.json beside the genesis file)"
@@ -72,13 +80,30 @@ func (d *desk) loadGenesis() (*genesis.File, error) {
 	return file, nil
 }
 
-func (d *desk) listNodes(file *genesis.File) (nodes []client.Node, _ error) {
+// usesAddresses reports whether the nodes are those of a file, beside any of the desk's own.
+func (d *desk) usesAddresses() bool { return d.addresses != "" || len(d.nodes)+len(d.ownNodes) == 0 }
+
+// givenNodes returns those that the command line names.
+func (d *desk) givenNodes() (nodes []client.Node) {
+	for _, address := range d.ownNodes {
+		node := client.Node{Address: address, Own: true}
+		if name, rest, named := strings.Cut(strings.TrimPrefix(address, "https://"), "@"); named && new(genesis.Key).UnmarshalText([]byte(name)) != nil {
+			node.Name, node.Address = name, rest
+		}
+		nodes = append(nodes, node)
+	}
 	for _, address := range d.nodes {
 		nodes = append(nodes, client.Node{Address: address})
 	}
-	if len(nodes) > 0 {
+	return nodes
+}
+
+func (d *desk) listNodes(file *genesis.File) ([]client.Node, error) {
+	nodes := d.givenNodes()
+	if !d.usesAddresses() {
 		return nodes, nil
 	}
+	own := slices.Clone(nodes)
 	path := d.addresses
 	if path == "" {
 		path = filepath.Join(filepath.Dir(d.genesis), "addresses.csv")
@@ -91,8 +116,9 @@ func (d *desk) listNodes(file *genesis.File) (nodes []client.Node, _ error) {
 		return nil, fmt.Errorf("%s lists %d validators, and the genesis file %d", path, len(addresses), len(file.Validators))
 	}
 	for i, address := range addresses {
-		if address.API != "" {
-			nodes = append(nodes, client.Node{Address: address.API, Name: file.Validators[i].Name})
+		name := file.Validators[i].Name
+		if address.API != "" && !slices.ContainsFunc(own, func(node client.Node) bool { return node.Name == name }) {
+			nodes = append(nodes, client.Node{Address: address.API, Name: name})
 		}
 	}
 	return nodes, nil

@@ -99,7 +99,7 @@ func latestStamp(expiry int64) int64 {
 // adviseOnRef says what to do about a ref that can't be shown to be new. It passes other errors through.
 func adviseOnRef(err error) error {
 	if errors.Is(err, stamps.ErrMayBeUsed) {
-		return fmt.Errorf("%w. Run this again with --node ARCHIVE; or if you are sure that it was never sent, with --new-since %s", err, time.Now().UTC().Format(time.RFC3339))
+		return fmt.Errorf("%w. Run this again with --own-node ARCHIVE; or if you are sure that it was never sent, with --new-since %s", err, time.Now().UTC().Format(time.RFC3339))
 	}
 	return err
 }
@@ -107,7 +107,7 @@ func adviseOnRef(err error) error {
 // adviseOnStamp says what to do about an instruction that is too old. It passes other errors through.
 func adviseOnStamp(err error, in *instruction.Instruction) error {
 	if errors.Is(err, client.ErrTooOld) {
-		return fmt.Errorf("%w. It was first signed at %s; run this again with --node ARCHIVE", err, formatTime(in.Stamp))
+		return fmt.Errorf("%w. It was first signed at %s; run this again with --own-node ARCHIVE", err, formatTime(in.Stamp))
 	}
 	// If other terms have used the ref, the message goes on to say so, and sending these as well may not be meant.
 	if rejection, rejected := errors.AsType[*client.RejectedError](err); rejected && rejection.Field == "stamp" && strings.HasSuffix(rejection.Problem, "never was") {

@@ -61,9 +61,21 @@ func TestACommandThatIsRunAgainBeyondTheWindowMovesNothing(t *testing.T) {
 	old := awaitForgetting(chain)
 	expect("transfer --ref A "+fiveOfTheBond, "outcome settled", "")
 	expect("transfer --ref B --stamp "+old.UTC().Format(time.RFC3339)+" "+fiveOfTheBond, "", "too old to say")
-	expect("transfer --ref B "+fiveOfTheBond, "", "--node ARCHIVE")
+	expect("transfer --ref B "+fiveOfTheBond, "", "--own-node ARCHIVE")
 	expect("transfer --ref C --stamp 9000-01-01T00:00:00Z "+fiveOfTheBond, "", "days ahead")
 	expect("positions --key 2.key --account 7", "7 "+apitest.Bond+" 5", "")
+	expect("status B --key 1.key", "", "too old to say")
+}
+
+func TestOneSmallNodeIsBelievedOnlyAsTheDesksOwn(t *testing.T) {
+	chain := apitest.Start(t, 4)
+	expect, node := openDeskOn(t, chain), chain.Nodes[0].Address
+	own := " --own-node " + chain.Genesis.Validators[0].Name + "@" + node
+	expect("status A --key 1.key --node "+node, "", "give it with --own-node")
+	expect("status A --key 1.key"+own, "status unknown", "")
+	expect("transfer --ref A "+fiveOfTheBond+" --node "+node, "", "give it with --own-node")
+	expect("transfer --ref A "+fiveOfTheBond+" --own-node "+node, "", "without its name")
+	expect("transfer --ref A "+fiveOfTheBond+own, "outcome settled", "")
 }
 
 func TestADeskThatHasLostItsStampsSendsOnlyWhatIsShownToBeNew(t *testing.T) {
@@ -81,7 +93,7 @@ func TestADeskThatHasLostItsStampsSendsOnlyWhatIsShownToBeNew(t *testing.T) {
 		"transfer --ref B " + fiveOfTheBond, "transfer --ref B --sign-only " + fiveOfTheBond, "submit B.csv --key 1.key", "cosign theirs --key 1.key",
 		"transfer --ref B --new-since 2001-01-01T00:00:00Z " + fiveOfTheBond,
 	} {
-		expect(line+relay, "", "could settle twice. Run this again with --node ARCHIVE")
+		expect(line+relay, "", "could settle twice. Run this again with --own-node ARCHIVE")
 	}
 	expect("transfer --ref C --draft C.draft --new-since "+time.Now().Add(time.Hour).UTC().Format(time.RFC3339)+" "+fiveOfTheBond+relay, "", "")
 	expect("transfer --ref D --draft D.draft "+fiveOfTheBond+archive, "", "")

@@ -26,11 +26,14 @@ func newStatusCommand() *cobra.Command {
 repairing, and why. With one --node, that very node answers. Only a relay knows how much stake is present.
 
 With a ref, show the status of your instruction:
-  unknown   no node that was asked has seen it
+  unknown   no instruction has used the ref, and no node that was asked holds one
   pending   a node has taken it in; nothing is promised
   attested  it is in a block that may yet be replaced
   open      it has had a step, which is shown, and waits for its ending
-  final     it has an ending that can never be undone, and its receipt has been verified`,
+  final     it has an ending that can never be undone, and its receipt has been verified
+
+Once the network has forgotten some refs, only an archive can tell an unknown ref from one that settled
+long ago. Without one the command fails, and says "too old to say".`,
 		Example: "  tidewater status --node 127.0.0.1:7401\n  tidewater status T-1001 --key alice.key --wait --receipt T-1001.json",
 		Args:    cobra.MaximumNArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
@@ -72,6 +75,9 @@ func (q *statusQuery) showInstruction(ctx context.Context, c *client.Client, ref
 	} else {
 		status, err = c.Status(ctx, signer, ref)
 	}
+	if errors.Is(err, client.ErrForgotten) {
+		return fmt.Errorf("%w, with --own-node ARCHIVE", err)
+	}
 	if err != nil {
 		return err
 	}
@@ -87,8 +93,8 @@ func (q *statusQuery) showInstruction(ctx context.Context, c *client.Client, ref
 
 func (q *statusQuery) showNetwork(ctx context.Context, c *client.Client, output io.Writer) error {
 	ask := c.Network
-	if len(q.nodes) == 1 { // The client would pass over a node that is catching up.
-		ask = c.Connect(client.Node{Address: q.nodes[0]}).Status
+	if nodes := q.givenNodes(); len(nodes) == 1 { // The client would pass over a node that is catching up.
+		ask = c.Connect(nodes[0]).Status
 	}
 	network, err := ask(ctx)
 	if err != nil {

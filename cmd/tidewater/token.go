@@ -26,14 +26,15 @@ expires, and only for reading. The other commands make their own.`,
     https://127.0.0.1:7401/tidewater.v1.DeskService/ListPositions`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			if len(d.nodes) != 1 {
+			nodes := d.givenNodes()
+			if len(nodes) != 1 {
 				return errors.New("--node: give exactly one, since a token is good at only one")
 			}
 			if life <= 0 || life > access.MaxTokenLife {
 				return fmt.Errorf("--expires-in: must be positive and at most %v", access.MaxTokenLife)
 			}
 			return d.run(command, func(ctx context.Context, c *client.Client, signer instruction.Signer) error {
-				token, err := c.Connect(client.Node{Address: d.nodes[0]}).Token(ctx, signer, life)
+				token, err := c.Connect(nodes[0]).Token(ctx, signer, life)
 				if err != nil {
 					return err
 				}

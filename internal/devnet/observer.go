@@ -59,7 +59,7 @@ func (c *Cluster) foundObservers(options Options, secrets secrets, program strin
 				program: program, threads: min(observerThreads, runtime.GOMAXPROCS(0)), onCrash: options.OnObserverCrash,
 			},
 			Member: c.Genesis.Members[turn%len(c.Genesis.Members)].ID,
-			Node:   client.Node{Address: fmt.Sprintf("%x@%s", [32]byte(key.Public()), site.listen().API)},
+			Node:   client.Node{Address: fmt.Sprintf("%x@%s", [32]byte(key.Public()), site.listen().API), Own: true},
 		}
 		if err := c.writeObserverHome(observer.home, c.newHome(site, options), key, secrets.member(observer.Member)); err != nil {
 			return err

@@ -11,8 +11,8 @@ import (
 	"github.com/tidewater-clearing/tidewater/instruction"
 )
 
-// ErrMayBeUsed means that a ref is not in the book, and that no node could show it to be new.
-var ErrMayBeUsed = errors.New("no node in reach remembers enough to show that it is new, and with a new stamp it could settle twice")
+// ErrMayBeUsed means that a ref is not in the book, and that no credible nodes could show it to be new.
+var ErrMayBeUsed = errors.New("no node that can be believed remembers enough to show that it is new, and with a new stamp it could settle twice")
 
 // A Stamper gives unsigned instructions their stamps.
 //

@@ -117,7 +117,7 @@ func (g *Gateway) takeInstruction(a arrival, past map[string]client.Use) (troubl
 	case isUnknown && past != nil && !past[in.Ref].Known():
 		// A rejection would invite the back office to send it under another TxId.
 		began := time.UnixMilli(g.Progress.Began).Add(time.Second).UTC().Format(time.RFC3339)
-		return fmt.Errorf("no node in reach remembers enough to show that the TxId %q is new: add an archive with --node, "+
+		return fmt.Errorf("no node in reach remembers enough to show that the TxId %q is new: add an archive with --own-node, "+
 			"or if nothing from before the gateway's first start will be sent again, --new-since %s", in.Ref, began)
 	default:
 		g.enterTrade(a, in, earlier)

@@ -1,0 +1,198 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
+)
+
+// A need is what a canvass still lacks.
+type need int
+
+const (
+	// needWitnesses means that the answers so far are not credible.
+	needWitnesses need = iota
+	// needConnected means that they are, but that any node may yet have a better one. It is not worth new connections.
+	needConnected
+	needNothing
+)
+
+// A canvass puts a question to nodes until their answers are credible.
+//
+// It asks in waves, each of as few nodes as would be credible if they agreed: the desk's own, or else the
+// largest. The next wave goes out once the last has replied to no avail, or has been slow. So a silent node
+// costs half a second, and when all is well nobody else is troubled.
+type canvass[Answer any] struct {
+	timeout time.Duration
+	// wait is how long the question itself asks the nodes to wait.
+	wait time.Duration
+	// everyone makes each wave all that are connected.
+	everyone bool
+	ask      func(context.Context, *Connection) (Answer, error)
+	// hear is given the answers one at a time.
+	hear func(from stake.Index, answer Answer) need
+
+	need                    need
+	asked, replied, refused stake.Set
+	failures                []error
+	// wave has the nodes of the newest wave, which is slow after slowAt.
+	wave     stake.Set
+	slowAt   time.Time
+	patience time.Duration
+}
+
+// A word is one node's reply in a canvass.
+type word[Answer any] struct {
+	from stake.Index
+	reply[Answer]
+}
+
+// run returns nil if the answers that it has heard are credible, as hear judges them.
+func (v *canvass[Answer]) run(ctx context.Context, c *Client) error {
+	if err := c.Ready(ctx); err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, v.wait+v.timeout)
+	defer cancel()
+	words := make(chan word[Answer])
+	v.patience, v.slowAt = queryStagger, time.Now().Add(v.wait+queryStagger)
+	for v.need != needNothing {
+		links, over := v.review(c, time.Now())
+		if over {
+			break
+		}
+		v.send(ctx, links, words)
+		select {
+		case next := <-words:
+			v.take(c, next)
+		case <-time.After(reviewInterval):
+		case <-ctx.Done():
+			return v.conclude(c, ctx.Err())
+		case <-c.ctx.Done():
+			return ErrClosed
+		}
+		if refusal := v.sharedRefusal(c); refusal != nil {
+			return refusal
+		}
+	}
+	return v.conclude(c, nil)
+}
+
+// review returns the nodes to ask now, or says that there is no more to wait for.
+func (v *canvass[Answer]) review(c *Client, now time.Time) (links []*link, over bool) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	idle, slow := v.asked.Len() == v.replied.Len(), now.After(v.slowAt)
+	if slow && v.everyone && v.need == needConnected && !c.includesOwn(without(v.asked, v.replied)) {
+		return nil, true
+	}
+	if slow {
+		v.patience *= 2
+	}
+	if slow || idle && c.credible(v.wave) {
+		v.wave, v.slowAt = nil, now.Add(v.patience)
+	}
+	links = v.fillWave(c, now)
+	if v.need == needConnected {
+		return links, idle && len(links) == 0 && !c.awaitsOwn()
+	}
+	if slices.ContainsFunc(links, func(l *link) bool { return l.witness }) {
+		c.witnessesNeededAt = now
+	}
+	// A question that waits for a receipt is likely to get one, and then needs no witnesses.
+	if !c.credible(v.wave) && (v.wait == 0 || idle && len(links) == 0) {
+		c.callWitnesses(now)
+	}
+	return links, idle && len(links) == 0 && !c.mayHearMore()
+}
+
+// fillWave adds connected nodes to the wave until it is credible, and returns them.
+func (v *canvass[Answer]) fillWave(c *Client, now time.Time) (added []*link) {
+	links := slices.DeleteFunc(slices.Clone(c.links), func(l *link) bool { return !l.serving || v.asked.Has(l.validator) })
+	rank := func(l *link) uint64 {
+		if !l.trusted(now) && !l.node.Own {
+			return 0
+		}
+		return c.weightOf(l)
+	}
+	slices.SortFunc(links, func(a, b *link) int {
+		return cmp.Or(cmp.Compare(rank(b), rank(a)), cmp.Compare(a.shortestTrip, b.shortestTrip))
+	})
+	for _, l := range links {
+		if !v.wave.Has(l.validator) && (v.everyone || v.need == needConnected || !c.credible(v.wave)) {
+			v.wave.Add(l.validator)
+			added = append(added, l)
+		}
+	}
+	return added
+}
+
+func (v *canvass[Answer]) send(ctx context.Context, links []*link, words chan<- word[Answer]) {
+	for _, l := range links {
+		v.asked.Add(l.validator)
+		go func() {
+			answer, err := v.ask(ctx, l.connection)
+			select {
+			case words <- word[Answer]{l.validator, reply[Answer]{answer, err}}:
+			case <-ctx.Done():
+			}
+		}()
+	}
+}
+
+func (v *canvass[Answer]) take(c *Client, next word[Answer]) {
+	v.replied.Add(next.from)
+	if next.err == nil {
+		v.need = v.hear(next.from, next.answer)
+		return
+	}
+	v.failures = append(v.failures, next.err)
+	if isRefusal(next.err) {
+		v.refused.Add(next.from)
+	}
+}
+
+// sharedRefusal ends a canvass that every node asked has refused, if they are credible.
+func (v *canvass[Answer]) sharedRefusal(c *Client) error {
+	if v.refused.Len() == 0 || v.refused.Len() < v.asked.Len() || !c.believes(v.refused) {
+		return nil
+	}
+	return v.failures[0]
+}
+
+// conclude says why the answers were not enough, unless they were.
+func (v *canvass[Answer]) conclude(c *Client, timeout error) error {
+	if v.need != needWitnesses {
+		return nil
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	passing := slices.DeleteFunc(slices.Clone(v.failures), isRefusal)
+	switch all := v.replied.Len() >= len(c.candidates); {
+	case v.refused.Len() > 0 && (c.credible(v.refused) || all && v.refused.Len() == v.replied.Len()):
+		return v.failures[slices.IndexFunc(v.failures, isRefusal)]
+	case all && len(passing) == 0 && !c.credible(v.replied):
+		return errTooFewNodes
+	case len(passing) > 0:
+		return fmt.Errorf("%w (%d answered; another: %w)", ErrUnconfirmed, v.replied.Len()-len(v.failures), passing[0])
+	}
+	return errors.Join(fmt.Errorf("%w (%d answered)", ErrUnconfirmed, v.replied.Len()-len(v.failures)), timeout)
+}
+
+// untilAnswered tries a query again and again, for as long as another try could succeed.
+func untilAnswered[Answer any](ctx context.Context, query func() (Answer, error)) (Answer, error) {
+	for {
+		answer, err := query()
+		if err == nil {
+			return answer, nil
+		}
+		if err := pause(ctx, err); err != nil {
+			return answer, err
+		}
+	}
+}

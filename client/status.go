@@ -1,0 +1,176 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
+	v1 "github.com/tidewater-clearing/tidewater/proto/tidewater/v1"
+	"github.com/tidewater-clearing/tidewater/receipt"
+)
+
+// A Status says how far the instruction that used some ref has come. A copy that expired used none.
+type Status struct {
+	// Stage is final exactly if Receipt is an ending. If it is a step, the stage is open. Credible nodes
+	// have vouched for any other stage, or for there being no later step. Only pending, which promises nothing, takes any node's word.
+	Stage   v1.Stage
+	Height  uint64
+	Receipt *receipt.Receipt
+}
+
+func (s Status) ended() bool { return s.Receipt != nil && s.Receipt.Outcome.Ended() }
+
+// Status looks up one of the signer's refs. It asks every connected relay, since only those that were sent an instruction
+// know that it is pending. The stage is unknown only if the ref was never used: if it may have been, the error is ErrForgotten.
+func (c *Client) Status(ctx context.Context, signer instruction.Signer, ref string) (Status, error) {
+	return c.poll(ctx, signer, ref, 0)
+}
+
+// Await waits for the ending of one of the signer's refs. It takes only a receipt, so any node will do.
+func (c *Client) Await(ctx context.Context, signer instruction.Signer, ref string) (*receipt.Ending, error) {
+	for {
+		status, err := c.poll(ctx, signer, ref, pollTime)
+		if status.ended() {
+			return status.Receipt.Ending(), nil
+		}
+		if err = pause(ctx, err); err != nil {
+			return nil, err
+		}
+	}
+}
+
+func (c *Client) poll(ctx context.Context, signer instruction.Signer, ref string, wait time.Duration) (Status, error) {
+	tally := &statusTally{client: c, onlyEnding: wait > 0, reached: map[v1.Stage]stake.Set{}}
+	ask := func(ctx context.Context, n *Connection) (nodeStatus, error) { return n.lookUp(ctx, signer, ref, wait) }
+	if err := (&canvass[nodeStatus]{timeout: queryTimeout, wait: wait, everyone: true, ask: ask, hear: tally.hear}).run(ctx, c); err != nil {
+		return Status{}, err
+	}
+	return tally.result()
+}
+
+// A nodeStatus is one node's Status. Without a receipt, its stage is final or open if the node says that it has pruned that.
+type nodeStatus struct {
+	Status
+	// remembersAll says that the node has searched all of the chain for the ref.
+	remembersAll bool
+}
+
+// A statusTally adds up what nodes say of one ref.
+type statusTally struct {
+	client *Client
+	// onlyEnding says that nothing is to be believed but a receipt, or that it has been pruned.
+	onlyEnding bool
+
+	proven Status // the furthest that has a receipt
+	// reached has the nodes by the stage that they give without a receipt, and height is the least that they give.
+	reached             map[v1.Stage]stake.Set
+	height              uint64
+	answered, neverUsed stake.Set
+}
+
+func (t *statusTally) hear(from stake.Index, said nodeStatus) need {
+	if said.ended() {
+		t.proven = said.Status
+		return needNothing
+	}
+	t.answered.Add(from)
+	if said.Receipt != nil && said.Height > t.proven.Height {
+		t.proven = said.Status
+	}
+	nodes := t.reached[said.Stage]
+	nodes.Add(from)
+	t.reached[said.Stage] = nodes
+	if said.Height > 0 && (t.height == 0 || said.Height < t.height) {
+		t.height = said.Height
+	}
+	if said.remembersAll {
+		t.neverUsed.Add(from)
+	}
+	// Until one answer or another is credible, a liar's could be what keeps the true one from being so.
+	if _, err := t.result(); err == ErrUnconfirmed && !(t.onlyEnding && t.reached[v1.Stage_STAGE_FINAL] == nil) {
+		return needWitnesses
+	}
+	return needConnected
+}
+
+// result is the furthest stage that has a receipt, or that credible nodes say it has reached.
+func (t *statusTally) result() (Status, error) {
+	believes, final := t.client.believes, t.reached[v1.Stage_STAGE_FINAL]
+	switch {
+	case t.proven.ended():
+		return t.proven, nil
+	case believes(final):
+		return Status{}, ErrPruned
+	case !believes(t.answered):
+		return Status{}, ErrUnconfirmed
+	case t.proven.Receipt != nil:
+		return t.proven, nil
+	}
+	var thisFar stake.Set
+	thisFar.AddAll(final)
+	for _, stage := range []v1.Stage{v1.Stage_STAGE_OPEN, v1.Stage_STAGE_ATTESTED} {
+		if thisFar.AddAll(t.reached[stage]); believes(thisFar) {
+			return Status{Stage: stage, Height: t.height}, nil
+		}
+	}
+	unknown := t.reached[v1.Stage_STAGE_UNKNOWN]
+	switch {
+	case unknown.Len()+final.Len() < t.answered.Len():
+		return Status{Stage: v1.Stage_STAGE_PENDING}, nil
+	case believes(t.neverUsed):
+		return Status{Stage: v1.Stage_STAGE_UNKNOWN}, nil
+	case believes(without(unknown, t.neverUsed)):
+		return Status{}, ErrForgotten
+	}
+	return Status{}, ErrUnconfirmed
+}
+
+func (n *Connection) lookUp(ctx context.Context, signer instruction.Signer, ref string, wait time.Duration) (nodeStatus, error) {
+	ctx, err := n.as(ctx, signer)
+	if err != nil {
+		return nodeStatus{}, err
+	}
+	response, err := n.service.GetStatus(ctx, &v1.GetStatusRequest{Refs: []string{ref}, WaitMs: uint32(wait.Milliseconds())})
+	if err != nil {
+		return nodeStatus{}, err
+	}
+	if len(response.Statuses) != 1 {
+		return nodeStatus{}, fmt.Errorf("%w: %d statuses for one ref", ErrForged, len(response.Statuses))
+	}
+	status := response.Statuses[0]
+	if proof := proofIn(status); len(proof) > 0 {
+		r, err := n.receiptOfRef(ctx, proof, signer.Member, ref)
+		if err != nil {
+			return nodeStatus{}, err
+		}
+		if r.Outcome.Ended() {
+			return nodeStatus{Status: Status{v1.Stage_STAGE_FINAL, r.Height, r}}, nil
+		}
+		return nodeStatus{Status: Status{v1.Stage_STAGE_OPEN, r.Height, r}}, nil
+	}
+	switch status.Stage {
+	case v1.Stage_STAGE_UNKNOWN:
+		return nodeStatus{Status{Stage: status.Stage}, status.Unused != nil && status.Unused.SinceMs == 0}, nil
+	case v1.Stage_STAGE_PENDING, v1.Stage_STAGE_ATTESTED, v1.Stage_STAGE_OPEN, v1.Stage_STAGE_FINAL:
+		return nodeStatus{Status: Status{Stage: status.Stage, Height: status.Height}}, nil
+	}
+	return nodeStatus{}, fmt.Errorf("%w: no ref is at %v", ErrForged, status.Stage)
+}
+
+func proofIn(status *v1.InstructionStatus) []byte {
+	if len(status.Receipt) > 0 {
+		return status.Receipt
+	}
+	return status.StepReceipt
+}
+
+// receiptOfRef verifies a receipt, and that it is of the instruction that used a ref.
+func (n *Connection) receiptOfRef(ctx context.Context, proof []byte, sender uint64, ref string) (*receipt.Receipt, error) {
+	r, err := proven(ctx, n, n.client.receipts.Verify, proof)
+	if err == nil && !usedRef(r, sender, ref) {
+		return nil, fmt.Errorf("%w: the receipt is not of the instruction that used the ref", ErrForged)
+	}
+	return r, err
+}

@@ -1,0 +1,121 @@
+package client
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
+)
+
+// Some answers have no proof: that a ref is new, that an instruction is rejected, that a list is
+// complete. The client believes one only from nodes that are credible together. That is a node that
+// the desk names as its own, or validators with so much stake that one of them must be honest.
+//
+// Among 2,000 validators, the sixteen relays of the pool seldom hold that much. So when their word
+// is not enough, the client also connects to the largest of the others, as witnesses. Those get no
+// new instructions, and are let go once they have not been needed for a while.
+
+// ErrUnconfirmed means that an answer has no proof, and that the nodes which gave it are too few
+// to be believed. It may be false, so nothing follows from it: an instruction may yet settle, or may have.
+var ErrUnconfirmed = errors.New("unconfirmed: that takes a node of your own, or nodes with a third of stake")
+
+// errTooFewNodes is ErrUnconfirmed when asking again is no use.
+var errTooFewNodes = fmt.Errorf("%w, and all the nodes that were given hold less", ErrUnconfirmed)
+
+var errNotNeeded = errors.New("it is no longer needed as a witness")
+
+// credible reports whether what all these nodes say must be true. The mutex is held.
+func (c *Client) credible(nodes stake.Set) bool {
+	table := c.table.network.Table
+	held := table.Sum(nodes) // An observer has no stake.
+	return c.includesOwn(nodes) || held > table.Total()-stake.Quorum(table.Total())
+}
+
+func (c *Client) includesOwn(nodes stake.Set) bool {
+	for own := range c.own.All() {
+		if nodes.Has(own) {
+			return true
+		}
+	}
+	return false
+}
+
+// believes is credible for those who don't hold the mutex.
+func (c *Client) believes(nodes stake.Set) bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.credible(nodes)
+}
+
+// weightOf is how much a node's word counts: an own node's as much as all stake.
+func (c *Client) weightOf(l *link) uint64 {
+	table := c.table.network.Table
+	if l.node.Own {
+		return table.Total()
+	}
+	return table.Sum(stake.SetOf(l.validator))
+}
+
+// callWitnesses connects to the largest relays outside the pool, and keeps the witnesses that there are.
+func (c *Client) callWitnesses(now time.Time) {
+	c.witnessesNeededAt = now
+	if now.Sub(c.witnessesCalledAt) < witnessPause {
+		return
+	}
+	c.witnessesCalledAt = now
+	free := slices.DeleteFunc(slices.Clone(c.candidates), func(n *candidate) bool { return n.linked || n.redialAt.After(now) })
+	// Those that have failed go last, or in an outage they could take every turn.
+	slices.SortFunc(free, func(a, b *candidate) int {
+		return cmp.Or(a.redialAt.Compare(b.redialAt), cmp.Compare(b.weight, a.weight))
+	})
+	for _, node := range free[:min(len(free), witnessesAtOnce)] {
+		c.dial(node, now).witness = true
+	}
+}
+
+// witnessesAtOnce is about as many as hold a third of stake, on a real table of 1,283 validators.
+const witnessesAtOnce = 16
+
+// mayHearMore reports whether some node has yet to have its first chance to connect.
+func (p *nodePool) mayHearMore() bool {
+	return slices.ContainsFunc(p.candidates, func(n *candidate) bool { return !n.linked && n.redialAt.IsZero() }) ||
+		slices.ContainsFunc(p.links, (*link).isFirstTry)
+}
+
+func (p *nodePool) awaitsOwn() bool {
+	return slices.ContainsFunc(p.links, func(l *link) bool { return l.node.Own && l.isFirstTry() })
+}
+
+// isFirstTry reports whether it is still connecting, to a node that has never failed.
+func (l *link) isFirstTry() bool { return !l.serving && l.node.redialAt.IsZero() }
+
+// reviewWitnesses keeps the desk's own nodes connected, and lets idle witnesses go.
+func (c *Client) reviewWitnesses(now time.Time) {
+	for _, node := range c.candidates {
+		if node.Own && !node.linked && !node.redialAt.After(now) {
+			c.dial(node, now)
+		}
+	}
+	if now.Sub(c.witnessesNeededAt) < witnessTime {
+		return
+	}
+	for _, l := range slices.Clone(c.links) {
+		if l.witness {
+			failure := c.lastFailure
+			c.drop(l, errNotNeeded, now)
+			l.node.redialAt, c.lastFailure = time.Time{}, failure
+		}
+	}
+}
+
+func without(nodes, others stake.Set) (rest stake.Set) {
+	for node := range nodes.All() {
+		if !others.Has(node) {
+			rest.Add(node)
+		}
+	}
+	return rest
+}
