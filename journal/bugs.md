@@ -192,3 +192,4 @@ What tests and reviews have found, and the test that keeps each one away.
 - **One relay's word that a ref was new got a payment made twice.** So could its word that a payment that was too old "never was" carried out, if the desk had named only that relay; and a liar could choose the reason of a true rejection. Each now takes the desk's own node, or a third of stake. `TestOneRelayCannotPassOffASettledRefAsNew`, `TestOneRelayCannotSayThatASettledPaymentNeverWas`, `TestALiarCannotChooseTheReasonOfATrueRejection`.
 - **One relay could show a settled ref as a verified `expired`,** with the true receipt of an earlier copy. `TestACopyThatExpiredIsNotTheEndingOfItsRef`.
 - **`status` printed `unknown`, and succeeded, for a settled payment that the nodes had forgotten.** `TestAForgottenRefIsNeverCalledUnknown`.
+- **One member could freeze a relay's API for 41 s with many instructions under one ref,** since each leaf was compared with every watch of its ref, under one mutex. Withdrawing a watch walked the same list. Watches are now filed by their terms and expiry, so a leaf meets only those that it answers. `TestManyInstructionsUnderOneRefCostOneComparisonEach`, `TestWatchesThatMayNotReadATradeAreNotComparedWithEachOfItsSteps`. Meanwhile the node said that it was healthy. `TestANodeThatCannotDeliverReceiptsDoesNotClaimHealth`.

@@ -96,7 +96,9 @@ func (s *Server) check(sent submission) ([]arrival, []*watch) {
 			a.rejection = rejection(fault)
 			continue
 		}
-		watches = append(watches, &watch{name: nameOf(&a.instruction), encoded: encoded, session: sent.session, slot: slot{sent.number, uint32(i)}, since: height})
+		w := newWatch(&a.instruction, encoded)
+		w.session, w.slot, w.since = sent.session, slot{sent.number, uint32(i)}, height
+		watches = append(watches, w)
 	}
 	return arrivals, watches
 }

@@ -52,7 +52,7 @@ func rejection(fault error) *v1.FieldError {
 // status allows for a ledger that is behind the node. Once a relay has become a leaf, consensus no longer waits for its ledger,
 // which this server goes on reading for a while. It may be far behind, if the node has just started on an old disk.
 func (s *Server) status() Status {
-	status := s.backend.Status()
+	status := s.Qualify(s.backend.Status())
 	if s.backend.Ledger == nil || status.Final.Block == nil || status.Halted {
 		return status
 	}

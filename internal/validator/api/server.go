@@ -13,6 +13,7 @@ import (
 	"net"
 	"net/http"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect"
@@ -107,12 +108,14 @@ type TLS struct {
 }
 
 // A Server answers desks. Its exported methods are those of the schema, and
-// those for the node: Serve, Attested, Finalized and FeedStats. OpenSession and Resolve are for the simulator.
+// those for the node: Serve, Attested, Finalized, Qualify and FeedStats. OpenSession and Resolve are for the simulator.
 type Server struct {
 	backend Backend
 	waiting waitingList
 	reports reportLog
 	feeds   feeds
+	// deliveringSince is when the server began to match the newest final blocks with those who wait, or nil if it has finished.
+	deliveringSince atomic.Pointer[time.Time]
 
 	streams, calls, bytes *limiter
 	awaited               *semaphore.Weighted
@@ -131,7 +134,7 @@ func New(backend Backend) *Server {
 	}
 	return &Server{
 		backend: backend,
-		waiting: waitingList{watches: map[name]*watch{}, bySender: map[uint64]int{}, sessions: map[*session]bool{}, followers: newFollowers()},
+		waiting: waitingList{watches: newWatchIndex(), sessions: map[*session]bool{}, followers: newFollowers()},
 		streams: newLimiter(maxStreams), calls: newLimiter(maxCalls), bytes: newLimiter(maxHeldBytes),
 		awaited: semaphore.NewWeighted(maxAwaited), listing: newMemberQueue(),
 		checking: newCheckers(),

@@ -1,11 +1,10 @@
 package api
 
 import (
-	"bytes"
 	"context"
-	"maps"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/validator/replica"
@@ -18,27 +17,6 @@ type name struct {
 }
 
 func nameOf(in *instruction.Instruction) name { return name{in.Sender(), in.Ref} }
-
-// A watch is a pending instruction, and whom to tell of its outcome.
-type watch struct {
-	name    name
-	encoded []byte
-	session *session // nil if nobody is to be told
-	slot    slot
-	since   uint64 // the final height when it came
-	open    bool   // the ledger had a step for it when it came
-	next    *watch // another of the same name
-}
-
-// isAnsweredBy reports whether a leaf answers the watched instruction, and is one
-// that the watcher may read.
-func (w *watch) isAnsweredBy(executed *instruction.Instruction, body []byte, outcome instruction.Outcome) bool {
-	if bytes.HasPrefix(w.encoded, body) {
-		return true
-	}
-	var watched instruction.Instruction
-	return executed.Answers(w.encoded, outcome) && watched.Parse(w.encoded) == nil && watched.MayRead(executed)
-}
 
 // A slot is the place of an instruction among a session's submissions.
 type slot struct {
@@ -59,71 +37,42 @@ type match struct {
 // final by then the lookup finds it, and otherwise the watch is there in time.
 type waitingList struct {
 	mutex     sync.Mutex
-	watches   map[name]*watch
-	count     int
-	bySender  map[uint64]int // only members pass the admission check
+	watches   watchIndex
 	sessions  map[*session]bool
 	followers followers
+	// comparisons counts how often a watch has been compared with a leaf, so that tests can bound it.
+	comparisons int
 }
 
 func (l *waitingList) add(watches []*watch) bool {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	hasEnough := func(w *watch) bool { return l.bySender[w.name.member] >= maxWatchesOfOne }
-	if l.count+len(watches) > maxWatches || slices.ContainsFunc(watches, hasEnough) {
+	hasEnough := func(w *watch) bool { return l.watches.bySender[w.name.member] >= maxWatchesOfOne }
+	if l.watches.count+len(watches) > maxWatches || slices.ContainsFunc(watches, hasEnough) {
 		return false
 	}
 	for _, w := range watches {
-		w.next, l.watches[w.name] = l.watches[w.name], w
-		l.bySender[w.name.member]++
+		l.watches.add(w)
 	}
-	l.count += len(watches)
 	return true
 }
 
-// remove goes through each name once, however many of the watches share it. The session of a watch that is
-// for an open instruction follows it from now on, unless a block has ended it since it was looked up.
+// remove drops watches that need no leaf. The session of one that is for an open
+// instruction follows it from now on, unless a block has ended it since it was looked up.
 func (l *waitingList) remove(watches []*watch) {
-	unwanted := make(map[*watch]bool, len(watches))
-	names := map[name]bool{}
-	for _, w := range watches {
-		unwanted[w], names[w.name] = true, true
-	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	for of := range names {
-		l.take(of, func(w *watch) bool {
-			if unwanted[w] && w.open && w.session != nil {
-				l.followers.add(of, follower{w.session, w.slot})
-			}
-			return unwanted[w]
-		})
-	}
-}
-
-// take removes each watch of a name for which taken returns true. The mutex is held.
-func (l *waitingList) take(of name, taken func(*watch) bool) {
-	first := l.watches[of]
-	for link := &first; *link != nil; {
-		if taken(*link) {
-			*link = (*link).next
-			l.count--
-			l.bySender[of.member]--
-		} else {
-			link = &(*link).next
+	for _, w := range watches {
+		if l.watches.remove(w) && w.open && w.session != nil {
+			l.followers.add(w.name, follower{w.session, w.slot})
 		}
-	}
-	if first == nil {
-		delete(l.watches, of)
-	} else {
-		l.watches[first.name] = first // not under of, whose ref may point into a block
 	}
 }
 
 func (l *waitingList) has(of name) bool {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	return l.watches[of] != nil
+	return l.watches.byName[of] > 0
 }
 
 func (l *waitingList) join(s *session) {
@@ -142,61 +91,81 @@ func (l *waitingList) leave(s *session) {
 func (l *waitingList) idle() bool {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	return l.count+l.followers.count == 0 && len(l.sessions) == 0
+	return l.watches.count+l.followers.count == 0 && len(l.sessions) == 0
 }
 
 // resolve tells every session of a final block, and of its receipts in it.
 func (l *waitingList) resolve(outcomes *replica.Outcomes) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	matches := map[*session][]match{}
+	matches, tried := map[*session][]match{}, map[attempt]bool{}
 	var in instruction.Instruction
-	for leaf := 0; leaf < outcomes.Len() && l.count+l.followers.count > 0; leaf++ {
+	for leaf := 0; leaf < outcomes.Len() && l.watches.count+l.followers.count > 0; leaf++ {
 		body, outcome := outcomes.Leaf(leaf)
 		if !l.awaits(body) || in.ParseBody(body) != nil || in.Kind.IsProceeds() { // Proceeds have their payout's name, but are for the holder alone.
 			continue
 		}
 		l.followers.tell(&in, outcome, leaf, matches)
-		if l.watches[nameOf(&in)] == nil {
-			continue
-		}
-		l.take(nameOf(&in), func(w *watch) bool {
-			answered := w.isAnsweredBy(&in, body, outcome)
-			if answered && l.sessions[w.session] {
+		for _, w := range l.takeAnswered(&in, body, outcome, tried) {
+			if l.sessions[w.session] {
 				matches[w.session] = append(matches[w.session], match{w.slot, leaf})
 				if !outcome.Ended() {
 					l.followers.add(w.name, follower{w.session, w.slot})
 				}
 			}
-			return answered
-		})
+		}
 	}
 	for s := range l.sessions {
 		s.notify(notice{outcomes: outcomes, matches: matches[s]})
 	}
 	l.followers.dropEnded()
-	if height := outcomes.Final.Height; height%watchLife == 0 {
-		for of := range l.watches {
-			l.take(of, func(w *watch) bool { return w.since+watchLife < height })
-		}
-		l.watches = maps.Collect(maps.All(l.watches)) // A map keeps the room that a backlog once took.
+	if height := outcomes.Final.Height; height%watchLife == 0 && height > 0 {
+		l.watches = l.watches.since(height - watchLife)
 	}
+}
+
+// An attempt is a leaf's body, and the sort of key by which it was compared with watches.
+type attempt struct {
+	body string
+	sort int
+}
+
+// takeAnswered removes the watches that a leaf answers. It leaves those that may not read it, and
+// notes that in tried: a trade can have thousands of steps in a block, all with the same body. The mutex is held.
+func (l *waitingList) takeAnswered(in *instruction.Instruction, body []byte, outcome instruction.Outcome, tried map[attempt]bool) (answered []*watch) {
+	var buffer [160]byte
+	key, sort := appendKey(buffer[:0], in, body, outcome)
+	if tried[attempt{string(body), sort}] {
+		return nil
+	}
+	group := l.watches.byKey[string(key)]
+	l.comparisons += len(group)
+	for _, w := range group {
+		if w.mayRead(in, body) {
+			answered = append(answered, w)
+		}
+	}
+	if len(answered) < len(group) {
+		tried[attempt{string(body), sort}] = true
+	}
+	for _, w := range answered {
+		l.watches.remove(w)
+	}
+	return answered
 }
 
 // awaits spares most leaves their parsing: among many relays, each is asked about few. The mutex is held.
 func (l *waitingList) awaits(body []byte) bool {
 	var of name
 	of.member, of.ref = instruction.NameOf(body)
-	return l.watches[of] != nil || l.followers.byName[of] != nil
+	return l.watches.byName[of] > 0 || l.followers.byName[of] != nil
 }
 
 // reset forgets everything, and ends the sessions so that they resend.
 func (l *waitingList) reset(cause error) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	l.watches, l.count = map[name]*watch{}, 0
-	clear(l.bySender)
-	l.followers = newFollowers()
+	l.watches, l.followers = newWatchIndex(), newFollowers()
 	for s := range l.sessions {
 		s.end(cause)
 	}
@@ -206,13 +175,25 @@ func (l *waitingList) reset(cause error) {
 func (s *Server) follow(ctx context.Context, next uint64) {
 	for {
 		advanced := s.backend.Ledger.Advanced()
+		s.deliveringSince.Store(new(time.Now()))
 		next = s.Resolve(next)
+		s.deliveringSince.Store(nil)
 		select {
 		case <-advanced:
 		case <-ctx.Done():
 			return
 		}
 	}
+}
+
+// Qualify corrects a node's status if this server is stuck. The engine knows only that the chain moves, which
+// is of no use to a desk that gets no receipts. It takes no lock, since a lock may be the trouble.
+func (s *Server) Qualify(status Status) Status {
+	confirming := status.Condition == Healthy || status.Condition == Emergency || status.Condition == Repairing
+	if since := s.deliveringSince.Load(); confirming && since != nil && time.Since(*since) > stuckTime {
+		status.Condition, status.Reason = Stalled, "the chain moves, but this node's API is stuck and gives out no receipts; use another node"
+	}
+	return status
 }
 
 // Resolve tells the sessions of the final blocks from next on, and returns the height after them. Serve sees to that by itself.

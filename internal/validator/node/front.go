@@ -83,6 +83,11 @@ func (f *front) readFounders() (founders []epoch.Addresses, err error) {
 	return founders, err
 }
 
+// qualified adds to a node's own status what only its API knows: see api.Server.Qualify.
+func (f *front) qualified(status func() api.Status) func() api.Status {
+	return func() api.Status { return f.api.Load().Qualify(status()) }
+}
+
 // keepsLedger is false on a leaf.
 func (f *front) keepsLedger() bool { return f.api.Load().KeepsLedger() }
 

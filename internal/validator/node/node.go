@@ -161,7 +161,7 @@ func (n *node) openEngine() error {
 
 func (n *node) assemble() {
 	n.loop.connect(n.transport)
-	n.status = n.describe
+	n.status = n.qualified(n.describe)
 	n.console = console.New(console.Node{
 		Network: n.network, Self: n.self, Status: n.consoleStatus, KeepsLedger: n.keepsLedger, Block: n.storedBlock, VersionOf: n.transport.Version,
 	})

@@ -71,10 +71,10 @@ func (n *observerNode) open() error {
 
 func (n *observerNode) assemble() {
 	self := access.ObserverNumber(n.permit.Observer)
-	n.status = n.observer.Status
+	n.status = n.qualified(n.observer.Status)
 	n.api.Store(api.New(api.Backend{
 		Network: n.network, Self: self, ObserverOf: &n.permit.Member, Ledger: n.observer.Replica(), Pool: n.observer,
-		Status: n.status, Evidence: func() []chain.Evidence { return nil }, // It sees no votes.
+		Status: n.observer.Status, Evidence: func() []chain.Evidence { return nil }, // It sees no votes.
 	}))
 	n.console = console.New(console.Node{
 		Network: n.network, Self: self, ObserverOf: &n.permit.Member, Status: n.consoleStatus, KeepsLedger: n.keepsLedger, Block: n.storedBlock,

@@ -46,7 +46,7 @@ func (n *node) describeProposal(status *engine.Status) *v1.Proposal {
 
 // consoleStatus is the engine's status in the console's terms.
 func (n *node) consoleStatus(context.Context) (console.Status, error) {
-	status, presence := n.describe(), console.Presence{RollCall: n.keepsLedger()}
+	status, presence := n.status(), console.Presence{RollCall: n.keepsLedger()}
 	if !n.loop.inTurn(func(time.Time) { presence.Validators, presence.Height = n.engine.Presence() }) {
 		return console.Status{}, errStopped
 	}

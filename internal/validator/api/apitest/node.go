@@ -201,3 +201,6 @@ func (s pausingSocket) wait() {
 
 // Ledger returns the node's replica.
 func (n *Node) Ledger() *replica.Replica { return n.ledger }
+
+// Server returns the node's API.
+func (n *Node) Server() *api.Server { return n.server }

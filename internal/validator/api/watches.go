@@ -1,0 +1,122 @@
+package api
+
+import (
+	"bytes"
+	"encoding/binary"
+
+	"github.com/tidewater-clearing/tidewater/instruction"
+)
+
+// A watch is a pending instruction, and whom to tell of its outcome.
+type watch struct {
+	name    name
+	encoded []byte
+	session *session // nil if nobody is to be told
+	slot    slot
+	since   uint64 // the final height when it came
+	open    bool   // the ledger had a step for it when it came
+	// entries are its two places in a watchIndex.
+	entries [2]entry
+}
+
+// An entry is a watch's place among those that share a key.
+type entry struct {
+	key   string
+	place int
+}
+
+// A watch is filed under its terms, and under its terms and expiry: see instruction.Answers.
+// No encoding of terms is the start of another, so a key of one sort is never one of the other.
+const byTerms, byExpiry = 0, 1
+
+// appendKey returns the key of the watches that a leaf could answer, and its sort.
+func appendKey(key []byte, in *instruction.Instruction, body []byte, outcome instruction.Outcome) ([]byte, int) {
+	key = append(key, in.TermsIn(body)...)
+	if outcome == instruction.Expired {
+		return binary.AppendUvarint(key, uint64(in.Expiry)), byExpiry
+	}
+	return key, byTerms
+}
+
+// newWatch takes an instruction and the encoding that it was parsed from.
+func newWatch(in *instruction.Instruction, encoded []byte) *watch {
+	body, _ := instruction.Split(encoded)
+	var buffer [160]byte
+	key, _ := appendKey(buffer[:0], in, body, instruction.Expired)
+	w := &watch{name: nameOf(in), encoded: encoded}
+	w.entries[byExpiry].key = string(key)
+	w.entries[byTerms].key = w.entries[byExpiry].key[:len(in.TermsIn(body))]
+	return w
+}
+
+// mayRead reports whether the watcher may see a leaf that answers its instruction.
+func (w *watch) mayRead(executed *instruction.Instruction, body []byte) bool {
+	if bytes.HasPrefix(w.encoded, body) {
+		return true
+	}
+	var watched instruction.Instruction
+	return watched.Parse(w.encoded) == nil && watched.MayRead(executed)
+}
+
+// A watchIndex finds the watches that a leaf answers without looking at any others, and removes one without
+// looking for it. All callers wait for the same mutex meanwhile, and a member chooses what its instructions
+// have in common: it may have 32,768 pending under one ref, with as many terms or expiries, and a leaf for each.
+type watchIndex struct {
+	byKey    map[string][]*watch
+	byName   map[name]int
+	bySender map[uint64]int // only members pass the admission check
+	count    int
+}
+
+func newWatchIndex() watchIndex {
+	return watchIndex{byKey: map[string][]*watch{}, byName: map[name]int{}, bySender: map[uint64]int{}}
+}
+
+func (x *watchIndex) add(w *watch) {
+	for sort := range w.entries {
+		e := &w.entries[sort]
+		e.place = len(x.byKey[e.key])
+		x.byKey[e.key] = append(x.byKey[e.key], w)
+	}
+	x.byName[w.name]++
+	x.bySender[w.name.member]++
+	x.count++
+}
+
+// remove reports whether the watch was still there. The last watch with the same key takes its place.
+func (x *watchIndex) remove(w *watch) bool {
+	if own := w.entries[byTerms]; own.place >= len(x.byKey[own.key]) || x.byKey[own.key][own.place] != w {
+		return false
+	}
+	for sort, e := range w.entries {
+		group := x.byKey[e.key]
+		last := len(group) - 1
+		group[last].entries[sort].place = e.place
+		group[e.place], group[last] = group[last], nil
+		if last == 0 {
+			delete(x.byKey, e.key)
+		} else {
+			x.byKey[e.key] = group[:last]
+		}
+	}
+	if x.byName[w.name]--; x.byName[w.name] == 0 {
+		delete(x.byName, w.name)
+	}
+	x.bySender[w.name.member]--
+	x.count--
+	return true
+}
+
+// since returns an index of the watches that came at a height or later. It is
+// a new one, because maps and slices keep the room that a backlog once took.
+func (x *watchIndex) since(height uint64) watchIndex {
+	kept := newWatchIndex()
+	for key, group := range x.byKey {
+		for _, w := range group {
+			if w.since >= height && w.entries[byTerms].key == key {
+				kept.add(w)
+			}
+		}
+	}
+	return kept
+}
