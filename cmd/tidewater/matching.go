@@ -66,7 +66,8 @@ both have asked, and can settle until then: hold it too if it must not.
 
 The cancellation has a ref and a receipt of its own. "settled" means that the target is cancelled.
 If the target ended in another way first, there is "nothing to cancel". While the other side has
-yet to ask, the command waits, unless --no-wait is given.`,
+yet to ask, the command waits, unless --no-wait is given. If you revoke your key meanwhile, the
+cancellation is itself "cancelled", and the target is put on hold.`,
 		Example: "  tidewater cancel --key desk.key --ref T-7-cancel --target T-7",
 	})
 }

@@ -49,6 +49,8 @@ func (m *Message) statusOfRequest(outcome, target instruction.Outcome) *element 
 		return reasons("PdgCxl", awaitingConsent)
 	case outcome == instruction.AlreadyRequested:
 		return reasons("Dnd", Fault{"OTHR", "You have already asked to cancel the trade, and that request stands."})
+	case outcome == instruction.Cancelled:
+		return reasons("Dnd", Fault{"OTHR", "Your key has been revoked, which withdrew this request. It has not cancelled the trade."})
 	case tooLate && target == instruction.Settled:
 		return reasons("Dnd", Fault{"DSET", "The instruction has already settled."})
 	case tooLate && target.Refused():

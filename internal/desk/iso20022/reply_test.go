@@ -157,6 +157,14 @@ func TestRepliesFitTheSchemasWhateverAMessageHolds(t *testing.T) {
 	messagetest.Validate(t, replies...)
 }
 
+// The request's own ending is "cancelled", which a reader could take for the trade's.
+func TestAWithdrawnRequestToCancelIsDenied(t *testing.T) {
+	m, _ := Parse(messagetest.Example(t, "cancel.sese.020.xml"))
+	if reply := string(encode(m.Answer(0, instruction.Cancelled, instruction.OnHold))); !strings.Contains(reply, "<Dnd>") {
+		t.Error(reply)
+	}
+}
+
 func TestEveryOutcomeHasAReplyThatFitsTheSchemas(t *testing.T) {
 	var replies [][]byte
 	strange := termsOfSale()
