@@ -421,6 +421,8 @@ var mutants = []mutant{
 		`err == nil && sha256.Sum256(data) != s.Pieces[index]`, `false && sha256.Sum256(data) != s.Pieces[index]`, []string{replica, catchup}},
 	{"a server queues requests without bound", catchup + "/server.go",
 		`len(s.waiting) > maxWaiting`, `false`, []string{catchup}},
+	{"refs are deleted that an older checkpoint needs", replica + "/checkpoint.go",
+		`min(r.firstRefKept(), c.commitment.refs.first)`, `c.commitment.refs.first`, []string{replica}},
 	{"refs are not synced before a checkpoint", store + "/checkpoints.go",
 		`, s.refs.Sync()`, ``, []string{store, replica}},
 	{"a file's renaming is not synced", disk + "/disk.go",

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"slices"
 	"sync"
 	"time"
 
@@ -140,23 +139,26 @@ func (r *Replica) saveCheckpoint(c *checkpoint) error {
 	if err := c.save(r.store); err != nil {
 		return err
 	}
-	return r.store.Refs().Forget(r.neededRefs.add(c.commitment.refs.first, r.store.CheckpointsKept()))
+	return r.store.Refs().Forget(min(r.firstRefKept(), c.commitment.refs.first))
 }
 
-// neededRefs has where the ref log begins, for each of the last few checkpoints that were loaded or saved.
-type neededRefs struct {
-	mutex  sync.Mutex
-	firsts []uint64
-}
-
-// add returns the first ref that any of so many checkpoints needs. They may come out of order, since an import can overtake a save.
-func (n *neededRefs) add(first uint64, kept int) uint64 {
-	n.mutex.Lock()
-	defer n.mutex.Unlock()
-	n.firsts = append(n.firsts, first)
-	slices.Sort(n.firsts)
-	n.firsts = n.firsts[max(len(n.firsts)-kept, 0):]
-	return n.firsts[0]
+// firstRefKept returns where the ref log begins for the oldest checkpoint, which may be from before this start.
+// If that one can't be read it returns 0, so nothing is forgotten until the store has replaced it.
+func (r *Replica) firstRefKept() uint64 {
+	kept := r.store.Checkpoints()
+	if len(kept) == 0 {
+		return 0
+	}
+	file, err := openCheckpoint(r.store, kept[0])
+	if err != nil {
+		return 0
+	}
+	defer file.Close()
+	oldest, err := readSection(file.state, file.state.Size(), readCommitment)
+	if err != nil {
+		return 0
+	}
+	return oldest.refs.first
 }
 
 // save holds the mutex only while it hashes, so that a block which needs the root never waits for a sync.

@@ -228,7 +228,6 @@ func (r *Replica) adopt(start *base) error {
 	if history := epoch.HistoryOf(r.network); history != nil {
 		start.ledger.Scheme = history.Scheme()
 	}
-	r.neededRefs.add(start.commitment.refs.first, r.store.CheckpointsKept())
 	e := &execution{block: start.final.Block, hash: start.final.Hash(), results: start.results, commitment: start.commitment}
 	r.ledger, r.applied, r.executed = start.ledger, []*execution{e}, map[chain.Hash]*execution{e.hash: e}
 	r.publish(start.final, e)

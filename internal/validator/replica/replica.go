@@ -70,8 +70,7 @@ type Replica struct {
 	saveDelay float64
 
 	// due waits for its job. Whoever takes it from here must release it.
-	due        atomic.Pointer[checkpoint]
-	neededRefs neededRefs
+	due atomic.Pointer[checkpoint]
 	// upkeeping belongs to the loop.
 	upkeeping bool
 }

@@ -140,3 +140,29 @@ func TestAStaleFinalBlockMakesNoInstructionTooFarAhead(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+func TestEveryCheckpointThatIsKeptKeepsItsRefs(t *testing.T) {
+	w := newForgetfulWorld(t)
+	leader, options := w.validator(), pruningOptions
+	links, _ := leader.leadStamped(12 * testInterval)
+	options.KeepCheckpoints = 6
+	for _, restarts := range []bool{false, true} {
+		v := w.validatorWith(options)
+		for height := testInterval; height <= len(links); height += testInterval {
+			v.follow(links[:height])
+			v.saveCheckpoints()
+			if restarts && height == len(links)-2*testInterval {
+				v.losePower()
+			}
+		}
+		kept := v.store.Checkpoints()
+		for _, height := range kept[1:] {
+			must.Do(v.store.RemoveCheckpoint(height))
+		}
+		v.stop()
+		v.start()
+		if len(kept) != options.KeepCheckpoints || v.store.Refs().Holds(0, 1) || v.Results() != leader.Results() {
+			t.Errorf("with restarts %v: from the oldest of %v, it came up at height %d", restarts, kept, v.Final().Height)
+		}
+	}
+}

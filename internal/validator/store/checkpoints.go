@@ -30,9 +30,6 @@ func (s *Store) Checkpoints() []uint64 {
 	return slices.Clone(s.checkpoints)
 }
 
-// CheckpointsKept returns how many checkpoints there may be.
-func (s *Store) CheckpointsKept() int { return max(s.options.KeepCheckpoints, minCheckpoints) }
-
 // WriteCheckpoint writes a checkpoint, whole or not at all, after syncing the
 // ref index. It then removes old checkpoints and prunes. An error of write's
 // own is passed on, and does the store no harm.
@@ -66,7 +63,7 @@ func (s *Store) WriteCheckpoint(height uint64, write func(io.Writer) error) erro
 
 func (s *Store) discardOld() error {
 	kept := s.Checkpoints()
-	for ; len(kept) > s.CheckpointsKept(); kept = kept[1:] {
+	for ; len(kept) > max(s.options.KeepCheckpoints, minCheckpoints); kept = kept[1:] {
 		if err := s.removeCheckpoint(kept[0]); err != nil {
 			return err
 		}
