@@ -191,6 +191,9 @@ statements and the ISO 20022 gateway. Another gave it a third of each table and 
 At `0cf6756`, `make fuzz FUZZTIME=5m` ran each of the 50 fuzz targets for five minutes. One found a crash in restoring a forged checkpoint, and one target was
 itself out of date. Both were repaired, and then ran for five minutes more without a finding.
 
+The fuzzers missed [two faults in repair](record-digest.md), because random bytes never make a plausible message. So `catchup/hostile_test.go` starts from each kind of valid answer, reply and request,
+and changes one field at a time. `catchup/sizes_test.go` has honest peers serve records, batches, checkpoints, refs and listings that are one under, at, and one over what an answer holds. Neither has found anything more.
+
 ## What this doesn't show
 
 - The simulator charges for signatures and for sending, but not for reading a message or searching a list. A flood of made-up votes is free there, and is not on a real relay.

@@ -37,8 +37,8 @@ const (
 // without its text, make the same fault in the new code. Remove one only with the mechanism that it breaks.
 var mutants = []mutant{
 	// Governance.
-	{"a retired validator can read the history through an archive that asks it", catchup + "/catchup.go",
-		`err != nil || !m.kind.isRequest()`, `err != nil || m.kind > 0`, []string{catchup}},
+	{"a retired validator can read the history through an archive that asks it", catchup + "/server.go",
+		`!s.MayRead(from)`, `false`, []string{catchup}},
 	{"relays back a change that a faulty proposer starts without its stragglers", consensus + "/voting.go",
 		` || c.startsTooSoon(candidate.Block)`, ``, []string{sim}},
 	{"a change that is not ready keeps its turn for ever", ledger + "/agenda.go",
@@ -419,6 +419,8 @@ var mutants = []mutant{
 		`final.Verify(network), witness.Verify(network)`, `final.Verify(network)`, []string{replica, catchup}},
 	{"a staged piece is not checked again", replica + "/exchange.go",
 		`err == nil && sha256.Sum256(data) != s.Pieces[index]`, `false && sha256.Sum256(data) != s.Pieces[index]`, []string{replica, catchup}},
+	{"a leaf may fetch the ledger", engine + "/relay.go",
+		`return e.roster.IsRelay(other) }`, `return e.roster.Admits(other) }`, []string{node}},
 	{"a server queues requests without bound", catchup + "/server.go",
 		`len(s.waiting) > maxWaiting`, `false`, []string{catchup}},
 	{"refs are deleted that an older checkpoint needs", replica + "/checkpoint.go",

@@ -24,6 +24,7 @@ package catchup
 import (
 	"log/slog"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
@@ -53,6 +54,9 @@ type Config struct {
 	Health  *health.View
 	Store   *store.Store
 	Replica *replica.Replica
+	// MayRead reports whether a peer is served. Answers hold every member's affairs, so only relays should be.
+	// Anyone may answer, since answers are checked.
+	MayRead func(peer stake.Index) bool
 	// Archive has desks' signatures fetched for the blocks that came without them.
 	Archive bool
 	// Arrived returns a batch that the mempool has in memory, checked or not, or else nil.
@@ -108,11 +112,11 @@ func New(config Config) *Service {
 	return s
 }
 
-// Follow says which electorate is in force, and which validators keep a ledger.
+// Follow says which electorate is in force, and which relays to fetch from.
 func (s *Service) Follow(now time.Time, network *chain.Network, relays []stake.Index) {
-	s.interval, s.server.relays = uint64(network.Parameters.CheckpointInterval), stake.SetOf(relays...)
+	s.interval = uint64(network.Parameters.CheckpointInterval)
 	for _, each := range s.fetcher.all {
-		if !s.server.relays.Has(each.peer) {
+		if !slices.Contains(relays, each.peer) {
 			s.fetcher.link(each.peer, false)
 			s.fetcher.inquire(each) // Only an archive will go on answering.
 		}
@@ -163,13 +167,6 @@ func (s *Service) Receive(now time.Time, from stake.Index, payload []byte) {
 	default:
 		s.fetcher.receive(now, from, m)
 		s.Tick(now)
-	}
-}
-
-// ReceiveAnswer is Receive for a peer that may not ask for anything.
-func (s *Service) ReceiveAnswer(now time.Time, from stake.Index, payload []byte) {
-	if m, err := decodeMessage(payload); err != nil || !m.kind.isRequest() {
-		s.Receive(now, from, payload)
 	}
 }
 

@@ -131,7 +131,7 @@ func TestJumpsToACheckpointWhenTheBlocksAreGone(t *testing.T) {
 func TestWithoutTheOpeningPositionsItWaitsForACheckpoint(t *testing.T) {
 	c := newCluster(t, 4, keeping)
 	newcomer := c.nodes[3]
-	newcomer.serve(newcomer.Store, must.Get(replica.Open(replica.Config{Store: newcomer.Store, Network: c.network.Network})))
+	newcomer.forgetOpening()
 	c.follow(7, c.nodes[:3]...)
 	c.reach(newcomer)
 	c.run(2 * stuckAfter)

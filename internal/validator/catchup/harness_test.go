@@ -33,6 +33,8 @@ type cluster struct {
 	network *chaintest.Network
 	opening []byte
 	nodes   []*node
+	// leaves are nodes that the others don't take for relays.
+	leaves stake.Set
 
 	author  *node // makes the chain, and is not connected
 	source  *ledgertest.Source
@@ -117,6 +119,7 @@ func (n *node) serve(saved *store.Store, ledger *replica.Replica) {
 	n.Service = New(Config{
 		Network: n.cluster.network.Network, Self: n.index, Seed: n.options.Seed, Jobs: n, Peers: n, Health: new(health.View),
 		Store: saved, Replica: ledger, Archive: n.options.Archive, Logger: slog.New(slog.DiscardHandler),
+		MayRead: func(peer stake.Index) bool { return !n.cluster.leaves.Has(peer) },
 		Arrived: func(digest chain.Hash) *mempool.Batch { return n.arrived[digest] },
 		Applied: func(_ time.Time, finals []chain.FinalBlock) {
 			for _, final := range finals {
@@ -124,6 +127,11 @@ func (n *node) serve(saved *store.Store, ledger *replica.Replica) {
 			}
 		},
 	})
+}
+
+// forgetOpening leaves an empty node without the opening positions, so that it has to jump.
+func (n *node) forgetOpening() {
+	n.serve(n.Store, must.Get(replica.Open(replica.Config{Store: n.Store, Network: n.cluster.network.Network})))
 }
 
 func (n *node) stop() {

@@ -3,15 +3,12 @@ package catchup
 import (
 	"bytes"
 	"errors"
-	"fmt"
 	"slices"
 	"testing"
 	"time"
 
-	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/must"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
-	"github.com/tidewater-clearing/tidewater/internal/validator/ledger/ledgertest"
 	"github.com/tidewater-clearing/tidewater/internal/validator/replica"
 	"github.com/tidewater-clearing/tidewater/internal/validator/store"
 	"github.com/tidewater-clearing/tidewater/internal/validator/store/disk"
@@ -150,32 +147,16 @@ func TestAnArchiveThatHasBecomeALeafStillGivesTheBlocksThatOnlyItHas(t *testing.
 	relay.restart()
 	relay.fetcher.byPeer, relay.fetcher.all = nil, nil // It starts after the change, and has never known the leaf as a relay.
 	relay.Follow(c.now, c.network.Network, []stake.Index{1, 2, 3})
-	leaf.conduct = nil
+	leaf.conduct, c.leaves = nil, stake.SetOf(leaf.index)
 	if len(relay.Store.Gaps()) == 0 {
 		t.Fatal("it has no gap to fill")
 	}
 	relay.awaitWholeHistory()
 }
 
-// dueTogether adds blocks of trades that all settle in the block after them, whose record then holds their bodies. It returns that height.
-func (c *cluster) dueTogether(trades int) uint64 {
-	own := instruction.Account{ID: "0"}
-	due := int64(c.author.Replica.Final().Time) + 3*int64(c.network.Parameters.BlockInterval)
-	var encoded [][]byte
-	for i := range trades {
-		encoded = append(encoded, append(ledgertest.Body(instruction.Instruction{
-			Kind: instruction.FOP, Ref: fmt.Sprintf("%020d", i), Expiry: 1 << 42, From: own, To: own, ISIN: ledgertest.Bonds[0], Quantity: 1, Schedule: instruction.Schedule{Due: due},
-		}, nil), make([]byte, 64)...))
-	}
-	c.extend(encoded[:trades/2])
-	c.extend(encoded[trades/2:])
-	c.extend(nil)
-	return uint64(len(c.finals))
-}
-
 func TestARecordJustOverOneAnswerGetsNobodyBanned(t *testing.T) {
 	c := newCluster(t, 4, archive)
-	height, returning := c.dueTogether(14_600), c.nodes[3]
+	height, returning := c.dueTogether(14_600, 0), c.nodes[3]
 	want := must.Get(c.author.Replica.StoredOutcomes(height))
 	if over := len(want) - fullAnswer; over <= 0 || over > 14_600 {
 		t.Fatalf("the record is %d bytes over", over)

@@ -31,7 +31,6 @@ const (
 
 type server struct {
 	*Config
-	relays  stake.Set
 	waiting []queued
 	serving bool
 	// paidAt is when the budget will have paid for all answers so far.
@@ -53,19 +52,22 @@ type queued struct {
 }
 
 func newServer(config *Config) *server {
-	return &server{Config: config, relays: stake.SetOf(config.Network.Relays()...), usedUntil: map[stake.Index]time.Time{}}
+	return &server{Config: config, usedUntil: map[stake.Index]time.Time{}}
 }
 
 func (s *server) staging() staging { return *cmp.Or(s.staged.Load(), new(staging)) }
 
 func (s *server) receive(now time.Time, from stake.Index, request message) {
+	// That is no offence: the peer may have heard of a change of relays before this one has, or after.
+	if !s.MayRead(from) {
+		s.Peers.Send(from, message{kind: unavailable, id: request.id}.encode())
+		return
+	}
 	if request.kind == askHoldings {
 		s.inquirers.Add(from)
 		s.report()
 		return
 	}
-	// No vote depends on the ledger of a peer that isn't a relay, so its requests go last.
-	request.patient = request.patient || !s.relays.Has(from)
 	s.waiting = append(s.waiting, queued{from, request})
 	s.serveNext(now)
 	if len(s.waiting) > maxWaiting {

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tidewater-clearing/tidewater/internal/must"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
 )
 
@@ -37,16 +38,27 @@ func TestTheBudgetHoldsAndFloodersStarveNobody(t *testing.T) {
 	}
 }
 
-func TestAPeerThatMayOnlyAnswerIsServedNothing(t *testing.T) {
+func TestALeafIsServedNothingUntilItIsToBeARelay(t *testing.T) {
 	c := newCluster(t, 4, keeping)
-	c.extend(transfers(30_000))
-	c.follow(1, c.nodes[0])
+	server, leaf := c.nodes[0], c.nodes[3]
+	c.follow(70, server)
+	c.leaves.Add(leaf.index)
 	c.run(time.Second)
-	c.nodes[0].ReceiveAnswer(c.now, 1, message{kind: askBatches, id: 1, height: 1, count: 100}.encode())
-	c.run(time.Second)
-	if c.nodes[1].received > fullAnswer/2 {
-		t.Errorf("it got %d bytes", c.nodes[1].received)
+	for kind := askHoldings; kind.isRequest(); kind++ {
+		before := server.sent
+		server.Receive(c.now, leaf.index, message{kind: kind, id: 1, height: 64, count: 1}.encode())
+		c.run(time.Second)
+		if sent := server.sent - before; sent != len(message{kind: unavailable}.encode()) {
+			t.Errorf("a request of kind %d got %d bytes", kind, sent)
+		}
 	}
+	c.reach(leaf) // It has heard of the change before the others.
+	c.run(2 * stuckAfter)
+	if leaf.height() > 0 || server.banned.Len()+leaf.banned.Len() > 0 {
+		t.Fatalf("it is at height %d, or someone is banned", leaf.height())
+	}
+	c.leaves = stake.Set{}
+	must.Succeed(t, c.catchUp(leaf))
 }
 
 func TestRequestsAreRefusedRatherThanQueued(t *testing.T) {

@@ -104,6 +104,7 @@ func (r *relay) start(now time.Time) {
 		Network: c.History.Current(), Self: e.self, Seed: e.seedFor(fmt.Sprint("catch-up ", now.UnixNano())), Health: &e.health,
 		Jobs: r, Peers: channel{e, peer.CatchUp}, Store: r.store, Replica: r.replica, Logger: c.Log,
 		Archive: c.Store.Archive, Arrived: r.pool.Arrived, Applied: r.fetched, Lacking: r.turnToRetired,
+		MayRead: func(other stake.Index) bool { return e.roster.IsRelay(other) },
 	})
 	r.followRoster(now)
 	e.keepLinks()

@@ -12,6 +12,7 @@ import (
 //
 // They may be the very validators that were convicted, so the link is good for one thing only: they
 // answer its questions. Each answer is checked against a proof of finality, as any relay's is.
+// Their own questions are refused, like those of anyone who is not a relay.
 
 // turnToRetired implements catchup.Config.Lacking.
 func (r *relay) turnToRetired(lacking bool) []stake.Index {
@@ -29,12 +30,7 @@ func (r *relay) turnToRetired(lacking bool) []stake.Index {
 
 // receiveAcrossRetirement takes a message when either end of the link has retired.
 func (e *Engine) receiveAcrossRetirement(now time.Time, from stake.Index, channel peer.Channel, payload []byte) {
-	switch r := e.relay; {
-	case r == nil || channel != peer.CatchUp:
-	case e.roster.Admits(from):
+	if r := e.relay; r != nil && channel == peer.CatchUp && (e.roster.Admits(from) || r.asksRetired) {
 		r.receive(now, from, channel, payload)
-	case r.asksRetired:
-		e.health.Heard(from, now)
-		r.catchUp.ReceiveAnswer(now, from, payload)
 	}
 }

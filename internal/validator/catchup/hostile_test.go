@@ -1,0 +1,233 @@
+package catchup
+
+import (
+	"bytes"
+	"encoding/binary"
+	"fmt"
+	"reflect"
+	"slices"
+	"testing"
+	"time"
+	"unsafe"
+
+	"github.com/tidewater-clearing/tidewater/internal/must"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/wire"
+	"github.com/tidewater-clearing/tidewater/internal/validator/peer"
+	"github.com/tidewater-clearing/tidewater/internal/validator/replica"
+	"github.com/tidewater-clearing/tidewater/internal/validator/store/disk"
+)
+
+// Random bytes never make a plausible message, so a fuzzer doesn't get past the first check. The
+// peers here start from a valid message, change one field of it, and leave the rest well-formed.
+
+// eachChange gives each field of a value other values in turn, and calls try with the field's name while it has one.
+func eachChange(pointer any, try func(field string)) { changeField(reflect.ValueOf(pointer), "", try) }
+
+func changeField(field reflect.Value, name string, try func(string)) {
+	switch {
+	case field.Kind() == reflect.Pointer && !field.IsNil():
+		changeField(field.Elem(), name, try)
+	case field.Kind() == reflect.Struct:
+		for i := range field.NumField() {
+			exposed := reflect.NewAt(field.Field(i).Type(), unsafe.Pointer(field.Field(i).UnsafeAddr())).Elem()
+			changeField(exposed, name+"."+field.Type().Field(i).Name, try)
+		}
+	case (field.Kind() == reflect.Slice || field.Kind() == reflect.Array) && field.Len() > 0:
+		for _, at := range slices.Compact([]int{0, field.Len() - 1}) {
+			changeField(field.Index(at), fmt.Sprint(name, "[", at, "]"), try)
+		}
+	}
+	for i, other := range otherValues(field) {
+		own := reflect.ValueOf(field.Interface())
+		field.Set(reflect.ValueOf(other).Convert(field.Type()))
+		if !reflect.DeepEqual(own.Interface(), field.Interface()) {
+			try(fmt.Sprint(name, ", change ", i))
+		}
+		field.Set(own)
+	}
+}
+
+func otherValues(field reflect.Value) (others []any) {
+	switch kind := field.Kind(); {
+	case field.CanUint():
+		return []any{0, field.Uint() - 1, field.Uint() + 1, ^uint64(0)}
+	case field.CanInt():
+		return []any{0, field.Int() - 1, field.Int() + 1, -1}
+	case kind == reflect.Bool:
+		return []any{!field.Bool()}
+	case kind == reflect.String:
+		return []any{"", field.String() + "\xff"}
+	case kind == reflect.Slice:
+		size := field.Len()
+		others = append(others, reflect.Append(field.Slice3(0, size, size), reflect.Zero(field.Type().Elem())).Interface())
+		if size > 0 {
+			repeated := reflect.Append(field.Slice3(0, size, size), field.Index(size-1))
+			others = append(others, field.Slice(0, 0).Interface(), field.Slice(1, size).Interface(), field.Slice(0, size-1).Interface(), repeated.Interface())
+		}
+	}
+	return others
+}
+
+// fieldsOf takes an answer apart. It returns the fields, and how to put them together again.
+func fieldsOf(about kind, body []byte) (fields []any, encode func() []byte) {
+	r := wire.NewReader(body)
+	switch about {
+	case askBlocks:
+		blocks := must.Get(decodeBlocks(body))
+		return []any{&blocks}, func() (out []byte) {
+			for _, block := range blocks {
+				if block.Final.Block != nil {
+					out = block.Summary.Append(block.Final.Append(out))
+				}
+			}
+			return out
+		}
+	case askBatches, askSignedBatches:
+		batches := must.Get(decodeBatches(body))
+		return []any{&batches}, func() (out []byte) {
+			for _, batch := range batches {
+				out = wire.AppendBytes(out, batch)
+			}
+			return out
+		}
+	case askOutcomes:
+		summary, hashes, part := replica.ReadSummary(r), chain.ReadHashes(r, len(body)), r.Take(r.Remaining())
+		return []any{&summary, &hashes, &part}, func() []byte { return append(chain.AppendHashes(summary.Append(nil), hashes), part...) }
+	case askManifest:
+		final, witness, summary := chain.ReadFinalBlock(r), chain.ReadFinality(r), replica.ReadSummary(r)
+		pieces, refs := chain.ReadHashes(r, len(body)), r.Uint64()
+		return []any{&final, witness, &summary, &pieces, &refs}, func() []byte {
+			return binary.BigEndian.AppendUint64(chain.AppendHashes(summary.Append(witness.Append(final.Append(nil))), pieces), refs)
+		}
+	}
+	return []any{&body}, func() []byte { return body }
+}
+
+// tryLies puts lies that are close to the true answer to the check of a request. It returns how many there were.
+func (n *node) tryLies(r *request, truth []byte) (count int) {
+	try := func(name string, lie []byte) {
+		isShorterListing := r.query.kind == askBlocks && len(lie) > 0 && bytes.HasPrefix(truth, lie) && listsWholeBlocks(lie)
+		if bytes.Equal(lie, truth) || isShorterListing {
+			return
+		}
+		count++
+		if _, err := r.check(lie); err == nil {
+			n.cluster.Errorf("to a request of kind %d, an answer with another %s was taken", r.query.kind, name)
+		}
+	}
+	fields, encode := fieldsOf(r.query.kind, bytes.Clone(truth))
+	if !bytes.Equal(encode(), truth) {
+		n.cluster.Fatalf("the fields of an answer of kind %d are not all known", r.query.kind)
+	}
+	for _, each := range fields {
+		eachChange(each, func(field string) { try(fmt.Sprintf("%T%s", each, field), encode()) })
+	}
+	try("length", truth[:len(truth)-1])
+	try("length", append(slices.Clip(truth), 0))
+	query := r.query
+	eachChange(&query, func(field string) { // True answers, but to other questions.
+		reply := n.server.reply(query)
+		onlyAddsSignatures := query.kind == askSignedBatches && r.query.kind == askBatches
+		if reply.kind == answered && !onlyAddsSignatures {
+			try("request"+field, reply.body)
+		}
+	})
+	return count
+}
+
+func listsWholeBlocks(body []byte) bool {
+	_, err := decodeBlocks(body)
+	return err == nil
+}
+
+func TestNoAnswerWithOneFieldChangedIsTaken(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 4, archive)
+	server, returning := c.nodes[0], c.nodes[3]
+	c.dueTogether(15_000, 0) // Its record has two parts.
+	c.follow(66, server)
+	type sample struct {
+		kind    kind
+		index   uint32
+		patient bool
+	}
+	lies := map[sample]int{}
+	server.conduct = func(query, reply message) *message {
+		at := slices.IndexFunc(returning.fetcher.attempts, func(a *attempt) bool { return a.id == query.id })
+		if key := (sample{query.kind, min(query.index, 1), query.patient}); at >= 0 && reply.kind == answered && lies[key] == 0 {
+			lies[key] = server.tryLies(returning.fetcher.attempts[at].request, reply.body)
+		}
+		return &reply
+	}
+	must.Succeed(t, c.catchUp(returning))
+	returning.awaitSignatures()
+	for _, wanted := range []sample{
+		{kind: askBlocks}, {kind: askBatches}, {kind: askManifest}, {kind: askState}, {kind: askRefs},
+		{askBlocks, 0, true}, {askSignedBatches, 0, true}, {askOutcomes, 0, true}, {askOutcomes, 1, true},
+	} {
+		if lies[wanted] < 10 {
+			t.Errorf("only %d lies were told about %+v", lies[wanted], wanted)
+		}
+	}
+}
+
+// Nothing proves a reply's kind, its id or what its sender claims to hold.
+func TestAPeerThatChangesOneFieldOfEveryReplyOnlyCostsTime(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 4, archive)
+	honest, liar, returning := c.nodes[0], c.nodes[1], c.nodes[3]
+	c.follow(13, honest, liar)
+	// So that the liar is heard, the honest peer is busy for the first two requests of each kind.
+	refuse(busy, func(request message) bool { return request.kind != askHoldings && honest.asked[request.kind] <= 2 }, honest)
+	eachChange(new(liar.server.reply(message{kind: askHoldings, id: 2})), func(chosen string) {
+		liar.conduct = func(_, reply message) *message {
+			sent := reply
+			eachChange(&reply, func(field string) {
+				if field == chosen {
+					sent = reply
+					sent.body = bytes.Clone(reply.body)
+				}
+			})
+			return &sent
+		}
+		returning.files, returning.banned, honest.asked = disk.NewMemory(), nil, [answered]int{}
+		returning.restart()
+		returning.forgetOpening()
+		if err := c.catchUp(returning); err != nil {
+			t.Fatalf("with another %s: %v", chosen, err)
+		}
+		returning.awaitSignatures()
+		if returning.banned.Has(honest.index) {
+			t.Fatalf("with another %s, the honest peer was banned", chosen)
+		}
+	})
+	for about := askHoldings; about.isRequest(); about++ {
+		if liar.asked[about] == 0 {
+			t.Errorf("the liar got no request of kind %d", about)
+		}
+	}
+}
+
+func TestARequestWithOneFieldChangedDoesAServerNoHarm(t *testing.T) {
+	c := newCluster(t, 4, archive)
+	server := c.nodes[0]
+	c.follow(20, server)
+	for about := askHoldings; about.isRequest(); about++ {
+		query := message{kind: about, id: 1, height: 16, count: 1}
+		if server.server.reply(query).kind != answered {
+			t.Fatalf("the request of kind %d is not valid to begin with", about)
+		}
+		eachChange(&query, func(field string) {
+			before := server.sent
+			server.Receive(c.now, 1, query.encode())
+			c.run(100 * time.Millisecond)
+			if sent := server.sent - before; sent > peer.CatchUp.MaxPayload() || server.failure != nil {
+				t.Fatalf("kind %d with another %s: it sent %d bytes, and its failure is %v", about, field, sent, server.failure)
+			}
+		})
+	}
+	if gaps := server.Store.Gaps(); len(gaps) > 0 || server.Replica.Offered() != 16 || c.catchUp(c.nodes[2]) != nil {
+		t.Fatalf("the server has suffered; its gaps are %v", gaps)
+	}
+}
