@@ -195,3 +195,4 @@ What tests and reviews have found, and the test that keeps each one away.
 - **One member could freeze a relay's API for 41 s with many instructions under one ref,** since each leaf was compared with every watch of its ref, under one mutex. Withdrawing a watch walked the same list. Watches are now filed by their terms and expiry, so a leaf meets only those that it answers. `TestManyInstructionsUnderOneRefCostOneComparisonEach`, `TestWatchesThatMayNotReadATradeAreNotComparedWithEachOfItsSteps`. Meanwhile the node said that it was healthy. `TestANodeThatCannotDeliverReceiptsDoesNotClaimHealth`.
 - **After a restart, a relay deleted refs that its older checkpoints needed.** It remembered only the checkpoints that it had loaded or saved since it started, so most of the eight on disk were no use to fall back on. It now reads what the oldest needs from that checkpoint. Found while writing the test for a planted fault that had survived. `TestEveryCheckpointThatIsKeptKeepsItsRefs`.
 - **Any leaf could download the whole ledger,** and every block. Catch-up put a leaf's requests last, but answered them. It now serves only relays, those of a proposed table included. `TestALeafCannotFetchWhatARelayCan`, `TestALeafIsServedNothingUntilItIsToBeARelay`.
+- **The gateway kept 300 bytes of memory for every ended trade, for 92 days.** They are now in an index on disk. `TestWhatHasEndedTakesNoMemoryAndIsStillKnown`.

@@ -52,6 +52,23 @@ On a local network of four validators, with the machine busy, two gateways took 
 took 20 s. Each trade had one confirmation on each side, the replies' numbers had no gap, and the positions agreed. Each file is synced by itself, so the gateway is for hundreds of
 messages a second, and the API for more. It holds each open instruction's message in memory.
 
+## Ended trades go to disk
+
+A `TxId` is refused for 92 days, and at first each ended trade stayed in the state for that long. A review measured 300 bytes of heap for each, and all of them were written again whenever the journal was.
+A member with 100,000 trades a day would have needed 2.8 GB.
+
+| Option | Verdict |
+|---|---|
+| Keep only a hash and the outcome in memory | About 25 bytes each by estimate, but still without a bound. |
+| Ask the nodes about every `TxId` | It needs an archive for good, and rests on the nodes' word. |
+| Sorted files of our own | A second index to write and to test against power cuts. |
+| **The validator's ref index** | Chosen. It has bounded memory, checksums, and a way to hide what was added after the last commit. It costs one more sync in a turn in which a trade ends. |
+
+With made-up endings committed 2,000 at a time, the heap grew by 2.8 MB for a million and by 3.5 MB for ten million, and the directory by 57 and 557 MB. With ten million a lookup took 4 µs from the page cache,
+the slowest commit 73 ms, and a restart 21 ms. That is one run. Ended requests are now dropped altogether, since nothing looks them up.
+
+An instruction that was turned away at admission still stays in memory with its message, because a node that kept it could yet have it settle, and the confirmation would need that message.
+
 ## Messages written blind
 
 Seventy messages were written from market practice and ISO's schemas, with only a member's onboarding data, and frozen before their writer saw our documents or code.

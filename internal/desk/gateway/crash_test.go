@@ -31,6 +31,9 @@ func (o *office) playDay() {
 	o.send("e", o.sale("MISTAKE"))
 	o.send("f", o.request(cancel, "MISTAKE"))
 	o.settle()
+	o.sendAndSettle("g", o.sale("FIXED", unopened...))
+	o.sendAndSettle("h", o.sale("FIXED"))
+	o.sendAndSettle("i", o.delivery("F"))
 	o.now = o.now.Add(24 * time.Hour)
 	o.settle()
 	o.expect(`
@@ -47,6 +50,9 @@ func (o *office) playDay() {
 		sese.024.e CMIS
 		sese.024.e CANI
 		sese.027.f CANI
+		sese.024.g SAFE
+		sese.024.h CMIS
+		sese.024.i REFE
 		semt.017 1000 93 1000 300 200 7
 		semt.002 93`)
 	for ref, terms := range o.terms {
@@ -55,7 +61,7 @@ func (o *office) playDay() {
 		}
 	}
 	read, proofs := must.Get(o.fs.List(o.root+"/read")), must.Get(o.fs.List(o.root+"/receipts"))
-	if len(o.terms) != 5 || len(read) != 6 || len(proofs) != 5 {
+	if len(o.terms) != 7 || len(read) != 9 || len(proofs) != 5 {
 		o.Fatalf("%d instructions were sent, and it has kept %v and %v", len(o.terms), read, proofs)
 	}
 }

@@ -79,6 +79,7 @@ type Gateway struct {
 	folders folders
 	lock    io.Closer
 	journal *journal
+	ended   *endedTrades
 	*state
 	chainID genesis.Hash
 	desk    *iso20022.Desk
@@ -123,12 +124,15 @@ func (g *Gateway) recover() (err error) {
 	if g.Progress.Owner != owner {
 		return fmt.Errorf("%s is the gateway of %s, and not of %s", g.Directory, g.Progress.Owner, owner)
 	}
+	if g.ended, err = openEndedTrades(g.folders.fs, g.folders.path(stateFolder, "ended"), &g.Progress.Ended); err != nil {
+		return err
+	}
 	g.unanswered = g.state.unanswered()
 	return g.folders.recover(g.Progress.Written, g.Progress.Read)
 }
 
 // Close releases the directory. Run must have returned.
-func (g *Gateway) Close() error { return errors.Join(g.journal.close(), g.lock.Close()) }
+func (g *Gateway) Close() error { return errors.Join(g.journal.close(), g.ended.close(), g.lock.Close()) }
 
 // Run serves until ctx ends or the disk fails. It waits out any failure of the network.
 func (g *Gateway) Run(ctx context.Context) error {
@@ -186,6 +190,9 @@ func (g *Gateway) turn(ctx context.Context) (trouble, err error) {
 
 // commit is the only way for a turn's work to reach the disk.
 func (g *Gateway) commit() error {
+	if err := g.storeEnded(); err != nil {
+		return err
+	}
 	if err := g.folders.stage(g.replies); err != nil {
 		return err
 	}
@@ -194,7 +201,7 @@ func (g *Gateway) commit() error {
 	}
 	replies, read := g.replies, g.read
 	g.replies, g.read = nil, nil
-	return errors.Join(g.folders.deliver(namesOf(replies)), g.folders.retire(read))
+	return errors.Join(g.folders.deliver(namesOf(replies)), g.folders.retire(read), g.ended.tidy())
 }
 
 // reply adds messages for the outbox. The label is the name of the file that they answer, if there is one.

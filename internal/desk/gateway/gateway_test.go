@@ -172,7 +172,7 @@ func TestABurstIsTakenInBoundedTurnsAndTheJournalStaysSmall(t *testing.T) {
 	o := inMemory(t)
 	const count = turnSize + 10
 	for i := range count {
-		o.send(fmt.Sprintf("%03d", i), o.sale(fmt.Sprint(i), "500.00", "1", "APMT", "FREE", "</SctiesTxTp>", "$0<SttlmTxCond><Cd>DLWM</Cd></SttlmTxCond>"))
+		o.send(fmt.Sprintf("%03d", i), o.delivery(fmt.Sprint(i)))
 	}
 	o.settle()
 	o.send("query", messagetest.Example(t, "query.semt.021.xml"))

@@ -102,7 +102,7 @@ func (g *Gateway) takeInstruction(a arrival, past map[string]client.Use) (troubl
 		return trouble
 	}
 	const repeats = "This message repeats the TxId of an earlier instruction. That one is unaffected, and "
-	earlier := g.Entries.rows[in.Ref]
+	earlier := g.tradeOf(in.Ref)
 	// The nodes would name the rejected try itself as a use of the TxId.
 	isUnknown := earlier == nil || !earlier.Correctable && earlier.Ref == ""
 	switch {

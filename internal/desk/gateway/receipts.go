@@ -103,7 +103,7 @@ func (g *Gateway) entryOf(r *receipt.Receipt, isTrade bool) *entry {
 }
 
 func (g *Gateway) outcomeOf(id string) instruction.Outcome {
-	if e := g.Entries.rows[id]; e != nil {
+	if e := g.tradeOf(id); e != nil {
 		return e.Outcome
 	}
 	return 0

@@ -16,7 +16,7 @@ import (
 // last saved, so reading each of the journal's records into it in turn builds it up again.
 type state struct {
 	Progress progress
-	// Entries are the member's instructions by name: the open ones, and for a while the trades that have ended.
+	// Entries are the member's instructions by name: the open ones, and for a while those that were turned away at admission.
 	// A trade's name is its TxId, and a request's is its ref.
 	Entries table[string, entry] `json:",omitzero"`
 	// TxIDs has the TxId of each entry that has a Ref, under that ref.
@@ -45,6 +45,8 @@ type progress struct {
 	Began int64
 	// PeriodStart is the time of the last day's statement, or of the first start.
 	PeriodStart int64
+	// Ended says which of the ended trades on disk count.
+	Ended endedSpan
 }
 
 // An entry is one of the member's instructions.

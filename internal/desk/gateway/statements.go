@@ -113,8 +113,10 @@ func (g *Gateway) closeDay(period *iso20022.Period) {
 			g.Postings.set(serial, nil)
 		}
 	}
+	horizon := period.To - remembered.Milliseconds()
+	g.ended.forget(horizon)
 	for name, e := range g.Entries.rows {
-		if e.Ended != 0 && e.Ended < period.To-remembered.Milliseconds() {
+		if e.Ended != 0 && e.Ended < horizon {
 			g.setEntry(name, nil)
 		}
 	}
