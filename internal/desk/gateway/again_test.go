@@ -3,6 +3,7 @@ package gateway
 import (
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/tidewater-clearing/tidewater/client"
 	"github.com/tidewater-clearing/tidewater/instruction"
@@ -107,6 +108,7 @@ func TestATxIdThatTheLedgerRejectedIsFreeForTheCorrectedMessage(t *testing.T) {
 
 func TestATxIdThatWasUsedSomeOtherWayStaysInUse(t *testing.T) {
 	o := inMemory(t)
+	o.gateway.NewSince = time.UnixMilli(o.gateway.Progress.Began) // So it asks no node, and the ledger has to refuse it.
 	account := instruction.Account{Member: 1, ID: "1"}
 	o.offer(instruction.Instruction{Kind: instruction.Pay, Ref: "S", From: account, To: account, Currency: "USD", Amount: 1})
 	o.settle()

@@ -58,6 +58,7 @@ func TestADamagedRecordOfEndedTradesNeverMakesATxIdNew(t *testing.T) {
 	memory := disk.NewMemory()
 	o := newOffice(t, memory, "gateway")
 	o.sendAndSettle("a", o.delivery("S"))
+	o.gateway.NewSince = time.UnixMilli(o.gateway.Progress.Began)
 	memory.Damage("gateway/state/ended/log-0", 3)
 	o.send("b", o.delivery("S"))
 	var err error
@@ -65,8 +66,8 @@ func TestADamagedRecordOfEndedTradesNeverMakesATxIdNew(t *testing.T) {
 		o.step()
 		_, err = o.gateway.turn(t.Context())
 	}
-	if err == nil || len(o.terms["S"]) != 1 {
-		t.Errorf("it was sent %d times, and the error is %v", len(o.terms["S"]), err)
+	if read := must.Get(memory.List("gateway/read")); err == nil || len(read) != 1 || len(o.terms["S"]) != 1 {
+		t.Errorf("it has acted on %v, and the error is %v", read, err)
 	}
 	must.Do(o.gateway.Close())
 	if err := o.start(); err == nil || !strings.Contains(err.Error(), "damaged") {
