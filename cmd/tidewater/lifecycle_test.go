@@ -40,6 +40,14 @@ func TestATradeIsHeldWaitsAndSettlesInParts(t *testing.T) {
 	expect("hold --key 1.key --ref A2 --target A", "outcome not open", "refused")
 }
 
+func TestTheCommandsGiveTheOptionalMatchingTerms(t *testing.T) {
+	_, expect := openDesk(t)
+	const free = " --free --no-wait --from 1/0 --to 2/0 --isin " + apitest.Bond + " --quantity 5"
+	expect("deliver --key 1.key --ref A --common-ref DEAL --from-client X --to-client Y"+free, "common_ref DEAL from_client X to_client Y", "")
+	expect("receive --key 2.key --ref B --to-client X"+free, "step unmatched", "")
+	expect("receive --key 2.key --ref C --common-ref DEAL --to-client Y"+free, "outcome settled", "")
+}
+
 func TestAFileOfDatedTrades(t *testing.T) {
 	_, expect := openDesk(t)
 	const free = " --free --from 1/0 --to 2/0 --isin " + apitest.Bond + " --quantity 5 --trade-date 2999-01-01 --settlement-date T+2"

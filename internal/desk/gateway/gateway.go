@@ -132,7 +132,9 @@ func (g *Gateway) recover() (err error) {
 }
 
 // Close releases the directory. Run must have returned.
-func (g *Gateway) Close() error { return errors.Join(g.journal.close(), g.ended.close(), g.lock.Close()) }
+func (g *Gateway) Close() error {
+	return errors.Join(g.journal.close(), g.ended.close(), g.lock.Close())
+}
 
 // Run serves until ctx ends or the disk fails. It waits out any failure of the network.
 func (g *Gateway) Run(ctx context.Context) error {
