@@ -196,3 +196,4 @@ What tests and reviews have found, and the test that keeps each one away.
 - **After a restart, a relay deleted refs that its older checkpoints needed.** It remembered only the checkpoints that it had loaded or saved since it started, so most of the eight on disk were no use to fall back on. It now reads what the oldest needs from that checkpoint. Found while writing the test for a planted fault that had survived. `TestEveryCheckpointThatIsKeptKeepsItsRefs`.
 - **Any leaf could download the whole ledger,** and every block. Catch-up put a leaf's requests last, but answered them. It now serves only relays, those of a proposed table included. `TestALeafCannotFetchWhatARelayCan`, `TestALeafIsServedNothingUntilItIsToBeARelay`.
 - **The gateway kept 300 bytes of memory for every ended trade, for 92 days.** They are now in an index on disk. `TestWhatHasEndedTakesNoMemoryAndIsStillKnown`.
+- **A member could hold up every submission with retries under a replaced key.** Each made the admission check read an old block, in the turn that all submissions wait for, and behind as many other reads as the member cared to make. The turn now covers only the signatures, and members take turns to read old blocks. Found by reading. `TestAMembersReadsOfOldBlocksHoldUpNobodyElse`.

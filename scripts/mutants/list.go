@@ -477,6 +477,8 @@ var mutants = []mutant{
 		`if w.mayRead(in, body) {`, `if true {`, []string{api}},
 	{"each step of a trade is compared with all who may not read it", api + "/waiting.go",
 		`len(answered) < len(group)`, `false`, []string{api}},
+	{"a submission keeps its turn while it reads old blocks", api + "/admission.go",
+		"release()\n\ts.backend.Ledger.CheckAgainstLedger", "defer release()\n\ts.backend.Ledger.CheckAgainstLedger", []string{api}},
 	{"a node whose API is stuck claims health", api + "/errors.go",
 		`s.Qualify(s.backend.Status())`, `s.backend.Status()`, []string{api}},
 	{"a stranger may fetch an authorisation", api + "/authorisation.go",

@@ -30,6 +30,9 @@ type submission struct {
 	number  uint64
 }
 
+// keepsPlace reports whether an instruction is an empty one, which in a session only keeps a place.
+func (s submission) keepsPlace(encoded []byte) bool { return len(encoded) == 0 && s.session != nil }
+
 var (
 	errFull     = errors.New("too many instructions are pending")
 	errFlooding = errors.New("too many of one sender's instructions are waiting their turn")
@@ -41,12 +44,11 @@ func (s *Server) admit(ctx context.Context, sent submission) ([]arrival, error) 
 	if s.backend.Pool.Flooding(sent.encoded) { // before the signatures, which are most of the work
 		return nil, errFlooding
 	}
-	release, err := s.awaitTurn(ctx)
+	faults, err := s.check(ctx, slices.DeleteFunc(slices.Clone(sent.encoded), sent.keepsPlace))
 	if err != nil {
 		return nil, err
 	}
-	arrivals, watches := s.check(sent)
-	release()
+	arrivals, watches := s.sortOut(sent, faults)
 	connectionOf(ctx).account.chargeSubmission(len(watches), countRejected(arrivals))
 	if !s.waiting.add(watches) {
 		return nil, errFull
@@ -75,16 +77,25 @@ func (s *Server) admit(ctx context.Context, sent submission) ([]arrival, error) 
 	return arrivals, nil
 }
 
-// check returns an arrival for every instruction and a watch for each good
-// one. In a session, an empty instruction only keeps a place.
-func (s *Server) check(sent submission) ([]arrival, []*watch) {
-	absent := func(encoded []byte) bool { return len(encoded) == 0 && sent.session != nil }
-	present := slices.DeleteFunc(slices.Clone(sent.encoded), absent)
-	faults := s.backend.Ledger.Check(present, s.backend.Pool.Vouches(present))
+// check is the ledger's admission check. It keeps its turn only for the signatures: every submission needs one,
+// and the rest may read an old block for each of a thousand retries, each time behind other readers.
+func (s *Server) check(ctx context.Context, encoded [][]byte) ([]error, error) {
+	release, err := s.awaitTurn(ctx)
+	if err != nil {
+		return nil, err
+	}
+	faults := s.backend.Ledger.CheckSignatures(encoded, s.backend.Pool.Vouches(encoded))
+	release()
+	s.backend.Ledger.CheckAgainstLedger(encoded, faults)
+	return faults, nil
+}
+
+// sortOut returns an arrival for every instruction and a watch for each good one. It takes a fault, or nil, for each that is not empty.
+func (s *Server) sortOut(sent submission, faults []error) ([]arrival, []*watch) {
 	height, now := s.backend.Ledger.Final().Height, s.backend.Now().UnixMilli()
 	arrivals, watches := make([]arrival, len(sent.encoded)), make([]*watch, 0, len(faults))
 	for i, encoded := range sent.encoded {
-		if absent(encoded) {
+		if sent.keepsPlace(encoded) {
 			continue
 		}
 		a, fault := &arrivals[i], faults[0]
@@ -151,7 +162,7 @@ func (s *Server) Submit(ctx context.Context, request *v1.SubmitRequest) (*v1.Sub
 		case a.rejection != nil:
 			return &v1.InstructionStatus{Ref: a.instruction.Ref, Stage: v1.Stage_STAGE_REJECTED, Rejection: a.rejection}, nil
 		case a.final && !a.place.Open || s.recall(a):
-			return s.finalStatus(a.instruction.Ref, a.place, last), nil
+			return s.finalStatus(nameOf(&a.instruction), a.place, last), nil
 		case a.tooOld:
 			return &v1.InstructionStatus{Ref: a.instruction.Ref, Stage: v1.Stage_STAGE_TOO_OLD}, nil
 		}

@@ -60,19 +60,19 @@ func (s *Server) lookUp(of name, last *v1.InstructionStatus) (*v1.InstructionSta
 		status.Unused = &v1.Span{SinceMs: searched.Since, UntilMs: searched.Until}
 		return status, nil
 	}
-	return s.finalStatus(of.ref, place, last), nil
+	return s.finalStatus(of, place, last), nil
 }
 
 // finalStatus returns the status of a final leaf. A step that is still the one in last is not read again.
-func (s *Server) finalStatus(ref string, place replica.Place, last *v1.InstructionStatus) *v1.InstructionStatus {
-	status := &v1.InstructionStatus{Ref: ref, Stage: v1.Stage_STAGE_FINAL, Height: place.Height}
+func (s *Server) finalStatus(of name, place replica.Place, last *v1.InstructionStatus) *v1.InstructionStatus {
+	status := &v1.InstructionStatus{Ref: of.ref, Stage: v1.Stage_STAGE_FINAL, Height: place.Height}
 	if place.Open {
 		status.Stage = v1.Stage_STAGE_OPEN
 	}
 	if place.Open && last.GetStage() == status.Stage && last.Height == status.Height {
 		return last
 	}
-	outcomes, err := s.backend.Ledger.Excerpt(place.Height, place.Index)
+	outcomes, err := s.backend.Ledger.ExcerptFor(of.member, place.Height, place.Index)
 	if err != nil {
 		return status
 	}
@@ -187,7 +187,7 @@ func (s *Server) awaitHeight(ctx context.Context, height uint64) error {
 // outcomesPage asks for the block afresh at each page, so that a caller who is slow to
 // read keeps only that page in memory, and not the whole block.
 func (s *Server) outcomesPage(member, height uint64, skip int) (*v1.WatchOutcomesResponse, error) {
-	outcomes, err := s.backend.Ledger.Outcomes(height)
+	outcomes, err := s.backend.Ledger.OutcomesFor(member, height)
 	if err != nil {
 		return nil, storeError(height, err)
 	}

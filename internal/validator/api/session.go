@@ -139,7 +139,8 @@ func (s *Server) receive(desk *session, request *v1.SettleRequest, acknowledgeme
 		for _, retry := range retries[height] {
 			leaves = append(leaves, retry.leaf)
 		}
-		outcomes, err := s.backend.Ledger.Excerpt(height, leaves...)
+		sender := arrivals[retries[height][0].index].instruction.Sender()
+		outcomes, err := s.backend.Ledger.ExcerptFor(sender, height, leaves...)
 		if err != nil {
 			for _, retry := range retries[height] {
 				acknowledgement.Pruned = append(acknowledgement.Pruned, retry.index)

@@ -2,7 +2,9 @@ package api_test
 
 import (
 	"fmt"
+	"runtime"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
@@ -12,6 +14,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/must"
 	"github.com/tidewater-clearing/tidewater/internal/validator/api"
 	"github.com/tidewater-clearing/tidewater/internal/validator/api/apitest"
+	"github.com/tidewater-clearing/tidewater/internal/validator/ledger/ledgertest"
 	v1 "github.com/tidewater-clearing/tidewater/proto/tidewater/v1"
 )
 
@@ -89,6 +92,32 @@ func TestWatchesThatMayNotReadATradeAreNotComparedWithEachOfItsSteps(t *testing.
 		t.Errorf("%d got a receipt", answered)
 	}
 	d.expectLinearWork()
+}
+
+// A retry under a replaced key has the admission check read its block. Here that takes for ever.
+func TestAMembersReadsOfOldBlocksHoldUpNobodyElse(t *testing.T) {
+	d := newDesk(t)
+	node, old, others := d.Nodes[0], d.Transfer("old", 1), d.Transfer("another's", 1)
+	others.From.Member, others.Signatures = 3, nil
+	others.Sign(d.ID, ledgertest.Signer(3, 0))
+	d.finalize(old, others, d.keyReplacement())
+	for range 8 {
+		d.Step()
+	}
+	var flood sync.WaitGroup
+	defer flood.Wait()
+	defer node.Ledger().AwaitTurn(1, 1)()
+	calls := int64(runtime.GOMAXPROCS(0) + 1) // More than there are turns at the admission check.
+	for range calls {
+		flood.Go(func() { d.Submit(d.ctx, &v1.SubmitRequest{Instructions: [][]byte{old.Encode()}}) })
+	}
+	for node.Checked.Load() < calls {
+		must.Succeed(t, d.ctx.Err())
+		time.Sleep(time.Millisecond)
+	}
+	if status := d.submit(0, others)[0]; status.Outcome != "settled" {
+		t.Errorf("another member's retry got %v", status)
+	}
 }
 
 func TestANodeThatCannotDeliverReceiptsDoesNotClaimHealth(t *testing.T) {

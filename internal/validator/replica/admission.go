@@ -16,6 +16,13 @@ import (
 // Signatures come first. Until they are found right the caller may be anyone, and
 // its answer must not depend on what any member has done.
 func (r *Replica) Check(encoded [][]byte, vouched []bool) []error {
+	verdicts := r.CheckSignatures(encoded, vouched)
+	r.CheckAgainstLedger(encoded, verdicts)
+	return verdicts
+}
+
+// CheckSignatures is the first half of Check. It takes processor time, and never waits for the disk.
+func (r *Replica) CheckSignatures(encoded [][]byte, vouched []bool) []error {
 	verdicts := make([]error, len(encoded))
 	unchecked := make([][]byte, 0, len(encoded))
 	var in instruction.Instruction
@@ -33,14 +40,23 @@ func (r *Replica) Check(encoded [][]byte, vouched []bool) []error {
 		if !vouched[i] {
 			verdicts[i], signatures = signatures[0], signatures[1:]
 		}
-		_ = in.Parse(data) // It has parsed before.
-		if verdicts[i] == nil {
-			verdicts[i] = r.checkAgainstLedger(&in)
-		} else if errors.Is(verdicts[i], instruction.ErrUnknownKey) {
+		if errors.Is(verdicts[i], instruction.ErrUnknownKey) {
+			_ = in.Parse(data)                                                        // It has parsed before.
 			verdicts[i] = cmp.Or(r.view.Load().ledger.CheckParties(&in), verdicts[i]) // which names the field
 		}
 	}
 	return verdicts
+}
+
+// CheckAgainstLedger is the second half of Check, and completes the verdicts of the first. It may read an old block for each retry.
+func (r *Replica) CheckAgainstLedger(encoded [][]byte, verdicts []error) {
+	var in instruction.Instruction
+	for i, data := range encoded {
+		if verdicts[i] == nil {
+			_ = in.Parse(data) // It has parsed before.
+			verdicts[i] = r.checkAgainstLedger(&in)
+		}
+	}
 }
 
 // checkAgainstLedger lets a retry through even if its signers have since been suspended or
@@ -81,7 +97,7 @@ func (r *Replica) hasCurrentKeys(in *instruction.Instruction) bool {
 
 // mayRead needs the leaf's signers. If its block is pruned, only current keys will do.
 func (r *Replica) mayRead(in *instruction.Instruction, place Place) bool {
-	excerpt, err := r.Excerpt(place.Height, place.Index)
+	excerpt, err := r.ExcerptFor(in.Sender(), place.Height, place.Index)
 	if err != nil {
 		return r.hasCurrentKeys(in)
 	}

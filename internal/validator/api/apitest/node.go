@@ -54,8 +54,8 @@ type Node struct {
 	Address string
 	// Evidence is what the node lists. Set it before any call.
 	Evidence []chain.Evidence
-	// Submitted counts the instructions that reached its pool, and Connections those accepted.
-	Submitted, Connections atomic.Int64
+	// Checked counts the instructions that had a turn at the admission check, Submitted those that reached its pool, and Connections those accepted.
+	Checked, Submitted, Connections atomic.Int64
 
 	chain  *Chain
 	server *api.Server
@@ -135,7 +135,10 @@ func (n *Node) Submit(encoded [][]byte, spread func()) error {
 func (n *Node) Flooding([][]byte) bool { return false }
 
 // Vouches implements api.Pool.
-func (n *Node) Vouches(encoded [][]byte) []bool { return make([]bool, len(encoded)) }
+func (n *Node) Vouches(encoded [][]byte) []bool {
+	n.Checked.Add(int64(len(encoded)))
+	return make([]bool, len(encoded))
+}
 
 func (n *Node) step(block *chain.Block, batches []*mempool.Batch, final chain.FinalBlock) {
 	if n.fault.Load() == CutOff {
