@@ -21,6 +21,12 @@ func (e event) precedes(other event) bool {
 	return e.at < other.at || e.at == other.at && e.number < other.number
 }
 
+// Now implements cores.Clock.
+func (a *agenda) Now() time.Duration { return a.now }
+
+// At implements cores.Clock.
+func (a *agenda) At(when time.Duration, do func()) { a.at(when, do) }
+
 func (a *agenda) after(wait time.Duration, do func()) { a.at(a.now+wait, do) }
 
 func (a *agenda) at(when time.Duration, do func()) {

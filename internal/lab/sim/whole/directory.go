@@ -17,35 +17,41 @@ import (
 func (p *process) Update(directory peer.Directory) {
 	replaced := !directory.Key.Equal(p.directory.Key)
 	p.directory = directory
-	for index := range p.links {
-		l := &p.links[index]
-		if known, found := p.recognise(l.key); l.remote != nil && (replaced || !found || known != stake.Index(index)) {
-			p.disconnect(l.remote)
+	for _, l := range p.used {
+		if l.remote == nil {
+			continue
+		}
+		if known, found := p.recognise(l.key, l.peer); replaced || !found || known != l.peer {
+			p.disconnect(l)
 		}
 	}
 }
 
-func (p *process) disconnect(remote *process) {
-	p.hangUp(remote)
-	remote.hangUp(p)
-}
-
-func (p *process) recognise(key genesis.Key) (stake.Index, bool) {
-	at := slices.IndexFunc(p.directory.Peers, func(listed peer.Peer) bool { return slices.Contains(listed.Keys, key) })
+// recognise finds who has a key. It looks first where the key is likely to be, which spares it a search of thousands.
+func (p *process) recognise(key genesis.Key, likely stake.Index) (stake.Index, bool) {
+	hasKey := func(listed peer.Peer) bool { return slices.Contains(listed.Keys, key) }
+	if int(likely) < len(p.directory.Peers) && hasKey(p.directory.Peers[likely]) {
+		return likely, true
+	}
+	at := slices.IndexFunc(p.directory.Peers, hasKey)
 	return stake.Index(at), at >= 0
 }
 
 // locate returns the machine at the address that is to be tried next for a peer, or nil.
-func (p *process) locate(to stake.Index) *machine {
-	if int(to) >= len(p.directory.Peers) || len(p.directory.Peers[to].Addresses) == 0 {
+func (p *process) locate(l *link) *machine {
+	if int(l.peer) >= len(p.directory.Peers) || len(p.directory.Peers[l.peer].Addresses) == 0 {
 		return nil
 	}
-	addresses := p.directory.Peers[to].Addresses
-	return p.world.machineAt(addresses[p.links[to].failedDials%len(addresses)])
+	addresses := p.directory.Peers[l.peer].Addresses
+	return p.world.machineAt(addresses[l.failedDials%len(addresses)], l.peer)
 }
 
-func (w *world) machineAt(address string) *machine {
-	if at := slices.IndexFunc(w.machines, func(m *machine) bool { return slices.Contains(m.addresses, address) }); at >= 0 {
+func (w *world) machineAt(address string, likely stake.Index) *machine {
+	listens := func(m *machine) bool { return slices.Contains(m.addresses, address) }
+	if int(likely) < len(w.machines) && listens(w.machines[likely]) {
+		return w.machines[likely]
+	}
+	if at := slices.IndexFunc(w.machines, listens); at >= 0 {
 		return w.machines[at]
 	}
 	return nil
@@ -53,8 +59,8 @@ func (w *world) machineAt(address string) *machine {
 
 // connect makes a link, if each side takes the other for a validator and p finds the one that it wants.
 func (p *process) connect(remote *process, wanted stake.Index) {
-	theirs, knowsThem := p.recognise(publicOf(remote.directory.Key))
-	ours, knowsUs := remote.recognise(publicOf(p.directory.Key))
+	theirs, knowsThem := p.recognise(publicOf(remote.directory.Key), wanted)
+	ours, knowsUs := remote.recognise(publicOf(p.directory.Key), p.index)
 	owner, replaced := p.directory.Former[publicOf(remote.directory.Key)]
 	if (knowsThem && theirs == wanted || replaced && owner == wanted) && !knowsUs && p.accepts(remote, wanted) && p.world.reaches(remote.machine, p.machine) {
 		remote.caller = p.addresses[0]
@@ -62,10 +68,8 @@ func (p *process) connect(remote *process, wanted stake.Index) {
 	if !knowsThem || !knowsUs || theirs != wanted || !p.accepts(remote, theirs) || !remote.accepts(p, ours) {
 		return
 	}
-	p.attach(remote, theirs, ours)
-	remote.attach(p, ours, theirs)
-	p.flush(theirs)
-	remote.flush(ours)
+	p.attach(p.link(theirs), remote, remote.link(ours))
+	remote.attach(remote.link(ours), p, p.link(theirs))
 }
 
 // Caller implements engine.Transport.
@@ -73,7 +77,7 @@ func (p *process) Caller() string { return p.caller }
 
 // Ask implements engine.Transport.
 func (p *process) Ask(address string, key ed25519.PrivateKey, question []byte) {
-	w, m := p.world, p.world.machineAt(address)
+	w, m := p.world, p.world.machineAt(address, 0)
 	if m == nil {
 		return
 	}
@@ -82,7 +86,7 @@ func (p *process) Ask(address string, key ed25519.PrivateKey, question []byte) {
 		if remote == nil || remote == p || remote.paused || !w.reaches(p.machine, m) || !w.reaches(m, p.machine) {
 			return
 		}
-		_, current := remote.recognise(publicOf(key))
+		_, current := remote.recognise(publicOf(key), p.index)
 		if _, former := remote.directory.Former[publicOf(key)]; current || former {
 			answer := remote.engine.Introduce(question)
 			p.post(false, func(time.Time) { p.engine.Introduced(address, answer) })

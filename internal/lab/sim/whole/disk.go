@@ -9,6 +9,8 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/tidewater-clearing/tidewater/internal/lab/sim/costs"
+	"github.com/tidewater-clearing/tidewater/internal/lab/sim/pooled"
 	"github.com/tidewater-clearing/tidewater/internal/must"
 	"github.com/tidewater-clearing/tidewater/internal/validator/engine"
 	"github.com/tidewater-clearing/tidewater/internal/validator/store/disk"
@@ -26,6 +28,9 @@ var errPowerCut = errors.New("the power is cut")
 // A drive is a machine's disk: files in memory that take time to sync, and can fill up.
 type drive struct {
 	*disk.Memory
+	meter *costs.Meter
+	// pool, if not nil, has the contents of all files but the signing record.
+	pool    *pooled.Pool
 	latency time.Duration
 	syncs   int
 	// room is how many more bytes it takes while it is filling up.
@@ -36,17 +41,21 @@ type drive struct {
 }
 
 func (w *world) newDrive() *drive {
-	d := &drive{Memory: disk.NewMemory(), latency: usualLatency}
+	d := &drive{Memory: disk.NewMemory(), meter: &w.meter, pool: w.pool, latency: usualLatency}
 	must.Do(disk.WriteFile(d, openingPath, w.opening))
 	return d
 }
 
-func (d *drive) Create(path string) (disk.File, error) { return d.wrap(d.Memory.Create(path)) }
-func (d *drive) Open(path string) (disk.File, error)   { return d.wrap(d.Memory.Open(path)) }
+func (d *drive) Create(path string) (disk.File, error) { return d.wrap(path, d.Memory.Create) }
+func (d *drive) Open(path string) (disk.File, error)   { return d.wrap(path, d.Memory.Open) }
 
-func (d *drive) wrap(file disk.File, err error) (disk.File, error) {
+func (d *drive) wrap(path string, open func(string) (disk.File, error)) (disk.File, error) {
+	file, err := open(path)
 	if err != nil {
 		return nil, err
+	}
+	if d.pool != nil && !isSigningRecord(path) {
+		file = d.pool.File(file)
 	}
 	return driveFile{file, d}, nil
 }
@@ -58,6 +67,7 @@ type driveFile struct {
 
 func (f driveFile) Write(data []byte) (int, error) {
 	d := f.drive
+	d.meter.Spent.Time[costs.Disk] += costs.ForBytes(d.meter.DiskKilobyte, len(data))
 	if !d.filling {
 		return f.File.Write(data)
 	}
@@ -71,6 +81,7 @@ func (f driveFile) Write(data []byte) (int, error) {
 
 func (f driveFile) Sync() error {
 	f.drive.syncs++
+	f.drive.meter.Spent.Time[costs.Disk] += f.drive.meter.Sync
 	return f.File.Sync()
 }
 

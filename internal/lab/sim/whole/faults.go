@@ -244,7 +244,7 @@ type withheld struct {
 
 type withheldPacket struct {
 	from, to stake.Index
-	packet
+	message
 }
 
 // maxWithheld covers the votes of several heights.
@@ -256,7 +256,7 @@ func (h *withheld) learn(statement chain.Statement, mark []byte) {
 	}
 }
 
-func (h *withheld) takes(from *process, to stake.Index, sent packet) bool {
+func (h *withheld) takes(from *process, to stake.Index, sent message) bool {
 	if h.active == 0 || sent.channel != peer.Consensus ||
 		!slices.ContainsFunc(h.marks, func(mark []byte) bool { return bytes.Contains(sent.payload, mark) }) {
 		return false
@@ -273,7 +273,7 @@ func withholdSeals(w *world) func() {
 		w.withheld.active--
 		for _, late := range w.withheld.packets {
 			if m := w.machineOf(late.to); m != nil && m.process != nil {
-				m.process.receive(late.from, late.packet)
+				m.process.receive(late.from, late.message)
 			}
 		}
 		w.withheld.packets = nil

@@ -57,7 +57,12 @@ func standInSignature(key instruction.Key, body []byte) [ed25519.SignatureSize]b
 // A standInVerifier checks stand-in signatures. Like the real one, it needs the signers' keys to be final.
 type standInVerifier struct{ keys instruction.KeySource }
 
-func newStandInVerifier(keys instruction.KeySource) replica.Verifier { return standInVerifier{keys} }
+func (w *world) newVerifier(keys instruction.KeySource) replica.Verifier {
+	if w.realSignatures {
+		return w.meter.Verifier(instruction.NewVerifier(w.network.ID, keys))
+	}
+	return w.meter.Verifier(standInVerifier{keys})
+}
 
 func (v standInVerifier) VerifyAll(encoded [][]byte) error {
 	var in instruction.Instruction

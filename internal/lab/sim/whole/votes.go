@@ -133,13 +133,13 @@ func (v *voteWatch) releaseSaved() {
 }
 
 // lacks names what a vote promises and a power cut would lose, if there is anything.
-// Damage to its chain data excuses a relay, since it can't know.
+// Damage to its chain data excuses a relay, since it can't know. A pooled disk is too large to search for batches.
 func (v *voteWatch) lacks(vote *signedVote) string {
 	statement := vote.statement
 	if !v.disk.keeps(consensus.Record{Signed: &statement}.Append(nil), true) {
 		return "its record"
 	}
-	if statement.Kind != chain.Ratify || !vote.asRelay || v.harmed || v.engine.Store() == nil {
+	if statement.Kind != chain.Ratify || !vote.asRelay || v.harmed || v.disk.pool != nil || v.engine.Store() == nil {
 		return ""
 	}
 	block := v.world.judge.blocks[statement.Block]

@@ -1,0 +1,228 @@
+// Package cores shares a simulated computer's processors among the programs that run on it.
+//
+// There are two schedulers, as under a real validator. Go's gives each program a few slots (GOMAXPROCS), for which
+// its threads queue, and takes a slot away after 10 ms. The kernel's shares the cores equally among all threads that
+// have a slot. So on two cores with six such threads, a millisecond of work takes three.
+package cores
+
+import (
+	"math"
+	"slices"
+	"time"
+)
+
+// timeSlice is how long a thread keeps its slot while others of its program wait.
+const timeSlice = 10 * time.Millisecond
+
+// A Clock is simulated time.
+type Clock interface {
+	Now() time.Duration
+	At(when time.Duration, do func())
+}
+
+// A Computer has cores, and runs programs.
+type Computer struct {
+	clock    Clock
+	cores    int
+	slowness float64
+
+	running []*Thread
+	// progress is how much work a thread would have done by updatedAt, had it always been running.
+	progress  float64
+	updatedAt time.Duration
+	busy      time.Duration
+	// alarm is the earliest call of ring that is due, or zero.
+	alarm   time.Duration
+	ring    func()
+	ringing bool
+}
+
+// NewComputer returns one whose cores take slowness seconds for a second of work.
+func NewComputer(clock Clock, cores int, slowness float64) *Computer {
+	c := &Computer{clock: clock, cores: cores, slowness: slowness}
+	c.ring = c.finishWhatIsDue
+	return c
+}
+
+// Busy returns the time that its cores have worked, on average.
+func (c *Computer) Busy() time.Duration {
+	c.update()
+	return c.busy / time.Duration(c.cores)
+}
+
+// Slowness is as it was given.
+func (c *Computer) Slowness() float64 { return c.slowness }
+
+// stretch is how long a nanosecond of a running thread's work takes just now.
+func (c *Computer) stretch() float64 {
+	return c.slowness * max(1, float64(len(c.running))/float64(c.cores))
+}
+
+// update must come before any change in who is running.
+func (c *Computer) update() {
+	passed := c.clock.Now() - c.updatedAt
+	c.updatedAt += passed
+	c.busy += passed * time.Duration(min(len(c.running), c.cores))
+	c.progress += float64(passed) / c.stretch()
+}
+
+// run gives a thread the cores until its work or its slice ends.
+func (c *Computer) run(t *Thread) {
+	c.update()
+	part := min(t.left, t.sliceLeft)
+	t.left, t.sliceLeft, t.endsAt = t.left-part, t.sliceLeft-part, c.progress+float64(part)
+	c.running = append(c.running, t)
+	c.setAlarm()
+}
+
+// next returns the place of the thread that will finish first, and how long that will take.
+func (c *Computer) next() (place int, wait time.Duration) {
+	for index, t := range c.running {
+		if t.endsAt < c.running[place].endsAt {
+			place = index
+		}
+	}
+	return place, time.Duration(math.Round((c.running[place].endsAt - c.progress) * c.stretch()))
+}
+
+func (c *Computer) setAlarm() {
+	if c.ringing || len(c.running) == 0 {
+		return
+	}
+	_, wait := c.next()
+	if due := c.updatedAt + max(wait, 1); c.alarm == 0 || due < c.alarm {
+		c.alarm = due
+		c.clock.At(due, c.ring)
+	}
+}
+
+func (c *Computer) finishWhatIsDue() {
+	if c.clock.Now() != c.alarm {
+		return // An earlier alarm has taken this one's place.
+	}
+	c.update()
+	c.alarm, c.ringing = 0, true
+	for len(c.running) > 0 {
+		place, wait := c.next()
+		if wait > 0 {
+			break
+		}
+		t := c.running[place]
+		c.running = slices.Delete(c.running, place, place+1)
+		t.stop()
+	}
+	c.ringing = false
+	c.setAlarm()
+}
+
+// A Program is a process of the operating system.
+type Program struct {
+	computer *Computer
+	// free counts its slots that no thread has.
+	free    int
+	waiting []*Thread
+	killed  bool
+}
+
+// Start returns a program that runs at most so many threads at once.
+func (c *Computer) Start(slots int) *Program { return &Program{computer: c, free: slots} }
+
+// Kill abandons all of its work, and any that it is given later.
+func (p *Program) Kill() {
+	c := p.computer
+	c.update()
+	p.killed, p.waiting = true, nil
+	c.running = slices.DeleteFunc(c.running, func(t *Thread) bool { return t.program == p })
+	c.setAlarm()
+}
+
+func (p *Program) schedule() {
+	for p.free > 0 && len(p.waiting) > 0 {
+		t := p.waiting[0]
+		p.waiting, p.free = slices.Delete(p.waiting, 0, 1), p.free-1
+		t.sliceLeft = timeSlice
+		p.computer.run(t)
+	}
+}
+
+// A Thread does one piece of work at a time.
+type Thread struct {
+	program *Program
+	// then is nil while it has no work.
+	then            func()
+	left, sliceLeft time.Duration
+	endsAt          float64
+	// stopping is set while it is between two pieces of work, and still has its slot.
+	stopping bool
+}
+
+// NewThread returns one that has no work.
+func (p *Program) NewThread() *Thread { return &Thread{program: p} }
+
+// Run spends processor time, and then makes a call, though never before it has returned. If that call runs more
+// work, the thread keeps its slot for the rest of its slice. It must have no other work.
+func (t *Thread) Run(work time.Duration, then func()) {
+	t.left, t.then = work, then
+	if p := t.program; !t.stopping && !p.killed {
+		p.waiting = append(p.waiting, t)
+		p.schedule()
+	}
+}
+
+// stop is called at the end of its work or of its slice.
+func (t *Thread) stop() {
+	p := t.program
+	if then := t.then; t.left == 0 {
+		t.then, t.stopping = nil, true
+		then()
+		t.stopping = false
+	}
+	switch {
+	case p.killed:
+		return
+	case t.then != nil && t.sliceLeft > 0:
+		p.computer.run(t)
+		return
+	case t.then != nil:
+		p.waiting = append(p.waiting, t)
+	}
+	p.free++
+	p.schedule()
+}
+
+// A Queue is a thread that takes its work in the order in which it was given.
+type Queue struct {
+	thread *Thread
+	tasks  []task
+	finish func()
+}
+
+type task struct {
+	work time.Duration
+	then func()
+}
+
+// NewQueue returns an empty one.
+func (p *Program) NewQueue() *Queue {
+	q := &Queue{thread: p.NewThread()}
+	q.finish = q.finishFirst
+	return q
+}
+
+// Run is Thread.Run, once all earlier work is done.
+func (q *Queue) Run(work time.Duration, then func()) {
+	if q.tasks = append(q.tasks, task{work, then}); len(q.tasks) == 1 {
+		q.thread.Run(work, q.finish)
+	}
+}
+
+func (q *Queue) finishFirst() {
+	q.tasks[0].then()
+	q.tasks[0] = task{}
+	if len(q.tasks) == 1 {
+		q.tasks = q.tasks[:0]
+		return
+	}
+	q.tasks = q.tasks[1:]
+	q.thread.Run(q.tasks[0].work, q.finish)
+}

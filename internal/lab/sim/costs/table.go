@@ -1,0 +1,69 @@
+// Package costs says what a validator's work takes of a processor, and adds up what a simulated one has done.
+package costs
+
+import (
+	"time"
+
+	"github.com/tidewater-clearing/tidewater/internal/validator/job"
+)
+
+// A Table has the processor time of each thing, on a core whose slowness is 1.
+type Table struct {
+	// Event is one call of the engine, beside the work that is listed below.
+	Event time.Duration
+	// Height is what a validator does for each final height outside the engine: its API's reports, metrics, and collecting garbage.
+	Height time.Duration
+	// Jobs multiplies the Cost that the jobs of each lane declare.
+	Jobs [job.Lanes]float64
+
+	// Send and Receive are for one packet, with its system call and the waking of a thread. Kilobyte is for TLS and copying.
+	Send, Receive, Kilobyte time.Duration
+	// Tunnel and TunnelKilobyte are what a virtual machine spends on a packet outside the process, at each end, its acknowledgement included.
+	Tunnel, TunnelKilobyte time.Duration
+	// Dial is an attempt to connect, and Handshake each side's part of TLS.
+	Dial, Handshake time.Duration
+
+	// Sign makes a vote, and Pairing is the least that any check of votes takes.
+	Sign, Pairing time.Duration
+	// Key is for each key that a certificate's check adds or takes away, and Add for each signature that goes into a sum.
+	Key, Add time.Duration
+	// Votes that are checked together take Weighing, and Vote for each.
+	Weighing, Vote time.Duration
+
+	// Desks' signatures that are checked together take Equation, Signature for each, and Signer for each key among them.
+	Equation, Signature, Signer time.Duration
+	// Instruction is the rest of a relay's work on one before it is in a block: parsing, looking for its ref, and the mempool's books.
+	Instruction time.Duration
+	// Submission is the API's work for one of a desk's messages, and Receipt for each that it sends.
+	Submission, Receipt time.Duration
+
+	// Sync is the processor's part of one, and DiskKilobyte that of writing.
+	Sync, DiskKilobyte time.Duration
+	// A process takes Start to start, and Row for each validator in the table. A relay takes Position for each in its ledger.
+	Start, Row, Position time.Duration
+}
+
+// Measured returns the costs on a core of an AMD EPYC (Zen 5) whose other cores were busy too. journal/simulator.md says how each was measured.
+func Measured() Table {
+	const nanosecond, microsecond = time.Nanosecond, time.Microsecond
+	return Table{
+		Event: 8 * microsecond, Height: 1500 * microsecond,
+		Jobs: [job.Lanes]float64{
+			job.Record: 0, job.Contents: 1, job.Ledger: 1.5, job.Check: 0, job.Serve: 1, job.Upkeep: 1.4, job.Repair: 1, job.Table: 1,
+		},
+		Send: 25 * microsecond, Receive: 25 * microsecond, Kilobyte: 1000 * nanosecond,
+		Tunnel: 55 * microsecond, TunnelKilobyte: 1000 * nanosecond,
+		Dial: 100 * microsecond, Handshake: 500 * microsecond,
+		Sign: 300 * microsecond, Pairing: 1200 * microsecond, Key: 1100 * nanosecond, Add: 2 * microsecond,
+		Weighing: 400 * microsecond, Vote: 80 * microsecond,
+		Equation: 25 * microsecond, Signature: 7500 * nanosecond, Signer: 9500 * nanosecond,
+		Instruction: 3500 * nanosecond, Submission: 60 * microsecond, Receipt: 2 * microsecond,
+		Sync: 200 * microsecond, DiskKilobyte: 1000 * nanosecond,
+		Start: 15 * time.Millisecond, Row: 50 * microsecond, Position: 200 * nanosecond,
+	}
+}
+
+// ForBytes scales the cost of a kilobyte.
+func ForBytes(kilobyte time.Duration, bytes int) time.Duration {
+	return kilobyte * time.Duration(bytes) / 1000
+}
