@@ -515,6 +515,8 @@ var mutants = []mutant{
 		`p.giveUpOn(a.heldBatch, anyMember)`, ``, []string{mempool}},
 
 	// The audit.
+	{"the audit misses a block of yesterday", audit + "/days.go",
+		`dateAt(dated) < sentOn`, `dateAt(dated)+1 < sentOn`, []string{audit}},
 	{"the audit misses a final height that falls", audit + "/blocks.go",
 		`report.Height < last.Height`, `report.Height+1 < last.Height`, []string{audit}},
 	{"the audit lets a block of the same iteration replace one", audit + "/blocks.go",

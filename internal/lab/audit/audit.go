@@ -39,6 +39,7 @@ var promises = []struct {
 	{"no-overdraft", "No position is ever negative.", func(r *run, t *Tally) { *t = r.replayed().overdrafts }},
 	{"positions", "Positions are what the receipts add up to: both legs or neither, and once.", func(r *run, t *Tally) { *t = r.replayed().positions }},
 	{"due", "Nothing settles before it is due, and nothing gives up before it was told to.", (*run).checkDue},
+	{"backdating", "Nothing that is sent after a day's end or a record time counts as before it.", (*run).checkBackdating},
 	{"steps", "An instruction's steps fit its terms, and all come before its one ending.", (*run).checkSteps},
 	{"waiting", "A trade that is short waits, and settles soon after it is covered.", func(r *run, t *Tally) { *t = r.replayed().waiting }},
 	{"netting", "A netted set settles whole, and its net changes are covered.", func(r *run, t *Tally) { *t = r.replayed().netted }},

@@ -133,6 +133,12 @@ var doctorings = []struct {
 
 	{"settled before it was due", "due", func(s *story) { s.Answers[rowDated].BlockTime -= 501 }},
 	{"lapsed too soon", "due", func(s *story) { s.Answers[rowLapsed].BlockTime -= 500 }},
+	// The block with the receipt is dated 4 s, on a day that ends at 6 s. Its last row is due 3 s after the start.
+	{"sent just before its block's day ended", "", func(s *story) { s.Runs[0].Start = 2999 }},
+	{"sent as its block's day ended", "backdating", func(s *story) { s.Runs[0].Start = 3000 }},
+	{"sent within the tolerance after that", "", func(s *story) { s.Runs[0].Start, s.Runs[0].Parameters.ClockTolerance = 4999, 2000 }},
+	{"sent beyond the tolerance", "backdating", func(s *story) { s.Runs[0].Start, s.Runs[0].Parameters.ClockTolerance = 5000, 2000 }},
+	{"a trade that waits enters in a block of an earlier day", "backdating", func(s *story) { s.Steps[0].Height, s.Steps[0].BlockHash = 2, s.hashes[2] }},
 	{"a step after the ending", "steps", func(s *story) { s.Steps[1].Height, s.Steps[1].BlockHash = 50, s.hashes[50] }},
 	{"a step that the terms don't allow", "steps", func(s *story) { s.Steps[1].Step = "awaiting cash" }},
 	{"refused, though it was to wait", "outcomes waiting", func(s *story) { s.Answers[rowLapsed].Reason = "short of securities" }},
@@ -208,6 +214,9 @@ var doctorings = []struct {
 	{"evidence against one that restarted", "evidence", func(s *story) { s.Events = append(s.Events, record.Event{Kind: record.Accused, Validators: []int{2}}) }},
 	{"evidence against one that only censored", "evidence", func(s *story) { s.workload.Faults[5].Behaviour = workload.Censor }},
 	{"a table that nobody asked for", "tables", func(s *story) { s.workload.Faults[6].Stakes = []uint64{1, 1, 1, 1} }},
+	{"a table from before the run", "", func(s *story) {
+		s.Statements, s.workload.Faults[6].At = []record.AccountStatement{{Member: 1, Before: true, Height: 99}}, 110_000
+	}},
 	{"a change that never happens", "changes", func(s *story) { s.workload.Faults[6].At, s.Tables = 61_000, nil }},
 	{"a change that never moves, with new keys in its way", "changes", func(s *story) {
 		s.workload.Faults[6].At, s.Tables = 61_000, nil

@@ -22,9 +22,12 @@ type keptReceipt struct {
 }
 
 func (r *run) verifyReceipts() ([]keptReceipt, error) {
-	verifier, err := r.newVerifier()
+	verifier, err := receipt.NewVerifier(r.genesis)
+	if err == nil && r.record.Handovers != nil {
+		err = verifier.ReadHandovers(r.record.Handovers)
+	}
 	if err != nil {
-		return nil, fmt.Errorf("the record's %s: %w", record.GenesisFile, err)
+		return nil, fmt.Errorf("the record's tables: %w", err)
 	}
 	receipts := make([]keptReceipt, len(r.record.Receipts))
 	for index, kept := range r.record.Receipts {
@@ -34,8 +37,9 @@ func (r *run) verifyReceipts() ([]keptReceipt, error) {
 	return receipts, nil
 }
 
-// newVerifier trusts the record's genesis file only if it is the workload's network.
-func (r *run) newVerifier() (*receipt.Verifier, error) {
+// readGenesis trusts the record's genesis file only if it is the workload's network. Stakes matter only
+// to faults, so without any they may differ, as they do on a network that was already running.
+func (r *run) readGenesis() (*genesis.File, error) {
 	if r.record.Genesis == nil {
 		return nil, errors.New("is missing: gather the records of the machines that ran desks too")
 	}
@@ -44,17 +48,10 @@ func (r *run) newVerifier() (*receipt.Verifier, error) {
 		return nil, err
 	}
 	sameStake := func(a genesis.Validator, b workload.Validator) bool { return a.Stake == b.Stake }
-	if file.ChainID() != r.record.Runs[0].ChainID || !slices.EqualFunc(file.Validators, r.workload.Validators, sameStake) {
+	if file.ChainID() != r.record.Runs[0].ChainID || len(r.faults) > 0 && !slices.EqualFunc(file.Validators, r.workload.Validators, sameStake) {
 		return nil, errors.New("is not that of this run and this workload's stake")
 	}
-	if err := file.VerifyProofs(); err != nil {
-		return nil, err
-	}
-	verifier, err := receipt.NewVerifier(file)
-	if err == nil && r.record.Handovers != nil {
-		err = verifier.ReadHandovers(r.record.Handovers)
-	}
-	return verifier, err
+	return file, file.VerifyProofs()
 }
 
 func (r *run) checkReceipts(t *Tally) {

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/internal/lab/bench/record"
 	"github.com/tidewater-clearing/tidewater/internal/lab/workload"
 )
@@ -21,6 +22,7 @@ const never millis = math.MaxInt64
 type run struct {
 	workload *workload.Workload
 	record   *record.Record
+	genesis  *genesis.File
 	// faults are the workload's, and then those from outside.
 	faults []workload.Fault
 	// past is the height that the chain had before the load, if it had a past.
@@ -63,6 +65,9 @@ func newRun(played *workload.Workload, recorded *record.Record, outside []worklo
 	r = &run{workload: played, record: recorded, faults: slices.Concat(played.Faults, outside), lastEnding: played.LastEnding()}
 	if err := r.validate(); err != nil {
 		return nil, err
+	}
+	if r.genesis, err = r.readGenesis(); err != nil {
+		return nil, fmt.Errorf("the record's %s: %w", record.GenesisFile, err)
 	}
 	if r.receipts, err = r.verifyReceipts(); err != nil {
 		return nil, err

@@ -135,7 +135,8 @@ func (s *story) writeFaults() {
 
 // writeReceipt makes the first two blocks real, and proves one row of the second.
 func (s *story) writeReceipt(t *testing.T) {
-	network, row := chaintest.New(t, s.workload.Stakes()), s.workload.Transfers[rowWithReceipt]
+	shortDays := func(file *genesis.File) { file.Time, file.Settlement.DayLength = 0, 3000 }
+	network, row := chaintest.New(t, s.workload.Stakes(), shortDays), s.workload.Transfers[rowWithReceipt]
 	in := instruction.Instruction{
 		Kind: instruction.DVP, Ref: row.Ref, Expiry: 1, From: row.From.OnLedger(), To: row.To.OnLedger(),
 		ISIN: row.ISIN, Quantity: row.Quantity, Currency: row.Currency, Amount: row.Amount,

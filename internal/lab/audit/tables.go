@@ -90,6 +90,7 @@ func (r *run) checkTables(t *Tally) {
 	for _, h := range r.handovers() {
 		place := slices.IndexFunc(asked, func(a handover) bool { return a.at <= h.at && slices.Equal(a.Stakes, h.Stakes) })
 		switch {
+		case h.Height <= r.past: // It was asked for before this workload.
 		case t.fails(place < 0):
 			t.example("the table of epoch %d, from height %d, is none that the operators had asked for", h.Epoch, h.Height)
 		case t.fails(h.Joint == previous.Joint || !h.Joint && h.Epoch != previous.Epoch):
