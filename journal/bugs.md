@@ -93,14 +93,14 @@ What tests and reviews have found, and the test that keeps each one away.
 - **A relay could ratify a block without one of its batches on disk.** A batch counted as stored for as long as the mempool held it, but the store forgets batches by rules of its own, and had done so while the relay caught up. The simulator of whole validators met it once in 5,000 seeds. The sync before a Ratify now puts the block's batches again. `TestManySeedsOfWholeValidatorsBreakNoPromise` has the check.
 - **Forgers who sealed a false closing block and withheld it raised no alarm,** only a stall. A relay now knows such a block by its hash. `TestEveryHonestRelayHaltsWhenFortyPercentForges`.
 - **A returning relay could miss its own readmission.** It looked for its nonce only in its tip, which moves on to the closing block in one round, often before a block that it had to fetch is there. Under load, relays with empty disks then missed the 10 s before a stall. Story `return-nonce`.
-- **`late` and the audit gave a validator with a lost disk its 30 s all over again** if it was paused or killed before they were up, which excused rows that were owed. It now counts at the later of 30 s after that start and 10 s after its return. `TestWhoIsConnectedGoesByTheClock`, in both packages.
+- **`late` and the audit gave a validator with a lost disk its 30 s all over again** if it was paused or killed before they were up, which excused rows that were owed. It now counts at the later of 30 s after that start and 10 s after its return. `TestWhoIsConnectedGoesByTheClock`.
 - **A leaf said "stake present 0.0%" in `tidewater status`, and a throughput of 0 in its console,** though it knows neither. An observer's console hid its counts of instructions as if it were a leaf. Found by using them.
 - **An adversary that picks its stake by the public schedule could keep desks waiting in thirteen ways,** three of them opened by repairs of the others. [attacks.md](attacks.md) lists each, and `tidelab sim attacks --strategy` replays it.
 - **One flipped bit in `evidence/` lost every proof,** and the next proof overwrote them. `TestAFlippedBitCostsOneProofAtMost`.
 - **One flipped bit in the ref log deleted all the sound entries after it,** which a network that prunes can't recompute. They are now set aside. `TestTheEntriesAfterACorruptOneAreNeverLost`, `TestAPruningNodeNeedsOnlyTheOneRefThatIsDamaged`.
 - **Refused calls cost a relay processor time without bound,** and needed no key. They are now [rationed](refusals.md). `TestAFloodOfRefusedCallsIsSlowedAndADeskAtItsAddressIsNot`, `TestRejectedInstructionsSlowTheirConnection`.
 - **Rows that went to a relay behind a one-way cut missed three or four blocks,** and waited up to 10.9 s. The client took its word that second copies had spread for progress, and blamed sound relays along with it. It now judges a relay by the blocks that pass over what it holds ([failover](failover.md#relays-that-hear-but-arent-heard)). `TestARelayThatGetsNothingIntoBlocksCostsOneBlock`.
-- **The bench and the audit missed a fork that stopped the chain:** two attested blocks of one iteration passed if neither became final. The trial with 40% of equivocators met it. `TestEveryCheckCanFail`, `TestDoctoredRecordsBreakExactlyTheirPromises`.
+- **The bench and the audit missed a fork that stopped the chain:** two attested blocks of one iteration passed if neither became final. The trial with 40% of equivocators met it. `TestDoctoredRecordsBreakExactlyTheirPromises`, `TestDoctoredRecordsBreakExactlyTheirPromises`.
 - **The client's pool drifted towards the smallest relays,** so a one-way cut of 30% of stake could take 15 of its 16, and rows waited 21.6 s ([failover](failover.md#relays-that-hear-but-arent-heard)). `TestThePoolStaysDrawnByStakeHoweverManyRelaysItHasTried`, `TestRelaysAreReplacedOnlyOnceABlockHasPassedMostOfThemOver`.
 - **Rows that a block had passed over went only to idle relays,** which in a one-way cut were often mute, block after block. `TestASubmissionThatIsPassedOverReachesRelaysThatAreToo`.
 - **A ban outlasted the 10 s after which a repaired validator counts,** so the chain stopped for 12 s with 71% of stake connected. A ban now lasts 7 s, not 30. The schedule `random-11` of `scripts/promises` shows it.
@@ -197,3 +197,4 @@ What tests and reviews have found, and the test that keeps each one away.
 - **Any leaf could download the whole ledger,** and every block. Catch-up put a leaf's requests last, but answered them. It now serves only relays, those of a proposed table included. `TestALeafCannotFetchWhatARelayCan`, `TestALeafIsServedNothingUntilItIsToBeARelay`.
 - **The gateway kept 300 bytes of memory for every ended trade, for 92 days.** They are now in an index on disk. `TestWhatHasEndedTakesNoMemoryAndIsStillKnown`.
 - **A member could hold up every submission with retries under a replaced key.** Each made the admission check read an old block, in the turn that all submissions wait for, and behind as many other reads as the member cared to make. The turn now covers only the signatures, and members take turns to read old blocks. Found by reading. `TestAMembersReadsOfOldBlocksHoldUpNobodyElse`.
+- **The second checker crashed, and gave no verdict, on a receipt whose row had no answer.** `make test-promises`.

@@ -22,7 +22,7 @@ func newAuditCommand() *cobra.Command {
 		Long: `Find every record under the given directories, and give a verdict on each promise of docs/promises.md:
 kept, broken, or not exercised by this run. The exit status is 0 only if none is broken.
 
-The audit shares no code with the node or with the bench's own report.`,
+The audit shares no code with the node. The bench's report sums up the same verdict.`,
 		Example: "  tidelab audit --workload outage results",
 		Args:    cobra.MinimumNArgs(1),
 		RunE: func(command *cobra.Command, records []string) error {

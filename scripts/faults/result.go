@@ -11,7 +11,6 @@ import (
 	"strconv"
 	"strings"
 
-	"github.com/tidewater-clearing/tidewater/internal/lab/audit"
 	"github.com/tidewater-clearing/tidewater/internal/lab/bench/record"
 	"github.com/tidewater-clearing/tidewater/internal/lab/bench/report"
 	"github.com/tidewater-clearing/tidewater/internal/lab/workload"
@@ -52,11 +51,7 @@ func (r *result) read(in folders) error {
 	if err := cmp.Or(unread, unrecorded, json.Unmarshal(text, &r.Summary)); err != nil {
 		return err
 	}
-	findings, err := audit.Check(played, recorded, nil)
-	if err != nil {
-		return err
-	}
-	r.broken = findings.Broken()
+	r.broken = r.Audit.Broken()
 	var attackers []int
 	for _, fault := range played.Faults {
 		if fault.Action == workload.Byzantine {

@@ -49,7 +49,7 @@ func (lab laboratory) run(ctx context.Context, t trial) *result {
 		r.judgeForgery(in)
 		return r
 	}
-	r.require(err == nil || r.Late > 0 || r.Violations > 0, "%v", err)
+	r.require(err == nil || r.Err() != nil, "%v", err)
 	if !lab.untimed {
 		promptly(r)
 	}

@@ -1,9 +1,9 @@
 // Package audit holds the record of a run against each promise in
 // docs/promises.md.
 //
-// It is a second opinion. It is written from the documents and the public
-// packages, and shares no code with the node or with the bench's own report, so
-// that one misunderstanding can't both cause a fault and excuse it.
+// The bench's report prints its verdict. It is written from the documents and the
+// public packages, and shares no code with the node, so that one misunderstanding
+// can't both cause a fault and excuse it.
 //
 // A promise is broken only if the record proves it. Where the record leaves
 // room for doubt, as with a row that was never answered or a fault that took a
@@ -22,41 +22,52 @@ import (
 const maxCounterexamples = 5
 
 var promises = []struct {
-	name, text string
-	check      func(*run, *Tally)
+	name  string
+	kind  Kind
+	text  string
+	check func(*run, *Tally)
 }{
-	{"receipts", "A receipt verifies from the genesis file, and is for its row's instruction and answer.", (*run).checkReceipts},
-	{"never-reversed", "Nothing confirmed is reversed or contradicted, also after restarts and power cuts.", (*run).checkNeverReversed},
-	{"one-chain", "The final chains of all honest nodes are prefixes of one another.", (*run).checkOneChain},
-	{"final-height", "A node's final height never decreases, whatever becomes of its disk.", (*run).checkFinalHeights},
-	{"never-blurred", "A block is attested or final: final only once a later one is attested, and then for good.", (*run).checkNeverBlurred},
-	{"iteration-zero", "An attested block of iteration 0 is never replaced.", (*run).checkIterationZero},
-	{"lower-iteration", "Any other attested block is replaced only by a lower iteration.", (*run).checkLowerIteration},
-	{"retries", "A retry gets the first answer, and never settles again.", (*run).checkRetries},
-	{"refs", "Of the instructions that share a ref, the first uses it and the others are refused.", (*run).checkRefs},
-	{"door", "Malformed instructions are rejected, and no others.", (*run).checkAdmission},
-	{"outcomes", "Each outcome is the one that the ledger's rules give, in the chain's order.", func(r *run, t *Tally) { *t = r.replayed().outcomes }},
-	{"no-overdraft", "No position is ever negative.", func(r *run, t *Tally) { *t = r.replayed().overdrafts }},
-	{"positions", "Positions are what the receipts add up to: both legs or neither, and once.", func(r *run, t *Tally) { *t = r.replayed().positions }},
-	{"due", "Nothing settles before it is due, and nothing gives up before it was told to.", (*run).checkDue},
-	{"backdating", "Nothing that is sent after a day's end or a record time counts as before it.", (*run).checkBackdating},
-	{"steps", "An instruction's steps fit its terms, and all come before its one ending.", (*run).checkSteps},
-	{"waiting", "A trade that is short waits, and settles soon after it is covered.", func(r *run, t *Tally) { *t = r.replayed().waiting }},
-	{"netting", "A netted set settles whole, and its net changes are covered.", func(r *run, t *Tally) { *t = r.replayed().netted }},
-	{"conservation", "Transfers neither create nor destroy any asset.", (*run).checkConservation},
-	{"ten-seconds", "With at least 70% of stake connected, confirmation takes under 10 s.", (*run).checkTenSeconds},
-	{"under-attack", "While up to 30% of stake misbehaves, confirmation still takes under 10 s.", (*run).checkUnderAttack},
-	{"keeps-confirming", "With just under a third of stake offline, confirmation goes on.", (*run).checkKeepsConfirming},
-	{"stalls-safely", "With a third or more offline, nothing new is confirmed.", (*run).checkStallsSafely},
-	{"resumes", "After a stall, confirmation resumes within 5 s of a quorum being back and caught up.", (*run).checkResumes},
-	{"answered", "Every row gets an answer, once there is a quorum.", (*run).checkAnswered},
-	{"catches-up-first", "A node with an old or empty disk catches up before it reports.", (*run).checkCatchesUpFirst},
-	{"votes-again", "A restarted validator votes again by itself.", (*run).checkVotesAgain},
-	{"evidence", "Evidence names only validators that misbehaved, and never one that merely restarted.", (*run).checkEvidence},
-	{"tables", "Stakes change only as the operators ask, and by a joint vote of the old table and the new.", (*run).checkTables},
-	{"changes", "A change takes effect once 70% of both tables is connected.", (*run).checkChangesHappen},
-	{"no-crash", "No validator ends unless it is told to.", (*run).checkNoCrash},
+	{"receipts", Safety, "A receipt verifies from the genesis file, and is for its row's instruction and answer.", (*run).checkReceipts},
+	{"never-reversed", Safety, "Nothing confirmed is reversed or contradicted, also after restarts and power cuts.", (*run).checkNeverReversed},
+	{"one-chain", Safety, "The final chains of all honest nodes are prefixes of one another.", (*run).checkOneChain},
+	{"final-height", Safety, "A node's final height never decreases, whatever becomes of its disk.", (*run).checkFinalHeights},
+	{"never-blurred", Safety, "A block is attested or final: final only once a later one is attested, and then for good.", (*run).checkNeverBlurred},
+	{"iteration-zero", Safety, "An attested block of iteration 0 is never replaced.", (*run).checkIterationZero},
+	{"lower-iteration", Safety, "Any other attested block is replaced only by a lower iteration.", (*run).checkLowerIteration},
+	{"retries", Safety, "A retry gets the first answer, and never settles again.", (*run).checkRetries},
+	{"refs", Safety, "Of the instructions that share a ref, the first uses it and the others are refused.", (*run).checkRefs},
+	{"door", Safety, "Malformed instructions are rejected, and no others.", (*run).checkAdmission},
+	{"outcomes", Safety, "Each outcome is the one that the ledger's rules give, in the chain's order.", func(r *run, t *Tally) { *t = r.replayed().outcomes }},
+	{"no-overdraft", Safety, "No position is ever negative.", func(r *run, t *Tally) { *t = r.replayed().overdrafts }},
+	{"positions", Safety, "Positions are what the receipts add up to: both legs or neither, and once.", func(r *run, t *Tally) { *t = r.replayed().positions }},
+	{"due", Safety, "Nothing settles before it is due, and nothing gives up before it was told to.", (*run).checkDue},
+	{"backdating", Safety, "Nothing that is sent after a day's end or a record time counts as before it.", (*run).checkBackdating},
+	{"steps", Safety, "An instruction's steps fit its terms, and all come before its one ending.", (*run).checkSteps},
+	{"waiting", Safety, "A trade that is short waits, and settles soon after it is covered.", func(r *run, t *Tally) { *t = r.replayed().waiting }},
+	{"netting", Safety, "A netted set settles whole, and its net changes are covered.", func(r *run, t *Tally) { *t = r.replayed().netted }},
+	{"conservation", Safety, "Transfers neither create nor destroy any asset.", (*run).checkConservation},
+	{"ten-seconds", Progress, "With at least 70% of stake connected, confirmation takes under 10 s.", (*run).checkTenSeconds},
+	{"under-attack", Progress, "While up to 30% of stake misbehaves, confirmation still takes under 10 s.", (*run).checkUnderAttack},
+	{"keeps-confirming", Progress, "With just under a third of stake offline, confirmation goes on.", (*run).checkKeepsConfirming},
+	{"stalls-safely", Safety, "With a third or more offline, nothing new is confirmed.", (*run).checkStallsSafely},
+	{"resumes", Progress, "After a stall, confirmation resumes within 5 s of a quorum being back and caught up.", (*run).checkResumes},
+	{"answered", Progress, "Every row gets an answer, once there is a quorum.", (*run).checkAnswered},
+	{"catches-up-first", Safety, "A node with an old or empty disk catches up before it reports.", (*run).checkCatchesUpFirst},
+	{"votes-again", Progress, "A restarted validator votes again by itself.", (*run).checkVotesAgain},
+	{"evidence", Safety, "Evidence names only validators that misbehaved, and never one that merely restarted.", (*run).checkEvidence},
+	{"tables", Safety, "Stakes change only as the operators ask, and by a joint vote of the old table and the new.", (*run).checkTables},
+	{"changes", Progress, "A change takes effect once 70% of both tables is connected.", (*run).checkChangesHappen},
+	{"no-crash", Progress, "No validator ends unless it is told to.", (*run).checkNoCrash},
 }
+
+// Kind says what a broken promise costs.
+type Kind string
+
+// A run that breaks a promise of Safety gave a wrong answer. One that breaks a promise of Progress lost time.
+const (
+	Safety   Kind = "safety"
+	Progress Kind = "progress"
+)
 
 // Result is what a run shows of a promise.
 type Result string
@@ -73,11 +84,25 @@ type Findings struct {
 	Verdicts []Verdict `json:"verdicts"`
 	// Gaps are what the record lacks. They weaken every verdict of Kept.
 	Gaps []string `json:"gaps,omitempty"`
+	// Late counts the rows that are late as docs/bench.md defines it.
+	Late int `json:"late"`
+	// Presence is what the faults left of the network, in order of time and up to the end of the run.
+	Presence []Presence `json:"-"`
+}
+
+// Presence is how much stake there was, from a time until the next.
+type Presence struct {
+	From workload.Millis
+	// Percent is the stake that counts as connected.
+	Percent float64
+	// Stalled says that the schedule leaves no quorum, even with those who don't count yet.
+	Stalled bool
 }
 
 // A Verdict is on one promise.
 type Verdict struct {
 	Name    string `json:"name"`
+	Kind    Kind   `json:"kind"`
 	Promise string `json:"promise"`
 	Result  Result `json:"result"`
 	Tally
@@ -122,11 +147,11 @@ func Check(played *workload.Workload, recorded *record.Record, outside []workloa
 	if err != nil {
 		return nil, err
 	}
-	findings := &Findings{Gaps: r.gaps()}
+	findings := &Findings{Gaps: r.gaps(), Late: r.lateRows(), Presence: r.timeline.presence()}
 	for _, promise := range promises {
 		var tally Tally
 		promise.check(r, &tally)
-		findings.Verdicts = append(findings.Verdicts, Verdict{promise.name, promise.text, tally.result(), tally})
+		findings.Verdicts = append(findings.Verdicts, Verdict{promise.name, promise.kind, promise.text, tally.result(), tally})
 	}
 	return findings, nil
 }

@@ -2,6 +2,8 @@ package audit
 
 import (
 	"fmt"
+	"math/big"
+	"slices"
 	"strings"
 	"testing"
 
@@ -23,7 +25,7 @@ func cutInto(at workload.Millis, sides ...[]int) workload.Fault {
 	return workload.Fault{At: at * 1000, Action: workload.Partition, Sides: sides}
 }
 
-// The audit and the report share no code, so each is held to these cases.
+// These cases pin the rule of docs/bench.md.
 var connectedness = map[string]struct {
 	faults []workload.Fault
 	// newBlock is when a block is first heard of, if not zero.
@@ -61,28 +63,63 @@ func TestWhoIsConnectedGoesByTheClock(t *testing.T) {
 	for name, test := range connectedness {
 		played := &workload.Workload{Validators: fiveValidators, Transfers: []workload.Transfer{{At: 200_000}}}
 		line := newTimeline(played, test.faults, nil, map[uint64]*record.Observation{1: {At: test.newBlock * 1000}}, nil)
-		var got []string
-		for _, s := range line.spans(func(p period) bool { return isSeventyPercent(p.connected) }) {
-			got = append(got, fmt.Sprintf("%d-", s.from/1000))
-			if s.until < 200_000 {
-				got[len(got)-1] += fmt.Sprint(s.until / 1000)
-			}
-		}
-		if got := strings.Join(got, " "); got != test.want {
+		if got := connectedFor(line); got != test.want {
 			t.Errorf("%s: connected for %s, want %s", name, got, test.want)
 		}
 	}
 }
 
-func TestOnlyAVeryLargeBacklogGetsMoreTime(t *testing.T) {
-	for rows, want := range map[int]millis{1: 0, 194_999: 0, 195_000: 1000, 210_000: 2000} {
-		waits := make([]wait, rows, rows+1)
-		for row := range waits {
-			waits[row].until = 60_000
+// connectedFor writes the stretches with 70% in seconds, and leaves out the end of the run.
+func connectedFor(line *timeline) string {
+	var got []string
+	for _, s := range line.spans(func(p period) bool { return isSeventyPercent(p.connected) }) {
+		got = append(got, fmt.Sprintf("%d-", s.from/1000))
+		if s.until < 200_000 {
+			got[len(got)-1] += fmt.Sprint(s.until / 1000)
 		}
-		answered := wait{span: span{0, 1000}}
-		if got := backlogAllowance(append(waits, answered), 50_000); got != want {
-			t.Errorf("%d rows get %d ms more, want %d", rows, got, want)
+	}
+	return strings.Join(got, " ")
+}
+
+// Validator 0 hands its stake to 4. The tables vote jointly from 20 s to 40 s.
+func TestDuringAChangeTheSmallerShareCounts(t *testing.T) {
+	played, next := &workload.Workload{Validators: fiveValidators, Transfers: []workload.Transfer{{At: 200_000}}}, []uint64{0, 30, 30, 2, 38}
+	change := []handover{{record.Table{Joint: true, Stakes: next}, 20_000}, {record.Table{Stakes: next}, 40_000}}
+	for killed, want := range map[int]string{0: "0-10 40-", 4: "0-20"} {
+		if got := connectedFor(newTimeline(played, []workload.Fault{kill(10, killed, 3)}, nil, nil, change)); got != want {
+			t.Errorf("without validator %d: connected for %s, want %s", killed, got, want)
+		}
+	}
+}
+
+func TestARowIsLateOnceAndOnlyForWantOfAnyAnswer(t *testing.T) {
+	for name, test := range map[string]struct {
+		late   int
+		doctor func(*story)
+	}{
+		"just under 10 s":              {0, func(s *story) { s.Answers[15].Answered = 24_999 }},
+		"10 s":                         {1, func(s *story) { s.Answers[15].Answered = 25_000 }},
+		"10 s with 67%":                {0, func(s *story) { s.Answers[35].Answered = 47_000 }},
+		"10 s under attack":            {1, func(s *story) { s.Answers[100].Answered = 110_000 }},
+		"a valid row is rejected":      {0, func(s *story) { s.workload.Transfers[rowMalformed].ISIN = bond }},
+		"a malformed row is forgotten": {1, func(s *story) { s.forget(rowMalformed) }},
+		"no step and no ending":        {1, func(s *story) { s.Steps = s.Steps[:4]; s.forget(rowLapsed) }},
+		"told to wait for a day":       {0, func(s *story) { s.workload.Transfers[rowLapsed].GiveUp = 86_400_000; s.forget(rowLapsed) }},
+	} {
+		s := newStory(t)
+		test.doctor(s)
+		if got := s.audit(t).Late; got != test.late {
+			t.Errorf("%s: %d rows are late, want %d", name, got, test.late)
+		}
+	}
+}
+
+func TestOnlyAVeryLargeBacklogGetsMoreTime(t *testing.T) {
+	line := &timeline{periods: []period{{span: span{0, 50_000}, connected: big.NewRat(69, 100)}, {span: span{50_000, 90_000}, connected: big.NewRat(7, 10)}}}
+	for rows, want := range map[int]millis{1: 10_000, 194_999: 10_000, 195_000: 11_000, 210_000: 12_000} {
+		waiting, answered := wait{span: span{0, 60_000}}, wait{span: span{0, 1000}}
+		if owed := line.owed(append(slices.Repeat([]wait{waiting}, rows), answered)); len(owed) != rows || owed[0].allowed != want {
+			t.Errorf("of %d rows %d are owed a receipt, the first in %d ms, want %d", rows, len(owed), owed[0].allowed, want)
 		}
 	}
 }

@@ -43,6 +43,8 @@ type period struct {
 	possible share
 
 	attacked, partitioned bool
+	// stalled goes by the schedule alone, and not by how long its faults took to play.
+	stalled bool
 }
 
 // life is one validator's, from a restart until it is next killed.
@@ -123,6 +125,16 @@ func (t *timeline) spans(holds func(period) bool) (spans []span) {
 		}
 	}
 	return spans
+}
+
+func (t *timeline) presence() (changes []Presence) {
+	for _, p := range t.periods {
+		connected, _ := p.connected.Float64()
+		if last := len(changes) - 1; last < 0 || changes[last].Percent != 100*connected || changes[last].Stalled != p.stalled {
+			changes = append(changes, Presence{p.from, 100 * connected, p.stalled})
+		}
+	}
+	return changes
 }
 
 // firstRoom returns the start of the first stretch of this length that lies

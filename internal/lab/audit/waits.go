@@ -50,26 +50,51 @@ func (r *run) waits() (waits []wait) {
 	return waits
 }
 
-// owedWaits are those of the rows that had 70% of stake for as long as they were
-// allowed. A row that was due before such a time is owed its receipt from the start of it.
+// owedWaits parts the waits that are owed by whether an attack was under way.
 func (r *run) owedWaits() (calm, attacked []wait) {
-	t, waits := r.timeline, r.waits()
+	attacks := r.timeline.spans(func(p period) bool { return p.attacked })
+	for _, w := range r.timeline.owed(r.waits()) {
+		if slices.ContainsFunc(attacks, span{w.from, w.from + w.allowed}.overlaps) {
+			attacked = append(attacked, w)
+		} else {
+			calm = append(calm, w)
+		}
+	}
+	return calm, attacked
+}
+
+// lateRows gives each row one wait, until any answer. The checks of the 10 s ask for more:
+// a first receipt for a row that is told to wait, and a receipt for a valid row that was rejected.
+func (r *run) lateRows() (late int) {
+	waits := make([]wait, len(r.answers))
+	for row, answers := range r.answers {
+		waits[row] = wait{row: row, span: span{r.workload.Transfers[row].WaitsUntil(), never}}
+		if len(answers) > 0 {
+			waits[row].until = answers[0].Answered
+		}
+	}
+	for _, w := range r.timeline.owed(waits) {
+		if w.isLate() {
+			late++
+		}
+	}
+	return late
+}
+
+// owed returns the waits that had 70% of stake for as long as they were allowed.
+// A row that was due before such a time is owed its receipt from the start of it.
+func (t *timeline) owed(waits []wait) (all []wait) {
 	connected := t.spans(func(p period) bool { return isSeventyPercent(p.connected) })
-	attacks := t.spans(func(p period) bool { return p.attacked })
 	extra := make([]millis, len(connected))
 	for index, s := range connected {
 		extra[index] = backlogAllowance(waits, s.from)
 	}
 	for _, w := range waits {
-		switch owed, found := w.owedIn(connected, extra); {
-		case !found:
-		case slices.ContainsFunc(attacks, span{owed.from, owed.from + owed.allowed}.overlaps):
-			attacked = append(attacked, owed)
-		default:
-			calm = append(calm, owed)
+		if owed, found := w.owedIn(connected, extra); found {
+			all = append(all, owed)
 		}
 	}
-	return calm, attacked
+	return all
 }
 
 // owedIn times a wait from the first of the spans that has room for it.
@@ -104,6 +129,8 @@ func (w wait) length() millis {
 	return w.until - w.from
 }
 
+func (w wait) isLate() bool { return w.length() >= w.allowed }
+
 func (r *run) checkTenSeconds(t *Tally) {
 	calm, _ := r.owedWaits()
 	tallyWaits(t, calm)
@@ -119,7 +146,7 @@ func tallyWaits(t *Tally, waits []wait) {
 		return
 	}
 	for _, w := range waits {
-		if t.fails(w.length() >= w.allowed) {
+		if t.fails(w.isLate()) {
 			t.example("row %d had 70%% of stake from %s, and was confirmed: %s", w.row, seconds(w.from), seconds(w.until))
 		}
 	}

@@ -127,7 +127,7 @@ func (w *world) vote(numbers []int, at millis) {
 // pass adds a period in which the world stays as it is.
 func (w *world) pass(s span) {
 	p := period{span: s, connected: w.connectedAt(s.from), voting: big.NewRat(1, 1), able: big.NewRat(1, 1), possible: new(big.Rat)}
-	p.counted = w.thoseCounted(s.from)
+	p.counted, p.stalled = w.thoseCounted(s.from), !isQuorum(w.reach(w.scheduled[len(w.scheduled)-1], (*validator).awake))
 	for _, partition := range w.partitions {
 		p.voting = smaller(p.voting, w.clique(partition, func(v *validator) bool { return v.sound() && !v.returning }))
 		p.able = smaller(p.able, w.clique(partition, func(v *validator) bool { return v.sound() && !v.lostDisk }))

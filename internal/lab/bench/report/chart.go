@@ -66,8 +66,8 @@ func (r *Report) newChart(title, note string, height, highest float64) *chart {
 			c.Faults = append(c.Faults, mark{At: c.x(fault.At), Label: fmt.Sprint(index + 1), Hint: fault.Description})
 		}
 	}
-	for _, stall := range r.stalls() {
-		c.Stalls = append(c.Stalls, band{c.x(stall.from), round(c.x(stall.until)-c.x(stall.from), 1)})
+	for _, stall := range r.Summary.Stalls {
+		c.Stalls = append(c.Stalls, band{c.x(stall.From), round(c.x(workload.Millis(stall.Until))-c.x(stall.From), 1)})
 	}
 	return c
 }

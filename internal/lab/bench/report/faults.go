@@ -32,6 +32,13 @@ type Fault struct {
 	CaughtUp map[string]Waits `json:"caught_up,omitempty"`
 }
 
+// played is a fault as it happened.
+type played struct {
+	workload.Fault
+	// done is when the last machine had played it.
+	done workload.Millis
+}
+
 // Stall is a time in which the faults left no quorum.
 type Stall struct {
 	From  workload.Millis `json:"from_ms"`
@@ -93,8 +100,28 @@ func (r *Report) summarizeChain() {
 	}
 }
 
+func (r *Report) gatherPlayed() {
+	for index, fault := range r.workload.Faults {
+		happened := played{Fault: fault, done: -1}
+		if fault.RolesFirst {
+			happened.Validators = nil
+		}
+		for _, event := range r.record.Events {
+			if event.Kind == record.Played && event.Fault == index {
+				happened.done = event.At
+				if fault.RolesFirst {
+					happened.Validators = slices.Compact(slices.Sorted(slices.Values(slices.Concat(happened.Validators, event.Validators))))
+				}
+			}
+		}
+		if happened.done >= 0 {
+			r.played, r.end = append(r.played, happened), max(r.end, happened.done)
+		}
+	}
+}
+
 func (r *Report) summarizeFaults() {
-	r.Summary.Faults, r.Summary.Stalls = []Fault{}, []Stall{}
+	r.Summary.Faults = []Fault{}
 	for index, fault := range r.played {
 		summary := Fault{
 			At: fault.At, Done: fault.done, Description: r.workload.Describe(fault.Fault),
@@ -112,9 +139,7 @@ func (r *Report) summarizeFaults() {
 		}
 		r.Summary.Faults = append(r.Summary.Faults, summary)
 	}
-	for _, stall := range r.stalls() {
-		r.Summary.Stalls = append(r.Summary.Stalls, Stall{From: stall.from, Until: Wait(stall.until), ResumedAfter: r.resumedAfter(stall.until)})
-	}
+	r.summarizeStalls()
 	r.Summary.Crashed, r.Summary.Accused = r.named(record.Crashed), r.named(record.Accused)
 }
 
@@ -128,7 +153,20 @@ func nextAfter(at workload.Millis, faults []played) workload.Millis {
 	return math.MaxInt64
 }
 
-func (r *Report) stalls() []span { return r.spans(func(p presence) bool { return p.hopeless }) }
+func (r *Report) summarizeStalls() {
+	stalls, stalled := []Stall{}, false
+	for _, presence := range r.Summary.Audit.Presence {
+		switch {
+		case presence.Stalled && !stalled:
+			stalls = append(stalls, Stall{From: presence.From, Until: Forever, ResumedAfter: Forever})
+		case stalled && !presence.Stalled:
+			last := &stalls[len(stalls)-1]
+			last.Until, last.ResumedAfter = Wait(presence.From), r.resumedAfter(presence.From)
+		}
+		stalled = presence.Stalled
+	}
+	r.Summary.Stalls = stalls
+}
 
 // named lists the validators in all events of a kind.
 func (r *Report) named(kind record.EventKind) []int {

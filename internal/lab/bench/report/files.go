@@ -110,10 +110,7 @@ func (s *Summary) Print(terminal io.Writer) {
 	if len(s.Crashed) > 0 {
 		fmt.Fprintf(out, "CRASHED\tvalidators %v\n", s.Crashed)
 	}
-	fmt.Fprintf(out, "promises\t%d violations, %d late; the positions of %d members compared\n", s.Violations, s.Late, s.MembersCompared)
-	for _, finding := range s.Findings {
-		fmt.Fprintf(out, "\t%s\n", finding)
-	}
+	s.printVerdict(out)
 }
 
 var groups = []string{all, "relays", "leaves"}

@@ -133,14 +133,14 @@ func (r *Report) stakeChart() *chart {
 		return nil
 	}
 	var steps []point
-	for index, presence := range r.presence {
-		if index == 0 || presence.connected != r.presence[index-1].connected && presence.from < r.end {
-			percent := presence.connected.percent()
-			if index > 0 {
-				steps[len(steps)-1].at = presence.from
-			}
-			steps = append(steps, point{presence.from, percent}, point{r.end, percent})
+	for _, presence := range r.Summary.Audit.Presence {
+		if presence.From >= r.end {
+			break
 		}
+		if len(steps) > 0 {
+			steps[len(steps)-1].at = presence.From
+		}
+		steps = append(steps, point{presence.From, presence.Percent}, point{r.end, presence.Percent})
 	}
 	c := r.newChart("Stake connected", "per cent; it counts 10 s after it returns, or 30 s with a lost disk", 100, 100)
 	c.rule(70, "70%")

@@ -1,13 +1,12 @@
 // Package report turns the records of a run, from one machine or many, into its
-// results: waits, costs, a verdict on the basic promises, and the output files.
+// results: waits, costs and the output files. It judges nothing: its verdict is the audit's.
 package report
 
 import (
 	"cmp"
-	"errors"
-	"fmt"
 	"slices"
 
+	"github.com/tidewater-clearing/tidewater/internal/lab/audit"
 	"github.com/tidewater-clearing/tidewater/internal/lab/bench/record"
 	"github.com/tidewater-clearing/tidewater/internal/lab/workload"
 )
@@ -39,6 +38,8 @@ type Summary struct {
 	// SendLag is how late the load generator was with any row. Waits include it.
 	SendLag workload.Millis `json:"max_send_lag_ms"`
 
+	// Audit has the verdict on each promise, which the next three sum up.
+	Audit *audit.Findings `json:"audit"`
 	// Violations counts wrong answers and reports, and Findings shows the first.
 	Violations int      `json:"violations"`
 	Findings   []string `json:"findings"`
@@ -61,17 +62,6 @@ type Summary struct {
 	Changes []Change `json:"changes"`
 }
 
-// Err says which promises the run broke, if any.
-func (s *Summary) Err() error {
-	switch {
-	case s.Violations > 0:
-		return fmt.Errorf("a promise was broken %d times, first: %s", s.Violations, s.Findings[0])
-	case s.Late > 0:
-		return fmt.Errorf("a promise was broken: %d rows waited 10 s or more with 70%% of stake connected", s.Late)
-	}
-	return nil
-}
-
 // Report is a workload and what became of it.
 type Report struct {
 	Summary Summary
@@ -80,10 +70,9 @@ type Report struct {
 	record   *record.Record
 	// answers has each row's first answer.
 	answers []record.Answer
-	// played is the faults as they happened, and presence what they left connected.
-	played   []played
-	presence []presence
-	terms    []term
+	// played is the faults as they happened.
+	played []played
+	terms  []term
 	// finals has each final height's first report, by height.
 	finals []record.Observation
 	// end is the time of the last thing recorded, and lastRow that of the last row.
@@ -94,39 +83,24 @@ type Report struct {
 	entered []Wait
 }
 
-// New works out the results of a run.
+// New has a run audited, and works out its results.
 func New(w *workload.Workload, recorded *record.Record) (*Report, error) {
-	if err := checkFits(w, recorded); err != nil {
+	findings, err := audit.Check(w, recorded, nil)
+	if err != nil {
 		return nil, err
 	}
 	r := &Report{workload: w, record: recorded, lastRow: w.LastRow()}
 	r.sort()
-	r.Summary = Summary{Validators: len(w.Validators), Rows: len(w.Transfers), Findings: []string{}}
+	r.Summary = Summary{Validators: len(w.Validators), Rows: len(w.Transfers)}
+	r.adoptVerdict(findings)
 	r.followTables()
-	r.followFaults()
+	r.gatherPlayed()
 	r.describeMachines()
 	r.countAnswers()
 	r.measureCosts()
 	r.summarizeChain()
 	r.summarizeFaults()
-	r.checkReports()
-	r.checkStalls()
-	r.checkLateness()
-	r.replay()
 	return r, nil
-}
-
-func checkFits(w *workload.Workload, recorded *record.Record) error {
-	stranger := func(validator int) bool { return validator < 0 || validator >= len(w.Validators) }
-	noRow := func(row int) bool { return row < 0 || row >= len(w.Transfers) }
-	if recorded.Runs[0].Rows != len(w.Transfers) ||
-		slices.ContainsFunc(recorded.Answers, func(answer record.Answer) bool { return noRow(answer.Row) }) ||
-		slices.ContainsFunc(recorded.Steps, func(step record.Step) bool { return noRow(step.Row) }) ||
-		slices.ContainsFunc(recorded.Tables, func(table record.Table) bool { return len(table.Stakes) != len(w.Validators) }) ||
-		slices.ContainsFunc(recorded.Events, func(event record.Event) bool { return slices.ContainsFunc(event.Validators, stranger) }) {
-		return errors.New("the records are not of this workload")
-	}
-	return nil
 }
 
 // sort puts the machines' entries on one time line. It is stable, so that each
@@ -169,14 +143,4 @@ func (r *Report) describeMachines() {
 		r.Summary.Cores += count
 	}
 	r.Summary.Machines, r.Summary.Commit = len(cores), r.record.Runs[0].Commit
-}
-
-// maxFindings bounds how many violations are spelled out.
-const maxFindings = 20
-
-func (r *Report) violation(format string, arguments ...any) {
-	r.Summary.Violations++
-	if len(r.Summary.Findings) < maxFindings {
-		r.Summary.Findings = append(r.Summary.Findings, fmt.Sprintf(format, arguments...))
-	}
 }

@@ -10,6 +10,8 @@ import (
 	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/internal/lab/bench/record"
 	"github.com/tidewater-clearing/tidewater/internal/lab/workload"
+	"github.com/tidewater-clearing/tidewater/internal/must"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/chain/chaintest"
 )
 
 const bond = "XS0000000017"
@@ -27,7 +29,7 @@ func seen(at workload.Millis, validator int, status record.Status, height uint64
 	return record.Observation{At: at, Validator: validator, Status: status, Height: height, BlockHash: genesis.Hash{byte(height)}}
 }
 
-// soundRun keeps every promise. Row 1 settles only because the chain put it before row 0.
+// soundRun has true answers. Row 1 settles only because the chain put it before row 0.
 func soundRun() *run {
 	seller, buyer := workload.Account{Member: 1}, workload.Account{Member: 2}
 	sale := workload.Terms{Kind: workload.DVP, From: seller, To: buyer, ISIN: bond, Quantity: 7, Currency: "USD", Amount: 30}
@@ -55,7 +57,7 @@ func soundRun() *run {
 			{Member: 2, Height: 1},
 		},
 		Observations: []record.Observation{
-			seen(0, 0, record.Final, 1), seen(1000, 1, record.Attested, 2), seen(3000, 0, record.Final, 2), seen(3001, 1, record.Final, 2),
+			seen(0, 0, record.Final, 1), seen(1000, 1, record.Attested, 2), seen(2900, 0, record.Attested, 3), seen(3000, 0, record.Final, 2), seen(3001, 1, record.Final, 2),
 		},
 		Samples: []record.Sample{sample(0, 900, 1000), sample(2000, 1000, 5000), sample(9000, 9000, 90000)},
 	}}
@@ -66,20 +68,24 @@ func (r *run) play(fault workload.Fault) {
 	r.Faults = append(r.Faults, fault)
 }
 
+// report founds a network with the run's stakes. The run keeps no receipt whole, which is the audit's one objection to it.
 func (r *run) report(t *testing.T) *Report {
 	t.Helper()
-	report, err := New(&r.Workload, &r.Record)
-	if err != nil {
-		t.Fatal(err)
+	network := chaintest.New(t, r.Stakes())
+	r.Runs[0].ChainID, r.Genesis = network.ID, must.Get(json.Marshal(network.Genesis))
+	return must.Get(New(&r.Workload, &r.Record))
+}
+
+func expectBroken(t *testing.T, got *Summary, want string) {
+	t.Helper()
+	if err := got.Err(); err == nil || err.Error() != "a promise was broken: "+want {
+		t.Errorf("got %v, want %s: %q", err, want, got.Findings)
 	}
-	return report
 }
 
 func TestSoundRun(t *testing.T) {
 	got := soundRun().report(t).Summary
-	if err := got.Err(); err != nil {
-		t.Error(err)
-	}
+	expectBroken(t, &got, "receipts")
 	if want := (Waits{P50: 3000, P99: 4000, Max: 4000}); got.Waits != want || got.SettledPerSecond != 0.5 || got.MembersCompared != 2 {
 		t.Errorf("summary: %+v", got)
 	}
@@ -88,33 +94,24 @@ func TestSoundRun(t *testing.T) {
 	}
 }
 
-func TestEveryCheckCanFail(t *testing.T) {
-	for want, doctor := range map[string]func(*run){
-		"different final blocks": func(r *run) { r.Observations[3].BlockHash[1] = 1 },
-		"final height fell":      func(r *run) { r.Observations = append(r.Observations, seen(4000, 1, record.Final, 1)) },
-		"iteration 0 attested":   func(r *run) { r.Observations[1].BlockHash[1] = 1 },
-		"names another block":    func(r *run) { r.Answers[0].BlockHash[1] = 1 },
-		"got another answer":     func(r *run) { r.Answers[2].Place = place(3, 1) },
-		"the same place":         func(r *run) { r.Answers[3].Place = place(2, 1) },
-		`gives "settled"`:        func(r *run) { r.Answers[0].Place = place(1, 0) },
-		`gives "ref already`:     func(r *run) { r.Answers[3].Outcome, r.Answers[3].Reason = record.Settled, "" },
-		"holds 10 of " + bond:    func(r *run) { r.Statements[0].Changed = r.Statements[0].Changed[1:] },
-		"holds 31 of USD":        func(r *run) { r.Statements[0].Changed[1].Quantity++ },
-		"waited 10 s":            func(r *run) { r.Answers[3].Answered = 12_000 },
-		"though it was honest":   func(r *run) { r.Events = []record.Event{{Kind: record.Accused, Validators: []int{1}}} },
-		"different blocks attested": func(r *run) {
-			r.Observations = append(r.Observations, seen(4000, 0, record.Attested, 3), seen(4000, 1, record.Attested, 3))
-			r.Observations[5].BlockHash[1] = 1
-		},
-		"while a third": func(r *run) {
-			r.play(workload.Fault{At: 4000, Action: workload.Pause, Validators: []int{2}})
-			r.Observations = append(r.Observations, seen(20_000, 0, record.Final, 9))
-		},
-	} {
-		doctored := soundRun()
-		doctor(doctored)
-		if err := doctored.report(t).Summary.Err(); err == nil || !strings.Contains(err.Error(), want) {
-			t.Errorf("got %v, want %q", err, want)
+func TestTheVerdictIsTheAuditsAndOnlyWrongAnswersAreViolations(t *testing.T) {
+	doctored := soundRun()
+	doctored.Answers[3].Answered = 12_000
+	doctored.Observations = append(doctored.Observations, seen(4000, 1, record.Final, 1))
+	report, out := doctored.report(t), t.TempDir()
+	expectBroken(t, &report.Summary, "receipts, final-height, ten-seconds")
+	if got := report.Summary; got.Violations != 2 || len(got.Findings) != 2 || got.Late != 1 {
+		t.Errorf("%d violations, %q, and %d late", got.Violations, got.Findings, got.Late)
+	}
+	var printed strings.Builder
+	report.Summary.Print(&printed)
+	if err := report.Write(out); err != nil {
+		t.Fatal(err)
+	}
+	page, summary := must.Get(os.ReadFile(filepath.Join(out, PageFile))), must.Get(os.ReadFile(filepath.Join(out, "report.json")))
+	for _, text := range []string{printed.String(), string(page), string(summary)} {
+		if !strings.Contains(text, "after height 2 at 3.00 s") || !strings.Contains(text, "row 3 had 70% of stake from 2.00 s") {
+			t.Errorf("a counterexample is missing from:\n%s", text)
 		}
 	}
 }
@@ -126,7 +123,8 @@ func TestAStallExcusesWaitsAndIsTimed(t *testing.T) {
 	stalled.Events = append(stalled.Events, record.Event{At: 21_000, Kind: record.Voting, Validators: []int{2}})
 	stalled.Answers[3].Answered = 23_000
 	got := stalled.report(t).Summary
-	if got.Err() != nil || len(got.Stalls) != 1 || got.Stalls[0] != (Stall{3500, 20_000, 3000}) || got.Faults[1].VotingAfter.Max != 1000 {
+	expectBroken(t, &got, "receipts")
+	if got.Late > 0 || len(got.Stalls) != 1 || got.Stalls[0] != (Stall{3500, 20_000, 3000}) || got.Faults[1].VotingAfter.Max != 1000 {
 		t.Errorf("summary: %+v", got)
 	}
 }
@@ -136,9 +134,7 @@ func TestAnUnknownRowIsAnInfiniteWaitAndNoViolation(t *testing.T) {
 	cut.play(workload.Fault{At: 2500, Action: workload.Partition, Sides: [][]int{{0, 1}, {2}}})
 	cut.Answers = []record.Answer{cut.Answers[0], cut.Answers[3]}
 	report, out := cut.report(t), t.TempDir()
-	if err := report.Summary.Err(); err != nil {
-		t.Error(err)
-	}
+	expectBroken(t, &report.Summary, "receipts")
 	if err := report.Write(out); err != nil {
 		t.Fatal(err)
 	}
@@ -149,5 +145,36 @@ func TestAnUnknownRowIsAnInfiniteWaitAndNoViolation(t *testing.T) {
 	}
 	if results, _ := os.ReadFile(filepath.Join(out, "results.csv")); !strings.Contains(string(results), "\n2,1000,,unknown,,\n") {
 		t.Errorf("results.csv: %s", results)
+	}
+}
+
+func fault(seconds workload.Millis, action workload.Action, validators ...int) workload.Fault {
+	return workload.Fault{At: seconds * 1000, Action: action, Validators: validators}
+}
+
+var fiveValidators = []workload.Validator{{Stake: 30}, {Stake: 30}, {Stake: 30}, {Stake: 2}, {Stake: 8}}
+
+func TestFirstVotesAreTimedFromEachStartAndByRole(t *testing.T) {
+	run := soundRun()
+	run.Validators, run.Runs[0].Relays = fiveValidators, []int{0, 1, 2}
+	run.play(fault(10, workload.Restart, 0, 3))
+	run.play(fault(10, workload.RestartEmptyDisk, 1))
+	run.play(fault(20, workload.Restart, 1))
+	for validator, times := range map[int][2]workload.Millis{0: {10_500, 13_000}, 3: {10_000, 11_000}, 1: {20_000, 24_000}} {
+		run.Events = append(run.Events, record.Event{Kind: record.Voted, Validators: []int{validator}, Started: times[0], At: times[1]})
+	}
+	faults := run.report(t).Summary.Faults
+	got := [4]Wait{faults[0].FirstVote[relaysWithDisk].Max, faults[0].FirstVote[leaves].Max, faults[1].FirstVote[relaysWithoutDisk].Max, faults[2].FirstVote[relaysWithDisk].Max}
+	if want := [4]Wait{2500, 1000, Forever, 4000}; got != want {
+		t.Errorf("got %v, want %v", got, want)
+	}
+}
+
+func TestAChangeLastsFromTheJointVoteUntilTheNewTableVotesAlone(t *testing.T) {
+	run, next := soundRun(), []uint64{1, 1, 2}
+	run.Observations = []record.Observation{seen(20_000, 2, record.Attested, 10), seen(40_000, 2, record.Attested, 20)}
+	run.Record.Tables = []record.Table{{Height: 11, Epoch: 1, Joint: true, Stakes: next}, {Height: 21, Epoch: 1, Stakes: next}}
+	if changes := run.report(t).Summary.Changes; len(changes) != 1 || changes[0].Started != 20_000 || changes[0].Done != 40_000 {
+		t.Errorf("changes: %+v", changes)
 	}
 }

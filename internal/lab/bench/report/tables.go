@@ -1,48 +1,17 @@
 package report
 
 import (
-	"cmp"
-	"math/bits"
 	"slices"
 
 	"github.com/tidewater-clearing/tidewater/internal/lab/bench/record"
 	"github.com/tidewater-clearing/tidewater/internal/lab/workload"
 )
 
-// A share is a fraction of a table's stake, kept exactly.
-type share struct{ held, total uint64 }
-
-var nothing, twoThirds, seventyPercent = share{0, 1}, share{2, 3}, share{7, 10}
-
-func (s share) compare(other share) int {
-	high, low := bits.Mul64(s.held, other.total)
-	otherHigh, otherLow := bits.Mul64(other.held, s.total)
-	return cmp.Or(cmp.Compare(high, otherHigh), cmp.Compare(low, otherLow))
-}
-
-func (s share) isQuorum() bool   { return s.compare(twoThirds) > 0 }
-func (s share) isEnough() bool   { return s.compare(seventyPercent) >= 0 }
-func (s share) percent() float64 { return 100 * float64(s.held) / float64(s.total) }
-
 // A term is the time in which one table votes, or two jointly.
 type term struct {
 	from   workload.Millis
 	tables [][]uint64
 	relays []int
-}
-
-// shareOf is the smaller share of the two, during a change.
-func (t term) shareOf(validators []int) share {
-	shares := make([]share, len(t.tables))
-	for index, stakes := range t.tables {
-		for _, stake := range stakes {
-			shares[index].total += stake
-		}
-		for _, validator := range validators {
-			shares[index].held += stakes[validator]
-		}
-	}
-	return slices.MinFunc(shares, share.compare)
 }
 
 // followTables starts each term when the block before its first was reported: the next vote was then its own.

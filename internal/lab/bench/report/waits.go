@@ -92,13 +92,13 @@ func (r *Report) countAnswers() {
 			summary.Rejected++
 		}
 	}
-	var distinct int
-	for _, answer := range inChainOrder(r.answers) {
+	distinct := map[record.Place]bool{} // A retry has the place of the first.
+	for _, answer := range r.answers {
 		if answer.Outcome == record.Settled {
-			distinct++
+			distinct[answer.Place] = true
 		}
 	}
-	summary.SettledPerSecond = round(float64(distinct)/max(1, (last-first).Duration().Seconds()), 1)
+	summary.SettledPerSecond = round(float64(len(distinct))/max(1, (last-first).Duration().Seconds()), 1)
 	summary.Ordinary = r.waitsBetween(0, last)
 	r.summarizeSchedules()
 }
