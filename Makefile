@@ -1,6 +1,6 @@
 # Needs Go and a C compiler; Go fetches everything else.
 
-.PHONY: build faults fuzz mutants demo test test-typescript test-console lint generate model release cometbft
+.PHONY: build faults fuzz mutants demo test test-promises test-typescript test-console lint generate model release cometbft
 
 build:
 	go build -o bin/ ./cmd/...
@@ -18,10 +18,14 @@ WITH_RACE = $(filter-out $(shell go list $(WITHOUT_RACE)),$(shell go list ./...)
 LONG_AND_SERIAL = TestEveryHarmToEveryKindOfFileIsRepaired
 
 # lint has vetted everything already.
-test: lint model test-typescript
+test: lint model test-typescript test-promises
 	go test -vet=off $(WITHOUT_RACE) ./internal/validator/replica
 	@echo go test -race, for the other packages
 	@go test -vet=off -race -skip $(LONG_AND_SERIAL) $(WITH_RACE)
+
+# The second checker and its doctored records, on a small real run. It fetches Python if there is none.
+test-promises: build
+	scripts/promises/test bin
 
 test-typescript:
 ifeq ($(shell command -v npm),)

@@ -15,6 +15,16 @@ and the report 31,655 and 143,117.
 
 **Cost.** A made-up record of 2,000 validators, 1,020,000 rows and 696,000 reports takes 20 s and 1.4 GB, with two cores of a busy machine.
 
+## One judge in Go
+
+The report had a judge of its own at first, so with [the second checker](../docs/promises.md#a-second-checker) a run had three. Each new rule had to be written three times, the report's judge checked the least,
+and the second checker, which checks the most, ran only by hand. Now the report prints the audit's verdict, and `make test` runs the second checker.
+
+`late` is not simply the audit's `ten-seconds`, which also times a waiting row's first receipt, and so can count a row twice. That field is a public interface, so the audit counts it apart, from the same timeline.
+On four real runs, one with 1,141 late rows, every field of the old `report.json` came out the same.
+
+Running the second checker on a small record showed two weaknesses at once. It crashed on a receipt whose row had no answer. And `doctor.py` falsified a file's last line, which may have nothing to be held against.
+
 ## Who is connected
 
 At first a restarted validator counted once it said that it voted. We saw the loophole, that a network which never comes back is never owed

@@ -27,8 +27,15 @@ A block without a proposer has no contents and is never refused, so a height can
 ## What it costs
 
 - If the quorum needs a wrong clock at a day's end, transfers wait for as long as that clock shows another day than the rest. The validator can't tell that from a backdated block, by [the same argument](clocks.md#no-protocol-can-do-without-an-assumption) as for a time that is ahead.
+  On 12 real validators, 66% of stake was three minutes slow for 20 s, and the rest as fast. With real days the worst wait was 2.6 s. With days of 7 s, nothing was confirmed until the clocks were set right.
 - Within a day, a faulty proposer can still date its block back as far as its parent, and so get an instruction in after its expiry.
-- If the quorum needs a slow clock, the height after a stall ends empty, since all its candidates jump.
+- If the quorum needs a slow clock, the height after a stall ends empty, since all its candidates jump. Over 1,500 seeds of the simulator, which has clocks up to five minutes wrong, resuming took
+  2.8 s at the median as before, 12.5 s at p99 against 11.6 s, and 80 s at worst against 37 s. That worst seed has such clocks, and a committee of one seat.
+
+## What it gave
+
+On four real validators the seller had half its coupon before, and now has all of it. In three runs of 12 validators with stalls and power cuts, and days of 7 s, the audit's new check `backdating`
+held for 18,923 rows, and no block was dated over 1.8 s before a row of it was sent.
 
 ## What we had wrong
 

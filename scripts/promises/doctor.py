@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Doctor the record of a run that passed, and see that `tidelab report`, `tidelab audit` and check.py each notice.
+"""Doctor the record of a run that passed, and see that `tidelab audit` and check.py each notice, and that `tidelab report` says so.
 
 A sample of rows, with those on either side of every fault, is answered 5 ms before its deadline, and then 5 ms after it.
 All three must count none of them late, and then all of them, whatever the validators said of themselves.
@@ -15,6 +15,7 @@ import subprocess
 import sys
 import tempfile
 from bisect import bisect_left
+from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from pathlib import Path
@@ -55,16 +56,23 @@ def fall_back(validator):
 
 
 def falsify(which, /, **fields):
-    """Change these fields in the last line that has all the values in `which`."""
+    """Change these fields in one line that has all the values in `which`. It is the middle one, since the others may have nothing to be held against."""
 
     def change(lines):
-        for line in reversed(lines):
-            if which.items() <= line.items():
-                line.update(fields)
-                break
+        matches = [line for line in lines if which.items() <= line.items()]
+        if matches:
+            matches[len(matches) // 2].update(fields)
         return lines
 
     return change
+
+
+def plain_row(record):
+    """One that settled at once, and shares its ref with no other."""
+    uses = Counter(row.ref for row in record.rows)
+    settled = [answer.row for answer in record.receipted() if answer.outcome == "settled"]
+    plain = [row for row in settled if uses[record.rows[row].ref] == 1 and not may_stay_open(record.rows[row])]
+    return {"row": plain[len(plain) // 2]}
 
 
 def twins(lines):
@@ -98,20 +106,20 @@ def shift_stake(lines):
 def falsehoods(record):
     """Each with the promise that it must break, and the changes to the record's files or to the polls."""
     opposite = {"awaiting cash": "awaiting securities", "awaiting securities": "awaiting cash"}
-    first_change = record.terms[min(1, len(record.terms) - 1)].height
+    first_change, plain = record.terms[min(1, len(record.terms) - 1)].height, plain_row(record)
     return [
         ("receipts", {"receipts": lambda lines: [line | {"row": lines[0].get("row", 0)} for line in lines]}),
-        ("one-chain", {"answers": falsify({"outcome": "settled"}, block_hash="00")}),
+        ("one-chain", {"answers": falsify(plain, block_hash="00")}),
         ("never-blurred", {"observations": falsify({"status": "final"}, height=10**6)}),
-        ("lower-iteration", {"observations": lambda lines: [lines[0] | {"block_hash": "00"}] + lines}),
+        ("lower-iteration", {"observations": falsify({"status": "attested"}, block_hash="00")}),
         ("lower-iteration", {"observations": twins}),
-        ("admission", {"answers": falsify({"outcome": "settled"}, outcome="rejected")}),
-        ("outcomes", {"answers": falsify({"outcome": "settled"}, outcome="refused", reason="short of cash")}),
-        ("outcomes", {"answers": falsify({"outcome": "settled"}, outcome="refused", reason="ref already used")}),
+        ("admission", {"answers": falsify(plain, outcome="rejected")}),
+        ("outcomes", {"answers": falsify(plain, outcome="refused", reason="short of cash")}),
+        ("outcomes", {"answers": falsify(plain, outcome="refused", reason="ref already used")}),
         ("outcomes", lapse_untried(record)),
         ("retries", {"answers": lambda lines: lines + [lines[0] | {"height": 10**6}]}),
         ("positions", {"statements": falsify({}, changed=[])}),
-        ("answered", {"answers": falsify({"outcome": "settled"}, outcome="unknown")}),
+        ("answered", {"answers": falsify(plain, outcome="unknown")}),
         ("no-crash", {"events": lambda lines: lines + [{"kind": "crashed", "validators": [-1]}]}),
         ("due", {"answers": falsify({"reason": "lapsed"}, block_ms=1)}),
         ("due", settle_late(record, opposite)),

@@ -159,7 +159,10 @@ def check(record, program, genesis):
     proofs, sealers = Verdict("receipts"), Verdict("sealers-were-up")
     samples, able = list(record.lines("receipts")), could_have_signed(record)
     for sample in samples:
-        answer = record.first_answers[sample.get("row", 0)]
+        answer = record.first_answers.get(sample.get("row", 0))
+        if not answer or answer.outcome == "rejected":
+            proofs.expect(False, "row", sample.get("row", 0), "has a receipt, but no answer that came with one")
+            continue
         headers, signers, is_final = read_finality(record, sample["receipt"]["finality"])
         leaf, root = read_inclusion(sample["receipt"]["inclusion"])
         proves_row = root == headers[1].outcomes and is_leaf_of(leaf, record.rows[answer.row], record.run["start_unix_ms"])
