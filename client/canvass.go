@@ -26,11 +26,13 @@ const (
 //
 // It asks in waves, each of as few nodes as would be credible if they agreed: the desk's own, or else the
 // largest. The next wave goes out once the last has replied to no avail, or has been slow. So a silent node
-// costs half a second, and when all is well nobody else is troubled.
+// costs one short wait, after which it is asked last; and when all is well nobody else is troubled.
 type canvass[Answer any] struct {
 	timeout time.Duration
 	// wait is how long the question itself asks the nodes to wait.
 	wait time.Duration
+	// patience is how long the first wave has before it is slow; 0 means queryStagger. It doubles with each slow wave.
+	patience time.Duration
 	// everyone makes each wave all that are connected.
 	everyone bool
 	ask      func(context.Context, *Connection) (Answer, error)
@@ -41,9 +43,8 @@ type canvass[Answer any] struct {
 	asked, replied, refused stake.Set
 	failures                []error
 	// wave has the nodes of the newest wave, which is slow after slowAt.
-	wave     stake.Set
-	slowAt   time.Time
-	patience time.Duration
+	wave   stake.Set
+	slowAt time.Time
 }
 
 // A word is one node's reply in a canvass.
@@ -60,13 +61,17 @@ func (v *canvass[Answer]) run(ctx context.Context, c *Client) error {
 	ctx, cancel := context.WithTimeout(ctx, v.wait+v.timeout)
 	defer cancel()
 	words := make(chan word[Answer])
-	v.patience, v.slowAt = queryStagger, time.Now().Add(v.wait+queryStagger)
+	v.patience = cmp.Or(v.patience, queryStagger)
+	v.slowAt = time.Now().Add(v.wait + v.patience)
 	for v.need != needNothing {
 		links, over := v.review(c, time.Now())
 		if over {
 			break
 		}
-		v.send(ctx, links, words)
+		for _, l := range links {
+			v.asked.Add(l.validator)
+			go askFor(ctx, l, words, v.ask)
+		}
 		select {
 		case next := <-words:
 			v.take(c, next)
@@ -75,9 +80,6 @@ func (v *canvass[Answer]) run(ctx context.Context, c *Client) error {
 			return v.conclude(c, ctx.Err())
 		case <-c.ctx.Done():
 			return ErrClosed
-		}
-		if refusal := v.sharedRefusal(c); refusal != nil {
-			return refusal
 		}
 	}
 	return v.conclude(c, nil)
@@ -93,12 +95,13 @@ func (v *canvass[Answer]) review(c *Client, now time.Time) (links []*link, over 
 	}
 	if slow {
 		v.patience *= 2
+		c.askLast(without(v.asked, v.replied), now)
 	}
 	if slow || idle && c.credible(v.wave) {
 		v.wave, v.slowAt = nil, now.Add(v.patience)
 	}
 	links = v.fillWave(c, now)
-	if v.need == needConnected {
+	if v.need == needConnected || c.credible(v.refused) {
 		return links, idle && len(links) == 0 && !c.awaitsOwn()
 	}
 	if slices.ContainsFunc(links, func(l *link) bool { return l.witness }) {
@@ -115,7 +118,7 @@ func (v *canvass[Answer]) review(c *Client, now time.Time) (links []*link, over 
 func (v *canvass[Answer]) fillWave(c *Client, now time.Time) (added []*link) {
 	links := slices.DeleteFunc(slices.Clone(c.links), func(l *link) bool { return !l.serving || v.asked.Has(l.validator) })
 	rank := func(l *link) uint64 {
-		if !l.trusted(now) && !l.node.Own {
+		if !l.working || now.Before(l.node.askedLastUntil) {
 			return 0
 		}
 		return c.weightOf(l)
@@ -132,16 +135,21 @@ func (v *canvass[Answer]) fillWave(c *Client, now time.Time) (added []*link) {
 	return added
 }
 
-func (v *canvass[Answer]) send(ctx context.Context, links []*link, words chan<- word[Answer]) {
-	for _, l := range links {
-		v.asked.Add(l.validator)
-		go func() {
-			answer, err := v.ask(ctx, l.connection)
-			select {
-			case words <- word[Answer]{l.validator, reply[Answer]{answer, err}}:
-			case <-ctx.Done():
-			}
-		}()
+// askLast keeps nodes that have failed to answer out of the first waves for a while.
+func (p *nodePool) askLast(nodes stake.Set, now time.Time) {
+	for _, l := range p.links {
+		if l.serving && nodes.Has(l.validator) {
+			l.node.askedLastUntil = now.Add(suspicionTime)
+		}
+	}
+}
+
+// askFor passes on one node's reply, unless nobody waits for it any more.
+func askFor[Answer any](ctx context.Context, l *link, words chan<- word[Answer], ask func(context.Context, *Connection) (Answer, error)) {
+	answer, err := ask(ctx, l.connection)
+	select {
+	case words <- word[Answer]{l.validator, reply[Answer]{answer, err}}:
+	case <-ctx.Done():
 	}
 }
 
@@ -151,18 +159,13 @@ func (v *canvass[Answer]) take(c *Client, next word[Answer]) {
 		v.need = v.hear(next.from, next.answer)
 		return
 	}
+	c.mutex.Lock()
+	c.askLast(stake.SetOf(next.from), time.Now())
+	c.mutex.Unlock()
 	v.failures = append(v.failures, next.err)
 	if isRefusal(next.err) {
 		v.refused.Add(next.from)
 	}
-}
-
-// sharedRefusal ends a canvass that every node asked has refused, if they are credible.
-func (v *canvass[Answer]) sharedRefusal(c *Client) error {
-	if v.refused.Len() == 0 || v.refused.Len() < v.asked.Len() || !c.believes(v.refused) {
-		return nil
-	}
-	return v.failures[0]
 }
 
 // conclude says why the answers were not enough, unless they were.
@@ -182,17 +185,4 @@ func (v *canvass[Answer]) conclude(c *Client, timeout error) error {
 		return fmt.Errorf("%w (%d answered; another: %w)", ErrUnconfirmed, v.replied.Len()-len(v.failures), passing[0])
 	}
 	return errors.Join(fmt.Errorf("%w (%d answered)", ErrUnconfirmed, v.replied.Len()-len(v.failures)), timeout)
-}
-
-// untilAnswered tries a query again and again, for as long as another try could succeed.
-func untilAnswered[Answer any](ctx context.Context, query func() (Answer, error)) (Answer, error) {
-	for {
-		answer, err := query()
-		if err == nil {
-			return answer, nil
-		}
-		if err := pause(ctx, err); err != nil {
-			return answer, err
-		}
-	}
 }

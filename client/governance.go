@@ -4,17 +4,31 @@ import (
 	"context"
 	"fmt"
 
+	"google.golang.org/protobuf/proto"
+
 	v1 "github.com/tidewater-clearing/tidewater/proto/tidewater/v1"
 	"github.com/tidewater-clearing/tidewater/receipt"
 )
 
-// Governance returns a relay's word on the change that is under way, on who holds which role, and on the
+// Governance returns what credible nodes say of the change that is under way, of who holds which role, and of the
 // members that are about to be given a new key. It is never older than a block that this client has seen final.
+// The sentences that describe the amendments are left out.
 func (c *Client) Governance(ctx context.Context) (*v1.GetGovernanceResponse, error) {
-	seen, err := c.knownFinal(ctx)
-	if err != nil {
-		return nil, err
-	}
+	found, err := agreed(ctx, c, func(ctx context.Context, n *Connection) (*v1.GetGovernanceResponse, uint64, error) {
+		response, err := n.service.GetGovernance(ctx, &v1.GetGovernanceRequest{})
+		if err == nil { // Releases may word these differently.
+			response.ChangeInWords, response.WaitingInWords = nil, nil
+		}
+		return response, response.GetFinalHeight(), err
+	}, func(a, b *v1.GetGovernanceResponse) bool { return proto.Equal(a, b) })
+	return found.answer, err
+}
+
+// GlanceAtGovernance is Governance on one node's word. It is for those who poll, to learn when Governance is worth calling.
+func (c *Client) GlanceAtGovernance(ctx context.Context) (*v1.GetGovernanceResponse, error) {
+	c.mutex.Lock()
+	seen := c.final
+	c.mutex.Unlock()
 	return firstAnswer(ctx, c, listingTimeout, func(ctx context.Context, n *Connection) (*v1.GetGovernanceResponse, error) {
 		response, err := n.service.GetGovernance(ctx, &v1.GetGovernanceRequest{})
 		if err == nil && response.FinalHeight < seen {

@@ -26,7 +26,7 @@ func makeLastResort(c *Client, node Node) {
 	defer c.mutex.Unlock()
 	for _, l := range c.links {
 		if l.node.Address == node.Address {
-			l.node.suspectedUntil = time.Now().Add(time.Hour)
+			l.node.suspectedUntil, l.node.askedLastUntil = time.Now().Add(time.Hour), time.Now().Add(time.Hour)
 		}
 	}
 }

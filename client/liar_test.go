@@ -16,6 +16,7 @@ import (
 	"testing"
 
 	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/access"
@@ -33,6 +34,8 @@ type lie struct {
 	watch    func(*v1.WatchOutcomesRequest)
 	page     func(*v1.WatchOutcomesResponse) error
 	blocks   func() error
+	// any is given every response of every kind, after the others.
+	any func(proto.Message)
 	// instead replaces a response by any number.
 	instead func(*v1.SettleResponse) []*v1.SettleResponse
 }
@@ -55,7 +58,7 @@ func startLiar(t *testing.T, chain *apitest.Chain, validator int, l lie) Node {
 	}
 	transport := &http.Transport{TLSClientConfig: &tls.Config{InsecureSkipVerify: true}, ForceAttemptHTTP2: true}
 	honest := tidewaterv1connect.NewDeskServiceClient(&http.Client{Transport: transport}, "https://"+chain.Nodes[validator].Address, connect.WithGRPC())
-	_, handler := tidewaterv1connect.NewDeskServiceHandler(&liar{lie: l, honest: honest})
+	_, handler := tidewaterv1connect.NewDeskServiceHandler(&liar{lie: l, honest: honest}, connect.WithInterceptors(tampering(l.any)))
 	server := &http.Server{Handler: handler, TLSConfig: config, ErrorLog: log.New(io.Discard, "", 0)}
 	go server.ServeTLS(listener, "", "")
 	t.Cleanup(func() { server.Close() })

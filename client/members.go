@@ -6,11 +6,12 @@ import (
 	"fmt"
 
 	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
 	v1 "github.com/tidewater-clearing/tidewater/proto/tidewater/v1"
 	"github.com/tidewater-clearing/tidewater/receipt"
 )
 
-// ErrNotAdmitted means that no node that was asked knows of such an admission.
+// ErrNotAdmitted means that credible nodes know of no such admission.
 // That is their word: only an admission has a proof.
 var ErrNotAdmitted = errors.New("no such member has been admitted")
 
@@ -25,33 +26,35 @@ func (c *Client) AdmissionOfBIC(ctx context.Context, signer instruction.Signer, 
 	return c.admission(ctx, signer, &v1.GetAdmissionRequest{Bic: instruction.FullBIC(bic)})
 }
 
-// admission asks every connected node, so that no single one can deny a member.
-func (c *Client) admission(ctx context.Context, signer instruction.Signer, request *v1.GetAdmissionRequest) (*receipt.Receipt, error) {
-	links, err := c.working(ctx)
-	if err != nil {
-		return nil, err
-	}
-	ctx, cancel := context.WithTimeout(ctx, queryTimeout)
-	defer cancel()
-	replies := askAll(links, func(n *Connection) (*receipt.Receipt, error) { return n.admission(ctx, signer, request) })
-	denials := 0
-	for range links {
-		next := <-replies
-		switch {
-		case next.err == nil:
-			return next.answer, nil
-		case errors.Is(next.err, ErrNotAdmitted):
-			denials++
-		default:
-			err = next.err
+// admission takes a receipt from any node. A denial, or that the receipt has been pruned, takes credible ones.
+func (c *Client) admission(ctx context.Context, signer instruction.Signer, request *v1.GetAdmissionRequest) (found *receipt.Receipt, _ error) {
+	var deniers stake.Set
+	var pruned pruning
+	hear := func(from stake.Index, said orPruned[*receipt.Receipt]) need {
+		if found = said.answer; said.pruned != nil {
+			pruned.add(from, said.pruned)
+		} else {
+			deniers.Add(from)
 		}
+		if found != nil || c.believes(deniers) {
+			return needNothing
+		}
+		return pruned.need(c)
 	}
-	if 2*denials > len(links) {
+	ask := func(ctx context.Context, n *Connection) (*receipt.Receipt, error) {
+		return n.admission(ctx, signer, request)
+	}
+	err := (&canvass[orPruned[*receipt.Receipt]]{timeout: queryTimeout, ask: unlessPruned(ask), hear: hear}).run(ctx, c)
+	switch {
+	case err != nil || found != nil:
+		return found, err
+	case c.believes(deniers):
 		return nil, ErrNotAdmitted
 	}
-	return nil, err
+	return nil, pruned.failure()
 }
 
+// admission returns nil if the node knows of none.
 func (n *Connection) admission(ctx context.Context, signer instruction.Signer, request *v1.GetAdmissionRequest) (*receipt.Receipt, error) {
 	ctx, err := n.as(ctx, signer)
 	if err != nil {
@@ -62,7 +65,7 @@ func (n *Connection) admission(ctx context.Context, signer instruction.Signer, r
 		return nil, err
 	}
 	if len(response.Receipt) == 0 {
-		return nil, ErrNotAdmitted
+		return nil, nil
 	}
 	r, err := proven(ctx, n, n.client.receipts.Verify, response.Receipt)
 	if err != nil {

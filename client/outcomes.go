@@ -4,11 +4,14 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"math"
-
-	"connectrpc.com/connect"
+	"slices"
+	"sync"
+	"time"
 
 	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
 	v1 "github.com/tidewater-clearing/tidewater/proto/tidewater/v1"
 	"github.com/tidewater-clearing/tidewater/receipt"
 )
@@ -22,110 +25,169 @@ type Cursor struct {
 	Order uint32
 }
 
-// Outcomes passes each the verified receipt of every instruction that the
-// signer is a party to, in the ledger's order, with the cursor from which to
-// resume after it. It moves from node to node until ctx ends or each fails.
-// A node can't invent or repeat an outcome, but nothing proves that it left none out.
+// before reports whether a receipt is still to come.
+func (c Cursor) before(r *receipt.Receipt) bool {
+	return r.Height > c.Height || r.Height == c.Height && r.Order >= c.Order
+}
+
+func after(r *receipt.Receipt) Cursor { return Cursor{r.Height, r.Order + 1} }
+
+// Outcomes passes each the verified receipt of every instruction that the signer is a party to, in the ledger's
+// order, with the cursor from which to resume after it. It goes on until ctx ends or each fails.
+//
+// A node can't invent or repeat an outcome, but nothing proves that it left none out. So a block's outcomes are
+// passed on only once credible nodes have listed them, and they are all that any of those has listed.
 func (c *Client) Outcomes(ctx context.Context, signer instruction.Signer, from Cursor, each func(*receipt.Receipt, Cursor) error) error {
 	return c.History(ctx, signer, from, math.MaxUint64, each)
 }
 
+// History reads some blocks at a time: as many as should hold receiptsAtOnce, going by the last.
+const firstBlocksAtOnce, maxBlocksAtOnce, receiptsAtOnce = 4, 128, 4096
+
 // History is Outcomes up to and including the block at height last.
 func (c *Client) History(ctx context.Context, signer instruction.Signer, from Cursor, last uint64, each func(*receipt.Receipt, Cursor) error) error {
-	ctx, stop := context.WithCancelCause(ctx)
-	defer stop(nil)
-	for from.Height == 0 {
-		if known, err := c.knownFinal(ctx); err == nil {
-			from = Cursor{Height: known + 1}
-		} else if err = pause(ctx, err); err != nil {
+	if from.Height == 0 {
+		known, err := untilAnswered(ctx, func() (uint64, error) { return c.knownFinal(ctx) })
+		if err != nil {
 			return err
 		}
+		from = Cursor{Height: known + 1}
 	}
-	for turn, refusals := 0, 0; from.Height <= last; turn++ {
-		links, err := c.working(ctx)
-		if err == nil {
-			err = c.follow(ctx, links[turn%len(links)], signer, &from, last, func(r *receipt.Receipt) {
-				if err := each(r, from); err != nil {
-					stop(err)
-				}
-			})
+	for blocks := uint64(firstBlocksAtOnce); from.Height <= last; {
+		final, err := c.awaitFinal(ctx, from.Height)
+		if err != nil {
+			return err
 		}
-		if err == nil {
-			break
+		read := &stretch{client: c, signer: signer, from: from, last: min(last, final, from.Height+blocks-1)}
+		receipts, err := untilAnswered(ctx, func() ([]*receipt.Receipt, error) { return read.fromCredibleNodes(ctx) })
+		if err != nil {
+			return err
 		}
-		// Any one node's refusal may be a lie, so it takes a whole round of them.
-		if !isRefusal(err) && connect.CodeOf(err) != connect.CodeNotFound {
-			refusals = 0
-		} else {
-			refusals++
-			if refusals >= len(links) {
+		for _, r := range receipts {
+			if ctx.Err() != nil {
+				return ctx.Err()
+			}
+			if err := each(r, after(r)); err != nil {
 				return err
 			}
-			continue
 		}
-		if err = pause(ctx, err); err != nil {
-			return cmp.Or(context.Cause(ctx), err)
-		}
-	}
-	return context.Cause(ctx)
-}
-
-// follow streams outcomes from one node for as long as it keeps up. It
-// returns nil only once the cursor has passed the last height.
-func (c *Client) follow(ctx context.Context, l *link, signer instruction.Signer, cursor *Cursor, last uint64, each func(*receipt.Receipt)) error {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	go c.cancelOnFailure(ctx, l, cancel)
-	call, err := l.connection.as(ctx, signer)
-	if err != nil {
-		return err
-	}
-	stream, err := l.connection.service.WatchOutcomes(call, &v1.WatchOutcomesRequest{FromHeight: cursor.Height})
-	if err != nil {
-		return err
-	}
-	defer stream.Close()
-	for stream.Receive() {
-		if err := c.passOn(ctx, l.connection, stream.Msg(), signer.Member, cursor, each); err != nil || cursor.Height > last {
-			return err
-		}
-	}
-	return ended(stream.Err())
-}
-
-func (c *Client) passOn(ctx context.Context, n *Connection, page *v1.WatchOutcomesResponse, member uint64, cursor *Cursor, each func(*receipt.Receipt)) error {
-	block, err := proven(ctx, n, c.receipts.VerifyBlock, page.Finality)
-	if err != nil {
-		return err
-	}
-	if block.Height != cursor.Height {
-		return ErrForged
-	}
-	for _, inclusion := range page.Inclusions {
-		r, err := block.Open(inclusion)
-		if err != nil || !r.Instruction.Concerns(member) {
-			return errors.Join(ErrForged, err)
-		}
-		if ctx.Err() != nil {
-			return ctx.Err()
-		}
-		if r.Order >= cursor.Order {
-			cursor.Order = r.Order + 1
-			each(r)
-		}
-	}
-	if page.NextHeight > block.Height {
-		*cursor = Cursor{Height: block.Height + 1}
+		blocks = read.last - from.Height + 1
+		blocks = max(min(blocks*receiptsAtOnce/uint64(len(receipts)+1), 4*blocks, maxBlocksAtOnce), 1)
+		from = Cursor{Height: read.last + 1}
 	}
 	return nil
 }
 
-func (c *Client) cancelOnFailure(ctx context.Context, l *link, cancel context.CancelFunc) {
-	for pause(ctx, nil) == nil {
-		c.mutex.Lock()
-		if !l.working {
-			cancel()
+// awaitFinal returns the newest height that the client has seen final, once that is at least the given one.
+func (c *Client) awaitFinal(ctx context.Context, height uint64) (uint64, error) {
+	for {
+		if err := c.Ready(ctx); err != nil {
+			return 0, err
 		}
+		c.mutex.Lock()
+		final := c.final
 		c.mutex.Unlock()
+		if final >= height {
+			return final, nil
+		}
+		select {
+		case <-time.After(reviewInterval):
+		case <-ctx.Done():
+			return 0, ctx.Err()
+		case <-c.ctx.Done():
+			return 0, ErrClosed
+		}
 	}
+}
+
+// A stretch is a member's outcomes in some blocks that are known to be final. So a node that doesn't
+// list them soon is at fault, and can be told from one that has nothing to say.
+type stretch struct {
+	client *Client
+	signer instruction.Signer
+	from   Cursor
+	last   uint64
+	// verified has blocks by height, so that each is verified once and not for every node.
+	verified sync.Map
+}
+
+func (s *stretch) fromCredibleNodes(ctx context.Context) (all []*receipt.Receipt, _ error) {
+	var listed stake.Set
+	var pruned pruning
+	hear := func(from stake.Index, said orPruned[[]*receipt.Receipt]) need {
+		if said.pruned != nil {
+			pruned.add(from, said.pruned)
+		} else {
+			listed.Add(from)
+			all = append(all, said.answer...)
+		}
+		if s.client.believes(listed) {
+			return needNothing
+		}
+		return pruned.need(s.client)
+	}
+	question := &canvass[orPruned[[]*receipt.Receipt]]{timeout: listingTimeout, patience: listingPatience, ask: unlessPruned(s.fromNode), hear: hear}
+	if err := question.run(ctx, s.client); err != nil {
+		return nil, err
+	}
+	if !s.client.believes(listed) {
+		return nil, pruned.failure()
+	}
+	inOrder := func(a, b *receipt.Receipt) int {
+		return cmp.Or(cmp.Compare(a.Height, b.Height), cmp.Compare(a.Order, b.Order))
+	}
+	slices.SortFunc(all, inOrder)
+	return slices.CompactFunc(all, func(a, b *receipt.Receipt) bool { return inOrder(a, b) == 0 }), nil
+}
+
+func (s *stretch) fromNode(ctx context.Context, n *Connection) (receipts []*receipt.Receipt, _ error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	call, err := n.as(ctx, s.signer)
+	if err != nil {
+		return nil, err
+	}
+	stream, err := n.service.WatchOutcomes(call, &v1.WatchOutcomesRequest{FromHeight: s.from.Height})
+	if err != nil {
+		return nil, err
+	}
+	defer stream.Close()
+	for cursor := s.from; cursor.Height <= s.last; {
+		if !stream.Receive() {
+			return nil, ended(stream.Err())
+		}
+		page := stream.Msg()
+		block, err := s.block(ctx, n, cursor.Height, page.Finality)
+		if err != nil {
+			return nil, err
+		}
+		for _, inclusion := range page.Inclusions {
+			r, err := block.Open(inclusion)
+			if err != nil || !r.Instruction.Concerns(s.signer.Member) {
+				return nil, errors.Join(ErrForged, err)
+			}
+			if cursor.before(r) {
+				receipts, cursor = append(receipts, r), after(r)
+			}
+		}
+		if page.NextHeight > block.Height {
+			cursor = Cursor{Height: block.Height + 1}
+		}
+	}
+	return receipts, nil
+}
+
+func (s *stretch) block(ctx context.Context, n *Connection, height uint64, finality []byte) (*receipt.Block, error) {
+	if block, known := s.verified.Load(height); known {
+		return block.(*receipt.Block), nil
+	}
+	block, err := proven(ctx, n, s.client.receipts.VerifyBlock, finality)
+	if err != nil {
+		return nil, err
+	}
+	if block.Height != height {
+		return nil, fmt.Errorf("%w: the block is of another height", ErrForged)
+	}
+	s.verified.Store(height, block)
+	return block, nil
 }

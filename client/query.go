@@ -11,6 +11,7 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
 	v1 "github.com/tidewater-clearing/tidewater/proto/tidewater/v1"
 	"github.com/tidewater-clearing/tidewater/receipt"
 )
@@ -78,6 +79,47 @@ func firstAnswer[Answer any](ctx context.Context, c *Client, timeout time.Durati
 	return last.answer, last.err
 }
 
+// inTurn asks another node after each queryStagger, round and round, until one answers or all have refused. One that says
+// "not yet" may be behind or lying, and one that is silent holds up no other.
+func inTurn[Answer any](ctx context.Context, c *Client, timeout time.Duration, ask func(context.Context, *Connection) (Answer, error)) (none Answer, _ error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	words := make(chan word[Answer])
+	var awaited, refused stake.Set
+	var failure error
+	for turn := 0; ; turn++ {
+		links, err := c.working(ctx)
+		if err != nil {
+			return none, errors.Join(err, failure)
+		}
+		if !slices.ContainsFunc(links, func(l *link) bool { return !refused.Has(l.validator) }) {
+			return none, failure
+		}
+		if l := links[turn%len(links)]; !awaited.Has(l.validator) {
+			awaited.Add(l.validator)
+			go askFor(ctx, l, words, func(ctx context.Context, n *Connection) (Answer, error) {
+				ctx, cancel := context.WithTimeout(ctx, timeout)
+				defer cancel()
+				return ask(ctx, n)
+			})
+		}
+		select {
+		case next := <-words:
+			if failure, awaited = next.err, without(awaited, stake.SetOf(next.from)); failure == nil {
+				return next.answer, nil
+			}
+			if isRefusal(failure) && !refused.Has(next.from) {
+				refused.Add(next.from)
+			} else if pause(ctx, nil) != nil {
+				return none, errors.Join(ctx.Err(), failure)
+			}
+		case <-time.After(queryStagger):
+		case <-ctx.Done():
+			return none, errors.Join(ctx.Err(), failure)
+		}
+	}
+}
+
 // Final returns the newest block that the client has verified, once a node is serving.
 func (c *Client) Final(ctx context.Context) (*receipt.Block, error) {
 	for {
@@ -94,39 +136,32 @@ func (c *Client) Final(ctx context.Context) (*receipt.Block, error) {
 	}
 }
 
-// knownFinal returns the height of the newest block that the client has seen
-// final. A new client has seen none, and yet its user may hold a receipt from a
-// moment ago: so it asks its nodes.
+// knownFinal returns the height of the newest block that the client has seen final. A proof doesn't show
+// that there is no later one, and the client's user may hold a receipt from a moment ago. So unless
+// credible nodes have been sending it their blocks, it asks for their newest.
 func (c *Client) knownFinal(ctx context.Context) (uint64, error) {
+	var heard stake.Set
 	c.mutex.Lock()
-	height := c.final
-	c.mutex.Unlock()
-	if height > 0 {
-		return height, nil
-	}
-	return c.bestProof(ctx)
-}
-
-// bestProof waits for one node's answer, and then briefly for better ones. It fails
-// if none answers, since silence must not pass for a chain that has no block yet.
-func (c *Client) bestProof(ctx context.Context) (uint64, error) {
-	links, err := c.working(ctx)
-	ctx, cancel := context.WithTimeout(ctx, queryTimeout)
-	defer cancel()
-	replies := askAll(links, func(n *Connection) (uint64, error) { return n.provenHeight(ctx) })
-	var heights []uint64
-	for range links {
-		if next := <-replies; next.err != nil {
-			err = next.err
-		} else {
-			heights = append(heights, next.answer)
-			defer time.AfterFunc(queryStagger, cancel).Stop()
+	for _, l := range c.links {
+		if l.height > 0 {
+			heard.Add(l.validator)
 		}
 	}
-	if len(heights) == 0 {
-		return 0, err
+	height, known := c.final, c.credible(heard)
+	c.mutex.Unlock()
+	if known {
+		return height, nil
 	}
-	return slices.Max(heights), nil
+	hear := func(from stake.Index, proven uint64) need {
+		height = max(height, proven)
+		if heard.Add(from); c.believes(heard) {
+			return needNothing
+		}
+		return needWitnesses
+	}
+	ask := func(ctx context.Context, n *Connection) (uint64, error) { return n.provenHeight(ctx) }
+	err := (&canvass[uint64]{timeout: queryTimeout, ask: ask, hear: hear}).run(ctx, c)
+	return height, err
 }
 
 // provenHeight is 0 if the node says that no block is final yet.
@@ -142,7 +177,7 @@ func (n *Connection) provenHeight(ctx context.Context) (uint64, error) {
 	return block.Height, nil
 }
 
-// Network returns one working node's account of the network.
+// Network returns one working node's account of the network, which is for people to read and not to act on.
 func (c *Client) Network(ctx context.Context) (*v1.GetNetworkResponse, error) {
 	return firstAnswer(ctx, c, queryTimeout, func(ctx context.Context, n *Connection) (*v1.GetNetworkResponse, error) {
 		return n.Status(ctx)
@@ -153,27 +188,26 @@ func (c *Client) Network(ctx context.Context) (*v1.GetNetworkResponse, error) {
 type Position = receipt.Position
 
 // An AccountStatement lists a member's positions as a final block left them. Unlike a
-// receipt.Statement it comes with no proof: it is the word of the node that it names.
+// receipt.Statement it comes with no proof: it is the word of the nodes that it names.
 type AccountStatement struct {
 	Height    uint64     `json:"final_height"`
 	Validator string     `json:"validator"`
 	Positions []Position `json:"positions"`
 }
 
-// Positions returns the signer's positions. They are never older than a block
+// Positions returns the signer's positions as credible nodes give them. They are never older than a block
 // that this client has already seen final.
 func (c *Client) Positions(ctx context.Context, signer instruction.Signer) (AccountStatement, error) {
-	seen, err := c.knownFinal(ctx)
-	if err != nil {
-		return AccountStatement{}, err
-	}
-	return firstAnswer(ctx, c, listingTimeout, func(ctx context.Context, n *Connection) (AccountStatement, error) {
+	found, err := agreed(ctx, c, func(ctx context.Context, n *Connection) (AccountStatement, uint64, error) {
 		statement, err := n.Positions(ctx, signer)
-		if err == nil && statement.Height < seen {
-			return AccountStatement{}, fmt.Errorf("%s is at height %d, behind %d", statement.Validator, statement.Height, seen)
-		}
-		return statement, err
+		return statement, statement.Height, err
+	}, func(a, b AccountStatement) bool {
+		return a.Height == b.Height && slices.Equal(a.Positions, b.Positions)
 	})
+	if others := found.nodes.Len() - 1; others > 0 {
+		found.answer.Validator += fmt.Sprintf(" and %d more", others)
+	}
+	return found.answer, err
 }
 
 // Positions returns the signer's positions according to this node.
@@ -215,5 +249,18 @@ func pause(ctx context.Context, failure error) error {
 		return nil
 	case <-ctx.Done():
 		return errors.Join(ctx.Err(), failure)
+	}
+}
+
+// untilAnswered tries a query again and again, for as long as another try could succeed.
+func untilAnswered[Answer any](ctx context.Context, query func() (Answer, error)) (Answer, error) {
+	for {
+		answer, err := query()
+		if err == nil {
+			return answer, nil
+		}
+		if err := pause(ctx, err); err != nil {
+			return answer, err
+		}
 	}
 }

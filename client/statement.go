@@ -20,36 +20,16 @@ var errNoStatementYet = errors.New("no block proves the positions at so late a h
 // With a height of 0 the statement is at least as new as the newest block that the client has seen final.
 func (c *Client) Statement(ctx context.Context, signer instruction.Signer, atLeast uint64) (_ *receipt.Statement, err error) {
 	if atLeast == 0 {
-		if atLeast, err = c.knownFinal(ctx); err != nil {
+		if atLeast, err = untilAnswered(ctx, func() (uint64, error) { return c.knownFinal(ctx) }); err != nil {
 			return nil, err
 		}
 	}
-	// Each round starts at another node, since one that says "not yet" may be behind, or lying.
-	for turn, refusals := 0, 0; ; turn++ {
-		links, err := c.working(ctx)
-		if err != nil {
-			return nil, err
-		}
-		statement, err := c.statementFrom(ctx, links[turn%len(links)], signer, atLeast)
-		if err == nil {
-			return statement, nil
-		}
-		if isRefusal(err) && refusals+1 < len(links) {
-			refusals++
-			continue
-		}
-		if err := pause(ctx, err); err != nil {
-			return nil, err
-		}
-		refusals = 0
-	}
+	return inTurn(ctx, c, listingTimeout, func(ctx context.Context, n *Connection) (*receipt.Statement, error) {
+		return c.statementFrom(ctx, n, signer, atLeast)
+	})
 }
 
-func (c *Client) statementFrom(ctx context.Context, l *link, signer instruction.Signer, atLeast uint64) (*receipt.Statement, error) {
-	ctx, cancel := context.WithTimeout(ctx, listingTimeout)
-	defer cancel()
-	go c.cancelOnFailure(ctx, l, cancel)
-	n := l.connection
+func (c *Client) statementFrom(ctx context.Context, n *Connection, signer instruction.Signer, atLeast uint64) (*receipt.Statement, error) {
 	proof, list, err := n.readStatement(ctx, signer, atLeast)
 	if err != nil {
 		return nil, err

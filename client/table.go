@@ -161,11 +161,15 @@ func (c *Client) retireLinks(now time.Time) {
 }
 
 // currentLinks counts those of the pool that are not outdated.
-func (p *nodePool) currentLinks() (count int) {
-	for _, l := range p.links {
-		if l.outdatedAt.IsZero() && !l.witness {
-			count++
+func (p *nodePool) currentLinks() int {
+	return count(p.links, func(l *link) bool { return l.outdatedAt.IsZero() && !l.witness })
+}
+
+func count(links []*link, counts func(*link) bool) (total int) {
+	for _, l := range links {
+		if counts(l) {
+			total++
 		}
 	}
-	return count
+	return total
 }

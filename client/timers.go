@@ -64,6 +64,8 @@ const (
 	witnessTime = 30 * time.Second
 	// listingTimeout is for all the pages of a listing. A node keeps their height about this long.
 	listingTimeout = 30 * time.Second
+	// listingPatience is queryStagger for a listing, which may be long.
+	listingPatience = 2 * time.Second
 	// pollTime is how long each round of Await asks the nodes to wait.
 	pollTime = 10 * time.Second
 	// tokenLife outlasts any likely difference between the clocks.

@@ -3,15 +3,14 @@ package client
 import (
 	"context"
 	"errors"
-	"fmt"
+	"reflect"
 	"slices"
 
 	"github.com/tidewater-clearing/tidewater/instruction"
 	v1 "github.com/tidewater-clearing/tidewater/proto/tidewater/v1"
 )
 
-// OpenTrades lists the trades that a final block left open. It is one node's word: check
-// the terms against your own record of a trade before you instruct the other side.
+// OpenTrades lists the trades that a final block left open. It has no proof, but credible nodes agree on it.
 type OpenTrades struct {
 	Height uint64
 	// Trades are oldest first.
@@ -33,17 +32,11 @@ type OpenTrade struct {
 // asked to match: all of them, or if counterparty is not nil, those with that member.
 // They are never older than a block that this client has already seen final.
 func (c *Client) OpenTrades(ctx context.Context, signer instruction.Signer, counterparty *uint64) (OpenTrades, error) {
-	seen, err := c.knownFinal(ctx)
-	if err != nil {
-		return OpenTrades{}, err
-	}
-	return firstAnswer(ctx, c, listingTimeout, func(ctx context.Context, n *Connection) (OpenTrades, error) {
+	found, err := agreed(ctx, c, func(ctx context.Context, n *Connection) (OpenTrades, uint64, error) {
 		open, err := n.openTrades(ctx, signer, counterparty)
-		if err == nil && open.Height < seen {
-			return OpenTrades{}, fmt.Errorf("the node is at height %d, behind %d", open.Height, seen)
-		}
-		return open, err
-	})
+		return open, open.Height, err
+	}, func(a, b OpenTrades) bool { return reflect.DeepEqual(a, b) })
+	return found.answer, err
 }
 
 func (n *Connection) openTrades(ctx context.Context, signer instruction.Signer, counterparty *uint64) (OpenTrades, error) {

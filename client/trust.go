@@ -13,6 +13,7 @@ import (
 // Some answers have no proof: that a ref is new, that an instruction is rejected, that a list is
 // complete. The client believes one only from nodes that are credible together. That is a node that
 // the desk names as its own, or validators with so much stake that one of them must be honest.
+// docs/trust.md lists every such answer.
 //
 // Among 2,000 validators, the sixteen relays of the pool seldom hold that much. So when their word
 // is not enough, the client also connects to the largest of the others, as witnesses. Those get no
@@ -92,10 +93,11 @@ func (p *nodePool) awaitsOwn() bool {
 // isFirstTry reports whether it is still connecting, to a node that has never failed.
 func (l *link) isFirstTry() bool { return !l.serving && l.node.redialAt.IsZero() }
 
-// reviewWitnesses keeps the desk's own nodes connected, and lets idle witnesses go.
+// reviewWitnesses keeps the desk's own nodes connected, as many as fit in the pool, and lets idle witnesses go.
 func (c *Client) reviewWitnesses(now time.Time) {
+	isOwn := func(l *link) bool { return l.node.Own }
 	for _, node := range c.candidates {
-		if node.Own && !node.linked && !node.redialAt.After(now) {
+		if node.Own && !node.linked && !node.redialAt.After(now) && count(c.links, isOwn) < poolSize {
 			c.dial(node, now)
 		}
 	}

@@ -1,11 +1,15 @@
 package client
 
 import (
+	"context"
 	"errors"
 	"slices"
 	"strings"
 	"testing"
 	"time"
+
+	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/instruction"
@@ -13,6 +17,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/validator/api/apitest"
 	"github.com/tidewater-clearing/tidewater/internal/validator/ledger/ledgertest"
 	v1 "github.com/tidewater-clearing/tidewater/proto/tidewater/v1"
+	"github.com/tidewater-clearing/tidewater/receipt"
 )
 
 var payer = ledgertest.Signer(1, 0)
@@ -145,6 +150,63 @@ func TestALiarCannotChooseTheReasonOfATrueRejection(t *testing.T) {
 		in.To.Member, in.Signatures = 999, nil
 		if _, err := c.Transfer(testContext(t), in, payer); !errors.As(err, new(*RejectedError)) || !strings.HasPrefix(err.Error(), "rejected: to") {
 			t.Errorf("got %v", err)
+		}
+	}
+}
+
+// startSilent starts a relay that settles as usual, and says nothing more of one kind until the test ends.
+func startSilent[Response proto.Message](t *testing.T, chain *apitest.Chain, validator int) Node {
+	return startLiar(t, chain, validator, lie{any: func(response proto.Message) {
+		if _, is := response.(Response); is {
+			<-t.Context().Done()
+		}
+	}})
+}
+
+// clientThatPrefers turns to the liar, which is the last of four, before the others.
+func clientThatPrefers(t *testing.T, chain *apitest.Chain, liar Node) *Client {
+	honest := nodesOf(chain)[:3]
+	c := warmClient(t, chain, append(honest, liar))
+	for _, node := range honest {
+		makeLastResort(c, node)
+	}
+	return c
+}
+
+func TestASilentRelayDoesNotStallTheHistory(t *testing.T) {
+	t.Parallel()
+	chain := startPaid(t, 4)
+	c := clientThatPrefers(t, chain, startSilent[*v1.WatchOutcomesResponse](t, chain, 3))
+	if refs := history(t, c, Cursor{Height: 1}, 1); !slices.Equal(refs, []string{"first", "second"}) {
+		t.Errorf("got %q", refs)
+	}
+}
+
+func TestASilentRelayHoldsUpNoOtherThatHasTheStatement(t *testing.T) {
+	t.Parallel()
+	chain := apitest.Start(t, 4, shortCheckpoints)
+	for range 12 {
+		chain.Step()
+	}
+	c := clientThatPrefers(t, chain, startSilent[*v1.GetStatementResponse](t, chain, 3))
+	ctx, cancel := context.WithTimeout(t.Context(), listingTimeout) // So giving up on the silent one would be too late.
+	defer cancel()
+	if _, err := c.Statement(ctx, payer, 1); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestTheHistoryOfAPrunedBlockEndsInAnErrorOnlyIfThatIsCredible(t *testing.T) {
+	t.Parallel()
+	chain := startPaid(t, 4)
+	pruned := lie{page: func(*v1.WatchOutcomesResponse) error {
+		return connect.NewError(connect.CodeNotFound, errors.New("pruned"))
+	}}
+	first, second := startLiar(t, chain, 2, pruned), startLiar(t, chain, 3, pruned)
+	for want, nodes := range map[error][]Node{ErrUnconfirmed: {first}, ErrPruned: {first, second}, nil: {first, second, own(nodesOf(chain)[0])}} {
+		err := warmClient(t, chain, nodes).History(testContext(t), payer, Cursor{Height: 1}, 1, func(*receipt.Receipt, Cursor) error { return nil })
+		if !errors.Is(err, want) {
+			t.Errorf("of %d nodes: %v", len(nodes), err)
 		}
 	}
 }

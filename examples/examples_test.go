@@ -40,7 +40,7 @@ func TestADesksProgramsBuildAndRunWithoutCgo(t *testing.T) {
 	if r.Outcome != instruction.Settled {
 		t.Errorf("the transfer is %v", r.Outcome)
 	}
-	if seen := run("outcomes", 2, "-last", fmt.Sprint(r.Height)); !bytes.Contains(seen, fmt.Appendf(nil, "%q from member 1: settled", r.Instruction.Ref)) {
+	if seen := run("outcomes", 2, "-name", chain.Genesis.Validators[0].Name, "-last", fmt.Sprint(r.Height)); !bytes.Contains(seen, fmt.Appendf(nil, "%q from member 1: settled", r.Instruction.Ref)) {
 		t.Errorf("the receiver saw %s", seen)
 	}
 }

@@ -198,3 +198,5 @@ What tests and reviews have found, and the test that keeps each one away.
 - **The gateway kept 300 bytes of memory for every ended trade, for 92 days.** They are now in an index on disk. `TestWhatHasEndedTakesNoMemoryAndIsStillKnown`.
 - **A member could hold up every submission with retries under a replaced key.** Each made the admission check read an old block, in the turn that all submissions wait for, and behind as many other reads as the member cared to make. The turn now covers only the signatures, and members take turns to read old blocks. Found by reading. `TestAMembersReadsOfOldBlocksHoldUpNobodyElse`.
 - **The second checker crashed, and gave no verdict, on a receipt whose row had no answer.** `make test-promises`.
+- **One silent relay stalled `History`, and so the gateway.** Each call began at the same relay, and silence looked like a stalled chain. It held up a statement for 30 s too. `TestASilentRelayDoesNotStallTheHistory`, `TestASilentRelayHoldsUpNoOtherThatHasTheStatement`.
+- **One relay could leave an outcome out of a history, or make up positions, open trades or the state of governance.** `TestNoChangeOfOneFieldByOneRelayChangesAnAnswer`.

@@ -20,8 +20,8 @@ func newGovernanceCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "governance",
 		Short: "Show the table in force, the change under way, the roles, and notices of new keys",
-		Long: `Show the validators and operators in force, which the handovers prove. Then, on a relay's word: the change
-that is under way and how much stake is ready for it, the amendments that wait, the issuers and cash
+		Long: `Show the validators and operators in force, which the handovers prove. Then, on credible nodes' word: the change
+that is under way (how much stake is ready for it is one relay's word), the amendments that wait, the issuers and cash
 agents, and the members that the operators mean to give a new key.
 
 Every member should look at those notices more often than the delay for objecting to one.`,

@@ -24,7 +24,8 @@ func newTradesCommand() *cobra.Command {
 		Long: `List the trades that you are a party to and that have had no ending, oldest first. Among them
 are others' instructions that wait for you to match them.
 
-The list is one node's word. Check the terms against your own record before you match them.`,
+The list has no proof: it is the word of your own node, or of nodes with a third of stake.
+Check the terms against your own record before you match them.`,
 		Example: "  tidewater trades --key desk.key --counterparty 2",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {

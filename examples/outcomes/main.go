@@ -21,7 +21,8 @@ import (
 var (
 	genesisPath = flag.String("genesis", "genesis.json", "the network's genesis file")
 	keyPath     = flag.String("key", "", "the member's key file")
-	node        = flag.String("node", "", "a relay's HOST:PORT; a real desk gives the client many")
+	node        = flag.String("node", "", "the HOST:PORT of a relay that you run")
+	name        = flag.String("name", "", "that relay's name in the stake table")
 	first       = flag.Uint64("first", 1, "the height to start at")
 	last        = flag.Uint64("last", math.MaxUint64, "the height to stop after")
 )
@@ -42,7 +43,9 @@ func follow() error {
 	if err != nil {
 		return err
 	}
-	options := client.Options{Handovers: receipt.HandoversBeside(*genesisPath), Nodes: []client.Node{{Address: *node}}}
+	// Nothing proves that a node leaves no outcome out. Without one of your own, give the client many, and it compares them.
+	own := client.Node{Address: *node, Name: *name, Own: true}
+	options := client.Options{Handovers: receipt.HandoversBeside(*genesisPath), Nodes: []client.Node{own}}
 	if options.Genesis, err = genesis.Load(*genesisPath); err != nil {
 		return err
 	}

@@ -28,7 +28,7 @@ const (
 	longestRetry = 8 * time.Second
 )
 
-// State is who governs, and what is under way. Handovers prove Epoch. The rest is a relay's word.
+// State is who governs, and what is under way. Handovers prove Epoch. The rest is the word of credible nodes.
 type State struct {
 	Height uint64
 	Epoch  *epoch.Epoch
@@ -42,9 +42,11 @@ type State struct {
 	Notices             []*v1.KeyNotice
 }
 
-// Read asks a relay.
-func Read(ctx context.Context, c *client.Client) (*State, error) {
-	said, err := c.Governance(ctx)
+// Read asks credible nodes.
+func Read(ctx context.Context, c *client.Client) (*State, error) { return read(ctx, c, c.Governance) }
+
+func read(ctx context.Context, c *client.Client, ask func(context.Context) (*v1.GetGovernanceResponse, error)) (*State, error) {
+	said, err := ask(ctx)
 	if err == nil && c.Verifier().Epoch() < said.Epoch {
 		err = c.FetchHandovers(ctx)
 	}
@@ -105,9 +107,13 @@ func Contains(amendments []*epoch.Amendment, wanted *epoch.Amendment) bool {
 }
 
 // ReadUntil reads the state again and again until it is as wanted. It outlasts nodes that fail.
+// It polls one node, and troubles credible ones only to confirm what that says.
 func ReadUntil(ctx context.Context, c *client.Client, wanted func(*State) bool) (*State, error) {
 	for {
-		s, err := Read(ctx, c)
+		s, err := read(ctx, c, c.GlanceAtGovernance)
+		if err == nil && wanted(s) {
+			s, err = Read(ctx, c)
+		}
 		if err == nil && wanted(s) {
 			return s, nil
 		}

@@ -324,7 +324,11 @@ var mutants = []mutant{
 	{"a copy that expired passes for the ending of its ref", client + "/used.go",
 		` && r.Outcome != instruction.Expired`, ``, []string{client}},
 	{"a node can repeat an outcome", client + "/outcomes.go",
-		`r.Order >= cursor.Order`, `true`, []string{client}},
+		`inOrder(a, b) == 0`, `false`, []string{client}},
+	{"one node can leave an outcome out of a history", client + "/outcomes.go",
+		`if s.client.believes(listed) {`, `if listed.AddAll(stake.SetOf(0, 1, 2)); true {`, []string{client}},
+	{"one node's listing is believed", client + "/agreement.go",
+		`!c.believes(given[at].nodes)`, `false`, []string{client}},
 	{"a relay that sends a backlog's receipts counts as behind", client + "/receipts.go",
 		`l.behindSince = now`, ``, []string{client}},
 

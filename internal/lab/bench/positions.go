@@ -41,9 +41,13 @@ func (d *desk) warmUp(ctx context.Context) ([]record.AccountStatement, error) {
 	return d.readPositions(ctx, true)
 }
 
-// readPositions asks only honest nodes, since a statement comes with no proof.
+// readPositions asks only honest nodes, since a statement comes with no proof. Any one of those can be believed.
 func (d *desk) readPositions(ctx context.Context, before bool) (statements []record.AccountStatement, err error) {
-	reader, err := client.New(client.Options{Genesis: d.network.Genesis, Nodes: d.network.Nodes(d.neverByzantine()), OnlyNodes: true})
+	honest := d.network.Nodes(d.neverByzantine())
+	for i := range honest {
+		honest[i].Own = true
+	}
+	reader, err := client.New(client.Options{Genesis: d.network.Genesis, Nodes: honest, OnlyNodes: true})
 	if err != nil {
 		return nil, err
 	}

@@ -18,10 +18,15 @@ export function listedNodes(addresses: string): Map<number, string> {
 export function relayNodes(table: Table, addresses: string): string[] {
   const listed = listedNodes(addresses);
   return table.relays
-    .flatMap((relay) => asURL(table.validators[relay].api) ?? listed.get(relay) ?? [])
+    .flatMap((relay) => nodeOf(table, listed, relay) ?? [])
     .map((url) => ({ url, place: Math.random() }))
     .sort((a, b) => a.place - b.place)
     .map(({ url }) => url);
+}
+
+/** nodeOf gives one validator's URL, if it has any. */
+export function nodeOf(table: Table, listed: Map<number, string>, validator: number): string | undefined {
+  return asURL(table.validators[validator].api) ?? listed.get(validator);
 }
 
 function asURL(address: string | undefined): string | undefined {

@@ -1,6 +1,6 @@
 // Submitting with failover, over the JSON form of docs/api.md.
 
-import { listedNodes, relayNodes } from "./addresses.js";
+import { listedNodes, nodeOf, relayNodes } from "./addresses.js";
 import { type Authorisation, verifyAuthorisation } from "./authorisation.js";
 import type { Genesis } from "./genesis.js";
 import { MissingHandover } from "./history.js";
@@ -8,10 +8,11 @@ import { type Instruction, type Signer, encodeInstruction, sameTerms, sender, va
 import { type Ending, type Receipt, type Step, Verifier } from "./receipt.js";
 import { type Statement, openStatement } from "./statement.js";
 import { type OpenTrade, parseOpenTrade } from "./trades.js";
+import { type Speaker, Trust } from "./trust.js";
 import { check, fromBase64, join, toBase64, u32, u64 } from "./wire.js";
 
-/** Post sends a JSON body and gives the answer's. It throws unless the status is 200. */
-export type Post = (url: string, body: string, signal: AbortSignal, headers?: Record<string, string>) => Promise<string>;
+/** Post sends a JSON body and gives the answer's. It throws unless the status is 200. If it knows a node by its key and not by its URL, it must pass that key to identified. */
+export type Post = (url: string, body: string, signal: AbortSignal, headers?: Record<string, string>, identified?: (key: string) => void) => Promise<string>;
 
 /** An Archive is a node that keeps all history. */
 export interface Archive {
@@ -30,6 +31,11 @@ interface Connections {
    * Or a fixed list of https://host:port, such as your own observers. A leaf among them only wastes a try.
    */
   nodes: { addresses: string } | string[];
+  /**
+   * Those of the nodes that you run, or trust as if you did. Their word needs no proof. With pinnedPost give
+   * their keys, in hexadecimal, since any validator could answer at an address. With fetch give their URLs.
+   */
+  own?: string[];
   /** By default fetch, which needs nodes with ordinary certificates. See pinnedPost for the others. */
   post?: Post;
   /** How long an instruction may go unanswered before two more nodes get it. By default, long enough for a block to have passed it over. */
@@ -37,7 +43,7 @@ interface Connections {
 }
 
 /**
- * Rejected means that nodes turned the instruction away in their admission check. That comes
+ * Rejected means that credible nodes turned the instruction away in their admission check. That comes
  * with no proof, but it uses up no ref, so correct it and send it again under the same ref.
  */
 export class Rejected extends Error {
@@ -56,17 +62,19 @@ export class TooOld extends Error {
 /** Terms without a stamp work until the network first forgets refs, so the mistake may show only long after it was made. */
 const adviceOnStamp = ". It has no stamp, which means 1970: give each new instruction `stamp: BigInt(Date.now())`, and keep it for retries";
 
-/** Undecided means that the caller stopped waiting. It may still settle: send it again to find out. */
+/** Undecided means that the caller stopped waiting, or that what the nodes say has no proof and they are too few to believe. It may still settle: send it again to find out. */
 export class Undecided extends Error {
   override name = "Undecided";
 }
+
+/** Listed is an open trade as a node gives it. */
+type Listed = Parameters<typeof parseOpenTrade>[0];
 
 /** An instruction starts at two nodes, so that losing one costs no time. */
 const firstCopies = 2;
 const maxCopies = 6;
 /** Beyond a block interval, for an instruction to reach the proposer and its block to be decided. */
 const decisionMs = 1_200;
-const rejectionsToBelieve = 6;
 const waitMs = 10_000;
 /** Beyond waitMs, for the answer to travel. */
 const graceMs = 2_000;
@@ -78,6 +86,8 @@ const statementWaitMs = 150_000;
 /** Enough for a clock that is a little off. */
 const tokenLifeMs = 300_000;
 
+const unconfirmed = "unconfirmed: that takes a node of your own, or nodes with a third of stake";
+
 /** Why calls are aborted once another has brought the answer. */
 const answered = new Error("the search has ended");
 
@@ -87,7 +97,7 @@ const fetchPost: Post = async (url, body, signal, headers) => {
   return response.text();
 };
 
-/** Client believes receipts and nothing else, so no node needs to be trusted. */
+/** Client believes proofs. Where there can be none, it believes the desk's own nodes, or nodes with a third of stake. */
 export class Client {
   readonly verifier: Verifier;
   /** The nodes, in the order to try them. */
@@ -97,6 +107,7 @@ export class Client {
   private linedUpFor = -1;
   private searchedAt = -Infinity;
   private readonly post: Post;
+  private readonly trust: Trust;
   private readonly patienceMs: number;
 
   constructor(options: ClientOptions) {
@@ -108,6 +119,8 @@ export class Client {
     check(this.line.length > 0, "a client needs at least one node");
     for (const node of this.line) check(URL.canParse(node), `${node} is not a URL`);
     this.post = post;
+    const listed = this.addresses === undefined ? new Map<number, string>() : listedNodes(this.addresses);
+    this.trust = new Trust(options.own ?? [], () => this.verifier.history.latest, (table, validator) => nodeOf(table, listed, validator));
     this.patienceMs = options.patienceMs ?? this.verifier.history.latest.parameters.block_interval_ms + decisionMs;
   }
 
@@ -153,11 +166,11 @@ export class Client {
   async submit(instruction: Instruction, signal = AbortSignal.timeout(60_000), onStep?: (step: Step) => void): Promise<Ending> {
     validate(instruction);
     this.followTable();
-    const ask = (node: string, afterHeight: bigint, abort: AbortSignal) => this.ask(node, instruction, afterHeight, abort).catch((error) => {
+    const ask = (speaker: Speaker, afterHeight: bigint, abort: AbortSignal) => this.ask(speaker, instruction, afterHeight, abort).catch((error) => {
       if (!(error instanceof Rejected) && abort.reason !== answered) this.search();
       throw error;
     });
-    return new Search(this.line, this.patienceMs, ask, onStep).run(signal);
+    return new Search(this.line, this.trust, this.patienceMs, ask, onStep).run(signal);
   }
 
   /** authorisation fetches and verifies the proof of who signed the instruction that used a ref. The signer must be a party to it. */
@@ -194,18 +207,39 @@ export class Client {
     return statement;
   }
 
-  /** openTrades lists the signer's open trades, oldest first, and those that it is asked to match. It is the one node's word. */
-  async openTrades(at: Archive, signer: Signer, counterparty?: bigint, signal = AbortSignal.timeout(3 * waitMs)): Promise<OpenTrade[]> {
+  /**
+   * openTrades lists the signer's open trades, oldest first, and those that it is asked to match. The list has no proof, so give a node
+   * of your own, or relays with a third of stake between them. If they list different trades, as they may just after a block, it throws Undecided.
+   */
+  async openTrades(at: Archive | Archive[], signer: Signer, counterparty?: bigint, signal = AbortSignal.timeout(3 * waitMs)): Promise<OpenTrade[]> {
+    const said: { speaker: Speaker; answer: Listed[] }[] = [];
+    const others = new AbortController();
+    const hear = async (node: Archive) => {
+      said.push(await this.openTradesAt(node, signer, counterparty, AbortSignal.any([signal, others.signal])));
+      const trades = this.trust.agreed(said, (listed) => JSON.stringify(listed));
+      if (!trades) throw new Error(`${said.length} answered`);
+      return trades;
+    };
+    const trades = await Promise.any([at].flat().map(hear)).catch((failure: AggregateError) => {
+      throw new Undecided(`${unconfirmed} (${failure.errors.join("; ")})`);
+    });
+    others.abort(answered);
+    return trades.map(parseOpenTrade);
+  }
+
+  private async openTradesAt(at: Archive, signer: Signer, counterparty: bigint | undefined, signal: AbortSignal): Promise<{ speaker: Speaker; answer: Listed[] }> {
     const headers = { Authorization: `Bearer ${await this.token(signer, at.validator)}` };
-    const trades: OpenTrade[] = [];
+    const speaker: Speaker = { node: at.node };
+    const identified = (key: string) => check((speaker.key ??= key) === key, "another node answers for a later page");
+    const answer: Listed[] = [];
     let pageToken: string | undefined;
     do {
       const request = JSON.stringify({ counterparty: counterparty?.toString(), pageToken });
-      const page = JSON.parse(await this.post(`${at.node}/tidewater.v1.DeskService/ListOpenTrades`, request, signal, headers));
-      trades.push(...(page.trades ?? []).map(parseOpenTrade));
+      const page = JSON.parse(await this.post(`${at.node}/tidewater.v1.DeskService/ListOpenTrades`, request, signal, headers, identified));
+      answer.push(...(page.trades ?? []));
       pageToken = page.nextPageToken;
     } while (pageToken);
-    return trades;
+    return { speaker, answer };
   }
 
   private async token(signer: Signer, validator: number): Promise<string> {
@@ -214,10 +248,11 @@ export class Client {
     return toBase64(join([claims, signature])).replaceAll("+", "-").replaceAll("/", "_").replaceAll("=", "");
   }
 
-  /** ask gives undefined if the node holds the instruction and has no receipt yet. */
-  private async ask(node: string, instruction: Instruction, afterHeight: bigint, signal: AbortSignal): Promise<Receipt | undefined> {
+  /** ask gives undefined if the node holds the instruction and has no receipt yet. It notes the speaker's key. */
+  private async ask(speaker: Speaker, instruction: Instruction, afterHeight: bigint, signal: AbortSignal): Promise<Receipt | undefined> {
+    const { node } = speaker;
     const request = JSON.stringify({ instructions: [toBase64(encodeInstruction(instruction))], waitMs, stepsAfterHeight: String(afterHeight) });
-    const [status] = JSON.parse(await this.post(`${node}/tidewater.v1.DeskService/Submit`, request, signal)).statuses;
+    const [status] = JSON.parse(await this.post(`${node}/tidewater.v1.DeskService/Submit`, request, signal, undefined, (key) => (speaker.key = key))).statuses;
     const advice = instruction.terms.stamp ? "" : adviceOnStamp;
     if (status.stage === "STAGE_REJECTED") {
       const { field, problem } = status.rejection;
@@ -238,11 +273,9 @@ export class Client {
 class Search {
   private readonly calls = new Map<string, AbortController>();
   private readonly restingUntil = new Map<string, number>();
-  private readonly rejecting = new Set<string>();
+  private readonly rejecting = new Map<string, { speaker: Speaker; answer: Rejected | TooOld }>();
   /** Nodes whose last word was that they took it in. */
   private readonly holding = new Set<string>();
-  /** If any node has said so, that is the safer answer: a rejection would suggest that it never settled. */
-  private tooOld?: TooOld;
   private waits = 0;
   private trouble = "no node has answered";
   private end!: (result: Ending | Error) => void;
@@ -252,8 +285,9 @@ class Search {
 
   constructor(
     private readonly line: string[],
+    private readonly trust: Trust,
     private readonly patienceMs: number,
-    private readonly ask: (node: string, afterHeight: bigint, signal: AbortSignal) => Promise<Receipt | undefined>,
+    private readonly ask: (speaker: Speaker, afterHeight: bigint, signal: AbortSignal) => Promise<Receipt | undefined>,
     private readonly onStep?: (step: Step) => void,
   ) {}
 
@@ -298,9 +332,10 @@ class Search {
   private async call(node: string): Promise<void> {
     const call = new AbortController();
     const deadline = setTimeout(() => call.abort(), waitMs + graceMs);
+    const speaker: Speaker = { node };
     this.calls.set(node, call);
     try {
-      const receipt = await this.ask(node, this.steppedAt, call.signal);
+      const receipt = await this.ask(speaker, this.steppedAt, call.signal);
       if (receipt?.status === "final") return this.end(receipt);
       if (receipt) this.takeStep(receipt);
       this.holding.add(node);
@@ -309,7 +344,7 @@ class Search {
     } catch (error) {
       if (this.ended) return;
       this.holding.delete(node);
-      if (error instanceof Rejected || error instanceof TooOld) this.countRejection(node, error);
+      if (error instanceof Rejected || error instanceof TooOld) this.countRejection(speaker, error);
       this.setAside(node, String(error));
     } finally {
       clearTimeout(deadline);
@@ -330,12 +365,16 @@ class Search {
     this.putLast(node);
   }
 
-  /** One node's rejection may be a lie, and one that has yet to answer may be about to settle it. */
-  private countRejection(node: string, rejected: Rejected | TooOld): void {
-    if (rejected instanceof TooOld) this.tooOld = rejected;
-    this.rejecting.add(node);
+  /** A rejection or its reason may be a lie, and a node that has yet to answer may be about to settle it. */
+  private countRejection(speaker: Speaker, answer: Rejected | TooOld): void {
+    this.rejecting.set(speaker.node, { speaker, answer });
     const awaited = [...this.calls.keys()].some((each) => !this.rejecting.has(each));
-    const enough = this.rejecting.size >= Math.min(rejectionsToBelieve, this.line.length);
-    if (enough && !awaited && this.holding.size === 0 && this.steppedAt === 0n) this.end(this.tooOld ?? rejected);
+    if (awaited || this.holding.size > 0 || this.steppedAt > 0n) return;
+    // Too old is the safer answer, so it goes first: a rejection would suggest that it never settled.
+    const said = [...this.rejecting.values()].sort((a, b) => Number(b.answer instanceof TooOld) - Number(a.answer instanceof TooOld));
+    // Honest nodes may differ on the figures in a reason, such as heights.
+    const reason = this.trust.agreed(said, (each) => String(each).replace(/\d+/g, "#"));
+    if (reason) this.end(reason);
+    else if (this.line.every((node) => this.rejecting.has(node))) this.end(new Undecided(`${unconfirmed}; ${speaker.node} says ${JSON.stringify(answer.message)}`));
   }
 }

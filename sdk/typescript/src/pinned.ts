@@ -41,7 +41,7 @@ function networkKeys(table: Table): Set<string> {
 
 /** postIf sends nothing until accept has passed the key that the node proves it holds. */
 function postIf(accept: (key: string, url: string, signal: AbortSignal) => Promise<void>): Post {
-  return async (url, body, signal, headers) => {
+  return async (url, body, signal, headers, identified) => {
     const { hostname, port } = new URL(url);
     const host = hostname.replace(/^\[|\]$/g, "");
     const socket = connect({ host, port: Number(port || 443), servername: serverName, rejectUnauthorized: false });
@@ -51,6 +51,7 @@ function postIf(accept: (key: string, url: string, signal: AbortSignal) => Promi
       await new Promise((resolve, reject) => socket.once("secureConnect", resolve).on("error", reject));
       await accept(networkKey(socket), url, signal);
       if (socket.destroyed) throw new Error("the connection has ended");
+      identified?.(networkKey(socket));
       return await exchange(socket, url, body, headers);
     } finally {
       signal.removeEventListener("abort", abort);

@@ -2,8 +2,8 @@ import assert from "node:assert/strict";
 import { once } from "node:events";
 import { test } from "node:test";
 import { setTimeout } from "node:timers/promises";
-import { Client, Rejected, TooOld, Undecided, Verifier } from "../src/index.js";
-import { join, sized, toBase64 } from "../src/wire.js";
+import { Client, Rejected, TooOld, Undecided, Verifier, signerFromSeed } from "../src/index.js";
+import { join, sized, toBase64, toHex } from "../src/wire.js";
 import { cases, genesis } from "./files.js";
 
 const verifier = new Verifier(genesis);
@@ -28,10 +28,17 @@ const behaviours: Record<string, (signal: AbortSignal) => Promise<string>> = {
 
 const signatures = ours.instruction.signatures.map((signer) => ({ ...signer, signature: new Uint8Array(64) }));
 
-function submit(nodes: string[], timeoutMs = 30_000) {
+/** The validators of the genesis file, largest first. */
+const keys = genesis.relays.map((relay) => toHex(genesis.validators[relay].networkKey));
+
+/** submit has the nodes prove the given keys, in order. Any others have no stake. */
+function submit(nodes: string[], timeoutMs = 30_000, proven: string[] = [], own: string[] = []) {
   const client = new Client({
-    genesis, nodes: nodes.map((behaviour, i) => `https://${behaviour}/${i}`), patienceMs: 200,
-    post: (url, _, signal) => behaviours[new URL(url).host](signal),
+    genesis, nodes: nodes.map((behaviour, i) => `https://${behaviour}/${i}`), patienceMs: 200, own,
+    post: (url, _body, signal, _headers, identified) => {
+      identified?.(proven[Number(new URL(url).pathname.split("/")[1])] ?? "an observer");
+      return behaviours[new URL(url).host](signal);
+    },
   });
   return client.submit({ ...ours.instruction, signatures }, AbortSignal.timeout(timeoutMs));
 }
@@ -43,11 +50,11 @@ for (const bad of ["dead", "silent", "babbling", "pending", "boasting", "forging
 }
 
 test("says that it is too old, even if another node rejects it", async () => {
-  await assert.rejects(submit(["forgetting", "rejecting"]), TooOld);
+  await assert.rejects(submit(["forgetting", "rejecting", "rejecting", "forgetting"], 30_000, keys), TooOld);
 });
 
 test("says how to set a stamp that is missing", async () => {
-  const client = new Client({ genesis, nodes: ["https://forgetting/0"], post: (_url, _body, signal) => behaviours.forgetting(signal) });
+  const client = new Client({ genesis, nodes: ["https://forgetting/0"], own: ["https://forgetting/0"], post: (_url, _body, signal) => behaviours.forgetting(signal) });
   const submitWith = (stamp?: bigint) => client.submit({ ...ours.instruction, terms: { ...ours.instruction.terms, stamp }, signatures });
   await assert.rejects(submitWith(undefined), /It has no stamp/);
   await assert.rejects(submitWith(1n), /ask an archive$/);
@@ -63,11 +70,38 @@ test("takes an expired receipt only for the copy with its expiry", async () => {
 });
 
 test("believes no rejection while a node has yet to answer", async () => {
-  assert.equal((await submit(["slow", ...Array(7).fill("rejecting")])).outcome, "settled");
+  assert.equal((await submit(["slow", ...Array(7).fill("rejecting")], 30_000, keys)).outcome, "settled");
 });
 
-test("believes a rejection by every node", async () => {
-  await assert.rejects(submit(["rejecting", "rejecting", "rejecting"]), new Rejected("signatures", "is wrong"));
+test("believes a rejection by a third of stake", async () => {
+  await assert.rejects(submit(["rejecting", "rejecting", "rejecting"], 30_000, keys), new Rejected("signatures", "is wrong"));
+});
+
+test("believes no rejection by a small node, however many addresses it has, unless it is the desk's own", async () => {
+  const small = Array(7).fill(keys.at(-1));
+  for (const lie of ["rejecting", "forgetting"]) await assert.rejects(submit(Array(7).fill(lie), 30_000, small), /^Undecided: unconfirmed/);
+  await assert.rejects(submit(["rejecting"], 30_000, small, ["https://rejecting/0"]), Undecided);
+  await assert.rejects(submit(["rejecting"], 30_000, small, [small[0]]), Rejected);
+});
+
+test("lets no small node choose the reason of a rejection", async () => {
+  const honest = keys.slice(0, -1);
+  await assert.rejects(submit(["forgetting", ...honest.map(() => "rejecting")], 30_000, [keys.at(-1)!, ...honest]), Rejected);
+});
+
+test("lets no small node make up the list of open trades", async () => {
+  const client = new Client({
+    genesis, nodes: ["https://node"],
+    post: async (url, _body, _signal, _headers, identified) => {
+      const validator = Number(new URL(url).pathname.split("/")[1]);
+      identified?.(keys[validator]);
+      return validator === keys.length - 1 ? '{"trades":[{}]}' : setTimeout(10, "{}");
+    },
+  });
+  const relays = keys.map((_, validator) => ({ node: `https://node/${validator}`, validator }));
+  const signer = signerFromSeed(1n, 0n, new Uint8Array(32));
+  await assert.rejects(client.openTrades(relays.at(-1)!, signer), Undecided);
+  assert.deepEqual(await client.openTrades(relays, signer), []);
 });
 
 test("is undecided when it is told to stop", async () => {

@@ -2,7 +2,7 @@ import assert from "node:assert/strict";
 import { ed25519 } from "@noble/curves/ed25519.js";
 import { execFileSync } from "node:child_process";
 import { test } from "node:test";
-import { Client, type Ending, Invalid, type OpenTrade, Rejected, type Step, type Terms, Verifier, relayNodes, sign, signerFromFile, signerFromSeed, verifyAuthorisation, verifyStatement } from "../src/index.js";
+import { Client, type Ending, Invalid, type OpenTrade, Rejected, type Step, type Terms, Undecided, Verifier, relayNodes, sign, signerFromFile, signerFromSeed, verifyAuthorisation, verifyStatement } from "../src/index.js";
 import { loadVerifier, observerNumber, pinnedPost } from "../src/pinned.js";
 import { Devnet, program, trade } from "./devnet.js";
 import { genesis as otherGenesis } from "./files.js";
@@ -33,10 +33,10 @@ test("on a real network", { timeout: 180_000 }, async (t) => {
     const step = await new Promise<Step>((resolve) => (ending = client.submit(dated, t.signal, resolve)));
     assert.deepEqual([step.step, step.progress?.heldBy, step.file.status, step.file.outcome], ["on hold", "from", "open", undefined]);
     execFileSync(program, ["verify", "--genesis", `${devnet.directory}/genesis.json`, "-"], { input: JSON.stringify(step.file) });
-    const [validator] = devnet.genesis().relays;
+    const relays = devnet.genesis().relays.map((validator) => ({ node: devnet.nodes()[validator], validator }));
     const buyer = signerFromFile(devnet.read("members/2.key"));
     let open: OpenTrade[] = [];
-    while (open.length === 0) open = await client.openTrades({ node: devnet.nodes()[validator], validator }, buyer); // This relay may be a block behind.
+    while (open.length === 0) open = await client.openTrades(relays, buyer).catch((error) => (assert.ok(error instanceof Undecided && !t.signal.aborted), [])); // Some may be a block behind.
     assert.deepEqual(open.map((each) => [each.instruction.terms.ref, each.step, each.heldBy]), [["D-1", "on hold", "from"]]);
     assert.equal((await client.submit(await devnet.sign({ kind: "RELEASE", ref: "D-2", by: 1n, target: "D-1" }, 1))).outcome, "settled");
     const { outcome, block, progress } = await ending;

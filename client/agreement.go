@@ -1,0 +1,91 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"connectrpc.com/connect"
+
+	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
+)
+
+// An agreement is an answer, and the nodes that have given it.
+type agreement[Answer any] struct {
+	answer Answer
+	nodes  stake.Set
+}
+
+// agreed returns a listing that credible nodes all give, the same in every field. Nodes list only their newest
+// final block, so honest ones differ if one becomes final just then. Other nodes are then asked, or all of them again.
+//
+// The listing is never older than a block that the client has seen final.
+func agreed[Listing any](ctx context.Context, c *Client, ask func(context.Context, *Connection) (_ Listing, height uint64, _ error),
+	same func(a, b Listing) bool) (agreement[Listing], error) {
+	return untilAnswered(ctx, func() (found agreement[Listing], _ error) {
+		seen, err := c.knownFinal(ctx)
+		if err != nil {
+			return found, err
+		}
+		askFresh := func(ctx context.Context, n *Connection) (Listing, error) {
+			listing, height, err := ask(ctx, n)
+			if err == nil && height < seen {
+				err = fmt.Errorf("%s is at height %d, behind %d", n.name(), height, seen)
+			}
+			return listing, err
+		}
+		var given []agreement[Listing]
+		hear := func(from stake.Index, listing Listing) need {
+			at := slices.IndexFunc(given, func(a agreement[Listing]) bool { return same(a.answer, listing) })
+			if at < 0 {
+				at, given = len(given), append(given, agreement[Listing]{answer: listing})
+			}
+			if given[at].nodes.Add(from); !c.believes(given[at].nodes) {
+				return needWitnesses
+			}
+			found = given[at]
+			return needNothing
+		}
+		err = (&canvass[Listing]{timeout: listingTimeout, patience: listingPatience, ask: askFresh, hear: hear}).run(ctx, c)
+		return found, err
+	})
+}
+
+// orPruned is a node's answer, or its word that it no longer has the block that the answer is in.
+type orPruned[Answer any] struct {
+	answer Answer
+	pruned error
+}
+
+func unlessPruned[Answer any](ask func(context.Context, *Connection) (Answer, error)) func(context.Context, *Connection) (orPruned[Answer], error) {
+	return func(ctx context.Context, n *Connection) (orPruned[Answer], error) {
+		answer, err := ask(ctx, n)
+		if connect.CodeOf(err) == connect.CodeNotFound {
+			return orPruned[Answer]{pruned: err}, nil
+		}
+		return orPruned[Answer]{answer: answer}, err
+	}
+}
+
+// A pruning is the nodes that say that they have pruned what was asked for.
+type pruning struct {
+	nodes stake.Set
+	said  error
+}
+
+func (p *pruning) add(node stake.Index, said error) {
+	p.nodes.Add(node)
+	p.said = said
+}
+
+// need is for a canvass that has no credible answer yet. Once the pruning is credible, only connected archives are worth asking.
+func (p *pruning) need(c *Client) need {
+	if c.believes(p.nodes) {
+		return needConnected
+	}
+	return needWitnesses
+}
+
+func (p *pruning) failure() error {
+	return fmt.Errorf("%w, as your own (%w)", ErrPruned, p.said)
+}

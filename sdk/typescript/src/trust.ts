@@ -1,0 +1,41 @@
+// Whose word to take when there is no proof: docs/trust.md.
+
+import type { Table } from "./table.js";
+import { toHex } from "./wire.js";
+
+/** A Speaker is a node that has answered. It has a key if the connection has proved one, and else its certificate vouches for its URL. */
+export interface Speaker {
+  node: string;
+  key?: string;
+}
+
+/** Trust weighs nodes. */
+export class Trust {
+  constructor(
+    private readonly own: string[],
+    private readonly table: () => Table,
+    /** urlOf gives the address at which a validator serves desks, if that is known. */
+    private readonly urlOf: (table: Table, validator: number) => string | undefined,
+  ) {}
+
+  includesOwn(speakers: Speaker[]): boolean {
+    return speakers.some(({ node, key }) => this.own.includes(key ?? node));
+  }
+
+  /** credible is true of the desk's own node, and of validators with so much stake that one of them must be honest. */
+  credible(speakers: Speaker[]): boolean {
+    const table = this.table();
+    const names = new Set(speakers.map(({ node, key }) => key ?? node));
+    const spoke = (relay: number) => names.has(toHex(table.validators[relay].networkKey)) || names.has(this.urlOf(table, relay) ?? "");
+    const held = table.relays.filter(spoke).reduce((sum, relay) => sum + table.validators[relay].stake, 0n);
+    return this.includesOwn(speakers) || 3n * held >= table.totalStake;
+  }
+
+  /** agreed returns an answer that credible nodes have all given, and the desk's own before any other. Answers are the same if their gists are. */
+  agreed<Answer>(said: { speaker: Speaker; answer: Answer }[], gist: (answer: Answer) => string): Answer | undefined {
+    const own = said.find(({ speaker }) => this.includesOwn([speaker]));
+    const byGist = new Map<string, typeof said>();
+    for (const each of said) byGist.set(gist(each.answer), [...(byGist.get(gist(each.answer)) ?? []), each]);
+    return (own ?? [...byGist.values()].find((same) => this.credible(same.map(({ speaker }) => speaker)))?.[0])?.answer;
+  }
+}
