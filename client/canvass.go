@@ -104,7 +104,7 @@ func (v *canvass[Answer]) review(c *Client, now time.Time) (links []*link, over 
 	if v.need == needConnected || c.credible(v.refused) {
 		return links, idle && len(links) == 0 && !c.awaitsOwn()
 	}
-	if slices.ContainsFunc(links, func(l *link) bool { return l.witness }) {
+	if slices.ContainsFunc(links, func(l *link) bool { return l.isWitness() }) {
 		c.witnessesNeededAt = now
 	}
 	// A question that waits for a receipt is likely to get one, and then needs no witnesses.

@@ -78,7 +78,7 @@ func (c *Client) findPassedOver(now time.Time) {
 	}
 	c.frontier.backlog = time.Hour // With no relay to compare them with, none is passed over.
 	for _, l := range c.links {
-		if l.working && !l.overloaded {
+		if l.working && !l.overloaded && !l.isWitness() {
 			c.frontier.backlog = min(c.frontier.backlog, c.frontier.madeAt.Sub(l.clearedTo))
 		}
 	}

@@ -162,7 +162,7 @@ func (c *Client) retireLinks(now time.Time) {
 
 // currentLinks counts those of the pool that are not outdated.
 func (p *nodePool) currentLinks() int {
-	return count(p.links, func(l *link) bool { return l.outdatedAt.IsZero() && !l.witness })
+	return count(p.links, func(l *link) bool { return l.outdatedAt.IsZero() && !l.isWitness() })
 }
 
 func count(links []*link, counts func(*link) bool) (total int) {

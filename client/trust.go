@@ -17,7 +17,7 @@ import (
 //
 // Among 2,000 validators, the sixteen relays of the pool seldom hold that much. So when their word
 // is not enough, the client also connects to the largest of the others, as witnesses. Those get no
-// new instructions, and are let go once they have not been needed for a while.
+// new instructions unless they are drawn into the pool, and are let go once they have not been needed for a while.
 
 // ErrUnconfirmed means that an answer has no proof, and that the nodes which gave it are too few
 // to be believed. It may be false, so nothing follows from it: an instruction may yet settle, or may have.
@@ -73,7 +73,7 @@ func (c *Client) callWitnesses(now time.Time) {
 		return cmp.Or(a.redialAt.Compare(b.redialAt), cmp.Compare(b.weight, a.weight))
 	})
 	for _, node := range free[:min(len(free), witnessesAtOnce)] {
-		c.dial(node, now).witness = true
+		node.witness = c.dial(node, now)
 	}
 }
 
@@ -90,6 +90,8 @@ func (p *nodePool) awaitsOwn() bool {
 	return slices.ContainsFunc(p.links, func(l *link) bool { return l.node.Own && l.isFirstTry() })
 }
 
+func (l *link) isWitness() bool { return l.node.witness == l }
+
 // isFirstTry reports whether it is still connecting, to a node that has never failed.
 func (l *link) isFirstTry() bool { return !l.serving && l.node.redialAt.IsZero() }
 
@@ -105,7 +107,7 @@ func (c *Client) reviewWitnesses(now time.Time) {
 		return
 	}
 	for _, l := range slices.Clone(c.links) {
-		if l.witness {
+		if l.isWitness() {
 			failure := c.lastFailure
 			c.drop(l, errNotNeeded, now)
 			l.node.redialAt, c.lastFailure = time.Time{}, failure

@@ -231,3 +231,19 @@ func TestWitnessesAreCalledWhenThePoolHoldsTooLittleStake(t *testing.T) {
 		t.Errorf("got %#v", err)
 	}
 }
+
+func TestWitnessesJoinThePoolWhenItFails(t *testing.T) {
+	t.Parallel()
+	chain := startPaid(t, poolSize+4)
+	c := warmClient(t, chain, nodesOf(chain))
+	pool := c.workingRelays()
+	c.mutex.Lock()
+	c.callWitnesses(time.Now())
+	c.witnessesNeededAt = time.Now().Add(time.Hour)
+	c.mutex.Unlock()
+	for _, relay := range pool {
+		chain.Nodes[relay].Fail(apitest.Censoring)
+	}
+	chain.Run(testInterval)
+	submitMany(t, c, chain, "", 1)()
+}
