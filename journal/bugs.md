@@ -100,7 +100,7 @@ What tests and reviews have found, and the test that keeps each one away.
 - **One flipped bit in the ref log deleted all the sound entries after it,** which a network that prunes can't recompute. They are now set aside. `TestTheEntriesAfterACorruptOneAreNeverLost`, `TestAPruningNodeNeedsOnlyTheOneRefThatIsDamaged`.
 - **Refused calls cost a relay processor time without bound,** and needed no key. They are now [rationed](refusals.md). `TestAFloodOfRefusedCallsIsSlowedAndADeskAtItsAddressIsNot`, `TestRejectedInstructionsSlowTheirConnection`.
 - **Rows that went to a relay behind a one-way cut missed three or four blocks,** and waited up to 10.9 s. The client took its word that second copies had spread for progress, and blamed sound relays along with it. It now judges a relay by the blocks that pass over what it holds ([failover](failover.md#relays-that-hear-but-arent-heard)). `TestARelayThatGetsNothingIntoBlocksCostsOneBlock`.
-- **The bench and the audit missed a fork that stopped the chain:** two attested blocks of one iteration passed if neither became final. The trial with 40% of equivocators met it. `TestDoctoredRecordsBreakExactlyTheirPromises`, `TestDoctoredRecordsBreakExactlyTheirPromises`.
+- **The bench and the audit missed a fork that stopped the chain:** two attested blocks of one iteration passed if neither became final. The trial with 40% of equivocators met it. `TestDoctoredRecordsBreakExactlyTheirPromises`.
 - **The client's pool drifted towards the smallest relays,** so a one-way cut of 30% of stake could take 15 of its 16, and rows waited 21.6 s ([failover](failover.md#relays-that-hear-but-arent-heard)). `TestThePoolStaysDrawnByStakeHoweverManyRelaysItHasTried`, `TestRelaysAreReplacedOnlyOnceABlockHasPassedMostOfThemOver`.
 - **Rows that a block had passed over went only to idle relays,** which in a one-way cut were often mute, block after block. `TestASubmissionThatIsPassedOverReachesRelaysThatAreToo`.
 - **A ban outlasted the 10 s after which a repaired validator counts,** so the chain stopped for 12 s with 71% of stake connected. A ban now lasts 7 s, not 30. The schedule `random-11` of `scripts/promises` shows it.
