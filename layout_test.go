@@ -36,7 +36,7 @@ var layers = [][]string{
 	{"internal/validator/observer"},
 	{"internal/validator/engine"},
 	{"internal/validator/api", "internal/validator/console"},
-	{"internal/validator/catchup", "internal/validator/replica", "internal/validator/roster"},
+	{"internal/validator/catchup", "internal/validator/replica", "internal/validator/roster", "internal/validator/genesiscache"},
 	{"internal/validator/mempool"},
 	{"internal/validator/peer", "internal/validator/store"},
 	{"internal/validator/overlay"},

@@ -19,11 +19,17 @@ func init() { blst.SetMaxProcs(1) }
 
 func decodeKey(into *keyPoint, key PublicKey) bool { return into.Uncompress(key[:]) != nil }
 
+func decodeUncompressedKey(into *keyPoint, key []byte) bool { return into.Deserialize(key) != nil }
+
 func decodeSum(into *signaturePoint, sum Sum) bool { return into.Uncompress(sum[:]) != nil }
 
 func decodeSignature(into *signaturePoint, signature *Signature) bool {
 	return into.Deserialize(signature[:]) != nil
 }
+
+func encodeKey(point *keyPoint) PublicKey { return PublicKey(point.Compress()) }
+
+func encodeUncompressedKey(point *keyPoint) []byte { return point.Serialize() }
 
 func encodeSum(point *signaturePoint) Sum { return Sum(point.Compress()) }
 

@@ -20,6 +20,8 @@ type (
 
 func decodeKey(into *keyPoint, key PublicKey) bool { return decodePoint(into, key[:]) }
 
+func decodeUncompressedKey(into *keyPoint, key []byte) bool { return decodePoint(into, key) }
+
 func decodeSum(into *signaturePoint, sum Sum) bool { return decodePoint(into, sum[:]) }
 
 func decodeSignature(into *signaturePoint, signature *Signature) bool {
@@ -31,6 +33,10 @@ func decodePoint(into interface{ IsOnCurve() bool }, encoded []byte) bool {
 	decoder := curve.NewDecoder(bytes.NewReader(encoded), curve.NoSubgroupChecks())
 	return decoder.Decode(into) == nil && decoder.BytesRead() == int64(len(encoded)) && into.IsOnCurve()
 }
+
+func encodeKey(point *keyPoint) PublicKey { return point.Bytes() }
+
+func encodeUncompressedKey(point *keyPoint) []byte { return point.Marshal() }
 
 func encodeSum(point *signaturePoint) Sum { return point.Bytes() }
 

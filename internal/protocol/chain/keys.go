@@ -44,10 +44,13 @@ func VerifyWithKeys(scheme Scheme, message []byte, signature bls.Signature, key 
 
 // BLS returns the real scheme. Use one for each chain, since it remembers
 // the keys that it decoded last, and the amendments' signatures and proofs that it found good.
-func BLS() Scheme { return new(blsScheme) }
+func BLS() Scheme { return BLSWith(new(bls.Decoder)) }
+
+// BLSWith is BLS with a decoder that may know a table's keys already.
+func BLSWith(decoder *bls.Decoder) Scheme { return &blsScheme{decoder: decoder} }
 
 type blsScheme struct {
-	decoder bls.Decoder
+	decoder *bls.Decoder
 	passed  passedChecks
 }
 

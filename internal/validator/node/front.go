@@ -18,13 +18,13 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
 	"github.com/tidewater-clearing/tidewater/internal/validator/api"
 	"github.com/tidewater-clearing/tidewater/internal/validator/config"
 	"github.com/tidewater-clearing/tidewater/internal/validator/console"
 	"github.com/tidewater-clearing/tidewater/internal/validator/engine"
+	"github.com/tidewater-clearing/tidewater/internal/validator/genesiscache"
 	"github.com/tidewater-clearing/tidewater/internal/validator/store"
 )
 
@@ -45,18 +45,22 @@ type front struct {
 	apiListener, adminListener net.Listener
 }
 
+// prepare reads the genesis, and tells a second process on one home what is wrong before it finds its ports taken.
 func (f *front) prepare() error {
 	f.log, f.versions = newLogger(f.Home.Log, f.Log), f.Versions.List()
-	file, err := genesis.Load(f.Home.Paths.Genesis)
+	history, saveCache, err := genesiscache.Open(f.Home.Paths.Genesis, f.FS, f.Home.Paths.Data)
 	if err != nil {
 		return err
 	}
-	history, err := epoch.NewHistory(file, chain.BLS())
-	if err != nil {
-		return fmt.Errorf("%s: %w", f.Home.Paths.Genesis, err)
-	}
 	f.history, f.network = history, history.First()
-	return nil
+	lock, err := store.Lock(f.FS, f.Home.Paths.Data)
+	if err != nil {
+		return fmt.Errorf("%s: %w", f.Home.Paths.Data, err)
+	}
+	if err := saveCache(); err != nil {
+		f.log.Warn("the genesis could not be cached, so the next start will parse it again", "error", err)
+	}
+	return lock.Close()
 }
 
 func newLogger(settings config.Log, out io.Writer) *slog.Logger {
@@ -93,15 +97,6 @@ func (f *front) keepsLedger() bool { return f.api.Load().KeepsLedger() }
 
 func (f *front) storedBlock(height uint64) (chain.FinalBlock, bool) {
 	return f.api.Load().StoredBlock(height)
-}
-
-// checkUnused tells a second process on one home what is wrong, before it finds its ports taken.
-func (f *front) checkUnused() error {
-	lock, err := store.Lock(f.FS, f.Home.Paths.Data)
-	if err != nil {
-		return fmt.Errorf("%s: %w", f.Home.Paths.Data, err)
-	}
-	return lock.Close()
 }
 
 func (f *front) listen() (err error) {

@@ -55,7 +55,7 @@ func (v *validator) askForABlock() int {
 		directory.Peers = append(directory.Peers, peer.Peer{Keys: []genesis.Key{listed.NetworkKey}, Relay: number == 0})
 	}
 	directory.Peers[0].Addresses = []string{v.validators[0].home.Listen.Peer}
-	transport := peer.New(peer.Config{ChainID: v.client.ChainID(), Version: 1, Directory: directory, Listener: must.Get(net.Listen("tcp", "127.0.0.1:0"))})
+	transport := peer.New(peer.Config{ChainID: v.client.ChainID(), Version: 1, Directory: directory})
 	const askBlocks, id, height, count = 2, 77, 1, 1
 	request := must.Get(binary.Append([]byte{askBlocks}, binary.BigEndian, struct {
 		ID, Height   uint64
@@ -74,7 +74,7 @@ func (v *validator) askForABlock() int {
 	var running sync.WaitGroup
 	defer running.Wait()
 	defer stop()
-	running.Go(func() { _ = transport.Run(ctx) })
+	running.Go(func() { _ = transport.Run(ctx, must.Get(net.Listen("tcp", "127.0.0.1:0"))) })
 	for ctx.Err() == nil {
 		transport.Send(0, peer.CatchUp, request)
 		select {

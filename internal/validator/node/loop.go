@@ -24,6 +24,8 @@ type loop struct {
 	engine *engine.Engine
 	now    func() time.Time
 	lanes  lanes
+	// outgoing holds what the engine sends until its call has ended.
+	outgoing peer.Bundler
 	// alarm is closed once the engine has halted, and failed once a job has set failure.
 	alarm, failed chan struct{}
 	failure       error
@@ -68,10 +70,17 @@ func (l *loop) stop() {
 
 // urgently makes a call of the engine, and reports false if it has stopped.
 func (l *loop) urgently(call func(now time.Time)) bool {
+	sent, ran := l.call(call)
+	sent.Flush()
+	return ran
+}
+
+// call returns what the engine sent. The caller writes that once it holds no lock, so that nobody waits for the system calls.
+func (l *loop) call(call func(now time.Time)) (sent peer.Bundle, ran bool) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if !l.running {
-		return false
+		return nil, false
 	}
 	call(l.now())
 	if deadline := l.engine.Deadline(); !deadline.IsZero() && !deadline.Equal(l.deadline) {
@@ -79,7 +88,7 @@ func (l *loop) urgently(call func(now time.Time)) bool {
 		l.timer.Reset(deadline.Sub(l.now()))
 	}
 	l.review()
-	return true
+	return l.outgoing.Release(), true
 }
 
 // review tells whoever waits for the engine to change. The mutex is held.
@@ -121,8 +130,10 @@ func (l *loop) awaitServing(ctx context.Context, serving bool) error {
 // inTurn is urgently for whatever no vote waits for.
 func (l *loop) inTurn(call func(now time.Time)) bool {
 	l.bulk.Lock()
-	defer l.bulk.Unlock()
-	return l.urgently(call)
+	sent, ran := l.call(call)
+	l.bulk.Unlock()
+	sent.Flush()
+	return ran
 }
 
 func (l *loop) tick() {

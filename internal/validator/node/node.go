@@ -86,7 +86,7 @@ func Run(ctx context.Context, options Options) error {
 func runValidator(ctx context.Context, options Options, self stake.Index) error {
 	n := &node{front: front{Options: options}, self: self, loop: newLoop(options.Now)}
 	defer n.close()
-	for _, step := range []func() error{n.prepare, n.identify, n.checkUnused, n.listen, n.listenForPeers, n.openEngine} {
+	for _, step := range []func() error{n.prepare, n.identify, n.listen, n.openEngine, n.listenForPeers} {
 		if err := step(); err != nil {
 			return err
 		}
@@ -95,7 +95,7 @@ func runValidator(ctx context.Context, options Options, self stake.Index) error 
 	n.log.Info("started", "version", release.Version(), "validator", n.self, "relay", n.keepsLedger(), "chain", n.network.ID, "epoch", n.history.Latest().Number,
 		"final", n.engine.Status().Final, "api", n.apiListener.Addr().String())
 	n.loop.start(n.engine)
-	if err := n.serve(ctx, n.transport.Run, n.watchEngine, n.serveDesks); err != nil {
+	if err := n.serve(ctx, n.servePeers, n.watchEngine, n.serveDesks); err != nil {
 		return err
 	}
 	n.log.Info("stopped", "final", n.engine.Status().Final)
@@ -122,29 +122,34 @@ func (n *node) readKeys() (keys []roster.Key, err error) {
 	return keys, err
 }
 
-func (n *node) listenForPeers() (err error) {
-	if n.peerListener, err = n.listenOn("listen.peer", n.Home.Listen.Peer); err != nil {
-		return err
-	}
+func (n *node) makeTransport() {
 	n.transport = peer.New(peer.Config{
-		ChainID: n.network.ID, Directory: peer.Directory{Key: n.keys[0].Network}, Version: slices.Max(n.versions),
-		Listener: n.peerListener, Shaper: n.Shaper, Logger: n.log,
+		ChainID: n.network.ID, Directory: peer.Directory{Key: n.keys[0].Network}, Version: slices.Max(n.versions), Shaper: n.Shaper, Logger: n.log,
 	})
-	n.networkKey = n.transport.Key
-	return nil
+	n.networkKey, n.loop.outgoing.Transport = n.transport.Key, n.transport
 }
+
+// listenForPeers comes last. While a ledger opens, the kernel would accept every peer's call,
+// and then the validator would both answer those and dial the same peers: two handshakes with each.
+func (n *node) listenForPeers() (err error) {
+	n.peerListener, err = n.listenOn("listen.peer", n.Home.Listen.Peer)
+	return err
+}
+
+func (n *node) servePeers(ctx context.Context) error { return n.transport.Run(ctx, n.peerListener) }
 
 func (n *node) openEngine() error {
 	founders, err := n.readFounders()
 	if err != nil {
 		return err
 	}
+	n.makeTransport()
 	wiring, history := n.wire(), n.Home.History
 	settings := engine.Config{
 		History: n.history, ReadKeys: n.readKeys, Self: n.self, Versions: n.Versions, Founders: founders, Join: n.Home.Peers.Join,
 		Files: n.FS, Data: n.Home.Paths.Data, Opening: n.Home.Paths.Opening,
 		Store:     store.Options{Archive: history.Archive, KeepHeights: history.KeepBlocks, KeepCheckpoints: relayCheckpoints},
-		Transport: n.transport, Jobs: &n.loop.lanes, Audience: audience{n}, Log: n.log,
+		Transport: &n.loop.outgoing, Jobs: &n.loop.lanes, Audience: audience{n}, Log: n.log,
 		WrapHost: wiring.WrapHost, NewVerifier: wiring.NewVerifier,
 	}
 	rand.Read(settings.Seed[:])

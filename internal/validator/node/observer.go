@@ -27,7 +27,7 @@ type observerNode struct {
 func runObserver(ctx context.Context, options Options) error {
 	n := &observerNode{front: front{Options: options}}
 	defer n.close()
-	for _, step := range []func() error{n.prepare, n.identify, n.checkUnused, n.listen, n.open} {
+	for _, step := range []func() error{n.prepare, n.identify, n.listen, n.open} {
 		if err := step(); err != nil {
 			return err
 		}

@@ -15,7 +15,8 @@ const maxUnfinished = 128 << 20
 
 var errTooManyUnfinished = errors.New("too many unfinished messages")
 
-// connection moves frames over one stream, with a goroutine for each direction.
+// connection moves frames over one stream. One goroutine reads. Whoever sends a message usually writes it too,
+// so the other goroutine, the writer, wakes only for what has to wait: for room in the kernel, or for the Shaper.
 type connection struct {
 	link    *link
 	stream  *stream
@@ -26,8 +27,12 @@ type connection struct {
 	signal  chan struct{}
 	ended   context.Context
 	close   context.CancelFunc
-	// sending is the rest of each channel's message in progress. It is the writer's alone.
-	sending [channelCount][]byte
+
+	// writing guards the stream's sending side, and what follows.
+	writing sync.Mutex
+	// sending is the rest of each channel's message in progress.
+	sending     [channelCount][]byte
+	saidGoodbye bool
 }
 
 func newConnection(l *link, s *stream, from origin) *connection {
@@ -130,9 +135,38 @@ func (c *connection) write() error {
 	}
 }
 
+// offer makes one write that doesn't wait, and leaves whatever remains to the writer.
+func (c *connection) offer() {
+	if !c.writing.TryLock() {
+		c.wake()
+		return
+	}
+	defer c.writing.Unlock()
+	if len(c.stream.unsent) > 0 {
+		return // The writer has been woken for that, and goes on to the queues.
+	}
+	buffer := writeBuffers.Get().(*writeBuffer)
+	defer writeBuffers.Put(buffer)
+	frames, wait, _ := c.gather(buffer[:0])
+	if len(frames) > 0 {
+		c.active.Store(true)
+		if c.stream.offer(frames) != nil {
+			c.close()
+		}
+	}
+	if len(c.stream.unsent) > 0 || len(frames) >= maxWrite || wait > 0 {
+		c.wake()
+	}
+}
+
 // flush writes everything that is due, and returns the wait until more is, if
 // the Shaper holds any back.
 func (c *connection) flush() (wait time.Duration, finished bool, err error) {
+	c.writing.Lock()
+	defer c.writing.Unlock()
+	if err := c.stream.writeUnsent(); err != nil {
+		return 0, false, err
+	}
 	buffer := writeBuffers.Get().(*writeBuffer)
 	defer writeBuffers.Put(buffer)
 	for {
@@ -178,8 +212,9 @@ func (c *connection) gather(frames []byte) (_ []byte, wait time.Duration, finish
 		c.sending[channel] = rest
 		q.counters.sentBytes.Add(uint64(len(frames) - before))
 	}
-	if c.retired {
+	if c.retired && !c.saidGoodbye {
 		frames, _ = appendFrame(frames, goodbye, nil)
+		c.saidGoodbye = true
 	}
 	return frames, wait, c.retired
 }

@@ -3,11 +3,15 @@ package peer
 import (
 	"bytes"
 	"context"
+	"crypto/ed25519"
 	"errors"
 	"strings"
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
+	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
 	"github.com/tidewater-clearing/tidewater/internal/validator/overlay/health"
 )
 
@@ -37,9 +41,9 @@ func messagesIn(frames []byte) (messages []frame, end error) {
 
 func TestVoteOvertakesBulkInProgress(t *testing.T) {
 	c := unplugged(t)
-	c.link.send(CatchUp, message{make([]byte, 1<<20), time.Now()})
+	c.link.push(CatchUp, message{payload: make([]byte, 1<<20), due: time.Now()})
 	frames, _, _ := c.gather(nil)
-	c.link.send(Consensus, message{[]byte("vote"), time.Now()})
+	c.link.push(Consensus, message{payload: []byte("vote"), due: time.Now()})
 	c.link.retire(c.link.current)
 	c.link.current = c // still takes the vote, then finishes the bulk before its goodbye
 	for finished := false; !finished; {
@@ -55,9 +59,9 @@ func TestVoteOvertakesBulkInProgress(t *testing.T) {
 
 func TestFreshMessagesShareOneWriteAndStaleOnesAreDropped(t *testing.T) {
 	c := unplugged(t)
-	c.link.send(Consensus, message{[]byte("stale"), time.Now().Add(-time.Minute)})
+	c.link.push(Consensus, message{payload: []byte("stale"), due: time.Now().Add(-time.Minute)})
 	for range 100 {
-		c.link.send(Batch, message{[]byte("fresh"), time.Now()})
+		c.link.push(Batch, message{payload: []byte("fresh"), due: time.Now()})
 	}
 	frames, _, _ := c.gather(nil)
 	if messages, _ := messagesIn(frames); len(messages) != 100 || messages[0].channel != Batch {
@@ -127,4 +131,59 @@ func TestABanAndTheNextDialEndWithinTenSeconds(t *testing.T) {
 	if back := l.nextDial.Sub(bannedAt) + maxBackoff + dialTimeout; back > 10*time.Second || !l.nextDial.After(bannedAt) {
 		t.Errorf("it may take %v to be back", back)
 	}
+}
+
+func TestHeldMessagesLeaveTogetherOnceReleased(t *testing.T) {
+	c := unplugged(t)
+	c.link.transport.links = map[stake.Index]*link{1: c.link}
+	bundler := Bundler{Transport: c.link.transport}
+	written := func() int {
+		frames, _, _ := c.gather(nil)
+		messages, _ := messagesIn(frames)
+		return len(messages)
+	}
+	bundler.Send(1, Consensus, []byte("of the first call"))
+	if count := written(); count != 0 {
+		t.Fatalf("%d messages left before the call had ended", count)
+	}
+	bundler.Send(1, Batch, []byte("of the first call too"))
+	if bundle := bundler.Release(); len(bundle) != 1 {
+		t.Fatalf("one peer is to be flushed %d times", len(bundle))
+	}
+	bundler.Send(1, Consensus, []byte("of the second call"))
+	if count := written(); count != 2 {
+		t.Fatalf("the first call's write had %d messages", count)
+	}
+	if bundle, count := bundler.Release(), written(); len(bundle) != 1 || count != 1 {
+		t.Fatalf("the second call has %d flushes, and its write %d messages", len(bundle), count)
+	}
+}
+
+// cutOff counts the dials that would be made to each of many peers.
+type cutOff struct{ dials atomic.Int64 }
+
+func (c *cutOff) Outbound(stake.Index) (time.Duration, bool) {
+	c.dials.Add(1)
+	return 0, true
+}
+
+func TestDialsInVainAreBoundedHoweverManyPeersAreAway(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const away, seconds = 1000, 60
+		var network cutOff
+		key := ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
+		transport := New(Config{Directory: Directory{Key: key, Peers: make([]Peer, 1+away)}, Shaper: &network})
+		close(transport.started)
+		for peer := range stake.Index(away) {
+			l := transport.link(1 + peer)
+			l.backoff = maxBackoff
+			l.keep(true)
+		}
+		time.Sleep(seconds*time.Second - 1)
+		transport.stop()
+		transport.workers.Wait()
+		if dials := network.dials.Load(); dials < away || dials > 32*seconds {
+			t.Errorf("%d dials in %d s", dials, seconds)
+		}
+	})
 }

@@ -54,6 +54,7 @@ type link struct {
 	connections  [2]*connection // by origin
 	current      *connection
 	kept         bool
+	bundled      bool // while a Bundler holds messages in the queues
 	dialling     bool
 	down         bool // as last reported
 	backoff      time.Duration
@@ -83,15 +84,39 @@ func (l *link) setRate(relay bool) {
 	l.inbound.SetBurst(limit)
 }
 
-func (l *link) send(channel Channel, m message) bool {
+// push queues a message. It is the first if flush is now owed, and was not owed already for one that is held.
+func (l *link) push(channel Channel, m message) (first, accepted bool) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	now := time.Now()
 	if now.Before(l.bannedUntil) || !l.queues[channel].push(m, now) {
-		return false
+		return false, false
 	}
-	l.stir()
-	return true
+	first = !m.held || !l.bundled
+	l.bundled = l.bundled || m.held
+	return first, true
+}
+
+func (l *link) release() {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.bundled = false
+	for channel := range l.queues {
+		l.queues[channel].release()
+	}
+}
+
+// flush writes what is queued, or starts to dial if there is no connection.
+func (l *link) flush() {
+	l.mutex.Lock()
+	current := l.current
+	if current == nil {
+		l.stir()
+	}
+	l.mutex.Unlock()
+	if current != nil {
+		current.offer()
+	}
 }
 
 func (l *link) keep(kept bool) {
@@ -152,7 +177,7 @@ func (l *link) dialWhileNeeded() {
 	}
 	for t.lifetime.Err() == nil {
 		l.mutex.Lock()
-		needed, wait := l.needsConnection(), time.Until(l.nextDial)
+		needed, wait, again := l.needsConnection(), time.Until(l.nextDial), l.backoff > 0
 		l.dialling = needed
 		l.mutex.Unlock()
 		switch {
@@ -160,34 +185,37 @@ func (l *link) dialWhileNeeded() {
 			return
 		case wait > 0:
 			t.sleep(wait)
+		case again:
+			l.redial()
 		default:
 			l.dial()
 		}
 	}
 }
 
-func (l *link) dial() {
+func (l *link) dial() (succeeded bool) {
 	t, began := l.transport, time.Now()
 	delay, cut := t.shape(l.peer)
 	if cut {
 		t.sleep(maxBackoff)
-		return
+		return false
 	}
 	t.sleep(4 * delay) // TCP and TLS take a round trip each
 	stream, err := l.open()
 	if err == nil {
 		l.attach(stream, dialled)
-		return
+		return true
 	}
 	l.failedDials++
-	limit := maxBackoff
+	least, most := minBackoff, maxBackoff
 	if errors.Is(err, syscall.ECONNREFUSED) {
-		limit = maxRefusedBackoff
+		least, most = minRefusedBackoff, maxRefusedBackoff
 	}
 	l.change(func() bool {
-		l.backOff(began, limit)
+		l.backOff(began, least, most)
 		return l.fail(err)
 	})
+	return false
 }
 
 func (l *link) open() (*stream, error) {
@@ -207,8 +235,8 @@ func (l *link) open() (*stream, error) {
 
 // backOff counts from the start of the failed attempt, so one that timed out
 // is followed by the next at once.
-func (l *link) backOff(began time.Time, limit time.Duration) {
-	l.backoff = min(max(2*l.backoff, minBackoff), limit)
+func (l *link) backOff(began time.Time, least, most time.Duration) {
+	l.backoff = min(max(2*l.backoff, least), most)
 	if next := began.Add(l.backoff - rand.N(l.backoff/2)); next.After(l.nextDial) {
 		l.nextDial = next
 	}
@@ -284,7 +312,7 @@ func (l *link) retireLocked(c *connection) {
 // dialled in a tight loop.
 func (l *link) backOffIfBrief(c *connection) {
 	if time.Since(c.opened) < settleTime {
-		l.backOff(c.opened, maxBackoff)
+		l.backOff(c.opened, minBackoff, maxBackoff)
 	} else {
 		l.backoff = 0
 	}

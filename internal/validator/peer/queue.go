@@ -9,6 +9,8 @@ type message struct {
 	payload []byte
 	// due is when it was sent, plus the Shaper's delay.
 	due time.Time
+	// held is set until a Bundler releases it.
+	held bool
 }
 
 // queue holds what waits for one peer on one channel.
@@ -17,6 +19,8 @@ type queue struct {
 	counters *counters
 	messages []message
 	bytes    int
+	// held counts the messages that are.
+	held int
 }
 
 func (q *queue) push(m message, now time.Time) bool {
@@ -28,21 +32,36 @@ func (q *queue) push(m message, now time.Time) bool {
 	}
 	q.messages = append(q.messages, m)
 	q.bytes += cost
+	if m.held {
+		q.held++
+	}
 	return true
 }
 
-// head returns when the first message that is still fresh is due.
+// head returns when the first message that is still fresh is due, unless there is none or it is held.
 func (q *queue) head(now time.Time) (due time.Time, ok bool) {
 	q.dropStale(now)
-	if len(q.messages) == 0 {
+	if len(q.messages) == 0 || q.messages[0].held {
 		return time.Time{}, false
 	}
 	return q.messages[0].due, true
 }
 
+func (q *queue) release() {
+	for i := len(q.messages) - 1; i >= 0 && q.held > 0; i-- {
+		if q.messages[i].held {
+			q.messages[i].held = false
+			q.held--
+		}
+	}
+}
+
 func (q *queue) pop() []byte {
 	payload := q.messages[0].payload
 	q.bytes -= len(payload) + messageOverhead
+	if q.messages[0].held { // It went stale, because this process was paused.
+		q.held--
+	}
 	q.messages[0] = message{}
 	if len(q.messages) == 1 {
 		q.messages = q.messages[:0] // the usual case: reuse the place

@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"net"
 	"sync"
+	"syscall"
 
 	"github.com/tidewater-clearing/tidewater/genesis"
 )
@@ -25,20 +26,62 @@ type stream struct {
 	// ours and theirs are the keys that the handshake showed.
 	ours   ed25519.PrivateKey
 	theirs genesis.Key
+	// unsent are the records that offer found no room for. Nothing may be written before them.
+	unsent []byte
 }
 
-// write sends frames in one system call, where TLS by itself would make one
-// for each 16 KiB record.
+// encrypt turns frames into TLS records, in the buffer. They can then go in one system call,
+// where TLS by itself would make one for each 16 KiB.
+func (s *stream) encrypt(frames []byte, buffer *writeBuffer) (records []byte, err error) {
+	s.socket.cork(buffer[:0])
+	_, err = s.tls.Write(frames)
+	return s.socket.cork(nil), err
+}
+
+// write sends frames, and waits until the kernel has taken them.
 func (s *stream) write(frames []byte) error {
 	buffer := writeBuffers.Get().(*writeBuffer)
 	defer writeBuffers.Put(buffer)
-	s.socket.cork(buffer[:0])
-	_, err := s.tls.Write(frames)
-	records := s.socket.cork(nil)
+	records, err := s.encrypt(frames, buffer)
 	if err == nil {
 		_, err = s.socket.Conn.Write(records)
 	}
 	return err
+}
+
+// offer sends as much of the frames as the kernel has room for, and keeps the rest for writeUnsent.
+func (s *stream) offer(frames []byte) error {
+	buffer := writeBuffers.Get().(*writeBuffer)
+	defer writeBuffers.Put(buffer)
+	records, err := s.encrypt(frames, buffer)
+	if err == nil {
+		s.unsent = append(s.unsent, records[writeWithoutWaiting(s.socket.Conn, records):]...)
+	}
+	return err
+}
+
+func (s *stream) writeUnsent() (err error) {
+	if len(s.unsent) > 0 {
+		_, err = s.socket.Conn.Write(s.unsent)
+	}
+	s.unsent = nil
+	return err
+}
+
+// writeWithoutWaiting gives the kernel as much as it has room for, and returns how much that was.
+// An error counts as no room: the write that follows, and waits, reports it.
+func writeWithoutWaiting(socket net.Conn, data []byte) (written int) {
+	tcp, ok := socket.(*net.TCPConn)
+	if !ok {
+		return 0
+	}
+	if raw, err := tcp.SyscallConn(); err == nil {
+		_ = raw.Write(func(descriptor uintptr) (done bool) {
+			written, _ = syscall.Write(int(descriptor), data)
+			return true
+		})
+	}
+	return max(written, 0)
 }
 
 // close skips TLS's closing alert, which could block on a stuck peer.

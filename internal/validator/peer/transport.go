@@ -51,10 +51,8 @@ type Config struct {
 	Version uint32
 	// Directory applies until the first Update.
 	Directory
-	// Listener is closed when Run returns.
-	Listener net.Listener
-	Shaper   Shaper       // optional
-	Logger   *slog.Logger // optional
+	Shaper Shaper       // optional
+	Logger *slog.Logger // optional
 }
 
 // Transport is one validator's end of all its links. It is safe for concurrent use.
@@ -71,6 +69,8 @@ type Transport struct {
 	// links are made on first use: a leaf talks to few of the 2,000.
 	links   map[stake.Index]*link
 	linking sync.RWMutex
+	// redials has a value for each that has its turn.
+	redials chan struct{}
 
 	introducer Introducer
 	caller     atomic.Value
@@ -96,6 +96,7 @@ func New(config Config) *Transport {
 		config:          config,
 		protocols:       protocolsOf(config.ChainID),
 		links:           map[stake.Index]*link{},
+		redials:         make(chan struct{}, maxRedials),
 		introductions:   rate.NewLimiter(maxAnswer, maxAnswer),
 		versionWarnings: rate.Sometimes{Interval: warningGap},
 		started:         make(chan struct{}),
@@ -123,12 +124,12 @@ func (t *Transport) OnLink(watcher func(peer stake.Index, up bool)) {
 // Tap is for tests, and must be called before Run.
 func (t *Transport) Tap(tap Tap) { t.tap = tap }
 
-// Run accepts and dials connections until ctx ends, then closes them all.
-func (t *Transport) Run(ctx context.Context) error {
+// Run accepts and dials connections until ctx ends, then closes them all, and the listener.
+func (t *Transport) Run(ctx context.Context, listener net.Listener) error {
 	defer context.AfterFunc(ctx, t.stop)()
-	context.AfterFunc(t.lifetime, func() { t.config.Listener.Close() })
+	context.AfterFunc(t.lifetime, func() { listener.Close() })
 	close(t.started)
-	err := t.accept()
+	err := t.accept(listener)
 
 	t.spawning.Lock()
 	t.stop()
@@ -140,22 +141,36 @@ func (t *Transport) Run(ctx context.Context) error {
 // Send queues a message, dialling the peer if need be, and reports whether
 // there was room for it. The payload is shared and must never be modified.
 func (t *Transport) Send(to stake.Index, channel Channel, payload []byte) bool {
+	l, accepted := t.enqueue(to, channel, message{payload: payload, due: time.Now()})
+	if l != nil {
+		l.flush()
+	}
+	return accepted
+}
+
+// enqueue returns the message's link if the caller now owes that a flush.
+func (t *Transport) enqueue(to stake.Index, channel Channel, m message) (owed *link, accepted bool) {
 	if t.tap != nil {
-		payload = t.tap.Outgoing(to, channel, payload)
-		if payload == nil {
-			return true
+		m.payload = t.tap.Outgoing(to, channel, m.payload)
+		if m.payload == nil {
+			return nil, true
 		}
 	}
 	l := t.link(to)
-	if l == nil || len(payload) > channel.MaxPayload() {
+	if l == nil || len(m.payload) > channel.MaxPayload() {
 		t.traffic[channel].dropped.Add(1)
-		return false
+		return nil, false
 	}
 	delay, cut := t.shape(to)
 	if cut {
-		return true
+		return nil, true
 	}
-	return l.send(channel, message{payload: payload, due: time.Now().Add(delay)})
+	m.due = m.due.Add(delay)
+	first, accepted := l.push(channel, m)
+	if !first {
+		return nil, accepted
+	}
+	return l, true
 }
 
 // Keep replaces the set of peers whose links are dialled ahead of need and
@@ -213,10 +228,10 @@ func (t *Transport) shape(to stake.Index) (delay time.Duration, cut bool) {
 
 // accept gives each new connection the oldest of a ring of places, evicting
 // its holder, so strangers who connect and say nothing lock nobody out.
-func (t *Transport) accept() error {
+func (t *Transport) accept(listener net.Listener) error {
 	var places [maxHandshakes]context.CancelFunc
 	for next := 0; ; next = (next + 1) % maxHandshakes {
-		socket, err := t.config.Listener.Accept()
+		socket, err := listener.Accept()
 		switch {
 		case err == nil:
 			if evict := places[next]; evict != nil {

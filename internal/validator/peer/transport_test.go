@@ -186,13 +186,12 @@ func startAnother(t *testing.T, config peer.Config) (*peer.Transport, chan []byt
 	if err != nil {
 		t.Fatal(err)
 	}
-	config.Listener = listener
 	transport := peer.New(config)
 	inbox := make(chan []byte, 10)
 	transport.Handle(peer.Consensus, func(_ stake.Index, payload []byte) { inbox <- payload })
 	ctx, cancel := context.WithCancel(context.Background())
 	t.Cleanup(cancel)
-	go transport.Run(ctx)
+	go transport.Run(ctx, listener)
 	return transport, inbox
 }
 

@@ -10,6 +10,8 @@ import (
 // rather than in the kernel's.
 const maxUnsent = 128 << 10
 
+// tune has a connection recover quickly from a partition. Since Linux 6.15 the kernel can keep trying every second.
+// It then gives up only after about 15 s without a word from the other machine, and never on a peer that is merely slow or paused.
 func tune(socket net.Conn) error {
 	tcp, ok := socket.(*net.TCPConn)
 	if !ok {
@@ -21,7 +23,9 @@ func tune(socket net.Conn) error {
 	}
 	return raw.Control(func(descriptor uintptr) {
 		// Some sandboxes lack these options, and only speed depends on them.
-		_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(stuckTimeout.Milliseconds()))
+		if unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_RTO_MAX_MS, int(maxRetransmissionGap.Milliseconds())) != nil {
+			_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(stuckTimeout.Milliseconds()))
+		}
 		_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, maxUnsent)
 	})
 }

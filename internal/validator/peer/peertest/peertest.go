@@ -44,17 +44,19 @@ func Start(test testing.TB, count int, setup func(self stake.Index, transport *p
 		cuts:       make(map[[2]stake.Index]bool),
 	}
 	peers := make([]peer.Peer, count)
+	listeners := make([]net.Listener, count)
 	for i := range peers {
 		public, private, err := ed25519.GenerateKey(nil)
 		must.Succeed(n.test, err)
 		listener, err := listen()
 		must.Succeed(n.test, err)
+		listeners[i] = listener
 		self := stake.Index(i)
 		peers[i] = peer.Peer{Keys: []genesis.Key{genesis.Key(public)}, Addresses: []string{listener.Addr().String()}, Relay: true}
-		n.Configs = append(n.Configs, peer.Config{Directory: peer.Directory{Self: self, Key: private, Peers: peers}, Listener: listener, Shaper: shaper{n, self}})
+		n.Configs = append(n.Configs, peer.Config{Directory: peer.Directory{Self: self, Key: private, Peers: peers}, Shaper: shaper{n, self}})
 	}
 	for i := range peers {
-		n.run(stake.Index(i))
+		n.run(stake.Index(i), listeners[i])
 	}
 	return n
 }
@@ -76,11 +78,9 @@ func (n *Network) Stop(validator stake.Index) { n.stops[validator]() }
 func (n *Network) Restart(validator stake.Index) {
 	n.test.Helper()
 	n.Stop(validator)
-	config := &n.Configs[validator]
-	listener, err := net.Listen("tcp", config.Peers[validator].Addresses[0])
+	listener, err := net.Listen("tcp", n.Configs[validator].Peers[validator].Addresses[0])
 	must.Succeed(n.test, err)
-	config.Listener = listener
-	n.run(validator)
+	n.run(validator, listener)
 }
 
 // SetCut starts or stops silently losing what one validator sends to another.
@@ -97,12 +97,12 @@ func (n *Network) SetDelay(delay time.Duration) {
 	n.delay = delay
 }
 
-func (n *Network) run(validator stake.Index) {
+func (n *Network) run(validator stake.Index, listener net.Listener) {
 	transport := peer.New(n.Configs[validator])
 	n.setup(validator, transport)
 	ctx, cancel := context.WithCancel(context.Background())
 	result := make(chan error, 1)
-	go func() { result <- transport.Run(ctx) }()
+	go func() { result <- transport.Run(ctx, listener) }()
 	n.Transports[validator] = transport
 	n.stops[validator] = sync.OnceFunc(func() {
 		cancel()
