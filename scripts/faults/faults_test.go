@@ -11,7 +11,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/lab/workload"
 )
 
-const attackPackage = "github.com/tidewater-clearing/tidewater/internal/lab/misbehaviour"
+const attackPackage = "github.com/tidewater-clearing/tidewater/internal/lab/adversary"
 
 func succeed(t *testing.T, program string, arguments ...string) string {
 	t.Helper()

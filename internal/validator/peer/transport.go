@@ -156,6 +156,17 @@ func (t *Transport) enqueue(to stake.Index, channel Channel, m message) (owed *l
 			return nil, true
 		}
 	}
+	return t.enqueuePastTap(to, channel, m)
+}
+
+// SendPastTap is Send for a tap's own messages.
+func (t *Transport) SendPastTap(to stake.Index, channel Channel, payload []byte) {
+	if l, _ := t.enqueuePastTap(to, channel, message{payload: payload, due: time.Now()}); l != nil {
+		l.flush()
+	}
+}
+
+func (t *Transport) enqueuePastTap(to stake.Index, channel Channel, m message) (owed *link, accepted bool) {
 	l := t.link(to)
 	if l == nil || len(m.payload) > channel.MaxPayload() {
 		t.traffic[channel].dropped.Add(1)

@@ -1,0 +1,189 @@
+package adversary
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
+	"github.com/tidewater-clearing/tidewater/internal/validator/consensus"
+	"github.com/tidewater-clearing/tidewater/internal/validator/overlay"
+)
+
+// What the adversary allows for a message to arrive.
+const shortestTrip, longestTrip = 40 * time.Millisecond, 90 * time.Millisecond
+
+// A Plot is what attackers know beyond what they hear.
+type Plot struct {
+	// Accomplices are all who attack, whether or not their agents are in this coalition.
+	Accomplices stake.Set
+	// NextHeight is the first height of transfers that had yet to be proposed at the start. Only ShadowChain needs it.
+	NextHeight uint64
+	// Sides, if not nil, returns those of the partition that there is just now.
+	Sides func() [][]int
+	// Patient equivocators use a partition for an ambush.
+	Patient bool
+}
+
+// A Tactic installs one way of misbehaving in an attack.
+type Tactic func(*Attack)
+
+// An Attack is some agents, and the hooks that their tactics have installed. It knows everything public, the schedule
+// of proposers, committees and collectors included. It can't sign for honest validators, delay their messages, or
+// foresee their tickets and uplinks.
+type Attack struct {
+	*Coalition
+	Plot
+	ended bool
+	// agents are also either relays or leaves. Those and honestRelays go by falling stake, at the start.
+	agents, relays, leaves []*Agent
+	honestRelays           []stake.Index
+
+	// A filter returns the payload that is to go out in place of a packet's, or nil. A listener
+	// reports whether a packet is to reach the engine. Neither may modify one.
+	filters   []func(agent *Agent, to stake.Index, sent packet) (instead []byte)
+	listeners []func(agent *Agent, from stake.Index, arrived packet) (keep bool)
+	// Each of onProposing returns the candidate that is to go to every relay in place of an agent's own, or nil.
+	onProposing []func(agent *Agent, candidate *overlay.Candidate) (instead *overlay.Candidate)
+	hostLies
+	dropsSubmissions, forgesReceipts bool
+}
+
+// Launch sets agents to work. Any attack that they were in must have ended.
+func (c *Coalition) Launch(plot Plot, agents []*Agent, tactics ...Tactic) *Attack {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	network := c.network()
+	a := &Attack{Coalition: c, Plot: plot, agents: slices.Clone(agents)}
+	slices.SortStableFunc(a.agents, func(x, y *Agent) int { return cmp.Compare(network.Table.Of(y.self), network.Table.Of(x.self)) })
+	a.honestRelays = slices.DeleteFunc(LargestRelays(network), plot.Accomplices.Has)
+	for _, agent := range a.agents {
+		agent.attack = a
+		if agent.isRelay() {
+			a.relays = append(a.relays, agent)
+		} else {
+			a.leaves = append(a.leaves, agent)
+		}
+		if !slices.ContainsFunc(c.keyholders, func(other *Agent) bool { return other.self == agent.self }) {
+			c.keyholders = append(c.keyholders, agent)
+		}
+	}
+	for _, install := range tactics {
+		install(a)
+	}
+	return a
+}
+
+// End leaves the attack's validators to their engines.
+func (a *Attack) End() {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	a.ended = true
+	for _, agent := range a.agents {
+		agent.attack = nil
+	}
+}
+
+// after does something later, unless the attack has ended by then.
+func (a *Attack) after(wait time.Duration, do func()) {
+	a.world.After(wait, func() {
+		a.mutex.Lock()
+		defer a.mutex.Unlock()
+		if !a.ended {
+			do()
+		}
+	})
+}
+
+// every repeats something until the attack ends.
+func (a *Attack) every(period time.Duration, do func()) {
+	do()
+	a.after(period, func() { a.every(period, do) })
+}
+
+// mute keeps back some of the engines' consensus messages.
+func (a *Attack) mute(trick string, mutes func(agent *Agent, to stake.Index, message overlay.Message) bool) {
+	a.filters = append(a.filters, func(agent *Agent, to stake.Index, sent packet) []byte {
+		if sent.message != nil && mutes(agent, to, sent.message) {
+			agent.played(trick)
+			return nil
+		}
+		return sent.payload
+	})
+}
+
+// onPackets is told of everything that reaches an agent.
+func (a *Attack) onPackets(hear func(agent *Agent, from stake.Index, arrived packet)) {
+	a.listeners = append(a.listeners, func(agent *Agent, from stake.Index, arrived packet) bool {
+		hear(agent, from, arrived)
+		return true
+	})
+}
+
+// onVotes is told of all the votes that reach an agent.
+func (a *Attack) onVotes(hear func(agent *Agent, from stake.Index, statement chain.Statement, ballots []overlay.Ballot)) {
+	a.onPackets(func(agent *Agent, from stake.Index, arrived packet) {
+		if statement, ballots := votesIn(arrived.message); len(ballots) > 0 {
+			hear(agent, from, statement, ballots)
+		}
+	})
+}
+
+// onCandidate has a say in what becomes of each candidate that an agent's engine proposes.
+func (a *Attack) onCandidate(decide func(agent *Agent, candidate *overlay.Candidate) (instead *overlay.Candidate)) {
+	if a.onProposing = append(a.onProposing, decide); len(a.onProposing) > 1 {
+		return
+	}
+	replaced := map[consensus.Place]bool{}
+	a.mute("withheld a proposal", func(agent *Agent, _ stake.Index, message overlay.Message) bool {
+		candidate, is := message.(*overlay.Candidate)
+		if !is || !agent.proposed(candidate.Block) {
+			return false
+		}
+		place := consensus.Place{Height: candidate.Block.Height, Iteration: candidate.Block.Iteration}
+		if _, decided := replaced[place]; !decided && candidate.Block.HasItsContents() {
+			replaced[place] = a.replace(agent, candidate)
+		}
+		return replaced[place]
+	})
+}
+
+// replace reports whether the tactics have taken a candidate out of its engine's hands.
+func (a *Attack) replace(agent *Agent, original *overlay.Candidate) bool {
+	candidate := original
+	for _, decide := range a.onProposing {
+		if candidate = decide(agent, candidate); candidate == nil {
+			return true
+		}
+	}
+	if candidate != original {
+		agent.tellRelays(candidate)
+	}
+	return candidate != original
+}
+
+// tellLeaves reaches only those that have one of the attack's relays for an uplink, since a relay can't dial a leaf.
+func (a *Attack) tellLeaves(message overlay.Message) {
+	leavesOf := map[*Agent][]stake.Index{}
+	for _, leaf := range slices.Sorted(maps.Keys(a.uplinkOf)) {
+		leavesOf[a.uplinkOf[leaf]] = append(leavesOf[a.uplinkOf[leaf]], leaf)
+	}
+	for _, uplink := range a.relays {
+		uplink.tell(message, leavesOf[uplink]...)
+	}
+}
+
+func (a *Attack) accomplices() []stake.Index { return slices.Collect(a.Accomplices.All()) }
+
+// spare is the honest stake that a quorum can do without, when the accomplices don't vote.
+func (a *Attack) spare() uint64 {
+	table := a.network().Table
+	return table.Total() - min(table.Total(), stake.Quorum(table.Total())+table.Sum(a.Accomplices))
+}
+
+// collects reports whether the accomplices are all of a height's first collectors.
+func (a *Attack) collects(height uint64) bool {
+	return a.Accomplices.HasAll(stake.SetOf(AllCollectors(a.network(), height)...))
+}

@@ -1,0 +1,122 @@
+package adversary
+
+import (
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
+	"github.com/tidewater-clearing/tidewater/internal/validator/consensus"
+	"github.com/tidewater-clearing/tidewater/internal/validator/mempool"
+	"github.com/tidewater-clearing/tidewater/internal/validator/overlay"
+	"github.com/tidewater-clearing/tidewater/internal/validator/peer"
+)
+
+// Tactics with batches. Attackers have no member's key, so they fill theirs with what they have overheard.
+
+const (
+	// maxHoard bounds the instructions that an attack keeps.
+	maxHoard = 1 << 16
+	// replayedBatches full ones are sent each second by all attackers together: some 80,000 instructions.
+	replayedBatches = 100
+)
+
+// A hoard is members' instructions, soundly signed, that attackers have seen in batches.
+type hoard struct{ instructions [][]byte }
+
+// hoard starts to keep instructions.
+func (a *Attack) hoard() *hoard {
+	h := new(hoard)
+	a.onPackets(func(_ *Agent, from stake.Index, arrived packet) {
+		if arrived.isBatch() && len(h.instructions) < maxHoard && !a.Accomplices.Has(from) {
+			h.instructions = append(h.instructions, arrived.instructions()...)
+		}
+	})
+	return h
+}
+
+func (h *hoard) isEmpty() bool { return len(h.instructions) == 0 }
+
+func (h *hoard) oldest() []byte { return h.instructions[0] }
+
+// draw returns enough to fill a batch.
+func (h *hoard) draw(random *rand.Rand) (drawn [][]byte) {
+	for size := 0; size < mempool.MaxSize*15/16; {
+		one := pick(random, h.instructions...)
+		drawn, size = append(drawn, one), size+len(one)+instruction.Surcharge(one)
+	}
+	return drawn
+}
+
+// plant gives a new batch to some relays, and returns its digest.
+func (a *Agent) plant(to []stake.Index, instructions ...[]byte) chain.Hash {
+	batch := a.batchOf(instructions...)
+	a.validator.Send(peer.Batch, batch, to...)
+	return digestOf(batch)
+}
+
+// serveNoBatches gives nobody a batch that they have missed.
+func serveNoBatches(a *Attack) {
+	a.listeners = append(a.listeners, func(_ *Agent, _ stake.Index, arrived packet) bool { return !arrived.asksForBatches() })
+}
+
+// dropSubmissions tells desks that their instructions are on their way, and forgets them.
+func dropSubmissions(a *Attack) { a.dropsSubmissions = true }
+
+// Stuff fills a block's list with batches of one replayed instruction each, so that it has no room
+// for the desks'. It doesn't call the block full, which would have the next open at once.
+func Stuff(a *Attack) {
+	hoard := a.hoard()
+	a.full = new(false)
+	a.selects = func(agent *Agent, _ consensus.Host, _ []*chain.Block, _ []chain.Hash) (digests []chain.Hash) {
+		if hoard.isEmpty() {
+			return nil
+		}
+		for range a.network().Parameters.MaxBlockBatches {
+			digests = append(digests, agent.plant(a.network().Relays(), hoard.oldest()))
+		}
+		agent.played("stuffed a block")
+		return digests
+	}
+}
+
+// replay sends every relay batch after batch of what it has hoarded. Nothing in them is forged.
+func replay(a *Attack) {
+	hoard := a.hoard()
+	a.every(max(time.Second*time.Duration(a.Accomplices.Len())/replayedBatches, floodTick/4), func() {
+		for _, agent := range a.agents {
+			if !hoard.isEmpty() {
+				agent.plant(a.network().Relays(), hoard.draw(a.random)...)
+				agent.played("replayed a batch")
+			}
+		}
+	})
+}
+
+// NameRareBatch gives a batch to as few honest relays as can validate a block with the
+// attackers' help. All the others must find it before they ratify.
+func NameRareBatch(a *Attack) {
+	hoard, own := a.hoard(), map[chain.Hash]bool{}
+	a.onCandidate(func(agent *Agent, candidate *overlay.Candidate) *overlay.Candidate {
+		if hoard.isEmpty() {
+			return candidate
+		}
+		rare := agent.plant(a.witnesses(candidate.Block), hoard.oldest())
+		candidate = agent.revise(candidate, func(block *chain.Block) { block.Batches = append(slices.Clip(block.Batches), rare) })
+		own[candidate.Block.Hash()] = true
+		a.tellLeaves(outlineOf(candidate))
+		agent.played("named a rare batch")
+		return candidate
+	})
+	a.onVotes(func(agent *Agent, _ stake.Index, statement chain.Statement, ballots []overlay.Ballot) {
+		if !own[statement.Block] || statement.Kind.Attests() {
+			return
+		}
+		if certificate := a.pool(statement, ballots); certificate != nil {
+			agent.tellRelays(certified(certificate))
+		}
+	})
+	serveNoBatches(a)
+}

@@ -1,0 +1,115 @@
+package adversary
+
+import (
+	"slices"
+
+	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
+	"github.com/tidewater-clearing/tidewater/internal/validator/consensus"
+	"github.com/tidewater-clearing/tidewater/internal/validator/overlay"
+)
+
+// Forgers try to make a false block final. Leaves take a block's contents and results on trust,
+// so it works once the forging relays and the leaves are a quorum. That takes over a third
+// of stake, and no honest relay may then go along with it.
+
+// forgeTransfer has each forger propose, once, a desk's transfer under a new ref. That would move the assets again,
+// with the signature of the old one. Only accomplices are sent it. Honest relays get it if they ask.
+func forgeTransfer(a *Attack) {
+	hoard, done := a.hoard(), map[*Agent]bool{}
+	a.backsForgers = true
+	a.selects = func(agent *Agent, _ consensus.Host, _ []*chain.Block, waiting []chain.Hash) []chain.Hash {
+		if hoard.isEmpty() || done[agent] {
+			return waiting
+		}
+		transfer, err := instruction.Decode(hoard.oldest())
+		if err != nil {
+			return waiting
+		}
+		transfer.Ref, done[agent] = "forged", true
+		agent.played("forged a transfer")
+		return append(waiting, agent.plant(a.accomplices(), transfer.Encode()))
+	}
+}
+
+// falseState is the state that forgers claim, whatever the ledger's.
+var falseState = chain.Hash{0xfa, 0x15, 0xe0}
+
+// A forgery is an attempt to close a block with false results.
+type forgery struct {
+	*Attack
+	// marked is the block whose results are to be false, and closings are the closing blocks that have been given such.
+	marked   *chain.Block
+	closings map[chain.Hash]bool
+}
+
+// forgeResults signs for false results of any empty block that an accomplice proposes. So forgers agree without talking.
+func forgeResults(a *Attack) {
+	f := &forgery{Attack: a, closings: map[chain.Hash]bool{}}
+	ProposeEmpty(a)
+	a.inspects = func(_ *Agent, block *chain.Block) {
+		if proposer, known := a.proposerOf(block); known && len(block.Batches) == 0 && a.Accomplices.Has(proposer) {
+			f.marked = block
+		}
+	}
+	a.results, a.listeners = f.falsify, append(a.listeners, f.intercept)
+}
+
+func (f *forgery) falsify(agent *Agent, _ consensus.Host, block chain.Hash, results chain.Results) chain.Results {
+	if f.marked == nil || f.marked.Hash() != block {
+		return results
+	}
+	results.State = falseState
+	if closing := f.marked.Closing(results); !f.closings[closing.Hash()] {
+		f.closings[closing.Hash()] = true
+		agent.played("forged results")
+	}
+	return results
+}
+
+// intercept does a relay's work for a false closing block, and keeps that from the engine. The engine's
+// own ledger disagrees with the block, so it would halt on seeing it ratified, and leave the job half done.
+func (f *forgery) intercept(agent *Agent, from stake.Index, arrived packet) (keep bool) {
+	if request, is := arrived.message.(*overlay.BlockRequest); is {
+		// Half of the relays must notice without ever seeing the block.
+		return !f.closings[request.Block] || !f.network().IsRelay(from) || from%2 == 0
+	}
+	if statement, ballots := votesIn(arrived.message); len(ballots) > 0 && f.decides(statement) {
+		f.collect(agent, from, statement, ballots)
+		return false
+	}
+	switch certificate := certificateIn(arrived.message); {
+	case certificate == nil:
+	case f.decides(certificate.Statement):
+		agent.tell(arrived.message, LargestLeaves(f.network())...)
+		return false
+	case f.marked != nil && certificate.Height > f.marked.Height && !f.closings[certificate.Block]:
+		f.marked = nil // Too few accomplices joined in. This keeps the engine alive for another try.
+	}
+	return true
+}
+
+func (f *forgery) decides(statement chain.Statement) bool {
+	return statement.Kind != chain.Execute && f.closings[statement.Block]
+}
+
+// collect makes every accomplice a collector. Each joins in any vote that a leaf has cast,
+// so it doesn't matter which of them the leaves happen to have as uplinks.
+func (f *forgery) collect(agent *Agent, from stake.Index, statement chain.Statement, ballots []overlay.Ballot) {
+	network := f.network()
+	if !network.IsRelay(from) {
+		agent.tell(votes(statement, ballots...), f.accomplices()...)
+	}
+	if slices.ContainsFunc(ballots, func(ballot overlay.Ballot) bool { return !network.IsRelay(ballot.Signer) }) {
+		agent.tell(agent.vote(statement), f.accomplices()...)
+	}
+	certificate := f.pool(statement, ballots)
+	if certificate == nil {
+		return
+	}
+	if certificate.Kind == chain.Seal {
+		agent.played("sealed false results")
+	}
+	agent.tell(certified(certificate), network.Table.Largest()...)
+}

@@ -1,0 +1,93 @@
+package adversary
+
+import (
+	"cmp"
+	"time"
+
+	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
+	"github.com/tidewater-clearing/tidewater/internal/validator/consensus"
+	"github.com/tidewater-clearing/tidewater/internal/validator/replica"
+)
+
+// hostLies are an attack's false answers to what consensus asks about blocks' contents. Any may be nil.
+type hostLies struct {
+	// selects is given what an honest proposer would name.
+	selects func(agent *Agent, honest consensus.Host, branch []*chain.Block, waiting []chain.Hash) []chain.Hash
+	// results is called on the engine's loop, where it may ask the honest host about other blocks too.
+	results func(agent *Agent, honest consensus.Host, block chain.Hash, truth chain.Results) chain.Results
+	// inspects is told of each block that an agent's engine considers.
+	inspects func(agent *Agent, block *chain.Block)
+	// full decides how soon the next height opens.
+	full *bool
+	// backsCensors votes for blocks that leave transfers out, and backsForgers for those with wrong signatures.
+	backsCensors, backsForgers bool
+}
+
+// WrapHost puts the agent between a relay's consensus and its contents.
+func (a *Agent) WrapHost(honest consensus.Host) consensus.Host { return corruptHost{honest, a} }
+
+type corruptHost struct {
+	consensus.Host
+	agent *Agent
+}
+
+func (h corruptHost) Select(branch []*chain.Block) []chain.Hash {
+	waiting := h.Host.Select(branch)
+	h.agent.during(func(attack *Attack) {
+		if attack.selects != nil {
+			waiting = attack.selects(h.agent, h.Host, branch, waiting)
+		}
+	})
+	return waiting
+}
+
+func (h corruptHost) Censors(candidate *chain.Block, branch []*chain.Block, heldBefore time.Time) bool {
+	censors := h.Host.Censors(candidate, branch, heldBefore)
+	h.agent.during(func(attack *Attack) { censors = censors && !attack.backsCensors })
+	return censors
+}
+
+func (h corruptHost) Full(block *chain.Block) bool {
+	full := h.Host.Full(block)
+	h.agent.during(func(attack *Attack) { full = *cmp.Or(attack.full, &full) })
+	return full
+}
+
+func (h corruptHost) Holds(block *chain.Block) chain.Holding {
+	h.agent.during(func(attack *Attack) {
+		attack.blocks[block.Hash()] = block
+		if attack.inspects != nil {
+			attack.inspects(h.agent, block)
+		}
+	})
+	return h.Host.Holds(block)
+}
+
+func (h corruptHost) Results(block chain.Hash) (chain.Results, bool) {
+	results, executed := h.Host.Results(block)
+	h.agent.during(func(attack *Attack) {
+		if executed && attack.results != nil {
+			results = attack.results(h.agent, h.Host, block, results)
+		}
+	})
+	return results, executed
+}
+
+// WrapVerifier lets the agent's engine overlook wrong signatures of desks.
+func (a *Agent) WrapVerifier(honest replica.Verifier) replica.Verifier {
+	return blindVerifier{honest, a}
+}
+
+type blindVerifier struct {
+	replica.Verifier
+	agent *Agent
+}
+
+func (v blindVerifier) VerifyAll(encoded [][]byte) error {
+	blind := false
+	v.agent.during(func(attack *Attack) { blind = attack.backsForgers })
+	if blind {
+		return nil
+	}
+	return v.Verifier.VerifyAll(encoded)
+}

@@ -1,0 +1,215 @@
+package adversary
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"encoding/binary"
+	"math"
+
+	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/wire"
+	"github.com/tidewater-clearing/tidewater/internal/validator/consensus"
+	"github.com/tidewater-clearing/tidewater/internal/validator/mempool"
+	"github.com/tidewater-clearing/tidewater/internal/validator/overlay"
+	"github.com/tidewater-clearing/tidewater/internal/validator/peer"
+)
+
+// This file builds and takes apart what goes over the wire.
+
+// A packet is a payload, and on the consensus channel its message. That is nil if an accomplice has garbled it.
+type packet struct {
+	channel peer.Channel
+	payload []byte
+	message overlay.Message
+}
+
+func (c *Coalition) decode(channel peer.Channel, payload []byte) packet {
+	if channel != peer.Consensus {
+		return packet{channel: channel, payload: payload}
+	}
+	if !bytes.Equal(payload, c.lastDecoded.payload) {
+		message, _ := overlay.Decode(payload)
+		c.lastDecoded = packet{channel, payload, message}
+	}
+	return c.lastDecoded
+}
+
+// Subject returns a statement about the block or the step that a consensus message concerns, if there is one.
+func Subject(message overlay.Message) (about chain.Statement, found bool) {
+	switch message := message.(type) {
+	case *overlay.Candidate:
+		return message.Block.Statement(chain.Propose), true
+	case *overlay.Validated:
+		return message.Block.Statement(chain.Validate), true
+	}
+	if certificate := certificateIn(message); certificate != nil {
+		return certificate.Statement, true
+	}
+	about, ballots := votesIn(message)
+	return about, len(ballots) > 0
+}
+
+// votesIn returns no ballots unless the message carries single votes.
+func votesIn(message overlay.Message) (chain.Statement, []overlay.Ballot) {
+	if votes, is := message.(*overlay.Votes); is {
+		return votes.Statement, votes.Ballots
+	}
+	return chain.Statement{}, nil
+}
+
+func carriesVotes(message overlay.Message) bool {
+	_, ballots := votesIn(message)
+	return len(ballots) > 0
+}
+
+func votes(statement chain.Statement, ballots ...overlay.Ballot) overlay.Message {
+	return &overlay.Votes{Statement: statement, Ballots: ballots}
+}
+
+func (a *Agent) ballot(statement chain.Statement) overlay.Ballot {
+	return overlay.Ballot{Signer: a.self, Signature: a.sign(statement)}
+}
+
+func (a *Agent) vote(statement chain.Statement) overlay.Message {
+	return votes(statement, a.ballot(statement))
+}
+
+// certificateIn returns nil unless the message is there to carry a certificate.
+func certificateIn(message overlay.Message) *chain.Certificate {
+	if certified, is := message.(*overlay.Certified); is {
+		return certified.Certificate
+	}
+	return nil
+}
+
+func certified(certificate *chain.Certificate) overlay.Message {
+	return &overlay.Certified{Certificate: certificate}
+}
+
+// certifiedForAll asks a relay to tell all the others.
+func certifiedForAll(certificate *chain.Certificate) overlay.Message {
+	return &overlay.Certified{Certificate: certificate, Spread: true}
+}
+
+// validatedIn returns nil unless the message is a validated block.
+func validatedIn(message overlay.Message) *chain.Block {
+	if validated, is := message.(*overlay.Validated); is {
+		return validated.Block
+	}
+	return nil
+}
+
+func validated(block *chain.Block, validation *chain.Certificate) overlay.Message {
+	whole := *block
+	whole.Validation = validation
+	return &overlay.Validated{Block: &whole}
+}
+
+// rollIn returns nil unless the message is a collector's sum of those who are present, or ready.
+func rollIn(message overlay.Message) *chain.Certificate {
+	if roll, is := message.(*overlay.Roll); is {
+		return roll.Votes
+	}
+	return nil
+}
+
+func roll(votes *chain.Certificate) overlay.Message { return &overlay.Roll{Votes: votes} }
+
+func unsignedCandidate(block *chain.Block) *overlay.Candidate {
+	return &overlay.Candidate{Candidate: consensus.Candidate{Block: block}}
+}
+
+// revise returns the agent's candidate with a change, signed again.
+func (a *Agent) revise(candidate *overlay.Candidate, change func(*chain.Block)) *overlay.Candidate {
+	block, revised := *candidate.Block, *candidate
+	change(&block)
+	block.Contents = chain.ContentsHash(block.Batches, block.Nonces...)
+	revised.Block, revised.Signature = &block, a.sign(block.Statement(chain.Propose))
+	return &revised
+}
+
+func outlineOf(candidate *overlay.Candidate) *overlay.Candidate {
+	outline := *candidate
+	outline.Block = candidate.Block.Outline()
+	return &outline
+}
+
+// greeting asks for all that has happened, as a validator does that has just started. The nonce may be zero.
+func greeting(nonce chain.Nonce) overlay.Message { return &overlay.Sync{Returning: true, Nonce: nonce} }
+
+// bareNonce asks for nothing but to have a nonce put in a block.
+func bareNonce(nonce chain.Nonce) overlay.Message {
+	return &overlay.Sync{Progress: consensus.Progress{Tip: consensus.Place{Height: math.MaxUint32}}, Nonce: nonce, Reply: true}
+}
+
+// falseHint returns one of the messages that nobody signs, with nonsense in it.
+func (c *Coalition) falseHint(place consensus.Place, epoch uint32) overlay.Message {
+	switch c.random.IntN(3) {
+	case 0:
+		return &overlay.Nonces{Height: place.Height, Digest: chain.Hash{byte(place.Iteration)}}
+	case 1:
+		return &overlay.CheckIn{Height: place.Height}
+	}
+	return &overlay.Sync{
+		Progress:  consensus.Progress{Tip: place, Epoch: epoch},
+		Returning: c.chance(0.5), Reply: c.chance(0.5), Leaf: c.chance(0.2), Nonce: chain.Nonce{byte(place.Iteration)},
+	}
+}
+
+// The first bytes of the messages of packages that keep their formats to themselves.
+const (
+	batchItself, batchRequest        = 1, 3
+	catchUpAskBatches, catchUpAnswer = 3, 9
+	// An answer's header is followed by five numbers, which say what its sender holds.
+	catchUpHeaderSize, catchUpHoldings = 9, 5
+)
+
+func (p packet) is(channel peer.Channel, kind byte) bool {
+	return p.channel == channel && len(p.payload) > 0 && p.payload[0] == kind
+}
+
+func (p packet) isBatch() bool { return p.is(peer.Batch, batchItself) }
+
+func (p packet) asksForBatches() bool { return p.is(peer.Batch, batchRequest) }
+
+func (p packet) isHistory() bool { return p.is(peer.CatchUp, catchUpAnswer) }
+
+// instructions returns those of a batch, with their signatures if it has them.
+func (p packet) instructions() [][]byte {
+	batch, err := mempool.Decode(p.payload[1:])
+	if err != nil {
+		return nil
+	}
+	return batch.Whole()
+}
+
+// batchOf returns the payload of a new batch that the agent's own engine knows nothing of.
+func (a *Agent) batchOf(instructions ...[]byte) []byte {
+	return append([]byte{batchItself}, mempool.Encode(a.self, a.random.Uint64(), instructions)...)
+}
+
+func digestOf(batch []byte) chain.Hash { return sha256.Sum256(mempool.Unsigned(batch[1:])) }
+
+func requestForBatch(digest chain.Hash) []byte {
+	return chain.AppendHashes([]byte{batchRequest}, []chain.Hash{digest})
+}
+
+// requestForHistory asks, in a few bytes, for a whole final block's batches.
+func requestForHistory(id, height uint64) []byte {
+	const first, batches, patient = 0, 16, 0
+	request := binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64([]byte{catchUpAskBatches}, id), height)
+	return append(binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(request, first), batches), patient)
+}
+
+// substanceOf returns where the blocks or pieces start in an answer to a validator that is catching up.
+// If it has none, that is where its sender says what it holds.
+func substanceOf(answer []byte) (offset int) {
+	r := wire.NewReader(answer[catchUpHeaderSize:])
+	for range catchUpHoldings {
+		r.Uvarint()
+	}
+	if r.Remaining() == 0 {
+		return catchUpHeaderSize
+	}
+	return len(answer) - r.Remaining()
+}

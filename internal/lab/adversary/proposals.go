@@ -1,0 +1,116 @@
+package adversary
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
+	"github.com/tidewater-clearing/tidewater/internal/validator/consensus"
+	"github.com/tidewater-clearing/tidewater/internal/validator/overlay"
+)
+
+// Tactics for the attackers' turns to propose.
+
+// changeBlocks applies a change to every block that the attackers propose.
+func (a *Attack) changeBlocks(change func(block *chain.Block)) {
+	a.onCandidate(func(agent *Agent, candidate *overlay.Candidate) *overlay.Candidate {
+		return agent.revise(candidate, change)
+	})
+}
+
+// ProposeNothing checks in, and leaves it at that.
+func ProposeNothing(a *Attack) {
+	a.onCandidate(func(*Agent, *overlay.Candidate) *overlay.Candidate { return nil })
+}
+
+// ProposeEmpty proposes blocks without transfers, and backs any others that are.
+func ProposeEmpty(a *Attack) {
+	a.backsCensors = true
+	a.selects = func(*Agent, consensus.Host, []*chain.Block, []chain.Hash) []chain.Hash { return nil }
+}
+
+// OmitNewest names as few of the oldest batches as honest relays will tolerate. They would refuse an empty
+// block at once, and an honest proposer would take its place. After an emergency block it tries one all the same.
+func OmitNewest(a *Attack) {
+	a.backsCensors = true
+	a.selects = func(agent *Agent, honest consensus.Host, branch []*chain.Block, waiting []chain.Hash) []chain.Hash {
+		if len(branch) > 0 && a.network().IsEmergency(branch[len(branch)-1].Iteration) {
+			return nil
+		}
+		// Relays excuse what came in the last timeout. The margin is for those that heard of things sooner.
+		heldBefore := a.world.Now().Add(min(0, 3*longestTrip-a.timeout()))
+		for count := min(1, len(waiting)); count < len(waiting); count++ {
+			if !honest.Censors(&chain.Block{Batches: waiting[:count]}, branch, heldBefore) {
+				agent.played("left transfers out")
+				return waiting[:count]
+			}
+		}
+		return waiting
+	}
+}
+
+// ProposeLate holds a candidate back for almost as long as relays wait for one.
+func ProposeLate(a *Attack) {
+	a.onCandidate(func(agent *Agent, candidate *overlay.Candidate) *overlay.Candidate {
+		a.after(a.timeout()/2-longestTrip, func() { agent.tellRelays(candidate) })
+		return nil
+	})
+}
+
+// Postdate dates a block as far ahead as relays tolerate, so that the next opens late.
+func Postdate(a *Attack) {
+	a.changeBlocks(func(block *chain.Block) {
+		block.Time = max(block.Time, uint64(a.world.Now().Add(a.network().Parameters.ClockTolerance.Duration()).UnixMilli()))
+	})
+}
+
+// Backdate calls every block full, which dates it an interval back. The next then opens too soon for a check-in.
+func Backdate(a *Attack) { a.full = new(true) }
+
+func addMissingBatch(block *chain.Block) {
+	block.Batches = append(slices.Clip(block.Batches), chain.Hash{0xff})
+}
+
+// NameMissingBatch proposes what can be neither backed nor refused, which uses up the whole timeout.
+func NameMissingBatch(a *Attack) { a.changeBlocks(addMissingBatch) }
+
+// ProposeAtLastMoment uses up the sequential iterations with missing batches. Just before
+// emergency mode it sends the block that it made at the opening, which then wins.
+func ProposeAtLastMoment(a *Attack) {
+	a.onCandidate(func(agent *Agent, candidate *overlay.Candidate) *overlay.Candidate {
+		if block := candidate.Block; block.Iteration == 0 {
+			var wait time.Duration
+			for _, proposer := range AllProposers(a.network(), block.Height) {
+				if !a.Accomplices.Has(proposer) {
+					break
+				}
+				wait += a.timeout()
+			}
+			a.after(wait-longestTrip, func() { agent.tellRelays(candidate) })
+		}
+		return agent.revise(candidate, addMissingBatch)
+	})
+}
+
+// SplitTickets uses up the sequential iterations with missing batches, and shows its candidates of emergency
+// mode to only every other relay. Those back a candidate that can't be validated, if it is the lowest.
+func SplitTickets(a *Attack) {
+	a.onCandidate(func(agent *Agent, candidate *overlay.Candidate) *overlay.Candidate {
+		if candidate.Block.Ticket == nil {
+			return agent.revise(candidate, addMissingBatch)
+		}
+		agent.tell(candidate, everyOther(a.honestRelays)...)
+		return nil
+	})
+}
+
+func everyOther(validators []stake.Index) (half []stake.Index) {
+	for i := 0; i < len(validators); i += 2 {
+		half = append(half, validators[i])
+	}
+	return half
+}
+
+// OmitNonces keeps returning validators from voting for as long as the attackers propose.
+func OmitNonces(a *Attack) { a.changeBlocks(func(block *chain.Block) { block.Nonces = nil }) }

@@ -1,0 +1,164 @@
+package adversary
+
+import (
+	"slices"
+
+	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
+	"github.com/tidewater-clearing/tidewater/internal/validator/consensus"
+	"github.com/tidewater-clearing/tidewater/internal/validator/overlay"
+)
+
+// A rival is a block of iteration 0 that the attackers get ratified in secret, while
+// everyone else ratifies a higher iteration. Their own stake, the leaves and a few relays,
+// the witnesses, make a quorum. Those are shown the candidate at once, and the validated
+// block only when they have just ratified the higher one, too late for the news to spread.
+// The attackers are left with a better tip than anyone's, to show to whom they like.
+type rival struct {
+	proposer  *Agent
+	block     *chain.Block
+	witnesses []stake.Index
+	// results are nil until its proposer has executed it.
+	results *chain.Results
+	// validated, ratified and executed are its certificates. The last is of its closing block.
+	validated, ratified, executed *chain.Certificate
+	// overtaken is set once a higher iteration is validated, and shown once this block is then.
+	overtaken, shown bool
+	// ripe are the leaves that have ratified the other closing block, and have yet to hear of this one's.
+	ripe []stake.Index
+}
+
+// witnesses returns as few honest relays as make a quorum with the attackers and the leaves that
+// they can reach, with a margin for late votes. Collectors come last, since they tell everyone.
+func (a *Attack) witnesses(block *chain.Block) (witnesses []stake.Index) {
+	const margin = 1.04
+	network, signers := a.network(), slices.Clone(a.Accomplices)
+	for leaf := range a.uplinkOf {
+		signers.Add(leaf)
+	}
+	suffice := func(electorate stake.Scale) bool {
+		return float64(stake.Weigh(electorate, signers).Old) > margin*float64(stake.Quorum(electorate.Total()))
+	}
+	collectors := stake.SetOf(Holders(network, block.Height, AllCollectors, fallbackCollectors)...)
+	for _, relay := range slices.Concat(slices.DeleteFunc(slices.Clone(a.honestRelays), collectors.Has), a.honestRelays) {
+		if suffice(network.Table) && suffice(network.Committee(block.Height, block.Iteration)) {
+			break
+		}
+		if !signers.Has(relay) {
+			signers.Add(relay)
+			witnesses = append(witnesses, relay)
+		}
+	}
+	return witnesses
+}
+
+// raiseRivals makes a rival at each height where an attacker proposes first.
+// It passes on all votes that it hears from that height or the next.
+func (a *Attack) raiseRivals(use func(r *rival, from stake.Index, statement chain.Statement)) {
+	rivals, latest := map[uint64]*rival{}, map[*Agent]*rival{}
+	a.onCandidate(func(agent *Agent, candidate *overlay.Candidate) *overlay.Candidate {
+		block := candidate.Block
+		if block.Iteration > 0 {
+			return candidate
+		}
+		r := &rival{proposer: agent, block: block, witnesses: a.witnesses(block)}
+		rivals[block.Height], latest[agent] = r, r
+		agent.tell(candidate, r.witnesses...)
+		a.tellLeaves(outlineOf(candidate))
+		return nil
+	})
+	a.results = func(agent *Agent, honest consensus.Host, _ chain.Hash, truth chain.Results) chain.Results {
+		if r := latest[agent]; r != nil && r.results == nil {
+			if results, executed := honest.Results(r.block.Hash()); executed {
+				r.results = &results
+			}
+		}
+		return truth
+	}
+	a.mute("hid a validation", func(_ *Agent, _ stake.Index, message overlay.Message) bool {
+		certificate := certificateIn(message)
+		return certificate != nil && certificate.Kind == chain.Validate
+	})
+	a.onVotes(func(_ *Agent, from stake.Index, statement chain.Statement, ballots []overlay.Ballot) {
+		if r := rivals[(statement.Height-1)|1]; r != nil {
+			a.nurse(r, statement, ballots)
+			use(r, from, statement)
+		}
+	})
+}
+
+// nurse gathers a rival's certificates, and shows it when the moment has come.
+func (a *Attack) nurse(r *rival, statement chain.Statement, ballots []overlay.Ballot) {
+	switch {
+	case statement.Iteration > 0:
+		r.overtaken = r.overtaken || statement.Kind == chain.Ratify
+	case statement.Kind == chain.Validate && r.validated == nil:
+		r.validated = a.pool(statement, ballots)
+	case statement.Kind == chain.Execute && r.executed == nil:
+		r.executed = a.pool(statement, ballots)
+	case statement.Kind == chain.Ratify && statement.Height == r.block.Height && r.ratified == nil:
+		r.ratified = a.pool(statement, ballots)
+	}
+	if r.overtaken && r.validated != nil && !r.shown {
+		r.shown = true
+		r.proposer.played("showed a rival")
+		r.proposer.tell(validated(r.block, r.validated), r.witnesses...)
+		a.tellLeaves(validated(r.block.Outline(), r.validated))
+	}
+}
+
+// SpoilSeal waits until a leaf has ratified the closing block of the higher iteration, and
+// then has it ratify the rival's too. The Seal rule now keeps it from sealing the first, and
+// the second is never ratified. Nothing becomes final until a height passes without a rival.
+func SpoilSeal(a *Attack) {
+	a.raiseRivals(func(r *rival, from stake.Index, statement chain.Statement) {
+		if statement.Kind == chain.Ratify && chain.IsClosing(statement.Height) && statement.Iteration > 0 && a.uplinkOf[from] != nil {
+			r.ripe = append(r.ripe, from)
+		}
+		if r.ratified == nil || r.executed == nil || r.results == nil {
+			return
+		}
+		closing := validated(&chain.Block{Header: r.block.Closing(*r.results)}, r.executed)
+		for _, leaf := range r.ripe {
+			uplink := a.uplinkOf[leaf]
+			uplink.played("closed a rival")
+			uplink.tell(certified(r.ratified), leaf)
+			uplink.tell(closing, leaf)
+		}
+		r.ripe = nil
+	})
+}
+
+// SealLate completes a spoilt seal with the attackers' own votes, once the relays have requested the
+// emergency block for want of it. They then no longer know why that block came.
+func SealLate(a *Attack) {
+	seals := map[uint64]*chain.Certificate{}
+	a.onVotes(func(agent *Agent, from stake.Index, statement chain.Statement, ballots []overlay.Ballot) {
+		if statement.Kind == chain.Seal && statement.Iteration > 0 && seals[statement.Height] == nil {
+			seals[statement.Height] = a.pool(statement, ballots)
+		}
+		if statement.Kind != chain.Request {
+			return
+		}
+		if seal := seals[statement.Height-1]; seal != nil && a.network().IsRelay(from) {
+			delete(seals, seal.Height)
+			a.after(shortestTrip, func() { agent.tellRelays(certified(seal)) })
+		}
+		if request := a.pool(statement, ballots); request != nil {
+			a.after(longestTrip, func() { agent.tellRelays(certified(request)) })
+		}
+	})
+}
+
+// StrandLeaves makes the rival the leaves' tip as soon as it is ratified. They refuse the closing
+// block that the relays build on the other, until the height is overdue and they compare progress.
+func StrandLeaves(a *Attack) {
+	told := map[*rival]bool{}
+	a.raiseRivals(func(r *rival, _ stake.Index, _ chain.Statement) {
+		if r.ratified != nil && !told[r] {
+			told[r] = true
+			r.proposer.played("stranded leaves")
+			a.tellLeaves(certified(r.ratified))
+		}
+	})
+}
