@@ -59,6 +59,7 @@ In three runs of 64 validators on one 32-core machine, at 3,000 transfers a seco
 | [backdating](backdating.md) | Why a block may not be dated yesterday, and why that is its only lower bound |
 | [floods](floods.md) | Sharing blocks among members, and censors that stuff them |
 | [simulator](simulator.md) | What 100,000 seeds showed |
+| [one-simulator](one-simulator.md) | Liars meet the whole engine, and each attack is written once |
 | [engine](engine.md) | The validator as one state machine, and what simulating all of it found |
 | [mutants](mutants.md) | One-line faults that the tests missed, and tests that a rewrite had weakened |
 | [attacks](attacks.md) | What an adversary who reads the schedule can make desks wait |

@@ -125,7 +125,7 @@ What tests and reviews have found, and the test that keeps each one away.
 - **A stream that waited for a payout's ending was sent the first holder's leaf,** which has the payout's sender and ref. Found by reading. `TestAPayoutsStreamGetsNoHoldersLeaf`.
 - **An archive could not repair a block whose outcomes were over 8 MB,** which a cycle of matched trades with long refs can write. Found by reading. `TestARecordOfAnySizeTravelsInPartsThatAreCheckedAlone`.
 - **A leaf that became a relay at a closing height could stall the chain there.** It still had the closing block from when it was a leaf, so it ignored the copies that brought the certificate. `TestALeafThatBecomesARelayAtAClosingHeightRatifiesIt`.
-- **A proof of finality could become invalid later,** in 3 seeds of 300: its attested child was dated after the next handover, and then replaced. A table's term now bounds only the final block's time. `TestSeedsWithChangesBreakNoPromise` verifies every proof again at the end.
+- **A proof of finality could become invalid later,** in 3 seeds of 300: its attested child was dated after the next handover, and then replaced. A table's term now bounds only the final block's time. `TestLiarsAndChangesOfTheTableBreakNoPromise` verifies every proof again at the end.
 - **A stalled leaf never got the block that it asked for,** since its Syncs used up its allowance of answers, and the rest went on a block that it couldn't check yet. Requests now have an allowance of their own. Seed 1989 showed it.
 - **A relay that missed the withdrawal of the change that promoted it never voted again.** The others took it for a leaf, and it ignored the closing blocks that would have told it. `TestARelayThatMissedAWithdrawalLearnsOfItUnasked`.
 - **A returning relay with a slow clock never announced its nonce** while the chain was making up time, since each height was over before its own opening. `TestARelayWithASlowClockGetsItsNonceIn`.

@@ -61,7 +61,7 @@ batches and not 21. We have not played that schedule on 2,000 validators since.
 
 ## What the simulator found
 
-`tidelab sim whole` now has operators who change everything among the faults. About 5,000 seeds found five faults, which are in [bugs](bugs.md), and one more in the proofs of finality.
+`tidelab sim --changes` now has operators who change everything among the faults. About 5,000 seeds found five faults, which are in [bugs](bugs.md), and one more in the proofs of finality.
 We had expected faults at the boundary. But two were old ones in saving votes, and showed only because tables became stranger than any that a genesis is drawn with, such as one with a single relay.
 
 Seed 1431 showed a limit. The only archive with the first blocks was convicted while another was still fetching them. The blocks stayed on its disk, where nobody could reach them.

@@ -31,7 +31,7 @@ validators in the genesis a leaf starts in 0.12 s, and then takes 30 MB.
 
 ## The simulator of whole validators
 
-`tidelab sim whole` gives 4 to 7 engines a simulated network, disks and processors. Each seed picks two to six of 19 kinds of fault, and lets them overlap for 15 to 60 s.
+`tidelab sim --liars=false` (at the time, `tidelab sim whole`) gives 4 to 7 engines a simulated network, disks and processors. Each seed picks two to six of 19 kinds of fault, and lets them overlap for 15 to 60 s.
 With every kind in every run, the chain would seldom get far. Segments, ref tables, checkpoint intervals and the ledger's limits are tiny, so that a minute reaches their edges.
 
 | When | The judge checks |

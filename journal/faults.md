@@ -99,7 +99,7 @@ the desk that a dropped transfer has spread, so one that met only censors waits 
 
 ## The attackers
 
-`internal/lab/misbehaviour` sits on the wires of an ordinary node. Equivocators propose two blocks, sign everything they hear of, and
+`internal/lab/adversary` sits on the wires of an ordinary node. Equivocators propose two blocks, sign everything they hear of, and
 hide each camp's blocks from the other. To see that this is a real attack, 4 of 10 equal validators played it: in 2 of 3 runs an
 attested block of iteration 0 was replaced, and the bench said so. It is a race, and a partition gives about one try, so for a while it was not a test.
 Twenty partitions, of which they won 5 to 9 in each of six runs, were not enough either: on two busy cores they lost all 20. The first

@@ -1,6 +1,6 @@
 # The simulator, and what it has shown
 
-*The figures predate [closing-block](closing-block.md); see [attacks](attacks.md) for newer ones, and [engine](engine.md) for the second simulator. `tidewater sim` is now `tidelab sim`.*
+*This simulator ran consensus against stand-ins, and [has been removed](one-simulator.md). Its figures predate [closing-block](closing-block.md); see [attacks](attacks.md) for newer ones. `tidewater sim` is now `tidelab sim`.*
 
 **The problem.** The signing rules have a proof. Liveness had nothing, and the failures that we fear need
 2,000 validators or a rare order of events. `tidewater sim` drives the real core from a seed;

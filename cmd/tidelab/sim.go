@@ -7,7 +7,6 @@ import (
 	"os"
 	"os/signal"
 	"runtime/debug"
-	"slices"
 	"strings"
 	"time"
 
@@ -15,8 +14,7 @@ import (
 
 	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/internal/cli"
-	"github.com/tidewater-clearing/tidewater/internal/lab/sim"
-	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
+	"github.com/tidewater-clearing/tidewater/internal/lab/sim/whole"
 )
 
 // seedRange is the flags that choose which runs to make, and how much to tell.
@@ -47,66 +45,26 @@ func (s *seedRange) trace(command *cobra.Command) (io.Writer, error) {
 }
 
 func newSimCommand() *cobra.Command {
-	var seeds seedRange
-	var without string
-	var changes bool
-	command := &cobra.Command{
-		Use:   "sim",
-		Short: "Run validators on a simulated clock, network and disk",
-		Long: "Each seed draws a network of 4 to 40 validators, and troubles it with delays, losses, partitions,\n" +
-			"crashes, lost disks, wrong clocks and attackers. No promise may break, and once a bare quorum is\n" +
-			"healed, transfers must become final. `sim whole` runs whole validators, and the other\n" +
-			"subcommands measure large networks.",
-		Example: "  tidelab sim --seeds 100000\n  tidelab sim --seed 42 --messages\n  tidelab sim --changes\n  tidelab sim --without lock",
-		Args:    cobra.NoArgs,
-		PersistentPreRun: func(*cobra.Command, []string) {
-			signal.Reset()          // An interrupt has nothing to wait for.
-			debug.SetGCPercent(200) // Nearly all that a run allocates is soon garbage.
-		},
-		RunE: func(command *cobra.Command, _ []string) (err error) {
-			chaos := sim.Chaos{Without: chain.Rule(without), Changes: changes, Coverage: new(sim.Coverage), Messages: seeds.messages}
-			if !slices.Contains([]chain.Rule{"", chain.Once, chain.Lock, chain.SealRule}, chaos.Without) {
-				return fmt.Errorf("--without: there is no signing rule %q", without)
-			}
-			if chaos.Trace, err = seeds.trace(command); err != nil {
-				return err
-			}
-			resumedIn, err := sim.Each(seeds.first, seeds.count, chaos.Run)
-			if err != nil {
-				return err
-			}
-			reportChaos(command.OutOrStdout(), chaos, seeds.first, resumedIn)
-			return nil
-		},
+	command := newSeedsCommand()
+	command.PersistentPreRun = func(*cobra.Command, []string) {
+		signal.Reset()          // An interrupt has nothing to wait for.
+		debug.SetGCPercent(200) // Nearly all that a run allocates is soon garbage.
 	}
-	seeds.addFlags(command, 1000)
-	command.Flags().StringVar(&without, "without", "", "leave out a signing rule (once, lock, seal), to see a promise break")
-	command.Flags().BoolVar(&changes, "changes", false, "have the operators change the stake table, keys and parameters throughout")
 	command.AddCommand(
-		newWaitsCommand("outages", "Measure the wait for transfers when stake drops out at once", sim.Study.Outage),
+		newWaitsCommand("outages", "Measure the wait for transfers when stake drops out at once", whole.Study.Outage),
 		newAttacksCommand(),
-		newWaitsCommand("handovers", "Measure the wait for transfers while half of all stake changes hands, and some drops out", sim.Study.Handover),
-		newWaitsCommand("brink", "Measure the wait for transfers with a third of stake less one unit away", sim.Study.Brink),
-		newWholeCommand(), newStallCommand(), newTrafficCommand(), newSweepCommand(),
+		newWaitsCommand("handovers", "Measure the wait for transfers while half of all stake changes hands, and some drops out", whole.Study.Handover),
+		newWaitsCommand("brink", "Measure the wait for transfers with a third of stake less one unit away", whole.Study.Brink),
+		newStallCommand(), newTrafficCommand(), newSweepCommand(),
 	)
 	return command
 }
 
-func reportChaos(out io.Writer, chaos sim.Chaos, first uint64, resumedIn []time.Duration) {
-	slowest := first + uint64(slices.Index(resumedIn, slices.Max(resumedIn)))
-	waits := sim.Waits(slices.Sorted(slices.Values(resumedIn)))
-	fmt.Fprintf(out, "%d seeds, no promise broken. Resumed in %.1f s at the median, %.1f s at p99, %.1f s at worst (seed %d).\n",
-		len(waits), waits.Quantile(0.5).Seconds(), waits.Quantile(0.99).Seconds(), waits.Quantile(1).Seconds(), slowest)
-	if chaos.Changes {
-		fmt.Fprint(out, chaos.Coverage)
-	}
-}
-
 // studyCommand completes a command that measures a network which flags describe.
-func studyCommand(command *cobra.Command, count int, run func(sim.Study, seedRange) error) *cobra.Command {
+func studyCommand(command *cobra.Command, count int, run func(whole.Study, seedRange) error) *cobra.Command {
 	var seeds seedRange
 	var parameters string
-	study, table := sim.Study{Parameters: genesis.DefaultParameters()}, cli.StakeFlags{Validators: 2000, Shape: "solana"}
+	study, table := whole.Study{Parameters: genesis.DefaultParameters()}, cli.StakeFlags{Validators: 2000, Shape: "solana"}
 	seeds.addFlags(command, count)
 	table.Add(command.Flags())
 	command.Flags().Float64Var(&study.Share, "share", 0.3, "fraction of stake that drops out or attacks")
@@ -131,12 +89,12 @@ func studyCommand(command *cobra.Command, count int, run func(sim.Study, seedRan
 	return command
 }
 
-func newWaitsCommand(name, short string, measure func(sim.Study, uint64) (sim.Result, error)) *cobra.Command {
+func newWaitsCommand(name, short string, measure func(whole.Study, uint64) (whole.Measurement, error)) *cobra.Command {
 	command := &cobra.Command{Use: name, Short: short}
-	return studyCommand(command, 48, func(study sim.Study, seeds seedRange) error {
-		results, err := sim.Each(seeds.first, seeds.count, func(seed uint64) (sim.Result, error) { return measure(study, seed) })
+	return studyCommand(command, 48, func(study whole.Study, seeds seedRange) error {
+		results, err := whole.Each(seeds.first, seeds.count, func(seed uint64) (whole.Measurement, error) { return measure(study, seed) })
 		if err == nil {
-			sim.Report(command.OutOrStdout(), results)
+			whole.Report(command.OutOrStdout(), results)
 		}
 		return err
 	})
@@ -145,11 +103,11 @@ func newWaitsCommand(name, short string, measure func(sim.Study, uint64) (sim.Re
 func newAttacksCommand() *cobra.Command {
 	var only string
 	var changes bool
-	command := newWaitsCommand("attacks", "Measure the wait for transfers while stake attacks", func(study sim.Study, seed uint64) (sim.Result, error) {
+	command := newWaitsCommand("attacks", "Measure the wait for transfers while stake attacks", func(study whole.Study, seed uint64) (whole.Measurement, error) {
 		study.Strategy, study.Changes = only, changes
 		return study.Attack(seed)
 	})
-	command.Long = "Successive seeds take these strategies in turn:\n\n  " + strings.Join(sim.Strategies(), "\n  ")
+	command.Long = "Successive seeds take these strategies in turn:\n\n  " + strings.Join(whole.Strategies(), "\n  ")
 	command.Flags().StringVar(&only, "strategy", "", "try only this strategy")
 	command.Flags().BoolVar(&changes, "changes", false, "have the operators change the stake table throughout")
 	return command
@@ -158,11 +116,11 @@ func newAttacksCommand() *cobra.Command {
 func newStallCommand() *cobra.Command {
 	command := &cobra.Command{Use: "stall", Short: "Check that the chain waits, in flat memory, while exactly a third of stake is away"}
 	length := command.Flags().Duration("for", time.Hour, "simulated time for which it stays away")
-	return studyCommand(command, 1, func(study sim.Study, seeds seedRange) error {
+	return studyCommand(command, 1, func(study whole.Study, seeds seedRange) error {
 		if *length < time.Second {
 			return errors.New("--for must be at least a second")
 		}
-		stalls, err := sim.Each(seeds.first, seeds.count, func(seed uint64) (sim.Stall, error) { return study.Stall(seed, *length) })
+		stalls, err := whole.Each(seeds.first, seeds.count, func(seed uint64) (whole.Stall, error) { return study.Stall(seed, *length) })
 		for _, stall := range stalls {
 			fmt.Fprintf(command.OutOrStdout(), "Nothing attested in %v. The cores held %d KB, and then %d KB. Resumed in %.1f s.\n%s\n",
 				*length, stall.Early/1000, stall.Late/1000, stall.ResumedIn.Seconds(), stall.Traffic)
@@ -173,8 +131,8 @@ func newStallCommand() *cobra.Command {
 
 func newTrafficCommand() *cobra.Command {
 	command := &cobra.Command{Use: "traffic", Short: "Measure the bytes that consensus takes when nothing fails"}
-	return studyCommand(command, 1, func(study sim.Study, seeds seedRange) error {
-		measured, err := sim.Each(seeds.first, seeds.count, study.Traffic)
+	return studyCommand(command, 1, func(study whole.Study, seeds seedRange) error {
+		measured, err := whole.Each(seeds.first, seeds.count, study.Traffic)
 		for _, traffic := range measured {
 			fmt.Fprintln(command.OutOrStdout(), traffic)
 		}
@@ -185,12 +143,12 @@ func newTrafficCommand() *cobra.Command {
 func newSweepCommand() *cobra.Command {
 	command := &cobra.Command{Use: "parameters", Short: "Measure the same outages with one parameter after another changed"}
 	plot := command.Flags().String("plot", "", "SVG file to draw the results in")
-	return studyCommand(command, 48, func(study sim.Study, seeds seedRange) error {
+	return studyCommand(command, 48, func(study whole.Study, seeds seedRange) error {
 		variants, err := study.Sweep(command.OutOrStdout(), seeds.first, seeds.count)
 		if err != nil || *plot == "" {
 			return err
 		}
 		title := fmt.Sprintf("A transfer's wait when %.0f%% of stake drops out: %d validators, %d outages a row", 100*study.Share, len(study.Stakes), seeds.count)
-		return os.WriteFile(*plot, sim.Plot(title, variants), 0o644)
+		return os.WriteFile(*plot, whole.Plot(title, variants), 0o644)
 	})
 }

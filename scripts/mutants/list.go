@@ -27,10 +27,9 @@ const (
 	replica     = "internal/validator/replica"
 	roster      = "internal/validator/roster"
 	signing     = "internal/validator/store/signing"
-	sim         = "internal/lab/sim"
+	sim         = "internal/lab/sim/whole"
 	stake       = "internal/protocol/stake"
 	store       = "internal/validator/store"
-	whole       = "internal/lab/sim/whole"
 )
 
 // mutants each break something that the documents promise. If a change to the code leaves one of them
@@ -136,11 +135,11 @@ var mutants = []mutant{
 	{"a restart forgets what was signed", consensus + "/record.go",
 		`c.memory.signed = append(c.memory.signed, *record.Signed)`, ``, []string{overlay, sim}},
 	{"votes are sent before they are saved", engine + "/driver.go",
-		`if len(effects.Save) > 0 {`, `if e.send(now, effects.SendAfterSave); len(effects.Save) > 0 {`, []string{whole}},
+		`if len(effects.Save) > 0 {`, `if e.send(now, effects.SendAfterSave); len(effects.Save) > 0 {`, []string{sim}},
 	{"a block's contents are not synced before Ratify", engine + "/outbox.go",
-		`return into.Sync()`, `return nil`, []string{whole}},
+		`return into.Sync()`, `return nil`, []string{sim}},
 	{"a leaf's final height falls at a restart", consensus + "/finality.go",
-		`c.save(Record{Final: &final})`, ``, []string{overlay, sim, whole}},
+		`c.save(Record{Final: &final})`, ``, []string{overlay, sim}},
 
 	// What is fit to ratify.
 	{"block time runs backwards", consensus + "/voting.go",
@@ -162,9 +161,9 @@ var mutants = []mutant{
 	{"a candidate's signature is not checked", consensus + "/blocks.go",
 		`!c.network.VerifyVote(proposal)`, `false`, []string{overlay, sim}},
 	{"candidates' batches are taken as ratified, so relays skip signatures", mempool + "/intake.go",
-		`vouched := p.vouches(body, signatures)`, `vouched := a.namedAt > 0 || p.vouches(body, signatures)`, []string{mempool, whole}},
+		`vouched := p.vouches(body, signatures)`, `vouched := a.namedAt > 0 || p.vouches(body, signatures)`, []string{mempool, sim}},
 	{"a batch is held while it is still being checked", mempool + "/blocks.go",
-		`h == nil || h.stage == checking`, `h == nil`, []string{mempool, whole}},
+		`h == nil || h.stage == checking`, `h == nil`, []string{mempool, sim}},
 	{"a relay that catches up checks batches that will be final first", mempool + "/intake.go",
 		`if p.putsOffChecks() {`, `if false {`, []string{mempool}},
 	{"checks that were put off are never made", mempool + "/pool.go",
@@ -178,7 +177,7 @@ var mutants = []mutant{
 	{"a ref is open if any trade has the number that its index suggests", ledger + "/trade.go",
 		`open.newest.Key == key`, `true`, []string{ledger}},
 	{"a block may name a batch twice", mempool + "/blocks.go",
-		`h != nil && h.inspection == p.chain.inspections, `, ``, []string{mempool, whole}},
+		`h != nil && h.inspection == p.chain.inspections, `, ``, []string{mempool, sim}},
 
 	// Quorums, certificates and tickets.
 	{"exactly two-thirds is a quorum", stake + "/table.go",
@@ -228,9 +227,9 @@ var mutants = []mutant{
 	{"an introduction may bring a change that was never proposed", roster + "/introduction.go",
 		`case i.Change.Hash() != i.Newest.Results().Change:`, `case false:`, []string{roster}},
 	{"handovers are not saved", engine + "/outbox.go",
-		`err := e.handovers.Save()`, `err := error(nil)`, []string{whole}},
+		`err := e.handovers.Save()`, `err := error(nil)`, []string{sim}},
 	{"a certificate is saved before its own block's batches", engine + "/outbox.go",
-		`len(promised) > 0 && certifiesOwnBlock(records)`, `false`, []string{whole}},
+		`len(promised) > 0 && certifiesOwnBlock(records)`, `false`, []string{sim}},
 	{"a newer build's data is opened", store + "/version.go",
 		`isFormat && version != formatVersion`, `isFormat && version == ""`, []string{store}},
 
@@ -246,7 +245,7 @@ var mutants = []mutant{
 	{"a contradicted record is still trusted", consensus + "/admission.go",
 		`c.setFloor(c.admission.from)`, ``, []string{overlay, sim}},
 	{"a relay votes with a stale ledger", consensus + "/admission.go",
-		` && c.isLevel()`, ``, []string{overlay, sim, whole}},
+		` && c.isLevel()`, ``, []string{overlay, sim}},
 	{"the floor is forgotten with old votes", engine + "/record.go",
 		`Pinned: record.Floor != nil`, `Pinned: false`, []string{engine}},
 	{"a returning validator is not reminded of its vote", overlay + "/sync.go",

@@ -25,7 +25,7 @@ func (e *Engine) openConsensus(now time.Time) error {
 	}
 	config := consensus.Config{
 		History: c.History, Self: e.self, Keyring: e.signers, Supports: c.Versions.Supports, Background: e.inBackground,
-		Final: e.network.Origin, Records: records, Seed: e.seedFor("consensus"),
+		Final: e.network.Origin, Records: records, Seed: e.seedFor("consensus"), Breach: c.Breach,
 	}
 	e.final = newestFinal(e.network.Origin, records)
 	if r := e.relay; r != nil {

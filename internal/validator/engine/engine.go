@@ -84,6 +84,8 @@ type Config struct {
 
 	// WrapHost, if not nil, lets a test come between a relay's consensus and its contents.
 	WrapHost func(consensus.Host) consensus.Host
+	// Breach, if not nil, lets the simulator leave out a signing rule, to show that it is needed.
+	Breach func(a, b chain.Statement) (chain.Rule, bool)
 	// Limits and NewVerifier, if set, let the simulator shrink the ledger and stand in for desks' signatures.
 	Limits      ledger.Limits
 	NewVerifier func(instruction.KeySource) replica.Verifier

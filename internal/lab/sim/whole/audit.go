@@ -3,6 +3,7 @@ package whole
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -41,8 +42,18 @@ func (w *world) audit() {
 		w.checkAnswers(o)
 	}
 	w.checkOnce()
+	w.checkProofsAgain()
 	for _, m := range w.relays {
 		w.checkPositions(m)
+	}
+}
+
+// checkProofsAgain requires that no later handover has made a proof of finality worthless.
+func (w *world) checkProofsAgain() {
+	for _, height := range slices.Sorted(maps.Keys(w.judge.proofs)) {
+		if err := w.judge.proofs[height].Verify(w.history.Current()); err != nil {
+			w.fail("the proof of height %d no longer holds: %v", height, err)
+		}
 	}
 }
 

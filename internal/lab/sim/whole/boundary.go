@@ -21,6 +21,9 @@ const sleepTime = 40 * time.Second
 // A random moment would seldom fall in the few milliseconds when only some validators have heard.
 func strikeAtTheBoundary(w *world) func() {
 	strike, end, armed := pick(w.random, cutPowerToAll, cutPowerToAll, cutPowerToOne, killAll, partition, loseDisk), nothing, true
+	if w.Liars {
+		strike = pick(w.random, strike, strike, holdGrudge, holdGrudge, pauseSome, partTables, partTables)
+	}
 	kind, after := pick(w.random, chain.Ratify, chain.Seal), w.judge.newest
 	w.judge.alarms = append(w.judge.alarms, func(statement chain.Statement) {
 		if armed && statement.Electorate > after && statement.Kind == kind {

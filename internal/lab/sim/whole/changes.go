@@ -235,6 +235,9 @@ func (o *operators) rotate(validator stake.Index) {
 	present := m.keys[slices.IndexFunc(m.keys, func(key roster.Key) bool { return key.Vote == row.VoteKey })]
 	key, public := o.newKey()
 	m.keys = append(m.keys, key)
+	if m.twin != nil {
+		m.twin.keys = m.keys
+	}
 	terms := &epoch.RotateKeys{Validator: validator, VoteKey: public.VoteKey, Proof: public.Proof, NetworkKey: public.NetworkKey, Addresses: row.Addresses}
 	if m != o.anchor && o.chance(0.3) {
 		terms.Addresses.Peer = fmt.Sprintf("%v-%d:1", m, len(m.keys))

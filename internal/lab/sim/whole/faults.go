@@ -8,6 +8,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
 	"github.com/tidewater-clearing/tidewater/internal/validator/peer"
+	"github.com/tidewater-clearing/tidewater/internal/validator/store/disk"
 )
 
 // A fault strikes a world, and returns what ends it. Faults overlap freely.
@@ -104,13 +105,17 @@ func cutPowerInAJob(w *world) func() {
 }
 
 func pauseOne(w *world) func() {
-	p := w.anyMachine().process
-	if p == nil {
+	m := w.anyMachine()
+	w.note("FAULT %v is paused", m)
+	return m.pause()
+}
+
+func (m *machine) pause() (resume func()) {
+	if m.process == nil {
 		return nothing
 	}
-	w.note("FAULT %v is paused", p)
-	p.paused = true
-	return p.resume
+	m.process.paused = true
+	return m.process.resume
 }
 
 func partition(w *world) func() {
@@ -158,16 +163,19 @@ func slowDisk(w *world) func() {
 	return func() { m.disk.latency = usualLatency }
 }
 
+func setClockWrong(w *world) func() { return w.anyMachine().setClockWrong() }
+
 // setClockWrong and its end restart the process, whose own clock never jumps.
-func setClockWrong(w *world) func() {
-	m, skew := w.anyMachine(), w.upTo(2*time.Minute)-time.Minute
-	w.note("FAULT %v restarts with a clock that is off by %v", m, skew)
-	set := func(skew time.Duration) {
-		m.holdDown()()
-		m.skew = skew
-	}
-	set(skew)
-	return func() { set(0) }
+func (m *machine) setClockWrong() (end func()) {
+	skew := m.world.upTo(2*time.Minute) - time.Minute
+	m.world.note("FAULT %v restarts with a clock that is off by %v", m, skew)
+	m.setClock(skew)
+	return func() { m.setClock(0) }
+}
+
+func (m *machine) setClock(skew time.Duration) {
+	m.holdDown()()
+	m.skew = skew
 }
 
 func fillDisk(w *world) func() {
@@ -219,10 +227,22 @@ func loseDisk(w *world) func() {
 		backup = m.backup
 	}
 	w.note("FAULT %v loses its disk; restored from a backup: %t; signing record kept: %t", m, backup == m.backup, keepRecord)
-	m.rolledBack = m.rolledBack || backup == m.backup && !keepRecord
-	m.restore(backup, keepRecord)
-	w.judge.forgive(m)
+	m.loseDisk(backup, keepRecord)
 	return release
+}
+
+func (m *machine) loseDisk(backup *disk.Memory, keepRecord bool) {
+	j := &m.world.judge
+	switch {
+	case keepRecord:
+	case backup == m.backup:
+		m.rolledBack = true
+		j.excuse(m.index)
+	default:
+		m.forgotThrough = m.signedThrough
+	}
+	m.restore(backup, keepRecord)
+	j.forgive(m)
 }
 
 func burst(w *world) func() {

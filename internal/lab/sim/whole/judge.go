@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
-	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
 	"github.com/tidewater-clearing/tidewater/internal/validator/consensus"
 	"github.com/tidewater-clearing/tidewater/internal/validator/engine"
 	"github.com/tidewater-clearing/tidewater/internal/validator/ledger/naive"
@@ -18,16 +17,19 @@ import (
 // judge holds the validators to their promises, from what they sign and report.
 type judge struct {
 	*world
+	forks
 	// blocks are those that some relay has been asked to hold.
 	blocks map[chain.Hash]*chain.Block
 	// polls has every statement that was signed and free to leave, by height.
 	polls map[uint64][]*poll
 	// attested and final are what anyone has reported so, by height. Highest is the highest final height.
-	attested                             map[uint64][]chain.Header
-	final                                map[uint64]chain.Header
-	highest                              uint64
-	longestUnsealed                      int
-	handovers, roleChanges, longestSleep int
+	attested                                           map[uint64][]chain.Header
+	final                                              map[uint64]chain.Header
+	highest                                            uint64
+	longestUnsealed                                    int
+	handovers, roleChanges, longestSleep, partedTables int
+	// proofs has the first that anyone announced for each height.
+	proofs map[uint64]*chain.Finality
 	// newest is the highest electorate that anyone has signed for, and alarms are told of each new statement.
 	newest chain.Electorate
 	alarms []func(chain.Statement)
@@ -37,11 +39,6 @@ type judge struct {
 	leaves [][]naive.Leaf
 	// lastChange is the last of those heights that had any outcome.
 	lastChange uint64
-}
-
-type poll struct {
-	statement chain.Statement
-	signers   stake.Set
 }
 
 // reports are the highest final heights that a validator has given out in any of its lives.
@@ -56,6 +53,7 @@ func newJudge(w *world, holdings []naive.Holding) judge {
 	return judge{
 		world: w, blocks: map[chain.Hash]*chain.Block{}, polls: map[uint64][]*poll{},
 		attested: map[uint64][]chain.Header{}, final: map[uint64]chain.Header{0: w.network.Origin.Header},
+		proofs: map[uint64]*chain.Finality{}, forks: forks{irrevocable: map[uint64]*chain.Block{}},
 		ledger: ledger, leaves: make([][]naive.Leaf, 1),
 	}
 }
@@ -77,55 +75,46 @@ func (h watchedHost) Holds(block *chain.Block) chain.Holding {
 // excuse one whose signing record was restored from a backup: it counts as faulty.
 func (j *judge) signed(p *process, statement chain.Statement) {
 	var own *poll
-	self := p.directory.Self
+	// Without a rule, what matters is whether a promise breaks.
+	self, bound := p.directory.Self, !p.rolledBack && !p.faulty && j.Without == ""
 	for height := statement.Height - 1; height <= statement.Height+1; height++ {
 		for _, earlier := range j.polls[height] {
 			if earlier.statement == statement {
 				own = earlier
 			}
 			rule, broken := chain.Breach(earlier.statement, statement)
-			if broken && earlier.signers.Has(self) && !p.rolledBack {
+			if broken && earlier.signers.Has(self) && bound {
 				j.fail("%v broke the %s rule: %v and %v", p, rule, earlier.statement, statement)
 			}
 		}
 	}
 	if own == nil {
-		own = &poll{statement: statement}
-		j.polls[statement.Height] = append(j.polls[statement.Height], own)
+		own = j.newPoll(p, statement)
 		j.note("%v is the first to sign %v", p, statement)
 		j.newest = max(j.newest, statement.Electorate)
 		for _, alarm := range j.alarms {
 			alarm(statement)
 		}
 	}
+	if bound {
+		j.checkVote(p, statement)
+	}
 	own.signers.Add(self)
+	j.back(own, self)
+	p.signedThrough = max(p.signedThrough, statement.Height)
 	j.longestUnsealed = max(j.longestUnsealed, int(statement.Height)-int(j.highest)-2)
 }
 
-// isAttested reports whether a quorum has attested or sealed this very block.
-func (j *judge) isAttested(p *process, header chain.Header) bool {
-	var signers stake.Set
-	for _, poll := range j.polls[header.Height] {
-		if poll.statement.Kind.Attests() && poll.statement.Block == header.Hash() {
-			signers.AddAll(poll.signers)
-		}
-	}
-	isQuorum := func(table *stake.Table) bool {
-		var weight uint64
-		for signer := range signers.All() {
-			weight += table.Of(signer)
-		}
-		return weight >= stake.Quorum(table.Total())
-	}
-	old, next := j.electorate(p, header.Electorate).Table.Columns()
-	return isQuorum(old) && isQuorum(next)
+// isAttested reports whether a quorum could have attested or sealed this very block.
+func (j *judge) isAttested(header chain.Header) bool {
+	return j.hasQuorum(header.Statement(chain.Attest)) || j.hasQuorum(header.Statement(chain.Seal))
 }
 
 // Attested implements engine.Audience.
 func (p *process) Attested(header chain.Header) {
 	j := &p.world.judge
 	p.votes.releaseSaved()
-	if !j.isAttested(p, header) {
+	if !j.isAttested(header) {
 		j.fail("%v reports %d.%d attested without a quorum of saved votes", p, header.Height, header.Iteration)
 	}
 	if !slices.Contains(j.attested[header.Height], header) {
@@ -155,6 +144,9 @@ func (p *process) Finalized(final engine.Final) {
 	p.reports.announced = max(p.reports.announced, final.Height)
 	j.checkProof(p, final.Finality)
 	j.recordFinal(p, final.Header)
+	if j.proofs[final.Height] == nil {
+		j.proofs[final.Height] = final.Finality
+	}
 	if p.engine.Replica() != nil {
 		j.execute(p)
 		j.desks.collect(p)
@@ -251,8 +243,11 @@ func (j *judge) bodiesOf(p *process, block *chain.Block) (bodies [][]byte) {
 // observe checks a validator's status after each of its events.
 func (j *judge) observe(p *process) {
 	j.learn(p)
+	j.checkEvidence(p)
 	status, reported := p.engine.Status(), &p.reports.inStatus
 	switch {
+	case status.Alarm != "" && p.faulty: // Its agent has lied to it.
+		p.holdDown()
 	case status.Alarm != "":
 		j.fail("%v raises an alarm: %s", p, status.Alarm)
 	case status.Voting && status.Electorate.IsRelay(status.Self) && p.engine.Replica() == nil:
@@ -267,6 +262,10 @@ func (j *judge) observe(p *process) {
 
 // opened checks that a sound disk has kept all that was announced from it.
 func (j *judge) opened(p *process) {
+	if p.lastLife != nil {
+		p.lastLife.releaseSurvivors()
+	}
+	p.lastLife = &p.votes
 	if final, announced := p.engine.Status().Final, p.reports.announced; final < announced && !p.harmed {
 		j.fail("%v starts at height %d on a sound disk, and had announced height %d", p, final, announced)
 	}
@@ -277,13 +276,14 @@ func (j *judge) forgive(m *machine) { m.reports.announced = 0 }
 
 // exited allows a validator to stop only for a disk that is full, or was damaged. It must then start again.
 func (j *judge) exited(p *process, err error) {
-	if !errors.Is(err, syscall.ENOSPC) && !p.harmed && !j.isOutdated(p, err) {
+	if !errors.Is(err, syscall.ENOSPC) && !p.harmed && !p.faulty && !j.isOutdated(p, err) {
 		j.fail("%v stops: %v", p, err)
 	}
 }
 
 func (j *judge) banned(p *process, other *machine, reason string) {
-	if other == nil || !other.rolledBack {
+	j.note("%v bans %v: %s", p, other, reason)
+	if !p.faulty && (other == nil || !other.rolledBack && !other.faulty) {
 		j.fail("%v bans honest %v: %s", p, other, reason)
 	}
 }

@@ -138,6 +138,9 @@ func (w *world) trip(from, to *machine) time.Duration { return tripBetween(from.
 func tripBetween(from, to int) time.Duration { return roundTrips[from][to] * time.Millisecond / 2 }
 
 func (w *world) reaches(from, to *machine) bool {
+	if from.avoids(to) || to.avoids(from) {
+		return false
+	}
 	return from.side == to.side || from.side == 0 || to.side == 0 || w.weather.oneWay && from.side > to.side
 }
 
@@ -284,6 +287,6 @@ func (p *process) receive(from stake.Index, arrived message) {
 		if p.disk.pool == nil {
 			payload = slices.Clone(payload)
 		}
-		p.engine.Receive(now, from, arrived.channel, payload)
+		p.hear(now, from, arrived.channel, payload)
 	})
 }

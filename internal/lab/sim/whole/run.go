@@ -8,7 +8,9 @@ import (
 	"sync"
 	"time"
 
+	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/internal/must"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/validator/engine"
 )
 
@@ -36,6 +38,12 @@ type Options struct {
 	// Stakes, if not nil, is the stake table, of any size. The network then has the default parameters. Otherwise each
 	// seed draws four to seven validators, and parameters with edges that a short run reaches.
 	Stakes []uint64
+	// Parameters, if not nil, take the place of the default ones for those stakes.
+	Parameters *genesis.Parameters
+	// Liars has up to a third of stake lie, in networks of up to 40 validators, whose parameters may be strange.
+	Liars bool
+	// Without is a signing rule to leave out, to show that a run can fail.
+	Without chain.Rule
 	// Changes has operators change the table, the parameters and the version during the faults.
 	Changes bool
 	// Schedules has desks send payouts, and trades that have dates or wait, on a calendar whose days are a second long.
@@ -51,6 +59,13 @@ type Options struct {
 type Result struct {
 	// Recovery is the time from the end of the last fault until every validator voted and had caught up.
 	Recovery time.Duration
+	// Resumption is the same for the honest, with liars still at work or the spare stake away. It is 0 without Liars.
+	Resumption time.Duration
+	// Tricks counts what liars did, by name, and Twins those that had a second machine.
+	Tricks map[string]int
+	Twins  int
+	// PartedTables counts the partitions between two tables, and RivalTransitions the heights with ratified rivals that name different electorates.
+	PartedTables, RivalTransitions int
 	// OutageWait is the longest that a desk waited with up to 30% of stake away, or 0 if the run had no such outage.
 	OutageWait time.Duration
 	// Heights were made final, and Receipts verified. At most Unsealed heights in a row went without a seal.
@@ -79,8 +94,12 @@ func (o Options) Run(seed uint64) (result Result, err error) {
 	}
 	w.begin()
 	w.trouble()
+	if w.Liars {
+		result.Twins, result.Tricks = len(w.liars.twins), w.liars.tricks
+		result.Resumption = w.resumeWithAQuorum()
+	}
 	result.Recovery = w.recover()
-	if w.chance(outageChance) {
+	if !w.Liars && w.chance(outageChance) {
 		result.OutageWait = w.outage()
 		w.recover()
 	}
@@ -88,21 +107,30 @@ func (o Options) Run(seed uint64) (result Result, err error) {
 	result.Heights, result.Receipts, result.Unsealed = len(w.judge.leaves)-1, w.desks.receipts, w.judge.longestUnsealed
 	result.TooOld, result.Denied = w.desks.tooOld, len(w.desks.denied)
 	result.Handovers, result.RoleChanges, result.SleptThrough = w.judge.handovers, w.judge.roleChanges, w.judge.longestSleep
+	result.PartedTables, result.RivalTransitions = w.judge.partedTables, w.judge.rivalTransitions
 	result.Version = w.history.Latest().Version
 	return result, w.failure
 }
 
 func (w *world) begin() {
+	if w.Liars {
+		w.expectLiars()
+		w.castLiars()
+	}
+	w.startAll()
+	w.desks.open()
+	if w.Changes {
+		w.operators.begin()
+	}
+}
+
+func (w *world) startAll() {
 	w.note("%+v", w.network.Parameters)
 	for _, m := range w.machines {
 		w.note("%v: stake %d, relay %t, exposure %d, keeps %d heights, slowness %v",
 			m, w.network.Table.Of(m.index), m.relay, m.exposure, m.storeOptions.KeepHeights, m.slowness)
 		must.Do(engine.Found(m.disk, dataDirectory))
 		w.after(w.upTo(time.Second), m.startUnlessHeld)
-	}
-	w.desks.open()
-	if w.Changes {
-		w.operators.begin()
 	}
 }
 
@@ -113,6 +141,9 @@ func (w *world) trouble() {
 	for range 2 + w.random.IntN(5) {
 		kinds = append(kinds, pick(w.random, faults...))
 	}
+	for len(kinds) < 10 && w.Liars {
+		kinds = append(kinds, pick(w.random, stormFaults...))
+	}
 	var ends []func()
 	if w.Changes {
 		wake := w.sleep()
@@ -121,6 +152,9 @@ func (w *world) trouble() {
 	}
 	w.run(w.upTo(15 * time.Second))
 	meanGap := pick(w.random, 2*time.Second, 5*time.Second, 10*time.Second)
+	if w.Liars {
+		meanGap /= 2
+	}
 	for end := w.now + maxTrouble/4 + w.upTo(maxTrouble*3/4); w.now < end && w.failure == nil; {
 		if m := w.anyMachine(); m.exposure > losesPower {
 			m.backup = m.disk.Backup()
@@ -144,7 +178,7 @@ func (w *world) recover() time.Duration {
 	isAway := func(m *machine) bool { return m.isAway(reached) }
 	w.operators.settle()
 	if !w.runUntil(recoverWithin, func() bool { return !slices.ContainsFunc(w.machines, isAway) }) && w.failure == nil {
-		w.failToRecover(w.machines[max(0, slices.IndexFunc(w.machines, isAway))])
+		w.failToRecover(w.machines[max(0, slices.IndexFunc(w.machines, isAway))], recoverWithin)
 	}
 	took := w.now - healedAt
 	w.awaitAnswers(recoverWithin - took)
@@ -160,17 +194,17 @@ func (w *world) finishChanges(isAway func(*machine) bool) {
 		w.fail("%d amendments are still waiting %v after everyone was back", len(w.judge.ledger.Agenda.Waiting), agendaWithin)
 	}
 	if !w.runUntil(recoverWithin, func() bool { return !slices.ContainsFunc(w.machines, isAway) }) && w.failure == nil {
-		w.failToRecover(w.machines[slices.IndexFunc(w.machines, isAway)])
+		w.failToRecover(w.machines[slices.IndexFunc(w.machines, isAway)], recoverWithin)
 	}
 }
 
 func (w *world) awaitAnswers(limit time.Duration) {
 	if !w.runUntil(limit, w.desks.allAnswered) && !w.desks.allAnswered() {
-		w.fail("%v has no answer %v after the last fault", w.desks.pending[0], recoverWithin)
+		w.fail("%v has no answer %v after the last fault", w.desks.pending[0], limit)
 	}
 }
 
-func (w *world) failToRecover(away *machine) {
+func (w *world) failToRecover(away *machine, limit time.Duration) {
 	for _, m := range w.machines {
 		if m.process != nil {
 			status := m.process.engine.Status()
@@ -178,9 +212,9 @@ func (w *world) failToRecover(away *machine) {
 		}
 	}
 	if away.process == nil {
-		w.fail("%v does not run %v after the last fault", away, recoverWithin)
+		w.fail("%v does not run %v after the last fault", away, limit)
 	} else {
-		w.fail("%v is not back %v after the last fault: %s", away, recoverWithin, away.process.engine.Status().Reason())
+		w.fail("%v is not back %v after the last fault: %s", away, limit, away.process.engine.Status().Reason())
 	}
 }
 

@@ -11,7 +11,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tidewater-clearing/tidewater/internal/lab/sim"
 	"github.com/tidewater-clearing/tidewater/internal/must"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
@@ -20,7 +19,7 @@ import (
 
 func TestManySeedsOfWholeValidatorsBreakNoPromise(t *testing.T) {
 	const seeds = 300
-	results, err := sim.Each(0, seeds, Options{}.Run)
+	results, err := Each(0, seeds, Options{}.Run)
 	must.Succeed(t, err)
 	// A run that does nothing breaks no promise either.
 	for what, happened := range map[string]func(Result) bool{
@@ -36,7 +35,7 @@ func TestManySeedsOfWholeValidatorsBreakNoPromise(t *testing.T) {
 
 func TestChangesOfTheTableAmongTheFaultsBreakNoPromise(t *testing.T) {
 	const seeds = 50
-	results, err := sim.Each(0, seeds, Options{Changes: true}.Run)
+	results, err := Each(0, seeds, Options{Changes: true}.Run)
 	must.Succeed(t, err)
 	for what, happened := range map[string]func(Result) bool{
 		"changed roles five times":            func(r Result) bool { return r.RoleChanges >= 5 },
@@ -50,12 +49,12 @@ func TestChangesOfTheTableAmongTheFaultsBreakNoPromise(t *testing.T) {
 }
 
 func TestTradesThatWaitThroughTheFaultsBreakNoPromise(t *testing.T) {
-	_, err := sim.Each(0, 20, Options{Schedules: true}.Run)
+	_, err := Each(0, 20, Options{Schedules: true}.Run)
 	must.Succeed(t, err)
 }
 
 func TestForgettingRefsAmongTheFaultsBreaksNoPromise(t *testing.T) {
-	results, err := sim.Each(0, 30, Options{Forgetful: true, Schedules: true}.Run)
+	results, err := Each(0, 30, Options{Forgetful: true, Schedules: true}.Run)
 	must.Succeed(t, err)
 	if !slices.ContainsFunc(results, func(r Result) bool { return r.TooOld > 20 && r.Denied > 0 }) {
 		t.Error("no run had many instructions that were too old, and an archive that denied one")
@@ -67,7 +66,7 @@ func TestTheSameSeedGivesTheSameTrace(t *testing.T) {
 	for seed := range uint64(20) {
 		var traces [2]bytes.Buffer
 		for run := range traces {
-			_, err := Options{Trace: &traces[run], Messages: true}.Run(seed)
+			_, err := Options{Liars: seed%4 == 3, Trace: &traces[run], Messages: true}.Run(seed)
 			must.Succeed(t, err)
 		}
 		first, second := bytes.Split(traces[0].Bytes(), []byte("\n")), bytes.Split(traces[1].Bytes(), []byte("\n"))
@@ -141,7 +140,7 @@ func smallest(w *world, relay bool) (least *machine) {
 
 // In this seed a validator sleeps through changes, so no answer to its greetings counts until its nonce is in a block.
 func TestALeafWhoseNonceGetsInFirstStillAsksForAnAnswer(t *testing.T) {
-	_, err := sim.Each(849, 1, Options{Changes: true, Schedules: true}.Run)
+	_, err := Each(849, 1, Options{Changes: true, Schedules: true}.Run)
 	must.Succeed(t, err)
 }
 

@@ -29,6 +29,8 @@ type signedVote struct {
 	marks     [][]byte
 	// asRelay is set if the statement's electorate has its signer as a relay.
 	asRelay bool
+	// batchesKept counts those of its block that have been found on the disk.
+	batchesKept int
 }
 
 type watchedSigner struct {
@@ -39,13 +41,16 @@ type watchedSigner struct {
 func (s watchedSigner) Sign(message []byte) bls.Signature {
 	v, signature := s.watch, s.Signer.Sign(message)
 	statement, isVote := v.world.statementOf(message)
+	if isVote && statement.Kind == chain.Request {
+		v.world.judge.signed(v.process, statement)
+	}
 	if isVote && consensus.IsRecorded(statement.Kind) {
 		mark := slices.Clone(signature[:markSize])
 		asRelay := v.world.judge.electorate(v.process, statement.Electorate).IsRelay(v.directory.Self)
 		if asRelay && v.engine.Replica() == nil {
 			v.world.fail("%v signs %v as a relay, and has no ledger", v.process, statement)
 		}
-		v.unsaved, v.lookedAt = append(v.unsaved, &signedVote{statement, [][]byte{mark}, asRelay}), -1
+		v.unsaved, v.lookedAt = append(v.unsaved, &signedVote{statement: statement, marks: [][]byte{mark}, asRelay: asRelay}), -1
 		v.world.withheld.learn(statement, mark)
 	}
 	return signature
@@ -101,7 +106,7 @@ func (v *voteWatch) added(signatures []bls.Signature, sum []byte) {
 func (v *voteWatch) checkLeaving(payload []byte) {
 	v.releaseSaved()
 	for _, vote := range v.unsaved {
-		if slices.ContainsFunc(vote.marks, func(mark []byte) bool { return bytes.Contains(payload, mark) }) {
+		if !v.faulty && slices.ContainsFunc(vote.marks, func(mark []byte) bool { return bytes.Contains(payload, mark) }) {
 			v.world.fail("%v lets %v out before %s is on disk", v.process, vote.statement, v.lacks(vote))
 		}
 	}
@@ -111,7 +116,7 @@ func (v *voteWatch) checkLeaving(payload []byte) {
 func (v *voteWatch) checkRecord() {
 	for _, vote := range v.unsaved {
 		isSaved := func(mark []byte) bool { return v.disk.keeps(mark, true) }
-		if vote.statement.Kind == chain.Ratify && slices.ContainsFunc(vote.marks[1:], isSaved) && v.lacks(vote) != "" {
+		if !v.faulty && vote.statement.Kind == chain.Ratify && slices.ContainsFunc(vote.marks[1:], isSaved) && v.lacks(vote) != "" {
 			v.world.fail("%v saves a certificate with %v before %s is on disk", v.process, vote.statement, v.lacks(vote))
 		}
 	}
@@ -132,24 +137,39 @@ func (v *voteWatch) releaseSaved() {
 	})
 }
 
+// releaseSurvivors is for a process that has died. The next one may let out whatever reached its
+// signing record, in a certificate that was saved with it.
+func (v *voteWatch) releaseSurvivors() {
+	for _, vote := range v.unsaved {
+		if v.isRecorded(vote.statement) {
+			v.world.judge.signed(v.process, vote.statement)
+		}
+	}
+}
+
+func (v *voteWatch) isRecorded(statement chain.Statement) bool {
+	return v.disk.keeps(consensus.Record{Signed: &statement}.Append(nil), true)
+}
+
 // lacks names what a vote promises and a power cut would lose, if there is anything.
 // Damage to its chain data excuses a relay, since it can't know. A pooled disk is too large to search for batches.
 func (v *voteWatch) lacks(vote *signedVote) string {
 	statement := vote.statement
-	if !v.disk.keeps(consensus.Record{Signed: &statement}.Append(nil), true) {
+	if !v.isRecorded(statement) {
 		return "its record"
 	}
-	if statement.Kind != chain.Ratify || !vote.asRelay || v.harmed || v.disk.pool != nil || v.engine.Store() == nil {
+	if statement.Kind != chain.Ratify || !vote.asRelay || v.harmed || v.faulty || v.disk.pool != nil || v.engine.Store() == nil {
 		return ""
 	}
 	block := v.world.judge.blocks[statement.Block]
 	if block == nil {
 		return "" // Its host was never asked about it, so it is empty.
 	}
-	for _, digest := range block.Batches {
+	for _, digest := range block.Batches[vote.batchesKept:] {
 		if contents, err := v.engine.Store().Batch(digest); err != nil || !v.disk.keeps(contents, false) {
 			return fmt.Sprintf("batch %.6v of its block (%v)", digest, err)
 		}
+		vote.batchesKept++
 	}
 	return ""
 }

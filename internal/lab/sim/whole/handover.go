@@ -1,10 +1,11 @@
-package sim
+package whole
 
 import (
 	"fmt"
 	"slices"
 	"time"
 
+	"github.com/tidewater-clearing/tidewater/internal/lab/adversary"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
 )
@@ -21,18 +22,18 @@ const (
 // Handover has half of all stake change hands in three steps, and drops the study's share during one of them.
 // The victims hold at most that share of every table. Successive seeds take each step in turn, and each
 // choice of victims. With a share of zero it measures the changes alone.
-func (s Study) Handover(seed uint64) (Result, error) {
+func (s Study) Handover(seed uint64) (Measurement, error) {
 	s.Changes = true
 	w, err := s.world(seed)
 	if err != nil {
-		return Result{}, err
+		return Measurement{}, err
 	}
 	tables := w.planHandover()
 	struck, order := int(seed%handoverSteps), victimOrders[seed/handoverSteps%uint64(len(victimOrders))]
-	w.begin()
+	w.beginStudy(transferEvery)
 	w.run(s.warmUp() + w.upTo(s.Parameters.BlockInterval.Duration()))
 	for step := range handoverSteps {
-		w.after(time.Duration(step)*stepEvery, func() { w.petition(w.setStakes(tables[step+1], false)) })
+		w.after(time.Duration(step)*stepEvery, func() { w.operators.askForStakes(tables[step+1]) })
 	}
 	kind := "no outage"
 	if s.Share > 0 {
@@ -42,7 +43,7 @@ func (s Study) Handover(seed uint64) (Result, error) {
 		})
 	}
 	result, err := w.measure(kind, w.now, w.now+handoverSteps*stepEvery)
-	if done := w.finalState().current; err == nil && !slices.Equal(stakesOf(done), tables[handoverSteps]) {
+	if done := w.history.Latest(); err == nil && !slices.Equal(stakesOf(done), tables[handoverSteps]) {
 		err = fmt.Errorf("seed %d (%s): only %d of the changes took effect", seed, kind, done.Number)
 	}
 	return result, err
@@ -51,8 +52,8 @@ func (s Study) Handover(seed uint64) (Result, error) {
 // planHandover returns the first table and one for each step. In each, validators drawn at random give
 // all that they have to some of the smallest. So about half of the relays leave, and as many leaves take their places.
 func (w *world) planHandover() [][]uint64 {
-	tables := [][]uint64{w.stakes}
-	takers := smallest(w)[:len(w.stakes)/2]
+	tables := [][]uint64{w.Stakes}
+	takers := smallestFirst(w)[:len(w.Stakes)/2]
 	givers := slices.DeleteFunc(w.shuffled(), stake.SetOf(takers...).Has)
 	var moved uint64
 	for step := range uint64(handoverSteps) {
@@ -93,24 +94,69 @@ func (w *world) chooseWithin(order []stake.Index, share float64, tables [][]uint
 	return chosen
 }
 
+// askForStakes gives every validator its stake in a list.
+func (o *operators) askForStakes(stakes []uint64) {
+	terms := new(epoch.SetStakes)
+	for validator, held := range stakesOf(o.epoch()) {
+		if stakes[validator] != held {
+			terms.Stakes = append(terms.Stakes, epoch.Stake{Validator: stake.Index(validator), Amount: stakes[validator]})
+		}
+	}
+	if len(terms.Stakes) > 0 {
+		o.stakesUntil = o.amend(o.approve(terms))
+	}
+}
+
+func stakesOf(of *epoch.Epoch) (stakes []uint64) {
+	for _, validator := range of.Validators {
+		stakes = append(stakes, validator.Stake)
+	}
+	return stakes
+}
+
+func sum(stakes []uint64) (total uint64) {
+	for _, held := range stakes {
+		total += held
+	}
+	return total
+}
+
 // changeTable asks for a change unless one is under way. Honest validators swap their stakes, so the adversary has
 // the same share of every table. If it may also keep some of them away, they only replace their keys, for the same reason.
-func (a *adversary) changeTable() {
-	state := a.finalState()
-	if state.next != nil {
+func (s *saboteur) changeTable() {
+	if !s.operators.mayChangeStakes() || len(s.judge.ledger.Agenda.Waiting) > 0 || !s.desks.allAnswered() {
 		return
 	}
-	stakes := stakesOf(state.current)
-	honest := slices.DeleteFunc(a.shuffled(), func(validator stake.Index) bool { return !a.machines[validator].honest() })
-	var amendments []*epoch.Amendment
-	for _, validator := range honest[:min(len(honest), 8)] {
-		amendments = append(amendments, a.rotate(validator, false))
-	}
-	if a.budget < sum(stakes)/100 {
-		for i := 1; i < len(honest)/2; i += 2 {
-			stakes[honest[i-1]], stakes[honest[i]] = stakes[honest[i]], stakes[honest[i-1]]
+	stakes, honest := stakesOf(s.operators.epoch()), slices.DeleteFunc(s.shuffled(), s.members.Has)
+	if s.budget >= sum(stakes)/100 || s.chance(0.3) {
+		for _, validator := range honest[:min(len(honest), 8)] {
+			s.operators.rotate(validator)
 		}
-		amendments = append(amendments, a.setStakes(stakes, false))
+		return
 	}
-	a.petition(amendments...)
+	for i := 1; i < len(honest)/2; i += 2 {
+		stakes[honest[i-1]], stakes[honest[i]] = stakes[honest[i]], stakes[honest[i-1]]
+	}
+	s.operators.askForStakes(stakes)
+}
+
+// falseReady is the one strategy that needs a change of its own, and all of the attack's length to play out.
+const falseReady = "false-ready"
+
+// promoteSlowly has the operators move a fifth of all stake from honest relays to honest leaves, which take as long
+// as they may to fetch the ledger. The adversary keeps its share, so 70% of both tables is honest and connected.
+func promoteSlowly(s *saboteur) {
+	// ledgerTime is all that a relay with an empty disk is allowed.
+	const ledgerTime = 30 * time.Second
+	stakes, left := stakesOf(s.operators.epoch()), s.network.Table.Total()/5
+	takers := slices.DeleteFunc(reversed(adversary.LargestLeaves(s.network)), s.members.Has)
+	if len(takers) == 0 {
+		return
+	}
+	for i, giver := range s.honestRelays() {
+		amount, taker := min(stakes[giver]-1, left), takers[i%len(takers)]
+		stakes[giver], stakes[taker], left = stakes[giver]-amount, stakes[taker]+amount, left-amount
+		s.machines[taker].withoutHistoryUntil = s.now + ledgerTime
+	}
+	s.operators.askForStakes(stakes)
 }

@@ -1,4 +1,4 @@
-package sim
+package whole
 
 import (
 	"bytes"
@@ -17,9 +17,6 @@ const (
 	axisLength = 440
 )
 
-// promised is the longest wait that is promised, and where the plot's axis ends.
-const promised = 10 * time.Second
-
 // bars are drawn over one another, the longest first.
 var bars = []struct {
 	name, colour string
@@ -30,7 +27,7 @@ var bars = []struct {
 	{"median", "#17456e", func(s Summary) time.Duration { return s.Median }},
 }
 
-func along(wait time.Duration) int { return int(axisLength * min(wait, promised) / promised) }
+func along(wait time.Duration) int { return int(axisLength * min(wait, promisedWait) / promisedWait) }
 
 // Plot draws a sweep as an SVG image.
 func Plot(title string, variants []Variant) []byte {
@@ -58,7 +55,7 @@ func plotAxis(out *bytes.Buffer, bottom int) {
 		x := axisLeft + 80*(len(bars)-1-i)
 		fmt.Fprintf(out, `<rect x="%d" y="42" width="14" height="12" fill="%s"/><text x="%d" y="52">%s</text>`+"\n", x, bar.colour, x+19, bar.name)
 	}
-	for wait := time.Duration(0); wait <= promised; wait += 2 * time.Second {
+	for wait := time.Duration(0); wait <= promisedWait; wait += 2 * time.Second {
 		x := axisLeft + along(wait)
 		fmt.Fprintf(out, `<path d="M%d %dV%d" stroke="#ddd"/>`, x, plotTop, bottom)
 		for _, y := range []int{plotTop - 6, bottom + 16} {
@@ -78,7 +75,7 @@ func plotRow(out *bytes.Buffer, y int, variant Variant) {
 	for _, bar := range bars {
 		fmt.Fprintf(out, `<rect x="%d" y="%d" width="%d" height="14" fill="%s"/>`, axisLeft, y+1, along(bar.of(variant.Summary)), bar.colour)
 	}
-	if variant.Worst > promised { // An arrow says that the bar goes on.
+	if variant.Worst > promisedWait { // An arrow says that the bar goes on.
 		fmt.Fprintf(out, `<path d="M%d %dl10 7l-10 7z" fill="#c0392b"/>`, axisLeft+axisLength+2, y+1)
 	}
 	fmt.Fprintf(out, `<text x="%d" y="%d">%.1f s</text><text x="%d" y="%d">%.1f s</text></g>`+"\n",

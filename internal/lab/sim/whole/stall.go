@@ -1,4 +1,4 @@
-package sim
+package whole
 
 import (
 	"fmt"
@@ -12,11 +12,11 @@ import (
 )
 
 const (
-	// settleTime lets votes that were already on their way arrive, and a stall's
+	// stallSettleTime lets votes that were already on their way arrive, and a stall's
 	// traffic reach every relay that it ever will.
-	settleTime = time.Minute
-	// stallBatchEvery keeps a long stall's backlog within a few blocks.
-	stallBatchEvery = 10 * time.Second
+	stallSettleTime = time.Minute
+	// stallTransferEvery keeps a long stall's backlog within a few blocks.
+	stallTransferEvery = 10 * time.Second
 	// flat is the growth in memory that counts as none.
 	flat = 1.1
 )
@@ -44,12 +44,12 @@ func (s Study) onTheBrink(seed, less uint64) (*world, stake.Set, error) {
 }
 
 // Brink drops a third of all stake less one unit, so that every vote is needed.
-func (s Study) Brink(seed uint64) (Result, error) {
+func (s Study) Brink(seed uint64) (Measurement, error) {
 	w, victims, err := s.onTheBrink(seed, 1)
 	if err != nil {
-		return Result{}, err
+		return Measurement{}, err
 	}
-	w.begin()
+	w.beginStudy(transferEvery)
 	w.run(s.warmUp() + before + w.upTo(s.Parameters.BlockInterval.Duration()))
 	w.drop(victims, seed%2 == 1)
 	return w.measure("a third less one", w.now-before, w.now+after)
@@ -74,29 +74,26 @@ func (s Study) Stall(seed uint64, length time.Duration) (stall Stall, err error)
 	if err != nil {
 		return stall, err
 	}
-	w.batchEvery = stallBatchEvery
-	w.begin()
+	w.beginStudy(stallTransferEvery)
 	w.run(s.warmUp() + before + w.upTo(s.Parameters.BlockInterval.Duration()))
-	w.drop(victims, false)
+	restart := w.drop(victims, false)
 	var lastVotedAt uint64 // Only the victims' last votes can complete a quorum.
 	for victim := range victims.All() {
 		lastVotedAt = max(lastVotedAt, w.machines[victim].signedThrough)
 	}
-	w.run(settleTime)
-	final := len(w.judge.final)
+	w.run(stallSettleTime)
+	final := w.judge.highest
 	stall.Early = w.footprint()
 	stall.Traffic = w.traffic(length)
 	stall.Late = w.footprint()
-	if w.judge.highestAttested > lastVotedAt || len(w.judge.final) > final {
+	if w.judge.attestable > lastVotedAt || w.judge.highest > final {
 		w.fail("the chain moved without a quorum")
 	}
 	if float64(stall.Late) > flat*float64(stall.Early) {
 		w.fail("memory grew from %d to %d bytes", stall.Early, stall.Late)
 	}
-	returnedAt, waiting := w.now, w.desks.submittedBetween(0, w.now)
-	for victim := range victims.All() {
-		w.start(w.machines[victim])
-	}
+	returnedAt, waiting := w.now, w.load.submittedBetween(0, w.now)
+	restart()
 	if !w.runUntil(patience, func() bool { return allConfirmed(waiting) }) {
 		w.fail("the chain has not resumed")
 	}
@@ -104,13 +101,13 @@ func (s Study) Stall(seed uint64, length time.Duration) (stall Stall, err error)
 	return stall, w.failure
 }
 
-// footprint returns the bytes that the running cores can reach, counting once
+// footprint returns the bytes that the running engines' consensus can reach, counting once
 // what they share. Unlike the heap's size, it is exact and leaves out the simulator.
 func (w *world) footprint() (bytes int) {
 	seen := map[uintptr]bool{}
 	for _, m := range w.machines {
 		if m.process != nil {
-			bytes += reachable(reflect.ValueOf(m.process.router), seen)
+			bytes += reachable(reflect.ValueOf(m.process.engine).Elem().FieldByName("router"), seen)
 		}
 	}
 	return bytes

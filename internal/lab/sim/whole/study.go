@@ -1,4 +1,4 @@
-package sim
+package whole
 
 import (
 	"fmt"
@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/tidewater-clearing/tidewater/genesis"
-	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
+	"github.com/tidewater-clearing/tidewater/internal/lab/adversary"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
 )
 
@@ -18,9 +18,7 @@ const (
 	before = 10 * time.Second
 	after  = 30 * time.Second
 	// patience is how long the last of them are waited for.
-	patience = 30 * time.Minute
-	// batchesPerBlock is about what 3,000 transfers a second make.
-	batchesPerBlock = 64
+	patience = 10 * time.Minute
 )
 
 // A Study is the network that a measurement runs on.
@@ -38,11 +36,22 @@ type Study struct {
 	Messages bool
 }
 
+// world has no machine that is slow, or has a wrong clock.
 func (s Study) world(seed uint64) (*world, error) {
-	return newWorld(setup{
-		seed: seed, stakes: s.Stakes, parameters: s.Parameters, trace: s.Trace, messages: s.Messages, changing: s.Changes,
-		batchEvery: s.Parameters.BlockInterval.Duration() / batchesPerBlock,
-	})
+	w, err := newWorld(Options{Stakes: s.Stakes, Parameters: &s.Parameters, Changes: s.Changes, Trace: s.Trace, Messages: s.Messages}, seed)
+	if err != nil {
+		return nil, err
+	}
+	for _, m := range w.machines {
+		m.slowness, m.usualSlowness, m.skew = 1, 1, 0
+	}
+	return w, nil
+}
+
+// beginStudy starts every validator, and a transfer every so often.
+func (w *world) beginStudy(every time.Duration) {
+	w.startAll()
+	w.load = w.startLoad(every)
 }
 
 // A victimOrder ranks validators by how much an outage would like to hit them.
@@ -54,28 +63,27 @@ type victimOrder struct {
 var victimOrders = []victimOrder{
 	{"random", func(*world) []stake.Index { return nil }},
 	{"largest", largest},
-	{"smallest", smallest},
+	{"smallest", smallestFirst},
 	{"region", func(w *world) []stake.Index {
 		return slices.DeleteFunc(w.shuffled(), func(validator stake.Index) bool { return w.machines[validator].region != 0 })
 	}},
-	{"proposers", func(w *world) (proposers []stake.Index) {
-		for height := w.nextHeight(); len(proposers) < len(w.network.Relays()); height += 2 {
-			for iteration := range max(1, w.parameters.SequentialIterations) {
-				proposers = append(proposers, w.network.Proposer(height, iteration))
-			}
-		}
-		return proposers
+	{"proposers", inTurn(adversary.AllProposers)},
+	{"collectors", func(w *world) []stake.Index {
+		return adversary.CollectorsInOrder(w.history.Current(), w.judge.nextHeight())
 	}},
-	{"collectors", func(w *world) []stake.Index { return w.network.Collectors(w.nextHeight()) }},
 	{"relays", smallestRelays},
-	{"roles", func(w *world) (ranked []stake.Index) {
-		for height := w.nextHeight(); len(ranked) < len(w.network.Relays()); height += 2 {
-			collectors := w.network.Collectors(height)
-			ranked = append(ranked, w.network.Proposer(height, 0), w.network.Proposer(height, 1))
-			ranked = append(ranked, collectors[:min(len(collectors), int(w.parameters.Collectors))]...)
+	{"roles", inTurn(adversary.AllProposers, adversary.AllCollectors)},
+}
+
+// inTurn ranks the holders of some roles by how soon they are needed.
+func inTurn(roles ...adversary.Role) func(*world) []stake.Index {
+	return func(w *world) (ranked []stake.Index) {
+		next := w.judge.nextHeight()
+		for pair := range uint64(max(len(w.relays), int(attackLength/w.network.Parameters.BlockInterval.Duration()))) {
+			ranked = append(ranked, adversary.Holders(w.history.Current(), next+2*pair, roles...)...)
 		}
 		return ranked
-	}},
+	}
 }
 
 func reversed(validators []stake.Index) []stake.Index {
@@ -88,15 +96,6 @@ func (w *world) shuffled() (validators []stake.Index) {
 		validators = append(validators, stake.Index(index))
 	}
 	return validators
-}
-
-// nextHeight returns the lowest height of transfers for which nothing has been proposed.
-func (w *world) nextHeight() uint64 {
-	height := uint64(len(w.judge.final)) | 1
-	for len(w.judge.polls[height]) > 0 {
-		height += 2
-	}
-	return height
 }
 
 // choose takes validators in order, and then at random, while they fit within an
@@ -116,15 +115,15 @@ func (s Study) amount(w *world) uint64 { return uint64(s.Share * float64(w.netwo
 // Outage drops the study's share of stake at once, at any point of a height.
 // Successive seeds take each choice of victims in turn, first going silent, as in
 // a power cut, and then resetting their connections, as in a crash.
-func (s Study) Outage(seed uint64) (Result, error) {
+func (s Study) Outage(seed uint64) (Measurement, error) {
 	w, err := s.world(seed)
 	if err != nil {
-		return Result{}, err
+		return Measurement{}, err
 	}
 	order := victimOrders[seed%uint64(len(victimOrders))]
 	reset := seed/uint64(len(victimOrders))%2 == 1
 	kind := order.name + map[bool]string{false: ", silent", true: ", reset"}[reset]
-	w.begin()
+	w.beginStudy(transferEvery)
 	w.run(s.warmUp() + before + w.upTo(s.Parameters.BlockInterval.Duration()))
 	w.drop(w.choose(order.rank(w), s.amount(w)), reset)
 	return w.measure(kind, w.now-before, w.now+after)
@@ -135,42 +134,41 @@ func (s Study) warmUp() time.Duration {
 	return max(warmUp, 2*(s.Parameters.BlockInterval+s.Parameters.IterationTimeout).Duration())
 }
 
-func (w *world) drop(victims stake.Set, reset bool) {
-	relays := 0
+// drop takes validators away, with their connections reset or gone silent, and returns what starts them again.
+func (w *world) drop(victims stake.Set, reset bool) (restart func()) {
+	table := w.history.Current().Table
+	w.note("OUTAGE of %d validators with %.2f%% of stake", victims.Len(), 100*float64(table.Sum(victims))/float64(table.Total()))
 	for victim := range victims.All() {
-		w.crash(w.machines[victim], reset)
-		if w.network.IsRelay(victim) {
-			relays++
+		if p := w.machines[victim].process; p != nil {
+			p.end(!reset)
+		}
+		w.machines[victim].held++
+	}
+	return func() {
+		for victim := range victims.All() {
+			w.machines[victim].held--
+			w.machines[victim].startUnlessHeld()
 		}
 	}
-	w.note("OUTAGE of %d validators with %.2f%% of stake, and %d of the %d relays", victims.Len(),
-		100*float64(w.network.Table.Sum(victims))/float64(w.network.Table.Total()), relays, len(w.network.Relays()))
 }
 
 // measure runs until every transfer of a stretch of time is confirmed.
-func (w *world) measure(kind string, from, to time.Duration) (Result, error) {
-	traffic := w.traffic(to - w.now)
-	batches := w.desks.submittedBetween(from, to)
-	if !w.runUntil(patience, func() bool { return allConfirmed(batches) }) {
+func (w *world) measure(kind string, from, to time.Duration) (Measurement, error) {
+	result := Measurement{Seed: w.seed, Kind: kind, Traffic: w.traffic(to - w.now), Tricks: w.liars.tricks}
+	transfers := w.load.submittedBetween(from, to)
+	if !w.runUntil(patience, func() bool { return allConfirmed(transfers) }) {
 		w.fail("transfers are still waiting")
 	}
 	if w.failure != nil {
-		return Result{}, fmt.Errorf("seed %d (%s): %w", w.seed, kind, w.failure)
+		return Measurement{}, fmt.Errorf("seed %d (%s): %w", w.seed, kind, w.failure)
 	}
-	result := Result{Seed: w.seed, Kind: kind, Traffic: traffic}
-	for _, b := range batches {
-		result.Waits = append(result.Waits, b.confirmedAt-b.submittedAt)
+	for _, t := range transfers {
+		result.Waits = append(result.Waits, t.confirmedAt-t.submittedAt)
 	}
 	slices.Sort(result.Waits)
-	for _, block := range w.judge.final[batches[0].height : batches[len(batches)-1].height+1] {
-		if !chain.IsClosing(block.Height) {
-			result.Heights++
-			result.Retried += int(min(block.Iteration, 1))
-		}
+	for height := transfers[0].height; height <= transfers[len(transfers)-1].height; height += 2 {
+		result.Heights++
+		result.Retried += int(min(w.judge.final[height].Iteration, 1))
 	}
 	return result, nil
-}
-
-func allConfirmed(batches []*batch) bool {
-	return !slices.ContainsFunc(batches, func(b *batch) bool { return b.confirmedAt == never })
 }

@@ -1,4 +1,4 @@
-package sim
+package whole
 
 import (
 	"fmt"
@@ -20,7 +20,7 @@ func (s Study) Traffic(seed uint64) (Traffic, error) {
 	if err != nil {
 		return Traffic{}, err
 	}
-	w.begin()
+	w.beginStudy(transferEvery)
 	w.run(s.warmUp() + before)
 	return w.traffic(before + after), w.failure
 }
@@ -28,14 +28,14 @@ func (s Study) Traffic(seed uint64) (Traffic, error) {
 // traffic runs for so long, and measures those that are running.
 func (w *world) traffic(length time.Duration) Traffic {
 	for _, m := range w.machines {
-		m.sent, m.received = 0, 0
+		m.consensusBytes.sent, m.consensusBytes.received = 0, 0
 	}
 	w.run(length)
 	var sent, received []int
 	for _, m := range w.machines {
 		if m.process != nil {
-			sent = append(sent, int(float64(m.sent)/length.Seconds()))
-			received = append(received, int(float64(m.received)/length.Seconds()))
+			sent = append(sent, int(float64(m.consensusBytes.sent)/length.Seconds()))
+			received = append(received, int(float64(m.consensusBytes.received)/length.Seconds()))
 		}
 	}
 	slices.Sort(sent)

@@ -1,4 +1,4 @@
-package sim
+package whole
 
 import (
 	"cmp"
@@ -9,8 +9,8 @@ import (
 	"time"
 )
 
-// A Result is what one run of a study measured.
-type Result struct {
+// A Measurement is what one run of a study measured.
+type Measurement struct {
 	Seed uint64
 	// Kind says what happened in it.
 	Kind  string
@@ -18,6 +18,8 @@ type Result struct {
 	// Heights counts the blocks of the time measured, and Retried those above iteration 0.
 	Heights, Retried int
 	Traffic          Traffic
+	// Tricks counts what attackers did, by name.
+	Tricks map[string]int
 }
 
 // Waits are lengths of time in rising order: as a rule, from submitting a
@@ -44,8 +46,8 @@ type Summary struct {
 }
 
 // Summarize needs at least one result.
-func Summarize(results []Result) Summary {
-	worst := slices.MaxFunc(results, func(a, b Result) int { return cmp.Compare(a.Waits.Quantile(1), b.Waits.Quantile(1)) })
+func Summarize(results []Measurement) Summary {
+	worst := slices.MaxFunc(results, func(a, b Measurement) int { return cmp.Compare(a.Waits.Quantile(1), b.Waits.Quantile(1)) })
 	summary := Summary{Runs: len(results), WorstSeed: worst.Seed}
 	var waits Waits
 	var heights, retried int
@@ -74,8 +76,8 @@ func (s Summary) row(name string) string {
 }
 
 // Report writes a table of the waits in each kind of run, and in all.
-func Report(out io.Writer, results []Result) {
-	byKind := map[string][]Result{}
+func Report(out io.Writer, results []Measurement) {
+	byKind := map[string][]Measurement{}
 	for _, result := range results {
 		byKind[result.Kind] = append(byKind[result.Kind], result)
 	}

@@ -1,4 +1,4 @@
-package sim
+package whole
 
 import (
 	"bytes"
@@ -11,27 +11,6 @@ import (
 	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
 )
-
-// TestManySeedsBreakNoPromise has many more seeds, but is not built with the race detector.
-func TestChaosBreaksNoPromise(t *testing.T) {
-	t.Parallel()
-	if _, err := Each(0, 24, Chaos{}.Run); err != nil {
-		t.Fatal(err)
-	}
-}
-
-func TestASeedReplaysExactly(t *testing.T) {
-	t.Parallel()
-	var traces [2]bytes.Buffer
-	for i := range traces {
-		if _, err := (Chaos{Trace: &traces[i], Messages: true}).Run(3); err != nil {
-			t.Fatal(err)
-		}
-	}
-	if !bytes.Equal(traces[0].Bytes(), traces[1].Bytes()) || !strings.Contains(traces[0].String(), "FINAL") {
-		t.Fatal("two runs of one seed differ, or traced nothing")
-	}
-}
 
 func smallStudy(t *testing.T, validators int) Study {
 	t.Helper()
@@ -48,7 +27,7 @@ func TestEveryOutageKeepsThePromisedWait(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	if summary := Summarize(results); summary.Worst >= promised {
+	if summary := Summarize(results); summary.Worst >= promisedWait {
 		t.Fatalf("%+v", summary)
 	}
 }
@@ -68,12 +47,17 @@ func TestEveryAttackOnEqualStakesKeepsThePromisedWait(t *testing.T) {
 func tryEveryAttack(t *testing.T, study Study, seeds int) {
 	for _, strategy := range Strategies() {
 		t.Run(strategy, func(t *testing.T) {
+			t.Parallel()
+			study := study
 			study.Strategy = strategy
+			if strategy == "stuff-blocks" { // A thousand batches in each block would take minutes.
+				study.Parameters.MaxBlockBatches = 64
+			}
 			results, err := Each(0, seeds, study.Attack)
 			if err != nil {
 				t.Fatal(err)
 			}
-			if summary := Summarize(results); summary.Worst >= promised {
+			if summary := Summarize(results); summary.Worst >= promisedWait {
 				t.Fatalf("%+v", summary)
 			}
 		})
@@ -88,7 +72,7 @@ func TestAThirdLessOneUnitKeepsConfirming(t *testing.T) {
 
 func TestExactlyAThirdStallsInFlatMemoryAndResumes(t *testing.T) {
 	stall, err := smallStudy(t, 16).Stall(0, 2*time.Minute)
-	if err != nil || stall.ResumedIn >= promised {
+	if err != nil || stall.ResumedIn >= promisedWait {
 		t.Fatalf("%+v, %v", stall, err)
 	}
 }
@@ -104,5 +88,24 @@ func TestASweepIsReportedAndPlotted(t *testing.T) {
 	}
 	if err := xml.Unmarshal(Plot("Dusk's <values>", variants), &image); err != nil || len(image.Rows) != 1+len(variants) {
 		t.Fatalf("%d rows, %v", len(image.Rows), err)
+	}
+}
+
+func TestAnOutageDuringAHandoverKeepsThePromisedWait(t *testing.T) {
+	results, err := Each(0, handoverSteps, smallStudy(t, 32).Handover)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if summary := Summarize(results); summary.Worst >= promisedWait {
+		t.Fatalf("%+v", summary)
+	}
+}
+
+// Stuck leaves go from relay to relay, which takes minutes where there are many.
+func TestMemoryStaysFlatWhileLeavesRove(t *testing.T) {
+	study := smallStudy(t, 400)
+	study.Parameters.MinimumRelays = 60
+	if _, err := study.Stall(0, time.Minute); err != nil {
+		t.Fatal(err)
 	}
 }

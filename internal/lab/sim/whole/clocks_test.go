@@ -1,9 +1,11 @@
-package sim
+package whole
 
 import (
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
 )
 
 // These pin what docs/promises.md assumes of clocks. journal/clocks.md says why it assumes that much.
@@ -17,17 +19,15 @@ func twenty(t *testing.T) *world {
 // resetClocks restarts machines, since a simulated clock also drives the timers, and so can't be set while it runs.
 func resetClocks(w *world, machines []*machine, skew time.Duration) {
 	for _, m := range machines {
-		w.crash(m, true)
+		restart := w.drop(stake.SetOf(m.index), true)
 		m.skew = skew
-	}
-	for _, m := range machines {
-		w.start(m)
+		restart()
 	}
 }
 
 // chainLag is how far the newest final block's time is behind the true time.
 func chainLag(w *world) time.Duration {
-	newest := w.judge.final[len(w.judge.final)-1]
+	newest := w.judge.final[w.judge.highest]
 	return dawn.Add(w.now).Sub(time.UnixMilli(int64(newest.Time)))
 }
 
@@ -43,9 +43,9 @@ func TestTheChainsTimeKeepsUpWhileAQuorumHasRightClocks(t *testing.T) {
 	w := twenty(t)
 	resetClocks(w, w.machines[:3], -2*time.Minute)
 	for _, m := range w.machines[3:6] {
-		w.crash(m, true)
+		w.drop(stake.SetOf(m.index), true)
 	}
-	w.run(promised)
+	w.run(promisedWait)
 	expectLagBetween(t, w, 0, 6*time.Second)
 }
 
@@ -54,8 +54,8 @@ func TestTheChainsTimeKeepsUpWhileAQuorumHasRightClocks(t *testing.T) {
 func TestRightClocksAtRelaysWithAThirdOfStakeKeepTheChainsTimeFromRunningAhead(t *testing.T) {
 	w := twenty(t)
 	resetClocks(w, w.machines[:8], 2*time.Minute)
-	w.run(promised)
-	expectLagBetween(t, w, -2*w.parameters.ClockTolerance.Duration(), promised)
+	w.run(promisedWait)
+	expectLagBetween(t, w, -2*w.network.Parameters.ClockTolerance.Duration(), promisedWait)
 }
 
 func TestAChainsTimeThatRanAheadWaitsForClocksThatAreSetRight(t *testing.T) {
@@ -63,6 +63,6 @@ func TestAChainsTimeThatRanAheadWaitsForClocksThatAreSetRight(t *testing.T) {
 	resetClocks(w, w.machines[:9], time.Minute)
 	expect(t, w, time.Minute, "the chain's time runs ahead", func() bool { return chainLag(w) < -50*time.Second })
 	resetClocks(w, w.machines[:9], 0)
-	w.run(time.Minute + promised)
+	w.run(time.Minute + promisedWait)
 	expectLagBetween(t, w, 0, 6*time.Second)
 }
