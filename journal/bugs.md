@@ -201,3 +201,4 @@ What tests and reviews have found, and the test that keeps each one away.
 - **One silent relay stalled `History`, and so the gateway.** Each call began at the same relay, and silence looked like a stalled chain. It held up a statement for 30 s too. `TestASilentRelayDoesNotStallTheHistory`, `TestASilentRelayHoldsUpNoOtherThatHasTheStatement`.
 - **One relay could leave an outcome out of a history, or make up positions, open trades or the state of governance.** `TestNoChangeOfOneFieldByOneRelayChangesAnAnswer`.
 - **A slow or paused peer had its links given up and dialled again, over and over.** The timeout that made a healed partition heal at once also ended any connection whose peer had not read for 2 s. The kernel now caps its wait between retransmissions instead, and dials in vain take turns. `TestAPeerThatStopsReadingKeepsItsLinkAndLosesNothing`, `TestDialsInVainAreBoundedHoweverManyPeersAreAway`.
+- **A leaf could give up the only uplink that carried its votes, and take up to nine seconds to find it again.** With one uplink each and a bare quorum, 4 seeds of 20 kept a transfer waiting for over 10 s. A leaf that is stuck now first takes back the uplink that it has just given up, and 2 seeds of 60 still do. `TestLeavesWithOneUplinkStayWithTheOnlyGoodRelay`.
