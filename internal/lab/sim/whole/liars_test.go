@@ -9,6 +9,10 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 )
 
+
+
+
+
 // The counts show that these seeds still test what they are meant to.
 func TestManySeedsWithLiarsBreakNoPromise(t *testing.T) {
 	results, err := Each(0, 150, Options{Liars: true}.Run)
@@ -22,11 +26,15 @@ func TestManySeedsWithLiarsBreakNoPromise(t *testing.T) {
 
 func TestLiarsMeetRealSignatures(t *testing.T) {
 	t.Parallel()
-	result, err := Options{Liars: true}.Run(realVoteSignaturesEvery - 1)
-	must.Succeed(t, err)
-	if len(result.Tricks) == 0 {
-		t.Error("nobody lied")
+	options, seed := Options{Liars: true}, uint64(realVoteSignaturesEvery-1)
+	for ; ; seed += realVoteSignaturesEvery {
+		w := must.Get(newWorld(options, seed))
+		if w.begin(); len(w.liars.attacks) > 0 && len(w.machines) == fewestValidators {
+			break
+		}
 	}
+	_, err := options.Run(seed)
+	must.Succeed(t, err)
 }
 
 func TestLiarsAndChangesOfTheTableBreakNoPromise(t *testing.T) {
