@@ -8,10 +8,6 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
 )
 
-
-
-
-
 // These pin what docs/promises.md assumes of clocks. journal/clocks.md says why it assumes that much.
 
 // twenty returns validators with 5% of stake each. The first 15 are relays.

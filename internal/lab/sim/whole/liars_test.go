@@ -9,10 +9,6 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 )
 
-
-
-
-
 // The counts show that these seeds still test what they are meant to.
 func TestManySeedsWithLiarsBreakNoPromise(t *testing.T) {
 	results, err := Each(0, 150, Options{Liars: true}.Run)

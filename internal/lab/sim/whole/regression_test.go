@@ -18,10 +18,6 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/validator/peer"
 )
 
-
-
-
-
 // These set up on purpose what seeds have found, since any change to the core
 // sends a seed another way. journal/bugs.md tells each story.
 

@@ -12,10 +12,6 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/validator/peer"
 )
 
-
-
-
-
 // withSmallLeaves has 13 relays, and 8 leaves that are too small for a seat.
 func withSmallLeaves(t *testing.T) (*world, *spy) {
 	w := unstarted(t, withRelays(13), slices.Concat(slices.Repeat([]uint64{1_000_000}, 13), slices.Repeat([]uint64{1}, 8))...)

@@ -17,10 +17,6 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/validator/engine"
 )
 
-
-
-
-
 func TestManySeedsOfWholeValidatorsBreakNoPromise(t *testing.T) {
 	const seeds = 300
 	results, err := Each(0, seeds, Options{}.Run)

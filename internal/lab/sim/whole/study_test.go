@@ -12,10 +12,6 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
 )
 
-
-
-
-
 func smallStudy(t *testing.T, validators int) Study {
 	t.Helper()
 	t.Parallel()
