@@ -55,7 +55,7 @@ func newSimCommand() *cobra.Command {
 		newAttacksCommand(),
 		newWaitsCommand("handovers", "Measure the wait for transfers while half of all stake changes hands, and some drops out", whole.Study.Handover),
 		newWaitsCommand("brink", "Measure the wait for transfers with a third of stake less one unit away", whole.Study.Brink),
-		newStallCommand(), newTrafficCommand(), newSweepCommand(),
+		newPlayCommand(), newStallCommand(), newTrafficCommand(), newSweepCommand(),
 	)
 	return command
 }

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/tidewater-clearing/tidewater/internal/lab/bench/record"
+	"github.com/tidewater-clearing/tidewater/internal/lab/workload"
 )
 
 const (
@@ -269,5 +270,16 @@ func (r *run) checkAnswered(t *Tally) {
 	}
 	if excused > 0 {
 		t.Note = fmt.Sprintf("%d rows have no answer, but never had a quorum for %s", excused, seconds(answerTime))
+	}
+}
+
+// Deadlines is for a simulator, which has a schedule of faults and no record. The function that it returns
+// says by when a row that is due at some time is owed its receipt, if it ever is. It allows nothing for a backlog.
+func Deadlines(played *workload.Workload) func(due workload.Millis) (deadline workload.Millis, owed bool) {
+	connected := newTimeline(played, played.Faults, nil, nil, nil).spans(func(p period) bool { return isSeventyPercent(p.connected) })
+	extra := make([]millis, len(connected))
+	return func(due workload.Millis) (workload.Millis, bool) {
+		owed, found := wait{span: span{due, never}}.owedIn(connected, extra)
+		return owed.from + owed.allowed, found
 	}
 }

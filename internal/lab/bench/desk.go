@@ -73,7 +73,7 @@ func (d *desk) send(ctx context.Context, order *order) {
 		d.note(record.Answer{Row: row, Sent: sent}, ending.AsReceipt(), err)
 	}
 	if in.Kind == instruction.Deliver && order.signed > 0 {
-		other := buyersSide(in)
+		other := workload.BuyersSide(in)
 		other.Signatures = order.signatures[1:]
 		// Whatever keeps this side from the ledger shows as a row without an ending.
 		defer d.client.Submit(ctx, &other, func(*receipt.Ending, error) {}, options...)

@@ -3,8 +3,6 @@ package bench
 import (
 	"cmp"
 	"context"
-	"crypto/sha256"
-	"fmt"
 	"runtime"
 	"slices"
 	"sync"
@@ -31,38 +29,8 @@ type order struct {
 	signatures [2]instruction.Signature
 }
 
-var kinds = map[workload.Kind]instruction.Kind{
-	workload.FOP: instruction.FOP, workload.DVP: instruction.DVP, workload.Pay: instruction.Pay, workload.Matched: instruction.Deliver,
-}
-
-// instruction returns the one whose ending answers a row. Of a matched row, that is the seller's side.
 func (d *desk) instruction(order *order) instruction.Instruction {
-	transfer := &d.workload.Transfers[order.row]
-	in := instruction.Instruction{
-		Kind: kinds[transfer.Kind], Ref: transfer.Ref, Stamp: order.stamp, Expiry: d.expiry,
-		From: transfer.From.OnLedger(), To: transfer.To.OnLedger(),
-		ISIN: transfer.ISIN, Quantity: transfer.Quantity, Currency: transfer.Currency, Amount: transfer.Amount,
-	}
-	if transfer.Due != 0 {
-		in.Schedule.Due = d.zero.UnixMilli() + int64(transfer.Due)
-	}
-	if transfer.Waits() {
-		in.Schedule.Wait, in.Schedule.GiveUp = true, d.zero.UnixMilli()+int64(transfer.GiveUp)
-	}
-	if transfer.Waits() && transfer.Kind == workload.Matched {
-		// A match gives up with the first of its sides. Sides must agree on the trade date, so
-		// one that is made from the time keeps a row from matching another that gives up sooner.
-		in.Schedule.Traded = 1 + instruction.Date(transfer.GiveUp%19_997)
-	}
-	return in
-}
-
-// buyersSide returns the other side of a matched row. Its ref can't be the row's, which the
-// buyer may have used itself, and it must be the same again whenever the row is.
-func buyersSide(in instruction.Instruction) instruction.Instruction {
-	hash := sha256.Sum256(in.AppendTerms(nil))
-	in.Kind, in.Ref = instruction.Receive, fmt.Sprintf("%x", hash[:16])
-	return in
+	return d.workload.Transfers[order.row].Instruction(d.zero, order.stamp, d.expiry)
 }
 
 // sign prepares every row that it can. Those with a schedule must wait until the start is known.
@@ -175,7 +143,7 @@ func (d *desk) signOne(order *order) {
 		return
 	}
 	if in.Kind == instruction.Deliver {
-		other := buyersSide(in)
+		other := workload.BuyersSide(in)
 		other.Sign(d.chain.ID, d.signers[other.Sender()])
 		order.signatures[1] = other.Signatures[0]
 	}

@@ -14,13 +14,13 @@ type Session struct {
 	desk   *session
 }
 
-// OpenSession starts a session, which passes each response to send. The server must have a ledger.
-func (s *Server) OpenSession(send func(*v1.SettleResponse)) (*Session, error) {
+// OpenSession starts a session, which passes each response to send, and calls wake when there is news to Flush. The server must have a ledger.
+func (s *Server) OpenSession(send func(*v1.SettleResponse), wake func()) (*Session, error) {
 	if err := s.settling(); err != nil {
 		return nil, err
 	}
 	caller := &connection{checking: newCheckers(), account: account{debt: new(debt)}}
-	desk := s.join(context.WithValue(context.Background(), connectionKey{}, caller), func() {}, func(response *v1.SettleResponse) error {
+	desk := s.join(context.WithValue(context.Background(), connectionKey{}, caller), wake, func(response *v1.SettleResponse) error {
 		send(response)
 		return nil
 	})

@@ -68,6 +68,8 @@ type Config struct {
 	// something. It returns further peers that may have it.
 	Lacking func(lacking bool) []stake.Index
 	Logger  *slog.Logger
+	// ExtraPieces is for the simulator, whose ledger stands for a larger one. A checkpoint is weighed as if it had so many more.
+	ExtraPieces int
 }
 
 // Service belongs to the validator's loop.

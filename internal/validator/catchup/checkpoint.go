@@ -149,7 +149,7 @@ func (s *spell) costOfJump(manifest *replica.Manifest) time.Duration {
 	serving := s.fetcher.count(offersCheckpoint(manifest.Height))
 	crowd := s.fetcher.count(func(h holdings) bool { return h != holdings{} && h.newest < manifest.Height })
 	transfer := pieceTransfer * time.Duration(crowd+1) / time.Duration(max(serving, 1))
-	return max(jumpOverhead+time.Duration(manifest.StatePieces())*(pieceCost+transfer), s.jumpTook)
+	return max(jumpOverhead+time.Duration(manifest.StatePieces()+s.ExtraPieces)*(pieceCost+transfer), s.jumpTook)
 }
 
 // findWantedPieces lists the pieces that are not staged yet. The hashes of the ref log's pieces are

@@ -89,6 +89,8 @@ type Config struct {
 	// Limits and NewVerifier, if set, let the simulator shrink the ledger and stand in for desks' signatures.
 	Limits      ledger.Limits
 	NewVerifier func(instruction.KeySource) replica.Verifier
+	// ExtraPieces is as in catchup.Config.
+	ExtraPieces int
 }
 
 // An Engine is a validator. Its methods must be called one at a time, as must its jobs' Done,

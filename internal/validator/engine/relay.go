@@ -103,7 +103,7 @@ func (r *relay) start(now time.Time) {
 	r.catchUp = catchup.New(catchup.Config{
 		Network: c.History.Current(), Self: e.self, Seed: e.seedFor(fmt.Sprint("catch-up ", now.UnixNano())), Health: &e.health,
 		Jobs: r, Peers: channel{e, peer.CatchUp}, Store: r.store, Replica: r.replica, Logger: c.Log,
-		Archive: c.Store.Archive, Arrived: r.pool.Arrived, Applied: r.fetched, Lacking: r.turnToRetired,
+		Archive: c.Store.Archive, Arrived: r.pool.Arrived, Applied: r.fetched, Lacking: r.turnToRetired, ExtraPieces: c.ExtraPieces,
 		MayRead: func(other stake.Index) bool { return e.roster.IsRelay(other) },
 	})
 	r.followRoster(now)

@@ -2,6 +2,9 @@
 package costs
 
 import (
+	"fmt"
+	"reflect"
+	"strings"
 	"time"
 
 	"github.com/tidewater-clearing/tidewater/internal/validator/job"
@@ -47,16 +50,16 @@ type Table struct {
 func Measured() Table {
 	const nanosecond, microsecond = time.Nanosecond, time.Microsecond
 	return Table{
-		Event: 8 * microsecond, Height: 1500 * microsecond,
+		Event: 8 * microsecond, Height: 3500 * microsecond,
 		Jobs: [job.Lanes]float64{
-			job.Record: 0, job.Contents: 1, job.Ledger: 1.5, job.Check: 0, job.Serve: 1, job.Upkeep: 1.4, job.Repair: 1, job.Table: 1,
+			job.Record: 0, job.Contents: 1, job.Ledger: 1.6, job.Check: 0, job.Serve: 1, job.Upkeep: 1.8, job.Repair: 1, job.Table: 1,
 		},
-		Send: 25 * microsecond, Receive: 25 * microsecond, Kilobyte: 1000 * nanosecond,
+		Send: 35 * microsecond, Receive: 45 * microsecond, Kilobyte: 1000 * nanosecond,
 		Tunnel: 55 * microsecond, TunnelKilobyte: 1000 * nanosecond,
 		Dial: 100 * microsecond, Handshake: 500 * microsecond,
-		Sign: 300 * microsecond, Pairing: 1200 * microsecond, Key: 1100 * nanosecond, Add: 2 * microsecond,
-		Weighing: 400 * microsecond, Vote: 80 * microsecond,
-		Equation: 25 * microsecond, Signature: 7500 * nanosecond, Signer: 9500 * nanosecond,
+		Sign: 370 * microsecond, Pairing: 1500 * microsecond, Key: 1400 * nanosecond, Add: 2 * microsecond,
+		Weighing: 500 * microsecond, Vote: 110 * microsecond,
+		Equation: 25 * microsecond, Signature: 9500 * nanosecond, Signer: 12500 * nanosecond,
 		Instruction: 3500 * nanosecond, Submission: 60 * microsecond, Receipt: 2 * microsecond,
 		Sync: 200 * microsecond, DiskKilobyte: 1000 * nanosecond,
 		Start: 15 * time.Millisecond, Row: 50 * microsecond, Position: 200 * nanosecond,
@@ -66,4 +69,16 @@ func Measured() Table {
 // ForBytes scales the cost of a kilobyte.
 func ForBytes(kilobyte time.Duration, bytes int) time.Duration {
 	return kilobyte * time.Duration(bytes) / 1000
+}
+
+// Set changes one of the times, given as NAME=DURATION.
+func (t *Table) Set(assignment string) error {
+	name, text, _ := strings.Cut(assignment, "=")
+	value, err := time.ParseDuration(text)
+	field := reflect.ValueOf(t).Elem().FieldByName(name)
+	if err != nil || value < 0 || !field.IsValid() || field.Type() != reflect.TypeOf(value) {
+		return fmt.Errorf("cost: %q is not the name of a time in the table and a duration, such as Pairing=2ms", assignment)
+	}
+	field.SetInt(int64(value))
+	return nil
 }

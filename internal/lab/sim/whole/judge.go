@@ -147,7 +147,7 @@ func (p *process) Finalized(final engine.Final) {
 	if j.proofs[final.Height] == nil {
 		j.proofs[final.Height] = final.Finality
 	}
-	if p.engine.Replica() != nil {
+	if p.engine.Replica() != nil && j.play == nil { // The naive ledger is too slow for the real rate.
 		j.execute(p)
 		j.desks.collect(p)
 	}

@@ -226,7 +226,7 @@ func (p *process) awaitRoom(l *link) {
 func (p *process) giveUp(l *link, connection int, why string) {
 	if l.remote != nil && l.connections == connection && !p.dead {
 		p.world.note("%v hangs up on %v, which %s", p, l.remote, why)
-		p.timeouts++
+		p.bill.Count[costs.Timeouts]++
 		p.disconnect(l)
 	}
 }
