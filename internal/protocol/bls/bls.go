@@ -55,7 +55,7 @@ func verify(key *keyPoint, signature *signaturePoint, message, domain []byte) bo
 // Keys are the validators' public keys, ready for use.
 type Keys struct {
 	points []*keyPoint // shared with other tables that have the same keys
-	total  keyPoint
+	sums   *keySums
 }
 
 // A Decoder decodes one table's keys after another's. They differ in few places, so it keeps
@@ -83,7 +83,7 @@ func (d *Decoder) Keys(keys []PublicKey, second map[uint32]PublicKey) (*Keys, er
 		}
 		points[i] = new(addKeys(pair))
 	}
-	return &Keys{points, addKeys(points)}, nil
+	return &Keys{points, newKeySums(points)}, nil
 }
 
 func (d *Decoder) decode(keys []PublicKey) ([]*keyPoint, error) {
@@ -154,36 +154,11 @@ func (*Keys) Add(signatures []Signature) (Sum, bool) {
 	return encodeSum(addSignatures(points)), true
 }
 
-// VerifySum reports whether sum adds up the signers' signatures of message.
+// VerifySum reports whether sum adds up the signers' signatures of message. No signer may be named twice.
 func (k *Keys) VerifySum(signers []uint32, message []byte, sum Sum) bool {
-	key, ok := k.sum(signers)
+	key, ok := k.sums.of(signers)
 	var signature signaturePoint
 	return ok && decodeSum(&signature, sum) && verify(&key, &signature, message, signatureDomain)
-}
-
-// sum adds up the signers' keys. If most validators signed, it is quicker to take
-// the others from the total.
-func (k *Keys) sum(signers []uint32) (keyPoint, bool) {
-	if 2*len(signers) > len(k.points) {
-		if absent, distinct := k.others(signers); distinct {
-			return subtractKey(k.total, addKeys(absent)), true
-		}
-	}
-	keys, ok := k.of(signers)
-	return addKeys(keys), ok
-}
-
-// others returns the keys of the validators that are not among signers, if those are known and in rising order.
-func (k *Keys) others(signers []uint32) (others []*keyPoint, distinct bool) {
-	others = make([]*keyPoint, 0, max(len(k.points)-len(signers), 0))
-	for validator := range uint32(len(k.points)) {
-		if len(signers) > 0 && signers[0] == validator {
-			signers = signers[1:]
-		} else {
-			others = append(others, k.points[validator])
-		}
-	}
-	return others, len(signers) == 0
 }
 
 // weightBits is the size of each random weight, and so the odds against wrong signatures that cancel.

@@ -3,6 +3,7 @@ package bls
 import (
 	"fmt"
 	"math/big"
+	"math/rand/v2"
 	"slices"
 	"testing"
 
@@ -236,6 +237,45 @@ func BenchmarkVerifySum(b *testing.B) {
 				}
 			}
 		})
+	}
+}
+
+// An outage's certificates lack the same 600 signers, and each lacks another 100 of its own.
+func BenchmarkVerifySumInAnOutage(b *testing.B) {
+	keys, signers, signatures := signedByMany(b, 2000)
+	random := rand.New(rand.NewPCG(1, 1))
+	sets, sums := make([][]uint32, 4*recentSums), make([]Sum, 4*recentSums)
+	for i := range sets {
+		sets[i], sums[i] = drawSigners(keys, signers[:1400], signatures, random, 1300)
+	}
+	for i := 0; b.Loop(); i++ {
+		if !keys.VerifySum(sets[i%len(sets)], message, sums[i%len(sets)]) {
+			b.Fatal("a wrong sum")
+		}
+	}
+}
+
+func drawSigners(keys *Keys, among []uint32, signatures []Signature, random *rand.Rand, count int) (drawn []uint32, sum Sum) {
+	var theirs []Signature
+	for _, i := range slices.Sorted(slices.Values(random.Perm(len(among))[:count])) {
+		drawn, theirs = append(drawn, among[i]), append(theirs, signatures[among[i]])
+	}
+	sum, _ = keys.Add(theirs)
+	return drawn, sum
+}
+
+func TestASumIsJudgedAloneWhateverWasCheckedBeforeIt(t *testing.T) {
+	keys, signers, signatures := signedByMany(t, 200)
+	random := rand.New(rand.NewPCG(1, 1))
+	for range 60 {
+		among := signers[:[]int{130, 140, 200}[random.IntN(3)]]
+		drawn, sum := drawSigners(keys, among, signatures, random, len(among)-1-random.IntN(20))
+		if !keys.VerifySum(drawn, message, sum) || !keys.VerifySum(drawn, message, sum) {
+			t.Fatalf("the sum of %v fails", drawn)
+		}
+		if keys.VerifySum(drawn[1:], message, sum) || keys.VerifySum(among, message, sum) || keys.VerifySum(append(drawn, drawn[0]), message, sum) {
+			t.Fatalf("the sum of %v passes for that of others", drawn)
+		}
 	}
 }
 
