@@ -47,6 +47,7 @@ func (c *Client) noteBlock(block *receipt.Block, now time.Time) {
 	f.blockTime, f.learnedAt, f.blocks = block.Time, now, f.blocks+1
 	for _, s := range c.queue {
 		for len(s.copies) > 0 && f.blocks-s.copies[0].blocks > maxBlocks {
+			s.failedBy.Add(s.copies[0].link.validator)
 			s.withdraw(s.copies[0].link)
 		}
 	}

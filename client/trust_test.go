@@ -234,7 +234,7 @@ func TestWitnessesAreCalledWhenThePoolHoldsTooLittleStake(t *testing.T) {
 
 func TestWitnessesJoinThePoolWhenItFails(t *testing.T) {
 	t.Parallel()
-	chain := startPaid(t, poolSize+4)
+	chain := apitest.Start(t, poolSize+4, allRelays)
 	c := warmClient(t, chain, nodesOf(chain))
 	pool := c.workingRelays()
 	c.mutex.Lock()
