@@ -14,7 +14,7 @@ import (
 // The timers.
 const (
 	// transferEvery is the gap between a study's transfers. Each makes a batch.
-	transferEvery = 125 * time.Millisecond
+	transferEvery = 250 * time.Millisecond
 	// loadTrip is the time from a desk to its relay, or back.
 	loadTrip = 60 * time.Millisecond
 	// failover is how long a desk waits for a relay that is gone, before it turns to another.

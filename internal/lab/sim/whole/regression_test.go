@@ -177,7 +177,7 @@ func TestBlocksShorterThanTheTimeoutStillHaveARollCall(t *testing.T) {
 	parameters := genesis.DefaultParameters()
 	parameters.BlockInterval = 500
 	w := unstarted(t, parameters, 2500, 2500, 2500, 2500)
-	w.beginStudy(250 * time.Millisecond)
+	w.beginStudy(transferEvery)
 	w.run(20 * time.Second)
 	if present, height := w.machines[0].process.engine.Presence(); height+3 < w.judge.highest || !w.network.Table.IsQuorum(present) {
 		t.Errorf("with %d blocks final, the newest roll is %v at %d", w.judge.highest, present, height)

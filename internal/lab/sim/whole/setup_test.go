@@ -32,7 +32,7 @@ func withRelays(relays uint32) genesis.Parameters {
 }
 
 func (w *world) warmUp() *world {
-	w.beginStudy(250 * time.Millisecond)
+	w.beginStudy(transferEvery)
 	w.run(warmUp + time.Second)
 	return w
 }

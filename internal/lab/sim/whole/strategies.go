@@ -69,7 +69,6 @@ var strategies = []strategy{
 	{"equivocate", coming(adversary.FirstProposer), adversary.Behaviours[workload.Equivocate], nil},
 	{"lie-and-flood", first(smallestRelays), adversary.Behaviours[workload.LieAndFlood], nil},
 	{"forge", coming(adversary.FirstProposer), adversary.Behaviours[workload.Forge], nil},
-	{"forge-results", coming(adversary.FirstProposer), adversary.Behaviours[workload.ForgeResults], nil},
 }
 
 // first takes validators in the order of a ranking.

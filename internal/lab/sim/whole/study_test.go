@@ -33,7 +33,7 @@ func TestEveryOutageKeepsThePromisedWait(t *testing.T) {
 }
 
 func TestEveryAttackKeepsThePromisedWait(t *testing.T) {
-	tryEveryAttack(t, smallStudy(t, 24), 2)
+	tryEveryAttack(t, smallStudy(t, 24), 2, map[string]string{falseReady: "started a change early"})
 }
 
 // Where a few validators hold most of the stake, an adversary can seldom afford two proposers in a
@@ -41,10 +41,17 @@ func TestEveryAttackKeepsThePromisedWait(t *testing.T) {
 func TestEveryAttackOnEqualStakesKeepsThePromisedWait(t *testing.T) {
 	study := smallStudy(t, 40)
 	study.Stakes = slices.Repeat([]uint64{1000}, len(study.Stakes))
-	tryEveryAttack(t, study, 1)
+	tryEveryAttack(t, study, 1, map[string]string{
+		"drop-votes": "dropped votes", "false-roll": "called a false roll", "slow-collectors": "held a certificate back",
+		"never-propose": "withheld a proposal", "late-and-thin": "left transfers out", "stuff-blocks": "stuffed a block",
+		"rare-batch": "named a rare batch", "ambush": "showed a secret block", "spoil-seal": "closed a rival",
+		"strand-leaves": "stranded leaves", "forged-quorums": "swamped", "forged-certificates": "swamped", "forged-votes": "forged a vote",
+		"shadow-chain": "left relays behind", "equivocate": "proposed two blocks", "lie-and-flood": "flooded", "forge": "forged a transfer",
+	})
 }
 
-func tryEveryAttack(t *testing.T, study Study, seeds int) {
+// tryEveryAttack also requires a trick of some strategies, since an attack that a change of the messages has disarmed keeps nobody waiting either.
+func tryEveryAttack(t *testing.T, study Study, seeds int, tricks map[string]string) {
 	for _, strategy := range Strategies() {
 		t.Run(strategy, func(t *testing.T) {
 			t.Parallel()
@@ -59,6 +66,9 @@ func tryEveryAttack(t *testing.T, study Study, seeds int) {
 			}
 			if summary := Summarize(results); summary.Worst >= promisedWait {
 				t.Fatalf("%+v", summary)
+			}
+			if trick := tricks[strategy]; trick != "" && !slices.ContainsFunc(results, func(m Measurement) bool { return m.Tricks[trick] > 0 }) {
+				t.Errorf("no attacker %s", trick)
 			}
 		})
 	}
