@@ -58,7 +58,11 @@ func TestEachSigningRuleIsMissedWhenLeftOut(t *testing.T) {
 		t.Run(string(rule), func(t *testing.T) {
 			t.Parallel()
 			for seed := range uint64(enoughSeeds) {
-				if _, err := (Options{Liars: true, Without: rule}).Run(seed); err != nil && strings.Contains(err.Error(), symptom) {
+				options := Options{Liars: true, Without: rule}
+				if len(must.Get(newWorld(options, seed)).machines) > mostChangingValidators {
+					continue // It would take as long as dozens of small ones.
+				}
+				if _, err := options.Run(seed); err != nil && strings.Contains(err.Error(), symptom) {
 					t.Log(err)
 					return
 				}

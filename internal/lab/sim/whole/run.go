@@ -149,6 +149,9 @@ func (w *world) trouble() {
 		wake := w.sleep()
 		w.after(w.upTo(maxTrouble/4), wake)
 		kinds, ends = append(kinds, strikeAtTheBoundary), append(ends, wake)
+		if w.Liars {
+			kinds = append(kinds, strikeAtTheBoundary, partTables, partTables)
+		}
 	}
 	w.run(w.upTo(15 * time.Second))
 	meanGap := pick(w.random, 2*time.Second, 5*time.Second, 10*time.Second)

@@ -38,7 +38,7 @@ func (w *world) drawStormStakes() []uint64 {
 	if w.Changes || w.realVotes {
 		most = mostChangingValidators
 	}
-	count := fewestValidators + w.random.IntN(1+w.random.IntN(1+most-fewestValidators))
+	count := fewestValidators + int(float64(1+most-fewestValidators)*w.random.Float64()*w.random.Float64()*w.random.Float64())
 	stakes := must.Get(stake.Generate(pick(w.random, stake.Shapes...), count, w.random.Uint64()))
 	if w.Changes || w.chance(0.33) {
 		for i := range stakes {
