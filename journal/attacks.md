@@ -17,7 +17,7 @@ all know at once. It can't sign for honest validators, delay their messages, or 
 leaves that have one of its relays for an uplink. In the outages it owns nothing, and may instead keep any 30% away at each moment.
 
 An attack lasts a minute, and the transfers of its first 30 s count, or all of them for [`false-ready`](joint-quorums.md#a-false-ready). So a wait of about a minute means "for as long as it likes".
-[strategies.go](../internal/lab/sim/whole/strategies.go) combines the tactics. Nearly all begin by withholding every vote. A quorum then needs 66.7 of the 70 honest points of
+[strategies.go](../internal/lab/sim/strategies.go) combines the tactics. Nearly all begin by withholding every vote. A quorum then needs 66.7 of the 70 honest points of
 stake, so whatever delays another 3.4% delays everyone.
 
 Two facts did most of the harm. **The schedule is public and relays are small,** so 30% of stake buys the first proposer of over 30 heights in a row. A trick that costs one

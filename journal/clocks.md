@@ -53,4 +53,4 @@ since a block may always add one interval, and only the pace at which relays ope
 ## What we had wrong
 
 We had said that a wrong clock costs only time. But leaves don't check a block's time, and they hold up to a quarter of the stake. So it is relays with a third of *all* stake that must refuse a time that is ahead.
-Relays with 45% of stake and fast clocks move it by themselves, and an attacker with just under a third needs only another 9% of such relays. `internal/lab/sim/whole/clocks_test.go` tests both sides of that line, and the recovery.
+Relays with 45% of stake and fast clocks move it by themselves, and an attacker with just under a third needs only another 9% of such relays. `internal/lab/sim/clocks_test.go` tests both sides of that line, and the recovery.

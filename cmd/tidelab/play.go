@@ -7,13 +7,13 @@ import (
 	"github.com/spf13/pflag"
 
 	"github.com/tidewater-clearing/tidewater/genesis"
+	"github.com/tidewater-clearing/tidewater/internal/lab/sim"
 	"github.com/tidewater-clearing/tidewater/internal/lab/sim/costs"
-	"github.com/tidewater-clearing/tidewater/internal/lab/sim/whole"
 	"github.com/tidewater-clearing/tidewater/internal/lab/workload"
 )
 
 func newPlayCommand() *cobra.Command {
-	play := whole.Play{Deployment: whole.StandardDeployment(), Parameters: genesis.DefaultParameters(), Costs: costs.Measured()}
+	play := sim.Play{Deployment: sim.StandardDeployment(), Parameters: genesis.DefaultParameters(), Costs: costs.Measured()}
 	var directory string
 	var seed uint64
 	var changedCosts []string
@@ -57,7 +57,7 @@ func newPlayCommand() *cobra.Command {
 	return command
 }
 
-func addDeploymentFlags(flags *pflag.FlagSet, d *whole.Deployment) {
+func addDeploymentFlags(flags *pflag.FlagSet, d *sim.Deployment) {
 	flags.IntVar(&d.Computers, "computers", d.Computers, "how many computers the validators share")
 	flags.IntVar(&d.Cores, "cores", d.Cores, "the cores of each computer")
 	flags.Float64Var(&d.Slowness, "slowness", d.Slowness, "how many times longer than the table of costs says the median computer takes")

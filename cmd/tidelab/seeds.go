@@ -8,13 +8,13 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/tidewater-clearing/tidewater/internal/lab/sim/whole"
+	"github.com/tidewater-clearing/tidewater/internal/lab/sim"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 )
 
 func newSeedsCommand() *cobra.Command {
 	var seeds seedRange
-	var options whole.Options
+	var options sim.Options
 	command := &cobra.Command{
 		Use:   "sim",
 		Short: "Run validators on a simulated clock, network and disk",
@@ -33,7 +33,7 @@ func newSeedsCommand() *cobra.Command {
 				return err
 			}
 			options.Messages = seeds.messages
-			results, err := whole.Each(seeds.first, seeds.count, options.Run)
+			results, err := sim.Each(seeds.first, seeds.count, options.Run)
 			if err == nil {
 				reportSeeds(command.OutOrStdout(), seeds.first, results)
 			}
@@ -50,7 +50,7 @@ func newSeedsCommand() *cobra.Command {
 	return command
 }
 
-func reportSeeds(out io.Writer, first uint64, results []whole.Result) {
+func reportSeeds(out io.Writer, first uint64, results []sim.Result) {
 	var heights, receipts, unsealed int
 	var resumptions, recoveries, outageWaits []time.Duration
 	for _, result := range results {
@@ -66,7 +66,7 @@ func reportSeeds(out io.Writer, first uint64, results []whole.Result) {
 	reportSpread(out, "With up to 30% of stake away, a run's longest wait was", first, outageWaits)
 }
 
-func reportChanges(out io.Writer, results []whole.Result) {
+func reportChanges(out io.Writer, results []sim.Result) {
 	var handovers, roleChanges, upgrades, slept, parted, rivals int
 	for _, result := range results {
 		handovers, roleChanges, slept = handovers+result.Handovers, roleChanges+result.RoleChanges, max(slept, result.SleptThrough)
@@ -85,7 +85,7 @@ func reportChanges(out io.Writer, results []whole.Result) {
 // reportSpread takes a time for each seed, which is zero for one that didn't measure it.
 func reportSpread(out io.Writer, what string, first uint64, times []time.Duration) {
 	worst := first + uint64(slices.Index(times, slices.Max(times)))
-	waits := whole.Waits(slices.DeleteFunc(slices.Sorted(slices.Values(times)), func(took time.Duration) bool { return took == 0 }))
+	waits := sim.Waits(slices.DeleteFunc(slices.Sorted(slices.Values(times)), func(took time.Duration) bool { return took == 0 }))
 	if len(waits) > 0 {
 		fmt.Fprintf(out, "%s %.1f s at the median, %.1f s at p99, %.1f s at worst (seed %d).\n",
 			what, waits.Quantile(0.5).Seconds(), waits.Quantile(0.99).Seconds(), waits.Quantile(1).Seconds(), worst)

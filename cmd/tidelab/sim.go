@@ -14,7 +14,7 @@ import (
 
 	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/internal/cli"
-	"github.com/tidewater-clearing/tidewater/internal/lab/sim/whole"
+	"github.com/tidewater-clearing/tidewater/internal/lab/sim"
 )
 
 // seedRange is the flags that choose which runs to make, and how much to tell.
@@ -51,20 +51,20 @@ func newSimCommand() *cobra.Command {
 		debug.SetGCPercent(200) // Nearly all that a run allocates is soon garbage.
 	}
 	command.AddCommand(
-		newWaitsCommand("outages", "Measure the wait for transfers when stake drops out at once", whole.Study.Outage),
+		newWaitsCommand("outages", "Measure the wait for transfers when stake drops out at once", sim.Study.Outage),
 		newAttacksCommand(),
-		newWaitsCommand("handovers", "Measure the wait for transfers while half of all stake changes hands, and some drops out", whole.Study.Handover),
-		newWaitsCommand("brink", "Measure the wait for transfers with a third of stake less one unit away", whole.Study.Brink),
+		newWaitsCommand("handovers", "Measure the wait for transfers while half of all stake changes hands, and some drops out", sim.Study.Handover),
+		newWaitsCommand("brink", "Measure the wait for transfers with a third of stake less one unit away", sim.Study.Brink),
 		newPlayCommand(), newStallCommand(), newTrafficCommand(), newSweepCommand(),
 	)
 	return command
 }
 
 // studyCommand completes a command that measures a network which flags describe.
-func studyCommand(command *cobra.Command, count int, run func(whole.Study, seedRange) error) *cobra.Command {
+func studyCommand(command *cobra.Command, count int, run func(sim.Study, seedRange) error) *cobra.Command {
 	var seeds seedRange
 	var parameters string
-	study, table := whole.Study{Parameters: genesis.DefaultParameters()}, cli.StakeFlags{Validators: 2000, Shape: "solana"}
+	study, table := sim.Study{Parameters: genesis.DefaultParameters()}, cli.StakeFlags{Validators: 2000, Shape: "solana"}
 	seeds.addFlags(command, count)
 	table.Add(command.Flags())
 	command.Flags().Float64Var(&study.Share, "share", 0.3, "fraction of stake that drops out or attacks")
@@ -89,12 +89,12 @@ func studyCommand(command *cobra.Command, count int, run func(whole.Study, seedR
 	return command
 }
 
-func newWaitsCommand(name, short string, measure func(whole.Study, uint64) (whole.Measurement, error)) *cobra.Command {
+func newWaitsCommand(name, short string, measure func(sim.Study, uint64) (sim.Measurement, error)) *cobra.Command {
 	command := &cobra.Command{Use: name, Short: short}
-	return studyCommand(command, 48, func(study whole.Study, seeds seedRange) error {
-		results, err := whole.Each(seeds.first, seeds.count, func(seed uint64) (whole.Measurement, error) { return measure(study, seed) })
+	return studyCommand(command, 48, func(study sim.Study, seeds seedRange) error {
+		results, err := sim.Each(seeds.first, seeds.count, func(seed uint64) (sim.Measurement, error) { return measure(study, seed) })
 		if err == nil {
-			whole.Report(command.OutOrStdout(), results)
+			sim.Report(command.OutOrStdout(), results)
 		}
 		return err
 	})
@@ -103,11 +103,11 @@ func newWaitsCommand(name, short string, measure func(whole.Study, uint64) (whol
 func newAttacksCommand() *cobra.Command {
 	var only string
 	var changes bool
-	command := newWaitsCommand("attacks", "Measure the wait for transfers while stake attacks", func(study whole.Study, seed uint64) (whole.Measurement, error) {
+	command := newWaitsCommand("attacks", "Measure the wait for transfers while stake attacks", func(study sim.Study, seed uint64) (sim.Measurement, error) {
 		study.Strategy, study.Changes = only, changes
 		return study.Attack(seed)
 	})
-	command.Long = "Successive seeds take these strategies in turn:\n\n  " + strings.Join(whole.Strategies(), "\n  ")
+	command.Long = "Successive seeds take these strategies in turn:\n\n  " + strings.Join(sim.Strategies(), "\n  ")
 	command.Flags().StringVar(&only, "strategy", "", "try only this strategy")
 	command.Flags().BoolVar(&changes, "changes", false, "have the operators change the stake table throughout")
 	return command
@@ -116,11 +116,11 @@ func newAttacksCommand() *cobra.Command {
 func newStallCommand() *cobra.Command {
 	command := &cobra.Command{Use: "stall", Short: "Check that the chain waits, in flat memory, while exactly a third of stake is away"}
 	length := command.Flags().Duration("for", time.Hour, "simulated time for which it stays away")
-	return studyCommand(command, 1, func(study whole.Study, seeds seedRange) error {
+	return studyCommand(command, 1, func(study sim.Study, seeds seedRange) error {
 		if *length < time.Second {
 			return errors.New("--for must be at least a second")
 		}
-		stalls, err := whole.Each(seeds.first, seeds.count, func(seed uint64) (whole.Stall, error) { return study.Stall(seed, *length) })
+		stalls, err := sim.Each(seeds.first, seeds.count, func(seed uint64) (sim.Stall, error) { return study.Stall(seed, *length) })
 		for _, stall := range stalls {
 			fmt.Fprintf(command.OutOrStdout(), "Nothing attested in %v. The cores held %d KB, and then %d KB. Resumed in %.1f s.\n%s\n",
 				*length, stall.Early/1000, stall.Late/1000, stall.ResumedIn.Seconds(), stall.Traffic)
@@ -131,8 +131,8 @@ func newStallCommand() *cobra.Command {
 
 func newTrafficCommand() *cobra.Command {
 	command := &cobra.Command{Use: "traffic", Short: "Measure the bytes that consensus takes when nothing fails"}
-	return studyCommand(command, 1, func(study whole.Study, seeds seedRange) error {
-		measured, err := whole.Each(seeds.first, seeds.count, study.Traffic)
+	return studyCommand(command, 1, func(study sim.Study, seeds seedRange) error {
+		measured, err := sim.Each(seeds.first, seeds.count, study.Traffic)
 		for _, traffic := range measured {
 			fmt.Fprintln(command.OutOrStdout(), traffic)
 		}
@@ -143,12 +143,12 @@ func newTrafficCommand() *cobra.Command {
 func newSweepCommand() *cobra.Command {
 	command := &cobra.Command{Use: "parameters", Short: "Measure the same outages with one parameter after another changed"}
 	plot := command.Flags().String("plot", "", "SVG file to draw the results in")
-	return studyCommand(command, 48, func(study whole.Study, seeds seedRange) error {
+	return studyCommand(command, 48, func(study sim.Study, seeds seedRange) error {
 		variants, err := study.Sweep(command.OutOrStdout(), seeds.first, seeds.count)
 		if err != nil || *plot == "" {
 			return err
 		}
 		title := fmt.Sprintf("A transfer's wait when %.0f%% of stake drops out: %d validators, %d outages a row", 100*study.Share, len(study.Stakes), seeds.count)
-		return os.WriteFile(*plot, whole.Plot(title, variants), 0o644)
+		return os.WriteFile(*plot, sim.Plot(title, variants), 0o644)
 	})
 }

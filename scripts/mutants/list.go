@@ -27,7 +27,7 @@ const (
 	replica     = "internal/validator/replica"
 	roster      = "internal/validator/roster"
 	signing     = "internal/validator/store/signing"
-	sim         = "internal/lab/sim/whole"
+	sim         = "internal/lab/sim"
 	stake       = "internal/protocol/stake"
 	store       = "internal/validator/store"
 )

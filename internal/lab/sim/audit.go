@@ -1,0 +1,141 @@
+package sim
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/internal/validator/ledger"
+	"github.com/tidewater-clearing/tidewater/internal/validator/ledger/ledgertest"
+	"github.com/tidewater-clearing/tidewater/internal/validator/ledger/naive"
+	"github.com/tidewater-clearing/tidewater/internal/validator/store"
+)
+
+// askAgainPause is how often a desk asks an archive that is repairing its history.
+const askAgainPause = time.Second
+
+// audit asks every relay for every confirmed receipt again. An archive must give them all, if need be
+// once it has repaired what it found damaged. Any other may say that it has pruned one. Then
+// it checks every receipt that was ever given against the naive ledger.
+func (w *world) audit() {
+	needed := w.judge.highest
+	owed := map[*machine][]*order{}
+	for _, m := range w.relays {
+		owed[m] = slices.Clone(w.desks.confirmed)
+	}
+	for end := w.now + recoverWithin; w.failure == nil; w.run(askAgainPause) {
+		var complaint error
+		for _, m := range w.relays {
+			complaint = errors.Join(complaint, w.askAgain(m, needed, owed))
+		}
+		if complaint == nil && uint64(len(w.judge.leaves)) > needed {
+			break
+		}
+		if w.now > end {
+			w.fail("after %v of asking, with the naive ledger at height %d of %d: %v", recoverWithin, len(w.judge.leaves)-1, needed, complaint)
+		}
+	}
+	for _, o := range w.desks.confirmed {
+		w.checkAnswers(o)
+	}
+	w.checkOnce()
+	w.checkProofsAgain()
+	for _, m := range w.relays {
+		w.checkPositions(m)
+	}
+}
+
+// checkProofsAgain requires that no later handover has made a proof of finality worthless.
+func (w *world) checkProofsAgain() {
+	for _, height := range slices.Sorted(maps.Keys(w.judge.proofs)) {
+		if err := w.judge.proofs[height].Verify(w.history.Current()); err != nil {
+			w.fail("the proof of height %d no longer holds: %v", height, err)
+		}
+	}
+}
+
+// checkPositions compares a relay's with the naive ledger's. It may be a few empty heights behind.
+func (w *world) checkPositions(m *machine) {
+	if m.process == nil || m.process.engine.Replica() == nil {
+		return // It has just found damage, and is starting again.
+	}
+	for _, member := range ledgertest.Members {
+		height, positions := m.process.engine.Replica().Positions(member)
+		same := func(a ledger.Holding, b naive.Holding) bool { return naive.Holding(a) == b }
+		if height >= w.judge.lastChange && height < uint64(len(w.judge.leaves)) && !slices.EqualFunc(positions, w.judge.ledger.Holdings(member), same) {
+			w.fail("%v and the naive ledger differ in the positions of member %d", m, member)
+		}
+	}
+}
+
+// askAgain strikes off what a relay answers for, and returns why it hasn't answered for the rest.
+func (w *world) askAgain(m *machine, needed uint64, owed map[*machine][]*order) (complaint error) {
+	p := m.process
+	if len(owed[m]) == 0 {
+		return nil
+	}
+	if p == nil || p.engine.Status().Final < needed || p.engine.Replica() == nil {
+		return fmt.Errorf("%v is not at height %d", m, needed)
+	}
+	owed[m] = slices.DeleteFunc(owed[m], func(o *order) bool {
+		err := w.askFor(p, o)
+		if err != nil {
+			complaint = fmt.Errorf("%v has no receipt for %v, of height %d: %w", m, o, o.answers[0].Height, err)
+		}
+		return err == nil
+	})
+	return complaint
+}
+
+func (w *world) askFor(p *process, o *order) error {
+	place, found, err := p.engine.Replica().FindTerms(&o.Instruction)
+	if err != nil {
+		return err
+	}
+	if !found && p.engine.Replica().TooOld(&o.Instruction) {
+		if p.storeOptions.Archive {
+			return errors.New("it is too old") // until the archive has filled its gaps and indexed them
+		}
+		return nil
+	}
+	if !found {
+		w.fail("%v knows nothing of %v, which was confirmed at height %d", p, o, o.answers[0].Height)
+		return nil
+	}
+	err = w.desks.verify(p, o, place)
+	if errors.Is(err, store.ErrPruned) && !p.storeOptions.Archive {
+		return nil
+	}
+	return err
+}
+
+// stageOf tells apart the endings that another may follow: an instruction that has expired is
+// answered by any later copy of its terms.
+func stageOf(outcome instruction.Outcome) instruction.Outcome {
+	if outcome == instruction.Expired {
+		return outcome
+	}
+	return instruction.Settled
+}
+
+// checkAnswers allows an instruction one ending of each stage, and the steps that the naive ledger gives it.
+func (w *world) checkAnswers(o *order) {
+	for _, given := range o.answers {
+		if given.Height >= uint64(len(w.judge.leaves)) {
+			continue // It lapsed during the audit.
+		}
+		leaves := w.judge.leaves[given.Height]
+		if given.Index >= len(leaves) || leaves[given.Index] != given.leaf {
+			w.fail("%v got a receipt of height %d that the naive ledger would not give", o, given.Height)
+		}
+		if slices.ContainsFunc(o.answers, func(other answer) bool {
+			return other.Place != given.Place && other.leaf.Outcome.Ended() && given.leaf.Outcome.Ended() &&
+				stageOf(other.leaf.Outcome) == stageOf(given.leaf.Outcome)
+		}) {
+			w.fail("%v was answered twice", o)
+		}
+	}
+}

@@ -1,0 +1,159 @@
+package sim
+
+import (
+	"errors"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
+	"github.com/tidewater-clearing/tidewater/internal/validator/engine"
+	"github.com/tidewater-clearing/tidewater/internal/validator/replica"
+	"github.com/tidewater-clearing/tidewater/internal/validator/roster"
+)
+
+// sleepTime is enough for four or five changes.
+const sleepTime = 40 * time.Second
+
+// strikeAtTheBoundary waits for the first vote of a joint electorate, or of a new table, or for a joint seal.
+// A random moment would seldom fall in the few milliseconds when only some validators have heard.
+func strikeAtTheBoundary(w *world) func() {
+	strike, end, armed := pick(w.random, cutPowerToAll, cutPowerToAll, cutPowerToOne, killAll, partition, loseDisk), nothing, true
+	if w.Liars {
+		strike = pick(w.random, strike, strike, holdGrudge, holdGrudge, pauseSome, partTables, partTables)
+	}
+	kind, after := pick(w.random, chain.Ratify, chain.Seal), w.judge.newest
+	w.judge.alarms = append(w.judge.alarms, func(statement chain.Statement) {
+		if armed && statement.Electorate > after && statement.Kind == kind {
+			armed = false
+			w.after(w.upTo(300*time.Millisecond), func() {
+				if w.operators.open {
+					end = sync.OnceFunc(strike(w))
+					w.after(w.upTo(5*time.Second), end)
+				}
+			})
+		}
+	})
+	return func() { end() }
+}
+
+// sleep keeps a validator down while the others change the table several times, and returns what wakes it.
+func (w *world) sleep() (wake func()) {
+	w.run(w.upTo(10 * time.Second))
+	m := w.anyMachine()
+	if 3*w.weightOf(m) >= w.history.Current().Table.Total() {
+		return nothing
+	}
+	w.note("FAULT %v goes to sleep", m)
+	release, before := m.holdDown(), w.judge.handovers
+	w.run(sleepTime)
+	return sync.OnceFunc(func() {
+		w.judge.longestSleep = w.judge.handovers - before
+		release()
+	})
+}
+
+func (w *world) weightOf(m *machine) uint64 { return w.history.Current().Table.Of(m.index) }
+
+// learn takes the handovers that a validator has, checks each afresh, and holds all validators to one line of tables.
+func (j *judge) learn(p *process) {
+	spent := j.meter.Spent
+	for _, handover := range p.history.Handovers(j.history.Latest().Number, maxHandovers) {
+		if err := j.history.Extend(handover); err != nil {
+			j.fail("%v has a wrong handover: %v", p, err)
+		}
+		j.handedOver(j.history.Latest())
+	}
+	if theirs := p.history.Latest(); theirs != p.checkedEpoch {
+		p.checkedEpoch = theirs
+		if ours, found := j.history.Epoch(theirs.Number); !found || ours.ID != theirs.ID {
+			j.fail("%v has an epoch %d that the others don't", p, theirs.Number)
+		}
+	}
+	j.meter.Spent = spent
+}
+
+// maxHandovers is more than any run has.
+const maxHandovers = 1000
+
+// handedOver also takes away the addresses that validators have moved from.
+func (j *judge) handedOver(latest *epoch.Epoch) {
+	network := j.history.Current()
+	j.note("HANDOVER to epoch %d, version %d, with the relays %v", latest.Number, latest.Version, network.Relays())
+	j.handovers++
+	j.relays = nil
+	for _, m := range j.machines {
+		if index, found := (roster.Epochs{Latest: latest}).Identify(m.keys); found {
+			m.index = index
+			m.addresses = m.addresses[max(0, slices.Index(m.addresses, latest.Validators[index].Addresses.Peer)):]
+		}
+		if isRelay := network.IsRelay(m.index); isRelay != m.relay {
+			m.relay = isRelay
+			j.roleChanges++
+		}
+		if m.relay {
+			j.relays = append(j.relays, m)
+		}
+	}
+	if slices.ContainsFunc(latest.Validators, func(v epoch.Validator) bool { return v.Name == phantomName }) {
+		j.fail("half the stake has gone to a validator that doesn't exist")
+	}
+}
+
+// electorate prefers the judge's own knowledge, which lacks only changes that have yet to be handed over.
+func (j *judge) electorate(p *process, name chain.Electorate) *chain.Network {
+	j.learn(p)
+	network, err := j.network.For(name)
+	if err != nil {
+		network, err = p.history.Network(name)
+	}
+	if err != nil {
+		j.fail("%v speaks of %v: %v", p, name, err)
+		return j.network
+	}
+	return network
+}
+
+// stopped ends a process whose engine can't go on. A newcomer starts again at once, as a node does, knowing its index.
+func (p *process) stopped(cause error) {
+	moved, isMoved := errors.AsType[*engine.MovedError](cause)
+	if !isMoved {
+		p.exit(cause)
+		return
+	}
+	p.world.note("%v is validator %d", p, moved.Self)
+	p.end(false)
+	p.startAs(moved.Self)
+}
+
+// isOutdated reports whether a validator has rightly stopped for want of a newer build.
+func (j *judge) isOutdated(p *process, err error) bool {
+	j.learn(p)
+	_, unsupported := errors.AsType[*replica.UnsupportedError](err)
+	return unsupported && !p.upgraded && j.history.Latest().Version > chain.FirstVersion
+}
+
+// isAway reports whether a validator is short of where it should be, once the chain has passed a height and no change is left.
+func (m *machine) isAway(reached uint64) bool {
+	if m.process == nil {
+		return true
+	}
+	status := m.process.engine.Status()
+	switch {
+	case m.index == roster.Nobody: // If its change was withdrawn it is a stranger again, and nobody tells it so.
+		return status.Voting || status.Serving
+	case m.world.weightOf(m) == 0:
+		return status.Voting || status.Serving || status.Condition != engine.Retired
+	}
+	return !status.Voting || status.Unsure || status.Condition == engine.CatchingUp || status.Final <= reached || status.Serving != m.relay
+}
+
+// machineOf returns nil for a newcomer that has yet to be handed over to.
+func (w *world) machineOf(index stake.Index) *machine {
+	if at := slices.IndexFunc(w.machines, func(m *machine) bool { return m.index == index }); at >= 0 {
+		return w.machines[at]
+	}
+	return nil
+}

@@ -1,0 +1,69 @@
+package sim
+
+import (
+	"time"
+
+	"github.com/tidewater-clearing/tidewater/internal/lab/sim/cores"
+	"github.com/tidewater-clearing/tidewater/internal/lab/sim/costs"
+)
+
+// perByte makes a computer send 1 Gbit/s.
+const perByte = 8 * time.Nanosecond
+
+// A computer is what the processes of one or more machines share: cores, and a connection to the network.
+type computer struct {
+	*cores.Computer
+	world *world
+	// tunnel is the thread that all packets pass through in a virtual machine. It is nil on any other.
+	tunnel *cores.Queue
+	// sendingUntil is when the last packet will have left.
+	sendingUntil time.Duration
+}
+
+func (w *world) newComputer(count int, slowness float64) *computer {
+	return &computer{Computer: cores.NewComputer(&w.agenda, count, slowness), world: w}
+}
+
+// carry takes a packet to another computer, or to another process on this one. The delay is that of the way between them.
+func (c *computer) carry(to *computer, size int, delay time.Duration, arrive func()) {
+	w := c.world
+	if to == c {
+		w.after(0, arrive)
+		return
+	}
+	c.pass(size, func() {
+		c.sendingUntil = max(c.sendingUntil, w.now) + perByte*time.Duration(size)
+		w.at(c.sendingUntil+delay, func() { to.pass(size, arrive) })
+	})
+}
+
+func (c *computer) pass(size int, then func()) {
+	if c.tunnel == nil {
+		then()
+	} else {
+		c.tunnel.Run(c.world.meter.Tunnel+costs.ForBytes(c.world.meter.TunnelKilobyte, size), then)
+	}
+}
+
+// spend has one of the process's threads work on something, and then goes on as after does.
+func (p *process) spend(thread worker, activity costs.Activity, work time.Duration, then func()) {
+	p.bill.Time[activity] += work
+	thread.Run(work, func() { p.whenAwake(then) })
+}
+
+// A worker is a thread or a queue.
+type worker interface {
+	Run(work time.Duration, then func())
+}
+
+// metered runs some of the validator's code, and returns the time that the meter has charged for it.
+func (p *process) metered(code func()) time.Duration {
+	w := p.world
+	w.current, w.meter.Spent = p, costs.Bill{}
+	code()
+	total := w.meter.Spent.Total()
+	if total > 0 {
+		p.bill.Add(&w.meter.Spent, 1)
+	}
+	return total
+}

@@ -1,0 +1,242 @@
+package sim
+
+import (
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/merkle"
+	"github.com/tidewater-clearing/tidewater/internal/validator/engine"
+	"github.com/tidewater-clearing/tidewater/internal/validator/ledger/ledgertest"
+	"github.com/tidewater-clearing/tidewater/internal/validator/ledger/naive"
+	"github.com/tidewater-clearing/tidewater/internal/validator/replica"
+)
+
+// The timers.
+const (
+	// deskTrip is the longest one-way delay between a desk and a relay.
+	deskTrip = 80 * time.Millisecond
+	// resendPause is how long a desk waits for an answer before it tries another relay as well.
+	resendPause = 1500 * time.Millisecond
+	// issuePause is the longest between two lots of new instructions.
+	issuePause = time.Second
+)
+
+// maxPending keeps a long stall from taking most of a run's time in resending.
+const maxPending = 200
+
+// desks send random instructions of every kind until each is answered, as the API's callers do.
+type desks struct {
+	*world
+	source *ledgertest.Source
+	// opening counts the times that they have opened or closed. They issue while it is odd.
+	opening int
+	// signed has the body of everything that was properly signed.
+	signed map[string]bool
+
+	pending, confirmed []*order
+	// denied are those that an archive has said were never carried out.
+	denied      []*order
+	tooOld      int
+	receipts    int
+	longestWait time.Duration
+	slowest     *order
+}
+
+// An order is an instruction, and what has come of it.
+type order struct {
+	instruction.Instruction
+	encoded  []byte
+	signedAt time.Duration
+	// ownKey signs a petition.
+	ownKey ed25519.PrivateKey
+	// issuedAfter was the highest final height when it was issued.
+	issuedAfter uint64
+	// askedOf are the processes that will send its receipt.
+	askedOf  []*process
+	answered bool
+	// answers are the receipts that any relay has given for it.
+	answers []answer
+}
+
+type answer struct {
+	replica.Place
+	leaf naive.Leaf
+}
+
+func (o *order) String() string { return fmt.Sprintf("%v %q of member %d", o.Kind, o.Ref, o.Sender()) }
+
+// isTransfer tells the instructions whose wait is promised. Operators' may lose their authority on the way, and get no outcome.
+func (o *order) isTransfer() bool { return !o.Kind.ByOperators() && o.Amendment == "" }
+
+func newDesks(w *world) desks {
+	source := ledgertest.NewSource(w.random.Uint64())
+	source.Schedules, source.Payouts = w.Schedules, w.Schedules
+	if w.Forgetful {
+		source.StampSpread = 30_000
+	}
+	return desks{world: w, source: source, signed: map[string]bool{}}
+}
+
+func (d *desks) open() {
+	d.opening |= 1
+	d.keepIssuing(d.opening)
+}
+
+func (d *desks) close() { d.opening += d.opening % 2 }
+
+func (d *desks) keepIssuing(opening int) {
+	if d.opening == opening {
+		d.issue(8)
+		d.after(d.upTo(issuePause), func() { d.keepIssuing(opening) })
+	}
+}
+
+func (d *desks) allAnswered() bool { return len(d.pending) == 0 }
+
+// issue sends at most so many new instructions.
+func (d *desks) issue(most int) {
+	if len(d.pending) >= maxPending {
+		return
+	}
+	var lot []*order
+	for _, body := range d.source.Block(most, dawn.Add(d.now+promisedWait).UnixMilli(), d.keyVersions()) {
+		if in, err := instruction.DecodeBody(body); err == nil {
+			lot = append(lot, &order{Instruction: in, issuedAfter: d.judge.highest})
+		}
+	}
+	d.take(lot)
+}
+
+func (d *desks) take(lot []*order) {
+	d.pending = append(d.pending, lot...)
+	d.send(lot, d.random.IntN(len(d.relays)))
+}
+
+// keyVersions are the members' current ones, as of the naive ledger.
+func (d *desks) keyVersions() map[uint64]uint64 {
+	versions := map[uint64]uint64{}
+	for id, member := range d.judge.ledger.Members {
+		versions[id] = member.KeyVersion
+	}
+	return versions
+}
+
+// send gives a lot to the relays that accept connections, one after the other, until all of it is answered.
+func (d *desks) send(lot []*order, turn int) {
+	lot = slices.DeleteFunc(slices.Clone(lot), func(o *order) bool { return o.answered })
+	if len(lot) == 0 {
+		return
+	}
+	for _, o := range lot {
+		d.sign(o)
+	}
+	running := slices.DeleteFunc(slices.Clone(d.relays), func(m *machine) bool { return m.process == nil })
+	if len(running) > 0 {
+		p := running[turn%len(running)].process
+		p.after(d.upTo(deskTrip), func() { p.post(false, func(now time.Time) { d.submit(p, now, lot) }) })
+	}
+	d.after(resendPause, func() { d.send(lot, turn+1) })
+}
+
+// submit does what the API does with a submission.
+func (d *desks) submit(p *process, now time.Time, lot []*order) {
+	if status := p.engine.Status(); status.Condition == engine.CatchingUp || !status.Serving {
+		return
+	}
+	var encoded, fresh [][]byte
+	for _, o := range lot {
+		encoded = append(encoded, o.encoded)
+	}
+	for index, objection := range p.engine.Replica().Check(encoded, p.engine.Vouches(encoded)) {
+		switch o := lot[index]; {
+		case objection != nil:
+			d.rejected(p, o, objection)
+		case d.fetch(p, o):
+		case p.engine.Replica().TooOld(&o.Instruction):
+			d.giveUpOn(o)
+		default:
+			o.askedOf, fresh = append(o.askedOf, p), append(fresh, o.encoded)
+		}
+	}
+	if len(fresh) > 0 && !p.engine.Flooding(fresh) {
+		_ = p.engine.Submit(now, fresh, nil) // It may be overloaded, and the desk will send again anyway.
+	}
+}
+
+// rejected takes a rejection as the answer only if the ledger's rules allow for one.
+// Otherwise the relay is behind, or the desk's key is, and the desk tries again.
+func (d *desks) rejected(p *process, o *order, objection error) {
+	d.note("%v rejects %v: %v", p, o, objection)
+	isStranger := func(member uint64) bool { _, admitted := d.judge.ledger.Members[member]; return !admitted }
+	switch {
+	case errors.Is(objection, instruction.ErrBadSignature):
+		d.fail("%v rejects %v: %v", p, o, objection)
+	case isAbout(objection, "stamp") && p.engine.Replica().TooOld(&o.Instruction):
+		d.denied = append(d.denied, o)
+		d.giveUpOn(o)
+	case !o.isTransfer() || isStranger(o.Sender()) || isStranger(o.From.Member) || isStranger(o.To.Member),
+		o.Kind == instruction.Repay && isStranger(o.Subject): // It has a signer who is not a member.
+		d.finish(o)
+	}
+}
+
+// collect takes the receipts that a relay can send now that another block is final.
+func (d *desks) collect(p *process) {
+	for _, o := range slices.Clone(d.pending) {
+		if slices.Contains(o.askedOf, p) {
+			d.fetch(p, o)
+		}
+	}
+}
+
+// fetch reports whether a relay knows an order to be final. If it still has the receipt, the desk verifies and keeps it.
+func (d *desks) fetch(p *process, o *order) bool {
+	place, final := p.engine.Replica().Recall(&o.Instruction)
+	if !final {
+		return false
+	}
+	switch err := d.verify(p, o, place); {
+	case err != nil && place.Height <= o.issuedAfter:
+		o.signedAt = d.now // It repeats an old one. The search for an archive is no part of the promised wait.
+	case err == nil && !o.answered:
+		d.confirmed = append(d.confirmed, o)
+		d.finish(o)
+	}
+	return true
+}
+
+// verify checks a receipt as a desk would. The audit compares it with the naive ledger's.
+func (d *desks) verify(p *process, o *order, place replica.Place) error {
+	excerpt, err := p.engine.Replica().Excerpt(place.Height, place.Index)
+	if err != nil {
+		return err
+	}
+	d.judge.checkProof(p, excerpt.Final.Finality)
+	d.judge.recordFinal(p, *excerpt.Final.Finality.Header())
+	body, outcome := excerpt.Leaf(place.Index)
+	executed, err := instruction.DecodeBody(body)
+	hash, root := merkle.Leaf(excerpt.AppendLeaf(nil, place.Index)), excerpt.Final.Finality.Results().Outcomes
+	if err != nil || !executed.Answers(o.encoded, outcome) || !merkle.Verify(root, hash, place.Index, excerpt.Len(), excerpt.Path(place.Index)) {
+		d.fail("%v gives a false receipt for %v", p, o)
+	}
+	given := answer{place, leafOf(excerpt, place.Index)}
+	o.answers = append(o.answers, given)
+	d.receipts++
+	return nil
+}
+
+// noteWait is called when an order is answered, or a new key makes its signature worthless.
+func (d *desks) noteWait(o *order) {
+	if wait := d.now + deskTrip - o.signedAt; !o.answered && o.isTransfer() && wait > d.longestWait {
+		d.longestWait, d.slowest = wait, o
+	}
+}
+
+func (d *desks) finish(o *order) {
+	d.noteWait(o)
+	o.answered, d.pending = true, slices.DeleteFunc(d.pending, func(other *order) bool { return other == o })
+}

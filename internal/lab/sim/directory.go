@@ -1,0 +1,95 @@
+package sim
+
+import (
+	"crypto/ed25519"
+	"slices"
+	"time"
+
+	"github.com/tidewater-clearing/tidewater/genesis"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
+	"github.com/tidewater-clearing/tidewater/internal/validator/peer"
+)
+
+// As in package peer, a process knows its peers only by what its own directory says: it dials
+// their addresses, and takes whoever shows a key for the validator that it has that key for.
+
+// Update implements engine.Transport.
+func (p *process) Update(directory peer.Directory) {
+	replaced := !directory.Key.Equal(p.directory.Key)
+	p.directory = directory
+	for _, l := range p.used {
+		if l.remote == nil {
+			continue
+		}
+		if known, found := p.recognise(l.key, l.peer); replaced || !found || known != l.peer {
+			p.disconnect(l)
+		}
+	}
+}
+
+// recognise finds who has a key. It looks first where the key is likely to be, which spares it a search of thousands.
+func (p *process) recognise(key genesis.Key, likely stake.Index) (stake.Index, bool) {
+	hasKey := func(listed peer.Peer) bool { return slices.Contains(listed.Keys, key) }
+	if int(likely) < len(p.directory.Peers) && hasKey(p.directory.Peers[likely]) {
+		return likely, true
+	}
+	at := slices.IndexFunc(p.directory.Peers, hasKey)
+	return stake.Index(at), at >= 0
+}
+
+// locate returns the machine at the address that is to be tried next for a peer, or nil.
+func (p *process) locate(l *link) *machine {
+	if int(l.peer) >= len(p.directory.Peers) || len(p.directory.Peers[l.peer].Addresses) == 0 {
+		return nil
+	}
+	addresses := p.directory.Peers[l.peer].Addresses
+	return p.world.machineAt(addresses[l.failedDials%len(addresses)], l.peer)
+}
+
+func (w *world) machineAt(address string, likely stake.Index) *machine {
+	listens := func(m *machine) bool { return slices.Contains(m.addresses, address) }
+	if int(likely) < len(w.machines) && listens(w.machines[likely]) {
+		return w.machines[likely]
+	}
+	if at := slices.IndexFunc(w.machines, listens); at >= 0 {
+		return w.machines[at]
+	}
+	return nil
+}
+
+// connect makes a link, if each side takes the other for a validator and p finds the one that it wants.
+func (p *process) connect(remote *process, wanted stake.Index) {
+	theirs, knowsThem := p.recognise(publicOf(remote.directory.Key), wanted)
+	ours, knowsUs := remote.recognise(publicOf(p.directory.Key), p.index)
+	owner, replaced := p.directory.Former[publicOf(remote.directory.Key)]
+	if (knowsThem && theirs == wanted || replaced && owner == wanted) && !knowsUs && p.accepts(remote, wanted) && p.world.reaches(remote.machine, p.machine) {
+		remote.caller = p.addresses[0]
+	}
+	if !knowsThem || !knowsUs || theirs != wanted || !p.accepts(remote, theirs) || !remote.accepts(p, ours) {
+		return
+	}
+	p.attach(p.link(theirs), remote, remote.link(ours))
+	remote.attach(remote.link(ours), p, p.link(theirs))
+}
+
+// Caller implements engine.Transport.
+func (p *process) Caller() string { return p.caller }
+
+// Ask implements engine.Transport.
+func (p *process) Ask(address string, key ed25519.PrivateKey, question []byte) {
+	w, m := p.world, p.world.machineAt(address, 0)
+	if m == nil {
+		return
+	}
+	p.after((handshakeTrips+2)*w.trip(p.machine, m), func() {
+		remote := m.process
+		if remote == nil || remote == p || remote.paused || !w.reaches(p.machine, m) || !w.reaches(m, p.machine) {
+			return
+		}
+		_, current := remote.recognise(publicOf(key), p.index)
+		if _, former := remote.directory.Former[publicOf(key)]; current || former {
+			answer := remote.engine.Introduce(question)
+			p.post(false, func(time.Time) { p.engine.Introduced(address, answer) })
+		}
+	})
+}

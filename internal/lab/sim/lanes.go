@@ -1,0 +1,90 @@
+package sim
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/tidewater-clearing/tidewater/internal/lab/sim/cores"
+	"github.com/tidewater-clearing/tidewater/internal/lab/sim/costs"
+	"github.com/tidewater-clearing/tidewater/internal/validator/job"
+)
+
+// slownessCheck is how much of a job is done before the machine's slowness is looked at again.
+const slownessCheck = 100 * time.Millisecond
+
+var laneActivities = [job.Lanes]costs.Activity{
+	job.Record: costs.Disk, job.Contents: costs.Disk, job.Ledger: costs.Executing, job.Check: costs.Mempool,
+	job.Serve: costs.Serving, job.Upkeep: costs.Upkeep, job.Repair: costs.Upkeep, job.Table: costs.Engine,
+}
+
+type lane struct {
+	queue   []job.Job
+	workers int
+}
+
+// Start implements job.Runner.
+func (p *process) Start(next job.Job) {
+	p.lanes[next.Lane].queue = append(p.lanes[next.Lane].queue, next)
+	p.dispatch(next.Lane)
+}
+
+// dispatch begins a lane's next job, if it has a worker free. The job's work takes
+// effect only once its declared cost is spent, so that nothing can come to rely on its being quick.
+func (p *process) dispatch(which job.Lane) {
+	l, width := &p.lanes[which], 1
+	if which == job.Check {
+		width = max(1, p.threads-1)
+	}
+	if len(l.queue) == 0 || l.workers >= width {
+		return
+	}
+	next, thread := l.queue[0], p.program.NewThread()
+	l.queue[0], l.queue = job.Job{}, l.queue[1:]
+	l.workers++
+	declared := time.Duration(float64(next.Cost) * p.world.meter.Jobs[which])
+	p.bill.Time[laneActivities[which]] += declared
+	p.compute(thread, declared, func() { p.work(thread, next) })
+}
+
+// compute spends a job's time a part at a time, since a fault may make the machine slower or faster meanwhile.
+func (p *process) compute(thread *cores.Thread, left time.Duration, then func()) {
+	needed := time.Duration(float64(left) * p.slowness)
+	if needed <= slownessCheck {
+		thread.Run(needed, func() { p.whenAwake(then) })
+		return
+	}
+	left -= time.Duration(float64(slownessCheck) / p.slowness)
+	thread.Run(slownessCheck, func() { p.whenAwake(func() { p.compute(thread, left, then) }) })
+}
+
+// work does a job, spends what the meter has charged for it, and waits for its syncs.
+func (p *process) work(thread *cores.Thread, begun job.Job) {
+	var err error
+	syncs := p.disk.syncs
+	spent := p.metered(func() { err = begun.Work() })
+	if err != nil {
+		p.exit(fmt.Errorf("in a job: %w", err))
+		return
+	}
+	if begun.Lane == job.Record {
+		p.votes.checkRecord()
+	}
+	diskWait := p.world.upTo(p.disk.latency * time.Duration(p.disk.syncs-syncs))
+	p.compute(thread, spent, func() {
+		if diskWait == 0 {
+			p.finish(begun)
+		} else {
+			p.after(diskWait, func() { p.finish(begun) })
+		}
+	})
+}
+
+func (p *process) finish(ended job.Job) {
+	p.post(ended.Lane.Urgent(), func(now time.Time) {
+		if ended.Done != nil {
+			ended.Done(now)
+		}
+		p.lanes[ended.Lane].workers--
+		p.dispatch(ended.Lane)
+	})
+}

@@ -1,0 +1,156 @@
+package sim
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/internal/validator/engine"
+	"github.com/tidewater-clearing/tidewater/internal/validator/ledger/ledgertest"
+)
+
+// The timers.
+const (
+	// transferEvery is the gap between a study's transfers. Each makes a batch.
+	transferEvery = 250 * time.Millisecond
+	// loadTrip is the time from a desk to its relay, or back.
+	loadTrip = 60 * time.Millisecond
+	// failover is how long a desk waits for a relay that is gone, before it turns to another.
+	failover = 700 * time.Millisecond
+	// resubmitAfter is when a desk that has no receipt tries another relay as well.
+	resubmitAfter = 2 * time.Second
+	// lookEvery is how often the load and the saboteurs look at the chain.
+	lookEvery = 10 * time.Millisecond
+)
+
+// entryRelays is how many relays the desks use at a time.
+const entryRelays = 8
+
+// A load is a steady trickle of transfers, whose waits measure consensus and nothing else. So it goes to honest relays
+// only, and a transfer counts as confirmed one trip after half of those that are connected have it final.
+type load struct {
+	*world
+	every        time.Duration
+	all, waiting []*transfer
+	entries      [entryRelays]*machine
+	// confirmed is the height that half of the relays have reached.
+	confirmed uint64
+}
+
+type transfer struct {
+	order
+	// height and confirmedAt are zero while it waits.
+	height                   uint64
+	submittedAt, confirmedAt time.Duration
+}
+
+func (w *world) startLoad(every time.Duration) *load {
+	l := &load{world: w, every: every}
+	l.keepSubmitting()
+	l.keepConfirming()
+	return l
+}
+
+func (l *load) keepSubmitting() {
+	l.submit(l.newTransfer())
+	l.after(l.every, l.keepSubmitting)
+}
+
+func (l *load) newTransfer() *transfer {
+	account := func(turn int) instruction.Account {
+		return instruction.Account{Member: ledgertest.Members[turn%ledgertest.Founders], ID: ledgertest.Accounts[0]}
+	}
+	from, to := account(len(l.all)), account(len(l.all)+1)
+	t := &transfer{submittedAt: l.now}
+	t.Instruction = instruction.Instruction{
+		Kind: instruction.FOP, Ref: fmt.Sprint("transfer ", len(l.all)), Expiry: dawn.Add(l.now + 24*time.Hour).UnixMilli(),
+		From: from, To: to, ISIN: ledgertest.Bonds[0], Quantity: 1, Signatures: []instruction.Signature{{Member: from.Member}},
+	}
+	l.desks.sign(&t.order)
+	l.all, l.waiting = append(l.all, t), append(l.waiting, t)
+	return t
+}
+
+func (l *load) submit(t *transfer) {
+	if t.confirmedAt != 0 {
+		return
+	}
+	entry := l.entries[l.random.IntN(entryRelays)]
+	if entry == nil || !entry.servesDesks() {
+		l.after(failover, func() {
+			l.replaceEntries()
+			l.submit(t)
+		})
+		return
+	}
+	p := entry.process
+	p.after(loadTrip, func() {
+		p.post(false, func(now time.Time) {
+			if p.servesDesks() && !p.hasFinal(t) {
+				_ = p.engine.Submit(now, [][]byte{t.encoded}, nil) // It may be overloaded, and the desk will send again anyway.
+			}
+		})
+	})
+	l.after(resubmitAfter, func() { l.submit(t) })
+}
+
+func (p *process) hasFinal(t *transfer) bool {
+	_, final := p.engine.Replica().Recall(&t.Instruction)
+	return final
+}
+
+func (m *machine) isConnected() bool { return m.process != nil && !m.process.paused && !m.cutOff }
+
+func (m *machine) servesDesks() bool {
+	if !m.isConnected() || m.faulty {
+		return false
+	}
+	status := m.process.engine.Status()
+	return status.Serving && status.Condition != engine.CatchingUp
+}
+
+// replaceEntries has the desks leave the relays that are gone for others that answer.
+func (l *load) replaceEntries() {
+	answering := slices.DeleteFunc(slices.Clone(l.relays), func(m *machine) bool { return !m.servesDesks() })
+	for i, entry := range l.entries {
+		if len(answering) > 0 && (entry == nil || !entry.servesDesks()) {
+			l.entries[i] = pick(l.random, answering...)
+		}
+	}
+}
+
+func (l *load) keepConfirming() {
+	l.after(lookEvery, l.keepConfirming)
+	if l.judge.highest <= l.confirmed {
+		return
+	}
+	relays := slices.DeleteFunc(slices.Clone(l.relays), func(m *machine) bool {
+		return !m.isConnected() || m.faulty || m.process.engine.Replica() == nil
+	})
+	if len(relays) == 0 {
+		return
+	}
+	slices.SortStableFunc(relays, func(a, b *machine) int { return cmp.Compare(a.process.told, b.process.told) })
+	median := relays[len(relays)/2].process
+	if median.told <= l.confirmed {
+		return
+	}
+	l.confirmed = median.told
+	l.waiting = slices.DeleteFunc(l.waiting, func(t *transfer) bool {
+		if place, final := median.engine.Replica().Recall(&t.Instruction); final && place.Height <= l.confirmed {
+			t.height, t.confirmedAt = place.Height, l.now+loadTrip
+		}
+		return t.confirmedAt != 0
+	})
+}
+
+// submittedBetween returns the transfers of a stretch of time.
+func (l *load) submittedBetween(from, to time.Duration) []*transfer {
+	return slices.DeleteFunc(slices.Clone(l.all), func(t *transfer) bool { return t.submittedAt < from || t.submittedAt >= to })
+}
+
+func allConfirmed(transfers []*transfer) bool {
+	return !slices.ContainsFunc(transfers, func(t *transfer) bool { return t.confirmedAt == 0 })
+}

@@ -1,0 +1,91 @@
+package sim
+
+import (
+	"cmp"
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"time"
+)
+
+// A Measurement is what one run of a study measured.
+type Measurement struct {
+	Seed uint64
+	// Kind says what happened in it.
+	Kind  string
+	Waits Waits
+	// Heights counts the blocks of the time measured, and Retried those above iteration 0.
+	Heights, Retried int
+	Traffic          Traffic
+	// Tricks counts what attackers did, by name.
+	Tricks map[string]int
+}
+
+// Waits are lengths of time in rising order: as a rule, from submitting a
+// transfer to holding its receipt.
+type Waits []time.Duration
+
+// Quantile returns the wait that this fraction of them didn't exceed.
+func (w Waits) Quantile(fraction float64) time.Duration {
+	return w[min(len(w)-1, int(fraction*float64(len(w))))]
+}
+
+// A Summary is many runs put together.
+type Summary struct {
+	Runs int
+	// Median, P99 and Worst are of all their transfers.
+	Median, P99, Worst time.Duration
+	// WorstP99 is the highest p99 of any one run.
+	WorstP99  time.Duration
+	WorstSeed uint64
+	// Retried is the fraction of heights whose final block isn't of iteration 0.
+	Retried float64
+	// Bytes are what the median and the busiest validator receive in a second, on average.
+	Bytes, MostBytes int
+}
+
+// Summarize needs at least one result.
+func Summarize(results []Measurement) Summary {
+	worst := slices.MaxFunc(results, func(a, b Measurement) int { return cmp.Compare(a.Waits.Quantile(1), b.Waits.Quantile(1)) })
+	summary := Summary{Runs: len(results), WorstSeed: worst.Seed}
+	var waits Waits
+	var heights, retried int
+	for _, result := range results {
+		waits, heights, retried = append(waits, result.Waits...), heights+result.Heights, retried+result.Retried
+		summary.Bytes += result.Traffic.Received
+		summary.MostBytes += result.Traffic.MostReceived
+		summary.WorstP99 = max(summary.WorstP99, result.Waits.Quantile(0.99))
+	}
+	slices.Sort(waits)
+	summary.Median, summary.P99, summary.Worst = waits.Quantile(0.5), waits.Quantile(0.99), waits.Quantile(1)
+	summary.Bytes, summary.MostBytes = summary.Bytes/len(results), summary.MostBytes/len(results)
+	summary.Retried = float64(retried) / float64(heights)
+	return summary
+}
+
+const (
+	nameWidth      = 28
+	summaryHeading = " runs  median     p99  worst run's p99   worst  its seed  retried  KB/s in: median  busiest"
+)
+
+func (s Summary) row(name string) string {
+	return fmt.Sprintf("%-*s%5d %6.2fs %6.2fs %15.2fs %6.2fs %9d %7.0f%% %16.1f %8d", nameWidth, name, s.Runs,
+		s.Median.Seconds(), s.P99.Seconds(), s.WorstP99.Seconds(), s.Worst.Seconds(), s.WorstSeed,
+		100*s.Retried, float64(s.Bytes)/1000, s.MostBytes/1000)
+}
+
+// Report writes a table of the waits in each kind of run, and in all.
+func Report(out io.Writer, results []Measurement) {
+	byKind := map[string][]Measurement{}
+	for _, result := range results {
+		byKind[result.Kind] = append(byKind[result.Kind], result)
+	}
+	fmt.Fprintf(out, "%-*s%s\n", nameWidth, "", summaryHeading)
+	for _, kind := range slices.Sorted(maps.Keys(byKind)) {
+		fmt.Fprintln(out, Summarize(byKind[kind]).row(kind))
+	}
+	if len(byKind) > 1 {
+		fmt.Fprintln(out, Summarize(results).row("all"))
+	}
+}

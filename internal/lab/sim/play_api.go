@@ -1,0 +1,246 @@
+package sim
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/tidewater-clearing/tidewater/client"
+	"github.com/tidewater-clearing/tidewater/internal/lab/sim/cores"
+	"github.com/tidewater-clearing/tidewater/internal/lab/sim/costs"
+	"github.com/tidewater-clearing/tidewater/internal/validator/api"
+	"github.com/tidewater-clearing/tidewater/internal/validator/engine"
+	v1 "github.com/tidewater-clearing/tidewater/proto/tidewater/v1"
+)
+
+var errNoAnswer = errors.New("the connection was refused or reset")
+
+// A remoteDesk is where a production client runs. No partition or fault touches it.
+type remoteDesk struct {
+	*rows
+	region   int
+	computer *computer
+}
+
+// A stream joins a client's link to a session of a relay's API.
+type stream struct {
+	desk *remoteDesk
+	link client.SimulatedLink
+	trip time.Duration
+	// relay and session are nil until the handshake is done. Requests wait in early until then.
+	relay   *process
+	session *api.Session
+	early   []*v1.SettleRequest
+	closed  bool
+	// unspread has the rows of each submission that the relay has taken.
+	unspread map[uint64][]*fate
+}
+
+func (d *remoteDesk) dial(node client.Node, link client.SimulatedLink) client.SimulatedStream {
+	w := d.world
+	m := w.machineAt(node.Address, 0)
+	s := &stream{desk: d, link: link, trip: tripBetween(d.region, m.region), unspread: map[uint64][]*fate{}}
+	w.after((handshakeTrips-1)*s.trip, func() {
+		if p := m.process; p == nil {
+			link.Fail(errNoAnswer)
+		} else {
+			p.shakeHands(func() { w.after(s.trip, func() { s.open(p) }) })
+		}
+	})
+	return s
+}
+
+func (s *stream) open(p *process) {
+	s.link.Connected(publicOf(p.directory.Key))
+	p.after(0, func() {
+		if s.closed {
+			return
+		}
+		s.relay = p
+		if err := p.front.admit(p, s); err != nil {
+			s.fail(err)
+		}
+		for _, request := range s.early {
+			s.Send(request)
+		}
+		s.early = nil
+	})
+}
+
+// Send implements client.SimulatedStream.
+func (s *stream) Send(request *v1.SettleRequest) {
+	p := s.relay
+	if p == nil {
+		s.early = append(s.early, request)
+		return
+	}
+	s.desk.computer.carry(p.computer, proto.Size(request), s.trip, func() { p.front.take(s, request) })
+}
+
+// Close implements client.SimulatedStream.
+func (s *stream) Close() {
+	if !s.closed && s.session != nil {
+		s.session.Close()
+		s.relay.front.streams = slices.DeleteFunc(s.relay.front.streams, func(other *stream) bool { return other == s })
+	}
+	s.closed = true
+}
+
+// fail ends the stream from the relay's side.
+func (s *stream) fail(err error) {
+	s.Close()
+	s.desk.world.after(s.trip, func() { s.link.Fail(err) })
+}
+
+func (s *stream) respond(response *v1.SettleResponse) {
+	p, size := s.relay, proto.Size(response)
+	meter := &p.world.meter
+	for _, f := range s.unspread[response.GetSpread()] {
+		if f.spreadAt == 0 {
+			f.spreadAt, f.spreadBy = p.world.now, p.machine
+		}
+	}
+	delete(s.unspread, response.GetSpread())
+	cost := meter.Send + costs.ForBytes(meter.Kilobyte, size) + meter.Receipt*time.Duration(len(response.GetFinal().GetReceipts()))
+	p.spend(p.front.sender, costs.API, cost, func() {
+		p.computer.carry(s.desk.computer, size, s.trip, func() {
+			s.desk.answering = p.machine
+			s.link.Receive(response)
+		})
+	})
+}
+
+// A front is a process's API: the production server, and threads that charge for its work. It is made for the first desk that calls.
+type front struct {
+	*process
+	server  *api.Server
+	streams []*stream
+	// resolved is the first height that the server has yet to look at.
+	resolved uint64
+	// requests wait for the checker, which takes one at a time, as on two cores.
+	requests []request
+	checker  *cores.Thread
+	sender   *cores.Queue
+	woken    bool
+}
+
+type request struct {
+	*v1.SettleRequest
+	stream *stream
+}
+
+func (f *front) admit(p *process, s *stream) (err error) {
+	if p.engine.Replica() == nil {
+		return errNoAnswer
+	}
+	if f.server == nil {
+		f.process, f.checker, f.sender, f.resolved = p, p.program.NewThread(), p.program.NewQueue(), p.engine.Replica().Final().Height+1
+		f.server = api.New(api.Backend{Network: p.history.First(), Self: p.index, Ledger: p.engine.Replica(), Pool: f, Status: f.status, Now: p.clock})
+	}
+	if s.session, err = f.server.OpenSession(s.respond, f.wake); err == nil {
+		f.streams = append(f.streams, s)
+	}
+	return err
+}
+
+func (f *front) status() api.Status {
+	status := f.engine.Status()
+	described := api.Status{Condition: api.Healthy, Unsure: status.Unsure, Fetched: status.Fetched, Halted: status.Condition == engine.Halted, Final: status.Newest}
+	if status.Condition == engine.CatchingUp {
+		described.Condition = api.CatchingUp
+	}
+	return described
+}
+
+func (f *front) resolve() {
+	if f.server != nil {
+		f.resolved = f.server.Resolve(f.resolved)
+	}
+}
+
+// wake flushes all sessions, since the server wakes them in no fixed order.
+func (f *front) wake() {
+	if f.woken {
+		return
+	}
+	f.woken = true
+	f.spend(f.sender, costs.API, 0, func() {
+		f.woken = false
+		for _, s := range slices.Clone(f.streams) {
+			if err := s.session.Flush(); err != nil {
+				s.fail(err)
+			}
+		}
+	})
+}
+
+// close tells the desks that the process has died.
+func (f *front) close() {
+	for _, s := range slices.Clone(f.streams) {
+		s.fail(errNoAnswer)
+	}
+}
+
+func (f *front) take(s *stream, next *v1.SettleRequest) {
+	if s.closed {
+		return
+	}
+	if f.requests = append(f.requests, request{next, s}); len(f.requests) == 1 {
+		f.check()
+	}
+}
+
+// check spends the time of a request's admission check beside the loop. The server then does that check on the loop, in no time.
+func (f *front) check() {
+	next, meter := f.requests[0], &f.world.meter
+	f.spend(f.checker, costs.API, meter.Receive+meter.Submission, func() {
+		spent := f.metered(func() { meter.ChargeFor(f.unvouched(next)) })
+		f.checker.Run(spent, func() { f.post(false, func(time.Time) { f.serve(next) }) })
+	})
+}
+
+func (f *front) unvouched(next request) (unchecked [][]byte) {
+	present := slices.DeleteFunc(slices.Clone(next.Instructions), func(encoded []byte) bool { return len(encoded) == 0 })
+	if next.stream.closed || f.engine.Flooding(present) {
+		return nil
+	}
+	for index, vouched := range f.engine.Vouches(present) {
+		if !vouched {
+			unchecked = append(unchecked, present[index])
+		}
+	}
+	return unchecked
+}
+
+func (f *front) serve(next request) {
+	w := f.world
+	if s := next.stream; !s.closed {
+		s.unspread[next.Submission] = s.desk.fatesOf(next.Instructions)
+		for _, row := range s.unspread[next.Submission] {
+			if row.takenAt == 0 {
+				row.takenAt, row.takenBy = w.now, f.machine
+			}
+		}
+		if err := s.session.Receive(next.SettleRequest); err != nil {
+			s.fail(err)
+		}
+		spent := &w.meter.Spent
+		spent.Time[costs.DeskSignatures], spent.Time[costs.Mempool], spent.Count[costs.DeskChecks] = 0, 0, 0
+	}
+	if f.requests = f.requests[1:]; len(f.requests) > 0 {
+		f.check()
+	}
+}
+
+// Submit implements api.Pool.
+func (f *front) Submit(encoded [][]byte, spread func()) error {
+	return f.engine.Submit(f.clock(), encoded, spread)
+}
+
+// Flooding implements api.Pool.
+func (f *front) Flooding(encoded [][]byte) bool { return f.engine.Flooding(encoded) }
+
+// Vouches implements api.Pool.
+func (f *front) Vouches(encoded [][]byte) []bool { return f.engine.Vouches(encoded) }

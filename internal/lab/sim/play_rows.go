@@ -1,0 +1,229 @@
+package sim
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"crypto/ed25519"
+	"crypto/sha256"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/tidewater-clearing/tidewater/client"
+	"github.com/tidewater-clearing/tidewater/genesis"
+	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/internal/lab/sim/standin"
+	"github.com/tidewater-clearing/tidewater/internal/lab/workload"
+	"github.com/tidewater-clearing/tidewater/internal/validator/ledger"
+	"github.com/tidewater-clearing/tidewater/receipt"
+)
+
+// Two hundred ledgers of a million accounts would not fit in memory. So the rows are folded onto a small ledger, which every relay
+// really executes, while the costs are those of the large one. A row keeps its members, its ref and its size in bytes.
+const (
+	// foldedBonds take the place of all bonds.
+	foldedBonds = 4
+	// plenty is what every account has of every asset, so no row is ever short.
+	plenty = 1 << 44
+)
+
+// rows are the workload's transfers, and what has become of each.
+type rows struct {
+	*playing
+	// assets has what stands for each asset that anyone holds.
+	assets map[string]string
+	keys   map[uint64]instruction.Key
+	// fates are by row. byRef has the latest that was sent with a sender and ref.
+	fates          []fate
+	byRef          map[refName]*fate
+	sent, answered int
+	// longest is the longest wait that has ended since the last report of progress.
+	longest time.Duration
+	// answering is the relay whose response a client is reading.
+	answering *machine
+}
+
+type refName struct {
+	sender uint64
+	ref    string
+}
+
+// A fate is how far a row has come. Its times are the world's, and zero until they have happened.
+type fate struct {
+	stamp                         int64
+	takenAt, spreadAt, answeredAt time.Duration
+	takenBy, spreadBy, answeredBy *machine
+	height                        uint64
+}
+
+// found gives the genesis the workload's members, and returns the folded opening positions.
+func (r *rows) found(played *workload.Workload, file *genesis.File) (_ []byte, err error) {
+	r.assets, r.keys = foldAssets(played.Holdings), map[uint64]instruction.Key{}
+	for _, member := range played.Members() {
+		seed := sha256.Sum256(fmt.Append(nil, member))
+		key := publicOf(ed25519.NewKeyFromSeed(seed[:]))
+		file.Members, r.keys[member] = append(file.Members, genesis.Member{ID: member, Name: fmt.Sprint(member), Key: key}), instruction.Key(key)
+		if first := []uint64{member}; len(file.Members) == 1 {
+			file.Roles = genesis.Roles{Issuers: first, CashAgents: first, Operators: first, OperatorThreshold: 1}
+		}
+	}
+	named := map[instruction.Account]bool{}
+	for _, transfer := range played.Transfers {
+		transfer = r.fold(transfer)
+		named[transfer.From.OnLedger()], named[transfer.To.OnLedger()] = true, true
+	}
+	var accounts []ledger.Account
+	var holdings []ledger.Holding
+	assets := slices.Compact(slices.Sorted(maps.Values(r.assets)))
+	for _, account := range slices.SortedFunc(maps.Keys(named), func(a, b instruction.Account) int {
+		return cmp.Or(cmp.Compare(a.Member, b.Member), cmp.Compare(a.ID, b.ID))
+	}) {
+		accounts = append(accounts, ledger.Account{Account: account, Unsolicited: true})
+		for _, asset := range assets {
+			holdings = append(holdings, ledger.Holding{Account: account, Asset: asset, Quantity: plenty})
+		}
+	}
+	var opening bytes.Buffer
+	file.Opening, err = ledger.WriteOpening(&opening, holdings, accounts...)
+	return opening.Bytes(), err
+}
+
+// foldAssets leaves currencies as they are.
+func foldAssets(holdings []workload.Holding) map[string]string {
+	var bonds []string
+	assets := map[string]string{}
+	for _, holding := range holdings {
+		switch asset := holding.Asset; {
+		case assets[asset] != "":
+		case len(asset) == len("EUR"):
+			assets[asset] = asset
+		case len(bonds) < foldedBonds:
+			assets[asset], bonds = asset, append(bonds, asset)
+		default:
+			assets[asset] = bonds[len(assets)%foldedBonds]
+		}
+	}
+	return assets
+}
+
+// fold gives each side the lowest account with as many digits, or the next if the two would otherwise become one.
+func (r *rows) fold(transfer workload.Transfer) workload.Transfer {
+	distinct := transfer.From != transfer.To
+	for _, number := range []*uint64{&transfer.From.Number, &transfer.To.Number} {
+		lowest := uint64(1)
+		for rest := *number; rest >= 10; rest /= 10 {
+			lowest *= 10
+		}
+		*number = lowest
+	}
+	if distinct && transfer.From == transfer.To {
+		transfer.To.Number++
+	}
+	transfer.ISIN = cmp.Or(r.assets[transfer.ISIN], transfer.ISIN)
+	return transfer
+}
+
+// open starts a client at each site, and deals the members out among them.
+func (r *rows) open(p *playing) (err error) {
+	w, transfers := p.world, p.Workload.Transfers
+	r.playing, r.fates, r.byRef = p, make([]fate, len(transfers)), map[refName]*fate{}
+	options := client.Options{Genesis: w.network.Genesis}
+	for _, m := range w.machines {
+		options.Nodes = append(options.Nodes, client.Node{Address: m.addresses[0], Name: m.name})
+	}
+	var clients [regions]*client.Client
+	for site := range clients {
+		desk := &remoteDesk{rows: r, region: site, computer: w.newComputer(1, 1)}
+		clients[site], err = client.Simulate(options, client.Simulation{
+			Now: func() time.Time { return dawn.Add(w.now) }, After: w.after, Random: rand.New(rand.NewPCG(w.random.Uint64(), 0)),
+			Votes: standin.Scheme{}, Dial: desk.dial,
+		})
+		if err != nil {
+			return err
+		}
+	}
+	clientOf, order := map[uint64]*client.Client{}, make([]int, len(transfers))
+	for index, member := range w.network.Genesis.Members {
+		clientOf[member.ID] = clients[index%regions]
+	}
+	for row := range order {
+		order[row] = row
+	}
+	slices.SortStableFunc(order, func(a, b int) int { return cmp.Compare(transfers[a].At, transfers[b].At) })
+	r.keepSending(order, clientOf)
+	return nil
+}
+
+func (r *rows) keepSending(order []int, clientOf map[uint64]*client.Client) {
+	if len(order) > 0 {
+		transfer := &r.Workload.Transfers[order[0]]
+		r.world.at(r.zero+transfer.At.Duration(), func() {
+			r.send(order[0], clientOf[transfer.From.Member])
+			r.keepSending(order[1:], clientOf)
+		})
+	}
+}
+
+// send gives a row that repeats a ref the same stamp, and starts it at another relay.
+func (r *rows) send(row int, desk *client.Client) {
+	transfer, f, zero := r.fold(r.Workload.Transfers[row]), &r.fates[row], dawn.Add(r.zero)
+	name := refName{transfer.From.Member, transfer.Ref}
+	var options []client.SubmitOption
+	f.stamp = zero.UnixMilli() + int64(transfer.At)
+	if earlier := r.byRef[name]; earlier != nil {
+		f.stamp = earlier.stamp
+		options = append(options, client.Via(row))
+	}
+	r.byRef[name] = f
+	r.sent++
+	in := transfer.Instruction(zero, f.stamp, zero.Add(24*time.Hour).UnixMilli())
+	done := func(ending *receipt.Ending, _ error) { r.answer(row, ending) }
+	if err := desk.Submit(context.Background(), r.sign(in), done, options...); err != nil {
+		done(nil, err)
+	} else if in.Kind == instruction.Deliver {
+		_ = desk.Submit(context.Background(), r.sign(workload.BuyersSide(in)), func(*receipt.Ending, error) {}, options...) // Its row then has no ending.
+	}
+}
+
+func (r *rows) sign(in instruction.Instruction) *instruction.Instruction {
+	if in.ValidateUnsigned() != nil {
+		return &in // The client will turn it away.
+	}
+	in.Signatures = []instruction.Signature{{Member: in.Sender()}}
+	if cosigner, needed := in.Cosigner(); needed {
+		in.Signatures = append(in.Signatures, instruction.Signature{Member: cosigner})
+	}
+	body := in.AppendBody(nil)
+	for index, signature := range in.Signatures {
+		in.Signatures[index].Bytes = standInSignature(r.keys[signature.Member], body)
+	}
+	return &in
+}
+
+// answer takes a verified ending, or nil for a rejection.
+func (r *rows) answer(row int, ending *receipt.Ending) {
+	f := &r.fates[row]
+	f.answeredAt, f.answeredBy, r.answered = r.world.now, r.answering, r.answered+1
+	r.longest = max(r.longest, r.clock()-r.Workload.Transfers[row].WaitsUntil().Duration())
+	if ending != nil {
+		f.height = ending.Height
+	}
+}
+
+func (r *rows) allAnswered() bool { return r.answered == len(r.fates) }
+
+// fatesOf finds the rows in a submission.
+func (r *rows) fatesOf(instructions [][]byte) (fates []*fate) {
+	for _, encoded := range instructions {
+		if len(encoded) > 0 {
+			sender, ref := instruction.NameOf(encoded)
+			if f := r.byRef[refName{sender, ref}]; f != nil {
+				fates = append(fates, f)
+			}
+		}
+	}
+	return fates
+}

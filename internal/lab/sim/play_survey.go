@@ -1,0 +1,185 @@
+package sim
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/tidewater-clearing/tidewater/internal/lab/sim/costs"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/bls"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
+	"github.com/tidewater-clearing/tidewater/internal/validator/engine"
+)
+
+// sampleEvery is how often every validator is looked at.
+const sampleEvery = 500 * time.Millisecond
+
+// A survey keeps what it takes to say afterwards where a wait went: the chain's milestones, and what everyone was doing meanwhile.
+type survey struct {
+	tallies    map[chain.Statement]*tally
+	milestones []milestone
+	// samples begin at zero on the workload's clock, and each has every machine.
+	samples [][]sample
+
+	// height is the highest that anyone has signed for. It began at heightBegan, when the machines had these bills.
+	height      uint64
+	heightBegan time.Duration
+	bills       []costs.Bill
+	// peaks are the leaves' and then the relays'.
+	peaks [2][costs.Counts]Peak
+}
+
+type tally struct {
+	signers stake.Set
+	weight  stake.Weight
+	reached bool
+}
+
+// A milestone is the end of a step in a wait, and the machine that the step was waiting for.
+type milestone struct {
+	at      time.Duration
+	step    string
+	machine *machine
+	// statement is zero for a step of the row's own.
+	statement chain.Statement
+}
+
+type sample struct {
+	bill  costs.Bill
+	busy  time.Duration
+	state string
+}
+
+const stateDown, statePaused = "down", "paused"
+
+// surveyedSigner shows the survey every vote as it is signed.
+type surveyedSigner struct {
+	chain.Signer
+	machine *machine
+}
+
+func (s surveyedSigner) Sign(message []byte) bls.Signature {
+	if statement, isVote := s.machine.world.statementOf(message); isVote {
+		s.machine.world.play.noteVote(s.machine, statement)
+	}
+	return s.Signer.Sign(message)
+}
+
+// noteVote makes a milestone of the first vote for a candidate, which is its proposer's, and of each vote that completes a quorum.
+func (p *playing) noteVote(m *machine, statement chain.Statement) {
+	w := p.world
+	if statement.Height > p.height {
+		p.beginHeight(statement.Height)
+	}
+	t := p.tallies[statement]
+	if t == nil {
+		t = new(tally)
+		p.tallies[statement] = t
+		if statement.Kind == chain.Validate {
+			p.milestones = append(p.milestones, milestone{w.now, "a proposal", m, statement})
+		}
+	}
+	if t.reached || t.signers.Has(m.index) {
+		return
+	}
+	t.signers.Add(m.index)
+	t.weight = t.weight.Plus(w.network.Scale(statement).WeightOf(m.index))
+	if t.reached = t.weight.Reaches(w.network.Threshold(statement)); t.reached {
+		p.milestones = append(p.milestones, milestone{w.now, fmt.Sprintf("enough %v votes", statement.Kind), m, statement})
+	}
+}
+
+// beginHeight looks for peaks in the height that has ended.
+func (p *playing) beginHeight(height uint64) {
+	w := p.world
+	for index, m := range w.machines {
+		peaks := &p.peaks[0]
+		if m.relay {
+			peaks = &p.peaks[1]
+		}
+		for count, total := range m.bill.Count {
+			if number := total - p.bills[index].Count[count]; len(p.samples) > 0 && number > peaks[count].Number {
+				peaks[count] = Peak{number, m.name, p.height, w.now - p.heightBegan}
+			}
+		}
+		p.bills[index] = m.bill
+	}
+	p.height, p.heightBegan = height, w.now
+}
+
+func (p *playing) keepSampling() {
+	samples := make([]sample, len(p.world.machines))
+	for index, m := range p.world.machines {
+		samples[index] = sample{m.bill, m.computer.Busy(), m.state()}
+	}
+	p.samples = append(p.samples, samples)
+	p.world.after(sampleEvery, p.keepSampling)
+}
+
+func (m *machine) state() string {
+	switch p := m.process; {
+	case m.starting != nil:
+		return "starting"
+	case p == nil:
+		return stateDown
+	case p.paused:
+		return statePaused
+	case p.engine.Status().Condition == engine.CatchingUp:
+		return "catching up"
+	case !p.engine.Status().Voting:
+		return "not voting"
+	}
+	return "voting"
+}
+
+// stepsOf divides a row's wait at its own milestones and, once it has spread, at the chain's.
+func (p *playing) stepsOf(row int) (steps []Step) {
+	f, from := p.rows.fates[row], p.zero+p.Workload.Transfers[row].WaitsUntil().Duration()
+	until := cmp.Or(f.answeredAt, p.world.now)
+	passed := []milestone{{at: f.takenAt, step: "a relay to take it", machine: f.takenBy}, {at: f.spreadAt, step: "it to spread", machine: f.spreadBy}}
+	for _, reached := range p.milestones {
+		// Its block's closing block makes it final, and later heights are no part of its wait.
+		if f.spreadAt != 0 && reached.at > f.spreadAt && (f.height == 0 || reached.statement.Height <= f.height+1) {
+			passed = append(passed, reached)
+		}
+	}
+	for _, reached := range append(passed, milestone{at: until, step: "its receipt", machine: f.answeredBy}) {
+		if reached.at <= from || reached.at > until {
+			continue
+		}
+		step := Step{For: reached.step, From: from - p.zero, Length: reached.at - from}
+		if reached.statement.Height > 0 {
+			step.For += fmt.Sprintf(" at %d.%d", reached.statement.Height, reached.statement.Iteration)
+		}
+		if reached.machine != nil {
+			step.Node, step.Doing = reached.machine.name, p.doing(reached.machine, step)
+		}
+		steps, from = append(steps, step), reached.at
+	}
+	return steps
+}
+
+// doing says what a machine did between the samples on either side of a step.
+func (p *playing) doing(m *machine, step Step) string {
+	last := min(int((step.From+step.Length)/sampleEvery)+1, len(p.samples)-1)
+	first := max(0, min(int(step.From/sampleEvery), last-1))
+	var states []string
+	for _, samples := range p.samples[first : last+1] {
+		states = append(states, samples[m.index].state)
+	}
+	before, after, length := p.samples[first][m.index], p.samples[last][m.index], time.Duration(last-first)*sampleEvery
+	after.bill.Add(&before.bill, -1)
+	load := loadOf(after.bill, m.computer.Slowness()/length.Seconds())
+	return fmt.Sprintf("%s, %s. Its computer has a slowness of %.1f and was %.0f%% busy. It took %s",
+		roleOf(m), strings.Join(slices.Compact(states), ", then "), m.computer.Slowness(), 100*(after.busy-before.busy).Seconds()/length.Seconds(), load.describe(3))
+}
+
+func roleOf(m *machine) string {
+	if m.relay {
+		return "a relay"
+	}
+	return "a leaf"
+}

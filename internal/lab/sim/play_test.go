@@ -1,0 +1,91 @@
+//go:build !race
+
+package sim
+
+import (
+	"reflect"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/tidewater-clearing/tidewater/genesis"
+	"github.com/tidewater-clearing/tidewater/internal/lab/sim/costs"
+	"github.com/tidewater-clearing/tidewater/internal/lab/workload"
+	"github.com/tidewater-clearing/tidewater/internal/must"
+)
+
+// smallPlay has ten validators with equal stakes, of which the first eight are relays, each on a computer of its own.
+func smallPlay(length time.Duration, faults ...workload.Fault) Play {
+	recipe := workload.DefaultRecipe()
+	recipe.Stakes, recipe.Members, recipe.Accounts, recipe.Bonds = slices.Repeat([]uint64{100}, 10), 12, 500, 50
+	recipe.Rate, recipe.Duration = 300, length
+	played := must.Get(workload.Generate(recipe))
+	played.Faults = faults
+	deployment := Deployment{Computers: 10, Cores: 2, Slowness: 1, Spread: 1, Tunnelled: true}
+	return Play{Deployment: deployment, Workload: played, Parameters: genesis.DefaultParameters(), Costs: costs.Measured()}
+}
+
+func TestAWorkloadIsAnsweredInTimeThroughEveryKindOfOutageAndTheSameTwice(t *testing.T) {
+	t.Parallel()
+	first, second := []int{0, 1, 2}, []int{3, 4, 5}
+	play := smallPlay(75*time.Second,
+		workload.Fault{At: 3_000, Action: workload.Kill, Validators: first, PowerLoss: true},
+		workload.Fault{At: 9_000, Action: workload.Restart, Validators: first[:1]},
+		workload.Fault{At: 9_000, Action: workload.RestartEmptyDisk, Validators: first[1:2]},
+		workload.Fault{At: 9_000, Action: workload.RestartOldDisk, Validators: first[2:], DiskFrom: new(workload.Millis(1_000))},
+		workload.Fault{At: 40_000, Action: workload.Pause, Validators: second},
+		workload.Fault{At: 48_000, Action: workload.Resume, Validators: second},
+		workload.Fault{At: 60_000, Action: workload.Partition, Sides: [][]int{first, {3, 4, 5, 6, 7, 8, 9}}},
+		workload.Fault{At: 70_000, Action: workload.Heal},
+	)
+	play.Loss = 0.001
+	got := must.Get(play.Run(1))
+	if got.Rows != len(play.Workload.Transfers) || got.Unanswered+got.Late > 0 || got.Median < time.Second {
+		t.Errorf("of %d rows, %d are late and %d unanswered, and the median wait is %v", got.Rows, got.Late, got.Unanswered, got.Median)
+	}
+	// Every relay receives every transfer, of over 100 bytes, and checks its signatures. No leaf does either.
+	if got.Relay.Rates[costs.BytesReceived] < 300*100 || got.RelayPeaks[costs.DeskChecks].Number < 300 || got.LeafPeaks[costs.DeskChecks].Number > 0 {
+		t.Errorf("a relay's rates are %v, and the peaks are %v and %v", got.Relay.Rates, got.RelayPeaks, got.LeafPeaks)
+	}
+	if again := must.Get(play.Run(1)); !reflect.DeepEqual(got, again) {
+		t.Errorf("the same seed gave\n%+v and\n%+v", got, again)
+	}
+}
+
+func TestRowsAreLateOnComputersThatCannotCheckTheSignaturesInTime(t *testing.T) {
+	t.Parallel()
+	play := smallPlay(20 * time.Second)
+	play.Costs.Signature = 5 * time.Millisecond // 450 a second take more than two cores.
+	got := must.Get(play.Run(1))
+	if got.Late == 0 || got.Worst < promisedWait {
+		t.Errorf("%d rows are late, and the worst wait is %v", got.Late, got.Worst)
+	}
+}
+
+// With 30% away the quorum needs every other validator, and one of those is paused for a while.
+func TestTheLongestWaitIsPutDownToTheValidatorThatTheQuorumLacked(t *testing.T) {
+	t.Parallel()
+	got := must.Get(smallPlay(25*time.Second,
+		workload.Fault{At: 1_000, Action: workload.Kill, Validators: []int{0, 1, 2}},
+		workload.Fault{At: 8_000, Action: workload.Pause, Validators: []int{9}},
+		workload.Fault{At: 20_000, Action: workload.Resume, Validators: []int{9}},
+	).Run(1))
+	slowest, total := got.Slowest[0], time.Duration(0)
+	for _, step := range slowest.Steps {
+		total += step.Length
+	}
+	longest := slices.MaxFunc(slowest.Steps, func(a, b Step) int { return int(a.Length - b.Length) })
+	if total != slowest.Wait || longest.Node != "v9" || !strings.Contains(longest.Doing, "paused") {
+		t.Errorf("a wait of %v has steps of %v in all, and the longest is %+v", slowest.Wait, total, longest)
+	}
+	if got.Worst < promisedWait || got.Late > 0 {
+		t.Errorf("the worst wait is %v, and %d rows count as late although only 60%% of stake was connected", got.Worst, got.Late)
+	}
+}
+
+func TestAFaultThatCannotBePlayedIsRefused(t *testing.T) {
+	if _, err := smallPlay(time.Second, workload.Fault{Action: workload.RequestVersion}).Run(1); err == nil {
+		t.Error("it ran")
+	}
+}

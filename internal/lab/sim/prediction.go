@@ -1,0 +1,210 @@
+package sim
+
+import (
+	"cmp"
+	"fmt"
+	"io"
+	"maps"
+	"math"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/tidewater-clearing/tidewater/internal/lab/audit"
+	"github.com/tidewater-clearing/tidewater/internal/lab/sim/costs"
+)
+
+const (
+	// Never is the wait of a row that had no answer.
+	Never = time.Duration(math.MaxInt64)
+	// explainedRows are the slowest, each from another part of the run. Their explainedSteps are the longest.
+	explainedRows, explainedSteps = 3, 4
+)
+
+// A Prediction is what a Play has measured.
+type Prediction struct {
+	// Rows were sent. Late ones waited 10 s with 70% of stake connected, by the schedule of faults.
+	Rows, Unanswered, Late int
+	// The waits are over all rows, but for any that had no answer and under 10 s of waiting when the run was cut short.
+	Median, P99, Worst time.Duration
+	// Relay and Leaf are means over the time that each was running, from the first row to the last.
+	Relay, Leaf Load
+	// Busy is the share of their cores' time that the computers worked meanwhile: the least, the median and the most.
+	Busy [3]float64
+	// RelayPeaks and LeafPeaks are the most that any did in one height.
+	RelayPeaks, LeafPeaks [costs.Counts]Peak
+	Slowest               []SlowRow
+}
+
+// A Load is the cores that a validator takes for each activity, and its counts for each second.
+type Load struct {
+	Cores [costs.Activities]float64
+	Rates [costs.Counts]float64
+}
+
+// A Peak is a count in a height, which lasts from the first vote in it to the first in the next.
+type Peak struct {
+	Number int
+	Node   string
+	Height uint64
+	Length time.Duration
+}
+
+// A SlowRow is where one row's wait went.
+type SlowRow struct {
+	Row       int
+	Due, Wait time.Duration
+	Steps     []Step
+}
+
+// A Step is part of a wait. Node is the validator that ended it, such as the last that a quorum needed.
+type Step struct {
+	For          string
+	From, Length time.Duration
+	Node, Doing  string
+}
+
+func loadOf(bill costs.Bill, factor float64) (load Load) {
+	for activity, spent := range bill.Time {
+		load.Cores[activity] = spent.Seconds() * factor
+	}
+	return load
+}
+
+// Total adds up its cores.
+func (l Load) Total() (cores float64) {
+	for _, part := range l.Cores {
+		cores += part
+	}
+	return cores
+}
+
+// describe names so many of the largest activities.
+func (l Load) describe(most int) string {
+	var activities []costs.Activity
+	for activity := range costs.Activities {
+		activities = append(activities, activity)
+	}
+	slices.SortStableFunc(activities, func(a, b costs.Activity) int { return cmp.Compare(l.Cores[b], l.Cores[a]) })
+	parts := []string{fmt.Sprintf("%.3f core", l.Total())}
+	for _, activity := range activities[:most] {
+		if share := 100 * l.Cores[activity] / l.Total(); share >= 1 {
+			parts = append(parts, fmt.Sprintf("%.0f%% for %v", share, activity))
+		}
+	}
+	return strings.Join(parts, ", ")
+}
+
+func (p *playing) predict() *Prediction {
+	prediction := &Prediction{Rows: p.rows.sent, Unanswered: p.rows.sent - p.rows.answered, LeafPeaks: p.peaks[0], RelayPeaks: p.peaks[1]}
+	samples := p.samples[:min(len(p.samples), int(p.Workload.LastRow().Duration()/sampleEvery)+2)]
+	prediction.Relay, prediction.Leaf = p.meanLoad(samples, true), p.meanLoad(samples, false)
+	busy := map[*computer]float64{}
+	for index, m := range p.world.machines {
+		busy[m.computer] = float64(samples[len(samples)-1][index].busy-samples[0][index].busy) / float64(time.Duration(len(samples)-1)*sampleEvery)
+	}
+	shares := slices.Sorted(maps.Values(busy))
+	prediction.Busy = [3]float64{shares[0], shares[len(shares)/2], shares[len(shares)-1]}
+	p.addWaits(prediction)
+	return prediction
+}
+
+func (p *playing) meanLoad(samples [][]sample, relays bool) (mean Load) {
+	var awake float64
+	for index, m := range p.world.machines {
+		if m.relay != relays {
+			continue
+		}
+		for _, each := range samples[1:] {
+			if state := each[index].state; state != stateDown && state != statePaused {
+				awake += sampleEvery.Seconds()
+			}
+		}
+		bill := samples[len(samples)-1][index].bill
+		bill.Add(&samples[0][index].bill, -1)
+		for activity, spent := range bill.Time {
+			mean.Cores[activity] += spent.Seconds() * m.computer.Slowness()
+		}
+		for count, number := range bill.Count {
+			mean.Rates[count] += float64(number)
+		}
+	}
+	for _, figures := range [][]float64{mean.Cores[:], mean.Rates[:]} {
+		for index := range figures {
+			figures[index] /= max(awake, sampleEvery.Seconds())
+		}
+	}
+	return mean
+}
+
+func (p *playing) addWaits(prediction *Prediction) {
+	var waited []SlowRow
+	owedBy := audit.Deadlines(p.Workload)
+	for row, f := range p.rows.fates {
+		due, wait := p.Workload.Transfers[row].WaitsUntil(), Never
+		if f.answeredAt != 0 {
+			wait = max(0, f.answeredAt-p.zero-due.Duration())
+		} else if p.clock()-due.Duration() < promisedWait {
+			continue
+		}
+		if deadline, owed := owedBy(due); owed && cmp.Or(f.answeredAt, p.world.now)-p.zero >= deadline.Duration() {
+			prediction.Late++
+		}
+		waited = append(waited, SlowRow{Row: row, Due: due.Duration(), Wait: wait})
+	}
+	if len(waited) == 0 {
+		return
+	}
+	slices.SortStableFunc(waited, func(a, b SlowRow) int { return cmp.Compare(b.Wait, a.Wait) })
+	prediction.Median, prediction.P99, prediction.Worst = waited[len(waited)/2].Wait, waited[len(waited)/100].Wait, waited[0].Wait
+	for _, slow := range waited {
+		isNear := func(other SlowRow) bool { return (slow.Due - other.Due).Abs() < min(other.Wait, grace) }
+		if len(prediction.Slowest) < explainedRows && !slices.ContainsFunc(prediction.Slowest, isNear) {
+			slow.Steps = p.stepsOf(slow.Row)
+			prediction.Slowest = append(prediction.Slowest, slow)
+		}
+	}
+}
+
+// Write prints it for a person.
+func (p *Prediction) Write(out io.Writer) {
+	fmt.Fprintf(out, "%d rows: %d late, %d without an answer. The wait was %s at the median, %s at p99 and %s at worst.\n",
+		p.Rows, p.Late, p.Unanswered, inSeconds(p.Median), inSeconds(p.P99), inSeconds(p.Worst))
+	fmt.Fprintf(out, "A relay took %s.\nA leaf took %s.\n", p.Relay.describe(int(costs.Activities)), p.Leaf.describe(int(costs.Activities)))
+	fmt.Fprintf(out, "The computers were %.0f%% to %.0f%% busy, and %.0f%% at the median.\n\n", 100*p.Busy[0], 100*p.Busy[2], 100*p.Busy[1])
+	fmt.Fprintf(out, "%-32s%14s  %-38s%14s  %s\n", "", "A relay, each s", "The most in a height", "A leaf, each s", "The most in a height")
+	for count := range costs.Counts {
+		fmt.Fprintf(out, "%-32v%15.1f  %-38v%14.1f  %v\n", count, p.Relay.Rates[count], p.RelayPeaks[count], p.Leaf.Rates[count], p.LeafPeaks[count])
+	}
+	for _, slow := range p.Slowest {
+		slow.write(out)
+	}
+}
+
+func (s SlowRow) write(out io.Writer) {
+	fmt.Fprintf(out, "\nRow %d was due at %s, and its wait was %s. The longest of its %d steps were:\n", s.Row, inSeconds(s.Due), inSeconds(s.Wait), len(s.Steps))
+	longest := slices.SortedStableFunc(slices.Values(s.Steps), func(a, b Step) int { return cmp.Compare(b.Length, a.Length) })
+	for _, step := range s.Steps {
+		if slices.Index(longest, step) >= explainedSteps {
+			continue
+		}
+		fmt.Fprintf(out, "  from %s, %s for %s\n", inSeconds(step.From), inSeconds(step.Length), step.For)
+		if step.Node != "" {
+			fmt.Fprintf(out, "      %s: %s.\n", step.Node, step.Doing)
+		}
+	}
+}
+
+func (p Peak) String() string {
+	if p.Number == 0 {
+		return "0"
+	}
+	return fmt.Sprintf("%d (%s at %d, in %s)", p.Number, p.Node, p.Height, inSeconds(p.Length))
+}
+
+func inSeconds(length time.Duration) string {
+	if length == Never {
+		return "endless"
+	}
+	return fmt.Sprintf("%.1f s", length.Seconds())
+}

@@ -1,0 +1,96 @@
+package sim
+
+import (
+	"crypto/ed25519"
+	"crypto/sha512"
+	"slices"
+
+	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/internal/validator/ledger/ledgertest"
+	"github.com/tidewater-clearing/tidewater/internal/validator/replica"
+)
+
+// founderSecrets are the founders' first keys. Every other key that a ledgertest.Source hands out is spareSecret.
+var founderSecrets, spareSecret = func() (map[uint64]ed25519.PrivateKey, ed25519.PrivateKey) {
+	secrets := map[uint64]ed25519.PrivateKey{}
+	for _, member := range ledgertest.Members[:ledgertest.Founders] {
+		secrets[member] = ledgertest.Signer(member, 0).Secret
+	}
+	return secrets, ledgertest.Signer(0, 1).Secret
+}()
+
+// sign signs an order with its signers' current keys, unless it has been already.
+func (d *desks) sign(o *order) {
+	members := d.judge.ledger.Members
+	if o.encoded != nil && !slices.ContainsFunc(o.Signatures, func(s instruction.Signature) bool { return s.KeyVersion != members[s.Member].KeyVersion }) {
+		return
+	}
+	if o.encoded != nil {
+		d.note("%v is signed again, with a new key", o)
+		d.noteWait(o)
+	}
+	for index, signature := range o.Signatures {
+		o.Signatures[index].KeyVersion = members[signature.Member].KeyVersion
+	}
+	body := o.AppendBody(nil)
+	for index, signature := range slices.Clone(o.Signatures) {
+		secret := founderSecrets[signature.Member]
+		if secret == nil || signature.KeyVersion > 0 {
+			secret = spareSecret
+		}
+		if o.ownKey != nil {
+			secret = o.ownKey
+		}
+		if d.realSignatures {
+			o.Sign(d.network.ID, instruction.Signer{Member: signature.Member, KeyVersion: signature.KeyVersion, Secret: secret})
+		} else {
+			o.Signatures[index].Bytes = standInSignature(instruction.Key(secret.Public().(ed25519.PublicKey)), body)
+		}
+	}
+	o.encoded, o.signedAt, d.signed[string(body)] = o.Encode(), d.now, true
+}
+
+func standInSignature(key instruction.Key, body []byte) [ed25519.SignatureSize]byte {
+	return sha512.Sum512(append(key[:], body...))
+}
+
+// A standInVerifier checks stand-in signatures. Like the real one, it needs the signers' keys to be final.
+type standInVerifier struct{ keys instruction.KeySource }
+
+func (w *world) newVerifier(keys instruction.KeySource) replica.Verifier {
+	if w.realSignatures {
+		return w.meter.Verifier(instruction.NewVerifier(w.network.ID, keys))
+	}
+	return w.meter.Verifier(standInVerifier{keys})
+}
+
+func (v standInVerifier) VerifyAll(encoded [][]byte) error {
+	var in instruction.Instruction
+	for _, data := range encoded {
+		if err := in.Parse(data); err != nil {
+			return err
+		}
+		body, _ := instruction.Split(data)
+		for _, signature := range in.Signatures {
+			key, known := v.keys(signature.Member, signature.KeyVersion)
+			if in.Kind == instruction.Petition {
+				key, known = in.Key, true
+			}
+			if !known {
+				return instruction.ErrUnknownKey
+			}
+			if signature.Bytes != standInSignature(key, body) {
+				return instruction.ErrBadSignature
+			}
+		}
+	}
+	return nil
+}
+
+func (v standInVerifier) VerifyEach(encoded [][]byte) []error {
+	verdicts := make([]error, len(encoded))
+	for index := range encoded {
+		verdicts[index] = v.VerifyAll(encoded[index : index+1])
+	}
+	return verdicts
+}

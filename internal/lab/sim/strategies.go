@@ -1,0 +1,113 @@
+package sim
+
+import (
+	"slices"
+
+	"github.com/tidewater-clearing/tidewater/internal/lab/adversary"
+	"github.com/tidewater-clearing/tidewater/internal/lab/workload"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
+)
+
+type tactics = []adversary.Tactic
+
+// strategies are the attacks of the attack study. journal/attacks.md says what each has cost.
+var strategies = []strategy{
+	// On the way of the votes.
+	{"drop-votes", first(smallestRelays), tactics{adversary.WithholdVotes}, nil},
+	{"drop-votes-largest", first(largest), tactics{adversary.WithholdVotes}, nil},
+	{"false-roll", coming(adversary.FirstProposer, adversary.SmallestCollector), tactics{adversary.WithholdVotes, adversary.LieInRolls, adversary.LieInHints, adversary.Backdate}, nil},
+	{"mute-collectors", coming(adversary.AllCollectors), tactics{adversary.WithholdVotes}, nil},
+	{"slow-collectors", coming(adversary.AllCollectors), tactics{adversary.WithholdVotes, adversary.CollectSlowly}, nil},
+	{"capture-uplinks", coming(adversary.AllCollectors), tactics{adversary.OutrunUplinks}, nil},
+
+	// As proposers.
+	{"never-propose", coming(adversary.AllProposers), tactics{adversary.WithholdVotes, adversary.ProposeNothing}, nil},
+	{"empty-blocks", coming(adversary.AllProposers), tactics{adversary.WithholdVotes, adversary.ProposeEmpty}, nil},
+	{"missing-batch", coming(adversary.AllProposers), tactics{adversary.WithholdVotes, adversary.NameMissingBatch}, nil},
+	{"postdate", coming(adversary.FirstProposer), tactics{adversary.WithholdVotes, adversary.OmitNewest, adversary.Postdate}, nil},
+	{"late-and-thin", coming(adversary.FirstProposer), tactics{adversary.WithholdVotes, adversary.OmitNewest, adversary.ProposeLate}, nil},
+	{"last-moment", coming(adversary.AllProposers), tactics{adversary.WithholdVotes, adversary.OmitNewest, adversary.Postdate, adversary.ProposeAtLastMoment}, nil},
+	{"slow-and-late", coming(adversary.AllCollectors, adversary.AllProposers), tactics{adversary.WithholdVotes, adversary.CollectSlowly, adversary.OmitNewest, adversary.ProposeAtLastMoment}, nil},
+	{"split-tickets", coming(adversary.AllProposers), tactics{adversary.WithholdVotes, adversary.OmitNewest, adversary.SplitTickets}, nil},
+	{"stuff-blocks", coming(adversary.FirstProposer), tactics{adversary.WithholdVotes, adversary.Stuff, adversary.Postdate}, nil},
+	{"rare-batch", coming(adversary.FirstProposer, adversary.SmallestCollector), tactics{adversary.WithholdVotes, adversary.OmitNewest, adversary.Postdate, adversary.NameRareBatch}, nil},
+
+	// With two blocks at a height.
+	{"ambush", coming(adversary.FirstProposer), tactics{adversary.ShowSecretLate}, nil},
+	{"split-vote", coming(adversary.FirstProposer), tactics{adversary.ShowSecretEarly}, nil},
+	{"spoil-seal", coming(adversary.FirstProposer, adversary.SmallestCollector), tactics{adversary.WithholdVotes, adversary.SpoilSeal}, nil},
+	{"emergency-loop", coming(adversary.AllProposers, adversary.SmallestCollector), tactics{adversary.WithholdVotes, adversary.OmitNewest, adversary.SpoilSeal}, nil},
+	{"late-seal", coming(adversary.AllProposers, adversary.SmallestCollector), tactics{adversary.WithholdVotes, adversary.OmitNewest, adversary.SpoilSeal, adversary.SealLate}, nil},
+	{"strand-leaves", coming(adversary.FirstProposer, adversary.SmallestCollector), tactics{adversary.WithholdVotes, adversary.OmitNewest, adversary.Postdate, adversary.StrandLeaves}, nil},
+
+	// On honest relays' processors.
+	{"forged-quorums", first(smallestRelays), tactics{adversary.WithholdVotes, adversary.ForgeQuorums}, nil},
+	{"forged-certificates", first(smallestFirst), tactics{adversary.WithholdVotes, adversary.ForgeCertificates}, nil},
+	{"forged-candidates", first(smallestFirst), tactics{adversary.WithholdVotes, adversary.ForgeCandidates}, nil},
+	{"forged-votes", first(largestLeaves), tactics{adversary.WithholdVotes, adversary.ForgeVotes}, nil},
+	{"pester-relays", first(smallestRelays), tactics{adversary.WithholdVotes, adversary.Pester}, nil},
+	{"crowd-relays", first(smallestFirst), tactics{adversary.WithholdVotes, adversary.CrowdRelays}, nil},
+
+	// With outages that move: pursuit.go.
+	{"follow-proposers", nil, nil, follow(adversary.AllProposers)},
+	{"follow-roles", nil, nil, follow(adversary.AllProposers, adversary.AllCollectors, cheapestSeats)},
+	{"follow-tickets", nil, nil, followTickets},
+	{"flicker", nil, nil, flicker},
+	{"rolling-restarts", nil, nil, restartInTurn},
+	{"keep-nonces-out", half(coming(adversary.FirstProposer)), tactics{adversary.WithholdVotes, adversary.OmitNonces, adversary.OmitNewest}, restartByTheClock},
+	{"crowd-nonces", half(first(largestLeaves)), tactics{adversary.WithholdVotes, adversary.CrowdNonces}, handOver},
+
+	// On a change of the table.
+	{falseReady, coming(adversary.FirstProposer), tactics{adversary.StartAtOnce, adversary.DesertTheChange}, promoteSlowly},
+
+	// On certificates and candidates that are sent only once.
+	{"favour-ratify-late", coming(adversary.AllCollectors, adversary.AllProposers), tactics{adversary.WithholdVotes, adversary.FavourFew, adversary.OmitNewest, adversary.ProposeAtLastMoment}, nil},
+	{"shadow-chain", shadowRecruits, tactics{adversary.WithholdVotes, adversary.ShadowChain}, nil},
+	{"swap-after-candidates", nil, nil, swapAfterCandidates},
+
+	// The bench's behaviours that are not among those above.
+	{"equivocate", coming(adversary.FirstProposer), adversary.Behaviours[workload.Equivocate], nil},
+	{"lie-and-flood", first(smallestRelays), adversary.Behaviours[workload.LieAndFlood], nil},
+	{"forge", coming(adversary.FirstProposer), adversary.Behaviours[workload.Forge], nil},
+}
+
+// first takes validators in the order of a ranking.
+func first(rank func(*world) []stake.Index) recruiter {
+	return func(w *world, amount uint64) stake.Set { return w.choose(rank(w), amount) }
+}
+
+// half leaves the other half of the adversary's share for an outage.
+func half(recruit recruiter) recruiter {
+	return func(w *world, amount uint64) stake.Set { return recruit(w, amount/2) }
+}
+
+func largest(w *world) []stake.Index       { return w.network.Table.Largest() }
+func smallestFirst(w *world) []stake.Index { return reversed(largest(w)) }
+
+func smallestRelays(w *world) []stake.Index { return reversed(largest(w)[:len(w.network.Relays())]) }
+
+// largestLeaves leaves a quorum in need of the smallest ones, and then takes relays.
+func largestLeaves(w *world) []stake.Index {
+	table := w.network.Table
+	leaves := largest(w)[len(w.network.Relays()):]
+	for left := uint64(0); left < table.Total()/20 && len(leaves) > 0; leaves = leaves[:len(leaves)-1] {
+		left += table.Of(leaves[len(leaves)-1])
+	}
+	return slices.Concat(leaves, smallestRelays(w))
+}
+
+// coming takes the holders of some roles by how soon they are needed, so that the
+// adversary has them all for as many heights in a row as it can afford.
+func coming(roles ...adversary.Role) recruiter {
+	return first(func(w *world) []stake.Index { return append(inTurn(roles...)(w), smallestRelays(w)...) })
+}
+
+// shadowRecruits are the first pair's collectors, and then each pair's first proposer and smallest collector.
+func shadowRecruits(w *world, amount uint64) stake.Set {
+	next := w.judge.nextHeight()
+	ranked := adversary.AllCollectors(w.network, next)
+	for pair := range uint64(adversary.ShadowPairs) {
+		ranked = append(ranked, adversary.Holders(w.network, next+2*pair, adversary.FirstProposer, adversary.SmallestCollector)...)
+	}
+	return w.choose(append(ranked, largest(w)...), amount)
+}

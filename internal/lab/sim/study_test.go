@@ -1,0 +1,121 @@
+package sim
+
+import (
+	"bytes"
+	"encoding/xml"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/tidewater-clearing/tidewater/genesis"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
+)
+
+func smallStudy(t *testing.T, validators int) Study {
+	t.Helper()
+	t.Parallel()
+	stakes, err := stake.Generate("solana", validators, 0)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return Study{Stakes: stakes, Parameters: genesis.DefaultParameters(), Share: 0.3}
+}
+
+func TestEveryOutageKeepsThePromisedWait(t *testing.T) {
+	results, err := Each(0, len(victimOrders), smallStudy(t, 24).Outage)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if summary := Summarize(results); summary.Worst >= promisedWait {
+		t.Fatalf("%+v", summary)
+	}
+}
+
+func TestEveryAttackKeepsThePromisedWait(t *testing.T) {
+	tryEveryAttack(t, smallStudy(t, 24), 2, map[string]string{falseReady: "started a change early"})
+}
+
+// Where a few validators hold most of the stake, an adversary can seldom afford two proposers in a
+// row. Here it can afford many, so desks would wait too long if relays let censors be.
+func TestEveryAttackOnEqualStakesKeepsThePromisedWait(t *testing.T) {
+	study := smallStudy(t, 40)
+	study.Stakes = slices.Repeat([]uint64{1000}, len(study.Stakes))
+	tryEveryAttack(t, study, 1, map[string]string{
+		"drop-votes": "dropped votes", "false-roll": "called a false roll", "slow-collectors": "held a certificate back",
+		"never-propose": "withheld a proposal", "late-and-thin": "left transfers out", "stuff-blocks": "stuffed a block",
+		"rare-batch": "named a rare batch", "ambush": "showed a secret block", "spoil-seal": "closed a rival",
+		"strand-leaves": "stranded leaves", "forged-quorums": "swamped", "forged-certificates": "swamped", "forged-votes": "forged a vote",
+		"shadow-chain": "left relays behind", "equivocate": "proposed two blocks", "lie-and-flood": "flooded", "forge": "forged a transfer",
+	})
+}
+
+// tryEveryAttack also requires a trick of some strategies, since an attack that a change of the messages has disarmed keeps nobody waiting either.
+func tryEveryAttack(t *testing.T, study Study, seeds int, tricks map[string]string) {
+	for _, strategy := range Strategies() {
+		t.Run(strategy, func(t *testing.T) {
+			t.Parallel()
+			study := study
+			study.Strategy = strategy
+			if strategy == "stuff-blocks" { // A thousand batches in each block would take minutes.
+				study.Parameters.MaxBlockBatches = 64
+			}
+			results, err := Each(0, seeds, study.Attack)
+			if err != nil {
+				t.Fatal(err)
+			}
+			if summary := Summarize(results); summary.Worst >= promisedWait {
+				t.Fatalf("%+v", summary)
+			}
+			if trick := tricks[strategy]; trick != "" && !slices.ContainsFunc(results, func(m Measurement) bool { return m.Tricks[trick] > 0 }) {
+				t.Errorf("no attacker %s", trick)
+			}
+		})
+	}
+}
+
+func TestAThirdLessOneUnitKeepsConfirming(t *testing.T) {
+	if _, err := smallStudy(t, 24).Brink(0); err != nil {
+		t.Fatal(err)
+	}
+}
+
+func TestExactlyAThirdStallsInFlatMemoryAndResumes(t *testing.T) {
+	stall, err := smallStudy(t, 16).Stall(0, 2*time.Minute)
+	if err != nil || stall.ResumedIn >= promisedWait {
+		t.Fatalf("%+v, %v", stall, err)
+	}
+}
+
+func TestASweepIsReportedAndPlotted(t *testing.T) {
+	var table bytes.Buffer
+	variants, err := smallStudy(t, 4).Sweep(&table, 0, 1)
+	if err != nil || strings.Count(table.String(), "\n") != 1+len(variants) {
+		t.Fatalf("%v\n%s", err, &table)
+	}
+	var image struct {
+		Rows []struct{} `xml:"g"`
+	}
+	if err := xml.Unmarshal(Plot("Dusk's <values>", variants), &image); err != nil || len(image.Rows) != 1+len(variants) {
+		t.Fatalf("%d rows, %v", len(image.Rows), err)
+	}
+}
+
+func TestAnOutageDuringAHandoverKeepsThePromisedWait(t *testing.T) {
+	results, err := Each(0, handoverSteps, smallStudy(t, 32).Handover)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if summary := Summarize(results); summary.Worst >= promisedWait {
+		t.Fatalf("%+v", summary)
+	}
+}
+
+// Stuck leaves go from relay to relay, which takes minutes where there are many.
+func TestMemoryStaysFlatWhileLeavesRove(t *testing.T) {
+	study := smallStudy(t, 400)
+	study.Parameters.MinimumRelays = 60
+	if _, err := study.Stall(0, time.Minute); err != nil {
+		t.Fatal(err)
+	}
+}

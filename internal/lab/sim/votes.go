@@ -1,0 +1,175 @@
+package sim
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+
+	"github.com/tidewater-clearing/tidewater/internal/protocol/bls"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/wire"
+	"github.com/tidewater-clearing/tidewater/internal/validator/consensus"
+)
+
+// markSize is how much of a signature tells it from all others.
+const markSize = 8
+
+// A voteWatch watches a process's vote keys, and sees to it that no vote leaves before all that it
+// promises is on disk. It knows no message's format: it looks for the signature's own bytes,
+// and for those of any sum that it has gone into, in everything that the process sends or reports.
+type voteWatch struct {
+	*process
+	unsaved []*signedVote
+	// lookedAt is the count of syncs at which the disk was last searched.
+	lookedAt int
+}
+
+type signedVote struct {
+	statement chain.Statement
+	marks     [][]byte
+	// asRelay is set if the statement's electorate has its signer as a relay.
+	asRelay bool
+	// batchesKept counts those of its block that have been found on the disk.
+	batchesKept int
+}
+
+type watchedSigner struct {
+	chain.Signer
+	watch *voteWatch
+}
+
+func (s watchedSigner) Sign(message []byte) bls.Signature {
+	v, signature := s.watch, s.Signer.Sign(message)
+	statement, isVote := v.world.statementOf(message)
+	if isVote && statement.Kind == chain.Request {
+		v.world.judge.signed(v.process, statement)
+	}
+	if isVote && consensus.IsRecorded(statement.Kind) {
+		mark := slices.Clone(signature[:markSize])
+		asRelay := v.world.judge.electorate(v.process, statement.Electorate).IsRelay(v.directory.Self)
+		if asRelay && v.engine.Replica() == nil {
+			v.world.fail("%v signs %v as a relay, and has no ledger", v.process, statement)
+		}
+		v.unsaved, v.lookedAt = append(v.unsaved, &signedVote{statement: statement, marks: [][]byte{mark}, asRelay: asRelay}), -1
+		v.world.withheld.learn(statement, mark)
+	}
+	return signature
+}
+
+func (w *world) statementOf(message []byte) (chain.Statement, bool) {
+	size := len(chain.Statement{}.Append(nil))
+	statement := chain.ReadStatement(wire.NewReader(message[max(0, len(message)-size):]))
+	return statement, len(message) == len(w.network.Message(statement)) && bytes.HasPrefix(message, []byte("tidewater/vote"))
+}
+
+// watchedScheme tells the running process's watch of every sum that it makes.
+type watchedScheme struct {
+	chain.Scheme
+	world *world
+}
+
+func (s watchedScheme) Keys(public []bls.PublicKey, second map[uint32]bls.PublicKey) (chain.Keys, error) {
+	keys, err := s.Scheme.Keys(public, second)
+	return watchedKeys{keys, s.world}, err
+}
+
+func (s watchedScheme) Join(a, b bls.Signature) bls.Signature {
+	sum := s.Scheme.Join(a, b)
+	if signer := s.world.current; signer != nil { // Otherwise it is an operator signing a rotation.
+		signer.votes.added([]bls.Signature{a, b}, sum[:])
+	}
+	return sum
+}
+
+type watchedKeys struct {
+	chain.Keys
+	world *world
+}
+
+func (k watchedKeys) Add(signatures []bls.Signature) (bls.Sum, bool) {
+	sum, ok := k.Keys.Add(signatures)
+	k.world.current.votes.added(signatures, sum[:])
+	return sum, ok
+}
+
+func (v *voteWatch) added(signatures []bls.Signature, sum []byte) {
+	for _, vote := range v.unsaved {
+		if slices.ContainsFunc(signatures, func(added bls.Signature) bool {
+			return slices.ContainsFunc(vote.marks, func(mark []byte) bool { return bytes.HasPrefix(added[:], mark) })
+		}) {
+			vote.marks = append(vote.marks, slices.Clone(sum[:markSize]))
+		}
+	}
+}
+
+// checkLeaving is given everything that leaves the process.
+func (v *voteWatch) checkLeaving(payload []byte) {
+	v.releaseSaved()
+	for _, vote := range v.unsaved {
+		if !v.faulty && slices.ContainsFunc(vote.marks, func(mark []byte) bool { return bytes.Contains(payload, mark) }) {
+			v.world.fail("%v lets %v out before %s is on disk", v.process, vote.statement, v.lacks(vote))
+		}
+	}
+}
+
+// checkRecord counts a certificate in the signing record as having left, since after a crash it would.
+func (v *voteWatch) checkRecord() {
+	for _, vote := range v.unsaved {
+		isSaved := func(mark []byte) bool { return v.disk.keeps(mark, true) }
+		if !v.faulty && vote.statement.Kind == chain.Ratify && slices.ContainsFunc(vote.marks[1:], isSaved) && v.lacks(vote) != "" {
+			v.world.fail("%v saves a certificate with %v before %s is on disk", v.process, vote.statement, v.lacks(vote))
+		}
+	}
+}
+
+// releaseSaved passes the votes that are free to leave on to the judge.
+func (v *voteWatch) releaseSaved() {
+	if v.lookedAt == v.disk.syncs {
+		return
+	}
+	v.lookedAt = v.disk.syncs
+	v.unsaved = slices.DeleteFunc(v.unsaved, func(vote *signedVote) bool {
+		if v.lacks(vote) != "" {
+			return false
+		}
+		v.world.judge.signed(v.process, vote.statement)
+		return true
+	})
+}
+
+// releaseSurvivors is for a process that has died. The next one may let out whatever reached its
+// signing record, in a certificate that was saved with it.
+func (v *voteWatch) releaseSurvivors() {
+	for _, vote := range v.unsaved {
+		if v.isRecorded(vote.statement) {
+			v.world.judge.signed(v.process, vote.statement)
+		}
+	}
+}
+
+func (v *voteWatch) isRecorded(statement chain.Statement) bool {
+	return v.disk.keeps(consensus.Record{Signed: &statement}.Append(nil), true)
+}
+
+// lacks names what a vote promises and a power cut would lose, if there is anything.
+// Damage to its chain data excuses a relay, since it can't know. A pooled disk is too large to search for batches.
+func (v *voteWatch) lacks(vote *signedVote) string {
+	statement := vote.statement
+	if !v.isRecorded(statement) {
+		return "its record"
+	}
+	if statement.Kind != chain.Ratify || !vote.asRelay || v.harmed || v.faulty || v.disk.pool != nil || v.engine.Store() == nil {
+		return ""
+	}
+	block := v.world.judge.blocks[statement.Block]
+	if block == nil {
+		return "" // Its host was never asked about it, so it is empty.
+	}
+	for _, digest := range block.Batches[vote.batchesKept:] {
+		if contents, err := v.engine.Store().Batch(digest); err != nil || !v.disk.keeps(contents, false) {
+			return fmt.Sprintf("batch %.6v of its block (%v)", digest, err)
+		}
+		vote.batchesKept++
+	}
+	return ""
+}
