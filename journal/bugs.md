@@ -203,3 +203,4 @@ What tests and reviews have found, and the test that keeps each one away.
 - **A slow or paused peer had its links given up and dialled again, over and over.** The timeout that made a healed partition heal at once also ended any connection whose peer had not read for 2 s. The kernel now caps its wait between retransmissions instead, and dials in vain take turns. `TestAPeerThatStopsReadingKeepsItsLinkAndLosesNothing`, `TestDialsInVainAreBoundedHoweverManyPeersAreAway`.
 - **A leaf could give up the only uplink that carried its votes, and take up to nine seconds to find it again.** With one uplink each and a bare quorum, 4 seeds of 20 kept a transfer waiting for over 10 s. A leaf that is stuck now first takes back the uplink that it has just given up, and 2 seeds of 60 still do. `TestLeavesWithOneUplinkStayWithTheOnlyGoodRelay`.
 - **With short blocks, a lone instruction never left a pool of sixteen relays that all censored it.** Too few of them were stuck at once for any to be replaced. `TestWitnessesJoinThePoolWhenItFails`.
+- **A relay that took longer to save a checkpoint than the chain took to reach the next did no other upkeep.** Its ref index was never compacted, and an archive called old instructions too old for good. The indexes now get turns between checkpoints. `TestForgettingRefsAmongTheFaultsBreaksNoPromise`.

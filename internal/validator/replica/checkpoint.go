@@ -90,23 +90,19 @@ func (r *Replica) giveUpUnsaved() {
 	}
 }
 
-// StartUpkeep starts the most urgent job of upkeep, if any is due, and goes on
+// StartUpkeep starts the next job of upkeep, if any is due, and goes on
 // until none is. Call it on the loop after each change to the replica.
 func (r *Replica) StartUpkeep(jobs job.Runner) {
 	if r.upkeeping {
 		return
 	}
-	upkeep := job.Job{Lane: job.Upkeep, Cost: compactionCost}
-	switch due, archived := r.due.Swap(nil), r.store.ArchivedRefs(); {
-	case due != nil:
+	upkeep := job.Job{Lane: job.Upkeep, Cost: compactionCost, Work: r.nextIndexWork()}
+	if upkeep.Work != nil && r.indexTurns > 0 {
+		r.indexTurns--
+	} else if due := r.due.Swap(nil); due != nil {
 		upkeep.Cost, upkeep.Work = checkpointCost, func() error { return r.saveCheckpoint(due) }
-	case r.store.Refs().CompactionDue():
-		upkeep.Work = r.store.Refs().Compact
-	case archived != nil && archived.CompactionDue():
-		upkeep.Work = archived.Compact
-	case r.archivingDue():
-		upkeep.Work = r.archiveSomeRefs
-	default:
+		r.indexTurns = indexTurnsPerCheckpoint
+	} else if upkeep.Work == nil {
 		return
 	}
 	upkeep.Done = func(time.Time) {
@@ -115,6 +111,24 @@ func (r *Replica) StartUpkeep(jobs job.Runner) {
 	}
 	r.upkeeping = true
 	jobs.Start(upkeep)
+}
+
+// indexTurnsPerCheckpoint is how many jobs for the ref indexes may come between two checkpoints. On a machine that is slow
+// to save those, another is always due, and the indexes would otherwise never be compacted or extended. So many steps
+// of archiving take in 130,000 refs, where a checkpoint's interval brings about 100,000.
+const indexTurnsPerCheckpoint = 16
+
+// nextIndexWork returns nil if neither ref index needs any.
+func (r *Replica) nextIndexWork() func() error {
+	switch archived := r.store.ArchivedRefs(); {
+	case r.store.Refs().CompactionDue():
+		return r.store.Refs().Compact
+	case archived != nil && archived.CompactionDue():
+		return archived.Compact
+	case r.archivingDue():
+		return r.archiveSomeRefs
+	}
+	return nil
 }
 
 // What upkeep costs with three million positions.

@@ -73,6 +73,8 @@ type Replica struct {
 	due atomic.Pointer[checkpoint]
 	// upkeeping belongs to the loop.
 	upkeeping bool
+	// indexTurns is how many more jobs for the ref indexes may go ahead of a checkpoint.
+	indexTurns int
 }
 
 // execution is a block and what came of it. All but the results are dropped
