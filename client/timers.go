@@ -6,6 +6,8 @@ import "time"
 const (
 	// linger is how long a submission waits for more instructions to share its message.
 	linger = 4 * time.Millisecond
+	// shortestGathering is the part of the block interval, 40 ms of 2 s, for which instructions are gathered to be signed together just before a block.
+	shortestGathering = 50
 	// reviewInterval is how often the deadlines below are looked at.
 	reviewInterval = 25 * time.Millisecond
 	// sweepInterval is how often callers' contexts are looked at, since there may be a million.

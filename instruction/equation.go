@@ -33,14 +33,7 @@ type equation struct {
 
 var expandedBase = curve.NewExpandedEdwardsPoint(curve.ED25519_BASEPOINT_POINT)
 
-// newEquation returns an empty equation with room for about so many signatures.
-func newEquation(room int) *equation {
-	return &equation{
-		nonces:   make([]curve.EdwardsPoint, 0, room),
-		weights:  make([]scalar.Scalar, 0, room),
-		keyIndex: map[*verifyingKey]int{},
-	}
-}
+func newEquation() *equation { return &equation{keyIndex: map[*verifyingKey]int{}} }
 
 // add takes in one signature, unless it is malformed. As ZIP-215 says, R may be any
 // encoding of any point of the curve, and s must be less than the group's order.

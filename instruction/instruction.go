@@ -61,6 +61,8 @@ type Signature struct {
 	// KeyVersion is 0 until the member first replaces its key.
 	KeyVersion uint64
 	Bytes      [ed25519.SignatureSize]byte
+	// Path is empty, unless the member signed a group of instructions at once: see SignTogether.
+	Path Path
 }
 
 // Instruction is a request to the ledger. Fields that its Kind does not use

@@ -232,6 +232,7 @@ func BenchmarkVerifyAll(b *testing.B) {
 			}
 			verifier := NewVerifier(testChain, testKeys)
 			for b.Loop() {
+				verifier.checked.newer = nil
 				if err := verifier.VerifyAll(encoded); err != nil {
 					b.Fatal(err)
 				}

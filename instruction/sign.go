@@ -23,14 +23,20 @@ type Signer struct {
 // other field must be set first.
 func (in *Instruction) Sign(chainID [32]byte, signer Signer) {
 	signature := Signature{Member: signer.Member, KeyVersion: signer.KeyVersion}
-	var buffer [192]byte
-	message := in.appendMessage(buffer[:0], chainID, &signature)
-	copy(signature.Bytes[:], voi.Sign(voi.PrivateKey(signer.Secret), message))
+	var signed, message [192]byte
+	signature.Bytes = signer.sign(signature.appendMessage(message[:0], signingDomain, chainID, in.appendSigned(signed[:0])))
+	in.addSignature(signature)
+}
 
+func (s Signer) sign(message []byte) [ed25519.SignatureSize]byte {
+	return [ed25519.SignatureSize]byte(voi.Sign(voi.PrivateKey(s.Secret), message))
+}
+
+func (in *Instruction) addSignature(signature Signature) {
 	// A fresh slice, since copies of the instruction share the old one.
 	signatures := append(make([]Signature, 0, len(in.Signatures)+1), signature)
 	for _, earlier := range in.Signatures {
-		if earlier.Member != signer.Member {
+		if earlier.Member != signature.Member {
 			signatures = append(signatures, earlier)
 		}
 	}
@@ -47,9 +53,21 @@ func (in *Instruction) Sign(chainID [32]byte, signer Signer) {
 	in.Signatures = signatures
 }
 
-// appendMessage appends what one signer signs.
-func (in *Instruction) appendMessage(b []byte, chainID [32]byte, by *Signature) []byte {
-	b = append(append(b, signingDomain...), chainID[:]...)
-	b = binary.AppendUvarint(in.AppendTerms(b), uint64(in.Expiry))
-	return by.appendSigner(b)
+// appendSigned appends what all signers consent to: the terms and the expiry.
+func (in *Instruction) appendSigned(b []byte) []byte {
+	return binary.AppendUvarint(in.AppendTerms(b), uint64(in.Expiry))
+}
+
+// appendMessage appends what one signer signs. The subject is an instruction's terms and expiry, or a group's root.
+func (s *Signature) appendMessage(b []byte, domain string, chainID [32]byte, subject []byte) []byte {
+	return s.appendSigner(append(append(append(b, domain...), chainID[:]...), subject...))
+}
+
+// appendMessageFor appends the message that a valid signature must be of, if it covers these terms and expiry.
+func (s *Signature) appendMessageFor(b []byte, chainID [32]byte, signed []byte) []byte {
+	if s.Path == "" {
+		return s.appendMessage(b, signingDomain, chainID, signed)
+	}
+	root := s.Path.root(signed)
+	return s.appendMessage(b, groupDomain, chainID, root[:])
 }

@@ -1,5 +1,7 @@
 package instruction
 
+import "crypto/ed25519"
+
 // With these, a full block of any kind takes no longer to execute than one of plain transfers.
 // journal/floods.md and journal/execution.md have the measurements.
 const (
@@ -7,6 +9,13 @@ const (
 	// A Cancel ends an old trade, which is in no cache, and writes its leaves too.
 	cancelSurcharge = 500
 )
+
+// Load returns how many bytes an encoded instruction or body counts for in a block and in its member's share: its
+// size if it had been signed alone, and its surcharge. So neither its desk nor a relay can change that by grouping.
+func Load(encoded []byte) int {
+	_, signers, body := skim(encoded)
+	return body + signers*ed25519.SignatureSize + Surcharge(encoded)
+}
 
 // Surcharge returns how many bytes an encoded instruction or body counts for in a block beyond its size,
 // because it takes longer to execute than a plain transfer. Only a FOP, DVP or PAY without a schedule has none,

@@ -121,12 +121,24 @@ func (in *Instruction) validateAssets() error {
 	return cmp.Or(CheckCurrency(in.Currency), checkQuantity("amount", in.Amount))
 }
 
+func (in *Instruction) validatePaths() error {
+	for i := range in.Signatures {
+		if err := in.Signatures[i].Path.validate(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 func (in *Instruction) validateSigners() error {
 	if in.Kind.IsProceeds() {
 		return in.validateUnsignable()
 	}
 	if len(in.Signatures) == 0 || in.Signatures[0].Member != in.Sender() {
 		return invalid("signatures", "the first must be that of the sender, member %d", in.Sender())
+	}
+	if err := in.validatePaths(); err != nil {
+		return err
 	}
 	others := in.Signatures[1:]
 	if cosigner, needed := in.Cosigner(); needed {

@@ -28,7 +28,7 @@ func crafted(key Key, r [32]byte, nonce uint64) Instruction { return craftedBy(5
 
 func craftedBy(secret uint64, key Key, r [32]byte, nonce uint64) Instruction {
 	in := Instruction{Kind: Cancel, Ref: "r", Expiry: 1, By: testMembers, Target: "t", Signatures: []Signature{{Member: testMembers}}}
-	challenge := sha512.Sum512(in.appendMessage(slices.Concat(r[:], key[:]), testChain, &in.Signatures[0]))
+	challenge := sha512.Sum512(in.Signatures[0].appendMessageFor(slices.Concat(r[:], key[:]), testChain, in.appendSigned(nil)))
 	s := must.Get(scalar.NewFromBytesModOrderWide(challenge[:]))
 	s.Add(s.Mul(s, scalar.NewFromUint64(secret)), scalar.NewFromUint64(nonce))
 	copy(in.Signatures[0].Bytes[:], r[:])

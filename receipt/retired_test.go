@@ -86,7 +86,27 @@ func (s *story) authorisation(name string, want verdict, signer instruction.Sign
 	s.steps = append(s.steps, sharedStep{Name: "an authorisation " + name, Verdict: want, Authorisation: JoinAuthorisation(receipt, signature, keyReceipts)})
 }
 
+// groupAuthorisations are of a payment that was the third of five that a founder signed together.
+func (s *story) groupAuthorisations() {
+	group := make([]*instruction.Instruction, 5)
+	for i := range group {
+		group[i] = &instruction.Instruction{Kind: instruction.Pay, Ref: "r", Expiry: 1_900_000_000_000, Currency: "USD", Amount: uint64(1 + i),
+			From: instruction.Account{Member: 1, ID: "a"}, To: instruction.Account{Member: 2, ID: "b"}}
+	}
+	instruction.SignTogether(s.ID, ledgertest.Signer(1, 0), group...)
+	receipt, _ := s.ended(chain.Alone(4), 33, instruction.Settled, *group[2], ledgertest.Signer(1, 0))
+	_, own := instruction.Split(group[2].Encode())
+	_, neighbours := instruction.Split(group[3].Encode())
+	add := func(name string, want verdict, signatures []byte) {
+		s.steps = append(s.steps, sharedStep{Name: "an authorisation " + name, Verdict: want, Authorisation: JoinAuthorisation(receipt, signatures, [][]byte{nil})})
+	}
+	add("that was signed in a group", accepted, own)
+	add("with the path of another of its group", refused, neighbours)
+	add("with its group's signature and no path", refused, own[:64])
+}
+
 func (s *story) foundersKeys() {
+	s.groupAuthorisations()
 	s.authorisation("by a founder", accepted, ledgertest.Signer(1, 0), nil)
 	s.authorisation("with no place for its key receipt", refused, ledgertest.Signer(1, 0))
 	s.authorisation("with another key's signature", refused, thief(1, 0), nil)

@@ -96,10 +96,7 @@ func send(ctx context.Context, c *client.Client, lines []Line, options Options, 
 			}
 			index, in := sent, lines[sent].Instruction
 			in.Expiry = time.Now().Add(options.Life).UnixMilli()
-			for _, signer := range lines[index].signers {
-				in.Sign(c.ChainID(), signer)
-			}
-			if err := c.SubmitForFirst(ctx, &in, func(r *receipt.Receipt, err error) { answers <- Answer{index, r, err} }); err != nil {
+			if err := submit(ctx, c, &in, lines[index].signers, options, func(r *receipt.Receipt, err error) { answers <- Answer{index, r, err} }); err != nil {
 				return err
 			}
 		}
@@ -122,6 +119,17 @@ func send(ctx context.Context, c *client.Client, lines []Line, options Options, 
 		}
 	}
 	return nil
+}
+
+// submit has a line signed together with its neighbours, unless it has to go by itself anyway.
+func submit(ctx context.Context, c *client.Client, in *instruction.Instruction, signers []instruction.Signer, options Options, done func(*receipt.Receipt, error)) error {
+	if !options.InOrder {
+		return c.SubmitForFirst(ctx, in, done, client.SignWith(signers...))
+	}
+	for _, signer := range signers {
+		in.Sign(c.ChainID(), signer)
+	}
+	return c.SubmitForFirst(ctx, in, done)
 }
 
 // stampAhead stamps the next few windows of lines when the first of them is due. Stamping

@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 
 	"github.com/tidewater-clearing/tidewater/client"
+	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/desk/iso20022"
 	"github.com/tidewater-clearing/tidewater/receipt"
 )
@@ -35,24 +36,28 @@ type answer struct {
 // way, so each waits for the receipt of any earlier one that is about the same trade.
 func (g *Gateway) send(ctx context.Context) {
 	busy := map[string]bool{}
+	var due []*entry
+	var signed []*instruction.Instruction
 	for _, e := range g.unanswered {
 		trade := cmp.Or(e.Target, g.nameOf(e.instruction().Ref))
 		if !busy[trade] && e.sending == nil {
-			e.sending = g.submit(ctx, e)
+			in := *e.instruction()
+			in.Signatures = nil // It is signed afresh, since the member may have replaced its key. The terms stay the same.
+			due, signed = append(due, e), append(signed, &in)
 		}
 		busy[trade] = true
 	}
+	instruction.SignTogether(g.chainID, g.Signer, signed...)
+	for i, e := range due {
+		e.sending = g.submit(ctx, signed[i])
+	}
 }
 
-// submit signs afresh, since the member may have replaced its key. The terms stay the same.
-func (g *Gateway) submit(ctx context.Context, e *entry) *sending {
-	in := *e.instruction()
-	in.Signatures = nil
-	in.Sign(g.chainID, g.Signer)
+func (g *Gateway) submit(ctx context.Context, in *instruction.Instruction) *sending {
 	ctx, cancel := context.WithCancel(ctx)
 	s := &sending{cancel: cancel}
 	done := func(r *receipt.Receipt, err error) { s.answer.Store(&answer{r, err}) }
-	if err := g.Network.SubmitForFirst(ctx, &in, done); err != nil {
+	if err := g.Network.SubmitForFirst(ctx, in, done); err != nil {
 		done(nil, err)
 	}
 	return s

@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"math"
+	"slices"
 
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/wire"
@@ -180,7 +181,10 @@ func (p packet) instructions() [][]byte {
 	if err != nil {
 		return nil
 	}
-	return batch.Whole()
+	if whole, err := batch.Whole(); err == nil {
+		return whole
+	}
+	return slices.Clone(batch.Bodies)
 }
 
 // batchOf returns the payload of a new batch that the agent's own engine knows nothing of.

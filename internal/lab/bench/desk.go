@@ -29,9 +29,6 @@ type desk struct {
 	expiry  int64
 	// orders are this desk's rows, by when they are due.
 	orders []order
-	// zero is the start that schedules are signed for, and unsigned are the orders that wait for it to be chosen.
-	zero     time.Time
-	unsigned []*order
 
 	sent, answered, receipts atomic.Int64
 	// newest is the highest height of any receipt, and longest about the longest
@@ -63,7 +60,6 @@ func (d *desk) play(ctx context.Context) {
 
 func (d *desk) send(ctx context.Context, order *order) {
 	in := d.instruction(order)
-	in.Signatures = order.signatures[:order.signed]
 	var options []client.SubmitOption
 	if order.via >= 0 {
 		options = append(options, client.Via(order.via))
@@ -72,17 +68,16 @@ func (d *desk) send(ctx context.Context, order *order) {
 	done := func(ending *receipt.Ending, err error) {
 		d.note(record.Answer{Row: row, Sent: sent}, ending.AsReceipt(), err)
 	}
-	if in.Kind == instruction.Deliver && order.signed > 0 {
+	if in.Kind == instruction.Deliver && in.ValidateUnsigned() == nil {
 		other := workload.BuyersSide(in)
-		other.Signatures = order.signatures[1:]
 		// Whatever keeps this side from the ledger shows as a row without an ending.
-		defer d.client.Submit(ctx, &other, func(*receipt.Ending, error) {}, options...)
+		defer d.client.Submit(ctx, &other, func(*receipt.Ending, error) {}, append(slices.Clip(options), d.signersOf(&other))...)
 	}
 	if d.workload.Transfers[row].MayStayOpen() {
 		options = append(slices.Clip(options), client.OnStep(func(step receipt.Step) { d.noteStep(row, step.Receipt) }))
 	}
 	d.sent.Add(1)
-	if err := d.client.Submit(ctx, &in, done, options...); err != nil {
+	if err := d.client.Submit(ctx, &in, done, append(slices.Clip(options), d.signersOf(&in))...); err != nil {
 		done(nil, err)
 	}
 }

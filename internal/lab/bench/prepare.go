@@ -132,7 +132,7 @@ func (r *run) shareOfRows() (map[uint64]bool, error) {
 // prepare does all that comes before zero on the workload's clock.
 func (r *run) prepare(ctx context.Context) (err error) {
 	if r.desk != nil {
-		if err := r.desk.sign(ctx); err != nil {
+		if err := r.desk.prepareOrders(); err != nil {
 			return err
 		}
 	}
@@ -148,9 +148,6 @@ func (r *run) prepare(ctx context.Context) (err error) {
 	var before []record.AccountStatement
 	if r.desk != nil {
 		if before, err = r.desk.warmUp(ctx); err != nil {
-			return err
-		}
-		if err := r.desk.signScheduled(ctx); err != nil {
 			return err
 		}
 	}
@@ -172,8 +169,6 @@ func (r *run) begin() (err error) {
 	if !r.StartAt.IsZero() {
 		r.start = r.start.Add(r.StartAt.Sub(r.start))
 		r.display.say("ready, with %v to spare", time.Until(r.start).Round(100*time.Millisecond))
-	} else if r.desk != nil && !r.desk.zero.IsZero() {
-		r.start = r.desk.zero
 	}
 	var genesisFile []byte
 	if r.desk != nil {

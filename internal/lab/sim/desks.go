@@ -151,7 +151,7 @@ func (d *desks) submit(p *process, now time.Time, lot []*order) {
 	for _, o := range lot {
 		encoded = append(encoded, o.encoded)
 	}
-	for index, objection := range p.engine.Replica().Check(encoded, p.engine.Vouches(encoded)) {
+	for index, objection := range p.engine.Replica().Check(encoded) {
 		switch o := lot[index]; {
 		case objection != nil:
 			d.rejected(p, o, objection)

@@ -196,22 +196,18 @@ func (f *front) take(s *stream, next *v1.SettleRequest) {
 func (f *front) check() {
 	next, meter := f.requests[0], &f.world.meter
 	f.spend(f.checker, costs.API, meter.Receive+meter.Submission, func() {
-		spent := f.metered(func() { meter.ChargeFor(f.unvouched(next)) })
+		spent := f.metered(func() { meter.ChargeFor(f.toCheck(next)) })
 		f.checker.Run(spent, func() { f.post(false, func(time.Time) { f.serve(next) }) })
 	})
 }
 
-func (f *front) unvouched(next request) (unchecked [][]byte) {
+// toCheck errs on the dear side: a real relay remembers the signatures of a second copy.
+func (f *front) toCheck(next request) [][]byte {
 	present := slices.DeleteFunc(slices.Clone(next.Instructions), func(encoded []byte) bool { return len(encoded) == 0 })
 	if next.stream.closed || f.engine.Flooding(present) {
 		return nil
 	}
-	for index, vouched := range f.engine.Vouches(present) {
-		if !vouched {
-			unchecked = append(unchecked, present[index])
-		}
-	}
-	return unchecked
+	return present
 }
 
 func (f *front) serve(next request) {
@@ -241,6 +237,3 @@ func (f *front) Submit(encoded [][]byte, spread func()) error {
 
 // Flooding implements api.Pool.
 func (f *front) Flooding(encoded [][]byte) bool { return f.engine.Flooding(encoded) }
-
-// Vouches implements api.Pool.
-func (f *front) Vouches(encoded [][]byte) []bool { return f.engine.Vouches(encoded) }

@@ -33,7 +33,8 @@ func Leaf(contents []byte) Hash {
 	return sha256.Sum256(append(append(buffer, leafPrefix), contents...))
 }
 
-func node(left, right *Hash) Hash {
+// Node hashes two neighbours.
+func Node(left, right *Hash) Hash {
 	buffer := [1 + 2*sha256.Size]byte{nodePrefix}
 	copy(buffer[1:], left[:])
 	copy(buffer[1+sha256.Size:], right[:])
@@ -43,7 +44,7 @@ func node(left, right *Hash) Hash {
 // appendParents appends the level above; parents may be level[:0].
 func appendParents(parents, level []Hash) []Hash {
 	for ; len(level) >= 2; level = level[2:] {
-		parents = append(parents, node(&level[0], &level[1]))
+		parents = append(parents, Node(&level[0], &level[1]))
 	}
 	return append(parents, level...)
 }
@@ -91,6 +92,19 @@ func (t *Tree) AppendPath(path []Hash, index int) []Hash {
 	return path
 }
 
+// Sides returns what Climb needs to know beside the path of the leaf at index.
+func (t *Tree) Sides(index int) (sides uint64) {
+	step := 0
+	for _, level := range t.levels {
+		if index^1 < len(level) {
+			sides |= uint64(index%2) << step
+			step++
+		}
+		index /= 2
+	}
+	return sides
+}
+
 // Verify reports whether path leads from leaf, at index among count leaves, to
 // root. It proves that the leaf is in the tree. It does not prove index or
 // count: a leaf whose position matters must contain it.
@@ -106,9 +120,9 @@ func Verify(root, leaf Hash, index, count int, path []Hash) bool {
 			return false
 		}
 		if index%2 == 0 {
-			leaf = node(&leaf, &path[0])
+			leaf = Node(&leaf, &path[0])
 		} else {
-			leaf = node(&path[0], &leaf)
+			leaf = Node(&path[0], &leaf)
 		}
 		path = path[1:]
 	}
@@ -119,9 +133,9 @@ func Verify(root, leaf Hash, index, count int, path []Hash) bool {
 func Climb(leaf Hash, sides uint64, path []Hash) Hash {
 	for step := range path {
 		if sides>>step&1 == 1 {
-			leaf = node(&path[step], &leaf)
+			leaf = Node(&path[step], &leaf)
 		} else {
-			leaf = node(&leaf, &path[step])
+			leaf = Node(&leaf, &path[step])
 		}
 	}
 	return leaf

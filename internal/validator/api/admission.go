@@ -84,7 +84,7 @@ func (s *Server) check(ctx context.Context, encoded [][]byte) ([]error, error) {
 	if err != nil {
 		return nil, err
 	}
-	faults := s.backend.Ledger.CheckSignatures(encoded, s.backend.Pool.Vouches(encoded))
+	faults := s.backend.Ledger.CheckSignatures(encoded)
 	release()
 	s.backend.Ledger.CheckAgainstLedger(encoded, faults)
 	return faults, nil

@@ -76,9 +76,6 @@ type Pool interface {
 	Submit(encoded [][]byte, spread func()) error
 	// Flooding reports whether one of their senders has too many waiting already.
 	Flooding(encoded [][]byte) bool
-	// Vouches says of each whether its signatures have been checked already. Desks
-	// send again what takes long, which must not make it take longer.
-	Vouches(encoded [][]byte) []bool
 }
 
 // Backend is the rest of the node.

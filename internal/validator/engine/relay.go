@@ -297,14 +297,6 @@ func (e *Engine) Flooding(encoded [][]byte) bool {
 	return e.relay != nil && e.relay.pool.Flooding(encoded)
 }
 
-// Vouches is mempool.Pool.Vouches.
-func (e *Engine) Vouches(encoded [][]byte) []bool {
-	if e.relay == nil {
-		return make([]bool, len(encoded))
-	}
-	return e.relay.pool.Vouches(encoded)
-}
-
 // PoolStats is mempool.Pool.Stats.
 func (e *Engine) PoolStats() mempool.Stats {
 	if e.relay == nil {

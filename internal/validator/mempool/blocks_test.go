@@ -93,15 +93,12 @@ func TestAnUnknownKeyIsNobodysFaultUntilTheParentIsFinal(t *testing.T) {
 	}
 }
 
-func TestOnlyTheSignaturesThatWereCheckedAreVouchedFor(t *testing.T) {
+func TestAKnownBodyWithForgedSignaturesIsRefused(t *testing.T) {
 	w := newStalledWorld(t, 3)
 	genuine := w.submit(w.relays[0])
 	forgery := &transfer{encoded: slices.Clone(genuine.encoded)}
 	forgery.encoded[len(forgery.encoded)-1] = forged
 	for _, n := range w.relays[:2] { // The first has it from a desk, and the second in a batch.
-		if got := n.pool.Vouches([][]byte{genuine.encoded, forgery.encoded}); !slices.Equal(got, []bool{true, false}) {
-			t.Errorf("relay %d vouches %v", n.index, got)
-		}
 		payload, digest := w.batchOf(w.relays[2], forgery)
 		w.relays[2].sendTo(payload, n)
 		w.run(second)

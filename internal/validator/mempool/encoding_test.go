@@ -32,7 +32,7 @@ func TestTheShortestInstructionOfEachKindCanBeBatched(t *testing.T) {
 		short := &transfer{encoded: in.Encode()}
 		short.encoded[len(short.encoded)-1] = sound
 		w.relays[0].submit(short)
-		w.until(second, "the other relay holds it", func() bool { return w.relays[1].pool.Vouches([][]byte{short.encoded})[0] })
+		w.until(second, "the other relay holds it", func() bool { return w.relays[1].holds(short) })
 	}
 }
 
@@ -57,19 +57,17 @@ func FuzzDecode(f *testing.F) {
 		if err != nil {
 			return
 		}
-		if unsigned, err := Decode(b.Data); err != nil || unsigned.Digest != b.Digest || unsigned.Size != b.Size || len(b.Whole()) != len(b.Bodies) {
+		if unsigned, err := Decode(b.Data); err != nil || unsigned.Digest != b.Digest || unsigned.Size != b.Size {
 			t.Errorf("%x is another batch without its signatures: %v", data, err)
 		}
-		respelled := binary.AppendUvarint(slices.Clone(data[:len(Encode(0, 0, nil))-1]), uint64(len(b.Bodies)))
+		respelled := binary.AppendUvarint(slices.Clone(data[:len(Unsigned(Encode(0, 0, nil)))-1]), uint64(len(b.Bodies)))
 		for _, body := range b.Bodies {
 			respelled = wire.AppendBytes(respelled, body)
 		}
-		for _, signatures := range b.parts {
-			if len(data) > len(b.Data) {
-				respelled = wire.AppendBytes(respelled, signatures)
-			}
+		if whole, err := b.Whole(); err == nil && len(whole) != len(b.Bodies) {
+			t.Errorf("%x has %d instructions for %d bodies", data, len(whole), len(b.Bodies))
 		}
-		if !bytes.Equal(respelled, data) {
+		if !bytes.Equal(respelled, b.Data) {
 			t.Errorf("%x has a second spelling", data)
 		}
 	})

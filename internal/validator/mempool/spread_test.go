@@ -65,7 +65,7 @@ func TestACopyOfWhatHasSpreadCostsNothing(t *testing.T) {
 	w.run(50 * ms)
 	first.spread = time.Time{}
 	w.relays[2].submit(first)
-	if first.spread != w.now || !w.relays[2].pool.Vouches([][]byte{first.encoded})[0] {
+	if first.spread != w.now || !w.relays[2].holds(first) {
 		t.Error("the second relay didn't know it at once")
 	}
 	w.expectDrained()
@@ -80,8 +80,8 @@ func TestACopyThatWaitsForACutIsDroppedWhenAnotherRelaysBatchComes(t *testing.T)
 	payload, _ := w.batchOf(w.relays[3], transfer)
 	w.relays[3].sendTo(payload, w.relays...)
 	w.expectDrained()
-	if transfer.ordered.IsZero() || w.copies > 0 || w.relays[0].checked > 0 {
-		t.Errorf("ordered at %v, with %d copies and %d checks", transfer.ordered, w.copies, w.relays[0].checked)
+	if transfer.ordered.IsZero() || w.copies > 0 {
+		t.Errorf("ordered at %v, with %d copies", transfer.ordered, w.copies)
 	}
 }
 

@@ -1,7 +1,6 @@
 package mempool
 
 import (
-	"bytes"
 	"cmp"
 	"errors"
 	"slices"
@@ -98,24 +97,6 @@ func (p *Pool) Flooding(encoded [][]byte) bool {
 	})
 }
 
-// Vouches says of each instruction whether these very bytes have passed a check here.
-func (p *Pool) Vouches(encoded [][]byte) []bool {
-	vouched := make([]bool, len(encoded))
-	for i, one := range encoded {
-		vouched[i] = p.vouches(instruction.Split(one))
-	}
-	return vouched
-}
-
-func (p *Pool) vouches(body, signatures []byte) bool {
-	k := p.held.key(body)
-	if found, indexed := p.held.index[k]; indexed && found.signatures == p.held.key(signatures) {
-		return true
-	}
-	s := p.submissions.outstanding[k]
-	return s != nil && len(s.encoded) == len(body)+len(signatures) && bytes.HasSuffix(s.encoded, signatures)
-}
-
 func (p *Pool) canTake(size int) bool {
 	all := &p.submissions
 	stalled := p.now.Sub(p.chain.finalAt) >= max(stallTime, 5*p.blockInterval())
@@ -129,7 +110,7 @@ func (p *Pool) enter(encoded []byte) *submission {
 	if known := all.outstanding[k]; known != nil {
 		return known
 	}
-	s := &submission{encoded: encoded, key: k, cost: len(encoded) + submissionOverhead, batch: cmp.Or(p.held.index[k].batch, p.intake.unchecked[k])}
+	s := &submission{encoded: encoded, key: k, cost: len(encoded) + submissionOverhead, batch: cmp.Or(p.held.index[k], p.intake.unchecked[k])}
 	if s.batch != nil && s.batch.stage == final {
 		return s
 	}
@@ -156,7 +137,7 @@ func (p *Pool) enqueue(s *submission) {
 		all.lines[member] = own
 	}
 	own.waiting = append(own.waiting, s)
-	own.load += loadOf(s.encoded)
+	own.load += instruction.Load(s.encoded)
 	own.bytes += len(s.encoded) + submissionOverhead
 	all.queuedBytes += len(s.encoded) + submissionOverhead
 	if p.cutter.cutAt.IsZero() {
@@ -179,7 +160,7 @@ func (all *submissions) head(member uint64) *submission {
 func (all *submissions) dequeue(member uint64) {
 	own := all.lines[member]
 	size := len(own.waiting[0].encoded) + submissionOverhead
-	own.load -= loadOf(own.waiting[0].encoded)
+	own.load -= instruction.Load(own.waiting[0].encoded)
 	own.waiting[0] = nil
 	own.waiting = own.waiting[1:]
 	own.bytes -= size

@@ -378,6 +378,11 @@ func (n *node) Start(j job.Job) {
 	})
 }
 
+func (n *node) holds(t *transfer) bool {
+	body, _ := instruction.Split(t.encoded)
+	return n.pool.held.index[n.pool.held.key(body)] != nil
+}
+
 func (n *node) VerifyAll(encoded [][]byte) error {
 	n.checked, n.lots = n.checked+len(encoded), n.lots+1
 	for _, one := range encoded {

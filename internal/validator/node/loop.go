@@ -177,7 +177,7 @@ func (l *loop) Introduced(address string, answer []byte) {
 	l.inTurn(func(time.Time) { l.engine.Introduced(address, answer) })
 }
 
-// Submit, Flooding and Vouches implement api.Pool.
+// Submit and Flooding implement api.Pool.
 
 func (l *loop) Submit(encoded [][]byte, spread func()) error {
 	err := errStopped
@@ -188,11 +188,4 @@ func (l *loop) Submit(encoded [][]byte, spread func()) error {
 func (l *loop) Flooding(encoded [][]byte) (flooding bool) {
 	l.inTurn(func(time.Time) { flooding = l.engine.Flooding(encoded) })
 	return flooding
-}
-
-func (l *loop) Vouches(encoded [][]byte) (vouched []bool) {
-	if !l.inTurn(func(time.Time) { vouched = l.engine.Vouches(encoded) }) {
-		return make([]bool, len(encoded))
-	}
-	return vouched
 }

@@ -119,7 +119,7 @@ func (c *signatureChecks) start(batch *mempool.Batch, height uint64) *signatureC
 		check = &signatureCheck{height: height, done: make(chan struct{})}
 		c.byDigest[batch.Digest] = check
 		c.running.Go(func() {
-			check.fault = c.verifier.VerifyAll(batch.Whole())
+			check.fault = c.verify(batch)
 			close(check.done)
 		})
 	}
@@ -133,7 +133,15 @@ func (c *signatureChecks) verdict(batch *mempool.Batch, height uint64) error {
 	if check.fault == nil {
 		return nil
 	}
-	return c.verifier.VerifyAll(batch.Whole())
+	return c.verify(batch)
+}
+
+func (c *signatureChecks) verify(batch *mempool.Batch) error {
+	whole, err := batch.Whole()
+	if err != nil {
+		return err
+	}
+	return c.verifier.VerifyAll(whole)
 }
 
 func (c *signatureChecks) forget(final uint64) {

@@ -79,14 +79,3 @@ func (f *forwarder) leave(one string) {
 
 // Flooding implements api.Pool. The API's own limit for one member is enough here.
 func (f *forwarder) Flooding([][]byte) bool { return false }
-
-// Vouches implements api.Pool.
-func (f *forwarder) Vouches(encoded [][]byte) []bool {
-	f.forwarding.Lock()
-	defer f.forwarding.Unlock()
-	vouched := make([]bool, len(encoded))
-	for i, data := range encoded {
-		vouched[i] = f.outstanding[string(data)]
-	}
-	return vouched
-}

@@ -10,36 +10,21 @@ import (
 
 // Check is the admission check: it gives nil for each instruction that may go into
 // a block, and otherwise an error that wraps an *instruction.FieldError. Expired
-// instructions and retries pass, so that they get their answer. The signatures of
-// those vouched for are not checked again.
+// instructions and retries pass, so that they get their answer.
 //
 // Signatures come first. Until they are found right the caller may be anyone, and
 // its answer must not depend on what any member has done.
-func (r *Replica) Check(encoded [][]byte, vouched []bool) []error {
-	verdicts := r.CheckSignatures(encoded, vouched)
+func (r *Replica) Check(encoded [][]byte) []error {
+	verdicts := r.CheckSignatures(encoded)
 	r.CheckAgainstLedger(encoded, verdicts)
 	return verdicts
 }
 
 // CheckSignatures is the first half of Check. It takes processor time, and never waits for the disk.
-func (r *Replica) CheckSignatures(encoded [][]byte, vouched []bool) []error {
-	verdicts := make([]error, len(encoded))
-	unchecked := make([][]byte, 0, len(encoded))
+func (r *Replica) CheckSignatures(encoded [][]byte) []error {
+	verdicts := r.verifier.VerifyEach(encoded)
 	var in instruction.Instruction
 	for i, data := range encoded {
-		verdicts[i] = in.Parse(data)
-		if verdicts[i] == nil && !vouched[i] {
-			unchecked = append(unchecked, data)
-		}
-	}
-	signatures := r.verifier.VerifyEach(unchecked)
-	for i, data := range encoded {
-		if verdicts[i] != nil {
-			continue
-		}
-		if !vouched[i] {
-			verdicts[i], signatures = signatures[0], signatures[1:]
-		}
 		if errors.Is(verdicts[i], instruction.ErrUnknownKey) {
 			_ = in.Parse(data)                                                        // It has parsed before.
 			verdicts[i] = cmp.Or(r.view.Load().ledger.CheckParties(&in), verdicts[i]) // which names the field

@@ -144,7 +144,7 @@ func (w *world) child(parent link, instructions [][]byte) link {
 	var child link
 	var digests []chain.Hash
 	for len(instructions) > 0 {
-		count, _ := mempool.Fitting(instructions[:min(500, len(instructions))])
+		count := mempool.Fitting(instructions[:min(500, len(instructions))])
 		b := must.Get(mempool.Decode(mempool.Encode(0, w.source.Uint64(), instructions[:count])))
 		instructions = instructions[count:]
 		child.batches, digests = append(child.batches, b), append(digests, b.Digest)

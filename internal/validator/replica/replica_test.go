@@ -235,7 +235,7 @@ func TestAdmissionCheck(t *testing.T) {
 	for _, c := range cases {
 		all = append(all, c.encoded)
 	}
-	for i, verdict := range v.Check(all, make([]bool, len(all))) {
+	for i, verdict := range v.Check(all) {
 		fault, rejected := errors.AsType[*instruction.FieldError](verdict)
 		if want := cases[i].field; (verdict == nil) != (want == "") || verdict != nil && (!rejected || fault.Field != want) {
 			t.Errorf("%s: got %v, want a fault in %q", cases[i].name, verdict, want)

@@ -47,7 +47,7 @@ func (r *Replica) SomeSignedBatches(height uint64, first, enough int) ([][]byte,
 	return some, nil
 }
 
-// Signatures returns the bytes of the signatures of a final instruction that used its ref.
+// Signatures returns the signatures, and their paths, of a final instruction that used its ref.
 func (r *Replica) Signatures(in *instruction.Instruction) ([]byte, error) {
 	// One that was open came in the block of its first outcome.
 	terms := ledger.Terms(in)
@@ -65,7 +65,11 @@ func (r *Replica) Signatures(in *instruction.Instruction) ([]byte, error) {
 	wanted := in.AppendBody(nil)
 	for _, batch := range batches {
 		if at := slices.IndexFunc(batch.Bodies, func(body []byte) bool { return bytes.Equal(body, wanted) }); at >= 0 {
-			return batch.Whole()[at][len(wanted):], nil
+			whole, err := batch.Whole()
+			if err != nil {
+				return nil, err
+			}
+			return whole[at][len(wanted):], nil
 		}
 	}
 	return nil, cmp.Or(err, store.ErrNotFound)

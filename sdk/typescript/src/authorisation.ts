@@ -1,10 +1,10 @@
 // The proof of who signed an instruction: docs/receipts.md.
 
 import { ed25519 } from "@noble/curves/ed25519.js";
-import { type Instruction, type Signature, signedMessage } from "./instruction.js";
+import { type Instruction, type Signature, encodeTerms, readSignatures, signedMessage } from "./instruction.js";
 import { parseObject } from "./json.js";
-import { type Receipt, type Verifier, checkClaims } from "./receipt.js";
-import { Reader, check, equal, fromHex, join, toHex, u8 } from "./wire.js";
+import { type Receipt, type Verifier, checkClaims, climb } from "./receipt.js";
+import { Reader, check, equal, fromHex, hash, hashSize, join, toHex, u8, varint } from "./wire.js";
 
 /** An Authorisation has been verified. It may still be of a refusal, or of someone else's instruction. */
 export interface Authorisation {
@@ -20,7 +20,8 @@ export interface Authorisation {
 const format = "tidewater authorisation 1";
 const compactPrefix = join([format, u8(0)]);
 const maxSigners = 16;
-const signatureSize = 64;
+const saltSize = 16;
+const maxPathSteps = 10;
 
 const isCompact = (bytes: Uint8Array): boolean => equal(bytes.subarray(0, compactPrefix.length), compactPrefix);
 
@@ -41,20 +42,30 @@ function verifyCompact(verifier: Verifier, compact: Uint8Array): Authorisation {
   const receipt = verifier.verifyCompact(parts.receipt);
   const { terms, expiry, signatures: signers } = receipt.instruction;
   check(parts.keyReceipts.length === signers.length, "there must be one key for each signer");
-  const signatures = Reader.whole(parts.signatures, "the signatures", (reader) => (
-    signers.map((signer) => ({ ...signer, signature: reader.take(signatureSize) }))
-  ));
+  const signatures = Reader.whole(parts.signatures, "the signatures", (reader) => readSignatures(reader, signers));
   const keys = signatures.map((signer, i) => proveKey(verifier, signer, parts.keyReceipts[i], receipt.block.height));
   const { inclusion: _inclusion, finality: _finality, ...described } = receipt.file;
   const file: Record<string, string> = { ...described, format };
   signatures.forEach((signer, i) => {
-    const message = signedMessage(verifier.genesis.chainId, receipt.instruction, signer);
+    const message = messageOf(verifier.genesis.chainId, receipt.instruction, signer);
     check(ed25519.verify(signer.signature, message, keys[i], { zip215: true }), `member ${signer.member}'s signature is wrong`);
     file[`signer_${i + 1}`] = String(signer.member);
     file[`signer_${i + 1}_key_version`] = String(signer.keyVersion);
     file[`signer_${i + 1}_key`] = toHex(keys[i]);
   });
   return { receipt, signed: { terms, expiry, signatures }, keys, file: { ...file, proof: toHex(compact) } };
+}
+
+/** messageOf is what a signature must be of: the instruction itself, or the root that its path leads to. */
+function messageOf(chainId: Uint8Array, body: Receipt["instruction"], by: Signature): Uint8Array {
+  if (!by.path) return signedMessage(chainId, body, by);
+  const { salt, sides, siblings } = Reader.whole(by.path, "a signature's path", (reader) => {
+    const [salt, [high, low], siblings] = [reader.take(saltSize), reader.take(2), [reader.take(hashSize)]];
+    while (!reader.atEnd() && siblings.length < maxPathSteps) siblings.push(reader.take(hashSize));
+    return { salt, sides: BigInt(256 * high + low), siblings };
+  });
+  const root = climb(hash(u8(0), salt, encodeTerms(body.terms), varint(body.expiry)), { sides, siblings });
+  return join(["tidewater group 1\0", chainId, root, varint(by.member), varint(by.keyVersion)]);
 }
 
 /**

@@ -90,14 +90,20 @@ const operatorKinds: Kind[] = ["ADMIT", "SUSPEND", "REINSTATE", "RETRACT", "APPO
  */
 export type Terms = { [K in Kind]: { kind: K; ref: string; stamp?: bigint; schedule?: Schedule } & Pick<Fields, (typeof kinds)[K]["fields"][number]> }[Kind];
 
-export interface Signature { member: bigint; keyVersion: bigint; signature: Uint8Array }
+export interface Signature {
+  member: bigint;
+  keyVersion: bigint;
+  signature: Uint8Array;
+  /** It has a path if its member signed a group of instructions at once. */
+  path?: Uint8Array;
+}
 
 /** A Body is what the ledger executes and a receipt proves: an instruction but for its signatures' bytes. */
 export interface Body {
   terms: Terms;
   /** In milliseconds since 1970. */
   expiry: bigint;
-  signatures: Omit<Signature, "signature">[];
+  signatures: Omit<Signature, "signature" | "path">[];
 }
 
 export interface Instruction extends Body { signatures: Signature[] }
@@ -253,7 +259,7 @@ function checkTerms(terms: Terms): void {
   check(typeof target !== "object" || target.sender !== by, "the target's sender must be left out for one's own instruction");
 }
 
-function encodeTerms(terms: Terms): Uint8Array {
+export function encodeTerms(terms: Terms): Uint8Array {
   const schedule = encodeSchedule(terms.schedule);
   const kind = u8(kinds[terms.kind].byte | (schedule.length > 0 ? scheduled : 0));
   return join([kind, sized(terms.ref), varint(terms.stamp ?? 0n), ...eachField(terms, (codec, value) => codec.write(value)), schedule]);
@@ -306,14 +312,24 @@ export function validate({ terms, expiry, signatures }: Body): void {
 
 export function encodeInstruction({ terms, expiry, signatures }: Instruction): Uint8Array {
   const signers = list(signatures, (each) => [varint(each.member), varint(each.keyVersion)]);
-  return join([encodeTerms(terms), varint(expiry), signers, ...signatures.map((each) => each.signature)]);
+  const paths = signatures.some((each) => each.path) ? signatures.map((each) => sized(each.path ?? new Uint8Array())) : [];
+  return join([encodeTerms(terms), varint(expiry), signers, ...signatures.map((each) => each.signature), ...paths]);
+}
+
+/** readSignatures reads all that follows a body. */
+export function readSignatures(reader: Reader, signers: Body["signatures"]): Signature[] {
+  const signatures = signers.map((signer) => ({ ...signer, signature: reader.take(signatureSize) }));
+  if (reader.atEnd()) return signatures;
+  const paths = signatures.map(() => reader.sized());
+  check(paths.some((path) => path.length > 0), "paths are listed, but all are empty");
+  return signatures.map((each, i) => (paths[i].length > 0 ? { ...each, path: paths[i] } : each));
 }
 
 /** decodeInstruction reads one, perhaps still short of a signature. Read its terms before you add yours. */
 export function decodeInstruction(bytes: Uint8Array): Instruction {
   return Reader.whole(bytes, "the instruction", (reader) => {
     const body = readBody(reader);
-    return { ...body, signatures: body.signatures.map((signer) => ({ ...signer, signature: reader.take(signatureSize) })) };
+    return { ...body, signatures: readSignatures(reader, body.signatures) };
   });
 }
 

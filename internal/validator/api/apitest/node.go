@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/must"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
@@ -68,7 +69,11 @@ type Node struct {
 func (c *Chain) startNode(self stake.Index, networkKey ed25519.PrivateKey, archive bool) *Node {
 	listener := must.Get(net.Listen("tcp", "127.0.0.1:0"))
 	storage := must.Get(store.Open(disk.NewMemory(), "data", store.Options{Archive: archive}))
-	n := &Node{Address: listener.Addr().String(), chain: c, ledger: must.Get(replica.Open(replica.Config{Store: storage, Network: c.Network.Network, Opening: c.opening}))}
+	n := &Node{Address: listener.Addr().String(), chain: c}
+	counting := func(keys instruction.KeySource) replica.Verifier {
+		return countingVerifier{instruction.NewVerifier(c.ID, keys), &n.Checked}
+	}
+	n.ledger = must.Get(replica.Open(replica.Config{Store: storage, Network: c.Network.Network, Opening: c.opening, NewVerifier: counting}))
 	n.fault.Store(None)
 	n.ctx, n.kill = context.WithCancel(context.Background())
 	n.server = api.New(api.Backend{
@@ -88,6 +93,17 @@ func (c *Chain) startNode(self stake.Index, networkKey ed25519.PrivateKey, archi
 		storage.Close()
 	})
 	return n
+}
+
+// A countingVerifier counts the instructions whose signatures the admission check asks about.
+type countingVerifier struct {
+	*instruction.Verifier
+	count *atomic.Int64
+}
+
+func (v countingVerifier) VerifyEach(encoded [][]byte) []error {
+	v.count.Add(int64(len(encoded)))
+	return v.Verifier.VerifyEach(encoded)
 }
 
 // Fail gives the node a fault, in place of any that it had.
@@ -133,12 +149,6 @@ func (n *Node) Submit(encoded [][]byte, spread func()) error {
 
 // Flooding implements api.Pool.
 func (n *Node) Flooding([][]byte) bool { return false }
-
-// Vouches implements api.Pool.
-func (n *Node) Vouches(encoded [][]byte) []bool {
-	n.Checked.Add(int64(len(encoded)))
-	return make([]bool, len(encoded))
-}
 
 func (n *Node) step(block *chain.Block, batches []*mempool.Batch, final chain.FinalBlock) {
 	if n.fault.Load() == CutOff {

@@ -1,0 +1,80 @@
+package client
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/tidewater-clearing/tidewater/genesis"
+	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/internal/must"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
+	"github.com/tidewater-clearing/tidewater/internal/validator/api/apitest"
+	"github.com/tidewater-clearing/tidewater/internal/validator/ledger/ledgertest"
+	"github.com/tidewater-clearing/tidewater/receipt"
+)
+
+func TestGatheringNeverTakesMoreThanAThirdOfTheTimeToTheNextBlock(t *testing.T) {
+	c, block := offlineClient(), time.UnixMilli(1_800_000_000_000)
+	c.table.network = &chain.Network{Parameters: genesis.Parameters{BlockInterval: 2000}}
+	if got := c.gatherTime(block); got != 40*time.Millisecond {
+		t.Errorf("before it has seen a block, it gathers for %v", got)
+	}
+	c.frontier.blocks, c.frontier.blockTime = 1, uint64(block.UnixMilli())
+	for after, want := range map[time.Duration]time.Duration{-1500: 40, 200: 600, 1700: 100, 1990: 40, 2200: 600, 61_400: 200} {
+		if got := c.gatherTime(block.Add(after * time.Millisecond)); got != want*time.Millisecond {
+			t.Errorf("%d ms after a block, it gathers for %v, want %d ms", after, got, want)
+		}
+	}
+}
+
+// gatherUntilTold keeps the client from ending its gathering by the clock, and returns what ends it.
+func (c *Client) gatherUntilTold() func() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	g := new(gathering)
+	c.gathering = g
+	return func() { c.signAndSend(g) }
+}
+
+func TestWhatIsGatheredIsSignedOnceAndEachGetsItsOwnAnswer(t *testing.T) {
+	chain := apitest.Start(t, 4)
+	c, ctx, seller := warmClient(t, chain, nodesOf(chain)), testContext(t), ledgertest.Signer(1, 0)
+	send, answers := c.gatherUntilTold(), make(chan error, 8)
+	for i := range cap(answers) {
+		in := chain.Transfer(fmt.Sprint("T-", i), 1)
+		if in.Signatures = nil; i == 0 {
+			in.Kind, in.Currency, in.Amount = instruction.DVP, "USD", 1 // Its buyer never signs.
+		}
+		must.Succeed(t, c.Submit(ctx, in, func(r *receipt.Ending, err error) {
+			if _, turnedAway := errors.AsType[*RejectedError](err); turnedAway != (i == 0) || i > 0 && (err != nil || r.Outcome != instruction.Settled) {
+				answers <- fmt.Errorf("%s: got %+v, %v", in.Ref, r, err)
+			} else {
+				answers <- nil
+			}
+		}, SignWith(seller)))
+	}
+	send()
+	chain.Run(testInterval)
+	for range cap(answers) {
+		must.Succeed(t, <-answers)
+	}
+	first, last := must.Get(c.Authorisation(ctx, seller, 1, "T-1")), must.Get(c.Authorisation(ctx, ledgertest.Signer(2, 0), 1, "T-7"))
+	if a, b := first.Signed.Signatures[0], last.Signed.Signatures[0]; a.Bytes != b.Bytes || a.Path == b.Path {
+		t.Errorf("they were not signed together: %+v and %+v", a, b)
+	}
+}
+
+func TestClosingAnswersWhatIsStillBeingGathered(t *testing.T) {
+	chain := apitest.Start(t, 4)
+	c := startClient(t, Options{Genesis: chain.Genesis, Nodes: nodesOf(chain)})
+	send := c.gatherUntilTold()
+	var answers []error
+	must.Succeed(t, c.Submit(t.Context(), chain.Transfer("T", 1), func(_ *receipt.Ending, err error) { answers = append(answers, err) }, SignWith(ledgertest.Signer(1, 0))))
+	c.Close()
+	send()
+	if len(answers) != 1 || answers[0] != ErrClosed || len(c.room) > 0 {
+		t.Errorf("got %v, with %d outstanding", answers, len(c.room))
+	}
+}

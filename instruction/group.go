@@ -1,0 +1,109 @@
+package instruction
+
+import (
+	"crypto/hmac"
+	"crypto/sha256"
+	"encoding/binary"
+	"slices"
+
+	"github.com/tidewater-clearing/tidewater/internal/protocol/merkle"
+)
+
+// A member may sign many instructions at once, as a group. They are the leaves of a Merkle tree, and
+// it signs only the root. Each instruction then carries that one signature and its own Path to the root,
+// so it can still be submitted, checked and proven without the others. A relay that has
+// several of the group checks the signature once.
+//
+// Each leaf has a secret salt. Without one, a counterparty could guess at the instruction beside its
+// own, and test the guess against the first hash of its path.
+const (
+	groupDomain = "tidewater group 1\x00"
+	saltDomain  = "tidewater group salt 1\x00"
+
+	// MaxGroupSize is how many instructions one signature can cover.
+	MaxGroupSize = 1 << maxPathLength
+
+	maxPathLength = 10
+	saltSize      = 16
+	// pathHeaderSize is that of the salt and the sides.
+	pathHeaderSize = saltSize + 2
+	maxPathSize    = pathHeaderSize + maxPathLength*sha256.Size
+)
+
+// A Path leads from an instruction to the root of the group that it was signed in. It is empty if the instruction was signed alone.
+// Otherwise it holds the leaf's salt, two bytes of sides, and the hashes of the siblings from the bottom up.
+// Each bit of the sides, from the lowest, is set if that step's sibling is on the left.
+type Path string
+
+func appendPath(b, salt []byte, sides uint64, siblings []merkle.Hash) []byte {
+	b = binary.BigEndian.AppendUint16(append(b, salt...), uint16(sides))
+	for i := range siblings {
+		b = append(b, siblings[i][:]...)
+	}
+	return b
+}
+
+func (p Path) length() int   { return max(len(p)-pathHeaderSize, 0) / sha256.Size }
+func (p Path) salt() string  { return string(p[:saltSize]) }
+func (p Path) sides() uint64 { return uint64(p[saltSize])<<8 | uint64(p[saltSize+1]) }
+
+func (p Path) sibling(step int) (hash merkle.Hash) {
+	copy(hash[:], p[pathHeaderSize+step*sha256.Size:])
+	return hash
+}
+
+func (p Path) validate() error {
+	length := p.length()
+	if p == "" || length >= 1 && length <= maxPathLength && len(p) == pathHeaderSize+length*sha256.Size && p.sides()>>length == 0 {
+		return nil
+	}
+	return invalid("signatures", "a path is malformed")
+}
+
+// root climbs a valid path that is not empty. It takes the instruction's terms and expiry.
+func (p Path) root(signed []byte) merkle.Hash {
+	var buffer [maxPathLength]merkle.Hash
+	siblings := buffer[:p.length()]
+	for step := range siblings {
+		siblings[step] = p.sibling(step)
+	}
+	return merkle.Climb(groupLeaf(p.salt(), signed), p.sides(), siblings)
+}
+
+func groupLeaf[Salt string | []byte](salt Salt, signed []byte) merkle.Hash {
+	return merkle.Leaf(append(append(make([]byte, 0, 192), salt...), signed...))
+}
+
+// SignTogether is Sign for many instructions, with one signature for up to MaxGroupSize of them. They
+// are no more bound to each other than if each had been signed alone: any may settle without the rest.
+// Batches are smallest if they are submitted together, and in this order.
+func SignTogether(chainID [32]byte, signer Signer, instructions ...*Instruction) {
+	for group := range slices.Chunk(instructions, MaxGroupSize) {
+		if len(group) == 1 {
+			group[0].Sign(chainID, signer)
+		} else {
+			signGroup(chainID, signer, group)
+		}
+	}
+}
+
+func signGroup(chainID [32]byte, signer Signer, group []*Instruction) {
+	// Like Ed25519's own nonces, the salts come from the secret key and the message, and need no source of randomness.
+	salter := hmac.New(sha256.New, append([]byte(saltDomain), signer.Secret.Seed()...))
+	salts, leaves := make([][sha256.Size]byte, len(group)), make([]merkle.Hash, len(group))
+	var buffer []byte
+	for i, in := range group {
+		buffer = in.appendSigned(buffer[:0])
+		salter.Reset()
+		salter.Write(buffer)
+		leaves[i] = groupLeaf(salter.Sum(salts[i][:0])[:saltSize], buffer)
+	}
+	tree := merkle.NewTree(leaves)
+	signature, root := Signature{Member: signer.Member, KeyVersion: signer.KeyVersion}, tree.Root()
+	signature.Bytes = signer.sign(signature.appendMessage(nil, groupDomain, chainID, root[:]))
+	for i, in := range group {
+		buffer = appendPath(buffer[:0], salts[i][:saltSize], tree.Sides(i), tree.Path(i))
+		signature.Path = Path(buffer)
+		in.addSignature(signature)
+	}
+}
