@@ -86,10 +86,8 @@ func Run(ctx context.Context, options Options) error {
 func runValidator(ctx context.Context, options Options, self stake.Index) error {
 	n := &node{front: front{Options: options}, self: self, loop: newLoop(options.Now)}
 	defer n.close()
-	for _, step := range []func() error{n.prepare, n.identify, n.listen, n.openEngine, n.listenForPeers} {
-		if err := step(); err != nil {
-			return err
-		}
+	if err := n.startUp(n.prepare, n.identify, n.listen, n.openEngine, n.listenForPeers); err != nil {
+		return err
 	}
 	n.assemble()
 	n.log.Info("started", "version", release.Version(), "validator", n.self, "relay", n.keepsLedger(), "chain", n.network.ID, "epoch", n.history.Latest().Number,

@@ -27,10 +27,8 @@ type observerNode struct {
 func runObserver(ctx context.Context, options Options) error {
 	n := &observerNode{front: front{Options: options}}
 	defer n.close()
-	for _, step := range []func() error{n.prepare, n.identify, n.listen, n.open} {
-		if err := step(); err != nil {
-			return err
-		}
+	if err := n.startUp(n.prepare, n.identify, n.listen, n.open); err != nil {
+		return err
 	}
 	n.assemble()
 	n.log.Info("started", "version", release.Version(), "observer_of", n.permit.Member, "key", n.permit.Observer, "permit_expires", n.permit.Expiry,

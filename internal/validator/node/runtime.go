@@ -17,6 +17,23 @@ const (
 	leastSlackPercent = 10
 )
 
+// startUp takes the steps that come before a node runs. No vote or receipt waits for them, so they yield
+// to the machine's other validators. Otherwise those that return from an outage would slow the ones that carried on.
+func (f *front) startUp(steps ...func() error) error {
+	all := func() error {
+		for _, step := range steps {
+			if err := step(); err != nil {
+				return err
+			}
+		}
+		return nil
+	}
+	if !f.OwnsProcess {
+		return all()
+	}
+	return yielding(all)
+}
+
 // tuneGarbageCollection sets how much garbage may pile up, unless the operator has set GOGC. Go allows
 // as much again as is live. But most of what is live here is positions, which hold no pointers and
 // cost little to collect around. So we allow a fixed amount, and on a relay twice the memory that must be

@@ -1,0 +1,38 @@
+package node
+
+import (
+	"errors"
+	"sync"
+	"testing"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/tidewater-clearing/tidewater/internal/must"
+)
+
+func TestOnlyWorkThatYieldsHasTheLowerPriority(t *testing.T) {
+	const lowest = 1
+	priority := func() int { return must.Get(unix.Getpriority(unix.PRIO_PROCESS, 0)) }
+	usual, failure := priority(), errors.New("the work's own")
+	for range 20 {
+		var others sync.WaitGroup
+		check := func() {
+			if got := priority(); got != usual {
+				t.Errorf("other work has priority %d, and not %d", got, usual)
+			}
+		}
+		err := yielding(func() error {
+			if got := priority(); got != max(usual-yieldingNiceness, lowest) {
+				t.Errorf("the work has priority %d, and others %d", got, usual)
+			}
+			others.Go(check)
+			others.Wait()
+			return failure
+		})
+		if err != failure {
+			t.Errorf("got %v", err)
+		}
+		others.Go(check)
+		others.Wait()
+	}
+}
