@@ -36,3 +36,10 @@ func TestOnlyWorkThatYieldsHasTheLowerPriority(t *testing.T) {
 		others.Wait()
 	}
 }
+
+func TestTimersHaveMoreSlackThanTheKernelGives(t *testing.T) {
+	const kernels = 50_000
+	if slack := must.Get(unix.PrctlRetInt(unix.PR_GET_TIMERSLACK, 0, 0, 0, 0)); slack == kernels {
+		t.Errorf("the slack is %d ns", slack)
+	}
+}
