@@ -14,8 +14,8 @@ const perByte = 8 * time.Nanosecond
 type computer struct {
 	*cores.Computer
 	world *world
-	// tunnel is the thread that all packets pass through in a virtual machine. It is nil on any other.
-	tunnel *cores.Queue
+	// outward and inward are the threads of the tunnel that all packets pass through in a virtual machine. They are nil on any other.
+	outward, inward *cores.Queue
 	// sendingUntil is when the last packet will have left.
 	sendingUntil time.Duration
 }
@@ -31,17 +31,17 @@ func (c *computer) carry(to *computer, size int, delay time.Duration, arrive fun
 		w.after(0, arrive)
 		return
 	}
-	c.pass(size, func() {
+	c.pass(c.outward, size, func() {
 		c.sendingUntil = max(c.sendingUntil, w.now) + perByte*time.Duration(size)
-		w.at(c.sendingUntil+delay, func() { to.pass(size, arrive) })
+		w.at(c.sendingUntil+delay, func() { to.pass(to.inward, size, arrive) })
 	})
 }
 
-func (c *computer) pass(size int, then func()) {
-	if c.tunnel == nil {
+func (c *computer) pass(tunnel *cores.Queue, size int, then func()) {
+	if tunnel == nil {
 		then()
 	} else {
-		c.tunnel.Run(c.world.meter.Tunnel+costs.ForBytes(c.world.meter.TunnelKilobyte, size), then)
+		tunnel.Run(c.world.meter.Tunnel+costs.ForBytes(c.world.meter.TunnelKilobyte, size), then)
 	}
 }
 

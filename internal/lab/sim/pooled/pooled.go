@@ -13,7 +13,11 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/validator/store/disk"
 )
 
-const numberSize = 4
+// A number is written twice over, so that damage can't turn it into another write's.
+const numberSize = 8
+
+// rubbish is what a number that a power cut has damaged stands for.
+const rubbish = "damaged by a power cut"
 
 // A Pool holds all that has ever been written. It is not safe for concurrent use.
 type Pool struct {
@@ -45,7 +49,7 @@ type file struct {
 	ends   []int64
 }
 
-// refresh reads the numbers that are new, since the file may be open twice. One that a power cut has damaged stands for nothing.
+// refresh reads the numbers that are new, since the file may be open twice.
 func (f *file) refresh() {
 	count := int(f.File.Size() / numberSize)
 	f.writes, f.ends = f.writes[:min(count, len(f.writes))], f.ends[:min(count, len(f.ends))]
@@ -54,8 +58,8 @@ func (f *file) refresh() {
 		if _, err := f.File.ReadAt(encoded[:], int64(len(f.writes)*numberSize)); err != nil {
 			return
 		}
-		write := ""
-		if number := binary.LittleEndian.Uint32(encoded[:]); int(number) < len(f.pool.writes) {
+		write := rubbish
+		if number := binary.LittleEndian.Uint32(encoded[:]); number == binary.LittleEndian.Uint32(encoded[numberSize/2:]) {
 			write = f.pool.writes[number]
 		}
 		f.writes, f.ends = append(f.writes, write), append(f.ends, f.start(len(f.ends))+int64(len(write)))
@@ -97,7 +101,8 @@ func (f *file) Write(data []byte) (int, error) {
 			return 0, err
 		}
 	}
-	if _, err := f.File.Write(binary.LittleEndian.AppendUint32(nil, f.pool.numberOf(data))); err != nil {
+	number := binary.LittleEndian.AppendUint32(nil, f.pool.numberOf(data))
+	if _, err := f.File.Write(append(number, number...)); err != nil {
 		return 0, err
 	}
 	return len(data), nil

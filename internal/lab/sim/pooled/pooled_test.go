@@ -50,3 +50,14 @@ func TestAPowerCutKeepsWhatWasSyncedAndTheFileCanGrowAgain(t *testing.T) {
 		}
 	}
 }
+
+func TestDamageNeverTurnsOneWriteIntoAnother(t *testing.T) {
+	memory, pool := disk.NewMemory(), New()
+	f := pool.File(must.Get(memory.Create("/log")))
+	must.Get(f.Write([]byte("first ")))
+	must.Get(f.Write([]byte("second ")))
+	memory.Damage("/log", must.Get(memory.Open("/log")).Size()/2)
+	if got := contents(pool.File(must.Get(memory.Open("/log")))); got != "first "+rubbish {
+		t.Errorf("it holds %q", got)
+	}
+}
