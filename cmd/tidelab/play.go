@@ -63,5 +63,6 @@ func addDeploymentFlags(flags *pflag.FlagSet, d *sim.Deployment) {
 	flags.Float64Var(&d.Slowness, "slowness", d.Slowness, "how many times longer than the table of costs says the median computer takes")
 	flags.Float64Var(&d.Spread, "spread", d.Spread, "how many times slower the slowest computer is than the fastest")
 	flags.BoolVar(&d.Tunnelled, "tunnelled", d.Tunnelled, "packets pass through a tunnel that uses the computer's cores, as on virtual machines")
+	flags.BoolVar(&d.OldKernel, "old-kernel", d.OldKernel, "a connection that is stuck for 2 s is given up, as before Linux 6.15")
 	flags.Float64Var(&d.Loss, "loss", d.Loss, "the share of packets that are lost, and sent again")
 }

@@ -103,6 +103,11 @@ func (s *stream) respond(response *v1.SettleResponse) {
 		}
 	}
 	delete(s.unspread, response.GetSpread())
+	for _, receipt := range response.GetFinal().GetReceipts() {
+		if p.agent != nil {
+			receipt.Inclusion = p.agent.Receipt(receipt.Inclusion)
+		}
+	}
 	cost := meter.Send + costs.ForBytes(meter.Kilobyte, size) + meter.Receipt*time.Duration(len(response.GetFinal().GetReceipts()))
 	p.spend(p.front.sender, costs.API, cost, func() {
 		p.computer.carry(s.desk.computer, size, s.trip, func() {
@@ -137,7 +142,11 @@ func (f *front) admit(p *process, s *stream) (err error) {
 	}
 	if f.server == nil {
 		f.process, f.checker, f.sender, f.resolved = p, p.program.NewThread(), p.program.NewQueue(), p.engine.Replica().Final().Height+1
-		f.server = api.New(api.Backend{Network: p.history.First(), Self: p.index, Ledger: p.engine.Replica(), Pool: f, Status: f.status, Now: p.clock})
+		backend := api.Backend{Network: p.history.First(), Self: p.index, Ledger: p.engine.Replica(), Pool: f, Status: f.status, Now: p.clock}
+		if p.agent != nil {
+			backend.Pool = p.agent.WrapPool(f)
+		}
+		f.server = api.New(backend)
 	}
 	if s.session, err = f.server.OpenSession(s.respond, f.wake); err == nil {
 		f.streams = append(f.streams, s)

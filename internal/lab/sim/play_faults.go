@@ -1,7 +1,9 @@
 package sim
 
 import (
+	"github.com/tidewater-clearing/tidewater/internal/lab/adversary"
 	"github.com/tidewater-clearing/tidewater/internal/lab/workload"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
 	"github.com/tidewater-clearing/tidewater/internal/validator/store/disk"
 )
 
@@ -26,6 +28,7 @@ var players = map[workload.Action]func(*world, workload.Fault){
 	}),
 	workload.Partition: takeSides,
 	workload.Heal:      takeSides,
+	workload.Byzantine: toEach((*machine).misbehave),
 }
 
 func (p *playing) schedule(fault workload.Fault) {
@@ -52,6 +55,7 @@ func (m *machine) kill() {
 		m.process.end(false)
 	}
 	m.held = 1
+	m.world.play.reform(m)
 }
 
 // restartWith keeps the machine's own disk if it is given none.
@@ -65,7 +69,7 @@ func (m *machine) restartWith(other *disk.Memory) {
 }
 
 func takeSides(w *world, fault workload.Fault) {
-	w.weather.oneWay = fault.OneWay
+	w.weather.oneWay, w.play.sides = fault.OneWay, fault.Sides
 	for _, m := range w.machines {
 		m.side = 0
 	}
@@ -73,5 +77,48 @@ func takeSides(w *world, fault workload.Fault) {
 		for _, validator := range validators {
 			w.machines[validator].side = 1 + side
 		}
+	}
+}
+
+// A liar is a validator that the workload will tell to misbehave. As on the bench, it shares neither keys nor news with the others.
+type liar struct {
+	coalition *adversary.Coalition
+	// attack is nil while it behaves.
+	attack *adversary.Attack
+}
+
+// castLiars must come before any validator starts.
+func (p *playing) castLiars() {
+	w := p.world
+	p.liars = map[*machine]*liar{}
+	for _, fault := range p.Workload.Faults {
+		if fault.Action != workload.Byzantine {
+			continue
+		}
+		if w.liars.coalition == nil {
+			w.expectLiars()
+		}
+		for _, validator := range fault.Validators {
+			m, own := w.machines[validator], adversary.NewCoalition(&w.liars, w.random.Uint64())
+			p.liars[m], m.agent = &liar{coalition: own}, own.NewAgent(m.index, attacker{m})
+		}
+	}
+}
+
+func (m *machine) misbehave(fault workload.Fault) {
+	p := m.world.play
+	p.reform(m)
+	m.world.liars.corrupt(m)
+	plot := adversary.Plot{Sides: func() [][]int { return p.sides }}
+	for _, accomplice := range fault.Validators {
+		plot.Accomplices.Add(stake.Index(accomplice))
+	}
+	p.liars[m].attack = p.liars[m].coalition.Launch(plot, []*adversary.Agent{m.agent}, adversary.Behaviours[fault.Behaviour]...)
+}
+
+func (p *playing) reform(m *machine) {
+	if l := p.liars[m]; l != nil && l.attack != nil {
+		l.attack.End()
+		l.attack = nil
 	}
 }

@@ -3,6 +3,7 @@
 package sim
 
 import (
+	"fmt"
 	"reflect"
 	"slices"
 	"strings"
@@ -88,4 +89,42 @@ func TestAFaultThatCannotBePlayedIsRefused(t *testing.T) {
 	if _, err := smallPlay(time.Second, workload.Fault{Action: workload.RequestVersion}).Run(1); err == nil {
 		t.Error("it ran")
 	}
+}
+
+func TestRowsAreAnsweredInTimeWhileLiarsTakeTurnsAtTheBenchsBehaviours(t *testing.T) {
+	t.Parallel()
+	var faults []workload.Fault
+	for turn, behaviour := range []workload.Behaviour{workload.Censor, workload.Equivocate, workload.LieAndFlood} {
+		faults = append(faults, workload.Fault{At: workload.Millis(turn) * 10_000, Action: workload.Byzantine, Validators: []int{0, 1, 2}, Behaviour: behaviour})
+	}
+	play, trace := smallPlay(25*time.Second, faults...), new(strings.Builder)
+	play.Trace = trace
+	if got := must.Get(play.Run(1)); got.Late+got.Unanswered > 0 {
+		t.Errorf("%d rows are late, and %d unanswered", got.Late, got.Unanswered)
+	}
+	if !strings.Contains(trace.String(), "TRICK") || !strings.Contains(trace.String(), " bans v") {
+		t.Error("no liar played a trick, or none was banned")
+	}
+}
+
+func TestAnOldKernelHangsUpOnAPeerThatReadsNothingAndANewOneWaits(t *testing.T) {
+	t.Parallel()
+	for _, old := range []bool{false, true} {
+		play := smallPlay(20*time.Second, workload.Fault{At: 1_000, Action: workload.Pause, Validators: []int{0}})
+		play.OldKernel, play.Workload.Transfers = old, crowded(play.Workload.Transfers)
+		if got := must.Get(play.Run(1)).RelayPeaks[costs.Timeouts]; (got.Number > 0) != old {
+			t.Errorf("with OldKernel %t, the most timeouts in a height were %v", old, got)
+		}
+	}
+}
+
+// crowded sends twenty copies of each row, under other refs.
+func crowded(transfers []workload.Transfer) (more []workload.Transfer) {
+	for _, transfer := range transfers {
+		for range 20 {
+			transfer.Ref = fmt.Sprint("R", len(more))
+			more = append(more, transfer)
+		}
+	}
+	return more
 }

@@ -158,7 +158,9 @@ func (p *playing) addWaits(prediction *Prediction) {
 	slices.SortStableFunc(waited, func(a, b SlowRow) int { return cmp.Compare(b.Wait, a.Wait) })
 	prediction.Median, prediction.P99, prediction.Worst = waited[len(waited)/2].Wait, waited[len(waited)/100].Wait, waited[0].Wait
 	for _, slow := range waited {
-		isNear := func(other SlowRow) bool { return (slow.Due - other.Due).Abs() < min(max(other.Wait, promisedWait), grace) }
+		isNear := func(other SlowRow) bool {
+			return (slow.Due - other.Due).Abs() < min(max(other.Wait, promisedWait), grace)
+		}
 		if len(prediction.Slowest) < explainedRows && !slices.ContainsFunc(prediction.Slowest, isNear) {
 			slow.Steps = p.stepsOf(slow.Row)
 			prediction.Slowest = append(prediction.Slowest, slow)

@@ -7,25 +7,8 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/tidewater-clearing/tidewater/internal/lab/adversary"
-	"github.com/tidewater-clearing/tidewater/internal/validator/api"
 	v1 "github.com/tidewater-clearing/tidewater/proto/tidewater/v1"
 )
-
-// censoringPool may drop submissions, and tell the desk that they are on their way.
-type censoringPool struct {
-	api.Pool
-	agent *adversary.Agent
-}
-
-func (p censoringPool) Submit(encoded [][]byte, spread func()) error {
-	if !p.agent.DropsSubmissions() {
-		return p.Pool.Submit(encoded, spread)
-	}
-	if spread != nil {
-		spread()
-	}
-	return nil
-}
 
 // receiptForger alters the receipts and proofs that the API gives desks.
 type receiptForger struct{ agent *adversary.Agent }

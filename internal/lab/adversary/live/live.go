@@ -51,7 +51,7 @@ func Corrupt(ctx context.Context, wiring *node.Wiring, plot func() devnet.Plot) 
 	wiring.NewVerifier = func(keys instruction.KeySource) replica.Verifier {
 		return h.agent.WrapVerifier(instruction.NewVerifier(h.Network().ID, keys))
 	}
-	wiring.Pool = censoringPool{wiring.Pool, h.agent}
+	wiring.Pool = h.agent.WrapPool(wiring.Pool)
 	wiring.Interceptors = append(wiring.Interceptors, receiptForger{h.agent})
 	h.keepLooking()
 }

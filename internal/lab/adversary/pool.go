@@ -1,0 +1,22 @@
+package adversary
+
+import "github.com/tidewater-clearing/tidewater/internal/validator/api"
+
+// WrapPool comes between a relay's API and its mempool.
+func (a *Agent) WrapPool(honest api.Pool) api.Pool { return censoringPool{honest, a} }
+
+// censoringPool may drop submissions, and tell the desk that they are on their way.
+type censoringPool struct {
+	api.Pool
+	agent *Agent
+}
+
+func (p censoringPool) Submit(encoded [][]byte, spread func()) error {
+	if !p.agent.DropsSubmissions() {
+		return p.Pool.Submit(encoded, spread)
+	}
+	if spread != nil {
+		spread()
+	}
+	return nil
+}
