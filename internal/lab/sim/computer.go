@@ -28,7 +28,7 @@ func (w *world) newComputer(count int, slowness float64) *computer {
 func (c *computer) carry(to *computer, size int, delay time.Duration, arrive func()) {
 	w := c.world
 	if to == c {
-		w.after(0, arrive)
+		w.after(delay, arrive)
 		return
 	}
 	c.pass(c.outward, size, func() {
