@@ -62,7 +62,7 @@ func Measured() Table {
 		Equation: 25 * microsecond, Signature: 9500 * nanosecond, Signer: 12500 * nanosecond,
 		Instruction: 3500 * nanosecond, Submission: 60 * microsecond, Receipt: 2 * microsecond,
 		Sync: 200 * microsecond, DiskKilobyte: 1000 * nanosecond,
-		Start: 15 * time.Millisecond, Row: 20 * microsecond, Position: 200 * nanosecond,
+		Start: 15 * time.Millisecond, Row: 50 * microsecond, Position: 200 * nanosecond,
 	}
 }
 
