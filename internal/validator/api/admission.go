@@ -35,7 +35,7 @@ func (s submission) keepsPlace(encoded []byte) bool { return len(encoded) == 0 &
 
 var (
 	errFull     = errors.New("too many instructions are pending")
-	errFlooding = errors.New("too many of one sender's instructions are waiting their turn")
+	errFlooding = errors.New("more is waiting for a block than the relays can check in time, or more than a sender's share")
 )
 
 // admit checks instructions, answers retries from the ledger, and hands the

@@ -74,7 +74,7 @@ type Pool interface {
 	// Submit takes all of the instructions, or fails because it is overloaded.
 	// It calls spread, if not nil, once other validators hold them.
 	Submit(encoded [][]byte, spread func()) error
-	// Flooding reports whether one of their senders has too many waiting already.
+	// Flooding reports whether Submit would turn them away.
 	Flooding(encoded [][]byte) bool
 }
 

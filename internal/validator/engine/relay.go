@@ -96,7 +96,7 @@ func (r *relay) start(now time.Time) {
 	r.pool = mempool.New(mempool.Config{
 		Network: c.History.Current(), Self: e.self, Final: r.final.Height, Seed: binary.LittleEndian.Uint64(poolSeed[:]), Health: &e.health,
 		Jobs: r, Peers: channel{e, peer.Batch}, Verifier: r.replica.Verifier(), Store: r.store,
-		Answered: r.isAnswered, Forged: e.foundFalse,
+		Answered: r.isAnswered, Forged: e.foundFalse, Roster: batchers{e},
 		CatchingUp: func(now time.Time) bool { return r.catchUp.Progressing(now) },
 		Changed:    func(time.Time) { r.starved, e.stale = false, true },
 	}, now)

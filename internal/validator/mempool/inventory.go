@@ -47,8 +47,8 @@ func (p *Pool) shouldList(h *heldBatch) bool {
 		return false
 	case h.owner == p.config.Self || h.watched || !h.overdueSince.IsZero():
 		return true
-	default: // One that was passed on to us may be overdue elsewhere. So we list it too, unless it is part of a flood.
-		return h.owner == nobody && p.shares.rank(h.charges, nil) <= p.fairRank()
+	default: // One that was listed to us may be overdue elsewhere. So we list it too, unless it is part of a flood.
+		return h.owner == nobody && h.listed && p.shares.rank(h.charges, nil) <= p.fairRank()
 	}
 }
 
@@ -69,20 +69,28 @@ func (p *Pool) planInventory(at time.Time) {
 	p.inventory.sendAt = timer.FirstDeadline(p.inventory.sendAt, at)
 }
 
-func (p *Pool) advertise() {
+// advertise sends the inventory to these relays, or else to a fresh draw.
+func (p *Pool) advertise(to ...stake.Index) {
 	digests := p.listing()
 	p.inventory.sendAt = time.Time{}
 	if len(digests) == 0 {
 		return
 	}
+	if len(to) == 0 {
+		to = p.drawListeners()
+	}
 	p.planInventory(p.now.Add(inventoryInterval))
-	to := p.drawRelays(listeners, p.isUsable)
-	for _, proposer := range append(p.toWarn(), p.cutter.proposer) {
-		if proposer != p.config.Self && !slices.Contains(to, proposer) {
-			to = append(to, proposer)
+	p.sendInventory(digests, to...)
+}
+
+// drawListeners returns who gets the next inventory, the next proposer first.
+func (p *Pool) drawListeners() (to []stake.Index) {
+	for _, relay := range slices.Concat([]stake.Index{p.cutter.proposer}, p.toWarn(), p.drawRelays(listeners, p.isUsable)) {
+		if relay != p.config.Self && !slices.Contains(to, relay) {
+			to = append(to, relay)
 		}
 	}
-	p.sendInventory(digests, to...)
+	return to
 }
 
 // drawRelays draws up to count of the other relays that are fit, by stake, since an attacker can have
@@ -112,8 +120,7 @@ func (p *Pool) sendInventory(digests []chain.Hash, to ...stake.Index) {
 	if len(digests) == 0 {
 		return
 	}
-	stamp := uint64(p.now.Sub(p.inventory.epoch).Microseconds())
-	payload := message{kind: kindInventory, stamp: stamp, final: p.chain.final, digests: digests}.encode()
+	payload := message{kind: kindInventory, stamp: p.stamp(), final: p.chain.final, digests: digests}.encode()
 	for _, relay := range to {
 		p.config.Peers.Send(relay, payload)
 		// The answer may wait behind batches, so it gets longer than a ping would.
@@ -121,16 +128,28 @@ func (p *Pool) sendInventory(digests []chain.Hash, to ...stake.Index) {
 	}
 }
 
+func (p *Pool) stamp() uint64 { return uint64(p.now.Sub(p.inventory.epoch).Microseconds()) }
+
+// isRecent reports whether this relay knows which batches have become final since that height.
+func (p *Pool) isRecent(height uint64) bool {
+	return height+maxLag >= p.chain.final && height >= p.chain.forgotten
+}
+
+// takesListed reports whether to request what a relay at that final height lists. One that is far behind may list batches
+// that became final long ago. One that is far ahead lists what will be final before this relay has caught up.
+func (p *Pool) takesListed(from stake.Index, height uint64) bool {
+	level := p.isRecent(height) && height <= p.chain.final+maxLead
+	return level && !p.config.CatchingUp(p.now) && (p.hasRoomIn(quota{from, false}) || p.hasRoomIn(quota{from, true}))
+}
+
 func (p *Pool) receiveInventory(from stake.Index, m message) {
 	var have, lack []chain.Hash
-	// A sender that is far behind may list batches that became final long ago, which this relay has
-	// forgotten. One that is far ahead lists what will be final before this relay has caught up.
-	level := m.final+maxLag >= p.chain.final && m.final >= p.chain.forgotten && m.final <= p.chain.final+maxLead
-	wanted := level && !p.config.CatchingUp(p.now) && (p.hasRoomIn(quota{from, false}) || p.hasRoomIn(quota{from, true}))
+	wanted := p.takesListed(from, m.final)
 	for _, digest := range m.digests {
-		if p.held.byDigest[digest] != nil || p.chain.retired[digest] {
+		if p.has(digest) {
 			have = append(have, digest)
 		} else if wanted && len(lack) < maxRequests && p.mayRequestListed(from, digest) {
+			p.requests.update(digest, func(r *requested) { r.listed = true })
 			lack = append(lack, digest)
 		}
 	}

@@ -19,6 +19,16 @@ const (
 	// inventoryInterval is how often a relay lists the batches that it wants others to have,
 	// unless a new batch makes it do so sooner.
 	inventoryInterval = 500 * time.Millisecond
+	// windowTime is how much checking relays let wait for a block. It must cover a block interval and a little
+	// more, or the window would hold back relays that can keep up.
+	windowTime = 3 * time.Second
+	// speedHalfLife is how much checking it takes for a measurement of its speed to count half.
+	speedHalfLife = 500 * time.Millisecond
+	// forwardTime is how much later than here a batch may reach another relay of the region, through another forwarder.
+	// After that, a forwarder lists it for recentTime, in which a relay gets at least one bundle from a busy network.
+	forwardTime, recentTime = 150 * time.Millisecond, 600 * time.Millisecond
+	// standbyPingInterval is how lately the relays that are next in turn as forwarders must have been heard from.
+	standbyPingInterval = time.Second
 	// passOnDelay is how long a relay gathers others' batches that it has been passed, before it lists them in turn.
 	passOnDelay = 100 * time.Millisecond
 	// overdueGrace is how long an overdue batch has to reach every relay, beyond the time that consensus
@@ -51,10 +61,9 @@ const (
 // limits are the bounds that follow from the parameters. All but the first are in bytes of load: see Batch.Load.
 type limits struct {
 	blockBatches, block int
-	// backlog is what honest relays together let wait in batches that no block has ordered.
-	// The rest waits where it was submitted, which costs the other relays nothing.
-	backlog int
-	// intake is what a relay takes from others unasked. It is well above backlog, which
+	// minWindow and maxWindow bound what honest relays together let wait for a block: see admission.go.
+	minWindow, maxWindow int
+	// intake is what a relay takes from others unasked. It is well above the window, which
 	// relays overshoot when a flood begins everywhere at once.
 	intake int
 	// reserve is what a relay takes from each other one, however much it holds.
@@ -63,7 +72,7 @@ type limits struct {
 
 func newLimits(network *chain.Network) limits {
 	block := int(network.Parameters.MaxBlockBytes)
-	l := limits{blockBatches: int(network.Parameters.MaxBlockBatches), block: block, backlog: 3 * block, intake: 12 * block}
+	l := limits{blockBatches: int(network.Parameters.MaxBlockBatches), block: block, minWindow: max(block/16, MaxSize), maxWindow: 3 * block, intake: 12 * block}
 	l.reserve = 2 * l.intake / max(len(network.Relays()), 32)
 	return l
 }

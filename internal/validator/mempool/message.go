@@ -1,15 +1,17 @@
 package mempool
 
 import (
+	"crypto/ed25519"
 	"encoding/binary"
 	"errors"
 
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/wire"
 )
 
-// maxDigests bounds the digests in one message.
-const maxDigests = 512
+// maxDigests bounds the digests in one message, and maxBundled the batches.
+const maxDigests, maxBundled = 512, 16
 
 // kind is a message's first byte. docs/network.md lists the formats.
 type kind byte
@@ -19,17 +21,30 @@ const (
 	kindInventory                       // I have these batches, and you should too
 	kindRequest                         // send me these, now or when you get them
 	kindAcknowledgement                 // of your inventory, these had reached me
+	kindBundle                          // a batcher's signed batches, to a forwarder or from one
 	kindCount
 )
 
-// message has the fields of every kind but kindBatch, whose payload is kept as it came.
+// message has the fields of every kind but kindBatch, which is the batch and no more.
 type message struct {
 	kind kind
-	// stamp is the time of an inventory by its sender's clock. The acknowledgement returns it.
+	// stamp is the time of an inventory or a bundle by its sender's clock. The acknowledgement returns it.
 	stamp uint64
-	// final is the final height of an inventory's sender.
+	// final is the final height of its sender.
 	final   uint64
 	digests []chain.Hash
+	bundle  bundle
+}
+
+// A bundle is batches that their batcher has signed for, so that another relay can pass them on.
+type bundle struct {
+	// group is whom to pass it on to. It is empty once that has been done.
+	group   stake.Set
+	batcher stake.Index
+	// height is the batcher's final height.
+	height    uint64
+	signature []byte
+	batches   [][]byte
 }
 
 func (m message) encode() []byte {
@@ -37,10 +52,31 @@ func (m message) encode() []byte {
 	if m.kind != kindRequest {
 		out = binary.AppendUvarint(out, m.stamp)
 	}
-	if m.kind == kindInventory {
+	if m.kind == kindInventory || m.kind == kindBundle {
 		out = binary.AppendUvarint(out, m.final)
 	}
-	return chain.AppendHashes(out, m.digests)
+	out = chain.AppendHashes(out, m.digests)
+	if m.kind == kindBundle {
+		out = m.bundle.append(out)
+	}
+	return out
+}
+
+func (b bundle) append(out []byte) []byte {
+	out = binary.AppendUvarint(binary.BigEndian.AppendUint32(b.group.Append(out), uint32(b.batcher)), b.height)
+	out = binary.AppendUvarint(wire.AppendBytes(out, b.signature), uint64(len(b.batches)))
+	for _, batch := range b.batches {
+		out = wire.AppendBytes(out, batch)
+	}
+	return out
+}
+
+func readBundle(r *wire.Reader) bundle {
+	b := bundle{group: stake.ReadSet(r), batcher: stake.Index(r.Uint32()), height: r.Uvarint(), signature: r.Bytes(ed25519.SignatureSize)}
+	for range r.Count(maxBundled) {
+		b.batches = append(b.batches, r.Bytes(MaxSize))
+	}
+	return b
 }
 
 func batchPayload(data []byte) []byte { return append([]byte{byte(kindBatch)}, data...) }
@@ -56,9 +92,21 @@ func decodeMessage(payload []byte) (message, error) {
 	if m.kind != kindRequest {
 		m.stamp = r.Uvarint()
 	}
-	if m.kind == kindInventory {
+	if m.kind == kindInventory || m.kind == kindBundle {
 		m.final = r.Uvarint()
 	}
 	m.digests = chain.ReadHashes(r, maxDigests)
+	if m.kind == kindBundle {
+		m.bundle = readBundle(r)
+	}
 	return m, r.Finish()
+}
+
+// BatchesIn returns the encoded batches that a message carries, if any.
+func BatchesIn(payload []byte) [][]byte {
+	m, err := decodeMessage(payload)
+	if err == nil && m.kind == kindBatch {
+		return [][]byte{payload[1:]}
+	}
+	return m.bundle.batches
 }

@@ -1,7 +1,7 @@
 // Package mempool spreads instructions among the relays, ahead of the blocks that order them.
 //
 // The relay that takes an instruction from a desk puts it in a batch, and sends the batch
-// straight to every other relay. Each checks the signatures and stores it. A block then
+// to the next proposer, and through forwarders to every other relay. Each checks the signatures and stores it. A block then
 // only names batches by digest, so a proposal is small, parallel iterations cost almost
 // nothing, and a dead proposer loses nothing. No relay stands between a desk's node and
 // the proposer, so there is none to fail over from.
@@ -10,9 +10,11 @@
 // calls with the same seed send the same messages. In the order in which an instruction
 // meets them, the files are:
 //
+//	admission  whether there is room for it
 //	submit     what desks gave this relay, which it sees into a final block
 //	cut        when to make a batch
-//	shares     whose instructions go into a batch, and which batches into a block
+//	shares     whose instructions go into which batch, and which batches into a block
+//	forward    getting a batch to every relay
 //	intake     checking the batches of other relays
 //	behind     putting those checks off while the relay catches up
 //	held       the batches in memory, and when they are forgotten
@@ -73,6 +75,7 @@ type Config struct {
 	// queued. So whoever needs it on disk must sync the store on that same lane, behind the write.
 	Jobs     job.Runner
 	Peers    Peers
+	Roster   Roster
 	Verifier Verifier
 	// Answered reports whether an instruction has a final outcome. Jobs call it concurrently.
 	Answered func(*instruction.Instruction) bool
@@ -105,8 +108,9 @@ type Pool struct {
 	limits limits
 	random *rand.Rand
 	// others are the other relays, and mesh is all of them.
-	others []stake.Index
-	mesh   stake.Set
+	others  []stake.Index
+	regions []*region
+	mesh    stake.Set
 	// now is the time of the event in hand, or else of the last.
 	now time.Time
 
@@ -127,7 +131,7 @@ func New(config Config, now time.Time) *Pool {
 	p := &Pool{
 		config: config, now: now,
 		random:      rand.New(rand.NewPCG(config.Seed, uint64(config.Self))),
-		submissions: submissions{outstanding: map[key]*submission{}, lines: map[uint64]*line{}},
+		submissions: submissions{outstanding: map[key]*submission{}, queued: newLines()},
 		cutter:      cutter{opening: now, proposer: config.Self},
 		shares:      newShares(config.Network.Genesis),
 		intake:      intake{unchecked: map[key]*heldBatch{}, bad: map[chain.Hash]error{}},
@@ -138,6 +142,7 @@ func New(config Config, now time.Time) *Pool {
 		requesters:  map[stake.Index]*requester{},
 	}
 	p.Follow(now, config.Network, config.Network.Relays())
+	p.intake.speed = newSpeedometer(p.limits.block)
 	p.restore()
 	return p
 }
@@ -148,6 +153,7 @@ func (p *Pool) Follow(now time.Time, network *chain.Network, relays []stake.Inde
 	before := p.mesh
 	p.now, p.config.Network, p.limits, p.mesh = now, network, newLimits(network), stake.SetOf(relays...)
 	p.others = slices.DeleteFunc(slices.Clone(relays), func(relay stake.Index) bool { return relay == p.config.Self })
+	p.regions = p.drawRegions()
 	p.sendInventory(p.listing(), slices.DeleteFunc(slices.Clone(p.others), before.Has)...)
 }
 
@@ -164,7 +170,12 @@ func (p *Pool) Receive(now time.Time, from stake.Index, payload []byte) {
 	}
 	switch m.kind {
 	case kindBatch:
-		p.receiveBatch(from, payload)
+		if batch := p.decode(from, payload[1:]); batch != nil {
+			p.receiveBatch(from, batch)
+			p.startChecks()
+		}
+	case kindBundle:
+		p.receiveBundle(from, m)
 	case kindInventory:
 		p.receiveInventory(from, m)
 	case kindAcknowledgement:

@@ -24,14 +24,30 @@ const (
 )
 
 type requests struct {
-	// madeAt has when each batch was last requested, and fetchedAt when that was last for a block. They are
+	of      map[chain.Hash]requested
+	repeats *rate.Limiter
+}
+
+// requested is what is remembered of the requests for one batch.
+type requested struct {
+	// madeAt is when it was last requested, and fetchedAt when that was last for a block. They are
 	// apart so that a liar who keeps listing a batch can't use up a fetch's turns.
-	madeAt, fetchedAt map[chain.Hash]time.Time
-	repeats           *rate.Limiter
+	madeAt, fetchedAt time.Time
+	// listed says that an inventory has listed it.
+	listed bool
 }
 
 func newRequests() requests {
-	return requests{map[chain.Hash]time.Time{}, map[chain.Hash]time.Time{}, rate.NewLimiter(repeatRate, repeatBurst)}
+	return requests{map[chain.Hash]requested{}, rate.NewLimiter(repeatRate, repeatBurst)}
+}
+
+func (r requests) update(digest chain.Hash, change func(*requested)) {
+	known, found := r.of[digest]
+	if !found && len(r.of) >= maxRemembered {
+		clear(r.of)
+	}
+	change(&known)
+	r.of[digest] = known
 }
 
 // mayRepeat draws on the ration, unless the last request was long ago or there was none.
@@ -42,8 +58,8 @@ func (p *Pool) mayRepeat(last time.Time) bool {
 // takeTurns returns those of a block's missing batches that may be requested now. Candidates that name the same batch share its turns.
 func (p *Pool) takeTurns(missing []chain.Hash) (due []chain.Hash) {
 	for _, digest := range missing {
-		if last := p.requests.fetchedAt[digest]; p.now.Sub(last) >= minFetchWait && p.mayRepeat(last) {
-			p.requests.fetchedAt[digest] = p.now
+		if last := p.requests.of[digest].fetchedAt; p.now.Sub(last) >= minFetchWait && p.mayRepeat(last) {
+			p.requests.update(digest, func(r *requested) { r.fetchedAt = p.now })
 			due = append(due, digest)
 		}
 	}
@@ -53,7 +69,7 @@ func (p *Pool) takeTurns(missing []chain.Hash) (due []chain.Hash) {
 // mayRequestListed says whether to request a batch from a relay that lists it. Liars could list it first and withhold it, every
 // time. So a relay is also asked out of turn, with a chance that is its share of stake.
 func (p *Pool) mayRequestListed(from stake.Index, digest chain.Hash) bool {
-	last, table := p.requests.madeAt[digest], p.config.Network.Table
+	last, table := p.requests.of[digest].madeAt, p.config.Network.Table
 	if p.intake.bad[digest] != nil || p.now.Sub(last) < minRequestGap {
 		return false
 	}
@@ -61,13 +77,8 @@ func (p *Pool) mayRequestListed(from stake.Index, digest chain.Hash) bool {
 }
 
 func (p *Pool) request(from stake.Index, digests []chain.Hash) {
-	madeAt := p.requests.madeAt
-	if len(madeAt) >= maxRemembered {
-		clear(madeAt)
-		clear(p.requests.fetchedAt)
-	}
 	for _, digest := range digests {
-		madeAt[digest] = p.now
+		p.requests.update(digest, func(r *requested) { r.madeAt = p.now })
 	}
 	for some := range slices.Chunk(digests, maxDigests) {
 		p.config.Peers.Send(from, message{kind: kindRequest, digests: some}.encode())

@@ -16,6 +16,9 @@ const (
 	// quiet spell one may have a whole block at once. Whoever is turned away asks others.
 	servingRate    = 64 << 20
 	minServingRate = 512 << 10
+	// Passing on a batcher's bundles has the same rate. A forwarder does a long time's work in its short turn,
+	// and forwardingBurst covers a turn for a batcher that takes 2,500 transfers a second, among 440 relays.
+	forwardingBurst = 32 << 20
 	// maxParked bounds one peer's requests for batches that have not arrived here.
 	maxParked = 1024
 	// maxLookups bounds the batches that one request can have read from the disk.
@@ -24,22 +27,28 @@ const (
 	readCost = 100 * time.Microsecond
 )
 
-// A requester is what is kept about a relay that has asked for batches.
+// A requester is what is kept about a relay that has asked for batches, or to have its own passed on.
 type requester struct {
-	allowance *rate.Limiter
+	allowance, forwarding *rate.Limiter
 	// parked is what it asked for that had not arrived, and when.
 	parked map[chain.Hash]time.Time
 	// lookingUp says that the disk is being read for it.
 	lookingUp bool
 }
 
-func (p *Pool) serve(to stake.Index, digests []chain.Hash) {
-	r := p.requesters[to]
-	if r == nil {
+func (p *Pool) requester(relay stake.Index) *requester {
+	if p.requesters[relay] == nil {
 		limit := rate.Limit(max(servingRate/max(len(p.others), 1), minServingRate))
-		r = &requester{allowance: rate.NewLimiter(limit, p.limits.block), parked: map[chain.Hash]time.Time{}}
-		p.requesters[to] = r
+		p.requesters[relay] = &requester{
+			allowance: rate.NewLimiter(limit, p.limits.block), forwarding: rate.NewLimiter(limit, forwardingBurst),
+			parked: map[chain.Hash]time.Time{},
+		}
 	}
+	return p.requesters[relay]
+}
+
+func (p *Pool) serve(to stake.Index, digests []chain.Hash) {
+	r := p.requester(to)
 	if len(r.parked)+len(digests) > maxParked {
 		clear(r.parked)
 	}
@@ -47,7 +56,7 @@ func (p *Pool) serve(to stake.Index, digests []chain.Hash) {
 	for _, digest := range digests {
 		h := p.held.byDigest[digest]
 		if h != nil && h.stage != checking {
-			p.answer(to, h.payload)
+			p.answer(to, h.Batch)
 			continue
 		}
 		r.parked[digest] = p.now
@@ -58,9 +67,9 @@ func (p *Pool) serve(to stake.Index, digests []chain.Hash) {
 	p.lookUp(to, absent)
 }
 
-func (p *Pool) answer(to stake.Index, payload []byte) {
-	if p.requesters[to].allowance.AllowN(p.now, len(payload)) {
-		p.config.Peers.Send(to, payload)
+func (p *Pool) answer(to stake.Index, batch *Batch) {
+	if p.requesters[to].allowance.AllowN(p.now, 1+batch.Size) {
+		p.config.Peers.Send(to, batchPayload(batch.Signed()))
 	}
 }
 
@@ -71,21 +80,21 @@ func (p *Pool) lookUp(to stake.Index, digests []chain.Hash) {
 		return
 	}
 	r.lookingUp = true
-	var payloads [][]byte
+	var batches []*Batch
 	p.config.Jobs.Start(job.Job{
 		Lane: job.Serve, Cost: time.Duration(len(digests)) * readCost,
 		Work: func() error {
 			for _, digest := range digests {
-				if batch, payload := load(p.config.Store, digest); batch != nil {
-					payloads = append(payloads, payload)
+				if batch := load(p.config.Store, digest); batch != nil {
+					batches = append(batches, batch)
 				}
 			}
 			return nil
 		},
 		Done: func(now time.Time) {
 			p.now, r.lookingUp = now, false
-			for _, payload := range payloads {
-				p.answer(to, payload)
+			for _, batch := range batches {
+				p.answer(to, batch)
 			}
 		},
 	})
@@ -99,7 +108,7 @@ func (p *Pool) answerParked(h *heldBatch) {
 			continue
 		}
 		if askedAt, asked := r.parked[h.Digest]; asked && p.now.Sub(askedAt) < parkTime {
-			p.answer(relay, h.payload)
+			p.answer(relay, h.Batch)
 		}
 		delete(r.parked, h.Digest)
 	}

@@ -234,12 +234,15 @@ func TestABacklogDrainsInBlocksWithinTheLimitAndIsSentOnce(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, 7, smallBlocks)
 	w.stalled = true
-	for i := range 50_000 {
-		w.submit(w.relays[i%3])
+	for i := range uint64(50_000) {
+		w.makeUp(i%members, sound)
+	}
+	for i, part := range slices.Collect(slices.Chunk(w.transfers, 17_000)) {
+		w.relays[i].insist(part, func(*transfer) {})
 	}
 	w.run(5 * second)
-	if p := w.relays[6].pool; p.held.totalWaiting > p.limits.backlog*3/2 {
-		t.Errorf("%d bytes wait in batches, for a backlog of %d", p.held.totalWaiting, p.limits.backlog)
+	if p := w.relays[6].pool; p.held.totalWaiting > p.limits.maxWindow*3/2 {
+		t.Errorf("%d bytes wait in batches, for a backlog of %d", p.held.totalWaiting, p.limits.maxWindow)
 	}
 	w.stalled = false
 	w.run(6 * second)
@@ -260,16 +263,19 @@ func TestCopiesOfABacklogAreRarelyBatchedAgainByBusyRelays(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 2))
 	w.every(10*ms, 8*second, func() {
 		first := random.IntN(len(w.relays))
+		var transfers []*transfer
 		for range 80 {
-			transfer := w.makeUp(uint64(math.Pow(members, random.Float64()))-1, sound)
-			for copy, wait := range []time.Duration{0, 2 * second, 4 * second, 4 * second} {
+			transfers = append(transfers, w.makeUp(uint64(math.Pow(members, random.Float64()))-1, sound))
+		}
+		w.relays[first].insist(transfers, func(taken *transfer) {
+			for copy, wait := range []time.Duration{2 * second, 4 * second, 4 * second} {
 				w.after(wait, func() {
-					if transfer.ordered.IsZero() {
-						w.relays[(first+copy)%len(w.relays)].submit(transfer)
+					if taken.ordered.IsZero() {
+						w.relays[(first+1+copy)%len(w.relays)].submit(taken)
 					}
 				})
 			}
-		}
+		})
 	})
 	w.run(60 * second)
 	t.Logf("%d copies of %d transfers, and a worst wait of %v", w.copies, len(w.transfers), slices.Max(w.waits(w.transfers, inBlock)))
@@ -288,7 +294,7 @@ func TestOverloadIsRefusedMemberByMember(t *testing.T) {
 			refused = transfer.refused
 		}
 	}
-	if queued := n.pool.submissions.queuedBytes; queued > maxQueued || w.submit(n).refused {
+	if queued := n.pool.submissions.queued.total; queued > n.pool.window() || w.submit(n).refused {
 		t.Errorf("with %d bytes queued, another member was turned away", queued)
 	}
 }

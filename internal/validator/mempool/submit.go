@@ -1,29 +1,10 @@
 package mempool
 
 import (
-	"cmp"
-	"errors"
-	"slices"
 	"time"
 
 	"github.com/tidewater-clearing/tidewater/instruction"
 )
-
-const (
-	// maxQueued bounds the bytes of the submissions that are in no batch yet, and maxOutstanding
-	// those that are in no final block. Each time that one is submitted, it counts for
-	// submissionOverhead more than its size.
-	maxQueued          = 16 << 20
-	maxOutstanding     = 128 << 20
-	submissionOverhead = 160
-	// lineParts limits one member's line to this fraction of the room that is left in the queue.
-	// So however many members flood, they leave some room for the others.
-	lineParts = 16
-)
-
-// ErrOverloaded means that the relay can't take more instructions for now,
-// because too many are waiting or because the chain has stalled.
-var ErrOverloaded = errors.New("too many instructions are waiting for a block")
 
 // A submission is an instruction that a desk gave this relay.
 type submission struct {
@@ -34,8 +15,9 @@ type submission struct {
 	batch *heldBatch
 	// letDown says that another relay's batch has failed it once, so from now on it relies only on this
 	// relay's.
-	letDown bool
-	waiters []*waiter
+	letDown  bool
+	isQueued bool
+	waiters  []*waiter
 }
 
 // A waiter is one call of Submit that wants to hear when its instructions have spread.
@@ -44,20 +26,17 @@ type waiter struct {
 	spread    func()
 }
 
-// A line is one member's submissions that wait for a batch, oldest first.
-// It may still list some that have turned up in another relay's.
-type line struct {
-	waiting []*submission
-	// bytes is the memory that it takes, and load what it will take of blocks.
-	bytes, load int
-}
-
 // submissions are the instructions that this relay has promised to see into a final block.
 type submissions struct {
-	outstanding map[key]*submission
-	// lines has no empty one.
-	lines                         map[uint64]*line
-	outstandingBytes, queuedBytes int
+	outstanding      map[key]*submission
+	outstandingBytes int
+	// queue is those that wait for the next cut, oldest first, and queued their load. It may
+	// still list some that have turned up in another relay's batch.
+	queue  []*submission
+	queued lines
+	// part was drawn at drawnAt: see room.
+	part    float64
+	drawnAt time.Time
 }
 
 // Submit takes instructions that have passed the admission check, all or none, and sees
@@ -65,14 +44,12 @@ type submissions struct {
 // when other relays hold them all, and must not block.
 func (p *Pool) Submit(now time.Time, encoded [][]byte, spread func()) error {
 	p.now = now
-	size := 0
 	for _, one := range encoded {
 		if body, _ := instruction.Split(one); len(body) < minBodySize || len(one) > instruction.MaxSize {
 			return instruction.ErrMalformed
 		}
-		size += len(one) + submissionOverhead
 	}
-	if !p.canTake(size) || p.Flooding(encoded) {
+	if p.Flooding(encoded) {
 		return ErrOverloaded
 	}
 	w := &waiter{remaining: 1, spread: spread} // The one is this call's, and is released below.
@@ -86,23 +63,6 @@ func (p *Pool) Submit(now time.Time, encoded [][]byte, spread func()) error {
 	return nil
 }
 
-// Flooding reports whether Submit would turn these away because too many of one
-// sender's wait here already. Their signatures need not have been checked.
-func (p *Pool) Flooding(encoded [][]byte) bool {
-	all := &p.submissions
-	limit := (maxQueued - all.queuedBytes) / lineParts
-	return all.queuedBytes > limit && slices.ContainsFunc(encoded, func(one []byte) bool {
-		own := all.lines[instruction.SenderOf(one)]
-		return own != nil && own.bytes > limit
-	})
-}
-
-func (p *Pool) canTake(size int) bool {
-	all := &p.submissions
-	stalled := p.now.Sub(p.chain.finalAt) >= max(stallTime, 5*p.blockInterval())
-	return !stalled && all.queuedBytes+size <= maxQueued && all.outstandingBytes+size <= maxOutstanding
-}
-
 func (p *Pool) enter(encoded []byte) *submission {
 	all := &p.submissions
 	body, _ := instruction.Split(encoded)
@@ -110,7 +70,7 @@ func (p *Pool) enter(encoded []byte) *submission {
 	if known := all.outstanding[k]; known != nil {
 		return known
 	}
-	s := &submission{encoded: encoded, key: k, cost: len(encoded) + submissionOverhead, batch: cmp.Or(p.held.index[k], p.intake.unchecked[k])}
+	s := &submission{encoded: encoded, key: k, cost: len(encoded) + submissionOverhead, batch: p.batchWith(k)}
 	if s.batch != nil && s.batch.stage == final {
 		return s
 	}
@@ -130,43 +90,13 @@ func (p *Pool) relyOn(s *submission, h *heldBatch) {
 }
 
 func (p *Pool) enqueue(s *submission) {
-	all, member := &p.submissions, instruction.SenderOf(s.encoded)
-	own := all.lines[member]
-	if own == nil {
-		own = new(line)
-		all.lines[member] = own
+	all := &p.submissions
+	if !s.isQueued {
+		s.isQueued, all.queue = true, append(all.queue, s)
+		all.queued.add(instruction.SenderOf(s.encoded), instruction.Load(s.encoded))
 	}
-	own.waiting = append(own.waiting, s)
-	own.load += instruction.Load(s.encoded)
-	own.bytes += len(s.encoded) + submissionOverhead
-	all.queuedBytes += len(s.encoded) + submissionOverhead
 	if p.cutter.cutAt.IsZero() {
 		p.planCut()
-	}
-}
-
-// head returns the oldest of a member's submissions that still needs a batch, or nil.
-func (all *submissions) head(member uint64) *submission {
-	for all.lines[member] != nil {
-		s := all.lines[member].waiting[0]
-		if s.batch == nil && all.outstanding[s.key] == s {
-			return s
-		}
-		all.dequeue(member)
-	}
-	return nil
-}
-
-func (all *submissions) dequeue(member uint64) {
-	own := all.lines[member]
-	size := len(own.waiting[0].encoded) + submissionOverhead
-	own.load -= instruction.Load(own.waiting[0].encoded)
-	own.waiting[0] = nil
-	own.waiting = own.waiting[1:]
-	own.bytes -= size
-	all.queuedBytes -= size
-	if len(own.waiting) == 0 {
-		delete(all.lines, member)
 	}
 }
 

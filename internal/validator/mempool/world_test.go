@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"container/heap"
 	"crypto/sha256"
+	"crypto/sha512"
 	"encoding/binary"
 	"errors"
 	"hash"
@@ -221,7 +222,7 @@ func (w *world) expectDrained() {
 	for _, n := range w.relays {
 		p := n.pool
 		left := []int{
-			len(p.submissions.outstanding), len(p.submissions.lines), p.submissions.outstandingBytes, p.submissions.queuedBytes,
+			len(p.submissions.outstanding), len(p.submissions.queue), p.submissions.outstandingBytes, len(p.held.lines.byMember), len(p.held.ownLines.byMember),
 			len(p.held.byDigest), len(p.held.index), len(p.held.owned), p.held.totalWaiting, p.intake.uncheckedBytes, len(p.intake.unchecked), len(p.fetches), len(n.banned),
 		}
 		if !n.paused && (slices.Max(left) != 0 || slices.Min(left) != 0 || !p.Deadline().IsZero()) {
@@ -284,7 +285,7 @@ type node struct {
 func (n *node) boot() {
 	n.health, n.armed, n.paused = new(health.View), time.Time{}, false
 	n.pool = New(Config{
-		Network: n.network, Self: n.index, Final: n.finalHeight, Seed: 1, Health: n.health, Jobs: n, Peers: n, Verifier: n, Store: n,
+		Network: n.network, Self: n.index, Final: n.finalHeight, Seed: 1, Health: n.health, Jobs: n, Peers: n, Roster: n, Verifier: n, Store: n,
 		Answered:   func(in *instruction.Instruction) bool { return len(in.Ref) == 8 && n.transferOf([]byte(in.Ref)).final },
 		Changed:    func(time.Time) { n.changes++ },
 		CatchingUp: func(time.Time) bool { return n.catchingUp },
@@ -319,6 +320,17 @@ func (n *node) submit(t *transfer) {
 		})
 		t.refused = errors.Is(err, ErrOverloaded)
 	})
+}
+
+// insist submits transfers as a desk does, in their order, and tries again while the relay refuses.
+func (n *node) insist(transfers []*transfer, taken func(*transfer)) {
+	for i, t := range transfers {
+		if n.submit(t); t.refused {
+			n.after(250*ms, func() { n.insist(transfers[i:], taken) })
+			return
+		}
+		taken(t)
+	}
 }
 
 func (n *node) has(digests ...chain.Hash) bool {
@@ -362,6 +374,19 @@ func (n *node) Send(to stake.Index, payload []byte) bool {
 		})
 	})
 	return true
+}
+
+func (n *node) Region(relay stake.Index) string { return string(rune('a' + relay%3)) }
+
+func (n *node) Sign(message []byte) []byte { return signatureOf(n.index, message) }
+
+func (n *node) Verify(signer stake.Index, message, signature []byte) bool {
+	return bytes.Equal(signature, signatureOf(signer, message))
+}
+
+func signatureOf(signer stake.Index, message []byte) []byte {
+	sum := sha512.Sum512(binary.BigEndian.AppendUint32(slices.Clone(message), uint32(signer)))
+	return sum[:]
 }
 
 func (n *node) Ban(peer stake.Index, _ string) { n.banned = append(n.banned, peer) }

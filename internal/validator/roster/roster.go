@@ -103,6 +103,13 @@ func (e Epochs) HasKey(validator stake.Index, key genesis.Key) bool {
 	return slices.ContainsFunc(e.entries(validator), func(entry *epoch.Validator) bool { return entry.NetworkKey == key })
 }
 
+// Verify reports whether a message is signed with a network key that is a validator's in any of the epochs.
+func (e Epochs) Verify(validator stake.Index, message, signature []byte) bool {
+	return slices.ContainsFunc(e.entries(validator), func(entry *epoch.Validator) bool {
+		return ed25519.Verify(entry.NetworkKey[:], message, signature)
+	})
+}
+
 // HasStake reports whether a validator has stake in any of the epochs.
 func (e Epochs) HasStake(validator stake.Index) bool {
 	return slices.ContainsFunc(e.entries(validator), func(entry *epoch.Validator) bool { return entry.Stake > 0 })
@@ -273,11 +280,19 @@ func (r *Roster) Addresses(validator stake.Index) (all []epoch.Addresses) {
 // Len returns the number of validators in any of its epochs.
 func (r *Roster) Len() int { return len(cmp.Or(r.Proposed, r.Latest).Validators) }
 
+// Region returns a validator's region, which is empty if nobody has said.
+func (r *Roster) Region(validator stake.Index) string {
+	if all := r.Addresses(validator); len(all) > 0 {
+		return all[0].Region
+	}
+	return ""
+}
+
 // Near returns the validators of one's own region.
 func (r *Roster) Near(self stake.Index) (near stake.Set) {
-	own := r.Addresses(self)
+	own := r.Region(self)
 	for other := range stake.Index(r.Len()) {
-		if len(own) > 0 && own[0].Region != "" && r.Addresses(other)[0].Region == own[0].Region {
+		if own != "" && r.Region(other) == own {
 			near.Add(other)
 		}
 	}

@@ -1,0 +1,241 @@
+package mempool
+
+import (
+	"encoding/binary"
+	"maps"
+	"slices"
+
+	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
+	"github.com/tidewater-clearing/tidewater/internal/validator/overlay/health"
+)
+
+// A batcher that sent every batch to every relay would send more, the more relays there are. So it splits them into about a
+// dozen groups, each within one region, and sends a cut's batches in one signed bundle to a forwarder in each group. The forwarder
+// passes the bundle on at once, without checking the instructions. That hop stays in the region, so it adds next to no
+// time, and a region that fails takes only its own forwarders with it.
+//
+// Relays take turns as forwarders, a block at a time, so each sends about as much as it receives.
+//
+// Nothing is sent twice for fear that a forwarder has failed. One that doesn't acknowledge is replaced at the next cut, by one
+// that has just answered a ping. And a forwarder lists the other batches that it has had lately. The groups are drawn afresh
+// for each cut, so a relay that was left out soon hears of what it lacks, from a neighbour that has it.
+const (
+	// fanout is about how many forwarders a batcher has.
+	fanout = 12
+	// minGroup is the smallest group that is worth a second hop. So up to 25 relays send each other batches directly.
+	minGroup = 3
+	// maxBundleSize bounds the batches in one bundle, and leaves room in a message for the rest.
+	maxBundleSize = 3 * MaxSize / 2
+	// maxRecent bounds the batches that a forwarder lists.
+	maxRecent = 64
+)
+
+// Roster knows relays' regions and network keys.
+type Roster interface {
+	// Region is empty if it is not known.
+	Region(relay stake.Index) string
+	Sign(message []byte) []byte
+	Verify(signer stake.Index, message, signature []byte) bool
+}
+
+// A region is some relays that are near each other, in the order in which they take turns as this batcher's forwarders.
+type region struct {
+	relays []stake.Index
+	groups int
+}
+
+// groupSize is what groups come to, give or take a half.
+func (p *Pool) groupSize() int { return (len(p.others) + fanout - 1) / fanout }
+
+// drawRegions returns none if batches are sent directly. Regions that are too small for a group count as one.
+func (p *Pool) drawRegions() (regions []*region) {
+	size := p.groupSize()
+	if size < minGroup {
+		return nil
+	}
+	named := map[string][]stake.Index{}
+	for _, relay := range p.others {
+		name := p.config.Roster.Region(relay)
+		named[name] = append(named[name], relay)
+	}
+	var scattered []stake.Index
+	add := func(relays []stake.Index) {
+		p.shuffle(relays)
+		regions = append(regions, &region{relays: relays, groups: max((len(relays)+size/2)/size, 1)})
+	}
+	for _, name := range slices.Sorted(maps.Keys(named)) {
+		if 2*len(named[name]) < size {
+			scattered = append(scattered, named[name]...)
+		} else {
+			add(named[name])
+		}
+	}
+	if len(scattered) > 0 {
+		add(scattered)
+	}
+	return regions
+}
+
+func (p *Pool) shuffle(relays []stake.Index) {
+	p.random.Shuffle(len(relays), func(i, j int) { relays[i], relays[j] = relays[j], relays[i] })
+}
+
+// onDuty returns a region's forwarders, and as many that are next in turn. If no relay
+// there is usable, the fault may be this one's own, and it takes them as they come.
+func (p *Pool) onDuty(r *region) (forwarders, next []stake.Index) {
+	var usable []stake.Index
+	for _, relay := range r.relays {
+		if len(usable) < 2*r.groups && p.isUsable(relay) {
+			usable = append(usable, relay)
+		}
+	}
+	if len(usable) < r.groups {
+		return r.relays[:r.groups], nil
+	}
+	return usable[:r.groups], usable[r.groups:]
+}
+
+// changeForwarders is called once for each block of transfers.
+func (p *Pool) changeForwarders() {
+	for _, r := range p.regions {
+		forwarders, _ := p.onDuty(r)
+		served := slices.Index(r.relays, forwarders[len(forwarders)-1]) + 1
+		r.relays = slices.Concat(r.relays[served:], r.relays[:served])
+	}
+}
+
+// broadcast sends a cut's batches to the first relays directly, in their order, and then to all the rest.
+func (p *Pool) broadcast(batches []*Batch, first []stake.Index) {
+	direct, served := first, stake.SetOf(first...)
+	if len(p.regions) == 0 {
+		direct = slices.Concat(first, slices.DeleteFunc(slices.Clone(p.others), served.Has))
+	}
+	for _, batch := range batches {
+		payload := batchPayload(batch.Signed())
+		for _, relay := range direct {
+			p.config.Peers.Send(relay, payload)
+		}
+	}
+	for len(batches) > 0 && len(p.regions) > 0 {
+		count, size := 1, batches[0].Size
+		for ; count < min(len(batches), maxBundled) && size+batches[count].Size <= maxBundleSize; count++ {
+			size += batches[count].Size
+		}
+		signed := p.sign(batches[:count])
+		for _, r := range p.regions {
+			p.sendToRegion(r, signed, served)
+		}
+		batches = batches[count:]
+	}
+}
+
+func (p *Pool) sendToRegion(r *region, signed bundle, served stake.Set) {
+	forwarders, next := p.onDuty(r)
+	rest := slices.DeleteFunc(slices.Clone(r.relays), func(relay stake.Index) bool { return served.Has(relay) || slices.Contains(forwarders, relay) })
+	p.shuffle(rest)
+	for i, forwarder := range forwarders {
+		signed.group = stake.SetOf(rest[i*len(rest)/len(forwarders) : (i+1)*len(rest)/len(forwarders)]...)
+		p.probe(forwarder, message{kind: kindBundle, bundle: signed})
+	}
+	for _, relay := range next {
+		if p.now.Sub(p.config.Health.HeardAt(relay)) > standbyPingInterval {
+			p.probe(relay, message{kind: kindInventory})
+		}
+	}
+}
+
+// probe sends a message that is acknowledged at once, and so shows whether a relay is there.
+func (p *Pool) probe(relay stake.Index, m message) {
+	m.stamp, m.final = p.stamp(), p.chain.final
+	p.config.Peers.Send(relay, m.encode())
+	p.config.Health.Expect(relay, p.now.Add(p.config.Health.Patience(relay)))
+}
+
+func (p *Pool) sign(batches []*Batch) bundle {
+	b := bundle{batcher: p.config.Self, height: p.chain.final}
+	for _, batch := range batches {
+		b.batches = append(b.batches, batch.Signed())
+	}
+	b.signature = p.config.Roster.Sign(p.statement(b.height, batches))
+	return b
+}
+
+// statement is what a batcher signs. Receivers hold it to account for its batches, so a forwarder must not be able to make any up.
+func (p *Pool) statement(height uint64, batches []*Batch) []byte {
+	out := binary.BigEndian.AppendUint64(append([]byte("tidewater/bundle\x00"), p.config.Network.ID[:]...), height)
+	for _, batch := range batches {
+		out = append(out, batch.Digest[:]...)
+	}
+	return out
+}
+
+// receiveBundle takes a bundle from its batcher, to be passed on, or from a forwarder.
+func (p *Pool) receiveBundle(from stake.Index, m message) {
+	b := m.bundle
+	if from == b.batcher {
+		p.config.Peers.Send(from, message{kind: kindAcknowledgement, stamp: m.stamp}.encode())
+	}
+	var batches []*Batch
+	for _, data := range b.batches {
+		batch := p.decode(from, data)
+		if batch == nil {
+			return
+		}
+		batches = append(batches, batch)
+	}
+	if !p.isGenuine(b, batches) {
+		return
+	}
+	if from == b.batcher {
+		p.passOn(b)
+	}
+	for _, batch := range batches {
+		p.receiveBatch(b.batcher, batch)
+	}
+	p.startChecks()
+	p.requestRecent(from, m)
+}
+
+// isGenuine blames nobody for a wrong signature, since its sender may know of a key that this relay doesn't yet.
+// An old bundle is not genuine: its batches may have become final and been forgotten, and would count against their batcher.
+func (p *Pool) isGenuine(b bundle, batches []*Batch) bool {
+	return p.mesh.Has(b.batcher) && b.batcher != p.config.Self && p.config.Health.State(b.batcher, p.now) != health.Banned &&
+		p.isRecent(b.height) && p.config.Roster.Verify(b.batcher, p.statement(b.height, batches), b.signature)
+}
+
+// passOn counts what it sends against the batcher, as if that had requested it.
+func (p *Pool) passOn(b bundle) {
+	group := slices.DeleteFunc(slices.Collect(b.group.All()), func(relay stake.Index) bool { return !p.mesh.Has(relay) || relay == p.config.Self })
+	b.group = nil
+	payload := message{kind: kindBundle, final: p.chain.final, digests: p.recent(), bundle: b}.encode()
+	for _, relay := range group[:min(len(group), 2*p.groupSize())] {
+		if p.requester(b.batcher).forwarding.AllowN(p.now, len(payload)) {
+			p.config.Peers.Send(relay, payload)
+		}
+	}
+}
+
+// recent returns the newest of the batches that should have reached every relay by now.
+func (p *Pool) recent() (digests []chain.Hash) {
+	for _, h := range slices.Backward(p.held.inOrder) {
+		age := p.now.Sub(h.since)
+		if age > forwardTime+recentTime || len(digests) == maxRecent {
+			break
+		}
+		if age >= forwardTime && h.stage == pending && h.owner != nobody {
+			digests = append(digests, h.Digest)
+		}
+	}
+	return digests
+}
+
+// requestRecent asks a forwarder for what it lists and this relay lacks, unless that has been asked for already.
+func (p *Pool) requestRecent(from stake.Index, m message) {
+	lack := slices.DeleteFunc(m.digests, func(digest chain.Hash) bool {
+		return p.has(digest) || p.intake.bad[digest] != nil || !p.requests.of[digest].madeAt.IsZero()
+	})
+	if len(lack) > 0 && p.takesListed(from, m.final) {
+		p.request(from, lack[:min(len(lack), maxRecent)])
+	}
+}
