@@ -48,6 +48,7 @@ func (c *Client) onFinal(ctx context.Context, l *link, final *v1.FinalReceipts) 
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	now := c.now()
+	l.heardAt = now
 	for _, claim := range claims {
 		answers = c.accept(answers, claim, now)
 	}

@@ -13,13 +13,17 @@ const (
 	// sweepInterval is how often callers' contexts are looked at, since there may be a million.
 	sweepInterval = 250 * time.Millisecond
 
-	// A relay is given twice the usual time to spread a submission, within these bounds. The
-	// least covers the wait for its next batch and a round trip, and is what a desk loses
-	// to a relay that vanishes. The most keeps slow relays from buying patience.
+	// A relay is given two and a half times the usual time to spread a submission, within these bounds. The
+	// least covers the wait for its next batch and a round trip, and is what a desk loses to a relay that is
+	// cut off. One that vanishes is given half as long. The most keeps slow relays from buying patience.
 	minSpreadTime, maxSpreadTime = 700 * time.Millisecond, 2 * time.Second
 	// lagMargin is how much later than another, beyond its round trip, a relay may
 	// send a block's receipts. Relays learn of a seal within about 150 ms of each other.
 	lagMargin = 300 * time.Millisecond
+	// lagMemory is how long other relays are preferred to one that was later than that: some blocks.
+	lagMemory = 5 * time.Second
+	// doubtTime is how late an acknowledgement is, beyond a round trip, when other relays are preferred and tested.
+	doubtTime = 100 * time.Millisecond
 	// passMargin is how long before a block is made a submission must be sent, for the block to
 	// have passed it over. The way through a far relay to a far proposer takes half of it.
 	passMargin = 500 * time.Millisecond
@@ -34,8 +38,8 @@ const (
 	minPause, maxPause = 50 * time.Millisecond, 2 * time.Second
 
 	// pingInterval is the longest that a link goes untested. A machine that has lost
-	// power closes no socket.
-	pingInterval = time.Second
+	// power closes no socket. minPingInterval takes its place while another link is in doubt.
+	pingInterval, minPingInterval = time.Second, 200 * time.Millisecond
 	// answerTimeout is how long a node has to connect, or to acknowledge a message.
 	answerTimeout = 5 * time.Second
 	// redialTime is the longest wait before a relay that failed is tried again, and so

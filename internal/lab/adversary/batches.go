@@ -57,9 +57,15 @@ func (a *Agent) plant(to []stake.Index, instructions ...[]byte) chain.Hash {
 	return digestOf(batch)
 }
 
-// serveNoBatches gives nobody a batch that they have missed.
+// serveNoBatches gives nobody a batch that they have missed. Forwarders acknowledge bundles, and pass none on.
 func serveNoBatches(a *Attack) {
 	a.listeners = append(a.listeners, func(_ *Agent, _ stake.Index, arrived packet) bool { return !arrived.asksForBatches() })
+	a.filters = append(a.filters, func(_ *Agent, _ stake.Index, sent packet) []byte {
+		if sent.isBundle() {
+			return nil
+		}
+		return sent.payload
+	})
 }
 
 // dropSubmissions tells desks that their instructions are on their way, and forgets them.

@@ -25,7 +25,7 @@ func flood(a *Attack) {
 	var lastBatch []byte
 	a.onPackets(func(_ *Agent, _ stake.Index, arrived packet) {
 		if arrived.isBatch() {
-			lastBatch = arrived.payload
+			lastBatch = append([]byte{batchItself}, arrived.batches()[0]...)
 		}
 	})
 	signatures := map[*Agent]bls.Signature{}

@@ -159,8 +159,8 @@ func (c *Coalition) falseHint(place consensus.Place, epoch uint32) overlay.Messa
 
 // The first bytes of the messages of packages that keep their formats to themselves.
 const (
-	batchItself, batchRequest        = 1, 3
-	catchUpAskBatches, catchUpAnswer = 3, 9
+	batchItself, batchRequest, batchBundle = 1, 3, 5
+	catchUpAskBatches, catchUpAnswer       = 3, 9
 	// An answer's header is followed by five numbers, which say what its sender holds.
 	catchUpHeaderSize, catchUpHoldings = 9, 5
 )
@@ -169,15 +169,25 @@ func (p packet) is(channel peer.Channel, kind byte) bool {
 	return p.channel == channel && len(p.payload) > 0 && p.payload[0] == kind
 }
 
-func (p packet) isBatch() bool { return p.is(peer.Batch, batchItself) }
+func (p packet) isBundle() bool { return p.is(peer.Batch, batchBundle) }
+
+// batches returns those that the packet carries, alone or in a bundle.
+func (p packet) batches() [][]byte {
+	if p.channel != peer.Batch {
+		return nil
+	}
+	return mempool.BatchesIn(p.payload)
+}
+
+func (p packet) isBatch() bool { return len(p.batches()) > 0 }
 
 func (p packet) asksForBatches() bool { return p.is(peer.Batch, batchRequest) }
 
 func (p packet) isHistory() bool { return p.is(peer.CatchUp, catchUpAnswer) }
 
-// instructions returns those of a batch, with their signatures if it has them.
+// instructions returns those of the first batch, with their signatures if it has them.
 func (p packet) instructions() [][]byte {
-	batch, err := mempool.Decode(p.payload[1:])
+	batch, err := mempool.Decode(p.batches()[0])
 	if err != nil {
 		return nil
 	}
