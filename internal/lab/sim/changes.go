@@ -54,12 +54,16 @@ var actions = []func(*operators){
 	(*operators).rotateOne, (*operators).rotateAll, (*operators).convict, (*operators).upgrade, (*operators).withdraw,
 }
 
-// appoint adds the operators to a genesis file, and gives its validators network keys that can sign.
-func (o *operators) appoint(file *genesis.File) (networkKeys []ed25519.PrivateKey) {
+// appoint adds the operators to a genesis file.
+func (o *operators) appoint(file *genesis.File) {
 	for _, member := range operatorMembers {
 		file.Members = append(file.Members, genesis.Member{ID: member, Name: fmt.Sprint(member), Key: publicOf(spareSecret)})
 	}
 	file.Roles.Operators = append(file.Roles.Operators, operatorMembers...)
+}
+
+// makeNetworkKeys gives the validators of a genesis file network keys that can sign.
+func makeNetworkKeys(file *genesis.File) (networkKeys []ed25519.PrivateKey) {
 	for index := range file.Validators {
 		key := ed25519.NewKeyFromSeed(file.Validators[index].NetworkKey[:])
 		file.Validators[index].NetworkKey, networkKeys = publicOf(key), append(networkKeys, key)
