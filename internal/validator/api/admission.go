@@ -41,7 +41,7 @@ var (
 // admit checks instructions, answers retries from the ledger, and hands the
 // rest to the pool. If it fails, the node is overloaded and has kept nothing.
 func (s *Server) admit(ctx context.Context, sent submission) ([]arrival, error) {
-	if s.backend.Pool.Flooding(sent.encoded) { // before the signatures, which are most of the work
+	if s.hasNoRoomFor(sent.encoded) { // before the signatures, which are most of the work
 		return nil, errFlooding
 	}
 	faults, err := s.check(ctx, slices.DeleteFunc(slices.Clone(sent.encoded), sent.keepsPlace))
@@ -75,6 +75,19 @@ func (s *Server) admit(ctx context.Context, sent submission) ([]arrival, error) 
 		return nil, err
 	}
 	return arrivals, nil
+}
+
+// hasNoRoomFor leaves out the instructions that have an outcome. A desk whose relay lags
+// asks another for the receipts, and must get them however much is waiting there.
+func (s *Server) hasNoRoomFor(encoded [][]byte) bool {
+	if !s.backend.Pool.Flooding(encoded) {
+		return false
+	}
+	fresh := slices.DeleteFunc(slices.Clone(encoded), func(one []byte) bool {
+		var a arrival
+		return a.instruction.Parse(one) == nil && s.recall(&a)
+	})
+	return len(fresh) == len(encoded) || s.backend.Pool.Flooding(fresh)
 }
 
 // check is the ledger's admission check. It keeps its turn only for the signatures: every submission needs one,
