@@ -10,6 +10,7 @@ import (
 
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/wire"
 )
 
@@ -80,6 +81,7 @@ func FuzzMessage(f *testing.F) {
 	}
 	in := shortest(instruction.Cancel)
 	signed := Encode(1, 0, [][]byte{in.Encode()})
+	f.Add(message{kind: kindBundle, bundle: bundle{group: stake.SetOf(0, 1, 9), batcher: 1, batches: [][]byte{signed}}}.encode())
 	f.Add(batchPayload(signed))
 	f.Add(batchPayload(withSignatures(signed, nil)))
 	f.Fuzz(func(t *testing.T, payload []byte) {

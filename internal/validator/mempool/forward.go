@@ -105,11 +105,15 @@ func (p *Pool) changeForwarders() {
 	}
 }
 
-// broadcast sends a cut's batches to the first relays directly, in their order, and then to all the rest.
+// broadcast sends a cut's batches to all the other relays, and to the first ones in one hop.
 func (p *Pool) broadcast(batches []*Batch, first []stake.Index) {
-	direct, served := first, stake.SetOf(first...)
+	direct, served := slices.Clone(first), stake.SetOf(first...)
 	if len(p.regions) == 0 {
 		direct = slices.Concat(first, slices.DeleteFunc(slices.Clone(p.others), served.Has))
+	}
+	for _, r := range p.regions {
+		forwarders, _ := p.onDuty(r)
+		direct = slices.DeleteFunc(direct, func(relay stake.Index) bool { return slices.Contains(forwarders, relay) })
 	}
 	for _, batch := range batches {
 		payload := batchPayload(batch.Signed())

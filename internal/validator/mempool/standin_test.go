@@ -1,10 +1,12 @@
 package mempool
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
 )
 
 // standIn is the state of a stand-in for consensus. A block is ratified once two-thirds of
@@ -13,7 +15,10 @@ import (
 type standIn struct {
 	// stalled holds the next proposal back.
 	stalled bool
-	height  uint64
+	// needed, if not zero, is how many relays must hold a block in place of two-thirds. The uncounted are not among them.
+	needed    int
+	uncounted stake.Set
+	height    uint64
 	// branch is the last empty successor, which is ratified and not final.
 	branch []*chain.Block
 	blocks []*chain.Block
@@ -78,14 +83,14 @@ func (w *world) propose() {
 func (w *world) awaitQuorum(block *chain.Block, transfers []*transfer, full bool) {
 	holders, proposed := 0, time.UnixMilli(int64(block.Time))
 	for _, n := range w.relays {
-		if !n.paused && n.pool.Holds(block) == chain.Held {
+		if !n.paused && !w.uncounted.Has(n.index) && n.pool.Holds(block) == chain.Held {
 			holders++
 			if w.lose == nil && n.pool.Censors(block, w.branch, proposed.Add(-600*ms)) {
 				w.refusals++
 			}
 		}
 	}
-	if 3*holders <= 2*len(w.relays) {
+	if holders < cmp.Or(w.needed, 2*len(w.relays)/3+1) {
 		w.after(20*ms, func() { w.awaitQuorum(block, transfers, full) })
 		return
 	}

@@ -1,0 +1,151 @@
+package mempool
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
+)
+
+// bundleOf makes a message with one new batch, as its batcher would send it to a forwarder.
+func (w *world) bundleOf(batcher *node, verdict byte, group ...stake.Index) (message, *Batch) {
+	payload, _ := w.batchOf(batcher, w.makeUp(1, verdict))
+	batch, _ := Decode(payload[1:])
+	signed := batcher.pool.sign([]*Batch{batch})
+	signed.group = stake.SetOf(group...)
+	return message{kind: kindBundle, bundle: signed}, batch
+}
+
+func (w *world) wasted() (share float64) {
+	var received, duplicates uint64
+	for _, n := range w.relays {
+		received, duplicates = received+n.pool.Stats().ReceivedBytes, duplicates+n.pool.Stats().DuplicateBytes
+	}
+	return float64(duplicates) / float64(received)
+}
+
+func TestWhatTheBusiestRelaySendsDoesNotGrowWithTheirNumber(t *testing.T) {
+	t.Parallel()
+	busiest := func(relays int) (bytes int) {
+		w := newWorld(t, relays)
+		w.load(300, 10*second, w.relays[:6]...)
+		w.run(13 * second)
+		w.expectWithin(w.interval()+slack, w.transfers, inBlock)
+		if w.wasted() > 0.01 {
+			t.Errorf("with %d relays, %.2f of the bytes came twice", relays, w.wasted())
+		}
+		for _, n := range w.relays {
+			bytes = max(bytes, n.sentBytes)
+		}
+		return bytes
+	}
+	if few, many := busiest(45), busiest(180); many > few*3/2 {
+		t.Errorf("it sent %d bytes among 45 relays, and %d among 180", few, many)
+	}
+}
+
+// failTwoInFive has that many of the relays fail, and returns the rest. The first six have desks, and stay.
+func (w *world) failTwoInFive(fail func(*node)) (sound []*node) {
+	for index, n := range w.relays {
+		if index >= 6 && index%9 < 4 {
+			n.absent = true
+			fail(n)
+		} else {
+			sound = append(sound, n)
+		}
+	}
+	return sound
+}
+
+func TestForwardersThatVanishCostOneFetchOnce(t *testing.T) {
+	t.Parallel()
+	for at := 2 * second; at < 4*second; at += 330 * ms {
+		w := newWorld(t, 60)
+		w.load(200, 9*second, w.relays[:6]...)
+		w.run(at)
+		w.failTwoInFive(func(n *node) { n.paused = true })
+		w.needed = 30 // of the 36 that are left
+		w.run(2 * w.interval())
+		first := w.slowest
+		w.slowest = 0
+		w.run(8 * second)
+		t.Logf("blocks were held after %v at first, and then %v", first, w.slowest)
+		if first > 600*ms || w.slowest > 120*ms {
+			t.Error("that is too slow")
+		}
+	}
+}
+
+func TestForwardersThatAcknowledgeAndPassNothingOnCostOneFetch(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 60)
+	var liars stake.Set
+	w.failTwoInFive(func(n *node) { liars.Add(n.index) })
+	w.lose = func(from, _ stake.Index, payload []byte) bool {
+		return liars.Has(from) && kind(payload[0]) != kindAcknowledgement
+	}
+	w.needed, w.uncounted = 30, liars
+	w.load(200, 9*second, w.relays[:6]...)
+	w.run(13 * second)
+	t.Logf("the slowest block was held after %v, and %.2f of the bytes came twice", w.slowest, w.wasted())
+	if w.slowest > 600*ms || w.wasted() > 0.2 {
+		t.Error("that is too much")
+	}
+}
+
+func TestARelayThatAForwarderLeftOutHearsFromTheNext(t *testing.T) {
+	w := newStalledWorld(t, 40)
+	batcher, forwarder, victim := w.relays[1], w.relays[3], w.relays[6]
+	missed, batch := w.bundleOf(batcher, sound)
+	batcher.sendTo(missed.encode(), forwarder)
+	w.run(400 * ms)
+	next, _ := w.bundleOf(batcher, sound, victim.index)
+	batcher.sendTo(next.encode(), forwarder)
+	w.until(100*ms, "it has the first batch too", func() bool { return victim.has(batch.Digest) })
+}
+
+func TestABatcherAnswersForItsBundleAndAForwarderCannotMakeOneUp(t *testing.T) {
+	w := newStalledWorld(t, 40)
+	batcher, forwarder, victim := w.relays[1], w.relays[3], w.relays[6]
+	genuine, _ := w.bundleOf(batcher, sound)
+	framing, planted := w.bundleOf(batcher, forged)
+	framing.bundle.signature = genuine.bundle.signature
+	forwarder.sendTo(framing.encode(), victim)
+	w.run(second)
+	if victim.checked > 0 || victim.pool.Arrived(planted.Digest) != nil || victim.banned != nil {
+		t.Fatalf("a bundle with another's signature was taken, and %v are banned", victim.banned)
+	}
+	bad, _ := w.bundleOf(batcher, forged, victim.index)
+	batcher.sendTo(bad.encode(), forwarder)
+	w.run(second)
+	if !slices.Equal(victim.banned, []stake.Index{batcher.index}) {
+		t.Errorf("for a forged instruction, %v are banned", victim.banned)
+	}
+}
+
+func TestAnOldBundleIsNotTakenAgain(t *testing.T) {
+	w := newStalledWorld(t, 40)
+	victim := w.relays[6]
+	old, batch := w.bundleOf(w.relays[1], sound)
+	for height := range uint64(maxLag + 1) {
+		victim.finalize(w.blockOf(height + 1))
+	}
+	w.relays[3].sendTo(old.encode(), victim)
+	w.run(second)
+	if victim.has(batch.Digest) {
+		t.Error("it counts against its batcher")
+	}
+}
+
+func TestOnlyItsBatcherCanHaveABundlePassedOnAndOnlyToAGroup(t *testing.T) {
+	w := newStalledWorld(t, 40)
+	batcher, forwarder := w.relays[1], w.relays[3]
+	m, _ := w.bundleOf(batcher, sound, w.network.Relays()...)
+	for sender, most := range map[*node]int{w.relays[2]: 0, batcher: 1 + 2*forwarder.pool.groupSize()} {
+		before := forwarder.sentMessages
+		forwarder.pool.Receive(w.now, sender.index, m.encode())
+		if sent := forwarder.sentMessages - before; sent != most {
+			t.Errorf("for relay %d it sent %d messages", sender.index, sent)
+		}
+	}
+}
