@@ -142,7 +142,7 @@ func New(config Config, now time.Time) *Pool {
 		requesters:  map[stake.Index]*requester{},
 	}
 	p.Follow(now, config.Network, config.Network.Relays())
-	p.intake.speed = newSpeedometer(p.limits.block)
+	p.intake.speed = newSpeedometer(p.limits.block / 4)
 	p.restore()
 	return p
 }
