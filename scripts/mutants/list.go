@@ -457,7 +457,7 @@ var mutants = []mutant{
 	{"a relay that has skipped to a checkpoint takes a laggard's final batches for new", mempool + "/blocks.go",
 		`c.forgotten = block.Height - 1`, ``, []string{mempool}},
 	{"a restarted relay takes a laggard's final batches for new", mempool + "/inventory.go",
-		` && m.final >= p.chain.forgotten`, ``, []string{mempool}},
+		` && height >= p.chain.forgotten`, ``, []string{mempool}},
 
 	// Alarms.
 	{"false results in a ratified block raise no alarm", engine + "/alarm.go",
@@ -489,7 +489,7 @@ var mutants = []mutant{
 	{"a replaced key may read its member's later receipts", replica + "/admission.go",
 		`r.hasCurrentKeys(in) || r.mayRead(in, place)`, `true`, []string{replica, api}},
 	{"a flooding member's signatures are checked all the same", api + "/admission.go",
-		`s.backend.Pool.Flooding(sent.encoded)`, `false`, []string{api}},
+		`s.hasNoRoomFor(sent.encoded)`, `false`, []string{api}},
 	{"admission lets a wrong signature through", replica + "/admission.go",
 		`verdicts[i], signatures = signatures[0], signatures[1:]`, `signatures = signatures[1:]`, []string{replica, api}},
 
@@ -509,11 +509,11 @@ var mutants = []mutant{
 	{"an instruction can be buried among replays", mempool + "/censorship.go",
 		`for served, cost := range lines {`, `for served, cost := range lines { if served.replays { continue }`, []string{mempool}},
 	{"what is batched again shares a batch with what is new", mempool + "/shares.go",
-		`if s.letDown {`, `if false {`, []string{mempool}},
+		`own.again = s.letDown`, ``, []string{mempool}},
 	{"a flooder's batches are checked first if it submits from them too", mempool + "/intake.go",
 		`a.rank = min(a.rank, p.fairRank())`, `a.rank = -1`, []string{mempool}},
-	{"a copy is batched again while its batch waits to be checked", mempool + "/submit.go",
-		`cmp.Or(p.held.index[k].batch, p.intake.unchecked[k])`, `cmp.Or(p.held.index[k].batch)`, []string{mempool}},
+	{"a copy is batched again while its batch waits to be checked", mempool + "/held.go",
+		`cmp.Or(p.held.index[k], p.intake.unchecked[k])`, `cmp.Or(p.held.index[k])`, []string{mempool}},
 	{"a copy is lost with the forged batch that it relied on", mempool + "/intake.go",
 		`p.giveUpOn(a.heldBatch, anyMember)`, ``, []string{mempool}},
 

@@ -19,11 +19,13 @@ const (
 	// inventoryInterval is how often a relay lists the batches that it wants others to have,
 	// unless a new batch makes it do so sooner.
 	inventoryInterval = 500 * time.Millisecond
-	// windowTime is how much checking relays let wait for a block. It must cover a block interval and a little
+	// windowTime is how much work relays let wait for a block. It must cover a block interval and a little
 	// more, or the window would hold back relays that can keep up.
 	windowTime = 3 * time.Second
-	// speedHalfLife is how much checking it takes for a measurement of its speed to count half.
+	// speedHalfLife is how much of some work it takes for a measurement of its speed to count half.
 	speedHalfLife = 500 * time.Millisecond
+	// maxMeasured is the longest that one job is believed to have taken. The process may have been paused.
+	maxMeasured = 2 * time.Second
 	// forwardTime is how much later than here a batch may reach another relay of the region, through another forwarder.
 	// After that, a forwarder lists it for recentTime, in which a relay gets at least one bundle from a busy network.
 	forwardTime, recentTime = 150 * time.Millisecond, 600 * time.Millisecond

@@ -124,6 +124,8 @@ type Pool struct {
 	requests    requests
 	fetches     []*fetch
 	requesters  map[stake.Index]*requester
+
+	checking, executing speedometer
 }
 
 // New reads back the batches that the store kept.
@@ -142,7 +144,7 @@ func New(config Config, now time.Time) *Pool {
 		requesters:  map[stake.Index]*requester{},
 	}
 	p.Follow(now, config.Network, config.Network.Relays())
-	p.intake.speed = newSpeedometer(p.limits.block / 4)
+	p.checking, p.executing = newSpeedometer(p.limits.block/4), newSpeedometer(4*p.limits.block)
 	p.restore()
 	return p
 }
