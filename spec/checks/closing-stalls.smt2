@@ -2,13 +2,13 @@
 
 (include "model/small-network.smt2")
 (include "model/protocol.smt2")
-(include "model/relays.smt2")
+(include "model/checking-one-table.smt2")
 (include "model/closing.smt2")
 (assert (and rule-once rule-lock rule-seal))
 
-; v1 is a leaf, and v4 is a faulty relay with 30% of stake.
+; v4 is faulty, and has 30% of stake.
 (assert (and (= (stake v1) 25) (= (stake v2) 25) (= (stake v3) 20) (= (stake v4) 30)))
-(assert (and (= relays (group false true true true)) (= faulty (group false false false true))))
+(assert (= faulty (group false false false true)))
 
 ;   genesis - b1 (iteration 0) - b3      with b5 anywhere
 ;           \ b2 (iteration 1) - b4
@@ -22,9 +22,9 @@
   (not (quorum (group (may-ratify v1 next) (may-ratify v2 next) (may-ratify v3 next) false))))
 
 (push)
-  (assert (and rule-inherit rule-execute))
+  (assert (and rule-inherit rule-check))
 
-  (echo "found: with every rule, a leaf helps to seal a closing block, and its parent is final without a seal")
+  (echo "found: with every rule, a closing block is sealed, and its parent is final without a seal")
   (push)
     (assert (and (sealed b4) (signed v1 Seal b4) (final b2) (not (sealed b2))))
     (check-sat) (include "model/show.smt2")
@@ -35,24 +35,16 @@
 
   (echo "found: with every rule, a ratified closing block replaced, so its Ratify certificate is no receipt")
   (push) (assert (and (attested b2) (ratified b4) (final b1))) (check-sat) (include "model/show.smt2") (pop)
-
-  ; Take b5 for an emergency block with false results, and b1 for the true one.
-  (echo "found: with every rule, a leaf ratifies a false emergency block, which costs that iteration")
-  (push)
-    (assert (and (= (parent b5) genesis) (not (sound b5)) (sound b1) (signed v1 Ratify b5) (best genesis)))
-    (assert (and (stuck b1) (not (stuck b2))))
-    (check-sat) (include "model/show.smt2")
-  (pop)
 (pop)
 
-(echo "found: with closing blocks numbered 0, the best tip can never be closed, even if the faulty relay helps")
+(echo "found: with closing blocks numbered 0, the best tip can never be closed, even if the faulty validator helps")
 (push)
-  (assert (and rule-execute (= 0 (iteration b3) (iteration b4)) (best b1)))
+  (assert (and rule-check (= 0 (iteration b3) (iteration b4)) (best b1)))
   (assert (not (quorum (group (may-ratify v1 b3) (may-ratify v2 b3) (may-ratify v3 b3) true))))
   (check-sat) (include "model/show.smt2")
 (pop)
 
-(echo "found: without the Execute certificate, one faulty relay fools a leaf, and the best tip can never be closed")
+(echo "found: without the Execute certificate, a faulty validator fools one other, and the best tip can never be closed")
 (push)
   (assert (and rule-inherit (best b1) (stuck b3)))
   (check-sat) (include "model/show.smt2")

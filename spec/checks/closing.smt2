@@ -3,9 +3,9 @@
 
 (include "model/any-network.smt2")
 (include "model/protocol.smt2")
-(include "model/relays.smt2")
+(include "model/checking-one-table.smt2")
 (include "model/closing.smt2")
-(assert (and rule-once rule-lock rule-seal rule-inherit rule-execute))
+(assert (and rule-once rule-lock rule-seal rule-inherit rule-check))
 
 (declare-const v Validator)
 (declare-const tip Block)
@@ -14,13 +14,12 @@
 (declare-const earlier-parent Block) ; A name for it is all the help that the solver needs.
 (assert (and (honest v) (distinct next genesis) (= (parent next) tip) (= earlier-parent (parent earlier))))
 
-(echo "proved: an honest validator, even a leaf, ratifies only sound closing blocks")
+(echo "proved: an honest validator ratifies only sound closing blocks")
 (push) (assert (and (signed v Ratify next) (closing next) (not (sound next)))) (check-sat) (pop)
 
 (echo "proved: every honest validator may ratify the closing block of the best tip")
 (push) (assert (and (best tip) (closing next) (sound next) (barred v earlier next))) (check-sat) (pop)
 
-; So leaves that were shown a false emergency block lose that one iteration, and no more.
 (echo "proved: every honest validator may ratify a child of the best tip, in an iteration that is new to it")
 (push)
   (assert (and (best tip) (barred v earlier next)))

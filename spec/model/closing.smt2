@@ -20,16 +20,9 @@
 (assert (forall ((v Validator) (b Block))
   (=> (and (honest v) (signed v Seal b) (> (iteration b) 0)) (closing b))))
 
-; Those who sign Execute for a closing block. An honest one has worked it out for itself.
-(declare-fun executors (Block) Group)
-(assert (forall ((v Validator) (b Block))
-  (=> (and (honest v) (in v (executors b))) (and (in v relays) (sound b)))))
-
-; Two rules, which are named so that a check can leave one out.
+; This rule is named so that a check can leave it out.
 (define-fun rule-inherit () Bool (forall ((b Block))
   (=> (and (closing b) (sound b)) (= (iteration b) (iteration (parent b))))))
-(define-fun rule-execute () Bool (forall ((v Validator) (b Block))
-  (=> (and (honest v) (signed v Ratify b) (closing b)) (over-a-third (executors b)))))
 
 ; Who can still vote
 
