@@ -41,6 +41,7 @@ var layers = [][]string{
 	{"internal/validator/peer", "internal/validator/store"},
 	{"internal/validator/overlay"},
 	{"internal/validator/consensus"},
+	{"internal/validator/forest", "internal/validator/link"},
 	{"internal/validator/job", "internal/validator/timer"},
 	{"internal/validator/ledger", "internal/validator/overlay/health"},
 	{"internal/lab/workload", "internal/csvfile", "internal/stamps"},

@@ -34,24 +34,27 @@ type Parameters struct {
 	// EmergencyWait is how long emergency mode runs before validators request
 	// the empty block. It is the longer wait since that block settles nothing.
 	EmergencyWait Milliseconds `json:"emergency_wait_ms"`
-	// ClockTolerance is how far ahead of a relay's clock a block's
+	// ClockTolerance is how far ahead of a validator's clock a block's
 	// time may jump, and so how much too early an instruction can expire. It is
 	// also how long after a day's end a validator still takes a new block of that day.
 	ClockTolerance Milliseconds `json:"clock_tolerance_ms"`
 	// RollCall lets a sequential iteration fail early when its proposer is absent.
 	RollCall bool `json:"roll_call"`
 
-	// RelayStakePercent is the share of stake that keeps a ledger and checks everything: the
-	// largest validators, until they hold this much. Forging a block takes this share less
-	// a third, so a higher one is safer, and dearer. docs/security.md has the figures.
+	// RelayStakePercent is the share of stake whose validators carry the others' votes, and have
+	// a ledger node beside them: the largest validators, until they hold this much.
 	RelayStakePercent uint32 `json:"relay_stake_percent"`
+	// CheckStakePercent is the share of all stake whose ledger nodes must have checked a block before it
+	// is ratified. Whoever holds that much can forge, so a higher one is safer, but it makes each
+	// block wait for more of the slower ledger nodes. docs/security.md has the figures.
+	CheckStakePercent uint32 `json:"check_stake_percent"`
 	// MinimumRelays keeps a network with a few dominant validators from
 	// depending on those few for all its traffic.
 	MinimumRelays uint32 `json:"minimum_relays"`
 	// Uplinks is the number of relays that each leaf talks to: enough that an
 	// outage cuts off less stake than the quorum can spare.
 	Uplinks uint32 `json:"uplinks"`
-	// Collectors is the number of relays that a vote goes to at first.
+	// Collectors is the number of relays that a vote goes to at first, beside its block's proposer.
 	Collectors uint32 `json:"collectors"`
 
 	// MaxBlockBatches and MaxBlockBytes bound a block's contents. The default is about
@@ -83,17 +86,18 @@ func DefaultParameters() Parameters {
 	return Parameters{
 		BlockInterval:        2000,
 		CommitteeSeats:       2048,
-		SequentialIterations: 2,
+		SequentialIterations: 1,
 		ParallelIterations:   14,
 		IterationTimeout:     600,
 		MaxIterationTimeout:  10_000,
-		EmergencyWait:        1000,
+		EmergencyWait:        1500,
 		ClockTolerance:       2000,
 		RollCall:             true,
 		RelayStakePercent:    75,
+		CheckStakePercent:    37,
 		MinimumRelays:        8,
 		Uplinks:              4,
-		Collectors:           4,
+		Collectors:           2,
 		MaxBlockBatches:      1024,
 		MaxBlockBytes:        6 << 20,
 		CheckpointInterval:   16,
@@ -117,7 +121,9 @@ func (p Parameters) Validate() error {
 		{"max_iteration_timeout_ms", uint32(p.MaxIterationTimeout), uint32(p.IterationTimeout), tenMinutes},
 		{"emergency_wait_ms", uint32(p.EmergencyWait), 20, 12 * tenMinutes},
 		{"clock_tolerance_ms", uint32(p.ClockTolerance), 0, tenMinutes},
-		{"relay_stake_percent", p.RelayStakePercent, 67, 100},
+		{"relay_stake_percent", p.RelayStakePercent, 68, 100},
+		// Over a third has an honest signer, and the relays must still reach it when a third is gone.
+		{"check_stake_percent", p.CheckStakePercent, 34, max(p.RelayStakePercent, 68) - 34},
 		{"minimum_relays", p.MinimumRelays, 1, 1024},
 		{"uplinks", p.Uplinks, 1, 16},
 		{"collectors", p.Collectors, 1, 16},

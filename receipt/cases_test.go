@@ -74,6 +74,7 @@ func newForge(t *testing.T, name string) *forge {
 	const unit = 1 << 54
 	stakes := []uint64{9 * unit, 5 * unit, 4 * unit, 2 * unit, 3 * unit, 2 * unit, 2 * unit, unit, unit, unit - 1, 1}
 	network := chaintest.New(t, stakes, ledgertest.Found, func(file *genesis.File) {
+		file.Parameters.CheckStakePercent = 40
 		file.Name, file.Parameters.CommitteeSeats = name, genesis.MinCommitteeSeats
 		file.Settlement = genesis.Settlement{DayLength: 5000, ClosedAtWeekends: true, Holidays: []instruction.Date{20_822}, Tolerances: []genesis.Tolerance{genesis.EuroTolerance}, MaxOpen: 9, MaxAccounts: 8, MaxPositions: 7}
 		file.Members = append(file.Members, genesis.Member{ID: math.MaxUint64, Name: `Société "18"`, Key: genesis.Key(ledgertest.Key(math.MaxUint64, 0)), Weight: 3})
@@ -198,8 +199,8 @@ func (f *forge) closingBlocks() {
 			p.Validation = f.Certify(p.Header().Statement(kind), signers...)
 		})
 	}
-	add("a closing block that a third of stake and one unit executed", genuine, 0, chain.Execute, 0, 7, 10)
-	add("a closing block that exactly a third of stake executed", forged, 0, chain.Execute, 0, 7)
+	add("a closing block that exactly the share for a check executed", genuine, 0, chain.Execute, 0, 4)
+	add("a closing block that one unit less executed", forged, 0, chain.Execute, 0, 3, 9)
 	add("the closing block of an emergency block", genuine, f.EmergencyIteration(0), chain.Execute)
 	add("a closing block with a committee's certificate", forged, 0, chain.Validate)
 	f.addProof("a block of transfers with an execute certificate", forged, func(p *chain.Finality) {

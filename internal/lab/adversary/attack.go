@@ -8,7 +8,7 @@ import (
 
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
-	"github.com/tidewater-clearing/tidewater/internal/validator/consensus"
+	"github.com/tidewater-clearing/tidewater/internal/validator/forest"
 	"github.com/tidewater-clearing/tidewater/internal/validator/overlay"
 )
 
@@ -136,13 +136,13 @@ func (a *Attack) onCandidate(decide func(agent *Agent, candidate *overlay.Candid
 	if a.onProposing = append(a.onProposing, decide); len(a.onProposing) > 1 {
 		return
 	}
-	replaced := map[consensus.Place]bool{}
+	replaced := map[forest.Place]bool{}
 	a.mute("withheld a proposal", func(agent *Agent, _ stake.Index, message overlay.Message) bool {
 		candidate, is := message.(*overlay.Candidate)
 		if !is || !agent.proposed(candidate.Block) {
 			return false
 		}
-		place := consensus.Place{Height: candidate.Block.Height, Iteration: candidate.Block.Iteration}
+		place := forest.Place{Height: candidate.Block.Height, Iteration: candidate.Block.Iteration}
 		if _, decided := replaced[place]; !decided && candidate.Block.HasItsContents() {
 			replaced[place] = a.replace(agent, candidate)
 		}

@@ -8,7 +8,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
-	"github.com/tidewater-clearing/tidewater/internal/validator/consensus"
+	"github.com/tidewater-clearing/tidewater/internal/validator/engine"
 	"github.com/tidewater-clearing/tidewater/internal/validator/mempool"
 	"github.com/tidewater-clearing/tidewater/internal/validator/overlay"
 	"github.com/tidewater-clearing/tidewater/internal/validator/peer"
@@ -76,7 +76,7 @@ func dropSubmissions(a *Attack) { a.dropsSubmissions = true }
 func Stuff(a *Attack) {
 	hoard := a.hoard()
 	a.full = new(false)
-	a.selects = func(agent *Agent, _ consensus.Host, _ []*chain.Block, _ []chain.Hash) (digests []chain.Hash) {
+	a.selects = func(agent *Agent, _ engine.Host, _ []*chain.Block, _ []chain.Hash) (digests []chain.Hash) {
 		if hoard.isEmpty() {
 			return nil
 		}

@@ -8,7 +8,7 @@ import (
 
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
-	"github.com/tidewater-clearing/tidewater/internal/validator/consensus"
+	"github.com/tidewater-clearing/tidewater/internal/validator/forest"
 	"github.com/tidewater-clearing/tidewater/internal/validator/overlay"
 	"github.com/tidewater-clearing/tidewater/internal/validator/peer"
 )
@@ -183,6 +183,6 @@ func (a *Attack) liar() func(*Agent) overlay.Message {
 		case way == 2 && len(overheard) > 0:
 			return pick(a.random, overheard...)
 		}
-		return a.falseHint(consensus.Place{Height: height, Iteration: iteration}, a.random.Uint32N(tip.Electorate.Epoch()+2))
+		return a.falseHint(forest.Place{Height: height, Iteration: iteration}, a.random.Uint32N(tip.Electorate.Epoch()+2))
 	}
 }

@@ -6,7 +6,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
-	"github.com/tidewater-clearing/tidewater/internal/validator/consensus"
+	"github.com/tidewater-clearing/tidewater/internal/validator/engine"
 	"github.com/tidewater-clearing/tidewater/internal/validator/overlay"
 )
 
@@ -19,7 +19,7 @@ import (
 func forgeTransfer(a *Attack) {
 	hoard, done := a.hoard(), map[*Agent]bool{}
 	a.backsForgers = true
-	a.selects = func(agent *Agent, _ consensus.Host, _ []*chain.Block, waiting []chain.Hash) []chain.Hash {
+	a.selects = func(agent *Agent, _ engine.Host, _ []*chain.Block, waiting []chain.Hash) []chain.Hash {
 		if hoard.isEmpty() || done[agent] {
 			return waiting
 		}
@@ -56,7 +56,7 @@ func forgeResults(a *Attack) {
 	a.results, a.listeners = f.falsify, append(a.listeners, f.intercept)
 }
 
-func (f *forgery) falsify(agent *Agent, _ consensus.Host, block chain.Hash, results chain.Results) chain.Results {
+func (f *forgery) falsify(agent *Agent, _ engine.Host, block chain.Hash, results chain.Results) chain.Results {
 	if f.marked == nil || f.marked.Hash() != block {
 		return results
 	}

@@ -5,16 +5,16 @@ import (
 	"time"
 
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
-	"github.com/tidewater-clearing/tidewater/internal/validator/consensus"
+	"github.com/tidewater-clearing/tidewater/internal/validator/engine"
 	"github.com/tidewater-clearing/tidewater/internal/validator/replica"
 )
 
 // hostLies are an attack's false answers to what consensus asks about blocks' contents. Any may be nil.
 type hostLies struct {
 	// selects is given what an honest proposer would name.
-	selects func(agent *Agent, honest consensus.Host, branch []*chain.Block, waiting []chain.Hash) []chain.Hash
+	selects func(agent *Agent, honest engine.Host, branch []*chain.Block, waiting []chain.Hash) []chain.Hash
 	// results is called on the engine's loop, where it may ask the honest host about other blocks too.
-	results func(agent *Agent, honest consensus.Host, block chain.Hash, truth chain.Results) chain.Results
+	results func(agent *Agent, honest engine.Host, block chain.Hash, truth chain.Results) chain.Results
 	// inspects is told of each block that an agent's engine considers.
 	inspects func(agent *Agent, block *chain.Block)
 	// full decides how soon the next height opens.
@@ -24,10 +24,10 @@ type hostLies struct {
 }
 
 // WrapHost puts the agent between a relay's consensus and its contents.
-func (a *Agent) WrapHost(honest consensus.Host) consensus.Host { return corruptHost{honest, a} }
+func (a *Agent) WrapHost(honest engine.Host) engine.Host { return corruptHost{honest, a} }
 
 type corruptHost struct {
-	consensus.Host
+	engine.Host
 	agent *Agent
 }
 

@@ -10,6 +10,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/wire"
 	"github.com/tidewater-clearing/tidewater/internal/validator/consensus"
+	"github.com/tidewater-clearing/tidewater/internal/validator/forest"
 	"github.com/tidewater-clearing/tidewater/internal/validator/mempool"
 	"github.com/tidewater-clearing/tidewater/internal/validator/overlay"
 	"github.com/tidewater-clearing/tidewater/internal/validator/peer"
@@ -87,11 +88,6 @@ func certified(certificate *chain.Certificate) overlay.Message {
 	return &overlay.Certified{Certificate: certificate}
 }
 
-// certifiedForAll asks a relay to tell all the others.
-func certifiedForAll(certificate *chain.Certificate) overlay.Message {
-	return &overlay.Certified{Certificate: certificate, Spread: true}
-}
-
 // validatedIn returns nil unless the message is a validated block.
 func validatedIn(message overlay.Message) *chain.Block {
 	if validated, is := message.(*overlay.Validated); is {
@@ -140,11 +136,11 @@ func greeting(nonce chain.Nonce) overlay.Message { return &overlay.Sync{Returnin
 
 // bareNonce asks for nothing but to have a nonce put in a block.
 func bareNonce(nonce chain.Nonce) overlay.Message {
-	return &overlay.Sync{Progress: consensus.Progress{Tip: consensus.Place{Height: math.MaxUint32}}, Nonce: nonce, Reply: true}
+	return &overlay.Sync{Progress: consensus.Progress{Tip: forest.Place{Height: math.MaxUint32}}, Nonce: nonce, Reply: true}
 }
 
 // falseHint returns one of the messages that nobody signs, with nonsense in it.
-func (c *Coalition) falseHint(place consensus.Place, epoch uint32) overlay.Message {
+func (c *Coalition) falseHint(place forest.Place, epoch uint32) overlay.Message {
 	switch c.random.IntN(3) {
 	case 0:
 		return &overlay.Nonces{Height: place.Height, Digest: chain.Hash{byte(place.Iteration)}}

@@ -5,7 +5,7 @@ import (
 
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
-	"github.com/tidewater-clearing/tidewater/internal/validator/consensus"
+	"github.com/tidewater-clearing/tidewater/internal/validator/engine"
 	"github.com/tidewater-clearing/tidewater/internal/validator/overlay"
 )
 
@@ -67,7 +67,7 @@ func (a *Attack) raiseRivals(use func(r *rival, from stake.Index, statement chai
 		a.tellLeaves(outlineOf(candidate))
 		return nil
 	})
-	a.results = func(agent *Agent, honest consensus.Host, _ chain.Hash, truth chain.Results) chain.Results {
+	a.results = func(agent *Agent, honest engine.Host, _ chain.Hash, truth chain.Results) chain.Results {
 		if r := latest[agent]; r != nil && r.results == nil {
 			if results, executed := honest.Results(r.block.Hash()); executed {
 				r.results = &results

@@ -53,7 +53,7 @@ func SmallestCollector(network *chain.Network, height uint64) []stake.Index {
 
 // fallbackCollectors get the votes too, once the first collectors have failed.
 func fallbackCollectors(network *chain.Network, _ uint64) []stake.Index {
-	return network.FallbackCollectors()
+	return network.Anchors()
 }
 
 // LargestRelays returns the relays by falling stake.

@@ -12,7 +12,6 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
-	"github.com/tidewater-clearing/tidewater/internal/validator/consensus"
 	"github.com/tidewater-clearing/tidewater/internal/validator/engine"
 	"github.com/tidewater-clearing/tidewater/internal/validator/peer"
 	"github.com/tidewater-clearing/tidewater/internal/validator/replica"
@@ -159,7 +158,7 @@ func (p *process) tap(config *engine.Config) {
 	}
 	if w.liars.coalition != nil {
 		agent, watch, newVerifier := p.ownAgent(), config.WrapHost, config.NewVerifier
-		config.WrapHost = func(host consensus.Host) consensus.Host { return watch(agent.WrapHost(host)) }
+		config.WrapHost = func(host engine.Host) engine.Host { return watch(agent.WrapHost(host)) }
 		config.NewVerifier = func(keys instruction.KeySource) replica.Verifier { return agent.WrapVerifier(newVerifier(keys)) }
 	}
 	if w.meddle != nil {

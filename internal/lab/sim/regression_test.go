@@ -12,7 +12,6 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/must"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
-	"github.com/tidewater-clearing/tidewater/internal/validator/consensus"
 	"github.com/tidewater-clearing/tidewater/internal/validator/engine"
 	"github.com/tidewater-clearing/tidewater/internal/validator/overlay"
 	"github.com/tidewater-clearing/tidewater/internal/validator/peer"
@@ -52,7 +51,7 @@ func TestLosingDozensOfCollectorsCostsOneTimeout(t *testing.T) {
 
 // A stuckHost never finishes executing the blocks from some height on.
 type stuckHost struct {
-	consensus.Host
+	engine.Host
 	judge *judge
 	from  *uint64
 }
@@ -69,7 +68,7 @@ func TestWavesSlowDownWhenAQuorumRequestsButNeverRatifies(t *testing.T) {
 	stuckAt := uint64(math.MaxUint64)
 	w.meddle = func(p *process, config *engine.Config) {
 		if watch := config.WrapHost; p.index == 1 {
-			config.WrapHost = func(host consensus.Host) consensus.Host { return stuckHost{watch(host), &w.judge, &stuckAt} }
+			config.WrapHost = func(host engine.Host) engine.Host { return stuckHost{watch(host), &w.judge, &stuckAt} }
 		}
 	}
 	w.beginStudy(5 * time.Second)

@@ -62,7 +62,8 @@ func (w *world) drawStormParameters(p *genesis.Parameters) {
 	}
 	p.SequentialIterations, p.ParallelIterations = w.random.Uint32N(4), pick[uint32](w.random, 2, 4, 14, 32)
 	p.Uplinks, p.Collectors = 1+w.random.Uint32N(4), 1+w.random.Uint32N(4)
-	p.RelayStakePercent, p.RollCall = pick[uint32](w.random, 67, 75, 90), w.chance(0.75)
+	p.RelayStakePercent, p.RollCall = pick[uint32](w.random, 68, 75, 90), w.chance(0.75)
+	p.CheckStakePercent = min(p.CheckStakePercent, p.RelayStakePercent-34)
 }
 
 // isSpare is true of machines that hold under a third of every table. Only they lie, or lose their

@@ -44,7 +44,8 @@ func variantsOf(base genesis.Parameters) []Variant {
 	type p = *genesis.Parameters
 	return slices.Concat(
 		vary(base, "committee seats", func(p p) *uint32 { return &p.CommitteeSeats }, 16, 64, 128, 256, 512),
-		vary(base, "relays' stake, %", func(p p) *uint32 { return &p.RelayStakePercent }, 67, 75, 80),
+		vary(base, "relays' stake, %", func(p p) *uint32 { return &p.RelayStakePercent }, 71, 75, 80),
+		vary(base, "checkers' stake, %", func(p p) *uint32 { return &p.CheckStakePercent }, 34, 37, 41),
 		vary(base, "sequential iterations", func(p p) *uint32 { return &p.SequentialIterations }, 0, 1, 2, 4, 16),
 		vary(base, "parallel iterations", func(p p) *uint32 { return &p.ParallelIterations }, 1, 4, 14, 32),
 		vary(base, "iteration timeout, ms", func(p p) *genesis.Milliseconds { return &p.IterationTimeout }, 300, 450, 600, 1000, 2000),

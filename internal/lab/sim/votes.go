@@ -2,7 +2,6 @@ package sim
 
 import (
 	"bytes"
-	"fmt"
 	"slices"
 
 	"github.com/tidewater-clearing/tidewater/internal/protocol/bls"
@@ -29,8 +28,6 @@ type signedVote struct {
 	marks     [][]byte
 	// asRelay is set if the statement's electorate has its signer as a relay.
 	asRelay bool
-	// batchesKept counts those of its block that have been found on the disk.
-	batchesKept int
 }
 
 type watchedSigner struct {
@@ -44,12 +41,12 @@ func (s watchedSigner) Sign(message []byte) bls.Signature {
 	if isVote && statement.Kind == chain.Request {
 		v.world.judge.signed(v.process, statement)
 	}
+	if isVote && statement.Kind.NeedsLedger() {
+		v.checkVouching(statement)
+	}
 	if isVote && consensus.IsRecorded(statement.Kind) {
 		mark := slices.Clone(signature[:markSize])
 		asRelay := v.world.judge.electorate(v.process, statement.Electorate).IsRelay(v.directory.Self)
-		if asRelay && v.engine.Replica() == nil {
-			v.world.fail("%v signs %v as a relay, and has no ledger", v.process, statement)
-		}
 		v.unsaved, v.lookedAt = append(v.unsaved, &signedVote{statement: statement, marks: [][]byte{mark}, asRelay: asRelay}), -1
 		v.world.withheld.learn(statement, mark)
 	}
@@ -152,24 +149,35 @@ func (v *voteWatch) isRecorded(statement chain.Statement) bool {
 }
 
 // lacks names what a vote promises and a power cut would lose, if there is anything.
-// Damage to its chain data excuses a relay, since it can't know. A pooled disk is too large to search for batches.
 func (v *voteWatch) lacks(vote *signedVote) string {
 	statement := vote.statement
 	if !v.isRecorded(statement) {
 		return "its record"
 	}
-	if statement.Kind != chain.Ratify || !vote.asRelay || v.harmed || v.faulty || v.disk.pool != nil || v.engine.Store() == nil {
-		return ""
-	}
-	block := v.world.judge.blocks[statement.Block]
-	if block == nil {
-		return "" // Its host was never asked about it, so it is empty.
-	}
-	for _, digest := range block.Batches[vote.batchesKept:] {
-		if contents, err := v.engine.Store().Batch(digest); err != nil || !v.disk.keeps(contents, false) {
-			return fmt.Sprintf("batch %.6v of its block (%v)", digest, err)
-		}
-		vote.batchesKept++
+	block := v.world.judge.blocks[statement.Block] // If it is nil, no ledger was ever asked about the block, so it is empty.
+	if statement.Kind == chain.Ratify && vote.asRelay && !v.faulty && block != nil && !v.disk.keeps(chain.AppendHashes(nil, block.Batches), true) {
+		return "the list of its block's batches"
 	}
 	return ""
+}
+
+// checkVouching holds a vote for a ledger node to what it says, as it is signed. Damage to its
+// chain data excuses a relay, since it can't know. A pooled disk is too large to search for batches.
+func (v *voteWatch) checkVouching(statement chain.Statement) {
+	if v.faulty {
+		return
+	}
+	if v.engine.Store() == nil {
+		v.world.fail("%v signs %v, and has no ledger", v.process, statement)
+		return
+	}
+	block := v.world.judge.blocks[statement.Block]
+	if block == nil || v.harmed || v.disk.pool != nil {
+		return
+	}
+	for _, digest := range block.Batches {
+		if contents, err := v.engine.Store().Batch(digest); err != nil || !v.disk.keeps(contents, false) {
+			v.world.fail("%v signs %v before batch %.6v of its block is on disk (%v)", v.process, statement, digest, err)
+		}
+	}
 }

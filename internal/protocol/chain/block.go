@@ -135,6 +135,15 @@ func (h *Header) Closing(results Results) Header {
 	}
 }
 
+// Following returns the header of an empty block on this closing block, given what executing this one did.
+// That is all there is to an emergency block, and a proposer starts from it.
+func (h *Header) Following(iteration uint32, results Results) Header {
+	return Header{
+		Height: h.Height + 1, Iteration: iteration, Parent: h.Hash(), ParentIteration: h.Iteration,
+		Time: h.Time, Contents: ContentsHash(nil), Results: results, Electorate: h.Next, Next: h.Next,
+	}
+}
+
 // A Block orders instructions by naming the batches that hold them. Blocks are
 // shared between goroutines and never modified.
 type Block struct {
@@ -150,6 +159,9 @@ type Block struct {
 	// certificate, or what stands in for that. An emergency block has a Request
 	// certificate, and a closing block an Execute certificate. A candidate has none yet.
 	Validation *Certificate
+	// Check is the ledger nodes' word that the block can be executed. Validators need it to ratify a block
+	// that is not a closing block. Their votes then stand for it, so no proof of finality carries it.
+	Check *Certificate
 }
 
 // HasItsContents reports whether the block's lists are those that its header commits to.
@@ -157,12 +169,13 @@ func (b *Block) HasItsContents() bool { return b.Contents == ContentsHash(b.Batc
 
 // Outline returns the block without its contents, which is all that a leaf sees of it.
 func (b *Block) Outline() *Block {
-	return &Block{Header: b.Header, Ticket: b.Ticket, Transition: b.Transition, Validation: b.Validation}
+	return &Block{Header: b.Header, Ticket: b.Ticket, Transition: b.Transition, Validation: b.Validation, Check: b.Check}
 }
 
 // Append appends the block's encoding.
 func (b *Block) Append(out []byte) []byte {
-	return AppendOptional(b.Transition.append(b.Ticket.append(b.appendContents(b.Header.Append(out)))), b.Validation)
+	out = b.Transition.append(b.Ticket.append(b.appendContents(b.Header.Append(out))))
+	return AppendOptional(AppendOptional(out, b.Validation), b.Check)
 }
 
 func (b *Block) appendContents(out []byte) []byte {
@@ -177,7 +190,8 @@ func (b *Block) readContents(r *wire.Reader) {
 func ReadBlock(r *wire.Reader) *Block {
 	block := &Block{Header: ReadHeader(r)}
 	block.readContents(r)
-	block.Ticket, block.Transition, block.Validation = readTicket(r), readTransition(r), ReadOptional(r)
+	block.Ticket, block.Transition = readTicket(r), readTransition(r)
+	block.Validation, block.Check = ReadOptional(r), ReadOptional(r)
 	return block
 }
 

@@ -104,8 +104,8 @@ func (n *Network) Threshold(statement Statement) stake.Weight {
 		return stake.Both(math.MaxUint64)
 	case statement.Kind == Validate:
 		return stake.Both(stake.Quorum(uint64(n.Parameters.CommitteeSeats)))
-	case statement.Kind == Execute: // Results are a matter of fact, so one honest signer is enough.
-		return n.Table.Threshold(func(total uint64) uint64 { return total/3 + 1 })
+	case statement.Kind.NeedsLedger(): // Contents and results are a matter of fact, so one honest signer is enough.
+		return n.Table.Threshold(func(total uint64) uint64 { return stake.Percent(total, n.Parameters.CheckStakePercent) })
 	case statement.Kind == Ready && n.next.Upgrade:
 		old, next := n.Table.Columns()
 		return stake.Weight{Old: stake.Quorum(old.Total()), New: stake.Percent(next.Total(), UpgradePercent)}
@@ -126,7 +126,9 @@ func (n *Network) Votable(statement Statement) bool {
 	case Validate:
 		return !n.IsEmergency(statement.Iteration)
 	case Execute:
-		return IsClosing(statement.Height) || n.IsEmergency(statement.Iteration)
+		return IsClosing(statement.Height)
+	case Check:
+		return !IsClosing(statement.Height)
 	case Ready:
 		return statement == ReadyFor(statement.Electorate.Epoch(), statement.Block, statement.Height)
 	default:
@@ -194,4 +196,15 @@ func (n *Network) VerifyValidation(header *Header, validation *Certificate) erro
 		return errors.New("an emergency block must be empty")
 	}
 	return n.VerifyCertificate(validation)
+}
+
+// VerifyCheck checks that enough ledger nodes have vouched for a block. A closing block's validation says that already.
+func (n *Network) VerifyCheck(block *Block) error {
+	switch {
+	case IsClosing(block.Height) && block.Check == nil:
+		return nil
+	case block.Check == nil || block.Check.Statement != block.Statement(Check):
+		return errors.New("the certificate of the ledger nodes is missing or is of another block")
+	}
+	return n.VerifyCertificate(block.Check)
 }

@@ -133,13 +133,13 @@ func TestAnExecuteCertificateNeedsMoreThanAThird(t *testing.T) {
 	}
 }
 
-func TestTheFallbackCollectorsAreJustEnoughToDenyAQuorum(t *testing.T) {
+func TestTheAnchorsAreJustEnoughToDenyAQuorum(t *testing.T) {
 	for _, stakes := range [][]uint64{{1}, {1, 1, 1}, {1, 1, 1, 1}, {9, 1, 1, 1}, {5, 4, 3, 3, 2, 2, 1}} {
 		network := chaintest.New(t, stakes)
-		largest, count := network.Table.Largest(), len(network.FallbackCollectors())
-		if !slices.Equal(network.FallbackCollectors(), largest[:count]) ||
+		largest, count := network.Table.Largest(), len(network.Anchors())
+		if !slices.Equal(network.Anchors(), largest[:count]) ||
 			network.Table.IsQuorum(stake.SetOf(largest[count:]...)) || !network.Table.IsQuorum(stake.SetOf(largest[count-1:]...)) {
-			t.Errorf("stakes %v have the fallback collectors %v", stakes, network.FallbackCollectors())
+			t.Errorf("stakes %v have the fallback collectors %v", stakes, network.Anchors())
 		}
 	}
 }

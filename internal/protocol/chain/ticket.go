@@ -48,6 +48,12 @@ func (n *Network) TicketIteration(ticket *Ticket, wave uint32) (iteration uint32
 	return wave*WaveLength + first + uint32(place.Uint64()), true
 }
 
+// TicketRank returns how far into its wave's tickets an iteration lies, from 0 up to 1.
+func (n *Network) TicketRank(iteration uint32) float64 {
+	first := n.Parameters.SequentialIterations
+	return float64(iteration%WaveLength-first) / float64(WaveLength-1-first)
+}
+
 func product(factors ...uint64) *big.Int {
 	result := big.NewInt(1)
 	for _, factor := range factors {

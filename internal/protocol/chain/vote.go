@@ -15,10 +15,9 @@ type Kind byte
 const (
 	// Propose: this is my candidate.
 	Propose Kind = iota + 1
-	// Validate, from a committee: it builds on my tip. A relay adds: I hold its contents and find it fit.
+	// Validate, from a committee: it builds on my tip, and its time is right.
 	Validate
-	// Ratify: it is validated and builds on my tip. A relay adds: I hold its contents
-	// on disk, and its header agrees with my ledger.
+	// Ratify: it is validated, ledger nodes have checked it, it builds on my tip, and its time is right.
 	Ratify
 	// Attest: I saw it ratified, and will never build on a higher iteration.
 	Attest
@@ -26,21 +25,27 @@ const (
 	Seal
 	// Request: this wave has failed, and I ask for its emergency block.
 	Request
-	// Execute, from a relay, of a closing or emergency block: I executed its parent, and got these results.
+	// Execute, from a ledger node, of a closing block: I executed its parent, and got these results.
 	Execute
 	// Ready, from the joint electorate of a proposed change: I have checked the change, and can serve under it.
 	Ready
+	// Check, from a ledger node, of any other block: I hold its contents on disk, every signature
+	// in them is right, and its header agrees with my ledger.
+	Check
 )
 
 var kindNames = map[Kind]string{
 	Propose: "propose", Validate: "validate", Ratify: "ratify", Attest: "attest", Seal: "seal", Request: "request",
-	Execute: "execute", Ready: "ready",
+	Execute: "execute", Ready: "ready", Check: "check",
 }
 
 func (k Kind) String() string { return kindNames[k] }
 
 // Attests reports whether the kind includes an attestation.
 func (k Kind) Attests() bool { return k == Attest || k == Seal }
+
+// NeedsLedger reports whether the kind is a ledger node's word, and not its validator's alone.
+func (k Kind) NeedsLedger() bool { return k == Check || k == Execute }
 
 // ShowsRatified reports whether a certificate of this kind proves its block ratified.
 func (k Kind) ShowsRatified() bool { return k == Ratify || k.Attests() }
@@ -87,7 +92,7 @@ func ReadStatement(r *wire.Reader) Statement {
 		Kind: Kind(r.Byte()), Height: r.Uint64(), Iteration: r.Uint32(), Block: ReadHash(r),
 		ParentIteration: r.Uint32(), Electorate: Electorate(r.Uint32()),
 	}
-	if statement.Kind < Propose || statement.Kind > Ready {
+	if statement.Kind < Propose || statement.Kind > Check {
 		r.Fail("unknown kind of statement")
 	}
 	return statement

@@ -10,7 +10,7 @@ import (
 // make trades settle early and expire every instruction. One that is behind would let a sale that was
 // made after a record date count as made before it, and pay the coupon to the wrong holder.
 //
-// So a time has two bounds. It may not be ahead of a relay's clock, and it may not be of a day that had
+// So a time has two bounds. It may not be ahead of a validator's clock, and it may not be of a day that had
 // ended when the validator first saw the block. Both allow for the clock tolerance. The ledger takes
 // record times only at a day's end, so the second bound covers those too.
 //
@@ -20,7 +20,7 @@ import (
 
 // isMisdated reports whether this validator's clock forbids it to vote for a block.
 func (c *Core) isMisdated(offer *offer) bool {
-	return c.relay && c.runsAhead(offer.Block) || c.isBackdated(offer)
+	return offer.Time < c.forest.TipBlock().Time || c.runsAhead(offer.Block) || c.isBackdated(offer)
 }
 
 func (c *Core) runsAhead(block *chain.Block) bool {
@@ -51,19 +51,19 @@ func (c *Core) blockTime(iteration uint32, full bool) uint64 {
 	if full {
 		latest = overdue
 	}
-	dated := max(int64(c.forest.tipBlock().Time), min(int64(c.nextOnGrid()), latest), c.startOfDay(c.clock.Now))
+	dated := max(int64(c.forest.TipBlock().Time), min(int64(c.nextOnGrid()), latest), c.startOfDay(c.clock.Now))
 	if c.yieldsToSlowClocks(iteration) {
 		return uint64(dated)
 	}
 	return uint64(max(dated, overdue))
 }
 
-// nextOnGrid is the latest time that relays accept however slow their clocks are.
+// nextOnGrid is the latest time that validators accept however slow their clocks are.
 func (c *Core) nextOnGrid() uint64 {
-	return c.forest.tipBlock().Time + uint64(c.network.Parameters.BlockInterval)
+	return c.forest.TipBlock().Time + uint64(c.network.Parameters.BlockInterval)
 }
 
-// yieldsToSlowClocks reports whether a candidate forgoes the jump. Relays with slow clocks refuse a jump, so while
+// yieldsToSlowClocks reports whether a candidate forgoes the jump. Validators with slow clocks refuse a jump, so while
 // the quorum needs one of them, only empty blocks could win. So there is no jump in the odd iterations of emergency
 // mode, nor just after an emergency block. But a stall brings both about whatever the clocks say, and what
 // was sent during it would be dated from before it. So in a stall, and at the height after one, every candidate jumps.
@@ -71,7 +71,7 @@ func (c *Core) yieldsToSlowClocks(iteration uint32) bool {
 	if c.height.afterStall || c.mayHaveStalled(c.height) {
 		return false
 	}
-	return c.network.IsEmergency(c.forest.tipBlock().Iteration) || !c.network.IsSequential(iteration) && iteration%2 == 1
+	return c.network.IsEmergency(c.forest.TipBlock().Iteration) || !c.network.IsSequential(iteration) && iteration%2 == 1
 }
 
 // mayHaveStalled reports whether a height has lasted longer than it can with a quorum, or began unseen and so may have.

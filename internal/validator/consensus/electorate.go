@@ -22,8 +22,6 @@ type electorates struct {
 	relaySet stake.Set
 	// validators is the length of the longest table.
 	validators int
-	// needsLedger is set if this validator is a relay in one of them, other than one that is on its way out.
-	needsLedger bool
 }
 
 // electorateNames says what the electorates were worked out from. The last two are on their way out.
@@ -37,7 +35,7 @@ type electorateNames struct {
 // rival tips, since only one of them may have started a change. While it is unknown, or has long retired,
 // the latest table stands in for it in choosing peers, and nothing is signed.
 func (c *Core) followElectorate() {
-	if electorate := c.forest.childElectorate(); electorate != c.height.electorate {
+	if electorate := c.childElectorate(); electorate != c.height.electorate {
 		c.height.restart(electorate)
 	}
 	latest := chain.Alone(c.history.Latest().Number)
@@ -45,10 +43,10 @@ func (c *Core) followElectorate() {
 	if joint := c.proposal.joint; joint != nil && joint.Electorate > latest {
 		names.proposed = joint.Electorate
 	}
-	if f := &c.forest; f.tip != nil {
-		names.tip = f.tip.Electorate
-		if f.sealedHeight() <= f.final.Height+1 {
-			names.final = f.final.Electorate
+	if f := c.forest; f.Tip() != nil {
+		names.tip = f.Tip().Electorate
+		if f.SealedHeight() <= f.Final().Height+1 {
+			names.final = f.Final().Electorate
 		}
 	}
 	if names != c.electorates.names {
@@ -57,18 +55,16 @@ func (c *Core) followElectorate() {
 }
 
 // childElectorate is a guess at a closing block whose header has yet to arrive.
-func (f *forest) childElectorate() chain.Electorate {
-	if tip := f.tipBlock(); tip != nil {
+func (c *Core) childElectorate() chain.Electorate {
+	if tip := c.forest.TipBlock(); tip != nil {
 		return tip.ChildElectorate()
 	}
-	return f.tip.Electorate
+	return c.forest.Tip().Electorate
 }
 
 func (c *Core) seat(names electorateNames) {
 	e := electorates{latest: c.history.Current()}
-	e.add(c.history, e.latest.Electorate, names.attempt, names.proposed)
-	e.needsLedger = e.relaySet.Has(c.self)
-	e.add(c.history, names.tip, names.final)
+	e.add(c.history, e.latest.Electorate, names.attempt, names.proposed, names.tip, names.final)
 	c.electorates = e
 	c.network, names.seated = c.Active(names.attempt)
 	if !names.seated {
@@ -115,43 +111,10 @@ func (c *Core) Active(electorate chain.Electorate) (*chain.Network, bool) {
 // Relays returns the relays of every active electorate. Don't modify the slice.
 func (c *Core) Relays() []stake.Index { return c.electorates.relays }
 
-// IsRelay reports whether a validator is one of Relays. It may still be acting as a leaf, for want of a ledger.
+// IsRelay reports whether a validator is one of Relays.
 func (c *Core) IsRelay(validator stake.Index) bool { return c.electorates.relaySet.Has(validator) }
 
 // IsValidator reports whether an active electorate has a place for the validator, with or without stake.
 func (c *Core) IsValidator(validator stake.Index) bool {
 	return uint64(validator) < uint64(c.electorates.validators)
-}
-
-// needsLedger lets a relay finish its work for a retired table, but has no leaf start on any.
-func (c *Core) needsLedger() bool {
-	return c.electorates.needsLedger || c.relay && c.IsRelay(c.self)
-}
-
-// Promote makes a leaf a relay. Its host has executed the chain up to a final block, from which
-// Final reports then continue. What it has signed, and its right to sign, stay as they are.
-func (c *Core) Promote(host Host, final chain.FinalBlock) {
-	outlines := c.forest
-	c.relay, c.host, c.forest = true, host, newForest(final)
-	f := &c.forest
-	f.tip, f.attested, f.seal, f.source = outlines.tip, outlines.attested, outlines.seal, outlines.source
-	for hash, block := range outlines.blocks {
-		if block.Height > final.Height && block.HasItsContents() {
-			f.blocks[hash] = block
-		}
-	}
-	c.height.restart(c.height.electorate)
-	if final.Finality != nil {
-		c.adoptFinality(final.Finality)
-	}
-}
-
-// Demote makes a relay a leaf. Its host is not called again.
-func (c *Core) Demote() {
-	f := &c.forest
-	c.relay, c.host = false, nil
-	f.branch, f.whole, f.closed, f.closing = nil, false, nil, nil
-	if final := f.final; final.Finality != nil {
-		c.save(Record{Final: &final})
-	}
 }

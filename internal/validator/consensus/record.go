@@ -6,6 +6,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/wire"
+	"github.com/tidewater-clearing/tidewater/internal/validator/forest"
 )
 
 // A Record is something that the core needs back after a restart. Exactly one
@@ -18,7 +19,7 @@ type Record struct {
 	Tip *chain.Certificate
 	// Block is one that a relay ratified, and so must be able to serve.
 	Block *chain.Block
-	// Final is the newest block that a leaf has reported final.
+	// Final is the newest block that the validator has reported final.
 	Final *chain.FinalBlock
 	// Handover proves a new stake table. All must be kept for ever, and be in the next run's History.
 	Handover *epoch.Handover
@@ -37,7 +38,7 @@ func FirstRecord() Record { return Record{Floor: new(uint64)} }
 func OverrideRecord() Record { return Record{Floor: new(uint64), Override: true} }
 
 // Height lets the driver forget a record, other than a Floor or a Handover, once it has saved
-// a higher Tip and a higher block is final on its disk.
+// a higher Tip and Dispensable is higher too.
 func (r Record) Height() uint64 {
 	switch {
 	case r.Signed != nil:
@@ -109,19 +110,16 @@ func (c *Core) save(record Record) { c.effects.Save = append(c.effects.Save, rec
 
 // restore rebuilds the state that the records describe.
 func (c *Core) restore(config Config) {
-	final, reported := config.Final, config.Final
+	final := config.History.First().Origin
 	for _, record := range config.Records {
-		if record.Final != nil && record.Final.Height > reported.Height {
-			reported = *record.Final
+		if record.Final != nil && record.Final.Height > final.Height {
+			final = *record.Final
 		}
 	}
-	if !c.relay { // A relay goes by its ledger, which may be lower if it has lately been a leaf.
-		final = reported
-	}
-	c.forest, c.admission = newForest(final), newAdmission(reported.Height, config.Seed)
+	c.forest, c.admission = forest.New(final), newAdmission(final.Height, config.Seed)
 	c.height = c.newHeight(final.Height + 1)
 	c.followElectorate()
-	c.restoreMemory(config)
+	c.restoreRules(config)
 	if final.Finality != nil {
 		c.adoptFinality(final.Finality)
 	}
@@ -131,23 +129,23 @@ func (c *Core) restore(config Config) {
 		}
 	}
 	for _, record := range config.Records {
-		if record.Block != nil && record.Block.Height > final.Height {
-			c.adoptBlock(c.self, record.Block)
+		if record.Block != nil {
+			c.AdoptBlock(c.self, record.Block)
 		}
 	}
-	c.forest.unreported = nil // That is old news.
+	c.unreported = nil // That is old news.
 	c.followElectorate()
 }
 
-func (c *Core) restoreMemory(config Config) {
-	c.memory.breach = config.Breach
+func (c *Core) restoreRules(config Config) {
+	c.rules.breach = config.Breach
 	if config.Breach == nil {
-		c.memory.breach = chain.Breach
+		c.rules.breach = chain.Breach
 	}
 	for _, record := range config.Records {
 		switch {
 		case record.Signed != nil:
-			c.memory.signed = append(c.memory.signed, *record.Signed)
+			c.rules.remember(*record.Signed)
 			c.admission.remembered[*record.Signed] = true
 		case record.Floor != nil:
 			c.admission.floor, c.admission.overridden = *record.Floor, record.Override

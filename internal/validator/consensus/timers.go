@@ -20,9 +20,6 @@ const (
 // measure is the time from ratifying a block to seeing it ratified, and only the shortest
 // of the last few counts. A slow network makes every round slow. Lost messages make only
 // some slow, and longer waits would just delay their repair.
-//
-// They also stretch while a relay is slow to execute blocks, since the others probably are too. Votes are then
-// late for want of processors. More candidates, collectors and repeats would only take more of those.
 type timers struct {
 	parameters genesis.Parameters
 	// interval is the time from one block of transfers to the next.
@@ -35,17 +32,19 @@ type timers struct {
 	rounds    [5]time.Duration
 	observed  int
 	doublings int
-	// work is the host's execution time.
-	work time.Duration
 }
 
 // proposerWait is how long a relay waits to hear from a proposer, which takes
 // fewer trips than validating its candidate.
 func (t *timers) proposerWait() time.Duration { return t.timeout / 2 }
 
-// lowestFirstWait is how long emergency mode's lowest candidate has the committees to
-// itself. It is about one round of votes.
-func (t *timers) lowestFirstWait() time.Duration { return t.timeout / 2 }
+// ticketWait is how long after emergency mode opens a ticket of the given rank is used.
+func (t *timers) ticketWait(rank float64) time.Duration {
+	return time.Duration(rank * float64(t.timeout))
+}
+
+// lowestTicketWait is how long after emergency mode's first candidate a lower one may still be on its way: one trip and some slack.
+func (t *timers) lowestTicketWait() time.Duration { return t.timeout / 6 }
 
 // sealWait is how long a closing block has to be sealed in: a round of votes, even if its first collectors fail.
 func (t *timers) sealWait() time.Duration { return t.timeout }
@@ -92,26 +91,15 @@ func (t *timers) observeRound(round time.Duration) {
 	t.stretch()
 }
 
-func (t *timers) observeWork(work time.Duration) {
-	t.work = work
-	t.stretch()
-}
-
-// busyTimeout is the timeout that this relay's own work calls for, which no peer's delay can raise. A quorum may need relays
-// that are twice as slow. Beyond an interval, the cause is likelier to be that this one was paused while it executed.
-func (t *timers) busyTimeout() time.Duration {
-	return max(t.parameters.IterationTimeout.Duration(), min(2*t.work, t.interval, t.parameters.MaxIterationTimeout.Duration()))
-}
-
 func (t *timers) stretch() {
 	least, most := t.parameters.IterationTimeout.Duration(), t.parameters.MaxIterationTimeout.Duration()
 	// Proposing and validating take up to two rounds' worth of trips.
-	t.timeout = min(max(t.busyTimeout(), 2*slices.Min(t.rounds[:])), most)
+	t.timeout = min(max(least, 2*slices.Min(t.rounds[:])), most)
 	t.emergencyWait = time.Duration(float64(t.parameters.EmergencyWait.Duration()) * float64(t.timeout) / float64(least))
 }
 
 // observeHeight adapts the emergency wait to blocks that are slow to check while votes are quick, as
-// when relays work off a backlog. An empty emergency block would then win every height, and the
+// when ledger nodes work off a backlog. An empty emergency block would then win every height, and the
 // backlog would only grow. So each emergency block doubles the wait, and each height that didn't need
 // the extra time halves it.
 func (t *timers) observeHeight(emergency bool, took time.Duration) {

@@ -67,7 +67,7 @@ func (e *Engine) foundFalse(ratified *chain.Block, fault error) {
 
 // checkBranch compares each ratified block with what executing its parent gave here.
 // The mempool does the same for desks' signatures, the replica for blocks that were fetched,
-// and consensus for a closing block of which only the certificate has been shown.
+// and the follower for a closing block of which only the certificate has been shown.
 func (r *relay) checkBranch() {
 	for ; r.checked < r.ratified; r.checked++ {
 		block := r.branch[r.checked]

@@ -26,7 +26,7 @@ func TestARatifiedBlockThatBeliesItsParentRaisesTheAlarm(t *testing.T) {
 		c.Height, c.Parent = 3, parent.Hash()
 		r := &relay{engine: &Engine{config: Config{Log: slog.New(slog.DiscardHandler), Jobs: idle{}}}, final: chain.FinalBlock{Block: parent}}
 		r.executions = map[chain.Hash]*execution{c.Parent: {block: parent}}
-		r.branch, r.ratified = []link{{&chain.Block{Header: c.Header}, c.Hash()}}, 1
+		r.branch, r.ratified = []hashedBlock{{&chain.Block{Header: c.Header}, c.Hash()}}, 1
 		r.checkBranch()
 		if r.engine.halted() != c.halts {
 			t.Errorf("%s: the alarm is %q", name, r.engine.alarm)

@@ -8,6 +8,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
 	"github.com/tidewater-clearing/tidewater/internal/validator/consensus"
 	"github.com/tidewater-clearing/tidewater/internal/validator/job"
+	"github.com/tidewater-clearing/tidewater/internal/validator/link"
 	"github.com/tidewater-clearing/tidewater/internal/validator/overlay"
 	"github.com/tidewater-clearing/tidewater/internal/validator/peer"
 	"github.com/tidewater-clearing/tidewater/internal/validator/store/signing"
@@ -25,13 +26,13 @@ func (e *Engine) openConsensus(now time.Time) error {
 	}
 	config := consensus.Config{
 		History: c.History, Self: e.self, Keyring: e.signers, Supports: c.Versions.Supports, Background: e.inBackground,
-		Final: e.network.Origin, Records: records, Seed: e.seedFor("consensus"), Breach: c.Breach,
+		Records: records, Seed: e.seedFor("consensus"), Breach: c.Breach,
 	}
 	e.final = newestFinal(e.network.Origin, records)
 	if r := e.relay; r != nil {
 		r.start(now)
-		if r.canHost(e.final.Height) {
-			config.Final, config.Host = r.final, r.becomeHost()
+		if r.canHost(0) {
+			r.link()
 		}
 		if r.final.Height >= e.final.Height {
 			e.final = r.final
@@ -55,7 +56,7 @@ func (e *Engine) inBackground(work func()) {
 	}, Done: func(time.Time) { e.stale = true }})
 }
 
-// newestFinal finds the proof that a leaf keeps in its signing record.
+// newestFinal finds the proof that a validator keeps in its signing record.
 func newestFinal(final chain.FinalBlock, records []consensus.Record) chain.FinalBlock {
 	for _, saved := range records {
 		if saved.Final != nil && saved.Final.Height > final.Height {
@@ -75,23 +76,19 @@ func (e *Engine) receiveConsensus(now time.Time, from stake.Index, payload []byt
 }
 
 // carryOut does what a call of consensus has asked for. Whatever others can see waits for the disk.
-// The rest begins at once, so that a block is fetched and executed while the vote for it is being saved.
 func (e *Engine) carryOut(now time.Time, effects overlay.Effects) {
-	if effects.Forgery != nil {
-		e.raiseAlarm(effects.Forgery)
-	}
 	e.noteStatus(now, e.router.Status())
 	e.send(now, effects.Send)
+	e.notify(now, effects.Notify)
 	if len(effects.Save) > 0 {
 		e.save(now, effects.Save)
 	}
 	e.send(now, effects.SendAfterSave)
+	e.notify(now, effects.NotifyAfterSave)
 	for _, header := range effects.Attested {
 		e.afterSaves(now, func(time.Time) { e.config.Audience.Attested(header) })
 	}
-	if e.isRelay() {
-		e.relay.follow(now, &effects)
-	} else {
+	if !e.isRelay() { // A ledger announces its own, once it has their receipts.
 		for _, final := range effects.Final {
 			e.afterSaves(now, func(time.Time) { e.announce(Final{FinalBlock: final}) })
 		}
@@ -116,6 +113,30 @@ func (e *Engine) send(now time.Time, envelopes []overlay.Envelope) {
 			}
 		}
 	})
+}
+
+func (e *Engine) notify(now time.Time, notices []link.Notice) {
+	if len(notices) == 0 {
+		return
+	}
+	e.afterSaves(now, func(now time.Time) {
+		for _, notice := range notices {
+			if e.isRelay() {
+				e.relay.notify(now, notice)
+			}
+		}
+	})
+}
+
+// hear passes the ledger's reports on to consensus, and reports whether there were any.
+func (e *Engine) hear(now time.Time) (heard bool) {
+	if !e.isRelay() || len(e.relay.reports) == 0 || e.idle || e.halted() {
+		return false
+	}
+	reports := e.relay.reports
+	e.relay.reports = nil
+	e.carryOut(now, e.router.Hear(now, reports...))
+	return true
 }
 
 // announce takes a block that is final on disk. Around a change of role it may be given one twice.

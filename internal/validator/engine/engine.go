@@ -28,7 +28,6 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
-	"github.com/tidewater-clearing/tidewater/internal/validator/consensus"
 	"github.com/tidewater-clearing/tidewater/internal/validator/job"
 	"github.com/tidewater-clearing/tidewater/internal/validator/ledger"
 	"github.com/tidewater-clearing/tidewater/internal/validator/overlay"
@@ -82,8 +81,8 @@ type Config struct {
 	Audience  Audience
 	Log       *slog.Logger
 
-	// WrapHost, if not nil, lets a test come between a relay's consensus and its contents.
-	WrapHost func(consensus.Host) consensus.Host
+	// WrapHost, if not nil, lets a test come between a ledger's follower and the blocks' contents.
+	WrapHost func(Host) Host
 	// Breach, if not nil, lets the simulator leave out a signing rule, to show that it is needed.
 	Breach func(a, b chain.Statement) (chain.Rule, bool)
 	// Limits and NewVerifier, if set, let the simulator shrink the ledger and stand in for desks' signatures.
@@ -115,7 +114,7 @@ type Engine struct {
 	now time.Time
 	// core is the status of consensus as of its last call.
 	core overlay.Status
-	// stale is set when the host's answers may have changed since then.
+	// stale is set when consensus may have something new to act on.
 	stale bool
 	// final is the newest block that is on disk as final, and has been announced.
 	final chain.FinalBlock
@@ -246,7 +245,7 @@ func (e *Engine) Deadline() time.Time {
 
 // settle ends every call. It lets each part act on what the others have done, until none has news.
 func (e *Engine) settle(now time.Time) {
-	for again := true; again && !e.halted(); again = e.stale {
+	for again := true; again && !e.halted(); again = e.hear(now) || e.stale {
 		stale := e.stale
 		e.stale = false
 		if stale && !e.idle {

@@ -20,6 +20,8 @@ type signingRecord struct {
 	// tip is the height of the newest certificate saved. It must outlive the votes
 	// below it, since it is what stops the core from signing there again.
 	tip uint64
+	// final is the height of the newest final block saved. After a restart, votes up to there are not expected in the record.
+	final uint64
 }
 
 func openSigningRecord(files disk.FS, data string) (*signingRecord, []consensus.Record, signing.Condition, error) {
@@ -36,8 +38,8 @@ func openSigningRecord(files disk.FS, data string) (*signingRecord, []consensus.
 	return &signingRecord{log: log}, records, found.Condition, nil
 }
 
-func (s *signingRecord) save(records []consensus.Record, final uint64) error {
-	s.log.Forget(min(s.tip, final))
+func (s *signingRecord) save(records []consensus.Record, dispensable uint64) error {
+	s.log.Forget(min(s.tip, s.final, dispensable))
 	for _, record := range records {
 		if record.Handover != nil {
 			continue // Those are kept apart, for ever.
@@ -45,6 +47,9 @@ func (s *signingRecord) save(records []consensus.Record, final uint64) error {
 		s.log.Append(signing.Record{Height: record.Height(), Pinned: record.Floor != nil, Data: record.Append(nil)})
 		if record.Tip != nil {
 			s.tip = record.Height()
+		}
+		if record.Final != nil {
+			s.final = record.Height()
 		}
 	}
 	return s.log.Sync()

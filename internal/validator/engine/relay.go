@@ -11,10 +11,8 @@ import (
 
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
-	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
 	"github.com/tidewater-clearing/tidewater/internal/validator/catchup"
-	"github.com/tidewater-clearing/tidewater/internal/validator/consensus"
 	"github.com/tidewater-clearing/tidewater/internal/validator/mempool"
 	"github.com/tidewater-clearing/tidewater/internal/validator/peer"
 	"github.com/tidewater-clearing/tidewater/internal/validator/replica"
@@ -36,10 +34,11 @@ type relay struct {
 	replica *replica.Replica
 	pool    *mempool.Pool
 	catchUp *catchup.Service
+	follower
 	executor
 	// final is the newest block that is final in the ledger.
 	final chain.FinalBlock
-	// promoted is set while the ledger is the host of consensus, and serving from the first time that it is.
+	// promoted is set while the ledger is linked to consensus, and serving from the first time that it is.
 	promoted, serving bool
 	// asksRetired is set while it lacks history that only a retired archive may have.
 	asksRetired bool
@@ -52,7 +51,7 @@ type relay struct {
 	goal uint64
 }
 
-// isRelay reports whether consensus has the ledger for its host.
+// isRelay reports whether the ledger is linked to consensus.
 func (e *Engine) isRelay() bool { return e.relay != nil && e.relay.promoted }
 
 // openLedger waits for the disk, and uses nothing that the loop may change.
@@ -83,8 +82,8 @@ func (r *relay) openLedger() (err error) {
 // start sets the mempool and catch-up to work on a ledger that is open.
 func (r *relay) start(now time.Time) {
 	e, c := r.engine, &r.engine.config
-	r.final, r.movedAt, r.uses = r.replica.Final(), now, 1
-	r.executions = map[chain.Hash]*execution{r.final.Hash(): {block: r.final.Block, results: r.replica.Results()}}
+	r.movedAt, r.uses, r.executions = now, 1, map[chain.Hash]*execution{}
+	r.setFinal(r.replica.Final(), r.replica.Results())
 	if r.replica.IsBlank() {
 		c.Log.Warn("without the opening positions, the ledger must start from a checkpoint", "file", c.Opening)
 	}
@@ -98,7 +97,7 @@ func (r *relay) start(now time.Time) {
 		Jobs: r, Peers: channel{e, peer.Batch}, Verifier: r.replica.Verifier(), Store: r.store,
 		Answered: r.isAnswered, Forged: e.foundFalse, Roster: batchers{e},
 		CatchingUp: func(now time.Time) bool { return r.catchUp.Progressing(now) },
-		Changed:    func(time.Time) { r.starved, e.stale = false, true },
+		Changed:    func(time.Time) { r.starved, r.news = false, true },
 	}, now)
 	r.catchUp = catchup.New(catchup.Config{
 		Network: c.History.Current(), Self: e.self, Seed: e.seedFor(fmt.Sprint("catch-up ", now.UnixNano())), Health: &e.health,
@@ -184,6 +183,9 @@ func (r *relay) deadline() time.Time {
 // advance does whatever has become possible. It looks at the state rather
 // than at what has changed, so no order of events can skip a step.
 func (r *relay) advance(now time.Time) {
+	if r.promoted {
+		r.follow(now)
+	}
 	r.checkBranch()
 	r.startNextJob(now)
 	if r.promoted {
@@ -195,12 +197,14 @@ func (r *relay) advance(now time.Time) {
 }
 
 // knownFinal is the highest height that a seal shows to be final.
-func (r *relay) knownFinal() uint64 { return max(r.engine.core.Sealed, 1) - 1 }
+func (r *relay) knownFinal() uint64 { return max(r.forest.SealedHeight(), 1) - 1 }
 
-// lags reports whether there are final blocks that neither consensus nor catching up has in hand.
-func (r *relay) lags() bool { return r.promoted && r.knownFinal() > max(r.engine.core.Final, r.goal) }
+// lags reports whether there are final blocks that neither the follower nor catching up has in hand.
+func (r *relay) lags() bool {
+	return r.promoted && r.knownFinal() > max(r.forest.Final().Height, r.goal)
+}
 
-// patienceEnds is when to stop waiting for consensus to get those blocks by itself, or zero if there are none.
+// patienceEnds is when to stop waiting for the follower to get those blocks by itself, or zero if there are none.
 func (r *relay) patienceEnds() time.Time {
 	if !r.lags() {
 		return time.Time{}
@@ -208,13 +212,12 @@ func (r *relay) patienceEnds() time.Time {
 	return r.movedAt.Add(r.engine.electorate().Parameters.BlockInterval.Duration())
 }
 
-// catchUpIfStuck fetches the chain in bulk if consensus is far behind, or has for a while made no headway. A relay that
-// isn't voting doesn't wait for either. Consensus would have it check the signatures of blocks that are final, which keeps a slow one behind.
+// catchUpIfStuck fetches the chain in bulk if the ledger is over a pair of heights behind, or has for a while made no headway.
+// The follower would check the signatures of blocks that are final already, which keeps a slow ledger behind.
 func (r *relay) catchUpIfStuck(now time.Time) {
-	core := &r.engine.core
 	if !r.lags() {
 		r.movedAt = now
-	} else if core.Behind || core.Standing != consensus.Voting || r.catchUp.Active() || timer.HasPassed(r.patienceEnds(), now) {
+	} else if r.executed+2 < r.tipHeight() || r.catchUp.Active() || timer.HasPassed(r.patienceEnds(), now) {
 		r.goal = r.knownFinal()
 		r.catchUp.Reach(now, r.goal)
 	}
@@ -226,34 +229,8 @@ func (r *relay) fetched(now time.Time, finals []chain.FinalBlock) {
 		r.applied(now, Final{FinalBlock: final, Fetched: true})
 	}
 	if r.promoted {
-		r.engine.carryOut(now, r.engine.router.CaughtUp(now, finals[len(finals)-1]))
+		r.caughtUp(finals[len(finals)-1])
 	}
-}
-
-// host answers the questions that consensus has about blocks' contents.
-type host struct {
-	*mempool.Pool
-	relay *relay
-}
-
-func (h host) Results(block chain.Hash) (chain.Results, bool) {
-	if done := h.relay.executions[block]; done != nil {
-		return done.results, true
-	}
-	return chain.Results{}, false
-}
-
-func (h host) ExecutionTime() time.Duration { return h.relay.took[0] + h.relay.took[1] }
-
-// Change finds a change that the final ledger proposes, or one that a block above it does.
-func (h host) Change(hash chain.Hash) (*epoch.Change, bool) {
-	for _, done := range h.relay.executions {
-		if done.results.Change == hash && done.change != nil {
-			return done.change, true
-		}
-	}
-	final := h.relay.replica.Succession()
-	return final.Change, final.Change != nil && final.ChangeHash() == hash
 }
 
 // Replica returns the ledger that desks are served from, or nil. Use Borrow to keep it beyond the next call.

@@ -19,7 +19,7 @@ import (
 //
 //	leaf  <->  a leaf with a ledger  <->  relay
 //
-// In the middle, consensus is a leaf's and goes on voting. The mempool takes batches and checks them as
+// In the middle, the ledger is not linked to consensus, which goes on voting. The mempool takes batches and checks them as
 // any relay's does, and catch-up has the ledger follow the blocks that consensus finds final. On the way
 // up that lasts until the ledger is level, so the validator says that it is ready only once it is. On the
 // way down it lasts until the new table has made a block final, so the desks' last batches still get out.
@@ -35,19 +35,20 @@ const openingCost = 20 * time.Millisecond
 // followRole takes the next step towards the role that the roster gives this validator, if it can.
 func (e *Engine) followRole(now time.Time) {
 	r, listed := e.relay, e.roster.IsRelay(e.self)
-	switch needed := listed && e.core.NeedsLedger; {
+	switch needed := listed && e.core.Relay; {
 	case e.turning:
 	case r == nil && needed:
 		e.startOpeningLedger()
 	case r == nil:
 	case r.promoted && !needed:
-		e.demote(now)
+		e.demote()
 	case !listed && e.config.Store.Archive:
 		r.serving = false
 	case !listed:
 		e.dropLedger(now)
 	case !r.promoted && needed && r.canHost(max(e.core.Final, e.final.Height)):
-		e.promote(now)
+		e.config.Log.Info("now a relay", "height", r.final.Height)
+		r.link()
 	}
 }
 
@@ -90,28 +91,14 @@ func (e *Engine) canVerify(final chain.FinalBlock) bool {
 	return err == nil
 }
 
-func (r *relay) becomeHost() consensus.Host {
-	r.promoted, r.serving = true, true
-	if wrap := r.engine.config.WrapHost; wrap != nil {
-		return wrap(host{r.pool, r})
-	}
-	return host{r.pool, r}
-}
-
-func (e *Engine) promote(now time.Time) {
-	r := e.relay
-	e.config.Log.Info("now a relay", "height", r.final.Height)
-	e.carryOut(now, e.router.Promote(now, r.becomeHost(), r.final))
-}
-
-func (e *Engine) demote(now time.Time) {
+func (e *Engine) demote() {
 	r := e.relay
 	e.config.Log.Info("no longer a relay", "height", r.final.Height)
 	r.promoted, r.branch, r.ratified, r.checked = false, nil, 0, 0
-	e.carryOut(now, e.router.Demote(now))
+	e.router.Unlink()
 }
 
-// dropLedger first moves the proof of the final height to where a leaf keeps it.
+// dropLedger waits until the final height that the ledger has reported is in the signing record.
 func (e *Engine) dropLedger(now time.Time) {
 	r := e.relay
 	e.relay, e.turning, e.gap = nil, true, store.Gap{}

@@ -7,14 +7,13 @@ import (
 	"testing"
 
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
-	"github.com/tidewater-clearing/tidewater/internal/validator/consensus"
 	"github.com/tidewater-clearing/tidewater/internal/validator/engine"
 	"github.com/tidewater-clearing/tidewater/internal/validator/node"
 	v1 "github.com/tidewater-clearing/tidewater/proto/tidewater/v1"
 )
 
 // A lyingHost has consensus ratify other results than the ledger's.
-type lyingHost struct{ consensus.Host }
+type lyingHost struct{ engine.Host }
 
 func (h lyingHost) Results(block chain.Hash) (chain.Results, bool) {
 	results, executed := h.Host.Results(block)
@@ -29,7 +28,7 @@ func TestAFalseRatifiedBlockHaltsARelayAcrossRestarts(t *testing.T) {
 	n.transfer("before")
 	v.stop()
 	v.rewire = func(wiring *node.Wiring) {
-		wiring.WrapHost = func(host consensus.Host) consensus.Host { return lyingHost{host} }
+		wiring.WrapHost = func(host engine.Host) engine.Host { return lyingHost{host} }
 	}
 	alarm := filepath.Join(v.home.Paths.Data, engine.AlarmFile)
 	for range 2 {

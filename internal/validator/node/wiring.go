@@ -9,7 +9,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
 	"github.com/tidewater-clearing/tidewater/internal/validator/api"
-	"github.com/tidewater-clearing/tidewater/internal/validator/consensus"
+	"github.com/tidewater-clearing/tidewater/internal/validator/engine"
 	"github.com/tidewater-clearing/tidewater/internal/validator/peer"
 	"github.com/tidewater-clearing/tidewater/internal/validator/replica"
 )
@@ -23,7 +23,7 @@ type Wiring struct {
 	Log       *slog.Logger
 
 	// WrapHost and NewVerifier may be set, and the rest wrapped or replaced. Only a relay has a host, or takes submissions into its pool.
-	WrapHost     func(consensus.Host) consensus.Host
+	WrapHost     func(engine.Host) engine.Host
 	NewVerifier  func(instruction.KeySource) replica.Verifier
 	Pool         api.Pool
 	Interceptors []connect.Interceptor

@@ -7,7 +7,6 @@ import (
 
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
-	"github.com/tidewater-clearing/tidewater/internal/validator/consensus"
 )
 
 // changes is what a validator keeps for following changes of the stake table.
@@ -41,29 +40,39 @@ func (r *Router) followStage() {
 	}
 }
 
-// Promote makes a leaf a relay, once its host has executed the chain up to a recent final block.
-// Reports of final blocks continue from that one.
-func (r *Router) Promote(now time.Time, host consensus.Host, final chain.FinalBlock) Effects {
-	r.clock.Now = now
-	uplinks := r.leaf.uplinks
-	r.core.Promote(host, final)
-	r.relay, r.leaf = newRelay(), nil
-	r.send(r.sync(false), uplinks...)
-	return r.Tick(now)
+// followRole makes a leaf a relay, or a relay a leaf, as soon as the electorates say so. It reports whether it did.
+func (r *Router) followRole() (changed bool) {
+	switch isRelay := r.core.IsRelay(r.self); {
+	case isRelay == (r.relay != nil):
+		return false
+	case isRelay:
+		r.becomeRelay()
+	default:
+		r.resign()
+	}
+	return true
 }
 
-// Demote makes a relay a leaf. Its host is not called again.
-func (r *Router) Demote(now time.Time) Effects {
-	r.clock.Now = now
-	r.core.Demote()
+// resign keeps the relay's own votes, as becomeRelay does the leaf's. The core won't sign them again, and a stall may yet need them.
+func (r *Router) resign() {
 	tallies := r.relay.tallies
 	r.becomeLeaf()
-	for _, t := range tallies { // The core won't sign these again, and a stall may yet need them.
-		if own := t.bySource[r.self]; own != nil && len(own.ballots) > 0 {
-			r.leaf.votes = appendBounded(r.leaf.votes, maxOwnVotes, &Votes{t.statement, own.ballots})
+	for _, t := range tallies {
+		if own := t.bySource[r.self]; own != nil && len(own.ballots) > 0 && !t.statement.Kind.NeedsLedger() {
+			r.leaf.votes = appendBounded(r.leaf.votes, maxOwnVotes, t.votes(own.ballots))
 		}
 	}
-	return r.Tick(now)
+}
+
+func (r *Router) becomeRelay() {
+	was := r.leaf
+	r.relay, r.leaf = newRelay(), nil
+	r.send(r.sync(false), was.uplinks...)
+	for _, votes := range was.votes {
+		if r.awaitsCertificate(votes.Statement) {
+			r.count(r.self, votes)
+		}
+	}
 }
 
 // reportReady has a collector report the sum of some Ready votes, and again if more have come since.
@@ -81,7 +90,7 @@ func (r *Router) reportReady(t *tally) {
 		return
 	}
 	t.reported, t.reportedIn, t.reportAt = t.signers.Len(), height, time.Time{}
-	if !slices.Contains(r.collectors(t.statement), r.self) || !r.core.NeedsReady(&chain.Certificate{Statement: t.statement, Signers: t.signers}) {
+	if !slices.Contains(r.collectors(t.statement, nil), r.self) || !r.core.NeedsReady(&chain.Certificate{Statement: t.statement, Signers: t.signers}) {
 		return
 	}
 	votes, expelled := r.addUp(t)
@@ -97,7 +106,7 @@ func (r *Router) reportReady(t *tally) {
 
 // receiveReady verifies a sum only if it is news, and seldom for any one sender.
 func (r *Router) receiveReady(from stake.Index, votes *chain.Certificate) error {
-	if r.clock.Now.Sub(r.changes.readyAt[from]) < r.readyBundleWait() || !r.core.NeedsReady(votes) {
+	if r.clock.Now.Sub(r.changes.readyAt[from]) < r.lazyBundleWait() || !r.core.NeedsReady(votes) {
 		return nil
 	}
 	r.changes.readyAt[from] = r.clock.Now

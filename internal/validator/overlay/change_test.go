@@ -5,7 +5,6 @@ import (
 	"slices"
 	"strconv"
 	"testing"
-	"time"
 
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/must"
@@ -38,10 +37,6 @@ func (c *cluster) resultsOfBlock(block *chain.Block) chain.Results {
 	return results
 }
 
-func (v *validator) Change(hash chain.Hash) (*epoch.Change, bool) {
-	return v.changes[hash], v.changes[hash] != nil
-}
-
 // proposeChange has the ledger take the change that a step describes, with its next block.
 func (c *cluster) proposeChange(s step) {
 	var amendments []*epoch.Amendment
@@ -69,26 +64,6 @@ func (c *cluster) proposeChange(s step) {
 	c.changes[change.Hash()], c.batches = change, append(c.batches, change.Hash())
 }
 
-// followRole does what the engine does, except that a leaf gets its ledger at once.
-func (v *validator) followRole() {
-	switch needsLedger := v.router.Status().NeedsLedger; {
-	case needsLedger && !v.relay && !v.cannotCatchUp:
-		v.note(v.self, "becomes a relay")
-		v.relay, v.disk.final = true, v.final[len(v.final)-1]
-		v.openLedger()
-		v.carryOut(v.router.Promote(v.now, v, v.disk.final))
-	case !needsLedger && v.relay:
-		v.note(v.self, "becomes a leaf")
-		v.relay, v.branch = false, nil
-		v.carryOut(v.router.Demote(v.now))
-	}
-}
-
-func (v *validator) openLedger() {
-	final := v.disk.final
-	v.results = map[chain.Hash]chain.Results{final.Hash(): v.resultsOfBlock(final.Block)}
-}
-
 // Signer implements chain.Keyring, so that all that a validator signs is seen.
 func (v *validator) Signer(key bls.PublicKey) chain.Signer { return watchedKey{v, v.Keyring[key]} }
 
@@ -104,7 +79,7 @@ func TestALeafRatifiesNothingWithoutItsTipsHeader(t *testing.T) {
 	closing := c.blockNamed("8.0")
 	usurper := c.Child(closing, c.resultsOfBlock(closing))
 	usurper.Electorate, usurper.Next = 0, 0
-	usurper.Validation = c.Certify(usurper.Statement(chain.Validate))
+	c.validate(usurper)
 	leaf := c.validators[leafE]
 	leaf.carryOut(leaf.router.Receive(c.now, relayD, &Certified{Certificate: c.Certify(closing.Statement(chain.Ratify))}))
 	leaf.carryOut(leaf.router.Receive(c.now, relayD, &Validated{usurper}))
@@ -124,7 +99,7 @@ func TestAChangeDoesNotStartWithoutReadyVotes(t *testing.T) {
 	must.Do(c.History.Propose(change))
 	block.Next = chain.Jointly(change.Number)
 	block.Transition = &chain.Transition{Certificate: c.Certify(chain.ReadyFor(change.Number, change.Hash(), 6), relayD)}
-	block.Validation = c.Certify(block.Statement(chain.Validate))
+	c.validate(block)
 	for _, to := range []stake.Index{relayA, leafE} {
 		c.post(packet{from: relayD, to: to, message: &Validated{block}})
 	}
@@ -219,12 +194,13 @@ func TestARelayThatBecomesALeafStillRepeatsItsVotes(t *testing.T) {
 	c.mustPlay("e has voted as a relay", "await all attested 4.* within=20s\nstop f\nchange e=30 f=90\nawait e becomes a relay\n"+
 		"drop ratify 9.0\nawait e signs ratify 9.0 within=10s\nrun 100ms")
 	demoted := c.validators[leafE].router
-	demoted.Demote(c.now)
+	demoted.resign()
 	repeats := func(envelope Envelope) bool {
 		votes, are := envelope.Message.(*Votes)
 		return are && votes.Statement.Kind == chain.Ratify
 	}
-	if effects := demoted.Tick(c.now.Add(5 * time.Second)); !slices.ContainsFunc(slices.Concat(effects.Send, effects.SendAfterSave), repeats) {
+	demoted.resendAsLeaf(1)
+	if !slices.ContainsFunc(demoted.takeEffects().Send, repeats) {
 		t.Error("its Ratify is not sent again")
 	}
 }

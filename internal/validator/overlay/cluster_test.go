@@ -40,11 +40,9 @@ type cluster struct {
 	held       []packet
 
 	// lag is how long after its proposal a block's contents are held.
-	lag time.Duration
-	// executionTime is only what it tells its core.
-	executionTime time.Duration
-	proposedAt    map[chain.Hash]time.Time
-	// busy validators finish executing nothing.
+	lag        time.Duration
+	proposedAt map[chain.Hash]time.Time
+	// busy validators' ledger nodes do nothing.
 	busy stake.Set
 
 	// upgraded validators can follow the next version.
@@ -65,15 +63,14 @@ type packet struct {
 	arrival  time.Time
 }
 
-// A validator is a core with its host and its disk.
+// A validator is a core with its ledger node and its disk.
 type validator struct {
 	*cluster
-	self    stake.Index
-	router  *Router // nil while it is stopped
-	relay   bool
-	results map[chain.Hash]chain.Results
-	// branch is the last that it was told to execute.
-	branch        []*chain.Block
+	self   stake.Index
+	router *Router     // nil while it is stopped
+	ledger *ledgerNode // nil on a leaf
+	// reported is the last height that it reported final.
+	reported      uint64
 	starts        byte
 	cannotCatchUp bool
 	signed        []chain.Statement // in all its lives
@@ -176,20 +173,19 @@ func (c *cluster) newBatch() chain.Hash {
 func resultsOf(block chain.Hash) chain.Results { return chain.Results{Outcomes: block} }
 
 func (v *validator) boot() {
-	v.starts, v.status, v.branch = v.starts+1, Status{}, nil
+	v.starts, v.status, v.ledger, v.reported = v.starts+1, Status{}, nil, 0
 	config := consensus.Config{
 		History: v.founding.Fork(), Self: v.self, Keyring: v, Supports: v.supports,
-		Final: v.Origin, Records: v.disk.records, Seed: stake.Seed{byte(v.self), v.starts},
+		Records: v.disk.records, Seed: stake.Seed{byte(v.self), v.starts},
 	}
 	for _, record := range v.disk.records {
 		v.learnHandover(config.History, record)
 	}
-	v.relay = config.History.Current().IsRelay(v.self)
-	if v.relay {
-		v.openLedger()
-		config.Host, config.Final = v, v.disk.final
+	if config.History.Current().IsRelay(v.self) {
+		v.startLedger()
 	}
 	v.router = New(Config{Config: config, Health: new(health.View)}, v.now)
+	v.reported = v.router.Status().Final
 }
 
 func (v *validator) learnHandover(history *epoch.History, record consensus.Record) {
@@ -217,16 +213,13 @@ func (v *validator) carryOut(effects Effects) {
 	for _, final := range effects.Final {
 		v.finalize(final)
 	}
-	if effects.Branch != nil {
-		v.branch = effects.Branch
-		v.execute()
-	}
-	if newest := v.final[len(v.final)-1]; v.router.Status().Behind && !v.cannotCatchUp && newest.Height > v.disk.final.Height {
-		v.note(v.self, "catches up")
-		v.disk.final, v.results[newest.Hash()] = newest, newest.Finality.Results()
-		v.carryOut(v.router.CaughtUp(v.now, newest))
-	}
 	v.followRole()
+	if v.ledger != nil {
+		for _, notice := range slices.Concat(effects.Notify, effects.NotifyAfterSave) {
+			v.ledger.notify(notice)
+		}
+		v.ledger.work()
+	}
 }
 
 func (v *validator) send(envelope Envelope) {
@@ -244,41 +237,17 @@ func (v *validator) send(envelope Envelope) {
 	}
 }
 
-func (v *validator) execute() {
-	if v.busy.Has(v.self) || v.router == nil {
-		return
-	}
-	for _, block := range v.branch {
-		v.results[block.Hash()] = v.resultsOfBlock(block)
-	}
-	v.carryOut(v.router.Tick(v.now))
-}
-
-// resumeAllBut has every validator that isn't busy execute its branch.
-func (c *cluster) resumeAllBut(busy stake.Set) {
-	c.busy = busy
-	for _, v := range c.validators {
-		v.execute()
-	}
-}
-
 func (v *validator) finalize(final chain.FinalBlock) {
 	if err := final.Finality.Verify(v.Network.Network); err != nil {
 		v.Fatalf("%s reported height %d final: %v", nameOf(v.self), final.Height, err)
 	}
-	if final.Header != *final.Finality.Header() || v.relay && !final.HasItsContents() {
+	if final.Header != *final.Finality.Header() {
 		v.Fatalf("%s reported height %d final with the proof of another block", nameOf(v.self), final.Height)
 	}
-	if other, reported := v.finalHeaders[final.Height]; reported && other != final.Header || final.Height <= v.disk.final.Height {
+	if other, reported := v.finalHeaders[final.Height]; reported && other != final.Header || final.Height <= v.reported {
 		v.Fatalf("%s forked or went back at height %d", nameOf(v.self), final.Height)
 	}
-	if v.relay && final.Parent != v.disk.final.Hash() {
-		v.Fatalf("%s skipped to height %d", nameOf(v.self), final.Height)
-	}
-	if v.relay && final.Height == uint64(len(v.final)) {
-		v.final = append(v.final, final)
-	}
-	v.finalHeaders[final.Height], v.disk.final = final.Header, final
+	v.finalHeaders[final.Height], v.reported = final.Header, final.Height
 }
 
 type watchedKey struct {
@@ -301,38 +270,4 @@ func (v *validator) signs(statement chain.Statement) {
 	}
 	v.signed = append(v.signed, statement)
 	v.note(v.self, "signs "+statementName(statement))
-}
-
-func (v *validator) Results(block chain.Hash) (chain.Results, bool) {
-	results, executed := v.results[block]
-	return results, executed
-}
-
-func (v *validator) ExecutionTime() time.Duration { return v.executionTime }
-
-func (v *validator) Holds(block *chain.Block) chain.Holding {
-	if len(block.Batches) > 0 && v.lag > 0 && v.now.Before(v.proposedAt[block.Hash()].Add(v.lag)) {
-		return chain.Missing
-	}
-	return chain.Held
-}
-
-func (v *validator) Full(*chain.Block) bool { return false }
-
-func (v *validator) Censors(*chain.Block, []*chain.Block, time.Time) bool { return false }
-
-func (v *validator) Select(branch []*chain.Block) []chain.Hash {
-	var used []chain.Hash
-	for _, block := range v.branch { // The core may have found these final in this very call.
-		if block.Height <= v.router.Status().Final {
-			used = append(used, block.Batches...)
-		}
-	}
-	for _, final := range v.final[:v.disk.final.Height+1] {
-		used = append(used, final.Batches...)
-	}
-	for _, block := range branch {
-		used = append(used, block.Batches...)
-	}
-	return slices.DeleteFunc(slices.Clone(v.batches), func(batch chain.Hash) bool { return slices.Contains(used, batch) })
 }

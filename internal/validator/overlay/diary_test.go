@@ -85,11 +85,6 @@ func (v *validator) report(effects Effects) {
 		}
 		v.note(v.self, fmt.Sprintf("bans %s for %s", nameOf(offence.Peer), offence.Reason))
 	}
-	if effects.Forgery != nil && v.faulty.Len() < 2 {
-		v.Fatalf("%s raised a false alarm: %v", nameOf(v.self), effects.Forgery)
-	} else if effects.Forgery != nil {
-		v.note(v.self, "raises the alarm")
-	}
 	v.reportStatus(v.router.Status())
 }
 

@@ -26,7 +26,7 @@ type want struct {
 
 // requestBlocks asks the peer that named a missing block, and then others.
 func (r *Router) requestBlocks() {
-	missing, source := r.core.Missing()
+	missing := r.core.Missing()
 	r.wants = slices.DeleteFunc(r.wants, func(w want) bool { return !slices.Contains(missing, w.block) })
 	for _, block := range missing {
 		if !slices.ContainsFunc(r.wants, func(w want) bool { return w.block == block }) {
@@ -38,7 +38,8 @@ func (r *Router) requestBlocks() {
 		if !r.clock.Due(w.askAt) {
 			continue
 		}
-		request := &BlockRequest{w.block, uint8(min(r.core.Gap(w.block), maxAncestors))}
+		source, ancestors := r.core.Lead(w.block)
+		request := &BlockRequest{w.block, uint8(min(ancestors, maxAncestors))}
 		if w.attempts == 0 && source != r.self && r.core.IsRelay(source) {
 			r.send(request, source)
 		} else {
@@ -59,16 +60,22 @@ func (r *Router) holders(attempt int) []stake.Index {
 	return relays[first:min(first+askAtOnce, len(relays))]
 }
 
+// serveBlock sends a relay the whole of a block, and a leaf its outline.
 func (r *Router) serveBlock(to stake.Index, request *BlockRequest) {
-	block := r.core.Block(request.Block)
+	block, candidate := r.core.Block(request.Block), r.core.Candidate(request.Block)
 	switch {
-	case block == nil:
+	case block == nil && candidate == nil:
 		r.serveChange(to, request.Block)
 	case !r.mayAnswer(r.allowances.blocks, to):
-	case request.Ancestors > 0 && r.core.IsRelay(to) && r.maySendBulk(to):
+	case block == nil && r.core.IsRelay(to):
+		r.send(&Candidate{Candidate: *candidate}, to)
+	case block == nil:
+	case !r.core.IsRelay(to):
+		r.send(&Validated{block.Outline()}, to)
+	case request.Ancestors > 0 && r.maySendBulk(to):
 		r.sendBulk(r.ancestry(block, min(int(request.Ancestors), maxAncestors)), to)
 	default:
-		r.sendBlock(block, to)
+		r.send(&Validated{block}, to)
 	}
 }
 
@@ -84,19 +91,4 @@ func (r *Router) ancestry(block *chain.Block, ancestors int) *Ancestry {
 		blocks, size = append(blocks, block), size+len(block.Append(nil))
 	}
 	return &Ancestry{blocks}
-}
-
-// receiveAncestry runs the core after each block, since only then does the core miss its parent.
-func (r *Router) receiveAncestry(from stake.Index, blocks []*chain.Block) (news bool, err error) {
-	for _, block := range blocks {
-		added, err := r.core.AddBlock(from, block)
-		if err != nil {
-			return news, err
-		}
-		if added {
-			news = true
-			r.route(r.core.Advance())
-		}
-	}
-	return news, nil
 }

@@ -18,6 +18,8 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
 	"github.com/tidewater-clearing/tidewater/internal/validator/consensus"
+	"github.com/tidewater-clearing/tidewater/internal/validator/forest"
+	"github.com/tidewater-clearing/tidewater/internal/validator/link"
 	"github.com/tidewater-clearing/tidewater/internal/validator/overlay/health"
 )
 
@@ -79,10 +81,10 @@ func (a attacker) block() *chain.Block {
 func (a attacker) statement() chain.Statement {
 	statement := chain.Statement{Height: a.height(), Iteration: a.iteration(), Block: chain.Hash{byte(a.random.Uint32())}, ParentIteration: a.iteration()}
 	known := []chain.Statement{statement, statement, chain.RequestFor(0, statement.Height, statement.Iteration), a.core().Tip().Statement}
-	for _, candidate := range a.validators[relayA].router.relay.shown {
+	for _, candidate := range a.validators[relayA].router.core.Backed() {
 		known = append(known, candidate.Block.Statement(chain.Propose))
 	}
-	return pick(a, known...).As(chain.Kind(1 + a.random.IntN(int(chain.Execute))))
+	return pick(a, known...).As(chain.Kind(1 + a.random.IntN(int(chain.Check))))
 }
 
 // signature is the signer's own half the time, if the attacker has its key.
@@ -110,6 +112,9 @@ func (a attacker) certificate(statement chain.Statement) *chain.Certificate {
 
 func (a attacker) votes(from stake.Index) *Votes {
 	votes := &Votes{Statement: a.statement()}
+	if header := a.block().Header; pick(a, true, false, false, false) {
+		votes.Statement, votes.Header = header.Statement(pick(a, chain.Execute, chain.Check, chain.Ratify)), &header
+	}
 	for range pick(a, 0, 1, 1, 1, 1, 8) {
 		signer := pick(a, from, from, a.signer())
 		votes.Ballots = append(votes.Ballots, Ballot{signer, a.signature(votes.Statement, signer)})
@@ -125,9 +130,10 @@ func (a attacker) message(from stake.Index) Message {
 		return &Candidate{consensus.Candidate{Block: block, Signature: signature}, pick(a, nil, nil, a.certificate(statement))}
 	case 2:
 		block.Validation = pick(a, nil, a.certificate(a.ValidationFor(&block.Header)))
+		block.Check = pick(a, nil, a.certificate(block.Statement(chain.Check)))
 		return &Validated{block}
 	case 3:
-		return &Certified{a.certificate(statement), pick(a, true, false)}
+		return &Certified{a.certificate(statement)}
 	case 4:
 		return pick[Message](a, &BlockRequest{pick(a, statement.Block, a.Origin.Hash()), pick[uint8](a, 0, 1, 255)}, &Ancestry{[]*chain.Block{block, a.block()}})
 	case 5:
@@ -137,9 +143,9 @@ func (a attacker) message(from stake.Index) Message {
 	case 7:
 		return &Nonces{a.height(), statement.Block}
 	case 8:
-		place := func() consensus.Place { return consensus.Place{Height: a.height(), Iteration: a.iteration()} }
+		place := func() forest.Place { return forest.Place{Height: a.height(), Iteration: a.iteration()} }
 		progress := consensus.Progress{Tip: place(), Attested: place(), Sealed: a.height(), Wave: a.iteration(), Lowest: a.iteration()}
-		return &Sync{progress, pick(a, true, false), pick(a, true, false), pick(a, true, false), chain.Nonce{byte(a.random.Uint32())}}
+		return &Sync{progress, pick(a, true, false), pick(a, true, false), pick(a, true, false), pick(a, true, false), chain.Nonce{byte(a.random.Uint32())}}
 	case 10:
 		nonce, _ := a.validators[leafE].router.core.Nonce()
 		return &Readmission{&chain.NonceProof{Nonces: []chain.Nonce{nonce}, Block: block, Certificate: a.certificate(statement)}}
@@ -242,9 +248,9 @@ func TestQuietFloodsLeaveMemoryFlat(t *testing.T) {
 		relay := a.validators[relayA].router
 		flood := func(first, count int) int {
 			for n := first; n < first+count; n++ {
-				a.strike(leafF, relayA, (&Votes{statement(relay.core.Attempt().Height, n), []Ballot{{Signer: leafF}}}).Append(nil))
+				a.strike(leafF, relayA, (&Votes{Statement: statement(relay.core.Attempt().Height, n), Ballots: []Ballot{{Signer: leafF}}}).Append(nil))
 				if n < maxTalliesPerPeer { // An accomplice keeps these tallies alive.
-					a.strike(relayD, relayA, (&Votes{statement(relay.core.Attempt().Height, n), []Ballot{{Signer: relayD}}}).Append(nil))
+					a.strike(relayD, relayA, (&Votes{Statement: statement(relay.core.Attempt().Height, n), Ballots: []Ballot{{Signer: relayD}}}).Append(nil))
 				}
 			}
 			return footprint(relay)
@@ -261,7 +267,7 @@ func TestVotesForDistantIterationsAreNotKept(t *testing.T) {
 	a.strike(relayD, relayA, (&CheckIn{}).Append(nil))
 	before := footprint(relay)
 	statement := chain.Statement{Kind: chain.Validate, Height: relay.core.Attempt().Height, Iteration: 1000 * chain.WaveLength}
-	a.strike(relayD, relayA, (&Votes{statement, []Ballot{{Signer: relayD}}}).Append(nil))
+	a.strike(relayD, relayA, (&Votes{Statement: statement, Ballots: []Ballot{{Signer: relayD}}}).Append(nil))
 	if after := footprint(relay); after != before {
 		t.Errorf("grew from %d to %d bytes", before, after)
 	}
@@ -282,10 +288,10 @@ func TestKeysThatCancelDoNotFrameARelay(t *testing.T) {
 	opposite := Ballot{leafF, bls.Signature(new(blst.P1).Sub(new(blst.P1Affine).Deserialize(first.Signature[:])).Serialize())}
 
 	collector := c.validators[relayA].router
-	collector.Receive(c.now, relayB, &Votes{statement, []Ballot{first, opposite}})
-	collector.Receive(c.now, relayC, &Votes{statement, []Ballot{ballot(relayC)}})
-	collector.count(relayA, &Votes{statement, []Ballot{ballot(relayA)}})
-	offences := collector.Receive(c.now, relayD, &Votes{statement, []Ballot{{relayD, first.Signature}}}).Offences
+	collector.Receive(c.now, relayB, &Votes{Statement: statement, Ballots: []Ballot{first, opposite}})
+	collector.Receive(c.now, relayC, &Votes{Statement: statement, Ballots: []Ballot{ballot(relayC)}})
+	collector.count(relayA, &Votes{Statement: statement, Ballots: []Ballot{ballot(relayA)}})
+	offences := collector.Receive(c.now, relayD, &Votes{Statement: statement, Ballots: []Ballot{{relayD, first.Signature}}}).Offences
 	if len(offences) != 1 || offences[0].Peer != relayD {
 		t.Errorf("blamed %v", offences)
 	}
@@ -339,11 +345,17 @@ func TestContentsAreFetchedOnlyAsTheirIterationNears(t *testing.T) {
 	block.Iteration, _ = a.TicketIteration(block.Ticket, 0)
 	block.Contents = chain.ContentsHash(block.Batches)
 	candidate := consensus.Candidate{Block: block, Signature: a.Vote(block.Statement(chain.Propose), relayD).Signature}
-	if fetches := relay.Receive(a.now, relayD, &Candidate{Candidate: candidate}).Fetch; len(fetches) > 0 {
+	isFetched := func(effects Effects) bool {
+		return slices.ContainsFunc(slices.Concat(effects.Notify, effects.NotifyAfterSave), func(notice link.Notice) bool {
+			check, is := notice.(link.Check)
+			return is && check.Candidate == block
+		})
+	}
+	if isFetched(relay.Receive(a.now, relayD, &Candidate{Candidate: candidate})) {
 		t.Errorf("iteration %d is fetched before any has opened", block.Iteration)
 	}
 	for second := range time.Duration(10) {
-		if slices.ContainsFunc(relay.Tick(a.now.Add(second*time.Second)).Fetch, func(fetch consensus.Fetch) bool { return fetch.Block == block }) {
+		if isFetched(relay.Tick(a.now.Add(second * time.Second))) {
 			return
 		}
 	}
@@ -355,18 +367,18 @@ func TestACrowdOfLeavesOpensFewTallies(t *testing.T) {
 	const relays, leaves = 8, 40
 	network := chaintest.New(t, append(slices.Repeat([]uint64{100}, relays), slices.Repeat([]uint64{1}, leaves)...))
 	now := time.UnixMilli(int64(network.Genesis.Time))
-	relay := New(Config{Config: consensus.Config{History: network.History, Keyring: network.Keyring, Host: new(validator), Final: network.Origin}, Health: new(health.View)}, now)
+	relay := New(Config{Config: consensus.Config{History: network.History, Keyring: network.Keyring}, Health: new(health.View)}, now)
 	for leaf := stake.Index(relays); leaf < relays+leaves; leaf++ {
 		for n := range maxTalliesPerPeer {
 			madeUp := chain.Statement{Kind: chain.Ratify, Height: 1, Block: chain.Hash{byte(leaf), byte(n)}}
-			relay.Receive(now, leaf, &Votes{madeUp, []Ballot{{Signer: leaf}}})
+			relay.Receive(now, leaf, &Votes{Statement: madeUp, Ballots: []Ballot{{Signer: leaf}}})
 		}
 	}
 	if count := len(relay.relay.tallies); count > manyTallies {
 		t.Errorf("%d tallies", count)
 	}
 	request := chain.RequestFor(0, 1, network.EmergencyIteration(0))
-	relay.Receive(now, relays, &Votes{request, []Ballot{{Signer: relays}}})
+	relay.Receive(now, relays, &Votes{Statement: request, Ballots: []Ballot{{Signer: relays}}})
 	if relay.relay.byStatement[request] == nil {
 		t.Error("a vote that matters found no room")
 	}
@@ -379,7 +391,7 @@ func TestAnEmptyTallyDoesNotCrashACollector(t *testing.T) {
 	c.faulty = stake.SetOf(relayD)
 	c.mustPlay("nobody can vote", "stop all\nwipe abc\nstart abc")
 	for relay := range c.group("abc").All() {
-		c.post(packet{from: relayD, to: relay, message: &Votes{chain.RequestFor(0, 1, c.EmergencyIteration(0)), []Ballot{{Signer: 99}}}})
+		c.post(packet{from: relayD, to: relay, message: &Votes{Statement: chain.RequestFor(0, 1, c.EmergencyIteration(0)), Ballots: []Ballot{{Signer: 99}}}})
 	}
 	c.mustPlay("the stall lasts", "run 10s\nexpect abc stalled at 1")
 }
@@ -397,10 +409,10 @@ func TestKeysThatCancelAcrossTwoRelaysFrameNeither(t *testing.T) {
 	opposite := Ballot{leafF, bls.Signature(new(blst.P1).Sub(new(blst.P1Affine).Deserialize(first.Signature[:])).Serialize())}
 
 	collector := c.validators[relayA].router
-	collector.Receive(c.now, relayB, &Votes{statement, []Ballot{first}})
-	collector.Receive(c.now, relayC, &Votes{statement, []Ballot{opposite}})
-	collector.count(relayA, &Votes{statement, []Ballot{{relayA, c.Vote(statement, relayA).Signature}}})
-	collector.Receive(c.now, relayD, &Votes{statement, []Ballot{{relayD, first.Signature}}})
+	collector.Receive(c.now, relayB, &Votes{Statement: statement, Ballots: []Ballot{first}})
+	collector.Receive(c.now, relayC, &Votes{Statement: statement, Ballots: []Ballot{opposite}})
+	collector.count(relayA, &Votes{Statement: statement, Ballots: []Ballot{{relayA, c.Vote(statement, relayA).Signature}}})
+	collector.Receive(c.now, relayD, &Votes{Statement: statement, Ballots: []Ballot{{relayD, first.Signature}}})
 	tally := collector.relay.byStatement[statement]
 	collector.expelLiars(tally, tally.distinct())
 	if offences := collector.takeEffects().Offences; len(offences) != 1 || offences[0].Peer != relayD {

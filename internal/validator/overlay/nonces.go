@@ -104,7 +104,7 @@ func (r *Router) proveNonces() (news bool) {
 		return false
 	}
 	block := r.core.Block(s.ratified.Block)
-	if block == nil {
+	if block == nil || !block.HasItsContents() {
 		return false
 	}
 	s.searched = true

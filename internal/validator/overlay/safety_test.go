@@ -19,7 +19,7 @@ func TestASealAfterALongUnsealedRunAndAPowerCutDiscardsNothing(t *testing.T) {
 	c.mustPlay("power cut", "stop all\nheal")
 	c.busy = c.group("all")
 	c.mustPlay("restart", "start all")
-	c.post(packet{from: relayB, to: relayA, message: &Certified{Certificate: seal, Spread: true}})
+	c.post(packet{from: relayB, to: relayA, message: &Certified{seal}})
 	c.mustPlay("the seal spreads", "run 100ms")
 	c.resumeAllBut(nil)
 	c.mustPlay("execution finishes", "await all final 23.* within=1m")
@@ -66,19 +66,19 @@ func (c *cluster) ticketedBlock(relay stake.Index, wave uint32) *chain.Block {
 // pushBlock has d show everyone a block, with the certificate of a committee that is wholly corrupt.
 func (c *cluster) pushBlock(block *chain.Block) {
 	c.faulty = stake.SetOf(relayD)
-	block.Validation = c.Certify(c.ValidationFor(&block.Header))
+	c.validate(block)
 	for to := range c.group("all").All() {
 		c.post(packet{from: relayD, to: to, message: &Validated{block}})
 	}
 }
 
-func TestRelaysRatifyNoBlockFromTheFuture(t *testing.T) {
+func TestNobodyRatifiesABlockFromTheFuture(t *testing.T) {
 	c := newCluster(t)
 	c.mustPlay("begin", "await all attested 4.0 within=20s\ndrop propose")
 	block := c.forgeBlock([]string{"5.0", "on", "4.0"})
 	block.Time += uint64((100 * 365 * 24 * time.Hour).Milliseconds())
 	c.pushBlock(block)
-	c.mustPlay("a corrupt committee has validated it", "run 2s\nrefute abc signs ratify 5.0")
+	c.mustPlay("a corrupt committee has validated it", "run 2s\nrefute all signs ratify 5.0")
 }
 
 // A vote says which iteration its block's parent has, and the Lock rule goes by that.
@@ -91,64 +91,93 @@ func TestNobodyRatifiesABlockThatMisstatesItsParentsIteration(t *testing.T) {
 	c.mustPlay("a corrupt committee has validated it", "run 1s\nrefute all signs ratify 7.0")
 }
 
-func TestRelaysRatifyNoBlockThatGoesBackInTime(t *testing.T) {
+func TestNobodyRatifiesABlockThatGoesBackInTime(t *testing.T) {
 	c := newCluster(t)
 	c.mustPlay("begin", "await all attested 4.0 within=20s\ndrop propose")
 	block := c.forgeBlock([]string{"5.0", "on", "4.0"})
 	block.Time--
 	c.pushBlock(block)
-	c.mustPlay("a corrupt committee has validated it", "run 1s\nrefute abc signs ratify 5.0")
+	c.mustPlay("a corrupt committee has validated it", "run 1s\nrefute all signs ratify 5.0")
 }
 
-// The attacker d and the leaves c, e and f are as near to a quorum as a genesis allows,
-// so a single vote from relay a or b would ratify the wrong block.
+// The attacker d has as near to a third of stake as can be, and the genesis asks as little of a Check certificate
+// as it may. So the word of relay a or b would be enough for a wrong block.
 func newClusterOnTheBrink(t *testing.T) *cluster {
 	return newCluster(t, func(file *genesis.File) {
-		file.Parameters.MinimumRelays, file.Parameters.RelayStakePercent = 3, 67
-		for i, held := range []uint64{169, 168, 110, 333, 110, 110} {
+		file.Parameters.MinimumRelays, file.Parameters.RelayStakePercent, file.Parameters.CheckStakePercent = 3, 68, 34
+		for i, held := range []uint64{174, 173, 107, 333, 107, 106} {
 			file.Validators[i].Stake = held
 		}
 	})
 }
 
-func TestWrongResultsAreNotRatifiedThoughEveryLeafSigns(t *testing.T) {
+// pushCandidate has d propose a block, and vote for it in every way.
+func (c *cluster) pushCandidate(block *chain.Block) {
+	c.faulty = stake.SetOf(relayD)
+	block.Validation, block.Check = nil, nil
+	candidate := consensus.Candidate{Block: block, Signature: c.Vote(block.Statement(chain.Propose), relayD).Signature}
+	for to := range c.group("all").All() {
+		c.post(packet{from: relayD, to: to, message: &Candidate{Candidate: candidate}})
+	}
+	c.pushVotes(block, chain.Validate, chain.Check, chain.Ratify, chain.Attest, chain.Seal)
+}
+
+func TestWrongResultsGetNoCheck(t *testing.T) {
 	for name, falsify := range map[string]func(*chain.Results){
+		"right":    nil,
 		"outcomes": func(results *chain.Results) { results.Outcomes[0]++ },
 		"state":    func(results *chain.Results) { results.State[0]++ },
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			c := newClusterOnTheBrink(t)
-			c.mustPlay("start", "await all attested 4.0 within=20s\nstop d")
-			wrong := c.forgeBlock([]string{"5.0", "on", "4.0"})
-			wrong.Batches, wrong.Contents = c.batches, chain.ContentsHash(c.batches)
-			falsify(&wrong.Results)
-			c.pushBlock(wrong)
-			c.pushVotes(wrong, chain.Ratify, chain.Attest, chain.Seal)
-			c.mustPlay("leaves can't tell", "run 500ms\nexpect cef signs ratify 5.0\nrefute ab signs ratify 5.0")
-			c.mustPlay("the chain goes on", "transfer\nawait abcef settles the transfer")
-			for _, final := range c.final[1:] {
-				if final.Results != resultsOf(final.Parent) {
-					t.Errorf("height %d is final with wrong results", final.Height)
-				}
+			c.mustPlay("start", "await all attested 4.0 within=20s\nstop d\ndrop propose from=abc")
+			block, verdict := c.ticketedBlock(relayD, 0), "expect"
+			if falsify != nil {
+				falsify(&block.Results)
+				verdict = "refute"
 			}
+			c.pushCandidate(block)
+			name := blockName(block.Statement(chain.Propose))
+			c.mustPlay("only ledger nodes can tell", "run 4s\n"+verdict+" b signs check "+name+"\n"+verdict+" abcef signs ratify "+name)
 		})
 	}
 }
 
-// A relay that has not executed the parent yet can't tell either, and must wait rather than trust.
-func TestARelayThatLagsRatifiesNothingOnTrust(t *testing.T) {
+// A validator can't tell either, so it signs no Check until its ledger node has answered.
+func TestARelayWhoseLedgerNodeLagsChecksNothingOnTrust(t *testing.T) {
 	c := newClusterOnTheBrink(t)
-	c.mustPlay("start", "await all attested 4.0 within=20s\nstop d")
-	c.busy = c.group("ab")
-	wrong := c.forgeBlock([]string{"5.0", "on", "4.0"})
-	wrong.Results.State[0]++
-	for relay := range c.busy.All() {
-		delete(c.validators[relay].results, wrong.Parent)
+	c.mustPlay("start", "await all attested 4.0 within=20s\nstop d\nfreeze ab")
+	block := c.ticketedBlock(relayD, 0)
+	c.pushCandidate(block)
+	name := blockName(block.Statement(chain.Propose))
+	c.mustPlay("ledger nodes lag", "run 5s\nexpect abcef signs validate "+name+"\nrefute ab signs check "+name+"\nrefute all signs ratify "+name)
+}
+
+func TestACommitteeCountsOnlyWithTheLedgerNodesCertificate(t *testing.T) {
+	for name, spoil := range map[string]func(*cluster, *chain.Block){
+		"none":            func(_ *cluster, block *chain.Block) { block.Check = nil },
+		"a third's":       func(c *cluster, block *chain.Block) { block.Check = c.Certify(block.Check.Statement, relayD) },
+		"the committee's": func(_ *cluster, block *chain.Block) { block.Check = block.Validation },
+		"another block's": func(c *cluster, block *chain.Block) {
+			other := block.Check.Statement
+			other.Block[0]++
+			block.Check = c.Certify(other)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := newClusterOnTheBrink(t)
+			c.faulty = stake.SetOf(relayD)
+			c.mustPlay("start", "await all attested 4.0 within=20s\ndrop propose")
+			block := c.ticketedBlock(relayD, 0)
+			spoil(c, block)
+			for _, to := range c.validators {
+				to.carryOut(to.router.Receive(c.now, relayD, &Validated{block}))
+			}
+			c.mustPlay("it is shown", "run 1s\nrefute all signs ratify 5.*")
+		})
 	}
-	c.pushBlock(wrong)
-	c.pushVotes(wrong, chain.Ratify, chain.Attest, chain.Seal)
-	c.mustPlay("relays lag", "run 5s\nexpect cef signs ratify 5.0\nrefute ab signs ratify 5.*")
 }
 
 // A closing height has one iteration, so a leaf that ratified false results would stop the chain for good.
@@ -169,7 +198,7 @@ func (c *cluster) pushVotes(block *chain.Block, kinds ...chain.Kind) {
 	for _, kind := range kinds {
 		vote := c.Vote(block.Statement(kind), relayD)
 		for to := range c.group("all").All() {
-			c.post(packet{from: relayD, to: to, message: &Votes{vote.Statement, []Ballot{{relayD, vote.Signature}}}})
+			c.post(packet{from: relayD, to: to, message: &Votes{Statement: vote.Statement, Ballots: []Ballot{{relayD, vote.Signature}}}})
 		}
 	}
 }
@@ -225,22 +254,12 @@ func TestARelayVouchesAgainForTheBlockThatIsRatified(t *testing.T) {
 	c.mustPlay("its Ratify votes turn up", "heal\nawait all final 5.0 within=3s")
 }
 
-// Forgers with over a third of stake need never show honest relays the block that they sealed.
-func TestARelayRaisesTheAlarmOnAFalseClosingBlockThatItIsNeverShown(t *testing.T) {
-	c := newCluster(t)
-	c.mustPlay("start", "await all attested 4.0 within=20s\nhold execute 6.*\nawait all attested 5.0\nstop bcd")
-	c.faulty = c.group("bcd")
-	wrong := c.blockNamed("5.0").Closing(chain.Results{})
-	c.post(packet{from: relayD, to: relayA, message: &Certified{Certificate: c.Certify(wrong.Statement(chain.Seal), relayB, relayC, relayD, leafE)}})
-	c.mustPlay("only the seal is shown", "await a raises the alarm within=100ms\nrefute a final 5.*")
-}
-
 // Otherwise anyone could propose in the proposer's place, or get it convicted of proposing twice.
 func TestACandidateCountsOnlyWithItsProposersSignature(t *testing.T) {
 	c := newCluster(t)
 	c.mustPlay("begin", "await all attested 4.0 within=20s\ndrop propose")
 	block := c.forgeBlock([]string{"5.0", "on", "4.0"})
-	block.Validation = nil
+	block.Validation, block.Check = nil, nil
 	proposer := c.Proposer(5, 0)
 	impostor := (proposer + 1) % 4
 	for _, receiver := range []stake.Index{(proposer + 2) % 4, leafE} {
@@ -275,7 +294,7 @@ func TestANonceCountsOnlyUnderAQuorumsSignature(t *testing.T) {
 func TestARollCannotMakeAValidatorUp(t *testing.T) {
 	c := newCluster(t)
 	c.mustPlay("begin", "stop f\nawait abcde attested 4.0 within=20s\nrun 1s")
-	collector := c.validators[relayA].router.collectors(chain.Statement{Height: 4})[0]
+	collector := c.validators[relayA].router.collectors(chain.Statement{Height: 4}, nil)[0]
 	receiver := c.validators[(collector+1)%4].router
 	roll := c.Certify(c.blockNamed("4.0").Statement(chain.Seal), relayA, relayB, relayC, relayD, leafE)
 	roll.Signers.Add(leafF)

@@ -41,7 +41,7 @@ func hiddenFacts(scene *datadriven.TestData) [][]string {
 	case scene.HasArg("changes"):
 		return [][]string{{"signs"}, {"attested"}, {"final"}}
 	case scene.HasArg("votes"):
-		return [][]string{{"signs", "validate"}, {"signs", "execute"}}
+		return [][]string{{"signs", "validate"}, {"signs", "check"}, {"signs", "execute"}}
 	}
 	return [][]string{{"signs"}}
 }
@@ -138,11 +138,15 @@ func (v *validator) operate(s step) {
 		v.disk = v.backup
 	case "wipe":
 		v.disk = disk{final: v.Origin}
+	case "freeze":
+		v.busy.Add(v.self)
+	case "thaw":
+		v.resumeAllBut(nil)
 	case "slow":
 		v.cannotCatchUp = true
 	case "quick":
 		v.cannotCatchUp = false
-		v.execute()
+		v.carryOut(v.router.Tick(v.now))
 	case "upgrade":
 		v.upgraded.Add(v.self)
 	case "downgrade":
@@ -244,9 +248,17 @@ func (c *cluster) forgeBlock(name []string) *chain.Block {
 	if chain.IsClosing(block.Height) {
 		block = &chain.Block{Header: parent.Closing(resultsOf(parent.Hash()))}
 	}
-	block.Validation = c.Certify(c.ValidationFor(&block.Header))
+	c.validate(block)
 	c.blocks[blockName(block.Statement(chain.Propose))] = block
 	return block
+}
+
+// validate gives a block the certificates of a committee and of ledger nodes that are wholly corrupt.
+func (c *cluster) validate(block *chain.Block) {
+	block.Validation, block.Check = c.Certify(c.ValidationFor(&block.Header)), nil
+	if !chain.IsClosing(block.Height) {
+		block.Check = c.Certify(block.Statement(chain.Check))
+	}
 }
 
 // forgeVote signs "ratify 2.0" with the sender's key, whoever it names as the signer.

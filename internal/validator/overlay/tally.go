@@ -25,6 +25,8 @@ const (
 type tally struct {
 	statement chain.Statement
 	network   *chain.Network
+	// header is that of the block, if it has no proposer and the votes are ledger nodes'.
+	header *chain.Header
 	// scale is nil until a validation's candidate is here. Otherwise each made-up
 	// iteration would cost a committee to draw.
 	scale     stake.Scale
@@ -34,8 +36,10 @@ type tally struct {
 	signers   stake.Set
 	weight    stake.Weight
 	quorumAt  time.Time
-	// certified and rolled keep a certificate and a roll from being made twice.
-	certified, rolled bool
+	// certificate is nil until the votes have been added up and verified.
+	certificate *chain.Certificate
+	// published and rolled keep it and a roll from being sent twice.
+	published, rolled bool
 	// reported is the number of Ready votes that were last added up, in the height reportedIn, and reportAt is when to do so again.
 	reported   int
 	reportedIn uint64
@@ -60,6 +64,8 @@ func (p *part) ballotOf(signer stake.Index) Ballot {
 func (b Ballot) vote(statement chain.Statement) chain.Vote {
 	return chain.Vote{Statement: statement, Signer: b.Signer, Signature: b.Signature}
 }
+
+func (t *tally) votes(ballots []Ballot) *Votes { return &Votes{t.statement, ballots, t.header} }
 
 func (t *tally) hasQuorum() bool { return t.scale != nil && t.weight.Reaches(t.threshold) }
 
@@ -120,16 +126,26 @@ func (r *Router) receiveVotes(from stake.Index, votes *Votes) (quorum bool, err 
 	foreign := func(ballot Ballot) bool {
 		return ballot.Signer != from && (fromLeaf || network.IsRelay(ballot.Signer))
 	}
-	if !r.network().Votable(statement) || fromLeaf && len(votes.Ballots) > 1 || slices.ContainsFunc(votes.Ballots, foreign) {
+	if !r.network().Votable(statement) || !r.hasItsHeader(votes) || fromLeaf && len(votes.Ballots) > 1 || slices.ContainsFunc(votes.Ballots, foreign) {
 		return false, errors.New("malformed votes")
 	}
 	return (!fromLeaf || r.leafMayTally(statement)) && r.count(from, votes), nil
+}
+
+// hasItsHeader reports whether votes come with their block's header exactly if a collector may be unable to build it.
+func (r *Router) hasItsHeader(votes *Votes) bool {
+	statement := votes.Statement
+	if statement.Kind == chain.Execute || statement.Kind == chain.Check && r.network().IsEmergency(statement.Iteration) {
+		return votes.Header != nil && votes.Header.Statement(statement.Kind) == statement
+	}
+	return votes.Header == nil
 }
 
 // count adds votes to their tally, and reports whether they have completed a quorum.
 // It queues this relay's own, and its leaves', for the collectors.
 func (r *Router) count(from stake.Index, votes *Votes) (quorum bool) {
 	t := r.tallyOf(votes.Statement)
+	t.header = votes.Header
 	part, hadQuorum := r.relay.partOf(t, from), t.hasQuorum()
 	answersFor := from == r.self || r.relay.served.Has(from) && !t.network.IsRelay(from) && t.network.IsRelay(r.self)
 	for _, ballot := range votes.Ballots {
@@ -150,6 +166,9 @@ func (r *Router) isTimely(statement chain.Statement) bool {
 }
 
 func (r *Router) leafMayTally(statement chain.Statement) bool {
+	if statement.Kind.NeedsLedger() {
+		return false
+	}
 	return len(r.relay.tallies) < manyTallies || r.relay.byStatement[statement] != nil || r.worthForwarding(statement)
 }
 

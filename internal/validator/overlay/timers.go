@@ -11,27 +11,27 @@ const forgeryRest = 4 * time.Millisecond
 
 func (r *Router) interval() time.Duration { return r.network().Parameters.BlockInterval.Duration() }
 
-// bundleWait (10 ms) is how long a relay gathers its leaves' votes, so that one packet
-// and one pairing check serve many.
+// bundleWait (10 ms) is how long a relay gathers its leaves' votes, so that one packet and one pairing check serve many.
 func (r *Router) bundleWait() time.Duration { return r.core.Timeout() / 60 }
 
-// wideBundleWait (50 ms) is for votes that also go to the fallback collectors, so that each bundle is dozens of packets.
-// A late quorum is more often due to busy machines than to faulty collectors, and a flood would keep them busy.
-func (r *Router) wideBundleWait() time.Duration { return r.core.Timeout() / 12 }
+// bundleGap (40 ms) is the least time between two bundles for one statement. Each costs a collector a packet from every relay.
+func (r *Router) bundleGap() time.Duration { return r.core.Timeout() / 15 }
 
-// lazyBundleWait (150 ms) is for votes that no desk is waiting for.
-func (r *Router) lazyBundleWait() time.Duration { return r.core.Timeout() / 4 }
-
-// readyBundleWait (150 ms) is the same for Ready votes, which count for little more than an interval.
-func (r *Router) readyBundleWait() time.Duration { return min(r.lazyBundleWait(), r.interval()/4) }
+// lazyBundleWait (150 ms) is for votes that no desk is waiting for. Among them are Ready votes, which count for little more than an interval.
+func (r *Router) lazyBundleWait() time.Duration { return min(r.core.Timeout(), r.interval()) / 4 }
 
 // answerWait (400 ms) is how long those upstream have to answer a vote: two round trips and some slack.
 func (r *Router) answerWait() time.Duration { return r.core.Timeout() * 2 / 3 }
 
-// collectorWait (400 ms) is how long the first collectors have, before the fallback ones are asked
+// collectorWait (400 ms) is how long the collectors have, before votes go to the anchors
 // too. It alone doesn't stretch on a slow network. Otherwise faulty collectors could answer just in time, have
 // that taken for one, and so earn a longer wait at every height.
-func (r *Router) collectorWait() time.Duration { return r.core.BusyTimeout() * 2 / 3 }
+func (r *Router) collectorWait() time.Duration {
+	return r.network().Parameters.IterationTimeout.Duration() * 2 / 3
+}
+
+// standingTime (1.2 s) is how long a relay's question stands. One that is still waiting asks again before then.
+func (r *Router) standingTime() time.Duration { return 2 * r.core.Timeout() }
 
 // firstAnswerWait (900 ms) is for an uplink that may have to be connected first.
 func (r *Router) firstAnswerWait() time.Duration { return r.core.Timeout() * 3 / 2 }

@@ -73,10 +73,11 @@ export function verifyCertificate(chainId: Uint8Array, tables: Electorate, certi
   const scales = kind === "validate"
     ? [{ weights: drawCommittee(chainId, old, header.height, header.iteration), total: BigInt(old.parameters.committee_seats) }]
     : tables.map((table) => ({ weights: table.validators.map((each) => each.stake), total: table.totalStake }));
-  const [thirds, share] = kind === "execute" ? [1n, "a third"] : [2n, "two-thirds"];
+  const percent = old.parameters.check_stake_percent;
   const [quorum] = scales.map(({ weights, total }) => {
     const held = signers.reduce((sum, signer) => sum + (weights[signer] ?? 0n), 0n);
-    check(3n * held > thirds * total, `the ${kind} certificate's signers do not hold more than ${share}`);
+    if (kind === "execute") check(100n * held >= BigInt(percent) * total, `the execute certificate's signers do not hold ${percent}% of stake`);
+    else check(3n * held > 2n * total, `the ${kind} certificate's signers do not hold more than two-thirds`);
     return { kind, signers: signers.length, held, total };
   });
   const message = join(["tidewater/vote", chainId, newest.id, certificate.statement]);

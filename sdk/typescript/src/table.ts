@@ -16,7 +16,7 @@ export interface Validator {
 
 export const parameterNames = [
   "block_interval_ms", "committee_seats", "sequential_iterations", "parallel_iterations", "iteration_timeout_ms",
-  "max_iteration_timeout_ms", "emergency_wait_ms", "clock_tolerance_ms", "roll_call", "relay_stake_percent",
+  "max_iteration_timeout_ms", "emergency_wait_ms", "clock_tolerance_ms", "roll_call", "relay_stake_percent", "check_stake_percent",
   "minimum_relays", "uplinks",
   "collectors", "max_block_batches", "max_block_bytes", "checkpoint_interval", "ref_window_ms", "refs_kept",
 ] as const;

@@ -1,0 +1,163 @@
+package consensus
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
+	"github.com/tidewater-clearing/tidewater/internal/validator/forest"
+	"github.com/tidewater-clearing/tidewater/internal/validator/timer"
+)
+
+// height is the attempt to ratify a block on the tip. A closing height has only one possible block, so its pacemaker stands still.
+type height struct {
+	number     uint64
+	electorate chain.Electorate
+	enteredAt  time.Time
+	inheritance
+	pacemaker pacemaker
+
+	// request ended the last wave, and requested is set once this validator has asked to end this one.
+	request   *chain.Certificate
+	requested bool
+
+	candidates, validated offers
+	// backing and ratifying space out the turns that candidates and validated blocks get.
+	backing, ratifying turns
+	// vouched are the statements signed here for blocks without a proposer. The closing height starts a
+	// new list, so a vote that was lost and forgotten long before its block won is signed again.
+	vouched []chain.Statement
+
+	// proposedBelow is above the iterations in which this validator has proposed, or let its turn pass.
+	proposedBelow uint32
+	// ticket is its own for this wave, once it has been drawn.
+	ticket   *chain.Ticket
+	attested chain.Hash
+}
+
+// inheritance is what a validator saw of the last height of transfers.
+type inheritance struct {
+	// lastSlot is when the last block of transfers with a proposer was due, or zero if that is unknown.
+	lastSlot time.Time
+	// afterFailure is set if a whole wave ran out there, on this validator's own clock.
+	afterFailure bool
+	// beganUnseen is set if this validator has just started, or skipped to this height.
+	// afterStall is set if the chain may have stalled since the last height of transfers began.
+	beganUnseen, afterStall bool
+}
+
+func (c *Core) newHeight(number uint64) *height {
+	return &height{
+		number: number, electorate: c.childElectorate(), enteredAt: c.clock.Now, inheritance: inheritance{beganUnseen: number > 1},
+		pacemaker: pacemaker{clock: c.clock, timers: &c.timers, opening: c.clock.Now},
+	}
+}
+
+// restart forgets the height's blocks and waves, which were another electorate's.
+func (h *height) restart(electorate chain.Electorate) {
+	p := h.pacemaker
+	*h = height{
+		number: h.number, electorate: electorate, enteredAt: h.enteredAt, inheritance: h.inheritance, attested: h.attested,
+		pacemaker: pacemaker{clock: p.clock, timers: p.timers, opening: p.opening},
+	}
+}
+
+func (h *height) endWave(request *chain.Certificate) {
+	h.pacemaker.endWave(request.Iteration)
+	h.request, h.requested, h.candidates, h.backing, h.ticket = request, false, nil, turns{}, nil
+}
+
+// moveToTip follows a new tip, which is higher or a lower iteration of the same height.
+func (c *Core) moveToTip() {
+	tip, left := c.forest.Tip(), c.height
+	if tip.Height < left.number {
+		if !chain.IsClosing(left.number) { // What was built on the old tip is dead. But see mayRatify.
+			left.backing, left.ratifying = turns{}, turns{}
+		}
+		return
+	}
+	stalled := c.mayHaveStalled(left)
+	if winner := left.validated.find(tip.Block); winner != nil && winner.voted() {
+		c.timers.observeRound(c.clock.Now.Sub(winner.votedAt))
+	}
+	if left.pacemaker.contested {
+		c.timers.observeHeight(c.network.IsEmergency(tip.Iteration), c.clock.Now.Sub(left.pacemaker.opening))
+	}
+	c.height = c.newHeight(tip.Height + 1)
+	if tip.Height == left.number && c.Connected() {
+		c.height.inherit(left, stalled)
+	}
+	c.rules.forgetBelow(tip.Height)
+}
+
+func (h *height) inherit(left *height, stalled bool) {
+	h.inheritance = inheritance{lastSlot: left.lastSlot, afterFailure: left.afterFailure, afterStall: left.afterStall || stalled}
+	if !chain.IsClosing(left.number) {
+		h.afterFailure, h.afterStall = left.pacemaker.failed, stalled
+	}
+	if left.pacemaker.contested {
+		h.lastSlot = left.pacemaker.opening
+	}
+}
+
+// nextSlot returns when the next block of transfers is due: one block interval after the time in the
+// tip. So all validators follow the same timetable, which we call the grid. But a proposer could date
+// its block ahead to keep desks waiting. So a slot is never more than an interval and maxSlip after
+// the last one.
+func (c *Core) nextSlot() time.Time {
+	now, h := c.clock.Now, c.height
+	slot := h.enteredAt.Add(c.timers.interval)
+	if tip := c.forest.TipBlock(); tip != nil {
+		// Going through now keeps its monotonic reading, if it has one.
+		slot = timer.Earlier(slot, now.Add(time.UnixMilli(int64(tip.Time)).Add(c.timers.interval).Sub(now)))
+	}
+	if !h.lastSlot.IsZero() {
+		slot = timer.Earlier(slot, h.lastSlot.Add(c.timers.interval+c.timers.maxSlip()))
+	}
+	return timer.Later(h.enteredAt, slot)
+}
+
+// keepPace runs the pacemaker.
+//
+// While the tip awaits a seal that may never come, desks need the seal of a later block. A proposer could spoil that one
+// in the same way, and an attacker can be the first proposer for many heights in a row. So no iteration opens, and
+// the height goes to the emergency block, which has no rival. If the seal turns up after all, the height opens as usual.
+func (c *Core) keepPace() {
+	h, p := c.height, &c.height.pacemaker
+	if chain.IsClosing(h.number) {
+		return
+	}
+	if p.open == 0 {
+		p.opening = c.nextSlot()
+	}
+	var request bool
+	if p.open == 0 && c.awaitsSeal() {
+		request = c.clock.Due(h.enteredAt.Add(c.timers.sealWait()))
+	} else {
+		request = p.advance(outlook{heldUntil: h.ratifying.lastAt.Add(c.timers.timeout), isHopeless: c.isHopeless})
+	}
+	if request && !h.requested {
+		h.requested = c.vote(chain.RequestFor(h.electorate, h.number, p.emergencyIteration()))
+	}
+}
+
+// awaitsSeal reports whether the tip has no seal, and may never get one. That can happen above
+// iteration 0: if a lower iteration was ratified too, the Seal rule bars those who ratified its
+// closing block. It is false on an emergency block, or slow seals could make every block empty.
+func (c *Core) awaitsSeal() bool {
+	tip := forest.PlaceOf(c.forest.Tip())
+	return tip.Iteration > 0 && !c.network.IsEmergency(tip.Iteration) && tip.Height > c.forest.SealedHeight()
+}
+
+// isHopeless spares the timeout of an iteration whose candidate is unfit, or whose proposer is absent.
+// A leaf can't tell, and needn't: it votes on whatever its uplinks show it.
+func (c *Core) isHopeless(iteration uint32) bool {
+	h := c.height
+	if c.hints.Preselected() || !c.network.Parameters.RollCall {
+		return false
+	}
+	if candidates := h.candidates.at(iteration); len(candidates) > 0 {
+		return slices.ContainsFunc(candidates, func(candidate *offer) bool { return candidate.refused })
+	}
+	return !h.beganUnseen && c.hints.SkipProposer(h.number, iteration) || c.clock.Due(h.pacemaker.openedAt.Add(c.timers.proposerWait()))
+}

@@ -1,0 +1,109 @@
+package consensus
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
+	"github.com/tidewater-clearing/tidewater/internal/validator/timer"
+)
+
+// The signing rules would let a validator vote on every block of a height. But each block costs the whole
+// network a round of votes, and two that are both ratified can spoil a seal. So blocks take turns: the best one
+// has a timeout to itself, and only if it fails are others voted on. Relays decide whose turn it is.
+//
+// Leaves vote on all that they are shown. No block is ratified without honest relays, and a leaf that held
+// back could be made to by a faulty uplink that showed it a block kept from the others.
+
+// turns remembers the blocks of one height that have been chosen.
+type turns struct {
+	lowest          uint32
+	firstAt, lastAt time.Time
+}
+
+func (t *turns) take(iteration uint32, now time.Time) {
+	if t.firstAt.IsZero() {
+		t.lowest, t.firstAt = iteration, now
+	}
+	t.lowest, t.lastAt = min(t.lowest, iteration), now
+}
+
+// chooseCandidates backs the candidates whose turn it is. That is one of each sequential iteration. In emergency
+// mode it is the lowest, once any lower one would have arrived, and after a timeout it is all the others.
+func (c *Core) chooseCandidates() {
+	h := c.height
+	for _, candidate := range h.candidates {
+		if candidate.chosen || candidate.refused || !c.buildsOnTip(candidate.Block) || slices.ContainsFunc(h.candidates.at(candidate.Iteration), isChosen) {
+			continue
+		}
+		if c.isMisplaced(candidate) {
+			candidate.refused = true
+			c.clock.WakeAt(c.clock.Now) // The next iteration may open at once.
+			continue
+		}
+		if !c.hints.Preselected() && !c.mayBack(candidate) {
+			return
+		}
+		candidate.chosen = true
+		if candidate.Ticket != nil {
+			h.backing.take(candidate.Iteration, c.clock.Now)
+		}
+		c.effects.Backed = append(c.effects.Backed, candidate.candidate())
+	}
+}
+
+func isChosen(o *offer) bool { return o.chosen }
+
+func (o *offer) candidate() *Candidate { return &Candidate{o.Block, o.proposal.Signature} }
+
+func (c *Core) mayBack(candidate *offer) bool {
+	h := c.height
+	switch {
+	case candidate.Iteration >= h.pacemaker.open || c.isRatifying():
+		return false
+	case c.hasFavouriteTicket(): // That goes for a sequential candidate too, which is late.
+		return c.clock.Due(h.backing.firstAt.Add(c.timers.timeout))
+	case candidate.Ticket == nil:
+		return true
+	}
+	first := candidate.arrivedAt
+	for _, other := range h.candidates {
+		if other.Ticket != nil {
+			first = timer.Earlier(first, other.arrivedAt)
+		}
+	}
+	return c.clock.Due(first.Add(c.timers.lowestTicketWait()))
+}
+
+// hasFavouriteTicket reports whether a candidate of emergency mode is backed, and not known to be unfit.
+func (c *Core) hasFavouriteTicket() bool {
+	return slices.ContainsFunc(c.height.candidates, func(o *offer) bool {
+		return o.chosen && o.Ticket != nil && !o.refused && o.Parent == c.forest.TipHash()
+	})
+}
+
+// isRatifying reports whether a validated block was chosen less than a timeout ago. That block will probably win.
+func (c *Core) isRatifying() bool {
+	return !c.clock.Due(c.height.ratifying.lastAt.Add(c.timers.timeout))
+}
+
+// chooseValidated picks the validated blocks whose turn it is.
+func (c *Core) chooseValidated() {
+	h := c.height
+	for _, block := range h.validated {
+		if !block.chosen && block.Parent == c.forest.TipHash() && (c.hints.Preselected() || c.mayRatify(block)) {
+			block.chosen = true
+			h.ratifying.take(block.Iteration, c.clock.Now)
+			c.clock.After(c.timers.timeout)
+			c.effects.Validated = append(c.effects.Validated, Shown{block.Block, block.from})
+		}
+	}
+}
+
+// mayRatify lets the first block have its turn at once, and so a lower iteration or an emergency block. Any other waits until the last has led nowhere.
+//
+// The closing block of a lower iteration waits too. Whoever ratifies it can never seal the higher one's, which is probably about to be ratified.
+func (c *Core) mayRatify(block *offer) bool {
+	overtakes := block.Iteration < c.height.ratifying.lowest || c.network.IsEmergency(block.Iteration)
+	return overtakes && !chain.IsClosing(block.Height) || !c.isRatifying()
+}

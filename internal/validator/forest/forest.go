@@ -1,0 +1,197 @@
+// Package forest keeps the blocks that are not final yet, and works out from their certificates which are.
+//
+// Rival iterations can be ratified at one height, so the blocks above the final one form a tree. A validator has
+// a forest, and skips over whatever it has missed. Its ledger node has another, and must take every block in order.
+// Nothing here checks a signature: a forest is given only what has been verified.
+package forest
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
+)
+
+// A Place is a height and an iteration.
+type Place struct {
+	Height    uint64
+	Iteration uint32
+}
+
+// Beats is the fork choice: the higher height, and within it the lower iteration.
+func (p Place) Beats(other Place) bool {
+	return p.Height > other.Height || p.Height == other.Height && p.Iteration < other.Iteration
+}
+
+// PlaceOf returns the place of a certificate's block. That of nil is the origin's.
+func PlaceOf(certificate *chain.Certificate) Place {
+	if certificate == nil {
+		return Place{}
+	}
+	return Place{certificate.Height, certificate.Iteration}
+}
+
+// A Forest holds blocks, and the best certificate of each kind. An older certificate proves
+// nothing that a better one doesn't, so a replayed one can be dropped before any signature check.
+type Forest struct {
+	final     chain.FinalBlock
+	finalHash chain.Hash
+	blocks    map[chain.Hash]*chain.Block
+
+	tip, attested, seal *chain.Certificate
+}
+
+// New returns a forest that has a final block, and no certificates.
+func New(final chain.FinalBlock) *Forest {
+	return &Forest{final: final, finalHash: final.Hash(), blocks: map[chain.Hash]*chain.Block{}}
+}
+
+// Final returns the newest block that SetFinal was given.
+func (f *Forest) Final() chain.FinalBlock { return f.final }
+
+// SetFinal takes a higher final block. It leaves the blocks below it to Prune.
+func (f *Forest) SetFinal(final chain.FinalBlock) { f.final, f.finalHash = final, final.Hash() }
+
+// Tip returns the certificate of the best block that is known to be ratified. Like the next two, it is nil at the origin.
+func (f *Forest) Tip() *chain.Certificate { return f.tip }
+
+// Attested returns the best certificate of Attest or Seal.
+func (f *Forest) Attested() *chain.Certificate { return f.attested }
+
+// Seal returns the highest seal.
+func (f *Forest) Seal() *chain.Certificate { return f.seal }
+
+// SealedHeight returns the height of Seal.
+func (f *Forest) SealedHeight() uint64 { return PlaceOf(f.seal).Height }
+
+// TipHash names the tip.
+func (f *Forest) TipHash() chain.Hash {
+	if f.tip == nil {
+		return f.finalHash
+	}
+	return f.tip.Block
+}
+
+// TipBlock returns nil if the tip has yet to arrive.
+func (f *Forest) TipBlock() *chain.Block {
+	if f.tip == nil {
+		return f.final.Block
+	}
+	return f.blocks[f.tip.Block]
+}
+
+// Add keeps a block, in place of any other copy of it.
+func (f *Forest) Add(block *chain.Block) { f.blocks[block.Hash()] = block }
+
+// Block returns one that was added and has not been pruned, or nil.
+func (f *Forest) Block(hash chain.Hash) *chain.Block { return f.blocks[hash] }
+
+// From returns the blocks from a height up, in an order that doesn't depend on when they came.
+func (f *Forest) From(height uint64) (blocks []*chain.Block) {
+	var hashes []chain.Hash
+	for hash, block := range f.blocks {
+		if block.Height >= height {
+			hashes = append(hashes, hash)
+		}
+	}
+	slices.SortFunc(hashes, func(a, b chain.Hash) int {
+		return cmp.Or(cmp.Compare(f.blocks[a].Height, f.blocks[b].Height), slices.Compare(a[:], b[:]))
+	})
+	for _, hash := range hashes {
+		blocks = append(blocks, f.blocks[hash])
+	}
+	return blocks
+}
+
+// Prune drops the blocks up to a height that is final, and any that are too far below the seal for a proof to reach.
+// It keeps all others, however old. Perhaps no node has made them final yet, as after a power cut that hit them all.
+func (f *Forest) Prune(height uint64) {
+	floor := max(height, max(f.SealedHeight(), chain.MaxFinalityHeaders)-chain.MaxFinalityHeaders)
+	maps.DeleteFunc(f.blocks, func(_ chain.Hash, block *chain.Block) bool { return block.Height <= floor })
+}
+
+// Needs reports whether a certificate of Ratify, Attest or Seal would be the best of its kind.
+func (f *Forest) Needs(statement chain.Statement) bool {
+	switch place := (Place{statement.Height, statement.Iteration}); statement.Kind {
+	case chain.Ratify:
+		return place.Beats(PlaceOf(f.tip))
+	case chain.Attest:
+		return place.Beats(PlaceOf(f.attested))
+	}
+	return statement.Kind == chain.Seal && statement.Height > f.SealedHeight()
+}
+
+// Gains says which of the best certificates another has replaced.
+type Gains struct{ Tip, Attested, Seal bool }
+
+// Certify takes a certificate of Ratify, Attest or Seal. A seal counts as an attestation, and either shows its block ratified.
+func (f *Forest) Certify(certificate *chain.Certificate) Gains {
+	gains := Gains{
+		Tip:      f.Needs(certificate.As(chain.Ratify)),
+		Attested: certificate.Kind.Attests() && f.Needs(certificate.As(chain.Attest)),
+		Seal:     certificate.Kind == chain.Seal && f.Needs(certificate.Statement),
+	}
+	if gains.Tip {
+		f.tip = certificate
+	}
+	if gains.Attested {
+		f.attested = certificate
+	}
+	if gains.Seal {
+		f.seal = certificate
+	}
+	return gains
+}
+
+// A Path leads up to a ratified block.
+type Path struct {
+	Blocks []*chain.Block
+	// Whole is set if the first block is the final one's child, or there are none between the two.
+	Whole bool
+	// Missing is the block at which the path breaks off, and MissingHeight is its height, or else zero.
+	Missing       chain.Hash
+	MissingHeight uint64
+}
+
+// Branch returns the path to the tip.
+func (f *Forest) Branch() Path { return f.pathTo(f.TipHash(), PlaceOf(f.tip).Height) }
+
+func (f *Forest) pathTo(hash chain.Hash, height uint64) (path Path) {
+	for ; height > f.final.Height && f.blocks[hash] != nil; height-- {
+		path.Blocks, hash = append(path.Blocks, f.blocks[hash]), f.blocks[hash].Parent
+	}
+	slices.Reverse(path.Blocks)
+	switch {
+	case height > f.final.Height:
+		path.Missing, path.MissingHeight = hash, height
+	case hash == f.finalHash:
+		path.Whole = true
+	default:
+		path.Blocks = nil // It is a fork that the final block has left behind.
+	}
+	return path
+}
+
+// NextFinality proves the lowest block that it can final, which is the first of the path. The proof is nil if it can prove none.
+//
+// A proof must stay good for anyone who has the handovers. So an attestation serves only if it is of the sealed block's
+// own child, and of a table that is proven, as those up to latestEpoch are. Any other may be of a fork whose table never takes over.
+func (f *Forest) NextFinality(latestEpoch uint32) (*chain.Finality, Path) {
+	next, proof := f.final.Height+1, chain.Finality{Seal: f.seal}
+	switch sealed := f.SealedHeight(); {
+	case sealed == next && f.attested.Height == next+1 && f.attested.Electorate.Epoch() <= latestEpoch:
+		proof.Attestation = f.attested
+	case sealed <= next:
+		return nil, Path{}
+	}
+	path := f.pathTo(proof.Latest().Block, proof.Latest().Height)
+	if len(path.Blocks) < 2 || proof.Attestation != nil && path.Blocks[0].Hash() != f.seal.Block {
+		return nil, path
+	}
+	proof.Validation = path.Blocks[0].Validation
+	for _, block := range path.Blocks {
+		proof.Headers = append(proof.Headers, block.Header)
+	}
+	return &proof, path
+}

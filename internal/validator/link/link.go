@@ -1,0 +1,107 @@
+// Package link is all that a validator and its ledger node say to each other.
+//
+// The validator orders blocks, and never looks inside one. Its ledger node holds their contents, executes them
+// and serves desks. The validator signs for both, so the vote key stays away from anything that a desk has sent.
+//
+//	validator                                ledger node
+//	    | --- Validated, Certified ------------> |   follow this chain
+//	    | <-------------- Want, Progress ------- |   I lack this block; I have got this far
+//	    | --- Check ---------------------------> |   may I sign Check for this candidate?
+//	    | <-------------- Verdict -------------- |
+//	    | <-------------- Executed ------------- |   the results, for Execute or a candidate's header
+//	    | --- Select --------------------------> |   I am to propose
+//	    | <-------------- Selection ------------ |
+//
+// Neither ever waits for the other. A validator whose ledger node is slow, stale or dead goes on voting, and
+// signs no Check or Execute. Messages arrive in order or the link is made afresh. It then starts with
+// a Progress, and each side says again whatever still matters, so neither has to remember what the other knew.
+package link
+
+import (
+	"time"
+
+	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
+)
+
+// A Notice goes from a validator to its ledger node. Every certificate in it has been verified.
+type Notice interface{ notice() }
+
+// Validated is a whole block that is ratified, or may be.
+type Validated struct {
+	Block *chain.Block
+	// From is a validator whose ledger node should have the block's batches.
+	From stake.Index
+	// Favourite says that the block is likely to be ratified, and so is worth executing ahead of its certificate.
+	Favourite bool
+}
+
+// Certified is a certificate of Ratify, Attest or Seal that is better than the last of its kind.
+type Certified struct {
+	Certificate *chain.Certificate
+	From        stake.Index
+}
+
+// Check asks for a Verdict on a candidate. There is none unless its parent is, or becomes, the tip.
+type Check struct {
+	Candidate *chain.Block
+	From      stake.Index
+	// OwedBefore, unless it is zero, makes the candidate unfit if it leaves out what was overdue by then.
+	OwedBefore time.Time
+}
+
+// Select asks for a Selection for a child of the tip.
+type Select struct{ Parent chain.Hash }
+
+// A Report goes from a ledger node to its validator.
+type Report interface{ report() }
+
+// Progress is how far the ledger node has got.
+type Progress struct {
+	// Fresh marks the first report on a link.
+	Fresh bool
+	// Final is on its disk, so the validator need keep no block up to there for it.
+	Final chain.FinalBlock
+}
+
+// Executed gives what executing a block did.
+type Executed struct {
+	Block   chain.Hash
+	Height  uint64
+	Results chain.Results
+	// Change is the one that the results name, if the ledger node has it.
+	Change *epoch.Change
+}
+
+// A Verdict answers Check. A fit candidate's batches are on disk, all their signatures are right, and its header agrees with the ledger.
+type Verdict struct {
+	Candidate chain.Hash
+	Fit       bool
+}
+
+// A Selection answers Select with the batches that are waiting.
+type Selection struct {
+	Parent  chain.Hash
+	Batches []chain.Hash
+	// Full says that there may be more than the block has room for.
+	Full bool
+}
+
+// A Want asks for a ratified block, in place of any earlier one. The zero Want asks for nothing.
+type Want struct {
+	Block chain.Hash
+	// Ancestors is how many of the blocks below it are lacking too.
+	Ancestors uint64
+}
+
+func (Validated) notice() {}
+func (Certified) notice() {}
+func (Check) notice()     {}
+func (Select) notice()    {}
+
+func (Progress) report()  {}
+func (Executed) report()  {}
+func (Verdict) report()   {}
+func (Selection) report() {}
+func (Want) report()      {}

@@ -1,0 +1,68 @@
+package overlay
+
+import (
+	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
+	"github.com/tidewater-clearing/tidewater/internal/validator/overlay/health"
+)
+
+// Waiting out a timeout for an absent proposer would delay two heights in five during an outage. So a sequential
+// proposer checks in with every relay, if it may sign and its ledger node keeps up, and one that doesn't is skipped.
+// It does so twice: when the block of transfers before its own is validated, and again just before its height opens, if there is time.
+// So an outage costs a timeout only if it strikes in those last moments.
+//
+// All that a relay does on such news is to open the next iteration early. It never refuses
+// a block for it, and never requests an empty one sooner.
+
+// hints is what the router tells its core.
+type hints struct{ *Router }
+
+// Preselected implements consensus.Hints.
+func (h hints) Preselected() bool { return h.relay == nil }
+
+// SkipProposer goes by the first check-in if the height opened too soon for the second.
+func (h hints) SkipProposer(height uint64, iteration uint32) bool {
+	proposer, attempt := h.network().Proposer(height, iteration), h.core.Attempt()
+	if proposer == h.self {
+		return !h.core.MayPropose()
+	}
+	if attempt.Opening.Sub(attempt.EnteredAt) <= 2*h.checkInLead() {
+		height--
+	}
+	return h.relay.checkIns[proposer] < height || h.state(proposer) >= health.Broken
+}
+
+func (r *Router) checkIn() {
+	attempt := r.core.Attempt()
+	reached := attempt.Height
+	if attempt.Validated && !chain.IsClosing(reached) {
+		reached++
+	}
+	if r.relay.checkIns[r.self] >= reached || !r.isProposer(reached|1) || !r.core.MayPropose() {
+		return
+	}
+	if chain.IsClosing(reached) || r.clock.Due(attempt.Opening.Add(-r.checkInLead())) {
+		r.relay.checkIns[r.self] = reached
+		r.broadcast(&CheckIn{reached})
+	}
+}
+
+func (r *Router) isProposer(height uint64) bool {
+	for iteration := range r.network().Parameters.SequentialIterations {
+		if r.network().Proposer(height, iteration) == r.self {
+			return true
+		}
+	}
+	return false
+}
+
+// likelyProposer returns the first proposer of the next block of transfers that has checked in, or else the very first.
+func (r *Router) likelyProposer() stake.Index {
+	height := r.core.Attempt().Height | 1
+	for iteration := range r.network().Parameters.SequentialIterations {
+		if proposer := r.network().Proposer(height, iteration); r.relay.checkIns[proposer]+1 >= height {
+			return proposer
+		}
+	}
+	return r.network().Proposer(height, 0)
+}
