@@ -131,7 +131,7 @@ func TestWhatStandsApartFromTheNodePullsInNoneOfIt(t *testing.T) {
 		"receipt":                      formats,
 		"client":                       append([]string{"internal/protocol/access"}, formats...),
 		"internal/lab/audit":           append([]string{"internal/lab/bench/record", "internal/csvfile", "internal/lab/workload"}, formats...),
-		"internal/validator/consensus": append([]string{"internal/validator/timer"}, formats...),
+		"internal/validator/consensus": append([]string{"internal/validator/timer", "internal/validator/forest", "internal/validator/link"}, formats...),
 		"internal/validator/ledger":    append([]string{"internal/validator/ledger/netting"}, formats...),
 	} {
 		for _, reached := range graph.reach(t, name) {

@@ -76,7 +76,7 @@ What tests and reviews have found, and the test that keeps each one away.
 - **The report and the audit both excused a slow return.** They counted a restarted validator only once it said that it voted, so a wait of 62 s after a power cut passed. They also excused any attack or wrong clock, or 1% of rows under attack, and a desk that had restarted ([audit](audit.md#who-is-connected)). `TestWhoIsConnectedGoesByTheClock`.
 - **The client's benchmark could not start:** it waited for twelve connections to eleven nodes. It now takes its size from the pool's.
 - **A seal after a long unsealed run and a power cut made every validator discard the blocks that it needed.** While they were executing their branch again, all of them took themselves to be behind, and pruned. Nothing was ever final again. Being behind now only starts catching up: no block is dropped while a proof of finality could still need it. `TestASealAfterALongUnsealedRunAndAPowerCutDiscardsNothing`.
-- **A committee's certificate counted at any iteration, opened or not.** With 32 seats, 33% of stake found a committee of its own in a second, and finalized a block dated 100 years ahead. A certificate now counts only in a wave that has opened, relays check a block's time before they ratify it, and a genesis needs at least 100 seats. `TestACommitteeCountsOnlyInAWaveThatHasOpened`, `TestRelaysRatifyNoBlockFromTheFuture`.
+- **A committee's certificate counted at any iteration, opened or not.** With 32 seats, 33% of stake found a committee of its own in a second, and finalized a block dated 100 years ahead. A certificate now counts only in a wave that has opened, validators check a block's time before they ratify it, and a genesis needs at least 100 seats. `TestACommitteeCountsOnlyInAWaveThatHasOpened`, `TestNobodyRatifiesABlockFromTheFuture`.
 - **A height that went through many waves could never be closed.** Relays kept only the last 16 Execute certificates, and a collector makes each one once, so the one for the block that was ratified in the end was gone. Found by seed 4029 before it was released. They are now kept until their height is over. Story `many-waves`.
 - **One message could crash a collector during a stall.** A ballot in a stranger's name left an empty tally, and the search for the liar in an empty list never ended. `TestAnEmptyTallyDoesNotCrashACollector`.
 - **Two ways in which a closing block could never be ratified.** Relays signed Execute only once, and had forgotten those votes when the block won many waves later. And a leaf kept two blocks of an iteration, so the closing blocks of two rivals shut out the tip's. `TestARelayVouchesAgainForTheBlockThatIsRatified`, `TestClosingBlocksOfRivalsDoNotCrowdOutTheTips`.
@@ -204,3 +204,5 @@ What tests and reviews have found, and the test that keeps each one away.
 - **A leaf could give up the only uplink that carried its votes, and take up to nine seconds to find it again.** With one uplink each and a bare quorum, 4 seeds of 20 kept a transfer waiting for over 10 s. A leaf that is stuck now first takes back the uplink that it has just given up, and 2 seeds of 60 still do. `TestLeavesWithOneUplinkStayWithTheOnlyGoodRelay`.
 - **With short blocks, a lone instruction never left a pool of sixteen relays that all censored it.** Too few of them were stuck at once for any to be replaced. `TestWitnessesJoinThePoolWhenItFails`.
 - **A relay that took longer to save a checkpoint than the chain took to reach the next did no other upkeep.** Its ref index was never compacted, and an archive called old instructions too old for good. The indexes now get turns between checkpoints. `TestForgettingRefsAmongTheFaultsBreaksNoPromise`.
+- **A ledger node looked for a rare batch among the block's committee, which no longer sees the contents.** A proposer that gave the batch to three honest relays stopped the chain for 40 s in the simulator. The search now goes to the signers of Check, and that certificate is verified for ratified blocks too. `TestABatchThatFewHoldIsSoughtAmongThoseWhoCheckedIt`, and `rare-batch` in `TestEveryAttackOnEqualStakesKeepsThePromisedWait`.
+- **The simulator's judge knew only the blocks that some ledger had looked at.** Once votes stopped waiting for ledgers it missed forks, and hundreds of seeds without the Lock or Seal rule broke no promise. It now learns of every validated block. `TestEachSigningRuleIsMissedWhenLeftOut`.

@@ -15,13 +15,16 @@ import (
 
 const forgeryObservers = 3
 
-// forgeBeyondAThird has relays with 40% of stake forge a transfer. Leaves take a block's contents on
-// trust and hold nearly a third, so the block becomes final. The desks use only observers. Stakes are
-// equal, since with a few large ones the relays would hold well over 67%, and the attack would fail.
+// fewestRelays leaves the leaves nearly a third of stake, so that they and the forgers are still a quorum once the honest relays have halted.
+const fewestRelays = "--parameter relay_stake_percent=68 --parameter check_stake_percent=34 --parameter minimum_relays=1"
+
+// forgeBeyondAThird has relays with 40% of stake forge a transfer. That is enough for a Check certificate,
+// which validators take on trust, so the block becomes final. The desks use only observers. Stakes are
+// equal, since with a few large ones the relays would hold well over 68%, and the attack would fail.
 func forgeBeyondAThird(flags string) trial {
 	return trial{
 		name: "forge-40", flags: flags + "--stake equal --scenario forge --victims largest --share 0.4", forgery: true,
-		bench: "--parameter relay_stake_percent=67 --parameter minimum_relays=1 --observers " + strconv.Itoa(forgeryObservers),
+		bench: fewestRelays + " --observers " + strconv.Itoa(forgeryObservers),
 	}
 }
 

@@ -12,7 +12,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/lab/workload"
 )
 
-// With relay_stake_percent at 67, seven of ten equal validators are relays. Four of those and the three
+// With relay_stake_percent at 68, seven of ten equal validators are relays. Four of those and the three
 // leaves are a quorum. That is beyond the promise, but an honest relay must still not be fooled.
 func TestEveryHonestRelayHaltsWhenFortyPercentForges(t *testing.T) {
 	t.Parallel()
@@ -45,7 +45,7 @@ func runForgery(t *testing.T, program string, behaviour workload.Behaviour, forg
 	forgery := trial{name: "forgery", flags: "--duration 20s", faults: schedule(
 		workload.Fault{At: 3000, Action: workload.Byzantine, Validators: forgers, Behaviour: behaviour},
 	)}
-	forgery.bench = smallBench + " --parameter relay_stake_percent=67 --parameter minimum_relays=1"
+	forgery.bench = smallBench + " " + fewestRelays
 	t.Log(lab.run(t.Context(), forgery).row()) // It breaks promises, as it may.
 	return lab.foldersOf(forgery)
 }

@@ -45,6 +45,7 @@ func (a *Agent) during(do func(*Attack)) {
 // Outgoing returns what is to go out in place of a message of the engine's, or nil. It implements peer.Tap.
 func (a *Agent) Outgoing(to stake.Index, channel peer.Channel, payload []byte) []byte {
 	a.during(func(attack *Attack) {
+		a.learnBlock(a.decode(channel, payload).message)
 		for _, filter := range attack.filters {
 			if payload != nil {
 				payload = filter(a, to, a.decode(channel, payload))

@@ -164,6 +164,14 @@ func (a *Attack) replace(agent *Agent, original *overlay.Candidate) bool {
 	return candidate != original
 }
 
+// publish sends out what an agent has collected. Its own engine must follow too, so an accomplice tells it.
+func (a *Attack) publish(agent *Agent, message overlay.Message, to ...stake.Index) {
+	agent.tell(message, to...)
+	if other := slices.IndexFunc(a.relays, func(other *Agent) bool { return other != agent }); other >= 0 {
+		a.relays[other].tell(message, agent.self)
+	}
+}
+
 // tellLeaves reaches only those that have one of the attack's relays for an uplink, since a relay can't dial a leaf.
 func (a *Attack) tellLeaves(message overlay.Message) {
 	leavesOf := map[*Agent][]stake.Index{}

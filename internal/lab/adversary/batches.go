@@ -101,18 +101,29 @@ func replay(a *Attack) {
 	})
 }
 
-// NameRareBatch gives a batch to as few honest relays as can validate a block with the
-// attackers' help. All the others must find it before they ratify.
+// checkers returns as few honest relays as make a Check certificate with the attackers.
+func (a *Attack) checkers() []stake.Index {
+	network, signers := a.network(), slices.Clone(a.Accomplices)
+	for count, relay := range a.honestRelays {
+		if network.Certifies(chain.Statement{Kind: chain.Check}, signers) {
+			return a.honestRelays[:count]
+		}
+		signers.Add(relay)
+	}
+	return a.honestRelays
+}
+
+// NameRareBatch gives a batch to as few honest relays as can check a block with the attackers' help.
+// The block is ratified at once. The others must find the batch before they can execute it, and so close it.
 func NameRareBatch(a *Attack) {
 	hoard, own := a.hoard(), map[chain.Hash]bool{}
 	a.onCandidate(func(agent *Agent, candidate *overlay.Candidate) *overlay.Candidate {
 		if hoard.isEmpty() {
 			return candidate
 		}
-		rare := agent.plant(a.witnesses(candidate.Block), hoard.oldest())
+		rare := agent.plant(a.checkers(), hoard.oldest())
 		candidate = agent.revise(candidate, func(block *chain.Block) { block.Batches = append(slices.Clip(block.Batches), rare) })
 		own[candidate.Block.Hash()] = true
-		a.tellLeaves(outlineOf(candidate))
 		agent.played("named a rare batch")
 		return candidate
 	})
@@ -120,8 +131,9 @@ func NameRareBatch(a *Attack) {
 		if !own[statement.Block] || statement.Kind.Attests() {
 			return
 		}
-		if certificate := a.pool(statement, ballots); certificate != nil {
-			agent.tellRelays(certified(certificate))
+		if collected := a.collect(statement, ballots); collected != nil {
+			agent.played("certified a rare batch")
+			a.publish(agent, collected, a.network().Relays()...)
 		}
 	})
 	serveNoBatches(a)

@@ -55,7 +55,8 @@ type Coalition struct {
 	keyholders []*Agent
 
 	// tip is the highest certificate that it has heard of a ratified block, or nil.
-	tip    *chain.Certificate
+	tip *chain.Certificate
+	// blocks has every block, candidate and header that it has heard of or made up.
 	blocks map[chain.Hash]*chain.Block
 	pools  map[chain.Statement]*pool
 	// uplinkOf has, for each leaf that has come to one of its relays, the last that the leaf spoke to.
@@ -84,6 +85,7 @@ func (c *Coalition) learn(agent *Agent, from stake.Index, message overlay.Messag
 	if message != nil && c.network().IsRelay(agent.self) && !c.network().IsRelay(from) {
 		c.uplinkOf[from] = agent
 	}
+	c.learnBlock(message)
 	certificate := certificateIn(message)
 	if certificate == nil || !certificate.Kind.ShowsRatified() || c.tip != nil && certificate.Height <= c.tip.Height {
 		return
@@ -96,18 +98,25 @@ func (c *Coalition) learn(agent *Agent, from stake.Index, message overlay.Messag
 	maps.DeleteFunc(c.pools, func(about chain.Statement, _ *pool) bool { return about.Height+keptHeights < c.tip.Height })
 }
 
+// learnBlock keeps the block that a message carries, if it is new.
+func (c *Coalition) learnBlock(message overlay.Message) {
+	if block := carriedBy(message); block != nil && c.blocks[block.Hash()] == nil {
+		c.blocks[block.Hash()] = block
+	}
+}
+
 // A pool is the votes for one statement that the coalition has overheard, and its own stake.
 type pool struct {
-	signers    stake.Set
-	signatures []bls.Signature
-	weight     stake.Weight
-	certified  bool
+	signers     stake.Set
+	signatures  []bls.Signature
+	weight      stake.Weight
+	certificate *chain.Certificate
 }
 
 // pool adds votes to the coalition's. It returns a certificate once, as soon as they make a quorum with its own.
 func (c *Coalition) pool(statement chain.Statement, ballots []overlay.Ballot) *chain.Certificate {
 	network, held := c.network(), c.pools[statement]
-	if held != nil && held.certified || !network.Votable(statement) {
+	if held != nil && held.certificate != nil || !network.Votable(statement) {
 		return nil
 	}
 	scale := network.Scale(statement)
@@ -124,9 +133,38 @@ func (c *Coalition) pool(statement chain.Statement, ballots []overlay.Ballot) *c
 	if !held.weight.Reaches(network.Threshold(statement)) {
 		return nil
 	}
-	certificate := c.addUp(statement, held.signatures)
-	certificate.Signers, held.signatures, held.certified = held.signers, nil, true
-	return certificate
+	held.certificate = c.addUp(statement, held.signatures)
+	held.certificate.Signers, held.signatures = held.signers, nil
+	return held.certificate
+}
+
+// collect pools votes, and returns what a collector would send out once they complete something: a
+// certificate, or a block that now has all that it needs to be ratified. Otherwise it returns nil.
+func (c *Coalition) collect(statement chain.Statement, ballots []overlay.Ballot) overlay.Message {
+	certificate, block := c.pool(statement, ballots), c.blocks[statement.Block]
+	switch {
+	case certificate == nil:
+		return nil
+	case statement.Kind != chain.Validate && !statement.Kind.NeedsLedger():
+		return certified(certificate)
+	case block == nil:
+		return nil
+	case statement.Kind == chain.Execute:
+		return validated(block, certificate, nil)
+	}
+	validation, check := c.certificateOf(c.network().ValidationFor(&block.Header)), c.certificateOf(statement.As(chain.Check))
+	if validation == nil || check == nil {
+		return nil
+	}
+	return validated(block, validation, check)
+}
+
+// certificateOf returns nil unless the votes that were pooled and the coalition's own are enough.
+func (c *Coalition) certificateOf(statement chain.Statement) *chain.Certificate {
+	if c.pool(statement, nil); c.pools[statement] == nil {
+		return nil
+	}
+	return c.pools[statement].certificate
 }
 
 // ownSigners returns the keyholders whose votes for a statement weigh anything.

@@ -136,26 +136,30 @@ func voteForEverything(a *Attack) {
 		switch about, found := blockIn(arrived.message); {
 		case !found || carriesVotes(arrived.message):
 		case about.Kind == chain.Propose:
-			voteFor(agent, about, chain.Validate)
+			voteFor(agent, about, chain.Validate, chain.Check)
 		case about.Kind != chain.Ready:
 			voteFor(agent, about, chain.Ratify, chain.Attest, chain.Seal)
 		}
 	})
 	a.onVotes(func(agent *Agent, _ stake.Index, statement chain.Statement, ballots []overlay.Ballot) {
-		if certificate := a.pool(statement, ballots); certificate != nil {
-			a.after(a.upTo(2*time.Second), func() { agent.tellSome(certified(certificate)) })
+		if collected := a.collect(statement, ballots); collected != nil {
+			a.after(a.upTo(2*time.Second), func() { agent.tellSome(collected) })
 		}
 	})
-	// A leaf can't tell a closing block or an emergency block with wrong results from the right one.
+	// No validator can tell a closing block or an emergency block with wrong results from the right one.
 	a.inspects = func(agent *Agent, block *chain.Block) {
-		wrong := *block
+		wrong := block.Outline()
 		wrong.Results.State[0]++
-		if about := wrong.Statement(chain.Ratify); block.Validation != nil && block.Validation.Kind != chain.Validate && !voted[about] {
-			if block.Validation.Kind == chain.Request {
-				agent.tellSome(validated(&wrong, block.Validation))
-			}
-			voteFor(agent, about, chain.Execute, chain.Ratify)
+		about := wrong.Statement(chain.Ratify)
+		if block.Validation == nil || block.Validation.Kind == chain.Validate || voted[about] {
+			return
 		}
+		if a.blocks[about.Block] = wrong; chain.IsClosing(block.Height) {
+			voteFor(agent, about, chain.Execute, chain.Ratify)
+			return
+		}
+		agent.tellSome(validated(wrong, block.Validation, a.addUp(about.As(chain.Check), nil)))
+		voteFor(agent, about, chain.Check, chain.Ratify)
 	}
 }
 

@@ -104,7 +104,7 @@ func (e *equivocator) mayShow(to stake.Index, message overlay.Message) bool {
 	if _, is := message.(*overlay.Candidate); is {
 		e.hear(message)
 	}
-	if certificateIn(message) != nil {
+	if certificateIn(message) != nil || validatedIn(message) != nil {
 		e.repeat(message)
 	}
 	if e.holdsBack(to, message) {
@@ -127,7 +127,7 @@ func (e *equivocator) overhear(message overlay.Message) (keep bool) {
 	e.ambush.giveUpIfOvertaken(message)
 	if !e.waits() {
 		e.hear(message)
-		e.collect(message)
+		e.certify(message)
 	}
 	return true
 }
@@ -155,15 +155,15 @@ func (e *equivocator) ownCandidateIn(message overlay.Message) *overlay.Candidate
 	return nil
 }
 
-// collect certifies a hidden block for its camp, which may have no collector. The equivocator's
+// certify collects the votes on a hidden block for its camp, which may have no collector. The equivocator's
 // engine won't do that for both twins, and a relay that passed on other relays' votes would be banned.
-func (e *equivocator) collect(message overlay.Message) {
+func (e *equivocator) certify(message overlay.Message) {
 	statement, ballots := votesIn(message)
 	if len(ballots) == 0 || !e.isRelay() || e.campOfBlock(statement) == everyCamp {
 		return
 	}
-	if certificate := e.pool(statement, ballots); certificate != nil {
-		e.show(certified(certificate), e.network().Relays()...)
+	if collected := e.collect(statement, ballots); collected != nil {
+		e.show(collected, e.network().Relays()...)
 	}
 }
 
@@ -174,12 +174,14 @@ func (e *equivocator) back(about chain.Statement) {
 	}
 	e.backed[about.Block] = true
 	relays := e.network().Relays()
-	for _, kind := range []chain.Kind{chain.Validate, chain.Ratify, chain.Attest, chain.Seal} {
-		if statement := about.As(kind); e.network().Votable(statement) && (kind != chain.Validate || !chain.IsClosing(about.Height)) {
-			vote := e.vote(statement)
-			e.repeat(vote)
-			e.show(vote, relays...)
-		}
+	kinds := []chain.Kind{chain.Validate, chain.Check, chain.Ratify, chain.Attest, chain.Seal}
+	if chain.IsClosing(about.Height) || e.network().IsEmergency(about.Iteration) {
+		kinds = kinds[2:] // There is no candidate.
+	}
+	for _, kind := range kinds {
+		vote := e.vote(about.As(kind))
+		e.repeat(vote)
+		e.show(vote, relays...)
 	}
 	phantom := about.As(chain.Ratify)
 	phantom.Block[1]++

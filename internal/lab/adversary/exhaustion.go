@@ -46,9 +46,11 @@ func (a *Attack) inTurns(liars []*Agent, forgery func(liar *Agent, tip chain.Sta
 	a.after(now.Truncate(turnLength).Add(turnLength).Sub(now), func() { a.every(turnLength, strike) })
 }
 
-// madeUpResults is a statement about a closing block that doesn't exist. A third of stake would certify it.
-func madeUpResults(tip chain.Statement) chain.Statement {
-	return chain.Statement{Kind: chain.Execute, Electorate: tip.Electorate, Height: (tip.Height + 2) &^ 1}
+// madeUpResults is a statement about a closing block that doesn't exist. It would take no quorum to certify it.
+func (a *Attack) madeUpResults(tip chain.Statement) chain.Statement {
+	closing := &chain.Block{Header: chain.Header{Height: (tip.Height + 2) &^ 1, Electorate: tip.Electorate, Next: tip.Electorate}}
+	a.blocks[closing.Hash()] = closing
+	return closing.Statement(chain.Execute)
 }
 
 // ForgeQuorums has each relay claim a vote from every leaf, so that the victims add the votes up and look for the liars.
@@ -60,7 +62,7 @@ func ForgeQuorums(a *Attack) {
 		for _, signer := range append(slices.Clip(leaves), liar.self) {
 			ballots = append(ballots, overlay.Ballot{Signer: signer, Signature: signature})
 		}
-		return votes(madeUpResults(tip), ballots...)
+		return a.votes(a.madeUpResults(tip), ballots...)
 	})
 }
 
@@ -101,7 +103,7 @@ func ForgeVotes(a *Attack) {
 		for i, liar := range a.leaves {
 			if uint64(i)%turns == block.Height%turns {
 				liar.played("forged a vote")
-				liar.tell(votes(block.Statement(chain.Ratify), overlay.Ballot{Signer: liar.self, Signature: liar.wrongSignature()}), a.honestRelays...)
+				liar.tell(a.votes(block.Statement(chain.Ratify), overlay.Ballot{Signer: liar.self, Signature: liar.wrongSignature()}), a.honestRelays...)
 			}
 		}
 	})
@@ -111,6 +113,7 @@ func ForgeVotes(a *Attack) {
 func (a *Attack) repeatTo(victims []stake.Index, senders []*Agent, period time.Duration, message overlay.Message) {
 	a.every(period, func() {
 		for _, sender := range senders {
+			sender.played("repeated a question")
 			sender.tell(message, victims...)
 		}
 	})
@@ -137,3 +140,6 @@ func CrowdNonces(a *Attack) {
 func Pester(a *Attack) {
 	a.repeatTo(a.victimGroups()[0], a.relays, 10*time.Millisecond, greeting(chain.Nonce{}))
 }
+
+// KeepAsking has each relay keep a question standing with every honest one, which then sends it all that it learns.
+func KeepAsking(a *Attack) { a.repeatTo(a.honestRelays, a.relays, a.timeout(), standingQuestion()) }

@@ -50,7 +50,7 @@ func (a *Agent) floodConsensus(victim stake.Index, count int, signature bls.Sign
 	for range count / 4 {
 		madeUp := chain.Statement{Kind: chain.Ratify, Electorate: a.tip.Electorate, Height: a.tip.Height + 1, Iteration: a.random.Uint32N(16)}
 		binary.BigEndian.PutUint64(madeUp.Block[:], a.random.Uint64())
-		a.tell(votes(madeUp, overlay.Ballot{Signer: a.self, Signature: signature}), victim)
+		a.tell(a.votes(madeUp, overlay.Ballot{Signer: a.self, Signature: signature}), victim)
 		a.tell(certified(a.tip), victim)
 		a.tell(&overlay.BlockRequest{Block: a.tip.Block}, victim)
 		a.tell(greeting(chain.Nonce{}), victim)

@@ -10,9 +10,9 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/validator/overlay"
 )
 
-// Forgers try to make a false block final. Leaves take a block's contents and results on trust,
-// so it works once the forging relays and the leaves are a quorum. That takes over a third
-// of stake, and no honest relay may then go along with it.
+// Forgers try to make a false block final. Validators take a block's contents and results on the word of
+// ledger nodes, so it works once the forgers hold the share of stake that Check and Execute need. That
+// is over a third, and every honest ledger node must then raise the alarm.
 
 // forgeTransfer has each forger propose, once, a desk's transfer under a new ref. That would move the assets again,
 // with the signature of the old one. Only accomplices are sent it. Honest relays get it if they ask.
@@ -54,9 +54,14 @@ func forgeResults(a *Attack) {
 		}
 	}
 	a.results, a.listeners = f.falsify, append(a.listeners, f.intercept)
+	// Half of the relays must notice without ever seeing the block, unless an honest collector shows it to them.
+	a.mute("hid false results", func(_ *Agent, to stake.Index, message overlay.Message) bool {
+		block := validatedIn(message)
+		return block != nil && f.closings[block.Hash()] && slices.Contains(a.honestRelays, to) && to%2 == 1
+	})
 }
 
-func (f *forgery) falsify(agent *Agent, _ engine.Host, block chain.Hash, results chain.Results) chain.Results {
+func (f *forgery) falsify(agent *Agent, block chain.Hash, results chain.Results) chain.Results {
 	if f.marked == nil || f.marked.Hash() != block {
 		return results
 	}
@@ -71,12 +76,8 @@ func (f *forgery) falsify(agent *Agent, _ engine.Host, block chain.Hash, results
 // intercept does a relay's work for a false closing block, and keeps that from the engine. The engine's
 // own ledger disagrees with the block, so it would halt on seeing it ratified, and leave the job half done.
 func (f *forgery) intercept(agent *Agent, from stake.Index, arrived packet) (keep bool) {
-	if request, is := arrived.message.(*overlay.BlockRequest); is {
-		// Half of the relays must notice without ever seeing the block.
-		return !f.closings[request.Block] || !f.network().IsRelay(from) || from%2 == 0
-	}
 	if statement, ballots := votesIn(arrived.message); len(ballots) > 0 && f.decides(statement) {
-		f.collect(agent, from, statement, ballots)
+		f.joinIn(agent, from, statement, ballots)
 		return false
 	}
 	switch certificate := certificateIn(arrived.message); {
@@ -94,12 +95,12 @@ func (f *forgery) decides(statement chain.Statement) bool {
 	return statement.Kind != chain.Execute && f.closings[statement.Block]
 }
 
-// collect makes every accomplice a collector. Each joins in any vote that a leaf has cast,
+// joinIn makes every accomplice a collector. Each joins in any vote that a leaf has cast,
 // so it doesn't matter which of them the leaves happen to have as uplinks.
-func (f *forgery) collect(agent *Agent, from stake.Index, statement chain.Statement, ballots []overlay.Ballot) {
+func (f *forgery) joinIn(agent *Agent, from stake.Index, statement chain.Statement, ballots []overlay.Ballot) {
 	network := f.network()
 	if !network.IsRelay(from) {
-		agent.tell(votes(statement, ballots...), f.accomplices()...)
+		agent.tell(f.votes(statement, ballots...), f.accomplices()...)
 	}
 	if slices.ContainsFunc(ballots, func(ballot overlay.Ballot) bool { return !network.IsRelay(ballot.Signer) }) {
 		agent.tell(agent.vote(statement), f.accomplices()...)

@@ -9,12 +9,12 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/validator/replica"
 )
 
-// hostLies are an attack's false answers to what consensus asks about blocks' contents. Any may be nil.
+// hostLies are an attack's false answers to what a validator asks its ledger node about blocks' contents. Any may be nil.
 type hostLies struct {
 	// selects is given what an honest proposer would name.
 	selects func(agent *Agent, honest engine.Host, branch []*chain.Block, waiting []chain.Hash) []chain.Hash
-	// results is called on the engine's loop, where it may ask the honest host about other blocks too.
-	results func(agent *Agent, honest engine.Host, block chain.Hash, truth chain.Results) chain.Results
+	// results is given what executing a block really did.
+	results func(agent *Agent, block chain.Hash, truth chain.Results) chain.Results
 	// inspects is told of each block that an agent's engine considers.
 	inspects func(agent *Agent, block *chain.Block)
 	// full decides how soon the next height opens.
@@ -23,7 +23,7 @@ type hostLies struct {
 	backsCensors, backsForgers bool
 }
 
-// WrapHost puts the agent between a relay's consensus and its contents.
+// WrapHost puts the agent between a ledger node's follower and its contents.
 func (a *Agent) WrapHost(honest engine.Host) engine.Host { return corruptHost{honest, a} }
 
 type corruptHost struct {
@@ -67,7 +67,7 @@ func (h corruptHost) Results(block chain.Hash) (chain.Results, bool) {
 	results, executed := h.Host.Results(block)
 	h.agent.during(func(attack *Attack) {
 		if executed && attack.results != nil {
-			results = attack.results(h.agent, h.Host, block, results)
+			results = attack.results(h.agent, block, results)
 		}
 	})
 	return results, executed

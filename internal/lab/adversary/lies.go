@@ -26,7 +26,7 @@ func forgeSignatures(a *Attack) {
 			agent.played("forged a vote")
 			ballots = slices.Clone(ballots)
 			ballots[0].Signature = agent.wrongSignature()
-			return votes(statement, ballots...).Append(nil)
+			return a.votes(statement, ballots...).Append(nil)
 		case sort == inCertificates && certificate != nil:
 			agent.played("forged a certificate")
 			forged := *certificate

@@ -64,8 +64,27 @@ func carriesVotes(message overlay.Message) bool {
 	return len(ballots) > 0
 }
 
-func votes(statement chain.Statement, ballots ...overlay.Ballot) overlay.Message {
-	return &overlay.Votes{Statement: statement, Ballots: ballots}
+// votes come with their block's header where honest ones would. A relay would ban the sender otherwise.
+func (c *Coalition) votes(statement chain.Statement, ballots ...overlay.Ballot) overlay.Message {
+	votes := &overlay.Votes{Statement: statement, Ballots: ballots}
+	hasNoProposer := chain.IsClosing(statement.Height) || c.network().IsEmergency(statement.Iteration)
+	if block := c.blocks[statement.Block]; block != nil && statement.Kind.NeedsLedger() && hasNoProposer {
+		votes.Header = &block.Header
+	}
+	return votes
+}
+
+// carriedBy returns the block whose header is in a message, or nil.
+func carriedBy(message overlay.Message) *chain.Block {
+	switch message := message.(type) {
+	case *overlay.Candidate:
+		return message.Block
+	case *overlay.Votes:
+		if message.Header != nil {
+			return &chain.Block{Header: *message.Header}
+		}
+	}
+	return validatedIn(message)
 }
 
 func (a *Agent) ballot(statement chain.Statement) overlay.Ballot {
@@ -73,7 +92,7 @@ func (a *Agent) ballot(statement chain.Statement) overlay.Ballot {
 }
 
 func (a *Agent) vote(statement chain.Statement) overlay.Message {
-	return votes(statement, a.ballot(statement))
+	return a.votes(statement, a.ballot(statement))
 }
 
 // certificateIn returns nil unless the message is there to carry a certificate.
@@ -96,10 +115,11 @@ func validatedIn(message overlay.Message) *chain.Block {
 	return nil
 }
 
-func validated(block *chain.Block, validation *chain.Certificate) overlay.Message {
-	whole := *block
-	whole.Validation = validation
-	return &overlay.Validated{Block: &whole}
+// validated returns a block's outline with its certificates. A closing block has no check.
+func validated(block *chain.Block, validation, check *chain.Certificate) overlay.Message {
+	outline := block.Outline()
+	outline.Validation, outline.Check = validation, check
+	return &overlay.Validated{Block: outline}
 }
 
 // rollIn returns nil unless the message is a collector's sum of those who are present, or ready.
@@ -122,6 +142,7 @@ func (a *Agent) revise(candidate *overlay.Candidate, change func(*chain.Block)) 
 	change(&block)
 	block.Contents = chain.ContentsHash(block.Batches, block.Nonces...)
 	revised.Block, revised.Signature = &block, a.sign(block.Statement(chain.Propose))
+	a.learnBlock(&revised)
 	return &revised
 }
 
@@ -133,6 +154,9 @@ func outlineOf(candidate *overlay.Candidate) *overlay.Candidate {
 
 // greeting asks for all that has happened, as a validator does that has just started. The nonce may be zero.
 func greeting(nonce chain.Nonce) overlay.Message { return &overlay.Sync{Returning: true, Nonce: nonce} }
+
+// standingQuestion asks a relay for all that has happened, and for all that it learns next.
+func standingQuestion() overlay.Message { return &overlay.Sync{Standing: true} }
 
 // bareNonce asks for nothing but to have a nonce put in a block.
 func bareNonce(nonce chain.Nonce) overlay.Message {
@@ -149,7 +173,7 @@ func (c *Coalition) falseHint(place forest.Place, epoch uint32) overlay.Message 
 	}
 	return &overlay.Sync{
 		Progress:  consensus.Progress{Tip: place, Epoch: epoch},
-		Returning: c.chance(0.5), Reply: c.chance(0.5), Leaf: c.chance(0.2), Nonce: chain.Nonce{byte(place.Iteration)},
+		Returning: c.chance(0.5), Reply: c.chance(0.5), Standing: c.chance(0.5), Leaf: c.chance(0.2), Nonce: chain.Nonce{byte(place.Iteration)},
 	}
 }
 

@@ -8,6 +8,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
 	"github.com/tidewater-clearing/tidewater/internal/validator/engine"
 	"github.com/tidewater-clearing/tidewater/internal/validator/overlay"
+	"github.com/tidewater-clearing/tidewater/internal/validator/peer"
 )
 
 // Tactics for the attackers' turns to propose.
@@ -72,24 +73,30 @@ func addMissingBatch(block *chain.Block) {
 	block.Batches = append(slices.Clip(block.Batches), chain.Hash{0xff})
 }
 
-// NameMissingBatch proposes what can be neither backed nor refused, which uses up the whole timeout.
+// NameMissingBatch proposes what can be neither checked nor refused, which uses up the whole timeout.
 func NameMissingBatch(a *Attack) { a.changeBlocks(addMissingBatch) }
 
-// ProposeAtLastMoment uses up the sequential iterations with missing batches. Just before
-// emergency mode it sends the block that it made at the opening, which then wins.
+// ProposeAtLastMoment uses up the sequential iterations with batches that nobody has. As emergency
+// mode opens it sends the one that its first block lacks. That block, which is as old as the height, then wins.
 func ProposeAtLastMoment(a *Attack) {
+	hoard := a.hoard()
 	a.onCandidate(func(agent *Agent, candidate *overlay.Candidate) *overlay.Candidate {
-		if block := candidate.Block; block.Iteration == 0 {
-			var wait time.Duration
-			for _, proposer := range AllProposers(a.network(), block.Height) {
-				if !a.Accomplices.Has(proposer) {
-					break
-				}
-				wait += a.timeout()
-			}
-			a.after(wait-longestTrip, func() { agent.tellRelays(candidate) })
+		if candidate.Block.Iteration > 0 || hoard.isEmpty() {
+			return agent.revise(candidate, addMissingBatch)
 		}
-		return agent.revise(candidate, addMissingBatch)
+		var wait time.Duration
+		for _, proposer := range AllProposers(a.network(), candidate.Block.Height) {
+			if !a.Accomplices.Has(proposer) {
+				break
+			}
+			wait += a.timeout()
+		}
+		late := agent.batchOf(hoard.oldest())
+		a.after(wait-longestTrip, func() {
+			agent.played("completed a block late")
+			agent.validator.Send(peer.Batch, late, a.network().Relays()...)
+		})
+		return agent.revise(candidate, func(block *chain.Block) { block.Batches = append(slices.Clip(block.Batches), digestOf(late)) })
 	})
 }
 
@@ -100,6 +107,7 @@ func SplitTickets(a *Attack) {
 		if candidate.Block.Ticket == nil {
 			return agent.revise(candidate, addMissingBatch)
 		}
+		agent.played("split a ticket")
 		agent.tell(candidate, everyOther(a.honestRelays)...)
 		return nil
 	})

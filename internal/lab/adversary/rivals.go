@@ -5,7 +5,6 @@ import (
 
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
-	"github.com/tidewater-clearing/tidewater/internal/validator/engine"
 	"github.com/tidewater-clearing/tidewater/internal/validator/overlay"
 )
 
@@ -18,10 +17,8 @@ type rival struct {
 	proposer  *Agent
 	block     *chain.Block
 	witnesses []stake.Index
-	// results are nil until its proposer has executed it.
-	results *chain.Results
-	// validated, ratified and executed are its certificates. The last is of its closing block.
-	validated, ratified, executed *chain.Certificate
+	// validated is the block with its certificates, ratified its certificate of Ratify, and closing its closing block.
+	validated, ratified, closing overlay.Message
 	// overtaken is set once a higher iteration is validated, and shown once this block is then.
 	overtaken, shown bool
 	// ripe are the leaves that have ratified the other closing block, and have yet to hear of this one's.
@@ -39,7 +36,7 @@ func (a *Attack) witnesses(block *chain.Block) (witnesses []stake.Index) {
 	suffice := func(electorate stake.Scale) bool {
 		return float64(stake.Weigh(electorate, signers).Old) > margin*float64(stake.Quorum(electorate.Total()))
 	}
-	collectors := stake.SetOf(Holders(network, block.Height, AllCollectors, fallbackCollectors)...)
+	collectors := stake.SetOf(Holders(network, block.Height, AllCollectors, anchors)...)
 	for _, relay := range slices.Concat(slices.DeleteFunc(slices.Clone(a.honestRelays), collectors.Has), a.honestRelays) {
 		if suffice(network.Table) && suffice(network.Committee(block.Height, block.Iteration)) {
 			break
@@ -55,29 +52,21 @@ func (a *Attack) witnesses(block *chain.Block) (witnesses []stake.Index) {
 // raiseRivals makes a rival at each height where an attacker proposes first.
 // It passes on all votes that it hears from that height or the next.
 func (a *Attack) raiseRivals(use func(r *rival, from stake.Index, statement chain.Statement)) {
-	rivals, latest := map[uint64]*rival{}, map[*Agent]*rival{}
+	rivals := map[uint64]*rival{}
 	a.onCandidate(func(agent *Agent, candidate *overlay.Candidate) *overlay.Candidate {
 		block := candidate.Block
 		if block.Iteration > 0 {
 			return candidate
 		}
 		r := &rival{proposer: agent, block: block, witnesses: a.witnesses(block)}
-		rivals[block.Height], latest[agent] = r, r
+		rivals[block.Height] = r
 		agent.tell(candidate, r.witnesses...)
 		a.tellLeaves(outlineOf(candidate))
 		return nil
 	})
-	a.results = func(agent *Agent, honest engine.Host, _ chain.Hash, truth chain.Results) chain.Results {
-		if r := latest[agent]; r != nil && r.results == nil {
-			if results, executed := honest.Results(r.block.Hash()); executed {
-				r.results = &results
-			}
-		}
-		return truth
-	}
 	a.mute("hid a validation", func(_ *Agent, _ stake.Index, message overlay.Message) bool {
-		certificate := certificateIn(message)
-		return certificate != nil && certificate.Kind == chain.Validate
+		block := validatedIn(message)
+		return block != nil && block.Iteration == 0 && rivals[block.Height] != nil
 	})
 	a.onVotes(func(_ *Agent, from stake.Index, statement chain.Statement, ballots []overlay.Ballot) {
 		if r := rivals[(statement.Height-1)|1]; r != nil {
@@ -92,18 +81,18 @@ func (a *Attack) nurse(r *rival, statement chain.Statement, ballots []overlay.Ba
 	switch {
 	case statement.Iteration > 0:
 		r.overtaken = r.overtaken || statement.Kind == chain.Ratify
-	case statement.Kind == chain.Validate && r.validated == nil:
-		r.validated = a.pool(statement, ballots)
-	case statement.Kind == chain.Execute && r.executed == nil:
-		r.executed = a.pool(statement, ballots)
+	case (statement.Kind == chain.Validate || statement.Kind == chain.Check) && r.validated == nil:
+		r.validated = a.collect(statement, ballots)
+	case statement.Kind == chain.Execute && r.closing == nil:
+		r.closing = a.collect(statement, ballots)
 	case statement.Kind == chain.Ratify && statement.Height == r.block.Height && r.ratified == nil:
-		r.ratified = a.pool(statement, ballots)
+		r.ratified = a.collect(statement, ballots)
 	}
 	if r.overtaken && r.validated != nil && !r.shown {
 		r.shown = true
 		r.proposer.played("showed a rival")
-		r.proposer.tell(validated(r.block, r.validated), r.witnesses...)
-		a.tellLeaves(validated(r.block.Outline(), r.validated))
+		r.proposer.tell(r.validated, r.witnesses...)
+		a.tellLeaves(r.validated)
 	}
 }
 
@@ -115,15 +104,14 @@ func SpoilSeal(a *Attack) {
 		if statement.Kind == chain.Ratify && chain.IsClosing(statement.Height) && statement.Iteration > 0 && a.uplinkOf[from] != nil {
 			r.ripe = append(r.ripe, from)
 		}
-		if r.ratified == nil || r.executed == nil || r.results == nil {
+		if r.ratified == nil || r.closing == nil {
 			return
 		}
-		closing := validated(&chain.Block{Header: r.block.Closing(*r.results)}, r.executed)
 		for _, leaf := range r.ripe {
 			uplink := a.uplinkOf[leaf]
 			uplink.played("closed a rival")
-			uplink.tell(certified(r.ratified), leaf)
-			uplink.tell(closing, leaf)
+			uplink.tell(r.ratified, leaf)
+			uplink.tell(r.closing, leaf)
 		}
 		r.ripe = nil
 	})
@@ -142,6 +130,7 @@ func SealLate(a *Attack) {
 		}
 		if seal := seals[statement.Height-1]; seal != nil && a.network().IsRelay(from) {
 			delete(seals, seal.Height)
+			agent.played("sealed late")
 			a.after(shortestTrip, func() { agent.tellRelays(certified(seal)) })
 		}
 		if request := a.pool(statement, ballots); request != nil {
@@ -158,7 +147,7 @@ func StrandLeaves(a *Attack) {
 		if r.ratified != nil && !told[r] {
 			told[r] = true
 			r.proposer.played("stranded leaves")
-			a.tellLeaves(certified(r.ratified))
+			a.tellLeaves(r.ratified)
 		}
 	})
 }

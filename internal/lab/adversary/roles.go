@@ -34,27 +34,30 @@ func AllProposers(network *chain.Network, height uint64) (proposers []stake.Inde
 	return proposers
 }
 
-// AllCollectors are those that a height's votes go to while all seem present.
+// AllCollectors are those that the votes on a height's first block go to: its proposer, and the public collectors.
 func AllCollectors(network *chain.Network, height uint64) []stake.Index {
+	return slices.Concat(FirstProposer(network, height), publicCollectors(network, height))
+}
+
+// publicCollectors get the votes on every block of a height, whoever proposed it.
+func publicCollectors(network *chain.Network, height uint64) []stake.Index {
 	order := CollectorsInOrder(network, height)
 	return order[:min(len(order), int(network.Parameters.Collectors))]
 }
 
-// CollectorsInOrder are all the relays, in the order in which they stand in for absent collectors.
+// CollectorsInOrder are all the relays in a height's order, which starts with its public collectors.
 func CollectorsInOrder(network *chain.Network, height uint64) []stake.Index {
 	return slices.Clone(network.Collectors(height))
 }
 
-// SmallestCollector is the cheapest way to overhear the relays' votes.
+// SmallestCollector is the cheapest way to overhear the relays' votes on honest proposers' blocks.
 func SmallestCollector(network *chain.Network, height uint64) []stake.Index {
 	byStake := func(a, b stake.Index) int { return cmp.Compare(network.Table.Of(a), network.Table.Of(b)) }
-	return []stake.Index{slices.MinFunc(AllCollectors(network, height), byStake)}
+	return []stake.Index{slices.MinFunc(publicCollectors(network, height), byStake)}
 }
 
-// fallbackCollectors get the votes too, once the first collectors have failed.
-func fallbackCollectors(network *chain.Network, _ uint64) []stake.Index {
-	return network.Anchors()
-}
+// anchors get the votes too, once the collectors have failed.
+func anchors(network *chain.Network, _ uint64) []stake.Index { return network.Anchors() }
 
 // LargestRelays returns the relays by falling stake.
 func LargestRelays(network *chain.Network) []stake.Index {

@@ -71,7 +71,7 @@ func endsPair(statement chain.Statement) bool {
 func checkInWrongly(a *Attack) {
 	a.filters = append(a.filters, func(_ *Agent, _ stake.Index, sent packet) []byte {
 		if checkIn, is := sent.message.(*overlay.CheckIn); is {
-			return (&overlay.CheckIn{Height: checkIn.Height + 2}).Append(nil)
+			return (&overlay.CheckIn{Height: checkIn.Height - min(checkIn.Height, 2)}).Append(nil)
 		}
 		return sent.payload
 	})
@@ -89,13 +89,13 @@ func LieInHints(a *Attack) {
 }
 
 // CollectSlowly applies where the attackers are all of a height's collectors. It hands out each
-// certificate just before the relays would turn to the fallback collectors. They may take the slow
+// certificate just before the relays would turn to the anchors. They may take the slow
 // rounds for a slow network and stretch their timeout, which would let it be slower still.
 func CollectSlowly(a *Attack) { a.collectSlowly(func(chain.Statement) bool { return false }) }
 
 // FavourFew is CollectSlowly, except that only a few relays are shown that a block of transfers is ratified.
 // They hold just more stake than a quorum can spare. If they then stop sending their votes and tell no other
-// relay, the fallback collectors never get a quorum, and the rest wait until they happen to hear of the certificate.
+// relay, the anchors never get a quorum, and the rest wait until they happen to hear of the certificate.
 func FavourFew(a *Attack) {
 	a.collectSlowly(func(statement chain.Statement) bool {
 		return statement.Kind == chain.Ratify && !chain.IsClosing(statement.Height)
@@ -103,18 +103,18 @@ func FavourFew(a *Attack) {
 }
 
 func (a *Attack) collectSlowly(isForFew func(chain.Statement) bool) {
-	// headStart lets the few stop before they would have turned to the fallback collectors.
+	// headStart lets the few stop before they would have turned to the anchors.
 	const headStart = 50 * time.Millisecond
 	dueAt := map[chain.Statement]time.Time{}
 	a.onVotes(func(agent *Agent, from stake.Index, statement chain.Statement, ballots []overlay.Ballot) {
-		if !a.collects(statement.Height) {
+		if !a.collects(statement.Height) || statement.Iteration > 0 {
 			return
 		}
 		if dueAt[statement].IsZero() && a.network().IsRelay(from) {
 			dueAt[statement] = a.world.Now().Add(a.timeout()*2/3 - shortestTrip - longestTrip)
 		}
-		certificate := a.pool(statement, ballots)
-		if certificate == nil {
+		collected := a.collect(statement, ballots)
+		if collected == nil {
 			return
 		}
 		to, wait := a.network().Relays(), max(0, dueAt[statement].Sub(a.world.Now()))
@@ -122,13 +122,13 @@ func (a *Attack) collectSlowly(isForFew func(chain.Statement) bool) {
 			to, wait = a.favoured(statement.Height), max(0, wait-headStart)
 		}
 		agent.played("held a certificate back")
-		a.after(wait, func() { agent.tell(certified(certificate), to...) })
+		a.after(wait, func() { a.publish(agent, collected, to...) })
 	})
 }
 
 // favoured returns a few honest relays, none of them a collector, without whom there is no quorum.
 func (a *Attack) favoured(height uint64) (few []stake.Index) {
-	collectors := stake.SetOf(Holders(a.network(), height, AllCollectors, fallbackCollectors)...)
+	collectors := stake.SetOf(Holders(a.network(), height, AllCollectors, anchors)...)
 	held, enough := uint64(0), a.spare()*3/2
 	for _, relay := range a.honestRelays {
 		if held <= enough && !collectors.Has(relay) {
@@ -143,11 +143,12 @@ func (a *Attack) favoured(height uint64) (few []stake.Index) {
 // while the attackers stay. At other heights it drops the votes of the leaves that it has won.
 func OutrunUplinks(a *Attack) {
 	a.dropVotes(func(statement chain.Statement) bool { return endsPair(statement) || !a.collects(statement.Height) })
-	a.onVotes(func(_ *Agent, _ stake.Index, statement chain.Statement, ballots []overlay.Ballot) {
+	a.onVotes(func(agent *Agent, _ stake.Index, statement chain.Statement, ballots []overlay.Ballot) {
 		if !endsPair(statement) || !a.collects(statement.Height) {
 			return
 		}
 		if seal := a.pool(statement, ballots); seal != nil {
+			agent.played("told leaves first")
 			a.tellLeaves(certified(seal))
 		}
 	})

@@ -13,8 +13,9 @@ import (
 // validate it in secret. While a higher iteration is being ratified, they show their own to the leaves, who pass
 // nothing on. Those ratify it too, and so can't seal the higher one. If it is shown early, they ratify it first.
 type secret struct {
-	candidate  *chain.Block
-	validation *chain.Certificate
+	candidate *chain.Block
+	// validated is the block with its certificates, once it has them.
+	validated overlay.Message
 	// rivalled is set once it is time to show it.
 	rivalled, shown bool
 }
@@ -33,35 +34,37 @@ func (a *Attack) keepSecrets(early bool) {
 		return nil
 	})
 	a.mute("kept a secret", func(_ *Agent, _ stake.Index, message overlay.Message) bool { return a.wouldGiveAway(message) })
-	a.onVotes(func(agent *Agent, _ stake.Index, statement chain.Statement, ballots []overlay.Ballot) {
-		var validation *chain.Certificate
-		if statement.Kind == chain.Validate {
-			validation = a.pool(statement, ballots)
+	a.onPackets(func(agent *Agent, _ stake.Index, arrived packet) {
+		about, found := blockIn(arrived.message)
+		block := arrived.message
+		if statement, ballots := votesIn(block); statement.Kind == chain.Validate || statement.Kind == chain.Check {
+			block = a.collect(statement, ballots)
 		}
+		isValidated := validatedIn(block) != nil
 		for _, s := range a.secrets {
-			if s.shown || statement.Height != s.candidate.Height {
+			if !found || s.shown || about.Height != s.candidate.Height {
 				continue
 			}
-			if validation != nil && statement.Block == s.candidate.Hash() {
-				s.validation = validation
+			if isValidated && about.Block == s.candidate.Hash() {
+				s.validated = block
 			}
-			s.rivalled = s.rivalled || statement.Iteration > s.candidate.Iteration && (statement.Kind == chain.Ratify || validation != nil && early)
-			if s.rivalled && s.validation != nil {
+			s.rivalled = s.rivalled || about.Iteration > s.candidate.Iteration && (about.Kind == chain.Ratify || isValidated && early)
+			if s.rivalled && s.validated != nil {
 				s.show(agent)
 			}
 		}
 	})
 }
 
-// wouldGiveAway is true of the attackers' votes, and of what might show a secret block, as a committee's
-// certificate might. The rest goes out, so that their relays look alive and keep their leaves.
+// wouldGiveAway is true of the attackers' votes, and of what might show a secret block.
+// The rest goes out, so that their relays look alive and keep their leaves.
 func (a *Attack) wouldGiveAway(message overlay.Message) bool {
 	if block := validatedIn(message); block != nil {
 		proposer, known := a.proposerOf(block)
 		return known && a.Accomplices.Has(proposer)
 	}
 	if certificate := certificateIn(message); certificate != nil {
-		return !certificate.Kind.ShowsRatified()
+		return certificate.Kind == chain.Request
 	}
 	return carriesVotes(message)
 }
@@ -85,5 +88,5 @@ func (s *secret) show(relay *Agent) {
 	s.shown = true
 	relay.played("showed a secret block")
 	leaves := LargestLeaves(relay.network())
-	relay.tell(validated(s.candidate.Outline(), s.validation), leaves[:(len(leaves)+3)/4]...)
+	relay.tell(s.validated, leaves[:(len(leaves)+3)/4]...)
 }

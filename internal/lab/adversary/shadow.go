@@ -30,45 +30,36 @@ func ShadowChain(a *Attack) {
 		if statement.Height < a.NextHeight || statement.Kind.Attests() || statement.Iteration > 0 {
 			return
 		}
-		certificate := a.pool(statement, ballots)
-		if certificate == nil {
+		collected := a.collect(statement, ballots)
+		if collected == nil {
 			return
 		}
 		if statement.Kind == chain.Ratify && statement.Height == a.NextHeight {
 			agent.played("left relays behind")
 			leftBehind = stake.SetOf(slices.DeleteFunc(slices.Clone(a.honestRelays), followers.Has)...)
+		} else if statement.Kind == chain.Ratify {
+			agent.played("went on in the shadow")
 		}
-		agent.tell(certified(certificate), slices.DeleteFunc(LargestRelays(a.network()), leftBehind.Has)...)
-		if statement.Kind == chain.Ratify {
-			a.tellLeaves(certified(certificate))
-		}
-		if other := slices.IndexFunc(a.relays, func(other *Agent) bool { return other != agent }); other >= 0 {
-			a.relays[other].tell(certified(certificate), agent.self) // Its own engine must follow too.
-		}
+		a.publish(agent, collected, slices.DeleteFunc(LargestRelays(a.network()), leftBehind.Has)...)
+		a.tellLeaves(collected)
 	})
 }
 
-// followers returns honest relays that make a quorum with the attackers and the leaves. Those that will be
-// collectors, or asked for news, come last, and the sooner that is the later they come.
+// followers returns honest relays that make a quorum with the attackers and the leaves. None is an anchor.
+// Those that will be collectors come last, and the sooner that is the later they come.
 func (a *Attack) followers(from uint64) (followers stake.Set) {
-	// In a stall the roll shows most relays absent, so those that are left behind ask this far down their height's order.
-	const askedInAStall = 24
 	network, urgency := a.network(), map[stake.Index]int{}
-	table, relays := network.Table, network.Relays()
+	table := network.Table
 	for pair := ShadowPairs; pair >= 0; pair-- {
-		asked := relays[min(len(relays), 2*pair):min(len(relays), 2*pair+2)]
-		for _, relay := range slices.Concat(AllCollectors(network, from+2*uint64(pair)), asked) {
+		for _, relay := range AllCollectors(network, from+2*uint64(pair)) {
 			urgency[relay] = ShadowPairs + 1 - pair
 		}
 	}
-	for _, relay := range CollectorsInOrder(network, from)[:min(len(relays), askedInAStall)] {
-		urgency[relay] = ShadowPairs + 1
-	}
-	ranked := slices.DeleteFunc(slices.Clone(a.honestRelays), stake.SetOf(fallbackCollectors(network, from)...).Has)
+	ranked := slices.DeleteFunc(slices.Clone(a.honestRelays), stake.SetOf(anchors(network, from)...).Has)
 	slices.SortStableFunc(ranked, func(x, y stake.Index) int { return urgency[x] - urgency[y] })
 	held := table.Total() - table.Sum(stake.SetOf(a.honestRelays...))
 	for _, relay := range ranked {
-		if urgency[relay] == 0 || held < stake.Quorum(table.Total())+table.Total()/40 {
+		if held < stake.Quorum(table.Total())+table.Total()/40 {
 			followers.Add(relay)
 			held += table.Of(relay)
 		}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/internal/validator/engine"
 	"github.com/tidewater-clearing/tidewater/internal/validator/ledger"
 	"github.com/tidewater-clearing/tidewater/internal/validator/ledger/ledgertest"
 	"github.com/tidewater-clearing/tidewater/internal/validator/ledger/naive"
@@ -77,7 +78,8 @@ func (w *world) askAgain(m *machine, needed uint64, owed map[*machine][]*order) 
 	if len(owed[m]) == 0 {
 		return nil
 	}
-	if p == nil || p.engine.Status().Final < needed || p.engine.Replica() == nil {
+	// One that is catching up turns desks away. Its final height may be that of its signing record, and not its ledger's.
+	if p == nil || p.engine.Status().Final < needed || p.engine.Status().Condition == engine.CatchingUp || p.engine.Replica() == nil {
 		return fmt.Errorf("%v is not at height %d", m, needed)
 	}
 	owed[m] = slices.DeleteFunc(owed[m], func(o *order) bool {

@@ -50,19 +50,19 @@ func TestTheChainsTimeKeepsUpWhileAQuorumHasRightClocks(t *testing.T) {
 }
 
 // A fast clock does what an attacker would: it proposes a time that is far ahead, and backs any other that is.
-// The leaves don't check, so only 35% of stake refuses.
-func TestRightClocksAtRelaysWithAThirdOfStakeKeepTheChainsTimeFromRunningAhead(t *testing.T) {
+// Only 35% of stake refuses, and most of that is leaves.
+func TestRightClocksWithAThirdOfStakeKeepTheChainsTimeFromRunningAhead(t *testing.T) {
 	w := twenty(t)
-	resetClocks(w, w.machines[:8], 2*time.Minute)
+	resetClocks(w, w.machines[:13], 2*time.Minute)
 	w.run(promisedWait)
 	expectLagBetween(t, w, -2*w.network.Parameters.ClockTolerance.Duration(), promisedWait)
 }
 
 func TestAChainsTimeThatRanAheadWaitsForClocksThatAreSetRight(t *testing.T) {
 	w := twenty(t)
-	resetClocks(w, w.machines[:9], time.Minute)
+	resetClocks(w, w.machines[:14], time.Minute)
 	expect(t, w, time.Minute, "the chain's time runs ahead", func() bool { return chainLag(w) < -50*time.Second })
-	resetClocks(w, w.machines[:9], 0)
+	resetClocks(w, w.machines[:14], 0)
 	w.run(time.Minute + promisedWait)
 	expectLagBetween(t, w, 0, 6*time.Second)
 }

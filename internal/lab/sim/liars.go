@@ -196,6 +196,7 @@ func (p *process) hear(now time.Time, from stake.Index, channel peer.Channel, pa
 	}
 	if channel == peer.Consensus {
 		p.consensusBytes.received += len(payload) + framing
+		w.judge.noteShown(payload)
 	}
 	if w.chance(w.delays.duplication) {
 		later(w.upTo(holdUp), slices.Clone(payload))

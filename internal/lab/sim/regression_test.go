@@ -67,7 +67,7 @@ func TestWavesSlowDownWhenAQuorumRequestsButNeverRatifies(t *testing.T) {
 	w := unstarted(t, withRelays(4), 1, 1, 1, 1)
 	stuckAt := uint64(math.MaxUint64)
 	w.meddle = func(p *process, config *engine.Config) {
-		if watch := config.WrapHost; p.index == 1 {
+		if watch := config.WrapHost; p.index == 1 || p.index == 2 { // The one that is left is too little for a Check.
 			config.WrapHost = func(host engine.Host) engine.Host { return stuckHost{watch(host), &w.judge, &stuckAt} }
 		}
 	}

@@ -46,6 +46,7 @@ var strategies = []strategy{
 	{"forged-candidates", first(smallestFirst), tactics{adversary.WithholdVotes, adversary.ForgeCandidates}, nil},
 	{"forged-votes", first(largestLeaves), tactics{adversary.WithholdVotes, adversary.ForgeVotes}, nil},
 	{"pester-relays", first(smallestRelays), tactics{adversary.WithholdVotes, adversary.Pester}, nil},
+	{"keep-asking", first(smallestRelays), tactics{adversary.WithholdVotes, adversary.KeepAsking}, nil},
 	{"crowd-relays", first(smallestFirst), tactics{adversary.WithholdVotes, adversary.CrowdRelays}, nil},
 
 	// With outages that move: pursuit.go.

@@ -154,7 +154,7 @@ func (v *voteWatch) lacks(vote *signedVote) string {
 	if !v.isRecorded(statement) {
 		return "its record"
 	}
-	block := v.world.judge.blocks[statement.Block] // If it is nil, no ledger was ever asked about the block, so it is empty.
+	block := v.world.judge.blocks[statement.Block] // It has no batches here if no ledger node was ever asked about it.
 	if statement.Kind == chain.Ratify && vote.asRelay && !v.faulty && block != nil && !v.disk.keeps(chain.AppendHashes(nil, block.Batches), true) {
 		return "the list of its block's batches"
 	}
@@ -172,6 +172,9 @@ func (v *voteWatch) checkVouching(statement chain.Statement) {
 		return
 	}
 	block := v.world.judge.blocks[statement.Block]
+	if statement.Kind == chain.Check && !v.world.network.IsEmergency(statement.Iteration) && (block == nil || !block.HasItsContents()) {
+		v.world.fail("%v signs %v, and no ledger node has looked at that block", v.process, statement)
+	}
 	if block == nil || v.harmed || v.disk.pool != nil {
 		return
 	}

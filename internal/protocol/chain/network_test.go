@@ -125,11 +125,23 @@ func TestTicketsAreWonInProportionToStake(t *testing.T) {
 	}
 }
 
-func TestAnExecuteCertificateNeedsMoreThanAThird(t *testing.T) {
-	network := chaintest.New(t, []uint64{100, 1, 199})
-	statement := chain.Statement{Kind: chain.Execute, Height: 2}
-	if network.VerifyCertificate(network.Certify(statement, 0)) == nil || network.VerifyCertificate(network.Certify(statement, 0, 1)) != nil {
-		t.Error("exactly a third must fail, and one unit more must pass")
+func TestTheLedgerNodesCertificatesNeedTheirShareOfStake(t *testing.T) {
+	network := chaintest.New(t, []uint64{369, 1, 630})
+	for _, statement := range []chain.Statement{{Kind: chain.Check, Height: 1}, {Kind: chain.Execute, Height: 2}} {
+		if network.VerifyCertificate(network.Certify(statement, 0)) == nil || network.VerifyCertificate(network.Certify(statement, 0, 1)) != nil {
+			t.Errorf("%v: one unit under 37%% must fail, and 37%% must pass", statement.Kind)
+		}
+	}
+}
+
+// A third must never be enough, and the relays that are left when a third is gone must always be.
+func TestNoGenesisLetsAThirdForgeOrBlockACheck(t *testing.T) {
+	for percent, valid := range map[uint32]bool{33: false, 34: true, 41: true, 42: false} {
+		parameters := genesis.DefaultParameters()
+		parameters.RelayStakePercent, parameters.CheckStakePercent = 75, percent
+		if err := parameters.Validate(); (err == nil) != valid {
+			t.Errorf("%d%%: %v", percent, err)
+		}
 	}
 }
 
@@ -139,7 +151,7 @@ func TestTheAnchorsAreJustEnoughToDenyAQuorum(t *testing.T) {
 		largest, count := network.Table.Largest(), len(network.Anchors())
 		if !slices.Equal(network.Anchors(), largest[:count]) ||
 			network.Table.IsQuorum(stake.SetOf(largest[count:]...)) || !network.Table.IsQuorum(stake.SetOf(largest[count-1:]...)) {
-			t.Errorf("stakes %v have the fallback collectors %v", stakes, network.Anchors())
+			t.Errorf("stakes %v have the anchors %v", stakes, network.Anchors())
 		}
 	}
 }

@@ -253,10 +253,13 @@ func syncBatches(into *store.Store, batches []*mempool.Batch) error {
 // enough stake to forge them can also keep the block itself from honest nodes. At most one block is
 // ratified in an iteration, and its closing block follows from it, so a ledger node can tell what the hash must be.
 func (r *relay) checkClosingBlock() {
-	if r.parentOfClosing == nil || r.executions[r.parentOfClosing.Block] == nil {
+	if r.parentOfClosing == nil {
 		return
 	}
-	results, _ := r.host.Results(r.parentOfClosing.Block)
+	results, executed := r.host.Results(r.parentOfClosing.Block)
+	if !executed {
+		return
+	}
 	if right := r.executions[r.parentOfClosing.Block].block.Closing(results); right.Hash() != r.closing.Block {
 		r.engine.raiseAlarm(fmt.Errorf("ratified block %d.%d (%v) does not have the results that its parent gives here", right.Height, right.Iteration, r.closing.Block))
 	}

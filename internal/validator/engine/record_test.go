@@ -12,6 +12,12 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/validator/store/disk"
 )
 
+// finalAt returns a block with a proof that has the right shape, and no signatures.
+func finalAt(height uint64) chain.FinalBlock {
+	header, unsigned := chain.Header{Height: height}, &chain.Certificate{Statement: chain.Statement{Kind: chain.Seal}}
+	return chain.FinalBlock{Block: &chain.Block{Header: header}, Finality: &chain.Finality{Headers: []chain.Header{header, header}, Validation: unsigned, Seal: unsigned}}
+}
+
 // Without its floor a record counts as lost, and its validator could not help to end a stall.
 func TestTheFloorOutlivesTheVotesThatAreForgotten(t *testing.T) {
 	files := disk.NewMemory()
@@ -21,7 +27,8 @@ func TestTheFloorOutlivesTheVotesThatAreForgotten(t *testing.T) {
 	const heights = 3000
 	for height := uint64(1); height <= heights; height++ {
 		vote := chain.Statement{Kind: chain.Seal, Height: height}
-		must.Succeed(t, record.save([]consensus.Record{{Tip: &chain.Certificate{Statement: vote}}, {Signed: &vote}}, height-1))
+		final := finalAt(height - 1)
+		must.Succeed(t, record.save([]consensus.Record{{Tip: &chain.Certificate{Statement: vote}}, {Signed: &vote}, {Final: &final}}, height-1))
 	}
 	files.CutPower()
 	_, records, _, err := openSigningRecord(files, "data")

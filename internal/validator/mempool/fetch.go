@@ -65,7 +65,7 @@ func (p *Pool) Fetch(now time.Time, block *chain.Block, from stake.Index) {
 		if from != nobody {
 			f.from = from
 		}
-		if block.Validation != nil {
+		if block.Check != nil {
 			f.block = block
 		}
 		return
@@ -160,11 +160,11 @@ func (p *Pool) source(f *fetch, digest chain.Hash, missing int) stake.Index {
 }
 
 // fallbacks returns some relays that have not failed this fetch. The best are those that have answered,
-// and the next best those that validated the block, some of which are honest and hold it.
+// and the next best those that checked the block, some of which are honest and hold it. Its committee saw only the header.
 func (p *Pool) fallbacks(f *fetch) []stake.Index {
 	likely := []stake.Set{f.answered}
-	if f.block.Validation != nil {
-		likely = append(likely, f.block.Validation.Signers)
+	if f.block.Check != nil {
+		likely = append(likely, f.block.Check.Signers)
 	}
 	for _, relays := range likely {
 		fit := func(relay stake.Index) bool { return relays.Has(relay) && p.isWorthAsking(f, relay) }

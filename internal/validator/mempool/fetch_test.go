@@ -67,12 +67,13 @@ func TestABlockShownToItsProposerAloneIsSpreadByMany(t *testing.T) {
 	}
 }
 
-func TestABatchThatFewHoldIsSoughtAmongThoseWhoValidatedIt(t *testing.T) {
+func TestABatchThatFewHoldIsSoughtAmongThoseWhoCheckedIt(t *testing.T) {
 	w := newStalledWorld(t, 100)
 	w.lose = withoutInventories
 	n, liar := w.relays[0], w.relays[1]
 	block := w.blockOf(1, w.plant(liar, 1, sound, w.relays[2:4]...))
-	block.Validation = &chain.Certificate{Signers: stake.SetOf(1, 2, 3, 4, 5, 6, 7)}
+	block.Validation = &chain.Certificate{Signers: stake.SetOf(1, 8, 9, 10, 11, 12, 13)} // It saw only the header.
+	block.Check = &chain.Certificate{Signers: stake.SetOf(1, 2, 3, 4, 5, 6, 7)}
 	w.run(second)
 	n.fetch(block, liar)
 	w.until(800*ms, "it is fetched", func() bool { return n.has(block.Batches...) })
