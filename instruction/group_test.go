@@ -188,6 +188,51 @@ func TestOnlyBodiesAreUnpacked(t *testing.T) {
 	}
 }
 
+func passesPacked(bodies [][]byte, packed []byte) bool {
+	enough, err := UnpackEnough(bodies, packed)
+	return err == nil && NewVerifier(testChain, testKeys).VerifyAll(enough) == nil
+}
+
+func TestOneOfEachGroupIsEnoughToFindAnyChangedBit(t *testing.T) {
+	bodies, packed := Pack(encodeAll(tradesOf(6, 2, 3))[:5])
+	if enough := must.Get(UnpackEnough(bodies, packed)); len(enough) != 2 || !passesPacked(bodies, packed) {
+		t.Fatalf("%d instructions are checked for three groups, or they don't pass", len(enough))
+	}
+	for _, part := range [][]byte{bodies[4], packed} {
+		for bit := range 8 * len(part) {
+			part[bit/8] ^= 1 << (bit % 8)
+			if passesPacked(bodies, packed) {
+				t.Fatalf("it passes with bit %d of %d bytes changed", bit, len(part))
+			}
+			part[bit/8] ^= 1 << (bit % 8)
+		}
+	}
+}
+
+// A signer chooses its leaves, and can have a relay pack them as it likes.
+func TestALeafPassesOnlyInTheNameOfItsGroupsSigner(t *testing.T) {
+	thief, ownKey := signerOf(5), func(member uint64) Key { key, _ := testKeys(member, 0); return key }
+	cancel := func(by uint64) *Instruction {
+		return &Instruction{Kind: Cancel, Ref: "r", Expiry: 1, By: by, Target: "t"}
+	}
+	petition := func(key Key) *Instruction {
+		return &Instruction{Kind: Petition, Ref: "p", Expiry: 1, By: ValidatorSender(7), Key: key, Governance: Governance{Amendment: "\x01"}}
+	}
+	for name, c := range map[string]struct {
+		group  []*Instruction
+		signer Signer
+	}{
+		"another member's":          {[]*Instruction{cancel(5), cancel(6)}, thief},
+		"a petition by another key": {[]*Instruction{petition(ownKey(5)), petition(ownKey(6))}, Signer{Member: ValidatorSender(7), Secret: thief.Secret}},
+	} {
+		SignTogether(testChain, c.signer, c.group...)
+		c.group[1].Signatures[0].Member = c.group[1].By
+		if encoded := encodeAll(c.group); !passesPacked(Pack(encoded[:1])) || passesPacked(Pack(encoded)) {
+			t.Errorf("%s: the first alone must pass, and the two must not", name)
+		}
+	}
+}
+
 // FuzzUnpack is a relay that writes what it likes for the signatures of some real bodies.
 func FuzzUnpack(f *testing.F) {
 	all := encodeAll(tradesOf(7, 2, 3, 4, 6, 7))
@@ -197,8 +242,8 @@ func FuzzUnpack(f *testing.F) {
 	f.Add(slices.Concat([]byte{1}, make([]byte, 64+40)))
 	verifier := NewVerifier(testChain, testKeys)
 	f.Fuzz(func(t *testing.T, packed []byte) {
-		whole, err := Unpack(bodies, packed)
-		if err == nil && verifier.VerifyAll(whole) == nil && !slices.EqualFunc(whole, sent, bytes.Equal) {
+		enough, err := UnpackEnough(bodies, packed)
+		if err == nil && verifier.VerifyAll(enough) == nil && !slices.EqualFunc(must.Get(Unpack(bodies, packed)), sent, bytes.Equal) {
 			t.Errorf("%x passes, and is not what the desks sent", packed)
 		}
 	})
@@ -227,7 +272,7 @@ func BenchmarkCheckAGathering(b *testing.B) {
 			verifier := NewVerifier(testChain, testKeys)
 			for b.Loop() {
 				verifier.checked.newer = nil
-				must.Succeed(b, verifier.VerifyAll(must.Get(Unpack(bodies, packed))))
+				must.Succeed(b, verifier.VerifyAll(must.Get(UnpackEnough(bodies, packed))))
 			}
 			b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*size), "ns/transfer")
 			b.ReportMetric(float64(PackedSignatures(packed))/float64(size), "signatures/transfer")

@@ -1,10 +1,8 @@
 package instruction
 
 import (
-	"bytes"
 	"crypto/ed25519"
 	"encoding/binary"
-	"fmt"
 
 	"github.com/tidewater-clearing/tidewater/internal/protocol/merkle"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/wire"
@@ -14,7 +12,7 @@ import (
 // signature is written once, with its tree in place of the paths. A hash is written only for a branch
 // that leads to none of these instructions, so a whole group takes 64 bytes, and about 19 for each leaf.
 //
-// It is only compression. Unpacking gives back each instruction with its own path, to be checked as if a desk
+// It is only compression. Unpacking gives back each instruction with its own path, which is checked as if a desk
 // had sent it. So however a relay packs, splits or mixes groups, it can't make anything pass that was not signed.
 //
 // The packed form is the number of signatures, and then each one's bytes and tree. A tree is written from the
@@ -125,128 +123,4 @@ func Pack(encoded [][]byte) (bodies [][]byte, packed []byte) {
 // PackedSignatures returns how many signatures some packed ones say that they are.
 func PackedSignatures(packed []byte) int {
 	return wire.NewReader(packed).Count(len(packed) / ed25519.SignatureSize)
-}
-
-// A slot is one signer's part of one instruction, as the trees are read.
-type slot struct {
-	// signed is the instruction's terms and expiry.
-	signed, signature, salt []byte
-	// leaf is its place among the nodes.
-	leaf int
-}
-
-// An unpackedNode is a node of any of the trees. A root's parent is noParent.
-type unpackedNode struct {
-	hash            merkle.Hash
-	parent, sibling int
-}
-
-const noParent = -1
-
-type unpacker struct {
-	*wire.Reader
-	slots []slot
-	nodes []unpackedNode
-	// next is the slot after the last leaf's.
-	next int
-}
-
-// Unpack is the inverse of Pack. It checks no signature, and validates no instruction.
-func Unpack(bodies [][]byte, packed []byte) ([][]byte, error) {
-	u := unpacker{Reader: wire.NewReader(packed), slots: make([]slot, 0, 2*len(bodies))}
-	firstSlots := make([]int, 1, 1+len(bodies))
-	for _, body := range bodies {
-		signed, signers, size := skim(body)
-		if size != len(body) || signers == 0 {
-			return nil, ErrMalformed
-		}
-		for range signers {
-			u.slots = append(u.slots, slot{signed: body[:signed]})
-		}
-		firstSlots = append(firstSlots, len(u.slots))
-	}
-	u.nodes = make([]unpackedNode, 0, 2*len(u.slots))
-	for range u.Count(len(u.slots)) {
-		u.readTree(u.Take(ed25519.SignatureSize), 0)
-	}
-	for i := range u.slots {
-		if u.slots[i].signature == nil {
-			u.Fail("a signature is missing")
-		}
-	}
-	if err := u.Finish(); err != nil {
-		return nil, fmt.Errorf("%w: %w", ErrBadSignature, err)
-	}
-	whole := make([][]byte, len(bodies))
-	var buffer []byte
-	for index, body := range bodies {
-		buffer = u.appendSignatures(append(buffer[:0], body...), u.slots[firstSlots[index]:firstSlots[index+1]])
-		whole[index] = bytes.Clone(buffer)
-	}
-	return whole, nil
-}
-
-// readTree reads a subtree, and returns the place of its root among the nodes.
-func (u *unpacker) readTree(signature []byte, depth int) int {
-	node := unpackedNode{parent: noParent}
-	switch tag := u.Uvarint(); {
-	case u.Err() != nil:
-	case tag == innerTag && depth < maxPathLength:
-		left := u.readTree(signature, depth+1)
-		right := u.readTree(signature, depth+1)
-		u.nodes[left].parent, u.nodes[left].sibling = len(u.nodes), right
-		u.nodes[right].parent, u.nodes[right].sibling = len(u.nodes), left
-		if depth > 0 { // No path holds the root.
-			node.hash = merkle.Node(&u.nodes[left].hash, &u.nodes[right].hash)
-		}
-	case tag == absentTag && depth > 0:
-		u.Fill(node.hash[:])
-	case tag >= firstLeafTag && tag-firstLeafTag < uint64(len(u.slots)):
-		node.hash = u.readLeaf(signature, int(tag-firstLeafTag), depth)
-	default:
-		u.Fail("a tree is malformed")
-	}
-	u.nodes = append(u.nodes, node)
-	return len(u.nodes) - 1
-}
-
-func (u *unpacker) readLeaf(signature []byte, skipped, depth int) (hash merkle.Hash) {
-	at := (u.next + skipped) % len(u.slots)
-	filled := &u.slots[at]
-	if filled.signature != nil {
-		u.Fail("a signature is repeated")
-	}
-	u.next, filled.signature, filled.leaf = at+1, signature, len(u.nodes)
-	if depth > 0 {
-		filled.salt = u.Take(saltSize)
-		hash = groupLeaf(filled.salt, filled.signed)
-	}
-	return hash
-}
-
-func (u *unpacker) appendSignatures(b []byte, slots []slot) []byte {
-	grouped := false
-	for _, each := range slots {
-		b, grouped = append(b, each.signature...), grouped || each.salt != nil
-	}
-	for i := 0; grouped && i < len(slots); i++ {
-		var path [maxPathSize]byte
-		b = wire.AppendBytes(b, u.appendPath(path[:0], slots[i]))
-	}
-	return b
-}
-
-func (u *unpacker) appendPath(b []byte, of slot) []byte {
-	if of.salt == nil {
-		return b
-	}
-	siblings, sides := make([]merkle.Hash, 0, maxPathLength), uint64(0)
-	for at := of.leaf; u.nodes[at].parent != noParent; at = u.nodes[at].parent {
-		sibling := u.nodes[at].sibling
-		if sibling < at {
-			sides |= 1 << len(siblings)
-		}
-		siblings = append(siblings, u.nodes[sibling].hash)
-	}
-	return appendPath(b, of.salt, sides, siblings)
 }

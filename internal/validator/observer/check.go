@@ -137,11 +137,11 @@ func (c *signatureChecks) verdict(batch *mempool.Batch, height uint64) error {
 }
 
 func (c *signatureChecks) verify(batch *mempool.Batch) error {
-	whole, err := batch.Whole()
+	toCheck, err := batch.ToCheck()
 	if err != nil {
 		return err
 	}
-	return c.verifier.VerifyAll(whole)
+	return c.verifier.VerifyAll(toCheck)
 }
 
 func (c *signatureChecks) forget(final uint64) {
