@@ -117,7 +117,7 @@ func TestASignatureIsCheckedOnceAndOnlyRememberedIfRight(t *testing.T) {
 	}
 	must.Succeed(t, verifier.VerifyAll(encoded[:2]))
 	for _, key := range verifier.cache {
-		key.point, key.expanded = nil, nil // Any further check would panic.
+		key.expanded = nil // Any further check would fail.
 	}
 	if err := errors.Join(verifier.VerifyAll(encoded), verifier.VerifyEach(encoded[7:8])[0]); err != nil || len(verifier.checked.newer) != 3 {
 		t.Errorf("got %v, and %d signatures for three groups", err, len(verifier.checked.newer))

@@ -226,7 +226,7 @@ func BenchmarkVerifyAll(b *testing.B) {
 			var encoded [][]byte
 			for i := range uint64(size) {
 				in := trade()
-				in.From.Member, in.To.Member = i%testMembers, (i*7+1)%testMembers
+				in.Ref, in.From.Member, in.To.Member = fmt.Sprint(i), i%testMembers, (i*7+1)%testMembers
 				in = signed(in)
 				encoded = append(encoded, in.Encode())
 			}

@@ -1,5 +1,7 @@
 # Checking desks' signatures: our own batch equation, taken out and put back
 
+*Superseded by [groups](groups.md): keys no longer recur in a batch, so the equation and the larger lots are gone again.*
+
 A transfer has 1.5 signatures on average and relays check them all, so on a relay this costs several times what execution does: in
 a ten-validator run it was 44% of a relay's CPU.
 
