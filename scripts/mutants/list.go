@@ -161,7 +161,7 @@ var mutants = []mutant{
 	{"a candidate's signature is not checked", consensus + "/blocks.go",
 		`!c.network.VerifyVote(proposal)`, `false`, []string{overlay, sim}},
 	{"candidates' batches are taken as ratified, so relays skip signatures", mempool + "/intake.go",
-		`vouched := p.vouches(body, signatures)`, `vouched := a.namedAt > 0 || p.vouches(body, signatures)`, []string{mempool, sim}},
+		`toCheck[i], a.fault = a.ToCheck()`, `if a.namedAt == 0 { toCheck[i], a.fault = a.ToCheck() }`, []string{mempool, sim}},
 	{"a batch is held while it is still being checked", mempool + "/blocks.go",
 		`h == nil || h.stage == checking`, `h == nil`, []string{mempool, sim}},
 	{"a relay that catches up checks batches that will be final first", mempool + "/intake.go",
@@ -169,7 +169,7 @@ var mutants = []mutant{
 	{"checks that were put off are never made", mempool + "/pool.go",
 		`, p.intake.resumeAt)`, `)`, []string{mempool}},
 	{"a block is limited by its size alone", mempool + "/batch.go",
-		`b.Load += instruction.Surcharge(body)`, `_ = body`, []string{mempool}},
+		`return max(packed, alone)`, `return max(b.Size, 0*packed*alone)`, []string{mempool}},
 	{"a new sieve forgets the trades that are short", ledger + "/queues.go",
 		`q.lacked = newSieve(q.short.size)`, `q.lacked = newSieve(q.short.size); return`, []string{ledger}},
 	{"undoing a block leaves its trades in the queues", ledger + "/ledger.go",
@@ -493,7 +493,7 @@ var mutants = []mutant{
 	{"a flooding member's signatures are checked all the same", api + "/admission.go",
 		`s.hasNoRoomFor(sent.encoded)`, `false`, []string{api}},
 	{"admission lets a wrong signature through", replica + "/admission.go",
-		`verdicts[i], signatures = signatures[0], signatures[1:]`, `signatures = signatures[1:]`, []string{replica, api}},
+		`r.verifier.VerifyEach(encoded)`, `make([]error, len(encoded))`, []string{replica, api}},
 
 	// Busy relays.
 	{"a relay undoes a candidate to execute a later one", engine + "/follower.go",
