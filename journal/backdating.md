@@ -32,6 +32,12 @@ A block without a proposer has no contents and is never refused, so a height can
 - If the quorum needs a slow clock, the height after a stall ends empty, since all its candidates jump. Over 1,500 seeds of the simulator, which has clocks up to five minutes wrong, resuming took
   2.8 s at the median as before, 12.5 s at p99 against 11.6 s, and 80 s at worst against 37 s. That worst seed has such clocks, and a committee of one seat.
 
+## The day's statement
+
+The ISO gateway drew a day's statement from the first checkpoint after midnight, so it listed what settled in between. A checkpoint at each day's last block would prove the very balances. But nobody knows
+which block is the last until the next has come, and relays serve only their newest checkpoint, so a gateway that was down at midnight would still have to work back. So it always does: it takes
+the postings since midnight off the proven positions, and keeps the receipt of each. That none of those is missing has no proof, as with any list of movements. It would show as an opening balance that is not the last closing one.
+
 ## What it gave
 
 On four real validators the seller had half its coupon before, and now has all of it. In three runs of 12 validators with stalls and power cuts, and days of 7 s, the audit's new check `backdating`

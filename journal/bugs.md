@@ -206,3 +206,5 @@ What tests and reviews have found, and the test that keeps each one away.
 - **A relay that took longer to save a checkpoint than the chain took to reach the next did no other upkeep.** Its ref index was never compacted, and an archive called old instructions too old for good. The indexes now get turns between checkpoints. `TestForgettingRefsAmongTheFaultsBreaksNoPromise`.
 - **A ledger node looked for a rare batch among the block's committee, which no longer sees the contents.** A proposer that gave the batch to three honest relays stopped the chain for 40 s in the simulator. The search now goes to the signers of Check, and that certificate is verified for ratified blocks too. `TestABatchThatFewHoldIsSoughtAmongThoseWhoCheckedIt`, and `rare-batch` in `TestEveryAttackOnEqualStakesKeepsThePromisedWait`.
 - **The simulator's judge knew only the blocks that some ledger had looked at.** Once votes stopped waiting for ledgers it missed forks, and hundreds of seeds without the Lock or Seal rule broke no promise. It now learns of every validated block. `TestEachSigningRuleIsMissedWhenLeftOut`.
+- **A day's ISO statement ran on into the next day,** up to the first checkpoint, and a gateway that had been down wrote one statement for several days. `TestADaysStatementIsAsOfItsEnd`, `TestAGatewayThatWasDownForDaysStatesEachOfThem`.
+- **A trade that was open before the gateway's first start could end as rejected,** which also freed its `TxId`. `TestATradeThatWasOpenBeforeTheFirstStartEndsAsCancelled`.

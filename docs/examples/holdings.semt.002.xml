@@ -6,9 +6,9 @@
       <LastPgInd>true</LastPgInd>
     </Pgntn>
     <StmtGnlDtls>
-      <StmtId>58240</StmtId>
+      <StmtId>2026-12-31</StmtId>
       <StmtDtTm>
-        <DtTm>2027-01-01T00:00:00.000Z</DtTm>
+        <DtTm>2026-12-31T23:59:59.999Z</DtTm>
       </StmtDtTm>
       <Frqcy>
         <Cd>DAIL</Cd>

@@ -6,11 +6,11 @@
       <LastPgInd>true</LastPgInd>
     </Pgntn>
     <StmtGnlDtls>
-      <StmtId>58240</StmtId>
+      <StmtId>2026-12-31</StmtId>
       <StmtPrd>
         <FrDtTmToDtTm>
           <FrDtTm>2026-12-31T00:00:00.000Z</FrDtTm>
-          <ToDtTm>2027-01-01T00:00:00.000Z</ToDtTm>
+          <ToDtTm>2026-12-31T23:59:59.999Z</ToDtTm>
         </FrDtTmToDtTm>
       </StmtPrd>
       <Frqcy>

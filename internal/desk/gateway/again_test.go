@@ -135,3 +135,22 @@ func TestATradeThatWasOpenEndsAsCancelledAndKeepsItsTxId(t *testing.T) {
 		o.expect("sese.028\n" + first + "\nsese.024.a CANS\nsese.024.b REFE")
 	}
 }
+
+func TestATradeThatWasOpenBeforeTheFirstStartEndsAsCancelled(t *testing.T) {
+	o := inMemory(t)
+	sale := o.gift("S", 1500)
+	sale.From, sale.To, sale.Schedule.Wait = sale.To, sale.From, true
+	o.offer(sale)
+	o.step()
+	o.root = "afresh"
+	o.restart()
+	o.turn()
+	o.offer(instruction.Instruction{Kind: instruction.Suspend, Ref: "X", By: 0, Subject: 2}, 3)
+	o.settle()
+	o.offer(instruction.Instruction{Kind: instruction.Issue, Ref: "I", By: 1, To: sale.From, ISIN: bond, Quantity: 500})
+	o.settle()
+	o.sendAndSettle("again", o.sale("S"))
+	o.expect(`
+		sese.024 CANS
+		sese.024.again REFE`)
+}

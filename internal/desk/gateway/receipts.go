@@ -62,10 +62,8 @@ func (g *Gateway) note(r *receipt.Receipt) {
 	case own || r.Moved().Quantity > 0:
 		g.report(r, e, source)
 	}
-	for _, posting := range g.desk.Postings(g.underTxID(r), source) {
-		g.Postings.set(g.nextSerial(), &posting)
-	}
-	e.Correctable = isTrade && iso20022.IsRejection(r, e.Outcome) && r.Outcome != instruction.RefUsed
+	g.post(r, source)
+	e.Correctable = isTrade && iso20022.IsRejection(r, source, e.Outcome) && r.Outcome != instruction.RefUsed
 	e.Outcome, e.Rejected, e.Ended = r.Outcome, false, 0
 	if r.Outcome.Ended() {
 		e.Message, e.Signed, e.Ended = nil, nil, int64(r.Time)

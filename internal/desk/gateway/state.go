@@ -24,8 +24,8 @@ type state struct {
 	// Alleged are the other members' unmatched instructions of which notice has been given, by sender and ref.
 	Alleged table[string, struct{}] `json:",omitzero"`
 	// Postings are those since the last day's statement, and Queries the statements that are owed.
-	Postings table[uint64, iso20022.Posting] `json:",omitzero"`
-	Queries  table[uint64, query]            `json:",omitzero"`
+	Postings table[uint64, posting] `json:",omitzero"`
+	Queries  table[uint64, query]   `json:",omitzero"`
 	// Admitted are the BICs of members who are not founders. Nodes may prune the receipts that proved them.
 	Admitted table[uint64, string] `json:",omitzero"`
 }
@@ -43,7 +43,7 @@ type progress struct {
 	Serial uint64
 	// Began is the time of the first start. The entries say nothing of TxIds from before it.
 	Began int64
-	// PeriodStart is the time of the last day's statement, or of the first start.
+	// PeriodStart is the end of the last day that has had its statement, or the time of the first start.
 	PeriodStart int64
 	// Ended says which of the ended trades on disk count.
 	Ended endedSpan

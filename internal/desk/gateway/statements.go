@@ -2,12 +2,23 @@ package gateway
 
 import (
 	"context"
+	"encoding/json"
 	"slices"
+	"strconv"
 	"sync/atomic"
 
+	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/desk/iso20022"
+	"github.com/tidewater-clearing/tidewater/internal/must"
 	"github.com/tidewater-clearing/tidewater/receipt"
 )
+
+// A posting waits for the statement of its day.
+type posting struct {
+	iso20022.Posting
+	// Receipt is that of an issue, a redemption or a repayment, until it is filed. A trade's is filed with its confirmation.
+	Receipt json.RawMessage `json:",omitzero"`
+}
 
 // A query is a statement that is owed. Positions can be proven only at a checkpoint, so it waits for the next.
 type query struct {
@@ -27,6 +38,17 @@ type drawing struct {
 type drawn struct {
 	statement *receipt.Statement
 	err       error
+}
+
+// post notes what a receipt did to the member's bonds.
+func (g *Gateway) post(r *receipt.Receipt, source *iso20022.Message) {
+	for _, made := range g.desk.Postings(g.underTxID(r), source) {
+		p := &posting{Posting: made}
+		if !r.Instruction.Kind.IsTrade() {
+			p.Receipt = must.Get(r.MarshalJSON())
+		}
+		g.Postings.set(g.nextSerial(), p)
+	}
 }
 
 func (g *Gateway) takeQuery(a arrival) {
@@ -66,54 +88,94 @@ func (g *Gateway) writeStatements() {
 		return
 	}
 	for _, serial := range g.Queries.keys() {
-		if owed := g.Queries.rows[serial]; owed.AtLeast <= result.statement.Height {
+		switch owed := g.Queries.rows[serial]; {
+		case owed.AtLeast > result.statement.Height:
+			continue
+		case owed.Message == nil:
+			g.closeDays(result.statement)
+		default:
 			g.answerQuery(owed, result.statement)
-			g.Queries.set(serial, nil)
 		}
+		g.Queries.set(serial, nil)
 	}
 }
 
-func (g *Gateway) noteEndOfDay() {
-	if g.final == nil {
-		return
-	}
+// dayToClose returns the first business day that has had no statement, and the time at which it ends.
+func (g *Gateway) dayToClose() (_ instruction.Date, end int64) {
 	calendar := g.Genesis.Calendar()
 	day := calendar.AddBusinessDays(calendar.DateAt(g.Progress.PeriodStart), 0)
+	return day, calendar.Start(day + 1)
+}
+
+func (g *Gateway) noteEndOfDay() {
+	_, end := g.dayToClose()
 	owed := slices.ContainsFunc(g.Queries.keys(), func(serial uint64) bool { return g.Queries.rows[serial].Message == nil })
-	if calendar.DateAt(int64(g.final.Time)) > day && !owed {
+	if g.final != nil && int64(g.final.Time) >= end && !owed {
 		g.Queries.set(g.nextSerial(), &query{AtLeast: g.final.Height})
 	}
 }
 
-func (g *Gateway) answerQuery(owed *query, proven *receipt.Statement) {
-	period := &iso20022.Period{From: g.Progress.PeriodStart, To: int64(proven.Time), Height: proven.Height, Closing: proven.Positions}
+// periodUntil returns the period from the last day's statement up to and including a time, which is not after the positions'.
+func (g *Gateway) periodUntil(last int64, id string, proven *receipt.Statement) *iso20022.Period {
+	period := &iso20022.Period{ID: id, From: g.Progress.PeriodStart, To: last, Positions: proven.Positions}
 	for _, serial := range g.Postings.keys() {
-		if posting := g.Postings.rows[serial]; posting.Height <= proven.Height {
-			period.Postings = append(period.Postings, *posting)
+		switch p := g.Postings.rows[serial]; {
+		case p.Height > proven.Height:
+		case p.Time > last:
+			period.Later = append(period.Later, p.Posting)
+		default:
+			period.Postings = append(period.Postings, p.Posting)
 		}
 	}
+	return period
+}
+
+func (g *Gateway) answerQuery(owed *query, proven *receipt.Statement) {
 	source, _ := iso20022.Parse(owed.Message)
 	wanted, _ := source.ReadQuery()
-	if owed.Message == nil {
-		g.reply("", g.desk.Statements(iso20022.Query{Report: iso20022.PostingReport}, source, period)...)
-		wanted.Report = iso20022.HoldingsReport
-		g.closeDay(period)
-	}
-	if replies := g.desk.Statements(wanted, source, period); replies != nil {
-		g.reply(owed.Label, replies...)
-		g.keepProof(owed.Label, wanted.Report, proven)
+	period := g.periodUntil(int64(proven.Time), strconv.FormatUint(proven.Height, 10), proven)
+	g.reply(owed.Label, g.desk.Statements(wanted, source, period)...)
+	g.keepProof(owed.Label, wanted.Report, proven)
+}
+
+// closeDays writes the statements of each day that had ended when the positions were taken. Those are from the next day at
+// the earliest, or from a week later if the gateway was down. So a day's balances are worked back from them, by the postings since its end.
+func (g *Gateway) closeDays(proven *receipt.Statement) {
+	for day, end := g.dayToClose(); end <= int64(proven.Time); day, end = g.dayToClose() {
+		period := g.periodUntil(end-1, day.String(), proven)
+		statements := func(kind iso20022.Kind) []iso20022.Reply {
+			return g.desk.Statements(iso20022.Query{Report: kind}, new(iso20022.Message), period)
+		}
+		if replies := append(statements(iso20022.PostingReport), statements(iso20022.HoldingsReport)...); len(replies) > 0 {
+			g.reply("", replies...)
+			g.keepProof("", iso20022.HoldingsReport, proven)
+			g.keepPostingsReceipts()
+		}
+		g.startPeriod(end)
 	}
 }
 
-// closeDay starts the next period, and forgets what no message will need again.
-func (g *Gateway) closeDay(period *iso20022.Period) {
-	g.Progress.PeriodStart = period.To
-	for serial, posting := range g.Postings.rows {
-		if posting.Height <= period.Height {
+// keepPostingsReceipts files the receipts that the postings still hold, under the number of the last reply.
+func (g *Gateway) keepPostingsReceipts() {
+	kept := 0
+	for _, serial := range g.Postings.keys() {
+		if p := g.Postings.rows[serial]; p.Receipt != nil {
+			kept++
+			g.keepProof(strconv.Itoa(kept), "posting", p.Receipt)
+			g.Postings.set(serial, &posting{Posting: p.Posting})
+		}
+	}
+}
+
+// startPeriod also forgets what no message will need again.
+func (g *Gateway) startPeriod(start int64) {
+	g.Progress.PeriodStart = start
+	for serial, p := range g.Postings.rows {
+		if p.Time < start {
 			g.Postings.set(serial, nil)
 		}
 	}
-	horizon := period.To - remembered.Milliseconds()
+	horizon := start - remembered.Milliseconds()
 	g.ended.forget(horizon)
 	for name, e := range g.Entries.rows {
 		if e.Ended != 0 && e.Ended < horizon {

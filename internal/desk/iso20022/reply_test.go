@@ -59,8 +59,8 @@ func TestTheDocumentedRepliesAreThoseThatAreWritten(t *testing.T) {
 	seller, buyer := deskOf(1), deskOf(2)
 	m, in, _ := read(seller, messagetest.Example(t, sale))
 	unmatched, settled := receiptOf(in, instruction.Unmatched, instruction.Progress{}), receiptOf(in, instruction.Settled, instruction.Progress{})
-	period := &Period{From: settlementDay.Add(-9 * time.Hour).UnixMilli(), To: settlementDay.Add(15 * time.Hour).UnixMilli(), Height: 58240,
-		Closing: []receipt.Position{{Account: "1", Asset: bond, Quantity: 9500}, {Account: "1", Asset: "USD", Quantity: 50125}}, Postings: seller.Postings(settled, m)}
+	period := &Period{From: settlementDay.Add(-9 * time.Hour).UnixMilli(), To: settlementDay.Add(15*time.Hour).UnixMilli() - 1, ID: "2026-12-31",
+		Positions: []receipt.Position{{Account: "1", Asset: bond, Quantity: 9500}, {Account: "1", Asset: "USD", Quantity: 50125}}, Postings: seller.Postings(settled, m)}
 	mistake, _, faults := read(seller, messagetest.Example(t, sale, "M002ZZ22XXX", "STRGZZ22XXX"))
 	var all [][]byte
 	for name, got := range map[string][]byte{
@@ -193,7 +193,7 @@ func TestEveryOutcomeHasAReplyThatFitsTheSchemas(t *testing.T) {
 }
 
 func TestALongStatementHasPagesWhoseBalancesJoin(t *testing.T) {
-	period := &Period{Closing: []receipt.Position{{Account: "1", Asset: bond, Quantity: 7}}}
+	period := &Period{Positions: []receipt.Position{{Account: "1", Asset: bond, Quantity: 7}}}
 	for i := range pageSize + 1 {
 		in := termsOfSale()
 		in.Ref, in.Quantity = fmt.Sprint(i), 1

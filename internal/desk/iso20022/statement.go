@@ -47,12 +47,31 @@ func (d *Desk) Postings(r *receipt.Receipt, source *Message) (postings []Posting
 
 // A Period is what a statement is drawn from.
 type Period struct {
-	// From and To are times in Unix milliseconds. To is that of the block at Height.
+	// ID tells the statement from the owner's others.
+	ID string
+	// From and To are times in Unix milliseconds, and Postings are all that were made between them.
 	From, To int64
-	Height   uint64
-	// Closing are the owner's positions after that block, and Postings all that led there since From.
-	Closing  []receipt.Position
 	Postings []Posting
+	// Positions are the owner's at To or at some later time. Later are the postings in between.
+	Positions []receipt.Position
+	Later     []Posting
+}
+
+type holding struct{ account, isin string }
+
+// closingBalances returns the bonds that were held at the period's end.
+func (p *Period) closingBalances() map[holding]int64 {
+	balances := map[holding]int64{}
+	for _, position := range p.Positions {
+		if instruction.CheckISIN(position.Asset) == nil {
+			balances[holding{position.Account, position.Asset}] = int64(position.Quantity)
+		}
+	}
+	for _, posting := range p.Later {
+		balances[holding{posting.Account, posting.ISIN}] -= posting.Quantity
+	}
+	maps.DeleteFunc(balances, func(_ holding, quantity int64) bool { return quantity == 0 })
+	return balances
 }
 
 // A report is a statement of one account.
@@ -76,10 +95,8 @@ func (d *Desk) Statements(query Query, source *Message, period *Period) (replies
 		}
 		return reports[account]
 	}
-	for _, position := range period.Closing {
-		if instruction.CheckISIN(position.Asset) == nil {
-			of(position.Account).closing[position.Asset] = int64(position.Quantity)
-		}
+	for held, quantity := range period.closingBalances() {
+		of(held.account).closing[held.isin] = quantity
 	}
 	for _, posting := range period.Postings {
 		of(posting.Account).postings = append(of(posting.Account).postings, posting)
@@ -106,12 +123,11 @@ func pages[T any](all []T) [][]T {
 	return slices.Collect(slices.Chunk(all, pageSize))
 }
 
-// page gives a statement its height as its id.
 func (r *report) page(kind Kind, index, count int, period *element, entries []*element) Reply {
 	asked := r.query.Kind != ""
 	return Reply{Kind: kind, cause: r.query, body: join(list(
 		group("Pgntn", leaf("PgNb", strconv.Itoa(index+1)), leaf("LastPgInd", strconv.FormatBool(index+1 == count))),
-		group("StmtGnlDtls", when(asked, leaf("QryRef", referenceOrNone(r.query.ID()))), leaf("StmtId", strconv.FormatUint(r.Height, 10)), period,
+		group("StmtGnlDtls", when(asked, leaf("QryRef", referenceOrNone(r.query.ID()))), leaf("StmtId", r.Period.ID), period,
 			leaf("Frqcy/Cd", pick(asked, "ADHO", "DAIL")), leaf("UpdTp/Cd", "COMP"), leaf("StmtBsis/Cd", "SETT"),
 			leaf("ActvtyInd", strconv.FormatBool(len(entries) > 0)), leaf("SubAcctInd", "false")),
 		group("AcctOwnr", r.Owner.id()), when(kind == HoldingsReport, leaf("AcctSvcr/Id/AnyBIC", r.Network.BIC)),

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"regexp"
+	"slices"
 	"strconv"
 	"time"
 
@@ -17,7 +18,7 @@ func (d *Desk) Report(r *receipt.Receipt, source *Message, previous instruction.
 	t := d.trade(&r.Instruction, source)
 	accepted := when(previous == 0, leaf("PrcgSts/AckdAccptd/NoSpcfdRsn", "NORE"))
 	switch {
-	case IsRejection(r, previous):
+	case IsRejection(r, source, previous):
 		return []Reply{t.advise(r, reasons("PrcgSts/Rjctd", cmp.Or(rejections[r.Outcome], refusedAs(r.Outcome))))}
 	case r.Outcome.Refused():
 		ended := Fault{"CANS", fmt.Sprintf("The ledger has cancelled what was still to settle, with the outcome '%v'.", r.Outcome)}
@@ -73,9 +74,19 @@ var (
 
 // IsRejection reports whether a trade's receipt says that it never entered the ledger. The outcome alone can't tell: a suspension
 // both keeps a trade out and ends one that is open. A back office takes a rejection to mean that nothing has moved.
-func IsRejection(r *receipt.Receipt, previous instruction.Outcome) bool {
+func IsRejection(r *receipt.Receipt, source *Message, previous instruction.Outcome) bool {
 	_, cancelled := cancellations[r.Outcome]
-	return r.Outcome.Refused() && !cancelled && previous == 0 && r.Progress.Total.Quantity == 0
+	return r.Outcome.Refused() && !cancelled && previous == 0 && !mayHaveBeenOpen(r, source)
+}
+
+// refusalsAtEntry are outcomes that never end an open trade.
+var refusalsAtEntry = []instruction.Outcome{instruction.Expired, instruction.RefUsed, instruction.UnknownMember, instruction.UnknownAccount, instruction.TooManyOpen}
+
+// mayHaveBeenOpen judges an ending before which the reader has seen no step. That shows that there was none only
+// if the trade came from one of its messages. Any other may have entered the ledger before the reader began.
+func mayHaveBeenOpen(r *receipt.Receipt, source *Message) bool {
+	canWait := r.Instruction.Scheduled() || r.Instruction.Kind.OneSided()
+	return r.Progress.Total.Quantity > 0 || source.Kind == "" && canWait && !slices.Contains(refusalsAtEntry, r.Outcome)
 }
 
 func refusedAs(outcome instruction.Outcome) Fault {
