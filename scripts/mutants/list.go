@@ -14,6 +14,7 @@ const (
 	engine    = "internal/validator/engine"
 	epoch     = "internal/protocol/epoch"
 
+	forest      = "internal/validator/forest"
 	gateway     = "internal/desk/gateway"
 	instruction = "instruction"
 	iso20022    = "internal/desk/iso20022"
@@ -178,6 +179,52 @@ var mutants = []mutant{
 		`open.newest.Key == key`, `true`, []string{ledger}},
 	{"a block may name a batch twice", mempool + "/blocks.go",
 		`h != nil && h.inspection == p.chain.inspections, `, ``, []string{mempool, sim}},
+
+	// Ordering apart from checking.
+	{"the Check of another block will do", chain + "/network.go",
+		` || block.Check.Statement != block.Statement(Check)`, ``, []string{chain, overlay}},
+	{"a verdict of unfit counts as fit", consensus + "/ledger.go",
+		`report.Fit, candidate.refused || !report.Fit`, `true, candidate.refused`, []string{overlay}},
+	{"a candidate with a missing batch is fit", engine + "/follower.go",
+		`case holding == chain.Missing:`, `case false:`, []string{engine}},
+	{"a candidate is fit before its batches are on disk", engine + "/follower.go",
+		`len(candidate.Batches) == 0`, `true`, []string{engine}},
+	{"a block is final in a ledger that has not executed it", engine + "/follower.go",
+		`!path.Whole || r.executions[path.Blocks[0].Hash()] == nil`, `!path.Whole`, []string{engine}},
+	{"a false closing block that is never shown raises no alarm", engine + "/follower.go",
+		`right.Hash() != r.closing.Block`, `false`, []string{engine}},
+	{"a missing batch is sought among the committee", mempool + "/fetch.go",
+		`f.block.Check.Signers`, `f.block.Validation.Signers`, []string{mempool}},
+	{"a validator takes its ledger node's word for a final block", consensus + "/finality.go",
+		` || final.Verify(c.network) != nil`, ``, []string{consensus}},
+	{"a relay forgets blocks that its ledger node has yet to save", consensus + "/finality.go",
+		`min(final, c.ledger.final)`, `final`, []string{consensus}},
+	{"a relay keeps every block for a ledger node that has stopped", consensus + "/finality.go",
+		`max(final, maxLedgerLag)-maxLedgerLag`, `0`, []string{consensus}},
+	{"the signing record forgets what is not dispensable", engine + "/record.go",
+		`min(s.tip, s.final, dispensable)`, `min(s.tip, s.final)`, []string{engine}},
+	{"the signing record forgets votes above its last final block", engine + "/record.go",
+		`min(s.tip, s.final, dispensable)`, `min(s.tip, dispensable)`, []string{engine}},
+	{"any attested block makes a sealed one final", forest + "/forest.go",
+		` || proof.Attestation != nil && path.Blocks[0].Hash() != f.seal.Block`, ``, []string{forest}},
+	{"a table that is not proven attests for a proof", forest + "/forest.go",
+		` && f.attested.Electorate.Epoch() <= latestEpoch`, ``, []string{forest}},
+
+	// The way of the votes.
+	{"votes never go to the anchors", overlay + "/anchors.go",
+		`r.sendToAnchors(t, t.checked[t.anchored:])`, `t.anchored = len(t.checked)`, []string{overlay}},
+	{"an anchor asks only the other anchors", overlay + "/anchors.go",
+		`slices.Contains(asked, r.self)`, `false`, []string{overlay}},
+	{"a question does not stand", overlay + "/sync.go",
+		`r.noteAsker(to)`, ``, []string{overlay}},
+	{"a relay is not shown a candidate that it has missed", overlay + "/sync.go",
+		`r.send(outlineOf(candidate), to)`, ``, []string{overlay}},
+	{"every ticket is backed at once", consensus + "/turns.go",
+		`case c.hasFavouriteTicket():`, `case false:`, []string{consensus}},
+	{"a higher iteration is ratified alongside a lower one", consensus + "/turns.go",
+		`block.Iteration < c.height.ratifying.lowest`, `true`, []string{consensus}},
+	{"later waves are as short as the first", consensus + "/pacemaker.go",
+		` * time.Duration(p.wave+1)`, ``, []string{consensus}},
 
 	// Quorums, certificates and tickets.
 	{"exactly two-thirds is a quorum", stake + "/table.go",

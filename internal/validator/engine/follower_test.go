@@ -2,6 +2,7 @@ package engine
 
 import (
 	"log/slog"
+	"slices"
 	"testing"
 	"time"
 
@@ -17,14 +18,27 @@ type testFollower struct {
 	*relay
 	*chaintest.Network
 	now time.Time
+	// holding and censors are what the mempool is to say of every candidate.
+	holding chain.Holding
+	censors bool
 }
+
+type testHost struct {
+	Host
+	follower *testFollower
+}
+
+func (h testHost) Holds(*chain.Block) chain.Holding { return h.follower.holding }
+
+func (h testHost) Censors(*chain.Block, []*chain.Block, time.Time) bool { return h.follower.censors }
 
 func newTestFollower(t *testing.T) *testFollower {
 	network := chaintest.New(t, []uint64{1, 1, 1, 1})
 	engine := &Engine{config: Config{Log: slog.New(slog.DiscardHandler), Jobs: idle{}, History: network.History}}
 	f := &testFollower{relay: &relay{engine: engine, final: network.Origin}, Network: network, now: time.UnixMilli(int64(network.Genesis.Time))}
-	f.pool = mempool.New(mempool.Config{Network: network.Network, Health: new(health.View), Jobs: idle{}, Store: emptyStore{}}, f.now)
+	f.pool = mempool.New(mempool.Config{Network: network.Network, Health: new(health.View), Jobs: idle{}, Store: emptyStore{}, CatchingUp: func(time.Time) bool { return true }}, f.now)
 	f.executions = map[chain.Hash]*execution{network.Origin.Hash(): {block: network.Origin.Block, results: resultsOf(network.Origin.Block)}}
+	f.holding, engine.config.WrapHost = chain.Held, func(host Host) Host { return testHost{host, f} }
 	f.link()
 	return f
 }
@@ -91,5 +105,75 @@ func TestARelayDoesNotUndoACandidateToExecuteALaterOne(t *testing.T) {
 	f.tell(link.Validated{Block: later, Favourite: true})
 	if len(f.branch) != 1 || f.branch[0].Block != later {
 		t.Errorf("with the later one validated, it executes %v", f.branch)
+	}
+}
+
+func reportsOf[Kind link.Report](reports []link.Report) (found []Kind) {
+	for _, report := range reports {
+		if report, is := report.(Kind); is {
+			found = append(found, report)
+		}
+	}
+	return found
+}
+
+func TestACandidateIsFitOnlyIfItIsHeldRightAndFair(t *testing.T) {
+	for name, c := range map[string]struct {
+		spoil func(*testFollower, *link.Check)
+		want  []bool
+	}{
+		"sound":                {func(*testFollower, *link.Check) {}, []bool{true}},
+		"false results":        {func(_ *testFollower, check *link.Check) { check.Candidate.Results.State[0]++ }, []bool{false}},
+		"a bad batch":          {func(f *testFollower, _ *link.Check) { f.holding = chain.Invalid }, []bool{false}},
+		"a missing batch":      {func(f *testFollower, _ *link.Check) { f.holding = chain.Missing }, nil},
+		"another parent":       {func(_ *testFollower, check *link.Check) { check.Candidate.Parent[0]++ }, nil},
+		"a censor's":           {func(f *testFollower, check *link.Check) { f.censors, check.OwedBefore = true, f.now }, []bool{false}},
+		"a censor's, excused":  {func(f *testFollower, _ *link.Check) { f.censors = true }, []bool{true}},
+		"batches not yet safe": {func(_ *testFollower, check *link.Check) { check.Candidate.Batches = []chain.Hash{{1}} }, nil},
+	} {
+		f := newTestFollower(t)
+		check := link.Check{Candidate: f.child(f.Origin.Block, 0)}
+		c.spoil(f, &check)
+		verdicts := reportsOf[link.Verdict](f.tell(check))
+		if !slices.EqualFunc(verdicts, c.want, func(verdict link.Verdict, fit bool) bool { return verdict.Fit == fit }) {
+			t.Errorf("%s: %+v", name, verdicts)
+		}
+	}
+}
+
+func TestQuestionsWaitUntilTheTipIsExecuted(t *testing.T) {
+	f := newTestFollower(t)
+	block := f.child(f.Origin.Block, 0)
+	closing := f.child(block, 0)
+	candidate := f.child(closing, 0)
+	f.tell(link.Validated{Block: block}, link.Validated{Block: closing}, f.certified(closing, chain.Ratify))
+	if early := f.tell(link.Check{Candidate: candidate}, link.Select{Parent: closing.Hash()}); len(early) > 0 {
+		t.Fatalf("it answers %+v", early)
+	}
+	f.execute(block)
+	reports := f.execute(closing)
+	if !slices.Equal(reportsOf[link.Verdict](reports), []link.Verdict{{Candidate: candidate.Hash(), Fit: true}}) || len(reportsOf[link.Selection](reports)) != 1 {
+		t.Errorf("it then answers %+v", reports)
+	}
+}
+
+func TestMissingBlocksAreAskedForAndFinalOnlyOnceExecuted(t *testing.T) {
+	f := newTestFollower(t)
+	block := f.child(f.Origin.Block, 0)
+	closing := f.child(block, 0)
+	for _, step := range []struct {
+		notice link.Notice
+		want   link.Want
+	}{
+		{f.certified(closing, chain.Seal), link.Want{Block: closing.Hash(), Ancestors: 1}},
+		{link.Validated{Block: closing}, link.Want{Block: block.Hash()}},
+		{link.Validated{Block: block}, link.Want{}},
+	} {
+		if wants := reportsOf[link.Want](f.tell(step.notice)); !slices.Equal(wants, []link.Want{step.want}) || len(f.finals) > 0 {
+			t.Fatalf("after %T it wants %+v, and has %d final blocks", step.notice, wants, len(f.finals))
+		}
+	}
+	if f.execute(block); len(f.finals) != 1 || f.finals[0].Block != block {
+		t.Errorf("once it is executed, these are final: %+v", f.finals)
 	}
 }

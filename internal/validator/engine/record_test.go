@@ -52,3 +52,25 @@ func TestAValidatorThatHasRunCannotBeFoundedAgain(t *testing.T) {
 		}
 	}
 }
+
+func TestNoRecordIsForgottenBeforeItIsDispensableAndAFinalBlockAboveItIsSaved(t *testing.T) {
+	const heights, held = 3000, 1000
+	for name, limit := range map[string]func(height uint64) (final, dispensable uint64){
+		"the ledger node lags": func(height uint64) (uint64, uint64) { return height, min(height, held) },
+		"nothing is final":     func(height uint64) (uint64, uint64) { return min(height, held), height },
+	} {
+		files := disk.NewMemory()
+		record, _, _, err := openSigningRecord(files, "data")
+		must.Succeed(t, err)
+		for height := uint64(1); height <= heights; height++ {
+			vote := chain.Statement{Kind: chain.Seal, Height: height}
+			final, dispensable := limit(height - 1)
+			must.Succeed(t, record.save([]consensus.Record{{Tip: &chain.Certificate{Statement: vote}}, {Signed: &vote}, {Final: new(finalAt(final))}}, dispensable))
+		}
+		_, records, _, err := openSigningRecord(files, "data")
+		must.Succeed(t, err)
+		if !slices.ContainsFunc(records, func(record consensus.Record) bool { return record.Signed != nil && record.Height() == held+1 }) {
+			t.Errorf("%s: the vote at height %d is gone", name, held+1)
+		}
+	}
+}

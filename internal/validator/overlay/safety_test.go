@@ -140,6 +140,12 @@ func TestWrongResultsGetNoCheck(t *testing.T) {
 			c.pushCandidate(block)
 			name := blockName(block.Statement(chain.Propose))
 			c.mustPlay("only ledger nodes can tell", "run 4s\n"+verdict+" b signs check "+name+"\n"+verdict+" abcef signs ratify "+name)
+			c.mustPlay("the chain goes on", "heal\ntransfer\nawait abcef settles the transfer")
+			for _, final := range c.final[1:] {
+				if final.Results != resultsOf(final.Parent) {
+					t.Errorf("height %d is final with wrong results", final.Height)
+				}
+			}
 		})
 	}
 }
@@ -177,6 +183,19 @@ func TestACommitteeCountsOnlyWithTheLedgerNodesCertificate(t *testing.T) {
 			}
 			c.mustPlay("it is shown", "run 1s\nrefute all signs ratify 5.*")
 		})
+	}
+}
+
+// A ledger node asks the signers of that certificate for the batches, so it must be right even when nobody will vote on the block again.
+func TestABlockThatIsRatifiedIsFetchedOnlyWithItsCheck(t *testing.T) {
+	c := newCluster(t)
+	c.faulty = stake.SetOf(relayD)
+	c.mustPlay("start", "await all attested 4.0 within=20s\ndrop propose")
+	block, relay := c.forgeBlock([]string{"5.0", "on", "4.0"}), c.validators[relayA].router
+	block.Check = c.Certify(block.Check.Statement, relayD)
+	relay.Receive(c.now, relayD, &Certified{c.Certify(block.Statement(chain.Ratify))})
+	if offences := relay.Receive(c.now, relayD, &Validated{block}).Offences; len(offences) != 1 || relay.core.Block(block.Hash()) != nil {
+		t.Errorf("it blamed %v", offences)
 	}
 }
 

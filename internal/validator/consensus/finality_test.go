@@ -1,0 +1,46 @@
+package consensus
+
+import (
+	"testing"
+
+	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
+	"github.com/tidewater-clearing/tidewater/internal/validator/link"
+)
+
+func finalAt(height uint64) chain.FinalBlock {
+	return chain.FinalBlock{Block: &chain.Block{Header: chain.Header{Height: height}}}
+}
+
+// After a power cut everywhere, a relay's record may have the only list of a final block's batches.
+func TestARelayKeepsItsBlocksUntilItsLedgerNodeHasThemOnDisk(t *testing.T) {
+	for name, c := range map[string]struct {
+		self                stake.Index
+		final, ledger, want uint64
+	}{
+		"a leaf":                      {aLeaf, 100, 0, 100},
+		"a ledger node that keeps up": {aRelay, 100, 100, 100},
+		"one that lags":               {aRelay, 100, 40, 40},
+		"one that has stopped":        {aRelay, 5000, 40, 5000 - maxLedgerLag},
+	} {
+		core := newTestCore(t, c.self)
+		core.forest.SetFinal(finalAt(c.final))
+		core.Hear(link.Progress{Final: finalAt(c.ledger)})
+		if core.Unlink(); core.Status().Dispensable != c.want {
+			t.Errorf("%s: records may go up to height %d", name, core.Status().Dispensable)
+		}
+	}
+}
+
+func TestAValidatorTakesAFinalBlockFromItsLedgerNodeOnlyWithAProof(t *testing.T) {
+	for _, signers := range [][]stake.Index{{0, 1, 2}, {0, 1, 2, 3}} {
+		c := newTestCore(t, aRelay)
+		block := c.chain.Child(c.chain.Origin.Block, chain.Results{})
+		final := c.chain.Finalize(block, c.chain.Child(block, chain.Results{}))
+		final.Finality.Seal = c.chain.Certify(final.Finality.Seal.Statement, signers...)
+		c.Hear(link.Progress{Final: final})
+		if taken := c.Status().Final == 1; taken != (len(signers) == 4) {
+			t.Errorf("sealed by %v, it is taken: %v", signers, taken)
+		}
+	}
+}

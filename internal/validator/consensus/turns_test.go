@@ -1,0 +1,110 @@
+package consensus
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
+)
+
+const emergency = chain.WaveLength - 1
+
+// A turn lets time pass and then blocks arrive. Both they and those that are to be chosen then are named by their iterations.
+type turn struct {
+	after        time.Duration
+	arrive, want []uint32
+}
+
+type iterations = []uint32
+
+func (c *testCore) playCandidates(t *testing.T, turns ...turn) {
+	t.Helper()
+	c.play(t, turns, func(block *chain.Block) {
+		c.adoptCandidate(1, block, chain.Vote{Statement: block.Statement(chain.Propose)})
+	}, c.chooseCandidates)
+}
+
+func (c *testCore) playValidated(t *testing.T, turns ...turn) {
+	t.Helper()
+	c.play(t, turns, func(block *chain.Block) { c.AdoptBlock(1, block) }, c.chooseValidated)
+}
+
+func (c *testCore) play(t *testing.T, turns []turn, arrive func(*chain.Block), choose func()) {
+	t.Helper()
+	for i, turn := range turns {
+		c.wait(turn.after)
+		for _, iteration := range turn.arrive {
+			arrive(c.block(iteration))
+		}
+		c.effects = Effects{}
+		choose()
+		var chosen []uint32
+		for _, backed := range c.effects.Backed {
+			chosen = append(chosen, backed.Block.Iteration)
+		}
+		for _, shown := range c.effects.Validated {
+			chosen = append(chosen, shown.Block.Iteration)
+		}
+		if !slices.Equal(chosen, turn.want) {
+			t.Fatalf("turn %d chose %v, not %v", i, chosen, turn.want)
+		}
+	}
+}
+
+func TestOneCandidateOfASequentialIterationIsBackedOnceThatOpens(t *testing.T) {
+	c := newTestCore(t, aRelay)
+	c.playCandidates(t, turn{arrive: iterations{0, 1}})
+	c.height.pacemaker.open = 1
+	c.playCandidates(t, turn{want: iterations{0}})
+	twin := c.block(0)
+	twin.Time++
+	c.adoptCandidate(1, twin, chain.Vote{Statement: twin.Statement(chain.Propose)})
+	c.height.pacemaker.open = 2
+	c.playCandidates(t, turn{want: iterations{1}})
+}
+
+func TestTheLowestTicketHasATimeoutToItself(t *testing.T) {
+	c := newTestCore(t, aRelay)
+	c.height.pacemaker.open = emergency
+	c.playCandidates(t,
+		turn{arrive: iterations{50}},
+		turn{after: 99 * ms, arrive: iterations{30, 70}},
+		turn{after: ms, want: iterations{30}},
+		turn{after: 599 * ms, arrive: iterations{0, 10}},
+		turn{after: ms, want: iterations{0, 10, 50, 70}},
+	)
+}
+
+func TestAnUnfitTicketGivesUpItsTurnAtOnce(t *testing.T) {
+	c := newTestCore(t, aRelay)
+	c.height.pacemaker.open = emergency
+	c.playCandidates(t, turn{arrive: iterations{30, 50}}, turn{after: 100 * ms, want: iterations{30}})
+	c.height.candidates[0].refused = true
+	c.playCandidates(t, turn{want: iterations{50}})
+}
+
+func TestNoCandidateIsBackedWhileABlockIsBeingRatified(t *testing.T) {
+	c := newTestCore(t, aRelay)
+	c.height.pacemaker.open = 2
+	c.playValidated(t, turn{arrive: iterations{0}, want: iterations{0}})
+	c.playCandidates(t, turn{after: 599 * ms, arrive: iterations{1}}, turn{after: ms, want: iterations{1}})
+}
+
+func TestOnlyALowerIterationOrAnEmergencyBlockOvertakesOneThatIsBeingRatified(t *testing.T) {
+	newTestCore(t, aRelay).playValidated(t,
+		turn{arrive: iterations{30}, want: iterations{30}},
+		turn{after: 100 * ms, arrive: iterations{50}},
+		turn{arrive: iterations{1}, want: iterations{1}},
+		turn{arrive: iterations{10}},
+		turn{after: 599 * ms},
+		turn{after: ms, want: iterations{10}},
+		turn{arrive: iterations{emergency}, want: iterations{emergency}},
+	)
+}
+
+func TestALeafVotesOnAllThatItIsShown(t *testing.T) {
+	c := newTestCore(t, aLeaf)
+	c.playValidated(t, turn{arrive: iterations{1, 30}, want: iterations{1, 30}})
+	c.playCandidates(t, turn{arrive: iterations{50, 70}, want: iterations{50, 70}})
+}
