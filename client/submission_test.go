@@ -176,3 +176,89 @@ func TestASubmissionFillsUpWhileRoomIsShort(t *testing.T) {
 		}
 	})
 }
+
+// reviewAt is one review of an offline client whose relays all answer at once, but for those that are gone.
+func (c *Client) reviewAt(now time.Time, gone func(*link) bool) {
+	c.reviewLinks(now)
+	c.reviewSubmissions(now)
+	for _, l := range c.links {
+		for !gone(l) && len(l.unacknowledged) > 0 {
+			<-l.outgoing
+			must.Get(c.acknowledge(l, new(v1.Acknowledgement), now))
+		}
+	}
+}
+
+// The silence of the first relay has the others tested, so the submission doesn't wait at a second that is gone.
+func TestASubmissionGetsPastRelaysThatVanishTogetherInOneShortWait(t *testing.T) {
+	c, start := offlineClient(), time.Now()
+	c.crowdOfLinks(poolSize)
+	for _, l := range c.links {
+		l.lastSent = start.Add(-pingInterval / 4)
+	}
+	gone := func(l *link) bool { return l != c.links[poolSize-1] }
+	s := c.enqueue(t)
+	for waited := time.Duration(0); waited <= 400*time.Millisecond; waited += reviewInterval {
+		c.reviewAt(start.Add(waited), gone)
+	}
+	if len(s.copies) != 2 || gone(s.copies[1].link) {
+		t.Errorf("its copies are %+v", s.copies)
+	}
+}
+
+func TestARelayWhoseLedgerLagsLosesItsCopiesAndGetsNoNewOnes(t *testing.T) {
+	c, now := offlineClient(), time.Now()
+	c.crowdOfLinks(4)
+	s, none := c.enqueue(t), func(*link) bool { return false }
+	c.reviewAndSpread(s, now)
+	laggard, level := s.copies[0].link, c.links[3]
+	c.advance(&receipt.Block{Height: 1, Time: uint64(now.UnixMilli())}, now)
+	level.height = 1
+	now = now.Add(lagMargin + reviewInterval)
+	c.reviewAt(now, none)
+	if s.copyAt(level) == nil {
+		t.Fatal("the relay that has the block was not asked for the receipt")
+	}
+	c.onSpread(level, s.number)
+	for _, l := range c.links {
+		l.height = 1
+	}
+	c.reviewAt(now.Add(time.Second), none)
+	if !laggard.working || c.choose(new(submission), now.Add(time.Second)) != level {
+		t.Error("once it has caught up, it is at once preferred again")
+	}
+}
+
+func TestARelayThatRefusesNewSubmissionsStillGetsCopiesOfThoseThatHaveSpread(t *testing.T) {
+	c, now := offlineClient(), time.Now()
+	old, full := c.enqueue(t), c.links[1]
+	c.sendCopy(old, now)
+	c.onSpread(c.links[0], old.number)
+	c.links[0].working = false
+	refused := c.enqueue(t)
+	c.sendCopy(refused, now)
+	must.Get(c.acknowledge(full, &v1.Acknowledgement{Retry: &v1.RetryLater{AfterMs: 500}}, now))
+	c.reviewSubmissions(now)
+	if old.copyAt(full) == nil || len(refused.copies) > 0 || !c.backlogged {
+		t.Errorf("the old one has the copies %+v, and the refused one %+v", old.copies, refused.copies)
+	}
+}
+
+func TestFirstCopiesGoToAsFewRelaysAsTheRateNeeds(t *testing.T) {
+	for rate, want := range map[int]int{entryRate / 2: 1, entryRate * 5 / 2: 3} {
+		c, now := offlineClient(), time.Now()
+		c.crowdOfLinks(poolSize)
+		var used stake.Set
+		for range 100 {
+			s := &submission{items: slices.Repeat([]*item{new(item)}, rate/10)}
+			c.sendCopy(s, now)
+			used.Add(s.copies[0].link.validator)
+			s.copies[0].release(s)
+			s.copies[0].link.unacknowledged = nil
+			now = now.Add(time.Second / 10)
+		}
+		if used.Len() != want {
+			t.Errorf("%d a second went to %d relays", rate, used.Len())
+		}
+	}
+}

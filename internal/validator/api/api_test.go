@@ -253,6 +253,19 @@ func TestJSON(t *testing.T) {
 	}
 }
 
+func TestAFullRelayStillGivesReceipts(t *testing.T) {
+	d := newDesk(t)
+	in := d.Transfer("settled", 1)
+	d.submit(0, in)
+	for range 4 {
+		d.Step()
+	}
+	d.Nodes[0].Fail(apitest.Overloaded)
+	if status := d.submit(0, in)[0]; status.Stage != v1.Stage_STAGE_FINAL {
+		t.Errorf("got %v", status)
+	}
+}
+
 func TestWaitersAreBounded(t *testing.T) {
 	d := newDesk(t)
 	failures := make(chan error, 20)

@@ -73,7 +73,18 @@ func (p *Pool) Fetch(now time.Time, block *chain.Block, from stake.Index) {
 	p.makeRoomToFetch()
 	f := &fetch{block: block, hash: hash, from: from}
 	p.fetches = append(p.fetches, f)
-	p.ask(f)
+	if p.lag() == 0 {
+		p.ask(f)
+	} else {
+		p.takeStock(f)
+		f.askedAt, f.askAt = now, now.Add(p.lag())
+	}
+}
+
+// lag is how long to wait for what may be on its way. It is zero unless this relay is short of processor time. Then it reads
+// a block before the batches that came ahead of it, and its neighbours are probably as slow to pass them on or to answer.
+func (p *Pool) lag() time.Duration {
+	return min(2*max(p.turnaround-quickTurnaround, 0), maxFetchWait/2)
 }
 
 // makeRoomToFetch gives up on the candidate that has been tried most often, whose batches are the
@@ -111,14 +122,10 @@ func (p *Pool) ask(f *fetch) {
 			f.failed.Add(silent)
 		}
 	}
-	missing := slices.DeleteFunc(slices.Clone(f.block.Batches), func(digest chain.Hash) bool { return p.held.byDigest[digest] != nil })
-	f.wanted, f.room = make(map[chain.Hash]stake.Index, len(missing)), p.limitsIn(f.block.Electorate).block-p.knownLoad(f.block)
-	f.askedAt, f.askAt = p.now, p.now.Add(min(minFetchWait<<min(f.tries/triesPerDoubling, 8), maxFetchWait))
+	missing := p.takeStock(f)
+	f.askedAt, f.askAt = p.now, p.now.Add(min(minFetchWait<<min(f.tries/triesPerDoubling, 8)+2*p.lag(), maxFetchWait))
 	if len(missing) == 0 || len(p.others) == 0 {
 		return // They are being checked, but may yet be dropped for an unknown key.
-	}
-	for _, digest := range missing {
-		f.wanted[digest] = nobody
 	}
 	due := p.takeTurns(missing)
 	if len(due) == 0 {
@@ -142,6 +149,16 @@ func (p *Pool) ask(f *fetch) {
 		p.request(source, requests[source])
 	}
 	f.tries++
+}
+
+// takeStock returns the batches that are missing, which from now on are taken from anyone, whatever their quota.
+func (p *Pool) takeStock(f *fetch) []chain.Hash {
+	missing := slices.DeleteFunc(slices.Clone(f.block.Batches), func(digest chain.Hash) bool { return p.held.byDigest[digest] != nil })
+	f.wanted, f.room = make(map[chain.Hash]stake.Index, len(missing)), p.limitsIn(f.block.Electorate).block-p.knownLoad(f.block)
+	for _, digest := range missing {
+		f.wanted[digest] = nobody
+	}
+	return missing
 }
 
 // source chooses whom to ask for one of so many missing batches, or nobody if anyone will do.

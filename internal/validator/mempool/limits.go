@@ -48,6 +48,8 @@ const (
 	// minFetchWait covers a round trip between regions. The wait before a block's batches
 	// are asked for again doubles from it up to maxFetchWait, or congestion would feed itself.
 	minFetchWait, maxFetchWait = 200 * time.Millisecond, 2 * time.Second
+	// quickTurnaround is the longest that a trivial job takes on a relay with processor time to spare.
+	quickTurnaround = 20 * time.Millisecond
 	// catchUpPoll is how soon checks and fetches go on once catching up has ended, or is stuck.
 	catchUpPoll = 50 * time.Millisecond
 	// parkTime is how long a request waits for a batch to arrive here. The asker has gone elsewhere by then.

@@ -126,6 +126,8 @@ type Pool struct {
 	requesters  map[stake.Index]*requester
 
 	checking, executing speedometer
+	// turnaround is how long it has lately taken to hear that a batch is written, which is next to no work.
+	turnaround time.Duration
 }
 
 // New reads back the batches that the store kept.

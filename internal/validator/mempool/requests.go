@@ -58,7 +58,7 @@ func (p *Pool) mayRepeat(last time.Time) bool {
 // takeTurns returns those of a block's missing batches that may be requested now. Candidates that name the same batch share its turns.
 func (p *Pool) takeTurns(missing []chain.Hash) (due []chain.Hash) {
 	for _, digest := range missing {
-		if last := p.requests.of[digest].fetchedAt; p.now.Sub(last) >= minFetchWait && p.mayRepeat(last) {
+		if last := p.requests.of[digest].fetchedAt; p.now.Sub(last) >= minFetchWait+2*p.lag() && p.mayRepeat(last) {
 			p.requests.update(digest, func(r *requested) { r.fetchedAt = p.now })
 			due = append(due, digest)
 		}
@@ -70,7 +70,7 @@ func (p *Pool) takeTurns(missing []chain.Hash) (due []chain.Hash) {
 // time. So a relay is also asked out of turn, with a chance that is its share of stake.
 func (p *Pool) mayRequestListed(from stake.Index, digest chain.Hash) bool {
 	last, table := p.requests.of[digest].madeAt, p.config.Network.Table
-	if p.intake.bad[digest] != nil || p.now.Sub(last) < minRequestGap {
+	if p.intake.bad[digest] != nil || p.now.Sub(last) < minRequestGap+2*p.lag() {
 		return false
 	}
 	return p.mayRepeat(last) || p.random.Uint64N(table.Total()) < table.Of(from)

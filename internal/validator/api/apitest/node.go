@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/ed25519"
 	"net"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -148,7 +149,9 @@ func (n *Node) Submit(encoded [][]byte, spread func()) error {
 }
 
 // Flooding implements api.Pool.
-func (n *Node) Flooding([][]byte) bool { return false }
+func (n *Node) Flooding(encoded [][]byte) bool {
+	return n.fault.Load() == Overloaded && slices.ContainsFunc(encoded, func(one []byte) bool { return len(one) > 0 })
+}
 
 func (n *Node) step(block *chain.Block, batches []*mempool.Batch, final chain.FinalBlock) {
 	if n.fault.Load() == CutOff {
