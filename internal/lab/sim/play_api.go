@@ -201,16 +201,15 @@ func (f *front) take(s *stream, next *v1.SettleRequest) {
 	}
 }
 
-// check spends the time of a request's admission check beside the loop. The server then does that check on the loop, in no time.
+// check spends the time of a request's admission check beside the loop. The server then does that check on the loop, and finds the signatures remembered.
 func (f *front) check() {
 	next, meter := f.requests[0], &f.world.meter
 	f.spend(f.checker, costs.API, meter.Receive+meter.Submission, func() {
-		spent := f.metered(func() { meter.ChargeFor(f.toCheck(next)) })
+		spent := f.metered(func() { f.engine.Replica().Verifier().VerifyEach(f.toCheck(next)) })
 		f.checker.Run(spent, func() { f.post(false, func(time.Time) { f.serve(next) }) })
 	})
 }
 
-// toCheck errs on the dear side: a real relay remembers the signatures of a second copy.
 func (f *front) toCheck(next request) [][]byte {
 	present := slices.DeleteFunc(slices.Clone(next.Instructions), func(encoded []byte) bool { return len(encoded) == 0 })
 	if next.stream.closed || f.engine.Flooding(present) {
@@ -231,8 +230,7 @@ func (f *front) serve(next request) {
 		if err := s.session.Receive(next.SettleRequest); err != nil {
 			s.fail(err)
 		}
-		spent := &w.meter.Spent
-		spent.Time[costs.DeskSignatures], spent.Time[costs.Mempool], spent.Count[costs.DeskChecks] = 0, 0, 0
+		w.meter.Spent.Time[costs.Mempool] = 0 // It has been charged once.
 	}
 	if f.requests = f.requests[1:]; len(f.requests) > 0 {
 		f.check()

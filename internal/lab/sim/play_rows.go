@@ -7,6 +7,7 @@ import (
 	"crypto/ed25519"
 	"crypto/sha256"
 	"fmt"
+	"hash/maphash"
 	"maps"
 	"math/rand/v2"
 	"slices"
@@ -34,8 +35,9 @@ const (
 type rows struct {
 	*playing
 	// assets has what stands for each asset that anyone holds.
-	assets map[string]string
-	keys   map[uint64]instruction.Key
+	assets   map[string]string
+	signers  map[uint64]instruction.Signer
+	verifier sharedVerifier
 	// fates are by row. byRef has the latest that was sent with a sender and ref.
 	fates          []fate
 	byRef          map[refName]*fate
@@ -61,11 +63,11 @@ type fate struct {
 
 // found gives the genesis the workload's members, and returns the folded opening positions.
 func (r *rows) found(played *workload.Workload, file *genesis.File) (_ []byte, err error) {
-	r.assets, r.keys = foldAssets(played.Holdings), map[uint64]instruction.Key{}
+	r.assets, r.signers = foldAssets(played.Holdings), map[uint64]instruction.Signer{}
 	for _, member := range played.Members() {
 		seed := sha256.Sum256(fmt.Append(nil, member))
-		key := publicOf(ed25519.NewKeyFromSeed(seed[:]))
-		file.Members, r.keys[member] = append(file.Members, genesis.Member{ID: member, Name: fmt.Sprint(member), Key: key}), instruction.Key(key)
+		r.signers[member] = instruction.Signer{Member: member, Secret: ed25519.NewKeyFromSeed(seed[:])}
+		file.Members = append(file.Members, genesis.Member{ID: member, Name: fmt.Sprint(member), Key: publicOf(r.signers[member].Secret)})
 		if first := []uint64{member}; len(file.Members) == 1 {
 			file.Roles = genesis.Roles{Issuers: first, CashAgents: first, Operators: first, OperatorThreshold: 1}
 		}
@@ -181,26 +183,20 @@ func (r *rows) send(row int, desk *client.Client) {
 	r.sent++
 	in := transfer.Instruction(zero, f.stamp, zero.Add(24*time.Hour).UnixMilli())
 	done := func(ending *receipt.Ending, _ error) { r.answer(row, ending) }
-	if err := desk.Submit(context.Background(), r.sign(in), done, options...); err != nil {
+	if err := r.submit(desk, in, done, options); err != nil {
 		done(nil, err)
 	} else if in.Kind == instruction.Deliver {
-		_ = desk.Submit(context.Background(), r.sign(workload.BuyersSide(in)), func(*receipt.Ending, error) {}, options...) // Its row then has no ending.
+		_ = r.submit(desk, workload.BuyersSide(in), func(*receipt.Ending, error) {}, options) // If it fails, the row has no ending.
 	}
 }
 
-func (r *rows) sign(in instruction.Instruction) *instruction.Instruction {
-	if in.ValidateUnsigned() != nil {
-		return &in // The client will turn it away.
-	}
-	in.Signatures = []instruction.Signature{{Member: in.Sender()}}
+// submit has the client sign in groups, as the bench does.
+func (r *rows) submit(desk *client.Client, in instruction.Instruction, done func(*receipt.Ending, error), options []client.SubmitOption) error {
+	signers := []instruction.Signer{r.signers[in.Sender()]}
 	if cosigner, needed := in.Cosigner(); needed {
-		in.Signatures = append(in.Signatures, instruction.Signature{Member: cosigner})
+		signers = append(signers, r.signers[cosigner])
 	}
-	body := in.AppendBody(nil)
-	for index, signature := range in.Signatures {
-		in.Signatures[index].Bytes = standInSignature(r.keys[signature.Member], body)
-	}
-	return &in
+	return desk.Submit(context.Background(), &in, done, append(slices.Clip(options), client.SignWith(signers...))...)
 }
 
 // answer takes a verified ending, or nil for a rejection.
@@ -226,4 +222,43 @@ func (r *rows) fatesOf(instructions [][]byte) (fates []*fate) {
 		}
 	}
 	return fates
+}
+
+func (r *rows) keyOf(member, version uint64) (instruction.Key, bool) {
+	signer, known := r.signers[member]
+	if !known || version > 0 {
+		return instruction.Key{}, false
+	}
+	return instruction.Key(publicOf(signer.Secret)), true
+}
+
+// A sharedVerifier checks each instruction's real signatures once, for all relays. No member changes its key in a Play.
+type sharedVerifier struct {
+	real *instruction.Verifier
+	seed maphash.Seed
+	// passed has the hashes of instructions.
+	passed map[uint64]bool
+}
+
+func (v *sharedVerifier) VerifyAll(encoded [][]byte) error {
+	var fresh [][]byte
+	for _, data := range encoded {
+		if !v.passed[maphash.Bytes(v.seed, data)] {
+			fresh = append(fresh, data)
+		}
+	}
+	if err := v.real.VerifyAll(fresh); err != nil {
+		return err
+	}
+	for _, data := range fresh {
+		v.passed[maphash.Bytes(v.seed, data)] = true
+	}
+	return nil
+}
+
+func (v *sharedVerifier) VerifyEach(encoded [][]byte) []error {
+	if v.VerifyAll(encoded) == nil {
+		return make([]error, len(encoded))
+	}
+	return v.real.VerifyEach(encoded)
 }

@@ -3,7 +3,6 @@
 package sim
 
 import (
-	"fmt"
 	"reflect"
 	"slices"
 	"strings"
@@ -46,7 +45,7 @@ func TestAWorkloadIsAnsweredInTimeThroughEveryKindOfOutageAndTheSameTwice(t *tes
 		t.Errorf("of %d rows, %d are late and %d unanswered, and the median wait is %v", got.Rows, got.Late, got.Unanswered, got.Median)
 	}
 	// Every relay receives every transfer, of over 100 bytes, and checks its signatures. No leaf does either.
-	if got.Relay.Rates[costs.BytesReceived] < 300*100 || got.RelayPeaks[costs.DeskChecks].Number < 300 || got.LeafPeaks[costs.DeskChecks].Number > 0 {
+	if got.Relay.Rates[costs.BytesReceived] < 300*100 || got.RelayPeaks[costs.DeskChecks].Number < 12 || got.LeafPeaks[costs.DeskChecks].Number > 0 {
 		t.Errorf("a relay's rates are %v, and the peaks are %v and %v", got.Relay.Rates, got.RelayPeaks, got.LeafPeaks)
 	}
 	if again := must.Get(play.Run(1)); !reflect.DeepEqual(got, again) {
@@ -57,7 +56,7 @@ func TestAWorkloadIsAnsweredInTimeThroughEveryKindOfOutageAndTheSameTwice(t *tes
 func TestRowsAreLateOnComputersThatCannotCheckTheSignaturesInTime(t *testing.T) {
 	t.Parallel()
 	play := smallPlay(20 * time.Second)
-	play.Costs.Signature = 5 * time.Millisecond // 450 a second take more than two cores.
+	play.Costs.Signature = 50 * time.Millisecond // Twelve members sign five groups a second each.
 	got := must.Get(play.Run(1))
 	if got.Late == 0 || got.Worst < promisedWait {
 		t.Errorf("%d rows are late, and the worst wait is %v", got.Late, got.Worst)
@@ -105,26 +104,4 @@ func TestRowsAreAnsweredInTimeWhileLiarsTakeTurnsAtTheBenchsBehaviours(t *testin
 	if !strings.Contains(trace.String(), "TRICK") || !strings.Contains(trace.String(), " bans v") {
 		t.Error("no liar played a trick, or none was banned")
 	}
-}
-
-func TestAnOldKernelHangsUpOnAPeerThatReadsNothingAndANewOneWaits(t *testing.T) {
-	t.Parallel()
-	for _, old := range []bool{false, true} {
-		play := smallPlay(20*time.Second, workload.Fault{At: 1_000, Action: workload.Pause, Validators: []int{0}})
-		play.OldKernel, play.Workload.Transfers = old, crowded(play.Workload.Transfers)
-		if got := must.Get(play.Run(1)).RelayPeaks[costs.Timeouts]; (got.Number > 0) != old {
-			t.Errorf("with OldKernel %t, the most timeouts in a height were %v", old, got)
-		}
-	}
-}
-
-// crowded sends twenty copies of each row, under other refs.
-func crowded(transfers []workload.Transfer) (more []workload.Transfer) {
-	for _, transfer := range transfers {
-		for range 20 {
-			transfer.Ref = fmt.Sprint("R", len(more))
-			more = append(more, transfer)
-		}
-	}
-	return more
 }

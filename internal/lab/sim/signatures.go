@@ -58,6 +58,9 @@ func standInSignature(key instruction.Key, body []byte) [ed25519.SignatureSize]b
 type standInVerifier struct{ keys instruction.KeySource }
 
 func (w *world) newVerifier(keys instruction.KeySource) replica.Verifier {
+	if w.play != nil {
+		return w.meter.Verifier(&w.play.rows.verifier)
+	}
 	if w.realSignatures {
 		return w.meter.Verifier(instruction.NewVerifier(w.network.ID, keys))
 	}

@@ -35,6 +35,8 @@ type Table struct {
 
 	// Desks' signatures that are checked together take Equation, Signature for each, and Signer for each key among them.
 	Equation, Signature, Signer time.Duration
+	// PathKilobyte is for hashing the paths that lead from instructions to their groups' roots.
+	PathKilobyte time.Duration
 	// Instruction is the rest of a relay's work on one before it is in a block: parsing, looking for its ref, and the mempool's books.
 	Instruction time.Duration
 	// Submission is the API's work for one of a desk's messages, and Receipt for each that it sends.
@@ -55,11 +57,11 @@ func Measured() Table {
 			job.Record: 0, job.Contents: 1, job.Ledger: 1.6, job.Check: 0, job.Serve: 1, job.Upkeep: 1.8, job.Repair: 1, job.Table: 1,
 		},
 		Send: 35 * microsecond, Receive: 45 * microsecond, Kilobyte: 1000 * nanosecond,
-		Tunnel: 55 * microsecond, TunnelKilobyte: 1000 * nanosecond,
+		Tunnel: 75 * microsecond, TunnelKilobyte: 3 * microsecond,
 		Dial: 100 * microsecond, Handshake: 500 * microsecond,
 		Sign: 370 * microsecond, Pairing: 1500 * microsecond, Key: 1400 * nanosecond, Add: 2 * microsecond,
 		Weighing: 500 * microsecond, Vote: 110 * microsecond,
-		Equation: 25 * microsecond, Signature: 9500 * nanosecond, Signer: 12500 * nanosecond,
+		Equation: 25 * microsecond, Signature: 9500 * nanosecond, Signer: 12500 * nanosecond, PathKilobyte: 6 * microsecond,
 		Instruction: 3500 * nanosecond, Submission: 60 * microsecond, Receipt: 2 * microsecond,
 		Sync: 200 * microsecond, DiskKilobyte: 1000 * nanosecond,
 		Start: 15 * time.Millisecond, Row: 50 * microsecond, Position: 200 * nanosecond,
