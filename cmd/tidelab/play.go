@@ -24,7 +24,7 @@ func newPlayCommand() *cobra.Command {
 		Long: "Play a bench's workload at its real rate, with the production engine, API and client, on simulated computers\n" +
 			"that charge for every packet, signature and sync. It says how long rows waited, where the longest waits went, and\n" +
 			"the most that any validator did in a height. docs/simulator.md says how far to believe it.",
-		Example: "  tidelab sim play --workload outage\n  tidelab sim play --workload outage --cost Signature=0 --cost Signer=0",
+		Example: "  tidelab sim play --workload outage\n  tidelab sim play --workload outage --cost Signature=0 --cost Equation=0",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) (err error) {
 			debug.SetGCPercent(50) // At full size 4 GB are live, and the collector has other cores to itself.

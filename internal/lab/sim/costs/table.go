@@ -33,12 +33,13 @@ type Table struct {
 	// Votes that are checked together take Weighing, and Vote for each.
 	Weighing, Vote time.Duration
 
-	// Desks' signatures that are checked together take Equation, Signature for each, and Signer for each key among them.
-	Equation, Signature, Signer time.Duration
+	// Desks' signatures that are checked together take Equation, and Signature for each.
+	Equation, Signature time.Duration
 	// PathKilobyte is for hashing the paths that lead from instructions to their groups' roots.
 	PathKilobyte time.Duration
-	// Instruction is the rest of a relay's work on one before it is in a block: parsing, looking for its ref, and the mempool's books.
-	Instruction time.Duration
+	// Instruction is the rest of the work on one whose signatures are checked, and BatchKilobyte that on batches from
+	// other relays: parsing, looking for refs, and the mempool's books.
+	Instruction, BatchKilobyte time.Duration
 	// Submission is the API's work for one of a desk's messages, and Receipt for each that it sends.
 	Submission, Receipt time.Duration
 
@@ -61,10 +62,10 @@ func Measured() Table {
 		Dial: 100 * microsecond, Handshake: 500 * microsecond,
 		Sign: 370 * microsecond, Pairing: 1500 * microsecond, Key: 1400 * nanosecond, Add: 2 * microsecond,
 		Weighing: 500 * microsecond, Vote: 110 * microsecond,
-		Equation: 25 * microsecond, Signature: 9500 * nanosecond, Signer: 12500 * nanosecond, PathKilobyte: 6 * microsecond,
-		Instruction: 3500 * nanosecond, Submission: 60 * microsecond, Receipt: 2 * microsecond,
+		Equation: 100 * microsecond, Signature: 19 * microsecond, PathKilobyte: 6 * microsecond,
+		Instruction: 3500 * nanosecond, BatchKilobyte: 20 * microsecond, Submission: 60 * microsecond, Receipt: 2 * microsecond,
 		Sync: 200 * microsecond, DiskKilobyte: 1000 * nanosecond,
-		Start: 15 * time.Millisecond, Row: 50 * microsecond, Position: 200 * nanosecond,
+		Start: 15 * time.Millisecond, Row: 20 * microsecond, Position: 200 * nanosecond,
 	}
 }
 
