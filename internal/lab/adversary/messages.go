@@ -230,9 +230,9 @@ func requestForBatch(digest chain.Hash) []byte {
 
 // requestForHistory asks, in a few bytes, for a whole final block's batches.
 func requestForHistory(id, height uint64) []byte {
-	const first, batches, patient = 0, 16, 0
+	const first, batches, patient, held = 0, 16, 0, 0
 	request := binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64([]byte{catchUpAskBatches}, id), height)
-	return append(binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(request, first), batches), patient)
+	return append(binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(request, first), batches), patient, held)
 }
 
 // substanceOf returns where the blocks or pieces start in an answer to a validator that is catching up.

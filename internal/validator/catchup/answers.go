@@ -20,7 +20,7 @@ func (s *server) reply(request message) message {
 }
 
 func (s *server) holdings() holdings {
-	h := holdings{oldest: s.Store.Oldest(), newest: s.Replica.Final().Height, checkpoint: s.Replica.Offered(), staged: s.staging()}
+	h := holdings{oldest: s.Store.Oldest(), newest: s.Replica.Final().Height, checkpoint: s.Replica.Offered(), staged: s.staging(), behind: s.behind.Load()}
 	for _, gap := range s.Store.Gaps() {
 		if gap.Last-gap.First >= h.gap.Last-h.gap.First {
 			h.gap = gap
@@ -39,7 +39,7 @@ func (s *server) answer(request message) ([]byte, error) {
 	case askBlocks:
 		return s.blocks(request.height, min(request.count, maxBlocksPerAnswer))
 	case askBatches:
-		return s.batches(request.height, int(request.index), int(request.count))
+		return s.batches(request.height, int(request.index), int(request.count), request.held)
 	case askSignedBatches:
 		return s.signedBatches(request.height, int(request.index), int(request.count))
 	case askOutcomes:
@@ -69,14 +69,17 @@ func (s *server) blocks(first uint64, count uint32) (body []byte, err error) {
 }
 
 // batches reads no more of a large block than it sends.
-func (s *server) batches(height uint64, first, count int) (body []byte, err error) {
+func (s *server) batches(height uint64, first, count int, held bitmap) (body []byte, err error) {
+	wanted := func(index int) bool { return index < first+count && !held.has(index) }
 	for next := first; next < first+count && len(body) < fullAnswer; {
-		some, err := s.Store.SomeBatches(height, next, fullAnswer-len(body))
+		some, err := s.Store.ChosenBatches(height, next, fullAnswer-len(body), wanted)
 		if err != nil || len(some) == 0 {
 			return nil, errLacking
 		}
-		for _, data := range some[:min(len(some), first+count-next)] {
-			body = wire.AppendBytes(body, mempool.Unsigned(data))
+		for _, data := range some {
+			if data != nil {
+				body = wire.AppendBytes(body, mempool.Unsigned(data))
+			}
 		}
 		next += len(some)
 	}

@@ -168,17 +168,24 @@ func (s *spell) acceptListing(listed []replica.PastBlock) {
 
 func (s *spell) requestContents(each *slot) {
 	block := each.block
-	first, end := slices.Index(block.Contents, nil), len(block.Contents)
-	for block.Contents[end-1] != nil {
-		end--
+	query := message{kind: askBatches, height: block.Final.Height, count: uint32(len(block.Contents))}
+	var places []int
+	var digests []chain.Hash
+	for i, digest := range block.Final.Batches {
+		if block.Contents[i] != nil {
+			query.held = query.held.with(i)
+		} else {
+			places, digests = append(places, i), append(digests, digest)
+		}
 	}
-	query := message{kind: askBatches, height: block.Final.Height, index: uint32(first), count: uint32(end - first)}
 	each.request = s.fetcher.add(&request{
 		query: query, rank: query.height, servedBy: holdsBlock(query.height), cost: answerCost,
 		check: func(body []byte) (func(time.Time), error) {
-			_, batches, err := checkBatches(body, block.Final.Batches[first:end])
+			_, batches, err := checkBatches(body, digests)
 			return func(now time.Time) {
-				copy(block.Contents[first:], batches)
+				for i, batch := range batches {
+					block.Contents[places[i]] = batch
+				}
 				s.blocks.at(query.height).bytes = sizeOf(block.Contents)
 				if query.height == s.blocks.first {
 					s.progressAt = now

@@ -135,6 +135,7 @@ func (s *Service) Reach(now time.Time, height uint64) {
 	if s.spell == nil && height > s.height() {
 		s.spell = &spell{Service: s, began: now, from: s.height(), progressAt: now, blocks: newBlocks(s.height() + 1)}
 		s.Logger.Info("catching up", "from", s.height(), "to", height)
+		s.server.behind.Store(true)
 		s.fetcher.inquireOfAll(now)
 		s.spell.doubtSignatures()
 	}
@@ -225,6 +226,7 @@ func (s *spell) end(now time.Time) {
 	s.dropBlocks()
 	s.Service.spell = nil
 	s.server.staged.Store(nil)
+	s.server.behind.Store(false)
 	s.Logger.Info("caught up", "from", s.from, "to", s.height(), "took", now.Sub(s.began))
 	s.Jobs.Start(job.Job{Lane: job.Ledger, Work: func() error {
 		s.Store.MarkSigned(store.Gap{First: s.height() + 1, Last: store.EndOfTime})

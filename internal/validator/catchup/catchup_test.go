@@ -80,6 +80,61 @@ func TestFetchesNoBatchThatHasArrivedAnyway(t *testing.T) {
 	}
 }
 
+// Every answer is late, through no fault of its sender's. Asking others as well would only make them later.
+func TestARelayWithASlowLinkFetchesLittleTwice(t *testing.T) {
+	const blocks = 24
+	c := foundCluster(t, 12, keeping, never)
+	for range blocks {
+		c.extend(transfers(2000))
+	}
+	c.follow(blocks, c.nodes[:11]...)
+	returning := c.nodes[11]
+	returning.receiveTime = 3 * time.Microsecond
+	must.Succeed(t, c.catchUp(returning))
+	if requests := asked(askBatches, c.nodes); requests > blocks*5/4 {
+		t.Errorf("it made %d requests for %d blocks", requests, blocks)
+	}
+}
+
+func TestFetchesOnlyTheBatchesThatItLacks(t *testing.T) {
+	c := newCluster(t, 4, keeping)
+	c.extend(transfers(60_000))
+	c.follow(1, c.nodes[:3]...)
+	returning, lacking := c.nodes[3], 0
+	returning.arrived = map[chain.Hash]*mempool.Batch{}
+	for i, data := range c.batches[0] {
+		if i%9 == 0 {
+			lacking += len(mempool.Unsigned(data))
+		} else {
+			returning.arrived[c.finals[0].Batches[i]] = must.Get(mempool.Decode(data))
+		}
+	}
+	must.Succeed(t, c.catchUp(returning))
+	if returning.received > lacking*11/10 {
+		t.Errorf("it lacked %d bytes, and got %d", lacking, returning.received)
+	}
+}
+
+func TestPeersThatAreBehindAreAskedOnlyIfNoOtherWillDo(t *testing.T) {
+	c := foundCluster(t, 12, keeping, never)
+	level, behind, returning := c.nodes[:4], c.nodes[4:11], c.nodes[11]
+	c.follow(12, c.nodes[:11]...)
+	for _, n := range behind {
+		n.Reach(c.now, 100)
+	}
+	c.run(time.Second)
+	must.Succeed(t, c.catchUp(returning))
+	if requests := asked(askBlocks, behind) + asked(askBatches, behind); requests > 0 {
+		t.Errorf("those that are behind got %d requests", requests)
+	}
+	for _, n := range level {
+		n.stop()
+	}
+	returning.files = disk.NewMemory()
+	returning.restart()
+	must.Succeed(t, c.catchUp(returning))
+}
+
 func TestFollowsAChainThatMovesMeanwhile(t *testing.T) {
 	c := foundCluster(t, 4, keeping, never)
 	returning := c.nodes[3]

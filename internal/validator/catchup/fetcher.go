@@ -46,6 +46,8 @@ type attempt struct {
 	// overdueAt is when it stops counting among maxAttempts. It still takes up one of its
 	// peer's places, so a peer that is silent is soon asked nothing more.
 	overdueAt time.Time
+	// doubted is set once that has happened.
+	doubted bool
 }
 
 // fetcher shares requests out among the relays.
@@ -59,7 +61,9 @@ type fetcher struct {
 	nextID   uint64
 	// delivery is how long answers have lately taken, from anyone.
 	delivery time.Duration
-	wakeAt   time.Time
+	// newestAnswered is when the newest large request that has been answered was sent, and probeAt when the next probe may be.
+	newestAnswered, probeAt time.Time
+	wakeAt                  time.Time
 }
 
 func newFetcher(config *Config, random *rand.Rand) *fetcher {
@@ -97,6 +101,7 @@ func (f *fetcher) dispatch(now time.Time) {
 		return
 	}
 	f.inquireIfDue(now)
+	f.reviewOverdue(now)
 	free, guests, room := f.free(now, f.all), f.free(now, f.guests), f.room(now)
 	for _, r := range f.requests {
 		if room <= 0 {
@@ -111,6 +116,30 @@ func (f *fetcher) dispatch(now time.Time) {
 		if a.overdueAt.After(now) {
 			f.wakeAt = timer.FirstDeadline(f.wakeAt, a.overdueAt)
 		}
+	}
+}
+
+// reviewOverdue keeps a relay that is slow itself from fetching everything twice. All its answers are late
+// together, and copies would make them later. So a large request is given more time, unless one that was sent
+// well after it has been answered, which puts the blame on its peer. If answers stop coming, one goes ahead as a probe to find that out.
+func (f *fetcher) reviewOverdue(now time.Time) {
+	for _, a := range f.attempts {
+		switch {
+		case a.doubted || now.Before(a.overdueAt) || !a.request.query.kind.isLarge():
+		case f.newestAnswered.Sub(a.sentAt) >= probeGap:
+			a.doubted = true
+		case now.Before(f.probeAt):
+			f.setOverdue(a, f.probeAt)
+		default:
+			a.doubted, f.probeAt = true, now.Add(max(probeGap, f.delivery))
+		}
+	}
+}
+
+func (f *fetcher) setOverdue(a *attempt, at time.Time) {
+	a.overdueAt = at
+	if a.id == a.request.query.id {
+		a.request.overdueAt = at
 	}
 }
 
@@ -143,7 +172,7 @@ func (f *fetcher) attempt(now time.Time, r *request, free []*source) bool {
 		return f.attempt(now, r, free)
 	}
 	r.overdueAt = now.Add(min(max(overdueFactor*f.delivery, minOverdue), maxOverdue))
-	f.attempts = append(f.attempts, &attempt{r.query.id, r, best, now, r.overdueAt})
+	f.attempts = append(f.attempts, &attempt{id: r.query.id, request: r, source: best, sentAt: now, overdueAt: r.overdueAt})
 	best.attempts++
 	f.Health.Expect(best.peer, r.overdueAt)
 	return true
@@ -156,9 +185,7 @@ func (f *fetcher) isAsked(s *source, r *request) bool {
 // conclude forgets an attempt. If it was its request's newest, another may be made at once.
 func (f *fetcher) conclude(a *attempt) *source {
 	f.attempts = slices.DeleteFunc(f.attempts, func(other *attempt) bool { return other == a })
-	if a.id == a.request.query.id {
-		a.request.overdueAt = time.Time{}
-	}
+	f.setOverdue(a, time.Time{})
 	a.source.attempts--
 	return a.source
 }
@@ -182,6 +209,9 @@ func (f *fetcher) receive(now time.Time, from stake.Index, reply message) {
 	default:
 		s.learn(took)
 		f.delivery += (took - f.delivery) / 8
+		if a.request.query.kind.isLarge() {
+			f.newestAnswered, f.probeAt = timer.Later(f.newestAnswered, a.sentAt), now.Add(max(probeGap, f.delivery))
+		}
 		f.check(a.request, s, reply.body)
 	}
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/wire"
 	"github.com/tidewater-clearing/tidewater/internal/validator/peer"
+	"github.com/tidewater-clearing/tidewater/internal/validator/mempool"
 	"github.com/tidewater-clearing/tidewater/internal/validator/replica"
 	"github.com/tidewater-clearing/tidewater/internal/validator/store/disk"
 )
@@ -108,7 +109,7 @@ func fieldsOf(about kind, body []byte) (fields []any, encode func() []byte) {
 func (n *node) tryLies(r *request, truth []byte) (count int) {
 	try := func(name string, lie []byte) {
 		isShorterListing := r.query.kind == askBlocks && len(lie) > 0 && bytes.HasPrefix(truth, lie) && listsWholeBlocks(lie)
-		if bytes.Equal(lie, truth) || isShorterListing {
+		if bytes.Equal(lie, truth) || isShorterListing || r.query.kind == askBatches && n.cluster.onlyAddsSignatures(r.query.height, truth, lie) {
 			return
 		}
 		count++
@@ -128,12 +129,21 @@ func (n *node) tryLies(r *request, truth []byte) (count int) {
 	query := r.query
 	eachChange(&query, func(field string) { // True answers, but to other questions.
 		reply := n.server.reply(query)
-		onlyAddsSignatures := query.kind == askSignedBatches && r.query.kind == askBatches
-		if reply.kind == answered && !onlyAddsSignatures {
+		if reply.kind == answered {
 			try("request"+field, reply.body)
 		}
 	})
 	return count
+}
+
+// onlyAddsSignatures reports whether an answer is the true one, but that some of its batches come as they were signed.
+// That is no lie, and it can be a single byte away if a batch's one instruction has no signature.
+func (c *cluster) onlyAddsSignatures(height uint64, truth, answer []byte) bool {
+	given, err := decodeBatches(answer)
+	return err == nil && slices.EqualFunc(must.Get(decodeBatches(truth)), given, func(unsigned, batch []byte) bool {
+		isSigned := slices.ContainsFunc(c.batches[height-1], func(signed []byte) bool { return bytes.Equal(signed, batch) })
+		return bytes.Equal(batch, unsigned) || isSigned && bytes.Equal(mempool.Unsigned(batch), unsigned)
+	})
 }
 
 func listsWholeBlocks(body []byte) bool {

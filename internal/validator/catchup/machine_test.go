@@ -71,6 +71,9 @@ type machine struct {
 	failure error
 	tickAt  time.Time
 
+	// receiveTime, if not zero, is what each byte takes to come in.
+	receiveTime time.Duration
+
 	coreFreeAt, sendFreeAt, receiveFreeAt time.Time
 	windows                               map[stake.Index]int
 	busy                                  time.Duration
@@ -132,7 +135,7 @@ func (n *node) Send(to stake.Index, payload []byte) bool {
 	n.sent, n.sendFreeAt = n.sent+len(payload), later(n.sendFreeAt, now).Add(onWire)
 	n.compute(time.Duration(len(payload)) * byteCost)
 	other.post(n.sendFreeAt.Add(delay), func(now time.Time) {
-		other.received, other.receiveFreeAt = other.received+len(payload), later(other.receiveFreeAt.Add(onWire), now)
+		other.received, other.receiveFreeAt = other.received+len(payload), later(other.receiveFreeAt.Add(onWire), now).Add(time.Duration(len(payload))*other.receiveTime)
 		other.compute(time.Duration(len(payload)) * byteCost)
 		other.post(other.receiveFreeAt, func(now time.Time) {
 			if !other.banned.Has(n.index) {

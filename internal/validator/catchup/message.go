@@ -19,7 +19,7 @@ const (
 	askHoldings kind = iota + 1
 	// askBlocks is answered with up to count final blocks and their summaries, from height on.
 	askBlocks
-	// askBatches is answered with up to count of height's batches, unsigned, from index on.
+	// askBatches is answered with up to count of height's batches, unsigned, from index on. It leaves out those that are held.
 	askBatches
 	// askSignedBatches is askBatches with desks' signatures.
 	askSignedBatches
@@ -38,6 +38,9 @@ const (
 )
 
 func (k kind) isRequest() bool { return k < answered }
+
+// isLarge reports whether the answer may be full.
+func (k kind) isLarge() bool { return k == askBatches || k == askSignedBatches || k.wantsPiece() }
 
 func (k kind) wantsPiece() bool { return k == askState || k == askRefs }
 
@@ -58,6 +61,8 @@ type message struct {
 	patient      bool
 	// piece is the hash of the one that askState or askRefs wants, by which a peer finds it among those that it has staged.
 	piece chain.Hash
+	// held has a bit for each of the block's batches that the sender of askBatches doesn't need.
+	held bitmap
 
 	// These are an answer's.
 	holdings holdings
@@ -70,6 +75,18 @@ type holdings struct {
 	gap            store.Gap // the largest among them, or zero
 	checkpoint     uint64    // the one that it offers, or 0
 	staged         staging
+	// behind says that it is catching up itself, and so has no time to spare.
+	behind bool
+}
+
+type bitmap []byte
+
+func (b bitmap) has(index int) bool { return index/8 < len(b) && b[index/8]>>(index%8)&1 == 1 }
+
+func (b bitmap) with(index int) bitmap {
+	b = append(b, make(bitmap, max(0, index/8+1-len(b)))...)
+	b[index/8] |= 1 << (index % 8)
+	return b
 }
 
 func (m message) encode() []byte {
@@ -80,12 +97,14 @@ func (m message) encode() []byte {
 		out = wire.AppendBool(binary.BigEndian.AppendUint32(out, m.count), m.patient)
 		if m.kind.wantsPiece() {
 			out = append(out, m.piece[:]...)
+		} else if m.kind == askBatches {
+			out = wire.AppendBytes(out, []byte(m.held))
 		}
 	case m.kind == answered:
 		for _, height := range []uint64{m.holdings.oldest, m.holdings.newest, m.holdings.gap.First, m.holdings.gap.Last, m.holdings.checkpoint} {
 			out = binary.AppendUvarint(out, height)
 		}
-		out = append(m.holdings.staged.append(out), m.body...)
+		out = append(wire.AppendBool(m.holdings.staged.append(out), m.holdings.behind), m.body...)
 	}
 	return out
 }
@@ -100,9 +119,11 @@ func decodeMessage(data []byte) (message, error) {
 		m.height, m.index, m.count, m.patient = r.Uint64(), r.Uint32(), r.Uint32(), r.Bool()
 		if m.kind.wantsPiece() {
 			m.piece = chain.ReadHash(r)
+		} else if m.kind == askBatches {
+			m.held = r.Bytes(genesis.MaxBlockBatchesLimit / 8)
 		}
 	case m.kind == answered:
-		m.holdings = holdings{r.Uvarint(), r.Uvarint(), store.Gap{First: r.Uvarint(), Last: r.Uvarint()}, r.Uvarint(), readStaging(r)}
+		m.holdings = holdings{r.Uvarint(), r.Uvarint(), store.Gap{First: r.Uvarint(), Last: r.Uvarint()}, r.Uvarint(), readStaging(r), r.Bool()}
 		m.body = r.Take(r.Remaining())
 	}
 	return m, r.Finish()

@@ -42,8 +42,9 @@ type server struct {
 	// inquirers have asked for our holdings. That is cheap, and outside the budget so that a busy server is still found.
 	inquirers stake.Set
 	reporting bool
-	// staged is written on the loop, and read by the jobs that make answers.
+	// These two are written on the loop, and read by the jobs that make answers.
 	staged atomic.Pointer[staging]
+	behind atomic.Bool
 }
 
 type queued struct {

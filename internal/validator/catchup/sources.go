@@ -23,7 +23,13 @@ type source struct {
 }
 
 // expected returns how long one more answer is likely to take.
-func (s *source) expected() time.Duration { return s.delivery * time.Duration(s.attempts+1) }
+func (s *source) expected() time.Duration {
+	expected := s.delivery * time.Duration(s.attempts+1)
+	if s.holdings.behind {
+		expected += behindHandicap
+	}
+	return expected
+}
 
 func (s *source) learn(took time.Duration) { s.delivery = (s.delivery + took) / 2 }
 

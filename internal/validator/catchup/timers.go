@@ -15,6 +15,12 @@ const (
 	// The least lets a full answer cross an ocean on a new connection.
 	overdueFactor          = 3
 	minOverdue, maxOverdue = 1200 * time.Millisecond, 5 * time.Second
+	// probeGap is how often a large request that is overdue may be put to a second peer, while this relay's own
+	// link or processor may be to blame.
+	probeGap = 600 * time.Millisecond
+	// behindHandicap is added to the time expected of a peer that is catching up itself. It has few of the blocks
+	// and no time to spare, so it is asked only when those that are level are all busy or slow.
+	behindHandicap = 2 * time.Second
 	// answerLifetime is when the transport would have dropped an answer that is still not here.
 	answerLifetime = 10 * time.Second
 	// busyRest is about how long a server takes to work off its queue.

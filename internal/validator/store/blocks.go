@@ -68,7 +68,7 @@ func (s *Store) Append(blocks ...WholeBlock) error {
 
 func (s *Store) appendAgain(block WholeBlock) error {
 	final := block.Final
-	stored, _, err := s.readBlock(final.Height, 0, math.MaxInt)
+	stored, _, err := s.readBlock(final.Height, 0, math.MaxInt, anyBatch)
 	switch {
 	case errors.Is(err, ErrCorrupt):
 		return s.Repair(final, block.Batches, block.Outcomes)
@@ -103,13 +103,13 @@ func (s *Store) writeBlocks(blocks []WholeBlock) (written []storedBlock, offsets
 
 // Block returns a final block.
 func (s *Store) Block(height uint64) (chain.FinalBlock, error) {
-	block, _, err := s.readBlock(height, 0, 0)
+	block, _, err := s.readBlock(height, 0, 0, anyBatch)
 	return block.FinalBlock, err
 }
 
 // Outcomes returns a final block's outcomes.
 func (s *Store) Outcomes(height uint64) ([]byte, error) {
-	block, _, err := s.readBlock(height, 0, 0)
+	block, _, err := s.readBlock(height, 0, 0, anyBatch)
 	return block.outcomes, err
 }
 
@@ -124,7 +124,7 @@ type Listing struct {
 
 // Listing is for a reader that needs more than one part of a block. Each of the other calls reads that record again.
 func (s *Store) Listing(height uint64) (Listing, error) {
-	block, _, err := s.readBlock(height, 0, 0)
+	block, _, err := s.readBlock(height, 0, 0, anyBatch)
 	return Listing{block.FinalBlock, block.outcomes, s, block.locations}, err
 }
 
@@ -154,17 +154,24 @@ func (s *Store) Batches(height uint64) ([][]byte, error) {
 
 // SomeBatches returns a final block's batches from an index on, until they add up to enough bytes.
 func (s *Store) SomeBatches(height uint64, first, enough int) ([][]byte, error) {
-	_, batches, err := s.readBlock(height, first, enough)
+	return s.ChosenBatches(height, first, enough, anyBatch)
+}
+
+func anyBatch(int) bool { return true }
+
+// ChosenBatches is SomeBatches with nil in place of each batch that is not wanted. It doesn't read those.
+func (s *Store) ChosenBatches(height uint64, first, enough int, wanted func(index int) bool) ([][]byte, error) {
+	_, batches, err := s.readBlock(height, first, enough, wanted)
 	return batches, err
 }
 
-func (s *Store) readBlock(height uint64, first, enough int) (storedBlock, [][]byte, error) {
+func (s *Store) readBlock(height uint64, first, enough int, wanted func(int) bool) (storedBlock, [][]byte, error) {
 	reader := s.newReader()
 	defer reader.close()
 	block, err := reader.block(height)
 	var batches [][]byte
 	if err == nil {
-		batches, err = takeBatches(block, first, enough, func(i int) ([]byte, error) {
+		batches, err = takeBatches(block, first, enough, wanted, func(i int) ([]byte, error) {
 			return reader.batch(block.locations[i], block.Batches[i])
 		})
 	}
@@ -174,7 +181,7 @@ func (s *Store) readBlock(height uint64, first, enough int) (storedBlock, [][]by
 		var all [][]byte
 		block, all, err = s.readRepaired(height)
 		if err == nil {
-			batches, err = takeBatches(block, first, enough, func(i int) ([]byte, error) { return all[i], nil })
+			batches, err = takeBatches(block, first, enough, wanted, func(i int) ([]byte, error) { return all[i], nil })
 		}
 	}
 	if err != nil {
@@ -183,8 +190,12 @@ func (s *Store) readBlock(height uint64, first, enough int) (storedBlock, [][]by
 	return block, batches, nil
 }
 
-func takeBatches(block storedBlock, first, enough int, read func(index int) ([]byte, error)) (batches [][]byte, err error) {
+func takeBatches(block storedBlock, first, enough int, wanted func(int) bool, read func(index int) ([]byte, error)) (batches [][]byte, err error) {
 	for i := max(first, 0); i < len(block.Batches) && enough > 0; i++ {
+		if !wanted(i) {
+			batches = append(batches, nil)
+			continue
+		}
 		data, err := read(i)
 		if err != nil {
 			return nil, err
