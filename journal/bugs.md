@@ -208,3 +208,4 @@ What tests and reviews have found, and the test that keeps each one away.
 - **The simulator's judge knew only the blocks that some ledger had looked at.** Once votes stopped waiting for ledgers it missed forks, and hundreds of seeds without the Lock or Seal rule broke no promise. It now learns of every validated block. `TestEachSigningRuleIsMissedWhenLeftOut`.
 - **A day's ISO statement ran on into the next day,** up to the first checkpoint, and a gateway that had been down wrote one statement for several days. `TestADaysStatementIsAsOfItsEnd`, `TestAGatewayThatWasDownForDaysStatesEachOfThem`.
 - **A trade that was open before the gateway's first start could end as rejected,** which also freed its `TxId`. `TestATradeThatWasOpenBeforeTheFirstStartEndsAsCancelled`.
+- **A relay that was slow itself fetched what it had missed more than twice,** since all its requests fell overdue together. One that lacked a few of a block's batches also fetched all that lay between them. `TestARelayWithASlowLinkFetchesLittleTwice`, `TestFetchesOnlyTheBatchesThatItLacks`.

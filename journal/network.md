@@ -2,6 +2,8 @@
 
 ## A healed partition must heal at once
 
+*Partly superseded by [starts](starts.md#links): the timeout also ended links to slow peers, and is now only for older kernels.*
+
 TCP doubles its wait at each retransmission, so a link stays silent after a partition has ended. We
 dropped every packet with nftables in a network namespace, sent a message every 20 ms, and timed the first
 new one to arrive after the heal. One run each:
