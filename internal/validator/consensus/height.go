@@ -17,6 +17,8 @@ type height struct {
 	inheritance
 	pacemaker pacemaker
 
+	// unsealedAt is when the tip was first seen attested without a seal.
+	unsealedAt time.Time
 	// request ended the last wave, and requested is set once this validator has asked to end this one.
 	request   *chain.Certificate
 	requested bool
@@ -132,7 +134,7 @@ func (c *Core) keepPace() {
 	}
 	var request bool
 	if p.open == 0 && c.awaitsSeal() {
-		request = c.clock.Due(h.enteredAt.Add(c.timers.sealWait()))
+		request = c.isSealSpoilt()
 	} else {
 		request = p.advance(outlook{heldUntil: h.ratifying.lastAt.Add(c.timers.timeout), isHopeless: c.isHopeless})
 	}
@@ -147,6 +149,19 @@ func (c *Core) keepPace() {
 func (c *Core) awaitsSeal() bool {
 	tip := forest.PlaceOf(c.forest.Tip())
 	return tip.Iteration > 0 && !c.network.IsEmergency(tip.Iteration) && tip.Height > c.forest.SealedHeight()
+}
+
+// isSealSpoilt reports whether to give up on the tip's seal. Validators send Seal along with Attest if they may, so an
+// attestation without a seal is the sign. While there is neither, the network is only slow, and an empty block would slow it further.
+func (c *Core) isSealSpoilt() bool {
+	h := c.height
+	if c.forest.Needs(c.forest.Tip().As(chain.Attest)) {
+		return false
+	}
+	if h.unsealedAt.IsZero() {
+		h.unsealedAt = c.clock.Now
+	}
+	return c.clock.Due(h.unsealedAt.Add(c.timers.sealWait()))
 }
 
 // isHopeless spares the timeout of an iteration whose candidate is unfit, or whose proposer is absent.
