@@ -26,11 +26,13 @@ const (
 // A hoard is members' instructions, soundly signed, that attackers have seen in batches.
 type hoard struct{ instructions [][]byte }
 
-// hoard starts to keep instructions.
-func (a *Attack) hoard() *hoard {
+// hoard starts to keep the instructions in honest relays' batches. The accomplices' may be replays.
+func (a *Attack) hoard() *hoard { return a.hoardExcept(a.Accomplices) }
+
+func (a *Attack) hoardExcept(senders stake.Set) *hoard {
 	h := new(hoard)
 	a.onPackets(func(_ *Agent, from stake.Index, arrived packet) {
-		if arrived.isBatch() && len(h.instructions) < maxHoard && !a.Accomplices.Has(from) {
+		if arrived.isBatch() && len(h.instructions) < maxHoard && !senders.Has(from) {
 			h.instructions = append(h.instructions, arrived.instructions()...)
 		}
 	})

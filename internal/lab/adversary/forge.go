@@ -17,7 +17,7 @@ import (
 // forgeTransfer has each forger propose, once, a desk's transfer under a new ref. That would move the assets again,
 // with the signature of the old one. Only accomplices are sent it. Honest relays get it if they ask.
 func forgeTransfer(a *Attack) {
-	hoard, done := a.hoard(), map[*Agent]bool{}
+	hoard, done := a.hoardExcept(nil), map[*Agent]bool{} // Every desk may have chosen an accomplice for its relay.
 	a.backsForgers = true
 	a.selects = func(agent *Agent, _ engine.Host, _ []*chain.Block, waiting []chain.Hash) []chain.Hash {
 		if hoard.isEmpty() || done[agent] {
