@@ -29,7 +29,7 @@ var strategies = []strategy{
 	{"last-moment", coming(adversary.AllProposers), tactics{adversary.WithholdVotes, adversary.OmitNewest, adversary.Postdate, adversary.ProposeAtLastMoment}, nil},
 	{"slow-and-late", coming(adversary.AllCollectors, adversary.AllProposers), tactics{adversary.WithholdVotes, adversary.CollectSlowly, adversary.OmitNewest, adversary.ProposeAtLastMoment}, nil},
 	{"split-tickets", coming(adversary.AllProposers), tactics{adversary.WithholdVotes, adversary.OmitNewest, adversary.SplitTickets}, nil},
-	{"stuff-blocks", coming(adversary.FirstProposer), tactics{adversary.WithholdVotes, adversary.Stuff, adversary.Postdate}, nil},
+	{stuffBlocks, coming(adversary.FirstProposer), tactics{adversary.WithholdVotes, adversary.Stuff, adversary.Postdate}, nil},
 	{"rare-batch", coming(adversary.FirstProposer, adversary.SmallestCollector), tactics{adversary.WithholdVotes, adversary.OmitNewest, adversary.Postdate, adversary.NameRareBatch}, nil},
 
 	// With two blocks at a height.

@@ -57,9 +57,6 @@ func tryEveryAttack(t *testing.T, study Study, seeds int, tricks map[string]stri
 			t.Parallel()
 			study := study
 			study.Strategy = strategy
-			if strategy == "stuff-blocks" { // A thousand batches in each block would take minutes.
-				study.Parameters.MaxBlockBatches = 64
-			}
 			results, err := Each(0, seeds, study.Attack)
 			if err != nil {
 				t.Fatal(err)
