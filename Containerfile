@@ -14,6 +14,6 @@ COPY --from=build /tidewater /usr/local/bin/
 USER tidewater
 WORKDIR /var/lib/tidewater
 VOLUME /var/lib/tidewater
-EXPOSE 7400 7401
+EXPOSE 7400 7401 7403
 ENTRYPOINT ["tidewater"]
 CMD ["node", "--home", "/var/lib/tidewater"]

@@ -1,4 +1,4 @@
-# Prometheus alert rules for validators and observers that are scraped as the job "tidewater",
+# Prometheus alert rules for validators, ledger nodes and observers that are scraped as the job "tidewater",
 # every 15 s or more often. docs/operating.md says what to do about each.
 groups:
   - name: tidewater
@@ -13,6 +13,13 @@ groups:
         expr: max_over_time(tidewater_alarm[5m]) == 1
         labels: {severity: page}
         annotations: {summary: "{{ $labels.instance }} has found a ratified block false, and has halted."}
+
+      # A ledger node whose alarm has gone off counts as missing too.
+      - alert: TidewaterNoLedgerNode
+        expr: tidewater_relay == 1 and avg_over_time(tidewater_ledger_node_linked[2m]) < 0.5
+        for: 1m
+        labels: {severity: page}
+        annotations: {summary: "{{ $labels.instance }} is a relay and votes, but its ledger node is down or keeps restarting. Read its log."}
 
       - alert: TidewaterStalled
         expr: tidewater_condition{condition="stalled"} == 1
@@ -31,7 +38,7 @@ groups:
         labels: {severity: page}
         annotations: {summary: "{{ $labels.instance }} holds new proof that a validator broke a signing rule."}
 
-      # Only relays take a roll call, so only they have tidewater_stake_present.
+      # Only relays take a roll call, so only their ledger nodes have tidewater_stake_present.
       - alert: TidewaterStakeLow
         expr: tidewater_stake_present / tidewater_stake < 0.8 and tidewater_voting == 1
         for: 2m

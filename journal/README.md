@@ -19,6 +19,7 @@ In three runs of 64 validators on one 32-core machine, at 3,000 transfers a seco
 | [encoding](encoding.md) | Why peers' messages are not protobuf |
 | [failover](failover.md) | How the client avoids waiting on a bad relay |
 | [roles](roles.md) | Leaves without a ledger, against every validator with one |
+| [two-processes](two-processes.md) | The validator and its ledger node as parent and child, and what the second process costs |
 | [leaves](leaves.md) | What a leaf was sent while it still had a ledger |
 | [measurements](measurements.md) | Earlier runs on 2,000 validators and on one machine, and each design against the last |
 | [throughput](throughput.md) | What limited the rate, before every relay batched |

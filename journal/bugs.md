@@ -85,7 +85,7 @@ What tests and reviews have found, and the test that keeps each one away.
 - **Under a flood, relays let twice the intended backlog pile up, and refused honest proposers as censors.** Batches that waited for their check counted for nothing, and a proposer was blamed for those that it had not yet got round to. `TestCensors`, `TestWhatABlockNamesIsCheckedFirstAndAFloodLast`.
 - **Faulty proposers could keep desks waiting for as many heights as they held in a row**, by stuffing their blocks: a full block was never taken for a censor's. A block now owes each member its share, full or not. `TestStuffingABlockExcusesOnlyLeavingOutAFlood`.
 - **Transfers whose batcher was killed halfway through sending missed two blocks.** The desk's second relay had the batch, so it did nothing, and the proposers did not. It now lists the batch to them. `TestABatchWhoseBatcherDiedWhileSendingMakesTheNextBlock`.
-- **Forgers with 40% of stake could seal false results and keep the block to themselves,** and honest relays then only reported a stall. A closing block follows from its parent, so a relay now knows from the certificate alone. `TestARelayRaisesTheAlarmOnAFalseClosingBlockThatItIsNeverShown`.
+- **Forgers with 40% of stake could seal false results and keep the block to themselves,** and honest relays then only reported a stall. A closing block follows from its parent, so a relay now knows from the certificate alone. `TestALedgerNodeRaisesTheAlarmOnAFalseClosingBlockThatItIsNeverShown`.
 - **A relay attested blocks while its ledger was still stale,** as soon as its nonce was in a block. That was safe, but against the rule that a node catches up before it votes, and it made returns look quicker than they were. Story `return-nonce`.
 - **A relay that had restarted proposed final batches again,** if a batcher a few heights behind still listed them. No transfer settled twice, but they took up room. The guard and its test were both lost when the mempool was rewritten. `TestAFinalBatchThatALaggardListsIsNotProposedAgainAfterARestart`.
 - **The bench's equivocators got themselves banned before they could do harm,** once a relay might no longer pass on other relays' votes. So the trials with 30% of them showed nothing. They now add up the votes themselves. `TestFourEquivocatorsOfTenReplaceABlockAndAreFoundOut` noticed.
@@ -167,7 +167,7 @@ What tests and reviews have found, and the test that keeps each one away.
 - **Old receipts were out of reach once the only archive that had them retired,** since it closed its ledger and lost its links. Seed 828 of the whole simulator showed it. `TestAnArchiveGetsTheHistoryThatOnlyARetiredOneHas`, `TestAnOldReceiptCanBeHadAfterTheOnlyArchiveHasRetired`.
 - **A newcomer whose change was withdrawn went on serving desks** from a ledger that stood still. `TestChangesOfTheTableAmongTheFaultsBreakNoPromise`.
 - **A backlog fed itself with copies.** Every relay that a desk had sent a copy to batched it again, if the first batch was still unchecked there or three blocks had left it out. On starved machines, up to three-quarters of the instructions in batches were copies. `TestCopiesOfABacklogAreRarelyBatchedAgainByBusyRelays`.
-- **A busy relay executed most blocks three times:** the first candidate, then the second as soon as its iteration opened, and the first again when it won. `TestARelayDoesNotUndoACandidateToExecuteALaterOne`.
+- **A busy relay executed most blocks three times:** the first candidate, then the second as soon as its iteration opened, and the first again when it won. `TestALedgerNodeDoesNotUndoACandidateToExecuteALaterOne`.
 - **A relay that had been cut off fetched what it had missed one round trip at a time,** 4 s for 31 blocks. An attacker who let it back just as it cut off others kept desks waiting over 10 s. `TestARelayThatWasCutOffFetchesTheBlocksThatItMissedTogether`.
 - **A returning relay spent more time on desks' signatures than on catching up,** though those batches were final before it could vote. On a starved machine it never caught up. `TestOnlyWhatIsNotFinalIsCheckedAfterCatchingUp`.
 - **The count of outcomes in the metrics left out closing blocks,** where trades that had been waiting also settle. `TestTradesThatSettleInAClosingBlockAreCounted`.
@@ -175,7 +175,7 @@ What tests and reviews have found, and the test that keeps each one away.
 - **Faulty relays could bury a desk's instruction among their replays for 12 s.** The rule that keeps a backlog from being batched again compared the member's line with what a block gave other members, and a block full of replays gave them next to nothing. `TestAnInstructionBuriedInReplaysIsBatchedAgain`.
 - **New instructions shared a batch with those that a relay batched again,** which count as its replays. In a flood they then missed six blocks. `TestTenMembersThatFloodDelayOnlyThemselves`.
 - **A flooder could have its batches checked before everyone else's,** by submitting one instruction of each to every relay. On busy relays others then waited 11 s instead of 4. `TestAFloodIsNotCheckedFirstForBeingSubmittedToo`.
-- **A reported final height fell from 141 to 75.** The validator had restarted on a disk from when it was a relay. As a leaf it was soon sure of the chain, while its API still read the old ledger, and so could have given old positions too. The simulator watches the engine and not the API, so only a run on 2,000 validators found it. `TestALedgerThatConsensusHasOutrunGivesNoStaleAnswer`.
+- **A reported final height fell from 141 to 75.** The validator had restarted on a disk from when it was a relay. As a leaf it was soon sure of the chain, while its API still read the old ledger, and so could have given old positions too. The simulator watches the engine and not the API, so only a run on 2,000 validators found it. `TestALedgerNodeIsUnsureOfAHeightThatAnEarlierOneMayHavePassed`.
 - **A repayment took every bond though the key that approved it had been revoked.** Revoking cancelled only the payouts that the member had sent. The same key's amendments and requests to cancel also stayed in force. `TestRevokingAKeyCancelsThePayoutsThatItSigned`, `TestRevokingAKeyRetractsTheAmendmentsThatItApproved`, `TestRevokingAKeyWithdrawsItsRequestToCancel`.
 - **A dismissed issuer's distant payouts blocked its bond for ever,** since their authority was not looked at again until they were due. `TestAFormerIssuersPayoutsLeaveTheBondToTheNext`, `TestARepaymentEndsWhenItsApproverIsNoLongerAnOperator`.
 - **One faulty relay could crash a relay that was filling a gap, or poison an archive for good.** Each part of a record was checked against the root of the outcomes, which fixes neither the number of leaves nor how they are stored. 46 of 70 blocks lost their receipts, and the scrub saw nothing. A block's results now [cover its record](record-digest.md). `TestOnlyOneRecordPassesForABlocks`, `TestTheScrubFindsAFalseRecordWhoseChecksumIsRight`.

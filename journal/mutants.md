@@ -21,7 +21,7 @@ client's bound on copies only by accident, and it now has a test of its own. The
 | A candidate's signature is not checked | No test sent an otherwise sound candidate under another's signature | `TestACandidateCountsOnlyWithItsProposersSignature` |
 | An Execute certificate validates a block with contents | Not among the forged proofs | `TestForgedFinality` |
 | The floor is forgotten with old votes | No run signed enough for the record to be rewritten | `TestTheFloorOutlivesTheVotesThatAreForgotten` |
-| A restart clears the alarm | The test's false block was on disk, so it raised the alarm afresh | `TestOnlyRemovingTheAlarmsFileLetsAValidatorGoOn` |
+| A restart clears the alarm | The test's false block was on disk, so it raised the alarm afresh | `TestOnlyRemovingTheAlarmsFileLetsALedgerNodeGoOn` |
 | A ratified block that goes back in time raises no alarm | No forger did that | `TestARatifiedBlockThatBeliesItsParentRaisesTheAlarm` |
 | Lapses double the client's copies without end | The test's bound was one copy for each node, which the client can't exceed | `TestCopiesAreBoundedHoweverLongAnAnswerTakes` |
 | One node's rejection is believed | An honest node was always in reach, and was asked anyway | `TestNodesWithUnderAThirdOfStakeAreNotBelievedThoughNoOtherIsInReach` |

@@ -56,4 +56,4 @@ sleep 2 # Validator 0 may not be the one that gave the last receipt.
 kill %1
 wait
 mkdir -p "$(dirname "$archive")"
-tar --create --gzip --file "$archive" genesis.json handovers.json opening.state proofs validators/0/data
+tar --create --gzip --file "$archive" genesis.json handovers.json opening.state proofs validators/0/data validators/0/ledger

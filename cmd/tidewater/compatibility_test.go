@@ -33,7 +33,7 @@ func TestEveryReleasesChainStillReplaysAndVerifies(t *testing.T) {
 			for _, proof := range must.Get(filepath.Glob(dir + "/proofs/*")) {
 				clitest.Self.Succeed(t, dir, "verify proofs/"+filepath.Base(proof))
 			}
-			data := filepath.Join(dir, "validators/0/data")
+			data := filepath.Join(dir, "validators/0/ledger")
 			t.Run("from its checkpoint", func(t *testing.T) { replay(t, dir, data) })
 			if len(must.Get(os.ReadDir(filepath.Join(data, "checkpoints")))) == 0 {
 				t.Error("its checkpoints were taken for damaged")
@@ -45,11 +45,11 @@ func TestEveryReleasesChainStillReplaysAndVerifies(t *testing.T) {
 	}
 }
 
-// replay opens a relay's data. That executes its blocks, and fails if the results of one differ from those in the next one's header.
+// replay opens a ledger node's data. That executes its blocks, and fails if the results of one differ from those in the next one's header.
 func replay(t *testing.T, dir, data string) {
 	genesisPath := filepath.Join(dir, "genesis.json")
 	history := must.Get(epoch.NewHistory(must.Get(genesis.Load(genesisPath)), chain.BLS()))
-	must.Get(roster.OpenHandovers(disk.OS{}, data, history, slog.Default()))
+	must.Get(roster.OpenHandovers(disk.OS{}, filepath.Join(dir, "validators/0/data"), history, slog.Default()))
 	files := must.Get(store.Open(disk.OS{}, data, store.Options{Archive: true}))
 	defer files.Close()
 	opening := must.Get(os.Open(filepath.Join(dir, "opening.state")))

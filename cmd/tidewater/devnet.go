@@ -49,7 +49,7 @@ While it runs, it reads commands from standard input:
 	table.Add(flags)
 	flags.StringVar(&workloadDir, "workload", "", "take the validators, members and opening positions from this workload instead")
 	network.Add(flags)
-	command.AddCommand(cli.NewValidatorCommand(devnet.Rig{}))
+	command.AddCommand(cli.NewChildCommands(devnet.Rig{})...)
 	return command
 }
 
@@ -98,7 +98,7 @@ func introduce(out io.Writer, cluster *devnet.Cluster, founded *workload.Workloa
 	fmt.Fprintf(out, "  genesis    %s\n  addresses  %s\n", cluster.GenesisPath(), cluster.AddressesPath())
 	if watched := cluster.Console(); watched != nil {
 		fmt.Fprintf(out, "  API        %s\n", cluster.Addresses[watched.Number].API)
-		fmt.Fprintf(out, "  console    http://%s  (validator %d)\n", watched.Admin, watched.Number)
+		fmt.Fprintf(out, "  console    http://%s  (validator %d)\n", watched.LedgerAdmin, watched.Number)
 	}
 	for _, observer := range cluster.Observers {
 		fmt.Fprintf(out, "  observer   %s  (member %d's; console http://%s)\n", observer.Node.Address, observer.Member, observer.Admin)

@@ -11,6 +11,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/cli"
 	"github.com/tidewater-clearing/tidewater/internal/validator/config"
 	"github.com/tidewater-clearing/tidewater/internal/validator/founding"
+	"github.com/tidewater-clearing/tidewater/internal/validator/roster"
 )
 
 func newInitCommand() *cobra.Command {
@@ -30,6 +31,8 @@ With --join, the key need not be in the genesis: the validator waits until the o
 With --permit, make the home of a member's observer instead. That signs nothing, and has no record.`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
+			home.Ledger.Peer = cmp.Or(home.Ledger.Peer, roster.PortsAbove(home.Listen.Peer, roster.LedgerPortOffset))
+			home.Ledger.Admin = cmp.Or(home.Ledger.Admin, roster.PortsAbove(home.Listen.Admin, 2))
 			name, err := initHome(dir, home)
 			if err != nil {
 				return err
@@ -58,11 +61,13 @@ func addHomeFlags(flags *pflag.FlagSet, home *config.Home) {
 	flags.StringVar(&home.Paths.Permit, "permit", "", "for an observer: its member's permit, from the permit command")
 	flags.StringVar(&home.Paths.Genesis, "genesis", "", "the network's genesis.json")
 	flags.StringVar(&home.Paths.Opening, "opening", "", "the network's opening.state")
-	flags.StringVar(&home.Paths.Addresses, "addresses", "", "CSV file with the columns validator,peer,api[,region], in the order of genesis")
+	flags.StringVar(&home.Paths.Addresses, "addresses", "", "CSV file with the columns validator,peer,api[,region[,ledger]], in the order of genesis")
 	flags.StringSliceVar(&home.Peers.Join, "join", nil, "for a newcomer: the peer address of any validator, in place of --opening and --addresses")
 	flags.StringVar(&home.Listen.Peer, "listen-peer", home.Listen.Peer, "where other validators connect")
 	flags.StringVar(&home.Listen.API, "listen-api", home.Listen.API, "where desks connect")
 	flags.StringVar(&home.Listen.Admin, "listen-admin", home.Listen.Admin, "loopback address for metrics and profiling")
+	flags.StringVar(&home.Ledger.Peer, "listen-ledger", "", "where other ledger nodes connect to this validator's, when it has one (default: three ports above --listen-peer)")
+	flags.StringVar(&home.Ledger.Admin, "listen-ledger-admin", "", "loopback address for that ledger node's console, metrics and profiling (default: two ports above --listen-admin)")
 	flags.BoolVar(&home.History.Archive, "archive", false, "keep every block; this has no effect on a leaf")
 	flags.BoolVar(&home.Observers.Serve, "serve-observers", false, "as a relay, send the chain to members' observers, which then see every instruction")
 }

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"crypto/ed25519"
 	"encoding/hex"
 	"fmt"
 
@@ -16,7 +17,7 @@ func newKeygenCommand() *cobra.Command {
 	var asJSON bool
 	command := &cobra.Command{
 		Use:   "keygen",
-		Short: "Make a validator's, a member's or an observer's secret key, and print its public key",
+		Short: "Make a validator's, a member's, an observer's or a link's secret key, and print its public key",
 		Long: `Write a new secret key to a file that only you can read, and print the public key, which is all
 that anyone else needs. An existing file is never replaced.`,
 	}
@@ -33,7 +34,7 @@ that anyone else needs. An existing file is never replaced.`,
 		_, err := fmt.Fprintln(command.OutOrStdout(), public)
 		return err
 	}
-	command.AddCommand(newValidatorKeyCommand(save), newMemberKeyCommand(save), newObserverKeyCommand(save))
+	command.AddCommand(newValidatorKeyCommand(save), newMemberKeyCommand(save), newObserverKeyCommand(save), newLinkKeyCommand(save))
 	return command
 }
 
@@ -73,6 +74,16 @@ func newObserverKeyCommand(save keySaver) *cobra.Command {
 			key := config.ObserverKey{Network: config.NewSeed()}
 			public := key.Public()
 			return save(command, key.Write, hex.EncodeToString(public[:]))
+		},
+	}
+}
+
+func newLinkKeyCommand(save keySaver) *cobra.Command {
+	return &cobra.Command{
+		Use: "link --out FILE", Short: "Make the key that a validator shares with a ledger node on another machine", Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			key := config.LinkKey{Network: config.NewSeed()}
+			return save(command, key.Write, hex.EncodeToString(key.Network.Ed25519()[ed25519.SeedSize:]))
 		},
 	}
 }

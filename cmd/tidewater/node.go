@@ -1,8 +1,11 @@
 package main
 
 import (
+	"context"
 	"errors"
 	"fmt"
+	"os"
+	"os/exec"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -19,6 +22,9 @@ func newNodeCommand() *cobra.Command {
 		Short: "Run a validator or an observer",
 		Long: `Run the validator or observer whose home directory "tidewater init" made, until it is interrupted.
 
+A validator that is among the largest also runs a ledger node, as a second process. It starts that
+whenever the table calls for one, starts it again if it ends, and goes on voting meanwhile.
+
 After every start it catches up before it answers, and a validator sits out a few heights before it votes.`,
 		Example: "  tidewater node --home /var/lib/tidewater",
 		Args:    cobra.NoArgs,
@@ -27,10 +33,50 @@ After every start it catches up before it answers, and a validator sits out a fe
 			if err != nil {
 				return err
 			}
-			return node.Run(command.Context(), node.Options{Home: home, FS: disk.OS{}, Now: time.Now, Log: command.ErrOrStderr(), OwnsProcess: true})
+			program, err := os.Executable()
+			if err != nil {
+				return err
+			}
+			options := nodeOptions(command, home)
+			options.LedgerCommand = func(ctx context.Context) (*exec.Cmd, error) {
+				child := exec.CommandContext(ctx, program, "ledger-node", "--home", directory)
+				child.Stderr = command.ErrOrStderr()
+				return child, nil
+			}
+			return node.Run(command.Context(), options)
 		},
 	}
 	command.Flags().StringVar(&directory, "home", ".", "the node's home directory")
+	return command
+}
+
+func nodeOptions(command *cobra.Command, home config.Home) node.Options {
+	return node.Options{Home: home, FS: disk.OS{}, Now: time.Now, Log: command.ErrOrStderr(), OwnsProcess: true}
+}
+
+func newLedgerNodeCommand() *cobra.Command {
+	var directory string
+	command := &cobra.Command{
+		Use:   "ledger-node",
+		Short: "Run a validator's ledger node on a machine of its own",
+		Long: `"tidewater node" starts a validator's ledger node by itself, so you need this only to put the two on separate machines.
+
+Give this machine a copy of the validator's config.toml with ledger.link and ledger.link_key set, the link's key, the
+genesis and the opening positions. It needs no other key. It then waits for the validator to call, until it is interrupted.`,
+		Example: "  tidewater ledger-node --home /var/lib/tidewater",
+		Args:    cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			home, err := config.Load(directory)
+			if err != nil {
+				return err
+			}
+			if home.Ledger.IsRemote() {
+				return node.ServeLedgerNodes(command.Context(), nodeOptions(command, home))
+			}
+			return node.RunLedgerNode(command.Context(), nodeOptions(command, home))
+		},
+	}
+	command.Flags().StringVar(&directory, "home", ".", "the directory that has config.toml")
 	return command
 }
 

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"sync"
 
@@ -39,45 +40,101 @@ type Rig struct {
 	Upgraded replica.Versions
 }
 
-// RunValidator is the child's side of a Validator. It runs the ordinary node,
-// in the conditions that arrive on control, until control is closed. It writes one
-// byte to news when it first votes.
+// What a validator's processes write to its parent, each on a line.
+const (
+	// votedNews says that the validator has sent its first vote.
+	votedNews = "voted"
+	// ledgerStartedNews is followed by the process id of a new ledger node, and ledgerEndedNews by why one ended unasked.
+	ledgerStartedNews, ledgerEndedNews = "ledger-started", "ledger-ended"
+)
+
+// RunValidator is the child's side of a Validator. It runs the ordinary node, in the
+// conditions that arrive on control, until control is closed. It writes its news to news.
 func RunValidator(ctx context.Context, dir string, control io.Reader, news io.Writer, rig Rig) error {
-	home, err := config.Load(dir)
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	world, options, err := enter(dir, control, stop, rig)
 	if err != nil {
 		return err
 	}
-	lines := json.NewDecoder(control)
-	var first conditions
-	if err := lines.Decode(&first); err != nil {
-		return fmt.Errorf("this command is for `tidewater devnet` to start: %w", err)
+	first := world.current.Load()
+	options.Voted = sync.OnceFunc(func() { fmt.Fprintln(news, votedNews) })
+	options.LedgerEnded = func(err error) { fmt.Fprintf(news, "%s %q\n", ledgerEndedNews, err) }
+	options.LedgerCommand = func(ctx context.Context) (*exec.Cmd, error) { return world.ledgerCommand(ctx, dir, news) }
+	if options.FS, err = first.disk(filepath.Join(dir, notesFile)); err != nil {
+		return err
 	}
-	var world world
-	world.apply(first)
-	options := node.Options{Home: home, FS: disk.OS{}, Shaper: &world, Now: world.now, Log: os.Stderr, OwnsProcess: true}
-	options.Voted = sync.OnceFunc(func() { news.Write([]byte{'\n'}) })
-	if first.Upgraded {
-		options.Versions = rig.Upgraded
-	}
-	if first.MayLosePower {
-		if options.FS, err = disk.Track(filepath.Join(dir, notesFile)); err != nil {
+	if first.MayMisbehave && rig.Corrupt != nil { // An attacker needs both nodes' wires, so it runs both in this process.
+		options.Rewire = func(wiring *node.Wiring) { rig.Corrupt(ctx, wiring, world.plot) }
+		if options.LedgerFS, err = first.disk(filepath.Join(dir, ledgerNotesFile)); err != nil {
 			return err
 		}
 	}
+	return node.Run(ctx, options)
+}
+
+// RunLedgerNode is the same for the ledger node that such a validator starts.
+func RunLedgerNode(ctx context.Context, dir string, control io.Reader, news io.Writer, rig Rig) error {
+	fmt.Fprintln(news, ledgerStartedNews, os.Getpid())
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
-	if first.MayMisbehave && rig.Corrupt != nil {
-		options.Rewire = func(wiring *node.Wiring) { rig.Corrupt(ctx, wiring, world.plot) }
+	world, options, err := enter(dir, control, stop, rig)
+	if err != nil {
+		return err
+	}
+	if options.FS, err = world.current.Load().disk(filepath.Join(dir, ledgerNotesFile)); err != nil {
+		return err
+	}
+	return node.RunLedgerNode(ctx, options)
+}
+
+// enter waits for the first conditions, and keeps the world up to date with the rest. It calls stop when there are no more.
+func enter(dir string, control io.Reader, stop func(), rig Rig) (*world, node.Options, error) {
+	w, lines := new(world), json.NewDecoder(control)
+	options := node.Options{Shaper: w, Now: w.now, Log: os.Stderr, OwnsProcess: true}
+	if err := w.applyNext(lines); err != nil {
+		return nil, options, fmt.Errorf("this command is for `tidewater devnet` to start: %w", err)
 	}
 	go func() {
 		defer stop()
-		for {
-			var next conditions
-			if lines.Decode(&next) != nil {
-				return
-			}
-			world.apply(next)
+		for w.applyNext(lines) == nil {
 		}
 	}()
-	return node.Run(ctx, options)
+	if w.current.Load().Upgraded {
+		options.Versions = rig.Upgraded
+	}
+	var err error
+	options.Home, err = config.Load(dir)
+	return w, options, err
+}
+
+func (c conditions) disk(notes string) (disk.FS, error) {
+	if c.MayLosePower {
+		return disk.Track(notes)
+	}
+	return disk.OS{}, nil
+}
+
+// ledgerCommand makes a child that lives in the same world, and whose news goes the same way.
+func (w *world) ledgerCommand(ctx context.Context, dir string, news io.Writer) (*exec.Cmd, error) {
+	program, err := os.Executable()
+	if err != nil {
+		return nil, err
+	}
+	command := exec.CommandContext(ctx, program, "devnet", "ledger-node", dir)
+	command.Stdout, command.Stderr = news, os.Stderr
+	control, err := command.StdinPipe()
+	if err != nil {
+		return nil, err
+	}
+	go func() {
+		for current := w.current.Load(); json.NewEncoder(control).Encode(current.conditions) == nil; current = w.current.Load() {
+			select {
+			case <-current.replaced:
+			case <-ctx.Done():
+				return
+			}
+		}
+	}()
+	return command, nil
 }

@@ -1,6 +1,7 @@
 package devnet
 
 import (
+	"encoding/json"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -12,7 +13,7 @@ import (
 
 // conditions is the world as a devnet makes it seem to one validator. The
 // parent writes all of it to the child's standard input, as one line of JSON,
-// before the child starts its node and again at every change.
+// before the child starts its node and again at every change. The child passes it on to its ledger node.
 type conditions struct {
 	// Delays is the one-way delay to each validator.
 	Delays []workload.Millis `json:"delays,omitempty"`
@@ -55,14 +56,22 @@ type world struct{ current atomic.Pointer[applied] }
 type applied struct {
 	conditions
 	unreachable stake.Set
+	// replaced is closed when there are newer conditions.
+	replaced chan struct{}
 }
 
-func (w *world) apply(conditions conditions) {
-	next := &applied{conditions: conditions}
-	for _, validator := range conditions.Unreachable {
+func (w *world) applyNext(lines *json.Decoder) error {
+	next := &applied{replaced: make(chan struct{})}
+	if err := lines.Decode(&next.conditions); err != nil {
+		return err
+	}
+	for _, validator := range next.Unreachable {
 		next.unreachable.Add(stake.Index(validator))
 	}
-	w.current.Store(next)
+	if last := w.current.Swap(next); last != nil {
+		close(last.replaced)
+	}
+	return nil
 }
 
 func (w *world) plot() Plot {

@@ -53,7 +53,7 @@ type Options struct {
 	// RoundTrips are added between the pairs of regions, in turn, on one machine.
 	RoundTrips []time.Duration
 
-	// OnCrash is told of each validator that ends without being asked to, and OnObserverCrash of each observer.
+	// OnCrash is told of each validator or ledger node that ends without being asked to, and OnObserverCrash of each observer.
 	OnCrash, OnObserverCrash func(*Validator, error)
 	// OnFirstVote is told when a process has saved and sent its first vote, and when it was started.
 	OnFirstVote func(validator *Validator, started time.Time)

@@ -83,32 +83,36 @@ func TestRoundTripsAreSplitBetweenTheTwoEnds(t *testing.T) {
 func TestAnOldDiskIsAsItWas(t *testing.T) {
 	v := &Validator{home: t.TempDir()}
 	write := func(name, text string) {
-		path := filepath.Join(v.dataDir(), name)
+		path := filepath.Join(v.home, name)
 		if os.MkdirAll(filepath.Dir(path), 0o755) != nil || os.WriteFile(path, []byte(text), 0o644) != nil {
 			t.Fatal("could not write", path)
 		}
 	}
-	write("signing/log", "old")
+	write("data/signing/log", "old")
+	write("ledger/chain/1", "older")
 	if err := v.saveDisk(5); err != nil {
 		t.Fatal(err)
 	}
-	write("signing/log", "old and new")
-	write("later", "new")
+	write("data/signing/log", "old and new")
+	write("data/later", "new")
+	write("ledger/chain/2", "new")
 	if err := v.replaceDisk(v.savedDisk(5)); err != nil {
 		t.Fatal(err)
 	}
-	if text, _ := os.ReadFile(filepath.Join(v.dataDir(), "signing/log")); string(text) != "old" || v.DiskUsage() != 3 {
-		t.Errorf("restored %q, and %d bytes in all", text, v.DiskUsage())
+	text, _ := os.ReadFile(filepath.Join(v.home, "data/signing/log"))
+	if total, ledger := v.DiskUsage(); string(text) != "old" || total != 8 || ledger != 5 {
+		t.Errorf("restored %q, and %d bytes in all, of which %d are the ledger node's", text, total, ledger)
 	}
-	if err := v.replaceDisk(""); err != nil || v.DiskUsage() != 0 {
-		t.Errorf("%d bytes are left: %v", v.DiskUsage(), err)
+	err := v.replaceDisk("")
+	if total, _ := v.DiskUsage(); err != nil || total != 0 {
+		t.Errorf("%d bytes are left: %v", total, err)
 	}
 }
 
 func TestASavedDiskIsDeletedAfterItsLastUse(t *testing.T) {
 	v := &Validator{home: t.TempDir()}
 	for range 2 {
-		if os.MkdirAll(v.dataDir(), 0o755) != nil || v.saveDisk(5) != nil {
+		if v.saveDisk(5) != nil {
 			t.Fatal("could not save a disk")
 		}
 	}
@@ -124,7 +128,7 @@ func TestASavedDiskIsDeletedAfterItsLastUse(t *testing.T) {
 
 func TestAWrongClockLeavesTimersAlone(t *testing.T) {
 	var world world
-	world.apply(conditions{ClockOffset: workload.MillisOf(-time.Hour)})
+	world.current.Store(&applied{conditions: conditions{ClockOffset: workload.MillisOf(-time.Hour)}})
 	right, wrong := time.Now(), world.now()
 	if wall, monotonic := wrong.Round(0).Sub(right), wrong.Sub(right); wall.Round(time.Hour) != -time.Hour || monotonic.Round(time.Hour) != 0 {
 		t.Errorf("the wall clock moved by %v, and the monotonic one by %v", wall, monotonic)

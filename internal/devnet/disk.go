@@ -7,16 +7,18 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"strings"
 	"syscall"
 	"time"
 
 	"github.com/prometheus/procfs"
 
 	"github.com/tidewater-clearing/tidewater/internal/lab/workload"
+	"github.com/tidewater-clearing/tidewater/internal/validator/config"
 )
 
 // A validator's files only grow, so its disk at one moment is a list of open
-// files and their lengths. Only making that list needs the process held still,
+// files and their lengths. Only making that list needs its processes held still,
 // for about a millisecond; the copying happens while it runs on.
 
 // frozenFile is a file as it was. Holding it open outlasts renames and removals.
@@ -47,17 +49,21 @@ func (v *Validator) restoreDisk(at workload.Millis) error {
 	if v.countRestores(at, -1) > 0 {
 		return v.replaceDisk(v.savedDisk(at))
 	}
-	if err := os.RemoveAll(v.dataDir()); err != nil {
-		return err
+	err := v.replaceDisk("")
+	for _, dir := range dataDirs {
+		err = errors.Join(err, os.Rename(filepath.Join(v.savedDisk(at), dir), filepath.Join(v.home, dir)))
 	}
-	return os.Rename(v.savedDisk(at), v.dataDir())
+	return errors.Join(err, os.Remove(v.savedDisk(at)))
 }
 
 func (v *Validator) saveDisk(at workload.Millis) error {
 	v.countRestores(at, +1)
 	files, err := v.freeze()
 	saved := v.savedDisk(at)
-	err = errors.Join(err, os.RemoveAll(saved), os.MkdirAll(saved, 0o755))
+	err = errors.Join(err, os.RemoveAll(saved))
+	for _, dir := range dataDirs {
+		err = errors.Join(err, os.MkdirAll(filepath.Join(saved, dir), 0o755))
+	}
 	for _, file := range files {
 		if err == nil {
 			err = file.copyInto(saved)
@@ -71,12 +77,13 @@ func (v *Validator) freeze() (files []frozenFile, err error) {
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
 	if v.process != nil && !v.paused {
-		v.process.Process.Signal(syscall.SIGSTOP)
-		defer v.process.Process.Signal(syscall.SIGCONT)
+		v.process.signal(syscall.SIGSTOP)
+		defer v.process.signal(syscall.SIGCONT)
 		awaitStopped(v.process.Process.Pid)
+		awaitStopped(v.process.ledgerNode())
 	}
-	err = v.eachFile(func(name string, length int64) error {
-		file, err := os.Open(filepath.Join(v.dataDir(), name))
+	err = v.eachFile(dataDirs, func(name string, length int64) error {
+		file, err := os.Open(filepath.Join(v.home, name))
 		if err == nil {
 			files = append(files, frozenFile{file, name, length})
 		}
@@ -102,9 +109,16 @@ func awaitStopped(pid int) {
 	}
 }
 
-// eachFile visits the validator's data files, but none that vanishes meanwhile.
-func (v *Validator) eachFile(visit func(name string, length int64) error) error {
-	return fs.WalkDir(os.DirFS(v.dataDir()), ".", func(name string, entry fs.DirEntry, err error) error {
+// eachFile visits the files in some of the home's directories, but none that vanishes meanwhile. Their names start from the home.
+func (v *Validator) eachFile(dirs []string, visit func(name string, length int64) error) (err error) {
+	for _, dir := range dirs {
+		err = errors.Join(err, walkFiles(os.DirFS(v.home), dir, visit))
+	}
+	return err
+}
+
+func walkFiles(files fs.FS, dir string, visit func(name string, length int64) error) error {
+	return fs.WalkDir(files, dir, func(name string, entry fs.DirEntry, err error) error {
 		if err == nil && entry.Type().IsRegular() {
 			var info fs.FileInfo
 			info, err = entry.Info()
@@ -132,19 +146,25 @@ func (f frozenFile) copyInto(dir string) error {
 	return errors.Join(err, copied.Close())
 }
 
-// replaceDisk empties the data directory, and then fills it from saved, if given.
-func (v *Validator) replaceDisk(saved string) error {
-	if err := os.RemoveAll(v.dataDir()); err != nil || saved == "" {
+// replaceDisk empties the data directories, and then fills them from saved, if given.
+func (v *Validator) replaceDisk(saved string) (err error) {
+	for _, dir := range dataDirs {
+		err = errors.Join(err, os.RemoveAll(filepath.Join(v.home, dir)))
+	}
+	if err != nil || saved == "" {
 		return err
 	}
-	return os.CopyFS(v.dataDir(), os.DirFS(saved))
+	return os.CopyFS(v.home, os.DirFS(saved))
 }
 
-// DiskUsage returns the bytes in the validator's data directory.
-func (v *Validator) DiskUsage() (total int64) {
-	v.eachFile(func(_ string, length int64) error {
+// DiskUsage returns the bytes in both data directories together, and those of them that are the ledger node's.
+func (v *Validator) DiskUsage() (total, ledger int64) {
+	v.eachFile(dataDirs, func(name string, length int64) error {
 		total += length
+		if strings.HasPrefix(name, config.Default().Ledger.Data) {
+			ledger += length
+		}
 		return nil
 	})
-	return total
+	return total, ledger
 }

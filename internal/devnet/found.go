@@ -171,6 +171,7 @@ func (c *Cluster) newHome(site site, options Options) config.Home {
 	home := config.Default()
 	home.Paths.Genesis, home.Paths.Opening, home.Paths.Addresses = c.GenesisPath(), c.openingPath(), c.AddressesPath()
 	home.Listen, home.Observers.Serve = site.listen(), true
+	home.Ledger.Peer, home.Ledger.Admin = hostPort(site.listensOn, site.firstLedgerPort), hostPort(loopback, site.firstLedgerPort+1)
 	home.History.Archive = options.KeepBlocks == 0
 	if !home.History.Archive {
 		home.History.KeepBlocks = options.KeepBlocks
@@ -181,7 +182,7 @@ func (c *Cluster) newHome(site site, options Options) config.Home {
 // writeHome always writes the configuration, since ports may have changed.
 func (c *Cluster) writeHome(v *Validator, site site, secrets secrets, options Options) error {
 	home := c.newHome(site, options)
-	v.Admin = home.Listen.Admin
+	v.Admin, v.LedgerAdmin = home.Listen.Admin, home.Ledger.Admin
 	if err := home.Write(v.home); err != nil || c.Resumed {
 		return err
 	}
@@ -189,7 +190,7 @@ func (c *Cluster) writeHome(v *Validator, site site, secrets secrets, options Op
 	if err != nil {
 		return err
 	}
-	if err := errors.Join(replaceKey(secrets.validator(v.Number), home.Paths.Key), os.RemoveAll(home.Paths.Data)); err != nil {
+	if err := errors.Join(replaceKey(secrets.validator(v.Number), home.Paths.Key), v.replaceDisk("")); err != nil {
 		return err
 	}
 	return node.Found(home)

@@ -66,30 +66,32 @@ func spread(w *workload.Workload, hosts []Host) ([]int, error) {
 // All ports lie below those that systems hand to outgoing connections, or a
 // restarted validator could find its own taken.
 const (
-	// portsEach are those for peers, the API and administration.
-	portsEach = 3
-	// With many machines, validator n starts at firstSharedPort + n*portsEach.
-	firstSharedPort = 7400
+	// portsEach are those for peers, the API and administration. A ledger node has two more, for its peers and its administration.
+	portsEach, ledgerPortsEach = 3, 2
+	// With many machines, validator n starts at firstSharedPort + n*portsEach, and its ledger node as far above firstSharedLedgerPort.
+	firstSharedPort, firstSharedLedgerPort = 7400, 1400
 	// On one machine, ports are reserved in blocks between these two, lowest first,
 	// since some systems hand out ports from 16384 up.
 	firstLocalPort, lastPort = 10400, 32767
-	validatorsPerBlock       = 33
-	portsPerBlock            = 1 + validatorsPerBlock*portsEach
+	portsPerBlock            = 100
+	validatorsPerBlock       = (portsPerBlock - 1) / (portsEach + ledgerPortsEach)
 
 	loopback = "127.0.0.1"
 )
 
 // site is where one validator runs.
 type site struct {
-	host, listensOn string
-	firstPort       int
-	local           bool
+	host, listensOn            string
+	firstPort, firstLedgerPort int
+	local                      bool
 }
 
 func hostPort(host string, port int) string { return net.JoinHostPort(host, strconv.Itoa(port)) }
 
 func (s site) address(region string) config.Address {
-	return config.Address{Peer: hostPort(s.host, s.firstPort), API: "https://" + hostPort(s.host, s.firstPort+1), Region: region}
+	return config.Address{
+		Peer: hostPort(s.host, s.firstPort), API: "https://" + hostPort(s.host, s.firstPort+1), Region: region, Ledger: hostPort(s.host, s.firstLedgerPort),
+	}
 }
 
 func (s site) listen() config.Listen {
@@ -112,10 +114,19 @@ func (c *Cluster) place(options Options) ([]site, error) {
 	for validator, host := range hostOf {
 		sites[validator] = site{
 			host: options.Hosts[host].Name, listensOn: "0.0.0.0",
-			firstPort: firstSharedPort + validator*portsEach, local: host == options.Host,
+			firstPort: firstSharedPort + validator*portsEach, firstLedgerPort: sharedLedgerPort(validator, len(hostOf)), local: host == options.Host,
 		}
 	}
 	return sites, err
+}
+
+// sharedLedgerPort goes on above the validators' own ports once there is no more room below them.
+func sharedLedgerPort(validator, validators int) int {
+	port := firstSharedLedgerPort + validator*portsEach
+	if port+ledgerPortsEach > firstSharedPort {
+		port += validators * portsEach
+	}
+	return port
 }
 
 func (c *Cluster) placeHere(validators int, reserve func(block int) (claim io.Closer, free bool)) ([]site, error) {
@@ -127,7 +138,8 @@ func (c *Cluster) placeHere(validators int, reserve func(block int) (claim io.Cl
 		}
 		c.held = append(c.held, claim)
 		for place := range min(validatorsPerBlock, validators-len(sites)) {
-			sites = append(sites, site{host: loopback, listensOn: loopback, firstPort: block + place*portsEach, local: true})
+			first := block + place*(portsEach+ledgerPortsEach)
+			sites = append(sites, site{host: loopback, listensOn: loopback, firstPort: first, firstLedgerPort: first + portsEach, local: true})
 		}
 	}
 	if len(sites) < validators {

@@ -1,6 +1,7 @@
 package devnet
 
 import (
+	"bufio"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -11,12 +12,11 @@ import (
 	"runtime"
 	"slices"
 	"strconv"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
-
-	"github.com/prometheus/procfs"
 
 	"github.com/tidewater-clearing/tidewater/internal/lab/workload"
 	"github.com/tidewater-clearing/tidewater/internal/validator/config"
@@ -25,15 +25,16 @@ import (
 
 // Files that a devnet adds to a validator's home.
 const (
-	logFile   = "log"
-	notesFile = "synced"
+	logFile                    = "log"
+	notesFile, ledgerNotesFile = "synced", "ledger-synced"
 )
 
-// Validator is one validator, through all the processes that it runs as.
+// Validator is one validator, through all the processes that it runs as. Each of those starts its own ledger nodes,
+// in its own process group, so a signal to that group hits both.
 type Validator struct {
 	Number int
-	// Admin is the host:port of its metrics and profiles.
-	Admin string
+	// Admin is the host:port of its metrics and profiles, and LedgerAdmin that of its ledger node's while it has one.
+	Admin, LedgerAdmin string
 
 	// kind is "validator", unless this is the process of an Observer.
 	kind    string
@@ -50,10 +51,10 @@ type Validator struct {
 	life       int
 	paused     bool
 	retired    bool
-	// Time spent and CPU used, before awakeSince and by earlier processes.
-	awake, cpu time.Duration
-	awakeSince time.Time
-	restores   map[workload.Millis]int // of each saved disk, still to come
+	// Time spent and CPU used, before awakeSince and by earlier processes. The CPU includes that of their ledger nodes.
+	awake, cpu, ledgerCPU time.Duration
+	awakeSince            time.Time
+	restores              map[workload.Millis]int // of each saved disk, still to come
 }
 
 // process is one run of a validator.
@@ -63,9 +64,15 @@ type process struct {
 	news      io.Reader
 	startedAt time.Time
 	voted     atomic.Bool
-	// ended is closed once the process is gone.
+	// ledger is the process id of its ledger node, or 0.
+	ledger atomic.Int64
+	// ended is closed once the process is gone, and its ledger node too.
 	ended chan struct{}
 }
+
+func (p *process) ledgerNode() int { return int(p.ledger.Load()) }
+
+func (p *process) signal(signal syscall.Signal) { syscall.Kill(-p.Process.Pid, signal) }
 
 func newValidator(number int, home string, options Options, program string) *Validator {
 	v := &Validator{Number: number, kind: "validator", home: home, program: program, onCrash: options.OnCrash, onFirstVote: options.OnFirstVote}
@@ -81,7 +88,7 @@ func newValidator(number int, home string, options Options, program string) *Val
 	return v
 }
 
-// threadsFor gives a relay threads for twice its share of the cores, and at least two so
+// threadsFor gives each of a relay's two processes threads for twice its share of the cores, and at least two so
 // that checking signatures never holds up a vote. A leaf has little to do, and gets one or
 // two. Left alone, each would take all the cores, and idle threads looking for work would
 // cost more than the work.
@@ -100,7 +107,8 @@ func (v *Validator) blame(err error) error {
 	return nil
 }
 
-func (v *Validator) dataDir() string { return filepath.Join(v.home, config.Default().Paths.Data) }
+// dataDirs are the validator's and its ledger node's, within its home. To a fault they are one disk.
+var dataDirs = []string{config.Default().Paths.Data, config.Default().Ledger.Data}
 
 // Keyring is where its keys are.
 func (v *Validator) Keyring() string { return filepath.Join(v.home, config.Default().Paths.Key) }
@@ -139,14 +147,10 @@ func (v *Validator) start() error {
 
 // watch tells a crash from a kill by whether the process is still the current one.
 func (v *Validator) watch(p *process) {
-	if count, _ := p.news.Read(make([]byte, 1)); count > 0 {
-		p.voted.Store(true)
-		if v.onFirstVote != nil {
-			v.onFirstVote(v, p.startedAt)
-		}
+	// Waiting on the pipe costs no thread, as waiting on the process would. The ledger node holds it open too.
+	for lines := bufio.NewScanner(p.news); lines.Scan(); {
+		v.hear(p, lines.Text())
 	}
-	// Waiting on the pipe costs no thread, as waiting on the process would.
-	io.Copy(io.Discard, p.news)
 	p.Wait()
 	close(p.ended)
 	v.mutex.Lock()
@@ -157,6 +161,24 @@ func (v *Validator) watch(p *process) {
 	v.mutex.Unlock()
 	if crashed && v.onCrash != nil {
 		v.onCrash(v, fmt.Errorf("%s %d ended by itself (%v)", v.kind, v.Number, p.ProcessState))
+	}
+}
+
+func (v *Validator) hear(p *process, line string) {
+	switch kind, detail, _ := strings.Cut(line, " "); kind {
+	case votedNews:
+		p.voted.Store(true)
+		if v.onFirstVote != nil {
+			v.onFirstVote(v, p.startedAt)
+		}
+	case ledgerStartedNews:
+		pid, _ := strconv.ParseInt(detail, 10, 64)
+		p.ledger.Store(pid)
+	case ledgerEndedNews:
+		p.ledger.Store(0)
+		if v.onCrash != nil {
+			go v.onCrash(v, fmt.Errorf("the ledger node of validator %d ended by itself (%s)", v.Number, detail)) // A kill may be waiting for this pipe.
+		}
 	}
 }
 
@@ -171,7 +193,10 @@ func (v *Validator) kill() {
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
 	if v.process != nil {
-		v.process.Process.Kill()
+		_, ended := shareOf(v.process.Process.Pid)
+		running, _ := shareOf(v.process.ledgerNode()) // Nobody will wait for this one, and so be told its time.
+		v.cpu, v.ledgerCPU = v.cpu+running.CPU, v.ledgerCPU+running.CPU+ended
+		v.process.signal(syscall.SIGKILL)
 		<-v.process.ended
 		v.bury()
 	}
@@ -190,10 +215,14 @@ func (v *Validator) cutPower() error {
 		return errors.New("was not started with a disk that can lose power")
 	}
 	v.kill()
-	return disk.CutPower(v.dataDir(), filepath.Join(v.home, notesFile))
+	var err error
+	for index, notes := range []string{notesFile, ledgerNotesFile} {
+		err = errors.Join(err, disk.CutPower(filepath.Join(v.home, dataDirs[index]), filepath.Join(v.home, notes)))
+	}
+	return err
 }
 
-// pause stops or continues the process. A validator that is down stays down.
+// pause stops or continues both processes. A validator that is down stays down.
 func (v *Validator) pause(paused bool) {
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
@@ -202,10 +231,10 @@ func (v *Validator) pause(paused bool) {
 	}
 	v.setPaused(paused)
 	if paused {
-		v.process.Process.Signal(syscall.SIGSTOP)
+		v.process.signal(syscall.SIGSTOP)
 		return
 	}
-	v.process.Process.Signal(syscall.SIGCONT)
+	v.process.signal(syscall.SIGCONT)
 	v.sendConditions()
 }
 
@@ -250,47 +279,6 @@ func (v *Validator) State() State {
 		Life: v.life, Running: v.process != nil && !v.paused, Honest: v.conditions.Behaviour == "",
 		Voted: v.process != nil && v.process.voted.Load(),
 	}
-}
-
-// Usage is what a validator has used of its machine.
-type Usage struct {
-	// Awake and CPU add up over all its processes. Awake leaves out pauses.
-	Awake, CPU time.Duration
-	// Queued is how long the threads that it has now have waited for a core.
-	Queued time.Duration
-	// Resident is the bytes of memory that it holds now.
-	Resident int64
-}
-
-// Usage asks the operating system, not the validator.
-func (v *Validator) Usage() Usage {
-	v.mutex.Lock()
-	defer v.mutex.Unlock()
-	usage := Usage{Awake: v.awake, CPU: v.cpu}
-	if v.process == nil {
-		return usage
-	}
-	if !v.paused {
-		usage.Awake += time.Since(v.awakeSince)
-	}
-	if process, err := procfs.NewProc(v.process.Process.Pid); err == nil {
-		if stat, err := process.Stat(); err == nil {
-			usage.CPU += time.Duration(stat.CPUTime() * float64(time.Second))
-			usage.Resident = int64(stat.ResidentMemory())
-		}
-	}
-	usage.Queued = timeQueued(v.process.Process.Pid)
-	return usage
-}
-
-func timeQueued(pid int) (queued time.Duration) {
-	threads, _ := procfs.AllThreads(pid)
-	for _, thread := range threads {
-		if stat, err := thread.Schedstat(); err == nil {
-			queued += time.Duration(stat.WaitingNanoseconds)
-		}
-	}
-	return queued
 }
 
 // LogTail returns the end of the validator's log, at most limit bytes of it.

@@ -44,7 +44,9 @@ func Rotate(s *State, keyring string, newKeys bool, to epoch.Addresses) (*Rotati
 	public, from := founding.Validator("", 0, next), s.Base().Validators[validator].Addresses
 	rotation.Amendment = New(&epoch.RotateKeys{
 		Validator: validator, VoteKey: public.VoteKey, Proof: public.Proof, NetworkKey: public.NetworkKey,
-		Addresses: epoch.Addresses{Peer: cmp.Or(to.Peer, from.Peer), API: cmp.Or(to.API, from.API), Region: cmp.Or(to.Region, from.Region)},
+		Addresses: epoch.Addresses{
+			Peer: cmp.Or(to.Peer, from.Peer), API: cmp.Or(to.API, from.API), Region: cmp.Or(to.Region, from.Region), Ledger: cmp.Or(to.Ledger, from.Ledger),
+		},
 	})
 	rotation.Amendment.SignAsValidator(s.Epoch.Chain, chain.BLS(), bls.NewSecretKey(present.Vote), bls.NewSecretKey(next.Vote), next.Network.Ed25519())
 	return rotation, nil

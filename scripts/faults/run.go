@@ -84,6 +84,8 @@ func (lab laboratory) call(ctx context.Context, in folders, environment []string
 // discardBulk leaves the validators' logs, and removes gigabytes of their disks.
 func (in folders) discardBulk() {
 	disks, _ := filepath.Glob(filepath.Join(in.data, "*/*/data*"))
+	ledgers, _ := filepath.Glob(filepath.Join(in.data, "*/*/ledger"))
+	disks = append(disks, ledgers...)
 	for _, disk := range disks {
 		os.RemoveAll(disk)
 	}

@@ -2,17 +2,18 @@ package main
 
 // Packages.
 const (
-	access    = "internal/protocol/access"
-	api       = "internal/validator/api"
-	audit     = "internal/lab/audit"
-	bls       = "internal/protocol/bls"
-	catchup   = "internal/validator/catchup"
-	chain     = "internal/protocol/chain"
-	client    = "client"
-	consensus = "internal/validator/consensus"
-	disk      = "internal/validator/store/disk"
-	engine    = "internal/validator/engine"
-	epoch     = "internal/protocol/epoch"
+	access     = "internal/protocol/access"
+	api        = "internal/validator/api"
+	audit      = "internal/lab/audit"
+	bls        = "internal/protocol/bls"
+	catchup    = "internal/validator/catchup"
+	chain      = "internal/protocol/chain"
+	client     = "client"
+	consensus  = "internal/validator/consensus"
+	disk       = "internal/validator/store/disk"
+	engine     = "internal/validator/engine"
+	ledgerNode = "internal/validator/ledgernode"
+	epoch      = "internal/protocol/epoch"
 
 	forest      = "internal/validator/forest"
 	gateway     = "internal/desk/gateway"
@@ -29,6 +30,7 @@ const (
 	roster      = "internal/validator/roster"
 	signing     = "internal/validator/store/signing"
 	sim         = "internal/lab/sim"
+	socket      = "internal/validator/link/socket"
 	stake       = "internal/protocol/stake"
 	store       = "internal/validator/store"
 )
@@ -137,7 +139,7 @@ var mutants = []mutant{
 		`c.rules.remember(*record.Signed)`, ``, []string{overlay, sim}},
 	{"votes are sent before they are saved", engine + "/driver.go",
 		`if len(effects.Save) > 0 {`, `if e.send(now, effects.SendAfterSave); len(effects.Save) > 0 {`, []string{sim}},
-	{"a block's contents are not synced before Check", engine + "/follower.go",
+	{"a block's contents are not synced before Check", ledgerNode + "/follower.go",
 		`return into.Sync()`, `return nil`, []string{sim}},
 	{"a leaf's final height falls at a restart", consensus + "/finality.go",
 		"c.save(Record{Final: &final})\n\t\tc.prune()", `c.prune()`, []string{overlay, sim}},
@@ -155,8 +157,8 @@ var mutants = []mutant{
 		`c.height.afterStall || c.mayHaveStalled(c.height)`, `false`, []string{overlay}},
 	{"a record time may be in the middle of a day", ledger + "/payout.go",
 		`in.Record != 0 && !x.ledger.calendar.IsEndOfDay(in.Record)`, `false`, []string{ledger}},
-	{"a block's results are not checked", engine + "/follower.go",
-		`candidate.Results == results`, `candidate.Results == results || true`, []string{engine, sim}},
+	{"a block's results are not checked", ledgerNode + "/follower.go",
+		`candidate.Results == results`, `candidate.Results == results || true`, []string{ledgerNode, sim}},
 	{"a block is ratified without Check", consensus + "/blocks.go",
 		`c.network.VerifyCheck(received); err != nil`, `c.network.VerifyCheck(received); false`, []string{overlay}},
 	{"a candidate's signature is not checked", consensus + "/blocks.go",
@@ -185,14 +187,14 @@ var mutants = []mutant{
 		` || block.Check.Statement != block.Statement(Check)`, ``, []string{chain, overlay}},
 	{"a verdict of unfit counts as fit", consensus + "/ledger.go",
 		`report.Fit, candidate.refused || !report.Fit`, `true, candidate.refused`, []string{overlay}},
-	{"a candidate with a missing batch is fit", engine + "/follower.go",
-		`case holding == chain.Missing:`, `case false:`, []string{engine}},
-	{"a candidate is fit before its batches are on disk", engine + "/follower.go",
-		`len(candidate.Batches) == 0`, `true`, []string{engine}},
-	{"a block is final in a ledger that has not executed it", engine + "/follower.go",
-		`!path.Whole || r.executions[path.Blocks[0].Hash()] == nil`, `!path.Whole`, []string{engine}},
-	{"a false closing block that is never shown raises no alarm", engine + "/follower.go",
-		`right.Hash() != r.closing.Block`, `false`, []string{engine}},
+	{"a candidate with a missing batch is fit", ledgerNode + "/follower.go",
+		`case holding == chain.Missing:`, `case false:`, []string{ledgerNode}},
+	{"a candidate is fit before its batches are on disk", ledgerNode + "/follower.go",
+		`len(candidate.Batches) == 0`, `true`, []string{ledgerNode}},
+	{"a block is final in a ledger that has not executed it", ledgerNode + "/follower.go",
+		`!path.Whole || n.executions[path.Blocks[0].Hash()] == nil`, `!path.Whole`, []string{ledgerNode}},
+	{"a false closing block that is never shown raises no alarm", ledgerNode + "/follower.go",
+		`right.Hash() != n.closing.Block`, `false`, []string{ledgerNode}},
 	{"a missing batch is sought among the committee", mempool + "/fetch.go",
 		`f.block.Check.Signers`, `f.block.Validation.Signers`, []string{mempool}},
 	{"a validator takes its ledger node's word for a final block", consensus + "/finality.go",
@@ -291,8 +293,8 @@ var mutants = []mutant{
 		`floor: never,`, `floor: 0,`, []string{overlay, sim}},
 	{"a contradicted record is still trusted", consensus + "/admission.go",
 		`c.setFloor(c.admission.from)`, ``, []string{overlay, sim}},
-	{"a ledger node judges a candidate on a parent that it has not executed", engine + "/follower.go",
-		`if !executed || !r.path.Whole || candidate.Parent`, `if _ = executed; !r.path.Whole || candidate.Parent`, []string{engine}},
+	{"a ledger node judges a candidate on a parent that it has not executed", ledgerNode + "/follower.go",
+		`if !executed || !n.path.Whole || candidate.Parent`, `if _ = executed; !n.path.Whole || candidate.Parent`, []string{ledgerNode}},
 	{"the floor is forgotten with old votes", engine + "/record.go",
 		`Pinned: record.Floor != nil`, `Pinned: false`, []string{engine}},
 	{"a returning validator is not reminded of its vote", overlay + "/sync.go",
@@ -303,8 +305,8 @@ var mutants = []mutant{
 		`!c.network.VerifyVote(vote)`, `false`, []string{overlay, sim}},
 	{"a nonce's certificate is not verified", chain + "/nonce.go",
 		`return network.VerifyCertificate(p.Certificate)`, `return nil`, []string{overlay}},
-	{"a validator that has run can be founded afresh", engine + "/record.go",
-		` || store.Exists(files, data)`, ``, []string{engine}},
+	{"a validator that has run can be founded afresh", node + "/node.go",
+		`if store.Exists(disk.OS{}, home.Ledger.Data) {`, `if false {`, []string{node}},
 
 	// Finality proofs and receipts.
 	{"a proof's headers need not be a chain", chain + "/finality.go",
@@ -475,8 +477,8 @@ var mutants = []mutant{
 		`final.Verify(network), witness.Verify(network)`, `final.Verify(network)`, []string{replica, catchup}},
 	{"a staged piece is not checked again", replica + "/exchange.go",
 		`err == nil && sha256.Sum256(data) != s.Pieces[index]`, `false && sha256.Sum256(data) != s.Pieces[index]`, []string{replica, catchup}},
-	{"a leaf may fetch the ledger", engine + "/relay.go",
-		`return e.roster.IsRelay(other) }`, `return e.roster.Admits(other) }`, []string{node}},
+	{"a leaf may fetch the ledger", ledgerNode + "/ledgernode.go",
+		`return n.roster.IsRelay(other) }`, `return n.roster.Admits(other) }`, []string{node}},
 	{"a server queues requests without bound", catchup + "/server.go",
 		`len(s.waiting) > maxWaiting`, `false`, []string{catchup}},
 	{"refs are deleted that an older checkpoint needs", replica + "/checkpoint.go",
@@ -499,8 +501,8 @@ var mutants = []mutant{
 		`return block.Hash() == f.hash`, `return false`, []string{mempool}},
 	{"a peer that trickles answers holds off asking others", mempool + "/fetch.go",
 		`f.askedAt.Add(maxFetchWait)`, `p.now.Add(maxFetchWait)`, []string{mempool}},
-	{"relays vote for a censor's block", engine + "/follower.go",
-		` && r.host.Censors(`, ` && false && r.host.Censors(`, []string{engine, sim}},
+	{"relays vote for a censor's block", ledgerNode + "/follower.go",
+		` && n.host.Censors(`, ` && false && n.host.Censors(`, []string{ledgerNode, sim}},
 	{"lost messages stretch the timeout", consensus + "/timers.go",
 		`slices.Min(t.rounds[:])`, `slices.Sorted(slices.Values(t.rounds[:]))[2]`, []string{consensus}},
 	{"a relay that has skipped to a checkpoint takes a laggard's final batches for new", mempool + "/blocks.go",
@@ -509,13 +511,13 @@ var mutants = []mutant{
 		` && height >= p.chain.forgotten`, ``, []string{mempool}},
 
 	// Alarms.
-	{"false results in a ratified block raise no alarm", engine + "/alarm.go",
-		`parent.results != block.Results`, `false`, []string{engine}},
-	{"a ratified block that goes back in time raises no alarm", engine + "/alarm.go",
-		`parent.block.Time > block.Time`, `false`, []string{engine}},
+	{"false results in a ratified block raise no alarm", ledgerNode + "/alarm.go",
+		`parent.results != block.Results`, `false`, []string{ledgerNode}},
+	{"a ratified block that goes back in time raises no alarm", ledgerNode + "/alarm.go",
+		`parent.block.Time > block.Time`, `false`, []string{ledgerNode}},
 	{"a forged signature in a ratified block raises no alarm", mempool + "/blocks.go",
 		`p.config.Forged(block, fault)`, ``, []string{mempool}},
-	{"a restart clears the alarm", engine + "/alarm.go",
+	{"a restart clears the alarm", ledgerNode + "/alarm.go",
 		`return string(reason), err`, `return "", err`, []string{node}},
 	{"an observer takes a block's proof on trust", observer + "/stream.go",
 		`block.Verify(s.network); err != nil`, `block.Verify(s.network); false`, []string{observer}},
@@ -543,14 +545,22 @@ var mutants = []mutant{
 		`r.verifier.VerifyEach(encoded)`, `make([]error, len(encoded))`, []string{replica, api}},
 
 	// Busy relays.
-	{"a relay undoes a candidate to execute a later one", engine + "/follower.go",
-		`r.favourite == nil || r.favourite.Parent != candidate.Parent`, `true`, []string{engine}},
+	{"a relay undoes a candidate to execute a later one", ledgerNode + "/follower.go",
+		`n.favourite == nil || n.favourite.Parent != candidate.Parent`, `true`, []string{ledgerNode}},
 	{"missed blocks are fetched one at a time", overlay + "/fetch.go",
 		`request.Ancestors > 0 &&`, `request.Ancestors > 255 &&`, []string{overlay}},
 	{"repeated requests for a batch are not rationed", mempool + "/requests.go",
 		`p.requests.repeats.AllowN(p.now, 1)`, `true`, []string{mempool}},
-	{"a ledger that consensus has outrun still answers", api + "/errors.go",
-		`height < status.Final.Height {`, `height > status.Final.Height+1<<40 {`, []string{api}},
+	{"a ledger that consensus has outrun still answers", ledgerNode + "/status.go",
+		`final+2 >= validator.NonceAt && `, ``, []string{ledgerNode}},
+	{"a ledger node on an old disk is sure because its validator is", ledgerNode + "/status.go",
+		`final >= n.floor && `, ``, []string{ledgerNode}},
+	{"a ledger node reports a height that its validator doesn't know of", ledgerNode + "/status.go",
+		` && final <= validator.Final`, ``, []string{ledgerNode}},
+	{"a ledger node is told of a vote before that is saved", engine + "/ledger_node.go",
+		`e.afterSaves(now, func(time.Time) {`, `func(do func(time.Time)) { do(now) }(func(time.Time) {`, []string{sim}},
+	{"a stranger may link to a ledger node", socket + "/remote.go",
+		`if !key.Public()`, `if false && !key.Public()`, []string{socket}},
 	{"a backlog is batched again by every relay that has a copy", mempool + "/censorship.go",
 		`p.giveUpOn(h, heldBack)`, `p.giveUpOn(h, func(member uint64) bool { return heldBack(member) || true })`, []string{mempool}},
 	{"an instruction can be buried among replays", mempool + "/censorship.go",

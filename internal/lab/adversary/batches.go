@@ -8,7 +8,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
-	"github.com/tidewater-clearing/tidewater/internal/validator/engine"
+	"github.com/tidewater-clearing/tidewater/internal/validator/ledgernode"
 	"github.com/tidewater-clearing/tidewater/internal/validator/mempool"
 	"github.com/tidewater-clearing/tidewater/internal/validator/overlay"
 	"github.com/tidewater-clearing/tidewater/internal/validator/peer"
@@ -78,7 +78,7 @@ func dropSubmissions(a *Attack) { a.dropsSubmissions = true }
 func Stuff(a *Attack) {
 	hoard := a.hoard()
 	a.full = new(false)
-	a.selects = func(agent *Agent, _ engine.Host, _ []*chain.Block, _ []chain.Hash) (digests []chain.Hash) {
+	a.selects = func(agent *Agent, _ ledgernode.Host, _ []*chain.Block, _ []chain.Hash) (digests []chain.Hash) {
 		if hoard.isEmpty() {
 			return nil
 		}

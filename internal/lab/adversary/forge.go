@@ -6,7 +6,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
-	"github.com/tidewater-clearing/tidewater/internal/validator/engine"
+	"github.com/tidewater-clearing/tidewater/internal/validator/ledgernode"
 	"github.com/tidewater-clearing/tidewater/internal/validator/overlay"
 )
 
@@ -19,7 +19,7 @@ import (
 func forgeTransfer(a *Attack) {
 	hoard, done := a.hoardExcept(nil), map[*Agent]bool{} // Every desk may have chosen an accomplice for its relay.
 	a.backsForgers = true
-	a.selects = func(agent *Agent, _ engine.Host, _ []*chain.Block, waiting []chain.Hash) []chain.Hash {
+	a.selects = func(agent *Agent, _ ledgernode.Host, _ []*chain.Block, waiting []chain.Hash) []chain.Hash {
 		if hoard.isEmpty() || done[agent] {
 			return waiting
 		}

@@ -5,14 +5,14 @@ import (
 	"time"
 
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
-	"github.com/tidewater-clearing/tidewater/internal/validator/engine"
+	"github.com/tidewater-clearing/tidewater/internal/validator/ledgernode"
 	"github.com/tidewater-clearing/tidewater/internal/validator/replica"
 )
 
 // hostLies are an attack's false answers to what a validator asks its ledger node about blocks' contents. Any may be nil.
 type hostLies struct {
 	// selects is given what an honest proposer would name.
-	selects func(agent *Agent, honest engine.Host, branch []*chain.Block, waiting []chain.Hash) []chain.Hash
+	selects func(agent *Agent, honest ledgernode.Host, branch []*chain.Block, waiting []chain.Hash) []chain.Hash
 	// results is given what executing a block really did.
 	results func(agent *Agent, block chain.Hash, truth chain.Results) chain.Results
 	// inspects is told of each block that an agent's engine considers.
@@ -24,10 +24,10 @@ type hostLies struct {
 }
 
 // WrapHost puts the agent between a ledger node's follower and its contents.
-func (a *Agent) WrapHost(honest engine.Host) engine.Host { return corruptHost{honest, a} }
+func (a *Agent) WrapHost(honest ledgernode.Host) ledgernode.Host { return corruptHost{honest, a} }
 
 type corruptHost struct {
-	engine.Host
+	ledgernode.Host
 	agent *Agent
 }
 

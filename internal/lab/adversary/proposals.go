@@ -6,7 +6,7 @@ import (
 
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
-	"github.com/tidewater-clearing/tidewater/internal/validator/engine"
+	"github.com/tidewater-clearing/tidewater/internal/validator/ledgernode"
 	"github.com/tidewater-clearing/tidewater/internal/validator/overlay"
 	"github.com/tidewater-clearing/tidewater/internal/validator/peer"
 )
@@ -28,14 +28,14 @@ func ProposeNothing(a *Attack) {
 // ProposeEmpty proposes blocks without transfers, and backs any others that are.
 func ProposeEmpty(a *Attack) {
 	a.backsCensors = true
-	a.selects = func(*Agent, engine.Host, []*chain.Block, []chain.Hash) []chain.Hash { return nil }
+	a.selects = func(*Agent, ledgernode.Host, []*chain.Block, []chain.Hash) []chain.Hash { return nil }
 }
 
 // OmitNewest names as few of the oldest batches as honest relays will tolerate. They would refuse an empty
 // block at once, and an honest proposer would take its place. After an emergency block it tries one all the same.
 func OmitNewest(a *Attack) {
 	a.backsCensors = true
-	a.selects = func(agent *Agent, honest engine.Host, branch []*chain.Block, waiting []chain.Hash) []chain.Hash {
+	a.selects = func(agent *Agent, honest ledgernode.Host, branch []*chain.Block, waiting []chain.Hash) []chain.Hash {
 		if len(branch) > 0 && a.network().IsEmergency(branch[len(branch)-1].Iteration) {
 			return nil
 		}

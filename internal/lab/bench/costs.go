@@ -12,6 +12,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/devnet"
 	"github.com/tidewater-clearing/tidewater/internal/lab/bench/record"
 	"github.com/tidewater-clearing/tidewater/internal/lab/workload"
+	"github.com/tidewater-clearing/tidewater/internal/validator/peer"
 )
 
 const (
@@ -33,7 +34,7 @@ func (r *run) sampleCosts(ctx context.Context) {
 	rounds := min(max(maxRounds, length/longestRound), max(minRounds, maxSamples/max(count, 1)), length/1000)
 	stagger := min(count*turnTime, length/rounds/2)
 	for turn, validator := range r.cluster.Validators {
-		meter := &meter{Validator: validator, earlier: newTraffic(), current: newTraffic()}
+		meter := &meter{Validator: validator}
 		sampling.Go(func() {
 			for round := range rounds + 1 {
 				due := (length-stagger)*round/rounds + stagger*workload.Millis(turn)/count
@@ -48,7 +49,11 @@ func (r *run) sampleCosts(ctx context.Context) {
 // traffic holds bytes by direction, then by channel.
 type traffic map[string]map[string]int64
 
-func newTraffic() traffic { return traffic{"sent": {}, "received": {}} }
+// newTraffic names every channel, even for a validator that has no ledger node to use two of them.
+func newTraffic() traffic {
+	none := map[string]int64{peer.Consensus.String(): 0, peer.Batch.String(): 0, peer.CatchUp.String(): 0}
+	return traffic{"sent": none, "received": maps.Clone(none)}
+}
 
 func (t traffic) plus(other traffic) traffic {
 	sum := newTraffic()
@@ -61,30 +66,49 @@ func (t traffic) plus(other traffic) traffic {
 	return sum
 }
 
-// meter adds up a validator's traffic over its lives, whose counters each start
-// from zero. What a process sent after its last sample dies with it.
+// A meter takes one validator's samples.
 type meter struct {
 	*devnet.Validator
+	own, ledger counters
+}
+
+// counters add up a process's traffic over its lives, in each of which it counts
+// from zero. What a process sent after its last sample dies with it.
+type counters struct {
 	life             int
 	earlier, current traffic
 }
 
-func (m *meter) sample(ctx context.Context, at workload.Millis) record.Sample {
-	state, usage := m.State(), m.Usage()
-	if state.Life != m.life {
-		m.life, m.earlier, m.current = state.Life, m.earlier.plus(m.current), newTraffic()
+// read returns the total. A ledger node may also start again by itself, which shows only in that its counts fall.
+func (c *counters) read(ctx context.Context, validator *devnet.Validator, admin string) traffic {
+	state := validator.State()
+	if state.Life != c.life {
+		c.life, c.earlier, c.current = state.Life, c.earlier.plus(c.current), nil
 	}
 	if state.Running {
-		if counted, err := scrape(ctx, m.Admin); err == nil && m.State().Life == m.life {
-			m.current = counted
+		if counted, err := scrape(ctx, admin); err == nil && validator.State().Life == c.life {
+			if counted["received"]["batch"] < c.current["received"]["batch"] {
+				c.earlier = c.earlier.plus(c.current)
+			}
+			c.current = counted
 		}
 	}
-	total := m.earlier.plus(m.current)
-	return record.Sample{
+	return c.earlier.plus(c.current)
+}
+
+func (m *meter) sample(ctx context.Context, at workload.Millis) record.Sample {
+	usage := m.Usage()
+	disk, ledgerDisk := m.DiskUsage()
+	total := m.own.read(ctx, m.Validator, m.Admin).plus(m.ledger.read(ctx, m.Validator, m.LedgerAdmin))
+	sample := record.Sample{
 		At: at, Validator: m.Number, Awake: workload.MillisOf(usage.Awake), CPU: workload.MillisOf(usage.CPU),
-		Queued: workload.MillisOf(usage.Queued), Resident: usage.Resident, Disk: m.DiskUsage(),
+		Queued: workload.MillisOf(usage.Queued), Resident: usage.Resident, Disk: disk,
 		Sent: total["sent"], Received: total["received"],
 	}
+	if ledger := usage.Ledger; ledger.CPU > 0 || ledgerDisk > 0 {
+		sample.Ledger = &record.LedgerSample{CPU: workload.MillisOf(ledger.CPU), Queued: workload.MillisOf(ledger.Queued), Resident: ledger.Resident, Disk: ledgerDisk}
+	}
+	return sample
 }
 
 var (

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/tidewater-clearing/tidewater/instruction"
-	"github.com/tidewater-clearing/tidewater/internal/validator/engine"
 	"github.com/tidewater-clearing/tidewater/internal/validator/ledger"
 	"github.com/tidewater-clearing/tidewater/internal/validator/ledger/ledgertest"
 	"github.com/tidewater-clearing/tidewater/internal/validator/ledger/naive"
@@ -60,11 +59,11 @@ func (w *world) checkProofsAgain() {
 
 // checkPositions compares a relay's with the naive ledger's. It may be a few empty heights behind.
 func (w *world) checkPositions(m *machine) {
-	if m.process == nil || m.process.engine.Replica() == nil {
+	if m.ledgerNode == nil {
 		return // It has just found damage, and is starting again.
 	}
 	for _, member := range ledgertest.Members {
-		height, positions := m.process.engine.Replica().Positions(member)
+		height, positions := m.ledgerNode.ledger.Replica().Positions(member)
 		same := func(a ledger.Holding, b naive.Holding) bool { return naive.Holding(a) == b }
 		if height >= w.judge.lastChange && height < uint64(len(w.judge.leaves)) && !slices.EqualFunc(positions, w.judge.ledger.Holdings(member), same) {
 			w.fail("%v and the naive ledger differ in the positions of member %d", m, member)
@@ -74,12 +73,11 @@ func (w *world) checkPositions(m *machine) {
 
 // askAgain strikes off what a relay answers for, and returns why it hasn't answered for the rest.
 func (w *world) askAgain(m *machine, needed uint64, owed map[*machine][]*order) (complaint error) {
-	p := m.process
+	p := m.desksNode()
 	if len(owed[m]) == 0 {
 		return nil
 	}
-	// One that is catching up turns desks away. Its final height may be that of its signing record, and not its ledger's.
-	if p == nil || p.engine.Status().Final < needed || p.engine.Status().Condition == engine.CatchingUp || p.engine.Replica() == nil {
+	if p == nil || p.ledger.Status().Final.Height < needed {
 		return fmt.Errorf("%v is not at height %d", m, needed)
 	}
 	owed[m] = slices.DeleteFunc(owed[m], func(o *order) bool {
@@ -93,11 +91,11 @@ func (w *world) askAgain(m *machine, needed uint64, owed map[*machine][]*order) 
 }
 
 func (w *world) askFor(p *process, o *order) error {
-	place, found, err := p.engine.Replica().FindTerms(&o.Instruction)
+	place, found, err := p.ledger.Replica().FindTerms(&o.Instruction)
 	if err != nil {
 		return err
 	}
-	if !found && p.engine.Replica().TooOld(&o.Instruction) {
+	if !found && p.ledger.Replica().TooOld(&o.Instruction) {
 		if p.storeOptions.Archive {
 			return errors.New("it is too old") // until the archive has filled its gaps and indexed them
 		}

@@ -9,6 +9,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
+	"github.com/tidewater-clearing/tidewater/internal/validator/condition"
 	"github.com/tidewater-clearing/tidewater/internal/validator/engine"
 	"github.com/tidewater-clearing/tidewater/internal/validator/replica"
 	"github.com/tidewater-clearing/tidewater/internal/validator/roster"
@@ -140,14 +141,18 @@ func (m *machine) isAway(reached uint64) bool {
 	if m.process == nil {
 		return true
 	}
-	status := m.process.engine.Status()
+	status, desks := m.process.engine.Status(), m.desksNode()
+	serving := desks != nil && desks.ledger.Status().Condition != condition.CatchingUp
 	switch {
 	case m.index == roster.Nobody: // If its change was withdrawn it is a stranger again, and nobody tells it so.
-		return status.Voting || status.Serving
+		return status.Voting || serving
 	case m.world.weightOf(m) == 0:
-		return status.Voting || status.Serving || status.Condition != engine.Retired
+		return status.Voting || serving || status.Condition != condition.Retired
 	}
-	return !status.Voting || status.Unsure || status.Condition == engine.CatchingUp || status.Final <= reached || status.Serving != m.relay
+	if serving && (desks.ledger.Status().Unsure || desks.ledger.Status().Final.Height <= reached) {
+		return true
+	}
+	return !status.Voting || status.Unsure || status.Condition == condition.CatchingUp || status.Final <= reached || serving != m.relay
 }
 
 // machineOf returns nil for a newcomer that has yet to be handed over to.

@@ -9,7 +9,7 @@ import (
 
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/merkle"
-	"github.com/tidewater-clearing/tidewater/internal/validator/engine"
+	"github.com/tidewater-clearing/tidewater/internal/validator/condition"
 	"github.com/tidewater-clearing/tidewater/internal/validator/ledger/ledgertest"
 	"github.com/tidewater-clearing/tidewater/internal/validator/ledger/naive"
 	"github.com/tidewater-clearing/tidewater/internal/validator/replica"
@@ -134,9 +134,9 @@ func (d *desks) send(lot []*order, turn int) {
 	for _, o := range lot {
 		d.sign(o)
 	}
-	running := slices.DeleteFunc(slices.Clone(d.relays), func(m *machine) bool { return m.process == nil })
+	running := slices.DeleteFunc(slices.Clone(d.relays), func(m *machine) bool { return m.desksNode() == nil })
 	if len(running) > 0 {
-		p := running[turn%len(running)].process
+		p := running[turn%len(running)].ledgerNode
 		p.after(d.upTo(deskTrip), func() { p.post(false, func(now time.Time) { d.submit(p, now, lot) }) })
 	}
 	d.after(resendPause, func() { d.send(lot, turn+1) })
@@ -144,26 +144,26 @@ func (d *desks) send(lot []*order, turn int) {
 
 // submit does what the API does with a submission.
 func (d *desks) submit(p *process, now time.Time, lot []*order) {
-	if status := p.engine.Status(); status.Condition == engine.CatchingUp || !status.Serving {
+	if p.ledger.Status().Condition == condition.CatchingUp {
 		return
 	}
 	var encoded, fresh [][]byte
 	for _, o := range lot {
 		encoded = append(encoded, o.encoded)
 	}
-	for index, objection := range p.engine.Replica().Check(encoded) {
+	for index, objection := range p.ledger.Replica().Check(encoded) {
 		switch o := lot[index]; {
 		case objection != nil:
 			d.rejected(p, o, objection)
 		case d.fetch(p, o):
-		case p.engine.Replica().TooOld(&o.Instruction):
+		case p.ledger.Replica().TooOld(&o.Instruction):
 			d.giveUpOn(o)
 		default:
 			o.askedOf, fresh = append(o.askedOf, p), append(fresh, o.encoded)
 		}
 	}
-	if len(fresh) > 0 && !p.engine.Flooding(fresh) {
-		_ = p.engine.Submit(now, fresh, nil) // It may be overloaded, and the desk will send again anyway.
+	if len(fresh) > 0 && !p.ledger.Flooding(fresh) {
+		_ = p.ledger.Submit(now, fresh, nil) // It may be overloaded, and the desk will send again anyway.
 	}
 }
 
@@ -175,7 +175,7 @@ func (d *desks) rejected(p *process, o *order, objection error) {
 	switch {
 	case errors.Is(objection, instruction.ErrBadSignature):
 		d.fail("%v rejects %v: %v", p, o, objection)
-	case isAbout(objection, "stamp") && p.engine.Replica().TooOld(&o.Instruction):
+	case isAbout(objection, "stamp") && p.ledger.Replica().TooOld(&o.Instruction):
 		d.denied = append(d.denied, o)
 		d.giveUpOn(o)
 	case !o.isTransfer() || isStranger(o.Sender()) || isStranger(o.From.Member) || isStranger(o.To.Member),
@@ -195,7 +195,7 @@ func (d *desks) collect(p *process) {
 
 // fetch reports whether a relay knows an order to be final. If it still has the receipt, the desk verifies and keeps it.
 func (d *desks) fetch(p *process, o *order) bool {
-	place, final := p.engine.Replica().Recall(&o.Instruction)
+	place, final := p.ledger.Replica().Recall(&o.Instruction)
 	if !final {
 		return false
 	}
@@ -211,7 +211,7 @@ func (d *desks) fetch(p *process, o *order) bool {
 
 // verify checks a receipt as a desk would. The audit compares it with the naive ledger's.
 func (d *desks) verify(p *process, o *order, place replica.Place) error {
-	excerpt, err := p.engine.Replica().Excerpt(place.Height, place.Index)
+	excerpt, err := p.ledger.Replica().Excerpt(place.Height, place.Index)
 	if err != nil {
 		return err
 	}

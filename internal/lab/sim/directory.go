@@ -3,6 +3,7 @@ package sim
 import (
 	"crypto/ed25519"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/tidewater-clearing/tidewater/genesis"
@@ -46,8 +47,12 @@ func (p *process) locate(l *link) *machine {
 	return p.world.machineAt(addresses[l.failedDials%len(addresses)], l.peer)
 }
 
+// machineAt goes by the host alone, since a machine's two processes have different ports.
 func (w *world) machineAt(address string, likely stake.Index) *machine {
-	listens := func(m *machine) bool { return slices.Contains(m.addresses, address) }
+	host := address[:strings.IndexByte(address, ':')+1]
+	listens := func(m *machine) bool {
+		return host != "" && slices.ContainsFunc(m.addresses, func(own string) bool { return strings.HasPrefix(own, host) })
+	}
 	if int(likely) < len(w.machines) && listens(w.machines[likely]) {
 		return w.machines[likely]
 	}

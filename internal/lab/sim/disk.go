@@ -17,8 +17,10 @@ import (
 )
 
 const (
-	dataDirectory = "/data"
-	openingPath   = "/home/opening"
+	// The directories of a validator and of its ledger node are on one disk.
+	dataRoot                       = "/data"
+	dataDirectory, ledgerDirectory = dataRoot + "/validator", dataRoot + "/ledger"
+	openingPath                    = "/home/opening"
 	// usualLatency is the longest that a healthy disk takes to sync.
 	usualLatency = 4 * time.Millisecond
 )
@@ -113,10 +115,10 @@ func isSigningRecord(path string) bool {
 	return filepath.Base(filepath.Dir(path)) == engine.SigningDirectory
 }
 
-// dataPaths returns the files of the signing record, or all the validator's others.
+// dataPaths returns the files of the signing record, or all the others of the validator and its ledger node.
 func (d *drive) dataPaths(ofRecord bool) []string {
 	return slices.DeleteFunc(d.Paths(), func(path string) bool {
-		return !strings.HasPrefix(path, dataDirectory) || isSigningRecord(path) != ofRecord
+		return !strings.HasPrefix(path, dataRoot) || isSigningRecord(path) != ofRecord
 	})
 }
 
@@ -185,5 +187,16 @@ func (m *machine) restore(backup *disk.Memory, keepRecord bool) {
 	}
 	for _, path := range slices.DeleteFunc(old.Paths(), func(path string) bool { return !isSigningRecord(path) }) {
 		must.Do(disk.WriteFile(m.disk.Memory, path, must.Get(disk.ReadFile(old, path))))
+	}
+}
+
+// restoreLedger replaces the directory of a ledger node that is down by that of a backup, while its validator runs on.
+func (m *machine) restoreLedger(backup *disk.Memory) {
+	isOthers := func(path string) bool { return !strings.HasPrefix(path, ledgerDirectory) }
+	for _, path := range slices.DeleteFunc(m.disk.Paths(), isOthers) {
+		must.Do(errors.Join(m.disk.Remove(path), m.disk.SyncDirectory(filepath.Dir(path))))
+	}
+	for _, path := range slices.DeleteFunc(backup.Paths(), isOthers) {
+		must.Do(disk.WriteFile(m.disk.Memory, path, must.Get(disk.ReadFile(backup, path))))
 	}
 }

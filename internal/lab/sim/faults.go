@@ -18,6 +18,7 @@ var faults = []fault{
 	killOne, cutPowerToOne, cutPowerInAJob, cutPowerToAll, killAll, pauseOne,
 	partition, spoilWeather, withholdSeals, slowOne, slowAll, slowDisk, setClockWrong,
 	fillDisk, damageChain, damageChainWhileDown, damageRecord, loseDisk, burst,
+	killLedgerNode, pauseLedgerNode, loseLedgerDisk,
 }
 
 func nothing() {}
@@ -114,8 +115,53 @@ func (m *machine) pause() (resume func()) {
 	if m.process == nil {
 		return nothing
 	}
-	m.process.paused = true
-	return m.process.resume
+	return m.process.pause()
+}
+
+// pause stops a process, and its ledger node if it has one.
+func (p *process) pause() (resume func()) {
+	p.paused = true
+	if p.child != nil {
+		p.child.pause()
+	}
+	return p.resume
+}
+
+// anyLedgerNode returns nil if the machine that it draws has none.
+func (w *world) anyLedgerNode() *process { return pick(w.random, w.relays...).ledgerNode }
+
+func killLedgerNode(w *world) func() {
+	if p := w.anyLedgerNode(); p != nil {
+		w.note("FAULT %v is killed", p)
+		p.end(false)
+	}
+	return nothing
+}
+
+func pauseLedgerNode(w *world) func() {
+	p := w.anyLedgerNode()
+	if p == nil {
+		return nothing
+	}
+	w.note("FAULT %v is paused", p)
+	return p.pause()
+}
+
+// loseLedgerDisk empties a ledger node's directory, or takes it back to an older copy. Its validator is none the wiser.
+func loseLedgerDisk(w *world) func() {
+	m := w.exposedMachine(losesChain)
+	if m == nil || m.ledgerNode == nil || m.disk.doomed {
+		return nothing
+	}
+	backup := w.newDrive().Memory
+	if m.backup != nil && w.chance(0.5) {
+		backup = m.backup
+	}
+	w.note("FAULT %v loses its directory; restored from a backup: %t", m.ledgerNode, backup == m.backup)
+	m.ledgerNode.end(false)
+	m.restoreLedger(backup)
+	m.reports.byLedgerNode = 0
+	return nothing
 }
 
 func partition(w *world) func() {

@@ -13,6 +13,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
 	"github.com/tidewater-clearing/tidewater/internal/validator/engine"
+	"github.com/tidewater-clearing/tidewater/internal/validator/ledgernode"
 	"github.com/tidewater-clearing/tidewater/internal/validator/peer"
 	"github.com/tidewater-clearing/tidewater/internal/validator/replica"
 )
@@ -114,6 +115,9 @@ type attacker struct{ *machine }
 // Send implements adversary.Validator. It takes a turn on the loop, so an attacker pays for what it sends.
 func (a attacker) Send(channel peer.Channel, payload []byte, to ...stake.Index) {
 	p := a.process
+	if channel != peer.Consensus {
+		p = a.ledgerNode
+	}
 	if p == nil || len(to) == 0 {
 		return
 	}
@@ -146,19 +150,13 @@ func (a attacker) Played(trick string) {
 	}
 }
 
-// tap puts an agent between an engine and all else, in case its validator should turn to lying.
-func (p *process) tap(config *engine.Config) {
+// tap puts an agent between a process and all else, in case its validator should turn to lying.
+func (p *process) tap(config *surroundings) {
 	w := p.world
 	config.Transport = tappedTransport{config.Transport, p}
-	if w.Without != "" {
-		config.Breach = func(a, b chain.Statement) (chain.Rule, bool) {
-			rule, broken := chain.Breach(a, b)
-			return rule, broken && rule != w.Without
-		}
-	}
 	if w.liars.coalition != nil {
 		agent, watch, newVerifier := p.ownAgent(), config.WrapHost, config.NewVerifier
-		config.WrapHost = func(host engine.Host) engine.Host { return watch(agent.WrapHost(host)) }
+		config.WrapHost = func(host ledgernode.Host) ledgernode.Host { return watch(agent.WrapHost(host)) }
 		config.NewVerifier = func(keys instruction.KeySource) replica.Verifier { return agent.WrapVerifier(newVerifier(keys)) }
 	}
 	if w.meddle != nil {
@@ -211,7 +209,7 @@ func (p *process) hear(now time.Time, from stake.Index, channel peer.Channel, pa
 func (p *process) overhear(now time.Time, from stake.Index, channel peer.Channel, payload []byte) {
 	p.world.liars.consult(p)
 	if !p.faulty || p.agent.Incoming(from, channel, payload) {
-		p.engine.Receive(now, from, channel, payload)
+		p.state.Receive(now, from, channel, payload)
 	}
 }
 

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/tidewater-clearing/tidewater/instruction"
-	"github.com/tidewater-clearing/tidewater/internal/validator/engine"
+	"github.com/tidewater-clearing/tidewater/internal/validator/condition"
 	"github.com/tidewater-clearing/tidewater/internal/validator/ledger/ledgertest"
 )
 
@@ -85,11 +85,11 @@ func (l *load) submit(t *transfer) {
 		})
 		return
 	}
-	p := entry.process
+	p := entry.ledgerNode
 	p.after(loadTrip, func() {
 		p.post(false, func(now time.Time) {
 			if p.servesDesks() && !p.hasFinal(t) {
-				_ = p.engine.Submit(now, [][]byte{t.encoded}, nil) // It may be overloaded, and the desk will send again anyway.
+				_ = p.ledger.Submit(now, [][]byte{t.encoded}, nil) // It may be overloaded, and the desk will send again anyway.
 			}
 		})
 	})
@@ -97,18 +97,15 @@ func (l *load) submit(t *transfer) {
 }
 
 func (p *process) hasFinal(t *transfer) bool {
-	_, final := p.engine.Replica().Recall(&t.Instruction)
+	_, final := p.ledger.Replica().Recall(&t.Instruction)
 	return final
 }
 
 func (m *machine) isConnected() bool { return m.process != nil && !m.process.paused && !m.cutOff }
 
 func (m *machine) servesDesks() bool {
-	if !m.isConnected() || m.faulty {
-		return false
-	}
-	status := m.process.engine.Status()
-	return status.Serving && status.Condition != engine.CatchingUp
+	p := m.desksNode()
+	return p != nil && !p.paused && m.isConnected() && !m.faulty && p.ledger.Status().Condition != condition.CatchingUp
 }
 
 // replaceEntries has the desks leave the relays that are gone for others that answer.
@@ -127,19 +124,19 @@ func (l *load) keepConfirming() {
 		return
 	}
 	relays := slices.DeleteFunc(slices.Clone(l.relays), func(m *machine) bool {
-		return !m.isConnected() || m.faulty || m.process.engine.Replica() == nil
+		return !m.isConnected() || m.faulty || m.desksNode() == nil
 	})
 	if len(relays) == 0 {
 		return
 	}
-	slices.SortStableFunc(relays, func(a, b *machine) int { return cmp.Compare(a.process.told, b.process.told) })
-	median := relays[len(relays)/2].process
+	slices.SortStableFunc(relays, func(a, b *machine) int { return cmp.Compare(a.ledgerNode.told, b.ledgerNode.told) })
+	median := relays[len(relays)/2].ledgerNode
 	if median.told <= l.confirmed {
 		return
 	}
 	l.confirmed = median.told
 	l.waiting = slices.DeleteFunc(l.waiting, func(t *transfer) bool {
-		if place, final := median.engine.Replica().Recall(&t.Instruction); final && place.Height <= l.confirmed {
+		if place, final := median.ledger.Replica().Recall(&t.Instruction); final && place.Height <= l.confirmed {
 			t.height, t.confirmedAt = place.Height, l.now+loadTrip
 		}
 		return t.confirmedAt != 0

@@ -11,7 +11,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/lab/sim/cores"
 	"github.com/tidewater-clearing/tidewater/internal/lab/sim/costs"
 	"github.com/tidewater-clearing/tidewater/internal/validator/api"
-	"github.com/tidewater-clearing/tidewater/internal/validator/engine"
+	"github.com/tidewater-clearing/tidewater/internal/validator/condition"
 	v1 "github.com/tidewater-clearing/tidewater/proto/tidewater/v1"
 )
 
@@ -43,7 +43,7 @@ func (d *remoteDesk) dial(node client.Node, link client.SimulatedLink) client.Si
 	m := w.machineAt(node.Address, 0)
 	s := &stream{desk: d, link: link, trip: tripBetween(d.region, m.region), unspread: map[uint64][]*fate{}}
 	w.after((handshakeTrips-1)*s.trip, func() {
-		if p := m.process; p == nil {
+		if p := m.desksNode(); p == nil {
 			link.Fail(errNoAnswer)
 		} else {
 			p.shakeHands(func() { w.after(s.trip, func() { s.open(p) }) })
@@ -117,7 +117,7 @@ func (s *stream) respond(response *v1.SettleResponse) {
 	})
 }
 
-// A front is a process's API: the production server, and threads that charge for its work. It is made for the first desk that calls.
+// A front is a ledger node's API: the production server, and threads that charge for its work. It is made for the first desk that calls.
 type front struct {
 	*process
 	server  *api.Server
@@ -137,12 +137,9 @@ type request struct {
 }
 
 func (f *front) admit(p *process, s *stream) (err error) {
-	if p.engine.Replica() == nil {
-		return errNoAnswer
-	}
 	if f.server == nil {
-		f.process, f.checker, f.sender, f.resolved = p, p.program.NewThread(), p.program.NewQueue(), p.engine.Replica().Final().Height+1
-		backend := api.Backend{Network: p.history.First(), Self: p.index, Ledger: p.engine.Replica(), Pool: f, Status: f.status, Now: p.clock}
+		f.process, f.checker, f.sender, f.resolved = p, p.program.NewThread(), p.program.NewQueue(), p.ledger.Replica().Final().Height+1
+		backend := api.Backend{Network: p.history.First(), Self: p.index, Ledger: p.ledger.Replica(), Pool: f, Status: f.status, Now: p.clock}
 		if p.agent != nil {
 			backend.Pool = p.agent.WrapPool(f)
 		}
@@ -155,9 +152,9 @@ func (f *front) admit(p *process, s *stream) (err error) {
 }
 
 func (f *front) status() api.Status {
-	status := f.engine.Status()
-	described := api.Status{Condition: api.Healthy, Unsure: status.Unsure, Fetched: status.Fetched, Halted: status.Condition == engine.Halted, Final: status.Newest}
-	if status.Condition == engine.CatchingUp {
+	status := f.ledger.Status()
+	described := api.Status{Condition: api.Healthy, Unsure: status.Unsure, Fetched: status.Fetched, Halted: status.Condition == condition.Halted, Final: status.Final}
+	if status.Condition == condition.CatchingUp {
 		described.Condition = api.CatchingUp
 	}
 	return described
@@ -205,14 +202,14 @@ func (f *front) take(s *stream, next *v1.SettleRequest) {
 func (f *front) check() {
 	next, meter := f.requests[0], &f.world.meter
 	f.spend(f.checker, costs.API, meter.Receive+meter.Submission, func() {
-		spent := f.metered(func() { f.engine.Replica().Verifier().VerifyEach(f.toCheck(next)) })
+		spent := f.metered(func() { f.ledger.Replica().Verifier().VerifyEach(f.toCheck(next)) })
 		f.checker.Run(spent, func() { f.post(false, func(time.Time) { f.serve(next) }) })
 	})
 }
 
 func (f *front) toCheck(next request) [][]byte {
 	present := slices.DeleteFunc(slices.Clone(next.Instructions), func(encoded []byte) bool { return len(encoded) == 0 })
-	if next.stream.closed || f.engine.Flooding(present) {
+	if next.stream.closed || f.ledger.Flooding(present) {
 		return nil
 	}
 	return present
@@ -239,8 +236,8 @@ func (f *front) serve(next request) {
 
 // Submit implements api.Pool.
 func (f *front) Submit(encoded [][]byte, spread func()) error {
-	return f.engine.Submit(f.clock(), encoded, spread)
+	return f.ledger.Submit(f.clock(), encoded, spread)
 }
 
 // Flooding implements api.Pool.
-func (f *front) Flooding(encoded [][]byte) bool { return f.engine.Flooding(encoded) }
+func (f *front) Flooding(encoded [][]byte) bool { return f.ledger.Flooding(encoded) }

@@ -11,7 +11,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/protocol/bls"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
-	"github.com/tidewater-clearing/tidewater/internal/validator/engine"
+	"github.com/tidewater-clearing/tidewater/internal/validator/condition"
 )
 
 // sampleEvery is how often every validator is looked at.
@@ -127,10 +127,14 @@ func (m *machine) state() string {
 		return stateDown
 	case p.paused:
 		return statePaused
-	case p.engine.Status().Condition == engine.CatchingUp:
+	case p.engine.Status().Condition == condition.CatchingUp:
 		return "catching up"
 	case !p.engine.Status().Voting:
 		return "not voting"
+	case p.engine.Status().Relay && m.ledgerNode == nil:
+		return "opening its ledger"
+	case p.engine.Status().Relay && m.ledgerNode.ledger.Status().Condition == condition.CatchingUp:
+		return "catching up"
 	}
 	return "voting"
 }

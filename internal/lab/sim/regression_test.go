@@ -12,7 +12,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/must"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
-	"github.com/tidewater-clearing/tidewater/internal/validator/engine"
+	"github.com/tidewater-clearing/tidewater/internal/validator/ledgernode"
 	"github.com/tidewater-clearing/tidewater/internal/validator/overlay"
 	"github.com/tidewater-clearing/tidewater/internal/validator/peer"
 )
@@ -51,7 +51,7 @@ func TestLosingDozensOfCollectorsCostsOneTimeout(t *testing.T) {
 
 // A stuckHost never finishes executing the blocks from some height on.
 type stuckHost struct {
-	engine.Host
+	ledgernode.Host
 	judge *judge
 	from  *uint64
 }
@@ -66,9 +66,9 @@ func (h stuckHost) Results(hash chain.Hash) (chain.Results, bool) {
 func TestWavesSlowDownWhenAQuorumRequestsButNeverRatifies(t *testing.T) {
 	w := unstarted(t, withRelays(4), 1, 1, 1, 1)
 	stuckAt := uint64(math.MaxUint64)
-	w.meddle = func(p *process, config *engine.Config) {
+	w.meddle = func(p *process, config *surroundings) {
 		if watch := config.WrapHost; p.index == 1 || p.index == 2 { // The one that is left is too little for a Check.
-			config.WrapHost = func(host engine.Host) engine.Host { return stuckHost{watch(host), &w.judge, &stuckAt} }
+			config.WrapHost = func(host ledgernode.Host) ledgernode.Host { return stuckHost{watch(host), &w.judge, &stuckAt} }
 		}
 	}
 	w.beginStudy(5 * time.Second)
@@ -189,11 +189,11 @@ func TestABatchThatOnlyOneMemberHoldsDoesNotStopTransfers(t *testing.T) {
 	w.warmUp()
 	w.drop(stake.SetOf(0), true)
 	// It takes the batch for sent, so to it every proposer censors.
-	lone, p := w.load.newTransfer(), w.machines[3].process
+	lone, p := w.load.newTransfer(), w.machines[3].ledgerNode
 	watch.lets = func(_, _ stake.Index, _ peer.Channel, payload []byte) bool {
 		return !bytes.Contains(payload, []byte(lone.Ref))
 	}
-	p.post(false, func(now time.Time) { must.Succeed(t, p.engine.Submit(now, [][]byte{lone.encoded}, nil)) })
+	p.post(false, func(now time.Time) { must.Succeed(t, p.ledger.Submit(now, [][]byte{lone.encoded}, nil)) })
 	for range 10 {
 		expectTransfer(t, w, promisedWait)
 	}
@@ -268,6 +268,7 @@ func TestARelayWithASlowClockGetsItsNonceIn(t *testing.T) {
 	for _, path := range slow.disk.dataPaths(true) {
 		must.Succeed(t, slow.disk.Remove(path))
 	}
+	w.judge.forgive(slow)
 	slow.skew = -5 * time.Minute
 	restart()
 	expect(t, w, 10*time.Second, "it votes", slow.isVoting)

@@ -211,14 +211,22 @@ func (w *world) failToRecover(away *machine, limit time.Duration) {
 	for _, m := range w.machines {
 		if m.process != nil {
 			status := m.process.engine.Status()
-			w.note("%v is at height %d of %d: %s", m, status.Final, status.Target, status.Reason())
+			w.note("%v is at height %d of %d: %s", m, status.Final, status.Target, m.reason())
 		}
 	}
 	if away.process == nil {
 		w.fail("%v does not run %v after the last fault", away, limit)
 	} else {
-		w.fail("%v is not back %v after the last fault: %s", away, limit, away.process.engine.Status().Reason())
+		w.fail("%v is not back %v after the last fault: %s", away, limit, away.reason())
 	}
+}
+
+// reason is what a running machine's processes say of themselves.
+func (m *machine) reason() string {
+	if p := m.desksNode(); p != nil {
+		return fmt.Sprintf("its ledger node is at height %d: %s", p.ledger.Status().Final.Height, p.ledger.Status().Reason())
+	}
+	return m.process.engine.Status().Reason()
 }
 
 // outage takes away as much of 30% of stake as it can, and returns the longest wait meanwhile.

@@ -14,7 +14,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/must"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
-	"github.com/tidewater-clearing/tidewater/internal/validator/engine"
+	"github.com/tidewater-clearing/tidewater/internal/validator/condition"
 )
 
 func TestManySeedsOfWholeValidatorsBreakNoPromise(t *testing.T) {
@@ -167,8 +167,8 @@ func TestAnArchiveGetsTheHistoryThatOnlyARetiredOneHas(t *testing.T) {
 		restart()
 		w.operators.amend(w.operators.approve(&epoch.SetStakes{Stakes: []epoch.Stake{{Validator: keeper.index}}}))
 		w.run(sleepTime + 20*time.Second)
-		if w.weightOf(keeper) > 0 || heir.process.engine.Status().Condition != engine.Repairing {
-			t.Fatalf("seed %d: the keeper has stake %d, and the heir says %q", seed, w.weightOf(keeper), heir.process.engine.Status().Reason())
+		if w.weightOf(keeper) > 0 || heir.ledgerNode.ledger.Status().Condition != condition.Repairing {
+			t.Fatalf("seed %d: the keeper has stake %d, and the heir says %q", seed, w.weightOf(keeper), heir.reason())
 		}
 		wake()
 		w.recover()

@@ -89,8 +89,8 @@ type spy struct {
 // spy must be called before the world begins.
 func (w *world) spy() *spy {
 	s := &spy{kept: map[stake.Index][]stake.Index{}}
-	w.meddle = func(p *process, config *engine.Config) {
-		config.Transport = spiedTransport{config.Transport, s, p.index}
+	w.meddle = func(p *process, config *surroundings) {
+		config.Transport = spiedTransport{config.Transport, s, p.index, p.parent == nil}
 	}
 	return s
 }
@@ -108,11 +108,14 @@ func (s *spy) onMessages(see func(from, to stake.Index, message overlay.Message)
 type spiedTransport struct {
 	engine.Transport
 	*spy
-	self stake.Index
+	self        stake.Index
+	ofValidator bool
 }
 
 func (t spiedTransport) Keep(peers []stake.Index) {
-	t.kept[t.self] = slices.Clone(peers)
+	if t.ofValidator {
+		t.kept[t.self] = slices.Clone(peers)
+	}
 	t.Transport.Keep(peers)
 }
 
@@ -127,7 +130,7 @@ type slowLedger struct {
 }
 
 func (w *world) slowLedgers(extra func(*machine) time.Duration) {
-	w.meddle = func(p *process, config *engine.Config) {
+	w.meddle = func(p *process, config *surroundings) {
 		config.Jobs = slowLedger{config.Jobs, func() time.Duration { return extra(p.machine) }}
 	}
 }

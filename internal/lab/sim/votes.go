@@ -8,6 +8,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/wire"
 	"github.com/tidewater-clearing/tidewater/internal/validator/consensus"
+	messages "github.com/tidewater-clearing/tidewater/internal/validator/link"
 )
 
 // markSize is how much of a signature tells it from all others.
@@ -161,26 +162,34 @@ func (v *voteWatch) lacks(vote *signedVote) string {
 	return ""
 }
 
-// checkVouching holds a vote for a ledger node to what it says, as it is signed. Damage to its
-// chain data excuses a relay, since it can't know. A pooled disk is too large to search for batches.
+// checkVouching lets a validator sign for a ledger node only on the word of its own.
 func (v *voteWatch) checkVouching(statement chain.Statement) {
-	if v.faulty {
+	switch {
+	case v.faulty:
+	case v.fit == nil:
+		v.world.fail("%v signs %v, and has had no ledger node", v.process, statement)
+	case statement.Kind == chain.Check && !v.world.network.IsEmergency(statement.Iteration) && !v.fit[statement.Block]:
+		v.world.fail("%v signs %v, which its ledger node has not found fit", v.process, statement)
+	}
+}
+
+// reported holds a ledger node to what its verdict says, as it is given. Damage to its chain
+// data excuses it, since it can't know. A pooled disk is too large to search for batches.
+func (j *judge) reported(p *process, report messages.Report) {
+	if p.parent.fit == nil {
+		p.parent.fit = map[chain.Hash]bool{}
+	}
+	verdict, isVerdict := report.(messages.Verdict)
+	if !isVerdict || !verdict.Fit {
 		return
 	}
-	if v.engine.Store() == nil {
-		v.world.fail("%v signs %v, and has no ledger", v.process, statement)
+	p.parent.fit[verdict.Candidate] = true
+	if p.faulty || p.harmed || p.disk.pool != nil {
 		return
 	}
-	block := v.world.judge.blocks[statement.Block]
-	if statement.Kind == chain.Check && !v.world.network.IsEmergency(statement.Iteration) && (block == nil || !block.HasItsContents()) {
-		v.world.fail("%v signs %v, and no ledger node has looked at that block", v.process, statement)
-	}
-	if block == nil || v.harmed || v.disk.pool != nil {
-		return
-	}
-	for _, digest := range block.Batches {
-		if contents, err := v.engine.Store().Batch(digest); err != nil || !v.disk.keeps(contents, false) {
-			v.world.fail("%v signs %v before batch %.6v of its block is on disk (%v)", v.process, statement, digest, err)
+	for _, digest := range j.blocks[verdict.Candidate].Batches {
+		if contents, err := p.ledger.Store().Batch(digest); err != nil || !p.disk.keeps(contents, false) {
+			j.fail("%v finds %.6v fit before its batch %.6v is on disk (%v)", p, verdict.Candidate, digest, err)
 		}
 	}
 }

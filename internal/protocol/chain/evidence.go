@@ -2,6 +2,7 @@ package chain
 
 import (
 	"errors"
+	"slices"
 
 	"github.com/tidewater-clearing/tidewater/internal/protocol/wire"
 )
@@ -61,3 +62,8 @@ func (e Evidence) Append(out []byte) []byte { return e.Second.Append(e.First.App
 
 // ReadEvidence reads what Evidence.Append wrote.
 func ReadEvidence(r *wire.Reader) Evidence { return Evidence{ReadVote(r), ReadVote(r)} }
+
+// WithProof returns a new list, in which a proof has replaced any other against the same validator.
+func WithProof(proofs []Evidence, proof Evidence) []Evidence {
+	return append(slices.DeleteFunc(slices.Clone(proofs), func(other Evidence) bool { return other.First.Signer == proof.First.Signer }), proof)
+}

@@ -70,7 +70,9 @@ func (w world) everyKind() []*epoch.Amendment {
 	parameters := w.Parameters
 	parameters.Uplinks = 5
 	return []*epoch.Amendment{
-		w.admit(func(n *epoch.Newcomer) { n.Addresses = epoch.Addresses{Peer: "a:1", API: "a:2", Region: "east"} }),
+		w.admit(func(n *epoch.Newcomer) {
+			n.Addresses = epoch.Addresses{Peer: "a:1", API: "a:2", Region: "east", Ledger: "a:3"}
+		}),
 		w.ordered(&epoch.Upgrade{Version: 2, Parameters: parameters, Height: 40}),
 		w.Rotate(1, "second"),
 		w.convict(3, 0, 0),

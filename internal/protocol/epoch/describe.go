@@ -48,7 +48,7 @@ func named(table *Epoch, validator int) string {
 }
 
 func located(at Addresses) (text string) {
-	for _, part := range [][2]string{{"peers at", at.Peer}, {"desks at", at.API}, {"region", at.Region}} {
+	for _, part := range [][2]string{{"peers at", at.Peer}, {"ledger nodes at", at.Ledger}, {"desks at", at.API}, {"region", at.Region}} {
 		if part[1] != "" {
 			text += fmt.Sprintf(", %s %s", part[0], part[1])
 		}

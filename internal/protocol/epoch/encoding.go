@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/tidewater-clearing/tidewater/genesis"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/wire"
 )
 
@@ -29,10 +30,38 @@ func readList[Element any](r *wire.Reader, limit int, readOne func(*wire.Reader)
 func readText(r *wire.Reader) string { return string(r.Bytes(maxTextSize)) }
 
 func (a *Addresses) append(out []byte) []byte {
-	return wire.AppendBytes(wire.AppendBytes(wire.AppendBytes(out, a.Peer), a.API), a.Region)
+	for _, text := range a.parts() {
+		out = wire.AppendBytes(out, text)
+	}
+	return out
 }
 
-func readAddresses(r *wire.Reader) Addresses { return Addresses{readText(r), readText(r), readText(r)} }
+func (a *Addresses) parts() []string { return []string{a.Peer, a.API, a.Region, a.Ledger} }
+
+func readAddresses(r *wire.Reader) Addresses {
+	return Addresses{readText(r), readText(r), readText(r), readText(r)}
+}
+
+// maxListedAddressSize is more than an amendment allows, since a list comes from an operator's file.
+const maxListedAddressSize = 1024
+
+// AppendAddresses appends a list of validators' addresses.
+func AppendAddresses(out []byte, all []Addresses) []byte {
+	out = binary.AppendUvarint(out, uint64(len(all)))
+	for _, each := range all {
+		out = each.append(out)
+	}
+	return out
+}
+
+// ReadAddresses reads what AppendAddresses wrote.
+func ReadAddresses(r *wire.Reader) (all []Addresses) {
+	text := func() string { return string(r.Bytes(maxListedAddressSize)) }
+	for range r.Count(stake.MaxValidators) {
+		all = append(all, Addresses{text(), text(), text(), text()})
+	}
+	return all
+}
 
 func (o *Operator) appendKey(out []byte) []byte {
 	return append(binary.BigEndian.AppendUint64(out, o.Member), o.Key[:]...)

@@ -83,6 +83,8 @@ type Addresses struct {
 	// Peer is for other validators and API for desks. Each is a host and a port, or empty.
 	Peer, API string
 	Region    string
+	// Ledger is where ledger nodes dial the validator's own, if it has one. Left empty, it follows from Peer.
+	Ledger string
 }
 
 // An Operator is a member who has a say in amendments. Its key for those starts as its key in the

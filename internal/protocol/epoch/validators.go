@@ -109,7 +109,7 @@ func (e *Epoch) checkRow(row *Validator, index int) error {
 			return fmt.Errorf("%w: validator %d is given one that validator %d has or had", ErrKeyUsed, index, i)
 		}
 	}
-	if !isPrintable(row.Addresses.Peer) || !isPrintable(row.Addresses.API) || !isPrintable(row.Addresses.Region) ||
+	if slices.ContainsFunc(row.Addresses.parts(), func(part string) bool { return !isPrintable(part) }) ||
 		index == len(e.Validators) && !isPrintable(row.Name) {
 		return fmt.Errorf("%w: the name or an address of validator %d is not printable text", ErrInvalid, index)
 	}

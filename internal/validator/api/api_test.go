@@ -162,11 +162,6 @@ func TestANodeThatIsCatchingUpGivesNoStaleAnswer(t *testing.T) {
 	expectNoStaleAnswer(t, apitest.CatchingUp)
 }
 
-// It may have started on a disk from when it was a relay, and then learnt that it no longer is one.
-func TestALedgerThatConsensusHasOutrunGivesNoStaleAnswer(t *testing.T) {
-	expectNoStaleAnswer(t, apitest.Outrun)
-}
-
 func expectNoStaleAnswer(t *testing.T, fault apitest.Fault) {
 	d := newDesk(t)
 	d.Step()

@@ -205,12 +205,9 @@ func (s *Server) ListBlocks(ctx context.Context, request *v1.ListBlocksRequest) 
 	return response, nil
 }
 
-// KeepsLedger is false on a leaf.
-func (s *Server) KeepsLedger() bool { return s.backend.Ledger != nil }
-
 // StoredBlock reads a final block for the console, if the node has it.
 func (s *Server) StoredBlock(height uint64) (chain.FinalBlock, bool) {
-	if !s.KeepsLedger() || height > s.backend.Ledger.Final().Height {
+	if s.backend.Ledger == nil || height > s.backend.Ledger.Final().Height {
 		return chain.FinalBlock{}, false
 	}
 	block, err := s.backend.Ledger.Block(height)

@@ -49,19 +49,7 @@ func rejection(fault error) *v1.FieldError {
 	return &v1.FieldError{Field: "instruction", Problem: fault.Error()}
 }
 
-// status allows for a ledger that is behind the node. Once a relay has become a leaf, consensus no longer waits for its ledger,
-// which this server goes on reading for a while. It may be far behind, if the node has just started on an old disk.
-func (s *Server) status() Status {
-	status := s.Qualify(s.backend.Status())
-	if s.backend.Ledger == nil || status.Final.Block == nil || status.Halted {
-		return status
-	}
-	if height := s.backend.Ledger.Final().Height; height < status.Final.Height {
-		status.Condition, status.Reason, status.Unsure = CatchingUp, "its ledger is behind the chain", true
-		status.CatchUp = Progress{Height: height, Target: status.Final.Height}
-	}
-	return status
-}
+func (s *Server) status() Status { return s.Qualify(s.backend.Status()) }
 
 // current fails unless the node is sure that what it says of the ledger is not stale.
 func (s *Server) current() error {

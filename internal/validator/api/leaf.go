@@ -45,7 +45,7 @@ func (s *Server) referral() error {
 	for _, relay := range relays[:min(namedRelays, len(relays))] {
 		names = append(names, fmt.Sprint(relay))
 	}
-	return fmt.Errorf("validator %d is a leaf, and keeps no ledger; ask a relay, such as validator %s", s.backend.Self, strings.Join(names, " or "))
+	return fmt.Errorf("validator %d has no ledger node at this address; ask a relay, such as validator %s", s.backend.Self, strings.Join(names, " or "))
 }
 
 // final returns the newest final block, which a leaf has too.

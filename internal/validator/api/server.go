@@ -86,7 +86,7 @@ type Backend struct {
 	ObserverOf *uint64
 	// ServesObservers has a relay offer its feed.
 	ServesObservers bool
-	// A leaf has neither Ledger nor Pool, and answers only the calls in forLeaves.
+	// A validator has neither Ledger nor Pool, and answers only the calls in forLeaves.
 	Ledger *replica.Replica
 	Pool   Pool
 	// Status is called for every request, so it must be cheap.
@@ -140,7 +140,7 @@ func New(backend Backend) *Server {
 }
 
 // Serve answers on the listener until ctx ends, and returns once no call is
-// using the backend. Paths outside the schema go to pages.
+// using the ledger. A server without one can then serve again. Paths outside the schema go to pages.
 func (s *Server) Serve(ctx context.Context, listener net.Listener, keys TLS, pages http.Handler) error {
 	defer listener.Close()
 	config, err := access.NodeTLS(keys.NetworkKey, keys.CertificateFile, keys.KeyFile)
@@ -157,7 +157,9 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener, keys TLS, pag
 	group.Go(func() error { return server.ServeTLS(limitedListener{listener, newLimiter(maxConnections)}, "", "") })
 	<-ctx.Done()
 	server.Close()
-	s.open.Lock()
+	if s.backend.Ledger != nil {
+		s.open.Lock()
+	}
 	if err := group.Wait(); !errors.Is(err, http.ErrServerClosed) {
 		return err
 	}

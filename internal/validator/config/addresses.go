@@ -19,9 +19,13 @@ type Address struct {
 	API string
 	// Region is any name that validators close to each other share. It may be empty.
 	Region string
+	// Ledger is the host:port that ledger nodes dial. If it is empty, that is three ports above Peer.
+	Ledger string
 }
 
-var addressColumns = []string{"validator", "peer", "api", "region"}
+var addressColumns = []string{"validator", "peer", "api", "region", "ledger"}
+
+const requiredColumns = 3
 
 // ReadAddresses returns the validators' addresses in the order of genesis.
 func ReadAddresses(path string) ([]Address, error) {
@@ -41,17 +45,18 @@ func parseAddresses(text []byte) ([]Address, error) {
 	if err != nil {
 		return nil, err
 	}
-	if len(rows) == 0 || !slices.Equal(rows[0], addressColumns) && !slices.Equal(rows[0], addressColumns[:3]) {
-		return nil, errors.New("line 1: the header must be validator,peer,api, with or without region")
+	if len(rows) == 0 || len(rows[0]) < requiredColumns || !slices.Equal(rows[0], addressColumns[:min(len(rows[0]), len(addressColumns))]) {
+		return nil, errors.New("line 1: the header must be validator,peer,api, and may go on with region or region,ledger")
 	}
 	addresses := make([]Address, len(rows)-1)
 	for index, row := range rows[1:] {
-		row = append(row, "") // for the region
-		addresses[index] = Address{Peer: row[1], API: row[2], Region: row[3]}
+		row = append(row, "", "") // for the optional columns
+		addresses[index] = Address{Peer: row[1], API: row[2], Region: row[3], Ledger: row[4]}
 		if err := errors.Join(
 			demand(row[0] == strconv.Itoa(index), "validator: expected %d, since validators count from 0 in the order of genesis", index),
 			checkAddress("peer", row[1]),
 			checkURL("api", row[2]),
+			checkOptionalAddress("ledger", row[4]),
 		); err != nil {
 			return nil, fmt.Errorf("line %d: %w", index+2, err)
 		}
@@ -72,7 +77,7 @@ func checkURL(field, text string) error {
 func WriteAddresses(path string, addresses []Address) error {
 	rows := [][]string{addressColumns}
 	for index, address := range addresses {
-		rows = append(rows, []string{strconv.Itoa(index), address.Peer, address.API, address.Region})
+		rows = append(rows, []string{strconv.Itoa(index), address.Peer, address.API, address.Region, address.Ledger})
 	}
 	var text bytes.Buffer
 	if err := csv.NewWriter(&text).WriteAll(rows); err != nil {

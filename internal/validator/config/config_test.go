@@ -26,10 +26,10 @@ func TestHomeRoundTrip(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	if got.Paths.Genesis != want.Paths.Genesis || got.Paths.Data != filepath.Join(dir, "data") {
+	if got.Paths.Genesis != want.Paths.Genesis || got.Paths.Data != filepath.Join(dir, "data") || got.Ledger.Data != filepath.Join(dir, "ledger") {
 		t.Errorf("paths = %+v", got.Paths)
 	}
-	got.Paths = want.Paths
+	got.Paths, got.Ledger.Data = want.Paths, want.Ledger.Data
 	if !reflect.DeepEqual(got, want) {
 		t.Errorf("loaded %+v, want %+v", got, want)
 	}
@@ -54,7 +54,7 @@ func TestErrorsNameTheField(t *testing.T) {
 
 func TestAddresses(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "addresses.csv")
-	want := []Address{{Peer: "one:7400", API: "https://one:7401"}, {Peer: "two:7400"}}
+	want := []Address{{Peer: "one:7400", API: "https://one:7401"}, {Peer: "two:7400", Ledger: "three:7403"}}
 	if err := WriteAddresses(path, want); err != nil {
 		t.Fatal(err)
 	}

@@ -34,6 +34,7 @@ const MinKeepBlocks = 64
 type Home struct {
 	Paths     Paths     `toml:"paths"`
 	Listen    Listen    `toml:"listen"`
+	Ledger    Ledger    `toml:"ledger"`
 	Peers     Peers     `toml:"peers"`
 	TLS       TLS       `toml:"tls"`
 	History   History   `toml:"history"`
@@ -67,6 +68,22 @@ type Listen struct {
 	API   string `toml:"api"`
 	Admin string `toml:"admin"`
 }
+
+// Ledger configures a validator's ledger node, which it has only while it is among the largest.
+type Ledger struct {
+	// Data is the ledger node's own directory.
+	Data string `toml:"data"`
+	// Peer is where other ledger nodes connect, and Admin is as in Listen. Desks connect at Listen.API.
+	Peer  string `toml:"peer"`
+	Admin string `toml:"admin"`
+	// Link is set only if the ledger node is on a machine of its own. It listens there for its validator, and
+	// each of the two proves to the other that it has the key in LinkKey.
+	Link    string `toml:"link"`
+	LinkKey string `toml:"link_key"`
+}
+
+// IsRemote reports whether the ledger node is on a machine of its own.
+func (l Ledger) IsRemote() bool { return l.Link != "" }
 
 // Peers says how a validator finds the others if it has no list of addresses.
 type Peers struct {
@@ -103,6 +120,7 @@ func Default() Home {
 			Data:      "data",
 		},
 		Listen:  Listen{Peer: "0.0.0.0:7400", API: "127.0.0.1:7401", Admin: "127.0.0.1:7402"},
+		Ledger:  Ledger{Data: "ledger", Peer: "0.0.0.0:7403", Admin: "127.0.0.1:7404"},
 		History: History{KeepBlocks: 86400},
 		Log:     Log{Level: slog.LevelInfo, Format: "text"},
 	}
@@ -120,7 +138,10 @@ func Load(dir string) (Home, error) {
 		return Home{}, fmt.Errorf("%s: %w", path, err)
 	}
 	paths := &home.Paths
-	for _, path := range []*string{&paths.Key, &paths.Genesis, &paths.Opening, &paths.Addresses, &paths.Data, &paths.Permit, &home.TLS.Certificate, &home.TLS.Key} {
+	for _, path := range []*string{
+		&paths.Key, &paths.Genesis, &paths.Opening, &paths.Addresses, &paths.Data, &paths.Permit,
+		&home.Ledger.Data, &home.Ledger.LinkKey, &home.TLS.Certificate, &home.TLS.Key,
+	} {
 		if *path != "" && !filepath.IsAbs(*path) {
 			*path = filepath.Join(dir, *path)
 		}
@@ -159,6 +180,12 @@ func (h Home) validate() error {
 		checkAddress("listen.peer", h.Listen.Peer),
 		checkAddress("listen.api", h.Listen.API),
 		checkLoopback("listen.admin", h.Listen.Admin),
+		required("ledger.data", h.Ledger.Data),
+		demand(filepath.Clean(h.Ledger.Data) != filepath.Clean(h.Paths.Data), "ledger.data: must not be the same as paths.data"),
+		checkAddress("ledger.peer", h.Ledger.Peer),
+		checkLoopback("ledger.admin", h.Ledger.Admin),
+		checkOptionalAddress("ledger.link", h.Ledger.Link),
+		demand(h.Ledger.IsRemote() == (h.Ledger.LinkKey != ""), "ledger: give both link and link_key, or neither"),
 		demand((h.TLS.Certificate == "") == (h.TLS.Key == ""), "tls: give both certificate and key, or neither"),
 		demand(h.History.Archive || h.History.KeepBlocks >= MinKeepBlocks, "history.keep_blocks: must be at least %d", MinKeepBlocks),
 		demand(h.Log.Format == "text" || h.Log.Format == "json", `log.format: must be "text" or "json"`),
@@ -191,6 +218,13 @@ func checkAddress(field, address string) error {
 		_, err = strconv.ParseUint(port, 10, 16)
 	}
 	return demand(err == nil, "%s: %q is not a host:port", field, address)
+}
+
+func checkOptionalAddress(field, address string) error {
+	if address == "" {
+		return nil
+	}
+	return checkAddress(field, address)
 }
 
 // checkLoopback keeps profiling and administration, which ask for no

@@ -61,7 +61,11 @@ type ObserverKey struct{ Network Seed }
 // Public returns the key that a permit names.
 func (k ObserverKey) Public() genesis.Key { return genesis.Key(k.Network.Ed25519()[ed25519.SeedSize:]) }
 
+// LinkKey is the secret that a validator shares with a ledger node on another machine.
+type LinkKey struct{ Network Seed }
+
 const (
+	linkKind      = "link"
 	observerKind  = "observer"
 	validatorKind = "validator"
 	memberKind    = "member"
@@ -90,6 +94,19 @@ func ReadMemberKey(path string) (MemberKey, error) {
 // ReadObserverKey reads an observer's key file, unless others could too.
 func ReadObserverKey(path string) (ObserverKey, error) {
 	return readKey(path, parseObserverKey)
+}
+
+// ReadLinkKey reads a link's key file, unless others could too.
+func ReadLinkKey(path string) (LinkKey, error) {
+	return readKey(path, func(text []byte) (LinkKey, error) {
+		seed, err := parseNetworkSeed(text, linkKind)
+		return LinkKey{seed}, err
+	})
+}
+
+// Write saves the key for its owner's eyes only. It never replaces a file.
+func (k LinkKey) Write(path string) error {
+	return keyFile{Kind: linkKind, Network: hex.EncodeToString(k.Network[:])}.write(path)
 }
 
 // Write saves the key for its owner's eyes only. It never replaces a file.
@@ -163,13 +180,18 @@ func parseValidatorKey(text []byte) (key ValidatorKey, err error) {
 	return key, err
 }
 
-func parseObserverKey(text []byte) (key ObserverKey, err error) {
-	file, err := parseKeyFile(text, observerKind)
+func parseObserverKey(text []byte) (ObserverKey, error) {
+	seed, err := parseNetworkSeed(text, observerKind)
+	return ObserverKey{seed}, err
+}
+
+func parseNetworkSeed(text []byte, kind string) (seed Seed, err error) {
+	file, err := parseKeyFile(text, kind)
 	if err != nil {
-		return key, err
+		return seed, err
 	}
-	err = key.Network.parse("network_secret", file.Network)
-	return key, err
+	err = seed.parse("network_secret", file.Network)
+	return seed, err
 }
 
 func parseMemberKey(text []byte) (MemberKey, error) {

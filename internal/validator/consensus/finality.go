@@ -47,6 +47,7 @@ func (c *Core) learnFinal(final chain.FinalBlock) {
 	final.Block = final.Outline()
 	c.forest.SetFinal(final)
 	c.save(Record{Final: &final})
+	c.effects.Final = append(c.effects.Final, final)
 	c.adoptFinality(final.Finality)
 	c.prune()
 }

@@ -64,8 +64,8 @@ type Node struct {
 	// ObserverOf is set on an observer, to its member.
 	ObserverOf *uint64
 	Status     func(context.Context) (Status, error)
-	// KeepsLedger is false on a leaf. Block reads a final block from the disk, if the node has it.
-	KeepsLedger func() bool
+	// KeepsLedger is false on a validator. Block reads a final block from the disk, if the node has it.
+	KeepsLedger bool
 	Block       func(height uint64) (chain.FinalBlock, bool)
 	// VersionOf returns the newest protocol version that a validator says it supports, or 0.
 	VersionOf func(stake.Index) uint32
@@ -143,7 +143,7 @@ func (c *Console) serveOverview(response http.ResponseWriter, request *http.Requ
 		return
 	}
 	view := overview{
-		ChainID: c.node.Network.ID, Validator: c.node.Self, Relay: c.node.KeepsLedger() && c.node.ObserverOf == nil, ObserverOf: c.node.ObserverOf,
+		ChainID: c.node.Network.ID, Validator: c.node.Self, Relay: c.node.KeepsLedger && c.node.ObserverOf == nil, ObserverOf: c.node.ObserverOf,
 		Release: release.Version(), Epoch: c.epochs.Latest().Number, Now: time.Now().UnixMilli(), Status: status,
 	}
 	if status.Current {

@@ -32,7 +32,7 @@ func newFixture(t *testing.T) *fixture {
 		t.Fatal(err)
 	}
 	f.Console = New(Node{
-		Network: history.First(), KeepsLedger: func() bool { return true }, VersionOf: func(stake.Index) uint32 { return 7 },
+		Network: history.First(), KeepsLedger: true, VersionOf: func(stake.Index) uint32 { return 7 },
 		Block: func(height uint64) (chain.FinalBlock, bool) { return finalAt(height, 0), height <= 1000 },
 		Status: func(context.Context) (Status, error) {
 			f.looks++

@@ -86,7 +86,7 @@ func (c *Console) Finalized(final chain.FinalBlock, measures Measures) {
 		LongestWait: measures.LongestWait.Milliseconds(), MeanWait: measures.MeanWait.Milliseconds(),
 	}
 	findable := maxProven
-	if c.node.KeepsLedger() {
+	if c.node.KeepsLedger {
 		findable = maxIndexed
 	}
 	c.add(block, final, findable)

@@ -22,7 +22,7 @@ func (e *Engine) logLink(other stake.Index, up bool) {
 
 // needs reports whether a peer is another relay, on a relay, or an uplink, on a leaf.
 func (e *Engine) needs(other stake.Index) bool {
-	if e.isRelay() {
+	if e.core.Relay {
 		return e.roster.IsRelay(other)
 	}
 	return slices.Contains(e.core.Uplinks, other)

@@ -29,15 +29,6 @@ func (e *Engine) openConsensus(now time.Time) error {
 		Records: records, Seed: e.seedFor("consensus"), Breach: c.Breach,
 	}
 	e.final = newestFinal(e.network.Origin, records)
-	if r := e.relay; r != nil {
-		r.start(now)
-		if r.canHost(0) {
-			r.link()
-		}
-		if r.final.Height >= e.final.Height {
-			e.final = r.final
-		}
-	}
 	e.router = overlay.New(overlay.Config{Config: config, Health: &e.health, Near: e.roster.Near(e.self)}, now)
 	e.noteStatus(now, e.router.Status())
 	e.roster = e.nextRoster()
@@ -50,7 +41,7 @@ const changeCost = 10 * time.Millisecond
 
 // inBackground checks a change or some handovers for consensus.
 func (e *Engine) inBackground(work func()) {
-	jobs{e}.Start(job.Job{Lane: job.Table, Cost: changeCost, Work: func() error {
+	e.start(job.Job{Lane: job.Table, Cost: changeCost, Work: func() error {
 		work()
 		return nil
 	}, Done: func(time.Time) { e.stale = true }})
@@ -69,7 +60,8 @@ func newestFinal(final chain.FinalBlock, records []consensus.Record) chain.Final
 func (e *Engine) receiveConsensus(now time.Time, from stake.Index, payload []byte) {
 	message, err := overlay.Decode(payload)
 	if err != nil {
-		channel{e, peer.Consensus}.Ban(from, err.Error())
+		e.health.Ban(from, now)
+		e.config.Transport.Ban(from, err.Error())
 		return
 	}
 	e.carryOut(now, e.router.Receive(now, from, message))
@@ -79,25 +71,24 @@ func (e *Engine) receiveConsensus(now time.Time, from stake.Index, payload []byt
 func (e *Engine) carryOut(now time.Time, effects overlay.Effects) {
 	e.noteStatus(now, e.router.Status())
 	e.send(now, effects.Send)
-	e.notify(now, effects.Notify)
+	e.tell(now, effects.Notify...)
 	if len(effects.Save) > 0 {
 		e.save(now, effects.Save)
 	}
 	e.send(now, effects.SendAfterSave)
-	e.notify(now, effects.NotifyAfterSave)
+	e.tell(now, effects.NotifyAfterSave...)
 	for _, header := range effects.Attested {
 		e.afterSaves(now, func(time.Time) { e.config.Audience.Attested(header) })
+		e.tell(now, link.Attested{Header: header})
 	}
-	if !e.isRelay() { // A ledger announces its own, once it has their receipts.
-		for _, final := range effects.Final {
-			e.afterSaves(now, func(time.Time) { e.announce(Final{FinalBlock: final}) })
-		}
+	for _, final := range effects.Final {
+		e.afterSaves(now, func(time.Time) { e.announce(final) })
 	}
 	for _, offence := range effects.Offences {
 		e.config.Transport.Ban(offence.Peer, offence.Reason)
 	}
 	for _, proof := range effects.Evidence {
-		e.keepEvidence(proof)
+		e.keepEvidence(now, proof)
 	}
 }
 
@@ -106,52 +97,30 @@ func (e *Engine) send(now time.Time, envelopes []overlay.Envelope) {
 		return
 	}
 	e.afterSaves(now, func(time.Time) {
+		if e.halted() {
+			return
+		}
 		for _, envelope := range envelopes {
 			payload := envelope.Message.Append(nil)
 			for _, to := range envelope.To {
-				channel{e, peer.Consensus}.Send(to, payload)
+				e.config.Transport.Send(to, peer.Consensus, payload)
 			}
 		}
 	})
 }
 
-func (e *Engine) notify(now time.Time, notices []link.Notice) {
-	if len(notices) == 0 {
-		return
-	}
-	e.afterSaves(now, func(now time.Time) {
-		for _, notice := range notices {
-			if e.isRelay() {
-				e.relay.notify(now, notice)
-			}
-		}
-	})
-}
-
-// hear passes the ledger's reports on to consensus, and reports whether there were any.
-func (e *Engine) hear(now time.Time) (heard bool) {
-	if !e.isRelay() || len(e.relay.reports) == 0 || e.idle || e.halted() {
-		return false
-	}
-	reports := e.relay.reports
-	e.relay.reports = nil
-	e.carryOut(now, e.router.Hear(now, reports...))
-	return true
-}
-
-// announce takes a block that is final on disk. Around a change of role it may be given one twice.
-func (e *Engine) announce(final Final) {
+// announce takes a block whose proof of finality is on disk.
+func (e *Engine) announce(final chain.FinalBlock) {
 	if final.Height <= e.final.Height {
 		return
 	}
 	e.lookForKeys()
-	e.final = final.FinalBlock
+	e.final = final
 	e.publish()
-	e.config.Log.Debug("final", "height", final.Height, "iteration", final.Iteration, "fetched", final.Fetched)
-	if e.relay != nil {
-		final.Present, _ = e.router.Presence()
-	}
-	e.config.Audience.Finalized(final)
+	e.config.Log.Debug("final", "height", final.Height, "iteration", final.Iteration)
+	present, height := e.router.Presence()
+	e.tellRollCall(present, height)
+	e.config.Audience.Finalized(final, present)
 }
 
 // noteStatus passes on what has changed in the status of consensus.
@@ -163,11 +132,8 @@ func (e *Engine) noteStatus(now time.Time, status overlay.Status) {
 		e.core.Uplinks = slices.Clone(status.Uplinks)
 		e.keepLinks()
 	}
-	if e.relay != nil && status.Electorate != before.Electorate {
-		e.relay.followRoster(now)
-	}
-	if e.isRelay() && (status.Proposer != before.Proposer || !status.Opening.Equal(before.Opening)) {
-		e.relay.pool.NextOpening(now, status.Opening, status.Proposer)
+	if status.Proposer != before.Proposer || !status.Opening.Equal(before.Opening) {
+		e.tellOpening()
 	}
 	if status.Ratified == before.Ratified+1 && before.Connected && !chain.IsClosing(status.Ratified) {
 		c.Audience.Timed(Deciding, max(0, now.Sub(before.Opening)))
@@ -186,7 +152,7 @@ func (e *Engine) noteStatus(now time.Time, status overlay.Status) {
 // takes a roll call. A leaf has only the signers of its newest certificates to go by.
 func (e *Engine) Presence() (present stake.Set, height uint64) {
 	proof := e.final.Finality
-	if e.isRelay() || proof == nil {
+	if e.core.Relay || proof == nil {
 		return e.router.Presence()
 	}
 	present = slices.Clone(proof.Seal.Signers)

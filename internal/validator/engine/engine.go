@@ -1,21 +1,19 @@
-// Package engine is a whole validator as one deterministic state machine.
+// Package engine is a validator as one deterministic state machine.
 //
-// It joins consensus, the mempool, catch-up and the replica, and makes every decision
-// that lies between them. Messages and the time go in; messages, jobs and a deadline come
-// out. It has no goroutines, clock or randomness of its own, so package node can run it on
-// a real machine, and the simulator on an imagined one, and both run the same validator.
+// Messages and the time go in; messages, jobs and a deadline come out. It has no goroutines, clock or
+// randomness of its own, so package node can run it on a real machine, and the simulator on an
+// imagined one, and both run the same validator. All that is slow happens in jobs: see package job.
 //
-// Every validator has a driver (driver.go), which carries out what consensus asks for, and
-// an outbox (outbox.go), which holds a vote back until it is on disk. A leaf is no more than
-// that. A relay (relay.go) also has a mempool, and an executor (executor.go) that moves its
-// ledger along behind consensus. All that is slow happens in jobs: see package job.
+// Its driver (driver.go) carries out what consensus asks for, and its outbox (outbox.go) holds a vote back until
+// it is on disk. It keeps no ledger. A relay talks to a ledger node (ledger_node.go), which is package ledgernode.
 //
-// When the stake table changes, a validator follows who is who (membership.go), and may gain or
-// lose its ledger (role.go). One that has lost track of the others asks for an introduction (introductions.go).
+// When the stake table changes, a validator follows who is who (membership.go). One that has lost track
+// of the others asks for an introduction (introductions.go).
 package engine
 
 import (
 	"crypto/ed25519"
+	"crypto/sha256"
 	"errors"
 	"io"
 	"log/slog"
@@ -24,12 +22,10 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
 	"github.com/tidewater-clearing/tidewater/internal/validator/job"
-	"github.com/tidewater-clearing/tidewater/internal/validator/ledger"
 	"github.com/tidewater-clearing/tidewater/internal/validator/overlay"
 	"github.com/tidewater-clearing/tidewater/internal/validator/overlay/health"
 	"github.com/tidewater-clearing/tidewater/internal/validator/peer"
@@ -71,25 +67,14 @@ type Config struct {
 	Files disk.FS
 	// Data is the directory for all that the validator writes.
 	Data string
-	// Opening is the file of opening positions, without which a relay must start from a checkpoint.
-	// Store says how much history to keep. A leaf uses neither.
-	Opening string
-	Store   store.Options
 
 	Transport Transport
 	Jobs      job.Runner
 	Audience  Audience
 	Log       *slog.Logger
 
-	// WrapHost, if not nil, lets a test come between a ledger's follower and the blocks' contents.
-	WrapHost func(Host) Host
 	// Breach, if not nil, lets the simulator leave out a signing rule, to show that it is needed.
 	Breach func(a, b chain.Statement) (chain.Rule, bool)
-	// Limits and NewVerifier, if set, let the simulator shrink the ledger and stand in for desks' signatures.
-	Limits      ledger.Limits
-	NewVerifier func(instruction.KeySource) replica.Verifier
-	// ExtraPieces is as in catchup.Config.
-	ExtraPieces int
 }
 
 // An Engine is a validator. Its methods must be called one at a time, as must its jobs' Done,
@@ -103,35 +88,29 @@ type Engine struct {
 	health        health.View
 	router        *overlay.Router
 	outbox        outbox
-	// relay is nil without a ledger. Turning is set while one is being opened or closed, and opened has it then too.
-	relay    *relay
-	turning  bool
-	opened   *relay
+	// ledger is nil while there is no link to a ledger node.
+	ledger   *ledgerNode
 	evidence *evidence
 	closers  []io.Closer
 
-	// now is the time of the last message or job, either of which can get a peer banned.
-	now time.Time
 	// core is the status of consensus as of its last call.
 	core overlay.Status
 	// stale is set when consensus may have something new to act on.
 	stale bool
 	// final is the newest block that is on disk as final, and has been announced.
 	final chain.FinalBlock
-	// level is set once it has caught up with the peers in reach, until it falls behind again.
-	level bool
-	alarm string
-	// stopped says why it can't go on, when that is no alarm.
+	// toldFinal is the highest height that an earlier ledger node was told is final, and so may have reported to desks.
+	toldFinal uint64
+	// caughtUp is set once it has caught up with the peers in reach.
+	caughtUp bool
+	// stopped says why it can't go on.
 	stopped error
 	// missed are the peers whose going has been logged.
 	missed map[stake.Index]bool
-	// gap is the first in an archive's history, or zero.
-	gap    store.Gap
 	status atomic.Pointer[Status]
 }
 
-// Open locks the data directory and recovers what is in it, which on a relay may take seconds.
-// So it takes a clock, and reads it when that is done. Call Tick next.
+// Open locks the data directory and recovers what is in it, and then reads the clock. Call Tick next.
 func Open(config Config, clock func() time.Time) (*Engine, error) {
 	e := &Engine{config: config, network: config.History.First(), stale: true, missed: map[stake.Index]bool{}}
 	e.introductions.random = rand.New(rand.NewChaCha8(e.seedFor("introductions")))
@@ -155,46 +134,24 @@ func (e *Engine) open(clock func() time.Time) error {
 	if e.evidence, err = openEvidence(c.Files, c.Data, c.Log); err != nil {
 		return err
 	}
-	if e.alarm, err = ReadAlarm(c.Files, c.Data); err != nil {
-		return err
-	}
-	if e.hadLedger() || c.History.Current().IsRelay(e.self) {
-		e.relay = &relay{engine: e}
-		e.opened = e.relay
-		if err := e.relay.openLedger(); err != nil {
-			return err
-		}
-		e.gap = e.relay.firstGap()
-	}
 	return e.openConsensus(clock())
 }
 
 // Close releases the data directory, once no job is running. It needn't sync:
 // whatever matters was synced before anything relied on it.
 func (e *Engine) Close() (err error) {
-	if e.opened != nil {
-		err = e.opened.close()
-	}
 	for _, closer := range slices.Backward(e.closers) {
 		err = errors.Join(err, closer.Close())
 	}
 	return err
 }
 
-// Receive takes a message from an authenticated peer, and owns its payload.
+// Receive takes a message from an authenticated peer, and owns its payload. Batches and catching up are for ledger nodes.
 func (e *Engine) Receive(now time.Time, from stake.Index, channel peer.Channel, payload []byte) {
-	if e.halted() {
+	if e.halted() || e.idle || channel != peer.Consensus || e.roster.HasRetired(from) {
 		return
 	}
-	e.now = now
-	switch {
-	case e.idle || e.roster.HasRetired(from):
-		e.receiveAcrossRetirement(now, from, channel, payload)
-	case channel == peer.Consensus:
-		e.receiveConsensus(now, from, payload)
-	case e.relay != nil:
-		e.relay.receive(now, from, channel, payload)
-	}
+	e.receiveConsensus(now, from, payload)
 	e.settle(now)
 }
 
@@ -209,10 +166,6 @@ func (e *Engine) Link(now time.Time, other stake.Index, up bool) {
 	} else {
 		e.carryOut(now, e.router.Disconnected(now, other))
 	}
-	if e.relay != nil {
-		e.relay.pool.Link(now, other, up && e.relay.isListed())
-		e.relay.catchUp.Link(now, other, up)
-	}
 	e.settle(now)
 }
 
@@ -222,9 +175,6 @@ func (e *Engine) Tick(now time.Time) {
 		return
 	}
 	e.stale = e.stale || timer.HasPassed(e.router.Deadline(), now)
-	if e.relay != nil {
-		e.relay.tick(now)
-	}
 	e.settle(now)
 }
 
@@ -233,29 +183,21 @@ func (e *Engine) Deadline() time.Time {
 	switch {
 	case e.halted():
 		return time.Time{}
-	case e.idle && e.relay != nil:
-		return timer.FirstDeadline(e.introductions.askAt, e.relay.catchUp.Deadline())
 	case e.idle:
 		return e.introductions.askAt
-	case e.relay == nil:
-		return timer.FirstDeadline(e.router.Deadline(), e.introductions.askAt)
 	}
-	return timer.FirstDeadline(e.router.Deadline(), e.introductions.askAt, e.relay.deadline())
+	return timer.FirstDeadline(e.router.Deadline(), e.introductions.askAt)
 }
 
 // settle ends every call. It lets each part act on what the others have done, until none has news.
 func (e *Engine) settle(now time.Time) {
-	for again := true; again && !e.halted(); again = e.hear(now) || e.stale {
+	for again := true; again && !e.halted(); again = e.stale {
 		stale := e.stale
 		e.stale = false
 		if stale && !e.idle {
 			e.carryOut(now, e.router.Tick(now))
 		}
 		e.followRoster(now)
-		e.followRole(now)
-		if e.relay != nil {
-			e.relay.advance(now)
-		}
 	}
 	if !e.halted() {
 		e.askIfLost(now)
@@ -263,45 +205,27 @@ func (e *Engine) settle(now time.Time) {
 	e.publish()
 }
 
-// jobs is the Runner that the engine gives its parts. After each job it lets every part act, as it
-// does after a message.
-type jobs struct{ *Engine }
-
-func (j jobs) Start(slow job.Job) {
-	var diverged error
-	j.config.Jobs.Start(job.Job{
-		Lane: slow.Lane, Cost: slow.Cost,
-		Work: func() error {
-			err := slow.Work()
-			if errors.Is(err, replica.ErrDiverged) {
-				diverged, err = err, nil
-			}
-			return err
-		},
-		Done: func(now time.Time) {
-			j.now = now
-			if diverged != nil {
-				j.raiseAlarm(diverged)
-			}
-			if slow.Done != nil && !j.halted() {
-				slow.Done(now)
-			}
-			j.settle(now)
-		},
-	})
+// start begins a job, after which every part acts, as it does after a message.
+func (e *Engine) start(slow job.Job) {
+	e.config.Jobs.Start(job.Job{Lane: slow.Lane, Cost: slow.Cost, Work: slow.Work, Done: func(now time.Time) {
+		if slow.Done != nil && !e.halted() {
+			slow.Done(now)
+		}
+		e.settle(now)
+	}})
 }
 
-// channel is the transport as one part sees it.
-type channel struct {
-	*Engine
-	which peer.Channel
+func (e *Engine) halted() bool { return e.stopped != nil }
+
+// stop halts a validator that can't go on. It leaves no trace on the disk.
+func (e *Engine) stop(cause error) {
+	if !e.halted() {
+		e.stopped = cause
+		e.closeLedgerLink()
+	}
 }
 
-func (c channel) Send(to stake.Index, payload []byte) bool {
-	return !c.halted() && c.config.Transport.Send(to, c.which, payload)
-}
-
-func (c channel) Ban(other stake.Index, reason string) {
-	c.health.Ban(other, c.now)
-	c.config.Transport.Ban(other, reason)
+// seedFor gives each part a seed that says nothing of the others'.
+func (e *Engine) seedFor(part string) [32]byte {
+	return sha256.Sum256(append([]byte(part), e.config.Seed[:]...))
 }

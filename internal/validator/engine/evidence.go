@@ -8,10 +8,12 @@ import (
 	"slices"
 	"strings"
 	"sync/atomic"
+	"time"
 
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/wire"
 	"github.com/tidewater-clearing/tidewater/internal/validator/job"
+	"github.com/tidewater-clearing/tidewater/internal/validator/link"
 	"github.com/tidewater-clearing/tidewater/internal/validator/store/disk"
 	"github.com/tidewater-clearing/tidewater/internal/validator/store/record"
 )
@@ -47,16 +49,11 @@ func openEvidence(files disk.FS, data string, log *slog.Logger) (*evidence, erro
 		case err != nil:
 			return nil, fmt.Errorf("%s: %w", path, err)
 		default:
-			proofs = withProof(proofs, proof)
+			proofs = chain.WithProof(proofs, proof)
 		}
 	}
 	e.proofs.Store(&proofs)
 	return e, nil
-}
-
-// withProof returns a new list, in which a proof has replaced any other against the same validator.
-func withProof(proofs []chain.Evidence, proof chain.Evidence) []chain.Evidence {
-	return append(slices.DeleteFunc(slices.Clone(proofs), func(other chain.Evidence) bool { return other.First.Signer == proof.First.Signer }), proof)
 }
 
 func readProof(files disk.FS, path string) (chain.Evidence, error) {
@@ -85,7 +82,7 @@ func (e *evidence) save(proof chain.Evidence) error {
 	return disk.WriteFile(e.files, filepath.Join(e.directory, name), record.AppendChecksum(proof.Append(nil), 0, 0))
 }
 
-func (e *Engine) keepEvidence(proof chain.Evidence) {
+func (e *Engine) keepEvidence(now time.Time, proof chain.Evidence) {
 	kept := e.Evidence()
 	if slices.ContainsFunc(kept, func(earlier chain.Evidence) bool {
 		return earlier.First.Signer == proof.First.Signer && e.stands(earlier)
@@ -93,8 +90,9 @@ func (e *Engine) keepEvidence(proof chain.Evidence) {
 		return
 	}
 	e.config.Log.Warn("a validator broke a signing rule", "validator", proof.First.Signer, "first", proof.First.String(), "second", proof.Second.String())
-	e.evidence.proofs.Store(new(withProof(kept, proof)))
-	jobs{e}.Start(job.Job{Lane: job.Upkeep, Cost: syncCost, Work: func() error { return e.evidence.save(proof) }})
+	e.evidence.proofs.Store(new(chain.WithProof(kept, proof)))
+	e.tell(now, link.Caught{Proof: proof})
+	e.start(job.Job{Lane: job.Upkeep, Cost: syncCost, Work: func() error { return e.evidence.save(proof) }})
 }
 
 // stands reports whether a proof will go on convicting. It won't if it needs a key that has been

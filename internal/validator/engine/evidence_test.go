@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/tidewater-clearing/tidewater/internal/must"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
@@ -57,10 +58,10 @@ func TestAProofByAReplacedKeyShieldsNobodyFromTheNext(t *testing.T) {
 	e := &Engine{config: Config{History: n.History, Log: quiet, Jobs: work}, evidence: must.Get(openEvidence(files, "data", quiet))}
 	first, again, later := proofAgainst(1), proofAgainst(1), proofAgainst(1)
 	again.First.Height, later.First.Electorate, later.Second.Electorate = 2, chain.Alone(1), chain.Alone(1)
-	e.keepEvidence(first)
-	e.keepEvidence(again)
+	e.keepEvidence(time.Time{}, first)
+	e.keepEvidence(time.Time{}, again)
 	n.Change(2, n.Rotate(1, "second"))
-	e.keepEvidence(later)
+	e.keepEvidence(time.Time{}, later)
 	for _, save := range *work {
 		must.Succeed(t, save.Work())
 	}

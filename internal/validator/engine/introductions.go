@@ -101,7 +101,7 @@ func (e *Engine) Introduced(address string, answer []byte) {
 	var introduction roster.Introduction
 	var err error
 	history, known := e.config.History, max(e.core.Final, e.told.height)
-	jobs{e}.Start(job.Job{Lane: job.Table, Cost: changeCost, Work: func() error {
+	e.start(job.Job{Lane: job.Table, Cost: changeCost, Work: func() error {
 		introduction, err = roster.DecodeIntroduction(answer)
 		if err != nil {
 			return nil
@@ -128,7 +128,7 @@ func (e *Engine) takeIntroduction(now time.Time, address string, introduction ro
 		e.config.Founders, e.roster = founders, e.roster.WithFounders(founders)
 		e.applyRoster(now)
 		files, data := e.config.Files, e.config.Data
-		jobs{e}.Start(job.Job{Lane: job.Record, Cost: syncCost, Work: func() error { return roster.WriteFounders(files, data, founders) }})
+		e.start(job.Job{Lane: job.Record, Cost: syncCost, Work: func() error { return roster.WriteFounders(files, data, founders) }})
 	}
 }
 

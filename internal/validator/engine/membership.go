@@ -20,8 +20,6 @@ type membership struct {
 	told told
 	// idle is set while nobody would talk to it: before it has been added, and after it has retired.
 	idle bool
-	// seated is set once the latest table has a row for it. Until then no desk knows of it.
-	seated bool
 
 	keys    []roster.Key
 	signers chain.Signers
@@ -111,6 +109,10 @@ func (e *Engine) followRoster(now time.Time) {
 	if next.Proposed != nil && next.Proposed != e.roster.Proposed {
 		e.config.Log.Info("a change is proposed", "change", next.Proposed.Number, "version", next.Proposed.Version, "supported", e.config.Versions.Supports(next.Proposed.Version))
 	}
+	if relay := next.IsRelay(e.self); relay != e.roster.IsRelay(e.self) {
+		e.config.Log.Info(map[bool]string{true: "now a relay", false: "no longer a relay"}[relay])
+		e.closeLedgerLink()
+	}
 	e.roster = next
 	e.applyRoster(now)
 }
@@ -137,17 +139,10 @@ func (e *Engine) applyRoster(now time.Time) {
 		e.config.Log.Info(e.whyIdle())
 	}
 	e.stale = e.stale || wasIdle
-	_, e.seated = roster.Epochs{Latest: e.roster.Latest}.Identify(e.keys)
-	e.updateDirectory()
+	e.config.Transport.Update(e.roster.Directory(e.self, e.keys))
 	e.keepLinks()
 	e.lookForKeys()
-	if e.relay != nil {
-		e.relay.followRoster(now)
-	}
-}
-
-func (e *Engine) updateDirectory() {
-	e.config.Transport.Update(e.roster.Directory(e.self, e.keys, e.relay != nil && e.relay.asksRetired))
+	e.tellTable(now)
 }
 
 func (e *Engine) whyIdle() string {
@@ -167,7 +162,7 @@ func (e *Engine) keepLinks() {
 	switch {
 	case e.idle:
 		e.config.Transport.Keep(nil)
-	case e.relay != nil:
+	case e.roster.IsRelay(e.self):
 		e.config.Transport.Keep(slices.Concat(e.roster.Relays, e.core.Uplinks))
 	default:
 		e.config.Transport.Keep(e.core.Uplinks)
@@ -183,7 +178,7 @@ func (e *Engine) lookForKeys() {
 	e.readingKeys = true
 	var keys []roster.Key
 	var err error
-	jobs{e}.Start(job.Job{Lane: job.Serve, Cost: syncCost, Work: func() error {
+	e.start(job.Job{Lane: job.Serve, Cost: syncCost, Work: func() error {
 		keys, err = e.config.ReadKeys()
 		return nil // It can go on with those that it has.
 	}, Done: func(now time.Time) {

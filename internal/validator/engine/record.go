@@ -78,7 +78,7 @@ func vouchForRecord(files disk.FS, data string, floor consensus.Record) error {
 		return err
 	}
 	defer record.log.Close()
-	if !floor.Override && (condition != signing.Missing || store.Exists(files, data)) {
+	if !floor.Override && condition != signing.Missing {
 		return fmt.Errorf("%s: this validator has run before", data)
 	}
 	return record.save([]consensus.Record{floor}, 0)

@@ -7,13 +7,13 @@ import (
 	"testing"
 
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
-	"github.com/tidewater-clearing/tidewater/internal/validator/engine"
+	"github.com/tidewater-clearing/tidewater/internal/validator/ledgernode"
 	"github.com/tidewater-clearing/tidewater/internal/validator/node"
 	v1 "github.com/tidewater-clearing/tidewater/proto/tidewater/v1"
 )
 
 // A lyingHost has consensus ratify other results than the ledger's.
-type lyingHost struct{ engine.Host }
+type lyingHost struct{ ledgernode.Host }
 
 func (h lyingHost) Results(block chain.Hash) (chain.Results, bool) {
 	results, executed := h.Host.Results(block)
@@ -22,15 +22,15 @@ func (h lyingHost) Results(block chain.Hash) (chain.Results, bool) {
 }
 
 // The validator is a quorum by itself, so whatever it is made to vote for is ratified.
-func TestAFalseRatifiedBlockHaltsARelayAcrossRestarts(t *testing.T) {
+func TestAFalseRatifiedBlockHaltsALedgerNodeAcrossRestarts(t *testing.T) {
 	n := startNetwork(t, 1)
 	v := n.validators[0]
 	n.transfer("before")
 	v.stop()
 	v.rewire = func(wiring *node.Wiring) {
-		wiring.WrapHost = func(host engine.Host) engine.Host { return lyingHost{host} }
+		wiring.WrapHost = func(host ledgernode.Host) ledgernode.Host { return lyingHost{host} }
 	}
-	alarm := filepath.Join(v.home.Paths.Data, engine.AlarmFile)
+	alarm := filepath.Join(v.home.Ledger.Data, ledgernode.AlarmFile)
 	for range 2 {
 		v.start()
 		v.await("halted", func(status *v1.GetNetworkResponse) bool {
@@ -40,27 +40,24 @@ func TestAFalseRatifiedBlockHaltsARelayAcrossRestarts(t *testing.T) {
 		if _, err := v.api.Positions(t.Context(), n.member); err == nil {
 			t.Error("it gives positions after the alarm")
 		}
-		v.cancel()
-		if err := <-v.ended; err == nil || !strings.Contains(err.Error(), alarm) {
-			t.Fatalf("it ended with: %v", err)
-		}
+		v.stop()
 		v.rewire = nil
 	}
 }
 
 // The chain on this disk is sound, as it is when the false block was ratified and never became final.
-func TestOnlyRemovingTheAlarmsFileLetsAValidatorGoOn(t *testing.T) {
+func TestOnlyRemovingTheAlarmsFileLetsALedgerNodeGoOn(t *testing.T) {
 	n := startNetwork(t, 1)
 	v := n.validators[0]
 	v.stop()
-	alarm := filepath.Join(v.home.Paths.Data, engine.AlarmFile)
+	alarm := filepath.Join(v.home.Ledger.Data, ledgernode.AlarmFile)
 	n.check(os.WriteFile(alarm, []byte("an earlier finding"), 0o600))
 	v.start()
 	status := v.await("halted or voting", func(status *v1.GetNetworkResponse) bool {
 		return status.Voting || strings.Contains(status.Reason, "an earlier finding")
 	})
-	v.cancel()
-	if <-v.ended == nil || status.Voting {
+	v.stop()
+	if status.Voting {
 		t.Fatal("it went on")
 	}
 	n.check(os.Remove(alarm))

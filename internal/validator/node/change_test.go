@@ -16,8 +16,8 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
 	"github.com/tidewater-clearing/tidewater/internal/validator/config"
-	"github.com/tidewater-clearing/tidewater/internal/validator/engine"
 	"github.com/tidewater-clearing/tidewater/internal/validator/founding"
+	"github.com/tidewater-clearing/tidewater/internal/validator/ledgernode"
 	"github.com/tidewater-clearing/tidewater/internal/validator/replica"
 	v1 "github.com/tidewater-clearing/tidewater/proto/tidewater/v1"
 )
@@ -71,6 +71,7 @@ func (n *network) join() (*validator, epoch.Newcomer) {
 	dir, home, key := n.TempDir(), config.Default(), config.ValidatorKey{Vote: config.NewSeed(), Network: config.NewSeed()}
 	home.Paths = config.Paths{Key: filepath.Join(dir, "validator.key"), Genesis: spare.Paths.Genesis, Data: "data"}
 	home.Listen, home.Peers.Join = config.Listen{Peer: spare.Listen.Admin, API: spare.Listen.API}, []string{n.validators[0].home.Listen.Peer}
+	home.Ledger.Peer, home.Ledger.Admin = spare.Ledger.Peer, ""
 	n.check(key.Write(home.Paths.Key))
 	public, err := founding.Init(dir, home)
 	n.check(err)
@@ -81,7 +82,7 @@ func (n *network) join() (*validator, epoch.Newcomer) {
 	n.Cleanup(v.stop)
 	return v, epoch.Newcomer{
 		Name: "new", Stake: 1, VoteKey: public.VoteKey, Proof: public.Proof, NetworkKey: public.NetworkKey,
-		Addresses: epoch.Addresses{Peer: home.Listen.Peer, API: home.Listen.API},
+		Addresses: epoch.Addresses{Peer: home.Listen.Peer, API: home.Listen.API, Ledger: home.Ledger.Peer},
 	}
 }
 
@@ -97,7 +98,7 @@ func TestANewcomerTakesOverTheWholeChain(t *testing.T) {
 	if late := n.transfer("late"); late.Height <= early.Height {
 		t.Errorf("the later transfer is at height %d", late.Height)
 	}
-	if _, err := os.Stat(filepath.Join(founder.home.Paths.Data, "chain", "0000000000000001")); err != nil {
+	if _, err := os.Stat(filepath.Join(founder.home.Ledger.Data, "chain", "0000000000000001")); err != nil {
 		t.Errorf("the retired relay's history: %v", err)
 	}
 	n.amend(&epoch.SetStakes{Stakes: []epoch.Stake{{Validator: 0, Amount: 3}}})
@@ -133,7 +134,7 @@ func (v *validator) expectUnsupported() {
 	if err := <-v.ended; !errors.As(err, new(*replica.UnsupportedError)) || !strings.Contains(err.Error(), "protocol version 2") {
 		v.Errorf("validator %d ended with %v", v.number, err)
 	}
-	if _, err := os.Stat(filepath.Join(v.home.Paths.Data, engine.AlarmFile)); err == nil {
+	if _, err := os.Stat(filepath.Join(v.home.Ledger.Data, ledgernode.AlarmFile)); err == nil {
 		v.Errorf("validator %d has raised an alarm", v.number)
 	}
 }

@@ -12,7 +12,6 @@ import (
 	"net/http"
 	"net/http/pprof"
 	"path/filepath"
-	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus/promhttp"
@@ -23,14 +22,20 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/validator/api"
 	"github.com/tidewater-clearing/tidewater/internal/validator/config"
 	"github.com/tidewater-clearing/tidewater/internal/validator/console"
-	"github.com/tidewater-clearing/tidewater/internal/validator/engine"
 	"github.com/tidewater-clearing/tidewater/internal/validator/genesiscache"
+	"github.com/tidewater-clearing/tidewater/internal/validator/ledgernode"
+	"github.com/tidewater-clearing/tidewater/internal/validator/replica"
 	"github.com/tidewater-clearing/tidewater/internal/validator/store"
 )
 
 // front is all of a node that desks and operators see.
 type front struct {
 	Options
+	// data is the node's own directory, and admin its own address for administration, as the setting adminField gives it.
+	data, admin, adminField string
+	// slack returns how much garbage may pile up, given how much memory must be scanned.
+	slack func(scanned uint64) uint64
+
 	log        *slog.Logger
 	versions   []uint32
 	history    *epoch.History
@@ -38,24 +43,33 @@ type front struct {
 	networkKey func() ed25519.PrivateKey
 
 	status  func() api.Status
-	api     atomic.Pointer[api.Server]
+	api     *api.Server
 	console *console.Console
 	metrics *metrics
 
 	apiListener, adminListener net.Listener
 }
 
+func newFront(options Options, data, adminField, admin string) front {
+	if options.Versions == nil {
+		options.Versions = replica.Released()
+	}
+	return front{
+		Options: options, data: data, admin: admin, adminField: adminField, slack: slackWithLedger,
+		log: newLogger(options.Home.Log, options.Log), versions: options.Versions.List(),
+	}
+}
+
 // prepare reads the genesis, and tells a second process on one home what is wrong before it finds its ports taken.
 func (f *front) prepare() error {
-	f.log, f.versions = newLogger(f.Home.Log, f.Log), f.Versions.List()
-	history, saveCache, err := genesiscache.Open(f.Home.Paths.Genesis, f.FS, f.Home.Paths.Data)
+	history, saveCache, err := genesiscache.Open(f.Home.Paths.Genesis, f.FS, f.data)
 	if err != nil {
 		return err
 	}
 	f.history, f.network = history, history.First()
-	lock, err := store.Lock(f.FS, f.Home.Paths.Data)
+	lock, err := store.Lock(f.FS, f.data)
 	if err != nil {
-		return fmt.Errorf("%s: %w", f.Home.Paths.Data, err)
+		return fmt.Errorf("%s: %w", f.data, err)
 	}
 	if err := saveCache(); err != nil {
 		f.log.Warn("the genesis could not be cached, so the next start will parse it again", "error", err)
@@ -89,29 +103,22 @@ func (f *front) readFounders() (founders []epoch.Addresses, err error) {
 
 // qualified adds to a node's own status what only its API knows: see api.Server.Qualify.
 func (f *front) qualified(status func() api.Status) func() api.Status {
-	return func() api.Status { return f.api.Load().Qualify(status()) }
+	return func() api.Status { return f.api.Qualify(status()) }
 }
 
-// keepsLedger is false on a leaf.
-func (f *front) keepsLedger() bool { return f.api.Load().KeepsLedger() }
-
-func (f *front) storedBlock(height uint64) (chain.FinalBlock, bool) {
-	return f.api.Load().StoredBlock(height)
+func (f *front) listenForDesks() (err error) {
+	f.apiListener, err = listenOn("listen.api", f.Home.Listen.API)
+	return err
 }
 
-func (f *front) listen() (err error) {
-	if f.apiListener, err = f.listenOn("listen.api", f.Home.Listen.API); err != nil {
-		return err
+func (f *front) listenForAdmin() (err error) {
+	if f.admin != "" {
+		f.adminListener, err = listenOn(f.adminField, f.admin)
 	}
-	if f.Home.Listen.Admin != "" {
-		if f.adminListener, err = f.listenOn("listen.admin", f.Home.Listen.Admin); err != nil {
-			return err
-		}
-	}
-	return nil
+	return err
 }
 
-func (f *front) listenOn(field, address string) (net.Listener, error) {
+func listenOn(field, address string) (net.Listener, error) {
 	listener, err := net.Listen("tcp", address)
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", field, err)
@@ -140,22 +147,32 @@ func (f *front) serve(ctx context.Context, parts ...func(context.Context) error)
 }
 
 // linger keeps the status and metrics of a node that has halted on show for a while.
-func linger(ctx context.Context) {
+func linger(ctx context.Context) { sleep(ctx, alarmTime) }
+
+// sleep reports false if ctx has ended.
+func sleep(ctx context.Context, duration time.Duration) bool {
 	select {
-	case <-time.After(alarmTime):
+	case <-time.After(duration):
 	case <-ctx.Done():
 	}
+	return ctx.Err() == nil
 }
 
 // soundAlarm returns the error with which a node that has raised an alarm ends, some time later.
 func (f *front) soundAlarm(ctx context.Context) error {
 	linger(ctx)
-	return fmt.Errorf("%s; once that is explained, remove %s", f.status().Reason, filepath.Join(f.Home.Paths.Data, engine.AlarmFile))
+	return fmt.Errorf("%s; once that is explained, remove %s", f.status().Reason, filepath.Join(f.data, ledgernode.AlarmFile))
+}
+
+// attested passes an attestation on to the API and the console.
+func (f *front) attested(header chain.Header) {
+	f.api.Attested(header)
+	f.console.Attested(header.Statement(chain.Attest))
 }
 
 // finalized passes a final block on to the API, the console and the metrics.
-func (f *front) finalized(final engine.Final) {
-	f.api.Load().Finalized(final.FinalBlock)
+func (f *front) finalized(final ledgernode.Final) {
+	f.api.Finalized(final.FinalBlock)
 	f.metrics.countFinal(final)
 	if !final.Fetched {
 		f.console.Finalized(final.FinalBlock, console.Measures{
@@ -195,7 +212,7 @@ var conditions = map[api.Condition]string{
 
 func (f *front) serveAPI(ctx context.Context) error {
 	certificate := api.TLS{NetworkKey: f.networkKey, CertificateFile: f.Home.TLS.Certificate, KeyFile: f.Home.TLS.Key}
-	return f.api.Load().Serve(ctx, takeTurn(f.apiListener), certificate, f.monitoring())
+	return f.api.Serve(ctx, f.apiListener, certificate, f.monitoring())
 }
 
 // serveAdmin serves the same without TLS and adds profiling, on an address that the configuration holds to loopback.
@@ -207,5 +224,5 @@ func (f *front) serveAdmin(ctx context.Context) error {
 	routes.HandleFunc("/debug/pprof/", pprof.Index)
 	routes.HandleFunc("/debug/pprof/profile", pprof.Profile)
 	routes.HandleFunc("/debug/pprof/trace", pprof.Trace)
-	return f.api.Load().ServePlain(ctx, takeTurn(f.adminListener), routes)
+	return f.api.ServePlain(ctx, f.adminListener, routes)
 }

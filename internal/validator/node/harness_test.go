@@ -46,14 +46,16 @@ type network struct {
 
 type validator struct {
 	*network
-	number   int
-	home     config.Home
-	disk     *fallibleDisk
-	api      *client.Connection
-	rewire   func(*node.Wiring)
-	versions replica.Versions
-	cancel   context.CancelFunc
-	ended    chan error
+	number           int
+	home             config.Home
+	disk, ledgerDisk *fallibleDisk
+	api              *client.Connection
+	rewire           func(*node.Wiring)
+	versions         replica.Versions
+	cancel           context.CancelFunc
+	ended            chan error
+	// ledgerEnded has why its ledger nodes have ended by themselves, as far as there is room.
+	ledgerEnded chan error
 	// lastOfPeers has, by name, its newest line of log about each peer.
 	lastOfPeers sync.Map
 }
@@ -126,18 +128,52 @@ func (v *validator) Outbound(to stake.Index) (delay time.Duration, cut bool) {
 	return 0, sides != nil && (*sides)[v.number] != (*sides)[to]
 }
 
-func (v *validator) run(ctx context.Context, files disk.FS) error {
-	return node.Run(ctx, node.Options{Home: v.home, FS: files, Now: time.Now, Log: prefixed{v}, Shaper: v, Rewire: v.rewire, Versions: v.versions})
+func (v *validator) options() node.Options {
+	ledgerEnded := v.ledgerEnded
+	return node.Options{
+		Home: v.home, FS: v.disk, LedgerFS: v.ledgerDisk, Now: time.Now, Log: prefixed{v}, Shaper: v, Rewire: v.rewire, Versions: v.versions,
+		LedgerEnded: func(err error) {
+			select {
+			case ledgerEnded <- err:
+			default:
+			}
+		},
+	}
 }
 
-func (v *validator) start() {
+func (v *validator) start() { v.run(node.Run) }
+
+func (v *validator) run(program func(context.Context, node.Options) error) {
 	ctx, cancel := context.WithCancel(context.Background())
-	files, ended := new(fallibleDisk), make(chan error, 1)
-	v.disk, v.cancel, v.ended = files, cancel, ended
+	v.disk, v.ledgerDisk, v.cancel, v.ended, v.ledgerEnded = new(fallibleDisk), new(fallibleDisk), cancel, make(chan error, 1), make(chan error, 1)
+	options, ended := v.options(), v.ended
 	go func() {
-		ended <- v.run(ctx, files)
+		ended <- program(ctx, options)
 		close(ended)
 	}()
+}
+
+// metric returns the value of one of the validator's own, and not its ledger node's.
+func (v *validator) metric(name string) string {
+	_, rest, _ := strings.Cut(v.scrape(v.home.Listen.Admin), "\ntidewater_"+name+" ")
+	value, _, _ := strings.Cut(rest, "\n")
+	return value
+}
+
+// awaitOwn waits until the validator's own final height has risen, while it votes and its ledger node is as given.
+func (v *validator) awaitOwn(linked string) {
+	v.Helper()
+	first, began := "", time.Now()
+	for ; time.Since(began) < patience; time.Sleep(50 * time.Millisecond) {
+		if v.metric("voting") != "1" || v.metric("ledger_node_linked") != linked {
+			first = ""
+		} else if final := v.metric("final_height"); first == "" {
+			first = final
+		} else if final != first {
+			return
+		}
+	}
+	v.Fatalf("validator %d never votes on a moving chain with ledger_node_linked at %s", v.number, linked)
 }
 
 func (v *validator) stop() {

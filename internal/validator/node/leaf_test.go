@@ -5,7 +5,6 @@ import (
 	"encoding/binary"
 	"net"
 	"os"
-	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
@@ -18,6 +17,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/must"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
 	"github.com/tidewater-clearing/tidewater/internal/validator/config"
+	"github.com/tidewater-clearing/tidewater/internal/validator/node"
 	"github.com/tidewater-clearing/tidewater/internal/validator/peer"
 	v1 "github.com/tidewater-clearing/tidewater/proto/tidewater/v1"
 )
@@ -42,7 +42,7 @@ func TestALeafKeepsNoLedgerAndRefersDesksToRelays(t *testing.T) {
 	if blocks := stream.Msg().Blocks; !slices.ContainsFunc(blocks, isSettled) {
 		t.Errorf("its first reports: %v", blocks)
 	}
-	if _, err := os.Stat(filepath.Join(leaf.home.Paths.Data, "chain")); err == nil {
+	if _, err := os.Stat(leaf.home.Ledger.Data); err == nil {
 		t.Error("it keeps a chain")
 	}
 }
@@ -54,8 +54,8 @@ func (v *validator) askForABlock() int {
 	for number, listed := range v.cluster.Genesis.Validators {
 		directory.Peers = append(directory.Peers, peer.Peer{Keys: []genesis.Key{listed.NetworkKey}, Relay: number == 0})
 	}
-	directory.Peers[0].Addresses = []string{v.validators[0].home.Listen.Peer}
-	transport := peer.New(peer.Config{ChainID: v.client.ChainID(), Version: 1, Directory: directory})
+	directory.Peers[0].Addresses = []string{v.validators[0].home.Ledger.Peer}
+	transport := peer.New(peer.Config{ChainID: node.LedgerNetwork(v.client.ChainID()), Version: 1, Directory: directory})
 	const askBlocks, id, height, count = 2, 77, 1, 1
 	request := must.Get(binary.Append([]byte{askBlocks}, binary.BigEndian, struct {
 		ID, Height   uint64

@@ -2,64 +2,64 @@ package node
 
 import (
 	"context"
-	"errors"
-	"fmt"
 	"sync"
 	"time"
 
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
-	"github.com/tidewater-clearing/tidewater/internal/validator/engine"
 	"github.com/tidewater-clearing/tidewater/internal/validator/job"
 	"github.com/tidewater-clearing/tidewater/internal/validator/peer"
 )
 
-var (
-	errStopped     = errors.New("the validator has stopped")
-	errRoleChanged = errors.New("the validator has gained or lost its ledger")
-)
+// A machine is a state machine with peers: a validator's engine, or a ledger node.
+type machine interface {
+	Receive(now time.Time, from stake.Index, channel peer.Channel, payload []byte)
+	Link(now time.Time, other stake.Index, up bool)
+	Tick(now time.Time)
+	Deadline() time.Time
+}
 
-// loop lets one goroutine at a time call the engine. It has no goroutine of its own: whoever has an event
+// loop lets one goroutine at a time call a machine. It has no goroutine of its own: whoever has an event
 // takes a lock and makes the call, which saves waking another thread for every message.
 type loop struct {
-	engine *engine.Engine
+	machine machine
+	// review follows each call, and says whether the machine has halted or failed.
+	review func() (halted bool, failure error)
 	now    func() time.Time
 	lanes  lanes
-	// outgoing holds what the engine sends until its call has ended.
+	// outgoing holds what the machine sends until its call has ended.
 	outgoing peer.Bundler
-	// alarm is closed once the engine has halted, and failed once a job has set failure.
+	// alarm is closed once the machine has halted, and failed once failure has been set.
 	alarm, failed chan struct{}
 	failure       error
-	// begun is closed by start or stop. Jobs that the engine starts while it opens wait for that to end.
+	// begun is closed by start or stop. Jobs that the machine starts while it opens wait for that to end.
 	begun chan struct{}
 	begin func()
-	// turned has a value when the engine may have gained or lost a ledger to serve.
-	turned chan struct{}
 
 	// Bulk events queue for their own lock first, so a vote never has more than one of them ahead of it.
 	bulk  sync.Mutex
 	mutex sync.Mutex
 	// running is false before start, and after stop or a failure.
-	running, halted, serving bool
-	timer                    *time.Timer
-	deadline                 time.Time
+	running, halted bool
+	timer           *time.Timer
+	deadline        time.Time
 }
 
 func newLoop(now func() time.Time) *loop {
 	l := &loop{now: now, alarm: make(chan struct{}), failed: make(chan struct{})}
-	l.begun, l.turned = make(chan struct{}), make(chan struct{}, 1)
+	l.begun = make(chan struct{})
 	l.begin, l.lanes.finish = sync.OnceFunc(func() { close(l.begun) }), l.finish
 	return l
 }
 
-// start gives an engine its first tick.
-func (l *loop) start(opened *engine.Engine) {
+// start gives a machine its first tick.
+func (l *loop) start(opened machine, review func() (halted bool, failure error)) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	l.engine, l.running, l.timer = opened, true, time.AfterFunc(0, l.tick)
+	l.machine, l.review, l.running, l.timer = opened, review, true, time.AfterFunc(0, l.tick)
 	l.begin()
 }
 
-// stop returns once nothing uses the engine any more.
+// stop returns once nothing uses the machine any more.
 func (l *loop) stop() {
 	l.mutex.Lock()
 	l.running = false
@@ -68,14 +68,14 @@ func (l *loop) stop() {
 	l.lanes.stop()
 }
 
-// urgently makes a call of the engine, and reports false if it has stopped.
+// urgently makes a call of the machine, and reports false if it has stopped.
 func (l *loop) urgently(call func(now time.Time)) bool {
 	sent, ran := l.call(call)
 	sent.Flush()
 	return ran
 }
 
-// call returns what the engine sent. The caller writes that once it holds no lock, so that nobody waits for the system calls.
+// call returns what the machine sent. The caller writes that once it holds no lock, so that nobody waits for the system calls.
 func (l *loop) call(call func(now time.Time)) (sent peer.Bundle, ran bool) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
@@ -83,31 +83,17 @@ func (l *loop) call(call func(now time.Time)) (sent peer.Bundle, ran bool) {
 		return nil, false
 	}
 	call(l.now())
-	if deadline := l.engine.Deadline(); !deadline.IsZero() && !deadline.Equal(l.deadline) {
+	if deadline := l.machine.Deadline(); !deadline.IsZero() && !deadline.Equal(l.deadline) {
 		l.deadline = deadline
 		l.timer.Reset(deadline.Sub(l.now()))
 	}
-	l.review()
-	return l.outgoing.Release(), true
-}
-
-// review tells whoever waits for the engine to change. The mutex is held.
-func (l *loop) review() {
-	status := l.engine.Status()
-	if err := l.engine.Err(); err != nil && l.running {
-		l.fail(fmt.Errorf("the disk has failed: %w", err))
-	}
-	if !l.halted && status.Condition == engine.Halted {
+	if halted, failure := l.review(); failure != nil && l.running {
+		l.fail(failure)
+	} else if halted && !l.halted {
 		l.halted = true
 		close(l.alarm)
 	}
-	if status.Serving != l.serving {
-		l.serving = status.Serving
-		select {
-		case l.turned <- struct{}{}:
-		default:
-		}
-	}
+	return l.outgoing.Release(), true
 }
 
 func (l *loop) fail(err error) {
@@ -115,16 +101,16 @@ func (l *loop) fail(err error) {
 	close(l.failed)
 }
 
-// awaitServing returns errRoleChanged once the engine's Serving is as given, or nil when ctx ends.
-func (l *loop) awaitServing(ctx context.Context, serving bool) error {
-	for l.engine.Status().Serving != serving {
-		select {
-		case <-l.turned:
-		case <-ctx.Done():
-			return nil
-		}
+// wait returns when the machine has halted or failed, or when ctx ends.
+func (l *loop) wait(ctx context.Context) (halted bool, failure error) {
+	select {
+	case <-l.failed:
+		return false, l.failure
+	case <-l.alarm:
+		return true, nil
+	case <-ctx.Done():
+		return false, nil
 	}
-	return errRoleChanged
 }
 
 // inTurn is urgently for whatever no vote waits for.
@@ -139,7 +125,7 @@ func (l *loop) inTurn(call func(now time.Time)) bool {
 func (l *loop) tick() {
 	l.urgently(func(now time.Time) {
 		l.deadline = time.Time{}
-		l.engine.Tick(now)
+		l.machine.Tick(now)
 	})
 }
 
@@ -156,36 +142,14 @@ func (l *loop) finish(ended job.Job, err error) {
 	}
 }
 
-// connect has a transport deliver to the engine.
+// connect has a transport deliver to the machine.
 func (l *loop) connect(transport *peer.Transport) {
 	for channel, enter := range map[peer.Channel]func(func(time.Time)) bool{peer.Consensus: l.urgently, peer.Batch: l.inTurn, peer.CatchUp: l.inTurn} {
 		transport.Handle(channel, func(from stake.Index, payload []byte) {
-			enter(func(now time.Time) { l.engine.Receive(now, from, channel, payload) })
+			enter(func(now time.Time) { l.machine.Receive(now, from, channel, payload) })
 		})
 	}
 	transport.OnLink(func(other stake.Index, up bool) {
-		l.urgently(func(now time.Time) { l.engine.Link(now, other, up) })
+		l.urgently(func(now time.Time) { l.machine.Link(now, other, up) })
 	})
-	transport.HandleIntroductions(l)
-}
-
-// Introduce and Introduced implement peer.Introducer.
-
-func (l *loop) Introduce(question []byte) []byte { return l.engine.Introduce(question) }
-
-func (l *loop) Introduced(address string, answer []byte) {
-	l.inTurn(func(time.Time) { l.engine.Introduced(address, answer) })
-}
-
-// Submit and Flooding implement api.Pool.
-
-func (l *loop) Submit(encoded [][]byte, spread func()) error {
-	err := errStopped
-	l.inTurn(func(now time.Time) { err = l.engine.Submit(now, encoded, spread) })
-	return err
-}
-
-func (l *loop) Flooding(encoded [][]byte) (flooding bool) {
-	l.inTurn(func(time.Time) { flooding = l.engine.Flooding(encoded) })
-	return flooding
 }

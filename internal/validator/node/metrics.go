@@ -10,9 +10,11 @@ import (
 
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
 	"github.com/tidewater-clearing/tidewater/internal/release"
 	"github.com/tidewater-clearing/tidewater/internal/validator/api"
 	"github.com/tidewater-clearing/tidewater/internal/validator/engine"
+	"github.com/tidewater-clearing/tidewater/internal/validator/ledgernode"
 	"github.com/tidewater-clearing/tidewater/internal/validator/mempool"
 	"github.com/tidewater-clearing/tidewater/internal/validator/peer"
 	v1 "github.com/tidewater-clearing/tidewater/proto/tidewater/v1"
@@ -23,7 +25,6 @@ type metrics struct {
 	registry *prometheus.Registry
 	factory  promauto.Factory
 	network  *chain.Network
-	steps    [engine.Steps]prometheus.Histogram
 	blocks   *prometheus.CounterVec
 	outcomes *prometheus.CounterVec
 }
@@ -64,43 +65,51 @@ func (m *metrics) counter(name, help string, labels prometheus.Labels, read func
 	m.factory.NewCounterFunc(prometheus.CounterOpts{Name: name, Help: help, ConstLabels: labels}, func() float64 { return float64(read()) })
 }
 
-func (m *metrics) watchValidator(n *node) {
-	m.steps[engine.Deciding] = m.histogram("height_seconds", "Time from the opening of a block of transfers until it is ratified.", 0.025)
-	m.steps[engine.Saving] = m.histogram("vote_sync_seconds", "Time that a vote waits for the disk.", 0.001)
-	// A leaf that is to be promoted executes blocks before it serves as a relay.
-	m.steps[engine.Executing] = m.histogram("execution_seconds", "Time to execute a block.", 0.004)
-	m.gauge("voting", "1 if this validator votes.", nil, func() uint64 { return oneIf(n.describe().Voting) })
-	m.gauge("evidence", "Validators caught breaking a signing rule.", nil, func() uint64 { return uint64(len(n.engine.Evidence())) })
-	m.watchPeers(n)
-	m.gauge("relay", "1 if this validator serves desks.", nil, func() uint64 { return oneIf(n.engine.Status().Serving) })
-	m.gauge("own_stake", "This validator's stake in the latest table.", nil, func() uint64 { return n.history.Current().Table.Of(n.self) })
-	proposal := func() *v1.Proposal { return n.describe().Proposal }
+func (m *metrics) watchValidator(v *validator) {
+	v.steps[engine.Deciding] = m.histogram("height_seconds", "Time from the opening of a block of transfers until it is ratified.", 0.025)
+	v.steps[engine.Saving] = m.histogram("vote_sync_seconds", "Time that a vote waits for the disk.", 0.001)
+	m.watchStanding(&v.front, v.self, v.engine.Evidence)
+	m.watchPeers(v.transport, peer.Consensus)
+	m.gauge("relay", "1 if this validator is a relay, and so should have a ledger node.", nil, func() uint64 { return oneIf(v.engine.Status().Relay) })
+	m.gauge("ledger_node_linked", "1 if this validator's ledger node is following the chain.", nil, func() uint64 { return oneIf(v.engine.Status().Followed) })
+	m.counter("ledger_node_starts_total", "Times that this validator has started a ledger node, or linked to one.", nil, v.supervisor.starts.Load)
+}
+
+// watchStanding has what a validator says of itself, and its ledger node repeats.
+func (m *metrics) watchStanding(f *front, self stake.Index, evidence func() []chain.Evidence) {
+	m.gauge("voting", "1 if this validator votes.", nil, func() uint64 { return oneIf(f.status().Voting) })
+	m.gauge("evidence", "Validators caught breaking a signing rule.", nil, func() uint64 { return uint64(len(evidence())) })
+	m.gauge("own_stake", "This validator's stake in the latest table.", nil, func() uint64 { return f.history.Current().Table.Of(self) })
+	proposal := func() *v1.Proposal { return f.status().Proposal }
 	m.gauge("proposed_epoch", "The epoch that the proposed change would make, or 0.", nil, func() uint64 { return uint64(proposal().GetEpoch()) })
 	m.gauge("proposed_version", "The protocol version of that epoch, or 0.", nil, func() uint64 { return uint64(proposal().GetVersion()) })
 	m.gauge("stake_ready", "The stake of the proposed table that is ready for it.", nil, func() uint64 { return proposal().GetStakeReady() })
 	m.gauge("stake_needed", "The stake that must be ready for the proposed change to start.", nil, func() uint64 { return proposal().GetStakeNeeded() })
 }
 
-func (m *metrics) watchPeers(n *node) {
-	m.gauge("peer_links", "Validators connected now.", nil, func() uint64 { return uint64(n.transport.Stats().Links) })
-	for _, channel := range []peer.Channel{peer.Consensus, peer.Batch, peer.CatchUp} {
+func (m *metrics) watchPeers(transport *peer.Transport, channels ...peer.Channel) {
+	m.gauge("peer_links", "Peers connected now.", nil, func() uint64 { return uint64(transport.Stats().Links) })
+	for _, channel := range channels {
 		labels := prometheus.Labels{"channel": channel.String()}
-		traffic := func() peer.Traffic { return n.transport.Stats().Channels[channel] }
-		m.counter("peer_sent_bytes_total", "Bytes sent to validators.", labels, func() uint64 { return traffic().SentBytes })
-		m.counter("peer_received_bytes_total", "Bytes received from validators.", labels, func() uint64 { return traffic().ReceivedBytes })
-		m.counter("peer_sent_messages_total", "Messages sent to validators.", labels, func() uint64 { return traffic().SentMessages })
+		traffic := func() peer.Traffic { return transport.Stats().Channels[channel] }
+		m.counter("peer_sent_bytes_total", "Bytes sent to peers.", labels, func() uint64 { return traffic().SentBytes })
+		m.counter("peer_received_bytes_total", "Bytes received from peers.", labels, func() uint64 { return traffic().ReceivedBytes })
+		m.counter("peer_sent_messages_total", "Messages sent to peers.", labels, func() uint64 { return traffic().SentMessages })
 		m.counter("peer_dropped_messages_total", "Messages that went stale or found no room.", labels, func() uint64 { return traffic().Dropped })
 	}
 }
 
-func (m *metrics) watchRelay(n *node) {
+func (m *metrics) watchLedgerNode(l *ledgerNode) {
+	l.executing = m.histogram("execution_seconds", "Time to execute a block.", 0.004)
+	m.watchStanding(&l.front, l.table.Self, l.node.Evidence)
+	m.watchPeers(l.transport, peer.Batch, peer.CatchUp)
 	pool := func() (stats mempool.Stats) {
-		n.loop.inTurn(func(time.Time) { stats = n.engine.PoolStats() })
+		l.loop.inTurn(func(time.Time) { stats = l.node.PoolStats() })
 		return stats
 	}
-	m.gauge("stake_present", "The stake that answered the last roll call.", nil, func() uint64 { return n.engine.Status().Present })
-	m.gauge("observer_streams", "Streams to observers that are open now.", nil, func() uint64 { return uint64(n.api.Load().FeedStats().Streams) })
-	m.counter("observer_sent_bytes_total", "Bytes sent to observers.", nil, func() uint64 { return n.api.Load().FeedStats().SentBytes })
+	m.gauge("stake_present", "The stake that answered the last roll call.", nil, func() uint64 { return l.status().StakePresent })
+	m.gauge("observer_streams", "Streams to observers that are open now.", nil, func() uint64 { return uint64(l.api.FeedStats().Streams) })
+	m.counter("observer_sent_bytes_total", "Bytes sent to observers.", nil, func() uint64 { return l.api.FeedStats().SentBytes })
 	m.gauge("pending_batches", "Batches held that are not yet final.", nil, func() uint64 { return uint64(pool().PendingBatches) })
 	m.gauge("outstanding_instructions", "Instructions taken here that are not yet final.", nil, func() uint64 { return uint64(pool().Outstanding) })
 	m.counter("batch_bytes_total", "Bytes of batches received.", nil, func() uint64 { return pool().ReceivedBytes })
@@ -114,7 +123,7 @@ func oneIf(condition bool) uint64 {
 	return 0
 }
 
-func (m *metrics) countFinal(final engine.Final) {
+func (m *metrics) countFinal(final ledgernode.Final) {
 	m.outcomes.WithLabelValues("settled").Add(float64(final.Outcomes.Settled))
 	m.outcomes.WithLabelValues("refused").Add(float64(final.Outcomes.Refused))
 	m.outcomes.WithLabelValues("step").Add(float64(final.Outcomes.Steps))

@@ -7,14 +7,14 @@ import (
 
 	"github.com/tidewater-clearing/tidewater/internal/must"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
-	"github.com/tidewater-clearing/tidewater/internal/validator/engine"
+	"github.com/tidewater-clearing/tidewater/internal/validator/ledgernode"
 	"github.com/tidewater-clearing/tidewater/internal/validator/replica"
 )
 
 func TestTradesThatSettleInAClosingBlockAreCounted(t *testing.T) {
 	m := &metrics{outcomes: prometheus.NewCounterVec(prometheus.CounterOpts{Name: "outcomes_total"}, []string{"outcome"})}
 	closing := &chain.Block{Header: chain.Header{Height: 2}}
-	m.countFinal(engine.Final{FinalBlock: chain.FinalBlock{Block: closing}, Outcomes: replica.Tally{Settled: 3}})
+	m.countFinal(ledgernode.Final{FinalBlock: chain.FinalBlock{Block: closing}, Outcomes: replica.Tally{Settled: 3}})
 	registry := prometheus.NewRegistry()
 	registry.MustRegister(m.outcomes.WithLabelValues("settled"))
 	if settled := must.Get(registry.Gather())[0].GetMetric()[0].GetCounter().GetValue(); settled != 3 {

@@ -20,7 +20,8 @@ func TestTheAlertsAndTheDashboardUseMetricsThatExist(t *testing.T) {
 	n := startNetwork(t, 1)
 	n.transfer("so that a block is counted")
 	observer, _ := n.startObserver()
-	metrics := n.scrape(n.validators[0]) + n.scrape(observer)
+	relay := n.validators[0].home
+	metrics := n.scrape(relay.Listen.Admin) + n.scrape(relay.Ledger.Admin) + n.scrape(observer.home.Listen.Admin)
 	for _, name := range []string{"alerts.yml", "dashboard.json"} {
 		file, err := os.ReadFile("../../../deploy/" + name)
 		n.check(err)
@@ -38,8 +39,8 @@ func TestTheAlertsAndTheDashboardUseMetricsThatExist(t *testing.T) {
 }
 
 // scrape also holds the metrics to the rules of `promtool check metrics`.
-func (n *network) scrape(node *validator) string {
-	response, err := http.Get("http://" + node.home.Listen.Admin + "/metrics")
+func (n *network) scrape(admin string) string {
+	response, err := http.Get("http://" + admin + "/metrics")
 	n.check(err)
 	page, err := io.ReadAll(response.Body)
 	n.check(errors.Join(err, response.Body.Close()))

@@ -20,7 +20,7 @@ func TestNothingElseMayUseARunningValidatorsData(t *testing.T) {
 	n := startNetwork(t, 1)
 	v := n.validators[0]
 	for what, err := range map[string]error{
-		"a second process": v.run(t.Context(), disk.OS{}), "an override": node.OverrideRecord(v.home), "a founding": node.Found(v.home),
+		"a second process": node.Run(t.Context(), v.options()), "an override": node.OverrideRecord(v.home), "a founding": node.Found(v.home),
 	} {
 		if !errors.Is(err, disk.ErrLocked) {
 			t.Errorf("%s: %v", what, err)
@@ -30,6 +30,10 @@ func TestNothingElseMayUseARunningValidatorsData(t *testing.T) {
 	v.stop()
 	if node.Found(v.home) == nil {
 		t.Error("a validator that has run got a fresh signing record")
+	}
+	n.check(os.RemoveAll(v.home.Paths.Data))
+	if err := node.Found(v.home); err == nil || !strings.Contains(err.Error(), "has run before") {
+		t.Errorf("with only its ledger node's chain left: %v", err)
 	}
 }
 
@@ -81,7 +85,9 @@ func TestCorruptChainDataIsFetchedAgain(t *testing.T) {
 	v, before := n.validators[0], n.transfer("before")
 	v.awaitVoting(before.Height + 8) // Past some checkpoints.
 	v.stop()
-	damage(n, v.home.Paths.Data, func(path string) bool { return !isSigningRecord(path) })
+	for _, dir := range []string{v.home.Paths.Data, v.home.Ledger.Data} {
+		damage(n, dir, func(path string) bool { return !isSigningRecord(path) })
+	}
 	v.start()
 	v.awaitVoting(before.Height + 8)
 
@@ -108,7 +114,7 @@ func TestAnArchiveKeepsItsHistoryAndIsNotHealthyUntilItIsWhole(t *testing.T) {
 	}
 	// The only sound copy of the block stays away at first.
 	for _, each := range n.validators[:3] {
-		path := filepath.Join(each.home.Paths.Data, "chain", "0000000000000001")
+		path := filepath.Join(each.home.Ledger.Data, "chain", "0000000000000001")
 		data, err := os.ReadFile(path)
 		n.check(err)
 		n.check(os.WriteFile(path, bytes.ReplaceAll(data, []byte("before"), []byte("bdfore")), 0o600))
@@ -153,16 +159,19 @@ func TestTheReportedHeightDoesNotFallWhenOnlyOldDisksAreInReach(t *testing.T) {
 	n := startNetwork(t, 7)
 	restored, emptied, backup := n.validators[0], n.validators[1], t.TempDir()
 	restored.stop()
-	n.check(os.CopyFS(backup, os.DirFS(restored.home.Paths.Data)))
+	home := filepath.Dir(restored.home.Paths.Data)
+	n.check(os.CopyFS(backup, os.DirFS(home)))
 	restored.start()
 	n.transfer("first")
 	reported := n.transfer("second").Height
 	for _, v := range []*validator{restored, emptied} {
 		v.awaitVoting(reported)
 		v.stop()
-		n.check(os.RemoveAll(v.home.Paths.Data))
+		n.check(errors.Join(os.RemoveAll(v.home.Paths.Data), os.RemoveAll(v.home.Ledger.Data)))
 	}
-	n.check(os.CopyFS(restored.home.Paths.Data, os.DirFS(backup)))
+	for _, dir := range []string{restored.home.Paths.Data, restored.home.Ledger.Data} {
+		n.check(os.CopyFS(dir, os.DirFS(filepath.Join(backup, filepath.Base(dir)))))
+	}
 
 	n.sides.Store(&[]int{1, 1, 0, 0, 0, 0, 0})
 	restored.start()

@@ -12,7 +12,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/validator/api"
 	"github.com/tidewater-clearing/tidewater/internal/validator/config"
 	"github.com/tidewater-clearing/tidewater/internal/validator/console"
-	"github.com/tidewater-clearing/tidewater/internal/validator/engine"
+	"github.com/tidewater-clearing/tidewater/internal/validator/ledgernode"
 	"github.com/tidewater-clearing/tidewater/internal/validator/observer"
 	"github.com/tidewater-clearing/tidewater/internal/validator/store"
 )
@@ -25,9 +25,9 @@ type observerNode struct {
 }
 
 func runObserver(ctx context.Context, options Options) error {
-	n := &observerNode{front: front{Options: options}}
+	n := &observerNode{front: newFront(options, options.Home.Paths.Data, "listen.admin", options.Home.Listen.Admin)}
 	defer n.close()
-	if err := n.startUp(n.prepare, n.identify, n.listen, n.open); err != nil {
+	if err := n.startUp(n.prepare, n.identify, n.listenForDesks, n.listenForAdmin, n.open); err != nil {
 		return err
 	}
 	n.assemble()
@@ -70,12 +70,12 @@ func (n *observerNode) open() error {
 func (n *observerNode) assemble() {
 	self := access.ObserverNumber(n.permit.Observer)
 	n.status = n.qualified(n.observer.Status)
-	n.api.Store(api.New(api.Backend{
+	n.api = api.New(api.Backend{
 		Network: n.network, Self: self, ObserverOf: &n.permit.Member, Ledger: n.observer.Replica(), Pool: n.observer,
 		Status: n.observer.Status, Evidence: func() []chain.Evidence { return nil }, // It sees no votes.
-	}))
+	})
 	n.console = console.New(console.Node{
-		Network: n.network, Self: self, ObserverOf: &n.permit.Member, Status: n.consoleStatus, KeepsLedger: n.keepsLedger, Block: n.storedBlock,
+		Network: n.network, Self: self, ObserverOf: &n.permit.Member, Status: n.consoleStatus, KeepsLedger: true, Block: n.api.StoredBlock,
 		VersionOf: func(stake.Index) uint32 { return 0 }, // It has no links to validators, only to their APIs.
 	})
 	n.metrics = newMetrics(n.network, n.status)
@@ -86,24 +86,19 @@ func (n *observerNode) assemble() {
 }
 
 // checked passes on a block that has passed. Its proof is all that an observer hears of attestations.
-func (n *observerNode) checked(final engine.Final) {
+func (n *observerNode) checked(final ledgernode.Final) {
 	n.finalized(final)
 	n.console.Attested(final.Finality.Latest().Statement)
 }
 
 // consoleStatus has only the signers of the newest certificates to show, as on a leaf.
 func (n *observerNode) consoleStatus(context.Context) (console.Status, error) {
-	status := n.status()
-	shown := console.Status{
-		Condition: conditions[status.Condition], Reason: status.Reason,
-		Current: status.Condition != api.CatchingUp && !status.Unsure,
+	var presence console.Presence
+	if final := n.status().Final; final.Finality != nil {
+		presence = console.Presence{Height: final.Height, Validators: slices.Clone(final.Finality.Seal.Signers)}
+		presence.Validators.AddAll(final.Finality.Validation.Signers)
 	}
-	if proof := status.Final.Finality; proof != nil {
-		shown.Presence = console.Presence{Height: status.Final.Height, Validators: slices.Clone(proof.Seal.Signers)}
-		shown.Presence.Validators.AddAll(proof.Validation.Signers)
-		shown.StakePresent = status.Electorate.Table.Sum(shown.Presence.Validators)
-	}
-	return shown, nil
+	return n.showStatus(presence, false), nil
 }
 
 // follow ends the node when the disk fails, or some time after an alarm.

@@ -9,13 +9,16 @@ import (
 )
 
 const (
-	// The garbage that may pile up between collections. A relay makes a hundred
-	// times a leaf's, by checking signatures and serving desks.
-	leafSlack  = 2 << 20
-	relaySlack = 24 << 20
+	// The garbage that may pile up between collections. A relay handles its leaves' votes too.
+	// A ledger node makes a hundred times a leaf's, by checking signatures and serving desks.
+	leafSlack   = 2 << 20
+	relaySlack  = 8 << 20
+	ledgerSlack = 24 << 20
 	// leastSlackPercent keeps collections rare however large the positions grow.
 	leastSlackPercent = 10
 )
+
+func slackWithLedger(scanned uint64) uint64 { return ledgerSlack + 2*scanned }
 
 // startUp takes the steps that come before a node runs. No vote or receipt waits for them, so they yield
 // to the machine's other validators. Otherwise those that return from an outage would slow the ones that carried on.
@@ -36,7 +39,7 @@ func (f *front) startUp(steps ...func() error) error {
 
 // tuneGarbageCollection sets how much garbage may pile up, unless the operator has set GOGC. Go allows
 // as much again as is live. But most of what is live here is positions, which hold no pointers and
-// cost little to collect around. So we allow a fixed amount, and on a relay twice the memory that must be
+// cost little to collect around. So we allow a fixed amount, and with a ledger twice the memory that must be
 // scanned as well. That part grows with a backlog, when there is no time to spare.
 //
 // It looks just after each collection. Later on, the runtime counts garbage among what must be scanned,
@@ -48,10 +51,7 @@ func (f *front) tuneGarbageCollection(ctx context.Context) error {
 	heap := []runtimemetrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/heap:bytes"}}
 	for percent := 0; ; {
 		runtimemetrics.Read(heap)
-		live, scanned, slack := heap[0].Value.Uint64(), heap[1].Value.Uint64(), uint64(leafSlack)
-		if f.keepsLedger() {
-			slack = relaySlack + 2*scanned
-		}
+		live, slack := heap[0].Value.Uint64(), f.slack(heap[1].Value.Uint64())
 		if wanted := int(max(100*slack/max(live, slack), leastSlackPercent)); wanted != percent {
 			percent = wanted
 			debug.SetGCPercent(percent)

@@ -5,75 +5,82 @@ import (
 	"time"
 
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
 	"github.com/tidewater-clearing/tidewater/internal/validator/api"
+	"github.com/tidewater-clearing/tidewater/internal/validator/condition"
 	"github.com/tidewater-clearing/tidewater/internal/validator/console"
-	"github.com/tidewater-clearing/tidewater/internal/validator/engine"
 	v1 "github.com/tidewater-clearing/tidewater/proto/tidewater/v1"
 )
 
-// To a desk, a validator that has halted is one whose chain doesn't move. Its reason says why.
-var apiConditions = [...]api.Condition{
-	engine.CatchingUp: api.CatchingUp, engine.Healthy: api.Healthy, engine.Emergency: api.Emergency,
-	engine.Repairing: api.Repairing, engine.Stalled: api.Stalled, engine.Halted: api.Stalled, engine.Retired: api.Retired,
+// To a desk, a node that has halted is one whose chain doesn't move. Its reason says why.
+var apiConditions = [condition.Conditions]api.Condition{
+	condition.CatchingUp: api.CatchingUp, condition.Healthy: api.Healthy, condition.Emergency: api.Emergency,
+	condition.Repairing: api.Repairing, condition.Stalled: api.Stalled, condition.Halted: api.Stalled, condition.Retired: api.Retired,
 }
 
 // describe is the engine's status in the API's terms.
-func (n *node) describe() api.Status {
-	status := n.engine.Status()
+func (v *validator) describe() api.Status {
+	status := v.engine.Status()
 	return api.Status{
 		Condition: apiConditions[status.Condition], Reason: status.Reason(), Voting: status.Voting, StakePresent: status.Present,
 		CatchUp: api.Progress{Height: status.Final, Target: status.Target},
-		Unsure:  status.Unsure, Fetched: status.Fetched, Halted: status.Condition == engine.Halted, Final: status.Newest,
-		Stopped: status.Stopped != nil, Electorate: status.Electorate, Proposal: n.describeProposal(&status), Versions: n.versions,
+		Unsure:  status.Unsure, Halted: status.Stopped != nil, Stopped: status.Stopped != nil, Final: status.Newest,
+		Electorate: status.Electorate, Proposal: v.describeProposal(status.Roster.Proposed, status.Final, status.ReadyStake), Versions: v.versions,
 	}
 }
 
-func (n *node) describeProposal(status *engine.Status) *v1.Proposal {
-	proposed := status.Roster.Proposed
+// describe is the ledger node's status in the API's terms. What it says of voting is its validator's word.
+func (l *ledgerNode) describe() api.Status {
+	status := l.node.Status()
+	final, validator, halted := status.Final.Height, status.Validator, status.Condition == condition.Halted
+	return api.Status{
+		Condition: apiConditions[status.Condition], Reason: status.Reason(), Voting: validator.Voting && !halted, StakePresent: validator.Present,
+		CatchUp: api.Progress{Height: final, Target: max(final, validator.Final)},
+		Unsure:  status.Unsure, Fetched: status.Fetched, Halted: halted, Stopped: halted && status.Alarm == "", Final: status.Final,
+		Electorate: status.Electorate, Proposal: l.describeProposal(status.Roster.Proposed, final, validator.Ready), Versions: l.versions,
+	}
+}
+
+func (f *front) describeProposal(proposed *epoch.Epoch, final, ready uint64) *v1.Proposal {
 	if proposed == nil {
 		return nil
 	}
-	joint, err := n.network.For(chain.Jointly(proposed.Number))
+	joint, err := f.network.For(chain.Jointly(proposed.Number))
 	if err != nil {
 		return nil
 	}
 	_, table := joint.Table.Columns()
 	return &v1.Proposal{
 		Epoch: proposed.Number, Version: proposed.Version, EarliestHeight: proposed.EarliestHeight,
-		StakeReady: status.ReadyStake, StakeNeeded: joint.Threshold(joint.Ready(status.Final)).New, StakeTotal: table.Total(),
+		StakeReady: ready, StakeNeeded: joint.Threshold(joint.Ready(final)).New, StakeTotal: table.Total(),
 	}
 }
 
-// consoleStatus is the engine's status in the console's terms.
-func (n *node) consoleStatus(context.Context) (console.Status, error) {
-	status, presence := n.status(), console.Presence{RollCall: n.keepsLedger()}
-	if !n.loop.inTurn(func(time.Time) { presence.Validators, presence.Height = n.engine.Presence() }) {
+func (v *validator) consoleStatus(context.Context) (console.Status, error) {
+	status := v.engine.Status()
+	presence := console.Presence{RollCall: status.Relay}
+	if !v.loop.inTurn(func(time.Time) { presence.Validators, presence.Height = v.engine.Presence() }) {
 		return console.Status{}, errStopped
 	}
+	return v.showStatus(presence, status.LowOnStake()), nil
+}
+
+func (l *ledgerNode) consoleStatus(context.Context) (console.Status, error) {
+	presence := console.Presence{RollCall: true}
+	if !l.loop.inTurn(func(time.Time) {
+		presence.Validators, presence.Height = l.node.RollCall().Present, l.node.RollCall().Height
+	}) {
+		return console.Status{}, errStopped
+	}
+	return l.showStatus(presence, l.node.Status().Validator.LowOnStake), nil
+}
+
+// showStatus is the node's status in the console's terms.
+func (f *front) showStatus(presence console.Presence, lowOnStake bool) console.Status {
+	status := f.status()
 	return console.Status{
 		Condition: conditions[status.Condition], Reason: status.Reason, Voting: status.Voting,
 		Current:      status.Condition != api.CatchingUp && !status.Unsure,
-		StakePresent: status.Electorate.Table.Sum(presence.Validators), Presence: presence, LowOnStake: n.engine.Status().LowOnStake(),
-		Proposal: status.Proposal,
-	}, nil
-}
-
-// audience passes the engine's news on to the API, the console and the metrics.
-type audience struct{ node *node }
-
-func (a audience) Attested(header chain.Header) {
-	a.node.api.Load().Attested(header)
-	a.node.console.Attested(header.Statement(chain.Attest))
-}
-
-func (a audience) Finalized(final engine.Final) { a.node.finalized(final) }
-
-func (a audience) Voted() {
-	if a.node.Voted != nil {
-		a.node.Voted()
+		StakePresent: status.Electorate.Table.Sum(presence.Validators), Presence: presence, LowOnStake: lowOnStake, Proposal: status.Proposal,
 	}
-}
-
-func (a audience) Timed(step engine.Step, took time.Duration) {
-	a.node.metrics.steps[step].Observe(took.Seconds())
 }

@@ -2,6 +2,7 @@ package node
 
 import (
 	"log/slog"
+	"sync/atomic"
 
 	"connectrpc.com/connect"
 
@@ -9,33 +10,47 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
 	"github.com/tidewater-clearing/tidewater/internal/validator/api"
-	"github.com/tidewater-clearing/tidewater/internal/validator/engine"
+	"github.com/tidewater-clearing/tidewater/internal/validator/ledgernode"
 	"github.com/tidewater-clearing/tidewater/internal/validator/peer"
 	"github.com/tidewater-clearing/tidewater/internal/validator/replica"
 )
 
-// Wiring is where a test can come between a node's parts.
+// Wiring is where a test can come between the parts of a validator, and of the ledger nodes that it runs in its own process.
 type Wiring struct {
-	Network   *chain.Network
-	Self      stake.Index
-	Signer    chain.Signer
-	Transport *peer.Transport
-	Log       *slog.Logger
+	Network *chain.Network
+	Self    stake.Index
+	Signer  chain.Signer
+	Log     *slog.Logger
 
-	// WrapHost and NewVerifier may be set, and the rest wrapped or replaced. Only a relay has a host, or takes submissions into its pool.
-	WrapHost     func(engine.Host) engine.Host
+	// These may be set. Tap sees the messages of both, and the rest are the ledger node's.
+	Tap          peer.Tap
+	WrapHost     func(ledgernode.Host) ledgernode.Host
 	NewVerifier  func(instruction.KeySource) replica.Verifier
-	Pool         api.Pool
+	WrapPool     func(api.Pool) api.Pool
 	Interceptors []connect.Interceptor
+
+	validator  *peer.Transport
+	ledgerNode atomic.Pointer[peer.Transport]
 }
 
-func (n *node) wire() Wiring {
-	wiring := Wiring{
-		Network: n.network, Self: n.self, Signer: n.keys[0].Signer, Transport: n.transport, Log: n.log,
-		Pool: n.loop,
+// Transport returns the one that carries a channel, or nil if that would be a ledger node's and there has been none.
+func (w *Wiring) Transport(channel peer.Channel) *peer.Transport {
+	if channel == peer.Consensus {
+		return w.validator
 	}
-	if n.Rewire != nil {
-		n.Rewire(&wiring)
+	return w.ledgerNode.Load()
+}
+
+// attach takes a ledger node's transport, before it runs.
+func (w *Wiring) attach(transport *peer.Transport) {
+	transport.Tap(w.Tap)
+	w.ledgerNode.Store(transport)
+}
+
+func (v *validator) wire() {
+	v.wiring = &Wiring{Network: v.network, Self: v.self, Signer: v.keys[0].Signer, Log: v.log, validator: v.transport}
+	if v.Rewire != nil {
+		v.Rewire(v.wiring)
 	}
-	return wiring
+	v.transport.Tap(v.wiring.Tap)
 }

@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
-	"github.com/tidewater-clearing/tidewater/internal/validator/engine"
+	"github.com/tidewater-clearing/tidewater/internal/validator/ledgernode"
 	"github.com/tidewater-clearing/tidewater/internal/validator/mempool"
 	"github.com/tidewater-clearing/tidewater/internal/validator/replica"
 )
@@ -70,7 +70,7 @@ func (o *Observer) check(block *wholeBlock) error {
 }
 
 func (o *Observer) announce(block *wholeBlock) {
-	final := engine.Final{FinalBlock: block.FinalBlock, Fetched: !o.noteBlock(block)}
+	final := ledgernode.Final{FinalBlock: block.FinalBlock, Fetched: !o.noteBlock(block)}
 	if !final.Fetched {
 		o.relays.forgive()
 	}
@@ -89,7 +89,7 @@ func (o *Observer) raiseAlarm(block *wholeBlock, fault error) error {
 	o.mutex.Unlock()
 	o.config.Log.Error("ALARM: a final block is false, and this observer has halted", "reason", reason)
 	defer close(o.halted)
-	if err := engine.WriteAlarm(o.config.Files, o.config.Data, reason); err != nil {
+	if err := ledgernode.WriteAlarm(o.config.Files, o.config.Data, reason); err != nil {
 		return err
 	}
 	return errHalted

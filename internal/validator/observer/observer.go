@@ -30,7 +30,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/protocol/access"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
-	"github.com/tidewater-clearing/tidewater/internal/validator/engine"
+	"github.com/tidewater-clearing/tidewater/internal/validator/ledgernode"
 	"github.com/tidewater-clearing/tidewater/internal/validator/replica"
 	"github.com/tidewater-clearing/tidewater/internal/validator/roster"
 	"github.com/tidewater-clearing/tidewater/internal/validator/store"
@@ -53,7 +53,7 @@ type Config struct {
 	Store         store.Options
 
 	// Finalized is told of each block that has passed and is on disk, in order.
-	Finalized func(engine.Final)
+	Finalized func(ledgernode.Final)
 	Log       *slog.Logger
 }
 
@@ -91,7 +91,7 @@ func Open(config Config) (_ *Observer, err error) {
 
 func (o *Observer) open() (err error) {
 	c := &o.config
-	if o.alarm, err = engine.ReadAlarm(c.Files, c.Data); err != nil {
+	if o.alarm, err = ledgernode.ReadAlarm(c.Files, c.Data); err != nil {
 		return err
 	}
 	if o.alarm != "" {

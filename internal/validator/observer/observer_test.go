@@ -26,9 +26,9 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain/chaintest"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
 	"github.com/tidewater-clearing/tidewater/internal/validator/api"
-	"github.com/tidewater-clearing/tidewater/internal/validator/engine"
 	"github.com/tidewater-clearing/tidewater/internal/validator/ledger"
 	"github.com/tidewater-clearing/tidewater/internal/validator/ledger/ledgertest"
+	"github.com/tidewater-clearing/tidewater/internal/validator/ledgernode"
 	"github.com/tidewater-clearing/tidewater/internal/validator/mempool"
 	"github.com/tidewater-clearing/tidewater/internal/validator/observer"
 	"github.com/tidewater-clearing/tidewater/internal/validator/replica"
@@ -137,7 +137,7 @@ func (w *world) start(feeds ...feed) (_ *observer.Observer, shown *atomic.Uint64
 	config := observer.Config{
 		History: w.History.Fork(), Versions: replica.Released(), Key: ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)), Files: w.files, Data: "data", Opening: "opening",
 		Permit:    func() (access.Permit, error) { return access.Permit{}, nil },
-		Finalized: func(final engine.Final) { shown.Store(final.Height) }, Log: slog.New(slog.NewTextHandler(w.t.Output(), nil)),
+		Finalized: func(final ledgernode.Final) { shown.Store(final.Height) }, Log: slog.New(slog.NewTextHandler(w.t.Output(), nil)),
 	}
 	for number, each := range feeds {
 		listener := must.Get(tls.Listen("tcp", "127.0.0.1:0", must.Get(access.NodeTLS(func() ed25519.PrivateKey { return w.NetworkKeys[number] }, "", ""))))

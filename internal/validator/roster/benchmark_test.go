@@ -36,7 +36,7 @@ func BenchmarkWith2000Validators(b *testing.B) {
 	b.Run("directory", func(b *testing.B) {
 		r, keys := New(n.History, make([]epoch.Addresses, 2000)), []Key{keyOf(n, "key 0")}
 		for b.Loop() {
-			r.Directory(0, keys, false)
+			r.Directory(0, keys)
 		}
 	})
 }

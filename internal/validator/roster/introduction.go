@@ -102,7 +102,7 @@ func (i Introduction) Append(out []byte) []byte {
 	if i.Change != nil {
 		out = i.Change.Append(out)
 	}
-	return appendAddresses(out, i.Addresses)
+	return epoch.AppendAddresses(out, i.Addresses)
 }
 
 // DecodeIntroduction reads what Append wrote.
@@ -117,6 +117,6 @@ func DecodeIntroduction(data []byte) (i Introduction, err error) {
 	if r.Bool() {
 		i.Change = epoch.ReadChange(r)
 	}
-	i.Addresses = readAddresses(r)
+	i.Addresses = epoch.ReadAddresses(r)
 	return i, r.Finish()
 }

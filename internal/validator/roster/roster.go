@@ -13,7 +13,9 @@ import (
 	"cmp"
 	"crypto/ed25519"
 	"math"
+	"net"
 	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/tidewater-clearing/tidewater/genesis"
@@ -118,7 +120,7 @@ func (e Epochs) HasStake(validator stake.Index) bool {
 // A Roster is what follows from the epochs. It never changes.
 type Roster struct {
 	Epochs
-	// Relays are those of any of its epochs. They keep a ledger, and get each other's batches.
+	// Relays are those of any of its epochs. Each has a ledger node, and those get each other's batches.
 	Relays []stake.Index
 
 	history         *epoch.History
@@ -269,12 +271,33 @@ func (r *Roster) Addresses(validator stake.Index) (all []epoch.Addresses) {
 		if given.API != "" {
 			given.API = "https://" + strings.TrimPrefix(given.API, "https://")
 		}
-		given = epoch.Addresses{Peer: cmp.Or(given.Peer, founded.Peer), API: cmp.Or(given.API, founded.API), Region: cmp.Or(given.Region, founded.Region)}
+		given = epoch.Addresses{
+			Peer: cmp.Or(given.Peer, founded.Peer), API: cmp.Or(given.API, founded.API), Region: cmp.Or(given.Region, founded.Region),
+			Ledger: cmp.Or(ledgerAddress(given), ledgerAddress(founded)),
+		}
 		if !slices.Contains(all, given) {
 			all = append(all, given)
 		}
 	}
 	return all
+}
+
+// LedgerPortOffset puts a ledger node's usual port after the validator's three: for peers, desks and administration.
+const LedgerPortOffset = 3
+
+// PortsAbove returns the address that is so many ports above another, on the same host.
+func PortsAbove(address string, ports int) string {
+	host, port, err := net.SplitHostPort(address)
+	if err != nil {
+		return address // Whoever uses it says what is wrong.
+	}
+	number, _ := strconv.Atoi(port)
+	return net.JoinHostPort(host, strconv.Itoa(number+ports))
+}
+
+// ledgerAddress gives every validator a place for a ledger node, so that one which grows need not publish anything.
+func ledgerAddress(given epoch.Addresses) string {
+	return cmp.Or(given.Ledger, PortsAbove(given.Peer, LedgerPortOffset))
 }
 
 // Len returns the number of validators in any of its epochs.
@@ -299,9 +322,26 @@ func (r *Roster) Near(self stake.Index) (near stake.Set) {
 	return near
 }
 
-// Directory returns the roster as a validator's transport needs it. It allows links to those that have retired only if asked to.
-func (r *Roster) Directory(self stake.Index, keys []Key, withRetired bool) peer.Directory {
-	d := peer.Directory{Self: self, Key: r.Shown(self, keys), Peers: make([]peer.Peer, r.Len()), Former: map[genesis.Key]stake.Index{}}
+// Electorate returns the one that votes now, given the one that consensus last named. That may be out of date.
+func (r *Roster) Electorate(named chain.Electorate) *chain.Network {
+	if network, err := r.history.First().For(named); err == nil && named >= chain.Jointly(max(r.Latest.Number, 1)) {
+		return network
+	}
+	return r.history.Current()
+}
+
+// Directory returns the roster as a validator's transport needs it.
+func (r *Roster) Directory(self stake.Index, keys []Key) peer.Directory {
+	return r.directory(self, r.Shown(self, keys), false, func(at epoch.Addresses) string { return at.Peer })
+}
+
+// LedgerDirectory is the same for a ledger node. It allows links to those that have retired only if asked to.
+func (r *Roster) LedgerDirectory(self stake.Index, key ed25519.PrivateKey, withRetired bool) peer.Directory {
+	return r.directory(self, key, withRetired, func(at epoch.Addresses) string { return at.Ledger })
+}
+
+func (r *Roster) directory(self stake.Index, key ed25519.PrivateKey, withRetired bool, choose func(epoch.Addresses) string) peer.Directory {
+	d := peer.Directory{Self: self, Key: key, Peers: make([]peer.Peer, r.Len()), Former: map[genesis.Key]stake.Index{}}
 	for index := range d.Peers {
 		validator, listed := stake.Index(index), &d.Peers[index]
 		for _, entry := range r.entries(validator) {
@@ -309,9 +349,9 @@ func (r *Roster) Directory(self stake.Index, keys []Key, withRetired bool) peer.
 				listed.Keys = append(listed.Keys, entry.NetworkKey)
 			}
 		}
-		for _, address := range r.Addresses(validator) {
-			if address.Peer != "" {
-				listed.Addresses = append(listed.Addresses, address.Peer)
+		for _, addresses := range r.Addresses(validator) {
+			if address := choose(addresses); address != "" {
+				listed.Addresses = append(listed.Addresses, address)
 			}
 		}
 		listed.Relay = r.IsRelay(validator)

@@ -41,7 +41,7 @@ func TestWhoJoinsIsLetInEarlyAndWhoLeavesIsKeptLate(t *testing.T) {
 	expect := func(when string, relays []stake.Index, admitted ...stake.Index) {
 		t.Helper()
 		var linked []stake.Index
-		for index, listed := range r.Directory(0, []Key{keyOf(n, "validator-0")}, false).Peers {
+		for index, listed := range r.Directory(0, []Key{keyOf(n, "validator-0")}).Peers {
 			if len(listed.Keys) > 0 {
 				linked = append(linked, stake.Index(index))
 			}
@@ -71,7 +71,7 @@ func TestAReplacedKeyIsShownUntilTheHandoverAndThenGetsOnlyIntroductions(t *test
 	old, fresh := genesis.Key(keys[0].Network[32:]), genesis.Key(keys[1].Network[32:])
 	change := n.Propose(n.Rotate(0, "second", func(terms *epoch.RotateKeys) { terms.Addresses.Peer = "there:1" }))
 	r := New(n.History, []epoch.Addresses{{Peer: "here:1"}}).Next(0, change.Number)
-	d := r.Directory(0, keys, false)
+	d := r.Directory(0, keys)
 	if !d.Key.Equal(keys[0].Network) || len(d.Peers[0].Keys) != 2 || !slices.Equal(d.Peers[0].Addresses, []string{"here:1", "there:1"}) {
 		t.Errorf("while it is proposed: %+v", d.Peers[0])
 	}
@@ -79,7 +79,7 @@ func TestAReplacedKeyIsShownUntilTheHandoverAndThenGetsOnlyIntroductions(t *test
 		t.Error("it is wrong about which keys are needed")
 	}
 	must.Succeed(t, n.History.Extend(n.Handover(change, 10)))
-	d = r.Next(chain.Alone(1), 0).Directory(0, keys, false)
+	d = r.Next(chain.Alone(1), 0).Directory(0, keys)
 	if _, former := d.Former[old]; !former || !d.Key.Equal(keys[1].Network) || !slices.Equal(d.Peers[0].Keys, []genesis.Key{fresh}) {
 		t.Errorf("afterwards: %+v", d.Peers[0])
 	}
@@ -187,6 +187,16 @@ func TestARosterReadsNoHandoverBeyondItsOwnEpoch(t *testing.T) {
 			if r = r.Next(0, 0); int(r.length) != r.Len() {
 				t.Fatalf("it knows the keys of %d validators in a table of %d", r.length, r.Len())
 			}
+		}
+	}
+}
+
+func TestALedgerNodeIsThreePortsAboveItsValidatorUnlessItIsListed(t *testing.T) {
+	founders := []epoch.Addresses{{Peer: "one:7400"}, {Peer: "two:7400", Ledger: "elsewhere:9"}, {}}
+	directory := New(chaintest.New(t, []uint64{1, 1, 1}).History, founders).LedgerDirectory(0, nil, false)
+	for validator, want := range [][]string{{"one:7403"}, {"elsewhere:9"}, nil} {
+		if got := directory.Peers[validator].Addresses; !slices.Equal(got, want) {
+			t.Errorf("validator %d's is at %v, want %v", validator, got, want)
 		}
 	}
 }

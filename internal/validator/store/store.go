@@ -56,8 +56,6 @@ type Options struct {
 	SegmentSize int64
 	// RefTableEntries, if not 0, is how few refs the index takes to write a run.
 	RefTableEntries int
-	// Locked says that the caller holds the directory's Lock.
-	Locked bool
 	// Seed is all of the store's randomness. It must be unpredictable to others.
 	Seed [32]byte
 }
@@ -131,10 +129,8 @@ func Exists(files disk.FS, directory string) bool {
 }
 
 func (s *Store) open() (err error) {
-	if !s.options.Locked {
-		if s.lock, err = Lock(s.fs, s.directory); err != nil {
-			return err
-		}
+	if s.lock, err = Lock(s.fs, s.directory); err != nil {
+		return err
 	}
 	if s.checkpoints, err = s.prepare(checkpointFolder); err != nil {
 		return err

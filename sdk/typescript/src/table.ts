@@ -131,7 +131,7 @@ const voteSignatureSize = 96;
 
 function readKeys(terms: Reader): Omit<Validator, "name" | "stake"> {
   const [voteKey, proofOfPossession, networkKey] = [terms.take(96), terms.take(48), terms.take(32)];
-  const [, api] = [terms.text(), terms.text(), terms.text()]; // for peers, for desks, and the region
+  const [, api] = [terms.text(), terms.text(), terms.text(), terms.text()]; // for peers, for desks, the region, and for ledger nodes
   checkPossession({ name: `with the new key ${toHex(voteKey).slice(0, 16)}`, voteKey, proofOfPossession });
   return { voteKey, proofOfPossession, networkKey, api: api || undefined };
 }

@@ -27,7 +27,7 @@ const lookEvery = 100 * time.Millisecond
 // A host is one process's part in an attack: the world of a coalition of one, and the validator of its agent.
 type host struct {
 	ctx       context.Context
-	wiring    node.Wiring
+	wiring    *node.Wiring
 	plot      func() devnet.Plot
 	coalition *adversary.Coalition
 	agent     *adversary.Agent
@@ -43,15 +43,15 @@ type host struct {
 // Corrupt puts an attacker on a node's wires until ctx ends. It asks for the plot
 // at every message, so that can change at any time.
 func Corrupt(ctx context.Context, wiring *node.Wiring, plot func() devnet.Plot) {
-	h := &host{ctx: ctx, wiring: *wiring, plot: plot, tricks: map[string]uint64{}}
+	h := &host{ctx: ctx, wiring: wiring, plot: plot, tricks: map[string]uint64{}}
 	h.coalition = adversary.NewCoalition(h, rand.Uint64())
 	h.agent = h.coalition.NewAgent(wiring.Self, h)
-	wiring.Transport.Tap(h)
+	wiring.Tap = h
 	wiring.WrapHost = h.agent.WrapHost
 	wiring.NewVerifier = func(keys instruction.KeySource) replica.Verifier {
 		return h.agent.WrapVerifier(instruction.NewVerifier(h.Network().ID, keys))
 	}
-	wiring.Pool = h.agent.WrapPool(wiring.Pool)
+	wiring.WrapPool = h.agent.WrapPool
 	wiring.Interceptors = append(wiring.Interceptors, receiptForger{h.agent})
 	h.keepLooking()
 }
@@ -115,7 +115,9 @@ func (h *host) Network() *chain.Network { return h.wiring.Network }
 // Send implements adversary.Validator.
 func (h *host) Send(channel peer.Channel, payload []byte, to ...stake.Index) {
 	for _, validator := range to {
-		h.wiring.Transport.SendPastTap(validator, channel, payload)
+		if transport := h.wiring.Transport(channel); transport != nil {
+			transport.SendPastTap(validator, channel, payload)
+		}
 	}
 }
 

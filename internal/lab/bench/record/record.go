@@ -176,7 +176,7 @@ type Event struct {
 	Reason string `json:"reason,omitempty"`
 }
 
-// Sample is one validator's costs at one moment. Awake, CPU and the traffic add
+// Sample is one validator's costs at one moment, together with its ledger node's. Awake, CPU and the traffic add
 // up from its first start, through any restarts.
 type Sample struct {
 	At        workload.Millis `json:"at_ms"`
@@ -191,6 +191,16 @@ type Sample struct {
 	// Sent and Received are the bytes between validators, by channel.
 	Sent     map[string]int64 `json:"sent_bytes"`
 	Received map[string]int64 `json:"received_bytes"`
+	// Ledger is the part of all that which is its ledger node's. It is nil until the validator has had one.
+	Ledger *LedgerSample `json:"ledger,omitempty"`
+}
+
+// LedgerSample is a ledger node's part of a Sample. Its traffic is that of the channels batch and catch_up.
+type LedgerSample struct {
+	CPU      workload.Millis `json:"cpu_ms"`
+	Queued   workload.Millis `json:"queued_ms,omitempty"`
+	Resident int64           `json:"rss_bytes"`
+	Disk     int64           `json:"disk_bytes"`
 }
 
 // Log is the end of one validator's log.

@@ -44,12 +44,13 @@ type usage struct {
 }
 
 // usages adds up the steps between samples. A step backwards is the start of
-// another record, made after its machine lost power.
-func (r *Report) usages() []*usage {
+// another record, made after its machine lost power. Part picks what to count of each sample.
+func (r *Report) usages(part func(record.Sample) record.Sample) []*usage {
 	const lateSample workload.Millis = 2_000
 	until := r.lastRow + lateSample
 	usages, previous := map[int]*usage{}, map[int]record.Sample{}
 	for _, sample := range r.record.Samples {
+		sample = part(sample)
 		before, sampled := previous[sample.Validator]
 		previous[sample.Validator] = sample
 		if !sampled {
@@ -76,6 +77,31 @@ func addTraffic(total, before, after map[string]int64) {
 	}
 }
 
+// consensusChannel is the only one that a validator's own process uses.
+const consensusChannel = "consensus"
+
+// validatorPart leaves out of a sample what its ledger node used.
+func validatorPart(both record.Sample) record.Sample {
+	ledger := cmp.Or(both.Ledger, new(record.LedgerSample))
+	both.CPU, both.Resident, both.Disk = both.CPU-ledger.CPU, both.Resident-ledger.Resident, both.Disk-ledger.Disk
+	both.Sent, both.Received = channelsOf(both.Sent, false), channelsOf(both.Received, false)
+	return both
+}
+
+// ledgerPart leaves out the rest.
+func ledgerPart(both record.Sample) record.Sample {
+	ledger := cmp.Or(both.Ledger, new(record.LedgerSample))
+	both.CPU, both.Resident, both.Disk = ledger.CPU, ledger.Resident, ledger.Disk
+	both.Sent, both.Received = channelsOf(both.Sent, true), channelsOf(both.Received, true)
+	return both
+}
+
+func channelsOf(traffic map[string]int64, ledgerNode bool) map[string]int64 {
+	kept := maps.Clone(traffic)
+	maps.DeleteFunc(kept, func(channel string, _ int64) bool { return (channel == consensusChannel) == ledgerNode })
+	return kept
+}
+
 // isRelay reports whether it was one at any time.
 func (r *Report) isRelay(validator int) bool {
 	return slices.ContainsFunc(r.terms, func(t term) bool { return slices.Contains(t.relays, validator) })
@@ -83,12 +109,17 @@ func (r *Report) isRelay(validator int) bool {
 
 func (r *Report) measureCosts() {
 	groups := map[string][]*usage{}
-	for _, used := range r.usages() {
+	for _, used := range r.usages(func(both record.Sample) record.Sample { return both }) {
 		group := "leaves"
 		if r.isRelay(used.validator) {
 			group = "relays"
 		}
 		groups[all], groups[group] = append(groups[all], used), append(groups[group], used)
+	}
+	for name, part := range map[string]func(record.Sample) record.Sample{"relay_validators": validatorPart, "ledger_nodes": ledgerPart} {
+		if relays := slices.DeleteFunc(r.usages(part), func(u *usage) bool { return !r.isRelay(u.validator) }); len(relays) > 0 {
+			groups[name] = relays
+		}
 	}
 	r.Summary.Costs = map[string]Costs{}
 	for name, group := range groups {

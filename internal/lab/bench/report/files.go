@@ -113,7 +113,7 @@ func (s *Summary) Print(terminal io.Writer) {
 	s.printVerdict(out)
 }
 
-var groups = []string{all, "relays", "leaves"}
+var groups = []string{all, "relays", "relay_validators", "ledger_nodes", "leaves"}
 
 func byteRate(perSecond float64) string {
 	if perSecond >= megabyte {

@@ -53,7 +53,7 @@ type Summary struct {
 	CoresPerValidator float64 `json:"cores_per_validator"`
 	RSSPerValidator   float64 `json:"rss_mb_per_validator"`
 	SentPerValidator  float64 `json:"sent_bytes_per_s_per_validator"`
-	// Costs has the groups "all", "relays" and "leaves".
+	// Costs has the groups "all", "relays" and "leaves", and the two processes of relays apart: "relay_validators" and "ledger_nodes".
 	Costs map[string]Costs `json:"costs"`
 
 	Chain   Chain    `json:"chain"`

@@ -178,3 +178,18 @@ func TestAChangeLastsFromTheJointVoteUntilTheNewTableVotesAlone(t *testing.T) {
 		t.Errorf("changes: %+v", changes)
 	}
 }
+
+func TestARelaysTwoProcessesAreCountedApartAndTogether(t *testing.T) {
+	run := soundRun()
+	run.Runs[0].Relays = []int{0, 1, 2}
+	for index := range run.Samples {
+		sample := &run.Samples[index]
+		sample.Ledger = &record.LedgerSample{CPU: sample.CPU * 4 / 5, Resident: sample.Resident * 3 / 5}
+	}
+	costs := run.report(t).Summary.Costs
+	for group, want := range map[string][2]float64{"relays": {0.05, 50}, "relay_validators": {0.01, 20}, "ledger_nodes": {0.04, 30}} {
+		if got := [2]float64{costs[group].Cores.Mean, costs[group].RSS.Median}; got != want {
+			t.Errorf("%s use %v, want %v", group, got, want)
+		}
+	}
+}

@@ -1,4 +1,4 @@
-package engine
+package ledgernode
 
 import (
 	"crypto/ed25519"
@@ -7,14 +7,14 @@ import (
 )
 
 // batchers is the mempool's view of the roster, which is replaced whenever the table changes.
-type batchers struct{ engine *Engine }
+type batchers struct{ node *Node }
 
-func (b batchers) Region(relay stake.Index) string { return b.engine.roster.Region(relay) }
+func (b batchers) Region(relay stake.Index) string { return b.node.roster.Region(relay) }
 
 func (b batchers) Sign(message []byte) []byte {
-	return ed25519.Sign(b.engine.roster.Shown(b.engine.self, b.engine.keys), message)
+	return ed25519.Sign(b.node.key, message)
 }
 
 func (b batchers) Verify(signer stake.Index, message, signature []byte) bool {
-	return b.engine.roster.Verify(signer, message, signature)
+	return b.node.roster.Verify(signer, message, signature)
 }

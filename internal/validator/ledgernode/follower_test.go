@@ -1,4 +1,4 @@
-package engine
+package ledgernode
 
 import (
 	"log/slog"
@@ -15,9 +15,10 @@ import (
 
 // A testFollower is a follower whose validator and executor are both played by the test.
 type testFollower struct {
-	*relay
+	*Node
 	*chaintest.Network
-	now time.Time
+	now     time.Time
+	reports []link.Report
 	// holding and censors are what the mempool is to say of every candidate.
 	holding chain.Holding
 	censors bool
@@ -34,12 +35,13 @@ func (h testHost) Censors(*chain.Block, []*chain.Block, time.Time) bool { return
 
 func newTestFollower(t *testing.T) *testFollower {
 	network := chaintest.New(t, []uint64{1, 1, 1, 1})
-	engine := &Engine{config: Config{Log: slog.New(slog.DiscardHandler), Jobs: idle{}, History: network.History}}
-	f := &testFollower{relay: &relay{engine: engine, final: network.Origin}, Network: network, now: time.UnixMilli(int64(network.Genesis.Time))}
+	config := Config{Log: slog.New(slog.DiscardHandler), Jobs: idle{}, History: network.History}
+	f := &testFollower{Node: &Node{config: config, final: network.Origin, membership: membership{relay: true}}, Network: network, now: time.UnixMilli(int64(network.Genesis.Time))}
 	f.pool = mempool.New(mempool.Config{Network: network.Network, Health: new(health.View), Jobs: idle{}, Store: emptyStore{}, CatchingUp: func(time.Time) bool { return true }}, f.now)
 	f.executions = map[chain.Hash]*execution{network.Origin.Hash(): {block: network.Origin.Block, results: resultsOf(network.Origin.Block)}}
-	f.holding, engine.config.WrapHost = chain.Held, func(host Host) Host { return testHost{host, f} }
-	f.link()
+	f.holding, f.config.WrapHost = chain.Held, func(host Host) Host { return testHost{host, f} }
+	f.config.Report = func(report link.Report) { f.reports = append(f.reports, report) }
+	f.startFollowing()
 	return f
 }
 
@@ -77,7 +79,7 @@ func (f *testFollower) certified(block *chain.Block, kind chain.Kind) link.Notic
 }
 
 // Forgers with enough stake need never show honest relays the block that they sealed.
-func TestARelayRaisesTheAlarmOnAFalseClosingBlockThatItIsNeverShown(t *testing.T) {
+func TestALedgerNodeRaisesTheAlarmOnAFalseClosingBlockThatItIsNeverShown(t *testing.T) {
 	for _, isFalse := range []bool{false, true} {
 		f := newTestFollower(t)
 		block := f.child(f.Origin.Block, 0)
@@ -88,13 +90,13 @@ func TestARelayRaisesTheAlarmOnAFalseClosingBlockThatItIsNeverShown(t *testing.T
 		f.tell(link.Validated{Block: block}, f.certified(block, chain.Ratify))
 		f.tell(f.certified(closing, chain.Seal))
 		f.execute(block)
-		if f.engine.halted() != isFalse || len(f.finals) > 0 {
-			t.Errorf("false results: %v; the alarm is %q, and %d blocks are final", isFalse, f.engine.alarm, len(f.finals))
+		if f.halted() != isFalse || len(f.finals) > 0 {
+			t.Errorf("false results: %v; the alarm is %q, and %d blocks are final", isFalse, f.alarm, len(f.finals))
 		}
 	}
 }
 
-func TestARelayDoesNotUndoACandidateToExecuteALaterOne(t *testing.T) {
+func TestALedgerNodeDoesNotUndoACandidateToExecuteALaterOne(t *testing.T) {
 	f := newTestFollower(t)
 	first, later := f.child(f.Origin.Block, 0), f.child(f.Origin.Block, 1)
 	f.tell(link.Check{Candidate: first})

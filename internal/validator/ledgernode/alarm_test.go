@@ -1,4 +1,4 @@
-package engine
+package ledgernode
 
 import (
 	"log/slog"
@@ -24,12 +24,12 @@ func TestARatifiedBlockThatBeliesItsParentRaisesTheAlarm(t *testing.T) {
 		"other results": {chain.Header{Time: 1000, Results: chain.Results{State: chain.Hash{1}}}, true},
 	} {
 		c.Height, c.Parent = 3, parent.Hash()
-		r := &relay{engine: &Engine{config: Config{Log: slog.New(slog.DiscardHandler), Jobs: idle{}}}, final: chain.FinalBlock{Block: parent}}
-		r.executions = map[chain.Hash]*execution{c.Parent: {block: parent}}
-		r.branch, r.ratified = []hashedBlock{{&chain.Block{Header: c.Header}, c.Hash()}}, 1
-		r.checkBranch()
-		if r.engine.halted() != c.halts {
-			t.Errorf("%s: the alarm is %q", name, r.engine.alarm)
+		n := &Node{config: Config{Log: slog.New(slog.DiscardHandler), Jobs: idle{}}, final: chain.FinalBlock{Block: parent}}
+		n.executions = map[chain.Hash]*execution{c.Parent: {block: parent}}
+		n.branch, n.ratified = []hashedBlock{{&chain.Block{Header: c.Header}, c.Hash()}}, 1
+		n.checkBranch()
+		if n.halted() != c.halts {
+			t.Errorf("%s: the alarm is %q", name, n.alarm)
 		}
 	}
 }

@@ -1,4 +1,4 @@
-package engine
+package ledgernode
 
 import (
 	"fmt"
@@ -18,7 +18,7 @@ import (
 const maxLag = 6
 
 // syncBatchesCost is what making a block's batches durable takes of a processor, for the simulator.
-const syncBatchesCost = 2 * syncCost
+const syncBatchesCost = 200 * time.Microsecond
 
 // A Host answers for the blocks' contents. Its methods don't block.
 type Host interface {
@@ -55,187 +55,182 @@ type follower struct {
 	selectFor chain.Hash
 	want      link.Want
 	// news is set when an answer may have become possible.
-	news    bool
-	reports []link.Report
+	news bool
 }
 
-// link starts the link afresh.
-func (r *relay) link() {
-	r.follower = follower{host: host{r.pool, r}, forest: forest.New(r.final), moved: true, news: true}
-	if wrap := r.engine.config.WrapHost; wrap != nil {
-		r.host = wrap(r.host)
+// startFollowing tells the validator that the ledger is open, which has it say again whatever still matters.
+func (n *Node) startFollowing() {
+	n.follower = follower{host: host{n.pool, n}, forest: forest.New(n.final), moved: true, news: true}
+	if wrap := n.config.WrapHost; wrap != nil {
+		n.host = wrap(n.host)
 	}
-	r.promoted, r.serving = true, true
-	r.report(link.Progress{Fresh: true, Final: r.final})
-	r.reportExecuted(r.final.Hash())
+	n.report(link.Progress{Fresh: true, Final: n.final})
+	n.reportExecuted(n.final.Hash())
 }
 
-func (r *relay) report(report link.Report) {
-	if r.promoted {
-		r.reports = append(r.reports, report)
+func (n *Node) report(report link.Report) {
+	if n.relay && !n.halted() {
+		n.config.Report(report)
 	}
 }
 
-func (r *relay) reportExecuted(block chain.Hash) {
-	if !r.promoted {
-		return
+func (n *Node) reportExecuted(block chain.Hash) {
+	done := n.executions[block]
+	if results, executed := n.host.Results(block); executed {
+		n.report(link.Executed{Block: block, Height: done.block.Height, Results: results, Change: done.change})
 	}
-	done := r.executions[block]
-	if results, executed := r.host.Results(block); executed {
-		r.report(link.Executed{Block: block, Height: done.block.Height, Results: results, Change: done.change})
-	}
-	r.news = true
+	n.news = true
 }
 
-// notify takes a notice from the validator.
-func (r *relay) notify(now time.Time, notice link.Notice) {
-	r.news = true
+// notify takes a notice about blocks.
+func (n *Node) notify(now time.Time, notice link.Notice) {
+	n.news = true
 	switch notice := notice.(type) {
 	case link.Validated:
-		if notice.Block.Height <= r.forest.Final().Height {
+		if notice.Block.Height <= n.forest.Final().Height {
 			return
 		}
-		r.forest.Add(notice.Block)
-		r.pool.Fetch(now, notice.Block, notice.From)
+		n.forest.Add(notice.Block)
+		n.pool.Fetch(now, notice.Block, notice.From)
 		if notice.Favourite {
-			r.favourite = notice.Block
+			n.favourite = notice.Block
 		}
-		r.moved = r.moved || notice.Favourite || !r.path.Whole
+		n.moved = n.moved || notice.Favourite || !n.path.Whole
 	case link.Certified:
-		r.source = notice.From
-		r.certify(notice.Certificate)
+		n.source = notice.From
+		n.certify(notice.Certificate)
 	case link.Check:
-		r.checks = append(r.checks, notice)
-		r.pool.Fetch(now, notice.Candidate, notice.From)
+		n.checks = append(n.checks, notice)
+		n.pool.Fetch(now, notice.Candidate, notice.From)
 	case link.Select:
-		r.selectFor = notice.Parent
+		n.selectFor = notice.Parent
 	}
 }
 
-func (r *relay) certify(certificate *chain.Certificate) {
-	before := r.forest.Tip()
-	if !r.forest.Certify(certificate).Tip {
+func (n *Node) certify(certificate *chain.Certificate) {
+	before := n.forest.Tip()
+	if !n.forest.Certify(certificate).Tip {
 		return
 	}
-	r.moved = true
+	n.moved = true
 	if chain.IsClosing(certificate.Height) && forest.PlaceOf(before) == (forest.Place{Height: certificate.Height - 1, Iteration: certificate.Iteration}) {
-		r.parentOfClosing, r.closing = before, certificate
+		n.parentOfClosing, n.closing = before, certificate
 	}
 }
 
-func (r *relay) tipHeight() uint64 { return forest.PlaceOf(r.forest.Tip()).Height }
+func (n *Node) tipHeight() uint64 { return forest.PlaceOf(n.forest.Tip()).Height }
 
 // follow does whatever the notices, the mempool and the executor have made possible.
-func (r *relay) follow(now time.Time) {
-	if !r.news {
+func (n *Node) follow(now time.Time) {
+	if !n.news {
 		return
 	}
-	r.news = false
-	r.followTip(now)
-	r.checkClosingBlock()
-	r.proveFinal()
-	r.checks = slices.DeleteFunc(r.checks, func(check link.Check) bool { return check.Candidate.Height <= r.tipHeight() || r.judge(check) })
-	r.followTip(now) // A candidate may have become the favourite.
-	if _, executed := r.executions[r.selectFor]; executed && r.path.Whole && r.selectFor == r.forest.TipHash() {
-		batches := r.host.Select(r.path.Blocks)
-		next := &chain.Block{Header: chain.Header{Electorate: r.forest.TipBlock().Next}, Batches: batches}
-		r.report(link.Selection{Parent: r.selectFor, Batches: batches, Full: r.host.Full(next)})
-		r.selectFor = chain.Hash{}
+	n.news = false
+	n.followTip(now)
+	n.checkClosingBlock()
+	n.proveFinal()
+	n.checks = slices.DeleteFunc(n.checks, func(check link.Check) bool { return check.Candidate.Height <= n.tipHeight() || n.judge(check) })
+	n.followTip(now) // A candidate may have become the favourite.
+	if _, executed := n.executions[n.selectFor]; executed && n.path.Whole && n.selectFor == n.forest.TipHash() {
+		batches := n.host.Select(n.path.Blocks)
+		next := &chain.Block{Header: chain.Header{Electorate: n.forest.TipBlock().Next}, Batches: batches}
+		n.report(link.Selection{Parent: n.selectFor, Batches: batches, Full: n.host.Full(next)})
+		n.selectFor = chain.Hash{}
 	}
 }
 
 // followTip gives the executor the branch once all its blocks are here, and until then asks for the highest that isn't.
-func (r *relay) followTip(now time.Time) {
-	if !r.moved {
+func (n *Node) followTip(now time.Time) {
+	if !n.moved {
 		return
 	}
-	r.path, r.moved = r.forest.Branch(), false
+	n.path, n.moved = n.forest.Branch(), false
 	var want link.Want
-	if known := max(r.forest.Final().Height, r.executed); r.path.MissingHeight > 0 {
-		want = link.Want{Block: r.path.Missing, Ancestors: max(r.path.MissingHeight, known+1) - known - 1}
+	if known := max(n.forest.Final().Height, n.executed); n.path.MissingHeight > 0 {
+		want = link.Want{Block: n.path.Missing, Ancestors: max(n.path.MissingHeight, known+1) - known - 1}
 	}
-	if want != r.want {
-		r.want = want
-		r.report(want)
+	if want != n.want {
+		n.want = want
+		n.report(want)
 	}
-	if !r.path.Whole {
+	if !n.path.Whole {
 		return
 	}
-	for _, block := range r.path.Blocks {
-		r.pool.Fetch(now, block, r.source)
+	for _, block := range n.path.Blocks {
+		n.pool.Fetch(now, block, n.source)
 	}
-	if r.favourite != nil && r.favourite.Parent != r.forest.TipHash() && r.favourite.Height <= r.tipHeight() {
-		r.favourite = nil
+	if n.favourite != nil && n.favourite.Parent != n.forest.TipHash() && n.favourite.Height <= n.tipHeight() {
+		n.favourite = nil
 	}
-	r.takeBranch(now, r.path.Blocks, r.favourite)
+	n.takeBranch(now, n.path.Blocks, n.favourite)
 }
 
 // proveFinal queues the blocks that are proven final and have been executed. It takes their
 // batches now, since their executions may have been dropped by the time that they are finalized.
-func (r *relay) proveFinal() {
+func (n *Node) proveFinal() {
 	for {
-		proof, path := r.forest.NextFinality(r.engine.config.History.Latest().Number)
-		if proof == nil || !path.Whole || r.executions[path.Blocks[0].Hash()] == nil {
+		proof, path := n.forest.NextFinality(n.config.History.Latest().Number)
+		if proof == nil || !path.Whole || n.executions[path.Blocks[0].Hash()] == nil {
 			return
 		}
 		final := chain.FinalBlock{Block: path.Blocks[0], Finality: proof}
-		r.finals = append(r.finals, finalization{Final{FinalBlock: final}, r.executions[final.Hash()].batches})
-		r.forest.SetFinal(final)
-		r.forest.Prune(final.Height)
+		n.finals = append(n.finals, finalization{Final{FinalBlock: final}, n.executions[final.Hash()].batches})
+		n.forest.SetFinal(final)
+		n.forest.Prune(final.Height)
 	}
 }
 
-// caughtUp takes the newest block that catching up has made final.
-func (r *relay) caughtUp(final chain.FinalBlock) {
-	if final.Height > r.forest.Final().Height {
-		r.forest.SetFinal(final)
-		r.forest.Prune(final.Height)
-		r.certify(final.Finality.Seal)
-		r.certify(final.Finality.Latest())
-		r.moved, r.news = true, true
+// skipTo takes the newest block that catching up has made final.
+func (n *Node) skipTo(final chain.FinalBlock) {
+	if final.Height > n.forest.Final().Height {
+		n.forest.SetFinal(final)
+		n.forest.Prune(final.Height)
+		n.certify(final.Finality.Seal)
+		n.certify(final.Finality.Latest())
+		n.moved, n.news = true, true
 	}
 }
 
 // judge reports whether it has been able to judge a candidate.
-func (r *relay) judge(check link.Check) (judged bool) {
+func (n *Node) judge(check link.Check) (judged bool) {
 	candidate := check.Candidate
-	results, executed := r.host.Results(candidate.Parent)
-	if !executed || !r.path.Whole || candidate.Parent != r.forest.TipHash() {
+	results, executed := n.host.Results(candidate.Parent)
+	if !executed || !n.path.Whole || candidate.Parent != n.forest.TipHash() {
 		return false
 	}
 	holding := chain.Invalid
 	if candidate.Results == results {
-		holding = r.host.Holds(candidate)
+		holding = n.host.Holds(candidate)
 	}
 	switch {
 	case holding == chain.Missing:
 		return false
-	case holding == chain.Invalid || !check.OwedBefore.IsZero() && r.host.Censors(candidate, r.path.Blocks, check.OwedBefore):
-		r.report(link.Verdict{Candidate: candidate.Hash()})
+	case holding == chain.Invalid || !check.OwedBefore.IsZero() && n.host.Censors(candidate, n.path.Blocks, check.OwedBefore):
+		n.report(link.Verdict{Candidate: candidate.Hash()})
 		return true
 	}
-	r.secure(candidate)
+	n.secure(candidate)
 	// A later candidate is no likelier to win than the one in hand, which would have to be undone for it.
-	if r.favourite == nil || r.favourite.Parent != candidate.Parent {
-		r.favourite, r.moved = candidate, true
+	if n.favourite == nil || n.favourite.Parent != candidate.Parent {
+		n.favourite, n.moved = candidate, true
 	}
 	return true
 }
 
 // secure finds a candidate fit once its batches are on disk.
-func (r *relay) secure(candidate *chain.Block) {
+func (n *Node) secure(candidate *chain.Block) {
 	fit := link.Verdict{Candidate: candidate.Hash(), Fit: true}
 	if len(candidate.Batches) == 0 {
-		r.report(fit)
+		n.report(fit)
 		return
 	}
 	var batches []*mempool.Batch
 	for _, digest := range candidate.Batches {
-		if batch := r.pool.Get(digest); batch != nil { // Only a host that a test has corrupted holds what isn't here.
+		if batch := n.pool.Get(digest); batch != nil { // Only a host that a test has corrupted holds what isn't here.
 			batches = append(batches, batch)
 		}
 	}
-	r.Start(job.Job{Lane: job.Contents, Cost: syncBatchesCost, Work: func() error { return syncBatches(r.store, batches) }, Done: func(time.Time) { r.report(fit) }})
+	jobs{n}.Start(job.Job{Lane: job.Contents, Cost: syncBatchesCost, Work: func() error { return syncBatches(n.store, batches) }, Done: func(time.Time) { n.report(fit) }})
 }
 
 // syncBatches nearly always finds them in the store, and then writes nothing. But the store and
@@ -252,30 +247,30 @@ func syncBatches(into *store.Store, batches []*mempool.Batch) error {
 // checkClosingBlock catches false results from their certificate alone, since whoever has
 // enough stake to forge them can also keep the block itself from honest nodes. At most one block is
 // ratified in an iteration, and its closing block follows from it, so a ledger node can tell what the hash must be.
-func (r *relay) checkClosingBlock() {
-	if r.parentOfClosing == nil {
+func (n *Node) checkClosingBlock() {
+	if n.parentOfClosing == nil {
 		return
 	}
-	results, executed := r.host.Results(r.parentOfClosing.Block)
+	results, executed := n.host.Results(n.parentOfClosing.Block)
 	if !executed {
 		return
 	}
-	if right := r.executions[r.parentOfClosing.Block].block.Closing(results); right.Hash() != r.closing.Block {
-		r.engine.raiseAlarm(fmt.Errorf("ratified block %d.%d (%v) does not have the results that its parent gives here", right.Height, right.Iteration, r.closing.Block))
+	if right := n.executions[n.parentOfClosing.Block].block.Closing(results); right.Hash() != n.closing.Block {
+		n.raiseAlarm(fmt.Errorf("ratified block %d.%d (%v) does not have the results that its parent gives here", right.Height, right.Iteration, n.closing.Block))
 	}
-	r.parentOfClosing, r.closing = nil, nil
+	n.parentOfClosing, n.closing = nil, nil
 }
 
 // isBehind reports whether the ledger is too far behind the tip to serve desks.
-func (r *relay) isBehind() bool { return r.promoted && r.executed+maxLag < r.tipHeight() }
+func (n *Node) isBehind() bool { return n.executed+maxLag < n.tipHeight() }
 
 type host struct {
 	*mempool.Pool
-	relay *relay
+	node *Node
 }
 
 func (h host) Results(block chain.Hash) (chain.Results, bool) {
-	if done := h.relay.executions[block]; done != nil {
+	if done := h.node.executions[block]; done != nil {
 		return done.results, true
 	}
 	return chain.Results{}, false

@@ -1,0 +1,193 @@
+package sim
+
+import (
+	"time"
+
+	"github.com/tidewater-clearing/tidewater/internal/lab/sim/costs"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/wire"
+	"github.com/tidewater-clearing/tidewater/internal/validator/ledgernode"
+	messages "github.com/tidewater-clearing/tidewater/internal/validator/link"
+	"github.com/tidewater-clearing/tidewater/internal/validator/store"
+)
+
+// A validator's process supervises a ledger node as package node does. The two are processes
+// of one machine, with a socket between them, and the child dies with its parent.
+
+// The pause before a ledger node that has ended is started again is between these.
+const shortestRestartPause, longestRestartPause = 100 * time.Millisecond, time.Second
+
+// supervision is a validator's side of that.
+type supervision struct {
+	// child is its ledger node, from before that has opened its ledger.
+	child *process
+	// looked is set once it has seen whether it needs one, while wasRelay was as it is. Resting is set during the pause.
+	looked, wasRelay, resting bool
+	// fit are the candidates that its ledger nodes have found so. It is nil until one has reported anything.
+	fit map[chain.Hash]bool
+}
+
+// supervise follows each of a validator's events.
+func (p *process) supervise() {
+	relay := p.engine.Status().Relay
+	if p.child != nil || p.resting || p.looked && relay == p.wasRelay {
+		return
+	}
+	p.looked, p.wasRelay = true, relay
+	if !relay && !(p.storeOptions.Archive && store.Exists(p.disk, ledgerDirectory)) {
+		return
+	}
+	child := p.newProcess()
+	p.child, child.parent = child, p
+	p.post(true, func(now time.Time) {
+		if !child.dead && p.engine.Status().Relay == relay {
+			p.engine.Attach(now, &validatorEnd{child: child})
+		} else if !child.dead {
+			child.end(false)
+		}
+	})
+}
+
+// childEnded has the validator notice that, and start another after a pause.
+func (p *process) childEnded() {
+	p.child, p.ledgerNode, p.looked, p.resting = nil, nil, false, true
+	p.post(true, p.engine.Detach)
+	p.after(shortestRestartPause+p.world.upTo(longestRestartPause-shortestRestartPause), func() {
+		p.post(true, func(time.Time) { p.resting = false })
+	})
+}
+
+// A socket carries one way of the link. Messages pass through their encoding, and those of one event share a packet.
+type socket[Message any] struct{ waiting []Message }
+
+func (s *socket[Message]) send(from, to *process, message Message, encode func([]byte, Message) []byte, read func(*wire.Reader) Message, take func([]Message)) {
+	if s.waiting = append(s.waiting, message); len(s.waiting) > 1 {
+		return
+	}
+	from.spend(from.writer, costs.Packets, from.world.meter.Send, func() {
+		var frame []byte
+		for _, waiting := range s.waiting {
+			frame = encode(frame, waiting)
+		}
+		arrived, reader := s.waiting, wire.NewReader(frame)
+		for index := range arrived {
+			arrived[index] = read(reader)
+		}
+		if err := reader.Finish(); err != nil {
+			from.world.fail("%v sends a malformed message on its link: %v", from, err)
+			return
+		}
+		s.waiting, to.reading = nil, to.reading+from.world.meter.Receive
+		take(arrived)
+	})
+}
+
+// validatorEnd implements engine.LedgerLink.
+type validatorEnd struct {
+	child *process
+	socket[messages.Notice]
+	// early are the notices that have come while the ledger node starts.
+	early []messages.Notice
+}
+
+func (e *validatorEnd) Send(notice messages.Notice) {
+	p, child := e.child.parent, e.child
+	if len(p.votes.unsaved) > 0 {
+		p.votes.checkLeaving(messages.AppendNotice(nil, notice, p.clock()))
+	}
+	e.send(p, child, notice,
+		func(out []byte, notice messages.Notice) []byte { return messages.AppendNotice(out, notice, p.clock()) },
+		func(r *wire.Reader) messages.Notice { return messages.ReadNotice(r, p.clock()) }, e.deliver)
+}
+
+func (e *validatorEnd) Close() {
+	child := e.child
+	child.world.after(0, func() {
+		if !child.dead {
+			child.end(false)
+		}
+	})
+}
+
+func (e *validatorEnd) deliver(notices []messages.Notice) {
+	child := e.child
+	switch {
+	case child.dead:
+	case child.ledger != nil:
+		child.post(true, func(now time.Time) { child.ledger.Notify(now, notices...) })
+	case e.early != nil:
+		e.early = append(e.early, notices...)
+	default:
+		w := child.world
+		e.early = notices
+		child.spend(child.thread, costs.Starting, w.startCost()+w.meter.Position*time.Duration(w.positions), func() { child.openLedger(e.early) })
+	}
+}
+
+// openLedger takes the validator's first notices, of which the very first is the table.
+func (p *process) openLedger(notices []messages.Notice) {
+	w, around, reports := p.world, p.surroundings(), new(socket[messages.Report])
+	config := ledgernode.Config{
+		History: p.history, Table: notices[0].(messages.Table), Versions: p.versions(), Seed: w.drawSeed(),
+		Files: p.disk, Data: ledgerDirectory, Opening: openingPath, Store: p.storeOptions, Limits: w.limits,
+		Transport: around.Transport, Jobs: around.Jobs, WrapHost: around.WrapHost, NewVerifier: around.NewVerifier,
+		Report: func(report messages.Report) { p.report(reports, report) }, Audience: ledgerAudience{p}, Log: p.logger(),
+	}
+	if p.withoutOpening {
+		config.Opening = ""
+	}
+	if w.play != nil {
+		config.ExtraPieces = w.positions / positionsPerPiece
+	}
+	w.note("%v starts", p)
+	var err error
+	p.metered(func() { p.ledger, err = ledgernode.Open(config, p.clock) })
+	if err != nil {
+		p.exit(err)
+		return
+	}
+	p.state, p.ledgerNode = p.ledger, p
+	w.judge.opened(p)
+	p.post(true, func(now time.Time) { p.ledger.Notify(now, notices[1:]...) })
+}
+
+// report sends to the validator, which reads all that a ledger node had written before it learns that it has ended.
+func (p *process) report(on *socket[messages.Report], report messages.Report) {
+	parent := p.parent
+	p.world.judge.reported(p, report)
+	on.send(p, parent, report, messages.AppendReport, messages.ReadReport, func(reports []messages.Report) {
+		parent.post(true, func(now time.Time) { parent.engine.Hear(now, reports...) })
+	})
+}
+
+// ledgerAudience implements ledgernode.Audience.
+type ledgerAudience struct{ *process }
+
+func (ledgerAudience) Executed(time.Duration) {}
+
+func (a ledgerAudience) Finalized(final ledgernode.Final) {
+	w, p := a.world, a.process
+	p.Finalized(final.FinalBlock, final.Present)
+	if w.play != nil { // The naive ledger is too slow for the real rate, and the desks there use the API.
+		p.spend(p.program.NewThread(), costs.API, w.meter.Height, p.front.resolve)
+		return
+	}
+	w.judge.execute(p)
+	w.desks.collect(p)
+}
+
+// desksNode returns the ledger node at which desks would find the machine, or nil if it has none that takes their calls.
+func (m *machine) desksNode() *process {
+	if m.ledgerNode == nil || !m.ledgerNode.ledger.Status().Relay {
+		return nil
+	}
+	return m.ledgerNode
+}
+
+// counterpart returns the process on another machine that is of the same kind as this one, or nil.
+func (p *process) counterpart(other *machine) *process {
+	if p.parent != nil {
+		return other.ledgerNode
+	}
+	return other.process
+}

@@ -1,0 +1,25 @@
+// Package condition says how a node and the network are doing, in a word. A validator
+// works out its own, and tells its ledger node, which shows desks the worse of the two.
+package condition
+
+// A Condition is one of those below.
+type Condition uint8
+
+const (
+	// CatchingUp nodes answer nothing about the chain.
+	CatchingUp Condition = iota
+	Healthy
+	// Emergency means that the first iterations of the open height have failed.
+	Emergency
+	// Repairing means that an archive has a gap in its history.
+	Repairing
+	// Stalled means that the open height has had no quorum for some time.
+	Stalled
+	// Halted means that the node has raised an alarm, or can't follow the chain.
+	Halted
+	// Retired means that the validator has lost its stake, and no longer follows the chain.
+	Retired
+
+	// Conditions is the number of conditions.
+	Conditions
+)

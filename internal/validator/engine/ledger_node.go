@@ -1,0 +1,136 @@
+package engine
+
+import (
+	"math"
+	"time"
+
+	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
+	"github.com/tidewater-clearing/tidewater/internal/validator/link"
+)
+
+// A relay has a ledger node, which is another process. Whoever runs the engine starts one while Status.Relay is set,
+// attaches the link to it, and starts another if it ends. A ledger node keeps the part that it was started for. So
+// when the validator becomes a relay or a leaf the engine closes the link, which ends any ledger node that it has.
+
+// A LedgerLink carries notices to the ledger node. Its methods may not block, or call the engine.
+type LedgerLink interface {
+	Send(link.Notice)
+	Close()
+}
+
+// ledgerNode is a link, and what has been said on it.
+type ledgerNode struct {
+	LedgerLink
+	// following is set once it has opened its ledger. Until then it is told only who is who.
+	following bool
+
+	epoch       uint32
+	hasFounders bool
+	standing    link.Standing
+}
+
+// Attach starts a link to a ledger node, when there is no other.
+func (e *Engine) Attach(now time.Time, to LedgerLink) {
+	e.ledger = &ledgerNode{LedgerLink: to}
+	e.tellTable(now)
+	e.settle(now)
+}
+
+// Detach ends the link to the ledger node, if there is one. The validator goes on voting.
+func (e *Engine) Detach(now time.Time) {
+	e.closeLedgerLink()
+	e.settle(now)
+}
+
+func (e *Engine) closeLedgerLink() {
+	if e.ledger != nil {
+		e.ledger.Close()
+		e.ledger, e.toldFinal = nil, max(e.toldFinal, e.ledger.standing.Final)
+		e.router.Unlink()
+	}
+}
+
+// Hear takes the reports that have come on the link.
+func (e *Engine) Hear(now time.Time, reports ...link.Report) {
+	if e.ledger == nil || e.halted() || !e.roster.IsRelay(e.self) {
+		return
+	}
+	if !e.ledger.following {
+		e.ledger.following = true
+		e.tellOpening()
+		for _, proof := range e.Evidence() {
+			e.tell(now, link.Caught{Proof: proof})
+		}
+	}
+	e.carryOut(now, e.router.Hear(now, reports...))
+	e.settle(now)
+}
+
+// isFollowed reports whether a ledger node is following the chain.
+func (e *Engine) isFollowed() bool { return e.ledger != nil && e.ledger.following }
+
+// tell sends notices once the votes that they may carry are on disk.
+func (e *Engine) tell(now time.Time, notices ...link.Notice) {
+	if len(notices) > 0 && e.isFollowed() {
+		e.tellStanding(e.judge())
+		e.sendAfterSaves(now, notices...)
+	}
+}
+
+func (e *Engine) sendAfterSaves(now time.Time, notices ...link.Notice) {
+	to := e.ledger
+	e.afterSaves(now, func(time.Time) {
+		for _, notice := range notices {
+			to.Send(notice)
+		}
+	})
+}
+
+func (e *Engine) tellTable(now time.Time) {
+	l, r := e.ledger, e.roster
+	if l == nil {
+		return
+	}
+	table := link.Table{Self: e.self, Key: r.Shown(e.self, e.keys), Outgoing: r.Outgoing != nil}
+	for _, handover := range e.config.History.Handovers(l.epoch, math.MaxInt) {
+		if handover.Change.Number <= r.Latest.Number { // The history may have gained more in the background.
+			table.Handovers = append(table.Handovers, handover)
+		}
+	}
+	if r.Proposed != nil {
+		table.Proposed, _ = e.config.History.Change(r.Proposed.ID)
+	}
+	if !l.hasFounders {
+		table.Founders = e.config.Founders
+	}
+	l.epoch, l.hasFounders = r.Latest.Number, e.config.Founders != nil
+	e.sendAfterSaves(now, table)
+}
+
+// tellStanding doesn't wait for the disk. So it is ahead of any certificate from which the ledger node could find a higher height final.
+func (e *Engine) tellStanding(status Status) {
+	if !e.isFollowed() {
+		return
+	}
+	standing := link.Standing{
+		Condition: status.Condition, Reason: status.Reason(), Connected: status.connected, Voting: status.Voting,
+		Final: max(status.Target, e.core.Final), NonceAt: e.core.NonceAt, Electorate: status.Electorate.Electorate,
+		Present: status.Present, Ready: status.ReadyStake, LowOnStake: status.LowOnStake(),
+	}
+	if standing != e.ledger.standing {
+		e.ledger.standing = standing
+		e.ledger.Send(standing)
+	}
+}
+
+func (e *Engine) tellOpening() {
+	if e.isFollowed() {
+		e.ledger.Send(link.Opening{At: e.core.Opening, Proposer: e.core.Proposer})
+	}
+}
+
+func (e *Engine) tellRollCall(present stake.Set, height uint64) {
+	if e.isFollowed() {
+		e.ledger.Send(link.RollCall{Height: height, Present: present})
+	}
+}

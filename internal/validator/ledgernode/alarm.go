@@ -1,0 +1,82 @@
+package ledgernode
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"path/filepath"
+	"time"
+
+	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
+	"github.com/tidewater-clearing/tidewater/internal/validator/job"
+	"github.com/tidewater-clearing/tidewater/internal/validator/store/disk"
+)
+
+// A quorum has ratified every block that a ledger node executes. If one of them is false, then either enough stake
+// to forge is faulty, or this node is. No program can tell which, and in neither case may it go on. So it halts, and leaves a
+// file that halts it again at every start, until someone has looked into the matter and removed that file.
+//
+// It halts alone. Its validator goes on voting, as one without a ledger node does, and signs no more Check or Execute.
+
+// alarmCost is what saving an alarm takes of a processor, for the simulator.
+const alarmCost = 100 * time.Microsecond
+
+// AlarmFile is in the data directory.
+const AlarmFile = "alarm"
+
+// ReadAlarm returns the reason of an alarm that was raised before, or nothing.
+func ReadAlarm(files disk.FS, data string) (string, error) {
+	reason, err := disk.ReadFile(files, filepath.Join(data, AlarmFile))
+	switch {
+	case errors.Is(err, fs.ErrNotExist):
+		return "", nil
+	case err == nil && len(reason) == 0:
+		return "the alarm's file gives no reason", nil
+	}
+	return string(reason), err
+}
+
+// WriteAlarm saves the reason of an alarm.
+func WriteAlarm(files disk.FS, data, reason string) error {
+	if err := disk.WriteFile(files, filepath.Join(data, AlarmFile), []byte(reason)); err != nil {
+		return fmt.Errorf("saving the alarm (%s): %w", reason, err)
+	}
+	return nil
+}
+
+func (n *Node) halted() bool { return n.alarm != "" || n.stopped != nil }
+
+// raiseAlarm halts the node at once: not even a verdict that waits for the disk will leave.
+func (n *Node) raiseAlarm(cause error) {
+	if n.halted() {
+		return
+	}
+	n.alarm = cause.Error()
+	path, reason := filepath.Join(n.config.Data, AlarmFile), n.alarm
+	n.config.Log.Error("ALARM: a ratified block is false, and this ledger node has halted", "reason", n.alarm, "file", path)
+	n.config.Jobs.Start(job.Job{Lane: job.Record, Cost: alarmCost, Work: func() error {
+		return WriteAlarm(n.config.Files, n.config.Data, reason)
+	}})
+}
+
+func (n *Node) foundFalse(ratified *chain.Block, fault error) {
+	n.raiseAlarm(fmt.Errorf("ratified block %d.%d (%v): %w", ratified.Height, ratified.Iteration, ratified.Hash(), fault))
+}
+
+// checkBranch compares each ratified block with what executing its parent gave here.
+// The mempool does the same for desks' signatures, the replica for blocks that were fetched,
+// and the follower for a closing block of which only the certificate has been shown.
+func (n *Node) checkBranch() {
+	for ; n.checked < n.ratified; n.checked++ {
+		block := n.branch[n.checked]
+		switch parent := n.executions[block.Parent]; {
+		case block.Height <= n.final.Height:
+		case parent == nil:
+			return
+		case parent.results != block.Results:
+			n.foundFalse(block.Block, fmt.Errorf("it gives its parent the results %+v, and here they are %+v", block.Results, parent.results))
+		case parent.block.Time > block.Time:
+			n.foundFalse(block.Block, errors.New("its time is before its parent's"))
+		}
+	}
+}

@@ -1,0 +1,48 @@
+package ledgernode
+
+import (
+	"errors"
+	"time"
+
+	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
+	"github.com/tidewater-clearing/tidewater/internal/validator/link"
+	"github.com/tidewater-clearing/tidewater/internal/validator/mempool"
+	"github.com/tidewater-clearing/tidewater/internal/validator/replica"
+	"github.com/tidewater-clearing/tidewater/internal/validator/store"
+)
+
+// ErrHalted means that the ledger node has halted, and takes no more work.
+var ErrHalted = errors.New("this ledger node has halted")
+
+// Replica returns the ledger, which is safe for concurrent use until Close.
+func (n *Node) Replica() *replica.Replica { return n.replica }
+
+// Store returns the store of that ledger.
+func (n *Node) Store() *store.Store { return n.store }
+
+// Evidence returns the proofs that the validator keeps. It is safe for concurrent use.
+func (n *Node) Evidence() []chain.Evidence { return *n.evidence.Load() }
+
+// RollCall returns the validator's last.
+func (n *Node) RollCall() link.RollCall { return n.rollCall }
+
+// Submit is mempool.Pool.Submit.
+func (n *Node) Submit(now time.Time, encoded [][]byte, spread func()) error {
+	if n.halted() {
+		return ErrHalted
+	}
+	defer n.settle(now)
+	return n.pool.Submit(now, encoded, spread)
+}
+
+// Flooding is mempool.Pool.Flooding.
+func (n *Node) Flooding(encoded [][]byte) bool { return n.pool.Flooding(encoded) }
+
+// PoolStats is mempool.Pool.Stats.
+func (n *Node) PoolStats() mempool.Stats { return n.pool.Stats() }
+
+func (n *Node) isAnswered(in *instruction.Instruction) bool {
+	_, found, _ := n.replica.FindTerms(in) // A failing disk stops the node soon.
+	return found
+}

@@ -1,0 +1,369 @@
+// Package ledgernode is a validator's ledger node, as one deterministic state machine.
+//
+// A ledger node holds the contents of blocks, executes them, keeps the chain and serves desks. It signs nothing, and
+// sees no vote. Its validator tells it which blocks are ratified and asks it about candidates, as package link
+// describes. Its peers are the other ledger nodes, with which it exchanges batches and catches up.
+//
+// Like package engine it has no goroutines, clock or randomness of its own, and does all that is slow in jobs. It lives
+// for one link to its validator, and has one part for all that time: a relay's, or that of an archive which is no longer a relay.
+//
+//	follower      which blocks to execute and which are final; answers to the validator's questions
+//	executor      moving the ledger along, one job at a time
+//	lagging       turning to catch-up when the follower is too far behind
+//	alarm         halting when a ratified block is false
+//	membership    who is who, as the validator tells it; retired archives
+//	status        whether it is current enough to answer desks
+//	desks         submissions
+package ledgernode
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"log/slog"
+	"sync/atomic"
+	"time"
+
+	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
+	"github.com/tidewater-clearing/tidewater/internal/validator/catchup"
+	"github.com/tidewater-clearing/tidewater/internal/validator/job"
+	"github.com/tidewater-clearing/tidewater/internal/validator/ledger"
+	"github.com/tidewater-clearing/tidewater/internal/validator/link"
+	"github.com/tidewater-clearing/tidewater/internal/validator/mempool"
+	"github.com/tidewater-clearing/tidewater/internal/validator/overlay/health"
+	"github.com/tidewater-clearing/tidewater/internal/validator/peer"
+	"github.com/tidewater-clearing/tidewater/internal/validator/replica"
+	"github.com/tidewater-clearing/tidewater/internal/validator/store"
+	"github.com/tidewater-clearing/tidewater/internal/validator/store/disk"
+	"github.com/tidewater-clearing/tidewater/internal/validator/timer"
+)
+
+// A Transport carries messages to other ledger nodes. *peer.Transport is the real one, and
+// explains the methods. None of them may block, or call the node.
+type Transport interface {
+	Send(to stake.Index, channel peer.Channel, payload []byte) bool
+	Keep(peers []stake.Index)
+	Ban(peer stake.Index, reason string)
+	Update(peer.Directory)
+}
+
+// An Audience hears what a ledger node has to tell its desks and its operator. It is called on the loop, so it must be quick.
+type Audience interface {
+	// Attested says that this very block has an attestation.
+	Attested(chain.Header)
+	// Finalized says that a block is final, and on disk. Heights rise, and may skip.
+	Finalized(Final)
+	// Executed says how long a block took to execute.
+	Executed(time.Duration)
+}
+
+// Final is a block that has become final.
+type Final struct {
+	chain.FinalBlock
+	// Fetched is set if it came by catching up. Such a block has no measures.
+	Fetched  bool
+	Outcomes replica.Tally
+	// Present is who answered the validator's last roll call.
+	Present stake.Set
+	// The waits run from its batches' reaching this node until now.
+	LongestWait, MeanWait time.Duration
+}
+
+// Config is a ledger node's surroundings.
+type Config struct {
+	// History need know only the genesis. The node extends it with what its validator tells it, starting with Table.
+	History  *epoch.History
+	Table    link.Table
+	Versions replica.Versions
+	// Seed must be secret, and new at every start.
+	Seed [32]byte
+
+	Files disk.FS
+	// Data is the directory for all that the node writes.
+	Data string
+	// Opening is the file of opening positions, without which it must start from a checkpoint.
+	Opening string
+	// Store says how much history to keep.
+	Store store.Options
+
+	// Report sends to the validator. It may not block, or call the node.
+	Report    func(link.Report)
+	Transport Transport
+	Jobs      job.Runner
+	Audience  Audience
+	Log       *slog.Logger
+
+	// WrapHost, if not nil, lets a test come between the follower and the blocks' contents.
+	WrapHost func(Host) Host
+	// Limits and NewVerifier, if set, let the simulator shrink the ledger and stand in for desks' signatures.
+	Limits      ledger.Limits
+	NewVerifier func(instruction.KeySource) replica.Verifier
+	// ExtraPieces is as in catchup.Config.
+	ExtraPieces int
+}
+
+// A Node is a ledger node. Its methods must be called one at a time, as must its jobs' Done,
+// except for those that say that they are safe for concurrent use.
+type Node struct {
+	config Config
+	// network is the genesis's, and checks the proofs of every epoch.
+	network *chain.Network
+	store   *store.Store
+	replica *replica.Replica
+	health  health.View
+	pool    *mempool.Pool
+	catchUp *catchup.Service
+	membership
+	follower
+	executor
+	lagging
+	currency
+
+	// now is the time of the last message or job, either of which can get a peer banned.
+	now time.Time
+	// final is the newest block that is final on disk.
+	final chain.FinalBlock
+	// alarm says why it has halted, if it has. Stopped does so if nothing is wrong with the chain.
+	alarm   string
+	stopped error
+	// gap is the first in an archive's history, or zero.
+	gap      store.Gap
+	rollCall link.RollCall
+	evidence atomic.Pointer[[]chain.Evidence]
+	status   atomic.Pointer[Status]
+}
+
+// Open locks the data directory and recovers what is in it, which may take seconds.
+// So it takes a clock, and reads it when that is done. Call Tick next.
+func Open(config Config, clock func() time.Time) (_ *Node, err error) {
+	n := &Node{config: config, network: config.History.First()}
+	n.evidence.Store(new([]chain.Evidence))
+	if err := n.openMembership(); err != nil {
+		return nil, err
+	}
+	options := config.Store
+	options.Seed = n.seedFor("store")
+	if n.store, err = store.Open(config.Files, config.Data, options); err != nil {
+		return nil, err
+	}
+	if err := n.openLedger(); err != nil {
+		return nil, errors.Join(err, n.Close())
+	}
+	n.start(clock())
+	n.publish()
+	return n, nil
+}
+
+func (n *Node) openLedger() (err error) {
+	c := &n.config
+	if n.alarm, err = ReadAlarm(c.Files, c.Data); err != nil {
+		return err
+	}
+	settings := replica.Config{
+		Store: n.store, Network: n.network, Versions: c.Versions, Seed: n.seedFor("replica"), Limits: c.Limits, NewVerifier: c.NewVerifier,
+	}
+	switch opening, err := c.Files.Open(c.Opening); {
+	case err == nil:
+		defer opening.Close()
+		settings.Opening = io.NewSectionReader(opening, 0, opening.Size())
+	case !errors.Is(err, fs.ErrNotExist):
+		return err
+	}
+	if n.replica, err = replica.Open(settings); err != nil {
+		return err
+	}
+	n.gap = n.firstGap()
+	return nil
+}
+
+// start sets the mempool, catch-up and the follower to work on a ledger that is open.
+func (n *Node) start(now time.Time) {
+	c := &n.config
+	n.final, n.movedAt, n.executions = n.replica.Final(), now, map[chain.Hash]*execution{}
+	if n.replica.IsBlank() { // It has no results to build on, so it executes nothing until then.
+		c.Log.Warn("without the opening positions, the ledger must start from a checkpoint", "file", c.Opening)
+	} else {
+		n.setFinal(n.final, n.replica.Results())
+	}
+	poolSeed := n.seedFor("mempool")
+	n.pool = mempool.New(mempool.Config{
+		Network: c.History.Current(), Self: n.self, Final: n.final.Height, Seed: binary.LittleEndian.Uint64(poolSeed[:]), Health: &n.health,
+		Jobs: jobs{n}, Peers: channel{n, peer.Batch}, Verifier: n.replica.Verifier(), Store: n.store,
+		Answered: n.isAnswered, Forged: n.foundFalse, Roster: batchers{n},
+		CatchingUp: func(now time.Time) bool { return n.catchUp.Progressing(now) },
+		Changed:    func(time.Time) { n.starved, n.news = false, true },
+	}, now)
+	n.catchUp = catchup.New(catchup.Config{
+		Network: c.History.Current(), Self: n.self, Seed: n.seedFor("catch-up"), Health: &n.health,
+		Jobs: jobs{n}, Peers: channel{n, peer.CatchUp}, Store: n.store, Replica: n.replica, Logger: c.Log,
+		Archive: c.Store.Archive, Arrived: n.pool.Arrived, Applied: n.fetched, Lacking: n.turnToRetired, ExtraPieces: c.ExtraPieces,
+		MayRead: func(other stake.Index) bool { return n.roster.IsRelay(other) },
+	})
+	n.applyRoster(now)
+	n.startFollowing()
+}
+
+// seedFor gives each part a seed that says nothing of the others'.
+func (n *Node) seedFor(part string) [32]byte {
+	return sha256.Sum256(append([]byte(part), n.config.Seed[:]...))
+}
+
+// Close releases the data directory, once no job is running. It needn't sync:
+// whatever matters was synced before anything relied on it.
+func (n *Node) Close() error { return n.store.Close() }
+
+// Err returns why the node can't go on, unless that is an alarm. Whoever reads the store may have found that it has failed.
+func (n *Node) Err() error {
+	if err := n.store.Err(); err != nil {
+		return fmt.Errorf("the disk has failed: %w", err)
+	}
+	return n.stopped
+}
+
+// Notify takes the notices that have come from the validator.
+func (n *Node) Notify(now time.Time, notices ...link.Notice) {
+	for _, notice := range notices {
+		if n.halted() {
+			break
+		}
+		n.take(now, notice)
+	}
+	n.settle(now)
+}
+
+func (n *Node) take(now time.Time, notice link.Notice) {
+	switch notice := notice.(type) {
+	case link.Table:
+		n.takeTable(now, notice)
+	case link.Standing:
+		n.takeStanding(now, notice)
+	case link.Opening:
+		n.pool.NextOpening(now, notice.At, notice.Proposer)
+	case link.Attested:
+		n.config.Audience.Attested(notice.Header)
+	case link.RollCall:
+		n.rollCall = notice
+	case link.Caught:
+		n.evidence.Store(new(chain.WithProof(n.Evidence(), notice.Proof)))
+	default:
+		n.notify(now, notice)
+	}
+}
+
+// Receive takes a message from an authenticated peer, and owns its payload.
+func (n *Node) Receive(now time.Time, from stake.Index, on peer.Channel, payload []byte) {
+	if n.halted() || !n.listensTo(from, on) {
+		return
+	}
+	n.now = now
+	n.health.Heard(from, now)
+	if on == peer.Batch {
+		n.pool.Receive(now, from, payload)
+	} else {
+		n.catchUp.Receive(now, from, payload)
+	}
+	n.settle(now)
+}
+
+// Link says that a connection to a peer was made, or that it broke or could not be made.
+func (n *Node) Link(now time.Time, other stake.Index, up bool) {
+	if n.halted() || n.isRetired() {
+		return
+	}
+	n.health.LinkChanged(other, up, now)
+	n.pool.Link(now, other, up && n.relay)
+	n.catchUp.Link(now, other, up)
+	n.settle(now)
+}
+
+// Tick acts on the time. Call it by Deadline.
+func (n *Node) Tick(now time.Time) {
+	if n.halted() {
+		return
+	}
+	if timer.HasPassed(n.poolDeadline(), now) {
+		n.pool.Tick(now)
+	}
+	if timer.HasPassed(n.catchUp.Deadline(), now) {
+		n.catchUp.Tick(now)
+	}
+	n.settle(now)
+}
+
+// Deadline returns when the node next needs a Tick, or zero if it never will. Any call or job may change it.
+func (n *Node) Deadline() time.Time {
+	if n.halted() {
+		return time.Time{}
+	}
+	return timer.FirstDeadline(n.poolDeadline(), n.catchUp.Deadline(), n.patienceEnds(), n.heldUntil)
+}
+
+func (n *Node) poolDeadline() time.Time {
+	if !n.relay {
+		return time.Time{}
+	}
+	return n.pool.Deadline()
+}
+
+// settle ends every call, and does whatever has become possible. It looks at the
+// state rather than at what has changed, so no order of events can skip a step.
+func (n *Node) settle(now time.Time) {
+	for again := n.relay; again && !n.halted(); again = n.news {
+		n.follow(now)
+		n.checkBranch()
+		n.startNextJob(now)
+		n.catchUpIfStuck(now)
+	}
+	n.publish()
+}
+
+// jobs is the Runner that the node gives its parts. After each job it lets every part act, as it does after a message.
+type jobs struct{ *Node }
+
+func (j jobs) Start(slow job.Job) {
+	var diverged error
+	var gap store.Gap
+	j.config.Jobs.Start(job.Job{Lane: slow.Lane, Cost: slow.Cost, Work: func() error {
+		err := slow.Work()
+		if errors.Is(err, replica.ErrDiverged) {
+			diverged, err = err, nil
+		}
+		if slow.Lane == job.Repair { // That lane looks for gaps every second, and repairs them.
+			gap = j.firstGap()
+		}
+		return err
+	}, Done: func(now time.Time) {
+		j.now = now
+		if diverged != nil {
+			j.raiseAlarm(diverged)
+		}
+		if slow.Done != nil && !j.halted() {
+			slow.Done(now)
+		}
+		if slow.Lane == job.Repair {
+			j.gap = gap
+		}
+		j.settle(now)
+	}})
+}
+
+// channel is the transport as one part sees it.
+type channel struct {
+	*Node
+	which peer.Channel
+}
+
+func (c channel) Send(to stake.Index, payload []byte) bool {
+	return !c.halted() && c.config.Transport.Send(to, c.which, payload)
+}
+
+func (c channel) Ban(other stake.Index, reason string) {
+	c.health.Ban(other, c.now)
+	c.config.Transport.Ban(other, reason)
+}

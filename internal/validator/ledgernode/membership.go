@@ -1,0 +1,121 @@
+package ledgernode
+
+import (
+	"crypto/ed25519"
+	"fmt"
+	"time"
+
+	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
+	"github.com/tidewater-clearing/tidewater/internal/validator/link"
+	"github.com/tidewater-clearing/tidewater/internal/validator/peer"
+	"github.com/tidewater-clearing/tidewater/internal/validator/roster"
+)
+
+// membership is what a ledger node knows of its place among the others. It has all of it from its validator, and keeps none on disk.
+type membership struct {
+	self   stake.Index
+	key    ed25519.PrivateKey
+	roster *roster.Roster
+	// relay is false for an archive whose validator is no longer a relay. Its ledger stands still, it has
+	// no part in the mempool and serves no desk, and it gives the relays the history that they lack.
+	relay bool
+	// asksRetired is set while it lacks history that only a retired archive may have.
+	asksRetired bool
+}
+
+func (n *Node) openMembership() error {
+	n.self, n.roster = n.config.Table.Self, roster.New(n.config.History, nil)
+	err := n.learn(n.config.Table)
+	n.relay = n.roster.IsRelay(n.self)
+	return err
+}
+
+// learn brings the history and the roster to where the validator's are.
+func (n *Node) learn(table link.Table) error {
+	history, proposed := n.config.History, uint32(0)
+	for _, handover := range table.Handovers {
+		if err := history.Recall(handover); err != nil {
+			return fmt.Errorf("from the validator: %w", err)
+		}
+	}
+	if table.Proposed != nil {
+		if err := history.Propose(table.Proposed); err != nil {
+			return fmt.Errorf("the change that the validator says is proposed: %w", err)
+		}
+		proposed = table.Proposed.Number
+	}
+	if table.Founders != nil {
+		n.roster = n.roster.WithFounders(table.Founders)
+	}
+	final := chain.Alone(history.Latest().Number)
+	if table.Outgoing {
+		final = 0
+	}
+	n.key, n.roster = table.Key, n.roster.Next(final, proposed)
+	return nil
+}
+
+func (n *Node) takeTable(now time.Time, table link.Table) {
+	if n.stopped = n.learn(table); n.stopped == nil {
+		n.applyRoster(now)
+		n.news = true // A proof of finality may have been waiting for a handover.
+	}
+}
+
+func (n *Node) applyRoster(now time.Time) {
+	n.updateDirectory()
+	n.config.Transport.Keep(n.peers())
+	n.followElectorate(now)
+}
+
+func (n *Node) updateDirectory() {
+	n.config.Transport.Update(n.roster.LedgerDirectory(n.self, n.key, n.asksRetired))
+}
+
+func (n *Node) followElectorate(now time.Time) {
+	if n.relay {
+		n.pool.Follow(now, n.electorate(), n.roster.Relays)
+	}
+	n.catchUp.Follow(now, n.electorate(), n.peers())
+}
+
+// peers has nobody for a retired archive, since no relay would take its calls.
+func (n *Node) peers() []stake.Index {
+	if n.isRetired() {
+		return nil
+	}
+	return n.roster.Relays
+}
+
+// electorate returns the one that votes now, as far as this node knows.
+func (n *Node) electorate() *chain.Network { return n.roster.Electorate(n.standing.Electorate) }
+
+// A validator that retires is shut out, but its ledger node may be the only archive that has some old blocks. So a retired
+// archive keeps running, and calls nobody. An archive that no peer can give a block to lets the retired in, and asks them.
+//
+// They may be the very validators that were convicted, so the link is good for one thing only: they
+// answer its questions. Each answer is checked against a proof of finality, as any relay's is.
+// Their own questions are refused, like those of anyone who is not a relay.
+
+func (n *Node) isRetired() bool { return !n.roster.Admits(n.self) }
+
+// turnToRetired implements catchup.Config.Lacking.
+func (n *Node) turnToRetired(lacking bool) []stake.Index {
+	lacking = lacking && n.config.Store.Archive && !n.isRetired()
+	if lacking != n.asksRetired {
+		n.asksRetired = lacking
+		n.updateDirectory()
+	}
+	if !lacking {
+		return nil
+	}
+	return n.roster.Retired()
+}
+
+func (n *Node) listensTo(from stake.Index, channel peer.Channel) bool {
+	if channel == peer.Batch {
+		return n.relay && !n.roster.HasRetired(from)
+	}
+	return channel == peer.CatchUp && (n.roster.Admits(from) || n.asksRetired)
+}

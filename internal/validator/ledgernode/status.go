@@ -1,0 +1,129 @@
+package ledgernode
+
+import (
+	"cmp"
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
+	"github.com/tidewater-clearing/tidewater/internal/validator/condition"
+	"github.com/tidewater-clearing/tidewater/internal/validator/link"
+	"github.com/tidewater-clearing/tidewater/internal/validator/roster"
+	"github.com/tidewater-clearing/tidewater/internal/validator/store"
+)
+
+// Status is what a ledger node knows about itself and its validator.
+type Status struct {
+	Condition condition.Condition
+	// Relay is false for an archive that only keeps its history.
+	Relay bool
+	// Unsure means that it may know less than it reported before it started.
+	Unsure bool
+	// Fetched means that it has every final block that its validator knows of.
+	Fetched bool
+	// Final is the newest block on its disk.
+	Final chain.FinalBlock
+	// Alarm says why it has halted.
+	Alarm string
+	// Validator is what its validator last said.
+	Validator link.Standing
+	// Roster says who is who, and Electorate who votes now.
+	Roster     *roster.Roster
+	Electorate *chain.Network
+
+	// These are for Reason.
+	gap    store.Gap
+	seated bool
+}
+
+// currency is how a ledger node knows whether it may answer desks.
+type currency struct {
+	standing link.Standing
+	// heard is set by the first standing, and floor is the final height that it gave.
+	heard bool
+	floor uint64
+	// caughtUp is set once the ledger has reached the validator's final height, until it falls behind again.
+	caughtUp bool
+}
+
+func (n *Node) takeStanding(now time.Time, standing link.Standing) {
+	before := n.standing
+	n.standing = standing
+	if !n.heard {
+		n.heard, n.floor = true, standing.Final
+	}
+	if standing.Electorate != before.Electorate {
+		n.followElectorate(now)
+	}
+}
+
+// Status returns the status as of the last call or job. It is safe for concurrent use.
+func (n *Node) Status() Status { return *n.status.Load() }
+
+func (n *Node) publish() {
+	status := n.assess()
+	if last := n.status.Load(); last == nil || *last != status {
+		n.status.Store(new(status))
+	}
+}
+
+// isSure reports whether the final height is at least any that an earlier ledger node of this validator has reported.
+//
+// A ledger node can't tell an old disk from a current one, and its peers may have old disks too. So it relies on its validator.
+// Whatever was reported before the validator started is at least two heights below the block that holds its nonce. Whatever has
+// been reported since is no higher than the floor, because no ledger node reports a height that its validator doesn't know to be final.
+func (n *Node) isSure() bool {
+	final, validator := n.final.Height, &n.standing
+	return validator.NonceAt > 0 && final+2 >= validator.NonceAt && final >= n.floor && final <= validator.Final
+}
+
+func (n *Node) assess() Status {
+	// A newcomer serves no desk before the handover. If its change is withdrawn nobody tells it so, and its ledger goes stale.
+	seated := int(n.self) < len(n.roster.Latest.Validators)
+	usable := n.heard && seated && !n.isBehind() && !n.replica.IsBlank()
+	fetched := usable && n.final.Height >= n.standing.Final
+	n.caughtUp = usable && (n.caughtUp || fetched && n.standing.Condition != condition.CatchingUp)
+	status := Status{
+		Condition: n.standing.Condition, Relay: n.relay, Unsure: !n.isSure() || n.halted(), Fetched: fetched && n.standing.Connected,
+		Final: n.final, Alarm: n.alarm, Validator: n.standing, Roster: n.roster, Electorate: n.electorate(), gap: n.gap, seated: seated,
+	}
+	switch {
+	case n.halted():
+		status.Condition = condition.Halted
+	case !n.caughtUp:
+		status.Condition = condition.CatchingUp
+	case n.gap != store.Gap{} && (status.Condition == condition.Healthy || status.Condition == condition.Emergency):
+		status.Condition = condition.Repairing
+	}
+	return status
+}
+
+// firstGap is zero unless this is an archive with a gap. It may wait for the disk, so it is not for the loop.
+func (n *Node) firstGap() store.Gap {
+	if n.config.Store.Archive {
+		if gaps := n.store.Gaps(); len(gaps) > 0 {
+			return gaps[0]
+		}
+	}
+	return store.Gap{}
+}
+
+// Reason says in words why all is not well, or is empty.
+func (s Status) Reason() string {
+	theirs := s.Validator.Reason
+	switch {
+	case s.Alarm != "":
+		return "ALARM: this ledger node has halted, because the chain and its own ledger disagree: " + s.Alarm
+	case s.Condition == condition.Repairing:
+		own := fmt.Sprintf("blocks %d to %d of the archive are damaged or missing, and it is asking its peers for them", s.gap.First, s.gap.Last)
+		return strings.TrimSuffix(own+"; "+theirs, "; ")
+	case s.Condition != condition.CatchingUp:
+		return theirs
+	case s.Validator.Final > s.Final.Height:
+		return fmt.Sprintf("fetching the chain: at height %d of %d", s.Final.Height, s.Validator.Final)
+	case !s.seated:
+		return cmp.Or(theirs, "this validator is not in the table yet")
+	}
+	return cmp.Or(theirs, "its ledger is behind the chain")
+}

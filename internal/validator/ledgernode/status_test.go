@@ -1,0 +1,91 @@
+package ledgernode
+
+import (
+	"bytes"
+	"log/slog"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/tidewater-clearing/tidewater/genesis"
+	"github.com/tidewater-clearing/tidewater/internal/must"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/chain/chaintest"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
+	"github.com/tidewater-clearing/tidewater/internal/validator/condition"
+	"github.com/tidewater-clearing/tidewater/internal/validator/ledger"
+	"github.com/tidewater-clearing/tidewater/internal/validator/link"
+	"github.com/tidewater-clearing/tidewater/internal/validator/peer"
+	"github.com/tidewater-clearing/tidewater/internal/validator/replica"
+	"github.com/tidewater-clearing/tidewater/internal/validator/store/disk"
+)
+
+// A testNode is a whole ledger node at the origin, which has no peers. The test plays its validator.
+type testNode struct {
+	*Node
+	now time.Time
+}
+
+func newTestNode(t *testing.T) testNode {
+	file, files := new(genesis.File), disk.NewMemory()
+	*file = *chaintest.New(t, []uint64{1, 1, 1, 1}).Genesis
+	var opening bytes.Buffer
+	file.Opening = must.Get(ledger.WriteOpening(&opening, nil))
+	must.Succeed(t, disk.WriteFile(files, "/opening", opening.Bytes()))
+	now := time.UnixMilli(int64(file.Time))
+	node, err := Open(Config{
+		History: must.Get(epoch.NewHistory(file, chain.BLS())), Versions: replica.Released(), Files: files, Data: "/ledger", Opening: "/opening",
+		Report: func(link.Report) {}, Transport: noPeers{}, Jobs: idle{}, Log: slog.New(slog.DiscardHandler),
+	}, func() time.Time { return now })
+	must.Succeed(t, err)
+	return testNode{node, now}
+}
+
+type noPeers struct{}
+
+func (noPeers) Send(stake.Index, peer.Channel, []byte) bool { return true }
+func (noPeers) Keep([]stake.Index)                          {}
+func (noPeers) Ban(stake.Index, string)                     {}
+func (noPeers) Update(peer.Directory)                       {}
+
+// at returns the status with the ledger at one height, once a healthy validator has said that another is final.
+func (n testNode) at(ledger, validator, nonceAt uint64) Status {
+	n.final.Block = &chain.Block{Header: chain.Header{Height: ledger}}
+	n.Notify(n.now, link.Standing{Condition: condition.Healthy, Connected: true, Voting: true, Final: validator, NonceAt: nonceAt})
+	return n.Status()
+}
+
+func TestALedgerNodeAnswersNoDeskUntilItHasItsValidatorsFinalHeight(t *testing.T) {
+	n := newTestNode(t)
+	if status := n.Status(); status.Condition != condition.CatchingUp || !status.Unsure || status.Fetched {
+		t.Errorf("before its validator has spoken: %+v", status)
+	}
+	if status := n.at(75, 141, 20); status.Condition != condition.CatchingUp || !status.Unsure || status.Fetched || !strings.Contains(status.Reason(), "75 of 141") {
+		t.Errorf("on an old disk: %+v", status)
+	}
+	if status := n.at(141, 141, 20); status.Condition != condition.Healthy || status.Unsure {
+		t.Errorf("once it has caught up: %+v", status)
+	}
+	if status := n.at(141, 143, 20); status.Condition != condition.Healthy || status.Unsure {
+		t.Errorf("while it writes the next blocks: %+v", status)
+	}
+}
+
+func TestALedgerNodeIsUnsureOfAHeightThatAnEarlierOneMayHavePassed(t *testing.T) {
+	for name, c := range map[string]struct {
+		ledger, validator, nonceAt uint64
+		sure                       bool
+	}{
+		"its validator has no nonce in a block yet":  {75, 75, 0, false},
+		"both were on old disks, and it still is":    {75, 141, 143, false},
+		"it has reached its validator's nonce":       {141, 141, 143, true},
+		"its validator could not tell its successor": {142, 141, 143, false},
+	} {
+		n := newTestNode(t)
+		n.at(75, 75, 0)
+		if status := n.at(c.ledger, c.validator, c.nonceAt); status.Unsure == c.sure {
+			t.Errorf("%s: unsure is %t", name, status.Unsure)
+		}
+	}
+}

@@ -1,0 +1,108 @@
+package socket
+
+import (
+	"context"
+	"crypto/ed25519"
+	"crypto/rand"
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"net"
+	"os"
+	"syscall"
+	"time"
+)
+
+// Between machines the validator dials, so the machine with the vote key opens no port for this. The two ends
+// share one key, and each proves that it has it. The link carries the validator's network key, so it is encrypted too.
+
+// handshakeTimeout is how long a caller has to prove itself.
+const handshakeTimeout = 5 * time.Second
+
+// keepAlive notices within ten seconds that the other machine has gone without a word.
+var keepAlive = net.KeepAliveConfig{Enable: true, Idle: 4 * time.Second, Interval: 2 * time.Second, Count: 3}
+
+// Pair returns the two ends of a Unix socket. It has no name, so no other process can connect to it. The second is a file, to be given to a child.
+func Pair() (net.Conn, *os.File, error) {
+	syscall.ForkLock.RLock() // No other child may inherit them, or it would keep the link open.
+	descriptors, err := syscall.Socketpair(syscall.AF_UNIX, syscall.SOCK_STREAM, 0)
+	if err == nil {
+		syscall.CloseOnExec(descriptors[0])
+		syscall.CloseOnExec(descriptors[1])
+	}
+	syscall.ForkLock.RUnlock()
+	if err != nil {
+		return nil, nil, os.NewSyscallError("socketpair", err)
+	}
+	theirs := os.NewFile(uintptr(descriptors[1]), "link")
+	ours, err := FromFile(os.NewFile(uintptr(descriptors[0]), "link"))
+	if err != nil {
+		return nil, nil, errors.Join(err, theirs.Close())
+	}
+	return ours, theirs, nil
+}
+
+// FromFile turns an end of a Pair into a stream, and closes the file.
+func FromFile(file *os.File) (net.Conn, error) {
+	defer file.Close()
+	return net.FileConn(file)
+}
+
+// Dial connects a validator to a ledger node on another machine.
+func Dial(ctx context.Context, address string, key ed25519.PrivateKey) (net.Conn, error) {
+	dialer := tls.Dialer{NetDialer: &net.Dialer{Timeout: handshakeTimeout, KeepAliveConfig: keepAlive}, Config: sharing(key)}
+	return dialer.DialContext(ctx, "tcp", address)
+}
+
+// Listen opens the port at which a ledger node's machine waits for its validator.
+func Listen(ctx context.Context, address string) (net.Listener, error) {
+	return (&net.ListenConfig{KeepAliveConfig: keepAlive}).Listen(ctx, "tcp", address)
+}
+
+// Accept sends on each connection whose caller has proved that it has the key. It closes the listener when ctx ends.
+func Accept(ctx context.Context, listener net.Listener, key ed25519.PrivateKey) <-chan net.Conn {
+	context.AfterFunc(ctx, func() { listener.Close() })
+	proven, config := make(chan net.Conn), sharing(key)
+	go func() {
+		for ctx.Err() == nil {
+			if caller, err := listener.Accept(); err == nil {
+				go admit(ctx, tls.Server(caller, config), proven)
+			} else {
+				time.Sleep(handshakeTimeout / 50) // It is out of files, until some handshakes time out.
+			}
+		}
+	}()
+	return proven
+}
+
+func admit(ctx context.Context, caller *tls.Conn, proven chan<- net.Conn) {
+	limited, stop := context.WithTimeout(ctx, handshakeTimeout)
+	defer stop()
+	if caller.HandshakeContext(limited) == nil {
+		select {
+		case proven <- caller:
+			return
+		case <-ctx.Done():
+		}
+	}
+	caller.Close()
+}
+
+// sharing completes a handshake only with another holder of the key.
+func sharing(key ed25519.PrivateKey) *tls.Config {
+	template := new(x509.Certificate)
+	certificate, _ := x509.CreateCertificate(rand.Reader, template, template, key.Public(), key) // Can't fail for Ed25519.
+	return &tls.Config{
+		MinVersion:             tls.VersionTLS13,
+		Certificates:           []tls.Certificate{{Certificate: [][]byte{certificate}, PrivateKey: key}},
+		ClientAuth:             tls.RequireAnyClientCert,
+		SessionTicketsDisabled: true,
+		InsecureSkipVerify:     true, // of certificate chains: VerifyConnection checks the key instead
+		VerifyConnection: func(state tls.ConnectionState) error {
+			if !key.Public().(ed25519.PublicKey).Equal(state.PeerCertificates[0].PublicKey) {
+				return errors.New("the other end has another link key")
+			}
+			return nil
+		},
+	}
+}

@@ -1,0 +1,72 @@
+package link
+
+import (
+	"crypto/ed25519"
+	"time"
+
+	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
+	"github.com/tidewater-clearing/tidewater/internal/validator/condition"
+)
+
+// These notices tell a ledger node about its surroundings, which it can't see for itself. No vote depends on them.
+
+// Table says who is who. It is the first notice on a link, and comes again whenever any of it changes.
+type Table struct {
+	Self stake.Index
+	// Key is the network key that the validator shows now. Its ledger node shows the same, to its own peers and to desks.
+	Key ed25519.PrivateKey
+	// Founders are the addresses of the validators in the genesis, or nil if they are no news.
+	Founders []epoch.Addresses
+	// Handovers are those that the link has not carried yet. The validator has checked them.
+	Handovers []*epoch.Handover
+	// Outgoing is set until the latest table has made a block final by itself.
+	Outgoing bool
+	// Proposed is the change that is under way, if there is one.
+	Proposed *epoch.Change
+}
+
+// Standing is the validator's view of itself and the chain.
+type Standing struct {
+	Condition condition.Condition
+	// Reason says in words why all is not well, or is empty.
+	Reason string
+	// Connected is set once a peer has told the validator how far the chain is.
+	Connected, Voting bool
+	// Final is the highest height that the validator knows to be final. It never falls while the validator runs.
+	Final uint64
+	// NonceAt is the height of a block that was ratified after the validator started, or 0.
+	NonceAt uint64
+	// Electorate votes now.
+	Electorate chain.Electorate
+	// Present is the stake that answered the last roll call, and Ready that of the proposed table which is ready for it.
+	Present, Ready uint64
+	// LowOnStake is set if the last roll call left little to spare.
+	LowOnStake bool
+}
+
+// Opening says when the next block of transfers opens, and who is likely to propose it.
+type Opening struct {
+	At       time.Time
+	Proposer stake.Index
+}
+
+// Attested says that this very block has an attestation.
+type Attested struct{ Header chain.Header }
+
+// RollCall lists the validators that are known to have voted at a height.
+type RollCall struct {
+	Height  uint64
+	Present stake.Set
+}
+
+// Caught is the proof that a validator broke a signing rule, in place of any earlier one against it.
+type Caught struct{ Proof chain.Evidence }
+
+func (Table) notice()    {}
+func (Standing) notice() {}
+func (Opening) notice()  {}
+func (Attested) notice() {}
+func (RollCall) notice() {}
+func (Caught) notice()   {}

@@ -1,0 +1,241 @@
+package node
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"net"
+	"os"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
+	"github.com/tidewater-clearing/tidewater/internal/release"
+	"github.com/tidewater-clearing/tidewater/internal/validator/api"
+	"github.com/tidewater-clearing/tidewater/internal/validator/config"
+	"github.com/tidewater-clearing/tidewater/internal/validator/console"
+	"github.com/tidewater-clearing/tidewater/internal/validator/ledgernode"
+	"github.com/tidewater-clearing/tidewater/internal/validator/link"
+	"github.com/tidewater-clearing/tidewater/internal/validator/link/socket"
+	"github.com/tidewater-clearing/tidewater/internal/validator/store"
+)
+
+// relayCheckpoints are kept so that a peer which starts to fetch the newest has about two minutes before it is gone.
+const relayCheckpoints = 8
+
+var errStopped = errors.New("the node has stopped")
+
+// ledgerNode holds the parts of a ledger node's process.
+type ledgerNode struct {
+	peerNode
+	wiring *Wiring
+	link   *socket.End[link.Report, link.Notice]
+	// table is the validator's first notice, and early are any that came with it.
+	table link.Table
+	early []link.Notice
+
+	node      *ledgernode.Node
+	executing prometheus.Histogram
+}
+
+// RunLedgerNode is the child's side of Options.LedgerCommand. It runs a ledger node
+// until ctx ends, until its validator closes the link, or until it can't go on safely.
+func RunLedgerNode(ctx context.Context, options Options) error {
+	stream, err := socket.FromFile(os.NewFile(linkDescriptor, "link"))
+	if err != nil {
+		return fmt.Errorf("a ledger node is started by its validator, unless ledger.link puts it on a machine of its own: %w", err)
+	}
+	return runLedgerNode(ctx, options, new(Wiring), stream)
+}
+
+// ServeLedgerNodes runs on a ledger node's own machine. It runs one for each link that the validator
+// makes, one after another, until ctx ends or one can't go on safely. A new link ends the one before.
+func ServeLedgerNodes(ctx context.Context, options Options) error {
+	key, err := config.ReadLinkKey(options.Home.Ledger.LinkKey)
+	if err != nil {
+		return err
+	}
+	listener, err := socket.Listen(ctx, options.Home.Ledger.Link)
+	if err != nil {
+		return fmt.Errorf("ledger.link: %w", err)
+	}
+	newLogger(options.Home.Log, options.Log).Info("waiting for the validator, which calls whenever it needs a ledger node", "link", options.Home.Ledger.Link)
+	defer listener.Close()
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	return runForEach(ctx, options, socket.Accept(ctx, listener, key.Network.Ed25519()))
+}
+
+func runForEach(ctx context.Context, options Options, links <-chan net.Conn) (err error) {
+	var current net.Conn
+	for ended := make(chan error, 1); err == nil; {
+		select {
+		case next := <-links:
+			if current != nil {
+				current.Close()
+				if err := <-ended; err != nil {
+					return errors.Join(err, next.Close())
+				}
+			}
+			current = next
+			go func() { ended <- runLedgerNode(ctx, options, new(Wiring), next) }()
+		case err = <-ended:
+			current = nil
+		case <-ctx.Done():
+			if current != nil {
+				err = <-ended
+			}
+			return err
+		}
+	}
+	return err
+}
+
+func runLedgerNode(ctx context.Context, options Options, wiring *Wiring, stream net.Conn) error {
+	defer stream.Close()
+	options.FS = cmp.Or(options.LedgerFS, options.FS)
+	l := &ledgerNode{peerNode: newPeerNode(newFront(options, options.Home.Ledger.Data, "ledger.admin", options.Home.Ledger.Admin)), wiring: wiring}
+	l.log = l.log.With("process", "ledger")
+	defer l.close()
+	err := l.run(ctx, stream)
+	if errors.Is(err, socket.ErrClosed) || errors.Is(err, context.Canceled) {
+		return nil
+	}
+	return err
+}
+
+func (l *ledgerNode) run(ctx context.Context, stream net.Conn) error {
+	awaitTable := func() error { return l.awaitTable(ctx, stream) }
+	if err := l.startUp(l.prepare, awaitTable, l.listenForAdmin, l.open, l.listenForPeers); err != nil {
+		return err
+	}
+	l.assemble()
+	status, parts := l.node.Status(), []func(context.Context) error{l.servePeers, l.followValidator, l.watch, l.serveAdmin}
+	if status.Relay {
+		if err := l.listenForDesks(); err != nil {
+			return err
+		}
+		parts = append(parts, l.serveAPI)
+	}
+	l.log.Info("started", "version", release.Version(), "validator", l.table.Self, "relay", status.Relay, "final", status.Final.Height)
+	defer func() { l.log.Info("stopped", "final", l.node.Status().Final.Height) }()
+	l.loop.start(l.node, func() (bool, error) { return l.node.Status().Alarm != "", l.node.Err() })
+	return l.serve(ctx, parts...)
+}
+
+func (l *ledgerNode) awaitTable(ctx context.Context, stream net.Conn) error {
+	l.link = socket.LedgerEnd(ctx, stream, l.network.ID, l.Now)
+	notices, err := l.link.Receive()
+	if err != nil {
+		return err
+	}
+	table, isTable := notices[0].(link.Table)
+	if !isTable {
+		return errors.New("the validator has not said who it is")
+	}
+	l.table, l.early = table, notices[1:]
+	return nil
+}
+
+// listenForPeers comes last. While the ledger opens, the kernel would accept every peer's call,
+// and then the node would both answer those and dial the same peers: two handshakes with each.
+func (l *ledgerNode) listenForPeers() (err error) {
+	l.peerListener, err = listenOn("ledger.peer", l.Home.Ledger.Peer)
+	return err
+}
+
+// LedgerNetwork is what ledger nodes' links have in place of the chain's id, so that none can be taken for a validator's.
+func LedgerNetwork(chainID chain.Hash) chain.Hash {
+	return sha256.Sum256(append([]byte("tidewater/ledger nodes"), chainID[:]...))
+}
+
+func (l *ledgerNode) open() (err error) {
+	l.makeTransport(LedgerNetwork(l.network.ID), l.table.Key)
+	l.wiring.attach(l.transport)
+	history := l.Home.History
+	settings := ledgernode.Config{
+		History: l.history, Table: l.table, Versions: l.Versions, Files: l.FS, Data: l.data, Opening: l.Home.Paths.Opening,
+		Store:  store.Options{Archive: history.Archive, KeepHeights: history.KeepBlocks, KeepCheckpoints: relayCheckpoints},
+		Report: l.link.Send, Transport: &l.loop.outgoing, Jobs: &l.loop.lanes, Audience: l, Log: l.log,
+		WrapHost: l.wiring.WrapHost, NewVerifier: l.wiring.NewVerifier,
+	}
+	rand.Read(settings.Seed[:])
+	l.node, err = ledgernode.Open(settings, l.Now)
+	return err
+}
+
+func (l *ledgerNode) assemble() {
+	backend := api.Backend{
+		Network: l.network, Self: l.table.Self, ServesObservers: l.Home.Observers.Serve,
+		Status: l.describe, Evidence: l.node.Evidence, Interceptors: l.wiring.Interceptors,
+	}
+	if l.node.Status().Relay {
+		backend.Ledger, backend.Pool = l.node.Replica(), l
+	}
+	if l.wiring.WrapPool != nil {
+		backend.Pool = l.wiring.WrapPool(backend.Pool)
+	}
+	l.api = api.New(backend)
+	l.status = l.qualified(l.describe)
+	l.console = console.New(console.Node{
+		Network: l.network, Self: l.table.Self, Status: l.consoleStatus, KeepsLedger: backend.Ledger != nil, Block: l.api.StoredBlock, VersionOf: l.transport.Version,
+	})
+	l.metrics = newMetrics(l.network, l.status)
+	l.metrics.watchLedgerNode(l)
+}
+
+// followValidator ends the node with the link, so no desk is ever answered by one that has lost its validator.
+func (l *ledgerNode) followValidator(ctx context.Context) (err error) {
+	defer context.AfterFunc(ctx, l.link.Close)()
+	for notices := l.early; err == nil; notices, err = l.link.Receive() {
+		l.loop.urgently(func(now time.Time) { l.node.Notify(now, notices...) })
+	}
+	if ctx.Err() != nil || l.node.Status().Alarm != "" {
+		return nil // Whatever is ending the node says why.
+	}
+	return err
+}
+
+// watch ends the node when a job or the disk fails, or some time after an alarm.
+func (l *ledgerNode) watch(ctx context.Context) error {
+	if halted, err := l.loop.wait(ctx); !halted {
+		return err
+	}
+	l.link.Close() // The validator should know at once that it has no ledger node to rely on.
+	return l.soundAlarm(ctx)
+}
+
+// close ignores errors: whatever matters was synced before anything relied on it.
+func (l *ledgerNode) close() {
+	l.loop.stop()
+	if l.link != nil {
+		l.link.Close()
+	}
+	if l.node != nil {
+		_ = l.node.Close()
+	}
+	l.closeListeners(l.peerListener)
+}
+
+// Submit and Flooding implement api.Pool.
+
+func (l *ledgerNode) Submit(encoded [][]byte, spread func()) error {
+	err := errStopped
+	l.loop.inTurn(func(now time.Time) { err = l.node.Submit(now, encoded, spread) })
+	return err
+}
+
+func (l *ledgerNode) Flooding(encoded [][]byte) (flooding bool) {
+	l.loop.inTurn(func(time.Time) { flooding = l.node.Flooding(encoded) })
+	return flooding
+}
+
+// Attested, Finalized and Executed implement ledgernode.Audience.
+
+func (l *ledgerNode) Attested(header chain.Header)     { l.attested(header) }
+func (l *ledgerNode) Finalized(final ledgernode.Final) { l.finalized(final) }
+func (l *ledgerNode) Executed(took time.Duration)      { l.executing.Observe(took.Seconds()) }

@@ -1,0 +1,83 @@
+package node_test
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/tidewater-clearing/tidewater/internal/validator/config"
+	"github.com/tidewater-clearing/tidewater/internal/validator/ledgernode"
+	"github.com/tidewater-clearing/tidewater/internal/validator/node"
+	v1 "github.com/tidewater-clearing/tidewater/proto/tidewater/v1"
+)
+
+func TestAValidatorVotesOnWhileItsLedgerNodeFailsAndRestartsIt(t *testing.T) {
+	n := startNetwork(t, 4)
+	v := n.validators[0]
+	n.validators[1].stop() // Nothing is ratified without its vote from here on.
+	v.ledgerDisk.broken.Store(true)
+	select {
+	case err := <-v.ledgerEnded:
+		if !errors.Is(err, syscall.EIO) {
+			t.Fatalf("its ledger node ended with: %v", err)
+		}
+	case <-time.After(patience):
+		t.Fatal("its ledger node runs on")
+	}
+	missed := n.transfer("without its ledger node")
+	v.awaitOwn("0")
+	v.ledgerDisk.broken.Store(false)
+	v.awaitVoting(missed.Height)
+}
+
+func TestALedgerNodeWithAnAlarmHaltsAlone(t *testing.T) {
+	n := startNetwork(t, 4)
+	v := n.validators[0]
+	v.stop()
+	n.check(os.WriteFile(filepath.Join(v.home.Ledger.Data, ledgernode.AlarmFile), []byte("an earlier finding"), 0o600))
+	v.start()
+	v.await("halted", func(status *v1.GetNetworkResponse) bool { return strings.Contains(status.Reason, "ALARM") })
+	n.validators[1].stop()
+	n.transfer("needs its vote")
+	v.awaitOwn("0")
+}
+
+// moveLedgerNode gives a stopped validator's ledger node a home of its own, without the validator's key.
+func (v *validator) moveLedgerNode() *validator {
+	spare, err := config.Load(v.cluster.ObserverHome(0))
+	v.check(err)
+	v.home.Ledger.Link, v.home.Ledger.LinkKey = spare.Listen.Peer, filepath.Join(v.TempDir(), "link.key")
+	v.check(config.LinkKey{Network: config.NewSeed()}.Write(v.home.Ledger.LinkKey))
+	machine := &validator{network: v.network, number: v.number, home: v.home, api: v.api}
+	machine.home.Paths.Key, machine.home.Paths.Data, v.home.Listen.API = "", "", spare.Listen.API
+	machine.run(node.ServeLedgerNodes)
+	v.Cleanup(machine.stop)
+	return machine
+}
+
+// The validator is the whole network, so every receipt needs that ledger node.
+func TestALedgerNodeOnAnotherMachineServesOnlyWhileItsValidatorIsLinked(t *testing.T) {
+	n := startNetwork(t, 1)
+	v := n.validators[0]
+	v.stop()
+	machine := v.moveLedgerNode()
+	v.start()
+	n.transfer("across the link")
+
+	machine.stop()
+	machine.run(node.ServeLedgerNodes)
+	n.transfer("after the ledger node's restart")
+
+	v.stop()
+	for began, err := time.Now(), error(nil); err == nil; _, err = machine.api.Status(t.Context()) {
+		if time.Since(began) > patience {
+			t.Fatal("it goes on answering without its validator")
+		}
+	}
+	v.start()
+	n.transfer("after the validator's")
+}

@@ -1,0 +1,187 @@
+package node
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"os"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tidewater-clearing/tidewater/internal/validator/config"
+	"github.com/tidewater-clearing/tidewater/internal/validator/link/socket"
+	"github.com/tidewater-clearing/tidewater/internal/validator/store"
+)
+
+// linkDescriptor is where a child finds its end of the link: the first after its standard three.
+const linkDescriptor = 3
+
+// errPartChanged ends whatever was started for a validator that has since become a relay, or a leaf.
+var errPartChanged = errors.New("the validator has become a relay or a leaf")
+
+// A supervisor keeps a ledger node running for as long as its validator needs one. Nothing that
+// happens to the ledger node ends the validator, or holds up a vote.
+//
+// A relay's ledger node listens at the address that desks know, so the process with the vote key is then
+// out of their reach. At any other time the validator listens there itself, to refer them to the relays.
+type supervisor struct {
+	*validator
+	// relay is what the engine said last, and changed has a value when that has changed. Only the loop writes them.
+	relay   bool
+	changed chan struct{}
+	// starts counts the ledger nodes that have been started, or dialled with success.
+	starts atomic.Uint64
+}
+
+func (s *supervisor) note(relay bool) {
+	if relay != s.relay {
+		s.relay = relay
+		select {
+		case s.changed <- struct{}{}:
+		default:
+		}
+	}
+}
+
+func (s *supervisor) run(ctx context.Context) error {
+	for {
+		relay, remote := s.engine.Status().Relay, s.Home.Ledger.IsRemote()
+		parts, running := errgroup.WithContext(ctx)
+		if relay || s.keepsHistory() {
+			parts.Go(func() error { s.keepLedgerNode(running, relay); return nil })
+		}
+		if !relay || remote {
+			parts.Go(func() error { return s.referDesks(running) })
+		}
+		parts.Go(func() error { return s.awaitChange(running, relay) })
+		if err := parts.Wait(); !errors.Is(err, errPartChanged) {
+			return err
+		}
+	}
+}
+
+// keepsHistory reports whether a validator that is no relay has an archive from when it was one. It may have blocks that nobody else has.
+func (s *supervisor) keepsHistory() bool {
+	home := &s.Home
+	return home.History.Archive && s.engine.Status().Stopped == nil && (home.Ledger.IsRemote() || store.Exists(cmp.Or(s.LedgerFS, s.FS), home.Ledger.Data))
+}
+
+func (s *supervisor) awaitChange(ctx context.Context, relay bool) error {
+	for s.engine.Status().Relay == relay {
+		select {
+		case <-s.changed:
+		case <-ctx.Done():
+			return nil
+		}
+	}
+	return errPartChanged
+}
+
+func (s *supervisor) referDesks(ctx context.Context) error {
+	if err := s.listenForDesks(); err != nil {
+		return err
+	}
+	return s.serveAPI(ctx)
+}
+
+// keepLedgerNode starts another whenever one ends. It waits longer each time, unless the last has run for a while.
+func (s *supervisor) keepLedgerNode(ctx context.Context, relay bool) {
+	live := s.runChild
+	if s.Home.Ledger.IsRemote() {
+		live = s.linkRemote
+	}
+	for pause := time.Duration(0); sleep(ctx, pause); {
+		began := time.Now()
+		err := live(ctx, relay)
+		if ctx.Err() != nil || s.engine.Status().Relay != relay {
+			pause = shortestRestartPause
+			continue
+		}
+		if pause = min(max(2*pause, shortestRestartPause), longestRestartPause); time.Since(began) > steadyLife {
+			pause = shortestRestartPause
+		}
+		s.log.Error("the ledger node has ended or can't be reached, and this validator goes on voting without it", "error", err, "next_try_in", pause)
+		if s.LedgerEnded != nil {
+			s.LedgerEnded(err)
+		}
+	}
+}
+
+// runChild returns once a ledger node has started and ended, and says why it did.
+func (s *supervisor) runChild(ctx context.Context, relay bool) error {
+	ours, theirs, err := socket.Pair()
+	if err != nil {
+		return err
+	}
+	alive, stop := context.WithCancel(ctx)
+	defer stop()
+	wait, err := s.startChild(alive, theirs)
+	if err != nil {
+		return errors.Join(err, ours.Close())
+	}
+	linkErr := s.link(ctx, ours, relay)
+	// It ends by itself when its link does, unless it is stuck or is showing an alarm.
+	defer time.AfterFunc(alarmTime+stopPatience, stop).Stop()
+	return cmp.Or(wait(), linkErr)
+}
+
+// startChild takes the child's end of the link.
+func (s *supervisor) startChild(ctx context.Context, end *os.File) (wait func() error, err error) {
+	if s.LedgerCommand == nil || s.Rewire != nil {
+		stream, err := socket.FromFile(end)
+		if err != nil {
+			return nil, err
+		}
+		options, ended := s.Options, make(chan error, 1)
+		options.OwnsProcess = false
+		go func() { ended <- runLedgerNode(ctx, options, s.wiring, stream) }()
+		return func() error { return <-ended }, nil
+	}
+	defer end.Close()
+	command, err := s.LedgerCommand(ctx)
+	if err != nil {
+		return nil, err
+	}
+	command.ExtraFiles, command.SysProcAttr = []*os.File{end}, childAttributes()
+	command.Cancel, command.WaitDelay = func() error { return command.Process.Signal(syscall.SIGTERM) }, stopPatience
+	return command.Wait, command.Start()
+}
+
+func (s *supervisor) linkRemote(ctx context.Context, relay bool) error {
+	key, err := config.ReadLinkKey(s.Home.Ledger.LinkKey)
+	if err != nil {
+		return err
+	}
+	stream, err := socket.Dial(ctx, s.Home.Ledger.Link, key.Network.Ed25519())
+	if err != nil {
+		return fmt.Errorf("ledger.link: %w", err)
+	}
+	return s.link(ctx, stream, relay)
+}
+
+// link carries reports to the engine until the link ends. It attaches no ledger node that was started for another part.
+func (s *supervisor) link(ctx context.Context, stream net.Conn, relay bool) error {
+	s.starts.Add(1)
+	end := socket.ValidatorEnd(ctx, stream, s.network.ID, s.Now)
+	defer end.Close()
+	s.loop.urgently(func(now time.Time) {
+		if s.engine.Status().Relay == relay {
+			s.engine.Attach(now, end)
+		} else {
+			end.Close()
+		}
+	})
+	defer s.loop.urgently(s.engine.Detach)
+	for {
+		reports, err := end.Receive()
+		if err != nil {
+			return err
+		}
+		s.loop.urgently(func(now time.Time) { s.engine.Hear(now, reports...) })
+	}
+}
