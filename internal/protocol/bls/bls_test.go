@@ -270,8 +270,10 @@ func TestASumIsJudgedAloneWhateverWasCheckedBeforeIt(t *testing.T) {
 	for range 60 {
 		among := signers[:[]int{130, 140, 200}[random.IntN(3)]]
 		drawn, sum := drawSigners(keys, among, signatures, random, len(among)-1-random.IntN(20))
-		if !keys.VerifySum(drawn, message, sum) || !keys.VerifySum(drawn, message, sum) {
-			t.Fatalf("the sum of %v fails", drawn)
+		for try := range 2 {
+			if !keys.VerifySum(drawn, message, sum) {
+				t.Fatalf("the sum of %v fails at try %d", drawn, try)
+			}
 		}
 		if keys.VerifySum(drawn[1:], message, sum) || keys.VerifySum(among, message, sum) || keys.VerifySum(append(drawn, drawn[0]), message, sum) {
 			t.Fatalf("the sum of %v passes for that of others", drawn)
