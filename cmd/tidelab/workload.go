@@ -67,9 +67,10 @@ func addRecipeFlags(flags *pflag.FlagSet, recipe *workload.Recipe) {
 	flags.Float64Var(&recipe.Share, "share", recipe.Share, "fraction of stake that the victims hold")
 	flags.StringVar(&recipe.Victims, "victims", recipe.Victims, "who is hit first: "+strings.Join(workload.VictimOrders, ", "))
 	flags.StringVar(&recipe.Means, "means", recipe.Means, "how the victims drop out: "+strings.Join(workload.Outages, ", "))
+	flags.StringVar(&recipe.Starved, "starved", recipe.Starved, "which of the remaining ledger nodes the starve scenario starves: "+strings.Join(workload.StarvedOrders, ", "))
 	flags.DurationVar(&recipe.FaultAt, "fault-at", recipe.FaultAt, "when trouble starts")
 	flags.DurationVar(&recipe.FaultFor, "fault-for", recipe.FaultFor, "how long it lasts")
-	flags.IntVar(&recipe.BurstRate, "burst-rate", recipe.BurstRate, "transfers a second in the burst scenario")
+	flags.IntVar(&recipe.BurstRate, "burst-rate", recipe.BurstRate, "transfers a second in the scenarios burst and overload")
 	flags.BoolVar(&recipe.FixedPositions, "fixed-positions", recipe.FixedPositions, "sell each bond only to accounts that hold it, so that the ledger doesn't grow")
 }
 

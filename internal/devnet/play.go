@@ -73,6 +73,8 @@ func (v *Validator) suffer(fault workload.Fault) error {
 		v.steer(func(c *conditions) { c.Behaviour, c.Accomplices = fault.Behaviour, fault.Validators })
 	case workload.Clock:
 		v.steer(func(c *conditions) { c.ClockOffset = fault.Offset })
+	case workload.Starve:
+		v.starve(fault.Cores)
 	default:
 		return fmt.Errorf("action: %q is unknown", fault.Action)
 	}

@@ -51,6 +51,8 @@ type Validator struct {
 	life       int
 	paused     bool
 	retired    bool
+	// feed ends the starving of its ledger node. It is nil if there is none.
+	feed func()
 	// Time spent and CPU used, before awakeSince and by earlier processes. The CPU includes that of their ledger nodes.
 	awake, cpu, ledgerCPU time.Duration
 	awakeSince            time.Time
@@ -207,6 +209,7 @@ func (v *Validator) retire() {
 	v.mutex.Lock()
 	v.retired = true
 	v.mutex.Unlock()
+	v.starve(0)
 	v.kill()
 }
 

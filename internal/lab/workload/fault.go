@@ -23,6 +23,8 @@ const (
 	Heal             Action = "heal"
 	Byzantine        Action = "byzantine"
 	Clock            Action = "clock"
+	// Starve limits the CPU time of the validators' ledger nodes.
+	Starve Action = "starve"
 	// Flood is the one action of members, not of validators.
 	Flood Action = "flood"
 
@@ -87,6 +89,8 @@ type Fault struct {
 	OneWay     bool      `json:"one_way,omitempty"`
 	Behaviour  Behaviour `json:"behaviour,omitempty"`
 	Offset     Millis    `json:"offset_ms,omitempty"`
+	// Cores is what Starve leaves to each ledger node. Zero lifts the limit.
+	Cores float64 `json:"cores,omitempty"`
 	// Stakes are those that SetStake gives to Validators, in the same order.
 	Stakes []uint64 `json:"stakes,omitempty"`
 	// Members flood together, offering Rate instructions a second until Until.
@@ -176,6 +180,10 @@ func (f Fault) check(down []bool) error {
 		if !slices.Contains(behaviours, f.Behaviour) {
 			return fmt.Errorf("behaviour: %q is not one of %v", f.Behaviour, behaviours)
 		}
+	case Starve:
+		if f.Cores < 0 {
+			return errors.New("cores: must not be negative")
+		}
 	case Kill, Restart, RestartEmptyDisk, Pause, Resume, Clock, RotateKeys, Upgrade, Downgrade:
 	default:
 		return errors.New("action: unknown")
@@ -251,6 +259,10 @@ func (w *Workload) Describe(fault Fault) string {
 		return fmt.Sprintf("%s: %s", fault.Behaviour, who(fault.Validators))
 	case fault.Action == Clock:
 		return fmt.Sprintf("clock off by %v: %s", fault.Offset.Duration(), who(fault.Validators))
+	case fault.Action == Starve && fault.Cores == 0:
+		return "ledger nodes no longer starved: " + who(fault.Validators)
+	case fault.Action == Starve:
+		return fmt.Sprintf("ledger nodes starved to %v core: %s", fault.Cores, who(fault.Validators))
 	case fault.PowerLoss:
 		return "power loss: " + who(fault.Validators)
 	}

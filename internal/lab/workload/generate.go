@@ -34,9 +34,11 @@ type Recipe struct {
 	Share float64
 	// Victims is one of VictimOrders, and Means one of Outages.
 	Victims, Means string
+	// Starved is one of StarvedOrders.
+	Starved string
 	// FaultAt and FaultFor say when trouble starts and how long it lasts.
 	FaultAt, FaultFor time.Duration
-	// BurstRate is the number of transfers a second in the burst scenario.
+	// BurstRate is the number of transfers a second in the scenarios burst and overload.
 	BurstRate int
 	// FixedPositions has every row move only what both its accounts held at the start, so that the ledger doesn't grow.
 	FixedPositions bool
@@ -46,7 +48,7 @@ type Recipe struct {
 func DefaultRecipe() Recipe {
 	return Recipe{
 		Seed: 1, Regions: 3, Members: 180, Accounts: 100_000, Bonds: 5_000, Rate: 3_000, Duration: 2 * time.Minute,
-		Scenario: "healthy", Share: 0.3, Victims: "largest", Means: "kill",
+		Scenario: "healthy", Share: 0.3, Victims: "largest", Means: "kill", Starved: "largest",
 		FaultAt: 20 * time.Second, FaultFor: 40 * time.Second, BurstRate: 10_000, WaitingRate: 10_000,
 	}
 }
@@ -58,6 +60,7 @@ type generator struct {
 	random *rand.Rand
 	// surge is a stretch of time at BurstRate, on top of the usual bursts.
 	surgeFrom, surgeUntil Millis
+	crowds                []crowd
 }
 
 // Generate makes the workload that the recipe describes.
@@ -83,6 +86,9 @@ func Generate(recipe Recipe) (*Workload, error) {
 	g.Holdings = market.holdings
 	times := market.arrivals(g.surgeFrom, g.surgeUntil)
 	g.Transfers = append(market.trade(times), market.circles(times)...)
+	for _, crowd := range g.crowds {
+		g.Transfers = append(g.Transfers, market.crowd(crowd)...)
+	}
 	slices.SortStableFunc(g.Transfers, func(a, b Transfer) int { return cmp.Compare(a.At, b.At) })
 	if g.Waiting > 0 {
 		g.precede(market.waiting())
@@ -136,6 +142,8 @@ func (r Recipe) check() error {
 		return errors.New("share: must be above 0 and at most 1")
 	case !slices.Contains(VictimOrders, r.Victims):
 		return fmt.Errorf("victims: %q is not one of %v", r.Victims, VictimOrders)
+	case !slices.Contains(StarvedOrders, r.Starved):
+		return fmt.Errorf("starved: %q is not one of %v", r.Starved, StarvedOrders)
 	case !slices.Contains(Outages, r.Means):
 		return fmt.Errorf("means: %q is not one of %v", r.Means, Outages)
 	}

@@ -64,12 +64,15 @@ func (m *market) circles(times []Millis) (rows []Transfer) {
 func (m *market) waiting() []Transfer {
 	rows := make([]Transfer, m.Waiting)
 	for row := range rows {
-		at := Millis(row * 1000 / m.WaitingRate)
-		terms, seller := m.plainTerms(), row%m.Accounts
-		terms.From, terms.ISIN = m.holdings[m.firstHolding[seller]].Account, m.holdings[m.firstHolding[seller]+1].Asset
-		// No two are alike, so that no circle of them nets out.
-		terms.Quantity, terms.GiveUp = 10*opening*uint64(1+row%1000)+m.random.Uint64N(opening), distantFuture
-		rows[row] = Transfer{At: at, Ref: "W" + strconv.Itoa(row), Terms: terms}
+		rows[row] = Transfer{At: Millis(row * 1000 / m.WaitingRate), Ref: "W" + strconv.Itoa(row), Terms: m.shortTerms(row, distantFuture)}
 	}
 	return rows
+}
+
+// shortTerms returns one of a series of trades that nothing will cover. No two are alike, so that no circle of them nets out.
+func (m *market) shortTerms(number int, giveUp Millis) Terms {
+	terms, seller := m.plainTerms(), number%m.Accounts
+	terms.From, terms.ISIN = m.holdings[m.firstHolding[seller]].Account, m.holdings[m.firstHolding[seller]+1].Asset
+	terms.Quantity, terms.GiveUp = 10*opening*uint64(1+number%1000)+m.random.Uint64N(opening), giveUp
+	return terms
 }

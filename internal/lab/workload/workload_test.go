@@ -195,3 +195,26 @@ func TestAValidatorListedTwiceCountsOnce(t *testing.T) {
 		t.Errorf("got %+v", faults)
 	}
 }
+
+func TestStarvingAddsToAnOutageTheLargestLedgerNodesThatRemain(t *testing.T) {
+	starve, twin := generate(t, recipe("starve")), generate(t, recipe("outage"))
+	away, starved := starve.Faults[0].Validators, starve.Faults[1].Validators
+	if !reflect.DeepEqual(starve.Transfers, twin.Transfers) || !slices.Equal(away, twin.Faults[0].Validators) {
+		t.Error("the two differ in more than the starving")
+	}
+	if want := Without(starve.LargestFirst(), away)[:4]; !slices.Equal(starved, want) {
+		t.Errorf("starved %v, want %v", starved, want)
+	}
+}
+
+func TestCrowdsEndJustAsTheVictimsFreeze(t *testing.T) {
+	workload := generate(t, recipe("deadlines"))
+	due, lapsing := map[Millis]int{}, map[Millis]int{}
+	for _, transfer := range workload.Transfers {
+		due[transfer.Due]++
+		lapsing[transfer.GiveUp]++
+	}
+	if first, second := workload.Faults[0], workload.Faults[2]; due[first.At] != 20_000 || lapsing[second.At] != 20_000 || second.Action != Pause {
+		t.Errorf("%d fall due and %d lapse", due[first.At], lapsing[second.At])
+	}
+}

@@ -45,9 +45,7 @@ type usage struct {
 
 // usages adds up the steps between samples. A step backwards is the start of
 // another record, made after its machine lost power. Part picks what to count of each sample.
-func (r *Report) usages(part func(record.Sample) record.Sample) []*usage {
-	const lateSample workload.Millis = 2_000
-	until := r.lastRow + lateSample
+func (r *Report) usages(from, until workload.Millis, part func(record.Sample) record.Sample) []*usage {
 	usages, previous := map[int]*usage{}, map[int]record.Sample{}
 	for _, sample := range r.record.Samples {
 		sample = part(sample)
@@ -55,7 +53,7 @@ func (r *Report) usages(part func(record.Sample) record.Sample) []*usage {
 		previous[sample.Validator] = sample
 		if !sampled {
 			usages[sample.Validator] = &usage{validator: sample.Validator, sent: map[string]int64{}, received: map[string]int64{}}
-		} else if sample.At <= until && sample.Awake > before.Awake {
+		} else if before.At >= from && sample.At <= until && sample.Awake > before.Awake {
 			usages[sample.Validator].add(before, sample)
 		}
 	}
@@ -108,8 +106,52 @@ func (r *Report) isRelay(validator int) bool {
 }
 
 func (r *Report) measureCosts() {
+	const lateSample workload.Millis = 2_000
+	r.Summary.Costs = r.costsBetween(0, r.lastRow+lateSample, nil)
+	everyone := r.Summary.Costs[all]
+	r.Summary.CoresPerValidator = everyone.Cores.Mean
+	r.Summary.RSSPerValidator = everyone.RSS.Median
+	r.Summary.SentPerValidator = everyone.Sent[all].Mean
+}
+
+// A Span is a stretch of a run between one fault and the next. Its costs leave out all who ever misbehave.
+type Span struct {
+	From  workload.Millis `json:"from_ms"`
+	Until workload.Millis `json:"until_ms"`
+	// Waits are those of the ordinary rows that were due in that time.
+	Waits
+	Costs map[string]Costs `json:"costs"`
+}
+
+// measureSpans joins faults that follow each other too closely to have samples between them.
+func (r *Report) measureSpans() {
+	const shortest workload.Millis = 10_000
+	edges, liars := []workload.Millis{0}, []int{}
+	for index, fault := range r.played {
+		if fault.Action == workload.Byzantine {
+			liars = append(liars, fault.Validators...)
+		}
+		quietBefore := index == 0 || fault.At-r.played[index-1].At >= shortest
+		quietAfter := nextAfter(fault.At, r.played[index+1:])-fault.At >= shortest
+		if (quietBefore || quietAfter) && fault.At-edges[len(edges)-1] >= shortest && r.lastRow-fault.At >= shortest {
+			edges = append(edges, fault.At)
+		}
+	}
+	if len(edges) == 1 {
+		return
+	}
+	for index, until := range append(edges[1:], r.lastRow) {
+		from := edges[index]
+		r.Summary.Spans = append(r.Summary.Spans, Span{from, until, r.waitsBetween(from, until), r.costsBetween(from, until, liars)})
+	}
+}
+
+func (r *Report) costsBetween(from, until workload.Millis, except []int) map[string]Costs {
+	usages := func(part func(record.Sample) record.Sample) []*usage {
+		return slices.DeleteFunc(r.usages(from, until, part), func(u *usage) bool { return slices.Contains(except, u.validator) })
+	}
 	groups := map[string][]*usage{}
-	for _, used := range r.usages(func(both record.Sample) record.Sample { return both }) {
+	for _, used := range usages(func(both record.Sample) record.Sample { return both }) {
 		group := "leaves"
 		if r.isRelay(used.validator) {
 			group = "relays"
@@ -117,13 +159,13 @@ func (r *Report) measureCosts() {
 		groups[all], groups[group] = append(groups[all], used), append(groups[group], used)
 	}
 	for name, part := range map[string]func(record.Sample) record.Sample{"relay_validators": validatorPart, "ledger_nodes": ledgerPart} {
-		if relays := slices.DeleteFunc(r.usages(part), func(u *usage) bool { return !r.isRelay(u.validator) }); len(relays) > 0 {
+		if relays := slices.DeleteFunc(usages(part), func(u *usage) bool { return !r.isRelay(u.validator) }); len(relays) > 0 {
 			groups[name] = relays
 		}
 	}
-	r.Summary.Costs = map[string]Costs{}
+	costs := map[string]Costs{}
 	for name, group := range groups {
-		r.Summary.Costs[name] = Costs{
+		costs[name] = Costs{
 			Validators: len(group),
 			Cores:      spread(group, 4, func(u *usage) float64 { return float64(u.cpu) / float64(u.awake) }),
 			RSS:        spread(group, 1, func(u *usage) float64 { return float64(u.resident) / megabyte }),
@@ -132,10 +174,7 @@ func (r *Report) measureCosts() {
 			Received:   traffic(group, func(u *usage) map[string]int64 { return u.received }),
 		}
 	}
-	everyone := r.Summary.Costs[all]
-	r.Summary.CoresPerValidator = everyone.Cores.Mean
-	r.Summary.RSSPerValidator = everyone.RSS.Median
-	r.Summary.SentPerValidator = everyone.Sent[all].Mean
+	return costs
 }
 
 func traffic(group []*usage, direction func(*usage) map[string]int64) map[string]Spread {

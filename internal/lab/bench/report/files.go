@@ -86,12 +86,8 @@ func (s *Summary) Print(terminal io.Writer) {
 	}
 	fmt.Fprintf(out, "chain\t%d heights: %d retried, %d in emergency mode, %d emergency blocks; longest gap %v\n",
 		s.Chain.Heights, s.Chain.Retried, s.Chain.EmergencyMode, s.Chain.EmergencyBlocks, s.Chain.LongestGap)
-	for _, group := range groups {
-		if costs, measured := s.Costs[group]; measured {
-			fmt.Fprintf(out, "%s (%d)\t%.3f core (busiest %.3f), %.0f MB, sends %s, receives %s\n", group, costs.Validators,
-				costs.Cores.Mean, costs.Cores.Max, costs.RSS.Median, byteRate(costs.Sent[all].Mean), byteRate(costs.Received[all].Mean))
-		}
-	}
+	s.printCosts(out)
+	s.printBacklog(out)
 	for _, fault := range s.Faults {
 		fmt.Fprintf(out, "at %v\t%s; p99 %v, worst %v\n", Wait(fault.At), fault.Description, fault.Window.P99, fault.Window.Max)
 		if fault.During != nil {
@@ -111,6 +107,35 @@ func (s *Summary) Print(terminal io.Writer) {
 		fmt.Fprintf(out, "CRASHED\tvalidators %v\n", s.Crashed)
 	}
 	s.printVerdict(out)
+}
+
+func (s *Summary) printCosts(out io.Writer) {
+	for _, group := range groups {
+		if costs, measured := s.Costs[group]; measured {
+			fmt.Fprintf(out, "%s (%d)\t%.3f core (busiest %.3f), %.0f MB, sends %s (busiest %s), receives %s\n", group, costs.Validators, costs.Cores.Mean, costs.Cores.Max,
+				costs.RSS.Median, byteRate(costs.Sent[all].Mean), byteRate(costs.Sent[all].Max), byteRate(costs.Received[all].Mean))
+		}
+	}
+	for _, span := range s.Spans {
+		validators, both := span.Costs["relay_validators"], span.Costs[all]
+		fmt.Fprintf(out, "%.0f to %.0f s\tp99 %v, worst %v; busiest honest validator %.3f core, sends %s, receives %s; with its ledger node sends %s\n",
+			span.From.Duration().Seconds(), span.Until.Duration().Seconds(), span.P99, span.Max,
+			validators.Cores.Max, byteRate(validators.Sent[all].Max), byteRate(validators.Received[all].Max), byteRate(both.Sent[all].Max))
+	}
+}
+
+func (s *Summary) printBacklog(out io.Writer) {
+	backlog := s.Backlog
+	if backlog == nil {
+		return
+	}
+	fmt.Fprintf(out, "backlog\tfrom %v until %v, up to %d rows; settled %.0f a second at best and %.0f at worst; normal waits %v after it\n",
+		Wait(backlog.From), backlog.Gone, backlog.Rows, backlog.Peak, backlog.Lowest, backlog.NormalAfter)
+	fmt.Fprint(out, "\tsettled/offered a second, 10 s at a time:")
+	for _, pace := range s.Pace {
+		fmt.Fprintf(out, " %.0f/%.0f", pace.Settled, pace.Offered)
+	}
+	fmt.Fprintln(out)
 }
 
 var groups = []string{all, "relays", "relay_validators", "ledger_nodes", "leaves"}

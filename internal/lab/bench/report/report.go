@@ -55,6 +55,11 @@ type Summary struct {
 	SentPerValidator  float64 `json:"sent_bytes_per_s_per_validator"`
 	// Costs has the groups "all", "relays" and "leaves", and the two processes of relays apart: "relay_validators" and "ledger_nodes".
 	Costs map[string]Costs `json:"costs"`
+	// Spans has the same costs for each stretch between two faults.
+	Spans []Span `json:"spans,omitempty"`
+
+	Pace    []Pace   `json:"pace"`
+	Backlog *Backlog `json:"backlog,omitempty"`
 
 	Chain   Chain    `json:"chain"`
 	Faults  []Fault  `json:"faults"`
@@ -98,6 +103,8 @@ func New(w *workload.Workload, recorded *record.Record) (*Report, error) {
 	r.describeMachines()
 	r.countAnswers()
 	r.measureCosts()
+	r.measureSpans()
+	r.measurePace()
 	r.summarizeChain()
 	r.summarizeFaults()
 	return r, nil
