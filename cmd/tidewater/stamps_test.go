@@ -72,6 +72,7 @@ func TestOneSmallNodeIsBelievedOnlyAsTheDesksOwn(t *testing.T) {
 	expect, node := openDeskOn(t, chain), chain.Nodes[0].Address
 	own := " --own-node " + chain.Genesis.Validators[0].Name + "@" + node
 	expect("status A --key 1.key --node "+node, "", "give it with --own-node")
+	expect("governance --timeout 24h --node "+node, "", "give it with --own-node") // Waiting would not help, so it doesn't.
 	expect("status A --key 1.key"+own, "status unknown", "")
 	expect("transfer --ref A "+fiveOfTheBond+" --node "+node, "", "give it with --own-node")
 	expect("transfer --ref A "+fiveOfTheBond+" --own-node "+node, "", "without its name")

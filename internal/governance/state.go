@@ -114,6 +114,9 @@ func ReadUntil(ctx context.Context, c *client.Client, wanted func(*State) bool) 
 		if err == nil && wanted(s) {
 			s, err = Read(ctx, c)
 		}
+		if errors.Is(err, client.ErrUnconfirmed) { // The client has asked again for as long as that could help.
+			return nil, err
+		}
 		if err == nil && wanted(s) {
 			return s, nil
 		}
