@@ -67,12 +67,11 @@ def falsify(which, /, **fields):
     return change
 
 
-def plain_row(record):
-    """One that settled at once, and shares its ref with no other."""
+def plain_rows(record):
+    """Those that settled at once, and share their refs with no other."""
     uses = Counter(row.ref for row in record.rows)
     settled = [answer.row for answer in record.receipted() if answer.outcome == "settled"]
-    plain = [row for row in settled if uses[record.rows[row].ref] == 1 and not may_stay_open(record.rows[row])]
-    return {"row": plain[len(plain) // 2]}
+    return [{"row": row} for row in settled if uses[record.rows[row].ref] == 1 and not may_stay_open(record.rows[row])]
 
 
 def twins(lines):
@@ -106,20 +105,21 @@ def shift_stake(lines):
 def falsehoods(record):
     """Each with the promise that it must break, and the changes to the record's files or to the polls."""
     opposite = {"awaiting cash": "awaiting securities", "awaiting securities": "awaiting cash"}
-    first_change, plain = record.terms[min(1, len(record.terms) - 1)].height, plain_row(record)
+    first_change, plain = record.terms[min(1, len(record.terms) - 1)].height, plain_rows(record)
+    middle, last = plain[len(plain) // 2], plain[-1]  # A check that stops short of the record's end misses the last.
     return [
         ("receipts", {"receipts": lambda lines: [line | {"row": lines[0].get("row", 0)} for line in lines]}),
-        ("one-chain", {"answers": falsify(plain, block_hash="00")}),
+        ("one-chain", {"answers": falsify(middle, block_hash="00")}),
         ("never-blurred", {"observations": falsify({"status": "final"}, height=10**6)}),
         ("lower-iteration", {"observations": falsify({"status": "attested"}, block_hash="00")}),
         ("lower-iteration", {"observations": twins}),
-        ("admission", {"answers": falsify(plain, outcome="rejected")}),
-        ("outcomes", {"answers": falsify(plain, outcome="refused", reason="short of cash")}),
-        ("outcomes", {"answers": falsify(plain, outcome="refused", reason="ref already used")}),
+        ("admission", {"answers": falsify(last, outcome="rejected")}),
+        ("outcomes", {"answers": falsify(last, outcome="refused", reason="short of cash")}),
+        ("outcomes", {"answers": falsify(last, outcome="refused", reason="ref already used")}),
         ("outcomes", lapse_untried(record)),
         ("retries", {"answers": lambda lines: lines + [lines[0] | {"height": 10**6}]}),
         ("positions", {"statements": falsify({}, changed=[])}),
-        ("answered", {"answers": falsify(plain, outcome="unknown")}),
+        ("answered", {"answers": falsify(last, outcome="unknown")}),
         ("no-crash", {"events": lambda lines: lines + [{"kind": "crashed", "validators": [-1]}]}),
         ("due", {"answers": falsify({"reason": "lapsed"}, block_ms=1)}),
         ("due", settle_late(record, opposite)),

@@ -284,8 +284,12 @@ func TestDoctoredRecordsBreakExactlyTheirPromises(t *testing.T) {
 
 func TestARecordOfSomethingElseIsRefused(t *testing.T) {
 	for name, doctor := range map[string]func(*story){
-		"fewer rows":         func(s *story) { s.workload.Transfers = s.workload.Transfers[1:] },
-		"other stakes":       func(s *story) { s.workload.Validators[0].Stake++ },
+		"fewer rows":   func(s *story) { s.workload.Transfers = s.workload.Transfers[1:] },
+		"other stakes": func(s *story) { s.workload.Validators[0].Stake++ },
+		"other stakes, and no faults": func(s *story) {
+			s.workload.Validators[0].Stake++
+			s.workload.Faults, s.Events = nil, nil
+		},
 		"another chain":      func(s *story) { s.Runs[0].ChainID = fork },
 		"no genesis file":    func(s *story) { s.Genesis = nil },
 		"no such row":        func(s *story) { s.Answers[0].Row = rowCount },
@@ -311,5 +315,14 @@ func TestEveryCheckIsDocumented(t *testing.T) {
 		if !strings.Contains(string(document), "`"+promise.name+"`") {
 			t.Errorf("docs/promises.md does not name %s", promise.name)
 		}
+	}
+}
+
+func TestANetworkThatWasAlreadyRunningMayHaveOtherStakes(t *testing.T) {
+	s := newStory(t)
+	s.workload.Validators[0].Stake++
+	s.workload.Faults, s.Events, s.Runs[0].Validators = nil, nil, nil
+	if _, err := Check(&s.workload, &s.Record, nil); err != nil {
+		t.Error(err)
 	}
 }

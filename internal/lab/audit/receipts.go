@@ -37,8 +37,8 @@ func (r *run) verifyReceipts() ([]keptReceipt, error) {
 	return receipts, nil
 }
 
-// readGenesis trusts the record's genesis file only if it is the workload's network. Stakes matter only
-// to faults, so without any they may differ, as they do on a network that was already running.
+// readGenesis trusts the record's genesis file only if it is the workload's network. The stakes may differ
+// only on a network that was already running, and only if there are no faults, which are weighed by them.
 func (r *run) readGenesis() (*genesis.File, error) {
 	if r.record.Genesis == nil {
 		return nil, errors.New("is missing: gather the records of the machines that ran desks too")
@@ -48,7 +48,8 @@ func (r *run) readGenesis() (*genesis.File, error) {
 		return nil, err
 	}
 	sameStake := func(a genesis.Validator, b workload.Validator) bool { return a.Stake == b.Stake }
-	if file.ChainID() != r.record.Runs[0].ChainID || len(r.faults) > 0 && !slices.EqualFunc(file.Validators, r.workload.Validators, sameStake) {
+	founded := slices.ContainsFunc(r.record.Runs, func(machine record.Run) bool { return len(machine.Validators) > 0 })
+	if file.ChainID() != r.record.Runs[0].ChainID || (founded || len(r.faults) > 0) && !slices.EqualFunc(file.Validators, r.workload.Validators, sameStake) {
 		return nil, errors.New("is not that of this run and this workload's stake")
 	}
 	return file, file.VerifyProofs()
