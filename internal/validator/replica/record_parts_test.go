@@ -46,6 +46,31 @@ func TestARecordOfAnySizeTravelsInPartsThatAreCheckedAlone(t *testing.T) {
 	}
 }
 
+func TestTheRecordsOfOpenTradesTravelAndAreCheckedToo(t *testing.T) {
+	w := newWorld(t)
+	w.source.Schedules = true
+	v := w.validator()
+	for range 12 {
+		var instructions [][]byte
+		for range 12 {
+			instructions = append(instructions, v.randomInstructions(v.tip())...)
+		}
+		l := v.settle(instructions...)
+		final, whole, part := v.Final(), must.Get(v.StoredOutcomes(l.Height)), must.Get(v.OutcomesPart(l.Height, 0))
+		must.Succeed(t, CheckOutcomes(final, whole))
+		if !bytes.Equal(must.Get(Assembly{}.With(final, part)).Record, whole) {
+			t.Fatalf("the part of height %d is another record", l.Height)
+		}
+		for at := 0; at < len(part); at += 7 {
+			part[at] ^= 1
+			if _, err := (Assembly{}).With(final, part); err == nil {
+				t.Fatalf("height %d: a part with byte %d changed was taken", l.Height, at)
+			}
+			part[at] ^= 1
+		}
+	}
+}
+
 func TestEveryByteOfAPartIsChecked(t *testing.T) {
 	v := newWorld(t).validator()
 	l := v.manyLeaves(6)
