@@ -209,3 +209,5 @@ What tests and reviews have found, and the test that keeps each one away.
 - **A day's ISO statement ran on into the next day,** up to the first checkpoint, and a gateway that had been down wrote one statement for several days. `TestADaysStatementIsAsOfItsEnd`, `TestAGatewayThatWasDownForDaysStatesEachOfThem`.
 - **A trade that was open before the gateway's first start could end as rejected,** which also freed its `TxId`. `TestATradeThatWasOpenBeforeTheFirstStartEndsAsCancelled`.
 - **A relay that was slow itself fetched what it had missed more than twice,** since all its requests fell overdue together. One that lacked a few of a block's batches also fetched all that lay between them. `TestARelayWithASlowLinkFetchesLittleTwice`, `TestFetchesOnlyTheBatchesThatItLacks`.
+- **The console said of an `expired` receipt that it would never settle,** and an account statement listed it as failed beside the movement of its next copy. `TestACopyThatExpiredIsNoFailureIfAnotherGotIn`, `make test-console`.
+- **`governance` waited out its whole timeout when the nodes that it was given could never be credible.** `TestOneSmallNodeIsBelievedOnlyAsTheDesksOwn`.

@@ -128,7 +128,7 @@ func (s *submission) addFlags(command *cobra.Command, life time.Duration) {
 	flags := command.Flags()
 	flags.StringArrayVar(&s.keys, "key", nil, "your key `FILE`; repeat it for each other member that signs here")
 	flags.StringVar(&s.ref, "ref", "", "your own name for the instruction, of up to 35 characters")
-	flags.DurationVar(&s.life, "expires-in", life, "if it is not in the ledger by then, it never will be, and without dates or waiting it lapses then; a draft has a day")
+	flags.DurationVar(&s.life, "expires-in", life, "no block that is dated later takes this copy, and without dates or waiting it lapses then; a draft has a day")
 	flags.StringVar(&s.draft, "draft", "", "send nothing, but write this `FILE` for the others to cosign")
 	flags.BoolVar(&s.signOnly, "sign-only", false, "send nothing, but print the body of a Submit request for curl")
 	flags.TimeVar(&s.stamp, "stamp", time.Time{}, []string{time.RFC3339}, "the `TIME` at which it was first signed (default: as noted for this ref, or else now)")

@@ -46,7 +46,7 @@ is 0 only if every line settled or is open.`,
 	flags := command.Flags()
 	flags.StringArrayVar(&f.keys, "key", nil, "your key `FILE`; repeat it for each other member that signs")
 	flags.BoolVar(&f.options.InOrder, "in-order", false, "wait for each line's receipt before sending the next, which takes seconds a line")
-	flags.DurationVar(&f.options.Life, "expires-in", waitsForOthers, "a line that has not settled by then never will")
+	flags.DurationVar(&f.options.Life, "expires-in", waitsForOthers, "no block that is dated later takes this run's lines, and those without dates or waiting lapse then")
 	f.addBookFlags(command)
 	flags.StringVar(&f.receipts, "receipts", "", "add the receipts to this `PATH`: one file if it ends in .jsonl, or else a directory of line-N.json")
 	f.addFlags(command)

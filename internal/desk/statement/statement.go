@@ -34,6 +34,9 @@ type AccountStatement struct {
 	// Waiting are the trades that were open when the statement was drawn, at WaitingHeight.
 	Waiting       []Unsettled `json:"waiting"`
 	WaitingHeight uint64      `json:"waiting_height"`
+
+	// expired has the terms of those in Failed that expired.
+	expired map[string]bool
 }
 
 // A Movement is one change to one position.
@@ -62,7 +65,7 @@ func Draw(ctx context.Context, c *client.Client, signer instruction.Signer, from
 	if s.FromHeight > s.ToHeight+1 {
 		return nil, fmt.Errorf("it would start at height %d and end at %d", s.FromHeight, s.ToHeight)
 	}
-	s.Movements, s.Failed = []Movement{}, []Unsettled{}
+	s.Movements, s.Failed, s.expired = []Movement{}, []Unsettled{}, map[string]bool{}
 	var later []Movement
 	err = c.History(ctx, signer, client.Cursor{Height: s.FromHeight}, newest.Height, func(r *receipt.Receipt, _ client.Cursor) error {
 		if r.Height <= s.ToHeight {
@@ -103,11 +106,20 @@ func DrawBetween(ctx context.Context, c *client.Client, signer instruction.Signe
 
 func (s *AccountStatement) note(r *receipt.Receipt) {
 	s.Movements = append(s.Movements, MovementsOf(r, s.Member)...)
-	if r.Outcome.Refused() {
-		failed := unsettled(&r.Instruction, s.Member, r.Outcome, r.Progress)
-		failed.Height, failed.Time = r.Height, time.UnixMilli(int64(r.Time)).UTC()
-		s.Failed = append(s.Failed, failed)
+	terms := string(r.Instruction.AppendTerms(nil))
+	if s.expired[terms] { // Only a copy had expired, and this receipt tells what became of the next.
+		delete(s.expired, terms)
+		s.Failed = slices.DeleteFunc(s.Failed, func(u Unsettled) bool { return u.terms == terms })
 	}
+	if !r.Outcome.Refused() {
+		return
+	}
+	failed := unsettled(&r.Instruction, s.Member, r.Outcome, r.Progress)
+	failed.Height, failed.Time = r.Height, time.UnixMilli(int64(r.Time)).UTC()
+	if r.Outcome == instruction.Expired {
+		failed.terms, s.expired[terms] = terms, true
+	}
+	s.Failed = append(s.Failed, failed)
 }
 
 // MovementsOf returns what a receipt did to the member's accounts. A matched

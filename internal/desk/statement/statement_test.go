@@ -33,3 +33,20 @@ func TestAMatchedTradeCountsOnce(t *testing.T) {
 		}
 	}
 }
+
+func TestACopyThatExpiredIsNoFailureIfAnotherGotIn(t *testing.T) {
+	s := &AccountStatement{Member: 1, expired: map[string]bool{}}
+	note := func(ref string, amount uint64, outcome instruction.Outcome) {
+		in := instruction.Instruction{Kind: instruction.Pay, Ref: ref, From: instruction.Account{Member: 1, ID: "1"}, Currency: "USD", Amount: amount}
+		s.note(&receipt.Receipt{Block: new(receipt.Block), Instruction: in, Outcome: outcome})
+	}
+	note("sent again", 1, instruction.Expired)
+	note("corrected", 2, instruction.Expired)
+	note("late twice", 3, instruction.Expired)
+	note("sent again", 1, instruction.Settled)
+	note("corrected", 4, instruction.Settled)
+	note("late twice", 3, instruction.Expired)
+	if len(s.Failed) != 2 || s.Failed[0].Ref != "corrected" || s.Failed[1].Ref != "late twice" {
+		t.Errorf("these are said to have failed: %+v", s.Failed)
+	}
+}

@@ -24,6 +24,9 @@ type Unsettled struct {
 	// Height and Time say when it failed. For one that waits, Time is when it will lapse.
 	Height uint64    `json:"height"`
 	Time   time.Time `json:"time"`
+
+	// terms are kept only for one that expired, since a later copy may have got in.
+	terms string
 }
 
 func unsettled(in *instruction.Instruction, member uint64, reason instruction.Outcome, progress instruction.Progress) Unsettled {

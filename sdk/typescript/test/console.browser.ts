@@ -82,10 +82,12 @@ test("the console", { timeout: 600_000 }, async (t) => {
   let settledIn: Record<string, string>;
   await step("verifies a receipt, and refuses a doctored one", async () => {
     const client = devnet.client();
+    const expired = await client.submit(await devnet.signUntil(1n, trade("<img src=x>", 500n), 1, 2));
     const { file } = await client.submit(await devnet.sign(trade("<img src=x>", 500n), 1, 2));
     const refusal = await client.submit(await devnet.sign(trade("too many", 2_000_000n), 1, 2));
     assert.match(await drop(page, JSON.stringify({ ...file, quantity: "5000" })), /^Not verified\s+The file's quantity/);
     assert.match(await drop(page, JSON.stringify(refusal.file)), /^Verified: short of securities\s+It did not settle/);
+    assert.match(await drop(page, JSON.stringify(expired.file)), /^Verified: expired\s+This copy [^]* may have settled/);
     assert.match(await drop(page, JSON.stringify(file)), /^Verified: settled[^]*“<img src=x>”[^]*500 minor units of XS0000000017/);
     await shows(page, "tr[data-stage=final]", new RegExp(`^${file.height}final.*10${file.block_hash.slice(0, 8)}$`));
     await shows(page, "#wait-figure", /\d s/);

@@ -43,9 +43,11 @@ export class Devnet {
   nodes = (): string[] => this.read("addresses.csv").match(/https:[^,\s]+/g)!;
   client = (nodes = relayNodes(this.genesis(), this.read("addresses.csv"))): Client => new Client({ genesis: this.genesis(), nodes, post: pinnedPost(this.genesis()) });
 
-  sign(terms: Terms, ...members: number[]) {
+  sign = (terms: Terms, ...members: number[]) => this.signUntil(BigInt(Date.now() + 600_000), terms, ...members);
+
+  signUntil(expiry: bigint, terms: Terms, ...members: number[]) {
     const signers = members.map((member) => signerFromFile(this.read(`members/${member}.key`)));
-    return sign(this.genesis().chainId, { terms, expiry: BigInt(Date.now() + 600_000) }, ...signers);
+    return sign(this.genesis().chainId, { terms, expiry }, ...signers);
   }
 }
 

@@ -31,6 +31,9 @@ function proven({ file, block }) {
 function headline({ outcome, step, progress }) {
   if (outcome === "settled") return banner("settled", "Verified: settled", "It is final, and can never be undone.");
   if (step) return banner("unsettled", `Verified step: ${step}`, "This is not an ending. The instruction was still open.");
+  if (outcome === "expired") {
+    return banner("unsettled", "Verified: expired", "This copy came too late, and moved nothing. A copy with a later expiry may have settled since, or may yet: ask for the ref's status.");
+  }
   if (progress?.total.quantity) return banner("unsettled", `Verified: ${outcome}`, "A part settled, and the rest never will.");
   return banner("unsettled", `Verified: ${outcome}`, "It did not settle, and never will.");
 }
