@@ -211,3 +211,4 @@ What tests and reviews have found, and the test that keeps each one away.
 - **A relay that was slow itself fetched what it had missed more than twice,** since all its requests fell overdue together. One that lacked a few of a block's batches also fetched all that lay between them. `TestARelayWithASlowLinkFetchesLittleTwice`, `TestFetchesOnlyTheBatchesThatItLacks`.
 - **The console said of an `expired` receipt that it would never settle,** and an account statement listed it as failed beside the movement of its next copy. `TestACopyThatExpiredIsNoFailureIfAnotherGotIn`, `make test-console`.
 - **`governance` waited out its whole timeout when the nodes that it was given could never be credible.** `TestOneSmallNodeIsBelievedOnlyAsTheDesksOwn`.
+- **In a stall, a relay's console showed the last roll call from before it,** since the validator passed one to its ledger node only with a final block. `TestALedgerNodesConsoleSaysWhoIsLeftInAStall`.

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
+	"github.com/tidewater-clearing/tidewater/internal/validator/condition"
 	"github.com/tidewater-clearing/tidewater/internal/validator/link"
 )
 
@@ -117,9 +118,13 @@ func (e *Engine) tellStanding(status Status) {
 		Final: max(status.Target, e.core.Final), NonceAt: e.core.NonceAt, Electorate: status.Electorate.Electorate,
 		Present: status.Present, Ready: status.ReadyStake, LowOnStake: status.LowOnStake(),
 	}
-	if standing != e.ledger.standing {
-		e.ledger.standing = standing
-		e.ledger.Send(standing)
+	if standing == e.ledger.standing {
+		return
+	}
+	e.ledger.standing = standing
+	e.ledger.Send(standing)
+	if status.Condition == condition.Stalled { // The roll call usually goes with a final block, and now there are none.
+		e.tellRollCall(e.router.Presence())
 	}
 }
 

@@ -38,12 +38,17 @@ func TestTheAlertsAndTheDashboardUseMetricsThatExist(t *testing.T) {
 	}
 }
 
-// scrape also holds the metrics to the rules of `promtool check metrics`.
-func (n *network) scrape(admin string) string {
-	response, err := http.Get("http://" + admin + "/metrics")
+func (n *network) fetch(admin, path string) []byte {
+	response, err := http.Get("http://" + admin + path)
 	n.check(err)
 	page, err := io.ReadAll(response.Body)
 	n.check(errors.Join(err, response.Body.Close()))
+	return page
+}
+
+// scrape also holds the metrics to the rules of `promtool check metrics`.
+func (n *network) scrape(admin string) string {
+	page := n.fetch(admin, "/metrics")
 	problems, err := promlint.New(bytes.NewReader(page)).Lint()
 	n.check(err)
 	for _, problem := range problems {
@@ -69,4 +74,15 @@ func TestAnOperatorIsToldWhenAPeerGoesAndReturns(t *testing.T) {
 	})
 	other.start()
 	awaitLine("a needed peer is back")
+}
+
+func TestALedgerNodesConsoleSaysWhoIsLeftInAStall(t *testing.T) {
+	n := startNetwork(t, 4)
+	watcher := n.validators[0]
+	watcher.await("hearing everyone", func(status *v1.GetNetworkResponse) bool { return status.StakePresent == 4 })
+	n.validators[2].stop()
+	n.validators[3].stop()
+	watcher.await("showing that half of the stake is left", func(*v1.GetNetworkResponse) bool {
+		return bytes.Contains(n.fetch(watcher.home.Ledger.Admin, "/overview.json"), []byte(`"stake_present":"2"`))
+	})
 }
