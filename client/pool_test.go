@@ -1,37 +1,88 @@
 package client
 
 import (
+	"io"
 	"slices"
 	"testing"
 	"time"
 
+	v1 "github.com/tidewater-clearing/tidewater/proto/tidewater/v1"
 	"github.com/tidewater-clearing/tidewater/receipt"
 )
 
-// Fifty large relays hold as much as 150 small ones, and every link fails as soon as it is made.
-func TestThePoolStaysDrawnByStakeHoweverManyRelaysItHasTried(t *testing.T) {
-	c, now := offlineClient(), time.Now()
-	c.candidates = nil
-	for _, weight := range slices.Concat(slices.Repeat([]float64{3}, 50), slices.Repeat([]float64{1}, 150)) {
+// lineOf has a client choose among relays of the given stakes, and dial nobody.
+func lineOf(weights []float64) *Client {
+	c := offlineClient()
+	c.links, c.candidates = nil, nil
+	for _, weight := range weights {
 		node := &candidate{weight: weight}
 		node.drawTurn(c.random(), 0)
 		c.candidates = append(c.candidates, node)
 	}
-	const draws = 4000
+	slices.SortFunc(c.candidates, byTurn)
+	return c
+}
+
+func linkTo(node *candidate) *link {
+	node.linked, node.failing = true, false
+	return &link{node: node, hangUp: func() {}, serving: true, working: true, outgoing: make(chan *v1.SettleRequest, maxUnacknowledged)}
+}
+
+// Fifty large relays hold as much as 150 small ones, and every link is replaced as soon as it is made.
+func TestThePoolStaysDrawnByStakeHoweverManyRelaysItHasTried(t *testing.T) {
+	c, now := lineOf(slices.Concat(slices.Repeat([]float64{3}, 50), slices.Repeat([]float64{1}, 150))), time.Now()
+	const draws = 16000
 	large := 0
 	for range draws {
-		node := c.nextCandidate(now)
-		for ; node == nil; node = c.nextCandidate(now) {
-			now = now.Add(reviewInterval)
-		}
+		node := c.candidates[0]
 		if node.weight > 1 {
 			large++
 		}
-		c.take(node)
-		c.drop(&link{node: node, hangUp: func() {}}, errReplaced, now)
+		c.replace(linkTo(node), now)
+		node.failing = false
 	}
 	if large < draws*45/100 || large > draws*55/100 {
 		t.Errorf("half of the stake got %d of %d places", large, draws)
+	}
+}
+
+func TestARelayThatComesBackHasItsPlaceAgainAndItsStandInLeavesOnceIdle(t *testing.T) {
+	c, now := lineOf(slices.Repeat([]float64{1}, 100)), time.Now()
+	for _, node := range c.head() {
+		c.links = append(c.links, linkTo(node))
+	}
+	before, failed := slices.Clone(c.head()), c.links[3].node
+	c.drop(c.links[3], io.EOF, now)
+	if head := c.head(); len(head) != poolSize+1 || !slices.Contains(head, failed) {
+		t.Fatalf("with one relay down, %d are dialled", len(head))
+	}
+	standIn, s := linkTo(c.candidates[poolSize]), c.enqueue(t)
+	s.copies = append(s.copies, holding{link: standIn})
+	c.links = append(c.links, standIn, linkTo(failed))
+	c.fillPool(now)
+	if !slices.Equal(c.head(), before) || standIn.dropped {
+		t.Fatal("the pool is not what it was, or the stand-in has gone with a submission")
+	}
+	for range 100 {
+		if c.choose(new(submission), now) == standIn {
+			t.Fatal("the stand-in is given new work")
+		}
+	}
+	s.copies = nil
+	c.fillPool(now)
+	if !standIn.dropped || standIn.node.failing {
+		t.Error("the stand-in stays, or counts as having failed")
+	}
+}
+
+func TestWhenAllOfThePoolFailsTheNextInLineAreDueAtOnce(t *testing.T) {
+	c, now := lineOf(slices.Repeat([]float64{1}, 100)), time.Now()
+	for _, node := range c.head() {
+		c.drop(linkTo(node), io.EOF, now)
+	}
+	due := slices.DeleteFunc(slices.Clone(c.head()), func(n *candidate) bool { return n.redialAt.After(now) })
+	if len(due) != poolSize {
+		t.Errorf("%d are due", len(due))
 	}
 }
 

@@ -21,8 +21,9 @@ func offlineClient() *Client {
 	c.table = latestTable(c.receipts)
 	for validator := range stake.Index(2) {
 		c.links = append(c.links, &link{
-			node: new(candidate), validator: validator, serving: true, working: true, outgoing: make(chan *v1.SettleRequest, maxUnacknowledged),
+			node: &candidate{linked: true}, validator: validator, serving: true, working: true, outgoing: make(chan *v1.SettleRequest, maxUnacknowledged),
 		})
+		c.candidates = append(c.candidates, c.links[validator].node)
 	}
 	return c
 }
@@ -103,8 +104,8 @@ func TestABusyRelayWorksAndAnIdleDebtorDoesNot(t *testing.T) {
 func (c *Client) crowdOfLinks(count int) {
 	for validator := len(c.links); validator < count; validator++ {
 		l := *c.links[0]
-		l.node, l.validator, l.outgoing = new(candidate), stake.Index(validator), make(chan *v1.SettleRequest, maxUnacknowledged)
-		c.links = append(c.links, &l)
+		l.node, l.validator, l.outgoing = &candidate{linked: true}, stake.Index(validator), make(chan *v1.SettleRequest, maxUnacknowledged)
+		c.links, c.candidates = append(c.links, &l), append(c.candidates, l.node)
 	}
 }
 

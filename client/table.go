@@ -1,7 +1,6 @@
 package client
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -61,7 +60,7 @@ func (t table) rank(options *Options, random *rand.Rand) (candidates []*candidat
 	for _, next := range candidates {
 		next.drawTurn(random, 0)
 	}
-	slices.SortFunc(candidates, func(a, b *candidate) int { return cmp.Compare(a.turn, b.turn) })
+	slices.SortFunc(candidates, byTurn)
 	return candidates
 }
 
@@ -121,8 +120,8 @@ func (c *Client) followTable(now time.Time) {
 		if at := slices.IndexFunc(kept, fresh.isSameNode); at >= 0 {
 			c.candidates[i], kept = kept[at].reweigh(fresh.weight), slices.Delete(kept, at, at+1)
 		}
-		c.candidates[i].drawTurn(c.random(), c.turn)
 	}
+	slices.SortFunc(c.candidates, byTurn)
 	for _, l := range c.links {
 		if !slices.Contains(c.candidates, l.node) && l.outdatedAt.IsZero() {
 			l.outdatedAt = now
@@ -134,11 +133,11 @@ func (n *candidate) isSameNode(other *candidate) bool {
 	return n.listed == other.listed && n.published == other.published
 }
 
-// reweigh also gives a node that was found to be a leaf another chance.
+// reweigh moves a node's turn as if it had been drawn with the new weight. It also gives a node that was found to be a leaf another chance.
 func (n *candidate) reweigh(weight float64) *candidate {
-	n.weight = weight
+	n.turn, n.weight = n.turn*n.weight/weight, weight
 	if n.wasLeaf {
-		n.wasLeaf, n.redialAt = false, time.Time{}
+		n.wasLeaf, n.failing, n.redialAt = false, false, time.Time{}
 	}
 	return n
 }
@@ -158,11 +157,6 @@ func (c *Client) retireLinks(now time.Time) {
 			c.drop(l, errOutdated, now)
 		}
 	}
-}
-
-// currentLinks counts those of the pool that are not outdated.
-func (p *nodePool) currentLinks() int {
-	return count(p.links, func(l *link) bool { return l.outdatedAt.IsZero() && !l.isWitness() })
 }
 
 func count(links []*link, counts func(*link) bool) (total int) {

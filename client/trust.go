@@ -26,7 +26,7 @@ var ErrUnconfirmed = errors.New("unconfirmed: that takes a node of your own, or 
 // errTooFewNodes is ErrUnconfirmed when asking again is no use.
 var errTooFewNodes = fmt.Errorf("%w, and all the nodes that were given hold less", ErrUnconfirmed)
 
-var errNotNeeded = errors.New("it is no longer needed as a witness")
+var errNotNeeded = errors.New("it is no longer needed")
 
 // credible reports whether what all these nodes say must be true. The mutex is held.
 func (c *Client) credible(nodes stake.Set) bool {
@@ -108,9 +108,8 @@ func (c *Client) reviewWitnesses(now time.Time) {
 	}
 	for _, l := range slices.Clone(c.links) {
 		if l.isWitness() {
-			failure := c.lastFailure
 			c.drop(l, errNotNeeded, now)
-			l.node.redialAt, c.lastFailure = time.Time{}, failure
+			l.node.redialAt = time.Time{}
 		}
 	}
 }
