@@ -142,3 +142,13 @@ have not been tried yet. In a backlog a relay is found out only when its lag is 
 
 **The TypeScript client** sees no blocks, so it goes by time. It used to add one node every 5 s, and to favour whichever was first with a receipt, which a mute relay can be. It now adds two after
 a block interval and 1.2 s, and sends the nodes that kept it waiting to the back of its line.
+
+## A pool of survivors
+
+Once votes no longer waited for ledgers, `tag-team` on 125 small machines waited 3.0 to 3.8 s throughout, but for the seconds after its third outage. There the worst wait was 7.2 s, and the blocks were nearly empty.
+The chain was well, and desks had nobody to send to. A relay that failed gave up its place in the pool, so two outages had filled the pool with relays that neither had touched, and the third took those.
+The pool then filled slowly, because a draw that fell on a relay which had just failed waited up to a second for it.
+
+We thought of giving each link a random lifetime, which would cost handshakes for ever, and of keeping spare links warm, which only makes the pool larger. Instead the draw is made once, as a line of all relays,
+and **a relay that fails keeps its place**. The next in line stands in for it at once, and leaves when it is back. So the pool is the same draw by stake before every outage, and the waiting for a drawn relay is gone:
+a client that starts before the network ends up with the head of its line, whoever answered first.
