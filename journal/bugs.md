@@ -212,3 +212,7 @@ What tests and reviews have found, and the test that keeps each one away.
 - **The console said of an `expired` receipt that it would never settle,** and an account statement listed it as failed beside the movement of its next copy. `TestACopyThatExpiredIsNoFailureIfAnotherGotIn`, `make test-console`.
 - **`governance` waited out its whole timeout when the nodes that it was given could never be credible.** `TestOneSmallNodeIsBelievedOnlyAsTheDesksOwn`.
 - **In a stall, a relay's console showed the last roll call from before it,** since the validator passed one to its ledger node only with a final block. `TestALedgerNodesConsoleSaysWhoIsLeftInAStall`.
+- **Fast clocks with under two-thirds of stake made the chain's time run ahead,** one interval at each quick block. See [clocks](clocks.md#what-we-had-wrong). `TestRightClocksWithAThirdOfStakeKeepTheChainsTimeFromRunningAhead`.
+- **A validator that had once sent a garbled vote banned its only relay for ever.** The relay reminded it of that vote after every Sync, and got no newer one. `TestARelayIsBannedOnlyOnceForAFalseReminder`.
+- **A stuck leaf that drew a dead relay as its spare waited 3 s for the next.** With one uplink each, a transfer waited over 10 s in 3 seeds of 30, and now in none of 60. `TestLeavesWithOneUplinkStayWithTheOnlyGoodRelay`.
+- **In a stall, anchors kept a copy of a leaf's vote from every relay that it had ever used.** Consensus memory grew 16% in three minutes with 400 validators, and now grows 4%. `TestMemoryStaysFlatWhileLeavesRove`.

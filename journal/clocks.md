@@ -52,5 +52,9 @@ since a block may always add one interval, and only the pace at which relays ope
 
 ## What we had wrong
 
+**Since validators order and ledger nodes check,** every validator checks a block's time, and the paragraph below no longer holds. But that left a hole. A block may always add one interval, and only relays waited for a height to open.
+With 65% of stake two minutes fast, the leaves' seats completed the committees, blocks came about once a second, and the chain's time ran over 4 s ahead in 16 seeds of 30. Waiting for the validator's own opening still failed in 11 of 60,
+since one whose vote wasn't needed at a height opens the next at once. So a validator now counts an interval from when the last block of transfers was ratified, and none of 60 seeds fails.
+
 We had said that a wrong clock costs only time. But leaves don't check a block's time, and they hold up to a quarter of the stake. So it is relays with a third of *all* stake that must refuse a time that is ahead.
 Relays with 45% of stake and fast clocks move it by themselves, and an attacker with just under a third needs only another 9% of such relays. `internal/lab/sim/clocks_test.go` tests both sides of that line, and the recovery.

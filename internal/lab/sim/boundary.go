@@ -152,7 +152,10 @@ func (m *machine) isAway(reached uint64) bool {
 	if serving && (desks.ledger.Status().Unsure || desks.ledger.Status().Final.Height <= reached) {
 		return true
 	}
-	return !status.Voting || status.Unsure || status.Condition == condition.CatchingUp || status.Final <= reached || serving != m.relay
+	// A change may stay proposed while stake is away, and a leaf that it promotes has its ledger node all that time.
+	proposed := m.world.judge.ledger.Agenda.Next
+	mayServe := m.relay || proposed != nil && status.Roster.Proposed != nil && status.Roster.Proposed.ID == proposed.ID && status.Relay
+	return !status.Voting || status.Unsure || status.Condition == condition.CatchingUp || status.Final <= reached || m.relay && !serving || serving && !mayServe
 }
 
 // machineOf returns nil for a newcomer that has yet to be handed over to.

@@ -100,12 +100,29 @@ func TestACollectorIsNotCaughtByValidationsOfNoCandidate(t *testing.T) {
 	expectTransfer(t, w, promisedWait)
 }
 
+// To the fourth validator, who seldom proposes, all that the second and third propose runs ahead.
 func TestOneSlowClockInABareQuorumDoesNotStopTransfers(t *testing.T) {
+	w := unstarted(t, withRelays(4), 3300, 3300, 3300, 100)
+	for _, m := range w.machines[1:3] {
+		m.skew = 5 * time.Minute
+	}
+	w.warmUp().drop(stake.SetOf(0), true)
+	expectTransfersDespiteASlowClock(t, w)
+}
+
+// After a stall every candidate jumps to its proposer's clock, which costs a second height.
+func TestOneSlowClockInABareQuorumDoesNotStopTransfersAfterAStall(t *testing.T) {
 	w := running(t, 4, 3300, 3300, 3300, 100)
 	w.drop(stake.SetOf(0), true)
 	for _, m := range w.machines[1:3] {
-		m.setClock(5 * time.Minute) // To the fourth, who seldom proposes, all that they propose runs ahead.
+		m.setClock(5 * time.Minute)
 	}
+	expect(t, w, 6*time.Second, "both vote again", func() bool { return w.machines[1].isVoting() && w.machines[2].isVoting() })
+	expectTransfersDespiteASlowClock(t, w)
+}
+
+func expectTransfersDespiteASlowClock(t *testing.T, w *world) {
+	t.Helper()
 	before := w.judge.highest
 	for range 10 {
 		expectTransfer(t, w, promisedWait)
@@ -194,6 +211,7 @@ func TestABatchThatOnlyOneMemberHoldsDoesNotStopTransfers(t *testing.T) {
 		return !bytes.Contains(payload, []byte(lone.Ref))
 	}
 	p.post(false, func(now time.Time) { must.Succeed(t, p.ledger.Submit(now, [][]byte{lone.encoded}, nil)) })
+	w.run(time.Second) // A transfer that was sent at the same moment would be lost in the same batch.
 	for range 10 {
 		expectTransfer(t, w, promisedWait)
 	}

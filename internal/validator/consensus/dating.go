@@ -24,8 +24,25 @@ func (c *Core) isMisdated(offer *offer) bool {
 }
 
 func (c *Core) runsAhead(block *chain.Block) bool {
-	tolerated := c.clock.Now.Add(c.network.Parameters.ClockTolerance.Duration())
-	return block.Time > max(c.nextOnGrid(), uint64(max(0, tolerated.UnixMilli())))
+	return block.Time > max(c.nextOnGrid(), c.latestTolerated())
+}
+
+func (c *Core) latestTolerated() uint64 {
+	return uint64(max(0, c.clock.Now.Add(c.network.Parameters.ClockTolerance.Duration()).UnixMilli()))
+}
+
+// isEarly reports whether a block has to wait before it is ratified.
+//
+// A block may always add one interval to its parent's time, for the sake of slow clocks. Validators with fast clocks open
+// every height at once, so they could add an interval several times a second. So a time that is ahead of this validator's
+// clock gets its vote no sooner than an interval after the last block of transfers was ratified, and gains nothing on the true time.
+func (c *Core) isEarly(block *chain.Block) bool {
+	tolerated := c.latestTolerated()
+	if chain.IsClosing(block.Height) || block.Time <= max(c.forest.TipBlock().Time, tolerated) {
+		return false
+	}
+	c.clock.After(time.Duration(block.Time-tolerated) * time.Millisecond)
+	return !c.clock.Due(c.height.transfersRatifiedAt.Add(c.timers.interval))
 }
 
 // isBackdated reports whether a block's day had ended before the block came, so that it may hold what was sent since.

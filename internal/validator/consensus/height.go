@@ -41,6 +41,8 @@ type height struct {
 type inheritance struct {
 	// lastSlot is when the last block of transfers with a proposer was due, or zero if that is unknown.
 	lastSlot time.Time
+	// transfersRatifiedAt is when the last block of transfers was seen ratified, or else when this height was entered.
+	transfersRatifiedAt time.Time
 	// afterFailure is set if a whole wave ran out there, on this validator's own clock.
 	afterFailure bool
 	// beganUnseen is set if this validator has just started, or skipped to this height.
@@ -50,8 +52,9 @@ type inheritance struct {
 
 func (c *Core) newHeight(number uint64) *height {
 	return &height{
-		number: number, electorate: c.childElectorate(), enteredAt: c.clock.Now, inheritance: inheritance{beganUnseen: number > 1},
-		pacemaker: pacemaker{clock: c.clock, timers: &c.timers, opening: c.clock.Now},
+		number: number, electorate: c.childElectorate(), enteredAt: c.clock.Now,
+		inheritance: inheritance{transfersRatifiedAt: c.clock.Now, beganUnseen: number > 1},
+		pacemaker:   pacemaker{clock: c.clock, timers: &c.timers, opening: c.clock.Now},
 	}
 }
 
@@ -93,9 +96,9 @@ func (c *Core) moveToTip() {
 }
 
 func (h *height) inherit(left *height, stalled bool) {
-	h.inheritance = inheritance{lastSlot: left.lastSlot, afterFailure: left.afterFailure, afterStall: left.afterStall || stalled}
+	h.inheritance = inheritance{lastSlot: left.lastSlot, transfersRatifiedAt: left.enteredAt, afterFailure: left.afterFailure, afterStall: left.afterStall || stalled}
 	if !chain.IsClosing(left.number) {
-		h.afterFailure, h.afterStall = left.pacemaker.failed, stalled
+		h.transfersRatifiedAt, h.afterFailure, h.afterStall = h.enteredAt, left.pacemaker.failed, stalled
 	}
 	if left.pacemaker.contested {
 		h.lastSlot = left.pacemaker.opening

@@ -324,6 +324,19 @@ func TestARollCannotMakeAValidatorUp(t *testing.T) {
 	}
 }
 
+// An honest relay repeats a garbled vote for as long as it has no newer one, and gets none while it is banned.
+func TestARelayIsBannedOnlyOnceForAFalseReminder(t *testing.T) {
+	c := newCluster(t)
+	c.mustPlay("a restart", "await all attested 4.* within=20s\nstop c\nstart c")
+	statement := chain.Statement{Kind: chain.Ratify, Height: 5, Block: chain.Hash{1}}
+	garbled := &Reminder{chain.Vote{Statement: statement, Signer: relayC, Signature: c.Vote(statement, relayD).Signature}}
+	victim := c.validators[relayC].router
+	victim.Receive(c.now, relayD, garbled)
+	if effects := victim.Receive(c.now.Add(time.Hour), relayD, garbled); len(effects.Offences) > 0 {
+		t.Errorf("the offences are %v", effects.Offences)
+	}
+}
+
 // Otherwise any relay could keep a validator that has restarted from voting until the chain moves.
 func TestAForgedReminderIsNotBelieved(t *testing.T) {
 	c := newCluster(t)

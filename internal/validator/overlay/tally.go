@@ -54,6 +54,8 @@ type part struct {
 	source  stake.Index
 	signers stake.Set
 	ballots []Ballot
+	// recent are the signers whose ballots it has sent, or repeated, since the last dropStaleCopies.
+	recent stake.Set
 }
 
 // ballotOf returns the ballot of one of the part's signers.
@@ -91,6 +93,24 @@ func (t *tally) remove(source stake.Index) {
 	for _, part := range t.parts {
 		for _, ballot := range part.ballots {
 			t.count(ballot.Signer)
+		}
+	}
+}
+
+// dropStaleCopies is for a long stall, in which leaves move from relay to relay. It drops the ballots that
+// their sender has stopped repeating and another has lately sent, so the tally keeps all of its signers.
+func (t *tally) dropStaleCopies() {
+	var recent stake.Set
+	for _, part := range t.parts {
+		for signer := range part.recent.All() {
+			recent.Add(signer)
+		}
+	}
+	for _, part := range t.parts {
+		part.ballots = slices.DeleteFunc(part.ballots, func(ballot Ballot) bool { return recent.Has(ballot.Signer) && !part.recent.Has(ballot.Signer) })
+		part.signers, part.recent = nil, nil
+		for _, ballot := range part.ballots {
+			part.signers.Add(ballot.Signer)
 		}
 	}
 }
@@ -151,6 +171,9 @@ func (r *Router) count(from stake.Index, votes *Votes) (quorum bool) {
 	for _, ballot := range votes.Ballots {
 		if r.addBallot(t, part, ballot) && answersFor {
 			r.enqueue(t, ballot)
+		}
+		if r.resends.count > 0 && part.signers.Has(ballot.Signer) {
+			part.recent.Add(ballot.Signer)
 		}
 	}
 	return t.hasQuorum() && !hadQuorum
