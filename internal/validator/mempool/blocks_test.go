@@ -269,7 +269,7 @@ func TestCensors(t *testing.T) {
 	expect(true, "an empty candidate")
 	expect(false, "the proposer may never have been shown the batch", junk)
 
-	judge.do(func() { judge.pool.Ratified(w.now, []*chain.Block{w.blockOf(1, w.plant(batcher, 1, sound, judge))}) })
+	judge.do(func() { judge.pool.Ratified(w.now, []*chain.Block{w.blockOf(1, chain.Hash{1})}) })
 	w.run(second)
 	expect(false, "the block that passed it over may have been full", junk)
 	judge.do(func() { judge.pool.Ratified(w.now, []*chain.Block{w.blockOf(3, junk)}) })
@@ -285,6 +285,29 @@ func TestCensors(t *testing.T) {
 	expect(false, "it is named", victim)
 	if !w.relays[2].has(victim) {
 		t.Error("the judge holds against proposers a batch that it has not spread")
+	}
+}
+
+// A block can be ratified while few relays hold it. The others must not forget what it left out.
+func TestABlockThatIsHeldLateOrNeverStillMakesABatchOverdue(t *testing.T) {
+	for _, arrives := range []bool{true, false} {
+		w := newStalledWorld(t, 3)
+		judge, liar := w.relays[0], w.relays[1]
+		w.plant(w.relays[2], 1, sound, judge)
+		w.run(second)
+		payload, rare := w.batchOf(liar, w.makeUp(1, sound))
+		thin := w.blockOf(1, rare)
+		judge.do(func() { judge.pool.Ratified(w.now, []*chain.Block{thin}) })
+		if arrives {
+			liar.sendTo(payload, judge)
+		} else {
+			judge.finalize(thin)
+		}
+		other := w.plant(liar, 1, sound, judge)
+		w.run(second)
+		if !judge.pool.Censors(w.blockOf(3, other), nil, w.now) {
+			t.Errorf("the next block may leave it out too; the first one's batch arrived: %t", arrives)
+		}
 	}
 }
 

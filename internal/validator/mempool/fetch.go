@@ -20,14 +20,21 @@ import (
 // showed the block, and everyone else asks the hub, which answers as soon as it has the batch.
 //
 // A hub can fail, so the second try goes to another. Later tries go to the relays that are likeliest
-// to have the batch, and every third one to whoever showed the block.
+// to have the batch, and every third one to whoever showed a candidate.
+//
+// A block that has its Check certificate may be ratified, and then the chain waits until most relays have it. Four
+// in five of that certificate's signers may be faulty, and so may whoever showed it. So its batches are sought among
+// many signers at once, and nothing that they do puts off the next try for long.
 const (
 	// fewBatches or fewer are asked for directly.
 	fewBatches = 4
 	// hubTries is how many tries go to hubs.
 	hubTries = 2
-	// fallbackCount is how many other relays one try goes to.
-	fallbackCount = 4
+	// fallbackCount is how many other relays one try goes to. A try for many batches of a checked block is
+	// shared out among signerCount, which are all faulty once in 30 tries at worst.
+	fallbackCount, signerCount = 4, 16
+	// modestRate, in bytes a second, is that of a link that takes a second for a full block.
+	modestRate = 6 << 20
 	// triesPerDoubling is how many tries are made before the wait between them doubles.
 	triesPerDoubling = 3
 	// maxFetches bounds the blocks being fetched that are not ratified.
@@ -42,7 +49,7 @@ type fetch struct {
 	from stake.Index
 	// wanted is what was missing at the last try and has not come since, and who was asked for it.
 	wanted map[chain.Hash]stake.Index
-	// answered have sent a batch that was wanted, and failed have let a try go by without.
+	// answered have sent a batch that they were asked for, and failed have let a try go by without.
 	answered, failed stake.Set
 	// room is how many more bytes may come before the block is known to be too large.
 	room           int
@@ -131,7 +138,7 @@ func (p *Pool) ask(f *fetch) {
 	if len(due) == 0 {
 		return
 	}
-	requests, fallbacks := map[stake.Index][]chain.Hash{}, p.fallbacks(f)
+	requests, fallbacks := map[stake.Index][]chain.Hash{}, p.fallbacks(f, len(missing))
 	for i, digest := range due {
 		source := p.source(f, digest, len(missing))
 		if source == nobody {
@@ -163,7 +170,7 @@ func (p *Pool) takeStock(f *fetch) []chain.Hash {
 
 // source chooses whom to ask for one of so many missing batches, or nobody if anyone will do.
 func (p *Pool) source(f *fetch, digest chain.Hash, missing int) stake.Index {
-	direct := f.tries%(hubTries+1) == hubTries || f.tries == 0 && missing <= fewBatches
+	direct := f.block.Check == nil && f.tries%(hubTries+1) == hubTries || f.tries == 0 && missing <= fewBatches
 	for try := range hubTries {
 		direct = direct || f.tries == 0 && p.hub(digest, try) == p.config.Self
 	}
@@ -178,15 +185,18 @@ func (p *Pool) source(f *fetch, digest chain.Hash, missing int) stake.Index {
 
 // fallbacks returns some relays that have not failed this fetch. The best are those that have answered,
 // and the next best those that checked the block, some of which are honest and hold it. Its committee saw only the header.
-func (p *Pool) fallbacks(f *fetch) []stake.Index {
-	likely := []stake.Set{f.answered}
+func (p *Pool) fallbacks(f *fetch, missing int) []stake.Index {
+	likely, count := []stake.Set{f.answered}, fallbackCount
 	if f.block.Check != nil {
 		likely = append(likely, f.block.Check.Signers)
+		if missing > fewBatches {
+			count = signerCount
+		}
 	}
 	for _, relays := range likely {
 		fit := func(relay stake.Index) bool { return relays.Has(relay) && p.isWorthAsking(f, relay) }
 		if slices.ContainsFunc(p.others, fit) {
-			return p.drawRelays(fallbackCount, fit)
+			return p.drawRelays(count, fit)
 		}
 	}
 	return p.drawRelays(fallbackCount, func(relay stake.Index) bool { return p.isWorthAsking(f, relay) })
@@ -202,22 +212,34 @@ func (p *Pool) hub(digest chain.Hash, try int) stake.Index {
 }
 
 // noteFetched reports whether a block is waiting for a batch that has come, and the height of the highest such.
-//
-// While answers keep coming, this relay is probably just slow to read them, and asking others would
-// only double the traffic. So each answer postpones the next try, though never beyond maxFetchWait. An
-// answer from a relay that has already missed a try postpones nothing.
 func (p *Pool) noteFetched(from stake.Index, b *Batch) (height uint64, wanted bool) {
 	for _, f := range p.fetches {
-		if _, asked := f.wanted[b.Digest]; !asked || f.room < 0 {
+		source, asked := f.wanted[b.Digest]
+		if !asked || f.room < 0 {
 			continue
 		}
 		delete(f.wanted, b.Digest)
 		f.room -= b.Load
-		f.answered.Add(from)
 		height, wanted = max(height, f.block.Height), true
-		if next := timer.FirstDeadline(p.now.Add(minFetchWait), f.askedAt.Add(maxFetchWait)); next.After(f.askAt) && !f.failed.Has(from) {
-			f.askAt = next
+		if from == source {
+			f.answered.Add(from)
 		}
+		p.postpone(f, from, b)
 	}
 	return height, wanted
+}
+
+// postpone puts off the next try for an answer. While those keep coming, this relay is probably just slow to
+// read them, and asking others would only double the traffic. A relay that has already missed a try postpones nothing.
+//
+// For a checked block an answer earns only the time that its bytes would take. Otherwise faulty
+// relays could keep the chain waiting for minutes, by sending five of a thousand tiny batches a second.
+func (p *Pool) postpone(f *fetch, from stake.Index, b *Batch) {
+	next := p.now.Add(minFetchWait)
+	if f.block.Check != nil {
+		next = timer.Earlier(next, f.askAt.Add(time.Duration(b.Size)*time.Second/modestRate))
+	}
+	if next = timer.Earlier(next, f.askedAt.Add(maxFetchWait)); next.After(f.askAt) && !f.failed.Has(from) {
+		f.askAt = next
+	}
 }

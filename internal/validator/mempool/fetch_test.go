@@ -97,6 +97,28 @@ func TestAPeerThatTricklesAnswersCannotHoldOffAskingOthers(t *testing.T) {
 	w.until(4*second, "it has them before the liar is through", func() bool { return victim.has(digests...) })
 }
 
+// The chain waits for such a block, and most who checked it may be faulty.
+func TestFaultySignersThatTrickleInTurnCannotHoldUpACheckedBlock(t *testing.T) {
+	w := newStalledWorld(t, 40)
+	victim, holder, liars := w.relays[0], w.relays[1], w.relays[2:14]
+	w.lose = func(from, to stake.Index, payload []byte) bool {
+		return to > holder.index || withoutInventories(from, to, payload)
+	}
+	var digests []chain.Hash
+	for i := range 100 {
+		liar := liars[i%len(liars)]
+		payload, digest := w.batchOf(liar, w.makeUp(1, sound))
+		liar.sendTo(payload, holder)
+		w.after(second+time.Duration(i)*150*ms, func() { liar.sendTo(payload, victim) })
+		digests = append(digests, digest)
+	}
+	w.run(second)
+	block := w.blockOf(1, digests...)
+	block.Check = &chain.Certificate{Signers: stake.SetOf(1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13)}
+	victim.fetch(block, liars[0])
+	w.until(1500*ms, "it has them long before the liars are through", func() bool { return victim.has(digests...) })
+}
+
 func TestARelayThatGetsItsAnswersSlowlyDoesNotDrownInThem(t *testing.T) {
 	w := newStalledWorld(t, 8)
 	w.lose = withoutInventories
