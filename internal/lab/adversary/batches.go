@@ -104,39 +104,32 @@ func replay(a *Attack) {
 }
 
 // checkers returns as few honest relays as make a Check certificate with the attackers.
-func (a *Attack) checkers() []stake.Index {
+func (a *Attack) checkers() []stake.Index { return a.checkersAmong(a.honestRelays) }
+
+func (a *Attack) checkersAmong(ranked []stake.Index) []stake.Index {
 	network, signers := a.network(), slices.Clone(a.Accomplices)
-	for count, relay := range a.honestRelays {
+	for count, relay := range ranked {
 		if network.Certifies(chain.Statement{Kind: chain.Check}, signers) {
-			return a.honestRelays[:count]
+			return ranked[:count]
 		}
 		signers.Add(relay)
 	}
-	return a.honestRelays
+	return ranked
 }
 
 // NameRareBatch gives a batch to as few honest relays as can check a block with the attackers' help.
 // The block is ratified at once. The others must find the batch before they can execute it, and so close it.
 func NameRareBatch(a *Attack) {
-	hoard, own := a.hoard(), map[chain.Hash]bool{}
+	hoard, adopt := a.hoard(), a.sponsor()
 	a.onCandidate(func(agent *Agent, candidate *overlay.Candidate) *overlay.Candidate {
 		if hoard.isEmpty() {
 			return candidate
 		}
 		rare := agent.plant(a.checkers(), hoard.oldest())
 		candidate = agent.revise(candidate, func(block *chain.Block) { block.Batches = append(slices.Clip(block.Batches), rare) })
-		own[candidate.Block.Hash()] = true
+		adopt(candidate.Block)
 		agent.played("named a rare batch")
 		return candidate
-	})
-	a.onVotes(func(agent *Agent, _ stake.Index, statement chain.Statement, ballots []overlay.Ballot) {
-		if !own[statement.Block] || statement.Kind.Attests() {
-			return
-		}
-		if collected := a.collect(statement, ballots); collected != nil {
-			agent.played("certified a rare batch")
-			a.publish(agent, collected, a.network().Relays()...)
-		}
 	})
 	serveNoBatches(a)
 }

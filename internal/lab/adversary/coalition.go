@@ -10,6 +10,7 @@
 //
 //	routing, shadow           dropping, delaying and steering votes and certificates
 //	proposals, batches        what to do with a turn to propose
+//	availability, tallies     blocks whose contents few have; the bound and the budget for votes
 //	secret, rivals            two blocks at one height, within the signing rules
 //	equivocate, ambush        two blocks at one height, against them
 //	exhaustion, flood, lies   keeping honest relays busy, and wrong signatures

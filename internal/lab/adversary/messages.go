@@ -122,6 +122,11 @@ func validated(block *chain.Block, validation, check *chain.Certificate) overlay
 	return &overlay.Validated{Block: outline}
 }
 
+func asksForBlock(message overlay.Message) bool {
+	_, is := message.(*overlay.BlockRequest)
+	return is
+}
+
 // rollIn returns nil unless the message is a collector's sum of those who are present, or ready.
 func rollIn(message overlay.Message) *chain.Certificate {
 	if roll, is := message.(*overlay.Roll); is {

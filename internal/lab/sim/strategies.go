@@ -66,6 +66,17 @@ var strategies = []strategy{
 	{"shadow-chain", shadowRecruits, tactics{adversary.WithholdVotes, adversary.ShadowChain}, nil},
 	{"swap-after-candidates", nil, nil, swapAfterCandidates},
 
+	// On ordering apart from checking.
+	{"hide-lists", coming(adversary.FirstProposer), tactics{adversary.WithholdVotes, adversary.HideLists}, nil},
+	{"dribble-batches", coming(adversary.FirstProposer), tactics{adversary.WithholdVotes, adversary.DribbleBatches}, nil},
+	{"rotate-checkers", coming(adversary.FirstProposer), tactics{adversary.WithholdVotes, adversary.RotateCheckers}, nil},
+	{"slow-every-step", coming(adversary.FirstProposer), tactics{adversary.WithholdVotes, adversary.SlowEveryStep}, nil},
+
+	// On the bound on a round of votes, and on the budget.
+	{"crowd-tallies", coming(adversary.AllCollectors), tactics{adversary.WithholdVotes, adversary.CrowdTallies, adversary.TellLeavesFirst}, nil},
+	{"silence-collectors", coming(adversary.FirstProposer), tactics{adversary.WithholdVotes, adversary.SilenceCollectors, adversary.OmitNewest, adversary.ProposeAtLastMoment}, nil},
+	{"request-everywhere", first(smallestFirst), tactics{adversary.WithholdVotes, adversary.RequestEverywhere}, nil},
+
 	// The bench's behaviours that are not among those above.
 	{"equivocate", coming(adversary.FirstProposer), adversary.Behaviours[workload.Equivocate], nil},
 	{"lie-and-flood", first(smallestRelays), adversary.Behaviours[workload.LieAndFlood], nil},

@@ -46,7 +46,10 @@ func TestEveryAttackOnEqualStakesKeepsThePromisedWait(t *testing.T) {
 		"never-propose": "withheld a proposal", "late-and-thin": "left transfers out", "stuff-blocks": "stuffed a block",
 		"rare-batch": "named a rare batch", "ambush": "showed a secret block", "spoil-seal": "closed a rival",
 		"strand-leaves": "stranded leaves", "forged-quorums": "swamped", "forged-certificates": "swamped", "forged-votes": "forged a vote",
-		"shadow-chain": "left relays behind", "equivocate": "proposed two blocks", "lie-and-flood": "flooded", "forge": "forged a transfer",
+		"hide-lists": "hid a block's lists", "dribble-batches": "dribbled a batch", "rotate-checkers": "certified a block of its own",
+		"slow-every-step": "held a certificate back", "crowd-tallies": "crowded the tallies", "silence-collectors": "silenced the collectors",
+		"request-everywhere": "requested everywhere",
+		"shadow-chain":       "left relays behind", "equivocate": "proposed two blocks", "lie-and-flood": "flooded", "forge": "forged a transfer",
 	})
 }
 

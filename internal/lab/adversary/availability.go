@@ -1,0 +1,167 @@
+package adversary
+
+import (
+	"encoding/binary"
+	"slices"
+	"time"
+
+	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
+	"github.com/tidewater-clearing/tidewater/internal/validator/ledgernode"
+	"github.com/tidewater-clearing/tidewater/internal/validator/overlay"
+	"github.com/tidewater-clearing/tidewater/internal/validator/peer"
+)
+
+// Tactics against ordering apart from checking. With the attackers' votes, a block is ratified when only a few honest
+// relays have its contents. Without them it is closed only when most do, and a closing height has no timeout.
+
+// sponsor has the attackers vote for the blocks of their own that it is told of, until those are ratified.
+func (a *Attack) sponsor() (adopt func(*chain.Block)) {
+	own := map[chain.Hash]bool{}
+	a.onVotes(func(agent *Agent, _ stake.Index, statement chain.Statement, ballots []overlay.Ballot) {
+		if !own[statement.Block] || statement.Kind.Attests() {
+			return
+		}
+		if collected := a.collect(statement, ballots); collected != nil {
+			agent.played("certified a block of its own")
+			a.publish(agent, collected, a.network().Relays()...)
+		}
+	})
+	return func(block *chain.Block) { own[block.Hash()] = true }
+}
+
+// HideLists shows the whole of a block only to as few relays as make a quorum with the attackers and the leaves.
+// The others get its outline. The few are the last that a relay would ask, if it went by the height's public order.
+func HideLists(a *Attack) {
+	adopt := a.sponsor()
+	a.onCandidate(func(agent *Agent, candidate *overlay.Candidate) *overlay.Candidate {
+		network := a.network()
+		table, shown := network.Table, slices.Clone(a.Accomplices)
+		held := table.Total() - table.Sum(stake.SetOf(a.honestRelays...))
+		for _, relay := range slices.Backward(CollectorsInOrder(network, candidate.Block.Height)) {
+			if !shown.Has(relay) && (held < stake.Quorum(table.Total())+table.Total()/100 || !network.Certifies(chain.Statement{Kind: chain.Check}, shown)) {
+				shown.Add(relay)
+				held += table.Of(relay)
+			}
+		}
+		adopt(candidate.Block)
+		agent.played("hid a block's lists")
+		agent.tell(candidate, slices.DeleteFunc(LargestRelays(network), func(relay stake.Index) bool { return !shown.Has(relay) })...)
+		agent.tell(outlineOf(candidate), slices.DeleteFunc(LargestRelays(network), shown.Has)...)
+		return nil
+	})
+	a.listeners = append(a.listeners, func(_ *Agent, from stake.Index, arrived packet) bool {
+		return !asksForBlock(arrived.message) || a.Accomplices.Has(from)
+	})
+}
+
+// batchWithHubs returns a new batch whose digest picks its hubs among some relays.
+func (a *Agent) batchWithHubs(hubs stake.Set, instructions ...[]byte) (batch []byte) {
+	const patience = 2000
+	relays := a.network().Relays()
+	hub := func(digest chain.Hash, try int) stake.Index {
+		return relays[binary.BigEndian.Uint32(digest[4*try:])%uint32(len(relays))]
+	}
+	for range patience {
+		batch = a.batchOf(instructions...)
+		if digest := digestOf(batch); hubs.Has(hub(digest, 0)) && hubs.Has(hub(digest, 1)) {
+			break
+		}
+	}
+	return batch
+}
+
+// rareBatches gives new batches to some honest relays and to the attackers, and returns them with their digests.
+func (a *Attack) rareBatches(agent *Agent, count int, instruction []byte, to []stake.Index) (batches [][]byte, digests []chain.Hash) {
+	var hubs stake.Set
+	for _, hub := range a.relays[:(len(a.relays)+2)/3] {
+		hubs.Add(hub.self)
+	}
+	for range count {
+		batch := agent.batchWithHubs(hubs, instruction)
+		batches, digests = append(batches, batch), append(digests, digestOf(batch))
+		agent.validator.Send(peer.Batch, batch, to...)
+		for i, relay := range a.relays {
+			a.relays[(i+1)%len(a.relays)].validator.Send(peer.Batch, batch, relay.self)
+		}
+	}
+	return batches, digests
+}
+
+// DribbleBatches names many batches that only the block's checkers have. Whenever the other relays
+// are about to ask elsewhere, another attacker sends them one, and so looks like a good source.
+func DribbleBatches(a *Attack) {
+	const count, gap = 48, 150 * time.Millisecond
+	var left [][]byte
+	a.nameRareBatches(count, func(batches [][]byte) { left = batches })
+	a.every(gap, func() {
+		if len(left) > 0 {
+			sender := pick(a.random, a.relays[len(a.relays)/3:]...)
+			sender.played("dribbled a batch")
+			sender.validator.Send(peer.Batch, left[len(left)-1], a.honestRelays...)
+			left = left[:len(left)-1]
+		}
+	})
+}
+
+// RotateCheckers leaves every desk's batch out, and has other honest relays check each block. The rest lack
+// its batches when it is ratified, and so can't tell then what it has left out, or hold that against the next.
+func RotateCheckers(a *Attack) {
+	const count = 8
+	a.backsCensors = true
+	a.selects = func(*Agent, ledgernode.Host, []*chain.Block, []chain.Hash) []chain.Hash { return nil }
+	a.nameRareBatches(count, func([][]byte) {})
+}
+
+// nameRareBatches adds so many to each of the attackers' blocks, and gives them to as few honest relays as can check it. Those take turns.
+func (a *Attack) nameRareBatches(count int, named func(batches [][]byte)) {
+	hoard, adopt, turn := a.hoard(), a.sponsor(), slices.Clone(a.honestRelays)
+	a.onCandidate(func(agent *Agent, candidate *overlay.Candidate) *overlay.Candidate {
+		if hoard.isEmpty() {
+			return candidate
+		}
+		checkers := a.checkersAmong(turn)
+		turn = slices.Concat(turn[len(checkers):], checkers)
+		batches, digests := a.rareBatches(agent, count, hoard.oldest(), checkers)
+		candidate = agent.revise(candidate, func(block *chain.Block) { block.Batches = slices.Concat(block.Batches, digests) })
+		adopt(candidate.Block)
+		named(batches)
+		agent.played("named rare batches")
+		return candidate
+	})
+	serveNoBatches(a)
+}
+
+// SlowEveryStep makes each of the attackers' heights as long as it can be while their block still wins, so that the next opens as soon as
+// it is closed. What that block left out has then been overdue only briefly, and the next may leave it out too. The block names rare batches,
+// and no desk's unless relays would refuse it. It comes late, and so do the attackers' votes for it.
+func SlowEveryStep(a *Attack) {
+	const count, thinRun = 8, 3
+	thin, turn, hoard := 0, slices.Clone(a.honestRelays), a.hoard()
+	a.backsCensors = true
+	a.onCandidate(func(agent *Agent, candidate *overlay.Candidate) *overlay.Candidate {
+		if hoard.isEmpty() || candidate.Block.Iteration > 0 {
+			return nil
+		}
+		checkers := a.checkersAmong(turn)
+		turn, thin = slices.Concat(turn[len(checkers):], checkers), (thin+1)%(thinRun+1)
+		_, digests := a.rareBatches(agent, count, hoard.oldest(), checkers)
+		candidate = agent.revise(candidate, func(block *chain.Block) {
+			if block.Batches = slices.Concat(block.Batches, digests); thin > 0 {
+				block.Batches = digests
+			}
+		})
+		a.after(a.timeout()/2-longestTrip, func() { agent.tellRelays(candidate) })
+		return nil
+	})
+	a.onVotes(func(agent *Agent, _ stake.Index, statement chain.Statement, ballots []overlay.Ballot) {
+		if statement.Kind != chain.Validate && statement.Kind != chain.Check || statement.Iteration > 0 {
+			return
+		}
+		if collected := a.collect(statement, ballots); collected != nil {
+			agent.played("held a certificate back")
+			a.after(a.timeout()/3, func() { a.publish(agent, collected, a.network().Relays()...) })
+		}
+	})
+	serveNoBatches(a)
+}
