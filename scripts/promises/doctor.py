@@ -55,13 +55,16 @@ def fall_back(validator):
     return change
 
 
-def falsify(which, /, **fields):
-    """Change these fields in one line that has all the values in `which`. It is the middle one, since the others may have nothing to be held against."""
+def falsify(which, /, at=1.0, **fields):
+    """Change these fields in one line that has all the values in `which`.
+
+    That is the last, which a check that stops short would miss. But the last may have nothing to be held against, and then `at` is 0.5, for the middle one.
+    """
 
     def change(lines):
         matches = [line for line in lines if which.items() <= line.items()]
         if matches:
-            matches[len(matches) // 2].update(fields)
+            matches[int(at * (len(matches) - 1))].update(fields)
         return lines
 
     return change
@@ -106,12 +109,13 @@ def falsehoods(record):
     """Each with the promise that it must break, and the changes to the record's files or to the polls."""
     opposite = {"awaiting cash": "awaiting securities", "awaiting securities": "awaiting cash"}
     first_change, plain = record.terms[min(1, len(record.terms) - 1)].height, plain_rows(record)
-    middle, last = plain[len(plain) // 2], plain[-1]  # A check that stops short of the record's end misses the last.
+    middle, last = plain[len(plain) // 2], plain[-1]
+    ended = [{"row": step.row} for step in record.steps if step.row in record.first_answers] or [{}]
     return [
         ("receipts", {"receipts": lambda lines: [line | {"row": lines[0].get("row", 0)} for line in lines]}),
         ("one-chain", {"answers": falsify(middle, block_hash="00")}),
         ("never-blurred", {"observations": falsify({"status": "final"}, height=10**6)}),
-        ("lower-iteration", {"observations": falsify({"status": "attested"}, block_hash="00")}),
+        ("lower-iteration", {"observations": falsify({"status": "attested"}, at=0.5, block_hash="00")}),
         ("lower-iteration", {"observations": twins}),
         ("admission", {"answers": falsify(last, outcome="rejected")}),
         ("outcomes", {"answers": falsify(last, outcome="refused", reason="short of cash")}),
@@ -124,13 +128,13 @@ def falsehoods(record):
         ("due", {"answers": falsify({"reason": "lapsed"}, block_ms=1)}),
         ("due", settle_late(record, opposite)),
         ("waiting", settle_late(record, ["awaiting date"])),
-        ("steps", {"steps": falsify({}, height=10**6)}),
+        ("steps", {"steps": falsify(ended[-1], height=10**6)}),
         ("reasons", {"steps": lambda lines: [line | {"step": opposite.get(line["step"], line["step"])} for line in lines]}),
         ("netting", {"answers": lambda lines: [line | {"netted": True} if line.get("reason") == "lapsed" else line for line in lines]}),
         ("tables", {"tables": shift_stake}),
         ("handovers", {"tables": shift_stake}),
         ("changes", {"tables": lambda lines: [line for line in lines if line["height"] == first_change]}),
-        ("proven-positions", {"polls": falsify({"call": "GetStatement"}, positions=[])}),
+        ("proven-positions", {"polls": falsify({"call": "GetStatement"}, at=0.5, positions=[])}),
         *((topic, {"polls": falsify({"call": topic}, got="something else")}) for topic in issuer.TOPICS),
     ]
 
