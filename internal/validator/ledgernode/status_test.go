@@ -72,6 +72,19 @@ func TestALedgerNodeAnswersNoDeskUntilItHasItsValidatorsFinalHeight(t *testing.T
 	}
 }
 
+// Votes don't wait for a ledger node, so one that has caught up can be left behind again.
+func TestALedgerNodeThatConsensusHasOutrunAnswersNoDesk(t *testing.T) {
+	n := newTestNode(t)
+	n.at(141, 141, 20)
+	n.executed = 142
+	for _, tip := range []uint64{142 + maxLag, 143 + maxLag} {
+		n.Notify(n.now, link.Certified{Certificate: &chain.Certificate{Statement: chain.Statement{Kind: chain.Ratify, Height: tip}}})
+		if status := n.at(141, tip-2, 20); (status.Condition == condition.CatchingUp) != (tip > 142+maxLag) {
+			t.Errorf("with the tip at %d: %+v", tip, status)
+		}
+	}
+}
+
 func TestALedgerNodeIsUnsureOfAHeightThatAnEarlierOneMayHavePassed(t *testing.T) {
 	for name, c := range map[string]struct {
 		ledger, validator, nonceAt uint64

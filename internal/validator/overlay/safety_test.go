@@ -140,6 +140,15 @@ func TestWrongResultsGetNoCheck(t *testing.T) {
 			c.pushCandidate(block)
 			name := blockName(block.Statement(chain.Propose))
 			c.mustPlay("only ledger nodes can tell", "run 4s\n"+verdict+" b signs check "+name+"\n"+verdict+" abcef signs ratify "+name)
+			if falsify == nil {
+				return
+			}
+			c.mustPlay("the chain goes on", "heal\ntransfer\nawait abcef settles the transfer\nrefute ab signs check "+name)
+			for _, final := range c.final[1:] {
+				if final.Results != resultsOf(final.Parent) {
+					t.Errorf("height %d is final with wrong results", final.Height)
+				}
+			}
 			c.mustPlay("the chain goes on", "heal\ntransfer\nawait abcef settles the transfer")
 			for _, final := range c.final[1:] {
 				if final.Results != resultsOf(final.Parent) {

@@ -37,8 +37,6 @@ const (
 	Overloaded Fault = "overloaded"
 	// MakingSure is CatchingUp with nothing left to fetch.
 	MakingSure Fault = "making sure"
-	// Outrun has a ledger that consensus has left a block behind, as on a relay that is becoming a leaf.
-	Outrun Fault = "outrun"
 	// Lagging learns of an attestation only from the proof of finality that holds it.
 	Lagging Fault = "lagging"
 	// Censoring drops what it acknowledges, and Deceiving also says it has spread.
@@ -122,11 +120,7 @@ func (n *Node) status() api.Status {
 	if n.fault.Load() == MakingSure {
 		return api.Status{Condition: api.CatchingUp, Reason: "it has just started", Unsure: true, Fetched: true}
 	}
-	status := api.Status{Condition: api.Healthy, Voting: true, StakePresent: n.chain.Table.Total()}
-	if n.fault.Load() == Outrun {
-		status.Final.Block = &chain.Block{Header: chain.Header{Height: n.ledger.Final().Height + 1}}
-	}
-	return status
+	return api.Status{Condition: api.Healthy, Voting: true, StakePresent: n.chain.Table.Total()}
 }
 
 // Submit implements api.Pool.
