@@ -56,6 +56,7 @@ In three runs of 64 validators on one 32-core machine, at 3,000 transfers a seco
 | [catching-up](catching-up.md), [stampede](stampede.md) | A relay's return in seconds, and how it grows; the first design, in which every validator caught up |
 | [changing-roles](changing-roles.md) | Newcomers, new keys and new roles in a node that keeps running |
 | [faults](faults.md) | Trials on real processes, and what they broke |
+| [bad-upgrade](bad-upgrade.md) | Builds that compute wrong results, a deadlock between two of them, and the ways back |
 | [busy-relays](busy-relays.md) | Why slow relays made each other slower, and what still limits a backlog |
 | [starts](starts.md) | Cheaper starts that yield to their neighbours, links that outlast a slow peer, and fetching nothing twice |
 | [backlog](backlog.md) | Small blocks one after another, and where the time goes after a stall |

@@ -216,3 +216,5 @@ What tests and reviews have found, and the test that keeps each one away.
 - **A validator that had once sent a garbled vote banned its only relay for ever.** The relay reminded it of that vote after every Sync, and got no newer one. `TestARelayIsBannedOnlyOnceForAFalseReminder`.
 - **A stuck leaf that drew a dead relay as its spare waited 3 s for the next.** With one uplink each, a transfer waited over 10 s in 3 seeds of 30, and now in none of 60. `TestLeavesWithOneUplinkStayWithTheOnlyGoodRelay`.
 - **In a stall, anchors kept a copy of a leaf's vote from every relay that it had ever used.** Consensus memory grew 16% in three minutes with 400 validators, and now grows 4%. `TestMemoryStaysFlatWhileLeavesRove`.
+- **Two builds with 37% of stake each could stop the chain for good,** by certifying two closing blocks. See [a bad upgrade](bad-upgrade.md). `TestTwoHalvesOfTheLedgerNodesWithTwoBuildsStallUntilOneGoesBack`.
+- **A ledger node executed an outline as an empty block, and raised a false alarm.** Its validator had stopped keeping contents, and still told it of each block that it ratified. Seed 2311450 with `--changes` found it. `TestALedgerNodeNeverExecutesAnOutline`.

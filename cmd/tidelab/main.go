@@ -22,7 +22,7 @@ docs/bench.md describes workloads and their results.`,
 	cli.AddGroup(root, "On real processes:", newWorkloadCommand(), newBenchCommand(), newReportCommand(), newAuditCommand())
 	cli.AddGroup(root, "In the simulator:", newSimCommand())
 	children := &cobra.Command{Use: "devnet", Hidden: true}
-	children.AddCommand(cli.NewChildCommands(devnet.Rig{Corrupt: live.Corrupt, Upgraded: next.Versions()})...)
+	children.AddCommand(cli.NewChildCommands(devnet.Rig{Corrupt: live.Corrupt, Upgraded: next.Versions(), Flawed: next.Flawed})...)
 	root.AddCommand(children)
 	cli.Run(root)
 }

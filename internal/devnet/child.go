@@ -38,6 +38,8 @@ type Rig struct {
 	Corrupt Corrupter
 	// Upgraded are the versions that a validator supports after an upgrade.
 	Upgraded replica.Versions
+	// Flawed returns the mistakes of a build whose flaw can change at any time.
+	Flawed func(current func() workload.Flaw) replica.Mistakes
 }
 
 // What a validator's processes write to its parent, each on a line.
@@ -102,6 +104,9 @@ func enter(dir string, control io.Reader, stop func(), rig Rig) (*world, node.Op
 	}()
 	if w.current.Load().Upgraded {
 		options.Versions = rig.Upgraded
+	}
+	if rig.Flawed != nil {
+		options.Mistakes = rig.Flawed(func() workload.Flaw { return w.current.Load().Flaw })
 	}
 	var err error
 	options.Home, err = config.Load(dir)

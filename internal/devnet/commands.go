@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/tidewater-clearing/tidewater/internal/lab/workload"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
@@ -24,7 +25,7 @@ const CommandHelp = `  kill WHO, pause WHO      WHO is validators' numbers, or a
 func (c *Cluster) Obey(ctx context.Context, w *workload.Workload, commands io.Reader, replies io.Writer) {
 	ctx, quit := context.WithCancel(ctx)
 	go func() {
-		player := c.Player()
+		player := c.Player(time.Now())
 		for lines := bufio.NewScanner(commands); lines.Scan(); {
 			switch words := strings.Fields(lines.Text()); {
 			case len(words) == 0:

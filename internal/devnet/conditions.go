@@ -26,6 +26,8 @@ type conditions struct {
 	Sides       [][]int `json:"sides,omitempty"`
 	// Upgraded makes the child a build that supports NextVersion too.
 	Upgraded bool `json:"upgraded,omitempty"`
+	// Flaw says where its build computes wrong results.
+	Flaw workload.Flaw `json:"flaw,omitzero"`
 	// MayLosePower makes the child keep track of what it has synced.
 	MayLosePower bool `json:"may_lose_power,omitempty"`
 	// MayMisbehave makes the child hand its node to the Corrupter.

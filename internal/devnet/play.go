@@ -3,27 +3,35 @@ package devnet
 import (
 	"cmp"
 	"fmt"
+	"os"
+	"path/filepath"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/tidewater-clearing/tidewater/internal/lab/workload"
+	"github.com/tidewater-clearing/tidewater/internal/validator/config"
+	"github.com/tidewater-clearing/tidewater/internal/validator/ledgernode"
 )
 
 // Player plays faults on a cluster. Each validator takes its faults in order,
 // but none waits for another: a slow restart here delays no kill there.
 type Player struct {
 	cluster *Cluster
+	zero    time.Time
 	// idle holds a channel for each validator, closed once its work is done.
 	idle map[*Validator]chan struct{}
 }
 
-// Player returns a player, which is for one goroutine to use.
-func (c *Cluster) Player() *Player { return &Player{cluster: c, idle: map[*Validator]chan struct{}{}} }
+// Player returns a player of faults whose times count from zero. It is for one goroutine to use.
+func (c *Cluster) Player(zero time.Time) *Player {
+	return &Player{cluster: c, zero: zero, idle: map[*Validator]chan struct{}{}}
+}
 
 // Play starts this machine's share of a fault. Calling wait waits for its end.
 func (p *Player) Play(fault workload.Fault) (wait func() error) {
 	everyone := fault.Action == workload.Partition || fault.Action == workload.Heal
-	return p.start(fault.Validators, everyone, func(v *Validator) error { return v.suffer(fault) })
+	return p.start(fault.Validators, everyone, func(v *Validator) error { return v.suffer(fault, p.zero) })
 }
 
 // SaveDisks starts to keep the disks that a later restart_old_disk goes back to.
@@ -54,15 +62,17 @@ func (p *Player) start(chosen []int, everyone bool, act func(*Validator) error) 
 	}
 }
 
-func (v *Validator) suffer(fault workload.Fault) error {
+func (v *Validator) suffer(fault workload.Fault, zero time.Time) error {
 	switch fault.Action {
 	case workload.Kill:
 		if fault.PowerLoss {
 			return v.cutPower()
 		}
 		v.kill()
-	case workload.Restart, workload.RestartEmptyDisk, workload.RestartOldDisk, workload.Upgrade, workload.Downgrade:
-		return v.restart(fault)
+	case workload.Restart, workload.RestartEmptyDisk, workload.RestartOldDisk, workload.Upgrade, workload.Downgrade, workload.Mend:
+		return v.restart(fault, zero)
+	case workload.Miscompute:
+		v.steer(func(c *conditions) { c.Flaw = fault.Flaw(v.Number, zero) })
 	case workload.Pause, workload.Resume:
 		v.pause(fault.Action == workload.Pause)
 	case workload.Partition:
@@ -82,11 +92,11 @@ func (v *Validator) suffer(fault workload.Fault) error {
 }
 
 // restart kills the validator first if it is still running.
-func (v *Validator) restart(fault workload.Fault) (err error) {
+func (v *Validator) restart(fault workload.Fault, zero time.Time) (err error) {
 	v.kill()
 	switch fault.Action {
-	case workload.Upgrade, workload.Downgrade:
-		v.steer(func(c *conditions) { c.Upgraded = fault.Action == workload.Upgrade })
+	case workload.Upgrade, workload.Downgrade, workload.Mend:
+		err = v.install(fault, zero)
 	case workload.RestartEmptyDisk:
 		err = v.replaceDisk("")
 	case workload.RestartOldDisk:
@@ -96,4 +106,23 @@ func (v *Validator) restart(fault workload.Fault) (err error) {
 		return err
 	}
 	return v.start()
+}
+
+// install replaces the build. If a flaw explains an alarm, it removes the alarm's file, as the operator would.
+func (v *Validator) install(fault workload.Fault, zero time.Time) error {
+	explained := fault.Action == workload.Mend || v.isFlawed()
+	v.steer(func(c *conditions) {
+		c.Upgraded = fault.Action == workload.Upgrade || fault.Action == workload.Mend && c.Upgraded
+		c.Flaw = fault.Flaw(v.Number, zero)
+	})
+	if !explained {
+		return nil
+	}
+	return os.RemoveAll(filepath.Join(v.home, config.Default().Ledger.Data, ledgernode.AlarmFile))
+}
+
+func (v *Validator) isFlawed() bool {
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	return v.conditions.Flaw.IsOpen()
 }

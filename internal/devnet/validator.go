@@ -178,9 +178,14 @@ func (v *Validator) hear(p *process, line string) {
 		p.ledger.Store(pid)
 	case ledgerEndedNews:
 		p.ledger.Store(0)
-		if v.onCrash != nil {
-			go v.onCrash(v, fmt.Errorf("the ledger node of validator %d ended by itself (%s)", v.Number, detail)) // A kill may be waiting for this pipe.
-		}
+		go v.ledgerEnded(detail) // A kill may be waiting for this pipe.
+	}
+}
+
+// ledgerEnded counts as a crash unless the ledger node was told to compute wrong results. It is then right to halt.
+func (v *Validator) ledgerEnded(reason string) {
+	if v.onCrash != nil && !v.isFlawed() {
+		v.onCrash(v, fmt.Errorf("the ledger node of validator %d ended by itself (%s)", v.Number, reason))
 	}
 }
 

@@ -118,6 +118,10 @@ func TestSmallTrials(t *testing.T) {
 			workload.Fault{At: 7000, Action: workload.RestartEmptyDisk, Validators: []int{3}},
 			workload.Fault{At: 7000, Action: workload.RestartOldDisk, Validators: []int{4}, DiskFrom: new(workload.Millis(500))},
 		)},
+		{name: "bad-upgrade", demands: []demand{haltsTheFlawed}, faults: schedule(
+			workload.Fault{At: 1000, Action: workload.Miscompute, Validators: liars},
+			workload.Fault{At: 8000, Action: workload.Downgrade, Validators: liars},
+		)},
 		{name: "random", flags: "--scenario random --duration 34s"},
 	}
 	for _, trial := range trials {

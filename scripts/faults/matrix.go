@@ -53,11 +53,12 @@ func matrix(seeds int) []trial {
 	// The least history that a validator may keep is 64 heights, about a minute, so only this outage outlasts it.
 	add("stampede-pruned", "--scenario stampede --fault-for 170s --duration 205s", everyoneInTime)
 	trials[len(trials)-1].bench = "--parameter checkpoint_interval=8 --keep-blocks 64"
-	// These four have times of their own, and lengthen the run to fit.
+	// These five have times of their own, and lengthen the run to fit.
 	add("handover", "--scenario handover")
 	add("dark", "--scenario dark")
 	add("mass-return", "--scenario mass-return", everyoneInTime)
 	add("rolling-upgrade", "--scenario rolling-upgrade", everyoneInTime, upgradesLast)
+	add("bad-upgrade", "--scenario bad-upgrade --victims largest", everyoneInTime, haltsTheFlawed)
 	add("long-stall", "--scenario outage --share 0.45 --fault-at 5s --fault-for 45s --duration 75s", stallsAndResumes)
 	add("power-cut", "--scenario power-cut --fault-for 5s", stallsAndResumes)
 	addAttacks(add)
@@ -135,6 +136,8 @@ func upgradesLast(r *result) {
 // The rest show that an attack was real.
 
 func leavesEvidence(r *result) { r.require(len(r.Accused) > 0, "nobody holds evidence") }
+
+func haltsTheFlawed(r *result) { r.require(r.alarms > 0, "no ledger node raised an alarm") }
 
 func bansLiars(r *result) { r.require(r.bans > 0, "no liar was banned") }
 

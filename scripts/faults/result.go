@@ -1,6 +1,7 @@
 package main
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/json"
 	"fmt"
@@ -31,6 +32,8 @@ type result struct {
 	// bans counts those of attackers by honest validators, and framed lists the others banned.
 	bans   int
 	framed []int
+	// alarms counts the ledger nodes that raised one.
+	alarms int
 	tricks map[string]bool
 	misses []string
 }
@@ -109,6 +112,9 @@ func (r *result) readLogs(data string, attackers []int) error {
 		log, err := os.ReadFile(filepath.Join(data, "validators", strconv.Itoa(validator), "log"))
 		if err != nil {
 			return err
+		}
+		if bytes.Contains(log, []byte(`msg="ALARM`)) {
+			r.alarms++
 		}
 		for _, match := range trickLine.FindAllSubmatch(log, -1) {
 			r.tricks[string(match[1])] = true

@@ -12,7 +12,8 @@ LOST_DISK_RETURN_MS = 30_000
 RECORD_REBUILT_MS = 10_000  # A stall this soon after a start excuses a validator that has no signing record.
 FREE_BACKLOG, BACKLOG_PER_SECOND = 180_000, 15_000
 LOST_DISK = ("restart_empty_disk", "restart_old_disk")
-RESTARTS = ("restart", "upgrade", "downgrade", *LOST_DISK)
+INSTALLS = ("upgrade", "downgrade", "mend")
+RESTARTS = ("restart", *INSTALLS, *LOST_DISK)
 
 
 class Network:
@@ -21,6 +22,7 @@ class Network:
     def __init__(self, record):
         self.record = record
         self.down, self.paused, self.misbehaving, self.cut_off = set(), set(), set(), set()
+        self.flawed = set()
         self.sides = []
         self.term = record.terms[0]
         self.counts_from = dict.fromkeys(record.stake, -math.inf)
@@ -35,6 +37,7 @@ class Network:
             self.down -= validators
             self.paused -= validators
             self.misbehaving -= validators
+            self.flawed -= validators if action in INSTALLS else set()
             self.delay(validators, now + (LOST_DISK_RETURN_MS if action in LOST_DISK else RETURN_MS))
             self.recordless_since |= dict.fromkeys(validators if action in LOST_DISK else [], now)
         elif action == "pause":
@@ -44,6 +47,8 @@ class Network:
             self.paused -= validators
         elif action == "byzantine":
             self.misbehaving |= validators
+        elif action == "miscompute":
+            self.flawed |= validators
         elif action in ("partition", "heal"):
             self.divide([set(side) for side in fault.get("sides", [])], now)
         elif action == "term":
@@ -66,7 +71,7 @@ class Network:
         return set(self.record.stake) - self.down - self.paused
 
     def working(self):
-        return self.running() - self.cut_off - self.misbehaving
+        return self.running() - self.cut_off - self.misbehaving - self.flawed
 
     def could_sign_together(self):
         """The most stake that could sign one block. A running validator on no side might bridge a partition."""

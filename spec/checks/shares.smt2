@@ -30,6 +30,10 @@
 
   (echo "proved: with under a third faulty or gone, the other ledger nodes can make a certificate")
   (push) (assert (< live check-share)) (check-sat) (pop)
+
+  ; An honest collector waits for that once it has seen ledger nodes disagree, so that two builds don't both get a certificate.
+  (echo "proved: with under a third faulty or gone, the other ledger nodes hold over half of all ledger nodes' stake")
+  (push) (assert (<= live (/ relays 2))) (check-sat) (pop)
 (pop)
 
 ; From here on the signers are those of a Check certificate. An honest leaf has no ledger node, and signs none.

@@ -84,7 +84,7 @@ func (w *world) connectedAt(now millis) share {
 
 func (w *world) thoseCounted(now millis) (counted []int) {
 	for number, v := range w.validators {
-		if v.awake() && !v.attacker && v.isOver(now) && v.record != recordStuck {
+		if v.awake() && !v.attacker && !v.flawed && v.isOver(now) && v.record != recordStuck {
 			counted = append(counted, number)
 		}
 	}

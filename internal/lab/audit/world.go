@@ -26,6 +26,8 @@ type world struct {
 
 type validator struct {
 	down, paused, attacker bool
+	// flawed is set while its build computes wrong results. Unlike an attack, that outlasts a restart.
+	flawed bool
 	// returning is from a restart until it votes. If its disk was lost, that
 	// stays so through further restarts.
 	returning, lostDisk bool
@@ -83,7 +85,9 @@ func (w *world) suffer(number int, fault workload.Fault) {
 		if v.life != nil {
 			v.life.until, v.life = fault.At, nil
 		}
-		v.down, v.paused, v.attacker = !restarts, false, false
+		v.down, v.paused, v.attacker, v.flawed = !restarts, false, false, v.flawed && !fault.Action.Installs()
+	case fault.Action == workload.Miscompute:
+		v.flawed = true
 	case fault.Action == workload.Pause || fault.Action == workload.Resume:
 		v.paused = fault.Action == workload.Pause
 	case fault.Action == workload.Byzantine:
@@ -148,7 +152,7 @@ func (w *world) pass(s span) {
 func (v *validator) awake() bool { return !v.down && !v.paused }
 
 // sound means surely awake, and honest.
-func (v *validator) sound() bool { return v.awake() && v.changing == 0 && !v.attacker }
+func (v *validator) sound() bool { return v.awake() && v.changing == 0 && !v.attacker && !v.flawed }
 
 // clique is the most counted stake of which all reach each other directly.
 func (w *world) clique(p *partition, counted func(*validator) bool) share {

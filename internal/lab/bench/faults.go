@@ -36,7 +36,7 @@ func timeline(faults []workload.Fault) []step {
 func (r *run) playFaults(ctx context.Context) {
 	var playing sync.WaitGroup
 	defer playing.Wait()
-	player, joined := r.cluster.Player(), r.now()
+	player, joined := r.cluster.Player(r.start), r.now()
 	var chosenByRole []int
 	for _, step := range timeline(r.workload.Faults) {
 		fault := r.workload.Faults[step.fault]

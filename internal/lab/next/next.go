@@ -1,4 +1,4 @@
-// Package next is a made-up protocol version, for rehearsing an upgrade. Only tidelab has it.
+// Package next has made-up builds for rehearsing an upgrade: a good one with a new protocol version, and a bad one. Only tidelab has them.
 package next
 
 import (

@@ -18,7 +18,7 @@ var faults = []fault{
 	killOne, cutPowerToOne, cutPowerInAJob, cutPowerToAll, killAll, pauseOne,
 	partition, spoilWeather, withholdSeals, slowOne, slowAll, slowDisk, setClockWrong,
 	fillDisk, damageChain, damageChainWhileDown, damageRecord, loseDisk, burst,
-	killLedgerNode, pauseLedgerNode, loseLedgerDisk,
+	killLedgerNode, pauseLedgerNode, loseLedgerDisk, miscompute,
 }
 
 func nothing() {}

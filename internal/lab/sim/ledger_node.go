@@ -3,7 +3,9 @@ package sim
 import (
 	"time"
 
+	"github.com/tidewater-clearing/tidewater/internal/lab/next"
 	"github.com/tidewater-clearing/tidewater/internal/lab/sim/costs"
+	"github.com/tidewater-clearing/tidewater/internal/lab/workload"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/wire"
 	"github.com/tidewater-clearing/tidewater/internal/validator/ledgernode"
@@ -130,6 +132,7 @@ func (p *process) openLedger(notices []messages.Notice) {
 	config := ledgernode.Config{
 		History: p.history, Table: notices[0].(messages.Table), Versions: p.versions(), Seed: w.drawSeed(),
 		Files: p.disk, Data: ledgerDirectory, Opening: openingPath, Store: p.storeOptions, Limits: w.limits,
+		Mistakes:  next.Flawed(func() workload.Flaw { return p.flaw }),
 		Transport: around.Transport, Jobs: around.Jobs, WrapHost: around.WrapHost, NewVerifier: around.NewVerifier,
 		Report: func(report messages.Report) { p.report(reports, report) }, Audience: ledgerAudience{p}, Log: p.logger(),
 	}

@@ -105,7 +105,11 @@ func (m *machine) isConnected() bool { return m.process != nil && !m.process.pau
 
 func (m *machine) servesDesks() bool {
 	p := m.desksNode()
-	return p != nil && !p.paused && m.isConnected() && !m.faulty && p.ledger.Status().Condition != condition.CatchingUp
+	if p == nil || p.paused || !m.isConnected() || m.faulty {
+		return false
+	}
+	state := p.ledger.Status().Condition
+	return state != condition.CatchingUp && state != condition.Halted
 }
 
 // replaceEntries has the desks leave the relays that are gone for others that answer.

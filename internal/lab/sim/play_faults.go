@@ -26,9 +26,13 @@ var players = map[workload.Action]func(*world, workload.Fault){
 			m.process.resume()
 		}
 	}),
-	workload.Partition: takeSides,
-	workload.Heal:      takeSides,
-	workload.Byzantine: toEach((*machine).misbehave),
+	workload.Miscompute: toEach(func(m *machine, fault workload.Fault) { m.flaw = fault.Flaw(int(m.index), dawn.Add(m.world.play.zero)) }),
+	workload.Upgrade:    toEach((*machine).restartWithBuild),
+	workload.Downgrade:  toEach((*machine).restartWithBuild),
+	workload.Mend:       toEach((*machine).restartWithBuild),
+	workload.Partition:  takeSides,
+	workload.Heal:       takeSides,
+	workload.Byzantine:  toEach((*machine).misbehave),
 }
 
 func (p *playing) schedule(fault workload.Fault) {
@@ -66,6 +70,13 @@ func (m *machine) restartWith(other *disk.Memory) {
 	}
 	m.held = 0
 	m.start()
+}
+
+func (m *machine) restartWithBuild(fault workload.Fault) {
+	m.kill()
+	m.upgraded = fault.Action == workload.Upgrade || fault.Action == workload.Mend && m.upgraded
+	m.replaceFlaw(fault.Flaw(int(m.index), dawn.Add(m.world.play.zero)))
+	m.restartWith(nil)
 }
 
 func takeSides(w *world, fault workload.Fault) {

@@ -17,12 +17,16 @@ import (
 
 // smallPlay has ten validators with equal stakes, of which the first eight are relays, each on a computer of its own.
 func smallPlay(length time.Duration, faults ...workload.Fault) Play {
+	return playOf(10, length, faults...)
+}
+
+func playOf(validators int, length time.Duration, faults ...workload.Fault) Play {
 	recipe := workload.DefaultRecipe()
-	recipe.Stakes, recipe.Members, recipe.Accounts, recipe.Bonds = slices.Repeat([]uint64{100}, 10), 12, 500, 50
+	recipe.Stakes, recipe.Members, recipe.Accounts, recipe.Bonds = slices.Repeat([]uint64{100}, validators), 12, 500, 50
 	recipe.Rate, recipe.Duration = 300, length
 	played := must.Get(workload.Generate(recipe))
 	played.Faults = faults
-	deployment := Deployment{Computers: 10, Cores: 2, Slowness: 1, Spread: 1, Tunnelled: true}
+	deployment := Deployment{Computers: validators, Cores: 2, Slowness: 1, Spread: 1, Tunnelled: true}
 	return Play{Deployment: deployment, Workload: played, Parameters: genesis.DefaultParameters(), Costs: costs.Measured()}
 }
 

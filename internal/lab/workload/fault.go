@@ -35,14 +35,21 @@ const (
 	// Upgrade restarts with a build that also supports the next protocol version, and Downgrade with one that doesn't.
 	Upgrade   Action = "upgrade"
 	Downgrade Action = "downgrade"
+	// Miscompute has the builds of running ledger nodes start to compute wrong results, until another build is installed.
+	Miscompute Action = "miscompute"
+	// Mend restarts with a build that repeats those results for the blocks that are already in the chain, and gets later ones right.
+	Mend Action = "mend"
 	// RequestVersion has the operators ask for the next protocol version.
 	RequestVersion Action = "request_version"
 )
 
 // Restarts reports whether the action ends with a fresh process.
 func (a Action) Restarts() bool {
-	return a == Restart || a == Upgrade || a == Downgrade || a.LosesDisk()
+	return a == Restart || a.Installs() || a.LosesDisk()
 }
+
+// Installs reports whether that process is of another build.
+func (a Action) Installs() bool { return a == Upgrade || a == Downgrade || a == Mend }
 
 // LosesDisk reports whether that process starts on an empty disk or an old one.
 func (a Action) LosesDisk() bool { return a == RestartEmptyDisk || a == RestartOldDisk }
@@ -91,6 +98,10 @@ type Fault struct {
 	Offset     Millis    `json:"offset_ms,omitempty"`
 	// Cores is what Starve leaves to each ledger node. Zero lifts the limit.
 	Cores float64 `json:"cores,omitempty"`
+	// Disagree gives each validator of Miscompute wrong results of its own. Otherwise all get the same.
+	Disagree bool `json:"disagree,omitempty"`
+	// FlawedFrom is the time of the Miscompute whose results Mend repeats.
+	FlawedFrom *Millis `json:"flawed_from_ms,omitempty"`
 	// Stakes are those that SetStake gives to Validators, in the same order.
 	Stakes []uint64 `json:"stakes,omitempty"`
 	// Members flood together, offering Rate instructions a second until Until.
@@ -176,6 +187,10 @@ func (f Fault) check(down []bool) error {
 		if f.DiskFrom == nil || *f.DiskFrom < 0 || *f.DiskFrom > f.At {
 			return errors.New("disk_from_ms: must be given, between 0 and at_ms")
 		}
+	case Mend:
+		if f.FlawedFrom == nil || *f.FlawedFrom < 0 || *f.FlawedFrom > f.At {
+			return errors.New("flawed_from_ms: must be given, between 0 and at_ms")
+		}
 	case Byzantine:
 		if !slices.Contains(behaviours, f.Behaviour) {
 			return fmt.Errorf("behaviour: %q is not one of %v", f.Behaviour, behaviours)
@@ -184,7 +199,7 @@ func (f Fault) check(down []bool) error {
 		if f.Cores < 0 {
 			return errors.New("cores: must not be negative")
 		}
-	case Kill, Restart, RestartEmptyDisk, Pause, Resume, Clock, RotateKeys, Upgrade, Downgrade:
+	case Kill, Restart, RestartEmptyDisk, Pause, Resume, Clock, RotateKeys, Upgrade, Downgrade, Miscompute:
 	default:
 		return errors.New("action: unknown")
 	}

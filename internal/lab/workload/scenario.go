@@ -35,6 +35,7 @@ var Scenarios = []Scenario{
 	{"handover", "the smallest 30% of stake returns, some with empty disks, and then the largest 30% is killed (lasts 150 s)", (*generator).handover},
 	{"dark", "everything loses power, and for a minute only 70% of stake is back (lasts 150 s)", (*generator).dark},
 	{"rolling-upgrade", "a new build crashes on 30% of stake and is rolled back, and then a good one takes effect (lasts 110 s)", (*generator).rollingUpgrade},
+	{"bad-upgrade", "the victims install a build that computes wrong results, and later go back (lasts 70 s)", (*generator).badUpgrade},
 	{"power-cut", "every validator loses power", (*generator).powerCut},
 	{"equivocate", "33% of stake equivocates across an even partition of the rest", (*generator).equivocate},
 	{"double-sign", "the victims equivocate, with no partition", misbehave(Equivocate)},

@@ -142,6 +142,7 @@ func (n *Network) Jointly(next *Network) (*Network, error) {
 	}
 	joint := n.seat(Jointly(next.next.Number), old, next.next, stake.Joint(n.Table, next.Table), keys)
 	joint.addRelays(next.relays)
+	joint.nextRelayStake = next.relayStake
 	return joint, nil
 }
 

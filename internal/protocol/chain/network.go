@@ -113,6 +113,20 @@ func (n *Network) Threshold(statement Statement) stake.Weight {
 	return n.Table.Threshold(stake.Quorum)
 }
 
+// ContestedThreshold is what an honest collector asks of an Execute certificate once it has seen ledger nodes disagree:
+// the Threshold, and a majority of the ledger nodes' own stake.
+//
+// Halfway through a bad upgrade, the old build and the new could each reach the Threshold. Validators would then be
+// split between two closing blocks, neither with a quorum, and the Once rule would keep them so for ever.
+func (n *Network) ContestedThreshold(statement Statement) stake.Weight {
+	threshold := n.Threshold(statement)
+	n, err := n.For(statement.Electorate)
+	if err != nil {
+		return threshold
+	}
+	return stake.Weight{Old: max(threshold.Old, n.relayStake/2+1), New: max(threshold.New, n.nextRelayStake/2+1)}
+}
+
 // Certifies reports whether the signers' votes are enough for a certificate of the statement.
 func (n *Network) Certifies(statement Statement, signers stake.Set) bool {
 	return stake.Weigh(n.Scale(statement), signers).Reaches(n.Threshold(statement))

@@ -134,6 +134,13 @@ func TestTheLedgerNodesCertificatesNeedTheirShareOfStake(t *testing.T) {
 	}
 }
 
+func TestNoTwoGroupsOfLedgerNodesBothReachTheContestedThreshold(t *testing.T) {
+	network := chaintest.New(t, []uint64{25, 25, 25, 25})
+	if threshold := network.ContestedThreshold(chain.Statement{Kind: chain.Execute, Height: 2}); threshold != stake.Both(51) {
+		t.Errorf("where every validator has a ledger node, it is %v", threshold)
+	}
+}
+
 // A third must never be enough, and the relays that are left when a third is gone must always be.
 func TestNoGenesisLetsAThirdForgeOrBlockACheck(t *testing.T) {
 	for percent, valid := range map[uint32]bool{33: false, 34: true, 41: true, 42: false} {

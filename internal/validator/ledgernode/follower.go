@@ -87,7 +87,7 @@ func (n *Node) notify(now time.Time, notice link.Notice) {
 	n.news = true
 	switch notice := notice.(type) {
 	case link.Validated:
-		if notice.Block.Height <= n.forest.Final().Height {
+		if notice.Block.Height <= n.forest.Final().Height || !notice.Block.HasItsContents() { // An outline would be executed as an empty block.
 			return
 		}
 		n.forest.Add(notice.Block)

@@ -96,6 +96,18 @@ func TestALedgerNodeRaisesTheAlarmOnAFalseClosingBlockThatItIsNeverShown(t *test
 	}
 }
 
+// A validator that has just stopped being a relay keeps only outlines, and may have its ledger node a moment longer.
+func TestALedgerNodeNeverExecutesAnOutline(t *testing.T) {
+	f := newTestFollower(t)
+	block := f.child(f.Origin.Block, 0)
+	block.Batches = []chain.Hash{{1}}
+	block.Contents = chain.ContentsHash(block.Batches)
+	f.tell(link.Validated{Block: block.Outline(), Favourite: true}, f.certified(block, chain.Ratify))
+	if len(f.branch) > 0 || f.want.Block != block.Hash() {
+		t.Errorf("it executes %v, and asks for %v", f.branch, f.want)
+	}
+}
+
 func TestALedgerNodeDoesNotUndoACandidateToExecuteALaterOne(t *testing.T) {
 	f := newTestFollower(t)
 	first, later := f.child(f.Origin.Block, 0), f.child(f.Origin.Block, 1)

@@ -104,6 +104,8 @@ type Config struct {
 	// Limits and NewVerifier, if set, let the simulator shrink the ledger and stand in for desks' signatures.
 	Limits      ledger.Limits
 	NewVerifier func(instruction.KeySource) replica.Verifier
+	// Mistakes are nil in a sound build.
+	Mistakes replica.Mistakes
 	// ExtraPieces is as in catchup.Config.
 	ExtraPieces int
 }
@@ -166,7 +168,8 @@ func (n *Node) openLedger() (err error) {
 		return err
 	}
 	settings := replica.Config{
-		Store: n.store, Network: n.network, Versions: c.Versions, Seed: n.seedFor("replica"), Limits: c.Limits, NewVerifier: c.NewVerifier,
+		Store: n.store, Network: n.network, Versions: c.Versions, Seed: n.seedFor("replica"),
+		Limits: c.Limits, NewVerifier: c.NewVerifier, Mistakes: c.Mistakes,
 	}
 	switch opening, err := c.Files.Open(c.Opening); {
 	case err == nil:

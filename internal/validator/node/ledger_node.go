@@ -161,7 +161,7 @@ func (l *ledgerNode) open() (err error) {
 		History: l.history, Table: l.table, Versions: l.Versions, Files: l.FS, Data: l.data, Opening: l.Home.Paths.Opening,
 		Store:  store.Options{Archive: history.Archive, KeepHeights: history.KeepBlocks, KeepCheckpoints: relayCheckpoints},
 		Report: l.link.Send, Transport: &l.loop.outgoing, Jobs: &l.loop.lanes, Audience: l, Log: l.log,
-		WrapHost: l.wiring.WrapHost, NewVerifier: l.wiring.NewVerifier,
+		WrapHost: l.wiring.WrapHost, NewVerifier: l.wiring.NewVerifier, Mistakes: l.Mistakes,
 	}
 	rand.Read(settings.Seed[:])
 	l.node, err = ledgernode.Open(settings, l.Now)

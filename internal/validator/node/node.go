@@ -35,6 +35,8 @@ type Options struct {
 	Log          io.Writer
 	// Versions are those of the protocol that the node supports. If there are none, it supports the released ones.
 	Versions replica.Versions
+	// Mistakes, if not nil, make its ledger node a bad build.
+	Mistakes replica.Mistakes
 	// OwnsProcess lets the node tune the Go runtime.
 	OwnsProcess bool
 	// Shaper, if not nil, imitates a wide-area network.

@@ -230,9 +230,18 @@ func (r *Router) tallyOf(statement chain.Statement) *tally {
 			t.rivals = append(t.rivals, other.statement)
 			other.rivals = appendBounded(other.rivals, maxRivals, statement)
 		}
+		if giveOtherResults(statement, other.statement) {
+			t.threshold = t.network.ContestedThreshold(statement)
+			other.threshold = t.threshold
+		}
 	}
 	s.tallies, s.byStatement[statement] = append(s.tallies, t), t
 	return t
+}
+
+// giveOtherResults reports whether two different statements are ledger nodes' for one closing block's place.
+func giveOtherResults(a, b chain.Statement) bool {
+	return a.Kind == chain.Execute && b.Kind == chain.Execute && a.Electorate == b.Electorate && a.Height == b.Height && a.Iteration == b.Iteration
 }
 
 func (s *relay) partOf(t *tally, source stake.Index) *part {

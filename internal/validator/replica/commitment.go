@@ -60,6 +60,13 @@ func (c *commitment) extend(seed saltSeed, outcomes, positions chain.Hash, refs 
 	c.refs.extend(refs)
 }
 
+// cover has the running hash cover more, if there is any.
+func (c *commitment) cover(more []byte) {
+	if len(more) > 0 {
+		c.running = sha256.Sum256(slices.Concat(more, c.running[:]))
+	}
+}
+
 // state is in two steps, so that a member's statement can show the holdings' root without the running hash, which is secret.
 func (s Summary) state() chain.Hash { return portfolio.State(s.rest(), s.vouched.holdings) }
 

@@ -38,6 +38,8 @@ type Config struct {
 	Versions Versions
 	// Limits, if not zero, replace the ledger's, which no test could reach.
 	Limits ledger.Limits
+	// Mistakes are nil in a sound build.
+	Mistakes Mistakes
 	// NewVerifier, if not nil, stands in for instruction.NewVerifier.
 	NewVerifier func(instruction.KeySource) Verifier
 }
@@ -53,7 +55,7 @@ type Verifier interface {
 // So after damage it may come up lower than it stopped, and the node must catch
 // up before it answers. If sound data can't be used, Open fails and deletes nothing.
 func Open(config Config) (*Replica, error) {
-	r := &Replica{store: config.Store, network: config.Network, limits: config.Limits, withoutOpening: config.Opening == nil}
+	r := &Replica{store: config.Store, network: config.Network, limits: config.Limits, mistakes: config.Mistakes, withoutOpening: config.Opening == nil}
 	r.saveDelay, r.versions = rand.New(rand.NewChaCha8(config.Seed)).Float64()/4, config.Versions
 	if r.versions == nil {
 		r.versions = Released()
@@ -224,7 +226,8 @@ func (r *Replica) adopt(start *base) error {
 	if err := r.levelStore(start); err != nil {
 		return err
 	}
-	start.ledger.Limits, r.scheduled = cmp.Or(r.limits, start.ledger.Limits), start.final.Height
+	r.limits, r.scheduled = cmp.Or(r.limits, start.ledger.Limits), start.final.Height
+	start.ledger.Limits = r.limits
 	if history := epoch.HistoryOf(r.network); history != nil {
 		start.ledger.Scheme = history.Scheme()
 	}

@@ -12,7 +12,6 @@ package replica
 
 import (
 	"cmp"
-	"crypto/sha256"
 	"errors"
 	"fmt"
 	"maps"
@@ -46,6 +45,7 @@ type Replica struct {
 	network        *chain.Network
 	limits         ledger.Limits
 	versions       Versions
+	mistakes       Mistakes
 	verifier       Verifier
 	view           atomic.Pointer[view]
 	preview        atomic.Pointer[Preview]
@@ -172,6 +172,9 @@ func (r *Replica) undoTo(length int) {
 
 func (r *Replica) apply(e *execution) error {
 	block := ledger.Block{Time: int64(e.block.Time), Bodies: bodiesOf(e.batches), Starts: e.block.Starts(), Retires: e.block.Retires()}
+	if r.mistakes != nil {
+		r.ledger.Limits = r.mistakes.Limits(e.block, r.limits)
+	}
 	effects, err := r.ledger.Apply(block, history{r.store.Refs(), r.view.Load().refs.Remembered})
 	if err != nil {
 		return err
@@ -192,7 +195,10 @@ func (r *Replica) apply(e *execution) error {
 	e.results.Outcomes, e.results.Change = e.outcomes.crown.Root(), effects.Succession.ChangeHash()
 	e.commitment.extend(seed, e.results.Outcomes, effects.Positions, e.refs)
 	if covers := r.versions[version].AlsoCovers; covers != nil {
-		e.commitment.running = sha256.Sum256(append(covers(&e.block.Header), e.commitment.running[:]...))
+		e.commitment.cover(covers(&e.block.Header))
+	}
+	if r.mistakes != nil {
+		e.commitment.cover(r.mistakes.AlsoCovers(e.block))
 	}
 	r.applied = append(r.applied, e)
 	err = r.followCheckpoints(e, &effects)

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
+	"github.com/tidewater-clearing/tidewater/internal/validator/ledger"
 )
 
 // Rules are what one version of the protocol does its own way.
@@ -36,6 +37,14 @@ func (v Versions) Check(version uint32) error {
 		return nil
 	}
 	return &UnsupportedError{version, v.List()}
+}
+
+// Mistakes make a replica compute wrong results, for rehearsing a bad upgrade. No released program has any.
+type Mistakes interface {
+	// Limits returns those under which the ledger is to execute a block.
+	Limits(block *chain.Block, right ledger.Limits) ledger.Limits
+	// AlsoCovers returns more for the running hash of the state to cover, or nil.
+	AlsoCovers(*chain.Block) []byte
 }
 
 // An UnsupportedError means that the chain has moved to a version that this build can't follow. Nothing is wrong with its data.

@@ -134,7 +134,7 @@ func (r *Report) summarizeFaults() {
 			summary.CaughtUp = r.byReturnGroup(fault.Fault, ready)
 			summary.FirstVote = r.byReturnGroup(fault.Fault, r.firstVotes(fault.Fault, r.played[index+1:]))
 		}
-		if fault.Action == workload.Byzantine {
+		if fault.Action == workload.Byzantine || fault.Action == workload.Miscompute {
 			summary.During = new(r.waitsBetween(fault.At, nextAfter(fault.At, r.played[index+1:])))
 		}
 		r.Summary.Faults = append(r.Summary.Faults, summary)

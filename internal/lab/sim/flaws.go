@@ -1,0 +1,50 @@
+package sim
+
+import (
+	"errors"
+	"io/fs"
+	"path/filepath"
+
+	"github.com/tidewater-clearing/tidewater/internal/lab/workload"
+	"github.com/tidewater-clearing/tidewater/internal/must"
+	"github.com/tidewater-clearing/tidewater/internal/validator/ledgernode"
+	"github.com/tidewater-clearing/tidewater/internal/validator/replica"
+	"github.com/tidewater-clearing/tidewater/internal/validator/store/disk"
+)
+
+// miscompute gives some of the spare stake a build that computes wrong results, all the same ones. That is
+// under a third of stake, so nobody else may notice. It ends as the documents say: the old build, and no alarm's file.
+func miscompute(w *world) func() {
+	flaw := workload.Flaw{From: dawn.Add(w.now + 2*w.network.Parameters.ClockTolerance.Duration())} // No block is dated that late yet.
+	return w.onAll(func(m *machine) func() {
+		if !m.isSpare() || m.faulty || m.flaw.IsOpen() || w.chance(0.2) {
+			return nothing
+		}
+		w.note("FAULT %v computes wrong results", m)
+		m.flaw = flaw
+		return func() {
+			defer m.holdWithoutPower()()
+			m.replaceFlaw(workload.Flaw{})
+		}
+	})
+}
+
+// replaceFlaw installs another build on a machine whose ledger node is down, and removes any alarm, from its backup too.
+func (m *machine) replaceFlaw(flaw workload.Flaw) {
+	m.flaw = flaw
+	removeAlarm(m.disk.Memory)
+	if m.backup != nil {
+		removeAlarm(m.backup)
+	}
+}
+
+func removeAlarm(from *disk.Memory) {
+	if err := from.Remove(filepath.Join(ledgerDirectory, ledgernode.AlarmFile)); !errors.Is(err, fs.ErrNotExist) {
+		must.Do(errors.Join(err, from.SyncDirectory(ledgerDirectory)))
+	}
+}
+
+// isFoundOut reports whether a flawed build has refused to start, because it can't repeat the results on its disk.
+func (m *machine) isFoundOut(err error) bool {
+	return m.flaw.IsOpen() && errors.Is(err, replica.ErrDiverged)
+}

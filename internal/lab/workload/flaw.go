@@ -1,0 +1,53 @@
+package workload
+
+import "time"
+
+// flawLead is how long after its fault a flaw begins or ends. Every ledger node has been told by then, so all treat the same blocks alike.
+const flawLead = time.Second
+
+// A Flaw says in which blocks a build computes wrong results. The zero Flaw is a sound build.
+//
+// It goes by the blocks' own times, because a real flaw depends on what is in a block, and not on when a node
+// happens to execute it. So a ledger node that starts again, or replays the chain, repeats its mistakes exactly.
+type Flaw struct {
+	From time.Time `json:"from,omitzero"`
+	// Until is zero unless the build has been mended, and keeps the flaw only for the blocks that are already in the chain.
+	Until time.Time `json:"until,omitzero"`
+	// Builds with the same Variant get the same wrong results.
+	Variant int `json:"variant,omitempty"`
+}
+
+// Affects reports whether the flaw applies to a block of that time.
+func (f Flaw) Affects(block time.Time) bool {
+	return !f.From.IsZero() && !block.Before(f.From) && (f.Until.IsZero() || block.Before(f.Until))
+}
+
+// IsOpen reports whether new blocks are affected.
+func (f Flaw) IsOpen() bool { return !f.From.IsZero() && f.Until.IsZero() }
+
+// Flaw returns the flaw that a validator's build has after Miscompute, or an action that Installs. The workload's clock started at zero.
+func (f Fault) Flaw(validator int, zero time.Time) Flaw {
+	when := func(at Millis) time.Time { return zero.Add(at.Duration() + flawLead).Truncate(time.Millisecond) }
+	switch {
+	case f.Action == Mend:
+		return Flaw{From: when(*f.FlawedFrom), Until: when(f.At)}
+	case f.Action != Miscompute:
+		return Flaw{}
+	case f.Disagree:
+		return Flaw{From: when(f.At), Variant: 1 + validator}
+	}
+	return Flaw{From: when(f.At)}
+}
+
+// badUpgrade has the flaw show only once the victims are back and vouch for blocks, which is when it can do most harm.
+func (g *generator) badUpgrade() error {
+	const installed, shows, rolledBack = 5_000, 20_000, 45_000
+	g.lastAtLeast(70 * time.Second)
+	victims := g.victims(g.Victims, g.Recipe.Share)
+	g.add(
+		Fault{At: installed, Action: Upgrade, Validators: victims},
+		Fault{At: shows, Action: Miscompute, Validators: victims},
+		Fault{At: rolledBack, Action: Downgrade, Validators: victims},
+	)
+	return nil
+}
