@@ -44,6 +44,8 @@ The simulator has three new faults for this: a ledger node alone is killed, is p
 
 - **A validator that learnt of a final block from its ledger node didn't announce it.** In one process the ledger had done that. With a lost signing record on a stalled chain, the validator then stayed at "height 0 of 5" for ever,
   and never told its operator about `override-record`. `TestACorruptSigningRecordStopsTheSigningUntilOverridden` found it.
+- **The validator didn't notice that the other machine had gone.** Keep-alive probes only an idle connection, and a validator always has something to send. With the cable pulled between two network namespaces, the ledger node
+  stopped after 10 s, while the validator said that all was well until the cable was back. Unacknowledged data now has the same limit.
 
 ## What it doesn't do
 

@@ -233,6 +233,8 @@ var mutants = []mutant{
 		`total%3*2/3 + 1`, `(total%3*2+2)/3`, []string{stake}},
 	{"one unit short of their share certifies Check and Execute", chain + "/network.go",
 		`n.Parameters.CheckStakePercent) }`, `n.Parameters.CheckStakePercent) - 1 }`, []string{chain, receipt}},
+	{"two builds that disagree both get an Execute certificate", overlay + "/tally.go",
+		`if giveOtherResults(statement, other.statement) {`, `if false {`, []string{sim}},
 	{"half the seats validate", chain + "/network.go",
 		`stake.Quorum(uint64(n.Parameters.CommitteeSeats))`, `uint64(n.Parameters.CommitteeSeats)/2 + 1`, []string{chain, receipt}},
 	{"an Execute certificate validates a block with contents", chain + "/network.go",

@@ -102,6 +102,9 @@ func runLedgerNode(ctx context.Context, options Options, wiring *Wiring, stream 
 	l.log = l.log.With("process", "ledger")
 	defer l.close()
 	err := l.run(ctx, stream)
+	if errors.Is(err, socket.ErrClosed) {
+		l.log.Info("the link to the validator has ended", "reason", err)
+	}
 	if errors.Is(err, socket.ErrClosed) || errors.Is(err, context.Canceled) {
 		return nil
 	}

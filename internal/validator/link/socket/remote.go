@@ -19,7 +19,10 @@ import (
 // handshakeTimeout is how long a caller has to prove itself.
 const handshakeTimeout = 5 * time.Second
 
-// keepAlive notices within ten seconds that the other machine has gone without a word.
+// maxSilence is how long it takes to notice that the other machine has gone without a word.
+const maxSilence = 10 * time.Second
+
+// keepAlive notices that on an idle link, and boundSilence on a busy one.
 var keepAlive = net.KeepAliveConfig{Enable: true, Idle: 4 * time.Second, Interval: 2 * time.Second, Count: 3}
 
 // Pair returns the two ends of a Unix socket. It has no name, so no other process can connect to it. The second is a file, to be given to a child.
@@ -50,13 +53,13 @@ func FromFile(file *os.File) (net.Conn, error) {
 
 // Dial connects a validator to a ledger node on another machine.
 func Dial(ctx context.Context, address string, key ed25519.PrivateKey) (net.Conn, error) {
-	dialer := tls.Dialer{NetDialer: &net.Dialer{Timeout: handshakeTimeout, KeepAliveConfig: keepAlive}, Config: sharing(key)}
+	dialer := tls.Dialer{NetDialer: &net.Dialer{Timeout: handshakeTimeout, KeepAliveConfig: keepAlive, Control: boundSilence}, Config: sharing(key)}
 	return dialer.DialContext(ctx, "tcp", address)
 }
 
 // Listen opens the port at which a ledger node's machine waits for its validator.
 func Listen(ctx context.Context, address string) (net.Listener, error) {
-	return (&net.ListenConfig{KeepAliveConfig: keepAlive}).Listen(ctx, "tcp", address)
+	return (&net.ListenConfig{KeepAliveConfig: keepAlive, Control: boundSilence}).Listen(ctx, "tcp", address)
 }
 
 // Accept sends on each connection whose caller has proved that it has the key. It closes the listener when ctx ends.
