@@ -1,8 +1,8 @@
 // Package job is how a validator's deterministic parts get slow work done.
 //
-// Those parts (consensus, overlay, mempool, catch-up and the engine that joins them) all
-// run on one loop, one call at a time, and need no locks. Votes pass through that
-// loop too, so nothing on it may wait for the disk or take long. A part hands such
+// A validator's parts all run on one loop, and so do its ledger node's, one call at a time,
+// and they need no locks. Votes and verdicts pass through those
+// loops too, so nothing on them may wait for the disk or take long. A part hands such
 // work to a Runner instead, and hears of the result in a later call on the loop.
 //
 // A real node runs jobs on threads. The simulator runs them on a simulated machine
