@@ -71,6 +71,18 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "The votes of {{ $labels.instance }} wait {{ $value | humanizeDuration }} for its disk."}
 
+      - alert: TidewaterShortOfCores
+        expr: avg_over_time(tidewater_short{of="cores"}[5m]) > 0.5
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} is short of cores. It slows every quorum that needs it."}
+
+      - alert: TidewaterShortOfBandwidth
+        expr: avg_over_time(tidewater_short{of="bandwidth"}[5m]) > 0.5
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "Packets are queued or lost on most links of {{ $labels.instance }}."}
+
       - alert: TidewaterPermitExpires
         expr: tidewater_permit_expiry_seconds - time() < 14 * 86400
         for: 10m

@@ -32,6 +32,8 @@ type timers struct {
 	rounds    [5]time.Duration
 	observed  int
 	doublings int
+	// slowdown is at least 1: see Core.SlowDown.
+	slowdown float64
 }
 
 // proposerWait is how long a relay waits to hear from a proposer, which takes
@@ -82,6 +84,7 @@ func newTimers(parameters genesis.Parameters) timers {
 		interval:      parameters.BlockInterval.Duration(),
 		timeout:       parameters.IterationTimeout.Duration(),
 		emergencyWait: parameters.EmergencyWait.Duration(),
+		slowdown:      1,
 	}
 }
 
@@ -91,11 +94,15 @@ func (t *timers) observeRound(round time.Duration) {
 	t.stretch()
 }
 
+func (t *timers) least() time.Duration {
+	return time.Duration(min(float64(t.parameters.IterationTimeout.Duration())*t.slowdown, float64(t.parameters.MaxIterationTimeout.Duration())))
+}
+
 func (t *timers) stretch() {
-	least, most := t.parameters.IterationTimeout.Duration(), t.parameters.MaxIterationTimeout.Duration()
+	usual, most := t.parameters.IterationTimeout.Duration(), t.parameters.MaxIterationTimeout.Duration()
 	// Proposing and validating take up to two rounds' worth of trips.
-	t.timeout = min(max(least, 2*slices.Min(t.rounds[:])), most)
-	t.emergencyWait = time.Duration(float64(t.parameters.EmergencyWait.Duration()) * float64(t.timeout) / float64(least))
+	t.timeout = min(max(t.least(), 2*slices.Min(t.rounds[:])), most)
+	t.emergencyWait = time.Duration(float64(t.parameters.EmergencyWait.Duration()) * float64(t.timeout) / float64(usual))
 }
 
 // observeHeight adapts the emergency wait to blocks that are slow to check while votes are quick, as

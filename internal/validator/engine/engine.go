@@ -178,6 +178,13 @@ func (e *Engine) Tick(now time.Time) {
 	e.settle(now)
 }
 
+// SlowDown is consensus.Core.SlowDown.
+func (e *Engine) SlowDown(factor float64) {
+	if !e.halted() && !e.idle {
+		e.router.SlowDown(factor)
+	}
+}
+
 // Deadline returns when the engine next needs a Tick, or zero if it never will. Any call or job may change it.
 func (e *Engine) Deadline() time.Time {
 	switch {

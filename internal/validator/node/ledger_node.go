@@ -117,7 +117,7 @@ func (l *ledgerNode) run(ctx context.Context, stream net.Conn) error {
 		return err
 	}
 	l.assemble()
-	status, parts := l.node.Status(), []func(context.Context) error{l.servePeers, l.followValidator, l.watch, l.serveAdmin}
+	status, parts := l.node.Status(), []func(context.Context) error{l.servePeers, l.followValidator, l.watch, l.serveAdmin, l.reportPressure}
 	if status.Relay {
 		if err := l.listenForDesks(); err != nil {
 			return err

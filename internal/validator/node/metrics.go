@@ -17,6 +17,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/validator/ledgernode"
 	"github.com/tidewater-clearing/tidewater/internal/validator/mempool"
 	"github.com/tidewater-clearing/tidewater/internal/validator/peer"
+	"github.com/tidewater-clearing/tidewater/internal/validator/pressure"
 	v1 "github.com/tidewater-clearing/tidewater/proto/tidewater/v1"
 )
 
@@ -70,6 +71,7 @@ func (m *metrics) watchValidator(v *validator) {
 	v.steps[engine.Saving] = m.histogram("vote_sync_seconds", "Time that a vote waits for the disk.", 0.001)
 	m.watchStanding(&v.front, v.self, v.engine.Evidence)
 	m.watchPeers(v.transport, peer.Consensus)
+	m.watchPressure(v.pressure)
 	m.gauge("relay", "1 if this validator is a relay, and so should have a ledger node.", nil, func() uint64 { return oneIf(v.engine.Status().Relay) })
 	m.gauge("ledger_node_linked", "1 if this validator's ledger node is following the chain.", nil, func() uint64 { return oneIf(v.engine.Status().Followed) })
 	m.counter("ledger_node_starts_total", "Times that this validator has started a ledger node, or linked to one.", nil, v.supervisor.starts.Load)
@@ -99,10 +101,17 @@ func (m *metrics) watchPeers(transport *peer.Transport, channels ...peer.Channel
 	}
 }
 
+func (m *metrics) watchPressure(gauge *pressure.Gauge) {
+	const help = "1 if this process has lately been short of the resource."
+	m.gauge("short", help, prometheus.Labels{"of": "cores"}, func() uint64 { return oneIf(gauge.Reading().ShortOfCores()) })
+	m.gauge("short", help, prometheus.Labels{"of": "bandwidth"}, func() uint64 { return oneIf(gauge.Reading().ShortOfBandwidth()) })
+}
+
 func (m *metrics) watchLedgerNode(l *ledgerNode) {
 	l.executing = m.histogram("execution_seconds", "Time to execute a block.", 0.004)
 	m.watchStanding(&l.front, l.table.Self, l.node.Evidence)
 	m.watchPeers(l.transport, peer.Batch, peer.CatchUp)
+	m.watchPressure(l.pressure)
 	pool := func() (stats mempool.Stats) {
 		l.loop.inTurn(func(time.Time) { stats = l.node.PoolStats() })
 		return stats

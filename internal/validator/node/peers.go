@@ -8,6 +8,7 @@ import (
 
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/validator/peer"
+	"github.com/tidewater-clearing/tidewater/internal/validator/pressure"
 )
 
 // A peerNode is a node that has peers and runs a state machine: a validator or a ledger node.
@@ -16,9 +17,12 @@ type peerNode struct {
 	loop         *loop
 	transport    *peer.Transport
 	peerListener net.Listener
+	pressure     *pressure.Gauge
 }
 
-func newPeerNode(front front) peerNode { return peerNode{front: front, loop: newLoop(front.Now)} }
+func newPeerNode(front front) peerNode {
+	return peerNode{front: front, loop: newLoop(front.Now), pressure: new(pressure.Gauge)}
+}
 
 func (p *peerNode) makeTransport(network chain.Hash, key ed25519.PrivateKey) {
 	p.transport = peer.New(peer.Config{ChainID: network, Directory: peer.Directory{Key: key}, Version: slices.Max(p.versions), Shaper: p.Shaper, Logger: p.log})

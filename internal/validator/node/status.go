@@ -22,7 +22,7 @@ var apiConditions = [condition.Conditions]api.Condition{
 func (v *validator) describe() api.Status {
 	status := v.engine.Status()
 	return api.Status{
-		Condition: apiConditions[status.Condition], Reason: status.Reason(), Voting: status.Voting, StakePresent: status.Present,
+		Condition: apiConditions[status.Condition], Reason: v.withShortage(status.Reason()), Voting: status.Voting, StakePresent: status.Present,
 		CatchUp: api.Progress{Height: status.Final, Target: status.Target},
 		Unsure:  status.Unsure, Halted: status.Stopped != nil, Stopped: status.Stopped != nil, Final: status.Newest,
 		Electorate: status.Electorate, Proposal: v.describeProposal(status.Roster.Proposed, status.Final, status.ReadyStake), Versions: v.versions,
@@ -34,7 +34,7 @@ func (l *ledgerNode) describe() api.Status {
 	status := l.node.Status()
 	final, validator, halted := status.Final.Height, status.Validator, status.Condition == condition.Halted
 	return api.Status{
-		Condition: apiConditions[status.Condition], Reason: status.Reason(), Voting: validator.Voting && !halted, StakePresent: validator.Present,
+		Condition: apiConditions[status.Condition], Reason: l.withShortage(status.Reason()), Voting: validator.Voting && !halted, StakePresent: validator.Present,
 		CatchUp: api.Progress{Height: final, Target: max(final, validator.Final)},
 		Unsure:  status.Unsure, Fetched: status.Fetched, Halted: halted, Stopped: halted && status.Alarm == "", Final: status.Final,
 		Electorate: status.Electorate, Proposal: l.describeProposal(status.Roster.Proposed, final, validator.Ready), Versions: l.versions,

@@ -25,10 +25,8 @@ func (r *Router) answerWait() time.Duration { return r.core.Timeout() * 2 / 3 }
 
 // collectorWait (400 ms) is how long the collectors have, before votes go to the anchors
 // too. It alone doesn't stretch on a slow network. Otherwise faulty collectors could answer just in time, have
-// that taken for one, and so earn a longer wait at every height.
-func (r *Router) collectorWait() time.Duration {
-	return r.network().Parameters.IterationTimeout.Duration() * 2 / 3
-}
+// that taken for one, and so earn a longer wait at every height. It does stretch on a machine that is short of cores.
+func (r *Router) collectorWait() time.Duration { return r.core.LeastTimeout() * 2 / 3 }
 
 // standingTime (1.2 s) is how long a relay's question stands. One that is still waiting asks again before then.
 func (r *Router) standingTime() time.Duration { return 2 * r.core.Timeout() }

@@ -2,6 +2,7 @@ package peer
 
 import (
 	"net"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -28,4 +29,27 @@ func tune(socket net.Conn) error {
 		}
 		_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, maxUnsent)
 	})
+}
+
+func pathOf(socket net.Conn) (found path, known bool) {
+	// recovering is the kernel's TCP_CA_Recovery, the first of the two states in which it sends lost packets again.
+	const recovering = 3
+	tcp, ok := socket.(*net.TCPConn)
+	if !ok {
+		return found, false
+	}
+	raw, err := tcp.SyscallConn()
+	if err != nil {
+		return found, false
+	}
+	_ = raw.Control(func(descriptor uintptr) { // It fails only if the socket has just been closed.
+		if info, err := unix.GetsockoptTCPInfo(int(descriptor), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
+			found, known = path{
+				queueing: (time.Duration(info.Rtt) - time.Duration(info.Min_rtt)) * time.Microsecond,
+				losing:   info.Ca_state >= recovering,
+				quietFor: time.Duration(info.Last_ack_recv) * time.Millisecond,
+			}, true
+		}
+	})
+	return found, known
 }

@@ -25,6 +25,8 @@ type Spread struct {
 type Costs struct {
 	Validators int    `json:"validators"`
 	Cores      Spread `json:"cores"`
+	// Waiting is how many of its threads were waiting for a core, on average.
+	Waiting Spread `json:"threads_waiting"`
 	// RSS and Disk are each validator's highest sample.
 	RSS  Spread `json:"rss_mb"`
 	Disk Spread `json:"disk_mb"`
@@ -37,10 +39,10 @@ const all = "all"
 
 // usage is what one validator used.
 type usage struct {
-	validator      int
-	awake, cpu     workload.Millis
-	resident, disk int64
-	sent, received map[string]int64
+	validator          int
+	awake, cpu, queued workload.Millis
+	resident, disk     int64
+	sent, received     map[string]int64
 }
 
 // usages adds up the steps between samples. A step backwards is the start of
@@ -63,6 +65,7 @@ func (r *Report) usages(from, until workload.Millis, part func(record.Sample) re
 func (u *usage) add(before, after record.Sample) {
 	u.awake += after.Awake - before.Awake
 	u.cpu += max(0, after.CPU-before.CPU)
+	u.queued += max(0, after.Queued-before.Queued)
 	u.resident, u.disk = max(u.resident, before.Resident, after.Resident), max(u.disk, after.Disk)
 	addTraffic(u.sent, before.Sent, after.Sent)
 	addTraffic(u.received, before.Received, after.Received)
@@ -82,6 +85,7 @@ const consensusChannel = "consensus"
 func validatorPart(both record.Sample) record.Sample {
 	ledger := cmp.Or(both.Ledger, new(record.LedgerSample))
 	both.CPU, both.Resident, both.Disk = both.CPU-ledger.CPU, both.Resident-ledger.Resident, both.Disk-ledger.Disk
+	both.Queued -= ledger.Queued
 	both.Sent, both.Received = channelsOf(both.Sent, false), channelsOf(both.Received, false)
 	return both
 }
@@ -90,6 +94,7 @@ func validatorPart(both record.Sample) record.Sample {
 func ledgerPart(both record.Sample) record.Sample {
 	ledger := cmp.Or(both.Ledger, new(record.LedgerSample))
 	both.CPU, both.Resident, both.Disk = ledger.CPU, ledger.Resident, ledger.Disk
+	both.Queued = ledger.Queued
 	both.Sent, both.Received = channelsOf(both.Sent, true), channelsOf(both.Received, true)
 	return both
 }
@@ -168,6 +173,7 @@ func (r *Report) costsBetween(from, until workload.Millis, except []int) map[str
 		costs[name] = Costs{
 			Validators: len(group),
 			Cores:      spread(group, 4, func(u *usage) float64 { return float64(u.cpu) / float64(u.awake) }),
+			Waiting:    spread(group, 2, func(u *usage) float64 { return float64(u.queued) / float64(u.awake) }),
 			RSS:        spread(group, 1, func(u *usage) float64 { return float64(u.resident) / megabyte }),
 			Disk:       spread(group, 1, func(u *usage) float64 { return float64(u.disk) / megabyte }),
 			Sent:       traffic(group, func(u *usage) map[string]int64 { return u.sent }),

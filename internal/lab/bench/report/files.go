@@ -112,7 +112,8 @@ func (s *Summary) Print(terminal io.Writer) {
 func (s *Summary) printCosts(out io.Writer) {
 	for _, group := range groups {
 		if costs, measured := s.Costs[group]; measured {
-			fmt.Fprintf(out, "%s (%d)\t%.3f core (busiest %.3f), %.0f MB, sends %s (busiest %s), receives %s\n", group, costs.Validators, costs.Cores.Mean, costs.Cores.Max,
+			fmt.Fprintf(out, "%s (%d)\t%.3f core (busiest %.3f), %.2f threads wait (most %.2f), %.0f MB, sends %s (busiest %s), receives %s\n",
+				group, costs.Validators, costs.Cores.Mean, costs.Cores.Max, costs.Waiting.Median, costs.Waiting.Max,
 				costs.RSS.Median, byteRate(costs.Sent[all].Mean), byteRate(costs.Sent[all].Max), byteRate(costs.Received[all].Mean))
 		}
 	}

@@ -1,0 +1,39 @@
+package node
+
+import (
+	"context"
+	"strings"
+	"time"
+
+	"github.com/tidewater-clearing/tidewater/internal/validator/pressure"
+)
+
+// watchPressure keeps the gauge up to date, and passes each reading on. A node that shares its process can't tell its own usage.
+func (p *peerNode) watchPressure(ctx context.Context, each func(pressure.Reading)) error {
+	for wasShort := false; p.OwnsProcess && sleep(ctx, pressure.Interval); {
+		p.pressure.Update(pressure.OwnUsage(), p.transport.Congestion())
+		reading := p.pressure.Reading()
+		each(reading)
+		shortage := reading.Shortage()
+		if shortage != "" && !wasShort {
+			p.log.Warn("this machine is too small for its work", "shortage", shortage)
+		}
+		wasShort = shortage != ""
+	}
+	return nil
+}
+
+// withShortage adds what the machine lacks to the reason in a status.
+func (p *peerNode) withShortage(reason string) string {
+	return strings.Trim(reason+"; "+p.pressure.Reading().Shortage(), "; ")
+}
+
+func (v *validator) adaptToPressure(ctx context.Context) error {
+	return v.watchPressure(ctx, func(reading pressure.Reading) {
+		v.loop.inTurn(func(time.Time) { v.engine.SlowDown(reading.Slowdown()) })
+	})
+}
+
+func (l *ledgerNode) reportPressure(ctx context.Context) error {
+	return l.watchPressure(ctx, func(pressure.Reading) {})
+}

@@ -1,0 +1,112 @@
+// Package pressure tells whether a node is short of cores or of bandwidth.
+//
+// It goes by what the kernel says of this process and its sockets, and never by how soon peers answer. So it points
+// at the machine that needs attention, and faulty peers can't move it except by really using up that machine.
+package pressure
+
+import (
+	"fmt"
+	"os"
+	"runtime"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/procfs"
+)
+
+const (
+	// Interval is how often a Gauge should be updated.
+	Interval = 2 * time.Second
+	// newest is the weight of the last interval in a Reading, which therefore covers about 8 s.
+	newest = 0.25
+
+	// A process is short of cores if, on average, more than maxWaiting of its threads are ready to run and have no core.
+	// It is also short if it uses over maxBusy of all the cores that it may.
+	maxWaiting, maxBusy = 0.5, 0.9
+	// A node is short of bandwidth if over maxCongested of its links are congested. A few may be so because of their other ends.
+	maxCongested = 0.5
+)
+
+// A Reading holds means over the last few seconds.
+type Reading struct {
+	// Waiting is how many of the process's threads were waiting for a core.
+	Waiting float64
+	// Busy is the share of its cores that it used.
+	Busy float64
+	// Congested is the share of its links on which packets were queued or lost.
+	Congested float64
+}
+
+// ShortOfCores reports whether more cores would make the node faster.
+func (r Reading) ShortOfCores() bool { return r.Waiting > maxWaiting || r.Busy > maxBusy }
+
+// ShortOfBandwidth reports whether its own connection to the network is the likely bottleneck.
+func (r Reading) ShortOfBandwidth() bool { return r.Congested > maxCongested }
+
+// Slowdown is how many times longer than usual a validator should wait for anything. It is 1 unless the
+// validator is kept waiting for cores. Then it rises steeply, because every timeout that fires makes more work.
+func (r Reading) Slowdown() float64 {
+	excess := r.Waiting / maxWaiting
+	return max(1, excess*excess)
+}
+
+// Shortage says in words what the node is short of, or is empty.
+func (r Reading) Shortage() string {
+	var lacks []string
+	if r.ShortOfCores() {
+		lacks = append(lacks, fmt.Sprintf("short of cores: it uses %.0f%% of those that it may, and on average %.1f of its threads wait for one", 100*r.Busy, r.Waiting))
+	}
+	if r.ShortOfBandwidth() {
+		lacks = append(lacks, fmt.Sprintf("short of bandwidth: packets are queued or lost on %.0f%% of its links", 100*r.Congested))
+	}
+	return strings.Join(lacks, "; ")
+}
+
+// Usage is what a process has had of the processors since it started.
+type Usage struct {
+	At           time.Time
+	Ran, Waited  time.Duration
+	CoresAllowed int
+}
+
+// OwnUsage is this process's. It counts nothing on a system without Linux's /proc.
+func OwnUsage() Usage {
+	usage := Usage{At: time.Now(), CoresAllowed: runtime.GOMAXPROCS(0)}
+	threads, _ := procfs.AllThreads(os.Getpid())
+	for _, thread := range threads {
+		if stat, err := thread.Schedstat(); err == nil {
+			usage.Ran += time.Duration(stat.RunningNanoseconds)
+			usage.Waited += time.Duration(stat.WaitingNanoseconds)
+		}
+	}
+	return usage
+}
+
+// A Gauge smooths its measurements, so that a burst or a neighbour's restart is not taken for a shortage.
+type Gauge struct {
+	last    Usage
+	reading atomic.Pointer[Reading]
+}
+
+// Update takes the usage so far, and the share of the links that are congested now. It is for one goroutine to call.
+func (g *Gauge) Update(usage Usage, congested float64) {
+	last, reading := g.last, g.Reading()
+	if g.last = usage; last.At.IsZero() {
+		return
+	}
+	// The totals fall when a thread ends.
+	share := func(spent time.Duration) float64 { return max(0, float64(spent)/float64(usage.At.Sub(last.At))) }
+	reading.Waiting += newest * (share(usage.Waited-last.Waited) - reading.Waiting)
+	reading.Busy += newest * (share(usage.Ran-last.Ran)/float64(usage.CoresAllowed) - reading.Busy)
+	reading.Congested += newest * (congested - reading.Congested)
+	g.reading.Store(&reading)
+}
+
+// Reading is safe for concurrent use.
+func (g *Gauge) Reading() Reading {
+	if reading := g.reading.Load(); reading != nil {
+		return *reading
+	}
+	return Reading{}
+}

@@ -1,0 +1,73 @@
+package pressure
+
+import (
+	"runtime"
+	"strings"
+	"testing"
+	"time"
+)
+
+// machine feeds a gauge with a process that has two cores.
+type machine struct {
+	Gauge
+	usage Usage
+}
+
+func newMachine() *machine {
+	m := &machine{usage: Usage{At: time.Unix(1_000_000, 0), Ran: time.Hour, Waited: time.Hour, CoresAllowed: 2}}
+	m.Update(m.usage, 0)
+	return m
+}
+
+// pass lets some time go by, in which so many threads run and so many wait.
+func (m *machine) pass(duration time.Duration, running, waiting, congested float64) Reading {
+	for range duration / Interval {
+		m.usage.At = m.usage.At.Add(Interval)
+		m.usage.Ran += time.Duration(running * float64(Interval))
+		m.usage.Waited += time.Duration(waiting * float64(Interval))
+		m.Update(m.usage, congested)
+	}
+	return m.Reading()
+}
+
+func TestALastingShortageIsNamedAndThenForgotten(t *testing.T) {
+	for name, c := range map[string]struct {
+		running, waiting, congested float64
+		shortage                    string
+		slowsDown                   bool
+	}{
+		"room to spare":         {running: 1, waiting: 0.3, congested: 0.3},
+		"crowded out":           {running: 0.1, waiting: 1, shortage: "short of cores", slowsDown: true},
+		"using all that it has": {running: 1.95, shortage: "short of cores"},
+		"a narrow link":         {running: 0.1, congested: 0.9, shortage: "short of bandwidth"},
+	} {
+		m := newMachine()
+		reading := m.pass(30*time.Second, c.running, c.waiting, c.congested)
+		if named, _, _ := strings.Cut(reading.Shortage(), ":"); named != c.shortage || reading.Slowdown() > 3 != c.slowsDown {
+			t.Errorf("%s: %q, and a slowdown of %v", name, reading.Shortage(), reading.Slowdown())
+		}
+		if after := m.pass(10*time.Second, 0.1, 0, 0); after.Shortage() != "" || after.Slowdown() != 1 {
+			t.Errorf("%s: afterwards %+v", name, after)
+		}
+	}
+}
+
+func TestABurstOrAThreadThatEndsIsNoShortage(t *testing.T) {
+	m := newMachine()
+	if reading := m.pass(Interval, 2, 1.5, 1); reading.Shortage() != "" || reading.Slowdown() != 1 {
+		t.Errorf("after a burst: %+v", reading)
+	}
+	if reading := m.pass(Interval, -100, -100, 0); reading.Waiting < 0 || reading.Busy < 0 {
+		t.Errorf("after the totals fell: %+v", reading)
+	}
+}
+
+func TestLinuxSaysWhatThisProcessHasUsed(t *testing.T) {
+	if runtime.GOOS != "linux" {
+		t.Skip("only Linux does")
+	}
+	time.Sleep(time.Millisecond) // The kernel adds up a thread's time when it stops running.
+	if usage := OwnUsage(); usage.Ran == 0 || usage.CoresAllowed == 0 {
+		t.Errorf("%+v", usage)
+	}
+}
