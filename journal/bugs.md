@@ -218,3 +218,4 @@ What tests and reviews have found, and the test that keeps each one away.
 - **In a stall, anchors kept a copy of a leaf's vote from every relay that it had ever used.** Consensus memory grew 16% in three minutes with 400 validators, and now grows 4%. `TestMemoryStaysFlatWhileLeavesRove`.
 - **Two builds with 37% of stake each could stop the chain for good,** by certifying two closing blocks. See [a bad upgrade](bad-upgrade.md). `TestTwoHalvesOfTheLedgerNodesWithTwoBuildsStallUntilOneGoesBack`.
 - **A ledger node executed an outline as an empty block, and raised a false alarm.** Its validator had stopped keeping contents, and still told it of each block that it ratified. Seed 2311450 with `--changes` found it. `TestALedgerNodeNeverExecutesAnOutline`.
+- **A directory could seem to be in use just after its lock was closed,** if the same process was starting a child at that moment. `TestClosingALockReleasesItThoughItsFileHasACopy`.

@@ -64,7 +64,14 @@ func (OS) Lock(path string) (io.Closer, error) {
 		}
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
-	return file, nil
+	return osLock{file}, nil
+}
+
+type osLock struct{ file *os.File }
+
+// Close unlocks before it closes. A child that is just being started has a copy of every open file, which would keep the lock for a moment.
+func (l osLock) Close() error {
+	return errors.Join(syscall.Flock(int(l.file.Fd()), syscall.LOCK_UN), l.file.Close())
 }
 
 type osFile struct {
