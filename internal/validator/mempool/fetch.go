@@ -2,7 +2,7 @@ package mempool
 
 import (
 	"cmp"
-	"encoding/binary"
+	"crypto/sha256"
 	"maps"
 	"slices"
 	"time"
@@ -16,7 +16,7 @@ import (
 //
 // If it lacks many, all the other relays may lack them too: they may have just come back together, or
 // a faulty batcher may have sent them to the proposer alone. No proposer could send 200 copies of a
-// whole block in time. So each batch has a hub, a relay that its digest picks. The hub asks whoever
+// whole block in time. So each batch has a hub, a relay that its digest and the block's hash pick. The hub asks whoever
 // showed the block, and everyone else asks the hub, which answers as soon as it has the batch.
 //
 // A hub can fail, so the second try goes to another. Later tries go to the relays that are likeliest
@@ -52,9 +52,11 @@ type fetch struct {
 	// answered have sent a batch that they were asked for, and failed have let a try go by without.
 	answered, failed stake.Set
 	// room is how many more bytes may come before the block is known to be too large.
-	room           int
-	tries          int
-	askedAt, askAt time.Time
+	room int
+	// missed is how many batches were missing at the last try.
+	tries, missed int
+	// askAt is when to try again. Answers put that off, but not beyond endsAt.
+	askedAt, askAt, endsAt time.Time
 }
 
 // Fetch gets those of a block's batches that are missing, until its height is final.
@@ -162,6 +164,7 @@ func (p *Pool) ask(f *fetch) {
 func (p *Pool) takeStock(f *fetch) []chain.Hash {
 	missing := slices.DeleteFunc(slices.Clone(f.block.Batches), func(digest chain.Hash) bool { return p.held.byDigest[digest] != nil })
 	f.wanted, f.room = make(map[chain.Hash]stake.Index, len(missing)), p.limitsIn(f.block.Electorate).block-p.knownLoad(f.block)
+	f.missed, f.endsAt = len(missing), p.now.Add(maxFetchWait)
 	for _, digest := range missing {
 		f.wanted[digest] = nobody
 	}
@@ -172,13 +175,13 @@ func (p *Pool) takeStock(f *fetch) []chain.Hash {
 func (p *Pool) source(f *fetch, digest chain.Hash, missing int) stake.Index {
 	direct := f.block.Check == nil && f.tries%(hubTries+1) == hubTries || f.tries == 0 && missing <= fewBatches
 	for try := range hubTries {
-		direct = direct || f.tries == 0 && p.hub(digest, try) == p.config.Self
+		direct = direct || f.tries == 0 && p.hub(f, digest, try) == p.config.Self
 	}
 	if direct && f.from != nobody && p.config.Health.State(f.from, p.now).Reachable() {
 		return f.from
 	}
-	if f.tries < hubTries && p.isWorthAsking(f, p.hub(digest, f.tries)) {
-		return p.hub(digest, f.tries)
+	if f.tries < hubTries && p.isWorthAsking(f, p.hub(f, digest, f.tries)) {
+		return p.hub(f, digest, f.tries)
 	}
 	return nobody
 }
@@ -206,9 +209,10 @@ func (p *Pool) isWorthAsking(f *fetch, relay stake.Index) bool {
 	return relay != p.config.Self && !f.failed.Has(relay) && p.isUsable(relay)
 }
 
-func (p *Pool) hub(digest chain.Hash, try int) stake.Index {
-	relays := p.config.Network.Relays()
-	return relays[binary.BigEndian.Uint32(digest[4*try:])%uint32(len(relays))]
+// hub draws by stake, and from the block's hash too. Otherwise a faulty batcher could search for digests whose hubs are all its accomplices.
+func (p *Pool) hub(f *fetch, digest chain.Hash, try int) stake.Index {
+	network := p.config.Network
+	return network.Table.Draw(sha256.Sum256(slices.Concat(f.hash[:], digest[:], []byte{byte(try)})), network.Relays())
 }
 
 // noteFetched reports whether a block is waiting for a batch that has come, and the height of the highest such.
@@ -232,14 +236,19 @@ func (p *Pool) noteFetched(from stake.Index, b *Batch) (height uint64, wanted bo
 // postpone puts off the next try for an answer. While those keep coming, this relay is probably just slow to
 // read them, and asking others would only double the traffic. A relay that has already missed a try postpones nothing.
 //
-// For a checked block an answer earns only the time that its bytes would take. Otherwise faulty
-// relays could keep the chain waiting for minutes, by sending five of a thousand tiny batches a second.
+// Faulty relays could use that to hold up a block, by sending five of a thousand tiny batches a second. So a try has only a
+// little longer than it would need at the best pace so far, which the honest hubs set. Those may lack the batches of a
+// block that is checked already, so for that an answer earns only the time that its bytes would take.
 func (p *Pool) postpone(f *fetch, from stake.Index, b *Batch) {
-	next := p.now.Add(minFetchWait)
+	if taken := p.now.Sub(f.askedAt); taken >= minFetchWait/2 {
+		whole := taken * time.Duration(f.missed) / time.Duration(f.missed-len(f.wanted))
+		f.endsAt = timer.Earlier(f.endsAt, f.askedAt.Add(whole*3/2))
+	}
+	next := timer.Earlier(p.now.Add(minFetchWait), f.endsAt)
 	if f.block.Check != nil {
 		next = timer.Earlier(next, f.askAt.Add(time.Duration(b.Size)*time.Second/modestRate))
 	}
-	if next = timer.Earlier(next, f.askedAt.Add(maxFetchWait)); next.After(f.askAt) && !f.failed.Has(from) {
+	if next.After(f.askAt) && !f.failed.Has(from) {
 		f.askAt = next
 	}
 }

@@ -119,6 +119,33 @@ func TestFaultySignersThatTrickleInTurnCannotHoldUpACheckedBlock(t *testing.T) {
 	w.until(1500*ms, "it has them long before the liars are through", func() bool { return victim.has(digests...) })
 }
 
+// Liars have given these batches to an honest proposer alone, and are some of their hubs.
+func TestFaultyHubsThatTrickleCannotHoldUpACandidate(t *testing.T) {
+	w := newStalledWorld(t, 20)
+	proposer, victim, liars := w.relays[0], w.relays[1], w.relays[12:]
+	w.lose = func(from, to stake.Index, payload []byte) bool {
+		return to >= liars[0].index || withoutInventories(from, to, payload)
+	}
+	payloads := map[chain.Hash][]byte{}
+	var digests []chain.Hash
+	for range 100 {
+		payload, digest := w.batchOf(liars[0], w.makeUp(1, sound))
+		liars[0].sendTo(payload, proposer)
+		payloads[digest], digests = payload, append(digests, digest)
+	}
+	w.run(second)
+	block := w.blockOf(1, digests...)
+	for _, n := range w.relays[1:12] {
+		n.fetch(block, proposer)
+	}
+	w.every(150*ms, 5*second, func() {
+		if lacked := slices.IndexFunc(digests, func(digest chain.Hash) bool { return !victim.has(digest) }); lacked >= 0 {
+			liars[lacked%len(liars)].sendTo(payloads[digests[lacked]], victim)
+		}
+	})
+	w.until(second, "it has them long before the liars are through", func() bool { return victim.has(digests...) })
+}
+
 func TestARelayThatGetsItsAnswersSlowlyDoesNotDrownInThem(t *testing.T) {
 	w := newStalledWorld(t, 8)
 	w.lose = withoutInventories
@@ -242,6 +269,26 @@ func TestAskingWithoutPauseGetsOnlyTheServingRate(t *testing.T) {
 	w.run(seconds * second)
 	if allowed := seconds * servingRate / (relays - 1); victim.sentBytes < allowed || victim.sentBytes > allowed+victim.pool.limits.block {
 		t.Errorf("it sent %d bytes", victim.sentBytes)
+	}
+}
+
+// The validator's votes leave by the same line.
+func TestACrowdThatAsksAtOnceNeitherFillsTheLineNorHoldsUpOthers(t *testing.T) {
+	w := newStalledWorld(t, 60)
+	victim, asker, liars := w.relays[0], w.relays[1], w.relays[2:]
+	w.lose = func(from, to stake.Index, payload []byte) bool {
+		return from == victim.index && to != asker.index || withoutInventories(from, to, payload)
+	}
+	large, small := w.plant(liars[0], 1000, sound, victim), w.plant(liars[0], 1, sound, victim)
+	w.run(second)
+	for _, liar := range liars {
+		liar.sendTo(message{kind: kindRequest, digests: slices.Repeat([]chain.Hash{large}, 40)}.encode(), victim)
+	}
+	w.run(100 * ms)
+	asker.fetch(w.blockOf(1, small), victim)
+	w.run(150 * ms)
+	if !asker.has(small) || victim.sentBytes < outflowBurst || victim.sentBytes > outflowBurst+servingRate/4 {
+		t.Errorf("it has sent %d bytes in a quarter of a second; the other has its batch: %t", victim.sentBytes, asker.has(small))
 	}
 }
 

@@ -214,8 +214,8 @@ func (p *Pool) passOn(b bundle) {
 	b.group = nil
 	payload := message{kind: kindBundle, final: p.chain.final, digests: p.recent(), bundle: b}.encode()
 	for _, relay := range group[:min(len(group), 2*p.groupSize())] {
-		if p.requester(b.batcher).forwarding.AllowN(p.now, len(payload)) {
-			p.config.Peers.Send(relay, payload)
+		if r := p.requester(b.batcher); r.forwarding.AllowN(p.now, len(payload)) {
+			p.sendFor(r, parcel{to: relay, payload: payload, size: len(payload)})
 		}
 	}
 }

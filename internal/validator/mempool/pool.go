@@ -31,6 +31,8 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
@@ -124,6 +126,7 @@ type Pool struct {
 	requests    requests
 	fetches     []*fetch
 	requesters  map[stake.Index]*requester
+	outflow     outflow
 
 	checking, executing speedometer
 	// turnaround is how long it has lately taken to hear that a batch is written, which is next to no work.
@@ -144,6 +147,7 @@ func New(config Config, now time.Time) *Pool {
 		inventory:   inventory{epoch: now},
 		requests:    newRequests(),
 		requesters:  map[stake.Index]*requester{},
+		outflow:     outflow{limiter: rate.NewLimiter(servingRate, outflowBurst)},
 	}
 	p.Follow(now, config.Network, config.Network.Relays())
 	p.checking, p.executing = newSpeedometer(p.limits.block/4), newSpeedometer(4*p.limits.block)
@@ -209,12 +213,15 @@ func (p *Pool) Tick(now time.Time) {
 	if timer.HasPassed(p.intake.resumeAt, p.now) {
 		p.startChecks()
 	}
+	if timer.HasPassed(p.outflow.resumeAt, p.now) {
+		p.sendParcels()
+	}
 	p.askIfDue()
 }
 
 // Deadline returns when Tick must next be called, or zero if nothing is planned.
 func (p *Pool) Deadline() time.Time {
-	deadline := timer.FirstDeadline(p.cutter.cutAt, p.inventory.sendAt, p.intake.resumeAt)
+	deadline := timer.FirstDeadline(p.cutter.cutAt, p.inventory.sendAt, p.intake.resumeAt, p.outflow.resumeAt)
 	for _, f := range p.fetches {
 		deadline = timer.FirstDeadline(deadline, f.askAt)
 	}

@@ -29,7 +29,11 @@ const (
 
 // A requester is what is kept about a relay that has asked for batches, or to have its own passed on.
 type requester struct {
+	relay                 stake.Index
 	allowance, forwarding *rate.Limiter
+	// parcels wait for their turn in the outflow, which goes by virtualTime.
+	parcels     []parcel
+	virtualTime float64
 	// parked is what it asked for that had not arrived, and when.
 	parked map[chain.Hash]time.Time
 	// lookingUp says that the disk is being read for it.
@@ -41,7 +45,7 @@ func (p *Pool) requester(relay stake.Index) *requester {
 		limit := rate.Limit(max(servingRate/max(len(p.others), 1), minServingRate))
 		p.requesters[relay] = &requester{
 			allowance: rate.NewLimiter(limit, p.limits.block), forwarding: rate.NewLimiter(limit, forwardingBurst),
-			parked: map[chain.Hash]time.Time{},
+			relay: relay, parked: map[chain.Hash]time.Time{},
 		}
 	}
 	return p.requesters[relay]
@@ -68,8 +72,8 @@ func (p *Pool) serve(to stake.Index, digests []chain.Hash) {
 }
 
 func (p *Pool) answer(to stake.Index, batch *Batch) {
-	if p.requesters[to].allowance.AllowN(p.now, 1+batch.Size) {
-		p.config.Peers.Send(to, batchPayload(batch.Signed()))
+	if r, size := p.requesters[to], 1+batch.Size; r.allowance.AllowN(p.now, size) {
+		p.sendFor(r, parcel{to: to, batch: batch, size: size})
 	}
 }
 

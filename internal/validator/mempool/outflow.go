@@ -1,0 +1,91 @@
+package mempool
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
+)
+
+// Each relay may ask for a block's worth of batches at once, and have much more than that passed on. If 150 faulty ones did so
+// together, a gigabyte would wait in memory, and on the line that the validator's votes leave by. So all that a relay
+// sends at others' asking goes at no more than servingRate. While it has to wait, it is shared out by the askers' stake.
+const (
+	// outflowBurst may leave at once. It takes a line of 1 Gbit/s 67 ms.
+	outflowBurst = 8 << 20
+	// outflowTick is how soon to go on when the rate has been reached.
+	outflowTick = 5 * time.Millisecond
+	// maxParcels bounds what waits on one relay's account.
+	maxParcels = 2 * maxParked
+)
+
+// outflow is a weighted fair queue. Each account has a virtual time, which advances by the bytes sent for it over its stake.
+// The one that is furthest behind goes next, and one that was idle starts from the time of the last that was served.
+type outflow struct {
+	limiter *rate.Limiter
+	waiting []*requester
+	clock   float64
+	// resumeAt is zero while nothing waits.
+	resumeAt time.Time
+}
+
+// A parcel is a payload for a peer, or else a batch, which is copied into one only as it leaves.
+type parcel struct {
+	to       stake.Index
+	payload  []byte
+	batch    *Batch
+	size     int
+	queuedAt time.Time
+}
+
+// sendFor sends a parcel on a relay's account, now or when its turn comes.
+func (p *Pool) sendFor(r *requester, added parcel) {
+	o := &p.outflow
+	if len(r.parcels) >= maxParcels {
+		return
+	}
+	if len(r.parcels) == 0 {
+		r.virtualTime, o.waiting = max(r.virtualTime, o.clock), append(o.waiting, r)
+	}
+	added.queuedAt = p.now
+	if r.parcels = append(r.parcels, added); o.resumeAt.IsZero() {
+		p.sendParcels()
+	}
+}
+
+// sendParcels drops those that have waited so long that their askers have gone elsewhere.
+func (p *Pool) sendParcels() {
+	o := &p.outflow
+	for o.resumeAt = (time.Time{}); len(o.waiting) > 0; {
+		r := slices.MinFunc(o.waiting, func(a, b *requester) int { return cmp.Compare(a.virtualTime, b.virtualTime) })
+		next := r.parcels[0]
+		if p.now.Sub(next.queuedAt) < parkTime {
+			if !o.limiter.AllowN(p.now, next.size) {
+				o.resumeAt = p.now.Add(outflowTick)
+				return
+			}
+			if next.batch != nil {
+				next.payload = batchPayload(next.batch.Signed())
+			}
+			p.config.Peers.Send(next.to, next.payload)
+			o.clock = r.virtualTime
+			r.virtualTime += float64(next.size) / p.stakeShare(r.relay)
+		}
+		if r.parcels = r.parcels[1:]; len(r.parcels) == 0 {
+			r.parcels, o.waiting = nil, slices.DeleteFunc(o.waiting, func(other *requester) bool { return other == r })
+		}
+	}
+}
+
+// stakeShare is a relay's part of all stake, and a little more, since one that is about to join has none yet.
+func (p *Pool) stakeShare(relay stake.Index) float64 {
+	const least = 1e-4
+	table := p.config.Network.Table
+	if !table.Has(relay) {
+		return least
+	}
+	return least + float64(table.Of(relay))/float64(table.Total())
+}
