@@ -150,6 +150,24 @@ func (a *Attack) onCandidate(decide func(agent *Agent, candidate *overlay.Candid
 	})
 }
 
+// ByTurns has its tactics deal with the attackers' candidates in turn, one height of transfers each. In all else they all apply throughout.
+func ByTurns(tactics ...Tactic) Tactic {
+	return func(a *Attack) {
+		for turn, install := range tactics {
+			before := len(a.onProposing)
+			install(a)
+			for i, decide := range a.onProposing[before:] {
+				a.onProposing[before+i] = func(agent *Agent, candidate *overlay.Candidate) *overlay.Candidate {
+					if int(candidate.Block.Height/2)%len(tactics) != turn {
+						return candidate
+					}
+					return decide(agent, candidate)
+				}
+			}
+		}
+	}
+}
+
 // replace reports whether the tactics have taken a candidate out of its engine's hands.
 func (a *Attack) replace(agent *Agent, original *overlay.Candidate) bool {
 	candidate := original

@@ -1,7 +1,6 @@
 package adversary
 
 import (
-	"encoding/binary"
 	"slices"
 	"time"
 
@@ -55,30 +54,10 @@ func HideLists(a *Attack) {
 	})
 }
 
-// batchWithHubs returns a new batch whose digest picks its hubs among some relays.
-func (a *Agent) batchWithHubs(hubs stake.Set, instructions ...[]byte) (batch []byte) {
-	const patience = 2000
-	relays := a.network().Relays()
-	hub := func(digest chain.Hash, try int) stake.Index {
-		return relays[binary.BigEndian.Uint32(digest[4*try:])%uint32(len(relays))]
-	}
-	for range patience {
-		batch = a.batchOf(instructions...)
-		if digest := digestOf(batch); hubs.Has(hub(digest, 0)) && hubs.Has(hub(digest, 1)) {
-			break
-		}
-	}
-	return batch
-}
-
 // rareBatches gives new batches to some honest relays and to the attackers, and returns them with their digests.
 func (a *Attack) rareBatches(agent *Agent, count int, instruction []byte, to []stake.Index) (batches [][]byte, digests []chain.Hash) {
-	var hubs stake.Set
-	for _, hub := range a.relays[:(len(a.relays)+2)/3] {
-		hubs.Add(hub.self)
-	}
 	for range count {
-		batch := agent.batchWithHubs(hubs, instruction)
+		batch := agent.batchOf(instruction)
 		batches, digests = append(batches, batch), append(digests, digestOf(batch))
 		agent.validator.Send(peer.Batch, batch, to...)
 		for i, relay := range a.relays {
@@ -96,9 +75,7 @@ func DribbleBatches(a *Attack) {
 	a.nameRareBatches(count, func(batches [][]byte) { left = batches })
 	a.every(gap, func() {
 		if len(left) > 0 {
-			sender := pick(a.random, a.relays[len(a.relays)/3:]...)
-			sender.played("dribbled a batch")
-			sender.validator.Send(peer.Batch, left[len(left)-1], a.honestRelays...)
+			a.dribble(left[len(left)-1])
 			left = left[:len(left)-1]
 		}
 	})
@@ -164,4 +141,48 @@ func SlowEveryStep(a *Attack) {
 		}
 	})
 	serveNoBatches(a)
+}
+
+// PlantPrivateBatches gives each honest relay batches that no other has. Whoever proposes names
+// its own. The attackers then send the others one of those whenever they are about to ask elsewhere.
+func PlantPrivateBatches(a *Attack) {
+	const each, gap, plantsLast = 32, 150 * time.Millisecond, 30 * time.Second
+	hoard, planted, unsent := a.hoard(), map[stake.Index]time.Time{}, map[chain.Hash][]byte{}
+	a.every(a.network().Parameters.BlockInterval.Duration(), func() {
+		for _, relay := range a.honestRelays {
+			if a.world.Now().Sub(planted[relay]) < plantsLast || hoard.isEmpty() || len(a.relays) == 0 {
+				continue
+			}
+			planted[relay] = a.world.Now()
+			agent := pick(a.random, a.relays...)
+			for range each {
+				batch := agent.batchOf(hoard.oldest())
+				unsent[digestOf(batch)] = batch
+				agent.validator.Send(peer.Batch, batch, relay)
+			}
+		}
+	})
+	a.onPackets(func(_ *Agent, _ stake.Index, arrived packet) {
+		candidate, is := arrived.message.(*overlay.Candidate)
+		if !is {
+			return
+		}
+		var wait time.Duration
+		for _, digest := range candidate.Block.Batches {
+			if batch := unsent[digest]; batch != nil {
+				delete(unsent, digest)
+				delete(planted, a.network().ProposerOf(candidate.Block))
+				wait += gap
+				a.after(wait-gap/2, func() { a.dribble(batch) })
+			}
+		}
+	})
+	serveNoBatches(a)
+}
+
+// dribble has any of the attackers send a batch to every honest relay.
+func (a *Attack) dribble(batch []byte) {
+	sender := pick(a.random, a.relays...)
+	sender.played("dribbled a batch")
+	sender.validator.Send(peer.Batch, batch, a.honestRelays...)
 }

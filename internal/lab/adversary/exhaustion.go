@@ -7,7 +7,9 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/protocol/bls"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
+	"github.com/tidewater-clearing/tidewater/internal/validator/mempool"
 	"github.com/tidewater-clearing/tidewater/internal/validator/overlay"
+	"github.com/tidewater-clearing/tidewater/internal/validator/peer"
 )
 
 // Tactics that keep honest relays busy. While the attackers withhold their votes, a quorum can
@@ -143,3 +145,25 @@ func Pester(a *Attack) {
 
 // KeepAsking has each relay keep a question standing with every honest one, which then sends it all that it learns.
 func KeepAsking(a *Attack) { a.repeatTo(a.honestRelays, a.relays, a.timeout(), standingQuestion()) }
+
+// DrainRelays has every relay ask the same few for a whole block's worth of one large batch. A few bytes then cost each victim
+// hundreds of megabytes on the line that its votes leave by. The attackers move on before their allowances there are missed.
+func DrainRelays(a *Attack) {
+	hoard, groups, turn := a.hoard(), a.victimGroups(), 0
+	a.listeners = append(a.listeners, func(_ *Agent, _ stake.Index, arrived packet) bool {
+		return !arrived.is(peer.Batch, batchItself) || len(arrived.payload) < mempool.MaxSize/2
+	})
+	a.every(turnLength, func() {
+		if hoard.isEmpty() || len(a.relays) == 0 {
+			return
+		}
+		victims := groups[turn%len(groups)]
+		turn++
+		large := a.relays[0].plant(victims, hoard.draw(a.random)...)
+		request := requestForBatches(slices.Repeat([]chain.Hash{large}, int(a.network().Parameters.MaxBlockBytes)/mempool.MaxSize)...)
+		for _, relay := range a.relays {
+			relay.played("asked for a block's worth")
+			a.after(2*longestTrip, func() { relay.validator.Send(peer.Batch, request, victims...) })
+		}
+	})
+}

@@ -40,7 +40,7 @@ func flood(a *Attack) {
 			}
 			if lastBatch != nil { // The victim has it, and is asked for it back.
 				agent.validator.Send(peer.Batch, lastBatch, victim)
-				agent.validator.Send(peer.Batch, requestForBatch(digestOf(lastBatch)), victim)
+				agent.validator.Send(peer.Batch, requestForBatches(digestOf(lastBatch)), victim)
 			}
 		}
 	})

@@ -229,8 +229,8 @@ func (a *Agent) batchOf(instructions ...[]byte) []byte {
 
 func digestOf(batch []byte) chain.Hash { return sha256.Sum256(mempool.Unsigned(batch[1:])) }
 
-func requestForBatch(digest chain.Hash) []byte {
-	return chain.AppendHashes([]byte{batchRequest}, []chain.Hash{digest})
+func requestForBatches(digests ...chain.Hash) []byte {
+	return chain.AppendHashes([]byte{batchRequest}, digests)
 }
 
 // requestForHistory asks, in a few bytes, for a whole final block's batches.

@@ -46,6 +46,7 @@ var strategies = []strategy{
 	{"forged-candidates", first(smallestFirst), tactics{adversary.WithholdVotes, adversary.ForgeCandidates}, nil},
 	{"forged-votes", first(largestLeaves), tactics{adversary.WithholdVotes, adversary.ForgeVotes}, nil},
 	{"pester-relays", first(smallestRelays), tactics{adversary.WithholdVotes, adversary.Pester}, nil},
+	{"drain-relays", first(smallestRelays), tactics{adversary.WithholdVotes, adversary.DrainRelays}, nil},
 	{"keep-asking", first(smallestRelays), tactics{adversary.WithholdVotes, adversary.KeepAsking}, nil},
 	{"crowd-relays", first(smallestFirst), tactics{adversary.WithholdVotes, adversary.CrowdRelays}, nil},
 
@@ -70,7 +71,10 @@ var strategies = []strategy{
 	{"hide-lists", coming(adversary.FirstProposer), tactics{adversary.WithholdVotes, adversary.HideLists}, nil},
 	{"dribble-batches", coming(adversary.FirstProposer), tactics{adversary.WithholdVotes, adversary.DribbleBatches}, nil},
 	{"rotate-checkers", coming(adversary.FirstProposer), tactics{adversary.WithholdVotes, adversary.RotateCheckers}, nil},
+	{"private-batches", first(smallestRelays), tactics{adversary.WithholdVotes, adversary.PlantPrivateBatches}, nil},
 	{"slow-every-step", coming(adversary.FirstProposer), tactics{adversary.WithholdVotes, adversary.SlowEveryStep}, nil},
+
+	{"late-then-spoil", coming(adversary.FirstProposer, adversary.SmallestCollector), tactics{adversary.WithholdVotes, adversary.OmitNewest, adversary.ByTurns(adversary.ProposeAtLastMoment, adversary.ProposeAtLastMoment, adversary.SpoilSeal)}, nil},
 
 	// On the bound on a round of votes, and on the budget.
 	{"crowd-tallies", coming(adversary.AllCollectors), tactics{adversary.WithholdVotes, adversary.CrowdTallies, adversary.TellLeavesFirst}, nil},

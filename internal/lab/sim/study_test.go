@@ -48,8 +48,9 @@ func TestEveryAttackOnEqualStakesKeepsThePromisedWait(t *testing.T) {
 		"strand-leaves": "stranded leaves", "forged-quorums": "swamped", "forged-certificates": "swamped", "forged-votes": "forged a vote",
 		"hide-lists": "hid a block's lists", "dribble-batches": "dribbled a batch", "rotate-checkers": "certified a block of its own",
 		"slow-every-step": "held a certificate back", "crowd-tallies": "crowded the tallies", "silence-collectors": "silenced the collectors",
-		"request-everywhere": "requested everywhere",
-		"shadow-chain":       "left relays behind", "equivocate": "proposed two blocks", "lie-and-flood": "flooded", "forge": "forged a transfer",
+		"request-everywhere": "requested everywhere", "private-batches": "dribbled a batch", "drain-relays": "asked for a block's worth",
+		"late-then-spoil": "completed a block late",
+		"shadow-chain":    "left relays behind", "equivocate": "proposed two blocks", "lie-and-flood": "flooded", "forge": "forged a transfer",
 	})
 }
 
