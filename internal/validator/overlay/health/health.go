@@ -71,7 +71,7 @@ func (s State) Reachable() bool { return s <= Shunned }
 type View struct {
 	mutex sync.Mutex
 	// peers has an entry only for those that there is news of: a leaf talks to few.
-	peers map[stake.Index]record
+	peers map[stake.Index]*record
 }
 
 type record struct {
@@ -89,18 +89,24 @@ type record struct {
 func (v *View) read(peer stake.Index) record {
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
-	return v.peers[peer]
+	if known := v.peers[peer]; known != nil {
+		return *known
+	}
+	return record{}
 }
 
 func (v *View) update(peer stake.Index, change func(*record)) {
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
 	if v.peers == nil {
-		v.peers = map[stake.Index]record{}
+		v.peers = map[stake.Index]*record{}
 	}
 	known := v.peers[peer]
-	change(&known)
-	v.peers[peer] = known
+	if known == nil {
+		known = new(record)
+		v.peers[peer] = known
+	}
+	change(known)
 }
 
 // Heard records that a message came from the peer. It shows that the peer can be

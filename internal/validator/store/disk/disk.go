@@ -63,11 +63,15 @@ type Replacement struct {
 
 // BeginReplacement must be followed by Finish or Abandon, unless it fails.
 func BeginReplacement(fs FS, path string) (*Replacement, error) {
+	return beginReplacement(fs, path, replaceBufferSize)
+}
+
+func beginReplacement(fs FS, path string, bufferSize int) (*Replacement, error) {
 	file, err := fs.Create(path + UnfinishedSuffix)
 	if err != nil {
 		return nil, err
 	}
-	return &Replacement{bufio.NewWriterSize(eagerWriter{file}, replaceBufferSize), fs, path, file}, nil
+	return &Replacement{bufio.NewWriterSize(eagerWriter{file}, bufferSize), fs, path, file}, nil
 }
 
 // Finish durably puts the new file in the old one's place.
@@ -95,7 +99,11 @@ func (r *Replacement) Abandon() error {
 
 // Replace is a Replacement that is written in one go.
 func Replace(fs FS, path string, write func(io.Writer) error) error {
-	replacement, err := BeginReplacement(fs, path)
+	return replace(fs, path, replaceBufferSize, write)
+}
+
+func replace(fs FS, path string, bufferSize int, write func(io.Writer) error) error {
+	replacement, err := beginReplacement(fs, path, bufferSize)
 	if err != nil {
 		return err
 	}
@@ -114,9 +122,9 @@ func (w eagerWriter) Write(data []byte) (int, error) {
 	return w.file.Write(data)
 }
 
-// WriteFile is Replace for contents that are already in memory.
+// WriteFile is Replace for contents that are already in memory, and so need no buffer.
 func WriteFile(fs FS, path string, data []byte) error {
-	return Replace(fs, path, func(w io.Writer) error {
+	return replace(fs, path, 1, func(w io.Writer) error {
 		_, err := w.Write(data)
 		return err
 	})
