@@ -19,9 +19,9 @@ type height struct {
 
 	// unsealedAt is when the tip was first seen attested without a seal.
 	unsealedAt time.Time
-	// request ended the last wave, and requested is set once this validator has asked to end this one.
-	request   *chain.Certificate
-	requested bool
+	// request ended the last wave. givenUp is set once it is time to end this one, and requested once this validator has signed for that.
+	request            *chain.Certificate
+	givenUp, requested bool
 
 	candidates, validated offers
 	// backing and ratifying space out the turns that candidates and validated blocks get.
@@ -69,7 +69,7 @@ func (h *height) restart(electorate chain.Electorate) {
 
 func (h *height) endWave(request *chain.Certificate) {
 	h.pacemaker.endWave(request.Iteration)
-	h.request, h.requested, h.candidates, h.backing, h.ticket = request, false, nil, turns{}, nil
+	h.request, h.givenUp, h.requested, h.candidates, h.backing, h.ticket = request, false, false, nil, turns{}, nil
 }
 
 // moveToTip follows a new tip, which is higher or a lower iteration of the same height.
@@ -141,7 +141,7 @@ func (c *Core) keepPace() {
 	} else {
 		request = p.advance(outlook{heldUntil: h.ratifying.lastAt.Add(c.timers.timeout), isHopeless: c.isHopeless})
 	}
-	if request && !h.requested {
+	if h.givenUp = h.givenUp || request; request && !h.requested {
 		h.requested = c.vote(chain.RequestFor(h.electorate, h.number, p.emergencyIteration()))
 	}
 }

@@ -54,6 +54,11 @@ func (o offers) find(hash chain.Hash) *offer {
 	return nil
 }
 
+func (o offers) hasChosen(hash chain.Hash) bool {
+	found := o.find(hash)
+	return found != nil && found.chosen
+}
+
 func (o offers) at(iteration uint32) offers {
 	first := 0
 	for first < len(o) && o[first].Iteration < iteration {

@@ -274,14 +274,13 @@ func TestCensors(t *testing.T) {
 	expect(false, "the block that passed it over may have been full", junk)
 	judge.do(func() { judge.pool.Ratified(w.now, []*chain.Block{w.blockOf(3, junk)}) })
 	other := w.plant(batcher, 1, sound, judge)
-	w.run(500 * ms)
+	w.run(300 * ms)
 	expect(false, "it has only just been listed to the proposer", other)
-	w.run(200 * ms)
-	expect(true, "it is overdue", other)
 	iteration = 100
 	expect(false, "it may not have reached a secret proposer yet", other)
-	w.run(overdueGrace)
-	expect(true, "it has reached everyone", other)
+	w.run(200 * ms)
+	expect(true, "it has been waiting for an interval and a timeout, so the block that left it out was late", other)
+	w.run(overdueGrace + 200*ms)
 	expect(false, "it is named", victim)
 	if !w.relays[2].has(victim) {
 		t.Error("the judge holds against proposers a batch that it has not spread")
@@ -308,6 +307,22 @@ func TestABlockThatIsHeldLateOrNeverStillMakesABatchOverdue(t *testing.T) {
 		if !judge.pool.Censors(w.blockOf(3, other), nil, w.now) {
 			t.Errorf("the next block may leave it out too; the first one's batch arrived: %t", arrives)
 		}
+	}
+}
+
+func TestALowerIterationThatReplacesABlockMakesWhatItLeavesOutOverdue(t *testing.T) {
+	w := newStalledWorld(t, 3)
+	judge := w.relays[0]
+	victim, junk := w.plant(w.relays[1], 1, sound, judge), w.plant(w.relays[1], 1, sound, judge)
+	w.run(second)
+	honest, censoring := w.blockOf(1, victim, junk), w.blockOf(1, junk)
+	honest.Iteration = 100
+	for _, tip := range []*chain.Block{honest, censoring} {
+		judge.do(func() { judge.pool.Ratified(w.now, []*chain.Block{tip}) })
+	}
+	next := w.blockOf(3, w.plant(w.relays[1], 1, sound, judge))
+	if w.run(second); !judge.pool.Censors(next, nil, w.now) {
+		t.Error("the next block may leave the batch out too")
 	}
 }
 

@@ -2,7 +2,6 @@ package overlay
 
 import (
 	"errors"
-	"slices"
 	"time"
 
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
@@ -90,7 +89,7 @@ func (r *Router) reportReady(t *tally) {
 		return
 	}
 	t.reported, t.reportedIn, t.reportAt = t.signers.Len(), height, time.Time{}
-	if !slices.Contains(r.collectors(t.statement, nil), r.self) || !r.core.NeedsReady(&chain.Certificate{Statement: t.statement, Signers: t.signers}) {
+	if !r.collects(t.statement, nil) || !r.core.NeedsReady(&chain.Certificate{Statement: t.statement, Signers: t.signers}) {
 		return
 	}
 	votes, expelled := r.addUp(t)

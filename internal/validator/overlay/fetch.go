@@ -9,8 +9,9 @@ import (
 )
 
 const (
-	// askAtOnce is the number of peers that a relay asks for one block.
-	askAtOnce = 8
+	// A relay asks so many of those that have signed for a block, and so many of all relays. Four in five of a Check
+	// certificate's stake may be faulty, and then one try in fifty reaches nobody who has the block and will send it.
+	askSigners, askAnyone = 12, 8
 	// A block names only its parent, so a relay that was cut off would need a round trip for each that it missed. It is
 	// sent up to maxAncestors more with the one that it asks for, or as many as bring the answer to maxAncestryBytes.
 	maxAncestors     = 15
@@ -43,21 +44,26 @@ func (r *Router) requestBlocks() {
 		if w.attempts == 0 && source != r.self && r.core.IsRelay(source) {
 			r.send(request, source)
 		} else {
-			r.send(request, r.holders(max(0, w.attempts-1))...)
+			r.send(request, r.holders(w.block)...)
 		}
 		w.attempts++
 		w.askAt = r.clock.After(r.askAgainWait(w.attempts))
 	}
 }
 
-// holders returns whom to ask for a block. A relay goes through all the others, a few at a time.
-func (r *Router) holders(attempt int) []stake.Index {
+// holders returns whom to ask for a block. A relay draws them in secret. If it went by any public order, a
+// faulty proposer could show the whole of its block only to those that come last, and stall the closing height.
+func (r *Router) holders(block chain.Hash) []stake.Index {
 	if r.leaf != nil {
 		return r.leaf.uplinks
 	}
-	relays := r.network().Collectors(r.core.Attempt().Height)
-	first := attempt % ((len(relays) + askAtOnce - 1) / askAtOnce) * askAtOnce
-	return relays[first:min(first+askAtOnce, len(relays))]
+	table, signers := r.network().Table, r.core.Signers(block)
+	// During a change, a relay of the new table may have no stake to be drawn by.
+	relays := slices.DeleteFunc(slices.Clone(r.network().Relays()), func(relay stake.Index) bool { return table.Of(relay) == 0 })
+	relays = table.Order(r.draws.next(), relays)
+	first := min(askAnyone, len(relays))
+	others := slices.DeleteFunc(relays[first:], func(relay stake.Index) bool { return !signers.Has(relay) })
+	return relays[:first+min(askSigners, len(others))]
 }
 
 // serveBlock sends a relay the whole of a block, and a leaf its outline.

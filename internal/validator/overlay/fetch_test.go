@@ -1,8 +1,15 @@
 package overlay
 
 import (
+	"slices"
 	"testing"
 	"time"
+
+	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/chain/chaintest"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
+	"github.com/tidewater-clearing/tidewater/internal/validator/consensus"
+	"github.com/tidewater-clearing/tidewater/internal/validator/overlay/health"
 )
 
 func TestARelayThatWasCutOffFetchesTheBlocksThatItMissedTogether(t *testing.T) {
@@ -15,5 +22,17 @@ func TestARelayThatWasCutOffFetchesTheBlocksThatItMissedTogether(t *testing.T) {
 	// One at a time, a dozen blocks would take a dozen round trips.
 	if !c.runUntil(c.now.Add(500*time.Millisecond), func() bool { return relay.Status().Final >= 15 }) {
 		t.Errorf("after two round trips its final height is %d", relay.Status().Final)
+	}
+}
+
+// A faulty proposer can choose which few relays have the whole of its block.
+func TestWhomARelayAsksForABlockCannotBeForeseen(t *testing.T) {
+	network := chaintest.New(t, slices.Repeat([]uint64{1}, 80))
+	asked := func(secret byte) stake.Set {
+		config := consensus.Config{History: network.History, Self: network.Relays()[0], Keyring: network.Keyring, Seed: stake.Seed{secret}}
+		return stake.SetOf(New(Config{Config: config, Health: new(health.View)}, time.Time{}).holders(chain.Hash{1})...)
+	}
+	if first, second := asked(1), asked(2); first.Len() != askAnyone || slices.Equal(first, second) {
+		t.Errorf("one relay asks %v, and another in its place %v", first, second)
 	}
 }

@@ -23,7 +23,12 @@ func TestStories(t *testing.T) {
 		var c *cluster
 		datadriven.RunTest(t, path, func(t *testing.T, scene *datadriven.TestData) string {
 			if scene.Cmd == "begin" {
-				c = newCluster(t, func(file *genesis.File) { file.Parameters.RollCall = !scene.HasArg("no-roll-call") })
+				c = newCluster(t, func(file *genesis.File) {
+					file.Parameters.RollCall = !scene.HasArg("no-roll-call")
+					if scene.HasArg("one-collector") {
+						file.Parameters.Collectors = 1
+					}
+				})
 				c.mustPlay(scene.Pos, "await all attested 4.* within=20s\nrun 100ms")
 				c.diary = diary{}
 			}

@@ -2,6 +2,7 @@ package overlay
 
 import (
 	"errors"
+	"maps"
 	"slices"
 	"time"
 
@@ -14,9 +15,9 @@ const (
 	// maxTalliesPerPeer bounds what one peer can make a relay remember. Beyond
 	// it, the peer's oldest contribution gives way, and nobody else's.
 	maxTalliesPerPeer = 96
-	// Beyond manyTallies, a leaf opens a tally only for what the relay knows to
-	// be real. Its uplink showed it the block, so an honest leaf loses nothing.
-	manyTallies = 1024
+	// Beyond manyTallies, a leaf opens a tally only for what the relay knows to be real. But another of its uplinks
+	// may have shown it a block first, so its last few votes for anything else are set aside until the relay knows more.
+	manyTallies, maxSetAside = 1024, 3
 )
 
 // A tally gathers the votes for one statement. They are added up unchecked and
@@ -149,7 +150,10 @@ func (r *Router) receiveVotes(from stake.Index, votes *Votes) (quorum bool, err 
 	if !r.network().Votable(statement) || !r.hasItsHeader(votes) || fromLeaf && len(votes.Ballots) > 1 || slices.ContainsFunc(votes.Ballots, foreign) {
 		return false, errors.New("malformed votes")
 	}
-	return (!fromLeaf || r.leafMayTally(statement)) && r.count(from, votes), nil
+	if fromLeaf {
+		return r.countLeafVote(from, votes), nil
+	}
+	return r.count(from, votes), nil
 }
 
 // hasItsHeader reports whether votes come with their block's header exactly if a collector may be unable to build it.
@@ -188,11 +192,31 @@ func (r *Router) isTimely(statement chain.Statement) bool {
 	return statement.Kind != chain.Validate || statement.Height >= attempt.Height && r.network().Wave(statement.Iteration) <= attempt.Wave+1
 }
 
-func (r *Router) leafMayTally(statement chain.Statement) bool {
-	if statement.Kind.NeedsLedger() {
-		return false
+// countLeafVote is count, unless there is no room for the vote's tally.
+func (r *Router) countLeafVote(leaf stake.Index, vote *Votes) (quorum bool) {
+	s, statement := r.relay, vote.Statement
+	switch {
+	case statement.Kind.NeedsLedger():
+	case len(s.tallies) < manyTallies || s.byStatement[statement] != nil || r.core.Knows(statement):
+		return r.count(leaf, vote)
+	default:
+		s.setAside[leaf] = appendBounded(s.setAside[leaf], maxSetAside-1, vote)
 	}
-	return len(r.relay.tallies) < manyTallies || r.relay.byStatement[statement] != nil || r.worthForwarding(statement)
+	return false
+}
+
+// countSetAside is for when this relay has taken up something new.
+func (r *Router) countSetAside() {
+	s := r.relay
+	for _, leaf := range slices.Sorted(maps.Keys(s.setAside)) {
+		votes := s.setAside[leaf]
+		delete(s.setAside, leaf)
+		for _, vote := range votes {
+			if r.isTimely(vote.Statement) {
+				r.countLeafVote(leaf, vote)
+			}
+		}
+	}
 }
 
 // addBallot reports whether the part has taken the ballot.

@@ -1,0 +1,89 @@
+package overlay
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
+)
+
+// sentBy runs for a while, and returns what a validator has sent meanwhile.
+func (c *cluster) sentBy(sender stake.Index, length time.Duration) (sent []packet) {
+	c.runUntil(c.now.Add(length), func() bool {
+		for _, p := range c.inFlight {
+			if p.from == sender && !slices.Contains(sent, p) {
+				sent = append(sent, p)
+			}
+		}
+		return false
+	})
+	return sent
+}
+
+// Otherwise one faulty leaf could have every relay turn to the anchors at every height.
+func TestAPrematureVoteIsNotCarriedAndCausesNoAppeal(t *testing.T) {
+	c := newCluster(t)
+	c.mustPlay("start", "await all attested 4.* within=20s\nrun 500ms")
+	request := chain.RequestFor(0, 5, c.EmergencyIteration(0))
+	c.post(packet{from: leafF, to: relayC, message: &Votes{Statement: request, Ballots: []Ballot{{leafF, c.Vote(request, leafF).Signature}}}})
+	for _, p := range c.sentBy(relayC, 3*time.Second) {
+		if sync, isSync := p.message.(*Sync); isSync && sync.Standing || slices.Contains(statementsIn(p.message), request) {
+			t.Fatalf("c sent %s %+v", nameOf(p.to), p.message)
+		}
+	}
+}
+
+func TestAQuestionStandsOnlyForAWhile(t *testing.T) {
+	c := newCluster(t)
+	c.mustPlay("start", "await all attested 4.* within=20s")
+	c.post(packet{from: relayD, to: relayC, message: &Sync{Progress: c.validators[relayD].router.core.Progress(), Standing: true}})
+	for _, p := range c.sentBy(relayC, 3*time.Second) { // c is no collector at height 5.
+		if _, isCertificate := p.message.(*Certified); isCertificate && p.to == relayD {
+			t.Fatalf("c still sends d %+v", p.message)
+		}
+	}
+}
+
+func TestALeafAnswersAnUplinkOnlySoOften(t *testing.T) {
+	c := newCluster(t)
+	c.mustPlay("start", "await all attested 4.* within=20s")
+	leaf, answers := c.validators[leafE].router, 0
+	higher := &chain.Certificate{Statement: leaf.core.Tip().As(chain.Ratify)}
+	higher.Iteration++
+	for range 1000 {
+		answers += len(leaf.Receive(c.now, relayD, &Sync{}).Send) + len(leaf.Receive(c.now, relayD, &Certified{higher}).Send)
+	}
+	if answers == 0 || answers > 60 {
+		t.Errorf("it sent %d messages", answers)
+	}
+}
+
+func TestAnEmergencyBlocksVotesGoToTheLastProposerToo(t *testing.T) {
+	c := newCluster(t)
+	c.mustPlay("emergency mode", "await all attested 4.* within=20s\ndrop propose 5.0\ndrop propose 5.1\nawait all attested 6.*")
+	relay := c.validators[relayA].router
+	proposer, known := relay.proposerOf(chain.RequestFor(0, 7, c.EmergencyIteration(0)), nil)
+	if ticket := relay.core.Block(relay.core.Block(relay.core.Tip().Block).Parent).Ticket; !known || proposer != ticket.Proposer {
+		t.Errorf("they go to %s (%t), and the last proposer was %s", nameOf(proposer), known, nameOf(ticket.Proposer))
+	}
+}
+
+func TestALeafsEarlyVoteCountsThoughLiarsHaveCrowdedTheTallies(t *testing.T) {
+	c := newCluster(t)
+	c.mustPlay("c lags", "await all attested 4.* within=20s\nhold validate 5.0 to=c\ndrop ratify 5.0\nawait e signs ratify 5.0")
+	relay := c.validators[relayC].router
+	for n := range manyTallies {
+		relay.tallyOf(chain.Statement{Kind: chain.Ratify, Height: 6, Block: chain.Hash{byte(n), byte(n >> 8)}})
+	}
+	ratify := c.blockNamed("5.0").Statement(chain.Ratify)
+	relay.Receive(c.now, leafE, &Votes{Statement: ratify, Ballots: []Ballot{{leafE, c.Vote(ratify, leafE).Signature}}})
+	if relay.relay.byStatement[ratify] != nil {
+		t.Fatal("there was room for it")
+	}
+	c.mustPlay("c hears", "heal validate 5.0 to=c\nawait c signs ratify 5.0")
+	if !relay.relay.byStatement[ratify].signers.Has(leafE) {
+		t.Error("it is lost")
+	}
+}
