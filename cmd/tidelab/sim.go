@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"log"
 	"os"
 	"os/signal"
 	"runtime/debug"
@@ -55,7 +56,7 @@ func newSimCommand() *cobra.Command {
 		newAttacksCommand(),
 		newWaitsCommand("handovers", "Measure the wait for transfers while half of all stake changes hands, and some drops out", sim.Study.Handover),
 		newWaitsCommand("brink", "Measure the wait for transfers with a third of stake less one unit away", sim.Study.Brink),
-		newPlayCommand(), newStallCommand(), newTrafficCommand(), newSweepCommand(),
+		newPlayCommand(), newStallCommand(), newRejoinCommand(), newTrafficCommand(), newSweepCommand(),
 	)
 	return command
 }
@@ -91,8 +92,18 @@ func studyCommand(command *cobra.Command, count int, run func(sim.Study, seedRan
 
 func newWaitsCommand(name, short string, measure func(sim.Study, uint64) (sim.Measurement, error)) *cobra.Command {
 	command := &cobra.Command{Use: name, Short: short}
+	each := command.Flags().Bool("each", false, "also write a line for each run, as it ends")
 	return studyCommand(command, 48, func(study sim.Study, seeds seedRange) error {
-		results, err := sim.Each(seeds.first, seeds.count, func(seed uint64) (sim.Measurement, error) { return measure(study, seed) })
+		lines := log.New(command.OutOrStdout(), "", 0) // Runs end on many threads.
+		results, err := sim.Each(seeds.first, seeds.count, func(seed uint64) (sim.Measurement, error) {
+			result, err := measure(study, seed)
+			if *each && err != nil {
+				lines.Println(err)
+			} else if *each {
+				lines.Println(result)
+			}
+			return result, err
+		})
 		if err == nil {
 			sim.Report(command.OutOrStdout(), results)
 		}
@@ -124,6 +135,17 @@ func newStallCommand() *cobra.Command {
 		for _, stall := range stalls {
 			fmt.Fprintf(command.OutOrStdout(), "Nothing attested in %v. The cores held %d KB, and then %d KB. Resumed in %.1f s.\n%s\n",
 				*length, stall.Early/1000, stall.Late/1000, stall.ResumedIn.Seconds(), stall.Traffic)
+		}
+		return err
+	})
+}
+
+func newRejoinCommand() *cobra.Command {
+	command := &cobra.Command{Use: "rejoin", Short: "Count the rival blocks that two in five validators meet when they come back to a stalled chain"}
+	return studyCommand(command, 4, func(study sim.Study, seeds seedRange) error {
+		results, err := sim.Each(seeds.first, seeds.count, study.Rejoin)
+		for _, result := range results {
+			fmt.Fprintln(command.OutOrStdout(), result)
 		}
 		return err
 	})

@@ -78,12 +78,17 @@ func checkInWrongly(a *Attack) {
 }
 
 // LieInHints has one relay after another say something false, in every kind of message that isn't signed.
+// It replays no votes of other relays, since it would be banned for those, and then none of its lies would be heard.
 func LieInHints(a *Attack) {
 	lie := a.liar()
 	a.every(50*time.Millisecond, func() {
-		if len(a.relays) > 0 {
-			agent := pick(a.random, a.relays...)
-			agent.tellRelays(lie(agent))
+		if len(a.relays) == 0 {
+			return
+		}
+		agent := pick(a.random, a.relays...)
+		message := lie(agent)
+		if _, ballots := votesIn(message); !slices.ContainsFunc(ballots, func(ballot overlay.Ballot) bool { return ballot.Signer != agent.self }) {
+			agent.tellRelays(message)
 		}
 	})
 }

@@ -6,6 +6,7 @@ import (
 	"io"
 	"maps"
 	"slices"
+	"strings"
 	"time"
 )
 
@@ -18,8 +19,21 @@ type Measurement struct {
 	// Heights counts the blocks of the time measured, and Retried those above iteration 0.
 	Heights, Retried int
 	Traffic          Traffic
+	Peaks            Peaks
 	// Tricks counts what attackers did, by name.
 	Tricks map[string]int
+	// Bans counts the times that an honest validator found one of them out.
+	Bans int
+}
+
+// String is one line, for a study that takes hours and is read while it runs.
+func (m Measurement) String() string {
+	var tricks []string
+	for _, name := range slices.Sorted(maps.Keys(m.Tricks)) {
+		tricks = append(tricks, fmt.Sprint(name, " ", m.Tricks[name]))
+	}
+	return fmt.Sprintf("%-*s seed %5d  worst %5.2f s  retried %2d of %2d  bans %5d  leaf: %v  relay: %v  tricks: %s", nameWidth, m.Kind, m.Seed,
+		m.Waits.Quantile(1).Seconds(), m.Retried, m.Heights, m.Bans, m.Peaks.Leaf, m.Peaks.Relay, strings.Join(tricks, ", "))
 }
 
 // Waits are lengths of time in rising order: as a rule, from submitting a
@@ -88,4 +102,10 @@ func Report(out io.Writer, results []Measurement) {
 	if len(byKind) > 1 {
 		fmt.Fprintln(out, Summarize(results).row("all"))
 	}
+	var peaks Peaks
+	for _, result := range results {
+		peaks.Leaf.raiseTo(result.Peaks.Leaf)
+		peaks.Relay.raiseTo(result.Peaks.Relay)
+	}
+	fmt.Fprintf(out, "\nThe most that an honest validator did for consensus in a pair of heights:\n  a leaf   %v\n  a relay  %v\n", peaks.Leaf, peaks.Relay)
 }

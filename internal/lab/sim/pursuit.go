@@ -123,6 +123,26 @@ func followTickets(s *saboteur) {
 	})
 }
 
+// followCandidates cuts off a height's first proposer and its collectors. A proposer collects
+// the votes on its own block, so each winner of a ticket is cut off too, as soon as it has proposed.
+func followCandidates(s *saboteur) {
+	var last []stake.Index
+	s.every(lookEvery, func() {
+		height := s.openHeight()
+		wanted := s.holders(height, adversary.AllProposers, adversary.AllCollectors)
+		for _, poll := range s.judge.polls[height] {
+			if poll.statement.Kind == chain.Propose {
+				wanted = slices.AppendSeq(wanted, poll.signers.All())
+			}
+		}
+		if !slices.Equal(wanted, last) {
+			last = wanted
+			victims := s.affordable(append(wanted, largestLeaves(s.world)...))
+			s.after(reactionTime, func() { s.cutOff(victims) })
+		}
+	})
+}
+
 // flicker cuts off other stake, drawn at random, in every block interval.
 func flicker(s *saboteur) {
 	s.every(s.network.Parameters.BlockInterval.Duration(), func() { s.cutOff(s.choose(nil, s.budget)) })

@@ -29,6 +29,7 @@ var strategies = []strategy{
 	{"last-moment", coming(adversary.AllProposers), tactics{adversary.WithholdVotes, adversary.OmitNewest, adversary.Postdate, adversary.ProposeAtLastMoment}, nil},
 	{"slow-and-late", coming(adversary.AllCollectors, adversary.AllProposers), tactics{adversary.WithholdVotes, adversary.CollectSlowly, adversary.OmitNewest, adversary.ProposeAtLastMoment}, nil},
 	{"split-tickets", coming(adversary.AllProposers), tactics{adversary.WithholdVotes, adversary.OmitNewest, adversary.SplitTickets}, nil},
+	{"waste-every-turn", coming(adversary.AllCollectors), tactics{adversary.WithholdVotes, adversary.NameMissingBatch}, nil},
 	{stuffBlocks, coming(adversary.FirstProposer), tactics{adversary.WithholdVotes, adversary.Stuff, adversary.Postdate}, nil},
 	{"rare-batch", coming(adversary.FirstProposer, adversary.SmallestCollector), tactics{adversary.WithholdVotes, adversary.OmitNewest, adversary.Postdate, adversary.NameRareBatch}, nil},
 
@@ -54,6 +55,7 @@ var strategies = []strategy{
 	{"follow-proposers", nil, nil, follow(adversary.AllProposers)},
 	{"follow-roles", nil, nil, follow(adversary.AllProposers, adversary.AllCollectors, cheapestSeats)},
 	{"follow-tickets", nil, nil, followTickets},
+	{"follow-candidates", nil, nil, followCandidates},
 	{"flicker", nil, nil, flicker},
 	{"rolling-restarts", nil, nil, restartInTurn},
 	{"keep-nonces-out", half(coming(adversary.FirstProposer)), tactics{adversary.WithholdVotes, adversary.OmitNonces, adversary.OmitNewest}, restartByTheClock},

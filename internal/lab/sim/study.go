@@ -34,6 +34,8 @@ type Study struct {
 	// Trace, if not nil, is told what happens, and with Messages every message.
 	Trace    io.Writer
 	Messages bool
+	// prepare, if not nil, lets a test at each world before it starts.
+	prepare func(*world)
 }
 
 // world has no machine that is slow, or has a wrong clock.
@@ -44,6 +46,9 @@ func (s Study) world(seed uint64) (*world, error) {
 	}
 	for _, m := range w.machines {
 		m.slowness, m.usualSlowness, m.skew = 1, 1, 0
+	}
+	if s.prepare != nil {
+		s.prepare(w)
 	}
 	return w, nil
 }
@@ -154,6 +159,7 @@ func (w *world) drop(victims stake.Set, reset bool) (restart func()) {
 
 // measure runs until every transfer of a stretch of time is confirmed.
 func (w *world) measure(kind string, from, to time.Duration) (Measurement, error) {
+	peaks := w.watchPeaks()
 	result := Measurement{Seed: w.seed, Kind: kind, Traffic: w.traffic(to - w.now), Tricks: w.liars.tricks}
 	transfers := w.load.submittedBetween(from, to)
 	if !w.runUntil(patience, func() bool { return allConfirmed(transfers) }) {
@@ -166,6 +172,7 @@ func (w *world) measure(kind string, from, to time.Duration) (Measurement, error
 		result.Waits = append(result.Waits, t.confirmedAt-t.submittedAt)
 	}
 	slices.Sort(result.Waits)
+	result.Bans, result.Peaks = w.judge.bans, *peaks
 	for height := transfers[0].height; height <= transfers[len(transfers)-1].height; height += 2 {
 		result.Heights++
 		result.Retried += int(min(w.judge.final[height].Iteration, 1))

@@ -44,13 +44,16 @@ func TestEveryAttackOnEqualStakesKeepsThePromisedWait(t *testing.T) {
 	tryEveryAttack(t, study, 1, map[string]string{
 		"drop-votes": "dropped votes", "false-roll": "called a false roll", "slow-collectors": "held a certificate back",
 		"never-propose": "withheld a proposal", "late-and-thin": "left transfers out", "stuff-blocks": "stuffed a block",
-		"rare-batch": "named a rare batch", "ambush": "showed a secret block", "spoil-seal": "closed a rival",
+		"rare-batch": "certified a block of its own", "ambush": "showed a secret block", "spoil-seal": "closed a rival",
 		"strand-leaves": "stranded leaves", "forged-quorums": "swamped", "forged-certificates": "swamped", "forged-votes": "forged a vote",
 		"hide-lists": "hid a block's lists", "dribble-batches": "dribbled a batch", "rotate-checkers": "certified a block of its own",
 		"slow-every-step": "held a certificate back", "crowd-tallies": "crowded the tallies", "silence-collectors": "silenced the collectors",
 		"request-everywhere": "requested everywhere", "private-batches": "dribbled a batch", "drain-relays": "asked for a block's worth",
 		"late-then-spoil": "completed a block late",
-		"shadow-chain":    "left relays behind", "equivocate": "proposed two blocks", "lie-and-flood": "flooded", "forge": "forged a transfer",
+		"last-moment":     "completed a block late", "split-tickets": "split a ticket", "capture-uplinks": "told leaves first",
+		"split-vote": "showed a secret block", "emergency-loop": "closed a rival", "late-seal": "sealed late",
+		"favour-ratify-late": "held a certificate back", "keep-asking": "repeated a question", "pester-relays": "repeated a question",
+		"shadow-chain": "went on in the shadow", "equivocate": "proposed two blocks", "lie-and-flood": "flooded", "forge": "forged a transfer",
 	})
 }
 
@@ -60,7 +63,7 @@ func tryEveryAttack(t *testing.T, study Study, seeds int, tricks map[string]stri
 		t.Run(strategy, func(t *testing.T) {
 			t.Parallel()
 			study := study
-			study.Strategy = strategy
+			study.Strategy, study.prepare = strategy, holdToBudget
 			results, err := Each(0, seeds, study.Attack)
 			if err != nil {
 				t.Fatal(err)
@@ -70,6 +73,9 @@ func tryEveryAttack(t *testing.T, study Study, seeds int, tricks map[string]stri
 			}
 			if trick := tricks[strategy]; trick != "" && !slices.ContainsFunc(results, func(m Measurement) bool { return m.Tricks[trick] > 0 }) {
 				t.Errorf("no attacker %s", trick)
+			}
+			if forges := strings.Contains(strategy, "forge") || strategy == "lie-and-flood"; !forges && results[0].Bans > 0 {
+				t.Errorf("attackers were banned %d times, so they have sent what no longer passes for honest", results[0].Bans)
 			}
 		})
 	}
@@ -85,6 +91,20 @@ func TestExactlyAThirdStallsInFlatMemoryAndResumes(t *testing.T) {
 	stall, err := smallStudy(t, 16).Stall(0, 2*time.Minute)
 	if err != nil || stall.ResumedIn >= promisedWait {
 		t.Fatalf("%+v, %v", stall, err)
+	}
+}
+
+func TestThoseWhoRejoinAmongRivalBlocksEndOnOneChain(t *testing.T) {
+	study := smallStudy(t, 100)
+	study.Stakes = slices.Repeat([]uint64{1000}, len(study.Stakes))
+	results, err := Each(0, 3, study.Rejoin)
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, result := range results {
+		if result.Ratified < 2 || result.MetRatified[2]+result.MetRatified[3] == 0 || result.AgreedIn >= promisedWait {
+			t.Error(result)
+		}
 	}
 }
 

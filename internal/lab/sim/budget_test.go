@@ -1,0 +1,149 @@
+package sim
+
+import (
+	"fmt"
+	"reflect"
+	"time"
+
+	"github.com/tidewater-clearing/tidewater/internal/lab/adversary"
+	"github.com/tidewater-clearing/tidewater/internal/lab/sim/costs"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
+	"github.com/tidewater-clearing/tidewater/internal/validator/overlay"
+)
+
+// A limit is how often one thing may be sent on one link: so many times at once, and so many more in each second.
+type limit struct{ atOnce, perSecond float64 }
+
+// The budget, as docs/protocol.md has it for the default parameters.
+var (
+	eachVote        = limit{3, 1}
+	bundlesOfVotes  = limit{4, 31}
+	eachNewsToRelay = limit{26, 9}
+	eachNewsToLeaf  = limit{8, 2.3}
+	syncs           = limit{16, 8}
+	eachRequest     = limit{4, 5}
+	eachNotice      = limit{3, 2.5}
+)
+
+// timesUnasked is how often a certificate, a block or a candidate may go to a peer that has asked for nothing.
+const timesUnasked = 2
+
+// ownSums allows for a validator so large that its own vote is a certificate, before anyone else's has come.
+const ownSums = 4
+
+// A budget fails a run in which an honest validator sends or verifies more than the protocol allows.
+type budget struct {
+	*world
+	uses      map[item]*use
+	questions map[[2]*machine]int
+	// seen is what each process has been sent, and checks how many signatures that lets its machine verify.
+	seen   map[item]bool
+	checks map[*machine]int
+}
+
+// An item is something that is sent on a link. What says which of its kind it is.
+type item struct {
+	from, to *process
+	kind     reflect.Type
+	what     any
+}
+
+// A use is a leaky bucket.
+type use struct {
+	count int
+	level float64
+	at    time.Duration
+}
+
+type ballotOf struct {
+	chain.Statement
+	signer stake.Index
+}
+
+func holdToBudget(w *world) {
+	b := &budget{world: w, uses: map[item]*use{}, questions: map[[2]*machine]int{}, seen: map[item]bool{}, checks: map[*machine]int{}}
+	w.screen = func(from, to *process, arrived message) bool {
+		if decoded, err := overlay.Decode(arrived.payload); err == nil {
+			b.countSent(from, to, decoded, arrived.sentAt)
+			b.countChecks(from, to, decoded)
+		}
+		return true
+	}
+}
+
+func (b *budget) countSent(from, to *process, message overlay.Message, at time.Duration) {
+	about, _ := adversary.Subject(message)
+	spend := func(what any, most limit) int {
+		return b.spend(item{from, to, reflect.TypeOf(message), what}, most, at)
+	}
+	switch message := message.(type) {
+	case *overlay.Votes:
+		for _, ballot := range message.Ballots {
+			spend(ballotOf{about, ballot.Signer}, eachVote)
+		}
+		if b.judge.bans == 0 { // The search for a false vote sends the others on in smaller bundles.
+			spend(about, bundlesOfVotes)
+		}
+	case *overlay.Sync:
+		b.questions[[2]*machine{from.machine, to.machine}]++
+		spend("any kind", syncs)
+	case *overlay.BlockRequest:
+		b.questions[[2]*machine{from.machine, to.machine}]++
+		spend(message.Block, eachRequest)
+	case *overlay.Candidate, *overlay.Validated, *overlay.Certified:
+		most := eachNewsToLeaf
+		if to.relay || b.Changes { // A change makes relays of some leaves before the judge knows it.
+			most = eachNewsToRelay
+		}
+		if times := spend(about, most); from.relay && times > timesUnasked+b.questions[[2]*machine{to.machine, from.machine}] {
+			b.fail("%v has sent %v the %T of %v %d times, more than it was asked", from, to, message, about, times)
+		}
+	case *overlay.Roll:
+		spend(message.Votes.Statement, eachNotice)
+	case *overlay.CheckIn, *overlay.Nonces:
+		spend(fmt.Sprint(message), eachNotice)
+	}
+}
+
+// spend returns how often an honest validator has sent the item.
+func (b *budget) spend(spent item, most limit, at time.Duration) int {
+	if spent.from.faulty {
+		return 0
+	}
+	if b.uses[spent] == nil {
+		b.uses[spent] = new(use)
+	}
+	u := b.uses[spent]
+	u.count, u.level, u.at = u.count+1, max(0, u.level-most.perSecond*(at-u.at).Seconds())+1, at
+	if u.level > most.atOnce {
+		b.fail("%v is over its budget: it has sent %v the %v of %v %d times", spent.from, spent.to, spent.kind, spent.what, u.count)
+	}
+	return u.count
+}
+
+// countChecks lets a validator verify each thing once, however often it comes. Only what is false costs more, and then its sender is banned.
+func (b *budget) countChecks(from, to *process, message overlay.Message) {
+	if done := to.bill.Count[costs.VoteChecks]; done > b.checks[to.machine]+ownSums && !to.faulty && b.judge.bans == 0 {
+		b.fail("%v has verified %d signatures, and has had reason to verify %d", to, done, b.checks[to.machine])
+	}
+	about, _ := adversary.Subject(message)
+	allowOnce := func(what any, checks int) {
+		if first := (item{to: to, kind: reflect.TypeOf(message), what: what}); !b.seen[first] {
+			b.seen[first], b.checks[to.machine] = true, b.checks[to.machine]+checks
+		}
+	}
+	switch message := message.(type) {
+	case *overlay.Votes:
+		allowOnce(about, 2) // Their sum, and their roll.
+		if len(message.Ballots) == 1 && (!from.relay || b.Changes) {
+			allowOnce(ballotOf{about, from.index}, 1)
+		}
+	case *overlay.Certified:
+		allowOnce(about, 1)
+	case *overlay.Candidate, *overlay.Validated:
+		allowOnce(about, 3) // A ticket, and two certificates or the proposer's signature and one.
+	case *overlay.Roll, *overlay.Readmission, *overlay.Reminder:
+		b.checks[to.machine]++
+	}
+}
