@@ -87,24 +87,30 @@ type offers struct {
 	byHeight map[uint64]*offer
 }
 
-// Offer returns the manifest of the checkpoint that the newest final block
-// vouches for, if this validator has it.
+// Offer returns the manifest of the newest checkpoint on this disk that a final block vouches for, if there is one.
 func (r *Replica) Offer() ([]byte, bool) {
-	view := r.view.Load()
-	o, err := r.offerOf(view.commitment.vouched.height)
+	w := r.newestWitness()
+	o, err := r.offerOf(w.summary.vouched.height)
 	if err != nil {
 		return nil, false
 	}
-	out := view.commitment.Summary.Append(view.final.Finality.Append(o.final.Append(nil)))
+	out := w.summary.Append(w.finality.Append(o.final.Append(nil)))
 	return binary.BigEndian.AppendUint64(chain.AppendHashes(out, o.statePieces), o.refs), true
 }
 
 // Offered returns the height of the checkpoint that Offer would describe, or 0.
-func (r *Replica) Offered() uint64 {
-	if height := r.view.Load().commitment.vouched.height; slices.Contains(r.store.Checkpoints(), height) {
-		return height
+func (r *Replica) Offered() uint64 { return r.newestWitness().summary.vouched.height }
+
+// newestWitness is zero if no checkpoint on the disk has one. It needn't be the newest final block: on a
+// machine that is slow to save, each checkpoint reaches the disk only after the chain has vouched for the next.
+func (r *Replica) newestWitness() witness {
+	held := r.store.Checkpoints()
+	for _, w := range slices.Backward(r.view.Load().witnesses) {
+		if slices.Contains(held, w.summary.vouched.height) {
+			return w
+		}
 	}
-	return 0
+	return witness{}
 }
 
 func (r *Replica) offerOf(height uint64) (*offer, error) {

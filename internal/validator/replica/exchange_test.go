@@ -66,6 +66,26 @@ func TestManifestDoesNotGrowWithTheRefLog(t *testing.T) {
 	}
 }
 
+func TestACheckpointIsOfferedUntilALaterOneIsOnTheDisk(t *testing.T) {
+	w := newWorld(t)
+	leader, server, v := w.validator(), w.validator(), w.validator()
+	links := leader.lead(4 * testInterval)
+	server.follow(links[:testInterval+1])
+	server.saveCheckpoints()
+	server.upkeeping = true // As if a save were taking all that time.
+	server.follow(links)
+	data, offered := server.Offer()
+	if !offered || server.Offered() != testInterval {
+		t.Fatalf("it offers checkpoint %d", server.Offered())
+	}
+	m := must.Get(CheckManifest(v.network, data))
+	piece := func(i int) ([]byte, error) { return server.piece(m, i) }
+	must.Do(m.Complete(piece))
+	must.Do(v.Import(m, piece))
+	v.follow(links)
+	v.agreeWith(leader, links[testInterval:])
+}
+
 func TestImportFromEmptyAndOldDisks(t *testing.T) {
 	w := newWorld(t)
 	leader := w.validator()

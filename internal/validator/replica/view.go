@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"slices"
+
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/validator/ledger"
@@ -19,14 +21,28 @@ type view struct {
 	ledger     *ledger.Ledger
 	refs       ledger.FinalRefs
 	recent     [recentBlocks]*Outcomes
-	advanced   chan struct{}
+	// witnesses vouch for the last few checkpoints, oldest first.
+	witnesses []witness
+	advanced  chan struct{}
+}
+
+// keptWitnesses is how many intervals late a checkpoint may reach the disk, and still be offered.
+const keptWitnesses = 8
+
+// A witness is a final block whose summary names a checkpoint.
+type witness struct {
+	finality *chain.Finality
+	summary  Summary
 }
 
 func (r *Replica) publish(final chain.FinalBlock, e *execution) {
 	next := &view{final: final, results: e.results, commitment: e.commitment, ledger: r.ledger, refs: r.ledger.FinalRefs(), advanced: make(chan struct{})}
 	if last := r.view.Load(); last != nil {
-		next.recent = last.recent
+		next.recent, next.witnesses = last.recent, last.witnesses
 		defer close(last.advanced)
+	}
+	if known, vouched := next.witnesses, e.commitment.vouched; vouched.height > 0 && (len(known) == 0 || known[len(known)-1].summary.vouched != vouched) {
+		next.witnesses = append(slices.Clip(known[max(0, len(known)+1-keptWitnesses):]), witness{final.Finality, e.commitment.Summary})
 	}
 	next.recent[final.Height%recentBlocks] = e.outcomes
 	r.view.Store(next)
