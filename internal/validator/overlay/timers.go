@@ -20,6 +20,10 @@ func (r *Router) bundleGap() time.Duration { return r.core.Timeout() / 15 }
 // lazyBundleWait (150 ms) is for votes that no desk is waiting for. Among them are Ready votes, which count for little more than an interval.
 func (r *Router) lazyBundleWait() time.Duration { return min(r.core.Timeout(), r.interval()) / 4 }
 
+// standbyWait (400 ms) is for leaves' attestations of a proposed block, which no receipt needs. Unless much stake
+// is away, the relays' own votes have made the certificate by then, and the leaves' are never checked or sent.
+func (r *Router) standbyWait() time.Duration { return r.answerWait() }
+
 // answerWait (400 ms) is how long those upstream have to answer a vote: two round trips and some slack.
 func (r *Router) answerWait() time.Duration { return r.core.Timeout() * 2 / 3 }
 
