@@ -56,7 +56,7 @@ type Verifier interface {
 // up before it answers. If sound data can't be used, Open fails and deletes nothing.
 func Open(config Config) (*Replica, error) {
 	r := &Replica{store: config.Store, network: config.Network, limits: config.Limits, mistakes: config.Mistakes, withoutOpening: config.Opening == nil}
-	r.saveDelay, r.versions = rand.New(rand.NewChaCha8(config.Seed)).Float64()/4, config.Versions
+	r.saveTurn, r.versions = rand.New(rand.NewChaCha8(config.Seed)).Float64(), config.Versions
 	if r.versions == nil {
 		r.versions = Released()
 	}

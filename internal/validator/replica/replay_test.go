@@ -80,3 +80,16 @@ func TestBlocksBecomeFinalTogetherOrNotAtAll(t *testing.T) {
 		v.agreeWith(leader, links)
 	}
 }
+
+func TestRelaysTakeTurnsToSaveACheckpointBetweenTwoPairsVotes(t *testing.T) {
+	const height, interval = 32, 16
+	for turn, want := range map[float64]uint64{0: 33, 0.33: 33, 0.34: 35, 0.99: 37} {
+		r, final := &Replica{saveTurn: turn}, uint64(height)
+		for !r.isTurnToSave(&checkpoint{height: height}, final, interval) {
+			final++
+		}
+		if final != want {
+			t.Errorf("with the turn %v, it is saved once %d is final, want %d", turn, final, want)
+		}
+	}
+}

@@ -65,9 +65,9 @@ type Replica struct {
 	unsaved *checkpoint
 	// scheduled is the height of the last checkpoint that was loaded or fell due.
 	scheduled uint64
-	// saveDelay is the part of an interval after its own height at which a checkpoint falls due. Each validator
+	// saveTurn, from 0 to 1, says how long after its own height a checkpoint falls due. Each validator
 	// draws its own, so that few are busy with it at any moment.
-	saveDelay float64
+	saveTurn float64
 
 	// due waits for its job. Whoever takes it from here must release it.
 	due atomic.Pointer[checkpoint]
