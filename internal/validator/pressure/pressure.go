@@ -1,11 +1,13 @@
 // Package pressure tells whether a node is short of cores or of bandwidth.
 //
 // It goes by what the kernel says of this process and its sockets, and never by how soon peers answer. So it points
-// at the machine that needs attention, and faulty peers can't move it except by really using up that machine.
+// at the machine that needs attention. Faulty peers can make it seem short of cores only by really using them up, so timeouts
+// may depend on that. But many small ones together could feign congestion, so a shortage of bandwidth is only reported.
 package pressure
 
 import (
 	"fmt"
+	"math"
 	"os"
 	"runtime"
 	"strings"
@@ -23,7 +25,7 @@ const (
 
 	// A process is short of cores if, on average, more than maxWaiting of its threads are ready to run and have no core.
 	// It is also short if it uses over maxBusy of all the cores that it may.
-	maxWaiting, maxBusy = 0.5, 0.9
+	maxWaiting, maxBusy = 1, 0.9
 	// A node is short of bandwidth if over maxCongested of its links are congested. A few may be so because of their other ends.
 	maxCongested = 0.5
 )
@@ -47,8 +49,7 @@ func (r Reading) ShortOfBandwidth() bool { return r.Congested > maxCongested }
 // Slowdown is how many times longer than usual a validator should wait for anything. It is 1 unless the
 // validator is kept waiting for cores. Then it rises steeply, because every timeout that fires makes more work.
 func (r Reading) Slowdown() float64 {
-	excess := r.Waiting / maxWaiting
-	return max(1, excess*excess)
+	return max(1, math.Pow(r.Waiting/maxWaiting, 4))
 }
 
 // Shortage says in words what the node is short of, or is empty.

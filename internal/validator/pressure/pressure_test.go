@@ -37,7 +37,7 @@ func TestALastingShortageIsNamedAndThenForgotten(t *testing.T) {
 		slowsDown                   bool
 	}{
 		"room to spare":         {running: 1, waiting: 0.3, congested: 0.3},
-		"crowded out":           {running: 0.1, waiting: 1, shortage: "short of cores", slowsDown: true},
+		"crowded out":           {running: 0.1, waiting: 1.5, shortage: "short of cores", slowsDown: true},
 		"using all that it has": {running: 1.95, shortage: "short of cores"},
 		"a narrow link":         {running: 0.1, congested: 0.9, shortage: "short of bandwidth"},
 	} {
