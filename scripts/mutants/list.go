@@ -231,6 +231,8 @@ var mutants = []mutant{
 		` && r.core.StandsBehind(statement)`, ``, []string{overlay}},
 	{"an emergency block has only the public collectors", overlay + "/forward.go",
 		`hash = r.core.Tip().Block`, ``, []string{overlay}},
+	{"whom a relay asks for a block is public", overlay + "/fetch.go",
+		`r.draws.next()`, `stake.Seed{}`, []string{overlay}},
 	{"a vote that was set aside is lost", overlay + "/router.go",
 		`r.countSetAside()`, ``, []string{overlay}},
 	{"a leaf corrects its uplinks without limit", overlay + "/leaf.go",
