@@ -48,8 +48,9 @@ func (t *timers) ticketWait(rank float64) time.Duration {
 // lowestTicketWait is how long after emergency mode's first candidate a lower one may still be on its way: one trip and some slack.
 func (t *timers) lowestTicketWait() time.Duration { return t.timeout / 6 }
 
-// sealWait is how long after a closing block's attestation its seal may still come, since the two are gathered together.
-func (t *timers) sealWait() time.Duration { return t.timeout / 2 }
+// sealWait is how long after a closing block's attestation its seal may still come. That is
+// short, since the two are gathered together, and each Seal vote travels just ahead of its Attest.
+func (t *timers) sealWait() time.Duration { return t.timeout / 6 }
 
 // maxSlip is how much later than an interval after the last a block of transfers may be due.
 // It lets a validator that runs early find the grid again within a few heights.

@@ -326,6 +326,19 @@ func TestALowerIterationThatReplacesABlockMakesWhatItLeavesOutOverdue(t *testing
 	}
 }
 
+func TestABlockThatIsDatedBackAndKeptBackStillMakesABatchOverdue(t *testing.T) {
+	w := newStalledWorld(t, 3)
+	judge := w.relays[0]
+	backdated := w.blockOf(1, w.plant(w.relays[1], 1, sound, judge))
+	w.plant(w.relays[1], 1, sound, judge)
+	w.run(w.interval() + 100*ms)
+	judge.do(func() { judge.pool.Ratified(w.now, []*chain.Block{backdated}) })
+	next := w.blockOf(3, w.plant(w.relays[1], 1, sound, judge))
+	if w.run(100 * ms); !judge.pool.Censors(next, nil, w.now) {
+		t.Error("the next block may leave the batch out too")
+	}
+}
+
 func TestTheProposersThatAnOverdueBatchIsHeldAgainstAtOnceAreToldOfItAtOnce(t *testing.T) {
 	w := newStalledWorld(t, 100)
 	judge := w.relays[0]

@@ -222,7 +222,7 @@ func (r *Router) countSetAside() {
 // addBallot reports whether the part has taken the ballot.
 func (r *Router) addBallot(t *tally, part *part, ballot Ballot) bool {
 	signer := ballot.Signer
-	if part.signers.Has(signer) || !t.network.Table.Has(signer) || len(part.ballots) >= r.maxRepeats() && t.signers.Has(signer) {
+	if part.signers.Has(signer) || !t.network.Table.Has(signer) {
 		return false
 	}
 	part.signers.Add(signer)
@@ -233,13 +233,6 @@ func (r *Router) addBallot(t *tally, part *part, ballot Ballot) bool {
 		r.relay.latest[signer] = ballot.vote(t.statement)
 	}
 	return true
-}
-
-// maxRepeats is the number of ballots beyond which a part takes only signers that the tally lacks. It
-// is twice the number of leaves that a relay usually serves. In a long stall leaves move from relay to
-// relay, so without this bound every part would come to hold every vote.
-func (r *Router) maxRepeats() int {
-	return 2 * int(r.network().Parameters.Uplinks) * r.network().Table.Len() / len(r.network().Relays())
 }
 
 func (r *Router) tallyOf(statement chain.Statement) *tally {
