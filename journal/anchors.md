@@ -37,3 +37,101 @@ Hubs have the better bound and no timer. But on small machines a packet is dear,
 ## On real machines
 
 ## The longest wait
+
+Suppose that 70% of stake is honest and connected, and that a message takes `δ` = 80 ms with the work on it. The attacker holds the first proposer and both public collectors of three heights in a row, which it can afford.
+The timeout `T` is 600 ms, the interval 2 s, and the wait for collectors `W` 400 ms. [A round of votes](../docs/protocol.md#the-bound) takes 360 ms if a collector is honest. Otherwise it takes 640 ms, or 440 ms after the first such round of a pair.
+
+Two figures come up more than once.
+
+- **An honest block is validated 1.14 s after the opening.** The first proposer wastes `T`, the first honest ticket's candidate travels for `δ`, relays wait `T/6` for a lower one, and its round takes 360 ms.
+- **A censor's pair of heights lasts 2.22 s.** Its block must be validated before the honest one is. Then it is ratified in 640 ms, and its closing block in 440 ms. Dating the block ahead gains less, at most 2.15 s.
+
+| Step | At most | Where the code says so |
+|---|---|---|
+| From the desk to its relay, into a batch, and to all relays. A relay cuts 3 batches in an interval when all 200 are busy, up to 0.91 s apart | 1.13 s | `mempool.planCut` |
+| Until the last block that may leave the batch out opens. One block misses it by 0.4 s, and its pair lasts 2.22 s. Or the batch is overdue and under 2.6 s old | 2.62 s | `mempool.countPasses`, `Censors` |
+| That censor's pair | 2.22 s | `consensus.nextSlot`, `overlay.appeal` |
+| The next first proposer must take the batch, so it wastes its turn, and an honest block is validated | 1.14 s | `consensus.nextTurn`, `mayBack` |
+| That is ratified, and its closing block is ratified and attested. Its proposer collects | 1.08 s | `overlay.collectors` |
+| The seal has been spoilt, and relays give up on it | 0.10 s | `consensus.isSealSpoilt` |
+| The emergency block is requested, ratified and sealed. The same proposer collects | 1.08 s | `overlay.proposerOf` |
+| The receipt goes to the desk | 0.06 s | |
+| **In all** | **9.43 s** | |
+
+The strategy `late-then-spoil` plays this. Few of its trips take the whole 80 ms, and its relays cut 8 batches in an interval, so it gets to about 8 s.
+
+**We keep `W` at 400 ms.** It counts only in the censors' pairs, which dating ahead makes 2.15 s long anyway. So 300 ms would save only 0.09 s, and so would doubt in the collectors that outlasts a pair.
+Either would send more votes to the anchors on busy machines, where 400 ms is already too short in 10 to 30% of heights.
+
+**What the sum leaves out.** The slack is 0.57 s, and it is not a proof against every attacker. Each of these comes on top, by arithmetic, in each of the last two heights. No strategy yet combines them with the above.
+
+| | Adds | How likely |
+|---|---|---|
+| The first honest ticket waits for its turn | 0.07 s on average, and 0.33 s once in 100 | always |
+| A faulty ticket comes before it, and names a batch that nobody has | `T` | in two heights of five, and the attacker knows its own tickets in advance |
+| A validated rival is shown to a few relays just before the honest block, so that they wait before they ratify that one | `T` | at will |
+| The censor's block replaces the honest one after that is ratified, as in `strand-leaves` | 0.4 s, in the censor's height only | at will |
+| The censor's lists or batches are with its checkers alone, and must be fetched before its pair can close | about 0.5 s, in the censor's height only; the draws of whom to ask have no fixed bound | at will |
+
+An attacker that got all of them at once would pass 10 s. Closing that gap needs fewer blocks that may leave a batch out, since each pair costs over 2 s. We found no way to do that without refusing honest proposers for batches that were kept from them.
+
+**What checking the sum against the code found.** Our first sum was 9.7 to 10 s, and it rested on five steps that were false. With them the wait had no bound.
+
+| We had assumed | In fact | Cost, on 2,000 validators |
+|---|---|---|
+| Every ratified block makes what it leaves out overdue | A lower iteration that replaced a ratified block was never looked at, so such blocks could censor for ever | `emergency-loop` 9.8 s, and 6.9 s once mended |
+| The block after a censor's must take the batch | Only if the censor's was ratified 0.6 s before it opened, or 1.3 s for a ticket | a third pair, 2.2 s, by arithmetic |
+| A block passes over whatever came 0.4 s before its height opened | One that was dated back passed over only what came before its parent was ratified | up to 1.5 s, by arithmetic |
+| One honest collector is enough for 360 ms | A faulty one could show it the certificate first, and it then told nobody | 280 ms in a round |
+| A relay soon finds the lists of a ratified block | It asked in a public order, and the proposer showed them to those that came last | `hide-lists` 29 s, and 4.4 s |
+
+We first let an overdue batch count at once, with no time to reach the next proposer. That was simpler, but a liar could then get honest proposers refused whenever a backlog ended.
+
+## Mechanisms and timers
+
+A *mechanism* here is a rule of sections 5 and 6 of the protocol that is there to keep the chain moving, and could go without harm to safety. A *timer* is a named length of time in the `timers.go` of `consensus` or `overlay`, the three from the genesis included.
+
+| | `62eb38a` | Now |
+|---|---|---|
+| Mechanisms that carry votes and certificates | 8 | 7 |
+| Other mechanisms | 21 | 21 |
+| Timers | 29 | 31 |
+
+So the design is no smaller. What changed is that the rules for votes now give a bound. An earlier count of about 26 and 34 had no written rule; `overlay/health` has 6 more timers, then as now.
+
+- **For votes, then:** sampled collectors; choosing them by the roll; fallback collectors; going to those at once for the rest of a pair; wider bundles for them; passing validated blocks on in order; sending a committee's certificate on to the collectors; leaves correcting their uplinks.
+- **For votes, now:** collectors, with the proposer; a collector repeats another's certificate; carrying only what a relay would sign; the appeal to the anchors; half the wait for the rest of a pair; the standing question; leaves correcting their uplinks.
+- **Others, in both:** the timeout stretches on a slow network; it stretches on a busy machine; the emergency wait doubles; the cap on an opening; a block's time follows the grid; it yields to slow clocks; the emergency block after a spoilt seal;
+  giving up early on an iteration; the check-in; tickets; the emergency block and its waves; holding still while a block is ratified; backing the lowest candidate; the order of ratifying; repeats and Syncs in a stall;
+  replacing silent uplinks; spare uplinks; fetching by hash; refusing a censor, and its lapse after a failure; refusing a block without nonces.
+- **Others, only then:** skipping a proposer by the roll. **Only now:** tickets propose in turn.
+- **Timers that went:** `lowestFirstWait`, `busyTimeout`, `wideBundleWait`, `readyBundleWait`. **That came:** `ticketWait`, `lowestTicketWait`, `least`, `bundleGap`, `standbyWait`, `standingTime`.
+
+We looked for more that the new rules had made needless, and found only a cap on the ballots that a peer may repeat, which is gone. The rules for uplinks stay, since anchors do nothing for a leaf's first hop.
+We also tried to gather Attest votes lazily, so that a seal would make them needless before they were checked. It saves no check, since a closing block's Attest votes are the roll.
+
+## A seed that took 229 s to resume
+
+At `62eb38a`, `tidelab sim --changes --seed 77001251` took 229 s from the healing of the network until a new transfer was final. The chain was moving all the while, and three things multiplied.
+
+- The seed has committees of 4 seats and only 2 parallel iterations, and a third of stake stays away. So at 17 of 26 heights no candidate reached its committee's quorum, and the emergency block won.
+- Each emergency block doubles the emergency wait, on the guess that blocks are slow to check. Here the guess was wrong, and the wait stayed near its cap of 20 s.
+- Blocks hold 32 batches in that seed, and 85 s of faults had left a backlog that the new transfer had to wait behind.
+
+Without the doubling the same seed takes 57 s. **The doubling is still there,** so the cause survives for such parameters. We kept it because it is what gets transfers through any delay that we have not foreseen.
+No genesis may have under 100 seats, and the defaults are 2,048 seats and 14 tickets. With 30% of stake away, all tickets then go to absent relays at one height in 4,400, and the next quick height undoes the doubling.
+
+## Coming back among rival blocks
+
+A stall by itself leaves no rivals, since no committee has a quorum while a third of stake is away. So `tidelab sim rejoin` makes them. It holds up Ratify votes for 8 s, in which one block after another is validated and voted for.
+Then 800 of 2,000 validators crash, the three regions are cut off from each other, and each is given the votes for a different block. The 800 start together 10 s later, and up to 5 s after that the regions meet.
+
+| Seed | Ratified rivals | Validators that met 0, 1, 2 or 3 of them | The lowest | The winner | All 2,000 on one chain, after the regions met |
+|---|---|---|---|---|---|
+| 0 | 3 | 0, 348, 452, 0 | 507 | 507 | 3.2 s |
+| 1 | 3 | 0, 720, 80, 0 | 148 | 148 | 3.4 s |
+| 2 | 3 | 2, 264, 534, 0 | 0 | 0 | 1.2 s |
+
+That is `tidelab sim rejoin --seeds 3` at `e1ceb54`. The judge holds every final block of every validator to one chain, and also fails a run in which a fork was merely possible.
+
+## Under attack

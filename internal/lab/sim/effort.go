@@ -57,7 +57,7 @@ func (w *world) takeEfforts(peaks *Peaks) {
 		m.effort.Checks = checks - m.checksBefore
 		switch {
 		case m.faulty:
-		case m.relay:
+		case m.relay || m.process != nil && m.process.engine.Status().Relay: // One that a change promotes is a relay before its table votes.
 			peaks.Relay.raiseTo(m.effort)
 		default:
 			peaks.Leaf.raiseTo(m.effort)
