@@ -53,3 +53,4 @@ costs the same round trip, and an attacker is often among them. We let the propo
 In `TestABlockShownToItsProposerAloneIsSpreadByMany`, with 30% of 60 relays silent, all had the block in 1.4 s, and the proposer sent 9 copies instead of 41.
 
 The old fetch had hedges, credits to damp the hedges, and rivals against the abuse of credits. Most of that served leaves that read slowly. What is left is one timer for a block, which answers put off for 2 s at most.
+Attackers later used that timer, and chose their own hubs: see [attacks](attacks.md#attacks-on-ordering-apart-from-checking).

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/instruction"
@@ -284,6 +285,24 @@ func TestCensors(t *testing.T) {
 	expect(false, "it is named", victim)
 	if !w.relays[2].has(victim) {
 		t.Error("the judge holds against proposers a batch that it has not spread")
+	}
+}
+
+// The batch is too young to count by its age, so each proposer has the time that it takes to hear of it.
+func TestAnOverdueBatchCountsOnceItCanHaveReachedTheProposer(t *testing.T) {
+	w := newStalledWorld(t, 3)
+	judge := w.relays[0]
+	w.plant(w.relays[1], 1, sound, judge)
+	junk := w.plant(w.relays[1], 1, sound, judge)
+	w.run(600 * ms)
+	judge.do(func() { judge.pool.Ratified(w.now, []*chain.Block{w.blockOf(1, junk)}) })
+	overdue, next := w.now, w.blockOf(3, w.plant(w.relays[1], 1, sound, judge))
+	w.run(second)
+	for iteration, grace := range map[uint32]time.Duration{0: 0, 100: overdueGrace} {
+		next.Iteration = iteration
+		if judge.pool.Censors(next, nil, overdue.Add(grace-50*ms)) || !judge.pool.Censors(next, nil, overdue.Add(grace+50*ms)) {
+			t.Errorf("against iteration %d it doesn't count from %v after it became overdue", iteration, grace)
+		}
 	}
 }
 
