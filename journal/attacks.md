@@ -145,6 +145,48 @@ So we added to the simulator's execution time, and played every strategy for two
 Stretching helps the attacks that use up each timeout: at 0.96 s, `slow-and-late` and `last-moment` stay under 8 s without it, and take 12.4 s and 11.3 s with it.
 But none of the alternatives keeps the promise either, so we changed nothing. A plain outage took 5 s at worst. **An attack on relays that are this busy can break the 10 s promise.**
 
+## Attacks on ordering apart from checking
+
+Someone who had not written [the present design](anchors.md) read its documents and code, and attacked it. No attack broke safety. Five kept desks waiting for over 10 s, and all five were on how a block's
+*contents* travel, which the argument about votes leaves out. The first three rest on one fact: with the attackers' 30%, a Check certificate needs only 7% of honest stake. So a block can be ratified while most relays lack it, and its closing height has no timeout.
+
+These are the worst waits in seconds, with `tidelab sim attacks --strategy NAME --seeds 1`. Each is a single run, on 2,000 validators unless it says otherwise. "Before" is at `57e7f02`, or shortly after. "After" is at `d63c810`, or `f3319d0` where marked.
+
+| Strategy | What it does | Before | Repair | After |
+|---|---|---|---|---|
+| `dribble-batches` | Names batches that only its checkers have, and sends the others one every 150 ms. Each put off their next try | 40.1 ¹ | For a checked block, an answer earns only the time that its bytes take, and 16 signers are asked at once | 7.1 |
+| `hide-lists` | Shows the whole block only to the relays that the others would ask last | 29.4 | Whom to ask is drawn in secret, among the signers too | 4.4 |
+| `rotate-checkers` | Leaves out every desk's batch, and has another 7% check each block. The rest lacked it when it was ratified, and so marked nothing overdue | 15.7 | They judge it once they hold it | 7.1 |
+| `private-batches` | Gives each honest relay batches of its own, with faulty hubs, and trickles them when that relay proposes | 11.7 on 1,000 ² | Hubs depend on the block and go by stake. A try lasts little longer than its best pace needs | 4.9 on 1,000, and 7.0 ³ |
+| `drain-relays` | Every faulty relay asks the same few for 6 MiB at once, which goes ahead of their votes | 22.1 on 1,000 | All answers share one rate, by stake | 4.1 on 1,000, and 4.6 ³ |
+| `late-then-spoil` | Two late and thin blocks, and then a spoilt seal | 7.2 on 400 | None aimed at it | 7.4 |
+| `slow-every-step` | Rare batches, no desk's, a late candidate and late votes together | 6.9 on 600 | None aimed at it | 6.3 |
+
+¹ With 128 batches in a block. It now names 48, since the judge takes minutes to find so many on disk. ² It also searched for digests with faulty hubs, which it no longer can. ³ At `f3319d0`.
+
+The simulator sends a machine's packets strictly in order, where a real kernel shares the line between connections. So it overstates what `drain-relays` did to votes. The 600 MB that had to wait somewhere were real.
+
+**False steps in the bound and the budget.** These cost little time, and were all repaired.
+
+| The claim | Why it was false | Strategy, and what it cost |
+|---|---|---|
+| One honest collector makes a round take 360 ms | A faulty one has each certificate first. It showed that to the honest ones alone, who then had nothing to make | `silence-collectors`: 6.3 s on 400, with thin and late blocks |
+| The anchors are sent nothing while the collectors work | Any leaf could request the emergency block early, at every relay. Each took the missing certificate for the collectors' fault | `request-everywhere`: on 400, the median validator received 27 KB/s for 4, and the busiest 752 for 128 |
+| A relay that is short of room drops no honest leaf's vote | A faulty uplink can show the leaf a block first | `crowd-tallies`: 4.6 s on 600, against 4.0 without the crowding |
+
+**An honest relay could be banned.** A block's hash covers neither its ticket nor its transition, and a relay didn't check those on a block that was ratified already. It then passed on a false copy
+(`TestAWrongTicketOnARatifiedBlockDoesNotFrameARelay`). A relay that doesn't know a change still has to take the transition that starts it on trust.
+
+**What didn't bite.**
+
+- `crowd-tallies` did nothing at first (3.2 s), since the attackers completed the certificates that they had made honest relays miss.
+- Slow blocks followed by a spoilt seal took 6.1 s on 400, and followed by split tickets 6.5 s. Private batches with split tickets took 5.3 s on 1,000. None is kept.
+- Private batches of 3 MiB for each relay, with no trickle, took 6.4 s on 500 before the repairs. They are too dear to simulate on 2,000, and so is a *full* block that only its checkers hold. Two or three honest
+  relays would then have to send 6 MiB to most of the others. **That has not been measured.**
+- Reading found no way to have a sound batch condemned, to make two ledger nodes differ on a desk's signature, or to have a block ratified that no honest ledger node has on disk.
+
+**Small networks hide these too.** `hide-lists` cost 6.2 s on 400 validators. So `make test` guards the repairs with tests of their own, and not with these strategies.
+
 ## Guesses that failed
 
 - **The three old attacks are dead.** A roll is signed, so a false one can only leave validators out, which opens an iteration early. Uplinks are drawn in secret,
