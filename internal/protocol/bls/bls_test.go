@@ -213,6 +213,20 @@ func TestAWrongSignatureIsFoundAnywhereInALot(t *testing.T) {
 	}
 }
 
+func BenchmarkSign(b *testing.B) {
+	secret := NewSecretKey([32]byte{})
+	for b.Loop() {
+		secret.Sign(message)
+	}
+}
+
+func BenchmarkAddAHundred(b *testing.B) {
+	keys, _, signatures := signedByMany(b, 100)
+	for b.Loop() {
+		keys.Add(signatures)
+	}
+}
+
 func BenchmarkVerifyEach(b *testing.B) {
 	keys, signers, signatures := signedByMany(b, 128)
 	for _, count := range []int{1, 4, 16, 31, 128} {
