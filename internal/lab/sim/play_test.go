@@ -52,6 +52,9 @@ func TestAWorkloadIsAnsweredInTimeThroughEveryKindOfOutageAndTheSameTwice(t *tes
 	if got.Relay.Rates[costs.BytesReceived] < 300*100 || got.RelayPeaks[costs.DeskChecks].Number < 12 || got.LeafPeaks[costs.DeskChecks].Number > 0 {
 		t.Errorf("a relay's rates are %v, and the peaks are %v and %v", got.Relay.Rates, got.RelayPeaks, got.LeafPeaks)
 	}
+	if got.Leaf.Cores[costs.API] == 0 {
+		t.Error("a leaf paid nothing for its final heights")
+	}
 	if again := must.Get(play.Run(1)); !reflect.DeepEqual(got, again) {
 		t.Errorf("the same seed gave\n%+v and\n%+v", got, again)
 	}
