@@ -66,6 +66,7 @@ In three runs of 64 validators on one 32-core machine, at 3,000 transfers a seco
 | [floods](floods.md) | Sharing blocks among members, and censors that stuff them |
 | [simulator](simulator.md) | What 100,000 seeds showed |
 | [one-simulator](one-simulator.md) | Liars meet the whole engine, and each attack is written once |
+| [machines](machines.md) | The simulator charges for work: what was measured, what was fitted, and what it still misses |
 | [engine](engine.md) | The validator as one state machine, and what simulating all of it found |
 | [mutants](mutants.md) | One-line faults that the tests missed, and tests that a rewrite had weakened |
 | [attacks](attacks.md) | What an adversary who reads the schedule can make desks wait |

@@ -1,0 +1,46 @@
+# Giving the simulator machines
+
+**The problem.** The simulators said that all was well where 122 two-core VMs broke the promise of 10 s. They charged nothing for a packet, and no two validators shared a core.
+Sending every vote to 32 hubs was the best design in the simulator, and the worst on real machines. [docs/simulator.md](../docs/simulator.md) describes what we built, and has its predictions beside the real figures.
+
+## The options
+
+| | For | Against |
+|---|---|---|
+| Use only real machines | They are the judge anyway | 125 VMs for each question, whose speed changes from day to day, and no run can be replayed |
+| Time the real code, and charge what it took | No table to keep true | A seed would no longer give the same run, and 2,000 validators' real signatures would take hours |
+| **Charge from one table** (chosen) | A run takes ten minutes of one core, can be replayed, and can ask what a cost is worth by making it free | The table must follow the code, and whatever is not in it is free |
+
+## How the old version was simulated
+
+We knew how `62eb38a` and three crude patches to it had done on real machines, so that was the test. No commit has both that version unchanged and the finished simulator. We put these on top of `62eb38a`:
+
+- `7fb6cf5`, `433c8f9`, `8ae13c6`, `012bda6`, `ed9e417` and `891ed34`, as far as they concern computers, costs and playing a workload;
+- the patches, behind switches. They were never fit to keep, and are not in this repository;
+- today's table, but with that version's own costs for desks' signatures (25 µs, with 9.5 for each and 12.5 for each key) and for starting (50 µs a row).
+
+The nearest commit that anyone can build is `b7559b5`. Its votes and batches still travel as at `62eb38a`, and its simulated desks sign singly, but it has other repairs. Run it with
+`--slowness 1.5 --cost Tunnel=75us --cost TunnelKilobyte=3us`. With three outages it had rows that waited 12.7 s by the time we stopped it, at 60 s. With 443 relays half of the rows had no answer after 20 s.
+
+## What was fitted
+
+Two things were chosen by looking at the result: the tunnel's cost, which no benchmark of ours can measure, and the slowness of a bad day. Each line is `62eb38a` with three outages and seed 1. The tunnel's cost for a kilobyte went up and down with that for a packet.
+
+| Slowness | Tunnel, µs | Worst wait | Free signatures | Order first | Hubs | A healthy relay, cores |
+|---|---|---|---|---|---|---|
+| Real | | 13.4 to 23.8 s | 7.7 s | 8.2 s | 26.6 s | 0.223 on a good day |
+| **1.5** | **75** (kept) | 18.6 s | 6.2 s | 4.3 s | 27.1 s | 0.319 |
+| 1.3 | 75 | No row late by 80 s, when we stopped it | | | | |
+| 1.3 | 100 | 9.8 s | 4.3 s | 7.0 s | 23.0 s | 0.264 |
+| 1.3 | 150 | Collapses at the first outage | | | Collapses before it | |
+
+A slowness of 1.5 makes the processes too dear, so we guessed that the missing time was all in the tunnels. One real machine's tunnel took 0.16 core, about twice what the table gives for a machine with two average relays.
+But doubling the cost made a collapse that real machines didn't have. Perhaps a busy tunnel handles many packets for each time that it wakes, so that its average cost overstates the cost of one more. We have not checked that.
+
+With 100 µs, CPU is within 20% of a good day's and the designs still come in the right order, but no row is late. We kept the setting that shows the failure, and stopped there: with enough tries, some pair of numbers would fit one seed, and mean nothing.
+
+## What else we had wrong
+
+- When the ledger moved to its own process, the charge for each final height went with it. Simulated leaves then looked a quarter cheaper, and we noticed only because an activity had vanished from the report. A test now looks for it.
+- We wanted small seeds to stay as quick as they were. They have not quite. On one core, 150 seeds took 20.5 s at `62eb38a` (`tidelab sim whole --changes=false`) and 22.8 s at `04b8957` (`tidelab sim --liars=false`).
+  With changes of the table they took 42.6 and 62.0 s. A seed now has two processes for each relay, and schedules their threads. A profile of seeds without changes showed nothing that stands out.
