@@ -75,7 +75,7 @@ Either would send more votes to the anchors on busy machines, where 400 ms is al
 
 An attacker that got all of them at once would pass 10 s. Closing that gap needs fewer blocks that may leave a batch out, since each pair costs over 2 s. We found no way to do that without refusing honest proposers for batches that were kept from them.
 
-**What checking the sum against the code found.** Our first sum was 9.7 to 10 s, and it rested on five steps that were false. With them the wait had no bound.
+**What checking the sum against the code found.** Our first sum was 9.7 to 10 s, and it rested on six steps that were false. With them the wait had no bound.
 
 | We had assumed | In fact | Cost, on 2,000 validators |
 |---|---|---|
@@ -83,6 +83,7 @@ An attacker that got all of them at once would pass 10 s. Closing that gap needs
 | The block after a censor's must take the batch | Only if the censor's was ratified 0.6 s before it opened, or 1.3 s for a ticket | a third pair, 2.2 s, by arithmetic |
 | A block passes over whatever came 0.4 s before its height opened | One that was dated back passed over only what came before its parent was ratified | up to 1.5 s, by arithmetic |
 | One honest collector is enough for 360 ms | A faulty one could show it the certificate first, and it then told nobody | 280 ms in a round |
+| An emergency block's seal is a round like any other | No desk was thought to wait for it, so its votes were gathered lazily and never went to the anchors | 0.3 s in `late-then-spoil` |
 | A relay soon finds the lists of a ratified block | It asked in a public order, and the proposer showed them to those that came last | `hide-lists` 29 s, and 4.4 s |
 
 We first let an overdue batch count at once, with no time to reach the next proposer. That was simpler, but a liar could then get honest proposers refused whenever a backlog ended.

@@ -233,6 +233,8 @@ var mutants = []mutant{
 		`hash = r.core.Tip().Block`, ``, []string{overlay}},
 	{"whom a relay asks for a block is public", overlay + "/fetch.go",
 		`r.draws.next()`, `stake.Seed{}`, []string{overlay}},
+	{"an emergency block's seal never goes to the anchors", overlay + "/forward.go",
+		` || standsIn)`, ` || standsIn && false)`, []string{overlay}},
 	{"a vote that was set aside is lost", overlay + "/router.go",
 		`r.countSetAside()`, ``, []string{overlay}},
 	{"a leaf corrects its uplinks without limit", overlay + "/leaf.go",
