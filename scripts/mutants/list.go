@@ -271,8 +271,8 @@ var mutants = []mutant{
 		`validation.Kind == Request && header.Contents != ContentsHash(nil)`, `false`, []string{chain, receipt}},
 	{"a peer's certificate is not verified", consensus + "/certificates.go",
 		`c.network.VerifyCertificate(certificate); err != nil`, `c.network.VerifyCertificate(certificate); false`, []string{overlay, sim}},
-	{"a collector doesn't verify its sum", overlay + "/collect.go",
-		`valid && t.network.Keys.VerifySum(`, `valid || t.network.Keys.VerifySum(`, []string{overlay, sim}},
+	{"a collector doesn't verify its sum", overlay + "/votes/sum.go",
+		`valid && t.network.Keys.VerifySum(`, `valid || t.network.Keys.VerifySum(`, []string{overlay + "/votes"}},
 	{"a ticket is good for any iteration", chain + "/ticket.go",
 		`iteration == block.Iteration`, `iteration <= block.Iteration`, []string{chain, overlay, sim}},
 	{"emergency mode needs no ticket", chain + "/ticket.go",
@@ -288,7 +288,7 @@ var mutants = []mutant{
 
 	// Routing.
 	{"a relay passes on its leaves' votes unchecked", overlay + "/forward.go",
-		`case t.network.Keys.VerifyEach(`, `case true || t.network.Keys.VerifyEach(`, []string{overlay, sim}},
+		`case t.VerifyEach(`, `case true || t.VerifyEach(`, []string{overlay, sim}},
 	{"a relay may pass on other relays' votes", overlay + "/tally.go",
 		`(fromLeaf || network.IsRelay(ballot.Signer))`, `fromLeaf`, []string{overlay, sim}},
 	{"a roll can make a validator up", overlay + "/rollcall.go",

@@ -27,7 +27,7 @@ func TestAPrematureVoteIsNotCarriedAndCausesNoAppeal(t *testing.T) {
 	c := newCluster(t)
 	c.mustPlay("start", "await all attested 4.* within=20s\nrun 500ms")
 	request := chain.RequestFor(0, 5, c.EmergencyIteration(0))
-	c.post(packet{from: leafF, to: relayC, message: &Votes{Statement: request, Ballots: []Ballot{{leafF, c.Vote(request, leafF).Signature}}}})
+	c.post(packet{from: leafF, to: relayC, message: &Votes{Statement: request, Ballots: []Ballot{{Signer: leafF, Signature: c.Vote(request, leafF).Signature}}}})
 	for _, p := range c.sentBy(relayC, 3*time.Second) {
 		if sync, isSync := p.message.(*Sync); isSync && sync.Standing || slices.Contains(statementsIn(p.message), request) {
 			t.Fatalf("c sent %s %+v", nameOf(p.to), p.message)
@@ -78,12 +78,12 @@ func TestALeafsEarlyVoteCountsThoughLiarsHaveCrowdedTheTallies(t *testing.T) {
 		relay.tallyOf(chain.Statement{Kind: chain.Ratify, Height: 6, Block: chain.Hash{byte(n), byte(n >> 8)}})
 	}
 	ratify := c.blockNamed("5.0").Statement(chain.Ratify)
-	relay.Receive(c.now, leafE, &Votes{Statement: ratify, Ballots: []Ballot{{leafE, c.Vote(ratify, leafE).Signature}}})
+	relay.Receive(c.now, leafE, &Votes{Statement: ratify, Ballots: []Ballot{{Signer: leafE, Signature: c.Vote(ratify, leafE).Signature}}})
 	if relay.relay.byStatement[ratify] != nil {
 		t.Fatal("there was room for it")
 	}
 	c.mustPlay("c hears", "heal validate 5.0 to=c\nawait c signs ratify 5.0")
-	if !relay.relay.byStatement[ratify].signers.Has(leafE) {
+	if !relay.relay.byStatement[ratify].Signers().Has(leafE) {
 		t.Error("it is lost")
 	}
 }

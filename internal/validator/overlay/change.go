@@ -57,8 +57,8 @@ func (r *Router) resign() {
 	tallies := r.relay.tallies
 	r.becomeLeaf()
 	for _, t := range tallies {
-		if own := t.bySource[r.self]; own != nil && len(own.ballots) > 0 && !t.statement.Kind.NeedsLedger() {
-			r.leaf.votes = appendBounded(r.leaf.votes, maxOwnVotes, t.votes(own.ballots))
+		if own := t.SentBy(r.self); len(own) > 0 && !t.statement.Kind.NeedsLedger() {
+			r.leaf.votes = appendBounded(r.leaf.votes, maxOwnVotes, t.votes(own))
 		}
 	}
 }
@@ -77,7 +77,7 @@ func (r *Router) becomeRelay() {
 // reportReady has a collector report the sum of some Ready votes, and again if more have come since.
 // On a fast chain it can't wait, since a proposer needs the sum within three heights.
 func (r *Router) reportReady(t *tally) {
-	if t.signers.Len() <= t.reported || !r.core.Knows(t.statement) {
+	if t.Signers().Len() <= t.reported || !r.core.Knows(t.statement) {
 		return
 	}
 	if t.reportAt.IsZero() {
@@ -88,14 +88,14 @@ func (r *Router) reportReady(t *tally) {
 	if !urgent && !r.clock.Due(t.reportAt) {
 		return
 	}
-	t.reported, t.reportedIn, t.reportAt = t.signers.Len(), height, time.Time{}
-	if !r.collects(t.statement, nil) || !r.core.NeedsReady(&chain.Certificate{Statement: t.statement, Signers: t.signers}) {
+	t.reported, t.reportedIn, t.reportAt = t.Signers().Len(), height, time.Time{}
+	if !r.collects(t.statement, nil) || !r.core.NeedsReady(&chain.Certificate{Statement: t.statement, Signers: t.Signers()}) {
 		return
 	}
 	votes, expelled := r.addUp(t)
 	if expelled { // Otherwise one wrong vote would spoil the round.
 		votes, _ = r.addUp(t)
-		t.reported = t.signers.Len()
+		t.reported = t.Signers().Len()
 	}
 	if votes != nil && r.core.NeedsReady(votes) {
 		r.broadcast(&Roll{votes})

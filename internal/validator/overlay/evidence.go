@@ -1,8 +1,6 @@
 package overlay
 
 import (
-	"slices"
-
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 )
 
@@ -16,12 +14,11 @@ const (
 // seekEvidence looks for the same signer in the tallies that conflict with this one.
 func (r *Router) seekEvidence(t *tally, ballot Ballot) {
 	for _, statement := range t.rivals {
-		rival := r.relay.byStatement[statement]
-		if rival == nil || !rival.signers.Has(ballot.Signer) {
-			continue
+		if rival := r.relay.byStatement[statement]; rival != nil {
+			if first, signed := rival.VoteOf(ballot.Signer); signed {
+				r.accuse(chain.Evidence{First: first, Second: ballot.Vote(t.statement)})
+			}
 		}
-		part := rival.parts[slices.IndexFunc(rival.parts, func(p *part) bool { return p.signers.Has(ballot.Signer) })]
-		r.accuse(chain.Evidence{First: part.ballotOf(ballot.Signer).vote(statement), Second: ballot.vote(t.statement)})
 	}
 }
 

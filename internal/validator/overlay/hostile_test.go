@@ -117,7 +117,7 @@ func (a attacker) votes(from stake.Index) *Votes {
 	}
 	for range pick(a, 0, 1, 1, 1, 1, 8) {
 		signer := pick(a, from, from, a.signer())
-		votes.Ballots = append(votes.Ballots, Ballot{signer, a.signature(votes.Statement, signer)})
+		votes.Ballots = append(votes.Ballots, Ballot{Signer: signer, Signature: a.signature(votes.Statement, signer)})
 	}
 	return votes
 }
@@ -283,15 +283,17 @@ func TestKeysThatCancelDoNotFrameARelay(t *testing.T) {
 	})
 	c.faulty = stake.SetOf(relayD, leafE, leafF)
 	statement := chain.Statement{Kind: chain.Ratify, Height: 1}
-	ballot := func(signer stake.Index) Ballot { return Ballot{signer, c.Vote(statement, signer).Signature} }
+	ballot := func(signer stake.Index) Ballot {
+		return Ballot{Signer: signer, Signature: c.Vote(statement, signer).Signature}
+	}
 	first := ballot(leafE)
-	opposite := Ballot{leafF, bls.Signature(new(blst.P1).Sub(new(blst.P1Affine).Deserialize(first.Signature[:])).Serialize())}
+	opposite := Ballot{Signer: leafF, Signature: bls.Signature(new(blst.P1).Sub(new(blst.P1Affine).Deserialize(first.Signature[:])).Serialize())}
 
 	collector := c.validators[relayA].router
 	collector.Receive(c.now, relayB, &Votes{Statement: statement, Ballots: []Ballot{first, opposite}})
 	collector.Receive(c.now, relayC, &Votes{Statement: statement, Ballots: []Ballot{ballot(relayC)}})
 	collector.count(relayA, &Votes{Statement: statement, Ballots: []Ballot{ballot(relayA)}})
-	offences := collector.Receive(c.now, relayD, &Votes{Statement: statement, Ballots: []Ballot{{relayD, first.Signature}}}).Offences
+	offences := collector.Receive(c.now, relayD, &Votes{Statement: statement, Ballots: []Ballot{{Signer: relayD, Signature: first.Signature}}}).Offences
 	if len(offences) != 1 || offences[0].Peer != relayD {
 		t.Errorf("blamed %v", offences)
 	}
@@ -405,16 +407,15 @@ func TestKeysThatCancelAcrossTwoRelaysFrameNeither(t *testing.T) {
 	})
 	c.faulty = stake.SetOf(relayD, leafE, leafF)
 	statement := chain.Statement{Kind: chain.Ratify, Height: 1}
-	first := Ballot{leafE, c.Vote(statement, leafE).Signature}
-	opposite := Ballot{leafF, bls.Signature(new(blst.P1).Sub(new(blst.P1Affine).Deserialize(first.Signature[:])).Serialize())}
+	first := Ballot{Signer: leafE, Signature: c.Vote(statement, leafE).Signature}
+	opposite := Ballot{Signer: leafF, Signature: bls.Signature(new(blst.P1).Sub(new(blst.P1Affine).Deserialize(first.Signature[:])).Serialize())}
 
 	collector := c.validators[relayA].router
 	collector.Receive(c.now, relayB, &Votes{Statement: statement, Ballots: []Ballot{first}})
 	collector.Receive(c.now, relayC, &Votes{Statement: statement, Ballots: []Ballot{opposite}})
-	collector.count(relayA, &Votes{Statement: statement, Ballots: []Ballot{{relayA, c.Vote(statement, relayA).Signature}}})
-	collector.Receive(c.now, relayD, &Votes{Statement: statement, Ballots: []Ballot{{relayD, first.Signature}}})
-	tally := collector.relay.byStatement[statement]
-	collector.expelLiars(tally, tally.distinct())
+	collector.count(relayA, &Votes{Statement: statement, Ballots: []Ballot{{Signer: relayA, Signature: c.Vote(statement, relayA).Signature}}})
+	collector.Receive(c.now, relayD, &Votes{Statement: statement, Ballots: []Ballot{{Signer: relayD, Signature: first.Signature}}})
+	collector.addUp(collector.relay.byStatement[statement])
 	if offences := collector.takeEffects().Offences; len(offences) != 1 || offences[0].Peer != relayD {
 		t.Errorf("blamed %v", offences)
 	}

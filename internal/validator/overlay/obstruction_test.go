@@ -29,7 +29,7 @@ func TestAWrongReadyVoteDoesNotSpoilItsRound(t *testing.T) {
 	c.faulty = stake.SetOf(relayD)
 	c.mustPlay("all are ready", "await all attested 4.* within=20s\nchange a=30\nawait abcdef signs ratify 6.0\nstop d\nawait abcef signs ready 6.0")
 	wrong := c.Vote(c.readyFor("6.0", 4), relayD).Signature
-	c.tellRelays(relayD, &Votes{Statement: c.readyFor("6.0", 6), Ballots: []Ballot{{relayD, wrong}}})
+	c.tellRelays(relayD, &Votes{Statement: c.readyFor("6.0", 6), Ballots: []Ballot{{Signer: relayD, Signature: wrong}}})
 	c.mustPlay("the collectors add them up", "run 1s")
 	if got := c.validators[relayA].router.Status().Readiness; got.Height != 6 || got.Stake != 90 {
 		t.Errorf("%+v", got)

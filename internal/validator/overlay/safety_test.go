@@ -226,7 +226,7 @@ func (c *cluster) pushVotes(block *chain.Block, kinds ...chain.Kind) {
 	for _, kind := range kinds {
 		vote := c.Vote(block.Statement(kind), relayD)
 		for to := range c.group("all").All() {
-			c.post(packet{from: relayD, to: to, message: &Votes{Statement: vote.Statement, Ballots: []Ballot{{relayD, vote.Signature}}}})
+			c.post(packet{from: relayD, to: to, message: &Votes{Statement: vote.Statement, Ballots: []Ballot{{Signer: relayD, Signature: vote.Signature}}}})
 		}
 	}
 }

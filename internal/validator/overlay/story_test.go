@@ -278,7 +278,7 @@ func (c *cluster) forgeVote(s step, from stake.Index) *Votes {
 		votes.Statement.Block[0]++
 	}
 	for signer := range c.group(cmp.Or(s.options["as"], nameOf(from))).All() {
-		votes.Ballots = append(votes.Ballots, Ballot{signer, c.Vote(votes.Statement, from).Signature})
+		votes.Ballots = append(votes.Ballots, Ballot{Signer: signer, Signature: c.Vote(votes.Statement, from).Signature})
 	}
 	return votes
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
 	"github.com/tidewater-clearing/tidewater/internal/validator/consensus"
+	"github.com/tidewater-clearing/tidewater/internal/validator/overlay/votes"
 )
 
 const (
@@ -20,23 +21,14 @@ const (
 	manyTallies, maxSetAside = 1024, 3
 )
 
-// A tally gathers the votes for one statement. They are added up unchecked and
-// the sum is verified once. Each peer's part is kept apart, so that a wrong
-// signature can be traced to its sender and undone without losing anyone else's.
+// A tally is the votes for one statement, and what this relay has done about them.
 type tally struct {
+	*votes.Tally
 	statement chain.Statement
 	network   *chain.Network
 	// header is that of the block, if it has no proposer and the votes are ledger nodes'.
-	header *chain.Header
-	// scale is nil until a validation's candidate is here. Otherwise each made-up
-	// iteration would cost a committee to draw.
-	scale     stake.Scale
-	threshold stake.Weight
-	parts     []*part
-	bySource  map[stake.Index]*part
-	signers   stake.Set
-	weight    stake.Weight
-	quorumAt  time.Time
+	header   *chain.Header
+	quorumAt time.Time
 	// certificate is nil until the votes have been added up and verified.
 	certificate *chain.Certificate
 	// published and rolled keep it and a roll from being sent twice.
@@ -50,88 +42,13 @@ type tally struct {
 	forwarding
 }
 
-// A part is the ballots that one peer sent.
-type part struct {
-	source  stake.Index
-	signers stake.Set
-	ballots []Ballot
-	// recent are the signers whose ballots it has sent, or repeated, since the last dropStaleCopies.
-	recent stake.Set
-}
-
-// ballotOf returns the ballot of one of the part's signers.
-func (p *part) ballotOf(signer stake.Index) Ballot {
-	return p.ballots[slices.IndexFunc(p.ballots, func(ballot Ballot) bool { return ballot.Signer == signer })]
-}
-
-func (b Ballot) vote(statement chain.Statement) chain.Vote {
-	return chain.Vote{Statement: statement, Signer: b.Signer, Signature: b.Signature}
-}
-
 func (t *tally) votes(ballots []Ballot) *Votes { return &Votes{t.statement, ballots, t.header} }
 
-func (t *tally) hasQuorum() bool { return t.scale != nil && t.weight.Reaches(t.threshold) }
-
-func (t *tally) count(signer stake.Index) {
-	if t.scale != nil && !t.signers.Has(signer) {
-		t.weight = t.weight.Plus(t.scale.WeightOf(signer))
-	}
-	t.signers.Add(signer)
-}
-
-// weigh gives a tally its scale, if it can.
+// weigh waits until a Validate statement is known to be real. Otherwise each made-up iteration would cost a committee to draw.
 func (r *Router) weigh(t *tally) {
 	if t.statement.Kind != chain.Validate || r.core.Knows(t.statement) {
-		t.scale, t.threshold = t.network.Scale(t.statement), t.network.Threshold(t.statement)
-		t.weight = stake.Weigh(t.scale, t.signers)
+		t.Weigh()
 	}
-}
-
-func (t *tally) remove(source stake.Index) {
-	delete(t.bySource, source)
-	t.parts = slices.DeleteFunc(t.parts, func(p *part) bool { return p.source == source })
-	t.signers, t.weight = nil, stake.Weight{}
-	for _, part := range t.parts {
-		for _, ballot := range part.ballots {
-			t.count(ballot.Signer)
-		}
-	}
-}
-
-// dropStaleCopies is for a long stall, in which leaves move from relay to relay. It drops the ballots that
-// their sender has stopped repeating and another has lately sent, so the tally keeps all of its signers.
-func (t *tally) dropStaleCopies() {
-	var recent stake.Set
-	for _, part := range t.parts {
-		for signer := range part.recent.All() {
-			recent.Add(signer)
-		}
-	}
-	for _, part := range t.parts {
-		part.ballots = slices.DeleteFunc(part.ballots, func(ballot Ballot) bool { return recent.Has(ballot.Signer) && !part.recent.Has(ballot.Signer) })
-		part.signers, part.recent = nil, nil
-		for _, ballot := range part.ballots {
-			part.signers.Add(ballot.Signer)
-		}
-	}
-}
-
-// distinct returns the parts without the ballots that an earlier part has.
-func (t *tally) distinct() (parts []*part) {
-	var seen stake.Set
-	for _, whole := range t.parts {
-		fresh := &part{source: whole.source}
-		for _, ballot := range whole.ballots {
-			if !seen.Has(ballot.Signer) {
-				seen.Add(ballot.Signer)
-				fresh.ballots = append(fresh.ballots, ballot)
-			}
-		}
-		if len(fresh.ballots) > 0 {
-			parts = append(parts, fresh)
-		}
-	}
-	return parts
 }
 
 // receiveVotes reports whether the votes have completed a quorum.
@@ -170,17 +87,18 @@ func (r *Router) hasItsHeader(votes *Votes) bool {
 func (r *Router) count(from stake.Index, votes *Votes) (quorum bool) {
 	t := r.tallyOf(votes.Statement)
 	t.header = votes.Header
-	part, hadQuorum := r.relay.partOf(t, from), t.hasQuorum()
+	r.relay.openPart(t, from)
+	hadQuorum := t.HasQuorum()
 	answersFor := from == r.self || r.relay.served.Has(from) && !t.network.IsRelay(from) && t.network.IsRelay(r.self)
 	for _, ballot := range votes.Ballots {
-		if r.addBallot(t, part, ballot) && answersFor {
+		if r.addBallot(t, from, ballot) && answersFor {
 			r.enqueue(t, ballot)
 		}
-		if r.resends.count > 0 && part.signers.Has(ballot.Signer) {
-			part.recent.Add(ballot.Signer)
+		if r.resends.count > 0 {
+			t.Refresh(from, ballot.Signer)
 		}
 	}
-	return t.hasQuorum() && !hadQuorum
+	return t.HasQuorum() && !hadQuorum
 }
 
 // isTimely allows for a sender that is one height ahead, and so may be vouching for the height after.
@@ -219,18 +137,14 @@ func (r *Router) countSetAside() {
 	}
 }
 
-// addBallot reports whether the part has taken the ballot.
-func (r *Router) addBallot(t *tally, part *part, ballot Ballot) bool {
-	signer := ballot.Signer
-	if part.signers.Has(signer) || !t.network.Table.Has(signer) {
+// addBallot reports whether the sender's part has taken the ballot.
+func (r *Router) addBallot(t *tally, from stake.Index, ballot Ballot) bool {
+	if !t.Add(from, ballot) {
 		return false
 	}
-	part.signers.Add(signer)
-	part.ballots = append(part.ballots, ballot)
-	t.count(signer)
 	r.seekEvidence(t, ballot)
-	if signer == part.source && consensus.IsRecorded(t.statement.Kind) && t.statement.Height >= r.relay.latest[signer].Height {
-		r.relay.latest[signer] = ballot.vote(t.statement)
+	if ballot.Signer == from && consensus.IsRecorded(t.statement.Kind) && t.statement.Height >= r.relay.latest[from].Height {
+		r.relay.latest[from] = ballot.Vote(t.statement)
 	}
 	return true
 }
@@ -240,7 +154,8 @@ func (r *Router) tallyOf(statement chain.Statement) *tally {
 	if t := s.byStatement[statement]; t != nil {
 		return t
 	}
-	t := &tally{statement: statement, network: r.electorateOf(statement), bySource: map[stake.Index]*part{}}
+	network := r.electorateOf(statement)
+	t := &tally{Tally: votes.NewTally(statement, network), statement: statement, network: network}
 	r.weigh(t)
 	for _, other := range s.tallies {
 		if _, broken := chain.Breach(statement, other.statement); broken && len(t.rivals) < maxRivals {
@@ -248,8 +163,8 @@ func (r *Router) tallyOf(statement chain.Statement) *tally {
 			other.rivals = appendBounded(other.rivals, maxRivals, statement)
 		}
 		if giveOtherResults(statement, other.statement) {
-			t.threshold = t.network.ContestedThreshold(statement)
-			other.threshold = t.threshold
+			t.Contest()
+			other.Contest()
 		}
 	}
 	s.tallies, s.byStatement[statement] = append(s.tallies, t), t
@@ -261,28 +176,26 @@ func giveOtherResults(a, b chain.Statement) bool {
 	return a.Kind == chain.Execute && b.Kind == chain.Execute && a.Electorate == b.Electorate && a.Height == b.Height && a.Iteration == b.Iteration
 }
 
-func (s *relay) partOf(t *tally, source stake.Index) *part {
-	if t.bySource[source] == nil {
-		t.bySource[source] = &part{source: source}
-		t.parts = append(t.parts, t.bySource[source])
-		s.touched[source] = append(s.touched[source], t)
-		if len(s.touched[source]) > maxTalliesPerPeer {
-			s.withdraw(source, 1)
-		}
+func (s *relay) openPart(t *tally, source stake.Index) {
+	if !t.Open(source) {
+		return
 	}
-	return t.bySource[source]
+	s.touched[source] = append(s.touched[source], t)
+	if len(s.touched[source]) > maxTalliesPerPeer {
+		s.withdraw(source, 1)
+	}
 }
 
 // withdraw removes so many of a peer's contributions, oldest first.
 func (s *relay) withdraw(source stake.Index, count int) {
 	for _, t := range s.touched[source][:count] {
-		t.remove(source)
-		if len(t.parts) == 0 {
+		t.Remove(source)
+		if t.IsEmpty() {
 			delete(s.byStatement, t.statement)
 		}
 	}
 	s.touched[source] = slices.Delete(s.touched[source], 0, count)
-	s.tallies = slices.DeleteFunc(s.tallies, func(t *tally) bool { return len(t.parts) == 0 })
+	s.tallies = slices.DeleteFunc(s.tallies, func(t *tally) bool { return t.IsEmpty() })
 }
 
 func (s *relay) dropTallies(drop func(*tally) bool) {

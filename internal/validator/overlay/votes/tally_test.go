@@ -1,0 +1,96 @@
+package votes
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/chain/chaintest"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
+)
+
+// A poll is a tally among nine equal validators, of which seven are a quorum.
+type poll struct {
+	*Tally
+	keys *chaintest.Network
+}
+
+func newPoll(t *testing.T) poll {
+	network := chaintest.New(t, slices.Repeat([]uint64{1}, 9))
+	return poll{NewTally(chain.Statement{Kind: chain.Ratify, Height: 1, Block: chain.Hash{1}}, network.Network), network}
+}
+
+func (p poll) send(source stake.Index, signers ...stake.Index) {
+	p.Open(source)
+	for _, signer := range signers {
+		p.Add(source, Ballot{signer, p.keys.Vote(p.statement, signer).Signature})
+	}
+}
+
+func (p poll) forge(source, signer stake.Index) {
+	p.Open(source)
+	p.Add(source, Ballot{signer, p.keys.Vote(p.statement, source).Signature})
+}
+
+func TestAVoteThatComesFromTwoPeersCountsOnce(t *testing.T) {
+	p := newPoll(t)
+	p.Weigh()
+	p.send(0, 0, 3, 4, 5)
+	p.send(1, 1, 4, 5, 6)
+	if p.HasQuorum() {
+		t.Fatal("six votes are a quorum")
+	}
+	p.send(2, 2)
+	if certificate, _ := p.AddUp(); !p.HasQuorum() || certificate == nil || p.network.VerifyCertificate(certificate) != nil {
+		t.Errorf("seven votes make %v", certificate)
+	}
+}
+
+func TestVotesThatCameBeforeTheWeighingCountFromThen(t *testing.T) {
+	p := newPoll(t)
+	p.send(0, 0, 1, 2, 3, 4, 5, 6)
+	before := p.HasQuorum()
+	if p.Weigh(); before || !p.HasQuorum() {
+		t.Errorf("there is a quorum before: %t, and after: %t", before, p.HasQuorum())
+	}
+}
+
+func TestLiarsAreFoundAndTheVotesThatTheyForgedAreNotLost(t *testing.T) {
+	p := newPoll(t)
+	p.Weigh()
+	p.forge(7, 3)
+	p.send(0, 0, 3, 4)
+	p.forge(8, 5)
+	p.send(1, 1, 2, 5, 6)
+	certificate, liars := p.AddUp()
+	if certificate != nil || !slices.Equal(liars, []stake.Index{7, 8}) {
+		t.Fatalf("the sum is %v, and the liars are %v", certificate, liars)
+	}
+	for _, liar := range liars {
+		p.Remove(liar)
+	}
+	if certificate, _ = p.AddUp(); certificate == nil || p.network.VerifyCertificate(certificate) != nil {
+		t.Errorf("without them the sum is %v", certificate)
+	}
+}
+
+func TestAStrangersBallotIsNotTaken(t *testing.T) {
+	p := newPoll(t)
+	if p.Open(0); p.Add(0, Ballot{Signer: 9}) || p.Signers().Len() > 0 {
+		t.Error("it is taken")
+	}
+}
+
+func TestOnlyCopiesThatAnotherPeerStillRepeatsAreDropped(t *testing.T) {
+	p := newPoll(t)
+	p.send(0, 3, 4)
+	p.send(1, 4)
+	p.Refresh(1, 4)
+	p.DropStaleCopies()
+	if kept := p.SentBy(0); len(kept) != 1 || kept[0].Signer != 3 {
+		t.Errorf("the peer that fell silent keeps %d ballots", len(kept))
+	}
+	if vote, found := p.VoteOf(4); !found || !p.network.VerifyVote(vote) {
+		t.Error("the vote that moved is lost")
+	}
+}
