@@ -8,8 +8,6 @@ const (
 	linger = 4 * time.Millisecond
 	// shortestGathering is the part of the block interval, 40 ms of 2 s, for which instructions are gathered to be signed together just before a block.
 	shortestGathering = 50
-	// nearBlock is the last part of the interval, 333 ms of 2 s, in which gathering for long could make an instruction miss the block.
-	nearBlock = 6
 	// reviewInterval is how often the deadlines below are looked at.
 	reviewInterval = 25 * time.Millisecond
 	// sweepInterval is how often callers' contexts are looked at, since there may be a million.
