@@ -15,10 +15,10 @@ trial in which signatures cost nothing halved the worst wait there. Faster curve
 ## When a desk sends
 
 A fixed 250 ms of gathering would add 250 ms to the worst wait, which is that of a transfer that just misses a block. But time spent at the desk is free while the next block is far
-off. So the client gathers for a third of the time that is left, and for 40 ms at least. Half of the time would save about a third more signatures, by arithmetic. We did not take it, for this reason:
+off. So the client gathers for a third of the time that is left, and for 40 ms at least. Half of the time saves a fifth of the signatures. We did not take it, for this reason:
 
 **The price is in failures.** If a relay freezes with a group in hand, the desk finds out 0.7 s later and sends it elsewhere, perhaps too late for the block. The oldest in
-that group has then waited for the gathering too: up to about 0.5 s more than if it had been sent at once. That figure is argued, not measured.
+that group has then waited for the gathering too: up to about 0.5 s more than if it had been sent at once. That figure is argued, not measured. We later [tried a half](relay-cpu.md#what-we-dropped), and it added another 0.5 s in one simulated outage of three.
 
 `go test ./instruction -run - -bench Gathering`, for one of three desks, with members as uneven as the bench's:
 

@@ -40,3 +40,17 @@ each day. We have not measured runs that outgrow the page cache; there each such
 **Spikes.** Each validator picks its table size at random, so neighbours don't write runs at the same height. Merging was first a goroutine that rested
 5 ms after every 32,000 entries. Now it is jobs of about 4 ms, and each new ref pays for 128 entries of it, so it needs no clock and can't run away with the disk.
 The figures above are from before that change.
+
+## Again, for archives only
+
+Only an archive now keeps every ref. It appends in the background and seldom looks one up, so lookups no longer count against Pebble as they did above. We measured that work alone: 20 million refs in steps of 8,000, then 20,000 lookups, half of them of refs that are there.
+Pebble v2.1.7 was tuned as before. It is in commit `7544907`, removed in `8ac9f7d`. There, run `go test ./internal/validator/store/refindex -run - -bench Archive/NAME -benchtime 1x -cpu 2`. The machine was busy, and the last two rows ran in turn.
+
+| `NAME` | CPU for a ref, µs | For a lookup, µs | Peak RSS, MiB | Bytes on disk for a ref |
+|---|---|---|---|---|
+| `small`: Pebble, 4 MiB memtables (one run) | 38 | 18 | 32 | 46 |
+| `large`: Pebble, 32 MiB memtables, 16 files before a compaction | 3.2, 3.1, 3.3 | 34, 35, 26 | 109 to 112 | 46 |
+| **`runs`: sorted runs** | 0.39, 0.41, 0.36 | 2.9, 3.7, 3.5 | 58 to 61 | 58 |
+
+We kept the sorted runs. Pebble takes a fifth less disk, and with large memtables its 0.01 core at 3,000 refs a second would be affordable. But every ledger node needs the sorted runs anyway, as the ordered log of its window, so Pebble would
+replace almost none of our code and add about twenty modules. We did not profile it, and neither index outgrew the page cache.
