@@ -1,5 +1,7 @@
 # Every relay batches for its own desks
 
+*Partly superseded by [forwarders](forwarders.md): a batcher no longer sends each batch to every relay itself.*
+
 **The problem.** The relay that took an instruction offered it to one of eight batchers, chosen by a hash, so that a desk's two copies met and few batches were made. That
 cost a trip between regions, and a failover of its own: pings, spares, shunning, a window, a deadline that followed the load, and a special case for the last moments before a block.
 The worst waits of an outage fell on transfers whose batcher had just gone. And eight machines sent everything.

@@ -1,5 +1,79 @@
-# Slow, and not stopped: the admission window, and timeouts on a crowded machine
+# Slow, and not stopped
+
+**The problem.** At `62eb38a`, 200 validators of equal stake on 8 cores settled 47,000 rows when 48,000 were offered in a minute, but only 35,000 when 180,000 were. More load gave less.
+There were two causes, and each is work that is made by being slow.
+
+## Checking what no block will take
+
+Every relay checks every batch, whether or not a block will take it soon. Batchers let three blocks wait, or 18 MiB, however slow the machines were, and kept up to 16 MiB more in a queue each.
+So a proposer named batches that the others had yet to check, blocks took ever longer, and the order in which rows were served depended on which relay they had gone to.
+
+| Option | |
+|---|---|
+| A smaller fixed limit | Whatever suits a slow machine wastes a fast one, and ours differ by 1.7 times from day to day. Only argued |
+| A limit that follows how fast blocks become final | It closes in a stall, just before the backlog needs it open, and faulty proposers could close it. Only argued |
+| A window of 3 s of checking, timed by each relay | Built first. Once desks [signed in groups](groups.md), checks were so quick that it let in more than could be executed |
+| **A window of 3 s of checking and executing** | Kept |
+
+A relay takes a submission only if the window has room, and refuses the rest before it looks at a signature. So relays have no queue, and lose nothing that they accept. The backlog waits at the desks, which send it oldest first.
+[The description](../docs/network.md#overload) has the rules.
+
+In the mempool's model, ten relays are offered three times what they can check:
+
+| | In blocks, each second | The slowest block is held after | The oldest half is served first |
+|---|---|---|---|
+| With the window | 1,025 | 2.4 s | yes |
+| With the window held wide open | 1,322 | 9.0 s | no |
+
+So the window does not raise the rate there, and the model has no timeouts that a slow block would set off. What it buys is short blocks, and order.
+
+**We had wrong** that a full relay should refuse everything. A desk whose relay lags asks another for its receipts, by sending the instructions again. So copies take no room.
 
 ## Timeouts that made work
 
-With the window in place, 200 validators of equal stake on 8 cores still settled only 33,000 of 180,000 rows. The validators, which touch no transfer, took 60% of the cores.
+With the window in place, the same 200 validators settled 33,000 of 180,000 rows, which was no better. Even at 800 a second the median wait was 15 s. The validators, which touch no transfer, took 60% of the cores.
+A round that is merely slow looks like one whose collectors have failed. So every relay turned to 67 anchors, emergency mode opened, and that work kept the next round slow.
+
+These are one run each, at 3,000 rows a second, on 8 cores of a machine that others were using. The first two had a million accounts and the rest 200,000, so they compare only roughly.
+
+| | A relay's validator sends | Answered each second, until the run ended |
+|---|---|---|
+| As it was | 186 KB/s | 370 |
+| No appeal to the anchors | 16 KB/s | 870 |
+| The same, with fewer accounts | 14 KB/s | 970 |
+| All timeouts five times as long | 18 KB/s | 1,600 |
+| **Timeouts stretch while the validator is short of cores** | 18 KB/s | 1,370 |
+
+Longer timeouts for everyone would break the 10 s promise under attack. Timeouts that follow slow rounds can be stretched by faulty collectors, who need only answer just in time.
+So we wanted a measure that peers can't move, and tried two.
+
+- **How late a validator's own timers fire** says nothing. With 50 threads queued for each core, the median was 2 ms, because the kernel favours a thread that has slept.
+- **How long its threads wait for a core,** which the kernel counts, works. On average 2.3 threads were waiting in the collapse, and 0.1 to 0.5 in healthy runs.
+
+We first stretched from half a thread. But a healthy run on cores that were shared with other work came to that, so it is now one thread. The stretch is the fourth power of the number,
+so a crowded network comes to rest at about 1.3 threads and three times the usual timeouts. The simulator doesn't model this measure.
+
+    tidelab workload --out W --validators 200 --stake equal --accounts 200000 --bonds 50000 --duration 60s
+    taskset -c 0-7 tidelab bench --workload W --out R
+
+## Twice the load, for a minute
+
+We wanted at least 80% of the peak throughout, and normal waits within 20 s of the backlog's end. **This run met the second and missed the first.**
+It had 48 validators of equal stake on 4 cores, with the desks on two others, and offered 12,000 rows a second where about 5,500 can be carried.
+
+    tidelab workload --out W --validators 48 --stake equal --accounts 200000 --bonds 50000 --rate 1000 \
+      --scenario overload --burst-rate 12000 --fault-at 5s --fault-for 60s --duration 165s
+
+The backlog grew to 391,000 rows and lasted 138 s. Every row was answered, the longest wait was 70 s, and waits were normal the moment that it was gone.
+The best 10 s settled 6,900 a second and the worst 4,300, which is 62%. Two shorter runs gave 70% and 75%.
+
+It is no collapse: the rate was the same while the backlog drained as while it grew, no height took over 2.2 s, and a ledger node received 141 bytes for each row, so next to nothing came twice.
+Other work shared those cores, and we have not told its effect apart from that of checkpoints and of the growing ledger.
+
+## What is left: too little bandwidth
+
+The window measures processors, and not the network. We put all traffic between 12 ledger nodes through one link of 25 Mbit/s, which could carry about 2,200 transfers a second, and offered 3,000.
+They settled about 700 a second. Batches went stale in the queues, and up to half of those that arrived were second copies. Once the limit was lifted, the backlog drained at over 5,000 a second.
+
+We tried refusing submissions while a relay's own batch had gone a second without witnesses. That gained nothing, probably because three quick links are enough to witness a batch, and we took it out.
+A node does [report congestion](../docs/operating.md#hardware), but nothing acts on that, since many small faulty relays could feign it.
