@@ -54,7 +54,7 @@ type Parameters struct {
 	// Uplinks is the number of relays that each leaf talks to: enough that an
 	// outage cuts off less stake than the quorum can spare.
 	Uplinks uint32 `json:"uplinks"`
-	// Collectors is the number of relays that a vote goes to at first, beside its block's proposer.
+	// Collectors is the number of relays that are drawn to collect each round of votes, beside its block's proposer.
 	Collectors uint32 `json:"collectors"`
 
 	// MaxBlockBatches and MaxBlockBytes bound a block's contents. The default is about

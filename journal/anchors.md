@@ -32,13 +32,13 @@ Hubs have the better bound and no timer. But on small machines a packet is dear,
 - **We gave up on a seal too early.** A closing block above iteration 0 that had no seal after a fixed time made validators request an emergency block. On busy machines the seal was often merely slow, and the needless block cost desks 2 s.
   Now the time counts only from when the block is attested without a seal, which shows that the votes did arrive.
 - **We suspected the disk.** Saving the signing record took 30 to 80 ms on the VMs. But two syncs by themselves took 3 to 5 ms, and writing in place gained nothing. The time was spent waiting for a core.
-- **A smaller gap between bundles is not faster.** Each bundle costs each collector a packet from every relay, and the collectors' queue of packets is what slows a round. So bundles are 40 ms apart.
+- **A smaller gap between bundles is not faster.** Each bundle costs each collector a packet from every relay, and the collectors' queue of packets is what slows a round. So bundles are 80 ms apart, and 160 ms after the third.
 
 ## On real machines
 
 ## The longest wait
 
-Suppose that 70% of stake is honest and connected, and that a message takes `δ` = 80 ms with the work on it. The attacker holds the first proposer and both public collectors of three heights in a row, which it can afford.
+Suppose that 70% of stake is honest and connected, and that a message takes `δ` = 80 ms with the work on it. The attacker holds the first proposer and all twelve public collectors of three pairs of heights in a row, which takes most of its 30%.
 The timeout `T` is 600 ms, the interval 2 s, and the wait for collectors `W` 400 ms. [A round of votes](../docs/protocol.md#the-bound) takes 360 ms if a collector is honest. Otherwise it takes 640 ms, or 440 ms after the first such round of a pair.
 
 Two figures come up more than once.
@@ -94,19 +94,19 @@ A *mechanism* here is a rule of sections 5 and 6 of the protocol that is there t
 
 | | `62eb38a` | Now |
 |---|---|---|
-| Mechanisms that carry votes and certificates | 8 | 7 |
-| Other mechanisms | 21 | 21 |
-| Timers | 29 | 31 |
+| Mechanisms that carry votes and certificates | 8 | 9 |
+| Other mechanisms | 21 | 22 |
+| Timers | 29 | 33 |
 
-So the design is no smaller. What changed is that the rules for votes now give a bound. An earlier count of about 26 and 34 had no written rule; `overlay/health` has 6 more timers, then as now.
+So the design is no smaller, but a little larger. What changed is that the rules for votes now give a bound. An earlier count of about 26 and 34 had no written rule; `overlay/health` has 6 more timers, then as now.
 
 - **For votes, then:** sampled collectors; choosing them by the roll; fallback collectors; going to those at once for the rest of a pair; wider bundles for them; passing validated blocks on in order; sending a committee's certificate on to the collectors; leaves correcting their uplinks.
-- **For votes, now:** collectors, with the proposer; a collector repeats another's certificate; carrying only what a relay would sign; the appeal to the anchors; half the wait for the rest of a pair; the standing question; leaves correcting their uplinks.
+- **For votes, now:** collectors for each round, with the proposer; capped duties; a deadline for bundles; a collector repeats another's certificate; carrying only what a relay would sign; the appeal to the anchors; half the wait for the rest of a pair; the standing question; leaves correcting their uplinks.
 - **Others, in both:** the timeout stretches on a slow network; it stretches on a busy machine; the emergency wait doubles; the cap on an opening; a block's time follows the grid; it yields to slow clocks; the emergency block after a spoilt seal;
   giving up early on an iteration; the check-in; tickets; the emergency block and its waves; holding still while a block is ratified; backing the lowest candidate; the order of ratifying; repeats and Syncs in a stall;
   replacing silent uplinks; spare uplinks; fetching by hash; refusing a censor, and its lapse after a failure; refusing a block without nonces.
-- **Others, only then:** skipping a proposer by the roll. **Only now:** tickets propose in turn.
-- **Timers that went:** `lowestFirstWait`, `busyTimeout`, `wideBundleWait`, `readyBundleWait`. **That came:** `ticketWait`, `lowestTicketWait`, `least`, `bundleGap`, `standbyWait`, `standingTime`.
+- **Others, only then:** skipping a proposer by the roll. **Only now:** tickets propose in turn; repeats back off as a height ages.
+- **Timers that went:** `lowestFirstWait`, `busyTimeout`, `wideBundleWait`, `readyBundleWait`. **That came:** `ticketWait`, `lowestTicketWait`, `least`, `bundleGap`, `leafTripTime`, `lastBundleWait`, `standbyWait`, `standingTime`.
 
 We looked for more that the new rules had made needless, and found only a cap on the ballots that a peer may repeat, which is gone. The rules for uplinks stay, since anchors do nothing for a leaf's first hop.
 We also tried to gather Attest votes lazily, so that a seal would make them needless before they were checked. It saves no check, since a closing block's Attest votes are the roll.

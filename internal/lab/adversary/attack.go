@@ -209,7 +209,7 @@ func (a *Attack) spare() uint64 {
 	return table.Total() - min(table.Total(), stake.Quorum(table.Total())+table.Sum(a.Accomplices))
 }
 
-// collects reports whether the accomplices are all of a height's first collectors.
-func (a *Attack) collects(height uint64) bool {
-	return a.Accomplices.HasAll(stake.SetOf(AllCollectors(a.network(), height)...))
+// collects reports whether the accomplices are all of the collectors of a statement about a height's first block.
+func (a *Attack) collects(statement chain.Statement) bool {
+	return a.Accomplices.HasAll(stake.SetOf(collectorsOf(a.network(), statement)...))
 }

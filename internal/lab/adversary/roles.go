@@ -39,10 +39,14 @@ func AllCollectors(network *chain.Network, height uint64) []stake.Index {
 	return slices.Concat(FirstProposer(network, height), publicCollectors(network, height))
 }
 
-// publicCollectors get the votes on every block of a height, whoever proposed it.
+// collectorsOf are those among them that get the votes for one statement.
+func collectorsOf(network *chain.Network, statement chain.Statement) []stake.Index {
+	return slices.Concat(FirstProposer(network, (statement.Height-1)|1), network.CollectorsOf(statement))
+}
+
+// publicCollectors get the votes on a pair of heights, each in its round, whoever proposed it.
 func publicCollectors(network *chain.Network, height uint64) []stake.Index {
-	order := CollectorsInOrder(network, height)
-	return order[:min(len(order), int(network.Parameters.Collectors))]
+	return slices.Clone(network.AllCollectors(height))
 }
 
 // CollectorsInOrder are all the relays in a height's order, which starts with its public collectors.
@@ -50,10 +54,12 @@ func CollectorsInOrder(network *chain.Network, height uint64) []stake.Index {
 	return slices.Clone(network.Collectors(height))
 }
 
-// SmallestCollector is the cheapest way to overhear the relays' votes on honest proposers' blocks.
+// SmallestCollector is the cheapest way to overhear the relays' votes on honest proposers' blocks,
+// in the two rounds that tactics need: a pair's first, which has its Requests, and its last.
 func SmallestCollector(network *chain.Network, height uint64) []stake.Index {
 	byStake := func(a, b stake.Index) int { return cmp.Compare(network.Table.Of(a), network.Table.Of(b)) }
-	return []stake.Index{slices.MinFunc(publicCollectors(network, height), byStake)}
+	first, last := chain.Statement{Kind: chain.Request, Height: height}, chain.Statement{Kind: chain.Seal, Height: height + 1}
+	return []stake.Index{slices.MinFunc(network.CollectorsOf(first), byStake), slices.MinFunc(network.CollectorsOf(last), byStake)}
 }
 
 // anchors get the votes too, once the collectors have failed.

@@ -41,7 +41,7 @@ func LieInRolls(a *Attack) {
 			return
 		}
 		for _, liar := range a.relays {
-			if liar == agent || slices.Contains(AllCollectors(a.network(), statement.Height), liar.self) {
+			if liar == agent || slices.Contains(collectorsOf(a.network(), statement), liar.self) {
 				liar.played("called a false roll")
 				liar.tellRelays(roll(present))
 			}
@@ -93,7 +93,7 @@ func LieInHints(a *Attack) {
 	})
 }
 
-// CollectSlowly applies where the attackers are all of a height's collectors. It hands out each
+// CollectSlowly applies where the attackers are all of a round's collectors. It hands out each
 // certificate just before the relays would turn to the anchors. They may take the slow
 // rounds for a slow network and stretch their timeout, which would let it be slower still.
 func CollectSlowly(a *Attack) { a.collectSlowly(func(chain.Statement) bool { return false }) }
@@ -112,7 +112,7 @@ func (a *Attack) collectSlowly(isForFew func(chain.Statement) bool) {
 	const headStart = 50 * time.Millisecond
 	dueAt := map[chain.Statement]time.Time{}
 	a.onVotes(func(agent *Agent, from stake.Index, statement chain.Statement, ballots []overlay.Ballot) {
-		if !a.collects(statement.Height) || statement.Iteration > 0 {
+		if !a.collects(statement) || statement.Iteration > 0 {
 			return
 		}
 		if dueAt[statement].IsZero() && a.network().IsRelay(from) {
@@ -143,13 +143,13 @@ func (a *Attack) favoured(height uint64) (few []stake.Index) {
 	return few
 }
 
-// OutrunUplinks works faultlessly while the attackers are all of a height's collectors, except
+// OutrunUplinks works faultlessly while the attackers are all of a round's collectors, except
 // that only leaves are told of the seal. Their honest uplinks deliver it late, and are replaced,
 // while the attackers stay. At other heights it drops the votes of the leaves that it has won.
 func OutrunUplinks(a *Attack) {
-	a.dropVotes(func(statement chain.Statement) bool { return endsPair(statement) || !a.collects(statement.Height) })
+	a.dropVotes(func(statement chain.Statement) bool { return endsPair(statement) || !a.collects(statement) })
 	a.onVotes(func(agent *Agent, _ stake.Index, statement chain.Statement, ballots []overlay.Ballot) {
-		if !endsPair(statement) || !a.collects(statement.Height) {
+		if !endsPair(statement) || !a.collects(statement) {
 			return
 		}
 		if seal := a.pool(statement, ballots); seal != nil {

@@ -56,7 +56,7 @@ func SilenceCollectors(a *Attack) {
 		if collected == nil {
 			return
 		}
-		collectors := AllCollectors(a.network(), (statement.Height-1)|1)
+		collectors := collectorsOf(a.network(), statement)
 		if block := a.blocks[statement.Block]; block != nil && block.Ticket != nil {
 			collectors = append(collectors, block.Ticket.Proposer)
 		}

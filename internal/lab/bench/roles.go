@@ -16,7 +16,7 @@ const heightsPerInterval = 2
 // most: the proposers and collectors of each coming block in turn, and then the largest.
 // Nobody can know who will propose in emergency mode.
 func (r *run) chooseByRole(ctx context.Context, fault workload.Fault) []int {
-	const minRanked = 32 // reaches past the open block, however few the relays
+	const minRanked = 128 // reaches past the open block, however few the relays
 	var ranked []int
 	network := r.inForce()
 	parameters := network.Parameters
@@ -24,8 +24,7 @@ func (r *run) chooseByRole(ctx context.Context, fault workload.Fault) []int {
 		for iteration := range parameters.SequentialIterations {
 			ranked = append(ranked, int(network.Proposer(height+heightsPerInterval, iteration)))
 		}
-		collectors := network.Collectors(height)
-		for _, collector := range collectors[:min(len(collectors), int(parameters.Collectors))] {
+		for _, collector := range network.AllCollectors(height) {
 			ranked = append(ranked, int(collector))
 		}
 	}

@@ -18,7 +18,7 @@ type limit struct{ atOnce, perSecond float64 }
 // The budget, as docs/protocol.md has it for the default parameters.
 var (
 	eachVote        = limit{3, 1}
-	bundlesOfVotes  = limit{4, 31}
+	bundlesOfVotes  = limit{5, 19}
 	eachNewsToRelay = limit{26, 9}
 	eachNewsToLeaf  = limit{8, 2.3}
 	syncs           = limit{16, 8}

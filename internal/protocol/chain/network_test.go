@@ -162,3 +162,18 @@ func TestTheAnchorsAreJustEnoughToDenyAQuorum(t *testing.T) {
 		}
 	}
 }
+
+func TestEachRoundOfAPairHasCollectorsOfItsOwn(t *testing.T) {
+	network := chaintest.New(t, slices.Repeat([]uint64{1}, 40))
+	of := func(kind chain.Kind, height uint64) []stake.Index {
+		return network.CollectorsOf(chain.Statement{Kind: kind, Height: height})
+	}
+	all := slices.Concat(of(chain.Validate, 7), of(chain.Ratify, 7), of(chain.Seal, 7), of(chain.Execute, 8), of(chain.Ratify, 8), of(chain.Seal, 8))
+	if !slices.Equal(all, network.AllCollectors(7)) || stake.SetOf(all...).Len() != 6*int(network.Parameters.Collectors) {
+		t.Errorf("the rounds have %v, and the pair has %v", all, network.AllCollectors(7))
+	}
+	// A collector can send out a block only if it has all the certificates that validate it.
+	if !slices.Equal(of(chain.Check, 7), of(chain.Validate, 7)) || !slices.Equal(of(chain.Check, 7), of(chain.Request, 7)) {
+		t.Error("what validates a block is collected apart")
+	}
+}

@@ -117,3 +117,27 @@ func (t *Table) indexes() []Index {
 	}
 	return indexes
 }
+
+// Capped returns a table in which only the given validators have stake, and none has more than a cap. The cap is
+// the lowest that leaves them so much in all, and there is none if they hold less.
+func (t *Table) Capped(validators []Index, total uint64) *Table {
+	capAt := func(most uint64) (sum uint64) {
+		for _, validator := range validators {
+			sum += min(t.Of(validator), most)
+		}
+		return sum
+	}
+	low, high := uint64(1), t.total
+	for low < high {
+		if middle := low + (high-low)/2; capAt(middle) >= total {
+			high = middle
+		} else {
+			low = middle + 1
+		}
+	}
+	capped := &Table{stakes: make([]uint64, t.Len()), total: capAt(low)}
+	for _, validator := range validators {
+		capped.stakes[validator] = min(t.Of(validator), low)
+	}
+	return capped
+}

@@ -103,3 +103,17 @@ func FuzzReadSet(f *testing.F) {
 		}
 	})
 }
+
+func TestACapIsTheLowestThatLeavesEnough(t *testing.T) {
+	table, chosen := mustTable(t, 50, 20, 10, 5, 15), []Index{0, 1, 2, 3}
+	for total, want := range map[uint64][]uint64{
+		60:  {25, 20, 10, 5, 0},
+		46:  {16, 16, 10, 5, 0},
+		100: {50, 20, 10, 5, 0},
+	} {
+		capped := table.Capped(chosen, total)
+		if !slices.Equal(capped.stakes, want) || capped.Total() != capped.Sum(SetOf(chosen...)) {
+			t.Errorf("for %d the stakes are %v, and their total is %d", total, capped.stakes, capped.Total())
+		}
+	}
+}

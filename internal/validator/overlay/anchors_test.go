@@ -37,10 +37,11 @@ func TestAPrematureVoteIsNotCarriedAndCausesNoAppeal(t *testing.T) {
 
 func TestAQuestionStandsOnlyForAWhile(t *testing.T) {
 	c := newCluster(t)
-	c.mustPlay("start", "await all attested 4.* within=20s")
+	c.mustPlay("start", "await all attested 4.* within=20s\nrun 100ms")
 	c.post(packet{from: relayD, to: relayC, message: &Sync{Progress: c.validators[relayD].router.core.Progress(), Standing: true}})
-	for _, p := range c.sentBy(relayC, 3*time.Second) { // c is no collector at height 5.
-		if _, isCertificate := p.message.(*Certified); isCertificate && p.to == relayD {
+	for _, p := range c.sentBy(relayC, 3*time.Second) {
+		certified, isCertificate := p.message.(*Certified)
+		if isCertificate && p.to == relayD && !slices.Contains(c.CollectorsOf(certified.Certificate.Statement), relayC) {
 			t.Fatalf("c still sends d %+v", p.message)
 		}
 	}
@@ -85,5 +86,31 @@ func TestALeafsEarlyVoteCountsThoughLiarsHaveCrowdedTheTallies(t *testing.T) {
 	c.mustPlay("c hears", "heal validate 5.0 to=c\nawait c signs ratify 5.0")
 	if !relay.relay.byStatement[ratify].Signers().Has(leafE) {
 		t.Error("it is lost")
+	}
+}
+
+// It would otherwise miss the appeal, and wait as long again for the next.
+func TestALeafsVoteThatComesInTimeLeavesBeforeTheShortestWaitForCollectors(t *testing.T) {
+	c := newCluster(t)
+	c.mustPlay("a votes", "await all attested 4.* within=20s\ndrop ratify 5.0\nawait a signs ratify 5.0")
+	relay, ratify := c.validators[relayA].router, c.blockNamed("5.0").Statement(chain.Ratify)
+	for leaf, wait := range []time.Duration{140 * time.Millisecond, 15 * time.Millisecond} { // The second just misses the first's bundle.
+		c.sentBy(relayA, wait)
+		signer := leafE + stake.Index(leaf)
+		relay.Receive(c.now, signer, &Votes{Statement: ratify, Ballots: []Ballot{{Signer: signer, Signature: c.Vote(ratify, signer).Signature}}})
+	}
+	if c.sentBy(relayA, 46*time.Millisecond); len(relay.relay.byStatement[ratify].checked) != 3 {
+		t.Errorf("only %d votes have left", len(relay.relay.byStatement[ratify].checked))
+	}
+}
+
+func TestAQuestionStandsUntilItIsAskedAgainHoweverLongAHeightLasts(t *testing.T) {
+	c := newCluster(t)
+	c.mustPlay("a stall", "await all attested 4.* within=20s\nstop def\nrun 10s")
+	for range 50 {
+		c.mustPlay("a stall", "run 100ms")
+		if !slices.ContainsFunc(c.validators[relayA].router.relay.askers, func(a asker) bool { return a.relay == relayC && a.until.After(c.now) }) {
+			t.Fatalf("c's question has lapsed at %v", c.now.Sub(c.start))
+		}
 	}
 }

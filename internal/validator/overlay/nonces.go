@@ -73,7 +73,17 @@ func (r *Router) announceNonces() {
 	added.digest = chain.NoncesHash(added.nonces)
 	s.bundles = appendBounded(s.bundles, maxBundles-1, added)
 	s.digests[r.self] = Nonces{attempt.Height, added.digest}
-	r.broadcast(new(s.digests[r.self]))
+	r.send(new(s.digests[r.self]), r.possibleProposers()...)
+}
+
+// possibleProposers returns whom a digest goes to. When 1,600 leaves return, every relay has one, and to tell all the
+// others would take a packet for each pair. So the first goes to the proposer alone, if that has checked in.
+func (r *Router) possibleProposers() []stake.Index {
+	proposer := r.likelyProposer()
+	if len(r.relay.bundles) == 1 && r.relay.checkIns[proposer]+1 >= r.core.Attempt().Height && r.state(proposer).Reachable() {
+		return []stake.Index{proposer}
+	}
+	return r.core.Relays()
 }
 
 // Nonces returns the digests for a proposer's block.

@@ -14,8 +14,16 @@ func (r *Router) interval() time.Duration { return r.network().Parameters.BlockI
 // bundleWait (10 ms) is how long a relay gathers its leaves' votes, so that one packet and one pairing check serve many.
 func (r *Router) bundleWait() time.Duration { return r.core.Timeout() / 60 }
 
-// bundleGap (40 ms) is the least time between two bundles for one statement. Each costs a collector a packet from every relay.
-func (r *Router) bundleGap() time.Duration { return r.core.Timeout() / 15 }
+// bundleGap (80 ms, and 160 after the third bundle) is the least time between two bundles for one statement. Each costs a
+// collector a packet from every relay, and the later ones hold few votes that another uplink hasn't sent already.
+func (r *Router) bundleGap(sent int) time.Duration {
+	return r.core.Timeout() * 2 / 15 << min(sent/3, 1)
+}
+
+// leafTripTime (160 ms) is how long after a relay's own vote its leaves' may come, by the bound on a round.
+// Those leave by lastBundleWait (200 ms) after it, whatever the gap.
+func (r *Router) leafTripTime() time.Duration   { return r.core.Timeout() * 4 / 15 }
+func (r *Router) lastBundleWait() time.Duration { return r.core.Timeout() / 3 }
 
 // lazyBundleWait (150 ms) is for votes that no desk is waiting for. Among them are Ready votes, which count for little more than an interval.
 func (r *Router) lazyBundleWait() time.Duration { return min(r.core.Timeout(), r.interval()) / 4 }
@@ -32,8 +40,8 @@ func (r *Router) answerWait() time.Duration { return r.core.Timeout() * 2 / 3 }
 // that taken for one, and so earn a longer wait at every height. It does stretch on a machine that is short of cores.
 func (r *Router) collectorWait() time.Duration { return r.core.LeastTimeout() * 2 / 3 }
 
-// standingTime (1.2 s) is how long a relay's question stands. One that is still waiting asks again before then.
-func (r *Router) standingTime() time.Duration { return 2 * r.core.Timeout() }
+// standingTime (1.2 s) is how long a relay's question stands. One that is still waiting asks again before then, so it backs off as the repeats do.
+func (r *Router) standingTime() time.Duration { return r.backOff(2 * r.core.Timeout()) }
 
 // firstAnswerWait (900 ms) is for an uplink that may have to be connected first.
 func (r *Router) firstAnswerWait() time.Duration { return r.core.Timeout() * 3 / 2 }
@@ -54,6 +62,14 @@ func (r *Router) overdueWait() time.Duration { return 2 * r.core.Timeout() }
 
 // resendInterval (1 s) is how often a validator repeats itself in a stall, or when it has just started.
 func (r *Router) resendInterval() time.Duration { return r.core.Timeout() * 5 / 3 }
+
+// backOff stretches the wait before anything is repeated: not at all in a height's first 2 s, and threefold from 6 s on.
+// A height that lasts that long has lost its quorum, or its busiest relays are overloaded, and repeats make that worse.
+func (r *Router) backOff(wait time.Duration) time.Duration {
+	const most = 3
+	age := r.clock.Now.Sub(r.core.Attempt().Opening)
+	return time.Duration(float64(wait) * min(max(float64(age)/float64(2*r.resendInterval()), 1), most))
+}
 
 // answerGap (900 ms) is the least time between a relay's full answers to one peer. No honest one asks more often for long.
 func (r *Router) answerGap() time.Duration { return r.resendInterval() * 9 / 10 }
