@@ -94,7 +94,19 @@ func (e *Engine) nextRoster() *roster.Roster {
 	if peers := e.core.Peers; peers != nil && peers.Electorate.IsJoint() && e.core.Sealed >= e.told.height {
 		proposed = max(proposed, peers.Electorate.Epoch())
 	}
+	if e.isNoLongerNeeded() {
+		e.told.electorate = max(e.told.electorate, e.core.Electorate)
+	}
 	return e.roster.Next(max(e.final.Electorate, e.told.electorate), proposed)
+}
+
+// isNoLongerNeeded reports whether this validator has no stake in a table that has ratified a block by itself, on a sealed parent.
+// It can't wait for that block to be final, as the others do, since they hang up on it then and may never send it the seal.
+// It would take the chain for stalled, and go on taking desks' instructions that it can't pass on.
+func (e *Engine) isNoLongerNeeded() bool {
+	latest, core := e.roster.Latest, &e.core
+	return core.Electorate == chain.Alone(latest.Number) && !chain.IsClosing(core.Ratified) && core.Sealed+1 >= core.Ratified &&
+		latest.Table().Has(e.self) && latest.Table().Of(e.self) == 0
 }
 
 // followRoster passes on to every part whatever has changed about who is who.
