@@ -68,8 +68,8 @@ func spread(w *workload.Workload, hosts []Host) ([]int, error) {
 const (
 	// portsEach are those for peers, the API and administration. A ledger node has two more, for its peers and its administration.
 	portsEach, ledgerPortsEach = 3, 2
-	// With many machines, validator n starts at firstSharedPort + n*portsEach, and its ledger node as far above firstSharedLedgerPort.
-	firstSharedPort, firstSharedLedgerPort = 7400, 1400
+	// With many machines, validator n starts at firstSharedPort + n*portsEach, and its ledger node at firstSharedLedgerPort + n*ledgerPortsEach.
+	firstSharedPort, firstSharedLedgerPort = 7400, 3400
 	// On one machine, ports are reserved in blocks between these two, lowest first,
 	// since some systems hand out ports from 16384 up.
 	firstLocalPort, lastPort = 10400, 32767
@@ -122,7 +122,7 @@ func (c *Cluster) place(options Options) ([]site, error) {
 
 // sharedLedgerPort goes on above the validators' own ports once there is no more room below them.
 func sharedLedgerPort(validator, validators int) int {
-	port := firstSharedLedgerPort + validator*portsEach
+	port := firstSharedLedgerPort + validator*ledgerPortsEach
 	if port+ledgerPortsEach > firstSharedPort {
 		port += validators * portsEach
 	}
