@@ -112,12 +112,13 @@ func runLedgerNode(ctx context.Context, options Options, wiring *Wiring, stream 
 }
 
 func (l *ledgerNode) run(ctx context.Context, stream net.Conn) error {
+	comeForward := l.standBackUntil(returningLedgerNiceness, func() bool { return !l.node.Status().Unsure })
 	awaitTable := func() error { return l.awaitTable(ctx, stream) }
 	if err := l.startUp(l.prepare, awaitTable, l.listenForAdmin, l.open, l.listenForPeers); err != nil {
 		return err
 	}
 	l.assemble()
-	status, parts := l.node.Status(), []func(context.Context) error{l.servePeers, l.followValidator, l.watch, l.serveAdmin, l.reportPressure}
+	status, parts := l.node.Status(), []func(context.Context) error{l.servePeers, l.followValidator, l.watch, l.serveAdmin, l.reportPressure, comeForward}
 	if status.Relay {
 		if err := l.listenForDesks(); err != nil {
 			return err

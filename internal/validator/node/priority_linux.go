@@ -1,8 +1,12 @@
 package node
 
 import (
+	"os"
+	"os/exec"
 	"runtime"
+	"sync"
 
+	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
 )
 
@@ -27,4 +31,45 @@ func yielding(work func() error) error {
 		result <- work()
 	}()
 	return <-result
+}
+
+// usualNiceness is what the process was started with.
+var usualNiceness = func() int {
+	reported, _ := unix.Getpriority(unix.PRIO_PROCESS, 0)
+	return 20 - reported
+}()
+
+// standBack lowers the priority of the whole process, and returns what restores it. It does nothing
+// unless the process may do that, which takes root or a limit such as systemd's LimitNICE=+0.
+func standBack(niceness int) (restore func()) {
+	if yielding(restoreThread) != nil {
+		return func() {}
+	}
+	setNiceness(usualNiceness + niceness)
+	return sync.OnceFunc(func() { setNiceness(usualNiceness) })
+}
+
+func restoreThread() error { return unix.Setpriority(unix.PRIO_PROCESS, 0, usualNiceness) }
+
+// startAtUsualPriority keeps a child from inheriting the priority of a process that stands back.
+func startAtUsualPriority(command *exec.Cmd) error {
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	_ = restoreThread() // If it may not, it was never lowered.
+	return command.Start()
+}
+
+// setNiceness goes through the threads until none is left to change, since one may start another meanwhile.
+func setNiceness(niceness int) {
+	done := map[int]bool{}
+	for found := true; found; {
+		found = false
+		threads, _ := procfs.AllThreads(os.Getpid())
+		for _, thread := range threads {
+			if !done[thread.PID] {
+				found, done[thread.PID] = true, true
+				_ = unix.Setpriority(unix.PRIO_PROCESS, thread.PID, niceness) // It may have ended.
+			}
+		}
+	}
 }

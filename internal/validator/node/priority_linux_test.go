@@ -2,6 +2,8 @@ package node
 
 import (
 	"errors"
+	"os"
+	"os/exec"
 	"sync"
 	"testing"
 
@@ -41,5 +43,29 @@ func TestTimersHaveMoreSlackThanTheKernelGives(t *testing.T) {
 	const kernels = 50_000
 	if slack := must.Get(unix.PrctlRetInt(unix.PR_GET_TIMERSLACK, 0, 0, 0, 0)); slack == kernels {
 		t.Errorf("the slack is %d ns", slack)
+	}
+}
+
+// A process that may not raise its priority again must keep it.
+func TestAProcessThatStandsBackGetsItsPriorityBackAndPassesNoneOn(t *testing.T) {
+	niceness := func() int { return 20 - must.Get(unix.Getpriority(unix.PRIO_PROCESS, os.Getpid())) }
+	want := usualNiceness
+	if yielding(restoreThread) == nil {
+		want = min(usualNiceness+1, 19)
+	}
+	restore := standBack(1)
+	defer restore()
+	if niceness() != want {
+		t.Errorf("its niceness is %d, and not %d", niceness(), want)
+	}
+	child := exec.Command("sleep", "60")
+	must.Succeed(t, startAtUsualPriority(child))
+	if got := 20 - must.Get(unix.Getpriority(unix.PRIO_PROCESS, child.Process.Pid)); got != usualNiceness {
+		t.Errorf("its child's is %d", got)
+	}
+	must.Succeed(t, child.Process.Kill())
+	_ = child.Wait() // It reports the kill.
+	if restore(); niceness() != usualNiceness {
+		t.Errorf("afterwards it is %d", niceness())
 	}
 }

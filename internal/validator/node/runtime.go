@@ -6,6 +6,7 @@ import (
 	"runtime"
 	"runtime/debug"
 	runtimemetrics "runtime/metrics"
+	"time"
 )
 
 const (
@@ -35,6 +36,27 @@ func (f *front) startUp(steps ...func() error) error {
 		return all()
 	}
 	return yielding(all)
+}
+
+// The niceness of a node that is not yet of use. Hundreds may return together, and catching up takes each ledger node
+// seconds of a core. At the usual priority they would stop the validators beside them, whose votes are all needed.
+const (
+	returningValidatorNiceness = 5
+	returningLedgerNiceness    = 12
+)
+
+// standBackUntil lowers the node's priority. It returns a part that restores it once the node is back, or after longestStandBack.
+func (f *front) standBackUntil(niceness int, isBack func() bool) func(context.Context) error {
+	if !f.OwnsProcess {
+		return func(context.Context) error { return nil }
+	}
+	restore, began := standBack(niceness), time.Now()
+	return func(ctx context.Context) error {
+		defer restore()
+		for !isBack() && time.Since(began) < longestStandBack && sleep(ctx, standBackPoll) {
+		}
+		return nil
+	}
 }
 
 // tuneGarbageCollection sets how much garbage may pile up, unless the operator has set GOGC. Go allows

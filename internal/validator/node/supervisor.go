@@ -149,7 +149,7 @@ func (s *supervisor) startChild(ctx context.Context, end *os.File) (wait func() 
 	}
 	command.ExtraFiles, command.SysProcAttr = []*os.File{end}, childAttributes()
 	command.Cancel, command.WaitDelay = func() error { return command.Process.Signal(syscall.SIGTERM) }, stopPatience
-	return command.Wait, command.Start()
+	return command.Wait, startAtUsualPriority(command)
 }
 
 func (s *supervisor) linkRemote(ctx context.Context, relay bool) error {

@@ -4,6 +4,8 @@ import "time"
 
 // Every timer of the package.
 const (
+	// longestStandBack is how long a returning node yields to its neighbours at most, and standBackPoll how often it looks whether it is back.
+	longestStandBack, standBackPoll = time.Minute, 100 * time.Millisecond
 	// alarmTime is how long a node that has halted goes on serving its status and metrics
 	// before it exits, so that monitoring which looks every 15 s is sure to see why.
 	alarmTime = 30 * time.Second
