@@ -65,8 +65,16 @@ func (n *Node) takeTable(now time.Time, table link.Table) {
 
 func (n *Node) applyRoster(now time.Time) {
 	n.updateDirectory()
-	n.config.Transport.Keep(n.peers())
+	n.keepLinks()
 	n.followElectorate(now)
+}
+
+// keepLinks has a relay dial all the others only once it has caught up. Until then it needs few of them, and those that never
+// left call it. So when hundreds return together, the links among them are made over the whole of their return.
+func (n *Node) keepLinks() {
+	if n.meshed || !n.relay {
+		n.config.Transport.Keep(n.peers())
+	}
 }
 
 func (n *Node) updateDirectory() {

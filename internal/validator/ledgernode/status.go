@@ -45,6 +45,8 @@ type currency struct {
 	floor uint64
 	// caughtUp is set once the ledger has reached the validator's final height, until it falls behind again.
 	caughtUp bool
+	// meshed is set once it has caught up for the first time.
+	meshed bool
 }
 
 func (n *Node) takeStanding(now time.Time, standing link.Standing) {
@@ -63,6 +65,10 @@ func (n *Node) Status() Status { return *n.status.Load() }
 
 func (n *Node) publish() {
 	status := n.assess()
+	if n.caughtUp && !n.meshed {
+		n.meshed = true
+		n.keepLinks()
+	}
 	if last := n.status.Load(); last == nil || *last != status {
 		n.status.Store(new(status))
 	}

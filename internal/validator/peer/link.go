@@ -177,7 +177,10 @@ func (l *link) dialWhileNeeded() {
 	}
 	for t.lifetime.Err() == nil {
 		l.mutex.Lock()
-		needed, wait, again := l.needsConnection(), time.Until(l.nextDial), l.backoff > 0
+		needed, wait, turns := l.needsConnection(), time.Until(l.nextDial), t.firstDials
+		if l.backoff > 0 {
+			turns = t.redials
+		}
 		l.dialling = needed
 		l.mutex.Unlock()
 		switch {
@@ -185,10 +188,8 @@ func (l *link) dialWhileNeeded() {
 			return
 		case wait > 0:
 			t.sleep(wait)
-		case again:
-			l.redial()
 		default:
-			l.dial()
+			l.dialInTurn(turns)
 		}
 	}
 }

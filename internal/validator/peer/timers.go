@@ -13,6 +13,8 @@ const (
 	// longer, because a validator that starts again dials its own peers.
 	minRefusedBackoff = time.Second
 	maxRefusedBackoff = 3 * time.Second
+	// firstDialTurn is how long a dial holds up the next in line, at most. One that is slow to succeed shows that the machines are busy.
+	firstDialTurn = time.Second
 	// redialTurn is how long a dial that doesn't succeed counts towards maxRedials.
 	redialTurn = 2 * time.Second
 	// settleTime is how long a connection must last to count as a success, and

@@ -67,10 +67,9 @@ type Transport struct {
 	// unfinished counts the bytes of messages that leaves have begun to send.
 	unfinished atomic.Int64
 	// links are made on first use: a leaf talks to few of the 2,000.
-	links   map[stake.Index]*link
-	linking sync.RWMutex
-	// redials has a value for each that has its turn.
-	redials chan struct{}
+	links               map[stake.Index]*link
+	linking             sync.RWMutex
+	firstDials, redials turns
 
 	introducer Introducer
 	caller     atomic.Value
@@ -96,7 +95,8 @@ func New(config Config) *Transport {
 		config:          config,
 		protocols:       protocolsOf(config.ChainID),
 		links:           map[stake.Index]*link{},
-		redials:         make(chan struct{}, maxRedials),
+		firstDials:      turns{make(chan struct{}, maxFirstDials), firstDialTurn},
+		redials:         turns{make(chan struct{}, maxRedials), redialTurn},
 		introductions:   rate.NewLimiter(maxAnswer, maxAnswer),
 		versionWarnings: rate.Sometimes{Interval: warningGap},
 		started:         make(chan struct{}),
