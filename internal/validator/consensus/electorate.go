@@ -74,6 +74,8 @@ func (c *Core) seat(names electorateNames) {
 	if c.network.Parameters != c.timers.parameters {
 		c.timers = newTimers(c.network.Parameters)
 	}
+	c.timers.relays = len(c.network.Relays())
+	c.timers.stretch()
 }
 
 // add takes in the electorates that are known, and that no handover has left behind.

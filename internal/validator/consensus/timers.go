@@ -34,7 +34,14 @@ type timers struct {
 	doublings int
 	// slowdown is at least 1: see Core.SlowDown.
 	slowdown float64
+	// relays is how many there are. Beyond manyRelays every wait grows with them.
+	relays int
 }
+
+// manyRelays is how many the genesis's timeouts allow for. A round costs its collector a few packets for each relay, so
+// with twice as many it takes a small machine twice as long. If the timeouts didn't allow for that, every
+// round would go to the anchors too, which would slow the largest relays, and so the next round.
+const manyRelays = 256
 
 // proposerWait is how long a relay waits to hear from a proposer, which takes
 // fewer trips than validating its candidate.
@@ -96,7 +103,8 @@ func (t *timers) observeRound(round time.Duration) {
 }
 
 func (t *timers) least() time.Duration {
-	return time.Duration(min(float64(t.parameters.IterationTimeout.Duration())*t.slowdown, float64(t.parameters.MaxIterationTimeout.Duration())))
+	factor := max(t.slowdown, float64(t.relays)/manyRelays)
+	return time.Duration(min(float64(t.parameters.IterationTimeout.Duration())*factor, float64(t.parameters.MaxIterationTimeout.Duration())))
 }
 
 func (t *timers) stretch() {

@@ -54,3 +54,14 @@ func TestAShortageOfCoresStretchesTheTimeoutsWhileItLasts(t *testing.T) {
 		t.Errorf("with slow peers alone: %v, and at least %v", c.Timeout(), c.LeastTimeout())
 	}
 }
+
+func TestTheTimeoutsGrowWithTheRelaysOnlyWhenThereAreMany(t *testing.T) {
+	timers := newTimers(genesis.DefaultParameters())
+	usual := timers.timeout
+	for relays, want := range map[int]time.Duration{4: usual, manyRelays: usual, 2 * manyRelays: 2 * usual} {
+		timers.relays = relays
+		if timers.stretch(); timers.timeout != want {
+			t.Errorf("with %d relays the timeout is %v", relays, timers.timeout)
+		}
+	}
+}
