@@ -66,7 +66,7 @@ func (t table) rank(options *Options, random *rand.Rand) (candidates []*candidat
 
 // relay prefers the address on the chain, which is the newer. But the listed one may be the only way through a desk's firewall.
 func (t table) relay(validator stake.Index, listed Node) *candidate {
-	relay := &candidate{Node: listed, listed: listed, weight: float64(t.network.Table.Of(validator))}
+	relay := &candidate{Node: listed, listed: listed, weight: float64(t.network.Duties().Of(validator))}
 	if address, usable := t.published(validator); usable && address != listed.Address {
 		relay.Address, relay.published, relay.otherAddress = address, address, listed.Address
 	}

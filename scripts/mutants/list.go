@@ -540,7 +540,7 @@ var mutants = []mutant{
 	{"a block that is held late makes nothing overdue", mempool + "/intake.go",
 		`p.markOverdue()`, ``, []string{mempool}},
 	{"a crowd's requests fill a relay's line", mempool + "/outflow.go",
-		`!o.limiter.AllowN(p.now, next.size)`, `false`, []string{mempool}},
+		`!o.limiter.AllowN(p.now, p.price(next))`, `false`, []string{mempool}},
 	{"relays vote for a censor's block", ledgerNode + "/follower.go",
 		` && n.host.Censors(`, ` && false && n.host.Censors(`, []string{ledgerNode, sim}},
 	{"lost messages stretch the timeout", consensus + "/timers.go",

@@ -117,6 +117,7 @@ func New(config Config) *Service {
 // Follow says which electorate is in force, and which relays to fetch from.
 func (s *Service) Follow(now time.Time, network *chain.Network, relays []stake.Index) {
 	s.interval = uint64(network.Parameters.CheckpointInterval)
+	s.server.shareWith(len(relays))
 	for _, each := range s.fetcher.all {
 		if !slices.Contains(relays, each.peer) {
 			s.fetcher.link(each.peer, false)

@@ -15,13 +15,13 @@ import (
 // the rest are told "busy" and go elsewhere. The turn goes to the peer that has lately had least, so
 // one that asks without pause only delays itself.
 const (
-	// servingRate, in bytes a second, takes about a twentieth of a core. It is
-	// a hundred times what the chain grows by at 3,000 transfers a second.
-	servingRate = 16 << 20
+	// All relays together serve networkRate, in bytes a second, and each at least leastRate and at most mostRate. Hundreds that return
+	// together would take whatever is offered, and a small machine that sends 12 MB a second has little time left for votes.
+	networkRate, leastRate, mostRate = 640 << 20, 1 << 20, 16 << 20
 	// requestCost, in bytes, stands for the work of any request, however small its answer.
 	requestCost = 32 << 10
-	// maxWaiting requests take half a second at most.
-	maxWaiting = 8
+	// A request may wait for each so many bytes of the rate. All that wait then take half a second at most.
+	rateForEachWaiting = 2 << 20
 	// fairShares is how many peers can be served at once before any is thought to have had too much.
 	fairShares = 8
 	// jumpWeight makes a checkpoint's bytes count for more against that share. Those who
@@ -31,6 +31,8 @@ const (
 
 type server struct {
 	*Config
+	// rate is its budget, in bytes a second.
+	rate    int
 	waiting []queued
 	serving bool
 	// paidAt is when the budget will have paid for all answers so far.
@@ -53,7 +55,11 @@ type queued struct {
 }
 
 func newServer(config *Config) *server {
-	return &server{Config: config, usedUntil: map[stake.Index]time.Time{}}
+	return &server{Config: config, rate: mostRate, usedUntil: map[stake.Index]time.Time{}}
+}
+
+func (s *server) shareWith(relays int) {
+	s.rate = min(max(networkRate/max(relays, 1), leastRate), mostRate)
 }
 
 func (s *server) staging() staging { return *cmp.Or(s.staged.Load(), new(staging)) }
@@ -71,10 +77,10 @@ func (s *server) receive(now time.Time, from stake.Index, request message) {
 	}
 	s.waiting = append(s.waiting, queued{from, request})
 	s.serveNext(now)
-	if len(s.waiting) > maxWaiting {
+	if maxWaiting := max(s.rate/rateForEachWaiting, 1); len(s.waiting) > maxWaiting {
 		s.sortWaiting()
-		last := s.waiting[maxWaiting]
-		s.waiting = s.waiting[:maxWaiting]
+		last := s.waiting[len(s.waiting)-1]
+		s.waiting = s.waiting[:len(s.waiting)-1]
 		s.Peers.Send(last.by, message{kind: busy, id: last.id}.encode())
 	}
 }
@@ -111,7 +117,7 @@ func (s *server) serveNext(now time.Time) {
 }
 
 func (s *server) charge(now time.Time, served queued, bytes int) {
-	price := time.Duration(bytes+requestCost) * time.Second / servingRate
+	price := time.Duration(bytes+requestCost) * time.Second / time.Duration(s.rate)
 	s.paidAt = now.Add(max(s.paidAt.Sub(now), 0) + price)
 	if served.kind.wantsPiece() {
 		price *= jumpWeight

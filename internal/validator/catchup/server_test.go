@@ -33,7 +33,7 @@ func hammer(t *testing.T, intervals []time.Duration, patient stake.Set) (got []i
 func TestTheBudgetHoldsAndFloodersStarveNobody(t *testing.T) {
 	const flood = 10 * time.Millisecond
 	got := hammer(t, []time.Duration{flood, flood, flood, 500 * time.Millisecond}, stake.Set{})
-	if total := got[0] + got[1] + got[2] + got[3]; total < 5*servingRate>>20 || total > 6*servingRate>>20 || got[3] != 10 {
+	if total := got[0] + got[1] + got[2] + got[3]; total < 5*mostRate>>20 || total > 6*mostRate>>20 || got[3] != 10 {
 		t.Fatalf("served %v MiB", got)
 	}
 }
@@ -68,8 +68,20 @@ func TestRequestsAreRefusedRatherThanQueued(t *testing.T) {
 	for id := range 100 {
 		server.receive(c.now, 1, message{kind: askBlocks, id: uint64(id), height: 1, count: 1})
 	}
-	if len(server.waiting) != maxWaiting {
+	if len(server.waiting) != mostRate/rateForEachWaiting {
 		t.Errorf("%d requests wait", len(server.waiting))
+	}
+}
+
+func TestTheMoreRelaysThereAreTheLessEachServes(t *testing.T) {
+	s := newServer(new(Config))
+	for relays, want := range map[int]int{4: 16 << 20, 160: 4 << 20, 1500: 1 << 20} {
+		now := time.Now()
+		s.paidAt = now
+		s.shareWith(relays)
+		if s.charge(now, queued{}, want-requestCost); s.paidAt.Sub(now) != time.Second {
+			t.Errorf("with %d relays, %d bytes take %v", relays, want, s.paidAt.Sub(now))
+		}
 	}
 }
 

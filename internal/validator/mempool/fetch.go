@@ -209,10 +209,10 @@ func (p *Pool) isWorthAsking(f *fetch, relay stake.Index) bool {
 	return relay != p.config.Self && !f.failed.Has(relay) && p.isUsable(relay)
 }
 
-// hub draws by stake, and from the block's hash too. Otherwise a faulty batcher could search for digests whose hubs are all its accomplices.
+// hub draws by capped stake, and from the block's hash too. Otherwise a faulty batcher could search for digests whose hubs are all its accomplices.
 func (p *Pool) hub(f *fetch, digest chain.Hash, try int) stake.Index {
 	network := p.config.Network
-	return network.Table.Draw(sha256.Sum256(slices.Concat(f.hash[:], digest[:], []byte{byte(try)})), network.Relays())
+	return network.Duties().Draw(sha256.Sum256(slices.Concat(f.hash[:], digest[:], []byte{byte(try)})), network.Relays())
 }
 
 // noteFetched reports whether a block is waiting for a batch that has come, and the height of the highest such.

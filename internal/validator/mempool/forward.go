@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
@@ -85,15 +86,26 @@ func (p *Pool) shuffle(relays []stake.Index) {
 // there is usable, the fault may be this one's own, and it takes them as they come.
 func (p *Pool) onDuty(r *region) (forwarders, next []stake.Index) {
 	var usable []stake.Index
-	for _, relay := range r.relays {
-		if len(usable) < 2*r.groups && p.isUsable(relay) {
-			usable = append(usable, relay)
+	for _, excused := range []bool{false, true} {
+		for _, relay := range r.relays {
+			if len(usable) < 2*r.groups && p.isUsable(relay) && p.now.Before(p.excusedUntil[relay]) == excused {
+				usable = append(usable, relay)
+			}
 		}
 	}
 	if len(usable) < r.groups {
 		return r.relays[:r.groups], nil
 	}
 	return usable[:r.groups], usable[r.groups:]
+}
+
+// excuse makes a relay a forwarder of last resort for a while. One that is coming back is short of
+// time and of links, and its whole group would have to fetch every batch from the largest relays.
+func (p *Pool) excuse(relay stake.Index) {
+	if p.excusedUntil == nil {
+		p.excusedUntil = map[stake.Index]time.Time{}
+	}
+	p.excusedUntil[relay] = p.now.Add(excuseTime)
 }
 
 // changeForwarders is called once for each block of transfers.
@@ -178,7 +190,7 @@ func (p *Pool) statement(height uint64, batches []*Batch) []byte {
 func (p *Pool) receiveBundle(from stake.Index, m message) {
 	b := m.bundle
 	if from == b.batcher {
-		p.config.Peers.Send(from, message{kind: kindAcknowledgement, stamp: m.stamp}.encode())
+		p.config.Peers.Send(from, message{kind: kindAcknowledgement, stamp: m.stamp, final: p.chain.final}.encode())
 	}
 	var batches []*Batch
 	for _, data := range b.batches {

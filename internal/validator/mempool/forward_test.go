@@ -149,3 +149,23 @@ func TestOnlyItsBatcherCanHaveABundlePassedOnAndOnlyToAGroup(t *testing.T) {
 		}
 	}
 }
+
+func TestARelayThatHasJustConnectedOrIsBehindIsAForwarderOfLastResort(t *testing.T) {
+	w := newWorld(t, 60)
+	p := w.relays[0].pool
+	r := p.regions[0]
+	isOnDuty := func(relay stake.Index) bool { forwarders, _ := p.onDuty(r); return slices.Contains(forwarders, relay) }
+	connected, behind := r.relays[0], r.relays[1]
+	p.excusedUntil, p.chain.final = nil, 100
+	p.Link(p.now, connected, true)
+	p.Receive(p.now, behind, message{kind: kindAcknowledgement, final: 90}.encode())
+	if isOnDuty(connected) || isOnDuty(behind) {
+		t.Error("one of them is on duty")
+	}
+	for _, relay := range r.relays {
+		p.excuse(relay)
+	}
+	if !isOnDuty(connected) {
+		t.Error("with all excused, they are not taken in turn")
+	}
+}

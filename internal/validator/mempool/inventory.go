@@ -93,7 +93,7 @@ func (p *Pool) drawListeners() (to []stake.Index) {
 	return to
 }
 
-// drawRelays draws up to count of the other relays that are fit, by stake, since an attacker can have
+// drawRelays draws up to count of the other relays that are fit, by capped stake, since an attacker can have
 // most of the small ones. If none is fit, the fault may be this relay's own, and it draws from all.
 func (p *Pool) drawRelays(count int, fit func(stake.Index) bool) (drawn []stake.Index) {
 	type lot struct {
@@ -102,7 +102,7 @@ func (p *Pool) drawRelays(count int, fit func(stake.Index) bool) (drawn []stake.
 	}
 	lots := make([]lot, len(p.others))
 	for i, relay := range p.others {
-		lots[i] = lot{relay, p.random.ExpFloat64() / float64(p.config.Network.Table.Of(relay))}
+		lots[i] = lot{relay, p.random.ExpFloat64() / float64(p.config.Network.Duties().Of(relay))}
 	}
 	slices.SortFunc(lots, func(a, b lot) int { return cmp.Compare(a.value, b.value) })
 	for _, next := range lots {
@@ -153,7 +153,7 @@ func (p *Pool) receiveInventory(from stake.Index, m message) {
 			lack = append(lack, digest)
 		}
 	}
-	p.config.Peers.Send(from, message{kind: kindAcknowledgement, stamp: m.stamp, digests: have}.encode())
+	p.config.Peers.Send(from, message{kind: kindAcknowledgement, stamp: m.stamp, final: p.chain.final, digests: have}.encode())
 	p.request(from, lack)
 }
 

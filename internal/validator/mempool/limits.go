@@ -21,7 +21,7 @@ const (
 	inventoryInterval = 500 * time.Millisecond
 	// windowTime is how much work relays let wait for a block. It must cover a block interval and a little
 	// more, or the window would hold back relays that can keep up.
-	windowTime = 3 * time.Second
+	windowTime = 5 * time.Second
 	// speedHalfLife is how much of some work it takes for a measurement of its speed to count half.
 	speedHalfLife = 500 * time.Millisecond
 	// maxMeasured is the longest that one job is believed to have taken. The process may have been paused.
@@ -29,6 +29,8 @@ const (
 	// forwardTime is how much later than here a batch may reach another relay of the region, through another forwarder.
 	// After that, a forwarder lists it for recentTime, in which a relay gets at least one bundle from a busy network.
 	forwardTime, recentTime = 150 * time.Millisecond, 600 * time.Millisecond
+	// excuseTime is how long a relay has to settle in, after it has connected or been found behind.
+	excuseTime = 30 * time.Second
 	// standbyPingInterval is how lately the relays that are next in turn as forwarders must have been heard from.
 	standbyPingInterval = time.Second
 	// passOnDelay is how long a relay gathers others' batches that it has been passed, before it lists them in turn.

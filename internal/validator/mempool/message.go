@@ -50,10 +50,7 @@ type bundle struct {
 func (m message) encode() []byte {
 	out := []byte{byte(m.kind)}
 	if m.kind != kindRequest {
-		out = binary.AppendUvarint(out, m.stamp)
-	}
-	if m.kind == kindInventory || m.kind == kindBundle {
-		out = binary.AppendUvarint(out, m.final)
+		out = binary.AppendUvarint(binary.AppendUvarint(out, m.stamp), m.final)
 	}
 	out = chain.AppendHashes(out, m.digests)
 	if m.kind == kindBundle {
@@ -90,10 +87,7 @@ func decodeMessage(payload []byte) (message, error) {
 		return m, nil
 	}
 	if m.kind != kindRequest {
-		m.stamp = r.Uvarint()
-	}
-	if m.kind == kindInventory || m.kind == kindBundle {
-		m.final = r.Uvarint()
+		m.stamp, m.final = r.Uvarint(), r.Uvarint()
 	}
 	m.digests = chain.ReadHashes(r, maxDigests)
 	if m.kind == kindBundle {

@@ -113,6 +113,8 @@ type Pool struct {
 	others  []stake.Index
 	regions []*region
 	mesh    stake.Set
+	// excusedUntil is when each relay that has been away or behind is a forwarder again.
+	excusedUntil map[stake.Index]time.Time
 	// now is the time of the event in hand, or else of the last.
 	now time.Time
 
@@ -188,6 +190,9 @@ func (p *Pool) Receive(now time.Time, from stake.Index, payload []byte) {
 		p.receiveInventory(from, m)
 	case kindAcknowledgement:
 		p.receiveAcknowledgement(from, m)
+		if m.final+maxLead < p.chain.final {
+			p.excuse(from)
+		}
 	case kindRequest:
 		p.serve(from, m.digests)
 	}
@@ -197,6 +202,7 @@ func (p *Pool) Receive(now time.Time, from stake.Index, payload []byte) {
 func (p *Pool) Link(now time.Time, peer stake.Index, up bool) {
 	p.now = now
 	if up && p.mesh.Has(peer) {
+		p.excuse(peer)
 		p.sendInventory(p.listing(), peer)
 	}
 }
