@@ -1,6 +1,7 @@
 package catchup
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -9,11 +10,12 @@ import (
 )
 
 // hammer has each of the other nodes put a request to the first at its own interval,
-// for five seconds. It returns the MiB that each got.
-func hammer(t *testing.T, intervals []time.Duration, patient stake.Set) (got []int) {
+// for five seconds, while the first takes itself for one of so many relays. It returns the MiB that each got.
+func hammer(t *testing.T, relays int, intervals []time.Duration, patient stake.Set) (got []int) {
 	c := newCluster(t, 1+len(intervals), keeping)
 	c.extend(transfers(30_000))
 	c.follow(1, c.nodes[0])
+	c.nodes[0].Follow(c.now, c.network.Network, slices.Repeat([]stake.Index{1}, relays))
 	c.run(time.Second)
 	for elapsed := time.Duration(0); elapsed < 5*time.Second; elapsed += 10 * time.Millisecond {
 		for i, n := range c.nodes[1:] {
@@ -32,9 +34,21 @@ func hammer(t *testing.T, intervals []time.Duration, patient stake.Set) (got []i
 
 func TestTheBudgetHoldsAndFloodersStarveNobody(t *testing.T) {
 	const flood = 10 * time.Millisecond
-	got := hammer(t, []time.Duration{flood, flood, flood, 500 * time.Millisecond}, stake.Set{})
+	got := hammer(t, 4, []time.Duration{flood, flood, flood, 500 * time.Millisecond}, stake.Set{})
 	if total := got[0] + got[1] + got[2] + got[3]; total < 5*mostRate>>20 || total > 6*mostRate>>20 || got[3] != 10 {
 		t.Fatalf("served %v MiB", got)
+	}
+}
+
+// With many relays the budget is smaller, and only one or two requests may wait. So a peer that has had no more than
+// the flooders can be told "busy" too. It asks again after its rest, and must get at least half of an equal share.
+func TestASmallBudgetHoldsAndFloodersStarveNobody(t *testing.T) {
+	const flood = 10 * time.Millisecond
+	for relays, mebibytes := range map[int]int{160: 4, 320: 2} {
+		got := hammer(t, relays, []time.Duration{flood, flood, flood, busyRest}, stake.Set{})
+		if total := got[0] + got[1] + got[2] + got[3]; total < 5*mebibytes || total > 6*mebibytes+1 || 2*len(got)*got[3] < total {
+			t.Errorf("with %d relays it served %v MiB", relays, got)
+		}
 	}
 }
 
@@ -87,7 +101,7 @@ func TestTheMoreRelaysThereAreTheLessEachServes(t *testing.T) {
 
 func TestRepairsWaitForThoseWhoCatchUp(t *testing.T) {
 	const flood = 10 * time.Millisecond
-	if got := hammer(t, []time.Duration{flood, flood, flood}, stake.SetOf(1, 2)); got[0]+got[1] > got[2]/8 {
+	if got := hammer(t, 4, []time.Duration{flood, flood, flood}, stake.SetOf(1, 2)); got[0]+got[1] > got[2]/8 {
 		t.Fatalf("served %v MiB", got)
 	}
 }
