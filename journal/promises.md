@@ -3,6 +3,31 @@
 [The promises](../docs/promises.md) are checked by the audit and by a second checker, on records of what clients sent and got back while validators failed.
 This page keeps the results, newest first, with every run that missed.
 
+## With ledger nodes as processes of their own
+
+Someone who had written none of the system played nine schedules at `dfae353`, each once, on new stake tables. They ran on one machine of 32 cores, at load averages of 22 to 64.
+The audit, the second checker and a third short script found no wrong answer in 777,000 rows. No attested block was replaced in any run, so only the stories and the simulator have tested that.
+
+| Validators, and rows a second | What happened | Late rows | Worst wait that was owed 10 s |
+|---|---|---|---|
+| 36, 600 | 30% lost power and returned on intact, empty and old disks. Then came a pause, a third less one unit away, exactly a third, a one-way cut, and a power cut of all | 0 | 6.6 s |
+| 44, 500 | 33% equivocated across a partition. Then 30% equivocated, lied and dropped votes | 0 | 4.8 s |
+| 32, 500 | 30% computed wrong results. Stakes and keys changed during two outages | 0 | 6.2 s |
+| 56, 400 | In forced emergency mode, cuts, pauses and power losses of under 2 s followed each other for 74 s. Then the coming proposers were paused | 0 | 4.9 s |
+| 48, 1,000 | Everything lost power during a change, and 70% returned. A ledger node was killed every 2 to 5 s, also while every relay was needed | 0 | 6.5 s |
+| 40, 400 | `churn-7719` | 0 | 6.1 s |
+| 30, 600 | Ledger nodes alone: those of 30% of stake were killed, frozen, killed over and over, and lost their directories. Then all were killed, and all were frozen for 13.6 s | 3,701, all from the freeze of all | 17.8 s |
+| 40, 600 | With 30% down, the other ledger nodes were killed, some were rolled back, and those of 23% were frozen for 16 s. Later, validators with 30% were frozen without their ledger nodes | 4,602, all from the freeze of 23% | 18.9 s |
+| 34, 300 | In a quorum of 67%, the clocks of 66% were five minutes fast, and those validators restarted five times | none was owed | |
+
+The bench can't signal a ledger node alone, so a script did that by process id. The checkers were not told, and so they call those kills crashes.
+
+In the last run one stall ended with four empty blocks, and the first receipt came 5.4 s after the last validator's first vote, and 10.0 s after the restart. The audit's `resumes` gave 0.00 s,
+because the validators' status said that they vote only once the chain had moved. Starting its clock at the first vote would ask too much where ledger nodes are still catching up, so the record needs an event for that.
+
+`TestOneSlowClockInABareQuorumDoesNotStopTransfersAfterAStall` once allowed 10 s from a restart of 66% of stake. That asked more than the promise: only 67% is up, and a restarted validator counts only after 10 s.
+It now allows 6 s to vote and 10 s more. The old limit would be missed narrowly in a few seeds, with 10.7 s at worst in twenty.
+
 ## After the work on backlogs
 
 Someone who had written none of the system played eleven runs with new seeds, and four new schedules: `boomerang`, `turncoats`, `skewed` and `unrest`. Each was played once, with `--lifecycle 0.3`, and judged by the audit and the second checker.
