@@ -39,7 +39,7 @@ Hubs have the better bound and no timer. But on small machines a packet is dear,
 ## The longest wait
 
 Suppose that 70% of stake is honest and connected, and that a message takes `δ` = 80 ms with the work on it. The attacker holds the first proposer and all twelve public collectors of three pairs of heights in a row, which takes most of its 30%.
-The timeout `T` is 600 ms, the interval 2 s, and the wait for collectors `W` 400 ms. [A round of votes](../docs/protocol.md#the-bound) takes 360 ms if a collector is honest. Otherwise it takes 640 ms, or 440 ms after the first such round of a pair.
+There are at most 256 relays, so the timeout `T` is 600 ms, the interval 2 s, and the wait for collectors `W` 400 ms. [A round of votes](../docs/protocol.md#the-bound) takes 360 ms if a collector is honest. Otherwise it takes 640 ms, or 440 ms after the first such round of a pair.
 
 Two figures come up more than once.
 
@@ -58,7 +58,7 @@ Two figures come up more than once.
 | The receipt goes to the desk | 0.06 s | |
 | **In all** | **9.43 s** | |
 
-The strategy `late-then-spoil` plays this. Few of its trips take the whole 80 ms, and its relays cut 8 batches in an interval, so it gets to about 8 s.
+The strategy `late-then-spoil` plays this. Few of its trips take the whole 80 ms, and its relays cut 8 batches in an interval, so it gets to 7 or 8 s.
 
 **We keep `W` at 400 ms.** It counts only in the censors' pairs, which dating ahead makes 2.15 s long anyway. So 300 ms would save only 0.09 s, and so would doubt in the collectors that outlasts a pair.
 Either would send more votes to the anchors on busy machines, where 400 ms is already too short in 10 to 30% of heights.
@@ -72,6 +72,8 @@ Either would send more votes to the anchors on busy machines, where 400 ms is al
 | A validated rival is shown to a few relays just before the honest block, so that they wait before they ratify that one | `T` | at will |
 | The censor's block replaces the honest one after that is ratified, as in `strand-leaves` | 0.4 s, in the censor's height only | at will |
 | The censor's lists or batches are with its checkers alone, and must be fetched before its pair can close | about 0.5 s, in the censor's height only; the draws of whom to ask have no fixed bound | at will |
+
+Two more come before the first step, and runs have met both. The desk's own relay may be faulty, and the desk must then try another. And a faulty forwarder can keep a batch from a group of relays for seconds, which may let one more block leave it out.
 
 An attacker that got all of them at once would pass 10 s. Closing that gap needs fewer blocks that may leave a batch out, since each pair costs over 2 s. We found no way to do that without refusing honest proposers for batches that were kept from them.
 
@@ -129,10 +131,52 @@ Then 800 of 2,000 validators crash, the three regions are cut off from each othe
 
 | Seed | Ratified rivals | Validators that met 0, 1, 2 or 3 of them | The lowest | The winner | All 2,000 on one chain, after the regions met |
 |---|---|---|---|---|---|
-| 0 | 3 | 0, 348, 452, 0 | 507 | 507 | 3.2 s |
-| 1 | 3 | 0, 720, 80, 0 | 148 | 148 | 3.4 s |
-| 2 | 3 | 2, 264, 534, 0 | 0 | 0 | 1.2 s |
+| 0 | 3 | 0, 273, 527, 0 | 2 | 2 | 1.1 s |
+| 1 | 3 | 0, 245, 258, 297 | 137 | 360 | 1.5 s |
+| 2 | 3 | 0, 274, 526, 0 | 109 | 109 | 1.7 s |
+| 3 | 3 | 0, 244, 279, 277 | 11 | 214 | 1.4 s |
 
-That is `tidelab sim rejoin --seeds 3` at `e1ceb54`. The judge holds every final block of every validator to one chain, and also fails a run in which a fork was merely possible.
+That is `tidelab sim rejoin --seeds 4` at `9b37551`. The lowest ratified iteration doesn't always win, since the highest ratified height does: a region and those who return to it can close their block first. The judge holds every final block of every validator to one chain, and also fails a run in which a fork was merely possible.
 
 ## Under attack
+
+The aim was 64 seeds of each of the 55 strategies on 2,000 validators, with no wait over 8 s. **We missed both.** A run takes 1 to 3 minutes of a core and 3 to 4 GB, and the floods and the attacks on batches take 5 to 20 minutes.
+No part of the simulator takes more than a small share of that, so the whole set needs about 200 hours of a core. We made 89 runs at `e7c6b1a` and 135 at `9b37551`, which is 1 to 7 for each strategy. Runs that were still going when we stopped are not counted, and those are the dearest.
+`tidelab sim attacks --each --seeds 3520` runs the whole set, and writes each result as it comes.
+
+No run broke a promise or kept a desk waiting for 10 s. 3 were over 8 s:
+
+- `slow-and-late`, seed 12 at `e7c6b1a`: 8.27 s. One transfer's relay turned faulty just as it was sent, and the study's desks try another only after 2 s.
+- `rotate-checkers`, seed 45 at `e7c6b1a`: 8.21 s. An honest relay's batch took up to 2 s more to reach many relays, and about 30 lacked it after 4 s. So an honest proposer missed it, and enough relays could still check the next censor's block. Faulty forwarders are the likely cause.
+- `private-batches`, seed 156 at `9b37551`: 8.33 s. We have not traced it.
+
+| Strategy | Runs at `e7c6b1a` | Worst | Runs at `9b37551` | Worst |
+|---|---|---|---|---|
+| `private-batches` | 0 | | 4 | 8.33 s |
+| `slow-and-late` | 2 | 8.27 s | 2 | 6.25 s |
+| `rotate-checkers` | 1 | 8.21 s | 5 | 7.99 s |
+| `follow-tickets` | 2 | 7.69 s | 2 | 5.92 s |
+| `dribble-batches` | 1 | 4.37 s | 4 | 7.56 s |
+| `favour-ratify-late` | 1 | 6.46 s | 2 | 7.26 s |
+| `rare-batch` | 2 | 6.79 s | 5 | 7.09 s |
+| `last-moment` | 2 | 7.08 s | 2 | 5.70 s |
+| `emergency-loop` | 2 | 6.89 s | 2 | 7.08 s |
+| `flicker` | 2 | 6.00 s | 2 | 7.08 s |
+| `late-seal` | 2 | 7.07 s | 2 | 6.99 s |
+| `late-then-spoil` | 1 | 7.01 s | 2 | 6.74 s |
+| `follow-candidates` | 2 | 6.81 s | 2 | 6.97 s |
+| `late-and-thin` | 2 | 6.90 s | 3 | 6.50 s |
+| `crowd-relays` | 2 | 3.04 s | 2 | 6.80 s |
+
+The other 40 stayed under 6.5 s. They include `shadow-chain`, `swap-after-candidates` and others that beat the old design. Each line of a run counts the tricks that were played and the bans. Attackers were banned only where they forge something, and in some runs of `dribble-batches`, which we have not traced.
+
+This is the most that any honest validator did for consensus in one pair of heights, in those runs. The leaves' rows leave out `false-ready`, in which leaves turn into relays.
+
+| | Packets out | KB out | Packets in | KB in | Signatures checked |
+|---|---|---|---|---|---|
+| The busiest leaf, in the median run | 43 | 8 | 61 | 34 | 17 |
+| In any run | 184 (`emergency-loop`) | 59 (`dribble-batches`) | 174 (`emergency-loop`) | 133 (`dribble-batches`) | 59 (`split-vote`) |
+| The busiest relay, in the median run | 2,789 | 2,425 | 2,815 | 2,999 | 517 |
+| In any run | 15,325 (`crowd-relays`) | 29,602 (`crowd-relays`) | 44,636 (`crowd-relays`) | 15,562 (`dribble-batches`) | 3,481 (`crowd-relays`) |
+
+What comes in includes all that attackers send. [The budget](../docs/protocol.md#the-budget) is for each link, so a relay's total is highest when every faulty leaf takes it for an uplink.
