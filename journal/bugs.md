@@ -220,3 +220,4 @@ What tests and reviews have found, and the test that keeps each one away.
 - **A ledger node executed an outline as an empty block, and raised a false alarm.** Its validator had stopped keeping contents, and still told it of each block that it ratified. Seed 2311450 with `--changes` found it. `TestALedgerNodeNeverExecutesAnOutline`.
 - **A directory could seem to be in use just after its lock was closed,** if the same process was starting a child at that moment. `TestClosingALockReleasesItThoughItsFileHasACopy`.
 - **A ledger node that was slow to save checkpoints offered none,** so a newcomer without the opening positions could never start. Only the newest final block could vouch for one, and by the time that each was on disk it vouched for the next. Seed 2314945 with `--changes` found it. `TestACheckpointIsOfferedUntilALaterOneIsOnTheDisk`.
+- **An observer could miss the block that suspended its member or replaced its key,** and so never give that block's receipts. For a moment a relay showed the member's new state with the old final height, and ended the stream there. We first took the failure for a race in the test. `TestAMemberIsNeverAheadOfTheFinalBlock`.

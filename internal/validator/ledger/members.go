@@ -161,8 +161,15 @@ func (l *Ledger) KeyOrigin(member, version uint64) (origin RefKey, height uint64
 }
 
 // Member returns a member as of the last committed block.
-func (l *Ledger) Member(id uint64) (Member, bool) {
-	m := l.finalMembers.Load().find(id)
+func (l *Ledger) Member(id uint64) (Member, bool) { return l.FinalMembers()(id) }
+
+// FinalMembers returns a look-up that stays at the last committed block.
+func (l *Ledger) FinalMembers() func(id uint64) (Member, bool) {
+	members := l.finalMembers.Load()
+	return func(id uint64) (Member, bool) { return describeMember(id, members.find(id)) }
+}
+
+func describeMember(id uint64, m *member) (Member, bool) {
 	if m == nil {
 		return Member{}, false
 	}

@@ -243,6 +243,22 @@ func TestAdmissionCheck(t *testing.T) {
 	}
 }
 
+// An observer's stream ends once its member's key has been replaced. If that showed before the block did, the stream would end a block early.
+func TestAMemberIsNeverAheadOfTheFinalBlock(t *testing.T) {
+	v := newWorld(t).validator()
+	before := v.view.Load()
+	replacement := instruction.Instruction{Kind: instruction.ReplaceKey, Ref: "key", Expiry: 1 << 50, By: 1, Key: ledgertest.Key(1, 1)}
+	replacement.Sign(v.ID, ledgertest.Signer(1, 0))
+	v.settle(replacement.Encode())
+	if member, _ := v.Member(1); member.KeyVersion != 1 {
+		t.Fatal("the key was not replaced")
+	}
+	v.view.Store(before) // The ledger has committed the block, and the replica has yet to show it.
+	if member, _ := v.Member(1); member.KeyVersion != 0 {
+		t.Errorf("at height %d the member has the key of the next block", v.Final().Height)
+	}
+}
+
 // manyLeaves settles a block of several batches and groups, in which some
 // instructions have no leaf and some leaves are of an earlier block's.
 func (v *validator) manyLeaves(draws int) link {

@@ -20,6 +20,7 @@ type view struct {
 	commitment commitment
 	ledger     *ledger.Ledger
 	refs       ledger.FinalRefs
+	member     func(id uint64) (ledger.Member, bool)
 	recent     [recentBlocks]*Outcomes
 	// witnesses vouch for the last few checkpoints, oldest first.
 	witnesses []witness
@@ -36,7 +37,7 @@ type witness struct {
 }
 
 func (r *Replica) publish(final chain.FinalBlock, e *execution) {
-	next := &view{final: final, results: e.results, commitment: e.commitment, ledger: r.ledger, refs: r.ledger.FinalRefs(), advanced: make(chan struct{})}
+	next := &view{final: final, results: e.results, commitment: e.commitment, ledger: r.ledger, refs: r.ledger.FinalRefs(), member: r.ledger.FinalMembers(), advanced: make(chan struct{})}
 	if last := r.view.Load(); last != nil {
 		next.recent, next.witnesses = last.recent, last.witnesses
 		defer close(last.advanced)
@@ -84,7 +85,7 @@ func (r *Replica) Key(member, version uint64) (instruction.Key, bool) {
 func (r *Replica) Verifier() Verifier { return r.verifier }
 
 // Member returns a member as the final ledger has it.
-func (r *Replica) Member(id uint64) (ledger.Member, bool) { return r.view.Load().ledger.Member(id) }
+func (r *Replica) Member(id uint64) (ledger.Member, bool) { return r.view.Load().member(id) }
 
 // MemberWithBIC is Member for the one that has a BIC.
 func (r *Replica) MemberWithBIC(bic string) (ledger.Member, bool) {
