@@ -17,11 +17,11 @@ WITH_RACE = $(filter-out $(shell go list $(WITHOUT_RACE)),$(shell go list ./...)
 # Other tests of the replica need the detector, but not this one, which is its longest.
 LONG_AND_SERIAL = TestEveryHarmToEveryKindOfFileIsRepaired
 
-# lint has vetted everything already.
+# lint has vetted everything already. On two cores the simulator comes close to the usual timeout of ten minutes.
 test: lint model test-typescript test-promises
-	go test -vet=off $(WITHOUT_RACE) ./internal/validator/replica
+	go test -vet=off -timeout 30m $(WITHOUT_RACE) ./internal/validator/replica
 	@echo go test -race, for the other packages
-	@go test -vet=off -race -skip $(LONG_AND_SERIAL) $(WITH_RACE)
+	@go test -vet=off -timeout 30m -race -skip $(LONG_AND_SERIAL) $(WITH_RACE)
 
 # The second checker and its doctored records, on a small real run. It fetches Python if there is none.
 test-promises: build
