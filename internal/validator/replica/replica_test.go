@@ -245,10 +245,11 @@ func TestAdmissionCheck(t *testing.T) {
 
 // An observer's stream ends once its member's key has been replaced. If that showed before the block did, the stream would end a block early.
 func TestAMemberIsNeverAheadOfTheFinalBlock(t *testing.T) {
-	v := newWorld(t).validator()
+	w := newWorld(t)
+	v := w.validator()
 	before := v.view.Load()
 	replacement := instruction.Instruction{Kind: instruction.ReplaceKey, Ref: "key", Expiry: 1 << 50, By: 1, Key: ledgertest.Key(1, 1)}
-	replacement.Sign(v.ID, ledgertest.Signer(1, 0))
+	replacement.Sign(w.ID, ledgertest.Signer(1, 0))
 	v.settle(replacement.Encode())
 	if member, _ := v.Member(1); member.KeyVersion != 1 {
 		t.Fatal("the key was not replaced")
