@@ -21,6 +21,7 @@ In three runs of 64 validators on one 32-core machine, at 3,000 transfers a seco
 | [encoding](encoding.md) | Why peers' messages are not protobuf |
 | [failover](failover.md) | How the client avoids waiting on a bad relay |
 | [roles](roles.md) | Leaves without a ledger, against every validator with one |
+| [order-first](order-first.md) | Votes that wait for no ledger, against relays that check and execute before they vote |
 | [two-processes](two-processes.md) | The validator and its ledger node as parent and child, and what the second process costs |
 | [leaves](leaves.md) | What a leaf was sent while it still had a ledger |
 | [measurements](measurements.md) | Earlier runs on 2,000 validators and on one machine, and each design against the last |
@@ -60,6 +61,7 @@ In three runs of 64 validators on one 32-core machine, at 3,000 transfers a seco
 | [faults](faults.md) | Trials on real processes, and what they broke |
 | [bad-upgrade](bad-upgrade.md) | Builds that compute wrong results, a deadlock between two of them, and the ways back |
 | [busy-relays](busy-relays.md) | Why slow relays made each other slower, and what still limits a backlog |
+| [many-relays](many-relays.md) | Why 443 relays collapsed on small machines, and why their return is still too slow |
 | [starts](starts.md) | Cheaper starts that yield to their neighbours, links that outlast a slow peer, and fetching nothing twice |
 | [backlog](backlog.md) | Small blocks one after another, and where the time goes after a stall |
 | [overload](overload.md) | Turning work away before it is checked, and timeouts that made a slow network slower |

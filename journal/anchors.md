@@ -36,6 +36,32 @@ Hubs have the better bound and no timer. But on small machines a packet is dear,
 
 ## On real machines
 
+These are from 2,000 validators on 122 two-core VMs, one run each. We logged when each validator sent and received each vote and certificate.
+
+**The first version was slower than it should have been, and the simulator had not shown it.** A healthy pair of heights took 1.01 s, and in nearly every pair the votes went to the anchors too. Three rounds took 100 ms from the quorum's last vote to the certificate, but the third took 300.
+A message costs these machines about 200 µs, and one set of collectors had all the rounds of a pair, so it fell further behind in each. Under equivocation, the workload `split-brain` kept desks waiting for 26 s.
+
+| Change | Why | Result |
+|---|---|---|
+| Uplinks and collectors are drawn by stake with the largest capped, and bundles are 80 ms apart | The largest relays had the most leaves and the most turns, and are the anchors too | `split-brain`'s equivocation: from 26 s to 7 s. Its machines were also shared out more evenly among its regions |
+| Each round has its own collectors | A collector has a second to work off its round | A healthy pair: from 1.01 s to 0.75 s, and almost no appeals |
+| Repeats back off as a height ages | A slow height made more packets, and so stayed slow | Not measured by itself |
+
+The cap is the lowest that leaves the relays 60% of all stake, so attackers with 30% get half of the draws at most. A lower one would let them be all four uplinks of too many leaves.
+
+**Hubs against collectors.** With all of that in place we built hubs again (`5278c57`), and played `tag-team` with seed 1 on the same VMs.
+
+| | p99 | Worst | A relay's validator: cores, and KB/s sent | The busiest: cores, and KB/s received |
+|---|---|---|---|---|
+| **Collectors, then anchors** | 4.22 s | 5.04 s | 0.068, 118 | 0.105, 276 |
+| Hubs | 4.03 s | 4.67 s | 0.080, 270 | 0.169, 1,286 |
+
+Hubs were no slower. The difference is within that between our own seeds, whose p99 ran from 3.54 to 4.22 s. That surprised us, since a prototype of hubs had collapsed: the machines now have time to spare, and a relay sends far fewer bundles.
+We kept collectors because hubs cost the largest relays nearly five times the traffic in every height, and those are the relays that [fill up first](many-relays.md) when there are more of them. Hubs have the better bound, and would be worth another look on larger machines.
+
+**What is left.** In `split-brain`, 3 rows of 374,353 still waited just over 10 s, in a burst under equivocation. Its 160 attackers vote through every relay, and a relay serves any leaf that asks, so the busiest honest one received nine times its healthy traffic.
+The budget bounds that, but only by the number of leaves. A leaf should have to prove which uplinks it has drawn.
+
 ## The longest wait
 
 Suppose that 70% of stake is honest and connected, and that a message takes `δ` = 80 ms with the work on it. The attacker holds the first proposer and all twelve public collectors of three pairs of heights in a row, which takes most of its 30%.

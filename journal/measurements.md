@@ -5,7 +5,7 @@ The reports and CSV files of the runs that the documents no longer cite are unde
 
 ## On 2,000 validators
 
-These ran in [the usual setting](../docs/performance.md#the-setting), one run each. "Before" is the first version, whose figures are from 125 two-core VMs. A busy validator could borrow less from idle ones there,
+These ran in [the usual setting](../docs/performance/earlier.md#the-setting), one run each. "Before" is the first version, whose figures are from 125 two-core VMs. A busy validator could borrow less from idle ones there,
 and later runs were pinned to match that. A few runs were built just before their commit was rebased onto others: those of `cef34ee`, `bf17399`, `6bc5cac` and `a65c09f`.
 
 The runs from `056eab7` on were taken on slower VMs, which lost up to a quarter of their time to other tenants. On those, `e674636` had a healthy p99 of 2.86 s and not 2.71, and a relay took 0.20 core and not 0.16.

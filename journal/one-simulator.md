@@ -32,3 +32,8 @@ regression tests now runs on whole engines. With a signing rule left out (`tidel
 
 The judge needed one thing more than we had guessed. It counted a vote once it was free to leave. But a relay may save a certificate with its own vote in it, lose power, and show that certificate in its next life.
 Two seeds of the first 400 then failed for a seal of a block that, to the judge, had never been ratified. It now counts what survives in the signing record.
+
+## 20,000 seeds
+
+At `9b37551`, seeds 2,400,000 to 2,419,999 broke no promise. All had liars and lost disks; 5,000 also changed the table (`--changes`), and 3,000 forgot refs (`--forgetful`).
+An earlier 20,000 had found two bugs, which are in [bugs](bugs.md).

@@ -27,6 +27,8 @@ In the mempool's model, ten relays are offered three times what they can check:
 
 So the window does not raise the rate there, and the model has no timeouts that a slow block would set off. What it buys is short blocks, and order.
 
+The window is now 5 s. On small machines, 3 s held blocks to a fifth of their size while a backlog waited and the machines were half idle: see [many-relays](many-relays.md).
+
 **We had wrong** that a full relay should refuse everything. A desk whose relay lags asks another for its receipts, by sending the instructions again. So copies take no room.
 
 ## Timeouts that made work

@@ -174,7 +174,7 @@ so a stall's backlog counts from when 70% is connected again.
 
 ### On 2,000 validators
 
-These ran in [the usual setting](../docs/performance.md#the-setting) on `f5fc935`, at 3,000 transfers a second with bursts of 12,000. Every row was answered.
+These ran in [the usual setting](../docs/performance/earlier.md#the-setting) on `f5fc935`, at 3,000 transfers a second with bursts of 12,000. Every row was answered.
 
 | Schedule | Rows | p99, s | Worst, s | Late rows | Slowest first vote after a restart, s |
 |---|---|---|---|---|---|

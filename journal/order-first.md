@@ -1,0 +1,47 @@
+# Votes wait for no ledger
+
+**The problem.** At `62eb38a` a relay voted only once it had fetched, checked and executed. With 30% of stake away a quorum needs 93% of the relays that are left, so every round waited for the slowest of them.
+On 122 two-core VMs, `tag-team` kept desks waiting for 12 to 27 s. The worst came when those who had just returned were needed, since the last of them took half a minute to catch up.
+
+**What we chose.** Validators vote on headers and certificates alone. Ledger nodes with 37% of all stake sign that they hold and have checked a block, beside the committee's vote, so that adds no round.
+[The protocol](../docs/protocol.md#1-validators-ledger-nodes-and-heights) has the rules, and [two-processes](two-processes.md) says how the two run. We extended the model first, to prove that an ordered block is always held by an honest node.
+
+## Against a simpler design
+
+The simpler design keeps the old voting rules, and only does less work: desks sign in groups, batches go through forwarders, and starts are cheaper. It is `8a66547`. All three ran `tag-team` with seed 1 on the same VMs, once each.
+
+| p99 and worst wait | `62eb38a` | Less work only, `8a66547` | Order first, `9b37551` |
+|---|---|---|---|
+| Around the first drop and its return | 6.85, 7.45 s | 4.90, 5.10 s | 4.60, 5.04 s |
+| Around the second drop | 10.77, 12.68 s | 4.22, 4.68 s | 3.62, 3.89 s |
+| Around the third | 7.83, 9.34 s | 6.40, 6.84 s | 3.43, 3.82 s |
+| Late rows | 3,361 | 0 | 0 |
+| The last ledger is back after | 34.7 s | 5.3 s | 13.9 s |
+| A relay's cores | 0.31 | 0.19 | 0.21 |
+
+**We had expected more from ordering first.** On this workload, doing less work keeps the promise by itself, and its relays return sooner, since they don't yield to their neighbours or pace their dials.
+Its third drop is probably no fault of the design, because it lacks [the repair of desks' pools](failover.md#a-pool-of-survivors). And the last column has a new transport for votes too.
+
+We kept order first because it has slack where the other has a cliff. The simpler design is well only while nearly all relays keep up. With order first, starving a random tenth of the ledger nodes to a tenth of a core, while 30% of stake was away,
+left the p99 where it was: 3.53 s against 3.56. The simpler design would have needed those ledger nodes for every quorum, though we did not run it so. A ledger that crashes or computes wrongly also no longer takes its validator's vote with it.
+
+The slack has an end. When we starved the *largest* tenth instead, those left held under 37%, every block waited for a starved node, and the p99 was 21.7 s.
+
+## The shares of stake
+
+Ledger nodes hold `relay_stake_percent`, and a certificate needs `check_stake_percent`, which is also what forging takes. A random 30% of stake was away for a minute, on the same VMs, once each.
+
+| Ledger nodes hold | A certificate needs | p99 | Worst |
+|---|---|---|---|
+| **75%** | **37%** | 3.56 s | 3.99 s |
+| 75% | 41% | 3.64 s | 4.09 s |
+
+So while every ledger node keeps up, the higher share costs next to nothing. We chose 37% for its slack: of the ledger nodes that are left, 70% must keep up, against 78%. We have no figure for ledger nodes that hold 80%,
+which would be about 270 of them. More relays are [what small machines bear worst](many-relays.md), so we did not go that way.
+
+## What went wrong on the way
+
+- **A small certificate is easy to come by.** With 30% of stake, attackers need only 7% of honest stake to check a block. Several [new attacks](attacks.md) showed a block's contents to just those few, and all others then had to find them.
+- **Two builds can each hold 37%,** and certify different results: see [bad-upgrade](bad-upgrade.md).
+- **Leaves check a block's time now,** which let fast clocks run the chain ahead until we [mended that](clocks.md#what-we-had-wrong).
+- **A ledger node that hangs is not replaced.** Its validator goes on voting, so if too many hang the chain stalls though 70% of validators run. That is still so.
