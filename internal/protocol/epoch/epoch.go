@@ -111,7 +111,7 @@ func First(file *genesis.File) *Epoch {
 	return first
 }
 
-// Table returns the validators' stakes.
+// Table returns the validators' stakes. It copies them, so it is too dear to call for every message.
 func (e *Epoch) Table() *stake.Table {
 	table, _ := stake.NewTable(e.stakes()) // Can't fail: no epoch is made or read without this check.
 	return table

@@ -106,7 +106,7 @@ func (e *Engine) nextRoster() *roster.Roster {
 func (e *Engine) isNoLongerNeeded() bool {
 	latest, core := e.roster.Latest, &e.core
 	return core.Electorate == chain.Alone(latest.Number) && !chain.IsClosing(core.Ratified) && core.Sealed+1 >= core.Ratified &&
-		latest.Table().Has(e.self) && latest.Table().Of(e.self) == 0
+		int(e.self) < len(latest.Validators) && latest.Validators[e.self].Stake == 0
 }
 
 // followRoster passes on to every part whatever has changed about who is who.
