@@ -23,6 +23,7 @@ In three runs of 64 validators on one 32-core machine, at 3,000 transfers a seco
 | [roles](roles.md) | Leaves without a ledger, against every validator with one |
 | [order-first](order-first.md) | Votes that wait for no ledger, against relays that check and execute before they vote |
 | [two-processes](two-processes.md) | The validator and its ledger node as parent and child, and what the second process costs |
+| [hung-ledger-nodes](hung-ledger-nodes.md) | Replacing a ledger node that hangs, and never one that is only slow |
 | [leaves](leaves.md) | What a leaf was sent while it still had a ledger |
 | [measurements](measurements.md) | Earlier runs on 2,000 validators and on one machine, and each design against the last |
 | [throughput](throughput.md) | What limited the rate, before every relay batched |

@@ -598,7 +598,7 @@ var mutants = []mutant{
 	{"a ledger node reports a height that its validator doesn't know of", ledgerNode + "/status.go",
 		` && final <= validator.Final`, ``, []string{ledgerNode}},
 	{"a ledger node is told of a vote before that is saved", engine + "/ledger_node.go",
-		`e.afterSaves(now, func(time.Time) {`, `func(do func(time.Time)) { do(now) }(func(time.Time) {`, []string{sim}},
+		"to := e.ledger\n\te.afterSaves(now, func(time.Time) {", "to := e.ledger\n\tfunc(do func(time.Time)) { do(now) }(func(time.Time) {", []string{sim}},
 	{"a stranger may link to a ledger node", socket + "/remote.go",
 		`if !key.Public()`, `if false && !key.Public()`, []string{socket}},
 	{"a backlog is batched again by every relay that has a copy", mempool + "/censorship.go",

@@ -7,6 +7,7 @@ import (
 
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
+	"github.com/tidewater-clearing/tidewater/internal/validator/job"
 	"github.com/tidewater-clearing/tidewater/internal/validator/peer"
 	"github.com/tidewater-clearing/tidewater/internal/validator/store/disk"
 )
@@ -18,7 +19,7 @@ var faults = []fault{
 	killOne, cutPowerToOne, cutPowerInAJob, cutPowerToAll, killAll, pauseOne,
 	partition, spoilWeather, withholdSeals, slowOne, slowAll, slowDisk, setClockWrong,
 	fillDisk, damageChain, damageChainWhileDown, damageRecord, loseDisk, burst,
-	killLedgerNode, pauseLedgerNode, loseLedgerDisk, miscompute,
+	killLedgerNode, pauseLedgerNode, deadlockLedgerNode, loseLedgerDisk, miscompute,
 }
 
 func nothing() {}
@@ -145,6 +146,18 @@ func pauseLedgerNode(w *world) func() {
 	}
 	w.note("FAULT %v is paused", p)
 	return p.pause()
+}
+
+// deadlockLedgerNode ends only if no job has run into it. Otherwise it takes another ledger node.
+func deadlockLedgerNode(w *world) func() {
+	p := w.anyLedgerNode()
+	if p == nil {
+		return nothing
+	}
+	which := pick(w.random, job.Contents, job.Ledger, job.Check, job.Upkeep)
+	w.note("FAULT %v deadlocks in lane %d", p, which)
+	p.lanes[which].stuck = true
+	return func() { p.lanes[which].stuck = len(p.lanes[which].queue) > 0 }
 }
 
 // loseLedgerDisk empties a ledger node's directory, or takes it back to an older copy. Its validator is none the wiser.

@@ -20,6 +20,8 @@ var laneActivities = [job.Lanes]costs.Activity{
 type lane struct {
 	queue   []job.Job
 	workers int
+	// stuck is set once a fault has deadlocked it, after which it begins no job.
+	stuck bool
 }
 
 // Start implements job.Runner.
@@ -35,7 +37,7 @@ func (p *process) dispatch(which job.Lane) {
 	if which == job.Check {
 		width = max(1, p.threads-1)
 	}
-	if len(l.queue) == 0 || l.workers >= width {
+	if len(l.queue) == 0 || l.stuck || l.workers >= width {
 		return
 	}
 	next, thread := l.queue[0], p.program.NewThread()
@@ -74,7 +76,11 @@ func (p *process) work(thread *cores.Thread, begun job.Job) {
 		if diskWait == 0 {
 			p.finish(begun)
 		} else {
-			p.after(diskWait, func() { p.finish(begun) })
+			p.syncing++
+			p.after(diskWait, func() {
+				p.syncing--
+				p.finish(begun)
+			})
 		}
 	})
 }

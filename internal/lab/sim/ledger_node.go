@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"time"
 
 	"github.com/tidewater-clearing/tidewater/internal/lab/next"
@@ -11,6 +12,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/validator/ledgernode"
 	messages "github.com/tidewater-clearing/tidewater/internal/validator/link"
 	"github.com/tidewater-clearing/tidewater/internal/validator/store"
+	"github.com/tidewater-clearing/tidewater/internal/validator/watchdog"
 )
 
 // A validator's process supervises a ledger node as package node does. The two are processes
@@ -43,11 +45,50 @@ func (p *process) supervise() {
 	p.child, child.parent = child, p
 	p.post(true, func(now time.Time) {
 		if !child.dead && p.engine.Status().Relay == relay {
-			p.engine.Attach(now, &validatorEnd{child: child})
+			end := &validatorEnd{child: child}
+			p.engine.Attach(now, end)
+			p.killIfHung(end, watchdog.Watchdog{})
 		} else if !child.dead {
 			child.end(false)
 		}
 	})
+}
+
+// killIfHung looks at a ledger node again and again, until that has ended.
+func (p *process) killIfHung(end *validatorEnd, dog watchdog.Watchdog) {
+	look := func(time.Time) {
+		switch {
+		case end.child.dead:
+		case !p.engine.Ping():
+			p.killIfHung(end, watchdog.Watchdog{})
+		case dog.Look(end.vitals()) == nil:
+			p.killIfHung(end, dog)
+		default:
+			p.world.note("%v hangs, and is killed", end.child)
+			p.world.judge.foundHung(end.child)
+			end.child.end(false)
+		}
+	}
+	p.after(watchdog.Interval, func() { p.post(true, look) })
+}
+
+// vitals are what a kernel would say of the ledger node. A real link has a thread of
+// its own, and so doesn't hold a ping back behind the validator's packets as this one may.
+func (e *validatorEnd) vitals() watchdog.Vitals {
+	switch child := e.child; {
+	case child.paused:
+		return watchdog.Vitals{State: watchdog.Stopped}
+	case child.program.IsWorking() || child.syncing > 0 || len(e.waiting) > 0:
+		return watchdog.Vitals{State: watchdog.Working}
+	}
+	return watchdog.Vitals{State: watchdog.Asleep}
+}
+
+// foundHung holds that no ledger node is killed for being slow.
+func (j *judge) foundHung(p *process) {
+	if !p.paused && !slices.ContainsFunc(p.lanes[:], func(l lane) bool { return l.stuck }) {
+		j.fail("%v is taken for hung, and is not", p)
+	}
 }
 
 // childEnded has the validator notice that, and start another after a pause.

@@ -2,6 +2,7 @@ package engine
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
@@ -10,7 +11,7 @@ import (
 )
 
 // A relay has a ledger node, which is another process. Whoever runs the engine starts one while Status.Relay is set,
-// attaches the link to it, and starts another if it ends. A ledger node keeps the part that it was started for. So
+// attaches the link to it, and starts another if it ends or hangs. A ledger node keeps the part that it was started for. So
 // when the validator becomes a relay or a leaf the engine closes the link, which ends any ledger node that it has.
 
 // A LedgerLink carries notices to the ledger node. Its methods may not block, or call the engine.
@@ -24,6 +25,8 @@ type ledgerNode struct {
 	LedgerLink
 	// following is set once it has opened its ledger. Until then it is told only who is who.
 	following bool
+	// greeted is set once the link's first notice has left, and owesPong from a Ping until its answer.
+	greeted, owesPong bool
 
 	epoch       uint32
 	hasFounders bool
@@ -32,9 +35,24 @@ type ledgerNode struct {
 
 // Attach starts a link to a ledger node, when there is no other.
 func (e *Engine) Attach(now time.Time, to LedgerLink) {
-	e.ledger = &ledgerNode{LedgerLink: to}
+	attached := &ledgerNode{LedgerLink: to}
+	e.ledger = attached
 	e.tellTable(now)
+	e.afterSaves(now, func(time.Time) { attached.greeted = true })
 	e.settle(now)
+}
+
+// Ping asks the ledger node for a sign of life, unless it has yet to answer the last time. It reports whether that is so.
+func (e *Engine) Ping() (unanswered bool) {
+	l := e.ledger
+	if l == nil || !l.greeted {
+		return false
+	}
+	if unanswered = l.owesPong; !unanswered {
+		l.owesPong = true
+		l.Send(link.Ping{})
+	}
+	return unanswered
 }
 
 // Detach ends the link to the ledger node, if there is one. The validator goes on voting.
@@ -51,9 +69,16 @@ func (e *Engine) closeLedgerLink() {
 	}
 }
 
-// Hear takes the reports that have come on the link.
+// Hear takes the reports that have come on the link, and owns their slice.
 func (e *Engine) Hear(now time.Time, reports ...link.Report) {
-	if e.ledger == nil || e.halted() || !e.roster.IsRelay(e.self) {
+	if e.ledger == nil || e.halted() {
+		return
+	}
+	others := slices.DeleteFunc(reports, func(report link.Report) bool { return report == link.Pong{} })
+	if len(others) < len(reports) {
+		e.ledger.owesPong = false
+	}
+	if len(others) == 0 || !e.roster.IsRelay(e.self) {
 		return
 	}
 	if !e.ledger.following {
@@ -63,7 +88,7 @@ func (e *Engine) Hear(now time.Time, reports ...link.Report) {
 			e.tell(now, link.Caught{Proof: proof})
 		}
 	}
-	e.carryOut(now, e.router.Hear(now, reports...))
+	e.carryOut(now, e.router.Hear(now, others...))
 	e.settle(now)
 }
 

@@ -14,6 +14,7 @@
 //	membership    who is who, as the validator tells it; retired archives
 //	status        whether it is current enough to answer desks
 //	desks         submissions
+//	pings         showing the validator that it doesn't hang
 package ledgernode
 
 import (
@@ -126,6 +127,7 @@ type Node struct {
 	executor
 	lagging
 	currency
+	pings pings
 
 	// now is the time of the last message or job, either of which can get a peer banned.
 	now time.Time
@@ -144,7 +146,7 @@ type Node struct {
 // Open locks the data directory and recovers what is in it, which may take seconds.
 // So it takes a clock, and reads it when that is done. Call Tick next.
 func Open(config Config, clock func() time.Time) (_ *Node, err error) {
-	n := &Node{config: config, network: config.History.First()}
+	n := &Node{config: config, network: config.History.First(), pings: pings{runner: config.Jobs, answer: config.Report}}
 	n.evidence.Store(new([]chain.Evidence))
 	if err := n.openMembership(); err != nil {
 		return nil, err
@@ -232,10 +234,11 @@ func (n *Node) Err() error {
 // Notify takes the notices that have come from the validator.
 func (n *Node) Notify(now time.Time, notices ...link.Notice) {
 	for _, notice := range notices {
-		if n.halted() {
-			break
+		if notice == (link.Ping{}) { // One that has halted doesn't hang, and another would do no better.
+			n.pings.receive()
+		} else if !n.halted() {
+			n.take(now, notice)
 		}
-		n.take(now, notice)
 	}
 	n.settle(now)
 }
@@ -332,7 +335,7 @@ type jobs struct{ *Node }
 func (j jobs) Start(slow job.Job) {
 	var diverged error
 	var gap store.Gap
-	j.config.Jobs.Start(job.Job{Lane: slow.Lane, Cost: slow.Cost, Work: func() error {
+	j.pings.Start(job.Job{Lane: slow.Lane, Cost: slow.Cost, Work: func() error {
 		err := slow.Work()
 		if errors.Is(err, replica.ErrDiverged) {
 			diverged, err = err, nil

@@ -29,12 +29,14 @@ const (
 	attestedKind
 	rollCallKind
 	caughtKind
+	pingKind
 
 	progressKind
 	executedKind
 	verdictKind
 	selectionKind
 	wantKind
+	pongKind
 )
 
 // maxReasonLength is far more than any reason takes.
@@ -63,6 +65,8 @@ func AppendNotice(out []byte, notice Notice, now time.Time) []byte {
 		return n.Present.Append(binary.AppendUvarint(append(out, rollCallKind), n.Height))
 	case Caught:
 		return n.Proof.Append(append(out, caughtKind))
+	case Ping:
+		return append(out, pingKind)
 	}
 	panic("a notice has no encoding")
 }
@@ -90,6 +94,8 @@ func ReadNotice(r *wire.Reader, now time.Time) Notice {
 		return RollCall{Height: r.Uvarint(), Present: stake.ReadSet(r)}
 	case caughtKind:
 		return Caught{Proof: chain.ReadEvidence(r)}
+	case pingKind:
+		return Ping{}
 	}
 	r.Fail("not a notice")
 	return nil
@@ -109,6 +115,8 @@ func AppendReport(out []byte, report Report) []byte {
 		return wire.AppendBool(chain.AppendHashes(append(append(out, selectionKind), r.Parent[:]...), r.Batches), r.Full)
 	case Want:
 		return binary.AppendUvarint(append(append(out, wantKind), r.Block[:]...), r.Ancestors)
+	case Pong:
+		return append(out, pongKind)
 	}
 	panic("a report has no encoding")
 }
@@ -126,6 +134,8 @@ func ReadReport(r *wire.Reader) Report {
 		return Selection{Parent: chain.ReadHash(r), Batches: chain.ReadHashes(r, genesis.MaxBlockBatchesLimit), Full: r.Bool()}
 	case wantKind:
 		return Want{Block: chain.ReadHash(r), Ancestors: r.Uvarint()}
+	case pongKind:
+		return Pong{}
 	}
 	r.Fail("not a report")
 	return nil

@@ -11,6 +11,8 @@
 //	    | <-------------- Executed ------------- |   the results, for Execute or a candidate's header
 //	    | --- Select --------------------------> |   I am to propose
 //	    | <-------------- Selection ------------ |
+//	    | --- Ping ----------------------------> |   do you still work?
+//	    | <-------------- Pong ----------------- |
 //
 // Neither ever waits for the other. A validator whose ledger node is slow, stale or dead goes on voting, and
 // signs no Check or Execute. Messages arrive in order or the link is made afresh. It then starts with
@@ -54,6 +56,9 @@ type Check struct {
 // Select asks for a Selection for a child of the tip.
 type Select struct{ Parent chain.Hash }
 
+// Ping asks for a Pong, by which the validator tells whether its ledger node hangs: see package watchdog.
+type Ping struct{}
+
 // A Report goes from a ledger node to its validator.
 type Report interface{ report() }
 
@@ -95,13 +100,18 @@ type Want struct {
 	Ancestors uint64
 }
 
+// A Pong answers Ping, once the ledger node has finished all the jobs that it had then.
+type Pong struct{}
+
 func (Validated) notice() {}
 func (Certified) notice() {}
 func (Check) notice()     {}
 func (Select) notice()    {}
+func (Ping) notice()      {}
 
 func (Progress) report()  {}
 func (Executed) report()  {}
 func (Verdict) report()   {}
 func (Selection) report() {}
 func (Want) report()      {}
+func (Pong) report()      {}

@@ -16,6 +16,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/validator/config"
 	"github.com/tidewater-clearing/tidewater/internal/validator/link/socket"
 	"github.com/tidewater-clearing/tidewater/internal/validator/store"
+	"github.com/tidewater-clearing/tidewater/internal/validator/watchdog"
 )
 
 // linkDescriptor is where a child finds its end of the link: the first after its standard three.
@@ -24,8 +25,8 @@ const linkDescriptor = 3
 // errPartChanged ends whatever was started for a validator that has since become a relay, or a leaf.
 var errPartChanged = errors.New("the validator has become a relay or a leaf")
 
-// A supervisor keeps a ledger node running for as long as its validator needs one. Nothing that
-// happens to the ledger node ends the validator, or holds up a vote.
+// A supervisor keeps a ledger node running for as long as its validator needs one, and replaces one that hangs.
+// Nothing that happens to the ledger node ends the validator, or holds up a vote.
 //
 // A relay's ledger node listens at the address that desks know, so the process with the vote key is then
 // out of their reach. At any other time the validator listens there itself, to refer them to the relays.
@@ -120,36 +121,56 @@ func (s *supervisor) runChild(ctx context.Context, relay bool) error {
 	}
 	alive, stop := context.WithCancel(ctx)
 	defer stop()
-	wait, err := s.startChild(alive, theirs)
+	process, wait, err := s.startChild(alive, theirs)
 	if err != nil {
 		return errors.Join(err, ours.Close())
 	}
+	hung := make(chan error, 1)
+	go func() { hung <- s.killIfHung(alive, process) }()
 	linkErr := s.link(ctx, ours, relay)
 	// It ends by itself when its link does, unless it is stuck or is showing an alarm.
 	defer time.AfterFunc(alarmTime+stopPatience, stop).Stop()
-	return cmp.Or(wait(), linkErr)
+	err = wait()
+	stop()
+	return cmp.Or(<-hung, err, linkErr)
 }
 
-// startChild takes the child's end of the link.
-func (s *supervisor) startChild(ctx context.Context, end *os.File) (wait func() error, err error) {
+// killIfHung watches a ledger node until ctx ends, or until it has had to kill it.
+func (s *supervisor) killIfHung(ctx context.Context, process *os.Process) error {
+	var dog watchdog.Watchdog
+	for process != nil && sleep(ctx, watchdog.Interval) {
+		var unanswered bool
+		s.loop.urgently(func(time.Time) { unanswered = s.engine.Ping() })
+		if !unanswered {
+			dog = watchdog.Watchdog{}
+		} else if err := dog.Look(watchdog.VitalsOf(process.Pid)); err != nil {
+			return errors.Join(err, process.Kill())
+		}
+	}
+	return nil
+}
+
+// startChild takes the child's end of the link. A ledger node that runs inside this process has none of its own.
+func (s *supervisor) startChild(ctx context.Context, end *os.File) (_ *os.Process, wait func() error, err error) {
 	if s.LedgerCommand == nil || s.Rewire != nil {
 		stream, err := socket.FromFile(end)
 		if err != nil {
-			return nil, err
+			return nil, nil, err
 		}
 		options, ended := s.Options, make(chan error, 1)
 		options.OwnsProcess = false
 		go func() { ended <- runLedgerNode(ctx, options, s.wiring, stream) }()
-		return func() error { return <-ended }, nil
+		return nil, func() error { return <-ended }, nil
 	}
 	defer end.Close()
 	command, err := s.LedgerCommand(ctx)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	command.ExtraFiles, command.SysProcAttr = []*os.File{end}, childAttributes()
 	command.Cancel, command.WaitDelay = func() error { return command.Process.Signal(syscall.SIGTERM) }, stopPatience
-	return command.Wait, startAtUsualPriority(command)
+	err = startAtUsualPriority(command)
+	return command.Process, command.Wait, err
 }
 
 func (s *supervisor) linkRemote(ctx context.Context, relay bool) error {

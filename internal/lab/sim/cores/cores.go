@@ -118,14 +118,17 @@ func (c *Computer) finishWhatIsDue() {
 // A Program is a process of the operating system.
 type Program struct {
 	computer *Computer
-	// free counts its slots that no thread has.
-	free    int
-	waiting []*Thread
-	killed  bool
+	// free counts those of its slots that no thread has.
+	slots, free int
+	waiting     []*Thread
+	killed      bool
 }
 
 // Start returns a program that runs at most so many threads at once.
-func (c *Computer) Start(slots int) *Program { return &Program{computer: c, free: slots} }
+func (c *Computer) Start(slots int) *Program { return &Program{computer: c, slots: slots, free: slots} }
+
+// IsWorking reports whether any of its threads has work.
+func (p *Program) IsWorking() bool { return p.free < p.slots }
 
 // Kill abandons all of its work, and any that it is given later.
 func (p *Program) Kill() {

@@ -1,0 +1,52 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
+	"github.com/tidewater-clearing/tidewater/internal/validator/job"
+)
+
+// With the first validator away and the second's ledger node hung, the ledger nodes that work hold too little for a Check.
+func TestTransfersAreOnTimeThoughANeededLedgerNodeHangs(t *testing.T) {
+	for name, hang := range map[string]func(*process){
+		"stopped":                 func(p *process) { p.pause() },
+		"deadlocked in executing": func(p *process) { p.lanes[job.Ledger].stuck = true },
+		"deadlocked in storing":   func(p *process) { p.lanes[job.Contents].stuck = true },
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := running(t, 4, 30, 36, 17, 17)
+			w.drop(stake.SetOf(0), true)
+			hang(w.machines[1].ledgerNode)
+			expectTransfer(t, w, promisedWait)
+			expectTransfer(t, w, promisedWait)
+		})
+	}
+}
+
+func TestALedgerNodeIsNotReplacedUnlessItHangs(t *testing.T) {
+	for name, strike := range map[string]func(*machine) (end func()){
+		"starved":                   func(m *machine) func() { return m.slowDown(20_000) },
+		"paused with its validator": (*machine).pause,
+		"on a slow disk": func(m *machine) func() {
+			m.disk.latency = 20 * time.Second
+			return func() { m.disk.latency = usualLatency }
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := running(t, 4, 1, 1, 1, 1)
+			m := w.machines[0]
+			before, end := m.ledgerNode, strike(m)
+			w.run(40 * time.Second)
+			if behind := w.judge.highest - before.ledger.Status().Final.Height; behind < 10 {
+				t.Errorf("it is only %d heights behind", behind)
+			}
+			end()
+			w.run(20 * time.Second)
+			if m.ledgerNode != before || w.failure != nil {
+				t.Errorf("it was replaced (%v)", w.failure)
+			}
+		})
+	}
+}

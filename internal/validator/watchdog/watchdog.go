@@ -1,0 +1,68 @@
+// Package watchdog tells a ledger node that hangs from one that is merely slow.
+//
+// Time alone can't do that. A starved ledger node may take a minute over one job, and replacing it would throw that work
+// away and add the opening of a ledger, just when its machine has least to spare. But a ledger node's jobs and its loop never
+// wait for a peer or a timer. So while it owes an answer, one of its threads is running, is waiting for a core, or is
+// waiting for the disk. The kernel knows which. If they all sleep, nothing is going to wake them.
+package watchdog
+
+import (
+	"errors"
+	"time"
+)
+
+const (
+	// Interval is the pause between two looks.
+	Interval = 500 * time.Millisecond
+	// patience counts looks and not time, so a validator that was paused with its ledger node holds none of that against it.
+	patience = 5
+	// strike is what an idle look counts for. One that finds work takes back 1.
+	strike = 4
+)
+
+// ErrHung is why a ledger node is to be replaced.
+var ErrHung = errors.New("it hangs: it has work to do, and is neither computing nor waiting for a core or the disk")
+
+// State is what a process's threads are doing at one moment.
+type State uint8
+
+const (
+	// Working means that one of them is running, is waiting for a core, or is in a call to the disk that no signal can end.
+	Working State = iota
+	// Asleep means that they all wait for a lock, a timer or a message.
+	Asleep
+	// Stopped means that a signal or a debugger has stopped them.
+	Stopped
+)
+
+// Vitals are what the kernel says of a process.
+type Vitals struct {
+	State State
+	// Ran is the processor time that it has had so far.
+	Ran time.Duration
+}
+
+// A Watchdog watches one wait for an answer. Its zero value is for a wait that has just begun.
+type Watchdog struct {
+	score int
+	ran   time.Duration
+}
+
+// Look takes the vitals of a ledger node that still owes its answer, and returns ErrHung once it is sure.
+//
+// One look proves little either way. A working process may be caught while one thread hands over to another,
+// and one with a deadlocked job still reads what its peers send. So a look that finds work takes back a quarter of one that didn't.
+func (w *Watchdog) Look(vitals Vitals) error {
+	switch {
+	case vitals.State == Working:
+		w.score = max(0, w.score-1)
+	case vitals.State == Stopped && vitals.Ran != w.ran:
+		w.score = strike // It has run since the last look. Some tools ration a process by stopping it for most of the time.
+	default:
+		w.score += strike
+	}
+	if w.ran = vitals.Ran; w.score >= patience*strike {
+		return ErrHung
+	}
+	return nil
+}
