@@ -77,3 +77,18 @@ An archive that merely becomes a leaf now goes on serving history. One that reti
 | **An archive that has failed to get a block calls the retired, who may only answer** | Chosen. While no history is missing, they are shut out as before. |
 
 A newcomer whose change is withdrawn is a stranger again, and nobody tells it so. It used to go on serving desks from a ledger that stood still. A newcomer now serves none until its handover, before which no desk knows of it.
+
+## A router for each role
+
+With the ledger gone, a validator still turned its router from a leaf's into a relay's, and back. Each direction had its own code for moving votes across, and one had already lost some.
+
+| Way | Why not, or why |
+|---|---|
+| Restart the process, or its engine | A start sits out until its nonce is in a block. All whom a change promotes hear of it at the same height, so with 30% away their absence would stall the chain until they fell back on their records. We did not build it. |
+| One router that is a leaf's and a relay's at once | Every leaf would hold a relay's state, and every relay would have uplinks. |
+| **A new router around the same core** | Chosen. A router has one role for life. The core remembers the validator's last 32 votes, which a leaf's router used to do, so a new one needs nothing from the old. |
+
+The price is that a new relay greets every other relay once, as it does after a start, since it no longer knows which of them were its uplinks.
+
+**Ratifying** had a branch for relays, which saved the block with the vote. Now everyone saves what it keeps of the block, which costs a leaf an outline in a sync that it makes anyway. What a validator keeps still depends on its role,
+and so a relay still waits for a block's lists. To be rid of that too, the lists would have to be saved with Check. But Check is signed without waiting for the disk, so that would put one more sync into every height's longest path. We did not build it.

@@ -25,7 +25,8 @@ func newTestCore(t *testing.T, self stake.Index) *testCore {
 		file.Parameters.MinimumRelays, file.Parameters.SequentialIterations, file.Parameters.IterationTimeout = 4, 2, 600
 	})
 	c := &testCore{chain: network}
-	c.Core = New(Config{History: network.History, Self: self, Keyring: network.Keyring}, c, &timer.Clock{Now: time.UnixMilli(int64(network.Genesis.Time))})
+	c.Core = New(Config{History: network.History, Self: self, Keyring: network.Keyring}, &timer.Clock{Now: time.UnixMilli(int64(network.Genesis.Time))})
+	c.hints = c
 	return c
 }
 

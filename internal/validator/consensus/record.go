@@ -17,7 +17,7 @@ type Record struct {
 	// Tip is the certificate of the tip at the time of a vote. The Lock rule may bind the validator to
 	// that block, and if it could not show the block to others after a restart, they might deadlock.
 	Tip *chain.Certificate
-	// Block is one that a relay ratified, and so must be able to serve.
+	// Block is one that the validator ratified, whole if it has the lists. Others may come to depend on this copy.
 	Block *chain.Block
 	// Final is the newest block that the validator has reported final.
 	Final *chain.FinalBlock

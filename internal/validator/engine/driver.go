@@ -90,6 +90,9 @@ func (e *Engine) carryOut(now time.Time, effects overlay.Effects) {
 	for _, proof := range effects.Evidence {
 		e.keepEvidence(now, proof)
 	}
+	if successor := e.router.Successor(); successor != nil {
+		e.router, e.stale = successor, true
+	}
 }
 
 func (e *Engine) send(now time.Time, envelopes []overlay.Envelope) {

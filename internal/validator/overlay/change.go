@@ -39,40 +39,20 @@ func (r *Router) followStage() {
 	}
 }
 
-// followRole makes a leaf a relay, or a relay a leaf, as soon as the electorates say so. It reports whether it did.
-func (r *Router) followRole() (changed bool) {
-	switch isRelay := r.core.IsRelay(r.self); {
-	case isRelay == (r.relay != nil):
-		return false
-	case isRelay:
-		r.becomeRelay()
-	default:
-		r.resign()
+// Successor returns nil for as long as the electorates give the validator the role that this router was built for. After
+// that this router routes nothing more, and the driver must put the one that is returned in its place, and call its Tick.
+//
+// The two share the core, so the validator keeps its signing record and its right to sign, and misses no vote.
+func (r *Router) Successor() *Router {
+	if r.fitsRole() {
+		return nil
 	}
-	return true
+	config := r.config
+	config.Seed = r.draws.next()
+	return newRouter(config, r.core, r.clock)
 }
 
-// resign keeps the relay's own votes, as becomeRelay does the leaf's. The core won't sign them again, and a stall may yet need them.
-func (r *Router) resign() {
-	tallies := r.relay.tallies
-	r.becomeLeaf()
-	for _, t := range tallies {
-		if own := t.SentBy(r.self); len(own) > 0 && !t.statement.Kind.NeedsLedger() {
-			r.leaf.votes = appendBounded(r.leaf.votes, maxOwnVotes, t.votes(own))
-		}
-	}
-}
-
-func (r *Router) becomeRelay() {
-	was := r.leaf
-	r.relay, r.leaf = newRelay(), nil
-	r.send(r.sync(false), was.uplinks...)
-	for _, votes := range was.votes {
-		if r.awaitsCertificate(votes.Statement) {
-			r.count(r.self, votes)
-		}
-	}
-}
+func (r *Router) fitsRole() bool { return r.core.IsRelay(r.self) == (r.relay != nil) }
 
 // reportReady has a collector report the sum of some Ready votes, and again if more have come since.
 // On a fast chain it can't wait, since a proposer needs the sum within three heights.

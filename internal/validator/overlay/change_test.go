@@ -12,6 +12,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
+	"github.com/tidewater-clearing/tidewater/internal/validator/consensus"
 	"github.com/tidewater-clearing/tidewater/internal/validator/overlay/health"
 )
 
@@ -193,12 +194,14 @@ func TestARelayThatBecomesALeafStillRepeatsItsVotes(t *testing.T) {
 	c := newCluster(t)
 	c.mustPlay("e has voted as a relay", "await all attested 4.* within=20s\nstop f\nchange e=30 f=90\nawait e becomes a relay\n"+
 		"drop ratify 9.0\nawait e signs ratify 9.0 within=10s\nrun 100ms")
-	demoted := c.validators[leafE].router
-	demoted.resign()
+	demoted := *c.validators[leafE].router
+	demoted.relay, demoted.leaf = nil, new(leaf) // A new router has nothing of the last but its core.
 	repeats := func(envelope Envelope) bool {
 		votes, are := envelope.Message.(*Votes)
 		return are && votes.Statement.Kind == chain.Ratify
 	}
+	demoted.followRelays()
+	demoted.takeEffects()
 	demoted.resendAsLeaf(1)
 	if !slices.ContainsFunc(demoted.takeEffects().Send, repeats) {
 		t.Error("its Ratify is not sent again")
@@ -211,4 +214,23 @@ func TestReadyVotesFromBeforeARollbackAreNotAddedToLaterOnes(t *testing.T) {
 	c := newCluster(t)
 	c.mustPlay("only def have the new build", "await all attested 4.* within=20s\nupgrade def\nchange upgrade\nawait all sees def ready\nstop abc")
 	c.mustPlay("d goes back as abc install it", "downgrade d\nupgrade abc\nstart abc\nawait all sees abcef ready within=30s\nrun 10s\nrefute all joint")
+}
+
+// With a away, every quorum needs one of the two that are promoted together.
+func TestValidatorsThatGetNewRoutersGoOnVotingAndLeaveTheirUplinks(t *testing.T) {
+	c := newCluster(t)
+	c.mustPlay("the chain runs", "await all attested 4.* within=20s")
+	before := c.validators[leafE].router
+	c.mustPlay("both are promoted", "stop a\nchange e=25 f=25\nawait ef becomes a relay within=10s\nrun 100ms")
+	for _, promoted := range []stake.Index{leafE, leafF} {
+		if router := c.validators[promoted].router; router == before || router.Status().Standing != consensus.Voting {
+			t.Errorf("%s has its old router, or sits out", nameOf(promoted))
+		}
+		for _, uplink := range c.validators[relayB : relayD+1] {
+			if uplink.router.relay.served.Has(promoted) {
+				t.Errorf("%s still serves %s as a leaf", nameOf(uplink.self), nameOf(promoted))
+			}
+		}
+	}
+	c.mustPlay("the chain goes on", "transfer\nawait bcdef settles the transfer")
 }

@@ -213,6 +213,9 @@ func (v *validator) carryOut(effects Effects) {
 	for _, final := range effects.Final {
 		v.finalize(final)
 	}
+	if successor := v.router.Successor(); successor != nil {
+		v.router = successor
+	}
 	v.followRole()
 	if v.ledger != nil {
 		for _, notice := range slices.Concat(effects.Notify, effects.NotifyAfterSave) {
