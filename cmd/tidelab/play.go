@@ -1,12 +1,14 @@
 package main
 
 import (
+	"fmt"
 	"runtime/debug"
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
 	"github.com/tidewater-clearing/tidewater/genesis"
+	"github.com/tidewater-clearing/tidewater/internal/cli"
 	"github.com/tidewater-clearing/tidewater/internal/lab/sim"
 	"github.com/tidewater-clearing/tidewater/internal/lab/sim/costs"
 	"github.com/tidewater-clearing/tidewater/internal/lab/workload"
@@ -14,7 +16,7 @@ import (
 
 func newPlayCommand() *cobra.Command {
 	play := sim.Play{Deployment: sim.StandardDeployment(), Parameters: genesis.DefaultParameters(), Costs: costs.Measured()}
-	var directory string
+	var directory, parameters string
 	var seed uint64
 	var changedCosts []string
 	var trace bool
@@ -32,6 +34,9 @@ func newPlayCommand() *cobra.Command {
 				if err := play.Costs.Set(assignment); err != nil {
 					return err
 				}
+			}
+			if err := cli.ChangeParameters(&play.Parameters, parameters); err != nil {
+				return fmt.Errorf("--parameters: %w", err)
 			}
 			if play.Workload, err = workload.Read(directory); err != nil {
 				return err
@@ -51,6 +56,7 @@ func newPlayCommand() *cobra.Command {
 	flags.Uint64Var(&seed, "seed", 1, "decides the computers' speeds, and all else that is random")
 	flags.DurationVar(&play.Until, "until", 0, "stop at this time on the workload's clock (default: when it ends)")
 	flags.StringArrayVar(&changedCosts, "cost", nil, "change an entry in the table of costs, as `NAME=DURATION`; repeatable")
+	flags.StringVar(&parameters, "parameters", "{}", `changes to the default parameters, as in a genesis file: '{"uplinks": 3}'`)
 	flags.BoolVar(&trace, "trace", false, "print the validators' logs, and all else that happens")
 	addDeploymentFlags(flags, &play.Deployment)
 	_ = command.MarkFlagRequired("workload")

@@ -37,6 +37,17 @@ func (c *computer) carry(to *computer, size int, delay time.Duration, arrive fun
 	})
 }
 
+// exchange has two computers' tunnels spend their time on small packets that carry no message.
+func (c *computer) exchange(with *computer, packets int) {
+	if with == c {
+		return
+	}
+	for range packets {
+		c.pass(c.outward, 0, nothing)
+		with.pass(with.inward, 0, nothing)
+	}
+}
+
 func (c *computer) pass(tunnel *cores.Queue, size int, then func()) {
 	if tunnel == nil {
 		then()

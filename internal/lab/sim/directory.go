@@ -91,6 +91,9 @@ func (p *process) Ask(address string, key ed25519.PrivateKey, question []byte) {
 		if remote == nil || remote == p || remote.paused || !w.reaches(p.machine, m) || !w.reaches(m, p.machine) {
 			return
 		}
+		p.computer.exchange(m.computer, 2*handshakePackets) // The question, the answer and the goodbyes take as many again.
+		p.shakeHands(nothing)
+		remote.shakeHands(nothing)
 		_, current := remote.recognise(publicOf(key), p.index)
 		if _, former := remote.directory.Former[publicOf(key)]; current || former {
 			answer := remote.engine.Introduce(question)

@@ -53,7 +53,15 @@ type sample struct {
 	state string
 }
 
-const stateDown, statePaused = "down", "paused"
+const (
+	stateDown, statePaused = "down", "paused"
+	// A validator votes in any of these three. A relay is in the last only once its ledger node has caught up.
+	stateOpening, stateFetching, stateVoting = "opening its ledger", "fetching its ledger", "voting"
+)
+
+func isVoting(state string) bool {
+	return state == stateOpening || state == stateFetching || state == stateVoting
+}
 
 // surveyedSigner shows the survey every vote as it is signed.
 type surveyedSigner struct {
@@ -132,11 +140,11 @@ func (m *machine) state() string {
 	case !p.engine.Status().Voting:
 		return "not voting"
 	case p.engine.Status().Relay && m.ledgerNode == nil:
-		return "opening its ledger"
+		return stateOpening
 	case p.engine.Status().Relay && m.ledgerNode.ledger.Status().Condition == condition.CatchingUp:
-		return "catching up"
+		return stateFetching
 	}
-	return "voting"
+	return stateVoting
 }
 
 // stepsOf divides a row's wait at its own milestones and, once it has spread, at the chain's.

@@ -34,6 +34,7 @@ type Prediction struct {
 	// RelayPeaks and LeafPeaks are the most that any did in one height.
 	RelayPeaks, LeafPeaks [costs.Counts]Peak
 	Slowest               []SlowRow
+	Returns               []Return
 }
 
 // A Load is the cores that a validator takes for each activity, and its counts for each second.
@@ -99,14 +100,29 @@ func (p *playing) predict() *Prediction {
 	prediction := &Prediction{Rows: p.rows.sent, Unanswered: p.rows.sent - p.rows.answered, LeafPeaks: p.peaks[0], RelayPeaks: p.peaks[1]}
 	samples := p.samples[:min(len(p.samples), int(p.Workload.LastRow().Duration()/sampleEvery)+2)]
 	prediction.Relay, prediction.Leaf = p.meanLoad(samples, true), p.meanLoad(samples, false)
+	prediction.Busy, prediction.Returns = p.busyShares(samples), p.returns()
+	p.addWaits(prediction)
+	return prediction
+}
+
+// busyShares returns the least, the median and the most of their time that the computers worked.
+func (p *playing) busyShares(samples [][]sample) [3]float64 {
 	busy := map[*computer]float64{}
 	for index, m := range p.world.machines {
 		busy[m.computer] = float64(samples[len(samples)-1][index].busy-samples[0][index].busy) / float64(time.Duration(len(samples)-1)*sampleEvery)
 	}
 	shares := slices.Sorted(maps.Values(busy))
-	prediction.Busy = [3]float64{shares[0], shares[len(shares)/2], shares[len(shares)-1]}
-	p.addWaits(prediction)
-	return prediction
+	return [3]float64{shares[0], shares[len(shares)/2], shares[len(shares)-1]}
+}
+
+// loadOfComputer is the mean of all the computers, without their tunnels.
+func (p *playing) loadOfComputer(samples [][]sample) Load {
+	var sum costs.Bill
+	for index := range p.world.machines {
+		sum.Add(&samples[len(samples)-1][index].bill, 1)
+		sum.Add(&samples[0][index].bill, -1)
+	}
+	return loadOf(sum, p.Slowness/sampleEvery.Seconds()/float64((len(samples)-1)*len(p.computers)))
 }
 
 func (p *playing) meanLoad(samples [][]sample, relays bool) (mean Load) {
@@ -177,6 +193,9 @@ func (p *Prediction) Write(out io.Writer) {
 	fmt.Fprintf(out, "%-32s%14s  %-38s%14s  %s\n", "", "A relay, each s", "The most in a height", "A leaf, each s", "The most in a height")
 	for count := range costs.Counts {
 		fmt.Fprintf(out, "%-32v%15.1f  %-38v%14.1f  %v\n", count, p.Relay.Rates[count], p.RelayPeaks[count], p.Leaf.Rates[count], p.LeafPeaks[count])
+	}
+	for _, back := range p.Returns {
+		back.write(out)
 	}
 	for _, slow := range p.Slowest {
 		slow.write(out)
