@@ -42,7 +42,7 @@ type Parameters struct {
 	RollCall bool `json:"roll_call"`
 
 	// RelayStakePercent is the share of stake whose validators carry the others' votes, and have
-	// a ledger node beside them: the largest validators, until they hold this much.
+	// a ledger node beside them: the largest validators, until they hold this much. See also PreferredRelays.
 	RelayStakePercent uint32 `json:"relay_stake_percent"`
 	// CheckStakePercent is the share of all stake whose ledger nodes must have checked a block before it
 	// is ratified. Whoever holds that much can forge, so a higher one is safer, but it makes each
@@ -51,6 +51,9 @@ type Parameters struct {
 	// MinimumRelays keeps a network with a few dominant validators from
 	// depending on those few for all its traffic.
 	MinimumRelays uint32 `json:"minimum_relays"`
+	// PreferredRelays keeps a table with a long, flat tail from having hundreds of small relays. Beyond so many, relays
+	// are added only until they hold CheckStakePercent and a third, which is what the promises need.
+	PreferredRelays uint32 `json:"preferred_relays"`
 	// Uplinks is the number of relays that each leaf talks to: enough that an
 	// outage cuts off less stake than the quorum can spare.
 	Uplinks uint32 `json:"uplinks"`
@@ -96,6 +99,7 @@ func DefaultParameters() Parameters {
 		RelayStakePercent:    75,
 		CheckStakePercent:    37,
 		MinimumRelays:        8,
+		PreferredRelays:      200,
 		Uplinks:              4,
 		Collectors:           2,
 		MaxBlockBatches:      1024,
@@ -125,6 +129,7 @@ func (p Parameters) Validate() error {
 		// Over a third has an honest signer, and the relays must still reach it when a third is gone.
 		{"check_stake_percent", p.CheckStakePercent, 34, max(p.RelayStakePercent, 68) - 34},
 		{"minimum_relays", p.MinimumRelays, 1, 1024},
+		{"preferred_relays", p.PreferredRelays, 1, 1 << 16},
 		{"uplinks", p.Uplinks, 1, 16},
 		{"collectors", p.Collectors, 1, 16},
 		{"max_block_batches", p.MaxBlockBatches, 1, MaxBlockBatchesLimit},

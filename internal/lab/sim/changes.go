@@ -135,7 +135,7 @@ func (o *operators) isSurvivable(holders []*machine, stakes []uint64) bool {
 	}
 	var sturdy, fragile uint64
 	anchored, parameters := false, o.network.Parameters
-	for _, relay := range table.LargestHolding(parameters.RelayStakePercent, int(parameters.MinimumRelays)) {
+	for _, relay := range chain.RelaysOf(table, parameters) {
 		if m := holders[relay]; m.exposure == losesPower && !m.withoutOpening {
 			sturdy, anchored = sturdy+stakes[relay], anchored || m == o.anchor && stakes[relay] > 0
 		}

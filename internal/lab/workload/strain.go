@@ -5,6 +5,7 @@ import (
 	"strconv"
 
 	"github.com/tidewater-clearing/tidewater/genesis"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
 )
 
@@ -27,8 +28,7 @@ func (g *generator) starve() error {
 	if err := g.outage(); err != nil {
 		return err
 	}
-	defaults := genesis.DefaultParameters()
-	ledgerNodes := len(table.LargestHolding(defaults.RelayStakePercent, int(defaults.MinimumRelays)))
+	ledgerNodes := len(chain.RelaysOf(table, genesis.DefaultParameters()))
 	remaining := Without(g.ranked(g.Starved), append(g.LargestFirst()[ledgerNodes:], g.Faults[0].away()...))
 	starved := remaining[:min(len(remaining), (ledgerNodes+9)/10)]
 	from, until := g.span()

@@ -6,7 +6,10 @@ import (
 	"slices"
 	"testing"
 
+	"pgregory.net/rapid"
+
 	"github.com/tidewater-clearing/tidewater/genesis"
+	"github.com/tidewater-clearing/tidewater/internal/must"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain/chaintest"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
@@ -60,6 +63,31 @@ func TestOnlyValidateGoesBySeats(t *testing.T) {
 			t.Errorf("validator %d ratified alone", validator)
 		}
 	}
+}
+
+func TestALongTailGivesOnlyTheRelaysThatThePromisesNeed(t *testing.T) {
+	// One validator holds 60%, and each of 200 others a fifth of one percent. So 75% takes 76, and 37% and a third take 53.
+	table := must.Get(stake.NewTable(append([]uint64{1800}, slices.Repeat([]uint64{6}, 200)...)))
+	parameters := genesis.DefaultParameters()
+	for preferred, want := range map[uint32]int{200: 76, 76: 76, 60: 60, 53: 53, 1: 53} {
+		parameters.PreferredRelays = preferred
+		if got := len(chain.RelaysOf(table, parameters)); got != want {
+			t.Errorf("with %d preferred there are %d relays, want %d", preferred, got, want)
+		}
+	}
+}
+
+func TestRelaysCanCheckABlockWheneverThereIsAQuorum(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		table := must.Get(stake.NewTable(rapid.SliceOfN(rapid.Uint64Range(1, 50), 1, 100).Draw(t, "stakes")))
+		parameters := genesis.DefaultParameters()
+		parameters.MinimumRelays, parameters.PreferredRelays = 1, rapid.Uint32Range(1, 100).Draw(t, "preferred")
+		parameters.CheckStakePercent = rapid.Uint32Range(34, 41).Draw(t, "check")
+		held, away := table.Sum(stake.SetOf(chain.RelaysOf(table, parameters)...)), table.Total()-stake.Quorum(table.Total())
+		if 100*(held-away) < uint64(parameters.CheckStakePercent)*table.Total() {
+			t.Fatalf("relays hold %d of %d, too little to check a block with %d away", held, table.Total(), away)
+		}
+	})
 }
 
 func TestRelaysHoldTheirShareAndDoAllTheRouting(t *testing.T) {

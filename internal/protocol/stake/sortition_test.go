@@ -90,7 +90,7 @@ func TestEveryoneGetsAFairNumberOfSeatsToWithinOne(t *testing.T) {
 func TestOrderNamesEachOnce(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		table := anyTable(t)
-		given := table.LargestHolding(67, 0)
+		given := table.LargestHolding(Percent(table.Total(), 67), 0)
 		order := table.Order(seed(rapid.Int().Draw(t, "seed")), given)
 		if len(order) != len(given) || !slices.Equal(SetOf(order...), SetOf(given...)) {
 			t.Fatalf("%v became %v", given, order)

@@ -89,11 +89,10 @@ func (t *Table) Largest() []Index {
 	return order
 }
 
-// LargestHolding returns the fewest of the largest validators that hold a percentage
-// of all stake, and more of them if that makes fewer than atLeast.
-func (t *Table) LargestHolding(percent uint32, atLeast int) []Index {
+// LargestHolding returns the fewest of the largest validators that hold so much
+// stake, and more of them if that makes fewer than atLeast.
+func (t *Table) LargestHolding(share uint64, atLeast int) []Index {
 	order := t.Largest()
-	share := Percent(t.total, percent)
 	var held uint64
 	for count, validator := range order {
 		if count >= atLeast && held >= share {

@@ -61,7 +61,7 @@ func TestIsQuorumAgreesWithBigIntegers(t *testing.T) {
 func TestLargestHolding(t *testing.T) {
 	table := mustTable(t, 10, 40, 10, 20, 10) // The two largest hold exactly two-thirds.
 	for atLeast, want := range map[int][]Index{0: {1, 3, 0}, 4: {1, 3, 0, 2}, 9: {1, 3, 0, 2, 4}} {
-		if got := table.LargestHolding(67, atLeast); !slices.Equal(got, want) {
+		if got := table.LargestHolding(Percent(table.Total(), 67), atLeast); !slices.Equal(got, want) {
 			t.Errorf("at least %d: got %v, want %v", atLeast, got, want)
 		}
 	}

@@ -17,7 +17,7 @@ export interface Validator {
 export const parameterNames = [
   "block_interval_ms", "committee_seats", "sequential_iterations", "parallel_iterations", "iteration_timeout_ms",
   "max_iteration_timeout_ms", "emergency_wait_ms", "clock_tolerance_ms", "roll_call", "relay_stake_percent", "check_stake_percent",
-  "minimum_relays", "uplinks",
+  "minimum_relays", "preferred_relays", "uplinks",
   "collectors", "max_block_batches", "max_block_bytes", "checkpoint_interval", "ref_window_ms", "refs_kept",
 ] as const;
 
@@ -42,15 +42,20 @@ export function makeTable(epoch: number, id: Uint8Array, validators: Validator[]
 
 const validatorsPerRelay = 16;
 
-/** chooseRelays takes the largest validators until they hold their share of stake, and are enough in number. */
+/**
+ * chooseRelays takes the largest validators until they hold their share of stake, and are enough in number.
+ * Beyond the preferred number, that share is only what checks a block plus what a quorum can do without.
+ */
 function chooseRelays(validators: Validator[], totalStake: bigint, parameters: Parameters): number[] {
   const largestFirst = holders(validators).sort((a, b) => Number(validators[b].stake - validators[a].stake));
   const atLeast = Math.max(parameters.minimum_relays, Math.floor(largestFirst.length / validatorsPerRelay));
-  const needed = totalStake * BigInt(parameters.relay_stake_percent);
+  const percent = (share: number) => (totalStake * BigInt(share) + 99n) / 100n;
+  const needed = percent(parameters.check_stake_percent) + (totalStake - 1n) / 3n;
   const relays: number[] = [];
   let held = 0n;
   for (const validator of largestFirst) {
-    if (relays.length >= atLeast && held * 100n >= needed) break;
+    const wantsSlack = relays.length < parameters.preferred_relays && held < percent(parameters.relay_stake_percent);
+    if (relays.length >= atLeast && held >= needed && !wantsSlack) break;
     relays.push(validator);
     held += validators[validator].stake;
   }
