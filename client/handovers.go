@@ -94,6 +94,9 @@ func (n *Connection) FetchHandovers(ctx context.Context) error {
 }
 
 func (n *Connection) listHandovers(ctx context.Context, after uint32) (*v1.ListHandoversResponse, error) {
+	if simulation := n.client.simulation; simulation != nil {
+		return simulation.Handovers(after), nil
+	}
 	ctx, cancel := context.WithTimeout(ctx, queryTimeout)
 	defer cancel()
 	return n.settler.ListHandovers(ctx, &v1.ListHandoversRequest{AfterEpoch: after})
@@ -118,6 +121,9 @@ func (n *Connection) awaitHandovers(ctx context.Context, missing *receipt.Missin
 		err := n.FetchHandovers(ctx)
 		if n.client.receipts.Epoch() >= missing.Need {
 			break
+		}
+		if n.client.simulation != nil { // Its time stands still, so it can't wait.
+			return missing
 		}
 		if err != nil {
 			return fmt.Errorf("a proof can't be checked: %w: %w", missing, err)

@@ -20,6 +20,8 @@ type Simulation struct {
 	Votes chain.Scheme
 	// Dial starts a Settle stream to a node. The link is to be told what comes of it.
 	Dial func(node Node, link SimulatedLink) SimulatedStream
+	// Handovers returns at once what any node would have of those after an epoch.
+	Handovers func(after uint32) *v1.ListHandoversResponse
 }
 
 // A SimulatedStream carries a link's requests.
@@ -36,7 +38,7 @@ type SimulatedLink struct {
 }
 
 // Simulate returns a client that has no goroutines, and so does the same again from the same seed. It
-// chooses relays, fails over and verifies receipts as any other does. But it can only Submit, and can't fetch handovers.
+// chooses relays, fails over and verifies receipts as any other does. But it can only Submit.
 func Simulate(options Options, simulation Simulation) (*Client, error) {
 	c, err := newClient(options, simulation.Votes, surroundings{&simulation})
 	if err == nil {
@@ -80,8 +82,10 @@ func (s SimulatedLink) Receive(response *v1.SettleResponse) {
 
 // Fail says that the stream has ended, or could not be started.
 func (s SimulatedLink) Fail(cause error) {
+	_ = s.link.connection.FetchHandovers(s.ctx) // The node may have become a leaf.
 	s.client.mutex.Lock()
 	defer s.client.mutex.Unlock()
+	s.client.followTable(s.client.now())
 	s.client.drop(s.link, cause, s.client.now())
 }
 

@@ -30,6 +30,8 @@ var players = map[workload.Action]func(*world, workload.Fault){
 	workload.Upgrade:    toEach((*machine).restartWithBuild),
 	workload.Downgrade:  toEach((*machine).restartWithBuild),
 	workload.Mend:       toEach((*machine).restartWithBuild),
+	workload.SetStake:   setStakes,
+	workload.RotateKeys: toEach((*machine).rotateKeys),
 	workload.Partition:  takeSides,
 	workload.Heal:       takeSides,
 	workload.Byzantine:  toEach((*machine).misbehave),

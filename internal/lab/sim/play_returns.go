@@ -26,6 +26,9 @@ func (p *playing) returns() (all []Return) {
 		}
 		back := Return{At: fault.At.Duration()}
 		for _, validator := range fault.Validators {
+			if p.world.weightOf(p.world.machines[validator]) == 0 { // It has retired, and never votes again.
+				continue
+			}
 			if wait, counts := p.waitFor(isVoting, validator, back.At); counts {
 				back.Votes = append(back.Votes, wait)
 			}

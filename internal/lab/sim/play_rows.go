@@ -38,6 +38,7 @@ type rows struct {
 	assets   map[string]string
 	signers  map[uint64]instruction.Signer
 	verifier sharedVerifier
+	clients  [regions]*client.Client
 	// fates are by row. byRef has the latest that was sent with a sender and ref.
 	fates          []fate
 	byRef          map[refName]*fate
@@ -136,12 +137,11 @@ func (r *rows) open(p *playing) (err error) {
 	for _, m := range w.machines {
 		options.Nodes = append(options.Nodes, client.Node{Address: m.addresses[0], Name: m.name})
 	}
-	var clients [regions]*client.Client
-	for site := range clients {
+	for site := range r.clients {
 		desk := &remoteDesk{rows: r, region: site, computer: w.newComputer(1, 1)}
-		clients[site], err = client.Simulate(options, client.Simulation{
+		r.clients[site], err = client.Simulate(options, client.Simulation{
 			Now: func() time.Time { return dawn.Add(w.now) }, After: w.after, Random: rand.New(rand.NewPCG(w.random.Uint64(), 0)),
-			Votes: standin.Scheme{}, Dial: desk.dial,
+			Votes: standin.Scheme{}, Dial: desk.dial, Handovers: p.listHandovers,
 		})
 		if err != nil {
 			return err
@@ -149,7 +149,7 @@ func (r *rows) open(p *playing) (err error) {
 	}
 	clientOf, order := map[uint64]*client.Client{}, make([]int, len(transfers))
 	for index, member := range w.network.Genesis.Members {
-		clientOf[member.ID] = clients[index%regions]
+		clientOf[member.ID] = r.clients[index%regions]
 	}
 	for row := range order {
 		order[row] = row

@@ -60,6 +60,25 @@ func TestAWorkloadIsAnsweredInTimeThroughEveryKindOfOutageAndTheSameTwice(t *tes
 	}
 }
 
+func TestRowsAreAnsweredWhileStakesAndKeysChangeAndTheReturnIsTimed(t *testing.T) {
+	t.Parallel()
+	play, trace := smallPlay(30*time.Second,
+		workload.Fault{At: 1_000, Action: workload.SetStake, Validators: []int{0, 9}, Stakes: []uint64{10, 190}},
+		workload.Fault{At: 10_000, Action: workload.RotateKeys, Validators: []int{1, 2}},
+		workload.Fault{At: 12_000, Action: workload.Kill, Validators: []int{0, 9}},
+		workload.Fault{At: 20_000, Action: workload.Restart, Validators: []int{0, 9}},
+	), new(strings.Builder)
+	play.Trace = trace
+	got := must.Get(play.Run(1))
+	if got.Late+got.Unanswered > 0 || !strings.Contains(trace.String(), "HANDOVER to epoch 2") {
+		t.Errorf("%d rows are late and %d unanswered, or the table didn't change twice", got.Late, got.Unanswered)
+	}
+	// The change has made a leaf of the first, and a relay of the second.
+	if back := got.Returns[0]; len(back.Votes) != 2 || len(back.Ledgers) != 1 || back.Votes[0] < time.Second || back.Ledgers[0] >= promisedWait {
+		t.Errorf("the return was %+v", back)
+	}
+}
+
 func TestRowsAreLateOnComputersThatCannotCheckTheSignaturesInTime(t *testing.T) {
 	t.Parallel()
 	play := smallPlay(20 * time.Second)

@@ -62,8 +62,11 @@ func tryEveryAttack(t *testing.T, study Study, seeds int, tricks map[string]stri
 	for _, strategy := range Strategies() {
 		t.Run(strategy, func(t *testing.T) {
 			t.Parallel()
-			study := study
+			study, seeds := study, seeds
 			study.Strategy, study.prepare = strategy, holdToBudget
+			if strategy == falseReady && tricks[strategy] != "" {
+				seeds = 12 // Its trick needs an attacker to propose at the right moment, which about one seed in three gives.
+			}
 			results, err := Each(0, seeds, study.Attack)
 			if err != nil {
 				t.Fatal(err)
