@@ -186,6 +186,15 @@ func expectNoStaleAnswer(t *testing.T, fault apitest.Fault) {
 	}
 }
 
+// Its notices of new keys, and its final height, might be those of an old disk.
+func TestANodeThatHasNotSeenTheChainMoveDoesNotSayWhoGoverns(t *testing.T) {
+	d := newDesk(t)
+	d.Nodes[0].Fail(apitest.Unsure)
+	if answer, err := d.GetGovernance(d.ctx, &v1.GetGovernanceRequest{}); connect.CodeOf(err) != connect.CodeUnavailable {
+		t.Errorf("got %v, %v", answer, err)
+	}
+}
+
 func TestANodeWithNothingLeftToFetchSettlesButSaysNothingUnproved(t *testing.T) {
 	d := newDesk(t)
 	d.Nodes[0].Fail(apitest.MakingSure)

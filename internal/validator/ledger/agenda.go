@@ -238,8 +238,8 @@ func (a *agenda) draft(scheme chain.Scheme) *epoch.Draft {
 	return draft
 }
 
-// Succession returns the epoch and the change as of the last committed block.
-func (l *Ledger) Succession() *Succession { return l.finalAgenda.Load().Succession }
+// Succession returns the epoch, and the change to it that is proposed or running.
+func (m *Membership) Succession() *Succession { return m.agenda.Succession }
 
 // Governance is who governs as of a final block, and what is under way. Nothing in it may be changed.
 type Governance struct {
@@ -251,8 +251,7 @@ type Governance struct {
 	Notices []Notice
 }
 
-// Governance is as of the last committed block.
-func (l *Ledger) Governance() Governance {
-	final := l.finalAgenda.Load()
-	return Governance{final.height, final.Succession, final.waiting, final.members.roles, final.members.notices()}
+// Governance returns who governs.
+func (m *Membership) Governance() Governance {
+	return Governance{m.height, m.agenda.Succession, m.agenda.waiting, m.members.roles, m.members.notices()}
 }

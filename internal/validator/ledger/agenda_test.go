@@ -74,7 +74,7 @@ func (c *council) newKey() epoch.Newcomer {
 }
 
 func (c *council) signerOf(validator int) chain.Signer {
-	signer, _ := c.made[c.Succession().base().Validators[validator].NetworkKey].public()
+	signer, _ := c.made[c.Membership().Succession().base().Validators[validator].NetworkKey].public()
 	return signer
 }
 
@@ -84,7 +84,7 @@ func (c *council) carry(amendment *epoch.Amendment, by uint64) instruction.Instr
 	case by == instruction.Anyone:
 		in.Kind, in.Key = instruction.Petition, ledgertest.Key(0, 0)
 	case instruction.IsPetitioner(by):
-		in.Kind, in.Key = instruction.Petition, instruction.Key(c.Succession().base().Validators[by-instruction.ValidatorSender(0)].NetworkKey)
+		in.Kind, in.Key = instruction.Petition, instruction.Key(c.Membership().Succession().base().Validators[by-instruction.ValidatorSender(0)].NetworkKey)
 	}
 	return in
 }
@@ -97,7 +97,7 @@ func (c *council) approved(terms epoch.Terms, operators ...uint64) instruction.I
 	c.serial++
 	amendment := &epoch.Amendment{Terms: terms, Serial: c.serial}
 	for _, operator := range operators {
-		amendment.Approve(c.Succession().Epoch.Chain, operator, c.secretOf(operator))
+		amendment.Approve(c.Membership().Succession().Epoch.Chain, operator, c.secretOf(operator))
 	}
 	return c.carry(amendment, operators[0])
 }
@@ -116,7 +116,7 @@ func (c *council) rotateTo(validator int, key epoch.Newcomer) instruction.Instru
 	amendment := &epoch.Amendment{Terms: terms, Serial: c.serial}
 	vote, _, _ := standin.NewKey([32]byte(key.VoteKey[:32]))
 	network := ledgertest.Signer(uint64(c.made[key.NetworkKey]), 9).Secret
-	amendment.SignAsValidator(c.Succession().Epoch.Chain, c.Scheme, c.signerOf(validator), vote, network)
+	amendment.SignAsValidator(c.Membership().Succession().Epoch.Chain, c.Scheme, c.signerOf(validator), vote, network)
 	return c.carry(amendment, instruction.ValidatorSender(uint32(validator)))
 }
 
@@ -126,7 +126,7 @@ func (c *council) rotate(validator int) instruction.Instruction {
 
 // accuse has a key ratify two blocks as a validator.
 func (c *council) accuse(validator int, key chain.Signer, by uint64) instruction.Instruction {
-	id := c.Succession().Epoch.Chain
+	id := c.Membership().Succession().Epoch.Chain
 	vote := func(block byte) chain.Vote {
 		statement := chain.Statement{Kind: chain.Ratify, Height: 3, Block: chain.Hash{block}}
 		return chain.Vote{Statement: statement, Signer: stake.Index(validator), Signature: key.Sign(chain.VoteMessage(id, id, statement))}
@@ -181,10 +181,10 @@ func (c *council) restart() {
 }
 
 func (c *council) compare() {
-	got, want := c.Succession(), c.naive.Agenda
+	got, want := c.Membership().Succession(), c.naive.Agenda
 	same := func(a, b *epoch.Amendment) bool { return bytes.Equal(a.Append(nil), b.Append(nil)) }
-	if got.Epoch.ID != want.Epoch.ID || got.ChangeHash() != (&Succession{Next: want.Next}).ChangeHash() || !slices.EqualFunc(c.Governance().Waiting, want.Waiting, same) {
-		c.Fatalf("got %+v with %d waiting, want %+v", got, len(c.Governance().Waiting), want)
+	if got.Epoch.ID != want.Epoch.ID || got.ChangeHash() != (&Succession{Next: want.Next}).ChangeHash() || !slices.EqualFunc(c.Membership().Governance().Waiting, want.Waiting, same) {
+		c.Fatalf("got %+v with %d waiting, want %+v", got, len(c.Membership().Governance().Waiting), want)
 	}
 	if got.Change == nil {
 		return
@@ -214,20 +214,20 @@ func (c *council) idle(heights uint64) {
 
 // complete does what consensus does with a change that is ready.
 func (c *council) complete() {
-	c.run(Block{Starts: c.Succession().Change.Number})
+	c.run(Block{Starts: c.Membership().Succession().Change.Number})
 	c.run(Block{Retires: true})
 }
 
 func (c *council) objection(in instruction.Instruction) string {
 	in = must.Get(instruction.DecodeBody(c.body(in)))
-	return fmt.Sprint(c.CheckParties(&in))
+	return fmt.Sprint(c.Membership().CheckParties(&in))
 }
 
 func TestABadAmendmentGetsAClearErrorAndChangesNothing(t *testing.T) {
 	c := newCouncil(t, 4)
 	unproven, stolen := c.newKey(), c.newKey()
 	unproven.Proof[0]++
-	stolen.NetworkKey = c.Succession().Epoch.Validators[0].NetworkKey
+	stolen.NetworkKey = c.Membership().Succession().Epoch.Validators[0].NetworkKey
 	everyone := []epoch.Stake{{Validator: 0}, {Validator: 1}, {Validator: 2}, {Validator: 3}}
 	byAnother := c.rotate(1)
 	byAnother.Kind, byAnother.By, byAnother.Key = instruction.Amend, 2, instruction.Key{}
@@ -248,7 +248,7 @@ func TestABadAmendmentGetsAClearErrorAndChangesNothing(t *testing.T) {
 			t.Errorf("the admission check says %q, and not %q", got, reason)
 		}
 		c.expect(instruction.AmendmentRefused, in)
-		if len(c.Governance().Waiting) > 0 || c.Succession().Change != nil {
+		if len(c.Membership().Governance().Waiting) > 0 || c.Membership().Succession().Change != nil {
 			t.Fatalf("%s: it is on the agenda", reason)
 		}
 	}
@@ -273,7 +273,7 @@ func TestAChangeCanBeRetractedUntilItStartsAndNeverComesBack(t *testing.T) {
 		t.Errorf("retracting it in the block that starts it: %v", got)
 	}
 	c.run(Block{Retires: true})
-	if now := c.Succession().Epoch; now.Number != 2 || now.Validators[0].Stake != 10 || now.Validators[1].Stake != 77 {
+	if now := c.Membership().Succession().Epoch; now.Number != 2 || now.Validators[0].Stake != 10 || now.Validators[1].Stake != 77 {
 		t.Errorf("%+v", now)
 	}
 }
@@ -286,7 +286,7 @@ func TestAChangeThatIsNotReadyHoldsUpNoOther(t *testing.T) {
 	c.expect(instruction.Settled, c.rotate(1))
 	c.idle(tracks[tableTrack].turn - 1)
 	c.complete()
-	if now := c.Succession(); now.Epoch.Validators[1].KeySince == 0 || now.Epoch.Validators[0].Stake != 10 || now.Next.Version != 2 {
+	if now := c.Membership().Succession(); now.Epoch.Validators[1].KeySince == 0 || now.Epoch.Validators[0].Stake != 10 || now.Next.Version != 2 {
 		t.Errorf("%+v, then %+v", now.Epoch, now.Next)
 	}
 }
@@ -305,13 +305,13 @@ func TestManyValidatorsRotateAtOnceInBoundedSteps(t *testing.T) {
 		}
 	}
 	for range 1 + validators/maxOwnAmendments { // The operators' amendments make one change too.
-		if size := len(c.Succession().Change.Amendments); size > 16 {
+		if size := len(c.Membership().Succession().Change.Amendments); size > 16 {
 			t.Errorf("every leaf must check %d amendments at once", size)
 		}
 		c.complete()
 	}
-	if len(c.Governance().Waiting) > 0 || slices.ContainsFunc(c.Succession().Epoch.Validators, func(v epoch.Validator) bool { return v.KeySince == 0 }) {
-		t.Errorf("%d still wait", len(c.Governance().Waiting))
+	if len(c.Membership().Governance().Waiting) > 0 || slices.ContainsFunc(c.Membership().Succession().Epoch.Validators, func(v epoch.Validator) bool { return v.KeySince == 0 }) {
+		t.Errorf("%d still wait", len(c.Membership().Governance().Waiting))
 	}
 }
 
@@ -365,7 +365,7 @@ func TestReplacingAKeyIsNoEscapeFromEvidenceForADay(t *testing.T) {
 	c.complete()
 	c.wait(formerKeyLife)
 	c.expect(instruction.AmendmentRefused, c.accuse(1, old[1], instruction.Anyone))
-	if table := c.Succession().Epoch.Validators; table[0].Stake != 0 || table[1].Stake == 0 {
+	if table := c.Membership().Succession().Epoch.Validators; table[0].Stake != 0 || table[1].Stake == 0 {
 		t.Errorf("%+v", table)
 	}
 }
@@ -391,7 +391,7 @@ func TestOperatorsAreThoseOfTheEpoch(t *testing.T) {
 }
 
 func (c *council) draw(random *rand.Rand) instruction.Instruction {
-	validator := random.IntN(len(c.Succession().Epoch.Validators))
+	validator := random.IntN(len(c.Membership().Succession().Epoch.Validators))
 	switch random.IntN(12) {
 	case 0:
 		return c.upgrade()
@@ -422,7 +422,7 @@ func TestAmendmentsAgreeWithTheNaiveLedger(t *testing.T) {
 		for range 100 {
 			c.now += []int64{0, 2000, 2000, 15_000, tryInterval.Milliseconds() / 3}[random.IntN(5)]
 			var block Block
-			if now := c.Succession(); now.Change != nil && random.IntN(3) == 0 {
+			if now := c.Membership().Succession(); now.Change != nil && random.IntN(3) == 0 {
 				block = map[bool]Block{true: {Retires: true}, false: {Starts: now.Change.Number}}[now.Started]
 			}
 			var instructions []instruction.Instruction
@@ -434,7 +434,7 @@ func TestAmendmentsAgreeWithTheNaiveLedger(t *testing.T) {
 				c.idle(tracks[c.tip().agenda.track].turn)
 			}
 		}
-		if c.Succession().Epoch.Number == 0 {
+		if c.Membership().Succession().Epoch.Number == 0 {
 			t.Errorf("seed %d: no change was made", seed)
 		}
 	}

@@ -239,31 +239,18 @@ func (h *hearing) checkAge(terms *epoch.Convict) error {
 	return fmt.Errorf("the votes are by a key that validator %d replaced more than a day ago", culprit)
 }
 
-// finalAgenda is the agenda as of a final block, and what the admission check has made of amendments since.
-type finalAgenda struct {
-	*agenda
-	members *members
-	height  uint64
-	time    int64
-
-	mutex    sync.Mutex
-	verdicts map[TermsHash]func() error
-	asked    map[uint64]int
-}
-
 // checkAmendment is the admission check of an instruction that carries one. It says why it would be refused.
-func (l *Ledger) checkAmendment(in *instruction.Instruction) error {
-	final := l.finalAgenda.Load()
+func (m *Membership) checkAmendment(in *instruction.Instruction) error {
 	if in.Kind == instruction.Petition {
-		if err := final.authorise(in); err != nil {
+		if err := m.agenda.authorise(in); err != nil {
 			return err
 		}
 	}
-	h := &hearing{members: final.members, agenda: final.agenda, scheme: l.Scheme, sender: in.By}
-	h.now = cmp.Or(final.time, in.Stamp) // The ledger has no time before its first block.
+	h := &hearing{members: m.members, agenda: m.agenda, scheme: *m.scheme, sender: in.By}
+	h.now = cmp.Or(m.time, in.Stamp) // The ledger has no time before its first block.
 	err := h.screen(in.Amendment)
 	if err == nil {
-		err = final.ration(in, h.check)()
+		err = m.ration(in, h.check)()
 	}
 	if err != nil {
 		return &instruction.FieldError{Field: "amendment", Problem: err.Error()}
@@ -272,23 +259,16 @@ func (l *Ledger) checkAmendment(in *instruction.Instruction) error {
 }
 
 // ration lets copies of an instruction share one check, so that whoever sees it can't use up its sender's ration.
-func (f *finalAgenda) ration(in *instruction.Instruction, check func() error) func() error {
-	f.mutex.Lock()
-	defer f.mutex.Unlock()
+func (m *Membership) ration(in *instruction.Instruction, check func() error) func() error {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
 	terms := Terms(in)
-	if f.verdicts[terms] == nil {
-		if f.asked[in.By] == admissionsPerBlock {
+	if m.verdicts[terms] == nil {
+		if m.asked[in.By] == admissionsPerBlock {
 			return func() error { return fmt.Errorf("%w: send it again after the next block", errNoRoom) }
 		}
-		f.asked[in.By]++
-		f.verdicts[terms] = sync.OnceValue(check)
+		m.asked[in.By]++
+		m.verdicts[terms] = sync.OnceValue(check)
 	}
-	return f.verdicts[terms]
-}
-
-func (l *Ledger) publishAgenda(final *layer) {
-	l.finalAgenda.Store(&finalAgenda{
-		agenda: final.agenda, members: final.members, height: final.height, time: final.time,
-		verdicts: map[TermsHash]func() error{}, asked: map[uint64]int{},
-	})
+	return m.verdicts[terms]
 }

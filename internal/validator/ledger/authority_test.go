@@ -77,7 +77,7 @@ func TestARepaymentEndsWhenItsApproverIsNoLongerAnOperator(t *testing.T) {
 	c.run(Block{}, distantRepayment(3), distantCoupon(1))
 	remaining := []epoch.Operator{{Member: 0, Key: genesis.Key(ledgertest.Key(0, 0))}, {Member: 1, Key: genesis.Key(ledgertest.Key(1, 0))}}
 	c.expect(instruction.Settled, c.approved(&epoch.SetOperators{Operators: remaining, Threshold: 2}, 0, 1))
-	c.expectLeaves(Block{Starts: c.Succession().Change.Number}, nil)
+	c.expectLeaves(Block{Starts: c.Membership().Succession().Change.Number}, nil)
 	c.expectLeaves(Block{Retires: true}, nil, instruction.NotPermitted)
 	c.expect(instruction.Settled, oneBond)
 }
@@ -106,12 +106,12 @@ func TestRevokingAKeyRetractsTheAmendmentsThatItApproved(t *testing.T) {
 	c.expect(instruction.Settled, c.upgrade())
 	c.expect(instruction.Settled, c.setStake(0, 99))
 	c.expect(instruction.Settled, keyChange(instruction.RevokeKey, 3))
-	if waiting := c.Governance().Waiting; len(waiting) != 1 || c.Succession().Next.Version != 1 {
-		t.Fatalf("%d wait, and the proposed change is to version %d", len(waiting), c.Succession().Next.Version)
+	if waiting := c.Membership().Governance().Waiting; len(waiting) != 1 || c.Membership().Succession().Next.Version != 1 {
+		t.Fatalf("%d wait, and the proposed change is to version %d", len(waiting), c.Membership().Succession().Next.Version)
 	}
-	c.run(Block{Starts: c.Succession().Change.Number}, keyChange(instruction.RevokeKey, 1))
+	c.run(Block{Starts: c.Membership().Succession().Change.Number}, keyChange(instruction.RevokeKey, 1))
 	c.run(Block{Retires: true})
-	if got := c.Succession().Epoch.Validators[0].Stake; got != 99 {
+	if got := c.Membership().Succession().Epoch.Validators[0].Stake; got != 99 {
 		t.Errorf("a change that had started was taken back: the stake is %d", got)
 	}
 }

@@ -35,9 +35,8 @@ type Ledger struct {
 
 	settlement genesis.Settlement
 	calendar   genesis.Calendar
-	// finalMembers lets signatures be checked while a block is being executed.
-	finalMembers atomic.Pointer[members]
-	finalAgenda  atomic.Pointer[finalAgenda]
+	// membership lets signatures be checked while a block is being executed.
+	membership atomic.Pointer[Membership]
 
 	mutex  sync.Mutex
 	books  []*book // by member index
@@ -127,8 +126,7 @@ func newLedger(file *genesis.File, first *layer, books []*book) *Ledger {
 	for _, t := range first.register.byNumber.all() {
 		l.queues.replace(nil, t)
 	}
-	l.finalMembers.Store(first.members)
-	l.publishAgenda(first)
+	l.publishMembership(first)
 	return l
 }
 
@@ -176,8 +174,7 @@ func (l *Ledger) Commit() {
 	l.final++
 	l.layers[l.final].undo.replacements = nil
 	l.pending.dropOldest(l.layers[l.final].refs)
-	l.finalMembers.Store(l.layers[l.final].members)
-	l.publishAgenda(l.layers[l.final])
+	l.publishMembership(l.layers[l.final])
 	l.trim()
 }
 

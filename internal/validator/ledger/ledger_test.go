@@ -247,7 +247,7 @@ func (r *trial) compareFinalState() {
 		if _, got := r.ledger.OpenTrades(id); !slices.EqualFunc(got, final.naive.OpenTrades(id), same) {
 			r.Fatalf("the open trades of %d differ", id)
 		}
-		if got, _ := r.ledger.Member(id); naive.Member(got) != final.naive.Members[id] {
+		if got, _ := r.ledger.Membership().Member(id); naive.Member(got) != final.naive.Members[id] {
 			r.Fatalf("got %+v, want %+v", got, final.naive.Members[id])
 		}
 	}
@@ -293,7 +293,7 @@ func TestAStateBeyondTheLimitsIsStillRestored(t *testing.T) {
 	snapshot := encode(l.Snapshot())
 	restored, err := restore(founding(), 1, snapshot)
 	must.Succeed(t, err)
-	if member, _ := restored.Member(0); member.KeyVersion != uint64(standardLimits.KeyVersions) {
+	if member, _ := restored.Membership().Member(0); member.KeyVersion != uint64(standardLimits.KeyVersions) {
 		t.Errorf("key version %d", member.KeyVersion)
 	}
 }

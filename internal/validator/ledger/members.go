@@ -3,9 +3,11 @@ package ledger
 import (
 	"fmt"
 	"slices"
+	"sync"
 
 	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 )
 
 // ErrKeyReplaced means that a signature was made with a key that its member has
@@ -115,14 +117,37 @@ func checkThreshold(in *instruction.Instruction, threshold int) error {
 	return nil
 }
 
+// A Membership is the members, their keys and who governs, as of one committed block. Its answers never change, so
+// whoever holds it beside other things of that block can't be shown a key without the block that brought it. It is safe for concurrent use.
+type Membership struct {
+	members *members
+	agenda  *agenda
+	height  uint64
+	time    int64
+	scheme  *chain.Scheme
+
+	// The rest is what the admission check has made of amendments since that block.
+	mutex    sync.Mutex
+	verdicts map[TermsHash]func() error
+	asked    map[uint64]int
+}
+
+// Membership returns that of the last committed block.
+func (l *Ledger) Membership() *Membership { return l.membership.Load() }
+
+func (l *Ledger) publishMembership(final *layer) {
+	l.membership.Store(&Membership{
+		members: final.members, agenda: final.agenda, height: final.height, time: final.time, scheme: &l.Scheme,
+		verdicts: map[TermsHash]func() error{}, asked: map[uint64]int{},
+	})
+}
+
 // CheckParties tells the admission check whether a valid instruction names only
-// members, and is signed by those who may, as of the last committed block. It
-// does not check the signatures themselves.
-func (l *Ledger) CheckParties(in *instruction.Instruction) error {
+// members, and is signed by those who may. It does not check the signatures themselves.
+func (m *Membership) CheckParties(in *instruction.Instruction) error {
 	if in.Kind == instruction.Petition {
-		return l.checkAmendment(in)
+		return m.checkAmendment(in)
 	}
-	known := l.finalMembers.Load()
 	for _, party := range [...]struct {
 		field  string
 		named  bool
@@ -132,55 +157,47 @@ func (l *Ledger) CheckParties(in *instruction.Instruction) error {
 		{"to_member", in.Kind.HasTo(), in.To.Member},
 		{"by", true, in.Sender()},
 	} {
-		if party.named && known.find(party.member) == nil {
+		if party.named && m.members.find(party.member) == nil {
 			return &instruction.FieldError{Field: party.field, Problem: fmt.Sprintf("%d is not a member", party.member)}
 		}
 	}
-	if err := known.authorise(in); err != nil || in.Kind != instruction.Amend {
+	if err := m.members.authorise(in); err != nil || in.Kind != instruction.Amend {
 		return err
 	}
-	return l.checkAmendment(in)
+	return m.checkAmendment(in)
 }
 
-// Key returns a version of a member's key, current or not, as of the last
-// committed block.
-func (l *Ledger) Key(member, version uint64) (instruction.Key, bool) {
-	if m := l.finalMembers.Load().find(member); m != nil && version < uint64(len(m.keys)) {
-		return m.keys[version].key, true
+// Key returns a version of a member's key, current or not.
+func (m *Membership) Key(member, version uint64) (instruction.Key, bool) {
+	found, known := m.key(member, version)
+	return found.key, known
+}
+
+// KeyOrigin names the leaf that brought in a version of a member's key. There is none for a key of the genesis file.
+func (m *Membership) KeyOrigin(member, version uint64) (origin RefKey, height uint64, brought bool) {
+	found, _ := m.key(member, version)
+	return found.origin, found.height, found.origin != RefKey{}
+}
+
+func (m *Membership) key(member, version uint64) (memberKey, bool) {
+	if holder := m.members.find(member); holder != nil && version < uint64(len(holder.keys)) {
+		return holder.keys[version], true
 	}
-	return instruction.Key{}, false
+	return memberKey{}, false
 }
 
-// KeyOrigin names the leaf that brought in a version of a member's key, as of the last
-// committed block. There is none for a key of the genesis file.
-func (l *Ledger) KeyOrigin(member, version uint64) (origin RefKey, height uint64, brought bool) {
-	if m := l.finalMembers.Load().find(member); m != nil && version < uint64(len(m.keys)) {
-		return m.keys[version].origin, m.keys[version].height, m.keys[version].origin != RefKey{}
-	}
-	return RefKey{}, 0, false
+// Member returns the member with an id.
+func (m *Membership) Member(id uint64) (Member, bool) { return m.members.find(id).describe() }
+
+// MemberWithBIC is Member for the one that has a BIC.
+func (m *Membership) MemberWithBIC(bic string) (Member, bool) {
+	return m.members.withBIC(bic).describe()
 }
 
-// Member returns a member as of the last committed block.
-func (l *Ledger) Member(id uint64) (Member, bool) { return l.FinalMembers()(id) }
-
-// FinalMembers returns a look-up that stays at the last committed block.
-func (l *Ledger) FinalMembers() func(id uint64) (Member, bool) {
-	members := l.finalMembers.Load()
-	return func(id uint64) (Member, bool) { return describeMember(id, members.find(id)) }
-}
-
-func describeMember(id uint64, m *member) (Member, bool) {
+func (m *member) describe() (Member, bool) {
 	if m == nil {
 		return Member{}, false
 	}
 	version := len(m.keys) - 1
-	return Member{id, m.keys[version].key, uint64(version), m.suspended, m.bic}, true
-}
-
-// MemberWithBIC is Member for the one that has a BIC.
-func (l *Ledger) MemberWithBIC(bic string) (Member, bool) {
-	if m := l.finalMembers.Load().withBIC(bic); m != nil {
-		return l.Member(m.id)
-	}
-	return Member{}, false
+	return Member{m.id, m.keys[version].key, uint64(version), m.suspended, m.bic}, true
 }

@@ -26,8 +26,8 @@ func (r *Replica) CheckSignatures(encoded [][]byte) []error {
 	var in instruction.Instruction
 	for i, data := range encoded {
 		if errors.Is(verdicts[i], instruction.ErrUnknownKey) {
-			_ = in.Parse(data)                                                        // It has parsed before.
-			verdicts[i] = cmp.Or(r.view.Load().ledger.CheckParties(&in), verdicts[i]) // which names the field
+			_ = in.Parse(data)                                                         // It has parsed before.
+			verdicts[i] = cmp.Or(r.view.Load().members.CheckParties(&in), verdicts[i]) // which names the field
 		}
 	}
 	return verdicts
@@ -48,7 +48,7 @@ func (r *Replica) CheckAgainstLedger(encoded [][]byte, verdicts []error) {
 // replaced their keys: a rejection would suggest that the first one never settled.
 func (r *Replica) checkAgainstLedger(in *instruction.Instruction) error {
 	view := r.view.Load()
-	objection := cmp.Or(view.ledger.CheckParties(in), view.refs.CheckQuota(in))
+	objection := cmp.Or(view.members.CheckParties(in), view.refs.CheckQuota(in))
 	switch tooOld := view.refs.TooOld(in.Stamp); {
 	case objection == nil && tooOld:
 		return r.checkTooOld(in)

@@ -180,7 +180,7 @@ func (r *Replica) loadCheckpoint(height uint64) (*base, error) {
 	if err != nil {
 		return nil, err
 	}
-	within := start.ledger.Succession().Epoch
+	within := start.ledger.Membership().Succession().Epoch
 	if within.Chain != r.network.ID {
 		return nil, fmt.Errorf("checkpoint %d is not of this chain", height)
 	}

@@ -243,20 +243,37 @@ func TestAdmissionCheck(t *testing.T) {
 	}
 }
 
-// An observer's stream ends once its member's key has been replaced. If that showed before the block did, the stream would end a block early.
+// The ledger commits a block a moment before the replica shows it. If a new key showed first, an observer's stream would end
+// a block early, and the retry of a transfer that settled in that very block would be rejected, as if it never had.
 func TestAMemberIsNeverAheadOfTheFinalBlock(t *testing.T) {
+	const bic = "AAAADEFFXXX"
 	w := newWorld(t)
 	v := w.validator()
-	before := v.view.Load()
+	before, settled := v.view.Load(), ledgertest.Body(transfer("settled"), nil)
+	retry := transfer("settled")
+	retry.Sign(w.ID, ledgertest.Signer(1, 0))
 	replacement := instruction.Instruction{Kind: instruction.ReplaceKey, Ref: "key", Expiry: 1 << 50, By: 1, Key: ledgertest.Key(1, 1)}
 	replacement.Sign(w.ID, ledgertest.Signer(1, 0))
-	v.settle(replacement.Encode())
-	if member, _ := v.Member(1); member.KeyVersion != 1 {
-		t.Fatal("the key was not replaced")
-	}
-	v.view.Store(before) // The ledger has committed the block, and the replica has yet to show it.
-	if member, _ := v.Member(1); member.KeyVersion != 0 {
-		t.Errorf("at height %d the member has the key of the next block", v.Final().Height)
+	admission := instruction.Instruction{Kind: instruction.Admit, Ref: "admit", Expiry: 1 << 50, Subject: 5, Key: ledgertest.Key(5, 0), BIC: bic}
+	admission.Sign(w.ID, ledgertest.Signer(0, 0))
+	admission.Sign(w.ID, ledgertest.Signer(3, 0))
+	v.settle(settled, admission.Encode(), replacement.Encode())
+	for _, shown := range []bool{true, false} {
+		member, _ := v.Member(1)
+		_, hasKey := v.Key(1, 1)
+		_, hasBIC := v.MemberWithBIC(bic)
+		_, found, err := v.FindKey(1, 1)
+		for what, seen := range map[string]bool{
+			"Member": member.KeyVersion == 1, "Key": hasKey, "MemberWithBIC": hasBIC, "FindKey": found || err != nil, "Governance": v.Governance().Height == 1,
+		} {
+			if seen != shown {
+				t.Errorf("at height %d, %s shows height 1: %t", v.Final().Height, what, seen)
+			}
+		}
+		if err := v.Check([][]byte{retry.Encode()})[0]; err != nil {
+			t.Errorf("at height %d the retry is rejected: %v", v.Final().Height, err)
+		}
+		v.view.Store(before)
 	}
 }
 

@@ -77,7 +77,7 @@ func (r *Replica) Signatures(in *instruction.Instruction) ([]byte, error) {
 
 // FindKey returns the leaf that brought in a version of a member's key. There is none for a key of the genesis file.
 func (r *Replica) FindKey(member, version uint64) (Place, bool, error) {
-	origin, height, brought := r.view.Load().ledger.KeyOrigin(member, version)
+	origin, height, brought := r.view.Load().members.KeyOrigin(member, version)
 	if !brought {
 		return Place{}, false, nil
 	}

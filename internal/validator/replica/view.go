@@ -18,10 +18,11 @@ type view struct {
 	final      chain.FinalBlock
 	results    chain.Results
 	commitment commitment
-	ledger     *ledger.Ledger
-	refs       ledger.FinalRefs
-	member     func(id uint64) (ledger.Member, bool)
-	recent     [recentBlocks]*Outcomes
+	// ledger moves on, so whatever is read from it says which height it is of.
+	ledger  *ledger.Ledger
+	refs    ledger.FinalRefs
+	members *ledger.Membership
+	recent  [recentBlocks]*Outcomes
 	// witnesses vouch for the last few checkpoints, oldest first.
 	witnesses []witness
 	advanced  chan struct{}
@@ -37,7 +38,7 @@ type witness struct {
 }
 
 func (r *Replica) publish(final chain.FinalBlock, e *execution) {
-	next := &view{final: final, results: e.results, commitment: e.commitment, ledger: r.ledger, refs: r.ledger.FinalRefs(), member: r.ledger.FinalMembers(), advanced: make(chan struct{})}
+	next := &view{final: final, results: e.results, commitment: e.commitment, ledger: r.ledger, refs: r.ledger.FinalRefs(), members: r.ledger.Membership(), advanced: make(chan struct{})}
 	if last := r.view.Load(); last != nil {
 		next.recent, next.witnesses = last.recent, last.witnesses
 		defer close(last.advanced)
@@ -78,25 +79,25 @@ func (r *Replica) Advanced() <-chan struct{} { return r.view.Load().advanced }
 
 // Key returns a version of a member's key, current or not, if it is final.
 func (r *Replica) Key(member, version uint64) (instruction.Key, bool) {
-	return r.view.Load().ledger.Key(member, version)
+	return r.view.Load().members.Key(member, version)
 }
 
 // Verifier checks signatures against Key.
 func (r *Replica) Verifier() Verifier { return r.verifier }
 
 // Member returns a member as the final ledger has it.
-func (r *Replica) Member(id uint64) (ledger.Member, bool) { return r.view.Load().member(id) }
+func (r *Replica) Member(id uint64) (ledger.Member, bool) { return r.view.Load().members.Member(id) }
 
 // MemberWithBIC is Member for the one that has a BIC.
 func (r *Replica) MemberWithBIC(bic string) (ledger.Member, bool) {
-	return r.view.Load().ledger.MemberWithBIC(bic)
+	return r.view.Load().members.MemberWithBIC(bic)
 }
 
 // Succession returns the final ledger's epoch, and the change to it that is proposed or running.
-func (r *Replica) Succession() *ledger.Succession { return r.view.Load().ledger.Succession() }
+func (r *Replica) Succession() *ledger.Succession { return r.view.Load().members.Succession() }
 
 // Governance returns who governs the final ledger, and what is under way.
-func (r *Replica) Governance() ledger.Governance { return r.view.Load().ledger.Governance() }
+func (r *Replica) Governance() ledger.Governance { return r.view.Load().members.Governance() }
 
 // Positions returns a member's final positions, by account and then asset, and their height.
 func (r *Replica) Positions(member uint64) (uint64, []ledger.Holding) {

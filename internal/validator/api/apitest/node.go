@@ -37,6 +37,8 @@ const (
 	Overloaded Fault = "overloaded"
 	// MakingSure is CatchingUp with nothing left to fetch.
 	MakingSure Fault = "making sure"
+	// Unsure has restarted on a chain that has stalled, perhaps with an old disk.
+	Unsure Fault = "unsure"
 	// Lagging learns of an attestation only from the proof of finality that holds it.
 	Lagging Fault = "lagging"
 	// Censoring drops what it acknowledges, and Deceiving also says it has spread.
@@ -119,6 +121,9 @@ func (n *Node) status() api.Status {
 	}
 	if n.fault.Load() == MakingSure {
 		return api.Status{Condition: api.CatchingUp, Reason: "it has just started", Unsure: true, Fetched: true}
+	}
+	if n.fault.Load() == Unsure {
+		return api.Status{Condition: api.Stalled, Reason: "there is no quorum", Unsure: true, Fetched: true}
 	}
 	return api.Status{Condition: api.Healthy, Voting: true, StakePresent: n.chain.Table.Total()}
 }
