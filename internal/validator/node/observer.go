@@ -27,7 +27,7 @@ type observerNode struct {
 func runObserver(ctx context.Context, options Options) error {
 	n := &observerNode{front: newFront(options, options.Home.Paths.Data, "listen.admin", options.Home.Listen.Admin)}
 	defer n.close()
-	if err := n.startUp(n.prepare, n.identify, n.listenForDesks, n.listenForAdmin, n.open); err != nil {
+	if err := startUp(n.prepare, n.identify, n.listenForDesks, n.listenForAdmin, n.open); err != nil {
 		return err
 	}
 	n.assemble()

@@ -1,43 +1,14 @@
 package node
 
 import (
-	"errors"
 	"os"
 	"os/exec"
-	"sync"
 	"testing"
 
 	"golang.org/x/sys/unix"
 
 	"github.com/tidewater-clearing/tidewater/internal/must"
 )
-
-func TestOnlyWorkThatYieldsHasTheLowerPriority(t *testing.T) {
-	const lowest = 1
-	priority := func() int { return must.Get(unix.Getpriority(unix.PRIO_PROCESS, 0)) }
-	usual, failure := priority(), errors.New("the work's own")
-	for range 20 {
-		var others sync.WaitGroup
-		check := func() {
-			if got := priority(); got != usual {
-				t.Errorf("other work has priority %d, and not %d", got, usual)
-			}
-		}
-		err := yielding(func() error {
-			if got := priority(); got != max(usual-yieldingNiceness, lowest) {
-				t.Errorf("the work has priority %d, and others %d", got, usual)
-			}
-			others.Go(check)
-			others.Wait()
-			return failure
-		})
-		if err != failure {
-			t.Errorf("got %v", err)
-		}
-		others.Go(check)
-		others.Wait()
-	}
-}
 
 func TestTimersHaveMoreSlackThanTheKernelGives(t *testing.T) {
 	const kernels = 50_000
@@ -50,7 +21,7 @@ func TestTimersHaveMoreSlackThanTheKernelGives(t *testing.T) {
 func TestAProcessThatStandsBackGetsItsPriorityBackAndPassesNoneOn(t *testing.T) {
 	niceness := func() int { return 20 - must.Get(unix.Getpriority(unix.PRIO_PROCESS, os.Getpid())) }
 	want := usualNiceness
-	if yielding(restoreThread) == nil {
+	if mayRestore() {
 		want = min(usualNiceness+1, 19)
 	}
 	restore := standBack(1)

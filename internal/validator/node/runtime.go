@@ -21,21 +21,14 @@ const (
 
 func slackWithLedger(scanned uint64) uint64 { return ledgerSlack + 2*scanned }
 
-// startUp takes the steps that come before a node runs. No vote or receipt waits for them, so they yield
-// to the machine's other validators. Otherwise those that return from an outage would slow the ones that carried on.
-func (f *front) startUp(steps ...func() error) error {
-	all := func() error {
-		for _, step := range steps {
-			if err := step(); err != nil {
-				return err
-			}
+// startUp takes the steps that come before a node runs, until one fails.
+func startUp(steps ...func() error) error {
+	for _, step := range steps {
+		if err := step(); err != nil {
+			return err
 		}
-		return nil
 	}
-	if !f.OwnsProcess {
-		return all()
-	}
-	return yielding(all)
+	return nil
 }
 
 // The niceness of a node that is not yet of use. Hundreds may return together, and catching up takes each ledger node
