@@ -43,7 +43,7 @@ var layers = [][]string{
 	{"internal/validator/consensus"},
 	{"internal/validator/forest", "internal/validator/link"},
 	{"internal/validator/condition", "internal/validator/job", "internal/validator/pressure", "internal/validator/timer", "internal/validator/watchdog"},
-	{"internal/validator/ledger", "internal/validator/overlay/health", "internal/validator/overlay/votes"},
+	{"internal/validator/ledger", "internal/validator/overlay/health", "internal/validator/overlay/votes", "internal/validator/overlay/entitlement", "internal/validator/overlay/quota"},
 	{"internal/lab/workload", "internal/csvfile", "internal/stamps"},
 	{"internal/protocol", "internal/must", "internal/release"},
 }
@@ -159,7 +159,7 @@ func TestThePureCoresImportNoInputOrRandomness(t *testing.T) {
 }
 
 // stateMachines must do the same thing twice from one seed, or the simulator could not replay a failure.
-var stateMachines = []string{"engine", "overlay", "overlay/health", "overlay/votes", "consensus", "mempool", "catchup", "replica", "ledger", "timer", "job"}
+var stateMachines = []string{"engine", "overlay", "overlay/health", "overlay/votes", "overlay/entitlement", "overlay/quota", "consensus", "mempool", "catchup", "replica", "ledger", "timer", "job"}
 
 var (
 	// A state machine may be given a logger, a file system and a seed. It may not import the real things.

@@ -26,20 +26,46 @@ var (
 	eachNotice      = limit{3, 2.5}
 )
 
+// A quota is how many messages may be read from one link. Each 4 KB counts for one more.
+type quota struct {
+	limit
+	perHeight float64
+}
+
+// The quotas, likewise. The message that uses one up is read too, and may be a quarter of a megabyte.
+var (
+	fromRelay    = quota{limit{768 + 65, 20}, 24}
+	fromLeaf     = quota{limit{384 + 65, 20}, 8}
+	fromStranger = quota{limit{96 + 65, 0.5}, 0}
+)
+
 // timesUnasked is how often a certificate, a block or a candidate may go to a peer that has asked for nothing.
 const timesUnasked = 2
 
 // ownSums allows for a validator so large that its own vote is a certificate, before anyone else's has come.
 const ownSums = 4
 
-// A budget fails a run in which an honest validator sends or verifies more than the protocol allows.
+// A budget fails a run in which an honest validator sends, reads or verifies more than the protocol allows.
+// The judge of every run also fails one in which it leaves an honest peer unread.
 type budget struct {
 	*world
 	uses      map[item]*use
 	questions map[[2]*machine]int
 	// seen is what each process has been sent, and checks how many signatures that lets its machine verify.
-	seen   map[item]bool
-	checks map[*machine]int
+	seen    map[item]bool
+	checks  map[*machine]int
+	inboxes map[*link]*inbox
+}
+
+// An inbox follows what has come on a link, and how much of that has been read.
+type inbox struct {
+	// unread are the messages' sizes, and bytes is their sum.
+	unread []int
+	bytes  int
+	use
+	height uint64
+	// entitled is set if it is from a leaf that the relay must serve.
+	entitled bool
 }
 
 // An item is something that is sent on a link. What says which of its kind it is.
@@ -62,12 +88,13 @@ type ballotOf struct {
 }
 
 func holdToBudget(w *world) {
-	b := &budget{world: w, uses: map[item]*use{}, questions: map[[2]*machine]int{}, seen: map[item]bool{}, checks: map[*machine]int{}}
+	b := &budget{world: w, uses: map[item]*use{}, questions: map[[2]*machine]int{}, seen: map[item]bool{}, checks: map[*machine]int{}, inboxes: map[*link]*inbox{}}
 	w.screen = func(from, to *process, arrived message) bool {
 		if decoded, err := overlay.Decode(arrived.payload); err == nil {
 			b.countSent(from, to, decoded, arrived.sentAt)
 			b.countChecks(from, to, decoded)
 		}
+		b.countRead(from, to, len(arrived.payload))
 		return true
 	}
 }
@@ -120,6 +147,29 @@ func (b *budget) spend(spent item, most limit, at time.Duration) int {
 		b.fail("%v is over its budget: it has sent %v the %v of %v %d times", spent.from, spent.to, spent.kind, spent.what, u.count)
 	}
 	return u.count
+}
+
+// countRead is told of each message that arrives, and holds those that have been read since the last to the quota.
+func (b *budget) countRead(from, to *process, size int) {
+	l := to.link(from.index)
+	if b.inboxes[l] == nil {
+		b.inboxes[l] = &inbox{entitled: !from.relay && b.relaysOf(from.machine).Has(to.index)}
+	}
+	in, most := b.inboxes[l], fromStranger
+	if from.relay || b.Changes {
+		most = fromRelay
+	} else if in.entitled || b.inboxes[l.opposite] != nil { // One that has been sent anything is a guest.
+		most = fromLeaf
+	}
+	height := b.judge.ratified
+	in.level = max(0, in.level-most.perSecond*(b.now-in.at).Seconds()-most.perHeight*float64(height-min(height, in.height)))
+	for in.at, in.height = b.now, height; in.bytes > l.unread; in.unread = in.unread[1:] {
+		in.bytes, in.level = in.bytes-in.unread[0], in.level+1+float64(in.unread[0])/4096
+	}
+	in.unread, in.bytes = append(in.unread, size), in.bytes+size
+	if in.level > most.atOnce && !to.faulty {
+		b.fail("%v is over its budget: it has read %.0f messages too many from %v", to, in.level-most.atOnce, from)
+	}
 }
 
 // countChecks lets a validator verify each thing once, however often it comes. Only what is false costs more, and then its sender is banned.

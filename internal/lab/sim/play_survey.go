@@ -51,6 +51,9 @@ type sample struct {
 	bill  costs.Bill
 	busy  time.Duration
 	state string
+	// effort and worked are its validator's alone, without its ledger node's. The second is since that last started.
+	effort Effort
+	worked time.Duration
 }
 
 const (
@@ -121,7 +124,10 @@ func (p *playing) beginHeight(height uint64) {
 func (p *playing) keepSampling() {
 	samples := make([]sample, len(p.world.machines))
 	for index, m := range p.world.machines {
-		samples[index] = sample{m.bill, m.computer.Busy(), m.state()}
+		samples[index] = sample{bill: m.bill, busy: m.computer.Busy(), state: m.state(), effort: m.effort}
+		if m.process != nil {
+			samples[index].worked = m.process.program.Worked()
+		}
 	}
 	p.samples = append(p.samples, samples)
 	p.world.after(sampleEvery, p.keepSampling)

@@ -33,6 +33,7 @@ type Prediction struct {
 	Busy [3]float64
 	// RelayPeaks and LeafPeaks are the most that any did in one height.
 	RelayPeaks, LeafPeaks [costs.Counts]Peak
+	Stretches             []Stretch
 	Slowest               []SlowRow
 	Returns               []Return
 }
@@ -101,6 +102,7 @@ func (p *playing) predict() *Prediction {
 	samples := p.samples[:min(len(p.samples), int(p.Workload.LastRow().Duration()/sampleEvery)+2)]
 	prediction.Relay, prediction.Leaf = p.meanLoad(samples, true), p.meanLoad(samples, false)
 	prediction.Busy, prediction.Returns = p.busyShares(samples), p.returns()
+	prediction.Stretches = p.stretches(samples)
 	p.addWaits(prediction)
 	return prediction
 }
@@ -197,6 +199,7 @@ func (p *Prediction) Write(out io.Writer) {
 	for _, back := range p.Returns {
 		back.write(out)
 	}
+	writeStretches(out, p.Stretches)
 	for _, slow := range p.Slowest {
 		slow.write(out)
 	}

@@ -29,7 +29,7 @@ func (e *Engine) openConsensus(now time.Time) error {
 		Records: records, Seed: e.seedFor("consensus"), Breach: c.Breach,
 	}
 	e.final = newestFinal(e.network.Origin, records)
-	e.router = overlay.New(overlay.Config{Config: config, Health: &e.health, Near: e.roster.Near(e.self)}, now)
+	e.router = overlay.New(overlay.Config{Config: config, Health: &e.health, Near: e.roster.Near(e.self), DrawWith: e.drawWith}, now)
 	e.noteStatus(now, e.router.Status())
 	e.roster = e.nextRoster()
 	e.applyRoster(now)
@@ -65,6 +65,9 @@ func (e *Engine) receiveConsensus(now time.Time, from stake.Index, payload []byt
 		return
 	}
 	e.carryOut(now, e.router.Receive(now, from, message))
+	if wait := e.router.Charge(from, len(payload)); wait > 0 {
+		e.config.Transport.Pause(from, wait)
+	}
 }
 
 // carryOut does what a call of consensus has asked for. Whatever others can see waits for the disk.

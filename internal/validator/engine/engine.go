@@ -42,6 +42,7 @@ type Transport interface {
 	Send(to stake.Index, channel peer.Channel, payload []byte) bool
 	Keep(peers []stake.Index)
 	Ban(peer stake.Index, reason string)
+	Pause(peer stake.Index, length time.Duration)
 	Update(peer.Directory)
 	Ask(address string, key ed25519.PrivateKey, question []byte)
 	Caller() string

@@ -8,6 +8,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
 	"github.com/tidewater-clearing/tidewater/internal/validator/job"
+	"github.com/tidewater-clearing/tidewater/internal/validator/overlay/entitlement"
 	"github.com/tidewater-clearing/tidewater/internal/validator/roster"
 )
 
@@ -23,6 +24,7 @@ type membership struct {
 
 	keys    []roster.Key
 	signers chain.Signers
+	draws   entitlement.Draws
 	// lacksKey is set while the table has a key for it that it doesn't hold.
 	lacksKey, readingKeys bool
 }
@@ -72,6 +74,12 @@ func (e *Engine) takeKeys(keys []roster.Key) (news bool) {
 		}
 	}
 	return news
+}
+
+// drawWith asks the history for the latest table, since consensus may have a handover before the roster does.
+func (e *Engine) drawWith(peer stake.Index) entitlement.Draw {
+	epochs := roster.Epochs{Latest: e.config.History.Latest(), Proposed: e.roster.Proposed}
+	return e.draws.Between(epochs.Shown(e.self, e.keys), epochs.Key(peer))
 }
 
 // hearOf takes a block that is final, and whose pending change the history knows if there is one.

@@ -77,7 +77,7 @@ func (c *connection) read() error {
 	reader := frameReader{source: c.stream.tls}
 	charged := 0
 	defer func() { t.unfinished.Add(int64(-charged)) }()
-	for c.ended.Err() == nil {
+	for c.awaitTurn() {
 		f, err := reader.next()
 		if err != nil {
 			return err
@@ -95,6 +95,17 @@ func (c *connection) read() error {
 		c.deliver(f)
 	}
 	return c.ended.Err()
+}
+
+// awaitTurn waits while the link is paused, and reports whether the connection is still there.
+func (c *connection) awaitTurn() bool {
+	if until := c.link.pausedUntil.Load(); until != nil && time.Until(*until) > 0 {
+		select {
+		case <-time.After(time.Until(*until)):
+		case <-c.ended.Done():
+		}
+	}
+	return c.ended.Err() == nil
 }
 
 func (c *connection) deliver(f frame) {

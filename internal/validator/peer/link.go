@@ -45,6 +45,8 @@ type link struct {
 	relay     atomic.Bool
 	version   atomic.Uint32
 	inbound   *rate.Limiter
+	// pausedUntil outlasts a connection, so that a peer gains nothing by making another. It is nil until the first pause.
+	pausedUntil atomic.Pointer[time.Time]
 	// reporting is held, outside mutex, from a change of state until the
 	// watchers have heard of it, so that they hear in order.
 	reporting sync.Mutex

@@ -205,6 +205,13 @@ func (t *Transport) Ban(peer stake.Index, reason string) {
 	}
 }
 
+// Pause leaves a peer's link unread for a while. Nothing is lost, unless it goes stale in the peer's own queue.
+func (t *Transport) Pause(peer stake.Index, length time.Duration) {
+	if l := t.link(peer); l != nil {
+		l.pausedUntil.Store(new(time.Now().Add(length)))
+	}
+}
+
 // link returns nil for this validator itself and for one that doesn't exist.
 func (t *Transport) link(peer stake.Index) *link {
 	if known := t.directory.Load(); peer == known.Self || uint(peer) >= uint(len(known.Peers)) {

@@ -101,6 +101,20 @@ func TestMessagesOfEverySizeArriveIntactAndAreCounted(t *testing.T) {
 	}
 }
 
+func TestAPausedLinkIsReadLaterAndLosesNothing(t *testing.T) {
+	r := record(t, 3)
+	until := time.Now().Add(quiet)
+	r.Transports[0].Pause(1, quiet)
+	r.Transports[0].Pause(2, time.Hour)
+	r.Transports[2].Send(0, peer.Consensus, []byte("never"))
+	r.exchange(t, 1, 0, "later")
+	if time.Now().Before(until) {
+		t.Error("it was read during the pause")
+	}
+	r.exchange(t, 0, 2, "the other way is open")
+	nothing(t, r.inboxes[0])
+}
+
 func TestSendRefusesWhatItCannotCarry(t *testing.T) {
 	r := record(t, 2)
 	r.Stop(1)

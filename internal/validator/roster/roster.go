@@ -83,6 +83,14 @@ func (e Epochs) Shown(self stake.Index, keys []Key) ed25519.PrivateKey {
 	return keys[len(keys)-1].Network
 }
 
+// Key returns the public key that a validator should show, or zeros if there is no such validator.
+func (e Epochs) Key(validator stake.Index) genesis.Key {
+	if entries := e.entries(validator); len(entries) > 0 {
+		return entries[0].NetworkKey
+	}
+	return genesis.Key{}
+}
+
 // Lacks reports whether the latest or the proposed table has a key for a validator that is not among these.
 func (e Epochs) Lacks(self stake.Index, keys []Key) bool {
 	e.Outgoing = nil

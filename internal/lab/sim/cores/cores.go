@@ -122,6 +122,8 @@ type Program struct {
 	slots, free int
 	waiting     []*Thread
 	killed      bool
+	// asked is all the work that its threads have been given.
+	asked time.Duration
 }
 
 // Start returns a program that runs at most so many threads at once.
@@ -129,6 +131,11 @@ func (c *Computer) Start(slots int) *Program { return &Program{computer: c, slot
 
 // IsWorking reports whether any of its threads has work.
 func (p *Program) IsWorking() bool { return p.free < p.slots }
+
+// Worked returns the processor time that its threads have been given to do, on its computer.
+func (p *Program) Worked() time.Duration {
+	return time.Duration(float64(p.asked) * p.computer.slowness)
+}
 
 // Kill abandons all of its work, and any that it is given later.
 func (p *Program) Kill() {
@@ -166,6 +173,7 @@ func (p *Program) NewThread() *Thread { return &Thread{program: p} }
 // work, the thread keeps its slot for the rest of its slice. It must have no other work.
 func (t *Thread) Run(work time.Duration, then func()) {
 	t.left, t.then = work, then
+	t.program.asked += work
 	if p := t.program; !t.stopping && !p.killed {
 		p.waiting = append(p.waiting, t)
 		p.schedule()
