@@ -100,7 +100,9 @@ func (a *Attack) nameRareBatches(count int, named func(batches [][]byte)) {
 		checkers := a.checkersAmong(turn)
 		turn = slices.Concat(turn[len(checkers):], checkers)
 		batches, digests := a.rareBatches(agent, count, hoard.oldest(), checkers)
-		candidate = agent.revise(candidate, func(block *chain.Block) { block.Batches = slices.Concat(block.Batches, digests) })
+		// Those of blocks that have failed pile up, and a block with too many would get its proposer banned.
+		room := min(len(candidate.Block.Batches), int(a.network().Parameters.MaxBlockBatches)-count)
+		candidate = agent.revise(candidate, func(block *chain.Block) { block.Batches = slices.Concat(block.Batches[:max(0, room)], digests) })
 		adopt(candidate.Block)
 		named(batches)
 		agent.played("named rare batches")
